@@ -1,0 +1,137 @@
+// Package schema defines channels, samples and bounds: the vocabulary that devices, gateways
+// and twins share.
+package schema
+
+import (
+	"fmt"
+	"math"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+)
+
+// Priority selects a channel's lane. A lower number is more important.
+type Priority uint8
+
+// The priorities, in the order in which the link serves them.
+const (
+	High Priority = iota
+	Normal
+	Low
+	PriorityCount = 3
+)
+
+var priorityNames = [PriorityCount]string{"high", "normal", "low"}
+
+func (p Priority) String() string {
+	if p >= PriorityCount {
+		return fmt.Sprintf("priority(%d)", uint8(p))
+	}
+	return priorityNames[p]
+}
+
+// ParsePriority accepts "high", "normal" and "low" in any letter case.
+func ParsePriority(text string) (Priority, error) {
+	for index, name := range priorityNames {
+		if strings.EqualFold(text, name) {
+			return Priority(index), nil
+		}
+	}
+	return 0, fmt.Errorf("priority %q is not high, normal or low", text)
+}
+
+// LagLimits holds the lag limit of each priority.
+type LagLimits [PriorityCount]time.Duration
+
+// DefaultLagLimits returns promise P2's limit for High and the default for the other lanes.
+func DefaultLagLimits() LagLimits {
+	return LagLimits{2 * time.Second, 10 * time.Second, 10 * time.Second}
+}
+
+// Kind is the numeric type of a channel.
+type Kind uint8
+
+// Int and Uint channels are always exact. A Float channel is exact if its bound is 0.
+const (
+	Float Kind = iota
+	Int
+	Uint
+)
+
+// Limits on a device's description.
+const (
+	MaxChannelCount = 4096
+	MaxNameLength   = 128
+)
+
+// Channel describes one sensor channel of a device.
+type Channel struct {
+	Name string
+	Unit string
+	// Bound is the nominal absolute error bound; 0 means exact.
+	Bound float64
+	// MaxBound is the widest bound under overload. It is at least Bound.
+	MaxBound float64
+	Priority Priority
+	Kind     Kind
+	// Interval is the expected time between samples. 0 means well below the lag limit.
+	Interval time.Duration
+}
+
+// MaxLevel is the bound level at which every channel is at its MaxBound.
+const MaxLevel = 7
+
+// BoundAt returns the bound at a lane's bound level. Each level doubles it, up to MaxBound.
+func (c *Channel) BoundAt(level uint8) float64 {
+	if level >= MaxLevel {
+		return c.MaxBound
+	}
+	return min(c.Bound*float64(uint(1)<<level), c.MaxBound)
+}
+
+// StaleAfter returns the age from which the channel's value is stale. A slow channel gets its
+// own sample interval plus half of the lag limit for delivery.
+func (c *Channel) StaleAfter(limits LagLimits) time.Duration {
+	return max(limits[c.Priority], c.Interval+limits[c.Priority]/2)
+}
+
+// Validate reports the first field that a twin would refuse.
+func (c *Channel) Validate() error {
+	if err := ValidateName(c.Name); err != nil {
+		return fmt.Errorf("channel %w", err)
+	}
+	var problem string
+	switch {
+	case len(c.Unit) > MaxNameLength || !utf8.ValidString(c.Unit) || strings.ContainsFunc(c.Unit, unicode.IsControl):
+		problem = fmt.Sprintf("unit must be printable UTF-8 text of at most %d bytes", MaxNameLength)
+	case !(c.Bound >= 0) || math.IsInf(c.Bound, 0):
+		problem = fmt.Sprintf("bound %v must be a finite number of at least 0", c.Bound)
+	case !(c.MaxBound >= c.Bound) || math.IsInf(c.MaxBound, 0):
+		problem = fmt.Sprintf("max_bound %v must be a finite number of at least bound %v", c.MaxBound, c.Bound)
+	case c.Priority >= PriorityCount:
+		problem = fmt.Sprintf("%v is not high, normal or low", c.Priority)
+	case c.Kind > Uint:
+		problem = fmt.Sprintf("kind %d is unknown", c.Kind)
+	case c.Kind != Float && c.MaxBound != 0:
+		problem = "an integer channel is exact, so bound and max_bound must be 0"
+	case c.Interval < 0:
+		problem = fmt.Sprintf("interval %v is negative", c.Interval)
+	default:
+		return nil
+	}
+	return fmt.Errorf("channel %q: %s", c.Name, problem)
+}
+
+// ValidateName checks one segment of a stream name: a site, device or channel name.
+func ValidateName(name string) error {
+	switch {
+	case name == "" || len(name) > MaxNameLength:
+		return fmt.Errorf("name %q must have 1 to %d bytes", name, MaxNameLength)
+	case !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl):
+		return fmt.Errorf("name %q must be printable UTF-8 text", name)
+	case strings.ContainsAny(name, "/*") || name == "." || name == "..":
+		return fmt.Errorf(`name %q must not contain "/" or "*", or be "." or ".."`, name)
+	}
+	return nil
+}

@@ -1,0 +1,45 @@
+package schema
+
+// Reason states why a lane's bound level or shedding state changed.
+type Reason uint8
+
+// The reasons that announcements report.
+const (
+	ReasonNone Reason = iota
+	// ReasonOverload means that demand rose above the link's capacity.
+	ReasonOverload
+	// ReasonCapacityDrop means that the link's measured capacity fell below demand.
+	ReasonCapacityDrop
+	// ReasonRecovery means that the link has room again.
+	ReasonRecovery
+	ReasonCount
+)
+
+// MaxGuardCount limits the guard thresholds of one channel.
+const MaxGuardCount = 8
+
+// Override changes how one Float channel is encoded.
+type Override struct {
+	// Channel is an index into the lane's channels.
+	Channel int
+	// LeaseBound replaces the level's bound if it is positive and tighter.
+	LeaseBound float64
+	// Guards holds ascending thresholds. No decoded interval leaves a comparison with one undetermined.
+	Guards []float64
+}
+
+// Parameters travel inside the frame that they govern, so they cannot be lost apart from its values.
+type Parameters struct {
+	// Level selects every channel's bound; see Channel.BoundAt.
+	Level uint8
+	// Shed means that the lane sends no live rows after this frame until a frame clears it.
+	Shed bool
+	// Reason and Decision identify the gateway decision that set Level and Shed.
+	Reason   Reason
+	Decision uint16
+	// ClockErrorMs bounds the age of the frame's rows: a row with time t was sampled no earlier
+	// than cluster time t-ClockErrorMs.
+	ClockErrorMs uint32
+	// Overrides is ordered by Channel and is never modified in place.
+	Overrides []Override
+}
