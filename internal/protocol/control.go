@@ -1,0 +1,86 @@
+package protocol
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/wire"
+)
+
+// Control is a payload of the control segment: *Register, *SchemaUpload or *LostRange.
+type Control interface {
+	// Append appends the versioned encoding that ParseControl reads.
+	Append(dst []byte) []byte
+}
+
+const (
+	kindRegister = iota
+	kindSchemaUpload
+	kindLostRange
+)
+
+// Register claims the device's name for an incarnation. The twin answers with a Directive.
+type Register struct {
+	CodecVersion uint8
+	// InstallationID is drawn when the data directory is created, and BootCount counts its
+	// starts. Together they tell a restart from a second device with the same name.
+	InstallationID uint64
+	BootCount      uint64
+	SchemaHash     schema.Hash
+}
+
+// Append implements Control.
+func (m *Register) Append(dst []byte) []byte {
+	dst = wire.AppendUint64(append(dst, Version, kindRegister, m.CodecVersion), m.InstallationID)
+	return append(binary.AppendUvarint(dst, m.BootCount), m.SchemaHash[:]...)
+}
+
+// SchemaUpload carries a schema that the twin asked for, or that a backfill segment will name.
+type SchemaUpload struct {
+	Schema *schema.Schema
+}
+
+// Append implements Control.
+func (m *SchemaUpload) Append(dst []byte) []byte {
+	return m.Schema.Append(append(dst, Version, kindSchemaUpload))
+}
+
+// LostRange reports that the spool dropped readings from FromMs to ToMs, inclusive, before all
+// of them were saved at their nominal bounds.
+type LostRange struct {
+	FromMs, ToMs int64
+}
+
+// Append implements Control.
+func (m *LostRange) Append(dst []byte) []byte {
+	return binary.AppendVarint(binary.AppendVarint(append(dst, Version, kindLostRange), m.FromMs), m.ToMs)
+}
+
+// ParseControl decodes a payload of the control segment.
+func ParseControl(payload []byte) (Control, error) {
+	reader := wire.NewReader(payload)
+	reader.ExpectVersion("device protocol", Version)
+	var message Control
+	switch kind := reader.ReadUint8(); kind {
+	case kindRegister:
+		message = &Register{
+			CodecVersion: reader.ReadUint8(), InstallationID: reader.ReadUint64(),
+			BootCount: reader.ReadUvarint(), SchemaHash: schema.ReadHash(reader),
+		}
+	case kindSchemaUpload:
+		parsed, err := schema.Parse(reader.ReadRest())
+		if err != nil {
+			reader.Fail(err)
+		}
+		message = &SchemaUpload{Schema: parsed}
+	case kindLostRange:
+		message = &LostRange{FromMs: reader.ReadVarint(), ToMs: reader.ReadVarint()}
+	default:
+		reader.Fail(fmt.Errorf("kind %d is unknown", kind))
+	}
+	if err := reader.Finish(); err != nil {
+		return nil, fmt.Errorf("parse control message: %w", err)
+	}
+	return message, nil
+}

@@ -1,0 +1,83 @@
+package protocol
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/wire"
+)
+
+// Admission is the twin's answer to a Register.
+type Admission uint8
+
+const (
+	// Accepted allows live segments.
+	Accepted Admission = iota
+	// SendSchema asks for a SchemaUpload. Another Directive follows it.
+	SendSchema
+	// Waiting means that another device was asked for the same schema. Another Directive follows.
+	Waiting
+	// Refused forbids all segments; Directive.Reason says why. The device may register again.
+	Refused
+)
+
+// ChannelControl holds what clients requested for one channel.
+type ChannelControl struct {
+	// Channel is an index into the registered schema's channels.
+	Channel int
+	// Guards holds ascending thresholds.
+	Guards []float64
+	// LeaseBound, if positive, applies until cluster time LeaseExpiryMs.
+	LeaseBound    float64
+	LeaseExpiryMs int64
+}
+
+// Directive is the twin's complete instruction to one incarnation, so only the newest matters.
+type Directive struct {
+	// Revision rises with each Directive to an incarnation; two gateways can reorder them.
+	Revision  uint64
+	Admission Admission
+	Reason    string
+	Controls  []ChannelControl
+}
+
+// Append appends the versioned encoding that ParseDirective reads.
+func (d *Directive) Append(dst []byte) []byte {
+	dst = binary.AppendUvarint(append(dst, Version), d.Revision)
+	dst = wire.AppendString(append(dst, byte(d.Admission)), d.Reason)
+	dst = binary.AppendUvarint(dst, uint64(len(d.Controls)))
+	for _, control := range d.Controls {
+		dst = append(binary.AppendUvarint(dst, uint64(control.Channel)), byte(len(control.Guards)))
+		for _, threshold := range control.Guards {
+			dst = wire.AppendFloat64(dst, threshold)
+		}
+		if dst = wire.AppendBool(dst, control.LeaseBound > 0); control.LeaseBound > 0 {
+			dst = binary.AppendVarint(wire.AppendFloat64(dst, control.LeaseBound), control.LeaseExpiryMs)
+		}
+	}
+	return dst
+}
+
+// ParseDirective decodes the payload of a Reply.
+func ParseDirective(payload []byte) (Directive, error) {
+	reader := wire.NewReader(payload)
+	reader.ExpectVersion("twin protocol", Version)
+	directive := Directive{
+		Revision: reader.ReadUvarint(), Admission: Admission(reader.ReadUvarintMax(uint64(Refused))), Reason: reader.ReadString(),
+	}
+	for range reader.ReadCount() {
+		control := ChannelControl{Channel: int(reader.ReadUvarintMax(schema.MaxChannelCount - 1))}
+		for range reader.ReadUvarintMax(schema.MaxGuardCount) {
+			control.Guards = append(control.Guards, reader.ReadFloat64())
+		}
+		if reader.ReadBool() {
+			control.LeaseBound, control.LeaseExpiryMs = reader.ReadFloat64(), reader.ReadVarint()
+		}
+		directive.Controls = append(directive.Controls, control)
+	}
+	if err := reader.Finish(); err != nil {
+		return Directive{}, fmt.Errorf("parse directive: %w", err)
+	}
+	return directive, nil
+}

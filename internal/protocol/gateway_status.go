@@ -1,0 +1,50 @@
+package protocol
+
+import (
+	"encoding/binary"
+
+	"twinsync.example/twinsync/internal/wire"
+)
+
+// GatewayStatus is a gateway's periodic report to shore. Rates count bytes from the IP header inward.
+type GatewayStatus struct {
+	Name        string
+	DeviceCount uint64
+	// CapacityKbps is this gateway's share of the link's estimated capacity.
+	CapacityKbps uint64
+	// SendKbps is all that it sends; LiveKbps excludes backfill and optional redundancy.
+	SendKbps, LiveKbps uint64
+	// BacklogBytes counts live frames that wait for the link.
+	BacklogBytes uint64
+	// BackfillPending, SpoolLost and TimestampsRefused are sums over its devices, in rows.
+	BackfillPending, SpoolLost, TimestampsRefused uint64
+	// ClaimantsRefused counts connections refused because their name was already connected.
+	ClaimantsRefused uint64
+	// LeasesAllowed means that the link has room for precision leases.
+	LeasesAllowed bool
+}
+
+func (s *GatewayStatus) listCounters() []*uint64 {
+	return []*uint64{
+		&s.DeviceCount, &s.CapacityKbps, &s.SendKbps, &s.LiveKbps, &s.BacklogBytes,
+		&s.BackfillPending, &s.SpoolLost, &s.TimestampsRefused, &s.ClaimantsRefused,
+	}
+}
+
+// Append appends the status to dst. The enclosing format supplies the version.
+func (s *GatewayStatus) Append(dst []byte) []byte {
+	dst = wire.AppendBool(wire.AppendString(dst, s.Name), s.LeasesAllowed)
+	for _, counter := range s.listCounters() {
+		dst = binary.AppendUvarint(dst, *counter)
+	}
+	return dst
+}
+
+// ReadGatewayStatus reads what Append wrote.
+func ReadGatewayStatus(reader *wire.Reader) GatewayStatus {
+	status := GatewayStatus{Name: reader.ReadString(), LeasesAllowed: reader.ReadBool()}
+	for _, counter := range status.listCounters() {
+		*counter = reader.ReadUvarint()
+	}
+	return status
+}

@@ -1,0 +1,84 @@
+// Package protocol defines the messages that devices, gateways and twins exchange end to end.
+// The link carries them as opaque payloads.
+package protocol
+
+import (
+	"fmt"
+	"hash/fnv"
+
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/wire"
+)
+
+// Version is the version of the formats in this package.
+const Version = 1
+
+// MaxPayloadSize limits the payload of one Message.
+const MaxPayloadSize = 1 << 20
+
+// ControlSegment is the number of the segment that carries an incarnation's Control messages.
+const ControlSegment = 0
+
+// SegmentID identifies a chain of payloads with consecutive sequence numbers from 0.
+type SegmentID struct {
+	Device string
+	// Incarnation is drawn at random at each device start, so an ID is never reused, even after
+	// the device's disk is wiped or rolled back.
+	Incarnation uint64
+	Number      uint32
+}
+
+// Hash returns the identity that seeds the segment's chained checksum.
+func (id SegmentID) Hash() uint64 {
+	digest := fnv.New64a()
+	digest.Write(wire.AppendUint64(wire.AppendUint64([]byte(id.Device), id.Incarnation), uint64(id.Number)))
+	return digest.Sum64()
+}
+
+// Message is one payload of a segment, from a device to its twin.
+type Message struct {
+	Segment  SegmentID
+	Sequence uint64
+	Payload  []byte
+	// Route is opaque to the twin. The link sets it to find the gateway of a rejected message.
+	Route uint64
+}
+
+// Reply is an encoded Directive from the twin to one incarnation of a device.
+type Reply struct {
+	Device      string
+	Incarnation uint64
+	Payload     []byte
+}
+
+// SegmentHeader precedes the keyframe in the payload with sequence number 0.
+type SegmentHeader struct {
+	Priority schema.Priority
+	// Backfill means that the segment's readings enter history only.
+	Backfill bool
+	// SchemaHash is sent for backfill only, whose readings can predate a change of the channel
+	// list. A live segment uses the schema that its incarnation registered.
+	SchemaHash schema.Hash
+}
+
+// Append appends the header to dst.
+func (h SegmentHeader) Append(dst []byte) []byte {
+	if !h.Backfill {
+		return append(dst, byte(h.Priority))
+	}
+	return append(append(dst, byte(h.Priority)+schema.PriorityCount), h.SchemaHash[:]...)
+}
+
+// ParseSegmentHeader splits a segment's first payload into its header and its keyframe.
+func ParseSegmentHeader(payload []byte) (SegmentHeader, []byte, error) {
+	reader := wire.NewReader(payload)
+	class := reader.ReadUvarintMax(2*schema.PriorityCount - 1)
+	header := SegmentHeader{Priority: schema.Priority(class % schema.PriorityCount), Backfill: class >= schema.PriorityCount}
+	if header.Backfill {
+		header.SchemaHash = schema.ReadHash(reader)
+	}
+	if err := reader.Err(); err != nil {
+		return SegmentHeader{}, nil, fmt.Errorf("parse segment header: %w", err)
+	}
+	return header, reader.ReadRest(), nil
+}

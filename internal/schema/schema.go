@@ -1,0 +1,100 @@
+package schema
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"twinsync.example/twinsync/internal/wire"
+)
+
+const formatVersion = 1
+
+// Hash identifies a schema by content. It is long enough that no device can construct a
+// collision with another device's schema.
+type Hash [16]byte
+
+// Lane holds the channels of one priority, in schema order.
+type Lane struct {
+	Channels []Channel
+	// Indexes maps a lane channel index to its index in Schema.Channels.
+	Indexes []int
+}
+
+// Schema is a validated channel list. It is immutable, so devices with equal lists share one.
+type Schema struct {
+	Channels []Channel
+	Lanes    [PriorityCount]Lane
+	// LaneIndexes maps an index in Channels to the channel's index in its lane.
+	LaneIndexes []int
+	Hash        Hash
+	indexByName map[string]int
+}
+
+// New validates channels and groups them into lanes.
+func New(channels []Channel) (*Schema, error) {
+	if len(channels) == 0 || len(channels) > MaxChannelCount {
+		return nil, fmt.Errorf("a device must have 1 to %d channels, not %d", MaxChannelCount, len(channels))
+	}
+	s := &Schema{Channels: slices.Clone(channels), indexByName: make(map[string]int, len(channels))}
+	for index, channel := range s.Channels {
+		if err := channel.Validate(); err != nil {
+			return nil, err
+		}
+		if _, exists := s.indexByName[channel.Name]; exists {
+			return nil, fmt.Errorf("channel %q is listed twice", channel.Name)
+		}
+		s.indexByName[channel.Name] = index
+		lane := &s.Lanes[channel.Priority]
+		s.LaneIndexes = append(s.LaneIndexes, len(lane.Channels))
+		lane.Channels = append(lane.Channels, channel)
+		lane.Indexes = append(lane.Indexes, index)
+	}
+	digest := sha256.Sum256(s.Append(nil))
+	s.Hash = Hash(digest[:len(s.Hash)])
+	return s, nil
+}
+
+// FindChannel returns the index in Channels of the channel called name.
+func (s *Schema) FindChannel(name string) (int, bool) {
+	index, found := s.indexByName[name]
+	return index, found
+}
+
+// Append appends the schema's canonical encoding to dst.
+func (s *Schema) Append(dst []byte) []byte {
+	dst = binary.AppendUvarint(append(dst, formatVersion), uint64(len(s.Channels)))
+	for _, channel := range s.Channels {
+		dst = wire.AppendString(wire.AppendString(dst, channel.Name), channel.Unit)
+		dst = wire.AppendFloat64(wire.AppendFloat64(dst, channel.Bound), channel.MaxBound)
+		dst = binary.AppendVarint(append(dst, byte(channel.Priority), byte(channel.Kind)), int64(channel.Interval))
+	}
+	return dst
+}
+
+// Parse decodes and validates what Append wrote.
+func Parse(data []byte) (*Schema, error) {
+	reader := wire.NewReader(data)
+	reader.ExpectVersion("schema", formatVersion)
+	channels := make([]Channel, reader.ReadUvarintMax(MaxChannelCount))
+	for index := range channels {
+		channels[index] = Channel{
+			Name: reader.ReadString(), Unit: reader.ReadString(),
+			Bound: reader.ReadFloat64(), MaxBound: reader.ReadFloat64(),
+			Priority: Priority(reader.ReadUint8()), Kind: Kind(reader.ReadUint8()),
+			Interval: time.Duration(reader.ReadVarint()),
+		}
+	}
+	if err := reader.Finish(); err != nil {
+		return nil, fmt.Errorf("parse schema: %w", err)
+	}
+	return New(channels)
+}
+
+// ReadHash reads a schema hash.
+func ReadHash(reader *wire.Reader) (hash Hash) {
+	copy(hash[:], reader.ReadRaw(len(hash)))
+	return hash
+}

@@ -1,0 +1,29 @@
+// Package store gives one site its own key range in a node's Pebble database.
+package store
+
+import (
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// Store is the range of keys in DB that start with Prefix. No site's Prefix is a prefix of
+// another's, and each has a byte below 0xff.
+type Store struct {
+	DB     *pebble.DB
+	Prefix []byte
+}
+
+// NewKey returns a new slice that holds Prefix and then suffix.
+func (s Store) NewKey(suffix ...byte) []byte { return slices.Concat(s.Prefix, suffix) }
+
+// GetPrefixEnd returns the smallest key above every key that starts with prefix, or nil if
+// prefix consists of 0xff bytes.
+func GetPrefixEnd(prefix []byte) []byte {
+	for index, value := range slices.Backward(prefix) {
+		if value != 0xff {
+			return append(slices.Clone(prefix[:index]), value+1)
+		}
+	}
+	return nil
+}
