@@ -1,0 +1,77 @@
+package lan
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"reflect"
+	"strings"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	"twinsync.example/twinsync/internal/schema"
+)
+
+func listMessages() []Message {
+	return []Message{
+		&Hello{Incarnation: 1 << 63, ChannelCounts: [3]uint32{12, 0, 300}, TopLevels: [3]uint8{2, 0, 7}},
+		&Frame{Class: ClassBackfill, Segment: 70000, Sequence: 1 << 40, Level: 3, RowCount: 5, Resent: true, Payload: bytes.Repeat([]byte{7}, 5000)},
+		&Close{Segment: 9},
+		&Status{BackfillPending: 1, SpoolLost: 2, TimestampsRefused: 3},
+		&Heartbeat{
+			ClusterTimeLowerMs: 1_800_000_000_000, UncertaintyMs: 620, LinkUp: true, BackfillCredit: 4000,
+			Allocations: [3]Allocation{2: {Level: 4, Shed: true, Reason: schema.ReasonOverload, Decision: 65535, FrameInterval: 4 * time.Second}},
+			Saved:       []Saved{{Segment: 1, NextSequence: 300}},
+		},
+		&Reject{Segment: 4},
+		&Directive{Payload: []byte{1, 2}},
+		&Refuse{Reason: "name is in use"},
+	}
+}
+
+func TestReaderReturnsEveryMessage(t *testing.T) {
+	var stream []byte
+	for _, message := range listMessages() {
+		stream = Append(stream, message)
+	}
+	reader := NewReader(iotest.OneByteReader(bytes.NewReader(stream)))
+	for _, expected := range listMessages() {
+		if actual, err := reader.Read(); err != nil || !reflect.DeepEqual(actual, expected) {
+			t.Fatalf("Read() = %+v, %v; expected %+v", actual, err, expected)
+		}
+	}
+	if _, err := reader.Read(); !errors.Is(err, io.EOF) {
+		t.Fatalf("Read() at the end = %v, expected io.EOF", err)
+	}
+}
+
+func TestReaderNamesTheCauseOfBadInput(t *testing.T) {
+	for cause, stream := range map[string][]byte{
+		"exceeds the limit": {255, 255, 255, 255},
+		"unexpected EOF":    {9, 0, 0, 0, kindClose},
+		"kind 99":           {1, 0, 0, 0, 99},
+		"version 2":         {2, 0, 0, 0, kindHello, 2},
+		"trailing":          {3, 0, 0, 0, kindClose, 1, 1},
+	} {
+		if _, err := NewReader(bytes.NewReader(stream)).Read(); err == nil || !strings.Contains(err.Error(), cause) {
+			t.Errorf("Read(%v) = %v, expected an error containing %q", stream, err, cause)
+		}
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	for _, message := range listMessages() {
+		f.Add(Append(nil, message))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		message, _, err := new(Decoder).Decode(data)
+		if err != nil {
+			return
+		}
+		again, _, err := new(Decoder).Decode(Append(nil, message))
+		if err != nil || !reflect.DeepEqual(message, again) {
+			t.Fatalf("%+v was decoded again as %+v, %v", message, again, err)
+		}
+	})
+}
