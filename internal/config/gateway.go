@@ -1,0 +1,46 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Gateway configures one of a site's gateways.
+type Gateway struct {
+	Credential string `yaml:"credential"`
+	// Listen is the address at which devices connect.
+	Listen string `yaml:"listen"`
+	// Replicas holds the shore nodes, at their addresses as seen from the site.
+	Replicas []Endpoint `yaml:"replicas"`
+	// LinkKbps is the most that the site's gateways together may send, IP headers included.
+	LinkKbps int `yaml:"link_kbps"`
+	// Peer is the site's other gateway, at its Listen address.
+	Peer      string    `yaml:"peer,omitempty"`
+	LagLimits LagLimits `yaml:"lag_limits,omitempty"`
+	// Revoked holds the serial numbers of revoked credentials.
+	Revoked []string `yaml:"revoked,omitempty"`
+}
+
+// Endpoint is a named node's address.
+type Endpoint struct {
+	Name    string `yaml:"name"`
+	Address string `yaml:"address"`
+}
+
+// Complete implements File.
+func (c *Gateway) Complete(directory string) error {
+	problems := []error{ResolvePath("credential", &c.Credential, directory), ValidateAddress("listen", c.Listen), c.LagLimits.validate()}
+	if c.LinkKbps <= 0 {
+		problems = append(problems, fmt.Errorf("link_kbps is %d; expected the link's rate in kilobits per second", c.LinkKbps))
+	}
+	if len(c.Replicas) == 0 {
+		problems = append(problems, errors.New("replicas is required"))
+	}
+	for _, replica := range c.Replicas {
+		problems = append(problems, ValidateAddress(fmt.Sprintf("address of replica %q", replica.Name), replica.Address))
+	}
+	if c.Peer != "" {
+		problems = append(problems, ValidateAddress("peer", c.Peer))
+	}
+	return errors.Join(problems...)
+}

@@ -1,0 +1,108 @@
+package config
+
+import (
+	"cmp"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// DefaultRetention is how long a twin keeps history by default.
+const DefaultRetention = 30 * 24 * time.Hour
+
+// Twin configures one shore node.
+type Twin struct {
+	Credential    string `yaml:"credential"`
+	DataDirectory string `yaml:"data_dir"`
+	// Listen holds the local addresses. An empty one is the node's address in Topology.
+	Listen   Listen   `yaml:"listen,omitempty"`
+	Topology Topology `yaml:"topology"`
+	Tokens   []Token  `yaml:"tokens"`
+	// Revoked holds the serial numbers of revoked credentials.
+	Revoked []string `yaml:"revoked,omitempty"`
+	// APICertificate is a PEM file with a certificate chain and key that replace Credential's on the API.
+	APICertificate string        `yaml:"api_certificate,omitempty"`
+	Retention      time.Duration `yaml:"retention,omitempty"`
+	LagLimits      LagLimits     `yaml:"lag_limits,omitempty"`
+	// DemoURL is the demo's control endpoint. It enables the dashboard's demo controls.
+	DemoURL string `yaml:"demo_url,omitempty"`
+}
+
+// Listen holds the addresses that a shore node binds.
+type Listen struct {
+	Peer string `yaml:"peer,omitempty"`
+	Link string `yaml:"link,omitempty"`
+	API  string `yaml:"api,omitempty"`
+}
+
+// Role is what an API token permits. Each role includes those before it.
+type Role string
+
+// The roles of API tokens.
+const (
+	RoleRead    Role = "read"
+	RoleControl Role = "control"
+	RoleAdmin   Role = "admin"
+)
+
+var roles = []Role{RoleRead, RoleControl, RoleAdmin}
+
+// Includes reports whether r permits everything that required permits.
+func (r Role) Includes(required Role) bool {
+	return slices.Contains(roles, required) && slices.Index(roles, r) >= slices.Index(roles, required)
+}
+
+// Token describes an API token without its secret.
+type Token struct {
+	Name string `yaml:"name"`
+	// SHA256 is HashSecret of the secret.
+	SHA256 string `yaml:"sha256"`
+	Role   Role   `yaml:"role"`
+	// Sites limits the token to these sites; empty means all.
+	Sites []string `yaml:"sites,omitempty,flow"`
+}
+
+// NewToken returns a token and its random secret.
+func NewToken(name string, role Role, sites []string) (Token, string) {
+	secret := rand.Text()
+	return Token{Name: name, SHA256: HashSecret(secret), Role: role, Sites: sites}, secret
+}
+
+// HashSecret returns the hexadecimal SHA-256 of a token's secret.
+func HashSecret(secret string) string {
+	digest := sha256.Sum256([]byte(secret))
+	return hex.EncodeToString(digest[:])
+}
+
+// Validate checks the role and the form of the hash.
+func (t *Token) Validate() error {
+	if !slices.Contains(roles, t.Role) {
+		return fmt.Errorf("token %q: role %q is not read, control or admin", t.Name, t.Role)
+	}
+	if digest, err := hex.DecodeString(t.SHA256); err != nil || len(digest) != sha256.Size {
+		return fmt.Errorf("token %q: sha256 must be 64 hexadecimal digits", t.Name)
+	}
+	return nil
+}
+
+// Complete implements File.
+func (c *Twin) Complete(directory string) error {
+	problems := []error{
+		ResolvePath("credential", &c.Credential, directory), ResolvePath("data_dir", &c.DataDirectory, directory),
+		c.Topology.Validate(), c.LagLimits.validate(),
+	}
+	if c.APICertificate != "" {
+		problems = append(problems, ResolvePath("api_certificate", &c.APICertificate, directory))
+	}
+	if c.Retention = cmp.Or(c.Retention, DefaultRetention); c.Retention < 0 {
+		problems = append(problems, fmt.Errorf("retention %v is negative", c.Retention))
+	}
+	for _, token := range c.Tokens {
+		problems = append(problems, token.Validate())
+	}
+	return errors.Join(problems...)
+}
