@@ -1,0 +1,138 @@
+// Package workload supplies the readings and the scenario of a run, from a simulated wind farm
+// or from a trace directory.
+package workload
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"twinsync.example/twinsync/internal/schema"
+)
+
+const (
+	// DefaultDeviceCount is the size of the simulated farm.
+	DefaultDeviceCount = 600
+	maxDeviceCount     = 100_000
+)
+
+// Options selects a workload. Equal options give equal readings in every process.
+type Options struct {
+	// Name is one of ListNames; empty means "normal". It excludes TraceDirectory.
+	Name           string
+	TraceDirectory string
+	// CacheDirectory lets the processes of a run share one binary copy of the trace. If it is
+	// empty, each Open parses the trace into a temporary file.
+	CacheDirectory string
+	// DeviceCount of 0 means DefaultDeviceCount, or the trace's own devices.
+	DeviceCount int
+	Seed        uint64
+	// BoundScale multiplies every bound and max_bound; 0 means 1. It does not change the readings.
+	BoundScale float64
+	// Duration replaces the scenario's duration unless it is 0. A shorter one compresses the
+	// storm and the events of a built-in workload.
+	Duration time.Duration
+	// Endless keeps sources running after Duration. The storm recurs; events do not.
+	Endless bool
+}
+
+// Device describes one device of a workload. Devices may share one Channels slice.
+type Device struct {
+	Name     string
+	Channels []schema.Channel
+}
+
+// Source yields one device's readings in time order. It is not safe for concurrent use, and
+// holds nothing that needs closing.
+type Source interface {
+	// Next resets row to one row, whose time is in milliseconds from the start of the run.
+	// It returns io.EOF at the end.
+	Next(row *schema.Block) error
+	// SkipTo discards the rows before timeMs. The later rows are the same as without the call.
+	SkipTo(timeMs int64) error
+}
+
+// Workload is an opened workload. Its methods are safe for concurrent use.
+type Workload struct {
+	Devices []Device
+	// Scenario is valid, and its DurationS is the length of the run.
+	Scenario Scenario
+	// StormPeak is the time at which the first front covers the farm, or 0 without a storm.
+	StormPeak time.Duration
+
+	// endMs is the exclusive limit of row times. Exactly one of farm and trace is set.
+	endMs int64
+	farm  *farm
+	trace *trace
+}
+
+// Open prepares the workload that options selects.
+func Open(options Options) (*Workload, error) {
+	options.BoundScale = cmp.Or(options.BoundScale, 1)
+	err := cmp.Or(
+		checkRange("the device count", options.DeviceCount, 0, maxDeviceCount),
+		checkRange("the bound scale", options.BoundScale, 1e-6, 1e6),
+		checkRange("the duration in seconds", options.Duration.Seconds(), 0, maxSeconds))
+	if err != nil {
+		return nil, err
+	}
+	open := openBuiltIn
+	if options.TraceDirectory != "" {
+		if options.Name != "" {
+			return nil, errors.New("give a workload name or a trace directory, not both")
+		}
+		open = openTrace
+	}
+	w, err := open(options)
+	if err != nil {
+		return nil, err
+	}
+	if options.Duration > 0 {
+		w.Scenario.DurationS = Seconds(options.Duration.Seconds())
+	}
+	w.endMs = w.Scenario.DurationS.Duration().Milliseconds()
+	if options.Endless {
+		w.endMs = math.MaxInt64
+	}
+	return w, nil
+}
+
+// OpenSource returns a new source for Devices[deviceIndex], positioned at the start.
+func (w *Workload) OpenSource(deviceIndex int) (Source, error) {
+	if err := checkRange("the device index", deviceIndex, 0, len(w.Devices)-1); err != nil {
+		return nil, err
+	}
+	if w.trace != nil {
+		return w.trace.newSource(deviceIndex, w.Devices, w.endMs), nil
+	}
+	return w.farm.newSource(deviceIndex, w.endMs), nil
+}
+
+// TriggerStorm adds a front that reaches the farm at time start. Sources agree only if every
+// process, restarted ones included, makes the call before its sources reach start.
+func (w *Workload) TriggerStorm(start time.Duration) error {
+	if w.farm == nil {
+		return errors.New("a storm cannot be added to a trace")
+	}
+	w.farm.weather.addFront(start.Seconds())
+	return nil
+}
+
+// Close releases the trace's binary copy. Its sources fail afterwards.
+func (w *Workload) Close() error {
+	if w.trace == nil {
+		return nil
+	}
+	return w.trace.file.Close()
+}
+
+func scaleBounds(channels []schema.Channel, scale float64) []schema.Channel {
+	channels = slices.Clone(channels)
+	for index := range channels {
+		channels[index].Bound *= scale
+		channels[index].MaxBound *= scale
+	}
+	return channels
+}
