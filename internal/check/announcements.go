@@ -1,0 +1,71 @@
+package check
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// Announcement is one lane's entry in the durable announcement log.
+type Announcement struct {
+	Device   int
+	Priority schema.Priority
+	// Level applies to values whose as-of time is at least EffectiveMs.
+	Level       uint8
+	EffectiveMs int64
+}
+
+// levelUse identifies the values of one lane at one as-of time.
+type levelUse struct {
+	lane   laneID
+	asOfMs int64
+}
+
+type announcementLog struct {
+	entries map[laneID][]Announcement
+	// uses holds the highest level that a point read has seen and that is not yet verified.
+	uses map[levelUse]uint8
+}
+
+// LogAnnouncement adds an entry of the durable log. Add all entries, in log order, before Report.
+func (c *Checker) LogAnnouncement(announcement Announcement) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	lane := getLaneID(announcement.Device, announcement.Priority)
+	c.log.entries[lane] = append(c.log.entries[lane], announcement)
+}
+
+// requireAnnouncement notes that the log must cover the sample's bound, which is at most MaxBound.
+func (c *Checker) requireAnnouncement(stream Stream, sample *Sample) {
+	channel := c.getChannel(stream)
+	level := uint8(0)
+	for channel.BoundAt(level) < sample.Bound {
+		level++
+	}
+	use := levelUse{getLaneID(stream.Device, channel.Priority), sample.AsOfMs}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.log.uses[use] = max(c.log.uses[use], level)
+}
+
+// verifyAnnouncements checks every noted use of a widened bound against the log (P5).
+func (c *Checker) verifyAnnouncements() {
+	uses := slices.SortedFunc(maps.Keys(c.log.uses), func(a, b levelUse) int {
+		return cmp.Or(cmp.Compare(a.asOfMs, b.asOfMs), cmp.Compare(a.lane, b.lane))
+	})
+	for _, use := range uses {
+		announced := uint8(0)
+		for _, entry := range c.log.entries[use.lane] {
+			if entry.EffectiveMs <= use.asOfMs {
+				announced = entry.Level
+			}
+		}
+		if level := c.log.uses[use]; level > announced {
+			c.reportViolation(&c.violations.UnannouncedWidenings, "P5: the %v lane of %s had bound level %d as of %d, but the log announces level %d",
+				schema.Priority(use.lane%schema.PriorityCount), c.devices[use.lane/schema.PriorityCount].Name, level, use.asOfMs, announced)
+		}
+	}
+	clear(c.log.uses)
+}

@@ -1,0 +1,167 @@
+// Package check compares what clients received with what devices wrote, against promises P1 to
+// P5. It has no clock and no I/O, and shares no code with the codec or the twin. All times are
+// Unix milliseconds on the clients' clock.
+package check
+
+import (
+	"fmt"
+	"math"
+	"sync"
+
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// Stream identifies a channel by the index of its device and its index in Truth.Channels.
+type Stream struct{ Device, Channel int }
+
+// Sample is one value as a client received it.
+type Sample struct {
+	AsOfMs  int64
+	Value   schema.Value
+	Bound   float64
+	Quality schema.Quality
+}
+
+// Options configure a Checker.
+type Options struct {
+	// LagLimits defaults to schema.DefaultLagLimits.
+	LagLimits schema.LagLimits
+	// Subscribers sample their lag from StartMs until EndMs.
+	StartMs, EndMs int64
+}
+
+// Checker collects the findings of all clients. It is safe for concurrent use.
+type Checker struct {
+	options Options
+	devices []*Truth
+	// firstStreams maps a device index to the flat index of its first stream.
+	firstStreams []int
+	streamCount  int
+	// lanes lists the channel indexes of each lane, by laneID.
+	lanes [][]int
+
+	mutex      sync.Mutex
+	violations Violations
+	examples   []string
+	clients    []*Client
+	lag        *lagRecorder
+	log        announcementLog
+	history    HistoryCounts
+}
+
+// New returns a checker for devices. A Stream's Device is an index into devices.
+func New(devices []*Truth, options Options) *Checker {
+	if options.LagLimits == (schema.LagLimits{}) {
+		options.LagLimits = schema.DefaultLagLimits()
+	}
+	c := &Checker{options: options, devices: devices, lanes: make([][]int, len(devices)*schema.PriorityCount)}
+	for deviceIndex, device := range devices {
+		c.firstStreams = append(c.firstStreams, c.streamCount)
+		c.streamCount += len(device.Channels)
+		for channelIndex, channel := range device.Channels {
+			lane := getLaneID(deviceIndex, channel.Priority)
+			c.lanes[lane] = append(c.lanes[lane], channelIndex)
+		}
+	}
+	c.lag = newLagRecorder(len(devices))
+	c.log = announcementLog{entries: map[laneID][]Announcement{}, uses: map[levelUse]uint8{}}
+	return c
+}
+
+// laneID numbers the lanes of all devices.
+type laneID int
+
+func getLaneID(device int, priority schema.Priority) laneID {
+	return laneID(device*schema.PriorityCount + int(priority))
+}
+
+// maxExamplesPerKind keeps the report of a badly broken run readable.
+const maxExamplesPerKind = 5
+
+// reportViolation increments counter, a field of c.violations, and keeps the first descriptions.
+func (c *Checker) reportViolation(counter *int64, format string, arguments ...any) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if *counter++; *counter <= maxExamplesPerKind {
+		c.examples = append(c.examples, fmt.Sprintf(format, arguments...))
+	}
+}
+
+func (c *Checker) getChannel(stream Stream) *schema.Channel {
+	return &c.devices[stream.Device].Channels[stream.Channel]
+}
+
+func (c *Checker) formatStream(stream Stream) string {
+	return c.devices[stream.Device].Name + "/" + c.getChannel(stream).Name
+}
+
+// isWithinBound reports whether sample is a correct statement about written, with no tolerance.
+func isWithinBound(channel *schema.Channel, sample *Sample, written *reading) bool {
+	switch {
+	case sample.Quality != written.quality:
+		return false
+	case sample.Quality != schema.Good:
+		return true
+	case channel.Kind != schema.Float:
+		return sample.Value == written.value
+	default:
+		return math.Abs(sample.Value.Float()-written.value.Float()) <= sample.Bound
+	}
+}
+
+func formatValue(channel *schema.Channel, quality schema.Quality, value schema.Value) string {
+	switch {
+	case quality != schema.Good:
+		return quality.String()
+	case channel.Kind == schema.Float:
+		return fmt.Sprint(value.Float())
+	case channel.Kind == schema.Int:
+		return fmt.Sprint(int64(value))
+	default:
+		return fmt.Sprint(uint64(value))
+	}
+}
+
+// matchReading returns the reading of rows, or else fallback, that sample describes. If there is
+// none it reports a P1 violation for observer and returns false. rows have the time of sample.
+func (c *Checker) matchReading(observer string, stream Stream, sample *Sample, rows []row, fallback *reading) (reading, bool) {
+	channel := c.getChannel(stream)
+	var written reading
+	for index := range rows {
+		if rows[index].qualities[stream.Channel] == schema.Absent {
+			continue
+		}
+		if written = rows[index].getReading(stream.Channel); isWithinBound(channel, sample, &written) {
+			return written, true
+		}
+	}
+	if fallback.quality != schema.Absent && fallback.timeMs == sample.AsOfMs {
+		if written = *fallback; isWithinBound(channel, sample, &written) {
+			return written, true
+		}
+	}
+	c.reportViolation(&c.violations.BoundViolations, "P1: %s received %s = %s ± %v as of %d, but the reading was %s",
+		observer, c.formatStream(stream), formatValue(channel, sample.Quality, sample.Value), sample.Bound, sample.AsOfMs,
+		formatValue(channel, written.quality, written.value))
+	return written, false
+}
+
+// ReleaseTruth frees the readings that are more than marginMs older than the oldest value that a
+// subscriber still waits to replace. The goroutine that records the truth calls it; afterwards
+// CheckHistory needs a Truth that was recorded again.
+func (c *Checker) ReleaseTruth(marginMs int64) {
+	c.mutex.Lock()
+	clients := c.clients
+	c.mutex.Unlock()
+	for deviceIndex, device := range c.devices {
+		oldestMs, hasSubscriber := int64(math.MaxInt64), false
+		for _, client := range clients {
+			if client.isSubscriber {
+				oldestMs, hasSubscriber = min(oldestMs, client.oldestAsOfMs[deviceIndex].Load()), true
+			}
+		}
+		if hasSubscriber && oldestMs != never {
+			device.release(oldestMs - marginMs)
+		}
+	}
+}

@@ -1,0 +1,266 @@
+package check
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/schema"
+)
+
+const (
+	startMs      = 1_800_000_000_000
+	rowCount     = 100
+	faultRow     = 7
+	counterStart = 1<<53 + 1
+)
+
+var (
+	speed       = Stream{0, 0}
+	counter     = Stream{0, 1}
+	temperature = Stream{0, 2}
+
+	testChannels = []schema.Channel{
+		{Name: "speed", Bound: 0.5, MaxBound: 2, Priority: schema.High},
+		{Name: "counter", Kind: schema.Uint, Priority: schema.Normal},
+		{Name: "temperature", Bound: 1, MaxBound: 16, Priority: schema.Low, Interval: time.Minute},
+	}
+)
+
+func getTimeMs(rowIndex int) int64 { return startMs + int64(rowIndex)*100 }
+
+// newTruth writes speed = row index with one sensor fault, a counter above 2^53, and a single
+// temperature in the first row.
+func newTruth(name string, clockErrorMs int64) *Truth {
+	truth := NewTruth(name, testChannels)
+	block := schema.Block{Width: len(testChannels)}
+	for index := range rowCount {
+		qualities, values := block.AppendRow(getTimeMs(index))
+		qualities[0], values[0] = schema.Good, schema.FloatValue(float64(index))
+		qualities[1], values[1] = schema.Good, schema.Value(counterStart+uint64(index))
+		switch index {
+		case 0:
+			qualities[2], values[2] = schema.Good, schema.FloatValue(60)
+		case faultRow:
+			qualities[0], values[0] = schema.SensorFault, 0
+		}
+	}
+	truth.Record(&block, clockErrorMs)
+	return truth
+}
+
+func newChecker(devices ...*Truth) *Checker {
+	return New(devices, Options{StartMs: startMs, EndMs: getTimeMs(rowCount)})
+}
+
+func newSample(rowIndex int, value, bound float64) Sample {
+	return Sample{getTimeMs(rowIndex), schema.FloatValue(value), bound, schema.Good}
+}
+
+func newSpeedHistory() []Sample {
+	var samples []Sample
+	for index := range rowCount {
+		samples = append(samples, newSample(index, float64(index), 0.5))
+	}
+	samples[faultRow].Quality = schema.SensorFault
+	return samples
+}
+
+func expectViolations(t *testing.T, checker *Checker, expected Violations) {
+	t.Helper()
+	report := checker.Report()
+	if report.Violations != expected {
+		t.Errorf("violations = %+v, expected %+v; examples: %q", report.Violations, expected, report.Examples)
+	}
+	if (report.Err() == nil) != (expected == Violations{}) {
+		t.Errorf("Err() = %v with violations %+v", report.Err(), report.Violations)
+	}
+}
+
+func TestP1ValueIsWithinBound(t *testing.T) {
+	for name, test := range map[string]struct {
+		stream  Stream
+		sample  Sample
+		isWrong bool
+	}{
+		"at the bound":            {speed, newSample(3, 3.5, 0.5), false},
+		"one ulp past the bound":  {speed, newSample(3, math.Nextafter(3.5, 4), 0.5), true},
+		"NaN value":               {speed, newSample(3, math.NaN(), 0.5), true},
+		"time never written":      {speed, Sample{getTimeMs(3) + 1, schema.FloatValue(3), 0.5, schema.Good}, true},
+		"channel not sampled":     {temperature, newSample(3, 60, 1), true},
+		"number for sensor fault": {speed, newSample(faultRow, 0, 0.5), true},
+		"sensor fault":            {speed, Sample{AsOfMs: getTimeMs(faultRow), Quality: schema.SensorFault}, false},
+		"invented sensor fault":   {speed, Sample{AsOfMs: getTimeMs(3), Quality: schema.SensorFault}, true},
+		"exact counter":           {counter, Sample{startMs, counterStart, 0, schema.Good}, false},
+		"counter rounded":         {counter, Sample{startMs, counterStart - 1, 0, schema.Good}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			checker := newChecker(newTruth("a", 0))
+			checker.AddReader("reader").ObserveValue(test.stream, test.sample)
+			var expected Violations
+			if test.isWrong {
+				expected.BoundViolations = 1
+			}
+			expectViolations(t, checker, expected)
+		})
+	}
+}
+
+func TestP1AcceptsLateRowOfSlowChannel(t *testing.T) {
+	truth := newTruth("a", 0)
+	checker := newChecker(truth)
+	reader := checker.AddReader("reader")
+	reader.ObserveValue(speed, newSample(3, 3, 0.5))
+	block := schema.Block{Width: len(testChannels)}
+	qualities, values := block.AppendRow(getTimeMs(3))
+	qualities[2], values[2] = schema.Good, schema.FloatValue(70)
+	truth.Record(&block, 0)
+	reader.ObserveValue(temperature, newSample(3, 70, 1))
+	expectViolations(t, checker, Violations{})
+}
+
+func TestP2AgeAndStaleFlag(t *testing.T) {
+	for name, test := range map[string]struct {
+		stream                         Stream
+		clockErrorMs, trueAgeMs, ageMs int64
+		isStale                        bool
+		expected                       Violations
+	}{
+		"fresh":                    {speed, 0, 400, 400, false, Violations{}},
+		"age too low":              {speed, 0, 400, 399, false, Violations{UnderestimatedAges: 1}},
+		"flagged":                  {speed, 0, 2001, 2001, true, Violations{}},
+		"not flagged":              {speed, 0, 2001, 2001, false, Violations{UnflaggedStale: 1}},
+		"slow channel":             {temperature, 0, 61_000, 61_000, false, Violations{}},
+		"timestamp ahead by 5 sec": {speed, 5000, 5400, 400, false, Violations{UnderestimatedAges: 1, UnflaggedStale: 1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			checker := newChecker(newTruth("a", test.clockErrorMs))
+			reader := checker.AddReader("reader")
+			reader.ObserveValue(speed, newSample(0, 0, 0.5))
+			reader.ObserveValue(temperature, newSample(0, 60, 1))
+			reader.CheckAge(test.stream, test.ageMs, test.isStale, startMs-test.clockErrorMs+test.trueAgeMs)
+			expectViolations(t, checker, test.expected)
+		})
+	}
+}
+
+func TestP2StreamWithoutValueIsStale(t *testing.T) {
+	checker := newChecker(newTruth("a", 0))
+	checker.AddReader("reader").CheckAge(speed, 0, false, startMs)
+	expectViolations(t, checker, Violations{UnflaggedStale: 1})
+}
+
+func TestP3HistoryIsComplete(t *testing.T) {
+	dropLast := func(samples []Sample) []Sample { return samples[:rowCount-1] }
+	lastMs := getTimeMs(rowCount - 1)
+	for name, test := range map[string]struct {
+		isSaved, isOptional bool
+		modify              func([]Sample) []Sample
+		expected            Violations
+	}{
+		"complete":            {true, false, func(s []Sample) []Sample { return s }, Violations{}},
+		"unsaved and missing": {false, false, dropLast, Violations{ReadingsMissing: 1}},
+		"saved and missing":   {true, false, dropLast, Violations{ReadingsMissing: 1, SavedReadingsLost: 1}},
+		"destroyed unsaved":   {false, true, dropLast, Violations{}},
+		"destroyed but saved": {true, true, dropLast, Violations{ReadingsMissing: 1, SavedReadingsLost: 1}},
+		"widened":             {false, false, func(s []Sample) []Sample { s[1].Bound = 1; return s }, Violations{ReadingsWidened: 1}},
+		"wrong":               {false, false, func(s []Sample) []Sample { s[1].Value = 0; return s }, Violations{BoundViolations: 1}},
+		"duplicated":          {false, false, func(s []Sample) []Sample { return append(s, s[rowCount-1]) }, Violations{BoundViolations: 1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			truth := newTruth("a", 0)
+			if test.isSaved {
+				truth.MarkSaved(schema.High, startMs, lastMs)
+			}
+			if test.isOptional {
+				truth.MarkOptional(lastMs, lastMs)
+			}
+			checker := newChecker(truth)
+			checker.CheckHistory(speed, truth, test.modify(newSpeedHistory()))
+			expectViolations(t, checker, test.expected)
+		})
+	}
+}
+
+func TestP4AsOfNeverDecreasesPerClient(t *testing.T) {
+	checker := newChecker(newTruth("a", 0))
+	first, second := checker.AddReader("first"), checker.AddReader("second")
+	first.ObserveValue(speed, newSample(5, 5, 0.5))
+	first.ObserveValue(speed, newSample(5, 5, 0.5))
+	second.ObserveValue(speed, newSample(4, 4, 0.5))
+	expectViolations(t, checker, Violations{})
+	first.ObserveValue(speed, newSample(4, 4, 0.5))
+	second.ObserveValue(speed, Sample{})
+	expectViolations(t, checker, Violations{AsOfRegressions: 2})
+}
+
+func TestP5SubscriptionAnnouncesBeforeValue(t *testing.T) {
+	checker := newChecker(newTruth("a", 0))
+	subscriber := checker.AddSubscriber("subscriber")
+	subscriber.ObserveAnnouncement(0, schema.High, 1)
+	subscriber.ObserveUpdate(speed, newSample(1, 2, 1))
+	expectViolations(t, checker, Violations{})
+	subscriber.ObserveUpdate(speed, newSample(2, 2, 2))
+	subscriber.ObserveAnnouncement(0, schema.High, schema.MaxLevel)
+	subscriber.ObserveUpdate(speed, newSample(3, 3, 4))
+	subscriber.ObserveUpdate(counter, Sample{startMs, counterStart, 1, schema.Good})
+	expectViolations(t, checker, Violations{UnannouncedWidenings: 1, MaxBoundViolations: 2})
+}
+
+func TestP5LogCoversPointReads(t *testing.T) {
+	checker := newChecker(newTruth("a", 0))
+	checker.LogAnnouncement(Announcement{0, schema.High, 1, getTimeMs(2)})
+	checker.LogAnnouncement(Announcement{0, schema.High, 0, getTimeMs(4)})
+	reader := checker.AddReader("reader")
+	for index := 1; index <= 4; index++ {
+		reader.ObserveValue(speed, newSample(index, float64(index), 1))
+	}
+	expectViolations(t, checker, Violations{UnannouncedWidenings: 2})
+}
+
+func TestLagCountsStallAndFindsWorstDevice(t *testing.T) {
+	checker := newChecker(newTruth("steady", 0), newTruth("stalled", 0))
+	subscriber := checker.AddSubscriber("subscriber")
+	subscriber.ObserveAnnouncement(0, schema.High, 1)
+	for index := 10; index < rowCount; index++ {
+		subscriber.SampleLag(getTimeMs(index) + 300)
+		subscriber.ObserveUpdate(Stream{0, 0}, newSample(index, float64(index), 1))
+		if index <= 40 {
+			subscriber.ObserveUpdate(Stream{1, 0}, newSample(index, float64(index), 0.5))
+		}
+	}
+	subscriber.SampleLag(math.MaxInt64)
+	report := checker.Report()
+	high := report.Priorities.High
+	// One of two devices is stale for the last 4 of 10 s; the other is widened from 1.3 s on.
+	if math.Abs(high.FreshFraction-0.8) > 0.01 || math.Abs(high.NominalFraction-0.565) > 0.01 || math.Abs(high.FreshNominalFraction-0.365) > 0.01 {
+		t.Errorf("high = %+v, expected fractions 0.8 fresh, 0.565 nominal and 0.365 both", high)
+	}
+	if high.LagMsMax < 5900 || high.LagMsMax > 6000 || high.LagMsP50 > 400 || report.WorstDevice.Name != "stalled" {
+		t.Errorf("high = %+v, worst device = %+v; expected a 6 s stall of device stalled", high, report.WorstDevice)
+	}
+}
+
+func TestReleaseTruthKeepsHeldValues(t *testing.T) {
+	truth := newTruth("a", 0)
+	checker := newChecker(truth)
+	subscriber := checker.AddSubscriber("subscriber")
+	subscriber.ObserveUpdate(speed, newSample(50, 50, 0.5))
+	subscriber.ObserveUpdate(counter, Sample{getTimeMs(40), counterStart + 40, 0, schema.Good})
+	subscriber.ObserveUpdate(temperature, newSample(0, 60, 1))
+	subscriber.SampleLag(getTimeMs(60))
+	checker.ReleaseTruth(-1000)
+	if count := len(truth.window.Load().rows); count != rowCount-10 {
+		t.Errorf("%d rows remain, expected %d", count, rowCount-10)
+	}
+	checker.AddReader("reader").ObserveValue(temperature, newSample(0, 60, 1))
+	expectViolations(t, checker, Violations{})
+}
+
+func BenchmarkObserveUpdate(b *testing.B) {
+	subscriber := newChecker(newTruth("a", 0)).AddSubscriber("subscriber")
+	sample := newSample(3, 3, 0.5)
+	for b.Loop() {
+		subscriber.ObserveUpdate(speed, sample)
+	}
+}

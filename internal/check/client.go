@@ -1,0 +1,154 @@
+package check
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// heldValue is what a client remembers about its newest value of a stream.
+type heldValue struct {
+	asOfMs int64
+	// sampledAtMs is when that reading was taken, by the clients' clock.
+	sampledAtMs int64
+	isWidened   bool
+}
+
+// Client checks the values that one sequential reader receives. It is not safe for concurrent use.
+type Client struct {
+	checker      *Checker
+	name         string
+	isSubscriber bool
+	held         []heldValue
+	// levels holds the bound level that this client was last told, by laneID.
+	levels []uint8
+	// oldestAsOfMs holds, per device, the oldest of its lanes' newest as-of times at the last lag sample.
+	oldestAsOfMs []atomic.Int64
+	sampleIndex  int
+	valueCount   int64
+
+	// Consecutive values usually come from one row, so the last lookup is cached.
+	cachedDevice int
+	cachedTimeMs int64
+	cachedRows   []row
+}
+
+// AddReader returns a client that makes point reads. Its widened values are checked against the
+// durable announcement log.
+func (c *Checker) AddReader(name string) *Client { return c.addClient(name, false) }
+
+// AddSubscriber returns a client that follows every stream. Its lag is sampled.
+func (c *Checker) AddSubscriber(name string) *Client { return c.addClient(name, true) }
+
+func (c *Checker) addClient(name string, isSubscriber bool) *Client {
+	client := &Client{
+		checker: c, name: name, isSubscriber: isSubscriber,
+		held:         slices.Repeat([]heldValue{{asOfMs: never}}, c.streamCount),
+		levels:       make([]uint8, len(c.lanes)),
+		oldestAsOfMs: make([]atomic.Int64, len(c.devices)),
+	}
+	for index := range client.oldestAsOfMs {
+		client.oldestAsOfMs[index].Store(never)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.clients = append(c.clients, client)
+	return client
+}
+
+// ObserveAnnouncement records that the client's subscription announced a lane's bound level.
+func (c *Client) ObserveAnnouncement(device int, priority schema.Priority, level uint8) {
+	c.levels[getLaneID(device, priority)] = level
+}
+
+// ObserveUpdate checks a value that arrived in a subscription (P1, P4 and P5). Its bound must have
+// been announced earlier in that subscription. Call SampleLag before each batch of updates.
+func (c *Client) ObserveUpdate(stream Stream, sample Sample) {
+	if !c.observe(stream, &sample) {
+		return
+	}
+	channel := c.checker.getChannel(stream)
+	if announced := channel.BoundAt(c.levels[getLaneID(stream.Device, channel.Priority)]); sample.Bound > announced {
+		c.checker.reportViolation(&c.checker.violations.UnannouncedWidenings, "P5: %s received %s with bound %v as of %d, but the announced bound was %v",
+			c.name, c.checker.formatStream(stream), sample.Bound, sample.AsOfMs, announced)
+	}
+}
+
+// ObserveValue checks a value from a point read or a subscription's snapshot (P1, P4 and P5). Its
+// bound must be in the log that LogAnnouncement builds. An Absent quality means that the stream
+// has no value yet.
+func (c *Client) ObserveValue(stream Stream, sample Sample) {
+	if c.observe(stream, &sample) {
+		c.checker.requireAnnouncement(stream, &sample)
+	}
+}
+
+// observe checks P1 and P4, and reports whether the sample's bound needs an announcement.
+func (c *Client) observe(stream Stream, sample *Sample) bool {
+	checker := c.checker
+	held := &c.held[checker.firstStreams[stream.Device]+stream.Channel]
+	if sample.Quality == schema.Absent {
+		sample.AsOfMs = never
+	}
+	if sample.AsOfMs < held.asOfMs {
+		checker.reportViolation(&checker.violations.AsOfRegressions, "P4: %s received %s as of %d after as of %d",
+			c.name, checker.formatStream(stream), sample.AsOfMs, held.asOfMs)
+	}
+	if sample.Quality == schema.Absent {
+		held.asOfMs = never
+		return false
+	}
+	c.valueCount++
+	written, isMatched := c.matchReading(stream, sample)
+	if !isMatched {
+		written.sampledAtMs = sample.AsOfMs
+	}
+	channel := checker.getChannel(stream)
+	*held = heldValue{sample.AsOfMs, written.sampledAtMs, sample.Bound > channel.Bound}
+	return checker.checkMaxBound(c.name, stream, sample) && held.isWidened
+}
+
+func (c *Client) matchReading(stream Stream, sample *Sample) (reading, bool) {
+	window := c.checker.devices[stream.Device].window.Load()
+	// A row with the cached time can be recorded later, so a cached row without the channel is a miss.
+	if c.cachedDevice != stream.Device || c.cachedTimeMs != sample.AsOfMs || len(c.cachedRows) != 1 ||
+		c.cachedRows[0].qualities[stream.Channel] == schema.Absent {
+		c.cachedDevice, c.cachedTimeMs, c.cachedRows = stream.Device, sample.AsOfMs, window.findRows(sample.AsOfMs)
+	}
+	return c.checker.matchReading(c.name, stream, sample, c.cachedRows, &window.released[stream.Channel])
+}
+
+// checkMaxBound reports whether the sample's bound is a number from 0 to the channel's MaxBound.
+func (c *Checker) checkMaxBound(observer string, stream Stream, sample *Sample) bool {
+	maxBound := c.getChannel(stream).MaxBound
+	if sample.Bound >= 0 && sample.Bound <= maxBound {
+		return true
+	}
+	c.reportViolation(&c.violations.MaxBoundViolations, "P5: %s received %s with bound %v, but max_bound is %v",
+		observer, c.formatStream(stream), sample.Bound, maxBound)
+	return false
+}
+
+// CheckAge checks the age and the stale flag that the client was given for its newest value of
+// stream (P2). askedAtMs is a time before they were computed, such as the start of the request.
+func (c *Client) CheckAge(stream Stream, ageMs int64, isStale bool, askedAtMs int64) {
+	checker := c.checker
+	held := &c.held[checker.firstStreams[stream.Device]+stream.Channel]
+	if held.asOfMs == never {
+		if !isStale {
+			checker.reportViolation(&checker.violations.UnflaggedStale, "P2: %s received %s without a value and without the stale flag",
+				c.name, checker.formatStream(stream))
+		}
+		return
+	}
+	trueAgeMs := askedAtMs - held.sampledAtMs
+	if ageMs < trueAgeMs {
+		checker.reportViolation(&checker.violations.UnderestimatedAges, "P1: %s received %s as of %d with age %d ms, but it was at least %d ms old",
+			c.name, checker.formatStream(stream), held.asOfMs, ageMs, trueAgeMs)
+	}
+	if limit := checker.getChannel(stream).StaleAfter(checker.options.LagLimits); !isStale && trueAgeMs > limit.Milliseconds() {
+		checker.reportViolation(&checker.violations.UnflaggedStale, "P2: %s received %s as of %d without the stale flag, but it was at least %d ms old (limit %v)",
+			c.name, checker.formatStream(stream), held.asOfMs, trueAgeMs, limit)
+	}
+}

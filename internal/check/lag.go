@@ -1,0 +1,151 @@
+package check
+
+import (
+	"math"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// SampleIntervalMs is the period of lag sampling. It is prime, so that the samples visit every
+// phase of the devices' sample period.
+const SampleIntervalMs = 97
+
+// maxLagMs is the histograms' range. A greater lag counts as maxLagMs in the percentiles.
+const maxLagMs = 24 * 3600 * 1000
+
+// LagCounts summarizes the streams of one priority, over all subscribers.
+type LagCounts struct {
+	StreamCount int64
+	// FreshCount counts streams under their lag limit, NominalCount those not widened, and
+	// FreshNominalCount those that are both.
+	FreshCount, NominalCount, FreshNominalCount int64
+	MaxLagMs                                    int64
+}
+
+func (l *LagCounts) add(other *LagCounts) {
+	l.StreamCount += other.StreamCount
+	l.FreshCount += other.FreshCount
+	l.NominalCount += other.NominalCount
+	l.FreshNominalCount += other.FreshNominalCount
+	l.MaxLagMs = max(l.MaxLagMs, other.MaxLagMs)
+}
+
+// LagSample holds one instant of the sampling schedule.
+type LagSample struct {
+	TimeMs     int64
+	Priorities [schema.PriorityCount]LagCounts
+}
+
+type lagRecorder struct {
+	timeline   []LagSample
+	priorities [schema.PriorityCount]*hdrhistogram.Histogram
+	// devices holds the lag of each device's slowest high stream.
+	devices []*hdrhistogram.Histogram
+}
+
+func newLagRecorder(deviceCount int) *lagRecorder {
+	recorder := &lagRecorder{devices: make([]*hdrhistogram.Histogram, deviceCount)}
+	for priority := range recorder.priorities {
+		recorder.priorities[priority] = hdrhistogram.New(1, maxLagMs, 3)
+	}
+	for index := range recorder.devices {
+		recorder.devices[index] = hdrhistogram.New(1, maxLagMs, 2)
+	}
+	return recorder
+}
+
+func recordLag(histogram *hdrhistogram.Histogram, lagMs, count int64) {
+	// RecordValues fails only for a value outside the histogram's range.
+	_ = histogram.RecordValues(min(max(lagMs, 0), maxLagMs), count)
+}
+
+// SampleLag takes every scheduled sample up to nowMs from the values that the subscriber holds.
+// Calling it before each batch and at the end of the run makes a stall count in full.
+func (c *Client) SampleLag(nowMs int64) {
+	options := &c.checker.options
+	for ; ; c.sampleIndex++ {
+		timeMs := options.StartMs + int64(c.sampleIndex)*SampleIntervalMs
+		if timeMs > min(nowMs, options.EndMs) {
+			return
+		}
+		c.takeSample(timeMs)
+	}
+}
+
+func (c *Client) takeSample(timeMs int64) {
+	checker := c.checker
+	checker.mutex.Lock()
+	defer checker.mutex.Unlock()
+	if c.sampleIndex == len(checker.lag.timeline) {
+		checker.lag.timeline = append(checker.lag.timeline, LagSample{TimeMs: timeMs})
+	}
+	sample := &checker.lag.timeline[c.sampleIndex]
+	for deviceIndex, device := range checker.devices {
+		if timeMs > device.endMs.Load() {
+			continue
+		}
+		oldestAsOfMs := int64(math.MaxInt64)
+		for priority := range schema.Priority(schema.PriorityCount) {
+			counts, newestAsOfMs := c.sampleLane(deviceIndex, priority, timeMs)
+			if counts.StreamCount == 0 {
+				continue
+			}
+			sample.Priorities[priority].add(&counts)
+			oldestAsOfMs = min(oldestAsOfMs, newestAsOfMs)
+			if priority == schema.High {
+				recordLag(checker.lag.devices[deviceIndex], counts.MaxLagMs, 1)
+			}
+		}
+		if oldestAsOfMs != math.MaxInt64 {
+			c.oldestAsOfMs[deviceIndex].Store(oldestAsOfMs)
+		}
+	}
+}
+
+// sampleLane records the lag of each stream of a lane that has been sampled by timeMs. Until its
+// first value arrives, a stream's lag counts from its first reading.
+func (c *Client) sampleLane(deviceIndex int, priority schema.Priority, timeMs int64) (counts LagCounts, newestAsOfMs int64) {
+	checker := c.checker
+	device, histogram := checker.devices[deviceIndex], checker.lag.priorities[priority]
+	held := c.held[checker.firstStreams[deviceIndex]:]
+	firstSampledAtMs := device.window.Load().firstSampledAtMs
+	newestAsOfMs = never
+	// A lane's streams usually share one lag, so equal lags are recorded as a run.
+	var runLagMs, runLength int64
+	for _, channel := range checker.lanes[getLaneID(deviceIndex, priority)] {
+		value := held[channel]
+		if value.asOfMs == never {
+			if value.sampledAtMs = firstSampledAtMs[channel]; value.sampledAtMs == never || value.sampledAtMs > timeMs {
+				continue
+			}
+		}
+		lagMs := timeMs - value.sampledAtMs
+		if lagMs != runLagMs && runLength > 0 {
+			recordLag(histogram, runLagMs, runLength)
+			runLength = 0
+		}
+		runLagMs, runLength = lagMs, runLength+1
+		newestAsOfMs = max(newestAsOfMs, value.asOfMs)
+		counts.addStream(lagMs, lagMs < device.Channels[channel].StaleAfter(checker.options.LagLimits).Milliseconds(), !value.isWidened)
+	}
+	if runLength > 0 {
+		recordLag(histogram, runLagMs, runLength)
+	}
+	return counts, newestAsOfMs
+}
+
+func (l *LagCounts) addStream(lagMs int64, isFresh, isNominal bool) {
+	l.StreamCount++
+	l.MaxLagMs = max(l.MaxLagMs, lagMs)
+	if isFresh {
+		l.FreshCount++
+	}
+	if isNominal {
+		l.NominalCount++
+	}
+	if isFresh && isNominal {
+		l.FreshNominalCount++
+	}
+}

@@ -1,0 +1,115 @@
+package check
+
+import (
+	"fmt"
+	"strings"
+
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// Violations counts broken promises. All fields are zero after a correct run.
+type Violations struct {
+	// BoundViolations counts values that differ from the reading by more than their bound, have
+	// another quality, or have an as-of time at which nothing was written (P1).
+	BoundViolations    int64 `json:"bound_violations"`
+	UnderestimatedAges int64 `json:"underestimated_ages"`
+	UnflaggedStale     int64 `json:"unflagged_stale"`
+	SavedReadingsLost  int64 `json:"saved_readings_lost"`
+	// ReadingsMissing counts written readings that history lacks, SavedReadingsLost included.
+	ReadingsMissing int64 `json:"readings_missing"`
+	// ReadingsWidened counts readings that history holds only at a widened bound.
+	ReadingsWidened      int64 `json:"readings_widened"`
+	AsOfRegressions      int64 `json:"as_of_regressions"`
+	UnannouncedWidenings int64 `json:"unannounced_widenings"`
+	MaxBoundViolations   int64 `json:"max_bound_violations"`
+}
+
+// PriorityReport describes the lag of one priority's streams. Each fraction is a share of
+// stream-seconds, and is 1 for a priority without streams.
+type PriorityReport struct {
+	LagMsP50             int64   `json:"lag_ms_p50"`
+	LagMsP99             int64   `json:"lag_ms_p99"`
+	LagMsP999            int64   `json:"lag_ms_p999"`
+	LagMsMax             int64   `json:"lag_ms_max"`
+	FreshFraction        float64 `json:"fresh_fraction"`
+	NominalFraction      float64 `json:"nominal_fraction"`
+	FreshNominalFraction float64 `json:"fresh_nominal_fraction"`
+}
+
+// Priorities holds one PriorityReport per priority.
+type Priorities struct {
+	High   PriorityReport `json:"high"`
+	Normal PriorityReport `json:"normal"`
+	Low    PriorityReport `json:"low"`
+}
+
+// DeviceReport describes the lag of one device's high lane, to 2 significant digits.
+type DeviceReport struct {
+	Name      string `json:"name"`
+	LagMsP99  int64  `json:"lag_ms_p99"`
+	LagMsP999 int64  `json:"lag_ms_p999"`
+	LagMsMax  int64  `json:"lag_ms_max"`
+}
+
+// Report is the result of a run.
+type Report struct {
+	// ValuesChecked counts the live values that clients received.
+	ValuesChecked int64 `json:"values_checked"`
+	Violations
+	HistoryCounts
+	Priorities Priorities `json:"priorities"`
+	// WorstDevice is the device with the highest 99th percentile of high lag.
+	WorstDevice DeviceReport `json:"worst_device"`
+	// Examples describes the first violations of each kind.
+	Examples []string    `json:"violation_examples,omitempty"`
+	Timeline []LagSample `json:"-"`
+}
+
+// Err returns an error that describes the first violations, or nil if there are none.
+func (r *Report) Err() error {
+	if r.Violations == (Violations{}) {
+		return nil
+	}
+	return fmt.Errorf("promises broken: %+v\n%s", r.Violations, strings.Join(r.Examples, "\n"))
+}
+
+// Report returns the findings so far. No client may be in use during the call.
+func (c *Checker) Report() Report {
+	c.verifyAnnouncements()
+	report := Report{
+		Violations: c.violations, HistoryCounts: c.history, Examples: c.examples, Timeline: c.lag.timeline,
+		Priorities: Priorities{c.lag.summarize(schema.High), c.lag.summarize(schema.Normal), c.lag.summarize(schema.Low)},
+	}
+	for _, client := range c.clients {
+		report.ValuesChecked += client.valueCount
+	}
+	for index, histogram := range c.lag.devices {
+		if lagMs := histogram.ValueAtQuantile(99); lagMs > report.WorstDevice.LagMsP99 {
+			report.WorstDevice = DeviceReport{c.devices[index].Name, lagMs, histogram.ValueAtQuantile(99.9), histogram.Max()}
+		}
+	}
+	return report
+}
+
+func (l *lagRecorder) summarize(priority schema.Priority) PriorityReport {
+	var total LagCounts
+	for index := range l.timeline {
+		total.add(&l.timeline[index].Priorities[priority])
+	}
+	getPercentile := func(percent float64) int64 {
+		return min(l.priorities[priority].ValueAtQuantile(percent), total.MaxLagMs)
+	}
+	return PriorityReport{
+		LagMsP50: getPercentile(50), LagMsP99: getPercentile(99), LagMsP999: getPercentile(99.9), LagMsMax: total.MaxLagMs,
+		FreshFraction: total.GetFraction(total.FreshCount), NominalFraction: total.GetFraction(total.NominalCount),
+		FreshNominalFraction: total.GetFraction(total.FreshNominalCount),
+	}
+}
+
+// GetFraction returns count as a share of StreamCount, or 1 if there are no streams.
+func (l *LagCounts) GetFraction(count int64) float64 {
+	if l.StreamCount == 0 {
+		return 1
+	}
+	return float64(count) / float64(l.StreamCount)
+}

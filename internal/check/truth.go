@@ -1,0 +1,157 @@
+package check
+
+import (
+	"math"
+	"slices"
+	"sort"
+	"sync/atomic"
+
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// never is the time of an event that has not happened. It is earlier than every real time.
+const never = math.MinInt64
+
+// row is one written row. It is immutable once recorded.
+type row struct {
+	timeMs      int64
+	sampledAtMs int64
+	qualities   []schema.Quality
+	values      []schema.Value
+}
+
+// reading is one written sample.
+type reading struct {
+	timeMs      int64
+	sampledAtMs int64
+	quality     schema.Quality
+	value       schema.Value
+}
+
+func (r *row) getReading(channel int) reading {
+	return reading{r.timeMs, r.sampledAtMs, r.qualities[channel], r.values[channel]}
+}
+
+// window is an immutable view of a device's rows, so clients read it without a lock.
+type window struct {
+	// rows is ordered by timeMs. Several rows can have one time.
+	rows []row
+	// released holds, per channel, the newest reading that was removed from rows.
+	released []reading
+	// firstSampledAtMs holds, per channel, when its first reading was taken, or never.
+	firstSampledAtMs []int64
+}
+
+// findRows returns the rows whose time is timeMs.
+func (w *window) findRows(timeMs int64) []row {
+	start := w.findIndex(timeMs)
+	end := start
+	for end < len(w.rows) && w.rows[end].timeMs == timeMs {
+		end++
+	}
+	return w.rows[start:end]
+}
+
+// findIndex returns the index of the first row whose time is at least timeMs.
+func (w *window) findIndex(timeMs int64) int {
+	return sort.Search(len(w.rows), func(index int) bool { return w.rows[index].timeMs >= timeMs })
+}
+
+type interval struct{ fromMs, toMs int64 }
+
+type intervals []interval
+
+func (list intervals) contains(timeMs int64) bool {
+	return slices.ContainsFunc(list, func(i interval) bool { return i.fromMs <= timeMs && timeMs <= i.toMs })
+}
+
+// add appends an interval, or extends the last one if the two overlap.
+func (list *intervals) add(fromMs, toMs int64) {
+	if last := len(*list) - 1; last >= 0 && (*list)[last].fromMs <= fromMs && fromMs <= (*list)[last].toMs {
+		(*list)[last].toMs = max((*list)[last].toMs, toMs)
+		return
+	}
+	*list = append(*list, interval{fromMs, toMs})
+}
+
+// Truth holds what one device wrote. One goroutine modifies it; clients read it concurrently.
+type Truth struct {
+	Name     string
+	Channels []schema.Channel
+
+	window   atomic.Pointer[window]
+	endMs    atomic.Int64
+	saved    [schema.PriorityCount]intervals
+	optional intervals
+}
+
+// NewTruth returns the empty record of a device.
+func NewTruth(name string, channels []schema.Channel) *Truth {
+	t := &Truth{Name: name, Channels: channels}
+	t.window.Store(&window{
+		released:         make([]reading, len(channels)),
+		firstSampledAtMs: slices.Repeat([]int64{never}, len(channels)),
+	})
+	t.endMs.Store(math.MaxInt64)
+	return t
+}
+
+// Record copies the rows of block, whose columns are t.Channels. clockErrorMs is the amount by
+// which their timestamps are ahead of the clients' clock; it is 0 for a device with a correct clock.
+func (t *Truth) Record(block *schema.Block, clockErrorMs int64) {
+	next := *t.window.Load()
+	for index, timeMs := range block.Times {
+		qualities, values := block.Row(index)
+		added := row{timeMs, timeMs - clockErrorMs, slices.Clone(qualities), slices.Clone(values)}
+		if count := len(next.rows); count == 0 || next.rows[count-1].timeMs <= timeMs {
+			next.rows = append(next.rows, added)
+		} else {
+			next.rows = slices.Insert(slices.Clip(next.rows), next.findIndex(timeMs+1), added)
+		}
+		next.recordFirstSamples(&added)
+	}
+	t.window.Store(&next)
+}
+
+func (w *window) recordFirstSamples(added *row) {
+	isShared := true
+	for channel, quality := range added.qualities {
+		if quality == schema.Absent || w.firstSampledAtMs[channel] != never {
+			continue
+		}
+		if isShared {
+			w.firstSampledAtMs, isShared = slices.Clone(w.firstSampledAtMs), false
+		}
+		w.firstSampledAtMs[channel] = added.sampledAtMs
+	}
+}
+
+// MarkEnd states that the device's workload ends at endMs, so its lag is not sampled afterwards.
+func (t *Truth) MarkEnd(endMs int64) { t.endMs.Store(endMs) }
+
+// MarkSaved states that the device was told that a lane's readings from fromMs to toMs,
+// inclusive, are saved.
+func (t *Truth) MarkSaved(priority schema.Priority, fromMs, toMs int64) {
+	t.saved[priority].add(fromMs, toMs)
+}
+
+// MarkOptional states that readings from fromMs to toMs, inclusive, may be absent from history
+// or be there at a widened bound: a fault destroyed the device's copy, or interrupted the write.
+// A reading that is also marked saved is still required.
+func (t *Truth) MarkOptional(fromMs, toMs int64) { t.optional.add(fromMs, toMs) }
+
+// release drops the rows before beforeMs, except for each channel's newest reading among them.
+func (t *Truth) release(beforeMs int64) {
+	next := *t.window.Load()
+	count := next.findIndex(beforeMs)
+	next.released = slices.Clone(next.released)
+	for index := range count {
+		for channel, quality := range next.rows[index].qualities {
+			if quality != schema.Absent {
+				next.released[channel] = next.rows[index].getReading(channel)
+			}
+		}
+	}
+	next.rows = slices.Clone(next.rows[count:])
+	t.window.Store(&next)
+}
