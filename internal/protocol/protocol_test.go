@@ -1,0 +1,76 @@
+package protocol
+
+import (
+	"bytes"
+	"reflect"
+	"strings"
+	"testing"
+
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/wire"
+)
+
+var testDirective = Directive{Revision: 9, Admission: Refused, Reason: "name in use", Controls: []ChannelControl{
+	{Channel: 3, Guards: []float64{-1, 13.2}}, {Channel: 300, LeaseBound: 0.005, LeaseExpiryMs: 1 << 41},
+}}
+
+func listTestControls(t testing.TB) []Control {
+	uploaded, err := schema.New([]schema.Channel{{Name: "rotor_speed", Bound: 0.02, MaxBound: 0.08}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return []Control{
+		&Register{CodecVersion: 1, InstallationID: 1 << 63, BootCount: 200, SchemaHash: uploaded.Hash},
+		&SchemaUpload{Schema: uploaded}, &LostRange{FromMs: -5, ToMs: 1 << 41},
+	}
+}
+
+func TestMessagesSurviveEncoding(t *testing.T) {
+	for _, control := range listTestControls(t) {
+		if parsed, err := ParseControl(control.Append(nil)); err != nil || !reflect.DeepEqual(parsed, control) {
+			t.Errorf("%T: parsed = %+v, err = %v", control, parsed, err)
+		}
+	}
+	if parsed, err := ParseDirective(testDirective.Append(nil)); err != nil || !reflect.DeepEqual(parsed, testDirective) {
+		t.Errorf("directive: parsed = %+v, err = %v", parsed, err)
+	}
+	for _, header := range []SegmentHeader{{Priority: schema.Low}, {Priority: schema.Normal, Backfill: true, SchemaHash: schema.Hash{1, 2}}} {
+		if parsed, frame, err := ParseSegmentHeader(append(header.Append(nil), 42)); err != nil || parsed != header || !bytes.Equal(frame, []byte{42}) {
+			t.Errorf("header: parsed = %+v, frame = %v, err = %v", parsed, frame, err)
+		}
+	}
+	status := GatewayStatus{Name: "gateway-1", DeviceCount: 600, CapacityKbps: 4000, ClaimantsRefused: 2, LeasesAllowed: true}
+	if parsed := ReadGatewayStatus(wire.NewReader(status.Append(nil))); parsed != status {
+		t.Errorf("status: parsed = %+v", parsed)
+	}
+}
+
+func TestOtherVersionIsRefused(t *testing.T) {
+	payload := listTestControls(t)[0].Append(nil)
+	payload[0]++
+	if _, err := ParseControl(payload); err == nil || !strings.Contains(err.Error(), "version 2 is not supported") {
+		t.Errorf("err = %v", err)
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add(testDirective.Append(nil))
+	for _, control := range listTestControls(f) {
+		f.Add(control.Append(nil))
+	}
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		if control, err := ParseControl(payload); err == nil {
+			if _, err := ParseControl(control.Append(nil)); err != nil {
+				t.Fatalf("accepted control message does not survive encoding: %v", err)
+			}
+		}
+		if directive, err := ParseDirective(payload); err == nil {
+			if _, err := ParseDirective(directive.Append(nil)); err != nil {
+				t.Fatalf("accepted directive does not survive encoding: %v", err)
+			}
+		}
+		if header, _, err := ParseSegmentHeader(payload); err == nil && header.Priority >= schema.PriorityCount {
+			t.Fatalf("accepted priority %v", header.Priority)
+		}
+	})
+}

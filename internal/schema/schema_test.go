@@ -1,0 +1,72 @@
+package schema
+
+import (
+	"math"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+)
+
+var testChannels = []Channel{
+	{Name: "oil_temp", Unit: "°C", Bound: 0.1, MaxBound: 1.6, Priority: Low, Interval: time.Minute},
+	{Name: "rotor_speed", Unit: "rpm", Bound: 0.02, MaxBound: 0.07, Priority: High},
+	{Name: "alarm", Priority: High, Kind: Int},
+}
+
+func TestSchemaGroupsLanesAndSurvivesEncoding(t *testing.T) {
+	original, err := New(testChannels)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !reflect.DeepEqual(original.Lanes[High].Indexes, []int{1, 2}) || !reflect.DeepEqual(original.LaneIndexes, []int{0, 0, 1}) {
+		t.Errorf("high lane = %v, lane indexes = %v", original.Lanes[High].Indexes, original.LaneIndexes)
+	}
+	if parsed, err := Parse(original.Append(nil)); err != nil || !reflect.DeepEqual(parsed, original) {
+		t.Errorf("parsed = %+v, err = %v", parsed, err)
+	}
+}
+
+func TestNewNamesTheInvalidField(t *testing.T) {
+	for expected, channel := range map[string]Channel{
+		"bound NaN":       {Name: "a", Bound: math.NaN()},
+		"max_bound 1":     {Name: "a", Bound: 2, MaxBound: 1},
+		"integer channel": {Name: "a", Bound: 1, MaxBound: 1, Kind: Int},
+		`contain "/"`:     {Name: "a/b"},
+		"printable":       {Name: "a\n"},
+		"listed twice":    {Name: "alarm"},
+	} {
+		if _, err := New(append([]Channel{channel}, testChannels...)); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("err = %v; expected %q", err, expected)
+		}
+	}
+}
+
+func TestP5BoundDoublesUpToMaxBound(t *testing.T) {
+	for level, expected := range []float64{0.02, 0.04, 0.07, 0.07, 0.07, 0.07, 0.07, 0.07} {
+		if bound := testChannels[1].BoundAt(uint8(level)); bound != expected {
+			t.Errorf("level %d: bound = %v; expected %v", level, bound, expected)
+		}
+	}
+}
+
+func TestP2SlowChannelIsJudgedAgainstItsInterval(t *testing.T) {
+	limits := DefaultLagLimits()
+	if slow, fast := testChannels[0].StaleAfter(limits), testChannels[1].StaleAfter(limits); slow != 65*time.Second || fast != 2*time.Second {
+		t.Errorf("slow = %v, fast = %v", slow, fast)
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	seed, _ := New(testChannels)
+	f.Add(seed.Append(nil))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		parsed, err := Parse(data)
+		if err != nil {
+			return
+		}
+		if again, err := Parse(parsed.Append(nil)); err != nil || again.Hash != parsed.Hash {
+			t.Fatalf("accepted schema does not survive encoding: %v", err)
+		}
+	})
+}
