@@ -1,0 +1,86 @@
+package twin
+
+import (
+	"time"
+
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// Input is one committed log entry, after the link has reassembled its datagrams.
+type Input struct {
+	// Index rises with every Input; it may skip numbers.
+	Index uint64
+	// TimeMs is cluster time. It never decreases.
+	TimeMs   int64
+	Messages []protocol.Message
+	// Commands holds encoded Commands.
+	Commands [][]byte
+	// Gateways holds the reports that arrived in this entry, not those of earlier entries.
+	Gateways []protocol.GatewayStatus
+}
+
+// Output is what the link must send to the site. It is identical on all replicas.
+type Output struct {
+	// Rejected holds the messages that were not saved. Their segments cannot continue.
+	Rejected []protocol.Message
+	Replies  []protocol.Reply
+}
+
+// Device is one device with one channel list. It is immutable.
+type Device struct {
+	// ID is the same on all replicas. IDs count from 0, and a changed channel list takes a new one.
+	ID     uint32
+	Name   string
+	Schema *schema.Schema
+}
+
+// Value is the live value of a stream. Its Quality is Absent until the first sample is saved.
+type Value struct {
+	Value schema.Value
+	Bound float64
+	// AsOfMs is the reading's timestamp. It never decreases.
+	AsOfMs int64
+	// OriginMs is a lower bound of the cluster time at which the reading was sampled.
+	OriginMs int64
+	Quality  schema.Quality
+	// Shed means that the lane sends no live readings at present, so the value is stale.
+	Shed bool
+}
+
+// driftDivisor gives the margin for the rate error of cluster time: 1000 ppm.
+const driftDivisor = 1000
+
+// GetAge returns an upper bound of the age, at cluster time nowMs, of a value with originMs.
+func GetAge(nowMs, originMs int64) time.Duration {
+	const maxAgeMs = 200 * 365 * 24 * 3600 * 1000 // A Duration overflows at 292 years.
+	age := time.Duration(min(max(nowMs-originMs, 0), maxAgeMs)) * time.Millisecond
+	return age + age/driftDivisor
+}
+
+// Batch holds what one log entry changed. It is immutable and identical on all replicas.
+// A subscriber must pass on Devices, then Announcements, then Updates.
+type Batch struct {
+	Index  uint64
+	TimeMs int64
+	// Devices holds new devices, and those that replace a Device with the same name.
+	Devices       []*Device
+	Announcements []Announcement
+	Updates       []LaneUpdate
+}
+
+// LaneUpdate holds one live frame. Column c of Rows is Device.Schema.Lanes[Priority].Channels[c].
+type LaneUpdate struct {
+	Device   *Device
+	Priority schema.Priority
+	// Rows holds every sample that became live, so each column ascends in time. A sample that
+	// did not is Absent. A frame that only changes Parameters has no rows.
+	Rows       schema.Block
+	Parameters schema.Parameters
+}
+
+// GetOriginMs returns Value.OriginMs for a row of the update with time asOfMs, in a Batch with
+// time batchTimeMs.
+func (u *LaneUpdate) GetOriginMs(asOfMs, batchTimeMs int64) int64 {
+	return min(asOfMs-int64(u.Parameters.ClockErrorMs), batchTimeMs)
+}
