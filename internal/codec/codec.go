@@ -1,14 +1,19 @@
-// Package codec turns the readings of one lane into frames and back.
+// Package codec turns the readings of one lane into frames and back; docs/codec.md has the format.
+//
+// The device and the twin run the same code. Every function whose name starts with "code" takes
+// the value to write, which is ignored when decoding, and returns the value that both ends now
+// share. Shared state is updated from returned values only.
+//
+// Shared state must be bit-exact on every CPU. Go may fuse a product with a sum, so every
+// floating-point product is rounded by an explicit conversion, and the only library functions
+// used are those that IEEE 754 defines exactly.
 package codec
 
 import (
-	"encoding/binary"
 	"errors"
-	"hash/crc32"
-	"math"
+	"fmt"
 
 	"twinsync.example/twinsync/internal/schema"
-	"twinsync.example/twinsync/internal/wire"
 )
 
 const (
@@ -26,84 +31,57 @@ var ErrChecksum = errors.New("frame checksum mismatch")
 // GetRowLimit returns the most rows that one frame of a lane with channelCount channels holds.
 func GetRowLimit(channelCount int) int { return min(MaxRowCount, MaxSampleCount/max(channelCount, 1)) }
 
-type lane struct {
-	channels        []schema.Channel
-	checksum        uint32
-	correctionCount uint64
-}
-
-// CorrectionCount returns how many readings left their predicted bound.
-func (l *lane) CorrectionCount() uint64 { return l.correctionCount }
-
-// InjectDivergence corrupts the shared state, so that the next frame fails its checksum.
-func (l *lane) InjectDivergence() { l.checksum++ }
-
 // Encoder encodes one segment of one lane.
 type Encoder struct{ lane }
 
-// NewEncoder returns an Encoder whose first frame is a keyframe.
+// NewEncoder returns an Encoder whose first frame is a keyframe. identity seeds the checksum.
 func NewEncoder(channels []schema.Channel, identity uint64) *Encoder {
-	return &Encoder{lane{channels: channels, checksum: uint32(identity)}}
+	encoder := &Encoder{newLane(channels, identity)}
+	encoder.selector = newSelector(len(encoder.bounded))
+	return encoder
 }
 
-// Encode appends one frame with at most GetRowLimit rows to dst.
+// NewHoldEncoder returns an Encoder that never leaves the hold predictor. It is the reference
+// against which prediction is measured; its frames decode like any others.
+func NewHoldEncoder(channels []schema.Channel, identity uint64) *Encoder {
+	return &Encoder{newLane(channels, identity)}
+}
+
+// Encode appends one frame to dst. A Good Float sample that is not finite becomes a SensorFault.
+// It panics if rows does not fit the lane and GetRowLimit, or a field of p exceeds its limit.
 func (e *Encoder) Encode(dst []byte, rows *schema.Block, p schema.Parameters) []byte {
-	start := len(dst)
-	dst = wire.AppendBool(append(dst, p.Level, byte(p.Reason)), p.Shed)
-	for _, field := range []int{int(p.Decision), int(p.ClockErrorMs), len(rows.Times)} {
-		dst = binary.AppendUvarint(dst, uint64(field))
+	if len(rows.Times) > 0 && rows.Width != len(e.channels) {
+		panic(fmt.Sprintf("codec: rows.Width is %d, but the lane has %d channels", rows.Width, len(e.channels)))
 	}
-	for row, timeMs := range rows.Times {
-		dst = binary.AppendVarint(dst, timeMs)
-		qualities, values := rows.Row(row)
-		for index, quality := range qualities {
-			dst = wire.AppendUint64(append(dst, byte(quality)), uint64(values[index]))
-			e.correctionCount++
-		}
+	e.coder.startEncoding(dst)
+	e.codeFrame(rows, p)
+	if e.coder.err != nil {
+		panic(fmt.Sprintf("codec: encode frame: %v", e.coder.err))
 	}
-	e.checksum = crc32.Update(e.checksum, crc32.IEEETable, dst[start:])
-	return binary.LittleEndian.AppendUint16(dst, uint16(e.checksum))
+	return e.coder.finishEncoding()
 }
 
 // Decoder decodes one segment of one lane.
 type Decoder struct{ lane }
 
-// NewDecoder returns a Decoder that expects a keyframe.
+// NewDecoder returns a Decoder that expects the keyframe of the segment with this identity.
 func NewDecoder(channels []schema.Channel, identity uint64) *Decoder {
-	return &Decoder{lane{channels: channels, checksum: uint32(identity)}}
+	return &Decoder{newLane(channels, identity)}
 }
 
-// Decode resets out and fills it from frame. After an error the Decoder is unusable.
+// Decode resets out and fills it, Bounds included, from the segment's next frame. A sample's bound
+// is that of the level or the lease, or narrower next to a guard threshold. After an error out is
+// empty and every later call fails.
 func (d *Decoder) Decode(frame []byte, out *schema.Block) (schema.Parameters, error) {
 	out.Reset(len(d.channels))
-	end := len(frame) - 2
-	if end < 0 {
-		return schema.Parameters{}, wire.ErrTruncated
+	if d.coder.err == nil {
+		d.coder.startDecoding(frame)
+		d.codeFrame(out, schema.Parameters{})
+		d.coder.finishDecoding()
 	}
-	if d.checksum = crc32.Update(d.checksum, crc32.IEEETable, frame[:end]); uint16(d.checksum) != binary.LittleEndian.Uint16(frame[end:]) {
-		return schema.Parameters{}, ErrChecksum
+	if d.coder.err != nil {
+		out.Reset(len(d.channels))
+		return schema.Parameters{}, fmt.Errorf("decode frame: %w", d.coder.err)
 	}
-	r := wire.NewReader(frame[:end])
-	p := schema.Parameters{Level: r.ReadUint8(), Reason: schema.Reason(r.ReadUint8()), Shed: r.ReadBool(),
-		Decision: uint16(r.ReadUvarintMax(math.MaxUint16)), ClockErrorMs: r.ReadUvarint32()}
-	for range r.ReadUvarintMax(uint64(GetRowLimit(len(d.channels)))) {
-		qualities, values := out.AppendRow(r.ReadVarint())
-		for index := range qualities {
-			qualities[index], values[index] = schema.Quality(r.ReadUint8()&3), schema.Value(r.ReadUint64())
-			out.Bounds = append(out.Bounds, d.channels[index].BoundAt(p.Level))
-			d.correctionCount++
-		}
-	}
-	return p, r.Finish()
-}
-
-// AppendState appends the state from which RestoreDecoder continues the segment.
-func (d *Decoder) AppendState(dst []byte) []byte {
-	return binary.AppendUvarint(binary.AppendUvarint(dst, uint64(d.checksum)), d.correctionCount)
-}
-
-// RestoreDecoder returns the Decoder that wrote state.
-func RestoreDecoder(channels []schema.Channel, state []byte) (*Decoder, error) {
-	r := wire.NewReader(state)
-	return &Decoder{lane{channels, r.ReadUvarint32(), r.ReadUvarint()}}, r.Finish()
+	return d.parameters.current, nil
 }

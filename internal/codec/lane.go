@@ -1,0 +1,149 @@
+package codec
+
+import (
+	"fmt"
+	"math"
+	"math/bits"
+	"slices"
+
+	"twinsync.example/twinsync/internal/schema"
+)
+
+const (
+	checksumBits = 16
+)
+
+// checksum is a running hash of everything that a segment has decoded to.
+type checksum uint64
+
+// add is a bijection of the state for every word, so a divergence never heals by itself.
+func (h *checksum) add(word uint64) {
+	*h = checksum(bits.RotateLeft64((uint64(*h)^word)*0x9e3779b97f4a7c15, 29))
+}
+
+func (h checksum) getDigest() uint64 {
+	return (uint64(h) ^ uint64(h)>>32) * 0xd6e8feb86659fd93 >> (64 - checksumBits)
+}
+
+// lane is the state that the encoder and the decoder of one segment keep identical.
+type lane struct {
+	coder           rangeCoder
+	checksum        checksum
+	correctionCount uint64
+	hasKeyframe     bool
+	rowCount        int64 // of the previous frame
+	channels        []schema.Channel
+	exact           []exactChannel
+	bounded         []boundedChannel
+	// selector chooses predictors. It is nil in a decoder.
+	selector *selector
+
+	history       history
+	qualities     qualityModel
+	times         timeModel
+	rowCountModel integerModel
+	parameters    parameterModel
+	predictors    predictorModel
+	residuals     residualModel
+	exactModel    exactModel
+	guards        guardModel
+}
+
+func newLane(channels []schema.Channel, identity uint64) lane {
+	l := lane{channels: channels, qualities: newQualityModel(len(channels)), residuals: initialResidualModel}
+	l.checksum.add(identity)
+	for index, channel := range channels {
+		l.checksum.add(uint64(channel.Kind))
+		if channel.Kind == schema.Float && channel.Bound > 0 {
+			l.bounded = append(l.bounded, newBoundedChannel(index, channel.Bound))
+		} else {
+			l.exact = append(l.exact, exactChannel{index: uint16(index), isFloat: channel.Kind == schema.Float})
+		}
+	}
+	l.history = newHistory(len(l.bounded))
+	l.applyParameters()
+	return l
+}
+
+// CorrectionCount returns how many Good samples of the segment were not suppressed.
+func (l *lane) CorrectionCount() uint64 { return l.correctionCount }
+
+// InjectDivergence corrupts the predictors, for fault tests. It also corrupts the checksum, so that
+// the next frame fails even if it has no Good sample.
+func (l *lane) InjectDivergence() {
+	for index := range l.bounded {
+		l.bounded[index].estimate += l.bounded[index].unit
+	}
+	l.checksum++
+}
+
+// codeFrame reads rows and p when encoding. When decoding, it fills the empty block rows.
+func (l *lane) codeFrame(rows *schema.Block, p schema.Parameters) {
+	c := &l.coder
+	if !l.hasKeyframe {
+		l.hasKeyframe = true
+		l.codeVersion()
+	}
+	l.codeParameters(p)
+	l.rowCount = c.codeChange(&l.rowCountModel, l.rowCount, int64(len(rows.Times)))
+	l.rowCount = c.checkLimit("row count", l.rowCount, int64(GetRowLimit(len(l.channels))))
+	if c.isDecoding {
+		resizeBlock(rows, int(l.rowCount))
+	}
+	for row := 0; row < int(l.rowCount) && c.err == nil; row++ {
+		l.codeRow(rows, row)
+	}
+	l.checksum.add(uint64(l.rowCount))
+	if digest := l.checksum.getDigest(); c.codeRawBits(digest, checksumBits) != digest {
+		c.fail(ErrChecksum)
+	}
+}
+
+// codeVersion codes the version as the keyframe's first byte, outside the range code.
+func (l *lane) codeVersion() {
+	c := &l.coder
+	if !c.isDecoding {
+		c.startEncoding(append(c.data, Version))
+	} else if len(c.data) > 0 && c.data[0] == Version {
+		c.startDecoding(c.data[1:])
+	} else if len(c.data) > 0 {
+		c.fail(fmt.Errorf("codec version %d is not supported: this build reads version %d", c.data[0], Version))
+	}
+}
+
+func resizeBlock(block *schema.Block, rowCount int) {
+	sampleCount := rowCount * block.Width
+	block.Times = slices.Grow(block.Times, rowCount)[:rowCount]
+	block.Qualities = slices.Grow(block.Qualities, sampleCount)[:sampleCount]
+	block.Values = slices.Grow(block.Values, sampleCount)[:sampleCount]
+	block.Bounds = slices.Grow(block.Bounds, sampleCount)[:sampleCount]
+	clear(block.Values)
+}
+
+func (l *lane) codeRow(rows *schema.Block, row int) {
+	c := &l.coder
+	timeMs := l.times.codeTime(c, rows.Times[row])
+	l.checksum.add(uint64(timeMs))
+	rowQualities, values := rows.Row(row)
+	qualities := l.codeQualities(rowQualities, values)
+	var bounds []float64
+	if c.isDecoding {
+		rows.Times[row] = timeMs
+		copy(rowQualities, qualities)
+		bounds = rows.Bounds[row*rows.Width:][:rows.Width]
+	}
+	for index := range l.exact {
+		channel := &l.exact[index]
+		var value schema.Value
+		if qualities[channel.index] == schema.Good {
+			value = l.codeExact(channel, values[channel.index])
+		}
+		l.checksum.add(uint64(value) + uint64(qualities[channel.index]))
+		if c.isDecoding {
+			values[channel.index], bounds[channel.index] = value, 0
+		}
+	}
+	l.codeBoundedSamples(qualities, values, bounds)
+}
+
+func isFinite(number float64) bool { return math.Abs(number) <= math.MaxFloat64 }

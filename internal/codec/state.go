@@ -1,0 +1,208 @@
+package codec
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"math"
+
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/wire"
+)
+
+var stateChecksumTable = crc32.MakeTable(crc32.Castagnoli)
+
+// AppendState appends the state from which RestoreDecoder continues the segment. Decoders that
+// have decoded the same frames append the same bytes. The Decoder must not have failed.
+func (d *Decoder) AppendState(dst []byte) []byte {
+	visitor := stateVisitor{data: append(dst, Version)}
+	d.visitState(&visitor)
+	return binary.LittleEndian.AppendUint32(visitor.data, crc32.Checksum(visitor.data[len(dst):], stateChecksumTable))
+}
+
+// RestoreDecoder returns the Decoder that wrote state. channels must be the ones it was made with.
+func RestoreDecoder(channels []schema.Channel, state []byte) (*Decoder, error) {
+	end := len(state) - crc32.Size
+	if end < 0 || crc32.Checksum(state[:end], stateChecksumTable) != binary.LittleEndian.Uint32(state[end:]) {
+		return nil, errors.New("restore decoder: state checksum mismatch")
+	}
+	decoder, reader := NewDecoder(channels, 0), wire.NewReader(state[:end])
+	reader.ExpectVersion("decoder state", Version)
+	decoder.visitState(&stateVisitor{reader: reader})
+	if err := reader.Finish(); err != nil {
+		return nil, fmt.Errorf("restore decoder: %w", err)
+	}
+	return decoder, nil
+}
+
+// stateVisitor reads fields from reader, or appends them to data if reader is nil, so that one
+// list of fields serves both directions.
+type stateVisitor struct {
+	data   []byte
+	reader *wire.Reader
+}
+
+// visitUnsigned visits an integer that must not exceed limit.
+func visitUnsigned[T ~int | ~uint8 | ~uint16 | ~uint32 | ~uint64](v *stateVisitor, field *T, limit T) {
+	if v.reader != nil {
+		*field = T(v.reader.ReadUvarintMax(uint64(limit)))
+	} else {
+		v.data = binary.AppendUvarint(v.data, uint64(*field))
+	}
+}
+
+func visitSigned[T ~int32 | ~int64](v *stateVisitor, fields ...*T) {
+	for _, field := range fields {
+		if v.reader != nil {
+			*field = T(v.reader.ReadVarint())
+		} else {
+			v.data = binary.AppendVarint(v.data, int64(*field))
+		}
+	}
+}
+
+// visitLength visits the length of a slice, which it allocates when reading.
+func visitLength[T any](v *stateVisitor, field *[]T, limit int) {
+	length := len(*field)
+	if visitUnsigned(v, &length, limit); v.reader != nil && length > 0 {
+		*field = make([]T, length)
+	}
+}
+
+func (v *stateVisitor) visitBool(field *bool) {
+	if v.reader != nil {
+		*field = v.reader.ReadBool()
+	} else {
+		v.data = wire.AppendBool(v.data, *field)
+	}
+}
+
+func (v *stateVisitor) visitFloat64(field *float64) {
+	if v.reader != nil {
+		*field = v.reader.ReadFloat64()
+	} else {
+		v.data = wire.AppendFloat64(v.data, *field)
+	}
+}
+
+// visitFloat32 visits a number that must lie in [low, high].
+func (v *stateVisitor) visitFloat32(field *float32, low, high float32) {
+	if v.reader == nil {
+		v.data = binary.LittleEndian.AppendUint32(v.data, math.Float32bits(*field))
+	} else if data := v.reader.ReadRaw(4); data != nil {
+		if number := math.Float32frombits(binary.LittleEndian.Uint32(data)); low <= number && number <= high {
+			*field = number
+		} else {
+			v.reader.Fail(fmt.Errorf("number %v is outside %v to %v", number, low, high))
+		}
+	}
+}
+
+func (v *stateVisitor) visitFloats(fields []float32) {
+	for index := range fields {
+		v.visitFloat32(&fields[index], -math.MaxFloat32, math.MaxFloat32)
+	}
+}
+
+func (v *stateVisitor) visitModels(models []bitModel) {
+	for index := range models {
+		visitSigned(v, &models[index])
+	}
+}
+
+func (v *stateVisitor) visitIntegerModels(models ...*integerModel) {
+	for _, model := range models {
+		visitSigned(v, &model.isNonzero, &model.isNegative)
+		v.visitModels(model.length[:])
+	}
+}
+
+// visitState visits everything that newLane and applyParameters do not derive.
+func (l *lane) visitState(v *stateVisitor) {
+	visitUnsigned(v, &l.checksum, math.MaxUint64)
+	visitUnsigned(v, &l.correctionCount, math.MaxUint64)
+	v.visitBool(&l.hasKeyframe)
+	visitSigned(v, &l.rowCount, &l.times.previousMs, &l.times.intervalMs, &l.times.previousDifferenceMs)
+	v.visitIntegerModels(&l.rowCountModel, &l.times.deviation, &l.exactModel.change[0], &l.exactModel.change[1])
+	visitSigned(v, &l.exactModel.hasNewFormat, &l.guards.isExact)
+	v.visitModels(l.guards.isEqual[:])
+	v.visitModels(l.guards.isAbove[:])
+	l.parameters.visitState(v, len(l.channels))
+	if v.reader != nil {
+		l.applyParameters()
+	}
+	l.qualities.visitState(v)
+	for index := range l.exact {
+		l.exact[index].visitState(v)
+	}
+	l.visitBoundedState(v)
+}
+
+func (m *parameterModel) visitState(v *stateVisitor, channelCount int) {
+	visitSigned(v, &m.hasNewAllocation, &m.hasNewOverrides, &m.hasNewOverride)
+	v.visitIntegerModels(&m.decision, &m.clockError)
+	p := &m.current
+	visitUnsigned(v, &p.Level, schema.MaxLevel)
+	v.visitBool(&p.Shed)
+	visitUnsigned(v, &p.Reason, schema.ReasonCount-1)
+	visitUnsigned(v, &p.Decision, math.MaxUint16)
+	visitUnsigned(v, &p.ClockErrorMs, math.MaxUint32)
+	visitLength(v, &p.Overrides, channelCount)
+	for index := range p.Overrides {
+		override := &p.Overrides[index]
+		visitUnsigned(v, &override.Channel, channelCount-1)
+		v.visitFloat64(&override.LeaseBound)
+		visitLength(v, &override.Guards, schema.MaxGuardCount)
+		for guard := range override.Guards {
+			v.visitFloat64(&override.Guards[guard])
+		}
+	}
+}
+
+func (m *qualityModel) visitState(v *stateVisitor) {
+	visitSigned(v, &m.isIrregular)
+	v.visitModels(m.isMiss[:])
+	v.visitModels(m.quality[:])
+	for index := range m.patterns {
+		pattern := &m.patterns[index]
+		visitUnsigned(v, &pattern.absentCount, math.MaxUint16)
+		visitUnsigned(v, &pattern.previousAbsentCount, math.MaxUint16)
+		visitUnsigned(v, &pattern.quality, schema.NoData)
+		visitUnsigned(v, &pattern.misses, math.MaxUint8)
+	}
+}
+
+func (e *exactChannel) visitState(v *stateVisitor) {
+	visitSigned(v, &e.number, &e.previousChange)
+	visitUnsigned(v, &e.runLength, math.MaxUint16)
+	visitUnsigned(v, &e.previousRunLength, math.MaxUint16)
+	visitUnsigned(v, &e.format, rawFormat)
+	v.visitBool(&e.isCounter)
+	v.visitModels(e.hasChanged[:])
+	visitSigned(v, &e.isRepeated, &e.isReverted)
+}
+
+func (l *lane) visitBoundedState(v *stateVisitor) {
+	visitSigned(v, &l.predictors.hasChange, &l.residuals.isExact)
+	v.visitIntegerModels(&l.predictors.related, &l.residuals.escape)
+	for context := range l.residuals.exceeds {
+		v.visitModels(l.residuals.exceeds[context][:])
+	}
+	visitUnsigned(v, &l.history.rowCount, math.MaxUint32)
+	for lag := range lagCount {
+		v.visitFloats(l.history.getRow(lag))
+	}
+	for index := range l.bounded {
+		channel := &l.bounded[index]
+		v.visitFloat64(&channel.estimate)
+		v.visitFloat64(&channel.guardedValue)
+		v.visitFloat32(&channel.magnitude, minMagnitude, maxChange)
+		if visitUnsigned(v, &channel.predictor.kind, adaptivePredictor); channel.predictor.kind == adaptivePredictor {
+			v.visitFloats(channel.predictor.weights[:])
+			for slot := range channel.predictor.related {
+				visitUnsigned(v, &channel.predictor.related[slot], uint16(index))
+			}
+		}
+	}
+}
