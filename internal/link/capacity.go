@@ -1,0 +1,150 @@
+package link
+
+import "time"
+
+// deliverySample describes the newest packet of an acknowledgement.
+type deliverySample struct {
+	sendTime  time.Duration
+	sentTotal int64
+	// queueDelay is the packet's delay in excess of the path's minimum.
+	queueDelay time.Duration
+	// receivedBytes and lostBytes count the path's packets since its previous sample.
+	receivedBytes, lostBytes int
+}
+
+const (
+	// congestionDelay is the queueing delay, beyond the typical one, that means a saturated link.
+	congestionDelay = 50 * time.Millisecond
+	// minSaturation is how long the link must stay saturated before its delivery rate counts.
+	minSaturation = 250 * time.Millisecond
+	// backoffFactor keeps the estimate below a measured rate, so that no queue builds again.
+	backoffFactor = 0.96
+	maxDrainTime  = 600 * time.Millisecond
+	// minCapacity, in bytes per second, keeps acknowledgements coming.
+	minCapacity = 4000
+
+	probeDuration = 300 * time.Millisecond
+	probePause    = 3 * time.Second
+	// The gain of a probe starts at minProbeGain and is squared by each success.
+	minProbeGain = 1.2
+	maxProbeGain = 2.0
+)
+
+// capacityEstimator finds the link's rate from queueing delay. Loss alone never lowers it: random
+// loss is no sign of congestion. While a queue stands the link is saturated, so its delivery rate is
+// its capacity. Below the configured rate, short probes at a higher rate look for recovery.
+// Rates are in bytes per second and describe the whole link, of which this gateway has share.
+type capacityEstimator struct {
+	ceiling, capacity, share float64
+	// typicalDelay, delayDeviation and lossRate describe the link without a queue.
+	typicalDelay, delayDeviation time.Duration
+	lossRate                     float64
+	latestSendTime               time.Duration
+
+	// saturation is the first of the consecutive samples that met a queue, with the later ones' bytes.
+	saturation  *deliverySample
+	hasMeasured bool
+	// Nothing is sent before resumeTime, so that the link's queue drains.
+	resumeTime time.Duration
+
+	// A probe is sent from probeStart for probeDuration. probeRate is 0 once it is evaluated.
+	probeStart           time.Duration
+	probeRate, probeGain float64
+}
+
+func newCapacityEstimator(ceiling float64) capacityEstimator {
+	return capacityEstimator{ceiling: ceiling, capacity: ceiling, share: 1, probeGain: minProbeGain}
+}
+
+func (e *capacityEstimator) isProbing(now time.Duration) bool {
+	return e.probeRate > 0 && now-e.probeStart < probeDuration
+}
+
+// getPacingRate returns the rate at which this gateway may send now.
+func (e *capacityEstimator) getPacingRate(now time.Duration) float64 {
+	switch {
+	case now < e.resumeTime:
+		return 0
+	case e.isProbing(now):
+		return e.probeRate * e.share
+	}
+	return e.capacity * e.share
+}
+
+func (e *capacityEstimator) startProbeIfDue(now time.Duration) {
+	if e.capacity < e.ceiling && e.probeRate == 0 && e.saturation == nil && now >= e.probeStart {
+		e.probeStart, e.probeRate = now, min(e.capacity*e.probeGain, e.ceiling)
+	}
+}
+
+// suspend discards measurements in progress, which an outage would falsify.
+func (e *capacityEstimator) suspend(now time.Duration) {
+	e.saturation, e.probeRate, e.probeStart, e.latestSendTime = nil, 0, now+probePause, now
+}
+
+// addSample takes a sample when sentTotal bytes have been sent.
+func (e *capacityEstimator) addSample(now time.Duration, sample deliverySample, sentTotal int64) {
+	if sample.sendTime <= e.latestSendTime {
+		return
+	}
+	e.latestSendTime = sample.sendTime
+	if e.probeRate > 0 && sample.sendTime >= e.probeStart+probeDuration-PollInterval {
+		e.evaluateProbe(now, sample)
+	}
+	if sample.queueDelay > e.typicalDelay+2*e.delayDeviation+congestionDelay {
+		e.measureSaturation(now, sample, sentTotal)
+		return
+	}
+	e.saturation = nil
+	if e.probeRate == 0 || sample.sendTime < e.probeStart {
+		e.updateBaseline(sample)
+	}
+}
+
+func (e *capacityEstimator) updateBaseline(sample deliverySample) {
+	const weight = 64
+	e.delayDeviation += ((sample.queueDelay - e.typicalDelay).Abs() - e.delayDeviation) / weight
+	e.typicalDelay += (sample.queueDelay - e.typicalDelay) / weight
+	if total := sample.receivedBytes + sample.lostBytes; total > 0 {
+		e.lossRate += (float64(sample.lostBytes)/float64(total) - e.lossRate) / weight
+	}
+}
+
+// evaluateProbe derives the capacity from the queue that the probe left behind.
+func (e *capacityEstimator) evaluateProbe(now time.Duration, sample deliverySample) {
+	queueDelay := max(sample.queueDelay-e.typicalDelay, 0)
+	if queueDelay <= 2*e.delayDeviation+PollInterval {
+		e.capacity, e.probeStart, e.probeGain = e.probeRate, now, min(e.probeGain*e.probeGain, maxProbeGain)
+	} else {
+		measured := e.probeRate * probeDuration.Seconds() / (probeDuration + queueDelay + e.delayDeviation).Seconds()
+		e.capacity, e.probeStart, e.probeGain = max(e.capacity, measured*backoffFactor), now+probePause, minProbeGain
+	}
+	e.probeRate = 0
+}
+
+// measureSaturation sets the capacity to the delivery rate since the queue appeared. The first
+// measurement also stops sending until the queue has drained, and later ones refine it.
+func (e *capacityEstimator) measureSaturation(now time.Duration, sample deliverySample, sentTotal int64) {
+	first := e.saturation
+	if first == nil || e.hasMeasured && sample.sendTime >= e.resumeTime {
+		sample.receivedBytes, sample.lostBytes = 0, 0
+		e.saturation, e.hasMeasured = &sample, false
+		return
+	}
+	first.receivedBytes += sample.receivedBytes
+	first.lostBytes += sample.lostBytes
+	span := sample.sendTime + sample.queueDelay - first.sendTime - first.queueDelay
+	if span < minSaturation || first.receivedBytes == 0 {
+		return
+	}
+	// Random loss used the link; loss at its full queue did not.
+	deliveredShare := min(float64(first.receivedBytes)/float64(first.receivedBytes+first.lostBytes)/(1-e.lossRate), 1)
+	rate := float64(sample.sentTotal-first.sentTotal) * deliveredShare / span.Seconds()
+	e.capacity = min(max(rate/e.share*backoffFactor, minCapacity), e.ceiling)
+	e.probeRate, e.probeStart, e.probeGain = 0, now+probePause, minProbeGain
+	if !e.hasMeasured {
+		sentSince := time.Duration(float64(sentTotal-sample.sentTotal) / rate * float64(time.Second))
+		queueNow := sample.queueDelay + sentSince - (now - sample.sendTime)
+		e.hasMeasured, e.resumeTime = true, now+min(max(queueNow, 0), maxDrainTime)
+	}
+}

@@ -1,0 +1,171 @@
+package link
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/wire"
+)
+
+const (
+	// maxSessionCount limits the gateway incarnations that a Demux remembers.
+	maxSessionCount = 8
+	// sessionExpiryMs exceeds the outages that a spool covers, so that none ends a session.
+	sessionExpiryMs = 7 * 24 * 60 * 60 * 1000
+	// sessionLiveMs is how long after its last block a gateway keeps its share of the link.
+	sessionLiveMs = 3000
+)
+
+// Demux turns the committed commands of one site into in-order messages. It is part of the
+// replicated state machine and is deterministic. For each log entry, call Apply for every command,
+// pass the messages to the twin, call Reject and Send with its output, and then call Publish.
+// One goroutine calls these methods; Receivers read only what Publish has stored.
+type Demux struct {
+	// sessions is ordered by serial.
+	sessions   []*demuxSession
+	lastSerial uint32
+	statuses   []protocol.GatewayStatus
+	view       atomic.Pointer[demuxView]
+}
+
+// demuxView is the immutable state that Receivers acknowledge.
+type demuxView struct {
+	timeMs   int64
+	sessions []*sessionView
+}
+
+type sessionView struct {
+	identity    identity
+	heardMs     int64
+	deviceCount uint64
+	applied     [ClassCount]rangeSet
+	// outbox holds the unconfirmed bytes of the stream, from offset outboxStart.
+	outbox      []byte
+	outboxStart uint64
+}
+
+// NewDemux returns a Demux that knows no gateway.
+func NewDemux() *Demux {
+	d := &Demux{}
+	d.Publish(0)
+	return d
+}
+
+// Apply applies a command from Receiver.HandleDatagram at cluster time timeMs and appends the
+// messages that are now in order to dst. Their payloads may alias command. Applying a command
+// again has no effect. An error describes input that was skipped; the Demux stays usable.
+func (d *Demux) Apply(dst []protocol.Message, timeMs int64, command []byte) ([]protocol.Message, error) {
+	reader := wire.NewReader(command)
+	reader.ExpectVersion("link command", Version)
+	id := readIdentity(reader)
+	blocks, err := parseBlocks(reader.ReadRest())
+	if err := cmp.Or(reader.Err(), err); err != nil {
+		return dst, fmt.Errorf("apply link command: %w", err)
+	}
+	session := d.admitSession(id, timeMs)
+	if session == nil {
+		return dst, nil
+	}
+	session.heardMs, session.view = timeMs, nil
+	delivery := delivery{demux: d, session: session, messages: dst}
+	for _, item := range blocks {
+		delivery.applyBlock(item.block)
+	}
+	return delivery.messages, delivery.err
+}
+
+// admitSession returns the session that id names, which it creates for a new Sender. It returns
+// nil if that session was dropped.
+func (d *Demux) admitSession(id identity, timeMs int64) *demuxSession {
+	for _, session := range d.sessions {
+		if session.identity.incarnation != id.incarnation {
+			continue
+		}
+		if session.isBroken || id.sessionID != 0 && id != session.identity {
+			return nil
+		}
+		return session
+	}
+	if id.sessionID != 0 {
+		return nil
+	}
+	if len(d.sessions) == maxSessionCount {
+		oldest := slices.MinFunc(d.sessions, func(a, b *demuxSession) int { return cmp.Compare(a.heardMs, b.heardMs) })
+		d.sessions = slices.DeleteFunc(d.sessions, func(session *demuxSession) bool { return session == oldest })
+	}
+	d.lastSerial++
+	session := newDemuxSession(identity{id.incarnation, max(timeMs, 1)}, d.lastSerial)
+	d.sessions = append(d.sessions, session)
+	return session
+}
+
+// Reject tells the gateway that delivered message that the twin could not decode it. The flow
+// delivers nothing more, and none of its unsaved payloads is reported as saved.
+func (d *Demux) Reject(message protocol.Message) {
+	for _, session := range d.sessions {
+		if uint64(session.serial) != message.Route>>32 {
+			continue
+		}
+		id := unpackFlowID(uint64(uint32(message.Route)))
+		if flow := session.flows[id]; flow != nil && flow.binding.segment == message.Segment {
+			session.rejectFlow(id, flow)
+		}
+	}
+}
+
+// Send queues reply at every gateway that carries the control segment of its incarnation.
+func (d *Demux) Send(reply protocol.Reply) {
+	if len(reply.Payload) == 0 {
+		return
+	}
+	for _, session := range d.sessions {
+		for _, handle := range session.controlHandles[reply.Device] {
+			if id := (flowID{Control, handle}); session.flows[id].binding.segment.Incarnation == reply.Incarnation {
+				session.queueItem(outboxItem{id, reply.Payload})
+			}
+		}
+	}
+}
+
+// TakeStatuses returns the gateway statuses that arrived since the last call.
+func (d *Demux) TakeStatuses() []protocol.GatewayStatus {
+	statuses := d.statuses
+	d.statuses = nil
+	return statuses
+}
+
+// Publish ends a log entry with cluster time timeMs, also one without commands. It lets Receivers
+// acknowledge the applied blocks together with their rejections.
+func (d *Demux) Publish(timeMs int64) {
+	d.sessions = slices.DeleteFunc(d.sessions, func(session *demuxSession) bool {
+		return session.isBroken || timeMs-session.heardMs > sessionExpiryMs
+	})
+	view := &demuxView{timeMs: timeMs, sessions: make([]*sessionView, len(d.sessions))}
+	for index, session := range d.sessions {
+		view.sessions[index] = session.getView()
+	}
+	d.view.Store(view)
+}
+
+// findSession returns the state of incarnation, which is empty if the Demux has none.
+func (v *demuxView) findSession(incarnation uint64) *sessionView {
+	for _, session := range v.sessions {
+		if session.identity.incarnation == incarnation {
+			return session
+		}
+	}
+	return &sessionView{identity: identity{incarnation: incarnation}}
+}
+
+// countOtherDevices counts the devices of the live gateways other than incarnation.
+func (v *demuxView) countOtherDevices(incarnation uint64) (count uint64) {
+	for _, session := range v.sessions {
+		if session.identity.incarnation != incarnation && v.timeMs-session.heardMs <= sessionLiveMs {
+			count += session.deviceCount
+		}
+	}
+	return count
+}

@@ -1,0 +1,137 @@
+package link
+
+import (
+	"slices"
+)
+
+// Limits on one session's memory.
+const (
+	maxBufferedBytes = 64 << 20
+	maxOutboxBytes   = 16 << 20
+	// bufferedChunkCost is charged for each waiting chunk in addition to its payload.
+	bufferedChunkCost = 48
+)
+
+// demuxSession is the Demux's state for one Sender.
+type demuxSession struct {
+	identity identity
+	// serial names the session in protocol.Message.Route.
+	serial  uint32
+	heardMs int64
+	applied [ClassCount]rangeSet
+	flows   map[flowID]*demuxFlow
+	// outbox is only appended to and resliced, so that views can share it.
+	outbox      []byte
+	outboxStart uint64
+	// isBroken makes Publish drop a session that exceeded a limit. Its Sender then starts again.
+	isBroken bool
+
+	// The remaining fields are derived from those above.
+
+	// controlHandles holds, in ascending order, the bound control flows of each device.
+	controlHandles map[string][]uint16
+	deviceCount    uint64
+	bufferedBytes  int
+	// view is nil after a change.
+	view *sessionView
+}
+
+// demuxFlow restores the order of one flow.
+type demuxFlow struct {
+	// nextIndex is the first chunk that is not delivered. waiting holds later ones, by index.
+	nextIndex uint64
+	waiting   []chunk
+	// partial holds the delivered fragments of the next message.
+	partial []byte
+	isBound bool
+	binding binding
+	// isRejected discards all further chunks.
+	isRejected bool
+	// isCurrent marks the control flow that was bound last for its device, in any session.
+	isCurrent bool
+}
+
+func newDemuxSession(id identity, serial uint32) *demuxSession {
+	return &demuxSession{identity: id, serial: serial, flows: map[flowID]*demuxFlow{}, controlHandles: map[string][]uint16{}}
+}
+
+func (f *demuxFlow) getBufferedBytes() int {
+	size := len(f.partial)
+	for _, item := range f.waiting {
+		size += len(item.payload) + bufferedChunkCost
+	}
+	return size
+}
+
+func (s *demuxSession) getView() *sessionView {
+	if s.view == nil {
+		s.view = &sessionView{
+			identity: s.identity, heardMs: s.heardMs, deviceCount: s.deviceCount, outbox: s.outbox, outboxStart: s.outboxStart,
+		}
+		for class, set := range s.applied {
+			s.view.applied[class] = slices.Clone(set)
+		}
+	}
+	return s.view
+}
+
+func (s *demuxSession) queueItem(item outboxItem) {
+	s.outbox, s.view = item.append(s.outbox), nil
+	s.isBroken = s.isBroken || len(s.outbox) > maxOutboxBytes
+}
+
+func (s *demuxSession) trimOutbox(offset uint64) {
+	if offset > s.outboxStart && offset-s.outboxStart <= uint64(len(s.outbox)) {
+		s.outbox, s.outboxStart = s.outbox[offset-s.outboxStart:], offset
+	}
+}
+
+func (s *demuxSession) rejectFlow(id flowID, flow *demuxFlow) {
+	if flow.isRejected {
+		return
+	}
+	s.bufferedBytes -= flow.getBufferedBytes()
+	flow.isRejected, flow.waiting, flow.partial = true, nil, nil
+	s.isBroken = s.isBroken || id == sessionFlowID
+	s.queueItem(outboxItem{flow: id})
+}
+
+// indexControlFlow records a bound flow of the Control class under its device's name.
+func (s *demuxSession) indexControlFlow(handle uint16, flow *demuxFlow) {
+	name := flow.binding.segment.Device
+	position, _ := slices.BinarySearch(s.controlHandles[name], handle)
+	s.controlHandles[name] = slices.Insert(s.controlHandles[name], position, handle)
+	if flow.isCurrent {
+		s.deviceCount++
+	}
+}
+
+// releaseDevice stops counting a device that has connected again.
+func (s *demuxSession) releaseDevice(name string) {
+	for _, handle := range s.controlHandles[name] {
+		if flow := s.flows[flowID{Control, handle}]; flow.isCurrent {
+			flow.isCurrent, s.view = false, nil
+			s.deviceCount--
+		}
+	}
+}
+
+func (s *demuxSession) closeFlow(id flowID) {
+	flow := s.flows[id]
+	if flow == nil || id == sessionFlowID {
+		return
+	}
+	delete(s.flows, id)
+	s.bufferedBytes -= flow.getBufferedBytes()
+	if id.class != Control || !flow.isBound {
+		return
+	}
+	if flow.isCurrent {
+		s.deviceCount--
+	}
+	name := flow.binding.segment.Device
+	s.controlHandles[name] = slices.DeleteFunc(s.controlHandles[name], func(handle uint16) bool { return handle == id.handle })
+	if len(s.controlHandles[name]) == 0 {
+		delete(s.controlHandles, name)
+	}
+}

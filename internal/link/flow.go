@@ -1,0 +1,103 @@
+package link
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+
+	"twinsync.example/twinsync/internal/protocol"
+)
+
+// FlowHandler receives what shore sends back about a flow. Neither method is called after Close.
+type FlowHandler interface {
+	// HandleRejection reports that no more of the flow's payloads will be saved.
+	HandleRejection(flow *Flow)
+	// HandleDirective passes on a protocol.Reply's payload, which is valid during the call.
+	HandleDirective(payload []byte)
+}
+
+// Flow carries consecutive payloads of one segment.
+type Flow struct {
+	queue   *classQueue
+	handle  uint16
+	handler FlowHandler
+	// firstSequence belongs to the first payload, which follows the binding.
+	firstSequence uint64
+	// writtenCount and savedCount count messages, the binding included.
+	writtenCount, savedCount uint64
+	unsavedBytes             int
+	// unsaved holds the chunks that are in blocks, from the one with index savedIndex.
+	unsaved    []sentChunk
+	savedIndex uint64
+	// isStopped is set by a rejection or by Close; the flow's queued messages are then dropped.
+	isStopped, isClosed bool
+}
+
+type sentChunk struct {
+	block      *sentBlock
+	size       int
+	isFragment bool
+}
+
+// Write queues a copy of the segment's next payload. It fails if the flow holds too much unsaved data.
+func (f *Flow) Write(now time.Duration, payload []byte) error {
+	switch {
+	case len(payload) > protocol.MaxPayloadSize:
+		return fmt.Errorf("payload of %d bytes exceeds the limit of %d", len(payload), protocol.MaxPayloadSize)
+	case f.writtenCount-f.savedCount >= maxUnsavedCount || f.unsavedBytes+len(payload) > maxUnsavedBytes:
+		return fmt.Errorf("the segment's unsaved payloads exceed %d messages or %d bytes", maxUnsavedCount, maxUnsavedBytes)
+	case f.queue.queuedBytes > maxQueuedBytes:
+		return fmt.Errorf("the queue of class %d exceeds %d bytes", f.queue.class, maxQueuedBytes)
+	}
+	f.enqueue(now, bytes.Clone(payload))
+	return nil
+}
+
+func (f *Flow) enqueue(now time.Duration, payload []byte) {
+	f.writtenCount++
+	if !f.isStopped {
+		f.unsavedBytes += len(payload)
+		f.queue.pushMessage(queuedMessage{f, payload, now})
+	}
+}
+
+// GetNextSequence returns the sequence number of the payload that Write takes next.
+func (f *Flow) GetNextSequence() uint64 { return f.firstSequence + f.writtenCount - 1 }
+
+// GetFirstUnsaved returns the end of the prefix that is committed and that the twin verified.
+func (f *Flow) GetFirstUnsaved() uint64 { return f.firstSequence + max(f.savedCount, 1) - 1 }
+
+// Close drops the flow's unsent payloads and stops the repair of the others.
+func (f *Flow) Close() {
+	if !f.isClosed {
+		f.isClosed = true
+		f.stop()
+		f.releaseIfDone()
+	}
+}
+
+func (f *Flow) stop() {
+	f.isStopped, f.queue.hasStoppedFlows = true, true
+}
+
+// advance drops the committed prefix of unsaved.
+func (f *Flow) advance() {
+	if len(f.unsaved) == 0 {
+		return
+	}
+	for len(f.unsaved) > 0 && f.unsaved[0].block.isCommitted {
+		if f.unsavedBytes -= f.unsaved[0].size; !f.unsaved[0].isFragment && !f.isStopped {
+			f.savedCount++
+		}
+		f.unsaved = f.unsaved[1:]
+		f.savedIndex++
+	}
+	f.releaseIfDone()
+}
+
+// releaseIfDone has the flow's close reported once no block can refer to its handle any more.
+func (f *Flow) releaseIfDone() {
+	if f.isClosed && len(f.unsaved) == 0 {
+		f.queue.closedHandles = append(f.queue.closedHandles, f.handle)
+	}
+}

@@ -1,0 +1,207 @@
+package link
+
+import (
+	"time"
+)
+
+const (
+	initialRoundTrip = time.Second
+	// silenceMargin tolerates one lost acknowledgement before a path counts as silent.
+	silenceMargin = 2*ackInterval + 80*time.Millisecond
+	// packetRetention is how long a packet's record waits for a late acknowledgement.
+	packetRetention = 10 * time.Second
+	// A packet that a later one overtook is lost after the reorder window. The window grows by
+	// reorderStep with each packet that was wrongly declared lost, and shrinks with each true loss.
+	reorderStep      = 20 * time.Millisecond
+	maxReorderWindow = 150 * time.Millisecond
+)
+
+type packetState uint8
+
+const (
+	inFlight packetState = iota
+	// overtaken means that a later packet was received. The packet is lost from its lossTime on.
+	overtaken
+	timedOut
+	lost
+	received
+)
+
+type sentPacket struct {
+	number   uint64
+	sendTime time.Duration
+	lossTime time.Duration
+	size     int
+	// sentTotal counts the bytes sent on all paths, up to and including this packet.
+	sentTotal int64
+	state     packetState
+	// blocks is nil once the packet is no longer in flight.
+	blocks []*sentBlock
+}
+
+// path is a Sender's connection to one replica. It detects loss and measures delay.
+type path struct {
+	index       int
+	isConnected bool
+	nextNumber  uint64
+	sendTime    time.Duration
+	// packets holds consecutive numbers up to nextNumber. Those from ackedEnd on are unanswered.
+	packets  []sentPacket
+	ackedEnd uint64
+	// unansweredTime is when the first unanswered packet was sent; progressTime is when ackedEnd rose.
+	unansweredTime, progressTime time.Duration
+
+	replica            ReplicaState
+	acceptsShortHeader bool
+	suspectUntil       time.Duration
+
+	roundTrip, reorderWindow time.Duration
+	minRoundTrip, minOneWay  windowedMinimum
+}
+
+// reset starts a new connection or incarnation. Packet numbers continue.
+func (p *path) reset(isConnected bool) {
+	for index := range p.packets {
+		p.packets[index].release(nil, 0)
+	}
+	*p = path{
+		index: p.index, isConnected: isConnected, nextNumber: p.nextNumber, ackedEnd: p.nextNumber,
+		sendTime: -idleProbeInterval, roundTrip: initialRoundTrip,
+	}
+}
+
+// release ends the packet's flight. holder is the path that received it, or nil.
+func (s *sentPacket) release(holder *path, now time.Duration) {
+	for _, sent := range s.blocks {
+		if sent.inFlightCount--; holder != nil {
+			sent.holder, sent.holdTime = holder, now
+		}
+	}
+	s.blocks = nil
+}
+
+func (p *path) getHeader(id identity) packetHeader {
+	isShort := p.acceptsShortHeader && p.nextNumber-p.ackedEnd < 1<<(shortNumberWidth-2)
+	return packetHeader{isLong: !isShort, number: p.nextNumber, identity: id}
+}
+
+func (p *path) recordPacket(packet sentPacket) {
+	if p.ackedEnd == p.nextNumber {
+		p.unansweredTime = packet.sendTime
+	}
+	packet.number, p.sendTime = p.nextNumber, packet.sendTime
+	p.packets = append(p.packets, packet)
+	p.nextNumber++
+}
+
+// isSilent reports whether an acknowledgement is overdue. A growing queue delays packets, but
+// they keep arriving, so it does not make a path silent.
+func (p *path) isSilent(now time.Duration) bool {
+	return p.ackedEnd < p.nextNumber && now-p.unansweredTime > p.roundTrip+silenceMargin && now-p.progressTime > silenceMargin
+}
+
+func (p *path) isHealthy(now time.Duration) bool {
+	return p.isConnected && p.replica.Ready && !p.isSilent(now)
+}
+
+// getRank orders the paths; lower is better. A follower keeps what it was sent when the leader
+// dies, and the leader does not.
+func (p *path) getRank(now time.Duration) (rank int) {
+	for _, isWorse := range [...]bool{!p.isConnected, p.isSilent(now), !p.replica.Ready, now < p.suspectUntil, p.replica.Leader} {
+		if rank *= 2; isWorse {
+			rank++
+		}
+	}
+	return rank
+}
+
+// applyAck updates the packets' states. It returns a sample if message acknowledges a new highest packet.
+func (p *path) applyAck(now time.Duration, message *ack) (deliverySample, bool) {
+	end := message.received.getEnd()
+	if end < p.ackedEnd && end > 0 || end > p.nextNumber {
+		return deliverySample{}, false
+	}
+	p.replica, p.acceptsShortHeader = message.replica, message.acceptsShortHeader
+	position := len(p.packets) - int(min(p.nextNumber-end, uint64(len(p.packets)))) - 1
+	if position < 0 {
+		return deliverySample{}, false
+	}
+	newest := p.packets[position]
+	sample := deliverySample{sendTime: newest.sendTime, sentTotal: newest.sentTotal}
+	for index := range position + 1 {
+		p.resolvePacket(now, &p.packets[index], message.received, &sample)
+	}
+	if end == p.ackedEnd {
+		return deliverySample{}, false
+	}
+	p.ackedEnd, p.progressTime = end, now
+	if position+1 < len(p.packets) {
+		p.unansweredTime = p.packets[position+1].sendTime
+	}
+	p.roundTrip = max(now-newest.sendTime-message.ackDelay, 0)
+	// The one-way delay ignores the downlink, and the round trip survives a jump of the replica's clock.
+	sample.queueDelay = min(p.minRoundTrip.getExcess(now, p.roundTrip), p.minOneWay.getExcess(now, message.receiveTime-newest.sendTime))
+	return sample, true
+}
+
+func (p *path) resolvePacket(now time.Duration, packet *sentPacket, set rangeSet, sample *deliverySample) {
+	switch {
+	case packet.state == received:
+	case set.contains(packet.number):
+		if packet.state == lost {
+			p.reorderWindow = min(p.reorderWindow+reorderStep, maxReorderWindow)
+		}
+		if packet.state == inFlight {
+			sample.receivedBytes += packet.size
+		}
+		packet.state = received
+		packet.release(p, now)
+	case packet.state == inFlight:
+		packet.state, packet.lossTime = overtaken, now+p.reorderWindow-(sample.sendTime-packet.sendTime)
+		sample.lostBytes += packet.size
+	}
+}
+
+// detectLosses releases the blocks of packets whose acknowledgement is no longer expected.
+func (p *path) detectLosses(now time.Duration) {
+	isSilent := p.isSilent(now)
+	for index := range p.packets {
+		switch packet := &p.packets[index]; {
+		case packet.state == overtaken && now >= packet.lossTime:
+			packet.state, p.reorderWindow = lost, p.reorderWindow-p.reorderWindow/32
+			packet.release(nil, now)
+		case packet.state == inFlight && (isSilent && now-packet.sendTime > p.roundTrip+silenceMargin || now-packet.sendTime > packetRetention):
+			packet.state = timedOut
+			packet.release(nil, now)
+		}
+	}
+	for len(p.packets) > 0 && p.packets[0].canDrop(now) {
+		p.packets = p.packets[1:]
+	}
+}
+
+func (s *sentPacket) canDrop(now time.Duration) bool {
+	return s.state == received || s.state == lost && now-s.lossTime > maxReorderWindow+ackInterval ||
+		s.state == timedOut && now-s.sendTime > packetRetention
+}
+
+// minimumWindow lets a path's base delay follow clock drift and a change of route.
+const minimumWindow = 10 * time.Second
+
+// windowedMinimum tracks the minimum of the last one to two minimumWindow periods.
+type windowedMinimum struct {
+	current, previous time.Duration
+	rotateTime        time.Duration
+	hasValue          bool
+}
+
+// getExcess records value and returns its excess over the minimum.
+func (m *windowedMinimum) getExcess(now, value time.Duration) time.Duration {
+	if !m.hasValue {
+		*m = windowedMinimum{value, value, now, true}
+	} else if now-m.rotateTime > minimumWindow {
+		m.previous, m.current, m.rotateTime = m.current, value, now
+	}
+	m.current = min(m.current, value)
+	return value - min(m.current, m.previous)
+}

@@ -1,0 +1,194 @@
+package link
+
+import (
+	"cmp"
+	"fmt"
+	"math/bits"
+	"slices"
+	"time"
+)
+
+const (
+	// maxQueuedBytes limits the unsent messages of one class.
+	maxQueuedBytes = 64 << 20
+	// ChunkOverhead is the typical size of a chunk's entry in its block's table, rounded up.
+	ChunkOverhead = 2
+	// blockOverhead is the typical size of a block's header.
+	blockOverhead = 8
+)
+
+type queuedMessage struct {
+	flow *Flow
+	// payload is the part that is not yet in a block.
+	payload   []byte
+	queueTime time.Duration
+}
+
+// classQueue holds a Sender's flows, unsent messages and uncommitted blocks of one class.
+type classQueue struct {
+	class Class
+	// flows is indexed by handle. A handle moves from closedHandles into a report, and to
+	// freeHandles when that report is saved.
+	flows                      []*Flow
+	closedHandles, freeHandles []uint16
+
+	messages []queuedMessage
+	// queuedBytes includes ChunkOverhead per message.
+	queuedBytes     int
+	hasStoppedFlows bool
+
+	// blocks is ordered by number.
+	blocks     []*sentBlock
+	nextNumber uint64
+}
+
+// sentBlock is a block that awaits commitment.
+type sentBlock struct {
+	number uint64
+	data   []byte
+	flows  []*Flow
+	repairState
+	isCommitted bool
+}
+
+func (q *classQueue) addFlow(handler FlowHandler) (*Flow, error) {
+	flow := &Flow{queue: q, handler: handler}
+	switch last := len(q.freeHandles) - 1; {
+	case last >= 0:
+		flow.handle, q.freeHandles = q.freeHandles[last], q.freeHandles[:last]
+		q.flows[flow.handle] = flow
+	case len(q.flows) < maxFlowCount:
+		flow.handle, q.flows = uint16(len(q.flows)), append(q.flows, flow)
+	default:
+		return nil, fmt.Errorf("class %d has reached its limit of %d open segments", q.class, maxFlowCount)
+	}
+	return flow, nil
+}
+
+func (q *classQueue) pushMessage(message queuedMessage) {
+	q.messages = append(q.messages, message)
+	q.queuedBytes += len(message.payload) + ChunkOverhead
+}
+
+func (q *classQueue) dropStoppedMessages() {
+	if !q.hasStoppedFlows {
+		return
+	}
+	q.hasStoppedFlows = false
+	q.messages = slices.DeleteFunc(q.messages, func(message queuedMessage) bool {
+		if message.flow.isStopped {
+			q.queuedBytes -= len(message.payload) + ChunkOverhead
+		}
+		return message.flow.isStopped
+	})
+}
+
+// getWait returns how long the oldest unsent message has waited.
+func (q *classQueue) getWait(now time.Duration) time.Duration {
+	if len(q.messages) == 0 {
+		return 0
+	}
+	return now - q.messages[0].queueTime
+}
+
+// canFormBlock reports whether a message waits and the block window is open.
+func (q *classQueue) canFormBlock() bool {
+	return len(q.messages) > 0 && (len(q.blocks) == 0 || q.nextNumber < q.blocks[0].number+blockWindow)
+}
+
+// formBlock moves the oldest messages into a new block of at most room bytes, or returns nil.
+func (q *classQueue) formBlock(room int) *sentBlock {
+	if !q.canFormBlock() {
+		return nil
+	}
+	room = min(room, maxBlockSize)
+	for budget := room - blockOverhead; ; {
+		chunks := q.selectChunks(budget)
+		if len(chunks) == 0 {
+			return nil
+		}
+		data := q.encodeBlock(chunks)
+		if len(data) <= room {
+			return q.addBlock(chunks, data)
+		}
+		budget -= len(data) - room
+	}
+}
+
+// selectChunks returns the chunks for the leading messages that fit budget, in queue order.
+func (q *classQueue) selectChunks(budget int) []chunk {
+	var chunks []chunk
+	for _, message := range q.messages {
+		item := chunk{handle: message.flow.handle, payload: message.payload}
+		if budget -= ChunkOverhead; len(item.payload) > budget {
+			if budget >= minFragmentSize {
+				item.payload, item.isFragment = item.payload[:budget], true
+				chunks = append(chunks, item)
+			}
+			break
+		}
+		budget -= len(item.payload)
+		chunks = append(chunks, item)
+	}
+	return chunks
+}
+
+// encodeBlock numbers the chunks and encodes them with the narrowest index that is unambiguous:
+// the Demux has delivered at least each flow's chunks below savedIndex.
+func (q *classQueue) encodeBlock(chunks []chunk) []byte {
+	b := block{class: q.class, number: q.nextNumber, chunks: slices.Clone(chunks)}
+	slices.SortStableFunc(b.chunks, func(a, b chunk) int { return cmp.Compare(a.handle, b.handle) })
+	for position := range b.chunks {
+		item := &b.chunks[position]
+		flow := q.flows[item.handle]
+		item.index = flow.savedIndex + uint64(len(flow.unsaved))
+		if position > 0 && b.chunks[position-1].handle == item.handle {
+			item.index = b.chunks[position-1].index + 1
+		}
+		b.indexWidth = max(b.indexWidth, bits.Len64(item.index-flow.savedIndex))
+	}
+	if b.indexWidth > maxIndexWidth {
+		panic(fmt.Sprintf("link: index width %d exceeds %d despite the limits of Flow.Write", b.indexWidth, maxIndexWidth))
+	}
+	return b.append(nil)
+}
+
+func (q *classQueue) addBlock(chunks []chunk, data []byte) *sentBlock {
+	sent := &sentBlock{number: q.nextNumber, data: data, flows: make([]*Flow, len(chunks))}
+	for position, item := range chunks {
+		flow := q.flows[item.handle]
+		sent.flows[position] = flow
+		flow.unsaved = append(flow.unsaved, sentChunk{sent, len(item.payload), item.isFragment})
+		if q.queuedBytes -= len(item.payload); item.isFragment {
+			q.messages[0].payload = q.messages[0].payload[len(item.payload):]
+		} else {
+			q.messages[0] = queuedMessage{}
+			q.messages, q.queuedBytes = q.messages[1:], q.queuedBytes-ChunkOverhead
+		}
+	}
+	q.blocks = append(q.blocks, sent)
+	q.nextNumber++
+	return sent
+}
+
+// emptyIfObsolete replaces a block whose flows have all stopped by an empty one with its number.
+// The Demux may apply either.
+func (q *classQueue) emptyIfObsolete(sent *sentBlock) {
+	if !slices.ContainsFunc(sent.flows, func(flow *Flow) bool { return !flow.isStopped }) {
+		sent.data = (&block{class: q.class, number: sent.number}).append(nil)
+	}
+}
+
+func (q *classQueue) commitBlocks(committed rangeSet) {
+	q.blocks = slices.DeleteFunc(q.blocks, func(sent *sentBlock) bool {
+		if !committed.contains(sent.number) {
+			return false
+		}
+		sent.isCommitted = true
+		for _, flow := range sent.flows {
+			flow.advance()
+		}
+		sent.data, sent.flows = nil, nil
+		return true
+	})
+}

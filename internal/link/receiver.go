@@ -1,0 +1,179 @@
+package link
+
+import (
+	"fmt"
+	"time"
+
+	"twinsync.example/twinsync/internal/wire"
+)
+
+// PollInterval is the time between calls to Receiver.Poll and to Sender.Poll.
+const PollInterval = 10 * time.Millisecond
+
+// The downlink budget: these keep two gateways' acknowledgements under 40 kbps.
+const (
+	// idleAckInterval carries readiness and cluster time over a connection without traffic.
+	idleAckInterval = 500 * time.Millisecond
+	// urgentAckInterval limits the extra acknowledgements that report a loss or a change of role.
+	urgentAckInterval = 200 * time.Millisecond
+	// receiverIdleTimeout ends acknowledgements to a gateway that has gone silent.
+	receiverIdleTimeout = 3 * time.Second
+	// ackHistory is how many packet numbers an acknowledgement covers at most.
+	ackHistory         = 256
+	maxReceivedRanges  = 16
+	maxCommittedRanges = 32
+	// outboxInterval paces the outbox, and outboxTimeout sends its unconfirmed bytes again.
+	outboxInterval = 40 * time.Millisecond
+	outboxTimeout  = time.Second
+	// smallOutboxSize is the most that is repeated in every acknowledgement until it is confirmed.
+	smallOutboxSize = 32
+)
+
+// Receiver is a replica's end of one gateway connection. It is not replicated, and nothing is
+// lost with it. The zero value is ready to use.
+type Receiver struct {
+	// identity is that of the long headers, from packet number identityStart on.
+	identity      identity
+	identityStart uint64
+	received      rangeSet
+	// receiveTime belongs to the highest packet number; heardTime to the latest datagram.
+	receiveTime, heardTime time.Duration
+	hasHeard               bool
+
+	hasNewPacket, hasNewGap bool
+	ackTime, urgentAckTime  time.Duration
+	ackedState              ReplicaState
+
+	// The outbox is sent up to outboxOffset. outboxTime is when outboxStart, the confirmed
+	// offset, last advanced or had nothing after it.
+	outboxOffset, outboxStart uint64
+	outboxTime                time.Duration
+}
+
+// HandleDatagram takes a packet from the gateway and returns the command to propose, or nil if
+// demux has applied all of its blocks. The command does not alias packet.
+func (r *Receiver) HandleDatagram(now time.Duration, packet []byte, demux *Demux) ([]byte, error) {
+	// A malformed packet is answered too, so that a gateway of another version learns this one.
+	r.hasHeard, r.heardTime = true, now
+	if len(packet) > MaxPacketSize {
+		return nil, fmt.Errorf("packet of %d bytes exceeds the limit of %d", len(packet), MaxPacketSize)
+	}
+	reader := wire.NewReader(packet)
+	header := readPacketHeader(reader)
+	if err := reader.Err(); err != nil {
+		return nil, fmt.Errorf("parse packet header: %w", err)
+	}
+	blocks, err := parseBlocks(reader.ReadRest())
+	if err != nil || !r.completeHeader(&header) {
+		return nil, err
+	}
+	r.recordPacket(now, header.number)
+	session := demux.view.Load().findSession(header.identity.incarnation)
+	var command []byte
+	for _, item := range blocks {
+		if session.applied[item.class].contains(item.number) {
+			continue
+		}
+		if command == nil {
+			command = header.identity.append(append(make([]byte, 0, len(packet)+32), Version))
+		}
+		command = append(command, item.data...)
+	}
+	return command, nil
+}
+
+// completeHeader fills in what a short header leaves out. It reports whether the packet belongs
+// to the Sender's current incarnation.
+func (r *Receiver) completeHeader(header *packetHeader) bool {
+	end := r.received.getEnd()
+	if !header.isLong {
+		header.number = expandNumber(header.number, shortNumberWidth, end-min(end, 1<<(shortNumberWidth-1)))
+		header.identity = r.identity
+		return r.identity.sessionID != 0 && header.number >= r.identityStart
+	}
+	if header.number >= end && header.identity != r.identity {
+		if header.identity.incarnation != r.identity.incarnation {
+			r.outboxOffset, r.outboxStart = 0, 0
+		}
+		r.identity, r.identityStart = header.identity, header.number
+	}
+	return header.identity.incarnation == r.identity.incarnation
+}
+
+func (r *Receiver) recordPacket(now time.Duration, number uint64) {
+	if end := r.received.getEnd(); number >= end {
+		r.receiveTime, r.hasNewGap = now, r.hasNewGap || number > end
+	}
+	r.hasNewPacket = r.received.add(number) || r.hasNewPacket
+	for len(r.received) > maxReceivedRanges || r.received[0].end+ackHistory < r.received.getEnd() {
+		r.received = r.received[1:]
+	}
+}
+
+// Poll returns the acknowledgement that is due, or nil.
+func (r *Receiver) Poll(now time.Duration, demux *Demux, state ReplicaState) []byte {
+	if !r.hasHeard || now-r.heardTime > receiverIdleTimeout {
+		return nil
+	}
+	view := demux.view.Load()
+	session := view.findSession(r.identity.incarnation)
+	r.updateOutbox(now, session)
+	if !r.takeAckTurn(now, session, state) {
+		return nil
+	}
+	r.hasNewPacket, r.hasNewGap, r.ackTime, r.ackedState = false, false, now, state
+	message := ack{
+		replica: state, identity: session.identity, acceptsShortHeader: r.identity.sessionID != 0,
+		// A replica that lags has not reached the session's creation and cannot tell.
+		isForgotten: r.identity.sessionID != 0 && r.identity != session.identity && view.timeMs > r.identity.sessionID,
+		received:    r.received, receiveTime: r.receiveTime, ackDelay: now - r.receiveTime,
+		otherDeviceCount: view.countOtherDevices(r.identity.incarnation), outboxEnd: session.getOutboxEnd(),
+	}
+	for class, set := range session.applied {
+		message.committed[class] = set[:min(len(set), maxCommittedRanges)]
+	}
+	return r.encodeWithOutbox(&message, session)
+}
+
+func (v *sessionView) getOutboxEnd() uint64 { return v.outboxStart + uint64(len(v.outbox)) }
+
+// updateOutbox rewinds outboxOffset to the confirmed offset once that has stalled.
+func (r *Receiver) updateOutbox(now time.Duration, session *sessionView) {
+	if session.outboxStart != r.outboxStart || r.outboxOffset == session.outboxStart {
+		r.outboxStart, r.outboxTime = session.outboxStart, now
+	}
+	if now-r.outboxTime > outboxTimeout {
+		r.outboxOffset = session.outboxStart
+	}
+	r.outboxOffset = min(max(r.outboxOffset, session.outboxStart), session.getOutboxEnd())
+}
+
+func (r *Receiver) takeAckTurn(now time.Duration, session *sessionView, state ReplicaState) bool {
+	elapsed := now - r.ackTime
+	if elapsed >= idleAckInterval || r.hasNewPacket && elapsed >= ackInterval ||
+		r.outboxOffset < session.getOutboxEnd() && elapsed >= outboxInterval {
+		return true
+	}
+	isUrgent := r.hasNewGap || state.Ready != r.ackedState.Ready || state.Leader != r.ackedState.Leader
+	if isUrgent && now-r.urgentAckTime >= urgentAckInterval {
+		r.urgentAckTime = now
+		return true
+	}
+	return false
+}
+
+// encodeWithOutbox encodes message with as much of the unsent outbox as fits.
+func (r *Receiver) encodeWithOutbox(message *ack, session *sessionView) []byte {
+	const maxOffsetSize = 10
+	data := message.append(nil)
+	if len(session.outbox) <= smallOutboxSize {
+		r.outboxOffset = session.outboxStart
+	}
+	unsent := session.outbox[r.outboxOffset-session.outboxStart:]
+	if len(unsent) == 0 {
+		return data
+	}
+	message.outboxOffset, message.outboxData = r.outboxOffset, unsent[:min(len(unsent), max(MaxPacketSize-maxOffsetSize-len(data), 0))]
+	r.outboxOffset += uint64(len(message.outboxData))
+	return message.append(data[:0])
+}

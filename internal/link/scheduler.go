@@ -1,0 +1,230 @@
+package link
+
+import (
+	"time"
+)
+
+const (
+	// Empty packets keep every path measured. They are more frequent on the primary path of a
+	// gateway with devices, and on all paths while the primary one is silent.
+	idleProbeInterval    = time.Second
+	primaryProbeInterval = 250 * time.Millisecond
+	outageProbeInterval  = 100 * time.Millisecond
+	// bulkBatchDelay is how long a message outside Control and High may wait for a packet to fill.
+	bulkBatchDelay = 50 * time.Millisecond
+	// maxBurst is how much sending time the pacer makes up for after a late Poll.
+	maxBurst = 3 * PollInterval
+)
+
+// pacer is a token bucket that may be overdrawn by one packet.
+type pacer struct {
+	tokens     float64
+	refillTime time.Duration
+}
+
+func (p *pacer) refill(now time.Duration, rate float64) {
+	p.tokens = min(p.tokens+rate*(now-p.refillTime).Seconds(), rate*maxBurst.Seconds())
+	p.refillTime = now
+}
+
+// Transmit sends packet, which it may keep, to the replica of a path.
+type Transmit func(pathIndex int, packet []byte)
+
+// packetBuilder collects the blocks of one packet.
+type packetBuilder struct {
+	path   *path
+	data   []byte
+	blocks []*sentBlock
+}
+
+func (b *packetBuilder) getRoom() int { return MaxPacketSize - len(b.data) }
+
+func (b *packetBuilder) addBlock(sent *sentBlock) {
+	b.data, b.blocks = append(b.data, sent.data...), append(b.blocks, sent)
+	sent.inFlightCount++
+}
+
+// Poll sends what is due and what the pacer allows. Call it every PollInterval.
+func (s *Sender) Poll(now time.Duration, transmit Transmit) {
+	for _, item := range s.paths {
+		item.detectLosses(now)
+	}
+	for _, queue := range s.session.queues {
+		queue.dropStoppedMessages()
+	}
+	s.session.queueReport(now)
+	s.choosePaths(now)
+	s.estimator.share = max(float64(s.deviceCount)/float64(max(s.deviceCount+s.otherDeviceCount, 1)), minShare)
+	s.pacer.refill(now, s.estimator.getPacingRate(now))
+	if s.IsUp(now) {
+		s.estimator.startProbeIfDue(now)
+		for s.pacer.tokens > 0 && s.primary.isConnected {
+			packet := s.buildPacket(now)
+			if packet == nil {
+				break
+			}
+			s.sendPacket(now, packet, transmit)
+		}
+	} else {
+		s.estimator.suspend(now)
+	}
+	for _, item := range s.paths {
+		if item.isConnected && now-item.sendTime >= s.getProbeInterval(now, item) {
+			s.sendPacket(now, s.startPacket(item), transmit)
+		}
+	}
+}
+
+// choosePaths keeps the current paths unless others rank strictly better.
+func (s *Sender) choosePaths(now time.Duration) {
+	for _, item := range s.paths {
+		if s.primary == nil || item.getRank(now) < s.primary.getRank(now) {
+			s.primary = item
+		}
+	}
+	if s.secondary == nil || !s.secondary.isHealthy(now) {
+		s.secondary = s.primary
+	}
+	for _, item := range s.paths {
+		if item != s.primary && item.isHealthy(now) && (s.secondary == s.primary || item.getRank(now) < s.secondary.getRank(now)) {
+			s.secondary = item
+		}
+	}
+}
+
+func (s *Sender) getProbeInterval(now time.Duration, item *path) time.Duration {
+	switch {
+	case s.deviceCount == 0:
+		return idleProbeInterval
+	case !s.IsUp(now) || !s.primary.isHealthy(now):
+		return outageProbeInterval
+	case item == s.primary:
+		return primaryProbeInterval
+	}
+	return idleProbeInterval
+}
+
+func (s *Sender) startPacket(destination *path) *packetBuilder {
+	return &packetBuilder{path: destination, data: destination.getHeader(s.session.identity).append(make([]byte, 0, MaxPacketSize))}
+}
+
+func (s *Sender) sendPacket(now time.Duration, packet *packetBuilder, transmit Transmit) {
+	size := len(packet.data) + PacketOverhead
+	s.pacer.tokens -= float64(size)
+	s.counters.Total += int64(size)
+	packet.path.recordPacket(sentPacket{sendTime: now, size: size, sentTotal: s.counters.Total, blocks: packet.blocks})
+	transmit(packet.path.index, packet.data)
+}
+
+// buildPacket returns the most important packet that is due, or nil: live data, then copies, then
+// backfill, then the padding of a capacity probe.
+func (s *Sender) buildPacket(now time.Duration) *packetBuilder {
+	packet := s.startPacket(s.primary)
+	s.addRetransmissions(now, packet)
+	isProbing := s.estimator.isProbing(now)
+	if len(packet.blocks) == 0 && !s.isDue(now, Low) {
+		if copies := s.buildCopies(now); copies != nil {
+			return copies
+		}
+		if !isProbing && !s.isDue(now, Backfill) {
+			return nil
+		}
+	}
+	for _, class := range s.orderClasses(now) {
+		s.addNewBlock(now, packet, class)
+	}
+	if len(packet.blocks) > 0 {
+		return packet
+	}
+	if !isProbing {
+		return nil
+	}
+	s.counters.Optional += int64(packet.getRoom())
+	packet.data = append(packet.data, paddingMarker)[:MaxPacketSize]
+	return packet
+}
+
+// isDue reports whether the classes up to last fill a packet or have waited long enough.
+func (s *Sender) isDue(now time.Duration, last Class) bool {
+	size := 0
+	for _, queue := range s.session.queues[:last+1] {
+		if !queue.canFormBlock() {
+			continue
+		}
+		delay := bulkBatchDelay
+		if queue.class <= High {
+			delay = s.policy.BatchDelay
+		}
+		if size += queue.queuedBytes; size >= maxBlockSize || queue.getWait(now) >= delay {
+			return true
+		}
+	}
+	return false
+}
+
+// orderClasses serves Normal and Low by earliest deadline, so that both can use their whole lag
+// limit as a buffer. Once Low has used that, it yields to Normal.
+func (s *Sender) orderClasses(now time.Duration) [ClassCount]Class {
+	limits, queues := s.options.LagLimits, s.session.queues
+	normalSlack, lowSlack := limits[Normal-High]-queues[Normal].getWait(now), limits[Low-High]-queues[Low].getWait(now)
+	if lowSlack < normalSlack && lowSlack > limits[Low-High]/4 {
+		return [...]Class{Control, High, Low, Normal, Backfill}
+	}
+	return [...]Class{Control, High, Normal, Low, Backfill}
+}
+
+func (s *Sender) addNewBlock(now time.Duration, packet *packetBuilder, class Class) {
+	sent := s.session.queues[class].formBlock(packet.getRoom())
+	if sent == nil {
+		return
+	}
+	sent.firstSendTime = now
+	packet.addBlock(sent)
+	if class == Backfill {
+		s.counters.Optional += int64(len(sent.data))
+	}
+}
+
+// addRetransmissions starts a packet with lost blocks, since a block cannot be split to fit behind
+// new data. It stops at a class that a more important one's backlog would keep waiting.
+func (s *Sender) addRetransmissions(now time.Duration, packet *packetBuilder) {
+	backlog := 0
+	for _, queue := range s.session.queues {
+		if backlog >= maxBlockSize && queue.class != Low && queue.class != High {
+			return
+		}
+		for _, sent := range queue.blocks {
+			if !sent.needsRetransmission(now, s.primary) {
+				continue
+			}
+			if queue.emptyIfObsolete(sent); len(sent.data) > packet.getRoom() {
+				return
+			}
+			sent.recordRetransmission(now)
+			packet.addBlock(sent)
+			s.counters.Retransmitted += int64(len(sent.data))
+		}
+		backlog += queue.queuedBytes
+	}
+}
+
+// buildCopies returns a packet of the High blocks whose next copy is due, or nil.
+func (s *Sender) buildCopies(now time.Duration) *packetBuilder {
+	var packet *packetBuilder
+	for _, sent := range s.session.queues[High].blocks {
+		if !sent.needsCopy(now, s.policy.CopyCount) {
+			continue
+		}
+		if packet == nil {
+			packet = s.startPacket(s.secondary)
+		}
+		if len(sent.data) <= packet.getRoom() {
+			sent.copyCount++
+			packet.addBlock(sent)
+		}
+	}
+	if packet != nil {
+		s.counters.Optional += int64(len(packet.data) + PacketOverhead)
+	}
+	return packet
+}

@@ -1,0 +1,202 @@
+package link
+
+import (
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+const (
+	// utilization leaves part of the configured rate to the standby gateway and to handshakes.
+	utilization = 0.99
+	// minShare is the part of the link that a gateway without devices may use.
+	minShare = 0.01
+	// outageTimeout is how long no ready replica may acknowledge a new packet before the link is
+	// down. It exceeds an election, and the detection of a dead replica plus a round trip.
+	outageTimeout = 1500 * time.Millisecond
+	// clockDriftDivisor bounds how much slower cluster time runs than the local clock: 1000 ppm.
+	clockDriftDivisor = 1000
+)
+
+// ErrForgotten means that shore has dropped the Sender's state. The Sender has started a new
+// incarnation and every Flow is void: devices must send their unsaved payloads again.
+var ErrForgotten = errors.New("shore no longer holds this gateway's session")
+
+// SenderOptions configures a Sender.
+type SenderOptions struct {
+	// RateKbps is the most that the site's gateways together may send.
+	RateKbps  int
+	LagLimits schema.LagLimits
+	// Seed determines the incarnations. It must differ between processes.
+	Seed [32]byte
+}
+
+// Policy says how a Sender spends spare capacity on latency.
+type Policy struct {
+	// CopyCount is the number of copies of each High block that go to a second replica.
+	CopyCount int
+	// BatchDelay is how long a High message may wait for a packet to fill.
+	BatchDelay time.Duration
+}
+
+// Sender is a gateway's end of the link.
+type Sender struct {
+	options SenderOptions
+	random  *rand.Rand
+	session *senderSession
+	policy  Policy
+
+	paths []*path
+	// primary carries the blocks and secondary their copies. They are equal if one path is connected,
+	// and nil if none was ever added.
+	primary, secondary *path
+	// progressTime is when a ready replica last acknowledged a new packet.
+	progressTime time.Duration
+
+	estimator                     capacityEstimator
+	pacer                         pacer
+	deviceCount, otherDeviceCount uint64
+	counters                      Counters
+
+	// Cluster time was at least clusterTimeMs at clusterTimeAt.
+	clusterTimeMs int64
+	clusterTimeAt time.Duration
+	// clockUncertainty is the round trip of the acknowledgement that gave that bound.
+	clockUncertainty time.Duration
+}
+
+// Counters holds the bytes that a Sender has sent, from the IP header inward.
+type Counters struct {
+	Total int64
+	// Optional counts backfill, copies and padding; Retransmitted counts repeated blocks.
+	Optional, Retransmitted int64
+}
+
+// NewSender returns a Sender without paths.
+func NewSender(options SenderOptions) *Sender {
+	s := &Sender{options: options, random: rand.New(rand.NewChaCha8(options.Seed)), progressTime: -outageTimeout}
+	s.estimator = newCapacityEstimator(float64(options.RateKbps) * 1000 / 8 * utilization)
+	s.session = newSenderSession(s.random.Uint64())
+	return s
+}
+
+// SetPathConnected reports that the replica with the small number index has a new connection,
+// with a new Receiver, or has none any more.
+func (s *Sender) SetPathConnected(index int, isConnected bool) {
+	for len(s.paths) <= index {
+		s.paths = append(s.paths, &path{index: len(s.paths)})
+	}
+	s.paths[index].reset(isConnected)
+}
+
+// SetPolicy replaces the policy.
+func (s *Sender) SetPolicy(policy Policy) { s.policy = policy }
+
+// SetDeviceCount sets the weight of this gateway's share of the link.
+func (s *Sender) SetDeviceCount(count int) { s.deviceCount = uint64(count) }
+
+// SendStatus has status delivered to shore, unless a newer one replaces it first.
+func (s *Sender) SendStatus(status protocol.GatewayStatus) { s.session.status = &status }
+
+// OpenFlow starts a flow whose first payload has number sequence in segment.
+func (s *Sender) OpenFlow(now time.Duration, class Class, segment protocol.SegmentID, sequence uint64, handler FlowHandler) (*Flow, error) {
+	flow, err := s.session.queues[class].addFlow(handler)
+	if err != nil {
+		return nil, err
+	}
+	flow.firstSequence = sequence
+	flow.enqueue(now, binding{segment, sequence}.append(nil))
+	return flow, nil
+}
+
+// HandleAck takes a datagram from the replica of a connected path. It may call FlowHandlers.
+func (s *Sender) HandleAck(now time.Duration, pathIndex int, datagram []byte) error {
+	message, err := parseAck(datagram)
+	if err != nil {
+		return err
+	}
+	source := s.paths[pathIndex]
+	if message.identity.incarnation != s.session.identity.incarnation {
+		source.acceptsShortHeader = false
+		return nil
+	}
+	if message.isForgotten {
+		return s.restartSession(nil)
+	}
+	if sample, isNew := source.applyAck(now, message); isNew {
+		if message.replica.Ready {
+			s.progressTime = now
+		}
+		// A gateway without devices sends too little to measure the link.
+		if s.deviceCount > 0 {
+			s.estimator.addSample(now, sample, s.counters.Total)
+		}
+	}
+	if lowerMs, _ := s.GetClusterTime(now); message.replica.ClusterTimeMs > lowerMs {
+		s.clusterTimeMs, s.clusterTimeAt, s.clockUncertainty = message.replica.ClusterTimeMs, now, source.roundTrip
+	}
+	if s.session.identity.sessionID == 0 {
+		s.session.identity = message.identity
+	}
+	if message.identity.sessionID == 0 || message.identity != s.session.identity {
+		return nil
+	}
+	if message.replica.Ready {
+		s.otherDeviceCount = message.otherDeviceCount
+	}
+	if err := s.session.applyAck(message); err != nil {
+		return s.restartSession(err)
+	}
+	return nil
+}
+
+func (s *Sender) restartSession(cause error) error {
+	s.session = newSenderSession(s.random.Uint64())
+	for _, item := range s.paths {
+		item.reset(item.isConnected)
+	}
+	return errors.Join(ErrForgotten, cause)
+}
+
+// GetClusterTime returns a lower bound of cluster time, or 0 if there is none yet, and by how
+// much cluster time may exceed it.
+func (s *Sender) GetClusterTime(now time.Duration) (lowerMs int64, uncertainty time.Duration) {
+	if s.clusterTimeMs == 0 {
+		return 0, 0
+	}
+	drift := (now - s.clusterTimeAt) / clockDriftDivisor
+	return s.clusterTimeMs + (now - s.clusterTimeAt - drift).Milliseconds(), s.clockUncertainty + 2*drift
+}
+
+// IsUp reports whether a replica that can commit is receiving packets.
+func (s *Sender) IsUp(now time.Duration) bool { return now-s.progressTime < outageTimeout }
+
+// IsPathSilent reports whether a connected path's replica has stopped answering.
+func (s *Sender) IsPathSilent(now time.Duration, index int) bool { return s.paths[index].isSilent(now) }
+
+// GetCapacity returns this gateway's share of the link's estimated capacity, in bytes per second.
+func (s *Sender) GetCapacity() float64 { return s.estimator.capacity * s.estimator.share }
+
+// IsFaded reports whether the estimated capacity is below the configured rate.
+func (s *Sender) IsFaded() bool { return s.estimator.capacity < s.estimator.ceiling }
+
+// GetLossRate returns the share of packets that the link loses when it is not saturated.
+func (s *Sender) GetLossRate() float64 { return s.estimator.lossRate }
+
+// GetBacklog returns the bytes of class that wait for their first transmission or a retransmission.
+func (s *Sender) GetBacklog(now time.Duration, class Class) int {
+	queue := s.session.queues[class]
+	size := queue.queuedBytes
+	for _, sent := range queue.blocks {
+		if sent.needsRetransmission(now, s.primary) {
+			size += len(sent.data)
+		}
+	}
+	return size
+}
+
+// GetCounters returns the totals since NewSender.
+func (s *Sender) GetCounters() Counters { return s.counters }
