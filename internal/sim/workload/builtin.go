@@ -1,0 +1,85 @@
+package workload
+
+import (
+	"cmp"
+	"embed"
+	"fmt"
+	"io/fs"
+	"path"
+	"slices"
+	"strings"
+
+	"twinsync.example/twinsync/internal/schema"
+)
+
+//go:embed scenarios/*.json
+var scenarioFiles embed.FS
+
+// builtIn is a file in scenarios/: a scenario and the settings of the turbine model.
+type builtIn struct {
+	Scenario
+	Storm     bool `json:"storm"`
+	BadInputs bool `json:"bad_inputs"`
+}
+
+// ListNames returns the names of the built-in workloads, in alphabetical order.
+func ListNames() []string {
+	names, _ := fs.Glob(scenarioFiles, "scenarios/*.json") // The pattern is valid.
+	for index, name := range names {
+		names[index] = strings.TrimSuffix(path.Base(name), ".json")
+	}
+	slices.Sort(names)
+	return names
+}
+
+func openBuiltIn(options Options) (*Workload, error) {
+	name := cmp.Or(options.Name, "normal")
+	data, err := scenarioFiles.ReadFile("scenarios/" + name + ".json")
+	if err != nil {
+		return nil, fmt.Errorf("workload %q is not one of %s", name, strings.Join(ListNames(), ", "))
+	}
+	definition := builtIn{Scenario: newDefaultScenario()}
+	if err := decodeJSON(data, &definition); err != nil {
+		return nil, fmt.Errorf("workload %q: %w", name, err)
+	}
+	w := &Workload{Scenario: definition.Scenario, farm: &farm{seed: options.Seed, badInputs: definition.BadInputs}}
+	w.Devices = w.farm.listDevices(cmp.Or(options.DeviceCount, DefaultDeviceCount), options.BoundScale)
+	if err := w.Scenario.validate(w.Devices); err != nil {
+		return nil, fmt.Errorf("workload %q: %w", name, err)
+	}
+	timeScale := Seconds(1)
+	if options.Duration > 0 {
+		timeScale = min(1, Seconds(options.Duration.Seconds())/w.Scenario.DurationS)
+	}
+	for index := range w.Scenario.Events {
+		event := &w.Scenario.Events[index]
+		event.AtS *= timeScale
+		event.AgeS *= timeScale
+		if event.ForS != nil {
+			*event.ForS *= timeScale
+		}
+	}
+	if definition.Storm {
+		w.farm.weather.timeScale = float64(timeScale)
+		w.StormPeak = (stormPeak * timeScale).Duration()
+	}
+	return w, nil
+}
+
+func (f *farm) listDevices(deviceCount int, boundScale float64) []Device {
+	channels := make([]schema.Channel, len(sensors))
+	for index := range sensors {
+		channels[index] = sensors[index].Channel
+	}
+	channels = scaleBounds(channels, boundScale)
+	badInputChannels := slices.Clone(channels)
+	badInputChannels[slowChannelIndex].Interval = slowInterval
+	devices := make([]Device, deviceCount)
+	for index := range devices {
+		devices[index] = Device{Name: fmt.Sprintf("wtg%04d", index+1), Channels: channels}
+		if f.hasBadInputs(index) {
+			devices[index].Channels = badInputChannels
+		}
+	}
+	return devices
+}
