@@ -31,7 +31,8 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 	}
 	root.AddCommand(
-	// One line per command, in alphabetical order.
+		// One line per command, in alphabetical order.
+		newLinkCommand(),
 	)
 	return root
 }

@@ -36,6 +36,17 @@ type Config struct {
 	Seed           uint64     `yaml:"seed"`
 }
 
+// Complete validates c. It implements config.File.
+func (c *Config) Complete(string) error {
+	if len(c.Routes) == 0 {
+		return errors.New("routes is empty: list at least one pair of listen and target addresses")
+	}
+	if err := c.Link.Validate(); err != nil {
+		return fmt.Errorf("link: %w", err)
+	}
+	return nil
+}
+
 // Status is the state of a Relay.
 type Status struct {
 	// StartTime is the start of interval number 0.
@@ -68,11 +79,8 @@ type Relay struct {
 
 // StartRelay listens on every address of config.
 func StartRelay(config Config, logger *slog.Logger) (*Relay, error) {
-	if err := config.Link.Validate(); err != nil {
-		return nil, fmt.Errorf("link: %w", err)
-	}
-	if len(config.Routes) == 0 {
-		return nil, errors.New("routes is empty: list at least one pair of listen and target addresses")
+	if err := config.Complete(""); err != nil {
+		return nil, err
 	}
 	r := &Relay{logger: logger, startTime: time.Now(), wake: make(chan struct{}, 1), closed: make(chan struct{})}
 	for _, direction := range []Direction{Uplink, Downlink} {

@@ -105,7 +105,7 @@ func (w *Workload) OpenSource(deviceIndex int) (Source, error) {
 		return nil, err
 	}
 	if w.trace != nil {
-		return w.trace.newSource(deviceIndex, w.Devices, w.endMs), nil
+		return w.trace.newSource(deviceIndex, len(w.Devices), w.endMs)
 	}
 	return w.farm.newSource(deviceIndex, w.endMs), nil
 }

@@ -1,0 +1,148 @@
+package workload
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// trace replays a trace directory from its binary copy.
+type trace struct {
+	file *os.File
+	traceIndex
+	// loops is set if there are more devices than files. Every device then plays its file forward
+	// and backward in turn, so that no value jumps at the end. Otherwise a device ends with its file.
+	loops bool
+}
+
+func openTrace(options Options) (*Workload, error) {
+	channelsPath, devicePaths, err := listTraceFiles(options.TraceDirectory)
+	if err != nil {
+		return nil, err
+	}
+	t, err := openTraceCache(options.CacheDirectory, channelsPath, devicePaths)
+	if err != nil {
+		return nil, err
+	}
+	deviceCount := cmp.Or(options.DeviceCount, len(t.Recordings))
+	t.loops = deviceCount > len(t.Recordings)
+	w := &Workload{trace: t, Devices: t.listDevices(deviceCount, options.BoundScale), Scenario: newDefaultScenario()}
+	scenarioPath := filepath.Join(options.TraceDirectory, "scenario.json")
+	if err := readScenario(scenarioPath, &w.Scenario, w.Devices); err != nil {
+		return nil, errors.Join(fmt.Errorf("%s: %w", scenarioPath, err), w.Close())
+	}
+	if w.Scenario.DurationS == 0 {
+		for _, recording := range t.Recordings[:min(deviceCount, len(t.Recordings))] {
+			w.Scenario.DurationS = max(w.Scenario.DurationS, Seconds(recording.LastMs+recording.getRowIntervalMs()-t.OriginMs)/1000)
+		}
+	}
+	return w, nil
+}
+
+func listTraceFiles(directory string) (channelsPath string, devicePaths []string, err error) {
+	devicesDirectory := filepath.Join(directory, "devices")
+	entries, err := os.ReadDir(devicesDirectory)
+	if err != nil {
+		return "", nil, fmt.Errorf("a trace directory holds channels.csv and devices/NAME.csv: %w", err)
+	}
+	for _, entry := range entries {
+		// Office programs and macOS leave hidden companions of the files that they open or copy.
+		if name := entry.Name(); strings.EqualFold(filepath.Ext(name), ".csv") && name[0] != '.' && !strings.HasPrefix(name, "~$") {
+			devicePaths = append(devicePaths, filepath.Join(devicesDirectory, name))
+		}
+	}
+	if len(devicePaths) == 0 {
+		return "", nil, fmt.Errorf("%s holds no .csv file", devicesDirectory)
+	}
+	return filepath.Join(directory, "channels.csv"), devicePaths, nil
+}
+
+// readScenario leaves scenario unchanged if there is no file at path.
+func readScenario(path string, scenario *Scenario, devices []Device) error {
+	file, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	data, err := io.ReadAll(io.LimitReader(file, maxScenarioSize+1))
+	if err := errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	if err := decodeJSON(bytes.TrimPrefix(data, []byte("\ufeff")), scenario); err != nil {
+		return err
+	}
+	return scenario.validate(devices)
+}
+
+// listDevices names the first devices after their files, and the copies of file NAME "NAME-2" and so on.
+func (t *trace) listDevices(deviceCount int, boundScale float64) []Device {
+	devices := make([]Device, deviceCount)
+	isUsed := make(map[string]bool, deviceCount)
+	for index := range devices {
+		if index < len(t.Recordings) {
+			recording := &t.Recordings[index]
+			devices[index] = Device{recording.Name, scaleBounds(recording.Channels, boundScale)}
+		} else {
+			devices[index] = devices[index%len(t.Recordings)]
+			devices[index].Name += "-" + strconv.Itoa(1+index/len(t.Recordings))
+			for isUsed[devices[index].Name] {
+				devices[index].Name += "c"
+			}
+		}
+		isUsed[devices[index].Name] = true
+	}
+	return devices
+}
+
+// recording locates one device file in the binary copy.
+type recording struct {
+	Name string
+	// Channels holds the file's channels in the order of channels.csv.
+	Channels []schema.Channel
+	// Offset is the position of the first of RowCount rows. FirstMs and LastMs are row times.
+	Offset, RowCount, FirstMs, LastMs int64
+}
+
+// A row is a little-endian int64 time and one cell per channel. A cell is a tag and 8 bytes: tag
+// 0 is an empty cell, and any other is 1 plus the Kind of a table.Number.
+const (
+	timeSize = 8
+	cellSize = 9
+)
+
+func (r *recording) getRowSize() int64 { return timeSize + cellSize*int64(len(r.Channels)) }
+
+// getRowIntervalMs returns the mean time between rows.
+func (r *recording) getRowIntervalMs() int64 {
+	if r.RowCount == 1 {
+		return 1000
+	}
+	return (r.LastMs - r.FirstMs) / (r.RowCount - 1)
+}
+
+// traceIndex describes the binary copy.
+type traceIndex struct {
+	Recordings []recording
+	// OriginMs is the row time at which the run starts: 0, or the earliest time if times are dates.
+	OriginMs int64
+}
+
+func (t *traceIndex) setOrigin() {
+	// Times from the year 2001 on are Unix times, because no trace lasts 31 years.
+	const minUnixTimeMs = 1e12
+	earliest := slices.MinFunc(t.Recordings, func(a, b recording) int { return cmp.Compare(a.FirstMs, b.FirstMs) })
+	if earliest.FirstMs >= minUnixTimeMs || earliest.FirstMs < 0 {
+		t.OriginMs = earliest.FirstMs
+	}
+}
