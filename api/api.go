@@ -1,0 +1,8 @@
+// Package api holds the protobuf definitions of the twinsync.v1 API. docs/api.md is its manual.
+package api
+
+//go:generate go tool -modfile=../tools/go.mod buf lint
+//go:generate go tool -modfile=../tools/go.mod buf generate
+
+// SiteHeader names a request header that restricts a request to one site, whatever its patterns.
+const SiteHeader = "Twinsync-Site"

@@ -1,0 +1,133 @@
+// Package client reads twins through the twinsync.v1 API.
+//
+// A Client fails over between nodes by itself, and ages every value on this process's monotonic
+// clock, so a value turns stale even when no node answers. Errors from a node carry a code that
+// connect.CodeOf returns. A stream pattern is site/device/channel, and * matches within a segment.
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"slices"
+	"time"
+
+	"twinsync.example/twinsync/api"
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/internal/failover"
+)
+
+// DefaultTimeout limits a call that is not a stream, unless Options.Timeout is set.
+const DefaultTimeout = 30 * time.Second
+
+// Options configures a Client.
+type Options struct {
+	// URLs holds the nodes' base URLs, the preferred one first. Off loopback they must be https.
+	URLs  []string
+	Token string
+	// TLSConfig verifies the nodes' certificates. Nil selects the system's roots.
+	TLSConfig *tls.Config
+	Timeout   time.Duration
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	options   Options
+	header    http.Header
+	transport failover.Transport
+	pool      *failover.Pool
+}
+
+// New validates options. It opens no connection.
+func New(options Options) (*Client, error) {
+	if len(options.URLs) == 0 {
+		return nil, errors.New("no API URL is configured")
+	}
+	for _, text := range options.URLs {
+		if err := validateURL(text); err != nil {
+			return nil, err
+		}
+	}
+	options.URLs, options.Timeout = slices.Clone(options.URLs), cmp.Or(options.Timeout, DefaultTimeout)
+	transport := failover.NewTransport(options.TLSConfig)
+	return &Client{
+		options: options, header: http.Header{"Authorization": {"Bearer " + options.Token}},
+		transport: transport, pool: failover.NewPool(transport, options.URLs),
+	}, nil
+}
+
+func validateURL(text string) error {
+	parsed, err := url.Parse(text)
+	if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
+		return fmt.Errorf("API URL %q is malformed; expected https://host:port", text)
+	}
+	address, _ := netip.ParseAddr(parsed.Hostname())
+	if parsed.Scheme == "http" && !address.IsLoopback() && parsed.Hostname() != "localhost" {
+		return fmt.Errorf("API URL %q would send the token unencrypted; off loopback, use https", text)
+	}
+	return nil
+}
+
+// Close closes idle connections. Calls in progress end with their contexts.
+func (c *Client) Close() { c.transport.CloseIdleConnections() }
+
+// restrictToSite returns a context whose requests carry the token and concern only site.
+func (c *Client) restrictToSite(ctx context.Context, site string) context.Context {
+	header := c.header.Clone()
+	header.Set(api.SiteHeader, site)
+	return failover.WithHeader(ctx, header)
+}
+
+func callWithDelay[Request, Response any](
+	ctx context.Context, c *Client, hedgeDelay time.Duration, method failover.Method[Request, Response], request *Request,
+) (*Response, error) {
+	ctx, cancel := context.WithTimeout(failover.WithHeader(ctx, c.header), c.options.Timeout)
+	defer cancel()
+	return failover.Call(ctx, c.pool, hedgeDelay, method, request)
+}
+
+func call[Request, Response any](ctx context.Context, c *Client, method failover.Method[Request, Response], request *Request) (*Response, error) {
+	return callWithDelay(ctx, c, failover.SilenceTimeout, method, request)
+}
+
+// PartialError means that a result which spans sites lacks some of them. The call that returns
+// it also returns the rest of the result.
+type PartialError struct {
+	Sites []*apiv1.SiteError
+}
+
+func (e *PartialError) Error() string {
+	return fmt.Sprintf("the result lacks %d site(s); site %q is unavailable: %s", len(e.Sites), e.Sites[0].GetSite(), e.Sites[0].GetReason())
+}
+
+// checkComplete returns err, or else a PartialError if response lacks a site.
+func checkComplete(response interface{ GetUnavailableSites() []*apiv1.SiteError }, err error) error {
+	if sites := response.GetUnavailableSites(); len(sites) > 0 {
+		return &PartialError{Sites: sites}
+	}
+	return err
+}
+
+// ListSites returns the sites that the token may read.
+func (c *Client) ListSites(ctx context.Context) ([]*apiv1.Site, error) {
+	response, err := call(ctx, c, failover.Stub.ListSites, &apiv1.ListSitesRequest{})
+	return response.GetSites(), err
+}
+
+// GetStatus returns one replica's state for each site that matches site; "" matches all.
+// To see one particular replica, use a Client with only its URL.
+func (c *Client) GetStatus(ctx context.Context, site string) ([]*apiv1.SiteStatus, error) {
+	response, err := call(ctx, c, failover.Stub.GetStatus, &apiv1.GetStatusRequest{Site: site})
+	return response.GetSites(), checkComplete(response, err)
+}
+
+// GetOverview returns each device's stream counts by state, for the sites that match site.
+func (c *Client) GetOverview(ctx context.Context, site string) ([]*apiv1.DeviceOverview, error) {
+	response, err := call(ctx, c, failover.Stub.GetOverview, &apiv1.GetOverviewRequest{Site: site})
+	return response.GetDevices(), checkComplete(response, err)
+}

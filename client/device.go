@@ -1,0 +1,166 @@
+package client
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"twinsync.example/twinsync/internal/clock"
+	"twinsync.example/twinsync/internal/packed"
+	"twinsync.example/twinsync/internal/pattern"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// outageTimeout is the silence of a site after which all of its held values are stale.
+const outageTimeout = 2 * time.Second
+
+// Device is a device as one subscription sees it. Do not modify it.
+type Device struct {
+	Site, Name string
+	// Channels holds the selected channels, in the order of the device's channel list.
+	Channels []Channel
+	// Index numbers the site's devices from 0. A replacement keeps the Index of its predecessor.
+	Index int
+
+	site   *siteState
+	layout *layout
+	lanes  [schema.PriorityCount]laneState
+}
+
+// Row holds samples of one lane that share an as-of time.
+type Row struct {
+	Device   *Device
+	Priority Priority
+	// AsOfMs is the readings' timestamp in Unix milliseconds.
+	AsOfMs int64
+
+	lane *schema.Lane
+	row  *packed.Row
+}
+
+// Sample is one sample of a Row. If Quality is Good, the reading lies within Bound of Number.
+type Sample struct {
+	// Channel is an index into Device.Channels.
+	Channel int
+	Quality Quality
+	Number  Number
+	Bound   float64
+}
+
+// Len returns the number of samples.
+func (r *Row) Len() int { return r.row.Dense.Len() + len(r.row.Samples) }
+
+// At returns the sample at index, which is below Len.
+func (r *Row) At(index int) Sample {
+	if r.row.Dense != nil {
+		return Sample{r.lane.Indexes[index], Good, r.row.Dense.At(index), r.lane.Channels[index].BoundAt(r.row.Level)}
+	}
+	sample := &r.row.Samples[index]
+	return Sample{r.lane.Indexes[sample.Column], sample.Quality, sample.Value, sample.Bound}
+}
+
+// heldSample is the newest sample of one stream.
+type heldSample struct {
+	number           Number
+	bound            float64
+	asOfMs, originMs int64
+	quality          Quality
+}
+
+// laneState holds a lane's newest samples. The usual update, a dense row, costs one copy.
+type laneState struct {
+	channels []Channel
+	// dense, if not empty, holds all samples, described by header. Otherwise samples does.
+	dense   packed.Dense
+	header  packed.Header
+	samples []heldSample
+	// newestMs is the highest as-of time in the lane.
+	newestMs int64
+	isShed   bool
+}
+
+// newDevice returns a device that continues the streams of previous, which may be nil.
+func newDevice(site *siteState, name string, layout *layout, previous *Device) *Device {
+	device := &Device{Site: site.name, Name: name, Channels: layout.Channels, Index: len(site.deviceByName), site: site, layout: layout}
+	for priority := range device.lanes {
+		device.lanes[priority] = laneState{channels: layout.Lanes[priority].Channels, newestMs: math.MinInt64}
+	}
+	if previous == nil {
+		return device
+	}
+	device.Index = previous.Index
+	for index, channel := range device.Channels {
+		old, found := previous.layout.FindChannel(channel.Name)
+		if found && previous.Channels[old].Kind == channel.Kind && previous.Channels[old].Unit == channel.Unit {
+			device.lanes[channel.Priority].holdSample(layout.LaneIndexes[index], previous.getSample(old))
+		}
+	}
+	return device
+}
+
+func (d *Device) getSample(channel int) heldSample {
+	return d.lanes[d.Channels[channel].Priority].getSample(d.layout.LaneIndexes[channel])
+}
+
+func (d *Device) getValue(index int) Value {
+	channel, sample := &d.Channels[index], d.getSample(index)
+	value := Value{
+		Stream: pattern.JoinStream(d.Site, d.Name, channel.Name), Unit: channel.Unit, Number: sample.number, Bound: sample.bound,
+		NominalBound: channel.Bound, Kind: channel.Kind, Quality: sample.quality, Priority: channel.Priority, Shed: d.lanes[channel.Priority].isShed,
+		age: clock.GetAge(d.site.clusterMs, sample.originMs), measuredAt: d.site.createdAt, staleAfter: d.layout.staleAfter[index],
+	}
+	value.isStale = value.Shed || clock.Now()-d.site.createdAt >= outageTimeout
+	if sample.quality != Absent {
+		value.AsOf = time.UnixMilli(sample.asOfMs).UTC()
+	}
+	return value
+}
+
+func (l *laneState) getSample(column int) heldSample {
+	switch {
+	case len(l.dense) > 0:
+		return heldSample{l.dense.At(column), l.channels[column].BoundAt(l.header.Level), l.header.AsOfMs, l.header.OriginMs, Good}
+	case l.samples == nil:
+		return heldSample{}
+	}
+	return l.samples[column]
+}
+
+// holdSample replaces a column's sample and reports true, unless that would move its as-of time backward.
+func (l *laneState) holdSample(column int, sample heldSample) bool {
+	if l.samples == nil {
+		l.samples = make([]heldSample, len(l.channels))
+	}
+	for index := range l.dense.Len() {
+		l.samples[index] = l.getSample(index)
+	}
+	l.dense = l.dense[:0]
+	if held := &l.samples[column]; sample.quality == Absent || (held.quality != Absent && sample.asOfMs < held.asOfMs) {
+		return false
+	}
+	l.samples[column], l.newestMs = sample, max(l.newestMs, sample.asOfMs)
+	return true
+}
+
+// applyRow holds the samples of row, and removes from it those that are older than the held
+// ones. Only a cluster that was restored from a backup sends such samples.
+func (l *laneState) applyRow(row *packed.Row) error {
+	isOutsideLane := func(sample packed.Sample) bool { return sample.Column >= len(l.channels) }
+	if (row.Dense != nil && row.Dense.Len() != len(l.channels)) || slices.ContainsFunc(row.Samples, isOutsideLane) {
+		return fmt.Errorf("a row does not fit the %d channels of the %v lane", len(l.channels), row.Priority)
+	}
+	l.isShed = row.Shed
+	if row.Dense != nil && row.AsOfMs >= l.newestMs {
+		l.dense, l.header, l.newestMs = append(l.dense[:0], row.Dense...), row.Header, row.AsOfMs
+		return nil
+	}
+	for column := range row.Dense.Len() {
+		row.Samples = append(row.Samples, packed.Sample{Column: column, Quality: Good, Value: row.Dense.At(column), Bound: l.channels[column].BoundAt(row.Level)})
+	}
+	row.Dense = nil
+	row.Samples = slices.DeleteFunc(row.Samples, func(sample packed.Sample) bool {
+		return !l.holdSample(sample.Column, heldSample{sample.Value, sample.Bound, row.AsOfMs, row.OriginMs, sample.Quality})
+	})
+	return nil
+}

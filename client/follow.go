@@ -1,0 +1,147 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/internal/clock"
+	"twinsync.example/twinsync/internal/failover"
+	"twinsync.example/twinsync/internal/pattern"
+)
+
+const (
+	// discoveryInterval is how often a subscription with a wildcard site looks for new sites.
+	discoveryInterval = 10 * time.Second
+	// A stream is renewed if every message of one renewalWindow seemed older than maxSlack. That
+	// bounds the overestimate of ages that a slow start or the drift margin would otherwise leave.
+	renewalWindow = 5 * time.Second
+	maxSlack      = 50 * time.Millisecond
+)
+
+// route is the way to one site.
+type route struct {
+	site string
+	pool *failover.Pool
+}
+
+// findRoutes returns a route to each site that a pattern selects. A route uses the configured
+// nodes that host the site, or all of them if none is known to.
+func (c *Client) findRoutes(ctx context.Context, patterns []pattern.Pattern) ([]route, error) {
+	sites, err := c.ListSites(ctx)
+	if err != nil && !failover.IsUnavailable(err) {
+		return nil, err
+	}
+	for _, p := range patterns {
+		switch {
+		case slices.ContainsFunc(sites, func(site *apiv1.Site) bool { return p.Site.Match(site.GetName()) }):
+		case p.Site.IsLiteral():
+			// The site's own request reports why it is not listed.
+			sites = append(sites, &apiv1.Site{Name: string(p.Site)})
+		case err != nil:
+			return nil, err
+		default:
+			return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("pattern %q matches no site", p))
+		}
+	}
+	var routes []route
+	for _, site := range sites {
+		if !slices.ContainsFunc(patterns, func(p pattern.Pattern) bool { return p.Site.Match(site.GetName()) }) {
+			continue
+		}
+		urls := slices.DeleteFunc(slices.Clone(c.options.URLs), func(url string) bool { return !slices.Contains(site.GetUrls(), url) })
+		if len(urls) < 2 {
+			// A single host would leave nothing to fail over to, so the others follow it.
+			urls = append(urls, slices.DeleteFunc(slices.Clone(c.options.URLs), func(url string) bool { return slices.Contains(urls, url) })...)
+		}
+		routes = append(routes, route{site.GetName(), failover.NewPool(c.transport, urls)})
+	}
+	return routes, nil
+}
+
+// runPerSite calls run concurrently for each site that a pattern selects, now or later, until
+// one call fails. Sites have separate connections, so none can delay another.
+func (c *Client) runPerSite(ctx context.Context, patterns []pattern.Pattern, run func(context.Context, route) error) error {
+	routes, err := c.findRoutes(ctx, patterns)
+	if err != nil {
+		return err
+	}
+	hasWildcard := slices.ContainsFunc(patterns, func(p pattern.Pattern) bool { return !p.Site.IsLiteral() })
+	group, ctx := errgroup.WithContext(ctx)
+	started := map[string]bool{}
+	for {
+		for _, r := range routes {
+			if !started[r.site] {
+				started[r.site] = true
+				group.Go(func() error { return run(c.restrictToSite(ctx, r.site), r) })
+			}
+		}
+		if !hasWildcard {
+			return group.Wait()
+		}
+		select {
+		case <-ctx.Done():
+			return group.Wait()
+		case <-time.After(discoveryInterval):
+			// The running sites report a lasting failure; a passing one is retried next time.
+			routes, _ = c.findRoutes(ctx, patterns)
+		}
+	}
+}
+
+// follower resumes one site's subscription from its cursor, on whichever node answers.
+type follower[Request, Message any] struct {
+	method      failover.StreamMethod[Request, Message]
+	newRequest  func(cursors [][]byte) *Request
+	getProgress func(*Message) *apiv1.Progress
+	// handle receives each message with a lower bound of the monotonic time of its creation.
+	handle func(message *Message, createdAt time.Duration) error
+	// handleOutage is called once each time that every node has failed.
+	handleOutage func(error) error
+}
+
+var errRenew = errors.New("the stream is due for renewal")
+
+func (f *follower[Request, Message]) run(ctx context.Context, pool *failover.Pool) error {
+	stream := failover.Follower[Request, Message]{Pool: pool, Method: f.method, Timeout: failover.SilenceTimeout}
+	var cursors [][]byte
+	isOutageReported := false
+	for {
+		var handlerErr error
+		sentAt := clock.Now()
+		// lastPromptAt is when a message last arrived within maxSlack.
+		lastPromptAt := sentAt
+		err := stream.Receive(ctx, f.newRequest(cursors), func(message *Message) error {
+			progress, now := f.getProgress(message), clock.Now()
+			elapsed := time.Duration(progress.GetElapsedUs()) * time.Microsecond
+			createdAt := min(sentAt+elapsed-clock.GetDriftMargin(elapsed), now)
+			cursors, isOutageReported = [][]byte{progress.GetCursor()}, false
+			if handlerErr = f.handle(message, createdAt); handlerErr != nil {
+				return handlerErr
+			}
+			if now-createdAt <= maxSlack {
+				lastPromptAt = now
+			} else if now-lastPromptAt > renewalWindow {
+				return errRenew
+			}
+			return nil
+		})
+		switch {
+		case handlerErr != nil:
+			return handlerErr
+		case err != nil && !errors.Is(err, errRenew) && !failover.IsUnavailable(err):
+			return err
+		case stream.HasTriedAll() && !isOutageReported:
+			isOutageReported = true
+			if err := f.handleOutage(err); err != nil {
+				return err
+			}
+		}
+	}
+}

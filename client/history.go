@@ -1,0 +1,185 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/internal/failover"
+	"twinsync.example/twinsync/internal/pattern"
+)
+
+// Query selects the streams that match Patterns, from From, inclusive, to To, exclusive.
+// A zero To means the present.
+type Query struct {
+	Patterns []string
+	From, To time.Time
+}
+
+// HistorySample is one saved reading. If Quality is Good, it lies within Bound of Number.
+type HistorySample struct {
+	// TimeMs is the reading's timestamp in Unix milliseconds.
+	TimeMs  int64
+	Number  Number
+	Bound   float64
+	Quality Quality
+}
+
+// Series is the next part of one stream's history. Samples and Gaps each ascend in time and
+// follow those of the stream's previous Series. It is valid only until the visitor returns.
+type Series struct {
+	Site, Device, Channel, Unit string
+	Kind                        Kind
+	Samples                     []HistorySample
+	Gaps                        []*apiv1.Gap
+	// Progress is the estimated share of the query that is complete, from 0 to 1.
+	Progress float64
+}
+
+// ReadHistory passes the saved samples and the gaps of a query to visit, one device after
+// another, in bounded memory. It continues on another node if one fails.
+func (c *Client) ReadHistory(ctx context.Context, query Query, visit func(*Series) error) error {
+	patterns, err := pattern.ParseList(query.Patterns)
+	if err != nil {
+		return err
+	}
+	routes, err := c.findRoutes(ctx, patterns)
+	for index, r := range routes {
+		reader := historyReader{series: Series{Site: r.site}, visit: func(series *Series) error {
+			series.Progress = (float64(index) + series.Progress) / float64(len(routes))
+			return visit(series)
+		}}
+		if err := reader.run(c.restrictToSite(ctx, r.site), r.pool, query); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+// historyReader reads one site. After a failure it reads the current device again and drops
+// what it has already delivered.
+type historyReader struct {
+	visit  func(*Series) error
+	series Series
+	// delivered holds, for each channel of series.Device, where its samples and gaps end.
+	delivered map[string]deliveredRange
+}
+
+type deliveredRange struct {
+	samplesEndMs, gapsEndMs int64
+}
+
+func (r *historyReader) run(ctx context.Context, pool *failover.Pool, query Query) error {
+	stream := failover.Follower[apiv1.StreamHistoryRequest, apiv1.StreamHistoryResponse]{
+		Pool: pool, Method: failover.Stub.StreamHistory, Timeout: failover.QueryTimeout,
+	}
+	for {
+		var visitErr error
+		request := &apiv1.StreamHistoryRequest{
+			Streams: query.Patterns, From: convertTime(query.From), To: convertTime(query.To), FirstDevice: r.series.Device,
+		}
+		err := stream.Receive(ctx, request, func(message *apiv1.StreamHistoryResponse) error {
+			visitErr = r.handleMessage(message)
+			return visitErr
+		})
+		if visitErr != nil || !failover.IsUnavailable(err) || stream.HasTriedAll() {
+			return err
+		}
+	}
+}
+
+func (r *historyReader) handleMessage(message *apiv1.StreamHistoryResponse) error {
+	if r.delivered == nil || message.GetDevice() != r.series.Device {
+		r.series.Device, r.delivered = message.GetDevice(), map[string]deliveredRange{}
+	}
+	for _, chunk := range message.GetChunks() {
+		r.series.Progress = message.GetProgress()
+		if err := r.decodeChunk(chunk); err != nil {
+			return err
+		}
+		if len(r.series.Samples)+len(r.series.Gaps) == 0 {
+			continue
+		}
+		if err := r.visit(&r.series); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// decodeChunk fills series with the part of chunk that has not been delivered.
+func (r *historyReader) decodeChunk(chunk *apiv1.Chunk) error {
+	deltas, qualities, values, bounds := chunk.GetTimeDeltas(), chunk.GetQualities(), chunk.GetValues(), chunk.GetBounds()
+	if len(qualities) != len(deltas) || len(values) != len(deltas) || (len(bounds) != len(deltas) && len(bounds) != 1) {
+		return fmt.Errorf("the history columns of channel %q differ in length", chunk.GetChannel())
+	}
+	series := &r.series
+	series.Channel, series.Unit, series.Kind = chunk.GetChannel(), chunk.GetUnit(), Kind(chunk.GetKind()-1)
+	series.Samples, series.Gaps = series.Samples[:0], nil
+	end, found := r.delivered[series.Channel]
+	if !found {
+		start := time.Time{}.UnixMilli()
+		end = deliveredRange{start, start}
+	}
+	timeMs := int64(0)
+	for index, delta := range deltas {
+		if timeMs += delta; timeMs >= end.samplesEndMs {
+			series.Samples = append(series.Samples, HistorySample{timeMs, Number(values[index]), bounds[min(index, len(bounds)-1)], Quality(qualities[index])})
+			end.samplesEndMs = timeMs + 1
+		}
+	}
+	for _, gap := range chunk.GetGaps() {
+		if toMs := gap.GetTo().AsTime().UnixMilli(); toMs > end.gapsEndMs {
+			gap.From = timestamppb.New(time.UnixMilli(max(gap.GetFrom().AsTime().UnixMilli(), end.gapsEndMs)))
+			series.Gaps, end.gapsEndMs = append(series.Gaps, gap), toMs
+		}
+	}
+	r.delivered[series.Channel] = end
+	return nil
+}
+
+// convertTime returns nil for the zero time, which leaves a limit to its default.
+func convertTime(t time.Time) *timestamppb.Timestamp {
+	if t.IsZero() {
+		return nil
+	}
+	return timestamppb.New(t)
+}
+
+// GetWindows returns each stream's bounded mean, minimum and maximum per window of length.
+func (c *Client) GetWindows(ctx context.Context, query Query, length time.Duration) ([]*apiv1.WindowSeries, error) {
+	response, err := callWithDelay(ctx, c, failover.QueryTimeout, failover.Stub.GetWindows, &apiv1.GetWindowsRequest{
+		Streams: query.Patterns, From: convertTime(query.From), To: convertTime(query.To), Length: durationpb.New(length),
+	})
+	return response.GetSeries(), checkComplete(response, err)
+}
+
+// ReadAnnouncements passes the announcements of a query to visit, site by site, oldest first.
+// Every field of query is optional.
+func (c *Client) ReadAnnouncements(ctx context.Context, query Query, visit func(*apiv1.Announcement) error) error {
+	for token := ""; ; {
+		response, err := callWithDelay(ctx, c, failover.QueryTimeout, failover.Stub.ListAnnouncements, &apiv1.ListAnnouncementsRequest{
+			Streams: query.Patterns, From: convertTime(query.From), To: convertTime(query.To), PageToken: token,
+		})
+		for _, announcement := range response.GetAnnouncements() {
+			if err := visit(announcement); err != nil {
+				return err
+			}
+		}
+		if token = response.GetNextPageToken(); token == "" {
+			return err
+		}
+	}
+}
+
+// ListDecisions returns up to limit of the newest groups of announcements for each site that
+// matches site, newest first. Zero arguments select the defaults.
+func (c *Client) ListDecisions(ctx context.Context, site string, from, to time.Time, limit uint32) ([]*apiv1.Decision, error) {
+	response, err := callWithDelay(ctx, c, failover.QueryTimeout, failover.Stub.ListDecisions,
+		&apiv1.ListDecisionsRequest{Site: site, From: convertTime(from), To: convertTime(to), Limit: limit})
+	return response.GetDecisions(), checkComplete(response, err)
+}

@@ -1,0 +1,114 @@
+package client
+
+import (
+	"context"
+	"math"
+	"strconv"
+	"time"
+
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/internal/clock"
+	"twinsync.example/twinsync/internal/failover"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+type (
+	// Channel describes one stream of a device.
+	Channel = schema.Channel
+	// Priority selects a channel's lane and lag limit.
+	Priority = schema.Priority
+	// Kind is the numeric type of a channel.
+	Kind = schema.Kind
+	// Quality describes one sample. It is independent of staleness.
+	Quality = schema.Quality
+	// Number holds the 64 bits of a number. Use its Float method, int64(n) or uint64(n), by Kind.
+	Number = schema.Value
+)
+
+// The values of Priority, Kind and Quality. Absent means that a stream has no sample yet.
+const (
+	High, Normal, Low                 = schema.High, schema.Normal, schema.Low
+	Float, Int, Uint                  = schema.Float, schema.Int, schema.Uint
+	Absent, Good, SensorFault, NoData = schema.Absent, schema.Good, schema.SensorFault, schema.NoData
+)
+
+// Value is a stream's sample. If Quality is Good, the reading at AsOf lies within Bound of Number.
+type Value struct {
+	Stream, Unit        string
+	Number              Number
+	Bound, NominalBound float64
+	// AsOf is the reading's timestamp; it is zero if Quality is Absent.
+	AsOf     time.Time
+	Kind     Kind
+	Quality  Quality
+	Priority Priority
+	// Shed means that the stream's lane sends no live readings, because the link is overloaded.
+	Shed bool
+
+	// isStale holds the causes of staleness other than age.
+	isStale bool
+	// age was an upper bound at a monotonic time no earlier than measuredAt.
+	age, measuredAt, staleAfter time.Duration
+}
+
+// GetAge returns an upper bound of the time since the reading was sampled. It is the largest
+// Duration if Quality is Absent.
+func (v *Value) GetAge() time.Duration {
+	if v.Quality == Absent {
+		return math.MaxInt64
+	}
+	elapsed := clock.Now() - v.measuredAt
+	return v.age + elapsed + clock.GetDriftMargin(elapsed)
+}
+
+// IsStale reports whether the value is too old to act on, at the moment of the call.
+func (v *Value) IsStale() bool { return v.isStale || v.GetAge() >= v.staleAfter }
+
+// GetFloat returns the number as a float64, or NaN unless Quality is Good.
+// An integer beyond 2^53 is rounded; Number holds it exactly.
+func (v *Value) GetFloat() float64 {
+	switch {
+	case v.Quality != Good:
+		return math.NaN()
+	case v.Kind == Int:
+		return float64(int64(v.Number))
+	case v.Kind == Uint:
+		return float64(v.Number)
+	}
+	return v.Number.Float()
+}
+
+// GetValues returns the newest saved value of each stream that matches a pattern. No call
+// returns an older value than an earlier call did, whichever nodes answer.
+func (c *Client) GetValues(ctx context.Context, patterns ...string) ([]Value, error) {
+	sentAt := clock.Now()
+	response, err := call(ctx, c, failover.Stub.GetValues, &apiv1.GetValuesRequest{Streams: patterns})
+	values := make([]Value, len(response.GetValues()))
+	for index, message := range response.GetValues() {
+		values[index] = convertValue(message, sentAt)
+	}
+	return values, checkComplete(response, err)
+}
+
+// convertValue converts a message whose age was computed no earlier than measuredAt.
+func convertValue(message *apiv1.Value, measuredAt time.Duration) Value {
+	value := Value{
+		Stream: message.GetStream(), Unit: message.GetUnit(), Bound: message.GetBound(), NominalBound: message.GetNominalBound(),
+		Priority: Priority(message.GetPriority() - 1), Shed: message.GetShed(), isStale: message.GetStale(),
+		age: message.GetAge().AsDuration(), measuredAt: measuredAt, staleAfter: message.GetStaleAfter().AsDuration(),
+	}
+	if message.GetAsOf() != nil {
+		value.AsOf, value.Quality = message.GetAsOf().AsTime(), Quality(message.GetQuality())
+	}
+	// The message does not tell Int from Uint where both represent the number.
+	if text := message.GetIntValue(); text == "" {
+		value.Number = schema.FloatValue(message.GetValue())
+	} else if signed, err := strconv.ParseInt(text, 10, 64); err == nil {
+		value.Number, value.Kind = Number(signed), Int
+	} else if unsigned, err := strconv.ParseUint(text, 10, 64); err == nil {
+		value.Number, value.Kind = Number(unsigned), Uint
+	} else {
+		value.Quality = NoData
+	}
+	return value
+}

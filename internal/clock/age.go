@@ -1,0 +1,17 @@
+package clock
+
+import "time"
+
+// driftDivisor gives the margin for the rate error between two clocks: 1000 ppm.
+const driftDivisor = 1000
+
+// GetDriftMargin returns the most by which two clocks disagree about the length of elapsed.
+func GetDriftMargin(elapsed time.Duration) time.Duration { return elapsed / driftDivisor }
+
+// GetAge returns an upper bound of the age, at cluster time nowMs, of a value that was sampled
+// no earlier than cluster time originMs.
+func GetAge(nowMs, originMs int64) time.Duration {
+	const maxAgeMs = 200 * 365 * 24 * 3600 * 1000 // A Duration overflows at 292 years.
+	age := time.Duration(min(max(nowMs-originMs, 0), maxAgeMs)) * time.Millisecond
+	return age + GetDriftMargin(age)
+}

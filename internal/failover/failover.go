@@ -1,0 +1,144 @@
+// Package failover spreads API calls over the nodes that can answer them. The public client uses
+// it, and so does a node that forwards a request for a site that it does not host.
+package failover
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"twinsync.example/twinsync/api/twinsync/v1/twinsyncv1connect"
+)
+
+const (
+	// SilenceTimeout is how long a node may stay silent before the next one is tried.
+	SilenceTimeout = 300 * time.Millisecond
+	// QueryTimeout replaces SilenceTimeout for requests that read history.
+	QueryTimeout = 5 * time.Second
+
+	maxResponseSize = 256 << 20
+)
+
+// Stub is the generated client of one node.
+type Stub = twinsyncv1connect.TwinServiceClient
+
+type headerKey struct{}
+
+// WithHeader returns a context whose requests carry header, in addition to their own.
+func WithHeader(ctx context.Context, header http.Header) context.Context {
+	return context.WithValue(ctx, headerKey{}, header)
+}
+
+// Transport sends the requests of any number of pools over shared connections.
+type Transport struct {
+	*http.Transport
+}
+
+// NewTransport returns a transport that uses tlsConfig for https URLs. It speaks HTTP/1.1, where
+// each subscription has its own connection and so its own flow control.
+func NewTransport(tlsConfig *tls.Config) Transport {
+	return Transport{&http.Transport{
+		DialContext: (&net.Dialer{Timeout: QueryTimeout}).DialContext, TLSClientConfig: tlsConfig,
+		TLSHandshakeTimeout: QueryTimeout, IdleConnTimeout: time.Minute, MaxIdleConnsPerHost: 256, DisableCompression: true,
+	}}
+}
+
+// Do implements connect.HTTPClient. It follows no redirect, so a token reaches only its URL.
+func (t Transport) Do(request *http.Request) (*http.Response, error) {
+	header, _ := request.Context().Value(headerKey{}).(http.Header)
+	for name, values := range header {
+		request.Header[name] = values
+	}
+	return t.RoundTrip(request)
+}
+
+// Pool is a list of equivalent nodes. It prefers the one that answered last.
+type Pool struct {
+	urls      []string
+	stubs     []Stub
+	preferred atomic.Int32
+}
+
+// NewPool returns a pool of the nodes at urls, which must not be empty. The first is preferred.
+func NewPool(transport Transport, urls []string) *Pool {
+	pool := &Pool{urls: urls}
+	for _, url := range urls {
+		// Compression would cost more CPU than everything else that a subscription does.
+		pool.stubs = append(pool.stubs, twinsyncv1connect.NewTwinServiceClient(transport, url,
+			connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(maxResponseSize)))
+	}
+	return pool
+}
+
+// IsUnavailable reports whether another node, or a later attempt, might succeed.
+func IsUnavailable(err error) bool { return connect.CodeOf(err) == connect.CodeUnavailable }
+
+// GetMessage returns the text of err without its code.
+func GetMessage(err error) string {
+	if connectErr, ok := errors.AsType[*connect.Error](err); ok {
+		return connectErr.Message()
+	}
+	return err.Error()
+}
+
+// classifyError makes every failure that is not the node's own verdict an unavailable error.
+func (p *Pool) classifyError(index int, err error) error {
+	if connect.IsWireError(err) && !IsUnavailable(err) {
+		return err
+	}
+	return connect.NewError(connect.CodeUnavailable, fmt.Errorf("%s: %s", p.urls[index], GetMessage(err)))
+}
+
+// Method is a unary method of Stub, such as Stub.GetValues.
+type Method[Request, Response any] func(Stub, context.Context, *Request) (*Response, error)
+
+// Call sends an idempotent request to the preferred node, and to one more node each time that one
+// is unavailable or hedgeDelay passes. It returns the first answer.
+func Call[Request, Response any](
+	ctx context.Context, pool *Pool, hedgeDelay time.Duration, method Method[Request, Response], request *Request,
+) (*Response, error) {
+	type result struct {
+		index    int
+		response *Response
+		err      error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan result, len(pool.stubs))
+	hedge := time.NewTimer(hedgeDelay)
+	defer hedge.Stop()
+	var failures []string
+	for first, started := int(pool.preferred.Load()), 0; len(failures) < len(pool.stubs); {
+		if started < len(pool.stubs) {
+			index := (first + started) % len(pool.stubs)
+			started++
+			hedge.Reset(hedgeDelay)
+			go func() {
+				response, err := method(pool.stubs[index], ctx, request)
+				results <- result{index, response, err}
+			}()
+		}
+		select {
+		case <-hedge.C:
+		case outcome := <-results:
+			if outcome.err == nil {
+				pool.preferred.Store(int32(outcome.index))
+				return outcome.response, nil
+			}
+			err := pool.classifyError(outcome.index, outcome.err)
+			if !IsUnavailable(err) {
+				return nil, err
+			}
+			failures = append(failures, GetMessage(err))
+		}
+	}
+	return nil, connect.NewError(connect.CodeUnavailable, errors.New(strings.Join(failures, "; ")))
+}

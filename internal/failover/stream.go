@@ -1,0 +1,87 @@
+package failover
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+)
+
+const (
+	retryDelay = 50 * time.Millisecond
+	// maxTimeoutDoublings limits the growth of the silence timeout.
+	maxTimeoutDoublings = 4
+)
+
+// StreamMethod is a server-streaming method of Stub, such as Stub.Subscribe.
+type StreamMethod[Request, Message any] func(Stub, context.Context, *Request) (*connect.ServerStreamForClient[Message], error)
+
+// Follower carries one logical stream from node to node. It is not safe for concurrent use.
+type Follower[Request, Message any] struct {
+	Pool   *Pool
+	Method StreamMethod[Request, Message]
+	// Timeout is the silence after which the stream is abandoned. It doubles each time that every
+	// node has exceeded it, so that a slow network or an overloaded cluster still makes progress.
+	Timeout time.Duration
+
+	// failureCount and timeoutCount count attempts since the last message.
+	failureCount, timeoutCount int
+}
+
+// HasTriedAll reports whether every node has failed since the last message.
+func (f *Follower[Request, Message]) HasTriedAll() bool { return f.failureCount >= len(f.Pool.stubs) }
+
+// Receive opens the stream on the preferred node and passes its messages to handle, until the
+// stream ends or handle fails. After an unavailable error the next call uses the next node.
+func (f *Follower[Request, Message]) Receive(ctx context.Context, request *Request, handle func(*Message) error) error {
+	nodeCount := len(f.Pool.stubs)
+	if f.failureCount > 0 && f.failureCount%nodeCount == 0 {
+		if err := WaitToRetry(ctx); err != nil {
+			return err
+		}
+	}
+	index := int(f.Pool.preferred.Load())
+	timeout := f.Timeout << min(f.timeoutCount/nodeCount, maxTimeoutDoublings)
+	streamCtx, cancel := context.WithCancel(ctx)
+	watchdog := time.AfterFunc(timeout, cancel)
+	defer watchdog.Stop()
+	defer cancel()
+
+	stream, err := f.Method(f.Pool.stubs[index], streamCtx, request)
+	if err == nil {
+		// Close reads to the end of the stream unless the request is cancelled first.
+		defer func() { cancel(); _ = stream.Close() }()
+		for stream.Receive() {
+			watchdog.Stop()
+			f.failureCount, f.timeoutCount = 0, 0
+			if err := handle(stream.Msg()); err != nil {
+				return err
+			}
+			watchdog.Reset(timeout)
+		}
+		err = stream.Err()
+	}
+	switch {
+	case err == nil || ctx.Err() != nil:
+		return ctx.Err()
+	case streamCtx.Err() != nil:
+		f.timeoutCount++
+		err = fmt.Errorf("no message for %v", timeout)
+	}
+	if err = f.Pool.classifyError(index, err); IsUnavailable(err) {
+		f.failureCount++
+		f.Pool.preferred.CompareAndSwap(int32(index), int32((index+1)%nodeCount))
+	}
+	return err
+}
+
+// WaitToRetry pauses between rounds of failed attempts. It returns ctx's error if ctx ends first.
+func WaitToRetry(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(retryDelay):
+		return nil
+	}
+}
