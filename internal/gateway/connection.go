@@ -1,0 +1,170 @@
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"twinsync.example/twinsync/internal/clock"
+	"twinsync.example/twinsync/internal/lan"
+	"twinsync.example/twinsync/internal/pki"
+)
+
+const (
+	// maxConnectionCount limits the device connections, standbys and handshakes included.
+	maxConnectionCount = 16384
+	// handshakeTimeout allows for a whole site that connects at once.
+	handshakeTimeout = 30 * time.Second
+	// maxPendingBytes disconnects a device that has stopped reading.
+	maxPendingBytes = 2 << 20
+	// closeTimeout limits the last write to a connection that is being closed.
+	closeTimeout = time.Second
+	// acceptRetryDelay waits out a shortage of file descriptors.
+	acceptRetryDelay = 100 * time.Millisecond
+)
+
+// connection is an authenticated device connection. A goroutine of its own writes to it, so a
+// device that does not read delays no other.
+type connection struct {
+	stream *tls.Conn
+	peer   pki.Peer
+	wake   chan struct{}
+
+	mutex     sync.Mutex
+	pending   []byte
+	isClosing bool
+}
+
+func (g *Gateway) acceptDevices() {
+	tlsConfig := g.credential.NewTLSConfig(pki.Name{Role: pki.RoleDevice, Site: g.credential.Site})
+	slots := make(chan struct{}, maxConnectionCount)
+	for g.ctx.Err() == nil {
+		socket, err := g.listener.Accept()
+		if err != nil {
+			if g.ctx.Err() == nil {
+				g.logger.Warn("cannot accept a device connection", "error", err)
+				time.Sleep(acceptRetryDelay)
+			}
+			continue
+		}
+		select {
+		case slots <- struct{}{}:
+			g.workers.Go(func() {
+				g.serveDevice(tls.Server(socket, tlsConfig))
+				<-slots
+			})
+		default:
+			g.logger.Warn("refusing a device connection", "address", socket.RemoteAddr(), "connection_limit", maxConnectionCount)
+			_ = socket.Close()
+		}
+	}
+}
+
+func (g *Gateway) serveDevice(stream *tls.Conn) {
+	closeSocket := func() { _ = stream.NetConn().Close() }
+	defer closeSocket()
+	defer context.AfterFunc(g.ctx, closeSocket)()
+	ctx, cancel := context.WithTimeout(g.ctx, handshakeTimeout)
+	err := stream.HandshakeContext(ctx)
+	if cancel(); err != nil {
+		g.logger.Warn("device handshake failed", "address", stream.RemoteAddr(), "error", err)
+		return
+	}
+	item := &connection{stream: stream, peer: pki.GetPeer(stream.ConnectionState().PeerCertificates[0]), wake: make(chan struct{}, 1)}
+	var writer sync.WaitGroup
+	writer.Go(item.runWriter)
+	id := g.addConnection(item)
+	g.removeConnection(id, g.readMessages(id, item))
+	item.queueClose()
+	writer.Wait()
+}
+
+func (g *Gateway) addConnection(item *connection) ConnectionID {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.lastID++
+	g.connections[g.lastID] = item
+	g.core.Connect(g.lastID, item.peer.Node)
+	// Reload may have run since the handshake checked the certificate.
+	if g.credential.IsRevoked(item.peer) {
+		g.core.Refuse(g.lastID, fmt.Errorf("credential %s is revoked", item.peer.Serial))
+	}
+	return g.lastID
+}
+
+func (g *Gateway) readMessages(id ConnectionID, item *connection) error {
+	reader := lan.NewReader(item.stream)
+	for {
+		message, err := reader.Read()
+		if err != nil {
+			return err
+		}
+		g.mutex.Lock()
+		g.core.HandleMessage(clock.Now(), id, message)
+		g.mutex.Unlock()
+	}
+}
+
+// removeConnection tells the device the cause unless the connection itself has failed.
+func (g *Gateway) removeConnection(id ConnectionID, cause error) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if _, isNetworkError := errors.AsType[net.Error](cause); isNetworkError || errors.Is(cause, io.EOF) || errors.Is(cause, io.ErrUnexpectedEOF) {
+		g.core.Disconnect(id)
+	} else {
+		g.core.Refuse(id, cause)
+	}
+	delete(g.connections, id)
+}
+
+func (c *connection) queueWrite(data []byte) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.pending)+len(data) > maxPendingBytes {
+		c.startClosing()
+	} else if !c.isClosing {
+		c.pending = append(c.pending, data...)
+	}
+	c.wakeWriter()
+}
+
+func (c *connection) queueClose() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.startClosing()
+	c.wakeWriter()
+}
+
+func (c *connection) startClosing() {
+	if !c.isClosing {
+		c.isClosing = true
+		_ = c.stream.SetWriteDeadline(time.Now().Add(closeTimeout)) // It fails only on a closed socket.
+	}
+}
+
+func (c *connection) wakeWriter() {
+	select {
+	case c.wake <- struct{}{}:
+	default:
+	}
+}
+
+// runWriter ends by closing the socket, which also ends the reader.
+func (c *connection) runWriter() {
+	defer c.stream.NetConn().Close()
+	var data []byte
+	for range c.wake {
+		c.mutex.Lock()
+		data, c.pending = c.pending, data[:0]
+		isClosing := c.isClosing
+		c.mutex.Unlock()
+		if _, err := c.stream.Write(data); err != nil || isClosing {
+			return
+		}
+	}
+}

@@ -1,0 +1,231 @@
+// Package gateway connects a site's devices to the link. It multiplexes their frames through one
+// link.Sender, and allocates the link's capacity among their lanes. It keeps no durable state.
+// Core holds the logic, without I/O or a clock; Gateway runs a Core on sockets.
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"twinsync.example/twinsync/internal/lan"
+	"twinsync.example/twinsync/internal/link"
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// TickInterval is the time between calls to Core.Tick.
+const TickInterval = link.PollInterval
+
+const (
+	allocationInterval = 100 * time.Millisecond
+	statusInterval     = time.Second
+	// incumbentTimeout is how long a silent connection keeps its name from another incarnation.
+	incumbentTimeout = 10 * time.Second
+)
+
+// ConnectionID names a device connection. The caller chooses it and does not use it again.
+type ConnectionID uint64
+
+// Output performs a Core's actions. Its methods must not block or call the Core.
+type Output interface {
+	// SendDevice writes framed LAN messages, which are valid during the call.
+	SendDevice(id ConnectionID, data []byte)
+	// CloseDevice closes a connection after what was written. The Core has already forgotten it.
+	CloseDevice(id ConnectionID)
+	// SendReplica sends one datagram, which it may keep.
+	SendReplica(index int, packet []byte)
+}
+
+// CoreOptions configures a Core.
+type CoreOptions struct {
+	// Name is the gateway's name in its status reports.
+	Name string
+	link.SenderOptions
+	Logger *slog.Logger
+}
+
+// Core is the gateway's deterministic logic. It is not safe for concurrent use.
+type Core struct {
+	options   CoreOptions
+	output    Output
+	sender    *link.Sender
+	allocator allocator
+
+	// connections includes the standby connections. devices holds the others, in order of activation.
+	connections  map[ConnectionID]*device
+	devices      []*device
+	deviceByName map[string]*device
+
+	allocationTime, statusTime time.Duration
+	statusCounters             link.Counters
+	claimantsRefused           uint64
+	backfillCursor             int
+	isLinkUp                   bool
+	buffer                     []byte
+}
+
+// NewCore returns a Core without connections.
+func NewCore(options CoreOptions, output Output) *Core {
+	return &Core{
+		options: options, output: output, sender: link.NewSender(options.SenderOptions), allocator: newAllocator(options.LagLimits),
+		connections: map[ConnectionID]*device{}, deviceByName: map[string]*device{},
+	}
+}
+
+// Connect adds a connection from the device whose certificate has name. It is a standby until its Hello.
+func (c *Core) Connect(id ConnectionID, name string) {
+	c.connections[id] = &device{core: c, id: id, name: name}
+}
+
+// Disconnect forgets a connection and drops its unsaved frames, which the device still holds.
+func (c *Core) Disconnect(id ConnectionID) {
+	d := c.connections[id]
+	if d == nil {
+		return
+	}
+	delete(c.connections, id)
+	if d.isActive {
+		d.closeSegments()
+		delete(c.deviceByName, d.name)
+		c.devices = slices.DeleteFunc(c.devices, func(other *device) bool { return other == d })
+	}
+}
+
+// Refuse tells a device why its connection ends, and closes it.
+func (c *Core) Refuse(id ConnectionID, reason error) {
+	if d := c.connections[id]; d != nil {
+		c.options.Logger.Warn("closing a device connection", "device", d.name, "reason", reason)
+		c.closeConnection(d, reason)
+	}
+}
+
+func (c *Core) closeConnection(d *device, reason error) {
+	d.send(&lan.Refuse{Reason: reason.Error()})
+	c.Disconnect(d.id)
+	c.output.CloseDevice(d.id)
+}
+
+// HandleMessage takes a message from a connection. It ignores one from a closed connection.
+func (c *Core) HandleMessage(now time.Duration, id ConnectionID, message lan.Message) {
+	d := c.connections[id]
+	if d == nil {
+		return
+	}
+	d.heardTime = now
+	var err error
+	if hello, isHello := message.(*lan.Hello); isHello && !d.isActive {
+		err = c.activate(now, d, hello)
+	} else {
+		err = d.handleMessage(now, message)
+	}
+	if err != nil {
+		c.Refuse(id, err)
+	}
+}
+
+func (c *Core) activate(now time.Duration, d *device, hello *lan.Hello) error {
+	if incumbent := c.deviceByName[d.name]; incumbent != nil {
+		if incumbent.incarnation != hello.Incarnation && now-incumbent.heardTime < incumbentTimeout {
+			c.claimantsRefused++
+			return fmt.Errorf("another device named %q is connected to gateway %q", d.name, c.options.Name)
+		}
+		c.closeConnection(incumbent, errors.New("a newer connection has taken this device's name"))
+	}
+	d.isActive, d.incarnation = true, hello.Incarnation
+	for priority := range d.lanes {
+		d.lanes[priority] = newLane(now, hello.ChannelCounts[priority], hello.TopLevels[priority])
+	}
+	c.devices, c.deviceByName[d.name] = append(c.devices, d), d
+	d.sendHeartbeat(now)
+	// Devices that connect together get different phases.
+	d.heartbeatTime -= time.Duration(len(c.devices)) * TickInterval % lan.HeartbeatInterval
+	return nil
+}
+
+// SetReplicaConnected reports that the replica with the small number index has a new session, or none.
+func (c *Core) SetReplicaConnected(index int, isConnected bool) {
+	c.sender.SetPathConnected(index, isConnected)
+}
+
+// IsReplicaSilent reports whether a connected replica has stopped answering. It may have restarted.
+func (c *Core) IsReplicaSilent(now time.Duration, index int) bool {
+	return c.sender.IsPathSilent(now, index)
+}
+
+// HandleDatagram takes a datagram from a connected replica. The error describes a malformed one.
+func (c *Core) HandleDatagram(now time.Duration, index int, datagram []byte) error {
+	err := c.sender.HandleAck(now, index, datagram)
+	if !errors.Is(err, link.ErrForgotten) {
+		return err
+	}
+	c.options.Logger.Warn("starting a new link session; devices will reconnect", "reason", err)
+	for _, d := range slices.Clone(c.devices) {
+		c.closeConnection(d, err)
+	}
+	return nil
+}
+
+// Tick allocates, sends heartbeats and transmits. Call it every TickInterval.
+func (c *Core) Tick(now time.Duration) {
+	c.sender.SetDeviceCount(len(c.devices))
+	if isUp := c.sender.IsUp(now); isUp != c.isLinkUp {
+		c.isLinkUp = isUp
+		c.options.Logger.Info("link state changed", "up", isUp)
+	}
+	if now-c.allocationTime >= allocationInterval && c.isLinkUp {
+		c.allocationTime = now
+		c.reallocate(now)
+		c.grantBackfill(now)
+	}
+	if now-c.statusTime >= statusInterval {
+		c.sender.SendStatus(c.measureStatus(now))
+	}
+	c.sender.Poll(now, c.output.SendReplica)
+	for _, d := range c.devices {
+		if d.hasNews() || now-d.heartbeatTime > lan.HeartbeatInterval-TickInterval/2 {
+			d.sendHeartbeat(now)
+		}
+	}
+}
+
+func (c *Core) reallocate(now time.Duration) {
+	input := allocatorInput{capacity: c.sender.GetCapacity(), lossRate: c.sender.GetLossRate(), isFaded: c.sender.IsFaded()}
+	input.backlog[schema.High] = float64(c.sender.GetBacklog(now, link.Control))
+	for priority := range input.lanes {
+		input.backlog[priority] += float64(c.sender.GetBacklog(now, linkClasses[priority]))
+		input.lanes[priority] = make([]*lane, 0, len(c.devices))
+		for _, d := range c.devices {
+			if item := &d.lanes[priority]; item.hasChannels {
+				input.lanes[priority] = append(input.lanes[priority], item)
+			}
+		}
+	}
+	c.allocator.allocate(now, &input)
+	c.sender.SetPolicy(c.allocator.getTier().policy)
+}
+
+// measureStatus returns the status for the time since its last call.
+func (c *Core) measureStatus(now time.Duration) protocol.GatewayStatus {
+	counters, seconds := c.sender.GetCounters(), (now - c.statusTime).Seconds()
+	total, optional := float64(counters.Total-c.statusCounters.Total), float64(counters.Optional-c.statusCounters.Optional)
+	c.statusTime, c.statusCounters = now, counters
+	status := protocol.GatewayStatus{
+		Name: c.options.Name, DeviceCount: uint64(len(c.devices)), CapacityKbps: convertToKbps(c.sender.GetCapacity()),
+		SendKbps: convertToKbps(total / seconds), LiveKbps: convertToKbps((total - optional) / seconds),
+		ClaimantsRefused: c.claimantsRefused, LeasesAllowed: c.allocator.allowsLeases,
+	}
+	for _, class := range linkClasses[:schema.PriorityCount] {
+		status.BacklogBytes += uint64(c.sender.GetBacklog(now, class))
+	}
+	for _, d := range c.devices {
+		status.BackfillPending += d.status.BackfillPending
+		status.SpoolLost += d.status.SpoolLost
+		status.TimestampsRefused += d.status.TimestampsRefused
+	}
+	return status
+}
+
+func convertToKbps(bytesPerSecond float64) uint64 { return uint64(bytesPerSecond*8/1000 + 0.5) }

@@ -1,0 +1,171 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"twinsync.example/twinsync/internal/lan"
+	"twinsync.example/twinsync/internal/link"
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// maxSegmentCount limits the open segments of one connection.
+const maxSegmentCount = 256
+
+// linkClasses maps a lan.Class, and so a schema.Priority, to its queue.
+var linkClasses = [lan.ClassCount]link.Class{
+	lan.ClassHigh: link.High, lan.ClassNormal: link.Normal, lan.ClassLow: link.Low,
+	lan.ClassBackfill: link.Backfill, lan.ClassControl: link.Control,
+}
+
+// device is one connection. It implements link.FlowHandler.
+type device struct {
+	core *Core
+	id   ConnectionID
+	name string
+	// isActive is set by Hello.
+	isActive    bool
+	incarnation uint64
+
+	segments []segment
+	lanes    [schema.PriorityCount]lane
+	status   lan.Status
+	backfill backfillAccount
+
+	heardTime, heartbeatTime time.Duration
+	heartbeat                lan.Heartbeat
+}
+
+type segment struct {
+	number uint32
+	class  lan.Class
+	flow   *link.Flow
+	// reportedSequence is the last Saved.NextSequence that the device was told.
+	reportedSequence uint64
+}
+
+func (d *device) handleMessage(now time.Duration, message lan.Message) error {
+	if !d.isActive {
+		return errors.New("the first message on a connection must be Hello")
+	}
+	switch message := message.(type) {
+	case *lan.Frame:
+		return d.handleFrame(now, message)
+	case *lan.Close:
+		if index := d.findSegment(message.Segment); index >= 0 {
+			d.segments[index].flow.Close()
+			d.segments = slices.Delete(d.segments, index, index+1)
+		}
+	case *lan.Status:
+		d.status = *message
+	default:
+		return fmt.Errorf("message %T is not expected from an active device", message)
+	}
+	return nil
+}
+
+func (d *device) findSegment(number uint32) int {
+	return slices.IndexFunc(d.segments, func(item segment) bool { return item.number == number })
+}
+
+func (d *device) handleFrame(now time.Duration, frame *lan.Frame) error {
+	index := d.findSegment(frame.Segment)
+	if index < 0 {
+		if err := d.openSegment(now, frame); err != nil {
+			return err
+		}
+		index = len(d.segments) - 1
+	}
+	item := &d.segments[index]
+	if expected := item.flow.GetNextSequence(); frame.Sequence != expected || frame.Class != item.class {
+		return fmt.Errorf("segment %d: frame has sequence %d and class %d; expected %d and %d",
+			frame.Segment, frame.Sequence, frame.Class, expected, item.class)
+	}
+	if err := item.flow.Write(now, frame.Payload); err != nil {
+		return fmt.Errorf("segment %d: %w", frame.Segment, err)
+	}
+	if frame.Class < schema.PriorityCount {
+		d.lanes[frame.Class].recordFrame(now, frame)
+	} else if frame.Class == lan.ClassBackfill {
+		d.backfill.usedBytes += uint64(len(frame.Payload))
+	}
+	return nil
+}
+
+// openSegment binds a flow under the certificate's name, so a device cannot write as another.
+func (d *device) openSegment(now time.Duration, frame *lan.Frame) error {
+	if len(d.segments) == maxSegmentCount {
+		return fmt.Errorf("the connection has reached its limit of %d open segments", maxSegmentCount)
+	}
+	if (frame.Class == lan.ClassControl) != (frame.Segment == protocol.ControlSegment) {
+		return fmt.Errorf("segment %d cannot have class %d", frame.Segment, frame.Class)
+	}
+	id := protocol.SegmentID{Device: d.name, Incarnation: d.incarnation, Number: frame.Segment}
+	flow, err := d.core.sender.OpenFlow(now, linkClasses[frame.Class], id, frame.Sequence, d)
+	if err != nil {
+		return err
+	}
+	d.segments = append(d.segments, segment{number: frame.Segment, class: frame.Class, flow: flow, reportedSequence: frame.Sequence})
+	return nil
+}
+
+func (d *device) closeSegments() {
+	for _, item := range d.segments {
+		item.flow.Close()
+	}
+	d.segments = nil
+}
+
+// HandleRejection implements link.FlowHandler. The flow discards frames until the device closes it.
+func (d *device) HandleRejection(flow *link.Flow) {
+	for _, item := range d.segments {
+		if item.flow == flow {
+			d.send(&lan.Reject{Segment: item.number})
+		}
+	}
+}
+
+// HandleDirective implements link.FlowHandler.
+func (d *device) HandleDirective(payload []byte) { d.send(&lan.Directive{Payload: payload}) }
+
+func (d *device) send(message lan.Message) {
+	d.core.buffer = lan.Append(d.core.buffer[:0], message)
+	d.core.output.SendDevice(d.id, d.core.buffer)
+}
+
+// hasNews reports whether the next heartbeat should not wait for its interval.
+func (d *device) hasNews() bool {
+	for priority := range d.lanes {
+		if d.lanes[priority].decision != d.heartbeat.Allocations[priority].Decision {
+			return true
+		}
+	}
+	return d.backfill.credit != d.heartbeat.BackfillCredit
+}
+
+func (d *device) sendHeartbeat(now time.Duration) {
+	core, message := d.core, &d.heartbeat
+	lowerMs, uncertainty := core.sender.GetClusterTime(now)
+	*message = lan.Heartbeat{
+		ClusterTimeLowerMs: lowerMs, UncertaintyMs: uint32(uncertainty.Milliseconds()), LinkUp: core.isLinkUp,
+		LeasesAllowed: core.allocator.allowsLeases, BackfillCredit: d.backfill.credit, Saved: message.Saved[:0],
+	}
+	for priority := range d.lanes {
+		item := &d.lanes[priority]
+		message.Allocations[priority] = lan.Allocation{
+			Level: item.level, Shed: item.isShed, Reason: item.reason, Decision: item.decision,
+			FrameInterval: core.allocator.getTier().intervals[priority],
+		}
+	}
+	for index := range d.segments {
+		if item := &d.segments[index]; item.flow.GetFirstUnsaved() > item.reportedSequence {
+			item.reportedSequence = item.flow.GetFirstUnsaved()
+			message.Saved = append(message.Saved, lan.Saved{Segment: item.number, NextSequence: item.reportedSequence})
+		}
+	}
+	d.heartbeatTime = now
+	d.send(message)
+}

@@ -1,0 +1,112 @@
+package gateway
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"twinsync.example/twinsync/internal/clock"
+	"twinsync.example/twinsync/internal/config"
+	"twinsync.example/twinsync/internal/link"
+	"twinsync.example/twinsync/internal/pki"
+)
+
+// Options configures a Gateway.
+type Options struct {
+	Config     config.Gateway
+	Credential *pki.Credential
+	Logger     *slog.Logger
+}
+
+// Gateway runs a Core on sockets. Each connection's reader calls the Core under one lock, and one
+// timer drives everything else.
+type Gateway struct {
+	credential *pki.Credential
+	logger     *slog.Logger
+	listener   net.Listener
+	ctx        context.Context
+	cancel     context.CancelFunc
+	workers    sync.WaitGroup
+
+	mutex       sync.Mutex
+	core        *Core
+	connections map[ConnectionID]*connection
+	lastID      ConnectionID
+	// replicas is indexed like the Core's replicas. A removed replica leaves nil.
+	replicas []*replicaSession
+}
+
+// Start listens for devices and connects to the replicas in the background.
+func Start(options Options) (*Gateway, error) {
+	if options.Credential.Role != pki.RoleGateway {
+		return nil, fmt.Errorf("credential belongs to %v; expected a gateway", options.Credential.Name)
+	}
+	listener, err := net.Listen("tcp", options.Config.Listen)
+	if err != nil {
+		return nil, fmt.Errorf("listen for devices: %w", err)
+	}
+	g := &Gateway{credential: options.Credential, logger: options.Logger, listener: listener, connections: map[ConnectionID]*connection{}}
+	g.ctx, g.cancel = context.WithCancel(context.Background())
+	senderOptions := link.SenderOptions{RateKbps: options.Config.LinkKbps, LagLimits: options.Config.LagLimits.Resolve()}
+	rand.Read(senderOptions.Seed[:])
+	g.core = NewCore(CoreOptions{Name: options.Credential.Node, SenderOptions: senderOptions, Logger: options.Logger}, (*socketOutput)(g))
+	g.Reload(options.Config)
+	g.workers.Go(g.acceptDevices)
+	g.workers.Go(g.runTimer)
+	return g, nil
+}
+
+// GetAddress returns the address at which devices connect.
+func (g *Gateway) GetAddress() string { return g.listener.Addr().String() }
+
+// Reload applies the replica list and the revocations of settings, and ends the connections that
+// they no longer allow. The other settings take a restart.
+func (g *Gateway) Reload(settings config.Gateway) {
+	g.credential.SetRevoked(settings.Revoked)
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.setReplicas(settings.Replicas)
+	for id, item := range g.connections {
+		if g.credential.IsRevoked(item.peer) {
+			g.core.Refuse(id, fmt.Errorf("credential %s is revoked", item.peer.Serial))
+		}
+	}
+}
+
+// Close ends all connections and waits for the Gateway's goroutines.
+func (g *Gateway) Close() error {
+	g.cancel()
+	err := g.listener.Close()
+	g.workers.Wait()
+	return err
+}
+
+func (g *Gateway) runTimer() {
+	ticker := time.NewTicker(TickInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-g.ctx.Done():
+			return
+		case <-ticker.C:
+			g.mutex.Lock()
+			g.core.Tick(clock.Now())
+			g.mutex.Unlock()
+		}
+	}
+}
+
+// socketOutput is a Gateway as its Core's Output. Its methods run under the Gateway's lock.
+type socketOutput Gateway
+
+func (o *socketOutput) SendDevice(id ConnectionID, data []byte) { o.connections[id].queueWrite(data) }
+
+func (o *socketOutput) CloseDevice(id ConnectionID) { o.connections[id].queueClose() }
+
+func (o *socketOutput) SendReplica(index int, packet []byte) {
+	o.replicas[index].connection.Send(packet)
+}

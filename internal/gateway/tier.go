@@ -1,0 +1,43 @@
+package gateway
+
+import (
+	"time"
+
+	"twinsync.example/twinsync/internal/lan"
+	"twinsync.example/twinsync/internal/link"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// tier is a trade of latency for bytes that leaves every bound and every lag limit intact.
+type tier struct {
+	intervals [schema.PriorityCount]time.Duration
+	policy    link.Policy
+}
+
+// tierTable runs from the lowest latency to the fewest bytes. High's interval of 0 sends each row at
+// once. The other lanes' intervals are shares of their lag limits.
+var tierTable = []struct {
+	highInterval time.Duration
+	lagShare     float64
+	policy       link.Policy
+}{
+	{0, 0.05, link.Policy{CopyCount: 2}},
+	{0, 0.1, link.Policy{CopyCount: 2}},
+	{0, 0.2, link.Policy{CopyCount: 1}},
+	{200 * time.Millisecond, 0.2, link.Policy{CopyCount: 1, BatchDelay: 20 * time.Millisecond}},
+	{300 * time.Millisecond, 0.3, link.Policy{BatchDelay: 30 * time.Millisecond}},
+	{500 * time.Millisecond, 0.4, link.Policy{BatchDelay: 30 * time.Millisecond}},
+	{800 * time.Millisecond, 0.4, link.Policy{BatchDelay: 30 * time.Millisecond}},
+}
+
+func buildTiers(limits schema.LagLimits) []tier {
+	tiers := make([]tier, len(tierTable))
+	for index, row := range tierTable {
+		tiers[index].policy, tiers[index].intervals[schema.High] = row.policy, row.highInterval
+		for priority := schema.Normal; priority <= schema.Low; priority++ {
+			interval := time.Duration(float64(limits[priority]) * row.lagShare).Round(time.Millisecond)
+			tiers[index].intervals[priority] = min(interval, lan.MaxFrameInterval)
+		}
+	}
+	return tiers
+}
