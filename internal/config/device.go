@@ -13,6 +13,7 @@ type Device struct {
 	Gateways []string `yaml:"gateways,flow"`
 	// Channels is the path of the channel list.
 	Channels string `yaml:"channels"`
+	Source   Source `yaml:"source,omitempty"`
 	// SpoolRetention and SpoolMaxBytes limit the spool. Zero selects the default.
 	SpoolRetention time.Duration `yaml:"spool_retention,omitempty"`
 	SpoolMaxBytes  int64         `yaml:"spool_max_bytes,omitempty"`
@@ -22,7 +23,7 @@ type Device struct {
 func (c *Device) Complete(directory string) error {
 	problems := []error{
 		ResolvePath("credential", &c.Credential, directory), ResolvePath("data_dir", &c.DataDirectory, directory),
-		ResolvePath("channels", &c.Channels, directory),
+		ResolvePath("channels", &c.Channels, directory), c.Source.Complete(directory),
 	}
 	if len(c.Gateways) == 0 {
 		problems = append(problems, errors.New("gateways is required"))

@@ -95,7 +95,7 @@ func ParseChannelRows(input io.Reader, name string) ([]ChannelRow, error) {
 	if err := checkChannelColumns(reader); err != nil {
 		return nil, err
 	}
-	reader.allowsShortRows = true
+	reader.AllowShortRows = true
 	var rows []ChannelRow
 	lineByName := map[string]int{}
 	for {

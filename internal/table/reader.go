@@ -43,6 +43,8 @@ func (e *RowError) Unwrap() error { return e.Err }
 type Reader struct {
 	// Columns holds the header's cells, without the empty ones at its end.
 	Columns []string
+	// AllowShortRows treats the cells that a row omits at its end as empty.
+	AllowShortRows bool
 
 	name       string
 	lines      *LineReader
@@ -51,8 +53,6 @@ type Reader struct {
 	line       int
 	cells      []string
 	numbers    numberFormat
-	// allowsShortRows treats the cells that a row omits at its end as empty.
-	allowsShortRows bool
 }
 
 // NewReader reads input up to its header, which is the first line with a column that has one of
@@ -168,7 +168,7 @@ func (r *Reader) ReadRow() error {
 			continue
 		}
 		// A row that is too long or too short has lost its alignment, or has been cut off.
-		if len(r.cells) > len(r.Columns) || cellCount < len(r.Columns) && !r.allowsShortRows {
+		if len(r.cells) > len(r.Columns) || cellCount < len(r.Columns) && !r.AllowShortRows {
 			return r.NewError(-1, fmt.Errorf("the row has %d cells, but the header has %d", min(cellCount, max(len(r.cells), len(r.Columns))), len(r.Columns)))
 		}
 		if index := slices.IndexFunc(r.cells, func(cell string) bool { return !utf8.ValidString(cell) }); index >= 0 {

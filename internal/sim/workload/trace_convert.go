@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"math/bits"
 	"os"
 	"path/filepath"
@@ -91,6 +92,7 @@ func (c *traceConverter) convertFile(input io.Reader, path string) (recording, e
 	if err != nil {
 		return recording{}, err
 	}
+	reader.AllowShortRows = true
 	timeColumn := reader.FindColumn(table.TimeColumnNames...)
 	columns, err := c.matchColumns(reader, timeColumn)
 	if err != nil {
@@ -139,7 +141,7 @@ func (c *traceConverter) matchColumns(reader *table.Reader, timeColumn int) ([]t
 		switch {
 		case columnIndex == timeColumn || reader.Columns[columnIndex] == "":
 		case channelIndex < 0:
-			return nil, reader.NewError(columnIndex, errors.New("channels.csv has no such channel"))
+			slog.Warn("ignoring a column", "cause", reader.NewError(columnIndex, errors.New("channels.csv has no such channel")).Error())
 		case isMatched[channelIndex]:
 			return nil, reader.NewError(columnIndex, errors.New("the header has this channel twice"))
 		default:
@@ -148,7 +150,7 @@ func (c *traceConverter) matchColumns(reader *table.Reader, timeColumn int) ([]t
 		}
 	}
 	if len(columns) == 0 {
-		return nil, reader.NewError(-1, errors.New("the header names no channel"))
+		return nil, reader.NewError(-1, errors.New("the header names no channel of channels.csv"))
 	}
 	slices.SortFunc(columns, func(a, b traceColumn) int { return a.channelIndex - b.channelIndex })
 	return columns, nil

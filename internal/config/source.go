@@ -1,0 +1,110 @@
+package config
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+)
+
+// The URL schemes of a Source.
+const (
+	SchemeOPCUA   = "opc.tcp"
+	SchemeModbus  = "modbus"
+	SchemeMQTT    = "mqtt"
+	SchemeMQTTTLS = "mqtts"
+)
+
+// The values of Source.Security.
+const (
+	SecuritySignAndEncrypt = "sign-and-encrypt"
+	SecuritySign           = "sign"
+	SecurityNone           = "none"
+)
+
+var defaultPorts = map[string]string{SchemeOPCUA: "4840", SchemeModbus: "502", SchemeMQTT: "1883", SchemeMQTTTLS: "8883"}
+
+// Source selects where `twinsync device` gets its readings. The address column of the channel
+// list locates each channel in the source.
+type Source struct {
+	// URL selects the protocol by its scheme. Empty means CSV or JSON Lines on standard input.
+	URL string `yaml:"url,omitempty"`
+	// Interval is the sampling interval of OPC UA and the polling interval of Modbus.
+	Interval time.Duration `yaml:"interval,omitempty"`
+	// Timeout limits a connection attempt and a request.
+	Timeout      time.Duration `yaml:"timeout,omitempty"`
+	Username     string        `yaml:"username,omitempty"`
+	PasswordFile string        `yaml:"password_file,omitempty"`
+	// ServerCertificate is the OPC UA server's own certificate, or the authority of an MQTT broker.
+	// Without it, OPC UA pins the first certificate that it sees and MQTT uses the system's roots.
+	ServerCertificate string `yaml:"server_certificate,omitempty"`
+	// Security is the OPC UA message security mode.
+	Security string `yaml:"security,omitempty"`
+	// Topic is the MQTT topic filter.
+	Topic string `yaml:"topic,omitempty"`
+	// TimeField is the path of the timestamp in a JSON object, if it is not "time" or "timestamp".
+	TimeField string `yaml:"time_field,omitempty"`
+	// UnitID is the Modbus unit identifier; nil means 1.
+	UnitID *uint8 `yaml:"unit_id,omitempty"`
+	// WordOrder is the Modbus byte order of channels that have none of their own.
+	WordOrder string `yaml:"word_order,omitempty"`
+}
+
+// ForDevice returns s with name in place of each "{device}" in URL and Topic.
+func (s Source) ForDevice(name string) Source {
+	s.URL, s.Topic = strings.ReplaceAll(s.URL, "{device}", name), strings.ReplaceAll(s.Topic, "{device}", name)
+	return s
+}
+
+// ParseURL returns URL with its default port. For standard input the result has an empty scheme.
+func (s *Source) ParseURL() (*url.URL, error) {
+	parsed, err := url.Parse(s.URL)
+	switch {
+	case s.URL == "":
+		return parsed, nil
+	case strings.Contains(s.URL, "@") && (err != nil || parsed.User != nil):
+		return nil, errors.New("source.url must not hold credentials; use source.username and source.password_file")
+	case err != nil || defaultPorts[parsed.Scheme] == "" || parsed.Hostname() == "":
+		return nil, fmt.Errorf("source.url is %q; expected opc.tcp://, modbus://, mqtt:// or mqtts:// and a host", s.URL)
+	}
+	parsed.Host = net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), defaultPorts[parsed.Scheme]))
+	return parsed, nil
+}
+
+// Complete implements File.
+func (s *Source) Complete(directory string) error {
+	parsed, err := s.ParseURL()
+	if err != nil {
+		return err
+	}
+	s.Interval, s.Timeout = cmp.Or(s.Interval, 100*time.Millisecond), cmp.Or(s.Timeout, 5*time.Second)
+	for _, path := range []*string{&s.PasswordFile, &s.ServerCertificate} {
+		if *path != "" {
+			_ = ResolvePath("", path, directory) // Only an empty path is an error.
+		}
+	}
+	switch parsed.Scheme {
+	case SchemeOPCUA:
+		s.Security = cmp.Or(strings.ToLower(s.Security), SecuritySignAndEncrypt)
+		if !slices.Contains([]string{SecuritySignAndEncrypt, SecuritySign, SecurityNone}, s.Security) {
+			return fmt.Errorf("source.security is %q; expected sign-and-encrypt, sign or none", s.Security)
+		}
+	case SchemeMQTT, SchemeMQTTTLS:
+		if s.Topic = cmp.Or(s.Topic, strings.TrimPrefix(parsed.Path, "/")); s.Topic == "" {
+			return errors.New("source.topic, or a topic as the path of source.url, is required for MQTT")
+		}
+	}
+	switch {
+	case s.Interval < time.Millisecond || s.Interval > time.Hour:
+		return fmt.Errorf("source.interval is %v; expected 1ms to 1h", s.Interval)
+	case s.Timeout < time.Millisecond || s.Timeout > time.Hour:
+		return fmt.Errorf("source.timeout is %v; expected 1ms to 1h", s.Timeout)
+	case s.PasswordFile != "" && s.Username == "":
+		return errors.New("source.password_file needs source.username")
+	}
+	return nil
+}
