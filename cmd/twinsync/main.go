@@ -32,6 +32,8 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(
 		// One line per command, in alphabetical order.
+		newApplyCommand(),
+		newInitCommand(),
 		newLinkCommand(),
 	)
 	return root

@@ -34,9 +34,12 @@ func Load(path string, file File) error {
 	return nil
 }
 
+// Encode returns file as YAML.
+func Encode(file any) ([]byte, error) { return yaml.Dump(file, yaml.WithIndent(2)) }
+
 // Save writes file to path as YAML.
 func Save(path string, file any) error {
-	text, err := yaml.Dump(file, yaml.WithIndent(2))
+	text, err := Encode(file)
 	if err != nil {
 		return fmt.Errorf("encode %s: %w", path, err)
 	}

@@ -1,0 +1,118 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"twinsync.example/twinsync/internal/config"
+	"twinsync.example/twinsync/internal/deploy"
+	"twinsync.example/twinsync/internal/sim/linkemu"
+)
+
+// emulatorPortOffset separates the link emulator's ports from those of twins on the same host.
+const emulatorPortOffset = 1000
+
+func newInitCommand() *cobra.Command {
+	var (
+		directory, channels, emulatorHost string
+		twinHosts, gatewayHosts           []string
+		site                              deploy.Site
+		group                             = deploy.DeviceGroup{Channels: "channels.csv"}
+	)
+	command := &cobra.Command{
+		Use:   "init",
+		Short: "Write the configuration and credentials of a new deployment",
+		Example: "  twinsync init --site fenmark --channels tags.csv --twins shore1,shore2,shore3 \\\n" +
+			"    --gateways gw1,gw2 --devices wtg0001,wtg0002 --source 'opc.tcp://{device}:4840'",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			site.Devices = []deploy.DeviceGroup{group}
+			plan := deploy.NewPlan(site, twinHosts, gatewayHosts)
+			emulator := routeThroughEmulator(plan, emulatorHost)
+			result, err := deploy.Create(directory, plan, map[string]string{group.Channels: channels})
+			if err == nil && emulatorHost != "" {
+				err = config.Save(filepath.Join(directory, "link", "config.yaml"), emulator)
+			}
+			if err != nil {
+				return err
+			}
+			printDeployResult(command.OutOrStdout(), directory, result)
+			return nil
+		},
+	}
+	addDeploymentFlag(command, &directory)
+	flags := command.Flags()
+	flags.StringVar(&site.Name, "site", "", "name of the site")
+	flags.StringVar(&channels, "channels", "", "channel list as CSV")
+	flags.StringSliceVar(&twinHosts, "twins", nil, "hosts of the shore nodes, at least three, as HOST or HOST:PORT")
+	flags.StringSliceVar(&gatewayHosts, "gateways", nil, "hosts of the gateway and its standby, as HOST or HOST:PORT")
+	flags.StringSliceVar(&group.Names, "devices", nil, "names of the devices")
+	flags.StringVar(&group.Source.URL, "source", "", "URL of the readings, in which {device} is the device's name (default: standard input)")
+	flags.IntVar(&site.LinkKbps, "link-kbps", 4000, "the most that the site may send")
+	flags.StringVar(&emulatorHost, "emulate-link", "", "for a trial: send site traffic through 'twinsync link' on this host")
+	for _, name := range []string{"site", "channels", "twins", "gateways", "devices"} {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+	}
+	return command
+}
+
+// routeThroughEmulator points plan's gateways at a link emulator on host, unless host is empty,
+// and returns the emulator's configuration.
+func routeThroughEmulator(plan *deploy.Plan, host string) *linkemu.Config {
+	if host == "" {
+		return nil
+	}
+	emulator := &linkemu.Config{Link: linkemu.DefaultConditions()}
+	emulator.Link.RateKbps = float64(plan.Sites[0].LinkKbps)
+	for index := range plan.Twins {
+		twin := &plan.Twins[index]
+		twin.LinkAddress = net.JoinHostPort(host, strconv.Itoa(plan.Twins[0].Port+emulatorPortOffset+index))
+		emulator.Routes = append(emulator.Routes, linkemu.Route{Listen: twin.LinkAddress, Target: twin.GetNode().LinkAddress})
+	}
+	return emulator
+}
+
+func newApplyCommand() *cobra.Command {
+	var directory string
+	var replaced []string
+	command := &cobra.Command{
+		Use:   "apply",
+		Short: "Update a deployment's files after a change of its plan.yaml or a channel list",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			result, err := deploy.Apply(directory, replaced)
+			if err != nil {
+				return err
+			}
+			printDeployResult(command.OutOrStdout(), directory, result)
+			return nil
+		},
+	}
+	addDeploymentFlag(command, &directory)
+	command.Flags().StringSliceVar(&replaced, "revoke", nil, "revoke and reissue these secrets: TWIN, SITE/GATEWAY, SITE/DEVICE or NAME.token")
+	return command
+}
+
+func addDeploymentFlag(command *cobra.Command, directory *string) {
+	command.Flags().StringVar(directory, "dir", "deployment", "the deployment directory")
+}
+
+func printDeployResult(output io.Writer, directory string, result deploy.Result) {
+	if len(result.Revoked) > 0 {
+		fmt.Fprintln(output, "Revoked:", strings.Join(result.Revoked, ", "))
+	}
+	if len(result.Changed) == 0 {
+		fmt.Fprintln(output, "No node's files changed.")
+		return
+	}
+	fmt.Fprintln(output, "Copy each of these to its machine, then start or reload the node:")
+	for _, path := range result.Changed {
+		fmt.Fprintln(output, " ", filepath.Join(directory, path))
+	}
+}
