@@ -1,14 +1,21 @@
 package twin
 
-import "twinsync.example/twinsync/internal/schema"
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/wire"
+)
 
 // AnnouncementKind is the kind of change that an Announcement reports.
 type AnnouncementKind uint8
 
 const (
-	// Widen and Narrow report a change of the lane's bound level.
+	// Widen reports a higher bound level.
 	Widen AnnouncementKind = iota
-	// Narrow is the opposite of Widen.
+	// Narrow reports a lower bound level.
 	Narrow
 	// Shed reports that the lane stops sending live readings.
 	Shed
@@ -53,20 +60,56 @@ type Announcement struct {
 	Changes []BoundChange
 }
 
-// AnnouncementQuery selects the announcements with a TimeMs from FromMs, inclusive, to ToMs, exclusive.
-type AnnouncementQuery struct {
-	FromMs, ToMs int64
-	NewestFirst  bool
+func appendAnnouncement(dst []byte, a Announcement) []byte {
+	dst = appendCause(dst, cause{a.Sequence, a.TimeMs, a.EffectiveMs, a.Reason, a.Decision})
+	dst = appendDevice(append(dst, byte(a.Kind), byte(a.Priority), a.OldLevel, a.NewLevel), a.Device)
+	return appendList(dst, a.Changes, func(dst []byte, change BoundChange) []byte {
+		return wire.AppendFloat64(wire.AppendFloat64(binary.AppendUvarint(dst, uint64(change.Channel)), change.Old), change.New)
+	})
 }
 
-// Decision groups the announcements that one gateway decision caused in lanes of one priority.
-type Decision struct {
-	// First is the group's oldest announcement.
-	First Announcement
-	// LastTimeMs is the TimeMs of its newest announcement.
-	LastTimeMs int64
-	// Devices holds the names of the affected devices, in ascending order.
-	Devices []string
-	// ChangeCount is the total number of BoundChanges.
-	ChangeCount int
+func readAnnouncement(reader *wire.Reader, schemas map[schema.Hash]*schema.Schema) Announcement {
+	origin := readCause(reader)
+	a := Announcement{
+		Sequence: origin.sequence, TimeMs: origin.timeMs, EffectiveMs: origin.effectiveMs, Reason: origin.reason, Decision: origin.decision,
+		Kind: AnnouncementKind(reader.ReadUvarintMax(uint64(Reconfigure))), Priority: schema.Priority(reader.ReadUvarintMax(schema.PriorityCount - 1)),
+		OldLevel: reader.ReadUint8(), NewLevel: reader.ReadUint8(), Device: readDevice(reader, schemas),
+	}
+	a.Changes = readList(reader, func(reader *wire.Reader) BoundChange {
+		return BoundChange{Channel: int(reader.ReadUvarintMax(uint64(len(a.Device.Schema.Channels) - 1))), Old: reader.ReadFloat64(), New: reader.ReadFloat64()}
+	})
+	return a
+}
+
+func appendCause(dst []byte, c cause) []byte {
+	dst = appendTimes(binary.AppendUvarint(dst, c.sequence), c.timeMs, c.effectiveMs)
+	return binary.AppendUvarint(append(dst, byte(c.reason)), uint64(c.decision))
+}
+
+func readCause(reader *wire.Reader) cause {
+	return cause{
+		sequence: reader.ReadUvarint(), timeMs: reader.ReadVarint(), effectiveMs: reader.ReadVarint(),
+		reason: schema.Reason(reader.ReadUint8()), decision: uint16(reader.ReadUvarintMax(math.MaxUint16)),
+	}
+}
+
+func appendDevice(dst []byte, device *Device) []byte {
+	return appendSchemaHash(wire.AppendString(binary.AppendUvarint(dst, uint64(device.ID)), device.Name), device.Schema)
+}
+
+func readDevice(reader *wire.Reader, schemas map[schema.Hash]*schema.Schema) *Device {
+	return &Device{ID: reader.ReadUvarint32(), Name: reader.ReadString(), Schema: readSchemaHash(reader, schemas)}
+}
+
+func appendSchemaHash(dst []byte, channels *schema.Schema) []byte {
+	return append(dst, channels.Hash[:]...)
+}
+
+// readSchemaHash returns the schema with the next hash. It returns nil only if reader has failed.
+func readSchemaHash(reader *wire.Reader, schemas map[schema.Hash]*schema.Schema) *schema.Schema {
+	hash := schema.ReadHash(reader)
+	if schemas[hash] == nil {
+		reader.Fail(fmt.Errorf("schema %x is unknown", hash))
+	}
+	return schemas[hash]
 }

@@ -81,6 +81,8 @@ func (c *Command) Validate() error {
 	switch {
 	case c.RequestID == "" || len(c.RequestID) > MaxRequestIDLength:
 		return fmt.Errorf("request ID must have 1 to %d bytes, not %d", MaxRequestIDLength, len(c.RequestID))
+	case c.IssuedMs <= 0:
+		return fmt.Errorf("issue time %d ms must be the present cluster time", c.IssuedMs)
 	case c.Operation > ReleaseLease:
 		return fmt.Errorf("operation %d is unknown", c.Operation)
 	case len(c.LeaseID) > MaxRequestIDLength:
@@ -100,7 +102,7 @@ func (c *Command) Validate() error {
 // Append appends the encoding that Input.Commands holds.
 func (c *Command) Append(dst []byte) []byte {
 	dst = wire.AppendString(append(dst, commandVersion, byte(c.Operation)), c.RequestID)
-	dst = appendStreams(binary.AppendVarint(dst, c.IssuedMs), c.Streams)
+	dst = appendList(binary.AppendVarint(dst, c.IssuedMs), c.Streams, appendStream)
 	dst = wire.AppendFloat64(wire.AppendFloat64(dst, c.Threshold), c.Bound)
 	return wire.AppendString(binary.AppendVarint(dst, int64(c.Duration)), c.LeaseID)
 }
@@ -110,24 +112,17 @@ func parseCommand(data []byte) (Command, error) {
 	reader.ExpectVersion("command", commandVersion)
 	command := Command{
 		Operation: Operation(reader.ReadUint8()), RequestID: reader.ReadString(),
-		IssuedMs: reader.ReadVarint(), Streams: readStreams(reader),
+		IssuedMs: reader.ReadVarint(), Streams: readList(reader, readStream),
 		Threshold: reader.ReadFloat64(), Bound: reader.ReadFloat64(),
 		Duration: time.Duration(reader.ReadVarint()), LeaseID: reader.ReadString(),
 	}
 	return command, reader.Finish()
 }
 
-func appendStreams(dst []byte, streams []Stream) []byte {
-	dst = binary.AppendUvarint(dst, uint64(len(streams)))
-	for _, stream := range streams {
-		dst = wire.AppendString(wire.AppendString(dst, stream.Device), stream.Channel)
-	}
-	return dst
+func appendStream(dst []byte, stream Stream) []byte {
+	return wire.AppendString(wire.AppendString(dst, stream.Device), stream.Channel)
 }
 
-func readStreams(reader *wire.Reader) (streams []Stream) {
-	for range reader.ReadCount() {
-		streams = append(streams, Stream{Device: reader.ReadString(), Channel: reader.ReadString()})
-	}
-	return streams
+func readStream(reader *wire.Reader) Stream {
+	return Stream{Device: reader.ReadString(), Channel: reader.ReadString()}
 }

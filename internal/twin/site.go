@@ -1,10 +1,17 @@
-// Package twin is the deterministic replicated state machine of one site.
+// Package twin is the deterministic replicated state machine of one site. It turns committed
+// frames into live values, announcements and history. docs/storage.md describes its state.
+//
+// Apply has four stages. It routes messages to devices and handles control messages, in order.
+// It decodes in parallel by device. It gathers the results in message order, so that they do
+// not depend on the parallelism. Last, it publishes them to readers.
 package twin
 
 import (
-	"context"
+	"cmp"
 	"errors"
-	"io"
+	"runtime"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"twinsync.example/twinsync/internal/schema"
@@ -12,63 +19,228 @@ import (
 	"twinsync.example/twinsync/internal/twin/history"
 )
 
-// Errors that the history reads wrap.
-var (
-	ErrUnknownStream = errors.New("unknown stream")
-	ErrInvalidQuery  = errors.New("invalid query")
+// DefaultRetention exceeds the default spool's 72 hours, so that all backfill is kept.
+const DefaultRetention = 7 * 24 * time.Hour
+
+const (
+	maxDefaultParallelism = 8
+	// A frame costs about as much as frameOverheadBytes of payload. An entry gets one worker per
+	// workerBytes, about 1 ms of decoding, because waking a thread costs tens of microseconds.
+	frameOverheadBytes = 8
+	workerBytes        = 1024
+	// maxUptimeStepMs and maxTrafficStepMs limit what one entry adds to the clocks of that name.
+	maxUptimeStepMs  = 60_000
+	maxTrafficStepMs = 1000
+	sweepIntervalMs  = 1000
 )
 
-// Options configures a Site. The zero value selects the defaults.
+// Options configures a Site. The zero value selects the defaults. No option affects an Output or
+// a Batch, so replicas may differ.
 type Options struct {
-	Retention   time.Duration
+	// Retention is how long history is kept at least.
+	Retention time.Duration
+	// Parallelism limits the goroutines that decode an entry. With 1, the Site starts none.
 	Parallelism int
+	// Limiter bounds history reads. Sites on one node should share one. The default lets reads
+	// decode on half of the cores.
+	Limiter *history.Limiter
 }
 
-// Site is the state of one site.
-type Site struct{ name string }
-
-// View is a consistent view of the live values.
-type View struct{}
-
-func New(name string, _ store.Store, _ Options) *Site                { return &Site{name: name} }
-func (s *Site) Name() string                                         { return s.name }
-func (s *Site) Apply(Input) (Output, error)                          { return Output{}, nil }
-func (s *Site) Snapshot() (func(io.Writer) error, error)             { return nil, errors.ErrUnsupported }
-func (s *Site) Restore(io.Reader) error                              { return errors.ErrUnsupported }
-func (s *Site) InjectDivergence(device string) error                 { return errors.ErrUnsupported }
-func (s *Site) RunMaintenance(ctx context.Context) error             { return nil }
-func (s *Site) View(read func(*View))                                { read(&View{}) }
-func (v *View) Index() uint64                                        { return 0 }
-func (v *View) TimeMs() int64                                        { return 0 }
-func (v *View) Devices() []*Device                                   { return nil }
-func (v *View) FindDevice(name string) (*Device, bool)               { return nil, false }
-func (v *View) GetValue(device *Device, channelIndex int) Value      { return Value{} }
-func (v *View) GetLane(device *Device, p schema.Priority) LaneStatus { return LaneStatus{} }
-func (s *Site) GetStatus() Status                                    { return Status{} }
-func (s *Site) ListGuards() []Guard                                  { return nil }
-func (s *Site) ListLeases() []Lease                                  { return nil }
-func (s *Site) ReadBatches(afterIndex uint64) (batches []*Batch, wake <-chan struct{}, ok bool) {
-	return nil, nil, true
-}
-func (s *Site) WaitForResult(ctx context.Context, requestID string) (Result, error) {
-	return Result{}, errors.ErrUnsupported
-}
-func (s *Site) ReadHistory(ctx context.Context, query history.Query, visit func(history.Page) error) error {
-	return errors.ErrUnsupported
+// state is what a snapshot holds.
+type state struct {
+	index  uint64
+	timeMs int64
+	// uptimeMs advances with cluster time, but not across its steps or the cluster's downtime.
+	uptimeMs int64
+	// trafficMs advances only while messages arrive, so a link outage is no device's silence.
+	trafficMs, lastTrafficUptimeMs int64
+	counters                       Counters
+	schemas                        map[schema.Hash]*schema.Schema
+	// devices is in order of creation. It includes those that were never accepted.
+	devices      []*deviceState
+	deviceByName map[string]*deviceState
+	nextDeviceID uint32
+	gateways     []Gateway
+	leases       []*Lease
+	results      resultLog
+	retention    retentionClock
 }
 
-// ReadWindows returns, for each of query.Channels, the windows that overlap the query's range.
-// Windows start at multiples of length since the Unix epoch.
-func (s *Site) ReadWindows(ctx context.Context, query history.Query, length time.Duration) ([][]history.Window, error) {
-	return nil, errors.ErrUnsupported
+func newState() state {
+	return state{
+		schemas: map[schema.Hash]*schema.Schema{}, deviceByName: map[string]*deviceState{},
+		results: resultLog{byRequestID: map[string]Result{}},
+	}
 }
 
-// ListAnnouncements calls visit for each selected announcement until it returns false.
-func (s *Site) ListAnnouncements(query AnnouncementQuery, visit func(Announcement) bool) error {
-	return errors.ErrUnsupported
+// Site is the state of one site. Apply, Snapshot and Restore must not overlap; every other
+// method may run concurrently with them.
+type Site struct {
+	name        string
+	retentionMs int64
+	archive     *history.Archive
+
+	// stateMutex guards the fields up to viewMutex. Apply holds it throughout.
+	stateMutex sync.Mutex
+	state
+	// err is the Store failure that left the state incomplete.
+	err          error
+	localRepairs uint64
+	workers      []*worker
+	entry        entry
+
+	// viewMutex guards what live readers see. Apply holds it only to publish.
+	viewMutex sync.RWMutex
+	view      View
+	ring      ring
 }
 
-// ListDecisions returns the newest limit decisions of a time range, newest first.
-func (s *Site) ListDecisions(fromMs, toMs int64, limit int) ([]Decision, error) {
-	return nil, errors.ErrUnsupported
+// entry holds the progress of one Apply.
+type entry struct {
+	Input
+	output Output
+	// outcomes has one element per message.
+	outcomes []outcome
+	// touched holds the devices with frames or a new channel list, and workBytes their cost.
+	touched    []*deviceState
+	workBytes  int
+	newDevices []*Device
+}
+
+// outcome is the effect of one message.
+type outcome struct {
+	isRejected    bool
+	announcements []Announcement
+	// update has no Device unless the message was a live frame.
+	update LaneUpdate
+}
+
+// New returns the empty state of the site called name, whose history is in siteStore.
+func New(name string, siteStore store.Store, options Options) *Site {
+	parallelism := cmp.Or(max(options.Parallelism, 0), min(runtime.GOMAXPROCS(0), maxDefaultParallelism))
+	if options.Limiter == nil {
+		options.Limiter = history.NewLimiter(min(parallelism, runtime.GOMAXPROCS(0)/2))
+	}
+	site := &Site{
+		name: name, retentionMs: cmp.Or(max(options.Retention, 0), DefaultRetention).Milliseconds(),
+		archive: history.NewArchive(siteStore, options.Limiter), state: newState(),
+	}
+	for range parallelism {
+		site.workers = append(site.workers, &worker{site: site, writer: site.archive.NewWriter()})
+	}
+	site.ring.reset(0)
+	return site
+}
+
+// Name returns the site's name.
+func (s *Site) Name() string { return s.name }
+
+// Apply applies one log entry. It keeps no reference to input's slices, but Output.Rejected
+// shares them. An error means that the Store failed: the Site is unusable until Restore.
+func (s *Site) Apply(input Input) (Output, error) {
+	s.stateMutex.Lock()
+	defer s.stateMutex.Unlock()
+	if s.err != nil {
+		return Output{}, s.err
+	}
+	s.startEntry(input)
+	defer s.resetEntry()
+	for index := range input.Messages {
+		s.routeMessage(index)
+	}
+	touched := s.entry.touched
+	s.runParallel(len(touched), 1+s.entry.workBytes/workerBytes, func(w *worker, index int) { w.applyQueue(touched[index]) })
+	s.applyGatewayReports(input.Gateways)
+	s.expireLeases()
+	for _, command := range input.Commands {
+		s.applyCommand(command)
+	}
+	batch := s.gatherBatch()
+	for _, w := range s.workers {
+		s.err = errors.Join(s.err, w.finishEntry())
+	}
+	if s.err != nil {
+		return Output{}, s.err
+	}
+	s.publishBatch(batch)
+	return s.entry.output, nil
+}
+
+// startEntry advances the clocks and does the work that they make due.
+func (s *Site) startEntry(input Input) {
+	s.entry.Input = input
+	s.entry.outcomes = append(s.entry.outcomes, make([]outcome, len(input.Messages))...)
+	previousUptimeMs := s.uptimeMs
+	s.uptimeMs += min(max(input.TimeMs-s.timeMs, 0), maxUptimeStepMs)
+	s.index, s.timeMs = input.Index, max(s.timeMs, input.TimeMs)
+	if len(input.Messages) > 0 {
+		s.trafficMs += min(s.uptimeMs-s.lastTrafficUptimeMs, maxTrafficStepMs)
+		s.lastTrafficUptimeMs = s.uptimeMs
+	}
+	if s.uptimeMs/sweepIntervalMs == previousUptimeMs/sweepIntervalMs {
+		return
+	}
+	for _, device := range s.devices {
+		s.workers[0].expireSegments(device)
+	}
+	s.repeatSchemaRequests()
+	s.results.expire(s.timeMs)
+	s.retention.advance(s.uptimeMs, s.timeMs, s.retentionMs)
+}
+
+// resetEntry keeps the entry's storage but no reference to its data.
+func (s *Site) resetEntry() {
+	for _, device := range s.entry.touched {
+		device.isTouched = false
+	}
+	clear(s.entry.outcomes)
+	s.entry = entry{outcomes: s.entry.outcomes[:0], touched: s.entry.touched[:0]}
+}
+
+func (s *Site) markTouched(device *deviceState) {
+	if !device.isTouched {
+		device.isTouched = true
+		s.entry.touched = append(s.entry.touched, device)
+	}
+}
+
+// runParallel calls task once for each index below taskCount, on at most workerCount workers.
+func (s *Site) runParallel(taskCount, workerCount int, task func(w *worker, index int)) {
+	var nextIndex atomic.Int64
+	runTasks := func(w *worker) {
+		for index := int(nextIndex.Add(1)) - 1; index < taskCount; index = int(nextIndex.Add(1)) - 1 {
+			task(w, index)
+		}
+	}
+	var group sync.WaitGroup
+	for _, w := range s.workers[1:max(min(workerCount, taskCount, len(s.workers)), 1)] {
+		group.Go(func() { runTasks(w) })
+	}
+	runTasks(s.workers[0])
+	group.Wait()
+}
+
+// gatherBatch collects the outcomes in message order and stores the announcements.
+func (s *Site) gatherBatch() *Batch {
+	batch := &Batch{Index: s.index, TimeMs: s.timeMs, Devices: s.entry.newDevices, Updates: make([]LaneUpdate, 0, len(s.entry.outcomes))}
+	for index := range s.entry.outcomes {
+		result := &s.entry.outcomes[index]
+		if result.isRejected {
+			s.counters.RejectedFrames++
+			s.entry.output.Rejected = append(s.entry.output.Rejected, s.entry.Messages[index])
+		}
+		for _, announcement := range result.announcements {
+			s.counters.Announcements++
+			announcement.Sequence, announcement.TimeMs = s.counters.Announcements, s.timeMs
+			s.deviceByName[announcement.Device.Name].lanes[announcement.Priority].recordCause(&announcement)
+			batch.Announcements = append(batch.Announcements, announcement)
+		}
+		if result.update.Device != nil {
+			batch.Updates = append(batch.Updates, result.update)
+		}
+	}
+	if len(batch.Announcements) > 0 {
+		s.workers[0].writer.WriteAnnouncements(s.timeMs, s.index, appendList(nil, batch.Announcements, appendAnnouncement))
+	}
+	return batch
 }

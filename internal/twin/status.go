@@ -1,6 +1,9 @@
 package twin
 
 import (
+	"slices"
+	"strings"
+
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 )
@@ -69,39 +72,57 @@ type LaneStatus struct {
 	Shed  bool
 }
 
-// Guard is one guard threshold of one stream.
-type Guard struct {
-	Stream
-	Threshold float64
-	// Applied means that the device encoded its newest live frame with the threshold, or that
-	// the channel is exact and needs no guard.
-	Applied bool
+// refusalDurationMs is how long Status reports a Refusal.
+const refusalDurationMs = 3600_000
+
+func (c *Counters) listFields() [14]*uint64 {
+	return [...]*uint64{
+		&c.Readings, &c.Corrections, &c.BackfillReadings, &c.Frames, &c.FrameBytes, &c.Keyframes, &c.DuplicateFrames, &c.RejectedFrames,
+		&c.Divergences, &c.LateReadings, &c.FutureReadings, &c.RefusedClaimants, &c.MalformedMessages, &c.Announcements,
+	}
 }
 
-// LeaseState is the stage of a Lease.
-type LeaseState uint8
-
-const (
-	// LeaseActive means that the lease is granted and has not ended.
-	LeaseActive LeaseState = iota
-	// LeaseExpired means that its duration has passed.
-	LeaseExpired
-	// LeaseReleased means that a client ended it.
-	LeaseReleased
-	// LeaseRevoked means that the link no longer had room for it.
-	LeaseRevoked
-)
-
-func (s LeaseState) String() string {
-	return [...]string{"active", "expired", "released", "revoked"}[s]
+func (c *Counters) add(other *Counters) {
+	increments := other.listFields()
+	for index, counter := range c.listFields() {
+		*counter += *increments[index]
+	}
 }
 
-// Lease is a precision lease. An ended lease stays listed for a few minutes.
-type Lease struct {
-	ID      string
-	Streams []Stream
-	Bound   float64
-	// ExpiryMs is the cluster time at which the lease ends or ended.
-	ExpiryMs int64
-	State    LeaseState
+// GetStatus returns the site's status as of the last applied entry.
+func (s *Site) GetStatus() Status {
+	s.stateMutex.Lock()
+	defer s.stateMutex.Unlock()
+	status := Status{
+		Index: s.index, TimeMs: s.timeMs, Counters: s.counters, LocalRepairs: s.localRepairs,
+		HorizonMs: s.retention.horizonMs, Gateways: slices.Clone(s.gateways),
+	}
+	for _, device := range s.devices {
+		if device.refusal.Reason != "" && s.timeMs-device.refusal.TimeMs < refusalDurationMs {
+			status.Refusals = append(status.Refusals, device.refusal)
+		}
+		if device.info != nil {
+			status.addDevice(device)
+		}
+	}
+	slices.SortFunc(status.Refusals, func(a, b Refusal) int { return strings.Compare(a.Device, b.Device) })
+	return status
+}
+
+func (s *Status) addDevice(device *deviceState) {
+	s.DeviceCount++
+	s.StreamCount += len(device.info.Schema.Channels)
+	for priority := range device.lanes {
+		if device.lanes[priority].Level > 0 {
+			s.WidenedLanes[priority]++
+		}
+		if device.lanes[priority].Shed {
+			s.ShedLanes[priority]++
+		}
+	}
+	for _, candidate := range device.segments {
+		if candidate.decoder != nil {
+			s.DecoderCount++
+		}
+	}
 }

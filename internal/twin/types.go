@@ -1,8 +1,6 @@
 package twin
 
 import (
-	"time"
-
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 )
@@ -46,16 +44,6 @@ type Value struct {
 	Quality  schema.Quality
 	// Shed means that the lane sends no live readings at present, so the value is stale.
 	Shed bool
-}
-
-// driftDivisor gives the margin for the rate error of cluster time: 1000 ppm.
-const driftDivisor = 1000
-
-// GetAge returns an upper bound of the age, at cluster time nowMs, of a value with originMs.
-func GetAge(nowMs, originMs int64) time.Duration {
-	const maxAgeMs = 200 * 365 * 24 * 3600 * 1000 // A Duration overflows at 292 years.
-	age := time.Duration(min(max(nowMs-originMs, 0), maxAgeMs)) * time.Millisecond
-	return age + age/driftDivisor
 }
 
 // Batch holds what one log entry changed. It is immutable and identical on all replicas.

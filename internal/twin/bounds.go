@@ -1,0 +1,209 @@
+package twin
+
+import (
+	"cmp"
+	"slices"
+
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// The aspects of a lane that change independently.
+const (
+	aspectLevel = iota
+	aspectLease
+	aspectShed
+	aspectCount
+)
+
+// cause identifies the announcement that last changed one aspect of a lane.
+type cause struct {
+	sequence            uint64
+	timeMs, effectiveMs int64
+	reason              schema.Reason
+	decision            uint16
+}
+
+// laneBounds is what has been announced for a lane.
+type laneBounds struct {
+	LaneStatus
+	overrides []schema.Override
+	causes    [aspectCount]cause
+}
+
+// findOverride returns the override of the lane's channel at column, or an empty one.
+func (b *laneBounds) findOverride(column int) schema.Override {
+	index, found := slices.BinarySearchFunc(b.overrides, column, func(override schema.Override, column int) int {
+		return cmp.Compare(override.Channel, column)
+	})
+	if !found {
+		return schema.Override{}
+	}
+	return b.overrides[index]
+}
+
+// getBound returns the bound of the channel at index in channels, which belongs to the lane.
+func (b *laneBounds) getBound(channels *schema.Schema, index int) float64 {
+	bound := channels.Channels[index].BoundAt(b.Level)
+	if leaseBound := b.findOverride(channels.LaneIndexes[index]).LeaseBound; leaseBound > 0 {
+		return min(bound, leaseBound)
+	}
+	return bound
+}
+
+// listChanges returns the bounds of a lane that differ between before and after.
+func listChanges(channels *schema.Schema, priority schema.Priority, before, after *laneBounds) (changes []BoundChange) {
+	for _, index := range channels.Lanes[priority].Indexes {
+		if change := (BoundChange{index, before.getBound(channels, index), after.getBound(channels, index)}); change.Old != change.New {
+			changes = append(changes, change)
+		}
+	}
+	return changes
+}
+
+// announceParameters adopts the parameters of update, and returns an announcement for each difference.
+func (l *lane) announceParameters(update *LaneUpdate) []Announcement {
+	parameters := &update.Parameters
+	hasSameLeases := slices.EqualFunc(l.overrides, parameters.Overrides, func(a, b schema.Override) bool {
+		return a.Channel == b.Channel && a.LeaseBound == b.LeaseBound
+	})
+	if hasSameLeases && l.Level == parameters.Level && l.Shed == parameters.Shed {
+		l.overrides = parameters.Overrides
+		return nil
+	}
+	announcer := announcer{bounds: &l.laneBounds, update: update, effectiveMs: l.newestMs + 1}
+	if len(update.Rows.Times) > 0 {
+		announcer.effectiveMs = slices.Min(update.Rows.Times)
+	}
+	if l.Shed && !parameters.Shed {
+		announcer.addDecision(Resume, l.Level, nil)
+	}
+	announcer.changeLeases()
+	announcer.changeLevel()
+	if !l.Shed && parameters.Shed {
+		announcer.effectiveMs = l.newestMs + 1
+		for _, timeMs := range update.Rows.Times {
+			announcer.effectiveMs = max(announcer.effectiveMs, timeMs+1)
+		}
+		announcer.addDecision(Shed, l.Level, nil)
+	}
+	l.Shed = parameters.Shed
+	return announcer.announcements
+}
+
+// announcer moves a lane to the parameters of update, one aspect at a time.
+type announcer struct {
+	bounds        *laneBounds
+	update        *LaneUpdate
+	effectiveMs   int64
+	announcements []Announcement
+}
+
+func (a *announcer) add(kind AnnouncementKind, changes []BoundChange) *Announcement {
+	a.announcements = append(a.announcements, Announcement{
+		EffectiveMs: a.effectiveMs, Kind: kind, Device: a.update.Device, Priority: a.update.Priority,
+		OldLevel: a.bounds.Level, NewLevel: a.bounds.Level, Changes: changes,
+	})
+	return &a.announcements[len(a.announcements)-1]
+}
+
+// addDecision adds an announcement that the gateway's decision caused.
+func (a *announcer) addDecision(kind AnnouncementKind, oldLevel uint8, changes []BoundChange) {
+	added := a.add(kind, changes)
+	added.OldLevel, added.Reason, added.Decision = oldLevel, a.update.Parameters.Reason, a.update.Parameters.Decision
+}
+
+func (a *announcer) changeLeases() {
+	before := *a.bounds
+	a.bounds.overrides = a.update.Parameters.Overrides
+	changesByKind := map[AnnouncementKind][]BoundChange{}
+	for _, change := range listChanges(a.update.Device.Schema, a.update.Priority, &before, a.bounds) {
+		kind := LeaseStart
+		if change.New > change.Old {
+			kind = LeaseEnd
+		}
+		changesByKind[kind] = append(changesByKind[kind], change)
+	}
+	for _, kind := range [...]AnnouncementKind{LeaseEnd, LeaseStart} {
+		if changes := changesByKind[kind]; len(changes) > 0 {
+			a.add(kind, changes)
+		}
+	}
+}
+
+// changeLevel announces a new level even if no bound changes, so that levels have no holes.
+func (a *announcer) changeLevel() {
+	before := *a.bounds
+	if a.bounds.Level = a.update.Parameters.Level; a.bounds.Level == before.Level {
+		return
+	}
+	kind := Widen
+	if a.bounds.Level < before.Level {
+		kind = Narrow
+	}
+	a.addDecision(kind, before.Level, listChanges(a.update.Device.Schema, a.update.Priority, &before, a.bounds))
+}
+
+// announceSchema returns the announcements for replacing the device's channel list with that of
+// info. Each lane keeps its level and drops its leases until its next frame says otherwise.
+func (d *deviceState) announceSchema(info *Device) (announcements []Announcement) {
+	if d.info == nil {
+		return nil
+	}
+	for priority := range schema.Priority(schema.PriorityCount) {
+		level := d.lanes[priority].Level
+		announcement := Announcement{Kind: Reconfigure, Device: info, Priority: priority, OldLevel: level, NewLevel: level}
+		for _, index := range info.Schema.Lanes[priority].Indexes {
+			channel := &info.Schema.Channels[index]
+			oldIndex, found := d.info.Schema.FindChannel(channel.Name)
+			if !found {
+				continue
+			}
+			oldLane, column := d.locateStream(oldIndex)
+			if change := (BoundChange{index, oldLane.getBound(d.info.Schema, oldIndex), channel.BoundAt(level)}); change.Old != change.New {
+				announcement.Changes = append(announcement.Changes, change)
+				announcement.EffectiveMs = max(announcement.EffectiveMs, oldLane.values[column].AsOfMs+1)
+			}
+		}
+		if len(announcement.Changes) > 0 {
+			announcements = append(announcements, announcement)
+		}
+	}
+	return announcements
+}
+
+func (b *laneBounds) recordCause(announcement *Announcement) {
+	latest := cause{announcement.Sequence, announcement.TimeMs, announcement.EffectiveMs, announcement.Reason, announcement.Decision}
+	switch announcement.Kind {
+	case Widen, Narrow:
+		b.causes[aspectLevel] = latest
+	case LeaseStart, LeaseEnd:
+		b.causes[aspectLease] = latest
+	case Shed, Resume:
+		b.causes[aspectShed] = latest
+	case Reconfigure:
+	}
+}
+
+// appendStanding appends the announcements that lead from a nominal lane to the present one.
+func (b *laneBounds) appendStanding(dst []Announcement, device *Device, priority schema.Priority) []Announcement {
+	add := func(kind AnnouncementKind, aspect int, oldLevel uint8, changes []BoundChange) {
+		origin := b.causes[aspect]
+		dst = append(dst, Announcement{
+			Sequence: origin.sequence, TimeMs: origin.timeMs, EffectiveMs: origin.effectiveMs, Kind: kind, Device: device, Priority: priority,
+			OldLevel: oldLevel, NewLevel: b.Level, Reason: origin.reason, Decision: origin.decision, Changes: changes,
+		})
+	}
+	widened := laneBounds{LaneStatus: b.LaneStatus}
+	if b.Level > 0 {
+		add(Widen, aspectLevel, 0, listChanges(device.Schema, priority, &laneBounds{}, &widened))
+	}
+	if len(b.overrides) > 0 {
+		if changes := listChanges(device.Schema, priority, &widened, b); len(changes) > 0 {
+			add(LeaseStart, aspectLease, b.Level, changes)
+		}
+	}
+	if b.Shed {
+		add(Shed, aspectShed, b.Level, nil)
+	}
+	return dst
+}

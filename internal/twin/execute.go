@@ -1,0 +1,141 @@
+package twin
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+const (
+	// commandWindowMs is how far from its IssuedMs a command takes effect. Its result is kept for
+	// twice as long, so a duplicate either finds the result or is too late.
+	commandWindowMs = 5 * 60_000
+	maxResultCount  = 100_000
+)
+
+// resultLog remembers the results of recent commands.
+type resultLog struct {
+	byRequestID map[string]Result
+	// records is in order of execution.
+	records []resultRecord
+}
+
+type resultRecord struct {
+	requestID string
+	timeMs    int64
+}
+
+func (l *resultLog) add(record resultRecord, result Result) {
+	l.records, l.byRequestID[record.requestID] = append(l.records, record), result
+}
+
+func (l *resultLog) expire(timeMs int64) {
+	for len(l.records) > 0 && timeMs-l.records[0].timeMs > 2*commandWindowMs {
+		delete(l.byRequestID, l.records[0].requestID)
+		l.records = l.records[1:]
+	}
+}
+
+func newFailure(outcome Outcome, format string, arguments ...any) Result {
+	return Result{Outcome: outcome, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// WaitForResult returns the result of the command with requestID once it is applied. A command
+// that arrives outside its time window, or while too many results are held, never has one.
+func (s *Site) WaitForResult(ctx context.Context, requestID string) (Result, error) {
+	for {
+		_, wake, _ := s.ReadBatches(math.MaxUint64)
+		s.stateMutex.Lock()
+		result, found := s.results.byRequestID[requestID]
+		s.stateMutex.Unlock()
+		if found {
+			return result, nil
+		}
+		select {
+		case <-wake:
+		case <-ctx.Done():
+			return Result{}, ctx.Err()
+		}
+	}
+}
+
+func (s *Site) applyCommand(data []byte) {
+	command, err := parseCommand(data)
+	if err != nil || len(command.RequestID) > MaxRequestIDLength {
+		s.counters.MalformedMessages++
+		return
+	}
+	_, isDuplicate := s.results.byRequestID[command.RequestID]
+	isTimely := command.IssuedMs >= s.timeMs-commandWindowMs && command.IssuedMs <= s.timeMs+commandWindowMs
+	if !isDuplicate && isTimely && len(s.results.records) < maxResultCount {
+		s.results.add(resultRecord{requestID: command.RequestID, timeMs: s.timeMs}, s.executeCommand(&command))
+	}
+}
+
+func (s *Site) executeCommand(command *Command) Result {
+	if err := command.Validate(); err != nil {
+		return newFailure(Invalid, "%v", err)
+	}
+	if command.Operation == ReleaseLease {
+		return s.releaseLease(command.LeaseID)
+	}
+	for _, stream := range command.Streams {
+		if s.findChannel(stream) == nil && (command.Operation != RemoveGuard || s.deviceByName[stream.Device] == nil) {
+			return newFailure(NotFound, "stream %s does not exist", s.formatStream(stream))
+		}
+	}
+	if command.Operation == RequestLease {
+		return s.grantLease(command)
+	}
+	return s.changeGuards(command.Streams, command.Threshold, command.Operation == SetGuard)
+}
+
+// formatStream quotes a stream's full name. Its parts come from a client, so their length is limited.
+func (s *Site) formatStream(stream Stream) string {
+	return fmt.Sprintf("%q", fmt.Sprintf("%s/%.*s/%.*s", s.name, schema.MaxNameLength, stream.Device, schema.MaxNameLength, stream.Channel))
+}
+
+// findChannel returns the definition of stream in its device's present channel list, or nil.
+func (s *Site) findChannel(stream Stream) *schema.Channel {
+	if device := s.deviceByName[stream.Device]; device != nil && device.info != nil {
+		if index, found := device.info.Schema.FindChannel(stream.Channel); found {
+			return &device.info.Schema.Channels[index]
+		}
+	}
+	return nil
+}
+
+// sendControls accepts the device's owner, with all of its guards and leases.
+func (s *Site) sendControls(device *deviceState) {
+	directive := protocol.Directive{Admission: protocol.Accepted}
+	leases := device.findTightestLeases()
+	for index := range device.info.Schema.Channels {
+		channel := &device.info.Schema.Channels[index]
+		control := protocol.ChannelControl{Channel: index, Guards: device.guards[channel.Name]}
+		if lease := leases[channel.Name]; lease != nil {
+			control.LeaseBound, control.LeaseExpiryMs = lease.Bound, lease.ExpiryMs
+		}
+		if channel.MaxBound > 0 && (len(control.Guards) > 0 || control.LeaseBound > 0) {
+			directive.Controls = append(directive.Controls, control)
+		}
+	}
+	s.sendDirective(device, device.owner.incarnation, directive)
+}
+
+// notifyDevices sends one Directive to each accepted device of streams.
+func (s *Site) notifyDevices(streams []Stream) {
+	names := make([]string, len(streams))
+	for index, stream := range streams {
+		names[index] = stream.Device
+	}
+	slices.Sort(names)
+	for _, name := range slices.Compact(names) {
+		if device := s.deviceByName[name]; device.info != nil {
+			s.sendControls(device)
+		}
+	}
+}

@@ -1,0 +1,111 @@
+package history
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/semaphore"
+
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/wire"
+)
+
+// ErrInvalidQuery is wrapped by the errors for a wrong or oversized range.
+var ErrInvalidQuery = errors.New("invalid history query")
+
+// maxTimeMs limits the magnitude of a query's times, so that no time arithmetic overflows.
+const maxTimeMs = 1 << 60
+
+// maxScanCount limits the reads that hold decoded samples in memory at one time.
+const maxScanCount = 8
+
+// Limiter bounds the CPU and memory that history reads take. Sites on one node share one.
+type Limiter struct {
+	decoderCount    int
+	scans, decoders *semaphore.Weighted
+}
+
+// NewLimiter returns a Limiter that lets decoderCount goroutines decode at one time. With a
+// decoderCount of 1, reads start no goroutines.
+func NewLimiter(decoderCount int) *Limiter {
+	decoderCount = max(decoderCount, 1)
+	return &Limiter{
+		decoderCount: decoderCount,
+		scans:        semaphore.NewWeighted(maxScanCount),
+		decoders:     semaphore.NewWeighted(int64(decoderCount)),
+	}
+}
+
+// Stream is a selected channel, as its newest schema defines it.
+type Stream struct {
+	Channel *schema.Channel
+	// Live summarizes the live samples of the newest rollup window that has any.
+	Live Summary
+}
+
+// DeviceState is the part of one device's history that is in the state machine, not in the Store.
+type DeviceState struct {
+	Name string
+	// Index and TimeMs are those of the last applied entry.
+	Index  uint64
+	TimeMs int64
+	// HorizonMs is the start of the oldest rollup window within retention.
+	HorizonMs int64
+	Schemas   []*schema.Schema
+	OpenSpans []Span
+	Streams   []Stream
+}
+
+// Reader reads the selected streams of one device as of one log entry.
+type Reader struct {
+	archive  *Archive
+	snapshot *pebble.Snapshot
+	state    DeviceState
+	// maxPending limits the samples that a scan holds back.
+	maxPending int
+}
+
+// NewReader must be called between the Applies at which state was captured and the next.
+func (a *Archive) NewReader(state DeviceState) *Reader {
+	return &Reader{archive: a, snapshot: a.store.DB.NewSnapshot(), state: state, maxPending: maxPendingSampleCount}
+}
+
+// Close releases the Reader's view of the Store.
+func (r *Reader) Close() error { return r.snapshot.Close() }
+
+// checkRange returns the range limited to ±maxTimeMs.
+func checkRange(fromMs, toMs int64) (int64, int64, error) {
+	if fromMs >= toMs {
+		return 0, 0, fmt.Errorf("%w: start %d ms must be before end %d ms", ErrInvalidQuery, fromMs, toMs)
+	}
+	return min(max(fromMs, -maxTimeMs), maxTimeMs-1), min(max(toMs, 1-maxTimeMs), maxTimeMs), nil
+}
+
+// listSpans returns the spans that overlap a range, ordered by their oldest row.
+func (r *Reader) listSpans(fromMs, toMs int64) ([]*Span, error) {
+	var spans []*Span
+	for index := range r.state.OpenSpans {
+		if span := &r.state.OpenSpans[index]; span.rows.overlaps(fromMs, toMs) {
+			spans = append(spans, span)
+		}
+	}
+	keys := getRangeFrom(r.archive.newKey(tableSpans, r.state.Name), fromMs)
+	err := iterate(r.snapshot, keys, func(_ []byte, value *wire.Reader) error {
+		value.ReadVarint() // The uptime at which the span was closed.
+		// While the log is applied again, the Store is ahead of the state.
+		lookahead := *value
+		id := readSpanID(&lookahead)
+		if id.Index > r.state.Index || slices.ContainsFunc(r.state.OpenSpans, func(open Span) bool { return open.id == id }) {
+			return nil
+		}
+		if span := ReadSpan(value, r.state.Schemas); span.rows.overlaps(fromMs, toMs) {
+			spans = append(spans, &span)
+		}
+		return nil
+	})
+	slices.SortFunc(spans, func(a, b *Span) int { return cmp.Or(compareStarts(a.rows, b.rows), a.id.compare(b.id)) })
+	return spans, err
+}

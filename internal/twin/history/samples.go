@@ -1,0 +1,133 @@
+package history
+
+import (
+	"context"
+	"slices"
+
+	"twinsync.example/twinsync/internal/wire"
+)
+
+// MaxPageSize limits the samples of one Page.
+const MaxPageSize = 8192
+
+// WriteLostRange records that the device's spool dropped readings from fromMs to toMs, inclusive.
+func (w *Writer) WriteLostRange(device string, fromMs, toMs int64) {
+	key := appendKeyTime(appendKeyTime(w.archive.newKey(tableLostRanges, device), toMs), fromMs)
+	w.setValue(key, timeRange{minMs: fromMs, maxMs: toMs}.append(nil))
+}
+
+// listLostRanges returns the lost ranges that overlap a range, clipped to it and ordered by start.
+func (r *Reader) listLostRanges(fromMs, toMs int64) (ranges []timeRange, err error) {
+	err = iterate(r.snapshot, getRangeFrom(r.archive.newKey(tableLostRanges, r.state.Name), fromMs), func(_ []byte, value *wire.Reader) error {
+		if lost := readTimeRange(value); lost.overlaps(fromMs, toMs) {
+			ranges = append(ranges, timeRange{minMs: max(lost.minMs, fromMs), maxMs: min(lost.maxMs, toMs-1)})
+		}
+		return nil
+	})
+	slices.SortFunc(ranges, compareStarts)
+	return ranges, err
+}
+
+// gapFinder derives one channel's gaps from its ascending samples.
+type gapFinder struct {
+	thresholdMs int64
+	// nextMs is the time after the last sample.
+	nextMs int64
+	// lost holds the lost ranges that do not end before nextMs, ordered by start.
+	lost []timeRange
+	gaps []Gap
+}
+
+// advanceTo adds the gaps before a sample at timeMs. A distance below the threshold is a gap
+// only if force is set or it contains a whole lost range.
+func (f *gapFinder) advanceTo(timeMs int64, force bool) {
+	fromMs := f.nextMs
+	f.nextMs = timeMs + 1
+	for len(f.lost) > 0 && f.lost[0].maxMs < fromMs {
+		f.lost = f.lost[1:]
+	}
+	containsLoss := len(f.lost) > 0 && f.lost[0].minMs >= fromMs && f.lost[0].maxMs < timeMs
+	if timeMs-fromMs < f.thresholdMs && !force && !containsLoss {
+		return
+	}
+	// A lost range absorbs the ordinary sample distance on either side of it.
+	for _, lost := range f.lost {
+		if lost.minMs >= timeMs {
+			break
+		}
+		if lost.maxMs < fromMs {
+			continue
+		}
+		if lost.minMs-fromMs >= f.thresholdMs {
+			fromMs = f.addGap(fromMs, lost.minMs, GapNoData)
+		}
+		if timeMs-lost.maxMs <= f.thresholdMs {
+			f.addGap(fromMs, timeMs, GapLost)
+			return
+		}
+		fromMs = f.addGap(fromMs, lost.maxMs+1, GapLost)
+	}
+	f.addGap(fromMs, timeMs, GapNoData)
+}
+
+// addGap adds a gap, or extends an adjacent one with the same reason, and returns toMs.
+func (f *gapFinder) addGap(fromMs, toMs int64, reason GapReason) int64 {
+	if last := len(f.gaps) - 1; last >= 0 && f.gaps[last].ToMs == fromMs && f.gaps[last].Reason == reason {
+		f.gaps[last].ToMs = toMs
+	} else if fromMs < toMs {
+		f.gaps = append(f.gaps, Gap{FromMs: fromMs, ToMs: toMs, Reason: reason})
+	}
+	return toMs
+}
+
+// ReadSamples calls visit with the samples and gaps of a range. It decodes each span once for
+// all streams. No gap extends past cluster time.
+func (r *Reader) ReadSamples(ctx context.Context, fromMs, toMs int64, visit func(Page) error) error {
+	fromMs, toMs, err := checkRange(fromMs, toMs)
+	if err != nil {
+		return err
+	}
+	startMs := min(max(fromMs, r.state.HorizonMs), toMs)
+	spans, err := r.listSpans(startMs, toMs)
+	if err != nil {
+		return err
+	}
+	lost, err := r.listLostRanges(startMs, toMs)
+	if err != nil {
+		return err
+	}
+	finders := make([]gapFinder, len(r.state.Streams))
+	for stream := range finders {
+		finders[stream] = gapFinder{thresholdMs: GetGapThresholdMs(r.state.Streams[stream].Channel), nextMs: startMs, lost: lost}
+		finders[stream].addGap(fromMs, startMs, GapBeyondRetention)
+	}
+	err = r.scanRange(ctx, spans, r.listStreams(), startMs, toMs, func(stream int, samples []Sample) error {
+		finder := &finders[stream]
+		for page := range slices.Chunk(samples, MaxPageSize) {
+			for _, sample := range page {
+				finder.advanceTo(sample.TimeMs, false)
+			}
+			if err := visit(Page{Channel: stream, Samples: page, Gaps: finder.gaps}); err != nil {
+				return err
+			}
+			finder.gaps = finder.gaps[:0]
+		}
+		return nil
+	})
+	for stream := 0; stream < len(finders) && err == nil; stream++ {
+		finder := &finders[stream]
+		if finder.advanceTo(min(toMs, r.state.TimeMs), finder.nextMs == startMs); len(finder.gaps) > 0 {
+			err = visit(Page{Channel: stream, Gaps: finder.gaps})
+		}
+	}
+	return err
+}
+
+// listStreams returns the indexes of all streams.
+func (r *Reader) listStreams() []int {
+	streams := make([]int, len(r.state.Streams))
+	for index := range streams {
+		streams[index] = index
+	}
+	return streams
+}

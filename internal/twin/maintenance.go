@@ -1,0 +1,107 @@
+package twin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"twinsync.example/twinsync/internal/twin/history"
+)
+
+const (
+	// retentionMarkCount is how many steps the horizon takes per retention period.
+	retentionMarkCount = 64
+	// deletionDelayMs is the uptime for which a closed span is kept whatever its age. A parked
+	// segment needs it, also when the log is applied again after a restart.
+	deletionDelayMs     = 6 * segmentTimeoutMs
+	maintenanceInterval = 30 * time.Second
+	// maintenancePauseFactor limits maintenance to an eighth of a core.
+	maintenancePauseFactor = 7
+)
+
+// retentionClock computes the horizon as the cluster time of one retention period of uptime ago.
+// Subtracting the period from cluster time would delete everything when clocks step ahead.
+type retentionClock struct {
+	// horizonMs is a multiple of history.RollupLength and never decreases.
+	horizonMs int64
+	marks     []retentionMark
+}
+
+type retentionMark struct {
+	uptimeMs, timeMs int64
+}
+
+func (c *retentionClock) advance(uptimeMs, timeMs, retentionMs int64) {
+	if len(c.marks) == 0 || uptimeMs-c.marks[len(c.marks)-1].uptimeMs >= retentionMs/retentionMarkCount {
+		c.marks = append(c.marks, retentionMark{uptimeMs, timeMs})
+	}
+	for len(c.marks) > 0 && uptimeMs-c.marks[0].uptimeMs >= retentionMs {
+		c.horizonMs, c.marks = history.GetRollupStart(c.marks[0].timeMs), c.marks[1:]
+	}
+}
+
+// RunMaintenance deletes history beyond retention and rebuilds the rollups that backfill made
+// stale, until ctx ends or the Store fails. No answer depends on it; only disk use and the time
+// of window reads do. It returns nil when ctx ends, and must return before the Store is closed.
+func (s *Site) RunMaintenance(ctx context.Context) error {
+	pause := func(duration time.Duration) {
+		select {
+		case <-time.After(duration):
+		case <-ctx.Done():
+		}
+	}
+	for {
+		pause(maintenanceInterval)
+		for _, name := range s.listDeviceNames() {
+			start := time.Now()
+			if err := s.maintainDevice(ctx, name); err != nil && ctx.Err() == nil && !errors.Is(err, ErrUnknownStream) {
+				return fmt.Errorf("maintain the history of device %q: %w", name, err)
+			}
+			pause(time.Since(start) * maintenancePauseFactor)
+		}
+		if ctx.Err() != nil {
+			return nil
+		}
+	}
+}
+
+func (s *Site) listDeviceNames() (names []string) {
+	s.View(func(view *View) {
+		for _, device := range view.Devices() {
+			names = append(names, device.Name)
+		}
+	})
+	return names
+}
+
+func (s *Site) maintainDevice(ctx context.Context, name string) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	s.stateMutex.Lock()
+	device, uptimeMs, timeMs, horizonMs := s.deviceByName[name], s.uptimeMs, s.timeMs, s.retention.horizonMs
+	if device == nil {
+		s.stateMutex.Unlock()
+		return nil
+	}
+	schemas, isDeletionDue := device.schemas, device.deletedBeforeMs < horizonMs
+	device.deletedBeforeMs = horizonMs
+	s.stateMutex.Unlock()
+	var channels []string
+	for _, channelList := range schemas {
+		for index := range channelList.Channels {
+			channels = append(channels, channelList.Channels[index].Name)
+		}
+	}
+	slices.Sort(channels)
+	return s.useReader(name, slices.Compact(channels), func(reader *history.Reader) error {
+		if isDeletionDue {
+			if err := reader.DeleteExpired(uptimeMs - deletionDelayMs); err != nil {
+				return err
+			}
+		}
+		return reader.RebuildRollups(ctx, timeMs-s.retentionMs)
+	})
+}

@@ -1,0 +1,229 @@
+package twin
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"twinsync.example/twinsync/internal/codec"
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+const (
+	maxDeviceCount = 1 << 16
+	// maxSchemaCount limits the channel lists of one device.
+	maxSchemaCount = 256
+	maxFormerCount = 4
+	// schemaTimeoutMs is the traffic time after which another device is asked for a schema.
+	schemaTimeoutMs = 5000
+	// warningIntervalMs is the traffic time between refusals to a replaced incarnation that still sends.
+	warningIntervalMs = 2000
+	// maxClaimTimeout is the silence after which any incarnation can be replaced.
+	maxClaimTimeout = time.Minute
+)
+
+// claim is an incarnation's registration.
+type claim struct {
+	protocol.Register
+	incarnation uint64
+}
+
+// routeMessage handles a control message, or queues a frame for its device's worker.
+func (s *Site) routeMessage(index int) {
+	message := &s.entry.Messages[index]
+	name, incarnation := message.Segment.Device, message.Segment.Incarnation
+	device := s.deviceByName[name]
+	isControl := message.Segment.Number == protocol.ControlSegment
+	if device == nil {
+		if !isControl || schema.ValidateName(name) != nil || len(s.devices) >= maxDeviceCount {
+			s.entry.outcomes[index].isRejected = true
+			return
+		}
+		device = newDeviceState(name)
+		s.addDevice(device)
+	}
+	if device.isOwner(incarnation) {
+		device.heardMs = s.trafficMs
+	}
+	if isControl {
+		s.applyControl(device, index)
+		return
+	}
+	if !device.isOwner(incarnation) && s.trafficMs-device.warnedMs >= warningIntervalMs && device.findClaim(incarnation) != nil {
+		// The incarnation was taken for dead. A refusal makes it register again.
+		device.warnedMs = s.trafficMs
+		s.sendDirective(device, incarnation, protocol.Directive{Admission: protocol.Refused, Reason: describeNameConflict(name)})
+	}
+	device.queue = append(device.queue, index)
+	s.entry.workBytes += frameOverheadBytes + len(message.Payload)
+	s.markTouched(device)
+}
+
+func (s *state) addDevice(device *deviceState) {
+	s.devices, s.deviceByName[device.name] = append(s.devices, device), device
+}
+
+// applyControl handles a control message. Each kind is idempotent, so its sequence is not checked.
+func (s *Site) applyControl(device *deviceState, index int) {
+	// The device's earlier frames must see the state from before this message.
+	s.workers[0].applyQueue(device)
+	message := &s.entry.Messages[index]
+	control, err := protocol.ParseControl(message.Payload)
+	switch control := control.(type) {
+	case *protocol.Register:
+		s.registerClaim(device, claim{Register: *control, incarnation: message.Segment.Incarnation}, index)
+	case *protocol.SchemaUpload:
+		s.applySchemaUpload(device, control.Schema, index)
+	case *protocol.LostRange:
+		if control.FromMs <= control.ToMs {
+			s.workers[0].writer.WriteLostRange(device.name, control.FromMs, control.ToMs)
+		}
+	default:
+		s.counters.MalformedMessages++
+		s.refuseIncarnation(device, message.Segment.Incarnation, err.Error())
+	}
+}
+
+// registerClaim answers a registration, on behalf of the message at index.
+func (s *Site) registerClaim(device *deviceState, claimant claim, index int) {
+	if device.waiting != nil && device.waiting.incarnation == claimant.incarnation {
+		device.waiting = nil
+	}
+	channels := s.schemas[claimant.SchemaHash]
+	switch {
+	case claimant.CodecVersion != codec.Version:
+		s.refuseIncarnation(device, claimant.incarnation,
+			fmt.Sprintf("codec version %d is not supported: the twin decodes version %d", claimant.CodecVersion, codec.Version))
+	case !device.isClaimable(claimant, s.trafficMs):
+		if device.refusedIncarnation != claimant.incarnation {
+			device.refusedIncarnation = claimant.incarnation
+			s.counters.RefusedClaimants++
+		}
+		s.refuseIncarnation(device, claimant.incarnation, describeNameConflict(device.name))
+	case len(device.schemas) >= maxSchemaCount && device.findSchema(claimant.SchemaHash) == nil:
+		s.refuseIncarnation(device, claimant.incarnation, fmt.Sprintf("device %q has reached the limit of %d channel lists", device.name, maxSchemaCount))
+	case channels == nil:
+		s.requestSchema(device, claimant)
+	default:
+		s.acceptClaim(device, claimant, channels, index)
+	}
+}
+
+func describeNameConflict(name string) string {
+	return fmt.Sprintf("another running device has the name %q", name)
+}
+
+// isClaimable reports whether claimant is the owner, is its restart, or may replace it because
+// it has been silent for longer than any of its streams stays fresh.
+func (d *deviceState) isClaimable(claimant claim, trafficMs int64) bool {
+	if d.info == nil || d.isOwner(claimant.incarnation) ||
+		claimant.InstallationID == d.owner.InstallationID && claimant.BootCount > d.owner.BootCount {
+		return true
+	}
+	timeout := maxClaimTimeout
+	for _, channel := range d.info.Schema.Channels {
+		if !d.lanes[channel.Priority].Shed {
+			timeout = min(timeout, channel.StaleAfter(schema.DefaultLagLimits())+time.Second)
+		}
+	}
+	return trafficMs-d.heardMs >= timeout.Milliseconds()
+}
+
+func (s *Site) acceptClaim(device *deviceState, claimant claim, channels *schema.Schema, index int) {
+	s.workers[0].applyQueue(device)
+	if !device.isOwner(claimant.incarnation) {
+		device.former = slices.DeleteFunc(device.former, func(old claim) bool { return old.incarnation == claimant.incarnation })
+		if device.info != nil {
+			device.former = append(device.former[max(len(device.former)+1-maxFormerCount, 0):], device.owner)
+		}
+		for priority := range device.lanes {
+			device.lanes[priority].minSegment = 0
+		}
+		device.warnedMs = s.trafficMs
+	}
+	device.owner, device.heardMs = claimant, s.trafficMs
+	device.addSchema(channels)
+	if device.info == nil || device.info.Schema != channels {
+		info := &Device{ID: s.nextDeviceID, Name: device.name, Schema: channels}
+		s.nextDeviceID++
+		result := &s.entry.outcomes[index]
+		result.announcements = append(result.announcements, device.announceSchema(info)...)
+		device.replaceSchema(info)
+		s.entry.newDevices = append(s.entry.newDevices, info)
+		s.markTouched(device)
+	}
+	s.sendControls(device)
+}
+
+// requestSchema makes claimant wait for its schema. Only one device at a time uploads it.
+func (s *Site) requestSchema(device *deviceState, claimant claim) {
+	if device.waiting != nil {
+		s.refuseIncarnation(device, device.waiting.incarnation, describeNameConflict(device.name))
+	}
+	device.waiting = nil
+	device.isAsked = !slices.ContainsFunc(s.devices, func(other *deviceState) bool {
+		return other.isAsked && other.isWaitingFor(claimant.SchemaHash)
+	})
+	device.waiting, device.askedMs = &claimant, s.trafficMs
+	directive := protocol.Directive{Admission: protocol.Waiting}
+	if device.isAsked {
+		directive.Admission = protocol.SendSchema
+	}
+	s.sendDirective(device, claimant.incarnation, directive)
+}
+
+func (d *deviceState) isWaitingFor(hash schema.Hash) bool {
+	return d.waiting != nil && d.waiting.SchemaHash == hash
+}
+
+// repeatSchemaRequests asks the longest-waiting device for each schema whose upload is overdue.
+func (s *Site) repeatSchemaRequests() {
+	var hashes []schema.Hash
+	candidates, isPending := map[schema.Hash]*deviceState{}, map[schema.Hash]bool{}
+	for _, device := range s.devices {
+		if device.waiting == nil {
+			continue
+		}
+		hash := device.waiting.SchemaHash
+		if device.isAsked && s.trafficMs-device.askedMs >= schemaTimeoutMs {
+			device.isAsked, device.askedMs = false, s.trafficMs
+		}
+		isPending[hash] = isPending[hash] || device.isAsked
+		if candidates[hash] == nil {
+			hashes = append(hashes, hash)
+		}
+		if candidates[hash] == nil || device.askedMs < candidates[hash].askedMs {
+			candidates[hash] = device
+		}
+	}
+	for _, hash := range hashes {
+		if device := candidates[hash]; !isPending[hash] {
+			device.isAsked, device.askedMs = true, s.trafficMs
+			s.sendDirective(device, device.waiting.incarnation, protocol.Directive{Admission: protocol.SendSchema})
+		}
+	}
+}
+
+func (s *Site) applySchemaUpload(sender *deviceState, channels *schema.Schema, index int) {
+	if s.schemas[channels.Hash] != nil || !sender.addSchema(channels) {
+		return
+	}
+	s.schemas[channels.Hash] = channels
+	for _, device := range s.devices {
+		if device.isWaitingFor(channels.Hash) {
+			s.registerClaim(device, *device.waiting, index)
+		}
+	}
+}
+
+func (s *Site) refuseIncarnation(device *deviceState, incarnation uint64, reason string) {
+	device.refusal = Refusal{Device: device.name, Reason: reason, TimeMs: s.timeMs}
+	s.sendDirective(device, incarnation, protocol.Directive{Admission: protocol.Refused, Reason: reason})
+}
+
+func (s *Site) sendDirective(device *deviceState, incarnation uint64, directive protocol.Directive) {
+	device.revision++
+	directive.Revision = device.revision
+	s.entry.output.Replies = append(s.entry.output.Replies, protocol.Reply{Device: device.name, Incarnation: incarnation, Payload: directive.Append(nil)})
+}

@@ -1,0 +1,83 @@
+package twin
+
+import (
+	"cmp"
+	"slices"
+	"unsafe"
+)
+
+// The ring keeps a Batch until either limit is exceeded. 480,000 readings a second take about
+// 11 MB a second.
+const (
+	ringDurationMs = 10_000
+	ringByteLimit  = 96 << 20
+)
+
+// ring holds the newest Batches, from which subscribers resume.
+type ring struct {
+	// items holds every Batch after floorIndex, in order.
+	items      []ringItem
+	floorIndex uint64
+	byteCount  int
+	// wake is closed and replaced at every change.
+	wake chan struct{}
+}
+
+type ringItem struct {
+	batch     *Batch
+	uptimeMs  int64
+	byteCount int
+}
+
+// reset empties the ring, which then continues after index.
+func (r *ring) reset(index uint64) {
+	if r.wake != nil {
+		close(r.wake)
+	}
+	*r = ring{floorIndex: index, wake: make(chan struct{})}
+}
+
+func (r *ring) push(batch *Batch, uptimeMs int64) {
+	item := ringItem{batch: batch, uptimeMs: uptimeMs, byteCount: batch.estimateSize()}
+	r.items, r.byteCount = append(r.items, item), r.byteCount+item.byteCount
+	for len(r.items) > 1 && (r.byteCount > ringByteLimit || uptimeMs-r.items[0].uptimeMs > ringDurationMs) {
+		r.floorIndex, r.byteCount = r.items[0].batch.Index, r.byteCount-r.items[0].byteCount
+		r.items[0], r.items = ringItem{}, r.items[1:]
+	}
+	close(r.wake)
+	r.wake = make(chan struct{})
+}
+
+func (b *Batch) estimateSize() int {
+	const sampleSize = 1 + 8 + 8 // A quality, a value and a bound.
+	size := int(unsafe.Sizeof(*b)) + cap(b.Updates)*int(unsafe.Sizeof(LaneUpdate{}))
+	for index := range b.Updates {
+		size += cap(b.Updates[index].Rows.Values)*sampleSize + cap(b.Updates[index].Rows.Times)*8
+	}
+	for index := range b.Announcements {
+		size += int(unsafe.Sizeof(Announcement{})) + cap(b.Announcements[index].Changes)*int(unsafe.Sizeof(BoundChange{}))
+	}
+	return size
+}
+
+// ReadBatches returns the Batches after afterIndex: one per entry, even an empty one. wake is
+// closed when there is more to read. If ok is false, some of them are no longer held, and the
+// caller must start again from a View.
+func (s *Site) ReadBatches(afterIndex uint64) (batches []*Batch, wake <-chan struct{}, ok bool) {
+	s.viewMutex.RLock()
+	defer s.viewMutex.RUnlock()
+	if afterIndex < s.ring.floorIndex {
+		return nil, s.ring.wake, false
+	}
+	start, found := slices.BinarySearchFunc(s.ring.items, afterIndex, func(item ringItem, index uint64) int {
+		return cmp.Compare(item.batch.Index, index)
+	})
+	if found {
+		start++
+	}
+	batches = make([]*Batch, len(s.ring.items)-start)
+	for index := range batches {
+		batches[index] = s.ring.items[start+index].batch
+	}
+	return batches, s.ring.wake, true
+}

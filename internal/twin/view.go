@@ -1,0 +1,153 @@
+package twin
+
+import (
+	"slices"
+	"strings"
+
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// View holds the live values as of one log entry.
+type View struct {
+	index  uint64
+	timeMs int64
+	// devices is ordered by name. It is replaced, never modified.
+	devices []*Device
+	byName  map[string]*deviceView
+	// byID has nil for a Device that was replaced.
+	byID []*deviceView
+}
+
+// deviceView is the published copy of a device's lanes.
+type deviceView struct {
+	info   *Device
+	values [schema.PriorityCount][]Value
+	bounds [schema.PriorityCount]laneBounds
+}
+
+// View calls read with the newest View, which is valid only during the call. Apply cannot publish
+// meanwhile, so read should copy what it needs and return. It must not call the Site's methods.
+func (s *Site) View(read func(*View)) {
+	s.viewMutex.RLock()
+	defer s.viewMutex.RUnlock()
+	read(&s.view)
+}
+
+// Index returns the index of the last applied entry. ReadBatches continues from it.
+func (v *View) Index() uint64 { return v.index }
+
+// TimeMs returns the cluster time of the last applied entry.
+func (v *View) TimeMs() int64 { return v.timeMs }
+
+// Devices returns the accepted devices, ordered by name. The slice is immutable, and is the
+// same slice until a device is added or replaced.
+func (v *View) Devices() []*Device { return v.devices }
+
+// FindDevice returns the device called name.
+func (v *View) FindDevice(name string) (*Device, bool) {
+	if published := v.byName[name]; published != nil {
+		return published.info, true
+	}
+	return nil, false
+}
+
+func (v *View) findPublished(device *Device) *deviceView {
+	if uint64(device.ID) < uint64(len(v.byID)) && v.byID[device.ID] != nil {
+		return v.byID[device.ID]
+	}
+	return v.byName[device.Name]
+}
+
+// GetValue returns the value of the channel at channelIndex in device.Schema. If device was
+// replaced, the value is Absent unless the channel still exists with the same kind and unit.
+func (v *View) GetValue(device *Device, channelIndex int) Value {
+	published := v.findPublished(device)
+	if published == nil {
+		return Value{}
+	}
+	channels := published.info.Schema
+	if published.info.ID != device.ID {
+		old := &device.Schema.Channels[channelIndex]
+		index, found := channels.FindChannel(old.Name)
+		if !found || channels.Channels[index].Kind != old.Kind || channels.Channels[index].Unit != old.Unit {
+			return Value{}
+		}
+		channelIndex = index
+	}
+	priority := channels.Channels[channelIndex].Priority
+	value := published.values[priority][channels.LaneIndexes[channelIndex]]
+	value.Shed = published.bounds[priority].Shed
+	return value
+}
+
+// GetLane returns the state of one of device's lanes.
+func (v *View) GetLane(device *Device, priority schema.Priority) LaneStatus {
+	if published := v.findPublished(device); published != nil {
+		return published.bounds[priority].LaneStatus
+	}
+	return LaneStatus{}
+}
+
+// ListStandingAnnouncements returns what is in force for device, for a subscriber that joins
+// now: per lane, one Widen from the nominal bounds, one LeaseStart and one Shed, where they
+// apply. Each has the Sequence, times and reason of the last announcement of its aspect.
+func (v *View) ListStandingAnnouncements(device *Device) (announcements []Announcement) {
+	if published := v.findPublished(device); published != nil {
+		for priority := range schema.Priority(schema.PriorityCount) {
+			announcements = published.bounds[priority].appendStanding(announcements, published.info, priority)
+		}
+	}
+	return announcements
+}
+
+// update copies the changed lanes of devices.
+func (v *View) update(index uint64, timeMs int64, devices []*deviceState) {
+	v.index, v.timeMs = index, timeMs
+	hasNewDevice := false
+	for _, device := range devices {
+		if device.info == nil {
+			continue
+		}
+		published := v.findPublished(device.info)
+		if published == nil || published.info != device.info {
+			published, hasNewDevice = v.replaceDevice(published, device.info), true
+		}
+		for priority := range device.lanes {
+			if source := &device.lanes[priority]; source.isChanged {
+				published.values[priority] = append(published.values[priority][:0], source.values...)
+				published.bounds[priority], source.isChanged = source.laneBounds, false
+			}
+		}
+	}
+	if hasNewDevice {
+		v.devices = make([]*Device, 0, len(v.byName))
+		for _, published := range v.byID {
+			if published != nil {
+				v.devices = append(v.devices, published.info)
+			}
+		}
+		slices.SortFunc(v.devices, func(a, b *Device) int { return strings.Compare(a.Name, b.Name) })
+	}
+}
+
+// replaceDevice adds an empty entry for info in the position of old, which may be nil.
+func (v *View) replaceDevice(old *deviceView, info *Device) *deviceView {
+	if old != nil {
+		v.byID[old.info.ID] = nil
+	}
+	if v.byName == nil {
+		v.byName = map[string]*deviceView{}
+	}
+	published := &deviceView{info: info}
+	v.byID = append(v.byID, make([]*deviceView, max(int(info.ID)+1-len(v.byID), 0))...)
+	v.byID[info.ID], v.byName[info.Name] = published, published
+	return published
+}
+
+// publishBatch makes the entry visible to live readers.
+func (s *Site) publishBatch(batch *Batch) {
+	s.viewMutex.Lock()
+	defer s.viewMutex.Unlock()
+	s.view.update(s.index, s.timeMs, s.entry.touched)
+	s.ring.push(batch, s.uptimeMs)
+}
