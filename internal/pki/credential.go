@@ -74,6 +74,15 @@ func Load(path string) (*Credential, error) {
 	return credential, nil
 }
 
+// LoadRole is Load for a node that needs a credential with role.
+func LoadRole(path string, role Role) (*Credential, error) {
+	credential, err := Load(path)
+	if err == nil && credential.Role != role {
+		return nil, fmt.Errorf("%s is the credential of %v; expected that of a %s", path, credential.Name, role)
+	}
+	return credential, err
+}
+
 // Parse reads the PEM text of a credential file.
 func Parse(text []byte) (*Credential, error) {
 	pair, err := tls.X509KeyPair(text, text)

@@ -1,0 +1,47 @@
+package main
+
+import (
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"twinsync.example/twinsync/internal/config"
+	"twinsync.example/twinsync/internal/gateway"
+	"twinsync.example/twinsync/internal/pki"
+	"twinsync.example/twinsync/internal/supervise"
+)
+
+func newGatewayCommand() *cobra.Command {
+	var configPath string
+	command := &cobra.Command{
+		Use:   "gateway --config FILE",
+		Short: "Run a site's gateway",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			var settings config.Gateway
+			if err := config.Load(configPath, &settings); err != nil {
+				return err
+			}
+			credential, err := pki.LoadRole(settings.Credential, pki.RoleGateway)
+			if err != nil {
+				return err
+			}
+			node, err := gateway.Start(gateway.Options{Config: settings, Credential: credential, Logger: slog.Default()})
+			if err != nil {
+				return err
+			}
+			slog.Info("gateway started", "site", credential.Site, "name", credential.Node, "address", node.GetAddress())
+			reloadUntilDone(supervise.Watch(command.Context(), func(supervise.Fault) {}), func() error {
+				var changed config.Gateway
+				if err := config.Load(configPath, &changed); err != nil {
+					return err
+				}
+				node.Reload(changed)
+				return nil
+			})
+			return node.Close()
+		},
+	}
+	addConfigFlag(command, &configPath)
+	return command
+}

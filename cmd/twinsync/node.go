@@ -1,0 +1,35 @@
+package main
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// addConfigFlag adds the flag that names a node's configuration file.
+func addConfigFlag(command *cobra.Command, path *string) {
+	command.Flags().StringVar(path, "config", "config.yaml", "the node's configuration file; SIGHUP reloads it")
+}
+
+// reloadUntilDone calls reload at each SIGHUP until ctx ends. After a failed reload the node
+// keeps its configuration.
+func reloadUntilDone(ctx context.Context, reload func() error) {
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-hangups:
+			if err := reload(); err != nil {
+				slog.Error("configuration was not reloaded", "error", err)
+			} else {
+				slog.Info("configuration reloaded")
+			}
+		}
+	}
+}
