@@ -88,7 +88,7 @@ func ReadChannelRows(path string) ([]ChannelRow, error) {
 // ParseChannelRows parses a channel list. The columns channel, bound, max_bound and priority are
 // required; unit, type and interval are optional. name identifies input in errors.
 func ParseChannelRows(input io.Reader, name string) ([]ChannelRow, error) {
-	reader, err := NewReader(NewLineReader(input), name, "channel")
+	reader, err := NewReader(NewLineReader(input), name, 2, "channel")
 	if err != nil {
 		return nil, err
 	}

@@ -55,11 +55,10 @@ type Reader struct {
 	numbers    numberFormat
 }
 
-// NewReader reads input up to its header, which is the first line with a column that has one of
-// keyNames. name identifies input in errors.
-func NewReader(input *LineReader, name string, keyNames ...string) (*Reader, error) {
+// NewReader reads input up to its header: the first line with at least minColumnCount columns,
+// of which one has one of keyNames. name identifies input in errors.
+func NewReader(input *LineReader, name string, minColumnCount int, keyNames ...string) (*Reader, error) {
 	r := &Reader{name: name, lines: input}
-	// A header needs a second column, so that a title such as "Time" is not mistaken for it.
 	for r.line = 1; r.line <= maxTitleLineCount; r.line++ {
 		line, err := input.ReadLine()
 		if errors.Is(err, io.EOF) {
@@ -69,12 +68,12 @@ func NewReader(input *LineReader, name string, keyNames ...string) (*Reader, err
 		}
 		for _, separator := range separators {
 			r.Columns = splitHeader(line, separator)
-			if len(r.Columns) > 1 && r.FindColumn(keyNames...) >= 0 {
+			if len(r.Columns) >= minColumnCount && r.FindColumn(keyNames...) >= 0 {
 				return r, r.startRecords(separator)
 			}
 		}
 	}
-	return nil, fmt.Errorf("%s: found no header row with a column %q and at least one other column", name, keyNames[0])
+	return nil, fmt.Errorf("%s: found no header row with a column %q", name, keyNames[0])
 }
 
 func newRecordReader(input io.Reader, separator rune) *csv.Reader {
@@ -138,9 +137,12 @@ func NormalizeName(name string) string {
 // FindColumn returns the index of the column that has the earliest of names, compared by
 // NormalizeName, or -1.
 func (r *Reader) FindColumn(names ...string) int {
+	indexByName := make(map[string]int, len(r.Columns))
+	for index, column := range slices.Backward(r.Columns) {
+		indexByName[NormalizeName(column)] = index
+	}
 	for _, name := range names {
-		name = NormalizeName(name)
-		if index := slices.IndexFunc(r.Columns, func(column string) bool { return NormalizeName(column) == name }); index >= 0 {
+		if index, found := indexByName[NormalizeName(name)]; found {
 			return index
 		}
 	}

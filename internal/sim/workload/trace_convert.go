@@ -88,7 +88,7 @@ func (c *traceConverter) setKinds(recordings []recording) error {
 }
 
 func (c *traceConverter) convertFile(input io.Reader, path string) (recording, error) {
-	reader, err := table.NewReader(table.NewLineReader(input), path, table.TimeColumnNames...)
+	reader, err := table.NewReader(table.NewLineReader(input), path, 2, table.TimeColumnNames...)
 	if err != nil {
 		return recording{}, err
 	}
