@@ -1,0 +1,71 @@
+package core
+
+import "time"
+
+// TickInterval is how often the caller should call Node.Tick. A leader makes at most one entry
+// per tick, and the sites of a node tick together, so that they share messages and fsyncs.
+const TickInterval = 10 * time.Millisecond
+
+// MaxMessageBytes bounds a message. The largest is a snapshot chunk that ends with a large value.
+const MaxMessageBytes = 64 << 20
+
+// MaxCommandBytes bounds a command.
+const MaxCommandBytes = 1 << 20
+
+// Failure detection. These durations count only time in which the node itself was running.
+const (
+	heartbeatTicks = 3
+	// quorumCheckTicks is how long a leader continues without a quorum, at least.
+	quorumCheckTicks = 50
+	leaderTimeout    = 150 * time.Millisecond
+	// campaignStagger separates the voters' first campaigns, which avoids split votes.
+	campaignStagger = 20 * time.Millisecond
+	// preVoteTimeout is short because a pre-vote disturbs no one.
+	preVoteTimeout = 50 * time.Millisecond
+	// voteTimeout doubles with each failed term, because a vote waits for an fsync.
+	voteTimeout        = 100 * time.Millisecond
+	maxVoteTimeout     = 5 * time.Second
+	reportInterval     = 100 * time.Millisecond
+	reportLifetime     = 500 * time.Millisecond
+	topologyInterval   = time.Second
+	slowWriteThreshold = time.Second
+)
+
+// Proposals.
+const (
+	idleEntryInterval = 100 * time.Millisecond
+	forwardTimeout    = 200 * time.Millisecond
+	commandLifetime   = 10 * time.Second
+	maxQueuedBytes    = 8 << 20
+	// batchBytes ends an entry, a forwarded batch, an append message and an apply job.
+	batchBytes          = 512 << 10
+	maxInflightBytes    = 4 << 20
+	maxInflightMessages = 512
+	maxUncommittedBytes = 32 << 20
+)
+
+// Reads.
+const (
+	readRetryInterval = 50 * time.Millisecond
+	// confirmTimeout outlasts a failover.
+	confirmTimeout = 400 * time.Millisecond
+	barrierTimeout = 1500 * time.Millisecond
+	// maxApplyLagMs is the age of the last applied entry at which a replica stops being ready.
+	maxApplyLagMs   = 1000
+	maxBarrierCount = 1 << 16
+)
+
+// Snapshots and membership.
+const (
+	defaultSnapshotInterval   = 25 * time.Second
+	defaultRetainedEntryCount = 120_000
+	chunkRetryInterval        = 500 * time.Millisecond
+	transferTimeout           = 30 * time.Second
+	// installDelay is how long a leader waits for the install before it probes the receiver again.
+	installDelay = 2 * time.Second
+	// rebalanceDelay is how long the preferred leader must have been ready.
+	rebalanceDelay   = 10 * time.Second
+	handoverInterval = time.Second
+	// deletionDelay lets the reads finish that began before a replica was removed.
+	deletionDelay = 10 * time.Second
+)

@@ -1,0 +1,191 @@
+package core
+
+import (
+	"errors"
+	"fmt"
+	"time"
+)
+
+// envelopeBytes is the size at which an envelope ends and the next one begins.
+const envelopeBytes = 1 << 20
+
+// peer is the session with another node. An envelope counts only if it echoes challenge, which
+// is drawn anew whenever either process restarts. So every accepted report was made after this
+// process started, and no message of a peer's previous process follows one of its current process.
+type peer struct {
+	name            string
+	key             uint64
+	bootID          uint64
+	challenge, echo uint64
+	generation      uint64
+	// reports describes all replicas on the peer, as of the uptime reportedAt.
+	reports      []report
+	hasReported  bool
+	reportedAt   time.Duration
+	nextTopology time.Duration
+	outbox       []byte
+}
+
+func (n *Node) findPeer(name string) *peer {
+	for _, p := range n.peers {
+		if p.name == name {
+			return p
+		}
+	}
+	return nil
+}
+
+func (n *Node) findMemberPeer(member uint64) *peer {
+	for _, p := range n.peers {
+		if p.key == member>>32 {
+			return p
+		}
+	}
+	return nil
+}
+
+func (n *Node) newEnvelope(p *peer) []byte {
+	h := header{bootID: n.bootID, challenge: p.challenge, echo: p.echo, generation: n.topology.Generation, reading: n.clock.GetReading(n.now)}
+	return h.appendTo(make([]byte, 0, 256))
+}
+
+// send adds i to the envelope that the next Flush returns for p, which may be nil.
+func (n *Node) send(p *peer, i item) {
+	switch {
+	case p == nil:
+		return
+	case i.kind == itemChunk:
+		n.sealed = append(n.sealed, Message{To: p.name, Data: i.appendTo(n.newEnvelope(p)), Bulk: true})
+		return
+	case p.outbox == nil:
+		p.outbox = n.newEnvelope(p)
+	}
+	if p.outbox = i.appendTo(p.outbox); len(p.outbox) >= envelopeBytes {
+		n.sealEnvelope(p)
+	}
+}
+
+func (n *Node) sealEnvelope(p *peer) {
+	if p.outbox != nil {
+		n.sealed, p.outbox = append(n.sealed, Message{To: p.name, Data: p.outbox}), nil
+	}
+}
+
+// sendReports also sends the topology to the peers that may lack it.
+func (n *Node) sendReports(peers ...*peer) {
+	var payload []byte
+	for _, r := range n.replicas {
+		payload = r.getReport().appendTo(payload)
+	}
+	for _, p := range peers {
+		if p.generation < n.topology.Generation && n.uptime >= p.nextTopology {
+			p.nextTopology = n.uptime + topologyInterval
+			n.send(p, item{kind: itemTopology, payload: appendTopology(nil, n.topology)})
+		}
+		n.send(p, item{kind: itemReports, payload: payload})
+	}
+}
+
+// Receive handles an envelope from the authenticated node called from, and retains data.
+// An error means that the envelope is malformed; the node continues.
+func (n *Node) Receive(now time.Duration, from string, data []byte) error {
+	h, items, err := parseEnvelope(data)
+	if err != nil || n.err != nil {
+		return err
+	}
+	n.now = now
+	for _, i := range items {
+		// A topology needs no session: it may be what introduces the sender.
+		if i.kind == itemTopology {
+			err = errors.Join(err, n.receiveTopology(i.payload))
+		}
+	}
+	p := n.findPeer(from)
+	if p == nil || !n.acceptHeader(p, h) {
+		return err
+	}
+	for _, i := range items {
+		if itemErr := n.receiveItem(p, i); itemErr != nil {
+			return fmt.Errorf("item of kind %d: %w", i.kind, itemErr)
+		}
+	}
+	return err
+}
+
+func (n *Node) receiveTopology(payload []byte) error {
+	topology, err := parseTopology(payload)
+	if err == nil && topology.Generation > n.topology.Generation {
+		n.adoptTopology(topology)
+	}
+	return err
+}
+
+// acceptHeader updates p's session and reports whether the envelope belongs to it.
+func (n *Node) acceptHeader(p *peer, h header) bool {
+	restarted := h.bootID != p.bootID
+	if restarted {
+		p.bootID, p.challenge = h.bootID, n.random.Uint64()
+		n.losePeer(p)
+	}
+	p.generation = h.generation
+	if restarted || h.challenge != p.echo {
+		p.echo = h.challenge
+		n.sealEnvelope(p)
+		n.sendReports(p)
+	}
+	if h.echo != p.challenge {
+		return false
+	}
+	n.clock.Observe(n.now, p.name, h.reading)
+	return true
+}
+
+func (n *Node) receiveItem(p *peer, i item) error {
+	if i.kind == itemReports {
+		return n.receiveReports(p, i.payload)
+	}
+	r := n.findReplica(i.site)
+	if r == nil || !r.acceptLineage(i.lineage) {
+		return nil
+	}
+	switch i.kind {
+	case itemRaft:
+		return r.receiveRaft(p, i.payload)
+	case itemForward:
+		return r.receiveForward(i.payload)
+	case itemChunk:
+		return r.receiveChunk(p, i.payload)
+	default:
+		return r.receiveChunkAck(i.payload)
+	}
+}
+
+func (n *Node) receiveReports(p *peer, payload []byte) error {
+	reports, err := parseReports(payload)
+	if err != nil {
+		return err
+	}
+	p.reports, p.hasReported, p.reportedAt = reports, true, n.uptime
+	for _, r := range n.replicas {
+		r.receiveReport(p, p.findReport(r.site))
+	}
+	return nil
+}
+
+// LoseConnection reports that the connection to the node called name has ended. If that node is
+// a leader, the election starts without waiting for a timeout.
+func (n *Node) LoseConnection(now time.Duration, name string) {
+	if p := n.findPeer(name); p != nil && n.err == nil {
+		n.now = now
+		n.losePeer(p)
+	}
+}
+
+func (n *Node) losePeer(p *peer) {
+	p.reports, p.hasReported = nil, false
+	for _, r := range n.replicas {
+		if r.leader>>32 == p.key {
+			r.suspectLeader()
+		}
+	}
+}

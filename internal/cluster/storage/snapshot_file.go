@@ -1,0 +1,136 @@
+package storage
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	fileBufferBytes = 256 << 10
+	// writebackBytes spreads a large file's writeback, which would otherwise delay the log's fsync.
+	writebackBytes = 1 << 20
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func getFileName(fileID uint64) string { return fmt.Sprintf("%016x", fileID) }
+
+func (d *Disk) getPath(fileID uint64) string {
+	return d.fs.PathJoin(d.snapshotDirectory, getFileName(fileID))
+}
+
+func (d *Disk) removeUnusedFiles() error {
+	names, err := d.fs.List(d.snapshotDirectory)
+	for _, log := range d.logs {
+		d.lastFileID.Store(max(d.lastFileID.Load(), log.Snapshot.FileID))
+		names = slices.DeleteFunc(names, func(name string) bool { return name == getFileName(log.Snapshot.FileID) })
+	}
+	for _, name := range names {
+		err = errors.Join(err, d.fs.Remove(d.fs.PathJoin(d.snapshotDirectory, name)))
+	}
+	return err
+}
+
+func (d *Disk) createFile() (uint64, vfs.File, error) {
+	fileID := d.lastFileID.Add(1)
+	file, err := d.fs.Create(d.getPath(fileID), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return 0, nil, err
+	}
+	return fileID, vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writebackBytes}), nil
+}
+
+// finishFile makes file and its name durable, and closes it.
+func (d *Disk) finishFile(file vfs.File) error {
+	if err := errors.Join(file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	directory, err := d.fs.OpenDir(d.snapshotDirectory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// RemoveFile deletes a snapshot file. A fileID of 0 names no file.
+func (d *Disk) RemoveFile(fileID uint64) error {
+	if fileID == 0 {
+		return nil
+	}
+	return d.fs.Remove(d.getPath(fileID))
+}
+
+// copyingWriter protects the caller's bytes from vfs.File.Write, which may modify them.
+type copyingWriter struct{ *bufio.Writer }
+
+func (w copyingWriter) Write(data []byte) (int, error) {
+	for part := range slices.Chunk(data, fileBufferBytes/2) {
+		if _, err := w.Writer.Write(part); err != nil {
+			return 0, err
+		}
+	}
+	return len(data), nil
+}
+
+// WriteState stores what writeState produces in a new durable file, and returns the file's ID.
+func (d *Disk) WriteState(writeState func(io.Writer) error) (uint64, error) {
+	fileID, file, err := d.createFile()
+	if err != nil {
+		return 0, err
+	}
+	buffer, checksum := copyingWriter{bufio.NewWriterSize(file, fileBufferBytes)}, crc32.New(castagnoli)
+	output := io.MultiWriter(checksum, buffer)
+	if _, err = output.Write([]byte{formatVersion}); err == nil {
+		err = writeState(output)
+	}
+	_, _ = buffer.Write(binary.LittleEndian.AppendUint32(nil, checksum.Sum32())) // Flush returns the error
+	return fileID, errors.Join(err, buffer.Flush(), d.finishFile(file))
+}
+
+// ReadState verifies a file's checksum, and only then passes its state to readState.
+func (d *Disk) ReadState(fileID uint64, readState func(io.Reader) error) error {
+	file, err := d.fs.Open(d.getPath(fileID))
+	if err != nil {
+		return err
+	}
+	state, err := verifyState(file)
+	if err == nil {
+		err = readState(bufio.NewReaderSize(state, fileBufferBytes))
+	}
+	if err = errors.Join(err, file.Close()); err != nil {
+		return fmt.Errorf("snapshot file %s: %w", d.getPath(fileID), err)
+	}
+	return nil
+}
+
+func verifyState(file vfs.File) (io.Reader, error) {
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	size := info.Size() - crc32.Size
+	if size < 1 {
+		return nil, errors.New("is truncated")
+	}
+	checksum, version, trailer := crc32.New(castagnoli), make([]byte, 1), make([]byte, crc32.Size)
+	_, copyErr := io.Copy(checksum, io.NewSectionReader(file, 0, size))
+	_, versionErr := file.ReadAt(version, 0)
+	_, trailerErr := io.ReadFull(io.NewSectionReader(file, size, crc32.Size), trailer)
+	switch err := errors.Join(copyErr, versionErr, trailerErr); {
+	case err != nil:
+		return nil, err
+	case !bytes.Equal(trailer, binary.LittleEndian.AppendUint32(nil, checksum.Sum32())):
+		return nil, errors.New("checksum mismatch")
+	case version[0] != formatVersion:
+		return nil, fmt.Errorf("version %d is not supported: this build reads version %d", version[0], formatVersion)
+	}
+	return io.NewSectionReader(file, 1, size-1), nil
+}
