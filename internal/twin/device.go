@@ -17,7 +17,7 @@ type deviceState struct {
 	// former holds the incarnations that were replaced last, whose late frames enter history.
 	former []claim
 	// waiting is a registration whose schema is unknown. If isAsked, it was told to upload the
-	// schema at traffic time askedMs.
+	// schema at uptime askedMs.
 	waiting *claim
 	isAsked bool
 	askedMs int64

@@ -15,8 +15,10 @@ const (
 	// maxSchemaCount limits the channel lists of one device.
 	maxSchemaCount = 256
 	maxFormerCount = 4
-	// schemaTimeoutMs is the traffic time after which another device is asked for a schema.
+	// schemaTimeoutMs is the uptime after which another device is asked for a schema.
 	schemaTimeoutMs = 5000
+	// schemaRetryMs is how long after the last message requests are repeated; then the link is down.
+	schemaRetryMs = 60_000
 	// warningIntervalMs is the traffic time between refusals to a replaced incarnation that still sends.
 	warningIntervalMs = 2000
 	// maxClaimTimeout is the silence after which any incarnation can be replaced.
@@ -165,7 +167,7 @@ func (s *Site) requestSchema(device *deviceState, claimant claim) {
 	device.isAsked = !slices.ContainsFunc(s.devices, func(other *deviceState) bool {
 		return other.isAsked && other.isWaitingFor(claimant.SchemaHash)
 	})
-	device.waiting, device.askedMs = &claimant, s.trafficMs
+	device.waiting, device.askedMs = &claimant, s.uptimeMs
 	directive := protocol.Directive{Admission: protocol.Waiting}
 	if device.isAsked {
 		directive.Admission = protocol.SendSchema
@@ -186,8 +188,8 @@ func (s *Site) repeatSchemaRequests() {
 			continue
 		}
 		hash := device.waiting.SchemaHash
-		if device.isAsked && s.trafficMs-device.askedMs >= schemaTimeoutMs {
-			device.isAsked, device.askedMs = false, s.trafficMs
+		if device.isAsked && s.uptimeMs-device.askedMs >= schemaTimeoutMs && device.askedMs < s.lastTrafficUptimeMs+schemaRetryMs {
+			device.isAsked, device.askedMs = false, s.uptimeMs
 		}
 		isPending[hash] = isPending[hash] || device.isAsked
 		if candidates[hash] == nil {
@@ -199,7 +201,7 @@ func (s *Site) repeatSchemaRequests() {
 	}
 	for _, hash := range hashes {
 		if device := candidates[hash]; !isPending[hash] {
-			device.isAsked, device.askedMs = true, s.trafficMs
+			device.isAsked, device.askedMs = true, s.uptimeMs
 			s.sendDirective(device, device.waiting.incarnation, protocol.Directive{Admission: protocol.SendSchema})
 		}
 	}

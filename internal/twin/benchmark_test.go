@@ -1,0 +1,194 @@
+package twin
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"twinsync.example/twinsync/internal/codec"
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/sim/workload"
+	"twinsync.example/twinsync/internal/twin/history"
+)
+
+// farm encodes the storm workload for a Site whose Store is on disk.
+type farm struct {
+	*fixture
+	devices  []*testDevice
+	sources  []workload.Source
+	segments [][schema.PriorityCount]*testSegment
+}
+
+func newFarm(b *testing.B, deviceCount int, options Options) *farm {
+	storm, err := workload.Open(workload.Options{Name: "storm", DeviceCount: deviceCount, Endless: true})
+	mustSucceed(b, err)
+	b.Cleanup(func() { mustSucceed(b, storm.Close()) })
+	b.Chdir(b.TempDir())
+	f := &farm{fixture: &fixture{t: b, store: openStore(b, pebble.Options{}), options: options, nowMs: startMs}}
+	f.site = New("site", f.store, options)
+	for index, description := range storm.Devices {
+		source, err := storm.OpenSource(index)
+		mustSucceed(b, err)
+		f.devices, f.sources = append(f.devices, newTestDevice(b, description.Name, description.Channels)), append(f.sources, source)
+		f.register(f.devices[index])
+	}
+	f.startSegments()
+	return f
+}
+
+func (f *farm) startSegments() {
+	f.segments = make([][schema.PriorityCount]*testSegment, len(f.devices))
+	for index, device := range f.devices {
+		for priority := range schema.Priority(schema.PriorityCount) {
+			f.segments[index][priority] = device.startSegment(priority, false)
+		}
+	}
+}
+
+// encodeFrames returns the next rowCount rows of every lane, and advances cluster time.
+func (f *farm) encodeFrames(rowCount int) (messages []protocol.Message) {
+	var reading schema.Block
+	var lanes [schema.PriorityCount]schema.Block
+	for index, device := range f.devices {
+		for priority := range lanes {
+			lanes[priority].Reset(len(device.schema.Lanes[priority].Channels))
+		}
+		for row := range rowCount {
+			mustSucceed(f.t, f.sources[index].Next(&reading))
+			for priority := range lanes {
+				qualities, values := lanes[priority].AppendRow(f.nowMs + int64(row)*tickMs)
+				for column, channel := range device.schema.Lanes[priority].Indexes {
+					qualities[column], values[column] = reading.Qualities[channel], reading.Values[channel]
+				}
+			}
+		}
+		for priority := range lanes {
+			messages = append(messages, f.segments[index][priority].encodeRows(&lanes[priority]))
+		}
+	}
+	f.nowMs += int64(rowCount) * tickMs
+	return messages
+}
+
+func (f *farm) run(duration time.Duration, rowCount int) {
+	for endMs := f.nowMs + duration.Milliseconds(); f.nowMs < endMs; f.log = nil {
+		f.save(f.encodeFrames(rowCount)...)
+	}
+}
+
+// BenchmarkApply reports the time per reading of Apply, and of the codec alone on the same
+// frames. An iteration is one frame of every lane, in entries of 90 frames.
+func BenchmarkApply(b *testing.B) {
+	for _, test := range []struct{ rowCount, parallelism int }{{1, 1}, {5, 1}, {5, 4}} {
+		b.Run(fmt.Sprintf("rows=%d/parallelism=%d", test.rowCount, test.parallelism), func(b *testing.B) {
+			f := newFarm(b, 600, Options{Parallelism: test.parallelism})
+			f.run(20*time.Second, 50)
+			var decoders []*codec.Decoder
+			for _, device := range f.site.devices {
+				for _, original := range device.segments {
+					decoder, err := codec.RestoreDecoder(original.span.GetChannels(), original.decoder.AppendState(nil))
+					mustSucceed(b, err)
+					decoders = append(decoders, decoder)
+				}
+			}
+			var codecTime time.Duration
+			var rows schema.Block
+			for b.Loop() {
+				b.StopTimer()
+				messages := f.encodeFrames(test.rowCount)
+				start := time.Now()
+				for index, message := range messages {
+					if _, err := decoders[index].Decode(message.Payload, &rows); err != nil {
+						b.Fatal(err)
+					}
+				}
+				codecTime, f.log = codecTime+time.Since(start), nil
+				b.StartTimer()
+				for ; len(messages) > 0; messages = messages[90:] {
+					f.save(messages[:90]...)
+				}
+			}
+			readingCount := float64(b.N * test.rowCount * f.site.GetStatus().StreamCount)
+			b.ReportMetric(float64(b.Elapsed())/readingCount, "ns/reading")
+			b.ReportMetric(float64(codecTime)/readingCount, "codec-ns/reading")
+		})
+	}
+}
+
+func BenchmarkLiveState(b *testing.B) {
+	f := newFarm(b, 600, Options{})
+	f.run(60*time.Second, 20)
+	snapshot := f.takeSnapshot()
+	b.Run("Snapshot", func(b *testing.B) {
+		for b.Loop() {
+			_, err := f.site.Snapshot()
+			mustSucceed(b, err)
+		}
+		b.ReportMetric(float64(len(snapshot))/float64(f.site.GetStatus().StreamCount), "B/stream")
+	})
+	b.Run("Restore", func(b *testing.B) {
+		for b.Loop() {
+			mustSucceed(b, f.site.Restore(bytes.NewReader(snapshot)))
+		}
+	})
+	b.Run("GetAllValues", func(b *testing.B) {
+		var values []Value
+		for b.Loop() {
+			f.site.View(func(view *View) {
+				values = values[:0]
+				for _, device := range view.Devices() {
+					for index := range device.Schema.Channels {
+						values = append(values, view.GetValue(device, index))
+					}
+				}
+			})
+		}
+	})
+}
+
+func BenchmarkReadHour(b *testing.B) {
+	f := newFarm(b, 1, Options{})
+	f.run(2*time.Hour, 2)
+	channels := f.devices[0].schema
+	selections := [][]schema.Channel{channels.Lanes[schema.High].Channels[:1], channels.Lanes[schema.Normal].Channels[:1], channels.Channels}
+	for index, name := range []string{"high", "normal", "all"} {
+		query := history.Query{Device: f.devices[0].name, FromMs: f.nowMs - hourMs, ToMs: math.MaxInt64}
+		for _, channel := range selections[index] {
+			query.Channels = append(query.Channels, channel.Name)
+		}
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				sampleCount := 0
+				mustSucceed(b, f.site.ReadHistory(b.Context(), query, func(page history.Page) error {
+					sampleCount += len(page.Samples)
+					return nil
+				}))
+				expectEqual(b, "sample count", sampleCount, len(query.Channels)*hourMs/tickMs)
+			}
+		})
+	}
+}
+
+// BenchmarkReadDayOfWindows reads one channel of 600 devices. Each lane has one row and one span
+// per rollup window, which gives the Store as many rollup and index keys as a day at full rate.
+func BenchmarkReadDayOfWindows(b *testing.B) {
+	f := newFarm(b, 600, Options{})
+	for range 24 * time.Hour / history.RollupLength {
+		f.startSegments()
+		f.run(tickMs*time.Millisecond, 1)
+		f.nowMs += history.RollupLength.Milliseconds() - tickMs
+	}
+	for b.Loop() {
+		for _, device := range f.devices {
+			query := history.Query{Device: device.name, Channels: []string{device.schema.Channels[0].Name}, FromMs: startMs, ToMs: f.nowMs}
+			windows, err := f.site.ReadWindows(b.Context(), query, history.RollupLength)
+			mustSucceed(b, err)
+			expectEqual(b, "sample count of the last window", windows[0][143].GoodCount, 1)
+		}
+	}
+}
