@@ -1,0 +1,87 @@
+package device
+
+import (
+	"errors"
+	"log/slog"
+	"time"
+
+	"twinsync.example/twinsync/internal/config"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/table"
+)
+
+// Channel describes one sensor channel: Name, Unit, Bound, MaxBound, Priority, Kind, and for a
+// channel that is sampled less often than once a second, Interval. A MaxBound of 0 means Bound.
+type Channel = schema.Channel
+
+// Priority selects how long a channel keeps its precision and freshness under overload.
+type Priority = schema.Priority
+
+// The priorities. High, the zero value, has the 2 s lag limit.
+const (
+	High   = schema.High
+	Normal = schema.Normal
+	Low    = schema.Low
+)
+
+// Kind is a channel's numeric type.
+type Kind = schema.Kind
+
+// The kinds. KindFloat is the zero value. Integer channels are exact, so their bounds are 0.
+const (
+	KindFloat = schema.Float
+	KindInt   = schema.Int
+	KindUint  = schema.Uint
+)
+
+// Config describes a device. The first four fields are required.
+type Config struct {
+	// CredentialFile is the PEM file from `twinsync init`. It holds the device's site and name.
+	CredentialFile string
+	// DataDirectory holds the spool. It is created if necessary, and only one device may use it.
+	DataDirectory string
+	// Gateways holds the gateways' host:port addresses, the preferred one first.
+	Gateways []string
+	Channels []Channel
+	// SpoolRetention is how long unsaved readings are kept, counted while the device runs.
+	// The default is 72 hours.
+	SpoolRetention time.Duration
+	// SpoolMaxBytes limits the spool's size. The default is 4 GiB.
+	SpoolMaxBytes int64
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+	// WallClock returns Unix milliseconds. It replaces the system's wall clock in fault tests.
+	WallClock func() int64
+}
+
+// LoadConfig reads a device's YAML file, as `twinsync init` writes it, and its channel list.
+func LoadConfig(path string) (Config, error) {
+	var file config.Device
+	if err := config.Load(path, &file); err != nil {
+		return Config{}, err
+	}
+	channels, err := table.ReadChannels(file.Channels)
+	return Config{
+		CredentialFile: file.Credential, DataDirectory: file.DataDirectory, Gateways: file.Gateways, Channels: channels,
+		SpoolRetention: file.SpoolRetention, SpoolMaxBytes: file.SpoolMaxBytes,
+	}, err
+}
+
+// validate checks c and returns its schema.
+func (c *Config) validate() (*schema.Schema, error) {
+	var problems []error
+	if c.CredentialFile == "" || c.DataDirectory == "" || len(c.Gateways) == 0 {
+		problems = append(problems, errors.New("the CredentialFile, DataDirectory and Gateways fields are required"))
+	}
+	for _, address := range c.Gateways {
+		problems = append(problems, config.ValidateAddress("an entry of Gateways", address))
+	}
+	channels := make([]Channel, len(c.Channels))
+	for index, channel := range c.Channels {
+		if channels[index] = channel; channel.MaxBound == 0 {
+			channels[index].MaxBound = channel.Bound
+		}
+	}
+	validated, err := schema.New(channels)
+	return validated, errors.Join(append(problems, err)...)
+}

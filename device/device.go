@@ -1,0 +1,273 @@
+// Package device writes a machine's sensor readings to its twin on shore.
+//
+// A write puts its samples in a spool on disk and returns. The device sends them through a
+// gateway within their channels' bounds, and keeps them until shore has saved them at their
+// nominal bounds, across outages and restarts.
+package device
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"twinsync.example/twinsync/internal/clock"
+	"twinsync.example/twinsync/internal/pki"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/sender"
+	"twinsync.example/twinsync/internal/spool"
+)
+
+const (
+	// syncInterval leaves a sync 100 ms to finish within the second that a power loss may cost.
+	syncInterval = 900 * time.Millisecond
+	// savedPollInterval is how often WaitUntilSaved checks.
+	savedPollInterval = 20 * time.Millisecond
+)
+
+// Device is an open device. Its methods are safe for concurrent use.
+type Device struct {
+	logger    *slog.Logger
+	wallClock func() int64
+	directory *spool.DiskDirectory
+	// stop ends the background goroutines, which workers counts.
+	stop    context.CancelFunc
+	workers sync.WaitGroup
+	// syncMutex orders syncs. It is taken before mutex, and held without it while the disk works.
+	syncMutex sync.Mutex
+
+	mutex    sync.Mutex
+	isClosed bool
+	spool    *spool.Spool
+	sender   *sender.Sender
+	gateways gatewaySet
+	// timer calls poll at timerDeadline.
+	timer         *time.Timer
+	timerDeadline time.Duration
+	// warning is a background error that the next write returns.
+	warning   error
+	qualities []Quality
+	values    []Value
+}
+
+// Open recovers the spool and starts connecting. It does not wait for a gateway: readings can be
+// written at once, also during an outage.
+func Open(config Config) (*Device, error) {
+	channels, err := config.validate()
+	if err != nil {
+		return nil, fmt.Errorf("open device: %w", err)
+	}
+	credential, err := pki.Load(config.CredentialFile)
+	if err != nil {
+		return nil, fmt.Errorf("open device: %w", err)
+	}
+	if credential.Role != pki.RoleDevice {
+		return nil, fmt.Errorf("open device: %s is the credential of %v, not of a device", config.CredentialFile, credential.Name)
+	}
+	d := &Device{
+		logger: cmp.Or(config.Logger, slog.Default()).With("device", credential.Node), wallClock: config.WallClock,
+		qualities: make([]Quality, len(channels.Channels)), values: make([]Value, len(channels.Channels)), timerDeadline: sender.Never,
+	}
+	if d.wallClock == nil {
+		d.wallClock = new(clock.Wall).NowMs
+	}
+	if err := d.openSpool(config, channels); err != nil {
+		return nil, fmt.Errorf("open device %s: %w", credential.Node, err)
+	}
+	d.sender = sender.New(sender.Options{Name: credential.Node, Incarnation: rand.Uint64(), Spool: d.spool}, clock.Now(), d.wallClock())
+	d.timer = time.AfterFunc(sender.Never, d.poll)
+	ctx, stop := context.WithCancel(context.Background())
+	d.stop = stop
+	d.startGateways(ctx, config.Gateways, credential)
+	d.workers.Go(func() { d.syncPeriodically(ctx) })
+	return d, nil
+}
+
+func (d *Device) openSpool(config Config, channels *schema.Schema) (err error) {
+	if d.directory, err = spool.OpenDiskDirectory(config.DataDirectory); err != nil {
+		return err
+	}
+	options := spool.Options{Retention: config.SpoolRetention, MaxBytes: config.SpoolMaxBytes, InstallationID: rand.Uint64()}
+	if d.spool, err = spool.Open(d.directory, channels, options, clock.Now()); err != nil {
+		return errors.Join(err, d.directory.Close())
+	}
+	if damagedBytes := d.spool.GetUsage().DamagedBytes; damagedBytes > 0 {
+		d.logger.Warn("skipped an incomplete or damaged part of the spool", "bytes", damagedBytes)
+	}
+	return nil
+}
+
+// Write records samples that were taken now. Channels without a sample keep their value and its
+// age. The timestamp never steps backward, and is right even if the wall clock is wrong.
+//
+// See IsWarning for errors after which the samples were taken.
+func (d *Device) Write(samples ...Sample) error {
+	return d.write(func(now time.Duration) error {
+		if err := fillRow(d.spool.Schema(), samples, d.qualities, d.values); err != nil {
+			return err
+		}
+		_, err := d.sender.Write(now, d.qualities, d.values)
+		return err
+	})
+}
+
+// WriteAt is Write with the source's own timestamp, which is truncated to a millisecond.
+func (d *Device) WriteAt(timestamp time.Time, samples ...Sample) error {
+	return d.write(func(now time.Duration) error {
+		if err := fillRow(d.spool.Schema(), samples, d.qualities, d.values); err != nil {
+			return err
+		}
+		return d.sender.WriteAt(now, d.wallClock(), timestamp.UnixMilli(), d.qualities, d.values)
+	})
+}
+
+// WriteRow is WriteAt without name lookups: timeMs is Unix milliseconds, and qualities and values
+// have one element per entry of Config.Channels.
+func (d *Device) WriteRow(timeMs int64, qualities []Quality, values []Value) error {
+	return d.write(func(now time.Duration) error { return d.sender.WriteAt(now, d.wallClock(), timeMs, qualities, values) })
+}
+
+func (d *Device) write(writeRow func(now time.Duration) error) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.isClosed {
+		return ErrClosed
+	}
+	now := clock.Now()
+	err := writeRow(now)
+	if errors.Is(err, ErrInvalidRow) {
+		return err
+	}
+	d.flush(now)
+	err, d.warning = errors.Join(err, d.warning, d.getRefusal()), nil
+	return err
+}
+
+func (d *Device) getRefusal() error {
+	if refusal := cmp.Or(d.sender.GetRefusal(), d.gateways.refusal); refusal != "" {
+		return fmt.Errorf("%w by %s", ErrRefused, refusal)
+	}
+	return nil
+}
+
+// setWarning logs a background error and keeps it for the next write. The mutex is held.
+func (d *Device) setWarning(err error) {
+	if err != nil {
+		d.logger.Warn("spool error", "error", err)
+		d.warning = err
+	}
+}
+
+// flush sends the sender's output in one socket write and sets the timer. The mutex is held.
+func (d *Device) flush(now time.Duration) {
+	d.setWarning(d.sender.TakeError())
+	if output := d.sender.TakeOutput(); len(output) > 0 {
+		d.gateways.active.send(output)
+	}
+	if deadline := min(d.sender.NextDeadline(now), d.gateways.getDeadline()); deadline != d.timerDeadline {
+		d.timerDeadline = deadline
+		d.timer.Reset(deadline - now)
+	}
+}
+
+func (d *Device) poll() {
+	d.update(func(now time.Duration) {
+		d.timerDeadline = sender.Never
+		d.selectGateway(now)
+		d.sender.Poll(now)
+	})
+}
+
+// syncPeriodically starts at a random phase, so that devices on one disk do not sync together.
+func (d *Device) syncPeriodically(ctx context.Context) {
+	for delay := rand.N(syncInterval); sleep(ctx, delay); {
+		start := clock.Now()
+		if err := d.Sync(); err != nil && !errors.Is(err, ErrClosed) {
+			d.mutex.Lock()
+			d.setWarning(err)
+			d.mutex.Unlock()
+		}
+		delay = syncInterval - (clock.Now() - start)
+	}
+}
+
+// sleep reports whether duration passed before ctx ended.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}
+
+// Sync makes all written samples survive a power loss. Without it they do within a second.
+// Writes and live frames continue while it runs.
+func (d *Device) Sync() error {
+	d.syncMutex.Lock()
+	defer d.syncMutex.Unlock()
+	d.mutex.Lock()
+	if d.isClosed {
+		d.mutex.Unlock()
+		return ErrClosed
+	}
+	job := d.spool.PrepareSync(clock.Now())
+	d.mutex.Unlock()
+	return job.Run()
+}
+
+// WaitUntilSaved waits until shore has saved, at nominal bounds, everything that was written
+// before the call, in earlier runs too. It returns ErrSpoolFull if readings are lost meanwhile.
+func (d *Device) WaitUntilSaved(ctx context.Context) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	endIndex, lostCount := d.spool.EndIndex(), d.spool.GetLostRowCount()
+	for d.spool.GetFirstPending() < endIndex {
+		if d.isClosed {
+			return ErrClosed
+		}
+		if err := ctx.Err(); err != nil {
+			return errors.Join(err, d.getRefusal())
+		}
+		d.mutex.Unlock()
+		sleep(ctx, savedPollInterval)
+		d.mutex.Lock()
+	}
+	if count := d.spool.GetLostRowCount() - lostCount; count > 0 {
+		return fmt.Errorf("%d rows were lost: %w", count, ErrSpoolFull)
+	}
+	return nil
+}
+
+// InjectDivergence corrupts one lane's predictor, for fault tests. Shore rejects the lane's next
+// frame, and the device starts a new segment. It reports whether a lane was live.
+func (d *Device) InjectDivergence() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.sender.InjectDivergence()
+}
+
+// Close syncs the spool and disconnects. It does not wait for shore: the next Open of the data
+// directory sends what is unsaved. Call WaitUntilSaved first to wait.
+func (d *Device) Close() error {
+	d.mutex.Lock()
+	if d.isClosed {
+		d.mutex.Unlock()
+		return nil
+	}
+	d.isClosed = true
+	d.timer.Stop()
+	d.mutex.Unlock()
+	d.stop()
+	d.workers.Wait()
+
+	d.syncMutex.Lock()
+	defer d.syncMutex.Unlock()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return errors.Join(d.spool.Close(clock.Now()), d.directory.Close())
+}

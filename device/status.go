@@ -1,0 +1,52 @@
+package device
+
+import (
+	"cmp"
+
+	"twinsync.example/twinsync/internal/clock"
+)
+
+// Status is a device's state. Counts start at Open. A row is the samples of one write.
+type Status struct {
+	// Gateway is the address of the gateway in use, or empty.
+	Gateway string
+	// Connected means that the gateway answers, and LinkUp that it reaches shore.
+	Connected, LinkUp bool
+	// Accepted means that shore has registered the device. Of the samples written before, only each
+	// channel's latest becomes a live value. All of them reach history.
+	Accepted bool
+	// Refusal is why a gateway or shore refuses the device, or empty.
+	Refusal string
+	// The first RowsSaved of RowsWritten are saved at nominal bounds, or are among RowsLost.
+	RowsWritten, RowsSaved uint64
+	// BackfillPending counts the rows, of earlier runs too, that wait for spare link capacity.
+	BackfillPending uint64
+	// RowsLost counts unsaved rows that a full or damaged spool lost.
+	RowsLost uint64
+	// TimestampsRefused counts rows with a backward or future timestamp.
+	TimestampsRefused uint64
+	// Readings counts written samples, and Corrections the live ones that prediction did not cover.
+	Readings, Corrections uint64
+	// Keyframes counts live segments, and Rejections the segments that shore could not decode.
+	Keyframes, Rejections uint64
+	// GatewaySwitches counts the times that the device left a gateway because it was silent.
+	GatewaySwitches uint64
+	SpoolBytes      int64
+}
+
+// Status returns the device's current state.
+func (d *Device) Status() Status {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	s := d.sender.GetStatus(clock.Now())
+	status := Status{
+		Connected: s.Connected, LinkUp: s.LinkUp, Accepted: s.Accepted, Refusal: cmp.Or(s.Refusal, d.gateways.refusal),
+		RowsWritten: s.RowsWritten, RowsSaved: s.RowsSaved, BackfillPending: s.BackfillPending, RowsLost: s.LostRowCount,
+		TimestampsRefused: s.RefusedTimestampCount, Readings: s.ReadingCount, Corrections: s.CorrectionCount,
+		Keyframes: s.KeyframeCount, Rejections: s.RejectionCount, GatewaySwitches: d.gateways.switchCount, SpoolBytes: s.SizeBytes,
+	}
+	if d.gateways.active != nil {
+		status.Gateway = d.gateways.active.address
+	}
+	return status
+}

@@ -1,0 +1,93 @@
+package spool
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+// Directory is the file system as the spool uses it: one flat directory of append-only files.
+// Sync and Remove run concurrently with the other methods.
+type Directory interface {
+	// List returns the size of each file by name.
+	List() (map[string]int64, error)
+	// Create creates or truncates a file.
+	Create(name string) (File, error)
+	// ReadAt reads from the named file as io.ReaderAt does.
+	ReadAt(name string, buffer []byte, offset int64) (int, error)
+	Remove(name string) error
+	// Sync makes created files durable.
+	Sync() error
+}
+
+// File is a file that is open for appending. Sync runs concurrently with Write.
+type File interface {
+	io.WriteCloser
+	Sync() error
+}
+
+// DiskDirectory is a Directory that its process holds exclusively.
+type DiskDirectory struct {
+	handle *os.File
+}
+
+// OpenDiskDirectory creates the directory at path if necessary and locks it until Close.
+func OpenDiskDirectory(path string) (*DiskDirectory, error) {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, err
+	}
+	handle, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(handle.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return nil, errors.Join(fmt.Errorf("lock %s, which another running device may be using: %w", path, err), handle.Close())
+	}
+	return &DiskDirectory{handle: handle}, nil
+}
+
+func (d *DiskDirectory) getPath(name string) string { return filepath.Join(d.handle.Name(), name) }
+
+// List implements Directory.
+func (d *DiskDirectory) List() (map[string]int64, error) {
+	entries, err := os.ReadDir(d.handle.Name())
+	if err != nil {
+		return nil, err
+	}
+	sizes := make(map[string]int64, len(entries))
+	for _, entry := range entries {
+		info, err := entry.Info()
+		if err != nil {
+			return nil, err
+		}
+		sizes[entry.Name()] = info.Size()
+	}
+	return sizes, nil
+}
+
+// Create implements Directory.
+func (d *DiskDirectory) Create(name string) (File, error) {
+	return os.OpenFile(d.getPath(name), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+}
+
+// ReadAt implements Directory.
+func (d *DiskDirectory) ReadAt(name string, buffer []byte, offset int64) (int, error) {
+	file, err := os.Open(d.getPath(name))
+	if err != nil {
+		return 0, err
+	}
+	defer func() { _ = file.Close() }()
+	return file.ReadAt(buffer, offset)
+}
+
+// Remove implements Directory.
+func (d *DiskDirectory) Remove(name string) error { return os.Remove(d.getPath(name)) }
+
+// Sync implements Directory.
+func (d *DiskDirectory) Sync() error { return d.handle.Sync() }
+
+// Close releases the lock.
+func (d *DiskDirectory) Close() error { return d.handle.Close() }

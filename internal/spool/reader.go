@@ -1,0 +1,111 @@
+package spool
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"sort"
+
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// Reader reads one lane's rows for backfill. Ascending reads continue where the last one ended.
+type Reader struct {
+	spool *Spool
+	lane  schema.Priority
+	rows  scanner
+	// next is a row that was scanned and not consumed. It is valid if hasNext.
+	next    storedRow
+	hasNext bool
+	// consumedEnd is the index after the last consumed row, and consumedTimeMs that row's time.
+	consumedEnd    uint64
+	consumedTimeMs int64
+}
+
+// NewReader returns a Reader of lane.
+func (s *Spool) NewReader(lane schema.Priority) *Reader {
+	return &Reader{spool: s, lane: lane, rows: scanner{directory: s.directory}}
+}
+
+// findFile returns the first file that ends after index, which is below EndIndex. It starts
+// after index if the rows between were deleted.
+func (s *Spool) findFile(index uint64) *file {
+	return s.files[sort.Search(len(s.files)-1, func(position int) bool { return s.files[position].rows.End > index })]
+}
+
+// GetSchemaAt returns the schema of the rows that Read returns from index on.
+func (s *Spool) GetSchemaAt(index uint64) *schema.Schema {
+	if f := s.findFile(index); f.schema != nil {
+		return f.schema
+	}
+	return s.schema
+}
+
+// Read resets block to the lane's samples in a prefix of requested, and returns that prefix,
+// which is not empty. It stops at the end of a file and at rowLimit rows. Rows without a sample
+// in the lane are left out. Rows that are missing or damaged are reported as lost.
+func (r *Reader) Read(requested Range, rowLimit int, block *schema.Block) (Range, error) {
+	f := r.spool.findFile(requested.Start)
+	block.Reset(len(r.spool.GetSchemaAt(requested.Start).Lanes[r.lane].Channels))
+	if f.rows.Start > requested.Start {
+		return Range{requested.Start, min(requested.End, f.rows.Start)}, nil
+	}
+	if f != r.rows.file || requested.Start < r.consumedEnd {
+		r.rows = scanner{directory: r.rows.directory, file: f, buffer: r.rows.buffer[:0]}
+		r.hasNext, r.consumedEnd, r.consumedTimeMs = false, f.rows.Start, f.previousTimeMs
+	}
+	index, end := requested.Start, min(requested.End, f.rows.End)
+	for index < end && len(block.Times) < rowLimit {
+		found, err := r.seek(index)
+		switch {
+		case err != nil:
+			return Range{}, fmt.Errorf("read spool file %s: %w", f.name, err)
+		case !found || f.schema == nil:
+			r.spool.recordLoss(Range{index, end}, r.consumedTimeMs, f.lastTimeMs)
+			index = end
+		case r.next.index > index:
+			missing := Range{index, min(r.next.index, end)}
+			r.spool.recordLoss(missing, r.consumedTimeMs, r.spool.getRowTime(&r.next))
+			index = missing.End
+		default:
+			r.appendNext(f.schema, block)
+			index++
+		}
+	}
+	return Range{requested.Start, index}, nil
+}
+
+// seek sets next to the file's first row at or after index, if there is one.
+func (r *Reader) seek(index uint64) (bool, error) {
+	for !r.hasNext || r.next.index < index {
+		r.consumeNext()
+		row, err := r.rows.readRow()
+		if errors.Is(err, io.EOF) {
+			return false, nil
+		} else if err != nil {
+			return false, err
+		}
+		r.next, r.hasNext = row, true
+	}
+	return true, nil
+}
+
+func (r *Reader) consumeNext() {
+	if r.hasNext {
+		r.hasNext, r.consumedEnd, r.consumedTimeMs = false, r.next.index+1, r.spool.getRowTime(&r.next)
+	}
+}
+
+func (r *Reader) appendNext(rowSchema *schema.Schema, block *schema.Block) {
+	r.consumeNext()
+	rowCount := len(block.Times)
+	qualities, values := block.AppendRow(r.consumedTimeMs)
+	sampled, err := r.next.decodeLane(rowSchema, r.lane, qualities, values)
+	if err != nil {
+		r.spool.recordLoss(Range{r.next.index, r.consumedEnd}, r.consumedTimeMs, r.consumedTimeMs)
+	}
+	if err != nil || !sampled {
+		sampleCount := rowCount * block.Width
+		block.Times, block.Qualities, block.Values = block.Times[:rowCount], block.Qualities[:sampleCount], block.Values[:sampleCount]
+	}
+}

@@ -1,0 +1,141 @@
+package spool
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// Open recovers the spool in directory and starts a file for rows of current. It never writes
+// to an older file, so a torn tail needs no repair. now is the process's monotonic time.
+func Open(directory Directory, current *schema.Schema, options Options, now time.Duration) (*Spool, error) {
+	options.Retention, options.MaxBytes = cmp.Or(options.Retention, DefaultRetention), cmp.Or(options.MaxBytes, DefaultMaxBytes)
+	if options.Retention < time.Second || options.MaxBytes < MinMaxBytes {
+		return nil, fmt.Errorf("spool retention %v must be at least 1s, and its size limit %d at least %d bytes",
+			options.Retention, options.MaxBytes, MinMaxBytes)
+	}
+	s := &Spool{directory: directory, options: options, schema: current, identity: Identity{InstallationID: options.InstallationID}}
+	if err := s.loadFiles(); err != nil {
+		return nil, fmt.Errorf("open spool: %w", err)
+	}
+	if err := s.loadProgress(); err != nil {
+		return nil, fmt.Errorf("open spool: %w", err)
+	}
+	s.identity.BootCount++
+	s.uptimeOffset = s.uptime - now
+	// A full disk must not keep live readings from flowing: Append reports it.
+	if err := s.createFile(); s.writer == nil {
+		return nil, fmt.Errorf("open spool: %w", err)
+	}
+	return s, nil
+}
+
+// loadFiles reads the name and the header of every log file and ignores other files.
+func (s *Spool) loadFiles() error {
+	sizes, err := s.directory.List()
+	if err != nil {
+		return err
+	}
+	// A file's name holds its schema's hash, so any intact header can replace a damaged one.
+	schemas := map[string]*schema.Schema{string(s.schema.Hash[:]): s.schema}
+	var hashes []string
+	for _, name := range slices.Sorted(maps.Keys(sizes)) {
+		f, hash := &file{name: name, size: sizes[name]}, ""
+		if _, err := fmt.Sscanf(name, fileNameFormat, &f.number, &f.rows.Start, &hash); err != nil ||
+			name != fmt.Sprintf(fileNameFormat, f.number, f.rows.Start, hash) || f.rows.Start > maxRowIndex {
+			continue
+		}
+		if err := s.loadHeader(f, hash, schemas); err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+		f.rows.End = f.rows.Start
+		if len(s.files) > 0 {
+			previous := s.getActiveFile()
+			previous.rows.End, previous.sealedAt, previous.lastTimeMs = f.rows.Start, f.createdAt, f.previousTimeMs
+		}
+		s.files, hashes = append(s.files, f), append(hashes, hash)
+	}
+	for index, f := range s.files {
+		f.schema = schemas[hashes[index]]
+	}
+	return nil
+}
+
+// loadHeader fails on a header of another version, whose rows a newer build could still send.
+func (s *Spool) loadHeader(f *file, hash string, schemas map[string]*schema.Schema) error {
+	record, err := (&scanner{directory: s.directory, file: f}).peekRecord()
+	if record == nil || record[prefixSize] != kindHeader {
+		return err
+	}
+	parsed, err := parseHeader(record[prefixSize+1:])
+	if err != nil {
+		return err
+	}
+	s.identity, f.createdAt, f.previousTimeMs = parsed.Identity, parsed.createdAt, parsed.previousTimeMs
+	if schemas[hash] == nil {
+		schemas[hash], err = schema.Parse(parsed.encodedSchema)
+	}
+	return err
+}
+
+// loadProgress restores the newest progress record and makes every later row pending.
+func (s *Spool) loadProgress() error {
+	if len(s.files) == 0 {
+		return nil
+	}
+	s.endIndex = s.files[0].rows.Start
+	for _, f := range slices.Backward(s.files) {
+		found, err := s.scanForProgress(f)
+		if err != nil {
+			return fmt.Errorf("%s: %w", f.name, err)
+		}
+		if found {
+			break
+		}
+	}
+	newest := s.getActiveFile()
+	newest.rows.End = max(newest.rows.End, s.endIndex)
+	for lane := range s.pending {
+		s.pending[lane].Add(Range{s.endIndex, newest.rows.End})
+		s.pending[lane].limitLength(maxPendingRangeCount)
+	}
+	s.endIndex = newest.rows.End
+	for _, f := range s.files {
+		s.uptime = max(s.uptime, f.createdAt)
+	}
+	for _, f := range s.files {
+		// The next file's header is damaged. The latest possible value never expires rows early.
+		f.sealedAt = cmp.Or(f.sealedAt, s.uptime)
+	}
+	return nil
+}
+
+// scanForProgress loads the last progress record of f. For the newest file it also finds the last row.
+func (s *Spool) scanForProgress(f *file) (found bool, err error) {
+	records := scanner{directory: s.directory, file: f}
+	isNewest := f == s.getActiveFile()
+	for {
+		kind, body, err := records.readRecord()
+		switch {
+		case errors.Is(err, io.EOF):
+			s.damagedBytes += records.skippedBytes
+			return found, nil
+		case err != nil:
+			return false, err
+		case kind == kindProgress:
+			if parsed, err := parseProgress(body); err == nil {
+				s.progress, found = parsed, true
+			}
+		case kind == kindRow && isNewest:
+			if row, err := parseRow(body); err == nil {
+				f.rows.End, f.lastTimeMs = max(f.rows.End, row.index+1), s.getRowTime(&row)
+			}
+		}
+	}
+}
