@@ -33,6 +33,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		// One line per command, in alphabetical order.
 		newApplyCommand(),
+		newEvalCommand(),
 		newGatewayCommand(),
 		newInitCommand(),
 		newLinkCommand(),

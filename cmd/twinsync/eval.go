@@ -1,0 +1,57 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/sim/eval"
+	"twinsync.example/twinsync/internal/sim/workload"
+)
+
+func newEvalCommand() *cobra.Command {
+	var source workload.Options
+	var isJSON bool
+	options := eval.Options{FrameIntervals: eval.DefaultFrameIntervals()}
+	command := &cobra.Command{
+		Use:   "eval",
+		Short: "Measure the codec and its alternatives on a trace or a workload, to size a link",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			w, err := workload.Open(source)
+			if err != nil {
+				return err
+			}
+			report, err := eval.Run(command.Context(), w, options)
+			if err = errors.Join(err, w.Close()); err != nil {
+				return err
+			}
+			if isJSON {
+				err = json.NewEncoder(command.OutOrStdout()).Encode(report)
+			} else {
+				err = report.WriteText(command.OutOrStdout())
+			}
+			if report.BoundViolations > 0 {
+				return fmt.Errorf("%d decoded values violate their bound", report.BoundViolations)
+			}
+			return err
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&source.TraceDirectory, "trace", "", "trace directory")
+	flags.StringVar(&source.Name, "workload", "", `built-in workload (default "normal")`)
+	flags.IntVar(&source.DeviceCount, "devices", 0, "number of devices (default 600, or the trace's own)")
+	flags.DurationVar(&source.Duration, "duration", 0, "length of the run (default: the scenario's)")
+	flags.Uint64Var(&source.Seed, "seed", 1, "seed of the simulated farm")
+	flags.Float64Var(&source.BoundScale, "bound-scale", 1, "factor for every bound and max_bound")
+	for priority, interval := range options.FrameIntervals {
+		name := schema.Priority(priority).String()
+		flags.DurationVar(&options.FrameIntervals[priority], name+"-interval", interval, "time that a frame of a "+name+" lane covers")
+	}
+	flags.BoolVar(&options.SkipBaselines, "no-baselines", false, "measure the codec only")
+	flags.BoolVar(&isJSON, "json", false, "print JSON")
+	return command
+}

@@ -1,0 +1,139 @@
+package eval
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"text/tabwriter"
+
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// meter counts payload bits by the second in which the readings were sampled.
+type meter struct{ bitsBySecond map[int64]int64 }
+
+func (m *meter) addBits(timeMs, bitCount int64) {
+	if m.bitsBySecond == nil {
+		m.bitsBySecond = map[int64]int64{}
+	}
+	m.bitsBySecond[timeMs/1000] += bitCount
+}
+
+// spreadBits divides a frame's bits among the seconds that it covers, as a pacer would.
+func (m *meter) spreadBits(firstMs, lastMs, bitCount int64) {
+	for secondCount := lastMs/1000 - firstMs/1000 + 1; secondCount > 0; secondCount-- {
+		share := bitCount / secondCount
+		m.addBits(firstMs+1000*(secondCount-1), share)
+		bitCount -= share
+	}
+}
+
+func (m *meter) merge(other *meter) {
+	for second, bitCount := range other.bitsBySecond {
+		m.addBits(1000*second, bitCount)
+	}
+}
+
+// Rate is a payload rate, without any transport headers.
+type Rate struct {
+	BitsPerReading float64 `json:"bits_per_reading"`
+	MeanKbps       float64 `json:"kbps_mean"`
+	// PeakKbps is the rate in the busiest second, which starts at PeakSecond.
+	PeakKbps   float64 `json:"kbps_peak"`
+	PeakSecond int64   `json:"peak_s"`
+}
+
+func getRate(readingCount, secondCount int64, meters ...meter) Rate {
+	var sum meter
+	for index := range meters {
+		sum.merge(&meters[index])
+	}
+	var totalBits, peakBits, peakSecond int64
+	for _, second := range slices.Sorted(maps.Keys(sum.bitsBySecond)) {
+		bitCount := sum.bitsBySecond[second]
+		if totalBits += bitCount; bitCount > peakBits {
+			peakBits, peakSecond = bitCount, second
+		}
+	}
+	return Rate{
+		BitsPerReading: float64(totalBits) / float64(max(readingCount, 1)), MeanKbps: float64(totalBits) / float64(1000*secondCount),
+		PeakKbps: float64(peakBits) / 1000, PeakSecond: peakSecond,
+	}
+}
+
+// LaneRates holds the rates of one priority's lanes.
+type LaneRates struct {
+	Nominal  Rate `json:"nominal"`
+	MaxBound Rate `json:"max_bound"`
+}
+
+// Report is the result of Run.
+type Report struct {
+	DeviceCount           int     `json:"devices"`
+	ReadingCount          int64   `json:"readings"`
+	DurationS             int64   `json:"duration_s"`
+	PayloadBitsPerReading float64 `json:"payload_bits_per_reading"`
+	BoundViolations       int64   `json:"bound_violations"`
+	// SuppressedShare is the share of readings that needed no correction at the nominal bounds.
+	SuppressedShare float64 `json:"suppressed_share"`
+	// LaneRates covers all lanes.
+	LaneRates
+	// HighNominal has the high lanes at their nominal bounds and the others at max_bound.
+	HighNominal Rate                 `json:"high_nominal"`
+	Priorities  map[string]LaneRates `json:"priorities"`
+	// Baselines holds bits per reading by name, and BaselineRates the same with the rates.
+	Baselines     map[string]float64 `json:"baselines"`
+	BaselineRates map[string]Rate    `json:"baseline_rates"`
+}
+
+func newReport(total *totals, deviceCount int) (*Report, error) {
+	report := &Report{
+		DeviceCount: deviceCount, DurationS: total.lastMs/1000 + 1, BoundViolations: total.violationCount,
+		Priorities: map[string]LaneRates{}, Baselines: map[string]float64{}, BaselineRates: map[string]Rate{},
+	}
+	for priority, count := range total.readingCounts {
+		report.ReadingCount += count
+		report.Priorities[schema.Priority(priority).String()] = LaneRates{
+			getRate(count, report.DurationS, total.nominal[priority]), getRate(count, report.DurationS, total.widest[priority]),
+		}
+	}
+	if report.ReadingCount == 0 {
+		return nil, errors.New("the workload has no readings")
+	}
+	getSiteRate := func(meters ...meter) Rate { return getRate(report.ReadingCount, report.DurationS, meters...) }
+	report.LaneRates = LaneRates{getSiteRate(total.nominal[:]...), getSiteRate(total.widest[:]...)}
+	report.HighNominal = getSiteRate(total.nominal[schema.High], total.widest[schema.Normal], total.widest[schema.Low])
+	report.PayloadBitsPerReading = report.Nominal.BitsPerReading
+	report.SuppressedShare = 1 - float64(total.correctionCount)/float64(report.ReadingCount)
+	for name, baseline := range total.baselines {
+		report.BaselineRates[name] = getSiteRate(*baseline)
+		report.Baselines[name] = report.BaselineRates[name].BitsPerReading
+	}
+	return report, nil
+}
+
+// WriteText writes the report as a table.
+func (r *Report) WriteText(output io.Writer) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "%d devices, %d s, %d readings, %.1f%% suppressed, %d bound violations\n\n",
+		r.DeviceCount, r.DurationS, r.ReadingCount, 100*r.SuppressedShare, r.BoundViolations)
+	fmt.Fprintln(table, "payload\tbits/reading\tmean kbps\tpeak kbps\tpeak at")
+	writeRow := func(name string, rate Rate) {
+		fmt.Fprintf(table, "%s\t%.3f\t%.1f\t%.1f\t%d s\n", name, rate.BitsPerReading, rate.MeanKbps, rate.PeakKbps, rate.PeakSecond)
+	}
+	writeRow("nominal bounds", r.Nominal)
+	for priority := range schema.Priority(schema.PriorityCount) {
+		writeRow("  "+priority.String(), r.Priorities[priority.String()].Nominal)
+	}
+	writeRow("max_bound", r.MaxBound)
+	for priority := range schema.Priority(schema.PriorityCount) {
+		writeRow("  "+priority.String(), r.Priorities[priority.String()].MaxBound)
+	}
+	writeRow("high nominal, others max_bound", r.HighNominal)
+	for _, name := range slices.Sorted(maps.Keys(r.BaselineRates)) {
+		writeRow("baseline "+name, r.BaselineRates[name])
+	}
+	return table.Flush()
+}
