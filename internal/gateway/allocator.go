@@ -27,6 +27,8 @@ const (
 	// Restoring starts restoreHold after the last degradation, and takes a step per restoreInterval.
 	restoreHold     = 2 * time.Second
 	restoreInterval = time.Second
+	// overloadLoad is a load that no lag limit absorbs, so widening starts without a backlog.
+	overloadLoad = 1.8
 	// threatHorizon is how far ahead the backlog is projected.
 	threatHorizon = time.Second
 	// deliveryTime is the part of a lag limit that is reserved for delay and one retransmission.
@@ -68,7 +70,7 @@ func (a *allocator) getTier() *tier { return &a.tiers[a.tierIndex] }
 
 // allocate updates the tier, and the level and shedding state of the lanes.
 func (a *allocator) allocate(now time.Duration, input *allocatorInput) {
-	a.updateEstimates(now, input)
+	updateEstimates(now, input.lanes, a.tiers[len(a.tiers)-1].intervals)
 	budget := max(input.capacity*packetEfficiency*(1-input.lossRate)-fixedRate, 1)
 	isLastTier := a.chooseTier(now, input, budget)
 	p := newPlan(now, input.lanes, a.getTier(), a.decision+1)
@@ -92,32 +94,6 @@ func (a *allocator) allocate(now time.Duration, input *allocatorInput) {
 		a.leaseTime = now
 	}
 	a.allowsLeases = now-a.leaseTime >= leaseHold
-}
-
-// updateEstimates measures the live lanes. A shed lane sends nothing, so it follows their trend.
-func (a *allocator) updateEstimates(now time.Duration, input *allocatorInput) {
-	var before, after float64
-	for priority, lanes := range input.lanes {
-		for _, item := range lanes {
-			if previous := item.nominalRate; !item.isShed {
-				if item.updateEstimate(now, a.tiers[len(a.tiers)-1].intervals[priority]); previous > 0 {
-					before, after = before+previous, after+item.nominalRate
-				}
-			}
-		}
-	}
-	// Without a live lane the estimates decay, so that one is tried again.
-	trend := 0.95
-	if before > 0 {
-		trend = after / before
-	}
-	for _, lanes := range input.lanes {
-		for _, item := range lanes {
-			if item.isShed {
-				item.nominalRate *= trend
-			}
-		}
-	}
 }
 
 // chooseTier selects the lowest latency that fits, and reports whether no cheaper tier is left.
@@ -156,7 +132,7 @@ func (a *allocator) degrade(p *plan, input *allocatorInput, budget float64) {
 		return projected > max(allowedWait, 0).Seconds()*max(budget-p.rates[schema.High], 0) && p.getTotal() > budget-backlog/drainTime.Seconds()
 	}
 	limit := budget - backlog/drainTime.Seconds()
-	if isThreatened() || a.isDegraded && p.getTotal() > limit {
+	if isThreatened() || p.getTotal() > budget*overloadLoad || a.isDegraded && p.getTotal() > limit {
 		p.widen(schema.Low, limit*degradeLoad)
 		p.widen(schema.Normal, limit*degradeLoad)
 	}

@@ -198,7 +198,7 @@ func (c *Core) reallocate(now time.Duration) {
 		input.backlog[priority] += float64(c.sender.GetBacklog(now, linkClasses[priority]))
 		input.lanes[priority] = make([]*lane, 0, len(c.devices))
 		for _, d := range c.devices {
-			if item := &d.lanes[priority]; item.hasChannels {
+			if item := &d.lanes[priority]; item.channelCount > 0 {
 				input.lanes[priority] = append(input.lanes[priority], item)
 			}
 		}

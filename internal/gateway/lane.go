@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"math"
 	"time"
 
 	"twinsync.example/twinsync/internal/lan"
@@ -13,19 +14,19 @@ const (
 	frameOverhead = 3
 	// demandMemory is the time constant of a lane's demand estimate.
 	demandMemory = time.Second
-	// Until its first frames a lane is assumed to need priorChannelRate bytes per second and
-	// channel, with a row every priorRowPeriod.
-	priorChannelRate = 2
-	priorRowPeriod   = 100 * time.Millisecond
+	// Until its first frames a lane is assumed to need priorSampleSize bytes per channel and row,
+	// with a row every priorRowPeriod.
+	priorSampleSize = 0.2
+	priorRowPeriod  = 100 * time.Millisecond
+	// levelGain is the most that a level saves, in bytes per sample: nearly one bit.
+	levelGain = 0.9 / 8
+	// maxModelExponent keeps the model finite; a lane this expensive gains levelGain per level.
+	maxModelExponent = 64
 )
-
-// levelFactors predicts a lane's payload at each level, relative to nominal bounds. It only has to
-// be roughly right: the estimate is measured again at the new level.
-var levelFactors = [schema.MaxLevel + 1]float64{1, 0.68, 0.46, 0.31, 0.21, 0.15, 0.11, 0.08}
 
 // lane holds the demand and the allocation of one lane of one device.
 type lane struct {
-	hasChannels bool
+	channelCount float64
 	// topLevel is the level beyond which widening gains nothing.
 	topLevel uint8
 
@@ -35,43 +36,65 @@ type lane struct {
 	decision uint16
 
 	// byteCount and rowCount are decaying sums over the same frames, which cover seconds.
-	// byteCount is scaled to nominal bounds and excludes frameOverhead.
+	// byteCount is converted to level and excludes frameOverhead.
 	byteCount, rowCount, seconds float64
 	frameTime                    time.Duration
-	// nominalRate and rowRate are the estimates, per second, that the allocator last took.
-	nominalRate, rowRate float64
+	// surprise is the latest frame's size relative to the estimate, until the allocator takes it.
+	surprise surge
+	// payloadRate, at level, and rowRate are the estimates per second that the allocator last took.
+	payloadRate, rowRate float64
 }
 
 func newLane(now time.Duration, channelCount uint32, topLevel uint8) lane {
-	seconds := priorRowPeriod.Seconds()
 	return lane{
-		hasChannels: channelCount > 0, topLevel: topLevel, frameTime: now,
-		byteCount: priorChannelRate * float64(channelCount) * seconds, rowCount: 1, seconds: seconds,
+		channelCount: float64(channelCount), topLevel: topLevel, frameTime: now,
+		byteCount: priorSampleSize * float64(channelCount), rowCount: 1, seconds: priorRowPeriod.Seconds(),
 	}
+}
+
+// convertSize predicts the size at level to of rowCount rows that take size at level from.
+// A sample costs about log2(1 + deviation/bound) bits, so a level halves the cost of a quiet lane
+// and takes only one bit per sample off a busy one.
+func (l *lane) convertSize(size, rowCount float64, from, to uint8) float64 {
+	scale := levelGain * l.channelCount * rowCount
+	if from == to || scale == 0 {
+		return size
+	}
+	exponent := min(size/scale, maxModelExponent)
+	return size + scale*(math.Log2(1+math.Ldexp(math.Exp2(exponent)-1, int(from)-int(to)))-exponent)
 }
 
 // recordFrame updates the demand. Keyframes and resent frames are no sign of it: they show as backlog.
 func (l *lane) recordFrame(now time.Duration, frame *lan.Frame) {
-	elapsed := (now - l.frameTime).Seconds()
+	period := now - l.frameTime
+	elapsed := period.Seconds()
 	l.frameTime = now
 	if frame.Resent || frame.Sequence == 0 || l.isShed {
 		return
 	}
 	// This falls faster than an exponential for a long frame, which is a good estimate by itself.
 	decay := max(1-elapsed/demandMemory.Seconds()/2, 0) / (1 + elapsed/demandMemory.Seconds()/2)
-	l.byteCount = l.byteCount*decay + float64(max(len(frame.Payload)-frameOverhead, 0))/levelFactors[min(frame.Level, l.topLevel)]
-	l.rowCount, l.seconds = l.rowCount*decay+float64(frame.RowCount), l.seconds*decay+elapsed
+	rowCount := float64(frame.RowCount)
+	size := l.convertSize(float64(max(len(frame.Payload)-frameOverhead, 0)), rowCount, min(frame.Level, l.topLevel), l.level)
+	l.surprise = surge{(size + frameOverhead) / (l.byteCount/max(l.rowCount, 1)*rowCount + frameOverhead), period}
+	l.byteCount = l.byteCount*decay + size
+	l.rowCount, l.seconds = l.rowCount*decay+rowCount, l.seconds*decay+elapsed
 }
 
 // updateEstimate takes the current demand, which decays once the lane is overdue by maxInterval.
-func (l *lane) updateEstimate(now, maxInterval time.Duration) {
+func (l *lane) updateEstimate(now, maxInterval time.Duration, change surge) {
 	seconds := max(l.seconds, priorRowPeriod.Seconds()) + max(now-l.frameTime-maxInterval, 0).Seconds()
-	l.nominalRate, l.rowRate = l.byteCount/seconds, l.rowCount/seconds
+	l.payloadRate, l.rowRate = l.byteCount/seconds*change.getFactor(now-l.frameTime), l.rowCount/seconds
 }
 
-// resume restarts the measurement from the estimate that was extrapolated while the lane was shed.
-func (l *lane) resume(now time.Duration) {
-	l.isShed, l.frameTime, l.byteCount = false, now, l.nominalRate*l.seconds
+// setAllocation converts the estimates to level. A lane that resumes continues from the estimate
+// that was extrapolated while it was shed.
+func (l *lane) setAllocation(now time.Duration, level uint8, isShed bool) {
+	if l.isShed && !isShed {
+		l.frameTime, l.byteCount = now, l.payloadRate*l.seconds
+	}
+	l.byteCount, l.payloadRate = l.convertSize(l.byteCount, l.rowCount, l.level, level), l.convertSize(l.payloadRate, l.rowRate, l.level, level)
+	l.level, l.isShed = level, isShed
 }
 
 // predictRate returns the bytes per second in blocks that the lane needs if it is not shed.
@@ -80,5 +103,5 @@ func (l *lane) predictRate(level uint8, interval time.Duration) float64 {
 	if interval > 0 {
 		frameRate = min(frameRate, 1/interval.Seconds())
 	}
-	return l.nominalRate*levelFactors[level] + frameRate*(frameOverhead+link.ChunkOverhead)
+	return l.convertSize(l.payloadRate, l.rowRate, l.level, level) + frameRate*(frameOverhead+link.ChunkOverhead)
 }

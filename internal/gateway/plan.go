@@ -54,10 +54,8 @@ type step struct {
 }
 
 func (p *plan) applyStep(priority schema.Priority, s step) {
-	if s.lane.isShed && !s.isShed {
-		s.lane.resume(p.now)
-	}
-	s.lane.level, s.lane.isShed, s.lane.reason, s.lane.decision = s.level, s.isShed, p.reason, p.decision
+	s.lane.setAllocation(p.now, s.level, s.isShed)
+	s.lane.reason, s.lane.decision = p.reason, p.decision
 	p.rates[priority] += s.change
 	p.hasChanged = true
 }

@@ -17,16 +17,27 @@ const (
 	congestionDelay = 50 * time.Millisecond
 	// minSaturation is how long the link must stay saturated before its delivery rate counts.
 	minSaturation = 250 * time.Millisecond
+	// A queue must grow by minQueueGrowth, or drop so that less than overflowShare passes. A constant
+	// delay may be a longer route; after steadyQueueTimeout it is drained without lowering the estimate.
+	minQueueGrowth     = 20 * time.Millisecond
+	overflowShare      = 0.7
+	steadyQueueTimeout = 1500 * time.Millisecond
+	// A queue below shortQueueDelay is unlikely to be full, so up to lossBurstSize lost bytes are
+	// taken for a random burst.
+	shortQueueDelay = 250 * time.Millisecond
+	lossBurstSize   = 10 * MaxPacketSize
 	// backoffFactor keeps the estimate below a measured rate, so that no queue builds again.
 	backoffFactor = 0.96
 	maxDrainTime  = 600 * time.Millisecond
 	// minCapacity, in bytes per second, keeps acknowledgements coming.
 	minCapacity = 4000
+	// lossMemory is the number of bytes over which the loss rate is averaged: about 1000 packets.
+	lossMemory = 1.5e6
 
-	probeDuration = 300 * time.Millisecond
-	probePause    = 3 * time.Second
+	probeDuration = 400 * time.Millisecond
+	probePause    = 2 * time.Second
 	// The gain of a probe starts at minProbeGain and is squared by each success.
-	minProbeGain = 1.2
+	minProbeGain = 1.25
 	maxProbeGain = 2.0
 )
 
@@ -39,7 +50,9 @@ type capacityEstimator struct {
 	// typicalDelay, delayDeviation and lossRate describe the link without a queue.
 	typicalDelay, delayDeviation time.Duration
 	lossRate                     float64
-	latestSendTime               time.Duration
+	// lossBasis is the number of bytes that lossRate averages, up to lossMemory.
+	lossBasis      float64
+	latestSendTime time.Duration
 
 	// saturation is the first of the consecutive samples that met a queue, with the later ones' bytes.
 	saturation  *deliverySample
@@ -50,6 +63,8 @@ type capacityEstimator struct {
 	// A probe is sent from probeStart for probeDuration. probeRate is 0 once it is evaluated.
 	probeStart           time.Duration
 	probeRate, probeGain float64
+	// probeSample is the latest sample that was sent during the probe.
+	probeSample deliverySample
 }
 
 func newCapacityEstimator(ceiling float64) capacityEstimator {
@@ -88,8 +103,10 @@ func (e *capacityEstimator) addSample(now time.Duration, sample deliverySample, 
 		return
 	}
 	e.latestSendTime = sample.sendTime
-	if e.probeRate > 0 && sample.sendTime >= e.probeStart+probeDuration-PollInterval {
-		e.evaluateProbe(now, sample)
+	if e.isProbing(sample.sendTime) {
+		e.probeSample = sample
+	} else if e.probeRate > 0 {
+		e.evaluateProbe(now)
 	}
 	if sample.queueDelay > e.typicalDelay+2*e.delayDeviation+congestionDelay {
 		e.measureSaturation(now, sample, sentTotal)
@@ -105,18 +122,21 @@ func (e *capacityEstimator) updateBaseline(sample deliverySample) {
 	const weight = 64
 	e.delayDeviation += ((sample.queueDelay - e.typicalDelay).Abs() - e.delayDeviation) / weight
 	e.typicalDelay += (sample.queueDelay - e.typicalDelay) / weight
-	if total := sample.receivedBytes + sample.lostBytes; total > 0 {
-		e.lossRate += (float64(sample.lostBytes)/float64(total) - e.lossRate) / weight
-	}
+	total := float64(sample.receivedBytes + sample.lostBytes)
+	e.lossBasis = max(min(e.lossBasis+total, lossMemory), lossMemory/8, total)
+	e.lossRate += (float64(sample.lostBytes) - total*e.lossRate) / e.lossBasis
 }
 
-// evaluateProbe derives the capacity from the queue that the probe left behind.
-func (e *capacityEstimator) evaluateProbe(now time.Duration, sample deliverySample) {
-	queueDelay := max(sample.queueDelay-e.typicalDelay, 0)
-	if queueDelay <= 2*e.delayDeviation+PollInterval {
-		e.capacity, e.probeStart, e.probeGain = e.probeRate, now, min(e.probeGain*e.probeGain, maxProbeGain)
-	} else {
-		measured := e.probeRate * probeDuration.Seconds() / (probeDuration + queueDelay + e.delayDeviation).Seconds()
+// evaluateProbe derives the capacity from the queue that the probe had built by its last sample.
+func (e *capacityEstimator) evaluateProbe(now time.Duration) {
+	elapsed, queueDelay := e.probeSample.sendTime-e.probeStart, e.probeSample.queueDelay-e.typicalDelay
+	switch {
+	case elapsed < probeDuration/2:
+		// Its acknowledgements were lost, so the probe is repeated.
+	case queueDelay <= e.delayDeviation+PollInterval:
+		e.capacity, e.probeGain = e.probeRate, min(e.probeGain*e.probeGain, maxProbeGain)
+	default:
+		measured := e.probeRate * elapsed.Seconds() / (elapsed + queueDelay + e.delayDeviation).Seconds()
 		e.capacity, e.probeStart, e.probeGain = max(e.capacity, measured*backoffFactor), now+probePause, minProbeGain
 	}
 	e.probeRate = 0
@@ -137,8 +157,14 @@ func (e *capacityEstimator) measureSaturation(now time.Duration, sample delivery
 	if span < minSaturation || first.receivedBytes == 0 {
 		return
 	}
-	// Random loss used the link; loss at its full queue did not.
-	deliveredShare := min(float64(first.receivedBytes)/float64(first.receivedBytes+first.lostBytes)/(1-e.lossRate), 1)
+	deliveredShare := e.getDeliveredShare(first, sample.queueDelay)
+	if isGrowing := sample.queueDelay-first.queueDelay > minQueueGrowth+2*e.delayDeviation; !e.hasMeasured && !isGrowing && deliveredShare > overflowShare {
+		if span > steadyQueueTimeout {
+			e.saturation, e.resumeTime = nil, now+min(sample.queueDelay, maxDrainTime)
+			e.latestSendTime = e.resumeTime
+		}
+		return
+	}
 	rate := float64(sample.sentTotal-first.sentTotal) * deliveredShare / span.Seconds()
 	e.capacity = min(max(rate/e.share*backoffFactor, minCapacity), e.ceiling)
 	e.probeRate, e.probeStart, e.probeGain = 0, now+probePause, minProbeGain
@@ -147,4 +173,15 @@ func (e *capacityEstimator) measureSaturation(now time.Duration, sample delivery
 		queueNow := sample.queueDelay + sentSince - (now - sample.sendTime)
 		e.hasMeasured, e.resumeTime = true, now+min(max(queueNow, 0), maxDrainTime)
 	}
+}
+
+// getDeliveredShare returns the share of the counted bytes that crossed the bottleneck. Random loss
+// did; loss at its full queue did not.
+func (e *capacityEstimator) getDeliveredShare(counts *deliverySample, queueDelay time.Duration) float64 {
+	total := float64(counts.receivedBytes + counts.lostBytes)
+	passed := float64(counts.receivedBytes) / (1 - e.lossRate)
+	if queueDelay < shortQueueDelay {
+		passed += lossBurstSize
+	}
+	return min(passed/total, 1)
 }

@@ -51,7 +51,9 @@ type path struct {
 	// unansweredTime is when the first unanswered packet was sent; progressTime is when ackedEnd rose.
 	unansweredTime, progressTime time.Duration
 
+	// readyTime is when an acknowledgement last said that the replica is ready.
 	replica            ReplicaState
+	readyTime          time.Duration
 	acceptsShortHeader bool
 	suspectUntil       time.Duration
 
@@ -115,6 +117,14 @@ func (p *path) getRank(now time.Duration) (rank int) {
 	return rank
 }
 
+// isBetterThan reports whether the path should replace primary. A replica that has just stopped
+// being ready may be in an election, and the dead leader's last word was that it is ready: only a
+// later acknowledgement shows that p is better off.
+func (p *path) isBetterThan(now time.Duration, primary *path) bool {
+	isElectionPossible := primary.isConnected && !primary.replica.Ready && !primary.isSilent(now)
+	return p.getRank(now) < primary.getRank(now) && (!isElectionPossible || p.readyTime > primary.readyTime+2*ackInterval)
+}
+
 // applyAck updates the packets' states. It returns a sample if message acknowledges a new highest packet.
 func (p *path) applyAck(now time.Duration, message *ack) (deliverySample, bool) {
 	end := message.received.getEnd()
@@ -122,6 +132,9 @@ func (p *path) applyAck(now time.Duration, message *ack) (deliverySample, bool) 
 		return deliverySample{}, false
 	}
 	p.replica, p.acceptsShortHeader = message.replica, message.acceptsShortHeader
+	if p.replica.Ready {
+		p.readyTime = now
+	}
 	position := len(p.packets) - int(min(p.nextNumber-end, uint64(len(p.packets)))) - 1
 	if position < 0 {
 		return deliverySample{}, false

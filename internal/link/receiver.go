@@ -12,8 +12,10 @@ const PollInterval = 10 * time.Millisecond
 
 // The downlink budget: these keep two gateways' acknowledgements under 40 kbps.
 const (
-	// idleAckInterval carries readiness and cluster time over a connection without traffic.
-	idleAckInterval = 500 * time.Millisecond
+	// These carry readiness and cluster time over a connection without traffic, to a gateway with
+	// devices and to one without.
+	idleAckInterval    = 300 * time.Millisecond
+	standbyAckInterval = time.Second
 	// urgentAckInterval limits the extra acknowledgements that report a loss or a change of role.
 	urgentAckInterval = 200 * time.Millisecond
 	// receiverIdleTimeout ends acknowledgements to a gateway that has gone silent.
@@ -150,7 +152,7 @@ func (r *Receiver) updateOutbox(now time.Duration, session *sessionView) {
 
 func (r *Receiver) takeAckTurn(now time.Duration, session *sessionView, state ReplicaState) bool {
 	elapsed := now - r.ackTime
-	if elapsed >= idleAckInterval || r.hasNewPacket && elapsed >= ackInterval ||
+	if elapsed >= standbyAckInterval || session.deviceCount > 0 && elapsed >= idleAckInterval || r.hasNewPacket && elapsed >= ackInterval ||
 		r.outboxOffset < session.getOutboxEnd() && elapsed >= outboxInterval {
 		return true
 	}

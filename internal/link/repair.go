@@ -11,6 +11,9 @@ const (
 	handoverTimeout = 200 * time.Millisecond
 	// suspicionPeriod is how long a replica that did not commit a block is avoided.
 	suspicionPeriod = 2 * time.Second
+	// From heavyLossRate on, a retransmitted High block is always copied: a second loss would break
+	// the lag limit, and retransmissions are few.
+	heavyLossRate = 0.025
 	// copyExpiry drops a copy that has waited so long that a retransmission would be as fast.
 	copyExpiry = 400 * time.Millisecond
 )
@@ -20,14 +23,16 @@ const MaxCopyCount = 2
 
 // copyDelays holds the time from a block's first transmission to each copy. The first lets the
 // original commit, so that the copy is not logged; the second outlasts a long loss burst.
-var copyDelays = [MaxCopyCount]time.Duration{40 * time.Millisecond, 120 * time.Millisecond}
+var copyDelays = [MaxCopyCount]time.Duration{50 * time.Millisecond, 120 * time.Millisecond}
 
 // repairState decides when an uncommitted block is sent again.
 type repairState struct {
-	firstSendTime time.Duration
+	// sendTime is that of the first transmission or the latest retransmission.
+	sendTime time.Duration
 	// inFlightCount counts the packets with the block that are neither received nor lost.
 	inFlightCount int
-	copyCount     int
+	// copyCount of the copyLimit copies of that transmission are sent.
+	copyCount, copyLimit int
 	// holder is the path that last reported the block received, at holdTime. It is nil after a
 	// retransmission.
 	holder       *path
@@ -49,7 +54,9 @@ func (r *repairState) needsRetransmission(now time.Duration, primary *path) bool
 	return now-r.holdTime > commitTimeout<<min(r.timeoutCount, maxCommitBackoff)
 }
 
-func (r *repairState) recordRetransmission(now time.Duration) {
+// recordTransmission starts a transmission that copyLimit copies follow.
+func (r *repairState) recordTransmission(now time.Duration, copyLimit int) {
+	r.sendTime, r.copyCount, r.copyLimit = now, 0, copyLimit
 	if r.holder != nil {
 		r.holder.suspectUntil = now + suspicionPeriod
 		r.holder = nil
@@ -57,7 +64,7 @@ func (r *repairState) recordRetransmission(now time.Duration) {
 	}
 }
 
-func (r *repairState) needsCopy(now time.Duration, copyCount int) bool {
-	age := now - r.firstSendTime
-	return r.copyCount < copyCount && age >= copyDelays[r.copyCount] && age < copyExpiry
+func (r *repairState) needsCopy(now time.Duration) bool {
+	age := now - r.sendTime
+	return r.copyCount < r.copyLimit && age >= copyDelays[r.copyCount] && age < copyExpiry
 }

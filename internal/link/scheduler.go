@@ -1,6 +1,7 @@
 package link
 
 import (
+	"slices"
 	"time"
 )
 
@@ -53,7 +54,7 @@ func (s *Sender) Poll(now time.Duration, transmit Transmit) {
 		queue.dropStoppedMessages()
 	}
 	s.session.queueReport(now)
-	s.choosePaths(now)
+	s.choosePrimary(now)
 	s.estimator.share = max(float64(s.deviceCount)/float64(max(s.deviceCount+s.otherDeviceCount, 1)), minShare)
 	s.pacer.refill(now, s.estimator.getPacingRate(now))
 	if s.IsUp(now) {
@@ -75,21 +76,25 @@ func (s *Sender) Poll(now time.Duration, transmit Transmit) {
 	}
 }
 
-// choosePaths keeps the current paths unless others rank strictly better.
-func (s *Sender) choosePaths(now time.Duration) {
+func (s *Sender) choosePrimary(now time.Duration) {
 	for _, item := range s.paths {
-		if s.primary == nil || item.getRank(now) < s.primary.getRank(now) {
+		if s.primary == nil || item.isBetterThan(now, s.primary) {
 			s.primary = item
 		}
 	}
-	if s.secondary == nil || !s.secondary.isHealthy(now) {
-		s.secondary = s.primary
+}
+
+// chooseCopyPath returns the path of a block's copy number index. Each copy goes to another
+// replica while there is one, so that no death and single loss together remove them all.
+func (s *Sender) chooseCopyPath(now time.Duration, index int) *path {
+	others := slices.DeleteFunc(slices.Clone(s.paths), func(item *path) bool {
+		return item == s.primary || !item.isConnected || item.isSilent(now)
+	})
+	if index >= len(others) {
+		return s.primary
 	}
-	for _, item := range s.paths {
-		if item != s.primary && item.isHealthy(now) && (s.secondary == s.primary || item.getRank(now) < s.secondary.getRank(now)) {
-			s.secondary = item
-		}
-	}
+	slices.SortStableFunc(others, func(a, b *path) int { return a.getRank(now) - b.getRank(now) })
+	return others[index]
 }
 
 func (s *Sender) getProbeInterval(now time.Duration, item *path) time.Duration {
@@ -116,13 +121,13 @@ func (s *Sender) sendPacket(now time.Duration, packet *packetBuilder, transmit T
 	transmit(packet.path.index, packet.data)
 }
 
-// buildPacket returns the most important packet that is due, or nil: live data, then copies, then
-// backfill, then the padding of a capacity probe.
+// buildPacket returns the most important packet that is due, or nil: repairs and High, then its
+// copies, then the other classes, then the padding of a capacity probe.
 func (s *Sender) buildPacket(now time.Duration) *packetBuilder {
 	packet := s.startPacket(s.primary)
 	s.addRetransmissions(now, packet)
 	isProbing := s.estimator.isProbing(now)
-	if len(packet.blocks) == 0 && !s.isDue(now, Low) {
+	if len(packet.blocks) == 0 && !s.isDue(now, High) {
 		if copies := s.buildCopies(now); copies != nil {
 			return copies
 		}
@@ -178,7 +183,7 @@ func (s *Sender) addNewBlock(now time.Duration, packet *packetBuilder, class Cla
 	if sent == nil {
 		return
 	}
-	sent.firstSendTime = now
+	sent.recordTransmission(now, s.policy.CopyCount)
 	packet.addBlock(sent)
 	if class == Backfill {
 		s.counters.Optional += int64(len(sent.data))
@@ -188,7 +193,10 @@ func (s *Sender) addNewBlock(now time.Duration, packet *packetBuilder, class Cla
 // addRetransmissions starts a packet with lost blocks, since a block cannot be split to fit behind
 // new data. It stops at a class that a more important one's backlog would keep waiting.
 func (s *Sender) addRetransmissions(now time.Duration, packet *packetBuilder) {
-	backlog := 0
+	backlog, copyLimit := 0, s.policy.CopyCount
+	if s.estimator.lossRate >= heavyLossRate {
+		copyLimit = max(copyLimit, 1)
+	}
 	for _, queue := range s.session.queues {
 		if backlog >= maxBlockSize && queue.class != Low && queue.class != High {
 			return
@@ -200,7 +208,7 @@ func (s *Sender) addRetransmissions(now time.Duration, packet *packetBuilder) {
 			if queue.emptyIfObsolete(sent); len(sent.data) > packet.getRoom() {
 				return
 			}
-			sent.recordRetransmission(now)
+			sent.recordTransmission(now, copyLimit)
 			packet.addBlock(sent)
 			s.counters.Retransmitted += int64(len(sent.data))
 		}
@@ -208,23 +216,22 @@ func (s *Sender) addRetransmissions(now time.Duration, packet *packetBuilder) {
 	}
 }
 
-// buildCopies returns a packet of the High blocks whose next copy is due, or nil.
+// buildCopies returns a packet of High blocks whose next copy is due, or nil.
 func (s *Sender) buildCopies(now time.Duration) *packetBuilder {
-	var packet *packetBuilder
-	for _, sent := range s.session.queues[High].blocks {
-		if !sent.needsCopy(now, s.policy.CopyCount) {
-			continue
-		}
-		if packet == nil {
-			packet = s.startPacket(s.secondary)
-		}
-		if len(sent.data) <= packet.getRoom() {
+	blocks := s.session.queues[High].blocks
+	first := slices.IndexFunc(blocks, func(sent *sentBlock) bool { return sent.needsCopy(now) })
+	if first < 0 {
+		return nil
+	}
+	index := blocks[first].copyCount
+	packet := s.startPacket(s.chooseCopyPath(now, index))
+	for _, sent := range blocks[first:] {
+		// Taking copies a little early halves the number of packets.
+		if sent.copyCount == index && sent.needsCopy(now+PollInterval) && len(sent.data) <= packet.getRoom() || sent == blocks[first] {
 			sent.copyCount++
 			packet.addBlock(sent)
 		}
 	}
-	if packet != nil {
-		s.counters.Optional += int64(len(packet.data) + PacketOverhead)
-	}
+	s.counters.Optional += int64(len(packet.data) + PacketOverhead)
 	return packet
 }

@@ -36,7 +36,7 @@ type SenderOptions struct {
 
 // Policy says how a Sender spends spare capacity on latency.
 type Policy struct {
-	// CopyCount is the number of copies of each High block that go to a second replica.
+	// CopyCount is the number of copies of each High block that go to other replicas.
 	CopyCount int
 	// BatchDelay is how long a High message may wait for a packet to fill.
 	BatchDelay time.Duration
@@ -50,9 +50,8 @@ type Sender struct {
 	policy  Policy
 
 	paths []*path
-	// primary carries the blocks and secondary their copies. They are equal if one path is connected,
-	// and nil if none was ever added.
-	primary, secondary *path
+	// primary carries the blocks. It is nil until a path is added.
+	primary *path
 	// progressTime is when a ready replica last acknowledged a new packet.
 	progressTime time.Duration
 

@@ -1,0 +1,84 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// makeInput returns 100 devices with 10 channels per lane, 10 rows a second and 2 bits per sample.
+// With headers they need about 8,400 bytes per second at the longest intervals.
+func makeInput(capacity float64) *allocatorInput {
+	input := &allocatorInput{capacity: capacity}
+	for priority := range input.lanes {
+		for range 100 {
+			input.lanes[priority] = append(input.lanes[priority], &lane{channelCount: 10, topLevel: 2, byteCount: 25, rowCount: 10, seconds: 1})
+		}
+	}
+	return input
+}
+
+func countLanes(lanes []*lane) (widenedCount, shedCount int) {
+	for _, item := range lanes {
+		if widenedCount += min(int(item.level), 1); item.isShed {
+			shedCount++
+		}
+	}
+	return widenedCount, shedCount
+}
+
+func TestP5DegradationFollowsTheOrderOfPriority(t *testing.T) {
+	stagesSeen := map[int]bool{}
+	for capacity := 1000.0; capacity < 12_000; capacity += 100 {
+		input, a := makeInput(capacity), newAllocator(schema.DefaultLagLimits())
+		input.backlog[schema.Low] = 4 * capacity
+		a.allocate(0, input)
+		// counts is in the order of degradation: each stage is complete before the next starts.
+		var counts [2 * schema.PriorityCount]int
+		for priority, lanes := range input.lanes {
+			counts[2-priority], counts[5-priority] = countLanes(lanes)
+		}
+		lastStage := -1
+		for stage, count := range counts {
+			if count > 0 && stage > 0 && counts[stage-1] < 100 {
+				t.Fatalf("capacity %v: stage %d began early: %v", capacity, stage, counts)
+			} else if count > 0 {
+				lastStage = stage
+			}
+		}
+		stagesSeen[lastStage] = true
+	}
+	if len(stagesSeen) < 5 {
+		t.Errorf("the capacities reached only stages %v", stagesSeen)
+	}
+}
+
+func TestNoisyLaneIsWidenedAlone(t *testing.T) {
+	input, a := makeInput(20_000), newAllocator(schema.DefaultLagLimits())
+	noisy := input.lanes[schema.Low][7]
+	noisy.channelCount, noisy.byteCount, noisy.topLevel = 4000, 35_000, 7
+	a.allocate(0, input)
+	for priority, lanes := range input.lanes {
+		for _, item := range lanes {
+			if isDegraded := item.level > 0 || item.isShed; isDegraded != (item == noisy) {
+				t.Fatalf("a lane of priority %d with %v channels has level %d", priority, item.channelCount, item.level)
+			}
+		}
+	}
+}
+
+func TestLeasesEndBeforeAnyWideningAndReturnAfterAHold(t *testing.T) {
+	input, a := makeInput(11_000), newAllocator(schema.DefaultLagLimits())
+	if a.allocate(0, input); a.allowsLeases || a.isDegraded {
+		t.Fatalf("leases allowed: %v, degraded: %v; expected neither", a.allowsLeases, a.isDegraded)
+	}
+	input.capacity = 100_000
+	now := time.Duration(0)
+	for ; !a.allowsLeases && now < time.Minute; now += allocationInterval {
+		a.allocate(now, input)
+	}
+	if now < leaseHold || now > 2*leaseHold {
+		t.Errorf("leases returned after %v", now)
+	}
+}

@@ -1,0 +1,162 @@
+package gateway
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/lan"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/sim/linkemu"
+	"twinsync.example/twinsync/internal/sim/linksim"
+)
+
+func makeConditions(rateKbps float64) linkemu.Conditions {
+	conditions := linkemu.DefaultConditions()
+	conditions.RateKbps = rateKbps
+	return conditions
+}
+
+func TestP2HighLagThroughTheDeathOfEachReplica(t *testing.T) {
+	s := newTestSite(t, makeConditions(4000), 1, 600, 0)
+	start := s.shore.Downlink.GetCounters(s.now, 0).TransmittedBytes
+	for replica := range 2 * linksim.ReplicaCount {
+		s.shore.Kill(s.now, replica/2)
+		s.run(3 * time.Second)
+		s.shore.Restart(replica / 2)
+		s.run(3 * time.Second)
+	}
+	s.expectLag(schema.High, 1, 1200*time.Millisecond)
+	s.expectNominal()
+	if kbps := (s.shore.Downlink.GetCounters(s.now, 0).TransmittedBytes - start) * 8 / 36_000; kbps > 40 {
+		t.Errorf("the downlink carried %d kbps, expected at most 40", kbps)
+	}
+}
+
+func TestP5OverloadDegradesByPriorityWithoutOscillation(t *testing.T) {
+	s := newTestSite(t, makeConditions(1200), 1, 600)
+	s.sampleBits = 5 * 1200 / 480.0
+	s.run(500 * time.Millisecond)
+	if widened, _ := s.countDegraded(); widened[schema.Low] == 0 {
+		t.Error("nothing is widened 500 ms after demand rose to five times the link")
+	}
+	s.run(15 * time.Second)
+	if _, shed := s.countDegraded(); shed[schema.High] > 0 || shed[schema.Normal] > 0 && shed[schema.Low] < 600 {
+		t.Errorf("%v lanes are shed, which is not in order of priority", shed)
+	}
+	s.expectLag(schema.High, 0.999, 2*time.Second)
+	s.run(15 * time.Second)
+	s.resetMeasurements()
+	s.run(30 * time.Second)
+	if s.changeCount > 60 {
+		t.Errorf("%d allocations changed under constant demand", s.changeCount)
+	}
+	s.sampleBits = 1
+	s.run(10 * time.Second)
+	s.expectNominal()
+}
+
+func TestShortPeakUsesTheLagLimitInsteadOfWidening(t *testing.T) {
+	s := newTestSite(t, makeConditions(1000), 1, 600)
+	s.sampleBits = 2.3
+	s.run(10 * time.Second)
+	s.sampleBits = 1
+	s.run(10 * time.Second)
+	if s.changeCount > 0 {
+		t.Errorf("%d allocations changed", s.changeCount)
+	}
+	s.expectLag(schema.Low, 0.99, 10*time.Second)
+}
+
+func TestP2GatewayFollowsAnUnannouncedFade(t *testing.T) {
+	for seed := range uint64(4) {
+		s := newTestSite(t, linkemu.Conditions{RateKbps: 4000, DelayMs: 300, JitterMs: 20, LossPercent: 5, LossBurst: 4}, seed, 600, 0)
+		s.sampleBits = 2
+		for _, rate := range []float64{1500, 800, 400} {
+			s.setLink(func(conditions *linkemu.Conditions) { conditions.RateKbps = rate })
+			s.run(3 * time.Second)
+			s.resetMeasurements()
+			s.run(12 * time.Second)
+			s.expectLag(schema.High, 0.98, 2*time.Second)
+			if kbps := float64(convertToKbps(s.cores[0].sender.GetCapacity())); kbps < 0.8*rate || kbps > 1.1*rate {
+				t.Errorf("seed %d: the estimate is %v kbps on a link of %v", seed, kbps, rate)
+			}
+		}
+		s.setLink(func(conditions *linkemu.Conditions) { conditions.RateKbps = 4000 })
+		s.run(12 * time.Second)
+		s.expectNominal()
+	}
+}
+
+func TestRandomLossAndLongerDelayAreNoFade(t *testing.T) {
+	s := newTestSite(t, linkemu.Conditions{RateKbps: 4000, DelayMs: 300, LossPercent: 20, DuplicatePercent: 2, ReorderPercent: 5}, 1, 600)
+	s.run(20 * time.Second)
+	s.setLink(func(conditions *linkemu.Conditions) { conditions.DelayMs = 450 })
+	s.run(10 * time.Second)
+	if s.cores[0].sender.IsFaded() || s.changeCount > 0 {
+		t.Errorf("the estimate is %d kbps and %d allocations changed", convertToKbps(s.cores[0].sender.GetCapacity()), s.changeCount)
+	}
+}
+
+func TestP2HighIsFreshSoonAfterAnOutage(t *testing.T) {
+	for _, down := range [][2]bool{{true, false}, {false, true}, {true, true}} {
+		s := newTestSite(t, makeConditions(700), 1, 600)
+		s.setLink(func(conditions *linkemu.Conditions) {
+			conditions.UplinkDown, conditions.DownlinkDown = down[0], down[1]
+		})
+		s.run(time.Minute)
+		if s.devices[0].heartbeat.LinkUp {
+			t.Errorf("%v: devices are told that the link is up", down)
+		}
+		s.setLink(func(conditions *linkemu.Conditions) { conditions.UplinkDown, conditions.DownlinkDown = false, false })
+		s.run(3 * time.Second)
+		s.resetMeasurements()
+		s.run(3 * time.Second)
+		s.expectLag(schema.High, 0.99, 2*time.Second)
+	}
+}
+
+func TestBackfillTakesSpareCapacityOnly(t *testing.T) {
+	s := newTestSite(t, makeConditions(4000), 1, 400, 200)
+	s.run(10 * time.Second)
+	before := s.getLag(schema.High, 0.99)
+	for _, d := range s.devices {
+		d.hasPending = true
+		d.core.HandleMessage(s.now, d.id, &lan.Status{BackfillPending: 1})
+	}
+	s.resetMeasurements()
+	s.run(20 * time.Second)
+	s.expectLag(schema.High, 0.99, before+100*time.Millisecond)
+	if kbps := s.backfillBytes * 8 / 20_000; kbps < 4*480 {
+		t.Errorf("backfill ran at %d kbps, expected four times the live payload", kbps)
+	}
+	if counters := s.shore.Uplink.GetCounters(s.now, 0); counters.OverflowPackets > 0 || counters.QueuedBytes > 20_000 {
+		t.Errorf("two gateways overran the link: %d packets dropped, %d bytes queued", counters.OverflowPackets, counters.QueuedBytes)
+	}
+}
+
+func TestSecondClaimantIsRefusedAndReported(t *testing.T) {
+	s := newTestSite(t, makeConditions(4000), 1, 1)
+	incumbent, claimant := s.devices[0], s.addDevice(s.cores[0], "wtg0", 2)
+	s.run(2 * time.Second)
+	statuses := s.shore.Demux.TakeStatuses()
+	if incumbent.refusal != "" || !strings.Contains(claimant.refusal, "another device") || statuses[len(statuses)-1].ClaimantsRefused != 1 {
+		t.Errorf("refusals are %q and %q, and the status is %+v", incumbent.refusal, claimant.refusal, statuses[len(statuses)-1])
+	}
+	if again := s.addDevice(s.cores[0], "wtg0", 1); again.refusal != "" || incumbent.refusal == "" {
+		t.Errorf("a reconnection gave refusals %q and %q, expected it to replace the old connection", again.refusal, incumbent.refusal)
+	}
+}
+
+func TestProtocolViolationsAreRefusedWithTheirCause(t *testing.T) {
+	for cause, message := range map[string]lan.Message{
+		"expected 1":        &lan.Frame{Class: lan.ClassControl, Sequence: 5},
+		"cannot have class": &lan.Frame{Class: lan.ClassControl, Segment: 9},
+		"is not expected":   &lan.Hello{},
+	} {
+		s := newTestSite(t, makeConditions(4000), 1, 1)
+		if s.cores[0].HandleMessage(s.now, 0, message); !strings.Contains(s.devices[0].refusal, cause) {
+			t.Errorf("%+v was refused with %q, expected %q", message, s.devices[0].refusal, cause)
+		}
+	}
+}

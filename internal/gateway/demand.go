@@ -1,0 +1,78 @@
+package gateway
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"twinsync.example/twinsync/internal/schema"
+)
+
+const (
+	// When the median of at least minSurpriseCount new frames is off by more than surgeRatio, the
+	// whole site's demand has changed.
+	minSurpriseCount = 8
+	surgeRatio       = 1.3
+	// shedDecay lowers the estimates at each allocation while no lane is live, so that one is tried again.
+	shedDecay = 0.95
+)
+
+// updateEstimates measures the live lanes. A shed lane sends nothing, so it follows their trend.
+func updateEstimates(now time.Duration, lanes [schema.PriorityCount][]*lane, maxIntervals [schema.PriorityCount]time.Duration) {
+	var before, after float64
+	for priority := range lanes {
+		surge := measureSurge(lanes[priority])
+		for _, item := range lanes[priority] {
+			if previous := item.payloadRate; !item.isShed {
+				if item.updateEstimate(now, maxIntervals[priority], surge); previous > 0 {
+					before, after = before+previous, after+item.payloadRate
+				}
+			}
+		}
+	}
+	trend := shedDecay
+	if before > 0 {
+		trend = after / before
+	}
+	for priority := range lanes {
+		for _, item := range lanes[priority] {
+			if item.isShed {
+				item.payloadRate *= trend
+			}
+		}
+	}
+}
+
+// surge is a change by factor, within period, that most of a priority's new frames show. It
+// corrects the lanes whose next frame may be seconds away. It is never folded into their sums, where
+// an error would echo with the frame interval.
+type surge struct {
+	factor float64
+	period time.Duration
+}
+
+// measureSurge takes the median, so that one noisy device does not raise the others' estimates.
+func measureSurge(lanes []*lane) surge {
+	var surprises []surge
+	for _, item := range lanes {
+		if item.surprise.factor > 0 {
+			surprises, item.surprise = append(surprises, item.surprise), surge{}
+		}
+	}
+	if len(surprises) >= minSurpriseCount {
+		slices.SortFunc(surprises, func(a, b surge) int { return cmp.Compare(a.factor, b.factor) })
+		if median := surprises[len(surprises)/2]; median.factor > surgeRatio || median.factor < 1/surgeRatio {
+			return median
+		}
+	}
+	return surge{factor: 1}
+}
+
+// getFactor returns the correction of an estimate that is age old.
+func (s surge) getFactor(age time.Duration) float64 {
+	if age >= s.period {
+		return s.factor
+	}
+	return math.Pow(s.factor, age.Seconds()/s.period.Seconds())
+}

@@ -1,0 +1,236 @@
+package gateway
+
+import (
+	"encoding/binary"
+	"fmt"
+	"log/slog"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/lan"
+	"twinsync.example/twinsync/internal/link"
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/sim/linkemu"
+	"twinsync.example/twinsync/internal/sim/linksim"
+)
+
+const (
+	testRowPeriod   = 100 * time.Millisecond
+	backfillSegment = 100
+	// testLevelFactor deliberately differs from the allocator's model.
+	testLevelFactor = 0.7
+)
+
+var testHello = lan.Hello{ChannelCounts: [3]uint32{12, 46, 22}, TopLevels: [3]uint8{2, 4, 4}}
+
+// testSite runs Cores between model devices and a simulated link and shore, in virtual time.
+type testSite struct {
+	t          testing.TB
+	now        time.Duration
+	shore      *linksim.Shore
+	conditions linkemu.Conditions
+	cores      []*Core
+	devices    []*testDevice
+	byName     map[string]*testDevice
+	// sampleBits is the cost of a sample at nominal bounds.
+	sampleBits    float64
+	backfillBytes int
+	// lags holds each lane's lag every testRowPeriod; changeCount counts changes of allocations.
+	lags        [schema.PriorityCount][]time.Duration
+	changeCount int
+}
+
+// testDevice sends frames of the size that a codec would, which start with their newest row's time.
+type testDevice struct {
+	core       *Core
+	id         ConnectionID
+	gain       float64
+	heartbeat  lan.Heartbeat
+	lanes      [schema.PriorityCount]testLane
+	refusal    string
+	hasPending bool
+	// backfillSent counts bytes, and backfillSequence frames.
+	backfillSent, backfillSequence uint64
+}
+
+type testLane struct {
+	segment     uint32
+	sequence    uint64
+	rowCount    int
+	carry       float64
+	shoreTime   time.Duration
+	isAnnounced bool
+}
+
+type testOutput struct {
+	site  *testSite
+	index int
+}
+
+func (o testOutput) SendReplica(index int, packet []byte) {
+	o.site.shore.Send(o.site.now, o.index, index, packet)
+}
+
+func (o testOutput) CloseDevice(ConnectionID) {}
+
+func (o testOutput) SendDevice(id ConnectionID, data []byte) {
+	message, _, err := new(lan.Decoder).Decode(data)
+	if err != nil {
+		o.site.t.Fatal(err)
+	}
+	switch d := o.site.devices[id]; message := message.(type) {
+	case *lan.Heartbeat:
+		for priority, allocation := range message.Allocations {
+			if old := d.heartbeat.Allocations[priority]; old.Level != allocation.Level || old.Shed != allocation.Shed {
+				o.site.changeCount++
+			}
+		}
+		d.heartbeat = *message
+	case *lan.Refuse:
+		d.refusal = message.Reason
+	}
+}
+
+// newTestSite starts one gateway per element of deviceCounts, and lets it settle.
+func newTestSite(t testing.TB, conditions linkemu.Conditions, seed uint64, deviceCounts ...int) *testSite {
+	s := &testSite{t: t, conditions: conditions, sampleBits: 1, byName: map[string]*testDevice{}}
+	s.shore = linksim.NewShore(conditions, seed, s.deliver)
+	for index, count := range deviceCounts {
+		options := link.SenderOptions{RateKbps: int(conditions.RateKbps), LagLimits: schema.DefaultLagLimits(), Seed: [32]byte{byte(index)}}
+		core := NewCore(CoreOptions{Name: fmt.Sprint("gateway", index), SenderOptions: options, Logger: slog.New(slog.DiscardHandler)}, testOutput{s, index})
+		s.cores = append(s.cores, core)
+		s.shore.AddGateway(core)
+		for range count {
+			s.addDevice(core, fmt.Sprint("wtg", len(s.devices)), 1)
+		}
+	}
+	s.run(15 * time.Second)
+	s.resetMeasurements()
+	return s
+}
+
+func (s *testSite) addDevice(core *Core, name string, incarnation uint64) *testDevice {
+	d := &testDevice{core: core, id: ConnectionID(len(s.devices)), gain: 0.5 + float64(len(s.devices)%11)/10}
+	for priority := range d.lanes {
+		d.lanes[priority].segment = uint32(priority + 1)
+	}
+	s.devices, s.byName[name] = append(s.devices, d), d
+	hello := testHello
+	hello.Incarnation = incarnation
+	core.Connect(d.id, name)
+	core.HandleMessage(s.now, d.id, &hello)
+	core.HandleMessage(s.now, d.id, &lan.Frame{Class: lan.ClassControl, Payload: []byte{1}})
+	return d
+}
+
+func (s *testSite) deliver(message protocol.Message) {
+	switch number := message.Segment.Number; {
+	case number == backfillSegment:
+		s.backfillBytes += len(message.Payload)
+	case number != protocol.ControlSegment:
+		item := &s.byName[message.Segment.Device].lanes[(number-1)%schema.PriorityCount]
+		item.shoreTime = max(item.shoreTime, time.Duration(binary.LittleEndian.Uint16(message.Payload))*TickInterval)
+	}
+}
+
+func (s *testSite) setLink(change func(*linkemu.Conditions)) {
+	change(&s.conditions)
+	s.shore.SetConditions(s.now, s.conditions)
+}
+
+func (s *testSite) resetMeasurements() { s.lags, s.changeCount = [3][]time.Duration{}, 0 }
+
+func (s *testSite) run(duration time.Duration) {
+	const phaseCount = int(testRowPeriod / TickInterval)
+	for end := s.now + duration; s.now < end; s.now += TickInterval {
+		if err := s.shore.Step(s.now); err != nil {
+			s.t.Fatal(err)
+		}
+		for index := int(s.now/TickInterval) % phaseCount; index < len(s.devices); index += phaseCount {
+			s.sampleDevice(s.devices[index])
+		}
+		for _, core := range s.cores {
+			core.Tick(s.now)
+		}
+	}
+}
+
+func (s *testSite) sampleDevice(d *testDevice) {
+	for priority := range d.lanes {
+		if !d.heartbeat.Allocations[priority].Shed {
+			s.lags[priority] = append(s.lags[priority], s.now-d.lanes[priority].shoreTime)
+		}
+		s.sampleLane(d, priority)
+	}
+	for d.hasPending && d.backfillSent < d.heartbeat.BackfillCredit {
+		frame := lan.Frame{Class: lan.ClassBackfill, Segment: backfillSegment, Sequence: d.backfillSequence, Payload: make([]byte, 3000)}
+		d.core.HandleMessage(s.now, d.id, &frame)
+		d.backfillSent, d.backfillSequence = d.backfillSent+uint64(len(frame.Payload)), d.backfillSequence+1
+	}
+}
+
+func (s *testSite) sampleLane(d *testDevice, priority int) {
+	item, allocation := &d.lanes[priority], d.heartbeat.Allocations[priority]
+	if !d.heartbeat.LinkUp && item.sequence > 0 {
+		d.core.HandleMessage(s.now, d.id, &lan.Close{Segment: item.segment})
+		item.segment, item.sequence = item.segment+schema.PriorityCount, 0
+	}
+	if !d.heartbeat.LinkUp || allocation.Shed {
+		item.rowCount = 0
+		return
+	}
+	item.rowCount++
+	period := max(int(allocation.FrameInterval/testRowPeriod), 1)
+	if item.sequence > 0 && item.rowCount < period && (int(s.now/testRowPeriod)+int(d.id)*period/len(s.devices))%period != 0 {
+		return
+	}
+	item.carry += float64(item.rowCount) * float64(testHello.ChannelCounts[priority]) * s.sampleBits / 8 * d.gain * math.Pow(testLevelFactor, float64(allocation.Level))
+	payload := make([]byte, frameOverhead+int(item.carry))
+	binary.LittleEndian.PutUint16(payload, uint16(s.now/TickInterval))
+	d.core.HandleMessage(s.now, d.id, &lan.Frame{
+		Class: lan.Class(priority), Segment: item.segment, Sequence: item.sequence, Level: allocation.Level, RowCount: uint32(item.rowCount), Payload: payload,
+	})
+	item.sequence, item.rowCount, item.carry = item.sequence+1, 0, math.Mod(item.carry, 1)
+}
+
+// getLag returns a quantile of the lag of the lanes that were not shed.
+func (s *testSite) getLag(priority schema.Priority, quantile float64) time.Duration {
+	lags := s.lags[priority]
+	if len(lags) == 0 {
+		return 0
+	}
+	slices.Sort(lags)
+	return lags[int(quantile*float64(len(lags)-1))]
+}
+
+func (s *testSite) expectLag(priority schema.Priority, quantile float64, limit time.Duration) {
+	s.t.Helper()
+	if lag := s.getLag(priority, quantile); lag > limit {
+		s.t.Errorf("at %v: quantile %v of the %v lag is %v, expected at most %v", s.now, quantile, priority, lag, limit)
+	}
+}
+
+// countDegraded returns the number of widened and of shed lanes of each priority.
+func (s *testSite) countDegraded() (widened, shed [schema.PriorityCount]int) {
+	for _, d := range s.devices {
+		for priority, allocation := range d.heartbeat.Allocations {
+			if allocation.Level > testHello.TopLevels[priority] {
+				s.t.Fatalf("level %d exceeds the lane's top level", allocation.Level)
+			}
+			if widened[priority] += min(int(allocation.Level), 1); allocation.Shed {
+				shed[priority]++
+			}
+		}
+	}
+	return widened, shed
+}
+
+func (s *testSite) expectNominal() {
+	s.t.Helper()
+	if widened, shed := s.countDegraded(); widened != [3]int{} || shed != [3]int{} {
+		s.t.Errorf("at %v: %v lanes are widened and %v shed, expected none", s.now, widened, shed)
+	}
+}

@@ -1,0 +1,258 @@
+package link_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/link"
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/sim/linkemu"
+	"twinsync.example/twinsync/internal/sim/linksim"
+)
+
+// stream is a segment with what was written to it and what came back.
+type stream struct {
+	id             protocol.SegmentID
+	flow           *link.Flow
+	payloads       [][]byte
+	deliveredCount uint64
+	// rejectSequence, if not 0, is the payload that the twin cannot decode.
+	rejectSequence uint64
+	isRejected     bool
+	directives     [][]byte
+}
+
+func (s *stream) HandleRejection(*link.Flow) { s.isRejected = true }
+
+func (s *stream) HandleDirective(payload []byte) {
+	s.directives = append(s.directives, bytes.Clone(payload))
+}
+
+// fixture checks at every step that delivery is exact and in order, and that it precedes "saved".
+type fixture struct {
+	t              *testing.T
+	now            time.Duration
+	random         *rand.Rand
+	sender         *link.Sender
+	shore          *linksim.Shore
+	streams        map[protocol.SegmentID]*stream
+	open           []*stream
+	forgottenCount int
+}
+
+func newFixture(t *testing.T, conditions linkemu.Conditions, seed uint64) *fixture {
+	f := &fixture{t: t, random: rand.New(rand.NewPCG(seed, 0)), streams: map[protocol.SegmentID]*stream{}}
+	f.sender = link.NewSender(link.SenderOptions{RateKbps: int(conditions.RateKbps), LagLimits: schema.DefaultLagLimits()})
+	f.sender.SetDeviceCount(1)
+	f.shore = linksim.NewShore(conditions, seed, f.deliver)
+	f.shore.AddGateway(f)
+	return f
+}
+
+func (f *fixture) SetReplicaConnected(index int, isConnected bool) {
+	f.sender.SetPathConnected(index, isConnected)
+}
+
+func (f *fixture) HandleDatagram(now time.Duration, index int, datagram []byte) error {
+	err := f.sender.HandleAck(now, index, datagram)
+	if errors.Is(err, link.ErrForgotten) {
+		f.forgottenCount++
+		return nil
+	}
+	return err
+}
+
+func (f *fixture) deliver(message protocol.Message) {
+	s := f.streams[message.Segment]
+	if s.rejectSequence > 0 && message.Sequence >= s.rejectSequence {
+		f.shore.Demux.Reject(message)
+		return
+	}
+	if message.Sequence != s.deliveredCount || !bytes.Equal(message.Payload, s.payloads[message.Sequence]) {
+		f.t.Fatalf("%v: payload %d is wrong or out of order; expected %d", s.id, message.Sequence, s.deliveredCount)
+	}
+	s.deliveredCount++
+}
+
+func (f *fixture) openStream(class link.Class) *stream {
+	s := &stream{id: protocol.SegmentID{Device: fmt.Sprint("device", len(f.streams)), Incarnation: f.random.Uint64()}}
+	flow, err := f.sender.OpenFlow(f.now, class, s.id, 0, s)
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	s.flow, f.streams[s.id], f.open = flow, s, append(f.open, s)
+	return s
+}
+
+func (f *fixture) write(s *stream, size int) {
+	payload := make([]byte, size)
+	for index := range payload {
+		payload[index] = byte(f.random.Uint32())
+	}
+	s.payloads = append(s.payloads, payload)
+	if err := s.flow.Write(f.now, payload); err != nil {
+		f.t.Fatal(err)
+	}
+}
+
+func (f *fixture) run(duration time.Duration) {
+	for end := f.now + duration; f.now < end; f.now += link.PollInterval {
+		if err := f.shore.Step(f.now); err != nil {
+			f.t.Fatal(err)
+		}
+		f.sender.Poll(f.now, func(path int, packet []byte) {
+			if len(packet) > link.MaxPacketSize {
+				f.t.Fatalf("packet has %d bytes", len(packet))
+			}
+			f.shore.Send(f.now, 0, path, packet)
+		})
+		for _, s := range f.open {
+			if saved := s.flow.GetFirstUnsaved(); saved > s.deliveredCount {
+				f.t.Fatalf("%v: %d payloads are reported saved, but %d were delivered", s.id, saved, s.deliveredCount)
+			}
+		}
+		if lowerMs, _ := f.sender.GetClusterTime(f.now); lowerMs > linksim.StartTimeMs+f.now.Milliseconds() {
+			f.t.Fatalf("the lower bound %d of cluster time is in the future at %v", lowerMs, f.now)
+		}
+	}
+}
+
+func (f *fixture) expectSaved() {
+	f.t.Helper()
+	for _, s := range f.open {
+		if mustReject := s.rejectSequence > 0 && s.rejectSequence < uint64(len(s.payloads)); mustReject != s.isRejected {
+			f.t.Errorf("%v: rejected is %v, expected %v", s.id, s.isRejected, mustReject)
+		} else if !mustReject && s.flow.GetFirstUnsaved() != uint64(len(s.payloads)) {
+			f.t.Errorf("%v: %d of %d payloads are saved", s.id, s.flow.GetFirstUnsaved(), len(s.payloads))
+		}
+	}
+}
+
+// applyRandomAction writes, opens or closes a flow, replays a command or restores the Demux.
+func (f *fixture) applyRandomAction() {
+	index := f.random.IntN(len(f.open))
+	switch draw := f.random.IntN(200); {
+	case draw < 6:
+		f.open[index].flow.Close()
+		f.open = slices.Delete(f.open, index, index+1)
+		f.openStream(link.Class(f.random.IntN(int(link.ClassCount)))).rejectSequence = uint64(max(f.random.IntN(100)-80, 0))
+	case draw < 8:
+		f.write(f.open[index], f.random.IntN(20_000))
+	case draw < 14 && len(f.shore.Log) > 0:
+		command := f.shore.Log[f.random.IntN(len(f.shore.Log))]
+		if messages, err := f.shore.Demux.Apply(nil, linksim.StartTimeMs+f.now.Milliseconds(), command); len(messages) > 0 || err != nil {
+			f.t.Fatalf("a replayed command gave %d messages and error %v", len(messages), err)
+		}
+	case draw == 14:
+		state := f.shore.Demux.AppendState(nil)
+		f.shore.Demux = link.NewDemux()
+		if err := f.shore.Demux.Restore(state); err != nil || !bytes.Equal(f.shore.Demux.AppendState(nil), state) {
+			f.t.Fatalf("the restored state differs; error %v", err)
+		}
+	default:
+		f.write(f.open[index], f.random.IntN(60))
+	}
+}
+
+func TestP3PayloadsAreSavedInOrderThroughRandomFaults(t *testing.T) {
+	for seed := range uint64(30) {
+		conditions := linkemu.Conditions{
+			RateKbps: 2000, DelayMs: 300, JitterMs: 20, LossPercent: []float64{1, 5, 20}[seed%3], LossBurst: float64(1 + seed%4),
+			DuplicatePercent: 5, ReorderPercent: 5,
+		}
+		f := newFixture(t, conditions, seed)
+		for index := range 30 {
+			f.openStream(link.Class(index) % link.ClassCount)
+		}
+		for range 8 {
+			faulty, replica := conditions, f.random.IntN(linksim.ReplicaCount)
+			faulty.UplinkDown, faulty.DownlinkDown = f.random.IntN(5) == 0, f.random.IntN(5) == 0
+			f.shore.SetConditions(f.now, faulty)
+			f.sender.SetPolicy(link.Policy{CopyCount: f.random.IntN(link.MaxCopyCount + 1)})
+			for step := range 400 {
+				if step == 100 {
+					f.shore.Kill(f.now, replica)
+				}
+				f.applyRandomAction()
+				f.applyRandomAction()
+				f.run(link.PollInterval)
+			}
+			f.shore.Restart(replica)
+		}
+		f.shore.SetConditions(f.now, conditions)
+		f.run(30 * time.Second)
+		f.expectSaved()
+	}
+}
+
+func TestLargestPayloadAndLargeDirectiveArrive(t *testing.T) {
+	f := newFixture(t, linkemu.Conditions{RateKbps: 4000, DelayMs: 300, LossPercent: 5}, 1)
+	s := f.openStream(link.Control)
+	f.write(s, protocol.MaxPayloadSize)
+	if err := s.flow.Write(f.now, make([]byte, protocol.MaxPayloadSize+1)); err == nil {
+		t.Error("Write accepted a payload above the limit")
+	}
+	f.run(10 * time.Second)
+	f.expectSaved()
+	expected := [][]byte{bytes.Repeat([]byte{1, 2, 3}, 10_000), {4}}
+	f.shore.Demux.Send(protocol.Reply{Device: s.id.Device, Incarnation: s.id.Incarnation + 1, Payload: []byte{9}})
+	for _, payload := range expected {
+		f.shore.Demux.Send(protocol.Reply{Device: s.id.Device, Incarnation: s.id.Incarnation, Payload: payload})
+	}
+	f.run(10 * time.Second)
+	if !slices.EqualFunc(s.directives, expected, bytes.Equal) {
+		t.Errorf("%d directives arrived, expected the 2 for this incarnation", len(s.directives))
+	}
+}
+
+func TestForgottenSenderStartsAgain(t *testing.T) {
+	f := newFixture(t, linkemu.DefaultConditions(), 1)
+	old := f.openStream(link.High)
+	f.write(old, 10)
+	f.run(3 * time.Second)
+	f.shore.Demux = link.NewDemux()
+	f.write(old, 10)
+	f.run(3 * time.Second)
+	if f.forgottenCount != 1 || old.flow.GetFirstUnsaved() != 1 {
+		t.Fatalf("the Sender restarted %d times and saved %d payloads; expected 1 and 1", f.forgottenCount, old.flow.GetFirstUnsaved())
+	}
+	f.open = nil
+	f.write(f.openStream(link.High), 10)
+	f.run(3 * time.Second)
+	f.expectSaved()
+}
+
+func TestClosedFlowsLeaveNoState(t *testing.T) {
+	f := newFixture(t, linkemu.DefaultConditions(), 1)
+	for range 2000 {
+		s := f.openStream(link.Backfill)
+		f.write(s, 100)
+		f.run(2 * link.PollInterval)
+		s.flow.Close()
+		f.open = nil
+	}
+	f.run(5 * time.Second)
+	if size := len(f.shore.Demux.AppendState(nil)); size > 100 {
+		t.Errorf("the state has %d bytes after every flow was closed", size)
+	}
+}
+
+func TestVersionMismatchIsNamedAtBothEnds(t *testing.T) {
+	var receiver link.Receiver
+	demux := link.NewDemux()
+	_, shoreError := receiver.HandleDatagram(time.Second, []byte{link.Version + 1, 0, 0}, demux)
+	ack := receiver.Poll(time.Second, demux, link.ReplicaState{})
+	ack[0]++
+	siteError := newFixture(t, linkemu.DefaultConditions(), 1).sender.HandleAck(0, 0, ack)
+	for _, err := range []error{shoreError, siteError} {
+		if !bytes.Contains(fmt.Append(nil, err), []byte("link protocol version 2 is not supported")) {
+			t.Errorf("error %v does not name the version", err)
+		}
+	}
+}
