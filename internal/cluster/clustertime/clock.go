@@ -7,6 +7,8 @@
 package clustertime
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 )
@@ -14,14 +16,18 @@ import (
 const (
 	// slewDivisor limits the correction to 400 ppm, which leaves 100 ppm for the oscillator.
 	slewDivisor = 2500
+	// driftDivisor bounds the drift between two monotonic clocks to 1000 ppm.
+	driftDivisor = 1000
 	// stepThresholdMs is the largest error that is slewed. It exceeds the skew between correct
 	// clocks, because a wrong third clock makes either correct one the median.
 	stepThresholdMs = 2000
-	// stepDelay exceeds sampleLifetime, so that faults on two nodes in turn never form a majority.
-	stepDelay      = 5 * time.Second
+	// errorWindow is how long an error must last to be stepped or stored. It exceeds
+	// sampleLifetime, so that faults on two nodes in turn never form a majority.
+	errorWindow    = 3 * time.Second
 	sampleLifetime = time.Second
-	// startDelay lets a synchronized peer be heard before the wall clocks decide.
-	startDelay = 250 * time.Millisecond
+	// Without a synchronized peer, the median decides once it has stayed within startToleranceMs for startDelay.
+	startDelay       = 250 * time.Millisecond
+	startToleranceMs = 5
 	// Two wall clocks decide after pairStartDelay without a third, if they agree within pairToleranceMs.
 	pairStartDelay  = 10 * time.Second
 	pairToleranceMs = 500
@@ -37,15 +43,19 @@ type State struct {
 
 // Reading is the time information in a message.
 type Reading struct {
-	WallMs int64
+	// Monotonic is the sender's monotonic time.
+	Monotonic time.Duration
+	WallMs    int64
 	// Time is cluster time since the Unix epoch, or 0 if the sender is not synchronized.
 	Time time.Duration
 }
 
-// sample is a wall clock as an offset from the local monotonic clock.
+// sample is a peer's latest reading.
 type sample struct {
-	offsetMs   int64
-	receivedAt time.Duration
+	Reading
+	// sentAt is when the peer took the reading, on the local monotonic clock. It rests on the
+	// fastest message so far, so a delayed message does not make a wall clock look slow.
+	sentAt time.Duration
 }
 
 // Clock is not safe for concurrent use. Each now is the process's monotonic time.
@@ -58,16 +68,17 @@ type Clock struct {
 	samples      map[string]sample
 	sorted       []int64
 	lastTick     time.Duration
-	// sampleCount wall clocks have been known since sampleCountSince.
-	sampleCount      int
-	sampleCountSince time.Duration
-	// inRangeAt is when the error was last within stepThresholdMs, or unknown.
-	inRangeAt time.Duration
+	// Before synchronization, the median wall clock has been near stableOffsetMs since stableSince.
+	stableOffsetMs int64
+	stableSince    time.Duration
+	// The error has been between minErrorMs and maxErrorMs since windowStart.
+	minErrorMs, maxErrorMs int64
+	windowStart            time.Duration
 }
 
 // New returns a clock that is not synchronized yet.
 func New(state State, now time.Duration, wallMs int64) *Clock {
-	return &Clock{state: state, samples: map[string]sample{}, lastTick: now, wallOffsetMs: wallMs - now.Milliseconds()}
+	return &Clock{state: state, samples: map[string]sample{}, lastTick: now, stableSince: now, wallOffsetMs: wallMs - now.Milliseconds()}
 }
 
 // IsSynchronized reports whether cluster time is known.
@@ -97,7 +108,7 @@ func (c *Clock) GetState(now time.Duration) State {
 
 // GetReading returns what to put in a message.
 func (c *Clock) GetReading(now time.Duration) Reading {
-	reading := Reading{WallMs: now.Milliseconds() + c.wallOffsetMs}
+	reading := Reading{Monotonic: now, WallMs: now.Milliseconds() + c.wallOffsetMs}
 	if c.synchronized {
 		reading.Time = now + c.offset
 	}
@@ -106,11 +117,18 @@ func (c *Clock) GetReading(now time.Duration) Reading {
 
 // Observe takes the reading in a message from peer.
 func (c *Clock) Observe(now time.Duration, peer string, reading Reading) {
-	c.samples[peer] = sample{offsetMs: reading.WallMs - now.Milliseconds(), receivedAt: now}
+	if previous, found := c.samples[peer]; !found {
+		c.samples[peer] = sample{reading, now}
+	} else if elapsed := reading.Monotonic - previous.Monotonic; elapsed >= 0 {
+		c.samples[peer] = sample{reading, min(now, previous.sentAt+elapsed+elapsed/driftDivisor)}
+	}
 	if reading.Time > 0 {
 		c.synchronize(now, reading.Time)
 	}
 }
+
+// Forget discards the readings of a peer that has restarted.
+func (c *Clock) Forget(peer string) { delete(c.samples, peer) }
 
 // Advance moves cluster time up to timeMs, which is known to have passed.
 func (c *Clock) Advance(now time.Duration, timeMs int64) {
@@ -122,7 +140,8 @@ func (c *Clock) Advance(now time.Duration, timeMs int64) {
 
 func (c *Clock) synchronize(now, clusterTime time.Duration) {
 	if !c.synchronized {
-		c.synchronized, c.inRangeAt = true, now
+		c.synchronized = true
+		c.startWindow(now)
 		c.offset = time.Duration(c.state.FloorMs)*time.Millisecond - now
 	}
 	c.offset, c.confirmedAt = max(c.offset, clusterTime-now), now
@@ -132,56 +151,62 @@ func (c *Clock) synchronize(now, clusterTime time.Duration) {
 func (c *Clock) Tick(now time.Duration, wallMs int64) {
 	elapsed := now - c.lastTick
 	c.lastTick, c.wallOffsetMs = now, wallMs-now.Milliseconds()
-	lowerMs, upperMs := c.getMedianRange(now)
 	if c.synchronized {
-		c.steer(now, elapsed, lowerMs, upperMs)
-		return
+		c.steer(now, elapsed)
+	} else {
+		c.start(now)
 	}
-	waited := now - c.sampleCountSince
-	if c.sampleCount >= 3 && waited >= startDelay ||
-		c.sampleCount == 2 && waited >= pairStartDelay && upperMs-lowerMs <= pairToleranceMs {
+}
+
+// getMedianRange returns the two middle wall clocks among the count that were read lately and not
+// before since. They are the same clock if count is odd.
+func (c *Clock) getMedianRange(now, since time.Duration) (lowerMs, upperMs int64, count int) {
+	c.sorted = append(c.sorted[:0], c.wallOffsetMs)
+	for _, sample := range c.samples {
+		if sample.sentAt >= max(since, now-sampleLifetime) {
+			c.sorted = append(c.sorted, sample.WallMs-sample.sentAt.Milliseconds())
+		}
+	}
+	slices.Sort(c.sorted)
+	count = len(c.sorted)
+	return now.Milliseconds() + c.sorted[(count-1)/2], now.Milliseconds() + c.sorted[count/2], count
+}
+
+func (c *Clock) start(now time.Duration) {
+	_, upperMs, count := c.getMedianRange(now, 0)
+	if changeMs := upperMs - now.Milliseconds() - c.stableOffsetMs; count < 2 || max(changeMs, -changeMs) > startToleranceMs {
+		c.stableOffsetMs, c.stableSince = c.stableOffsetMs+changeMs, now
+	}
+	waited := now - c.stableSince
+	lowerMs, upperMs, count := c.getMedianRange(now, c.stableSince+startDelay/2)
+	if count >= 3 && waited >= startDelay || count == 2 && waited >= pairStartDelay && upperMs-lowerMs <= pairToleranceMs {
 		c.synchronize(now, time.Duration(upperMs+c.state.LeadMs)*time.Millisecond)
 	}
 }
 
-// getMedianRange returns the two middle wall clocks, which are the same one if the count is odd.
-func (c *Clock) getMedianRange(now time.Duration) (lowerMs, upperMs int64) {
-	c.sorted = append(c.sorted[:0], c.wallOffsetMs)
-	for _, sample := range c.samples {
-		if now-sample.receivedAt <= sampleLifetime {
-			c.sorted = append(c.sorted, sample.offsetMs)
-		}
-	}
-	slices.Sort(c.sorted)
-	count := len(c.sorted)
-	if count != c.sampleCount {
-		c.sampleCount, c.sampleCountSince = count, now
-	}
-	return now.Milliseconds() + c.sorted[(count-1)/2], now.Milliseconds() + c.sorted[count/2]
-}
-
 // steer corrects only an error that both middle clocks agree on: with two nodes up, one is correct.
-func (c *Clock) steer(now, elapsed time.Duration, lowerMs, upperMs int64) {
-	if c.sampleCount < 2 {
-		c.inRangeAt = now
-		return
-	}
+func (c *Clock) steer(now, elapsed time.Duration) {
+	lowerMs, upperMs, count := c.getMedianRange(now, 0)
 	timeMs := c.GetTimeMs(now)
 	errorMs := min(max(timeMs, lowerMs), upperMs) - timeMs
-	if max(errorMs, -errorMs) <= stepThresholdMs {
-		c.inRangeAt = now
-	} else if now-c.inRangeAt < stepDelay {
+	if count < 2 || elapsed > sampleLifetime {
+		c.startWindow(now)
 		return
 	}
-	switch {
-	case errorMs > stepThresholdMs:
-		c.Advance(now, timeMs+errorMs)
-	case errorMs > 0:
-		c.offset += elapsed / slewDivisor
-	case errorMs < 0:
-		c.offset -= elapsed / slewDivisor
+	c.offset += time.Duration(cmp.Compare(errorMs, 0)) * elapsed / slewDivisor
+	c.minErrorMs, c.maxErrorMs = min(c.minErrorMs, errorMs), max(c.maxErrorMs, errorMs)
+	if now-c.windowStart < errorWindow {
+		return
 	}
-	if c.sampleCount >= 3 {
-		c.state.LeadMs = max(0, -errorMs)
+	if c.minErrorMs > stepThresholdMs {
+		c.Advance(now, timeMs+c.minErrorMs)
 	}
+	if count >= 3 {
+		c.state.LeadMs = max(0, -c.maxErrorMs)
+	}
+	c.startWindow(now)
+}
+
+func (c *Clock) startWindow(now time.Duration) {
+	c.minErrorMs, c.maxErrorMs, c.windowStart = math.MaxInt64, math.MinInt64, now
 }

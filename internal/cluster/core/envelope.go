@@ -48,7 +48,8 @@ type item struct {
 
 func (h header) appendTo(dst []byte) []byte {
 	dst = wire.AppendUint64(wire.AppendUint64(wire.AppendUint64(append(dst, envelopeVersion), h.bootID), h.challenge), h.echo)
-	return binary.AppendVarint(binary.AppendVarint(binary.AppendUvarint(dst, h.generation), h.reading.WallMs), int64(h.reading.Time))
+	dst = binary.AppendVarint(binary.AppendUvarint(dst, h.generation), int64(h.reading.Monotonic))
+	return binary.AppendVarint(binary.AppendVarint(dst, h.reading.WallMs), int64(h.reading.Time))
 }
 
 func (i item) appendTo(dst []byte) []byte {
@@ -63,7 +64,7 @@ func parseEnvelope(data []byte) (header, []item, error) {
 	reader.ExpectVersion("peer protocol", envelopeVersion)
 	h := header{
 		bootID: reader.ReadUint64(), challenge: reader.ReadUint64(), echo: reader.ReadUint64(), generation: reader.ReadUvarint(),
-		reading: clustertime.Reading{WallMs: reader.ReadVarint(), Time: time.Duration(reader.ReadVarint())},
+		reading: clustertime.Reading{Monotonic: time.Duration(reader.ReadVarint()), WallMs: reader.ReadVarint(), Time: time.Duration(reader.ReadVarint())},
 	}
 	var items []item
 	for reader.Len() > 0 {

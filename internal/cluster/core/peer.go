@@ -124,7 +124,8 @@ func (n *Node) receiveTopology(payload []byte) error {
 func (n *Node) acceptHeader(p *peer, h header) bool {
 	restarted := h.bootID != p.bootID
 	if restarted {
-		p.bootID, p.challenge = h.bootID, n.random.Uint64()
+		p.bootID, p.challenge, p.nextTopology = h.bootID, n.random.Uint64(), 0
+		n.clock.Forget(p.name)
 		n.losePeer(p)
 	}
 	p.generation = h.generation

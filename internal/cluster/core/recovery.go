@@ -23,7 +23,8 @@ type recovery struct {
 
 func (r *replica) receiveReport(p *peer, answer report) {
 	r.compareLineage(answer)
-	if r.recovery == nil || answer.has(flagUnsettled) {
+	// A newer topology may list voters that this node would otherwise take for removed.
+	if r.recovery == nil || answer.has(flagUnsettled) || p.generation > r.node.topology.Generation {
 		return
 	}
 	if r.hasData() && answer.lineage != r.log.Lineage {
@@ -113,6 +114,8 @@ func (r *replica) mayStep(m *raftpb.Message) bool {
 		return r.mayVote(m)
 	case raftpb.MsgTimeoutNow:
 		return r.mayCampaign()
+	case raftpb.MsgReadIndex:
+		return r.isLeader() // a follower would forward it under its origin's member ID
 	case raftpb.MsgHeartbeat:
 		return r.checkHeartbeat(m)
 	default:

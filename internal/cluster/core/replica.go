@@ -90,7 +90,7 @@ func (r *replica) startRaft() {
 	if err != nil {
 		r.node.Fail(err)
 	}
-	r.raft, r.term = node, r.log.CurrentTerm
+	r.raft, r.term, r.stepped = node, r.log.CurrentTerm, true
 	r.changeRole(raft.StateFollower, raft.None)
 }
 

@@ -75,8 +75,7 @@ func Open(options Options) (*Disk, error) {
 		L0StopWritesThreshold: 1000,
 	}
 	d.pebbleOptions.EnsureDefaults()
-	// Pebble syncs the parents of the directory that it creates, which covers snapshotDirectory.
-	if err := d.fs.MkdirAll(d.snapshotDirectory, 0o700); err != nil {
+	if err := d.createDirectories(); err != nil {
 		return nil, err
 	}
 	var err error
@@ -88,6 +87,29 @@ func Open(options Options) (*Disk, error) {
 		return nil, errors.Join(fmt.Errorf("read %s: %w", options.Directory, err), d.db.Close())
 	}
 	return d, nil
+}
+
+// createDirectories syncs every ancestor, or a power loss could drop the whole data directory.
+func (d *Disk) createDirectories() error {
+	if err := d.fs.MkdirAll(d.snapshotDirectory, 0o700); err != nil {
+		return err
+	}
+	for path := d.snapshotDirectory; path != d.fs.PathDir(path); {
+		path = d.fs.PathDir(path)
+		// An ancestor that cannot be read or written is not one that was just created.
+		if err := d.syncDirectory(path); err != nil && path == d.fs.PathDir(d.snapshotDirectory) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *Disk) syncDirectory(path string) error {
+	directory, err := d.fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
 }
 
 func (d *Disk) load() error {

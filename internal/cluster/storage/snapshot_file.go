@@ -53,11 +53,7 @@ func (d *Disk) finishFile(file vfs.File) error {
 	if err := errors.Join(file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	directory, err := d.fs.OpenDir(d.snapshotDirectory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return d.syncDirectory(d.snapshotDirectory)
 }
 
 // RemoveFile deletes a snapshot file. A fileID of 0 names no file.
