@@ -69,3 +69,26 @@ func (c *Checker) verifyAnnouncements() {
 	}
 	clear(c.log.uses)
 }
+
+// OscillationWindowMs is the time after a narrowing within which a widening is an oscillation.
+const OscillationWindowMs = 5000
+
+func (l *announcementLog) countChanges() (changeCount, oscillationCount int) {
+	for _, entries := range l.entries {
+		level, narrowedMs := uint8(0), int64(never)
+		for _, entry := range entries {
+			if entry.Level == level {
+				continue
+			}
+			changeCount++
+			if entry.Level > level && entry.EffectiveMs < narrowedMs+OscillationWindowMs {
+				oscillationCount++
+			}
+			if narrowedMs = never; entry.Level < level {
+				narrowedMs = entry.EffectiveMs
+			}
+			level = entry.Level
+		}
+	}
+	return changeCount, oscillationCount
+}

@@ -44,6 +44,7 @@ type Checker struct {
 	violations Violations
 	examples   []string
 	clients    []*Client
+	conditions []*Condition
 	lag        *lagRecorder
 	log        announcementLog
 	history    HistoryCounts

@@ -23,6 +23,9 @@ type Client struct {
 	held         []heldValue
 	// levels holds the bound level that this client was last told, by laneID.
 	levels []uint8
+	// leases holds the tighter bounds that this client was told, and leaseCounts their number by device.
+	leases      map[Stream]float64
+	leaseCounts []int
 	// oldestAsOfMs holds, per device, the oldest of its lanes' newest as-of times at the last lag sample.
 	oldestAsOfMs []atomic.Int64
 	sampleIndex  int
@@ -46,6 +49,8 @@ func (c *Checker) addClient(name string, isSubscriber bool) *Client {
 		checker: c, name: name, isSubscriber: isSubscriber,
 		held:         slices.Repeat([]heldValue{{asOfMs: never}}, c.streamCount),
 		levels:       make([]uint8, len(c.lanes)),
+		leases:       map[Stream]float64{},
+		leaseCounts:  make([]int, len(c.devices)),
 		oldestAsOfMs: make([]atomic.Int64, len(c.devices)),
 	}
 	for index := range client.oldestAsOfMs {
@@ -62,14 +67,28 @@ func (c *Client) ObserveAnnouncement(device int, priority schema.Priority, level
 	c.levels[getLaneID(device, priority)] = level
 }
 
+// ObserveLease records that the client's subscription announced a lease's bound for stream, or
+// the lease's end if bound is 0.
+func (c *Client) ObserveLease(stream Stream, bound float64) {
+	c.leaseCounts[stream.Device] -= len(c.leases)
+	if c.leases[stream] = bound; bound == 0 {
+		delete(c.leases, stream)
+	}
+	c.leaseCounts[stream.Device] += len(c.leases)
+}
+
 // ObserveUpdate checks a value that arrived in a subscription (P1, P4 and P5). Its bound must have
 // been announced earlier in that subscription. Call SampleLag before each batch of updates.
 func (c *Client) ObserveUpdate(stream Stream, sample Sample) {
-	if !c.observe(stream, &sample) {
+	if !c.observe(stream, &sample) && c.leaseCounts[stream.Device] == 0 {
 		return
 	}
 	channel := c.checker.getChannel(stream)
-	if announced := channel.BoundAt(c.levels[getLaneID(stream.Device, channel.Priority)]); sample.Bound > announced {
+	announced := channel.BoundAt(c.levels[getLaneID(stream.Device, channel.Priority)])
+	if bound, isLeased := c.leases[stream]; isLeased {
+		announced = min(announced, bound)
+	}
+	if sample.Bound > announced {
 		c.checker.reportViolation(&c.checker.violations.UnannouncedWidenings, "P5: %s received %s with bound %v as of %d, but the announced bound was %v",
 			c.name, c.checker.formatStream(stream), sample.Bound, sample.AsOfMs, announced)
 	}

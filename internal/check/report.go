@@ -22,6 +22,11 @@ type Violations struct {
 	AsOfRegressions      int64 `json:"as_of_regressions"`
 	UnannouncedWidenings int64 `json:"unannounced_widenings"`
 	MaxBoundViolations   int64 `json:"max_bound_violations"`
+	// ConditionViolations counts wrong verdicts and missed or repeated events, GuardViolations
+	// undetermined verdicts at a guard threshold, and AggregateViolations wrong statistics.
+	ConditionViolations int64 `json:"condition_violations"`
+	GuardViolations     int64 `json:"guard_violations"`
+	AggregateViolations int64 `json:"aggregate_violations"`
 }
 
 // PriorityReport describes the lag of one priority's streams. Each fraction is a share of
@@ -60,6 +65,10 @@ type Report struct {
 	Priorities Priorities `json:"priorities"`
 	// WorstDevice is the device with the highest 99th percentile of high lag.
 	WorstDevice DeviceReport `json:"worst_device"`
+	// LevelChanges counts the announced changes of a lane's bound level. Oscillations counts the
+	// widenings among them that came within OscillationWindowMs of that lane's narrowing.
+	LevelChanges int `json:"level_changes"`
+	Oscillations int `json:"oscillations"`
 	// Examples describes the first violations of each kind.
 	Examples []string    `json:"violation_examples,omitempty"`
 	Timeline []LagSample `json:"-"`
@@ -76,10 +85,14 @@ func (r *Report) Err() error {
 // Report returns the findings so far. No client may be in use during the call.
 func (c *Checker) Report() Report {
 	c.verifyAnnouncements()
+	for _, condition := range c.conditions {
+		condition.verifyEvents()
+	}
 	report := Report{
 		Violations: c.violations, HistoryCounts: c.history, Examples: c.examples, Timeline: c.lag.timeline,
 		Priorities: Priorities{c.lag.summarize(schema.High), c.lag.summarize(schema.Normal), c.lag.summarize(schema.Low)},
 	}
+	report.LevelChanges, report.Oscillations = c.log.countChanges()
 	for _, client := range c.clients {
 		report.ValuesChecked += client.valueCount
 	}

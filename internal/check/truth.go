@@ -1,6 +1,7 @@
 package check
 
 import (
+	"iter"
 	"math"
 	"slices"
 	"sort"
@@ -139,6 +140,32 @@ func (t *Truth) MarkSaved(priority schema.Priority, fromMs, toMs int64) {
 // or be there at a widened bound: a fault destroyed the device's copy, or interrupted the write.
 // A reading that is also marked saved is still required.
 func (t *Truth) MarkOptional(fromMs, toMs int64) { t.optional.add(fromMs, toMs) }
+
+// listReadings yields a channel's readings from fromMs to toMs, inclusive.
+func (t *Truth) listReadings(channel int, fromMs, toMs int64) iter.Seq[reading] {
+	return func(yield func(reading) bool) {
+		window := t.window.Load()
+		visit := func(written reading) bool {
+			return written.quality == schema.Absent || written.timeMs < fromMs || written.timeMs > toMs || yield(written)
+		}
+		more := visit(window.released[channel])
+		for index := window.findIndex(fromMs); more && index < len(window.rows) && window.rows[index].timeMs <= toMs; index++ {
+			more = visit(window.rows[index].getReading(channel))
+		}
+	}
+}
+
+// CountReadings returns the number of samples in the rows that have not been released.
+func (t *Truth) CountReadings() (count int64) {
+	for _, row := range t.window.Load().rows {
+		for _, quality := range row.qualities {
+			if quality != schema.Absent {
+				count++
+			}
+		}
+	}
+	return count
+}
 
 // release drops the rows before beforeMs, except for each channel's newest reading among them.
 func (t *Truth) release(beforeMs int64) {

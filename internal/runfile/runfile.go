@@ -33,6 +33,8 @@ type Process struct {
 	PID           int      `json:"pid"`
 	Command       []string `json:"command"`
 	DataDirectory string   `json:"data_dir"`
+	// Running is false once the process with PID has exited.
+	Running bool `json:"running"`
 }
 
 // Write replaces run.json in dataDirectory.
