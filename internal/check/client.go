@@ -67,6 +67,13 @@ func (c *Client) ObserveAnnouncement(device int, priority schema.Priority, level
 	c.levels[getLaneID(device, priority)] = level
 }
 
+// ResetAnnouncements forgets what was announced. A snapshot restates what still holds.
+func (c *Client) ResetAnnouncements() {
+	clear(c.levels)
+	clear(c.leases)
+	clear(c.leaseCounts)
+}
+
 // ObserveLease records that the client's subscription announced a lease's bound for stream, or
 // the lease's end if bound is 0.
 func (c *Client) ObserveLease(stream Stream, bound float64) {

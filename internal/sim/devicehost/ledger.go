@@ -1,0 +1,77 @@
+package devicehost
+
+import (
+	"encoding/binary"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+)
+
+// Session is what one run of a host process did for one device.
+type Session struct {
+	DeviceIndex int64
+	// The device took the first WrittenCount rows of its source from workload time FirstMs on, and
+	// reported the first SavedCount of them saved. Unless IsFinished, it may have taken one more.
+	FirstMs, WrittenCount, SavedCount int64
+	// IsAccepted means that the twin has accepted the device, IsStarted that FirstMs is set, and
+	// IsFinished that the source has ended. IsDrained means, in addition, that the device holds
+	// nothing unsaved from this session or an earlier one.
+	IsAccepted, IsStarted, IsFinished, IsDrained bool
+}
+
+// ledger is the file of one host process. It is overwritten in place after each round of rows.
+// It needs no sync, because it has to survive only the end of the process.
+type ledger struct {
+	file   *os.File
+	buffer []byte
+}
+
+func getLedgerDirectory(runDirectory string) string { return filepath.Join(runDirectory, "ledgers") }
+
+func createLedger(runDirectory string) (*ledger, error) {
+	directory := getLedgerDirectory(runDirectory)
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	// The names sort by start time, which is the order of ReadSessions.
+	file, err := os.CreateTemp(directory, fmt.Sprintf("%020d-*", time.Now().UnixNano()))
+	return &ledger{file: file}, err
+}
+
+func (l *ledger) write(sessions []Session) (err error) {
+	if l.buffer, err = binary.Append(l.buffer[:0], binary.LittleEndian, sessions); err == nil {
+		_, err = l.file.WriteAt(l.buffer, 0)
+	}
+	return err
+}
+
+// ReadSessions returns, for each of deviceCount devices, its sessions from oldest to newest.
+func ReadSessions(runDirectory string, deviceCount int) ([][]Session, error) {
+	devices := make([][]Session, deviceCount)
+	entries, err := os.ReadDir(getLedgerDirectory(runDirectory))
+	if os.IsNotExist(err) {
+		return devices, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range entries {
+		path := filepath.Join(getLedgerDirectory(runDirectory), entry.Name())
+		data, err := os.ReadFile(path)
+		if err != nil {
+			return nil, err
+		}
+		sessions := make([]Session, len(data)/binary.Size(Session{}))
+		if _, err := binary.Decode(data, binary.LittleEndian, sessions); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		for _, session := range sessions {
+			if session.DeviceIndex < 0 || session.DeviceIndex >= int64(deviceCount) {
+				return nil, fmt.Errorf("%s: device index %d is not below the device count %d", path, session.DeviceIndex, deviceCount)
+			}
+			devices[session.DeviceIndex] = append(devices[session.DeviceIndex], session)
+		}
+	}
+	return devices, nil
+}
