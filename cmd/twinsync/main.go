@@ -33,10 +33,13 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		// One line per command, in alphabetical order.
 		newApplyCommand(),
+		newBenchCommand(),
+		newDemoCommand(),
 		newEvalCommand(),
 		newGatewayCommand(),
 		newInitCommand(),
 		newLinkCommand(),
+		newSimulateDevicesCommand(),
 	)
 	return root
 }

@@ -1,0 +1,61 @@
+package main
+
+import (
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"twinsync.example/twinsync/internal/config"
+	"twinsync.example/twinsync/internal/sim/demo"
+	"twinsync.example/twinsync/internal/sim/devicehost"
+	"twinsync.example/twinsync/internal/sim/localcluster"
+	"twinsync.example/twinsync/internal/sim/workload"
+)
+
+func newDemoCommand() *cobra.Command {
+	var options localcluster.Options
+	command := &cobra.Command{
+		Use:   "demo",
+		Short: "Run a simulated wind farm, its link and its twins on this machine, until Ctrl-C",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return demo.Run(command.Context(), options, command.OutOrStdout())
+		},
+	}
+	addClusterFlags(command, &options)
+	return command
+}
+
+// addClusterFlags adds the flags that demo and bench share.
+func addClusterFlags(command *cobra.Command, options *localcluster.Options) {
+	flags := command.Flags()
+	flags.StringVar(&options.Workload.Name, "workload", "", "a simulated workload (default normal): "+strings.Join(workload.ListNames(), ", "))
+	flags.StringVar(&options.Workload.TraceDirectory, "trace", "", "replay this trace directory and its scenario.json")
+	flags.IntVar(&options.Workload.DeviceCount, "devices", 0, "the number of devices (default 600, or the trace's own)")
+	flags.IntVar(&options.DevicesPerProcess, "devices-per-process", localcluster.DefaultDevicesPerProcess, "the most devices that share a process")
+	flags.Float64Var(&options.LinkKbps, "link-kbps", 0, "the link's initial rate (default: the scenario's)")
+	flags.DurationVar(&options.Workload.Duration, "duration", 0, "stop after this time, such as 15s")
+	flags.StringVar(&options.DataDirectory, "data-dir", "", "keep data, logs and run.json here (default: a temporary directory)")
+	flags.Uint64Var(&options.Workload.Seed, "seed", 0, "the seed of the simulated readings and of the link's losses")
+	flags.Float64Var(&options.Workload.BoundScale, "bound-scale", 1, "multiply every bound and max_bound")
+	command.MarkFlagsMutuallyExclusive("workload", "trace")
+}
+
+func newSimulateDevicesCommand() *cobra.Command {
+	var configPath string
+	command := &cobra.Command{
+		Use:    devicehost.CommandName + " --config FILE",
+		Short:  "Run some of a demo's simulated devices",
+		Hidden: true,
+		Args:   cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			var settings devicehost.Config
+			if err := config.Load(configPath, &settings); err != nil {
+				return err
+			}
+			return devicehost.Run(command.Context(), settings)
+		},
+	}
+	command.Flags().StringVar(&configPath, "config", "", "the configuration file that demo or bench wrote")
+	return command
+}

@@ -1,0 +1,203 @@
+// Package bench runs a local cluster under reader load, plays its scenario, checks every value
+// that a client receives and all of history, and reports lag, link use and resources.
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"twinsync.example/twinsync/internal/check"
+	"twinsync.example/twinsync/internal/sim/linkemu"
+	"twinsync.example/twinsync/internal/sim/localcluster"
+)
+
+// rejoinTimeout is how long after the run a replica may take to serve again.
+const rejoinTimeout = time.Minute
+
+// Options describe a run.
+type Options struct {
+	localcluster.Options
+	// Protection adds conditions, guards, a lease and aggregates to the load. The guards and the
+	// lease cost link bytes.
+	Protection bool
+	// Progress receives one line per stage.
+	Progress io.Writer
+}
+
+// run is the state of one Run call.
+type run struct {
+	options    Options
+	cluster    *localcluster.Cluster
+	startMs    int64
+	duration   time.Duration
+	table      *streamTable
+	truth      *liveTruth
+	checker    *check.Checker
+	protection *protection
+
+	pointLatency, plainLatency *latencyRecorder
+	statusSamples              []statusSample
+	missedCount                atomic.Int64
+	result                     Result
+}
+
+// Run returns an error only if it could not finish. Result.Err reports broken promises.
+func Run(ctx context.Context, options Options) (result *Result, err error) {
+	fmt.Fprintln(options.Progress, "Starting the cluster.")
+	cluster, ctx, err := localcluster.Start(ctx, options.Options)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, cluster.Close()) }()
+	r := &run{
+		options: options, cluster: cluster, startMs: cluster.StartTime.UnixMilli(), duration: cluster.Workload.Scenario.DurationS.Duration(),
+		table: newStreamTable(cluster.Workload.Devices), pointLatency: newLatencyRecorder(), plainLatency: newLatencyRecorder(),
+	}
+	if r.truth, err = newLiveTruth(cluster.Workload, r.startMs); err != nil {
+		return nil, err
+	}
+	r.checker = r.truth.checker
+	for _, stage := range []func(context.Context) error{r.runUnderLoad, r.verify} {
+		if err := stage(ctx); err != nil || ctx.Err() != nil {
+			return nil, cmp.Or(context.Cause(ctx), err)
+		}
+	}
+	return &r.result, nil
+}
+
+// isFromEarlierRun reports whether a reused data directory can have held a sample before this run.
+func (r *run) isFromEarlierRun(asOfMs int64) bool {
+	return r.cluster.HasEarlierRun && asOfMs < r.startMs
+}
+
+// runUnderLoad plays the scenario and the drain. The readers stay on during both.
+func (r *run) runUnderLoad(ctx context.Context) (err error) {
+	if err := localcluster.WaitUntil(ctx, retryTimeout, func() error { return r.sampleStatus(ctx) }); err != nil {
+		return err
+	}
+	if r.options.Protection {
+		if r.protection, err = newProtection(r); err != nil {
+			return err
+		}
+	}
+	group, groupCtx := errgroup.WithContext(ctx)
+	loadCtx, stopLoad := context.WithCancel(groupCtx)
+	r.startLoad(loadCtx, group)
+	group.Go(func() error {
+		defer stopLoad()
+		if err := r.playScenario(loadCtx); err != nil {
+			return err
+		}
+		return r.recoverCluster(loadCtx)
+	})
+	return group.Wait()
+}
+
+func (r *run) startLoad(ctx context.Context, group *errgroup.Group) {
+	readers := r.cluster.Workload.Scenario.Readers
+	// Lag is measured at subscribers, so there is always one.
+	for index := range max(1, readers.Subscribers) {
+		observer := r.checker.AddSubscriber(fmt.Sprint("subscriber ", index))
+		group.Go(func() error { return r.runSubscriber(ctx, index, observer) })
+	}
+	popularity := newZipfTable(len(r.table.names), readers.ZipfS, r.options.Workload.Seed)
+	workerCount := math.Ceil(readers.PointReadsPerS / readsPerWorker)
+	for index := range int(workerCount) {
+		interval := time.Duration(workerCount / readers.PointReadsPerS * float64(time.Second))
+		group.Go(func() error { return r.runPointReader(ctx, index, interval, popularity) })
+	}
+	group.Go(func() error { return r.runPlainReader(ctx) })
+	group.Go(func() error {
+		return repeatUntilDone(ctx, truthLead/4, func() error { return r.truth.advance(time.Now()) })
+	})
+	if r.protection != nil {
+		r.protection.start(ctx, group)
+	}
+}
+
+// playScenario returns at the end of the workload, with the resource use until then recorded.
+func (r *run) playScenario(ctx context.Context) error {
+	fmt.Fprintf(r.options.Progress, "Running %d devices for %v.\n", len(r.table.devices), r.duration)
+	r.cluster.SleepUntil(ctx, 0)
+	usageBefore := r.cluster.GetUsage()
+	playCtx, cancel := context.WithDeadline(ctx, r.cluster.StartTime.Add(r.duration))
+	defer cancel()
+	group, playCtx := errgroup.WithContext(playCtx)
+	group.Go(func() error { return r.cluster.Play(playCtx) })
+	group.Go(func() error {
+		return repeatUntilDone(playCtx, monitorInterval, func() error {
+			_ = r.sampleStatus(playCtx) // No replica answers during some faults.
+			return nil
+		})
+	})
+	err := group.Wait()
+	r.result.Resources = map[string]Resources{}
+	for role, usage := range r.cluster.GetUsage() {
+		cores := (usage.CPU - usageBefore[role].CPU).Seconds() / r.duration.Seconds()
+		r.result.Resources[role] = Resources{usage.ProcessCount, cores, float64(usage.PeakMemoryBytes) / 1e6}
+	}
+	return cmp.Or(err, ctx.Err())
+}
+
+// recoverCluster ends the faults and waits for backfill and for all replicas. The link returns to
+// its initial conditions, at no less than the default rate, so that a slow link's drain is short.
+func (r *run) recoverCluster(ctx context.Context) error {
+	fmt.Fprintln(r.options.Progress, "Draining backfill.")
+	conditions := r.cluster.Workload.Scenario.Link
+	conditions.RateKbps = max(conditions.RateKbps, linkemu.DefaultConditions().RateKbps)
+	if err := r.cluster.Heal(ctx, conditions); err != nil {
+		return err
+	}
+	drainErr := r.drain(ctx)
+	r.result.DrainS = (time.Since(r.cluster.StartTime) - r.duration).Seconds()
+	for _, err := range []error{drainErr, localcluster.WaitUntil(ctx, rejoinTimeout, func() error { return r.cluster.CheckReplicas(ctx) })} {
+		if err != nil {
+			r.result.Failures = append(r.result.Failures, err.Error())
+		}
+	}
+	// Subscribers and watchers receive the last saved values.
+	r.cluster.SleepUntil(ctx, time.Since(r.cluster.StartTime)+readTimeout)
+	return ctx.Err()
+}
+
+// verify compares history and the announcement log, and completes the result.
+func (r *run) verify(ctx context.Context) error {
+	fmt.Fprintln(r.options.Progress, "Comparing history.")
+	link, err := r.cluster.Link.GetStatus(ctx, linkemu.NoIntervals)
+	if err == nil {
+		link, err = r.cluster.Link.GetStatus(ctx, int(r.cluster.StartTime.Sub(link.StartTime)/linkemu.IntervalLength))
+	}
+	if err = errors.Join(err, r.sampleStatus(ctx), r.readAnnouncements(ctx)); err != nil {
+		return err
+	}
+	result, scenario := &r.result, &r.cluster.Workload.Scenario
+	if result.Readings, err = r.compareHistory(ctx); err != nil {
+		return err
+	}
+	result.Devices, result.DurationS, result.LinkKbps = len(r.table.devices), r.duration.Seconds(), scenario.Link.RateKbps
+	result.Report, result.SubscriberGaps = r.checker.Report(), r.missedCount.Load()
+	result.addLinkUse(&link)
+	r.addCounters(ctx, result)
+	result.Phases = listPhases(r.cluster.ListEvents(), r.duration)
+	measurePhases(result.Phases, result.Timeline)
+	for at := time.Duration(0); at <= r.duration; at += linkemu.IntervalLength {
+		conditions := scenario.GetLinkAt(at)
+		if conditions.UplinkDown {
+			conditions.RateKbps = 0
+		}
+		result.linkRates = append(result.linkRates, point{at.Seconds(), conditions.RateKbps})
+	}
+	result.Requests = map[string]Latency{"point_read": r.pointLatency.summarize(), "plain_http": r.plainLatency.summarize()}
+	if r.protection != nil {
+		r.protection.addResults(result)
+	}
+	return nil
+}
