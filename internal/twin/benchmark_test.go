@@ -184,11 +184,41 @@ func BenchmarkReadDayOfWindows(b *testing.B) {
 		f.nowMs += history.RollupLength.Milliseconds() - tickMs
 	}
 	for b.Loop() {
-		for _, device := range f.devices {
-			query := history.Query{Device: device.name, Channels: []string{device.schema.Channels[0].Name}, FromMs: startMs, ToMs: f.nowMs}
-			windows, err := f.site.ReadWindows(b.Context(), query, history.RollupLength)
-			mustSucceed(b, err)
-			expectEqual(b, "sample count of the last window", windows[0][143].GoodCount, 1)
+		f.readAllWindows(1)
+	}
+}
+
+// BenchmarkReadWindowAfterBackfill reads the open window of one channel of 60 devices, four
+// minutes after each backfilled its first seconds. Maintenance has run, and live data continues.
+func BenchmarkReadWindowAfterBackfill(b *testing.B) {
+	f := newFarm(b, 60, Options{})
+	live := f.segments
+	f.startSegments()
+	for index := range f.segments {
+		for _, segment := range f.segments[index] {
+			segment.header.Backfill = true
 		}
+	}
+	f.run(2*time.Second, 20)
+	f.segments = live
+	f.run(4*time.Minute, 20)
+	for _, device := range f.devices {
+		mustSucceed(b, f.site.maintainDevice(b.Context(), device.name))
+	}
+	for b.Loop() {
+		b.StopTimer()
+		f.run(tickMs*time.Millisecond, 1)
+		b.StartTimer()
+		f.readAllWindows((f.nowMs - startMs) / tickMs)
+	}
+}
+
+// readAllWindows reads every device's first channel, and checks the last window's sample count.
+func (f *farm) readAllWindows(expectedCount int64) {
+	for _, device := range f.devices {
+		query := history.Query{Device: device.name, Channels: []string{device.schema.Channels[0].Name}, FromMs: startMs, ToMs: f.nowMs}
+		windows, err := f.site.ReadWindows(f.t.Context(), query, history.RollupLength)
+		mustSucceed(f.t, err)
+		expectEqual(f.t, "sample count of the last window", int64(windows[0][len(windows[0])-1].GoodCount), expectedCount)
 	}
 }

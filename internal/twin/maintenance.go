@@ -17,8 +17,8 @@ const (
 	// segment needs it, also when the log is applied again after a restart.
 	deletionDelayMs     = 6 * segmentTimeoutMs
 	maintenanceInterval = 30 * time.Second
-	// maintenancePauseFactor limits maintenance to an eighth of a core.
-	maintenancePauseFactor = 7
+	// maintenancePauseFactor limits maintenance to a sixteenth of the time.
+	maintenancePauseFactor = 15
 )
 
 // retentionClock computes the horizon as the cluster time of one retention period of uptime ago.

@@ -120,7 +120,7 @@ func (o *observation) record(output Output, batch *Batch) {
 	}
 }
 
-// hashReads returns a digest of each kind of read.
+// hashReads returns a digest of each kind of read. It checks the rollups against the samples.
 func (f *fixture) hashReads() map[string]string {
 	digests := map[string]string{"guards": hashValue(f.site.ListGuards()), "counters": fmt.Sprint(f.site.GetStatus().Counters)}
 	for _, name := range f.site.listDeviceNames() {
@@ -129,6 +129,13 @@ func (f *fixture) hashReads() map[string]string {
 			query := history.Query{Device: name, Channels: []string{channel}, FromMs: startMs - hourMs, ToMs: f.nowMs + hourMs}
 			windows, err := f.site.ReadWindows(f.t.Context(), query, history.RollupLength)
 			mustSucceed(f.t, err)
+			counts := map[int64]uint64{}
+			for _, sample := range samples {
+				counts[history.GetRollupStart(sample.TimeMs)]++
+			}
+			for _, window := range windows[0] {
+				expectEqual(f.t, "sample count of a window", window.GoodCount, counts[window.FromMs])
+			}
 			digests[name+"/"+channel] = hashValue([]any{f.getValue(name, channel), samples, gaps, windows})
 		}
 	}
@@ -219,8 +226,8 @@ func TestReadsRunConcurrentlyWithApply(t *testing.T) {
 			}
 		}
 	})
-	for range 600 {
-		f.runLive(live, 3000)
+	for range 300 {
+		f.runLive(live, 5000)
 		mustSucceed(t, site.maintainDevice(ctx, "a"))
 	}
 }

@@ -76,11 +76,11 @@ func (s *Site) openReader(deviceName string, channels []string) (*history.Reader
 func (d *deviceState) findStream(name string) (history.Stream, bool) {
 	if index, found := d.info.Schema.FindChannel(name); found {
 		source, column := d.locateStream(index)
-		return history.Stream{Channel: &d.info.Schema.Channels[index], Live: source.summaries[column]}, true
+		return history.Stream{Channel: &d.info.Schema.Channels[index], AsOfMs: source.values[column].AsOfMs, Live: source.summaries[column]}, true
 	}
 	for _, channels := range slices.Backward(d.schemas) {
 		if index, found := channels.FindChannel(name); found {
-			return history.Stream{Channel: &channels.Channels[index], Live: d.retired[name].summary}, true
+			return history.Stream{Channel: &channels.Channels[index], AsOfMs: d.retired[name].value.AsOfMs, Live: d.retired[name].summary}, true
 		}
 	}
 	return history.Stream{}, false

@@ -180,7 +180,7 @@ func (w *worker) makeRoom(device *deviceState, started *segment) {
 // tried again: success then shows that only this replica had diverged.
 func (w *worker) decodeFrame(device *deviceState, target *segment, frame []byte, spanID history.SpanID) (schema.Parameters, error) {
 	if target.decoder != nil && target.span.IsFull() {
-		w.writer.CloseSpan(device.name, &target.span, w.site.uptimeMs)
+		w.closeSpan(device, &target.span)
 		target.span = w.writer.ContinueSpan(spanID, &target.span, target.decoder)
 	}
 	if target.decoder != nil {
@@ -210,9 +210,21 @@ func (w *worker) decodeAndCount(target *segment, frame []byte) (schema.Parameter
 	return parameters, err
 }
 
+// closeSpan ends span. If it made the open rollup window stale, the lane's live summaries are
+// stored too. Later live samples then start new ones, and leave the rebuilt part valid.
+func (w *worker) closeSpan(device *deviceState, span *history.Span) {
+	w.writer.CloseSpan(device.name, span, w.site.uptimeMs)
+	channels, summaries := device.info.Schema.Lanes[span.Priority].Channels, device.lanes[span.Priority].summaries
+	for column := range summaries {
+		if span.SharesRollup(&summaries[column]) {
+			w.writer.WriteRollup(device.name, channels[column].Name, &summaries[column])
+		}
+	}
+}
+
 func (w *worker) parkSegment(device *deviceState, target *segment) {
 	if target.decoder != nil {
-		w.writer.CloseSpan(device.name, &target.span, w.site.uptimeMs)
+		w.closeSpan(device, &target.span)
 		target.decoder = nil
 	}
 }

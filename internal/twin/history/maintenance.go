@@ -11,27 +11,23 @@ import (
 // maxRebuildWindowCount limits the windows that one readRollups call of RebuildRollups covers.
 const maxRebuildWindowCount = 6
 
-// RebuildRollups rebuilds the stale rollups of the closed spans whose windows have ended, so that
-// no query has to. It skips windows before fromMs. The Reader must select all of the device's channels.
+// RebuildRollups rebuilds the stale rollups of the closed spans, so that no query has to. It
+// skips windows before fromMs and in the future. The Reader must select all of the device's channels.
 func (r *Reader) RebuildRollups(ctx context.Context, fromMs int64) error {
 	writer := r.archive.NewWriter()
-	currentMs := GetRollupStart(r.state.TimeMs)
 	var ranges []timeRange
 	err := iterate(r.snapshot, getPrefixRange(r.archive.newKey(tableRebuildQueue, r.state.Name)), func(key []byte, value *wire.Reader) error {
-		// Windows further in the future hold wrong timestamps, and are left to queries.
-		if stale := readTimeRange(value); stale.maxMs < currentMs || stale.maxMs >= currentMs+2*rollupMs {
-			ranges = append(ranges, stale)
-			writer.deleteKey(key)
-		}
+		ranges = append(ranges, readTimeRange(value))
+		writer.deleteKey(key)
 		return nil
 	})
 	slices.SortFunc(ranges, compareStarts)
 	nextMs := GetRollupStart(fromMs)
 	for _, stale := range ranges {
-		if !stale.overlaps(nextMs, currentMs) {
+		if !stale.overlaps(nextMs, r.state.TimeMs+1) {
 			continue
 		}
-		endMs := GetRollupStart(min(stale.maxMs, currentMs-1)) + rollupMs
+		endMs := GetRollupStart(min(stale.maxMs, r.state.TimeMs)) + rollupMs
 		for nextMs = GetRollupStart(max(nextMs, stale.minMs)); nextMs < endMs && err == nil; {
 			toMs := min(nextMs+maxRebuildWindowCount*rollupMs, endMs)
 			_, err = r.readRollups(ctx, nextMs, toMs)

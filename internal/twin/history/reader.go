@@ -42,7 +42,8 @@ func NewLimiter(decoderCount int) *Limiter {
 // Stream is a selected channel, as its newest schema defines it.
 type Stream struct {
 	Channel *schema.Channel
-	// Live summarizes the live samples of the newest rollup window that has any.
+	AsOfMs  int64
+	// Live summarizes the live samples after the last stored rollup.
 	Live Summary
 }
 

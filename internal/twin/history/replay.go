@@ -65,16 +65,16 @@ func (r *replayer) seekStart(span *Span, stepCount int) (*codec.Decoder, error) 
 	return decoder, nil
 }
 
-// decodeSpan passes every frame of span to decoder, and its rows to visit unless that is nil.
-func (r *replayer) decodeSpan(span *Span, decoder *codec.Decoder, visit func(*schema.Block)) error {
+// decodeSpan passes the frames of span to decoder, and their rows to visit unless that is nil.
+// It stops decoding when visit returns false.
+func (r *replayer) decodeSpan(span *Span, decoder *codec.Decoder, visit func(*schema.Block) bool) error {
+	needsMore := true
 	decodeFrames := func(frames *wire.Reader) error {
-		for frames.Len() > 0 {
+		for frames.Len() > 0 && needsMore {
 			if _, err := decoder.Decode(frames.ReadBytes(), &r.rows); err != nil {
 				return fmt.Errorf("%w: frame of span %v: %w", errCorrupt, span.id, err)
 			}
-			if visit != nil {
-				visit(&r.rows)
-			}
+			needsMore = visit == nil || visit(&r.rows)
 		}
 		return nil
 	}

@@ -8,8 +8,9 @@ import (
 	"twinsync.example/twinsync/internal/wire"
 )
 
-// The last byte of a rollup's key. A live rollup summarizes the samples that became live, which
-// cannot hold a duplicate. A rebuilt one summarizes merged history, for windows with others too.
+// The kinds of rollup. A live one summarizes consecutive samples that became live, which cannot
+// hold a duplicate; a window has one or more. A rebuilt one summarizes merged history, from the
+// start of a window to past its last unsummarized sample.
 const (
 	rollupLive = iota
 	rollupRebuilt
@@ -19,24 +20,38 @@ func (a *Archive) getRollupKey(device, channel string, startMs int64, kind byte)
 	return append(appendKeyTime(a.newKey(tableRollups, device, channel), startMs), kind)
 }
 
-// WriteRollup stores the live samples of one stream in one rollup window, and empties summary.
+// WriteRollup stores the live samples in summary, which lie in one rollup window, and empties it.
 func (w *Writer) WriteRollup(device, channel string, summary *Summary) {
-	w.setValue(w.archive.getRollupKey(device, channel, GetRollupStart(summary.lastMs), rollupLive), summary.Append(nil))
+	key := w.archive.getRollupKey(device, channel, GetRollupStart(summary.lastMs), rollupLive)
+	w.setValue(appendKeyTime(key, summary.lastMs), summary.Append(nil))
 	*summary = Summary{}
 }
 
-// rollup is one stream's summary of one rollup window.
+// rollup is one stream's summary of one rollup window, in two parts.
 type rollup struct {
-	Summary
-	// fingerprint identifies the samples that a rebuilt summary must cover: it is a sum over the
-	// spans with unsummarized rows, plus the live sample count.
-	fingerprint uint64
-	// isStale means that Summary lacks samples.
+	// head covers the times before splitMs. They need a rebuild if isStale.
+	head    Summary
+	splitMs int64
 	isStale bool
+	// fingerprint identifies the samples that head must cover. It is the sum of a hash of each
+	// span with unsummarized rows, plus the count of live samples.
+	fingerprint uint64
+	// tail covers the times from splitMs, which have live samples only.
+	tail Summary
+}
+
+// addLive includes the window's next live summary.
+func (r *rollup) addLive(summary *Summary, gapThresholdMs int64) {
+	if r.isStale && summary.firstMs < r.splitMs {
+		r.splitMs = max(r.splitMs, summary.lastMs+1)
+		r.fingerprint += summary.getCount()
+	} else {
+		r.tail.merge(summary, gapThresholdMs)
+	}
 }
 
 // readRollups returns each stream's rollups of a range whose ends are multiples of rollupMs.
-// It rebuilds from frames those that have unsummarized samples, and stores them for later reads.
+// It rebuilds stale heads from frames, and stores them for later reads.
 func (r *Reader) readRollups(ctx context.Context, fromMs, toMs int64) ([][]rollup, error) {
 	startMs := min(max(fromMs, r.state.HorizonMs), toMs)
 	spans, err := r.listSpans(startMs, toMs)
@@ -53,7 +68,14 @@ func (r *Reader) readRollups(ctx context.Context, fromMs, toMs int64) ([][]rollu
 			return nil, err
 		}
 	}
-	return all, r.rebuildRollups(ctx, retained, startMs, toMs, spans)
+	for first, windowCount := 0, int((toMs-startMs)/rollupMs); first < windowCount; {
+		run := findStaleRun(retained, first, windowCount)
+		if err := r.rebuildRun(ctx, retained, startMs, run, spans); err != nil {
+			return nil, err
+		}
+		first = run.end + 1
+	}
+	return all, nil
 }
 
 // markStale marks the rollups, which start at fromMs, in which channel may have unsummarized samples.
@@ -67,93 +89,101 @@ func markStale(rollups []rollup, fromMs int64, spans []*Span, channel string) {
 			continue
 		}
 		digest := sha256.Sum256(wire.AppendUint64(span.id.appendKey(nil), span.unsummarizedCount))
-		fingerprint := binary.LittleEndian.Uint64(digest[:])
-		lastMs := min(span.unsummarized.maxMs, toMs-1)
-		for index := (max(span.unsummarized.minMs, fromMs) - fromMs) / rollupMs; index <= (lastMs-fromMs)/rollupMs; index++ {
-			rollups[index].fingerprint += fingerprint
-			rollups[index].isStale = true
+		endMs := min(span.unsummarized.maxMs, toMs-1) + 1
+		for startMs := GetRollupStart(max(span.unsummarized.minMs, fromMs)); startMs < endMs; startMs += rollupMs {
+			target := &rollups[(startMs-fromMs)/rollupMs]
+			target.fingerprint += binary.LittleEndian.Uint64(digest[:])
+			target.isStale, target.splitMs = true, max(target.splitMs, min(endMs, startMs+rollupMs))
 		}
 	}
 }
 
-// loadRollups fills in the live summaries, and replaces stale ones with current rebuilt ones.
+// loadRollups adds the live summaries, and fills stale heads from matching rebuilt ones.
 func (r *Reader) loadRollups(rollups []rollup, fromMs int64, stream *Stream) error {
-	toMs := fromMs + int64(len(rollups))*rollupMs
-	setLive := func(startMs int64, summary Summary) {
-		target := &rollups[(startMs-fromMs)/rollupMs]
-		target.Summary = summary
-		target.fingerprint += summary.getCount()
+	thresholdMs := GetGapThresholdMs(stream.Channel)
+	// While the log is applied again, the Store also holds summaries from storedEndMs on.
+	storedEndMs, isLivePending := stream.AsOfMs+1, stream.Live.getCount() > 0
+	if isLivePending {
+		storedEndMs = stream.Live.firstMs
 	}
-	liveStartMs := GetRollupStart(stream.Live.lastMs)
-	if liveStartMs >= fromMs && liveStartMs < toMs {
-		setLive(liveStartMs, stream.Live)
+	toMs, liveStartMs := fromMs+int64(len(rollups))*rollupMs, GetRollupStart(stream.Live.lastMs)
+	addPendingLive := func(startMs int64) {
+		if isLivePending && startMs == liveStartMs && startMs >= fromMs && startMs < toMs {
+			isLivePending = false
+			rollups[(startMs-fromMs)/rollupMs].addLive(&stream.Live, thresholdMs)
+		}
 	}
 	prefix := r.archive.newKey(tableRollups, r.state.Name, stream.Channel.Name)
 	keys := keyRange{lower: appendKeyTime(prefix, fromMs), upper: appendKeyTime(prefix, toMs)}
-	return iterate(r.snapshot, keys, func(key []byte, value *wire.Reader) error {
+	err := iterate(r.snapshot, keys, func(key []byte, value *wire.Reader) error {
 		startMs, summary := readKeyTime(key[len(prefix):]), ReadSummary(value)
-		if key[len(key)-1] == rollupLive {
-			// While the log is applied again, the Store is ahead of the state.
-			if startMs < liveStartMs {
-				setLive(startMs, summary)
+		target := &rollups[(startMs-fromMs)/rollupMs]
+		if key[len(keys.lower)] == rollupRebuilt {
+			if addPendingLive(startMs); target.isStale && target.fingerprint == value.ReadUint64() {
+				target.head, target.isStale = summary, false
 			}
-		} else if target := &rollups[(startMs-fromMs)/rollupMs]; target.isStale && target.fingerprint == value.ReadUint64() {
-			target.Summary, target.isStale = summary, false
+		} else if summary.lastMs < storedEndMs {
+			target.addLive(&summary, thresholdMs)
 		}
 		return nil
 	})
+	addPendingLive(liveStartMs)
+	return err
 }
 
-// rebuildRollups scans each run of adjacent windows with a stale rollup once.
-func (r *Reader) rebuildRollups(ctx context.Context, rollups [][]rollup, fromMs, toMs int64, spans []*Span) error {
-	windowCount := (toMs - fromMs) / rollupMs
-	for first := int64(0); first < windowCount; {
-		end, streams := findStaleRun(rollups, first, windowCount)
-		if end > first {
-			runStartMs := fromMs + first*rollupMs
-			summaries, err := r.summarizeRange(ctx, spans, streams, runStartMs, fromMs+end*rollupMs, rollupMs)
-			if err != nil {
-				return err
-			}
-			writer := r.archive.NewWriter()
-			for _, stream := range streams {
-				for offset, summary := range summaries[stream] {
-					if target := &rollups[stream][first+int64(offset)]; target.isStale {
-						target.Summary = summary
-						key := r.archive.getRollupKey(r.state.Name, r.state.Streams[stream].Channel.Name, runStartMs+int64(offset)*rollupMs, rollupRebuilt)
-						writer.setValue(key, wire.AppendUint64(summary.Append(nil), target.fingerprint))
-					}
-				}
-			}
-			if err := writer.Commit(); err != nil {
-				return err
-			}
-		}
-		first = end + 1
-	}
-	return nil
+// staleRun is the windows from first, inclusive, to end, exclusive. Each has a stale rollup of
+// one of streams, and none needs samples from endMs on.
+type staleRun struct {
+	first, end int
+	streams    []int
+	endMs      int64
 }
 
-// findStaleRun returns the first window from first on without a stale rollup, and the streams
-// that have one before it.
-func findStaleRun(rollups [][]rollup, first, windowCount int64) (end int64, streams []int) {
-	var isSelected []bool
-	for end = first; end < windowCount; end++ {
+// findStaleRun returns the longest run that starts at first. It may be empty.
+func findStaleRun(rollups [][]rollup, first, windowCount int) staleRun {
+	run, isSelected := staleRun{first: first}, map[int]bool{}
+	for run.end = first; run.end < windowCount; run.end++ {
 		isStale := false
 		for stream := range rollups {
-			if !rollups[stream][end].isStale {
-				continue
-			}
-			if isStale = true; isSelected == nil {
-				isSelected = make([]bool, len(rollups))
-			}
-			if !isSelected[stream] {
-				isSelected[stream], streams = true, append(streams, stream)
+			if candidate := &rollups[stream][run.end]; candidate.isStale {
+				isStale, run.endMs = true, max(run.endMs, candidate.splitMs)
+				if !isSelected[stream] {
+					isSelected[stream], run.streams = true, append(run.streams, stream)
+				}
 			}
 		}
 		if !isStale {
 			break
 		}
 	}
-	return end, streams
+	return run
+}
+
+// rebuildRun fills and stores the stale heads of run with one scan. rollups start at fromMs.
+func (r *Reader) rebuildRun(ctx context.Context, rollups [][]rollup, fromMs int64, run staleRun, spans []*Span) error {
+	if len(run.streams) == 0 {
+		return nil
+	}
+	err := r.scanRange(ctx, spans, run.streams, fromMs+int64(run.first)*rollupMs, run.endMs, func(stream int, samples []Sample) error {
+		thresholdMs := GetGapThresholdMs(r.state.Streams[stream].Channel)
+		for _, sample := range samples {
+			if target := &rollups[stream][(sample.TimeMs-fromMs)/rollupMs]; target.isStale && sample.TimeMs < target.splitMs {
+				target.head.Add(sample, thresholdMs)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	writer := r.archive.NewWriter()
+	for _, stream := range run.streams {
+		for index := run.first; index < run.end; index++ {
+			if target := &rollups[stream][index]; target.isStale {
+				key := r.archive.getRollupKey(r.state.Name, r.state.Streams[stream].Channel.Name, fromMs+int64(index)*rollupMs, rollupRebuilt)
+				writer.setValue(key, wire.AppendUint64(target.head.Append(nil), target.fingerprint))
+			}
+		}
+	}
+	return writer.Commit()
 }

@@ -129,7 +129,7 @@ func (s *scan) decodeSelection(ctx context.Context, selected *selection) error {
 		}
 		decoder, err := replay.seekStart(selected.span, stepCount)
 		if err == nil {
-			err = replay.decodeSpan(selected.span, decoder, func(rows *schema.Block) { selected.collectRows(rows, s.fromMs, s.endMs) })
+			err = replay.decodeSpan(selected.span, decoder, func(rows *schema.Block) bool { return selected.collectRows(rows, s.fromMs, s.endMs) })
 		}
 		if !errors.Is(err, errCorrupt) || stepCount == maxStepCount {
 			return err
@@ -137,9 +137,13 @@ func (s *scan) decodeSelection(ctx context.Context, selected *selection) error {
 	}
 }
 
-func (s *selection) collectRows(rows *schema.Block, fromMs, toMs int64) {
+// collectRows adds the samples of rows that are in a range, and reports whether later rows can be.
+func (s *selection) collectRows(rows *schema.Block, fromMs, toMs int64) bool {
 	channels := s.span.GetChannels()
 	for row, timeMs := range rows.Times {
+		if timeMs >= toMs && !s.span.isUnordered {
+			return false
+		}
 		if timeMs < fromMs || timeMs >= toMs {
 			continue
 		}
@@ -151,6 +155,7 @@ func (s *selection) collectRows(rows *schema.Block, fromMs, toMs int64) {
 			}
 		}
 	}
+	return true
 }
 
 // mergeSamples adds samples, in any order, to the ascending list merged. Of two good samples

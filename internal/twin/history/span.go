@@ -74,6 +74,8 @@ type Span struct {
 	// identity is the segment's checksum seed.
 	identity      uint64
 	hasCheckpoint bool
+	// isUnordered means that some row is older than one before it.
+	isUnordered bool
 	// rowCount counts a frame without rows as one, so that it bounds the frame count too.
 	rowCount, chunkCount uint64
 	rows                 timeRange
@@ -118,11 +120,17 @@ func (s *Span) MarkUnsummarized(timeMs int64) {
 	s.unsummarizedCount++
 }
 
+// SharesRollup reports whether summary is in the rollup window of the span's last unsummarized row.
+func (s *Span) SharesRollup(summary *Summary) bool {
+	startMs := GetRollupStart(summary.lastMs)
+	return summary.getCount() > 0 && s.unsummarized.maxMs >= startMs && s.unsummarized.maxMs < startMs+rollupMs
+}
+
 // Append appends the span's encoding, with the frames that are not in a chunk yet.
 func (s *Span) Append(dst []byte) []byte {
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, s.id.Index), s.id.Message)
 	dst = append(append(dst, s.Schema.Hash[:]...), byte(s.Priority))
-	dst = wire.AppendBool(wire.AppendUint64(dst, s.identity), s.hasCheckpoint)
+	dst = wire.AppendBool(wire.AppendBool(wire.AppendUint64(dst, s.identity), s.hasCheckpoint), s.isUnordered)
 	dst = s.rows.append(binary.AppendUvarint(binary.AppendUvarint(dst, s.rowCount), s.chunkCount))
 	dst = binary.AppendUvarint(s.unsummarized.append(dst), s.unsummarizedCount)
 	return wire.AppendBytes(dst, s.tail)
@@ -133,7 +141,7 @@ func ReadSpan(reader *wire.Reader, schemas []*schema.Schema) Span {
 	span := Span{id: readSpanID(reader)}
 	hash := schema.ReadHash(reader)
 	span.Priority = schema.Priority(reader.ReadUvarintMax(schema.PriorityCount - 1))
-	span.identity, span.hasCheckpoint = reader.ReadUint64(), reader.ReadBool()
+	span.identity, span.hasCheckpoint, span.isUnordered = reader.ReadUint64(), reader.ReadBool(), reader.ReadBool()
 	span.rowCount, span.chunkCount, span.rows = reader.ReadUvarint(), reader.ReadUvarint(), readTimeRange(reader)
 	span.unsummarized, span.unsummarizedCount = readTimeRange(reader), reader.ReadUvarint()
 	span.tail = bytes.Clone(reader.ReadBytes())
@@ -154,6 +162,7 @@ func (a *Archive) getPartKey(id SpanID, part uint64) []byte {
 // AppendFrame adds a verified frame, whose rows have times, to span.
 func (w *Writer) AppendFrame(span *Span, frame []byte, times []int64) {
 	for _, timeMs := range times {
+		span.isUnordered = span.isUnordered || timeMs < span.rows.maxMs
 		span.rows.include(timeMs)
 	}
 	span.rowCount += uint64(max(len(times), 1))

@@ -56,7 +56,9 @@ func (r *Reader) summarizeRollups(ctx context.Context, fromMs, toMs, lengthMs in
 		thresholdMs := GetGapThresholdMs(r.state.Streams[stream].Channel)
 		summaries[stream] = make([]Summary, (toMs-fromMs)/lengthMs)
 		for index := range rollups[stream] {
-			summaries[stream][int64(index)*rollupMs/lengthMs].merge(&rollups[stream][index].Summary, thresholdMs)
+			summary := &summaries[stream][int64(index)*rollupMs/lengthMs]
+			summary.merge(&rollups[stream][index].head, thresholdMs)
+			summary.merge(&rollups[stream][index].tail, thresholdMs)
 		}
 	}
 	return summaries, nil
@@ -67,16 +69,11 @@ func (r *Reader) summarizeSamples(ctx context.Context, fromMs, toMs, lengthMs in
 	if err != nil {
 		return nil, err
 	}
-	return r.summarizeRange(ctx, spans, r.listStreams(), fromMs, toMs, lengthMs)
-}
-
-// summarizeRange decodes the windows of streams. Its result is indexed like the Reader's streams.
-func (r *Reader) summarizeRange(ctx context.Context, spans []*Span, streams []int, fromMs, toMs, lengthMs int64) ([][]Summary, error) {
 	summaries := make([][]Summary, len(r.state.Streams))
-	for _, stream := range streams {
+	for stream := range summaries {
 		summaries[stream] = make([]Summary, (toMs-fromMs)/lengthMs)
 	}
-	return summaries, r.scanRange(ctx, spans, streams, max(fromMs, r.state.HorizonMs), toMs, func(stream int, samples []Sample) error {
+	return summaries, r.scanRange(ctx, spans, r.listStreams(), max(fromMs, r.state.HorizonMs), toMs, func(stream int, samples []Sample) error {
 		thresholdMs := GetGapThresholdMs(r.state.Streams[stream].Channel)
 		for _, sample := range samples {
 			summaries[stream][(sample.TimeMs-fromMs)/lengthMs].Add(sample, thresholdMs)
