@@ -26,6 +26,7 @@ type LineReader struct {
 	pending    []byte
 	buffer     []byte
 	recordSize int
+	lineNumber int
 }
 
 // NewLineReader returns a LineReader for input.
@@ -83,6 +84,9 @@ func (l *LineReader) Read(destination []byte) (int, error) {
 	return size, nil
 }
 
+// GetLineNumber returns the number, from 1, of the line that was last read or peeked.
+func (l *LineReader) GetLineNumber() int { return l.lineNumber }
+
 func (l *LineReader) startRecord() { l.recordSize = 0 }
 
 func (l *LineReader) fillPending() error {
@@ -92,6 +96,7 @@ func (l *LineReader) fillPending() error {
 	if l.scanner.Scan() {
 		l.buffer = append(append(l.buffer[:0], l.scanner.Bytes()...), '\n')
 		l.pending = l.buffer
+		l.lineNumber++
 		return nil
 	}
 	switch err := l.scanner.Err(); {

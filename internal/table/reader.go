@@ -59,12 +59,13 @@ type Reader struct {
 // of which one has one of keyNames. name identifies input in errors.
 func NewReader(input *LineReader, name string, minColumnCount int, keyNames ...string) (*Reader, error) {
 	r := &Reader{name: name, lines: input}
-	for r.line = 1; r.line <= maxTitleLineCount; r.line++ {
+	for range maxTitleLineCount {
 		line, err := input.ReadLine()
+		r.line = input.GetLineNumber()
 		if errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
-			return nil, r.NewError(-1, err)
+			return nil, fmt.Errorf("%s, line %d: %w", name, input.GetLineNumber()+1, err)
 		}
 		for _, separator := range separators {
 			r.Columns = splitHeader(line, separator)
@@ -134,11 +135,14 @@ func NormalizeName(name string) string {
 	}, name)
 }
 
-// FindColumn returns the index of the column that has the earliest of names, compared by
+// FindColumn is FindName for r.Columns.
+func (r *Reader) FindColumn(names ...string) int { return FindName(r.Columns, names...) }
+
+// FindName returns the index of the column that has the earliest of names, compared by
 // NormalizeName, or -1.
-func (r *Reader) FindColumn(names ...string) int {
-	indexByName := make(map[string]int, len(r.Columns))
-	for index, column := range slices.Backward(r.Columns) {
+func FindName(columns []string, names ...string) int {
+	indexByName := make(map[string]int, len(columns))
+	for index, column := range slices.Backward(columns) {
 		indexByName[NormalizeName(column)] = index
 	}
 	for _, name := range names {

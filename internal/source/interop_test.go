@@ -1,0 +1,218 @@
+//go:build interop
+
+package source
+
+import (
+	"cmp"
+	"crypto/x509"
+	"encoding/pem"
+	"fmt"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/config"
+	"twinsync.example/twinsync/internal/peertest"
+)
+
+func writeFile(t *testing.T, content string) string {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "file")
+	if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+func (r *recorder) waitForLog(t *testing.T, text string, count int) {
+	t.Helper()
+	r.waitUntil(t, fmt.Sprintf("%d log entries with %q", count, text), func() bool { return strings.Count(r.getLog(), text) >= count })
+}
+
+// checkOutage stops the server with stop, checks that the source reports it and writes no sample
+// of the channel for that time, and waits for samples after start.
+func (r *recorder) checkOutage(t *testing.T, name string, stop, start func()) {
+	t.Helper()
+	disconnectCount := strings.Count(r.getLog(), "disconnected")
+	stop()
+	r.waitForLog(t, "disconnected", disconnectCount+1)
+	sampleCount := len(r.getSamples(name))
+	time.Sleep(time.Second)
+	restartMs := time.Now().UnixMilli()
+	start()
+	r.waitUntil(t, "a sample after the outage", func() bool { return len(r.getSamples(name)) > sampleCount })
+	// Modbus stamps a poll when it is sent, which can be up to a timeout before a paused server answers.
+	if first := r.getSamples(name)[sampleCount]; first.timeMs < restartMs-1000 {
+		t.Errorf("sample %v lies in the outage, which ended at %d", first, restartMs)
+	}
+}
+
+func signalServer(t *testing.T, server *peertest.Server, signal os.Signal) func() {
+	return func() {
+		if err := server.Signal(signal); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func startOPCUAServer(t *testing.T, port, pkiDirectory string, arguments ...string) *peertest.Server {
+	t.Helper()
+	return peertest.StartServer(t, port, "node", append([]string{"../../examples/opcua-server/server.js", "--port", port, "--pki", pkiDirectory}, arguments...)...)
+}
+
+func TestOPCUAWithNodeOPCUA(t *testing.T) {
+	t.Parallel()
+	port, pkiDirectory := peertest.ReservePort(t), t.TempDir()
+	server := startOPCUAServer(t, port, pkiDirectory)
+	fmt.Fprint(server.Input, `{"name": "probe", "value": 1.5}
+		{"name": "counter", "type": "UInt64", "value": [4294967295, 4294967294]}
+		{"name": "flag", "type": "Boolean", "value": true}
+		{"name": "label", "type": "String", "value": "text"}`+"\n")
+	options := Options{Settings: config.Source{URL: "opc.tcp://127.0.0.1:" + port, Timeout: 2 * time.Second}, DataDirectory: t.TempDir()}
+	r, _ := startSource(t, options, ",address,type\ngearbox_oil_temperature,1,1,low\nprobe,1,1,high,ns=1;s=probe\ncounter,0,0,low,,uint\n"+
+		"flag,0,0,low\nlabel,0,0,low\nmissing,1,1,low\nserver_state,0,0,low,nsu=http://opcfoundation.org/UA/;i=2259")
+	for name, expected := range map[string]string{
+		"probe": "1.5", "counter": "18446744073709551614", "flag": "1", "label": "sensor_fault", "missing": "no_data", "server_state": "0",
+	} {
+		r.waitForValue(t, name, expected)
+	}
+	laterMs := time.Now().UnixMilli() + 1000
+	r.waitUntil(t, "the confirmation of a constant value", func() bool { return r.getLatest("gearbox_oil_temperature").timeMs > laterMs })
+
+	for _, step := range [][2]string{{"BadSensorFailure", "sensor_fault"}, {"BadNoCommunication", "no_data"}, {"UncertainLastUsableValue", "sensor_fault"}, {"GoodClamped", "7.25"}} {
+		sourceMs := time.Now().UnixMilli() - 20
+		fmt.Fprintf(server.Input, `{"name": "probe", "value": 7.25, "status": %q, "time": %d}`+"\n", step[0], sourceMs)
+		r.waitForValue(t, "probe", step[1])
+		// A change keeps its source timestamp, unless a stalled machine has confirmed a later time first.
+		samples := r.getSamples("probe")
+		first := len(samples) - 1
+		for samples[first-1].text == step[1] {
+			first--
+		}
+		if expected := max(sourceMs, samples[first-1].timeMs+1); samples[first].timeMs != expected {
+			t.Errorf("%s has the time %d, expected %d", step[0], samples[first].timeMs, expected)
+		}
+	}
+
+	fmt.Fprintln(server.Input, `{"name": "missing", "value": 3}`)
+	r.waitForValue(t, "missing", "3")
+	r.checkOutage(t, "gearbox_oil_temperature", signalServer(t, server, syscall.SIGSTOP), signalServer(t, server, syscall.SIGCONT))
+	r.checkOutage(t, "gearbox_oil_temperature", server.Kill, func() { server = startOPCUAServer(t, port, pkiDirectory) })
+	if !slices.IsSortedFunc(r.getSamples("gearbox_oil_temperature"), func(a, b sample) int { return cmp.Compare(a.timeMs, b.timeMs) }) {
+		t.Error("the times of a channel went backward")
+	}
+
+	server.Kill()
+	startOPCUAServer(t, port, t.TempDir())
+	r.waitForLog(t, "is not the one in", 1)
+}
+
+func TestOPCUASecurityModesAndUsers(t *testing.T) {
+	t.Parallel()
+	port, pkiDirectory := peertest.ReservePort(t), t.TempDir()
+	startOPCUAServer(t, port, pkiDirectory, "--user", "scada:secret")
+	settings := config.Source{
+		URL: "opc.tcp://127.0.0.1:" + port, Username: "scada", PasswordFile: writeFile(t, "secret\n"),
+		ServerCertificate: filepath.Join(pkiDirectory, "server", "own", "certs", "certificate.pem"),
+	}
+	for _, settings.Security = range []string{config.SecurityNone, config.SecuritySign, config.SecuritySignAndEncrypt} {
+		r, stop := startSource(t, Options{Settings: settings, DataDirectory: t.TempDir()}, "\nyaw_brake_state,0,0,low")
+		r.waitForValue(t, "yaw_brake_state", "1")
+		stop()
+	}
+	settings.PasswordFile = writeFile(t, "mistyped")
+	r, _ := startSource(t, Options{Settings: settings, DataDirectory: t.TempDir()}, "\nyaw_brake_state,0,0,low")
+	if r.waitForLog(t, "check the user", 1); strings.Contains(r.getLog(), "mistyped") {
+		t.Error("the log holds the password")
+	}
+}
+
+func TestModbusWithPymodbus(t *testing.T) {
+	t.Parallel()
+	port := peertest.ReservePort(t)
+	var server *peertest.Server
+	start := func() { server = peertest.StartServer(t, port, "bin/python", "testdata/modbus_server.py", port) }
+	start()
+	settings := config.Source{URL: "modbus://127.0.0.1:" + port, UnitID: new(uint8(7)), Timeout: time.Second}
+	r, _ := startSource(t, Options{Settings: settings}, `,address,data_type,word_order,scale,offset,type
+		speed,1,1,high,40001,float32
+		swapped,1,1,low,holding:2,float32,CDAB
+		scaled,1,1,low,holding:4,int16,,0.5,100
+		counter,0,0,low,holding:5,uint64,,,,uint
+		negative,0,0,low,holding:9,int32,CDAB
+		broken,1,1,low,holding:11,float32
+		bit,0,0,low,holding:13.3
+		beyond,1,1,low,holding:14,int16
+		huge,1,1,low,input:0,float64
+		coil,0,0,low,coil:1
+		contact,0,0,low,10001`)
+	for name, expected := range map[string]string{
+		"speed": "12.5", "swapped": "-0.15625", "scaled": "-7.5", "counter": "18446744073709551614", "negative": "-100000",
+		"broken": "sensor_fault", "bit": "1", "beyond": "no_data", "huge": "1e+300", "coil": "1", "contact": "1",
+	} {
+		r.waitForValue(t, name, expected)
+	}
+	r.checkOutage(t, "speed", signalServer(t, server, syscall.SIGSTOP), signalServer(t, server, syscall.SIGCONT))
+	r.checkOutage(t, "speed", server.Kill, start)
+}
+
+// writeBrokerCredential writes the loopback certificate of package httptest and its key.
+func writeBrokerCredential(t *testing.T) (certificatePath, keyPath string) {
+	server := httptest.NewTLSServer(nil)
+	defer server.Close()
+	key, err := x509.MarshalPKCS8PrivateKey(server.TLS.Certificates[0].PrivateKey)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return writeFile(t, string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}))),
+		writeFile(t, string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})))
+}
+
+func TestMQTTWithMosquitto(t *testing.T) {
+	t.Parallel()
+	run := func(program string, arguments ...string) {
+		t.Helper()
+		if output, err := peertest.NewCommand(t, program, arguments...).CombinedOutput(); err != nil {
+			t.Fatalf("%s: %v: %s", program, err, output)
+		}
+	}
+	port, usersPath := peertest.ReservePort(t), writeFile(t, "")
+	certificatePath, keyPath := writeBrokerCredential(t)
+	run("bin/mosquitto_passwd", "-b", usersPath, "scada", "secret")
+	// Without "user", a broker that root starts changes to a user who cannot read the files.
+	brokerConfig := writeFile(t, fmt.Sprintf("user root\npassword_file %s\nlistener %s 127.0.0.1\ncertfile %s\nkeyfile %s\n", usersPath, port, certificatePath, keyPath))
+	broker := peertest.StartServer(t, port, "sbin/mosquitto", "-c", brokerConfig)
+	publish := func(topic, payload string, flags ...string) {
+		t.Helper()
+		run("bin/mosquitto_pub", append(flags, "-h", "127.0.0.1", "-p", port, "--cafile", certificatePath, "-u", "scada", "-P", "secret", "-q", "1", "-t", topic, "-m", payload)...)
+	}
+	publish("plant/old", `{"rotor": {"speed": 99}}`, "-r")
+	publish("plant/dated", `{"time": 1799323200, "rotor": {"speed": 11}}`, "-r")
+
+	const channels = ",address,topic\nspeed,1,1,high,rotor.speed\nstate,0,0,low,,plant/state"
+	settings := config.Source{URL: "mqtts://127.0.0.1:" + port, Topic: "plant/#", Username: "scada", PasswordFile: writeFile(t, "secret"), ServerCertificate: certificatePath}
+	r, _ := startSource(t, Options{Settings: settings}, channels)
+	r.waitForValue(t, "speed", "11")
+	publish("plant/data", "not JSON")
+	publish("plant/data", `{"timestamp": "2027-01-07T12:00:00.100Z", "rotor": {"speed": null}, "state": 1}`)
+	publish("plant/state", "9007199254740993")
+	r.waitForValue(t, "state", "9007199254740993")
+	r.checkSamples(t, "speed", sample{noonMs, "11"}, sample{noonMs + 100, "no_data"})
+	r.checkOutage(t, "state", broker.Kill, func() {
+		peertest.StartServer(t, port, "sbin/mosquitto", "-c", brokerConfig)
+		r.waitForLog(t, "connected to the source", 2)
+		publish("plant/state", `{"state": 4}`)
+	})
+
+	settings.PasswordFile = writeFile(t, "mistyped")
+	r, _ = startSource(t, Options{Settings: settings}, channels)
+	r.waitForLog(t, "the broker refused the connection", 1)
+	settings.ServerCertificate = ""
+	r, _ = startSource(t, Options{Settings: settings}, channels)
+	r.waitForLog(t, "unknown authority", 1)
+}
