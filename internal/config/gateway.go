@@ -13,9 +13,7 @@ type Gateway struct {
 	// Replicas holds the shore nodes, at their addresses as seen from the site.
 	Replicas []Endpoint `yaml:"replicas"`
 	// LinkKbps is the most that the site's gateways together may send, IP headers included.
-	LinkKbps int `yaml:"link_kbps"`
-	// Peer is the site's other gateway, at its Listen address.
-	Peer      string    `yaml:"peer,omitempty"`
+	LinkKbps  int       `yaml:"link_kbps"`
 	LagLimits LagLimits `yaml:"lag_limits,omitempty"`
 	// Revoked holds the serial numbers of revoked credentials.
 	Revoked []string `yaml:"revoked,omitempty"`
@@ -38,9 +36,6 @@ func (c *Gateway) Complete(directory string) error {
 	}
 	for _, replica := range c.Replicas {
 		problems = append(problems, ValidateAddress(fmt.Sprintf("address of replica %q", replica.Name), replica.Address))
-	}
-	if c.Peer != "" {
-		problems = append(problems, ValidateAddress("peer", c.Peer))
 	}
 	return errors.Join(problems...)
 }

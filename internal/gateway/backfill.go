@@ -11,9 +11,12 @@ const (
 	// the credit, limits backfill to spare capacity.
 	backfillWindow = 500 * time.Millisecond
 	// backfillQuantum is the size of one grant, in bytes.
-	backfillQuantum = 8 << 10
+	backfillQuantum = 4 << 10
 	// grantTimeout is how long an unused grant counts against the window.
-	grantTimeout = time.Second
+	grantTimeout = 200 * time.Millisecond
+	// backfillTurn is how long a device may stay first in line. Serving a few devices at a time keeps
+	// their segments long, so that the predictors are learned once, and few decoders open on shore.
+	backfillTurn = 10 * time.Second
 )
 
 // backfillAccount holds a connection's cumulative backfill bytes. A frame may overdraw the credit.
@@ -33,10 +36,20 @@ func (c *Core) grantBackfill(now time.Duration) {
 			room -= int(account.credit - account.usedBytes)
 		}
 	}
-	for remaining := len(c.devices); remaining > 0 && room > 0; remaining-- {
-		c.backfillCursor = (c.backfillCursor + 1) % len(c.devices)
-		d := c.devices[c.backfillCursor]
-		if account := &d.backfill; d.status.BackfillPending > 0 && account.credit <= account.usedBytes {
+	if now-c.backfillTime >= backfillTurn {
+		c.backfillCursor, c.backfillTime = (c.backfillCursor+1)%max(len(c.devices), 1), now
+	}
+	start, isFirst := c.backfillCursor, true
+	for offset := 0; offset < len(c.devices) && room > 0; offset++ {
+		index := (start + offset) % len(c.devices)
+		d := c.devices[index]
+		if d.status.BackfillPending == 0 {
+			continue
+		}
+		if isFirst {
+			c.backfillCursor, isFirst = index, false
+		}
+		if account := &d.backfill; account.credit <= account.usedBytes {
 			account.credit, account.grantTime = account.usedBytes+backfillQuantum, now
 			room -= backfillQuantum
 		}

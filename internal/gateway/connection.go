@@ -156,7 +156,7 @@ func (c *connection) wakeWriter() {
 
 // runWriter ends by closing the socket, which also ends the reader.
 func (c *connection) runWriter() {
-	defer c.stream.NetConn().Close()
+	defer func() { _ = c.stream.NetConn().Close() }()
 	var data []byte
 	for range c.wake {
 		c.mutex.Lock()

@@ -59,12 +59,12 @@ type Core struct {
 	devices      []*device
 	deviceByName map[string]*device
 
-	allocationTime, statusTime time.Duration
-	statusCounters             link.Counters
-	claimantsRefused           uint64
-	backfillCursor             int
-	isLinkUp                   bool
-	buffer                     []byte
+	allocationTime, statusTime, backfillTime time.Duration
+	statusCounters                           link.Counters
+	claimantsRefused                         uint64
+	backfillCursor                           int
+	isLinkUp                                 bool
+	buffer                                   []byte
 }
 
 // NewCore returns a Core without connections.

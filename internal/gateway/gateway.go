@@ -42,9 +42,6 @@ type Gateway struct {
 
 // Start listens for devices and connects to the replicas in the background.
 func Start(options Options) (*Gateway, error) {
-	if options.Credential.Role != pki.RoleGateway {
-		return nil, fmt.Errorf("credential belongs to %v; expected a gateway", options.Credential.Name)
-	}
 	listener, err := net.Listen("tcp", options.Config.Listen)
 	if err != nil {
 		return nil, fmt.Errorf("listen for devices: %w", err)

@@ -57,12 +57,11 @@ type testDevice struct {
 }
 
 type testLane struct {
-	segment     uint32
-	sequence    uint64
-	rowCount    int
-	carry       float64
-	shoreTime   time.Duration
-	isAnnounced bool
+	segment   uint32
+	sequence  uint64
+	rowCount  int
+	carry     float64
+	shoreTime time.Duration
 }
 
 type testOutput struct {

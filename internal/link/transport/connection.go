@@ -113,7 +113,7 @@ func (c *Connection) Send(datagram []byte) {
 }
 
 func (c *Connection) runWriter() {
-	defer c.session.Close()
+	defer func() { _ = c.session.Close() }()
 	for {
 		select {
 		case datagram := <-c.sendQueue:

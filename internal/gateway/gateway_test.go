@@ -1,0 +1,173 @@
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/config"
+	"twinsync.example/twinsync/internal/lan"
+	"twinsync.example/twinsync/internal/link"
+	"twinsync.example/twinsync/internal/link/transport"
+	"twinsync.example/twinsync/internal/pki"
+	"twinsync.example/twinsync/internal/pki/pkitest"
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/sim/linkemu"
+)
+
+const socketTimeout = 30 * time.Second
+
+// echoSite commits at once and answers each message with its device's name.
+type echoSite struct {
+	mutex sync.Mutex
+	demux *link.Demux
+}
+
+func (s *echoSite) GetDemux() *link.Demux { return s.demux }
+
+func (s *echoSite) GetState() link.ReplicaState {
+	return link.ReplicaState{ClusterTimeMs: time.Now().UnixMilli(), Ready: true}
+}
+
+func (s *echoSite) Propose(command []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	messages, _ := s.demux.Apply(nil, time.Now().UnixMilli(), command)
+	for _, message := range messages {
+		id := message.Segment
+		s.demux.Send(protocol.Reply{Device: id.Device, Incarnation: id.Incarnation, Payload: []byte(id.Device)})
+	}
+	s.demux.Publish(time.Now().UnixMilli())
+}
+
+type socketFixture struct {
+	t        *testing.T
+	issuer   *pkitest.Issuer
+	site     *echoSite
+	listener *transport.Listener
+	relay    *linkemu.Relay
+	settings config.Gateway
+	gateway  *Gateway
+}
+
+func newSocketFixture(t *testing.T) *socketFixture {
+	f := &socketFixture{t: t, issuer: pkitest.NewIssuer(t), site: &echoSite{demux: link.NewDemux()}}
+	f.listen("127.0.0.1:0")
+	var err error
+	logger := slog.New(slog.DiscardHandler)
+	f.relay, err = linkemu.StartRelay(linkemu.Config{
+		Routes: []linkemu.Route{{Listen: "127.0.0.1:0", Target: f.listener.GetAddress()}}, Link: linkemu.Conditions{RateKbps: 4000, DelayMs: 5},
+	}, logger)
+	f.check(err)
+	f.settings = config.Gateway{Listen: "127.0.0.1:0", LinkKbps: 4000, Replicas: []config.Endpoint{{Name: "twin-1", Address: f.relay.GetListenAddress(0)}}}
+	f.gateway, err = Start(Options{Config: f.settings, Credential: f.issuer.Issue(pki.RoleGateway, "fenmark", "gateway-1"), Logger: logger})
+	f.check(err)
+	t.Cleanup(func() {
+		f.check(f.gateway.Close())
+		f.check(f.relay.Close())
+		f.check(f.listener.Close())
+	})
+	return f
+}
+
+func (f *socketFixture) check(err error) {
+	f.t.Helper()
+	if err != nil {
+		f.t.Fatal(err)
+	}
+}
+
+func (f *socketFixture) listen(address string) {
+	var err error
+	f.listener, err = transport.Listen(transport.ListenerOptions{
+		Address: address, Credential: f.issuer.Issue(pki.RoleTwin, "", "twin-1"), Logger: slog.New(slog.DiscardHandler),
+		FindSite: func(name string) (transport.Site, bool) { return f.site, name == "fenmark" },
+	})
+	f.check(err)
+}
+
+func (f *socketFixture) connect(credential *pki.Credential, data []byte) (*tls.Conn, *lan.Reader) {
+	stream, err := tls.Dial("tcp", f.gateway.GetAddress(), credential.NewTLSConfig(pki.Name{Role: pki.RoleGateway}))
+	f.check(err)
+	f.t.Cleanup(func() { _ = stream.Close() })
+	f.check(stream.SetDeadline(time.Now().Add(socketTimeout)))
+	_, err = stream.Write(data)
+	f.check(err)
+	return stream, lan.NewReader(stream)
+}
+
+// readUntil returns the first message of type M that passes accept.
+func readUntil[M lan.Message](f *socketFixture, reader *lan.Reader, accept func(M) bool) M {
+	f.t.Helper()
+	for {
+		message, err := reader.Read()
+		f.check(err)
+		if typed, matches := message.(M); matches && (accept == nil || accept(typed)) {
+			return typed
+		}
+	}
+}
+
+func (f *socketFixture) expectSaved(stream *tls.Conn, reader *lan.Reader, sequence uint64) {
+	f.t.Helper()
+	_, err := stream.Write(lan.Append(nil, &lan.Frame{Class: lan.ClassControl, Sequence: sequence, Payload: make([]byte, 50_000)}))
+	f.check(err)
+	if name := string(readUntil[*lan.Directive](f, reader, nil).Payload); name != "wtg1" {
+		f.t.Errorf("the frame was delivered as device %q, expected the certificate's name", name)
+	}
+	readUntil(f, reader, func(message *lan.Heartbeat) bool {
+		return len(message.Saved) == 1 && message.Saved[0].NextSequence == sequence+1
+	})
+}
+
+func TestFramesAreSavedAcrossASilentReplicaRestart(t *testing.T) {
+	f := newSocketFixture(t)
+	stream, reader := f.connect(f.issuer.Issue(pki.RoleDevice, "fenmark", "wtg1"), lan.Append(nil, &testHello))
+	f.expectSaved(stream, reader, 0)
+	// The outage hides the listener's close_notify, as a crash would.
+	f.check(f.relay.ChangeConditions([]byte(`{"downlink_down": true}`)))
+	f.check(f.listener.Close())
+	readUntil(f, reader, func(message *lan.Heartbeat) bool { return !message.LinkUp })
+	f.listen(f.listener.GetAddress())
+	f.check(f.relay.ChangeConditions([]byte(`{"downlink_down": false}`)))
+	f.expectSaved(stream, reader, 1)
+}
+
+func TestDevicesAreRefusedWithTheCause(t *testing.T) {
+	f := newSocketFixture(t)
+	hello := lan.Append(nil, &testHello)
+	_, reader := f.connect(f.issuer.Issue(pki.RoleDevice, "other-site", "wtg1"), hello)
+	if message, err := reader.Read(); err == nil {
+		t.Errorf("a device of another site received %+v", message)
+	}
+
+	credential := f.issuer.Issue(pki.RoleDevice, "fenmark", "wtg1")
+	_, reader = f.connect(credential, hello)
+	readUntil[*lan.Heartbeat](f, reader, nil)
+	f.settings.Revoked = []string{credential.Serial}
+	f.gateway.Reload(f.settings)
+	if reason := readUntil[*lan.Refuse](f, reader, nil).Reason; !strings.Contains(reason, "revoked") {
+		t.Errorf("a revoked device was refused with %q", reason)
+	}
+
+	const versionOffset = 5
+	hello[versionOffset]++
+	_, reader = f.connect(f.issuer.Issue(pki.RoleDevice, "fenmark", "wtg2"), hello)
+	if reason := readUntil[*lan.Refuse](f, reader, nil).Reason; !strings.Contains(reason, "version") {
+		t.Errorf("a device of another version was refused with %q", reason)
+	}
+}
+
+func TestDialChecksTheReplicaName(t *testing.T) {
+	f := newSocketFixture(t)
+	ctx, cancel := context.WithTimeout(t.Context(), socketTimeout)
+	defer cancel()
+	_, err := transport.Dial(ctx, config.Endpoint{Name: "twin-2", Address: f.listener.GetAddress()}, f.issuer.Issue(pki.RoleGateway, "fenmark", "gateway-2"))
+	if err == nil || !strings.Contains(err.Error(), "twin-2") {
+		t.Errorf("Dial() = %v, expected an error that names twin-2", err)
+	}
+}
