@@ -146,8 +146,8 @@ func (d *deployment) addGateways() {
 		name := fmt.Sprintf("gateway-%d", index+1)
 		d.addNode(name, RoleGateway, "gateway", config.Gateway{
 			Credential: d.issueCredential(pki.Name{Role: pki.RoleGateway, Site: Site, Node: name}),
-			Listen:     address, Peer: d.gatewayAddresses[(index+1)%gatewayCount],
-			Replicas: d.replicas, LinkKbps: getHighestKbps(&d.Workload.Scenario),
+			Listen:     address,
+			Replicas:   d.replicas, LinkKbps: getHighestKbps(&d.Workload.Scenario),
 		})
 	}
 }
