@@ -10,21 +10,25 @@ import (
 	"twinsync.example/twinsync/internal/sim/linkemu"
 )
 
-// BenchmarkRepair reports, in virtual time, the High lag and the link use of each repair policy
-// and frame interval. Run it with -benchtime 1x.
+// The benchmarks report the High lag and the link use in virtual time. Run them with -benchtime 1x.
+
 func BenchmarkRepair(b *testing.B) {
-	policies := []link.Policy{{}, {CopyCount: 1}, {CopyCount: 2}, {ParityGroupSize: 4, ParityStride: 1}, {ParityGroupSize: 2, ParityStride: 1}, {ParityGroupSize: 3, ParityStride: 5}}
 	for _, loss := range [][2]float64{{1, 1}, {1, 4}, {5, 4}} {
-		for _, interval := range []time.Duration{0, 800 * time.Millisecond} {
-			for _, policy := range policies {
-				name := fmt.Sprintf("loss=%v/burst=%v/interval=%v/copies=%d/parity=%dx%d", loss[0], loss[1], interval, policy.CopyCount, policy.ParityGroupSize, policy.ParityStride)
-				b.Run(name, func(b *testing.B) {
-					policy.BatchDelay = min(interval, 30*time.Millisecond)
-					measureTier(b, linkemu.Conditions{RateKbps: 4000, DelayMs: 300, LossPercent: loss[0], LossBurst: loss[1]},
-						tier{[3]time.Duration{interval, time.Second, time.Second}, policy})
-				})
-			}
+		for copyCount := range link.MaxCopyCount + 1 {
+			b.Run(fmt.Sprintf("loss=%v/burst=%v/copies=%d", loss[0], loss[1], copyCount), func(b *testing.B) {
+				measureTier(b, linkemu.Conditions{RateKbps: 4000, DelayMs: 300, LossPercent: loss[0], LossBurst: loss[1]},
+					tier{[3]time.Duration{0, time.Second, time.Second}, link.Policy{CopyCount: copyCount}})
+			})
 		}
+	}
+}
+
+func BenchmarkFrameInterval(b *testing.B) {
+	for _, intervals := range [][2]time.Duration{{0, 100}, {0, 500}, {0, 4000}, {200, 4000}, {500, 4000}, {800, 1000}, {800, 2000}, {800, 4000}, {1000, 4000}, {1200, 4000}} {
+		high, other := intervals[0]*time.Millisecond, intervals[1]*time.Millisecond
+		b.Run(fmt.Sprintf("high=%v/other=%v", high, other), func(b *testing.B) {
+			measureTier(b, linkemu.DefaultConditions(), tier{[3]time.Duration{high, other, other}, link.Policy{BatchDelay: min(high, 30*time.Millisecond)}})
+		})
 	}
 }
 

@@ -38,7 +38,6 @@ type Receiver struct {
 	identity      identity
 	identityStart uint64
 	received      rangeSet
-	parity        parityDecoder
 	// receiveTime belongs to the highest packet number; heardTime to the latest datagram.
 	receiveTime, heardTime time.Duration
 	hasHeard               bool
@@ -66,7 +65,7 @@ func (r *Receiver) HandleDatagram(now time.Duration, packet []byte, demux *Demux
 	if err := reader.Err(); err != nil {
 		return nil, fmt.Errorf("parse packet header: %w", err)
 	}
-	blocks, err := r.parity.decodeBody(reader.ReadRest())
+	blocks, err := parseBlocks(reader.ReadRest())
 	if err != nil || !r.completeHeader(&header) {
 		return nil, err
 	}
@@ -96,7 +95,7 @@ func (r *Receiver) completeHeader(header *packetHeader) bool {
 	}
 	if header.number >= end && header.identity != r.identity {
 		if header.identity.incarnation != r.identity.incarnation {
-			r.outboxOffset, r.outboxStart, r.parity = 0, 0, parityDecoder{}
+			r.outboxOffset, r.outboxStart = 0, 0
 		}
 		r.identity, r.identityStart = header.identity, header.number
 	}

@@ -128,9 +128,6 @@ func (s *Sender) buildPacket(now time.Duration) *packetBuilder {
 	s.addRetransmissions(now, packet)
 	isProbing := s.estimator.isProbing(now)
 	if len(packet.blocks) == 0 && !s.isDue(now, High) {
-		if parity := s.buildParity(); parity != nil {
-			return parity
-		}
 		if copies := s.buildCopies(now); copies != nil {
 			return copies
 		}
@@ -188,9 +185,6 @@ func (s *Sender) addNewBlock(now time.Duration, packet *packetBuilder, class Cla
 	}
 	sent.recordTransmission(now, s.policy.CopyCount)
 	packet.addBlock(sent)
-	if class == High {
-		s.session.parity.addBlock(sent, s.policy)
-	}
 	if class == Backfill {
 		s.counters.Optional += int64(len(sent.data))
 	}

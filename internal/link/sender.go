@@ -38,9 +38,6 @@ type SenderOptions struct {
 type Policy struct {
 	// CopyCount is the number of copies of each High block that go to other replicas.
 	CopyCount int
-	// A parity packet follows every ParityGroupSize High blocks that are ParityStride apart.
-	// A ParityStride of 0 sends none.
-	ParityGroupSize, ParityStride int
 	// BatchDelay is how long a High message may wait for a packet to fill.
 	BatchDelay time.Duration
 }

@@ -22,8 +22,6 @@ type senderSession struct {
 	identity identity
 	queues   [ClassCount]*classQueue
 
-	parity parityEncoder
-
 	reportFlow *Flow
 	// unsavedCloses holds the closed flows of each unsaved report.
 	unsavedCloses  [][]flowID
