@@ -15,7 +15,7 @@ const (
 	backfillFrameSize = 1000
 	// backfillReadsPerPoll bounds the time for which one Poll delays a Write.
 	backfillReadsPerPoll = 2
-	// backfillIdleTime is how long an unused backfill segment keeps its predictors and memory.
+	// backfillIdleTime is how long a backfill segment without pending rows keeps its predictors and memory.
 	backfillIdleTime = 20 * time.Second
 	// backfillRetryDelay follows a rejection or a read error.
 	backfillRetryDelay = time.Second
@@ -107,7 +107,8 @@ func (s *Sender) sendBackfillFrame(now time.Duration, l *lane, requested spool.R
 // expireBackfill closes a backfill segment that is stuck or idle.
 func (s *Sender) expireBackfill(now time.Duration, l *lane) {
 	b := &l.backfill
-	isIdle := b.reader != nil && now-b.usedAt >= backfillIdleTime && (b.segment == nil || len(b.segment.unsaved) == 0)
+	isIdle := b.reader != nil && now-b.usedAt >= backfillIdleTime && (b.segment == nil || len(b.segment.unsaved) == 0) &&
+		s.spool.GetPending(l.priority).CountOutside(l.inFlight) == 0
 	if isIdle || b.segment.isOverLimit(now) {
 		s.closeSegment(l, &b.segment)
 		*b = backfill{}

@@ -83,7 +83,7 @@ func (t *timeline) observeHeartbeat(now time.Duration, wallMs int64, heartbeat *
 	if heartbeat.ClusterTimeLowerMs == 0 {
 		return shift, false
 	}
-	gainMs := heartbeat.ClusterTimeLowerMs-2-t.getLowerMs(now)
+	gainMs := heartbeat.ClusterTimeLowerMs - 2 - t.getLowerMs(now)
 	if t.lowHeartbeatCount++; gainMs > -resetDistanceMs {
 		t.lowHeartbeatCount = 0
 	}
