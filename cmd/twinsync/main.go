@@ -35,6 +35,7 @@ func newRootCommand() *cobra.Command {
 		newApplyCommand(),
 		newBenchCommand(),
 		newDemoCommand(),
+		newDeviceCommand(),
 		newEvalCommand(),
 		newGatewayCommand(),
 		newInitCommand(),

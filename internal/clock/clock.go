@@ -11,6 +11,9 @@ var processStart = time.Now()
 // Now returns the process's monotonic time: the `now` argument of the protocol logic.
 func Now() time.Duration { return time.Since(processStart) }
 
+// Convert returns the value that Now has at t, which comes from time.Now.
+func Convert(t time.Time) time.Duration { return t.Sub(processStart) }
+
 // Wall is the system's wall clock plus an offset that fault injection can step.
 // The zero value is the system's wall clock.
 type Wall struct {

@@ -94,7 +94,7 @@ func (a *modbusAdapter) runSession(ctx context.Context, writer *rowWriter) error
 		if !writer.isConnected {
 			writer.reportConnected()
 		}
-		if err := writer.writeRow(timeMs); err != nil {
+		if err := writer.writeMeasuredRow(timeMs); err != nil {
 			return err
 		}
 		select {

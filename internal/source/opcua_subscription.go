@@ -162,7 +162,7 @@ func (s *subscriptionState) writeReadings(readings []timedReading) error {
 	for position, r := range readings {
 		s.writer.setReading(r.channelIndex, r.reading)
 		if position+1 == len(readings) || readings[position+1].timeMs != r.timeMs {
-			if err := s.writer.writeRow(r.timeMs); err != nil {
+			if err := s.writer.writeMeasuredRow(r.timeMs); err != nil {
 				return err
 			}
 		}

@@ -169,12 +169,10 @@ func (m *recordMapper) setReadings(r record, writer *rowWriter) bool {
 // writeRecord writes the writer's row at timeMs, or now if timeMs is 0. Arrival times strictly
 // increase, because a second sample of a channel within a millisecond would be refused.
 func (w *rowWriter) writeRecord(timeMs int64) error {
-	for timeMs == 0 {
-		if nowMs := w.sink.Now().UnixMilli(); nowMs != w.lastArrivalMs {
-			timeMs, w.lastArrivalMs = nowMs, nowMs
-		} else {
-			time.Sleep(time.Millisecond / 4)
-		}
+	if timeMs != 0 {
+		return w.writeRow(w.sink.WriteRow, timeMs)
 	}
-	return w.writeRow(timeMs)
+	time.Sleep(time.UnixMilli(w.lastArrivalMs + 1).Sub(w.sink.Now()))
+	w.lastArrivalMs = w.sink.Now().UnixMilli()
+	return w.writeMeasuredRow(w.lastArrivalMs)
 }

@@ -21,11 +21,14 @@ const (
 	maxRetryDelay = 2 * time.Second
 )
 
-// Sink receives the rows of a source.
+// Sink receives the rows of a source. A row has one sample per channel, and its slices are reused.
+// An error stops the source, unless device.IsWarning holds for it.
 type Sink interface {
-	// Now returns the current time on the timeline of row times.
+	// Now returns a time that never steps.
 	Now() time.Time
-	// WriteRow takes one sample per channel and does not keep the slices. An error stops the source.
+	// WriteMeasuredRow takes a row whose time is derived from Now.
+	WriteMeasuredRow(timeMs int64, qualities []schema.Quality, values []schema.Value) error
+	// WriteRow takes a row whose Unix time comes from the peer.
 	WriteRow(timeMs int64, qualities []schema.Quality, values []schema.Value) error
 }
 

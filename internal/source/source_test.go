@@ -40,6 +40,10 @@ func (r *recorder) Now() time.Time {
 	return r.fixedNow
 }
 
+func (r *recorder) WriteMeasuredRow(timeMs int64, qualities []schema.Quality, values []schema.Value) error {
+	return r.WriteRow(timeMs, qualities, values)
+}
+
 func (r *recorder) WriteRow(timeMs int64, qualities []schema.Quality, values []schema.Value) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

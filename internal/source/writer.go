@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"twinsync.example/twinsync/device"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/table"
 )
@@ -17,6 +18,7 @@ const warningInterval = 10 * time.Second
 const (
 	connectWarning = -1 - iota
 	recordWarning
+	sinkWarning
 )
 
 // reading is a sample before its conversion to the channel's type. number is set if quality is
@@ -97,10 +99,19 @@ func (w *rowWriter) setReading(channelIndex int, r reading) {
 	}
 }
 
-// writeRow writes the current row unless it is empty, and starts a new one.
-func (w *rowWriter) writeRow(timeMs int64) error {
+// writeMeasuredRow writes the current row at a time that is derived from the sink's clock.
+func (w *rowWriter) writeMeasuredRow(timeMs int64) error {
+	return w.writeRow(w.sink.WriteMeasuredRow, timeMs)
+}
+
+// writeRow passes the current row to write unless it is empty, and starts a new one.
+func (w *rowWriter) writeRow(write func(int64, []schema.Quality, []schema.Value) error, timeMs int64) error {
 	if slices.Max(w.qualities) != schema.Absent {
-		w.sinkError = w.sink.WriteRow(timeMs, w.qualities, w.values)
+		if err := write(timeMs, w.qualities, w.values); err != nil && device.IsWarning(err) {
+			w.warn(sinkWarning, "the device took a row with a warning", err)
+		} else {
+			w.sinkError = err
+		}
 	}
 	w.discardRow()
 	return w.sinkError
