@@ -40,6 +40,7 @@ func newRootCommand() *cobra.Command {
 		newGatewayCommand(),
 		newInitCommand(),
 		newLinkCommand(),
+		newSimulateCommand(),
 		newSimulateDevicesCommand(),
 	)
 	return root

@@ -1,0 +1,219 @@
+package deterministic
+
+import (
+	"errors"
+	"io"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinsync.example/twinsync/internal/check"
+	"twinsync.example/twinsync/internal/lan"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/sender"
+	"twinsync.example/twinsync/internal/sim/workload"
+	"twinsync.example/twinsync/internal/spool"
+	"twinsync.example/twinsync/internal/spool/spooltest"
+)
+
+const (
+	spoolSyncInterval = time.Second
+	// refusalDelay is the wait before a refused device connects again.
+	refusalDelay = time.Second
+)
+
+// deviceProcess is a device and the program that writes to it. Killing it keeps unsynced writes.
+type deviceProcess struct {
+	process
+	schema *schema.Schema
+	truth  *check.Truth
+	// usesOwnClock selects Write instead of WriteAt.
+	usesOwnClock bool
+	source       workload.Source
+	// row is the next row to write, at rowAt after the workload's start.
+	row   schema.Block
+	rowAt time.Duration
+	// writtenTimes holds the timestamps of this start's rows.
+	writtenTimes []int64
+
+	disk         *vfs.MemFS
+	spool        *spool.Spool
+	sender       *sender.Sender
+	connection   *connection
+	gatewayIndex int
+	// switchAt is when the device tries the other gateway, and pollAt the sender's deadline.
+	switchAt, pollAt time.Duration
+	decoder          lan.Decoder
+	syncTicker       ticker
+}
+
+func (s *simulation) createDevices() {
+	for index, device := range s.Workload.Devices {
+		d := &deviceProcess{process: process{simulation: s, name: device.Name}, truth: check.NewTruth(device.Name, device.Channels)}
+		d.usesOwnClock = s.Stress && s.random.IntN(2) == 0
+		var schemaErr, sourceErr error
+		d.schema, schemaErr = schema.New(device.Channels)
+		d.source, sourceErr = s.Workload.OpenSource(index)
+		if d.require(errors.Join(schemaErr, sourceErr)); s.err != nil {
+			return
+		}
+		d.readRow()
+		d.disk = vfs.NewCrashableMem()
+		d.boot()
+		s.devices, s.deviceIndexes[d.name] = append(s.devices, d), index
+	}
+}
+
+func (d *deviceProcess) readRow() {
+	if err := d.source.Next(&d.row); err != nil {
+		if !errors.Is(err, io.EOF) {
+			d.require(err)
+		}
+		d.rowAt = never
+		return
+	}
+	if d.rowAt = time.Duration(d.row.Times[0]) * time.Millisecond; d.rowAt >= d.Scenario.DurationS.Duration() {
+		d.rowAt = never
+	}
+}
+
+func (d *deviceProcess) boot() {
+	if d.isRunning {
+		return
+	}
+	var err error
+	if d.spool, err = spool.Open(spooltest.NewDirectory(d.disk, ""), d.schema, spool.Options{InstallationID: d.random.Uint64()}, 0); err != nil {
+		d.require(err)
+		return
+	}
+	d.markStarted()
+	d.sender = sender.New(sender.Options{Name: d.name, Incarnation: d.random.Uint64(), Spool: d.spool}, d.getNow(), d.getWallMs())
+	d.gatewayIndex, d.switchAt, d.writtenTimes = -1, 0, nil
+	for d.start+d.rowAt < d.now {
+		d.readRow()
+	}
+}
+
+func (d *deviceProcess) kill() {
+	if !d.isRunning {
+		return
+	}
+	d.markSaved()
+	d.disconnect()
+	d.isRunning = false
+}
+
+// markSaved records which rows the device has been told are saved.
+func (d *deviceProcess) markSaved() {
+	if count := d.sender.GetStatus(d.getNow()).RowsSaved; count > 0 {
+		for priority := range schema.Priority(schema.PriorityCount) {
+			d.truth.MarkSaved(priority, d.writtenTimes[0], d.writtenTimes[count-1])
+		}
+	}
+}
+
+func (d *deviceProcess) copyDisk() func() {
+	disk := d.disk.CrashClone(vfs.CrashCloneCfg{})
+	return func() { d.replaceDisk(disk) }
+}
+
+func (d *deviceProcess) wipeDisk() { d.replaceDisk(vfs.NewCrashableMem()) }
+
+// replaceDisk destroys the only copy of the rows that are not saved.
+func (d *deviceProcess) replaceDisk(disk *vfs.MemFS) {
+	d.disk = disk
+	d.truth.MarkOptional(0, d.getTrueTimeMs()+time.Second.Milliseconds())
+}
+
+func (d *deviceProcess) injectDivergence() {
+	if d.isRunning {
+		d.sender.InjectDivergence()
+	}
+}
+
+func (d *deviceProcess) hasUnsavedRows() bool {
+	if !d.isScheduled() {
+		return false
+	}
+	status := d.sender.GetStatus(d.getNow())
+	return status.RowsSaved < status.RowsWritten || status.BackfillPending > 0 || !status.Accepted
+}
+
+func (d *deviceProcess) step() {
+	c := d.connection
+	hasInput := c != nil && (len(c.received) > 0 || c.isClosed)
+	if !hasInput && d.now < min(d.switchAt, d.pollAt, d.start+d.rowAt) {
+		return
+	}
+	if hasInput {
+		d.receive(c)
+	}
+	if d.now >= d.switchAt {
+		d.switchGateway()
+	}
+	for d.start+d.rowAt <= d.now {
+		d.writeRow()
+		d.readRow()
+	}
+	d.sender.Poll(d.getNow())
+	if output := d.sender.TakeOutput(); d.connection != nil {
+		d.connection.send(output)
+	}
+	d.pollAt = d.startedAt + min(d.sender.NextDeadline(d.getNow()), never)
+	if d.syncTicker.isDue(d.now, spoolSyncInterval) {
+		d.require(errors.Join(d.sender.TakeError(), d.spool.PrepareSync(d.getNow()).Run()))
+	}
+}
+
+func (d *deviceProcess) receive(c *connection) {
+	d.switchAt = d.now + sender.HeartbeatTimeout
+	d.require(decodeMessages(&d.decoder, c.received, func(message lan.Message) {
+		if d.connection != nil && d.sender.Handle(d.getNow(), d.getWallMs(), message) != nil {
+			d.disconnect()
+			d.gatewayIndex, d.switchAt = d.gatewayIndex-1, d.now+refusalDelay
+		}
+	}))
+	if c.received = c.received[:0]; c.isClosed && d.connection != nil {
+		d.switchAt = d.now
+	}
+}
+
+func (d *deviceProcess) disconnect() {
+	if d.connection != nil {
+		d.connection.close()
+		d.connection = nil
+		d.sender.Disconnect(d.getNow())
+	}
+}
+
+func (d *deviceProcess) switchGateway() {
+	d.disconnect()
+	d.switchAt = d.now + sender.HeartbeatTimeout
+	for range d.gateways {
+		d.gatewayIndex = (d.gatewayIndex + 1) % len(d.gateways)
+		if gateway := d.gateways[d.gatewayIndex]; gateway.isRunning {
+			d.connection = gateway.accept(d.name)
+			d.sender.Connect(d.getNow())
+			return
+		}
+	}
+}
+
+// writeRow writes d.row. A device on its own clock skips the rows before it has cluster time,
+// whose final timestamps its caller does not learn.
+func (d *deviceProcess) writeRow() {
+	qualities, values := d.row.Row(0)
+	var clockErrorMs int64
+	if !d.usesOwnClock {
+		d.row.Times[0] = getTimeMs(d.start + d.rowAt)
+		d.require(d.sender.WriteAt(d.getNow(), d.getWallMs(), d.row.Times[0], qualities, values))
+	} else if d.sender.GetStatus(d.getNow()).Accepted {
+		timeMs, err := d.sender.Write(d.getNow(), qualities, values)
+		d.require(err)
+		d.row.Times[0], clockErrorMs = timeMs, timeMs-d.getTrueTimeMs()
+	} else {
+		return
+	}
+	d.truth.Record(&d.row, clockErrorMs)
+	d.writtenTimes = append(d.writtenTimes, d.row.Times[0])
+}

@@ -1,0 +1,111 @@
+package deterministic
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"log/slog"
+	"math"
+	"slices"
+	"sort"
+	"time"
+)
+
+// never is later than any virtual time, and can be added to one without overflow.
+const never = time.Duration(math.MaxInt64 / 2)
+
+// process holds what every kind of node has: its clocks and whether it gets to run.
+type process struct {
+	*simulation
+	name                string
+	isRunning, isPaused bool
+	// startedAt is the origin of the monotonic clock, which therefore differs between processes.
+	startedAt  time.Duration
+	wallOffset time.Duration
+}
+
+// node is a process as faults see it.
+type node interface {
+	getProcess() *process
+	// boot starts the process on its disk, and kill ends it; both do nothing if it is in that state.
+	boot()
+	kill()
+	// copyDisk returns the function that replaces the disk of the killed process with its present content.
+	copyDisk() func()
+	wipeDisk()
+	injectDivergence()
+}
+
+func (p *process) getProcess() *process { return p }
+
+func (p *process) isScheduled() bool { return p.isRunning && !p.isPaused }
+
+func (p *process) getNow() time.Duration { return p.now - p.startedAt }
+
+func (p *process) getWallMs() int64 { return p.getTrueTimeMs() + p.wallOffset.Milliseconds() }
+
+func (p *process) markStarted() { p.isRunning, p.isPaused, p.startedAt = true, false, p.now }
+
+// require ends the run if err is not nil.
+func (p *process) require(err error) {
+	if err != nil && p.err == nil {
+		p.err = fmt.Errorf("%s at %v: %w", p.name, p.now, err)
+	}
+}
+
+func (p *process) newLogger() *slog.Logger {
+	return slog.New(virtualTimeHandler{p.Logger.Handler(), p.simulation}).With("process", p.name)
+}
+
+// virtualTimeHandler stamps log records with the simulation's time.
+type virtualTimeHandler struct {
+	slog.Handler
+	simulation *simulation
+}
+
+func (h virtualTimeHandler) Handle(ctx context.Context, record slog.Record) error {
+	record.Time = time.UnixMilli(h.simulation.getTrueTimeMs()).UTC()
+	return h.Handler.Handle(ctx, record)
+}
+
+func (h virtualTimeHandler) WithAttrs(attributes []slog.Attr) slog.Handler {
+	return virtualTimeHandler{h.Handler.WithAttrs(attributes), h.simulation}
+}
+
+// ticker fires once per interval, and once after a pause, as time.Ticker does.
+type ticker struct{ dueAt time.Duration }
+
+func (t *ticker) isDue(now, interval time.Duration) bool {
+	if now < t.dueAt {
+		return false
+	}
+	t.dueAt = now + interval
+	return true
+}
+
+// queue orders items by due time, and then by insertion.
+type queue[T any] struct{ entries []queueEntry[T] }
+
+type queueEntry[T any] struct {
+	dueAt time.Duration
+	item  T
+}
+
+func (q *queue[T]) add(dueAt time.Duration, item T) {
+	index := sort.Search(len(q.entries), func(index int) bool { return q.entries[index].dueAt > dueAt })
+	q.entries = slices.Insert(q.entries, index, queueEntry[T]{dueAt, item})
+}
+
+func (q *queue[T]) isEmpty() bool { return len(q.entries) == 0 }
+
+// takeDue removes and yields the items that are due, including those added meanwhile.
+func (q *queue[T]) takeDue(now time.Duration) iter.Seq[T] {
+	return func(yield func(T) bool) {
+		for len(q.entries) > 0 && q.entries[0].dueAt <= now {
+			item := q.entries[0].item
+			if q.entries = q.entries[1:]; !yield(item) {
+				return
+			}
+		}
+	}
+}

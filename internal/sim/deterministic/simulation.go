@@ -1,0 +1,217 @@
+// Package deterministic runs the production device, gateway, link, twin and Raft logic on a
+// virtual network, disk and clock, and checks every value. Equal options give an equal run.
+//
+// It models what the runtimes add to that logic: connections, handshakes and the API's reads.
+package deterministic
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"twinsync.example/twinsync/internal/check"
+	"twinsync.example/twinsync/internal/sim/linkemu"
+	"twinsync.example/twinsync/internal/sim/workload"
+	"twinsync.example/twinsync/internal/twin"
+)
+
+const (
+	siteName = "fenmark"
+	// epochMs is the true time at which every simulation starts.
+	epochMs = 1_800_000_000_000
+	// stepLength is the resolution of virtual time, and so the least latency of any message.
+	stepLength     = 2 * time.Millisecond
+	startupTimeout = time.Minute
+	// minDrainTimeout limits recovery and backfill after a short run; a longer one gets its duration.
+	minDrainTimeout = 5 * time.Minute
+)
+
+// Options selects a run.
+type Options struct {
+	Workload *workload.Workload
+	Scenario workload.Scenario
+	Seed     uint64
+	// SkipHistory ends the run with the readings, without backfill and the check of history.
+	SkipHistory bool
+	// Stress adds what only a simulation can vary, all drawn from Seed: disk latency, delay and loss
+	// between replicas, frequent snapshots, and devices that leave timestamps to their own clock.
+	Stress bool
+	// Parallelism is twin.Options.Parallelism, which does not change the result. The default is 1.
+	Parallelism int
+	// Logger receives the nodes' logs with virtual times. The default discards them.
+	Logger *slog.Logger
+}
+
+// Result describes a run. Times are virtual.
+type Result struct {
+	check.Report
+	// StartMs is the time of the workload's start in Report.Timeline.
+	StartMs int64 `json:"-"`
+	// Uplink and Downlink hold the Intervals of the workload's duration.
+	Uplink   linkemu.Counters `json:"-"`
+	Downlink linkemu.Counters `json:"-"`
+	// Status is the twin's at the end of the run.
+	Status twin.Status `json:"-"`
+	// DrainTime is the time from the last reading until all were saved and every stream was served.
+	DrainTime time.Duration `json:"-"`
+}
+
+// simulation owns virtual time and every process.
+type simulation struct {
+	Options
+	now time.Duration
+	// start is the time of the workload's start, or never during startup.
+	start  time.Duration
+	random *rand.Rand
+	err    error
+
+	replicas         []*replicaProcess
+	gateways         []*gatewayProcess
+	devices          []*deviceProcess
+	deviceIndexes    map[string]int
+	uplink, downlink *linkemu.Bottleneck
+	conditions       linkemu.Conditions
+	timers           queue[func()]
+
+	checker    *check.Checker
+	subscriber *subscriber
+	reader     *reader
+}
+
+// Run simulates options.Scenario. The error reports a node's failure or a lack of progress;
+// Result.Err reports broken promises.
+func Run(ctx context.Context, options Options) (result Result, err error) {
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	s := &simulation{Options: options, start: never, random: rand.New(rand.NewPCG(options.Seed, 0)), deviceIndexes: map[string]int{}}
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("panic at %v: %v\n%s", s.now-s.start, cause, debug.Stack())
+			return
+		}
+		for _, replica := range s.replicas {
+			replica.kill()
+		}
+	}()
+	s.createProcesses()
+	if err := s.runUntil(ctx, "register the devices", startupTimeout, s.areDevicesAccepted); err != nil {
+		return Result{}, err
+	}
+	return s.runWorkload(ctx)
+}
+
+func (s *simulation) createProcesses() {
+	s.conditions = s.Scenario.Link
+	s.uplink = linkemu.NewBottleneck(linkemu.Uplink, s.conditions, s.Seed)
+	s.downlink = linkemu.NewBottleneck(linkemu.Downlink, s.conditions, s.Seed)
+	s.createReplicas()
+	s.createGateways()
+	s.createDevices()
+}
+
+func (s *simulation) runWorkload(ctx context.Context) (Result, error) {
+	s.start = (s.now + 2*time.Second).Truncate(time.Second)
+	duration := s.Scenario.DurationS.Duration()
+	s.createClients(duration)
+	s.scheduleEvents()
+	if err := s.runUntil(ctx, "finish", never, func() bool { return s.now >= s.start+duration }); err != nil {
+		return Result{}, err
+	}
+	s.subscriber.client.SampleLag(s.getTrueTimeMs())
+	firstInterval := int(s.start / linkemu.IntervalLength)
+	result := Result{
+		StartMs: getTimeMs(s.start), Uplink: s.uplink.GetCounters(s.now, firstInterval), Downlink: s.downlink.GetCounters(s.now, firstInterval),
+	}
+	var err error
+	if !s.SkipHistory {
+		err = s.runUntil(ctx, "save every reading", max(minDrainTimeout, duration), s.isDrained)
+		result.DrainTime = s.now - s.start - duration
+	}
+	site := s.findNewestSite()
+	if site == nil {
+		return result, errors.Join(err, errors.New("no replica is running at the end"))
+	}
+	if err == nil && !s.SkipHistory {
+		err = s.checkHistory(ctx, site)
+	}
+	err = errors.Join(err, s.logAnnouncements(site))
+	result.Report, result.Status = s.checker.Report(), site.GetStatus()
+	return result, err
+}
+
+// runUntil advances time until isDone, which it asks every 100 ms.
+func (s *simulation) runUntil(ctx context.Context, goal string, timeout time.Duration, isDone func() bool) error {
+	for from := s.now; s.err == nil && ctx.Err() == nil && !isDone(); {
+		if s.now-from >= timeout {
+			return fmt.Errorf("did not %s within %v: %s", goal, timeout, s.describeProgress())
+		}
+		for range 100 * time.Millisecond / stepLength {
+			s.step()
+		}
+	}
+	return cmp.Or(s.err, ctx.Err())
+}
+
+func (s *simulation) step() {
+	s.now += stepLength
+	for action := range s.timers.takeDue(s.now) {
+		action()
+	}
+	for _, device := range s.devices {
+		if device.isScheduled() {
+			device.step()
+		}
+	}
+	s.deliverDatagrams()
+	for _, gateway := range s.gateways {
+		if gateway.isScheduled() {
+			gateway.step()
+		}
+	}
+	for _, replica := range s.replicas {
+		if replica.isScheduled() {
+			replica.step()
+		}
+	}
+	if s.checker != nil {
+		s.subscriber.step()
+		s.reader.step()
+	}
+}
+
+func getTimeMs(now time.Duration) int64 { return epochMs + now.Milliseconds() }
+
+func (s *simulation) getTrueTimeMs() int64 { return getTimeMs(s.now) }
+
+// drawDuration returns a uniform duration below limit.
+func (s *simulation) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(s.random.Int64N(int64(limit)))
+}
+
+func (s *simulation) areDevicesAccepted() bool {
+	return !slices.ContainsFunc(s.devices, func(d *deviceProcess) bool { return !d.sender.GetStatus(d.getNow()).Accepted })
+}
+
+// isDrained reports whether every fault has ended and the processes that still run have recovered.
+func (s *simulation) isDrained() bool {
+	return s.timers.isEmpty() &&
+		!slices.ContainsFunc(s.devices, (*deviceProcess).hasUnsavedRows) &&
+		!slices.ContainsFunc(s.replicas, func(r *replicaProcess) bool { return r.isScheduled() && !r.isIsolated && !r.getStatus().Ready })
+}
+
+func (s *simulation) describeProgress() string {
+	var description string
+	for _, replica := range s.replicas {
+		description += fmt.Sprintf("\n%s: %+v", replica.name, replica.getStatus())
+	}
+	if index := slices.IndexFunc(s.devices, (*deviceProcess).hasUnsavedRows); index >= 0 {
+		device := s.devices[index]
+		description += fmt.Sprintf("\n%s: %+v", device.name, device.sender.GetStatus(device.getNow()))
+	}
+	return description
+}
