@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math"
+	"strings"
 	"testing"
 	"time"
 
@@ -172,6 +173,34 @@ func BenchmarkReadHour(b *testing.B) {
 			}
 		})
 	}
+}
+
+// BenchmarkRecordDevice stores ten minutes of one device per iteration, in frames of two rows,
+// and reports the logical size of the Store.
+func BenchmarkRecordDevice(b *testing.B) {
+	f := newFarm(b, 1, Options{})
+	for b.Loop() {
+		f.run(history.RollupLength, 2)
+	}
+	status := f.site.GetStatus()
+	b.ReportMetric(float64(8*len(strings.Join(f.dumpStore(), "")))/float64(status.Readings), "stored-bits/reading")
+	b.ReportMetric(float64(8*status.FrameBytes)/float64(status.Readings), "frame-bits/reading")
+}
+
+// BenchmarkRepair applies a frame of every lane of a device whose decoders have all diverged.
+func BenchmarkRepair(b *testing.B) {
+	f := newFarm(b, 1, Options{})
+	for b.Loop() {
+		b.StopTimer()
+		f.run(97*time.Second, 2)
+		for _, target := range f.site.devices[0].segments {
+			target.decoder.InjectDivergence()
+		}
+		messages := f.encodeFrames(2)
+		b.StartTimer()
+		f.save(messages...)
+	}
+	b.ReportMetric(b.Elapsed().Seconds()*1000/float64(f.site.GetStatus().LocalRepairs), "ms/repair")
 }
 
 // BenchmarkReadDayOfWindows reads one channel of 600 devices. Each lane has one row and one span

@@ -154,11 +154,11 @@ func (f *fixture) readHistory(deviceName, channel string, fromMs, toMs int64) (s
 	return samples, gaps
 }
 
-// expectCompleteHistory expects a sample of speed at every tick of a range, within its bound,
+// expectCompleteHistory expects a sample of a/speed at every tick of a range, within its bound,
 // which is at most maxBound.
-func (f *fixture) expectCompleteHistory(deviceName string, fromMs, toMs int64, maxBound float64) {
+func (f *fixture) expectCompleteHistory(fromMs, toMs int64, maxBound float64) {
 	f.t.Helper()
-	samples, gaps := f.readHistory(deviceName, "speed", fromMs, toMs)
+	samples, gaps := f.readHistory("a", "speed", fromMs, toMs)
 	expectEqual(f.t, "gaps", gaps, nil)
 	expectEqual(f.t, "sample count", int64(len(samples)), (toMs-fromMs)/tickMs)
 	channel := &newTestChannels()[0]

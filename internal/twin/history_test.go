@@ -26,8 +26,8 @@ func TestBackfillFillsGapsAndTightensBounds(t *testing.T) {
 	f.save(device.startSegment(schema.High, true).encodeRange(startMs+500_000, f.nowMs+tickMs)...)
 	f.save(device.startSegment(schema.High, true).encodeRange(startMs+100_000, startMs+600_000)...)
 	expectEqual(t, "live value", f.getValue("a", "speed"), before)
-	f.expectCompleteHistory("a", startMs, startMs+100_000, 0.08)
-	f.expectCompleteHistory("a", startMs+100_000, f.nowMs, 0.02)
+	f.expectCompleteHistory(startMs, startMs+100_000, 0.08)
+	f.expectCompleteHistory(startMs+100_000, f.nowMs, 0.02)
 }
 
 func TestGapsStateTheirReason(t *testing.T) {
@@ -64,7 +64,7 @@ func TestRetentionNeverDeletesInsideItsWindow(t *testing.T) {
 	for range 5 {
 		f.runLive(live, hourMs)
 		mustSucceed(t, f.site.maintainDevice(t.Context(), "a"))
-		f.expectCompleteHistory("a", max(f.nowMs-2*hourMs, startMs), f.nowMs, 0.04)
+		f.expectCompleteHistory(max(f.nowMs-2*hourMs, startMs), f.nowMs, 0.04)
 		sizes = append(sizes, len(f.dumpStore()))
 	}
 	if sizes[4] > sizes[2]*11/10 {
@@ -80,7 +80,7 @@ func TestRetentionNeverDeletesInsideItsWindow(t *testing.T) {
 	f.apply()
 	f.advance(hourMs / 2)
 	mustSucceed(t, f.site.maintainDevice(t.Context(), "a"))
-	f.expectCompleteHistory("a", endMs-hourMs, endMs, 0.04)
+	f.expectCompleteHistory(endMs-hourMs, endMs, 0.04)
 }
 
 func (f *fixture) readWindows(channel string, fromMs, toMs int64, length time.Duration) []history.Window {

@@ -71,7 +71,7 @@ func TestDuplicateIsDroppedAndGapEndsSegment(t *testing.T) {
 	// A second gateway delivers the ended segment from its start.
 	f.save(frames[:3]...)
 	expectEqual(t, "as-of after an ended segment returns", f.getValue("a", "speed").AsOfMs, startMs+9900)
-	f.expectCompleteHistory("a", startMs, startMs+15_000, 0.02)
+	f.expectCompleteHistory(startMs, startMs+15_000, 0.02)
 	status := f.site.GetStatus()
 	expectEqual(t, "duplicates, rejections and divergences", [3]uint64{status.DuplicateFrames, status.RejectedFrames, status.Divergences}, [3]uint64{2, 3, 0})
 }
@@ -87,7 +87,7 @@ func TestReplacedSegmentEntersHistoryOnly(t *testing.T) {
 	f.save(old.encodeTimes(startMs + 200))
 	expectEqual(t, "as-of", f.getValue("a", "speed").AsOfMs, startMs+100)
 	expectEqual(t, "announcements", f.getLastBatch().Announcements, nil)
-	f.expectCompleteHistory("a", startMs, startMs+300, 0.04)
+	f.expectCompleteHistory(startMs, startMs+300, 0.04)
 }
 
 func TestIdleSegmentsExpireButLiveOnesStay(t *testing.T) {
@@ -104,7 +104,7 @@ func TestIdleSegmentsExpireButLiveOnesStay(t *testing.T) {
 	expectEqual(t, "rejected frames of a forgotten segment", len(f.apply(backfill.encodeTimes(startMs-400)).Rejected), 1)
 	f.save(live.encodeTimes(f.nowMs))
 	expectEqual(t, "as-of after an outage", f.getValue("a", "speed").AsOfMs, f.nowMs)
-	f.expectCompleteHistory("a", startMs-300, startMs+100, 0.02)
+	f.expectCompleteHistory(startMs-300, startMs+100, 0.02)
 }
 
 func TestSegmentCountIsBounded(t *testing.T) {
@@ -118,7 +118,7 @@ func TestSegmentCountIsBounded(t *testing.T) {
 	expectEqual(t, "segments", len(f.site.devices[0].segments), maxSegmentCount)
 	expectEqual(t, "decoders", f.site.GetStatus().DecoderCount, 2)
 	f.save(live.encodeTimes(startMs + tickMs))
-	f.expectCompleteHistory("a", startMs-3*maxSegmentCount*tickMs, startMs+tickMs, 0.02)
+	f.expectCompleteHistory(startMs-3*maxSegmentCount*tickMs, startMs+tickMs, 0.02)
 }
 
 func TestRingHoldsRecentBatches(t *testing.T) {

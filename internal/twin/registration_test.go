@@ -55,7 +55,7 @@ func TestRestartReplacesIncarnationAtOnce(t *testing.T) {
 	f.save(restarted.startSegment(schema.High, false).encodeTimes(startMs + 800))
 	expectEqual(t, "as-of", f.getValue("a", "speed").AsOfMs, startMs+900)
 	expectEqual(t, "admission of a late Register", f.register(old).Admission, protocol.Refused)
-	f.expectCompleteHistory("a", startMs, startMs+1200, 0.02)
+	f.expectCompleteHistory(startMs, startMs+1200, 0.02)
 }
 
 func TestSecondClaimantIsRefusedWhileOwnerIsHeard(t *testing.T) {
@@ -127,7 +127,7 @@ func TestP4AsOfSurvivesChangedChannelList(t *testing.T) {
 		expectEqual(t, "values through the replaced Device", [2]Value{view.GetValue(oldInfo, 0), view.GetValue(oldInfo, 3)}, [2]Value{before, {}})
 	})
 	f.runLive(second.startSegment(schema.Low, false), 1000)
-	f.expectCompleteHistory("a", startMs, startMs+2000, 0.04)
+	f.expectCompleteHistory(startMs, startMs+2000, 0.04)
 	samples, _ := f.readHistory("a", "counter", startMs, f.nowMs)
 	expectEqual(t, "samples of a removed channel", len(samples), 10)
 

@@ -35,7 +35,7 @@ func TestReplicaDivergenceIsRepairedLocally(t *testing.T) {
 		status := f.site.GetStatus()
 		expectEqual(t, "repairs, divergences and keyframes", [3]uint64{status.LocalRepairs, status.Divergences, status.Keyframes}, [3]uint64{1, 0, 1})
 	}
-	f.expectCompleteHistory("a", startMs, f.nowMs, 0.02)
+	f.expectCompleteHistory(startMs, f.nowMs, 0.02)
 
 	healthy := newFixture(t, Options{})
 	healthy.replayLog(f.log)
@@ -58,7 +58,7 @@ func TestDeviceDivergenceEndsOneSegment(t *testing.T) {
 	f.runLive(device.startSegment(schema.High, false), 1000)
 	status := f.site.GetStatus()
 	expectEqual(t, "repairs and divergences", [2]uint64{status.LocalRepairs, status.Divergences}, [2]uint64{0, 1})
-	f.expectCompleteHistory("a", startMs, f.nowMs, 0.02)
+	f.expectCompleteHistory(startMs, f.nowMs, 0.02)
 }
 
 // A replica that cannot tell whose fault a failure is must stop, not reject what its peers accept.

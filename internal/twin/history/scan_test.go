@@ -2,6 +2,7 @@ package history
 
 import (
 	"context"
+	"io"
 	"maps"
 	"slices"
 	"testing"
@@ -15,13 +16,19 @@ import (
 	"twinsync.example/twinsync/internal/store"
 )
 
+func closeOrFail(t rapid.TB, closer io.Closer) {
+	if err := closer.Close(); err != nil {
+		t.Error(err)
+	}
+}
+
 // TestScanMergesAnySpans reads spans with unordered, overlapping rows under a small memory limit.
 func TestScanMergesAnySpans(t *testing.T) {
 	db, err := pebble.Open("store", &pebble.Options{FS: vfs.NewMem()})
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer db.Close()
+	defer closeOrFail(t, db)
 	channels, err := schema.New([]schema.Channel{{Name: "x", Bound: 1, MaxBound: 8}, {Name: "y", Bound: 1, MaxBound: 8}})
 	if err != nil {
 		t.Fatal(err)
@@ -47,7 +54,7 @@ func TestScanMergesAnySpans(t *testing.T) {
 			state.OpenSpans = append(state.OpenSpans, span)
 		}
 		reader := archive.NewReader(state)
-		defer reader.Close()
+		defer closeOrFail(t, reader)
 		reader.maxPending = rapid.IntRange(1, 100).Draw(t, "maxPending")
 		actual, times := []map[int64]float64{{}, {}}, make([][]int64, 2)
 		err := reader.ReadSamples(context.Background(), fromMs, toMs, func(page Page) error {
