@@ -63,6 +63,9 @@ type Row struct {
 	Samples []Sample
 }
 
+// PrefixSize is the length of what AppendPrefix appends.
+const PrefixSize = 1
+
 // AppendPrefix appends what precedes the first row of a message.
 func AppendPrefix(dst []byte) []byte { return append(dst, version) }
 

@@ -207,7 +207,7 @@ func (x *BoundChange) GetNewBound() float64 {
 type Announcement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Site  string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
-	// Counts the site's announcements from 1. It is 0 where a snapshot restates a lane's state.
+	// Counts the site's announcements from 1.
 	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The cluster time at which it was saved.
 	Time *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=time,proto3" json:"time,omitempty"`

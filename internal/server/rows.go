@@ -1,0 +1,168 @@
+package server
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"strings"
+	"sync"
+
+	"twinsync.example/twinsync/internal/packed"
+	"twinsync.example/twinsync/internal/pattern"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/twin"
+)
+
+// maxCachedBatchCount covers subscribers that are a few messages apart.
+const maxCachedBatchCount = 64
+
+// projectionCache finds the projection of each of a log's updates without matching a pattern.
+type projectionCache struct {
+	selector *selector
+	byID     []*projection
+}
+
+func (c *projectionCache) project(device *twin.Device) *projection {
+	if missing := int(device.ID) + 1 - len(c.byID); missing > 0 {
+		c.byID = append(c.byID, make([]*projection, missing)...)
+	}
+	if c.byID[device.ID] == nil {
+		c.byID[device.ID] = c.selector.project(device)
+	}
+	return c.byID[device.ID]
+}
+
+// rowEncoder encodes each batch once for all of a site's subscriptions with the same patterns.
+type rowEncoder struct {
+	key string
+	// userCount is guarded by the site's mutex.
+	userCount int
+
+	// mutex guards the rest. It is never held while sending.
+	mutex sync.Mutex
+	projectionCache
+	// cache is indexed by a batch's index modulo its length.
+	cache [maxCachedBatchCount]struct {
+		index uint64
+		rows  []byte
+	}
+	samples []packed.Sample
+}
+
+func (s *site) acquireEncoder(patterns []pattern.Pattern) *rowEncoder {
+	var key strings.Builder
+	for _, p := range patterns {
+		key.WriteString(string(p.Device + "/" + p.Channel + "/"))
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	encoder := s.encoders[key.String()]
+	if encoder == nil {
+		encoder = &rowEncoder{key: key.String(), projectionCache: projectionCache{selector: newSelector(patterns)}}
+		s.encoders[encoder.key] = encoder
+	}
+	encoder.userCount++
+	return encoder
+}
+
+func (s *site) releaseEncoder(encoder *rowEncoder) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if encoder.userCount--; encoder.userCount == 0 {
+		delete(s.encoders, encoder.key)
+	}
+}
+
+// encodeBatch returns the selected rows of batch. They are valid while mutex is held.
+func (e *rowEncoder) encodeBatch(batch *twin.Batch) []byte {
+	entry := &e.cache[batch.Index%maxCachedBatchCount]
+	if entry.index != batch.Index {
+		entry.index, entry.rows = batch.Index, entry.rows[:0]
+		for index := range batch.Updates {
+			update := &batch.Updates[index]
+			if columns := e.project(update.Device).columns[update.Priority]; len(columns) > 0 {
+				entry.rows = e.appendUpdate(entry.rows, batch, update, columns)
+			}
+		}
+	}
+	return entry.rows
+}
+
+func (e *rowEncoder) appendUpdate(dst []byte, batch *twin.Batch, update *twin.LaneUpdate, columns []int) []byte {
+	header := packed.Header{DeviceID: update.Device.ID, Priority: update.Priority, Level: update.Parameters.Level, Shed: update.Parameters.Shed}
+	channels, block := update.Device.Schema.Lanes[update.Priority].Channels, &update.Rows
+	if len(block.Times) == 0 {
+		return packed.AppendSparse(dst, &header, nil)
+	}
+	for row, asOfMs := range block.Times {
+		header.AsOfMs, header.OriginMs = asOfMs, update.GetOriginMs(asOfMs, batch.TimeMs)
+		qualities, values := block.Row(row)
+		bounds := block.Bounds[row*block.Width:]
+		if !slices.ContainsFunc(columns, func(c int) bool { return qualities[c] != schema.Good || bounds[c] != channels[c].BoundAt(header.Level) }) {
+			dst = packed.AppendDense(dst, &header, values, columns)
+			continue
+		}
+		e.samples = e.samples[:0]
+		for position, column := range columns {
+			if qualities[column] != schema.Absent {
+				e.samples = append(e.samples, packed.Sample{Column: position, Quality: qualities[column], Value: values[column], Bound: bounds[column]})
+			}
+		}
+		dst = packed.AppendSparse(dst, &header, e.samples)
+	}
+	return dst
+}
+
+// appendSnapshotRows appends a member's values: in each lane, one row per as-of time.
+func appendSnapshotRows(dst []byte, m member, values []twin.Value) []byte {
+	for priority, positions := range m.positions {
+		if len(positions) == 0 {
+			continue
+		}
+		var samples []packed.Sample
+		for column, position := range positions {
+			if value := &values[position]; value.Quality != schema.Absent {
+				samples = append(samples, packed.Sample{Column: column, Quality: value.Quality, Value: value.Value, Bound: value.Bound})
+			}
+		}
+		compareTimes := func(a, b packed.Sample) int {
+			first, second := &values[positions[a.Column]], &values[positions[b.Column]]
+			return cmp.Or(cmp.Compare(first.AsOfMs, second.AsOfMs), cmp.Compare(first.OriginMs, second.OriginMs))
+		}
+		slices.SortStableFunc(samples, compareTimes)
+		header := packed.Header{DeviceID: m.ID, Priority: schema.Priority(priority), Shed: values[positions[0]].Shed}
+		if len(samples) == 0 {
+			dst = packed.AppendSparse(dst, &header, nil)
+		}
+		for len(samples) > 0 {
+			count := 1
+			for count < len(samples) && compareTimes(samples[0], samples[count]) == 0 {
+				count++
+			}
+			first := &values[positions[samples[0].Column]]
+			header.AsOfMs, header.OriginMs = first.AsOfMs, first.OriginMs
+			dst, samples = packed.AppendSparse(dst, &header, samples[:count]), samples[count:]
+		}
+	}
+	return dst
+}
+
+// iterateSamples yields the selected samples of update in time order, each with its index in
+// p.channels.
+func iterateSamples(batch *twin.Batch, update *twin.LaneUpdate, p *projection) iter.Seq2[int, liveValue] {
+	return func(yield func(int, liveValue) bool) {
+		channels, block := update.Device.Schema.Lanes[update.Priority].Channels, &update.Rows
+		for row, asOfMs := range block.Times {
+			for index, column := range p.columns[update.Priority] {
+				cell := row*block.Width + column
+				value := twin.Value{
+					Value: block.Values[cell], Bound: block.Bounds[cell], Quality: block.Qualities[cell],
+					AsOfMs: asOfMs, OriginMs: update.GetOriginMs(asOfMs, batch.TimeMs), Shed: update.Parameters.Shed,
+				}
+				if value.Quality != schema.Absent && !yield(p.positions[update.Priority][index], liveValue{value, update.Device, &channels[column]}) {
+					return
+				}
+			}
+		}
+	}
+}
