@@ -42,6 +42,7 @@ func newRootCommand() *cobra.Command {
 		newLinkCommand(),
 		newSimulateCommand(),
 		newSimulateDevicesCommand(),
+		newTwinCommand(),
 	)
 	return root
 }

@@ -1,0 +1,61 @@
+package main
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"twinsync.example/twinsync/internal/config"
+	"twinsync.example/twinsync/internal/replica"
+	"twinsync.example/twinsync/internal/supervise"
+)
+
+func newTwinCommand() *cobra.Command {
+	var configPath string
+	command := &cobra.Command{
+		Use:   "twin --config FILE",
+		Short: "Run a shore node, which holds one replica of each of its sites",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			var settings config.Twin
+			if err := config.Load(configPath, &settings); err != nil {
+				return err
+			}
+			node, err := replica.Start(settings, slog.Default())
+			if err != nil {
+				return err
+			}
+			slog.Info("twin started", "data_dir", settings.DataDirectory)
+			ctx, cancel := context.WithCancel(supervise.Watch(command.Context(), func(fault supervise.Fault) { injectTwinFault(node, fault) }))
+			go func() {
+				<-node.Cluster.Done()
+				cancel()
+			}()
+			reloadUntilDone(ctx, func() error {
+				var changed config.Twin
+				if err := config.Load(configPath, &changed); err != nil {
+					return err
+				}
+				return node.Reload(changed)
+			})
+			return node.Close()
+		},
+	}
+	addConfigFlag(command, &configPath)
+	return command
+}
+
+func injectTwinFault(node *replica.Node, fault supervise.Fault) {
+	switch fault.Action {
+	case supervise.ClockStep:
+		node.Clock.Step(time.Duration(fault.OffsetSeconds * float64(time.Second)))
+	case supervise.Isolate:
+		node.Cluster.SetIsolated(fault.Enabled)
+	case supervise.Diverge:
+		if err := node.InjectDivergence(fault.Device); err != nil {
+			slog.Error("divergence was not injected", "device", fault.Device, "error", err)
+		}
+	}
+}
