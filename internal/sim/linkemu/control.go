@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// NoIntervals, as a firstInterval argument, requests the totals only.
+	// NoIntervals is the firstInterval argument that requests the totals only.
 	NoIntervals = math.MaxInt32
 
 	maxChangeSize  = 4096
@@ -109,7 +109,7 @@ func (c Client) sendRequest(ctx context.Context, method, query string, body []by
 	if err != nil {
 		return Status{}, fmt.Errorf("reach the link emulator: %w", err)
 	}
-	defer response.Body.Close()
+	defer func() { _ = response.Body.Close() }()
 	reply, err := io.ReadAll(io.LimitReader(response.Body, maxStatusSize))
 	if err != nil {
 		return Status{}, fmt.Errorf("read the link emulator's reply: %w", err)

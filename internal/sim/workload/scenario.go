@@ -229,7 +229,7 @@ func (e *Event) validateFault(devices []Device) error {
 }
 
 func checkRange[T ~int | ~float64](name string, value, low, high T) error {
-	if !(value >= low && value <= high) {
+	if value < low || value > high || math.IsNaN(float64(value)) {
 		return fmt.Errorf("%s is %v, which is not between %v and %v", name, value, low, high)
 	}
 	return nil
