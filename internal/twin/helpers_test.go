@@ -63,7 +63,7 @@ func (silentLogger) Infof(string, ...any) {}
 
 func openStore(t testing.TB, options pebble.Options) store.Store {
 	t.Helper()
-	options.Logger = silentLogger{pebble.DefaultLogger}
+	options.Logger, options.FormatMajorVersion = silentLogger{pebble.DefaultLogger}, pebble.FormatNewest
 	db, err := pebble.Open("store", &options)
 	mustSucceed(t, err)
 	t.Cleanup(func() { mustSucceed(t, db.Close()) })

@@ -6,8 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/store"
 	"twinsync.example/twinsync/internal/twin/history"
 )
 
@@ -174,4 +177,20 @@ func TestBadQueriesNameTheCause(t *testing.T) {
 			t.Errorf("query %+v with length %v returned %v, expected %v", test.query, test.length, err, test.expected)
 		}
 	}
+}
+
+// A snapshot transfer replaces the Store with an excise, which plain Pebble snapshots do not survive.
+func TestReadSurvivesReplacementOfTheStore(t *testing.T) {
+	f := newFixture(t, Options{})
+	f.runLive(f.addDevice("a").startSegment(schema.High, false), hourMs)
+	sampleCount := 0
+	mustSucceed(t, f.site.useReader("a", []string{"speed"}, func(reader *history.Reader) error {
+		mustSucceed(t, f.store.DB.Excise(t.Context(), pebble.KeyRange{Start: f.store.Prefix, End: store.GetPrefixEnd(f.store.Prefix)}))
+		mustSucceed(t, f.store.DB.Flush())
+		return reader.ReadSamples(t.Context(), startMs, f.nowMs, func(page history.Page) error {
+			sampleCount += len(page.Samples)
+			return nil
+		})
+	}))
+	expectEqual(t, "sample count", sampleCount, hourMs/tickMs)
 }

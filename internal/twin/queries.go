@@ -69,7 +69,7 @@ func (s *Site) openReader(deviceName string, channels []string) (*history.Reader
 			captured.OpenSpans = append(captured.OpenSpans, candidate.span)
 		}
 	}
-	return s.archive.NewReader(captured), nil
+	return s.archive.NewReader(captured)
 }
 
 // findStream looks for a channel in the device's channel list, and then in its earlier ones.

@@ -76,10 +76,13 @@ func getRangeBefore(prefix []byte, toMs int64) keyRange {
 	return keyRange{lower: prefix, upper: appendKeyTime(prefix, toMs)}
 }
 
+// iteratorSource opens an iterator on one view of the Store.
+type iteratorSource func(*pebble.IterOptions) (*pebble.Iterator, error)
+
 // iterate calls visit with each key of keys and a Reader of its value, after the version byte.
 // Both are valid only during the call. A value that visit cannot parse ends it with errCorrupt.
-func iterate(source pebble.Reader, keys keyRange, visit func(key []byte, value *wire.Reader) error) (err error) {
-	iterator, err := source.NewIter(&pebble.IterOptions{LowerBound: keys.lower, UpperBound: keys.upper})
+func iterate(source iteratorSource, keys keyRange, visit func(key []byte, value *wire.Reader) error) (err error) {
+	iterator, err := source(&pebble.IterOptions{LowerBound: keys.lower, UpperBound: keys.upper})
 	if err != nil {
 		return err
 	}
@@ -166,7 +169,7 @@ func (a *Archive) ReadAnnouncements(fromMs, toMs int64, descending bool, visit f
 	}
 	prefix := a.newKey(tableAnnouncements)
 	keys := keyRange{lower: appendKeyTime(prefix, fromMs), upper: appendKeyTime(prefix, toMs), descending: descending}
-	return iterate(a.store.DB, keys, func(_ []byte, value *wire.Reader) error {
+	return iterate(a.store.DB.NewIter, keys, func(_ []byte, value *wire.Reader) error {
 		if !visit(value) {
 			return errStopIteration
 		}

@@ -16,7 +16,7 @@ const maxRebuildWindowCount = 6
 func (r *Reader) RebuildRollups(ctx context.Context, fromMs int64) error {
 	writer := r.archive.NewWriter()
 	var ranges []timeRange
-	err := iterate(r.snapshot, getPrefixRange(r.archive.newKey(tableRebuildQueue, r.state.Name)), func(key []byte, value *wire.Reader) error {
+	err := iterate(r.openIterator, getPrefixRange(r.archive.newKey(tableRebuildQueue, r.state.Name)), func(key []byte, value *wire.Reader) error {
 		ranges = append(ranges, readTimeRange(value))
 		writer.deleteKey(key)
 		return nil
@@ -45,7 +45,7 @@ func (r *Reader) RebuildRollups(ctx context.Context, fromMs int64) error {
 func (r *Reader) DeleteExpired(closedBeforeMs int64) error {
 	writer := r.archive.NewWriter()
 	spans := getRangeBefore(r.archive.newKey(tableSpans, r.state.Name), r.state.HorizonMs)
-	err := iterate(r.snapshot, spans, func(key []byte, value *wire.Reader) error {
+	err := iterate(r.openIterator, spans, func(key []byte, value *wire.Reader) error {
 		if value.ReadVarint() >= closedBeforeMs {
 			return nil
 		}
@@ -61,7 +61,7 @@ func (r *Reader) DeleteExpired(closedBeforeMs int64) error {
 		prefixes = append(prefixes, r.archive.newKey(tableRollups, r.state.Name, stream.Channel.Name))
 	}
 	for _, prefix := range prefixes {
-		err = errors.Join(err, iterate(r.snapshot, getRangeBefore(prefix, r.state.HorizonMs), func(key []byte, _ *wire.Reader) error {
+		err = errors.Join(err, iterate(r.openIterator, getRangeBefore(prefix, r.state.HorizonMs), func(key []byte, _ *wire.Reader) error {
 			writer.deleteKey(key)
 			return nil
 		}))

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/semaphore"
@@ -62,20 +63,34 @@ type DeviceState struct {
 
 // Reader reads the selected streams of one device as of one log entry.
 type Reader struct {
-	archive  *Archive
-	snapshot *pebble.Snapshot
-	state    DeviceState
+	archive *Archive
+	// pinned holds the Reader's view of the Store, and is only cloned. A Pebble snapshot would not
+	// do: a snapshot transfer excises the Store, and only open iterators keep seeing the old data.
+	pinned     *pebble.Iterator
+	cloneMutex sync.Mutex
+	state      DeviceState
 	// maxPending limits the samples that a scan holds back.
 	maxPending int
 }
 
-// NewReader must be called between the Applies at which state was captured and the next.
-func (a *Archive) NewReader(state DeviceState) *Reader {
-	return &Reader{archive: a, snapshot: a.store.DB.NewSnapshot(), state: state, maxPending: maxPendingSampleCount}
+// NewReader returns a Reader of state and the Store. No entry may have been applied since state
+// was captured.
+func (a *Archive) NewReader(state DeviceState) (*Reader, error) {
+	pinned, err := a.store.DB.NewIter(nil)
+	if err != nil {
+		return nil, fmt.Errorf("read history: %w", err)
+	}
+	return &Reader{archive: a, pinned: pinned, state: state, maxPending: maxPendingSampleCount}, nil
 }
 
 // Close releases the Reader's view of the Store.
-func (r *Reader) Close() error { return r.snapshot.Close() }
+func (r *Reader) Close() error { return r.pinned.Close() }
+
+func (r *Reader) openIterator(options *pebble.IterOptions) (*pebble.Iterator, error) {
+	r.cloneMutex.Lock()
+	defer r.cloneMutex.Unlock()
+	return r.pinned.Clone(pebble.CloneOptions{IterOptions: options})
+}
 
 // checkRange returns the range limited to ±maxTimeMs.
 func checkRange(fromMs, toMs int64) (int64, int64, error) {
@@ -94,7 +109,7 @@ func (r *Reader) listSpans(fromMs, toMs int64) ([]*Span, error) {
 		}
 	}
 	keys := getRangeFrom(r.archive.newKey(tableSpans, r.state.Name), fromMs)
-	err := iterate(r.snapshot, keys, func(_ []byte, value *wire.Reader) error {
+	err := iterate(r.openIterator, keys, func(_ []byte, value *wire.Reader) error {
 		value.ReadVarint() // The uptime at which the span was closed.
 		// While the log is applied again, the Store is ahead of the state.
 		lookahead := *value

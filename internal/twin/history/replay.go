@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"twinsync.example/twinsync/internal/codec"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/wire"
@@ -25,7 +23,7 @@ var ErrFrameInvalid = errors.New("frame does not decode against the stored frame
 // replayer decodes stored spans.
 type replayer struct {
 	archive *Archive
-	source  pebble.Reader
+	source  iteratorSource
 	rows    schema.Block
 }
 
@@ -103,7 +101,7 @@ func (w *Writer) Rebuild(span *Span, next []byte) (*codec.Decoder, error) {
 	if err := w.Commit(); err != nil {
 		return nil, err
 	}
-	replay := replayer{archive: w.archive, source: w.archive.store.DB}
+	replay := replayer{archive: w.archive, source: w.archive.store.DB.NewIter}
 	var lastStart []byte
 	var result error
 	for stepCount := range maxStepCount + 1 {

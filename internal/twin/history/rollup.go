@@ -115,7 +115,7 @@ func (r *Reader) loadRollups(rollups []rollup, fromMs int64, stream *Stream) err
 	}
 	prefix := r.archive.newKey(tableRollups, r.state.Name, stream.Channel.Name)
 	keys := keyRange{lower: appendKeyTime(prefix, fromMs), upper: appendKeyTime(prefix, toMs)}
-	err := iterate(r.snapshot, keys, func(key []byte, value *wire.Reader) error {
+	err := iterate(r.openIterator, keys, func(key []byte, value *wire.Reader) error {
 		startMs, summary := readKeyTime(key[len(prefix):]), ReadSummary(value)
 		target := &rollups[(startMs-fromMs)/rollupMs]
 		if key[len(keys.lower)] == rollupRebuilt {

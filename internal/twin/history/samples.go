@@ -18,7 +18,7 @@ func (w *Writer) WriteLostRange(device string, fromMs, toMs int64) {
 
 // listLostRanges returns the lost ranges that overlap a range, clipped to it and ordered by start.
 func (r *Reader) listLostRanges(fromMs, toMs int64) (ranges []timeRange, err error) {
-	err = iterate(r.snapshot, getRangeFrom(r.archive.newKey(tableLostRanges, r.state.Name), fromMs), func(_ []byte, value *wire.Reader) error {
+	err = iterate(r.openIterator, getRangeFrom(r.archive.newKey(tableLostRanges, r.state.Name), fromMs), func(_ []byte, value *wire.Reader) error {
 		if lost := readTimeRange(value); lost.overlaps(fromMs, toMs) {
 			ranges = append(ranges, timeRange{minMs: max(lost.minMs, fromMs), maxMs: min(lost.maxMs, toMs-1)})
 		}

@@ -121,7 +121,7 @@ func (s *scan) decodeSelection(ctx context.Context, selected *selection) error {
 		return err
 	}
 	defer decoders.Release(1)
-	replay := replayer{archive: s.reader.archive, source: s.reader.snapshot}
+	replay := replayer{archive: s.reader.archive, source: s.reader.openIterator}
 	for stepCount := 0; ; stepCount++ {
 		selected.samples = make([][]Sample, len(selected.columns))
 		for index := range selected.samples {

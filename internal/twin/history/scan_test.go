@@ -53,11 +53,14 @@ func TestScanMergesAnySpans(t *testing.T) {
 			archive.NewWriter().AppendFrame(&span, codec.NewEncoder(channels.Channels, index).Encode(nil, &rows, schema.Parameters{Level: level}), rows.Times)
 			state.OpenSpans = append(state.OpenSpans, span)
 		}
-		reader := archive.NewReader(state)
+		reader, err := archive.NewReader(state)
+		if err != nil {
+			t.Fatal(err)
+		}
 		defer closeOrFail(t, reader)
 		reader.maxPending = rapid.IntRange(1, 100).Draw(t, "maxPending")
 		actual, times := []map[int64]float64{{}, {}}, make([][]int64, 2)
-		err := reader.ReadSamples(context.Background(), fromMs, toMs, func(page Page) error {
+		err = reader.ReadSamples(context.Background(), fromMs, toMs, func(page Page) error {
 			for _, sample := range page.Samples {
 				actual[page.Channel][sample.TimeMs], times[page.Channel] = sample.Bound, append(times[page.Channel], sample.TimeMs)
 			}
