@@ -35,8 +35,11 @@ type lane struct {
 	bufferIsPartial bool
 	// claimedEnd is the index after the last row that has a sample in this lane.
 	claimedEnd uint64
-	schedule   schedule
-	clockError clockError
+	// The latest samples with an index below sentEnd are in live frames, and those below savedEnd
+	// in saved ones. Backfill does not count, since it makes no value live.
+	sentEnd, savedEnd uint64
+	schedule          schedule
+	clockError        clockError
 
 	// live is nil until the first frame, and after its segment was closed.
 	live *segment
@@ -85,12 +88,12 @@ func (l *lane) suspend() {
 	l.isLive = false
 }
 
-// resume buffers each channel's latest sample, unless it is saved or in flight, so that a slow
+// resume buffers each channel's latest sample, unless a live frame has it, so that a slow
 // channel is fresh without waiting for its next sample. Backfill repeats these samples.
 func (s *Sender) resume(now time.Duration, l *lane) {
 	var channels []int
 	for channel, sample := range l.latest {
-		if sample.quality != schema.Absent && s.spool.GetPending(l.priority).Contains(sample.index) && !l.inFlight.Contains(sample.index) {
+		if sample.quality != schema.Absent && sample.index >= l.sentEnd {
 			channels = append(channels, channel)
 		}
 	}
@@ -133,7 +136,10 @@ func (s *Sender) flush(now time.Duration, l *lane) {
 	correctionCount := l.live.encoder.CorrectionCount()
 	frame := s.encodeFrame(l.live, &l.buffer, parameters)
 	s.counters.CorrectionCount += l.live.encoder.CorrectionCount() - correctionCount
-	frame.rows, frame.isNominal = l.bufferRows, parameters.Level == 0 && !l.bufferIsPartial
+	if l.isLive {
+		l.sentEnd = l.claimedEnd
+	}
+	frame.rows, frame.isNominal, frame.sentEnd = l.bufferRows, parameters.Level == 0 && !l.bufferIsPartial, l.sentEnd
 	s.sendFrame(now, l.live, frame)
 	l.sent = parameters
 	l.clearBuffer()
@@ -175,4 +181,5 @@ func (l *lane) needsAnnouncement() bool {
 func (s *Sender) abandonLive(l *lane) {
 	l.suspend()
 	s.closeSegment(l, &l.live)
+	l.sentEnd = l.savedEnd
 }

@@ -27,6 +27,8 @@ type unsavedFrame struct {
 	rows spool.Range
 	// isNominal means that saving the frame saves all of rows at nominal bounds.
 	isNominal bool
+	// sentEnd is the lane's sentEnd after a live frame.
+	sentEnd uint64
 }
 
 // segment is the sending end of a chain of frames.
@@ -96,6 +98,7 @@ func (s *Sender) resendUnsaved(g *segment) {
 func (s *Sender) confirmFrames(l *lane, g *segment, nextSequence uint64) {
 	g.releaseFrames(nextSequence, func(frame *unsavedFrame) {
 		l.inFlight.Remove(frame.rows)
+		l.savedEnd = max(l.savedEnd, frame.sentEnd)
 		if frame.isNominal {
 			s.spool.MarkSaved(l.priority, frame.rows)
 		}

@@ -105,7 +105,7 @@ type progress struct {
 	lost []protocol.LostRange
 }
 
-func (p *progress) append(dst []byte) []byte {
+func (p *progress) appendProgress(dst []byte) []byte {
 	start := len(dst)
 	dst = binary.AppendUvarint(binary.AppendUvarint(beginRecord(dst, kindProgress), p.endIndex), uint64(p.uptime))
 	for _, ranges := range p.pending {

@@ -12,6 +12,9 @@ import (
 	"twinsync.example/twinsync/internal/schema"
 )
 
+// unknownUptime is the creation time of a file whose header is damaged.
+const unknownUptime = -1
+
 // Open recovers the spool in directory and starts a file for rows of current. It never writes
 // to an older file, so a torn tail needs no repair. now is the process's monotonic time.
 func Open(directory Directory, current *schema.Schema, options Options, now time.Duration) (*Spool, error) {
@@ -46,7 +49,7 @@ func (s *Spool) loadFiles() error {
 	schemas := map[string]*schema.Schema{string(s.schema.Hash[:]): s.schema}
 	var hashes []string
 	for _, name := range slices.Sorted(maps.Keys(sizes)) {
-		f, hash := &file{name: name, size: sizes[name]}, ""
+		f, hash := &file{name: name, size: sizes[name], createdAt: unknownUptime}, ""
 		if _, err := fmt.Sscanf(name, fileNameFormat, &f.number, &f.rows.Start, &hash); err != nil ||
 			name != fmt.Sprintf(fileNameFormat, f.number, f.rows.Start, hash) || f.rows.Start > maxRowIndex {
 			continue
@@ -110,8 +113,9 @@ func (s *Spool) loadProgress() error {
 		s.uptime = max(s.uptime, f.createdAt)
 	}
 	for _, f := range s.files {
-		// The next file's header is damaged. The latest possible value never expires rows early.
-		f.sealedAt = cmp.Or(f.sealedAt, s.uptime)
+		if f.sealedAt == unknownUptime {
+			f.sealedAt = s.uptime // The latest possible value never expires rows early.
+		}
 	}
 	return nil
 }

@@ -185,7 +185,7 @@ func (s *Spool) createFile() error {
 	}
 	s.files, s.writer, s.created = append(s.files, next), writer, true
 	first := header{Identity: s.identity, createdAt: s.uptime, previousTimeMs: next.previousTimeMs, encodedSchema: s.schema.Append(nil)}
-	s.buffer = s.progress.append(first.append(s.buffer[:0]))
+	s.buffer = s.appendProgress(first.append(s.buffer[:0]))
 	return s.writeBuffer()
 }
 
@@ -218,7 +218,7 @@ func (s *Spool) ShiftProvisionalTimes(shift TimeShift) error {
 	firstPending := s.GetFirstPending()
 	s.shifts = slices.DeleteFunc(append(s.shifts, shift), func(old TimeShift) bool { return old.endIndex <= firstPending })
 	s.shifts = s.shifts[max(0, len(s.shifts)-maxListLength):]
-	s.buffer = s.progress.append(s.buffer[:0])
+	s.buffer = s.appendProgress(s.buffer[:0])
 	return s.writeBuffer()
 }
 

@@ -25,7 +25,7 @@ func (s *Spool) PrepareSync(now time.Duration) *SyncJob {
 	job := &SyncJob{directory: s.directory, sealed: s.sealedWriters, syncDirectory: s.created, err: s.enforceRetention()}
 	s.sealedWriters, s.created = nil, false
 	if s.progressChanged {
-		s.buffer = s.progress.append(s.buffer[:0])
+		s.buffer = s.appendProgress(s.buffer[:0])
 		err := s.writeBuffer()
 		s.progressChanged = err != nil
 		job.active, job.obsoleteNames, job.err = s.writer, s.detachSavedFiles(), errors.Join(job.err, err)

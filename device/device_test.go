@@ -1,0 +1,193 @@
+package device_test
+
+import (
+	"context"
+	"errors"
+	"math"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/device"
+	"twinsync.example/twinsync/internal/pki"
+)
+
+const testTimeout = 20 * time.Second
+
+func newSite(t testing.TB) *testSite {
+	site := startTestSite()
+	t.Cleanup(site.close)
+	return site
+}
+
+func openDevice(t testing.TB, config device.Config) *device.Device {
+	t.Helper()
+	d, err := device.Open(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { expectNoError(t, d.Close()) })
+	return d
+}
+
+func expectNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func waitUntil(t testing.TB, d *device.Device, condition func(device.Status) bool) {
+	t.Helper()
+	for deadline := time.Now().Add(testTimeout); !condition(d.Status()); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout with status %+v", d.Status())
+		}
+	}
+}
+
+// expectSaved waits for shore and expects exactly the energy readings 0 to count-1 in history.
+func expectSaved(t *testing.T, site *testSite, d *device.Device, count int) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	expectNoError(t, d.WaitUntilSaved(ctx))
+	site.runLocked(func() {
+		values := map[device.Value]bool{}
+		for _, sample := range site.shore.History["energy"] {
+			values[sample.Value] = sample.Value < device.Value(count)
+		}
+		for value := range device.Value(count) {
+			if !values[value] || len(site.shore.History["energy"]) != count {
+				t.Fatalf("history has %d samples, expected %d with the value %d", len(site.shore.History["energy"]), count, value)
+			}
+		}
+	})
+}
+
+func TestStandbyContinuesTheSegments(t *testing.T) {
+	for name, fail := range map[string]func(*testGateway){
+		"kill":  (*testGateway).kill,
+		"pause": func(g *testGateway) { g.site.runLocked(func() { g.isPaused = true }) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			site := newSite(t)
+			d, count := openDevice(t, site.newConfig()), 0
+			waitUntil(t, d, func(status device.Status) bool { return status.Accepted })
+			expectNoError(t, d.Write(device.Uint("energy", 0)))
+			failed := 0
+			if d.Status().Gateway != site.listAddresses()[0] {
+				failed = 1
+			}
+			fail(site.gateways[failed])
+			waitUntil(t, d, func(status device.Status) bool {
+				count++
+				expectNoError(t, d.Write(device.Int("energy", int64(count))))
+				return status.Gateway == site.listAddresses()[1-failed] && status.Connected
+			})
+			if expectSaved(t, site, d, count+1); d.Status().Keyframes != 1 {
+				t.Errorf("status %+v, expected one keyframe", d.Status())
+			}
+		})
+	}
+}
+
+func TestReadingsOfAnOutageArriveAfterARestart(t *testing.T) {
+	site := newSite(t)
+	site.runLocked(func() { site.gateways[0].isPaused, site.gateways[1].isPaused = true, true })
+	d := openDevice(t, site.newConfig())
+	var writers sync.WaitGroup
+	for writer := range 4 {
+		writers.Go(func() {
+			for index := range 50 {
+				if err := errors.Join(d.Write(device.Int("energy", int64(writer*50+index))), d.Sync()); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	writers.Wait()
+	if _, err := device.Open(site.newConfig()); err == nil || !strings.Contains(err.Error(), "another running device") {
+		t.Errorf("second Open() = %v, expected an error that names the lock", err)
+	}
+	expectNoError(t, d.Close())
+	if err := d.Write(); !errors.Is(err, device.ErrClosed) || device.IsWarning(err) {
+		t.Errorf("Write() after Close() = %v, expected ErrClosed", err)
+	}
+	site.runLocked(func() { site.gateways[0].isPaused, site.gateways[1].isPaused = false, false })
+	config := site.newConfig()
+	config.Channels = config.Channels[:1]
+	expectSaved(t, site, openDevice(t, config), 200)
+}
+
+func TestRefusalReachesTheCaller(t *testing.T) {
+	for cause, refuse := range map[string]func(*testSite, *testGateway, bool){
+		"in use": func(site *testSite, _ *testGateway, isRefused bool) {
+			site.shore.Refusal = map[bool]string{true: "name is in use"}[isRefused]
+		},
+		"connected": func(_ *testSite, g *testGateway, isRefused bool) {
+			g.refusal = map[bool]string{true: "name is connected"}[isRefused]
+		},
+		"certificate": func(site *testSite, g *testGateway, isRefused bool) {
+			g.credential.SetRevoked(map[bool][]string{true: {must(pki.Load(site.getPath("wtg0001.pem"))).Serial}}[isRefused])
+		},
+	} {
+		t.Run(cause, func(t *testing.T) {
+			t.Parallel()
+			site := newSite(t)
+			setRefused := func(isRefused bool) {
+				site.runLocked(func() { refuse(site, site.gateways[0], isRefused); refuse(site, site.gateways[1], isRefused) })
+			}
+			setRefused(true)
+			d := openDevice(t, site.newConfig())
+			waitUntil(t, d, func(status device.Status) bool { return strings.Contains(status.Refusal, cause) })
+			if err := d.Write(device.Uint("energy", 0)); !errors.Is(err, device.ErrRefused) || !device.IsWarning(err) {
+				t.Fatalf("Write() = %v, expected the warning ErrRefused", err)
+			}
+			setRefused(false)
+			expectSaved(t, site, d, 1)
+			expectNoError(t, d.Write(device.Uint("energy", 1)))
+		})
+	}
+}
+
+func TestInvalidRowsNameTheCauseAndTakeNothing(t *testing.T) {
+	d := openDevice(t, newSite(t).newConfig())
+	for cause, err := range map[string]error{
+		`"sped" is not in`:   d.Write(device.Float("speed", 1), device.Float("sped", 1)),
+		"has two samples":    d.Write(device.Fault("speed"), device.NoData("speed")),
+		"1.5 does not fit":   d.Write(device.Float("energy", 1.5)),
+		"-1 does not fit":    d.Write(device.Int("energy", -1)),
+		"the years 1970 and": d.WriteAt(time.Time{}, device.Bool("energy", true)),
+		"for 2 channels":     d.WriteRow(1, nil, nil),
+	} {
+		if !errors.Is(err, device.ErrInvalidRow) || device.IsWarning(err) || !strings.Contains(err.Error(), cause) {
+			t.Errorf("error %v, expected ErrInvalidRow containing %q", err, cause)
+		}
+	}
+	if status := d.Status(); status.RowsWritten != 0 {
+		t.Errorf("status %+v, expected no rows", status)
+	}
+}
+
+func TestOpenNamesTheCause(t *testing.T) {
+	site := newSite(t)
+	gatewayFile := site.getPath("gateway.pem")
+	expectNoError(t, os.WriteFile(gatewayFile, must(site.authority.Issue(pki.Name{Role: pki.RoleGateway, Site: "fenmark", Node: "g"})), 0o600))
+	for cause, edit := range map[string]func(*device.Config){
+		"are required":    func(c *device.Config) { c.Gateways = nil },
+		"of Gateways":     func(c *device.Config) { c.Gateways = []string{"no-port"} },
+		"bound NaN":       func(c *device.Config) { c.Channels[0].Bound = math.NaN() },
+		"size limit 5":    func(c *device.Config) { c.SpoolMaxBytes = 5 },
+		"not of a device": func(c *device.Config) { c.CredentialFile = gatewayFile },
+	} {
+		config := site.newConfig()
+		edit(&config)
+		if _, err := device.Open(config); err == nil || !strings.Contains(err.Error(), cause) {
+			t.Errorf("Open() = %v, expected an error containing %q", err, cause)
+		}
+	}
+}
