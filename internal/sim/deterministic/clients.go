@@ -172,7 +172,7 @@ func (s *simulation) logAnnouncements(site *twin.Site) error {
 func (s *simulation) checkHistory(ctx context.Context, newest *twin.Site) error {
 	for deviceIndex, device := range s.devices {
 		site := newest
-		if replica := s.replicas[deviceIndex%len(s.replicas)]; replica.isScheduled() && replica.getStatus().Ready {
+		if replica := s.replicas[deviceIndex%len(s.replicas)]; replica.isServing() {
 			site = replica.getMachine().Twin
 		}
 		if device.isRunning {

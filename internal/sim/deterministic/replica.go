@@ -114,6 +114,9 @@ func (r *replicaProcess) getMachine() *replica.Machine {
 	return machine
 }
 
+// isServing reports whether no fault keeps the replica from answering clients.
+func (r *replicaProcess) isServing() bool { return r.isScheduled() && !r.isIsolated }
+
 func (r *replicaProcess) getStatus() core.Status {
 	if !r.isRunning {
 		return core.Status{Reason: "not running"}

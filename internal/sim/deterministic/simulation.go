@@ -131,6 +131,7 @@ func (s *simulation) runWorkload(ctx context.Context) (Result, error) {
 	if !s.SkipHistory {
 		err = s.runUntil(ctx, "save every reading", max(minDrainTimeout, duration), s.isDrained)
 		result.DrainTime = s.now - s.start - duration
+		err = cmp.Or(err, s.waitForBarriers(ctx))
 	}
 	site := s.findNewestSite()
 	if site == nil {
@@ -201,7 +202,20 @@ func (s *simulation) areDevicesAccepted() bool {
 func (s *simulation) isDrained() bool {
 	return s.timers.isEmpty() &&
 		!slices.ContainsFunc(s.devices, (*deviceProcess).hasUnsavedRows) &&
-		!slices.ContainsFunc(s.replicas, func(r *replicaProcess) bool { return r.isScheduled() && !r.isIsolated && !r.getStatus().Ready })
+		!slices.ContainsFunc(s.replicas, func(r *replicaProcess) bool { return r.isServing() && !r.getStatus().Ready })
+}
+
+// waitForBarriers returns once each serving replica has passed a read barrier, as a history request must.
+func (s *simulation) waitForBarriers(ctx context.Context) error {
+	pending := slices.DeleteFunc(slices.Clone(s.replicas), func(r *replicaProcess) bool { return !r.isServing() })
+	return s.runUntil(ctx, "pass a read barrier", startupTimeout, func() bool {
+		for _, r := range slices.Clone(pending) {
+			r.driver.Barrier(r.getNow(), siteName, func(err error) {
+				pending = slices.DeleteFunc(pending, func(other *replicaProcess) bool { return err == nil && other == r })
+			})
+		}
+		return len(pending) == 0
+	})
 }
 
 func (s *simulation) describeProgress() string {
