@@ -17,6 +17,24 @@ type Announcement struct {
 	EffectiveMs int64
 }
 
+type change[T any] struct {
+	effectiveMs int64
+	value       T
+}
+
+// changes holds announced values in the order of their announcements.
+type changes[T any] []change[T]
+
+// getValueAt returns the value of the last change in effect at asOfMs, or the zero value.
+func (c changes[T]) getValueAt(asOfMs int64) (value T) {
+	for _, entry := range slices.Backward(c) {
+		if entry.effectiveMs <= asOfMs {
+			return entry.value
+		}
+	}
+	return value
+}
+
 // levelUse identifies the values of one lane at one as-of time.
 type levelUse struct {
 	lane   laneID
@@ -24,7 +42,7 @@ type levelUse struct {
 }
 
 type announcementLog struct {
-	entries map[laneID][]Announcement
+	entries map[laneID]changes[uint8]
 	// uses holds the highest level that a point read has seen and that is not yet verified.
 	uses map[levelUse]uint8
 }
@@ -34,7 +52,7 @@ func (c *Checker) LogAnnouncement(announcement Announcement) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	lane := getLaneID(announcement.Device, announcement.Priority)
-	c.log.entries[lane] = append(c.log.entries[lane], announcement)
+	c.log.entries[lane] = append(c.log.entries[lane], change[uint8]{announcement.EffectiveMs, announcement.Level})
 }
 
 // requireAnnouncement notes that the log must cover the sample's bound, which is at most MaxBound.
@@ -56,12 +74,7 @@ func (c *Checker) verifyAnnouncements() {
 		return cmp.Or(cmp.Compare(a.asOfMs, b.asOfMs), cmp.Compare(a.lane, b.lane))
 	})
 	for _, use := range uses {
-		announced := uint8(0)
-		for _, entry := range c.log.entries[use.lane] {
-			if entry.EffectiveMs <= use.asOfMs {
-				announced = entry.Level
-			}
-		}
+		announced := c.log.entries[use.lane].getValueAt(use.asOfMs)
 		if level := c.log.uses[use]; level > announced {
 			c.reportViolation(&c.violations.UnannouncedWidenings, "P5: the %v lane of %s had bound level %d as of %d, but the log announces level %d",
 				schema.Priority(use.lane%schema.PriorityCount), c.devices[use.lane/schema.PriorityCount].Name, level, use.asOfMs, announced)
@@ -77,17 +90,17 @@ func (l *announcementLog) countChanges() (changeCount, oscillationCount int) {
 	for _, entries := range l.entries {
 		level, narrowedMs := uint8(0), int64(never)
 		for _, entry := range entries {
-			if entry.Level == level {
+			if entry.value == level {
 				continue
 			}
 			changeCount++
-			if entry.Level > level && entry.EffectiveMs < narrowedMs+OscillationWindowMs {
+			if entry.value > level && entry.effectiveMs < narrowedMs+OscillationWindowMs {
 				oscillationCount++
 			}
-			if narrowedMs = never; entry.Level < level {
-				narrowedMs = entry.EffectiveMs
+			if narrowedMs = never; entry.value < level {
+				narrowedMs = entry.effectiveMs
 			}
-			level = entry.Level
+			level = entry.value
 		}
 	}
 	return changeCount, oscillationCount

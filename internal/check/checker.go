@@ -65,7 +65,7 @@ func New(devices []*Truth, options Options) *Checker {
 		}
 	}
 	c.lag = newLagRecorder(len(devices))
-	c.log = announcementLog{entries: map[laneID][]Announcement{}, uses: map[levelUse]uint8{}}
+	c.log = announcementLog{entries: map[laneID]changes[uint8]{}, uses: map[levelUse]uint8{}}
 	return c
 }
 

@@ -197,14 +197,25 @@ func TestP4AsOfNeverDecreasesPerClient(t *testing.T) {
 func TestP5SubscriptionAnnouncesBeforeValue(t *testing.T) {
 	checker := newChecker(newTruth("a", 0))
 	subscriber := checker.AddSubscriber("subscriber")
-	subscriber.ObserveAnnouncement(0, schema.High, 1)
+	subscriber.ObserveAnnouncement(Announcement{0, schema.High, 1, startMs})
 	subscriber.ObserveUpdate(speed, newSample(1, 2, 1))
 	expectViolations(t, checker, Violations{})
 	subscriber.ObserveUpdate(speed, newSample(2, 2, 2))
-	subscriber.ObserveAnnouncement(0, schema.High, schema.MaxLevel)
+	subscriber.ObserveAnnouncement(Announcement{0, schema.High, schema.MaxLevel, getTimeMs(3)})
 	subscriber.ObserveUpdate(speed, newSample(3, 3, 4))
 	subscriber.ObserveUpdate(counter, Sample{startMs, counterStart, 1, schema.Good})
 	expectViolations(t, checker, Violations{UnannouncedWidenings: 1, MaxBoundViolations: 2})
+}
+
+func TestP5AnnouncementAppliesFromItsEffectiveTime(t *testing.T) {
+	checker := newChecker(newTruth("a", 0))
+	subscriber := checker.AddSubscriber("subscriber")
+	subscriber.ObserveAnnouncement(Announcement{0, schema.High, 1, getTimeMs(2)})
+	subscriber.ObserveAnnouncement(Announcement{0, schema.High, 0, getTimeMs(4)})
+	for index := 1; index <= 4; index++ {
+		subscriber.ObserveUpdate(speed, newSample(index, float64(index), 1))
+	}
+	expectViolations(t, checker, Violations{UnannouncedWidenings: 2})
 }
 
 func TestP5LogCoversPointReads(t *testing.T) {
@@ -221,7 +232,7 @@ func TestP5LogCoversPointReads(t *testing.T) {
 func TestLagCountsStallAndFindsWorstDevice(t *testing.T) {
 	checker := newChecker(newTruth("steady", 0), newTruth("stalled", 0))
 	subscriber := checker.AddSubscriber("subscriber")
-	subscriber.ObserveAnnouncement(0, schema.High, 1)
+	subscriber.ObserveAnnouncement(Announcement{0, schema.High, 1, startMs})
 	for index := 10; index < rowCount; index++ {
 		subscriber.SampleLag(getTimeMs(index) + 300)
 		subscriber.ObserveUpdate(Stream{0, 0}, newSample(index, float64(index), 1))

@@ -21,10 +21,10 @@ type Client struct {
 	name         string
 	isSubscriber bool
 	held         []heldValue
-	// levels holds the bound level that this client was last told, by laneID.
-	levels []uint8
+	// levels holds the bound levels that this client was told, by laneID.
+	levels []changes[uint8]
 	// leases holds the tighter bounds that this client was told, and leaseCounts their number by device.
-	leases      map[Stream]float64
+	leases      map[Stream]changes[float64]
 	leaseCounts []int
 	// oldestAsOfMs holds, per device, the oldest of its lanes' newest as-of times at the last lag sample.
 	oldestAsOfMs []atomic.Int64
@@ -48,8 +48,8 @@ func (c *Checker) addClient(name string, isSubscriber bool) *Client {
 	client := &Client{
 		checker: c, name: name, isSubscriber: isSubscriber,
 		held:         slices.Repeat([]heldValue{{asOfMs: never}}, c.streamCount),
-		levels:       make([]uint8, len(c.lanes)),
-		leases:       map[Stream]float64{},
+		levels:       make([]changes[uint8], len(c.lanes)),
+		leases:       map[Stream]changes[float64]{},
 		leaseCounts:  make([]int, len(c.devices)),
 		oldestAsOfMs: make([]atomic.Int64, len(c.devices)),
 	}
@@ -63,8 +63,10 @@ func (c *Checker) addClient(name string, isSubscriber bool) *Client {
 }
 
 // ObserveAnnouncement records that the client's subscription announced a lane's bound level.
-func (c *Client) ObserveAnnouncement(device int, priority schema.Priority, level uint8) {
-	c.levels[getLaneID(device, priority)] = level
+// One message can hold values from before and after a change, so the effective time decides.
+func (c *Client) ObserveAnnouncement(announcement Announcement) {
+	lane := getLaneID(announcement.Device, announcement.Priority)
+	c.levels[lane] = append(c.levels[lane], change[uint8]{announcement.EffectiveMs, announcement.Level})
 }
 
 // ResetAnnouncements forgets what was announced. A snapshot restates what still holds.
@@ -76,12 +78,9 @@ func (c *Client) ResetAnnouncements() {
 
 // ObserveLease records that the client's subscription announced a lease's bound for stream, or
 // the lease's end if bound is 0.
-func (c *Client) ObserveLease(stream Stream, bound float64) {
-	c.leaseCounts[stream.Device] -= len(c.leases)
-	if c.leases[stream] = bound; bound == 0 {
-		delete(c.leases, stream)
-	}
-	c.leaseCounts[stream.Device] += len(c.leases)
+func (c *Client) ObserveLease(stream Stream, bound float64, effectiveMs int64) {
+	c.leases[stream] = append(c.leases[stream], change[float64]{effectiveMs, bound})
+	c.leaseCounts[stream.Device]++
 }
 
 // ObserveUpdate checks a value that arrived in a subscription (P1, P4 and P5). Its bound must have
@@ -91,8 +90,8 @@ func (c *Client) ObserveUpdate(stream Stream, sample Sample) {
 		return
 	}
 	channel := c.checker.getChannel(stream)
-	announced := channel.BoundAt(c.levels[getLaneID(stream.Device, channel.Priority)])
-	if bound, isLeased := c.leases[stream]; isLeased {
+	announced := channel.BoundAt(c.levels[getLaneID(stream.Device, channel.Priority)].getValueAt(sample.AsOfMs))
+	if bound := c.leases[stream].getValueAt(sample.AsOfMs); bound > 0 {
 		announced = min(announced, bound)
 	}
 	if sample.Bound > announced {

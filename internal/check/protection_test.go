@@ -61,10 +61,10 @@ func TestConditionEvents(t *testing.T) {
 func TestLeaseHoldsUntilItsEndIsAnnounced(t *testing.T) {
 	checker := newChecker(newTruth("a", 0))
 	subscriber := checker.AddSubscriber("subscriber")
-	subscriber.ObserveLease(speed, 0.1)
+	subscriber.ObserveLease(speed, 0.1, startMs)
 	subscriber.ObserveUpdate(speed, newSample(1, 1, 0.1))
 	subscriber.ObserveUpdate(speed, newSample(2, 2, 0.5))
-	subscriber.ObserveLease(speed, 0)
+	subscriber.ObserveLease(speed, 0, startMs)
 	subscriber.ObserveUpdate(speed, newSample(3, 3, 0.5))
 	expectViolations(t, checker, Violations{UnannouncedWidenings: 1})
 }

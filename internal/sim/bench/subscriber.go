@@ -95,13 +95,16 @@ func (s *subscriber) observeAnnouncement(announcement *apiv1.Announcement) {
 	if !isKnown {
 		return
 	}
-	s.observer.ObserveAnnouncement(deviceIndex, priorities[announcement.GetPriority()], uint8(announcement.GetNewLevel()))
+	effectiveMs := announcement.GetEffectiveTime().AsTime().UnixMilli()
+	s.observer.ObserveAnnouncement(check.Announcement{
+		Device: deviceIndex, Priority: priorities[announcement.GetPriority()], Level: uint8(announcement.GetNewLevel()), EffectiveMs: effectiveMs,
+	})
 	for _, change := range announcement.GetChanges() {
 		stream := s.table.streams[formatStream(announcement.GetDevice(), change.GetChannel())]
 		if announcement.GetKind() == apiv1.AnnouncementKind_ANNOUNCEMENT_KIND_LEASE_START {
-			s.observer.ObserveLease(stream, change.GetNewBound())
+			s.observer.ObserveLease(stream, change.GetNewBound(), effectiveMs)
 		} else if announcement.GetKind() == apiv1.AnnouncementKind_ANNOUNCEMENT_KIND_LEASE_END {
-			s.observer.ObserveLease(stream, 0)
+			s.observer.ObserveLease(stream, 0, effectiveMs)
 		}
 	}
 }

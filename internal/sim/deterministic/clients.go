@@ -32,6 +32,13 @@ func getSample(value twin.Value) check.Sample {
 	return check.Sample{AsOfMs: value.AsOfMs, Value: value.Value, Bound: value.Bound, Quality: value.Quality}
 }
 
+func (s *simulation) convertAnnouncement(announcement twin.Announcement) check.Announcement {
+	return check.Announcement{
+		Device: s.deviceIndexes[announcement.Device.Name], Priority: announcement.Priority,
+		Level: announcement.NewLevel, EffectiveMs: announcement.EffectiveMs,
+	}
+}
+
 // subscriber follows every stream on one replica, and resumes on another from its log position.
 type subscriber struct {
 	*simulation
@@ -69,7 +76,7 @@ func (u *subscriber) readSnapshot(view *twin.View) {
 	for _, device := range view.Devices() {
 		deviceIndex := u.deviceIndexes[device.Name]
 		for priority := range schema.Priority(schema.PriorityCount) {
-			u.client.ObserveAnnouncement(deviceIndex, priority, view.GetLane(device, priority).Level)
+			u.client.ObserveAnnouncement(check.Announcement{Device: deviceIndex, Priority: priority, Level: view.GetLane(device, priority).Level})
 		}
 		for channel := range device.Schema.Channels {
 			u.client.ObserveValue(check.Stream{Device: deviceIndex, Channel: channel}, getSample(view.GetValue(device, channel)))
@@ -80,7 +87,7 @@ func (u *subscriber) readSnapshot(view *twin.View) {
 func (u *subscriber) readBatch(batch *twin.Batch) {
 	u.index, u.switchAt = batch.Index, u.now+clientTimeout
 	for _, announcement := range batch.Announcements {
-		u.client.ObserveAnnouncement(u.deviceIndexes[announcement.Device.Name], announcement.Priority, announcement.NewLevel)
+		u.client.ObserveAnnouncement(u.convertAnnouncement(announcement))
 	}
 	for _, update := range batch.Updates {
 		deviceIndex, rows := u.deviceIndexes[update.Device.Name], &update.Rows
@@ -159,10 +166,7 @@ func (s *simulation) findNewestSite() (newest *twin.Site) {
 
 func (s *simulation) logAnnouncements(site *twin.Site) error {
 	return site.ListAnnouncements(twin.AnnouncementQuery{ToMs: math.MaxInt64}, func(announcement twin.Announcement) bool {
-		s.checker.LogAnnouncement(check.Announcement{
-			Device: s.deviceIndexes[announcement.Device.Name], Priority: announcement.Priority,
-			Level: announcement.NewLevel, EffectiveMs: announcement.EffectiveMs,
-		})
+		s.checker.LogAnnouncement(s.convertAnnouncement(announcement))
 		return true
 	})
 }

@@ -132,11 +132,7 @@ func (d *deviceProcess) injectDivergence() {
 }
 
 func (d *deviceProcess) hasUnsavedRows() bool {
-	if !d.isScheduled() {
-		return false
-	}
-	status := d.sender.GetStatus(d.getNow())
-	return status.RowsSaved < status.RowsWritten || status.BackfillPending > 0 || !status.Accepted
+	return d.isScheduled() && (d.spool.GetFirstPending() < d.spool.EndIndex() || !d.sender.GetStatus(d.getNow()).Accepted)
 }
 
 func (d *deviceProcess) step() {

@@ -29,7 +29,7 @@ func (s *simulation) scheduleEvents() {
 			s.timers.add(at, func() {
 				var undos []func()
 				for _, target := range s.selectTargets(event) {
-					s.Logger.Info("fault", "at", s.now, "action", event.Action, "process", target.getProcess().name)
+					target.getProcess().newLogger().Info("fault", "action", event.Action, "for_s", (end - event.AtS.Duration()).Seconds())
 					undos = append(undos, s.injectFault(event, target, restoreDisks[target]))
 				}
 				undo = func() {
