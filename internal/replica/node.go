@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -18,6 +19,7 @@ import (
 	"twinsync.example/twinsync/internal/server"
 	"twinsync.example/twinsync/internal/store"
 	"twinsync.example/twinsync/internal/twin"
+	"twinsync.example/twinsync/internal/twin/history"
 )
 
 // directoryInterval is the time until a new or moved replica is served.
@@ -47,11 +49,12 @@ func Start(settings config.Twin, logger *slog.Logger) (*Node, error) {
 	}
 	credential.SetRevoked(settings.Revoked)
 	n := &Node{credential: credential, logger: logger}
+	twinOptions := twin.Options{Retention: settings.Retention, Limiter: history.NewLimiter(runtime.GOMAXPROCS(0) / 2)}
 	n.Cluster, err = cluster.Open(cluster.Options{
 		DataDirectory: settings.DataDirectory, Topology: settings.Topology, Credential: credential,
 		ListenAddress: settings.Listen.Peer, Clock: &n.Clock, Logger: logger,
 		NewStateMachine: func(site string, storage store.Store) cluster.StateMachine {
-			return NewMachine(site, storage, twin.Options{Retention: settings.Retention}, logger)
+			return NewMachine(site, storage, twinOptions, logger)
 		},
 	})
 	if err != nil {
@@ -108,11 +111,7 @@ func (n *Node) followGroups(ctx context.Context) {
 
 func (n *Node) startMaintenance(ctx context.Context, group *cluster.Group) context.CancelFunc {
 	ctx, cancel := context.WithCancel(ctx)
-	n.workers.Go(func() {
-		if err := getMachine(group).Twin.RunMaintenance(ctx); err != nil && ctx.Err() == nil {
-			n.logger.Error("history maintenance stopped", "site", group.Site(), "error", err)
-		}
-	})
+	n.workers.Go(func() { getMachine(group).Twin.RunMaintenance(ctx, n.logger) })
 	return cancel
 }
 

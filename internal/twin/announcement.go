@@ -46,7 +46,8 @@ type Announcement struct {
 	Sequence uint64
 	// TimeMs is the cluster time at which the announcement was saved.
 	TimeMs int64
-	// EffectiveMs is the as-of time from which the change applies.
+	// EffectiveMs is the as-of time from which the change applies: that of the oldest live row of
+	// the frame that made it, or else the time after the lane's newest as-of time.
 	EffectiveMs int64
 	Kind        AnnouncementKind
 	Device      *Device

@@ -60,8 +60,9 @@ func listChanges(channels *schema.Schema, priority schema.Priority, before, afte
 	return changes
 }
 
-// announceParameters adopts the parameters of update, and returns an announcement for each difference.
-func (l *lane) announceParameters(update *LaneUpdate) []Announcement {
+// announceParameters adopts the parameters of update, and returns an announcement for each
+// difference. l.newestMs must include the update's rows.
+func (l *lane) announceParameters(update *LaneUpdate, nowMs int64) []Announcement {
 	parameters := &update.Parameters
 	hasSameLeases := slices.EqualFunc(l.overrides, parameters.Overrides, func(a, b schema.Override) bool {
 		return a.Channel == b.Channel && a.LeaseBound == b.LeaseBound
@@ -70,7 +71,8 @@ func (l *lane) announceParameters(update *LaneUpdate) []Announcement {
 		l.overrides = parameters.Overrides
 		return nil
 	}
-	announcer := announcer{bounds: &l.laneBounds, update: update, effectiveMs: l.newestMs + 1}
+	afterRowsMs := cmp.Or(l.newestMs, nowMs) + 1
+	announcer := announcer{bounds: &l.laneBounds, update: update, effectiveMs: afterRowsMs}
 	if len(update.Rows.Times) > 0 {
 		announcer.effectiveMs = slices.Min(update.Rows.Times)
 	}
@@ -80,10 +82,7 @@ func (l *lane) announceParameters(update *LaneUpdate) []Announcement {
 	announcer.changeLeases()
 	announcer.changeLevel()
 	if !l.Shed && parameters.Shed {
-		announcer.effectiveMs = l.newestMs + 1
-		for _, timeMs := range update.Rows.Times {
-			announcer.effectiveMs = max(announcer.effectiveMs, timeMs+1)
-		}
+		announcer.effectiveMs = afterRowsMs
 		announcer.addDecision(Shed, l.Level, nil)
 	}
 	l.Shed = parameters.Shed
@@ -145,12 +144,12 @@ func (a *announcer) changeLevel() {
 
 // announceSchema returns the announcements for replacing the device's channel list with that of
 // info. Each lane keeps its level and drops its leases until its next frame says otherwise.
-func (d *deviceState) announceSchema(info *Device) (announcements []Announcement) {
+func (d *deviceState) announceSchema(info *Device, nowMs int64) (announcements []Announcement) {
 	if d.info == nil {
 		return nil
 	}
 	for priority := range schema.Priority(schema.PriorityCount) {
-		level := d.lanes[priority].Level
+		level, newestMs := d.lanes[priority].Level, int64(0)
 		announcement := Announcement{Kind: Reconfigure, Device: info, Priority: priority, OldLevel: level, NewLevel: level}
 		for _, index := range info.Schema.Lanes[priority].Indexes {
 			channel := &info.Schema.Channels[index]
@@ -161,10 +160,11 @@ func (d *deviceState) announceSchema(info *Device) (announcements []Announcement
 			oldLane, column := d.locateStream(oldIndex)
 			if change := (BoundChange{index, oldLane.getBound(d.info.Schema, oldIndex), channel.BoundAt(level)}); change.Old != change.New {
 				announcement.Changes = append(announcement.Changes, change)
-				announcement.EffectiveMs = max(announcement.EffectiveMs, oldLane.values[column].AsOfMs+1)
+				newestMs = max(newestMs, oldLane.values[column].AsOfMs)
 			}
 		}
 		if len(announcement.Changes) > 0 {
+			announcement.EffectiveMs = cmp.Or(newestMs, nowMs) + 1
 			announcements = append(announcements, announcement)
 		}
 	}

@@ -31,14 +31,12 @@ func (w *worker) applyLiveRows(device *deviceState, source *segment, parameters 
 			source.span.MarkUnsummarized(timeMs)
 		}
 		if liveCount > 0 {
+			target.newestMs = max(target.newestMs, timeMs)
 			live.Times, live.Qualities, live.Values = append(live.Times, timeMs), append(live.Qualities, qualities...), append(live.Values, values...)
 			live.Bounds = append(live.Bounds, rows.Bounds[row*rows.Width:][:rows.Width]...)
 		}
 	}
-	result.announcements = target.announceParameters(&result.update)
-	for _, timeMs := range live.Times {
-		target.newestMs = max(target.newestMs, timeMs)
-	}
+	result.announcements = target.announceParameters(&result.update, w.site.timeMs)
 	target.isChanged = true
 }
 

@@ -3,7 +3,7 @@ package twin
 import (
 	"context"
 	"errors"
-	"fmt"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -43,26 +43,23 @@ func (c *retentionClock) advance(uptimeMs, timeMs, retentionMs int64) {
 }
 
 // RunMaintenance deletes history beyond retention and rebuilds the rollups that backfill made
-// stale, until ctx ends or the Store fails. No answer depends on it; only disk use and the time
-// of window reads do. It returns nil when ctx ends, and must return before the Store is closed.
-func (s *Site) RunMaintenance(ctx context.Context) error {
+// stale, until ctx ends. No answer depends on it; only disk use and the time of window reads do.
+// It must return before the Store is closed.
+func (s *Site) RunMaintenance(ctx context.Context, logger *slog.Logger) {
 	pause := func(duration time.Duration) {
 		select {
 		case <-time.After(duration):
 		case <-ctx.Done():
 		}
 	}
-	for {
+	for ctx.Err() == nil {
 		pause(maintenanceInterval)
 		for _, name := range s.listDeviceNames() {
 			start := time.Now()
 			if err := s.maintainDevice(ctx, name); err != nil && ctx.Err() == nil && !errors.Is(err, ErrUnknownStream) {
-				return fmt.Errorf("maintain the history of device %q: %w", name, err)
+				logger.Error("history maintenance failed", "site", s.name, "device", name, "error", err)
 			}
 			pause(time.Since(start) * maintenancePauseFactor)
-		}
-		if ctx.Err() != nil {
-			return nil
 		}
 	}
 }

@@ -150,7 +150,7 @@ func (s *Site) acceptClaim(device *deviceState, claimant claim, channels *schema
 		info := &Device{ID: s.nextDeviceID, Name: device.name, Schema: channels}
 		s.nextDeviceID++
 		result := &s.entry.outcomes[index]
-		result.announcements = append(result.announcements, device.announceSchema(info)...)
+		result.announcements = append(result.announcements, device.announceSchema(info, s.timeMs)...)
 		device.replaceSchema(info)
 		s.entry.newDevices = append(s.entry.newDevices, info)
 		s.markTouched(device)
