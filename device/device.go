@@ -131,15 +131,6 @@ func (d *Device) WriteRow(timeMs int64, qualities []Quality, values []Value) err
 	return d.write(func(now time.Duration) error { return d.sender.WriteAt(now, d.wallClock(), timeMs, qualities, values) })
 }
 
-// Now returns the timestamp that Write would take, for a source that knows a reading's age and not
-// its time. Once it has been called, the timestamps of WriteAt and WriteRow are taken to be derived
-// from it, so they are right even if the wall clock is wrong.
-func (d *Device) Now() time.Time {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	return time.UnixMilli(d.sender.ReadClock(clock.Now()))
-}
-
 func (d *Device) write(writeRow func(now time.Duration) error) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

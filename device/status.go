@@ -19,7 +19,7 @@ type Status struct {
 	Refusal string
 	// The first RowsSaved of RowsWritten are saved at nominal bounds, or are among RowsLost.
 	RowsWritten, RowsSaved uint64
-	// BackfillPending counts the rows, of earlier runs too, that wait for spare link capacity.
+	// BackfillPending counts the rows, of earlier runs too, that backfill has yet to save.
 	BackfillPending uint64
 	// RowsLost counts unsaved rows that a full or damaged spool lost.
 	RowsLost uint64

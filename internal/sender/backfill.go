@@ -126,11 +126,19 @@ func (s *Sender) rejectBackfill(now time.Duration, l *lane) {
 	b.retryAt = now + backfillRetryDelay
 }
 
-// countBackfillPending returns the rows of the lane that has the most waiting for backfill.
-func (s *Sender) countBackfillPending() (count uint64) {
+// countBackfillRows returns the rows that wait for backfill, and those plus the rows in unsaved
+// backfill frames, each for the lane that has the most.
+func (s *Sender) countBackfillRows() (waiting, unsaved uint64) {
 	for priority := range s.lanes {
 		l := &s.lanes[priority]
-		count = max(count, s.spool.GetPending(l.priority).CountOutside(l.inFlight))
+		count := s.spool.GetPending(l.priority).CountOutside(l.inFlight)
+		waiting = max(waiting, count)
+		if g := l.backfill.segment; g != nil {
+			for index := range g.unsaved {
+				count += g.unsaved[index].rows.Count()
+			}
+		}
+		unsaved = max(unsaved, count)
 	}
-	return count
+	return waiting, unsaved
 }

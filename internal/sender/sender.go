@@ -64,10 +64,6 @@ type Sender struct {
 	row          spool.Row
 	lastWriteMs  int64
 	writeTimesMs []int64
-	// isClockShared means that ReadClock was called. sharedClockShiftMs is the correction of the
-	// timeline since its last call.
-	isClockShared      bool
-	sharedClockShiftMs int64
 
 	counters        Counters
 	backgroundError error

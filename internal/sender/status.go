@@ -33,7 +33,7 @@ type Status struct {
 	// RowsWritten counts this start's rows. The first RowsSaved of them are saved at nominal bounds
 	// or were lost from the spool.
 	RowsWritten, RowsSaved uint64
-	// BackfillPending counts the rows, of earlier starts too, that wait in the spool for backfill.
+	// BackfillPending counts the rows, of earlier starts too, that backfill has yet to save.
 	BackfillPending uint64
 }
 
@@ -42,8 +42,9 @@ func (s *Sender) GetStatus(now time.Duration) Status {
 	status := Status{
 		Counters: s.counters, Usage: s.spool.GetUsage(), Connected: s.hasHeartbeat && now-s.heartbeatAt < silenceLimit,
 		Accepted: s.control.isAccepted() && s.timeline.mapped, Refusal: s.refusal,
-		RowsWritten: s.spool.EndIndex() - s.firstIndex, BackfillPending: s.countBackfillPending(),
+		RowsWritten: s.spool.EndIndex() - s.firstIndex,
 	}
+	_, status.BackfillPending = s.countBackfillRows()
 	status.LinkUp, status.RowsSaved = status.Connected && s.isLinkUp, status.RowsWritten
 	for priority := range s.lanes {
 		if rows, found := s.spool.GetPending(s.lanes[priority].priority).FindFirstOutside(spool.Ranges{{End: s.firstIndex}}); found {
@@ -58,11 +59,9 @@ func (s *Sender) GetRefusal() string { return s.refusal }
 
 // reportStatus tells the gateway of changed counters. The need for backfill credit is urgent.
 func (s *Sender) reportStatus(now time.Duration) {
-	status := lan.Status{
-		BackfillPending: s.countBackfillPending(), SpoolLost: s.spool.GetLostRowCount(), TimestampsRefused: s.counters.RefusedTimestampCount,
-	}
-	if !s.control.isAccepted() {
-		status.BackfillPending = 0
+	status := lan.Status{SpoolLost: s.spool.GetLostRowCount(), TimestampsRefused: s.counters.RefusedTimestampCount}
+	if s.control.isAccepted() {
+		status.BackfillPending, _ = s.countBackfillRows()
 	}
 	if status != s.reported && (now-s.reportedAt >= statusInterval || s.reported.BackfillPending == 0 && status.BackfillPending > 0) {
 		s.reported, s.reportedAt = status, now

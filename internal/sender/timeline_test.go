@@ -56,13 +56,13 @@ func TestWriteIgnoresWallClockSteps(t *testing.T) {
 
 func TestReadingsBeforeTheFirstMappingAreCorrected(t *testing.T) {
 	for _, leadMs := range []int64{5000, -5000, tenYearsMs, -tenYearsMs} {
-		for _, isClockShared := range []bool{false, true} {
+		for _, isSampledEarlier := range []bool{false, true} {
 			h := newHarness(t, 1)
 			h.wallLeadMs, h.write = leadMs, h.writeOnTimeline
-			if isClockShared {
+			if isSampledEarlier {
 				h.write = func(qualities []schema.Quality, values []schema.Value) (int64, error) {
-					timeMs := h.sender.ReadClock(h.now)
-					return timeMs, h.sender.WriteAt(h.now, h.getWallMs(), timeMs, qualities, values)
+					sampledAt := h.now - stepDuration
+					return h.sender.GetTimeMs(sampledAt), h.sender.WriteSampled(h.now, sampledAt, qualities, values)
 				}
 			}
 			for range 2 {

@@ -27,7 +27,7 @@ func (s *Sender) Write(now time.Duration, qualities []schema.Quality, values []s
 	if err := s.loadRow(qualities, values); err != nil {
 		return 0, err
 	}
-	s.row.TimeMs, s.row.Provisional = s.readTimeline(now), !s.timeline.mapped
+	s.row.TimeMs, s.row.Provisional = max(s.timeline.getTimeMs(now), s.lastWriteMs), !s.timeline.mapped
 	for channel, quality := range s.row.Qualities {
 		if quality != schema.Absent && s.writeTimesMs[channel] == s.row.TimeMs {
 			s.row.TimeMs++
@@ -43,18 +43,6 @@ func (s *Sender) Write(now time.Duration, qualities []schema.Quality, values []s
 	return s.row.TimeMs, s.acceptRow(now, false)
 }
 
-func (s *Sender) readTimeline(now time.Duration) int64 {
-	s.lastWriteMs = max(s.timeline.getTimeMs(now), s.lastWriteMs)
-	return s.lastWriteMs
-}
-
-// ReadClock returns the timestamp that Write would take now. From the first call on, WriteAt takes
-// its timestamps to be derived from this clock, and corrects provisional ones as Write does.
-func (s *Sender) ReadClock(now time.Duration) int64 {
-	s.isClockShared, s.sharedClockShiftMs = true, 0
-	return s.readTimeline(now)
-}
-
 // WriteAt takes a row in schema order with the caller's timestamp. wallMs is the wall clock.
 func (s *Sender) WriteAt(now time.Duration, wallMs, timeMs int64, qualities []schema.Quality, values []schema.Value) error {
 	if timeMs <= 0 || timeMs > MaxTimeMs {
@@ -62,10 +50,6 @@ func (s *Sender) WriteAt(now time.Duration, wallMs, timeMs int64, qualities []sc
 	}
 	if err := s.loadRow(qualities, values); err != nil {
 		return err
-	}
-	if s.isClockShared {
-		s.row.TimeMs, s.row.Provisional = timeMs+s.sharedClockShiftMs, !s.timeline.mapped
-		return s.acceptRow(now, false)
 	}
 	s.timeline.observeCaller(now, wallMs, timeMs)
 	s.row.TimeMs, s.row.Provisional = timeMs, false
@@ -173,7 +157,6 @@ func (s *Sender) applyNewMapping(shift spool.TimeShift) {
 	shift.ToMs = max(shift.ToMs, s.lastWriteMs)
 	s.reportError(s.spool.ShiftProvisionalTimes(shift))
 	if s.lastWriteMs != 0 {
-		s.sharedClockShiftMs += shift.ShiftMs
 		s.lastWriteMs += shift.ShiftMs
 		for channel := range s.writeTimesMs {
 			s.writeTimesMs[channel] += shift.ShiftMs
