@@ -33,6 +33,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		// One line per command, in alphabetical order.
 		newApplyCommand(),
+		newBackupCommand(),
 		newBenchCommand(),
 		newDemoCommand(),
 		newDeviceCommand(),
@@ -40,6 +41,8 @@ func newRootCommand() *cobra.Command {
 		newGatewayCommand(),
 		newInitCommand(),
 		newLinkCommand(),
+		newRecoverCommand(),
+		newRestoreCommand(),
 		newSimulateCommand(),
 		newSimulateDevicesCommand(),
 		newTwinCommand(),

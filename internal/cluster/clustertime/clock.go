@@ -173,13 +173,18 @@ func (c *Clock) getMedianRange(now, since time.Duration) (lowerMs, upperMs int64
 }
 
 func (c *Clock) start(now time.Duration) {
-	_, upperMs, count := c.getMedianRange(now, 0)
-	if changeMs := upperMs - now.Milliseconds() - c.stableOffsetMs; count < 2 || max(changeMs, -changeMs) > startToleranceMs {
-		c.stableOffsetMs, c.stableSince = c.stableOffsetMs+changeMs, now
+	isStable := func(medianMs int64) bool {
+		changeMs := medianMs - now.Milliseconds() - c.stableOffsetMs
+		return max(changeMs, -changeMs) <= startToleranceMs
 	}
+	if _, upperMs, count := c.getMedianRange(now, 0); count < 2 || !isStable(upperMs) {
+		c.stableOffsetMs, c.stableSince = upperMs-now.Milliseconds(), now
+	}
+	// Readings from well after stableSince confirm it: an older one may predate a clock's repair.
 	waited := now - c.stableSince
-	lowerMs, upperMs, count := c.getMedianRange(now, c.stableSince+startDelay/2)
-	if count >= 3 && waited >= startDelay || count == 2 && waited >= pairStartDelay && upperMs-lowerMs <= pairToleranceMs {
+	lowerMs, upperMs, count := c.getMedianRange(now, max(c.stableSince, now-startDelay)+startDelay/2)
+	hasMajority := count >= 3 && waited >= startDelay || count == 2 && waited >= pairStartDelay && upperMs-lowerMs <= pairToleranceMs
+	if hasMajority && isStable(upperMs) {
 		c.synchronize(now, time.Duration(upperMs+c.state.LeadMs)*time.Millisecond)
 	}
 }

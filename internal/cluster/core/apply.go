@@ -47,7 +47,9 @@ func (r *replica) applyMembershipChange(entry *raftpb.Entry) error {
 	}
 	state := r.use().ApplyConfChange(change)
 	r.dispatched.Membership = storage.Membership{Index: entry.GetIndex(), Voters: state.Voters, Learners: state.Learners, Outgoing: state.VotersOutgoing}
-	r.logger.Info("membership changed", "index", entry.GetIndex(), "members", r.listMembers())
+	// With an older commit index, a restart would return to a quorum that includes a lost member.
+	r.log.MarkChanged()
+	r.logger.Info("membership changed", "index", entry.GetIndex(), "members", fmt.Sprint(r.listMembers()))
 	return nil
 }
 

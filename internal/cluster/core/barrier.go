@@ -36,7 +36,7 @@ func (n *Node) Barrier(now time.Duration, site string, callback func(error)) {
 	switch {
 	case err != nil:
 		callback(err)
-	case !r.mayServe() || r.leader == raft.None && n.uptime-r.election.leaderHeardAt > confirmTimeout:
+	case !r.mayServe() || !r.hasRedundancy() || r.leader == raft.None && n.uptime-r.election.leaderHeardAt > confirmTimeout:
 		callback(r.newUnavailableError())
 	case len(r.reads.barriers) >= maxBarrierCount:
 		callback(fmt.Errorf("%w: %d reads are waiting", ErrUnavailable, maxBarrierCount))

@@ -103,6 +103,14 @@ func (r *replica) compareLineage(peer report) {
 	r.takeNewMemberID()
 }
 
+// AdoptBackup makes log, which has no data, the only voter of a new lineage that starts at
+// snapshot. The site's other replicas then copy it.
+func AdoptBackup(log *storage.Log, name string, snapshot storage.Snapshot, random uint64) {
+	log.MemberID, log.Lineage, log.Vote = newMemberID(name, uint32(random)), storage.Lineage{Origin: random}, 0
+	snapshot.Membership = storage.Membership{Index: snapshot.Index, Voters: []uint64{log.MemberID}}
+	log.Reset(snapshot)
+}
+
 // ForceRecovery makes the stopped replica that owns log the only voter of a new epoch, which
 // the other replicas then copy. Whatever they committed without this replica is lost.
 func ForceRecovery(log *storage.Log, random uint32) {

@@ -10,7 +10,7 @@ import (
 const envelopeBytes = 1 << 20
 
 // peer is the session with another node. An envelope counts only if it echoes challenge, which
-// is drawn anew whenever either process restarts. So every accepted report was made after this
+// is drawn anew whenever either process restarts or the connection ends. So every accepted report was made after this
 // process started, and no message of a peer's previous process follows one of its current process.
 type peer struct {
 	name            string
@@ -124,7 +124,7 @@ func (n *Node) receiveTopology(payload []byte) error {
 func (n *Node) acceptHeader(p *peer, h header) bool {
 	restarted := h.bootID != p.bootID
 	if restarted {
-		p.bootID, p.challenge, p.nextTopology = h.bootID, n.random.Uint64(), 0
+		p.bootID, p.nextTopology = h.bootID, 0
 		n.clock.Forget(p.name)
 		n.losePeer(p)
 	}
@@ -182,8 +182,9 @@ func (n *Node) LoseConnection(now time.Duration, name string) {
 	}
 }
 
+// losePeer ends the session, so that a dead leader's last messages cannot end the suspicion.
 func (n *Node) losePeer(p *peer) {
-	p.reports, p.hasReported = nil, false
+	p.challenge, p.reports, p.hasReported = n.random.Uint64(), nil, false
 	for _, r := range n.replicas {
 		if r.leader>>32 == p.key {
 			r.suspectLeader()

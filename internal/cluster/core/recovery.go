@@ -171,7 +171,7 @@ func (r *replica) rejoin(reason string) {
 
 // takeNewMemberID makes the replica a member that has promised nothing and needs no recovery.
 func (r *replica) takeNewMemberID() {
-	member := NewMemberID(r.node.options.Name, r.node.random.Uint32())
+	member := newMemberID(r.node.options.Name, r.node.random.Uint32())
 	r.log.MemberID, r.isMemberIDDurable, r.recovery, r.abstainTerm = member, false, nil, 0
 	r.log.MarkChanged()
 	r.afterWrite(func() { r.isMemberIDDurable = r.log.MemberID == member })

@@ -16,7 +16,7 @@ func (n *Node) GetStatus(now time.Duration, site string) Status {
 		return Status{Site: site, Reason: err.Error()}
 	}
 	status := Status{
-		Site: site, Role: r.getRole(), IsLeader: r.isLeader(), Ready: r.isReady(),
+		Site: site, Role: r.getRole(), IsLeader: r.isLeader(), Ready: r.isReady() && r.hasRedundancy(),
 		Term: r.term, CommitIndex: r.log.Commit, AppliedIndex: r.appliedIndex, SnapshotIndex: r.log.Snapshot.Index,
 		Members: r.listMembers(), Counters: r.counters,
 	}
@@ -27,6 +27,14 @@ func (n *Node) GetStatus(now time.Duration, site string) Status {
 		status.Reason = r.getUnreadyReason()
 	}
 	return status
+}
+
+// String returns the node's name and the member ID's random part.
+func (m Member) String() string {
+	if m.Learner {
+		return fmt.Sprintf("%s/%08x(learner)", m.Node, uint32(m.ID))
+	}
+	return fmt.Sprintf("%s/%08x", m.Node, uint32(m.ID))
 }
 
 func (r *replica) getRole() string {
@@ -71,7 +79,7 @@ func (r *replica) newUnavailableError() error {
 
 func (r *replica) getUnreadyReason() string {
 	switch foreign := r.findForeignPeer(); {
-	case foreign != "" && r.leader == raft.None:
+	case foreign != "" && (r.leader == raft.None || !r.hasRedundancy()):
 		return fmt.Sprintf("this node and %s hold data of different deployments; empty the data directory that is wrong", foreign)
 	case r.isAwaitingAnswers():
 		return fmt.Sprintf("restarted, and cannot verify its disk until %s answers; if that machine is lost, replace it in the topology",
@@ -87,6 +95,10 @@ func (r *replica) getUnreadyReason() string {
 		return "cluster time is unknown until a running node or three wall clocks are heard"
 	case r.leader == raft.None:
 		return r.explainMissingLeader()
+	case r.node.isDiskSlow():
+		return fmt.Sprintf("a write to the disk has taken %v so far", (r.node.uptime - r.node.writer.startedAt).Round(time.Second))
+	case !r.hasRedundancy():
+		return "the site has one voter, and accepts data once a second replica has copied it"
 	default:
 		return fmt.Sprintf("catching up: has applied entry %d of at least %d", r.appliedIndex, r.log.Commit)
 	}

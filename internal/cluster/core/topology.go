@@ -19,8 +19,7 @@ func getNodeKey(name string) uint64 { return uint64(crc32.ChecksumIEEE([]byte(na
 
 func isMemberOn(member uint64, name string) bool { return member>>32 == getNodeKey(name) }
 
-// NewMemberID returns the member ID on the node called name that random selects.
-func NewMemberID(name string, random uint32) uint64 {
+func newMemberID(name string, random uint32) uint64 {
 	return getNodeKey(name)<<32 | uint64(max(random, 1))
 }
 

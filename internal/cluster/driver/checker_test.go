@@ -32,11 +32,12 @@ type checker struct {
 	proposedCount, barrierCount int
 	latestTimeMs                int64
 	expectedTimeOffsetMs        int64
-	checksTimeError             bool
+	// ignoredHost holds another run's data.
+	ignoredHost *host
 }
 
 func newChecker(s *simulation) *checker {
-	return &checker{s: s, sites: map[string]*siteRecord{}, checksTimeError: true}
+	return &checker{s: s, sites: map[string]*siteRecord{}}
 }
 
 func (c *checker) getRecord(site string) *siteRecord {
@@ -49,6 +50,9 @@ func (c *checker) getRecord(site string) *siteRecord {
 // newMachine returns a state machine that fails the test if two replicas ever disagree (P3).
 func (c *checker) newMachine(h *host, site string, store store.Store) core.StateMachine {
 	machine := clustertest.NewMachine(store)
+	if h == c.ignoredHost {
+		return machine
+	}
 	machine.OnApply = func(entry core.Entry, state clustertest.State) {
 		record := c.getRecord(site)
 		if expected, found := record.states[state.Index]; expected != state && (found || state.Index < record.latest.Index) {
@@ -105,7 +109,7 @@ func (c *checker) checkTime(h *host, appliedTimeMs int64) {
 	if !valid {
 		return // the node has been paused or cut off since the barrier began
 	}
-	if timeMs < appliedTimeMs || timeMs < c.latestTimeMs-maxTimeSpreadMs || c.checksTimeError && max(errorMs, -errorMs) > maxTimeErrorMs {
+	if timeMs < appliedTimeMs || timeMs < c.latestTimeMs-maxTimeSpreadMs || max(errorMs, -errorMs) > maxTimeErrorMs {
 		c.s.fail("cluster time on %s is %d ms, %d ms from true time, after %d ms was handed out", h.name, timeMs, errorMs, c.latestTimeMs)
 	}
 	c.latestTimeMs = max(c.latestTimeMs, timeMs)

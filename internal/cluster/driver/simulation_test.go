@@ -35,7 +35,7 @@ type host struct {
 	nextTick     time.Duration
 	wallOffsetMs int64
 	diskLatency  time.Duration
-	applyLatency map[core.JobKind]time.Duration
+	jobLatencies map[core.JobKind]time.Duration
 	paused       bool
 }
 
@@ -112,7 +112,7 @@ func (s *simulation) start(hosts ...*host) {
 		}
 		s.log("start %s", h.name)
 		options := Options{FS: h.fs, RunSeed: s.random.Uint64(), GetLatency: func(kind core.JobKind) time.Duration {
-			return cmp.Or(h.applyLatency[kind], h.diskLatency) + time.Duration(s.random.IntN(4))*time.Millisecond
+			return cmp.Or(h.jobLatencies[kind], h.diskLatency) + time.Duration(s.random.IntN(4))*time.Millisecond
 		}}
 		options.Options = core.Options{
 			Name: h.name, Topology: h.topology, SnapshotInterval: 2 * time.Second, RetainedEntryCount: 100,
@@ -172,6 +172,11 @@ func (s *simulation) send(from *host, message core.Message) {
 		delay := time.Duration(s.random.Int64N(int64(maxDelay)))
 		if s.random.Float64() < s.lossRate/4 {
 			delay = time.Duration(s.random.Int64N(int64(2 * time.Second)))
+		}
+		for _, earlier := range s.packets { // only a faulty network reorders
+			if s.lossRate == 0 && earlier.from == from && earlier.to == to && earlier.dueAt <= s.now+maxDelay {
+				delay = max(delay, earlier.dueAt-s.now)
+			}
 		}
 		s.packets = append(s.packets, packet{from: from, to: to, data: message.Data, dueAt: s.now + delay})
 	}

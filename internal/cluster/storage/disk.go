@@ -160,6 +160,14 @@ func getMetadataKey(site string) []byte { return append([]byte{keyMetadata}, sit
 // GetLogs returns the log of each site on the disk.
 func (d *Disk) GetLogs() []*Log { return slices.Clone(d.logs) }
 
+// FindLog returns site's log, or nil.
+func (d *Disk) FindLog(site string) *Log {
+	if index := slices.IndexFunc(d.logs, func(log *Log) bool { return log.Site == site }); index >= 0 {
+		return d.logs[index]
+	}
+	return nil
+}
+
 // CreateLog adds an empty log for site.
 func (d *Disk) CreateLog(site string) *Log {
 	log := &Log{Site: site, disk: d, changed: true}

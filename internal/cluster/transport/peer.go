@@ -97,7 +97,7 @@ func (t *Transport) maintainChannel(ctx context.Context, p *peer, c *channel) {
 		connection, err := dial(ctx, t.options.Credential, p.name, p.address, purposeMessages)
 		if err == nil {
 			startedAt := time.Now()
-			if err = c.sendMessages(ctx, connection); time.Since(startedAt) > maxRedialDelay {
+			if err = c.sendMessages(ctx, connection, t.options.Credential); time.Since(startedAt) > maxRedialDelay {
 				delay, lastError = minRedialDelay, ""
 			}
 			if isPrimary {
@@ -119,11 +119,11 @@ func (t *Transport) maintainChannel(ctx context.Context, p *peer, c *channel) {
 }
 
 // sendMessages writes the queue to connection until the connection fails, and returns why.
-func (c *channel) sendMessages(ctx context.Context, connection *tls.Conn) error {
+func (c *channel) sendMessages(ctx context.Context, connection *tls.Conn, credential *pki.Credential) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	context.AfterFunc(ctx, func() { _ = connection.NetConn().Close() })
-	go func() { cancel(receiveKeepalives(connection)) }()
+	go func() { cancel(receiveKeepalives(connection, credential)) }()
 	for len(c.queue) > 0 { // what the previous connection left is out of date
 		c.queuedBytes.Add(-int64(len(<-c.queue)))
 	}
@@ -147,13 +147,18 @@ func (c *channel) sendMessages(ctx context.Context, connection *tls.Conn) error 
 	}
 }
 
-func receiveKeepalives(connection net.Conn) error {
-	for buffer := make([]byte, 64); ; {
+func getRemote(connection *tls.Conn) pki.Peer {
+	return pki.GetPeer(connection.ConnectionState().PeerCertificates[0])
+}
+
+func receiveKeepalives(connection *tls.Conn, credential *pki.Credential) error {
+	for buffer, remote := make([]byte, 64), getRemote(connection); !credential.IsRevoked(remote); {
 		_ = connection.SetReadDeadline(time.Now().Add(keepaliveTimeout)) // fails only if Read does
 		if _, err := connection.Read(buffer); err != nil {
 			return err
 		}
 	}
+	return errors.New("the peer's credential is revoked")
 }
 
 func dial(ctx context.Context, credential *pki.Credential, name, address string, purpose byte) (*tls.Conn, error) {

@@ -118,7 +118,7 @@ func (t *Transport) serveConnection(raw net.Conn) error {
 		return err
 	}
 	_ = raw.SetDeadline(time.Time{})
-	switch remote := pki.GetPeer(connection.ConnectionState().PeerCertificates[0]); purpose {
+	switch remote := getRemote(connection); purpose {
 	case purposeMessages:
 		t.wakePeer(remote.Node)
 		t.workers.Go(func() {

@@ -1,0 +1,100 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"twinsync.example/twinsync/internal/atomicfile"
+	"twinsync.example/twinsync/internal/cluster"
+	"twinsync.example/twinsync/internal/config"
+	"twinsync.example/twinsync/internal/pki"
+)
+
+// withTwinConfig makes command load a shore node's configuration and credential and pass them to run.
+func withTwinConfig(command *cobra.Command, run func(arguments []string, settings config.Twin, credential *pki.Credential) error) *cobra.Command {
+	configPath := command.Flags().String("config", "config.yaml", "the shore node's configuration file")
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		var settings config.Twin
+		if err := config.Load(*configPath, &settings); err != nil {
+			return err
+		}
+		credential, err := pki.LoadRole(settings.Credential, pki.RoleTwin)
+		if err != nil {
+			return err
+		}
+		return run(arguments, settings, credential)
+	}
+	return command
+}
+
+func newBackupCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "backup --config FILE OUTPUT",
+		Short: "Write a consistent backup of a running shore node's sites",
+		Args:  cobra.ExactArgs(1),
+	}
+	return withTwinConfig(command, func(arguments []string, settings config.Twin, credential *pki.Credential) error {
+		node, found := settings.Topology.FindNode(credential.Node)
+		if !found {
+			return fmt.Errorf("node %q is not in the topology", credential.Node)
+		}
+		return atomicfile.Stream(arguments[0], func(writer io.Writer) error {
+			return cluster.FetchBackup(command.Context(), credential, node.PeerAddress, writer)
+		})
+	})
+}
+
+func newRestoreCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "restore --config FILE BACKUP",
+		Short: "Load a backup into a new cluster's shore node before it first starts",
+		Long: `Load a backup into a new cluster's shore node before it first starts.
+
+A site is restored on the node that the topology lists as its first replica. The other
+replicas start with empty data directories and copy it.`,
+		Args: cobra.ExactArgs(1),
+	}
+	return withTwinConfig(command, func(arguments []string, settings config.Twin, credential *pki.Credential) error {
+		backup, err := os.Open(arguments[0])
+		if err != nil {
+			return err
+		}
+		defer backup.Close()
+		restored, skipped, err := cluster.RestoreBackup(settings.DataDirectory, credential.Node, settings.Topology, backup)
+		if err != nil {
+			return err
+		}
+		for _, site := range restored {
+			command.Printf("restored site %s\n", site)
+		}
+		for _, site := range skipped {
+			command.Printf("skipped site %s: %s is not its first replica\n", site, credential.Node)
+		}
+		return nil
+	})
+}
+
+func newRecoverCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "recover --config FILE SITE",
+		Short: "Rebuild a site that has lost two replicas from the one that is left",
+		Long: `Rebuild a site that has lost two replicas from the one that is left.
+
+Stop the surviving node, run this on it, and start it again. The other replicas discard
+what they have and copy it. Data that was saved only on the lost replicas is lost.
+
+One lost replica needs no command: start its node with an empty data directory, or
+replace its machine in the topology.`,
+		Args: cobra.ExactArgs(1),
+	}
+	return withTwinConfig(command, func(arguments []string, settings config.Twin, credential *pki.Credential) error {
+		if err := cluster.ForceRecovery(settings.DataDirectory, arguments[0]); err != nil {
+			return err
+		}
+		command.Printf("site %s now continues from %s; start the node\n", arguments[0], credential.Node)
+		return nil
+	})
+}
