@@ -253,10 +253,10 @@ func (n *Node) shutDown() error {
 		})
 	}
 	n.fail(errClosed)
-	err := n.transport.Close()
+	n.transport.Close()
 	if n.diskDown.Load() {
-		return err // Pebble's callers are blocked, so only the process's exit releases the disk
+		return nil // Pebble's callers are blocked, so only the process's exit releases the disk
 	}
 	n.workers.Wait()
-	return errors.Join(err, n.disk.Close())
+	return n.disk.Close()
 }

@@ -70,14 +70,13 @@ func New(options Options) *Transport {
 // Serve starts to accept connections.
 func (t *Transport) Serve() { t.workers.Go(t.acceptConnections) }
 
-// Close returns once no callback is running.
-func (t *Transport) Close() error {
+// Close returns once no callback is running. It may be called again.
+func (t *Transport) Close() {
 	t.mutex.Lock()
 	t.cancel()
 	t.mutex.Unlock()
-	err := t.options.Listener.Close()
+	_ = t.options.Listener.Close() // fails only if it is closed already
 	t.workers.Wait()
-	return err
 }
 
 func (t *Transport) acceptConnections() {
