@@ -109,7 +109,7 @@ func (h *host) openDevice(index int) (err error) {
 		CredentialFile: filepath.Join(h.config.CredentialDirectory, hosted.name+".pem"),
 		DataDirectory:  filepath.Join(h.config.DataDirectory, hosted.name),
 		Gateways:       h.config.Gateways, Channels: h.workload.Devices[deviceIndex].Channels,
-		Logger: slog.With("device", hosted.name), WallClock: h.wall.NowMs,
+		Logger: slog.Default(), WallClock: h.wall.NowMs,
 	})
 	if err != nil {
 		return fmt.Errorf("open device %s: %w", hosted.name, err)
