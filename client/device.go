@@ -60,6 +60,12 @@ func (r *Row) At(index int) Sample {
 	return Sample{r.lane.Indexes[sample.Column], sample.Quality, sample.Value, sample.Bound}
 }
 
+// GetValue returns the sample at index with its name, age and staleness. It allocates; At does not.
+func (r *Row) GetValue(index int) Value {
+	sample := r.At(index)
+	return r.Device.newValue(sample.Channel, heldSample{sample.Number, sample.Bound, r.AsOfMs, r.row.OriginMs, sample.Quality})
+}
+
 // heldSample is the newest sample of one stream.
 type heldSample struct {
 	number           Number
@@ -103,8 +109,10 @@ func (d *Device) getSample(channel int) heldSample {
 	return d.lanes[d.Channels[channel].Priority].getSample(d.layout.LaneIndexes[channel])
 }
 
-func (d *Device) getValue(index int) Value {
-	channel, sample := &d.Channels[index], d.getSample(index)
+func (d *Device) getValue(index int) Value { return d.newValue(index, d.getSample(index)) }
+
+func (d *Device) newValue(index int, sample heldSample) Value {
+	channel := &d.Channels[index]
 	value := Value{
 		Stream: pattern.JoinStream(d.Site, d.Name, channel.Name), Unit: channel.Unit, Number: sample.number, Bound: sample.bound,
 		NominalBound: channel.Bound, Kind: channel.Kind, Quality: sample.quality, Priority: channel.Priority, Shed: d.lanes[channel.Priority].isShed,

@@ -6,6 +6,9 @@ import (
 	"strconv"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/internal/clock"
 	"twinsync.example/twinsync/internal/failover"
@@ -67,15 +70,29 @@ func (v *Value) IsStale() bool { return v.isStale || v.GetAge() >= v.staleAfter 
 // GetFloat returns the number as a float64, or NaN unless Quality is Good.
 // An integer beyond 2^53 is rounded; Number holds it exactly.
 func (v *Value) GetFloat() float64 {
+	if v.Quality != Good {
+		return math.NaN()
+	}
+	return v.Number.ToFloat(v.Kind)
+}
+
+// GetProto returns the value as the API would state it now.
+func (v *Value) GetProto() *apiv1.Value {
+	message := &apiv1.Value{
+		Stream: v.Stream, Bound: v.Bound, NominalBound: v.NominalBound, Stale: v.IsStale(), Quality: apiv1.Quality_QUALITY_NO_DATA,
+		Unit: v.Unit, Priority: apiv1.Priority(v.Priority) + 1, StaleAfter: durationpb.New(v.staleAfter), Shed: v.Shed,
+	}
+	if v.Quality != Absent {
+		message.AsOf, message.Age, message.Quality = timestamppb.New(v.AsOf), durationpb.New(clock.RoundAge(v.GetAge())), apiv1.Quality(v.Quality)
+	}
 	switch {
 	case v.Quality != Good:
-		return math.NaN()
-	case v.Kind == Int:
-		return float64(int64(v.Number))
-	case v.Kind == Uint:
-		return float64(v.Number)
+	case v.Kind == Float:
+		message.Number = &apiv1.Value_Value{Value: v.Number.Float()}
+	default:
+		message.Number = &apiv1.Value_IntValue{IntValue: v.Number.Format(v.Kind)}
 	}
-	return v.Number.Float()
+	return message
 }
 
 // GetValues returns the newest saved value of each stream that matches a pattern. No call

@@ -32,20 +32,29 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(
 		// One line per command, in alphabetical order.
+		newAggregateCommand(),
+		newAnnouncementsCommand(),
 		newApplyCommand(),
 		newBackupCommand(),
 		newBenchCommand(),
+		newConditionCommand(),
 		newDemoCommand(),
 		newDeviceCommand(),
 		newEvalCommand(),
 		newGatewayCommand(),
+		newGetCommand(),
+		newGuardCommand(),
+		newHistoryCommand(),
 		newInitCommand(),
+		newLeaseCommand(),
 		newLinkCommand(),
 		newRecoverCommand(),
 		newRestoreCommand(),
 		newSimulateCommand(),
 		newSimulateDevicesCommand(),
+		newStatusCommand(),
 		newTwinCommand(),
+		newWatchCommand(),
 	)
 	return root
 }

@@ -15,3 +15,8 @@ func GetAge(nowMs, originMs int64) time.Duration {
 	age := time.Duration(min(max(nowMs-originMs, 0), maxAgeMs)) * time.Millisecond
 	return age + GetDriftMargin(age)
 }
+
+// RoundAge rounds age up to a millisecond, so that it remains an upper bound.
+func RoundAge(age time.Duration) time.Duration {
+	return (age + time.Millisecond - 1).Truncate(time.Millisecond)
+}

@@ -57,17 +57,9 @@ func convertInterval(i interval.Interval) *apiv1.Estimate {
 
 // getInterval returns an interval that contains the reading of a good value.
 func getInterval(value *liveValue) interval.Interval {
-	number, bits := value.Value.Value.Float(), value.Value.Value
-	switch value.channel.Kind {
-	case schema.Float:
+	number := value.Value.Value.ToFloat(value.channel.Kind)
+	if value.channel.Kind == schema.Float || math.Abs(number) < 1<<53 {
 		return interval.New(number, value.Bound)
-	case schema.Int:
-		number = float64(int64(bits))
-	case schema.Uint:
-		number = float64(bits)
-	}
-	if math.Abs(number) < 1<<53 {
-		return interval.New(number, 0)
 	}
 	// The conversion has rounded.
 	return interval.Interval{Low: math.Nextafter(number, math.Inf(-1)), High: math.Nextafter(number, math.Inf(1))}

@@ -196,7 +196,7 @@ func convertSample(sample *history.Sample) *apiv1.Sample {
 	case sample.Kind == schema.Float:
 		message.Number = &apiv1.Sample_Value{Value: sample.Value.Float()}
 	default:
-		message.Number = &apiv1.Sample_IntValue{IntValue: formatInteger(sample.Kind, sample.Value)}
+		message.Number = &apiv1.Sample_IntValue{IntValue: sample.Value.Format(sample.Kind)}
 	}
 	return message
 }

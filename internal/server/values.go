@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"iter"
-	"strconv"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -139,16 +138,9 @@ func (b *valueBuilder) build(value *liveValue) *apiv1.Value {
 	case channel.Kind == schema.Float:
 		cell.number.Value, message.Number = value.Value.Value.Float(), &cell.number
 	default:
-		message.Number = &apiv1.Value_IntValue{IntValue: formatInteger(channel.Kind, value.Value.Value)}
+		message.Number = &apiv1.Value_IntValue{IntValue: value.Value.Value.Format(channel.Kind)}
 	}
 	return message
-}
-
-func formatInteger(kind schema.Kind, value schema.Value) string {
-	if kind == schema.Int {
-		return strconv.FormatInt(int64(value), 10)
-	}
-	return strconv.FormatUint(uint64(value), 10)
 }
 
 func convertPriority(priority schema.Priority) apiv1.Priority { return apiv1.Priority(priority) + 1 }
@@ -157,9 +149,8 @@ func convertKind(kind schema.Kind) apiv1.Kind { return apiv1.Kind(kind) + 1 }
 
 func convertTime(timeMs int64) *timestamppb.Timestamp { return timestamppb.New(time.UnixMilli(timeMs)) }
 
-// convertAge rounds up to a millisecond.
 func convertAge(nowMs, originMs int64) *durationpb.Duration {
-	return durationpb.New((clock.GetAge(nowMs, originMs) + time.Millisecond - 1).Truncate(time.Millisecond))
+	return durationpb.New(clock.RoundAge(clock.GetAge(nowMs, originMs)))
 }
 
 // GetValues implements TwinService.

@@ -1,0 +1,148 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/internal/clock"
+	"twinsync.example/twinsync/internal/condition"
+	"twinsync.example/twinsync/internal/failover"
+	"twinsync.example/twinsync/internal/pattern"
+)
+
+type (
+	// Truth is the result of comparing a bounded value with a threshold.
+	Truth = apiv1.Truth
+	// Cause states why a result is Undetermined.
+	Cause = apiv1.Cause
+)
+
+// The values of Truth and Cause.
+const (
+	True, False, Undetermined   = apiv1.Truth_TRUTH_TRUE, apiv1.Truth_TRUTH_FALSE, apiv1.Truth_TRUTH_UNDETERMINED
+	Straddle, Stale, BadQuality = apiv1.Cause_CAUSE_STRADDLE, apiv1.Cause_CAUSE_STALE, apiv1.Cause_CAUSE_BAD_QUALITY
+)
+
+// ConditionResult is a condition's result for one stream, at Value.AsOf.
+type ConditionResult struct {
+	Stream string
+	Truth  Truth
+	Cause  Cause
+	// Value is the sample that was compared. Its Quality is Absent if no sample caused the result.
+	Value Value
+}
+
+func convertResults(messages []*apiv1.ConditionResult, measuredAt time.Duration) []ConditionResult {
+	results := make([]ConditionResult, len(messages))
+	for index, message := range messages {
+		results[index] = ConditionResult{message.GetStream(), message.GetTruth(), message.GetCause(), convertValue(message.GetValue(), measuredAt)}
+	}
+	return results
+}
+
+// EvaluateCondition evaluates a condition such as "fenmark/*/rotor_speed > 13.2" for each stream.
+func (c *Client) EvaluateCondition(ctx context.Context, text string) ([]ConditionResult, error) {
+	sentAt := clock.Now()
+	response, err := call(ctx, c, failover.Stub.EvaluateCondition, &apiv1.EvaluateConditionRequest{Condition: text})
+	results := convertResults(response.GetResults(), sentAt)
+	for index := range results {
+		// A value can turn stale on its way here.
+		if result := &results[index]; result.Value.IsStale() {
+			result.Truth, result.Cause = Undetermined, Stale
+		}
+	}
+	return results, checkComplete(response, err)
+}
+
+// ConditionUpdate is the next part of one site's WatchCondition.
+type ConditionUpdate struct {
+	Site string
+	// Unavailable, if not nil, says why no node serves the site. Treat all of its results as
+	// undetermined until the next update, which continues where the previous one ended.
+	Unavailable error
+	// Delay is an upper bound of the time since the node created the update.
+	Delay time.Duration
+	// Snapshot means that Events holds every stream's result instead of changes.
+	Snapshot bool
+	// Missed is set on a snapshot that replaces events which no node could reproduce any longer.
+	Missed *apiv1.Missed
+	// Events holds each change of a stream's Truth or Cause, in order. A heartbeat has none.
+	Events []ConditionResult
+}
+
+// WatchCondition evaluates a condition for every sample until ctx ends, handle fails or a node
+// refuses the request. It calls handle for one update at a time. Across a failover no event is
+// lost or repeated, unless ConditionUpdate.Missed says so.
+func (c *Client) WatchCondition(ctx context.Context, text string, handle func(*ConditionUpdate) error) error {
+	parsed, err := condition.Parse(text)
+	if err != nil {
+		return err
+	}
+	deliver := serializeHandler(&sync.Mutex{}, handle)
+	return c.runPerSite(ctx, []pattern.Pattern{parsed.Pattern}, func(ctx context.Context, r route) error {
+		f := follower[apiv1.WatchConditionRequest, apiv1.WatchConditionResponse]{
+			method: failover.Stub.WatchCondition, getProgress: (*apiv1.WatchConditionResponse).GetProgress,
+			newRequest: func(cursors [][]byte) *apiv1.WatchConditionRequest {
+				return &apiv1.WatchConditionRequest{Condition: text, Cursors: cursors}
+			},
+			handle: func(message *apiv1.WatchConditionResponse, createdAt time.Duration) error {
+				return deliver(&ConditionUpdate{
+					Site: r.site, Delay: clock.Now() - createdAt, Snapshot: message.GetProgress().GetSnapshot(),
+					Missed: message.GetProgress().GetMissed(), Events: convertResults(message.GetEvents(), createdAt),
+				})
+			},
+			handleOutage: func(err error) error { return deliver(&ConditionUpdate{Site: r.site, Unavailable: err}) },
+		}
+		return f.run(ctx, r.pool)
+	})
+}
+
+// GetAggregate returns the bounded sum, mean, minimum and maximum of streams with one unit.
+func (c *Client) GetAggregate(ctx context.Context, patterns ...string) (*apiv1.GetAggregateResponse, error) {
+	response, err := call(ctx, c, failover.Stub.GetAggregate, &apiv1.GetAggregateRequest{Streams: patterns})
+	return response, checkComplete(response, err)
+}
+
+// AddGuard makes the devices keep threshold out of the interval of every later value of the
+// streams, and returns their number. ListGuards shows when a device has applied it.
+func (c *Client) AddGuard(ctx context.Context, threshold float64, patterns ...string) (int, error) {
+	response, err := call(ctx, c, failover.Stub.AddGuard, &apiv1.GuardRequest{Streams: patterns, Threshold: &threshold, RequestId: rand.Text()})
+	return int(response.GetStreamCount()), err
+}
+
+// RemoveGuard undoes AddGuard.
+func (c *Client) RemoveGuard(ctx context.Context, threshold float64, patterns ...string) (int, error) {
+	response, err := call(ctx, c, failover.Stub.RemoveGuard, &apiv1.GuardRequest{Streams: patterns, Threshold: &threshold, RequestId: rand.Text()})
+	return int(response.GetStreamCount()), err
+}
+
+// ListGuards returns the guards of the streams, or of all streams if there is no pattern.
+func (c *Client) ListGuards(ctx context.Context, patterns ...string) ([]*apiv1.Guard, error) {
+	response, err := call(ctx, c, failover.Stub.ListGuards, &apiv1.ListGuardsRequest{Streams: patterns})
+	return response.GetGuards(), checkComplete(response, err)
+}
+
+// RequestLease asks for bound on the streams for duration. It fails with
+// connect.CodeResourceExhausted if the link has no room.
+func (c *Client) RequestLease(ctx context.Context, bound float64, duration time.Duration, patterns ...string) (*apiv1.Lease, error) {
+	response, err := call(ctx, c, failover.Stub.RequestLease,
+		&apiv1.RequestLeaseRequest{Streams: patterns, Bound: bound, Duration: durationpb.New(duration), RequestId: rand.Text()})
+	return response.GetLease(), err
+}
+
+// ReleaseLease ends a lease early.
+func (c *Client) ReleaseLease(ctx context.Context, id string) error {
+	_, err := call(ctx, c, failover.Stub.ReleaseLease, &apiv1.ReleaseLeaseRequest{Id: id, RequestId: rand.Text()})
+	return err
+}
+
+// ListLeases returns the active and the recently ended leases of the sites that match site.
+func (c *Client) ListLeases(ctx context.Context, site string) ([]*apiv1.Lease, error) {
+	response, err := call(ctx, c, failover.Stub.ListLeases, &apiv1.ListLeasesRequest{Site: site})
+	return response.GetLeases(), checkComplete(response, err)
+}

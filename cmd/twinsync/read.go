@@ -1,0 +1,191 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"twinsync.example/twinsync/client"
+	"twinsync.example/twinsync/internal/console"
+	"twinsync.example/twinsync/internal/export"
+)
+
+// reader is what a command that calls the API works with.
+type reader struct {
+	ctx       context.Context
+	command   *cobra.Command
+	arguments []string
+	options   client.Options
+	client    *client.Client
+	printer   *console.Printer
+	isJSON    bool
+}
+
+// attachReader gives command the connection flags and makes it call run.
+func attachReader(command *cobra.Command, run func(*reader) error) *cobra.Command {
+	var discovery client.Discovery
+	r := &reader{command: command}
+	flags := command.Flags()
+	flags.StringSliceVar(&discovery.URLs, "api", nil, "URLs of the shore nodes (default $TWINSYNC_API, or the running demo)")
+	flags.StringVar(&discovery.TokenFile, "token-file", "", "file with the API token (default $TWINSYNC_TOKEN_FILE, or the token in $TWINSYNC_TOKEN)")
+	flags.StringVar(&discovery.CAFile, "ca", "", "PEM file with the deployment's certificate authority (default $TWINSYNC_CA)")
+	flags.StringVar(&discovery.DemoDirectory, "data-dir", "", "data directory of the demo to read (default: the one started last)")
+	flags.BoolVar(&r.isJSON, "json", false, "print one JSON object per line")
+	command.RunE = func(_ *cobra.Command, arguments []string) (err error) {
+		if r.options, err = discovery.FindOptions(); err != nil {
+			return err
+		}
+		if r.client, err = client.New(r.options); err != nil {
+			return err
+		}
+		defer r.client.Close()
+		r.ctx, r.arguments, r.printer = command.Context(), arguments, console.NewPrinter(command.OutOrStdout(), r.isJSON)
+		return cmp.Or(run(r), r.printer.Flush())
+	}
+	return command
+}
+
+// getPatterns returns the arguments, or a pattern for every stream if there are none.
+func (r *reader) getPatterns() []string {
+	if len(r.arguments) == 0 {
+		return []string{"*/*/*"}
+	}
+	return r.arguments
+}
+
+// ignoreInterrupt makes a signal the normal end of a command that runs until it gets one.
+func (r *reader) ignoreInterrupt(err error) error {
+	if r.ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+func newGetCommand() *cobra.Command {
+	return attachReader(&cobra.Command{
+		Use: "get [PATTERN...]", Short: "Print current values with their bounds and ages", Example: "  twinsync get 'fenmark/wtg0001/*'",
+	}, func(r *reader) error {
+		values, err := r.client.GetValues(r.ctx, r.getPatterns()...)
+		r.printer.PrintValues(values)
+		return err
+	})
+}
+
+func newWatchCommand() *cobra.Command {
+	return attachReader(&cobra.Command{
+		Use: "watch [PATTERN...]", Short: "Print every sample and announcement until interrupted", Example: "  twinsync watch fenmark/wtg0001/rotor_speed",
+	}, func(r *reader) error {
+		return r.ignoreInterrupt(r.printer.Watch(r.ctx, r.client.NewSubscription(r.getPatterns()...)))
+	})
+}
+
+func newStatusCommand() *cobra.Command {
+	return attachReader(&cobra.Command{
+		Use: "status [SITE]", Short: "Print the state of replicas, gateways and lanes", Args: cobra.MaximumNArgs(1),
+	}, func(r *reader) error { return r.printer.PrintStatus(r.ctx, r.options, strings.Join(r.arguments, "")) })
+}
+
+// rangeFlags holds the text of --from and --to.
+type rangeFlags struct {
+	from, to string
+}
+
+func (f *rangeFlags) addTo(command *cobra.Command, defaultFrom string) {
+	command.Flags().StringVar(&f.from, "from", defaultFrom, "start, as an RFC 3339 time or a duration before now")
+	command.Flags().StringVar(&f.to, "to", "", "end, exclusive, in the same form (default now)")
+}
+
+func (f *rangeFlags) newQuery(patterns []string) (client.Query, error) {
+	now := time.Now()
+	from, fromErr := console.ParseTime(f.from, now)
+	to, toErr := console.ParseTime(f.to, now)
+	return client.Query{Patterns: patterns, From: from, To: to}, cmp.Or(fromErr, toErr)
+}
+
+func newAnnouncementsCommand() *cobra.Command {
+	var span rangeFlags
+	var isPerLane bool
+	command := attachReader(&cobra.Command{
+		Use: "announcements [PATTERN...]", Short: "Print the log of widening, narrowing, shedding and resuming",
+	}, func(r *reader) error {
+		query, err := span.newQuery(r.arguments)
+		if err != nil {
+			return err
+		}
+		if isPerLane || r.isJSON || len(r.arguments) > 0 {
+			return r.printer.PrintAnnouncements(r.ctx, r.client, query)
+		}
+		return r.printer.PrintDecisions(r.ctx, r.client, query)
+	})
+	span.addTo(command, "")
+	command.Flags().BoolVar(&isPerLane, "lanes", false, "print every lane instead of one row per decision; a pattern or --json implies it")
+	return command
+}
+
+func newHistoryCommand() *cobra.Command {
+	var span rangeFlags
+	var path, format string
+	var window time.Duration
+	command := attachReader(&cobra.Command{
+		Use: "history PATTERN...", Short: "Export saved samples and gaps, or print their statistics", Args: cobra.MinimumNArgs(1),
+		Example: "  twinsync history 'fenmark/wtg0001/*' --from 1h --output wtg0001.parquet\n  twinsync history 'fenmark/*/rotor_speed' --from 24h --window 10m",
+	}, func(r *reader) error {
+		query, err := span.newQuery(r.arguments)
+		if err != nil {
+			return err
+		}
+		if window == 0 {
+			return exportHistory(r, query, path, format)
+		}
+		series, err := r.client.GetWindows(r.ctx, query, window)
+		r.printer.PrintWindows(series)
+		return err
+	})
+	span.addTo(command, "10m")
+	command.Flags().StringVarP(&path, "output", "o", "", "file to write (default standard output)")
+	command.Flags().StringVar(&format, "format", "", "csv, jsonl or parquet (default: by the file's extension, or csv)")
+	command.Flags().DurationVar(&window, "window", 0, "print the mean, minimum and maximum of windows of this length")
+	command.MarkFlagsMutuallyExclusive("window", "output")
+	command.MarkFlagsMutuallyExclusive("window", "format")
+	command.MarkFlagsMutuallyExclusive("json", "format")
+	return command
+}
+
+func exportHistory(r *reader, query client.Query, path, format string) error {
+	if r.isJSON {
+		format = "jsonl"
+	}
+	format = cmp.Or(format, strings.TrimPrefix(filepath.Ext(path), "."), "csv")
+	output, bar := r.command.OutOrStdout(), io.Discard
+	isOnScreen := path == "" && isTerminal(output)
+	if isOnScreen && strings.EqualFold(format, "parquet") {
+		return errors.New("parquet is binary; name a file with --output")
+	}
+	if !isOnScreen && isTerminal(r.command.ErrOrStderr()) {
+		bar = r.command.ErrOrStderr()
+	}
+	write := func(output io.Writer) error {
+		return export.Write(r.ctx, r.client, query, format, output, console.NewProgressBar(bar))
+	}
+	if path == "" {
+		return write(output)
+	}
+	if err := export.WriteFile(path, write); err != nil {
+		return fmt.Errorf("%s was not written: %w", path, err)
+	}
+	return nil
+}
+
+func isTerminal(output io.Writer) bool {
+	file, isFile := output.(*os.File)
+	return isFile && term.IsTerminal(int(file.Fd()))
+}

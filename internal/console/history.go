@@ -1,0 +1,91 @@
+package console
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/client"
+)
+
+const (
+	// maxDecisionCount is the most that the API returns per site.
+	maxDecisionCount = 1000
+	// flushRowCount bounds the rows that wait for alignment.
+	flushRowCount = 10_000
+)
+
+// formatAnnouncement returns the cells of announcement, with scope in place of its device.
+func formatAnnouncement(announcement *apiv1.Announcement, scope string) []string {
+	level := strconv.Itoa(int(announcement.NewLevel))
+	if announcement.OldLevel != announcement.NewLevel {
+		level = fmt.Sprintf("%d -> %s", announcement.OldLevel, level)
+	}
+	var changes []string
+	for _, change := range announcement.Changes {
+		changes = append(changes, fmt.Sprintf("%s %s -> %s", change.Channel, formatNumber(change.OldBound), formatNumber(change.NewBound)))
+	}
+	return []string{
+		formatTime(announcement.EffectiveTime), announcement.Site, formatEnum(announcement.Kind, "ANNOUNCEMENT_KIND_"),
+		formatEnum(announcement.Priority, "PRIORITY_"), "level " + level, formatEnum(announcement.Reason, "REASON_"), scope, formatNames(changes),
+	}
+}
+
+func (p *Printer) printAnnouncementHeader() {
+	p.printText("EFFECTIVE", "SITE", "CHANGE", "PRIORITY", "LEVEL", "REASON", "DEVICES", "BOUNDS")
+}
+
+// PrintAnnouncements prints one row per lane that a change affected, oldest first.
+func (p *Printer) PrintAnnouncements(ctx context.Context, c *client.Client, query client.Query) error {
+	p.printAnnouncementHeader()
+	rowCount := 0
+	return c.ReadAnnouncements(ctx, query, func(announcement *apiv1.Announcement) error {
+		p.printRow(announcement, formatAnnouncement(announcement, announcement.Device)...)
+		if rowCount++; rowCount%flushRowCount == 0 {
+			return p.Flush()
+		}
+		return nil
+	})
+}
+
+// PrintDecisions prints one row per gateway decision and priority, oldest first.
+func (p *Printer) PrintDecisions(ctx context.Context, c *client.Client, query client.Query) error {
+	decisions, err := c.ListDecisions(ctx, "", query.From, query.To, maxDecisionCount)
+	if len(decisions) >= maxDecisionCount {
+		p.printText(fmt.Sprintf("# only a site's newest %d decisions are shown; use --to or --lanes for older ones", maxDecisionCount))
+	}
+	if err == nil || len(decisions) > 0 {
+		p.printAnnouncementHeader()
+	}
+	for _, decision := range slices.Backward(decisions) {
+		p.printRow(decision, formatAnnouncement(decision.First, formatNames(decision.Devices))...)
+	}
+	return err
+}
+
+func formatOptionalEstimate(estimate *apiv1.Estimate) string {
+	if estimate == nil {
+		return "-"
+	}
+	return formatEstimate(estimate.Value, estimate.Bound)
+}
+
+// PrintWindows prints one row per window, or one JSON object per stream.
+func (p *Printer) PrintWindows(allSeries []*apiv1.WindowSeries) {
+	if len(allSeries) > 0 {
+		p.printText("STREAM", "FROM", "MEAN", "MINIMUM", "MAXIMUM", "UNIT", "GOOD", "BAD", "COMPLETE")
+	}
+	for _, series := range allSeries {
+		if p.isJSON {
+			p.printRow(series)
+			continue
+		}
+		for _, window := range series.Windows {
+			p.printText(series.Stream, formatTime(window.From),
+				formatOptionalEstimate(window.Mean), formatOptionalEstimate(window.Minimum), formatOptionalEstimate(window.Maximum), series.Unit,
+				fmt.Sprint(window.GoodCount), fmt.Sprint(window.BadCount), fmt.Sprintf("%.1f%%", 100*window.Completeness))
+		}
+	}
+}

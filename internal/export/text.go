@@ -1,0 +1,88 @@
+package export
+
+import (
+	"bufio"
+	"encoding/csv"
+	"encoding/json"
+	"io"
+	"strconv"
+	"strings"
+
+	"twinsync.example/twinsync/client"
+)
+
+type csvEncoder struct {
+	writer *csv.Writer
+}
+
+func newCSVEncoder(output io.Writer) encoder {
+	writer := csv.NewWriter(output)
+	// The header stays in the buffer, so it cannot fail, and an error is sticky anyway.
+	_ = writer.Write([]string{"stream", "time", "value", "bound", "unit", "quality", "gap_end"})
+	return csvEncoder{writer}
+}
+
+// escapeFormula keeps a spreadsheet from evaluating a name or a unit. Where the list separator
+// is a semicolon, the text after one starts a cell too.
+func escapeFormula(text string) string {
+	if !strings.ContainsAny(text, "=+-@") {
+		return text
+	}
+	cells := strings.Split(text, ";")
+	for index, cell := range cells {
+		if strings.IndexAny(strings.TrimLeft(cell, ` "`), "=+-@") == 0 {
+			cells[index] = "'" + cell
+		}
+	}
+	return strings.Join(cells, ";")
+}
+
+func (e csvEncoder) encode(r *record) error {
+	var value, bound, gapEnd string
+	if r.Quality == client.Good {
+		value, bound = r.Number.Format(r.kind), strconv.FormatFloat(r.Bound, 'g', -1, 64)
+	} else if r.isGap() {
+		gapEnd = formatTime(r.gapEndMs)
+	}
+	return e.writer.Write([]string{escapeFormula(r.stream), formatTime(r.TimeMs), value, bound, escapeFormula(r.unit), r.label, gapEnd})
+}
+
+func (e csvEncoder) close() error {
+	e.writer.Flush()
+	return e.writer.Error()
+}
+
+type jsonEncoder struct {
+	buffer  *bufio.Writer
+	encoder *json.Encoder
+}
+
+func newJSONEncoder(output io.Writer) encoder {
+	buffer := bufio.NewWriter(output)
+	return jsonEncoder{buffer, json.NewEncoder(buffer)}
+}
+
+func (e jsonEncoder) encode(r *record) error {
+	line := struct {
+		Stream   string      `json:"stream"`
+		Time     string      `json:"time"`
+		Value    json.Number `json:"value,omitempty"`
+		IntValue string      `json:"int_value,omitempty"`
+		Bound    *float64    `json:"bound,omitempty"`
+		Unit     string      `json:"unit"`
+		Quality  string      `json:"quality"`
+		GapEnd   string      `json:"gap_end,omitempty"`
+	}{Stream: r.stream, Time: formatTime(r.TimeMs), Unit: r.unit, Quality: r.label}
+	switch {
+	case r.isGap():
+		line.GapEnd = formatTime(r.gapEndMs)
+	case r.Quality != client.Good:
+	case r.kind == client.Float:
+		line.Value, line.Bound = json.Number(r.Number.Format(r.kind)), &r.Bound
+	default:
+		line.IntValue, line.Bound = r.Number.Format(r.kind), &r.Bound
+	}
+	return e.encoder.Encode(&line)
+}
+
+func (e jsonEncoder) close() error { return e.buffer.Flush() }
