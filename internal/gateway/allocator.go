@@ -27,12 +27,14 @@ const (
 	// Restoring starts restoreHold after the last degradation, and takes a step per restoreInterval.
 	restoreHold     = 2 * time.Second
 	restoreInterval = time.Second
-	// overloadLoad is a load that no lag limit absorbs, so widening starts without a backlog.
-	overloadLoad = 1.8
+	// overloadLoad is a load that no lag limit absorbs, so widening starts without a backlog. The
+	// load is extrapolated by its rise over the last trendMemory.
+	overloadLoad = 2.4
+	trendMemory  = 2 * time.Second
 	// threatHorizon is how far ahead the backlog is projected.
-	threatHorizon = time.Second
-	// deliveryTime is the part of a lag limit that is reserved for delay and one retransmission.
-	deliveryTime = 1200 * time.Millisecond
+	threatHorizon = 300 * time.Millisecond
+	// deliveryTime is the part of a lag limit that is reserved for the way to the client.
+	deliveryTime = 400 * time.Millisecond
 	// drainTime is how soon a backlog should be gone, and highDrainTime how soon that of High.
 	drainTime     = 10 * time.Second
 	highDrainTime = 3 * time.Second
@@ -57,6 +59,8 @@ type allocator struct {
 	// isDegraded means that some lane is widened or shed.
 	isDegraded, allowsLeases bool
 	decision                 uint16
+	// recentDemand is a moving average over trendMemory, in bytes per second.
+	recentDemand float64
 
 	// Each time is the last at which a step back was ruled out.
 	tierTime, leaseTime, restoreTime time.Duration
@@ -90,6 +94,7 @@ func (a *allocator) allocate(now time.Duration, input *allocatorInput) {
 		a.decision++
 	}
 	a.isDegraded = p.isDegraded()
+	a.recentDemand += (p.getTotal() - a.recentDemand) * allocationInterval.Seconds() / trendMemory.Seconds()
 	if a.getTier().policy.CopyCount == 0 {
 		a.leaseTime = now
 	}
@@ -132,7 +137,7 @@ func (a *allocator) degrade(p *plan, input *allocatorInput, budget float64) {
 		return projected > max(allowedWait, 0).Seconds()*max(budget-p.rates[schema.High], 0) && p.getTotal() > budget-backlog/drainTime.Seconds()
 	}
 	limit := budget - backlog/drainTime.Seconds()
-	if isThreatened() || p.getTotal() > budget*overloadLoad || a.isDegraded && p.getTotal() > limit {
+	if isThreatened() || p.getTotal() > limit && (a.isDegraded || 2*p.getTotal()-a.recentDemand > budget*overloadLoad) {
 		p.widen(schema.Low, limit*degradeLoad)
 		p.widen(schema.Normal, limit*degradeLoad)
 	}

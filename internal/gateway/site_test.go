@@ -37,6 +37,7 @@ type testSite struct {
 	byName     map[string]*testDevice
 	// sampleBits is the cost of a sample at nominal bounds.
 	sampleBits    float64
+	getRowSize    func(d *testDevice, priority int, level uint8, at time.Duration) float64
 	backfillBytes int
 	// lags holds each lane's lag every testRowPeriod; changeCount counts changes of allocations.
 	lags        [schema.PriorityCount][]time.Duration
@@ -96,6 +97,9 @@ func (o testOutput) SendDevice(id ConnectionID, data []byte) {
 // newTestSite starts one gateway per element of deviceCounts, and lets it settle.
 func newTestSite(t testing.TB, conditions linkemu.Conditions, seed uint64, deviceCounts ...int) *testSite {
 	s := &testSite{t: t, conditions: conditions, sampleBits: 1, byName: map[string]*testDevice{}}
+	s.getRowSize = func(d *testDevice, priority int, level uint8, _ time.Duration) float64 {
+		return float64(testHello.ChannelCounts[priority]) * s.sampleBits / 8 * d.gain * math.Pow(testLevelFactor, float64(level))
+	}
 	s.shore = linksim.NewShore(conditions, seed, s.deliver)
 	for index, count := range deviceCounts {
 		options := link.SenderOptions{RateKbps: int(conditions.RateKbps), LagLimits: schema.DefaultLagLimits(), Seed: [32]byte{byte(index)}}
@@ -186,7 +190,9 @@ func (s *testSite) sampleLane(d *testDevice, priority int) {
 	if item.sequence > 0 && item.rowCount < period && (int(s.now/testRowPeriod)+int(d.id)*period/len(s.devices))%period != 0 {
 		return
 	}
-	item.carry += float64(item.rowCount) * float64(testHello.ChannelCounts[priority]) * s.sampleBits / 8 * d.gain * math.Pow(testLevelFactor, float64(allocation.Level))
+	for age := range item.rowCount {
+		item.carry += s.getRowSize(d, priority, allocation.Level, s.now-time.Duration(age)*testRowPeriod)
+	}
 	payload := make([]byte, frameOverhead+int(item.carry))
 	binary.LittleEndian.PutUint16(payload, uint16(s.now/TickInterval))
 	d.core.HandleMessage(s.now, d.id, &lan.Frame{
