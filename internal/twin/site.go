@@ -14,13 +14,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"twinsync.example/twinsync/internal/config"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/store"
 	"twinsync.example/twinsync/internal/twin/history"
 )
-
-// DefaultRetention exceeds the default spool's 72 hours, so that all backfill is kept.
-const DefaultRetention = 7 * 24 * time.Hour
 
 const (
 	maxDefaultParallelism = 8
@@ -122,7 +120,7 @@ func New(name string, siteStore store.Store, options Options) *Site {
 		options.Limiter = history.NewLimiter(min(parallelism, runtime.GOMAXPROCS(0)/2))
 	}
 	site := &Site{
-		name: name, retentionMs: cmp.Or(max(options.Retention, 0), DefaultRetention).Milliseconds(),
+		name: name, retentionMs: cmp.Or(max(options.Retention, 0), config.DefaultRetention).Milliseconds(),
 		archive: history.NewArchive(siteStore, options.Limiter), state: newState(),
 	}
 	for range parallelism {
