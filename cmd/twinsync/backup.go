@@ -62,7 +62,7 @@ replicas start with empty data directories and copy it.`,
 		if err != nil {
 			return err
 		}
-		defer backup.Close()
+		defer func() { _ = backup.Close() }()
 		restored, skipped, err := cluster.RestoreBackup(settings.DataDirectory, credential.Node, settings.Topology, backup)
 		if err != nil {
 			return err

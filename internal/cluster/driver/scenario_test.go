@@ -28,7 +28,7 @@ func startSite(test *testing.T, seed uint64) (s *simulation, leader, second, thi
 }
 
 // commit returns how long a command proposed on h takes until a replica applies it.
-func (s *simulation) commit(h *host, site string) time.Duration {
+func (s *simulation) commit(h *host) time.Duration {
 	s.test.Helper()
 	command := fmt.Sprint("command at ", s.now)
 	h.driver.Propose(s.getLocalTime(h), site, []byte(command))
@@ -64,7 +64,7 @@ func TestFailoverTime(t *testing.T) {
 			for seed := range *seedCount {
 				s, leader, second, _ := startSite(t, seed)
 				testCase.fault(s, leader)
-				durations = append(durations, s.commit(second, site))
+				durations = append(durations, s.commit(second))
 				s.crash(s.hosts...)
 			}
 			slices.Sort(durations)
@@ -81,7 +81,7 @@ func TestP3RolledBackReplicaWaitsForBothPeers(t *testing.T) {
 	s, former, second, third := startSite(t, 1)
 	oldDisk := third.driver.CopyDisk()
 	former.paused = true
-	s.commit(second, site)
+	s.commit(second)
 	s.crash(second, third)
 	third.fs, former.paused = oldDisk, false
 	s.start(third)
@@ -127,7 +127,7 @@ func TestForeignDataDirectoryIsNeitherUsedNorDeleted(t *testing.T) {
 	s.start(h)
 	s.run(5 * time.Second)
 	s.requireUnavailable(h, "data of different deployments")
-	s.commit(s.hosts[0], site)
+	s.commit(s.hosts[0])
 }
 
 func TestDeadMachineIsReplacedAfterRestartOfTheOthers(t *testing.T) {
@@ -162,7 +162,7 @@ func TestSiteMovesToNewNodesAndOldReplicasAreDeleted(t *testing.T) {
 	}
 	s.start(s.hosts...)
 	for range 100 {
-		if duration := s.commit(s.findLeader(site), site); duration > 250*time.Millisecond {
+		if duration := s.commit(s.findLeader(site)); duration > 250*time.Millisecond {
 			s.fail("a commit took %v during the move", duration)
 		}
 		s.runUntil("there was a leader", 50*time.Millisecond, func() bool { return s.findLeader(site) != nil })
@@ -219,7 +219,7 @@ func TestSlowApplyAndSnapshotDelayNoCommitOrElection(t *testing.T) {
 	leader.jobLatencies = map[core.JobKind]time.Duration{core.JobApply: 3 * time.Second, core.JobSnapshot: 3 * time.Second}
 	term := s.getStatus(second, site).Term
 	for range 100 {
-		if duration := s.commit(second, site); duration > 50*time.Millisecond || s.getStatus(second, site).Term != term {
+		if duration := s.commit(second); duration > 50*time.Millisecond || s.getStatus(second, site).Term != term {
 			s.fail("a commit took %v", duration)
 		}
 	}
@@ -229,7 +229,7 @@ func TestLeaderWithStalledDiskHandsOver(t *testing.T) {
 	s, leader, second, _ := startSite(t, 1)
 	leader.diskLatency = 10 * time.Second
 	for range 150 {
-		if duration := s.commit(second, site); duration > 100*time.Millisecond {
+		if duration := s.commit(second); duration > 100*time.Millisecond {
 			s.fail("a commit took %v", duration)
 		}
 	}
@@ -246,7 +246,7 @@ func TestElectionSucceedsWhenEveryDiskIsSlow(t *testing.T) {
 		h.diskLatency = 500 * time.Millisecond
 	}
 	s.kill(leader)
-	s.commit(second, site)
+	s.commit(second)
 }
 
 func TestCommandsAreAppliedOnceAndInOrderWithinATerm(t *testing.T) {

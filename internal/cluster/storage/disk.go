@@ -217,7 +217,7 @@ func (d *Disk) Seal(clock clustertime.State) Write {
 	write := Write{batch: d.batch}
 	for _, log := range d.logs {
 		if log.changed {
-			d.set(getMetadataKey(log.Site), log.appendTo(nil))
+			d.set(getMetadataKey(log.Site), log.encode())
 			log.changed, log.sealedIndex = false, log.Last.Index
 			write.logs = append(write.logs, log)
 		}

@@ -133,8 +133,8 @@ type Metadata struct {
 	Snapshot Snapshot
 }
 
-func (m *Metadata) appendTo(dst []byte) []byte {
-	dst = m.Lineage.AppendTo(wire.AppendUint64(append(dst, formatVersion), m.MemberID))
+func (m *Metadata) encode() []byte {
+	dst := m.Lineage.AppendTo(wire.AppendUint64([]byte{formatVersion}, m.MemberID))
 	for _, value := range []uint64{m.CurrentTerm, m.Vote, m.Commit, m.LastChangeIndex} {
 		dst = binary.AppendUvarint(dst, value)
 	}

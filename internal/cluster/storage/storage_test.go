@@ -182,7 +182,7 @@ func TestImportReplacesOneStoreAtomically(t *testing.T) {
 	}
 }
 
-// FuzzImport replaces one chunk, with a valid checksum. Only the original sequence number may complete an import.
+// FuzzImport replaces one chunk, with a valid checksum. An import is never complete early.
 func FuzzImport(f *testing.F) {
 	chunks := exportChunks(f, map[string]string{"a": "1", "b": "2"}, []byte("state"))
 	for index, chunk := range chunks {
@@ -213,13 +213,13 @@ func FuzzMetadata(f *testing.F) {
 		MemberID: 1, Lineage: Lineage{2, 3}, CurrentTerm: 4, Vote: 5, Commit: 6, Truncated: Position{1, 2}, Last: Position{4, 9}, LastChangeIndex: 7,
 		Snapshot: Snapshot{Position: Position{3, 5}, TimeMs: 8, Membership: Membership{Index: 2, Voters: []uint64{1}}, FileID: 9},
 	}
-	if parsed, err := parseMetadata(example.appendTo(nil)); err != nil || !reflect.DeepEqual(parsed, example) {
+	if parsed, err := parseMetadata(example.encode()); err != nil || !reflect.DeepEqual(parsed, example) {
 		f.Fatalf("parsed %+v, %v", parsed, err)
 	}
-	f.Add(example.appendTo(nil))
+	f.Add(example.encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if metadata, err := parseMetadata(data); err == nil {
-			if again, err := parseMetadata(metadata.appendTo(nil)); err != nil || !reflect.DeepEqual(again, metadata) {
+			if again, err := parseMetadata(metadata.encode()); err != nil || !reflect.DeepEqual(again, metadata) {
 				t.Errorf("%+v became %+v, %v", metadata, again, err)
 			}
 		}
