@@ -41,9 +41,7 @@ func (n *Node) openDisk() (err error) {
 
 // stopDisk stops the node and never returns, so that the failed write is never acknowledged.
 func (n *Node) stopDisk(err error) {
-	if !n.diskDown.Swap(true) {
-		n.diskErr <- err
-	}
+	n.diskErr <- err
 	select {}
 }
 

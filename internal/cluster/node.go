@@ -59,7 +59,6 @@ type Node struct {
 	isolated  atomic.Bool
 	// diskErr receives the failure that has blocked one of Pebble's callers for good.
 	diskErr   chan error
-	diskDown  atomic.Bool
 	done      chan struct{}
 	closeOnce func() error
 
@@ -254,9 +253,19 @@ func (n *Node) shutDown() error {
 	}
 	n.fail(errClosed)
 	n.transport.Close()
-	if n.diskDown.Load() {
-		return nil // Pebble's callers are blocked, so only the process's exit releases the disk
+	closed := make(chan error, 1)
+	go func() {
+		n.workers.Wait()
+		closed <- n.disk.Close()
+	}()
+	var timeout <-chan time.Time
+	if n.Err() != nil {
+		timeout = time.After(drainTimeout) // a write may be blocked for good; the process's exit releases the disk
 	}
-	n.workers.Wait()
-	return n.disk.Close()
+	select {
+	case err := <-closed:
+		return err
+	case <-timeout:
+		return nil
+	}
 }

@@ -68,7 +68,8 @@ type Clock struct {
 	samples      map[string]sample
 	sorted       []int64
 	lastTick     time.Duration
-	// Before synchronization, the median wall clock has been near stableOffsetMs since stableSince.
+	// Before synchronization, the median of stableCount wall clocks has been near stableOffsetMs since stableSince.
+	stableCount    int
 	stableOffsetMs int64
 	stableSince    time.Duration
 	// The error has been between minErrorMs and maxErrorMs since windowStart.
@@ -154,7 +155,7 @@ func (c *Clock) Tick(now time.Duration, wallMs int64) {
 	if c.synchronized {
 		c.steer(now, elapsed)
 	} else {
-		c.start(now)
+		c.start(now, elapsed)
 	}
 }
 
@@ -172,13 +173,14 @@ func (c *Clock) getMedianRange(now, since time.Duration) (lowerMs, upperMs int64
 	return now.Milliseconds() + c.sorted[(count-1)/2], now.Milliseconds() + c.sorted[count/2], count
 }
 
-func (c *Clock) start(now time.Duration) {
+func (c *Clock) start(now, elapsed time.Duration) {
 	isStable := func(medianMs int64) bool {
 		changeMs := medianMs - now.Milliseconds() - c.stableOffsetMs
 		return max(changeMs, -changeMs) <= startToleranceMs
 	}
-	if _, upperMs, count := c.getMedianRange(now, 0); count < 2 || !isStable(upperMs) {
-		c.stableOffsetMs, c.stableSince = upperMs-now.Milliseconds(), now
+	// After a pause of this process, the first readings come from a backlog of unknown age.
+	if _, upperMs, count := c.getMedianRange(now, 0); count != c.stableCount || !isStable(upperMs) || elapsed > startDelay/2 {
+		c.stableCount, c.stableOffsetMs, c.stableSince = count, upperMs-now.Milliseconds(), now
 	}
 	// Readings from well after stableSince confirm it: an older one may predate a clock's repair.
 	waited := now - c.stableSince

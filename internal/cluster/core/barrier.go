@@ -15,7 +15,7 @@ type barrier struct {
 	round uint64
 	// index is the confirmed commit index, or 0 before the confirmation.
 	index     uint64
-	startedAt time.Duration
+	startedAt time.Duration // an uptime
 	callback  func(error)
 }
 
@@ -41,7 +41,7 @@ func (n *Node) Barrier(now time.Duration, site string, callback func(error)) {
 	case len(r.reads.barriers) >= maxBarrierCount:
 		callback(fmt.Errorf("%w: %d reads are waiting", ErrUnavailable, maxBarrierCount))
 	default:
-		r.reads.barriers = append(r.reads.barriers, &barrier{round: r.reads.lastRound + 1, startedAt: now, callback: callback})
+		r.reads.barriers = append(r.reads.barriers, &barrier{round: r.reads.lastRound + 1, startedAt: n.uptime, callback: callback})
 	}
 }
 
@@ -96,7 +96,7 @@ func (r *replica) tickReads() {
 		r.reads.inFlight = false
 	}
 	r.failBarriers(func(b *barrier) error {
-		switch waited := r.node.now - b.startedAt; {
+		switch waited := r.node.uptime - b.startedAt; {
 		case b.index == 0 && waited >= confirmTimeout:
 			return fmt.Errorf("%w: no quorum of site %s answered within %v", ErrUnavailable, r.site, confirmTimeout)
 		case waited >= barrierTimeout:

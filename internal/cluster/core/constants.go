@@ -29,6 +29,8 @@ const (
 	reportLifetime     = 500 * time.Millisecond
 	topologyInterval   = time.Second
 	slowWriteThreshold = time.Second
+	// maxWriteDuration stops a node whose disk hangs, which bounds what waits for the write.
+	maxWriteDuration = time.Minute
 )
 
 // Proposals.

@@ -41,7 +41,9 @@ func (r *replica) changeRole(role raft.StateType, leader uint64) {
 
 // awaitVotes gives a new term's election the time to finish.
 func (r *replica) awaitVotes() {
-	r.election.timeout = min(max(2*r.election.timeout, voteTimeout), maxVoteTimeout)
+	// A vote waits for the write in flight and then its own. The peers' disks are probably like this one.
+	writeDuration := max(r.node.writer.lastDuration, r.node.getWriteDuration())
+	r.election.timeout = min(max(2*r.election.timeout, voteTimeout+2*writeDuration), maxVoteTimeout)
 	r.postponeCampaign(r.election.timeout)
 }
 

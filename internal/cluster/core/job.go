@@ -46,8 +46,9 @@ func (n *Node) Complete(now time.Duration, job *Job, err error) {
 
 // logWriter has one write in flight. Changes made meanwhile share the next fsync.
 type logWriter struct {
-	queue     jobQueue
-	startedAt time.Duration
+	queue jobQueue
+	// startedAt is the uptime at which the latest write began, and lastDuration how long the last finished one took.
+	startedAt, lastDuration time.Duration
 	// The callbacks that wait for the write in flight, and for the one after it.
 	current, next []func()
 }
@@ -77,6 +78,7 @@ func (n *Node) startWrite() {
 	writer.startedAt, writer.current, writer.next = n.uptime, writer.next, nil
 	n.submit(&writer.queue, write.Commit, func() {
 		write.Finish()
+		writer.lastDuration = n.uptime - writer.startedAt
 		for _, r := range n.replicas {
 			r.isWriting = false
 		}
@@ -86,6 +88,12 @@ func (n *Node) startWrite() {
 	})
 }
 
-func (n *Node) isDiskSlow() bool {
-	return !n.writer.queue.isIdle() && n.uptime-n.writer.startedAt > slowWriteThreshold
+// getWriteDuration returns how long the write in flight has taken, or 0.
+func (n *Node) getWriteDuration() time.Duration {
+	if n.writer.queue.isIdle() {
+		return 0
+	}
+	return n.uptime - n.writer.startedAt
 }
+
+func (n *Node) isDiskSlow() bool { return n.getWriteDuration() > slowWriteThreshold }

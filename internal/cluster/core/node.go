@@ -101,6 +101,9 @@ func (n *Node) Tick(now time.Duration, wallMs int64) {
 		}
 		n.sendReports(n.peers...)
 	}
+	if n.getWriteDuration() > maxWriteDuration {
+		n.Fail(fmt.Errorf("a write to the disk has not finished in %v; repair the disk and restart the node", maxWriteDuration))
+	}
 }
 
 // Flush returns the messages and jobs that the calls since the last Flush have produced.

@@ -3,6 +3,7 @@ package core
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -194,6 +195,14 @@ func (r *replica) send(member uint64, kind itemKind, payload []byte) {
 
 // appendToLog handles a MsgStorageAppend. Its responses include every vote and acknowledgement.
 func (r *replica) appendToLog(m *raftpb.Message) {
+	// A pre-vote promises nothing. Behind a slow write, rival pre-votes would succeed together and split the vote.
+	m.Responses = slices.DeleteFunc(m.Responses, func(response *raftpb.Message) bool {
+		isPreVote := response.GetType() == raftpb.MsgPreVoteResp
+		if isPreVote {
+			r.route(response)
+		}
+		return isPreVote
+	})
 	if m.GetSnapshot() != nil || r.heldAppends != nil {
 		if r.heldAppends = append(r.heldAppends, m); len(r.heldAppends) == 1 {
 			r.installSnapshot()

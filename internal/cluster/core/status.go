@@ -96,7 +96,7 @@ func (r *replica) getUnreadyReason() string {
 	case r.leader == raft.None:
 		return r.explainMissingLeader()
 	case r.node.isDiskSlow():
-		return fmt.Sprintf("a write to the disk has taken %v so far", (r.node.uptime - r.node.writer.startedAt).Round(time.Second))
+		return fmt.Sprintf("a write to the disk has taken %v so far", r.node.getWriteDuration().Round(time.Second))
 	case !r.hasRedundancy():
 		return "the site has one voter, and accepts data once a second replica has copied it"
 	default:

@@ -46,6 +46,15 @@ func (s *simulation) requireUnavailable(h *host, reason string) {
 	}
 }
 
+func requireCommitTimes(test *testing.T, durations []time.Duration, limit time.Duration) {
+	test.Helper()
+	slices.Sort(durations)
+	test.Logf("simulated time to the next commit: median %v, maximum %v", durations[len(durations)/2], slices.Max(durations))
+	if slices.Max(durations) > limit {
+		test.Errorf("the maximum exceeds %v", limit)
+	}
+}
+
 func TestFailoverTime(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		fault func(*simulation, *host)
@@ -67,11 +76,7 @@ func TestFailoverTime(t *testing.T) {
 				durations = append(durations, s.commit(second))
 				s.crash(s.hosts...)
 			}
-			slices.Sort(durations)
-			t.Logf("simulated time to the next commit: median %v, maximum %v", durations[len(durations)/2], slices.Max(durations))
-			if slices.Max(durations) > testCase.limit {
-				t.Errorf("the maximum exceeds %v", testCase.limit)
-			}
+			requireCommitTimes(t, durations, testCase.limit)
 		})
 	}
 }
@@ -238,15 +243,29 @@ func TestLeaderWithStalledDiskHandsOver(t *testing.T) {
 	}
 	s.run(time.Second)
 	s.requireUnavailable(leader, "a write to the disk has taken")
+	for range 60 * time.Second / core.TickInterval {
+		s.now += core.TickInterval
+		leader.driver.Tick(s.getLocalTime(leader), s.getWallMs(leader))
+	}
+	if err := leader.driver.Err(); err == nil || !strings.Contains(err.Error(), "has not finished in 1m0s") {
+		s.fail("the error of %s is %v", leader.name, err)
+	}
 }
 
+// The vote, the new leader's first entry and the command each wait for a write in flight and then their own.
 func TestElectionSucceedsWhenEveryDiskIsSlow(t *testing.T) {
-	s, leader, second, _ := startSite(t, 1)
-	for _, h := range s.hosts {
-		h.diskLatency = 500 * time.Millisecond
+	var durations []time.Duration
+	for seed := range *seedCount {
+		s, leader, second, _ := startSite(t, seed)
+		for _, h := range s.hosts {
+			h.diskLatency = 500 * time.Millisecond
+		}
+		s.run(time.Second)
+		s.kill(leader)
+		durations = append(durations, s.commit(second))
+		s.crash(s.hosts...)
 	}
-	s.kill(leader)
-	s.commit(second)
+	requireCommitTimes(t, durations, 6*500*time.Millisecond)
 }
 
 func TestCommandsAreAppliedOnceAndInOrderWithinATerm(t *testing.T) {
