@@ -126,7 +126,7 @@ func New(name string, siteStore store.Store, options Options) *Site {
 	for range parallelism {
 		site.workers = append(site.workers, &worker{site: site, writer: site.archive.NewWriter()})
 	}
-	site.ring.reset(0)
+	site.resetView()
 	return site
 }
 

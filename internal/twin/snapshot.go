@@ -80,11 +80,7 @@ func (s *Site) Restore(source io.Reader) error {
 	s.stateMutex.Lock()
 	defer s.stateMutex.Unlock()
 	s.state, s.err = restored, nil
-	s.viewMutex.Lock()
-	defer s.viewMutex.Unlock()
-	s.view = View{}
-	s.view.update(s.index, s.timeMs, s.devices)
-	s.ring.reset(s.index)
+	s.resetView()
 	return nil
 }
 

@@ -14,8 +14,6 @@ type View struct {
 	// devices is ordered by name. It is replaced, never modified.
 	devices []*Device
 	byName  map[string]*deviceView
-	// byID has nil for a Device that was replaced.
-	byID []*deviceView
 }
 
 // deviceView is the published copy of a device's lanes.
@@ -51,17 +49,10 @@ func (v *View) FindDevice(name string) (*Device, bool) {
 	return nil, false
 }
 
-func (v *View) findPublished(device *Device) *deviceView {
-	if uint64(device.ID) < uint64(len(v.byID)) && v.byID[device.ID] != nil {
-		return v.byID[device.ID]
-	}
-	return v.byName[device.Name]
-}
-
 // GetValue returns the value of the channel at channelIndex in device.Schema. If device was
 // replaced, the value is Absent unless the channel still exists with the same kind and unit.
 func (v *View) GetValue(device *Device, channelIndex int) Value {
-	published := v.findPublished(device)
+	published := v.byName[device.Name]
 	if published == nil {
 		return Value{}
 	}
@@ -82,7 +73,7 @@ func (v *View) GetValue(device *Device, channelIndex int) Value {
 
 // GetLane returns the state of one of device's lanes.
 func (v *View) GetLane(device *Device, priority schema.Priority) LaneStatus {
-	if published := v.findPublished(device); published != nil {
+	if published := v.byName[device.Name]; published != nil {
 		return published.bounds[priority].LaneStatus
 	}
 	return LaneStatus{}
@@ -92,7 +83,7 @@ func (v *View) GetLane(device *Device, priority schema.Priority) LaneStatus {
 // now: per lane, one Widen from the nominal bounds, one LeaseStart and one Shed, where they
 // apply. Each has the Sequence, times and reason of the last announcement of its aspect.
 func (v *View) ListStandingAnnouncements(device *Device) (announcements []Announcement) {
-	if published := v.findPublished(device); published != nil {
+	if published := v.byName[device.Name]; published != nil {
 		for priority := range schema.Priority(schema.PriorityCount) {
 			announcements = published.bounds[priority].appendStanding(announcements, published.info, priority)
 		}
@@ -108,9 +99,10 @@ func (v *View) update(index uint64, timeMs int64, devices []*deviceState) {
 		if device.info == nil {
 			continue
 		}
-		published := v.findPublished(device.info)
+		published := v.byName[device.name]
 		if published == nil || published.info != device.info {
-			published, hasNewDevice = v.replaceDevice(published, device.info), true
+			published, hasNewDevice = &deviceView{info: device.info}, true
+			v.byName[device.name] = published
 		}
 		for priority := range device.lanes {
 			if source := &device.lanes[priority]; source.isChanged {
@@ -121,27 +113,11 @@ func (v *View) update(index uint64, timeMs int64, devices []*deviceState) {
 	}
 	if hasNewDevice {
 		v.devices = make([]*Device, 0, len(v.byName))
-		for _, published := range v.byID {
-			if published != nil {
-				v.devices = append(v.devices, published.info)
-			}
+		for _, published := range v.byName {
+			v.devices = append(v.devices, published.info)
 		}
 		slices.SortFunc(v.devices, func(a, b *Device) int { return strings.Compare(a.Name, b.Name) })
 	}
-}
-
-// replaceDevice adds an empty entry for info in the position of old, which may be nil.
-func (v *View) replaceDevice(old *deviceView, info *Device) *deviceView {
-	if old != nil {
-		v.byID[old.info.ID] = nil
-	}
-	if v.byName == nil {
-		v.byName = map[string]*deviceView{}
-	}
-	published := &deviceView{info: info}
-	v.byID = append(v.byID, make([]*deviceView, max(int(info.ID)+1-len(v.byID), 0))...)
-	v.byID[info.ID], v.byName[info.Name] = published, published
-	return published
 }
 
 // publishBatch makes the entry visible to live readers.
@@ -150,4 +126,13 @@ func (s *Site) publishBatch(batch *Batch) {
 	defer s.viewMutex.Unlock()
 	s.view.update(s.index, s.timeMs, s.entry.touched)
 	s.ring.push(batch, s.uptimeMs)
+}
+
+// resetView publishes the whole state, and ends every subscriber's position in the ring.
+func (s *Site) resetView() {
+	s.viewMutex.Lock()
+	defer s.viewMutex.Unlock()
+	s.view = View{byName: map[string]*deviceView{}}
+	s.view.update(s.index, s.timeMs, s.devices)
+	s.ring.reset(s.index)
 }
