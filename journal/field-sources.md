@@ -37,10 +37,14 @@ numbers visible. A gap ends the session, which is simpler than Republish and fet
 ## Clocks
 
 A PLC clock that is 30 s behind would make every value stale, and one that is ahead would make old values look fresh or
-be refused as future. The adapter measures arrival time minus the response's timestamp and uses the minimum of the last
-5 s, since delay only adds to it. Between 0 and 100 ms it assumes transit and leaves source timestamps untouched.
-Tests cover errors of 30 s and ten years in both directions, and a response that is delayed by 3 s. A delay that lasts
-longer than 5 s cannot be told from a clock step, and is then taken for one.
+be refused as future. The adapter measures arrival time minus the response's timestamp and keeps the minimum,
+since delay only adds to it. Between 0 and 100 ms it assumes transit and leaves source timestamps untouched.
+
+The first version kept the minimum of the last 5 s, so that it could follow a server clock that steps back. That was a
+wrong-value bug: a device that is paused for longer reads one old response, takes its age for a clock step, and stamps
+old values as new. The time at which the request was sent tells the two apart, because a response cannot be older than
+its request. The minimum is now kept, with 200 ppm allowed for drift, until that lower limit contradicts it. Tests
+cover errors of 30 s and ten years, steps in both directions, and a response that is delayed by a minute.
 
 The first plan was to ask the device for its current time and write absolute timestamps. That clock steps when the
 device first learns cluster time, and the adapter's rule that a channel's times increase would then have frozen it

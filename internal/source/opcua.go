@@ -123,7 +123,7 @@ func (a *opcuaAdapter) runSession(ctx context.Context, writer *rowWriter) error 
 		return fmt.Errorf("create a subscription: %w", err)
 	}
 	writer.reportConnected()
-	state := newSubscriptionState(len(a.nodes), int64(created.RevisedPublishingInterval), writer)
+	state := newSubscriptionState(created, writer)
 	request := &ua.PublishRequest{}
 	for lastAttempt := (time.Time{}); ; {
 		if time.Since(lastAttempt) >= itemRetryInterval {
@@ -132,11 +132,12 @@ func (a *opcuaAdapter) runSession(ctx context.Context, writer *rowWriter) error 
 				return fmt.Errorf("create monitored items: %w", err)
 			}
 		}
+		sentMs := writer.sink.Now().UnixMilli()
 		response, err := sendRequest[*ua.PublishResponse](ctx, client, request)
 		if err != nil {
 			return fmt.Errorf("wait for a notification: %w", err)
 		}
-		if err := state.handlePublish(response); err != nil {
+		if err := state.handlePublish(sentMs, response); err != nil {
 			return err
 		}
 		request = &ua.PublishRequest{}

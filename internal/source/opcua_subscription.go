@@ -20,13 +20,6 @@ const (
 	overflowBits ua.StatusCode = 0x0000_0480
 )
 
-const (
-	// offsetWindowMs is how long a measurement of the server's clock stays in use.
-	offsetWindowMs = 5000
-	// maxTransitMs is the largest offset that is taken for transit time and not for a wrong clock.
-	maxTransitMs = 100
-)
-
 // noDataCodes say that the server has no value, and not that the sensor has failed.
 var noDataCodes = []ua.StatusCode{
 	ua.StatusBadNoData, ua.StatusBadWaitingForInitialData, ua.StatusBadNoCommunication, ua.StatusBadNotConnected,
@@ -51,8 +44,6 @@ type timedReading struct {
 	reading
 }
 
-type offsetMeasurement struct{ localMs, offsetMs int64 }
-
 // subscriptionState turns the responses of one subscription into rows. A server reports only
 // changes, so each response, a keep-alive too, also confirms the values that it does not mention.
 type subscriptionState struct {
@@ -60,12 +51,15 @@ type subscriptionState struct {
 	items                []monitoredItem
 	publishingIntervalMs int64
 	nextSequence         uint32
-	// offsets holds the recent measurements that can still be the minimum, in ascending order.
-	offsets []offsetMeasurement
+	clock                serverClock
 }
 
-func newSubscriptionState(channelCount int, publishingIntervalMs int64, writer *rowWriter) *subscriptionState {
-	return &subscriptionState{writer: writer, items: make([]monitoredItem, channelCount), publishingIntervalMs: publishingIntervalMs, nextSequence: 1}
+func newSubscriptionState(created *ua.CreateSubscriptionResponse, writer *rowWriter) *subscriptionState {
+	intervalMs := int64(created.RevisedPublishingInterval)
+	return &subscriptionState{
+		writer: writer, items: make([]monitoredItem, len(writer.channels)), publishingIntervalMs: intervalMs, nextSequence: 1,
+		clock: serverClock{maxHoldMs: intervalMs * int64(created.RevisedMaxKeepAliveCount)},
+	}
 }
 
 // startItem records that the server samples a channel from startMs on. The first notification can
@@ -79,19 +73,19 @@ func (s *subscriptionState) refuseItem(channelIndex int, err error) {
 	s.items[channelIndex].latest = reading{quality: schema.NoData, problem: err}
 }
 
-func (s *subscriptionState) handlePublish(response *ua.PublishResponse) error {
+// handlePublish takes the response, which has just arrived, to a request that was sent at sentMs.
+func (s *subscriptionState) handlePublish(sentMs int64, response *ua.PublishResponse) error {
 	message := response.NotificationMessage
 	notifications, err := s.listNotifications(message)
 	if err != nil {
 		return err
 	}
-	nowMs := s.writer.sink.Now().UnixMilli()
 	// A message can wait in the server before it is sent. node-opcua's keep-alives have no publish time.
 	sendTime, publishTime := cmp.Or(response.ResponseHeader.Timestamp, message.PublishTime), cmp.Or(message.PublishTime, response.ResponseHeader.Timestamp)
 	if sendTime.IsZero() {
 		return errors.New("the server sent a response without a timestamp")
 	}
-	offsetMs := s.updateOffset(nowMs, sendTime.UnixMilli())
+	offsetMs := s.clock.updateOffset(sentMs, sendTime.UnixMilli(), s.writer.sink.Now().UnixMilli())
 	publishMs := min(publishTime.UnixMilli(), sendTime.UnixMilli()) + offsetMs
 	var readings []timedReading
 	for _, notification := range notifications {
@@ -141,19 +135,6 @@ func (s *subscriptionState) listNotifications(message *ua.NotificationMessage) (
 		}
 	}
 	return notifications, nil
-}
-
-// updateOffset returns what to add to a server time to get a local one. Delay only increases a
-// measurement, so the recent minimum is used. Timestamps of a server with a right clock stay as they are.
-func (s *subscriptionState) updateOffset(nowMs, sendMs int64) int64 {
-	newest := offsetMeasurement{nowMs, nowMs - sendMs}
-	s.offsets = append(slices.DeleteFunc(s.offsets, func(m offsetMeasurement) bool {
-		return m.offsetMs >= newest.offsetMs || nowMs-m.localMs > offsetWindowMs
-	}), newest)
-	if offsetMs := s.offsets[0].offsetMs; offsetMs < 0 || offsetMs > maxTransitMs {
-		return offsetMs
-	}
-	return 0
 }
 
 // writeReadings writes one row per distinct time. A channel's times are distinct.
