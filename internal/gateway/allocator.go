@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"time"
 
 	"twinsync.example/twinsync/internal/schema"
@@ -16,17 +17,23 @@ const (
 	tierExitLoad  = 0.85
 	tierEntryLoad = 0.72
 	tierHold      = 2 * time.Second
-	// maxLossForLastTier: the last tier's High interval leaves time for one retransmission only.
+	// The last tier's High interval leaves time for one retransmission and nothing else, so it is not
+	// used above maxLossForLastTier, or while capacity probes add delay.
 	maxLossForLastTier = 0.03
 	// leaseHold keeps leases, which raise demand, from being granted and revoked in quick succession.
 	leaseHold = 10 * time.Second
 
-	// Degrading aims at degradeLoad and restoring at restoreLoad; between that and 1 nothing changes.
-	degradeLoad = 0.95
-	restoreLoad = 0.88
-	// Restoring starts restoreHold after the last degradation, and takes a step per restoreInterval.
-	restoreHold     = 2 * time.Second
-	restoreInterval = time.Second
+	// Degrading aims at degradeLoad. Restoring starts below restoreStartLoad and aims at restoreLoad.
+	degradeLoad      = 0.95
+	restoreStartLoad = 0.87
+	restoreLoad      = 0.9
+	restoreMargin    = 0.5
+	// Restoring waits until every lane has sent a frame since the last degradation, and restoreInterval
+	// more. It takes one step per restoreInterval.
+	restoreInterval = 500 * time.Millisecond
+	// Once degraded, a load up to toleratedLoad is taken for noise until toleratedBacklog confirms it.
+	toleratedLoad    = 1.1
+	toleratedBacklog = 300 * time.Millisecond
 	// overloadLoad is a load that no lag limit absorbs, so widening starts without a backlog. The
 	// load is extrapolated by its rise over the last trendMemory.
 	overloadLoad = 2.4
@@ -35,8 +42,10 @@ const (
 	threatHorizon = 300 * time.Millisecond
 	// deliveryTime is the part of a lag limit that is reserved for the way to the client.
 	deliveryTime = 400 * time.Millisecond
-	// drainTime is how soon a backlog should be gone, and highDrainTime how soon that of High.
+	// A backlog should be gone within drainTime if widening Normal and Low achieves that, and within
+	// slowDrainTime if it takes more. High's own should be gone within highDrainTime.
 	drainTime     = 10 * time.Second
+	slowDrainTime = 40 * time.Second
 	highDrainTime = 3 * time.Second
 )
 
@@ -53,14 +62,16 @@ type allocatorInput struct {
 // hysteresis state below. It gives up, in this order, and restores in reverse: leases and
 // redundancy, short frame intervals, the precision of Low, Normal and High, and their freshness.
 type allocator struct {
-	limits    schema.LagLimits
-	tiers     []tier
-	tierIndex int
-	// isDegraded means that some lane is widened or shed.
-	isDegraded, allowsLeases bool
-	decision                 uint16
-	// recentDemand is a moving average over trendMemory, in bytes per second.
-	recentDemand float64
+	limits                    schema.LagLimits
+	tiers                     []tier
+	tierIndex                 int
+	allowsLeases              bool
+	decision                  uint16
+	widenedCounts, shedCounts [schema.PriorityCount]int
+	// demand is in bytes per second, and recentDemand is its moving average over trendMemory.
+	demand, recentDemand float64
+	// restoreReserve is the decaying margin on recently restored demand.
+	restoreReserve float64
 
 	// Each time is the last at which a step back was ruled out.
 	tierTime, leaseTime, restoreTime time.Duration
@@ -71,6 +82,10 @@ func newAllocator(limits schema.LagLimits) allocator {
 }
 
 func (a *allocator) getTier() *tier { return &a.tiers[a.tierIndex] }
+
+func (a *allocator) isDegraded() bool {
+	return a.widenedCounts != [schema.PriorityCount]int{} || a.shedCounts != [schema.PriorityCount]int{}
+}
 
 // allocate updates the tier, and the level and shedding state of the lanes.
 func (a *allocator) allocate(now time.Duration, input *allocatorInput) {
@@ -85,16 +100,18 @@ func (a *allocator) allocate(now time.Duration, input *allocatorInput) {
 		a.degrade(p, input, budget)
 	}
 	if p.hasChanged {
-		a.restoreTime = now + restoreHold
-	} else if a.isDegraded && now >= a.restoreTime {
-		p.reason, a.restoreTime = schema.ReasonRecovery, now+restoreInterval
-		p.restore(budget*restoreLoad - sum(input.backlog[:])/drainTime.Seconds())
+		a.restoreTime = now + slices.Max(p.intervals[:]) + restoreInterval
+	} else {
+		a.restore(p, input, budget)
 	}
 	if p.hasChanged {
 		a.decision++
 	}
-	a.isDegraded = p.isDegraded()
-	a.recentDemand += (p.getTotal() - a.recentDemand) * allocationInterval.Seconds() / trendMemory.Seconds()
+	for priority, lanes := range input.lanes {
+		a.widenedCounts[priority], a.shedCounts[priority] = countLanes(lanes)
+	}
+	a.demand = p.getTotal()
+	a.recentDemand += (a.demand - a.recentDemand) * allocationInterval.Seconds() / trendMemory.Seconds()
 	if a.getTier().policy.CopyCount == 0 {
 		a.leaseTime = now
 	}
@@ -104,10 +121,10 @@ func (a *allocator) allocate(now time.Duration, input *allocatorInput) {
 // chooseTier selects the lowest latency that fits, and reports whether no cheaper tier is left.
 func (a *allocator) chooseTier(now time.Duration, input *allocatorInput, budget float64) bool {
 	last := len(a.tiers) - 1
-	if input.lossRate > maxLossForLastTier {
+	if input.lossRate > maxLossForLastTier || input.isFaded {
 		last--
 	}
-	if a.isDegraded || a.tierIndex > last {
+	if a.isDegraded() || a.tierIndex > last {
 		a.tierIndex, a.tierTime = last, now
 		return true
 	}
@@ -126,25 +143,41 @@ func (a *allocator) chooseTier(now time.Duration, input *allocatorInput, budget 
 	return a.tierIndex == last
 }
 
+// restore takes a step back if there is room. What it adds is a prediction until the lanes have sent
+// a frame, so it counts with a margin for that long.
+func (a *allocator) restore(p *plan, input *allocatorInput, budget float64) {
+	a.restoreReserve *= max(1-allocationInterval.Seconds()/slices.Max(p.intervals[:]).Seconds(), 0)
+	before := p.getTotal()
+	committed := before + a.restoreReserve + sum(input.backlog[:])/drainTime.Seconds()
+	if !a.isDegraded() || p.now < a.restoreTime || committed > budget*restoreStartLoad {
+		return
+	}
+	p.reason, a.restoreTime = schema.ReasonRecovery, p.now+restoreInterval
+	p.restore(before + (budget*restoreLoad-committed)/(1+restoreMargin))
+	a.restoreReserve += (p.getTotal() - before) * restoreMargin
+}
+
 // degrade widens and sheds as little as keeps the lag limits. Nominal bounds are kept for as long as
 // the backlog fits the lag limit. Once they are given up the backlog is drained, so that it can
 // absorb a peak again before High is widened or anything is shed.
 func (a *allocator) degrade(p *plan, input *allocatorInput, budget float64) {
 	backlog := sum(input.backlog[:])
 	allowedWait := min(a.limits[schema.Normal]-p.intervals[schema.Normal], a.limits[schema.Low]-p.intervals[schema.Low]) - deliveryTime
+	limit, slowLimit := budget-backlog/drainTime.Seconds(), budget-backlog/slowDrainTime.Seconds()
 	isThreatened := func() bool {
 		projected := backlog + (p.getTotal()-budget)*threatHorizon.Seconds()
-		return projected > max(allowedWait, 0).Seconds()*max(budget-p.rates[schema.High], 0) && p.getTotal() > budget-backlog/drainTime.Seconds()
+		return projected > max(allowedWait, 0).Seconds()*max(budget-p.rates[schema.High], 0) && p.getTotal() > slowLimit
 	}
-	limit := budget - backlog/drainTime.Seconds()
-	if isThreatened() || p.getTotal() > limit && (a.isDegraded || 2*p.getTotal()-a.recentDemand > budget*overloadLoad) {
+	isRising := 2*p.getTotal()-a.recentDemand > budget*overloadLoad
+	isConfirmed := a.isDegraded() && (p.getTotal() > budget*toleratedLoad || backlog > budget*toleratedBacklog.Seconds())
+	if isThreatened() || p.getTotal() > limit && (isRising || isConfirmed) {
 		p.widen(schema.Low, limit*degradeLoad)
 		p.widen(schema.Normal, limit*degradeLoad)
 	}
 	if isThreatened() {
-		p.widen(schema.High, limit*degradeLoad)
-		p.shed(schema.Low, limit*degradeLoad)
-		p.shed(schema.Normal, limit*degradeLoad)
+		p.widen(schema.High, slowLimit*degradeLoad)
+		p.shed(schema.Low, slowLimit*degradeLoad)
+		p.shed(schema.Normal, slowLimit*degradeLoad)
 	}
 	// High is served first, so only its own backlog can threaten it.
 	if highLimit := budget - input.backlog[schema.High]/highDrainTime.Seconds(); p.rates[schema.High] > highLimit {

@@ -19,15 +19,6 @@ func makeInput(capacity float64) *allocatorInput {
 	return input
 }
 
-func countLanes(lanes []*lane) (widenedCount, shedCount int) {
-	for _, item := range lanes {
-		if widenedCount += min(int(item.level), 1); item.isShed {
-			shedCount++
-		}
-	}
-	return widenedCount, shedCount
-}
-
 func TestP5DegradationFollowsTheOrderOfPriority(t *testing.T) {
 	stagesSeen := map[int]bool{}
 	for capacity := 1000.0; capacity < 12_000; capacity += 100 {
@@ -70,8 +61,8 @@ func TestNoisyLaneIsWidenedAlone(t *testing.T) {
 
 func TestLeasesEndBeforeAnyWideningAndReturnAfterAHold(t *testing.T) {
 	input, a := makeInput(11_000), newAllocator(schema.DefaultLagLimits())
-	if a.allocate(0, input); a.allowsLeases || a.isDegraded {
-		t.Fatalf("leases allowed: %v, degraded: %v; expected neither", a.allowsLeases, a.isDegraded)
+	if a.allocate(0, input); a.allowsLeases || a.isDegraded() {
+		t.Fatalf("leases allowed: %v, degraded: %v; expected neither", a.allowsLeases, a.isDegraded())
 	}
 	input.capacity = 100_000
 	now := time.Duration(0)

@@ -27,7 +27,7 @@ type backfillAccount struct {
 
 // grantBackfill fills the window with grants to the devices that have backfill, in turn.
 func (c *Core) grantBackfill(now time.Duration) {
-	if c.allocator.isDegraded {
+	if c.allocator.isDegraded() {
 		return
 	}
 	room := int(c.sender.GetCapacity()*backfillWindow.Seconds()) - c.sender.GetBacklog(now, link.Backfill)

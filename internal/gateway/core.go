@@ -181,7 +181,11 @@ func (c *Core) Tick(now time.Duration) {
 		c.grantBackfill(now)
 	}
 	if now-c.statusTime >= statusInterval {
-		c.sender.SendStatus(c.measureStatus(now))
+		status := c.measureStatus(now)
+		c.sender.SendStatus(status)
+		c.options.Logger.Debug("link status", "capacity_kbps", status.CapacityKbps, "send_kbps", status.SendKbps, "live_kbps", status.LiveKbps,
+			"demand_kbps", convertToKbps(c.allocator.demand), "backlog_bytes", status.BacklogBytes, "loss_rate", c.sender.GetLossRate(),
+			"tier", c.allocator.tierIndex, "widened_lanes", c.allocator.widenedCounts, "shed_lanes", c.allocator.shedCounts)
 	}
 	c.sender.Poll(now, c.output.SendReplica)
 	for _, d := range c.devices {

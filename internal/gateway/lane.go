@@ -16,7 +16,7 @@ const (
 	demandMemory = time.Second
 	// Until its first frames a lane is assumed to need priorSampleSize bytes per channel and row,
 	// with a row every priorRowPeriod.
-	priorSampleSize = 0.2
+	priorSampleSize = 0.1
 	priorRowPeriod  = 100 * time.Millisecond
 	// levelGain is the most that a level saves, in bytes per sample: nearly one bit.
 	levelGain = 0.9 / 8
@@ -39,6 +39,8 @@ type lane struct {
 	// byteCount is converted to level and excludes frameOverhead.
 	byteCount, rowCount, seconds float64
 	frameTime                    time.Duration
+	// isMeasuring means that the next frame holds only rows from after frameTime.
+	isMeasuring bool
 	// surprise is the latest frame's size relative to the estimate, until the allocator takes it.
 	surprise surge
 	// payloadRate, at level, and rowRate are the estimates per second that the allocator last took.
@@ -69,7 +71,8 @@ func (l *lane) recordFrame(now time.Duration, frame *lan.Frame) {
 	period := now - l.frameTime
 	elapsed := period.Seconds()
 	l.frameTime = now
-	if frame.Resent || frame.Sequence == 0 || l.isShed {
+	wasMeasuring := l.isMeasuring
+	if l.isMeasuring = !frame.Resent; !wasMeasuring || frame.Resent || frame.Sequence == 0 || l.isShed {
 		return
 	}
 	// This falls faster than an exponential for a long frame, which is a good estimate by itself.

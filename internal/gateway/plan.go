@@ -37,10 +37,13 @@ func predictRates(lanes [schema.PriorityCount][]*lane, candidate *tier) (rates [
 
 func (p *plan) getTotal() float64 { return sum(p.rates[:]) }
 
-func (p *plan) isDegraded() bool {
-	return slices.ContainsFunc(p.lanes[:], func(lanes []*lane) bool {
-		return slices.ContainsFunc(lanes, func(item *lane) bool { return item.isShed || item.level > 0 })
-	})
+func countLanes(lanes []*lane) (widenedCount, shedCount int) {
+	for _, item := range lanes {
+		if widenedCount += min(int(item.level), 1); item.isShed {
+			shedCount++
+		}
+	}
+	return widenedCount, shedCount
 }
 
 // step is a possible change of one lane.

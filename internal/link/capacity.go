@@ -22,8 +22,8 @@ const (
 	minQueueGrowth     = 20 * time.Millisecond
 	overflowShare      = 0.7
 	steadyQueueTimeout = 1500 * time.Millisecond
-	// A queue below shortQueueDelay is unlikely to be full, so up to lossBurstSize lost bytes are
-	// taken for a random burst.
+	// Up to lossBurstSize lost bytes are taken for a random burst if they are a small share, or if
+	// the queue is below shortQueueDelay and so unlikely to be full.
 	shortQueueDelay = 250 * time.Millisecond
 	lossBurstSize   = 10 * MaxPacketSize
 	// backoffFactor keeps the estimate below a measured rate, so that no queue builds again.
@@ -63,8 +63,10 @@ type capacityEstimator struct {
 	// A probe is sent from probeStart for probeDuration. probeRate is 0 once it is evaluated.
 	probeStart           time.Duration
 	probeRate, probeGain float64
-	// probeSample is the latest sample that was sent during the probe.
-	probeSample deliverySample
+	// probeSample is the latest sample that was sent during the probe, and probeBaseDelay the
+	// queueing delay before it.
+	probeSample    deliverySample
+	probeBaseDelay time.Duration
 }
 
 func newCapacityEstimator(ceiling float64) capacityEstimator {
@@ -82,6 +84,9 @@ func (e *capacityEstimator) getPacingRate(now time.Duration) float64 {
 		return 0
 	case e.isProbing(now):
 		return e.probeRate * e.share
+	case e.probeRate > 0 && now-e.probeStart < 2*probeDuration:
+		// This removes the queue that the smallest probe builds if the link has not recovered.
+		return e.capacity * (2 - minProbeGain) * e.share
 	}
 	return e.capacity * e.share
 }
@@ -103,7 +108,9 @@ func (e *capacityEstimator) addSample(now time.Duration, sample deliverySample, 
 		return
 	}
 	e.latestSendTime = sample.sendTime
-	if e.isProbing(sample.sendTime) {
+	if sample.sendTime < e.probeStart {
+		e.probeBaseDelay = min(sample.queueDelay, e.typicalDelay)
+	} else if e.isProbing(sample.sendTime) {
 		e.probeSample = sample
 	} else if e.probeRate > 0 {
 		e.evaluateProbe(now)
@@ -129,17 +136,18 @@ func (e *capacityEstimator) updateBaseline(sample deliverySample) {
 
 // evaluateProbe derives the capacity from the queue that the probe had built by its last sample.
 func (e *capacityEstimator) evaluateProbe(now time.Duration) {
-	elapsed, queueDelay := e.probeSample.sendTime-e.probeStart, e.probeSample.queueDelay-e.typicalDelay
-	switch {
-	case elapsed < probeDuration/2:
-		// Its acknowledgements were lost, so the probe is repeated.
-	case queueDelay <= e.delayDeviation+PollInterval:
-		e.capacity, e.probeGain = e.probeRate, min(e.probeGain*e.probeGain, maxProbeGain)
-	default:
-		measured := e.probeRate * elapsed.Seconds() / (elapsed + queueDelay + e.delayDeviation).Seconds()
-		e.capacity, e.probeStart, e.probeGain = max(e.capacity, measured*backoffFactor), now+probePause, minProbeGain
+	probeRate, elapsed := e.probeRate, e.probeSample.sendTime-e.probeStart
+	// Without a late sample, the probe is repeated.
+	if e.probeRate = 0; elapsed < probeDuration/2 {
+		return
 	}
-	e.probeRate = 0
+	queueDelay := max(e.probeSample.queueDelay-e.probeBaseDelay, 0)
+	e.capacity = max(e.capacity, backoffFactor*probeRate*elapsed.Seconds()/(elapsed+queueDelay).Seconds())
+	if queueDelay > 2*e.delayDeviation+PollInterval {
+		e.probeStart, e.probeGain = now+probePause, minProbeGain
+	} else if e.probeGain = min(e.probeGain*e.probeGain, maxProbeGain); probeRate == e.ceiling {
+		e.capacity = e.ceiling
+	}
 }
 
 // measureSaturation sets the capacity to the delivery rate since the queue appeared. The first
@@ -179,9 +187,8 @@ func (e *capacityEstimator) measureSaturation(now time.Duration, sample delivery
 // did; loss at its full queue did not.
 func (e *capacityEstimator) getDeliveredShare(counts *deliverySample, queueDelay time.Duration) float64 {
 	total := float64(counts.receivedBytes + counts.lostBytes)
-	passed := float64(counts.receivedBytes) / (1 - e.lossRate)
-	if queueDelay < shortQueueDelay {
-		passed += lossBurstSize
+	if counts.lostBytes <= lossBurstSize && (queueDelay < shortQueueDelay || counts.lostBytes < counts.receivedBytes/2) {
+		return 1
 	}
-	return min(passed/total, 1)
+	return min(float64(counts.receivedBytes)/total/(1-e.lossRate), 1)
 }

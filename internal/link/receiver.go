@@ -144,7 +144,7 @@ func (r *Receiver) updateOutbox(now time.Duration, session *sessionView) {
 	if session.outboxStart != r.outboxStart || r.outboxOffset == session.outboxStart {
 		r.outboxStart, r.outboxTime = session.outboxStart, now
 	}
-	if now-r.outboxTime > outboxTimeout {
+	if r.heardTime-r.outboxTime > outboxTimeout {
 		r.outboxOffset = session.outboxStart
 	}
 	r.outboxOffset = min(max(r.outboxOffset, session.outboxStart), session.getOutboxEnd())

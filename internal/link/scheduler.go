@@ -55,7 +55,6 @@ func (s *Sender) Poll(now time.Duration, transmit Transmit) {
 	}
 	s.session.queueReport(now)
 	s.choosePrimary(now)
-	s.estimator.share = max(float64(s.deviceCount)/float64(max(s.deviceCount+s.otherDeviceCount, 1)), minShare)
 	s.pacer.refill(now, s.estimator.getPacingRate(now))
 	if s.IsUp(now) {
 		s.estimator.startProbeIfDue(now)

@@ -94,8 +94,11 @@ func (s *Sender) SetPathConnected(index int, isConnected bool) {
 // SetPolicy replaces the policy.
 func (s *Sender) SetPolicy(policy Policy) { s.policy = policy }
 
-// SetDeviceCount sets the weight of this gateway's share of the link.
-func (s *Sender) SetDeviceCount(count int) { s.deviceCount = uint64(count) }
+// SetDeviceCount sets the weight of this gateway's share of the link. Call it before each Poll.
+func (s *Sender) SetDeviceCount(count int) {
+	s.deviceCount = uint64(count)
+	s.estimator.share = max(float64(s.deviceCount)/float64(max(s.deviceCount+s.otherDeviceCount, 1)), minShare)
+}
 
 // SendStatus has status delivered to shore, unless a newer one replaces it first.
 func (s *Sender) SendStatus(status protocol.GatewayStatus) { s.session.status = &status }
