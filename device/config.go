@@ -2,6 +2,7 @@ package device
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"time"
 
@@ -48,6 +49,10 @@ type Config struct {
 	SpoolRetention time.Duration
 	// SpoolMaxBytes limits the spool's size. The default is 4 GiB.
 	SpoolMaxBytes int64
+	// SyncInterval is the time between automatic syncs, and so what a power loss can lose of the
+	// unsaved readings. The default keeps that under a second. Raise it only where many devices
+	// share one disk, which 600 syncs a second can saturate; see journal/bench-harness.md.
+	SyncInterval time.Duration
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 	// WallClock returns Unix milliseconds. It replaces the system's wall clock in fault tests.
@@ -72,6 +77,9 @@ func (c *Config) validate() (*schema.Schema, error) {
 	var problems []error
 	if c.CredentialFile == "" || c.DataDirectory == "" || len(c.Gateways) == 0 {
 		problems = append(problems, errors.New("the CredentialFile, DataDirectory and Gateways fields are required"))
+	}
+	if c.SyncInterval < 0 {
+		problems = append(problems, fmt.Errorf("SyncInterval %v is negative", c.SyncInterval))
 	}
 	for _, address := range c.Gateways {
 		problems = append(problems, config.ValidateAddress("an entry of Gateways", address))

@@ -22,12 +22,11 @@ import (
 	"twinsync.example/twinsync/internal/spool"
 )
 
-const (
-	// syncInterval leaves a sync 100 ms to finish within the second that a power loss may cost.
-	syncInterval = 900 * time.Millisecond
-	// savedPollInterval is how often WaitUntilSaved checks.
-	savedPollInterval = 20 * time.Millisecond
-)
+// DefaultSyncInterval leaves a sync 100 ms to finish within the second that a power loss may cost.
+const DefaultSyncInterval = 900 * time.Millisecond
+
+// savedPollInterval is how often WaitUntilSaved checks.
+const savedPollInterval = 20 * time.Millisecond
 
 // Device is an open device. Its methods are safe for concurrent use.
 type Device struct {
@@ -83,7 +82,7 @@ func Open(config Config) (*Device, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	d.stop = stop
 	d.startGateways(ctx, config.Gateways, credential)
-	d.workers.Go(func() { d.syncPeriodically(ctx) })
+	d.workers.Go(func() { d.syncPeriodically(ctx, cmp.Or(config.SyncInterval, DefaultSyncInterval)) })
 	return d, nil
 }
 
@@ -183,15 +182,15 @@ func (d *Device) poll() {
 }
 
 // syncPeriodically starts at a random phase, so that devices on one disk do not sync together.
-func (d *Device) syncPeriodically(ctx context.Context) {
-	for delay := rand.N(syncInterval); sleep(ctx, delay); {
+func (d *Device) syncPeriodically(ctx context.Context, interval time.Duration) {
+	for delay := rand.N(interval); sleep(ctx, delay); {
 		start := clock.Now()
 		if err := d.Sync(); err != nil && !errors.Is(err, ErrClosed) {
 			d.mutex.Lock()
 			d.setWarning(err)
 			d.mutex.Unlock()
 		}
-		delay = syncInterval - (clock.Now() - start)
+		delay = interval - (clock.Now() - start)
 	}
 }
 

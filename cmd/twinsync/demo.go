@@ -38,6 +38,8 @@ func addClusterFlags(command *cobra.Command, options *localcluster.Options) {
 	flags.StringVar(&options.DataDirectory, "data-dir", "", "keep data, logs and run.json here (default: a temporary directory)")
 	flags.Uint64Var(&options.Workload.Seed, "seed", 0, "the seed of the simulated readings and of the link's losses")
 	flags.Float64Var(&options.Workload.BoundScale, "bound-scale", 1, "multiply every bound and max_bound")
+	flags.DurationVar(&options.DeviceSyncInterval, "device-sync-interval", 0,
+		"the time between a device's syncs (default: 900ms as in production, or 10ms per device if that is longer)")
 	command.MarkFlagsMutuallyExclusive("workload", "trace")
 }
 

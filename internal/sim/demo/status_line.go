@@ -1,16 +1,19 @@
 package demo
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
 	"golang.org/x/term"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/sim/linkemu"
 	"twinsync.example/twinsync/internal/sim/localcluster"
 )
@@ -18,7 +21,7 @@ import (
 const (
 	statusInterval = time.Second
 	// replicaTimeout keeps the line moving while a replica is paused.
-	replicaTimeout = 300 * time.Millisecond
+	replicaTimeout = 700 * time.Millisecond
 )
 
 // statusLine remembers the counters of the previous line, because rates are differences.
@@ -78,7 +81,7 @@ func (s *statusLine) describeLink(ctx context.Context) string {
 func (s *statusLine) describeTwins(ctx context.Context) string {
 	var status *apiv1.SiteStatus
 	var overview *apiv1.GetOverviewResponse
-	readyCount := 0
+	readyCount, lag := 0, ""
 	for index, replica := range s.cluster.Replicas {
 		replicaCtx, cancel := context.WithTimeout(ctx, replicaTimeout)
 		replicaStatus, err := s.cluster.GetReplicaStatus(replicaCtx, index)
@@ -87,7 +90,7 @@ func (s *statusLine) describeTwins(ctx context.Context) string {
 		}
 		if err == nil && overview == nil {
 			if response, err := replica.GetOverview(replicaCtx, &apiv1.GetOverviewRequest{}); err == nil {
-				status, overview = replicaStatus, response
+				status, overview, lag = replicaStatus, response, s.describeLag(replicaCtx, index)
 			}
 		}
 		cancel()
@@ -95,17 +98,33 @@ func (s *statusLine) describeTwins(ctx context.Context) string {
 	if overview == nil {
 		return "no replica answers"
 	}
-	return strings.Join(s.listFigures(status, overview, readyCount), "  ")
+	return lag + "  " + strings.Join(s.listFigures(status, overview, readyCount), "  ")
+}
+
+// describeLag compares as-of times with this machine's clock. The twins' ages are upper bounds,
+// which exceed the lag by the uncertainty of the clock mapping.
+func (s *statusLine) describeLag(ctx context.Context, replica int) string {
+	channel := slices.MinFunc(s.cluster.Workload.Devices[0].Channels, func(a, b schema.Channel) int { return cmp.Compare(a.Priority, b.Priority) })
+	response, _ := s.cluster.Replicas[replica].GetValues(ctx, &apiv1.GetValuesRequest{Streams: []string{localcluster.Site + "/*/" + channel.Name}})
+	var lags []int64
+	for _, value := range response.GetValues() {
+		if value.GetAsOf() != nil {
+			lags = append(lags, time.Since(value.GetAsOf().AsTime()).Milliseconds())
+		}
+	}
+	if len(lags) == 0 {
+		return "lag unknown"
+	}
+	slices.Sort(lags)
+	return fmt.Sprintf("%v lag %d ms (max %d)", channel.Priority, lags[len(lags)/2], lags[len(lags)-1])
 }
 
 func (s *statusLine) listFigures(status *apiv1.SiteStatus, overview *apiv1.GetOverviewResponse, readyCount int) []string {
-	var lag time.Duration
 	var widenedCount, staleCount uint32
 	for _, device := range overview.GetDevices() {
-		lag = max(lag, device.GetHighLag().AsDuration())
 		widenedCount, staleCount = widenedCount+device.GetWidenedCount(), staleCount+device.GetStaleCount()
 	}
-	figures := []string{fmt.Sprintf("high lag %4d ms", lag.Milliseconds())}
+	var figures []string
 	counters := status.GetCounters()
 	if counters.GetReadings() > s.counters.GetReadings() {
 		share := float64(counters.GetCorrections()-s.counters.GetCorrections()) / float64(counters.GetReadings()-s.counters.GetReadings())

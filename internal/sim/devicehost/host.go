@@ -37,6 +37,8 @@ type Config struct {
 	// CredentialDirectory holds NAME.pem, and DataDirectory the directory NAME, for each device.
 	CredentialDirectory string `yaml:"credential_dir"`
 	DataDirectory       string `yaml:"data_dir"`
+	// SyncInterval is device.Config.SyncInterval.
+	SyncInterval time.Duration `yaml:"sync_interval"`
 	// RunDirectory holds the schedule and the ledgers.
 	RunDirectory string `yaml:"run_dir"`
 }
@@ -109,7 +111,7 @@ func (h *host) openDevice(index int) (err error) {
 		CredentialFile: filepath.Join(h.config.CredentialDirectory, hosted.name+".pem"),
 		DataDirectory:  filepath.Join(h.config.DataDirectory, hosted.name),
 		Gateways:       h.config.Gateways, Channels: h.workload.Devices[deviceIndex].Channels,
-		Logger: slog.Default(), WallClock: h.wall.NowMs,
+		SyncInterval: h.config.SyncInterval, WallClock: h.wall.NowMs,
 	})
 	if err != nil {
 		return fmt.Errorf("open device %s: %w", hosted.name, err)

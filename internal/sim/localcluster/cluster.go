@@ -40,6 +40,8 @@ type Options struct {
 	DataDirectory     string
 	Workload          workload.Options
 	DevicesPerProcess int
+	// DeviceSyncInterval replaces the interval that deviceSyncsPerSecond gives, unless it is 0.
+	DeviceSyncInterval time.Duration
 	// LinkKbps replaces the scenario's initial rate unless it is 0.
 	LinkKbps float64
 	// ControlURL is the demo's control endpoint, which the twins pass on to the dashboard.

@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,6 +10,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"twinsync.example/twinsync/device"
 	"twinsync.example/twinsync/internal/atomicfile"
 	"twinsync.example/twinsync/internal/config"
 	"twinsync.example/twinsync/internal/pki"
@@ -27,7 +29,13 @@ const (
 	runDirectory = "run"
 )
 
-const gatewayCount = 2
+const (
+	gatewayCount = 2
+	// deviceSyncsPerSecond limits the syncs of all simulated devices together. Real devices have a
+	// disk each; here their syncs would queue ahead of the replicas'. A killed process loses
+	// nothing by it, because each row is written before the write returns.
+	deviceSyncsPerSecond = 100
+)
 
 func (c *Cluster) getPath(elements ...string) string {
 	return filepath.Join(append([]string{c.DataDirectory}, elements...)...)
@@ -162,13 +170,15 @@ func getHighestKbps(scenario *workload.Scenario) int {
 }
 
 func (d *deployment) addDeviceHosts() {
-	for _, device := range d.Workload.Devices {
-		d.issueCredential(pki.Name{Role: pki.RoleDevice, Site: Site, Node: device.Name})
+	for _, hosted := range d.Workload.Devices {
+		d.issueCredential(pki.Name{Role: pki.RoleDevice, Site: Site, Node: hosted.Name})
 	}
+	syncInterval := cmp.Or(d.options.DeviceSyncInterval,
+		max(device.DefaultSyncInterval, time.Duration(len(d.Workload.Devices))*time.Second/deviceSyncsPerSecond))
 	for index, deviceIndexes := range partitionDevices(d.Workload, d.options.DevicesPerProcess) {
 		name := fmt.Sprintf("devices-%d", index+1)
 		d.addNode(name, RoleDevice, devicehost.CommandName, devicehost.Config{
-			Workload: d.options.Workload, Devices: deviceIndexes, Gateways: d.gatewayAddresses,
+			Workload: d.options.Workload, Devices: deviceIndexes, Gateways: d.gatewayAddresses, SyncInterval: syncInterval,
 			CredentialDirectory: d.getCredentialDirectory(pki.RoleDevice), DataDirectory: d.getPath(name), RunDirectory: d.getPath(runDirectory),
 		}).deviceIndexes = deviceIndexes
 	}
