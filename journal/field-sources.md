@@ -51,6 +51,19 @@ device first learns cluster time, and the adapter's rule that a channel's times 
 after a backward step. Rows are timed on the monotonic clock instead, and `WriteRowSampled` converts them under the
 device's lock.
 
+## The device's CPU and memory
+
+With 80 channels at 10 Hz as JSON Lines, `twinsync device` used 2.7% of a core against a target of 2%, half of it in the
+kernel. Six devices then ran side by side for 30 s on a busy 32-core machine, three with each setting:
+
+| `GOMAXPROCS` | CPU | Anonymous memory |
+| --- | --- | --- |
+| 32 | 2.73%, 2.73%, 2.80% | 9.0-9.2 MB |
+| 1 | 1.13%, 1.07%, 1.13% | 7.7-8.0 MB |
+
+The command now sets 1. Its resident size was 39-43 MB before this change, of which 29-33 MB are clean pages of the
+44 MB binary that holds every command. Only a separate, smaller binary would bring that figure under 30 MB.
+
 ## Spreadsheet input
 
 A tool that rewrites a sample file in many ways ran 63 variants of a channel list and 44 of a device file. None was
