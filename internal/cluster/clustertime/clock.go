@@ -28,6 +28,9 @@ const (
 	// Without a synchronized peer, the median decides once it has stayed within startToleranceMs for startDelay.
 	startDelay       = 250 * time.Millisecond
 	startToleranceMs = 5
+	// maxStartRoundTrip bounds the age of the peer's time that a node starts from: the peer may
+	// stop before a faster message corrects it.
+	maxStartRoundTrip = 50 * time.Millisecond
 	// Two wall clocks decide after pairStartDelay without a third, if they agree within pairToleranceMs.
 	pairStartDelay  = 10 * time.Second
 	pairToleranceMs = 500
@@ -43,9 +46,9 @@ type State struct {
 
 // Reading is the time information in a message.
 type Reading struct {
-	// Monotonic is the sender's monotonic time.
-	Monotonic time.Duration
-	WallMs    int64
+	// Monotonic is the sender's monotonic time, and Echo a lower bound of the receiver's at that moment.
+	Monotonic, Echo time.Duration
+	WallMs          int64
 	// Time is cluster time since the Unix epoch, or 0 if the sender is not synchronized.
 	Time time.Duration
 }
@@ -107,9 +110,12 @@ func (c *Clock) GetState(now time.Duration) State {
 	return State{FloorMs: c.GetTimeMs(now), LeadMs: c.state.LeadMs}
 }
 
-// GetReading returns what to put in a message.
-func (c *Clock) GetReading(now time.Duration) Reading {
+// GetReading returns what to put in a message to peer.
+func (c *Clock) GetReading(now time.Duration, peer string) Reading {
 	reading := Reading{Monotonic: now, WallMs: now.Milliseconds() + c.wallOffsetMs}
+	if sample, found := c.samples[peer]; found {
+		reading.Echo = sample.Monotonic + now - sample.sentAt
+	}
 	if c.synchronized {
 		reading.Time = now + c.offset
 	}
@@ -123,7 +129,7 @@ func (c *Clock) Observe(now time.Duration, peer string, reading Reading) {
 	} else if elapsed := reading.Monotonic - previous.Monotonic; elapsed >= 0 {
 		c.samples[peer] = sample{reading, min(now, previous.sentAt+elapsed+elapsed/driftDivisor)}
 	}
-	if reading.Time > 0 {
+	if reading.Time > 0 && (c.synchronized || reading.Echo > 0 && now-reading.Echo <= maxStartRoundTrip) {
 		c.synchronize(now, reading.Time)
 	}
 }

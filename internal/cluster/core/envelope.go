@@ -48,8 +48,11 @@ type item struct {
 
 func (h header) appendTo(dst []byte) []byte {
 	dst = wire.AppendUint64(wire.AppendUint64(wire.AppendUint64(append(dst, envelopeVersion), h.bootID), h.challenge), h.echo)
-	dst = binary.AppendVarint(binary.AppendUvarint(dst, h.generation), int64(h.reading.Monotonic))
-	return binary.AppendVarint(binary.AppendVarint(dst, h.reading.WallMs), int64(h.reading.Time))
+	dst = binary.AppendUvarint(dst, h.generation)
+	for _, value := range []int64{int64(h.reading.Monotonic), int64(h.reading.Echo), h.reading.WallMs, int64(h.reading.Time)} {
+		dst = binary.AppendVarint(dst, value)
+	}
+	return dst
 }
 
 func (i item) appendTo(dst []byte) []byte {
@@ -64,7 +67,10 @@ func parseEnvelope(data []byte) (header, []item, error) {
 	reader.ExpectVersion("peer protocol", envelopeVersion)
 	h := header{
 		bootID: reader.ReadUint64(), challenge: reader.ReadUint64(), echo: reader.ReadUint64(), generation: reader.ReadUvarint(),
-		reading: clustertime.Reading{Monotonic: time.Duration(reader.ReadVarint()), WallMs: reader.ReadVarint(), Time: time.Duration(reader.ReadVarint())},
+		reading: clustertime.Reading{
+			Monotonic: time.Duration(reader.ReadVarint()), Echo: time.Duration(reader.ReadVarint()),
+			WallMs: reader.ReadVarint(), Time: time.Duration(reader.ReadVarint()),
+		},
 	}
 	var items []item
 	for reader.Len() > 0 {

@@ -45,7 +45,7 @@ func (n *Node) findMemberPeer(member uint64) *peer {
 }
 
 func (n *Node) newEnvelope(p *peer) []byte {
-	h := header{bootID: n.bootID, challenge: p.challenge, echo: p.echo, generation: n.topology.Generation, reading: n.clock.GetReading(n.now)}
+	h := header{bootID: n.bootID, challenge: p.challenge, echo: p.echo, generation: n.topology.Generation, reading: n.clock.GetReading(n.now, p.name)}
 	return h.appendTo(make([]byte, 0, 256))
 }
 

@@ -97,6 +97,33 @@ func TestP3RolledBackReplicaWaitsForBothPeers(t *testing.T) {
 	s.checker.checkConvergence()
 }
 
+// The replica has forgotten its vote. It must not complete the former leader's quorum.
+func TestP3RolledBackReplicaAdoptsTheHighestTerm(t *testing.T) {
+	s, former, second, third := startSite(t, 1)
+	former.paused = true
+	s.run(50 * time.Millisecond)
+	oldDisk := third.driver.CopyDisk()
+	s.blocked[[2]*host{second, former}], s.blocked[[2]*host{third, former}] = true, true
+	s.commit(second)
+	s.crash(second, third)
+	third.fs, former.paused, s.blocked[[2]*host{third, former}] = oldDisk, false, false
+	s.start(second, third)
+	s.run(3 * time.Second)
+	clear(s.blocked)
+	s.checker.checkConvergence()
+}
+
+func TestP3AppliedEntrySurvivesPowerLossOnEveryNode(t *testing.T) {
+	s, _, second, _ := startSite(t, 1)
+	for _, h := range s.hosts {
+		h.diskLatency = 200 * time.Millisecond
+	}
+	s.commit(second)
+	s.crash(s.hosts...)
+	s.start(s.hosts...)
+	s.checker.checkConvergence()
+}
+
 func TestRolledBackReplicaRejoinsWithoutSnapshot(t *testing.T) {
 	s, _, second, _ := startSite(t, 1)
 	oldDisk, oldMembers := second.driver.CopyDisk(), s.getStatus(second, site).Members
