@@ -22,9 +22,6 @@ import (
 	"twinsync.example/twinsync/internal/spool"
 )
 
-// DefaultSyncInterval leaves a sync 100 ms to finish within the second that a power loss may cost.
-const DefaultSyncInterval = 900 * time.Millisecond
-
 // savedPollInterval is how often WaitUntilSaved checks.
 const savedPollInterval = 20 * time.Millisecond
 
@@ -181,19 +178,6 @@ func (d *Device) poll() {
 	})
 }
 
-// syncPeriodically starts at a random phase, so that devices on one disk do not sync together.
-func (d *Device) syncPeriodically(ctx context.Context, interval time.Duration) {
-	for delay := rand.N(interval); sleep(ctx, delay); {
-		start := clock.Now()
-		if err := d.Sync(); err != nil && !errors.Is(err, ErrClosed) {
-			d.mutex.Lock()
-			d.setWarning(err)
-			d.mutex.Unlock()
-		}
-		delay = interval - (clock.Now() - start)
-	}
-}
-
 // sleep reports whether duration passed before ctx ended.
 func sleep(ctx context.Context, duration time.Duration) bool {
 	select {
@@ -202,21 +186,6 @@ func sleep(ctx context.Context, duration time.Duration) bool {
 	case <-time.After(duration):
 		return true
 	}
-}
-
-// Sync makes all written samples survive a power loss. Without it they do within a second.
-// Writes and live frames continue while it runs.
-func (d *Device) Sync() error {
-	d.syncMutex.Lock()
-	defer d.syncMutex.Unlock()
-	d.mutex.Lock()
-	if d.isClosed {
-		d.mutex.Unlock()
-		return ErrClosed
-	}
-	job := d.spool.PrepareSync(clock.Now())
-	d.mutex.Unlock()
-	return job.Run()
 }
 
 // WaitUntilSaved waits until shore has saved, at nominal bounds, everything that was written

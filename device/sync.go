@@ -1,0 +1,71 @@
+package device
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"twinsync.example/twinsync/internal/clock"
+)
+
+// DefaultSyncInterval leaves 100 ms of the second that a power loss may cost for waiting and syncing.
+const DefaultSyncInterval = 900 * time.Millisecond
+
+const (
+	// serialSyncTimeout is how long a periodic sync waits for those of the process's other devices.
+	serialSyncTimeout = 100 * time.Millisecond
+	// maxParallelSyncCount bounds the threads that a stalled disk can block.
+	maxParallelSyncCount = 32
+)
+
+// The devices of a process sync one after another, because every separate blocking call costs
+// thread wake-ups (journal/device-runtime.md). Those that a slow disk would make late run in parallel.
+var (
+	serialSyncSlot    = make(chan struct{}, 1)
+	parallelSyncSlots = make(chan struct{}, maxParallelSyncCount)
+)
+
+// acquireSyncSlot returns the semaphore to release, or nil if ctx ended.
+func acquireSyncSlot(ctx context.Context) chan struct{} {
+	select {
+	case serialSyncSlot <- struct{}{}:
+		return serialSyncSlot
+	case <-time.After(serialSyncTimeout):
+	}
+	select {
+	case parallelSyncSlots <- struct{}{}:
+		return parallelSyncSlots
+	case <-ctx.Done():
+		return nil
+	}
+}
+
+func (d *Device) syncPeriodically(ctx context.Context, interval time.Duration) {
+	for due := clock.Now().Truncate(interval) + interval; sleep(ctx, due-clock.Now()); {
+		due = clock.Now().Truncate(interval) + interval
+		slot := acquireSyncSlot(ctx)
+		if slot == nil {
+			return
+		}
+		err := d.Sync()
+		<-slot
+		if err != nil && !errors.Is(err, ErrClosed) {
+			d.update(func(time.Duration) { d.setWarning(err) })
+		}
+	}
+}
+
+// Sync makes all written samples survive a power loss. Without it they do within a second.
+// Writes and live frames continue while it runs.
+func (d *Device) Sync() error {
+	d.syncMutex.Lock()
+	defer d.syncMutex.Unlock()
+	d.mutex.Lock()
+	if d.isClosed {
+		d.mutex.Unlock()
+		return ErrClosed
+	}
+	job := d.spool.PrepareSync(clock.Now())
+	d.mutex.Unlock()
+	return job.Run()
+}
