@@ -5,11 +5,14 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"twinsync.example/twinsync/internal/clock"
 )
@@ -70,10 +73,36 @@ type socket struct {
 	isDraining bool
 }
 
+// transfer reads or writes a non-blocking descriptor. A raw call does not wake the runtime's
+// monitor thread, whose polling costs more than the call (journal/device-runtime.md).
+func transfer(call, descriptor uintptr, buffer []byte) (int, syscall.Errno) {
+	for {
+		count, _, errno := syscall.RawSyscall(call, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)))
+		if errno == 0 {
+			return int(count), 0
+		} else if errno != syscall.EINTR {
+			return 0, errno
+		}
+	}
+}
+
 func (s *socket) Read(buffer []byte) (int, error) {
-	count, err := s.Conn.Read(buffer)
+	var count int
+	var errno syscall.Errno
+	err := s.raw.Read(func(descriptor uintptr) bool {
+		count, errno = transfer(syscall.SYS_READ, descriptor, buffer)
+		return errno != syscall.EAGAIN
+	})
+	switch {
+	case err != nil:
+		return 0, err
+	case errno != 0:
+		return 0, os.NewSyscallError("read", errno)
+	case count == 0 && len(buffer) > 0:
+		return 0, io.EOF
+	}
 	s.readAt.Store(int64(clock.Now()))
-	return count, err
+	return count, nil
 }
 
 // hasUnreadBytes reports whether bytes have arrived that the reader has not been scheduled to read.
@@ -92,7 +121,7 @@ func (s *socket) Write(data []byte) (int, error) {
 	if !s.isDraining {
 		// A failed write counts as no bytes: drain repeats it and handles the error.
 		if err := s.raw.Write(func(descriptor uintptr) bool {
-			written, _ = syscall.Write(int(descriptor), data)
+			written, _ = transfer(syscall.SYS_WRITE, descriptor, data)
 			return true
 		}); err != nil {
 			return 0, err
@@ -101,7 +130,7 @@ func (s *socket) Write(data []byte) (int, error) {
 	if written == len(data) {
 		return written, nil
 	}
-	if s.backlog = append(s.backlog, data[max(written, 0):]...); len(s.backlog) > maxBacklogBytes {
+	if s.backlog = append(s.backlog, data[written:]...); len(s.backlog) > maxBacklogBytes {
 		return 0, fmt.Errorf("gateway has not read %d bytes", len(s.backlog))
 	}
 	if !s.isDraining {
