@@ -152,7 +152,7 @@ func (s *Sender) updateLane(now time.Duration, l *lane) {
 	}
 	if !s.isReady {
 		if l.isLive && (now-s.readyUntil >= holdTime || l.isBufferFull()) {
-			l.suspend()
+			s.abandonLive(l)
 		}
 		return
 	}

@@ -11,8 +11,7 @@ import (
 	"twinsync.example/twinsync/internal/spool"
 )
 
-// A segment whose unsaved frames exceed any of these limits is given up to the spool. An outage
-// shorter than maxUnsavedAge therefore keeps the predictors that both ends have learned.
+// A segment whose unsaved frames exceed any of these limits is given up to the spool.
 const (
 	maxUnsavedAge        = 30 * time.Second
 	maxUnsavedBytes      = 2 << 20
