@@ -147,12 +147,13 @@ func (s *Sender) flush(now time.Duration, l *lane) {
 
 // updateLane brings a lane in line with the link's state and its allocation.
 func (s *Sender) updateLane(now time.Duration, l *lane) {
-	if l.live.isOverLimit(now) {
+	isOutdated := !s.isReady && now-s.readyUntil >= keepTime && l.live != nil && len(l.live.unsaved) > 0
+	if isOutdated || l.live.isOverLimit(now) {
 		s.abandonLive(l)
 	}
 	if !s.isReady {
 		if l.isLive && (now-s.readyUntil >= holdTime || l.isBufferFull()) {
-			s.abandonLive(l)
+			l.suspend()
 		}
 		return
 	}

@@ -25,6 +25,10 @@ const (
 	// holdTime is how long rows stay buffered while they cannot be sent, so that a change of
 	// gateway leaves no gap in the live data. After it they are left to backfill.
 	holdTime = time.Second
+	// keepTime is the outage through which a live segment keeps its unsaved frames, and so the
+	// predictors that both ends have learned. After a longer one a keyframe is cheaper and sooner
+	// (journal/device-outage.md).
+	keepTime = 10 * time.Second
 )
 
 // ErrRefused means that a gateway or shore does not accept this device.

@@ -73,7 +73,7 @@ func TestGatewaySwitchContinuesSegmentsWithoutAGap(t *testing.T) {
 }
 
 func TestOutageResumesWithTheLatestSamples(t *testing.T) {
-	for outage, expectedKeyframeCount := range map[time.Duration]uint64{11 * time.Second: 6, 10*time.Minute + time.Second: 6} {
+	for outage, expectedKeyframeCount := range map[time.Duration]uint64{6 * time.Second: 3, 11 * time.Second: 5, 10*time.Minute + time.Second: 5} {
 		h := newLiveHarness(t)
 		h.heartbeat.LinkUp = false
 		h.run(outage)
