@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/json"
 	"errors"
+	"io"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -10,17 +11,29 @@ import (
 	"twinsync.example/twinsync/internal/sim/bench"
 )
 
+// benchReport is the result of one run or of a search.
+type benchReport interface {
+	WriteText(io.Writer) error
+	RenderPlot() []byte
+	Err() error
+}
+
 func newBenchCommand() *cobra.Command {
 	var options bench.Options
-	var asJSON bool
+	var asJSON, findsMinLink bool
 	var plotPath string
 	command := &cobra.Command{
 		Use:   "bench",
 		Short: "Run the demo's cluster under reader load and faults, check every value, and report",
 		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
+		RunE: func(command *cobra.Command, _ []string) (err error) {
 			options.Progress = command.ErrOrStderr()
-			result, err := bench.Run(command.Context(), options)
+			var result benchReport
+			if findsMinLink {
+				result, err = bench.FindLinkRates(command.Context(), options)
+			} else {
+				result, err = bench.Run(command.Context(), options)
+			}
 			if err != nil {
 				return err
 			}
@@ -40,7 +53,10 @@ func newBenchCommand() *cobra.Command {
 	addClusterFlags(command, &options.Options)
 	flags := command.Flags()
 	flags.BoolVar(&asJSON, "json", false, "print the result as JSON")
+	flags.BoolVar(&findsMinLink, "find-min-link", false, "search for the minimum and the nominal link rate (default workload: storm)")
 	flags.StringVar(&plotPath, "plot", "", "write an SVG plot of link use, bounds and lag to this file")
+	flags.IntVar(&options.SubscriberCount, "subscribers", 0, "the number of subscribers to every stream (default: the scenario's)")
+	flags.Float64Var(&options.PointReadsPerS, "point-reads-per-s", 0, "the rate of point reads (default: the scenario's)")
 	flags.BoolVar(&options.Protection, "protection", false, "also run and check conditions, guards, a lease and aggregates")
 	return command
 }

@@ -40,6 +40,7 @@ func addClusterFlags(command *cobra.Command, options *localcluster.Options) {
 	flags.Float64Var(&options.Workload.BoundScale, "bound-scale", 1, "multiply every bound and max_bound")
 	flags.DurationVar(&options.DeviceSyncInterval, "device-sync-interval", 0,
 		"the time between a device's syncs (default: 900ms as in production, or 10ms per device if that is longer)")
+	flags.IntVar(&options.KillCount, "kills", 0, "also kill the leader and a follower in turn, this many times, from the storm's peak on")
 	command.MarkFlagsMutuallyExclusive("workload", "trace")
 }
 

@@ -28,6 +28,9 @@ type Options struct {
 	// Protection adds conditions, guards, a lease and aggregates to the load. The guards and the
 	// lease cost link bytes.
 	Protection bool
+	// SubscriberCount and PointReadsPerS replace the scenario's values unless they are 0.
+	SubscriberCount int
+	PointReadsPerS  float64
 	// Progress receives one line per stage.
 	Progress io.Writer
 }
@@ -103,8 +106,9 @@ func (r *run) runUnderLoad(ctx context.Context) (err error) {
 
 func (r *run) startLoad(ctx context.Context, group *errgroup.Group) {
 	readers := r.cluster.Workload.Scenario.Readers
+	readers.PointReadsPerS = cmp.Or(r.options.PointReadsPerS, readers.PointReadsPerS)
 	// Lag is measured at subscribers, so there is always one.
-	for index := range max(1, readers.Subscribers) {
+	for index := range max(1, cmp.Or(r.options.SubscriberCount, readers.Subscribers)) {
 		observer := r.checker.AddSubscriber(fmt.Sprint("subscriber ", index))
 		group.Go(func() error { return r.runSubscriber(ctx, index, observer) })
 	}

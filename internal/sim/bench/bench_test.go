@@ -33,11 +33,18 @@ func newReport(kbps int) check.Report {
 	return report
 }
 
+func newSearch(parallelism int, getReport func(kbps int) check.Report) *rateSearch {
+	return &rateSearch{
+		parallelism: parallelism, onResult: func(int, *check.Report) {},
+		probe: func(_ context.Context, kbps int) (check.Report, error) { return getReport(kbps), nil },
+	}
+}
+
 func TestSearchFindsBothRates(t *testing.T) {
 	for _, parallelism := range []int{1, 2, 12} {
 		for _, firstKbps := range []int{100, 4000} {
-			search := rateSearch{parallelism: parallelism, probe: func(_ context.Context, kbps int) (check.Report, error) { return newReport(kbps), nil }}
-			rates, err := search.findRates(t.Context(), firstKbps, meetsMinimum, meetsNominal)
+			search := newSearch(parallelism, newReport)
+			rates, err := search.findRates(t.Context(), []int{firstKbps}, meetsMinimum, meetsNominal)
 			if err != nil || rates[0] < 500 || rates[0] > 515 || rates[1] < 1300 || rates[1] > 1339 {
 				t.Errorf("parallelism %d from %d kbps: rates = %v, %v; expected 500 and 1300 within 3%%", parallelism, firstKbps, rates, err)
 			}
@@ -50,8 +57,8 @@ func TestSearchFails(t *testing.T) {
 		"no link rate":    {},
 		"promises broken": {Violations: check.Violations{BoundViolations: 1}},
 	} {
-		search := rateSearch{parallelism: 4, probe: func(context.Context, int) (check.Report, error) { return report, nil }}
-		if _, err := search.findRates(t.Context(), 4000, meetsMinimum); err == nil || !strings.Contains(err.Error(), expected) {
+		search := newSearch(4, func(int) check.Report { return report })
+		if _, err := search.findRates(t.Context(), []int{4000}, meetsMinimum); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error = %v, expected %q", err, expected)
 		}
 	}

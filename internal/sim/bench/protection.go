@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/client"
 	"twinsync.example/twinsync/internal/check"
 	"twinsync.example/twinsync/internal/schema"
 )
@@ -36,6 +37,7 @@ type protection struct {
 	pattern   string
 	threshold float64
 	condition *check.Condition
+	client    *client.Client
 	// observer checks the reads that bracket an aggregate.
 	observer *check.Client
 
@@ -82,6 +84,9 @@ func newProtection(r *run) (*protection, error) {
 	slices.Sort(readings)
 	p.threshold = readings[len(readings)/2]
 	p.condition = r.checker.AddCondition(p.streams, p.threshold)
+	if err == nil {
+		p.client, err = r.newClient(0)
+	}
 	return p, err
 }
 
@@ -103,7 +108,7 @@ func (p *protection) start(ctx context.Context, group *errgroup.Group) {
 			requestCtx, cancel := context.WithTimeout(ctx, 4*readTimeout)
 			defer cancel()
 			replica := requestCount % len(p.cluster.Replicas)
-			return errors.Join(p.evaluateCondition(requestCtx, replica), p.checkAggregate(requestCtx, replica))
+			return errors.Join(p.evaluateCondition(requestCtx), p.checkAggregate(requestCtx, replica))
 		})
 	})
 }
@@ -119,78 +124,57 @@ func (p *protection) observeLiveSample(stream check.Stream, sample *check.Sample
 }
 
 // parseResult returns false for a result that the checker has no truth for.
-func (p *protection) parseResult(result *apiv1.ConditionResult) (stream check.Stream, asOfMs int64, verdict check.Verdict, isKnown bool) {
-	stream, isKnown = p.table.streams[result.GetStream()]
+func (p *protection) parseResult(result *client.ConditionResult) (stream check.Stream, asOfMs int64, verdict check.Verdict, isKnown bool) {
+	stream, isKnown = p.table.streams[result.Stream]
 	switch {
-	case result.GetTruth() == apiv1.Truth_TRUTH_TRUE:
+	case result.Truth == apiv1.Truth_TRUTH_TRUE:
 		verdict = check.True
-	case result.GetTruth() == apiv1.Truth_TRUTH_FALSE:
+	case result.Truth == apiv1.Truth_TRUTH_FALSE:
 		verdict = check.False
-	case result.GetCause() == apiv1.Cause_CAUSE_STRADDLE:
+	case result.Cause == apiv1.Cause_CAUSE_STRADDLE:
 		verdict = check.Straddling
-	case result.GetCause() == apiv1.Cause_CAUSE_BAD_QUALITY && result.GetValue().GetAsOf() != nil:
+	case result.Cause == apiv1.Cause_CAUSE_BAD_QUALITY && result.Value.Quality != schema.Absent:
 		verdict = check.BadQuality
 	default:
 		return stream, 0, check.Stale, isKnown
 	}
-	asOfMs = result.GetValue().GetAsOf().AsTime().UnixMilli()
+	asOfMs = result.Value.AsOf.UnixMilli()
 	return stream, asOfMs, verdict, isKnown && !p.isFromEarlierRun(asOfMs)
 }
 
-func (p *protection) evaluateCondition(ctx context.Context, replica int) error {
+func (p *protection) evaluateCondition(ctx context.Context) error {
 	start := time.Now()
-	response, err := p.cluster.Replicas[replica].EvaluateCondition(ctx, &apiv1.EvaluateConditionRequest{Condition: p.formatCondition()})
-	if p.conditionLatency.record(start, err); err != nil {
-		return nil
-	}
+	results, err := p.client.EvaluateCondition(ctx, p.formatCondition())
+	p.conditionLatency.record(start, err)
 	if err := p.truth.catchUp(time.Now()); err != nil {
 		return err
 	}
-	for _, result := range response.GetResults() {
-		if stream, asOfMs, verdict, isKnown := p.parseResult(result); isKnown {
+	for index := range results {
+		if stream, asOfMs, verdict, isKnown := p.parseResult(&results[index]); isKnown {
 			p.condition.CheckResult(stream, asOfMs, verdict)
 		}
 	}
 	return nil
 }
 
-// watchCondition moves to the next replica with its cursor whenever one is silent, so the events
-// are checked for gaps and duplicates across failovers.
 func (p *protection) watchCondition(ctx context.Context) error {
-	request := &apiv1.WatchConditionRequest{Condition: p.formatCondition()}
-	for attempt := 0; p.cluster.SleepUntil(ctx, time.Since(p.cluster.StartTime)+plainReadInterval); attempt++ {
-		if err := p.watchReplica(ctx, attempt%len(p.cluster.Replicas), request); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (p *protection) watchReplica(ctx context.Context, replica int, request *apiv1.WatchConditionRequest) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	silence := time.AfterFunc(readTimeout, cancel)
-	defer silence.Stop()
-	responses, err := p.cluster.Replicas[replica].WatchCondition(ctx, request)
-	if err != nil {
-		return nil
-	}
-	defer func() { _ = responses.Close() }()
-	for responses.Receive() && responses.Msg().GetProgress().GetUnavailable() == "" {
-		silence.Reset(readTimeout)
+	defer p.client.Close()
+	err := p.client.WatchCondition(ctx, p.formatCondition(), func(update *client.ConditionUpdate) error {
 		if err := p.truth.catchUp(time.Now()); err != nil {
 			return err
 		}
-		progress := responses.Msg().GetProgress()
-		for _, event := range responses.Msg().GetEvents() {
-			if stream, asOfMs, verdict, isKnown := p.parseResult(event); isKnown {
-				p.condition.ObserveEvent(stream, asOfMs, verdict, progress.GetSnapshot())
+		for index := range update.Events {
+			if stream, asOfMs, verdict, isKnown := p.parseResult(&update.Events[index]); isKnown {
+				p.condition.ObserveEvent(stream, asOfMs, verdict, update.Snapshot)
 				p.eventCount.Add(1)
 			}
 		}
-		request.Cursors = [][]byte{progress.GetCursor()}
+		return nil
+	})
+	if ctx.Err() != nil {
+		return nil
 	}
-	return nil
+	return fmt.Errorf("watch a condition: %w", err)
 }
 
 // retryOnReplicas calls request on each replica in turn, until it succeeds or ctx ends.

@@ -13,10 +13,12 @@ import (
 	"twinsync.example/twinsync/internal/check"
 )
 
-// The search's range and the ratio between the highest failing and the lowest passing rate at its end.
 const (
-	minSearchKbps, maxSearchKbps = 8, 1 << 20
-	searchResolution             = 1.03
+	minSearchKbps, maxSearchKbps = 8, 100_000
+	// searchResolution is the ratio of the lowest passing to the highest failing rate at the end.
+	searchResolution = 1.03
+	// expansionFactor is the step between probes while all pass or all fail.
+	expansionFactor = 1.5
 )
 
 // The shares of stream-seconds that define the minimum link rate.
@@ -40,7 +42,9 @@ func meetsNominal(report *check.Report) bool {
 
 // rateSearch finds the lowest sufficient rate for several criteria from one set of probes.
 type rateSearch struct {
-	probe       func(ctx context.Context, kbps int) (check.Report, error)
+	probe func(ctx context.Context, kbps int) (check.Report, error)
+	// onResult is called for one probe at a time.
+	onResult    func(kbps int, report *check.Report)
 	parallelism int
 	reports     map[int]*check.Report
 }
@@ -63,9 +67,9 @@ func listRates(failing, passing, count int) (rates []int) {
 		rate := float64(failing) * math.Pow(float64(passing)/float64(failing), step/float64(count+1))
 		switch {
 		case failing == 0:
-			rate = float64(passing) / math.Pow(2, step)
+			rate = float64(passing) / math.Pow(expansionFactor, step)
 		case passing == 0:
-			rate = float64(failing) * math.Pow(2, step)
+			rate = float64(failing) * math.Pow(expansionFactor, step)
 		case float64(passing) <= float64(failing)*searchResolution:
 			return nil
 		}
@@ -76,11 +80,10 @@ func listRates(failing, passing, count int) (rates []int) {
 	return rates
 }
 
-// findRates returns the lowest sufficient rate of each criterion, searching from firstKbps.
-func (s *rateSearch) findRates(ctx context.Context, firstKbps int, criteria ...criterion) ([]int, error) {
+// findRates returns the lowest sufficient rate of each criterion, starting with probes of rates.
+func (s *rateSearch) findRates(ctx context.Context, rates []int, criteria ...criterion) ([]int, error) {
 	s.reports = map[int]*check.Report{}
 	results := make([]int, len(criteria))
-	rates := append(listRates(0, firstKbps, min(s.parallelism-1, 4)), firstKbps)
 	for len(rates) > 0 {
 		if err := s.probeRates(ctx, rates); err != nil {
 			return nil, err
@@ -114,6 +117,7 @@ func (s *rateSearch) probeRates(ctx context.Context, rates []int) error {
 			mutex.Lock()
 			defer mutex.Unlock()
 			s.reports[kbps] = &report
+			s.onResult(kbps, &report)
 			return nil
 		})
 	}

@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -133,7 +134,7 @@ func (s *subscriber) observeRow(row *client.Row, isSnapshot bool) {
 // it also covers the times at which no replica answers.
 func (s *subscriber) checkAges(ctx context.Context) error {
 	observer := s.checker.AddReader(fmt.Sprint("the held values of subscriber ", s.index))
-	checkCount := s.index * len(s.table.devices) / max(1, s.cluster.Workload.Scenario.Readers.Subscribers)
+	checkCount := rand.IntN(len(s.table.devices))
 	return repeatUntilDone(ctx, ageCheckInterval, func() error {
 		checkCount++
 		deviceIndex := checkCount % len(s.table.devices)

@@ -28,9 +28,14 @@ const (
 	// stepLength is the resolution of virtual time, and so the least latency of any message.
 	stepLength     = 2 * time.Millisecond
 	startupTimeout = time.Minute
+	// truthMargin is how long a run without the check of history keeps superseded readings.
+	truthMargin = 5 * time.Second
 	// minDrainTimeout limits recovery and backfill after a short run; a longer one gets its duration.
 	minDrainTimeout = 5 * time.Minute
 )
+
+// ErrNoProgress means that a stage of the run did not end in time.
+var ErrNoProgress = errors.New("no progress")
 
 // Options selects a run.
 type Options struct {
@@ -149,7 +154,7 @@ func (s *simulation) runWorkload(ctx context.Context) (Result, error) {
 func (s *simulation) runUntil(ctx context.Context, goal string, timeout time.Duration, isDone func() bool) error {
 	for from := s.now; s.err == nil && ctx.Err() == nil && !isDone(); {
 		if s.now-from >= timeout {
-			return fmt.Errorf("did not %s within %v: %s", goal, timeout, s.describeProgress())
+			return fmt.Errorf("%w: did not %s within %v: %s", ErrNoProgress, goal, timeout, s.describeProgress())
 		}
 		for range 100 * time.Millisecond / stepLength {
 			s.step()
@@ -182,6 +187,9 @@ func (s *simulation) step() {
 	if s.checker != nil {
 		s.subscriber.step()
 		s.reader.step()
+		if s.SkipHistory && s.now%truthMargin == 0 {
+			s.checker.ReleaseTruth(truthMargin.Milliseconds())
+		}
 	}
 }
 

@@ -24,31 +24,8 @@ import (
 	"twinsync.example/twinsync/internal/sim/workload"
 )
 
-const (
-	// Site is the name of the simulated site.
-	Site = "fenmark"
-	// DefaultDevicesPerProcess keeps the demo's per-process overhead small.
-	DefaultDevicesPerProcess = 100
-)
-
-// Options describe a cluster.
-type Options struct {
-	// Executable is the twinsync binary that the nodes run. It defaults to the calling program.
-	Executable string
-	// DataDirectory may hold an earlier run's data. If it is empty, the cluster uses a temporary
-	// directory and deletes it in Close.
-	DataDirectory     string
-	Workload          workload.Options
-	DevicesPerProcess int
-	// DeviceSyncInterval replaces the interval that deviceSyncsPerSecond gives, unless it is 0.
-	DeviceSyncInterval time.Duration
-	// LinkKbps replaces the scenario's initial rate unless it is 0.
-	LinkKbps float64
-	// ControlURL is the demo's control endpoint, which the twins pass on to the dashboard.
-	ControlURL string
-	// TolerateCrashes logs a node's failure after the start instead of ending the cluster's context.
-	TolerateCrashes bool
-}
+// Site is the name of the simulated site.
+const Site = "fenmark"
 
 // Cluster is a running site. Its exported fields do not change after Start.
 type Cluster struct {
@@ -123,12 +100,11 @@ func (c *Cluster) prepare() (err error) {
 	if c.Workload, err = workload.Open(options.Workload); err != nil {
 		return err
 	}
-	link := &c.Workload.Scenario.Link
-	link.RateKbps = cmp.Or(options.LinkKbps, link.RateKbps)
-	if err := link.Validate(); err != nil {
+	c.scenario = options.AdjustScenario(c.Workload)
+	if err := c.scenario.Link.Validate(); err != nil {
 		return fmt.Errorf("link: %w", err)
 	}
-	c.scenario = c.Workload.Scenario
+	c.Workload.Scenario = c.scenario
 	return c.deploy()
 }
 

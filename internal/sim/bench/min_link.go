@@ -1,0 +1,175 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"runtime"
+	"slices"
+
+	"github.com/prometheus/procfs"
+
+	"twinsync.example/twinsync/internal/check"
+	"twinsync.example/twinsync/internal/sim/deterministic"
+	"twinsync.example/twinsync/internal/sim/eval"
+	"twinsync.example/twinsync/internal/sim/localcluster"
+	"twinsync.example/twinsync/internal/sim/workload"
+)
+
+const (
+	// maxProbeParallelism is where more probes per round stop saving rounds.
+	maxProbeParallelism = 8
+	// probeBytesPerReading estimates a simulation's memory, whose disks are in memory too.
+	probeBytesPerReading = 50
+	// After a failed confirmation the rate rises by firstConfirmStep, and then by twice the last step.
+	firstConfirmStep   = 0.04
+	maxConfirmAttempts = 6
+)
+
+// Probe is one run of the search.
+type Probe struct {
+	LinkKbps int `json:"link_kbps"`
+	// IsReal distinguishes a run on real processes from one in virtual time.
+	IsReal       bool             `json:"real"`
+	MeetsMinimum bool             `json:"meets_minimum"`
+	MeetsNominal bool             `json:"meets_nominal"`
+	Priorities   check.Priorities `json:"priorities"`
+}
+
+// LinkRates is the result of FindLinkRates.
+type LinkRates struct {
+	// MinLinkKbps and NominalLinkKbps passed on real processes.
+	MinLinkKbps     int `json:"min_link_kbps"`
+	NominalLinkKbps int `json:"nominal_link_kbps"`
+	// Result is the real run at MinLinkKbps.
+	*Result
+	// Codec holds the payload of the codec and of the baselines on the same readings.
+	Codec  *eval.Report `json:"codec"`
+	Probes []Probe      `json:"probes"`
+}
+
+// linkFinder is the state of one FindLinkRates call.
+type linkFinder struct {
+	options  Options
+	workload *workload.Workload
+	rates    LinkRates
+}
+
+// FindLinkRates searches for the minimum and the nominal link rate in virtual time, and confirms
+// each on real processes, raising it until it passes there. The workload defaults to storm. Unless
+// its scenario has a fault of a replica, the leader is killed at the peak.
+func FindLinkRates(ctx context.Context, options Options) (rates *LinkRates, err error) {
+	if options.Workload.Name == "" && options.Workload.TraceDirectory == "" {
+		options.Workload.Name = "storm"
+	}
+	f := &linkFinder{options: options}
+	if f.workload, err = workload.Open(options.Workload); err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, f.workload.Close()) }()
+	if !slices.ContainsFunc(f.workload.Scenario.Events, localcluster.TargetsReplica) {
+		f.options.KillCount = max(1, options.KillCount)
+	}
+	fmt.Fprintln(options.Progress, "Measuring the codec and the baselines.")
+	if f.rates.Codec, err = eval.Run(ctx, f.workload, eval.Options{FrameIntervals: eval.DefaultFrameIntervals()}); err != nil {
+		return nil, err
+	}
+	simulated, err := f.search(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if f.rates.MinLinkKbps, f.rates.Result, err = f.confirm(ctx, simulated[0], meetsMinimum); err != nil {
+		return nil, err
+	}
+	f.rates.NominalLinkKbps = f.rates.MinLinkKbps
+	if !meetsNominal(&f.rates.Report) {
+		f.rates.NominalLinkKbps, _, err = f.confirm(ctx, max(simulated[1], f.rates.MinLinkKbps), meetsNominal)
+	}
+	return &f.rates, err
+}
+
+// search starts around the codec's peak payloads, which are close to the answers.
+func (f *linkFinder) search(ctx context.Context) ([]int, error) {
+	var firstRates []int
+	for _, payload := range []eval.Rate{f.rates.Codec.HighNominal, f.rates.Codec.Nominal} {
+		firstRates = append(firstRates, max(minSearchKbps, int(payload.PeakKbps)), max(4*minSearchKbps, int(1.5*payload.PeakKbps)))
+	}
+	search := rateSearch{parallelism: getProbeParallelism(f.rates.Codec.ReadingCount), probe: f.simulate, onResult: func(kbps int, report *check.Report) {
+		f.addProbe(kbps, false, report)
+	}}
+	return search.findRates(ctx, firstRates, meetsMinimum, meetsNominal)
+}
+
+func getProbeParallelism(readingCount int64) int {
+	parallelism := min(runtime.GOMAXPROCS(0), maxProbeParallelism)
+	if proc, err := procfs.NewDefaultFS(); err == nil {
+		if memory, err := proc.Meminfo(); err == nil && memory.MemAvailableBytes != nil {
+			fitting := *memory.MemAvailableBytes / uint64(1+readingCount*probeBytesPerReading)
+			parallelism = int(max(1, min(uint64(parallelism), fitting)))
+		}
+	}
+	return parallelism
+}
+
+func (f *linkFinder) simulate(ctx context.Context, kbps int) (check.Report, error) {
+	options := f.options.Options
+	options.LinkKbps = float64(kbps)
+	result, err := deterministic.Run(ctx, deterministic.Options{
+		Workload: f.workload, Scenario: options.AdjustScenario(f.workload), Seed: options.Workload.Seed, SkipHistory: true,
+	})
+	if errors.Is(err, deterministic.ErrNoProgress) {
+		// The link cannot even carry the registrations. The zero report meets no criterion.
+		return check.Report{}, nil
+	}
+	return result.Report, err
+}
+
+// confirm returns the first rate from kbps on that satisfies isMet on real processes, with that run.
+func (f *linkFinder) confirm(ctx context.Context, kbps int, isMet criterion) (int, *Result, error) {
+	options := f.options
+	for attempt := range maxConfirmAttempts {
+		options.LinkKbps = float64(kbps)
+		result, err := Run(ctx, options)
+		if err == nil {
+			err = result.Err()
+		}
+		if err != nil {
+			return 0, nil, fmt.Errorf("confirm %d kbps: %w", kbps, err)
+		}
+		if f.addProbe(kbps, true, &result.Report); isMet(&result.Report) {
+			return kbps, result, nil
+		}
+		kbps = int(math.Ceil(float64(kbps) * (1 + math.Ldexp(firstConfirmStep, attempt))))
+	}
+	return 0, nil, fmt.Errorf("real processes failed at every rate up to %v kbps, so this machine, not the link, limits the run", options.LinkKbps)
+}
+
+func (f *linkFinder) addProbe(kbps int, isReal bool, report *check.Report) {
+	probe := Probe{kbps, isReal, meetsMinimum(report), meetsNominal(report), report.Priorities}
+	f.rates.Probes = append(f.rates.Probes, probe)
+	fmt.Fprintln(f.options.Progress, probe)
+}
+
+func (p Probe) String() string {
+	kind, verdict := "virtual time", "too slow"
+	if p.IsReal {
+		kind = "real processes"
+	}
+	if p.MeetsNominal {
+		verdict = "sufficient without widening"
+	} else if p.MeetsMinimum {
+		verdict = "sufficient"
+	}
+	return fmt.Sprintf("%d kbps, %s: %s (high fresh and nominal %.3f%%, normal fresh %.2f%%, low fresh %.2f%%)", p.LinkKbps, kind, verdict,
+		100*p.Priorities.High.FreshNominalFraction, 100*p.Priorities.Normal.FreshFraction, 100*p.Priorities.Low.FreshFraction)
+}
+
+// WriteText prints the rates, the codec's report and the run at the minimum rate.
+func (l *LinkRates) WriteText(output io.Writer) error {
+	fmt.Fprintf(output, "Minimum link rate: %d kbps\nNominal link rate: %d kbps\n\n", l.MinLinkKbps, l.NominalLinkKbps)
+	codecErr := l.Codec.WriteText(output)
+	fmt.Fprintln(output)
+	return errors.Join(codecErr, l.Result.WriteText(output))
+}

@@ -1,0 +1,55 @@
+package localcluster
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"twinsync.example/twinsync/internal/sim/workload"
+)
+
+// DefaultDevicesPerProcess keeps the demo's per-process overhead small.
+const DefaultDevicesPerProcess = 100
+
+// Each of Options.KillCount's kills lasts killSeconds, and the next follows killSpacingSeconds after its start.
+const killSeconds, killSpacingSeconds = 2, 6
+
+// Options describe a cluster.
+type Options struct {
+	// Executable is the twinsync binary that the nodes run. It defaults to the calling program.
+	Executable string
+	// DataDirectory may hold an earlier run's data. If it is empty, the cluster uses a temporary
+	// directory and deletes it in Close.
+	DataDirectory     string
+	Workload          workload.Options
+	DevicesPerProcess int
+	// DeviceSyncInterval replaces the interval that deviceSyncsPerSecond gives, unless it is 0.
+	DeviceSyncInterval time.Duration
+	// LinkKbps replaces the scenario's initial rate unless it is 0.
+	LinkKbps float64
+	// KillCount adds that many kills, of the leader and a follower in turn, from the storm's peak on,
+	// or from the middle of a run without a storm.
+	KillCount int
+	// ControlURL is the demo's control endpoint, which the twins pass on to the dashboard.
+	ControlURL string
+	// TolerateCrashes logs a node's failure after the start instead of ending the cluster's context.
+	TolerateCrashes bool
+}
+
+// AdjustScenario returns the workload's scenario with LinkKbps and KillCount applied.
+func (o *Options) AdjustScenario(w *workload.Workload) workload.Scenario {
+	scenario := w.Scenario
+	scenario.Link.RateKbps = cmp.Or(o.LinkKbps, scenario.Link.RateKbps)
+	scenario.Events = slices.Clone(scenario.Events)
+	at := cmp.Or(workload.Seconds(w.StormPeak.Seconds()), scenario.DurationS/2)
+	for index := 0; index < o.KillCount && at < scenario.DurationS; index, at = index+1, at+killSpacingSeconds {
+		target := [...]string{workload.TargetActiveReplica, workload.TargetStandbyReplica}[index%2]
+		scenario.Events = append(scenario.Events, workload.Event{AtS: at, Action: workload.ActionKill, Target: target, ForS: new(workload.Seconds(killSeconds))})
+	}
+	slices.SortStableFunc(scenario.Events, func(a, b workload.Event) int { return cmp.Compare(a.AtS, b.AtS) })
+	return scenario
+}
+
+// TargetsReplica reports whether event is a fault of one replica or of all.
+func TargetsReplica(event workload.Event) bool { return strings.HasPrefix(event.Target, "replica:") }
