@@ -87,7 +87,11 @@ type laneState struct {
 }
 
 // newDevice returns a device that continues the streams of previous, which may be nil.
+// That is previous itself unless its channels have changed.
 func newDevice(site *siteState, name string, layout *layout, previous *Device) *Device {
+	if previous != nil && previous.layout.Hash == layout.Hash {
+		return previous
+	}
 	device := &Device{Site: site.name, Name: name, Channels: layout.Channels, Index: len(site.deviceByName), site: site, layout: layout}
 	for priority := range device.lanes {
 		device.lanes[priority] = laneState{channels: layout.Lanes[priority].Channels, newestMs: math.MinInt64}
@@ -96,6 +100,9 @@ func newDevice(site *siteState, name string, layout *layout, previous *Device) *
 		return device
 	}
 	device.Index = previous.Index
+	for priority := range device.lanes {
+		device.lanes[priority].isShed = previous.lanes[priority].isShed
+	}
 	for index, channel := range device.Channels {
 		old, found := previous.layout.FindChannel(channel.Name)
 		if found && previous.Channels[old].Kind == channel.Kind && previous.Channels[old].Unit == channel.Unit {

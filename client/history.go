@@ -63,8 +63,9 @@ func (c *Client) ReadHistory(ctx context.Context, query Query, visit func(*Serie
 // historyReader reads one site. After a failure it reads the current device again and drops
 // what it has already delivered.
 type historyReader struct {
-	visit  func(*Series) error
-	series Series
+	visit      func(*Series) error
+	visitCount int
+	series     Series
 	// delivered holds, for each channel of series.Device, where its samples and gaps end.
 	delivered map[string]deliveredRange
 }
@@ -77,8 +78,9 @@ func (r *historyReader) run(ctx context.Context, pool *failover.Pool, query Quer
 	stream := failover.Follower[apiv1.StreamHistoryRequest, apiv1.StreamHistoryResponse]{
 		Pool: pool, Method: failover.Stub.StreamHistory, Timeout: failover.QueryTimeout,
 	}
-	for {
+	for attemptCount := 1; ; attemptCount++ {
 		var visitErr error
+		visitCount := r.visitCount
 		request := &apiv1.StreamHistoryRequest{
 			Streams: query.Patterns, From: convertTime(query.From), To: convertTime(query.To), FirstDevice: r.series.Device,
 		}
@@ -86,7 +88,11 @@ func (r *historyReader) run(ctx context.Context, pool *failover.Pool, query Quer
 			visitErr = r.handleMessage(message)
 			return visitErr
 		})
-		if visitErr != nil || !failover.IsUnavailable(err) || stream.HasTriedAll() {
+		if r.visitCount > visitCount {
+			attemptCount = 0
+		}
+		// Every node gets one attempt to deliver something new.
+		if visitErr != nil || !failover.IsUnavailable(err) || attemptCount == pool.Len() {
 			return err
 		}
 	}
@@ -104,6 +110,7 @@ func (r *historyReader) handleMessage(message *apiv1.StreamHistoryResponse) erro
 		if len(r.series.Samples)+len(r.series.Gaps) == 0 {
 			continue
 		}
+		r.visitCount++
 		if err := r.visit(&r.series); err != nil {
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
@@ -82,6 +83,12 @@ func (c *Client) WatchCondition(ctx context.Context, text string, handle func(*C
 	parsed, err := condition.Parse(text)
 	if err != nil {
 		return err
+	}
+	if !parsed.Pattern.Site.IsLiteral() {
+		// Each site gets its own request, so none can tell that the pattern is misspelled.
+		if _, err := c.EvaluateCondition(ctx, text); connect.CodeOf(err) == connect.CodeNotFound {
+			return err
+		}
 	}
 	deliver := serializeHandler(&sync.Mutex{}, handle)
 	return c.runPerSite(ctx, []pattern.Pattern{parsed.Pattern}, func(ctx context.Context, r route) error {

@@ -30,7 +30,8 @@ type Update struct {
 	Snapshot bool
 	// Missed is set on a snapshot that replaces samples which no node held any longer.
 	Missed *apiv1.Missed
-	// Devices holds the devices that are new, or that replace one with the same name.
+	// Devices holds the devices that are new, or that replace one with the same name because its
+	// channels changed. A snapshot lists every device.
 	Devices       []*Device
 	Announcements []*apiv1.Announcement
 	// Rows holds every saved sample. Each stream's samples ascend in time.

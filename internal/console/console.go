@@ -100,7 +100,9 @@ func formatEstimate(value, bound float64) string {
 	}
 	units := math.Round(value * scale)
 	boundUnits := math.Ceil((bound + math.Abs(value-units/scale)) * scale)
-	format := func(units float64) string { return strconv.FormatFloat(units/scale, 'f', int(max(decimalCount, 0)), 64) }
+	format := func(units float64) string {
+		return strconv.FormatFloat(units/scale, 'f', int(max(decimalCount, 0)), 64)
+	}
 	return format(units) + " ± " + format(boundUnits)
 }
 

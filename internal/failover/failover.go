@@ -78,6 +78,9 @@ func NewPool(transport Transport, urls []string) *Pool {
 	return pool
 }
 
+// Len returns the number of nodes.
+func (p *Pool) Len() int { return len(p.stubs) }
+
 // IsUnavailable reports whether another node, or a later attempt, might succeed.
 func IsUnavailable(err error) bool { return connect.CodeOf(err) == connect.CodeUnavailable }
 

@@ -98,6 +98,12 @@ func (s *Server) WatchCondition(ctx context.Context, request *apiv1.WatchConditi
 	if err != nil {
 		return err
 	}
+	if len(targets) > 1 {
+		// No single site can tell that the pattern is misspelled.
+		if _, err := s.EvaluateCondition(ctx, &apiv1.EvaluateConditionRequest{Condition: request.Condition}); connect.CodeOf(err) == connect.CodeNotFound {
+			return err
+		}
+	}
 	r := relay[apiv1.WatchConditionRequest, apiv1.WatchConditionResponse]{
 		server: s, requestHash: hashRequest(request.Condition),
 		method: failover.Stub.WatchCondition, getProgress: (*apiv1.WatchConditionResponse).GetProgress,

@@ -38,7 +38,7 @@ const (
 	// sendTimeout disconnects a client that accepts no data. A history stream gets less, because
 	// it holds one of the twin's few scans.
 	sendTimeout        = 2 * time.Minute
-	historySendTimeout = 3 * time.Second
+	historySendTimeout = 15 * time.Second
 	// barrierTimeout is above an election, so a read usually waits through one.
 	barrierTimeout = time.Second
 

@@ -154,7 +154,7 @@ func (s *session[Message]) flush(progress *apiv1.Progress) error {
 	if err != nil {
 		return err
 	}
-	progress.Site, progress.Index = s.site.name, s.cursor.index
+	progress.Site, progress.Index, progress.EntryTimeMs = s.site.name, s.cursor.index, s.cursor.timeMs
 	progress.ClusterTimeMs, progress.ElapsedUs = nowMs, (s.sentAt - s.receivedAt).Microseconds()
 	message, state := s.feed.flush(progress)
 	s.cursor.state = state

@@ -42,7 +42,9 @@ type Progress struct {
 	Missed *Missed `protobuf:"bytes,7,opt,name=missed,proto3" json:"missed,omitempty"`
 	// In a subscription that spans sites: why this site cannot be read at present. No field but
 	// site is set with it. The node resumes the site by itself.
-	Unavailable   string `protobuf:"bytes,8,opt,name=unavailable,proto3" json:"unavailable,omitempty"`
+	Unavailable string `protobuf:"bytes,8,opt,name=unavailable,proto3" json:"unavailable,omitempty"`
+	// The cluster time, in Unix milliseconds, at which the leader created the entry at index.
+	EntryTimeMs   int64 `protobuf:"varint,9,opt,name=entry_time_ms,json=entryTimeMs,proto3" json:"entry_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -131,6 +133,13 @@ func (x *Progress) GetUnavailable() string {
 		return x.Unavailable
 	}
 	return ""
+}
+
+func (x *Progress) GetEntryTimeMs() int64 {
+	if x != nil {
+		return x.EntryTimeMs
+	}
+	return 0
 }
 
 // Missed states which part of the log a subscription skipped. History holds its samples.
@@ -572,7 +581,7 @@ var File_twinsync_v1_subscription_proto protoreflect.FileDescriptor
 
 const file_twinsync_v1_subscription_proto_rawDesc = "" +
 	"\n" +
-	"\x1etwinsync/v1/subscription.proto\x12\vtwinsync.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1etwinsync/v1/announcement.proto\x1a\x17twinsync/v1/value.proto\"\xfe\x01\n" +
+	"\x1etwinsync/v1/subscription.proto\x12\vtwinsync.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1etwinsync/v1/announcement.proto\x1a\x17twinsync/v1/value.proto\"\xa2\x02\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x14\n" +
@@ -582,7 +591,8 @@ const file_twinsync_v1_subscription_proto_rawDesc = "" +
 	"elapsed_us\x18\x05 \x01(\x03R\telapsedUs\x12\x1a\n" +
 	"\bsnapshot\x18\x06 \x01(\bR\bsnapshot\x12+\n" +
 	"\x06missed\x18\a \x01(\v2\x13.twinsync.v1.MissedR\x06missed\x12 \n" +
-	"\vunavailable\x18\b \x01(\tR\vunavailable\"\xaa\x01\n" +
+	"\vunavailable\x18\b \x01(\tR\vunavailable\x12\"\n" +
+	"\rentry_time_ms\x18\t \x01(\x03R\ventryTimeMs\"\xaa\x01\n" +
 	"\x06Missed\x12\x1f\n" +
 	"\vafter_index\x18\x01 \x01(\x04R\n" +
 	"afterIndex\x12#\n" +

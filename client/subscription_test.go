@@ -1,0 +1,243 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"twinsync.example/twinsync/client"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/server/servertest"
+)
+
+// update is a copy of a client.Update that outlives the handler.
+type update struct {
+	client.Update
+	values []client.Value
+}
+
+// startStream runs a subscription until the test ends.
+func startStream(t *testing.T, run func(context.Context) error) {
+	finished := make(chan error, 1)
+	go func() { finished <- run(t.Context()) }()
+	t.Cleanup(func() {
+		if err := <-finished; !errors.Is(err, context.Canceled) {
+			t.Errorf("the subscription ended with %v", err)
+		}
+	})
+}
+
+func send[T any](ctx context.Context, channel chan<- T, element T) error {
+	select {
+	case channel <- element:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// subscribe returns after the snapshot. The handler blocks until the test takes an update.
+func subscribe(t *testing.T, reader *client.Client, patterns ...string) (*client.Subscription, <-chan update) {
+	subscription, updates := reader.NewSubscription(patterns...), make(chan update)
+	startStream(t, func(ctx context.Context) error {
+		return subscription.Run(ctx, func(received *client.Update) error {
+			copied := update{Update: *received}
+			for _, row := range received.Rows {
+				for index := range row.Len() {
+					copied.values = append(copied.values, row.GetValue(index))
+				}
+			}
+			return send(ctx, updates, copied)
+		})
+	})
+	waitForUpdate(t, updates, func(u update) bool { return u.Snapshot })
+	return subscription, updates
+}
+
+func waitForUpdate[T any](t *testing.T, updates <-chan T, isExpected func(T) bool) T {
+	t.Helper()
+	for deadline := time.Now().Add(servertest.Timeout); time.Now().Before(deadline); {
+		if received := servertest.Receive(t, updates); isExpected(received) {
+			return received
+		}
+	}
+	t.Fatal("the expected update did not arrive")
+	panic("unreachable")
+}
+
+func hasValues(u update) bool { return len(u.values) > 0 }
+
+func TestP4EverySampleArrivesOnceAcrossFailovers(t *testing.T) {
+	c := servertest.New(t)
+	device := c.AddDevice(site, "wtg1")
+	_, updates := subscribe(t, c.NewClient(servertest.ReadToken), "fenmark/*/counter", "fenmark/*/code")
+	var received, expected []string
+	for _, fault := range []func(){
+		func() { c.Nodes[0].SetMode(site, servertest.Frozen) },
+		func() { c.Nodes[1].Stop() },
+		func() { c.Nodes[0].SetMode(site, servertest.Healthy); c.Nodes[2].SetMode(site, servertest.Isolated) },
+	} {
+		for index := range 6 {
+			if index == 3 {
+				fault()
+			}
+			// The counter rolls over, and the alarm code lasts one sample.
+			counter, code := uint64(math.MaxUint64-10)+uint64(len(expected)), int64(index/5*-417)
+			device.Write(readings{"counter": counter, "code": code})
+			expected = append(expected, fmt.Sprint(counter), fmt.Sprint(code))
+		}
+		waitForUpdate(t, updates, func(u update) bool {
+			servertest.ExpectEqual(t, "snapshot flag", u.Snapshot, false)
+			for _, value := range u.values {
+				received = append(received, value.Number.Format(value.Kind))
+			}
+			return len(received) >= len(expected)
+		})
+	}
+	servertest.ExpectEqual(t, "samples", received, expected)
+}
+
+// describeValue omits what depends on the time of the call, and the Kind, which GetValues infers.
+func describeValue(value client.Value) string {
+	if value.Quality == client.Absent {
+		value.Bound = 0
+	}
+	return fmt.Sprint(value.Stream, value.Unit, value.Number, value.Bound, value.NominalBound, value.AsOf.UnixMilli(), value.Quality, value.Priority, value.Shed)
+}
+
+func TestHeldValuesEqualPointReads(t *testing.T) {
+	c, random := servertest.New(t), rand.New(rand.NewPCG(1, 2))
+	reader, patterns := c.NewClient(servertest.ReadToken), []string{"fenmark/wtg1/*", "fenmark/*/*e*r*"}
+	devices := []*servertest.Device{c.AddDevice(site, "wtg1")}
+	early, updates := subscribe(t, reader, patterns...)
+	for round := range 8 {
+		switch round {
+		case 2:
+			devices = append(devices, c.AddDevice(site, "wtg2"))
+		case 5:
+			channels := servertest.ListChannels()
+			channels[0].Priority, channels[1].Unit = schema.Low, "K"
+			devices[0].Restart(channels)
+		}
+		for range 4 {
+			device, row := devices[random.IntN(len(devices))], readings{"speed": random.Float64(), "power": random.Float64(), "counter": random.Uint64(), "temperature": 1.0}
+			if random.IntN(2) == 0 {
+				row["power"] = math.NaN()
+				delete(row, "counter")
+			}
+			device.Parameters[schema.High].Level = uint8(random.IntN(3))
+			device.Write(row)
+			device.SetParameters(schema.Low, schema.Parameters{Shed: random.IntN(2) == 0})
+		}
+		statuses, err := reader.GetStatus(t.Context(), site)
+		check(t, err)
+		waitForUpdate(t, updates, func(u update) bool { return u.Index == statuses[0].Replica.AppliedIndex })
+		late, _ := subscribe(t, reader, patterns...)
+		values, err := reader.GetValues(t.Context(), patterns...)
+		check(t, err)
+		for _, expected := range values {
+			for _, subscription := range []*client.Subscription{early, late} {
+				held, _ := subscription.FindValue(expected.Stream)
+				servertest.ExpectEqual(t, fmt.Sprint("held value in round ", round), describeValue(held), describeValue(expected))
+			}
+		}
+	}
+}
+
+func TestP2TimeInASocketBufferCountsTowardAge(t *testing.T) {
+	c := servertest.New(t)
+	device := c.AddDevice(site, "wtg1")
+	_, updates := subscribe(t, c.NewClient(servertest.ReadToken), "fenmark/*/speed")
+	// The handler now blocks on the first sample, so the second one waits in the socket.
+	device.Write(readings{"speed": 1.0})
+	time.Sleep(50 * time.Millisecond)
+	timeMs := device.Write(readings{"speed": 2.0})
+	const pause = 500 * time.Millisecond
+	time.Sleep(pause)
+	values := waitForUpdate(t, updates, func(u update) bool { return hasValues(u) && u.values[len(u.values)-1].AsOf.UnixMilli() == timeMs }).values
+	if age := values[len(values)-1].GetAge(); age < pause {
+		t.Errorf("age is %v, expected at least %v", age, pause)
+	}
+}
+
+func TestP2HeldValuesTurnStaleWithoutAQuorum(t *testing.T) {
+	c := servertest.New(t)
+	device := c.AddDevice(site, "wtg1")
+	device.Write(readings{"temperature": 1.0})
+	subscription, updates := subscribe(t, c.NewClient(servertest.ReadToken), "fenmark/*/temperature")
+	for _, node := range c.Nodes {
+		node.SetMode(site, servertest.Isolated)
+	}
+	outage := waitForUpdate(t, updates, func(u update) bool { return u.Unavailable != nil })
+	servertest.ExpectError(t, outage.Unavailable, connect.CodeUnavailable, "no quorum")
+	time.Sleep(2 * time.Second)
+	value := subscription.GetValue(subscription.ListDevices()[0], 0)
+	servertest.ExpectEqual(t, "stale flag within the lag limit", value.IsStale(), true)
+
+	timeMs := device.Write(readings{"temperature": 2.0})
+	c.Nodes[1].SetMode(site, servertest.Healthy)
+	servertest.ExpectEqual(t, "as-of time after the outage", waitForUpdate(t, updates, hasValues).values[0].AsOf.UnixMilli(), timeMs)
+}
+
+func TestP4HoldsAgainstAClusterRestoredFromBackup(t *testing.T) {
+	current, restored := servertest.New(t), servertest.New(t)
+	current.Advance(time.Hour)
+	timeMs := current.AddDevice(site, "wtg1").Write(readings{"exact": 2.0})
+	device := restored.AddDevice(site, "wtg1")
+	device.Write(readings{"exact": 1.0})
+	subscription, updates := subscribe(t, current.NewClient(servertest.ReadToken, current.Nodes[0].URL, restored.Nodes[0].URL), "fenmark/*/exact")
+	current.Nodes[0].Stop()
+	snapshot := waitForUpdate(t, updates, func(u update) bool { return u.Missed != nil })
+	device.Write(readings{"exact": 1.5})
+	next := waitForUpdate(t, updates, func(u update) bool { return u.Index > snapshot.Index })
+	held, _ := subscription.FindValue("fenmark/wtg1/exact")
+	servertest.ExpectEqual(t, "older samples and held as-of time", []int64{int64(len(snapshot.values) + len(next.values)), held.AsOf.UnixMilli()}, []int64{0, timeMs})
+}
+
+func TestSitesOfOneSubscriptionAreIndependent(t *testing.T) {
+	c := servertest.NewFleet(t, 3, map[string][]int{site: {0}, "holm": {1, 2}})
+	c.AddDevice(site, "wtg1")
+	device := c.AddDevice("holm", "wtg1")
+	c.Nodes[0].SetMode(site, servertest.Frozen)
+	reader := c.NewClient(servertest.ReadToken)
+	_, updates := subscribe(t, reader, "*/*/exact")
+	device.Write(readings{"exact": 1.0})
+	servertest.ExpectEqual(t, "stream", waitForUpdate(t, updates, hasValues).values[0].Stream, "holm/wtg1/exact")
+
+	c.Nodes[0].SetMode(site, servertest.Healthy)
+	servertest.ExpectError(t, reader.NewSubscription("holm/*/exakt").Run(t.Context(), nil), connect.CodeNotFound, "exakt")
+	servertest.ExpectError(t, reader.NewSubscription("home/*/*").Run(t.Context(), nil), connect.CodeNotFound, "home")
+	servertest.ExpectError(t, reader.WatchCondition(t.Context(), "exakt > 1", nil), connect.CodeNotFound, "exakt")
+}
+
+func TestWatchConditionResumesAfterFailover(t *testing.T) {
+	c := servertest.New(t)
+	device, updates := c.AddDevice(site, "wtg1"), make(chan *client.ConditionUpdate)
+	startStream(t, func(ctx context.Context) error {
+		return c.NewClient(servertest.ReadToken).WatchCondition(ctx, "temperature >= 80", func(u *client.ConditionUpdate) error { return send(ctx, updates, u) })
+	})
+	var truths []client.Truth
+	collect := func(count int) {
+		waitForUpdate(t, updates, func(u *client.ConditionUpdate) bool {
+			for _, event := range u.Events {
+				truths = append(truths, event.Truth)
+			}
+			return len(truths) >= count
+		})
+	}
+	collect(1)
+	for index, temperature := range []float64{70, 90, 90, 70} {
+		if index == 1 {
+			c.Nodes[0].SetMode(site, servertest.Frozen)
+		}
+		device.Write(readings{"temperature": temperature})
+	}
+	collect(4)
+	servertest.ExpectEqual(t, "truths", truths, []client.Truth{client.Undetermined, client.False, client.True, client.False})
+}

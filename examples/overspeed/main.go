@@ -1,0 +1,77 @@
+// Command overspeed is a supervisory protection job. It prints what it would do about each
+// turbine whose rotor is, or might be, too fast. It finds a running demo by itself, and otherwise
+// reads TWINSYNC_API, TWINSYNC_TOKEN_FILE and TWINSYNC_CA. The token needs the control role.
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"os/signal"
+	"time"
+
+	"twinsync.example/twinsync/client"
+)
+
+// maxDelay is the oldest update that the job still treats as current.
+const maxDelay = time.Second
+
+func main() {
+	streams := flag.String("streams", "fenmark/*/rotor_speed", "the streams to supervise")
+	limit := flag.Float64("limit", 13.2, "the highest permitted speed")
+	flag.Parse()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	err := superviseSpeed(ctx, *streams, *limit)
+	isInterrupted := ctx.Err() != nil
+	if stop(); !isInterrupted {
+		log.Fatal(err)
+	}
+}
+
+func superviseSpeed(ctx context.Context, streams string, limit float64) error {
+	options, err := client.Discovery{}.FindOptions()
+	if err != nil {
+		return err
+	}
+	twins, err := client.New(options)
+	if err != nil {
+		return err
+	}
+	defer twins.Close()
+
+	// With a guard, no fresh value's bound straddles the limit, even while it is widened.
+	if _, err := twins.AddGuard(ctx, limit, streams); err != nil {
+		return err
+	}
+	isOffline := map[string]bool{}
+	return twins.WatchCondition(ctx, fmt.Sprintf("%s > %v", streams, limit), func(update *client.ConditionUpdate) error {
+		if hasNoCurrentData := update.Unavailable != nil || update.Delay > maxDelay; hasNoCurrentData != isOffline[update.Site] {
+			if isOffline[update.Site] = hasNoCurrentData; hasNoCurrentData {
+				fmt.Println("OFFLINE", update.Site)
+			} else {
+				fmt.Println("ONLINE", update.Site)
+			}
+		}
+		if update.Missed != nil {
+			fmt.Println("MISSED", update.Site)
+		}
+		for _, event := range update.Events {
+			printAction(&event, update.Snapshot)
+		}
+		return nil
+	})
+}
+
+func printAction(event *client.ConditionResult, isSnapshot bool) {
+	switch {
+	case event.Truth == client.True:
+		fmt.Printf("CURTAIL %s %.3f ± %.3f\n", event.Stream, event.Value.GetFloat(), event.Value.Bound)
+	case event.Truth == client.Undetermined:
+		// Undetermined is not false: the turbine may be over the limit.
+		fmt.Println("UNKNOWN", event.Stream, event.Cause)
+	case !isSnapshot:
+		fmt.Println("CLEAR", event.Stream)
+	}
+}

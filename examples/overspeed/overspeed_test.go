@@ -1,0 +1,110 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/server/servertest"
+	"twinsync.example/twinsync/internal/sim/localcluster"
+	"twinsync.example/twinsync/internal/sim/workload"
+)
+
+// runMainVariable makes the test binary run the Go example.
+const runMainVariable = "OVERSPEED_RUN_MAIN"
+
+func TestMain(m *testing.M) {
+	if os.Getenv(runMainVariable) != "" {
+		main()
+		return
+	}
+	os.Exit(m.Run())
+}
+
+// runExamples calls test for each example, with a function that starts it and one that returns
+// its next line.
+func runExamples(t *testing.T, test func(t *testing.T, start func(urls []string, token string, arguments ...string), readLine func() string)) {
+	for language, program := range map[string][]string{"go": {os.Args[0]}, "python": {"python3", "overspeed.py"}} {
+		t.Run(language, func(t *testing.T) {
+			if _, err := exec.LookPath(program[0]); err != nil {
+				t.Skip(err)
+			}
+			var lines *bufio.Scanner
+			start := func(urls []string, token string, arguments ...string) {
+				ctx, cancel := context.WithTimeout(t.Context(), servertest.Timeout)
+				command := exec.CommandContext(ctx, program[0], append(program[1:], arguments...)...)
+				command.Env = append(os.Environ(), runMainVariable+"=1", "TWINSYNC_API="+strings.Join(urls, ","), "TWINSYNC_TOKEN="+token, "TWINSYNC_TOKEN_FILE=", "PYTHONUTF8=1")
+				command.Stderr = t.Output()
+				output, err := command.StdoutPipe()
+				servertest.Check(t, errors.Join(err, command.Start()))
+				t.Cleanup(func() {
+					cancel()
+					_ = command.Wait() // It reports the signal that cancel sent.
+				})
+				lines = bufio.NewScanner(output)
+			}
+			test(t, start, func() string {
+				if !lines.Scan() {
+					t.Fatal("the example ended")
+				}
+				return lines.Text()
+			})
+		})
+	}
+}
+
+func TestExamplesMissNoExcursionAcrossFailures(t *testing.T) {
+	runExamples(t, func(t *testing.T, start func([]string, string, ...string), readLine func() string) {
+		c := servertest.New(t)
+		device := c.AddDevice(servertest.Site, "wtg1")
+		start(c.ListURLs(), servertest.ControlToken, "--streams", "fenmark/*/exact", "--limit", "13.2")
+		expectEvent := func(expected string) {
+			t.Helper()
+			line := readLine()
+			// A failover on a busy machine can also report an outage.
+			for strings.HasSuffix(line, "LINE fenmark") && line != expected {
+				line = readLine()
+			}
+			servertest.ExpectEqual(t, "line", line, expected)
+		}
+		expectEvent("UNKNOWN fenmark/wtg1/exact CAUSE_STALE")
+		c.Nodes[0].SetMode(servertest.Site, servertest.Frozen)
+		c.Nodes[1].Stop()
+		for _, speed := range []float64{13, 13.25, 13} {
+			device.Write(servertest.Readings{"exact": speed})
+		}
+		expectEvent("CLEAR fenmark/wtg1/exact")
+		expectEvent("CURTAIL fenmark/wtg1/exact 13.250 ± 0.000")
+		expectEvent("CLEAR fenmark/wtg1/exact")
+		c.Nodes[2].SetMode(servertest.Site, servertest.Isolated)
+		expectEvent("OFFLINE fenmark")
+		c.Nodes[0].SetMode(servertest.Site, servertest.Healthy)
+		expectEvent("ONLINE fenmark")
+	})
+}
+
+func TestExamplesAgainstADemo(t *testing.T) {
+	executable := filepath.Join(t.TempDir(), "twinsync")
+	if output, err := exec.Command("go", "build", "-o", executable, "../../cmd/twinsync").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	demo, _, err := localcluster.Start(t.Context(), localcluster.Options{
+		Executable: executable, DevicesPerProcess: localcluster.DefaultDevicesPerProcess, Workload: workload.Options{DeviceCount: 4, Seed: 1, Duration: time.Minute},
+	})
+	servertest.Check(t, err)
+	defer func() { servertest.Check(t, demo.Close()) }()
+	runExamples(t, func(t *testing.T, start func([]string, string, ...string), readLine func() string) {
+		// A turbine that generates turns faster than 5 rpm.
+		start(demo.APIURLs, demo.Token, "--limit", "5")
+		for line := ""; !strings.HasPrefix(line, "CURTAIL fenmark/wtg"); {
+			line = readLine()
+			t.Log(line)
+		}
+	})
+}

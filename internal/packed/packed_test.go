@@ -1,0 +1,46 @@
+package packed
+
+import (
+	"encoding/hex"
+	"reflect"
+	"testing"
+
+	"twinsync.example/twinsync/internal/schema"
+)
+
+func encodeExample() ([]byte, []Row) {
+	rows := []Row{
+		{Header: Header{DeviceID: 300, Priority: schema.Low, Level: 7, AsOfMs: 0x0102, OriginMs: 0x0100}, Dense: Dense{3, 0, 0, 0, 0, 0, 0, 0}},
+		{Header: Header{DeviceID: 1, Shed: true, AsOfMs: 5, OriginMs: 5}, Samples: []Sample{{Column: 2, Quality: schema.Good, Value: 9, Bound: 2}}},
+	}
+	data := AppendDense(AppendPrefix(nil), &rows[0].Header, []schema.Value{1, 2, 3}, []int{2})
+	return AppendSparse(data, &rows[1].Header, rows[1].Samples), rows
+}
+
+func TestLayoutMatchesTheDocumentation(t *testing.T) {
+	const expected = "01" + "ac02" + "5e" + "0201000000000000" + "04" + "01" + "0300000000000000" +
+		"01" + "20" + "0500000000000000" + "00" + "01" + "02" + "01" + "0900000000000000" + "0000000000000040"
+	data, rows := encodeExample()
+	if actual := hex.EncodeToString(data); actual != expected {
+		t.Errorf("encoding is %s, expected %s", actual, expected)
+	}
+	if decoded, err := new(Decoder).Decode(data); err != nil || !reflect.DeepEqual(decoded, rows) {
+		t.Errorf("decoded rows are %+v, %v; expected %+v", decoded, err, rows)
+	}
+	if _, err := new(Decoder).Decode(data[:len(data)-1]); err == nil {
+		t.Error("a truncated row was accepted")
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	data, _ := encodeExample()
+	f.Add(data)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		rows, _ := new(Decoder).Decode(data)
+		for _, row := range rows {
+			if row.Priority >= schema.PriorityCount || row.Level > schema.MaxLevel || row.Dense.Len()+len(row.Samples) > len(data)/valueSize {
+				t.Fatalf("row %+v is out of range", row)
+			}
+		}
+	})
+}

@@ -1,0 +1,146 @@
+package server_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/client"
+	"twinsync.example/twinsync/internal/server/servertest"
+)
+
+type fleet struct {
+	*servertest.Cluster
+	devices map[string]*servertest.Device
+}
+
+// newFleet starts two sites with one device each. Node 0 hosts only fenmark, and node 3 neither.
+func newFleet(t *testing.T) fleet {
+	f := fleet{servertest.NewFleet(t, 4, map[string][]int{site: {0, 1}, "holm": {1, 2}}), map[string]*servertest.Device{}}
+	for name, exact := range map[string]float64{site: 1, "holm": 2} {
+		f.devices[name] = f.AddDevice(name, "wtg1")
+		f.devices[name].Write(readings{"exact": exact})
+	}
+	return f
+}
+
+func listStreams(values []*apiv1.Value) (streams []string) {
+	for _, value := range values {
+		streams = append(streams, value.Stream)
+	}
+	return streams
+}
+
+func TestAnyNodeAnswersForAnySite(t *testing.T) {
+	f := newFleet(t)
+	for _, node := range f.Nodes {
+		ctx, stub := newStub(t, node, servertest.ControlToken)
+		values, err := stub.GetValues(ctx, &apiv1.GetValuesRequest{Streams: []string{"*/*/exact"}})
+		check(t, err)
+		servertest.ExpectEqual(t, "streams", listStreams(values.Values), []string{"fenmark/wtg1/exact", "holm/wtg1/exact"})
+		_, err = stub.GetValues(ctx, &apiv1.GetValuesRequest{Streams: []string{"*/*/exakt"}})
+		servertest.ExpectError(t, err, connect.CodeNotFound, "no stream of any site")
+
+		sum, err := stub.GetAggregate(ctx, &apiv1.GetAggregateRequest{Streams: []string{"*/*/exact"}})
+		check(t, err)
+		servertest.ExpectEqual(t, "sum, bound, mean and maximum", []float64{sum.Sum.Value, sum.Sum.Bound, sum.Mean.Value, sum.Maximum.Value}, []float64{3, 0, 1.5, 2})
+
+		var series []string
+		for request := (&apiv1.GetHistoryRequest{Streams: []string{"*/*/exact"}, From: timestamppb.New(time.Now().Add(-time.Hour))}); ; {
+			page, err := stub.GetHistory(ctx, request)
+			check(t, err)
+			series = append(series, page.Series[0].Stream)
+			if request.PageToken = page.NextPageToken; request.PageToken == "" {
+				break
+			}
+		}
+		servertest.ExpectEqual(t, "series", series, []string{"fenmark/wtg1/exact", "holm/wtg1/exact"})
+
+		reader, total := f.NewClient(servertest.ControlToken, node.URL), 0.0
+		f.Advance(time.Millisecond)
+		check(t, reader.ReadHistory(ctx, client.Query{Patterns: []string{"*/*/exact"}, From: time.Now().Add(-time.Hour)}, func(series *client.Series) error {
+			for _, sample := range series.Samples {
+				total += sample.Number.Float()
+			}
+			return nil
+		}))
+		servertest.ExpectEqual(t, "total of history", total, 3)
+		_, err = reader.AddGuard(t.Context(), 5, "holm/*/speed")
+		check(t, err)
+		_, err = reader.AddGuard(t.Context(), 5, "*/*/speed")
+		servertest.ExpectError(t, err, connect.CodeInvalidArgument, "one site per request")
+	}
+}
+
+func TestP4HoldsThroughForwarding(t *testing.T) {
+	f := newFleet(t)
+	reader := f.NewClient(servertest.ReadToken, f.Nodes[3].URL)
+	for _, modes := range [][2]servertest.Mode{{servertest.Isolated, servertest.Lagging}, {servertest.Lagging, servertest.Frozen}} {
+		f.Nodes[1].SetMode("holm", modes[0])
+		f.Nodes[2].SetMode("holm", modes[1])
+		timeMs := f.devices["holm"].Write(readings{"exact": 3.0})
+		values, err := reader.GetValues(t.Context(), "holm/wtg1/exact")
+		check(t, err)
+		servertest.ExpectEqual(t, "as-of time", values[0].AsOf.UnixMilli(), timeMs)
+	}
+}
+
+func (f fleet) setHolmMode(mode servertest.Mode) {
+	f.Nodes[1].SetMode("holm", mode)
+	f.Nodes[2].SetMode("holm", mode)
+}
+
+func TestUnavailableSiteIsNamedBesideTheOthers(t *testing.T) {
+	f := newFleet(t)
+	f.setHolmMode(servertest.Isolated)
+	for _, node := range f.Nodes {
+		reader := f.NewClient(servertest.ReadToken, node.URL)
+		values, err := reader.GetValues(t.Context(), "*/*/exact")
+		partial, isPartial := errors.AsType[*client.PartialError](err)
+		if !isPartial || partial.Sites[0].Site != "holm" || len(values) != 1 {
+			t.Errorf("got %d values and error %v, expected one value and holm unavailable", len(values), err)
+		}
+		aggregate, _ := reader.GetAggregate(t.Context(), "*/*/exact")
+		servertest.ExpectEqual(t, "stale flag of a partial aggregate", aggregate.Stale, true)
+		_, err = reader.GetValues(t.Context(), "holm/*/*")
+		servertest.ExpectError(t, err, connect.CodeUnavailable, "no quorum")
+	}
+}
+
+func TestSubscriptionSpansSitesAndOutlivesAnOutageOfOne(t *testing.T) {
+	f := newFleet(t)
+	ctx, stub := newStub(t, f.Nodes[0], servertest.ReadToken)
+	stream, err := stub.Subscribe(ctx, &apiv1.SubscribeRequest{Streams: []string{"*/*/exact"}})
+	check(t, err)
+	received, elapsedUs, isOutageReported := map[string][]float64{}, int64(0), false
+	waitUntil := func(isDone func() bool) {
+		receiveUntil(t, stream, func(message *apiv1.SubscribeResponse) bool {
+			progress := message.Progress
+			for _, value := range message.Values {
+				received[progress.Site] = append(received[progress.Site], value.GetValue())
+			}
+			if progress.Unavailable != "" {
+				isOutageReported = true
+			} else if progress.Site == "holm" {
+				if progress.ElapsedUs < elapsedUs {
+					t.Errorf("elapsed_us fell from %d to %d", elapsedUs, progress.ElapsedUs)
+				}
+				elapsedUs = progress.ElapsedUs
+			}
+			return isDone()
+		})
+	}
+	waitUntil(func() bool { return len(received) == 2 })
+	f.setHolmMode(servertest.Frozen)
+	f.devices["holm"].Write(readings{"exact": 20.0})
+	f.devices[site].Write(readings{"exact": 10.0})
+	waitUntil(func() bool { return isOutageReported && len(received[site]) == 2 })
+	f.devices["holm"].Write(readings{"exact": 21.0})
+	f.setHolmMode(servertest.Healthy)
+	waitUntil(func() bool { return len(received["holm"]) >= 3 })
+	servertest.ExpectEqual(t, "samples", received, map[string][]float64{site: {1, 10}, "holm": {2, 20, 21}})
+}

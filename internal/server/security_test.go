@@ -1,0 +1,171 @@
+package server_test
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+
+	"connectrpc.com/connect"
+	"connectrpc.com/grpcreflect"
+
+	"twinsync.example/twinsync/api"
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/api/twinsync/v1/twinsyncv1connect"
+	"twinsync.example/twinsync/client"
+	"twinsync.example/twinsync/internal/config"
+	"twinsync.example/twinsync/internal/failover"
+	"twinsync.example/twinsync/internal/pki"
+	"twinsync.example/twinsync/internal/server"
+	"twinsync.example/twinsync/internal/server/servertest"
+)
+
+func TestEveryMethodNeedsAToken(t *testing.T) {
+	node := servertest.New(t).Nodes[0]
+	methods := apiv1.File_twinsync_v1_service_proto.Services().Get(0).Methods()
+	for index := range methods.Len() {
+		for _, authorization := range []string{"", "Bearer ", "Bearer wrong", "Basic " + servertest.AdminToken, "Bearer " + config.HashSecret(servertest.AdminToken)} {
+			url := node.URL + "/twinsync.v1.TwinService/" + string(methods.Get(index).Name())
+			status, _ := sendRequest(t, http.MethodPost, url, "{}", "Authorization", authorization)
+			servertest.ExpectEqual(t, url+" with "+authorization, status, http.StatusUnauthorized)
+		}
+	}
+}
+
+func TestCommandsNeedTheControlRole(t *testing.T) {
+	c := servertest.New(t)
+	c.AddDevice(site, "wtg1")
+	const guard = `{"streams": ["fenmark/wtg1/speed"], "threshold": 1}`
+	for method, body := range map[string]string{
+		"AddGuard": guard, "RemoveGuard": guard, "ReleaseLease": `{"id": "fenmark/x"}`,
+		"RequestLease": `{"streams": ["fenmark/wtg1/speed"], "bound": 0.01, "duration": "1s"}`,
+	} {
+		servertest.ExpectEqual(t, method, postJSON(t, c.Nodes[0], servertest.ReadToken, method, body)["code"], any("permission_denied"))
+	}
+	servertest.ExpectEqual(t, "reply", postJSON(t, c.Nodes[0], servertest.ControlToken, "AddGuard", guard), map[string]any{"streamCount": 1.0})
+}
+
+func TestScopedTokenSeesOnlyItsSites(t *testing.T) {
+	c := newFleet(t)
+	for _, node := range c.Nodes {
+		ctx, stub := newStub(t, node, servertest.ScopedToken)
+		for _, other := range []string{"holm", "unknown"} {
+			_, err := stub.GetValues(ctx, &apiv1.GetValuesRequest{Streams: []string{other + "/*/*"}})
+			servertest.ExpectError(t, err, connect.CodePermissionDenied, other)
+			_, err = stub.ReleaseLease(ctx, &apiv1.ReleaseLeaseRequest{Id: other + "/x"})
+			servertest.ExpectError(t, err, connect.CodePermissionDenied, other)
+		}
+		values, err := stub.GetValues(ctx, &apiv1.GetValuesRequest{Streams: []string{"*/*/speed"}})
+		check(t, err)
+		servertest.ExpectEqual(t, "streams", listStreams(values.Values), []string{"fenmark/wtg1/speed"})
+		sites, err := stub.ListSites(ctx, &apiv1.ListSitesRequest{})
+		check(t, err)
+		servertest.ExpectEqual(t, "site count", len(sites.Sites), 1)
+
+		ctx = failover.WithHeader(ctx, http.Header{"Authorization": {"Bearer " + servertest.ScopedToken}, api.SiteHeader: {"holm"}, "Twinsync-Forwarded": {"1"}})
+		_, err = stub.GetValues(ctx, &apiv1.GetValuesRequest{Streams: []string{"*/*/*"}})
+		servertest.ExpectError(t, err, connect.CodeNotFound, "holm")
+	}
+}
+
+func TestRemovedTokenEndsItsStreams(t *testing.T) {
+	node := newFleet(t).Nodes[0]
+	ctx, stub := newStub(t, node, servertest.ReadToken)
+	stream, err := stub.Subscribe(ctx, &apiv1.SubscribeRequest{Streams: []string{"*/*/*"}})
+	check(t, err)
+	servertest.ExpectEqual(t, "first Receive", stream.Receive(), true)
+	node.Server.SetTokens(servertest.ListTokens()[1:])
+	servertest.ExpectError(t, receiveError(stream, nil), connect.CodeUnauthenticated, "not valid")
+}
+
+func TestOperationalEndpoints(t *testing.T) {
+	c := servertest.New(t)
+	c.AddDevice(site, "wtg1").Write(readings{"speed": 1.0})
+	c.Nodes[1].SetMode(site, servertest.Isolated)
+	const health = "/grpc.health.v1.Health/Check"
+	for _, test := range []struct {
+		node                int
+		method, path, token string
+		status              int
+		text                string
+	}{
+		{1, "GET", "/healthz", "", 200, "ok"},
+		{0, "GET", "/readyz", "", 200, "ok"},
+		{1, "GET", "/readyz", "", 503, "no quorum"},
+		{0, "POST", health, "", 200, `"SERVING_STATUS_SERVING"`},
+		{1, "POST", health, "", 200, "NOT_SERVING"},
+		{0, "GET", "/metrics", "", 401, "Bearer"},
+		{0, "GET", "/metrics", servertest.ScopedToken, 403, "site scope"},
+		{0, "GET", "/metrics", servertest.ReadToken, 200, `twinsync_stale_streams{priority="high",site="fenmark"} 2`},
+		{0, "GET", "/metrics", servertest.ReadToken, 200, `twinsync_readings_total{site="fenmark"} 1`},
+		{1, "GET", "/metrics", servertest.ReadToken, 200, `twinsync_replica_ready{site="fenmark"} 0`},
+		{0, "GET", "/debug/pprof/goroutine?debug=1", servertest.ControlToken, 403, "needs admin"},
+		{0, "GET", "/debug/pprof/goroutine?debug=1", servertest.ScopedToken, 403, "site scope"},
+		{0, "GET", "/debug/pprof/goroutine?debug=1", servertest.AdminToken, 200, "goroutine profile"},
+		{0, "OPTIONS", twinsyncv1connect.TwinServiceGetValuesProcedure, "", 204, ""},
+	} {
+		status, body := sendRequest(t, test.method, c.Nodes[test.node].URL+test.path, "", "Authorization", "Bearer "+test.token, "Content-Type", "application/json")
+		if status != test.status || !strings.Contains(body, test.text) {
+			t.Errorf("%+v: status is %d and body %.300q", test, status, body)
+		}
+	}
+}
+
+func TestGRPCWithReflection(t *testing.T) {
+	c := servertest.New(t)
+	c.AddDevice(site, "wtg1")
+	transport := failover.NewTransport(nil)
+	defer transport.CloseIdleConnections()
+	transport.Protocols = new(http.Protocols)
+	transport.Protocols.SetUnencryptedHTTP2(true)
+
+	reflection := grpcreflect.NewClient(transport, c.Nodes[0].URL, connect.WithGRPC()).NewStream(t.Context())
+	files, err := reflection.FileContainingSymbol(twinsyncv1connect.TwinServiceName)
+	check(t, err)
+	servertest.ExpectEqual(t, "file", files[0].GetName(), "twinsync/v1/service.proto")
+	_, err = reflection.Close()
+	check(t, err)
+
+	ctx, _ := newStub(t, c.Nodes[0], servertest.ReadToken)
+	response, err := twinsyncv1connect.NewTwinServiceClient(transport, c.Nodes[0].URL, connect.WithGRPC()).GetValues(ctx, &apiv1.GetValuesRequest{Streams: []string{"*/*/speed"}})
+	check(t, err)
+	servertest.ExpectEqual(t, "streams", listStreams(response.Values), []string{"fenmark/wtg1/speed"})
+}
+
+// disguisedListener is a loopback listener that reports an unspecified address.
+type disguisedListener struct{ net.Listener }
+
+func (disguisedListener) Addr() net.Addr { return &net.TCPAddr{IP: net.IPv4zero} }
+
+func TestAPIOffLoopbackRequiresTLS(t *testing.T) {
+	options := server.Options{Backend: servertest.New(t).Nodes[0], Tokens: servertest.ListTokens()}
+	listen := func() net.Listener {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		check(t, err)
+		return listener
+	}
+	servertest.ExpectError(t, server.New(options).Serve(disguisedListener{listen()}, nil), connect.CodeUnknown, "requires TLS")
+
+	authority, _, err := pki.NewAuthority()
+	check(t, err)
+	text, err := authority.Issue(pki.Name{Role: pki.RoleTwin, Node: "twin-1"}, "127.0.0.1")
+	check(t, err)
+	credential, err := pki.Parse(text)
+	check(t, err)
+	s, listener, served := server.New(options), listen(), make(chan error, 1)
+	go func() {
+		served <- s.Serve(disguisedListener{listener}, &tls.Config{Certificates: []tls.Certificate{credential.Certificate}})
+	}()
+	for roots, isTrusted := range map[*x509.CertPool]bool{credential.Roots: true, x509.NewCertPool(): false} {
+		reader, err := client.New(client.Options{URLs: []string{"https://" + listener.Addr().String()}, Token: servertest.ReadToken, TLSConfig: &tls.Config{RootCAs: roots}})
+		check(t, err)
+		_, err = reader.ListSites(t.Context())
+		reader.Close()
+		servertest.ExpectEqual(t, "success", err == nil, isTrusted)
+	}
+	check(t, s.Shutdown(context.Background()))
+	check(t, <-served)
+}
