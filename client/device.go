@@ -105,9 +105,15 @@ func newDevice(site *siteState, name string, layout *layout, previous *Device) *
 	}
 	for index, channel := range device.Channels {
 		old, found := previous.layout.FindChannel(channel.Name)
-		if found && previous.Channels[old].Kind == channel.Kind && previous.Channels[old].Unit == channel.Unit {
-			device.lanes[channel.Priority].holdSample(layout.LaneIndexes[index], previous.getSample(old))
+		if !found {
+			continue
 		}
+		sample := previous.getSample(old)
+		if sample.quality != Absent && (previous.Channels[old].Kind != channel.Kind || previous.Channels[old].Unit != channel.Unit) {
+			// As in the twin, the number no longer applies, but the as-of time must not move backward.
+			sample = heldSample{asOfMs: sample.asOfMs, quality: NoData}
+		}
+		device.lanes[channel.Priority].holdSample(layout.LaneIndexes[index], sample)
 	}
 	return device
 }
