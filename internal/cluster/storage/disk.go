@@ -3,6 +3,7 @@
 package storage
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -74,6 +75,9 @@ func Open(options Options) (*Disk, error) {
 		// A write stall stops every site's log, which is worse than slower history reads.
 		L0StopWritesThreshold: 1000,
 	}
+	// Values take kilobytes. Both settings make compactions cheaper (journal/replica-storage.md).
+	d.pebbleOptions.Levels[0].BlockSize = 32 << 10
+	d.pebbleOptions.Experimental.SpanPolicyFunc = getSpanPolicy
 	d.pebbleOptions.EnsureDefaults()
 	if err := d.createDirectories(); err != nil {
 		return nil, err
@@ -87,6 +91,13 @@ func Open(options Options) (*Disk, error) {
 		return nil, errors.Join(fmt.Errorf("read %s: %w", options.Directory, err), d.db.Close())
 	}
 	return d, nil
+}
+
+// getSpanPolicy ends a table where a site's log or store ends. A log's tables then never overlap,
+// so Pebble moves and drops them without rewriting them.
+func getSpanPolicy(startKey []byte) (pebble.SpanPolicy, []byte, error) {
+	prefixLength := max(bytes.IndexByte(startKey, 0)+1, min(len(startKey), 1))
+	return pebble.SpanPolicy{}, store.GetPrefixEnd(startKey[:prefixLength]), nil
 }
 
 // createDirectories syncs every ancestor, or a power loss could drop the whole data directory.
