@@ -47,7 +47,7 @@ type delayed struct {
 // harness runs a Sender against a sendertest.Shore in virtual time. The whole round trip lies on
 // the way up, so messages to the device arrive at once.
 type harness struct {
-	t       *testing.T
+	t       testing.TB
 	random  *rand.Rand
 	now     time.Duration
 	fs      *vfs.MemFS
@@ -73,7 +73,7 @@ type sentFrame struct {
 	at time.Duration
 }
 
-func newHarness(t *testing.T, seed uint64) *harness {
+func newHarness(t testing.TB, seed uint64) *harness {
 	h := &harness{
 		t: t, random: rand.New(rand.NewPCG(seed, 1)), fs: vfs.NewMem(), shore: sendertest.NewShore("wtg0001"),
 		heartbeat: lan.Heartbeat{LinkUp: true, UncertaintyMs: 600}, hasCredit: true,

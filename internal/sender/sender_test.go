@@ -239,3 +239,33 @@ func FuzzHandle(f *testing.F) {
 		}
 	})
 }
+
+// BenchmarkWriteAt spools a row of 80 channels in memory and sends it in three frames.
+func BenchmarkWriteAt(b *testing.B) {
+	channels := make([]schema.Channel, 80)
+	qualities, values := make([]schema.Quality, len(channels)), make([]schema.Value, len(channels))
+	for index := range channels {
+		channels[index], qualities[index] = schema.Channel{Name: fmt.Sprint(index), Bound: 1, MaxBound: 1, Priority: schema.Priority(index % 3)}, schema.Good
+	}
+	h := newHarness(b, 1)
+	h.start(channels)
+	h.connect()
+	h.run(3 * time.Second)
+	heartbeat := h.heartbeat
+	b.ReportAllocs()
+	for b.Loop() {
+		h.now += 100 * time.Millisecond
+		heartbeat.ClusterTimeLowerMs, heartbeat.Saved = h.getTrueMs(), heartbeat.Saved[:0]
+		for lane := range h.sender.lanes {
+			live := h.sender.lanes[lane].live
+			heartbeat.Saved = append(heartbeat.Saved, lan.Saved{Segment: live.number, NextSequence: live.nextSequence})
+		}
+		_, err := h.writeAtTrueTime(qualities, values)
+		if err = errors.Join(err, h.sender.Handle(h.now, h.getWallMs(), &heartbeat)); h.now%time.Second == 0 {
+			err = errors.Join(err, h.sender.spool.PrepareSync(h.now).Run())
+		}
+		if h.sender.TakeOutput(); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
