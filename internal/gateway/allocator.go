@@ -36,16 +36,17 @@ const (
 	toleratedBacklog = 300 * time.Millisecond
 	// overloadLoad is a load that no lag limit absorbs, so widening starts without a backlog. The
 	// load is extrapolated by its rise over the last trendMemory.
-	overloadLoad = 2.4
+	overloadLoad = 2.5
 	trendMemory  = 2 * time.Second
 	// threatHorizon is how far ahead the backlog is projected.
 	threatHorizon = 300 * time.Millisecond
+	// The projection assumes that a peak lasts. Until a frame has really waited as long as allowed,
+	// the backlog may reach unconfirmedAllowance times what fits the lag limit.
+	unconfirmedAllowance = 1.2
 	// deliveryTime is the part of a lag limit that is reserved for the way to the client.
 	deliveryTime = 400 * time.Millisecond
-	// A backlog should be gone within drainTime if widening Normal and Low achieves that, and within
-	// slowDrainTime if it takes more. High's own should be gone within highDrainTime.
-	drainTime     = 10 * time.Second
-	slowDrainTime = 40 * time.Second
+	// drainTime is how soon a backlog should be gone, and highDrainTime how soon that of High.
+	drainTime     = 25 * time.Second
 	highDrainTime = 3 * time.Second
 )
 
@@ -54,8 +55,10 @@ type allocatorInput struct {
 	// capacity is in bytes per second on the wire, and backlog in bytes.
 	capacity, lossRate float64
 	isFaded            bool
-	backlog            [schema.PriorityCount]float64
-	lanes              [schema.PriorityCount][]*lane
+	// wait is the age of the oldest unsent frame of Normal or Low.
+	wait    time.Duration
+	backlog [schema.PriorityCount]float64
+	lanes   [schema.PriorityCount][]*lane
 }
 
 // allocator divides the link among the lanes. Its result is a function of its arguments and of the
@@ -89,7 +92,7 @@ func (a *allocator) isDegraded() bool {
 
 // allocate updates the tier, and the level and shedding state of the lanes.
 func (a *allocator) allocate(now time.Duration, input *allocatorInput) {
-	updateEstimates(now, input.lanes, a.tiers[len(a.tiers)-1].intervals)
+	isSurging := updateEstimates(now, input.lanes, a.tiers[len(a.tiers)-1].intervals)
 	budget := max(input.capacity*packetEfficiency*(1-input.lossRate)-fixedRate, 1)
 	isLastTier := a.chooseTier(now, input, budget)
 	p := newPlan(now, input.lanes, a.getTier(), a.decision+1)
@@ -97,7 +100,7 @@ func (a *allocator) allocate(now time.Duration, input *allocatorInput) {
 		p.reason = schema.ReasonCapacityDrop
 	}
 	if isLastTier {
-		a.degrade(p, input, budget)
+		a.degrade(p, input, budget, isSurging)
 	}
 	if p.hasChanged {
 		a.restoreTime = now + slices.Max(p.intervals[:]) + restoreInterval
@@ -160,24 +163,33 @@ func (a *allocator) restore(p *plan, input *allocatorInput, budget float64) {
 // degrade widens and sheds as little as keeps the lag limits. Nominal bounds are kept for as long as
 // the backlog fits the lag limit. Once they are given up the backlog is drained, so that it can
 // absorb a peak again before High is widened or anything is shed.
-func (a *allocator) degrade(p *plan, input *allocatorInput, budget float64) {
+func (a *allocator) degrade(p *plan, input *allocatorInput, budget float64, isSurging bool) {
 	backlog := sum(input.backlog[:])
 	allowedWait := min(a.limits[schema.Normal]-p.intervals[schema.Normal], a.limits[schema.Low]-p.intervals[schema.Low]) - deliveryTime
-	limit, slowLimit := budget-backlog/drainTime.Seconds(), budget-backlog/slowDrainTime.Seconds()
+	limit := budget - backlog/drainTime.Seconds()
 	isThreatened := func() bool {
 		projected := backlog + (p.getTotal()-budget)*threatHorizon.Seconds()
-		return projected > max(allowedWait, 0).Seconds()*max(budget-p.rates[schema.High], 0) && p.getTotal() > slowLimit
+		allowance := max(allowedWait, 0).Seconds() * max(budget-p.rates[schema.High], 0)
+		if input.wait < allowedWait {
+			allowance *= unconfirmedAllowance
+		}
+		return projected > allowance && p.getTotal() > limit
 	}
-	isRising := 2*p.getTotal()-a.recentDemand > budget*overloadLoad
+	rise := max(p.getTotal()-a.recentDemand, 0)
+	isRising := p.getTotal()+rise > budget*overloadLoad
 	isConfirmed := a.isDegraded() && (p.getTotal() > budget*toleratedLoad || backlog > budget*toleratedBacklog.Seconds())
 	if isThreatened() || p.getTotal() > limit && (isRising || isConfirmed) {
-		p.widen(schema.Low, limit*degradeLoad)
-		p.widen(schema.Normal, limit*degradeLoad)
+		target := limit * degradeLoad
+		if isSurging {
+			target -= rise / 2
+		}
+		p.widen(schema.Low, target)
+		p.widen(schema.Normal, target)
 	}
 	if isThreatened() {
-		p.widen(schema.High, slowLimit*degradeLoad)
-		p.shed(schema.Low, slowLimit*degradeLoad)
-		p.shed(schema.Normal, slowLimit*degradeLoad)
+		p.widen(schema.High, limit*degradeLoad)
+		p.shed(schema.Low, limit*degradeLoad)
+		p.shed(schema.Normal, limit*degradeLoad)
 	}
 	// High is served first, so only its own backlog can threaten it.
 	if highLimit := budget - input.backlog[schema.High]/highDrainTime.Seconds(); p.rates[schema.High] > highLimit {

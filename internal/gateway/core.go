@@ -150,9 +150,9 @@ func (c *Core) SetReplicaConnected(index int, isConnected bool) {
 	c.sender.SetPathConnected(index, isConnected)
 }
 
-// IsReplicaSilent reports whether a connected replica has stopped answering. It may have restarted.
+// IsReplicaSilent reports whether a connected replica has been silent for so long that it may have restarted.
 func (c *Core) IsReplicaSilent(now time.Duration, index int) bool {
-	return c.sender.IsPathSilent(now, index)
+	return c.sender.NeedsRedial(now, index)
 }
 
 // HandleDatagram takes a datagram from a connected replica. The error describes a malformed one.
@@ -197,6 +197,7 @@ func (c *Core) Tick(now time.Duration) {
 
 func (c *Core) reallocate(now time.Duration) {
 	input := allocatorInput{capacity: c.sender.GetCapacity(), lossRate: c.sender.GetLossRate(), isFaded: c.sender.IsFaded()}
+	input.wait = max(c.sender.GetWait(now, link.Normal), c.sender.GetWait(now, link.Low))
 	input.backlog[schema.High] = float64(c.sender.GetBacklog(now, link.Control))
 	for priority := range input.lanes {
 		input.backlog[priority] += float64(c.sender.GetBacklog(now, linkClasses[priority]))

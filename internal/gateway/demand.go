@@ -19,10 +19,12 @@ const (
 )
 
 // updateEstimates measures the live lanes. A shed lane sends nothing, so it follows their trend.
-func updateEstimates(now time.Duration, lanes [schema.PriorityCount][]*lane, maxIntervals [schema.PriorityCount]time.Duration) {
+// It reports whether most devices' demand is rising.
+func updateEstimates(now time.Duration, lanes [schema.PriorityCount][]*lane, maxIntervals [schema.PriorityCount]time.Duration) (isSurging bool) {
 	var before, after float64
 	for priority := range lanes {
 		surge := measureSurge(lanes[priority])
+		isSurging = isSurging || surge.factor > 1
 		for _, item := range lanes[priority] {
 			if previous := item.payloadRate; !item.isShed {
 				if item.updateEstimate(now, maxIntervals[priority], surge); previous > 0 {
@@ -42,6 +44,7 @@ func updateEstimates(now time.Duration, lanes [schema.PriorityCount][]*lane, max
 			}
 		}
 	}
+	return isSurging
 }
 
 // surge is a change by factor, within period, that most of a priority's new frames show. It

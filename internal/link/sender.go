@@ -17,6 +17,8 @@ const (
 	// outageTimeout is how long no ready replica may acknowledge a new packet before the link is
 	// down. It exceeds an election, and the detection of a dead replica plus a round trip.
 	outageTimeout = 1500 * time.Millisecond
+	// redialDelay lets a path without traffic lose a probe or two.
+	redialDelay = 2 * idleProbeInterval
 	// clockDriftDivisor bounds how much slower cluster time runs than the local clock: 1000 ppm.
 	clockDriftDivisor = 1000
 )
@@ -176,8 +178,11 @@ func (s *Sender) GetClusterTime(now time.Duration) (lowerMs int64, uncertainty t
 // IsUp reports whether a replica that can commit is receiving packets.
 func (s *Sender) IsUp(now time.Duration) bool { return now-s.progressTime < outageTimeout }
 
-// IsPathSilent reports whether a connected path's replica has stopped answering.
-func (s *Sender) IsPathSilent(now time.Duration, index int) bool { return s.paths[index].isSilent(now) }
+// NeedsRedial reports whether a connected path's replica has been silent for so long that it may
+// have restarted and lost the session.
+func (s *Sender) NeedsRedial(now time.Duration, index int) bool {
+	return s.paths[index].isSilent(now - redialDelay)
+}
 
 // GetCapacity returns this gateway's share of the link's estimated capacity, in bytes per second.
 func (s *Sender) GetCapacity() float64 { return s.estimator.capacity * s.estimator.share }
@@ -198,6 +203,11 @@ func (s *Sender) GetBacklog(now time.Duration, class Class) int {
 		}
 	}
 	return size
+}
+
+// GetWait returns how long the oldest unsent message of class has waited.
+func (s *Sender) GetWait(now time.Duration, class Class) time.Duration {
+	return s.session.queues[class].getWait(now)
 }
 
 // GetCounters returns the totals since NewSender.
