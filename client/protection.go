@@ -25,8 +25,13 @@ type (
 
 // The values of Truth and Cause.
 const (
-	True, False, Undetermined   = apiv1.Truth_TRUTH_TRUE, apiv1.Truth_TRUTH_FALSE, apiv1.Truth_TRUTH_UNDETERMINED
-	Straddle, Stale, BadQuality = apiv1.Cause_CAUSE_STRADDLE, apiv1.Cause_CAUSE_STALE, apiv1.Cause_CAUSE_BAD_QUALITY
+	True         = apiv1.Truth_TRUTH_TRUE
+	False        = apiv1.Truth_TRUTH_FALSE
+	Undetermined = apiv1.Truth_TRUTH_UNDETERMINED
+
+	Straddle   = apiv1.Cause_CAUSE_STRADDLE
+	Stale      = apiv1.Cause_CAUSE_STALE
+	BadQuality = apiv1.Cause_CAUSE_BAD_QUALITY
 )
 
 // ConditionResult is a condition's result for one stream, at Value.AsOf.

@@ -62,13 +62,16 @@ func subscribe(t *testing.T, reader *client.Client, patterns ...string) (*client
 
 func waitForUpdate[T any](t *testing.T, updates <-chan T, isExpected func(T) bool) T {
 	t.Helper()
-	for deadline := time.Now().Add(servertest.Timeout); time.Now().Before(deadline); {
-		if received := servertest.Receive(t, updates); isExpected(received) {
-			return received
+	for timeout := time.After(servertest.Timeout); ; {
+		select {
+		case received := <-updates:
+			if isExpected(received) {
+				return received
+			}
+		case <-timeout:
+			t.Fatal("the expected update did not arrive")
 		}
 	}
-	t.Fatal("the expected update did not arrive")
-	panic("unreachable")
 }
 
 func hasValues(u update) bool { return len(u.values) > 0 }

@@ -30,9 +30,18 @@ type (
 
 // The values of Priority, Kind and Quality. Absent means that a stream has no sample yet.
 const (
-	High, Normal, Low                 = schema.High, schema.Normal, schema.Low
-	Float, Int, Uint                  = schema.Float, schema.Int, schema.Uint
-	Absent, Good, SensorFault, NoData = schema.Absent, schema.Good, schema.SensorFault, schema.NoData
+	High   = schema.High
+	Normal = schema.Normal
+	Low    = schema.Low
+
+	Float = schema.Float
+	Int   = schema.Int
+	Uint  = schema.Uint
+
+	Absent      = schema.Absent
+	Good        = schema.Good
+	SensorFault = schema.SensorFault
+	NoData      = schema.NoData
 )
 
 // Value is a stream's sample. If Quality is Good, the reading at AsOf lies within Bound of Number.

@@ -86,7 +86,7 @@ good null null 18446744073709551615 0 false`))
 }
 
 func TestNamesNeverBecomeFormulas(t *testing.T) {
-	for text, expected := range map[string]string{"m/s": "m/s", "a-b": "a-b", "-": "'-", "@x": "'@x", " +1": "' +1", "a;=1;b": "a;'=1;b"} {
+	for text, expected := range map[string]string{"m/s": "m/s", "a-b": "a-b", "-": "'-", "@x": "'@x", "a; +1": "a;' +1", "a;=1;b": "a;'=1;b"} {
 		servertest.ExpectEqual(t, "cell", escapeFormula(text), expected)
 	}
 }

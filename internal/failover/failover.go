@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"net/http"
 	"strings"
@@ -54,9 +55,7 @@ func NewTransport(tlsConfig *tls.Config) Transport {
 // Do implements connect.HTTPClient. It follows no redirect, so a token reaches only its URL.
 func (t Transport) Do(request *http.Request) (*http.Response, error) {
 	header, _ := request.Context().Value(headerKey{}).(http.Header)
-	for name, values := range header {
-		request.Header[name] = values
-	}
+	maps.Copy(request.Header, header)
 	return t.RoundTrip(request)
 }
 

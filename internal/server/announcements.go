@@ -67,7 +67,7 @@ func (s *site) listAnnouncements(ctx context.Context, t *target, query twin.Anno
 	if err := s.waitForQuorum(ctx); err != nil {
 		return nil, err
 	}
-	if _, _, err := s.findMembers(t); err != nil {
+	if _, err := s.findMembers(t); err != nil {
 		return nil, err
 	}
 	// Announcements share times, so the token's time narrows the scan and its sequence decides.

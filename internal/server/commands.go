@@ -46,7 +46,7 @@ func runCommand[Request, Response any](
 }
 
 // execute fills command.Streams from t, unless t is nil, and returns once the command is applied.
-func (s *site) execute(ctx context.Context, t *target, command *twin.Command) (twin.Result, error) {
+func (s *site) execute(ctx context.Context, t *target, command *twin.Command) error {
 	err := s.waitForQuorum(ctx)
 	if err == nil && t != nil {
 		command.Streams, err = s.listStreams(t)
@@ -55,10 +55,10 @@ func (s *site) execute(ctx context.Context, t *target, command *twin.Command) (t
 		command.IssuedMs, err = s.getNowMs()
 	}
 	if err != nil {
-		return twin.Result{}, err
+		return err
 	}
 	if err := command.Validate(); err != nil {
-		return twin.Result{}, connect.NewError(connect.CodeInvalidArgument, err)
+		return connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
 	defer cancel()
@@ -67,16 +67,16 @@ func (s *site) execute(ctx context.Context, t *target, command *twin.Command) (t
 		result, err = s.twin.WaitForResult(ctx, command.RequestID)
 	}
 	if err != nil {
-		return result, newError(connect.CodeUnavailable, "site %q: the command may or may not take effect; repeat it with request_id %q: %w", s.name, command.RequestID, err)
+		return newError(connect.CodeUnavailable, "site %q: the command may or may not take effect; repeat it with request_id %q: %w", s.name, command.RequestID, err)
 	}
 	if result.Outcome != twin.Succeeded {
-		return result, newError(outcomeCodes[result.Outcome], "%s", result.Message)
+		return newError(outcomeCodes[result.Outcome], "%s", result.Message)
 	}
-	return result, nil
+	return nil
 }
 
 func (s *site) listStreams(t *target) ([]twin.Stream, error) {
-	members, _, err := s.findMembers(t)
+	members, err := s.findMembers(t)
 	var streams []twin.Stream
 	for _, m := range members {
 		for _, channel := range m.channels {
@@ -106,7 +106,7 @@ func (s *Server) changeGuard(
 		request: request, method: method,
 		answer: func(ctx context.Context, local *site, t *target) (*apiv1.GuardResponse, error) {
 			command := twin.Command{RequestID: request.RequestId, Operation: operation, Threshold: *request.Threshold}
-			_, err := local.execute(ctx, t, &command)
+			err := local.execute(ctx, t, &command)
 			return &apiv1.GuardResponse{StreamCount: uint32(len(command.Streams))}, err
 		},
 	})
@@ -128,7 +128,7 @@ func listGuards(ctx context.Context, s *site, t *target) (*apiv1.ListGuardsRespo
 	if err := s.waitForQuorum(ctx); err != nil {
 		return nil, err
 	}
-	if _, _, err := s.findMembers(t); err != nil {
+	if _, err := s.findMembers(t); err != nil {
 		return nil, err
 	}
 	response, selector := &apiv1.ListGuardsResponse{}, newSelector(t.patterns)
@@ -156,7 +156,7 @@ func (s *Server) RequestLease(ctx context.Context, request *apiv1.RequestLeaseRe
 		request: request, method: failover.Stub.RequestLease,
 		answer: func(ctx context.Context, local *site, t *target) (*apiv1.RequestLeaseResponse, error) {
 			command := twin.Command{RequestID: request.RequestId, Operation: twin.RequestLease, Bound: request.Bound, Duration: request.Duration.AsDuration()}
-			if _, err := local.execute(ctx, t, &command); err != nil {
+			if err := local.execute(ctx, t, &command); err != nil {
 				return nil, err
 			}
 			// After a repeated request the stored lease, not this request, says what was granted.
@@ -179,7 +179,7 @@ func (s *Server) ReleaseLease(ctx context.Context, request *apiv1.ReleaseLeaseRe
 	return runCommand(ctx, s, []string{siteName + "/*/*"}, &request.RequestId, siteCall[apiv1.ReleaseLeaseRequest, apiv1.ReleaseLeaseResponse]{
 		request: request, method: failover.Stub.ReleaseLease,
 		answer: func(ctx context.Context, local *site, _ *target) (*apiv1.ReleaseLeaseResponse, error) {
-			_, err := local.execute(ctx, nil, &twin.Command{RequestID: request.RequestId, Operation: twin.ReleaseLease, LeaseID: leaseID})
+			err := local.execute(ctx, nil, &twin.Command{RequestID: request.RequestId, Operation: twin.ReleaseLease, LeaseID: leaseID})
 			return &apiv1.ReleaseLeaseResponse{}, err
 		},
 	})

@@ -14,8 +14,8 @@ import (
 
 // projection is the part of one schema that a request selects. It is immutable.
 type projection struct {
-	// id numbers a selector's projections.
-	id uint32
+	// layoutID numbers a selector's projections.
+	layoutID uint32
 	// channels holds ascending indexes into Schema.Channels.
 	channels []int
 	// columns holds, for each lane, ascending indexes into its channels. positions holds the
@@ -79,7 +79,7 @@ func (s *selector) project(device *twin.Device) *projection {
 	if cached := s.projections[string(key)]; cached != nil {
 		return cached
 	}
-	p := &projection{id: uint32(len(s.projections)), channels: matchChannels(device.Schema, globs...)}
+	p := &projection{layoutID: uint32(len(s.projections)), channels: matchChannels(device.Schema, globs...)}
 	for position, index := range p.channels {
 		priority := device.Schema.Channels[index].Priority
 		p.columns[priority] = append(p.columns[priority], device.Schema.LaneIndexes[index])
@@ -188,7 +188,7 @@ func (s *site) viewMembers(t *target, read func(view *twin.View, members []membe
 }
 
 // findMembers resolves t's patterns.
-func (s *site) findMembers(t *target) (members []member, streamCount int, err error) {
-	err = s.viewMembers(t, func(_ *twin.View, found []member, count int) { members, streamCount = found, count })
-	return members, streamCount, err
+func (s *site) findMembers(t *target) (members []member, err error) {
+	err = s.viewMembers(t, func(_ *twin.View, found []member, _ int) { members = found })
+	return members, err
 }

@@ -104,9 +104,9 @@ func (f *sampleFeed) addAnnouncement(announcement *twin.Announcement) {
 }
 
 func (f *sampleFeed) addDevice(m member) {
-	if !f.isLayoutSent[m.projection.id] {
-		f.isLayoutSent[m.projection.id] = true
-		layout := &apiv1.Layout{Id: m.projection.id}
+	if !f.isLayoutSent[m.layoutID] {
+		f.isLayoutSent[m.layoutID] = true
+		layout := &apiv1.Layout{Id: m.layoutID}
 		for _, index := range m.channels {
 			channel := &m.Schema.Channels[index]
 			layout.Channels = append(layout.Channels, &apiv1.Channel{
@@ -117,7 +117,7 @@ func (f *sampleFeed) addDevice(m member) {
 		}
 		f.message.Layouts = append(f.message.Layouts, layout)
 	}
-	f.message.Devices = append(f.message.Devices, &apiv1.Device{Id: m.ID, Name: m.Name, LayoutId: m.projection.id})
+	f.message.Devices = append(f.message.Devices, &apiv1.Device{Id: m.ID, Name: m.Name, LayoutId: m.layoutID})
 }
 
 func (f *sampleFeed) hasSamples() bool { return len(f.rows) > packed.PrefixSize || len(f.values) > 0 }

@@ -35,15 +35,3 @@ func ExpectError(t testing.TB, err error, code connect.Code, text string) {
 		t.Errorf("error is %v, expected %v with %q", err, code, text)
 	}
 }
-
-// Receive returns the next element of channel.
-func Receive[T any](t testing.TB, channel <-chan T) T {
-	t.Helper()
-	select {
-	case element := <-channel:
-		return element
-	case <-time.After(Timeout):
-		t.Fatalf("received nothing in %v", Timeout)
-		panic("unreachable")
-	}
-}
