@@ -47,6 +47,7 @@ func (r *replica) applyMembershipChange(entry *raftpb.Entry) error {
 	}
 	state := r.use().ApplyConfChange(change)
 	r.dispatched.Membership = storage.Membership{Index: entry.GetIndex(), Voters: state.Voters, Learners: state.Learners, Outgoing: state.VotersOutgoing}
+	r.members = nil
 	// With an older commit index, a restart would return to a quorum that includes a lost member.
 	r.log.MarkChanged()
 	r.logger.Info("membership changed", "index", entry.GetIndex(), "members", fmt.Sprint(r.listMembers()))

@@ -64,7 +64,7 @@ func (r *replica) resetLineage(lineage storage.Lineage, snapshot storage.Snapsho
 	r.processOutput()
 	r.log.Lineage = lineage
 	r.resetLog(snapshot)
-	r.dispatched, r.appliedIndex, r.appliedTimeMs = snapshot, snapshot.Index, snapshot.TimeMs
+	r.dispatched, r.members, r.appliedIndex, r.appliedTimeMs = snapshot, nil, snapshot.Index, snapshot.TimeMs
 }
 
 // acceptLineage reports whether a message of lineage is for this replica. One without data

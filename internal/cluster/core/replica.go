@@ -36,6 +36,8 @@ type replica struct {
 	dispatched    storage.Snapshot
 	appliedIndex  uint64
 	appliedTimeMs int64
+	// members is reset when dispatched.Membership or the topology changes.
+	members []Member
 
 	applyQueue, snapshotQueue, transferQueue jobQueue
 

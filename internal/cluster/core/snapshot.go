@@ -135,7 +135,7 @@ func (r *replica) removeFileAfterWrite(fileID uint64) {
 // because they must not become durable before the store does.
 func (r *replica) installSnapshot() {
 	staged := r.receiver.staged
-	r.receiver.staged, r.dispatched = nil, staged.Snapshot
+	r.receiver.staged, r.dispatched, r.members = nil, staged.Snapshot, nil
 	startedAt := r.node.now
 	r.restoreState(staged.Snapshot, staged.Install, func() {
 		r.logger.Info("snapshot installed", "index", staged.Snapshot.Index, "duration", (r.node.now - startedAt).Round(time.Millisecond))

@@ -52,13 +52,18 @@ func (r *replica) getRole() string {
 	}
 }
 
+// listMembers caches its result, because the link asks for the status with every datagram.
 func (r *replica) listMembers() []Member {
+	if r.members != nil {
+		return r.members
+	}
 	membership := r.dispatched.Membership
 	var members []Member
 	for _, id := range append(membership.GetAllVoters(), membership.Learners...) {
 		members = append(members, Member{Node: r.node.getNodeName(id), ID: id, Learner: !membership.IsVoter(id)})
 	}
 	slices.SortStableFunc(members, func(a, b Member) int { return strings.Compare(a.Node, b.Node) })
+	r.members = members
 	return members
 }
 

@@ -62,6 +62,9 @@ func (n *Node) adoptTopology(topology config.Topology) {
 			n.peers = append(n.peers, &peer{name: node.Name, key: getNodeKey(node.Name), challenge: n.random.Uint64()})
 		}
 	}
+	for _, r := range n.replicas {
+		r.members = nil
+	}
 	for _, site := range topology.Sites {
 		if slices.Contains(site.Replicas, n.options.Name) && n.findReplica(site.Name) == nil {
 			n.addReplica(n.disk.CreateLog(site.Name))

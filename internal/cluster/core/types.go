@@ -128,7 +128,8 @@ type Status struct {
 	Reason string
 
 	Term, CommitIndex, AppliedIndex, SnapshotIndex uint64
-	Members                                        []Member
+	// Members is shared and must not be modified.
+	Members []Member
 	Counters
 }
 
