@@ -158,8 +158,8 @@ func (s *selection) collectRows(rows *schema.Block, fromMs, toMs int64) bool {
 	return true
 }
 
-// mergeSamples adds samples, in any order, to the ascending list merged. Of two good samples
-// with one time the tighter bound wins; otherwise the one that was added first.
+// mergeSamples adds samples, in any order, to the ascending list merged. Of two samples with one
+// time and quality the tighter bound wins; otherwise the one that was added first.
 func mergeSamples(merged, samples []Sample) []Sample {
 	start := max(len(merged), 1)
 	if len(merged) == 0 {
@@ -179,7 +179,7 @@ func mergeSamples(merged, samples []Sample) []Sample {
 		last := &unique[len(unique)-1]
 		if sample.TimeMs != last.TimeMs {
 			unique = append(unique, sample)
-		} else if sample.Quality == schema.Good && last.Quality == schema.Good && sample.Bound < last.Bound {
+		} else if sample.Quality == last.Quality && sample.Bound < last.Bound {
 			*last = sample
 		}
 	}

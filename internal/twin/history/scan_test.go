@@ -73,3 +73,10 @@ func TestScanMergesAnySpans(t *testing.T) {
 		}
 	})
 }
+
+func TestBackfillTightensTheBoundOfASampleWithoutANumber(t *testing.T) {
+	widened, nominal := Sample{TimeMs: 1, Quality: schema.NoData, Bound: 16}, Sample{TimeMs: 1, Quality: schema.NoData, Bound: 1}
+	if merged := mergeSamples([]Sample{widened}, []Sample{nominal}); len(merged) != 1 || merged[0] != nominal {
+		t.Errorf("merged = %+v", merged)
+	}
+}
