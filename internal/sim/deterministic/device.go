@@ -126,8 +126,8 @@ func (d *deviceProcess) replaceDisk(disk *vfs.MemFS) {
 }
 
 func (d *deviceProcess) injectDivergence() {
-	if d.isRunning {
-		d.sender.InjectDivergence()
+	if d.isRunning && d.sender.InjectDivergence() {
+		d.divergenceCount++
 	}
 }
 

@@ -58,10 +58,16 @@ func (s *simulation) injectFault(event workload.Event, target node, restoreDisk 
 	switch event.Action {
 	case workload.ActionKill, workload.ActionWipe, workload.ActionRollback:
 		// The promises cover one lost disk at a time, so a second one becomes a plain kill.
-		keepsDisk := event.Action == workload.ActionKill || (isReplica && !s.areReplicasReady())
-		if target.kill(); !keepsDisk && event.Action == workload.ActionWipe {
+		isDiskLost := func(r *replicaProcess) bool { return r.hasLostDisk }
+		if target.kill(); event.Action == workload.ActionKill || (isReplica && slices.ContainsFunc(s.replicas, isDiskLost)) {
+			return target.boot
+		}
+		if isReplica {
+			replica.hasLostDisk = true
+		}
+		if event.Action == workload.ActionWipe {
 			target.wipeDisk()
-		} else if !keepsDisk {
+		} else {
 			restoreDisk()
 		}
 		return target.boot
@@ -79,10 +85,6 @@ func (s *simulation) injectFault(event workload.Event, target node, restoreDisk 
 		target.injectDivergence()
 		return func() {}
 	}
-}
-
-func (s *simulation) areReplicasReady() bool {
-	return !slices.ContainsFunc(s.replicas, func(r *replicaProcess) bool { return !r.getStatus().Ready })
 }
 
 func (s *simulation) listReplicas() (nodes []node) {

@@ -57,8 +57,23 @@ func newRandomScenario(random *rand.Rand, devices []workload.Device) workload.Sc
 		}
 		scenario.Events = append(scenario.Events, event)
 	}
+	if random.IntN(4) == 0 {
+		scenario.Events = append(scenario.Events, newQuorumEvents(random)...)
+	}
 	slices.SortStableFunc(scenario.Events, func(a, b workload.Event) int { return cmp.Compare(a.AtS, b.AtS) })
 	return scenario
+}
+
+// newQuorumEvents returns a sequence that independent draws rarely give: one follower falls
+// behind, the other loses what it acknowledged meanwhile, and then the leader stops.
+func newQuorumEvents(random *rand.Rand) []workload.Event {
+	start := workload.Seconds(3 + 15*random.Float64())
+	lagS, downS, stopS := workload.Seconds(3), workload.Seconds(0.05), workload.Seconds(5)
+	return []workload.Event{
+		{AtS: start, Action: choose(random, workload.ActionIsolate, workload.ActionPause), Target: workload.TargetStandbyReplica, ForS: &lagS},
+		{AtS: start + 2.9, Action: choose(random, workload.ActionRollback, workload.ActionWipe), Target: workload.TargetStandbyReplica, ForS: &downS, AgeS: 3},
+		{AtS: start + 2.9, Action: choose(random, workload.ActionKill, workload.ActionPause), Target: workload.TargetActiveReplica, ForS: &stopS},
+	}
 }
 
 func newRandomEvent(random *rand.Rand, devices []workload.Device) workload.Event {

@@ -25,6 +25,8 @@ type replicaProcess struct {
 	disk       *vfs.MemFS
 	driver     *driver.Driver
 	isIsolated bool
+	// hasLostDisk holds from a wipe or rollback until the replica serves again.
+	hasLostDisk bool
 	// maxDiskLatency limits the duration of each job.
 	maxDiskLatency time.Duration
 	// inbox holds the handling of messages that are in flight or wait in a socket.
@@ -167,6 +169,7 @@ func (r *replicaProcess) tick() {
 	}
 	timeMs, isTimeValid := r.driver.NowMs(r.getNow())
 	state := replica.GetLinkState(r.getStatus(), timeMs, isTimeValid)
+	r.hasLostDisk = r.hasLostDisk && !state.Ready
 	for _, session := range r.sessions {
 		if ack := session.receiver.Poll(r.getNow(), machine.Demux, state); ack != nil {
 			r.downlink.Send(r.now, linkemu.Packet{Payload: padRecord(ack), Destination: session})

@@ -83,6 +83,8 @@ type simulation struct {
 	uplink, downlink *linkemu.Bottleneck
 	conditions       linkemu.Conditions
 	timers           queue[func()]
+	// divergenceCount counts the predictors that were corrupted on devices.
+	divergenceCount uint64
 
 	checker    *check.Checker
 	subscriber *subscriber
@@ -147,6 +149,10 @@ func (s *simulation) runWorkload(ctx context.Context) (Result, error) {
 	}
 	err = errors.Join(err, s.logAnnouncements(site))
 	result.Report, result.Status = s.checker.Report(), site.GetStatus()
+	// The checksum would hide a fault in ordering or in a replica's repair behind a new keyframe.
+	if result.Status.Divergences > s.divergenceCount {
+		err = errors.Join(err, fmt.Errorf("%d segments diverged, but only %d were corrupted on devices", result.Status.Divergences, s.divergenceCount))
+	}
 	return result, err
 }
 
