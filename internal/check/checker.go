@@ -96,18 +96,12 @@ func (c *Checker) formatStream(stream Stream) string {
 	return c.devices[stream.Device].Name + "/" + c.getChannel(stream).Name
 }
 
-// isWithinBound reports whether sample is a correct statement about written, with no tolerance.
-func isWithinBound(channel *schema.Channel, sample *Sample, written *reading) bool {
-	switch {
-	case sample.Quality != written.quality:
-		return false
-	case sample.Quality != schema.Good:
-		return true
-	case channel.Kind != schema.Float:
-		return sample.Value == written.value
-	default:
-		return math.Abs(sample.Value.Float()-written.value.Float()) <= sample.Bound
+// describes reports whether s is a correct statement about a reading, with no tolerance.
+func (s *Sample) describes(kind schema.Kind, quality schema.Quality, value schema.Value) bool {
+	if quality == schema.Good && kind == schema.Float {
+		return s.Quality == quality && math.Abs(s.Value.Float()-value.Float()) <= s.Bound
 	}
+	return s.Quality == quality && (quality != schema.Good || s.Value == value)
 }
 
 func formatValue(channel *schema.Channel, quality schema.Quality, value schema.Value) string {
@@ -132,12 +126,12 @@ func (c *Checker) matchReading(observer string, stream Stream, sample *Sample, r
 		if rows[index].qualities[stream.Channel] == schema.Absent {
 			continue
 		}
-		if written = rows[index].getReading(stream.Channel); isWithinBound(channel, sample, &written) {
+		if written = rows[index].getReading(stream.Channel); sample.describes(channel.Kind, written.quality, written.value) {
 			return written, true
 		}
 	}
 	if fallback.quality != schema.Absent && fallback.timeMs == sample.AsOfMs {
-		if written = *fallback; isWithinBound(channel, sample, &written) {
+		if written = *fallback; sample.describes(channel.Kind, written.quality, written.value) {
 			return written, true
 		}
 	}

@@ -2,6 +2,7 @@ package check
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -268,10 +269,38 @@ func TestReleaseTruthKeepsHeldValues(t *testing.T) {
 	expectViolations(t, checker, Violations{})
 }
 
-func BenchmarkObserveUpdate(b *testing.B) {
-	subscriber := newChecker(newTruth("a", 0)).AddSubscriber("subscriber")
-	sample := newSample(3, 3, 0.5)
-	for b.Loop() {
-		subscriber.ObserveUpdate(speed, sample)
+// BenchmarkSubscribers has a farm's working set, because cache misses dominate the cost.
+func BenchmarkSubscribers(b *testing.B) {
+	const deviceCount, channelCount, subscriberCount = 600, 80, 20
+	channels := make([]schema.Channel, channelCount)
+	for index := range channels {
+		channels[index] = schema.Channel{Bound: 1, MaxBound: 1, Priority: schema.Priority(index * schema.PriorityCount / channelCount)}
 	}
+	block := schema.Block{Width: channelCount}
+	for index := range rowCount {
+		qualities, _ := block.AppendRow(getTimeMs(index))
+		copy(qualities, slices.Repeat([]schema.Quality{schema.Good}, channelCount))
+	}
+	var truths []*Truth
+	for index := range deviceCount {
+		truths = append(truths, NewTruth("", channels))
+		truths[index].Record(&block, 0)
+	}
+	for b.Loop() {
+		checker := newChecker(truths...)
+		for range subscriberCount {
+			checker.AddSubscriber("")
+		}
+		for index := range rowCount {
+			for _, subscriber := range checker.clients {
+				subscriber.SampleLag(getTimeMs(index))
+				for device := range deviceCount {
+					for channel := range channelCount {
+						subscriber.ObserveUpdate(Stream{device, channel}, newSample(index, 0, 1))
+					}
+				}
+			}
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N)/(rowCount*subscriberCount*deviceCount*channelCount), "ns/value")
 }

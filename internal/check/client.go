@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 
@@ -13,6 +14,15 @@ type heldValue struct {
 	// sampledAtMs is when that reading was taken, by the clients' clock.
 	sampledAtMs int64
 	isWidened   bool
+}
+
+// rowCursor caches the lookups of the last value, because the next usually comes from the same row.
+type rowCursor struct {
+	device   int
+	held     []heldValue
+	channels []schema.Channel
+	// row is the device's first with its time. It has no samples if there was none.
+	row
 }
 
 // Client checks the values that one sequential reader receives. It is not safe for concurrent use.
@@ -30,11 +40,7 @@ type Client struct {
 	oldestAsOfMs []atomic.Int64
 	sampleIndex  int
 	valueCount   int64
-
-	// Consecutive values usually come from one row, so the last lookup is cached.
-	cachedDevice int
-	cachedTimeMs int64
-	cachedRows   []row
+	cursor       rowCursor
 }
 
 // AddReader returns a client that makes point reads. Its widened values are checked against the
@@ -46,7 +52,7 @@ func (c *Checker) AddSubscriber(name string) *Client { return c.addClient(name, 
 
 func (c *Checker) addClient(name string, isSubscriber bool) *Client {
 	client := &Client{
-		checker: c, name: name, isSubscriber: isSubscriber,
+		checker: c, name: name, isSubscriber: isSubscriber, cursor: rowCursor{device: -1},
 		held:         slices.Repeat([]heldValue{{asOfMs: never}}, c.streamCount),
 		levels:       make([]changes[uint8], len(c.lanes)),
 		leases:       map[Stream]changes[float64]{},
@@ -86,13 +92,16 @@ func (c *Client) ObserveLease(stream Stream, bound float64, effectiveMs int64) {
 // ObserveUpdate checks a value that arrived in a subscription (P1, P4 and P5). Its bound must have
 // been announced earlier in that subscription. Call SampleLag before each batch of updates.
 func (c *Client) ObserveUpdate(stream Stream, sample Sample) {
-	if !c.observe(stream, &sample) && c.leaseCounts[stream.Device] == 0 {
-		return
+	if c.observe(stream, &sample) || c.leaseCounts[stream.Device] > 0 {
+		c.checkAnnounced(stream, sample)
 	}
+}
+
+func (c *Client) checkAnnounced(stream Stream, sample Sample) {
 	channel := c.checker.getChannel(stream)
 	announced := channel.BoundAt(c.levels[getLaneID(stream.Device, channel.Priority)].getValueAt(sample.AsOfMs))
-	if bound := c.leases[stream].getValueAt(sample.AsOfMs); bound > 0 {
-		announced = min(announced, bound)
+	if c.leaseCounts[stream.Device] > 0 {
+		announced = min(announced, cmp.Or(c.leases[stream].getValueAt(sample.AsOfMs), announced))
 	}
 	if sample.Bound > announced {
 		c.checker.reportViolation(&c.checker.violations.UnannouncedWidenings, "P5: %s received %s with bound %v as of %d, but the announced bound was %v",
@@ -110,42 +119,55 @@ func (c *Client) ObserveValue(stream Stream, sample Sample) {
 }
 
 // observe checks P1 and P4, and reports whether the sample's bound needs an announcement.
+// It runs ten million times a second, so a correct value in the cursor's row takes no call.
 func (c *Client) observe(stream Stream, sample *Sample) bool {
-	checker := c.checker
-	held := &c.held[checker.firstStreams[stream.Device]+stream.Channel]
+	cursor := &c.cursor
 	if sample.Quality == schema.Absent {
 		sample.AsOfMs = never
 	}
-	if sample.AsOfMs < held.asOfMs {
-		checker.reportViolation(&checker.violations.AsOfRegressions, "P4: %s received %s as of %d after as of %d",
-			c.name, checker.formatStream(stream), sample.AsOfMs, held.asOfMs)
+	if cursor.device != stream.Device || cursor.timeMs != sample.AsOfMs {
+		c.moveCursor(stream.Device, sample.AsOfMs)
 	}
-	if sample.Quality == schema.Absent {
-		held.asOfMs = never
+	held, channel := &cursor.held[stream.Channel], &cursor.channels[stream.Channel]
+	if sample.AsOfMs < held.asOfMs {
+		c.reportRegression(stream, sample.AsOfMs, held.asOfMs)
+	}
+	if held.asOfMs = sample.AsOfMs; sample.Quality == schema.Absent {
 		return false
 	}
 	c.valueCount++
-	written, isMatched := c.matchReading(stream, sample)
-	if !isMatched {
-		written.sampledAtMs = sample.AsOfMs
+	held.sampledAtMs, held.isWidened = cursor.sampledAtMs, sample.Bound > channel.Bound
+	if cursor.qualities == nil || !sample.describes(channel.Kind, cursor.qualities[stream.Channel], cursor.values[stream.Channel]) {
+		held.sampledAtMs = c.searchTruth(stream, *sample)
 	}
-	channel := checker.getChannel(stream)
-	*held = heldValue{sample.AsOfMs, written.sampledAtMs, sample.Bound > channel.Bound}
-	return checker.checkMaxBound(c.name, stream, sample) && held.isWidened
+	return sample.Bound != channel.Bound && c.checker.checkMaxBound(c.name, stream, *sample) && held.isWidened
 }
 
-func (c *Client) matchReading(stream Stream, sample *Sample) (reading, bool) {
-	window := c.checker.devices[stream.Device].window.Load()
-	// A row with the cached time can be recorded later, so a cached row without the channel is a miss.
-	if c.cachedDevice != stream.Device || c.cachedTimeMs != sample.AsOfMs || len(c.cachedRows) != 1 ||
-		c.cachedRows[0].qualities[stream.Channel] == schema.Absent {
-		c.cachedDevice, c.cachedTimeMs, c.cachedRows = stream.Device, sample.AsOfMs, window.findRows(sample.AsOfMs)
+func (c *Client) moveCursor(device int, timeMs int64) {
+	truth := c.checker.devices[device]
+	c.cursor = rowCursor{device: device, held: c.held[c.checker.firstStreams[device]:], channels: truth.Channels}
+	if rows := truth.window.Load().findRows(timeMs); len(rows) > 0 {
+		c.cursor.row = rows[0]
 	}
-	return c.checker.matchReading(c.name, stream, sample, c.cachedRows, &window.released[stream.Channel])
+	c.cursor.timeMs = timeMs
+}
+
+func (c *Client) reportRegression(stream Stream, asOfMs, heldAsOfMs int64) {
+	c.checker.reportViolation(&c.checker.violations.AsOfRegressions, "P4: %s received %s as of %d after as of %d",
+		c.name, c.checker.formatStream(stream), asOfMs, heldAsOfMs)
+}
+
+// searchTruth checks sample against every reading with its time, and returns when it was taken.
+func (c *Client) searchTruth(stream Stream, sample Sample) (sampledAtMs int64) {
+	window := c.checker.devices[stream.Device].window.Load()
+	if written, isMatched := c.checker.matchReading(c.name, stream, &sample, window.findRows(sample.AsOfMs), &window.released[stream.Channel]); isMatched {
+		return written.sampledAtMs
+	}
+	return sample.AsOfMs
 }
 
 // checkMaxBound reports whether the sample's bound is a number from 0 to the channel's MaxBound.
-func (c *Checker) checkMaxBound(observer string, stream Stream, sample *Sample) bool {
+func (c *Checker) checkMaxBound(observer string, stream Stream, sample Sample) bool {
 	maxBound := c.getChannel(stream).MaxBound
 	if sample.Bound >= 0 && sample.Bound <= maxBound {
 		return true

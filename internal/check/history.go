@@ -27,7 +27,7 @@ func (c *Checker) CheckHistory(stream Stream, truth *Truth, samples []Sample) {
 			rowCount++
 		}
 		c.matchReading("history", stream, sample, rows[:rowCount], &reading{})
-		if c.checkMaxBound("history", stream, sample) && sample.Bound > c.getChannel(stream).Bound && !truth.optional.contains(sample.AsOfMs) {
+		if c.checkMaxBound("history", stream, *sample) && sample.Bound > c.getChannel(stream).Bound && !truth.optional.contains(sample.AsOfMs) {
 			c.reportViolation(&c.violations.ReadingsWidened, "history holds %s as of %d with bound %v, not the nominal bound",
 				c.formatStream(stream), sample.AsOfMs, sample.Bound)
 		}

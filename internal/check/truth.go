@@ -13,6 +13,9 @@ import (
 // never is the time of an event that has not happened. It is earlier than every real time.
 const never = math.MinInt64
 
+// recentRowCount is the number of newest rows that a search tries first.
+const recentRowCount = 32
+
 // row is one written row. It is immutable once recorded.
 type row struct {
 	timeMs      int64
@@ -55,7 +58,12 @@ func (w *window) findRows(timeMs int64) []row {
 
 // findIndex returns the index of the first row whose time is at least timeMs.
 func (w *window) findIndex(timeMs int64) int {
-	return sort.Search(len(w.rows), func(index int) bool { return w.rows[index].timeMs >= timeMs })
+	// Live values are recent, and rows that a search from the middle visits are not in the cache.
+	first := 0
+	if recent := len(w.rows) - recentRowCount; recent > 0 && w.rows[recent].timeMs < timeMs {
+		first = recent
+	}
+	return first + sort.Search(len(w.rows)-first, func(index int) bool { return w.rows[first+index].timeMs >= timeMs })
 }
 
 type interval struct{ fromMs, toMs int64 }
