@@ -43,6 +43,14 @@ with one, for 14 MB. Copy-on-write was rejected on paper: every lane is written 
 interval, so the same work would fall into the next 100 ms. Leaving decoders out and rebuilding them
 from history would make a restart decode several minutes of the whole site.
 
+## Writes that another worker could not see
+
+A replica stopped with "span has 0 of 1 chunks" in the `outage` benchmark. The first worker had parked
+an idle segment at the start of an entry, and its Pebble batch was still open when another worker
+rebuilt that segment for a frame in the same entry. The first worker now commits before the parallel
+stage. The metamorphic test had missed it twice over: its entries were too small to get a second
+worker, and no segment paused for the park timeout. Tests now use all workers, and it has such pauses.
+
 ## A timeout that never ran
 
 The timeout for a schema upload first ran on the clock that advances only while messages arrive, like

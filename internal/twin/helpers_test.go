@@ -78,12 +78,14 @@ type fixture struct {
 	site    *Site
 	index   uint64
 	nowMs   int64
+	// isAlwaysParallel spreads even small entries over all workers.
+	isAlwaysParallel bool
 	// log holds every applied entry.
 	log []Input
 }
 
 func newFixture(t testing.TB, options Options) *fixture {
-	f := &fixture{t: t, store: openStore(t, pebble.Options{FS: vfs.NewMem()}), options: options, nowMs: startMs}
+	f := &fixture{t: t, store: openStore(t, pebble.Options{FS: vfs.NewMem()}), options: options, nowMs: startMs, isAlwaysParallel: true}
 	f.site = New("site", f.store, options)
 	return f
 }
@@ -91,6 +93,9 @@ func newFixture(t testing.TB, options Options) *fixture {
 func (f *fixture) applyInput(input Input) Output {
 	f.t.Helper()
 	f.index++
+	if f.isAlwaysParallel {
+		f.site.workerBytes = 1
+	}
 	input.Index, input.TimeMs = f.index, f.nowMs
 	f.log = append(f.log, input)
 	output, err := f.site.Apply(input)

@@ -2,6 +2,7 @@ package twin
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"testing"
 
@@ -163,5 +164,20 @@ func TestStoreWriteErrorIsReturned(t *testing.T) {
 		if _, err := site.Apply(input); !errors.Is(err, pebble.ErrReadOnly) {
 			t.Errorf("entry %d returned error %v, expected %v", input.Index, err, pebble.ErrReadOnly)
 		}
+	}
+}
+
+// One worker parks the segments, and others rebuild them from the Store in the same entry.
+func TestSegmentsContinueInTheEntryThatParksThem(t *testing.T) {
+	f := newFixture(t, Options{Parallelism: 8})
+	for round := range 10 {
+		var frames []protocol.Message
+		for index := range 16 {
+			backfill := f.addDevice(fmt.Sprint(round, "-", index)).startSegment(schema.High, true)
+			f.save(backfill.encodeTimes(startMs - hourMs))
+			frames = append(frames, backfill.encodeRange(startMs-60_000, startMs)...)
+		}
+		f.nowMs += parkTimeoutMs
+		f.save(frames...)
 	}
 }

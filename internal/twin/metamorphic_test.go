@@ -41,8 +41,9 @@ func generateLog(t testing.TB, seed uint64) (log []Input) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	devices, segments := make([]*testDevice, 5), make([]*testSegment, 5)
 	var late []protocol.Message
+	delayed := map[int64][]protocol.Message{}
 	for nowMs := int64(startMs); nowMs < startMs+1_500_000; nowMs += 5000 {
-		input := Input{Index: uint64(len(log) + 1), TimeMs: nowMs, Messages: late}
+		input := Input{Index: uint64(len(log) + 1), TimeMs: nowMs, Messages: append(late, delayed[nowMs]...)}
 		late = nil
 		for index, device := range devices {
 			event := random.IntN(60 << index)
@@ -65,8 +66,12 @@ func generateLog(t testing.TB, seed uint64) (log []Input) {
 				segment.parameters = schema.Parameters{Level: uint8(random.IntN(3)), Shed: event == 2, Decision: uint16(len(log))}
 			case 5, 6:
 				fromMs := nowMs - random.Int64N(6000)*tickMs
-				frames := device.startSegment(schema.High, true).encodeRange(fromMs, fromMs+60_000)
+				backfill := device.startSegment(schema.High, true)
+				frames := backfill.encodeRange(fromMs, fromMs+60_000)
 				input.Messages, late = append(input.Messages, frames[:5]...), append(late, frames[3:]...)
+				// The segment continues after a pause, around its park timeout.
+				resumeMs := nowMs + 5000*random.Int64N(4) + parkTimeoutMs - 5000
+				delayed[resumeMs] = append(delayed[resumeMs], backfill.encodeRange(fromMs+60_000, fromMs+70_000)...)
 			case 7:
 				segment.encoder.InjectDivergence()
 				segments[index] = nil

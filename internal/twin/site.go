@@ -23,9 +23,9 @@ import (
 const (
 	maxDefaultParallelism = 8
 	// A frame costs about as much as frameOverheadBytes of payload. An entry gets one worker per
-	// workerBytes, about 1 ms of decoding, because waking a thread costs tens of microseconds.
+	// defaultWorkerBytes, about 1 ms of decoding, because waking a thread costs tens of microseconds.
 	frameOverheadBytes = 8
-	workerBytes        = 1024
+	defaultWorkerBytes = 1024
 	// maxUptimeStepMs and maxTrafficStepMs limit what one entry adds to the clocks of that name.
 	maxUptimeStepMs  = 60_000
 	maxTrafficStepMs = 1000
@@ -76,6 +76,7 @@ func newState() state {
 type Site struct {
 	name        string
 	retentionMs int64
+	workerBytes int
 	archive     *history.Archive
 
 	// stateMutex guards the fields up to viewMutex. Apply holds it throughout.
@@ -121,7 +122,7 @@ func New(name string, siteStore store.Store, options Options) *Site {
 	}
 	site := &Site{
 		name: name, retentionMs: cmp.Or(max(options.Retention, 0), config.DefaultRetention).Milliseconds(),
-		archive: history.NewArchive(siteStore, options.Limiter), state: newState(),
+		archive: history.NewArchive(siteStore, options.Limiter), workerBytes: defaultWorkerBytes, state: newState(),
 	}
 	for range parallelism {
 		site.workers = append(site.workers, &worker{site: site, writer: site.archive.NewWriter()})
@@ -146,8 +147,12 @@ func (s *Site) Apply(input Input) (Output, error) {
 	for index := range input.Messages {
 		s.routeMessage(index)
 	}
+	// A worker that rebuilds a decoder sees only the Store and its own writes.
+	if s.err = s.workers[0].writer.Commit(); s.err != nil {
+		return Output{}, s.err
+	}
 	touched := s.entry.touched
-	s.runParallel(len(touched), 1+s.entry.workBytes/workerBytes, func(w *worker, index int) { w.applyQueue(touched[index]) })
+	s.runParallel(len(touched), 1+s.entry.workBytes/s.workerBytes, func(w *worker, index int) { w.applyQueue(touched[index]) })
 	s.applyGatewayReports(input.Gateways)
 	s.expireLeases()
 	for _, command := range input.Commands {
