@@ -4,8 +4,12 @@ import (
 	"errors"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"twinsync.example/twinsync/internal/cluster/clustertest"
+	"twinsync.example/twinsync/internal/store"
 )
 
 func TestCommandsSurviveFailoverAndRestart(t *testing.T) {
@@ -49,6 +53,27 @@ func TestWipedReplicaReceivesHistory(t *testing.T) {
 	if status := c.nodes[leader].Group(testSite).Status(); status.InstalledSnapshotCount == 0 {
 		t.Errorf("no snapshot was installed: %+v", status)
 	}
+}
+
+func TestBlockedSiteDelaysNoOtherSite(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3, clustertest.NewSite(testSite, 0, 1, 2), clustertest.NewSite("blocked", 0, 1, 2))
+	var blockedCount atomic.Int32
+	for index := range c.options {
+		c.options[index].NewStateMachine = func(site string, store store.Store) StateMachine {
+			machine := clustertest.NewMachine(store)
+			if site != testSite {
+				machine.OnApply = func(Entry, clustertest.State) {
+					blockedCount.Add(1)
+					<-t.Context().Done()
+				}
+			}
+			return machine
+		}
+	}
+	c.start(0, 1, 2)
+	waitUntil(t, "Apply blocks on every node", func() bool { return blockedCount.Load() == 3 })
+	c.requireCommands(2, c.commit(c.waitForLeader(), "command", 10))
 }
 
 func TestIsolatedReplicaIsUnavailable(t *testing.T) {

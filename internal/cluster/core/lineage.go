@@ -26,8 +26,10 @@ func (r *replica) findBootstrapVoters() (voters []uint64, reason string) {
 			recent = recent && p.generation == n.topology.Generation
 		}
 		switch isReplica := slices.Contains(site.Replicas, node.Name); {
-		case report.last.Index > 0 || report.lineage.Epoch > 0:
+		case report.last.Index > 0:
 			return nil, fmt.Sprintf("waiting for a leader to send the site's data, which %s has", node.Name)
+		case report.has(flagWasDiscarded):
+			reason = fmt.Sprintf("has no data, and %s has lost its copy; if no other node has one, restore a backup", node.Name)
 		case !recent || isReplica && report.memberID == 0:
 			reason = fmt.Sprintf("has no data, and %s has not said whether it has any", node.Name)
 		case isReplica:
@@ -97,8 +99,14 @@ func (r *replica) compareLineage(peer report) {
 		return
 	}
 	r.logger.Warn("discarding the log, because a newer lineage of the site replaces it", "last_index", r.log.Last.Index)
-	r.resetLineage(peer.lineage, storage.Snapshot{})
+	r.discardLog(peer.lineage)
 	r.failBarriers(func(*barrier) error { return r.newUnavailableError() })
+}
+
+// discardLog makes the replica a new member without data. Its store stays until a snapshot replaces it.
+func (r *replica) discardLog(lineage storage.Lineage) {
+	r.resetLineage(lineage, storage.Snapshot{})
+	r.log.WasDiscarded = true
 	r.counters.RejoinCount++
 	r.takeNewMemberID()
 }

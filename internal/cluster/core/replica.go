@@ -1,6 +1,7 @@
 package core
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -74,6 +75,11 @@ func (n *Node) addReplica(log *storage.Log) {
 	n.replicas = append(n.replicas, r)
 	if log.MemberID == 0 {
 		r.takeNewMemberID()
+		return
+	}
+	if err := n.disk.VerifyState(log.Snapshot.FileID); errors.Is(err, storage.ErrDamaged) {
+		r.logger.Error("copying the site from a peer, because the local snapshot is unusable", "error", err)
+		r.discardLog(log.Lineage)
 		return
 	}
 	r.isMemberIDDurable, r.recovery = true, &recovery{answers: map[string]report{}}

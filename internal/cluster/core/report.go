@@ -20,6 +20,8 @@ const (
 	flagHasCommitted
 	// flagUnsettled: membership omits a change that the replica knows to be committed.
 	flagUnsettled
+	// flagWasDiscarded: the replica has dropped a log of this site.
+	flagWasDiscarded
 )
 
 // report is what a replica tells every peer ten times a second. Recovery, bootstrap and
@@ -77,6 +79,7 @@ func (r *replica) getReport() report {
 		ready && !r.node.stopping && !r.node.isDiskSlow(),
 		r.log.Commit > bootstrapIndex,
 		r.dispatched.Index < min(r.log.LastChangeIndex, r.log.Commit),
+		r.log.WasDiscarded,
 	} {
 		if isSet {
 			result.flags |= 1 << bit

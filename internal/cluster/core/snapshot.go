@@ -108,15 +108,26 @@ func (r *replica) adoptSnapshot(snapshot storage.Snapshot) {
 	if len(r.senders) > 0 || r.heldAppends != nil {
 		return
 	}
-	retained := r.node.options.RetainedEntryCount
-	r.raft.WithProgress(func(_ uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if r.isLeader() && progress.State == tracker.StateReplicate && progress.Match < snapshot.Index {
-			retained = max(retained, min(snapshot.Index-progress.Match, maxRetentionFactor*r.node.options.RetainedEntryCount))
-		}
-	})
-	if err := r.log.Truncate(snapshot.Index - min(snapshot.Index, retained)); err != nil {
+	if err := r.log.Truncate(snapshot.Index - min(snapshot.Index, r.getRetainedCount(snapshot.Index))); err != nil {
 		r.node.Fail(err)
 	}
+}
+
+// getRetainedCount returns how many entries to keep up to index. A leader keeps what a running
+// follower still needs: after a long transfer, that follower would otherwise need another.
+func (r *replica) getRetainedCount(index uint64) uint64 {
+	count := r.node.options.RetainedEntryCount
+	limit := maxRetentionFactor * count
+	r.raft.WithProgress(func(member uint64, _ raft.ProgressType, progress tracker.Progress) {
+		needed := progress.Match
+		if progress.State == tracker.StateProbe {
+			needed = progress.Next - 1 // Match is unknown until the install is acknowledged
+		}
+		if r.isLeader() && needed < index && r.hasMemberFlag(member, flagRecovered) {
+			count = max(count, min(index-needed, limit))
+		}
+	})
+	return count
 }
 
 func (r *replica) resetLog(snapshot storage.Snapshot) {

@@ -84,7 +84,7 @@ func Open(options Options) (*Disk, error) {
 	}
 	var err error
 	if d.db, err = pebble.Open(d.fs.PathJoin(options.Directory, "db"), d.pebbleOptions); err != nil {
-		return nil, fmt.Errorf("open the database in %s, which no other process may be using: %w", options.Directory, err)
+		return nil, fmt.Errorf("open the database in %s (no other process may be using it; if it is damaged, move it away and the node copies its peers): %w", options.Directory, err)
 	}
 	d.batch = d.db.NewBatch()
 	if err := d.load(); err != nil {

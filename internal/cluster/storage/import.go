@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -80,7 +79,7 @@ func (i *Import) writeBody(reader *wire.Reader) (err error) {
 		}
 	case chunkEnd:
 		if err = i.closeFiles(); err == nil {
-			err = i.disk.ReadState(i.Snapshot.FileID, func(io.Reader) error { return nil })
+			err = i.disk.VerifyState(i.Snapshot.FileID)
 		}
 	}
 	return err

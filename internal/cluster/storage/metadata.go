@@ -131,6 +131,8 @@ type Metadata struct {
 	LastChangeIndex uint64
 	// Snapshot.Index is 0 for a replica that has not received the site's data yet.
 	Snapshot Snapshot
+	// WasDiscarded means that the replica has dropped a log, so the site exists even if no node has one.
+	WasDiscarded bool
 }
 
 func (m *Metadata) encode() []byte {
@@ -138,7 +140,7 @@ func (m *Metadata) encode() []byte {
 	for _, value := range []uint64{m.CurrentTerm, m.Vote, m.Commit, m.LastChangeIndex} {
 		dst = binary.AppendUvarint(dst, value)
 	}
-	return m.Snapshot.appendTo(m.Last.AppendTo(m.Truncated.AppendTo(dst)))
+	return wire.AppendBool(m.Snapshot.appendTo(m.Last.AppendTo(m.Truncated.AppendTo(dst))), m.WasDiscarded)
 }
 
 func parseMetadata(data []byte) (Metadata, error) {
@@ -147,7 +149,7 @@ func parseMetadata(data []byte) (Metadata, error) {
 	m := Metadata{
 		MemberID: reader.ReadUint64(), Lineage: ReadLineage(reader),
 		CurrentTerm: reader.ReadUvarint(), Vote: reader.ReadUvarint(), Commit: reader.ReadUvarint(), LastChangeIndex: reader.ReadUvarint(),
-		Truncated: ReadPosition(reader), Last: ReadPosition(reader), Snapshot: readSnapshot(reader),
+		Truncated: ReadPosition(reader), Last: ReadPosition(reader), Snapshot: readSnapshot(reader), WasDiscarded: reader.ReadBool(),
 	}
 	return m, reader.Finish()
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"os"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -18,6 +19,9 @@ const (
 	// writebackBytes spreads a large file's writeback, which would otherwise delay the log's fsync.
 	writebackBytes = 1 << 20
 )
+
+// ErrDamaged means that a snapshot file is missing or does not hold what was written.
+var ErrDamaged = errors.New("damaged")
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
@@ -61,7 +65,10 @@ func (d *Disk) RemoveFile(fileID uint64) error {
 	if fileID == 0 {
 		return nil
 	}
-	return d.fs.Remove(d.getPath(fileID))
+	if err := d.fs.Remove(d.getPath(fileID)); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 // copyingWriter protects the caller's bytes from vfs.File.Write, which may modify them.
@@ -94,7 +101,9 @@ func (d *Disk) WriteState(writeState func(io.Writer) error) (uint64, error) {
 // ReadState verifies a file's checksum, and only then passes its state to readState.
 func (d *Disk) ReadState(fileID uint64, readState func(io.Reader) error) error {
 	file, err := d.fs.Open(d.getPath(fileID))
-	if err != nil {
+	if errors.Is(err, os.ErrNotExist) {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	} else if err != nil {
 		return err
 	}
 	state, err := verifyState(file)
@@ -107,6 +116,14 @@ func (d *Disk) ReadState(fileID uint64, readState func(io.Reader) error) error {
 	return nil
 }
 
+// VerifyState checks a file without restoring it. A fileID of 0 names no file.
+func (d *Disk) VerifyState(fileID uint64) error {
+	if fileID == 0 {
+		return nil
+	}
+	return d.ReadState(fileID, func(io.Reader) error { return nil })
+}
+
 func verifyState(file vfs.File) (io.Reader, error) {
 	info, err := file.Stat()
 	if err != nil {
@@ -114,7 +131,7 @@ func verifyState(file vfs.File) (io.Reader, error) {
 	}
 	size := info.Size() - crc32.Size
 	if size < 1 {
-		return nil, errors.New("is truncated")
+		return nil, fmt.Errorf("%w: it is truncated", ErrDamaged)
 	}
 	checksum, version, trailer := crc32.New(castagnoli), make([]byte, 1), make([]byte, crc32.Size)
 	_, copyErr := io.Copy(checksum, io.NewSectionReader(file, 0, size))
@@ -124,7 +141,7 @@ func verifyState(file vfs.File) (io.Reader, error) {
 	case err != nil:
 		return nil, err
 	case !bytes.Equal(trailer, binary.LittleEndian.AppendUint32(nil, checksum.Sum32())):
-		return nil, errors.New("checksum mismatch")
+		return nil, fmt.Errorf("%w: checksum mismatch", ErrDamaged)
 	case version[0] != formatVersion:
 		return nil, fmt.Errorf("version %d is not supported: this build reads version %d", version[0], formatVersion)
 	}

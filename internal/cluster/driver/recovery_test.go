@@ -1,0 +1,122 @@
+package driver
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinsync.example/twinsync/internal/cluster/core"
+)
+
+// The case that makes one answer insufficient: the paused former leader vouches for an old log.
+func TestP3RolledBackReplicaWaitsForBothPeers(t *testing.T) {
+	s, former, second, third := startSite(t, 1)
+	oldDisk := third.driver.CopyDisk()
+	former.paused = true
+	s.commit(second)
+	s.crash(second, third)
+	third.fs, former.paused = oldDisk, false
+	s.start(third)
+	s.run(5 * time.Second)
+	s.requireUnavailable(third, "until "+second.name+" answers")
+	s.requireUnavailable(former, "no contact with "+second.name)
+	s.start(second)
+	s.checker.checkConvergence()
+}
+
+// The replica has forgotten its vote. It must not complete the former leader's quorum.
+func TestP3RolledBackReplicaAdoptsTheHighestTerm(t *testing.T) {
+	s, former, second, third := startSite(t, 1)
+	former.paused = true
+	s.run(50 * time.Millisecond)
+	oldDisk := third.driver.CopyDisk()
+	s.blocked[[2]*host{second, former}], s.blocked[[2]*host{third, former}] = true, true
+	s.commit(second)
+	s.crash(second, third)
+	third.fs, former.paused, s.blocked[[2]*host{third, former}] = oldDisk, false, false
+	s.start(second, third)
+	s.run(3 * time.Second)
+	clear(s.blocked)
+	s.checker.checkConvergence()
+}
+
+func TestP3AppliedEntrySurvivesPowerLossOnEveryNode(t *testing.T) {
+	s, _, second, _ := startSite(t, 1)
+	for _, h := range s.hosts {
+		h.diskLatency = 200 * time.Millisecond
+	}
+	s.commit(second)
+	s.crash(s.hosts...)
+	s.start(s.hosts...)
+	s.checker.checkConvergence()
+}
+
+func TestRolledBackReplicaRejoinsWithoutSnapshot(t *testing.T) {
+	s, _, second, _ := startSite(t, 1)
+	oldDisk, oldMembers := second.driver.CopyDisk(), s.getStatus(second, site).Members
+	s.run(time.Second)
+	s.crash(second)
+	second.fs = oldDisk
+	s.start(second)
+	s.checker.checkConvergence()
+	if status := s.getStatus(second, site); status.RejoinCount != 1 || status.InstalledSnapshotCount != 0 || slices.Equal(status.Members, oldMembers) {
+		s.fail("expected one rejoin under a new member ID, from the log")
+	}
+}
+
+func TestEmptyDisksNeverBootstrapOverData(t *testing.T) {
+	s, _, _, _ := startSite(t, 1)
+	s.crash(s.hosts...)
+	s.hosts[0].fs, s.hosts[1].fs = vfs.NewCrashableMem(), vfs.NewCrashableMem()
+	s.start(s.hosts[0], s.hosts[1])
+	s.run(15 * time.Second)
+	s.requireUnavailable(s.hosts[0], "twin-3 has not said whether it has any")
+	s.start(s.hosts[2])
+	s.run(5 * time.Second)
+	s.requireUnavailable(s.hosts[0], "which twin-3 has")
+	s.requireUnavailable(s.hosts[2], "twinsync recover")
+}
+
+func TestReplicaWithoutItsSnapshotFileCopiesAPeer(t *testing.T) {
+	s, _, second, _ := startSite(t, 1)
+	restartWithoutFiles := func(hosts ...*host) {
+		s.crash(hosts...)
+		for _, h := range hosts {
+			if err := h.fs.RemoveAll(Directory + "/snapshots"); err != nil {
+				t.Fatal(err)
+			}
+		}
+		s.start(hosts...)
+	}
+	restartWithoutFiles(second)
+	s.checker.checkConvergence()
+	restartWithoutFiles(s.hosts...)
+	s.run(5 * time.Second)
+	s.requireUnavailable(s.hosts[0], "restore a backup")
+}
+
+func TestLogOutlastsASlowTransferAndInstall(t *testing.T) {
+	s, _, second, _ := startSite(t, 1)
+	s.crash(second)
+	second.fs, second.jobLatencies = vfs.NewCrashableMem(), map[core.JobKind]time.Duration{core.JobTransfer: 2 * time.Second, core.JobApply: 6 * time.Second}
+	s.start(second)
+	s.runUntil("a snapshot was installed", time.Minute, func() bool { return s.getStatus(second, site).InstalledSnapshotCount > 0 })
+	second.jobLatencies = nil
+	if s.checker.checkConvergence(); s.getStatus(second, site).InstalledSnapshotCount != 1 {
+		s.fail("%s needed a second snapshot", second.name)
+	}
+}
+
+func TestForeignDataDirectoryIsNeitherUsedNorDeleted(t *testing.T) {
+	other, _, _, _ := startSite(t, 1)
+	s, _, _, _ := startSite(t, 2)
+	h := s.hosts[2]
+	s.crash(h)
+	h.fs, s.checker.ignoredHost = other.hosts[2].driver.CopyDisk(), h
+	s.start(h)
+	s.run(5 * time.Second)
+	s.requireUnavailable(h, "data of different deployments")
+	s.commit(s.hosts[0])
+}
