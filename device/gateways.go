@@ -24,9 +24,12 @@ const (
 	refusalDelay = time.Second
 	// The heartbeat timeout grows to twice the longest recent silence, up to maxHeartbeatTimeout,
 	// and halves every timeoutHalfLife. A gateway that is short of CPU then keeps its devices,
-	// whose switching would add handshakes and resent frames to the load.
+	// whose switching would add handshakes and resent frames to the load. The timeout starts at
+	// its maximum, because a site that starts is at its busiest.
 	maxHeartbeatTimeout = 1200 * time.Millisecond
-	timeoutHalfLife     = 20 * time.Second
+	timeoutHalfLife     = 10 * time.Second
+	// lateTimerLimit is the delay of the timer from which this machine counts as short of CPU.
+	lateTimerLimit = 30 * time.Millisecond
 )
 
 // gatewaySet holds a device's connections. Device.mutex guards it.
@@ -78,6 +81,10 @@ func (d *Device) selectGateway(now time.Duration) {
 			g.observeLife(now)
 			return
 		}
+		if now-deadline > lateTimerLimit && g.timeout < maxHeartbeatTimeout {
+			g.timeout, g.timeoutSetAt = min(2*(now-g.heardAt), maxHeartbeatTimeout), now
+			return
+		}
 		d.logger.Info("gateway is silent: switching to the standby", "gateway", active.address, "silence", now-g.heardAt)
 		g.observeLife(now)
 		g.switchCount++
@@ -90,7 +97,7 @@ func (d *Device) selectGateway(now time.Duration) {
 
 func (d *Device) startGateways(ctx context.Context, addresses []string, credential *pki.Credential) {
 	config := credential.NewTLSConfig(pki.Name{Role: pki.RoleGateway, Site: credential.Site})
-	d.gateways.timeout = sender.HeartbeatTimeout
+	d.gateways.timeout, d.gateways.timeoutSetAt = maxHeartbeatTimeout, clock.Now()
 	// previousFailed ends when the dial of the next more preferred gateway has failed.
 	previousFailed, fail := context.WithCancel(ctx)
 	fail()
