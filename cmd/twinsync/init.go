@@ -68,11 +68,12 @@ func routeThroughEmulator(plan *deploy.Plan, host string) *linkemu.Config {
 	if host == "" {
 		return nil
 	}
-	emulator := &linkemu.Config{Link: linkemu.DefaultConditions()}
+	controlPort := plan.Twins[0].Port + emulatorPortOffset
+	emulator := &linkemu.Config{Link: linkemu.DefaultConditions(), ControlAddress: fmt.Sprint("127.0.0.1:", controlPort)}
 	emulator.Link.RateKbps = float64(plan.Sites[0].LinkKbps)
 	for index := range plan.Twins {
 		twin := &plan.Twins[index]
-		twin.LinkAddress = net.JoinHostPort(host, strconv.Itoa(plan.Twins[0].Port+emulatorPortOffset+index))
+		twin.LinkAddress = net.JoinHostPort(host, strconv.Itoa(controlPort+1+index))
 		emulator.Routes = append(emulator.Routes, linkemu.Route{Listen: twin.LinkAddress, Target: twin.GetNode().LinkAddress})
 	}
 	return emulator

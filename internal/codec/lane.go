@@ -74,7 +74,10 @@ func (l *lane) InjectDivergence() {
 	for index := range l.bounded {
 		l.bounded[index].estimate += l.bounded[index].unit
 	}
-	l.checksum++
+	// Two faults are independent, so one on each end must not cancel out.
+	if l.checksum++; l.coder.isDecoding {
+		l.checksum += 0x5bd1e995
+	}
 }
 
 // codeFrame reads rows and p when encoding. When decoding, it fills the empty block rows.

@@ -109,9 +109,13 @@ func (s nameSet) add(kind, name string) error {
 	return nil
 }
 
+func isHost(text string) bool {
+	return net.ParseIP(text) != nil || (text != "" && !strings.ContainsAny(text, ":/ "))
+}
+
 func (m *Machine) complete(kind string, names nameSet, defaultPort int) error {
 	m.Port = cmp.Or(m.Port, defaultPort)
-	if m.Host == "" || (net.ParseIP(m.Host) == nil && strings.ContainsAny(m.Host, ":/ ")) {
+	if !isHost(m.Host) {
 		return fmt.Errorf("%s %q: host %q is not a host name or an IP address", kind, m.Name, m.Host)
 	}
 	if m.Port < 1 || m.Port > math.MaxUint16-2 {
@@ -125,7 +129,11 @@ func (p *Plan) Complete(directory string) error {
 	var problems []error
 	names, tokenNames := nameSet{}, nameSet{}
 	for index := range p.Twins {
-		problems = append(problems, p.Twins[index].complete("twin", names, DefaultTwinPort))
+		twin := &p.Twins[index]
+		problems = append(problems, twin.complete("twin", names, DefaultTwinPort))
+		if host, _, _ := net.SplitHostPort(twin.LinkAddress); twin.LinkAddress != "" && !isHost(host) {
+			problems = append(problems, fmt.Errorf("twin %q: link_address is %q; expected host:port", twin.Name, twin.LinkAddress))
+		}
 	}
 	if count := len(p.listActiveTwins()); count < config.ReplicaCount {
 		problems = append(problems, fmt.Errorf("twins has %d nodes that are not drained; the minimum is %d", count, config.ReplicaCount))

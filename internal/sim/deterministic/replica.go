@@ -18,6 +18,9 @@ import (
 	"twinsync.example/twinsync/internal/twin"
 )
 
+// maxInboxLength ends a run in which replicas answer each other's messages without limit.
+const maxInboxLength = 20_000
+
 // replicaProcess is a shore node. Killing it is a power loss: unsynced writes are gone.
 type replicaProcess struct {
 	process
@@ -138,6 +141,9 @@ func (r *replicaProcess) sendPeer(peer *replicaProcess, handle func()) {
 	}
 	if peer.isRunning && !peer.isIsolated && !r.isIsolated {
 		peer.inbox.add(r.now+latency, handle)
+	}
+	if len(peer.inbox.entries) > maxInboxLength && !peer.isPaused {
+		r.require(fmt.Errorf("more than %d messages are in flight to %s", maxInboxLength, peer.name))
 	}
 }
 
