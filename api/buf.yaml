@@ -1,5 +1,5 @@
 version: v2
 lint:
   use: [STANDARD]
-  # AddGuard and RemoveGuard share their messages.
+  # Some methods share their messages.
   except: [RPC_REQUEST_RESPONSE_UNIQUE, RPC_REQUEST_STANDARD_NAME, RPC_RESPONSE_STANDARD_NAME]

@@ -63,7 +63,7 @@ func (r *Row) At(index int) Sample {
 // GetValue returns the sample at index with its name, age and staleness. It allocates; At does not.
 func (r *Row) GetValue(index int) Value {
 	sample := r.At(index)
-	return r.Device.newValue(sample.Channel, heldSample{sample.Number, sample.Bound, r.AsOfMs, r.row.OriginMs, sample.Quality})
+	return r.Device.newValue(sample.Channel, heldSample{sample.Number, sample.Bound, r.AsOfMs, r.row.OriginMs, sample.Quality}, clock.Now())
 }
 
 // heldSample is the newest sample of one stream.
@@ -122,17 +122,21 @@ func (d *Device) getSample(channel int) heldSample {
 	return d.lanes[d.Channels[channel].Priority].getSample(d.layout.LaneIndexes[channel])
 }
 
-func (d *Device) getValue(index int) Value { return d.newValue(index, d.getSample(index)) }
+func (d *Device) getValue(index int, now time.Duration) Value {
+	return d.newValue(index, d.getSample(index), now)
+}
 
-func (d *Device) newValue(index int, sample heldSample) Value {
+func (d *Device) newValue(index int, sample heldSample, now time.Duration) Value {
 	channel := &d.Channels[index]
 	value := Value{
 		Stream: pattern.JoinStream(d.Site, d.Name, channel.Name), Unit: channel.Unit, Number: sample.number, Bound: sample.bound,
 		NominalBound: channel.Bound, Kind: channel.Kind, Quality: sample.quality, Priority: channel.Priority, Shed: d.lanes[channel.Priority].isShed,
 		age: clock.GetAge(d.site.clusterMs, sample.originMs), measuredAt: d.site.createdAt, staleAfter: d.layout.staleAfter[index],
 	}
-	value.isStale = value.Shed || clock.Now()-d.site.createdAt >= outageTimeout
-	if sample.quality != Absent {
+	value.isStale = value.Shed || now-d.site.createdAt >= outageTimeout
+	if sample.quality == Absent {
+		value.Bound = channel.Bound
+	} else {
 		value.AsOf = time.UnixMilli(sample.asOfMs).UTC()
 	}
 	return value

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/rand"
+	"strconv"
 	"sync"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"twinsync.example/twinsync/internal/condition"
 	"twinsync.example/twinsync/internal/failover"
 	"twinsync.example/twinsync/internal/pattern"
+	"twinsync.example/twinsync/internal/schema"
 )
 
 type (
@@ -41,6 +43,29 @@ type ConditionResult struct {
 	Cause  Cause
 	// Value is the sample that was compared. Its Quality is Absent if no sample caused the result.
 	Value Value
+}
+
+// convertValue converts a message whose age was computed no earlier than measuredAt.
+func convertValue(message *apiv1.Value, measuredAt time.Duration) Value {
+	value := Value{
+		Stream: message.GetStream(), Unit: message.GetUnit(), Bound: message.GetBound(), NominalBound: message.GetNominalBound(),
+		Priority: Priority(message.GetPriority() - 1), Shed: message.GetShed(), isStale: message.GetStale(),
+		age: message.GetAge().AsDuration(), measuredAt: measuredAt, staleAfter: message.GetStaleAfter().AsDuration(),
+	}
+	if message.GetAsOf() != nil {
+		value.AsOf, value.Quality = message.GetAsOf().AsTime(), Quality(message.GetQuality())
+	}
+	// The message does not tell Int from Uint where both represent the number.
+	if text := message.GetIntValue(); text == "" {
+		value.Number = schema.FloatValue(message.GetValue())
+	} else if signed, err := strconv.ParseInt(text, 10, 64); err == nil {
+		value.Number, value.Kind = Number(signed), Int
+	} else if unsigned, err := strconv.ParseUint(text, 10, 64); err == nil {
+		value.Number, value.Kind = Number(unsigned), Uint
+	} else {
+		value.Quality = NoData
+	}
+	return value
 }
 
 func convertResults(messages []*apiv1.ConditionResult, measuredAt time.Duration) []ConditionResult {

@@ -10,10 +10,9 @@ import (
 	"time"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/internal/clock"
 	"twinsync.example/twinsync/internal/failover"
-	"twinsync.example/twinsync/internal/packed"
 	"twinsync.example/twinsync/internal/pattern"
-	"twinsync.example/twinsync/internal/schema"
 )
 
 // Update is the next part of one site's subscription. Apply its fields in order.
@@ -50,26 +49,6 @@ type Subscription struct {
 	sites map[string]*siteState
 }
 
-// siteState is what a subscription holds of one site.
-type siteState struct {
-	name         string
-	layouts      map[uint32]*layout
-	deviceByID   map[uint32]*Device
-	deviceByName map[string]*Device
-	// The node read cluster time clusterMs no earlier than monotonic time createdAt.
-	clusterMs int64
-	createdAt time.Duration
-
-	decoder packed.Decoder
-	rows    []Row
-}
-
-// layout is the list of selected channels that any number of devices share.
-type layout struct {
-	*schema.Schema
-	staleAfter []time.Duration
-}
-
 // NewSubscription returns a subscription to the streams that match patterns, including those of
 // devices that register later.
 func (c *Client) NewSubscription(patterns ...string) *Subscription {
@@ -87,7 +66,7 @@ func (s *Subscription) Run(ctx context.Context, handle func(*Update) error) erro
 	}
 	deliver := serializeHandler(&s.handlerMutex, handle)
 	return s.client.runPerSite(ctx, patterns, func(ctx context.Context, r route) error {
-		site := &siteState{name: r.site, layouts: map[uint32]*layout{}, deviceByID: map[uint32]*Device{}, deviceByName: map[string]*Device{}}
+		site := newSiteState(r.site)
 		s.mutex.Lock()
 		s.sites[r.site] = site
 		s.mutex.Unlock()
@@ -123,73 +102,11 @@ func serializeHandler[T any](mutex *sync.Mutex, handle func(T) error) func(T) er
 	}
 }
 
-func (s *siteState) applyMessage(message *apiv1.SubscribeResponse, createdAt time.Duration) (*Update, error) {
-	progress := message.GetProgress()
-	s.clusterMs, s.createdAt = progress.GetClusterTimeMs(), createdAt
-	update := &Update{
-		Site: s.name, Index: progress.GetIndex(), Snapshot: progress.GetSnapshot(), Missed: progress.GetMissed(),
-		Announcements: message.GetAnnouncements(),
-	}
-	for _, description := range message.GetLayouts() {
-		parsed, err := parseLayout(description)
-		if err != nil {
-			return nil, err
-		}
-		s.layouts[description.GetId()] = parsed
-	}
-	for _, description := range message.GetDevices() {
-		layout := s.layouts[description.GetLayoutId()]
-		if layout == nil {
-			return nil, fmt.Errorf("device %q has the unknown layout %d", description.GetName(), description.GetLayoutId())
-		}
-		device := newDevice(s, description.GetName(), layout, s.deviceByName[description.GetName()])
-		s.deviceByID[description.GetId()], s.deviceByName[device.Name] = device, device
-		update.Devices = append(update.Devices, device)
-	}
-	err := s.applyRows(message.GetRows())
-	update.Rows = s.rows
-	return update, err
-}
-
-func (s *siteState) applyRows(data []byte) error {
-	rows, err := s.decoder.Decode(data)
-	s.rows = s.rows[:0]
-	for index := range rows {
-		row := &rows[index]
-		device := s.deviceByID[row.DeviceID]
-		if device == nil {
-			return fmt.Errorf("a row names the unknown device %d", row.DeviceID)
-		}
-		if err := device.lanes[row.Priority].applyRow(row); err != nil {
-			return fmt.Errorf("device %q: %w", device.Name, err)
-		}
-		if row.Dense != nil || len(row.Samples) > 0 {
-			s.rows = append(s.rows, Row{Device: device, Priority: row.Priority, AsOfMs: row.AsOfMs, lane: &device.layout.Lanes[row.Priority], row: row})
-		}
-	}
-	return err
-}
-
-func parseLayout(description *apiv1.Layout) (*layout, error) {
-	parsed := &layout{}
-	var channels []Channel
-	for _, channel := range description.GetChannels() {
-		channels = append(channels, Channel{
-			Name: channel.GetName(), Unit: channel.GetUnit(), Bound: channel.GetNominalBound(), MaxBound: channel.GetMaxBound(),
-			Priority: Priority(channel.GetPriority() - 1), Kind: Kind(channel.GetKind() - 1), Interval: channel.GetInterval().AsDuration(),
-		})
-		parsed.staleAfter = append(parsed.staleAfter, channel.GetStaleAfter().AsDuration())
-	}
-	var err error
-	parsed.Schema, err = schema.New(channels)
-	return parsed, err
-}
-
 // GetValue returns the held value of device.Channels[channel].
 func (s *Subscription) GetValue(device *Device, channel int) Value {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return device.getValue(channel)
+	return device.getValue(channel, clock.Now())
 }
 
 // FindValue returns the held value of a stream, if the subscription includes it.
@@ -200,7 +117,7 @@ func (s *Subscription) FindValue(stream string) (Value, bool) {
 	if site := s.sites[string(name.Site)]; err == nil && site != nil {
 		if device := site.deviceByName[string(name.Device)]; device != nil {
 			if channel, found := device.layout.FindChannel(string(name.Channel)); found {
-				return device.getValue(channel), true
+				return device.getValue(channel, clock.Now()), true
 			}
 		}
 	}

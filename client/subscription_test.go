@@ -11,6 +11,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/client"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/server/servertest"
@@ -106,15 +107,13 @@ func TestP4EverySampleArrivesOnceAcrossFailovers(t *testing.T) {
 	servertest.ExpectEqual(t, "samples", received, expected)
 }
 
-// describeValue omits what depends on the time of the call, and the Kind, which GetValues infers.
-func describeValue(value client.Value) string {
-	if value.Quality == client.Absent {
-		value.Bound = 0
-	}
-	return fmt.Sprint(value.Stream, value.Unit, value.Number, value.Bound, value.NominalBound, value.AsOf.UnixMilli(), value.Quality, value.Priority, value.Shed)
+// describeValue omits what depends on the time of the call.
+func describeValue(value *apiv1.Value) string {
+	value.Age, value.Stale = nil, false
+	return value.String()
 }
 
-func TestHeldValuesEqualPointReads(t *testing.T) {
+func TestPackedValuesEqualThoseOfGetValues(t *testing.T) {
 	c, random := servertest.New(t), rand.New(rand.NewPCG(1, 2))
 	reader, patterns := c.NewClient(servertest.ReadToken), []string{"fenmark/wtg1/*", "fenmark/*/*e*r*"}
 	devices := []*servertest.Device{c.AddDevice(site, "wtg1")}
@@ -144,10 +143,15 @@ func TestHeldValuesEqualPointReads(t *testing.T) {
 		late, _ := subscribe(t, reader, patterns...)
 		values, err := reader.GetValues(t.Context(), patterns...)
 		check(t, err)
-		for _, expected := range values {
+		ctx, stub := c.Nodes[0].NewStub(servertest.ReadToken)
+		reference, err := stub.GetValues(ctx, &apiv1.GetValuesRequest{Streams: patterns})
+		check(t, err)
+		servertest.ExpectEqual(t, "value count", len(values), len(reference.Values))
+		for index, expected := range reference.Values {
+			servertest.ExpectEqual(t, fmt.Sprint("value in round ", round), describeValue(values[index].GetProto()), describeValue(expected))
 			for _, subscription := range []*client.Subscription{early, late} {
 				held, _ := subscription.FindValue(expected.Stream)
-				servertest.ExpectEqual(t, fmt.Sprint("held value in round ", round), describeValue(held), describeValue(expected))
+				servertest.ExpectEqual(t, fmt.Sprint("held value in round ", round), describeValue(held.GetProto()), describeValue(expected))
 			}
 		}
 	}

@@ -3,7 +3,7 @@ package client
 import (
 	"context"
 	"math"
-	"strconv"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -108,33 +108,23 @@ func (v *Value) GetProto() *apiv1.Value {
 // returns an older value than an earlier call did, whichever nodes answer.
 func (c *Client) GetValues(ctx context.Context, patterns ...string) ([]Value, error) {
 	sentAt := clock.Now()
-	response, err := call(ctx, c, failover.Stub.GetValues, &apiv1.GetValuesRequest{Streams: patterns})
-	values := make([]Value, len(response.GetValues()))
-	for index, message := range response.GetValues() {
-		values[index] = convertValue(message, sentAt)
+	response, err := call(ctx, c, failover.Stub.GetSnapshot, &apiv1.GetValuesRequest{Streams: patterns})
+	var values []Value
+	for _, message := range response.GetSites() {
+		update, err := newSiteState(message.GetProgress().GetSite()).applyMessage(message, sentAt)
+		if err != nil {
+			return nil, err
+		}
+		valueCount := 0
+		for _, device := range update.Devices {
+			valueCount += len(device.Channels)
+		}
+		values = slices.Grow(values, valueCount)
+		for _, device := range update.Devices {
+			for channel := range device.Channels {
+				values = append(values, device.getValue(channel, sentAt))
+			}
+		}
 	}
 	return values, checkComplete(response, err)
-}
-
-// convertValue converts a message whose age was computed no earlier than measuredAt.
-func convertValue(message *apiv1.Value, measuredAt time.Duration) Value {
-	value := Value{
-		Stream: message.GetStream(), Unit: message.GetUnit(), Bound: message.GetBound(), NominalBound: message.GetNominalBound(),
-		Priority: Priority(message.GetPriority() - 1), Shed: message.GetShed(), isStale: message.GetStale(),
-		age: message.GetAge().AsDuration(), measuredAt: measuredAt, staleAfter: message.GetStaleAfter().AsDuration(),
-	}
-	if message.GetAsOf() != nil {
-		value.AsOf, value.Quality = message.GetAsOf().AsTime(), Quality(message.GetQuality())
-	}
-	// The message does not tell Int from Uint where both represent the number.
-	if text := message.GetIntValue(); text == "" {
-		value.Number = schema.FloatValue(message.GetValue())
-	} else if signed, err := strconv.ParseInt(text, 10, 64); err == nil {
-		value.Number, value.Kind = Number(signed), Int
-	} else if unsigned, err := strconv.ParseUint(text, 10, 64); err == nil {
-		value.Number, value.Kind = Number(unsigned), Uint
-	} else {
-		value.Quality = NoData
-	}
-	return value
 }

@@ -38,7 +38,7 @@ func listStreams(values []*apiv1.Value) (streams []string) {
 func TestAnyNodeAnswersForAnySite(t *testing.T) {
 	f := newFleet(t)
 	for _, node := range f.Nodes {
-		ctx, stub := newStub(t, node, servertest.ControlToken)
+		ctx, stub := node.NewStub(servertest.ControlToken)
 		values, err := stub.GetValues(ctx, &apiv1.GetValuesRequest{Streams: []string{"*/*/exact"}})
 		check(t, err)
 		servertest.ExpectEqual(t, "streams", listStreams(values.Values), []string{"fenmark/wtg1/exact", "holm/wtg1/exact"})
@@ -113,7 +113,7 @@ func TestUnavailableSiteIsNamedBesideTheOthers(t *testing.T) {
 
 func TestSubscriptionSpansSitesAndOutlivesAnOutageOfOne(t *testing.T) {
 	f := newFleet(t)
-	ctx, stub := newStub(t, f.Nodes[0], servertest.ReadToken)
+	ctx, stub := f.Nodes[0].NewStub(servertest.ReadToken)
 	stream, err := stub.Subscribe(ctx, &apiv1.SubscribeRequest{Streams: []string{"*/*/exact"}})
 	check(t, err)
 	received, elapsedUs, isOutageReported := map[string][]float64{}, int64(0), false

@@ -1,7 +1,6 @@
 package server_test
 
 import (
-	"context"
 	"encoding/json"
 	"io"
 	"net/http"
@@ -10,8 +9,6 @@ import (
 
 	"connectrpc.com/connect"
 
-	"twinsync.example/twinsync/api/twinsync/v1/twinsyncv1connect"
-	"twinsync.example/twinsync/internal/failover"
 	"twinsync.example/twinsync/internal/server/servertest"
 )
 
@@ -20,14 +17,6 @@ const site = servertest.Site
 type readings = servertest.Readings
 
 var check = servertest.Check
-
-// newStub returns the generated client of one node, without failover, and a context with token.
-func newStub(t *testing.T, node *servertest.Node, token string) (context.Context, failover.Stub) {
-	transport := failover.NewTransport(nil)
-	ctx, cancel := context.WithTimeout(t.Context(), servertest.Timeout)
-	t.Cleanup(func() { cancel(); transport.CloseIdleConnections() })
-	return failover.WithHeader(ctx, http.Header{"Authorization": {"Bearer " + token}}), twinsyncv1connect.NewTwinServiceClient(transport, node.URL)
-}
 
 // sendRequest returns the status and body of a plain HTTP request. header holds names and values.
 func sendRequest(t *testing.T, method, url, body string, header ...string) (int, string) {

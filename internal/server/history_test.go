@@ -34,7 +34,7 @@ func writeHistory(c *servertest.Cluster) (from, to time.Time) {
 
 // readPages returns each stream's samples, as text, and its gaps.
 func readPages(t *testing.T, node *servertest.Node, request *apiv1.GetHistoryRequest) (map[string][]string, map[string][]*apiv1.Gap) {
-	ctx, stub := newStub(t, node, servertest.ReadToken)
+	ctx, stub := node.NewStub(servertest.ReadToken)
 	samples, gaps := map[string][]string{}, map[string][]*apiv1.Gap{}
 	for {
 		page, err := stub.GetHistory(ctx, request)
@@ -128,7 +128,7 @@ func TestWindowsCarryBounds(t *testing.T) {
 func TestAnnouncementPagesCoverTheLogInBothDirections(t *testing.T) {
 	c := servertest.New(t)
 	writeHistory(c)
-	ctx, stub := newStub(t, c.Nodes[0], servertest.ReadToken)
+	ctx, stub := c.Nodes[0].NewStub(servertest.ReadToken)
 	listSequences := func(request *apiv1.ListAnnouncementsRequest) (sequences []uint64) {
 		for {
 			page, err := stub.ListAnnouncements(ctx, request)

@@ -11,7 +11,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
-	"twinsync.example/twinsync/internal/pattern"
 	"twinsync.example/twinsync/internal/schema"
 )
 
@@ -69,8 +68,8 @@ func (c siteCollector) Collect(output chan<- prometheus.Metric) {
 		for _, gateway := range status.Gateways {
 			e.withLabel("gateway", gateway.Name).emitGateway(gateway)
 		}
-		if state, err := local.copySnapshot(&target{patterns: []pattern.Pattern{{Site: "*", Device: "*", Channel: "*"}}}, false); err == nil {
-			e.emitStreams(local, state)
+		if summaries, err := local.summarizeDevices(); err == nil {
+			e.emitStreams(summaries)
 		}
 	}
 }
@@ -140,20 +139,15 @@ func (e emitter) emitGateway(gateway *apiv1.Gateway) {
 	e.emitGauge("gateway_claimants_refused", "Connections refused because their name was in use.", float64(gateway.ClaimantsRefused))
 }
 
-func (e emitter) emitStreams(local *site, state *snapshot) {
-	var counts [schema.PriorityCount]struct{ total, stale, bad float64 }
-	for value := range state.iterateValues() {
-		count := &counts[value.channel.Priority]
-		if count.total++; local.isStale(&value, state.nowMs) {
-			count.stale++
-		} else if value.Quality != schema.Good {
-			count.bad++
+func (e emitter) emitStreams(summaries []deviceSummary) {
+	for priority := range schema.Priority(schema.PriorityCount) {
+		var total streamCounts
+		for index := range summaries {
+			total.add(summaries[index].lanes[priority])
 		}
-	}
-	for priority, count := range counts {
-		e := e.withLabel("priority", schema.Priority(priority).String())
-		e.emitGauge("streams", "Registered streams.", count.total)
-		e.emitGauge("stale_streams", "Streams that are stale.", count.stale)
-		e.emitGauge("bad_streams", "Fresh streams whose quality is not good.", count.bad)
+		e := e.withLabel("priority", priority.String())
+		e.emitGauge("streams", "Registered streams.", float64(total.stale+total.bad+total.widened+total.fresh))
+		e.emitGauge("stale_streams", "Streams that are stale.", float64(total.stale))
+		e.emitGauge("bad_streams", "Fresh streams whose quality is not good.", float64(total.bad))
 	}
 }

@@ -35,7 +35,7 @@ func TestConditionIsUndeterminedUnlessTheWholeIntervalAgrees(t *testing.T) {
 	guarded := c.AddDevice(site, "g")
 	guarded.Parameters[schema.High] = schema.Parameters{Level: 2, Overrides: []schema.Override{{Guards: []float64{13.2}}}}
 	guarded.Write(readings{"speed": math.Nextafter(13.2, 14)})
-	ctx, stub := newStub(t, c.Nodes[0], servertest.ReadToken)
+	ctx, stub := c.Nodes[0].NewStub(servertest.ReadToken)
 	response, err := stub.EvaluateCondition(ctx, &apiv1.EvaluateConditionRequest{Condition: "speed > 13.2"})
 	check(t, err)
 	servertest.ExpectEqual(t, "results", describeResults(response.Results), []string{"a STALE", "b FALSE", "c STRADDLE", "d TRUE", "e BAD_QUALITY", "f STALE", "g TRUE"})
@@ -44,7 +44,7 @@ func TestConditionIsUndeterminedUnlessTheWholeIntervalAgrees(t *testing.T) {
 // watchCondition returns the events up to the log's current end, and the cursor there.
 func watchCondition(t *testing.T, c *servertest.Cluster, node int, cursors ...[]byte) (events []string, last *apiv1.Progress) {
 	t.Helper()
-	ctx, stub := newStub(t, c.Nodes[node], servertest.ReadToken)
+	ctx, stub := c.Nodes[node].NewStub(servertest.ReadToken)
 	stream, err := stub.WatchCondition(ctx, &apiv1.WatchConditionRequest{Condition: "fenmark/*/speed > 13.2", Cursors: cursors})
 	check(t, err)
 	replica, _ := c.Nodes[node].GetReplica(site)
@@ -94,7 +94,7 @@ func TestConditionFollowsAChangedChannelList(t *testing.T) {
 	c := servertest.New(t)
 	device := c.AddDevice(site, "a")
 	device.Write(readings{"speed": 14.0})
-	ctx, stub := newStub(t, c.Nodes[0], servertest.ReadToken)
+	ctx, stub := c.Nodes[0].NewStub(servertest.ReadToken)
 	stream, err := stub.WatchCondition(ctx, &apiv1.WatchConditionRequest{Condition: "fenmark/*/speed > 13.2"})
 	check(t, err)
 	servertest.ExpectEqual(t, "first Receive", stream.Receive(), true)

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"iter"
 	"slices"
 	"strings"
@@ -109,40 +108,6 @@ func (e *rowEncoder) appendUpdate(dst []byte, batch *twin.Batch, update *twin.La
 			}
 		}
 		dst = packed.AppendSparse(dst, &header, e.samples)
-	}
-	return dst
-}
-
-// appendSnapshotRows appends a member's values: in each lane, one row per as-of time.
-func appendSnapshotRows(dst []byte, m member, values []twin.Value) []byte {
-	for priority, positions := range m.positions {
-		if len(positions) == 0 {
-			continue
-		}
-		var samples []packed.Sample
-		for column, position := range positions {
-			if value := &values[position]; value.Quality != schema.Absent {
-				samples = append(samples, packed.Sample{Column: column, Quality: value.Quality, Value: value.Value, Bound: value.Bound})
-			}
-		}
-		compareTimes := func(a, b packed.Sample) int {
-			first, second := &values[positions[a.Column]], &values[positions[b.Column]]
-			return cmp.Or(cmp.Compare(first.AsOfMs, second.AsOfMs), cmp.Compare(first.OriginMs, second.OriginMs))
-		}
-		slices.SortStableFunc(samples, compareTimes)
-		header := packed.Header{DeviceID: m.ID, Priority: schema.Priority(priority), Shed: values[positions[0]].Shed}
-		if len(samples) == 0 {
-			dst = packed.AppendSparse(dst, &header, nil)
-		}
-		for len(samples) > 0 {
-			count := 1
-			for count < len(samples) && compareTimes(samples[0], samples[count]) == 0 {
-				count++
-			}
-			first := &values[positions[samples[0].Column]]
-			header.AsOfMs, header.OriginMs = first.AsOfMs, first.OriginMs
-			dst, samples = packed.AppendSparse(dst, &header, samples[:count]), samples[count:]
-		}
 	}
 	return dst
 }

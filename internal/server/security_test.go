@@ -51,7 +51,7 @@ func TestCommandsNeedTheControlRole(t *testing.T) {
 func TestScopedTokenSeesOnlyItsSites(t *testing.T) {
 	c := newFleet(t)
 	for _, node := range c.Nodes {
-		ctx, stub := newStub(t, node, servertest.ScopedToken)
+		ctx, stub := node.NewStub(servertest.ScopedToken)
 		for _, other := range []string{"holm", "unknown"} {
 			_, err := stub.GetValues(ctx, &apiv1.GetValuesRequest{Streams: []string{other + "/*/*"}})
 			servertest.ExpectError(t, err, connect.CodePermissionDenied, other)
@@ -73,7 +73,7 @@ func TestScopedTokenSeesOnlyItsSites(t *testing.T) {
 
 func TestRemovedTokenEndsItsStreams(t *testing.T) {
 	node := newFleet(t).Nodes[0]
-	ctx, stub := newStub(t, node, servertest.ReadToken)
+	ctx, stub := node.NewStub(servertest.ReadToken)
 	stream, err := stub.Subscribe(ctx, &apiv1.SubscribeRequest{Streams: []string{"*/*/*"}})
 	check(t, err)
 	servertest.ExpectEqual(t, "first Receive", stream.Receive(), true)
@@ -129,7 +129,7 @@ func TestGRPCWithReflection(t *testing.T) {
 	_, err = reflection.Close()
 	check(t, err)
 
-	ctx, _ := newStub(t, c.Nodes[0], servertest.ReadToken)
+	ctx, _ := c.Nodes[0].NewStub(servertest.ReadToken)
 	response, err := twinsyncv1connect.NewTwinServiceClient(transport, c.Nodes[0].URL, connect.WithGRPC()).GetValues(ctx, &apiv1.GetValuesRequest{Streams: []string{"*/*/speed"}})
 	check(t, err)
 	servertest.ExpectEqual(t, "streams", listStreams(response.Values), []string{"fenmark/wtg1/speed"})

@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"math"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/internal/failover"
@@ -69,51 +68,4 @@ func (s *site) getStatus() *apiv1.SiteStatus {
 		message.Refusals = append(message.Refusals, &apiv1.Refusal{Device: refusal.Device, Reason: refusal.Reason, Time: convertTime(refusal.TimeMs)})
 	}
 	return message
-}
-
-// GetOverview implements TwinService.
-func (s *Server) GetOverview(ctx context.Context, request *apiv1.GetOverviewRequest) (*apiv1.GetOverviewResponse, error) {
-	targets, err := s.findSiteTargets(ctx, request.Site)
-	if err != nil {
-		return nil, err
-	}
-	responses, unavailable, err := siteCall[apiv1.GetOverviewRequest, apiv1.GetOverviewResponse]{
-		request: request, method: failover.Stub.GetOverview,
-		answer: func(ctx context.Context, local *site, t *target) (*apiv1.GetOverviewResponse, error) {
-			state, err := local.readSnapshot(ctx, t)
-			if err != nil {
-				return nil, err
-			}
-			return &apiv1.GetOverviewResponse{Devices: local.summarizeDevices(state)}, nil
-		},
-	}.gather(ctx, s, targets)
-	return &apiv1.GetOverviewResponse{Devices: concatenate(responses, (*apiv1.GetOverviewResponse).GetDevices), UnavailableSites: unavailable}, err
-}
-
-func (s *site) summarizeDevices(state *snapshot) (overviews []*apiv1.DeviceOverview) {
-	for index, values := range state.iterateMembers() {
-		m := state.members[index]
-		overview, highOriginMs := &apiv1.DeviceOverview{Site: s.name, Device: m.Name}, int64(math.MinInt64)
-		for position := range values {
-			value := liveValue{values[position], m.Device, &m.Schema.Channels[m.channels[position]]}
-			switch {
-			case s.isStale(&value, state.nowMs):
-				overview.StaleCount++
-			case value.Quality != schema.Good:
-				overview.BadCount++
-			case value.Bound > value.channel.Bound:
-				overview.WidenedCount++
-			default:
-				overview.FreshCount++
-			}
-			if value.channel.Priority == schema.High && value.Quality != schema.Absent {
-				highOriginMs = max(highOriginMs, value.OriginMs)
-			}
-		}
-		if highOriginMs > math.MinInt64 {
-			overview.HighLag = convertAge(state.nowMs, highOriginMs)
-		}
-		overviews = append(overviews, overview)
-	}
-	return overviews
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/types/known/durationpb"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/internal/failover"
@@ -82,11 +81,9 @@ func (f *sampleFeed) addSnapshot(state *snapshot) error {
 		}
 		return nil
 	}
-	for index, values := range state.iterateMembers() {
-		m := member{state.members[index].Device, f.encoder.project(state.members[index].Device)}
-		f.addDevice(m)
-		f.rows = appendSnapshotRows(f.rows, m, values)
-	}
+	f.rows = f.site.packSnapshot(f.message, f.rows, state)
+	// The snapshot numbered its own layouts, which may have replaced the encoder's.
+	clear(f.isLayoutSent)
 	return nil
 }
 
@@ -101,23 +98,6 @@ func (f *sampleFeed) addAnnouncement(announcement *twin.Announcement) {
 		channels = nil
 	}
 	f.message.Announcements = append(f.message.Announcements, convertAnnouncement(f.site.name, announcement, channels))
-}
-
-func (f *sampleFeed) addDevice(m member) {
-	if !f.isLayoutSent[m.layoutID] {
-		f.isLayoutSent[m.layoutID] = true
-		layout := &apiv1.Layout{Id: m.layoutID}
-		for _, index := range m.channels {
-			channel := &m.Schema.Channels[index]
-			layout.Channels = append(layout.Channels, &apiv1.Channel{
-				Name: channel.Name, Unit: channel.Unit, NominalBound: channel.Bound, MaxBound: channel.MaxBound,
-				Priority: convertPriority(channel.Priority), Kind: convertKind(channel.Kind),
-				Interval: durationpb.New(channel.Interval), StaleAfter: durationpb.New(channel.StaleAfter(f.site.lagLimits)),
-			})
-		}
-		f.message.Layouts = append(f.message.Layouts, layout)
-	}
-	f.message.Devices = append(f.message.Devices, &apiv1.Device{Id: m.ID, Name: m.Name, LayoutId: m.layoutID})
 }
 
 func (f *sampleFeed) hasSamples() bool { return len(f.rows) > packed.PrefixSize || len(f.values) > 0 }
@@ -141,7 +121,7 @@ func (f *sampleFeed) addBatches(batches []*twin.Batch) (count int, hasChanges bo
 func (f *sampleFeed) addBatch(batch *twin.Batch) {
 	for _, device := range batch.Devices {
 		if p := f.encoder.project(device); f.isPacked && len(p.channels) > 0 {
-			f.addDevice(member{device, p})
+			f.site.describeDevice(f.message, f.isLayoutSent, member{device, p})
 		}
 	}
 	for index := range batch.Announcements {

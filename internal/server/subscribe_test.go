@@ -15,7 +15,7 @@ import (
 // subscribe returns a stream of the channel temperature, and its first message.
 func subscribe(t *testing.T, node *servertest.Node, cursors ...[]byte) (*connect.ServerStreamForClient[apiv1.SubscribeResponse], *apiv1.SubscribeResponse) {
 	t.Helper()
-	ctx, stub := newStub(t, node, servertest.ReadToken)
+	ctx, stub := node.NewStub(servertest.ReadToken)
 	stream, err := stub.Subscribe(ctx, &apiv1.SubscribeRequest{Streams: []string{"fenmark/*/temperature"}, Cursors: cursors})
 	check(t, err)
 	return stream, receiveUntil(t, stream, func(*apiv1.SubscribeResponse) bool { return true })
@@ -85,7 +85,7 @@ func TestCursorThatNoLongerAppliesGetsSnapshotAndMissedRange(t *testing.T) {
 		servertest.ExpectEqual(t, "missed range", []uint64{progress.Missed.GetAfterIndex(), progress.Missed.GetThroughIndex()}, []uint64{first.Progress.Index, progress.Index})
 	}
 
-	ctx, stub := newStub(t, c.Nodes[0], servertest.ReadToken)
+	ctx, stub := c.Nodes[0].NewStub(servertest.ReadToken)
 	for text, cursor := range map[string][]byte{"other arguments": first.Progress.Cursor, "malformed": first.Progress.Cursor[:5]} {
 		err := receiveError(stub.Subscribe(ctx, &apiv1.SubscribeRequest{Streams: []string{"fenmark/*/*"}, Cursors: [][]byte{cursor}}))
 		servertest.ExpectError(t, err, connect.CodeInvalidArgument, text)
@@ -120,7 +120,7 @@ func TestSubscriberThatStopsReadingDelaysNoOneAndLearnsWhatItMissed(t *testing.T
 	c.Nodes[1].SetMode(site, servertest.Lagging)
 	c.Nodes[2].SetMode(site, servertest.Lagging)
 	open := func(pattern string) *connect.ServerStreamForClient[apiv1.SubscribeResponse] {
-		ctx, stub := newStub(t, c.Nodes[0], servertest.ReadToken)
+		ctx, stub := c.Nodes[0].NewStub(servertest.ReadToken)
 		stream, err := stub.Subscribe(ctx, &apiv1.SubscribeRequest{Streams: []string{pattern}})
 		check(t, err)
 		servertest.ExpectEqual(t, "first Receive", stream.Receive(), true)

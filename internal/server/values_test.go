@@ -102,7 +102,7 @@ func TestP4ReadsPassTheBarrier(t *testing.T) {
 
 	const query = `{"streams": ["fenmark/*/speed"], "from": "2020-01-01T00:00:00Z"}`
 	for method, body := range map[string]string{
-		"GetValues": `{"streams": ["fenmark/*/*"]}`, "GetAggregate": `{"streams": ["fenmark/*/speed"]}`, "GetHistory": query, "GetWindows": query,
+		"GetValues": `{"streams": ["fenmark/*/*"]}`, "GetSnapshot": `{"streams": ["fenmark/*/*"]}`, "GetAggregate": `{"streams": ["fenmark/*/speed"]}`, "GetHistory": query, "GetWindows": query,
 		"EvaluateCondition": `{"condition": "speed > 1"}`, "GetOverview": "", "ListAnnouncements": "", "ListDecisions": "", "ListGuards": "", "ListLeases": "",
 	} {
 		reply := postJSON(t, c.Nodes[2], servertest.ReadToken, method, body)
@@ -112,7 +112,7 @@ func TestP4ReadsPassTheBarrier(t *testing.T) {
 
 func TestPatternsSelectEachStreamOnce(t *testing.T) {
 	c := servertest.New(t)
-	ctx, stub := newStub(t, c.Nodes[0], servertest.ReadToken)
+	ctx, stub := c.Nodes[0].NewStub(servertest.ReadToken)
 	response, err := stub.GetValues(ctx, &apiv1.GetValuesRequest{Streams: []string{"fenmark/*/*"}})
 	check(t, err)
 	servertest.ExpectEqual(t, "value count of an empty site", len(response.Values), 0)

@@ -24,9 +24,10 @@ var File_twinsync_v1_service_proto protoreflect.FileDescriptor
 
 const file_twinsync_v1_service_proto_rawDesc = "" +
 	"\n" +
-	"\x19twinsync/v1/service.proto\x12\vtwinsync.v1\x1a\x1etwinsync/v1/announcement.proto\x1a\x19twinsync/v1/history.proto\x1a\x1ctwinsync/v1/protection.proto\x1a\x18twinsync/v1/status.proto\x1a\x1etwinsync/v1/subscription.proto\x1a\x17twinsync/v1/value.proto2\xac\f\n" +
+	"\x19twinsync/v1/service.proto\x12\vtwinsync.v1\x1a\x1etwinsync/v1/announcement.proto\x1a\x19twinsync/v1/history.proto\x1a\x1ctwinsync/v1/protection.proto\x1a\x18twinsync/v1/status.proto\x1a\x1etwinsync/v1/subscription.proto\x1a\x17twinsync/v1/value.proto2\xfc\f\n" +
 	"\vTwinService\x12J\n" +
-	"\tGetValues\x12\x1d.twinsync.v1.GetValuesRequest\x1a\x1e.twinsync.v1.GetValuesResponse\x12L\n" +
+	"\tGetValues\x12\x1d.twinsync.v1.GetValuesRequest\x1a\x1e.twinsync.v1.GetValuesResponse\x12N\n" +
+	"\vGetSnapshot\x12\x1d.twinsync.v1.GetValuesRequest\x1a .twinsync.v1.GetSnapshotResponse\x12L\n" +
 	"\tSubscribe\x12\x1d.twinsync.v1.SubscribeRequest\x1a\x1e.twinsync.v1.SubscribeResponse0\x01\x12M\n" +
 	"\n" +
 	"GetHistory\x12\x1e.twinsync.v1.GetHistoryRequest\x1a\x1f.twinsync.v1.GetHistoryResponse\x12X\n" +
@@ -70,65 +71,68 @@ var file_twinsync_v1_service_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),          // 16: twinsync.v1.GetStatusRequest
 	(*GetOverviewRequest)(nil),        // 17: twinsync.v1.GetOverviewRequest
 	(*GetValuesResponse)(nil),         // 18: twinsync.v1.GetValuesResponse
-	(*SubscribeResponse)(nil),         // 19: twinsync.v1.SubscribeResponse
-	(*GetHistoryResponse)(nil),        // 20: twinsync.v1.GetHistoryResponse
-	(*StreamHistoryResponse)(nil),     // 21: twinsync.v1.StreamHistoryResponse
-	(*GetWindowsResponse)(nil),        // 22: twinsync.v1.GetWindowsResponse
-	(*ListAnnouncementsResponse)(nil), // 23: twinsync.v1.ListAnnouncementsResponse
-	(*ListDecisionsResponse)(nil),     // 24: twinsync.v1.ListDecisionsResponse
-	(*EvaluateConditionResponse)(nil), // 25: twinsync.v1.EvaluateConditionResponse
-	(*WatchConditionResponse)(nil),    // 26: twinsync.v1.WatchConditionResponse
-	(*GetAggregateResponse)(nil),      // 27: twinsync.v1.GetAggregateResponse
-	(*GuardResponse)(nil),             // 28: twinsync.v1.GuardResponse
-	(*ListGuardsResponse)(nil),        // 29: twinsync.v1.ListGuardsResponse
-	(*RequestLeaseResponse)(nil),      // 30: twinsync.v1.RequestLeaseResponse
-	(*ReleaseLeaseResponse)(nil),      // 31: twinsync.v1.ReleaseLeaseResponse
-	(*ListLeasesResponse)(nil),        // 32: twinsync.v1.ListLeasesResponse
-	(*ListSitesResponse)(nil),         // 33: twinsync.v1.ListSitesResponse
-	(*GetStatusResponse)(nil),         // 34: twinsync.v1.GetStatusResponse
-	(*GetOverviewResponse)(nil),       // 35: twinsync.v1.GetOverviewResponse
+	(*GetSnapshotResponse)(nil),       // 19: twinsync.v1.GetSnapshotResponse
+	(*SubscribeResponse)(nil),         // 20: twinsync.v1.SubscribeResponse
+	(*GetHistoryResponse)(nil),        // 21: twinsync.v1.GetHistoryResponse
+	(*StreamHistoryResponse)(nil),     // 22: twinsync.v1.StreamHistoryResponse
+	(*GetWindowsResponse)(nil),        // 23: twinsync.v1.GetWindowsResponse
+	(*ListAnnouncementsResponse)(nil), // 24: twinsync.v1.ListAnnouncementsResponse
+	(*ListDecisionsResponse)(nil),     // 25: twinsync.v1.ListDecisionsResponse
+	(*EvaluateConditionResponse)(nil), // 26: twinsync.v1.EvaluateConditionResponse
+	(*WatchConditionResponse)(nil),    // 27: twinsync.v1.WatchConditionResponse
+	(*GetAggregateResponse)(nil),      // 28: twinsync.v1.GetAggregateResponse
+	(*GuardResponse)(nil),             // 29: twinsync.v1.GuardResponse
+	(*ListGuardsResponse)(nil),        // 30: twinsync.v1.ListGuardsResponse
+	(*RequestLeaseResponse)(nil),      // 31: twinsync.v1.RequestLeaseResponse
+	(*ReleaseLeaseResponse)(nil),      // 32: twinsync.v1.ReleaseLeaseResponse
+	(*ListLeasesResponse)(nil),        // 33: twinsync.v1.ListLeasesResponse
+	(*ListSitesResponse)(nil),         // 34: twinsync.v1.ListSitesResponse
+	(*GetStatusResponse)(nil),         // 35: twinsync.v1.GetStatusResponse
+	(*GetOverviewResponse)(nil),       // 36: twinsync.v1.GetOverviewResponse
 }
 var file_twinsync_v1_service_proto_depIdxs = []int32{
 	0,  // 0: twinsync.v1.TwinService.GetValues:input_type -> twinsync.v1.GetValuesRequest
-	1,  // 1: twinsync.v1.TwinService.Subscribe:input_type -> twinsync.v1.SubscribeRequest
-	2,  // 2: twinsync.v1.TwinService.GetHistory:input_type -> twinsync.v1.GetHistoryRequest
-	3,  // 3: twinsync.v1.TwinService.StreamHistory:input_type -> twinsync.v1.StreamHistoryRequest
-	4,  // 4: twinsync.v1.TwinService.GetWindows:input_type -> twinsync.v1.GetWindowsRequest
-	5,  // 5: twinsync.v1.TwinService.ListAnnouncements:input_type -> twinsync.v1.ListAnnouncementsRequest
-	6,  // 6: twinsync.v1.TwinService.ListDecisions:input_type -> twinsync.v1.ListDecisionsRequest
-	7,  // 7: twinsync.v1.TwinService.EvaluateCondition:input_type -> twinsync.v1.EvaluateConditionRequest
-	8,  // 8: twinsync.v1.TwinService.WatchCondition:input_type -> twinsync.v1.WatchConditionRequest
-	9,  // 9: twinsync.v1.TwinService.GetAggregate:input_type -> twinsync.v1.GetAggregateRequest
-	10, // 10: twinsync.v1.TwinService.AddGuard:input_type -> twinsync.v1.GuardRequest
-	10, // 11: twinsync.v1.TwinService.RemoveGuard:input_type -> twinsync.v1.GuardRequest
-	11, // 12: twinsync.v1.TwinService.ListGuards:input_type -> twinsync.v1.ListGuardsRequest
-	12, // 13: twinsync.v1.TwinService.RequestLease:input_type -> twinsync.v1.RequestLeaseRequest
-	13, // 14: twinsync.v1.TwinService.ReleaseLease:input_type -> twinsync.v1.ReleaseLeaseRequest
-	14, // 15: twinsync.v1.TwinService.ListLeases:input_type -> twinsync.v1.ListLeasesRequest
-	15, // 16: twinsync.v1.TwinService.ListSites:input_type -> twinsync.v1.ListSitesRequest
-	16, // 17: twinsync.v1.TwinService.GetStatus:input_type -> twinsync.v1.GetStatusRequest
-	17, // 18: twinsync.v1.TwinService.GetOverview:input_type -> twinsync.v1.GetOverviewRequest
-	18, // 19: twinsync.v1.TwinService.GetValues:output_type -> twinsync.v1.GetValuesResponse
-	19, // 20: twinsync.v1.TwinService.Subscribe:output_type -> twinsync.v1.SubscribeResponse
-	20, // 21: twinsync.v1.TwinService.GetHistory:output_type -> twinsync.v1.GetHistoryResponse
-	21, // 22: twinsync.v1.TwinService.StreamHistory:output_type -> twinsync.v1.StreamHistoryResponse
-	22, // 23: twinsync.v1.TwinService.GetWindows:output_type -> twinsync.v1.GetWindowsResponse
-	23, // 24: twinsync.v1.TwinService.ListAnnouncements:output_type -> twinsync.v1.ListAnnouncementsResponse
-	24, // 25: twinsync.v1.TwinService.ListDecisions:output_type -> twinsync.v1.ListDecisionsResponse
-	25, // 26: twinsync.v1.TwinService.EvaluateCondition:output_type -> twinsync.v1.EvaluateConditionResponse
-	26, // 27: twinsync.v1.TwinService.WatchCondition:output_type -> twinsync.v1.WatchConditionResponse
-	27, // 28: twinsync.v1.TwinService.GetAggregate:output_type -> twinsync.v1.GetAggregateResponse
-	28, // 29: twinsync.v1.TwinService.AddGuard:output_type -> twinsync.v1.GuardResponse
-	28, // 30: twinsync.v1.TwinService.RemoveGuard:output_type -> twinsync.v1.GuardResponse
-	29, // 31: twinsync.v1.TwinService.ListGuards:output_type -> twinsync.v1.ListGuardsResponse
-	30, // 32: twinsync.v1.TwinService.RequestLease:output_type -> twinsync.v1.RequestLeaseResponse
-	31, // 33: twinsync.v1.TwinService.ReleaseLease:output_type -> twinsync.v1.ReleaseLeaseResponse
-	32, // 34: twinsync.v1.TwinService.ListLeases:output_type -> twinsync.v1.ListLeasesResponse
-	33, // 35: twinsync.v1.TwinService.ListSites:output_type -> twinsync.v1.ListSitesResponse
-	34, // 36: twinsync.v1.TwinService.GetStatus:output_type -> twinsync.v1.GetStatusResponse
-	35, // 37: twinsync.v1.TwinService.GetOverview:output_type -> twinsync.v1.GetOverviewResponse
-	19, // [19:38] is the sub-list for method output_type
-	0,  // [0:19] is the sub-list for method input_type
+	0,  // 1: twinsync.v1.TwinService.GetSnapshot:input_type -> twinsync.v1.GetValuesRequest
+	1,  // 2: twinsync.v1.TwinService.Subscribe:input_type -> twinsync.v1.SubscribeRequest
+	2,  // 3: twinsync.v1.TwinService.GetHistory:input_type -> twinsync.v1.GetHistoryRequest
+	3,  // 4: twinsync.v1.TwinService.StreamHistory:input_type -> twinsync.v1.StreamHistoryRequest
+	4,  // 5: twinsync.v1.TwinService.GetWindows:input_type -> twinsync.v1.GetWindowsRequest
+	5,  // 6: twinsync.v1.TwinService.ListAnnouncements:input_type -> twinsync.v1.ListAnnouncementsRequest
+	6,  // 7: twinsync.v1.TwinService.ListDecisions:input_type -> twinsync.v1.ListDecisionsRequest
+	7,  // 8: twinsync.v1.TwinService.EvaluateCondition:input_type -> twinsync.v1.EvaluateConditionRequest
+	8,  // 9: twinsync.v1.TwinService.WatchCondition:input_type -> twinsync.v1.WatchConditionRequest
+	9,  // 10: twinsync.v1.TwinService.GetAggregate:input_type -> twinsync.v1.GetAggregateRequest
+	10, // 11: twinsync.v1.TwinService.AddGuard:input_type -> twinsync.v1.GuardRequest
+	10, // 12: twinsync.v1.TwinService.RemoveGuard:input_type -> twinsync.v1.GuardRequest
+	11, // 13: twinsync.v1.TwinService.ListGuards:input_type -> twinsync.v1.ListGuardsRequest
+	12, // 14: twinsync.v1.TwinService.RequestLease:input_type -> twinsync.v1.RequestLeaseRequest
+	13, // 15: twinsync.v1.TwinService.ReleaseLease:input_type -> twinsync.v1.ReleaseLeaseRequest
+	14, // 16: twinsync.v1.TwinService.ListLeases:input_type -> twinsync.v1.ListLeasesRequest
+	15, // 17: twinsync.v1.TwinService.ListSites:input_type -> twinsync.v1.ListSitesRequest
+	16, // 18: twinsync.v1.TwinService.GetStatus:input_type -> twinsync.v1.GetStatusRequest
+	17, // 19: twinsync.v1.TwinService.GetOverview:input_type -> twinsync.v1.GetOverviewRequest
+	18, // 20: twinsync.v1.TwinService.GetValues:output_type -> twinsync.v1.GetValuesResponse
+	19, // 21: twinsync.v1.TwinService.GetSnapshot:output_type -> twinsync.v1.GetSnapshotResponse
+	20, // 22: twinsync.v1.TwinService.Subscribe:output_type -> twinsync.v1.SubscribeResponse
+	21, // 23: twinsync.v1.TwinService.GetHistory:output_type -> twinsync.v1.GetHistoryResponse
+	22, // 24: twinsync.v1.TwinService.StreamHistory:output_type -> twinsync.v1.StreamHistoryResponse
+	23, // 25: twinsync.v1.TwinService.GetWindows:output_type -> twinsync.v1.GetWindowsResponse
+	24, // 26: twinsync.v1.TwinService.ListAnnouncements:output_type -> twinsync.v1.ListAnnouncementsResponse
+	25, // 27: twinsync.v1.TwinService.ListDecisions:output_type -> twinsync.v1.ListDecisionsResponse
+	26, // 28: twinsync.v1.TwinService.EvaluateCondition:output_type -> twinsync.v1.EvaluateConditionResponse
+	27, // 29: twinsync.v1.TwinService.WatchCondition:output_type -> twinsync.v1.WatchConditionResponse
+	28, // 30: twinsync.v1.TwinService.GetAggregate:output_type -> twinsync.v1.GetAggregateResponse
+	29, // 31: twinsync.v1.TwinService.AddGuard:output_type -> twinsync.v1.GuardResponse
+	29, // 32: twinsync.v1.TwinService.RemoveGuard:output_type -> twinsync.v1.GuardResponse
+	30, // 33: twinsync.v1.TwinService.ListGuards:output_type -> twinsync.v1.ListGuardsResponse
+	31, // 34: twinsync.v1.TwinService.RequestLease:output_type -> twinsync.v1.RequestLeaseResponse
+	32, // 35: twinsync.v1.TwinService.ReleaseLease:output_type -> twinsync.v1.ReleaseLeaseResponse
+	33, // 36: twinsync.v1.TwinService.ListLeases:output_type -> twinsync.v1.ListLeasesResponse
+	34, // 37: twinsync.v1.TwinService.ListSites:output_type -> twinsync.v1.ListSitesResponse
+	35, // 38: twinsync.v1.TwinService.GetStatus:output_type -> twinsync.v1.GetStatusResponse
+	36, // 39: twinsync.v1.TwinService.GetOverview:output_type -> twinsync.v1.GetOverviewResponse
+	20, // [20:40] is the sub-list for method output_type
+	0,  // [0:20] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

@@ -577,6 +577,59 @@ func (x *SubscribeResponse) GetValues() []*Value {
 	return nil
 }
 
+type GetSnapshotResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For each site, the first message of a packed subscription, without a cursor or announcements.
+	Sites            []*SubscribeResponse `protobuf:"bytes,1,rep,name=sites,proto3" json:"sites,omitempty"`
+	UnavailableSites []*SiteError         `protobuf:"bytes,2,rep,name=unavailable_sites,json=unavailableSites,proto3" json:"unavailable_sites,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *GetSnapshotResponse) Reset() {
+	*x = GetSnapshotResponse{}
+	mi := &file_twinsync_v1_subscription_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetSnapshotResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetSnapshotResponse) ProtoMessage() {}
+
+func (x *GetSnapshotResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsync_v1_subscription_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetSnapshotResponse.ProtoReflect.Descriptor instead.
+func (*GetSnapshotResponse) Descriptor() ([]byte, []int) {
+	return file_twinsync_v1_subscription_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *GetSnapshotResponse) GetSites() []*SubscribeResponse {
+	if x != nil {
+		return x.Sites
+	}
+	return nil
+}
+
+func (x *GetSnapshotResponse) GetUnavailableSites() []*SiteError {
+	if x != nil {
+		return x.UnavailableSites
+	}
+	return nil
+}
+
 var File_twinsync_v1_subscription_proto protoreflect.FileDescriptor
 
 const file_twinsync_v1_subscription_proto_rawDesc = "" +
@@ -626,7 +679,10 @@ const file_twinsync_v1_subscription_proto_rawDesc = "" +
 	"\adevices\x18\x03 \x03(\v2\x13.twinsync.v1.DeviceR\adevices\x12?\n" +
 	"\rannouncements\x18\x04 \x03(\v2\x19.twinsync.v1.AnnouncementR\rannouncements\x12\x12\n" +
 	"\x04rows\x18\x05 \x01(\fR\x04rows\x12*\n" +
-	"\x06values\x18\x06 \x03(\v2\x12.twinsync.v1.ValueR\x06valuesB6Z4twinsync.example/twinsync/api/twinsync/v1;twinsyncv1b\x06proto3"
+	"\x06values\x18\x06 \x03(\v2\x12.twinsync.v1.ValueR\x06values\"\x90\x01\n" +
+	"\x13GetSnapshotResponse\x124\n" +
+	"\x05sites\x18\x01 \x03(\v2\x1e.twinsync.v1.SubscribeResponseR\x05sites\x12C\n" +
+	"\x11unavailable_sites\x18\x02 \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSitesB6Z4twinsync.example/twinsync/api/twinsync/v1;twinsyncv1b\x06proto3"
 
 var (
 	file_twinsync_v1_subscription_proto_rawDescOnce sync.Once
@@ -640,7 +696,7 @@ func file_twinsync_v1_subscription_proto_rawDescGZIP() []byte {
 	return file_twinsync_v1_subscription_proto_rawDescData
 }
 
-var file_twinsync_v1_subscription_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_twinsync_v1_subscription_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_twinsync_v1_subscription_proto_goTypes = []any{
 	(*Progress)(nil),              // 0: twinsync.v1.Progress
 	(*Missed)(nil),                // 1: twinsync.v1.Missed
@@ -649,32 +705,36 @@ var file_twinsync_v1_subscription_proto_goTypes = []any{
 	(*Device)(nil),                // 4: twinsync.v1.Device
 	(*SubscribeRequest)(nil),      // 5: twinsync.v1.SubscribeRequest
 	(*SubscribeResponse)(nil),     // 6: twinsync.v1.SubscribeResponse
-	(*timestamppb.Timestamp)(nil), // 7: google.protobuf.Timestamp
-	(Priority)(0),                 // 8: twinsync.v1.Priority
-	(Kind)(0),                     // 9: twinsync.v1.Kind
-	(*durationpb.Duration)(nil),   // 10: google.protobuf.Duration
-	(*Announcement)(nil),          // 11: twinsync.v1.Announcement
-	(*Value)(nil),                 // 12: twinsync.v1.Value
+	(*GetSnapshotResponse)(nil),   // 7: twinsync.v1.GetSnapshotResponse
+	(*timestamppb.Timestamp)(nil), // 8: google.protobuf.Timestamp
+	(Priority)(0),                 // 9: twinsync.v1.Priority
+	(Kind)(0),                     // 10: twinsync.v1.Kind
+	(*durationpb.Duration)(nil),   // 11: google.protobuf.Duration
+	(*Announcement)(nil),          // 12: twinsync.v1.Announcement
+	(*Value)(nil),                 // 13: twinsync.v1.Value
+	(*SiteError)(nil),             // 14: twinsync.v1.SiteError
 }
 var file_twinsync_v1_subscription_proto_depIdxs = []int32{
 	1,  // 0: twinsync.v1.Progress.missed:type_name -> twinsync.v1.Missed
-	7,  // 1: twinsync.v1.Missed.from:type_name -> google.protobuf.Timestamp
-	7,  // 2: twinsync.v1.Missed.to:type_name -> google.protobuf.Timestamp
-	8,  // 3: twinsync.v1.Channel.priority:type_name -> twinsync.v1.Priority
-	9,  // 4: twinsync.v1.Channel.kind:type_name -> twinsync.v1.Kind
-	10, // 5: twinsync.v1.Channel.interval:type_name -> google.protobuf.Duration
-	10, // 6: twinsync.v1.Channel.stale_after:type_name -> google.protobuf.Duration
+	8,  // 1: twinsync.v1.Missed.from:type_name -> google.protobuf.Timestamp
+	8,  // 2: twinsync.v1.Missed.to:type_name -> google.protobuf.Timestamp
+	9,  // 3: twinsync.v1.Channel.priority:type_name -> twinsync.v1.Priority
+	10, // 4: twinsync.v1.Channel.kind:type_name -> twinsync.v1.Kind
+	11, // 5: twinsync.v1.Channel.interval:type_name -> google.protobuf.Duration
+	11, // 6: twinsync.v1.Channel.stale_after:type_name -> google.protobuf.Duration
 	2,  // 7: twinsync.v1.Layout.channels:type_name -> twinsync.v1.Channel
 	0,  // 8: twinsync.v1.SubscribeResponse.progress:type_name -> twinsync.v1.Progress
 	3,  // 9: twinsync.v1.SubscribeResponse.layouts:type_name -> twinsync.v1.Layout
 	4,  // 10: twinsync.v1.SubscribeResponse.devices:type_name -> twinsync.v1.Device
-	11, // 11: twinsync.v1.SubscribeResponse.announcements:type_name -> twinsync.v1.Announcement
-	12, // 12: twinsync.v1.SubscribeResponse.values:type_name -> twinsync.v1.Value
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	12, // 11: twinsync.v1.SubscribeResponse.announcements:type_name -> twinsync.v1.Announcement
+	13, // 12: twinsync.v1.SubscribeResponse.values:type_name -> twinsync.v1.Value
+	6,  // 13: twinsync.v1.GetSnapshotResponse.sites:type_name -> twinsync.v1.SubscribeResponse
+	14, // 14: twinsync.v1.GetSnapshotResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_twinsync_v1_subscription_proto_init() }
@@ -690,7 +750,7 @@ func file_twinsync_v1_subscription_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsync_v1_subscription_proto_rawDesc), len(file_twinsync_v1_subscription_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"maps"
 	"net"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,8 +20,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/api/twinsync/v1/twinsyncv1connect"
 	"twinsync.example/twinsync/client"
 	"twinsync.example/twinsync/internal/config"
+	"twinsync.example/twinsync/internal/failover"
 	"twinsync.example/twinsync/internal/server"
 	"twinsync.example/twinsync/internal/store"
 	"twinsync.example/twinsync/internal/twin"
@@ -171,6 +174,14 @@ func (c *Cluster) Commit(site string, input twin.Input) {
 			r.catchUp()
 		}
 	}
+}
+
+// NewStub returns the generated client of the node, without failover, and a context with token.
+func (n *Node) NewStub(token string) (context.Context, failover.Stub) {
+	t, transport := n.cluster.t, failover.NewTransport(nil)
+	ctx, cancel := context.WithTimeout(t.Context(), Timeout)
+	t.Cleanup(func() { cancel(); transport.CloseIdleConnections() })
+	return failover.WithHeader(ctx, http.Header{"Authorization": {"Bearer " + token}}), twinsyncv1connect.NewTwinServiceClient(transport, n.URL)
 }
 
 // Stop shuts the node's server down at once.

@@ -35,6 +35,8 @@ const (
 const (
 	// TwinServiceGetValuesProcedure is the fully-qualified name of the TwinService's GetValues RPC.
 	TwinServiceGetValuesProcedure = "/twinsync.v1.TwinService/GetValues"
+	// TwinServiceGetSnapshotProcedure is the fully-qualified name of the TwinService's GetSnapshot RPC.
+	TwinServiceGetSnapshotProcedure = "/twinsync.v1.TwinService/GetSnapshot"
 	// TwinServiceSubscribeProcedure is the fully-qualified name of the TwinService's Subscribe RPC.
 	TwinServiceSubscribeProcedure = "/twinsync.v1.TwinService/Subscribe"
 	// TwinServiceGetHistoryProcedure is the fully-qualified name of the TwinService's GetHistory RPC.
@@ -85,6 +87,8 @@ const (
 type TwinServiceClient interface {
 	// GetValues returns the newest saved value of each stream. It is linearizable.
 	GetValues(context.Context, *v1.GetValuesRequest) (*v1.GetValuesResponse, error)
+	// GetSnapshot is GetValues in the packed form, which is several times faster for many streams.
+	GetSnapshot(context.Context, *v1.GetValuesRequest) (*v1.GetSnapshotResponse, error)
 	// Subscribe sends a snapshot and then every sample and announcement, in order.
 	Subscribe(context.Context, *v1.SubscribeRequest) (*connect.ServerStreamForClient[v1.SubscribeResponse], error)
 	// GetHistory returns one page of saved samples and gaps.
@@ -138,6 +142,12 @@ func NewTwinServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+TwinServiceGetValuesProcedure,
 			connect.WithSchema(twinServiceMethods.ByName("GetValues")),
+			connect.WithClientOptions(opts...),
+		),
+		getSnapshot: connect.NewClient[v1.GetValuesRequest, v1.GetSnapshotResponse](
+			httpClient,
+			baseURL+TwinServiceGetSnapshotProcedure,
+			connect.WithSchema(twinServiceMethods.ByName("GetSnapshot")),
 			connect.WithClientOptions(opts...),
 		),
 		subscribe: connect.NewClient[v1.SubscribeRequest, v1.SubscribeResponse](
@@ -254,6 +264,7 @@ func NewTwinServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 // twinServiceClient implements TwinServiceClient.
 type twinServiceClient struct {
 	getValues         *connect.Client[v1.GetValuesRequest, v1.GetValuesResponse]
+	getSnapshot       *connect.Client[v1.GetValuesRequest, v1.GetSnapshotResponse]
 	subscribe         *connect.Client[v1.SubscribeRequest, v1.SubscribeResponse]
 	getHistory        *connect.Client[v1.GetHistoryRequest, v1.GetHistoryResponse]
 	streamHistory     *connect.Client[v1.StreamHistoryRequest, v1.StreamHistoryResponse]
@@ -277,6 +288,15 @@ type twinServiceClient struct {
 // GetValues calls twinsync.v1.TwinService.GetValues.
 func (c *twinServiceClient) GetValues(ctx context.Context, req *v1.GetValuesRequest) (*v1.GetValuesResponse, error) {
 	response, err := c.getValues.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetSnapshot calls twinsync.v1.TwinService.GetSnapshot.
+func (c *twinServiceClient) GetSnapshot(ctx context.Context, req *v1.GetValuesRequest) (*v1.GetSnapshotResponse, error) {
+	response, err := c.getSnapshot.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -437,6 +457,8 @@ func (c *twinServiceClient) GetOverview(ctx context.Context, req *v1.GetOverview
 type TwinServiceHandler interface {
 	// GetValues returns the newest saved value of each stream. It is linearizable.
 	GetValues(context.Context, *v1.GetValuesRequest) (*v1.GetValuesResponse, error)
+	// GetSnapshot is GetValues in the packed form, which is several times faster for many streams.
+	GetSnapshot(context.Context, *v1.GetValuesRequest) (*v1.GetSnapshotResponse, error)
 	// Subscribe sends a snapshot and then every sample and announcement, in order.
 	Subscribe(context.Context, *v1.SubscribeRequest, *connect.ServerStream[v1.SubscribeResponse]) error
 	// GetHistory returns one page of saved samples and gaps.
@@ -486,6 +508,12 @@ func NewTwinServiceHandler(svc TwinServiceHandler, opts ...connect.HandlerOption
 		TwinServiceGetValuesProcedure,
 		svc.GetValues,
 		connect.WithSchema(twinServiceMethods.ByName("GetValues")),
+		connect.WithHandlerOptions(opts...),
+	)
+	twinServiceGetSnapshotHandler := connect.NewUnaryHandlerSimple(
+		TwinServiceGetSnapshotProcedure,
+		svc.GetSnapshot,
+		connect.WithSchema(twinServiceMethods.ByName("GetSnapshot")),
 		connect.WithHandlerOptions(opts...),
 	)
 	twinServiceSubscribeHandler := connect.NewServerStreamHandlerSimple(
@@ -600,6 +628,8 @@ func NewTwinServiceHandler(svc TwinServiceHandler, opts ...connect.HandlerOption
 		switch r.URL.Path {
 		case TwinServiceGetValuesProcedure:
 			twinServiceGetValuesHandler.ServeHTTP(w, r)
+		case TwinServiceGetSnapshotProcedure:
+			twinServiceGetSnapshotHandler.ServeHTTP(w, r)
 		case TwinServiceSubscribeProcedure:
 			twinServiceSubscribeHandler.ServeHTTP(w, r)
 		case TwinServiceGetHistoryProcedure:
@@ -647,6 +677,10 @@ type UnimplementedTwinServiceHandler struct{}
 
 func (UnimplementedTwinServiceHandler) GetValues(context.Context, *v1.GetValuesRequest) (*v1.GetValuesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsync.v1.TwinService.GetValues is not implemented"))
+}
+
+func (UnimplementedTwinServiceHandler) GetSnapshot(context.Context, *v1.GetValuesRequest) (*v1.GetSnapshotResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsync.v1.TwinService.GetSnapshot is not implemented"))
 }
 
 func (UnimplementedTwinServiceHandler) Subscribe(context.Context, *v1.SubscribeRequest, *connect.ServerStream[v1.SubscribeResponse]) error {

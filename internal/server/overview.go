@@ -1,0 +1,106 @@
+package server
+
+import (
+	"context"
+	"math"
+
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/internal/failover"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/twin"
+)
+
+// streamCounts counts streams by the first state that applies: stale, bad, widened, fresh.
+type streamCounts struct {
+	stale, bad, widened, fresh uint32
+}
+
+func (c *streamCounts) add(other streamCounts) {
+	*c = streamCounts{c.stale + other.stale, c.bad + other.bad, c.widened + other.widened, c.fresh + other.fresh}
+}
+
+// deviceSummary is the state of one device's streams at cluster time nowMs.
+type deviceSummary struct {
+	name  string
+	lanes [schema.PriorityCount]streamCounts
+	// highOriginMs is the origin of the newest high sample, or math.MinInt64.
+	highOriginMs, nowMs int64
+}
+
+// summarizeDevices reads one device per view. A summary needs no consistent cut of the site, and
+// one long view would hold up the state machine and, behind it, every point read.
+func (s *site) summarizeDevices() ([]deviceSummary, error) {
+	var devices []*twin.Device
+	s.twin.View(func(view *twin.View) { devices = view.Devices() })
+	summaries := make([]deviceSummary, len(devices))
+	var values []twin.Value
+	for index, device := range devices {
+		values = values[:0]
+		s.twin.View(func(view *twin.View) {
+			for channel := range device.Schema.Channels {
+				values = append(values, view.GetValue(device, channel))
+			}
+		})
+		nowMs, err := s.getNowMs()
+		if err != nil {
+			return nil, err
+		}
+		summaries[index] = s.summarizeValues(device, values, nowMs)
+	}
+	return summaries, nil
+}
+
+func (s *site) summarizeValues(device *twin.Device, values []twin.Value, nowMs int64) deviceSummary {
+	summary := deviceSummary{name: device.Name, highOriginMs: math.MinInt64, nowMs: nowMs}
+	for index := range values {
+		value := liveValue{values[index], device, &device.Schema.Channels[index]}
+		switch counts := &summary.lanes[value.channel.Priority]; {
+		case s.isStale(&value, nowMs):
+			counts.stale++
+		case value.Quality != schema.Good:
+			counts.bad++
+		case value.Bound > value.channel.Bound:
+			counts.widened++
+		default:
+			counts.fresh++
+		}
+		if value.channel.Priority == schema.High && value.Quality != schema.Absent {
+			summary.highOriginMs = max(summary.highOriginMs, value.OriginMs)
+		}
+	}
+	return summary
+}
+
+// GetOverview implements TwinService.
+func (s *Server) GetOverview(ctx context.Context, request *apiv1.GetOverviewRequest) (*apiv1.GetOverviewResponse, error) {
+	targets, err := s.findSiteTargets(ctx, request.Site)
+	if err != nil {
+		return nil, err
+	}
+	responses, unavailable, err := siteCall[apiv1.GetOverviewRequest, apiv1.GetOverviewResponse]{
+		request: request, method: failover.Stub.GetOverview, answer: getOverview,
+	}.gather(ctx, s, targets)
+	return &apiv1.GetOverviewResponse{Devices: concatenate(responses, (*apiv1.GetOverviewResponse).GetDevices), UnavailableSites: unavailable}, err
+}
+
+func getOverview(ctx context.Context, s *site, _ *target) (*apiv1.GetOverviewResponse, error) {
+	if err := s.waitForQuorum(ctx); err != nil {
+		return nil, err
+	}
+	summaries, err := s.summarizeDevices()
+	response := &apiv1.GetOverviewResponse{}
+	for _, summary := range summaries {
+		var total streamCounts
+		for _, counts := range summary.lanes {
+			total.add(counts)
+		}
+		overview := &apiv1.DeviceOverview{
+			Site: s.name, Device: summary.name, FreshCount: total.fresh, WidenedCount: total.widened, BadCount: total.bad, StaleCount: total.stale,
+		}
+		if summary.highOriginMs > math.MinInt64 {
+			overview.HighLag = convertAge(summary.nowMs, summary.highOriginMs)
+		}
+		response.Devices = append(response.Devices, overview)
+	}
+	return response, err
+}
