@@ -1,7 +1,7 @@
 # The baseline
 
 The first version that runs the main job end to end. Later versions are measured against the tag
-`baseline`.
+`baseline`, commit cf9f703.
 
 ## Figures
 
