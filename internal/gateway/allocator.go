@@ -27,12 +27,11 @@ const (
 	degradeLoad      = 0.95
 	restoreStartLoad = 0.87
 	restoreLoad      = 0.9
-	restoreMargin    = 0.5
+	restoreMargin    = 1.0
 	// Restoring waits until every lane has sent a frame since the last degradation, and restoreInterval
 	// more. It takes one step per restoreInterval.
 	restoreInterval = 500 * time.Millisecond
-	// Once degraded, a load up to toleratedLoad is taken for noise until toleratedBacklog confirms it.
-	toleratedLoad    = 1.1
+	// Once degraded, a load above 1 is taken for noise until a backlog of toleratedBacklog confirms it.
 	toleratedBacklog = 300 * time.Millisecond
 	// overloadLoad is a load that no lag limit absorbs, so widening starts without a backlog. The
 	// load is extrapolated by its rise over the last trendMemory.
@@ -177,7 +176,7 @@ func (a *allocator) degrade(p *plan, input *allocatorInput, budget float64, isSu
 	}
 	rise := max(p.getTotal()-a.recentDemand, 0)
 	isRising := p.getTotal()+rise > budget*overloadLoad
-	isConfirmed := a.isDegraded() && (p.getTotal() > budget*toleratedLoad || backlog > budget*toleratedBacklog.Seconds())
+	isConfirmed := a.isDegraded() && backlog > budget*toleratedBacklog.Seconds()
 	if isThreatened() || p.getTotal() > limit && (isRising || isConfirmed) {
 		target := limit * degradeLoad
 		if isSurging {
@@ -187,9 +186,10 @@ func (a *allocator) degrade(p *plan, input *allocatorInput, budget float64, isSu
 		p.widen(schema.Normal, target)
 	}
 	if isThreatened() {
-		p.widen(schema.High, limit*degradeLoad)
-		p.shed(schema.Low, limit*degradeLoad)
-		p.shed(schema.Normal, limit*degradeLoad)
+		target := min(limit, budget*degradeLoad)
+		p.widen(schema.High, target)
+		p.shed(schema.Low, target)
+		p.shed(schema.Normal, target)
 	}
 	// High is served first, so only its own backlog can threaten it.
 	if highLimit := budget - input.backlog[schema.High]/highDrainTime.Seconds(); p.rates[schema.High] > highLimit {

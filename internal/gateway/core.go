@@ -139,9 +139,8 @@ func (c *Core) activate(now time.Duration, d *device, hello *lan.Hello) error {
 		d.lanes[priority] = newLane(now, hello.ChannelCounts[priority], hello.TopLevels[priority])
 	}
 	c.devices, c.deviceByName[d.name] = append(c.devices, d), d
+	d.heartbeatDue = now + time.Duration(len(c.devices))*TickInterval%lan.HeartbeatInterval
 	d.sendHeartbeat(now)
-	// Devices that connect together get different phases.
-	d.heartbeatTime -= time.Duration(len(c.devices)) * TickInterval % lan.HeartbeatInterval
 	return nil
 }
 
@@ -189,7 +188,7 @@ func (c *Core) Tick(now time.Duration) {
 	}
 	c.sender.Poll(now, c.output.SendReplica)
 	for _, d := range c.devices {
-		if d.hasNews() || now-d.heartbeatTime > lan.HeartbeatInterval-TickInterval/2 {
+		if d.needsHeartbeat(now) {
 			d.sendHeartbeat(now)
 		}
 	}

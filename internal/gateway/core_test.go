@@ -18,6 +18,7 @@ func makeConditions(rateKbps float64) linkemu.Conditions {
 }
 
 func TestP2HighLagThroughTheDeathOfEachReplica(t *testing.T) {
+	t.Parallel()
 	s := newTestSite(t, makeConditions(4000), 1, 600, 0)
 	start := s.shore.Downlink.GetCounters(s.now, 0).TransmittedBytes
 	for replica := range 2 * linksim.ReplicaCount {
@@ -34,6 +35,7 @@ func TestP2HighLagThroughTheDeathOfEachReplica(t *testing.T) {
 }
 
 func TestP5OverloadDegradesByPriorityWithoutOscillation(t *testing.T) {
+	t.Parallel()
 	s := newTestSite(t, makeConditions(1200), 1, 600)
 	s.sampleBits = 5 * 1200 / 480.0
 	s.run(500 * time.Millisecond)
@@ -57,6 +59,7 @@ func TestP5OverloadDegradesByPriorityWithoutOscillation(t *testing.T) {
 }
 
 func TestShortPeakUsesTheLagLimitInsteadOfWidening(t *testing.T) {
+	t.Parallel()
 	s := newTestSite(t, makeConditions(1000), 1, 600)
 	s.sampleBits = 2.3
 	s.run(10 * time.Second)
@@ -69,6 +72,7 @@ func TestShortPeakUsesTheLagLimitInsteadOfWidening(t *testing.T) {
 }
 
 func TestP2GatewayFollowsAnUnannouncedFade(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		s := newTestSite(t, linkemu.Conditions{RateKbps: 4000, DelayMs: 300, JitterMs: 20, LossPercent: 5, LossBurst: 4}, seed, 600, 0)
 		s.sampleBits = 2
@@ -89,6 +93,7 @@ func TestP2GatewayFollowsAnUnannouncedFade(t *testing.T) {
 }
 
 func TestRandomLossAndLongerDelayAreNoFade(t *testing.T) {
+	t.Parallel()
 	s := newTestSite(t, linkemu.Conditions{RateKbps: 4000, DelayMs: 300, LossPercent: 20, DuplicatePercent: 2, ReorderPercent: 5}, 1, 600)
 	s.run(20 * time.Second)
 	s.setLink(func(conditions *linkemu.Conditions) { conditions.DelayMs = 450 })
@@ -99,6 +104,7 @@ func TestRandomLossAndLongerDelayAreNoFade(t *testing.T) {
 }
 
 func TestP2HighIsFreshSoonAfterAnOutage(t *testing.T) {
+	t.Parallel()
 	for _, down := range [][2]bool{{true, false}, {false, true}, {true, true}} {
 		s := newTestSite(t, makeConditions(700), 1, 600)
 		s.setLink(func(conditions *linkemu.Conditions) {
@@ -117,6 +123,7 @@ func TestP2HighIsFreshSoonAfterAnOutage(t *testing.T) {
 }
 
 func TestBackfillTakesSpareCapacityOnly(t *testing.T) {
+	t.Parallel()
 	s := newTestSite(t, makeConditions(4000), 1, 400, 200)
 	s.run(10 * time.Second)
 	before := s.getLag(schema.High, 0.99)

@@ -35,8 +35,9 @@ type device struct {
 	status   lan.Status
 	backfill backfillAccount
 
-	heardTime, heartbeatTime time.Duration
-	heartbeat                lan.Heartbeat
+	// heartbeatDue keeps its phase through extra heartbeats, so that the devices stay spread out.
+	heardTime, heartbeatDue time.Duration
+	heartbeat               lan.Heartbeat
 }
 
 type segment struct {
@@ -136,14 +137,15 @@ func (d *device) send(message lan.Message) {
 	d.core.output.SendDevice(d.id, d.core.buffer)
 }
 
-// hasNews reports whether the next heartbeat should not wait for its interval.
-func (d *device) hasNews() bool {
+// needsHeartbeat reports whether the interval is over or the device's instructions have changed.
+func (d *device) needsHeartbeat(now time.Duration) bool {
+	last, intervals := &d.heartbeat, &d.core.allocator.getTier().intervals
 	for priority := range d.lanes {
-		if d.lanes[priority].decision != d.heartbeat.Allocations[priority].Decision {
+		if sent := &last.Allocations[priority]; d.lanes[priority].decision != sent.Decision || intervals[priority] != sent.FrameInterval {
 			return true
 		}
 	}
-	return d.backfill.credit != d.heartbeat.BackfillCredit
+	return d.backfill.credit != last.BackfillCredit || d.core.isLinkUp != last.LinkUp || now >= d.heartbeatDue
 }
 
 func (d *device) sendHeartbeat(now time.Duration) {
@@ -166,6 +168,8 @@ func (d *device) sendHeartbeat(now time.Duration) {
 			message.Saved = append(message.Saved, lan.Saved{Segment: item.number, NextSequence: item.reportedSequence})
 		}
 	}
-	d.heartbeatTime = now
+	if now >= d.heartbeatDue {
+		d.heartbeatDue = now + lan.HeartbeatInterval - (now-d.heartbeatDue)%lan.HeartbeatInterval
+	}
 	d.send(message)
 }

@@ -10,7 +10,8 @@ import (
 )
 
 // HeartbeatInterval is the longest time between a gateway's heartbeats on an active connection.
-const HeartbeatInterval = 100 * time.Millisecond
+// Heartbeats are the largest part of a gateway's CPU time.
+const HeartbeatInterval = 200 * time.Millisecond
 
 // MaxFrameInterval limits Allocation.FrameInterval.
 const MaxFrameInterval = time.Minute

@@ -19,7 +19,7 @@ import (
 
 const (
 	// HeartbeatTimeout is the silence after which the owner should try another gateway.
-	HeartbeatTimeout = 300 * time.Millisecond
+	HeartbeatTimeout = 500 * time.Millisecond
 	// silenceLimit is the silence after which no more frames are encoded for a gateway.
 	silenceLimit = 2 * time.Second
 	// holdTime is how long rows stay buffered while they cannot be sent, so that a change of
