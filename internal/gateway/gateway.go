@@ -12,6 +12,7 @@ import (
 	"twinsync.example/twinsync/internal/clock"
 	"twinsync.example/twinsync/internal/config"
 	"twinsync.example/twinsync/internal/link"
+	"twinsync.example/twinsync/internal/link/transport"
 	"twinsync.example/twinsync/internal/pki"
 )
 
@@ -38,6 +39,9 @@ type Gateway struct {
 	lastID      ConnectionID
 	// replicas is indexed like the Core's replicas. A removed replica leaves nil.
 	replicas []*replicaSession
+	// configured holds the replicas of the configuration, and placement shore's newest list, if any.
+	configured []config.Endpoint
+	placement  *transport.Placement
 }
 
 // Start listens for devices and connects to the replicas in the background.
@@ -60,13 +64,19 @@ func Start(options Options) (*Gateway, error) {
 // GetAddress returns the address at which devices connect.
 func (g *Gateway) GetAddress() string { return g.listener.Addr().String() }
 
-// Reload applies the replica list and the revocations of settings, and ends the connections that
-// they no longer allow. The other settings take a restart.
+// Reload applies the replica list and the revocations of settings, and ends the connections of
+// revoked credentials. The other settings take a restart.
 func (g *Gateway) Reload(settings config.Gateway) {
 	g.credential.SetRevoked(settings.Revoked)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.setReplicas(settings.Replicas)
+	g.configured = settings.Replicas
+	g.startSessions(g.configured)
+	for _, session := range g.replicas {
+		if session != nil && session.connection != nil && g.credential.IsRevoked(session.connection.Peer) {
+			session.setConnection(nil)
+		}
+	}
 	for id, item := range g.connections {
 		if g.credential.IsRevoked(item.peer) {
 			g.core.Refuse(id, fmt.Errorf("credential %s is revoked", item.peer.Serial))

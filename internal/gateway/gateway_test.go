@@ -4,8 +4,10 @@ import (
 	"context"
 	"crypto/tls"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -51,12 +53,14 @@ type socketFixture struct {
 	listener *transport.Listener
 	relay    *linkemu.Relay
 	settings config.Gateway
+	topology atomic.Pointer[config.Topology]
 	gateway  *Gateway
 }
 
 func newSocketFixture(t *testing.T) *socketFixture {
 	f := &socketFixture{t: t, issuer: pkitest.NewIssuer(t), site: &echoSite{demux: link.NewDemux()}}
-	f.listen("127.0.0.1:0")
+	f.topology.Store(&config.Topology{})
+	f.listener = f.listen("twin-1", "127.0.0.1:0")
 	var err error
 	logger := slog.New(slog.DiscardHandler)
 	f.relay, err = linkemu.StartRelay(linkemu.Config{
@@ -81,13 +85,14 @@ func (f *socketFixture) check(err error) {
 	}
 }
 
-func (f *socketFixture) listen(address string) {
-	var err error
-	f.listener, err = transport.Listen(transport.ListenerOptions{
-		Address: address, Credential: f.issuer.Issue(pki.RoleTwin, "", "twin-1"), Logger: slog.New(slog.DiscardHandler),
-		FindSite: func(name string) (transport.Site, bool) { return f.site, name == "fenmark" },
+func (f *socketFixture) listen(name, address string) *transport.Listener {
+	listener, err := transport.Listen(transport.ListenerOptions{
+		Address: address, Credential: f.issuer.Issue(pki.RoleTwin, "", name), Logger: slog.New(slog.DiscardHandler),
+		FindSite:    func(name string) (transport.Site, bool) { return f.site, name == "fenmark" },
+		GetTopology: func() config.Topology { return *f.topology.Load() },
 	})
 	f.check(err)
+	return listener
 }
 
 func (f *socketFixture) connect(credential *pki.Credential, data []byte) (*tls.Conn, *lan.Reader) {
@@ -125,6 +130,7 @@ func (f *socketFixture) expectSaved(stream *tls.Conn, reader *lan.Reader, sequen
 }
 
 func TestFramesAreSavedAcrossASilentReplicaRestart(t *testing.T) {
+	t.Parallel()
 	f := newSocketFixture(t)
 	stream, reader := f.connect(f.issuer.Issue(pki.RoleDevice, "fenmark", "wtg1"), lan.Append(nil, &testHello))
 	f.expectSaved(stream, reader, 0)
@@ -132,9 +138,39 @@ func TestFramesAreSavedAcrossASilentReplicaRestart(t *testing.T) {
 	f.check(f.relay.ChangeConditions([]byte(`{"downlink_down": true}`)))
 	f.check(f.listener.Close())
 	readUntil(f, reader, func(message *lan.Heartbeat) bool { return !message.LinkUp })
-	f.listen(f.listener.GetAddress())
+	f.listener = f.listen("twin-1", f.listener.GetAddress())
 	f.check(f.relay.ChangeConditions([]byte(`{"downlink_down": false}`)))
 	f.expectSaved(stream, reader, 1)
+}
+
+func TestGatewayFollowsItsSiteToAnotherNode(t *testing.T) {
+	t.Parallel()
+	f := newSocketFixture(t)
+	stream, reader := f.connect(f.issuer.Issue(pki.RoleDevice, "fenmark", "wtg1"), lan.Append(nil, &testHello))
+	f.expectSaved(stream, reader, 0)
+	successor := f.listen("twin-2", "127.0.0.1:0")
+	f.topology.Store(&config.Topology{
+		Generation: 2, Nodes: []config.Node{{Name: "twin-2", LinkAddress: successor.GetAddress()}},
+		Sites: []config.Site{{Name: "fenmark", Replicas: []string{"twin-2"}}},
+	})
+	waitForSessions := func(expected ...string) {
+		readUntil(f, reader, func(*lan.Heartbeat) bool {
+			f.gateway.mutex.Lock()
+			defer f.gateway.mutex.Unlock()
+			var names []string
+			for _, session := range f.gateway.replicas {
+				if session != nil {
+					names = append(names, session.endpoint.Name)
+				}
+			}
+			return slices.Equal(names, expected)
+		})
+	}
+	waitForSessions("twin-1", "twin-2")
+	f.check(f.listener.Close())
+	f.listener = successor
+	f.expectSaved(stream, reader, 1)
+	waitForSessions("twin-2")
 }
 
 func TestDevicesAreRefusedWithTheCause(t *testing.T) {

@@ -29,22 +29,31 @@ type replicaSession struct {
 	connection *transport.Connection
 }
 
-// setReplicas starts and stops sessions to match endpoints. The caller holds the lock.
-func (g *Gateway) setReplicas(endpoints []config.Endpoint) {
-	for index, session := range g.replicas {
-		if session == nil {
-			continue
-		}
-		isRevoked := session.connection != nil && g.credential.IsRevoked(session.connection.Peer)
-		if isRevoked || !slices.Contains(endpoints, session.endpoint) {
-			session.cancel()
-			session.setConnection(nil)
-			g.replicas[index] = nil
+// listReplicas returns the nodes that host the site. A configured address takes precedence over
+// shore's, because the site may reach a node through a relay or NAT. The caller holds the lock.
+func (g *Gateway) listReplicas() []config.Endpoint {
+	if g.placement == nil {
+		return g.configured
+	}
+	endpoints := slices.Clone(g.placement.Replicas)
+	for index, endpoint := range endpoints {
+		if position := slices.IndexFunc(g.configured, func(other config.Endpoint) bool { return other.Name == endpoint.Name }); position >= 0 {
+			endpoints[index] = g.configured[position]
 		}
 	}
+	return endpoints
+}
+
+// startSessions gives each endpoint a session. A node that is no longer listed keeps its own until it
+// falls silent, since its successor may not be ready yet. The caller holds the lock.
+func (g *Gateway) startSessions(endpoints []config.Endpoint) {
 	for _, endpoint := range endpoints {
-		if slices.ContainsFunc(g.replicas, func(session *replicaSession) bool { return session != nil && session.endpoint == endpoint }) {
+		index := slices.IndexFunc(g.replicas, func(session *replicaSession) bool { return session != nil && session.endpoint.Name == endpoint.Name })
+		if index >= 0 && g.replicas[index].endpoint == endpoint {
 			continue
+		}
+		if index >= 0 {
+			g.replicas[index].stop()
 		}
 		if !slices.Contains(g.replicas, nil) {
 			g.replicas = append(g.replicas, nil)
@@ -54,6 +63,24 @@ func (g *Gateway) setReplicas(endpoints []config.Endpoint) {
 		g.replicas[session.index] = session
 		g.workers.Go(func() { session.maintain(ctx) })
 	}
+}
+
+// stop frees the session's index. The caller holds the lock.
+func (s *replicaSession) stop() {
+	s.cancel()
+	s.setConnection(nil)
+	s.gateway.replicas[s.index] = nil
+}
+
+// stopIfUnlisted stops a session to a node that no longer hosts the site, and reports whether the
+// session has stopped.
+func (s *replicaSession) stopIfUnlisted(ctx context.Context) bool {
+	s.gateway.mutex.Lock()
+	defer s.gateway.mutex.Unlock()
+	if ctx.Err() == nil && !slices.Contains(s.gateway.listReplicas(), s.endpoint) {
+		s.stop()
+	}
+	return ctx.Err() != nil
 }
 
 // setConnection replaces the session's connection. The caller holds the lock.
@@ -74,8 +101,9 @@ func (s *replicaSession) needsDial() bool {
 func (s *replicaSession) maintain(ctx context.Context) {
 	ticker := time.NewTicker(redialCheckInterval)
 	defer ticker.Stop()
-	for {
-		if s.needsDial() {
+	// The first dial is unconditional: any configured node can say where the site is now.
+	for isFirst := true; ; isFirst = false {
+		if isFirst || s.needsDial() && !s.stopIfUnlisted(ctx) {
 			s.dial(ctx, ticker.C)
 		}
 		select {
@@ -129,11 +157,27 @@ func (s *replicaSession) readAcks(ctx context.Context, connection *transport.Con
 		if s.connection != connection {
 			return nil
 		}
-		return g.core.HandleDatagram(clock.Now(), s.index, datagram)
+		return s.handleDatagram(datagram)
 	})
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if s.connection == connection {
 		s.setConnection(nil)
 	}
+}
+
+// handleDatagram takes an acknowledgement or a placement. The caller holds the lock.
+func (s *replicaSession) handleDatagram(datagram []byte) error {
+	g := s.gateway
+	placement, err := transport.ParsePlacement(datagram)
+	switch {
+	case err != nil:
+		return err
+	case placement == nil:
+		return g.core.HandleDatagram(clock.Now(), s.index, datagram)
+	case g.placement == nil || placement.Generation >= g.placement.Generation:
+		g.placement = placement
+		g.startSessions(g.listReplicas())
+	}
+	return nil
 }

@@ -15,12 +15,13 @@ import (
 
 // directory is an immutable view of where sites are, so that a request takes no lock to find one.
 type directory struct {
+	topology   config.Topology
 	placements []server.Placement
 	groups     map[string]*cluster.Group
 }
 
 func newDirectory(topology config.Topology, groups []*cluster.Group) *directory {
-	result := &directory{groups: map[string]*cluster.Group{}}
+	result := &directory{topology: topology, groups: map[string]*cluster.Group{}}
 	for _, group := range groups {
 		result.groups[group.Site()] = group
 	}

@@ -73,7 +73,8 @@ func Start(settings config.Twin, logger *slog.Logger) (*Node, error) {
 func (n *Node) listen(settings config.Twin) (err error) {
 	self, _ := settings.Topology.FindNode(n.credential.Node)
 	n.link, err = transport.Listen(transport.ListenerOptions{
-		Address: cmp.Or(settings.Listen.Link, self.LinkAddress), Credential: n.credential, FindSite: n.findLinkSite, Logger: n.logger,
+		Address: cmp.Or(settings.Listen.Link, self.LinkAddress), Credential: n.credential, Logger: n.logger,
+		FindSite: n.findLinkSite, GetTopology: func() config.Topology { return n.directory.Load().topology },
 	})
 	if err != nil {
 		return err

@@ -12,6 +12,7 @@ import (
 	"github.com/pion/dtls/v4"
 
 	"twinsync.example/twinsync/internal/clock"
+	"twinsync.example/twinsync/internal/config"
 	"twinsync.example/twinsync/internal/link"
 	"twinsync.example/twinsync/internal/pki"
 )
@@ -40,7 +41,9 @@ type ListenerOptions struct {
 	Credential *pki.Credential
 	// FindSite returns the site that a gateway's certificate names, if this node hosts it.
 	FindSite func(name string) (Site, bool)
-	Logger   *slog.Logger
+	// GetTopology returns the current topology, of which each gateway is told its site's part.
+	GetTopology func() config.Topology
+	Logger      *slog.Logger
 }
 
 // Listener is a shore node's end of the link, for all of its sites.
@@ -125,7 +128,14 @@ func (l *Listener) serveGateway(connection *Connection) {
 	session := &shoreSession{connection: connection}
 	l.addSession(session)
 	defer l.removeSession(session)
+	placementTime := clock.Now() - placementInterval
 	connection.Serve(l.options.Logger, func(packet []byte) error {
+		if now := clock.Now(); now-placementTime >= placementInterval {
+			placementTime = now
+			if placement, found := findPlacement(l.options.GetTopology(), connection.Peer.Site); found {
+				connection.Send(placement.append(nil))
+			}
+		}
 		site, found := l.options.FindSite(connection.Peer.Site)
 		if !found {
 			return fmt.Errorf("this node does not host site %q", connection.Peer.Site)
