@@ -37,7 +37,7 @@ type Encoder struct{ lane }
 // NewEncoder returns an Encoder whose first frame is a keyframe. identity seeds the checksum.
 func NewEncoder(channels []schema.Channel, identity uint64) *Encoder {
 	encoder := &Encoder{newLane(channels, identity)}
-	encoder.selector = newSelector(len(encoder.bounded))
+	encoder.selector = newSelector(len(encoder.bounded), identity)
 	return encoder
 }
 

@@ -24,7 +24,7 @@ func TestSingleChannelCosts(t *testing.T) {
 		{"constant", newFloatChannel(0.1), nil, func(int) schema.Value { return float(5) }, 0.55},
 		{"constant 1e308", newFloatChannel(0.1), nil, func(int) schema.Value { return float(1e308) }, 0.6},
 		{"drift of 1% of the bound", newFloatChannel(1), nil, func(row int) schema.Value { return float(float64(row) / 100) }, 0.7},
-		{"steep ramp", newFloatChannel(1), nil, func(row int) schema.Value { return float(float64(row) * 37.3) }, 2},
+		{"steep ramp", newFloatChannel(1), nil, func(row int) schema.Value { return float(float64(row) * 37.3) }, 0.6},
 		{"step and spike", newFloatChannel(1), nil, func(row int) schema.Value { return float(float64(row/3000*500 + toInt(row == 1000)*9000)) }, 0.7},
 		{"ties between decimal cells", newFloatChannel(0.05), nil, func(int) schema.Value { return float(float64(noise.Uint64()%4) * 0.05) }, 2.6},
 		{"constant at a guard", newFloatChannel(1), []float64{0}, func(int) schema.Value { return 0 }, 0.6},

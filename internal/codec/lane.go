@@ -39,6 +39,8 @@ type lane struct {
 	selector *selector
 
 	history       history
+	mixer         scaleMixer
+	inputs        inputVector // of the sample being coded
 	qualities     qualityModel
 	times         timeModel
 	rowCountModel integerModel
@@ -50,7 +52,9 @@ type lane struct {
 }
 
 func newLane(channels []schema.Channel, identity uint64) lane {
-	l := lane{channels: channels, qualities: newQualityModel(len(channels)), residuals: initialResidualModel}
+	l := lane{channels: channels, qualities: newQualityModel(len(channels))}
+	l.residuals.exceeds = initialDigitModels
+	l.predictors.phase = uint8(identity % changeInterval)
 	l.checksum.add(identity)
 	for index, channel := range channels {
 		l.checksum.add(uint64(channel.Kind))
@@ -61,6 +65,8 @@ func newLane(channels []schema.Channel, identity uint64) lane {
 		}
 	}
 	l.history = newHistory(len(l.bounded))
+	l.mixer = newScaleMixer(len(l.bounded))
+	l.allocateFilters()
 	l.applyParameters()
 	return l
 }
@@ -146,7 +152,9 @@ func (l *lane) codeRow(rows *schema.Block, row int) {
 			values[channel.index], bounds[channel.index] = value, 0
 		}
 	}
-	l.codeBoundedSamples(qualities, values, bounds)
+	if len(l.bounded) > 0 {
+		l.codeBoundedSamples(qualities, values, bounds)
+	}
 }
 
 func isFinite(number float64) bool { return math.Abs(number) <= math.MaxFloat64 }

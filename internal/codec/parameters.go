@@ -7,6 +7,11 @@ import (
 	"twinsync.example/twinsync/internal/schema"
 )
 
+const levelBits, reasonBits, guardCountBits = 3, 2, 4
+
+// This fails to compile if a limit outgrows its field.
+const _, _, _ uint = 1<<levelBits - 1 - schema.MaxLevel, 1<<reasonBits - uint(schema.ReasonCount), 1<<guardCountBits - 1 - schema.MaxGuardCount
+
 // parameterModel codes Parameters as changes from those of the previous frame.
 type parameterModel struct {
 	current schema.Parameters
@@ -21,9 +26,9 @@ func (l *lane) codeParameters(p schema.Parameters) {
 	hasNewAllocation := c.codeFlag(&model.hasNewAllocation,
 		p.Level != current.Level || p.Shed != current.Shed || p.Reason != current.Reason || p.Decision != current.Decision)
 	if hasNewAllocation {
-		current.Level = uint8(c.codeRawBits(uint64(c.checkLimit("level", int64(p.Level), schema.MaxLevel)), 3))
+		current.Level = uint8(c.codeRawBits(uint64(c.checkLimit("level", int64(p.Level), schema.MaxLevel)), levelBits))
 		current.Shed = c.codeRawBit(p.Shed)
-		current.Reason = schema.Reason(c.codeRawBits(uint64(c.checkLimit("reason", int64(p.Reason), int64(schema.ReasonCount-1))), 2))
+		current.Reason = schema.Reason(c.codeRawBits(uint64(c.checkLimit("reason", int64(p.Reason), int64(schema.ReasonCount-1))), reasonBits))
 		current.Decision += uint16(c.codeInteger(&model.decision, int64(int16(p.Decision-current.Decision))))
 	}
 	current.ClockErrorMs = uint32(c.codeChange(&model.clockError, int64(current.ClockErrorMs), int64(p.ClockErrorMs)))
@@ -66,7 +71,7 @@ func (l *lane) codeOverride(override schema.Override) schema.Override {
 	}
 	l.checksum.add(math.Float64bits(result.LeaseBound))
 	guardCount := c.checkLimit("guard count", int64(len(override.Guards)), schema.MaxGuardCount)
-	for index := range int(c.checkLimit("guard count", int64(c.codeRawBits(uint64(guardCount), 4)), schema.MaxGuardCount)) {
+	for index := range int(c.checkLimit("guard count", int64(c.codeRawBits(uint64(guardCount), guardCountBits)), schema.MaxGuardCount)) {
 		var threshold float64
 		if !c.isDecoding {
 			threshold = override.Guards[index]

@@ -1,120 +1,138 @@
 package codec
 
-const (
-	lagCount     = 8
-	relatedCount = 4
-	inputCount   = lagCount + relatedCount
-	// historyRowCount is a power of two. It covers the lags and the selector's window.
-	historyRowCount = 64
-	adaptationRate  = 0.05
+import (
+	"errors"
+	"math/bits"
+	"slices"
 )
 
-// history holds the recent changes of every bounded channel, in units.
-type history struct {
-	changes  []float32
-	width    int
-	rowCount uint32
-}
+// changeInterval is the number of rows between opportunities to change inputs. It limits the
+// replay work that a frame can demand.
+const changeInterval = 8
 
-func newHistory(width int) history {
-	return history{changes: make([]float32, historyRowCount*width), width: width}
-}
+var errInvalidInput = errors.New("a predictor input is not available to its channel")
 
-// advance starts a new row of zeros and returns it.
-func (h *history) advance() []float32 {
-	h.rowCount++
-	row := h.getRow(0)
-	clear(row)
-	return row
-}
-
-func (h *history) getRow(lag int) []float32 {
-	return h.changes[int((h.rowCount-uint32(lag))%historyRowCount)*h.width:][:h.width]
-}
-
-type predictorKind uint8
-
-const (
-	holdPredictor predictorKind = iota
-	linearPredictor
-	// adaptivePredictor is a normalized LMS filter over the channel's own changes and the current
-	// changes of related channels.
-	adaptivePredictor
-)
-
-// predictor predicts a channel's change since its previous sample.
-type predictor struct {
-	kind predictorKind
-	// related holds indexes of bounded channels. One that is coded later contributes 0.
-	related [relatedCount]uint16
-	weights [inputCount]float32
-}
-
-// predictChange returns the prediction in units and fills inputs for adaptWeights.
-func (p *predictor) predictChange(h *history, index int, inputs *[inputCount]float32) float32 {
-	switch p.kind {
-	case holdPredictor:
-		return 0
-	case linearPredictor:
-		return h.getRow(1)[index]
-	}
-	for lag := range lagCount {
-		inputs[lag] = h.getRow(lag + 1)[index]
-	}
-	for slot, related := range p.related {
-		if int(related) < index {
-			inputs[lagCount+slot] = h.getRow(0)[related]
-		}
-	}
-	var change float32
-	for slot, input := range inputs {
-		change += float32(input * p.weights[slot])
-	}
-	if -maxChange <= change && change <= maxChange {
-		return change
-	}
-	p.weights = [inputCount]float32{}
-	return 0
-}
-
-func (p *predictor) adaptWeights(inputs *[inputCount]float32, predictionError float32) {
-	if p.kind != adaptivePredictor {
-		return
-	}
-	energy := float32(inputCount)
-	for _, input := range inputs {
-		energy += float32(input * input)
-	}
-	gain := float32(predictionError*adaptationRate) / energy
-	for slot, input := range inputs {
-		p.weights[slot] += float32(gain * input)
-	}
-}
-
-// predictorModel codes predictor changes, which may precede every historyRowCount-th row.
+// predictorModel holds the contexts of predictor changes.
 type predictorModel struct {
-	hasChange bitModel
-	related   integerModel
+	// phase counts rows modulo changeInterval. It differs between segments to spread their work.
+	phase                                                 uint8
+	startsFilter, hasChanges, hasChange, isKept, hasInput bitModel
+	isHold, isOwn                                         bitModel
+	// series and lag are binary trees, indexed by whether the input is from the channel itself.
+	series [2][4]bitModel
+	lag    [2][maxLag]bitModel
 }
 
+// predictorChange replaces a channel's predictor.
+type predictorChange struct {
+	isChanged, isHold bool
+	// extraInputs starts with the inputs that are kept, in their old order.
+	extraInputs []input
+}
+
+// allocateFilters gives the filters new storage that is contiguous, so that a row's pass over
+// them is sequential in memory. Each filter keeps its old numbers, followed by zeros.
+func (l *lane) allocateFilters() {
+	numberCount, extraCount := 0, 0
+	for index := range l.bounded {
+		f := &l.bounded[index].filter
+		numberCount, extraCount = numberCount+f.getNumberCount(), extraCount+len(f.extraInputs)
+	}
+	numbers, extraInputs := make([]float32, numberCount), make([]input, extraCount)
+	for index := range l.bounded {
+		f := &l.bounded[index].filter
+		numberCount, extraCount = f.getNumberCount(), copy(extraInputs, f.extraInputs)
+		copy(numbers, f.numbers)
+		f.numbers, numbers = numbers[:numberCount], numbers[numberCount:]
+		f.extraInputs, extraInputs = extraInputs[:extraCount], extraInputs[extraCount:]
+	}
+}
+
+// codeFilterStart lets the device leave the hold predictor after a correction.
+func (l *lane) codeFilterStart(channel *boundedChannel) {
+	if l.coder.codeFlag(&l.predictors.startsFilter, l.selector != nil && isWorthFiltering(channel)) {
+		channel.isFiltering = true
+		channel.filter.resetCovariance()
+		channel.filter.errorScale = channel.stepInUnits
+	}
+}
+
+// codePredictorChanges precedes a row's samples.
 func (l *lane) codePredictorChanges() {
-	if l.history.rowCount%historyRowCount != historyRowCount-1 {
+	c, model := &l.coder, &l.predictors
+	if model.phase = (model.phase + 1) % changeInterval; model.phase != 0 {
 		return
 	}
-	c, model := &l.coder, &l.predictors
+	var changes []predictorChange
+	if l.selector != nil {
+		changes = l.selector.selectPredictors(l.bounded)
+	}
+	if !c.codeFlag(&model.hasChanges, changes != nil) {
+		return
+	}
+	if c.isDecoding {
+		changes = make([]predictorChange, len(l.bounded))
+	}
 	for index := range l.bounded {
-		current := &l.bounded[index].predictor
-		next := *current
-		if l.selector != nil {
-			next = l.selector.selectPredictor(l, index)
-		}
-		if !c.codeFlag(&model.hasChange, next != *current) {
-			continue
-		}
-		*current = predictor{kind: predictorKind(c.checkLimit("predictor kind", int64(c.codeRawBits(uint64(next.kind), 2)), int64(adaptivePredictor)))}
-		for slot := 0; slot < relatedCount && current.kind == adaptivePredictor; slot++ {
-			related := c.codeChange(&model.related, int64(index), int64(next.related[slot]))
-			current.related[slot] = uint16(c.checkLimit("related channel", related, int64(index)))
+		channel, change := &l.bounded[index], &changes[index]
+		if channel.isFiltering && c.codeFlag(&model.hasChange, change.isChanged) {
+			change.isChanged = true
+			l.codePredictor(index, change)
 		}
 	}
+	l.allocateFilters()
+	past := l.history.rewind()
+	for index := range l.bounded {
+		if channel := &l.bounded[index]; channel.isFiltering && changes[index].isChanged {
+			channel.filter.replay(past, index, float32(channel.scale.getDistribution().errorScale*channel.stepInUnits))
+		}
+	}
+}
+
+// codePredictor sets a filter's inputs, and leaves only the weights in its numbers.
+func (l *lane) codePredictor(index int, change *predictorChange) {
+	c, model, channel := &l.coder, &l.predictors, &l.bounded[index]
+	f := &channel.filter
+	if c.codeFlag(&model.isHold, change.isHold) {
+		channel.isFiltering, *f = false, filter{}
+		return
+	}
+	weights := slices.Clone(f.numbers[:baseInputCount])
+	var extraInputs []input
+	for slot, extra := range f.extraInputs {
+		if c.codeFlag(&model.isKept, slices.Contains(change.extraInputs, extra)) {
+			extraInputs, weights = append(extraInputs, extra), append(weights, f.numbers[baseInputCount+slot])
+		}
+	}
+	for len(extraInputs) < maxExtraCount && c.codeFlag(&model.hasInput, len(extraInputs) < len(change.extraInputs)) {
+		var extra input
+		if !c.isDecoding {
+			extra = change.extraInputs[len(extraInputs)]
+		}
+		extraInputs = append(extraInputs, l.codeInput(index, extra))
+	}
+	f.numbers, f.extraInputs = weights, extraInputs
+}
+
+// getFirstLag returns the lag of the newest sample of channel when the one at index is coded.
+func getFirstLag(channel, index int) int { return toInt(channel >= index) }
+
+func (l *lane) codeInput(index int, extra input) input {
+	c, model := &l.coder, &l.predictors
+	channel, isOwn := index, toInt(c.codeFlag(&model.isOwn, int(extra.channel) == index))
+	if isOwn == 0 {
+		channel = int(c.codeRawBits(uint64(extra.channel), bits.Len(uint(len(l.bounded)-1))))
+	}
+	series, firstLag := c.codeSymbol(model.series[isOwn][:], int(extra.series)), getFirstLag(channel, index)
+	extra = newInput(series, channel, firstLag+c.codeSymbol(model.lag[isOwn][:], int(extra.lag)-firstLag))
+	if !extra.isValid(index, len(l.bounded)) {
+		c.fail(errInvalidInput)
+		return newInput(changeSeries, index, 1)
+	}
+	return extra
+}
+
+// isValid reports whether the history holds the input when the channel at index is coded.
+func (i input) isValid(index, channelCount int) bool {
+	return int(i.channel) < channelCount && i.series < seriesCount && getFirstLag(int(i.channel), index) <= int(i.lag) && int(i.lag) <= maxLags[i.series]
 }

@@ -2,55 +2,67 @@ package codec
 
 import "math"
 
-const (
-	// A residual's context is its channel's magnitude, in half octaves from minMagnitude.
-	minMagnitude = 1.0 / 1024
-	contextCount = 26
-	// unaryLimit is the number of unary digits after which a residual is an escape.
-	unaryLimit = 12
-)
+// escapeDigit is the unary digit before which a flag says whether the residual is an escape.
+const escapeDigit = 2
 
-// residualModel codes residuals with contexts that all bounded channels of a lane share.
+// residualModel holds the contexts that the bounded channels of a lane share.
 type residualModel struct {
-	// exceeds[context][n] is the probability that the magnitude exceeds n, given that it reaches n.
-	exceeds [contextCount][4]bitModel
-	isExact bitModel
-	escape  integerModel
+	// exceeds[row][digit] is the probability that the unary code continues after digit.
+	exceeds [distributionCount][digitModelCount]bitModel
+	// isEscape is indexed by row/classesPerOctave.
+	isEscape            [distributionCount / classesPerOctave]bitModel
+	isExact, isRepeated bitModel
+	// escape codes a magnitude, and repeat its difference from the channel's previous escape.
+	escape, repeat integerModel
 }
 
-// initialResidualModel assumes a geometric distribution.
-var initialResidualModel = func() (model residualModel) {
-	for context := range model.exceeds {
-		mean := float64(math.Float32frombits(math.Float32bits(minMagnitude) + uint32(context)<<22))
-		for digit := range model.exceeds[context] {
-			model.exceeds[context][digit] = newBitModel(mean/(1+mean), 4)
-		}
+// splitClass returns the row of distributions for class, and the number of low bits that are sent raw.
+func splitClass(class int) (row, shift int) {
+	if class < directClassCount {
+		return class, 0
 	}
-	return model
-}()
-
-func updateMagnitude(magnitude float32, residual int64) float32 {
-	observed := min(float32(getMagnitude(residual)), float32(magnitude*8)+8)
-	return min(max(magnitude+float32((observed-magnitude)*(1.0/16)), minMagnitude), maxChange)
+	shift = (class - directClassCount) / classesPerOctave
+	return class - shift*classesPerOctave, shift
 }
 
-// codeResidual codes residual in a Golomb code whose unary digits are adaptive.
-func (m *residualModel) codeResidual(c *rangeCoder, expectedMagnitude float32, residual int64) int64 {
-	context := int(math.Float32bits(expectedMagnitude)-math.Float32bits(minMagnitude)) >> 22
-	shift := max(0, context-contextCount+2) / 2
-	models := &m.exceeds[context-2*shift]
-	if !c.codeFlag(&models[0], residual != 0) {
-		return 0
+// codeResidual codes residual in a Golomb code with adaptive unary digits, or returns false if it
+// is an escape.
+func (m *residualModel) codeResidual(c *rangeCoder, class int, residual int64) (int64, bool) {
+	row, shift := splitClass(class)
+	quotient, zigzag := getMagnitude(residual), uint64(residual<<1^residual>>63)
+	if row >= directClassCount {
+		shift += 2
+		quotient = zigzag >> shift
 	}
-	excess := getMagnitude(residual) - 1
-	for digit := range uint64(unaryLimit) {
-		if !c.codeFlag(&models[min(digit+1, 3)], excess>>shift > digit) {
-			excess = digit<<shift | c.codeRawBits(excess, shift)
-			return applySign(excess+1, c.codeRawBit(residual < 0))
+	models, limit := &m.exceeds[row], uint64(distributions[row].digitLimit)
+	digit := uint64(0)
+	for digit < limit && c.codeFlag(&models[min(digit, digitModelCount-1)], quotient > digit) {
+		if digit++; digit == escapeDigit && c.codeFlag(&m.isEscape[row/classesPerOctave], quotient > limit) {
+			return 0, false
 		}
 	}
+	switch {
+	case shift > 0:
+		zigzag = digit<<shift | c.codeRawBits(zigzag, shift)
+		return int64(zigzag>>1) ^ -int64(zigzag&1), true
+	case digit > 0:
+		return applySign(digit, c.codeRawBit(residual < 0)), true
+	}
+	return 0, true
+}
+
+// codeEscape codes any residual. One whose magnitude is near that of the channel's previous
+// escape is cheap: that is an angle that wraps, or the end of a spike.
+func (m *residualModel) codeEscape(c *rangeCoder, channel *boundedChannel, residual int64) int64 {
 	if c.codeFlag(&m.isExact, residual == exactResidual) {
 		return exactResidual
 	}
-	return c.codeInteger(&m.escape, residual)
+	magnitude := int64(getMagnitude(residual))
+	previous := int64(math.RoundToEven(float64(getAbsolute(channel.previousEscape) / channel.stepInUnits)))
+	if previous > 0 && c.codeFlag(&m.isRepeated, 4*getMagnitude(magnitude-previous) < uint64(magnitude)) {
+		magnitude = c.codeChange(&m.repeat, previous, magnitude)
+	} else {
+		magnitude = c.codeInteger(&m.escape, magnitude)
+	}
+	return applySign(uint64(magnitude), c.codeRawBit(residual < 0))
 }

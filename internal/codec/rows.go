@@ -86,9 +86,7 @@ func (l *lane) codeQualities(qualities []schema.Quality, values []schema.Value) 
 		if isIrregular {
 			context := toInt(quality == schema.Absent)<<3 | toInt(isMiss)<<2 | int(pattern.misses&3)
 			if isMiss = c.codeFlag(&model.isMiss[context], model.row[index] != quality); isMiss {
-				tree := model.quality[4*(quality&3):]
-				high := toInt(c.codeFlag(&tree[0], model.row[index]&2 != 0))
-				quality = schema.Quality(2*high + toInt(c.codeFlag(&tree[1+high], model.row[index]&1 != 0)))
+				quality = schema.Quality(c.codeSymbol(model.quality[4*(quality&3):][:4], int(model.row[index])))
 			}
 			pattern.misses = pattern.misses<<1 | uint8(toInt(isMiss))
 		}

@@ -1,79 +1,114 @@
 package codec
 
-import "math"
-
-const (
-	// maxCandidateCount limits how many preceding channels are tried as related channels.
-	maxCandidateCount = 128
-	windowRowCount    = historyRowCount - lagCount - 1
+import (
+	"math"
+	"math/rand/v2"
 )
 
+// All of these count rows.
+const (
+	firstReviewAge                       = 48
+	minReviewInterval, maxReviewInterval = 16, maxWindowRowCount
+	// regimeMargin extends a window before its regime's start, because drift is detected late.
+	regimeMargin = 32
+	// partialReviewDelay collects evidence after one channel has drifted.
+	partialReviewDelay = 56
+)
+
+// The mean change in a lane's code lengths, and the rise in one channel's, that count as drift.
+const laneDriftBits, channelDriftBits = 0.7, 2
+
 // selector chooses predictors on the device. Its choices affect cost only, never correctness.
+//
+// It reviews the lane at ages that grow geometrically from the start of a regime, because the
+// evidence for a new input grows slowly. A drift of the code length starts a new regime.
 type selector struct {
-	// magnitudes holds each channel's residual magnitude when its predictor was last evaluated.
-	magnitudes []float32
+	recording
+	// These are values of rowCount.
+	regimeStart, nextReview, nextPartialReview int64
+	// codeLengths holds each channel's code length at its last review or the regime's start.
+	codeLengths []float32
+	// jitter keeps the devices of a site from reviewing at the same time.
+	jitter *rand.PCG
 }
 
-func newSelector(channelCount int) *selector {
-	return &selector{magnitudes: make([]float32, channelCount)}
+func newSelector(channelCount int, identity uint64) *selector {
+	return &selector{
+		recording: newRecording(channelCount), nextReview: firstReviewAge, nextPartialReview: math.MaxInt64,
+		codeLengths: make([]float32, channelCount), jitter: rand.NewPCG(identity, 0),
+	}
 }
 
-// selectPredictor replays the history with every kind of predictor if the channel's code length
-// has drifted, and returns the best one if it pays for the change.
-func (s *selector) selectPredictor(l *lane, index int) predictor {
-	channel := &l.bounded[index]
-	best := channel.predictor
-	if drift := (channel.magnitude + 0.1) / (s.magnitudes[index] + 0.1); drift > 0.7 && drift < 1.4 {
-		return best
-	}
-	s.magnitudes[index] = channel.magnitude
-	adaptive := predictor{kind: adaptivePredictor, related: findRelatedChannels(&l.history, index)}
-	bestError := float32(replayHistory(l.history, index, best) * 0.9)
-	for _, candidate := range []predictor{{kind: holdPredictor}, {kind: linearPredictor}, adaptive} {
-		if replayError := replayHistory(l.history, index, candidate); replayError < bestError {
-			best, bestError = candidate, replayError
-		}
-	}
-	return best
+// isWorthFiltering reports whether a channel has enough corrections to pay for a filter's time.
+func isWorthFiltering(channel *boundedChannel) bool { return channel.scale.medium > 0.02 }
+
+// getCodeLength estimates a channel's bits per sample at the nominal bound, up to a constant.
+func getCodeLength(channel *boundedChannel) float32 {
+	return getLog2(float32((channel.scale.medium + 0.1) * channel.stepInUnits))
 }
 
-// replayHistory returns the absolute error of candidate on the window, after two training passes.
-func replayHistory(h history, index int, candidate predictor) (total float32) {
-	for range 3 {
-		total = 0
-		h.rowCount -= windowRowCount
-		for range windowRowCount {
-			h.rowCount++
-			var inputs [inputCount]float32
-			predictionError := h.getRow(0)[index] - candidate.predictChange(&h, index, &inputs)
-			candidate.adaptWeights(&inputs, predictionError)
-			total += max(predictionError, -predictionError)
-		}
+func (s *selector) recordRow(channels []boundedChannel) {
+	var sum float32
+	for index := range channels {
+		sum += getLog2(float32((channels[index].scale.fast + 2) * channels[index].stepInUnits))
 	}
-	return total
+	s.finishRow(sum / float32(len(channels)))
 }
 
-// findRelatedChannels returns the preceding channels whose changes correlate best with those of
-// the channel at index. An unused slot holds index.
-func findRelatedChannels(h *history, index int) (related [relatedCount]uint16) {
-	var scores [relatedCount]float64
-	for slot := range related {
-		related[slot] = uint16(index)
+// detectDrift compares code lengths with those at each channel's last review. A drift of the
+// lane starts a new regime. A rise in a few channels only schedules a partial review.
+func (s *selector) detectDrift(channels []boundedChannel) {
+	var drift, largestRise float32
+	for index := range channels {
+		rise := getCodeLength(&channels[index]) - s.codeLengths[index]
+		drift, largestRise = drift+getAbsolute(rise), max(largestRise, rise)
 	}
-	for candidate := max(0, index-maxCandidateCount); candidate < index; candidate++ {
-		product, energy := float32(0), float32(1)
-		for lag := range windowRowCount {
-			row := h.getRow(lag)
-			product += float32(row[index] * row[candidate])
-			energy += float32(row[candidate] * row[candidate])
+	if drift > float32(laneDriftBits*float32(len(channels))) && s.rowCount-s.regimeStart >= minReviewInterval {
+		s.regimeStart, s.nextReview = s.rowCount, min(s.nextReview, s.rowCount+minReviewInterval)
+		for index := range channels {
+			s.codeLengths[index] = getCodeLength(&channels[index])
 		}
-		score, channel := math.Abs(float64(product))/math.Sqrt(float64(energy)), uint16(candidate)
-		for slot := range related {
-			if score > scores[slot] {
-				scores[slot], score = score, scores[slot]
-				related[slot], channel = channel, related[slot]
-			}
+	} else if largestRise > channelDriftBits {
+		s.nextPartialReview = min(s.nextPartialReview, s.rowCount+partialReviewDelay)
+	}
+}
+
+// selectPredictors returns one change per channel, or nil if nothing should change.
+func (s *selector) selectPredictors(channels []boundedChannel) []predictorChange {
+	if s.rowCount > firstReviewAge+changeInterval {
+		s.detectDrift(channels)
+	}
+	switch {
+	case s.rowCount >= s.nextReview:
+		age := s.rowCount - s.regimeStart
+		interval := min(max(age*7/10, minReviewInterval), maxReviewInterval)
+		s.nextReview = s.rowCount + interval - int64(s.jitter.Uint64()%uint64(interval/4))
+		return s.review(channels, min(age+regimeMargin, s.rowCount, maxWindowRowCount), -math.MaxFloat32)
+	case s.rowCount >= s.nextPartialReview:
+		return s.review(channels, partialReviewDelay+changeInterval, channelDriftBits/2)
+	}
+	return nil
+}
+
+// review searches the last rowCount rows for the channels whose code length has risen by minRise.
+func (s *selector) review(channels []boundedChannel, rowCount int64, minRise float32) []predictorChange {
+	s.nextPartialReview = math.MaxInt64
+	search := searchPool.Get().(*inputSearch)
+	defer searchPool.Put(search)
+	search.prepare(&s.recording, int(rowCount))
+	changes, hasChanges := make([]predictorChange, len(channels)), false
+	for index := range channels {
+		codeLength := getCodeLength(&channels[index])
+		if codeLength-s.codeLengths[index] < minRise {
+			continue
+		}
+		if s.codeLengths[index] = codeLength; channels[index].isFiltering {
+			changes[index] = search.selectPredictor(&channels[index], index)
+			hasChanges = hasChanges || changes[index].isChanged
 		}
 	}
-	return related
+	if !hasChanges {
+		return nil
+	}
+	return changes
 }

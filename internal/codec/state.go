@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math"
+	"math/bits"
+	"slices"
 
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/wire"
@@ -86,22 +88,36 @@ func (v *stateVisitor) visitFloat64(field *float64) {
 	}
 }
 
-// visitFloat32 visits a number that must lie in [low, high].
-func (v *stateVisitor) visitFloat32(field *float32, low, high float32) {
+func (v *stateVisitor) visitNumber(field *float32) {
 	if v.reader == nil {
 		v.data = binary.LittleEndian.AppendUint32(v.data, math.Float32bits(*field))
 	} else if data := v.reader.ReadRaw(4); data != nil {
-		if number := math.Float32frombits(binary.LittleEndian.Uint32(data)); low <= number && number <= high {
-			*field = number
-		} else {
-			v.reader.Fail(fmt.Errorf("number %v is outside %v to %v", number, low, high))
-		}
+		*field = math.Float32frombits(binary.LittleEndian.Uint32(data))
 	}
 }
 
-func (v *stateVisitor) visitFloats(fields []float32) {
-	for index := range fields {
-		v.visitFloat32(&fields[index], -math.MaxFloat32, math.MaxFloat32)
+func (v *stateVisitor) visitNumbers(fields ...*float32) {
+	for _, field := range fields {
+		v.visitNumber(field)
+	}
+}
+
+// visitSparseNumbers precedes each group of eight with a mask of those that are not 0. When
+// reading, fields must hold zeros.
+func (v *stateVisitor) visitSparseNumbers(fields []float32) {
+	for group := range slices.Chunk(fields, 8) {
+		var mask uint8
+		if v.reader != nil {
+			mask = v.reader.ReadUint8()
+		} else {
+			for index, number := range group {
+				mask |= uint8(toInt(math.Float32bits(number) != 0)) << index
+			}
+			v.data = append(v.data, mask)
+		}
+		for mask &= 0xff >> (8 - len(group)); mask != 0; mask &= mask - 1 {
+			v.visitNumber(&group[bits.TrailingZeros8(mask)])
+		}
 	}
 }
 
@@ -184,25 +200,82 @@ func (e *exactChannel) visitState(v *stateVisitor) {
 }
 
 func (l *lane) visitBoundedState(v *stateVisitor) {
-	visitSigned(v, &l.predictors.hasChange, &l.residuals.isExact)
-	v.visitIntegerModels(&l.predictors.related, &l.residuals.escape)
-	for context := range l.residuals.exceeds {
-		v.visitModels(l.residuals.exceeds[context][:])
+	l.predictors.visitState(v)
+	l.residuals.visitState(v)
+	w := &l.mixer.weights
+	v.visitNumbers(&w.fast, &w.slow, &w.lane, &l.mixer.bias, &l.mixer.surprise)
+	for index := range l.bounded {
+		l.bounded[index].visitState(v, index, len(l.bounded))
 	}
-	visitUnsigned(v, &l.history.rowCount, math.MaxUint32)
-	for lag := range lagCount {
-		v.visitFloats(l.history.getRow(lag))
+	if v.reader != nil {
+		l.allocateFilters()
 	}
 	for index := range l.bounded {
-		channel := &l.bounded[index]
-		v.visitFloat64(&channel.estimate)
-		v.visitFloat64(&channel.guardedValue)
-		v.visitFloat32(&channel.magnitude, minMagnitude, maxChange)
-		if visitUnsigned(v, &channel.predictor.kind, adaptivePredictor); channel.predictor.kind == adaptivePredictor {
-			v.visitFloats(channel.predictor.weights[:])
-			for slot := range channel.predictor.related {
-				visitUnsigned(v, &channel.predictor.related[slot], uint16(index))
+		if channel := &l.bounded[index]; channel.isFiltering {
+			channel.filter.visitState(v)
+		}
+	}
+	for _, series := range l.history.series {
+		for lag := 0; lag*int(series.width) < len(series.numbers); lag++ {
+			v.visitSparseNumbers(series.getRow(lag))
+		}
+	}
+}
+
+func (m *predictorModel) visitState(v *stateVisitor) {
+	visitUnsigned(v, &m.phase, changeInterval-1)
+	visitSigned(v, &m.startsFilter, &m.hasChanges, &m.hasChange, &m.isKept, &m.hasInput, &m.isHold, &m.isOwn)
+	for isOwn := range m.series {
+		v.visitModels(m.series[isOwn][:])
+		v.visitModels(m.lag[isOwn][:])
+	}
+}
+
+func (m *residualModel) visitState(v *stateVisitor) {
+	visitSigned(v, &m.isExact, &m.isRepeated)
+	v.visitIntegerModels(&m.escape, &m.repeat)
+	v.visitModels(m.isEscape[:])
+	for row := range m.exceeds {
+		for digit, initial := range initialDigitModels[row] {
+			difference := m.exceeds[row][digit] - initial
+			if visitSigned(v, &difference); v.reader != nil {
+				m.exceeds[row][digit] = initial + difference
 			}
+		}
+	}
+}
+
+func (b *boundedChannel) visitState(v *stateVisitor, index, channelCount int) {
+	v.visitFloat64(&b.estimate)
+	v.visitFloat64(&b.guardedValue)
+	v.visitNumbers(&b.previousEscape, &b.scale.fast, &b.scale.medium, &b.scale.slow)
+	visitUnsigned(v, &b.scale.sampleCount, math.MaxUint8)
+	v.visitBool(&b.hasEstimate)
+	v.visitBool(&b.wasEscape)
+	if v.visitBool(&b.isFiltering); !b.isFiltering {
+		return
+	}
+	visitLength(v, &b.filter.extraInputs, maxExtraCount)
+	for slot := range b.filter.extraInputs {
+		extra := &b.filter.extraInputs[slot]
+		visitUnsigned(v, &extra.channel, math.MaxUint16)
+		visitUnsigned(v, &extra.series, math.MaxUint8)
+		if visitUnsigned(v, &extra.lag, math.MaxUint8); v.reader != nil && !extra.isValid(index, channelCount) {
+			v.reader.Fail(errInvalidInput)
+		}
+	}
+}
+
+// visitState visits one triangle of the covariance, which is exactly symmetric.
+func (f *filter) visitState(v *stateVisitor) {
+	v.visitNumbers(&f.growth, &f.errorScale)
+	v.visitSparseNumbers(f.numbers[:f.getInputCount()])
+	for index := range f.getInputCount() {
+		for start := 0; start <= index; start += vectorLength {
+			v.visitSparseNumbers(f.numbers[f.getCovarianceIndex(index, start):][:min(index+1-start, vectorLength)])
+		}
+		for column := index &^ (vectorLength - 1); column < index && v.reader != nil; column++ {
+			f.numbers[f.getCovarianceIndex(column, index)] = f.numbers[f.getCovarianceIndex(index, column)]
 		}
 	}
 }

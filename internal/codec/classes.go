@@ -1,0 +1,107 @@
+package codec
+
+import "math"
+
+// A residual's expected magnitude, in steps, is quantized to a class: a quarter of an octave.
+const (
+	minMagnitude     = 1.0 / 1024
+	classesPerOctave = 4
+	// Classes from directClassCount on expect at least 4 steps. They send low bits raw, and share
+	// the last classesPerOctave distributions.
+	directClassCount  = 12 * classesPerOctave
+	distributionCount = directClassCount + classesPerOctave
+	// digitModelCount is the number of unary digits with their own probability.
+	digitModelCount = 8
+	// priorCount is the number of observations that a digit's initial probability is worth.
+	priorCount = 150
+)
+
+// distribution describes the prediction error of one class, in steps. It assumes Student's t
+// distribution with 9 degrees of freedom.
+type distribution struct {
+	// magnitude is the residual's mean absolute value, and errorScale the error's standard deviation.
+	magnitude, errorScale float32
+	// information is the share of the error's variance that the residual reveals.
+	information float32
+	// shrinkage is how much closer to 0 than its cell's centre the error is on average, for a
+	// magnitude of 1 and for larger ones.
+	shrinkage [2]float32
+	// digitLimit is the number of unary digits from which a residual is an escape.
+	digitLimit uint8
+}
+
+var distributions, initialDigitModels = computeDistributions()
+
+// cell holds the probability of a magnitude, and the absolute error integrated over it.
+type cell struct{ probability, moment float64 }
+
+// integrateCells returns the distribution of floor(abs(error)+rounding), and its mean.
+func integrateCells(scale, rounding float64) (cells [64]cell, mean float64) {
+	const pointsPerStep = 32
+	total := 0.0
+	for point := range min(int(float64(scale*10))+3, len(cells)-1) * pointsPerStep {
+		position := float64((float64(point) + 0.5) / pointsPerStep)
+		ratio := position / float64(3*scale)
+		base := 1 / (1 + float64(ratio*ratio))
+		square := float64(base * base)
+		density := float64(float64(square*square) * base)
+		target := &cells[int(position+rounding)]
+		target.probability += density
+		target.moment += float64(density * position)
+		total += density
+	}
+	for magnitude := range cells {
+		cells[magnitude] = cell{cells[magnitude].probability / total, cells[magnitude].moment / total}
+		mean += float64(cells[magnitude].probability * float64(magnitude))
+	}
+	return cells, mean
+}
+
+func computeDistributions() (table [distributionCount]distribution, models [distributionCount][digitModelCount]bitModel) {
+	scale := 0.1
+	for class := range table {
+		magnitude := math.Float32frombits(math.Float32bits(minMagnitude) + uint32(2*class+1)<<20)
+		target, rounding := float64(magnitude), 0.5
+		if class >= directClassCount {
+			target, rounding = float64(target*0.5)-0.5, 0
+		}
+		cells, mean := integrateCells(scale, rounding)
+		for range 4 {
+			// The mean grows with between the first and about the seventh power of the scale.
+			ratio := target / mean
+			scale = float64(scale * (1 + (ratio-1)/(1+0.6/(float64(target*2)+0.1))))
+			cells, mean = integrateCells(scale, rounding)
+		}
+		table[class] = newDistribution(magnitude, scale, &cells)
+		if class >= directClassCount {
+			table[class].errorScale, table[class].information = float32(magnitude*1.3), 1
+		}
+		table[class].digitLimit = uint8(float64(target*6) + 5)
+		remaining := 1.0
+		for digit := range models[class] {
+			probability := 1 - cells[digit].probability/max(remaining, 1e-9)
+			if remaining < 1e-4 {
+				probability = 0.2
+			}
+			models[class][digit] = newBitModel(min(max(probability, float64(min(digit, 1))/32), 0.99), int32(priorCount*min(1, float64(remaining*4)+0.05)))
+			remaining -= cells[digit].probability
+		}
+	}
+	return table, models
+}
+
+func newDistribution(magnitude float32, scale float64, cells *[64]cell) distribution {
+	variance := float64(float64(scale*scale) * (9.0 / 7))
+	result, revealed := distribution{magnitude: magnitude, errorScale: float32(math.Sqrt(variance))}, 0.0
+	for index, cell := range cells[1:] {
+		if cell.probability > 0 {
+			centroid := cell.moment / cell.probability
+			revealed += float64(cell.moment * centroid)
+			if index < len(result.shrinkage) {
+				result.shrinkage[index] = float32(float64(index+1) - centroid)
+			}
+		}
+	}
+	result.information = float32(min(1, revealed/variance))
+	return result
+}
