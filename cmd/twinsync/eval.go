@@ -51,6 +51,7 @@ func newEvalCommand() *cobra.Command {
 		name := schema.Priority(priority).String()
 		flags.DurationVar(&options.FrameIntervals[priority], name+"-interval", interval, "time that a frame of a "+name+" lane covers")
 	}
+	flags.DurationVar(&options.WidenAt, "widen-at", 0, "time until which the max_bound figures use the nominal bounds")
 	flags.BoolVar(&options.SkipBaselines, "no-baselines", false, "measure the codec only")
 	flags.BoolVar(&isJSON, "json", false, "print JSON")
 	return command

@@ -37,7 +37,10 @@ func DefaultFrameIntervals() FrameIntervals {
 // Options selects what Run measures.
 type Options struct {
 	FrameIntervals FrameIntervals
-	SkipBaselines  bool
+	// WidenAt is the time until which the max_bound figures use the nominal bounds, as a link does
+	// that has room before a storm.
+	WidenAt       time.Duration
+	SkipBaselines bool
 }
 
 // totals accumulates the results of one device, or of all.
@@ -129,7 +132,7 @@ func measureDevice(ctx context.Context, w *workload.Workload, index int, options
 	if err != nil {
 		return err
 	}
-	consumers := listConsumers(deviceSchema, options, result)
+	consumers := listConsumers(deviceSchema, uint64(index), options, result)
 	var row schema.Block
 	for ctx.Err() == nil {
 		if err := source.Next(&row); errors.Is(err, io.EOF) {
@@ -157,17 +160,18 @@ func measureDevice(ctx context.Context, w *workload.Workload, index int, options
 	return ctx.Err()
 }
 
-func listConsumers(deviceSchema *schema.Schema, options Options, result *totals) []rowConsumer {
+func listConsumers(deviceSchema *schema.Schema, identity uint64, options Options, result *totals) []rowConsumer {
 	var consumers []rowConsumer
 	for priority, lane := range deviceSchema.Lanes {
 		interval := options.FrameIntervals[priority]
-		nominal := newLaneRun(lane, codec.NewEncoder, 0, interval, &result.nominal[priority], &result.violationCount)
+		nominal := newLaneRun(lane, identity, codec.NewEncoder, interval, &result.nominal[priority], &result.violationCount)
 		nominal.correctionCount = &result.correctionCount
-		consumers = append(consumers, nominal,
-			newLaneRun(lane, codec.NewEncoder, schema.MaxLevel, interval, &result.widest[priority], &result.violationCount))
+		widest := newLaneRun(lane, identity, codec.NewEncoder, interval, &result.widest[priority], &result.violationCount)
+		widest.widenMs = epochMs + options.WidenAt.Milliseconds()
+		consumers = append(consumers, nominal, widest)
 		if !options.SkipBaselines {
 			consumers = append(consumers,
-				newLaneRun(lane, codec.NewHoldEncoder, 0, interval, result.baselines[HoldRangeCoded], &result.violationCount))
+				newLaneRun(lane, identity, codec.NewHoldEncoder, interval, result.baselines[HoldRangeCoded], &result.violationCount))
 		}
 	}
 	if options.SkipBaselines {

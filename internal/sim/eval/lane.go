@@ -13,10 +13,11 @@ import (
 // epochMs is added to row times, so that timestamps cost as much as real Unix times.
 const epochMs = 1_800_000_000_000
 
-// laneRun encodes one lane at one level, decodes it, and compares the result with the readings.
+// laneRun encodes one lane, decodes it, and compares the result with the readings.
 type laneRun struct {
-	lane          schema.Lane
-	level         uint8
+	lane schema.Lane
+	// Frames that start at widenMs or later use max_bound.
+	widenMs       int64
 	intervalMs    int64
 	encoder       *codec.Encoder
 	decoder       *codec.Decoder
@@ -27,12 +28,12 @@ type laneRun struct {
 	violationCount, correctionCount *int64
 }
 
-func newLaneRun(lane schema.Lane, newEncoder func([]schema.Channel, uint64) *codec.Encoder, level uint8,
+func newLaneRun(lane schema.Lane, identity uint64, newEncoder func([]schema.Channel, uint64) *codec.Encoder,
 	interval time.Duration, payload *meter, violationCount *int64,
 ) *laneRun {
 	return &laneRun{
-		lane: lane, level: level, intervalMs: interval.Milliseconds(), rows: schema.Block{Width: len(lane.Channels)},
-		encoder: newEncoder(lane.Channels, 0), decoder: codec.NewDecoder(lane.Channels, 0),
+		lane: lane, widenMs: math.MaxInt64, intervalMs: interval.Milliseconds(), rows: schema.Block{Width: len(lane.Channels)},
+		encoder: newEncoder(lane.Channels, identity), decoder: codec.NewDecoder(lane.Channels, identity),
 		payload: payload, violationCount: violationCount, correctionCount: new(int64),
 	}
 }
@@ -59,7 +60,11 @@ func (r *laneRun) flush() error {
 	if len(times) == 0 {
 		return nil
 	}
-	r.frame = r.encoder.Encode(r.frame[:0], &r.rows, schema.Parameters{Level: r.level})
+	var level uint8
+	if times[0] >= r.widenMs {
+		level = schema.MaxLevel
+	}
+	r.frame = r.encoder.Encode(r.frame[:0], &r.rows, schema.Parameters{Level: level})
 	previousCorrectionCount := r.decoder.CorrectionCount()
 	if _, err := r.decoder.Decode(r.frame, &r.decoded); err != nil {
 		return err
@@ -68,7 +73,7 @@ func (r *laneRun) flush() error {
 		return fmt.Errorf("the frame at %d ms decodes to other times", times[0]-epochMs)
 	}
 	*r.correctionCount += int64(r.decoder.CorrectionCount() - previousCorrectionCount)
-	*r.violationCount += countViolations(r.lane.Channels, r.level, &r.rows, &r.decoded)
+	*r.violationCount += countViolations(r.lane.Channels, level, &r.rows, &r.decoded)
 	r.payload.spreadBits(times[0]-epochMs, times[len(times)-1]-epochMs, 8*int64(len(r.frame)))
 	r.rows.Reset(r.rows.Width)
 	return nil
