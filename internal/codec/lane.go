@@ -48,6 +48,7 @@ type lane struct {
 	predictors    predictorModel
 	residuals     residualModel
 	exactModel    exactModel
+	forward       forwardModel
 	guards        guardModel
 }
 
