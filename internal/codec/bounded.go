@@ -17,6 +17,9 @@ const (
 	exactResidual = maxResidual + 1
 	// maxChange limits a predictor's inputs and output, in units, so that they stay finite.
 	maxChange = 1 << 20
+	// minLearningClass expects a correction every 32 samples. Below it, a suppressed sample tells
+	// a filter too little to pay for an update.
+	minLearningClass = 20
 )
 
 // boundedChannel is the state of a Float channel with a positive bound.
@@ -137,15 +140,9 @@ func (l *lane) codeReading(index int, reading float64) float64 {
 		channel.estimate = value
 	} else {
 		channel.estimate, channel.wasEscape = prediction, !isRegular
-		wasFiltering := channel.isFiltering
 		innovation = l.learnResidual(channel, class, features, coded)
 		if l.selector != nil {
 			estimateError = float32((reading - channel.estimate) / channel.unit)
-			if shadow, d := &l.selector.shadows[index], channel.scale.getDistribution(); wasFiltering {
-				shadow.learn(&l.inputs, change+innovation+estimateError, innovation+estimateError, float32(d.errorScale*channel.stepInUnits), d.information)
-			} else if channel.isFiltering {
-				shadow.follow(&channel.filter)
-			}
 		}
 	}
 	l.history.record(index, change+innovation, innovation)
@@ -175,7 +172,11 @@ func (l *lane) learnResidual(channel *boundedChannel, class int, features scaleF
 		innovation = float32(steps * channel.stepInUnits)
 		channel.estimate += float64(float64(steps) * channel.step)
 	}
-	if residual != 0 && !channel.isFiltering {
+	switch {
+	case channel.isFiltering && (residual != 0 || class >= minLearningClass):
+		errorScale := float32(float32(distribution.errorScale*multiplier) * channel.stepInUnits)
+		channel.filter.adapt(&l.inputs, innovation, errorScale, distribution.information)
+	case residual != 0:
 		l.codeFilterStart(channel)
 	}
 	return innovation

@@ -48,7 +48,6 @@ type lane struct {
 	predictors    predictorModel
 	residuals     residualModel
 	exactModel    exactModel
-	forward       forwardModel
 	guards        guardModel
 }
 

@@ -63,7 +63,6 @@ func (l *lane) codePredictorChanges() {
 	if model.phase = (model.phase + 1) % changeInterval; model.phase != 0 {
 		return
 	}
-	defer l.codeWeightUpdates()
 	var changes []predictorChange
 	if l.selector != nil {
 		changes = l.selector.selectPredictors(l.bounded)
@@ -84,10 +83,8 @@ func (l *lane) codePredictorChanges() {
 	l.allocateFilters()
 	past := l.history.rewind()
 	for index := range l.bounded {
-		if channel := &l.bounded[index]; channel.isFiltering && changes[index].isChanged && !c.isDecoding {
-			shadow := &l.selector.shadows[index]
-			shadow.follow(&channel.filter)
-			shadow.replay(past, index, float32(channel.scale.getDistribution().errorScale*channel.stepInUnits))
+		if channel := &l.bounded[index]; channel.isFiltering && changes[index].isChanged {
+			channel.filter.replay(past, index, float32(channel.scale.getDistribution().errorScale*channel.stepInUnits))
 		}
 	}
 }

@@ -24,7 +24,6 @@ const laneDriftBits, channelDriftBits = 0.7, 2
 // evidence for a new input grows slowly. A drift of the code length starts a new regime.
 type selector struct {
 	recording
-	shadows []shadowFilter
 	// These are values of rowCount.
 	regimeStart, nextReview, nextPartialReview int64
 	// codeLengths holds each channel's code length at its last review or the regime's start.
@@ -36,7 +35,7 @@ type selector struct {
 func newSelector(channelCount int, identity uint64) *selector {
 	return &selector{
 		recording: newRecording(channelCount), nextReview: firstReviewAge, nextPartialReview: math.MaxInt64,
-		codeLengths: make([]float32, channelCount), shadows: make([]shadowFilter, channelCount), jitter: rand.NewPCG(identity, 0),
+		codeLengths: make([]float32, channelCount), jitter: rand.NewPCG(identity, 0),
 	}
 }
 
@@ -104,9 +103,7 @@ func (s *selector) review(channels []boundedChannel, rowCount int64, minRise flo
 			continue
 		}
 		if s.codeLengths[index] = codeLength; channels[index].isFiltering {
-			channel := channels[index]
-			channel.filter = s.shadows[index].filter
-			changes[index] = search.selectPredictor(&channel, index)
+			changes[index] = search.selectPredictor(&channels[index], index)
 			hasChanges = hasChanges || changes[index].isChanged
 		}
 	}

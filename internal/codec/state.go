@@ -201,9 +201,6 @@ func (e *exactChannel) visitState(v *stateVisitor) {
 
 func (l *lane) visitBoundedState(v *stateVisitor) {
 	l.predictors.visitState(v)
-	visitSigned(v, &l.forward.hasUpdate)
-	v.visitModels(l.forward.exponent[:])
-	v.visitIntegerModels(&l.forward.steps)
 	l.residuals.visitState(v)
 	w := &l.mixer.weights
 	v.visitNumbers(&w.fast, &w.slow, &w.lane, &l.mixer.bias, &l.mixer.surprise)
