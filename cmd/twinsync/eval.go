@@ -52,7 +52,6 @@ func newEvalCommand() *cobra.Command {
 		flags.DurationVar(&options.FrameIntervals[priority], name+"-interval", interval, "time that a frame of a "+name+" lane covers")
 	}
 	flags.DurationVar(&options.WidenAt, "widen-at", 0, "time until which the max_bound figures use the nominal bounds")
-	flags.BoolVar(&options.SingleLane, "single-lane", false, "predict across priorities")
 	flags.BoolVar(&options.SkipBaselines, "no-baselines", false, "measure the codec only")
 	flags.BoolVar(&isJSON, "json", false, "print JSON")
 	return command

@@ -41,9 +41,6 @@ type Options struct {
 	// that has room before a storm.
 	WidenAt       time.Duration
 	SkipBaselines bool
-	// SingleLane puts all channels into the normal lane, most important first, so that they can
-	// predict each other. The high channels never widen.
-	SingleLane bool
 }
 
 // totals accumulates the results of one device, or of all.
@@ -131,9 +128,6 @@ func measureDevice(ctx context.Context, w *workload.Workload, index int, options
 	if err != nil {
 		return err
 	}
-	if options.SingleLane {
-		mergeLanes(deviceSchema)
-	}
 	source, err := w.OpenSource(index)
 	if err != nil {
 		return err
@@ -164,20 +158,6 @@ func measureDevice(ctx context.Context, w *workload.Workload, index int, options
 		}
 	}
 	return ctx.Err()
-}
-
-func mergeLanes(deviceSchema *schema.Schema) {
-	var merged schema.Lane
-	for _, lane := range deviceSchema.Lanes {
-		for _, channel := range lane.Channels {
-			if channel.Priority == schema.High {
-				channel.MaxBound = channel.Bound
-			}
-			merged.Channels = append(merged.Channels, channel)
-		}
-		merged.Indexes = append(merged.Indexes, lane.Indexes...)
-	}
-	deviceSchema.Lanes = [schema.PriorityCount]schema.Lane{schema.Normal: merged}
 }
 
 func listConsumers(deviceSchema *schema.Schema, identity uint64, options Options, result *totals) []rowConsumer {
