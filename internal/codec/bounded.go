@@ -57,7 +57,9 @@ func (b *boundedChannel) setBound(bound float64) {
 	if stepInUnits != b.stepInUnits && b.hasEstimate {
 		// Part of the prediction error is quantization noise, which scales with the step.
 		b.scale.multiply(float32(math.Sqrt(float64(b.stepInUnits / stepInUnits))))
-		b.filter.errorScale = max(b.filter.errorScale, float32(stepInUnits*0.5))
+		if b.isFiltering {
+			b.filter.errorScale = max(b.filter.errorScale, float32(stepInUnits*0.5))
+		}
 	}
 	b.stepInUnits = stepInUnits
 }
@@ -165,10 +167,7 @@ func (l *lane) learnResidual(channel *boundedChannel, class int, features scaleF
 	l.mixer.update(features, magnitude, expected)
 	channel.scale.update(min(magnitude, float32(4*expected)+3))
 	if residual != 0 {
-		steps := magnitude - distribution.shrinkage[toInt(magnitude > 1)]
-		if residual < 0 {
-			steps = -steps
-		}
+		steps := float32((magnitude - distribution.shrinkage[toInt(magnitude > 1)]) * float32(residual>>63|1))
 		innovation = float32(steps * channel.stepInUnits)
 		channel.estimate += float64(float64(steps) * channel.step)
 	}

@@ -62,12 +62,27 @@ func (s *segment) sendFrame(t failer, rows *schema.Block, p schema.Parameters) i
 		s.checkSample(t, rows, p, index)
 	}
 	if s.isRestoring {
-		state := s.decoder.AppendState(nil)
-		if s.decoder, err = RestoreDecoder(s.channels, state); err != nil || !bytes.Equal(s.decoder.AppendState(nil), state) {
-			t.Fatalf("the restored decoder has another state, error %v", err)
-		}
+		s.restoreDecoder(t)
 	}
 	return 8 * (len(frame) - 1)
+}
+
+// restoreDecoder replaces the decoder with a restored one, which must equal it in every field that
+// is not scratch space. The rings of the history may be rotated.
+func (s *segment) restoreDecoder(t failer) {
+	t.Helper()
+	state := s.decoder.AppendState(nil)
+	restored, err := RestoreDecoder(s.channels, state)
+	if err != nil {
+		t.Fatalf("RestoreDecoder: %v", err)
+	}
+	expected := s.decoder.lane
+	expected.coder, expected.inputs, expected.history = restored.coder, restored.inputs, restored.history
+	expected.qualities.row, expected.qualities.isSteady = restored.qualities.row, false
+	if !reflect.DeepEqual(restored.lane, expected) || !bytes.Equal(restored.AppendState(nil), state) {
+		t.Fatalf("the restored decoder has another state")
+	}
+	s.decoder = restored
 }
 
 func (s *segment) checkSample(t failer, rows *schema.Block, p schema.Parameters, index int) {

@@ -3,13 +3,15 @@
 
 // kernels.go specifies each function. There is no fused multiply-add, because it rounds differently.
 
-// SUM_PAIRS leaves the sums of the elements of a and of b in the two lowest elements of aLow,
-// the low half of a. It overwrites X14.
-#define SUM_PAIRS(a, b, aLow) \
-	VHADDPS      b, a, a;       \
-	VHADDPS      a, a, a;       \
-	VEXTRACTF128 $1, a, X14;    \
-	VADDPS       X14, aLow, aLow
+// SUM leaves the sum of the elements of a in the lowest element of aLow, the low half of a.
+// It overwrites Y14.
+#define SUM(a, aLow) \
+	VMOVSHDUP    a, Y14;     \
+	VADDPS       Y14, a, a;  \
+	VPERMILPS    $2, a, Y14; \
+	VADDPS       Y14, a, a;  \
+	VEXTRACTF128 $1, a, X14; \
+	VADDSS       X14, aLow, aLow
 
 // func dotProductAVX(a, b *float32, length int) float32
 TEXT ·dotProductAVX(SB), NOSPLIT, $0-28
@@ -26,7 +28,7 @@ loop:
 	ADDQ    $8, AX
 	CMPQ    AX, CX
 	JLT     loop
-	SUM_PAIRS(Y0, Y0, X0)
+	SUM(Y0, X0)
 	VMOVSS  X0, ret+24(FP)
 	VZEROUPPER
 	RET
@@ -102,6 +104,29 @@ loop:
 	VZEROUPPER
 	RET
 
+#define ADD_GAIN(input, row) \
+	VBROADCASTSS input, Y1;   \
+	VMULPS       row, Y1, Y1; \
+	VADDPS       Y1, Y0, Y0
+
+#define UPDATE_ROW(gain, row) \
+	VBROADCASTSS gain, Y1;   \
+	VMULPS       Y0, Y1, Y1; \
+	VMOVUPS      row, Y2;    \
+	VSUBPS       Y1, Y2, Y2; \
+	VMULPS       Y6, Y2, Y2; \
+	VMOVUPS      Y2, row
+
+// The filters of a lane are contiguous, so the prefetch loads those of the next channels.
+#define ADD_BASE_GAIN(index) PREFETCHT0 (1024+32*index)(R8); ADD_GAIN((4*index)(SI), (32*index)(R8))
+#define UPDATE_BASE_ROW(index) UPDATE_ROW((4*index)(SP), (32*index)(R8))
+
+// BASE_ROWS unrolls the eight rows that every filter has.
+#define BASE_ROWS(STEP) \
+	STEP(0); STEP(1); STEP(2); STEP(3); STEP(4); STEP(5); STEP(6); STEP(7); \
+	ADDQ $256, R8; \
+	MOVQ $8, BX
+
 // func updateFilterAVX(numbers *float32, inputs *inputVector, inputCount int, o *observation) bool
 // The stack frame holds the gain vector. AX is a panel's first input, BX a row's input, R8 the
 // row's address and DX the number of weights, padding included.
@@ -120,6 +145,10 @@ TEXT ·updateFilterAVX(SB), NOSPLIT, $128-33
 	VMOVUPS Y0, 64(SP)
 	VMOVUPS Y0, 96(SP)
 	XORQ    AX, AX
+	VMOVUPS (SI), Y7
+	BASE_ROWS(ADD_BASE_GAIN)
+	MOVQ    $8, R10
+	JMP     testGainRow
 
 gainPanel:
 	VMOVUPS (SI)(AX*4), Y7
@@ -127,21 +156,20 @@ gainPanel:
 	LEAQ    8(AX), R10
 
 gainRow:
-	// The filters of a lane are contiguous, so this fetches those of the next channels.
 	PREFETCHT0   1024(R8)
-	VBROADCASTSS (SI)(BX*4), Y1
-	VMULPS       (R8), Y1, Y1
-	VADDPS       Y1, Y0, Y0
+	ADD_GAIN((SI)(BX*4), (R8))
 	CMPQ         BX, R10
 	JLT          nextGainRow
 	VMULPS       (R8), Y7, Y1
-	SUM_PAIRS(Y1, Y1, X1)
+	SUM(Y1, X1)
 	VADDSS       (SP)(BX*4), X1, X1
 	VMOVSS       X1, (SP)(BX*4)
 
 nextGainRow:
 	ADDQ $32, R8
 	INCQ BX
+
+testGainRow:
 	CMPQ BX, CX
 	JLT  gainRow
 
@@ -158,8 +186,8 @@ nextGainRow:
 
 check:
 	// An unordered comparison sets the carry flag, so a NaN fails both tests.
-	SUM_PAIRS(Y2, Y3, X2)
-	VMOVSHDUP X2, X3
+	SUM(Y2, X2)
+	SUM(Y3, X3)
 	VXORPS    X0, X0, X0
 	VUCOMISS  X0, X2
 	JCS       indefinite
@@ -194,20 +222,20 @@ weights:
 	JLT     weights
 	XORQ    AX, AX
 	LEAQ    (DI)(DX*4), R8
+	VMOVUPS (SP), Y0
+	BASE_ROWS(UPDATE_BASE_ROW)
+	JMP     testCovarianceRow
 
 covariancePanel:
 	VMOVUPS (SP)(AX*4), Y0
 	MOVQ    AX, BX
 
 covarianceRow:
-	VBROADCASTSS (SP)(BX*4), Y1
-	VMULPS       Y0, Y1, Y1
-	VMOVUPS      (R8), Y2
-	VSUBPS       Y1, Y2, Y2
-	VMULPS       Y6, Y2, Y2
-	VMOVUPS      Y2, (R8)
+	UPDATE_ROW((SP)(BX*4), (R8))
 	ADDQ         $32, R8
 	INCQ         BX
+
+testCovarianceRow:
 	CMPQ         BX, CX
 	JLT          covarianceRow
 	ADDQ         $8, AX

@@ -32,10 +32,7 @@ func newBitModel(probability float64, count int32) bitModel {
 func (c *rangeCoder) codeFlag(model *bitModel, bit bool) bool {
 	offset, count := int32(*model)>>countBits, int32(*model)&maxCount
 	bit = c.codeBit(uint32(offset+half)>>(32-countBits-probabilityBits)|1, bit)
-	target := int32(-half)
-	if bit {
-		target = half - 1
-	}
+	target := -int32(toInt(bit))&(2*half-1) - half
 	offset += int32(int64(target-offset) * int64(adaptationRates[count]) >> 16)
 	*model = bitModel(offset<<countBits | min(count+1, maxCount))
 	return bit
@@ -82,10 +79,8 @@ func (c *rangeCoder) codeChange(model *integerModel, previous, value int64) int6
 func getMagnitude(value int64) uint64 { return uint64(applySign(uint64(value), value < 0)) }
 
 func applySign(magnitude uint64, isNegative bool) int64 {
-	if isNegative {
-		return -int64(magnitude)
-	}
-	return int64(magnitude)
+	mask := -int64(toInt(isNegative))
+	return int64(magnitude) ^ mask - mask
 }
 
 func toInt(bit bool) int {

@@ -102,17 +102,14 @@ func (c *rangeCoder) shiftByte() {
 // codeBit codes a bit that is true with the given probability, which is in (0, 1<<probabilityBits).
 func (c *rangeCoder) codeBit(probability uint32, bit bool) bool {
 	split := c.width - uint32(uint64(c.width)*uint64(probability)>>probabilityBits)
+	offset := uint64(split)
 	if c.isDecoding {
-		bit = c.low >= uint64(split)
+		bit, offset = c.low >= offset, -offset
 	}
-	switch {
-	case !bit:
-		c.width = split
-	case c.isDecoding:
-		c.low, c.width = c.low-uint64(split), c.width-split
-	default:
-		c.low, c.width = c.low+uint64(split), c.width-split
-	}
+	// Masks instead of branches, because the bit is often unpredictable.
+	mask := -uint64(toInt(bit))
+	c.low += offset & mask
+	c.width = split + (c.width-2*split)&uint32(mask)
 	for c.width < minRangeWidth {
 		c.shiftByte()
 	}

@@ -48,7 +48,9 @@ func (p *samplingPattern) update(quality schema.Quality) {
 type qualityModel struct {
 	patterns []samplingPattern
 	// row holds the qualities of the current row.
-	row         []schema.Quality
+	row []schema.Quality
+	// isSteady is set only if a regular row would change neither row nor patterns.
+	isSteady    bool
 	isIrregular bitModel
 	// isMiss is indexed by whether Absent is predicted, whether the previous channel was
 	// mispredicted, and the channel's last two misses.
@@ -68,17 +70,11 @@ func newQualityModel(channelCount int) qualityModel {
 // codeQualities codes the qualities of one row. The result is valid until the next call.
 func (l *lane) codeQualities(qualities []schema.Quality, values []schema.Value) []schema.Quality {
 	c, model := &l.coder, &l.qualities
-	isIrregular := false
-	if !c.isDecoding {
-		for index, quality := range qualities {
-			if quality == schema.Good && !isFinite(values[index].Float()) && l.channels[index].Kind == schema.Float {
-				quality = schema.SensorFault
-			}
-			model.row[index] = quality
-			isIrregular = isIrregular || quality != model.patterns[index].predictQuality()
-		}
+	isIrregular := c.codeFlag(&model.isIrregular, !c.isDecoding && model.loadRow(l.channels, qualities, values))
+	if !isIrregular && model.isSteady {
+		return model.row
 	}
-	isIrregular = c.codeFlag(&model.isIrregular, isIrregular)
+	model.isSteady = true
 	isMiss := false
 	for index := range model.patterns {
 		pattern := &model.patterns[index]
@@ -92,6 +88,19 @@ func (l *lane) codeQualities(qualities []schema.Quality, values []schema.Value) 
 		}
 		pattern.update(quality)
 		model.row[index] = quality
+		model.isSteady = model.isSteady && pattern.absentCount|pattern.previousAbsentCount == 0
 	}
 	return model.row
+}
+
+// loadRow sets row to the qualities that the encoder sends, and reports whether any is mispredicted.
+func (m *qualityModel) loadRow(channels []schema.Channel, qualities []schema.Quality, values []schema.Value) (isIrregular bool) {
+	for index, quality := range qualities {
+		if !isFinite(values[index].Float()) && quality == schema.Good && channels[index].Kind == schema.Float {
+			quality = schema.SensorFault
+		}
+		m.row[index] = quality
+		isIrregular = isIrregular || quality != m.patterns[index].predictQuality()
+	}
+	return isIrregular
 }

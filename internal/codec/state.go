@@ -105,20 +105,31 @@ func (v *stateVisitor) visitNumbers(fields ...*float32) {
 // visitSparseNumbers precedes each group of eight with a mask of those that are not 0. When
 // reading, fields must hold zeros.
 func (v *stateVisitor) visitSparseNumbers(fields []float32) {
+	if v.reader == nil {
+		v.data = appendSparseNumbers(v.data, fields)
+		return
+	}
 	for group := range slices.Chunk(fields, 8) {
-		var mask uint8
-		if v.reader != nil {
-			mask = v.reader.ReadUint8()
-		} else {
-			for index, number := range group {
-				mask |= uint8(toInt(math.Float32bits(number) != 0)) << index
-			}
-			v.data = append(v.data, mask)
-		}
-		for mask &= 0xff >> (8 - len(group)); mask != 0; mask &= mask - 1 {
+		for mask := v.reader.ReadUint8() & (0xff >> (8 - len(group))); mask != 0; mask &= mask - 1 {
 			v.visitNumber(&group[bits.TrailingZeros8(mask)])
 		}
 	}
+}
+
+func appendSparseNumbers(dst []byte, numbers []float32) []byte {
+	end := len(dst)
+	dst = slices.Grow(dst, 5*len(numbers))[:end+5*len(numbers)]
+	for ; len(numbers) > 0; numbers = numbers[min(len(numbers), 8):] {
+		maskIndex, mask := end, 0
+		end++
+		for index, number := range numbers[:min(len(numbers), 8)] {
+			isPresent := toInt(math.Float32bits(number) != 0)
+			binary.LittleEndian.PutUint32(dst[end:], math.Float32bits(number))
+			mask, end = mask|isPresent<<(index&7), end+4*isPresent
+		}
+		dst[maskIndex] = byte(mask)
+	}
+	return dst[:end]
 }
 
 func (v *stateVisitor) visitModels(models []bitModel) {
