@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/wire"
 )
 
 const (
@@ -111,12 +112,15 @@ func (l *lane) codeFrame(rows *schema.Block, p schema.Parameters) {
 // codeVersion codes the version as the keyframe's first byte, outside the range code.
 func (l *lane) codeVersion() {
 	c := &l.coder
-	if !c.isDecoding {
+	switch {
+	case !c.isDecoding:
 		c.startEncoding(append(c.data, Version))
-	} else if len(c.data) > 0 && c.data[0] == Version {
-		c.startDecoding(c.data[1:])
-	} else if len(c.data) > 0 {
+	case len(c.data) == 0:
+		c.fail(wire.ErrTruncated)
+	case c.data[0] != Version:
 		c.fail(fmt.Errorf("codec version %d is not supported: this build reads version %d", c.data[0], Version))
+	default:
+		c.startDecoding(c.data[1:])
 	}
 }
 

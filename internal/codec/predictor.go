@@ -26,8 +26,7 @@ type predictorModel struct {
 // predictorChange replaces a channel's predictor.
 type predictorChange struct {
 	isChanged, isHold bool
-	// extraInputs starts with the inputs that are kept, in their old order.
-	extraInputs []input
+	extraInputs       []input
 }
 
 // allocateFilters gives the filters new storage that is contiguous, so that a row's pass over
@@ -104,10 +103,11 @@ func (l *lane) codePredictor(index int, change *predictorChange) {
 			extraInputs, weights = append(extraInputs, extra), append(weights, f.numbers[baseInputCount+slot])
 		}
 	}
-	for len(extraInputs) < maxExtraCount && c.codeFlag(&model.hasInput, len(extraInputs) < len(change.extraInputs)) {
+	added := slices.DeleteFunc(change.extraInputs, func(extra input) bool { return slices.Contains(f.extraInputs, extra) })
+	for len(extraInputs) < maxExtraCount && c.codeFlag(&model.hasInput, len(added) > 0) {
 		var extra input
 		if !c.isDecoding {
-			extra = change.extraInputs[len(extraInputs)]
+			extra, added = added[0], added[1:]
 		}
 		extraInputs = append(extraInputs, l.codeInput(index, extra))
 	}

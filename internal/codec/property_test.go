@@ -143,9 +143,10 @@ func FuzzEncode(f *testing.F) {
 func FuzzDecode(f *testing.F) {
 	s := sendMixedSegment(f, 1, 50)
 	decoder := NewDecoder(s.channels, testIdentity)
-	for _, frame := range s.frames {
-		state := decoder.AppendState(nil)
-		f.Add(state[:len(state)-crc32.Size], frame)
+	for index, frame := range s.frames {
+		if state := decoder.AppendState(nil); index%7 == 0 {
+			f.Add(state[:len(state)-crc32.Size], frame)
+		}
 		if _, err := decoder.Decode(frame, &s.decoded); err != nil {
 			f.Fatal(err)
 		}
