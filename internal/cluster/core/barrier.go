@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"twinsync.example/twinsync/internal/wire"
 )
@@ -52,6 +53,23 @@ func (r *replica) requestReadIndex() {
 	}
 	reads.lastRound, reads.inFlight, reads.sentAt = reads.lastRound+1, true, r.node.now
 	r.use().ReadIndex(wire.AppendUint64(wire.AppendUint64(nil, r.proposer.origin), reads.lastRound))
+}
+
+// answerRead answers a follower's ReadIndex request without a round of heartbeats, if it can. Raft
+// on the follower ignores the answer if it is in a later term. Otherwise two of three voters had
+// not left this term when the read began, so no later leader existed.
+func (r *replica) answerRead(m *raftpb.Message) bool {
+	r.processOutput()
+	membership := r.dispatched.Membership
+	isQuorum := len(membership.Voters) <= 3 && len(membership.Outgoing) == 0 && membership.IsVoter(m.GetFrom())
+	// Until it has committed an entry of its own, a leader's commit index may be too low.
+	if !isQuorum || !r.isLeader() || r.dispatched.Term != r.term {
+		return false
+	}
+	r.route(&raftpb.Message{
+		Type: raftpb.MsgReadIndexResp.Enum(), From: m.To, To: m.From, Term: new(r.term), Index: new(r.log.Commit), Entries: m.GetEntries(),
+	})
+	return true
 }
 
 func (r *replica) confirmReads(state raft.ReadState) {

@@ -97,11 +97,15 @@ func (r *replica) considerHandover() {
 	drain := len(site.Replicas) > 0 && !slices.Contains(site.Replicas, n.options.Name)
 	// A handover would restart the transfers, so only an urgent one interrupts them.
 	due := n.stopping || n.isDiskSlow() || (rebalance || drain) && len(r.senders) == 0
-	if !due || n.uptime < r.nextHandover {
+	if r.isHandingOver && n.uptime-r.handoverAt >= leaderTimeout {
+		r.isHandingOver = false
+		r.use().TransferLeader(r.log.MemberID) // aborts the handover, during which Raft refuses proposals
+	}
+	if !due || r.handoverAt != 0 && n.uptime-r.handoverAt < handoverInterval {
 		return
 	}
 	if successor := r.findSuccessor(); successor != 0 {
-		r.nextHandover = n.uptime + handoverInterval
+		r.isHandingOver, r.handoverAt = true, n.uptime
 		r.use().TransferLeader(successor)
 	}
 }
@@ -118,8 +122,14 @@ func (r *replica) findSuccessor() uint64 {
 		if !r.canNodeLead(name) {
 			continue
 		}
-		if member := r.node.findPeer(name).findReport(r.site).memberID; r.getProgress(member).State == tracker.StateReplicate {
-			return member
+		// Raft does not campaign before it has applied every committed membership change.
+		report := r.node.findPeer(name).findReport(r.site)
+		lastChangeIndex := r.log.LastChangeIndex
+		if r.dispatched.Index >= lastChangeIndex {
+			lastChangeIndex = r.dispatched.Membership.Index
+		}
+		if report.membership.Index >= lastChangeIndex && r.getProgress(report.memberID).State == tracker.StateReplicate {
+			return report.memberID
 		}
 	}
 	return 0

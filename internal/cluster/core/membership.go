@@ -14,7 +14,7 @@ import (
 func (r *replica) reconcileMembers() {
 	site, found := r.node.topology.FindSite(r.site)
 	membership := r.dispatched.Membership
-	if !found || len(membership.Outgoing) > 0 || r.dispatched.Term != r.term || r.appliedIndex < r.log.LastChangeIndex {
+	if !found || r.node.stopping || len(membership.Outgoing) > 0 || r.dispatched.Term != r.term || r.appliedIndex < r.log.LastChangeIndex {
 		return
 	}
 	isObsolete := func(member uint64) bool {

@@ -58,9 +58,10 @@ type replica struct {
 	// heldAppends waits for the install of the snapshot in its first element.
 	heldAppends []*raftpb.Message
 
-	// The uptimes at which the preferred leader was last not ready, and of the next handover allowed.
-	preferredUnreadyAt, nextHandover time.Duration
-	counters                         Counters
+	// The uptimes at which the preferred leader was last not ready, and at which the last handover began.
+	preferredUnreadyAt, handoverAt time.Duration
+	isHandingOver                  bool
+	counters                       Counters
 }
 
 func (n *Node) addReplica(log *storage.Log) {
@@ -254,7 +255,7 @@ func (r *replica) receiveRaft(p *peer, payload []byte) error {
 	if m.GetFrom()>>32 != p.key {
 		return fmt.Errorf("member %x is not on node %s", m.GetFrom(), p.name)
 	}
-	if m.GetTo() != r.log.MemberID || !r.mayStep(m) {
+	if m.GetTo() != r.log.MemberID || !r.mayStep(m) || m.GetType() == raftpb.MsgReadIndex && r.answerRead(m) {
 		return nil
 	}
 	if kind := m.GetType(); (kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat) && m.GetTerm() >= r.term {

@@ -14,7 +14,7 @@ const (
 	// flagRecovered: the replica holds everything that it may have promised before its restart.
 	flagRecovered
 	flagReady
-	// flagCanLead: ready, not shutting down, and its disk keeps up.
+	// flagCanLead: ready, not shutting down, its disk keeps up, and it has applied its membership changes.
 	flagCanLead
 	// flagHasCommitted: the replica knows of a committed entry after the bootstrap.
 	flagHasCommitted
@@ -76,7 +76,7 @@ func (r *replica) getReport() report {
 		r.isLeader(),
 		r.recovery == nil,
 		ready,
-		ready && !r.node.stopping && !r.node.isDiskSlow(),
+		ready && !r.node.stopping && !r.node.isDiskSlow() && r.appliedIndex >= r.log.LastChangeIndex,
 		r.log.Commit > bootstrapIndex,
 		r.dispatched.Index < min(r.log.LastChangeIndex, r.log.Commit),
 		r.log.WasDiscarded,

@@ -38,7 +38,7 @@ func (f *faultInjector) chooseHost() *host {
 
 func (f *faultInjector) inject() {
 	h := f.chooseHost()
-	kind := f.random.IntN(20)
+	kind := f.random.IntN(21)
 	f.log("fault %d on %s", kind, h.name)
 	switch kind {
 	case 0:
@@ -70,6 +70,12 @@ func (f *faultInjector) inject() {
 		f.loseDisk(h, kind == 10)
 	case 13:
 		f.moveReplica(h)
+	case 16:
+		if h.isRunning() {
+			h.driver.BeginShutdown()
+			f.run(time.Duration(f.random.IntN(60)) * time.Millisecond)
+			f.kill(h)
+		}
 	case 14, 15:
 		f.start(h)
 		h.paused = false

@@ -98,14 +98,14 @@ func TestReplicaWithoutItsSnapshotFileCopiesAPeer(t *testing.T) {
 }
 
 func TestLogOutlastsASlowTransferAndInstall(t *testing.T) {
-	s, _, second, _ := startSite(t, 1)
-	s.crash(second)
-	second.fs, second.jobLatencies = vfs.NewCrashableMem(), map[core.JobKind]time.Duration{core.JobTransfer: 2 * time.Second, core.JobApply: 6 * time.Second}
-	s.start(second)
-	s.runUntil("a snapshot was installed", time.Minute, func() bool { return s.getStatus(second, site).InstalledSnapshotCount > 0 })
-	second.jobLatencies = nil
-	if s.checker.checkConvergence(); s.getStatus(second, site).InstalledSnapshotCount != 1 {
-		s.fail("%s needed a second snapshot", second.name)
+	s, wiped, _, _ := startSite(t, 1)
+	s.kill(wiped)
+	wiped.fs, wiped.jobLatencies = vfs.NewCrashableMem(), map[core.JobKind]time.Duration{core.JobTransfer: 2 * time.Second, core.JobApply: 6 * time.Second}
+	s.start(wiped)
+	s.runUntil("a snapshot was installed", time.Minute, func() bool { return s.getStatus(wiped, site).InstalledSnapshotCount > 0 })
+	wiped.jobLatencies = nil
+	if s.checker.checkConvergence(); s.getStatus(wiped, site).InstalledSnapshotCount != 1 {
+		s.fail("%s needed a second snapshot", wiped.name)
 	}
 }
 
