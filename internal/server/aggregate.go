@@ -71,6 +71,7 @@ func getAggregate(ctx context.Context, s *site, t *target) (*apiv1.GetAggregateR
 		return nil, err
 	}
 	a, asOfMs, originMs := newAggregator(), int64(math.MaxInt64), int64(math.MaxInt64)
+	freshFor := maxDuration
 	for value := range state.iterateValues() {
 		if err := a.checkUnit(value.channel.Unit); err != nil {
 			return nil, err
@@ -85,9 +86,11 @@ func getAggregate(ctx context.Context, s *site, t *target) (*apiv1.GetAggregateR
 		reading := getInterval(&value)
 		a.add(1, reading, reading, reading)
 		asOfMs, originMs = min(asOfMs, value.AsOfMs), min(originMs, value.OriginMs)
+		freshFor = min(freshFor, s.getFreshDuration(&value, state.nowMs))
 	}
 	if a.response.MemberCount > 0 {
 		a.response.OldestAsOf, a.response.MaxAge = convertTime(asOfMs), convertAge(state.nowMs, originMs)
+		a.response.FreshFor = durationpb.New(freshFor)
 	}
 	return a.finish(), nil
 }
@@ -129,6 +132,9 @@ func (a *aggregator) merge(part *apiv1.GetAggregateResponse) error {
 	a.add(part.MemberCount, parse(part.Sum), parse(part.Minimum), parse(part.Maximum))
 	if r.OldestAsOf == nil || part.OldestAsOf.AsTime().Before(r.OldestAsOf.AsTime()) {
 		r.OldestAsOf = part.OldestAsOf
+	}
+	if r.FreshFor == nil || part.FreshFor.AsDuration() < r.FreshFor.AsDuration() {
+		r.FreshFor = part.FreshFor
 	}
 	r.MaxAge = durationpb.New(max(r.MaxAge.AsDuration(), part.MaxAge.AsDuration()))
 	return a.checkUnit(part.Unit)

@@ -3,12 +3,18 @@ package server
 import (
 	"context"
 	"math"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/internal/failover"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/twin"
 )
+
+const maxDuration = time.Duration(math.MaxInt64)
 
 // streamCounts counts streams by the first state that applies: stale, bad, widened, fresh.
 type streamCounts struct {
@@ -23,6 +29,8 @@ func (c *streamCounts) add(other streamCounts) {
 type deviceSummary struct {
 	name  string
 	lanes [schema.PriorityCount]streamCounts
+	// freshFor is the time until a lane's first stream is stale, or maxDuration for an empty lane.
+	freshFor [schema.PriorityCount]time.Duration
 	// highOriginMs is the origin of the newest high sample, or math.MinInt64.
 	highOriginMs, nowMs int64
 }
@@ -52,10 +60,15 @@ func (s *site) summarizeDevices() ([]deviceSummary, error) {
 
 func (s *site) summarizeValues(device *twin.Device, values []twin.Value, nowMs int64) deviceSummary {
 	summary := deviceSummary{name: device.Name, highOriginMs: math.MinInt64, nowMs: nowMs}
+	for priority := range summary.freshFor {
+		summary.freshFor[priority] = maxDuration
+	}
 	for index := range values {
 		value := liveValue{values[index], device, &device.Schema.Channels[index]}
+		freshDuration := s.getFreshDuration(&value, nowMs)
+		summary.freshFor[value.channel.Priority] = min(summary.freshFor[value.channel.Priority], freshDuration)
 		switch counts := &summary.lanes[value.channel.Priority]; {
-		case s.isStale(&value, nowMs):
+		case freshDuration == 0:
 			counts.stale++
 		case value.Quality != schema.Good:
 			counts.bad++
@@ -96,6 +109,10 @@ func getOverview(ctx context.Context, s *site, _ *target) (*apiv1.GetOverviewRes
 		}
 		overview := &apiv1.DeviceOverview{
 			Site: s.name, Device: summary.name, FreshCount: total.fresh, WidenedCount: total.widened, BadCount: total.bad, StaleCount: total.stale,
+			FreshFor: durationpb.New(slices.Min(summary.freshFor[:])),
+		}
+		if freshFor := summary.freshFor[schema.High]; freshFor < maxDuration {
+			overview.HighFreshFor = durationpb.New(freshFor)
 		}
 		if summary.highOriginMs > math.MinInt64 {
 			overview.HighLag = convertAge(summary.nowMs, summary.highOriginMs)

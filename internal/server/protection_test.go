@@ -130,10 +130,11 @@ func TestAggregateContainsTheTruthAndNamesWeakMembers(t *testing.T) {
 	}
 	servertest.ExpectEqual(t, "members", []any{a.MemberCount, a.Stale, a.StaleMembers, a.BadMembers, a.OldestAsOf.AsTime().UnixMilli()},
 		[]any{uint32(3), true, []string{"fenmark/a/power"}, []string{"fenmark/d/power"}, oldestMs})
+	servertest.ExpectEqual(t, "fresh_for with a stale member", a.FreshFor.AsDuration(), 0)
 
 	a, err = reader.GetAggregate(t.Context(), "fenmark/b/counter")
 	check(t, err)
-	if a.Stale || a.Sum.Bound < 1 {
+	if a.Stale || a.FreshFor.AsDuration() <= 0 || a.Sum.Bound < 1 {
 		t.Errorf("aggregate is %v, expected a fresh one whose bound covers the rounding of 2^53+1", a)
 	}
 }

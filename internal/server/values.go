@@ -91,8 +91,16 @@ func (s *snapshot) iterateValues() iter.Seq[liveValue] {
 	}
 }
 
+// getFreshDuration returns the time from nowMs until value is stale, which is 0 if it already is.
+func (s *site) getFreshDuration(value *liveValue, nowMs int64) time.Duration {
+	if value.Quality == schema.Absent || value.Shed {
+		return 0
+	}
+	return max(value.channel.StaleAfter(s.lagLimits)-clock.GetAge(nowMs, value.OriginMs), 0)
+}
+
 func (s *site) isStale(value *liveValue, nowMs int64) bool {
-	return value.Quality == schema.Absent || value.Shed || clock.GetAge(nowMs, value.OriginMs) >= value.channel.StaleAfter(s.lagLimits)
+	return s.getFreshDuration(value, nowMs) == 0
 }
 
 func (s *site) getStreamName(value *liveValue) string {

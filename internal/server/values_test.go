@@ -180,4 +180,11 @@ func TestOverviewCountsStreamsByState(t *testing.T) {
 	o := overviews[0]
 	servertest.ExpectEqual(t, "fresh, widened, bad and stale counts", []uint32{o.FreshCount, o.WidenedCount, o.BadCount, o.StaleCount}, []uint32{3, 1, 1, 1})
 	servertest.ExpectEqual(t, "presence of high_lag", o.HighLag != nil, true)
+	servertest.ExpectEqual(t, "fresh_for with a stale stream", o.FreshFor.AsDuration(), 0)
+
+	device.Write(readings{"speed": 1.0, "power": 1.0, "counter": uint64(1)})
+	overviews, err = c.NewClient(servertest.ReadToken).GetOverview(t.Context(), "")
+	check(t, err)
+	limit := overviews[0].HighFreshFor.AsDuration() + overviews[0].HighLag.AsDuration()
+	servertest.ExpectEqual(t, "high_fresh_for plus high_lag", limit.Truncate(10*time.Millisecond), schema.DefaultLagLimits()[schema.High])
 }

@@ -525,8 +525,11 @@ type GetAggregateResponse struct {
 	// The members that are left out because they have no number.
 	BadMembers       []string     `protobuf:"bytes,11,rep,name=bad_members,json=badMembers,proto3" json:"bad_members,omitempty"`
 	UnavailableSites []*SiteError `protobuf:"bytes,12,rep,name=unavailable_sites,json=unavailableSites,proto3" json:"unavailable_sites,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The time from this reply until the first member in the statistics is stale, unless newer
+	// samples arrive. Absent if there are none.
+	FreshFor      *durationpb.Duration `protobuf:"bytes,13,opt,name=fresh_for,json=freshFor,proto3" json:"fresh_for,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetAggregateResponse) Reset() {
@@ -639,6 +642,13 @@ func (x *GetAggregateResponse) GetBadMembers() []string {
 func (x *GetAggregateResponse) GetUnavailableSites() []*SiteError {
 	if x != nil {
 		return x.UnavailableSites
+	}
+	return nil
+}
+
+func (x *GetAggregateResponse) GetFreshFor() *durationpb.Duration {
+	if x != nil {
+		return x.FreshFor
 	}
 	return nil
 }
@@ -1308,7 +1318,7 @@ const file_twinsync_v1_protection_proto_rawDesc = "" +
 	"\bprogress\x18\x01 \x01(\v2\x15.twinsync.v1.ProgressR\bprogress\x124\n" +
 	"\x06events\x18\x02 \x03(\v2\x1c.twinsync.v1.ConditionResultR\x06events\"/\n" +
 	"\x13GetAggregateRequest\x12\x18\n" +
-	"\astreams\x18\x01 \x03(\tR\astreams\"\x96\x04\n" +
+	"\astreams\x18\x01 \x03(\tR\astreams\"\xce\x04\n" +
 	"\x14GetAggregateResponse\x12'\n" +
 	"\x03sum\x18\x01 \x01(\v2\x15.twinsync.v1.EstimateR\x03sum\x12)\n" +
 	"\x04mean\x18\x02 \x01(\v2\x15.twinsync.v1.EstimateR\x04mean\x12/\n" +
@@ -1324,7 +1334,8 @@ const file_twinsync_v1_protection_proto_rawDesc = "" +
 	" \x03(\tR\fstaleMembers\x12\x1f\n" +
 	"\vbad_members\x18\v \x03(\tR\n" +
 	"badMembers\x12C\n" +
-	"\x11unavailable_sites\x18\f \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSites\"x\n" +
+	"\x11unavailable_sites\x18\f \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSites\x126\n" +
+	"\tfresh_for\x18\r \x01(\v2\x19.google.protobuf.DurationR\bfreshFor\"x\n" +
 	"\fGuardRequest\x12\x18\n" +
 	"\astreams\x18\x01 \x03(\tR\astreams\x12!\n" +
 	"\tthreshold\x18\x02 \x01(\x01H\x00R\tthreshold\x88\x01\x01\x12\x1d\n" +
@@ -1445,19 +1456,20 @@ var file_twinsync_v1_protection_proto_depIdxs = []int32{
 	26, // 11: twinsync.v1.GetAggregateResponse.oldest_as_of:type_name -> google.protobuf.Timestamp
 	27, // 12: twinsync.v1.GetAggregateResponse.max_age:type_name -> google.protobuf.Duration
 	23, // 13: twinsync.v1.GetAggregateResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	12, // 14: twinsync.v1.ListGuardsResponse.guards:type_name -> twinsync.v1.Guard
-	23, // 15: twinsync.v1.ListGuardsResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	26, // 16: twinsync.v1.Lease.expiry:type_name -> google.protobuf.Timestamp
-	2,  // 17: twinsync.v1.Lease.state:type_name -> twinsync.v1.LeaseState
-	27, // 18: twinsync.v1.RequestLeaseRequest.duration:type_name -> google.protobuf.Duration
-	15, // 19: twinsync.v1.RequestLeaseResponse.lease:type_name -> twinsync.v1.Lease
-	15, // 20: twinsync.v1.ListLeasesResponse.leases:type_name -> twinsync.v1.Lease
-	23, // 21: twinsync.v1.ListLeasesResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	27, // 14: twinsync.v1.GetAggregateResponse.fresh_for:type_name -> google.protobuf.Duration
+	12, // 15: twinsync.v1.ListGuardsResponse.guards:type_name -> twinsync.v1.Guard
+	23, // 16: twinsync.v1.ListGuardsResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	26, // 17: twinsync.v1.Lease.expiry:type_name -> google.protobuf.Timestamp
+	2,  // 18: twinsync.v1.Lease.state:type_name -> twinsync.v1.LeaseState
+	27, // 19: twinsync.v1.RequestLeaseRequest.duration:type_name -> google.protobuf.Duration
+	15, // 20: twinsync.v1.RequestLeaseResponse.lease:type_name -> twinsync.v1.Lease
+	15, // 21: twinsync.v1.ListLeasesResponse.leases:type_name -> twinsync.v1.Lease
+	23, // 22: twinsync.v1.ListLeasesResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_twinsync_v1_protection_proto_init() }

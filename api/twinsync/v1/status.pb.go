@@ -967,7 +967,11 @@ type DeviceOverview struct {
 	BadCount     uint32                 `protobuf:"varint,5,opt,name=bad_count,json=badCount,proto3" json:"bad_count,omitempty"`
 	StaleCount   uint32                 `protobuf:"varint,6,opt,name=stale_count,json=staleCount,proto3" json:"stale_count,omitempty"`
 	// The age of the device's newest high sample; absent if it has none.
-	HighLag       *durationpb.Duration `protobuf:"bytes,7,opt,name=high_lag,json=highLag,proto3" json:"high_lag,omitempty"`
+	HighLag *durationpb.Duration `protobuf:"bytes,7,opt,name=high_lag,json=highLag,proto3" json:"high_lag,omitempty"`
+	// The time from this reply until the first of its streams is stale, unless newer samples arrive.
+	FreshFor *durationpb.Duration `protobuf:"bytes,8,opt,name=fresh_for,json=freshFor,proto3" json:"fresh_for,omitempty"`
+	// The same for its high streams; absent if it has none.
+	HighFreshFor  *durationpb.Duration `protobuf:"bytes,9,opt,name=high_fresh_for,json=highFreshFor,proto3" json:"high_fresh_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1047,6 +1051,20 @@ func (x *DeviceOverview) GetStaleCount() uint32 {
 func (x *DeviceOverview) GetHighLag() *durationpb.Duration {
 	if x != nil {
 		return x.HighLag
+	}
+	return nil
+}
+
+func (x *DeviceOverview) GetFreshFor() *durationpb.Duration {
+	if x != nil {
+		return x.FreshFor
+	}
+	return nil
+}
+
+func (x *DeviceOverview) GetHighFreshFor() *durationpb.Duration {
+	if x != nil {
+		return x.HighFreshFor
 	}
 	return nil
 }
@@ -1231,7 +1249,7 @@ const file_twinsync_v1_status_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\tR\x04site\"\x87\x01\n" +
 	"\x11GetStatusResponse\x12-\n" +
 	"\x05sites\x18\x01 \x03(\v2\x17.twinsync.v1.SiteStatusR\x05sites\x12C\n" +
-	"\x11unavailable_sites\x18\x02 \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSites\"\xf6\x01\n" +
+	"\x11unavailable_sites\x18\x02 \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSites\"\xef\x02\n" +
 	"\x0eDeviceOverview\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x16\n" +
 	"\x06device\x18\x02 \x01(\tR\x06device\x12\x1f\n" +
@@ -1241,7 +1259,9 @@ const file_twinsync_v1_status_proto_rawDesc = "" +
 	"\tbad_count\x18\x05 \x01(\rR\bbadCount\x12\x1f\n" +
 	"\vstale_count\x18\x06 \x01(\rR\n" +
 	"staleCount\x124\n" +
-	"\bhigh_lag\x18\a \x01(\v2\x19.google.protobuf.DurationR\ahighLag\"(\n" +
+	"\bhigh_lag\x18\a \x01(\v2\x19.google.protobuf.DurationR\ahighLag\x126\n" +
+	"\tfresh_for\x18\b \x01(\v2\x19.google.protobuf.DurationR\bfreshFor\x12?\n" +
+	"\x0ehigh_fresh_for\x18\t \x01(\v2\x19.google.protobuf.DurationR\fhighFreshFor\"(\n" +
 	"\x12GetOverviewRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\"\x91\x01\n" +
 	"\x13GetOverviewResponse\x125\n" +
@@ -1298,13 +1318,15 @@ var file_twinsync_v1_status_proto_depIdxs = []int32{
 	9,  // 12: twinsync.v1.GetStatusResponse.sites:type_name -> twinsync.v1.SiteStatus
 	18, // 13: twinsync.v1.GetStatusResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
 	15, // 14: twinsync.v1.DeviceOverview.high_lag:type_name -> google.protobuf.Duration
-	12, // 15: twinsync.v1.GetOverviewResponse.devices:type_name -> twinsync.v1.DeviceOverview
-	18, // 16: twinsync.v1.GetOverviewResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	15, // 15: twinsync.v1.DeviceOverview.fresh_for:type_name -> google.protobuf.Duration
+	15, // 16: twinsync.v1.DeviceOverview.high_fresh_for:type_name -> google.protobuf.Duration
+	12, // 17: twinsync.v1.GetOverviewResponse.devices:type_name -> twinsync.v1.DeviceOverview
+	18, // 18: twinsync.v1.GetOverviewResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_twinsync_v1_status_proto_init() }
