@@ -7,6 +7,7 @@ import (
 	"net"
 
 	"twinsync.example/twinsync/internal/config"
+	"twinsync.example/twinsync/internal/dashboard"
 	"twinsync.example/twinsync/internal/server"
 )
 
@@ -45,6 +46,7 @@ func (n *Node) startAPI(address string, settings config.Twin) (err error) {
 	}
 	n.api = server.New(server.Options{
 		Backend: n, Tokens: settings.Tokens, LagLimits: settings.LagLimits.Resolve(), ForwardTLS: &tls.Config{RootCAs: roots}, Logger: n.logger,
+		Fallback: dashboard.NewHandler(settings.DemoURL),
 	})
 	n.workers.Go(func() {
 		if err := n.api.Serve(listener, tlsConfig); err != nil {

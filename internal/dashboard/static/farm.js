@@ -1,0 +1,116 @@
+import { KeyedChildren, createElement, getElement, getTypedElement, matchesSearch, setAttribute, setBadge, setText } from "./dom.js";
+import { formatAge, formatCount } from "./format.js";
+import { parseDuration } from "./messages.js";
+import { setParameter } from "./route.js";
+
+/** @import {State} from "./dom.js" */
+/** @import {DeviceOverview, Replies} from "./messages.js" */
+/** @import {Poller} from "./poller.js" */
+
+/** Up to this many tiles are large enough to show their names. */
+const MAX_LABELLED_COUNT = 72;
+/** @type {Record<State, string>} */
+const STATE_NAMES = { fresh: "Fresh", widened: "Widened", fault: "Sensor fault", partial: "Partly stale", stale: "Stale" };
+
+/**
+ * @param {DeviceOverview} device
+ * @param {{elapsedMs: number, isExpired: boolean}} reply The state of the reply that holds device.
+ * @returns {State}
+ */
+export function getDeviceState(device, { elapsedMs, isExpired }) {
+  if (isExpired || elapsedMs >= parseDuration(device.highFreshFor ?? device.freshFor)) {
+    return "stale";
+  }
+  if (elapsedMs >= parseDuration(device.freshFor)) {
+    return "partial";
+  }
+  return device.badCount > 0 ? "fault" : device.widenedCount > 0 ? "widened" : "fresh";
+}
+
+/**
+ * @param {string} name
+ * @returns {HTMLButtonElement}
+ */
+function createTile(name) {
+  const tile = createElement("button", "tile", createElement("span", "", name));
+  tile.onclick = () => setParameter("device", name);
+  return tile;
+}
+
+/**
+ * The grid is one tab stop, in which the arrow keys move the selection.
+ * @param {KeyboardEvent} event
+ * @returns {void}
+ */
+function moveSelection(event) {
+  const grid = getElement("farm");
+  const columnCount = getComputedStyle(grid).gridTemplateColumns.split(" ").length;
+  const offset = { ArrowLeft: -1, ArrowRight: 1, ArrowUp: -columnCount, ArrowDown: columnCount }[event.key];
+  const tiles = [...grid.querySelectorAll("button")];
+  const next = offset && tiles[tiles.findIndex((tile) => tile === event.target) + offset];
+  if (next) {
+    event.preventDefault();
+    next.focus();
+    next.click();
+  }
+}
+
+/** Shows every turbine as a tile, with the number of turbines in each state and their lag. */
+export class FarmView {
+  #tiles = new KeyedChildren(getElement("farm"), createTile);
+  #counters = new KeyedChildren(getElement("states"), () => createElement("li", "", createElement("strong"), createElement("span", "badge")));
+  #search = getTypedElement("device-search", HTMLInputElement);
+
+  constructor() {
+    getElement("farm").onkeydown = moveSelection;
+    this.#search.onkeydown = (event) => void (event.key === "Enter" && getElement("farm").querySelector("button")?.click());
+  }
+
+  /**
+   * @param {Poller<Replies["GetOverview"]>} overview
+   * @param {string | undefined} selectedName
+   * @returns {void}
+   */
+  render({ reply, elapsedMs, isExpired }, selectedName) {
+    const turbines = (reply?.devices ?? []).map((device) => ({ device, state: getDeviceState(device, { elapsedMs, isExpired }) }));
+    const states = /** @type {State[]} */ (Object.keys(STATE_NAMES));
+    this.#counters.update(states).forEach(({ children: [count, badge] }, index) => {
+      setText(count, reply ? String(turbines.filter(({ state }) => state === states[index]).length) : "—");
+      setBadge(badge, states[index], STATE_NAMES[states[index]]);
+    });
+    const matches = turbines.filter(({ device, state }) => matchesSearch(`${device.device} ${STATE_NAMES[state]}`, this.#search));
+    const matchPrefix = matches.length < turbines.length ? `${matches.length} of ` : "";
+    setText(getElement("device-count"), reply ? matchPrefix + formatCount(turbines.length, "turbine") : "");
+    this.#renderTiles(matches, selectedName);
+    this.#renderLag(turbines.map(({ device }) => device), elapsedMs);
+  }
+
+  /**
+   * @param {{device: DeviceOverview, state: State}[]} turbines
+   * @param {string | undefined} selectedName
+   * @returns {void}
+   */
+  #renderTiles(turbines, selectedName) {
+    const names = turbines.map(({ device }) => device.device);
+    const focusIndex = Math.max(names.indexOf(selectedName ?? ""), 0);
+    getElement("farm").classList.toggle("labelled", names.length <= MAX_LABELLED_COUNT);
+    this.#tiles.update(names).forEach((tile, index) => {
+      const { state } = turbines[index];
+      setAttribute(tile, "data-state", state);
+      setAttribute(tile, "title", `${names[index]}: ${STATE_NAMES[state]}`);
+      setAttribute(tile, "aria-current", String(names[index] === selectedName));
+      setAttribute(tile, "tabindex", index === focusIndex ? "0" : "-1");
+    });
+  }
+
+  /**
+   * @param {DeviceOverview[]} devices
+   * @param {number} elapsedMs
+   * @returns {void}
+   */
+  #renderLag(devices, elapsedMs) {
+    const lagsMs = devices.flatMap(({ highLag }) => (highLag ? [parseDuration(highLag) + elapsedMs] : [])).sort((a, b) => a - b);
+    setText(getElement("lag"), lagsMs.length > 0 ? formatAge(lagsMs[lagsMs.length - 1]) : "—");
+    setText(getElement("lag-detail"), lagsMs.length > 0 ? `median ${formatAge(lagsMs[lagsMs.length >> 1])}` : "");
+  }
+}

@@ -1,0 +1,104 @@
+// Every number that is shown is rounded in the safe direction: an interval outward, an age upward.
+
+/** @import {Reading} from "./messages.js" */
+
+const BOUND_DIGIT_COUNT = 2;
+const MAX_VALUE_DIGIT_COUNT = 15;
+/** Every finite float64 is a multiple of 2^-1074. */
+const FLOAT_DENOMINATOR = 1n << 1074n;
+
+/**
+ * @param {number} number Finite.
+ * @returns {bigint} Exactly abs(number) * FLOAT_DENOMINATOR.
+ */
+function toNumerator(number) {
+  const bits = new BigUint64Array(Float64Array.of(Math.abs(number)).buffer)[0];
+  const exponent = bits >> 52n;
+  const fraction = BigInt.asUintN(52, bits);
+  return exponent === 0n ? fraction : (fraction | (1n << 52n)) << (exponent - 1n);
+}
+
+/**
+ * @param {bigint} significand Not negative.
+ * @param {number} exponent
+ * @returns {string} Exactly significand * 10^exponent.
+ */
+function formatDecimal(significand, exponent) {
+  const digits = String(significand);
+  if (exponent < -9 || exponent > 6) {
+    return `${digits[0]}.${digits.slice(1) || "0"}e${exponent + digits.length - 1}`;
+  }
+  if (exponent >= 0) {
+    return String(significand * 10n ** BigInt(exponent));
+  }
+  const padded = digits.padStart(1 - exponent, "0");
+  return `${padded.slice(0, exponent)}.${padded.slice(exponent)}`;
+}
+
+/**
+ * Rounds value to the bound's precision and adds the rounding error to the bound, in exact
+ * arithmetic, so that the interval that is shown contains value ± bound.
+ * @param {number} value
+ * @param {number} bound
+ * @param {number} [shift] Multiplies both by 10^shift, for a change of unit.
+ * @returns {{value: string, bound: string}}
+ */
+export function formatInterval(value, bound, shift = 0) {
+  if (!Number.isFinite(value) || !Number.isFinite(bound)) {
+    return { value: "0", bound: "∞" };
+  }
+  /** @type {(number: number, digitCount: number) => number} */
+  const getLastDigitExponent = (number, digitCount) => Math.floor(Math.log10(Math.abs(number))) + 1 - digitCount;
+  const finestExponent = Math.max(getLastDigitExponent(bound, BOUND_DIGIT_COUNT), getLastDigitExponent(value, MAX_VALUE_DIGIT_COUNT));
+  const exponent = Number.isFinite(finestExponent) ? finestExponent : 0;
+  const scale = 10n ** BigInt(Math.max(-exponent, 0));
+  const step = FLOAT_DENOMINATOR * 10n ** BigInt(Math.max(exponent, 0));
+  const magnitude = toNumerator(value) * scale;
+  const valueSteps = (magnitude + step / 2n) / step;
+  const error = valueSteps * step - magnitude;
+  const boundSteps = (toNumerator(bound) * scale + (error < 0n ? -error : error) + step - 1n) / step;
+  return {
+    value: (value < 0 && valueSteps > 0n ? "-" : "") + formatDecimal(valueSteps, exponent + shift),
+    bound: formatDecimal(boundSteps, exponent + shift),
+  };
+}
+
+/**
+ * @param {Reading} reading
+ * @returns {{value: string, bound: string}} An exact value keeps all of its digits.
+ */
+export function formatReading({ value, intValue, bound }) {
+  if (value === undefined || bound === 0) {
+    return { value: intValue ?? String(value ?? "—"), bound: (intValue ?? value) === undefined ? "" : "exact" };
+  }
+  const interval = formatInterval(value, bound);
+  return { value: interval.value, bound: `± ${interval.bound}` };
+}
+
+/**
+ * @param {number} ageMs
+ * @returns {string}
+ */
+export function formatAge(ageMs) {
+  if (ageMs < 100_000) {
+    return `${(Math.ceil(ageMs / 100) / 10).toFixed(1)} s`;
+  }
+  return ageMs < 6_000_000 ? `${Math.ceil(ageMs / 60_000)} min` : `${(Math.ceil(ageMs / 360_000) / 10).toFixed(1)} h`;
+}
+
+/**
+ * @param {number} timeMs
+ * @returns {string} The date and time in UTC, as in 2027-01-07 12:00:00.
+ */
+export function formatTime(timeMs) {
+  return new Date(timeMs).toISOString().slice(0, 19).replace("T", " ");
+}
+
+/**
+ * @param {number} count
+ * @param {string} noun Singular.
+ * @returns {string}
+ */
+export function formatCount(count, noun) {
+  return `${count.toLocaleString("en")} ${noun}${count === 1 ? "" : "s"}`;
+}

@@ -1,0 +1,64 @@
+// The JSON form of the twinsync.v1 messages, limited to the fields that the dashboard reads.
+// A Timestamp is RFC 3339 text, a Duration is text such as "1.250s", and a 64-bit integer is text.
+
+/**
+ * @typedef {object} Reading
+ * @property {number} [value]
+ * @property {string} [intValue]
+ * @property {number} bound
+ * @property {"QUALITY_GOOD" | "QUALITY_SENSOR_FAULT" | "QUALITY_NO_DATA"} quality
+ *
+ * @typedef {Reading & {time: string}} Sample
+ * @typedef {Reading & {stream: string, nominalBound: number, asOf?: string, age?: string, stale: boolean,
+ *   unit: string, priority: string, staleAfter: string, shed: boolean}} Value
+ * @typedef {{value: number | string, bound: number | string}} Estimate An infinity is text.
+ * @typedef {{sum?: Estimate, unit: string, memberCount: number, maxAge?: string, freshFor?: string,
+ *   staleMembers: string[], badMembers: string[]}} Aggregate
+ * @typedef {{device: string, freshCount: number, widenedCount: number, badCount: number, staleCount: number,
+ *   highLag?: string, freshFor: string, highFreshFor?: string}} DeviceOverview
+ * @typedef {{name: string, age: string, deviceCount: string, capacityKbps: string, sendKbps: string,
+ *   liveKbps: string, backfillPending: string, spoolLost: string}} Gateway
+ * @typedef {{replica: {node: string, role: string, ready: boolean, reason: string}, time?: string,
+ *   counters: {announcements: string}, lanes: {priority: string, shed: number}[], gateways: Gateway[]}} SiteStatus
+ * @typedef {{from: string, to: string, reason: string}} Gap
+ * @typedef {{from: string, to: string, mean?: Estimate, minimum?: Estimate, maximum?: Estimate,
+ *   badCount: string, completeness: number}} HistoryWindow
+ * @typedef {{time: string, kind: string, device: string, priority: string, newLevel: number, reason: string,
+ *   decision: number, changes: {channel: string, oldBound: number, newBound: number}[]}} Announcement
+ * @typedef {{first: Announcement, lastTime: string, devices: string[]}} Decision
+ * @typedef {{name: string, urls: string[]}} Placement
+ *
+ * @typedef {object} Replies The reply of each method.
+ * @property {{sites: Placement[]}} ListSites
+ * @property {{sites: SiteStatus[]}} GetStatus
+ * @property {{devices: DeviceOverview[]}} GetOverview
+ * @property {{values: Value[]}} GetValues
+ * @property {Aggregate} GetAggregate
+ * @property {{series: {samples: Sample[], gaps: Gap[]}[], nextPageToken: string}} GetHistory
+ * @property {{series: {windows: HistoryWindow[]}[]}} GetWindows
+ * @property {{decisions: Decision[]}} ListDecisions
+ */
+
+/**
+ * @param {string} duration
+ * @returns {number} Milliseconds.
+ */
+export function parseDuration(duration) {
+  return Number(`${duration.slice(0, -1)}e3`);
+}
+
+/**
+ * @param {number} timeMs
+ * @returns {string}
+ */
+export function toTimestamp(timeMs) {
+  return new Date(timeMs).toISOString();
+}
+
+/**
+ * @param {string} name An enum value, such as GAP_REASON_NO_DATA.
+ * @returns {string} Its words without the enum's name, such as "no data".
+ */
+export function describeEnum(name) {
+  return name.replace(/^(ANNOUNCEMENT_KIND|GAP_REASON|PRIORITY|QUALITY|REASON)_/, "").replaceAll("_", " ").toLowerCase();
+}

@@ -1,0 +1,170 @@
+// Loads the chart's data: every sample of a short range, or window statistics of a long one.
+
+import { getElapsedMs, getNowMs } from "./clock.js";
+import { describeEnum, toTimestamp } from "./messages.js";
+
+/** @import {NodePool} from "./api.js" */
+/** @import {Demo} from "./demo.js" */
+/** @import {Estimate, Gap, HistoryWindow, Reading, Sample} from "./messages.js" */
+
+/**
+ * @typedef {object} Point
+ * @property {number} timeMs
+ * @property {number | null} value Null interrupts the line and the band.
+ * @property {number | null} low
+ * @property {number | null} high
+ * @property {Reading} [reading] The sample, or the window's mean.
+ *
+ * @typedef {{fromMs: number, toMs: number, label: string}} Span A range in which data is missing.
+ *
+ * @typedef {object} Series
+ * @property {Point[]} points
+ * @property {Span[]} gaps
+ * @property {{timeMs: number, value: number | null}[]} truth The true readings, in the demo.
+ * @property {number} toMs The end of the range that was requested.
+ * @property {number} windowMs 0 if the points are samples.
+ */
+
+const MINUTE_MS = 60_000;
+const MAX_SAMPLE_RANGE_MS = 10 * MINUTE_MS;
+const WINDOW_COUNT = 360;
+/** The twin stores statistics of this length. Other lengths make it decode the whole range. */
+const ROLLUP_MS = 10 * MINUTE_MS;
+const MAX_DECODED_RANGE_MS = 120 * MINUTE_MS;
+/** Backfill fills gaps and narrows bounds, so the whole range is read again this often. */
+const SAMPLE_RELOAD_MS = 5000;
+const WINDOW_RELOAD_MS = 30_000;
+
+/**
+ * @param {number} timeMs
+ * @returns {Point}
+ */
+function createBreak(timeMs) {
+  return { timeMs, value: null, low: null, high: null };
+}
+
+/**
+ * @param {Sample[]} samples
+ * @param {Gap[]} gaps
+ * @returns {Pick<Series, "points" | "gaps">}
+ */
+export function convertSamples(samples, gaps) {
+  const spans = gaps.map(({ from, to, reason }) => ({ fromMs: Date.parse(from), toMs: Date.parse(to), label: describeEnum(reason) }));
+  const points = spans.map(({ fromMs, toMs }) => createBreak((fromMs + toMs) / 2));
+  samples.forEach((reading, index) => {
+    const timeMs = Date.parse(reading.time);
+    const value = Number(reading.value ?? reading.intValue);
+    if (reading.quality === "QUALITY_GOOD") {
+      points.push({ timeMs, value, low: value - reading.bound, high: value + reading.bound, reading });
+      return;
+    }
+    points.push({ ...createBreak(timeMs), reading });
+    spans.push({ fromMs: timeMs, toMs: Date.parse(samples[index + 1]?.time ?? reading.time), label: describeEnum(reading.quality) });
+  });
+  return { points: points.sort((a, b) => a.timeMs - b.timeMs), gaps: spans.sort((a, b) => a.fromMs - b.fromMs) };
+}
+
+/**
+ * Each window is a flat step whose band contains every reading in it.
+ * @param {HistoryWindow[]} windows
+ * @returns {Pick<Series, "points" | "gaps">}
+ */
+export function convertWindows(windows) {
+  /** @type {(estimate: Estimate, sign: number) => number} */
+  const getEdge = ({ value, bound }, sign) => Number(value) + sign * Number(bound);
+  /** @type {Pick<Series, "points" | "gaps">} */
+  const series = { points: [], gaps: [] };
+  for (const { from, to, mean, minimum, maximum, badCount, completeness } of windows) {
+    const [fromMs, toMs] = [Date.parse(from), Date.parse(to)];
+    if (mean && minimum && maximum) {
+      /** @type {Reading} */
+      const reading = { value: Number(mean.value), bound: Number(mean.bound), quality: "QUALITY_GOOD" };
+      const step = { value: Number(mean.value), low: getEdge(minimum, -1), high: getEdge(maximum, 1), reading };
+      series.points.push({ timeMs: fromMs, ...step }, { timeMs: toMs - 0.5, ...step });
+    } else {
+      series.points.push(createBreak(fromMs));
+    }
+    if (!mean || completeness < 1 || badCount !== "0") {
+      series.gaps.push({ fromMs, toMs, label: mean ? "incomplete" : "no data" });
+    }
+  }
+  return series;
+}
+
+/** Follows one stream over a range of one length, whose end only advances. */
+export class SeriesLoader {
+  /** @type {Series | undefined} */
+  #series;
+  #reloadedMs = -Infinity;
+
+  /**
+   * @param {NodePool} pool
+   * @param {Demo | undefined} demo
+   * @param {string} stream
+   * @param {number} lengthMs
+   */
+  constructor(pool, demo, stream, lengthMs) {
+    this.pool = pool;
+    this.demo = demo;
+    this.stream = stream;
+    this.lengthMs = lengthMs;
+  }
+
+  /**
+   * @param {number} endMs
+   * @returns {Promise<Series>}
+   */
+  async load(endMs) {
+    const toMs = Math.round(endMs);
+    const fromMs = toMs - this.lengthMs;
+    const hasSamples = this.lengthMs <= MAX_SAMPLE_RANGE_MS;
+    if (!this.#series || getElapsedMs(this.#reloadedMs) > (hasSamples ? SAMPLE_RELOAD_MS : WINDOW_RELOAD_MS)) {
+      this.#series = hasSamples ? await this.#loadSamples(fromMs, toMs, fromMs) : await this.#loadWindows(fromMs, toMs);
+      this.#reloadedMs = getNowMs();
+    } else if (hasSamples && toMs > this.#series.toMs) {
+      // Starting at the newest sample lets the twin decide whether a gap follows it.
+      this.#series = await this.#loadSamples(fromMs, toMs, this.#series.points.findLast(({ reading }) => reading)?.timeMs ?? fromMs);
+    }
+    return this.#series;
+  }
+
+  /**
+   * @param {number} fromMs
+   * @param {number} toMs
+   * @param {number} tailMs The points before this time are kept, not requested.
+   * @returns {Promise<Series>}
+   */
+  async #loadSamples(fromMs, toMs, tailMs) {
+    const pages = [];
+    const request = { streams: [this.stream], from: toTimestamp(tailMs), to: toTimestamp(toMs), pageToken: "" };
+    do {
+      const reply = await this.pool.call("GetHistory", request);
+      pages.push(...reply.series);
+      request.pageToken = reply.nextPageToken;
+    } while (request.pageToken !== "");
+    const tail = convertSamples(pages.flatMap(({ samples }) => samples), pages.flatMap(({ gaps }) => gaps));
+    const { points = [], gaps = [], truth = [] } = this.#series ?? {};
+    // True readings never change. Without the demo's reply, the chart still shows the twin's data.
+    const newTruth = await this.demo?.getReadings(this.stream, (truth.at(-1)?.timeMs ?? fromMs - 1) + 1, toMs).catch(() => []);
+    return {
+      points: [...points.filter(({ timeMs }) => timeMs >= fromMs && timeMs < tailMs), ...tail.points],
+      gaps: [...gaps.filter((gap) => gap.toMs > fromMs && gap.fromMs < tailMs && gap.toMs <= tailMs), ...tail.gaps],
+      truth: [...truth.filter(({ timeMs }) => timeMs >= fromMs), ...(newTruth ?? [])],
+      toMs,
+      windowMs: 0,
+    };
+  }
+
+  /**
+   * @param {number} fromMs
+   * @param {number} toMs
+   * @returns {Promise<Series>}
+   */
+  async #loadWindows(fromMs, toMs) {
+    const stepMs = this.lengthMs > MAX_DECODED_RANGE_MS ? ROLLUP_MS : 1000;
+    const windowMs = Math.ceil(this.lengthMs / WINDOW_COUNT / stepMs) * stepMs;
+    const request = { streams: [this.stream], from: toTimestamp(fromMs - (fromMs % windowMs)), to: toTimestamp(toMs), length: `${windowMs / 1000}s` };
+    const { series } = await this.pool.call("GetWindows", request);
+    return { ...convertWindows(series.flatMap(({ windows }) => windows)), truth: [], toMs, windowMs };
+  }
+}

@@ -1,0 +1,121 @@
+// The cards for farm power, the link and backfill.
+
+import { describeError, hasCode } from "./api.js";
+import { KeyedChildren, createElement, getElement, getTypedElement, setAttribute, setBadge, setText } from "./dom.js";
+import { formatAge, formatCount, formatInterval } from "./format.js";
+import { describeEnum, parseDuration } from "./messages.js";
+
+/** @import {Aggregate, Gateway} from "./messages.js" */
+/** @import {Poller} from "./poller.js" */
+/** @import {ReplicaMonitor} from "./replicas.js" */
+
+/** A gateway reports every second, unless the link is down. */
+const GATEWAY_REPORT_LIFETIME_MS = 4000;
+
+/**
+ * @param {Poller<Aggregate>} power
+ * @returns {void}
+ */
+export function renderPower({ reply, error, elapsedMs, isExpired }) {
+  const badge = getElement("power-state");
+  if (!reply?.sum) {
+    setText(getElement("power"), "—");
+    setText(getElement("power-bound"), "");
+    setBadge(badge, "stale", error && !hasCode(error, "unavailable") ? describeError(error) : "No value");
+    return;
+  }
+  const [unit, shift] = reply.unit === "kW" ? ["MW", -3] : [reply.unit, 0];
+  const { value, bound } = formatInterval(Number(reply.sum.value), Number(reply.sum.bound), shift);
+  setText(getElement("power"), value);
+  setText(getElement("power-bound"), `± ${bound} ${unit}`);
+  const age = `oldest ${formatAge(parseDuration(reply.maxAge ?? "0s") + elapsedMs)}`;
+  const members = `${reply.memberCount} of ${reply.memberCount + reply.badMembers.length}`;
+  if (isExpired || elapsedMs >= parseDuration(reply.freshFor ?? "0s")) {
+    setBadge(badge, "stale", `Stale · ${members}, ${age}`);
+  } else {
+    setBadge(badge, reply.badMembers.length > 0 ? "fault" : "fresh", `${members}, ${age}`);
+  }
+}
+
+/** Shows the gateways' reports. */
+export class LinkView {
+  #meters = new KeyedChildren(getElement("gateways"), () =>
+    createElement("li", "", createElement("strong"), createElement("span", "unit"), createElement("progress")),
+  );
+  /** The largest backlog since it was last empty, against which progress is measured. */
+  #peakPendingCount = 0;
+
+  /**
+   * @param {ReturnType<ReplicaMonitor["getNewestStatus"]>} newest
+   * @returns {void}
+   */
+  render(newest) {
+    if (!newest || newest.status.gateways.length === 0) {
+      this.#meters.update([]);
+      setText(getElement("backfill"), "—");
+      setBadge(getElement("link-state"), "stale", "No report");
+      setBadge(getElement("backfill-state"), "stale", "No report");
+      return;
+    }
+    const { status, elapsedMs, isExpired } = newest;
+    const newestAgeMs = Math.min(...status.gateways.map(({ age }) => parseDuration(age)));
+    // A gateway that has stopped keeps its last report, and a standby gateway has no devices.
+    const reporting = status.gateways.filter(({ age }) => parseDuration(age) < newestAgeMs + GATEWAY_REPORT_LIFETIME_MS);
+    const gateways = reporting.filter(({ deviceCount }) => deviceCount !== "0");
+    const shedLanes = status.lanes.filter(({ shed }) => shed > 0).map(({ shed, priority }) => `${shed} ${describeEnum(priority)}`);
+    this.#renderMeters(gateways);
+    if (shedLanes.length > 0) {
+      setBadge(getElement("link-state"), "partial", `Shed lanes: ${shedLanes.join(", ")}`);
+    } else {
+      setBadge(getElement("link-state"), "fresh", `${sumField(gateways, "liveKbps")} kbps live data`);
+    }
+    this.#renderBackfill(sumField(gateways, "backfillPending"), sumField(gateways, "spoolLost"));
+    if (isExpired || newestAgeMs + elapsedMs > GATEWAY_REPORT_LIFETIME_MS) {
+      for (const id of ["link-state", "backfill-state"]) {
+        setBadge(getElement(id), "stale", `Stale · report ${formatAge(newestAgeMs + elapsedMs)} old`);
+      }
+    }
+  }
+
+  /**
+   * @param {Gateway[]} gateways
+   * @returns {void}
+   */
+  #renderMeters(gateways) {
+    this.#meters.update(gateways.map(({ name }) => name)).forEach(({ children: [rate, capacity, meter] }, index) => {
+      const { name, sendKbps, capacityKbps } = gateways[index];
+      setText(rate, sendKbps);
+      setText(capacity, `of ${capacityKbps} kbps${gateways.length > 1 ? ` · ${name}` : ""}`);
+      setAttribute(meter, "aria-label", `Link use of ${name}`);
+      setAttribute(meter, "max", capacityKbps);
+      setAttribute(meter, "value", sendKbps);
+    });
+  }
+
+  /**
+   * @param {number} pendingCount
+   * @param {number} lostCount
+   * @returns {void}
+   */
+  #renderBackfill(pendingCount, lostCount) {
+    this.#peakPendingCount = pendingCount > 0 ? Math.max(this.#peakPendingCount, pendingCount) : 0;
+    const progress = pendingCount > 0 ? 1 - pendingCount / this.#peakPendingCount : 1;
+    const badge = getElement("backfill-state");
+    setText(getElement("backfill"), pendingCount.toLocaleString("en"));
+    getTypedElement("backfill-progress", HTMLProgressElement).value = progress;
+    if (lostCount > 0) {
+      setBadge(badge, "fault", `${formatCount(lostCount, "row")} lost from spools`);
+    } else {
+      setBadge(badge, pendingCount > 0 ? "widened" : "fresh", pendingCount > 0 ? `${Math.floor(progress * 100)}% of peak sent` : "Complete");
+    }
+  }
+}
+
+/**
+ * @param {Gateway[]} gateways
+ * @param {"liveKbps" | "backfillPending" | "spoolLost"} field
+ * @returns {number}
+ */
+function sumField(gateways, field) {
+  return gateways.reduce((sum, gateway) => sum + Number(gateway[field]), 0);
+}
