@@ -13,40 +13,8 @@ const (
 	packetEfficiency = 0.955
 	fixedRate        = 400
 
-	// A tier is left above tierExitLoad and entered, after tierHold, below tierEntryLoad.
-	tierExitLoad  = 0.85
-	tierEntryLoad = 0.72
-	tierHold      = 2 * time.Second
-	// The last tier's High interval leaves time for one retransmission and nothing else, so it is not
-	// used above maxLossForLastTier, or while capacity probes add delay.
-	maxLossForLastTier = 0.03
 	// leaseHold keeps leases, which raise demand, from being granted and revoked in quick succession.
 	leaseHold = 10 * time.Second
-
-	// Degrading aims at degradeLoad. Restoring starts below restoreStartLoad and aims at restoreLoad.
-	degradeLoad      = 0.95
-	restoreStartLoad = 0.87
-	restoreLoad      = 0.9
-	restoreMargin    = 1.0
-	// Restoring waits until every lane has sent a frame since the last degradation, and restoreInterval
-	// more. It takes one step per restoreInterval.
-	restoreInterval = 500 * time.Millisecond
-	// Once degraded, a load above 1 is taken for noise until a backlog of toleratedBacklog confirms it.
-	toleratedBacklog = 300 * time.Millisecond
-	// overloadLoad is a load that no lag limit absorbs, so widening starts without a backlog. The
-	// load is extrapolated by its rise over the last trendMemory.
-	overloadLoad = 2.5
-	trendMemory  = 2 * time.Second
-	// threatHorizon is how far ahead the backlog is projected.
-	threatHorizon = 300 * time.Millisecond
-	// The projection assumes that a peak lasts. Until a frame has really waited as long as allowed,
-	// the backlog may reach unconfirmedAllowance times what fits the lag limit.
-	unconfirmedAllowance = 1.2
-	// deliveryTime is the part of a lag limit that is reserved for the way to the client.
-	deliveryTime = 400 * time.Millisecond
-	// drainTime is how soon a backlog should be gone, and highDrainTime how soon that of High.
-	drainTime     = 25 * time.Second
-	highDrainTime = 3 * time.Second
 )
 
 // allocatorInput is what an allocation depends on, besides the allocator's own state.
@@ -75,7 +43,8 @@ type allocator struct {
 	// restoreReserve is the decaying margin on recently restored demand.
 	restoreReserve float64
 
-	// Each time is the last at which a step back was ruled out.
+	// tierTime and leaseTime are when a step back was last ruled out; restoreTime is when the next
+	// restoration may start.
 	tierTime, leaseTime, restoreTime time.Duration
 }
 
@@ -99,7 +68,7 @@ func (a *allocator) allocate(now time.Duration, input *allocatorInput) {
 		p.reason = schema.ReasonCapacityDrop
 	}
 	if isLastTier {
-		a.degrade(p, input, budget, isSurging)
+		a.degrade(p, a.measurePressure(p, input, budget), isSurging)
 	}
 	if p.hasChanged {
 		a.restoreTime = now + slices.Max(p.intervals[:]) + restoreInterval
@@ -118,83 +87,6 @@ func (a *allocator) allocate(now time.Duration, input *allocatorInput) {
 		a.leaseTime = now
 	}
 	a.allowsLeases = now-a.leaseTime >= leaseHold
-}
-
-// chooseTier selects the lowest latency that fits, and reports whether no cheaper tier is left.
-func (a *allocator) chooseTier(now time.Duration, input *allocatorInput, budget float64) bool {
-	last := len(a.tiers) - 1
-	if input.lossRate > maxLossForLastTier || input.isFaded {
-		last--
-	}
-	if a.isDegraded() || a.tierIndex > last {
-		a.tierIndex, a.tierTime = last, now
-		return true
-	}
-	getLoad := func(index int) float64 {
-		rates := predictRates(input.lanes, &a.tiers[index])
-		return (sum(rates[:]) + rates[schema.High]*float64(a.tiers[index].policy.CopyCount) + sum(input.backlog[:])/tierHold.Seconds()) / budget
-	}
-	for a.tierIndex < last && getLoad(a.tierIndex) > tierExitLoad {
-		a.tierIndex++
-	}
-	if a.tierIndex == 0 || getLoad(a.tierIndex-1) > tierEntryLoad {
-		a.tierTime = now
-	} else if now-a.tierTime >= tierHold {
-		a.tierIndex--
-	}
-	return a.tierIndex == last
-}
-
-// restore takes a step back if there is room. What it adds is a prediction until the lanes have sent
-// a frame, so it counts with a margin for that long.
-func (a *allocator) restore(p *plan, input *allocatorInput, budget float64) {
-	a.restoreReserve *= max(1-allocationInterval.Seconds()/slices.Max(p.intervals[:]).Seconds(), 0)
-	before := p.getTotal()
-	committed := before + a.restoreReserve + sum(input.backlog[:])/drainTime.Seconds()
-	if !a.isDegraded() || p.now < a.restoreTime || committed > budget*restoreStartLoad {
-		return
-	}
-	p.reason, a.restoreTime = schema.ReasonRecovery, p.now+restoreInterval
-	p.restore(before + (budget*restoreLoad-committed)/(1+restoreMargin))
-	a.restoreReserve += (p.getTotal() - before) * restoreMargin
-}
-
-// degrade widens and sheds as little as keeps the lag limits. Nominal bounds are kept for as long as
-// the backlog fits the lag limit. Once they are given up the backlog is drained, so that it can
-// absorb a peak again before High is widened or anything is shed.
-func (a *allocator) degrade(p *plan, input *allocatorInput, budget float64, isSurging bool) {
-	backlog := sum(input.backlog[:])
-	allowedWait := min(a.limits[schema.Normal]-p.intervals[schema.Normal], a.limits[schema.Low]-p.intervals[schema.Low]) - deliveryTime
-	limit := budget - backlog/drainTime.Seconds()
-	isThreatened := func() bool {
-		projected := backlog + (p.getTotal()-budget)*threatHorizon.Seconds()
-		allowance := max(allowedWait, 0).Seconds() * max(budget-p.rates[schema.High], 0)
-		if input.wait < allowedWait {
-			allowance *= unconfirmedAllowance
-		}
-		return projected > allowance && p.getTotal() > limit
-	}
-	rise := max(p.getTotal()-a.recentDemand, 0)
-	isRising := p.getTotal()+rise > budget*overloadLoad
-	isConfirmed := a.isDegraded() && backlog > budget*toleratedBacklog.Seconds()
-	if isThreatened() || p.getTotal() > limit && (isRising || isConfirmed) {
-		target := limit * degradeLoad
-		if isSurging {
-			target -= rise / 2
-		}
-		p.widen(schema.Low, target)
-		p.widen(schema.Normal, target)
-	}
-	if isThreatened() {
-		target := min(limit, budget*degradeLoad)
-		p.widen(schema.High, target)
-		p.shed(schema.Low, target)
-		p.shed(schema.Normal, target)
-	}
-	// High is served first, so only its own backlog can threaten it.
-	if highLimit := budget - input.backlog[schema.High]/highDrainTime.Seconds(); p.rates[schema.High] > highLimit {
-		p.shed(schema.High, p.getTotal()-p.rates[schema.High]+highLimit*degradeLoad)
-	}
 }
 
 func sum(values []float64) (total float64) {

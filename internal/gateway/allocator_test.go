@@ -73,3 +73,24 @@ func TestLeasesEndBeforeAnyWideningAndReturnAfterAHold(t *testing.T) {
 		t.Errorf("leases returned after %v", now)
 	}
 }
+
+func TestShedLaneIsTriedAgain(t *testing.T) {
+	input, a := makeInput(20_000), newAllocator(schema.DefaultLagLimits())
+	noisy := input.lanes[schema.Low][7]
+	noisy.byteCount, input.backlog[schema.Low] = 100_000, 200_000
+	a.allocate(0, input)
+	if !noisy.isShed {
+		t.Fatal("a lane of five times the capacity was not shed")
+	}
+	input.backlog[schema.Low] = 0
+	for now := allocationInterval; noisy.isShed; now += allocationInterval {
+		for _, lanes := range input.lanes {
+			for _, item := range lanes {
+				item.frameTime = now
+			}
+		}
+		if a.allocate(now, input); now > time.Minute {
+			t.Fatal("the lane is still shed after a minute with room on the link")
+		}
+	}
+}

@@ -8,6 +8,10 @@ import (
 	"twinsync.example/twinsync/internal/schema"
 )
 
+// blockedDecay lowers the estimate of a shed lane each time that it alone is too large to resume.
+// Only resuming it can show whether it has become quiet.
+const blockedDecay = 0.97
+
 // plan applies one decision to the lanes, while it tracks their predicted demand.
 type plan struct {
 	now       time.Duration
@@ -74,19 +78,6 @@ func (p *plan) applyUntilBelow(priority schema.Priority, steps []step, target fl
 	}
 }
 
-// applyWhileBelow applies steps, the lightest first, while the demand stays at most target.
-// It reports whether it applied all.
-func (p *plan) applyWhileBelow(priority schema.Priority, steps []step, target float64) bool {
-	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(a.weight, b.weight) })
-	for _, s := range steps {
-		if p.getTotal()+s.change > target {
-			return false
-		}
-		p.applyStep(priority, s)
-	}
-	return true
-}
-
 // widen levels the lanes' demand from the top: one noisy device is widened repeatedly before any other.
 // A lane's weight falls with each level, so its own steps stay in order.
 func (p *plan) widen(priority schema.Priority, target float64) {
@@ -110,34 +101,43 @@ func (p *plan) shed(priority schema.Priority, target float64) {
 	p.applyUntilBelow(priority, steps, target)
 }
 
-// restore undoes as much as fits target, in the reverse order of degradation.
-func (p *plan) restore(target float64) {
-	for _, undo := range []func(schema.Priority, float64) bool{p.resume, p.narrow} {
+// restore undoes steps in the reverse order of degradation, the lightest lane first. It uses half of
+// room, or up to all of it for a single step, which may be large on a small site.
+func (p *plan) restore(room float64) {
+	target := p.getTotal() + room/2
+	for _, listSteps := range []func(schema.Priority) []step{p.listResumptions, p.listNarrowings} {
 		for priority := range schema.Priority(schema.PriorityCount) {
-			if !undo(priority, target) {
+			steps := listSteps(priority)
+			slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(a.weight, b.weight) })
+			for _, s := range steps {
+				if p.getTotal()+s.change <= target || !p.hasChanged && s.change <= room {
+					p.applyStep(priority, s)
+					continue
+				}
+				if !p.hasChanged && s.lane.isShed {
+					s.lane.payloadRate *= blockedDecay
+				}
 				return
 			}
 		}
 	}
 }
 
-func (p *plan) resume(priority schema.Priority, target float64) bool {
-	var steps []step
+func (p *plan) listResumptions(priority schema.Priority) (steps []step) {
 	for _, item := range p.lanes[priority] {
 		if rate := item.predictRate(item.level, p.intervals[priority]); item.isShed {
 			steps = append(steps, step{item, item.level, false, rate, rate})
 		}
 	}
-	return p.applyWhileBelow(priority, steps, target)
+	return steps
 }
 
-func (p *plan) narrow(priority schema.Priority, target float64) bool {
-	var steps []step
+func (p *plan) listNarrowings(priority schema.Priority) (steps []step) {
 	for _, item := range p.lanes[priority] {
 		for level := item.level; level > 0; level-- {
 			rate := item.predictRate(level-1, p.intervals[priority])
 			steps = append(steps, step{item, level - 1, false, rate, rate - item.predictRate(level, p.intervals[priority])})
 		}
 	}
-	return p.applyWhileBelow(priority, steps, target)
+	return steps
 }

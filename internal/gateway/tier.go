@@ -8,6 +8,16 @@ import (
 	"twinsync.example/twinsync/internal/schema"
 )
 
+const (
+	// A tier is left above tierExitLoad and entered, after tierHold, below tierEntryLoad.
+	tierExitLoad  = 0.85
+	tierEntryLoad = 0.72
+	tierHold      = 2 * time.Second
+	// The last tier's High interval leaves time for one retransmission and nothing else, so it is not
+	// used above maxLossForLastTier, or while capacity probes add delay.
+	maxLossForLastTier = 0.03
+)
+
 // tier is a trade of latency for bytes that leaves every bound and every lag limit intact.
 type tier struct {
 	intervals [schema.PriorityCount]time.Duration
@@ -40,4 +50,29 @@ func buildTiers(limits schema.LagLimits) []tier {
 		}
 	}
 	return tiers
+}
+
+// chooseTier selects the lowest latency that fits, and reports whether no cheaper tier is left.
+func (a *allocator) chooseTier(now time.Duration, input *allocatorInput, budget float64) bool {
+	last := len(a.tiers) - 1
+	if input.lossRate > maxLossForLastTier || input.isFaded {
+		last--
+	}
+	if a.isDegraded() || a.tierIndex > last {
+		a.tierIndex, a.tierTime = last, now
+		return true
+	}
+	getLoad := func(index int) float64 {
+		rates := predictRates(input.lanes, &a.tiers[index])
+		return (sum(rates[:]) + rates[schema.High]*float64(a.tiers[index].policy.CopyCount) + sum(input.backlog[:])/tierHold.Seconds()) / budget
+	}
+	for a.tierIndex < last && getLoad(a.tierIndex) > tierExitLoad {
+		a.tierIndex++
+	}
+	if a.tierIndex == 0 || getLoad(a.tierIndex-1) > tierEntryLoad {
+		a.tierTime = now
+	} else if now-a.tierTime >= tierHold {
+		a.tierIndex--
+	}
+	return a.tierIndex == last
 }

@@ -108,11 +108,12 @@ func (e *capacityEstimator) addSample(now time.Duration, sample deliverySample, 
 		return
 	}
 	e.latestSendTime = sample.sendTime
-	if sample.sendTime < e.probeStart {
+	switch {
+	case sample.sendTime < e.probeStart:
 		e.probeBaseDelay = min(sample.queueDelay, e.typicalDelay)
-	} else if e.isProbing(sample.sendTime) {
+	case e.isProbing(sample.sendTime):
 		e.probeSample = sample
-	} else if e.probeRate > 0 {
+	case e.probeRate > 0:
 		e.evaluateProbe(now)
 	}
 	if sample.queueDelay > e.typicalDelay+2*e.delayDeviation+congestionDelay {
@@ -166,7 +167,8 @@ func (e *capacityEstimator) measureSaturation(now time.Duration, sample delivery
 		return
 	}
 	deliveredShare := e.getDeliveredShare(first, sample.queueDelay)
-	if isGrowing := sample.queueDelay-first.queueDelay > minQueueGrowth+2*e.delayDeviation; !e.hasMeasured && !isGrowing && deliveredShare > overflowShare {
+	isGrowing := sample.queueDelay-first.queueDelay > minQueueGrowth+2*e.delayDeviation
+	if !e.hasMeasured && !isGrowing && deliveredShare > overflowShare {
 		if span > steadyQueueTimeout {
 			e.saturation, e.resumeTime = nil, now+min(sample.queueDelay, maxDrainTime)
 			e.latestSendTime = e.resumeTime

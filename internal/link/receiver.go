@@ -23,7 +23,7 @@ const (
 	// ackHistory is how many packet numbers an acknowledgement covers at most.
 	ackHistory         = 256
 	maxReceivedRanges  = 16
-	maxCommittedRanges = 32
+	maxCommittedRanges = 56
 	// outboxInterval paces the outbox, and outboxTimeout sends its unconfirmed bytes again.
 	outboxInterval = 40 * time.Millisecond
 	outboxTimeout  = time.Second
@@ -151,9 +151,16 @@ func (r *Receiver) updateOutbox(now time.Duration, session *sessionView) {
 }
 
 func (r *Receiver) takeAckTurn(now time.Duration, session *sessionView, state ReplicaState) bool {
-	elapsed := now - r.ackTime
-	if elapsed >= standbyAckInterval || session.deviceCount > 0 && elapsed >= idleAckInterval || r.hasNewPacket && elapsed >= ackInterval ||
-		r.outboxOffset < session.getOutboxEnd() && elapsed >= outboxInterval {
+	interval := standbyAckInterval
+	switch {
+	case r.outboxOffset < session.getOutboxEnd():
+		interval = outboxInterval
+	case r.hasNewPacket:
+		interval = ackInterval
+	case session.deviceCount > 0:
+		interval = idleAckInterval
+	}
+	if now-r.ackTime >= interval {
 		return true
 	}
 	isUrgent := r.hasNewGap || state.Ready != r.ackedState.Ready || state.Leader != r.ackedState.Leader

@@ -197,7 +197,8 @@ func (s *Sender) addRetransmissions(now time.Duration, packet *packetBuilder) {
 		copyLimit = max(copyLimit, 1)
 	}
 	for _, queue := range s.session.queues {
-		if backlog >= maxBlockSize && queue.class != Low && queue.class != High {
+		// High ranks with Control, and Low with Normal.
+		if backlog >= maxBlockSize && (queue.class == Normal || queue.class == Backfill) {
 			return
 		}
 		for _, sent := range queue.blocks {
@@ -226,7 +227,8 @@ func (s *Sender) buildCopies(now time.Duration) *packetBuilder {
 	packet := s.startPacket(s.chooseCopyPath(now, index))
 	for _, sent := range blocks[first:] {
 		// Taking copies a little early halves the number of packets.
-		if sent.copyCount == index && sent.needsCopy(now+PollInterval) && len(sent.data) <= packet.getRoom() || sent == blocks[first] {
+		isDue := sent == blocks[first] || sent.copyCount == index && sent.needsCopy(now+PollInterval)
+		if isDue && len(sent.data) <= packet.getRoom() {
 			sent.copyCount++
 			packet.addBlock(sent)
 		}
