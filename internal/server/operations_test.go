@@ -1,0 +1,84 @@
+package server_test
+
+import (
+	"net/http"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+
+	"connectrpc.com/connect"
+	"connectrpc.com/grpcreflect"
+
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/api/twinsync/v1/twinsyncv1connect"
+	"twinsync.example/twinsync/internal/failover"
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/server/servertest"
+	"twinsync.example/twinsync/internal/twin"
+)
+
+func TestOperationalEndpoints(t *testing.T) {
+	c := servertest.New(t)
+	c.AddDevice(site, "wtg1").Write(readings{"speed": 1.0})
+	c.Nodes[1].SetMode(site, servertest.Isolated)
+	const health = "/grpc.health.v1.Health/Check"
+	for _, test := range []struct {
+		node                int
+		method, path, token string
+		status              int
+		text                string
+	}{
+		{1, "GET", "/healthz", "", 200, "ok"},
+		{0, "GET", "/readyz", "", 200, "ok"},
+		{1, "GET", "/readyz", "", 503, "no quorum"},
+		{0, "POST", health, "", 200, `"SERVING_STATUS_SERVING"`},
+		{1, "POST", health, "", 200, "NOT_SERVING"},
+		{0, "GET", "/metrics", "", 401, "Bearer"},
+		{0, "GET", "/metrics", servertest.ScopedToken, 403, "site scope"},
+		{0, "GET", "/metrics", servertest.ReadToken, 200, `twinsync_stale_streams{priority="high",site="fenmark"} 2`},
+		{0, "GET", "/metrics", servertest.ReadToken, 200, `twinsync_readings_total{site="fenmark"} 1`},
+		{1, "GET", "/metrics", servertest.ReadToken, 200, `twinsync_replica_ready{site="fenmark"} 0`},
+		{0, "GET", "/debug/pprof/goroutine?debug=1", servertest.ControlToken, 403, "needs admin"},
+		{0, "GET", "/debug/pprof/goroutine?debug=1", servertest.ScopedToken, 403, "site scope"},
+		{0, "GET", "/debug/pprof/goroutine?debug=1", servertest.AdminToken, 200, "goroutine profile"},
+		{0, "OPTIONS", twinsyncv1connect.TwinServiceGetValuesProcedure, "", 204, ""},
+	} {
+		status, body := sendRequest(t, test.method, c.Nodes[test.node].URL+test.path, "", "Authorization", "Bearer "+test.token, "Content-Type", "application/json")
+		if status != test.status || !strings.Contains(body, test.text) {
+			t.Errorf("%+v: status is %d and body %.300q", test, status, body)
+		}
+	}
+}
+
+func TestGRPCWithReflection(t *testing.T) {
+	c := servertest.New(t)
+	c.AddDevice(site, "wtg1")
+	transport := failover.NewTransport(nil)
+	defer transport.CloseIdleConnections()
+	transport.Protocols = new(http.Protocols)
+	transport.Protocols.SetUnencryptedHTTP2(true)
+
+	reflection := grpcreflect.NewClient(transport, c.Nodes[0].URL, connect.WithGRPC()).NewStream(t.Context())
+	files, err := reflection.FileContainingSymbol(twinsyncv1connect.TwinServiceName)
+	check(t, err)
+	servertest.ExpectEqual(t, "file", files[0].GetName(), "twinsync/v1/service.proto")
+	_, err = reflection.Close()
+	check(t, err)
+
+	ctx, _ := c.Nodes[0].NewStub(servertest.ReadToken)
+	response, err := twinsyncv1connect.NewTwinServiceClient(transport, c.Nodes[0].URL, connect.WithGRPC()).GetValues(ctx, &apiv1.GetValuesRequest{Streams: []string{"*/*/speed"}})
+	check(t, err)
+	servertest.ExpectEqual(t, "streams", listStreams(response.Values), []string{"fenmark/wtg1/speed"})
+}
+
+func TestAlertRulesUseExportedMetrics(t *testing.T) {
+	c := servertest.New(t)
+	c.Commit(site, twin.Input{Gateways: []protocol.GatewayStatus{{Name: "gateway"}}})
+	_, metrics := sendRequest(t, http.MethodGet, c.Nodes[0].URL+"/metrics", "", "Authorization", "Bearer "+servertest.ReadToken)
+	rules, err := os.ReadFile("../../deploy/prometheus/alerts.yml")
+	check(t, err)
+	for _, name := range regexp.MustCompile(`twinsync_\w+`).FindAllString(string(rules), -1) {
+		servertest.ExpectEqual(t, "presence of "+name, strings.Contains(metrics, "\n"+name+"{"), true)
+	}
+}
