@@ -86,9 +86,13 @@ func (c *Client) restrictToSite(ctx context.Context, site string) context.Contex
 func callWithDelay[Request, Response any](
 	ctx context.Context, c *Client, hedgeDelay time.Duration, method failover.Method[Request, Response], request *Request,
 ) (*Response, error) {
-	ctx, cancel := context.WithTimeout(failover.WithHeader(ctx, c.header), c.options.Timeout)
+	callCtx, cancel := context.WithTimeout(failover.WithHeader(ctx, c.header), c.options.Timeout)
 	defer cancel()
-	return failover.Call(ctx, c.pool, hedgeDelay, method, request)
+	response, err := failover.Call(callCtx, c.pool, hedgeDelay, method, request)
+	if err != nil && ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	return response, err
 }
 
 func call[Request, Response any](ctx context.Context, c *Client, method failover.Method[Request, Response], request *Request) (*Response, error) {

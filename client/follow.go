@@ -120,7 +120,11 @@ func (f *follower[Request, Message]) run(ctx context.Context, pool *failover.Poo
 		err := stream.Receive(ctx, f.newRequest(cursors), func(message *Message) error {
 			progress, now := f.getProgress(message), clock.Now()
 			elapsed := time.Duration(progress.GetElapsedUs()) * time.Microsecond
-			createdAt := min(sentAt+elapsed-clock.GetDriftMargin(elapsed), now)
+			createdAt := sentAt + elapsed - clock.GetDriftMargin(elapsed)
+			if createdAt > now {
+				// This machine's clock stood still, as in a suspend, so sentAt no longer anchors ages.
+				return errRenew
+			}
 			cursors, isOutageReported = [][]byte{progress.GetCursor()}, false
 			if handlerErr = f.handle(message, createdAt); handlerErr != nil {
 				return handlerErr

@@ -4,14 +4,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"math/rand/v2"
+	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/api/twinsync/v1/twinsyncv1connect"
 	"twinsync.example/twinsync/client"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/server/servertest"
@@ -247,4 +251,39 @@ func TestWatchConditionResumesAfterFailover(t *testing.T) {
 	}
 	collect(4)
 	servertest.ExpectEqual(t, "truths", truths, []client.Truth{client.Undetermined, client.False, client.True, client.False})
+}
+
+// suspendedNode reports that far more time has passed than the client's clock shows.
+type suspendedNode struct {
+	twinsyncv1connect.UnimplementedTwinServiceHandler
+	callCount atomic.Uint64
+}
+
+func (n *suspendedNode) ListSites(context.Context, *apiv1.ListSitesRequest) (*apiv1.ListSitesResponse, error) {
+	return &apiv1.ListSitesResponse{}, nil
+}
+
+func (n *suspendedNode) Subscribe(ctx context.Context, _ *apiv1.SubscribeRequest, stream *connect.ServerStream[apiv1.SubscribeResponse]) error {
+	progress := &apiv1.Progress{Index: n.callCount.Add(1)}
+	if progress.Index == 1 {
+		progress.ElapsedUs = time.Hour.Microseconds()
+	}
+	err := stream.Send(&apiv1.SubscribeResponse{Progress: progress})
+	<-ctx.Done()
+	return err
+}
+
+func TestSubscriptionRenewsAfterItsClockStoodStill(t *testing.T) {
+	_, handler := twinsyncv1connect.NewTwinServiceHandler(&suspendedNode{})
+	node := httptest.NewServer(handler)
+	defer node.Close()
+	reader, err := client.New(client.Options{URLs: []string{node.URL}})
+	check(t, err)
+	err = reader.NewSubscription("fenmark/*/*").Run(t.Context(), func(u *client.Update) error {
+		if u.Index == 1 {
+			t.Error("an update with an impossible creation time was delivered")
+		}
+		return io.EOF
+	})
+	servertest.ExpectEqual(t, "error", err, io.EOF)
 }

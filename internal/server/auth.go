@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
 
 	"twinsync.example/twinsync/api"
 	"twinsync.example/twinsync/internal/clock"
@@ -30,6 +31,8 @@ type caller struct {
 	isForwarded bool
 	receivedAt  time.Duration
 	response    http.ResponseWriter
+	// heldSlots, if not nil, gets one slot back when the request ends.
+	heldSlots *semaphore.Weighted
 }
 
 type callerKey struct{}
@@ -97,6 +100,11 @@ func (s *Server) RequireRole(role config.Role, next http.Handler) http.Handler {
 			_ = errorWriter.Write(w, r, err) // It fails only if the client is gone.
 			return
 		}
+		defer func() {
+			if c.heldSlots != nil {
+				c.heldSlots.Release(1)
+			}
+		}()
 		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, c)))
 	})
 }

@@ -67,11 +67,18 @@ func (s *Server) parseCondition(ctx context.Context, text string) (*condition.Co
 // EvaluateCondition implements TwinService.
 func (s *Server) EvaluateCondition(ctx context.Context, request *apiv1.EvaluateConditionRequest) (*apiv1.EvaluateConditionResponse, error) {
 	c, targets, err := s.parseCondition(ctx, request.Condition)
+	if err == nil {
+		err = s.admitValueRead(ctx, targets)
+	}
 	if err != nil {
 		return nil, err
 	}
+	return s.evaluateCondition(ctx, request.Condition, c, targets)
+}
+
+func (s *Server) evaluateCondition(ctx context.Context, text string, c *condition.Condition, targets []*target) (*apiv1.EvaluateConditionResponse, error) {
 	responses, unavailable, err := siteCall[apiv1.EvaluateConditionRequest, apiv1.EvaluateConditionResponse]{
-		request: request, method: failover.Stub.EvaluateCondition,
+		request: &apiv1.EvaluateConditionRequest{Condition: text}, method: failover.Stub.EvaluateCondition,
 		answer: func(ctx context.Context, local *site, t *target) (*apiv1.EvaluateConditionResponse, error) {
 			state, err := local.readSnapshot(ctx, t)
 			if err != nil {
@@ -100,7 +107,7 @@ func (s *Server) WatchCondition(ctx context.Context, request *apiv1.WatchConditi
 	}
 	if len(targets) > 1 {
 		// No single site can tell that the pattern is misspelled.
-		if _, err := s.EvaluateCondition(ctx, &apiv1.EvaluateConditionRequest{Condition: request.Condition}); connect.CodeOf(err) == connect.CodeNotFound {
+		if _, err := s.evaluateCondition(ctx, request.Condition, c, targets); connect.CodeOf(err) == connect.CodeNotFound {
 			return err
 		}
 	}

@@ -74,6 +74,9 @@ func (s *Server) GetHistory(ctx context.Context, request *apiv1.GetHistoryReques
 	if err = cmp.Or(sizeErr, err); err != nil {
 		return nil, err
 	}
+	if err := s.historyReads.admit(ctx); err != nil {
+		return nil, err
+	}
 	response, err := siteCall[apiv1.GetHistoryRequest, apiv1.GetHistoryResponse]{
 		request: request, method: failover.Stub.GetHistory, isQuery: true,
 		answer: func(ctx context.Context, local *site, t *target) (*apiv1.GetHistoryResponse, error) {

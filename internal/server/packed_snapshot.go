@@ -16,7 +16,7 @@ import (
 
 // GetSnapshot implements TwinService.
 func (s *Server) GetSnapshot(ctx context.Context, request *apiv1.GetValuesRequest) (*apiv1.GetSnapshotResponse, error) {
-	targets, err := s.findTargets(ctx, request.Streams)
+	targets, err := s.findValueTargets(ctx, request.Streams)
 	if err != nil {
 		return nil, err
 	}

@@ -4,18 +4,22 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"fmt"
 	"net"
 	"net/http"
+	"strings"
 	"testing"
 
 	"connectrpc.com/connect"
 
 	"twinsync.example/twinsync/api"
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/api/twinsync/v1/twinsyncv1connect"
 	"twinsync.example/twinsync/client"
 	"twinsync.example/twinsync/internal/config"
 	"twinsync.example/twinsync/internal/failover"
 	"twinsync.example/twinsync/internal/pki"
+	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/server"
 	"twinsync.example/twinsync/internal/server/servertest"
 )
@@ -111,4 +115,37 @@ func TestAPIOffLoopbackRequiresTLS(t *testing.T) {
 	}
 	check(t, s.Shutdown(context.Background()))
 	check(t, <-served)
+}
+
+func TestLargeRepliesWaitForEachOtherButSmallOnesDoNot(t *testing.T) {
+	c := servertest.New(t)
+	channels := make([]schema.Channel, schema.MaxChannelCount)
+	for index := range channels {
+		channels[index] = schema.Channel{Name: fmt.Sprintf("%0128d", index), Unit: strings.Repeat("u", 128)}
+	}
+	for index := range 8 {
+		c.AddDevice(site, fmt.Sprintf("%0128d", index), channels...)
+	}
+	// Each reply takes 18 MB, far more than the socket buffers, and nobody reads it.
+	var unread []*http.Response
+	for range 8 {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, c.Nodes[0].URL+twinsyncv1connect.TwinServiceGetValuesProcedure,
+			strings.NewReader(`{"streams": ["*/*/*"]}`))
+		check(t, err)
+		request.Header.Set("Authorization", "Bearer "+servertest.ReadToken)
+		response, err := http.DefaultClient.Do(request) //nolint:bodyclose // It is closed below.
+		check(t, err)
+		unread = append(unread, response)
+	}
+	ctx, stub := c.Nodes[0].NewStub(servertest.ReadToken)
+	large := &apiv1.GetValuesRequest{Streams: []string{"*/*/*0000"}}
+	_, err := stub.GetValues(ctx, large)
+	servertest.ExpectError(t, err, connect.CodeUnavailable, "busy with 8 other large replies")
+	_, err = stub.GetValues(ctx, &apiv1.GetValuesRequest{Streams: []string{"*/*/" + channels[0].Name}})
+	check(t, err)
+	for _, response := range unread {
+		check(t, response.Body.Close())
+	}
+	_, err = stub.GetValues(ctx, large)
+	check(t, err)
 }

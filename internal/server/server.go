@@ -35,6 +35,8 @@ const (
 	maxRequestSize = 1 << 20
 	maxHeaderSize  = 64 << 10
 	readTimeout    = 30 * time.Second
+	// replyTimeout limits a unary request, and so the time that a slow client holds an admission slot.
+	replyTimeout = time.Minute
 	// sendTimeout disconnects a client that accepts no data. A history stream gets less, because
 	// it holds one of the twin's few scans.
 	sendTimeout        = 2 * time.Minute
@@ -80,6 +82,7 @@ type Server struct {
 	sites, forwarders sync.Map
 
 	subscriptions, historyStreams streamLimits
+	valueReads, historyReads      admission
 }
 
 // New returns a server that is ready to serve.
@@ -89,6 +92,7 @@ func New(options Options) *Server {
 		logger: cmp.Or(options.Logger, slog.Default()), mux: http.NewServeMux(), transport: failover.NewTransport(options.ForwardTLS),
 		subscriptions:  streamLimits{semaphore.NewWeighted(maxSubscriptionCount), sendTimeout},
 		historyStreams: streamLimits{semaphore.NewWeighted(maxHistoryStreamCount), historySendTimeout},
+		valueReads:     newAdmission(), historyReads: newAdmission(),
 	}
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	s.metrics = newMetrics(s)
@@ -100,7 +104,7 @@ func New(options Options) *Server {
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
 	s.http = &http.Server{
-		Handler: s, Protocols: protocols, ReadTimeout: readTimeout, WriteTimeout: sendTimeout, IdleTimeout: 2 * time.Minute,
+		Handler: s, Protocols: protocols, ReadTimeout: readTimeout, WriteTimeout: replyTimeout, IdleTimeout: 2 * time.Minute,
 		MaxHeaderBytes: maxHeaderSize, ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
 	}
 	return s

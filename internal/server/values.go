@@ -163,7 +163,7 @@ func convertAge(nowMs, originMs int64) *durationpb.Duration {
 
 // GetValues implements TwinService.
 func (s *Server) GetValues(ctx context.Context, request *apiv1.GetValuesRequest) (*apiv1.GetValuesResponse, error) {
-	targets, err := s.findTargets(ctx, request.Streams)
+	targets, err := s.findValueTargets(ctx, request.Streams)
 	if err != nil {
 		return nil, err
 	}

@@ -34,6 +34,9 @@ func (s *Server) GetWindows(ctx context.Context, request *apiv1.GetWindowsReques
 	} else if length < 0 || length%time.Millisecond != 0 {
 		return nil, newError(connect.CodeInvalidArgument, "length %v must be a positive whole number of milliseconds", length)
 	}
+	if err := s.historyReads.admit(ctx); err != nil {
+		return nil, err
+	}
 	responses, unavailable, err := siteCall[apiv1.GetWindowsRequest, apiv1.GetWindowsResponse]{
 		request: request, method: failover.Stub.GetWindows, isQuery: true,
 		answer: func(ctx context.Context, local *site, t *target) (*apiv1.GetWindowsResponse, error) {
