@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"strings"
@@ -127,7 +128,7 @@ func TestLargeRepliesWaitForEachOtherButSmallOnesDoNot(t *testing.T) {
 		c.AddDevice(site, fmt.Sprintf("%0128d", index), channels...)
 	}
 	// Each reply takes 18 MB, far more than the socket buffers, and nobody reads it.
-	var unread []*http.Response
+	var unread []io.Closer
 	for range 8 {
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, c.Nodes[0].URL+twinsyncv1connect.TwinServiceGetValuesProcedure,
 			strings.NewReader(`{"streams": ["*/*/*"]}`))
@@ -135,7 +136,7 @@ func TestLargeRepliesWaitForEachOtherButSmallOnesDoNot(t *testing.T) {
 		request.Header.Set("Authorization", "Bearer "+servertest.ReadToken)
 		response, err := http.DefaultClient.Do(request) //nolint:bodyclose // It is closed below.
 		check(t, err)
-		unread = append(unread, response)
+		unread = append(unread, response.Body)
 	}
 	ctx, stub := c.Nodes[0].NewStub(servertest.ReadToken)
 	large := &apiv1.GetValuesRequest{Streams: []string{"*/*/*0000"}}
@@ -143,8 +144,8 @@ func TestLargeRepliesWaitForEachOtherButSmallOnesDoNot(t *testing.T) {
 	servertest.ExpectError(t, err, connect.CodeUnavailable, "busy with 8 other large replies")
 	_, err = stub.GetValues(ctx, &apiv1.GetValuesRequest{Streams: []string{"*/*/" + channels[0].Name}})
 	check(t, err)
-	for _, response := range unread {
-		check(t, response.Body.Close())
+	for _, body := range unread {
+		check(t, body.Close())
 	}
 	_, err = stub.GetValues(ctx, large)
 	check(t, err)
