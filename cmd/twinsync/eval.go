@@ -45,13 +45,13 @@ func newEvalCommand() *cobra.Command {
 	flags.StringVar(&source.Name, "workload", "", `built-in workload (default "normal")`)
 	flags.IntVar(&source.DeviceCount, "devices", 0, "number of devices (default 600, or the trace's own)")
 	flags.DurationVar(&source.Duration, "duration", 0, "length of the run (default: the scenario's)")
-	flags.Uint64Var(&source.Seed, "seed", 1, "seed of the simulated farm")
+	flags.Uint64Var(&source.Seed, "seed", 0, "seed of the simulated farm")
 	flags.Float64Var(&source.BoundScale, "bound-scale", 1, "factor for every bound and max_bound")
 	for priority, interval := range options.FrameIntervals {
 		name := schema.Priority(priority).String()
 		flags.DurationVar(&options.FrameIntervals[priority], name+"-interval", interval, "time that a frame of a "+name+" lane covers")
 	}
-	flags.DurationVar(&options.WidenAt, "widen-at", 0, "time until which the max_bound figures use the nominal bounds")
+	flags.DurationVar(&options.WidenAt, "widen-at", 0, "time until which the max_bound figures use the nominal bounds; peaks start there")
 	flags.BoolVar(&options.SkipBaselines, "no-baselines", false, "measure the codec only")
 	flags.BoolVar(&isJSON, "json", false, "print JSON")
 	return command

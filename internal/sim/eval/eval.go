@@ -38,7 +38,7 @@ func DefaultFrameIntervals() FrameIntervals {
 type Options struct {
 	FrameIntervals FrameIntervals
 	// WidenAt is the time until which the max_bound figures use the nominal bounds, as a link does
-	// that has room before a storm.
+	// that has room before a storm. No peak is taken before it.
 	WidenAt       time.Duration
 	SkipBaselines bool
 }
@@ -112,7 +112,7 @@ func Run(ctx context.Context, w *workload.Workload, options Options) (*Report, e
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	return newReport(total, len(w.Devices))
+	return newReport(total, len(w.Devices), options)
 }
 
 // rowConsumer is one method of sending a device's readings.

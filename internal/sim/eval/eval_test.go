@@ -51,13 +51,7 @@ func TestCodecBeatsEveryBaselineInAStorm(t *testing.T) {
 }
 
 func TestBadInputsStayWithinTheirBounds(t *testing.T) {
-	for _, name := range workload.ListNames() {
-		if strings.Contains(name, "bad") {
-			runWorkload(t, workload.Options{Name: name, DeviceCount: 3, Duration: 60 * time.Second})
-			return
-		}
-	}
-	t.Fatal("no workload has bad inputs")
+	runWorkload(t, workload.Options{Name: "bad-inputs", DeviceCount: 3, Duration: 60 * time.Second})
 }
 
 func TestEveryKindOfViolationIsCounted(t *testing.T) {
@@ -83,7 +77,16 @@ func TestMeterKeepsEveryBitOfAFrame(t *testing.T) {
 	var payload meter
 	payload.spreadBits(1000, 3900, 3001)
 	payload.addBits(2500, 999)
-	if actual, expected := getRate(100, 4, payload), (Rate{40, 1, 1.999, 2}); actual != expected {
+	if actual, expected := (period{secondCount: 4}).getRate(100, payload), (Rate{40, 1, 1.999, 2, 1}); actual != expected {
+		t.Errorf("rate is %+v, expected %+v", actual, expected)
+	}
+}
+
+func TestPeaksStartAtTheFirstPeakSecond(t *testing.T) {
+	var payload meter
+	payload.addBits(0, 90_000)
+	payload.spreadBits(20_000, 24_000, 10_000)
+	if actual, expected := (period{50, 5}).getRate(1000, payload), (Rate{100, 2, 2, 20, 1}); actual != expected {
 		t.Errorf("rate is %+v, expected %+v", actual, expected)
 	}
 }

@@ -11,6 +11,9 @@ import (
 	"twinsync.example/twinsync/internal/schema"
 )
 
+// sustainedSecondCount is the default lag limit of the lower priorities: a queue absorbs shorter peaks.
+const sustainedSecondCount = 10
+
 // meter counts payload bits by the second in which the readings were sampled.
 type meter struct{ bitsBySecond map[int64]int64 }
 
@@ -43,23 +46,40 @@ type Rate struct {
 	// PeakKbps is the rate in the busiest second, which starts at PeakSecond.
 	PeakKbps   float64 `json:"kbps_peak"`
 	PeakSecond int64   `json:"peak_s"`
+	// SustainedKbps is the rate in the busiest sustainedSecondCount seconds.
+	SustainedKbps float64 `json:"kbps_peak_10s"`
 }
 
-func getRate(readingCount, secondCount int64, meters ...meter) Rate {
+// period describes the seconds over which rates are computed.
+type period struct {
+	secondCount int64
+	// firstPeakSecond is the first second that counts towards a peak.
+	firstPeakSecond int64
+}
+
+func (p period) getRate(readingCount int64, meters ...meter) Rate {
 	var sum meter
 	for index := range meters {
 		sum.merge(&meters[index])
 	}
-	var totalBits, peakBits, peakSecond int64
+	var totalBits, peakBits, peakSecond, sustainedBits int64
 	for _, second := range slices.Sorted(maps.Keys(sum.bitsBySecond)) {
 		bitCount := sum.bitsBySecond[second]
-		if totalBits += bitCount; bitCount > peakBits {
+		if totalBits += bitCount; second < p.firstPeakSecond {
+			continue
+		}
+		if bitCount > peakBits {
 			peakBits, peakSecond = bitCount, second
 		}
+		for offset := int64(1); offset < sustainedSecondCount; offset++ {
+			bitCount += sum.bitsBySecond[second+offset]
+		}
+		sustainedBits = max(sustainedBits, bitCount)
 	}
 	return Rate{
-		BitsPerReading: float64(totalBits) / float64(max(readingCount, 1)), MeanKbps: float64(totalBits) / float64(1000*secondCount),
+		BitsPerReading: float64(totalBits) / float64(max(readingCount, 1)), MeanKbps: float64(totalBits) / float64(1000*p.secondCount),
 		PeakKbps: float64(peakBits) / 1000, PeakSecond: peakSecond,
+		SustainedKbps: float64(sustainedBits) / float64(1000*min(sustainedSecondCount, p.secondCount)),
 	}
 }
 
@@ -88,21 +108,22 @@ type Report struct {
 	BaselineRates map[string]Rate    `json:"baseline_rates"`
 }
 
-func newReport(total *totals, deviceCount int) (*Report, error) {
+func newReport(total *totals, deviceCount int, options Options) (*Report, error) {
 	report := &Report{
 		DeviceCount: deviceCount, DurationS: total.lastMs/1000 + 1, BoundViolations: total.violationCount,
 		Priorities: map[string]LaneRates{}, Baselines: map[string]float64{}, BaselineRates: map[string]Rate{},
 	}
+	run := period{report.DurationS, int64(options.WidenAt.Seconds())}
 	for priority, count := range total.readingCounts {
 		report.ReadingCount += count
 		report.Priorities[schema.Priority(priority).String()] = LaneRates{
-			getRate(count, report.DurationS, total.nominal[priority]), getRate(count, report.DurationS, total.widest[priority]),
+			run.getRate(count, total.nominal[priority]), run.getRate(count, total.widest[priority]),
 		}
 	}
 	if report.ReadingCount == 0 {
 		return nil, errors.New("the workload has no readings")
 	}
-	getSiteRate := func(meters ...meter) Rate { return getRate(report.ReadingCount, report.DurationS, meters...) }
+	getSiteRate := func(meters ...meter) Rate { return run.getRate(report.ReadingCount, meters...) }
 	report.LaneRates = LaneRates{getSiteRate(total.nominal[:]...), getSiteRate(total.widest[:]...)}
 	report.HighNominal = getSiteRate(total.nominal[schema.High], total.widest[schema.Normal], total.widest[schema.Low])
 	report.PayloadBitsPerReading = report.Nominal.BitsPerReading
@@ -119,9 +140,9 @@ func (r *Report) WriteText(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "%d devices, %d s, %d readings, %.1f%% suppressed, %d bound violations\n\n",
 		r.DeviceCount, r.DurationS, r.ReadingCount, 100*r.SuppressedShare, r.BoundViolations)
-	fmt.Fprintln(table, "payload\tbits/reading\tmean kbps\tpeak kbps\tpeak at")
+	fmt.Fprintln(table, "payload\tbits/reading\tmean kbps\tpeak 10 s kbps\tpeak 1 s kbps\tpeak at")
 	writeRow := func(name string, rate Rate) {
-		fmt.Fprintf(table, "%s\t%.3f\t%.1f\t%.1f\t%d s\n", name, rate.BitsPerReading, rate.MeanKbps, rate.PeakKbps, rate.PeakSecond)
+		fmt.Fprintf(table, "%s\t%.3f\t%.1f\t%.1f\t%.1f\t%d s\n", name, rate.BitsPerReading, rate.MeanKbps, rate.SustainedKbps, rate.PeakKbps, rate.PeakSecond)
 	}
 	writeRow("nominal bounds", r.Nominal)
 	for priority := range schema.Priority(schema.PriorityCount) {
