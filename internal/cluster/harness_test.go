@@ -104,7 +104,7 @@ func (c *testCluster) waitForLeader() (leader int) {
 				continue
 			}
 			status := node.Group(testSite).Status()
-			if !status.Ready || status.Role == "learner" {
+			if !status.Ready {
 				return false
 			}
 			if status.IsLeader {

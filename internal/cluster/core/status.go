@@ -16,7 +16,7 @@ func (n *Node) GetStatus(now time.Duration, site string) Status {
 		return Status{Site: site, Reason: err.Error()}
 	}
 	status := Status{
-		Site: site, Role: r.getRole(), IsLeader: r.isLeader(), Ready: r.isReady() && r.hasRedundancy(),
+		Site: site, Role: r.getRole(), IsLeader: r.isLeader(), Ready: r.isReady() && r.hasRedundancy() && r.isAdmitted(),
 		Term: r.term, CommitIndex: r.log.Commit, AppliedIndex: r.appliedIndex, SnapshotIndex: r.log.Snapshot.Index,
 		Members: r.listMembers(), Counters: r.counters,
 	}
@@ -78,6 +78,14 @@ func (r *replica) isReady() bool {
 	return r.mayServe() && r.leader != raft.None && r.getApplyLagMs() <= maxApplyLagMs
 }
 
+// isAdmitted reports whether the replica is a voter and its node's previous member ID is gone.
+// Until then the site cannot lose another disk, so whoever waits for readiness must keep waiting.
+func (r *replica) isAdmitted() bool {
+	return r.dispatched.Membership.IsVoter(r.log.MemberID) && !slices.ContainsFunc(r.listMembers(), func(member Member) bool {
+		return member.Node == r.node.options.Name && member.ID != r.log.MemberID
+	})
+}
+
 func (r *replica) newUnavailableError() error {
 	return fmt.Errorf("%w: site %s on %s: %s", ErrUnavailable, r.site, r.node.options.Name, r.getUnreadyReason())
 }
@@ -104,6 +112,8 @@ func (r *replica) getUnreadyReason() string {
 		return fmt.Sprintf("a write to the disk has taken %v so far", r.node.getWriteDuration().Round(time.Second))
 	case !r.hasRedundancy():
 		return "the site has one voter, and accepts data once a second replica has copied it"
+	case r.isReady():
+		return "up to date, and waiting to become this node's only voter"
 	default:
 		return fmt.Sprintf("catching up: has applied entry %d of at least %d", r.appliedIndex, r.log.Commit)
 	}

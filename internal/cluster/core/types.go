@@ -123,7 +123,7 @@ type Status struct {
 	// Leader is the leader's node, or empty.
 	Leader   string
 	IsLeader bool
-	// Ready means that the replica follows a leader and is up to date. Otherwise Reason says why not.
+	// Ready means that the replica is a voter, follows a leader and is up to date. Otherwise Reason says why not.
 	Ready  bool
 	Reason string
 

@@ -66,6 +66,18 @@ func TestRolledBackReplicaRejoinsWithoutSnapshot(t *testing.T) {
 	}
 }
 
+func TestSiteSurvivesAnotherWipeOnceTheWipedReplicaIsReady(t *testing.T) {
+	s, _, _, _ := startSite(t, 1)
+	for range 30 {
+		h := s.hosts[s.random.IntN(3)]
+		s.kill(h)
+		h.fs = vfs.NewCrashableMem()
+		s.start(h)
+		s.runUntil(h.name+" was ready", 10*time.Second, func() bool { return s.getStatus(h, site).Ready })
+	}
+	s.checker.checkConvergence()
+}
+
 func TestEmptyDisksNeverBootstrapOverData(t *testing.T) {
 	s, _, _, _ := startSite(t, 1)
 	s.crash(s.hosts...)

@@ -236,7 +236,7 @@ func (s *simulation) isSettled() bool {
 	for _, site := range s.topology.Sites {
 		for _, name := range site.Replicas {
 			status := s.getStatus(s.findHost(name), site.Name)
-			if !status.Ready || status.Role == core.RoleLearner || len(status.Members) != len(site.Replicas) ||
+			if !status.Ready || len(status.Members) != len(site.Replicas) ||
 				slices.ContainsFunc(status.Members, func(m core.Member) bool { return m.Learner || !slices.Contains(site.Replicas, m.Node) }) {
 				return false
 			}
