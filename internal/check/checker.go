@@ -149,13 +149,11 @@ func (c *Checker) ReleaseTruth(marginMs int64) {
 	clients := c.clients
 	c.mutex.Unlock()
 	for deviceIndex, device := range c.devices {
-		oldestMs, hasSubscriber := int64(math.MaxInt64), false
+		oldestMs := int64(math.MaxInt64)
 		for _, client := range clients {
-			if client.isSubscriber {
-				oldestMs, hasSubscriber = min(oldestMs, client.oldestAsOfMs[deviceIndex].Load()), true
-			}
+			oldestMs = min(oldestMs, client.oldestAsOfMs[deviceIndex].Load())
 		}
-		if hasSubscriber && oldestMs != never {
+		if oldestMs != math.MaxInt64 && oldestMs != never {
 			device.release(oldestMs - marginMs)
 		}
 	}

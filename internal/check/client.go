@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync/atomic"
 
@@ -27,16 +28,18 @@ type rowCursor struct {
 
 // Client checks the values that one sequential reader receives. It is not safe for concurrent use.
 type Client struct {
-	checker      *Checker
-	name         string
-	isSubscriber bool
-	held         []heldValue
+	checker *Checker
+	name    string
+	// followed holds the indexes of a subscriber's devices. It is nil for a reader.
+	followed []int
+	held     []heldValue
 	// levels holds the bound levels that this client was told, by laneID.
 	levels []changes[uint8]
 	// leases holds the tighter bounds that this client was told, and leaseCounts their number by device.
 	leases      map[Stream]changes[float64]
 	leaseCounts []int
 	// oldestAsOfMs holds, per device, the oldest of its lanes' newest as-of times at the last lag sample.
+	// It is math.MaxInt64 for a device that the client does not follow.
 	oldestAsOfMs []atomic.Int64
 	sampleIndex  int
 	valueCount   int64
@@ -45,14 +48,25 @@ type Client struct {
 
 // AddReader returns a client that makes point reads. Its widened values are checked against the
 // durable announcement log.
-func (c *Checker) AddReader(name string) *Client { return c.addClient(name, false) }
+func (c *Checker) AddReader(name string) *Client { return c.addClient(name, nil) }
 
 // AddSubscriber returns a client that follows every stream. Its lag is sampled.
-func (c *Checker) AddSubscriber(name string) *Client { return c.addClient(name, true) }
+func (c *Checker) AddSubscriber(name string) *Client {
+	followed := make([]int, len(c.devices))
+	for index := range followed {
+		followed[index] = index
+	}
+	return c.addClient(name, followed)
+}
 
-func (c *Checker) addClient(name string, isSubscriber bool) *Client {
+// AddPartialSubscriber is AddSubscriber for a client that follows only the given devices.
+func (c *Checker) AddPartialSubscriber(name string, deviceIndexes []int) *Client {
+	return c.addClient(name, deviceIndexes)
+}
+
+func (c *Checker) addClient(name string, followed []int) *Client {
 	client := &Client{
-		checker: c, name: name, isSubscriber: isSubscriber, cursor: rowCursor{device: -1},
+		checker: c, name: name, followed: followed, cursor: rowCursor{device: -1},
 		held:         slices.Repeat([]heldValue{{asOfMs: never}}, c.streamCount),
 		levels:       make([]changes[uint8], len(c.lanes)),
 		leases:       map[Stream]changes[float64]{},
@@ -60,6 +74,9 @@ func (c *Checker) addClient(name string, isSubscriber bool) *Client {
 		oldestAsOfMs: make([]atomic.Int64, len(c.devices)),
 	}
 	for index := range client.oldestAsOfMs {
+		client.oldestAsOfMs[index].Store(math.MaxInt64)
+	}
+	for _, index := range followed {
 		client.oldestAsOfMs[index].Store(never)
 	}
 	c.mutex.Lock()

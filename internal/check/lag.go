@@ -82,8 +82,8 @@ func (c *Client) takeSample(timeMs int64) {
 		checker.lag.timeline = append(checker.lag.timeline, LagSample{TimeMs: timeMs})
 	}
 	sample := &checker.lag.timeline[c.sampleIndex]
-	for deviceIndex, device := range checker.devices {
-		if timeMs > device.endMs.Load() {
+	for _, deviceIndex := range c.followed {
+		if timeMs > checker.devices[deviceIndex].endMs.Load() {
 			continue
 		}
 		oldestAsOfMs := int64(math.MaxInt64)

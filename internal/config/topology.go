@@ -3,6 +3,7 @@ package config
 import (
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 
 	"twinsync.example/twinsync/internal/schema"
@@ -25,6 +26,20 @@ type Node struct {
 	PeerAddress string `yaml:"peer_address"`
 	LinkAddress string `yaml:"link_address"`
 	APIAddress  string `yaml:"api_address"`
+}
+
+// IsLoopback reports whether only this machine can reach address. Everywhere else the API uses TLS.
+func IsLoopback(address string) bool {
+	host, _, _ := net.SplitHostPort(address)
+	return host == "localhost" || net.ParseIP(host).IsLoopback()
+}
+
+// GetAPIURL returns the base URL of the node's API.
+func (n Node) GetAPIURL() string {
+	if IsLoopback(n.APIAddress) {
+		return "http://" + n.APIAddress
+	}
+	return "https://" + n.APIAddress
 }
 
 // Site names the nodes that hold one site's replicas.

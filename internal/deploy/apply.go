@@ -59,11 +59,11 @@ func Create(directory string, plan *Plan, channelLists map[string]string) (Resul
 // nodes that left the plan, and replaces those of the node directories and tokens in replaced.
 func Apply(directory string, replaced []string) (Result, error) {
 	var plan Plan
-	var previous state
 	if err := config.Load(filepath.Join(directory, PlanName), &plan); err != nil {
 		return Result{}, err
 	}
-	if err := config.Load(filepath.Join(directory, stateName), &previous); err != nil {
+	authority, previous, err := loadState(directory)
+	if err != nil {
 		return Result{}, err
 	}
 	for _, name := range replaced {
@@ -71,14 +71,6 @@ func Apply(directory string, replaced []string) (Result, error) {
 		if _, isToken := previous.TokenHashes[name]; !isNode && !isToken {
 			return Result{}, fmt.Errorf("%q is not a node or token of this deployment; expected a path such as twin-1, SITE/DEVICE or NAME.token", name)
 		}
-	}
-	authorityText, err := os.ReadFile(filepath.Join(directory, authorityName))
-	if err != nil {
-		return Result{}, fmt.Errorf("read authority: %w", err)
-	}
-	authority, err := pki.ParseAuthority(authorityText)
-	if err != nil {
-		return Result{}, err
 	}
 	return newRenderer(authority, previous, replaced).run(directory, &plan)
 }

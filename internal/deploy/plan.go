@@ -47,7 +47,7 @@ func (m Machine) getAddress(portOffset int) string {
 // getListenAddress binds every interface, since Host can be a name or a translated address.
 // A loopback Host stays private to the machine.
 func (m Machine) getListenAddress(portOffset int) string {
-	if m.Host != "localhost" && !net.ParseIP(m.Host).IsLoopback() {
+	if !config.IsLoopback(m.getAddress(portOffset)) {
 		m.Host = ""
 	}
 	return m.getAddress(portOffset)

@@ -2,8 +2,11 @@ package deploy
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 
 	"twinsync.example/twinsync/internal/config"
+	"twinsync.example/twinsync/internal/pki"
 )
 
 const (
@@ -33,4 +36,23 @@ func (s *state) Complete(string) error {
 		return fmt.Errorf("version %d is not supported: this build reads version %d", s.Version, stateVersion)
 	}
 	return nil
+}
+
+func loadState(directory string) (*pki.Authority, state, error) {
+	var loaded state
+	if err := config.Load(filepath.Join(directory, stateName), &loaded); err != nil {
+		return nil, loaded, err
+	}
+	text, err := os.ReadFile(filepath.Join(directory, authorityName))
+	if err != nil {
+		return nil, loaded, fmt.Errorf("read authority: %w", err)
+	}
+	authority, err := pki.ParseAuthority(text)
+	return authority, loaded, err
+}
+
+// Load returns the authority of the deployment in directory, and the topology that was applied last.
+func Load(directory string) (*pki.Authority, config.Topology, error) {
+	authority, loaded, err := loadState(directory)
+	return authority, loaded.Topology, err
 }

@@ -11,19 +11,6 @@ import (
 	"twinsync.example/twinsync/internal/server"
 )
 
-// isLoopback reports whether only this machine can reach address. Everywhere else the API uses TLS.
-func isLoopback(address string) bool {
-	host, _, _ := net.SplitHostPort(address)
-	return host == "localhost" || net.ParseIP(host).IsLoopback()
-}
-
-func getAPIURL(address string) string {
-	if isLoopback(address) {
-		return "http://" + address
-	}
-	return "https://" + address
-}
-
 // startAPI serves the API at address until n.api is shut down.
 func (n *Node) startAPI(address string, settings config.Twin) (err error) {
 	certificate, roots := n.credential.Certificate, n.credential.Roots
@@ -37,7 +24,7 @@ func (n *Node) startAPI(address string, settings config.Twin) (err error) {
 		}
 	}
 	var tlsConfig *tls.Config
-	if !isLoopback(address) {
+	if !config.IsLoopback(address) {
 		tlsConfig = &tls.Config{Certificates: []tls.Certificate{certificate}}
 	}
 	listener, err := net.Listen("tcp", address)

@@ -29,7 +29,7 @@ func newDirectory(topology config.Topology, groups []*cluster.Group) *directory 
 		placement := server.Placement{Site: site.Name}
 		for _, name := range site.Replicas {
 			node, _ := topology.FindNode(name)
-			placement.URLs = append(placement.URLs, getAPIURL(node.APIAddress))
+			placement.URLs = append(placement.URLs, node.GetAPIURL())
 		}
 		result.placements = append(result.placements, placement)
 	}

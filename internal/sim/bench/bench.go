@@ -31,6 +31,8 @@ type Options struct {
 	// SubscriberCount and PointReadsPerS replace the scenario's values unless they are 0.
 	SubscriberCount int
 	PointReadsPerS  float64
+	// DevicesPerSubscriber, unless it is 0, limits each subscriber but the first to that many devices.
+	DevicesPerSubscriber int
 	// Progress receives one line per stage.
 	Progress io.Writer
 }
@@ -62,7 +64,7 @@ func Run(ctx context.Context, options Options) (result *Result, err error) {
 	defer func() { err = errors.Join(err, cluster.Close()) }()
 	r := &run{
 		options: options, cluster: cluster, startMs: cluster.StartTime.UnixMilli(), duration: cluster.Workload.Scenario.DurationS.Duration(),
-		table: newStreamTable(cluster.Workload.Devices), pointLatency: newLatencyRecorder(), plainLatency: newLatencyRecorder(),
+		table: newStreamTable(cluster.Site, cluster.Workload.Devices), pointLatency: newLatencyRecorder(), plainLatency: newLatencyRecorder(),
 	}
 	if r.truth, err = newLiveTruth(cluster.Workload, r.startMs); err != nil {
 		return nil, err
@@ -109,8 +111,7 @@ func (r *run) startLoad(ctx context.Context, group *errgroup.Group) {
 	readers.PointReadsPerS = cmp.Or(r.options.PointReadsPerS, readers.PointReadsPerS)
 	// Lag is measured at subscribers, so there is always one.
 	for index := range max(1, cmp.Or(r.options.SubscriberCount, readers.Subscribers)) {
-		observer := r.checker.AddSubscriber(fmt.Sprint("subscriber ", index))
-		group.Go(func() error { return r.runSubscriber(ctx, index, observer) })
+		group.Go(func() error { return r.runSubscriber(ctx, index) })
 	}
 	popularity := newZipfTable(len(r.table.names), readers.ZipfS, r.options.Workload.Seed)
 	workerCount := math.Ceil(readers.PointReadsPerS / readsPerWorker)

@@ -123,7 +123,7 @@ func (r *run) getHistoryRange() (from, to *timestamppb.Timestamp) {
 // readHistory returns the samples of each of a device's channels.
 func (r *run) readHistory(ctx context.Context, replica, deviceIndex int) ([][]check.Sample, error) {
 	device := r.table.devices[deviceIndex]
-	request := &apiv1.StreamHistoryRequest{Streams: []string{formatStream(device.Name, "*")}}
+	request := &apiv1.StreamHistoryRequest{Streams: []string{r.table.formatStream(device.Name, "*")}}
 	request.From, request.To = r.getHistoryRange()
 	responses, err := r.cluster.Replicas[replica].StreamHistory(ctx, request)
 	if err != nil {
@@ -132,7 +132,7 @@ func (r *run) readHistory(ctx context.Context, replica, deviceIndex int) ([][]ch
 	columns := make([][]check.Sample, len(device.Channels))
 	for err == nil && responses.Receive() {
 		for _, chunk := range responses.Msg().GetChunks() {
-			if stream, isKnown := r.table.streams[formatStream(device.Name, chunk.GetChannel())]; isKnown && err == nil {
+			if stream, isKnown := r.table.streams[r.table.formatStream(device.Name, chunk.GetChannel())]; isKnown && err == nil {
 				columns[stream.Channel], err = appendChunk(columns[stream.Channel], chunk)
 			}
 		}
@@ -159,7 +159,7 @@ func appendChunk(samples []check.Sample, chunk *apiv1.Chunk) ([]check.Sample, er
 // readAnnouncements gives the checker the run's part of the durable log.
 func (r *run) readAnnouncements(ctx context.Context) error {
 	const pageSize = 10_000
-	request := &apiv1.ListAnnouncementsRequest{PageSize: pageSize}
+	request := &apiv1.ListAnnouncementsRequest{Streams: []string{r.table.formatStream("*", "*")}, PageSize: pageSize}
 	for {
 		var page *apiv1.ListAnnouncementsResponse
 		err := localcluster.WaitUntil(ctx, retryTimeout, func() (err error) {

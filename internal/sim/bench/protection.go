@@ -67,11 +67,11 @@ func newProtection(r *run) (*protection, error) {
 		return nil, errors.New("the protection load needs a channel with a bound above 0 on the first device")
 	}
 	p := &protection{
-		run: r, pattern: formatStream("*", channels[selected].Name), observer: r.checker.AddReader("protection job"),
+		run: r, pattern: r.table.formatStream("*", channels[selected].Name), observer: r.checker.AddReader("protection job"),
 		conditionLatency: newLatencyRecorder(), aggregateLatency: newLatencyRecorder(),
 	}
 	for _, device := range r.table.devices {
-		stream, exists := r.table.streams[formatStream(device.Name, channels[selected].Name)]
+		stream, exists := r.table.streams[r.table.formatStream(device.Name, channels[selected].Name)]
 		if p.channels = append(p.channels, -1); exists {
 			p.streams, p.channels[stream.Device] = append(p.streams, stream), stream.Channel
 		}

@@ -166,11 +166,15 @@ func (r *run) runPointReader(ctx context.Context, workerIndex int, interval time
 }
 
 // runPlainReader reads one device from each replica in turn, twice around, and then the next
-// device. Consecutive replies for one stream are what exposes a replica that lags.
+// device. Consecutive replies for one stream are what exposes a replica that lags. With
+// ReadsAnyNode the pattern spans all sites, and the reader checks its own site's part.
 func (r *run) runPlainReader(ctx context.Context) error {
 	reader := &pointReader{r, r.checker.AddReader("plain HTTP client"), r.getValuesAsJSON, r.plainLatency, 0}
 	return repeatUntilDone(ctx, plainReadInterval, func() error {
 		device := r.table.devices[reader.requestCount/(2*len(r.cluster.Replicas))%len(r.table.devices)]
-		return reader.readOnce(ctx, formatStream(device.Name, "*"))
+		if r.options.ReadsAnyNode {
+			return reader.readOnce(ctx, "*/"+device.Name+"/*")
+		}
+		return reader.readOnce(ctx, r.table.formatStream(device.Name, "*"))
 	})
 }

@@ -7,24 +7,24 @@ import (
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/internal/check"
 	"twinsync.example/twinsync/internal/schema"
-	"twinsync.example/twinsync/internal/sim/localcluster"
 	"twinsync.example/twinsync/internal/sim/workload"
 )
 
 // streamTable maps between the API's names and the checker's indexes. It is immutable.
 type streamTable struct {
+	site          string
 	devices       []workload.Device
 	names         []string
 	streams       map[string]check.Stream
 	deviceIndexes map[string]int
 }
 
-func newStreamTable(devices []workload.Device) *streamTable {
-	table := &streamTable{devices: devices, streams: map[string]check.Stream{}, deviceIndexes: map[string]int{}}
+func newStreamTable(site string, devices []workload.Device) *streamTable {
+	table := &streamTable{site: site, devices: devices, streams: map[string]check.Stream{}, deviceIndexes: map[string]int{}}
 	for deviceIndex, device := range devices {
 		table.deviceIndexes[device.Name] = deviceIndex
 		for channelIndex, channel := range device.Channels {
-			name := formatStream(device.Name, channel.Name)
+			name := table.formatStream(device.Name, channel.Name)
 			table.names, table.streams[name] = append(table.names, name), check.Stream{Device: deviceIndex, Channel: channelIndex}
 		}
 	}
@@ -32,8 +32,8 @@ func newStreamTable(devices []workload.Device) *streamTable {
 }
 
 // formatStream returns a stream's name, or a pattern if an argument is "*".
-func formatStream(device, channel string) string {
-	return localcluster.Site + "/" + device + "/" + channel
+func (t *streamTable) formatStream(device, channel string) string {
+	return t.site + "/" + device + "/" + channel
 }
 
 func (t *streamTable) getChannel(stream check.Stream) *schema.Channel {
@@ -41,7 +41,7 @@ func (t *streamTable) getChannel(stream check.Stream) *schema.Channel {
 }
 
 func (t *streamTable) getName(stream check.Stream) string {
-	return formatStream(t.devices[stream.Device].Name, t.getChannel(stream).Name)
+	return t.formatStream(t.devices[stream.Device].Name, t.getChannel(stream).Name)
 }
 
 var qualities = map[apiv1.Quality]schema.Quality{

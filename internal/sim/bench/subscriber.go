@@ -10,7 +10,6 @@ import (
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/client"
 	"twinsync.example/twinsync/internal/check"
-	"twinsync.example/twinsync/internal/sim/localcluster"
 )
 
 // ageCheckInterval is the time between checks of one device's locally aged values.
@@ -20,28 +19,46 @@ const ageCheckInterval = 100 * time.Millisecond
 func (r *run) newClient(index int) (*client.Client, error) {
 	urls := r.cluster.APIURLs
 	first := index % len(urls)
-	return client.New(client.Options{URLs: slices.Concat(urls[first:], urls[:first]), Token: r.cluster.Token})
+	return client.New(client.Options{URLs: slices.Concat(urls[first:], urls[:first]), Token: r.cluster.Token, TLSConfig: r.cluster.TLSConfig})
 }
 
-// subscriber follows every stream through the Go client and checks every sample.
+// subscriber follows every stream of some devices through the Go client and checks every sample.
 type subscriber struct {
 	*run
-	index        int
-	subscription *client.Subscription
-	observer     *check.Client
+	index         int
+	deviceIndexes []int
+	subscription  *client.Subscription
+	observer      *check.Client
 	// streams maps a client.Device's Index and channel to the checker's stream. It is nil for a
 	// device that is not in the workload.
 	streams [][]check.Stream
 }
 
+// selectDevices returns the devices that a subscriber follows, and the patterns for them.
+// Subscriber 0 follows all. The others' devices are random, so no two share a selection.
+func (r *run) selectDevices(subscriberIndex int) (deviceIndexes []int, patterns []string) {
+	deviceIndexes = rand.New(rand.NewPCG(r.options.Workload.Seed, uint64(subscriberIndex))).Perm(len(r.table.devices))
+	count := r.options.DevicesPerSubscriber
+	if subscriberIndex == 0 || count <= 0 || count >= len(deviceIndexes) {
+		slices.Sort(deviceIndexes)
+		return deviceIndexes, []string{r.table.formatStream("*", "*")}
+	}
+	for _, index := range deviceIndexes[:count] {
+		patterns = append(patterns, r.table.formatStream(r.table.devices[index].Name, "*"))
+	}
+	return deviceIndexes[:count], patterns
+}
+
 // runSubscriber returns when ctx ends.
-func (r *run) runSubscriber(ctx context.Context, index int, observer *check.Client) error {
+func (r *run) runSubscriber(ctx context.Context, index int) error {
+	deviceIndexes, patterns := r.selectDevices(index)
+	observer := r.checker.AddPartialSubscriber(fmt.Sprint("subscriber ", index), deviceIndexes)
 	connection, err := r.newClient(index)
 	if err != nil {
 		return err
 	}
 	defer connection.Close()
-	s := &subscriber{run: r, index: index, subscription: connection.NewSubscription(localcluster.Site + "/*/*"), observer: observer}
+	s := &subscriber{run: r, index: index, deviceIndexes: deviceIndexes, subscription: connection.NewSubscription(patterns...), observer: observer}
 	ageErr := make(chan error, 1)
 	ageCtx, stopAgeChecks := context.WithCancel(ctx)
 	go func() { ageErr <- s.checkAges(ageCtx) }()
@@ -59,7 +76,7 @@ func (r *run) findStreams(device *client.Device) []check.Stream {
 	streams := make([]check.Stream, len(device.Channels))
 	for index, channel := range device.Channels {
 		var isKnown bool
-		if streams[index], isKnown = r.table.streams[formatStream(device.Name, channel.Name)]; !isKnown {
+		if streams[index], isKnown = r.table.streams[r.table.formatStream(device.Name, channel.Name)]; !isKnown {
 			return nil
 		}
 	}
@@ -101,7 +118,7 @@ func (s *subscriber) observeAnnouncement(announcement *apiv1.Announcement) {
 		Device: deviceIndex, Priority: priorities[announcement.GetPriority()], Level: uint8(announcement.GetNewLevel()), EffectiveMs: effectiveMs,
 	})
 	for _, change := range announcement.GetChanges() {
-		stream := s.table.streams[formatStream(announcement.GetDevice(), change.GetChannel())]
+		stream := s.table.streams[s.table.formatStream(announcement.GetDevice(), change.GetChannel())]
 		if announcement.GetKind() == apiv1.AnnouncementKind_ANNOUNCEMENT_KIND_LEASE_START {
 			s.observer.ObserveLease(stream, change.GetNewBound(), effectiveMs)
 		} else if announcement.GetKind() == apiv1.AnnouncementKind_ANNOUNCEMENT_KIND_LEASE_END {
@@ -137,7 +154,7 @@ func (s *subscriber) checkAges(ctx context.Context) error {
 	checkCount := rand.IntN(len(s.table.devices))
 	return repeatUntilDone(ctx, ageCheckInterval, func() error {
 		checkCount++
-		deviceIndex := checkCount % len(s.table.devices)
+		deviceIndex := s.deviceIndexes[checkCount%len(s.deviceIndexes)]
 		for channel := range s.table.devices[deviceIndex].Channels {
 			stream := check.Stream{Device: deviceIndex, Channel: channel}
 			value, isHeld := s.subscription.FindValue(s.table.getName(stream))

@@ -105,7 +105,7 @@ func (s *statusLine) describeTwins(ctx context.Context) string {
 // which exceed the lag by the uncertainty of the clock mapping.
 func (s *statusLine) describeLag(ctx context.Context, replica int) string {
 	channel := slices.MinFunc(s.cluster.Workload.Devices[0].Channels, func(a, b schema.Channel) int { return cmp.Compare(a.Priority, b.Priority) })
-	response, _ := s.cluster.Replicas[replica].GetValues(ctx, &apiv1.GetValuesRequest{Streams: []string{localcluster.Site + "/*/" + channel.Name}})
+	response, _ := s.cluster.Replicas[replica].GetValues(ctx, &apiv1.GetValuesRequest{Streams: []string{localcluster.DefaultSite + "/*/" + channel.Name}})
 	var lags []int64
 	for _, value := range response.GetValues() {
 		if value.GetAsOf() != nil {

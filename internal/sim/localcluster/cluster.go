@@ -1,11 +1,12 @@
 // Package localcluster runs a whole site on one machine: three twins, two gateways, the link
 // emulator and simulated devices, as separate processes with real sockets and disks. It also
-// plays a scenario's faults against them.
+// plays a scenario's faults against them. The twins can instead be those of a running deployment.
 package localcluster
 
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -24,11 +25,12 @@ import (
 	"twinsync.example/twinsync/internal/sim/workload"
 )
 
-// Site is the name of the simulated site.
-const Site = "fenmark"
+// DefaultSite is the name of the simulated site, unless Options.Site is set.
+const DefaultSite = "fenmark"
 
 // Cluster is a running site. Its exported fields do not change after Start.
 type Cluster struct {
+	Site          string
 	DataDirectory string
 	Workload      *workload.Workload
 	// StartTime is the time of the workload's time 0.
@@ -38,6 +40,8 @@ type Cluster struct {
 	// APIURLs holds the twins' base URLs, and Token their administrator token.
 	APIURLs []string
 	Token   string
+	// TLSConfig verifies the certificates of a deployment's twins.
+	TLSConfig *tls.Config
 	// HTTP adds Token to its requests. Replicas holds a client for each of APIURLs.
 	HTTP     *http.Client
 	Replicas []twinsyncv1connect.TwinServiceClient
@@ -65,7 +69,7 @@ type Cluster struct {
 // The returned context ends with ctx, or with the cause when a node fails by itself. A node that a
 // script kills is not a failure, and the cluster does not restart it.
 func Start(ctx context.Context, options Options) (*Cluster, context.Context, error) {
-	c := &Cluster{options: options}
+	c := &Cluster{Site: cmp.Or(options.Site, DefaultSite), options: options}
 	ctx, c.fail = context.WithCancelCause(ctx)
 	err := c.prepare()
 	if err == nil {
@@ -143,6 +147,12 @@ func (c *Cluster) launch(ctx context.Context) error {
 	}
 	// Every host reads the schedule within its poll interval, so all of them start on time.
 	c.StartTime = time.Now().Add(2 * devicehost.PollInterval).Truncate(100 * time.Millisecond)
+	if requested := c.options.StartTime; !requested.IsZero() {
+		if requested.Before(c.StartTime) {
+			return fmt.Errorf("the site was ready %v after the start time %v", c.StartTime.Sub(requested), requested)
+		}
+		c.StartTime = requested
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.schedule.StartMs, c.isServing = c.StartTime.UnixMilli(), true
@@ -151,7 +161,7 @@ func (c *Cluster) launch(ctx context.Context) error {
 
 // writeRunFile needs the mutex.
 func (c *Cluster) writeRunFile() error {
-	run := runfile.Run{StartTime: c.StartTime.UTC().Format(runfile.TimeLayout), Site: Site, Token: c.Token, API: c.APIURLs}
+	run := runfile.Run{StartTime: c.StartTime.UTC().Format(runfile.TimeLayout), Site: c.Site, Token: c.Token, API: c.APIURLs}
 	for _, node := range c.nodes {
 		run.Processes = append(run.Processes, node.describe())
 	}

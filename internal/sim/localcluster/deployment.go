@@ -53,12 +53,16 @@ type deployment struct {
 
 // deploy reserves the addresses and defines every node. Nothing runs yet.
 func (c *Cluster) deploy() error {
-	authority, err := loadAuthority(c.getPath(credentialsDirectory, "authority.pem"))
+	d := &deployment{Cluster: c}
+	prepareTwins := d.addTwins
+	if c.options.Deployment != "" {
+		prepareTwins = d.findTwins
+	}
+	twins, err := prepareTwins()
 	if err != nil {
 		return err
 	}
-	d := &deployment{Cluster: c, authority: authority}
-	d.addLink(d.addTwins())
+	d.addLink(twins)
 	d.addGateways()
 	d.addDeviceHosts()
 	return errors.Join(c.ports.err, errors.Join(d.errs...), os.MkdirAll(c.getPath(logsDirectory), 0o700))
@@ -110,9 +114,12 @@ func (d *deployment) addNode(name, role, subcommand string, file any) *node {
 	return added
 }
 
-func (d *deployment) addTwins() config.Topology {
+func (d *deployment) addTwins() (_ []config.Node, err error) {
+	if d.authority, err = loadAuthority(d.getPath(credentialsDirectory, "authority.pem")); err != nil {
+		return nil, err
+	}
 	// A later run in the same data directory has other addresses, so it needs a higher generation.
-	topology := config.Topology{Generation: uint64(time.Now().UnixMilli()), Sites: []config.Site{{Name: Site}}}
+	topology := config.Topology{Generation: uint64(time.Now().UnixMilli()), Sites: []config.Site{{Name: d.Site}}}
 	for index := range config.ReplicaCount {
 		twin := config.Node{
 			Name: fmt.Sprintf("twin-%d", index+1), APIAddress: d.ports.reserve("tcp", firstAPIPort),
@@ -120,7 +127,7 @@ func (d *deployment) addTwins() config.Topology {
 		}
 		topology.Nodes = append(topology.Nodes, twin)
 		topology.Sites[0].Replicas = append(topology.Sites[0].Replicas, twin.Name)
-		d.APIURLs = append(d.APIURLs, "http://"+twin.APIAddress)
+		d.APIURLs = append(d.APIURLs, twin.GetAPIURL())
 	}
 	var token config.Token
 	token, d.Token = config.NewToken("demo", config.RoleAdmin, nil)
@@ -130,12 +137,12 @@ func (d *deployment) addTwins() config.Topology {
 			Topology: topology, Tokens: []config.Token{token}, DemoURL: d.options.ControlURL,
 		})
 	}
-	return topology
+	return topology.Nodes, nil
 }
 
-func (d *deployment) addLink(topology config.Topology) {
+func (d *deployment) addLink(twins []config.Node) {
 	var routes []linkemu.Route
-	for _, twin := range topology.Nodes {
+	for _, twin := range twins {
 		route := linkemu.Route{Listen: d.ports.reserveRandom("udp"), Target: twin.LinkAddress}
 		routes = append(routes, route)
 		d.replicas = append(d.replicas, config.Endpoint{Name: twin.Name, Address: route.Listen})
@@ -153,7 +160,7 @@ func (d *deployment) addGateways() {
 	for index, address := range d.gatewayAddresses {
 		name := fmt.Sprintf("gateway-%d", index+1)
 		d.addNode(name, RoleGateway, "gateway", config.Gateway{
-			Credential: d.issueCredential(pki.Name{Role: pki.RoleGateway, Site: Site, Node: name}),
+			Credential: d.issueCredential(pki.Name{Role: pki.RoleGateway, Site: d.Site, Node: name}),
 			Listen:     address,
 			Replicas:   d.replicas, LinkKbps: getHighestKbps(&d.Workload.Scenario),
 		})
@@ -171,7 +178,7 @@ func getHighestKbps(scenario *workload.Scenario) int {
 
 func (d *deployment) addDeviceHosts() {
 	for _, hosted := range d.Workload.Devices {
-		d.issueCredential(pki.Name{Role: pki.RoleDevice, Site: Site, Node: hosted.Name})
+		d.issueCredential(pki.Name{Role: pki.RoleDevice, Site: d.Site, Node: hosted.Name})
 	}
 	syncInterval := cmp.Or(d.options.DeviceSyncInterval,
 		max(device.DefaultSyncInterval, time.Duration(len(d.Workload.Devices))*time.Second/deviceSyncsPerSecond))

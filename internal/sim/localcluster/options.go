@@ -33,6 +33,14 @@ type Options struct {
 	KillCount int
 	// ControlURL is the demo's control endpoint, which the twins pass on to the dashboard.
 	ControlURL string
+	// Deployment is a directory from `twinsync init` whose twins are running. If it is set, the
+	// cluster starts no twins and acts as that deployment's Site.
+	Deployment string
+	Site       string
+	// ReadsAnyNode sends requests to all of Deployment's twins, not only to those that host Site.
+	ReadsAnyNode bool
+	// StartTime, unless it is zero, lets the sites of a deployment start together.
+	StartTime time.Time
 	// TolerateCrashes logs a node's failure after the start instead of ending the cluster's context.
 	TolerateCrashes bool
 }

@@ -36,7 +36,7 @@ func (t tokenTransport) RoundTrip(request *http.Request) (*http.Response, error)
 
 func (c *Cluster) connectReplicas() {
 	const connectionsPerReplica = 64
-	c.HTTP = &http.Client{Transport: tokenTransport{&http.Transport{MaxIdleConnsPerHost: connectionsPerReplica}, c.Token}}
+	c.HTTP = &http.Client{Transport: tokenTransport{&http.Transport{MaxIdleConnsPerHost: connectionsPerReplica, TLSClientConfig: c.TLSConfig}, c.Token}}
 	for _, url := range c.APIURLs {
 		// Compression would only cost CPU on loopback.
 		c.Replicas = append(c.Replicas, twinsyncv1connect.NewTwinServiceClient(c.HTTP, url, connect.WithAcceptCompression("gzip", nil, nil)))
@@ -47,7 +47,7 @@ func (c *Cluster) connectReplicas() {
 func (c *Cluster) GetReplicaStatus(ctx context.Context, index int) (*apiv1.SiteStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	response, err := c.Replicas[index].GetStatus(ctx, &apiv1.GetStatusRequest{Site: Site})
+	response, err := c.Replicas[index].GetStatus(ctx, &apiv1.GetStatusRequest{Site: c.Site})
 	switch {
 	case err != nil:
 	case len(response.GetSites()) == 0:
@@ -57,7 +57,7 @@ func (c *Cluster) GetReplicaStatus(ctx context.Context, index int) (*apiv1.SiteS
 	default:
 		return response.GetSites()[0], nil
 	}
-	return nil, fmt.Errorf("twin-%d is not ready: %w", index+1, err)
+	return nil, fmt.Errorf("the twin at %s is not ready: %w", c.APIURLs[index], err)
 }
 
 // GetStatus returns the status of the first replica that answers and serves reads.
@@ -126,7 +126,7 @@ func WaitUntil(ctx context.Context, timeout time.Duration, condition func() erro
 	}
 }
 
-// CheckReplicas returns an error unless all three replicas serve reads.
+// CheckReplicas returns an error unless all of Replicas serve reads.
 func (c *Cluster) CheckReplicas(ctx context.Context) error {
 	for index := range c.Replicas {
 		if _, err := c.GetReplicaStatus(ctx, index); err != nil {
