@@ -43,7 +43,9 @@ type Client struct {
 	oldestAsOfMs []atomic.Int64
 	sampleIndex  int
 	valueCount   int64
-	cursor       rowCursor
+	// ageCounts holds, as StreamCount and FreshCount, the values given to CheckAge and those not flagged stale.
+	ageCounts [schema.PriorityCount]LagCounts
+	cursor    rowCursor
 }
 
 // AddReader returns a client that makes point reads. Its widened values are checked against the
@@ -206,12 +208,13 @@ func (c *Client) CheckAge(stream Stream, ageMs int64, isStale bool, askedAtMs in
 		}
 		return
 	}
-	trueAgeMs := askedAtMs - held.sampledAtMs
+	trueAgeMs, channel := askedAtMs-held.sampledAtMs, checker.getChannel(stream)
+	c.ageCounts[channel.Priority].addStream(ageMs, !isStale, !held.isWidened)
 	if ageMs < trueAgeMs {
 		checker.reportViolation(&checker.violations.UnderestimatedAges, "P1: %s received %s as of %d with age %d ms, but it was at least %d ms old",
 			c.name, checker.formatStream(stream), held.asOfMs, ageMs, trueAgeMs)
 	}
-	if limit := checker.getChannel(stream).StaleAfter(checker.options.LagLimits); !isStale && trueAgeMs > limit.Milliseconds() {
+	if limit := channel.StaleAfter(checker.options.LagLimits); !isStale && trueAgeMs > limit.Milliseconds() {
 		checker.reportViolation(&checker.violations.UnflaggedStale, "P2: %s received %s as of %d without the stale flag, but it was at least %d ms old (limit %v)",
 			c.name, checker.formatStream(stream), held.asOfMs, trueAgeMs, limit)
 	}

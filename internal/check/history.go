@@ -40,11 +40,11 @@ func (c *Checker) CheckHistory(stream Stream, truth *Truth, samples []Sample) {
 	c.history.ReadingsDestroyed += counts.ReadingsDestroyed
 }
 
-// checkMissing classifies a reading that history lacks, and reports whether that is allowed.
+// checkMissing classifies a reading that history lacks, and reports whether a fault destroyed it.
 func (c *Checker) checkMissing(stream Stream, truth *Truth, timeMs int64) bool {
 	isSaved := truth.saved[c.getChannel(stream).Priority].contains(timeMs)
-	if !isSaved && truth.optional.contains(timeMs) {
-		return true
+	if isInDoubt := truth.inDoubt.contains(timeMs); !isSaved && (isInDoubt || truth.optional.contains(timeMs)) {
+		return !isInDoubt
 	}
 	name := lazyStreamName{c, stream}
 	if isSaved {

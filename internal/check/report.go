@@ -39,6 +39,9 @@ type PriorityReport struct {
 	FreshFraction        float64 `json:"fresh_fraction"`
 	NominalFraction      float64 `json:"nominal_fraction"`
 	FreshNominalFraction float64 `json:"fresh_nominal_fraction"`
+	// UnflaggedFraction is the share of read values without the stale flag. It falls below
+	// FreshFraction if ages are overestimated, which is safe but makes values useless.
+	UnflaggedFraction float64 `json:"unflagged_fraction"`
 }
 
 // Priorities holds one PriorityReport per priority.
@@ -90,7 +93,7 @@ func (c *Checker) Report() Report {
 	}
 	report := Report{
 		Violations: c.violations, HistoryCounts: c.history, Examples: c.examples, Timeline: c.lag.timeline,
-		Priorities: Priorities{c.lag.summarize(schema.High), c.lag.summarize(schema.Normal), c.lag.summarize(schema.Low)},
+		Priorities: Priorities{c.summarizePriority(schema.High), c.summarizePriority(schema.Normal), c.summarizePriority(schema.Low)},
 	}
 	report.LevelChanges, report.Oscillations = c.log.countChanges()
 	for _, client := range c.clients {
@@ -104,18 +107,21 @@ func (c *Checker) Report() Report {
 	return report
 }
 
-func (l *lagRecorder) summarize(priority schema.Priority) PriorityReport {
-	var total LagCounts
-	for index := range l.timeline {
-		total.add(&l.timeline[index].Priorities[priority])
+func (c *Checker) summarizePriority(priority schema.Priority) PriorityReport {
+	var total, ages LagCounts
+	for _, client := range c.clients {
+		ages.add(&client.ageCounts[priority])
+	}
+	for index := range c.lag.timeline {
+		total.add(&c.lag.timeline[index].Priorities[priority])
 	}
 	getPercentile := func(percent float64) int64 {
-		return min(l.priorities[priority].ValueAtQuantile(percent), total.MaxLagMs)
+		return min(c.lag.priorities[priority].ValueAtQuantile(percent), total.MaxLagMs)
 	}
 	return PriorityReport{
 		LagMsP50: getPercentile(50), LagMsP99: getPercentile(99), LagMsP999: getPercentile(99.9), LagMsMax: total.MaxLagMs,
 		FreshFraction: total.GetFraction(total.FreshCount), NominalFraction: total.GetFraction(total.NominalCount),
-		FreshNominalFraction: total.GetFraction(total.FreshNominalCount),
+		FreshNominalFraction: total.GetFraction(total.FreshNominalCount), UnflaggedFraction: ages.GetFraction(ages.FreshCount),
 	}
 }
 

@@ -88,10 +88,10 @@ type Truth struct {
 	Name     string
 	Channels []schema.Channel
 
-	window   atomic.Pointer[window]
-	endMs    atomic.Int64
-	saved    [schema.PriorityCount]intervals
-	optional intervals
+	window            atomic.Pointer[window]
+	endMs             atomic.Int64
+	saved             [schema.PriorityCount]intervals
+	optional, inDoubt intervals
 }
 
 // NewTruth returns the empty record of a device.
@@ -145,9 +145,12 @@ func (t *Truth) MarkSaved(priority schema.Priority, fromMs, toMs int64) {
 }
 
 // MarkOptional states that readings from fromMs to toMs, inclusive, may be absent from history
-// or be there at a widened bound: a fault destroyed the device's copy, or interrupted the write.
+// or be there at a widened bound: a fault destroyed the device's copy.
 // A reading that is also marked saved is still required.
 func (t *Truth) MarkOptional(fromMs, toMs int64) { t.optional.add(fromMs, toMs) }
+
+// MarkInDoubt states that the row at timeMs may not have been written: a kill interrupted the write.
+func (t *Truth) MarkInDoubt(timeMs int64) { t.inDoubt.add(timeMs, timeMs) }
 
 // listReadings yields a channel's readings from fromMs to toMs, inclusive.
 func (t *Truth) listReadings(channel int, fromMs, toMs int64) iter.Seq[reading] {
@@ -161,18 +164,6 @@ func (t *Truth) listReadings(channel int, fromMs, toMs int64) iter.Seq[reading] 
 			more = visit(window.rows[index].getReading(channel))
 		}
 	}
-}
-
-// CountReadings returns the number of samples in the rows that have not been released.
-func (t *Truth) CountReadings() (count int64) {
-	for _, row := range t.window.Load().rows {
-		for _, quality := range row.qualities {
-			if quality != schema.Absent {
-				count++
-			}
-		}
-	}
-	return count
 }
 
 // release drops the rows before beforeMs, except for each channel's newest reading among them.

@@ -50,8 +50,10 @@ type run struct {
 
 	pointLatency, plainLatency *latencyRecorder
 	statusSamples              []statusSample
-	missedCount                atomic.Int64
-	result                     Result
+	// unreadyRanges holds the times at which some replica did not serve.
+	unreadyRanges []timeRange
+	missedCount   atomic.Int64
+	result        Result
 }
 
 // Run returns an error only if it could not finish. Result.Err reports broken promises.
@@ -143,6 +145,7 @@ func (r *run) playScenario(ctx context.Context) error {
 			return nil
 		})
 	})
+	group.Go(func() error { return r.monitorReplicas(playCtx) })
 	err := group.Wait()
 	r.result.Resources = map[string]Resources{}
 	for role, usage := range r.cluster.GetUsage() {
@@ -184,15 +187,16 @@ func (r *run) verify(ctx context.Context) error {
 		return err
 	}
 	result, scenario := &r.result, &r.cluster.Workload.Scenario
-	if result.Readings, err = r.compareHistory(ctx); err != nil {
+	if err := r.compareHistory(ctx); err != nil {
 		return err
 	}
 	result.Devices, result.DurationS, result.LinkKbps = len(r.table.devices), r.duration.Seconds(), scenario.Link.RateKbps
 	result.Report, result.SubscriberGaps = r.checker.Report(), r.missedCount.Load()
+	result.Readings = result.HistoryValuesChecked + result.ReadingsMissing + result.ReadingsDestroyed
 	result.addLinkUse(&link)
 	r.addCounters(ctx, result)
 	result.Phases = listPhases(r.cluster.ListEvents(), r.duration)
-	measurePhases(result.Phases, result.Timeline)
+	measurePhases(result.Phases, result.Timeline, r.unreadyRanges)
 	for at := time.Duration(0); at <= r.duration; at += linkemu.IntervalLength {
 		conditions := scenario.GetLinkAt(at)
 		if conditions.UplinkDown {

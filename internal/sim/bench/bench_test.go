@@ -79,17 +79,17 @@ func newOutageResult() *Result {
 		result.Timeline = append(result.Timeline, sample)
 	}
 	result.Phases = listPhases([]localcluster.EventRecord{newRecord(workload.ActionKill, "device:<a&b>", 10, 10)}, 30*time.Second)
-	measurePhases(result.Phases, result.Timeline)
+	measurePhases(result.Phases, result.Timeline, []timeRange{{11 * time.Second, 22 * time.Second}})
 	return result
 }
 
 func TestPhasesMeasureRecovery(t *testing.T) {
 	var actual []string
 	for _, phase := range newOutageResult().Phases {
-		actual = append(actual, formatMs(phase.HighFreshAfterMs), formatMs(phase.WidenedAfterMs), formatMs(phase.NominalAfterMs))
+		actual = append(actual, formatMs(phase.HighFreshAfterMs), formatMs(phase.WidenedAfterMs), formatMs(phase.NominalAfterMs), formatMs(phase.ReplicasReadyAfterMs))
 	}
-	if actual, expected := strings.Join(actual, " "), "0 - 0 - - 0 1534 5026 -"; actual != expected {
-		t.Errorf("high fresh, widened and nominal times = %s, expected %s", actual, expected)
+	if actual, expected := strings.Join(actual, " "), "0 - 0 0 - - 0 - 1534 5026 - 2019"; actual != expected {
+		t.Errorf("high fresh, widened, nominal and ready times = %s, expected %s", actual, expected)
 	}
 }
 
@@ -127,9 +127,9 @@ func TestRebuildTruthFollowsSessions(t *testing.T) {
 		t.Fatal(err)
 	}
 	for name, test := range map[string]struct {
-		destroyedMs                 int64
-		missingCount, optionalCount int64
-	}{"killed": {-1, 30, 1}, "wiped": {3000, 25, 6}} {
+		destroyedMs                  int64
+		missingCount, destroyedCount int64
+	}{"killed": {-1, 30, 0}, "wiped": {3000, 25, 5}} {
 		truth, err := rebuildTruth(w, 0, 1_000_000, []devicehost.Session{
 			{IsStarted: true, WrittenCount: 20, SavedCount: 15},
 			{},
@@ -140,7 +140,7 @@ func TestRebuildTruthFollowsSessions(t *testing.T) {
 		}
 		checker := check.New([]*check.Truth{truth}, check.Options{})
 		checker.CheckHistory(check.Stream{}, truth, nil)
-		if report := checker.Report(); report.SavedReadingsLost != 15 || report.ReadingsMissing != test.missingCount || report.ReadingsDestroyed != test.optionalCount {
+		if report := checker.Report(); report.SavedReadingsLost != 15 || report.ReadingsMissing != test.missingCount || report.ReadingsDestroyed != test.destroyedCount {
 			t.Errorf("%s: an empty history gives %+v and %+v, expected 15 lost and %+v", name, report.Violations, report.HistoryCounts, test)
 		}
 	}

@@ -34,6 +34,17 @@ func (r *run) sampleStatus(ctx context.Context) error {
 	return err
 }
 
+// monitorReplicas extends r.unreadyRanges from each failed check to the next one.
+func (r *run) monitorReplicas(ctx context.Context) error {
+	return repeatUntilDone(ctx, monitorInterval, func() error {
+		from := time.Since(r.cluster.StartTime)
+		if r.cluster.CheckReplicas(ctx) != nil && ctx.Err() == nil {
+			r.unreadyRanges = append(r.unreadyRanges, timeRange{from, time.Since(r.cluster.StartTime) + monitorInterval})
+		}
+		return nil
+	})
+}
+
 type timeRange struct{ from, to time.Duration }
 
 func containsTime(ranges []timeRange, at time.Duration) bool {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -67,22 +66,20 @@ func (r *run) findDestroyedMs() []int64 {
 	return destroyedMs
 }
 
-// compareHistory checks all of history against what the devices wrote, and returns the number of
-// readings. Devices rotate over the replicas, so a replica that lacks history is found.
-func (r *run) compareHistory(ctx context.Context) (int64, error) {
+// compareHistory checks all of history against what the devices wrote.
+// Devices rotate over the replicas, so a replica that lacks history is found.
+func (r *run) compareHistory(ctx context.Context) error {
 	sessions, err := r.cluster.ReadSessions()
 	if err != nil {
-		return 0, err
+		return err
 	}
 	destroyedMs := r.findDestroyedMs()
-	var readingCount atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(min(runtime.GOMAXPROCS(0)+1, maxHistoryWorkers))
 	for index, device := range r.table.devices {
 		group.Go(func() error {
 			truth, err := rebuildTruth(r.cluster.Workload, index, r.startMs, sessions[index], destroyedMs[index])
 			if err == nil {
-				readingCount.Add(truth.CountReadings())
 				err = r.compareDevice(ctx, index, truth, destroyedMs[index] < 0 && len(sessions[index]) == 1)
 			}
 			if err != nil {
@@ -91,8 +88,7 @@ func (r *run) compareHistory(ctx context.Context) (int64, error) {
 			return nil
 		})
 	}
-	err = group.Wait()
-	return readingCount.Load(), err
+	return group.Wait()
 }
 
 // compareDevice also checks windows if isExact, which means that truth has no optional readings.

@@ -24,6 +24,8 @@ type Phase struct {
 	NominalAfterMs   *int64 `json:"nominal_after_ms"`
 	// WidenedAfterMs is when the first widened value was held, or null if there was none.
 	WidenedAfterMs *int64 `json:"widened_after_ms"`
+	// ReplicasReadyAfterMs says from when on all three replicas served, to within monitorInterval.
+	ReplicasReadyAfterMs *int64 `json:"replicas_ready_after_ms"`
 }
 
 // listPhases returns the phases of a run, with only AtS and Event set.
@@ -49,7 +51,7 @@ func listPhases(records []localcluster.EventRecord, duration time.Duration) []Ph
 }
 
 // measurePhases fills in phases from the checker's timeline, whose first sample is at time 0.
-func measurePhases(phases []Phase, timeline []check.LagSample) {
+func measurePhases(phases []Phase, timeline []check.LagSample, unreadyRanges []timeRange) {
 	findSample := func(phaseIndex int) int {
 		if phaseIndex == len(phases) {
 			return len(timeline)
@@ -59,12 +61,14 @@ func measurePhases(phases []Phase, timeline []check.LagSample) {
 	for index := range phases {
 		phase := &phases[index]
 		if samples := timeline[findSample(index):findSample(index+1)]; len(samples) > 0 {
-			phase.measure(samples, timeline[0].TimeMs+int64(phase.AtS*1000))
+			phase.measure(samples, timeline[0].TimeMs+int64(phase.AtS*1000), func(sample check.LagSample) bool {
+				return containsTime(unreadyRanges, time.Duration(sample.TimeMs-timeline[0].TimeMs)*time.Millisecond)
+			})
 		}
 	}
 }
 
-func (p *Phase) measure(samples []check.LagSample, startMs int64) {
+func (p *Phase) measure(samples []check.LagSample, startMs int64, isUnready func(check.LagSample) bool) {
 	isStale := func(counts check.LagCounts) bool { return counts.FreshCount < counts.StreamCount }
 	isHighStale := func(sample check.LagSample) bool { return isStale(sample.Priorities[schema.High]) }
 	isAnyStale := func(sample check.LagSample) bool { return slices.ContainsFunc(sample.Priorities[:], isStale) }
@@ -84,6 +88,7 @@ func (p *Phase) measure(samples []check.LagSample, startMs int64) {
 		return new(int64(0))
 	}
 	p.HighFreshAfterMs, p.AllFreshAfterMs, p.NominalAfterMs = findRecovery(isHighStale), findRecovery(isAnyStale), findRecovery(isAnyWidened)
+	p.ReplicasReadyAfterMs = findRecovery(isUnready)
 	if index := slices.IndexFunc(samples, isAnyWidened); index >= 0 {
 		p.WidenedAfterMs = new(samples[index].TimeMs - startMs)
 	}

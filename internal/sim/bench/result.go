@@ -119,10 +119,10 @@ func (r *Result) WriteText(output io.Writer) error {
 	printLag("low", r.Priorities.Low)
 	printf("worst: %s\t\t%d\t%d\t%d", r.WorstDevice.Name, r.WorstDevice.LagMsP99, r.WorstDevice.LagMsP999, r.WorstDevice.LagMsMax)
 
-	printf("\nat, s\tmax high lag\thigh fresh\tall fresh\twidened\tnominal\tevent (times in ms after it)")
+	printf("\nat, s\tmax high lag\thigh fresh\tall fresh\twidened\tnominal\treplicas\tevent (times in ms after it)")
 	for _, phase := range r.Phases {
-		printf("%v\t%d\t%s\t%s\t%s\t%s\t%s", phase.AtS, phase.HighLagMsMax, formatMs(phase.HighFreshAfterMs), formatMs(phase.AllFreshAfterMs),
-			formatMs(phase.WidenedAfterMs), formatMs(phase.NominalAfterMs), phase.Event)
+		printf("%v\t%d\t%s\t%s\t%s\t%s\t%s\t%s", phase.AtS, phase.HighLagMsMax, formatMs(phase.HighFreshAfterMs), formatMs(phase.AllFreshAfterMs),
+			formatMs(phase.WidenedAfterMs), formatMs(phase.NominalAfterMs), formatMs(phase.ReplicasReadyAfterMs), phase.Event)
 	}
 	printf("\nrequest\tanswered\tfailed\tp50, ms\tp99, ms\tmax, ms")
 	for _, name := range slices.Sorted(maps.Keys(r.Requests)) {

@@ -172,7 +172,7 @@ func (r *rowReader) replaySession(truth *check.Truth, session devicehost.Session
 	}
 	if !session.IsFinished && !r.isAtEnd() {
 		r.record(truth)
-		truth.MarkOptional(r.next.Times[0], r.next.Times[0])
+		truth.MarkInDoubt(r.next.Times[0])
 	}
 	return nil
 }
