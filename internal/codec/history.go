@@ -89,6 +89,19 @@ func (h *history) advance() {
 	}
 }
 
+// prefetchRows requests the next row, and the rows that most inputs come from.
+func (h *history) prefetchRows() {
+	for series, rowCount := range [seriesCount]int{baseInputCount, 2, 2} {
+		r := &h.series[series]
+		first, end := r.getStart(rowCount-2), int(r.start+2*r.width)
+		if first > int(r.start) {
+			prefetch(r.numbers[first:])
+			first = 0
+		}
+		prefetch(r.numbers[first:min(end, len(r.numbers))])
+	}
+}
+
 // rewind returns a read-only view from which replayRowCount calls of advance reach the row
 // before the current one.
 func (h history) rewind() history {

@@ -1,6 +1,10 @@
 package codec
 
-import "golang.org/x/sys/cpu"
+import (
+	"unsafe"
+
+	"golang.org/x/sys/cpu"
+)
 
 // The assembly checks no bounds. Every length is a positive multiple of vectorLength, and a
 // second operand is at least as long as the first.
@@ -56,4 +60,13 @@ func multiply(products, a, b []float32) {
 	} else {
 		multiplyGeneric(products, a, b)
 	}
+}
+
+//go:noescape
+func prefetchBytes(start unsafe.Pointer, length uintptr)
+
+// prefetch starts loading elements into the cache. It never faults, even on an empty slice.
+func prefetch[T any](elements []T) {
+	start := unsafe.SliceData(elements)
+	prefetchBytes(unsafe.Pointer(start), uintptr(len(elements))*unsafe.Sizeof(*start))
 }

@@ -117,8 +117,7 @@ loop:
 	VMULPS       Y6, Y2, Y2; \
 	VMOVUPS      Y2, row
 
-// The filters of a lane are contiguous, so the prefetch loads those of the next channels.
-#define ADD_BASE_GAIN(index) PREFETCHT0 (1024+32*index)(R8); ADD_GAIN((4*index)(SI), (32*index)(R8))
+#define ADD_BASE_GAIN(index) ADD_GAIN((4*index)(SI), (32*index)(R8))
 #define UPDATE_BASE_ROW(index) UPDATE_ROW((4*index)(SP), (32*index)(R8))
 
 // BASE_ROWS unrolls the eight rows that every filter has.
@@ -156,7 +155,6 @@ gainPanel:
 	LEAQ    8(AX), R10
 
 gainRow:
-	PREFETCHT0   1024(R8)
 	ADD_GAIN((SI)(BX*4), (R8))
 	CMPQ         BX, R10
 	JLT          nextGainRow
@@ -267,4 +265,18 @@ loop:
 	CMPQ    AX, CX
 	JLT     loop
 	VZEROUPPER
+	RET
+
+// func prefetchBytes(start unsafe.Pointer, length uintptr)
+TEXT ·prefetchBytes(SB), NOSPLIT, $0-16
+	MOVQ start+0(FP), SI
+	MOVQ length+8(FP), CX
+	ADDQ SI, CX
+	ANDQ $-64, SI
+
+loop:
+	PREFETCHT1 (SI)
+	ADDQ       $64, SI
+	CMPQ       SI, CX
+	JCS        loop
 	RET

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"unsafe"
 
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/wire"
@@ -36,6 +37,9 @@ type lane struct {
 	channels        []schema.Channel
 	exact           []exactChannel
 	bounded         []boundedChannel
+	// filterNumbers and filterInputs back the slices of all filters.
+	filterNumbers []float32
+	filterInputs  []input
 	// selector chooses predictors. It is nil in a decoder.
 	selector *selector
 
@@ -90,6 +94,7 @@ func (l *lane) InjectDivergence() {
 // codeFrame reads rows and p when encoding. When decoding, it fills the empty block rows.
 func (l *lane) codeFrame(rows *schema.Block, p schema.Parameters) {
 	c := &l.coder
+	l.prefetchState()
 	if !l.hasKeyframe {
 		l.hasKeyframe = true
 		l.codeVersion()
@@ -107,6 +112,22 @@ func (l *lane) codeFrame(rows *schema.Block, p schema.Parameters) {
 	if digest := l.checksum.getDigest(); c.codeRawBits(digest, checksumBits) != digest {
 		c.fail(ErrChecksum)
 	}
+}
+
+// prefetchState requests what the first row needs all at once. A site's lanes take turns, so none
+// of it is cached, and waiting for one miss after the other would take longer than the coding.
+func (l *lane) prefetchState() {
+	prefetch(unsafe.Slice(l, 1))
+	prefetch(l.bounded)
+	prefetch(l.exact)
+	prefetch(l.qualities.row)
+	prefetch(l.filterInputs)
+	l.history.prefetchRows()
+	if l.selector != nil {
+		prefetch(l.qualities.patterns)
+		prefetch(l.selector.current)
+	}
+	prefetch(l.filterNumbers)
 }
 
 // codeVersion codes the version as the keyframe's first byte, outside the range code.

@@ -38,6 +38,7 @@ func (l *lane) allocateFilters() {
 		numberCount, extraCount = numberCount+f.getNumberCount(), extraCount+len(f.extraInputs)
 	}
 	numbers, extraInputs := make([]float32, numberCount), make([]input, extraCount)
+	l.filterNumbers, l.filterInputs = numbers, extraInputs
 	for index := range l.bounded {
 		f := &l.bounded[index].filter
 		numberCount, extraCount = f.getNumberCount(), copy(extraInputs, f.extraInputs)

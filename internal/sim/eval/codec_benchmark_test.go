@@ -14,19 +14,22 @@ import (
 	"twinsync.example/twinsync/internal/sim/workload"
 )
 
-var benchmarkTrace = flag.String("trace", "", "trace directory that BenchmarkSite replays instead of the built-in workloads")
+var (
+	benchmarkTrace    = flag.String("trace", "", "trace directory that BenchmarkSite replays instead of the built-in workloads")
+	benchmarkDuration = flag.Duration("duration", 120*time.Second, "length of the workload in BenchmarkSite")
+)
 
 // BenchmarkSite times the codec with cold caches: the lanes of 600 devices take turns, and all
 // encode before any decodes.
 func BenchmarkSite(b *testing.B) {
 	sources := []workload.Options{{Name: "normal"}, {Name: "storm"}}
 	if *benchmarkTrace != "" {
-		sources = []workload.Options{{TraceDirectory: *benchmarkTrace, Duration: 120 * time.Second}}
+		sources = []workload.Options{{TraceDirectory: *benchmarkTrace}}
 	}
 	for _, source := range sources {
 		for _, rowCount := range []int{1, 5, 40} {
 			b.Run(fmt.Sprintf("%s/rows=%d", source.Name, rowCount), func(b *testing.B) {
-				source.DeviceCount, source.Seed = workload.DefaultDeviceCount, 1
+				source.DeviceCount, source.Duration = workload.DefaultDeviceCount, *benchmarkDuration
 				for b.Loop() {
 					benchmarkSite(b, source, rowCount)
 				}
