@@ -57,37 +57,47 @@ func integrateCells(scale, rounding float64) (cells [64]cell, mean float64) {
 	return cells, mean
 }
 
+// computeDistributions fits the scale of each class's distribution to its mean magnitude.
 func computeDistributions() (table [distributionCount]distribution, models [distributionCount][digitModelCount]bitModel) {
 	scale := 0.1
-	for class := range table {
-		magnitude := math.Float32frombits(math.Float32bits(minMagnitude) + uint32(2*class+1)<<20)
+	for row := range table {
+		magnitude := math.Float32frombits(math.Float32bits(minMagnitude) + uint32(2*row+1)<<20)
 		target, rounding := float64(magnitude), 0.5
-		if class >= directClassCount {
+		if row >= directClassCount {
 			target, rounding = float64(target*0.5)-0.5, 0
 		}
 		cells, mean := integrateCells(scale, rounding)
 		for range 4 {
-			// The mean grows with between the first and about the seventh power of the scale.
-			ratio := target / mean
-			scale = float64(scale * (1 + (ratio-1)/(1+0.6/(float64(target*2)+0.1))))
+			// A Newton step: the mean grows with between the first and the seventh power of the scale.
+			scale = float64(scale * (1 + (target/mean-1)/(1+0.6/(float64(target*2)+0.1))))
 			cells, mean = integrateCells(scale, rounding)
 		}
-		table[class] = newDistribution(magnitude, scale, &cells)
-		if class >= directClassCount {
-			table[class].errorScale, table[class].information = float32(magnitude*1.3), 1
+		table[row] = newDistribution(magnitude, scale, &cells)
+		if row >= directClassCount {
+			table[row].errorScale, table[row].information = float32(magnitude*1.3), 1
 		}
-		table[class].digitLimit = uint8(float64(target*6) + 5)
-		remaining := 1.0
-		for digit := range models[class] {
-			probability := 1 - cells[digit].probability/max(remaining, 1e-9)
-			if remaining < 1e-4 {
-				probability = 0.2
-			}
-			models[class][digit] = newBitModel(min(max(probability, float64(min(digit, 1))/32), 0.99), int32(priorCount*min(1, float64(remaining*4)+0.05)))
-			remaining -= cells[digit].probability
-		}
+		table[row].digitLimit = uint8(float64(target*6) + 5)
+		models[row] = newDigitModels(&cells)
 	}
 	return table, models
+}
+
+// newDigitModels trusts the distribution less for a digit that is rarely reached, because real
+// errors differ most in their tails.
+func newDigitModels(cells *[64]cell) (models [digitModelCount]bitModel) {
+	remaining := 1.0
+	for digit := range models {
+		probability := 0.2
+		if remaining >= 1e-4 {
+			probability = 1 - cells[digit].probability/remaining
+		}
+		if digit > 0 {
+			probability = max(probability, 1.0/32)
+		}
+		models[digit] = newBitModel(min(probability, 0.99), int32(priorCount*min(1, float64(remaining*4)+0.05)))
+		remaining -= cells[digit].probability
+	}
+	return models
 }
 
 func newDistribution(magnitude float32, scale float64, cells *[64]cell) distribution {
