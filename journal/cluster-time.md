@@ -26,7 +26,7 @@ Steady state never failed. Every failure came from starting with no synchronized
 | A node runs during those 250 ms, and hears the same peers. After a pause it read a backlog. | Up to 698 ms either way, 5 of 10,000 | Restart the wait after a pause or a change in the number of clocks. |
 | A later message corrects an old one. A resumed node adopted the last message of a peer that had since died. | 627 ms behind, 1 of 10,000 | Start only from a round trip of at most 50 ms. |
 
-The next 12,000 seeds passed.
+Those seeds then passed, and so did 15,000 new ones.
 
 ## Limits
 
