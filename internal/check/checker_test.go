@@ -145,6 +145,18 @@ func TestP2AgeAndStaleFlag(t *testing.T) {
 	}
 }
 
+func TestUnflaggedFractionEndsWithRun(t *testing.T) {
+	checker := newChecker(newTruth("a", 0))
+	reader := checker.AddReader("reader")
+	reader.ObserveValue(speed, newSample(0, 0, 0.5))
+	reader.CheckAge(speed, 400, false, startMs+400)
+	reader.CheckAge(speed, 9000, true, startMs+500)
+	reader.CheckAge(speed, 60_000, true, startMs+60_000)
+	if fraction := checker.Report().Priorities.High.UnflaggedFraction; fraction != 0.5 {
+		t.Errorf("fraction = %v, expected 0.5", fraction)
+	}
+}
+
 func TestP2StreamWithoutValueIsStale(t *testing.T) {
 	checker := newChecker(newTruth("a", 0))
 	checker.AddReader("reader").CheckAge(speed, 0, false, startMs)

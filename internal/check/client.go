@@ -209,7 +209,9 @@ func (c *Client) CheckAge(stream Stream, ageMs int64, isStale bool, askedAtMs in
 		return
 	}
 	trueAgeMs, channel := askedAtMs-held.sampledAtMs, checker.getChannel(stream)
-	c.ageCounts[channel.Priority].addStream(ageMs, !isStale, !held.isWidened)
+	if askedAtMs <= min(checker.options.EndMs, checker.devices[stream.Device].endMs.Load()) {
+		c.ageCounts[channel.Priority].addStream(ageMs, !isStale, !held.isWidened)
+	}
 	if ageMs < trueAgeMs {
 		checker.reportViolation(&checker.violations.UnderestimatedAges, "P1: %s received %s as of %d with age %d ms, but it was at least %d ms old",
 			c.name, checker.formatStream(stream), held.asOfMs, ageMs, trueAgeMs)
