@@ -74,7 +74,12 @@ func (v *Value) GetAge() time.Duration {
 }
 
 // IsStale reports whether the value is too old to act on, at the moment of the call.
-func (v *Value) IsStale() bool { return v.isStale || v.GetAge() >= v.staleAfter }
+func (v *Value) IsStale() bool { return v.IsStaleWithin(0) }
+
+// IsStaleWithin reports whether the value is stale now or reaches its age limit within duration.
+func (v *Value) IsStaleWithin(duration time.Duration) bool {
+	return v.isStale || v.GetAge() >= v.staleAfter-duration
+}
 
 // GetFloat returns the number as a float64, or NaN unless Quality is Good.
 // An integer beyond 2^53 is rounded; Number holds it exactly.

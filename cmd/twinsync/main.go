@@ -52,6 +52,7 @@ func newRootCommand() *cobra.Command {
 		newRestoreCommand(),
 		newSimulateCommand(),
 		newSimulateDevicesCommand(),
+		newSparkplugCommand(),
 		newStatusCommand(),
 		newTwinCommand(),
 		newWatchCommand(),

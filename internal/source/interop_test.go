@@ -4,11 +4,8 @@ package source
 
 import (
 	"cmp"
-	"crypto/x509"
-	"encoding/pem"
 	"fmt"
 	"math"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -22,15 +19,6 @@ import (
 	"twinsync.example/twinsync/internal/peertest"
 	"twinsync.example/twinsync/internal/schema"
 )
-
-func writeFile(t *testing.T, content string) string {
-	t.Helper()
-	path := filepath.Join(t.TempDir(), "file")
-	if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	return path
-}
 
 func (r *recorder) waitForLog(t *testing.T, text string, count int) {
 	t.Helper()
@@ -120,7 +108,7 @@ func TestOPCUASecurityModesAndUsers(t *testing.T) {
 	port, pkiDirectory := peertest.ReservePort(t), t.TempDir()
 	startOPCUAServer(t, port, pkiDirectory, "--user", "scada:secret")
 	settings := config.Source{
-		URL: "opc.tcp://127.0.0.1:" + port, Username: "scada", PasswordFile: writeFile(t, "secret\n"),
+		URL: "opc.tcp://127.0.0.1:" + port, Username: "scada", PasswordFile: peertest.WriteFile(t, "secret\n"),
 		ServerCertificate: filepath.Join(pkiDirectory, "server", "own", "certs", "certificate.pem"),
 	}
 	for _, settings.Security = range []string{config.SecurityNone, config.SecuritySign, config.SecuritySignAndEncrypt} {
@@ -128,7 +116,7 @@ func TestOPCUASecurityModesAndUsers(t *testing.T) {
 		r.waitForValue(t, "yaw_brake_state", "1")
 		stop()
 	}
-	settings.PasswordFile = writeFile(t, "mistyped")
+	settings.PasswordFile = peertest.WriteFile(t, "mistyped")
 	r, _ := startSource(t, Options{Settings: settings, DataDirectory: t.TempDir()}, "\nyaw_brake_state,0,0,low")
 	if r.waitForLog(t, "check the user", 1); strings.Contains(r.getLog(), "mistyped") {
 		t.Error("the log holds the password")
@@ -164,41 +152,22 @@ func TestModbusWithPymodbus(t *testing.T) {
 	r.checkOutage(t, "speed", server.Kill, start)
 }
 
-// writeBrokerCredential writes the loopback certificate of package httptest and its key.
-func writeBrokerCredential(t *testing.T) (certificatePath, keyPath string) {
-	server := httptest.NewTLSServer(nil)
-	defer server.Close()
-	key, err := x509.MarshalPKCS8PrivateKey(server.TLS.Certificates[0].PrivateKey)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return writeFile(t, string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}))),
-		writeFile(t, string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})))
-}
-
 func TestMQTTWithMosquitto(t *testing.T) {
 	t.Parallel()
-	run := func(program string, arguments ...string) {
-		t.Helper()
-		if output, err := peertest.NewCommand(t, program, arguments...).CombinedOutput(); err != nil {
-			t.Fatalf("%s: %v: %s", program, err, output)
-		}
-	}
-	port, usersPath := peertest.ReservePort(t), writeFile(t, "")
-	certificatePath, keyPath := writeBrokerCredential(t)
-	run("bin/mosquitto_passwd", "-b", usersPath, "scada", "secret")
-	// Without "user", a broker that root starts changes to a user who cannot read the files.
-	brokerConfig := writeFile(t, fmt.Sprintf("user root\npassword_file %s\nlistener %s 127.0.0.1\ncertfile %s\nkeyfile %s\n", usersPath, port, certificatePath, keyPath))
-	broker := peertest.StartServer(t, port, "sbin/mosquitto", "-c", brokerConfig)
+	mosquitto := peertest.ConfigureMosquitto(t)
+	broker := mosquitto.Start(t)
 	publish := func(topic, payload string, flags ...string) {
 		t.Helper()
-		run("bin/mosquitto_pub", append(flags, "-h", "127.0.0.1", "-p", port, "--cafile", certificatePath, "-u", "scada", "-P", "secret", "-q", "1", "-t", topic, "-m", payload)...)
+		flags = append(flags, "-h", "127.0.0.1", "-p", mosquitto.Port, "--cafile", mosquitto.CertificatePath, "-u", mosquitto.Username, "-P", mosquitto.Password)
+		if output, err := peertest.NewCommand(t, "bin/mosquitto_pub", append(flags, "-q", "1", "-t", topic, "-m", payload)...).CombinedOutput(); err != nil {
+			t.Fatalf("mosquitto_pub: %v: %s", err, output)
+		}
 	}
 	publish("plant/old", `{"rotor": {"speed": 99}}`, "-r")
 	publish("plant/dated", `{"time": 1799323200, "rotor": {"speed": 11}}`, "-r")
 
 	const channels = ",address,topic\nspeed,1,1,high,rotor.speed\nstate,0,0,low,,plant/state"
-	settings := config.Source{URL: "mqtts://127.0.0.1:" + port, Topic: "plant/#", Username: "scada", PasswordFile: writeFile(t, "secret"), ServerCertificate: certificatePath}
+	settings := config.Source{URL: "mqtts://127.0.0.1:" + mosquitto.Port, Topic: "plant/#", Username: mosquitto.Username, PasswordFile: mosquitto.PasswordPath, ServerCertificate: mosquitto.CertificatePath}
 	r, _ := startSource(t, Options{Settings: settings}, channels)
 	r.waitForValue(t, "speed", "11")
 	publish("plant/data", "not JSON")
@@ -207,12 +176,12 @@ func TestMQTTWithMosquitto(t *testing.T) {
 	r.waitForValue(t, "state", "9007199254740993")
 	r.checkSamples(t, "speed", sample{noonMs, "11"}, sample{noonMs + 100, "no_data"})
 	r.checkOutage(t, "state", broker.Kill, func() {
-		peertest.StartServer(t, port, "sbin/mosquitto", "-c", brokerConfig)
+		mosquitto.Start(t)
 		r.waitForLog(t, "connected to the source", 2)
 		publish("plant/state", `{"state": 4}`)
 	})
 
-	settings.PasswordFile = writeFile(t, "mistyped")
+	settings.PasswordFile = peertest.WriteFile(t, "mistyped")
 	r, _ = startSource(t, Options{Settings: settings}, channels)
 	r.waitForLog(t, "the broker refused the connection", 1)
 	settings.ServerCertificate = ""

@@ -4,19 +4,15 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
-	"net"
 	"net/url"
-	"os"
 	"strings"
 
-	"github.com/eclipse/paho.golang/packets"
 	"github.com/eclipse/paho.golang/paho"
 
 	"twinsync.example/twinsync/internal/config"
+	"twinsync.example/twinsync/internal/mqtt"
 	"twinsync.example/twinsync/internal/table"
 )
 
@@ -25,10 +21,7 @@ const mqttKeepAliveSeconds = 5
 // mqttAdapter turns each JSON message into one row.
 type mqttAdapter struct {
 	settings config.Source
-	address  string
-	password string
-	// tls is nil for plain TCP.
-	tls *tls.Config
+	broker   mqtt.Broker
 	// mappers is keyed by the channels' topic column. The key "" takes every topic.
 	mappers map[string]*recordMapper
 }
@@ -38,7 +31,8 @@ func newMQTTAdapter(options Options, address *url.URL) (*mqttAdapter, error) {
 	if err != nil {
 		return nil, err
 	}
-	a := &mqttAdapter{settings: options.Settings, address: address.Host, password: password, mappers: map[string]*recordMapper{}}
+	a := &mqttAdapter{settings: options.Settings, mappers: map[string]*recordMapper{}}
+	a.broker = mqtt.Broker{Address: address.Host, Username: options.Settings.Username, Password: password}
 	for index := range options.Channels {
 		row := &options.Channels[index]
 		topic := row.GetField("topic")
@@ -53,46 +47,18 @@ func newMQTTAdapter(options Options, address *url.URL) (*mqttAdapter, error) {
 		}
 	}
 	if address.Scheme == config.SchemeMQTTTLS {
-		a.tls, err = newBrokerTLSConfig(options.Settings.ServerCertificate)
+		if a.broker.TLS, err = mqtt.LoadTLSConfig(options.Settings.ServerCertificate); err != nil {
+			return nil, fmt.Errorf("source.server_certificate: %w", err)
+		}
 	}
-	return a, err
-}
-
-func newBrokerTLSConfig(authorityPath string) (*tls.Config, error) {
-	if authorityPath == "" {
-		return &tls.Config{}, nil
-	}
-	text, err := os.ReadFile(authorityPath)
-	if err != nil {
-		return nil, fmt.Errorf("source.server_certificate: %w", err)
-	}
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(text) {
-		return nil, fmt.Errorf("source.server_certificate: %s holds no PEM certificate", authorityPath)
-	}
-	return &tls.Config{RootCAs: roots}, nil
+	return a, nil
 }
 
 func (a *mqttAdapter) runSession(ctx context.Context, writer *rowWriter) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	// Messages can arrive before the subscription is acknowledged, and the client's queue is as
-	// large as the broker's window, so an unbuffered channel cannot block the acknowledgement.
 	messages := make(chan *paho.Publish)
-	client, err := a.connect(ctx, paho.ClientConfig{
-		PacketTimeout: a.settings.Timeout,
-		OnPublishReceived: []func(paho.PublishReceived) (bool, error){func(received paho.PublishReceived) (bool, error) {
-			select {
-			case messages <- received.Packet:
-			case <-ctx.Done():
-			}
-			return true, nil
-		}},
-		OnClientError: cancel,
-		OnServerDisconnect: func(packet *paho.Disconnect) {
-			cancel(fmt.Errorf("the broker disconnected with reason code %#x", packet.ReasonCode))
-		},
-	})
+	client, err := a.connect(ctx, paho.ClientConfig{PacketTimeout: a.settings.Timeout, OnPublishReceived: mqtt.ForwardMessages(ctx, messages)}, cancel)
 	if err != nil {
 		return err
 	}
@@ -119,32 +85,17 @@ func (a *mqttAdapter) runSession(ctx context.Context, writer *rowWriter) error {
 
 // connect starts a clean session: a message that the broker queued during an outage would get
 // its time of arrival, and look fresh.
-func (a *mqttAdapter) connect(ctx context.Context, clientConfig paho.ClientConfig) (*paho.Client, error) {
+func (a *mqttAdapter) connect(ctx context.Context, clientConfig paho.ClientConfig, fail func(error)) (_ *paho.Client, err error) {
 	ctx, cancel := context.WithTimeout(ctx, a.settings.Timeout)
 	defer cancel()
-	dial := new(net.Dialer).DialContext
-	if a.tls != nil {
-		dial = (&tls.Dialer{Config: a.tls}).DialContext
-	}
-	connection, err := dial(ctx, "tcp", a.address)
-	if err != nil {
+	if clientConfig.Conn, err = a.broker.Dial(ctx); err != nil {
 		return nil, err
 	}
-	clientConfig.Conn = packets.NewThreadSafeConn(connection)
-	client := paho.NewClient(clientConfig)
-	acknowledgement, err := client.Connect(ctx, &paho.Connect{
+	return a.broker.Connect(ctx, clientConfig, paho.Connect{
 		// A broker need not accept more than 23 characters.
-		ClientID: "twinsync" + rand.Text()[:15], CleanStart: true, KeepAlive: mqttKeepAliveSeconds,
-		Username: a.settings.Username, UsernameFlag: a.settings.Username != "",
-		Password: []byte(a.password), PasswordFlag: a.password != "",
+		ClientID: "twinsync" + rand.Text()[:15], KeepAlive: mqttKeepAliveSeconds,
 		Properties: &paho.ConnectProperties{MaximumPacketSize: new(uint32(table.MaxRowSize)), ReceiveMaximum: new(uint16(1024)), RequestProblemInfo: true},
-	})
-	if err != nil && acknowledgement != nil {
-		return nil, fmt.Errorf("the broker refused the connection: %s", (&packets.Connack{ReasonCode: acknowledgement.ReasonCode}).Reason())
-	} else if err != nil {
-		return nil, fmt.Errorf("connect with MQTT 5: %w", err)
-	}
-	return client, nil
+	}, fail)
 }
 
 func (a *mqttAdapter) writeMessage(message *paho.Publish, writer *rowWriter) error {

@@ -1,15 +1,11 @@
 package eval
 
 import (
-	"bytes"
 	"encoding/hex"
-	"io"
 	"math"
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/klauspost/compress/zlib"
 
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/sim/workload"
@@ -110,25 +106,10 @@ func TestSparkplugReportsByException(t *testing.T) {
 		encoder.AddRow(unixMs, []schema.Quality{schema.Good}, []schema.Value{schema.FloatValue(reading)})
 	}
 	addReading(1, 1.5)
-	if actual, expected := hex.EncodeToString(encoder.TakePayload(2)), "0802"+"1209"+"1000"+"1801"+"650000c03f"+"1801"; actual != expected {
+	if actual, expected := hex.EncodeToString(encoder.TakePayload(2)), "0802"+"1209"+"1001"+"1801"+"650000c03f"+"1801"; actual != expected {
 		t.Errorf("payload is %s, expected %s", actual, expected)
 	}
 	if addReading(3, 2.5); encoder.TakePayload(3) != nil {
 		t.Error("a reading inside the deadband was reported")
-	}
-	for row := range 10 {
-		addReading(epochMs, float64(10*row))
-	}
-	payload := encoder.TakePayload(epochMs)
-	envelope, err := encoder.CompressPayload(payload)
-	if err != nil {
-		t.Fatal(err)
-	}
-	reader, err := zlib.NewReader(bytes.NewReader(envelope[len(compressedUUID)+4:]))
-	if err != nil {
-		t.Fatal(err)
-	}
-	if body, err := io.ReadAll(reader); err != nil || !bytes.Equal(body, payload) {
-		t.Errorf("the body is %x with error %v, expected %x", body, err, payload)
 	}
 }
