@@ -51,7 +51,7 @@ slow. The time was serial cache misses, several per channel. Arithmetic was neve
 
 - Three passes per row (predict, code, update), so that channels overlap: no gain warm, and 0 to 25% slower cold.
 - Prefetching only the frequent part of the lane's models: no measurable gain.
-- Branch-free range coding and an unrolled kernel: 3 to 4% warm. Kept, because the code is no longer.
+- Branch-free range coding and an unrolled kernel: only 3 to 4% warm. Kept.
 - Eight own inputs without a search is cheaper, but 14% worse in the storm and 60% worse on spar.
 
 ## Floating point instead of integers

@@ -22,7 +22,7 @@ distribution. The final one predicts the magnitude and starts from Student's t.
 
 I expected much more from context mixing. In the prototype I added the filter's leverage, the size of the
 prediction, the last residual, the time since the last correction, the previous channel's surprise and a
-bias per channel, one at a time. None gave 1% on any data. Five or twenty degrees of freedom instead of nine
+bias per channel, one at a time. None gained more than the noise. Five or twenty degrees of freedom instead of nine
 changed little, because the probabilities adapt anyway. Once the magnitude is roughly right, the bits are in
 the prediction.
 
