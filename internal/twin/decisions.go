@@ -18,7 +18,8 @@ type AnnouncementQuery struct {
 	NewestFirst  bool
 }
 
-// Decision groups the announcements that one gateway decision caused in lanes of one priority.
+// Decision groups the announcements that one gateway decision caused in lanes of one priority
+// and new level.
 type Decision struct {
 	// First is the group's oldest announcement.
 	First Announcement
@@ -56,12 +57,13 @@ func (s *Site) ListDecisions(fromMs, toMs int64, limit int) ([]Decision, error) 
 		priority schema.Priority
 		reason   schema.Reason
 		decision uint16
+		level    uint8
 	}
 	var decisions []Decision
 	var oldestMs int64
 	indexByKey := map[decisionKey]int{}
 	err := s.ListAnnouncements(AnnouncementQuery{FromMs: fromMs, ToMs: toMs, NewestFirst: true}, func(a Announcement) bool {
-		key := decisionKey{a.Kind, a.Priority, a.Reason, a.Decision}
+		key := decisionKey{a.Kind, a.Priority, a.Reason, a.Decision, a.NewLevel}
 		index, found := indexByKey[key]
 		if !found || decisions[index].First.TimeMs-a.TimeMs > decisionGapMs {
 			if len(decisions) >= limit {

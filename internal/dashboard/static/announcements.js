@@ -7,17 +7,17 @@ import { setParameter } from "./route.js";
 /** @import {NodePool} from "./api.js" */
 /** @import {State} from "./dom.js" */
 /** @import {Announcement, Decision} from "./messages.js" */
-/** @typedef {{id: string, first: Announcement, lastTimeMs: number, devices: Set<string>}} Entry */
+/** @typedef {{id: string, first: Announcement, lastTimeMs: number, decisions: Set<number>, devices: Set<string>}} Entry */
 
 const LOG_INTERVAL_MS = 1000;
-const INITIAL_ENTRY_COUNT = 30;
+const MAX_DECISION_COUNT = 300;
 const MAX_ENTRY_COUNT = 200;
-/** As in ListDecisions, a longer pause separates two decisions with one number. */
-const DECISION_GAP_MS = 15_000;
+/** In a storm a gateway decides several times a second, so equal decisions within this time share a row. */
+const ENTRY_SPAN_MS = 10_000;
 const MAX_LEVEL = 7;
 
 /**
- * Adds the part of the log that starts at the newest entry. Adding a part twice changes nothing.
+ * Adds the part of the log that starts at the newest entry's last time. Its overlap changes nothing.
  * @param {Entry[]} entries Newest first.
  * @param {Decision[]} decisions Newest first.
  * @returns {Entry[]}
@@ -25,16 +25,17 @@ const MAX_LEVEL = 7;
 export function mergeDecisions(entries, decisions) {
   const merged = [...entries];
   for (const { first, lastTime, devices } of decisions.toReversed()) {
-    const key = `${first.kind} ${first.priority} ${first.reason} ${first.decision} `;
-    let entry = merged.find(({ id, lastTimeMs }) => id.startsWith(key) && Date.parse(first.time) - lastTimeMs <= DECISION_GAP_MS);
-    if (!entry) {
-      entry = { id: key + first.time, first, lastTimeMs: 0, devices: new Set() };
+    const key = `${first.kind} ${first.priority} ${first.newLevel} ${first.reason} `;
+    let entry = merged.find(({ id }) => id.startsWith(key));
+    if (!entry || Date.parse(first.time) > Math.max(Date.parse(entry.first.time) + ENTRY_SPAN_MS, entry.lastTimeMs)) {
+      entry = { id: key + first.time, first, lastTimeMs: 0, decisions: new Set(), devices: new Set() };
       merged.unshift(entry);
     }
-    entry.lastTimeMs = Date.parse(lastTime);
+    entry.lastTimeMs = Math.max(entry.lastTimeMs, Date.parse(lastTime));
+    entry.decisions.add(first.decision);
     entry.devices = new Set([...entry.devices, ...devices]);
   }
-  return merged.sort((a, b) => Date.parse(b.first.time) - Date.parse(a.first.time)).slice(0, MAX_ENTRY_COUNT);
+  return merged.slice(0, MAX_ENTRY_COUNT);
 }
 
 /**
@@ -71,10 +72,10 @@ function createDetails({ first, devices }) {
   return [createElement("p", "devices", ...buttons), createElement("p", "muted", changes.length > 0 ? `On ${first.device}: ${changes.join(" · ")}` : "")];
 }
 
-/** Shows the announcement log with one row per gateway decision, not per turbine. */
+/** Shows the announcement log by gateway decision, not by turbine. */
 export class AnnouncementLog {
   #rows = new KeyedChildren(getElement("announcements"), () => {
-    const summary = createElement("summary", "", ...["muted", "badge", "muted", "number"].map((className) => createElement("span", className)));
+    const summary = createElement("summary", "", ...["muted", "badge", "muted", "muted number", "number"].map((className) => createElement("span", className)));
     return createElement("details", "", summary, createElement("div"));
   });
 
@@ -86,27 +87,27 @@ export class AnnouncementLog {
     /** @type {Entry[]} */
     let entries = [];
     this.entries = new Poller(async () => {
-      const request =
-        entries.length > 0
-          ? { site, limit: MAX_ENTRY_COUNT, from: toTimestamp(Math.max(...entries.map(({ lastTimeMs }) => lastTimeMs))) }
-          : { site, limit: INITIAL_ENTRY_COUNT };
-      entries = mergeDecisions(entries, (await pool.call("ListDecisions", request)).decisions);
+      const from = entries.length > 0 ? toTimestamp(Math.max(...entries.map(({ lastTimeMs }) => lastTimeMs))) : undefined;
+      const { decisions } = await pool.call("ListDecisions", { site, from, limit: MAX_DECISION_COUNT });
+      // A full reply may not reach back to the entries, and the log must have no unmarked hole.
+      entries = mergeDecisions(decisions.length < MAX_DECISION_COUNT ? entries : [], decisions);
       return entries;
     }, LOG_INTERVAL_MS);
   }
 
   /** @returns {void} */
   render() {
-    const entries = this.entries.reply ?? [];
-    setText(getElement("log-state"), this.entries.error ? "Not up to date" : this.entries.reply?.length === 0 ? "None" : "One row per decision");
+    const { reply: entries = [], isExpired } = this.entries;
+    setText(getElement("log-state"), isExpired ? "Not up to date" : entries.length === 0 ? "None" : "Grouped by gateway decision");
     this.#rows.update(entries.map(({ id }) => id)).forEach((row, index) => {
-      const { first, devices } = entries[index];
+      const { first, decisions, devices } = entries[index];
       const [summary, details] = row.children;
-      const [time, change, reason, count] = summary.children;
-      setText(time, formatTime(Date.parse(first.time)));
+      const [time, change, reason, decisionCount, deviceCount] = summary.children;
+      setText(time, formatTime(Date.parse(first.time)).slice("2027-".length));
       setBadge(change, ...describeChange(first));
       setText(reason, describeEnum(first.reason).replace("unspecified", ""));
-      setText(count, formatCount(devices.size, "turbine"));
+      setText(decisionCount, formatCount(decisions.size, "decision"));
+      setText(deviceCount, formatCount(devices.size, "turbine"));
       if (row.open && details.querySelectorAll("button").length !== devices.size) {
         details.replaceChildren(...createDetails(entries[index]));
       }

@@ -74,7 +74,8 @@ export class NodePool {
     const attempts = new AbortController();
     const signal = AbortSignal.any([attempts.signal, AbortSignal.timeout(timeoutMs)]);
     let pendingCount = 0;
-    let hedgeTimer = 0;
+    /** @type {ReturnType<typeof setTimeout> | undefined} */
+    let hedgeTimer;
     /** @type {unknown} A server's explanation is preferred to a network error. */
     let failure;
     return new Promise((resolve, reject) => {

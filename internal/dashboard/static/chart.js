@@ -23,7 +23,8 @@ function describeTruth({ points, truth }) {
     const trueValue = truthByTime.get(timeMs);
     return reading && value !== null && typeof trueValue === "number" ? [Math.abs(trueValue - value) <= reading.bound] : [];
   });
-  return `True reading: ${results.filter(Boolean).length} of ${results.length} in the band`;
+  const insideCount = results.filter(Boolean).length;
+  return `True reading: ${insideCount === results.length ? "all" : `${insideCount} of`} ${formatCount(results.length, "sample")} in the band`;
 }
 
 /**
@@ -94,10 +95,11 @@ export class Chart {
       this.#series = loader && new Poller(() => loader.load(this.#endMs ?? this.#nowMs), CHART_INTERVAL_MS);
       this.#key = key;
     }
-    const { reply: series, error } = this.#series ?? {};
+    const { reply: series, error, isExpired } = this.#series ?? {};
     const toMs = this.#endMs ?? this.#nowMs;
     const fromMs = toMs - this.#lengthMs;
-    this.#plots.draw(series, fromMs, toMs, error ? [{ fromMs: series?.toMs ?? fromMs, toMs, label: describeError(error) }] : []);
+    const unloaded = { fromMs: series?.toMs ?? fromMs, toMs, label: describeError(error) };
+    this.#plots.draw(series, fromMs, toMs, error || isExpired ? [unloaded] : []);
     this.#renderLabels(series, source?.stream.split("/").slice(1).join(" / ") ?? "Chart", source?.unit ?? "");
   }
 

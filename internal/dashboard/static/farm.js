@@ -74,9 +74,11 @@ export class FarmView {
   render({ reply, elapsedMs, isExpired }, selectedName) {
     const turbines = (reply?.devices ?? []).map((device) => ({ device, state: getDeviceState(device, { elapsedMs, isExpired }) }));
     const states = /** @type {State[]} */ (Object.keys(STATE_NAMES));
-    this.#counters.update(states).forEach(({ children: [count, badge] }, index) => {
-      setText(count, reply ? String(turbines.filter(({ state }) => state === states[index]).length) : "—");
-      setBadge(badge, states[index], STATE_NAMES[states[index]]);
+    this.#counters.update(states).forEach((counter, index) => {
+      const count = turbines.filter(({ state }) => state === states[index]).length;
+      counter.classList.toggle("zero", count === 0);
+      setText(counter.children[0], reply ? String(count) : "—");
+      setBadge(counter.children[1], states[index], STATE_NAMES[states[index]]);
     });
     const matches = turbines.filter(({ device, state }) => matchesSearch(`${device.device} ${STATE_NAMES[state]}`, this.#search));
     const matchPrefix = matches.length < turbines.length ? `${matches.length} of ` : "";

@@ -2,7 +2,7 @@ import { NodePool, describeError, hasCode } from "./api.js";
 import { Chart } from "./chart.js";
 import { Demo } from "./demo.js";
 import { KeyedChildren, getElement, getTypedElement, setText } from "./dom.js";
-import { Poller } from "./poller.js";
+import { Poller, pollerEvents } from "./poller.js";
 import { getParameter, setParameter } from "./route.js";
 import { SiteView } from "./site.js";
 
@@ -46,8 +46,9 @@ class Dashboard {
     };
     // Rendering follows the clock, not replies, so that values turn stale when none arrive.
     setInterval(() => this.#render(), RENDER_INTERVAL_MS);
-    for (const type of ["visibilitychange", "click", "input"]) {
-      document.addEventListener(type, () => queueMicrotask(() => this.#render()));
+    pollerEvents.addEventListener("firstreply", () => this.#render());
+    for (const type of ["visibilitychange", "click", "keyup"]) {
+      document.addEventListener(type, () => this.#render());
     }
   }
 

@@ -13,13 +13,13 @@
  *   unit: string, priority: string, staleAfter: string, shed: boolean}} Value
  * @typedef {{value: number | string, bound: number | string}} Estimate An infinity is text.
  * @typedef {{sum?: Estimate, unit: string, memberCount: number, maxAge?: string, freshFor?: string,
- *   staleMembers: string[], badMembers: string[]}} Aggregate
- * @typedef {{device: string, freshCount: number, widenedCount: number, badCount: number, staleCount: number,
+ *   badMembers: string[]}} Aggregate
+ * @typedef {{device: string, widenedCount: number, badCount: number,
  *   highLag?: string, freshFor: string, highFreshFor?: string}} DeviceOverview
  * @typedef {{name: string, age: string, deviceCount: string, capacityKbps: string, sendKbps: string,
  *   liveKbps: string, backfillPending: string, spoolLost: string}} Gateway
  * @typedef {{replica: {node: string, role: string, ready: boolean, reason: string}, time?: string,
- *   counters: {announcements: string}, lanes: {priority: string, shed: number}[], gateways: Gateway[]}} SiteStatus
+ *   lanes: {priority: string, shed: number}[], gateways: Gateway[]}} SiteStatus
  * @typedef {{from: string, to: string, reason: string}} Gap
  * @typedef {{from: string, to: string, mean?: Estimate, minimum?: Estimate, maximum?: Estimate,
  *   badCount: string, completeness: number}} HistoryWindow

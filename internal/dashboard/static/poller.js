@@ -1,7 +1,14 @@
 import { getElapsedMs, getNowMs } from "./clock.js";
+import { parseDuration } from "./messages.js";
 
 /** With the render interval, this keeps the time from the last reply to "stale" under 2 s. */
 const REPLY_LIFETIME_MS = 1600;
+/** The time that an early request has for its reply. */
+const REFRESH_MARGIN_MS = 150;
+const MIN_INTERVAL_MS = 150;
+
+/** Receives "firstreply" from each Poller, so that a new panel does not wait for the render interval. */
+export const pollerEvents = new EventTarget();
 
 /**
  * Repeats one request, never two at once. Reads are linearizable, so each reply is at least as new
@@ -20,27 +27,37 @@ export class Poller {
   /**
    * @param {() => Promise<Reply>} load
    * @param {number} intervalMs
+   * @param {(reply: Reply) => (string | undefined)[]} [listFreshDurations] The times until parts of a
+   *   reply turn stale. The next request precedes the first, so that polling does not cause staleness.
    */
-  constructor(load, intervalMs) {
-    this.#run(load, intervalMs);
+  constructor(load, intervalMs, listFreshDurations = () => []) {
+    this.#run(load, () => {
+      const durations = this.reply === undefined ? [] : listFreshDurations(this.reply);
+      const freshMs = Math.min(...durations.map((duration) => parseDuration(duration ?? "0s")).filter((durationMs) => durationMs > 0));
+      return Math.min(intervalMs, Math.max(freshMs - REFRESH_MARGIN_MS, MIN_INTERVAL_MS));
+    });
   }
 
   /**
    * @param {() => Promise<Reply>} load
-   * @param {number} intervalMs
+   * @param {() => number} getIntervalMs
    * @returns {Promise<void>}
    */
-  async #run(load, intervalMs) {
+  async #run(load, getIntervalMs) {
     while (!this.#isStopped) {
       const sentMs = getNowMs();
       try {
+        const isFirst = this.reply === undefined;
         this.reply = await load();
         this.sentMs = sentMs;
         this.error = undefined;
+        if (isFirst) {
+          pollerEvents.dispatchEvent(new Event("firstreply"));
+        }
       } catch (error) {
         this.error = error;
       }
-      await new Promise((resolve) => setTimeout(resolve, intervalMs - getElapsedMs(sentMs)));
+      await new Promise((resolve) => setTimeout(resolve, getIntervalMs() - getElapsedMs(sentMs)));
     }
   }
 

@@ -35,9 +35,13 @@ export class SiteView {
     this.site = site;
     this.replicas = new ReplicaMonitor(site, pool.token);
     this.#pool = pool;
-    this.#overview = new Poller(() => pool.call("GetOverview", { site }), OVERVIEW_INTERVAL_MS);
+    this.#overview = new Poller(
+      () => pool.call("GetOverview", { site }),
+      OVERVIEW_INTERVAL_MS,
+      ({ devices }) => devices.flatMap(({ freshFor, highFreshFor }) => [freshFor, highFreshFor]),
+    );
     const getPowerPattern = () => `${site}/*/${getParameter("power") ?? DEFAULT_POWER_CHANNEL}`;
-    this.#power = new Poller(() => pool.call("GetAggregate", { streams: [getPowerPattern()] }), OVERVIEW_INTERVAL_MS);
+    this.#power = new Poller(() => pool.call("GetAggregate", { streams: [getPowerPattern()] }), OVERVIEW_INTERVAL_MS, ({ freshFor }) => [freshFor]);
     this.#log = new AnnouncementLog(pool, site);
     this.#selectDevice(undefined);
   }

@@ -30,8 +30,9 @@ export function renderPower({ reply, error, elapsedMs, isExpired }) {
   setText(getElement("power-bound"), `± ${bound} ${unit}`);
   const age = `oldest ${formatAge(parseDuration(reply.maxAge ?? "0s") + elapsedMs)}`;
   const members = `${reply.memberCount} of ${reply.memberCount + reply.badMembers.length}`;
+  setAttribute(badge, "title", `The sum of ${members} turbines, ${age}`);
   if (isExpired || elapsedMs >= parseDuration(reply.freshFor ?? "0s")) {
-    setBadge(badge, "stale", `Stale · ${members}, ${age}`);
+    setBadge(badge, "stale", reply.badMembers.length > 0 ? `Stale · ${members}, ${age}` : `Stale · ${age}`);
   } else {
     setBadge(badge, reply.badMembers.length > 0 ? "fault" : "fresh", `${members}, ${age}`);
   }
@@ -72,7 +73,7 @@ export class LinkView {
     this.#renderBackfill(sumField(gateways, "backfillPending"), sumField(gateways, "spoolLost"));
     if (isExpired || newestAgeMs + elapsedMs > GATEWAY_REPORT_LIFETIME_MS) {
       for (const id of ["link-state", "backfill-state"]) {
-        setBadge(getElement(id), "stale", `Stale · report ${formatAge(newestAgeMs + elapsedMs)} old`);
+        setBadge(getElement(id), "stale", `Stale · ${formatAge(newestAgeMs + elapsedMs)} old`);
       }
     }
   }

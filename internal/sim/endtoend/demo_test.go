@@ -18,16 +18,16 @@ import (
 	"twinsync.example/twinsync/internal/sim/localcluster"
 )
 
-func waitUntil(t *testing.T, condition func() error) {
+func waitUntil(t testing.TB, condition func() error) {
 	t.Helper()
 	if err := localcluster.WaitUntil(t.Context(), time.Minute, condition); err != nil {
 		t.Fatal(err)
 	}
 }
 
-func startDemo(t *testing.T, dataDirectory, trace string) (demo *exec.Cmd, run *runfile.Run) {
+func startDemo(t testing.TB, dataDirectory string, arguments ...string) (demo *exec.Cmd, run *runfile.Run) {
 	t.Helper()
-	demo = newCommand(t, "demo", "--trace", trace, "--data-dir", dataDirectory)
+	demo = newCommand(t, append([]string{"demo", "--data-dir", dataDirectory}, arguments...)...)
 	demo.Stderr = t.Output()
 	if err := demo.Start(); err != nil {
 		t.Fatal(err)
@@ -71,7 +71,7 @@ func readSpeed(t *testing.T, run *runfile.Run, url string, minimumAsOf time.Time
 }
 
 // waitForExit accepts a zombie, because an orphan's new parent may never reap it.
-func waitForExit(t *testing.T, processes ...runfile.Process) {
+func waitForExit(t testing.TB, processes ...runfile.Process) {
 	t.Helper()
 	for _, process := range processes {
 		waitUntil(t, func() error {
@@ -87,7 +87,7 @@ func waitForExit(t *testing.T, processes ...runfile.Process) {
 func TestDemoServesScriptsAndLeavesNoOrphans(t *testing.T) {
 	t.Parallel()
 	dataDirectory, trace := t.TempDir(), writeTrace(t, `{"link": {"delay_ms": 20}}`)
-	demo, run := startDemo(t, dataDirectory, trace)
+	demo, run := startDemo(t, dataDirectory, "--trace", trace)
 	waitUntil(t, func() error { return readSpeed(t, run, run.API[0], time.Now().Add(-time.Hour)) })
 
 	var restarted []*exec.Cmd
@@ -111,7 +111,7 @@ func TestDemoServesScriptsAndLeavesNoOrphans(t *testing.T) {
 	}
 	waitForExit(t, run.Processes...)
 
-	demo, run = startDemo(t, dataDirectory, trace)
+	demo, run = startDemo(t, dataDirectory, "--trace", trace)
 	restartTime = time.Now()
 	waitUntil(t, func() error { return readSpeed(t, run, run.API[1], restartTime) })
 	if err := demo.Process.Kill(); err != nil || demo.Wait() == nil {

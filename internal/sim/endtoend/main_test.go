@@ -31,7 +31,7 @@ func TestMain(m *testing.M) {
 }
 
 // newCommand keeps the pointer to the current demo out of the user's own cache directory.
-func newCommand(t *testing.T, arguments ...string) *exec.Cmd {
+func newCommand(t testing.TB, arguments ...string) *exec.Cmd {
 	t.Helper()
 	command := exec.CommandContext(t.Context(), executable, arguments...)
 	command.Env = append(os.Environ(), "XDG_CACHE_HOME="+t.TempDir())
