@@ -77,7 +77,7 @@ func (d *Device) selectGateway(now time.Duration) {
 	}
 	if active := g.active; active != nil {
 		// The silence may be this process's own: it was paused or not scheduled.
-		if active.socket.hasUnreadBytes() || time.Duration(active.socket.readAt.Load()) > g.heardAt {
+		if active.socket.HasUnreadBytes() || active.socket.GetReadTime() > g.heardAt {
 			g.observeLife(now)
 			return
 		}

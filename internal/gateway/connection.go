@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"sync"
 	"time"
 
 	"twinsync.example/twinsync/internal/clock"
@@ -28,16 +27,12 @@ const (
 	acceptRetryDelay = 100 * time.Millisecond
 )
 
-// connection is an authenticated device connection. A goroutine of its own writes to it, so a
-// device that does not read delays no other.
+// connection is an authenticated device connection. Writes never block, so a device that does not
+// read delays no other.
 type connection struct {
+	socket *lan.Socket
 	stream *tls.Conn
 	peer   pki.Peer
-	wake   chan struct{}
-
-	mutex     sync.Mutex
-	pending   []byte
-	isClosing bool
 }
 
 func (g *Gateway) acceptDevices() {
@@ -55,7 +50,7 @@ func (g *Gateway) acceptDevices() {
 		select {
 		case slots <- struct{}{}:
 			g.workers.Go(func() {
-				g.serveDevice(tls.Server(socket, tlsConfig))
+				g.serveDevice(lan.NewSocket(socket.(*net.TCPConn), maxPendingBytes), tlsConfig)
 				<-slots
 			})
 		default:
@@ -65,23 +60,20 @@ func (g *Gateway) acceptDevices() {
 	}
 }
 
-func (g *Gateway) serveDevice(stream *tls.Conn) {
-	closeSocket := func() { _ = stream.NetConn().Close() }
-	defer closeSocket()
-	defer context.AfterFunc(g.ctx, closeSocket)()
+func (g *Gateway) serveDevice(socket *lan.Socket, tlsConfig *tls.Config) {
+	stream := tls.Server(socket, tlsConfig)
+	item := &connection{socket: socket, stream: stream}
+	defer item.close()
+	defer context.AfterFunc(g.ctx, func() { _ = socket.Close() })()
 	ctx, cancel := context.WithTimeout(g.ctx, handshakeTimeout)
 	err := stream.HandshakeContext(ctx)
 	if cancel(); err != nil {
 		g.logger.Warn("device handshake failed", "address", stream.RemoteAddr(), "error", err)
 		return
 	}
-	item := &connection{stream: stream, peer: pki.GetPeer(stream.ConnectionState().PeerCertificates[0]), wake: make(chan struct{}, 1)}
-	var writer sync.WaitGroup
-	writer.Go(item.runWriter)
+	item.peer = pki.GetPeer(stream.ConnectionState().PeerCertificates[0])
 	id := g.addConnection(item)
 	g.removeConnection(id, g.readMessages(id, item))
-	item.queueClose()
-	writer.Wait()
 }
 
 func (g *Gateway) addConnection(item *connection) ConnectionID {
@@ -122,49 +114,10 @@ func (g *Gateway) removeConnection(id ConnectionID, cause error) {
 	delete(g.connections, id)
 }
 
-func (c *connection) queueWrite(data []byte) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if len(c.pending)+len(data) > maxPendingBytes {
-		c.startClosing()
-	} else if !c.isClosing {
-		c.pending = append(c.pending, data...)
-	}
-	c.wakeWriter()
-}
-
-func (c *connection) queueClose() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.startClosing()
-	c.wakeWriter()
-}
-
-func (c *connection) startClosing() {
-	if !c.isClosing {
-		c.isClosing = true
-		_ = c.stream.SetWriteDeadline(time.Now().Add(closeTimeout)) // It fails only on a closed socket.
+func (c *connection) send(data []byte) {
+	if _, err := c.stream.Write(data); err != nil {
+		_ = c.socket.Close() // The reader then removes the connection.
 	}
 }
 
-func (c *connection) wakeWriter() {
-	select {
-	case c.wake <- struct{}{}:
-	default:
-	}
-}
-
-// runWriter ends by closing the socket, which also ends the reader.
-func (c *connection) runWriter() {
-	defer func() { _ = c.stream.NetConn().Close() }()
-	var data []byte
-	for range c.wake {
-		c.mutex.Lock()
-		data, c.pending = c.pending, data[:0]
-		isClosing := c.isClosing
-		c.mutex.Unlock()
-		if _, err := c.stream.Write(data); err != nil || isClosing {
-			return
-		}
-	}
-}
+func (c *connection) close() { c.socket.CloseAfterBacklog(closeTimeout) }

@@ -110,9 +110,9 @@ func (g *Gateway) runTimer() {
 // socketOutput is a Gateway as its Core's Output. Its methods run under the Gateway's lock.
 type socketOutput Gateway
 
-func (o *socketOutput) SendDevice(id ConnectionID, data []byte) { o.connections[id].queueWrite(data) }
+func (o *socketOutput) SendDevice(id ConnectionID, data []byte) { o.connections[id].send(data) }
 
-func (o *socketOutput) CloseDevice(id ConnectionID) { o.connections[id].queueClose() }
+func (o *socketOutput) CloseDevice(id ConnectionID) { o.connections[id].close() }
 
 func (o *socketOutput) SendReplica(index int, packet []byte) {
 	o.replicas[index].connection.Send(packet)

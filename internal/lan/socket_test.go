@@ -1,4 +1,4 @@
-package device
+package lan
 
 import (
 	"bytes"
@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"testing"
+	"time"
 )
 
 func TestSocketKeepsOrderWithoutBlockingOnAPeerThatDoesNotRead(t *testing.T) {
@@ -24,9 +25,8 @@ func TestSocketKeepsOrderWithoutBlockingOnAPeerThatDoesNotRead(t *testing.T) {
 	peer, err := listener.Accept()
 	check(err)
 	defer func() { _ = peer.Close() }()
-	s := &socket{Conn: plain}
-	s.raw, err = plain.(*net.TCPConn).SyscallConn()
-	check(err)
+	const maxBacklogBytes = 32 << 20
+	s := NewSocket(plain.(*net.TCPConn), maxBacklogBytes)
 
 	expected := make([]byte, maxBacklogBytes/2)
 	rand.Read(expected)
@@ -34,8 +34,8 @@ func TestSocketKeepsOrderWithoutBlockingOnAPeerThatDoesNotRead(t *testing.T) {
 		_, err := s.Write(expected[offset : offset+4096])
 		check(err)
 	}
-	actual := make([]byte, len(expected))
-	_, err = io.ReadFull(peer, actual)
+	s.CloseAfterBacklog(time.Minute)
+	actual, err := io.ReadAll(peer)
 	if check(err); !bytes.Equal(actual, expected) {
 		t.Error("the peer read other bytes than were written")
 	}
