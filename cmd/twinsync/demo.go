@@ -56,6 +56,7 @@ func newSimulateDevicesCommand() *cobra.Command {
 			if err := config.Load(configPath, &settings); err != nil {
 				return err
 			}
+			useOneThread()
 			return devicehost.Run(command.Context(), settings)
 		},
 	}

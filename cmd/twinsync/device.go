@@ -3,8 +3,6 @@ package main
 import (
 	"context"
 	"log/slog"
-	"os"
-	"runtime"
 
 	"github.com/spf13/cobra"
 
@@ -18,11 +16,7 @@ func newDeviceCommand() *cobra.Command {
 		Short: "Run a device that reads OPC UA, Modbus TCP, MQTT, or CSV or JSON Lines on standard input",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			// A device needs far less than a core, and waking further threads costs more than its
-			// work; see journal/field-sources.md.
-			if os.Getenv("GOMAXPROCS") == "" {
-				runtime.GOMAXPROCS(1)
-			}
+			useOneThread()
 			ctx, cancel := context.WithCancel(command.Context())
 			defer cancel()
 			node := source.NewNode(configPath, command.InOrStdin(), slog.Default())

@@ -25,6 +25,7 @@ func newLinkCommand() *cobra.Command {
 			if err := config.Load(configPath, &settings); err != nil {
 				return err
 			}
+			useOneThread()
 			relay, err := linkemu.StartRelay(settings, slog.Default())
 			if err != nil {
 				return err

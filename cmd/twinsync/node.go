@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"runtime"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -13,6 +14,14 @@ import (
 // addConfigFlag adds the flag that names a node's configuration file.
 func addConfigFlag(command *cobra.Command, path *string) {
 	command.Flags().StringVar(path, "config", "config.yaml", "the node's configuration file; SIGHUP reloads it")
+}
+
+// useOneThread is for a node that needs far less than a core, where waking further threads costs
+// more than its work; see journal/field-sources.md. The GOMAXPROCS variable overrides it.
+func useOneThread() {
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(1)
+	}
 }
 
 // reloadUntilDone calls reload at each SIGHUP until ctx ends. After a failed reload the node
