@@ -32,7 +32,8 @@ func (n *Node) startAPI(address string, settings config.Twin) (err error) {
 		return fmt.Errorf("listen for API clients: %w", err)
 	}
 	n.api = server.New(server.Options{
-		Backend: n, Tokens: settings.Tokens, LagLimits: settings.LagLimits.Resolve(), ForwardTLS: &tls.Config{RootCAs: roots}, Logger: n.logger,
+		Backend: n, IsConnected: n.hasGatewaySessions,
+		Tokens: settings.Tokens, LagLimits: settings.LagLimits.Resolve(), ForwardTLS: &tls.Config{RootCAs: roots}, Logger: n.logger,
 		Fallback: dashboard.NewHandler(settings.DemoURL),
 	})
 	n.workers.Go(func() {

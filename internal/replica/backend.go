@@ -20,10 +20,14 @@ type directory struct {
 	groups     map[string]*cluster.Group
 }
 
-func newDirectory(topology config.Topology, groups []*cluster.Group) *directory {
+// newDirectory leaves out a replica that has moved and can no longer serve. It is deleted only
+// later, and requests for its site must be forwarded meanwhile.
+func newDirectory(nodeName string, topology config.Topology, groups []*cluster.Group) *directory {
 	result := &directory{topology: topology, groups: map[string]*cluster.Group{}}
 	for _, group := range groups {
-		result.groups[group.Site()] = group
+		if site, _ := topology.FindSite(group.Site()); slices.Contains(site.Replicas, nodeName) || group.Status().Ready {
+			result.groups[group.Site()] = group
+		}
 	}
 	for _, site := range topology.Sites {
 		placement := server.Placement{Site: site.Name}

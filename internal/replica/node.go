@@ -22,8 +22,12 @@ import (
 	"twinsync.example/twinsync/internal/twin/history"
 )
 
-// directoryInterval is the time until a new or moved replica is served.
-const directoryInterval = 100 * time.Millisecond
+const (
+	// directoryInterval is the time until a new or moved replica is served.
+	directoryInterval = 100 * time.Millisecond
+	// reconnectTimeout is how long after its start a node waits for gateways before it is ready.
+	reconnectTimeout = 15 * time.Second
+)
 
 // Node is a running shore node.
 type Node struct {
@@ -34,6 +38,7 @@ type Node struct {
 
 	credential *pki.Credential
 	logger     *slog.Logger
+	startedAt  time.Duration
 	directory  atomic.Pointer[directory]
 	link       *transport.Listener
 	api        *server.Server
@@ -48,7 +53,7 @@ func Start(settings config.Twin, logger *slog.Logger) (*Node, error) {
 		return nil, err
 	}
 	credential.SetRevoked(settings.Revoked)
-	n := &Node{credential: credential, logger: logger}
+	n := &Node{credential: credential, logger: logger, startedAt: clock.Now()}
 	twinOptions := twin.Options{Retention: settings.Retention, Limiter: history.NewLimiter(runtime.GOMAXPROCS(0) / 2)}
 	n.Cluster, err = cluster.Open(cluster.Options{
 		DataDirectory: settings.DataDirectory, Topology: settings.Topology, Credential: credential,
@@ -60,7 +65,7 @@ func Start(settings config.Twin, logger *slog.Logger) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n.directory.Store(newDirectory(n.Cluster.GetTopology(), n.Cluster.Groups()))
+	n.directory.Store(newDirectory(n.credential.Node, n.Cluster.GetTopology(), n.Cluster.Groups()))
 	if err := n.listen(settings); err != nil {
 		return nil, errors.Join(err, n.Cluster.Close())
 	}
@@ -90,7 +95,7 @@ func (n *Node) followGroups(ctx context.Context) {
 	maintained := map[*cluster.Group]context.CancelFunc{}
 	for ticks := time.Tick(directoryInterval); ; {
 		groups := n.Cluster.Groups()
-		n.directory.Store(newDirectory(n.Cluster.GetTopology(), groups))
+		n.directory.Store(newDirectory(n.credential.Node, n.Cluster.GetTopology(), groups))
 		for group, cancel := range maintained {
 			if !slices.Contains(groups, group) {
 				cancel()
@@ -114,6 +119,22 @@ func (n *Node) startMaintenance(ctx context.Context, group *cluster.Group) conte
 	ctx, cancel := context.WithCancel(ctx)
 	n.workers.Go(func() { getMachine(group).Twin.RunMaintenance(ctx, n.logger) })
 	return cancel
+}
+
+// hasGatewaySessions reports whether each gateway that carries devices has a session with this
+// node. A handshake takes seconds, so a rolling restart that did not wait would cut a site off.
+func (n *Node) hasGatewaySessions() bool {
+	if clock.Now()-n.startedAt > reconnectTimeout {
+		return true
+	}
+	for site, group := range n.directory.Load().groups {
+		for _, gateway := range getMachine(group).Twin.GetStatus().Gateways {
+			if gateway.DeviceCount > 0 && !n.link.HasSession(pki.Name{Role: pki.RoleGateway, Site: site, Node: gateway.Name}) {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // Reload applies the topology, tokens and revocations of settings. The rest takes a restart.

@@ -12,19 +12,19 @@ import (
 	"twinsync.example/twinsync/api/twinsync/v1/twinsyncv1connect"
 )
 
-// isReady reports whether every replica on this node can serve a read now.
+// isReady reports whether every replica on this node can serve a read now, and its gateways are connected.
 func (s *Server) isReady(ctx context.Context) bool {
 	var group errgroup.Group
 	for _, local := range s.listLocalSites() {
 		group.Go(func() error { return local.waitForQuorum(ctx) })
 	}
-	return group.Wait() == nil
+	return group.Wait() == nil && (s.isConnected == nil || s.isConnected())
 }
 
 // serveReadiness needs no token, so it names no site.
 func (s *Server) serveReadiness(w http.ResponseWriter, r *http.Request) {
 	if !s.isReady(r.Context()) {
-		http.Error(w, "a replica on this node has no quorum or is catching up; twinsync status says which", http.StatusServiceUnavailable)
+		http.Error(w, "a replica on this node has no quorum, is catching up or waits for a gateway to reconnect; see twinsync status", http.StatusServiceUnavailable)
 		return
 	}
 	fmt.Fprintln(w, "ok")

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"twinsync.example/twinsync/internal/packed"
 	"twinsync.example/twinsync/internal/pattern"
@@ -34,8 +35,8 @@ func (c *projectionCache) project(device *twin.Device) *projection {
 // rowEncoder encodes each batch once for all of a site's subscriptions with the same patterns.
 type rowEncoder struct {
 	key string
-	// userCount is guarded by the site's mutex.
-	userCount int
+	// userCount changes under the site's mutex.
+	userCount atomic.Int32
 
 	// mutex guards the rest. It is never held while sending.
 	mutex sync.Mutex
@@ -60,31 +61,39 @@ func (s *site) acquireEncoder(patterns []pattern.Pattern) *rowEncoder {
 		encoder = &rowEncoder{key: key.String(), projectionCache: projectionCache{selector: newSelector(patterns)}}
 		s.encoders[encoder.key] = encoder
 	}
-	encoder.userCount++
+	encoder.userCount.Add(1)
 	return encoder
 }
 
 func (s *site) releaseEncoder(encoder *rowEncoder) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if encoder.userCount--; encoder.userCount == 0 {
+	if encoder.userCount.Add(-1) == 0 {
 		delete(s.encoders, encoder.key)
 	}
 }
 
-// encodeBatch returns the selected rows of batch. They are valid while mutex is held.
-func (e *rowEncoder) encodeBatch(batch *twin.Batch) []byte {
+// appendBatch appends the selected rows of batch. The caller holds mutex. A single subscription
+// bypasses the cache, whose entries each grow to the size of the largest batch.
+func (e *rowEncoder) appendBatch(dst []byte, batch *twin.Batch) []byte {
+	if e.userCount.Load() == 1 {
+		return e.appendUpdates(dst, batch)
+	}
 	entry := &e.cache[batch.Index%maxCachedBatchCount]
 	if entry.index != batch.Index {
-		entry.index, entry.rows = batch.Index, entry.rows[:0]
-		for index := range batch.Updates {
-			update := &batch.Updates[index]
-			if columns := e.project(update.Device).columns[update.Priority]; len(columns) > 0 {
-				entry.rows = e.appendUpdate(entry.rows, batch, update, columns)
-			}
+		entry.index, entry.rows = batch.Index, e.appendUpdates(entry.rows[:0], batch)
+	}
+	return append(dst, entry.rows...)
+}
+
+func (e *rowEncoder) appendUpdates(dst []byte, batch *twin.Batch) []byte {
+	for index := range batch.Updates {
+		update := &batch.Updates[index]
+		if columns := e.project(update.Device).columns[update.Priority]; len(columns) > 0 {
+			dst = e.appendUpdate(dst, batch, update, columns)
 		}
 	}
-	return entry.rows
+	return dst
 }
 
 func (e *rowEncoder) appendUpdate(dst []byte, batch *twin.Batch, update *twin.LaneUpdate, columns []int) []byte {

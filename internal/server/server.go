@@ -58,19 +58,22 @@ type Options struct {
 	ForwardTLS *tls.Config
 	// Fallback serves every other path, without authentication; see Server.RequireRole.
 	Fallback http.Handler
+	// IsConnected, if set, must also be true for the node to be ready.
+	IsConnected func() bool
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 }
 
 // Server is the API of one node. It implements http.Handler.
 type Server struct {
-	backend   Backend
-	lagLimits schema.LagLimits
-	logger    *slog.Logger
-	tokens    atomic.Pointer[[]config.Token]
-	mux       *http.ServeMux
-	http      *http.Server
-	metrics   *metrics
+	backend     Backend
+	isConnected func() bool
+	lagLimits   schema.LagLimits
+	logger      *slog.Logger
+	tokens      atomic.Pointer[[]config.Token]
+	mux         *http.ServeMux
+	http        *http.Server
+	metrics     *metrics
 	// lifetime ends at Shutdown, and with it every stream.
 	lifetime    context.Context
 	endLifetime context.CancelFunc
@@ -88,7 +91,7 @@ type Server struct {
 // New returns a server that is ready to serve.
 func New(options Options) *Server {
 	s := &Server{
-		backend: options.Backend, lagLimits: cmp.Or(options.LagLimits, schema.DefaultLagLimits()),
+		backend: options.Backend, isConnected: options.IsConnected, lagLimits: cmp.Or(options.LagLimits, schema.DefaultLagLimits()),
 		logger: cmp.Or(options.Logger, slog.Default()), mux: http.NewServeMux(), transport: failover.NewTransport(options.ForwardTLS),
 		subscriptions:  streamLimits{semaphore.NewWeighted(maxSubscriptionCount), sendTimeout},
 		historyStreams: streamLimits{semaphore.NewWeighted(maxHistoryStreamCount), historySendTimeout},

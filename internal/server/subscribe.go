@@ -128,7 +128,7 @@ func (f *sampleFeed) addBatch(batch *twin.Batch) {
 		f.addAnnouncement(&batch.Announcements[index])
 	}
 	if f.isPacked {
-		f.rows = append(f.rows, f.encoder.encodeBatch(batch)...)
+		f.rows = f.encoder.appendBatch(f.rows, batch)
 		return
 	}
 	for index := range batch.Updates {

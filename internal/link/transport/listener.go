@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pion/dtls/v4"
@@ -63,6 +64,8 @@ type shoreSession struct {
 	connection *Connection
 	mutex      sync.Mutex
 	receiver   link.Receiver
+	// hasDatagram shows that the gateway has finished its side of the handshake.
+	hasDatagram atomic.Bool
 }
 
 // Listen accepts gateways until Close.
@@ -90,6 +93,13 @@ func Listen(options ListenerOptions) (*Listener, error) {
 
 // GetAddress returns the address at which gateways connect.
 func (l *Listener) GetAddress() string { return l.listener.Addr().String() }
+
+// HasSession reports whether gateway has a session in which it has sent a datagram.
+func (l *Listener) HasSession(gateway pki.Name) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.ContainsFunc(l.sessions, func(s *shoreSession) bool { return s.connection.Peer.Name == gateway && s.hasDatagram.Load() })
+}
 
 // Close ends all sessions. Afterwards no Site is called.
 func (l *Listener) Close() error {
@@ -132,6 +142,7 @@ func (l *Listener) serveGateway(connection *Connection) {
 	connection.Serve(l.options.Logger, func(packet []byte) error {
 		if now := clock.Now(); now-placementTime >= placementInterval {
 			placementTime = now
+			session.hasDatagram.Store(true)
 			if placement, found := findPlacement(l.options.GetTopology(), connection.Peer.Site); found {
 				connection.Send(placement.append(nil))
 			}

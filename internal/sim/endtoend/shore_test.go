@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -134,6 +135,22 @@ func (s *shore) newClient(twins ...deploy.Twin) *client.Client {
 	return connection
 }
 
+func (s *shore) waitUntilReady(twin deploy.Twin) {
+	s.t.Helper()
+	s.requireSuccess(localcluster.WaitUntil(s.t.Context(), time.Minute, func() error {
+		request, err := http.NewRequestWithContext(s.t.Context(), http.MethodGet, twin.GetNode().GetAPIURL()+"/readyz", nil)
+		s.requireSuccess(err)
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			return err
+		}
+		if response.StatusCode != http.StatusOK {
+			err = fmt.Errorf("/readyz of %s returned %s", twin.Name, response.Status)
+		}
+		return errors.Join(err, response.Body.Close())
+	}))
+}
+
 // waitUntilPlaced waits until each twin answers for every site, from its own replica if the
 // topology gives it one and from no replica of its own otherwise, and the members are the topology's.
 func (s *shore) waitUntilPlaced() {
@@ -141,6 +158,7 @@ func (s *shore) waitUntilPlaced() {
 	_, topology, err := deploy.Load(s.directory)
 	s.requireSuccess(err)
 	for _, twin := range s.plan.Twins {
+		s.waitUntilReady(twin)
 		connection := s.newClient(twin)
 		for _, site := range topology.Sites {
 			s.requireSuccess(localcluster.WaitUntil(s.t.Context(), time.Minute, func() error {
