@@ -112,7 +112,8 @@ func (r *run) startLoad(ctx context.Context, group *errgroup.Group) {
 	readers := r.cluster.Workload.Scenario.Readers
 	readers.PointReadsPerS = cmp.Or(r.options.PointReadsPerS, readers.PointReadsPerS)
 	// Lag is measured at subscribers, so there is always one.
-	for index := range max(1, cmp.Or(r.options.SubscriberCount, readers.Subscribers)) {
+	r.result.Subscribers = max(1, cmp.Or(r.options.SubscriberCount, readers.Subscribers))
+	for index := range r.result.Subscribers {
 		group.Go(func() error { return r.runSubscriber(ctx, index) })
 	}
 	popularity := newZipfTable(len(r.table.names), readers.ZipfS, r.options.Workload.Seed)

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,10 +23,14 @@ const (
 	// maxProbeParallelism is where more probes per round stop saving rounds.
 	maxProbeParallelism = 8
 	// probeBytesPerReading estimates a simulation's memory, whose disks are in memory too.
-	probeBytesPerReading = 50
+	probeBytesPerReading = 60
 	// After a failed confirmation the rate rises by firstConfirmStep, and then by twice the last step.
 	firstConfirmStep   = 0.04
-	maxConfirmAttempts = 6
+	maxConfirmAttempts = 4
+	// With fewer than fullLoadCoreCount cores, a confirmation runs a tenth of the default readers,
+	// because their CPU use, not the link, would decide it.
+	fullLoadCoreCount                         = 6
+	lightSubscriberCount, lightPointReadsPerS = 2, 200
 )
 
 // Probe is one run of the search.
@@ -40,7 +45,8 @@ type Probe struct {
 
 // LinkRates is the result of FindLinkRates.
 type LinkRates struct {
-	// MinLinkKbps and NominalLinkKbps passed on real processes.
+	// MinLinkKbps and NominalLinkKbps passed on real processes. One that did not is the rate found
+	// in virtual time, and Failures says so.
 	MinLinkKbps     int `json:"min_link_kbps"`
 	NominalLinkKbps int `json:"nominal_link_kbps"`
 	// Result is the real run at MinLinkKbps.
@@ -80,23 +86,32 @@ func FindLinkRates(ctx context.Context, options Options) (rates *LinkRates, err 
 	if err != nil {
 		return nil, err
 	}
-	if f.rates.MinLinkKbps, f.rates.Result, err = f.confirm(ctx, simulated[0], meetsMinimum); err != nil {
+	if runtime.GOMAXPROCS(0) < fullLoadCoreCount {
+		f.options.SubscriberCount = cmp.Or(options.SubscriberCount, lightSubscriberCount)
+		f.options.PointReadsPerS = cmp.Or(options.PointReadsPerS, lightPointReadsPerS)
+	}
+	err = f.confirm(ctx, simulated[0], &f.rates.MinLinkKbps)
+	if err == nil {
+		err = f.confirm(ctx, max(simulated[1], f.rates.MinLinkKbps), &f.rates.NominalLinkKbps)
+	}
+	if err != nil {
 		return nil, err
 	}
-	f.rates.NominalLinkKbps = f.rates.MinLinkKbps
-	if !meetsNominal(&f.rates.Report) {
-		f.rates.NominalLinkKbps, _, err = f.confirm(ctx, max(simulated[1], f.rates.MinLinkKbps), meetsNominal)
+	if f.rates.NominalLinkKbps == 0 {
+		f.rates.MinLinkKbps, f.rates.NominalLinkKbps = cmp.Or(f.rates.MinLinkKbps, simulated[0]), simulated[1]
+		f.rates.Failures = append(f.rates.Failures, "real processes did not confirm the rates from virtual time; the machine may lack CPU")
 	}
-	return &f.rates, err
+	return &f.rates, nil
 }
 
 // search starts around the codec's peak payloads, which are close to the answers.
 func (f *linkFinder) search(ctx context.Context) ([]int, error) {
 	var firstRates []int
+	parallelism := getProbeParallelism(f.rates.Codec.ReadingCount)
 	for _, payload := range []eval.Rate{f.rates.Codec.HighNominal, f.rates.Codec.Nominal} {
-		firstRates = append(firstRates, max(minSearchKbps, int(payload.PeakKbps)), max(4*minSearchKbps, int(1.5*payload.PeakKbps)))
+		firstRates = append(firstRates, listRates(max(minSearchKbps, int(0.7*payload.PeakKbps)), max(8*minSearchKbps, int(1.3*payload.PeakKbps)), max(1, parallelism/2))...)
 	}
-	search := rateSearch{parallelism: getProbeParallelism(f.rates.Codec.ReadingCount), probe: f.simulate, onResult: func(kbps int, report *check.Report) {
+	search := rateSearch{parallelism: parallelism, probe: f.simulate, onResult: func(kbps int, report *check.Report) {
 		f.addProbe(kbps, false, report)
 	}}
 	return search.findRates(ctx, firstRates, meetsMinimum, meetsNominal)
@@ -126,24 +141,30 @@ func (f *linkFinder) simulate(ctx context.Context, kbps int) (check.Report, erro
 	return result.Report, err
 }
 
-// confirm returns the first rate from kbps on that satisfies isMet on real processes, with that run.
-func (f *linkFinder) confirm(ctx context.Context, kbps int, isMet criterion) (int, *Result, error) {
-	options := f.options
-	for attempt := range maxConfirmAttempts {
+// confirm runs real processes at rising rates from kbps on, until one sets goal, a field of f.rates.
+func (f *linkFinder) confirm(ctx context.Context, kbps int, goal *int) error {
+	options, rates := f.options, &f.rates
+	for attempt := 0; attempt < maxConfirmAttempts && *goal == 0; attempt++ {
 		options.LinkKbps = float64(kbps)
 		result, err := Run(ctx, options)
 		if err == nil {
 			err = result.Err()
 		}
 		if err != nil {
-			return 0, nil, fmt.Errorf("confirm %d kbps: %w", kbps, err)
+			return fmt.Errorf("confirm %d kbps: %w", kbps, err)
 		}
-		if f.addProbe(kbps, true, &result.Report); isMet(&result.Report) {
-			return kbps, result, nil
+		f.addProbe(kbps, true, &result.Report)
+		if rates.MinLinkKbps == 0 {
+			if rates.Result = result; meetsMinimum(&result.Report) {
+				rates.MinLinkKbps = kbps
+			}
+		}
+		if meetsNominal(&result.Report) {
+			rates.NominalLinkKbps = kbps
 		}
 		kbps = int(math.Ceil(float64(kbps) * (1 + math.Ldexp(firstConfirmStep, attempt))))
 	}
-	return 0, nil, fmt.Errorf("real processes failed at every rate up to %v kbps, so this machine, not the link, limits the run", options.LinkKbps)
+	return nil
 }
 
 func (f *linkFinder) addProbe(kbps int, isReal bool, report *check.Report) {

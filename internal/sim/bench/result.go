@@ -15,10 +15,11 @@ import (
 
 // Result is the report of one run. docs/bench.md defines its fields.
 type Result struct {
-	Devices   int     `json:"devices"`
-	DurationS float64 `json:"duration_s"`
-	LinkKbps  float64 `json:"link_kbps"`
-	Readings  int64   `json:"readings"`
+	Devices     int     `json:"devices"`
+	DurationS   float64 `json:"duration_s"`
+	LinkKbps    float64 `json:"link_kbps"`
+	Subscribers int     `json:"subscribers"`
+	Readings    int64   `json:"readings"`
 	check.Report
 
 	WireBitsPerReading    float64 `json:"wire_bits_per_reading"`

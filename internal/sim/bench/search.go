@@ -17,8 +17,9 @@ const (
 	minSearchKbps, maxSearchKbps = 8, 100_000
 	// searchResolution is the ratio of the lowest passing to the highest failing rate at the end.
 	searchResolution = 1.03
-	// expansionFactor is the step between probes while all pass or all fail.
-	expansionFactor = 1.5
+	// downwardStep separates probes while all pass, and upwardStep while all fail. The link's
+	// overhead can be many times a small site's payload, but the answer is never far below it.
+	downwardStep, upwardStep = 1.2, 1.5
 )
 
 // The shares of stream-seconds that define the minimum link rate.
@@ -67,9 +68,9 @@ func listRates(failing, passing, count int) (rates []int) {
 		rate := float64(failing) * math.Pow(float64(passing)/float64(failing), step/float64(count+1))
 		switch {
 		case failing == 0:
-			rate = float64(passing) / math.Pow(expansionFactor, step)
+			rate = float64(passing) / math.Pow(downwardStep, step)
 		case passing == 0:
-			rate = float64(failing) * math.Pow(expansionFactor, step)
+			rate = float64(failing) * math.Pow(upwardStep, step)
 		case float64(passing) <= float64(failing)*searchResolution:
 			return nil
 		}

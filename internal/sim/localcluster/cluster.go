@@ -137,13 +137,8 @@ func (c *Cluster) openDataDirectory() (err error) {
 
 func (c *Cluster) launch(ctx context.Context) error {
 	c.connectReplicas()
-	for _, node := range c.nodes {
-		if err := node.start(); err != nil {
-			return err
-		}
-	}
-	if err := c.waitUntilReady(ctx); err != nil {
-		return err
+	if err := c.startNodes(ctx); err != nil {
+		return fmt.Errorf("start the cluster: %w", err)
 	}
 	// Every host reads the schedule within its poll interval, so all of them start on time.
 	c.StartTime = time.Now().Add(2 * devicehost.PollInterval).Truncate(100 * time.Millisecond)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -147,19 +148,24 @@ func (c *Cluster) CountDevices(isCounted func(devicehost.Session) bool) (count i
 	return count, err
 }
 
-func (c *Cluster) waitUntilReady(ctx context.Context) error {
-	err := WaitUntil(ctx, readyTimeout, func() error {
-		if err := c.CheckReplicas(ctx); err != nil {
-			return err
-		}
+// startNodes starts the devices once the twins serve. Until then hundreds of them would redial, and
+// where the kernel's ephemeral range is wide, one could take a server's port before it is bound.
+func (c *Cluster) startNodes(ctx context.Context) error {
+	firstHost := slices.IndexFunc(c.nodes, func(n *node) bool { return n.role == RoleDevice })
+	if err := runOnNodes(c.nodes[:firstHost], (*node).start); err != nil {
+		return err
+	}
+	if err := WaitUntil(ctx, readyTimeout, func() error { return c.CheckReplicas(ctx) }); err != nil {
+		return err
+	}
+	if err := runOnNodes(c.nodes[firstHost:], (*node).start); err != nil {
+		return err
+	}
+	return WaitUntil(ctx, readyTimeout, func() error {
 		count, err := c.CountDevices(func(session devicehost.Session) bool { return session.IsAccepted })
 		if err == nil && count < len(c.Workload.Devices) {
 			err = fmt.Errorf("%d of %d devices are registered", count, len(c.Workload.Devices))
 		}
 		return err
 	})
-	if err != nil {
-		return fmt.Errorf("start the cluster: %w", err)
-	}
-	return nil
 }
