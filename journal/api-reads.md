@@ -1,0 +1,72 @@
+# Reads of many values, point reads and forwarding
+
+Figures come from the simulated 600-turbine `storm` demo with 20 polling dashboards, `GOMAXPROCS=4`, on a
+32-core AMD EPYC machine that other work kept busy. Each row gives the CPU pressure that the kernel
+reported, because latency follows it. The commands are `go test ./client -bench . -demo DIR`.
+
+## All 48,000 values in 100 ms
+
+The generated code misses this in both encodings, for different reasons.
+
+**JSON.** `protojson` takes 290 to 371 ms for 48,000 values. A direct encoder for this one message takes
+24 to 27 ms; a property test keeps the two equivalent. The whole request, 12.6 MB, has a median of 54 to
+80 ms in six runs.
+
+**Go client.** I assumed that binary protobuf would be the fast one. It was slower than JSON: each value
+has three nested time messages, and the client spent 46% of its CPU time unmarshalling them. `GetSnapshot`
+returns the subscription's packed rows instead. Medians in ms, alternating, before and at `f3c5d78`:
+
+| | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| `GetValues` messages (pressure 47, 10, 61%) | 170 | 126 | 180 |
+| Packed snapshot (pressure 16, 31, 65%) | 33 | 53 | 60 |
+
+## Point reads: p99 misses 5 ms
+
+At 2,000 reads a second, measured from when each was due, in ms:
+
+| | Median | p99 |
+| --- | --- | --- |
+| Overview in one view (pressure 47, 10, 61%) | 5.8, 2.2, 6.8 | 67, 16, 56 |
+| Overview in one view per device (pressure 16, 31, 65%) | 2.4, 5.3, 7.2 | 16, 28, 45 |
+
+The overview took about 8 ms of CPU, most of it in one view. A waiting `Apply` blocks new readers, so I expected that to
+be the tail. Splitting the view did not move p99 beyond the noise; it stays because it also saves a 2 MB
+copy per call. The overview is bound by cache misses on values that other cores have just written.
+
+Inside the handler, 70% of reads take under 1 ms and 94% under 4 ms (pressure 40%). The likely remainder
+is the barrier: a linearizable read waits until the newest committed entry is decoded, which in a storm is
+about 4 ms of CPU per entry, plus the wait for a core. That was not isolated, and the target has not been
+measured on an idle machine. The API's own code is about a tenth of a point read's CPU time; `net/http`,
+system calls and Connect are the rest. Three nodes sustained 20,000 reads a second with 5.1 cores in all,
+decoding included.
+
+## Large replies
+
+Nothing limited concurrent whole-site reads, at about 30 MB each. Refusing the ninth at once would fail
+twenty operators who poll together, so they queue for up to 5 s, before the barrier, so that ages are
+computed after the wait. Forwarded requests have their own slots: with one pool, two nodes could fill
+theirs with requests that wait for each other.
+
+## Forwarding or routing
+
+`curl` must work against any node, so nodes forward. The Go client routes subscriptions itself, one
+connection per site to a node that hosts it, because a forwarded subscription is decoded and encoded
+twice for as long as it lasts. Its unary calls are forwarded. A replica without a quorum does not forward:
+if it is cut off from its peers, it probably cannot reach them over HTTP either, and a quick `unavailable`
+moves the client sooner.
+
+A reply that spans sites names the unavailable ones instead of failing. Failing would let one site's
+outage hide every other site from a fleet-wide reader; leaving it out silently would be a wrong answer.
+
+## What a guard costs
+
+Payload of the `high` lane in `storm` (seed 7, 100 turbines scaled to 600, frames of 5 rows), with guards on
+every `rotor_speed`, in kbps:
+
+| Guards | Nominal | Widened 4x | Samples narrowed |
+| --- | --- | --- | --- |
+| None | 93.25 | 55.68 | |
+| 13.2 rpm, rarely approached | 93.65 | 56.18 | 0.03%, 0.10% |
+| 12.1 rpm, the rated speed | 93.82 | 56.52 | 2.5%, 9.7% |
+| Eight from 10 to 13.2 rpm | 96.27 | 59.17 | 5.8%, 19% |
