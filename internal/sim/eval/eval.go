@@ -179,7 +179,7 @@ func listConsumers(deviceSchema *schema.Schema, identity uint64, options Options
 	}
 	return append(consumers, newDualPredictionRun(deviceSchema.Channels, result.baselines[DualPrediction]),
 		&sparkplugRun{
-			encoder: NewSparkplugEncoder(deviceSchema.Channels), intervalMs: options.FrameIntervals[schema.High].Milliseconds(),
+			encoder: NewSparkplugEncoder(deviceSchema.Channels, 1), intervalMs: options.FrameIntervals[schema.High].Milliseconds(),
 			plain: result.baselines[Sparkplug], compressed: result.baselines[SparkplugCompressed],
 		})
 }

@@ -101,15 +101,15 @@ func TestDualPredictionUsesTheBestPredictor(t *testing.T) {
 }
 
 func TestSparkplugReportsByException(t *testing.T) {
-	encoder := NewSparkplugEncoder([]schema.Channel{{Bound: 1}})
+	encoder := NewSparkplugEncoder([]schema.Channel{{Bound: 1}}, 1)
 	addReading := func(unixMs int64, reading float64) {
 		encoder.AddRow(unixMs, []schema.Quality{schema.Good}, []schema.Value{schema.FloatValue(reading)})
 	}
 	addReading(1, 1.5)
-	if actual, expected := hex.EncodeToString(encoder.TakePayload(2)), "0802"+"1209"+"1001"+"1801"+"650000c03f"+"1801"; actual != expected {
+	if actual, expected := hex.EncodeToString(encoder.TakePayload(2, 1)), "0802"+"1209"+"1001"+"1801"+"650000c03f"+"1801"; actual != expected {
 		t.Errorf("payload is %s, expected %s", actual, expected)
 	}
-	if addReading(3, 2.5); encoder.TakePayload(3) != nil {
+	if addReading(3, 2.5); encoder.TakePayload(3, 2) != nil {
 		t.Error("a reading inside the deadband was reported")
 	}
 }

@@ -14,13 +14,16 @@ type SparkplugEncoder struct {
 	qualities []schema.Quality
 	held      []schema.Value
 	// metrics holds the encoded metrics of the next payload.
-	metrics  []byte
-	sequence uint8
+	metrics    []byte
+	firstAlias uint64
 }
 
-// NewSparkplugEncoder returns an encoder that has reported nothing yet.
-func NewSparkplugEncoder(channels []schema.Channel) *SparkplugEncoder {
-	return &SparkplugEncoder{channels: channels, qualities: make([]schema.Quality, len(channels)), held: make([]schema.Value, len(channels))}
+// NewSparkplugEncoder returns an encoder that has reported nothing yet. The channels have
+// consecutive aliases from firstAlias, which is positive.
+func NewSparkplugEncoder(channels []schema.Channel, firstAlias uint64) *SparkplugEncoder {
+	return &SparkplugEncoder{
+		channels: channels, firstAlias: firstAlias, qualities: make([]schema.Quality, len(channels)), held: make([]schema.Value, len(channels)),
+	}
 }
 
 // AddRow adds a metric to the next payload for each sample that changes quality or leaves the deadband.
@@ -30,7 +33,7 @@ func (e *SparkplugEncoder) AddRow(unixMs int64, qualities []schema.Quality, valu
 			continue
 		}
 		e.qualities[index], e.held[index] = quality, values[index]
-		metric := payload.Metric{Alias: uint64(index + 1), TimestampMs: unixMs, Value: e.roundValue(index), OmitType: true, IsNull: quality != schema.Good}
+		metric := payload.Metric{Alias: e.firstAlias + uint64(index), TimestampMs: unixMs, Value: e.roundValue(index), OmitType: true, IsNull: quality != schema.Good}
 		e.metrics = metric.Append(e.metrics)
 	}
 }
@@ -50,12 +53,11 @@ func (e *SparkplugEncoder) roundValue(index int) payload.Value {
 }
 
 // TakePayload returns the payload with the metrics added since the last call, or nil without any.
-func (e *SparkplugEncoder) TakePayload(unixMs int64) []byte {
+func (e *SparkplugEncoder) TakePayload(unixMs int64, sequence uint8) []byte {
 	if len(e.metrics) == 0 {
 		return nil
 	}
-	e.sequence++
-	encoded := payload.Append(nil, unixMs, e.metrics, int(e.sequence))
+	encoded := payload.Append(nil, unixMs, e.metrics, int(sequence))
 	e.metrics = e.metrics[:0]
 	return encoded
 }
@@ -64,6 +66,7 @@ func (e *SparkplugEncoder) TakePayload(unixMs int64) []byte {
 type sparkplugRun struct {
 	encoder                     *SparkplugEncoder
 	compressor                  payload.Compressor
+	sequence                    uint8
 	intervalMs, firstMs, lastMs int64
 	plain, compressed           *meter
 }
@@ -81,7 +84,8 @@ func (r *sparkplugRun) addRow(row *schema.Block) error {
 }
 
 func (r *sparkplugRun) flush() error {
-	encoded := r.encoder.TakePayload(epochMs + r.lastMs)
+	r.sequence++
+	encoded := r.encoder.TakePayload(epochMs+r.lastMs, r.sequence)
 	r.plain.spreadBits(r.firstMs, r.lastMs, 8*int64(len(encoded)))
 	encoded, err := r.compressor.Compress(encoded)
 	r.compressed.spreadBits(r.firstMs, r.lastMs, 8*int64(len(encoded)))
