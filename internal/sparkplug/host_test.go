@@ -41,7 +41,7 @@ func newTestHost(t testing.TB) *testHost {
 }
 
 func (h *testHost) require(isMet bool, requirement string) bool {
-	if !isMet {
+	if !isMet && !h.t.Failed() {
 		h.t.Errorf("violation: %s", requirement)
 	}
 	return isMet
@@ -73,11 +73,12 @@ func (h *testHost) receive(topic string, data []byte) {
 		h.require(!h.isOnline || bdSeq.Bits == h.birthSequence, "a rebirth keeps bdSeq")
 		h.isOnline, h.birthSequence, h.sequence = true, bdSeq.Bits, 0
 		clear(h.aliases)
+		h.defineMetrics("", message.Metrics[2:])
 	case DeviceDeath:
 		h.markStale(device)
 	case DeviceBirth:
 		h.defineMetrics(device, message.Metrics)
-	case DeviceData:
+	case NodeData, DeviceData:
 		h.updateMetrics(device, message.Metrics)
 	}
 	h.require(h.isOnline && message.Sequence == h.sequence, "seq counts from NBIRTH, modulo 256")
@@ -95,8 +96,8 @@ func (h *testHost) markStale(device string) {
 
 func (h *testHost) defineMetrics(device string, metrics []payload.Metric) {
 	for _, m := range metrics {
-		h.require(m.Name != "" && !m.OmitType && m.Alias != 0 && h.aliases[m.Alias] == nil, "DBIRTH has names, types and unique aliases")
-		born := &tag{device: device, name: m.Name}
+		h.require(m.Name != "" && !m.OmitType && m.Alias != 0 && h.aliases[m.Alias] == nil, "a birth has names, types and unique aliases")
+		born := &tag{device: device, name: m.Name, quality: qualityGood}
 		born.setValue(m)
 		h.tags[device+"/"+m.Name], h.aliases[m.Alias] = born, born
 	}
@@ -105,7 +106,7 @@ func (h *testHost) defineMetrics(device string, metrics []payload.Metric) {
 func (h *testHost) updateMetrics(device string, metrics []payload.Metric) {
 	for _, m := range metrics {
 		held := h.aliases[m.Alias]
-		if !h.require(held != nil && held.device == device && m.Name == "", "DDATA has only aliases of a born device") {
+		if !h.require(held != nil && held.device == device && m.Name == "", "data has only aliases of a born device") {
 			continue
 		}
 		h.require(m.TimestampMs >= held.value.TimestampMs && m.Type == held.value.Type, "a metric keeps its type, and its time ascends")
@@ -114,7 +115,7 @@ func (h *testHost) updateMetrics(device string, metrics []payload.Metric) {
 		held.quality, held.bound = qualityGood, held.nominalBound
 		held.setValue(m)
 		h.require(kept.quality == held.quality && kept.bound == held.bound, "a missing property may be kept or reset")
-		if h.visit != nil {
+		if h.visit != nil && device != "" {
 			h.visit(held)
 		}
 	}
@@ -144,13 +145,18 @@ func formatValue(m *payload.Metric) string {
 	return schema.Value(m.Bits).Format(map[payload.DataType]schema.Kind{payload.Int64: schema.Int, payload.UInt64: schema.Uint}[m.Type])
 }
 
+func (h *testHost) withLock(call func()) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	call()
+}
+
 // waitUntil calls isMet, with the mutex held, until it returns true.
 func (h *testHost) waitUntil(description string, isMet func() bool) {
 	h.t.Helper()
-	check := func() bool {
-		h.mutex.Lock()
-		defer h.mutex.Unlock()
-		return isMet()
+	check := func() (result bool) {
+		h.withLock(func() { result = isMet() })
+		return result
 	}
 	for deadline := time.Now().Add(servertest.Timeout); !check(); time.Sleep(5 * time.Millisecond) {
 		if time.Now().After(deadline) {

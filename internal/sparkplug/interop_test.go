@@ -77,9 +77,7 @@ func (f *brokerFixture) startBroker(t *testing.T) {
 	host := newTestHost(t)
 	f.server, f.testHost = f.mosquitto.Start(t), host
 	f.client = subscribeToGroup(t, loadBroker(t, f.mosquitto), func(topic string, data []byte) {
-		host.mutex.Lock()
-		f.payloads = append(f.payloads, data)
-		host.mutex.Unlock()
+		host.withLock(func() { f.payloads = append(f.payloads, data) })
 		host.receive(topic, data)
 	})
 }

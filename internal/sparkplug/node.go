@@ -13,6 +13,10 @@ const (
 	maxDataSize = 64 << 10
 	// rebirthInterval is the least time between a birth and one that a changed channel list causes.
 	rebirthInterval = 5 * time.Second
+	// The heartbeat lets a host detect a frozen publisher or a backlog, in which no metric can turn stale.
+	heartbeatInterval = 500 * time.Millisecond
+	heartbeatName     = "Heartbeat"
+	heartbeatAlias    = 1
 
 	rebirthName = "Node Control/Rebirth"
 )
@@ -24,14 +28,14 @@ type edgeNode struct {
 	isNewestOnly bool
 	// devices is indexed by client.Device.Index.
 	devices []*device
-	// lastAlias never decreases, so an alias never changes its meaning.
-	lastAlias uint64
+	// aliasCount counts the aliases after heartbeatAlias. None is reused, so none changes its meaning.
+	aliasCount uint64
 
 	// publish is nil unless the node is born. It must copy the payload.
 	publish func(topic string, payload []byte)
 	// birthSequence is the bdSeq of the current connection, and sequence the seq of the next message.
 	birthSequence, sequence uint8
-	bornAt                  time.Time
+	bornAt, heartbeatAt     time.Time
 	buffer                  []byte
 }
 
@@ -88,8 +92,8 @@ func (n *edgeNode) setDevice(source *client.Device) {
 		metrics: make([]metric, len(source.Channels)), needsNodeBirth: previous != nil,
 	}
 	for channel := range d.metrics {
-		n.lastAlias++
-		d.metrics[channel] = metric{alias: n.lastAlias, value: n.subscription.GetValue(source, channel)}
+		n.aliasCount++
+		d.metrics[channel] = metric{alias: heartbeatAlias + n.aliasCount, value: n.subscription.GetValue(source, channel)}
 	}
 	n.devices[source.Index] = d
 }
@@ -116,6 +120,17 @@ func (n *edgeNode) refresh() {
 			n.publishBirths()
 		}
 	}
+	if time.Since(n.heartbeatAt) >= heartbeatInterval {
+		n.send(FormatTopic(n.group, NodeData, n.site), n.appendHeartbeat(nil, ""))
+	}
+}
+
+// appendHeartbeat appends the publisher's time in Unix milliseconds.
+func (n *edgeNode) appendHeartbeat(dst []byte, name string) []byte {
+	n.heartbeatAt = time.Now()
+	nowMs := n.heartbeatAt.UnixMilli()
+	heartbeat := payload.Metric{Name: name, Alias: heartbeatAlias, TimestampMs: nowMs, Value: payload.Value{Type: payload.Int64, Bits: uint64(nowMs)}}
+	return heartbeat.Append(dst)
 }
 
 // refreshDevice evaluates the staleness of d's metrics, and reports whether one is fresh.
@@ -150,7 +165,7 @@ func (n *edgeNode) endSession() {
 // stale, because a host need not reset the devices that a rebirth leaves out.
 func (n *edgeNode) publishBirths() {
 	n.sequence, n.bornAt = 0, time.Now()
-	n.send(FormatTopic(n.group, NodeBirth, n.site), AppendNodeBirthMetrics(nil, n.birthSequence, n.bornAt.UnixMilli()))
+	n.send(FormatTopic(n.group, NodeBirth, n.site), n.appendHeartbeat(AppendNodeBirthMetrics(nil, n.birthSequence, n.bornAt.UnixMilli()), heartbeatName))
 	for _, d := range n.devices {
 		d.needsNodeBirth = false
 		if n.refreshDevice(d) || d.isBorn {

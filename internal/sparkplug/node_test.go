@@ -92,7 +92,7 @@ func TestEveryChangeIsPublishedUnlessNewestOnly(t *testing.T) {
 			f := startFixture(t, name == "newest only")
 			device := f.addDevice("wtg1", listSlowChannels())
 			var actual []string
-			f.publisher.updateNode(func() { f.visit = func(g *tag) { actual = append(actual, formatValue(&g.value)) } })
+			f.withLock(func() { f.visit = func(g *tag) { actual = append(actual, formatValue(&g.value)) } })
 			f.cluster.Advance(time.Second)
 			var input twin.Input
 			for index, code := range []int64{1, 2, 2, 3, 4} {
@@ -162,6 +162,12 @@ func TestChangedChannelListCausesRebirth(t *testing.T) {
 func TestRowOfReplacedDeviceIsDropped(t *testing.T) {
 	node := edgeNode{devices: []*device{{source: &client.Device{}}}, publish: func(topic string, _ []byte) { t.Errorf("published to %s", topic) }}
 	node.applyUpdate(&client.Update{Rows: []client.Row{{Device: &client.Device{}}}})
+}
+
+func TestHeartbeatContinuesWithoutData(t *testing.T) {
+	f := startFixture(t, false)
+	first := f.waitForTag("/Heartbeat", "192")
+	f.waitUntil("a later heartbeat", func() bool { return f.tags["/Heartbeat"].value.Bits > first.value.Bits })
 }
 
 func TestSequenceWraps(t *testing.T) {

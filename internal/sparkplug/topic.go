@@ -15,6 +15,7 @@ const Namespace = "spBv1.0"
 const (
 	NodeBirth   = "NBIRTH"
 	NodeDeath   = "NDEATH"
+	NodeData    = "NDATA"
 	NodeCommand = "NCMD"
 	DeviceBirth = "DBIRTH"
 	DeviceDeath = "DDEATH"
