@@ -19,8 +19,11 @@ import (
 	"twinsync.example/twinsync/internal/sim/localcluster"
 )
 
-// rejoinTimeout is how long after the run a replica may take to serve again.
-const rejoinTimeout = time.Minute
+const (
+	// rejoinTimeout is how long after the run a replica may take to serve again.
+	rejoinTimeout                         = time.Minute
+	maxSubscriberCount, maxPointReadsPerS = 10_000, 1_000_000
+)
 
 // Options describe a run.
 type Options struct {
@@ -50,6 +53,8 @@ type run struct {
 
 	pointLatency, plainLatency *latencyRecorder
 	statusSamples              []statusSample
+	// servingReplicas holds the indexes of the replicas that served after the drain.
+	servingReplicas []int
 	// unreadyRanges holds the times at which some replica did not serve.
 	unreadyRanges []timeRange
 	missedCount   atomic.Int64
@@ -58,6 +63,10 @@ type run struct {
 
 // Run returns an error only if it could not finish. Result.Err reports broken promises.
 func Run(ctx context.Context, options Options) (result *Result, err error) {
+	if options.SubscriberCount < 0 || options.SubscriberCount > maxSubscriberCount || !(options.PointReadsPerS >= 0 && options.PointReadsPerS <= maxPointReadsPerS) {
+		return nil, fmt.Errorf("%d subscribers and %v point reads a second were requested; expected 0 to %d and 0 to %d",
+			options.SubscriberCount, options.PointReadsPerS, maxSubscriberCount, maxPointReadsPerS)
+	}
 	fmt.Fprintln(options.Progress, "Starting the cluster.")
 	cluster, ctx, err := localcluster.Start(ctx, options.Options)
 	if err != nil {
@@ -119,7 +128,7 @@ func (r *run) startLoad(ctx context.Context, group *errgroup.Group) {
 	popularity := newZipfTable(len(r.table.names), readers.ZipfS, r.options.Workload.Seed)
 	workerCount := math.Ceil(readers.PointReadsPerS / readsPerWorker)
 	for index := range int(workerCount) {
-		interval := time.Duration(workerCount / readers.PointReadsPerS * float64(time.Second))
+		interval := time.Duration(min(workerCount/readers.PointReadsPerS*float64(time.Second), float64(r.duration+time.Hour)))
 		group.Go(func() error { return r.runPointReader(ctx, index, interval, popularity) })
 	}
 	group.Go(func() error { return r.runPlainReader(ctx) })
@@ -167,7 +176,7 @@ func (r *run) recoverCluster(ctx context.Context) error {
 	}
 	drainErr := r.drain(ctx)
 	r.result.DrainS = (time.Since(r.cluster.StartTime) - r.duration).Seconds()
-	for _, err := range []error{drainErr, localcluster.WaitUntil(ctx, rejoinTimeout, func() error { return r.cluster.CheckReplicas(ctx) })} {
+	for _, err := range []error{drainErr, r.waitForReplicas(ctx)} {
 		if err != nil {
 			r.result.Failures = append(r.result.Failures, err.Error())
 		}
@@ -177,8 +186,27 @@ func (r *run) recoverCluster(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// waitForReplicas sets r.servingReplicas. It does not wait for a replica that a script has killed,
+// and reports any other that does not serve.
+func (r *run) waitForReplicas(ctx context.Context) error {
+	return localcluster.WaitUntil(ctx, rejoinTimeout, func() (err error) {
+		r.servingReplicas = nil
+		for index := range r.cluster.Replicas {
+			if _, statusErr := r.cluster.GetReplicaStatus(ctx, index); statusErr == nil {
+				r.servingReplicas = append(r.servingReplicas, index)
+			} else if !r.cluster.HasExited(index) {
+				err = statusErr
+			}
+		}
+		return err
+	})
+}
+
 // verify compares history and the announcement log, and completes the result.
 func (r *run) verify(ctx context.Context) error {
+	if len(r.servingReplicas) == 0 {
+		return fmt.Errorf("no replica serves after the run: %q", r.result.Failures)
+	}
 	fmt.Fprintln(r.options.Progress, "Comparing history.")
 	link, err := r.cluster.Link.GetStatus(ctx, linkemu.NoIntervals)
 	if err == nil {

@@ -93,7 +93,7 @@ func (r *run) compareHistory(ctx context.Context) error {
 
 // compareDevice also checks windows if isExact, which means that truth has no optional readings.
 func (r *run) compareDevice(ctx context.Context, deviceIndex int, truth *check.Truth, isExact bool) error {
-	replica := deviceIndex % len(r.cluster.Replicas)
+	replica := r.servingReplicas[deviceIndex%len(r.servingReplicas)]
 	var columns [][]check.Sample
 	err := localcluster.WaitUntil(ctx, retryTimeout, func() (err error) {
 		columns, err = r.readHistory(ctx, replica, deviceIndex)
@@ -159,7 +159,7 @@ func (r *run) readAnnouncements(ctx context.Context) error {
 	for {
 		var page *apiv1.ListAnnouncementsResponse
 		err := localcluster.WaitUntil(ctx, retryTimeout, func() (err error) {
-			page, err = r.cluster.Replicas[0].ListAnnouncements(ctx, request)
+			page, err = r.cluster.Replicas[r.servingReplicas[0]].ListAnnouncements(ctx, request)
 			return err
 		})
 		if err != nil {

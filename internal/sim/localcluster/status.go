@@ -137,6 +137,12 @@ func (c *Cluster) CheckReplicas(ctx context.Context) error {
 	return nil
 }
 
+// HasExited reports whether the cluster started the twin of Replicas[index] and that process has ended.
+func (c *Cluster) HasExited(index int) bool {
+	twins := c.listNodes(RoleTwin)
+	return index < len(twins) && twins[index].getCurrent() == nil
+}
+
 // CountDevices returns the number of devices whose newest session satisfies isCounted.
 func (c *Cluster) CountDevices(isCounted func(devicehost.Session) bool) (count int, err error) {
 	devices, err := c.ReadSessions()
