@@ -21,6 +21,22 @@ returns the subscription's packed rows instead. Medians in ms, alternating, befo
 | `GetValues` messages (pressure 47, 10, 61%) | 170 | 126 | 180 |
 | Packed snapshot (pressure 16, 31, 65%) | 33 | 53 | 60 |
 
+## One stream's last hour, and a day of windows
+
+One simulated turbine with an hour at 10 Hz, in process on an in-memory store, so with two decoders and no
+live load. Ranges of three runs, in ms:
+
+| Lane of the stream | Go client | JSON with `protojson` | JSON with the direct encoder |
+| --- | --- | --- | --- |
+| `high` | 29 to 40 | 138 to 211 | 54 to 73 |
+| `low` | 62 to 71 | 160 to 206 | 88 to 95 |
+| `normal` | 123 to 152 | 223 to 300 | 167 to 180 |
+
+The `normal` lane misses 100 ms, because reading one stream decodes its whole lane.
+
+A day of 10-minute windows of one channel of 600 devices, 87,000 windows from rollups, takes 173 to 409 ms
+through the Go client and 888 to 975 ms as JSON, which still uses `protojson`.
+
 ## Point reads: p99 misses 5 ms
 
 At 2,000 reads a second, measured from when each was due, in ms:

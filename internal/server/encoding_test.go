@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
@@ -33,17 +34,40 @@ func TestValuesEncodeAsProtojsonDoes(t *testing.T) {
 				Quality: schema.Quality(rapid.IntRange(0, 3).Draw(t, "quality")), Shed: rapid.Bool().Draw(t, "shed"),
 			}}))
 		}
-		decode := func(text []byte, err error) (tree any) {
-			if err != nil || json.Unmarshal(text, &tree) != nil {
-				t.Fatalf("%s is not JSON: %v", text, err)
-			}
-			return tree
-		}
-		actual, expected := decode(jsonCodec("json").Marshal(response)), decode(protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(response))
-		if !reflect.DeepEqual(actual, expected) {
-			t.Fatalf("JSON is %v, expected %v", actual, expected)
-		}
+		expectProtojson(t, response)
 	})
+}
+
+func TestHistoryEncodesAsProtojsonDoes(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		timeMs, count := rapid.Int64Range(time.Time{}.UnixMilli(), 4e12), rapid.IntRange(0, 2)
+		response := &apiv1.GetHistoryResponse{NextPageToken: rapid.String().Draw(t, "token")}
+		for range count.Draw(t, "series count") {
+			series := &apiv1.Series{Stream: rapid.String().Draw(t, "stream"), Unit: rapid.String().Draw(t, "unit")}
+			for range count.Draw(t, "element count") {
+				series.Gaps = append(series.Gaps, convertGap(history.Gap{FromMs: timeMs.Draw(t, "from"), ToMs: timeMs.Draw(t, "to"), Reason: history.GapLost}))
+				series.Samples = append(series.Samples, convertSample(&history.Sample{
+					TimeMs: timeMs.Draw(t, "time"), Value: schema.FloatValue(rapid.Float64Range(-1e308, 1e308).Draw(t, "value")),
+					Bound: rapid.Float64Range(0, 1e300).Draw(t, "bound"), Quality: schema.Good + schema.Quality(count.Draw(t, "quality")), Kind: schema.Kind(count.Draw(t, "kind")),
+				}))
+			}
+			response.Series = append(response.Series, series)
+		}
+		expectProtojson(t, response)
+	})
+}
+
+func expectProtojson(t *rapid.T, message proto.Message) {
+	decode := func(text []byte, err error) (tree any) {
+		if err != nil || json.Unmarshal(text, &tree) != nil {
+			t.Fatalf("%s is not JSON: %v", text, err)
+		}
+		return tree
+	}
+	actual, expected := decode(jsonCodec("json").Marshal(message)), decode(protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(message))
+	if !reflect.DeepEqual(actual, expected) {
+		t.Fatalf("JSON is %v, expected %v", actual, expected)
+	}
 }
 
 // The conversions between enumerations are arithmetic, so their orders must agree.

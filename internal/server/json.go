@@ -2,12 +2,14 @@ package server
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 )
@@ -26,24 +28,61 @@ func (jsonCodec) Unmarshal(data []byte, message any) error {
 }
 
 func (jsonCodec) Marshal(message any) ([]byte, error) {
-	// protojson's reflection would take most of a reply with a whole site's values.
-	if response, ok := message.(*apiv1.GetValuesResponse); ok && len(response.UnavailableSites) == 0 {
-		return marshalValues(response.Values), nil
+	// protojson's reflection would take most of the time of these two replies.
+	switch response := message.(type) {
+	case *apiv1.GetValuesResponse:
+		if len(response.UnavailableSites) == 0 {
+			return marshalValues(response.Values), nil
+		}
+	case *apiv1.GetHistoryResponse:
+		dst := appendList([]byte(`{"series":`), response.Series, appendSeries)
+		return append(appendString(append(dst, `,"nextPageToken":`...), response.NextPageToken), '}'), nil
 	}
 	return protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(message.(proto.Message))
 }
 
-// marshalValues returns the JSON of a GetValuesResponse, equivalent to protojson's.
+// The typical sizes of elements, for preallocation.
+const typicalValueJSONSize, typicalSampleJSONSize = 300, 110
+
+// marshalValues returns the JSON of a GetValuesResponse. Like all below, it is equivalent to protojson's.
 func marshalValues(values []*apiv1.Value) []byte {
-	const typicalValueSize = 300
-	dst := append(make([]byte, 0, (len(values)+1)*typicalValueSize), `{"values":[`...)
-	for index, value := range values {
+	dst := append(make([]byte, 0, (len(values)+1)*typicalValueJSONSize), `{"values":`...)
+	return append(appendList(dst, values, appendValue), `,"unavailableSites":[]}`...)
+}
+
+func appendList[Element any](dst []byte, elements []Element, appendElement func([]byte, Element) []byte) []byte {
+	dst = append(dst, '[')
+	for index, element := range elements {
 		if index > 0 {
 			dst = append(dst, ',')
 		}
-		dst = appendValue(dst, value)
+		dst = appendElement(dst, element)
 	}
-	return append(dst, `],"unavailableSites":[]}`...)
+	return append(dst, ']')
+}
+
+func appendSeries(dst []byte, series *apiv1.Series) []byte {
+	dst = appendString(append(slices.Grow(dst, len(series.Samples)*typicalSampleJSONSize), `{"stream":`...), series.Stream)
+	dst = appendString(append(dst, `,"unit":`...), series.Unit)
+	dst = appendList(append(dst, `,"samples":`...), series.Samples, appendSample)
+	return append(appendList(append(dst, `,"gaps":`...), series.Gaps, appendGap), '}')
+}
+
+func appendSample(dst []byte, sample *apiv1.Sample) []byte {
+	dst = appendTime(append(dst, `{"time":`...), sample.Time)
+	switch number := sample.Number.(type) {
+	case *apiv1.Sample_Value:
+		dst = appendFloat(append(dst, `,"value":`...), number.Value)
+	case *apiv1.Sample_IntValue:
+		dst = appendString(append(dst, `,"intValue":`...), number.IntValue)
+	}
+	dst = appendFloat(append(dst, `,"bound":`...), sample.Bound)
+	return append(appendString(append(dst, `,"quality":`...), apiv1.Quality_name[int32(sample.Quality)]), '}')
+}
+
+func appendGap(dst []byte, gap *apiv1.Gap) []byte {
+	dst = appendTime(append(appendTime(append(dst, `{"from":`...), gap.From), `,"to":`...), gap.To)
+	return append(appendString(append(dst, `,"reason":`...), gap.Reason.String()), '}')
 }
 
 func appendValue(dst []byte, value *apiv1.Value) []byte {
@@ -57,9 +96,7 @@ func appendValue(dst []byte, value *apiv1.Value) []byte {
 	dst = appendFloat(append(dst, `,"bound":`...), value.Bound)
 	dst = appendFloat(append(dst, `,"nominalBound":`...), value.NominalBound)
 	if value.AsOf != nil {
-		asOf := value.AsOf.AsTime()
-		dst = asOf.Truncate(time.Second).AppendFormat(append(dst, `,"asOf":"`...), time.RFC3339)
-		dst = append(appendFraction(dst[:len(dst)-len("Z")], value.AsOf.Nanos), `Z"`...)
+		dst = appendTime(append(dst, `,"asOf":`...), value.AsOf)
 		dst = appendDuration(append(dst, `,"age":`...), value.Age)
 	}
 	dst = strconv.AppendBool(append(dst, `,"stale":`...), value.Stale)
@@ -85,6 +122,11 @@ func appendString(dst []byte, text string) []byte {
 		}
 	}
 	return append(append(dst, text[start:]...), '"')
+}
+
+func appendTime(dst []byte, timestamp *timestamppb.Timestamp) []byte {
+	dst = time.Unix(timestamp.GetSeconds(), 0).UTC().AppendFormat(append(dst, '"'), time.RFC3339)
+	return append(appendFraction(dst[:len(dst)-len("Z")], timestamp.GetNanos()), `Z"`...)
 }
 
 // appendDuration appends a duration that is not negative.
