@@ -50,7 +50,8 @@ Seeds 0 to 3 with 600 turbines give 17.5-17.6% and 70.5-70.8%. The customer's 70
 
 The model was frozen before any codec result on it had been seen. `TestNormalAndStormAreFrozen` pins the hashes.
 Only the link rate of `overload` was checked against the codec later: the first adaptive codec peaked at 296 kbps for
-100 turbines, so 1,780 kbps for 600, five times the scenario's 350 kbps.
+100 turbines, so 1,780 kbps for 600, five times the 350 kbps that it had then. It became 260 kbps when
+the peak fell to 1,360 kbps.
 
 `Workload.GetNoiseSigmas` gives the sensor noise. It is below the quantization step, so it is a weak floor: most of the
 storm's entropy is the white noise that drives turbulence and buffeting.

@@ -2,6 +2,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -13,7 +14,12 @@ import (
 )
 
 func main() {
-	slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, nil)))
+	var level slog.Level
+	if err := level.UnmarshalText([]byte(cmp.Or(os.Getenv("TWINSYNC_LOG_LEVEL"), "info"))); err != nil {
+		fmt.Fprintln(os.Stderr, "twinsync: TWINSYNC_LOG_LEVEL must be debug, info, warn or error:", err)
+		os.Exit(1)
+	}
+	slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})))
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// After the first signal the default handler returns, so a second one ends a slow shutdown.
 	context.AfterFunc(ctx, stop)

@@ -8,13 +8,16 @@ import (
 
 const (
 	// backfillWindow is the sending time that is kept queued or granted. The link's scheduler, not
-	// the credit, limits backfill to spare capacity.
+	// the credit, sets the rate.
 	backfillWindow = 500 * time.Millisecond
 	// backfillQuantum is the size of one grant, in bytes.
 	backfillQuantum = 4 << 10
 	// grantTimeout is how long an unused grant counts against the window.
 	grantTimeout = 200 * time.Millisecond
-	// backfillTurn is how long a device may stay first in line. Serving a few devices at a time keeps
+	// grantSpacing spreads the rate over enough devices. A repaired loss releases all that waited behind
+	// it in its flows, which shore then decodes at once, ahead of live frames.
+	grantSpacing = time.Second
+	// backfillTurn is how long a device may stay first in line. Serving some devices at a time keeps
 	// their segments long, so that the predictors are learned once, and few decoders open on shore.
 	backfillTurn = 10 * time.Second
 )
@@ -30,7 +33,7 @@ func (c *Core) grantBackfill(now time.Duration) {
 	if c.allocator.isDegraded() {
 		return
 	}
-	room := int(c.sender.GetCapacity()*backfillWindow.Seconds()) - c.sender.GetBacklog(now, link.Backfill)
+	room := backfillQuantum + int(c.sender.GetBackfillRate()*backfillWindow.Seconds()) - c.sender.GetBacklog(now, link.Backfill)
 	for _, d := range c.devices {
 		if account := &d.backfill; account.credit > account.usedBytes && now-account.grantTime < grantTimeout {
 			room -= int(account.credit - account.usedBytes)
@@ -39,19 +42,24 @@ func (c *Core) grantBackfill(now time.Duration) {
 	if now-c.backfillTime >= backfillTurn {
 		c.backfillCursor, c.backfillTime = (c.backfillCursor+1)%max(len(c.devices), 1), now
 	}
-	start, isFirst := c.backfillCursor, true
+	for range len(c.devices) {
+		if c.devices[c.backfillCursor%len(c.devices)].status.BackfillPending > 0 {
+			break
+		}
+		c.backfillCursor = (c.backfillCursor + 1) % len(c.devices)
+	}
+	c.grantInTurn(now, c.grantInTurn(now, room, grantSpacing), 0)
+}
+
+// grantInTurn grants up to room bytes to devices whose last grant is at least spacing old, and
+// returns the room that is left.
+func (c *Core) grantInTurn(now time.Duration, room int, spacing time.Duration) int {
 	for offset := 0; offset < len(c.devices) && room > 0; offset++ {
-		index := (start + offset) % len(c.devices)
-		d := c.devices[index]
-		if d.status.BackfillPending == 0 {
-			continue
-		}
-		if isFirst {
-			c.backfillCursor, isFirst = index, false
-		}
-		if account := &d.backfill; account.credit <= account.usedBytes {
+		d := c.devices[(c.backfillCursor+offset)%len(c.devices)]
+		if account := &d.backfill; d.status.BackfillPending > 0 && account.credit <= account.usedBytes && now-account.grantTime >= spacing {
 			account.credit, account.grantTime = account.usedBytes+backfillQuantum, now
 			room -= backfillQuantum
 		}
 	}
+	return room
 }

@@ -127,18 +127,31 @@ func TestBackfillTakesSpareCapacityOnly(t *testing.T) {
 	s := newTestSite(t, makeConditions(4000), 1, 400, 200)
 	s.run(10 * time.Second)
 	before := s.getLag(schema.High, 0.99)
-	for _, d := range s.devices {
-		d.hasPending = true
-		d.core.HandleMessage(s.now, d.id, &lan.Status{BackfillPending: 1})
-	}
-	s.resetMeasurements()
-	s.run(20 * time.Second)
+	s.startBackfill()
+	s.run(40 * time.Second)
 	s.expectLag(schema.High, 0.99, before+100*time.Millisecond)
-	if kbps := s.backfillBytes * 8 / 20_000; kbps < 4*480 {
+	if kbps := s.backfillBytes * 8 / 40_000; kbps < 4*480 {
 		t.Errorf("backfill ran at %d kbps, expected four times the live payload", kbps)
 	}
 	if counters := s.shore.Uplink.GetCounters(s.now, 0); counters.OverflowPackets > 0 || counters.QueuedBytes > 20_000 {
 		t.Errorf("two gateways overran the link: %d packets dropped, %d bytes queued", counters.OverflowPackets, counters.QueuedBytes)
+	}
+}
+
+func TestBackfillLeavesRoomOnASlowShore(t *testing.T) {
+	t.Parallel()
+	s := newTestSite(t, makeConditions(4000), 1, 600)
+	s.shore.ByteCost = time.Second / (2000 * 1000 / 8)
+	s.run(10 * time.Second)
+	before := s.getLag(schema.High, 0.99)
+	s.startBackfill()
+	s.run(10 * time.Second)
+	s.expectLag(schema.High, 1, time.Second)
+	s.resetMeasurements()
+	s.run(50 * time.Second)
+	s.expectLag(schema.High, 0.99, before+100*time.Millisecond)
+	if kbps := s.backfillBytes * 8 / 60_000; kbps < 800 {
+		t.Errorf("backfill ran at %d kbps, expected most of shore's spare 1200", kbps)
 	}
 }
 

@@ -144,6 +144,14 @@ func (s *testSite) setLink(change func(*linkemu.Conditions)) {
 	s.shore.SetConditions(s.now, s.conditions)
 }
 
+func (s *testSite) startBackfill() {
+	for _, d := range s.devices {
+		d.hasPending = true
+		d.core.HandleMessage(s.now, d.id, &lan.Status{BackfillPending: 1})
+	}
+	s.resetMeasurements()
+}
+
 func (s *testSite) resetMeasurements() { s.lags, s.changeCount = [3][]time.Duration{}, 0 }
 
 func (s *testSite) run(duration time.Duration) {

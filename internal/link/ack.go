@@ -34,6 +34,8 @@ type ack struct {
 	// monotonic clock, ackDelay before the ack was sent.
 	received              rangeSet
 	receiveTime, ackDelay time.Duration
+	// applyDelay is how long the replica currently takes from receiving a block to applying it.
+	applyDelay time.Duration
 
 	// otherDeviceCount counts the devices of the site's other live gateways.
 	otherDeviceCount uint64
@@ -49,6 +51,10 @@ func (a *ack) listFlags() []*bool {
 	return []*bool{&a.replica.Ready, &a.replica.Leader, &a.acceptsShortHeader, &a.isForgotten}
 }
 
+func (a *ack) listDurations() []*time.Duration {
+	return []*time.Duration{&a.receiveTime, &a.ackDelay, &a.applyDelay}
+}
+
 func (a *ack) append(dst []byte) []byte {
 	var flags byte
 	for bit, flag := range a.listFlags() {
@@ -57,8 +63,11 @@ func (a *ack) append(dst []byte) []byte {
 		}
 	}
 	dst = binary.AppendUvarint(a.identity.append(append(dst, Version, flags)), uint64(max(a.replica.ClusterTimeMs, 0)))
-	dst = binary.AppendUvarint(a.received.append(dst), uint64(a.receiveTime.Milliseconds()))
-	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(a.ackDelay.Milliseconds())), a.otherDeviceCount)
+	dst = a.received.append(dst)
+	for _, duration := range a.listDurations() {
+		dst = binary.AppendUvarint(dst, uint64(duration.Milliseconds()))
+	}
+	dst = binary.AppendUvarint(dst, a.otherDeviceCount)
 	for _, set := range a.committed {
 		dst = set.append(dst)
 	}
@@ -79,8 +88,11 @@ func parseAck(data []byte) (*ack, error) {
 		*flag = flags&(1<<bit) != 0
 	}
 	a.identity, a.replica.ClusterTimeMs = readIdentity(reader), int64(reader.ReadUvarintMax(maxNumber))
-	a.received, a.receiveTime = readRangeSet(reader), time.Duration(reader.ReadUvarintMax(maxTimeMs))*time.Millisecond
-	a.ackDelay, a.otherDeviceCount = time.Duration(reader.ReadUvarintMax(maxTimeMs))*time.Millisecond, reader.ReadUvarintMax(maxNumber)
+	a.received = readRangeSet(reader)
+	for _, duration := range a.listDurations() {
+		*duration = time.Duration(reader.ReadUvarintMax(maxTimeMs)) * time.Millisecond
+	}
+	a.otherDeviceCount = reader.ReadUvarintMax(maxNumber)
 	for class := range a.committed {
 		a.committed[class] = readRangeSet(reader)
 	}

@@ -16,6 +16,8 @@ const (
 	// devices and to one without.
 	idleAckInterval    = 300 * time.Millisecond
 	standbyAckInterval = time.Second
+	// copyAckInterval replaces ackInterval while only copies of applied blocks arrive.
+	copyAckInterval = 2 * ackInterval
 	// urgentAckInterval limits the extra acknowledgements that report a loss or a change of role.
 	urgentAckInterval = 200 * time.Millisecond
 	// receiverIdleTimeout ends acknowledgements to a gateway that has gone silent.
@@ -42,9 +44,17 @@ type Receiver struct {
 	receiveTime, heardTime time.Duration
 	hasHeard               bool
 
-	hasNewPacket, hasNewGap bool
-	ackTime, urgentAckTime  time.Duration
-	ackedState              ReplicaState
+	// These describe the packets since the last acknowledgement.
+	hasPacket, hasOriginal, hasGap bool
+	ackTime, urgentAckTime         time.Duration
+	ackedState                     ReplicaState
+
+	// proposed is the block whose application is being timed, since proposeTime, if isTiming.
+	proposed    block
+	proposeTime time.Duration
+	isTiming    bool
+	// applyDelay is how long the last timed block took.
+	applyDelay time.Duration
 
 	// The outbox is sent up to outboxOffset. outboxTime is when outboxStart, the confirmed
 	// offset, last advanced or had nothing after it.
@@ -80,7 +90,11 @@ func (r *Receiver) HandleDatagram(now time.Duration, packet []byte, demux *Demux
 			command = header.identity.append(append(make([]byte, 0, len(packet)+32), Version))
 		}
 		command = append(command, item.data...)
+		if !r.isTiming {
+			r.proposed, r.proposeTime, r.isTiming = block{class: item.class, number: item.number}, now, true
+		}
 	}
+	r.hasOriginal = r.hasOriginal || command != nil || len(blocks) == 0
 	return command, nil
 }
 
@@ -104,9 +118,9 @@ func (r *Receiver) completeHeader(header *packetHeader) bool {
 
 func (r *Receiver) recordPacket(now time.Duration, number uint64) {
 	if end := r.received.getEnd(); number >= end {
-		r.receiveTime, r.hasNewGap = now, r.hasNewGap || number > end
+		r.receiveTime, r.hasGap = now, r.hasGap || number > end
 	}
-	r.hasNewPacket = r.received.add(number) || r.hasNewPacket
+	r.hasPacket = r.received.add(number) || r.hasPacket
 	for len(r.received) > maxReceivedRanges || r.received[0].end+ackHistory < r.received.getEnd() {
 		r.received = r.received[1:]
 	}
@@ -120,21 +134,34 @@ func (r *Receiver) Poll(now time.Duration, demux *Demux, state ReplicaState) []b
 	view := demux.view.Load()
 	session := view.findSession(r.identity.incarnation)
 	r.updateOutbox(now, session)
+	r.updateApplyDelay(now, session)
 	if !r.takeAckTurn(now, session, state) {
 		return nil
 	}
-	r.hasNewPacket, r.hasNewGap, r.ackTime, r.ackedState = false, false, now, state
+	r.hasPacket, r.hasOriginal, r.hasGap, r.ackTime, r.ackedState = false, false, false, now, state
 	message := ack{
 		replica: state, identity: session.identity, acceptsShortHeader: r.identity.sessionID != 0,
 		// A replica that lags has not reached the session's creation and cannot tell.
 		isForgotten: r.identity.sessionID != 0 && r.identity != session.identity && view.timeMs > r.identity.sessionID,
-		received:    r.received, receiveTime: r.receiveTime, ackDelay: now - r.receiveTime,
+		received:    r.received, receiveTime: r.receiveTime, ackDelay: now - r.receiveTime, applyDelay: r.applyDelay,
 		otherDeviceCount: view.countOtherDevices(r.identity.incarnation), outboxEnd: session.getOutboxEnd(),
 	}
 	for class, set := range session.applied {
 		message.committed[class] = set[:min(len(set), maxCommittedRanges)]
 	}
 	return r.encodeWithOutbox(&message, session)
+}
+
+// updateApplyDelay times one block after another. It gives up on one whose proposal was dropped.
+func (r *Receiver) updateApplyDelay(now time.Duration, session *sessionView) {
+	if !r.isTiming {
+		return
+	}
+	elapsed := now - r.proposeTime
+	r.isTiming = !session.applied[r.proposed.class].contains(r.proposed.number) && elapsed < commitTimeout
+	if !r.isTiming || elapsed > r.applyDelay {
+		r.applyDelay = elapsed
+	}
 }
 
 func (v *sessionView) getOutboxEnd() uint64 { return v.outboxStart + uint64(len(v.outbox)) }
@@ -155,15 +182,17 @@ func (r *Receiver) takeAckTurn(now time.Duration, session *sessionView, state Re
 	switch {
 	case r.outboxOffset < session.getOutboxEnd():
 		interval = outboxInterval
-	case r.hasNewPacket:
+	case r.hasOriginal:
 		interval = ackInterval
+	case r.hasPacket:
+		interval = copyAckInterval
 	case session.deviceCount > 0:
 		interval = idleAckInterval
 	}
 	if now-r.ackTime >= interval {
 		return true
 	}
-	isUrgent := r.hasNewGap || state.Ready != r.ackedState.Ready || state.Leader != r.ackedState.Leader
+	isUrgent := r.hasGap && r.hasOriginal || state.Ready != r.ackedState.Ready || state.Leader != r.ackedState.Leader
 	if isUrgent && now-r.urgentAckTime >= urgentAckInterval {
 		r.urgentAckTime = now
 		return true

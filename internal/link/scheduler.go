@@ -3,6 +3,8 @@ package link
 import (
 	"slices"
 	"time"
+
+	"twinsync.example/twinsync/internal/schema"
 )
 
 const (
@@ -56,6 +58,7 @@ func (s *Sender) Poll(now time.Duration, transmit Transmit) {
 	s.session.queueReport(now)
 	s.choosePrimary(now)
 	s.pacer.refill(now, s.estimator.getPacingRate(now))
+	s.backfill.update(now, s.GetCapacity(), s.IsUp(now) && s.session.queues[Backfill].canFormBlock())
 	if s.IsUp(now) {
 		s.estimator.startProbeIfDue(now)
 		for s.pacer.tokens > 0 && s.primary.isConnected {
@@ -135,7 +138,9 @@ func (s *Sender) buildPacket(now time.Duration) *packetBuilder {
 		}
 	}
 	for _, class := range s.orderClasses(now) {
-		s.addNewBlock(now, packet, class)
+		if s.canSend(class) {
+			s.addNewBlock(now, packet, class)
+		}
 	}
 	if len(packet.blocks) > 0 {
 		return packet
@@ -148,11 +153,15 @@ func (s *Sender) buildPacket(now time.Duration) *packetBuilder {
 	return packet
 }
 
+func (s *Sender) canSend(class Class) bool {
+	return s.session.queues[class].canFormBlock() && (class != Backfill || s.backfill.tokens > 0)
+}
+
 // isDue reports whether the classes up to last fill a packet or have waited long enough.
 func (s *Sender) isDue(now time.Duration, last Class) bool {
 	size := 0
 	for _, queue := range s.session.queues[:last+1] {
-		if !queue.canFormBlock() {
+		if !s.canSend(queue.class) {
 			continue
 		}
 		delay := bulkBatchDelay
@@ -167,11 +176,10 @@ func (s *Sender) isDue(now time.Duration, last Class) bool {
 }
 
 // orderClasses serves Normal and Low by earliest deadline, so that both can use their whole lag
-// limit as a buffer. Once Low has used that, it yields to Normal.
+// limit as a buffer, and the frame that announces a shedding does not starve.
 func (s *Sender) orderClasses(now time.Duration) [ClassCount]Class {
 	limits, queues := s.options.LagLimits, s.session.queues
-	normalSlack, lowSlack := limits[Normal-High]-queues[Normal].getWait(now), limits[Low-High]-queues[Low].getWait(now)
-	if lowSlack < normalSlack && lowSlack > limits[Low-High]/4 {
+	if limits[schema.Low]-queues[Low].getWait(now) < limits[schema.Normal]-queues[Normal].getWait(now) {
 		return [...]Class{Control, High, Low, Normal, Backfill}
 	}
 	return [...]Class{Control, High, Normal, Low, Backfill}
@@ -186,6 +194,7 @@ func (s *Sender) addNewBlock(now time.Duration, packet *packetBuilder, class Cla
 	packet.addBlock(sent)
 	if class == Backfill {
 		s.counters.Optional += int64(len(sent.data))
+		s.backfill.tokens -= float64(len(sent.data))
 	}
 }
 

@@ -59,6 +59,7 @@ type Sender struct {
 
 	estimator                     capacityEstimator
 	pacer                         pacer
+	backfill                      backfillLimiter
 	deviceCount, otherDeviceCount uint64
 	counters                      Counters
 
@@ -134,6 +135,9 @@ func (s *Sender) HandleAck(now time.Duration, pathIndex int, datagram []byte) er
 		if message.replica.Ready {
 			s.progressTime = now
 		}
+		if source == s.primary {
+			s.backfill.observeDelay(now, message.applyDelay)
+		}
 		// A gateway without devices sends too little to measure the link.
 		if s.deviceCount > 0 {
 			s.estimator.addSample(now, sample, s.counters.Total)
@@ -186,6 +190,9 @@ func (s *Sender) NeedsRedial(now time.Duration, index int) bool {
 
 // GetCapacity returns this gateway's share of the link's estimated capacity, in bytes per second.
 func (s *Sender) GetCapacity() float64 { return s.estimator.capacity * s.estimator.share }
+
+// GetBackfillRate returns the most that backfill may take at present, in bytes per second.
+func (s *Sender) GetBackfillRate() float64 { return s.GetCapacity() * s.backfill.share }
 
 // IsFaded reports whether the estimated capacity is below the configured rate.
 func (s *Sender) IsFaded() bool { return s.estimator.capacity < s.estimator.ceiling }

@@ -41,6 +41,8 @@ type Shore struct {
 	Demux            *link.Demux
 	// Deliver is the twin. It may call the Demux's Reject and Send.
 	Deliver func(message protocol.Message)
+	// ByteCost is the time that the twin takes per payload byte.
+	ByteCost time.Duration
 	// Log holds every applied command.
 	Log [][]byte
 
@@ -50,7 +52,9 @@ type Shore struct {
 	leader    int
 	// electionEnd is when commits resume after the leader's death.
 	electionEnd time.Duration
-	proposals   []proposal
+	// busyUntil is when the last command has been applied.
+	busyUntil time.Duration
+	proposals []proposal
 }
 
 // NewShore returns a Shore without gateways.
@@ -159,7 +163,8 @@ func (s *Shore) commitProposals(now time.Duration) error {
 		return nil
 	}
 	timeMs := StartTimeMs + now.Milliseconds()
-	for ; len(s.proposals) > 0 && now-s.proposals[0].time >= commitDelay; s.proposals = s.proposals[1:] {
+	for ; len(s.proposals) > 0 && now-s.proposals[0].time >= commitDelay && s.busyUntil <= now; s.proposals = s.proposals[1:] {
+		s.busyUntil = max(s.busyUntil, now-link.PollInterval)
 		s.Log = append(s.Log, s.proposals[0].command)
 		messages, err := s.Demux.Apply(nil, timeMs, s.proposals[0].command)
 		if err != nil {
@@ -167,6 +172,7 @@ func (s *Shore) commitProposals(now time.Duration) error {
 		}
 		for _, message := range messages {
 			s.Deliver(message)
+			s.busyUntil += s.ByteCost * time.Duration(len(message.Payload))
 		}
 	}
 	s.Demux.Publish(timeMs)

@@ -1,0 +1,59 @@
+package link
+
+import "time"
+
+// The backfill rate is a share of the capacity.
+const (
+	minBackfillShare = 0.1
+	// The share grows by backfillGrowth per backfillStep until shore first falls behind, and by
+	// backfillIncrement afterwards. backfillStep exceeds the round trip.
+	backfillStep      = 700 * time.Millisecond
+	backfillGrowth    = 1.2
+	backfillIncrement = 0.01
+	backfillBackoff   = 0.7
+	// applyDelayLimit is the extra delay from receipt to application, in two consecutive
+	// acknowledgements, that means that shore is falling behind.
+	applyDelayLimit = 60 * time.Millisecond
+	// backfillIdleTimeout starts the next backfill slowly again.
+	backfillIdleTimeout = 5 * time.Second
+)
+
+// backfillLimiter keeps backfill within the spare capacity of shore, as the scheduler keeps it
+// within that of the link. A full link of backfill is several times the live readings, and replicas
+// apply one log in order, so live frames would wait behind it.
+type backfillLimiter struct {
+	pacer
+	share                           float64
+	hasBackedOff, wasDelayed        bool
+	minDelay                        windowedMinimum
+	growTime, backoffTime, busyTime time.Duration
+}
+
+// update refills the pacer. isBusy means that backfill is waiting.
+func (l *backfillLimiter) update(now time.Duration, capacity float64, isBusy bool) {
+	if l.share == 0 || now-l.busyTime > backfillIdleTimeout {
+		l.share, l.hasBackedOff, l.growTime = minBackfillShare, false, now
+	}
+	if isBusy {
+		l.busyTime = now
+	}
+	if isBusy && now-l.growTime >= backfillStep {
+		increment := l.share * (backfillGrowth - 1)
+		if l.hasBackedOff {
+			increment = backfillIncrement
+		}
+		l.share, l.growTime = min(l.share+increment, 1), now
+	}
+	l.refill(now, l.share*capacity)
+}
+
+// observeDelay takes the primary replica's apply delay.
+func (l *backfillLimiter) observeDelay(now, delay time.Duration) {
+	isDelayed := l.minDelay.getExcess(now, delay) > applyDelayLimit
+	if isDelayed && l.wasDelayed {
+		if l.growTime = now; now-l.backoffTime >= backfillStep {
+			l.share, l.hasBackedOff, l.backoffTime = max(l.share*backfillBackoff, minBackfillShare), true, now
+		}
+	}
+	l.wasDelayed = isDelayed
+}
