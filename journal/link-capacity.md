@@ -1,0 +1,57 @@
+# Finding the capacity of the link, and of shore
+
+## The problem
+
+Rain lowers the link's rate without notice, and loss says nothing: 20% of packets can vanish on an idle link. Feedback is 600 ms
+old. The allocator turns each error of the estimate into announcements, so the estimate must be steady as well as quick.
+
+## Design
+
+A standing queue proves that the link is saturated, and then its delivery rate is its capacity. So the estimate changes only
+on queueing delay, and is set by measurement instead of being halved. Recovery needs probes, with padding when there is no data.
+
+## What failed
+
+All in the link simulation with 5% loss in bursts of 4 and 20 or 30 ms of jitter, unless stated. Only changes with a figure
+were measured alone.
+
+| Attempt | Symptom | Fix |
+| --- | --- | --- |
+| Any delay above the threshold is congestion | A route that became 150 ms longer drove 4,000 kbps down to 201, each cut measuring the previous one | The queue must grow or overflow. A constant one is only drained. |
+| Loss in the window is overflow | One random burst in a 250 ms window gave 940 kbps on a link of 1,500, and 293 on 400 | Up to ten packets count as random if the queue is short or they are a small share. |
+| Judge a probe by the first sample after it | With little data the queue had drained by then: 1,778 on a link of 1,500 | Use the last sample sent during the probe. |
+| A probe without a visible queue proves its whole rate | A 12% excess hides in jitter: 449 to 492 on a link of 400 | Credit only the rate that the measured delay implies. |
+| No pause after a probe | Leftover queues of 200 ms accumulated and became the baseline | Send at 0.75 for as long as the probe lasted. |
+| Loss rate averaged per acknowledgement | 7 to 10% at a true 5%, since idle paths weigh as much as the busy one | Average by bytes. |
+
+After these, over 12 seeds of 20 s each, the estimate stayed within 375 to 413 kbps on a link of 400 and 650 to 731 on one of 700. `high` was
+over 2 s for 0.05% and 0.08% of the time. Before the last three probe fixes, the range on 400 was 371 to 492.
+
+A link whose queue holds less than about 60 ms gives no delay signal. That is a known gap.
+
+## Two gateways
+
+The plan was a connection between the gateways to divide the budget. Shore already knows which gateway carries which device, so each
+acknowledgement states the other's count instead. One bug: the share was updated after the allocator ran, so a standby's first 60
+devices met a 1% share and were widened on an idle link.
+
+## Shore is a bottleneck too
+
+The wrong guess was that strict priority on the link makes backfill harmless. The simulation agreed, because decoding takes no
+virtual time. On real processes `high` was stale for 8 s after an outage. A link full of backfill is 3 million readings a second,
+six times the live load, and live frames wait behind it in one log.
+
+Acknowledgements now carry the replica's delay from receipt to application, and backfill has its own rate: it grows slowly and falls
+when that delay rises. On a simulated shore that can apply 2,000 kbps, with 1,300 to spare:
+
+| Variant | `high` lag p99 | Backfill, kbps |
+| --- | --- | --- |
+| Growth of 2% of the link per step, a few devices at a time | 600 ms | 756 |
+| The same, at most one grant a second per device | 600 ms | 1,014 |
+| And growth of 1% per step | 500 ms | 979 to 1,009 |
+
+Without backfill the p99 is 400 ms. Without any limit, on a similar shore model, lag grew without bound: 27 s after a minute. The
+second row was a surprise. When a few devices send fast, a repaired loss releases 650 ms of their data in one log entry, which looks like
+overload and is one. Spreading the rate over more devices makes that burst small.
+
+With an unlimited shore, three minutes of outage drain in 24 s, so an hour takes about 8 minutes.

@@ -1,0 +1,72 @@
+# The allocator: when to widen
+
+## The problem
+
+The two main numbers pull in opposite directions. The nominal link rate is lowest if widening comes as late as possible, with the
+10 s lag limit as a buffer. The minimum link rate is lowest if widening comes at once, because a buffer filled at nominal bounds is
+gone when the peak arrives. And with 4 s frames the gateway learns of a change in demand seconds late.
+
+## Method
+
+A table of the codec's frame sizes per device, lane, level and second of `storm` (seed 1) drives the real gateway and link code in
+virtual time, with the leader killed at the peak. A search takes 20 s, against minutes in the whole-system simulation. The table ignores
+the cost of changing level and smooths over a second; the whole-system figures in docs/performance.md come from other seeds.
+The codec of this table peaked at 669 kbps with `high` nominal and the rest at `max_bound`, and at 1,984 kbps nominal.
+
+## Each change's gain
+
+| Change, in order | Minimum link rate, kbps |
+| --- | --- |
+| First version: widen when the backlog threatens the limit, or at once above a load of 1.8 | 565 |
+| Reserve 400 ms of the lag limit, not 1,200 | 549 |
+| Project the backlog 300 ms ahead, not 1 s | 546 |
+| Trigger on load extrapolated by its rise, above 2.5 | 531 |
+| Unrelated changes to restoration and the estimate | 540 |
+| Drain the backlog in 25 s, not 10 | 543 |
+| While demand surges, widen for half of the rise in advance | 537 |
+| Widen `high` only once a frame has really waited the allowed time, or the backlog is 20% past it | 534 |
+
+The early trigger matters most, and its threshold has a narrow window:
+
+| Threshold | Minimum | Nominal |
+| --- | --- | --- |
+| 2.4 | 536 | 1,370 |
+| 2.5 | 536 | 1,364 |
+| 2.7 | 544 | 1,364 |
+| none | 689 | 1,364 |
+
+A plain threshold on load could not serve both: at 1.6 it gave 531 but a nominal rate of 1,472. The two cases pass through the same loads and
+differ in how fast they do. For a while the nominal rate seemed not to react to anything; the search's lower bound was too high.
+
+The slower drain costs 3 kbps, and we kept it. With 10 s, a 25% overload in a fade was answered by cutting demand by 60%, and the
+restoration that followed overshot: 224 lanes were widened again within seconds of being narrowed.
+
+Not done: shedding the heaviest 1% of stream-seconds before widening `high`. By estimate it would lower the main number by 5%, but it makes the
+busiest turbines stale in a storm, to fit the metric's allowance.
+
+## Predicting a level's effect
+
+The first model took a third off per level. The codec's real factor is 0.62 in calm weather and 0.77 in the storm. Bits per sample of
+`0.9 × log2(1 + deviation / bound)` fit both: for `normal` at the peak it predicts 3.11, 2.33, 1.63 and 1.05 bits from 3.95, against a measured 3.05,
+2.31, 1.60 and 1.03.
+
+## Stale estimates
+
+Longer intervals are the first response to overload, and they blind the gateway: a jump to five times the link widened nothing within 500 ms.
+Because phases are staggered, a few frames arrive at every moment, and their median change predicts the other lanes. Multiplying the stored
+estimates by it was unstable. Lanes that had just been measured were scaled too, surprised the allocator 4 s later, and scaled everyone else; a site with 1,000 kbps of
+demand on 1,420 was widened to its limit. The correction is now applied to the output only and is never stored.
+
+## Oscillation
+
+A shed lane sends nothing, so its estimate dates from the worst moment to measure. Resuming on it overshot by a few percent, the backlog crept up
+for half a minute, and 150 to 250 lanes were shed again. Restoring now waits until every lane has sent a frame, uses half of the room per step, and counts what it restored
+twice until it is measured. Under constant fivefold demand there is then one restoration and no later change.
+
+Serving `normal` before an overdue `low` seemed to follow the priorities. It starved the small frames that announce a shedding, so
+operators saw 20 s old lanes with no announcement. The two lanes are now served strictly by deadline.
+
+## Heartbeats
+
+Allocations reach devices in heartbeats. At 100 ms their writes were 48% of the gateway's CPU profile. At 200 ms, with changes still sent at once and the
+devices' timeout at 500 ms instead of 300, the gateway fell from 41% to 31% of a core and the 600 devices from 72% to 57% (one run each, on a busy machine).
