@@ -1,7 +1,7 @@
 // The cards for farm power, the link and backfill.
 
 import { describeError, hasCode } from "./api.js";
-import { KeyedChildren, createElement, getElement, getTypedElement, setAttribute, setBadge, setText } from "./dom.js";
+import { getElement, getTypedElement, setAttribute, setBadge, setText } from "./dom.js";
 import { formatAge, formatCount, formatInterval } from "./format.js";
 import { describeEnum, parseDuration } from "./messages.js";
 
@@ -40,9 +40,6 @@ export function renderPower({ reply, error, elapsedMs, isExpired }) {
 
 /** Shows the gateways' reports. */
 export class LinkView {
-  #meters = new KeyedChildren(getElement("gateways"), () =>
-    createElement("li", "", createElement("strong"), createElement("span", "unit"), createElement("progress")),
-  );
   /** The largest backlog since it was last empty, against which progress is measured. */
   #peakPendingCount = 0;
 
@@ -52,7 +49,7 @@ export class LinkView {
    */
   render(newest) {
     if (!newest || newest.status.gateways.length === 0) {
-      this.#meters.update([]);
+      this.#renderUse(0, 0);
       setText(getElement("backfill"), "—");
       setBadge(getElement("link-state"), "stale", "No report");
       setBadge(getElement("backfill-state"), "stale", "No report");
@@ -64,7 +61,7 @@ export class LinkView {
     const reporting = status.gateways.filter(({ age }) => parseDuration(age) < newestAgeMs + GATEWAY_REPORT_LIFETIME_MS);
     const gateways = reporting.filter(({ deviceCount }) => deviceCount !== "0");
     const shedLanes = status.lanes.filter(({ shed }) => shed > 0).map(({ shed, priority }) => `${shed} ${describeEnum(priority)}`);
-    this.#renderMeters(gateways);
+    this.#renderUse(sumField(gateways, "sendKbps"), sumField(gateways, "capacityKbps"));
     if (shedLanes.length > 0) {
       setBadge(getElement("link-state"), "partial", `Shed lanes: ${shedLanes.join(", ")}`);
     } else {
@@ -79,18 +76,14 @@ export class LinkView {
   }
 
   /**
-   * @param {Gateway[]} gateways
+   * @param {number} sendKbps
+   * @param {number} capacityKbps The sum of the shares that the gateways estimate for themselves.
    * @returns {void}
    */
-  #renderMeters(gateways) {
-    this.#meters.update(gateways.map(({ name }) => name)).forEach(({ children: [rate, capacity, meter] }, index) => {
-      const { name, sendKbps, capacityKbps } = gateways[index];
-      setText(rate, sendKbps);
-      setText(capacity, `of ${capacityKbps} kbps${gateways.length > 1 ? ` · ${name}` : ""}`);
-      setAttribute(meter, "aria-label", `Link use of ${name}`);
-      setAttribute(meter, "max", capacityKbps);
-      setAttribute(meter, "value", sendKbps);
-    });
+  #renderUse(sendKbps, capacityKbps) {
+    setText(getElement("link-rate"), capacityKbps > 0 ? String(sendKbps) : "—");
+    setText(getElement("link-capacity"), capacityKbps > 0 ? `of ${capacityKbps} kbps` : "");
+    getTypedElement("link-use", HTMLProgressElement).value = capacityKbps > 0 ? sendKbps / capacityKbps : 0;
   }
 
   /**
@@ -114,7 +107,7 @@ export class LinkView {
 
 /**
  * @param {Gateway[]} gateways
- * @param {"liveKbps" | "backfillPending" | "spoolLost"} field
+ * @param {"sendKbps" | "capacityKbps" | "liveKbps" | "backfillPending" | "spoolLost"} field
  * @returns {number}
  */
 function sumField(gateways, field) {

@@ -49,7 +49,7 @@ type page struct {
 	ctx context.Context
 }
 
-func openPage(t testing.TB, browser context.Context, url string) *page {
+func openPage(browser context.Context, t testing.TB, url string) *page {
 	t.Helper()
 	// A browser context of its own gives the page its own connections, like another operator's.
 	ctx, closePage := chromedp.NewContext(browser, chromedp.WithNewBrowserContext())

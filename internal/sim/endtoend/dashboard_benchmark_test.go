@@ -26,10 +26,10 @@ func BenchmarkDashboardsInStorm(b *testing.B) {
 	for _, pageCount := range []int{0, 20, 0, 20, 0, 20} {
 		b.Run(fmt.Sprintf("dashboards=%d", pageCount), func(b *testing.B) {
 			start := time.Now()
-			startStorm(b, browser, run)
+			startStorm(browser, b, run)
 			var paintsMs, farmPaintsMs []float64
 			for index := range pageCount {
-				p := openPage(b, browser, fmt.Sprintf("%s&device=wtg%04d", getDashboardURL(run, index%len(run.API)), 1+index*30))
+				p := openPage(browser, b, fmt.Sprintf("%s&device=wtg%04d", getDashboardURL(run, index%len(run.API)), 1+index*30))
 				farmPaintsMs = append(farmPaintsMs, evaluate[float64](p, waitForFarmPaint))
 				paintsMs = append(paintsMs, evaluate[float64](p, `performance.getEntriesByName("first-contentful-paint")[0].startTime`))
 			}
@@ -44,10 +44,10 @@ func BenchmarkDashboardsInStorm(b *testing.B) {
 }
 
 // startStorm presses the button in a page that it closes again.
-func startStorm(b *testing.B, browser context.Context, run *runfile.Run) {
+func startStorm(browser context.Context, b *testing.B, run *runfile.Run) {
 	ctx, closePage := context.WithCancel(browser)
 	defer closePage()
-	p := openPage(b, ctx, getDashboardURL(run, 0))
+	p := openPage(ctx, b, getDashboardURL(run, 0))
 	p.waitForText("#states li:first-child", `[1-9]\d* Fresh`)
 	p.click("[name=storm]")
 	p.waitForText("[name=storm]", `Storm \d+ s`)

@@ -94,7 +94,7 @@ func TestDashboardShowsTheFarm(t *testing.T) {
 	run, browser := startTraceDemo(t), startBrowser(t)
 
 	t.Run("sign-in", func(t *testing.T) {
-		p := openPage(t, browser, run.API[0])
+		p := openPage(browser, t, run.API[0])
 		p.typeText("#token", "wrong\r")
 		p.waitForText("#sign-in-error", "the bearer token is not valid")
 		p.typeText("#token", run.Token+"\r")
@@ -104,7 +104,7 @@ func TestDashboardShowsTheFarm(t *testing.T) {
 	})
 
 	t.Run("values and chart", func(t *testing.T) {
-		p := openPage(t, browser, getDashboardURL(run, 1)+"&device=a&power=speed")
+		p := openPage(browser, t, getDashboardURL(run, 1)+"&device=a&power=speed")
 		p.waitForText("#channels .badge", allFresh)
 		if url := evaluate[string](p, "location.href"); strings.Contains(url, run.Token) {
 			t.Errorf("the address %s still holds the token", url)
@@ -124,7 +124,7 @@ func TestDashboardShowsTheFarm(t *testing.T) {
 	})
 
 	t.Run("names stay text", func(t *testing.T) {
-		p := openPage(t, browser, getDashboardURL(run, 2)+"&device=b")
+		p := openPage(browser, t, getDashboardURL(run, 2)+"&device=b")
 		p.waitForText("#device-count", "3 turbines")
 		p.typeText("#device-search", "onerror\r")
 		p.click("#channels tr:last-child")
@@ -138,7 +138,7 @@ func TestDashboardShowsTheFarm(t *testing.T) {
 	})
 
 	t.Run("several sites", func(t *testing.T) {
-		p := openPage(t, browser, getDashboardURL(run, 0))
+		p := openPage(browser, t, getDashboardURL(run, 0))
 		p.waitForText("#channels .badge", allFresh)
 		addSite(t, run, "northbank")
 		p.waitForText("#site", "fenmark northbank")
@@ -164,7 +164,7 @@ const stopClocks = `window.resumeClocks = [performance, Date].map((clock) => {
 func TestDashboardMovesBetweenReplicasAndTurnsStaleWithoutThem(t *testing.T) {
 	run := startTraceDemo(t)
 	twins := listTwins(run)
-	p := openPage(t, startBrowser(t), getDashboardURL(run, 0)+"&device=a&power=speed")
+	p := openPage(startBrowser(t), t, getDashboardURL(run, 0)+"&device=a&power=speed")
 	p.waitForText("#channels .badge", allFresh)
 	evaluate[chromedp.Void](p, recordAsOfRegressions)
 	expectLive := func(node, replicas string) {
@@ -204,7 +204,7 @@ func TestDashboardMovesBetweenReplicasAndTurnsStaleWithoutThem(t *testing.T) {
 
 func TestDashboardFollowsTheDemoActions(t *testing.T) {
 	run := startDemoUntilCleanup(t, "--devices", "12", "--link-kbps", "20")
-	p := openPage(t, startBrowser(t), getDashboardURL(run, 0))
+	p := openPage(startBrowser(t), t, getDashboardURL(run, 0))
 	p.waitForText("#power-bound", `± [\d.]+ MW`)
 
 	p.click("[name=storm]")
@@ -242,7 +242,7 @@ const countLinePixels = `(async () => {
 func TestDashboardDrawsNothingAcrossGaps(t *testing.T) {
 	server := httptest.NewServer(dashboard.NewHandler(""))
 	defer server.Close()
-	if counts := evaluate[[2]int](openPage(t, startBrowser(t), server.URL), countLinePixels); counts[0] < 20 || counts[1] > 0 {
+	if counts := evaluate[[2]int](openPage(startBrowser(t), t, server.URL), countLinePixels); counts[0] < 20 || counts[1] > 0 {
 		t.Errorf("%d pixels of line and band at the samples and %d in the gap, expected at least 20 and 0", counts[0], counts[1])
 	}
 }
