@@ -127,6 +127,9 @@ func (r *run) startLoad(ctx context.Context, group *errgroup.Group) {
 	}
 	popularity := newZipfTable(len(r.table.names), readers.ZipfS, r.options.Workload.Seed)
 	workerCount := math.Ceil(readers.PointReadsPerS / readsPerWorker)
+	if r.options.Deployment != "" {
+		workerCount = math.Ceil(readers.PointReadsPerS / remoteReadsPerWorker)
+	}
 	for index := range int(workerCount) {
 		interval := time.Duration(min(workerCount/readers.PointReadsPerS*float64(time.Second), float64(r.duration+time.Hour)))
 		group.Go(func() error { return r.runPointReader(ctx, index, interval, popularity) })

@@ -20,7 +20,8 @@ import (
 
 const (
 	// readsPerWorker is the rate of one sequential point reader, per second.
-	readsPerWorker = 125
+	// remoteReadsPerWorker replaces it for a deployment, where a read can take tens of milliseconds.
+	readsPerWorker, remoteReadsPerWorker = 125, 10
 	// plainReadInterval paces the plain HTTP client.
 	plainReadInterval = 20 * time.Millisecond
 	// readTimeout moves a reader past a paused replica.

@@ -36,7 +36,7 @@ func (t tokenTransport) RoundTrip(request *http.Request) (*http.Response, error)
 }
 
 func (c *Cluster) connectReplicas() {
-	const connectionsPerReplica = 64
+	const connectionsPerReplica = 1024
 	c.HTTP = &http.Client{Transport: tokenTransport{&http.Transport{MaxIdleConnsPerHost: connectionsPerReplica, TLSClientConfig: c.TLSConfig}, c.Token}}
 	for _, url := range c.APIURLs {
 		// Compression would only cost CPU on loopback.
