@@ -105,15 +105,16 @@ func (e *rowEncoder) appendUpdate(dst []byte, batch *twin.Batch, update *twin.La
 	for row, asOfMs := range block.Times {
 		header.AsOfMs, header.OriginMs = asOfMs, update.GetOriginMs(asOfMs, batch.TimeMs)
 		qualities, values := block.Row(row)
-		bounds := block.Bounds[row*block.Width:]
-		if !slices.ContainsFunc(columns, func(c int) bool { return qualities[c] != schema.Good || bounds[c] != channels[c].BoundAt(header.Level) }) {
+		if !slices.ContainsFunc(columns, func(c int) bool {
+			return qualities[c] != schema.Good || len(block.Bounds) > 0 && update.GetBound(row, c) != channels[c].BoundAt(header.Level)
+		}) {
 			dst = packed.AppendDense(dst, &header, values, columns)
 			continue
 		}
 		e.samples = e.samples[:0]
 		for position, column := range columns {
 			if qualities[column] != schema.Absent {
-				e.samples = append(e.samples, packed.Sample{Column: position, Quality: qualities[column], Value: values[column], Bound: bounds[column]})
+				e.samples = append(e.samples, packed.Sample{Column: position, Quality: qualities[column], Value: values[column], Bound: update.GetBound(row, column)})
 			}
 		}
 		dst = packed.AppendSparse(dst, &header, e.samples)
@@ -130,7 +131,7 @@ func iterateSamples(batch *twin.Batch, update *twin.LaneUpdate, p *projection) i
 			for index, column := range p.columns[update.Priority] {
 				cell := row*block.Width + column
 				value := twin.Value{
-					Value: block.Values[cell], Bound: block.Bounds[cell], Quality: block.Qualities[cell],
+					Value: block.Values[cell], Bound: update.GetBound(row, column), Quality: block.Qualities[cell],
 					AsOfMs: asOfMs, OriginMs: update.GetOriginMs(asOfMs, batch.TimeMs), Shed: update.Parameters.Shed,
 				}
 				if value.Quality != schema.Absent && !yield(p.positions[update.Priority][index], liveValue{value, update.Device, &channels[column]}) {

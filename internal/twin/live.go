@@ -16,6 +16,10 @@ func (w *worker) applyLiveRows(device *deviceState, source *segment, parameters 
 	target := &device.lanes[priority]
 	result.update = LaneUpdate{Device: device.info, Priority: priority, Parameters: parameters, Rows: w.arena.allocateBlock(rows.Width, len(rows.Times))}
 	live := &result.update.Rows
+	needsBounds := hasOtherBound(rows, device.info.Schema.Lanes[priority].Channels, parameters.Level)
+	if needsBounds {
+		live.Bounds = takeSlice(&w.arena.bounds, len(rows.Bounds))
+	}
 	for row, timeMs := range rows.Times {
 		qualities, values := rows.Row(row)
 		if timeMs > w.site.timeMs+futureToleranceMs {
@@ -33,11 +37,26 @@ func (w *worker) applyLiveRows(device *deviceState, source *segment, parameters 
 		if liveCount > 0 {
 			target.newestMs = max(target.newestMs, timeMs)
 			live.Times, live.Qualities, live.Values = append(live.Times, timeMs), append(live.Qualities, qualities...), append(live.Values, values...)
-			live.Bounds = append(live.Bounds, rows.Bounds[row*rows.Width:][:rows.Width]...)
+			if needsBounds {
+				live.Bounds = append(live.Bounds, rows.Bounds[row*rows.Width:][:rows.Width]...)
+			}
 		}
 	}
 	result.announcements = target.announceParameters(&result.update, w.site.timeMs)
 	target.isChanged = true
+}
+
+// hasOtherBound reports whether a sample of rows has another bound than its channel's at level.
+func hasOtherBound(rows *schema.Block, channels []schema.Channel, level uint8) bool {
+	for column := range channels {
+		bound := channels[column].BoundAt(level)
+		for cell := column; cell < len(rows.Bounds); cell += rows.Width {
+			if rows.Bounds[cell] != bound && rows.Qualities[cell] != schema.Absent {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // applyLiveRow updates a lane from one row of w.rows, and makes the row's late samples Absent.
@@ -110,12 +129,12 @@ type arena struct {
 	bounds    []float64
 }
 
-// allocateBlock returns an empty Block with room for rowCount rows.
+// allocateBlock returns an empty Block with room for rowCount rows without bounds.
 func (a *arena) allocateBlock(width, rowCount int) schema.Block {
 	sampleCount := width * rowCount
 	return schema.Block{
 		Width: width, Times: takeSlice(&a.times, rowCount), Qualities: takeSlice(&a.qualities, sampleCount),
-		Values: takeSlice(&a.values, sampleCount), Bounds: takeSlice(&a.bounds, sampleCount),
+		Values: takeSlice(&a.values, sampleCount),
 	}
 }
 

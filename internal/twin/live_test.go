@@ -147,7 +147,7 @@ func TestRingHoldsRecentBatches(t *testing.T) {
 func TestRingIsBoundedInBytes(t *testing.T) {
 	var batches ring
 	batches.reset(0)
-	updates := []LaneUpdate{{Rows: schema.Block{Values: make([]schema.Value, 1<<20)}}}
+	updates := []LaneUpdate{{Rows: schema.Block{Values: make([]schema.Value, 1<<20), Bounds: make([]float64, 1<<20)}}}
 	for index := range uint64(20) {
 		batches.push(&Batch{Index: index + 1, Updates: updates}, 0)
 	}

@@ -7,7 +7,7 @@ import (
 )
 
 // The ring keeps a Batch until either limit is exceeded. 480,000 readings a second take about
-// 11 MB a second.
+// 7 MB a second.
 const (
 	ringDurationMs = 10_000
 	ringByteLimit  = 96 << 20
@@ -49,10 +49,11 @@ func (r *ring) push(batch *Batch, uptimeMs int64) {
 }
 
 func (b *Batch) estimateSize() int {
-	const sampleSize = 1 + 8 + 8 // A quality, a value and a bound.
+	const sampleSize = 1 + 8 // A quality and a value.
 	size := int(unsafe.Sizeof(*b)) + cap(b.Updates)*int(unsafe.Sizeof(LaneUpdate{}))
 	for index := range b.Updates {
-		size += cap(b.Updates[index].Rows.Values)*sampleSize + cap(b.Updates[index].Rows.Times)*8
+		rows := &b.Updates[index].Rows
+		size += cap(rows.Values)*sampleSize + (cap(rows.Times)+cap(rows.Bounds))*8
 	}
 	for index := range b.Announcements {
 		size += int(unsafe.Sizeof(Announcement{})) + cap(b.Announcements[index].Changes)*int(unsafe.Sizeof(BoundChange{}))

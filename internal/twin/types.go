@@ -62,9 +62,18 @@ type LaneUpdate struct {
 	Device   *Device
 	Priority schema.Priority
 	// Rows holds every sample that became live, so each column ascends in time. A sample that
-	// did not is Absent. A frame that only changes Parameters has no rows.
+	// did not is Absent. A frame that only changes Parameters has no rows. Rows.Bounds is empty
+	// if every sample has its channel's bound at Parameters.Level; see GetBound.
 	Rows       schema.Block
 	Parameters schema.Parameters
+}
+
+// GetBound returns the bound of a sample of Rows that is not Absent.
+func (u *LaneUpdate) GetBound(row, column int) float64 {
+	if len(u.Rows.Bounds) == 0 {
+		return u.Device.Schema.Lanes[u.Priority].Channels[column].BoundAt(u.Parameters.Level)
+	}
+	return u.Rows.Bounds[row*u.Rows.Width+column]
 }
 
 // GetOriginMs returns Value.OriginMs for a row of the update with time asOfMs, in a Batch with

@@ -94,7 +94,7 @@ func (u *subscriber) readBatch(batch *twin.Batch) {
 		for row, timeMs := range rows.Times {
 			for column, channel := range update.Device.Schema.Lanes[update.Priority].Indexes {
 				if cell := row*rows.Width + column; rows.Qualities[cell] != schema.Absent {
-					sample := check.Sample{AsOfMs: timeMs, Value: rows.Values[cell], Bound: rows.Bounds[cell], Quality: rows.Qualities[cell]}
+					sample := check.Sample{AsOfMs: timeMs, Value: rows.Values[cell], Bound: update.GetBound(row, column), Quality: rows.Qualities[cell]}
 					u.client.ObserveUpdate(check.Stream{Device: deviceIndex, Channel: channel}, sample)
 				}
 			}
