@@ -127,8 +127,9 @@ func (s *Server) addRoutes(fallback http.Handler) {
 	s.mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	s.mux.HandleFunc("GET /readyz", s.serveReadiness)
 	s.mux.Handle("GET /metrics", s.RequireRole(config.RoleRead, requireAllSites(promhttp.HandlerFor(s.metrics.registry, promhttp.HandlerOpts{}))))
-	s.mux.Handle("GET /debug/pprof/", s.RequireRole(config.RoleAdmin, requireAllSites(http.HandlerFunc(pprof.Index))))
-	s.mux.Handle("GET /debug/pprof/profile", s.RequireRole(config.RoleAdmin, requireAllSites(http.HandlerFunc(pprof.Profile))))
+	for name, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
+		s.mux.Handle("GET /debug/pprof/"+name, s.RequireRole(config.RoleAdmin, requireAllSites(handler)))
+	}
 	if fallback != nil {
 		s.mux.Handle("/", fallback)
 	}
