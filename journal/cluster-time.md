@@ -28,6 +28,10 @@ Steady state never failed. Every failure came from starting with no synchronized
 
 Those seeds then passed, and so did 15,000 new ones.
 
+## A brief fault of every clock
+
+A step first followed an error that had lasted 3 s. A benchmark that set all three clocks ten years ahead for 5 s, as a faulty time server would, then left every value flagged stale for good. A step now needs 5 minutes of evidence. The price is that a cluster that starts with slow clocks treats source timestamps as future ones for 5 minutes after the clocks are corrected.
+
 ## Limits
 
-A majority of clocks set into the future moves cluster time for good; it returns only by slewing at 400 ppm. The stored lead exists so that a restart then does not make it run slow. The simulation's monotonic clocks do not drift.
+A majority of clocks that stays in the future moves cluster time for good; it returns only by slewing at 400 ppm. The stored lead exists so that a restart then does not make it run slow. The simulation's monotonic clocks do not drift.

@@ -21,7 +21,10 @@ const (
 	// stepThresholdMs is the largest error that is slewed. It exceeds the skew between correct
 	// clocks, because a wrong third clock makes either correct one the median.
 	stepThresholdMs = 2000
-	// errorWindow is how long an error must last to be stepped or stored. It exceeds
+	// stepDelay is how long an error must last to be stepped. A step cannot be undone, so a time
+	// server that briefly sets every clock ahead must not cause one.
+	stepDelay = 5 * time.Minute
+	// errorWindow is how long an error must last to be stored. It exceeds
 	// sampleLifetime, so that faults on two nodes in turn never form a majority.
 	errorWindow    = 3 * time.Second
 	sampleLifetime = time.Second
@@ -78,6 +81,9 @@ type Clock struct {
 	// The error has been between minErrorMs and maxErrorMs since windowStart.
 	minErrorMs, maxErrorMs int64
 	windowStart            time.Duration
+	// The error has been at least stepMs, which exceeds stepThresholdMs, for stepAge.
+	stepMs  int64
+	stepAge time.Duration
 }
 
 // New returns a clock that is not synchronized yet.
@@ -211,8 +217,14 @@ func (c *Clock) steer(now, elapsed time.Duration) {
 	if now-c.windowStart < errorWindow {
 		return
 	}
-	if c.minErrorMs > stepThresholdMs {
-		c.Advance(now, timeMs+c.minErrorMs)
+	if c.stepAge == 0 || c.minErrorMs < c.stepMs {
+		c.stepMs = c.minErrorMs
+	}
+	if c.stepAge += now - c.windowStart; c.minErrorMs <= stepThresholdMs {
+		c.stepAge = 0
+	} else if c.stepAge >= stepDelay {
+		c.Advance(now, timeMs+min(c.stepMs, errorMs))
+		c.stepAge = 0
 	}
 	if count >= 3 {
 		c.state.LeadMs = max(0, -c.maxErrorMs)

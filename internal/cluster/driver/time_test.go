@@ -32,20 +32,23 @@ func TestOneWrongClockNeverMovesClusterTime(t *testing.T) {
 	}
 }
 
-func TestClusterTimeFollowsTheMajorityForwardButNeverBack(t *testing.T) {
+func TestClusterTimeFollowsALastingMajorityForwardButNeverBack(t *testing.T) {
 	s, _, _, _ := startSite(t, 1)
-	stepClocks := func(offsetMs int64) {
+	stepClocks := func(offsetMs int64, duration time.Duration) {
 		s.hasWorkload = false
 		s.run(time.Second)
 		for _, h := range s.hosts {
 			h.wallOffsetMs = offsetMs
 		}
-		s.run(10 * time.Second)
-		s.hasWorkload, s.checker.expectedTimeOffsetMs = true, time.Hour.Milliseconds()
+		s.run(duration)
+		s.hasWorkload = true
 		s.run(time.Second)
 	}
-	stepClocks(time.Hour.Milliseconds())
-	stepClocks(0)
+	stepClocks(tenYearsMs, 10*time.Second)
+	stepClocks(0, 10*time.Second)
+	s.checker.expectedTimeOffsetMs = time.Hour.Milliseconds()
+	stepClocks(time.Hour.Milliseconds(), 320*time.Second)
+	stepClocks(0, 10*time.Second)
 	s.crash(s.hosts...)
 	s.run(20 * time.Second)
 	s.start(s.hosts...)
