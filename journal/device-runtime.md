@@ -51,3 +51,11 @@ This reduces needless switches and does not end them. In a 70 s storm on two cor
 used, two stalls of 330-470 ms moved 34 of 600 devices to the standby, and none
 moved back. Devices do not return to the preferred gateway by themselves, since a switch
 delays a device's frames by up to a round trip.
+
+## The same socket in the gateway
+
+The gateway had a writer goroutine per connection, so each of 6,000 heartbeats a second cost a wake-up. It now
+shares the device's non-blocking socket, and the simulated devices and the link emulator run on one thread each.
+On an idle machine, a 40 s storm demo on two cores used 1.43, 1.35 and 1.43 cores before and 1.30, 1.38 and 1.39
+after, in alternating runs. That is about 3%, and within the spread. On a loaded machine neither change could be
+told from noise by itself. I had expected 0.15 core from the socket alone. It stays because it is less code.
