@@ -71,8 +71,8 @@ func (r *replica) takeSnapshot(exports []*storage.Export) {
 	var writeState func(io.Writer) error
 	capture := func() (err error) {
 		writeState, err = r.machine.Snapshot()
-		for index := range exports {
-			exports[index] = n.disk.BeginExport(r.site)
+		for index := 0; index < len(exports) && err == nil; index++ {
+			exports[index], err = n.disk.BeginExport(r.site)
 		}
 		return err
 	}

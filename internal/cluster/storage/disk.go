@@ -150,8 +150,8 @@ func (d *Disk) load() error {
 }
 
 // scanPrefix visits the keys from prefix+start, without prefix, until visit returns false.
-func scanPrefix(reader pebble.Reader, prefix, start []byte, visit func(key, value []byte) (bool, error)) error {
-	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: slices.Concat(prefix, start), UpperBound: store.GetPrefixEnd(prefix)})
+func scanPrefix(db *pebble.DB, prefix, start []byte, visit func(key, value []byte) (bool, error)) error {
+	iterator, err := db.NewIter(&pebble.IterOptions{LowerBound: slices.Concat(prefix, start), UpperBound: store.GetPrefixEnd(prefix)})
 	if err != nil {
 		return err
 	}

@@ -5,11 +5,11 @@ import (
 	"errors"
 	"hash/crc32"
 	"io"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"twinsync.example/twinsync/internal/store"
 	"twinsync.example/twinsync/internal/wire"
 )
 
@@ -30,18 +30,25 @@ type Export struct {
 	disk     *Disk
 	site     string
 	snapshot Snapshot
-	view     *pebble.Snapshot
-	file     vfs.File
-	kind     byte   // of the next chunk
-	nextKey  []byte // without the store's prefix
-	count    uint64 // of the chunks read
+	// pairs is at the next pair to export. A Pebble snapshot would not do: Import.Install excises
+	// the store, and only open iterators keep seeing the old data.
+	pairs *pebble.Iterator
+	file  vfs.File
+	kind  byte   // of the next chunk
+	count uint64 // of the chunks read
 }
 
 // BeginExport pins the current contents of site's store. Attach completes the export.
-func (d *Disk) BeginExport(site string) *Export {
-	e := &Export{disk: d, site: site, view: d.db.NewSnapshot(), kind: chunkHeader}
+func (d *Disk) BeginExport(site string) (*Export, error) {
+	prefix := getSitePrefix(keyStore, site)
+	pairs, err := d.db.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: store.GetPrefixEnd(prefix)})
+	if err != nil {
+		return nil, err
+	}
+	pairs.First() // ReadChunk returns any error.
+	e := &Export{disk: d, site: site, pairs: pairs, kind: chunkHeader}
 	d.resources.Store(e, nil)
-	return e
+	return e, nil
 }
 
 // Attach opens the state that was captured together with the store. Its file may be removed afterwards.
@@ -64,14 +71,8 @@ func (e *Export) ReadChunk() (chunk []byte, last bool, err error) {
 		state, err = io.ReadAll(io.LimitReader(e.file, chunkBytes))
 		chunk, complete = append(chunk, state...), len(state) < chunkBytes
 	case chunkPairs:
-		err = scanPrefix(e.view, getSitePrefix(keyStore, e.site), e.nextKey, func(key, value []byte) (bool, error) {
-			if complete = len(chunk) < chunkBytes; complete {
-				chunk = wire.AppendBytes(wire.AppendBytes(chunk, key), value)
-			} else {
-				e.nextKey = slices.Clone(key)
-			}
-			return complete, nil
-		})
+		chunk, err = e.appendPairs(chunk)
+		complete = !e.pairs.Valid()
 	default:
 		last = true
 	}
@@ -81,11 +82,24 @@ func (e *Export) ReadChunk() (chunk []byte, last bool, err error) {
 	return binary.LittleEndian.AppendUint32(chunk, crc32.Checksum(chunk, castagnoli)), last, err
 }
 
+// appendPairs fills chunk with the next pairs, whose keys omit the store's prefix.
+func (e *Export) appendPairs(chunk []byte) ([]byte, error) {
+	prefixLength := len(getSitePrefix(keyStore, e.site))
+	for ; e.pairs.Valid() && len(chunk) < chunkBytes; e.pairs.Next() {
+		value, err := e.pairs.ValueAndErr()
+		if err != nil {
+			return nil, err
+		}
+		chunk = wire.AppendBytes(wire.AppendBytes(chunk, e.pairs.Key()[prefixLength:]), value)
+	}
+	return chunk, e.pairs.Error()
+}
+
 // Close releases the store's pinned contents and the state file.
 func (e *Export) Close() error {
 	e.disk.resources.Delete(e)
 	if e.file == nil {
-		return e.view.Close()
+		return e.pairs.Close()
 	}
-	return errors.Join(e.view.Close(), e.file.Close())
+	return errors.Join(e.pairs.Close(), e.file.Close())
 }

@@ -128,20 +128,49 @@ func readStore(test *testing.T, disk *Disk, site string) map[string]string {
 	return pairs
 }
 
-func exportChunks(test testing.TB, pairs map[string]string, state []byte) (chunks [][]byte) {
+func exportChunks(test testing.TB, pairs map[string]string, state []byte) [][]byte {
 	disk := openTestDisk(test, vfs.NewMem())
 	for key, value := range pairs {
 		requireNoError(test, disk.db.Set(disk.GetStore("north").NewKey([]byte(key)...), []byte(value), pebble.NoSync))
 	}
-	export := disk.BeginExport("north")
+	export, err := disk.BeginExport("north")
+	requireNoError(test, err)
 	requireNoError(test, disk.db.Set(disk.GetStore("north").NewKey('z'), []byte("written too late"), pebble.NoSync))
-	requireNoError(test, export.Attach(Snapshot{Position: Position{Term: 2, Index: 9}, FileID: writeTestState(test, disk, state)}))
+	return readExport(test, export, state)
+}
+
+func readExport(test testing.TB, export *Export, state []byte) (chunks [][]byte) {
+	requireNoError(test, export.Attach(Snapshot{Position: Position{Term: 2, Index: 9}, FileID: writeTestState(test, export.disk, state)}))
 	for last := false; !last; {
 		chunk, isLast, err := export.ReadChunk()
 		requireNoError(test, err)
 		chunks, last = append(chunks, chunk), isLast
 	}
 	return chunks
+}
+
+func installChunks(test *testing.T, disk *Disk, chunks [][]byte) {
+	staged := disk.BeginImport()
+	for _, chunk := range chunks {
+		_, err := staged.WriteChunk(chunk)
+		requireNoError(test, err)
+	}
+	requireNoError(test, staged.Install())
+}
+
+// A follower can install its leader's snapshot while a slow backup of it is still being read.
+func TestExportIsCompleteAfterAnInstall(t *testing.T) {
+	expected := map[string]string{"a": "1", "b": "2"}
+	source, restored := openTestDisk(t, vfs.NewMem()), openTestDisk(t, vfs.NewMem())
+	installChunks(t, source, exportChunks(t, expected, nil))
+	export, err := source.BeginExport("north")
+	requireNoError(t, err)
+	installChunks(t, source, exportChunks(t, map[string]string{"c": "3"}, nil))
+	requireNoError(t, source.db.Flush())
+	installChunks(t, restored, readExport(t, export, nil))
+	if actual := readStore(t, restored, "north"); !reflect.DeepEqual(actual, expected) {
+		t.Errorf("the export holds %v, expected %v", actual, expected)
+	}
 }
 
 func TestImportReplacesOneStoreAtomically(t *testing.T) {
