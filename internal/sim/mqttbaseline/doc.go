@@ -4,5 +4,5 @@
 //
 //	go test -tags interop -v ./internal/sim/mqttbaseline -workload storm -devices 600 -duration 120s -compress -allow-backlog
 //
-// Add -help for the other flags. Without flags it is a short check of the apparatus.
+// Add -args -help for the other flags. Without flags it is a short check of the apparatus.
 package mqttbaseline
