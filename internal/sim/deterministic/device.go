@@ -200,14 +200,15 @@ func (d *deviceProcess) switchGateway() {
 func (d *deviceProcess) writeRow() {
 	qualities, values := d.row.Row(0)
 	var clockErrorMs int64
-	if !d.usesOwnClock {
+	switch {
+	case !d.usesOwnClock:
 		d.row.Times[0] = getTimeMs(d.start + d.rowAt)
 		d.require(d.sender.WriteAt(d.getNow(), d.getWallMs(), d.row.Times[0], qualities, values))
-	} else if d.sender.GetStatus(d.getNow()).Accepted {
+	case d.sender.GetStatus(d.getNow()).Accepted:
 		timeMs, err := d.sender.Write(d.getNow(), qualities, values)
 		d.require(err)
 		d.row.Times[0], clockErrorMs = timeMs, timeMs-d.getTrueTimeMs()
-	} else {
+	default:
 		return
 	}
 	d.truth.Record(&d.row, clockErrorMs)

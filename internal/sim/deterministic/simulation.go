@@ -13,6 +13,7 @@ import (
 	"math/rand/v2"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"time"
 
 	"twinsync.example/twinsync/internal/check"
@@ -233,13 +234,13 @@ func (s *simulation) waitForBarriers(ctx context.Context) error {
 }
 
 func (s *simulation) describeProgress() string {
-	var description string
+	var description strings.Builder
 	for _, replica := range s.replicas {
-		description += fmt.Sprintf("\n%s: %+v", replica.name, replica.getStatus())
+		fmt.Fprintf(&description, "\n%s: %+v", replica.name, replica.getStatus())
 	}
 	if index := slices.IndexFunc(s.devices, (*deviceProcess).hasUnsavedRows); index >= 0 {
 		device := s.devices[index]
-		description += fmt.Sprintf("\n%s: %+v", device.name, device.sender.GetStatus(device.getNow()))
+		fmt.Fprintf(&description, "\n%s: %+v", device.name, device.sender.GetStatus(device.getNow()))
 	}
-	return description
+	return description.String()
 }
