@@ -117,7 +117,7 @@ func (s *Server) addRoutes(fallback http.Handler) {
 	// Replies are not compressed: gzip would take longer than building them.
 	options := connect.WithHandlerOptions(connect.WithReadMaxBytes(maxRequestSize), connect.WithCompressMinBytes(math.MaxInt),
 		connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")))
-	path, handler := twinsyncv1connect.NewTwinServiceHandler(s, options, connect.WithInterceptors(s.metrics.newInterceptor()))
+	path, handler := twinsyncv1connect.NewTwinServiceHandler(s, options, connect.WithInterceptors(s.metrics.newInterceptor(), newRateLimiter()))
 	s.mux.Handle(path, adaptToScripts(s.RequireRole(config.RoleRead, handler)))
 
 	reflector := grpcreflect.NewStaticReflector(twinsyncv1connect.TwinServiceName, grpchealth.HealthV1ServiceName)
