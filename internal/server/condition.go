@@ -73,12 +73,8 @@ func (s *Server) EvaluateCondition(ctx context.Context, request *apiv1.EvaluateC
 	if err != nil {
 		return nil, err
 	}
-	return s.evaluateCondition(ctx, request.Condition, c, targets)
-}
-
-func (s *Server) evaluateCondition(ctx context.Context, text string, c *condition.Condition, targets []*target) (*apiv1.EvaluateConditionResponse, error) {
 	responses, unavailable, err := siteCall[apiv1.EvaluateConditionRequest, apiv1.EvaluateConditionResponse]{
-		request: &apiv1.EvaluateConditionRequest{Condition: text}, method: failover.Stub.EvaluateCondition,
+		request: request, method: failover.Stub.EvaluateCondition,
 		answer: func(ctx context.Context, local *site, t *target) (*apiv1.EvaluateConditionResponse, error) {
 			state, err := local.readSnapshot(ctx, t)
 			if err != nil {
@@ -105,14 +101,8 @@ func (s *Server) WatchCondition(ctx context.Context, request *apiv1.WatchConditi
 	if err != nil {
 		return err
 	}
-	if len(targets) > 1 {
-		// No single site can tell that the pattern is misspelled.
-		if _, err := s.evaluateCondition(ctx, request.Condition, c, targets); connect.CodeOf(err) == connect.CodeNotFound {
-			return err
-		}
-	}
 	r := relay[apiv1.WatchConditionRequest, apiv1.WatchConditionResponse]{
-		server: s, requestHash: hashRequest(request.Condition),
+		server: s, patterns: []string{c.Pattern.String()}, requestHash: hashRequest(request.Condition),
 		method: failover.Stub.WatchCondition, getProgress: (*apiv1.WatchConditionResponse).GetProgress,
 		newFeed: func(local *site, t *target) feed[apiv1.WatchConditionResponse] {
 			return &conditionFeed{site: local, condition: c, selector: newSelector(t.patterns)}

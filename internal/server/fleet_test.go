@@ -76,6 +76,28 @@ func TestAnyNodeAnswersForAnySite(t *testing.T) {
 	}
 }
 
+func TestMisspelledPatternOverSeveralSitesIsAnError(t *testing.T) {
+	f := newFleet(t)
+	f.AddDevice("holm", "mast1").Write(readings{"exact": 3.0})
+	f.Advance(time.Millisecond)
+	from := time.Now().Add(-time.Hour)
+	for _, node := range f.Nodes {
+		ctx, stub := node.NewStub(servertest.ReadToken)
+		reader := f.NewClient(servertest.ReadToken, node.URL)
+		readHistory := func(patterns ...string) error {
+			return reader.ReadHistory(ctx, client.Query{Patterns: patterns, From: from}, func(*client.Series) error { return nil })
+		}
+		check(t, readHistory("*/mast1/exact")) // Only one of the sites has this device.
+		for _, patterns := range [][]string{{"*/*/exakt"}, {"*/*/exact", "*/wtg2/*"}} {
+			_, pageErr := stub.GetHistory(ctx, &apiv1.GetHistoryRequest{Streams: patterns, From: timestamppb.New(from)})
+			for _, err := range []error{pageErr, readHistory(patterns...), reader.NewSubscription(patterns...).Run(ctx, nil)} {
+				servertest.ExpectError(t, err, connect.CodeNotFound, patterns[len(patterns)-1]+`" matches no stream of any site`)
+			}
+		}
+		servertest.ExpectError(t, reader.WatchCondition(ctx, "*/*/exakt > 1", nil), connect.CodeNotFound, "no stream of any site")
+	}
+}
+
 func TestP4HoldsThroughForwarding(t *testing.T) {
 	f := newFleet(t)
 	reader := f.NewClient(servertest.ReadToken, f.Nodes[3].URL)

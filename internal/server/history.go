@@ -74,7 +74,13 @@ func (s *Server) GetHistory(ctx context.Context, request *apiv1.GetHistoryReques
 	if err = cmp.Or(sizeErr, err); err != nil {
 		return nil, err
 	}
-	if err := s.historyReads.admit(ctx); err != nil {
+	if request.PageToken == "" {
+		err = s.checkSpanningPatterns(ctx, request.Streams)
+	}
+	if err == nil {
+		err = s.historyReads.admit(ctx)
+	}
+	if err != nil {
 		return nil, err
 	}
 	response, err := siteCall[apiv1.GetHistoryRequest, apiv1.GetHistoryResponse]{

@@ -23,6 +23,9 @@ const (
 // StreamHistory implements TwinService.
 func (s *Server) StreamHistory(ctx context.Context, request *apiv1.StreamHistoryRequest, stream *connect.ServerStream[apiv1.StreamHistoryResponse]) error {
 	t, err := s.findSingleTarget(ctx, request.Streams)
+	if err == nil && request.FirstDevice == "" {
+		err = s.checkSpanningPatterns(ctx, request.Streams)
+	}
 	if err != nil {
 		return err
 	}

@@ -70,6 +70,7 @@ func serveStream[Message any](
 // has its own goroutine and cursor, so one that is busy or unavailable holds up no other.
 type relay[Request, Message any] struct {
 	server      *Server
+	patterns    []string
 	requestHash uint64
 	// newFeed serves a site from a local replica, with coalesceInterval.
 	newFeed          func(*site, *target) feed[Message]
@@ -93,6 +94,10 @@ func (r *relay[Request, Message]) serve(ctx context.Context, targets []*target, 
 	}
 	return serveStream(ctx, r.server, r.server.subscriptions, stream, func(ctx context.Context, send func(*Message) error) error {
 		group, ctx := errgroup.WithContext(ctx)
+		if len(cursors) == 0 {
+			// The sites do not wait for the check, because an unavailable one delays it.
+			group.Go(func() error { return r.server.checkSpanningPatterns(ctx, r.patterns) })
+		}
 		for _, t := range targets {
 			group.Go(func() error { return r.followSite(ctx, t, cursorBySite[t.Site], len(targets) > 1, send) })
 		}

@@ -192,7 +192,7 @@ func concatenate[Response, Element any](responses []*Response, getList func(*Res
 // checkMatched fails if a request that spans sites selected no stream on any of them.
 func checkMatched(streamCount int, targets []*target, unavailable []*apiv1.SiteError) error {
 	if streamCount == 0 && len(targets) > 1 && len(unavailable) == 0 {
-		return newError(connect.CodeNotFound, "pattern %q matches no stream of any site", targets[0].patterns[0])
+		return newNoMatchError(targets[0].patterns[0])
 	}
 	return nil
 }

@@ -29,7 +29,7 @@ func (s *Server) Subscribe(ctx context.Context, request *apiv1.SubscribeRequest,
 		return err
 	}
 	r := relay[apiv1.SubscribeRequest, apiv1.SubscribeResponse]{
-		server: s, requestHash: hashRequest(append([]string{strconv.FormatBool(request.Packed)}, request.Streams...)...),
+		server: s, patterns: request.Streams, requestHash: hashRequest(append([]string{strconv.FormatBool(request.Packed)}, request.Streams...)...),
 		coalesceInterval: coalesceInterval, method: failover.Stub.Subscribe, getProgress: (*apiv1.SubscribeResponse).GetProgress,
 		newFeed: func(local *site, t *target) feed[apiv1.SubscribeResponse] {
 			return &sampleFeed{
