@@ -111,6 +111,28 @@ func TestFrameIsRefusedAgainstTheWrongState(t *testing.T) {
 	}
 }
 
+// InjectDivergence also changes the checksum itself, so it cannot show that the checksum covers the values.
+func TestCorruptPredictorAloneNeverYieldsOtherValues(t *testing.T) {
+	s := sendMixedSegment(t, 7, 60)
+	for first := 1; first < 40; first++ {
+		intact, corrupt := NewDecoder(s.channels, testIdentity), NewDecoder(s.channels, testIdentity)
+		if err := errors.Join(decodeFrames(intact, s.frames[:first]...), decodeFrames(corrupt, s.frames[:first]...)); err != nil {
+			t.Fatal(err)
+		}
+		channel := &corrupt.bounded[first%4]
+		channel.estimate += channel.unit
+		var expected, actual schema.Block
+		for index, frame := range s.frames[first:] {
+			if _, err := corrupt.Decode(frame, &actual); err != nil {
+				break
+			}
+			if _, err := intact.Decode(frame, &expected); err != nil || !slices.Equal(actual.Values, expected.Values) {
+				t.Fatalf("frame %d was accepted with other values after a corruption before frame %d (intact decoder: %v)", first+index, first, err)
+			}
+		}
+	}
+}
+
 func TestDivergedEncoderFailsEvenAnEmptyFrame(t *testing.T) {
 	s := sendMixedSegment(t, 5, 5)
 	p := s.encoder.parameters.current
