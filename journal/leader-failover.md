@@ -32,4 +32,4 @@ The 600-turbine storm demo on two cores of a heavily loaded machine had no spuri
   | Those pre-votes, and no campaign during a local write | 2.1 s | 3.9 s |
   | Those pre-votes, and the scaled timeout (chosen) | 2.1 s | 2.5 s |
 
-  My first guess was that candidates gave up too early. The larger cause was that Raft holds pre-vote responses behind the write in flight, which releases both rivals at once and cancels the stagger. Over 500 seeds the maximum is 3.05 s: six writes and the detection, just above the 3 s that the test allows on its 40 seeds.
+  My first guess was that candidates gave up too early. The larger cause was that Raft holds pre-vote responses behind the write in flight, which releases both rivals at once and cancels the stagger. Over 1,500 seeds, 70% take four writes, 26% five and 4% six, and the maximum is 3.05 s. [The audit](audit.md) explains the test's limits.

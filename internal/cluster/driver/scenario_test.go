@@ -111,20 +111,27 @@ func TestLeaderWithStalledDiskHandsOver(t *testing.T) {
 	}
 }
 
-// The vote, the new leader's first entry and the command each wait for a write in flight and then their own.
+// The vote, the new leader's first entry and the command each wait for a write in flight and then
+// their own: six writes at most, and usually four. Detection adds what it does with fast disks.
 func TestElectionSucceedsWhenEveryDiskIsSlow(t *testing.T) {
+	const writeTime, detectionTime = 500 * time.Millisecond, 100 * time.Millisecond
 	var durations []time.Duration
 	for seed := range *seedCount {
 		s, leader, second, _ := startSite(t, seed)
 		for _, h := range s.hosts {
-			h.diskLatency = 500 * time.Millisecond
+			h.diskLatency = writeTime
 		}
 		s.run(time.Second)
 		s.kill(leader)
 		durations = append(durations, s.commit(second))
 		s.crash(s.hosts...)
 	}
-	requireCommitTimes(t, durations, 6*500*time.Millisecond)
+	requireCommitTimes(t, durations, 6*writeTime+detectionTime)
+	for percent, writeCount := range map[int]time.Duration{50: 4, 90: 5} {
+		if actual, limit := durations[len(durations)*percent/100], writeCount*writeTime+detectionTime; actual > limit {
+			t.Errorf("percentile %d is %v, expected at most %v", percent, actual, limit)
+		}
+	}
 }
 
 func TestCommandsAreAppliedOnceAndInOrderWithinATerm(t *testing.T) {
