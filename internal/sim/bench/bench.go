@@ -96,9 +96,7 @@ func (r *run) isFromEarlierRun(asOfMs int64) bool {
 
 // runUnderLoad plays the scenario and the drain. The readers stay on during both.
 func (r *run) runUnderLoad(ctx context.Context) (err error) {
-	if err := localcluster.WaitUntil(ctx, retryTimeout, func() error { return r.sampleStatus(ctx) }); err != nil {
-		return err
-	}
+	r.addStatusSample(r.cluster.InitialStatus)
 	if r.options.Protection {
 		if r.protection, err = newProtection(r); err != nil {
 			return err

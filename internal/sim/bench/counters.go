@@ -29,9 +29,13 @@ type statusSample struct {
 func (r *run) sampleStatus(ctx context.Context) error {
 	status, err := r.cluster.GetStatus(ctx)
 	if err == nil {
-		r.statusSamples = append(r.statusSamples, statusSample{time.Since(r.cluster.StartTime), status.GetReplica().GetTerm(), status.GetCounters()})
+		r.addStatusSample(status)
 	}
 	return err
+}
+
+func (r *run) addStatusSample(status *apiv1.SiteStatus) {
+	r.statusSamples = append(r.statusSamples, statusSample{time.Since(r.cluster.StartTime), status.GetReplica().GetTerm(), status.GetCounters()})
 }
 
 // monitorReplicas extends r.unreadyRanges from each failed check to the next one.

@@ -23,7 +23,7 @@ const (
 	// maxProbeParallelism is where more probes per round stop saving rounds.
 	maxProbeParallelism = 8
 	// probeBytesPerReading estimates a simulation's memory, whose disks are in memory too.
-	probeBytesPerReading = 60
+	probeBytesPerReading = 90
 	// After a failed confirmation the rate rises by firstConfirmStep, and then by twice the last step.
 	firstConfirmStep   = 0.04
 	maxConfirmAttempts = 4

@@ -18,6 +18,7 @@ import (
 	"syscall"
 	"time"
 
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/api/twinsync/v1/twinsyncv1connect"
 	"twinsync.example/twinsync/internal/runfile"
 	"twinsync.example/twinsync/internal/sim/devicehost"
@@ -35,6 +36,8 @@ type Cluster struct {
 	Workload      *workload.Workload
 	// StartTime is the time of the workload's time 0.
 	StartTime time.Time
+	// InitialStatus is the site's status before any device has written a row.
+	InitialStatus *apiv1.SiteStatus
 	// HasEarlierRun means that the twins may hold values from before StartTime.
 	HasEarlierRun bool
 	// APIURLs holds the twins' base URLs, and Token their administrator token.

@@ -172,6 +172,9 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 		if err == nil && count < len(c.Workload.Devices) {
 			err = fmt.Errorf("%d of %d devices are registered", count, len(c.Workload.Devices))
 		}
+		if err == nil {
+			c.InitialStatus, err = c.GetStatus(ctx)
+		}
 		return err
 	})
 }
