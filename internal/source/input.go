@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"twinsync.example/twinsync/internal/table"
 )
@@ -85,6 +86,7 @@ func (i *Input) readCSV(lines *table.LineReader, addresses []string, timeField s
 	if timeColumn < 0 && timeField != "" {
 		return reader.NewError(-1, fmt.Errorf("the header has no column %q, which source.time_field names", timeField))
 	}
+	mayHaveUnnamedTime := timeColumn < 0 && table.MatchChannels(reader.Columns, addresses)[0] < 0
 	for {
 		err := reader.ReadRow()
 		if _, isRowError := errors.AsType[*table.RowError](err); isRowError {
@@ -93,17 +95,39 @@ func (i *Input) readCSV(lines *table.LineReader, addresses []string, timeField s
 		} else if err != nil {
 			return err
 		}
-		r := record{names: reader.Columns, readings: make([]reading, len(reader.Columns))}
-		for column := range reader.Columns {
-			if reader.GetText(column) != "" {
-				r.readings[column] = newReading(reader.ParseNumber(column))
+		if mayHaveUnnamedTime {
+			// Taking the time of arrival would present old readings as fresh.
+			if _, err := table.ParseTimestamp(reader.GetText(0), time.Local); err == nil {
+				return reader.NewError(0, errors.New(`the column holds timestamps; name it "time", or set source.time_field`))
 			}
+			mayHaveUnnamedTime = false
+		}
+		r, err := parseCSVRecord(reader)
+		if err != nil {
+			return err
 		}
 		if timeColumn >= 0 {
 			r.timeMs, err = parseRecordTime(r.readings[timeColumn], reader.GetText(timeColumn))
 		}
 		i.results <- inputResult{r, reader.NewError(timeColumn, err)}
 	}
+}
+
+// parseCSVRecord converts the current row. It fails if the decimal mark is ambiguous, because any
+// number of this or a later row could then be wrong by a factor of 1000.
+func parseCSVRecord(reader *table.Reader) (record, error) {
+	r := record{names: reader.Columns, readings: make([]reading, len(reader.Columns))}
+	for column := range reader.Columns {
+		if reader.GetText(column) == "" {
+			continue
+		}
+		number, err := reader.ParseNumber(column)
+		if errors.Is(err, table.ErrDecimalMark) {
+			return record{}, err
+		}
+		r.readings[column] = newReading(number, err)
+	}
+	return r, nil
 }
 
 type inputAdapter struct {
@@ -134,7 +158,7 @@ func (a *inputAdapter) runSession(ctx context.Context, writer *rowWriter) error 
 				return a.input.finalError
 			}
 			if result.err == nil && !a.mapper.setReadings(result.record, writer) {
-				result.err = fmt.Errorf("no channel has any of the addresses %.40q", result.record.names[:min(10, len(result.record.names))])
+				result.err = fmt.Errorf("no channel has any of the addresses %.40q", result.record.names[:min(maxLoggedNameCount, len(result.record.names))])
 			}
 			if result.err != nil {
 				a.input.skippedCount++

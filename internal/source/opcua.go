@@ -56,7 +56,7 @@ func newOPCUAAdapter(options Options, address *url.URL) (*opcuaAdapter, error) {
 		} else if rest, found := strings.CutPrefix(node.identifier, "nsu="); found {
 			node.namespaceURI, node.identifier, _ = strings.Cut(rest, ";")
 		}
-		if _, err := ua.ParseNodeID(node.identifier); err != nil || !strings.Contains(node.identifier, "=") {
+		if _, err := node.resolve([]string{node.namespaceURI}); err != nil || !strings.Contains(node.identifier, "=") {
 			return nil, row.NewError("address", fmt.Errorf("%q is not a node ID such as ns=2;s=Rotor.Speed or nsu=URI;i=1001", getAddress(row)))
 		}
 		a.nodes = append(a.nodes, node)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"maps"
 	"slices"
 	"strconv"
@@ -19,6 +20,8 @@ import (
 const (
 	maxJSONDepth  = 32
 	maxPathLength = 1024
+	// maxLoggedNameCount limits the field names in one message.
+	maxLoggedNameCount = 10
 )
 
 // record is a CSV row or a JSON object: readings by name.
@@ -135,6 +138,8 @@ type recordMapper struct {
 	// matches holds an index into addresses, or -1, for each of the previous record's names.
 	names   []string
 	matches []int
+	// hasWarned means that warnAboutUnmatchedFields has logged.
+	hasWarned bool
 }
 
 func (m *recordMapper) addChannel(row *table.ChannelRow, channelIndex int, address string) error {
@@ -155,6 +160,7 @@ func (m *recordMapper) setReadings(r record, writer *rowWriter) bool {
 				m.matches[position] = -1
 			}
 		}
+		m.warnAboutUnmatchedFields(writer.logger)
 	}
 	hasMatch := false
 	for position, match := range m.matches {
@@ -164,6 +170,25 @@ func (m *recordMapper) setReadings(r record, writer *rowWriter) bool {
 		}
 	}
 	return hasMatch
+}
+
+// warnAboutUnmatchedFields logs once if a record both lacks a channel and has a field that no
+// channel takes, as it does after a misspelling.
+func (m *recordMapper) warnAboutUnmatchedFields(logger *slog.Logger) {
+	if m.hasWarned {
+		return
+	}
+	var unmatched []string
+	timePosition := table.FindName(m.names, table.TimeColumnNames...)
+	for position, match := range m.matches {
+		if match < 0 && position != timePosition {
+			unmatched = append(unmatched, m.names[position])
+		}
+	}
+	matchCount := len(m.names) - len(unmatched) - min(timePosition+1, 1)
+	if m.hasWarned = len(unmatched) > 0 && matchCount < len(m.addresses); m.hasWarned {
+		logger.Warn("ignoring fields that match no channel's address", "fields", fmt.Sprintf("%.40q", unmatched[:min(maxLoggedNameCount, len(unmatched))]))
+	}
 }
 
 // writeRecord writes the writer's row at timeMs, or now if timeMs is 0. Arrival times strictly

@@ -193,6 +193,31 @@ func TestBadLineIsSkippedAndNamed(t *testing.T) {
 	}
 }
 
+func TestAmbiguousInputEndsBeforeAWrongSample(t *testing.T) {
+	for text, expected := range map[string]string{
+		"speed;oil.0\n2.064;9,5\n3.089;9\n":  `line 2, field "oil.0": ambiguous decimal mark`,
+		"speed,oil.0\n\"2,064\",9\n":         `line 2, field "speed": ambiguous decimal mark`,
+		"Zeit;speed\n07.01.2027 13:00;9,5\n": `field "Zeit": the column holds timestamps`,
+	} {
+		r, _, err := readInput(t, text)
+		if r.checkSamples(t, "speed"); !strings.Contains(err.Error(), expected) {
+			t.Errorf("%q: Run = %v, expected %s", text, err, expected)
+		}
+	}
+}
+
+func TestMisspelledColumnIsLogged(t *testing.T) {
+	for text, isExpected := range map[string]bool{
+		"time,sped,count,oil.0\n1799323200,1,2,3":         true,
+		"time,sped,speed,count,oil.0\n1799323200,0,1,2,3": false,
+		"time,count\n1799323200,1":                        false,
+	} {
+		if r, _, _ := readInput(t, text); strings.Contains(r.getLog(), "match no channel") != isExpected {
+			t.Errorf("%q: logged %q", text, r.getLog())
+		}
+	}
+}
+
 func TestLinesWithoutTimestampsGetIncreasingTimes(t *testing.T) {
 	r, _, _ := readInput(t, "count\n"+strings.Repeat("7\n", 49)+"-1\n")
 	samples := r.getSamples("count")

@@ -102,6 +102,9 @@ func ParsePlainNumber(text string) (Number, error) {
 	return Number{}, fmt.Errorf("%.40q is not a number", text)
 }
 
+// ErrDecimalMark is wrapped by the errors after which a table's decimal mark is unknown.
+var ErrDecimalMark = errors.New("ambiguous decimal mark")
+
 // numberFormat learns a file's decimal mark from its cells, and refuses a cell that contradicts it.
 type numberFormat struct {
 	separator rune
@@ -135,7 +138,7 @@ func (f *numberFormat) parse(original string, line int) (Number, error) {
 	case err != nil || mark == 0 || mark == f.decimalMark:
 		return number, err
 	case f.decimalMark != 0:
-		return Number{}, fmt.Errorf("%q and %q in line %d use different decimal marks; use one mark and no thousands separators", original, f.markText, f.markLine)
+		return Number{}, fmt.Errorf("%w: %q and %q in line %d use different decimal marks; use one mark and no thousands separators", ErrDecimalMark, original, f.markText, f.markLine)
 	}
 	f.decimalMark, f.markText, f.markLine = mark, strings.Clone(original), line
 	return number, nil
@@ -165,7 +168,7 @@ func (f *numberFormat) removeGrouping(text string) (string, byte, error) {
 		// One mark before three digits is a decimal mark, and parse refuses it if the file has
 		// shown the other one. Only in a comma-separated file is a comma more likely to group.
 		if group == "," && f.separator == ',' && f.decimalMark == 0 {
-			return "", 0, fmt.Errorf("the comma in %q is either a decimal mark or a thousands separator; write the number without it or with a decimal point", text)
+			return "", 0, fmt.Errorf("%w: the comma in %q is either a decimal mark or a thousands separator; write the number without it or with a decimal point", ErrDecimalMark, text)
 		}
 		return text, mark, nil
 	}
