@@ -41,7 +41,7 @@ func newBackupCommand() *cobra.Command {
 		if !found {
 			return fmt.Errorf("node %q is not in the topology", credential.Node)
 		}
-		return atomicfile.Stream(arguments[0], func(writer io.Writer) error {
+		return atomicfile.Stream(arguments[0], 0o600, func(writer io.Writer) error {
 			return cluster.FetchBackup(command.Context(), credential, node.PeerAddress, writer)
 		})
 	})

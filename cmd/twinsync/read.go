@@ -15,6 +15,7 @@ import (
 	"golang.org/x/term"
 
 	"twinsync.example/twinsync/client"
+	"twinsync.example/twinsync/internal/atomicfile"
 	"twinsync.example/twinsync/internal/console"
 	"twinsync.example/twinsync/internal/export"
 )
@@ -179,7 +180,7 @@ func exportHistory(r *reader, query client.Query, path, format string) error {
 	if path == "" {
 		return write(output)
 	}
-	if err := export.WriteFile(path, write); err != nil {
+	if err := atomicfile.Stream(path, 0o666, write); err != nil {
 		return fmt.Errorf("%s was not written: %w", path, err)
 	}
 	return nil

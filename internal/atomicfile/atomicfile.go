@@ -2,7 +2,9 @@
 package atomicfile
 
 import (
+	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -10,18 +12,27 @@ import (
 
 // Write replaces the file at path with data, at mode 0600, and creates its directory.
 func Write(path string, data []byte) error {
-	return Stream(path, func(writer io.Writer) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	return Stream(path, 0o600, func(writer io.Writer) error {
 		_, err := writer.Write(data)
 		return err
 	})
 }
 
-// Stream is Write for data that write produces. If write fails, the file at path is unchanged.
-func Stream(path string, write func(io.Writer) error) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+// Stream durably replaces the regular file at path with what write produces. The umask applies to
+// mode. If write fails, the file at path is unchanged.
+func Stream(path string, mode os.FileMode, write func(io.Writer) error) error {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is not a regular file", path)
+	}
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
 		return err
 	}
-	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+"-*")
+	defer func() { _ = directory.Close() }()
+	file, err := os.OpenFile(filepath.Join(directory.Name(), "."+filepath.Base(path)+"-"+rand.Text()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
 	if err != nil {
 		return err
 	}
@@ -31,5 +42,5 @@ func Stream(path string, write func(io.Writer) error) error {
 	if err != nil {
 		return errors.Join(err, os.Remove(file.Name()))
 	}
-	return nil
+	return directory.Sync()
 }

@@ -2,12 +2,8 @@ package export
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
-	"io"
 	"math"
-	"os"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -89,17 +85,4 @@ func TestNamesNeverBecomeFormulas(t *testing.T) {
 	for text, expected := range map[string]string{"m/s": "m/s", "a-b": "a-b", "-": "'-", "@x": "'@x", "a; +1": "a;' +1", "a;=1;b": "a;'=1;b"} {
 		servertest.ExpectEqual(t, "cell", escapeFormula(text), expected)
 	}
-}
-
-func TestFailedExportKeepsTheOldFile(t *testing.T) {
-	path, failure := filepath.Join(t.TempDir(), "history.csv"), errors.New("failure")
-	for _, result := range []error{nil, failure} {
-		err := WriteFile(path, func(output io.Writer) error { fmt.Fprint(output, result); return result })
-		servertest.ExpectEqual(t, "error", errors.Is(err, result), true)
-	}
-	text, err := os.ReadFile(path)
-	servertest.Check(t, err)
-	files, err := os.ReadDir(filepath.Dir(path))
-	servertest.Check(t, err)
-	servertest.ExpectEqual(t, "content and file count", fmt.Sprint(string(text), len(files)), "<nil>1")
 }

@@ -1,0 +1,48 @@
+// Package expect holds the assertions that tests share. Each ends the test if it fails.
+package expect
+
+import (
+	"errors"
+	"reflect"
+	"testing"
+	"time"
+)
+
+// Timeout limits every wait of a test. It is never reached unless the test fails.
+const Timeout = 30 * time.Second
+
+const pollInterval = 2 * time.Millisecond
+
+// NoError asserts that each of errs is nil.
+func NoError(t testing.TB, errs ...error) {
+	t.Helper()
+	if err := errors.Join(errs...); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Must returns value, and panics if err is not nil.
+func Must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// Equal asserts that actual is deeply equal to expected.
+func Equal[T any](t testing.TB, name string, actual, expected T) {
+	t.Helper()
+	if !reflect.DeepEqual(actual, expected) {
+		t.Fatalf("%s is %+v, expected %+v", name, actual, expected)
+	}
+}
+
+// WaitUntil polls isDone, and asserts that it holds within Timeout. describe explains a timeout.
+func WaitUntil(t testing.TB, isDone func() bool, describe func() string) {
+	t.Helper()
+	for deadline := time.Now().Add(Timeout); !isDone(); time.Sleep(pollInterval) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout after %v: %s", Timeout, describe())
+		}
+	}
+}
