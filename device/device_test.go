@@ -3,6 +3,7 @@ package device_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"os"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/device"
+	"twinsync.example/twinsync/internal/expect"
 	"twinsync.example/twinsync/internal/pki"
 )
 
@@ -28,24 +30,13 @@ func openDevice(t testing.TB, config device.Config) *device.Device {
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { expectNoError(t, d.Close()) })
+	t.Cleanup(func() { expect.NoError(t, d.Close()) })
 	return d
-}
-
-func expectNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func waitUntil(t testing.TB, d *device.Device, condition func(device.Status) bool) {
 	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(d.Status()); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout with status %+v", d.Status())
-		}
-	}
+	expect.WaitUntil(t, func() bool { return condition(d.Status()) }, func() string { return fmt.Sprintf("the status is %+v", d.Status()) })
 }
 
 // expectSaved waits for shore and expects exactly the energy readings 0 to count-1 in history.
@@ -53,7 +44,7 @@ func expectSaved(t *testing.T, site *testSite, d *device.Device, count int) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
-	expectNoError(t, d.WaitUntilSaved(ctx))
+	expect.NoError(t, d.WaitUntilSaved(ctx))
 	site.runLocked(func() {
 		values := map[device.Value]bool{}
 		for _, sample := range site.shore.History["energy"] {
@@ -77,7 +68,7 @@ func TestStandbyContinuesTheSegments(t *testing.T) {
 			site := newSite(t)
 			d, count := openDevice(t, site.newConfig()), 0
 			waitUntil(t, d, func(status device.Status) bool { return status.Accepted })
-			expectNoError(t, d.Write(device.Uint("energy", 0)))
+			expect.NoError(t, d.Write(device.Uint("energy", 0)))
 			failed := 0
 			if d.Status().Gateway != site.listAddresses()[0] {
 				failed = 1
@@ -85,7 +76,7 @@ func TestStandbyContinuesTheSegments(t *testing.T) {
 			fail(site.gateways[failed])
 			waitUntil(t, d, func(status device.Status) bool {
 				count++
-				expectNoError(t, d.Write(device.Int("energy", int64(count))))
+				expect.NoError(t, d.Write(device.Int("energy", int64(count))))
 				return status.Gateway == site.listAddresses()[1-failed] && status.Connected
 			})
 			if expectSaved(t, site, d, count+1); d.Status().Keyframes != 1 {
@@ -113,7 +104,7 @@ func TestReadingsOfAnOutageArriveAfterARestart(t *testing.T) {
 	if _, err := device.Open(site.newConfig()); err == nil || !strings.Contains(err.Error(), "another running device") {
 		t.Errorf("second Open() = %v, expected an error that names the lock", err)
 	}
-	expectNoError(t, d.Close())
+	expect.NoError(t, d.Close())
 	if err := d.Write(); !errors.Is(err, device.ErrClosed) || device.IsWarning(err) {
 		t.Errorf("Write() after Close() = %v, expected ErrClosed", err)
 	}
@@ -132,7 +123,7 @@ func TestRefusalReachesTheCaller(t *testing.T) {
 			g.refusal = map[bool]string{true: "name is connected"}[isRefused]
 		},
 		"certificate": func(site *testSite, g *testGateway, isRefused bool) {
-			g.credential.SetRevoked(map[bool][]string{true: {must(pki.Load(site.getPath("wtg0001.pem"))).Serial}}[isRefused])
+			g.credential.SetRevoked(map[bool][]string{true: {expect.Must(pki.Load(site.getPath("wtg0001.pem"))).Serial}}[isRefused])
 		},
 	} {
 		t.Run(cause, func(t *testing.T) {
@@ -149,7 +140,7 @@ func TestRefusalReachesTheCaller(t *testing.T) {
 			}
 			setRefused(false)
 			expectSaved(t, site, d, 1)
-			expectNoError(t, d.Write(device.Uint("energy", 1)))
+			expect.NoError(t, d.Write(device.Uint("energy", 1)))
 		})
 	}
 }
@@ -176,7 +167,7 @@ func TestInvalidRowsNameTheCauseAndTakeNothing(t *testing.T) {
 func TestOpenNamesTheCause(t *testing.T) {
 	site := newSite(t)
 	gatewayFile := site.getPath("gateway.pem")
-	expectNoError(t, os.WriteFile(gatewayFile, must(site.authority.Issue(pki.Name{Role: pki.RoleGateway, Site: "fenmark", Node: "g"})), 0o600))
+	expect.NoError(t, os.WriteFile(gatewayFile, expect.Must(site.authority.Issue(pki.Name{Role: pki.RoleGateway, Site: "fenmark", Node: "g"})), 0o600))
 	for cause, edit := range map[string]func(*device.Config){
 		"are required":    func(c *device.Config) { c.Gateways = nil },
 		"of Gateways":     func(c *device.Config) { c.Gateways = []string{"no-port"} },

@@ -10,17 +10,11 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/device"
+	"twinsync.example/twinsync/internal/expect"
 	"twinsync.example/twinsync/internal/lan"
 	"twinsync.example/twinsync/internal/pki"
 	"twinsync.example/twinsync/internal/sender/sendertest"
 )
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 // testSite runs two gateways on loopback in front of one sendertest.Shore.
 type testSite struct {
@@ -44,13 +38,13 @@ type testGateway struct {
 
 func startTestSite() *testSite {
 	authority, _, err := pki.NewAuthority()
-	must(0, err)
-	site := &testSite{directory: must(os.MkdirTemp("", "device")), authority: authority, shore: sendertest.NewShore("wtg0001")}
-	credential := must(authority.Issue(pki.Name{Role: pki.RoleDevice, Site: "fenmark", Node: "wtg0001"}))
-	must(0, os.WriteFile(site.getPath("wtg0001.pem"), credential, 0o600))
+	expect.Must(0, err)
+	site := &testSite{directory: expect.Must(os.MkdirTemp("", "device")), authority: authority, shore: sendertest.NewShore("wtg0001")}
+	credential := expect.Must(authority.Issue(pki.Name{Role: pki.RoleDevice, Site: "fenmark", Node: "wtg0001"}))
+	expect.Must(0, os.WriteFile(site.getPath("wtg0001.pem"), credential, 0o600))
 	for index := range site.gateways {
-		g := &testGateway{site: site, credential: must(pki.Parse(must(authority.Issue(pki.Name{Role: pki.RoleGateway, Site: "fenmark", Node: "gateway"}))))}
-		g.listener = must(tls.Listen("tcp", "127.0.0.1:0", g.credential.NewTLSConfig(pki.Name{Role: pki.RoleDevice})))
+		g := &testGateway{site: site, credential: expect.Must(pki.Parse(expect.Must(authority.Issue(pki.Name{Role: pki.RoleGateway, Site: "fenmark", Node: "gateway"}))))}
+		g.listener = expect.Must(tls.Listen("tcp", "127.0.0.1:0", g.credential.NewTLSConfig(pki.Name{Role: pki.RoleDevice})))
 		site.gateways[index] = g
 		go g.acceptConnections()
 	}
@@ -81,7 +75,7 @@ func (s *testSite) close() {
 	for _, g := range s.gateways {
 		g.kill()
 	}
-	must(0, os.RemoveAll(s.directory))
+	expect.Must(0, os.RemoveAll(s.directory))
 }
 
 func (g *testGateway) kill() {
@@ -124,7 +118,7 @@ func (g *testGateway) serve(stream net.Conn) {
 			if g.refusal != "" {
 				send(&lan.Refuse{Reason: g.refusal})
 			} else if !g.isPaused {
-				if reply := must(connection.Handle(message)); reply != nil {
+				if reply := expect.Must(connection.Handle(message)); reply != nil {
 					send(reply)
 				}
 			}

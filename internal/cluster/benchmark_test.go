@@ -13,6 +13,7 @@ import (
 
 	"twinsync.example/twinsync/internal/cluster/clustertest"
 	"twinsync.example/twinsync/internal/config"
+	"twinsync.example/twinsync/internal/expect"
 )
 
 // startLoad proposes a full link's datagrams, 400 of 1.4 kB a second, on each site of a node.
@@ -45,7 +46,7 @@ func reportLatencies(b *testing.B, latencies []time.Duration) {
 
 func getCPUTime(b *testing.B) time.Duration {
 	var usage syscall.Rusage
-	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	expect.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
@@ -65,7 +66,7 @@ func BenchmarkBarrier(b *testing.B) {
 			cpuTime := getCPUTime(b)
 			for group := c.nodes[follower].Group(testSite); b.Loop(); time.Sleep(time.Millisecond) {
 				startedAt := time.Now()
-				requireNoError(b, group.Barrier(b.Context()))
+				expect.NoError(b, group.Barrier(b.Context()))
 				latencies = append(latencies, time.Since(startedAt))
 			}
 			reportLatencies(b, latencies)
@@ -111,7 +112,7 @@ func BenchmarkRejoin(b *testing.B) {
 	b.SetBytes(commandBytes * commandCount)
 	for wiped := (leader + 1) % 3; b.Loop(); {
 		c.kill(wiped)
-		requireNoError(b, os.RemoveAll(c.options[wiped].DataDirectory))
+		expect.NoError(b, os.RemoveAll(c.options[wiped].DataDirectory))
 		c.start(wiped)
 		c.waitForLeader()
 	}

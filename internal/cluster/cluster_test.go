@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/cluster/clustertest"
+	"twinsync.example/twinsync/internal/expect"
 	"twinsync.example/twinsync/internal/store"
 )
 
@@ -46,7 +47,7 @@ func TestWipedReplicaReceivesHistory(t *testing.T) {
 	leader := c.waitForLeader()
 	expected := c.commit(leader, strings.Repeat("history", 20_000), 25) // several chunks
 	c.kill(leader)
-	requireNoError(t, os.RemoveAll(c.options[leader].DataDirectory))
+	expect.NoError(t, os.RemoveAll(c.options[leader].DataDirectory))
 	c.start(leader)
 	c.waitForLeader()
 	c.requireCommands(leader, expected)

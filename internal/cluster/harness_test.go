@@ -7,10 +7,10 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
-	"time"
 
 	"twinsync.example/twinsync/internal/cluster/clustertest"
 	"twinsync.example/twinsync/internal/config"
+	"twinsync.example/twinsync/internal/expect"
 	"twinsync.example/twinsync/internal/pki"
 	"twinsync.example/twinsync/internal/pki/pkitest"
 	"twinsync.example/twinsync/internal/store"
@@ -32,8 +32,8 @@ func newTestCluster(test testing.TB, nodeCount int, sites ...config.Site) *testC
 	var addresses []string
 	for range nodeCount {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		requireNoError(test, err)
-		defer func() { requireNoError(test, listener.Close()) }()
+		expect.NoError(test, err)
+		defer func() { expect.NoError(test, listener.Close()) }()
 		addresses = append(addresses, listener.Addr().String())
 	}
 	c, issuer, directory := &testCluster{test: test, nodes: make([]*Node, nodeCount)}, pkitest.NewIssuer(test), test.TempDir()
@@ -57,27 +57,16 @@ func newTestCluster(test testing.TB, nodeCount int, sites ...config.Site) *testC
 	return c
 }
 
-func requireNoError(test testing.TB, err error) {
-	test.Helper()
-	if err != nil {
-		test.Fatal(err)
-	}
-}
-
 func waitUntil(test testing.TB, description string, isDone func() bool) {
 	test.Helper()
-	for deadline := time.Now().Add(30 * time.Second); !isDone(); time.Sleep(2 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			test.Fatalf("timed out waiting until %s", description)
-		}
-	}
+	expect.WaitUntil(test, isDone, func() string { return "waiting until " + description })
 }
 
 func (c *testCluster) start(indexes ...int) {
 	c.test.Helper()
 	for _, index := range indexes {
 		node, err := Open(c.options[index])
-		requireNoError(c.test, err)
+		expect.NoError(c.test, err)
 		c.nodes[index] = node
 	}
 }
@@ -87,7 +76,7 @@ func (c *testCluster) kill(index int) {
 	if node := c.nodes[index]; node != nil {
 		c.nodes[index] = nil
 		node.fail(errClosed)
-		requireNoError(c.test, node.Close())
+		expect.NoError(c.test, node.Close())
 	}
 }
 
@@ -136,7 +125,7 @@ func (c *testCluster) requireCommands(index int, expected []string) {
 	c.test.Helper()
 	waitUntil(c.test, "a barrier passes", func() bool { return c.nodes[index].Group(testSite).Barrier(c.test.Context()) == nil })
 	applied, err := c.getMachine(index).ReadCommands()
-	requireNoError(c.test, err)
+	expect.NoError(c.test, err)
 	for _, command := range expected {
 		if !slices.Contains(applied, command) {
 			c.test.Fatalf("node %d lacks command %.40q", index, command)

@@ -15,6 +15,7 @@ import (
 
 	"twinsync.example/twinsync/internal/cluster/clustertest"
 	"twinsync.example/twinsync/internal/config"
+	"twinsync.example/twinsync/internal/expect"
 )
 
 func requireErrorText(test *testing.T, err error, expected string) {
@@ -30,7 +31,7 @@ func TestBackupRestoresIntoNewCluster(t *testing.T) {
 	old.start(0, 1, 2)
 	expected := old.commit(old.waitForLeader(), strings.Repeat("history", 10_000), 25)
 	var backup bytes.Buffer
-	requireNoError(t, FetchBackup(t.Context(), old.options[1].Credential, old.options[1].Topology.Nodes[1].PeerAddress, &backup))
+	expect.NoError(t, FetchBackup(t.Context(), old.options[1].Credential, old.options[1].Topology.Nodes[1].PeerAddress, &backup))
 
 	c := newTestCluster(t, 3)
 	restore := func(index int, data []byte) error {
@@ -43,7 +44,7 @@ func TestBackupRestoresIntoNewCluster(t *testing.T) {
 	requireErrorText(t, restore(0, backup.Bytes()[:backup.Len()-1]), "incomplete")
 	requireErrorText(t, restore(0, []byte("time,value\n")), "not a twinsync backup")
 	requireErrorText(t, restore(1, backup.Bytes()), "first replica")
-	requireNoError(t, restore(0, backup.Bytes()))
+	expect.NoError(t, restore(0, backup.Bytes()))
 	requireErrorText(t, restore(0, backup.Bytes()), "already holds")
 	c.start(0, 1, 2)
 	expected = append(expected, c.commit(c.waitForLeader(), "new", 3)...)
@@ -63,9 +64,9 @@ func TestForcedRecoveryRebuildsSiteFromOneReplica(t *testing.T) {
 	c.commit(0, "discarded", 10)
 	c.kill(0)
 	c.kill(1)
-	requireNoError(t, os.RemoveAll(c.options[1].DataDirectory))
+	expect.NoError(t, os.RemoveAll(c.options[1].DataDirectory))
 	requireErrorText(t, ForceRecovery(c.options[1].DataDirectory, testSite), "holds no data")
-	requireNoError(t, ForceRecovery(c.options[2].DataDirectory, testSite))
+	expect.NoError(t, ForceRecovery(c.options[2].DataDirectory, testSite))
 	c.start(0, 1, 2)
 	c.waitForLeader()
 	expected = append(expected, c.commit(2, "after", 10)...)
@@ -83,7 +84,7 @@ func TestCloseHandsOverLeadership(t *testing.T) {
 	c.start(0, 1, 2)
 	leader := c.waitForLeader()
 	c.nodes[leader].Group(testSite).Propose([]byte("last"))
-	requireNoError(t, errors.Join(c.nodes[leader].Close(), c.nodes[leader].Err()))
+	expect.NoError(t, errors.Join(c.nodes[leader].Close(), c.nodes[leader].Err()))
 	c.nodes[leader] = nil
 	c.requireCommands((leader+1)%3, []string{"last"})
 }
@@ -97,7 +98,7 @@ func TestReplicaMovesToAnotherNode(t *testing.T) {
 	topology.Sites = []config.Site{clustertest.NewSite(testSite, 3, 1, 2)}
 	requireErrorText(t, c.nodes[1].SetTopology(topology), "generation must be above 1")
 	topology.Generation++
-	requireNoError(t, c.nodes[1].SetTopology(topology))
+	expect.NoError(t, c.nodes[1].SetTopology(topology))
 	waitUntil(t, "twin-4 has replaced twin-1", func() bool {
 		members := c.nodes[1].Group(testSite).Status().Members
 		return len(members) == 3 && members[2].Node == "twin-4"

@@ -13,21 +13,15 @@ import (
 	"pgregory.net/rapid"
 
 	"twinsync.example/twinsync/internal/config"
+	"twinsync.example/twinsync/internal/expect"
 	"twinsync.example/twinsync/internal/pki"
 )
 
 const channelList = "channel,unit,bound,max_bound,priority\nrotor_speed,rpm,0.02,0.08,high\n"
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func createDeployment(t *testing.T, channels string) (string, error) {
 	directory, list := filepath.Join(t.TempDir(), "deployment"), filepath.Join(t.TempDir(), "tags.csv")
-	requireNoError(t, os.WriteFile(list, []byte(channels), 0o600))
+	expect.NoError(t, os.WriteFile(list, []byte(channels), 0o600))
 	group := DeviceGroup{Names: []string{"wtg1", "wtg2"}, Channels: "channels.csv", Source: config.Source{URL: "opc.tcp://{device}:4840"}}
 	plan := NewPlan(Site{Name: "fenmark", LinkKbps: 4000, Devices: []DeviceGroup{group}}, []string{"a", "a", "127.0.0.1:9000"}, []string{"g1", "g2"})
 	_, err := Create(directory, plan, map[string]string{"channels.csv": list})
@@ -36,31 +30,31 @@ func createDeployment(t *testing.T, channels string) (string, error) {
 
 func editFile(t *testing.T, path, old, replacement string) {
 	text, err := os.ReadFile(path)
-	requireNoError(t, err)
+	expect.NoError(t, err)
 	if !strings.Contains(string(text), old) {
 		t.Fatalf("%s lacks %q:\n%s", path, old, text)
 	}
-	requireNoError(t, os.WriteFile(path, []byte(strings.Replace(string(text), old, replacement, 1)), 0o600))
+	expect.NoError(t, os.WriteFile(path, []byte(strings.Replace(string(text), old, replacement, 1)), 0o600))
 }
 
 func TestCreateWritesConfigurationsThatNodesLoadAndKeepsSecretsPrivate(t *testing.T) {
 	directory, err := createDeployment(t, channelList)
-	requireNoError(t, err)
+	expect.NoError(t, err)
 	var twin config.Twin
 	var gateway config.Gateway
 	var device config.Device
-	requireNoError(t, config.Load(filepath.Join(directory, "twin-3/config.yaml"), &twin))
-	requireNoError(t, config.Load(filepath.Join(directory, "fenmark/gateway-1/config.yaml"), &gateway))
-	requireNoError(t, config.Load(filepath.Join(directory, "fenmark/wtg2/config.yaml"), &device))
+	expect.NoError(t, config.Load(filepath.Join(directory, "twin-3/config.yaml"), &twin))
+	expect.NoError(t, config.Load(filepath.Join(directory, "fenmark/gateway-1/config.yaml"), &gateway))
+	expect.NoError(t, config.Load(filepath.Join(directory, "fenmark/wtg2/config.yaml"), &device))
 	secret, err := os.ReadFile(filepath.Join(directory, "read.token"))
-	requireNoError(t, err)
+	expect.NoError(t, err)
 	if twin.Listen.API != "127.0.0.1:9000" || twin.Tokens[0].SHA256 != config.HashSecret(strings.TrimSpace(string(secret))) {
 		t.Errorf("twin = %+v", twin)
 	}
 	if gateway.Replicas[1].Address != "a:7412" || device.Source.URL != "opc.tcp://wtg2:4840" {
 		t.Errorf("gateway = %+v, device = %+v", gateway, device)
 	}
-	requireNoError(t, filepath.Walk(directory, func(path string, info fs.FileInfo, err error) error {
+	expect.NoError(t, filepath.Walk(directory, func(path string, info fs.FileInfo, err error) error {
 		if err == nil && info.Mode().Perm()&0o077 != 0 {
 			t.Errorf("%s has mode %v", path, info.Mode())
 		}
@@ -83,18 +77,18 @@ func TestCreateWritesNothingForAnInvalidChannelList(t *testing.T) {
 
 func TestApplyRevokesReplacedAndRemovedNodes(t *testing.T) {
 	directory, err := createDeployment(t, channelList)
-	requireNoError(t, err)
+	expect.NoError(t, err)
 	load := func(node string) *pki.Credential {
 		credential, err := pki.Load(filepath.Join(directory, node, credentialName))
-		requireNoError(t, err)
+		expect.NoError(t, err)
 		return credential
 	}
 	replaced, removed := load("fenmark/wtg1"), load("fenmark/wtg2")
 	editFile(t, filepath.Join(directory, PlanName), "wtg2", "wtg3")
 	_, err = Apply(directory, []string{"fenmark/wtg1"})
-	requireNoError(t, err)
+	expect.NoError(t, err)
 	var file config.Gateway
-	requireNoError(t, config.Load(filepath.Join(directory, "fenmark/gateway-2/config.yaml"), &file))
+	expect.NoError(t, config.Load(filepath.Join(directory, "fenmark/gateway-2/config.yaml"), &file))
 	gateway := load("fenmark/gateway-2")
 	gateway.SetRevoked(file.Revoked)
 	for credential, accepted := range map[*pki.Credential]bool{replaced: false, removed: false, load("fenmark/wtg1"): true, load("fenmark/wtg3"): true} {
@@ -109,7 +103,7 @@ func TestApplyRevokesReplacedAndRemovedNodes(t *testing.T) {
 
 func TestApplyChangesOnlyDevicesAfterABoundChange(t *testing.T) {
 	directory, err := createDeployment(t, channelList)
-	requireNoError(t, err)
+	expect.NoError(t, err)
 	editFile(t, filepath.Join(directory, "channels.csv"), "0.02", "0.01")
 	if result, err := Apply(directory, nil); err != nil || !slices.Equal(result.Changed, []string{"fenmark/wtg1", "fenmark/wtg2"}) {
 		t.Errorf("result = %+v, err = %v", result, err)

@@ -16,6 +16,7 @@ import (
 	"twinsync.example/twinsync/client"
 	"twinsync.example/twinsync/internal/config"
 	"twinsync.example/twinsync/internal/deploy"
+	"twinsync.example/twinsync/internal/expect"
 	"twinsync.example/twinsync/internal/gateway"
 	"twinsync.example/twinsync/internal/pki"
 	"twinsync.example/twinsync/internal/replica"
@@ -27,13 +28,6 @@ type testSite struct {
 	t               *testing.T
 	deviceDirectory string
 	reader          *client.Client
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 // reserveAddress returns a loopback address whose port and the next two were free a moment ago.
@@ -57,28 +51,28 @@ func startSite(t *testing.T, sourceURL string) *testSite {
 	twinAddresses := []string{reserveAddress(), reserveAddress(), reserveAddress()}
 	plan := deploy.NewPlan(deploy.Site{Name: "plant", LinkKbps: 4000, Devices: []deploy.DeviceGroup{group}}, twinAddresses, []string{reserveAddress()})
 	_, err := deploy.Create(directory, plan, map[string]string{group.Channels: "../../examples/opcua-server/channels.csv"})
-	requireNoError(t, err)
+	expect.NoError(t, err)
 	site := &testSite{recorder: &recorder{}, t: t, deviceDirectory: filepath.Join(directory, "plant", "wtg1")}
 	logger := slog.New(slog.NewTextHandler(site, nil))
 	for _, twin := range plan.Twins {
 		var settings config.Twin
-		requireNoError(t, config.Load(filepath.Join(directory, twin.Name, "config.yaml"), &settings))
+		expect.NoError(t, config.Load(filepath.Join(directory, twin.Name, "config.yaml"), &settings))
 		node, err := replica.Start(settings, logger)
-		requireNoError(t, err)
+		expect.NoError(t, err)
 		t.Cleanup(func() { _ = node.Close() })
 	}
 	var settings config.Gateway
-	requireNoError(t, config.Load(filepath.Join(directory, "plant", "gateway-1", "config.yaml"), &settings))
+	expect.NoError(t, config.Load(filepath.Join(directory, "plant", "gateway-1", "config.yaml"), &settings))
 	credential, err := pki.Load(settings.Credential)
-	requireNoError(t, err)
+	expect.NoError(t, err)
 	node, err := gateway.Start(gateway.Options{Config: settings, Credential: credential, Logger: logger})
-	requireNoError(t, err)
+	expect.NoError(t, err)
 	t.Cleanup(func() { _ = node.Close() })
 
 	token, err := os.ReadFile(filepath.Join(directory, "read.token"))
-	requireNoError(t, err)
+	expect.NoError(t, err)
 	site.reader, err = client.New(client.Options{URLs: []string{"http://" + twinAddresses[0]}, Token: strings.TrimSpace(string(token))})
-	requireNoError(t, err)
+	expect.NoError(t, err)
 	return site
 }
 
@@ -116,18 +110,18 @@ func TestNodeReloadsItsChannelsAndSavesAllInput(t *testing.T) {
 	site.waitForTwin("rotor_speed", func(v *client.Value) bool { return v.GetFloat() >= 12-v.Bound && v.GetFloat() <= 12+v.Bound })
 
 	channelsPath := filepath.Join(site.deviceDirectory, "channels.csv")
-	requireNoError(t, os.WriteFile(channelsPath, []byte("channel,bound,max_bound,priority\nadded,0,0,urgent\n"), 0o600))
+	expect.NoError(t, os.WriteFile(channelsPath, []byte("channel,bound,max_bound,priority\nadded,0,0,urgent\n"), 0o600))
 	if err := node.Reload(t.Context()); err == nil || !strings.Contains(err.Error(), `line 2, field "priority"`) {
 		t.Fatalf("Reload of an invalid list = %v", err)
 	}
 	fmt.Fprintln(writer, `{"yaw_brake_state": 3}`)
 	site.waitForTwin("yaw_brake_state", func(v *client.Value) bool { return v.Number == 3 })
 
-	requireNoError(t, os.WriteFile(channelsPath, []byte("channel,bound,max_bound,priority\nadded,0,0,high\n"), 0o600))
-	requireNoError(t, node.Reload(t.Context()))
+	expect.NoError(t, os.WriteFile(channelsPath, []byte("channel,bound,max_bound,priority\nadded,0,0,high\n"), 0o600))
+	expect.NoError(t, node.Reload(t.Context()))
 	site.waitUntil(t, "the restart", func() bool { return strings.Count(site.getLog(), "device started") == 2 })
 	fmt.Fprint(writer, "{\"added\": 9007199254740993}\n{broken\n")
-	requireNoError(t, writer.Close())
+	expect.NoError(t, writer.Close())
 	if err := <-result; err == nil || err.Error() != "skipped 1 invalid lines of standard input" {
 		t.Fatalf("Run = %v; log:\n%s", err, site.getLog())
 	}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/config"
+	"twinsync.example/twinsync/internal/expect"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/table"
 )
@@ -84,11 +85,7 @@ func (r *recorder) getLatest(name string) sample {
 
 func (r *recorder) waitUntil(t *testing.T, description string, condition func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(30 * time.Second); !condition(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout waiting for %s; log:\n%s", description, r.getLog())
-		}
-	}
+	expect.WaitUntil(t, condition, func() string { return "waiting for " + description + "; log:\n" + r.getLog() })
 }
 
 func (r *recorder) waitForValue(t *testing.T, name, expected string) {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"twinsync.example/twinsync/internal/expect"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/spool"
@@ -22,14 +23,7 @@ import (
 
 const startMs = 1_800_000_000_000
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
-var testSchema = must(schema.New([]schema.Channel{{Name: "fast", Kind: schema.Uint}, {Name: "slow", Kind: schema.Uint, Priority: schema.Low}}))
+var testSchema = expect.Must(schema.New([]schema.Channel{{Name: "fast", Kind: schema.Uint}, {Name: "slow", Kind: schema.Uint, Priority: schema.Low}}))
 
 // smallOptions gives files of 4 kB, about 110 rows.
 var smallOptions = spool.Options{MaxBytes: spool.MinMaxBytes, InstallationID: 7}
@@ -84,31 +78,24 @@ func expectRows(t *testing.T, times map[int]int64, from, to, step int) {
 	}
 }
 
-func expectNoError(t *testing.T, errs ...error) {
-	t.Helper()
-	if err := errors.Join(errs...); err != nil {
-		t.Fatal(err)
-	}
-}
-
 func listFiles(directory spool.Directory) []string {
-	return slices.Sorted(maps.Keys(must(directory.List())))
+	return slices.Sorted(maps.Keys(expect.Must(directory.List())))
 }
 
 func editFile(directory spool.Directory, name string, edit func([]byte) []byte) {
-	data := make([]byte, must(directory.List())[name])
-	must(directory.ReadAt(name, data, 0))
-	file := must(directory.Create(name))
-	must(file.Write(edit(data)))
-	must(0, file.Close())
+	data := make([]byte, expect.Must(directory.List())[name])
+	expect.Must(directory.ReadAt(name, data, 0))
+	file := expect.Must(directory.Create(name))
+	expect.Must(file.Write(edit(data)))
+	expect.Must(0, file.Close())
 }
 
 func TestRestartKeepsIdentityAndOnlyUnsavedRows(t *testing.T) {
 	directory := spooltest.NewDirectory(vfs.NewMem(), "")
 	s := openSpool(t, directory, smallOptions)
-	expectNoError(t, appendRows(s, 0, 600))
+	expect.NoError(t, appendRows(s, 0, 600))
 	s.MarkSaved(schema.High, spool.Range{Start: 100, End: 550})
-	expectNoError(t, s.Close(0))
+	expect.NoError(t, s.Close(0))
 
 	s = openSpool(t, directory, spool.Options{InstallationID: 8})
 	if identity := s.Identity(); identity != (spool.Identity{InstallationID: 7, BootCount: 2}) {
@@ -121,7 +108,7 @@ func TestRestartKeepsIdentityAndOnlyUnsavedRows(t *testing.T) {
 	if len(high) != 150 || len(low) != 60 {
 		t.Errorf("read %d high and %d low rows, expected 150 and 60", len(high), len(low))
 	}
-	expectNoError(t, s.PrepareSync(0).Run())
+	expect.NoError(t, s.PrepareSync(0).Run())
 	if files := listFiles(directory); len(files) != 1 {
 		t.Errorf("files %v are left after everything was saved", files)
 	}
@@ -138,7 +125,7 @@ func TestPowerLossKeepsEverySyncedUnsavedRow(t *testing.T) {
 			saved := map[int]bool{}
 			for range 6 {
 				count := random.IntN(100)
-				expectNoError(t, appendRows(s, next, next+count))
+				expect.NoError(t, appendRows(s, next, next+count))
 				next += count
 				from := firstNumber + random.IntN(next-firstNumber+1)
 				to := from + random.IntN(next-from+1)
@@ -149,7 +136,7 @@ func TestPowerLossKeepsEverySyncedUnsavedRow(t *testing.T) {
 					saved[number] = true
 				}
 				if random.IntN(2) == 0 {
-					expectNoError(t, s.PrepareSync(0).Run())
+					expect.NoError(t, s.PrepareSync(0).Run())
 					synced = next
 				}
 			}
@@ -172,7 +159,7 @@ func TestPowerLossKeepsEverySyncedUnsavedRow(t *testing.T) {
 func TestDamageCostsOnlyTheRecordsThatItTouches(t *testing.T) {
 	directory := spooltest.NewDirectory(vfs.NewMem(), "")
 	s := openSpool(t, directory, smallOptions)
-	expectNoError(t, appendRows(s, 0, 400), s.Close(0))
+	expect.NoError(t, appendRows(s, 0, 400), s.Close(0))
 	files := listFiles(directory)
 	editFile(directory, files[0], func(data []byte) []byte { data[2000] ^= 1; return data })
 	editFile(directory, files[1], func(data []byte) []byte { data[20] ^= 1; return data })
@@ -199,7 +186,7 @@ func TestSizeLimitDropsTheOldestRowsAndReportsThem(t *testing.T) {
 	if usage.SizeBytes > spool.MinMaxBytes || usage.SizeBytes < spool.MinMaxBytes*3/4 {
 		t.Errorf("size %d is not just below the limit", usage.SizeBytes)
 	}
-	expectNoError(t, s.Close(0))
+	expect.NoError(t, s.Close(0))
 	s = openSpool(t, directory, smallOptions)
 	expected := protocol.LostRange{FromMs: startMs, ToMs: startMs + int64(usage.LostRowCount-1)*100}
 	if lost, _ := s.GetUnreportedLoss(); lost != expected {
@@ -215,11 +202,11 @@ func TestSizeLimitDropsTheOldestRowsAndReportsThem(t *testing.T) {
 func TestRetentionCountsRunningTimeAcrossRestarts(t *testing.T) {
 	directory := spooltest.NewDirectory(vfs.NewMem(), "")
 	s := openSpool(t, directory, spool.Options{})
-	expectNoError(t, appendRows(s, 0, 10), s.Close(0))
+	expect.NoError(t, appendRows(s, 0, 10), s.Close(0))
 	s = openSpool(t, directory, spool.Options{})
-	expectNoError(t, appendRows(s, 10, 20), s.Close(70*time.Hour))
+	expect.NoError(t, appendRows(s, 10, 20), s.Close(70*time.Hour))
 	s = openSpool(t, directory, spool.Options{})
-	expectNoError(t, s.PrepareSync(time.Hour).Run())
+	expect.NoError(t, s.PrepareSync(time.Hour).Run())
 	if err := s.PrepareSync(3 * time.Hour).Run(); !errors.Is(err, spool.ErrFull) {
 		t.Fatalf("sync after 73 hours = %v, expected ErrFull", err)
 	}
@@ -247,7 +234,7 @@ func (d *fullDirectory) Create(name string) (spool.File, error) {
 
 func (f fullFile) Write(data []byte) (int, error) {
 	if f.directory.isFull {
-		return must(f.File.Write(data[:len(data)/2])), syscall.ENOSPC
+		return expect.Must(f.File.Write(data[:len(data)/2])), syscall.ENOSPC
 	}
 	return f.File.Write(data)
 }
@@ -255,13 +242,13 @@ func (f fullFile) Write(data []byte) (int, error) {
 func TestFullDiskLosesOnlyTheRowsThatItRefused(t *testing.T) {
 	directory := &fullDirectory{Directory: spooltest.NewDirectory(vfs.NewMem(), "")}
 	s := openSpool(t, directory, smallOptions)
-	expectNoError(t, appendRows(s, 0, 50))
+	expect.NoError(t, appendRows(s, 0, 50))
 	directory.isFull = true
 	if err := appendRows(s, 50, 300); !errors.Is(err, spool.ErrWrite) || !errors.Is(err, syscall.ENOSPC) {
 		t.Fatalf("Append() = %v, expected ErrWrite and ENOSPC", err)
 	}
 	directory.isFull = false
-	expectNoError(t, appendRows(s, 300, 350))
+	expect.NoError(t, appendRows(s, 300, 350))
 	times := drainLane(t, s, schema.High)
 	expectRows(t, times, 0, 50, 1)
 	expectRows(t, times, 300, 350, 1)
@@ -272,7 +259,7 @@ func TestFullDiskLosesOnlyTheRowsThatItRefused(t *testing.T) {
 
 func TestOpenRefusesAnotherVersion(t *testing.T) {
 	directory := spooltest.NewDirectory(vfs.NewMem(), "")
-	expectNoError(t, openSpool(t, directory, smallOptions).Close(0))
+	expect.NoError(t, openSpool(t, directory, smallOptions).Close(0))
 	editFile(directory, listFiles(directory)[0], func(data []byte) []byte {
 		data[11] = 2
 		end := 10 + binary.LittleEndian.Uint32(data[6:])
@@ -291,14 +278,14 @@ func FuzzOpen(f *testing.F) {
 	f.Fuzz(func(t *testing.T, body, tail []byte) {
 		directory := spooltest.NewDirectory(vfs.NewMem(), "")
 		s := openSpool(t, directory, smallOptions)
-		expectNoError(t, appendRows(s, 0, 20), s.Close(0))
+		expect.NoError(t, appendRows(s, 0, 20), s.Close(0))
 		editFile(directory, listFiles(directory)[0], func(data []byte) []byte {
 			covered := append(binary.LittleEndian.AppendUint32(nil, uint32(len(body))), body...)
 			data = binary.LittleEndian.AppendUint32(append(data, 0xd5, 0x7a), crc32.Checksum(covered, crc32.MakeTable(crc32.Castagnoli)))
 			return slices.Concat(data, covered, tail)
 		})
 		s = openSpool(t, directory, smallOptions)
-		expectNoError(t, appendRows(s, 1000, 1010))
+		expect.NoError(t, appendRows(s, 1000, 1010))
 		expectRows(t, drainLane(t, s, schema.High), 1000, 1010, 1)
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"twinsync.example/twinsync/internal/codec"
+	"twinsync.example/twinsync/internal/expect"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/sim/workload"
@@ -27,14 +28,14 @@ type farm struct {
 
 func newFarm(b *testing.B, deviceCount int, options Options) *farm {
 	storm, err := workload.Open(workload.Options{Name: "storm", DeviceCount: deviceCount, Endless: true})
-	mustSucceed(b, err)
-	b.Cleanup(func() { mustSucceed(b, storm.Close()) })
+	expect.NoError(b, err)
+	b.Cleanup(func() { expect.NoError(b, storm.Close()) })
 	b.Chdir(b.TempDir())
 	f := &farm{fixture: &fixture{t: b, store: openStore(b, pebble.Options{}), options: options, nowMs: startMs}}
 	f.site = New("site", f.store, options)
 	for index, description := range storm.Devices {
 		source, err := storm.OpenSource(index)
-		mustSucceed(b, err)
+		expect.NoError(b, err)
 		f.devices, f.sources = append(f.devices, newTestDevice(b, description.Name, description.Channels)), append(f.sources, source)
 		f.register(f.devices[index])
 	}
@@ -60,7 +61,7 @@ func (f *farm) encodeFrames(rowCount int) (messages []protocol.Message) {
 			lanes[priority].Reset(len(device.schema.Lanes[priority].Channels))
 		}
 		for row := range rowCount {
-			mustSucceed(f.t, f.sources[index].Next(&reading))
+			expect.NoError(f.t, f.sources[index].Next(&reading))
 			for priority := range lanes {
 				qualities, values := lanes[priority].AppendRow(f.nowMs + int64(row)*tickMs)
 				for column, channel := range device.schema.Lanes[priority].Indexes {
@@ -93,7 +94,7 @@ func BenchmarkApply(b *testing.B) {
 			for _, device := range f.site.devices {
 				for _, original := range device.segments {
 					decoder, err := codec.RestoreDecoder(original.span.GetChannels(), original.decoder.AppendState(nil))
-					mustSucceed(b, err)
+					expect.NoError(b, err)
 					decoders = append(decoders, decoder)
 				}
 			}
@@ -128,13 +129,13 @@ func BenchmarkLiveState(b *testing.B) {
 	b.Run("Snapshot", func(b *testing.B) {
 		for b.Loop() {
 			_, err := f.site.Snapshot()
-			mustSucceed(b, err)
+			expect.NoError(b, err)
 		}
 		b.ReportMetric(float64(len(snapshot))/float64(f.site.GetStatus().StreamCount), "B/stream")
 	})
 	b.Run("Restore", func(b *testing.B) {
 		for b.Loop() {
-			mustSucceed(b, f.site.Restore(bytes.NewReader(snapshot)))
+			expect.NoError(b, f.site.Restore(bytes.NewReader(snapshot)))
 		}
 	})
 	b.Run("GetAllValues", func(b *testing.B) {
@@ -165,11 +166,11 @@ func BenchmarkReadHour(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				sampleCount := 0
-				mustSucceed(b, f.site.ReadHistory(b.Context(), query, func(page history.Page) error {
+				expect.NoError(b, f.site.ReadHistory(b.Context(), query, func(page history.Page) error {
 					sampleCount += len(page.Samples)
 					return nil
 				}))
-				expectEqual(b, "sample count", sampleCount, len(query.Channels)*hourMs/tickMs)
+				expect.Equal(b, "sample count", sampleCount, len(query.Channels)*hourMs/tickMs)
 			}
 		})
 	}
@@ -232,7 +233,7 @@ func BenchmarkReadWindowAfterBackfill(b *testing.B) {
 	f.segments = live
 	f.run(4*time.Minute, 20)
 	for _, device := range f.devices {
-		mustSucceed(b, f.site.maintainDevice(b.Context(), device.name))
+		expect.NoError(b, f.site.maintainDevice(b.Context(), device.name))
 	}
 	for b.Loop() {
 		b.StopTimer()
@@ -247,7 +248,7 @@ func (f *farm) readAllWindows(expectedCount int64) {
 	for _, device := range f.devices {
 		query := history.Query{Device: device.name, Channels: []string{device.schema.Channels[0].Name}, FromMs: startMs, ToMs: f.nowMs}
 		windows, err := f.site.ReadWindows(f.t.Context(), query, history.RollupLength)
-		mustSucceed(f.t, err)
-		expectEqual(f.t, "sample count of the last window", int64(windows[0][len(windows[0])-1].GoodCount), expectedCount)
+		expect.NoError(f.t, err)
+		expect.Equal(f.t, "sample count of the last window", int64(windows[0][len(windows[0])-1].GoodCount), expectedCount)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"twinsync.example/twinsync/internal/expect"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 )
@@ -19,7 +20,7 @@ func (f *fixture) execute(command *Command) (Result, Output) {
 	}
 	output := f.applyInput(Input{Commands: [][]byte{command.Append(nil)}})
 	result, err := f.site.WaitForResult(f.t.Context(), command.RequestID)
-	mustSucceed(f.t, err)
+	expect.NoError(f.t, err)
 	return result, output
 }
 
@@ -32,19 +33,19 @@ func TestGuardReachesEveryIncarnation(t *testing.T) {
 	device := f.addDevice("a")
 	counterStream := Stream{Device: "a", Channel: "counter"}
 	result, output := f.execute(&Command{Operation: SetGuard, Streams: []Stream{speedStream, counterStream}, Threshold: 13.2})
-	expectEqual(t, "result", result, Result{})
+	expect.Equal(t, "result", result, Result{})
 	controls := []protocol.ChannelControl{{Channel: 0, Guards: []float64{13.2}}}
-	expectEqual(t, "controls", parseDirective(t, output.Replies[0]).Controls, controls)
-	expectEqual(t, "guards", f.site.ListGuards(), []Guard{{counterStream, 13.2, true}, {speedStream, 13.2, false}})
+	expect.Equal(t, "controls", parseDirective(t, output.Replies[0]).Controls, controls)
+	expect.Equal(t, "guards", f.site.ListGuards(), []Guard{{counterStream, 13.2, true}, {speedStream, 13.2, false}})
 
 	f.restoreSnapshot(f.takeSnapshot())
 	device = device.restart(t, newTestChannels())
-	expectEqual(t, "controls after restarts", f.register(device).Controls, controls)
+	expect.Equal(t, "controls after restarts", f.register(device).Controls, controls)
 	segment := device.startSegment(schema.High, false)
 	segment.parameters.Overrides = []schema.Override{{Channel: 0, Guards: []float64{13.2}}}
 	f.runLive(segment, 1000)
-	expectEqual(t, "applied", f.site.ListGuards()[1].Applied, true)
-	expectEqual(t, "announcements", f.getLastBatch().Announcements, nil)
+	expect.Equal(t, "applied", f.site.ListGuards()[1].Applied, true)
+	expect.Equal(t, "announcements", f.getLastBatch().Announcements, nil)
 }
 
 func TestDuplicateCommandHasNoEffect(t *testing.T) {
@@ -55,11 +56,11 @@ func TestDuplicateCommandHasNoEffect(t *testing.T) {
 	f.execute(&Command{Operation: RemoveGuard, Streams: set.Streams, Threshold: 1})
 	for range 30 {
 		f.restoreSnapshot(f.takeSnapshot())
-		expectEqual(t, "replies", f.applyInput(Input{Commands: [][]byte{set.Append(nil)}}).Replies, nil)
+		expect.Equal(t, "replies", f.applyInput(Input{Commands: [][]byte{set.Append(nil)}}).Replies, nil)
 		f.advance(60_000)
 	}
-	expectEqual(t, "guards", f.site.ListGuards(), nil)
-	expectEqual(t, "remembered results", len(f.site.results.byRequestID), 0)
+	expect.Equal(t, "guards", f.site.ListGuards(), nil)
+	expect.Equal(t, "remembered results", len(f.site.results.byRequestID), 0)
 }
 
 func TestFailedCommandChangesNothing(t *testing.T) {
@@ -86,7 +87,7 @@ func TestFailedCommandChangesNothing(t *testing.T) {
 			t.Errorf("command %+v gave %+v and %d replies, expected outcome %d", test.command, result, len(output.Replies), test.expected)
 		}
 	}
-	expectEqual(t, "guard count", len(f.site.ListGuards()), schema.MaxGuardCount)
+	expect.Equal(t, "guard count", len(f.site.ListGuards()), schema.MaxGuardCount)
 }
 
 func TestLeaseLifecycle(t *testing.T) {
@@ -97,7 +98,7 @@ func TestLeaseLifecycle(t *testing.T) {
 	}
 	expectLease := func(output Output, bound float64, expiryMs int64) {
 		t.Helper()
-		expectEqual(t, "controls", parseDirective(t, output.Replies[0]).Controls, []protocol.ChannelControl{{LeaseBound: bound, LeaseExpiryMs: expiryMs}})
+		expect.Equal(t, "controls", parseDirective(t, output.Replies[0]).Controls, []protocol.ChannelControl{{LeaseBound: bound, LeaseExpiryMs: expiryMs}})
 	}
 	f.reportRoom(true)
 	requestLease(0.01, time.Minute)
@@ -107,21 +108,21 @@ func TestLeaseLifecycle(t *testing.T) {
 	segment.parameters.Overrides = []schema.Override{{LeaseBound: 0.001}}
 	f.runLive(segment, 500)
 	announcement := f.getLastBatch().Announcements[0]
-	expectEqual(t, "kind", announcement.Kind, LeaseStart)
-	expectEqual(t, "changes", announcement.Changes, []BoundChange{{0, 0.02, 0.001}})
+	expect.Equal(t, "kind", announcement.Kind, LeaseStart)
+	expect.Equal(t, "changes", announcement.Changes, []BoundChange{{0, 0.02, 0.001}})
 
 	f.restoreSnapshot(f.takeSnapshot())
 	f.nowMs += 500
 	expectLease(f.apply(), 0.005, startMs+60_000)
 	_, output = f.execute(&Command{Operation: ReleaseLease, LeaseID: f.site.ListLeases()[1].ID})
 	expectLease(output, 0.01, startMs+60_000)
-	expectEqual(t, "controls under overload", parseDirective(t, f.reportRoom(false).Replies[0]).Controls, nil)
+	expect.Equal(t, "controls under overload", parseDirective(t, f.reportRoom(false).Replies[0]).Controls, nil)
 	result, _ = requestLease(0.01, time.Minute)
-	expectEqual(t, "outcome under overload", result.Outcome, Exhausted)
+	expect.Equal(t, "outcome under overload", result.Outcome, Exhausted)
 	for index, state := range []LeaseState{LeaseRevoked, LeaseReleased, LeaseExpired} {
-		expectEqual(t, "state", f.site.ListLeases()[index].State, state)
+		expect.Equal(t, "state", f.site.ListLeases()[index].State, state)
 	}
 	segment.parameters = schema.Parameters{Level: 1}
 	f.runLive(segment, 500)
-	expectEqual(t, "kinds", listKinds(f.getLastBatch().Announcements), []AnnouncementKind{LeaseEnd, Widen})
+	expect.Equal(t, "kinds", listKinds(f.getLastBatch().Announcements), []AnnouncementKind{LeaseEnd, Widen})
 }

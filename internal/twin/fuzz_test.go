@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"twinsync.example/twinsync/internal/expect"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 )
@@ -30,7 +31,7 @@ func FuzzApply(f *testing.F) {
 		site.readHistory("a", "speed", math.MinInt64, math.MaxInt64)
 		snapshot := site.takeSnapshot()
 		site.restoreSnapshot(snapshot)
-		expectEqual(t, "snapshot after a restore", site.takeSnapshot(), snapshot)
+		expect.Equal(t, "snapshot after a restore", site.takeSnapshot(), snapshot)
 	})
 }
 
@@ -48,7 +49,7 @@ func FuzzRestore(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		site := New("site", source.store, Options{})
 		if err := site.Restore(bytes.NewReader(data)); err != nil {
-			expectEqual(t, "status", site.GetStatus(), Status{})
+			expect.Equal(t, "status", site.GetStatus(), Status{})
 		}
 	})
 }

@@ -3,7 +3,6 @@ package twin
 import (
 	"bytes"
 	"math"
-	"reflect"
 	"testing"
 	"time"
 
@@ -11,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinsync.example/twinsync/internal/codec"
+	"twinsync.example/twinsync/internal/expect"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/store"
@@ -43,20 +43,6 @@ func getReading(channel *schema.Channel, timeMs int64) schema.Value {
 	return schema.FloatValue(12 + 3*math.Sin(phase) + 0.3*math.Sin(phase*7.3))
 }
 
-func mustSucceed(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func expectEqual[T any](t testing.TB, name string, actual, expected T) {
-	t.Helper()
-	if !reflect.DeepEqual(actual, expected) {
-		t.Fatalf("%s is %+v, expected %+v", name, actual, expected)
-	}
-}
-
 type silentLogger struct{ pebble.Logger }
 
 func (silentLogger) Infof(string, ...any) {}
@@ -65,8 +51,8 @@ func openStore(t testing.TB, options pebble.Options) store.Store {
 	t.Helper()
 	options.Logger, options.FormatMajorVersion = silentLogger{pebble.DefaultLogger}, pebble.FormatNewest
 	db, err := pebble.Open("store", &options)
-	mustSucceed(t, err)
-	t.Cleanup(func() { mustSucceed(t, db.Close()) })
+	expect.NoError(t, err)
+	t.Cleanup(func() { expect.NoError(t, db.Close()) })
 	return store.Store{DB: db, Prefix: []byte("site/")}
 }
 
@@ -99,7 +85,7 @@ func (f *fixture) applyInput(input Input) Output {
 	input.Index, input.TimeMs = f.index, f.nowMs
 	f.log = append(f.log, input)
 	output, err := f.site.Apply(input)
-	mustSucceed(f.t, err)
+	expect.NoError(f.t, err)
 	return output
 }
 
@@ -111,7 +97,7 @@ func (f *fixture) apply(messages ...protocol.Message) Output {
 // save applies messages and expects none to be rejected.
 func (f *fixture) save(messages ...protocol.Message) {
 	f.t.Helper()
-	expectEqual(f.t, "rejected message count", len(f.apply(messages...).Rejected), 0)
+	expect.Equal(f.t, "rejected message count", len(f.apply(messages...).Rejected), 0)
 }
 
 // advance applies empty entries for durationMs.
@@ -123,16 +109,16 @@ func (f *fixture) advance(durationMs int64) {
 
 func (f *fixture) takeSnapshot() []byte {
 	write, err := f.site.Snapshot()
-	mustSucceed(f.t, err)
+	expect.NoError(f.t, err)
 	var buffer bytes.Buffer
-	mustSucceed(f.t, write(&buffer))
+	expect.NoError(f.t, write(&buffer))
 	return buffer.Bytes()
 }
 
 // restoreSnapshot replaces the Site, as a restart of the process does.
 func (f *fixture) restoreSnapshot(snapshot []byte) {
 	f.site = New("site", f.store, f.options)
-	mustSucceed(f.t, f.site.Restore(bytes.NewReader(snapshot)))
+	expect.NoError(f.t, f.site.Restore(bytes.NewReader(snapshot)))
 }
 
 func (f *fixture) getLastBatch() *Batch {
@@ -152,7 +138,7 @@ func (f *fixture) getValue(deviceName, channel string) (value Value) {
 func (f *fixture) readHistory(deviceName, channel string, fromMs, toMs int64) (samples []history.Sample, gaps []history.Gap) {
 	f.t.Helper()
 	query := history.Query{Device: deviceName, Channels: []string{channel}, FromMs: fromMs, ToMs: toMs}
-	mustSucceed(f.t, f.site.ReadHistory(f.t.Context(), query, func(page history.Page) error {
+	expect.NoError(f.t, f.site.ReadHistory(f.t.Context(), query, func(page history.Page) error {
 		samples, gaps = append(samples, page.Samples...), append(gaps, page.Gaps...)
 		return nil
 	}))
@@ -164,8 +150,8 @@ func (f *fixture) readHistory(deviceName, channel string, fromMs, toMs int64) (s
 func (f *fixture) expectCompleteHistory(fromMs, toMs int64, maxBound float64) {
 	f.t.Helper()
 	samples, gaps := f.readHistory("a", "speed", fromMs, toMs)
-	expectEqual(f.t, "gaps", gaps, nil)
-	expectEqual(f.t, "sample count", int64(len(samples)), (toMs-fromMs)/tickMs)
+	expect.Equal(f.t, "gaps", gaps, nil)
+	expect.Equal(f.t, "sample count", int64(len(samples)), (toMs-fromMs)/tickMs)
 	channel := &newTestChannels()[0]
 	for index, sample := range samples {
 		deviation := math.Abs(sample.Value.Float() - getReading(channel, sample.TimeMs).Float())
@@ -186,7 +172,7 @@ type testDevice struct {
 
 func newTestDevice(t testing.TB, name string, channels []schema.Channel) *testDevice {
 	parsed, err := schema.New(channels)
-	mustSucceed(t, err)
+	expect.NoError(t, err)
 	register := protocol.Register{CodecVersion: codec.Version, InstallationID: 7, BootCount: 1, SchemaHash: parsed.Hash}
 	return &testDevice{name: name, incarnation: 1, register: register, schema: parsed}
 }
@@ -205,7 +191,7 @@ func (d *testDevice) encodeControl(control protocol.Control) protocol.Message {
 func parseDirective(t testing.TB, reply protocol.Reply) protocol.Directive {
 	t.Helper()
 	directive, err := protocol.ParseDirective(reply.Payload)
-	mustSucceed(t, err)
+	expect.NoError(t, err)
 	return directive
 }
 
@@ -222,7 +208,7 @@ func (f *fixture) register(device *testDevice) protocol.Directive {
 func (f *fixture) addDevice(name string) *testDevice {
 	f.t.Helper()
 	device := newTestDevice(f.t, name, newTestChannels())
-	expectEqual(f.t, "admission", f.register(device).Admission, protocol.Accepted)
+	expect.Equal(f.t, "admission", f.register(device).Admission, protocol.Accepted)
 	return device
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"twinsync.example/twinsync/internal/expect"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/store"
@@ -24,11 +25,11 @@ func TestBackfillFillsGapsAndTightensBounds(t *testing.T) {
 	f.runLive(live, 10_000)
 	before := f.getValue("a", "speed")
 	_, gaps := f.readHistory("a", "speed", startMs, math.MaxInt64)
-	expectEqual(t, "gaps", gaps, []history.Gap{{FromMs: startMs + 899_901, ToMs: startMs + 1_000_000, Reason: history.GapNoData}})
+	expect.Equal(t, "gaps", gaps, []history.Gap{{FromMs: startMs + 899_901, ToMs: startMs + 1_000_000, Reason: history.GapNoData}})
 
 	f.save(device.startSegment(schema.High, true).encodeRange(startMs+500_000, f.nowMs+tickMs)...)
 	f.save(device.startSegment(schema.High, true).encodeRange(startMs+100_000, startMs+600_000)...)
-	expectEqual(t, "live value", f.getValue("a", "speed"), before)
+	expect.Equal(t, "live value", f.getValue("a", "speed"), before)
 	f.expectCompleteHistory(startMs, startMs+100_000, 0.08)
 	f.expectCompleteHistory(startMs+100_000, f.nowMs, 0.02)
 }
@@ -49,7 +50,7 @@ func TestGapsStateTheirReason(t *testing.T) {
 		f.save(device.encodeControl(&lost))
 	}
 	_, gaps := f.readHistory("a", "speed", startMs-5000, math.MaxInt64)
-	expectEqual(t, "gaps", gaps, []history.Gap{
+	expect.Equal(t, "gaps", gaps, []history.Gap{
 		{FromMs: startMs - 5000, ToMs: startMs, Reason: history.GapNoData},
 		{FromMs: startMs + 901, ToMs: startMs + 4001, Reason: history.GapLost},
 		{FromMs: startMs + 4001, ToMs: startMs + 7000, Reason: history.GapNoData},
@@ -66,7 +67,7 @@ func TestRetentionNeverDeletesInsideItsWindow(t *testing.T) {
 	var sizes []int
 	for range 5 {
 		f.runLive(live, hourMs)
-		mustSucceed(t, f.site.maintainDevice(t.Context(), "a"))
+		expect.NoError(t, f.site.maintainDevice(t.Context(), "a"))
 		f.expectCompleteHistory(max(f.nowMs-2*hourMs, startMs), f.nowMs, 0.04)
 		sizes = append(sizes, len(f.dumpStore()))
 	}
@@ -75,21 +76,21 @@ func TestRetentionNeverDeletesInsideItsWindow(t *testing.T) {
 	}
 	horizonMs := f.site.GetStatus().HorizonMs
 	_, gaps := f.readHistory("a", "speed", startMs, f.nowMs)
-	expectEqual(t, "gaps", gaps, []history.Gap{{FromMs: startMs, ToMs: horizonMs, Reason: history.GapBeyondRetention}})
-	expectEqual(t, "announcements", f.listAnnouncements(AnnouncementQuery{ToMs: math.MaxInt64}), nil)
+	expect.Equal(t, "gaps", gaps, []history.Gap{{FromMs: startMs, ToMs: horizonMs, Reason: history.GapBeyondRetention}})
+	expect.Equal(t, "announcements", f.listAnnouncements(AnnouncementQuery{ToMs: math.MaxInt64}), nil)
 
 	endMs := f.nowMs
 	f.nowMs += 10 * 365 * 24 * hourMs
 	f.apply()
 	f.advance(hourMs / 2)
-	mustSucceed(t, f.site.maintainDevice(t.Context(), "a"))
+	expect.NoError(t, f.site.maintainDevice(t.Context(), "a"))
 	f.expectCompleteHistory(endMs-hourMs, endMs, 0.04)
 }
 
 func (f *fixture) readWindows(channel string, fromMs, toMs int64, length time.Duration) []history.Window {
 	f.t.Helper()
 	windows, err := f.site.ReadWindows(f.t.Context(), history.Query{Device: "a", Channels: []string{channel}, FromMs: fromMs, ToMs: toMs}, length)
-	mustSucceed(f.t, err)
+	expect.NoError(f.t, err)
 	return windows[0]
 }
 
@@ -98,7 +99,7 @@ func (f *fixture) expectWindowsMatchHistory(length time.Duration) {
 	f.t.Helper()
 	for _, window := range f.readWindows("speed", startMs, f.nowMs, length) {
 		samples, _ := f.readHistory("a", "speed", window.FromMs, window.ToMs)
-		expectEqual(f.t, "count", window.GoodCount, uint64(len(samples)))
+		expect.Equal(f.t, "count", window.GoodCount, uint64(len(samples)))
 		if len(samples) == 0 {
 			continue
 		}
@@ -136,7 +137,7 @@ func TestWindowsStayRightUnderBackfillAndDuplicates(t *testing.T) {
 		func() { f.runLive(live, 50_000) },
 		func() { f.runLive(live, 100_000) },
 		func() { f.runLive(live, 700_000) },
-		func() { mustSucceed(t, f.site.maintainDevice(t.Context(), "a")) },
+		func() { expect.NoError(t, f.site.maintainDevice(t.Context(), "a")) },
 	}
 	for _, step := range steps {
 		step()
@@ -152,11 +153,11 @@ func TestMaintenanceSparesQueriesTheRebuild(t *testing.T) {
 	f.advance(hourMs)
 	f.save(device.startSegment(schema.High, true).encodeRange(startMs, f.nowMs)...)
 	f.advance(hourMs)
-	mustSucceed(t, f.site.maintainDevice(t.Context(), "a"))
-	mustSucceed(t, f.store.DB.DeleteRange(f.store.NewKey('f'), f.store.NewKey('g'), nil))
+	expect.NoError(t, f.site.maintainDevice(t.Context(), "a"))
+	expect.NoError(t, f.store.DB.DeleteRange(f.store.NewKey('f'), f.store.NewKey('g'), nil))
 	window := f.readWindows("counter", startMs, startMs+hourMs, time.Hour)[0]
-	expectEqual(t, "count without frames", window.GoodCount, hourMs/tickMs)
-	expectEqual(t, "bound of a counter above 2^53", window.Maximum.Bound, window.Maximum.Value/(1<<53))
+	expect.Equal(t, "count without frames", window.GoodCount, hourMs/tickMs)
+	expect.Equal(t, "bound of a counter above 2^53", window.Maximum.Bound, window.Maximum.Value/(1<<53))
 }
 
 func TestBadQueriesNameTheCause(t *testing.T) {
@@ -184,13 +185,13 @@ func TestReadSurvivesReplacementOfTheStore(t *testing.T) {
 	f := newFixture(t, Options{})
 	f.runLive(f.addDevice("a").startSegment(schema.High, false), hourMs)
 	sampleCount := 0
-	mustSucceed(t, f.site.useReader("a", []string{"speed"}, func(reader *history.Reader) error {
-		mustSucceed(t, f.store.DB.Excise(t.Context(), pebble.KeyRange{Start: f.store.Prefix, End: store.GetPrefixEnd(f.store.Prefix)}))
-		mustSucceed(t, f.store.DB.Flush())
+	expect.NoError(t, f.site.useReader("a", []string{"speed"}, func(reader *history.Reader) error {
+		expect.NoError(t, f.store.DB.Excise(t.Context(), pebble.KeyRange{Start: f.store.Prefix, End: store.GetPrefixEnd(f.store.Prefix)}))
+		expect.NoError(t, f.store.DB.Flush())
 		return reader.ReadSamples(t.Context(), startMs, f.nowMs, func(page history.Page) error {
 			sampleCount += len(page.Samples)
 			return nil
 		})
 	}))
-	expectEqual(t, "sample count", sampleCount, hourMs/tickMs)
+	expect.Equal(t, "sample count", sampleCount, hourMs/tickMs)
 }

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"testing"
 
+	"twinsync.example/twinsync/internal/expect"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/twin/history"
@@ -17,11 +18,11 @@ import (
 
 func (f *fixture) dumpStore() (pairs []string) {
 	iterator, err := f.store.DB.NewIter(nil)
-	mustSucceed(f.t, err)
+	expect.NoError(f.t, err)
 	for iterator.First(); iterator.Valid(); iterator.Next() {
 		pairs = append(pairs, string(iterator.Key())+string(iterator.Value()))
 	}
-	mustSucceed(f.t, iterator.Close())
+	expect.NoError(f.t, iterator.Close())
 	return pairs
 }
 
@@ -133,13 +134,13 @@ func (f *fixture) hashReads() map[string]string {
 			samples, gaps := f.readHistory(name, channel, 0, math.MaxInt64)
 			query := history.Query{Device: name, Channels: []string{channel}, FromMs: startMs - hourMs, ToMs: f.nowMs + hourMs}
 			windows, err := f.site.ReadWindows(f.t.Context(), query, history.RollupLength)
-			mustSucceed(f.t, err)
+			expect.NoError(f.t, err)
 			counts := map[int64]uint64{}
 			for _, sample := range samples {
 				counts[history.GetRollupStart(sample.TimeMs)]++
 			}
 			for _, window := range windows[0] {
-				expectEqual(f.t, "sample count of a window", window.GoodCount, counts[window.FromMs])
+				expect.Equal(f.t, "sample count of a window", window.GoodCount, counts[window.FromMs])
 			}
 			digests[name+"/"+channel] = hashValue([]any{f.getValue(name, channel), samples, gaps, windows})
 		}
@@ -167,8 +168,8 @@ func TestResultsDependOnTheMessagesAlone(t *testing.T) {
 			expectedStore, expectedSnapshot, expectedReads := reference.hashStore(), hashValue(reference.takeSnapshot()), reference.hashReads()
 			expectSameResults := func(f *fixture, seen observation) {
 				t.Helper()
-				expectEqual(t, "observation", hashValue(seen), hashValue(expected))
-				expectEqual(t, "reads", f.hashReads(), expectedReads)
+				expect.Equal(t, "observation", hashValue(seen), hashValue(expected))
+				expect.Equal(t, "reads", f.hashReads(), expectedReads)
 			}
 
 			// Parallel decoding with restarts from snapshots and local divergence.
@@ -187,8 +188,8 @@ func TestResultsDependOnTheMessagesAlone(t *testing.T) {
 					}
 				}
 			})
-			expectEqual(t, "Store", f.hashStore(), expectedStore)
-			expectEqual(t, "snapshot", hashValue(f.takeSnapshot()), expectedSnapshot)
+			expect.Equal(t, "Store", f.hashStore(), expectedStore)
+			expect.Equal(t, "snapshot", hashValue(f.takeSnapshot()), expectedSnapshot)
 			expectSameResults(f, seen)
 
 			// Rollups that are rebuilt while the Store is ahead of the state must not stay.
@@ -233,6 +234,6 @@ func TestReadsRunConcurrentlyWithApply(t *testing.T) {
 	})
 	for range 300 {
 		f.runLive(live, 5000)
-		mustSucceed(t, site.maintainDevice(ctx, "a"))
+		expect.NoError(t, site.maintainDevice(ctx, "a"))
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"twinsync.example/twinsync/internal/expect"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 )
@@ -25,9 +26,9 @@ func TestOneDeviceAtATimeUploadsASchema(t *testing.T) {
 		device := newTestDevice(t, name, newTestChannels())
 		devices, registrations = append(devices, device), append(registrations, device.encodeControl(&device.register))
 	}
-	expectEqual(t, "admissions", listAdmissions(t, f.apply(registrations...)),
+	expect.Equal(t, "admissions", listAdmissions(t, f.apply(registrations...)),
 		map[string]protocol.Admission{"a": protocol.SendSchema, "b": protocol.Waiting, "c": protocol.Waiting})
-	expectEqual(t, "rejected frames before admission", len(f.apply(devices[0].startSegment(schema.High, false).encodeTimes(startMs)).Rejected), 1)
+	expect.Equal(t, "rejected frames before admission", len(f.apply(devices[0].startSegment(schema.High, false).encodeTimes(startMs)).Rejected), 1)
 
 	// Device a stays silent, and no other message arrives either.
 	var output Output
@@ -35,10 +36,10 @@ func TestOneDeviceAtATimeUploadsASchema(t *testing.T) {
 		f.nowMs += 1000
 		output = f.apply()
 	}
-	expectEqual(t, "admissions after the timeout", listAdmissions(t, output), map[string]protocol.Admission{"b": protocol.SendSchema})
-	expectEqual(t, "admissions after the upload", listAdmissions(t, f.apply(devices[1].encodeControl(&protocol.SchemaUpload{Schema: devices[1].schema}))),
+	expect.Equal(t, "admissions after the timeout", listAdmissions(t, output), map[string]protocol.Admission{"b": protocol.SendSchema})
+	expect.Equal(t, "admissions after the upload", listAdmissions(t, f.apply(devices[1].encodeControl(&protocol.SchemaUpload{Schema: devices[1].schema}))),
 		map[string]protocol.Admission{"a": protocol.Accepted, "b": protocol.Accepted, "c": protocol.Accepted})
-	expectEqual(t, "new devices", len(f.getLastBatch().Devices), 3)
+	expect.Equal(t, "new devices", len(f.getLastBatch().Devices), 3)
 }
 
 func TestRestartReplacesIncarnationAtOnce(t *testing.T) {
@@ -47,14 +48,14 @@ func TestRestartReplacesIncarnationAtOnce(t *testing.T) {
 	oldSegment := old.startSegment(schema.High, false)
 	f.runLive(oldSegment, 1000)
 	restarted := old.restart(t, newTestChannels())
-	expectEqual(t, "admission", f.register(restarted).Admission, protocol.Accepted)
-	expectEqual(t, "new devices", f.getLastBatch().Devices, nil)
+	expect.Equal(t, "admission", f.register(restarted).Admission, protocol.Accepted)
+	expect.Equal(t, "new devices", f.getLastBatch().Devices, nil)
 
 	f.nowMs += 1000
 	f.save(oldSegment.encodeTimes(startMs+1000), old.startSegment(schema.High, false).encodeTimes(startMs+1100))
 	f.save(restarted.startSegment(schema.High, false).encodeTimes(startMs + 800))
-	expectEqual(t, "as-of", f.getValue("a", "speed").AsOfMs, startMs+900)
-	expectEqual(t, "admission of a late Register", f.register(old).Admission, protocol.Refused)
+	expect.Equal(t, "as-of", f.getValue("a", "speed").AsOfMs, startMs+900)
+	expect.Equal(t, "admission of a late Register", f.register(old).Admission, protocol.Refused)
 	f.expectCompleteHistory(startMs, startMs+1200, 0.02)
 }
 
@@ -66,28 +67,28 @@ func TestSecondClaimantIsRefusedWhileOwnerIsHeard(t *testing.T) {
 	claimant.register.InstallationID++
 	for range 10 {
 		f.runLive(segment, 1000)
-		expectEqual(t, "admission", f.register(claimant).Admission, protocol.Refused)
+		expect.Equal(t, "admission", f.register(claimant).Admission, protocol.Refused)
 	}
 	f.advance(hourMs)
-	expectEqual(t, "admission right after a link outage", f.register(claimant).Admission, protocol.Refused)
-	expectEqual(t, "rejected frames", len(f.apply(claimant.startSegment(schema.High, true).encodeTimes(startMs)).Rejected), 1)
+	expect.Equal(t, "admission right after a link outage", f.register(claimant).Admission, protocol.Refused)
+	expect.Equal(t, "rejected frames", len(f.apply(claimant.startSegment(schema.High, true).encodeTimes(startMs)).Rejected), 1)
 	status := f.site.GetStatus()
-	expectEqual(t, "refused claimants", status.RefusedClaimants, 1)
-	expectEqual(t, "refusals", status.Refusals, []Refusal{{Device: "a", Reason: describeNameConflict("a"), TimeMs: f.nowMs}})
+	expect.Equal(t, "refused claimants", status.RefusedClaimants, 1)
+	expect.Equal(t, "refusals", status.Refusals, []Refusal{{Device: "a", Reason: describeNameConflict("a"), TimeMs: f.nowMs}})
 
 	f.nowMs += 1000
 	f.register(claimant)
 	f.nowMs += 1000
-	expectEqual(t, "admission after the owner's silence", f.register(claimant).Admission, protocol.Accepted)
+	expect.Equal(t, "admission after the owner's silence", f.register(claimant).Admission, protocol.Accepted)
 
 	var output Output
 	for range warningIntervalMs / 1000 {
 		f.nowMs += 1000
 		output = f.apply(segment.encodeTimes(f.nowMs))
 	}
-	expectEqual(t, "incarnation that is told", output.Replies[0].Incarnation, owner.incarnation)
-	expectEqual(t, "its admission", parseDirective(t, output.Replies[0]).Admission, protocol.Refused)
-	expectEqual(t, "as-of", f.getValue("a", "speed").AsOfMs, startMs+9900)
+	expect.Equal(t, "incarnation that is told", output.Replies[0].Incarnation, owner.incarnation)
+	expect.Equal(t, "its admission", parseDirective(t, output.Replies[0]).Admission, protocol.Refused)
+	expect.Equal(t, "as-of", f.getValue("a", "speed").AsOfMs, startMs+9900)
 }
 
 func TestVersionMismatchIsRefused(t *testing.T) {
@@ -116,24 +117,24 @@ func TestP4AsOfSurvivesChangedChannelList(t *testing.T) {
 	second := first.restart(t, channels)
 	f.register(second)
 	batch := f.getLastBatch()
-	expectEqual(t, "device ID", batch.Devices[0].ID, 1)
-	expectEqual(t, "announcements", batch.Announcements, []Announcement{{
+	expect.Equal(t, "device ID", batch.Devices[0].ID, 1)
+	expect.Equal(t, "announcements", batch.Announcements, []Announcement{{
 		Sequence: 1, TimeMs: f.nowMs, EffectiveMs: startMs + 901, Kind: Reconfigure, Device: batch.Devices[0], Priority: schema.Low,
 		Changes: []BoundChange{{Channel: 0, Old: 0.02, New: 0.04}},
 	}})
-	expectEqual(t, "value of a moved channel", f.getValue("a", "speed"), before)
-	expectEqual(t, "value with a new unit", f.getValue("a", "power"), Value{AsOfMs: before.AsOfMs, Quality: schema.NoData})
+	expect.Equal(t, "value of a moved channel", f.getValue("a", "speed"), before)
+	expect.Equal(t, "value with a new unit", f.getValue("a", "power"), Value{AsOfMs: before.AsOfMs, Quality: schema.NoData})
 	f.site.View(func(view *View) {
-		expectEqual(t, "values through the replaced Device", [2]Value{view.GetValue(oldInfo, 0), view.GetValue(oldInfo, 3)}, [2]Value{before, {}})
+		expect.Equal(t, "values through the replaced Device", [2]Value{view.GetValue(oldInfo, 0), view.GetValue(oldInfo, 3)}, [2]Value{before, {}})
 	})
 	f.runLive(second.startSegment(schema.Low, false), 1000)
 	f.expectCompleteHistory(startMs, startMs+2000, 0.04)
 	samples, _ := f.readHistory("a", "counter", startMs, f.nowMs)
-	expectEqual(t, "samples of a removed channel", len(samples), 10)
+	expect.Equal(t, "samples of a removed channel", len(samples), 10)
 
 	f.restoreSnapshot(f.takeSnapshot())
 	third := second.restart(t, newTestChannels())
 	f.register(third)
 	f.save(third.startSegment(schema.High, false).encodeTimes(startMs + 500))
-	expectEqual(t, "as-of of a channel that returned", f.getValue("a", "counter").AsOfMs, startMs+900)
+	expect.Equal(t, "as-of of a channel that returned", f.getValue("a", "counter").AsOfMs, startMs+900)
 }

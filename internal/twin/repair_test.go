@@ -5,6 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"twinsync.example/twinsync/internal/expect"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/store"
@@ -29,17 +30,17 @@ func TestReplicaDivergenceIsRepairedLocally(t *testing.T) {
 	}
 	for _, step := range steps {
 		step()
-		mustSucceed(t, f.site.InjectDivergence("a"))
+		expect.NoError(t, f.site.InjectDivergence("a"))
 		f.restoreSnapshot(f.takeSnapshot())
 		f.runLive(segment, 1000)
 		status := f.site.GetStatus()
-		expectEqual(t, "repairs, divergences and keyframes", [3]uint64{status.LocalRepairs, status.Divergences, status.Keyframes}, [3]uint64{1, 0, 1})
+		expect.Equal(t, "repairs, divergences and keyframes", [3]uint64{status.LocalRepairs, status.Divergences, status.Keyframes}, [3]uint64{1, 0, 1})
 	}
 	f.expectCompleteHistory(startMs, f.nowMs, 0.02)
 
 	healthy := newFixture(t, Options{})
 	healthy.replayLog(f.log)
-	expectEqual(t, "Store equals that of a healthy replica", healthy.hashStore(), f.hashStore())
+	expect.Equal(t, "Store equals that of a healthy replica", healthy.hashStore(), f.hashStore())
 }
 
 func TestDeviceDivergenceEndsOneSegment(t *testing.T) {
@@ -51,13 +52,13 @@ func TestDeviceDivergenceEndsOneSegment(t *testing.T) {
 	before := f.getValue("a", "speed")
 	high.encoder.InjectDivergence()
 	diverged := []protocol.Message{high.encodeTimes(f.nowMs), high.encodeTimes(f.nowMs + tickMs)}
-	expectEqual(t, "rejected", f.apply(diverged[0], low.encodeTimes(f.nowMs), diverged[1]).Rejected, diverged)
-	expectEqual(t, "value", f.getValue("a", "speed"), before)
-	expectEqual(t, "as-of in the other lane", f.getValue("a", "temperature").AsOfMs, f.nowMs)
+	expect.Equal(t, "rejected", f.apply(diverged[0], low.encodeTimes(f.nowMs), diverged[1]).Rejected, diverged)
+	expect.Equal(t, "value", f.getValue("a", "speed"), before)
+	expect.Equal(t, "as-of in the other lane", f.getValue("a", "temperature").AsOfMs, f.nowMs)
 
 	f.runLive(device.startSegment(schema.High, false), 1000)
 	status := f.site.GetStatus()
-	expectEqual(t, "repairs and divergences", [2]uint64{status.LocalRepairs, status.Divergences}, [2]uint64{0, 1})
+	expect.Equal(t, "repairs and divergences", [2]uint64{status.LocalRepairs, status.Divergences}, [2]uint64{0, 1})
 	f.expectCompleteHistory(startMs, f.nowMs, 0.02)
 }
 
@@ -67,8 +68,8 @@ func TestRepairWithDamagedStoreIsAnError(t *testing.T) {
 	segment := f.addDevice("a").startSegment(schema.High, false)
 	f.runUntilSpanIsFull(segment)
 	f.runLive(segment, 1000)
-	mustSucceed(t, f.store.DB.DeleteRange(f.store.Prefix, store.GetPrefixEnd(f.store.Prefix), pebble.NoSync))
-	mustSucceed(t, f.site.InjectDivergence("a"))
+	expect.NoError(t, f.store.DB.DeleteRange(f.store.Prefix, store.GetPrefixEnd(f.store.Prefix), pebble.NoSync))
+	expect.NoError(t, f.site.InjectDivergence("a"))
 	if _, err := f.site.Apply(Input{Index: f.index + 1, TimeMs: f.nowMs, Messages: []protocol.Message{segment.encodeTimes(f.nowMs)}}); err == nil {
 		t.Error("Apply succeeded, expected an error")
 	}

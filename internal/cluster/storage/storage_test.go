@@ -19,20 +19,14 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"twinsync.example/twinsync/internal/cluster/clustertime"
+	"twinsync.example/twinsync/internal/expect"
 )
-
-func requireNoError(test testing.TB, err error) {
-	test.Helper()
-	if err != nil {
-		test.Fatal(err)
-	}
-}
 
 func openTestDisk(test testing.TB, fs vfs.FS) *Disk {
 	test.Helper()
 	disk, err := Open(Options{FS: fs, Directory: "/a/data", MemoryBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler), OnFatal: func(err error) { panic(err) }})
-	requireNoError(test, err)
-	test.Cleanup(func() { requireNoError(test, disk.Close()) })
+	expect.NoError(test, err)
+	test.Cleanup(func() { expect.NoError(test, disk.Close()) })
 	return disk
 }
 
@@ -42,7 +36,7 @@ func requireEntries(test *testing.T, log *Log, expected []*raftpb.Entry, maxSize
 	var actual []*raftpb.Entry
 	for next := log.Truncated.Index + 1; next <= log.Last.Index; {
 		entries, err := log.Entries(next, log.Last.Index+1, maxSize)
-		requireNoError(test, err)
+		expect.NoError(test, err)
 		if term, err := log.Term(next); err != nil || term != entries[0].GetTerm() {
 			test.Fatalf("Term(%d) = %d, %v; expected %d", next, term, err, entries[0].GetTerm())
 		}
@@ -74,14 +68,14 @@ func TestLogMatchesModelAndSurvivesPowerLoss(t *testing.T) {
 			log.Append(model[start:])
 		case 2:
 			count := max(len(model)-25, 0)
-			requireNoError(t, log.Truncate(log.Truncated.Index+uint64(count)))
+			expect.NoError(t, log.Truncate(log.Truncated.Index+uint64(count)))
 			model = model[count:]
 		default:
 			if write == nil {
 				write, sealed = new(disk.Seal(clustertime.State{FloorMs: 7})), model
 				continue
 			}
-			requireNoError(t, write.Commit())
+			expect.NoError(t, write.Commit())
 			write.Finish()
 			write, durable = nil, sealed
 		}
@@ -98,7 +92,7 @@ func writeTestState(test testing.TB, disk *Disk, state []byte) uint64 {
 		_, err := writer.Write(state)
 		return err
 	})
-	requireNoError(test, err)
+	expect.NoError(test, err)
 	return fileID
 }
 
@@ -107,9 +101,9 @@ func TestCorruptSnapshotFileIsNeverRestored(t *testing.T) {
 	disk := openTestDisk(t, fs)
 	fileID := writeTestState(t, disk, []byte("state"))
 	file, err := fs.OpenReadWrite(disk.getPath(fileID), vfs.WriteCategoryUnspecified)
-	requireNoError(t, err)
+	expect.NoError(t, err)
 	_, err = file.WriteAt([]byte("S"), 1)
-	requireNoError(t, err)
+	expect.NoError(t, err)
 	err = disk.ReadState(fileID, func(io.Reader) error {
 		t.Error("the state was read")
 		return nil
@@ -121,7 +115,7 @@ func TestCorruptSnapshotFileIsNeverRestored(t *testing.T) {
 
 func readStore(test *testing.T, disk *Disk, site string) map[string]string {
 	pairs := map[string]string{}
-	requireNoError(test, scanPrefix(disk.db, disk.GetStore(site).Prefix, nil, func(key, value []byte) (bool, error) {
+	expect.NoError(test, scanPrefix(disk.db, disk.GetStore(site).Prefix, nil, func(key, value []byte) (bool, error) {
 		pairs[string(key)] = string(value)
 		return true, nil
 	}))
@@ -131,19 +125,19 @@ func readStore(test *testing.T, disk *Disk, site string) map[string]string {
 func exportChunks(test testing.TB, pairs map[string]string, state []byte) [][]byte {
 	disk := openTestDisk(test, vfs.NewMem())
 	for key, value := range pairs {
-		requireNoError(test, disk.db.Set(disk.GetStore("north").NewKey([]byte(key)...), []byte(value), pebble.NoSync))
+		expect.NoError(test, disk.db.Set(disk.GetStore("north").NewKey([]byte(key)...), []byte(value), pebble.NoSync))
 	}
 	export, err := disk.BeginExport("north")
-	requireNoError(test, err)
-	requireNoError(test, disk.db.Set(disk.GetStore("north").NewKey('z'), []byte("written too late"), pebble.NoSync))
+	expect.NoError(test, err)
+	expect.NoError(test, disk.db.Set(disk.GetStore("north").NewKey('z'), []byte("written too late"), pebble.NoSync))
 	return readExport(test, export, state)
 }
 
 func readExport(test testing.TB, export *Export, state []byte) (chunks [][]byte) {
-	requireNoError(test, export.Attach(Snapshot{Position: Position{Term: 2, Index: 9}, FileID: writeTestState(test, export.disk, state)}))
+	expect.NoError(test, export.Attach(Snapshot{Position: Position{Term: 2, Index: 9}, FileID: writeTestState(test, export.disk, state)}))
 	for last := false; !last; {
 		chunk, isLast, err := export.ReadChunk()
-		requireNoError(test, err)
+		expect.NoError(test, err)
 		chunks, last = append(chunks, chunk), isLast
 	}
 	return chunks
@@ -153,9 +147,9 @@ func installChunks(test *testing.T, disk *Disk, chunks [][]byte) {
 	staged := disk.BeginImport()
 	for _, chunk := range chunks {
 		_, err := staged.WriteChunk(chunk)
-		requireNoError(test, err)
+		expect.NoError(test, err)
 	}
-	requireNoError(test, staged.Install())
+	expect.NoError(test, staged.Install())
 }
 
 // A follower can install its leader's snapshot while a slow backup of it is still being read.
@@ -164,9 +158,9 @@ func TestExportIsCompleteAfterAnInstall(t *testing.T) {
 	source, restored := openTestDisk(t, vfs.NewMem()), openTestDisk(t, vfs.NewMem())
 	installChunks(t, source, exportChunks(t, expected, nil))
 	export, err := source.BeginExport("north")
-	requireNoError(t, err)
+	expect.NoError(t, err)
 	installChunks(t, source, exportChunks(t, map[string]string{"c": "3"}, nil))
-	requireNoError(t, source.db.Flush())
+	expect.NoError(t, source.db.Flush())
 	installChunks(t, restored, readExport(t, export, nil))
 	if actual := readStore(t, restored, "north"); !reflect.DeepEqual(actual, expected) {
 		t.Errorf("the export holds %v, expected %v", actual, expected)
@@ -180,7 +174,7 @@ func TestImportReplacesOneStoreAtomically(t *testing.T) {
 			fs, old := vfs.NewCrashableMem(), map[string]string{"old": "value"}
 			disk := openTestDisk(t, fs)
 			for _, site := range []string{"north", "north2"} {
-				requireNoError(t, disk.db.Set(disk.GetStore(site).NewKey([]byte("old")...), []byte("value"), pebble.Sync))
+				expect.NoError(t, disk.db.Set(disk.GetStore(site).NewKey([]byte("old")...), []byte("value"), pebble.Sync))
 			}
 			staged, chunks := disk.BeginImport(), exportChunks(t, pairs, []byte(large+large))
 			for index, chunk := range chunks {
@@ -195,12 +189,12 @@ func TestImportReplacesOneStoreAtomically(t *testing.T) {
 			if names, err := before.List(disk.snapshotDirectory); err != nil || len(names) > 0 {
 				t.Errorf("a restart left the staged files %q, %v", names, err)
 			}
-			requireNoError(t, staged.Install())
+			expect.NoError(t, staged.Install())
 			after := openTestDisk(t, fs.CrashClone(vfs.CrashCloneCfg{}))
 			if !reflect.DeepEqual(readStore(t, after, "north"), pairs) || !reflect.DeepEqual(readStore(t, after, "north2"), old) {
 				t.Error("after Install and a power loss, a store is wrong")
 			}
-			requireNoError(t, disk.ReadState(staged.Snapshot.FileID, func(reader io.Reader) error {
+			expect.NoError(t, disk.ReadState(staged.Snapshot.FileID, func(reader io.Reader) error {
 				state, err := io.ReadAll(reader)
 				if string(state) != large+large {
 					t.Errorf("the state has %d bytes", len(state))
@@ -221,7 +215,7 @@ func FuzzImport(f *testing.F) {
 	disk := openTestDisk(f, vfs.NewMem())
 	f.Fuzz(func(t *testing.T, replacedIndex uint8, body []byte) {
 		staged := disk.BeginImport()
-		defer func() { requireNoError(t, staged.Close()) }()
+		defer func() { expect.NoError(t, staged.Close()) }()
 		for index, chunk := range chunks {
 			if index == int(replacedIndex) {
 				chunk = binary.LittleEndian.AppendUint32(slices.Clone(body), crc32.Checksum(body, castagnoli))
