@@ -85,13 +85,11 @@ func (c *Client) runPerSite(ctx context.Context, patterns []pattern.Pattern, run
 		if !hasWildcard {
 			return group.Wait()
 		}
-		select {
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, discoveryInterval) {
 			return group.Wait()
-		case <-time.After(discoveryInterval):
-			// The running sites report a lasting failure; a passing one is retried next time.
-			routes, _ = c.findRoutes(ctx, patterns)
 		}
+		// The running sites report a lasting failure; a transient one is retried next time.
+		routes, _ = c.findRoutes(ctx, patterns)
 	}
 }
 

@@ -178,16 +178,6 @@ func (d *Device) poll() {
 	})
 }
 
-// sleep reports whether duration passed before ctx ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
-}
-
 // WaitUntilSaved waits until shore has saved, at nominal bounds, everything that was written
 // before the call, in earlier runs too. It returns ErrSpoolFull if readings are lost meanwhile.
 func (d *Device) WaitUntilSaved(ctx context.Context) error {
@@ -202,7 +192,7 @@ func (d *Device) WaitUntilSaved(ctx context.Context) error {
 			return errors.Join(err, d.getRefusal())
 		}
 		d.mutex.Unlock()
-		sleep(ctx, savedPollInterval)
+		clock.Sleep(ctx, savedPollInterval)
 		d.mutex.Lock()
 	}
 	if count := d.spool.GetLostRowCount() - lostCount; count > 0 {

@@ -105,7 +105,7 @@ func (d *Device) startGateways(ctx context.Context, addresses []string, credenti
 		wait := previousFailed
 		failed, fail := context.WithCancel(ctx)
 		d.workers.Go(func() {
-			if sleep(wait, time.Duration(index)*preferenceTime) && d.hasGateway() {
+			if clock.Sleep(wait, time.Duration(index)*preferenceTime) && d.hasGateway() {
 				d.waitBeforeDial(ctx)
 			}
 			d.maintainConnection(ctx, address, config, fail)
@@ -122,7 +122,7 @@ func (d *Device) hasGateway() bool {
 
 // waitBeforeDial waits briefly, and longer for as long as another gateway serves the device.
 func (d *Device) waitBeforeDial(ctx context.Context) {
-	for end := clock.Now() + standbyDialDelay/3 + rand.N(standbyDialDelay); sleep(ctx, redialDelay/2+rand.N(redialDelay)); {
+	for end := clock.Now() + standbyDialDelay/3 + rand.N(standbyDialDelay); clock.Sleep(ctx, redialDelay/2+rand.N(redialDelay)); {
 		if clock.Now() >= end || !d.hasGateway() {
 			return
 		}
@@ -144,7 +144,7 @@ func (d *Device) maintainConnection(ctx context.Context, address string, config 
 			hasLogged = true
 		}
 		if isPeerAlert(err) {
-			sleep(ctx, refusalDelay)
+			clock.Sleep(ctx, refusalDelay)
 		}
 	}
 }

@@ -41,7 +41,7 @@ func acquireSyncSlot(ctx context.Context) chan struct{} {
 }
 
 func (d *Device) syncPeriodically(ctx context.Context, interval time.Duration) {
-	for due := clock.Now().Truncate(interval) + interval; sleep(ctx, due-clock.Now()); {
+	for due := clock.Now().Truncate(interval) + interval; clock.Sleep(ctx, due-clock.Now()); {
 		due = clock.Now().Truncate(interval) + interval
 		slot := acquireSyncSlot(ctx)
 		if slot == nil {

@@ -2,6 +2,7 @@
 package clock
 
 import (
+	"context"
 	"sync/atomic"
 	"time"
 )
@@ -13,6 +14,16 @@ func Now() time.Duration { return time.Since(processStart) }
 
 // Convert returns the value that Now has at t, which comes from time.Now.
 func Convert(t time.Time) time.Duration { return t.Sub(processStart) }
+
+// Sleep waits for duration, and reports false if ctx ends first.
+func Sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return ctx.Err() == nil
+	}
+}
 
 // Wall is the system's wall clock plus an offset that fault injection can step.
 // The zero value is the system's wall clock.

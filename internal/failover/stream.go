@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+
+	"twinsync.example/twinsync/internal/clock"
 )
 
 const (
@@ -78,10 +80,6 @@ func (f *Follower[Request, Message]) Receive(ctx context.Context, request *Reque
 
 // WaitToRetry pauses between rounds of failed attempts. It returns ctx's error if ctx ends first.
 func WaitToRetry(ctx context.Context) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(retryDelay):
-		return nil
-	}
+	clock.Sleep(ctx, retryDelay)
+	return ctx.Err()
 }

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"twinsync.example/twinsync/internal/clock"
 	"twinsync.example/twinsync/internal/config"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/table"
@@ -116,10 +117,8 @@ func (s *Source) Run(ctx context.Context, sink Sink) error {
 		default:
 			writer.warn(connectWarning, "cannot connect to the source; retrying", err)
 		}
-		select {
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, delay) {
 			return nil
-		case <-time.After(delay):
 		}
 	}
 }

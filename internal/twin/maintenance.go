@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"twinsync.example/twinsync/internal/clock"
 	"twinsync.example/twinsync/internal/twin/history"
 )
 
@@ -46,20 +47,14 @@ func (c *retentionClock) advance(uptimeMs, timeMs, retentionMs int64) {
 // stale, until ctx ends. No answer depends on it; only disk use and the time of window reads do.
 // It must return before the Store is closed.
 func (s *Site) RunMaintenance(ctx context.Context, logger *slog.Logger) {
-	pause := func(duration time.Duration) {
-		select {
-		case <-time.After(duration):
-		case <-ctx.Done():
-		}
-	}
 	for ctx.Err() == nil {
-		pause(maintenanceInterval)
+		clock.Sleep(ctx, maintenanceInterval)
 		for _, name := range s.listDeviceNames() {
 			start := time.Now()
 			if err := s.maintainDevice(ctx, name); err != nil && ctx.Err() == nil && !errors.Is(err, ErrUnknownStream) {
 				logger.Error("history maintenance failed", "site", s.name, "device", name, "error", err)
 			}
-			pause(time.Since(start) * maintenancePauseFactor)
+			clock.Sleep(ctx, time.Since(start)*maintenancePauseFactor)
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"twinsync.example/twinsync/internal/clock"
 	"twinsync.example/twinsync/internal/config"
 	"twinsync.example/twinsync/internal/sim/linkemu"
 	"twinsync.example/twinsync/internal/sim/workload"
@@ -63,12 +64,7 @@ func (c *Cluster) Inject(ctx context.Context, event workload.Event) error {
 
 // SleepUntil waits for the workload's time at, and reports false if ctx ends first.
 func (c *Cluster) SleepUntil(ctx context.Context, at time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(time.Until(c.StartTime.Add(at))):
-		return ctx.Err() == nil
-	}
+	return clock.Sleep(ctx, time.Until(c.StartTime.Add(at)))
 }
 
 func (c *Cluster) playEvent(ctx context.Context, event workload.Event) error {

@@ -12,6 +12,7 @@ import (
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/api/twinsync/v1/twinsyncv1connect"
+	"twinsync.example/twinsync/internal/clock"
 	"twinsync.example/twinsync/internal/sim/devicehost"
 )
 
@@ -119,10 +120,8 @@ func WaitUntil(ctx context.Context, timeout time.Duration, condition func() erro
 		if time.Now().After(deadline) {
 			return fmt.Errorf("after %v: %w", timeout, err)
 		}
-		select {
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, pollInterval) {
 			return context.Cause(ctx)
-		case <-time.After(pollInterval):
 		}
 	}
 }
