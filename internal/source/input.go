@@ -107,6 +107,7 @@ func (i *Input) readCSV(lines *table.LineReader, addresses []string, timeField s
 			return err
 		}
 		if timeColumn >= 0 {
+			r.timeName = reader.Columns[timeColumn]
 			r.timeMs, err = parseRecordTime(r.readings[timeColumn], reader.GetText(timeColumn))
 		}
 		i.results <- inputResult{r, reader.NewError(timeColumn, err)}

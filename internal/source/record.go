@@ -27,7 +27,9 @@ const (
 // record is a CSV row or a JSON object: readings by name.
 type record struct {
 	// timeMs is 0 if the record has no timestamp.
-	timeMs   int64
+	timeMs int64
+	// timeName is the one of names that holds the timestamp.
+	timeName string
 	names    []string
 	readings []reading
 }
@@ -61,8 +63,9 @@ func parseJSONRecord(document []byte, timeField string) (record, error) {
 		return r, nil
 	}
 	var err error
-	if r.timeMs, err = parseRecordTime(r.readings[timeIndex], fmt.Sprint(scalars[r.names[timeIndex]])); err != nil {
-		return record{}, fmt.Errorf("field %q: %w", r.names[timeIndex], err)
+	r.timeName = r.names[timeIndex]
+	if r.timeMs, err = parseRecordTime(r.readings[timeIndex], fmt.Sprint(scalars[r.timeName])); err != nil {
+		return record{}, fmt.Errorf("field %q: %w", r.timeName, err)
 	}
 	return r, nil
 }
@@ -160,7 +163,7 @@ func (m *recordMapper) setReadings(r record, writer *rowWriter) bool {
 				m.matches[position] = -1
 			}
 		}
-		m.warnAboutUnmatchedFields(writer.logger)
+		m.warnAboutUnmatchedFields(r.timeName, writer.logger)
 	}
 	hasMatch := false
 	for position, match := range m.matches {
@@ -174,18 +177,19 @@ func (m *recordMapper) setReadings(r record, writer *rowWriter) bool {
 
 // warnAboutUnmatchedFields logs once if a record both lacks a channel and has a field that no
 // channel takes, as it does after a misspelling.
-func (m *recordMapper) warnAboutUnmatchedFields(logger *slog.Logger) {
+func (m *recordMapper) warnAboutUnmatchedFields(timeName string, logger *slog.Logger) {
 	if m.hasWarned {
 		return
 	}
 	var unmatched []string
-	timePosition := table.FindName(m.names, table.TimeColumnNames...)
-	for position, match := range m.matches {
-		if match < 0 && position != timePosition {
-			unmatched = append(unmatched, m.names[position])
+	matchCount := 0
+	for position, name := range m.names {
+		if m.matches[position] >= 0 {
+			matchCount++
+		} else if name != timeName {
+			unmatched = append(unmatched, name)
 		}
 	}
-	matchCount := len(m.names) - len(unmatched) - min(timePosition+1, 1)
 	if m.hasWarned = len(unmatched) > 0 && matchCount < len(m.addresses); m.hasWarned {
 		logger.Warn("ignoring fields that match no channel's address", "fields", fmt.Sprintf("%.40q", unmatched[:min(maxLoggedNameCount, len(unmatched))]))
 	}
