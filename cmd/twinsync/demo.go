@@ -1,15 +1,12 @@
 package main
 
 import (
-	"strings"
-
 	"github.com/spf13/cobra"
 
 	"twinsync.example/twinsync/internal/config"
 	"twinsync.example/twinsync/internal/sim/demo"
 	"twinsync.example/twinsync/internal/sim/devicehost"
 	"twinsync.example/twinsync/internal/sim/localcluster"
-	"twinsync.example/twinsync/internal/sim/workload"
 )
 
 func newDemoCommand() *cobra.Command {
@@ -28,20 +25,14 @@ func newDemoCommand() *cobra.Command {
 
 // addClusterFlags adds the flags that demo and bench share.
 func addClusterFlags(command *cobra.Command, options *localcluster.Options) {
+	addWorkloadFlags(command, &options.Workload)
 	flags := command.Flags()
-	flags.StringVar(&options.Workload.Name, "workload", "", "a simulated workload (default normal): "+strings.Join(workload.ListNames(), ", "))
-	flags.StringVar(&options.Workload.TraceDirectory, "trace", "", "replay this trace directory and its scenario.json")
-	flags.IntVar(&options.Workload.DeviceCount, "devices", 0, "the number of devices (default 600, or the trace's own)")
 	flags.IntVar(&options.DevicesPerProcess, "devices-per-process", localcluster.DefaultDevicesPerProcess, "the most devices that share a process")
 	flags.Float64Var(&options.LinkKbps, "link-kbps", 0, "the link's initial rate (default: the scenario's)")
-	flags.DurationVar(&options.Workload.Duration, "duration", 0, "stop after this time, such as 15s")
 	flags.StringVar(&options.DataDirectory, "data-dir", "", "keep data, logs and run.json here (default: a temporary directory)")
-	flags.Uint64Var(&options.Workload.Seed, "seed", 0, "the seed of the simulated readings and of the link's losses")
-	flags.Float64Var(&options.Workload.BoundScale, "bound-scale", 1, "multiply every bound and max_bound")
 	flags.DurationVar(&options.DeviceSyncInterval, "device-sync-interval", 0,
 		"the time between a device's syncs (default: 900ms as in production, or 10ms per device if that is longer)")
 	flags.IntVar(&options.KillCount, "kills", 0, "also kill the leader and a follower in turn, this many times, from the storm's peak on")
-	command.MarkFlagsMutuallyExclusive("workload", "trace")
 }
 
 func newSimulateDevicesCommand() *cobra.Command {

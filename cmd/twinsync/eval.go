@@ -13,7 +13,7 @@ import (
 )
 
 func newEvalCommand() *cobra.Command {
-	var source workload.Options
+	var selection workload.Options
 	var isJSON bool
 	options := eval.Options{FrameIntervals: eval.DefaultFrameIntervals()}
 	command := &cobra.Command{
@@ -21,7 +21,7 @@ func newEvalCommand() *cobra.Command {
 		Short: "Measure the codec and its alternatives on a trace or a workload, to size a link",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			w, err := workload.Open(source)
+			w, err := workload.Open(selection)
 			if err != nil {
 				return err
 			}
@@ -40,13 +40,8 @@ func newEvalCommand() *cobra.Command {
 			return err
 		},
 	}
+	addWorkloadFlags(command, &selection)
 	flags := command.Flags()
-	flags.StringVar(&source.TraceDirectory, "trace", "", "trace directory")
-	flags.StringVar(&source.Name, "workload", "", `built-in workload (default "normal")`)
-	flags.IntVar(&source.DeviceCount, "devices", 0, "number of devices (default 600, or the trace's own)")
-	flags.DurationVar(&source.Duration, "duration", 0, "length of the run (default: the scenario's)")
-	flags.Uint64Var(&source.Seed, "seed", 0, "seed of the simulated farm")
-	flags.Float64Var(&source.BoundScale, "bound-scale", 1, "factor for every bound and max_bound")
 	for priority, interval := range options.FrameIntervals {
 		name := schema.Priority(priority).String()
 		flags.DurationVar(&options.FrameIntervals[priority], name+"-interval", interval, "time that a frame of a "+name+" lane covers")

@@ -103,7 +103,5 @@ func changeLink(command *cobra.Command, configPath string, change map[string]jso
 	if err != nil {
 		return err
 	}
-	encoder := json.NewEncoder(command.OutOrStdout())
-	encoder.SetIndent("", "  ")
-	return encoder.Encode(status)
+	return printJSON(command, status)
 }

@@ -1,7 +1,7 @@
 package main
 
 import (
-	"encoding/json"
+	"cmp"
 	"errors"
 	"log/slog"
 	"runtime"
@@ -15,7 +15,7 @@ import (
 
 func newSimulateCommand() *cobra.Command {
 	var (
-		selection workload.Options
+		selection = workload.Options{Seed: 1}
 		options   = deterministic.Options{Parallelism: runtime.GOMAXPROCS(0)}
 		linkKbps  float64
 		isVerbose bool
@@ -29,16 +29,15 @@ func newSimulateCommand() *cobra.Command {
 				return err
 			}
 			options.Scenario, options.Seed = options.Workload.Scenario, selection.Seed
-			if linkKbps > 0 {
-				options.Scenario.Link.RateKbps = linkKbps
+			options.Scenario.Link.RateKbps = cmp.Or(linkKbps, options.Scenario.Link.RateKbps)
+			if err := options.Scenario.Link.Validate(); err != nil {
+				return errors.Join(err, options.Workload.Close())
 			}
 			if isVerbose {
 				options.Logger = slog.Default()
 			}
 			result, err := deterministic.Run(command.Context(), options)
-			encoder := json.NewEncoder(command.OutOrStdout())
-			encoder.SetIndent("", "  ")
-			return errors.Join(err, result.Err(), options.Workload.Close(), encoder.Encode(struct {
+			return errors.Join(err, result.Err(), options.Workload.Close(), printJSON(command, struct {
 				deterministic.Result
 				UplinkKbpsMean   float64 `json:"uplink_kbps_mean"`
 				UplinkKbpsPeak   float64 `json:"uplink_kbps_peak"`
@@ -53,12 +52,8 @@ func newSimulateCommand() *cobra.Command {
 			}))
 		},
 	}
+	addWorkloadFlags(command, &selection)
 	flags := command.Flags()
-	flags.StringVar(&selection.Name, "workload", "", "a built-in workload (default normal)")
-	flags.StringVar(&selection.TraceDirectory, "trace", "", "a trace directory")
-	flags.IntVar(&selection.DeviceCount, "devices", 0, "number of devices")
-	flags.Uint64Var(&selection.Seed, "seed", 1, "seed of the readings, the link and the nodes")
-	flags.DurationVar(&selection.Duration, "duration", 0, "virtual duration (default: the scenario's)")
 	flags.Float64Var(&linkKbps, "link-kbps", 0, "the link's initial rate (default: the scenario's)")
 	flags.BoolVar(&options.SkipHistory, "skip-history", false, "do not wait for backfill or compare history")
 	flags.BoolVar(&isVerbose, "verbose", false, "print the nodes' logs")

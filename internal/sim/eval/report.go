@@ -123,6 +123,9 @@ func newReport(total *totals, deviceCount int, options Options) (*Report, error)
 	if report.ReadingCount == 0 {
 		return nil, errors.New("the workload has no readings")
 	}
+	if options.WidenAt < 0 || int64(options.WidenAt.Seconds()) >= report.DurationS {
+		return nil, fmt.Errorf("the widening at %v is outside the run of %d s", options.WidenAt, report.DurationS)
+	}
 	getSiteRate := func(meters ...meter) Rate { return run.getRate(report.ReadingCount, meters...) }
 	report.LaneRates = LaneRates{getSiteRate(total.nominal[:]...), getSiteRate(total.widest[:]...)}
 	report.HighNominal = getSiteRate(total.nominal[schema.High], total.widest[schema.Normal], total.widest[schema.Low])

@@ -1,0 +1,29 @@
+package main
+
+import (
+	"errors"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"twinsync.example/twinsync/internal/sim/workload"
+)
+
+// addWorkloadFlags adds the flags that select the readings. options.Seed is the default seed.
+func addWorkloadFlags(command *cobra.Command, options *workload.Options) {
+	flags := command.Flags()
+	flags.StringVar(&options.Name, "workload", "", "a simulated workload (default normal): "+strings.Join(workload.ListNames(), ", "))
+	flags.StringVar(&options.TraceDirectory, "trace", "", "replay this trace directory and its scenario.json")
+	flags.IntVar(&options.DeviceCount, "devices", 0, "the number of devices (default 600, or the trace's own)")
+	flags.DurationVar(&options.Duration, "duration", 0, "stop after this time, such as 15s")
+	flags.Uint64Var(&options.Seed, "seed", options.Seed, "the seed of everything that is simulated")
+	flags.Float64Var(&options.BoundScale, "bound-scale", 1, "multiply every bound and max_bound")
+	command.MarkFlagsMutuallyExclusive("workload", "trace")
+	command.PreRunE = func(*cobra.Command, []string) error {
+		// workload.Options takes 0 for unset.
+		if options.BoundScale == 0 {
+			return errors.New("--bound-scale is 0; expected a positive factor")
+		}
+		return nil
+	}
+}
