@@ -22,7 +22,7 @@ const channelList = "channel,unit,bound,max_bound,priority\nrotor_speed,rpm,0.02
 func createDeployment(t *testing.T, channels string) (string, error) {
 	directory, list := filepath.Join(t.TempDir(), "deployment"), filepath.Join(t.TempDir(), "tags.csv")
 	expect.NoError(t, os.WriteFile(list, []byte(channels), 0o600))
-	group := DeviceGroup{Names: []string{"wtg1", "wtg2"}, Channels: "channels.csv", Source: config.Source{URL: "opc.tcp://{device}:4840"}}
+	group := DeviceGroup{Names: []string{"wtg1", " wtg2"}, Channels: "channels.csv", Source: config.Source{URL: "opc.tcp://{device}:4840"}}
 	plan := NewPlan(Site{Name: "fenmark", LinkKbps: 4000, Devices: []DeviceGroup{group}}, []string{"a", "a", "127.0.0.1:9000"}, []string{"g1", "g2"})
 	_, err := Create(directory, plan, map[string]string{"channels.csv": list})
 	return directory, err
@@ -72,6 +72,13 @@ func TestCreateWritesNothingForAnInvalidChannelList(t *testing.T) {
 	}
 	if _, err := os.Stat(directory); !os.IsNotExist(err) {
 		t.Errorf("directory exists: %v", err)
+	}
+}
+
+func TestCreateRefusesAnAddressThatTheSourceCannotRead(t *testing.T) {
+	_, err := createDeployment(t, "channel,bound,max_bound,priority,address\nrotor_speed,0.02,0.08,high,40001\n")
+	if err == nil || !strings.Contains(err.Error(), `tags.csv, line 2, field "address"`) {
+		t.Errorf("err = %v", err)
 	}
 }
 

@@ -15,6 +15,11 @@ const portStride = 10
 // NewPlan returns the plan of one site, with one token per role. A host is HOST or HOST:PORT.
 func NewPlan(site Site, twinHosts, gatewayHosts []string) *Plan {
 	site.Gateways = listMachines("gateway", gatewayHosts, DefaultGatewayPort)
+	for _, group := range site.Devices {
+		for index, name := range group.Names {
+			group.Names[index] = strings.TrimSpace(name) // A list is often typed as "a, b".
+		}
+	}
 	plan := &Plan{Sites: []Site{site}}
 	for _, machine := range listMachines("twin", twinHosts, DefaultTwinPort) {
 		plan.Twins = append(plan.Twins, Twin{Machine: machine})

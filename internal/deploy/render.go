@@ -13,6 +13,7 @@ import (
 
 	"twinsync.example/twinsync/internal/config"
 	"twinsync.example/twinsync/internal/pki"
+	"twinsync.example/twinsync/internal/source"
 	"twinsync.example/twinsync/internal/table"
 )
 
@@ -171,7 +172,8 @@ func (r *renderer) renderDevices(site Site) error {
 		gateways = append(gateways, gateway.getAddress(0))
 	}
 	for _, group := range site.Devices {
-		if _, err := table.ReadChannels(group.Channels); err != nil {
+		rows, err := table.ReadChannelRows(group.Channels)
+		if err != nil {
 			return err
 		}
 		channels, err := os.ReadFile(group.Channels)
@@ -181,11 +183,14 @@ func (r *renderer) renderDevices(site Site) error {
 		for _, name := range group.Names {
 			node := path.Join(site.Name, name)
 			r.files[path.Join(node, channelsName)] = channels
-			err := r.addConfig(node, &config.Device{
+			settings := &config.Device{
 				Credential: credentialName, DataDirectory: dataName, Gateways: gateways, Channels: channelsName,
 				Source: group.Source.ForDevice(name), SpoolRetention: group.SpoolRetention, SpoolMaxBytes: group.SpoolMaxBytes,
-			})
-			if err != nil {
+			}
+			if err := r.addConfig(node, settings); err != nil {
+				return err
+			}
+			if err := source.ValidateChannels(settings.Source, rows); err != nil {
 				return err
 			}
 		}

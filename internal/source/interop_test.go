@@ -5,7 +5,6 @@ package source
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,29 +13,27 @@ import (
 	"testing"
 	"time"
 
-	"twinsync.example/twinsync/client"
 	"twinsync.example/twinsync/internal/config"
 	"twinsync.example/twinsync/internal/peertest"
-	"twinsync.example/twinsync/internal/schema"
 )
 
-func (r *recorder) waitForLog(t *testing.T, text string, count int) {
+func (r *Recorder) waitForLog(t *testing.T, text string, count int) {
 	t.Helper()
-	r.waitUntil(t, fmt.Sprintf("%d log entries with %q", count, text), func() bool { return strings.Count(r.getLog(), text) >= count })
+	r.WaitUntil(t, fmt.Sprintf("%d log entries with %q", count, text), func() bool { return strings.Count(r.GetLog(), text) >= count })
 }
 
 // checkOutage stops the server with stop, checks that the source reports it and writes no sample
 // of the channel for that time, and waits for samples after start.
-func (r *recorder) checkOutage(t *testing.T, name string, stop, start func()) {
+func (r *Recorder) checkOutage(t *testing.T, name string, stop, start func()) {
 	t.Helper()
-	disconnectCount := strings.Count(r.getLog(), "disconnected")
+	disconnectCount := strings.Count(r.GetLog(), "disconnected")
 	stop()
 	r.waitForLog(t, "disconnected", disconnectCount+1)
 	sampleCount := len(r.getSamples(name))
 	time.Sleep(time.Second)
 	restartMs := time.Now().UnixMilli()
 	start()
-	r.waitUntil(t, "a sample after the outage", func() bool { return len(r.getSamples(name)) > sampleCount })
+	r.WaitUntil(t, "a sample after the outage", func() bool { return len(r.getSamples(name)) > sampleCount })
 	// Modbus stamps a poll when it is sent, which can be up to a timeout before a paused server answers.
 	if first := r.getSamples(name)[sampleCount]; first.timeMs < restartMs-1000 {
 		t.Errorf("sample %v lies in the outage, which ended at %d", first, restartMs)
@@ -51,7 +48,7 @@ func signalServer(t *testing.T, server *peertest.Server, signal os.Signal) func(
 	}
 }
 
-func startOPCUAServer(t *testing.T, port, pkiDirectory string, arguments ...string) *peertest.Server {
+func StartOPCUAServer(t *testing.T, port, pkiDirectory string, arguments ...string) *peertest.Server {
 	t.Helper()
 	return peertest.StartServer(t, port, "node", append([]string{"../../examples/opcua-server/server.js", "--port", port, "--pki", pkiDirectory}, arguments...)...)
 }
@@ -59,7 +56,7 @@ func startOPCUAServer(t *testing.T, port, pkiDirectory string, arguments ...stri
 func TestOPCUAWithNodeOPCUA(t *testing.T) {
 	t.Parallel()
 	port, pkiDirectory := peertest.ReservePort(t), t.TempDir()
-	server := startOPCUAServer(t, port, pkiDirectory)
+	server := StartOPCUAServer(t, port, pkiDirectory)
 	fmt.Fprint(server.Input, `{"name": "probe", "value": 1.5}
 		{"name": "counter", "type": "UInt64", "value": [4294967295, 4294967294]}
 		{"name": "flag", "type": "Boolean", "value": true}
@@ -73,7 +70,7 @@ func TestOPCUAWithNodeOPCUA(t *testing.T) {
 		r.waitForValue(t, name, expected)
 	}
 	laterMs := time.Now().UnixMilli() + 1000
-	r.waitUntil(t, "the confirmation of a constant value", func() bool { return r.getLatest("gearbox_oil_temperature").timeMs > laterMs })
+	r.WaitUntil(t, "the confirmation of a constant value", func() bool { return r.getLatest("gearbox_oil_temperature").timeMs > laterMs })
 
 	for _, step := range [][2]string{{"BadSensorFailure", "sensor_fault"}, {"BadNoCommunication", "no_data"}, {"UncertainLastUsableValue", "sensor_fault"}, {"GoodClamped", "7.25"}} {
 		sourceMs := time.Now().UnixMilli() - 20
@@ -93,20 +90,20 @@ func TestOPCUAWithNodeOPCUA(t *testing.T) {
 	fmt.Fprintln(server.Input, `{"name": "missing", "value": 3}`)
 	r.waitForValue(t, "missing", "3")
 	r.checkOutage(t, "gearbox_oil_temperature", signalServer(t, server, syscall.SIGSTOP), signalServer(t, server, syscall.SIGCONT))
-	r.checkOutage(t, "gearbox_oil_temperature", server.Kill, func() { server = startOPCUAServer(t, port, pkiDirectory) })
+	r.checkOutage(t, "gearbox_oil_temperature", server.Kill, func() { server = StartOPCUAServer(t, port, pkiDirectory) })
 	if !slices.IsSortedFunc(r.getSamples("gearbox_oil_temperature"), func(a, b sample) int { return cmp.Compare(a.timeMs, b.timeMs) }) {
 		t.Error("the times of a channel went backward")
 	}
 
 	server.Kill()
-	startOPCUAServer(t, port, t.TempDir())
+	StartOPCUAServer(t, port, t.TempDir())
 	r.waitForLog(t, "is not the one in", 1)
 }
 
 func TestOPCUASecurityModesAndUsers(t *testing.T) {
 	t.Parallel()
 	port, pkiDirectory := peertest.ReservePort(t), t.TempDir()
-	startOPCUAServer(t, port, pkiDirectory, "--user", "scada:secret")
+	StartOPCUAServer(t, port, pkiDirectory, "--user", "scada:secret")
 	settings := config.Source{
 		URL: "opc.tcp://127.0.0.1:" + port, Username: "scada", PasswordFile: peertest.WriteFile(t, "secret\n"),
 		ServerCertificate: filepath.Join(pkiDirectory, "server", "own", "certs", "certificate.pem"),
@@ -118,7 +115,7 @@ func TestOPCUASecurityModesAndUsers(t *testing.T) {
 	}
 	settings.PasswordFile = peertest.WriteFile(t, "mistyped")
 	r, _ := startSource(t, Options{Settings: settings, DataDirectory: t.TempDir()}, "\nyaw_brake_state,0,0,low")
-	if r.waitForLog(t, "check the user", 1); strings.Contains(r.getLog(), "mistyped") {
+	if r.waitForLog(t, "check the user", 1); strings.Contains(r.GetLog(), "mistyped") {
 		t.Error("the log holds the password")
 	}
 }
@@ -187,30 +184,4 @@ func TestMQTTWithMosquitto(t *testing.T) {
 	settings.ServerCertificate = ""
 	r, _ = startSource(t, Options{Settings: settings}, channels)
 	r.waitForLog(t, "unknown authority", 1)
-}
-
-func TestOPCUAValuesReachTheTwinWithinTheirBounds(t *testing.T) {
-	t.Parallel()
-	port := peertest.ReservePort(t)
-	server := startOPCUAServer(t, port, t.TempDir())
-	site := startSite(t, "opc.tcp://127.0.0.1:"+port)
-	site.startNode(nil)
-	// The server computes the speed from the source timestamp. The first value, and a confirmation
-	// while the server stalls, repeat an earlier speed, so a few samples may differ from the formula.
-	matchingTimes, otherTimes := map[int64]bool{}, map[int64]bool{}
-	site.waitForTwin("rotor_speed", func(v *client.Value) bool {
-		if asOfMs := v.AsOf.UnixMilli(); math.Abs(v.GetFloat()-11-math.Sin(float64(asOfMs)/5000)) <= v.Bound {
-			matchingTimes[asOfMs] = true
-		} else if v.Quality == schema.Good {
-			otherTimes[asOfMs] = true
-		}
-		return len(matchingTimes) == 30
-	})
-	if len(otherTimes) > 10 {
-		t.Errorf("%d samples are not within their bound of the speed at their as-of time", len(otherTimes))
-	}
-	t.Logf("%d samples repeat an earlier speed", len(otherTimes))
-	site.waitForTwin("gearbox_oil_temperature", func(v *client.Value) bool { return math.Abs(v.GetFloat()-61.4) <= v.Bound && v.GetAge() < time.Second })
-	server.Kill()
-	site.waitForTwin("rotor_speed", (*client.Value).IsStale)
 }

@@ -1,4 +1,4 @@
-package source
+package source_test
 
 import (
 	"context"
@@ -20,11 +20,12 @@ import (
 	"twinsync.example/twinsync/internal/gateway"
 	"twinsync.example/twinsync/internal/pki"
 	"twinsync.example/twinsync/internal/replica"
+	"twinsync.example/twinsync/internal/source"
 )
 
 // testSite is a deployment whose replicas and gateway run in the test's process. Its device is plant/wtg1.
 type testSite struct {
-	*recorder
+	*source.Recorder
 	t               *testing.T
 	deviceDirectory string
 	reader          *client.Client
@@ -52,7 +53,7 @@ func startSite(t *testing.T, sourceURL string) *testSite {
 	plan := deploy.NewPlan(deploy.Site{Name: "plant", LinkKbps: 4000, Devices: []deploy.DeviceGroup{group}}, twinAddresses, []string{reserveAddress()})
 	_, err := deploy.Create(directory, plan, map[string]string{group.Channels: "../../examples/opcua-server/channels.csv"})
 	expect.NoError(t, err)
-	site := &testSite{recorder: &recorder{}, t: t, deviceDirectory: filepath.Join(directory, "plant", "wtg1")}
+	site := &testSite{Recorder: &source.Recorder{}, t: t, deviceDirectory: filepath.Join(directory, "plant", "wtg1")}
 	logger := slog.New(slog.NewTextHandler(site, nil))
 	for _, twin := range plan.Twins {
 		var settings config.Twin
@@ -77,8 +78,8 @@ func startSite(t *testing.T, sourceURL string) *testSite {
 }
 
 // startNode returns the device's node and a channel that receives the result of its Run.
-func (s *testSite) startNode(input io.Reader) (*Node, <-chan error) {
-	node := NewNode(filepath.Join(s.deviceDirectory, "config.yaml"), input, slog.New(slog.NewTextHandler(s, nil)))
+func (s *testSite) startNode(input io.Reader) (*source.Node, <-chan error) {
+	node := source.NewNode(filepath.Join(s.deviceDirectory, "config.yaml"), input, slog.New(slog.NewTextHandler(s, nil)))
 	ctx, cancel := context.WithTimeout(s.t.Context(), time.Minute)
 	result := make(chan error, 1)
 	go func() {
@@ -96,7 +97,7 @@ func (s *testSite) startNode(input io.Reader) (*Node, <-chan error) {
 
 func (s *testSite) waitForTwin(channel string, condition func(*client.Value) bool) {
 	s.t.Helper()
-	s.waitUntil(s.t, "the twin of "+channel, func() bool {
+	s.WaitUntil(s.t, "the twin of "+channel, func() bool {
 		values, err := s.reader.GetValues(s.t.Context(), "plant/wtg1/"+channel)
 		return err == nil && condition(&values[0])
 	})
@@ -119,11 +120,11 @@ func TestNodeReloadsItsChannelsAndSavesAllInput(t *testing.T) {
 
 	expect.NoError(t, os.WriteFile(channelsPath, []byte("channel,bound,max_bound,priority\nadded,0,0,high\n"), 0o600))
 	expect.NoError(t, node.Reload(t.Context()))
-	site.waitUntil(t, "the restart", func() bool { return strings.Count(site.getLog(), "device started") == 2 })
+	site.WaitUntil(t, "the restart", func() bool { return strings.Count(site.GetLog(), "device started") == 2 })
 	fmt.Fprint(writer, "{\"added\": 9007199254740993}\n{broken\n")
 	expect.NoError(t, writer.Close())
 	if err := <-result; err == nil || err.Error() != "skipped 1 invalid lines of standard input" {
-		t.Fatalf("Run = %v; log:\n%s", err, site.getLog())
+		t.Fatalf("Run = %v; log:\n%s", err, site.GetLog())
 	}
 	site.waitForTwin("added", func(v *client.Value) bool { return v.Number == 9007199254740993 })
 }

@@ -13,7 +13,7 @@ import (
 // scriptedServer publishes to a subscription of channel "a", which is sampled and published every
 // 100 ms. Times are in milliseconds after noonMs, and the server's clock is wrong by clockErrorMs.
 type scriptedServer struct {
-	*recorder
+	*Recorder
 	t            *testing.T
 	state        *subscriptionState
 	clockErrorMs int64

@@ -96,6 +96,14 @@ func New(options Options) (*Source, error) {
 	return s, err
 }
 
+// ValidateChannels is New's check of channels against the completed settings. It opens no file, so
+// it can run on a machine other than the device's.
+func ValidateChannels(settings config.Source, channels []table.ChannelRow) error {
+	settings.PasswordFile, settings.ServerCertificate = "", ""
+	_, err := New(Options{Settings: settings, Channels: channels, Logger: slog.New(slog.DiscardHandler)})
+	return err
+}
+
 // Run writes rows to sink and reconnects after each failure. It returns nil when ctx ends, io.EOF
 // at the end of standard input, and any other error if sink or standard input fails.
 func (s *Source) Run(ctx context.Context, sink Sink) error {

@@ -24,8 +24,8 @@ type sample struct {
 	text   string
 }
 
-// recorder is a Sink that keeps every sample by channel name, and a log destination.
-type recorder struct {
+// Recorder is a Sink that keeps every sample by channel name, and a log destination.
+type Recorder struct {
 	channels []schema.Channel
 	// fixedNow replaces the clock unless it is zero.
 	fixedNow time.Time
@@ -34,18 +34,18 @@ type recorder struct {
 	log      strings.Builder
 }
 
-func (r *recorder) Now() time.Time {
+func (r *Recorder) Now() time.Time {
 	if r.fixedNow.IsZero() {
 		return time.Now()
 	}
 	return r.fixedNow
 }
 
-func (r *recorder) WriteMeasuredRow(timeMs int64, qualities []schema.Quality, values []schema.Value) error {
+func (r *Recorder) WriteMeasuredRow(timeMs int64, qualities []schema.Quality, values []schema.Value) error {
 	return r.WriteRow(timeMs, qualities, values)
 }
 
-func (r *recorder) WriteRow(timeMs int64, qualities []schema.Quality, values []schema.Value) error {
+func (r *Recorder) WriteRow(timeMs int64, qualities []schema.Quality, values []schema.Value) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for index, channel := range r.channels {
@@ -60,40 +60,40 @@ func (r *recorder) WriteRow(timeMs int64, qualities []schema.Quality, values []s
 	return nil
 }
 
-func (r *recorder) Write(line []byte) (int, error) {
+func (r *Recorder) Write(line []byte) (int, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.log.Write(line)
 }
 
-func (r *recorder) getLog() string {
+func (r *Recorder) GetLog() string {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.log.String()
 }
 
-func (r *recorder) getSamples(name string) []sample {
+func (r *Recorder) getSamples(name string) []sample {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return slices.Clone(r.samples[name])
 }
 
-func (r *recorder) getLatest(name string) sample {
+func (r *Recorder) getLatest(name string) sample {
 	samples := append([]sample{{}}, r.getSamples(name)...)
 	return samples[len(samples)-1]
 }
 
-func (r *recorder) waitUntil(t *testing.T, description string, condition func() bool) {
+func (r *Recorder) WaitUntil(t *testing.T, description string, condition func() bool) {
 	t.Helper()
-	expect.WaitUntil(t, condition, func() string { return "waiting for " + description + "; log:\n" + r.getLog() })
+	expect.WaitUntil(t, condition, func() string { return "waiting for " + description + "; log:\n" + r.GetLog() })
 }
 
-func (r *recorder) waitForValue(t *testing.T, name, expected string) {
+func (r *Recorder) waitForValue(t *testing.T, name, expected string) {
 	t.Helper()
-	r.waitUntil(t, name+" = "+expected, func() bool { return r.getLatest(name).text == expected })
+	r.WaitUntil(t, name+" = "+expected, func() bool { return r.getLatest(name).text == expected })
 }
 
-func (r *recorder) checkSamples(t *testing.T, name string, expected ...sample) {
+func (r *Recorder) checkSamples(t *testing.T, name string, expected ...sample) {
 	t.Helper()
 	if actual := r.getSamples(name); !slices.Equal(actual, expected) {
 		t.Errorf("%s = %v, expected %v", name, actual, expected)
@@ -102,18 +102,18 @@ func (r *recorder) checkSamples(t *testing.T, name string, expected ...sample) {
 
 // buildSource completes options and gives it the channel list channels, whose header continues
 // after "channel,bound,max_bound,priority".
-func buildSource(options Options, channels string) (*Source, *recorder, error) {
+func buildSource(options Options, channels string) (*Source, *Recorder, error) {
 	rows, err := table.ParseChannelRows(strings.NewReader("channel,bound,max_bound,priority"+channels), "channels.csv")
 	if err = errors.Join(err, options.Settings.Complete("")); err != nil {
 		return nil, nil, err
 	}
-	r := &recorder{channels: table.ListChannels(rows), samples: map[string][]sample{}}
+	r := &Recorder{channels: table.ListChannels(rows), samples: map[string][]sample{}}
 	options.Channels, options.Logger = rows, slog.New(slog.NewTextHandler(r, nil))
 	s, err := New(options)
 	return s, r, err
 }
 
-func newSource(t testing.TB, options Options, channels string) (*Source, *recorder) {
+func newSource(t testing.TB, options Options, channels string) (*Source, *Recorder) {
 	t.Helper()
 	s, r, err := buildSource(options, channels)
 	if err != nil {
@@ -123,7 +123,7 @@ func newSource(t testing.TB, options Options, channels string) (*Source, *record
 }
 
 // startSource runs a source until the returned function is called or the test ends.
-func startSource(t *testing.T, options Options, channels string) (*recorder, func()) {
+func startSource(t *testing.T, options Options, channels string) (*Recorder, func()) {
 	t.Helper()
 	s, r := newSource(t, options, channels)
 	ctx, cancel := context.WithCancel(t.Context())
@@ -146,7 +146,7 @@ const (
 	noonMs        = 1_799_323_200_000 // 2027-01-07T12:00:00Z
 )
 
-func readInput(t testing.TB, text string) (*recorder, *Input, error) {
+func readInput(t testing.TB, text string) (*Recorder, *Input, error) {
 	input := NewInput(strings.NewReader(text))
 	s, r := newSource(t, Options{Input: input}, inputChannels)
 	return r, input, s.Run(t.Context(), r)
@@ -163,7 +163,7 @@ func TestEveryInputFormGivesTheSameSamples(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r, input, err := readInput(t, text)
 			if !errors.Is(err, io.EOF) || input.GetSkippedCount() != 0 {
-				t.Fatalf("Run = %v; log:\n%s", err, r.getLog())
+				t.Fatalf("Run = %v; log:\n%s", err, r.GetLog())
 			}
 			r.checkSamples(t, "speed", sample{noonMs, "12.5"}, sample{noonMs + 250, "sensor_fault"})
 			r.checkSamples(t, "count", sample{noonMs, "18446744073709551615"})
@@ -184,8 +184,8 @@ func TestBadLineIsSkippedAndNamed(t *testing.T) {
 		`{"a":` + strings.Repeat("[", 40) + strings.Repeat("]", 40) + "}" + goodJSON: "nested deeper",
 	} {
 		r, input, _ := readInput(t, text)
-		if r.checkSamples(t, "speed", sample{noonMs, "1"}); input.GetSkippedCount() != 1 || !strings.Contains(r.getLog(), expected) {
-			t.Errorf("%q: skipped %d lines and logged %s; expected %s", text, input.GetSkippedCount(), r.getLog(), expected)
+		if r.checkSamples(t, "speed", sample{noonMs, "1"}); input.GetSkippedCount() != 1 || !strings.Contains(r.GetLog(), expected) {
+			t.Errorf("%q: skipped %d lines and logged %s; expected %s", text, input.GetSkippedCount(), r.GetLog(), expected)
 		}
 	}
 }
@@ -203,14 +203,18 @@ func TestAmbiguousInputEndsBeforeAWrongSample(t *testing.T) {
 	}
 }
 
+func TestNodeIDWithANamespaceURIMayHoldASemicolon(t *testing.T) {
+	newSource(t, Options{Settings: config.Source{URL: "opc.tcp://127.0.0.1"}}, ",address\nspeed,1,1,high,nsu=urn:plc;s=Rotor;Speed")
+}
+
 func TestMisspelledColumnIsLogged(t *testing.T) {
 	for text, isExpected := range map[string]bool{
 		"time,sped,count,oil.0\n1799323200,1,2,3":         true,
 		"time,sped,speed,count,oil.0\n1799323200,0,1,2,3": false,
 		"time,count\n1799323200,1":                        false,
 	} {
-		if r, _, _ := readInput(t, text); strings.Contains(r.getLog(), "match no channel") != isExpected {
-			t.Errorf("%q: logged %q", text, r.getLog())
+		if r, _, _ := readInput(t, text); strings.Contains(r.GetLog(), "match no channel") != isExpected {
+			t.Errorf("%q: logged %q", text, r.GetLog())
 		}
 	}
 }
