@@ -35,9 +35,16 @@ func TestSingleChannelCosts(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			p := schema.Parameters{ClockErrorMs: 350, Overrides: []schema.Override{{Guards: test.guards}}}
-			bits := newSegment(test.channel).sendRows(t, 5000, p, func(row int, _ []schema.Quality, values []schema.Value) {
-				values[0] = test.getReading(row)
-			})
+			// A frame's last byte depends on its checksum, so one segment's cost varies by about 0.01.
+			const segmentCount = 16
+			var bits float64
+			for identity := range uint64(segmentCount) {
+				s := newSegment(test.channel)
+				s.encoder, s.decoder = NewEncoder(s.channels, identity), NewDecoder(s.channels, identity)
+				bits += s.sendRows(t, 5000, p, func(row int, _ []schema.Quality, values []schema.Value) {
+					values[0] = test.getReading(row)
+				}) / segmentCount
+			}
 			if bits > test.maxBits {
 				t.Errorf("cost is %.3f bits per row, expected at most %v", bits, test.maxBits)
 			}
@@ -177,4 +184,24 @@ func TestRandomFramesAreRefused(t *testing.T) {
 			t.Fatalf("frame %x was accepted", frame)
 		}
 	}
+}
+
+// The model of a rare symbol affects no value until that symbol occurs, which can take days.
+func TestCorruptionThatAffectsNoValueIsFoundWithinTheAuditInterval(t *testing.T) {
+	s := newSegment(newFloatChannel(1))
+	var rows schema.Block
+	for index := range int64(AuditRowCount + 2) {
+		if index == 1 {
+			s.decoder.guards.isExact++
+		}
+		rows.Reset(1)
+		qualities, _ := rows.AppendRow(100 * index)
+		qualities[0] = schema.Good
+		if _, err := s.decoder.Decode(s.encoder.Encode(nil, &rows, schema.Parameters{}), &s.decoded); errors.Is(err, ErrChecksum) && index > 0 {
+			return
+		} else if err != nil {
+			t.Fatal(err)
+		}
+	}
+	t.Error("the corruption was not found")
 }

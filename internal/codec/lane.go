@@ -13,6 +13,9 @@ import (
 
 const (
 	checksumBits = 16
+	// AuditRowCount is the number of rows after which the checksum takes in the whole state. That
+	// exposes a corruption that has affected no value yet, before it enters a second checkpoint.
+	AuditRowCount = 512
 )
 
 // checksum is a running hash of everything that a segment has decoded to.
@@ -34,6 +37,7 @@ type lane struct {
 	correctionCount uint64
 	hasKeyframe     bool
 	rowCount        int64 // of the previous frame
+	unauditedRows   int64
 	channels        []schema.Channel
 	exact           []exactChannel
 	bounded         []boundedChannel
@@ -60,6 +64,7 @@ func newLane(channels []schema.Channel, identity uint64) lane {
 	l := lane{channels: channels, qualities: newQualityModel(len(channels))}
 	l.residuals.exceeds = initialDigitModels
 	l.predictors.phase = uint8(identity % changeInterval)
+	l.unauditedRows = int64(identity % AuditRowCount) // spreads the audits of lanes that start together
 	l.checksum.add(identity)
 	for index, channel := range channels {
 		l.checksum.add(uint64(channel.Kind))
@@ -95,6 +100,10 @@ func (l *lane) InjectDivergence() {
 func (l *lane) codeFrame(rows *schema.Block, p schema.Parameters) {
 	c := &l.coder
 	l.prefetchState()
+	if l.unauditedRows >= AuditRowCount {
+		l.unauditedRows = 0
+		l.checksum.add(l.hashState())
+	}
 	if !l.hasKeyframe {
 		l.hasKeyframe = true
 		l.codeVersion()
@@ -108,6 +117,7 @@ func (l *lane) codeFrame(rows *schema.Block, p schema.Parameters) {
 	for row := 0; row < int(l.rowCount) && c.err == nil; row++ {
 		l.codeRow(rows, row)
 	}
+	l.unauditedRows += l.rowCount
 	l.checksum.add(uint64(l.rowCount))
 	if digest := l.checksum.getDigest(); c.codeRawBits(digest, checksumBits) != digest {
 		c.fail(ErrChecksum)

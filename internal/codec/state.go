@@ -23,6 +23,12 @@ func (d *Decoder) AppendState(dst []byte) []byte {
 	return binary.LittleEndian.AppendUint32(visitor.data, crc32.Checksum(visitor.data[len(dst):], stateChecksumTable))
 }
 
+func (l *lane) hashState() uint64 {
+	var visitor stateVisitor
+	l.visitState(&visitor)
+	return uint64(crc32.Checksum(visitor.data, stateChecksumTable))
+}
+
 // RestoreDecoder returns the Decoder that wrote state. channels must be the ones it was made with.
 func RestoreDecoder(channels []schema.Channel, state []byte) (*Decoder, error) {
 	end := len(state) - crc32.Size
@@ -150,7 +156,7 @@ func (l *lane) visitState(v *stateVisitor) {
 	visitUnsigned(v, &l.checksum, math.MaxUint64)
 	visitUnsigned(v, &l.correctionCount, math.MaxUint64)
 	v.visitBool(&l.hasKeyframe)
-	visitSigned(v, &l.rowCount, &l.times.previousMs, &l.times.intervalMs, &l.times.previousDifferenceMs)
+	visitSigned(v, &l.rowCount, &l.unauditedRows, &l.times.previousMs, &l.times.intervalMs, &l.times.previousDifferenceMs)
 	v.visitIntegerModels(&l.rowCountModel, &l.times.deviation, &l.exactModel.change[0], &l.exactModel.change[1])
 	visitSigned(v, &l.exactModel.hasNewFormat, &l.guards.isExact)
 	v.visitModels(l.guards.isEqual[:])

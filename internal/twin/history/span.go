@@ -18,7 +18,8 @@ const (
 	chunkSize = 4096
 	// A span has at most maxSpanRowCount rows, and fewer if its lane is so wide that it would
 	// exceed spanSampleCount. That limits the cost of a seek and of a repair. A checkpoint is
-	// as large as several thousand rows, hence minSpanRowCount.
+	// as large as several thousand rows, hence minSpanRowCount. That also exceeds
+	// codec.AuditRowCount, so a corrupted decoder writes at most one checkpoint before it fails.
 	maxSpanRowCount = 6000
 	minSpanRowCount = 600
 	spanSampleCount = 300_000
