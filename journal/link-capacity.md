@@ -22,10 +22,16 @@ were measured alone.
 | Judge a probe by the first sample after it | With little data the queue had drained by then: 1,778 on a link of 1,500 | Use the last sample sent during the probe. |
 | A probe without a visible queue proves its whole rate | A 12% excess hides in jitter: 449 to 492 on a link of 400 | Credit only the rate that the measured delay implies. |
 | No pause after a probe | Leftover queues of 200 ms accumulated and became the baseline | Send at 0.75 for as long as the probe lasted. |
+| Learn the typical delay and its deviation as moving averages | An estimate 2% too high built a queue so slowly that both followed it, to 335 and 124 ms. Every probe then passed: 1,806 on a link of 400 | Take the deviation between consecutive samples, and cap the typical delay by it. |
 | Loss rate averaged per acknowledgement | 7 to 10% at a true 5%, since idle paths weigh as much as the busy one | Average by bytes. |
 
-After these, over 12 seeds of 20 s each, the estimate stayed within 375 to 413 kbps on a link of 400 and 650 to 731 on one of 700. `high` was
-over 2 s for 0.05% and 0.08% of the time. Before the last three probe fixes, the range on 400 was 371 to 492.
+After these, over 12 seeds of 20 s each, the estimate stayed within 346 to 421 kbps on a link of 400 and 654 to 712 on one of 700. `high` was
+over 2 s for 0.01% and 0.08% of the time. The pause between probes is 1 s. With 2 s the estimate is a little steadier (372 to 404), but nominal
+bounds returned 10.6 s after an overload ended.
+
+A collapse from 4,000 to 260 kbps takes `high` to between 2.0 and 2.6 s: a second of frames sent at every row is lost at the full
+queue and must be sent again at the low rate. Acting after 60 ms of saturation instead of 250 when most packets are lost changed none of
+eight such runs, because one step between samples is already that long, and it was dropped.
 
 A link whose queue holds less than about 60 ms gives no delay signal. That is a known gap.
 

@@ -45,7 +45,7 @@ would allow saves 9.
   leader's last word was "ready". The gateway moved its traffic to the dead leader: 1.4 to 2.0 s of lag, where staying put gives
   0.7 s. A replica now replaces an unready one only on a report that is 200 ms newer than the other's last "ready".
 - **Acknowledging copies every 100 ms.** Two live gateways used 49 kbps of downlink. Copies of applied blocks are now acknowledged every
-  200 ms, which took one gateway from about 28 to 20 kbps in the link simulation.
+  200 ms, and one gateway with its standby uses 21 kbps in the storm, where it used 28 to 30.
 
 With these fixes, 20 kills at the storm's peak in the whole-system simulation (10 leaders, 10 followers, seeds 2 and 3) gave a
 maximum `high` lag of 538 ms.

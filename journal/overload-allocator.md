@@ -38,8 +38,8 @@ The early trigger matters most, and its threshold has a narrow window:
 A plain threshold on load could not serve both: at 1.6 it gave 531 but a nominal rate of 1,472. The two cases pass through the same loads and
 differ in how fast they do. For a while the nominal rate seemed not to react to anything; the search's lower bound was too high.
 
-The slower drain costs 3 kbps, and we kept it. With 10 s, a 25% overload in a fade was answered by cutting demand by 60%, and the
-restoration that followed overshot: 224 lanes were widened again within seconds of being narrowed.
+The slower drain costs 3 kbps, and we kept it. With 10 s, a 25% overload in a fade was answered by cutting demand by 60%, and half of that was restored
+eight seconds later.
 
 Not done: shedding the heaviest 1% of stream-seconds before widening `high`. By estimate it would lower the main number by 5%, but it makes the
 busiest turbines stale in a storm, to fit the metric's allowance.

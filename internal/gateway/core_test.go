@@ -92,6 +92,19 @@ func TestP2GatewayFollowsAnUnannouncedFade(t *testing.T) {
 	}
 }
 
+func TestSlowlyGrowingQueueIsNotLearnedAsNormal(t *testing.T) {
+	t.Parallel()
+	s := newTestSite(t, makeConditions(1000), 1, 600)
+	s.startBackfill()
+	s.setLink(func(conditions *linkemu.Conditions) { conditions.RateKbps = 983 })
+	for range 90 {
+		s.run(time.Second)
+		if queued := s.shore.Uplink.GetCounters(s.now, 0).QueuedBytes; queued > 983*300/8 {
+			t.Fatalf("at %v the link's queue holds %d bytes, more than 300 ms", s.now, queued)
+		}
+	}
+}
+
 func TestRandomLossAndLongerDelayAreNoFade(t *testing.T) {
 	t.Parallel()
 	s := newTestSite(t, linkemu.Conditions{RateKbps: 4000, DelayMs: 300, LossPercent: 20, DuplicatePercent: 2, ReorderPercent: 5}, 1, 600)

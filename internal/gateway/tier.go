@@ -59,7 +59,7 @@ func (a *allocator) chooseTier(now time.Duration, input *allocatorInput, budget 
 		last--
 	}
 	if a.isDegraded() || a.tierIndex > last {
-		a.tierIndex, a.tierTime = last, now
+		a.tierIndex = last
 		return true
 	}
 	getLoad := func(index int) float64 {

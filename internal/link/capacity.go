@@ -35,7 +35,7 @@ const (
 	lossMemory = 1.5e6
 
 	probeDuration = 400 * time.Millisecond
-	probePause    = 2 * time.Second
+	probePause    = time.Second
 	// The gain of a probe starts at minProbeGain and is squared by each success.
 	minProbeGain = 1.25
 	maxProbeGain = 2.0
@@ -50,6 +50,7 @@ type capacityEstimator struct {
 	// typicalDelay, delayDeviation and lossRate describe the link without a queue.
 	typicalDelay, delayDeviation time.Duration
 	lossRate                     float64
+	previousDelay                time.Duration
 	// lossBasis is the number of bytes that lossRate averages, up to lossMemory.
 	lossBasis      float64
 	latestSendTime time.Duration
@@ -126,10 +127,15 @@ func (e *capacityEstimator) addSample(now time.Duration, sample deliverySample, 
 	}
 }
 
+// updateBaseline must not learn a slowly growing queue as normal, which would hide every later one.
+// So the deviation is that between consecutive samples, and typicalDelay is at most what jitter and
+// the sending of one packet explain.
 func (e *capacityEstimator) updateBaseline(sample deliverySample) {
 	const weight = 64
-	e.delayDeviation += ((sample.queueDelay - e.typicalDelay).Abs() - e.delayDeviation) / weight
-	e.typicalDelay += (sample.queueDelay - e.typicalDelay) / weight
+	e.delayDeviation += (min((sample.queueDelay-e.previousDelay).Abs(), congestionDelay) - e.delayDeviation) / weight
+	packetTime := time.Duration(MaxPacketSize / e.capacity * float64(time.Second))
+	e.typicalDelay = min(e.typicalDelay+(sample.queueDelay-e.typicalDelay)/weight, 2*e.delayDeviation+packetTime)
+	e.previousDelay = sample.queueDelay
 	total := float64(sample.receivedBytes + sample.lostBytes)
 	e.lossBasis = max(min(e.lossBasis+total, lossMemory), lossMemory/8, total)
 	e.lossRate += (float64(sample.lostBytes) - total*e.lossRate) / e.lossBasis
