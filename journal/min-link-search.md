@@ -36,6 +36,8 @@ the minimum with its seed, and size a link above it.
   real processes failed at 39, 41, 45, 48, 50 and 53 and passed at 54. The likely cause, not isolated, is the
   DTLS handshakes with the restarted replica, which are a large share of so slow a link. A reported rate is
   therefore always one that passed on real processes, or it is marked as unconfirmed.
+  With 3 turbines it gave 13 kbps, at which no real device registered within 2 minutes; 16 kbps was too slow
+  and 20 passed. The search now stops at 20 kbps.
 - **That the answer lies above the payload.** The first version probed at 1 and 1.5 times the peak payload,
   then stepped down by factors of 1.5. All four first probes passed, and the next round spent four at 341 kbps
   and below, three of them hopeless. It now starts between 0.7 and 1.3 times the payload and steps down by 1.2.

@@ -26,7 +26,7 @@ const (
 	probeBytesPerReading = 90
 	// After a failed confirmation the rate rises by firstConfirmStep, and then by twice the last step.
 	firstConfirmStep   = 0.04
-	maxConfirmAttempts = 4
+	maxConfirmAttempts = 5
 	// With fewer than fullLoadCoreCount cores, a confirmation runs a tenth of the default readers,
 	// because their CPU use, not the link, would decide it.
 	fullLoadCoreCount                         = 6
@@ -109,7 +109,7 @@ func (f *linkFinder) search(ctx context.Context) ([]int, error) {
 	var firstRates []int
 	parallelism := getProbeParallelism(f.rates.Codec.ReadingCount)
 	for _, payload := range []eval.Rate{f.rates.Codec.HighNominal, f.rates.Codec.Nominal} {
-		firstRates = append(firstRates, listRates(max(minSearchKbps, int(0.7*payload.PeakKbps)), max(8*minSearchKbps, int(1.3*payload.PeakKbps)), max(1, parallelism/2))...)
+		firstRates = append(firstRates, listRates(max(minSearchKbps, int(0.7*payload.PeakKbps)), max(2*minSearchKbps, int(1.3*payload.PeakKbps)), max(1, parallelism/2))...)
 	}
 	search := rateSearch{parallelism: parallelism, probe: f.simulate, onResult: func(kbps int, report *check.Report) {
 		f.addProbe(kbps, false, report)

@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	minSearchKbps, maxSearchKbps = 8, 100_000
+	// Below minSearchKbps real handshakes and acknowledgements fill the link, which virtual time does not show.
+	minSearchKbps, maxSearchKbps = 20, 100_000
 	// searchResolution is the ratio of the lowest passing to the highest failing rate at the end.
 	searchResolution = 1.03
 	// downwardStep separates probes while all pass, and upwardStep while all fail. The link's
