@@ -83,15 +83,15 @@ func (s *selector) selectPredictors(channels []boundedChannel) []predictorChange
 		age := s.rowCount - s.regimeStart
 		interval := min(max(age*7/10, minReviewInterval), maxReviewInterval)
 		s.nextReview = s.rowCount + interval - int64(s.jitter.Uint64()%uint64(interval/4))
-		return s.review(channels, min(age+regimeMargin, s.rowCount, maxWindowRowCount), -math.MaxFloat32)
+		return s.revisePredictors(channels, min(age+regimeMargin, s.rowCount, maxWindowRowCount), -math.MaxFloat32)
 	case s.rowCount >= s.nextPartialReview:
-		return s.review(channels, partialReviewDelay+changeInterval, channelDriftBits/2)
+		return s.revisePredictors(channels, partialReviewDelay+changeInterval, channelDriftBits/2)
 	}
 	return nil
 }
 
-// review searches the last rowCount rows for the channels whose code length has risen by minRise.
-func (s *selector) review(channels []boundedChannel, rowCount int64, minRise float32) []predictorChange {
+// revisePredictors searches the last rowCount rows for the channels whose code length has risen by minRise.
+func (s *selector) revisePredictors(channels []boundedChannel, rowCount int64, minRise float32) []predictorChange {
 	s.nextPartialReview = math.MaxInt64
 	search := searchPool.Get().(*inputSearch)
 	defer searchPool.Put(search)

@@ -131,7 +131,7 @@ func (s *Sender) flush(now time.Duration, l *lane) {
 		parameters.Reason, parameters.Decision = l.allocation.Reason, l.allocation.Decision
 	}
 	if len(l.buffer.Times) > 0 {
-		parameters.ClockErrorMs = l.clockError.cover(now, l.bufferLeadMs)
+		parameters.ClockErrorMs = l.clockError.getUpperBound(now, l.bufferLeadMs)
 	}
 	correctionCount := l.live.encoder.CorrectionCount()
 	frame := s.encodeFrame(l.live, &l.buffer, parameters)

@@ -55,7 +55,7 @@ func newTimeline(now time.Duration, wallMs int64) timeline {
 	return timeline{offsetMs: offsetMs, startMs: wallMs, callerWallOffsetMs: offsetMs, callerOffsetMs: offsetMs}
 }
 
-func absolute(value int64) int64 { return max(value, -value) }
+func getMagnitude(value int64) int64 { return max(value, -value) }
 
 func (t *timeline) getTimeMs(at time.Duration) int64 { return at.Milliseconds() + t.offsetMs }
 
@@ -97,14 +97,14 @@ func (t *timeline) observeHeartbeat(now time.Duration, wallMs int64, heartbeat *
 		targetMs, thresholdMs = t.getLowerMs(now)+t.uncertaintyMs/2, thresholdMs+t.uncertaintyMs/2
 	}
 	errorMs := targetMs - t.getTimeMs(now)
-	if absolute(errorMs) <= slewThresholdMs {
+	if getMagnitude(errorMs) <= slewThresholdMs {
 		errorMs = 0
 	}
 	shift = spool.TimeShift{FromMs: t.startMs - sharedWallErrorMs, ToMs: t.getTimeMs(now), ShiftMs: errorMs}
 	if isNew || errorMs > thresholdMs+stepThresholdMs {
 		t.offsetMs += errorMs
-	} else if absolute(errorMs) > thresholdMs {
-		t.offsetMs += errorMs / absolute(errorMs)
+	} else if getMagnitude(errorMs) > thresholdMs {
+		t.offsetMs += errorMs / getMagnitude(errorMs)
 	}
 	return shift, isNew
 }
@@ -112,7 +112,7 @@ func (t *timeline) observeHeartbeat(now time.Duration, wallMs int64, heartbeat *
 // observeCaller notes a timestamp that the caller supplied.
 func (t *timeline) observeCaller(now time.Duration, wallMs, timeMs int64) {
 	jumpMs, stepMs := timeMs-now.Milliseconds()-t.callerOffsetMs, wallMs-now.Milliseconds()-t.callerWallOffsetMs
-	if stepMs <= slewThresholdMs || absolute(jumpMs-stepMs) <= absolute(jumpMs) {
+	if stepMs <= slewThresholdMs || getMagnitude(jumpMs-stepMs) <= getMagnitude(jumpMs) {
 		t.callerWallOffsetMs += stepMs
 	}
 	t.callerOffsetMs += jumpMs
@@ -145,8 +145,8 @@ type clockError struct {
 	windowPeakMs int64
 }
 
-// cover returns a value of at least leadMs.
-func (c *clockError) cover(now time.Duration, leadMs int64) uint32 {
+// getUpperBound returns a value of at least leadMs.
+func (c *clockError) getUpperBound(now time.Duration, leadMs int64) uint32 {
 	c.windowPeakMs = max(c.windowPeakMs, leadMs)
 	if leadMs > c.valueMs || leadMs < c.valueMs-clockErrorExcessMs {
 		c.valueMs = leadMs + clockErrorHeadroomMs

@@ -35,7 +35,7 @@ func TestWriteIgnoresWallClockSteps(t *testing.T) {
 			h, sampledMs, lastMs := newHarness(t, 1), map[int64]int64{}, int64(0)
 			h.write = func(qualities []schema.Quality, values []schema.Value) (int64, error) {
 				timeMs, err := h.writeOnTimeline(qualities, values)
-				if timeMs <= lastMs || absolute(timeMs-h.getTrueMs()) > 200 {
+				if timeMs <= lastMs || getMagnitude(timeMs-h.getTrueMs()) > 200 {
 					t.Fatalf("timestamp %d follows %d at true time %d", timeMs, lastMs, h.getTrueMs())
 				}
 				lastMs, sampledMs[timeMs] = timeMs, h.getTrueMs()
@@ -74,7 +74,7 @@ func TestReadingsBeforeTheFirstMappingAreCorrected(t *testing.T) {
 			h.connect()
 			h.run(5 * stepDuration)
 			shiftMs := h.sender.timeline.offsetMs - provisionalMs
-			if absolute(shiftMs+leadMs) > 50 {
+			if getMagnitude(shiftMs+leadMs) > 50 {
 				t.Fatalf("a wall clock that leads by %d ms was shifted by %d ms", leadMs, shiftMs)
 			}
 			for index := range h.readings {

@@ -184,8 +184,8 @@ func (b *laneBounds) recordCause(announcement *Announcement) {
 	}
 }
 
-// appendStanding appends the announcements that lead from a nominal lane to the present one.
-func (b *laneBounds) appendStanding(dst []Announcement, device *Device, priority schema.Priority) []Announcement {
+// appendActiveAnnouncements appends the announcements that lead from a nominal lane to the present one.
+func (b *laneBounds) appendActiveAnnouncements(dst []Announcement, device *Device, priority schema.Priority) []Announcement {
 	add := func(kind AnnouncementKind, aspect int, oldLevel uint8, changes []BoundChange) {
 		origin := b.causes[aspect]
 		dst = append(dst, Announcement{

@@ -85,7 +85,7 @@ func (v *View) GetLane(device *Device, priority schema.Priority) LaneStatus {
 func (v *View) ListStandingAnnouncements(device *Device) (announcements []Announcement) {
 	if published := v.byName[device.Name]; published != nil {
 		for priority := range schema.Priority(schema.PriorityCount) {
-			announcements = published.bounds[priority].appendStanding(announcements, published.info, priority)
+			announcements = published.bounds[priority].appendActiveAnnouncements(announcements, published.info, priority)
 		}
 	}
 	return announcements

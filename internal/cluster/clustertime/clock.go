@@ -165,7 +165,7 @@ func (c *Clock) Tick(now time.Duration, wallMs int64) {
 	elapsed := now - c.lastTick
 	c.lastTick, c.wallOffsetMs = now, wallMs-now.Milliseconds()
 	if c.synchronized {
-		c.steer(now, elapsed)
+		c.correctOffset(now, elapsed)
 	} else {
 		c.start(now, elapsed)
 	}
@@ -203,8 +203,8 @@ func (c *Clock) start(now, elapsed time.Duration) {
 	}
 }
 
-// steer corrects only an error that both middle clocks agree on: with two nodes up, one is correct.
-func (c *Clock) steer(now, elapsed time.Duration) {
+// correctOffset corrects only an error that both middle clocks agree on: with two nodes up, one is correct.
+func (c *Clock) correctOffset(now, elapsed time.Duration) {
 	lowerMs, upperMs, count := c.getMedianRange(now, 0)
 	timeMs := c.GetTimeMs(now)
 	errorMs := min(max(timeMs, lowerMs), upperMs) - timeMs

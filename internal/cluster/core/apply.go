@@ -45,7 +45,7 @@ func (r *replica) applyMembershipChange(entry *raftpb.Entry) error {
 	if err := proto.Unmarshal(entry.GetData(), change); err != nil || entry.GetIndex() <= r.dispatched.Membership.Index {
 		return err
 	}
-	state := r.use().ApplyConfChange(change)
+	state := r.getRaftForInput().ApplyConfChange(change)
 	r.dispatched.Membership = storage.Membership{Index: entry.GetIndex(), Voters: state.Voters, Learners: state.Learners, Outgoing: state.VotersOutgoing}
 	r.members = nil
 	// With an older commit index, a restart would return to a quorum that includes a lost member.

@@ -52,7 +52,7 @@ func (r *replica) requestReadIndex() {
 		return
 	}
 	reads.lastRound, reads.inFlight, reads.sentAt = reads.lastRound+1, true, r.node.now
-	r.use().ReadIndex(wire.AppendUint64(wire.AppendUint64(nil, r.proposer.origin), reads.lastRound))
+	r.getRaftForInput().ReadIndex(wire.AppendUint64(wire.AppendUint64(nil, r.proposer.origin), reads.lastRound))
 }
 
 // answerRead answers a follower's ReadIndex request without a round of heartbeats, if it can. Raft

@@ -58,7 +58,7 @@ func (r *replica) tickElection() {
 			r.suspectLeader()
 		}
 	case r.node.uptime >= r.election.campaignAt && r.mayCampaign():
-		_ = r.use().Campaign() // MsgHup never fails
+		_ = r.getRaftForInput().Campaign() // MsgHup never fails
 		r.postponeCampaign(preVoteTimeout)
 	}
 }
@@ -81,7 +81,7 @@ func (r *replica) suspectLeader() {
 		}
 	}
 	r.election.campaignAt, r.election.timeout = r.node.uptime+delay, 0
-	_ = r.use().ForgetLeader() // fails only with lease-based reads
+	_ = r.getRaftForInput().ForgetLeader() // fails only with lease-based reads
 }
 
 // considerHandover transfers the leadership if this node should not lead.
@@ -99,14 +99,14 @@ func (r *replica) considerHandover() {
 	due := n.stopping || n.isDiskSlow() || (rebalance || drain) && len(r.senders) == 0
 	if r.isHandingOver && n.uptime-r.handoverAt >= leaderTimeout {
 		r.isHandingOver = false
-		r.use().TransferLeader(r.log.MemberID) // aborts the handover, during which Raft refuses proposals
+		r.getRaftForInput().TransferLeader(r.log.MemberID) // aborts the handover, during which Raft refuses proposals
 	}
 	if !due || r.handoverAt != 0 && n.uptime-r.handoverAt < handoverInterval {
 		return
 	}
 	if successor := r.findSuccessor(); successor != 0 {
 		r.isHandingOver, r.handoverAt = true, n.uptime
-		r.use().TransferLeader(successor)
+		r.getRaftForInput().TransferLeader(successor)
 	}
 }
 

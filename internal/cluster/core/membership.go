@@ -66,7 +66,7 @@ func newChange(kind raftpb.ConfChangeType, member uint64) *raftpb.ConfChangeSing
 }
 
 func (r *replica) proposeChange(changes ...*raftpb.ConfChangeSingle) {
-	_ = r.use().ProposeConfChange(&raftpb.ConfChangeV2{Changes: changes}) // a dropped change is proposed again
+	_ = r.getRaftForInput().ProposeConfChange(&raftpb.ConfChangeV2{Changes: changes}) // a dropped change is proposed again
 }
 
 // considerDeletion deletes a replica that the topology has moved, once the site's leader

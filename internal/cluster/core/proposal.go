@@ -167,7 +167,7 @@ func (r *replica) proposeBatch() {
 			data.marks, data.commands = setMark(data.marks, queued.mark), append(data.commands, queued.data)
 			size += commandOverheadBytes + len(queued.data)
 		}
-		if r.use().Propose(data.appendTo(make([]byte, 0, size+128))) != nil {
+		if r.getRaftForInput().Propose(data.appendTo(make([]byte, 0, size+128))) != nil {
 			return // a handover is in progress, or too much is uncommitted
 		}
 		b.queue, b.queuedBytes, b.repeats = slices.Delete(b.queue, 0, len(data.commands)), b.queuedBytes-size, nil

@@ -104,14 +104,14 @@ func (r *replica) startRaft() {
 	r.changeRole(raft.StateFollower, raft.None)
 }
 
-// use returns raft for a call that may produce output.
-func (r *replica) use() *raft.RawNode {
+// getRaftForInput returns raft for a call that may produce output.
+func (r *replica) getRaftForInput() *raft.RawNode {
 	r.stepped = true
 	return r.raft
 }
 
 func (r *replica) step(m *raftpb.Message) {
-	_ = r.use().Step(m) // the only error is for a response from a removed member
+	_ = r.getRaftForInput().Step(m) // the only error is for a response from a removed member
 }
 
 func (r *replica) isLeader() bool { return r.role == raft.StateLeader }
@@ -124,7 +124,7 @@ func (r *replica) isIdle() bool {
 func (r *replica) tick() {
 	r.processOutput()
 	if r.isLeader() {
-		r.use().Tick()
+		r.getRaftForInput().Tick()
 		r.proposeBatch()
 		r.considerHandover()
 	} else {

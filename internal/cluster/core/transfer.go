@@ -136,7 +136,7 @@ func (r *replica) maintainTransfers() {
 			if s.finished {
 				status = raft.SnapshotFinish
 			}
-			r.use().ReportSnapshot(s.chunk.to, status)
+			r.getRaftForInput().ReportSnapshot(s.chunk.to, status)
 			return true
 		case s.chunk.data != nil && uptime-s.sentAt >= chunkRetryInterval:
 			r.sendChunk(s)

@@ -119,7 +119,7 @@ func (c *checker) checkTime(h *host, appliedTimeMs int64) {
 func (c *checker) checkConvergence() {
 	s := c.s
 	s.test.Helper()
-	s.settle()
+	s.waitForConvergence()
 	for _, site := range s.topology.Sites {
 		record := c.getRecord(site.Name)
 		for _, name := range site.Replicas {

@@ -13,7 +13,7 @@ import (
 func TestDeadMachineIsReplacedAfterRestartOfTheOthers(t *testing.T) {
 	s := newSimulation(t, 1, 4, clustertest.NewSite(site, 0, 1, 2))
 	s.start(s.hosts...)
-	s.settle()
+	s.waitForConvergence()
 	s.run(time.Second)
 	s.crash(s.hosts...)
 	s.start(s.hosts[0], s.hosts[1], s.hosts[3])
@@ -33,7 +33,7 @@ func TestSiteMovesToNewNodesAndOldReplicasAreDeleted(t *testing.T) {
 		h.topology = s.topology
 	}
 	s.start(s.hosts[:3]...)
-	s.settle()
+	s.waitForConvergence()
 	s.run(time.Second)
 	newTopology.Generation, newTopology.Sites = 2, []config.Site{clustertest.NewSite(site, 3, 4, 5), clustertest.NewSite("south", 0, 3, 4)}
 	s.topology = newTopology
@@ -65,7 +65,7 @@ func newFleet(test *testing.T, siteCount int) *simulation {
 	}
 	s := newSimulation(test, 1, 3, sites...)
 	s.start(s.hosts...)
-	s.settle()
+	s.waitForConvergence()
 	return s
 }
 

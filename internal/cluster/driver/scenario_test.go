@@ -18,7 +18,7 @@ const site = "north"
 func startSite(test *testing.T, seed uint64) (s *simulation, leader, second, third *host) {
 	s = newSimulation(test, seed, 3, clustertest.NewSite(site, 0, 1, 2))
 	s.start(s.hosts...)
-	s.settle()
+	s.waitForConvergence()
 	s.run(time.Second + time.Duration(s.random.IntN(100))*time.Millisecond)
 	index := slices.Index(s.hosts, s.findLeader(site))
 	return s, s.hosts[index], s.hosts[(index+1)%3], s.hosts[(index+2)%3]

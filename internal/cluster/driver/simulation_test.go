@@ -245,7 +245,7 @@ func (s *simulation) isSettled() bool {
 	return true
 }
 
-func (s *simulation) settle() {
+func (s *simulation) waitForConvergence() {
 	s.test.Helper()
 	s.runUntil("every site had three ready voters", time.Minute, func() bool { return s.now%(10*time.Millisecond) == 0 && s.isSettled() })
 }

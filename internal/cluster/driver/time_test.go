@@ -17,7 +17,7 @@ func TestOneWrongClockNeverMovesClusterTime(t *testing.T) {
 				s.hosts[wrongIndex].wallOffsetMs = offsetMs
 				for range 2 { // the bootstrap, and a restart of all three
 					s.start(s.hosts...)
-					s.settle()
+					s.waitForConvergence()
 					s.run(7 * time.Second)
 					s.kill(s.hosts[(wrongIndex+1)%3])
 					count := s.checker.barrierCount

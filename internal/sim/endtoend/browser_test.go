@@ -67,11 +67,11 @@ func openPage(browser context.Context, t testing.TB, url string) *page {
 		<-done
 	})
 	p := &page{t, ctx}
-	p.do(chromedp.EmulateViewport(1600, 950), chromedp.Navigate(url))
+	p.runActions(chromedp.EmulateViewport(1600, 950), chromedp.Navigate(url))
 	return p
 }
 
-func (p *page) do(actions ...chromedp.Action[chromedp.Void]) {
+func (p *page) runActions(actions ...chromedp.Action[chromedp.Void]) {
 	p.t.Helper()
 	ctx, cancel := context.WithTimeout(p.ctx, time.Minute)
 	defer cancel()
@@ -118,10 +118,10 @@ func getDashboardURL(run *runfile.Run, replicaIndex int) string {
 
 func (p *page) click(selector string) {
 	p.t.Helper()
-	p.do(chromedp.Click(chromedp.CSS(selector)))
+	p.runActions(chromedp.Click(chromedp.CSS(selector)))
 }
 
 func (p *page) typeText(selector, text string) {
 	p.t.Helper()
-	p.do(chromedp.SendKeys(chromedp.CSS(selector), text))
+	p.runActions(chromedp.SendKeys(chromedp.CSS(selector), text))
 }

@@ -129,7 +129,7 @@ func TestDashboardShowsTheFarm(t *testing.T) {
 		p.typeText("#device-search", "onerror\r")
 		p.click("#channels tr:last-child")
 		p.waitForText("#device-name, #chart-title, #chart-unit", regexp.QuoteMeta(hostileName+" / oil|"+hostileUnit+"|"+hostileName))
-		p.do(chromedp.Reload())
+		p.runActions(chromedp.Reload())
 		p.waitForText("#device-name", regexp.QuoteMeta(hostileName))
 		p.waitForText("#legend-truth", `True reading: all .*`)
 		if count := evaluate[int](p, `document.querySelectorAll("main img, main script").length`); count > 0 {

@@ -113,12 +113,12 @@ func newTurbine(seed uint64, deviceIndex int) *turbine {
 	for index := range t.roughness {
 		t.roughness[index] = newGaussMarkov(0.3, random)
 	}
-	t.settle()
+	t.reachEquilibrium()
 	return t
 }
 
-// settle starts the turbine near its equilibrium and lets the remaining transient decay.
-func (t *turbine) settle() {
+// reachEquilibrium starts the turbine near its equilibrium and lets the remaining transient decay.
+func (t *turbine) reachEquilibrium() {
 	const settlingTickCount = 200
 	if t.parked {
 		for index := range t.blades {
