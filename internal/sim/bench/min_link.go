@@ -8,6 +8,7 @@ import (
 	"io"
 	"math"
 	"runtime"
+	"runtime/debug"
 	"slices"
 
 	"github.com/prometheus/procfs"
@@ -107,7 +108,13 @@ func FindLinkRates(ctx context.Context, options Options) (rates *LinkRates, err 
 // search starts around the codec's peak payloads, which are close to the answers.
 func (f *linkFinder) search(ctx context.Context) ([]int, error) {
 	var firstRates []int
-	parallelism := getProbeParallelism(f.rates.Codec.ReadingCount)
+	// The limit makes the collector work harder if the estimate is too low. The real processes
+	// need the memory afterwards.
+	budget := min(getMemoryBudget(), debug.SetMemoryLimit(-1))
+	defer debug.FreeOSMemory()
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(budget))
+	fittingCount := budget / (1 + f.rates.Codec.ReadingCount*probeBytesPerReading)
+	parallelism := int(max(1, min(int64(runtime.GOMAXPROCS(0)), maxProbeParallelism, fittingCount)))
 	for _, payload := range []eval.Rate{f.rates.Codec.HighNominal, f.rates.Codec.Nominal} {
 		firstRates = append(firstRates, listRates(max(minSearchKbps, int(0.7*payload.PeakKbps)), max(2*minSearchKbps, int(1.3*payload.PeakKbps)), max(1, parallelism/2))...)
 	}
@@ -117,15 +124,14 @@ func (f *linkFinder) search(ctx context.Context) ([]int, error) {
 	return search.findRates(ctx, firstRates, meetsMinimum, meetsNominal)
 }
 
-func getProbeParallelism(readingCount int64) int {
-	parallelism := min(runtime.GOMAXPROCS(0), maxProbeParallelism)
+// getMemoryBudget returns three quarters of the free memory, or no limit if that is unknown.
+func getMemoryBudget() int64 {
 	if proc, err := procfs.NewDefaultFS(); err == nil {
 		if memory, err := proc.Meminfo(); err == nil && memory.MemAvailableBytes != nil {
-			fitting := *memory.MemAvailableBytes / uint64(1+readingCount*probeBytesPerReading)
-			parallelism = int(max(1, min(uint64(parallelism), fitting)))
+			return int64(*memory.MemAvailableBytes / 4 * 3)
 		}
 	}
-	return parallelism
+	return math.MaxInt64
 }
 
 func (f *linkFinder) simulate(ctx context.Context, kbps int) (check.Report, error) {
