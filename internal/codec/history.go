@@ -1,5 +1,7 @@
 package codec
 
+import "twinsync.example/twinsync/internal/prefetch"
+
 const (
 	// maxLag is the age in rows of the oldest input.
 	maxLag = 16
@@ -95,10 +97,10 @@ func (h *history) prefetchRows() {
 		r := &h.series[series]
 		first, end := r.getStart(rowCount-2), int(r.start+2*r.width)
 		if first > int(r.start) {
-			prefetch(r.numbers[first:])
+			prefetch.LoadSlice(r.numbers[first:])
 			first = 0
 		}
-		prefetch(r.numbers[first:min(end, len(r.numbers))])
+		prefetch.LoadSlice(r.numbers[first:min(end, len(r.numbers))])
 	}
 }
 

@@ -1,8 +1,6 @@
 package codec
 
 import (
-	"unsafe"
-
 	"golang.org/x/sys/cpu"
 )
 
@@ -60,13 +58,4 @@ func multiply(products, a, b []float32) {
 	} else {
 		multiplyGeneric(products, a, b)
 	}
-}
-
-//go:noescape
-func prefetchBytes(start unsafe.Pointer, length uintptr)
-
-// prefetch starts loading elements into the cache. It never faults, even on an empty slice.
-func prefetch[T any](elements []T) {
-	start := unsafe.SliceData(elements)
-	prefetchBytes(unsafe.Pointer(start), uintptr(len(elements))*unsafe.Sizeof(*start))
 }

@@ -266,17 +266,3 @@ loop:
 	JLT     loop
 	VZEROUPPER
 	RET
-
-// func prefetchBytes(start unsafe.Pointer, length uintptr)
-TEXT ·prefetchBytes(SB), NOSPLIT, $0-16
-	MOVQ start+0(FP), SI
-	MOVQ length+8(FP), CX
-	ADDQ SI, CX
-	ANDQ $-64, SI
-
-loop:
-	PREFETCHT1 (SI)
-	ADDQ       $64, SI
-	CMPQ       SI, CX
-	JCS        loop
-	RET

@@ -17,5 +17,3 @@ func updateFilter(numbers []float32, inputs *inputVector, inputCount int, o *obs
 }
 
 func multiply(products, a, b []float32) { multiplyGeneric(products, a, b) }
-
-func prefetch[T any]([]T) {}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"unsafe"
 
+	"twinsync.example/twinsync/internal/prefetch"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/wire"
 )
@@ -127,17 +128,17 @@ func (l *lane) codeFrame(rows *schema.Block, p schema.Parameters) {
 // prefetchState requests what the first row needs all at once. A site's lanes take turns, so none
 // of it is cached, and waiting for one miss after the other would take longer than the coding.
 func (l *lane) prefetchState() {
-	prefetch(unsafe.Slice(l, 1))
-	prefetch(l.bounded)
-	prefetch(l.exact)
-	prefetch(l.qualities.row)
-	prefetch(l.filterInputs)
+	prefetch.LoadSlice(unsafe.Slice(l, 1))
+	prefetch.LoadSlice(l.bounded)
+	prefetch.LoadSlice(l.exact)
+	prefetch.LoadSlice(l.qualities.row)
+	prefetch.LoadSlice(l.filterInputs)
 	l.history.prefetchRows()
 	if l.selector != nil {
-		prefetch(l.qualities.patterns)
-		prefetch(l.selector.current)
+		prefetch.LoadSlice(l.qualities.patterns)
+		prefetch.LoadSlice(l.selector.current)
 	}
-	prefetch(l.filterNumbers)
+	prefetch.LoadSlice(l.filterNumbers)
 }
 
 // codeVersion codes the version as the keyframe's first byte, outside the range code.

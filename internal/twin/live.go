@@ -1,6 +1,7 @@
 package twin
 
 import (
+	"twinsync.example/twinsync/internal/prefetch"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/twin/history"
 )
@@ -8,6 +9,14 @@ import (
 // futureToleranceMs is how far a live as-of time may be ahead of cluster time. It covers the
 // difference between well-synchronized clocks when the link has almost no delay.
 const futureToleranceMs = 100
+
+// prefetchStreams lets the lane's state arrive while its frame is decoded. A node's lanes take
+// turns, so none is in the cache.
+func (l *lane) prefetchStreams() {
+	prefetch.LoadSlice(l.values)
+	prefetch.LoadSlice(l.summaries)
+	prefetch.LoadSlice(l.gapThresholdsMs)
+}
 
 // applyLiveRows makes live those samples of w.rows that are later than their stream's as-of time
 // and not in the future. The others are in history only.

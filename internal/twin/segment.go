@@ -78,6 +78,9 @@ func (w *worker) applyMessage(device *deviceState, index int) bool {
 	if message.Sequence != target.nextSequence {
 		return w.refuseOutOfSequence(device, target, message.Sequence)
 	}
+	if device.isLive(target) {
+		device.lanes[target.span.Priority].prefetchStreams()
+	}
 	parameters, err := w.decodeFrame(device, target, frame, spanID)
 	if err != nil {
 		if !errors.Is(err, history.ErrFrameInvalid) {

@@ -1,0 +1,6 @@
+package prefetch
+
+import "unsafe"
+
+//go:noescape
+func loadBytes(start unsafe.Pointer, length uintptr)
