@@ -24,6 +24,8 @@ const (
 	readsPerWorker, remoteReadsPerWorker = 125, 10
 	// plainReadInterval paces the plain HTTP client.
 	plainReadInterval = 20 * time.Millisecond
+	// crossSiteReadPeriod is prime, so that the reads that span sites visit every node.
+	crossSiteReadPeriod = 17
 	// readTimeout moves a reader past a paused replica.
 	readTimeout = 500 * time.Millisecond
 )
@@ -168,12 +170,12 @@ func (r *run) runPointReader(ctx context.Context, workerIndex int, interval time
 
 // runPlainReader reads one device from each replica in turn, twice around, and then the next
 // device. Consecutive replies for one stream are what exposes a replica that lags. With
-// ReadsAnyNode the pattern spans all sites, and the reader checks its own site's part.
+// ReadsAnyNode some patterns span all sites, and the reader checks its own site's part.
 func (r *run) runPlainReader(ctx context.Context) error {
 	reader := &pointReader{r, r.checker.AddReader("plain HTTP client"), r.getValuesAsJSON, r.plainLatency, 0}
 	return repeatUntilDone(ctx, plainReadInterval, func() error {
 		device := r.table.devices[reader.requestCount/(2*len(r.cluster.Replicas))%len(r.table.devices)]
-		if r.options.ReadsAnyNode {
+		if r.options.ReadsAnyNode && reader.requestCount%crossSiteReadPeriod == 0 {
 			return reader.readOnce(ctx, "*/"+device.Name+"/*")
 		}
 		return reader.readOnce(ctx, r.table.formatStream(device.Name, "*"))
