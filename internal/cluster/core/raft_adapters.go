@@ -21,6 +21,15 @@ func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error
 	return state, s.replica.dispatched.Membership.GetConfState(), nil
 }
 
+// Entries limits a repeated probe to one entry. Raft repeats an unanswered probe at every heartbeat
+// response, and each round of reads has a heartbeat, so full messages would flood a replica that returns.
+func (s raftStorage) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
+	if s.replica.isRepeatingProbe {
+		maxSize = 0
+	}
+	return s.Log.Entries(low, high, maxSize)
+}
+
 // Snapshot only makes Raft emit a MsgSnap. The transfer that it starts takes a newer snapshot.
 func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
 	return s.Log.Snapshot.GetRaftSnapshot(), nil

@@ -9,6 +9,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
 	"twinsync.example/twinsync/internal/cluster/storage"
@@ -26,6 +27,8 @@ type replica struct {
 	raft *raft.RawNode
 	// stepped means that raft may have output.
 	stepped bool
+	// isRepeatingProbe is set while raft handles a heartbeat response of a member that it probes.
+	isRepeatingProbe bool
 	// role, leader and term mirror raft as of its last output.
 	role         raft.StateType
 	leader, term uint64
@@ -261,7 +264,9 @@ func (r *replica) receiveRaft(p *peer, payload []byte) error {
 	if kind := m.GetType(); (kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat) && m.GetTerm() >= r.term {
 		r.election.leaderHeardAt = r.node.uptime
 	}
+	r.isRepeatingProbe = m.GetType() == raftpb.MsgHeartbeatResp && r.isLeader() && r.getProgress(m.GetFrom()).State == tracker.StateProbe
 	r.step(m)
+	r.isRepeatingProbe = false
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -131,4 +132,25 @@ func TestForeignDataDirectoryIsNeitherUsedNorDeleted(t *testing.T) {
 	s.run(5 * time.Second)
 	s.requireUnavailable(h, "data of different deployments")
 	s.commit(s.hosts[0])
+}
+
+// With a full message in each repeated probe, the follower is sent 80 times what it lacks.
+func TestCatchUpUnderReadsDoesNotFloodTheFollower(t *testing.T) {
+	const commandCount, commandSize = 40, 20_000
+	s, leader, _, follower := startSite(t, 1)
+	s.kill(follower)
+	for index := range commandCount {
+		leader.driver.Propose(s.getLocalTime(leader), site, fmt.Appendf(nil, "%*d", commandSize, index))
+		s.run(20 * time.Millisecond)
+	}
+	clear(s.receivedBytes)
+	follower.diskLatency = 200 * time.Millisecond
+	s.start(follower)
+	s.runUntil("the follower caught up", 10*time.Second, func() bool {
+		s.checker.read(leader, site, func(error) {})
+		return s.getStatus(follower, site).Ready
+	})
+	if received, limit := s.receivedBytes[follower.name], 10*commandCount*commandSize; received > limit {
+		t.Errorf("the follower was sent %d bytes, expected at most %d", received, limit)
+	}
 }

@@ -47,22 +47,24 @@ type packet struct {
 
 // simulation runs nodes on a virtual network in steps of 1 ms, and checks them throughout.
 type simulation struct {
-	test        *testing.T
-	seed        uint64
-	random      *rand.Rand
-	now         time.Duration
-	hosts       []*host
-	topology    config.Topology
-	packets     []packet
-	blocked     map[[2]*host]bool
-	lossRate    float64
-	sentCount   int
-	checker     *checker
-	hasWorkload bool
+	test      *testing.T
+	seed      uint64
+	random    *rand.Rand
+	now       time.Duration
+	hosts     []*host
+	topology  config.Topology
+	packets   []packet
+	blocked   map[[2]*host]bool
+	lossRate  float64
+	sentCount int
+	// receivedBytes counts the bytes that were sent to each node.
+	receivedBytes map[string]int
+	checker       *checker
+	hasWorkload   bool
 }
 
 func newSimulation(test *testing.T, seed uint64, nodeCount int, sites ...config.Site) *simulation {
-	s := &simulation{test: test, seed: seed, random: rand.New(rand.NewPCG(seed, 0)), blocked: map[[2]*host]bool{}, hasWorkload: true}
+	s := &simulation{test: test, seed: seed, random: rand.New(rand.NewPCG(seed, 0)), receivedBytes: map[string]int{}, blocked: map[[2]*host]bool{}, hasWorkload: true}
 	s.checker = newChecker(s)
 	s.topology = clustertest.NewTopology(slices.Repeat([]string{"127.0.0.1:1"}, nodeCount), sites...)
 	for index := range nodeCount {
@@ -166,6 +168,7 @@ func (s *simulation) findHost(name string) *host {
 }
 
 func (s *simulation) send(from *host, message core.Message) {
+	s.receivedBytes[message.To] += len(message.Data)
 	to := s.findHost(message.To)
 	s.sentCount++
 	for isSent := s.random.Float64() >= s.lossRate && !s.blocked[[2]*host{from, to}]; isSent; isSent = s.random.Float64() < s.lossRate {
