@@ -138,11 +138,14 @@ type traceIndex struct {
 	OriginMs int64
 }
 
-func (t *traceIndex) setOrigin() {
+func (t *traceIndex) setOrigin() error {
 	// Times from the year 2001 on are Unix times, because no trace lasts 31 years.
 	const minUnixTimeMs = 1e12
 	earliest := slices.MinFunc(t.Recordings, func(a, b recording) int { return cmp.Compare(a.FirstMs, b.FirstMs) })
 	if earliest.FirstMs >= minUnixTimeMs || earliest.FirstMs < 0 {
 		t.OriginMs = earliest.FirstMs
+	} else if index := slices.IndexFunc(t.Recordings, func(r recording) bool { return r.LastMs >= minUnixTimeMs }); index >= 0 {
+		return fmt.Errorf("device %s has seconds from the start and device %s has dates or Unix times; use one kind of time", earliest.Name, t.Recordings[index].Name)
 	}
+	return nil
 }

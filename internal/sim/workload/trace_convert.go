@@ -60,8 +60,7 @@ func (c *traceConverter) convertFiles(paths []string) (traceIndex, error) {
 		result.Name = name
 		index.Recordings = append(index.Recordings, result)
 	}
-	index.setOrigin()
-	return index, c.setKinds(index.Recordings)
+	return index, errors.Join(index.setOrigin(), c.setKinds(index.Recordings))
 }
 
 // setKinds gives each exact channel without a type the first of Int, Uint and Float that holds

@@ -122,6 +122,7 @@ func TestBadTracesNameTheCause(t *testing.T) {
 		{device, "time,speed\n0,fast", `a.csv, line 2, field "speed": "fast" is not a number`},
 		{device, "time,speed\n01/02/2027 10:00,1", "unambiguous date"},
 		{device, "time,state\n0,-1\n1,18446744073709551615", `line 3, field "state": 18446744073709551615 does not fit`},
+		{"devices/b.csv", "time,speed\n1799323200,1", "device a has seconds from the start and device b has dates"},
 		{device, "time,sped\n0,1", "names no channel"},
 		{device, "time,speed,SPEED\n0,1,1", "this channel twice"},
 		{device, "time,speed\n", "no rows"},
