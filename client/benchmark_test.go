@@ -194,8 +194,8 @@ func BenchmarkPointReads(b *testing.B) {
 	}
 }
 
-func (d demo) postJSON(method, body string) error {
-	request, err := http.NewRequest(http.MethodPost, d.API[0]+"/twinsync.v1.TwinService/"+method, strings.NewReader(body))
+func (d demo) postJSON(index int, method, body string) error {
+	request, err := http.NewRequest(http.MethodPost, d.API[index%len(d.API)]+"/twinsync.v1.TwinService/"+method, strings.NewReader(body))
 	check(d.b, err)
 	request.Header.Set("Authorization", "Bearer "+d.Token)
 	response, err := http.DefaultClient.Do(request)
@@ -215,13 +215,13 @@ func BenchmarkQueries(b *testing.B) {
 		run  func() error
 	}{
 		{"all-values", func() error { _, err := reader.GetValues(ctx, everything); return err }},
-		{"all-values-json", func() error { return d.postJSON("GetValues", `{"streams": ["`+everything+`"]}`) }},
+		{"all-values-json", func() error { return d.postJSON(0, "GetValues", `{"streams": ["`+everything+`"]}`) }},
 		{"overview", func() error { _, err := reader.GetOverview(ctx, site); return err }},
 		{"last-hour", func() error {
 			return reader.ReadHistory(ctx, client.Query{Patterns: []string{site + "/wtg0001/rotor_speed"}, From: hourAgo}, func(*client.Series) error { return nil })
 		}},
 		{"last-hour-json", func() error {
-			return d.postJSON("GetHistory", `{"streams": ["fenmark/wtg0001/rotor_speed"], "from": "`+hourAgo.Format(time.RFC3339)+`"}`)
+			return d.postJSON(0, "GetHistory", `{"streams": ["fenmark/wtg0001/rotor_speed"], "from": "`+hourAgo.Format(time.RFC3339)+`"}`)
 		}},
 		{"day-of-windows", func() error {
 			_, err := reader.GetWindows(ctx, client.Query{Patterns: []string{site + "/*/rotor_speed"}, From: time.Now().Add(-24 * time.Hour)}, 10*time.Minute)
@@ -258,4 +258,64 @@ func BenchmarkConditionEvents(b *testing.B) {
 		latencies = append(latencies, time.Since(time.UnixMilli(stream.Msg().Progress.EntryTimeMs)))
 	}
 	reportLatencies(b, latencies)
+}
+
+// startHeavyQueries keeps six clients per replica busy with whole-site exports, windows that
+// need decoding, and history pages. It returns the count of exported samples.
+func (d demo) startHeavyQueries() *atomic.Int64 {
+	var sampleCount atomic.Int64
+	startLoad(d.b, 6*len(d.API), func(ctx context.Context, index int) (err error) {
+		reader, query := d.newClient(index), client.Query{Patterns: []string{everything}, From: time.Now().Add(-time.Hour)}
+		for err == nil && ctx.Err() == nil {
+			switch index / len(d.API) % 3 {
+			case 0:
+				err = reader.ReadHistory(ctx, query, func(series *client.Series) error {
+					sampleCount.Add(int64(len(series.Samples)))
+					return nil
+				})
+			case 1:
+				_, err = reader.GetWindows(ctx, client.Query{Patterns: []string{site + "/*/wind_speed_vertical"}, From: query.From}, time.Minute)
+			default:
+				err = d.postJSON(index, "GetHistory", `{"streams": ["`+everything+`"], "from": "`+query.From.Format(time.RFC3339)+`"}`)
+			}
+		}
+		return err
+	})
+	return &sampleCount
+}
+
+// BenchmarkHighLag measures from a high row's timestamp to its arrival at a subscriber.
+func BenchmarkHighLag(b *testing.B) {
+	for _, name := range []string{"idle", "heavy-queries"} {
+		b.Run(name, func(b *testing.B) {
+			d, exportedCount := findDemo(b), &atomic.Int64{}
+			if name != "idle" {
+				exportedCount = d.startHeavyQueries()
+			}
+			ctx, cancel := context.WithCancel(b.Context())
+			var lags []time.Duration
+			var group sync.WaitGroup
+			group.Go(func() {
+				err := d.newClient(0).NewSubscription(site+"/*/rotor_speed").Run(ctx, func(update *client.Update) error {
+					for index := 0; index < len(update.Rows) && !update.Snapshot; index++ {
+						lags = append(lags, time.Since(time.UnixMilli(update.Rows[index].AsOfMs)))
+					}
+					return update.Unavailable
+				})
+				if ctx.Err() == nil {
+					b.Error(err)
+				}
+			})
+			getCores := d.readCores()
+			for b.Loop() {
+				time.Sleep(time.Second)
+			}
+			cancel()
+			group.Wait()
+			twins, _ := getCores()
+			b.ReportMetric(twins, "twin-cores")
+			b.ReportMetric(float64(exportedCount.Load())/b.Elapsed().Seconds(), "exported-samples/s")
+			reportLatencies(b, lags)
+		})
+	}
 }

@@ -87,7 +87,7 @@ func (d *Device) EncodeRow(timeMs int64, readings Readings) (messages []protocol
 			}
 		}
 		if isSampled {
-			messages = append(messages, d.encodeFrame(schema.Priority(priority), &rows))
+			messages = append(messages, d.EncodeFrame(schema.Priority(priority), &rows))
 		}
 	}
 	return messages
@@ -107,10 +107,11 @@ func convertReading(reading any) schema.Value {
 func (d *Device) SetParameters(priority schema.Priority, parameters schema.Parameters) {
 	d.Parameters[priority] = parameters
 	rows := schema.Block{Width: len(d.schema.Lanes[priority].Channels)}
-	d.cluster.Commit(d.site, twin.Input{Messages: []protocol.Message{d.encodeFrame(priority, &rows)}})
+	d.cluster.Commit(d.site, twin.Input{Messages: []protocol.Message{d.EncodeFrame(priority, &rows)}})
 }
 
-func (d *Device) encodeFrame(priority schema.Priority, rows *schema.Block) protocol.Message {
+// EncodeFrame returns the next frame of a lane.
+func (d *Device) EncodeFrame(priority schema.Priority, rows *schema.Block) protocol.Message {
 	message := protocol.Message{Segment: d.getSegment(uint32(priority) + 1), Sequence: d.sequences[priority]}
 	if d.sequences[priority]++; message.Sequence == 0 {
 		d.encoders[priority] = codec.NewEncoder(d.schema.Lanes[priority].Channels, message.Segment.Hash())
