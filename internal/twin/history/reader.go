@@ -24,6 +24,10 @@ const maxTimeMs = 1 << 60
 const maxScanCount = 8
 
 // Limiter bounds the CPU and memory that history reads take. Sites on one node share one.
+//
+// A short read that finds no decoder running may burst: it takes every slot and decodes all of
+// its spans at once, on fewer than twice as many goroutines. An hour is 7 spans, which would
+// otherwise take two rounds on 8 cores; see journal/read-latency.md.
 type Limiter struct {
 	decoderCount    int
 	scans, decoders *semaphore.Weighted
@@ -38,6 +42,19 @@ func NewLimiter(decoderCount int) *Limiter {
 		scans:        semaphore.NewWeighted(maxScanCount),
 		decoders:     semaphore.NewWeighted(int64(decoderCount)),
 	}
+}
+
+// getGroupSize returns the most spans that a read decodes before it merges them.
+func (l *Limiter) getGroupSize() int {
+	if l.decoderCount == 1 {
+		return 1
+	}
+	return 2 * l.decoderCount
+}
+
+// tryBurst takes all decoder slots if they are free and a burst would speed up spanCount spans.
+func (l *Limiter) tryBurst(spanCount int) bool {
+	return spanCount > l.decoderCount && spanCount < 2*l.decoderCount && l.decoders.TryAcquire(int64(l.decoderCount))
 }
 
 // Stream is a selected channel, as its newest schema defines it.

@@ -59,10 +59,10 @@ func (r *Reader) scanRange(ctx context.Context, spans []*Span, streams []int, fr
 }
 
 func (s *scan) runPass(ctx context.Context, spans []*Span) error {
-	for len(spans) > 0 {
+	for isFirst := true; len(spans) > 0; isFirst = false {
 		var group []*selection
 		group, spans = s.selectGroup(spans)
-		if err := s.decodeGroup(ctx, group); err != nil {
+		if err := s.decodeGroup(ctx, group, isFirst && len(spans) == 0); err != nil {
 			return err
 		}
 		for _, selected := range group {
@@ -85,7 +85,7 @@ func (s *scan) runPass(ctx context.Context, spans []*Span) error {
 // selectGroup takes the next spans to decode from the front of spans.
 func (s *scan) selectGroup(spans []*Span) (group []*selection, rest []*Span) {
 	sampleCount := 0
-	for ; len(spans) > 0 && len(group) < s.reader.archive.limiter.decoderCount && sampleCount < maxGroupSampleCount; spans = spans[1:] {
+	for ; len(spans) > 0 && len(group) < s.reader.archive.limiter.getGroupSize() && sampleCount < maxGroupSampleCount; spans = spans[1:] {
 		if !spans[0].rows.overlaps(s.fromMs, s.endMs) {
 			continue
 		}
@@ -103,24 +103,34 @@ func (s *scan) selectGroup(spans []*Span) (group []*selection, rest []*Span) {
 	return group, spans
 }
 
-func (s *scan) decodeGroup(ctx context.Context, group []*selection) error {
+// decodeGroup decodes in parallel. A group that is a whole pass may burst; see Limiter.
+func (s *scan) decodeGroup(ctx context.Context, group []*selection, isWholePass bool) error {
+	limiter := s.reader.archive.limiter
+	isBurst := isWholePass && limiter.tryBurst(len(group))
+	if isBurst {
+		defer limiter.decoders.Release(int64(limiter.decoderCount))
+	}
+	decode := func(selected *selection) error {
+		if !isBurst {
+			if err := limiter.decoders.Acquire(ctx, 1); err != nil {
+				return err
+			}
+			defer limiter.decoders.Release(1)
+		}
+		return s.decodeSelection(selected)
+	}
 	if len(group) == 1 {
-		return s.decodeSelection(ctx, group[0])
+		return decode(group[0])
 	}
 	var workers errgroup.Group
 	for _, selected := range group {
-		workers.Go(func() error { return s.decodeSelection(ctx, selected) })
+		workers.Go(func() error { return decode(selected) })
 	}
 	return workers.Wait()
 }
 
 // decodeSelection fills selected.samples. It steps back over a bad checkpoint.
-func (s *scan) decodeSelection(ctx context.Context, selected *selection) error {
-	decoders := s.reader.archive.limiter.decoders
-	if err := decoders.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer decoders.Release(1)
+func (s *scan) decodeSelection(selected *selection) error {
 	replay := replayer{archive: s.reader.archive, source: s.reader.openIterator}
 	for stepCount := 0; ; stepCount++ {
 		selected.samples = make([][]Sample, len(selected.columns))
