@@ -53,4 +53,5 @@ The rollback bug was invisible at first. The harness allowed a disk to be lost o
 ready, which excluded the very case that matters: one follower behind, the other rolled back, the leader
 gone. Disk loss now overlaps every fault but another disk loss, and a quarter of the seeds play that
 sequence. With the bug, one seed became an endless exchange of Raft messages and ran until the test's
-timeout, so the harness now limits the messages in flight.
+timeout, so the harness now limits the bytes that a replica sends per second. Limiting the
+messages in flight was not enough: they were few and large.

@@ -18,8 +18,9 @@ import (
 	"twinsync.example/twinsync/internal/twin"
 )
 
-// maxInboxLength ends a run in which replicas answer each other's messages without limit.
-const maxInboxLength = 20_000
+// A replica may send its peers baseTrafficBytes a second, plus deviceTrafficBytes per device, apart
+// from snapshots. More means that replicas answer each other's messages without end.
+const baseTrafficBytes, deviceTrafficBytes = 4 << 20, 256 << 10
 
 // replicaProcess is a shore node. Killing it is a power loss: unsynced writes are gone.
 type replicaProcess struct {
@@ -36,6 +37,9 @@ type replicaProcess struct {
 	inbox    queue[func()]
 	sessions []*session
 	ticker   ticker
+	// sentBytes counts what the replica has sent its peers since trafficTicker last fired.
+	sentBytes     int
+	trafficTicker ticker
 }
 
 func (s *simulation) createReplicas() {
@@ -142,9 +146,6 @@ func (r *replicaProcess) sendPeer(peer *replicaProcess, handle func()) {
 	if peer.isRunning && !peer.isIsolated && !r.isIsolated {
 		peer.inbox.add(r.now+latency, handle)
 	}
-	if len(peer.inbox.entries) > maxInboxLength && !peer.isPaused {
-		r.require(fmt.Errorf("more than %d messages are in flight to %s", maxInboxLength, peer.name))
-	}
 }
 
 func (r *replicaProcess) step() {
@@ -161,10 +162,23 @@ func (r *replicaProcess) step() {
 		r.tick()
 	}
 	for _, message := range r.driver.Poll(r.getNow()) {
+		r.countTraffic(message)
 		peer := r.replicas[slices.IndexFunc(r.replicas, func(peer *replicaProcess) bool { return peer.name == message.To })]
 		r.sendPeer(peer, func() { peer.require(peer.driver.Receive(peer.getNow(), r.name, message.Data)) })
 	}
 	r.require(r.driver.Err())
+}
+
+func (r *replicaProcess) countTraffic(message core.Message) {
+	if r.trafficTicker.isDue(r.now, time.Second) {
+		r.sentBytes = 0
+	}
+	if !message.Bulk {
+		r.sentBytes += len(message.Data)
+	}
+	if limit := baseTrafficBytes + deviceTrafficBytes*len(r.devices); r.sentBytes > limit {
+		r.require(fmt.Errorf("sent its peers more than %d bytes in one second", limit))
+	}
 }
 
 func (r *replicaProcess) tick() {
