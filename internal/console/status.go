@@ -90,8 +90,8 @@ func (p *Printer) printSite(replicas map[string]*apiv1.SiteStatus) (isReady bool
 		p.printRow(replicas[node], "  replica "+node, fmt.Sprintf("%s, term %d, applied %d, %s", replica.GetRole(), replica.GetTerm(), replica.GetAppliedIndex(), state))
 	}
 	for _, gateway := range newest.Gateways {
-		p.printText("  gateway "+gateway.Name, fmt.Sprintf("%d devices, %d of %d kbps, %d rows to backfill, %d rows lost, reported %s ago",
-			gateway.DeviceCount, gateway.SendKbps, gateway.CapacityKbps, gateway.BackfillPending, gateway.SpoolLost, formatDuration(gateway.Age)))
+		p.printText("  gateway "+gateway.Name, fmt.Sprintf("%d devices, %d of %d kbps, %d rows to backfill, %d rows lost, %d timestamps refused, reported %s ago",
+			gateway.DeviceCount, gateway.SendKbps, gateway.CapacityKbps, gateway.BackfillPending, gateway.SpoolLost, gateway.TimestampsRefused, formatDuration(gateway.Age)))
 	}
 	for _, lanes := range newest.Lanes {
 		p.printText("  "+formatEnum(lanes.Priority, "PRIORITY_")+" lanes", fmt.Sprintf("%d widened, %d shed", lanes.Widened, lanes.Shed))
