@@ -1,0 +1,86 @@
+# Independent audit
+
+The auditor is a model that wrote none of the audited code. It listed the promises of the brief and of
+`docs/`, and checked them with its own writer and readers, without `internal/check`. All data is simulated.
+
+## Method
+
+Eight virtual machines with an MTU of 1,500: three twins (4 cores each), two gateways (2), two device hosts (4),
+and one (8) for the readers and the link emulator at 4 Mbps, 300 ms and 1% loss. Exited nodes restarted after 1 s.
+
+- **Writer.** 300 devices of 40 channels at 10 Hz. A reading is a pure function of device, channel and time.
+  Every tenth device is 30 times noisier. The channels include NaN, infinities, 1e308, subnormals, a counter that
+  rolls over, one-sample alarms and irregular sampling. Half of the devices give true timestamps, a quarter use the
+  device's timeline and a quarter their host's wall clock. One is `twinsync device` on standard input. The writer
+  records what it wrote and what was reported saved, on a disk that the faults spare.
+- **Readers.** About 330 JSON requests a second over TLS, rotating over the replicas on a fixed schedule, so that
+  requests wait at paused and isolated ones. Two subscriptions to 25 devices and two condition watches on all; one
+  of each pair changes its replica every 700 ms. From run B on, also the Go client's packed subscription to everything.
+- **Afterwards**, all of history is read from each replica and compared with the record.
+
+| Run | Commit | Faults |
+| --- | --- | --- |
+| A, 10 minutes | 06d2345 | Mostly one at a time. Power loss, which drops unsynced writes, of one, two and three twins and of each device host; five partitions, two of them one-way; a paused leader, gateway and device host; disks at 60 operations a second; a full disk on a twin and on a device host; a rolling restart; a wiped, a rolled-back and a replaced twin; a killed gateway; link cuts; a fade to 150 kbps with burst loss, duplication and reordering; clocks stepped by +10 years, -1 hour and -1 day, with restarts; a revocation and a bound change by reload. |
+| B, 7 minutes | cfd7b07 | Overlapping. Disks at 15 operations a second; during a link cut, a full device disk and then its power loss, and a device start with a wrong clock; clock steps of 3 to 30 s; during the fade, power loss of all twins, a killed gateway and power loss of a device host; during a cut, a wiped twin and power loss of both gateways; a second claimant; wiped and rolled-back devices; a rollback of one twin while another is isolated; all twins paused for 12 s. |
+
+## Verdicts
+
+| Promise | Checked, in A + B | Verdict |
+| --- | --- | --- |
+| P1: within the bound, stale values too; exact integers; NaN is a sensor fault | 22.5 + 30.5 million live values | Holds. |
+| P2: flagged stale at the limit | 22.5 + 14.1 million values, of which 0.9 + 1.9 million were stale | Holds. |
+| P2: `high` under 2 s while the link is up | Every 100 ms, the worst of 300 devices | At most 1.2 s through any fault of one twin or gateway, and 0.6 s through the rolling restart. Exceeded in findings 2 and 3. |
+| Age is never underestimated | The same values | Holds. The smallest margin was 305 ms. |
+| P3: saved readings survive | 1,787,726 + 1,111,545 rows reported saved | None missing in A. In B, 347 rows, all in finding 1. |
+| A power loss costs a device at most a second | 4 power losses of 150 devices each | Holds. |
+| A full spool is reported and shows as a gap | 14,611 rows refused by a full disk during a cut | Each write returned the warning. Exactly those rows are `lost` gaps, also after the power loss. With the link up, none was lost. |
+| P4: as-of never moves back | 168,751 + 117,767 replies, each against the newest as-of that *any* reader held before the request; all subscriptions | Holds. |
+| P5: announced first, never past `max_bound` | 467,000 widened values; 6,027 announcements | Holds; see finding 4. |
+| History is complete at nominal bounds, and equal on all replicas | 197 + 127 million samples | Holds, also on wiped, rolled-back and replaced twins, except for finding 1. |
+| Resumed subscriptions lose and repeat nothing | 1.25 million rows, compared between the two subscribers | Holds. |
+| Conditions are right, with no gap or duplicate | 151,638 events; 68,502 truths against the readings; 5,538 crossings | Holds. Both watchers got equal sequences for all 300 devices. Another 176 crossings happened while stale. |
+| A guard is never straddled | The same events, through widening and restarts | Holds. |
+| Recovery | | `high` was fresh within 3 s of the link's return, and 2.2 s of three twins' start. A wiped or rolled-back twin served again in 2.5 s. |
+| Revocation, reload, second claimant | One each | The revoked device was refused, and backfilled everything with a new credential. The new bound was announced. No value of the claimant appeared. |
+
+Not audited: leases, aggregates, windows, retention, backup, several sites, Modbus and MQTT sources, the
+dashboard, outages over 30 s, and the systemd units, because the machines had no systemd.
+
+## Findings
+
+1. **Two readings with one timestamp leave one in history.** A step of -6.1 s made the 38 devices that use their
+   wall clock repeat timestamps. The first readings had been refused as future and went to history. The second ones
+   became live and were reported saved, but history kept the first. The 200 logged samples that disagreed with their
+   row were each within the bound of the other reading with that timestamp. History cannot hold both, so this is
+   now a stated limit.
+2. **A deep fade makes `high` stale.** Steps to 400 and 150 kbps, from a demand of 600, gave lags of up to 3.0 s.
+   At 150 kbps, a killed gateway followed by a device host's power loss kept most of `high` stale for the remaining
+   10 s of the fade, and 13 devices for 8 s more. Every such value was flagged. Not fixed.
+3. **With all three disks at 15 operations a second**, `high` lagged by up to 2.8 s. At 60 it was 0.8 s.
+4. **After a bound is tightened by reload**, the last value keeps its old bound until the next sample, and so can
+   exceed the new `max_bound`. The value is right; the auditor's check was wrong. Now documented.
+5. **`twinsync status` showed "0 in the future"** while 75 devices had wrong clocks, because devices refuse such
+   timestamps themselves. It now prints their count.
+
+One device wrote nothing for 78 s of run B: the auditor's script restarted it while the old process held the spool's lock.
+
+## The deployment guide
+
+Followed word for word on seven of the machines, from the example OPC UA server across the emulated link, it worked
+at the first attempt. All 242 Sparkplug metrics at a Mosquitto subscriber were within their bounds, and 3,164 of 3,165
+history samples. The other was the session's first: the value that the server held, stamped with the start of
+monitoring. That is right, and `docs/sources.md` now says so.
+
+The guide did not say where `init`'s binary comes from, or that the example server listens only on loopback. It took
+eleven kinds of command: package, init, copy and unpack the release, install, copy the node, three starts, link, curl,
+and the publisher. The installer now starts the node too, which leaves seven: package, init, copy, install, link, curl
+and the publisher. Copy and install are repeated for each node, and the OPC UA server and the broker come on top.
+
+## Changes to tests
+
+| Change | Verdict |
+| --- | --- |
+| 80c8020, independent injected divergences | Sound: equal corruption of a device and one replica is not a pair of independent faults. But the injection alters the checksum itself, so every divergence test of the codec passed with the values removed from the checksum. 890b5ba adds one that corrupts only a predictor, and fails without them. |
+| 2633b38, bounds checked against the effective time | Sound. It accepts a wide value from before a narrowing, which the old check wrongly refused. It now refuses a value from before its widening, and still requires the announcement to arrive first. |
+| Election on slow disks, limit raised from 2.5 to 3 s | Weaker, and still wrong. Of 1,500 seeds, 70% take four writes of 500 ms, 26% five and 4% six; 3 s leaves no time for detection, so six could never pass. ca86d09 allows six writes and the 100 ms of fast disks, and adds limits of 2.1 s on the median and 2.6 s on the 90th percentile. The lead checked it. |
+| 5938bcf, codec cost as the mean of 16 segments | As strict: the limits are unchanged, and the mean no longer depends on one checksum. The same commit hashes the whole predictor state, so a harmless difference between CPUs would now reject frames. With 40 seeds of extreme values, the hash was equal in encoder and decoder, and on amd64, arm64 and arm. |
