@@ -43,6 +43,8 @@ func (r *Relay) startControl(address string) error {
 	mux.HandleFunc("GET /link", r.serveStatus)
 	mux.HandleFunc("PATCH /link", r.serveChange)
 	r.control = &http.Server{Handler: mux, ReadTimeout: controlTimeout}
+	// Closing an idle connection would race with a client's next PATCH, which net/http does not retry.
+	r.control.SetKeepAlivesEnabled(false)
 	r.controlAddress = listener.Addr().String()
 	r.goroutines.Go(func() { _ = r.control.Serve(listener) })
 	return nil
