@@ -35,12 +35,12 @@ and one (8) for the readers and the link emulator at 4 Mbps, 300 ms and 1% loss.
 | A power loss costs a device at most a second | 4 power losses of 150 devices each | Holds. |
 | A full spool is reported and shows as a gap | 14,611 rows refused by a full disk during a cut | Each write returned the warning. Exactly those rows are `lost` gaps, also after the power loss. With the link up, none was lost. |
 | P4: as-of never moves back | 168,751 + 117,767 replies, each against the newest as-of that *any* reader held before the request; all subscriptions | Holds. |
-| P5: announced first, never past `max_bound` | 467,000 widened values; 6,027 announcements | Holds; see finding 4. |
+| P5: announced first, never past `max_bound` | 467,000 widened values; 6,028 announcements | Holds; see finding 4. |
 | History is complete at nominal bounds, and equal on all replicas | 197 + 127 million samples | Holds, also on wiped, rolled-back and replaced twins, except for finding 1. |
 | Resumed subscriptions lose and repeat nothing | 1.25 million rows, compared between the two subscribers | Holds. |
 | Conditions are right, with no gap or duplicate | 151,638 events; 68,502 truths against the readings; 5,538 crossings | Holds. Both watchers got equal sequences for all 300 devices. Another 176 crossings happened while stale. |
 | A guard is never straddled | The same events, through widening and restarts | Holds. |
-| Recovery | | `high` was fresh within 3 s of the link's return, and 2.2 s of three twins' start. A wiped or rolled-back twin served again in 2.5 s. |
+| Recovery | | `high` was fresh within 3 s of the link's return, and 2.2 s of three twins' start (about 4 s during the fade). A wiped or rolled-back twin served again in 2.5 s. |
 | Revocation, reload, second claimant | One each | The revoked device was refused, and backfilled everything with a new credential. The new bound was announced. No value of the claimant appeared. |
 
 Not audited: leases, aggregates, windows, retention, backup, several sites, Modbus and MQTT sources, the
@@ -72,7 +72,7 @@ history samples. The other was the session's first: the value that the server he
 monitoring. That is right, and `docs/sources.md` now says so.
 
 The guide did not say where `init`'s binary comes from, or that the example server listens only on loopback. It took
-eleven kinds of command: package, init, copy and unpack the release, install, copy the node, three starts, link, curl,
+twelve kinds of command: package, init, copy and unpack the release, install, copy the node, three starts, link, curl,
 and the publisher. The installer now starts the node too, which leaves seven: package, init, copy, install, link, curl
 and the publisher. Copy and install are repeated for each node, and the OPC UA server and the broker come on top.
 
@@ -82,5 +82,5 @@ and the publisher. Copy and install are repeated for each node, and the OPC UA s
 | --- | --- |
 | 80c8020, independent injected divergences | Sound: equal corruption of a device and one replica is not a pair of independent faults. But the injection alters the checksum itself, so every divergence test of the codec passed with the values removed from the checksum. 890b5ba adds one that corrupts only a predictor, and fails without them. |
 | 2633b38, bounds checked against the effective time | Sound. It accepts a wide value from before a narrowing, which the old check wrongly refused. It now refuses a value from before its widening, and still requires the announcement to arrive first. |
-| Election on slow disks, limit raised from 2.5 to 3 s | Weaker, and still wrong. Of 1,500 seeds, 70% take four writes of 500 ms, 26% five and 4% six; 3 s leaves no time for detection, so six could never pass. ca86d09 allows six writes and the 100 ms of fast disks, and adds limits of 2.1 s on the median and 2.6 s on the 90th percentile. The lead checked it. |
+| Election on slow disks, limit raised from 2.5 to 3 s | Weaker, and still wrong. Of 1,500 seeds, 70% take four writes of 500 ms, 26% five and 4% six; 3 s leaves no time for detection, so six could never pass. ca86d09 allows six writes and the 100 ms of fast disks, and adds limits of 2.1 s on the median and 2.6 s on the 90th percentile. Another model, which did not write it, checked it. |
 | 5938bcf, codec cost as the mean of 16 segments | As strict: the limits are unchanged, and the mean no longer depends on one checksum. The same commit hashes the whole predictor state, so a harmless difference between CPUs would now reject frames. With 40 seeds of extreme values, the hash was equal in encoder and decoder, and on amd64, arm64 and arm. |
