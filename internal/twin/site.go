@@ -12,7 +12,6 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"twinsync.example/twinsync/internal/config"
@@ -213,8 +212,6 @@ func (s *Site) runParallel(taskCount, workerCount int, task func(w *worker, inde
 	var nextIndex atomic.Int64
 	runTasks := func(w *worker) {
 		for index := int(nextIndex.Add(1)) - 1; index < taskCount; index = int(nextIndex.Add(1)) - 1 {
-			// The kernel can queue a woken thread behind this one although other CPUs are idle.
-			_, _, _ = syscall.RawSyscall(syscall.SYS_SCHED_YIELD, 0, 0, 0)
 			task(w, index)
 		}
 	}
