@@ -23,6 +23,10 @@ and one (8) for the readers and the link emulator at 4 Mbps, 300 ms and 1% loss.
 | A, 10 minutes | 06d2345 | Mostly one at a time. Power loss, which drops unsynced writes, of one, two and three twins and of each device host; five partitions, two of them one-way; a paused leader, gateway and device host; disks at 60 operations a second; a full disk on a twin and on a device host; a rolling restart; a wiped, a rolled-back and a replaced twin; a killed gateway; link cuts; a fade to 150 kbps with burst loss, duplication and reordering; clocks stepped by +10 years, -1 hour and -1 day, with restarts; a revocation and a bound change by reload. |
 | B, 7 minutes | cfd7b07 | Overlapping. Disks at 15 operations a second; during a link cut, a full device disk and then its power loss, and a device start with a wrong clock; clock steps of 3 to 30 s; during the fade, power loss of all twins, a killed gateway and power loss of a device host; during a cut, a wiped twin and power loss of both gateways; a second claimant; wiped and rolled-back devices; a rollback of one twin while another is isolated; all twins paused for 12 s. |
 
+A third run of 3 minutes, at bdbea32 with the state hash, had only the fade and a rolling restart. It found no violation
+in 19.9 million live values and 69 million history samples, and no divergence. `high` lagged by at most 4.4 s at
+150 kbps and 1.4 s afterwards.
+
 ## Verdicts
 
 | Promise | Checked, in A + B | Verdict |
