@@ -4,11 +4,8 @@ package failover
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
-	"maps"
-	"net"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -36,27 +33,6 @@ type headerKey struct{}
 // WithHeader returns a context whose requests carry header, in addition to their own.
 func WithHeader(ctx context.Context, header http.Header) context.Context {
 	return context.WithValue(ctx, headerKey{}, header)
-}
-
-// Transport sends the requests of any number of pools over shared connections.
-type Transport struct {
-	*http.Transport
-}
-
-// NewTransport returns a transport that uses tlsConfig for https URLs. It speaks HTTP/1.1, where
-// each subscription has its own connection and so its own flow control.
-func NewTransport(tlsConfig *tls.Config) Transport {
-	return Transport{&http.Transport{
-		DialContext: (&net.Dialer{Timeout: QueryTimeout}).DialContext, TLSClientConfig: tlsConfig,
-		TLSHandshakeTimeout: QueryTimeout, IdleConnTimeout: time.Minute, MaxIdleConnsPerHost: 256, DisableCompression: true,
-	}}
-}
-
-// Do implements connect.HTTPClient. It follows no redirect, so a token reaches only its URL.
-func (t Transport) Do(request *http.Request) (*http.Response, error) {
-	header, _ := request.Context().Value(headerKey{}).(http.Header)
-	maps.Copy(request.Header, header)
-	return t.RoundTrip(request)
 }
 
 // Pool is a list of equivalent nodes. It prefers the one that answered last.
