@@ -55,8 +55,8 @@ dashboard, outages over 30 s, and the systemd units, because the machines had no
 1. **Two readings with one timestamp leave one in history.** A step of -6.1 s made the 38 devices that use their
    wall clock repeat timestamps. The first readings had been refused as future and went to history. The second ones
    became live and were reported saved, but history kept the first. The 200 logged samples that disagreed with their
-   row were each within the bound of the other reading with that timestamp. History cannot hold both, so this is
-   now a stated limit.
+   row were each within the bound of the other reading with that timestamp. History cannot hold both, which is
+   now a stated limit, but it now prefers the one that was live.
 2. **A deep fade makes `high` stale.** Steps to 400 and 150 kbps, from a demand of 600, gave lags of up to 3.0 s.
    At 150 kbps, a killed gateway followed by a device host's power loss kept most of `high` stale for the remaining
    10 s of the fade, and 13 devices for 8 s more. Every such value was flagged. Not fixed.

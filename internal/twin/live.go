@@ -105,7 +105,7 @@ func (w *worker) applyHistoricRows(source *segment) {
 		qualities, _ := w.rows.Row(row)
 		sampleCount += markUnsummarized(&source.span, timeMs, qualities)
 	}
-	if source.isBackfill {
+	if source.span.IsBackfill {
 		w.counters.BackfillReadings += sampleCount
 		return
 	}

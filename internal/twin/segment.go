@@ -26,7 +26,6 @@ const (
 type segment struct {
 	incarnation  uint64
 	number       uint32
-	isBackfill   bool
 	nextSequence uint64
 	// activeMs is the uptime of its last saved frame.
 	activeMs int64
@@ -124,7 +123,7 @@ func (d *deviceState) findSegment(id protocol.SegmentID) *segment {
 
 // isLive reports whether the frames of candidate update live values.
 func (d *deviceState) isLive(candidate *segment) bool {
-	return !candidate.isBackfill && d.isOwner(candidate.incarnation) && candidate.span.Schema == d.info.Schema &&
+	return !candidate.span.IsBackfill && d.isOwner(candidate.incarnation) && candidate.span.Schema == d.info.Schema &&
 		uint64(candidate.number) >= d.lanes[candidate.span.Priority].minSegment
 }
 
@@ -144,11 +143,11 @@ func (w *worker) startSegment(device *deviceState, message *protocol.Message, sp
 	}
 	identity := message.Segment.Hash()
 	started := &segment{
-		incarnation: sender.incarnation, number: message.Segment.Number, isBackfill: header.Backfill,
+		incarnation: sender.incarnation, number: message.Segment.Number,
 		span:    history.NewSpan(spanID, identity, channels, header.Priority),
 		decoder: codec.NewDecoder(channels.Lanes[header.Priority].Channels, identity),
 	}
-	if !header.Backfill {
+	if started.span.IsBackfill = header.Backfill; !header.Backfill {
 		w.counters.Keyframes++
 	}
 	if device.isLive(started) {
@@ -167,7 +166,7 @@ func (w *worker) makeRoom(device *deviceState, started *segment) {
 		if device.isLive(other) {
 			continue
 		}
-		if other.isBackfill == started.isBackfill && other.span.Priority == started.span.Priority {
+		if other.span.IsBackfill == started.span.IsBackfill && other.span.Priority == started.span.Priority {
 			w.parkSegment(device, other)
 		}
 		if oldest == nil || other.activeMs < oldest.activeMs {
@@ -207,7 +206,7 @@ func (w *worker) decodeFrame(device *deviceState, target *segment, frame []byte,
 func (w *worker) decodeAndCount(target *segment, frame []byte) (schema.Parameters, error) {
 	correctionCount := target.decoder.CorrectionCount()
 	parameters, err := target.decoder.Decode(frame, &w.rows)
-	if err == nil && !target.isBackfill {
+	if err == nil && !target.span.IsBackfill {
 		w.counters.Corrections += target.decoder.CorrectionCount() - correctionCount
 	}
 	return parameters, err

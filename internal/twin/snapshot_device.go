@@ -117,7 +117,7 @@ func readValue(reader *wire.Reader) Value {
 
 // appendSegment appends the decoder's state in position and then fills in its length, 0 if parked.
 func appendSegment(dst []byte, s *segment) []byte {
-	dst = wire.AppendBool(binary.AppendUvarint(wire.AppendUint64(dst, s.incarnation), uint64(s.number)), s.isBackfill)
+	dst = binary.AppendUvarint(wire.AppendUint64(dst, s.incarnation), uint64(s.number))
 	dst = wire.AppendUint64(s.span.Append(appendTimes(binary.AppendUvarint(dst, s.nextSequence), s.activeMs)), 0)
 	if start := len(dst); s.decoder != nil {
 		dst = s.decoder.AppendState(dst)
@@ -128,7 +128,7 @@ func appendSegment(dst []byte, s *segment) []byte {
 
 func readSegment(reader *wire.Reader, schemas []*schema.Schema) *segment {
 	s := &segment{
-		incarnation: reader.ReadUint64(), number: reader.ReadUvarint32(), isBackfill: reader.ReadBool(),
+		incarnation: reader.ReadUint64(), number: reader.ReadUvarint32(),
 		nextSequence: reader.ReadUvarint(), activeMs: reader.ReadVarint(), span: history.ReadSpan(reader, schemas),
 	}
 	decoderState := reader.ReadRaw(int(min(reader.ReadUint64(), uint64(reader.Len())+1)))

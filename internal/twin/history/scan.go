@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -161,6 +162,7 @@ func (s *selection) collectRows(rows *schema.Block, fromMs, toMs int64) bool {
 			if cell := row*rows.Width + column; rows.Qualities[cell] != schema.Absent {
 				s.samples[index] = append(s.samples[index], Sample{
 					TimeMs: timeMs, Value: rows.Values[cell], Bound: rows.Bounds[cell], Quality: rows.Qualities[cell], Kind: channels[column].Kind,
+					isBackfill: s.span.IsBackfill,
 				})
 			}
 		}
@@ -168,8 +170,7 @@ func (s *selection) collectRows(rows *schema.Block, fromMs, toMs int64) bool {
 	return true
 }
 
-// mergeSamples adds samples, in any order, to the ascending list merged. Of two samples with one
-// time and quality the tighter bound wins; otherwise the one that was added first.
+// mergeSamples adds samples, in any order, to the ascending list merged, and keeps one per time.
 func mergeSamples(merged, samples []Sample) []Sample {
 	start := max(len(merged), 1)
 	if len(merged) == 0 {
@@ -189,11 +190,31 @@ func mergeSamples(merged, samples []Sample) []Sample {
 		last := &unique[len(unique)-1]
 		if sample.TimeMs != last.TimeMs {
 			unique = append(unique, sample)
-		} else if sample.Quality == last.Quality && sample.Bound < last.Bound {
-			*last = sample
+		} else {
+			*last = chooseSample(*last, sample)
 		}
 	}
 	return unique
+}
+
+// chooseSample returns the one of two samples with one time that history keeps: the tighter, or
+// else the first. A caller can give two readings one timestamp, so backfill replaces a live sample,
+// on which clients may have acted, only if it can be a tighter copy of it.
+func chooseSample(first, second Sample) Sample {
+	if first.isBackfill && !second.isBackfill {
+		first, second = second, first
+	}
+	if second.Quality != first.Quality || second.Bound >= first.Bound {
+		return first
+	}
+	if second.isBackfill && !first.isBackfill {
+		const roundingMargin = 1 + 0x1p-40
+		if math.Abs(second.Value.Float()-first.Value.Float()) > (first.Bound+second.Bound)*roundingMargin {
+			return first
+		}
+		second.isBackfill = false
+	}
+	return second
 }
 
 // countBefore returns how many of the ascending samples are before timeMs.
@@ -205,6 +226,9 @@ func countBefore(samples []Sample, timeMs int64) int {
 func (s *scan) emitBefore(timeMs int64) error {
 	for position, samples := range s.pending {
 		if count := countBefore(samples, timeMs); count > 0 {
+			for index := range count {
+				samples[index].isBackfill = false
+			}
 			if err := s.emit(s.streams[position], samples[:count]); err != nil {
 				return err
 			}

@@ -80,3 +80,20 @@ func TestBackfillTightensTheBoundOfASampleWithoutANumber(t *testing.T) {
 		t.Errorf("merged = %+v", merged)
 	}
 }
+
+func TestP3LiveSampleSurvivesAnotherReadingWithItsTimestamp(t *testing.T) {
+	newSample := func(value, bound float64, isBackfill bool) Sample {
+		return Sample{TimeMs: 1, Value: schema.FloatValue(value), Bound: bound, Quality: schema.Good, isBackfill: isBackfill}
+	}
+	for name, test := range map[string]struct{ live, backfill, expected Sample }{
+		"equal bounds":          {newSample(5, 1, false), newSample(6, 1, true), newSample(5, 1, false)},
+		"tighter other reading": {newSample(5, 4, false), newSample(11, 1, true), newSample(5, 4, false)},
+		"tighter copy":          {newSample(5, 4, false), newSample(10, 1, true), newSample(10, 1, false)},
+	} {
+		for _, order := range [][]Sample{{test.live, test.backfill}, {test.backfill, test.live}} {
+			if merged := mergeSamples(nil, order); len(merged) != 1 || merged[0] != test.expected {
+				t.Errorf("%s: merged = %+v", name, merged)
+			}
+		}
+	}
+}

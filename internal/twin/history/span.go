@@ -72,6 +72,8 @@ type Span struct {
 	id       SpanID
 	Schema   *schema.Schema
 	Priority schema.Priority
+	// IsBackfill means that no client saw the span's samples as live values.
+	IsBackfill bool
 	// identity is the segment's checksum seed.
 	identity      uint64
 	hasCheckpoint bool
@@ -130,7 +132,7 @@ func (s *Span) SharesRollup(summary *Summary) bool {
 // Append appends the span's encoding, with the frames that are not in a chunk yet.
 func (s *Span) Append(dst []byte) []byte {
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, s.id.Index), s.id.Message)
-	dst = append(append(dst, s.Schema.Hash[:]...), byte(s.Priority))
+	dst = wire.AppendBool(append(append(dst, s.Schema.Hash[:]...), byte(s.Priority)), s.IsBackfill)
 	dst = wire.AppendBool(wire.AppendBool(wire.AppendUint64(dst, s.identity), s.hasCheckpoint), s.isUnordered)
 	dst = s.rows.append(binary.AppendUvarint(binary.AppendUvarint(dst, s.rowCount), s.chunkCount))
 	dst = binary.AppendUvarint(s.unsummarized.append(dst), s.unsummarizedCount)
@@ -141,7 +143,7 @@ func (s *Span) Append(dst []byte) []byte {
 func ReadSpan(reader *wire.Reader, schemas []*schema.Schema) Span {
 	span := Span{id: readSpanID(reader)}
 	hash := schema.ReadHash(reader)
-	span.Priority = schema.Priority(reader.ReadUvarintMax(schema.PriorityCount - 1))
+	span.Priority, span.IsBackfill = schema.Priority(reader.ReadUvarintMax(schema.PriorityCount-1)), reader.ReadBool()
 	span.identity, span.hasCheckpoint, span.isUnordered = reader.ReadUint64(), reader.ReadBool(), reader.ReadBool()
 	span.rowCount, span.chunkCount, span.rows = reader.ReadUvarint(), reader.ReadUvarint(), readTimeRange(reader)
 	span.unsummarized, span.unsummarizedCount = readTimeRange(reader), reader.ReadUvarint()
@@ -194,7 +196,7 @@ func (w *Writer) CloseSpan(device string, span *Span, uptimeMs int64) {
 // frames of previous.
 func (w *Writer) ContinueSpan(id SpanID, previous *Span, decoder *codec.Decoder) Span {
 	span := NewSpan(id, previous.identity, previous.Schema, previous.Priority)
-	span.hasCheckpoint = true
+	span.IsBackfill, span.hasCheckpoint = previous.IsBackfill, true
 	w.writeCheckpoint(id, previous, decoder.AppendState(nil))
 	return span
 }

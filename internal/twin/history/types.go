@@ -19,6 +19,8 @@ type Sample struct {
 	Quality schema.Quality
 	// Kind interprets Value. It can change within a stream, with the device's channel list.
 	Kind schema.Kind
+	// isBackfill is set only while a scan merges the sample.
+	isBackfill bool
 }
 
 // GapReason states why a time range has no samples.
