@@ -1,0 +1,78 @@
+# Running a fleet
+
+All data is simulated. [docs/sizing.md](../docs/sizing.md) has the hardware, the load and the final figures. Most
+comparisons here are single runs, because a 30-site run holds 312 cores; machines differ by about 15%.
+
+## How to load it
+
+Multi-site support had never run on real processes. I first planned two commands, one for a site's devices and one for
+all readers, which would check a share of the streams. Instead `bench` got `--deployment` (9c06148): it leaves out its
+twins and is one site, with that site's share of the readers. That took about 150 lines, checks every value and all of
+history, and measures lag on the clock that stamped the readings. The price: the full feed is ten subscriptions in ten
+processes, which is what the Go client opens too, but no one process decodes 4.8 million samples a second.
+
+## Changes of the cluster, on one machine
+
+`TestFleetChangesOnline` adds a site and a node, drains a node, replaces two machines and restarts all, under four checked
+sites. No promise broke at the first attempt, but its figures showed two faults (both fixed in 5d97309):
+
+| Fault | Before | After |
+| --- | --- | --- |
+| A moved replica is deleted 10 s later. Until then its node refused reads instead of forwarding them. | 171-336 failed reads per site | 31, at nodes that were down |
+| `/readyz` was true 0.1 s after a restart, but a gateway's new handshake takes 3 s. A rolling restart cut off all three paths. | Maximum lag 3.7 s | 0.63 s |
+
+## The load generator was the first bottleneck
+
+| What I saw | Cause | Change |
+| --- | --- | --- |
+| 9,500 of 20,000 reads a second | A sequential reader at 125 a second cannot wait 13 ms per reply. | 10 a second per reader |
+| p99 of 570-891 ms, worst on the sites with most reads | Site machines with 4 cores were 75% busy and throttled. | 8 cores: 506-576 ms, and 514-690 in another run |
+| Spikes of 200-400 ms on all sites at 5.7 s, 11.7 s, 17.7 s | I suspected the twins' collector. The period was the devices' sync interval: 600 fsyncs at once on one disk. | Spools in memory: the spikes went, 491-508 ms |
+
+What remains is the first two seconds, when 6,000 devices send keyframes in the same 100 ms and each twin grows from
+0.1 GB to over 1 GB. That is more than 1% of a 50 s run, which is why such a run had a p99 of 540-776 ms. I left it in
+the figures. On machines that had never used their memory it took twice the system time, and lag reached 2.3 s.
+
+## A returning node was sent its log ten times
+
+With a node killed in a storm the worst lag was 1.65 s and 1.86 s in two runs. I assumed that was the failover. The
+timeline of the second run showed 0.8 s at the kill, and the maximum 4.5 s after the node came *back*, on all sites. The
+leader of seven sites was then sending 300-450 Mbps more than usual for 8 s, although the missing log was 40 MB.
+
+etcd Raft repeats an unanswered probe, with up to 512 KiB of entries, at every heartbeat response. Every round of reads on
+the leader sends a heartbeat, and the duplicates delay the answer that would end them. Options:
+
+- Dropping heartbeat responses would delay reads when that follower is needed for the quorum.
+- Stripping entries from the finished message would still read them from Pebble under the node's mutex.
+- Returning one entry from the storage during such a response (ddc2a93) stays within Raft's contract.
+
+In the simulation a follower that lacked 0.8 MB was sent 67.5 MB before and 3.4 MB after. On the same machines the spike
+at the return is gone, and the maximum of 1.25 s is the cold start.
+
+## Forwarding collapsed on handshakes
+
+With 30 sites and reads at any node, two thirds are forwarded. The nodes refused more reads than they answered, lanes
+fell back to backfill, and the run did not finish in its time. The profile had 1.8 of 5.1 cores in TLS handshakes.
+Forwarding used HTTP/1.1, where a hedged or abandoned call closes its connection: once a node is slow, every call costs a
+handshake at both ends, which keeps it slow. Unary calls now share HTTP/2 connections (b331fa0); streams keep their own.
+
+Afterwards 20 sites on 6 nodes, where half are forwarded, answered 99.7% of the reads at 4.2-4.6 cores, with no handshake
+in the profile. I could not repeat the 30-site run, so the two runs differ in the forwarded share as well.
+
+Reads still have the same priority as ingestion. A node that they overload delays its sites.
+
+## CPU and memory
+
+The first profile had 3.4 cores per node: decoding 1.1, reads 0.5 at half of their rate, live values 0.5, subscriptions 0.4.
+
+| Change | Gain by itself |
+| --- | --- |
+| A lone subscription bypasses the row cache (5d97309) | The cache held 241 MB on the node with the full feed, whose resident size fell from 4.6 to 4.1 GB. |
+| Published rows omit bounds that the level implies (d0e9db2) | Resident size 3.8-3.9 to 3.1-3.2 GB. I expected 0.1 core too, since copying into new slabs was 4% of the profile; that was page faults of the growing heap, and CPU did not change. |
+| Prefetch a lane's live state during decoding (ea2a655) | Live values 0.47-0.53 to 0.42-0.51 cores on the same machines: about 0.03, near the noise. |
+| Transparent huge pages `always` | No CPU. The p99 of 50 s runs went from 514-776 to 861-1,934 ms, all of it in the cold start. Rejected. |
+
+The node stays at about four times its floor. Point reads cost 147 µs each, and the profile is flat: the handler, with its
+barrier, is a quarter, and the rest is `net/http`, TLS, Connect and system calls. Halving that needs a leaner protocol or
+batched reads. Decoding and live values wait for memory once per frame, so only longer frames, which cost lag, or smaller
+state would help much.
