@@ -33,6 +33,7 @@ live load. Ranges of three runs, in ms:
 | `normal` | 123 to 152 | 223 to 300 | 167 to 180 |
 
 The `normal` lane misses 100 ms, because reading one stream decodes its whole lane.
+[read-latency.md](read-latency.md) has the later work on this and on point reads.
 
 A day of 10-minute windows of one channel of 600 devices, 87,000 windows from rollups, takes 173 to 409 ms
 through the Go client and 888 to 975 ms as JSON, which still uses `protojson`.

@@ -1,0 +1,95 @@
+# Latency of point reads, condition events and history
+
+Unless stated otherwise, figures are from a 32-core AMD EPYC VM that ran nothing else, with
+`GOMAXPROCS=8` per process and 600 simulated turbines. The `client` benchmarks read a demo in the first
+25 s after its storm button, with 20 polling dashboards (`HighLag` has none):
+
+    go test ./client -run X -bench 'PointReads/^2000$|ConditionEvents|HighLag' -demo DIR
+    GOMAXPROCS=8 go test ./internal/server -run X -bench LastHour
+
+## Point reads: the tail is not the apply path
+
+`bench` showed a p99 of 8 to 14 ms on 8 cores against a target of 5. I expected reads to wait for the
+decoding of large entries, and planned a barrier that waits only for entries with the read's device.
+Temporary timers in the barrier refuted that. The p99 in ms, of one run:
+
+| Stage | Demo on 24 cores, one replica | All of `bench` on 8 cores, two replicas |
+| --- | --- | --- |
+| Quorum confirmation | 2.2 | 2.9, 4.9 |
+| Wait for the local fsync | 0.00 | 0.03, 0.06 |
+| Wait for apply | 1.0 | 1.0, 1.9 |
+| Whole barrier | 2.5 | 3.5, 5.4 |
+| At the client | 6.8 | 7.6 |
+
+An apply takes 1.3 ms at the median and 4 to 5 ms at p99, about 60 times a second, and over 90% of reads
+wait for none. Removing that wait would gain at most 1 ms, so the barrier is unchanged.
+
+The confirmation has a median of 0.3 ms and does no work, so its tail is scheduling. An execution trace
+(on a shared machine) shows goroutines that stay runnable for 2 to 5 ms behind a decoder while other
+processors are idle, and socket writes that take as long. That fits a guest kernel that queues a woken
+thread on the waker's CPU, which I did not confirm with a kernel trace. Snapshots probably cause the rare
+stalls of 20 to 30 ms.
+
+The yields below alternated every 310 ms within one run, so that they share its noise. Client p99 in ms
+at 2,000 reads a second, from when each was due; the median and range of six runs of 3,750 reads:
+
+| Variant | Any of 32 cores | Each twin on its own 8 cores | Busy machine, three runs |
+| --- | --- | --- | --- |
+| Unchanged (chosen) | 5.0 (4.4-6.7) | 5.1 (4.4-5.6) | 15.2, 14.7, 17.9 |
+| `runtime.Gosched` between devices | 5.5 (4.4-9.9) | 4.3 (3.9-6.3) | 13.5, 16.1, 19.8 |
+| `sched_yield` between devices | 4.8 (4.3-5.2) | 4.1 (3.6-5.0) | 19.5, 14.7, 22.2 |
+| Both | 5.1 (4.4-6.2) | 4.4 (4.2-21) | 24.4, 18.4, 24.8 |
+| A 200 µs time slice for the twins (`sched_setattr`) | | 4.4 (3.7-7.8) | |
+
+`sched_yield` gains up to 1 ms on an idle machine and costs up to 4 ms on a busy one, where it gives the
+decoder's turn to other processes. It landed in 30dfacd and was removed in 324985a. A decoding worker per
+256 bytes instead of 1,024 changed neither the apply time nor p99 (6.8 ms both).
+
+The target is therefore not reliably met: p99 is about 5 ms with spare cores, and 7.6 to 12 ms when three
+twins, 600 devices, the readers and the checker share 8. The median is 1 ms.
+
+## Condition events
+
+`BenchmarkConditionEvents` starts at the entry's creation, so it includes replication and two fsyncs:
+4.5 to 5.2 ms at the median and 8.1 to 12.7 ms at p99 in six runs. A temporary log of the leader's commit
+times gave the time from commit to the client:
+
+| Host contention (vCPU wait per run) | 0.3 s | 14 s | 125 s | 183 s | 458 s | 483 s |
+| --- | --- | --- | --- | --- | --- | --- |
+| Median, ms | 2.5 | 2.6 | 3.0 | 5.7 | 6.5 | 9.8 |
+| p99 of 200 events, ms | 6.2 | 6.4 | 7.6 | 13.7 | 35 | 60 |
+
+Without contention the target of 10 ms is met, and nothing was changed.
+
+## One stream's last hour
+
+A read decodes the stream's whole lane: predictors use other channels, and the checksum covers all of
+them. Half of the time is the filters' update and prediction, which cannot be skipped. An hour touches 7
+spans, and the 4 decoders of an 8-core node took two rounds. Halving spans would add about a bit per
+reading to the disk, for checkpoints, and not shorten the work.
+
+A short read that finds no other decoding now takes all of its spans at once (ba671d4). Three alternating
+runs on 8 cores, in ms, from a store in memory and without live load:
+
+| Lane | Go client, before | After | JSON, before | After |
+| --- | --- | --- | --- | --- |
+| `high` | 40-41 | 27-28 | 54-67 | 47-54 |
+| `normal` | 144-169 | 89-91 | 175-192 | 112-118 |
+| `low` | 56-64 | 33-37 | 79-93 | 60-65 |
+
+A `normal` stream still misses 100 ms as JSON. With fewer than 8 cores, or beside another history read,
+there is no burst and no gain. A burst occupies 7 of 8 cores for about 80 ms; its effect on point reads
+in that time was not measured.
+
+## Queries and `high` lag
+
+`BenchmarkHighLag` keeps 18 clients busy with whole-site exports, one-minute windows and JSON pages.
+
+| Cores | Exported samples a second | p99 idle, ms | p99 with queries, ms |
+| --- | --- | --- | --- |
+| 24 for the demo and the clients, two runs | 16 million | 373, 386 | 381, 383 |
+| 8 for the whole demo, six runs | 5 to 6 million | 367-396 | 424-439 |
+| 24, with host contention, four runs | 4 to 9 million | 381-516 | 425-726 |
+
+With 8 cores per twin, queries do not raise the lag. The limit of half of the cores is per process, so three
+twins on one 8-core machine take 7 cores, also from the devices and gateways, and add 50 ms.
