@@ -29,6 +29,9 @@ const (
 	readBufferSize = 8192
 	// sendQueueLength is the most datagrams that wait for the socket.
 	sendQueueLength = 1024
+	// recordsPerKey keeps a session far below the AES-GCM limit of RFC 8446, section 5.5. The DTLS
+	// library never updates a key by itself.
+	recordsPerKey = 1 << 23
 	// errorLogInterval limits the log entries about one peer's bad datagrams.
 	errorLogInterval = 10 * time.Second
 )
@@ -57,6 +60,8 @@ type Connection struct {
 	sendQueue chan []byte
 	closed    chan struct{}
 	closeOnce sync.Once
+	// recordCount is the number of datagrams written. It belongs to runWriter.
+	recordCount uint64
 }
 
 // Dial completes a handshake with a replica. Each call uses a new source port, because a listener
@@ -118,9 +123,20 @@ func (c *Connection) runWriter() {
 		select {
 		case datagram := <-c.sendQueue:
 			_, _ = c.session.Write(datagram)
+			if c.recordCount++; c.recordCount%recordsPerKey == 0 {
+				go c.updateKey()
+			}
 		case <-c.closed:
 			return
 		}
+	}
+}
+
+// updateKey returns when the peer has acknowledged a new sending key. A session whose key cannot
+// be updated ends, and the gateway dials again.
+func (c *Connection) updateKey() {
+	if err := c.session.UpdateKeys(context.Background(), dtls.KeyUpdateOptions{}); err != nil {
+		c.Close()
 	}
 }
 

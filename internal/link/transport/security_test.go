@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/config"
+	"twinsync.example/twinsync/internal/expect"
 	"twinsync.example/twinsync/internal/link"
 	"twinsync.example/twinsync/internal/pki"
 	"twinsync.example/twinsync/internal/pki/pkitest"
@@ -87,9 +88,8 @@ func expectProposal(t *testing.T, proposals <-chan proposal, site, payload strin
 	}
 }
 
-// startTap relays datagrams to target. Once isTampering is set, it surrounds each datagram from
-// the gateway with damaged copies, random bytes and a replay.
-func startTap(t *testing.T, target string, isTampering *atomic.Bool) string {
+// startTap relays datagrams to target, and replaces each one from the gateway with what rewrite returns.
+func startTap(t *testing.T, target string, rewrite func(datagram []byte) [][]byte) string {
 	front, frontErr := net.ListenPacket("udp", "127.0.0.1:0")
 	back, backErr := net.Dial("udp", target)
 	if frontErr != nil || backErr != nil {
@@ -113,11 +113,7 @@ func startTap(t *testing.T, target string, isTampering *atomic.Bool) string {
 				return
 			}
 			gateway.Store(address)
-			datagrams := [][]byte{buffer[:size]}
-			if isTampering.Load() {
-				datagrams = append(listForgeries(buffer[:size]), buffer[:size], buffer[:size])
-			}
-			for _, datagram := range datagrams {
+			for _, datagram := range rewrite(buffer[:size]) {
 				_, _ = back.Write(datagram)
 			}
 		}
@@ -142,7 +138,12 @@ func TestReplayedAndForgedDatagramsChangeNothing(t *testing.T) {
 	issuer := pkitest.NewIssuer(t)
 	endpoint, proposals := startListener(t, issuer.Issue(pki.RoleTwin, "", "twin-1"))
 	var isTampering atomic.Bool
-	endpoint.Address = startTap(t, endpoint.Address, &isTampering)
+	endpoint.Address = startTap(t, endpoint.Address, func(datagram []byte) [][]byte {
+		if isTampering.Load() {
+			return append(listForgeries(datagram), datagram, datagram)
+		}
+		return [][]byte{datagram}
+	})
 	connection, err := Dial(t.Context(), endpoint, issuer.Issue(pki.RoleGateway, "fenmark", "gateway-1"))
 	if err != nil {
 		t.Fatal(err)
@@ -154,6 +155,27 @@ func TestReplayedAndForgedDatagramsChangeNothing(t *testing.T) {
 		expectProposal(t, proposals, "fenmark", payload)
 		isTampering.Store(true)
 	}
+}
+
+func TestSendingKeyIsUpdatedWithoutLosingADatagram(t *testing.T) {
+	// The low bits of a record's first byte are those of its epoch, which is 3 after the handshake.
+	const epochMask, firstEpoch = 3, 3
+	issuer := pkitest.NewIssuer(t)
+	endpoint, proposals := startListener(t, issuer.Issue(pki.RoleTwin, "", "twin-1"))
+	var epochBits atomic.Uint32
+	endpoint.Address = startTap(t, endpoint.Address, func(datagram []byte) [][]byte {
+		epochBits.Store(uint32(datagram[0] & epochMask))
+		return [][]byte{datagram}
+	})
+	connection := expect.Must(Dial(t.Context(), endpoint, issuer.Issue(pki.RoleGateway, "fenmark", "gateway-1")))
+	defer connection.Close()
+	connection.recordCount = recordsPerKey - 1
+	go connection.Serve(slog.New(slog.DiscardHandler), func([]byte) error { return nil })
+	expect.WaitUntil(t, func() bool {
+		connection.Send(newPacket(t, "payload"))
+		expectProposal(t, proposals, "fenmark", "payload")
+		return epochBits.Load() == (firstEpoch+1)&epochMask
+	}, func() string { return "the epoch has not changed" })
 }
 
 func TestOnlyUnrevokedGatewaysWriteAndOnlyToTheirSite(t *testing.T) {
