@@ -152,11 +152,11 @@ func truncateReplies(next http.Handler, size int) http.Handler {
 
 type truncatingWriter struct {
 	http.ResponseWriter
-	room int
+	remainingBytes int
 }
 
 func (w *truncatingWriter) Write(data []byte) (int, error) {
-	if w.room -= len(data); w.room < 0 {
+	if w.remainingBytes -= len(data); w.remainingBytes < 0 {
 		panic(http.ErrAbortHandler)
 	}
 	return w.ResponseWriter.Write(data)

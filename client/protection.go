@@ -165,7 +165,7 @@ func (c *Client) ListGuards(ctx context.Context, patterns ...string) ([]*apiv1.G
 }
 
 // RequestLease asks for bound on the streams for duration. It fails with
-// connect.CodeResourceExhausted if the link has no room.
+// connect.CodeResourceExhausted if the link has no spare capacity.
 func (c *Client) RequestLease(ctx context.Context, bound float64, duration time.Duration, patterns ...string) (*apiv1.Lease, error) {
 	response, err := call(ctx, c, failover.Stub.RequestLease,
 		&apiv1.RequestLeaseRequest{Streams: patterns, Bound: bound, Duration: durationpb.New(duration), RequestId: rand.Text()})

@@ -12,7 +12,7 @@ import (
 
 const (
 	memtableBytes = 16 << 20
-	// minFreeBytes stops a node before a write fails, and leaves Pebble the room to reopen.
+	// minFreeBytes stops a node before a write fails, and leaves Pebble the space to reopen.
 	minFreeBytes      = 256 << 20
 	freeSpaceInterval = time.Second
 )

@@ -60,7 +60,7 @@ func getPriorVariance(index int) float32 {
 	return priorVariance
 }
 
-// resetCovariance keeps the weights as a first guess.
+// resetCovariance keeps the weights as an initial estimate.
 func (f *filter) resetCovariance() {
 	clear(f.numbers[f.getInputCount():])
 	for index := range f.getInputCount() {

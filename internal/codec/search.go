@@ -32,7 +32,7 @@ const (
 	// A weight's significance is its square divided by its variance. Inputs chosen by chance
 	// accumulate, so the least significance rises with the segment's age, up to maxSignificance.
 	significancePerRow, maxSignificance = 1e-5, 0.6
-	// A full filter gives up an input below this significance, to make room for a better one.
+	// A full filter gives up an input below this significance, to make space for a better one.
 	fullSignificance = 4
 )
 

@@ -90,7 +90,7 @@ func TestShedLaneIsTriedAgain(t *testing.T) {
 			}
 		}
 		if a.allocate(now, input); now > time.Minute {
-			t.Fatal("the lane is still shed after a minute with room on the link")
+			t.Fatal("the lane is still shed after a minute with spare capacity on the link")
 		}
 	}
 }

@@ -33,10 +33,10 @@ func (c *Core) grantBackfill(now time.Duration) {
 	if c.allocator.isDegraded() {
 		return
 	}
-	room := backfillQuantum + int(c.sender.GetBackfillRate()*backfillWindow.Seconds()) - c.sender.GetBacklog(now, link.Backfill)
+	maxBytes := backfillQuantum + int(c.sender.GetBackfillRate()*backfillWindow.Seconds()) - c.sender.GetBacklog(now, link.Backfill)
 	for _, d := range c.devices {
 		if account := &d.backfill; account.credit > account.usedBytes && now-account.grantTime < grantTimeout {
-			room -= int(account.credit - account.usedBytes)
+			maxBytes -= int(account.credit - account.usedBytes)
 		}
 	}
 	if now-c.backfillTime >= backfillTurn {
@@ -48,18 +48,18 @@ func (c *Core) grantBackfill(now time.Duration) {
 		}
 		c.backfillCursor = (c.backfillCursor + 1) % len(c.devices)
 	}
-	c.grantInTurn(now, c.grantInTurn(now, room, grantSpacing), 0)
+	c.grantInTurn(now, c.grantInTurn(now, maxBytes, grantSpacing), 0)
 }
 
-// grantInTurn grants up to room bytes to devices whose last grant is at least spacing old, and
-// returns the room that is left.
-func (c *Core) grantInTurn(now time.Duration, room int, spacing time.Duration) int {
-	for offset := 0; offset < len(c.devices) && room > 0; offset++ {
+// grantInTurn grants up to maxBytes to devices whose last grant is at least spacing old, and
+// returns the bytes that are left.
+func (c *Core) grantInTurn(now time.Duration, maxBytes int, spacing time.Duration) int {
+	for offset := 0; offset < len(c.devices) && maxBytes > 0; offset++ {
 		d := c.devices[(c.backfillCursor+offset)%len(c.devices)]
 		if account := &d.backfill; d.status.BackfillPending > 0 && account.credit <= account.usedBytes && now-account.grantTime >= spacing {
 			account.credit, account.grantTime = account.usedBytes+backfillQuantum, now
-			room -= backfillQuantum
+			maxBytes -= backfillQuantum
 		}
 	}
-	return room
+	return maxBytes
 }

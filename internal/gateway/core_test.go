@@ -151,7 +151,7 @@ func TestBackfillTakesSpareCapacityOnly(t *testing.T) {
 	}
 }
 
-func TestBackfillLeavesRoomOnASlowShore(t *testing.T) {
+func TestBackfillLeavesCapacityOnASlowShore(t *testing.T) {
 	t.Parallel()
 	s := newTestSite(t, makeConditions(4000), 1, 600)
 	s.shore.ByteCost = time.Second / (2000 * 1000 / 8)

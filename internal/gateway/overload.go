@@ -91,7 +91,7 @@ func (a *allocator) degrade(p *plan, state pressure, isSurging bool) {
 	}
 }
 
-// restore takes a step back if there is room. What it adds is a prediction until the lanes have sent
+// restore takes a step back if there is spare capacity. What it adds is a prediction until the lanes have sent
 // a frame, so it counts twice for that long.
 func (a *allocator) restore(p *plan, input *allocatorInput, budget float64) {
 	a.restoreReserve *= max(1-allocationInterval.Seconds()/slices.Max(p.intervals[:]).Seconds(), 0)

@@ -102,15 +102,15 @@ func (p *plan) shed(priority schema.Priority, target float64) {
 }
 
 // restore undoes steps in the reverse order of degradation, the lightest lane first. It uses half of
-// room, or up to all of it for a single step, which may be large on a small site.
-func (p *plan) restore(room float64) {
-	target := p.getTotal() + room/2
+// spareCapacity, or up to all of it for a single step, which may be large on a small site.
+func (p *plan) restore(spareCapacity float64) {
+	target := p.getTotal() + spareCapacity/2
 	for _, listSteps := range []func(schema.Priority) []step{p.listResumptions, p.listNarrowings} {
 		for priority := range schema.Priority(schema.PriorityCount) {
 			steps := listSteps(priority)
 			slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(a.weight, b.weight) })
 			for _, s := range steps {
-				if p.getTotal()+s.change <= target || !p.hasChanged && s.change <= room {
+				if p.getTotal()+s.change <= target || !p.hasChanged && s.change <= spareCapacity {
 					p.applyStep(priority, s)
 					continue
 				}

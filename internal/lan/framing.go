@@ -18,7 +18,7 @@ const Version = 1
 
 const (
 	lengthSize = 4
-	// maxBodySize leaves room for a Frame's fields around the largest payload.
+	// maxBodySize leaves space for a Frame's fields around the largest payload.
 	maxBodySize = protocol.MaxPayloadSize + 64
 	// initialBufferSize is small because a gateway holds one buffer per connection.
 	initialBufferSize = 1024

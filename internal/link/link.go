@@ -36,7 +36,7 @@ const (
 	PacketOverhead = 20 + 8 + 22
 	// MaxPacketSize makes a packet or an acknowledgement fit an IP MTU of 1500.
 	MaxPacketSize = 1500 - PacketOverhead
-	// maxBlockSize leaves room for the longest packet header, so any block can be sent again.
+	// maxBlockSize leaves space for the longest packet header, so any block can be sent again.
 	maxBlockSize = MaxPacketSize - 40
 	// minFragmentSize is the least that a chunk holds unless it ends its message.
 	minFragmentSize = 256

@@ -96,22 +96,22 @@ func (q *classQueue) canFormBlock() bool {
 	return len(q.messages) > 0 && (len(q.blocks) == 0 || q.nextNumber < q.blocks[0].number+blockWindow)
 }
 
-// formBlock moves the oldest messages into a new block of at most room bytes, or returns nil.
-func (q *classQueue) formBlock(room int) *sentBlock {
+// formBlock moves the oldest messages into a new block of at most maxBytes, or returns nil.
+func (q *classQueue) formBlock(maxBytes int) *sentBlock {
 	if !q.canFormBlock() {
 		return nil
 	}
-	room = min(room, maxBlockSize)
-	for budget := room - blockOverhead; ; {
+	maxBytes = min(maxBytes, maxBlockSize)
+	for budget := maxBytes - blockOverhead; ; {
 		chunks := q.selectChunks(budget)
 		if len(chunks) == 0 {
 			return nil
 		}
 		data := q.encodeBlock(chunks)
-		if len(data) <= room {
+		if len(data) <= maxBytes {
 			return q.addBlock(chunks, data)
 		}
-		budget -= len(data) - room
+		budget -= len(data) - maxBytes
 	}
 }
 

@@ -40,7 +40,7 @@ type packetBuilder struct {
 	blocks []*sentBlock
 }
 
-func (b *packetBuilder) getRoom() int { return MaxPacketSize - len(b.data) }
+func (b *packetBuilder) getFreeBytes() int { return MaxPacketSize - len(b.data) }
 
 func (b *packetBuilder) addBlock(sent *sentBlock) {
 	b.data, b.blocks = append(b.data, sent.data...), append(b.blocks, sent)
@@ -148,7 +148,7 @@ func (s *Sender) buildPacket(now time.Duration) *packetBuilder {
 	if !isProbing {
 		return nil
 	}
-	s.counters.Optional += int64(packet.getRoom())
+	s.counters.Optional += int64(packet.getFreeBytes())
 	packet.data = append(packet.data, paddingMarker)[:MaxPacketSize]
 	return packet
 }
@@ -186,7 +186,7 @@ func (s *Sender) orderClasses(now time.Duration) [ClassCount]Class {
 }
 
 func (s *Sender) addNewBlock(now time.Duration, packet *packetBuilder, class Class) {
-	sent := s.session.queues[class].formBlock(packet.getRoom())
+	sent := s.session.queues[class].formBlock(packet.getFreeBytes())
 	if sent == nil {
 		return
 	}
@@ -214,7 +214,7 @@ func (s *Sender) addRetransmissions(now time.Duration, packet *packetBuilder) {
 			if !sent.needsRetransmission(now, s.primary) {
 				continue
 			}
-			if queue.emptyIfObsolete(sent); len(sent.data) > packet.getRoom() {
+			if queue.emptyIfObsolete(sent); len(sent.data) > packet.getFreeBytes() {
 				return
 			}
 			sent.recordTransmission(now, copyLimit)
@@ -237,7 +237,7 @@ func (s *Sender) buildCopies(now time.Duration) *packetBuilder {
 	for _, sent := range blocks[first:] {
 		// Taking copies a little early halves the number of packets.
 		isDue := sent == blocks[first] || sent.copyCount == index && sent.needsCopy(now+PollInterval)
-		if isDue && len(sent.data) <= packet.getRoom() {
+		if isDue && len(sent.data) <= packet.getFreeBytes() {
 			sent.copyCount++
 			packet.addBlock(sent)
 		}

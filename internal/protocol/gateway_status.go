@@ -20,7 +20,7 @@ type GatewayStatus struct {
 	BackfillPending, SpoolLost, TimestampsRefused uint64
 	// ClaimantsRefused counts connections refused because their name was already connected.
 	ClaimantsRefused uint64
-	// LeasesAllowed means that the link has room for precision leases.
+	// LeasesAllowed means that the link has spare capacity for precision leases.
 	LeasesAllowed bool
 }
 

@@ -10,7 +10,7 @@ const (
 	ReasonOverload
 	// ReasonCapacityDrop means that the link's measured capacity fell below demand.
 	ReasonCapacityDrop
-	// ReasonRecovery means that the link has room again.
+	// ReasonRecovery means that the link has spare capacity again.
 	ReasonRecovery
 	ReasonCount
 )

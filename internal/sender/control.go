@@ -112,7 +112,7 @@ func (s *Sender) handleDirective(now time.Duration, payload []byte) error {
 }
 
 // updateOverrides derives each lane's overrides from the directive. A lease applies until it
-// expires by cluster time, and only while the link has room and its lane is not widened.
+// expires by cluster time, and only while the link has spare capacity and its lane is not widened.
 func (s *Sender) updateOverrides(now time.Duration) {
 	var overrides [schema.PriorityCount][]schema.Override
 	current := s.spool.Schema()

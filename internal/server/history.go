@@ -90,7 +90,7 @@ func (s *Server) GetHistory(ctx context.Context, request *apiv1.GetHistoryReques
 			if err != nil {
 				return nil, err
 			}
-			pager := historyPager{site: local, span: span, start: p.start, room: size, response: &apiv1.GetHistoryResponse{}}
+			pager := historyPager{site: local, span: span, start: p.start, remainingCount: size, response: &apiv1.GetHistoryResponse{}}
 			return pager.response, convertQueryError(pager.fill(ctx, t))
 		},
 	}.run(ctx, s, p.target)
@@ -105,8 +105,8 @@ type historyPager struct {
 	site  *site
 	span  timeRange
 	start pageToken
-	// room is the number of samples and gaps that the page can still take.
-	room int
+	// remainingCount is the number of samples and gaps that the page can still take.
+	remainingCount int
 	// lastSize is the number of samples and gaps of the previous stream, or 0 if it is unknown.
 	lastSize int
 	response *apiv1.GetHistoryResponse
@@ -145,14 +145,14 @@ func (p *historyPager) fill(ctx context.Context, t *target) error {
 func (p *historyPager) addStreams(ctx context.Context, device historyDevice, first int, fromMs int64) (int, error) {
 	count := 1
 	if p.lastSize > 0 {
-		count = min(max(p.room/p.lastSize, 1), len(device.channels)-first)
+		count = min(max(p.remainingCount/p.lastSize, 1), len(device.channels)-first)
 	}
 	device.channels, device.units = device.channels[first:first+count], device.units[first:first+count]
 	pages, size := make([]history.Page, count), 0
 	err := p.site.twin.ReadHistory(ctx, device.newQuery(timeRange{fromMs, p.span.toMs}), func(part history.Page) error {
 		page := &pages[part.Channel]
 		page.Samples, page.Gaps = append(page.Samples, part.Samples...), append(page.Gaps, part.Gaps...)
-		if size += len(part.Samples) + len(part.Gaps); size > p.room {
+		if size += len(part.Samples) + len(part.Gaps); size > p.remainingCount {
 			return errPageFull
 		}
 		return nil
@@ -175,9 +175,9 @@ func (p *historyPager) addStreams(ctx context.Context, device historyDevice, fir
 // addSeries adds page's samples and gaps in time order. The first that does not fit starts the next page.
 func (p *historyPager) addSeries(device *historyDevice, channel int, page *history.Page) {
 	series := &apiv1.Series{Stream: pattern.JoinStream(p.site.name, device.name, device.channels[channel]), Unit: device.units[channel]}
-	for samples, gaps := page.Samples, page.Gaps; len(samples)+len(gaps) > 0; p.room-- {
+	for samples, gaps := page.Samples, page.Gaps; len(samples)+len(gaps) > 0; p.remainingCount-- {
 		isGap := len(samples) == 0 || (len(gaps) > 0 && gaps[0].FromMs < samples[0].TimeMs)
-		if p.room == 0 {
+		if p.remainingCount == 0 {
 			next := pageToken{site: p.site.name, device: device.name, channel: device.channels[channel], endMs: p.span.toMs}
 			if isGap {
 				next.timeMs = gaps[0].FromMs

@@ -155,13 +155,13 @@ func TestGuardsAndLeases(t *testing.T) {
 		servertest.ExpectEqual(t, "guard count of "+pattern, len(guards), expected)
 	}
 
-	reportRoom := func(hasRoom bool) {
-		c.Commit(site, twin.Input{Gateways: []protocol.GatewayStatus{{Name: "gateway", DeviceCount: 2, LeasesAllowed: hasRoom}}})
+	reportCapacity := func(hasSpareCapacity bool) {
+		c.Commit(site, twin.Input{Gateways: []protocol.GatewayStatus{{Name: "gateway", DeviceCount: 2, LeasesAllowed: hasSpareCapacity}}})
 	}
-	reportRoom(false)
+	reportCapacity(false)
 	_, err = controller.RequestLease(ctx, 0.001, time.Minute, "fenmark/a/speed")
-	servertest.ExpectError(t, err, connect.CodeResourceExhausted, "room")
-	reportRoom(true)
+	servertest.ExpectError(t, err, connect.CodeResourceExhausted, "no spare capacity")
+	reportCapacity(true)
 	for _, node := range c.Nodes {
 		reply := postJSON(t, node, servertest.ControlToken, "RequestLease", `{"streams": ["fenmark/a/speed"], "bound": 0.001, "duration": "60s", "requestId": "once"}`)
 		servertest.ExpectEqual(t, "lease ID", reply["lease"].(map[string]any)["id"], any("fenmark/once"))

@@ -39,7 +39,7 @@ func removeFiles(directory Directory, names []string) (result error) {
 	return result
 }
 
-// enforceSizeLimit makes room for one more file. It does not wait for a sync, so that the limit
+// enforceSizeLimit makes space for one more file. It does not wait for a sync, so that the limit
 // holds at any write rate.
 func (s *Spool) enforceSizeLimit() (result error) {
 	isOverLimit := func() bool { return s.GetUsage().SizeBytes+s.getFileSizeLimit() > s.options.MaxBytes }

@@ -63,7 +63,7 @@ const (
 	Invalid
 	// NotFound means that a stream or a lease does not exist.
 	NotFound
-	// Exhausted means that the link has no room, or that a limit is reached.
+	// Exhausted means that the link has no spare capacity, or that a limit is reached.
 	Exhausted
 )
 

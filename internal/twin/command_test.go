@@ -24,8 +24,8 @@ func (f *fixture) execute(command *Command) (Result, Output) {
 	return result, output
 }
 
-func (f *fixture) reportRoom(hasRoom bool) Output {
-	return f.applyInput(Input{Gateways: []protocol.GatewayStatus{{Name: "standby"}, {Name: "active", DeviceCount: 1, LeasesAllowed: hasRoom}}})
+func (f *fixture) reportCapacity(hasSpareCapacity bool) Output {
+	return f.applyInput(Input{Gateways: []protocol.GatewayStatus{{Name: "standby"}, {Name: "active", DeviceCount: 1, LeasesAllowed: hasSpareCapacity}}})
 }
 
 func TestGuardReachesEveryIncarnation(t *testing.T) {
@@ -100,7 +100,7 @@ func TestLeaseLifecycle(t *testing.T) {
 		t.Helper()
 		expect.Equal(t, "controls", parseDirective(t, output.Replies[0]).Controls, []protocol.ChannelControl{{LeaseBound: bound, LeaseExpiryMs: expiryMs}})
 	}
-	f.reportRoom(true)
+	f.reportCapacity(true)
 	requestLease(0.01, time.Minute)
 	requestLease(0.005, time.Minute)
 	result, output := requestLease(0.001, time.Second)
@@ -116,7 +116,7 @@ func TestLeaseLifecycle(t *testing.T) {
 	expectLease(f.apply(), 0.005, startMs+60_000)
 	_, output = f.execute(&Command{Operation: ReleaseLease, LeaseID: f.site.ListLeases()[1].ID})
 	expectLease(output, 0.01, startMs+60_000)
-	expect.Equal(t, "controls under overload", parseDirective(t, f.reportRoom(false).Replies[0]).Controls, nil)
+	expect.Equal(t, "controls under overload", parseDirective(t, f.reportCapacity(false).Replies[0]).Controls, nil)
 	result, _ = requestLease(0.01, time.Minute)
 	expect.Equal(t, "outcome under overload", result.Outcome, Exhausted)
 	for index, state := range []LeaseState{LeaseRevoked, LeaseReleased, LeaseExpired} {

@@ -22,7 +22,7 @@ func FuzzApply(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		site := newFixture(t, Options{Parallelism: 1})
 		site.addDevice("a")
-		site.reportRoom(true)
+		site.reportCapacity(true)
 		input := Input{Commands: [][]byte{data}}
 		for number := range uint32(2) {
 			input.Messages = append(input.Messages, protocol.Message{Segment: protocol.SegmentID{Device: "a", Incarnation: 1, Number: 1 - number}, Payload: data})
@@ -39,7 +39,7 @@ func FuzzApply(f *testing.F) {
 func FuzzRestore(f *testing.F) {
 	source := newFixture(f, Options{})
 	source.runLive(source.addDevice("a").startSegment(schema.High, false), 1000)
-	source.reportRoom(true)
+	source.reportCapacity(true)
 	source.execute(&Command{Operation: RequestLease, Streams: []Stream{speedStream}, Bound: 0.01, Duration: time.Minute})
 	snapshot := source.takeSnapshot()
 	for length := 0; length < len(snapshot); length += 97 {

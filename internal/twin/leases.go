@@ -28,7 +28,7 @@ const (
 	LeaseExpired
 	// LeaseReleased means that a client ended it.
 	LeaseReleased
-	// LeaseRevoked means that the link no longer had room for it.
+	// LeaseRevoked means that the link no longer had spare capacity for it.
 	LeaseRevoked
 )
 
@@ -63,7 +63,7 @@ func (s *Site) ListLeases() []Lease {
 	return leases
 }
 
-// applyGatewayReports stores reports, and revokes all leases if one shows no room for them.
+// applyGatewayReports stores reports, and revokes all leases if one shows no spare capacity for them.
 func (s *Site) applyGatewayReports(reports []protocol.GatewayStatus) {
 	for _, report := range reports {
 		s.gateways = slices.DeleteFunc(s.gateways, func(old Gateway) bool {
@@ -79,15 +79,15 @@ func (s *Site) applyGatewayReports(reports []protocol.GatewayStatus) {
 	}
 }
 
-// checkLinkRoom succeeds if some gateway serves devices, and each that does reports room.
-func (s *Site) checkLinkRoom() Result {
+// checkSpareCapacity succeeds if some gateway serves devices, and each that does reports spare capacity.
+func (s *Site) checkSpareCapacity() Result {
 	result := newFailure(Exhausted, "no gateway with devices has reported in the last %d ms", reportTimeoutMs)
 	for _, gateway := range s.gateways {
 		if gateway.DeviceCount == 0 || s.timeMs-gateway.ReceivedMs > reportTimeoutMs {
 			continue
 		}
 		if !gateway.LeasesAllowed {
-			return newFailure(Exhausted, "the link has no room: gateway %q sends %d of %d kbps live", gateway.Name, gateway.LiveKbps, gateway.CapacityKbps)
+			return newFailure(Exhausted, "the link has no spare capacity: gateway %q sends %d of %d kbps live", gateway.Name, gateway.LiveKbps, gateway.CapacityKbps)
 		}
 		result = Result{}
 	}
@@ -103,7 +103,7 @@ func (s *Site) grantLease(command *Command) Result {
 	if s.findLease(command.RequestID) != nil {
 		return newFailure(Invalid, "lease %q exists already", command.RequestID)
 	}
-	if result := s.checkLinkRoom(); result.Outcome != Succeeded {
+	if result := s.checkSpareCapacity(); result.Outcome != Succeeded {
 		return result
 	}
 	if len(s.leases) >= maxLeaseCount {

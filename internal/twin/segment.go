@@ -153,14 +153,14 @@ func (w *worker) startSegment(device *deviceState, message *protocol.Message, sp
 	if device.isLive(started) {
 		device.lanes[header.Priority].minSegment = uint64(started.number)
 	}
-	w.makeRoom(device, started)
+	w.retireSegments(device, started)
 	device.segments = append(device.segments, started)
 	return started, keyframe
 }
 
-// makeRoom parks the segments that started succeeds, and forgets the least recently active
+// retireSegments parks the segments that started succeeds, and forgets the least recently active
 // segment of a device that has too many.
-func (w *worker) makeRoom(device *deviceState, started *segment) {
+func (w *worker) retireSegments(device *deviceState, started *segment) {
 	var oldest *segment
 	for _, other := range device.segments {
 		if device.isLive(other) {

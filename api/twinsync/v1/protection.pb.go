@@ -7,13 +7,14 @@
 package twinsyncv1
 
 import (
+	reflect "reflect"
+	sync "sync"
+	unsafe "unsafe"
+
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
-	reflect "reflect"
-	sync "sync"
-	unsafe "unsafe"
 )
 
 const (
@@ -140,7 +141,7 @@ const (
 	LeaseState_LEASE_STATE_ACTIVE      LeaseState = 1
 	LeaseState_LEASE_STATE_EXPIRED     LeaseState = 2
 	LeaseState_LEASE_STATE_RELEASED    LeaseState = 3
-	// The link no longer had room for it.
+	// The link no longer had spare capacity for it.
 	LeaseState_LEASE_STATE_REVOKED LeaseState = 4
 )
 

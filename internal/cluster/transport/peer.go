@@ -71,7 +71,7 @@ func (t *Transport) wakePeer(name string) {
 	}
 }
 
-// Send queues data for the node called name. It drops data if there is no connection or no room.
+// Send queues data for the node called name. It drops data if there is no connection or its queue is full.
 func (t *Transport) Send(name string, data []byte, bulk bool) {
 	p := t.findPeer(name)
 	if p == nil {

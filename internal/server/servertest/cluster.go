@@ -83,7 +83,7 @@ func New(t testing.TB) *Cluster { return NewFleet(t, 3, map[string][]int{Site: {
 // NewFleet starts nodeCount nodes. hosts maps each site to the indexes of the nodes with a replica.
 func NewFleet(t testing.TB, nodeCount int, hosts map[string][]int) *Cluster {
 	c := &Cluster{t: t, start: time.Now(), logs: map[string][]twin.Input{}}
-	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), Logger: quietLogger{pebble.DefaultLogger}})
+	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), Logger: silentLogger{pebble.DefaultLogger}})
 	Check(t, err)
 	t.Cleanup(func() { Check(t, db.Close()) })
 	for index := range nodeCount {
@@ -103,9 +103,9 @@ func NewFleet(t testing.TB, nodeCount int, hosts map[string][]int) *Cluster {
 	return c
 }
 
-type quietLogger struct{ pebble.Logger }
+type silentLogger struct{ pebble.Logger }
 
-func (quietLogger) Infof(string, ...any) {}
+func (silentLogger) Infof(string, ...any) {}
 
 // ListTokens returns the tokens that every node starts with.
 func ListTokens() []config.Token {

@@ -217,7 +217,7 @@ func (p *protection) addGuards(ctx context.Context) {
 	})
 }
 
-// requestLease asks until the link has room. The subscribers check the lease's announcements.
+// requestLease asks until the link has spare capacity. The subscribers check the lease's announcements.
 func (p *protection) requestLease(ctx context.Context) {
 	request := &apiv1.RequestLeaseRequest{
 		Streams: []string{p.table.getName(p.streams[0])}, Bound: p.table.getChannel(p.streams[0]).Bound / leaseDivisor,

@@ -52,7 +52,7 @@ type rateSearch struct {
 }
 
 // getBracket returns the highest probed rate that fails isMet and the next higher one, which
-// passes. Either is 0 if there is none. A pass below a failure is luck, so it does not count.
+// passes. Either is 0 if there is none. A pass below a failure is noise, so it does not count.
 func (s *rateSearch) getBracket(isMet criterion) (failing, passing int) {
 	for _, kbps := range slices.Backward(slices.Sorted(maps.Keys(s.reports))) {
 		if !isMet(s.reports[kbps]) {

@@ -38,7 +38,7 @@ func DefaultFrameIntervals() FrameIntervals {
 type Options struct {
 	FrameIntervals FrameIntervals
 	// WidenAt is the time until which the max_bound figures use the nominal bounds, as a link does
-	// that has room before a storm. No peak is taken before it.
+	// that has spare capacity before a storm. No peak is taken before it.
 	WidenAt       time.Duration
 	SkipBaselines bool
 }
