@@ -20,6 +20,7 @@ import (
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/api/twinsync/v1/twinsyncv1connect"
 	"twinsync.example/twinsync/client"
+	"twinsync.example/twinsync/internal/expect"
 	"twinsync.example/twinsync/internal/failover"
 	"twinsync.example/twinsync/internal/runfile"
 )
@@ -39,7 +40,7 @@ func findDemo(b *testing.B) demo {
 		b.Skip("needs -demo DIR")
 	}
 	run, err := runfile.Read(*demoDirectory)
-	check(b, err)
+	expect.NoError(b, err)
 	return demo{run, b}
 }
 
@@ -47,7 +48,7 @@ func findDemo(b *testing.B) demo {
 func (d demo) newClient(index int) *client.Client {
 	first := index % len(d.API)
 	result, err := client.New(client.Options{URLs: slices.Concat(d.API[first:], d.API[:first]), Token: d.Token})
-	check(d.b, err)
+	expect.NoError(d.b, err)
 	d.b.Cleanup(result.Close)
 	return result
 }
@@ -57,10 +58,10 @@ func (d demo) newClient(index int) *client.Client {
 func (d demo) readCores() func() (twins, self float64) {
 	readSeconds := func(pid int) float64 {
 		text, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
-		check(d.b, err)
+		expect.NoError(d.b, err)
 		var userTicks, systemTicks float64
 		_, err = fmt.Sscan(strings.Join(strings.Fields(string(text))[13:15], " "), &userTicks, &systemTicks)
-		check(d.b, err)
+		expect.NoError(d.b, err)
 		return (userTicks + systemTicks) / 100
 	}
 	read := func() (twins, self float64) {
@@ -164,7 +165,7 @@ func BenchmarkPointReads(b *testing.B) {
 			d.startDashboards()
 			readers := []*client.Client{d.newClient(0), d.newClient(1), d.newClient(2)}
 			values, err := readers[0].GetValues(b.Context(), everything)
-			check(b, err)
+			expect.NoError(b, err)
 			zipf := rand.NewZipf(rand.New(rand.NewPCG(1, 1)), 1.1, 1, uint64(len(values)-1))
 			var latencies []time.Duration
 			var mutex sync.Mutex
@@ -196,10 +197,10 @@ func BenchmarkPointReads(b *testing.B) {
 
 func (d demo) postJSON(index int, method, body string) error {
 	request, err := http.NewRequest(http.MethodPost, d.API[index%len(d.API)]+"/twinsync.v1.TwinService/"+method, strings.NewReader(body))
-	check(d.b, err)
+	expect.NoError(d.b, err)
 	request.Header.Set("Authorization", "Bearer "+d.Token)
 	response, err := http.DefaultClient.Do(request)
-	check(d.b, err)
+	expect.NoError(d.b, err)
 	if _, err = io.Copy(io.Discard, response.Body); response.StatusCode != http.StatusOK {
 		err = errors.New(response.Status)
 	}
@@ -232,7 +233,7 @@ func BenchmarkQueries(b *testing.B) {
 			var latencies []time.Duration
 			for b.Loop() {
 				start := time.Now()
-				check(b, test.run())
+				expect.NoError(b, test.run())
 				latencies = append(latencies, time.Since(start))
 			}
 			reportLatencies(b, latencies)
@@ -248,13 +249,13 @@ func BenchmarkConditionEvents(b *testing.B) {
 	ctx := failover.WithHeader(b.Context(), http.Header{"Authorization": {"Bearer " + d.Token}})
 	stream, err := twinsyncv1connect.NewTwinServiceClient(failover.NewTransport(nil), d.API[1]).
 		WatchCondition(ctx, &apiv1.WatchConditionRequest{Condition: site + "/*/wind_speed_vertical > 0.1"})
-	check(b, err)
+	expect.NoError(b, err)
 	var latencies []time.Duration
 	for b.Loop() {
 		for stream.Receive() && (stream.Msg().Progress.Snapshot || len(stream.Msg().Events) == 0) {
 			continue
 		}
-		check(b, stream.Err())
+		expect.NoError(b, stream.Err())
 		latencies = append(latencies, time.Since(time.UnixMilli(stream.Msg().Progress.EntryTimeMs)))
 	}
 	reportLatencies(b, latencies)

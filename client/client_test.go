@@ -16,6 +16,7 @@ import (
 	"connectrpc.com/connect"
 
 	"twinsync.example/twinsync/client"
+	"twinsync.example/twinsync/internal/expect"
 	"twinsync.example/twinsync/internal/runfile"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/server/servertest"
@@ -25,8 +26,6 @@ const site = servertest.Site
 
 type readings = servertest.Readings
 
-var check = servertest.Check
-
 func TestGetValuesFailsOver(t *testing.T) {
 	c := servertest.New(t)
 	c.AddDevice(site, "wtg1").Write(readings{"counter": uint64(math.MaxUint64), "code": int64(math.MinInt64), "exact": 0.1, "power": math.NaN()})
@@ -34,12 +33,12 @@ func TestGetValuesFailsOver(t *testing.T) {
 	c.Nodes[1].SetMode(site, servertest.Frozen)
 	reader := c.NewClient(servertest.ReadToken)
 	values, err := reader.GetValues(t.Context(), "fenmark/wtg1/*")
-	check(t, err)
+	expect.NoError(t, err)
 	var lines []string
 	for _, value := range values[1:] {
 		lines = append(lines, fmt.Sprint(value.Quality, " ", value.Number.Format(value.Kind), " ", math.IsNaN(value.GetFloat())))
 	}
-	servertest.ExpectEqual(t, "values", lines, []string{
+	expect.Equal(t, "values", lines, []string{
 		"absent 0 true", "sensor_fault 0 true", "good 18446744073709551615 false", "good -9223372036854775808 false", "good 0.1 false",
 	})
 
@@ -55,7 +54,7 @@ func TestP2ValueAgesOnTheLocalClock(t *testing.T) {
 	c.AddDevice(site, "wtg1").Write(readings{"speed": 1.0})
 	c.Advance(1700 * time.Millisecond)
 	values, err := c.NewClient(servertest.ReadToken).GetValues(t.Context(), "fenmark/wtg1/speed")
-	check(t, err)
+	expect.NoError(t, err)
 	time.Sleep(300 * time.Millisecond)
 	if value := values[0]; !value.IsStale() || value.GetAge() < 2*time.Second || !value.GetProto().Stale {
 		t.Errorf("the value is %v, expected it stale at an age of at least 2s", value.GetProto())
@@ -78,12 +77,12 @@ func TestReadHistoryResumesWithoutLossOrRepetition(t *testing.T) {
 
 	// The first node is behind a proxy that fails in the middle of the device.
 	target, err := url.Parse(c.Nodes[0].URL)
-	check(t, err)
+	expect.NoError(t, err)
 	proxy := httptest.NewServer(truncateReplies(httputil.NewSingleHostReverseProxy(target), 1<<20))
 	defer proxy.Close()
 	counts, lastMs, progress := map[string]int{}, map[string]int64{}, 0.0
 	reader := c.NewClient(servertest.ReadToken, proxy.URL, c.Nodes[1].URL)
-	check(t, reader.ReadHistory(t.Context(), client.Query{Patterns: []string{"fenmark/*/*"}, From: from}, func(series *client.Series) error {
+	expect.NoError(t, reader.ReadHistory(t.Context(), client.Query{Patterns: []string{"fenmark/*/*"}, From: from}, func(series *client.Series) error {
 		for _, sample := range series.Samples {
 			if sample.TimeMs <= lastMs[series.Channel] {
 				return fmt.Errorf("time %d of %s follows %d", sample.TimeMs, series.Channel, lastMs[series.Channel])
@@ -94,9 +93,9 @@ func TestReadHistoryResumesWithoutLossOrRepetition(t *testing.T) {
 		return nil
 	}))
 	for _, channel := range channels {
-		servertest.ExpectEqual(t, "sample count of "+channel.Name, counts[channel.Name], rowCount)
+		expect.Equal(t, "sample count of "+channel.Name, counts[channel.Name], rowCount)
 	}
-	servertest.ExpectEqual(t, "progress above 0.9", progress > 0.9, true)
+	expect.Equal(t, "progress above 0.9", progress > 0.9, true)
 
 	// Alone, the proxy never gets further, which must not repeat forever.
 	err = c.NewClient(servertest.ReadToken, proxy.URL).ReadHistory(t.Context(), client.Query{Patterns: []string{"fenmark/*/*"}, From: from}, func(*client.Series) error { return nil })
@@ -109,7 +108,7 @@ func TestTokenIsNeverSentUnencryptedOffLoopback(t *testing.T) {
 		"http://shore.invalid:1": false, "shore.invalid:1": false, "": false,
 	} {
 		_, err := client.New(client.Options{URLs: []string{text}})
-		servertest.ExpectEqual(t, "validity of "+text, err == nil, isValid)
+		expect.Equal(t, "validity of "+text, err == nil, isValid)
 	}
 }
 
@@ -119,20 +118,20 @@ func TestDiscovery(t *testing.T) {
 		t.Setenv(name, "")
 	}
 	t.Setenv("XDG_CACHE_HOME", directory)
-	expect := func(discovery client.Discovery, expected string) {
+	expectOptions := func(discovery client.Discovery, expected string) {
 		t.Helper()
 		options, err := discovery.FindOptions()
-		check(t, err)
-		servertest.ExpectEqual(t, "options", fmt.Sprint(options.URLs, " ", options.Token), expected)
+		expect.NoError(t, err)
+		expect.Equal(t, "options", fmt.Sprint(options.URLs, " ", options.Token), expected)
 	}
 	_, err := client.Discovery{}.FindOptions()
 	servertest.ExpectError(t, err, connect.CodeUnknown, "no running demo")
 
 	tokenFile := filepath.Join(directory, "read.token")
-	check(t, errors.Join(runfile.Write(directory, &runfile.Run{API: []string{"a", "b"}, Token: "demo"}), runfile.SetCurrent(directory),
+	expect.NoError(t, errors.Join(runfile.Write(directory, &runfile.Run{API: []string{"a", "b"}, Token: "demo"}), runfile.SetCurrent(directory),
 		os.WriteFile(tokenFile, []byte("file\r\n"), 0o600)))
-	expect(client.Discovery{}, "[a b] demo")
-	expect(client.Discovery{URLs: []string{"b"}}, "[b] demo")
+	expectOptions(client.Discovery{}, "[a b] demo")
+	expectOptions(client.Discovery{URLs: []string{"b"}}, "[b] demo")
 	_, err = client.Discovery{URLs: []string{"c"}}.FindOptions()
 	servertest.ExpectError(t, err, connect.CodeUnknown, "no token")
 	_, err = client.Discovery{CAFile: tokenFile}.FindOptions()
@@ -140,9 +139,9 @@ func TestDiscovery(t *testing.T) {
 
 	t.Setenv("TWINSYNC_API", "c, d")
 	t.Setenv("TWINSYNC_TOKEN", "environment")
-	expect(client.Discovery{}, "[c d] environment")
-	expect(client.Discovery{TokenFile: tokenFile}, "[c d] file")
-	expect(client.Discovery{DemoDirectory: directory}, "[a b] demo")
+	expectOptions(client.Discovery{}, "[c d] environment")
+	expectOptions(client.Discovery{TokenFile: tokenFile}, "[c d] file")
+	expectOptions(client.Discovery{DemoDirectory: directory}, "[a b] demo")
 }
 
 // truncateReplies aborts every reply of next after size bytes.

@@ -17,6 +17,7 @@ import (
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/api/twinsync/v1/twinsyncv1connect"
 	"twinsync.example/twinsync/client"
+	"twinsync.example/twinsync/internal/expect"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/server/servertest"
 )
@@ -67,7 +68,7 @@ func subscribe(t *testing.T, reader *client.Client, patterns ...string) (*client
 
 func waitForUpdate[T any](t *testing.T, updates <-chan T, isExpected func(T) bool) T {
 	t.Helper()
-	for timeout := time.After(servertest.Timeout); ; {
+	for timeout := time.After(expect.Timeout); ; {
 		select {
 		case received := <-updates:
 			if isExpected(received) {
@@ -101,14 +102,14 @@ func TestP4EverySampleArrivesOnceAcrossFailovers(t *testing.T) {
 			expected = append(expected, fmt.Sprint(counter), fmt.Sprint(code))
 		}
 		waitForUpdate(t, updates, func(u update) bool {
-			servertest.ExpectEqual(t, "snapshot flag", u.Snapshot, false)
+			expect.Equal(t, "snapshot flag", u.Snapshot, false)
 			for _, value := range u.values {
 				received = append(received, value.Number.Format(value.Kind))
 			}
 			return len(received) >= len(expected)
 		})
 	}
-	servertest.ExpectEqual(t, "samples", received, expected)
+	expect.Equal(t, "samples", received, expected)
 }
 
 // describeValue omits what depends on the time of the call.
@@ -142,20 +143,20 @@ func TestPackedValuesEqualThoseOfGetValues(t *testing.T) {
 			device.SetParameters(schema.Low, schema.Parameters{Shed: random.IntN(2) == 0})
 		}
 		statuses, err := reader.GetStatus(t.Context(), site)
-		check(t, err)
+		expect.NoError(t, err)
 		waitForUpdate(t, updates, func(u update) bool { return u.Index == statuses[0].Replica.AppliedIndex })
 		late, _ := subscribe(t, reader, patterns...)
 		values, err := reader.GetValues(t.Context(), patterns...)
-		check(t, err)
+		expect.NoError(t, err)
 		ctx, stub := c.Nodes[0].NewStub(servertest.ReadToken)
 		reference, err := stub.GetValues(ctx, &apiv1.GetValuesRequest{Streams: patterns})
-		check(t, err)
-		servertest.ExpectEqual(t, "value count", len(values), len(reference.Values))
+		expect.NoError(t, err)
+		expect.Equal(t, "value count", len(values), len(reference.Values))
 		for index, expected := range reference.Values {
-			servertest.ExpectEqual(t, fmt.Sprint("value in round ", round), describeValue(values[index].GetProto()), describeValue(expected))
+			expect.Equal(t, fmt.Sprint("value in round ", round), describeValue(values[index].GetProto()), describeValue(expected))
 			for _, subscription := range []*client.Subscription{early, late} {
 				held, _ := subscription.FindValue(expected.Stream)
-				servertest.ExpectEqual(t, fmt.Sprint("held value in round ", round), describeValue(held.GetProto()), describeValue(expected))
+				expect.Equal(t, fmt.Sprint("held value in round ", round), describeValue(held.GetProto()), describeValue(expected))
 			}
 		}
 	}
@@ -189,11 +190,11 @@ func TestP2HeldValuesTurnStaleWithoutAQuorum(t *testing.T) {
 	servertest.ExpectError(t, outage.Unavailable, connect.CodeUnavailable, "no quorum")
 	time.Sleep(2 * time.Second)
 	value := subscription.GetValue(subscription.ListDevices()[0], 0)
-	servertest.ExpectEqual(t, "stale flag within the lag limit", value.IsStale(), true)
+	expect.Equal(t, "stale flag within the lag limit", value.IsStale(), true)
 
 	timeMs := device.Write(readings{"temperature": 2.0})
 	c.Nodes[1].SetMode(site, servertest.Healthy)
-	servertest.ExpectEqual(t, "as-of time after the outage", waitForUpdate(t, updates, hasValues).values[0].AsOf.UnixMilli(), timeMs)
+	expect.Equal(t, "as-of time after the outage", waitForUpdate(t, updates, hasValues).values[0].AsOf.UnixMilli(), timeMs)
 }
 
 func TestP4HoldsAgainstAClusterRestoredFromBackup(t *testing.T) {
@@ -208,7 +209,7 @@ func TestP4HoldsAgainstAClusterRestoredFromBackup(t *testing.T) {
 	device.Write(readings{"exact": 1.5})
 	next := waitForUpdate(t, updates, func(u update) bool { return u.Index > snapshot.Index })
 	held, _ := subscription.FindValue("fenmark/wtg1/exact")
-	servertest.ExpectEqual(t, "older samples and held as-of time", []int64{int64(len(snapshot.values) + len(next.values)), held.AsOf.UnixMilli()}, []int64{0, timeMs})
+	expect.Equal(t, "older samples and held as-of time", []int64{int64(len(snapshot.values) + len(next.values)), held.AsOf.UnixMilli()}, []int64{0, timeMs})
 }
 
 func TestSitesOfOneSubscriptionAreIndependent(t *testing.T) {
@@ -219,7 +220,7 @@ func TestSitesOfOneSubscriptionAreIndependent(t *testing.T) {
 	reader := c.NewClient(servertest.ReadToken)
 	_, updates := subscribe(t, reader, "*/*/exact")
 	device.Write(readings{"exact": 1.0})
-	servertest.ExpectEqual(t, "stream", waitForUpdate(t, updates, hasValues).values[0].Stream, "holm/wtg1/exact")
+	expect.Equal(t, "stream", waitForUpdate(t, updates, hasValues).values[0].Stream, "holm/wtg1/exact")
 
 	c.Nodes[0].SetMode(site, servertest.Healthy)
 	servertest.ExpectError(t, reader.NewSubscription("holm/*/exakt").Run(t.Context(), nil), connect.CodeNotFound, "exakt")
@@ -250,7 +251,7 @@ func TestWatchConditionResumesAfterFailover(t *testing.T) {
 		device.Write(readings{"temperature": temperature})
 	}
 	collect(4)
-	servertest.ExpectEqual(t, "truths", truths, []client.Truth{client.Undetermined, client.False, client.True, client.False})
+	expect.Equal(t, "truths", truths, []client.Truth{client.Undetermined, client.False, client.True, client.False})
 }
 
 // suspendedNode reports that far more time has passed than the client's clock shows.
@@ -278,12 +279,12 @@ func TestSubscriptionRenewsAfterItsClockStoodStill(t *testing.T) {
 	node := httptest.NewServer(handler)
 	defer node.Close()
 	reader, err := client.New(client.Options{URLs: []string{node.URL}})
-	check(t, err)
+	expect.NoError(t, err)
 	err = reader.NewSubscription("fenmark/*/*").Run(t.Context(), func(u *client.Update) error {
 		if u.Index == 1 {
 			t.Error("an update with an impossible creation time was delivered")
 		}
 		return io.EOF
 	})
-	servertest.ExpectEqual(t, "error", err, io.EOF)
+	expect.Equal(t, "error", err, io.EOF)
 }

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"twinsync.example/twinsync/internal/expect"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/runfile"
 	"twinsync.example/twinsync/internal/schema"
@@ -25,8 +26,8 @@ func startReadCluster(t *testing.T) (*servertest.Cluster, *servertest.Device) {
 	for _, name := range []string{"TWINSYNC_API", "TWINSYNC_TOKEN", "TWINSYNC_TOKEN_FILE"} {
 		t.Setenv(name, "")
 	}
-	servertest.Check(t, runfile.Write(directory, &runfile.Run{API: c.ListURLs(), Token: servertest.ControlToken}))
-	servertest.Check(t, runfile.SetCurrent(directory))
+	expect.NoError(t, runfile.Write(directory, &runfile.Run{API: c.ListURLs(), Token: servertest.ControlToken}))
+	expect.NoError(t, runfile.SetCurrent(directory))
 	return c, c.AddDevice(servertest.Site, "wtg1")
 }
 
@@ -77,8 +78,8 @@ func TestReadCommands(t *testing.T) {
 		}
 	}
 	data, err := os.ReadFile(path)
-	servertest.Check(t, err)
-	servertest.ExpectEqual(t, "magic number", string(data[:4]), "PAR1")
+	expect.NoError(t, err)
+	expect.Equal(t, "magic number", string(data[:4]), "PAR1")
 
 	c.Nodes[0].SetMode(servertest.Site, servertest.Isolated)
 	if err := runReadCommand(t.Context(), io.Discard, "status"); err == nil || !strings.Contains(err.Error(), "no replica is ready") {
@@ -89,7 +90,7 @@ func TestReadCommands(t *testing.T) {
 func TestWatchPrintsAnnouncementsAndTheOnsetOfStaleness(t *testing.T) {
 	c, device := startReadCluster(t)
 	device.Write(servertest.Readings{"temperature": 60.0})
-	ctx, cancel := context.WithTimeout(t.Context(), servertest.Timeout)
+	ctx, cancel := context.WithTimeout(t.Context(), expect.Timeout)
 	defer cancel()
 	reader, writer := io.Pipe()
 	go func() { writer.CloseWithError(runReadCommand(ctx, writer, "watch", "fenmark/wtg1/temperature")) }()
@@ -111,5 +112,5 @@ func TestWatchPrintsAnnouncementsAndTheOnsetOfStaleness(t *testing.T) {
 	for lines.Scan() {
 		t.Errorf("unexpected line %q", lines.Text())
 	}
-	servertest.Check(t, lines.Err())
+	expect.NoError(t, lines.Err())
 }

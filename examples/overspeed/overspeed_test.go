@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"twinsync.example/twinsync/internal/expect"
 	"twinsync.example/twinsync/internal/server/servertest"
 	"twinsync.example/twinsync/internal/sim/localcluster"
 	"twinsync.example/twinsync/internal/sim/workload"
@@ -37,12 +38,12 @@ func runExamples(t *testing.T, test func(t *testing.T, start func(urls []string,
 			}
 			var lines *bufio.Scanner
 			start := func(urls []string, token string, arguments ...string) {
-				ctx, cancel := context.WithTimeout(t.Context(), servertest.Timeout)
+				ctx, cancel := context.WithTimeout(t.Context(), expect.Timeout)
 				command := exec.CommandContext(ctx, program[0], append(program[1:], arguments...)...)
 				command.Env = append(os.Environ(), runMainVariable+"=1", "TWINSYNC_API="+strings.Join(urls, ","), "TWINSYNC_TOKEN="+token, "TWINSYNC_TOKEN_FILE=", "PYTHONUTF8=1")
 				command.Stderr = t.Output()
 				output, err := command.StdoutPipe()
-				servertest.Check(t, errors.Join(err, command.Start()))
+				expect.NoError(t, errors.Join(err, command.Start()))
 				t.Cleanup(func() {
 					cancel()
 					_ = command.Wait() // It reports the signal that cancel sent.
@@ -71,7 +72,7 @@ func TestExamplesMissNoExcursionAcrossFailures(t *testing.T) {
 			for strings.HasSuffix(line, "LINE fenmark") && line != expected {
 				line = readLine()
 			}
-			servertest.ExpectEqual(t, "line", line, expected)
+			expect.Equal(t, "line", line, expected)
 		}
 		expectEvent("UNKNOWN fenmark/wtg1/exact CAUSE_STALE")
 		c.Nodes[0].SetMode(servertest.Site, servertest.Frozen)
@@ -97,8 +98,8 @@ func TestExamplesAgainstADemo(t *testing.T) {
 	demo, _, err := localcluster.Start(t.Context(), localcluster.Options{
 		Executable: executable, DevicesPerProcess: localcluster.DefaultDevicesPerProcess, Workload: workload.Options{DeviceCount: 4, Seed: 1, Duration: time.Minute},
 	})
-	servertest.Check(t, err)
-	defer func() { servertest.Check(t, demo.Close()) }()
+	expect.NoError(t, err)
+	defer func() { expect.NoError(t, demo.Close()) }()
 	runExamples(t, func(t *testing.T, start func([]string, string, ...string), readLine func() string) {
 		// A turbine that generates turns faster than 5 rpm.
 		start(demo.APIURLs, demo.Token, "--limit", "5")

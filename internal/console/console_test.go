@@ -8,7 +8,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"twinsync.example/twinsync/internal/server/servertest"
+	"twinsync.example/twinsync/internal/expect"
 )
 
 func TestPrintedIntervalContainsTheGivenOne(t *testing.T) {
@@ -29,8 +29,8 @@ func TestParseTime(t *testing.T) {
 	now := time.Date(2027, 1, 7, 12, 0, 0, 0, time.UTC)
 	for _, text := range []string{"90m", "-1h30m", "2027-01-07T10:30:00Z", "2027-01-07 11:30+01:00", "2027-01-07t10:30:00,000z"} {
 		parsed, err := ParseTime(text, now)
-		servertest.Check(t, err)
-		servertest.ExpectEqual(t, text, parsed.UTC(), now.Add(-90*time.Minute))
+		expect.NoError(t, err)
+		expect.Equal(t, text, parsed.UTC(), now.Add(-90*time.Minute))
 	}
 	for _, text := range []string{"2027-01-07 10:30", "07/01/2027"} {
 		if _, err := ParseTime(text, now); err == nil || !strings.Contains(err.Error(), "zone") {
@@ -44,5 +44,5 @@ func TestProgressBarEndsItsLineWhenComplete(t *testing.T) {
 	report := NewProgressBar(&output)
 	report(0.5, 10)
 	report(1, 20)
-	servertest.ExpectEqual(t, "output", output.String(), "\r[###############               ]  50%  10 records\r[##############################] 100%  20 records\n")
+	expect.Equal(t, "output", output.String(), "\r[###############               ]  50%  10 records\r[##############################] 100%  20 records\n")
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/parquet-go/parquet-go"
 
 	"twinsync.example/twinsync/client"
+	"twinsync.example/twinsync/internal/expect"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/server/servertest"
 )
@@ -27,9 +28,9 @@ func exportExample(t *testing.T, format string) *bytes.Buffer {
 	to := time.UnixMilli(device.Write(servertest.Readings{`a,"b"`: math.NaN()}) + 1)
 	var output bytes.Buffer
 	var shares []float64
-	servertest.Check(t, Write(t.Context(), c.NewClient(servertest.ReadToken), client.Query{Patterns: []string{"*/*/*"}, From: from, To: to}, format, &output,
+	expect.NoError(t, Write(t.Context(), c.NewClient(servertest.ReadToken), client.Query{Patterns: []string{"*/*/*"}, From: from, To: to}, format, &output,
 		func(share float64, _ int64) { shares = append(shares, share) }))
-	servertest.ExpectEqual(t, "index of the report of completion", slices.Index(shares, 1), len(shares)-1)
+	expect.Equal(t, "index of the report of completion", slices.Index(shares, 1), len(shares)-1)
 	return &output
 }
 
@@ -40,7 +41,7 @@ func listLines(text string) []string {
 }
 
 func TestCSV(t *testing.T) {
-	servertest.ExpectEqual(t, "lines", listLines(exportExample(t, "CSV").String()), listLines(`
+	expect.Equal(t, "lines", listLines(exportExample(t, "CSV").String()), listLines(`
 stream,time,value,bound,unit,quality,gap_end
 "fenmark/wtg1/a,""b""",T,0,0,'=1+1,good,
 "fenmark/wtg1/a,""b""",T,,,'=1+1,gap_no_data,T
@@ -50,7 +51,7 @@ fenmark/wtg1/u,T,18446744073709551615,0,,good,`))
 }
 
 func TestJSONLines(t *testing.T) {
-	servertest.ExpectEqual(t, "lines", listLines(exportExample(t, "jsonl").String()), listLines(`
+	expect.Equal(t, "lines", listLines(exportExample(t, "jsonl").String()), listLines(`
 {"stream":"fenmark/wtg1/a,\"b\"","time":"T","value":0,"bound":0,"unit":"=1+1","quality":"good"}
 {"stream":"fenmark/wtg1/a,\"b\"","time":"T","unit":"=1+1","quality":"gap_no_data","gap_end":"T"}
 {"stream":"fenmark/wtg1/a,\"b\"","time":"T","unit":"=1+1","quality":"sensor_fault"}
@@ -68,12 +69,12 @@ func formatOptional[T any](pointer *T) string {
 func TestParquet(t *testing.T) {
 	data := exportExample(t, "parquet").Bytes()
 	rows, err := parquet.Read[parquetRow](bytes.NewReader(data), int64(len(data)))
-	servertest.Check(t, err)
+	expect.NoError(t, err)
 	var text strings.Builder
 	for _, row := range rows {
 		fmt.Fprintln(&text, row.Quality+formatOptional(row.Value)+formatOptional(row.IntValue)+formatOptional(row.UintValue)+formatOptional(row.Bound), row.GapEnd != nil)
 	}
-	servertest.ExpectEqual(t, "rows", listLines(text.String()), listLines(`
+	expect.Equal(t, "rows", listLines(text.String()), listLines(`
 good 0 null null 0 false
 gap_no_data null null null null true
 sensor_fault null null null null false
@@ -83,6 +84,6 @@ good null null 18446744073709551615 0 false`))
 
 func TestNamesNeverBecomeFormulas(t *testing.T) {
 	for text, expected := range map[string]string{"m/s": "m/s", "a-b": "a-b", "-": "'-", "@x": "'@x", "a; +1": "a;' +1", "a;=1;b": "a;'=1;b"} {
-		servertest.ExpectEqual(t, "cell", escapeFormula(text), expected)
+		expect.Equal(t, "cell", escapeFormula(text), expected)
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"twinsync.example/twinsync/api/twinsync/v1/twinsyncv1connect"
 	"twinsync.example/twinsync/client"
+	"twinsync.example/twinsync/internal/expect"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/server/servertest"
 	"twinsync.example/twinsync/internal/sim/workload"
@@ -18,19 +19,19 @@ import (
 // recordTurbine commits the given duration of a simulated turbine, in frames of one second.
 func recordTurbine(b *testing.B, cluster *servertest.Cluster, duration time.Duration) *schema.Schema {
 	storm, err := workload.Open(workload.Options{Name: "storm", DeviceCount: 1, Endless: true})
-	check(b, err)
-	defer func() { check(b, storm.Close()) }()
+	expect.NoError(b, err)
+	defer func() { expect.NoError(b, storm.Close()) }()
 	source, err := storm.OpenSource(0)
-	check(b, err)
+	expect.NoError(b, err)
 	channels, err := schema.New(storm.Devices[0].Channels)
-	check(b, err)
+	expect.NoError(b, err)
 	device := cluster.AddDevice(site, "wtg1", channels.Channels...)
 	var reading schema.Block
 	for range duration / time.Second {
 		var input twin.Input
 		var lanes [schema.PriorityCount]schema.Block
 		for startMs, offset := cluster.NowMs(), time.Duration(0); offset < time.Second; offset += servertest.Interval {
-			check(b, source.Next(&reading))
+			expect.NoError(b, source.Next(&reading))
 			for priority, lane := range channels.Lanes {
 				lanes[priority].Width = len(lane.Channels)
 				qualities, values := lanes[priority].AppendRow(startMs + offset.Milliseconds())
@@ -58,7 +59,7 @@ func BenchmarkLastHour(b *testing.B) {
 		b.Run(priority.String()+"/client", func(b *testing.B) {
 			sampleCount := 0
 			for b.Loop() {
-				check(b, reader.ReadHistory(b.Context(), client.Query{Patterns: []string{stream}, From: from}, func(series *client.Series) error {
+				expect.NoError(b, reader.ReadHistory(b.Context(), client.Query{Patterns: []string{stream}, From: from}, func(series *client.Series) error {
 					sampleCount += len(series.Samples)
 					return nil
 				}))
@@ -69,14 +70,14 @@ func BenchmarkLastHour(b *testing.B) {
 			body := `{"streams": ["` + stream + `"], "from": "` + from.Format(time.RFC3339) + `"}`
 			for b.Loop() {
 				request, err := http.NewRequest(http.MethodPost, cluster.Nodes[0].URL+twinsyncv1connect.TwinServiceGetHistoryProcedure, strings.NewReader(body))
-				check(b, err)
+				expect.NoError(b, err)
 				request.Header.Set("Authorization", "Bearer "+servertest.ReadToken)
 				response, err := http.DefaultClient.Do(request)
-				check(b, err)
+				expect.NoError(b, err)
 				_, err = io.Copy(io.Discard, response.Body)
-				check(b, err)
-				check(b, response.Body.Close())
-				servertest.ExpectEqual(b, "status", response.StatusCode, http.StatusOK)
+				expect.NoError(b, err)
+				expect.NoError(b, response.Body.Close())
+				expect.Equal(b, "status", response.StatusCode, http.StatusOK)
 			}
 		})
 	}

@@ -10,6 +10,7 @@ import (
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/client"
+	"twinsync.example/twinsync/internal/expect"
 	"twinsync.example/twinsync/internal/server/servertest"
 )
 
@@ -40,37 +41,37 @@ func TestAnyNodeAnswersForAnySite(t *testing.T) {
 	for _, node := range f.Nodes {
 		ctx, stub := node.NewStub(servertest.ControlToken)
 		values, err := stub.GetValues(ctx, &apiv1.GetValuesRequest{Streams: []string{"*/*/exact"}})
-		check(t, err)
-		servertest.ExpectEqual(t, "streams", listStreams(values.Values), []string{"fenmark/wtg1/exact", "holm/wtg1/exact"})
+		expect.NoError(t, err)
+		expect.Equal(t, "streams", listStreams(values.Values), []string{"fenmark/wtg1/exact", "holm/wtg1/exact"})
 		_, err = stub.GetValues(ctx, &apiv1.GetValuesRequest{Streams: []string{"*/*/exakt"}})
 		servertest.ExpectError(t, err, connect.CodeNotFound, "no stream of any site")
 
 		sum, err := stub.GetAggregate(ctx, &apiv1.GetAggregateRequest{Streams: []string{"*/*/exact"}})
-		check(t, err)
-		servertest.ExpectEqual(t, "sum, bound, mean and maximum", []float64{sum.Sum.Value, sum.Sum.Bound, sum.Mean.Value, sum.Maximum.Value}, []float64{3, 0, 1.5, 2})
+		expect.NoError(t, err)
+		expect.Equal(t, "sum, bound, mean and maximum", []float64{sum.Sum.Value, sum.Sum.Bound, sum.Mean.Value, sum.Maximum.Value}, []float64{3, 0, 1.5, 2})
 
 		var series []string
 		for request := (&apiv1.GetHistoryRequest{Streams: []string{"*/*/exact"}, From: timestamppb.New(time.Now().Add(-time.Hour))}); ; {
 			page, err := stub.GetHistory(ctx, request)
-			check(t, err)
+			expect.NoError(t, err)
 			series = append(series, page.Series[0].Stream)
 			if request.PageToken = page.NextPageToken; request.PageToken == "" {
 				break
 			}
 		}
-		servertest.ExpectEqual(t, "series", series, []string{"fenmark/wtg1/exact", "holm/wtg1/exact"})
+		expect.Equal(t, "series", series, []string{"fenmark/wtg1/exact", "holm/wtg1/exact"})
 
 		reader, total := f.NewClient(servertest.ControlToken, node.URL), 0.0
 		f.Advance(time.Millisecond)
-		check(t, reader.ReadHistory(ctx, client.Query{Patterns: []string{"*/*/exact"}, From: time.Now().Add(-time.Hour)}, func(series *client.Series) error {
+		expect.NoError(t, reader.ReadHistory(ctx, client.Query{Patterns: []string{"*/*/exact"}, From: time.Now().Add(-time.Hour)}, func(series *client.Series) error {
 			for _, sample := range series.Samples {
 				total += sample.Number.Float()
 			}
 			return nil
 		}))
-		servertest.ExpectEqual(t, "total of history", total, 3)
+		expect.Equal(t, "total of history", total, 3)
 		_, err = reader.AddGuard(t.Context(), 5, "holm/*/speed")
-		check(t, err)
+		expect.NoError(t, err)
 		_, err = reader.AddGuard(t.Context(), 5, "*/*/speed")
 		servertest.ExpectError(t, err, connect.CodeInvalidArgument, "one site per request")
 	}
@@ -87,7 +88,7 @@ func TestMisspelledPatternOverSeveralSitesIsAnError(t *testing.T) {
 		readHistory := func(patterns ...string) error {
 			return reader.ReadHistory(ctx, client.Query{Patterns: patterns, From: from}, func(*client.Series) error { return nil })
 		}
-		check(t, readHistory("*/mast1/exact")) // Only one of the sites has this device.
+		expect.NoError(t, readHistory("*/mast1/exact")) // Only one of the sites has this device.
 		for _, patterns := range [][]string{{"*/*/exakt"}, {"*/*/exact", "*/wtg2/*"}} {
 			_, pageErr := stub.GetHistory(ctx, &apiv1.GetHistoryRequest{Streams: patterns, From: timestamppb.New(from)})
 			for _, err := range []error{pageErr, readHistory(patterns...), reader.NewSubscription(patterns...).Run(ctx, nil)} {
@@ -106,8 +107,8 @@ func TestP4HoldsThroughForwarding(t *testing.T) {
 		f.Nodes[2].SetMode("holm", modes[1])
 		timeMs := f.devices["holm"].Write(readings{"exact": 3.0})
 		values, err := reader.GetValues(t.Context(), "holm/wtg1/exact")
-		check(t, err)
-		servertest.ExpectEqual(t, "as-of time", values[0].AsOf.UnixMilli(), timeMs)
+		expect.NoError(t, err)
+		expect.Equal(t, "as-of time", values[0].AsOf.UnixMilli(), timeMs)
 	}
 }
 
@@ -127,7 +128,7 @@ func TestUnavailableSiteIsNamedBesideTheOthers(t *testing.T) {
 			t.Errorf("got %d values and error %v, expected one value and holm unavailable", len(values), err)
 		}
 		aggregate, _ := reader.GetAggregate(t.Context(), "*/*/exact")
-		servertest.ExpectEqual(t, "stale flag of a partial aggregate", aggregate.Stale, true)
+		expect.Equal(t, "stale flag of a partial aggregate", aggregate.Stale, true)
 		_, err = reader.GetValues(t.Context(), "holm/*/*")
 		servertest.ExpectError(t, err, connect.CodeUnavailable, "no quorum")
 	}
@@ -137,7 +138,7 @@ func TestSubscriptionSpansSitesAndOutlivesAnOutageOfOne(t *testing.T) {
 	f := newFleet(t)
 	ctx, stub := f.Nodes[0].NewStub(servertest.ReadToken)
 	stream, err := stub.Subscribe(ctx, &apiv1.SubscribeRequest{Streams: []string{"*/*/exact"}})
-	check(t, err)
+	expect.NoError(t, err)
 	received, elapsedUs, isOutageReported := map[string][]float64{}, int64(0), false
 	waitUntil := func(isDone func() bool) {
 		receiveUntil(t, stream, func(message *apiv1.SubscribeResponse) bool {
@@ -164,5 +165,5 @@ func TestSubscriptionSpansSitesAndOutlivesAnOutageOfOne(t *testing.T) {
 	f.devices["holm"].Write(readings{"exact": 21.0})
 	f.setHolmMode(servertest.Healthy)
 	waitUntil(func() bool { return len(received["holm"]) >= 3 })
-	servertest.ExpectEqual(t, "samples", received, map[string][]float64{site: {1, 10}, "holm": {2, 20, 21}})
+	expect.Equal(t, "samples", received, map[string][]float64{site: {1, 10}, "holm": {2, 20, 21}})
 }

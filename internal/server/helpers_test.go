@@ -9,6 +9,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"twinsync.example/twinsync/internal/expect"
 	"twinsync.example/twinsync/internal/server/servertest"
 )
 
@@ -16,21 +17,19 @@ const site = servertest.Site
 
 type readings = servertest.Readings
 
-var check = servertest.Check
-
 // sendRequest returns the status and body of a plain HTTP request. header holds names and values.
 func sendRequest(t *testing.T, method, url, body string, header ...string) (int, string) {
 	t.Helper()
 	request, err := http.NewRequestWithContext(t.Context(), method, url, strings.NewReader(body))
-	check(t, err)
+	expect.NoError(t, err)
 	for index := 0; index < len(header); index += 2 {
 		request.Header.Set(header[index], header[index+1])
 	}
 	response, err := http.DefaultClient.Do(request)
-	check(t, err)
+	expect.NoError(t, err)
 	text, err := io.ReadAll(response.Body)
-	check(t, err)
-	check(t, response.Body.Close())
+	expect.NoError(t, err)
+	expect.NoError(t, response.Body.Close())
 	return response.StatusCode, string(text)
 }
 
@@ -39,7 +38,7 @@ func postJSON(t *testing.T, node *servertest.Node, token, method, body string) (
 	t.Helper()
 	_, text := sendRequest(t, http.MethodPost, node.URL+"/twinsync.v1.TwinService/"+method, body,
 		"Authorization", "Bearer "+token, "Content-Type", "application/x-www-form-urlencoded")
-	check(t, json.Unmarshal([]byte(text), &reply))
+	expect.NoError(t, json.Unmarshal([]byte(text), &reply))
 	return reply
 }
 

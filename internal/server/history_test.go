@@ -11,6 +11,7 @@ import (
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/client"
+	"twinsync.example/twinsync/internal/expect"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/server/servertest"
 )
@@ -38,7 +39,7 @@ func readPages(t *testing.T, node *servertest.Node, request *apiv1.GetHistoryReq
 	samples, gaps := map[string][]string{}, map[string][]*apiv1.Gap{}
 	for {
 		page, err := stub.GetHistory(ctx, request)
-		check(t, err)
+		expect.NoError(t, err)
 		size := 0
 		for _, series := range page.Series {
 			for _, sample := range series.Samples {
@@ -63,7 +64,7 @@ func TestHistoryIsTheSameInEveryForm(t *testing.T) {
 	c := servertest.New(t)
 	from, to := writeHistory(c)
 	samples, gaps := map[string][]string{}, map[string][]*apiv1.Gap{}
-	check(t, c.NewClient(servertest.ReadToken).ReadHistory(t.Context(), client.Query{Patterns: []string{"fenmark/*/*"}, From: from, To: to}, func(series *client.Series) error {
+	expect.NoError(t, c.NewClient(servertest.ReadToken).ReadHistory(t.Context(), client.Query{Patterns: []string{"fenmark/*/*"}, From: from, To: to}, func(series *client.Series) error {
 		stream := site + "/" + series.Device + "/" + series.Channel
 		for _, sample := range series.Samples {
 			index := len(samples[stream])
@@ -75,7 +76,7 @@ func TestHistoryIsTheSameInEveryForm(t *testing.T) {
 		gaps[stream] = append(gaps[stream], series.Gaps...)
 		return nil
 	}))
-	servertest.ExpectEqual(t, "sample count of counter", len(samples["fenmark/wtg2/counter"]), 20)
+	expect.Equal(t, "sample count of counter", len(samples["fenmark/wtg2/counter"]), 20)
 	hasOutage := func(gaps []*apiv1.Gap) bool {
 		return slices.ContainsFunc(gaps, func(gap *apiv1.Gap) bool { return gap.To.AsTime().Sub(gap.From.AsTime()) > 59*time.Second })
 	}
@@ -83,7 +84,7 @@ func TestHistoryIsTheSameInEveryForm(t *testing.T) {
 		pagedSamples, pagedGaps := readPages(t, c.Nodes[0], &apiv1.GetHistoryRequest{
 			Streams: []string{"fenmark/*/*"}, From: timestamppb.New(from), To: timestamppb.New(to), PageSize: size,
 		})
-		servertest.ExpectEqual(t, fmt.Sprint("samples in pages of ", size), pagedSamples, samples)
+		expect.Equal(t, fmt.Sprint("samples in pages of ", size), pagedSamples, samples)
 		for stream := range gaps {
 			if !hasOutage(gaps[stream]) || fmt.Sprint(pagedGaps[stream]) != fmt.Sprint(gaps[stream]) {
 				t.Errorf("gaps of %s in pages of %d are %v, expected %v with the outage", stream, size, pagedGaps[stream], gaps[stream])
@@ -99,19 +100,19 @@ func TestHistoryOfARemovedChannelRemainsReadable(t *testing.T) {
 	device.Restart(servertest.ListChannels()[1:])
 	c.Advance(time.Millisecond)
 	samples, _ := readPages(t, c.Nodes[0], &apiv1.GetHistoryRequest{Streams: []string{"fenmark/wtg1/speed"}, From: from})
-	servertest.ExpectEqual(t, "sample count", len(samples["fenmark/wtg1/speed"]), 1)
+	expect.Equal(t, "sample count", len(samples["fenmark/wtg1/speed"]), 1)
 }
 
 func TestWindowsCarryBounds(t *testing.T) {
 	c := servertest.New(t)
 	from, to := writeHistory(c)
 	allSeries, err := c.NewClient(servertest.ReadToken).GetWindows(t.Context(), client.Query{Patterns: []string{"fenmark/*/speed"}, From: from, To: to}, 30*time.Second)
-	check(t, err)
-	servertest.ExpectEqual(t, "series count", len(allSeries), 2)
+	expect.NoError(t, err)
+	expect.Equal(t, "series count", len(allSeries), 2)
 	first := 0.0
 	for _, window := range allSeries[0].Windows {
 		if window.GoodCount == 0 {
-			servertest.ExpectEqual(t, "mean of an empty window", window.Mean, nil)
+			expect.Equal(t, "mean of an empty window", window.Mean, nil)
 			continue
 		}
 		last := first + float64(window.GoodCount) - 1
@@ -122,7 +123,7 @@ func TestWindowsCarryBounds(t *testing.T) {
 		}
 		first = last + 1
 	}
-	servertest.ExpectEqual(t, "sample count", first, 20)
+	expect.Equal(t, "sample count", first, 20)
 }
 
 func TestAnnouncementPagesCoverTheLogInBothDirections(t *testing.T) {
@@ -132,7 +133,7 @@ func TestAnnouncementPagesCoverTheLogInBothDirections(t *testing.T) {
 	listSequences := func(request *apiv1.ListAnnouncementsRequest) (sequences []uint64) {
 		for {
 			page, err := stub.ListAnnouncements(ctx, request)
-			check(t, err)
+			expect.NoError(t, err)
 			for _, announcement := range page.Announcements {
 				sequences = append(sequences, announcement.Sequence)
 			}
@@ -141,8 +142,8 @@ func TestAnnouncementPagesCoverTheLogInBothDirections(t *testing.T) {
 			}
 		}
 	}
-	servertest.ExpectEqual(t, "oldest first", listSequences(&apiv1.ListAnnouncementsRequest{PageSize: 2}), []uint64{1, 2, 3, 4, 5, 6})
-	servertest.ExpectEqual(t, "newest first", listSequences(&apiv1.ListAnnouncementsRequest{PageSize: 4, NewestFirst: true}), []uint64{6, 5, 4, 3, 2, 1})
-	servertest.ExpectEqual(t, "one device", listSequences(&apiv1.ListAnnouncementsRequest{PageSize: 1, Streams: []string{"*/wtg2/speed"}}), []uint64{2, 4, 6})
-	servertest.ExpectEqual(t, "another lane", listSequences(&apiv1.ListAnnouncementsRequest{Streams: []string{"*/*/temperature"}}), nil)
+	expect.Equal(t, "oldest first", listSequences(&apiv1.ListAnnouncementsRequest{PageSize: 2}), []uint64{1, 2, 3, 4, 5, 6})
+	expect.Equal(t, "newest first", listSequences(&apiv1.ListAnnouncementsRequest{PageSize: 4, NewestFirst: true}), []uint64{6, 5, 4, 3, 2, 1})
+	expect.Equal(t, "one device", listSequences(&apiv1.ListAnnouncementsRequest{PageSize: 1, Streams: []string{"*/wtg2/speed"}}), []uint64{2, 4, 6})
+	expect.Equal(t, "another lane", listSequences(&apiv1.ListAnnouncementsRequest{Streams: []string{"*/*/temperature"}}), nil)
 }

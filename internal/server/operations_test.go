@@ -12,6 +12,7 @@ import (
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/api/twinsync/v1/twinsyncv1connect"
+	"twinsync.example/twinsync/internal/expect"
 	"twinsync.example/twinsync/internal/failover"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/server/servertest"
@@ -61,15 +62,15 @@ func TestGRPCWithReflection(t *testing.T) {
 
 	reflection := grpcreflect.NewClient(transport, c.Nodes[0].URL, connect.WithGRPC()).NewStream(t.Context())
 	files, err := reflection.FileContainingSymbol(twinsyncv1connect.TwinServiceName)
-	check(t, err)
-	servertest.ExpectEqual(t, "file", files[0].GetName(), "twinsync/v1/service.proto")
+	expect.NoError(t, err)
+	expect.Equal(t, "file", files[0].GetName(), "twinsync/v1/service.proto")
 	_, err = reflection.Close()
-	check(t, err)
+	expect.NoError(t, err)
 
 	ctx, _ := c.Nodes[0].NewStub(servertest.ReadToken)
 	response, err := twinsyncv1connect.NewTwinServiceClient(transport, c.Nodes[0].URL, connect.WithGRPC()).GetValues(ctx, &apiv1.GetValuesRequest{Streams: []string{"*/*/speed"}})
-	check(t, err)
-	servertest.ExpectEqual(t, "streams", listStreams(response.Values), []string{"fenmark/wtg1/speed"})
+	expect.NoError(t, err)
+	expect.Equal(t, "streams", listStreams(response.Values), []string{"fenmark/wtg1/speed"})
 }
 
 func TestAlertRulesUseExportedMetrics(t *testing.T) {
@@ -77,8 +78,8 @@ func TestAlertRulesUseExportedMetrics(t *testing.T) {
 	c.Commit(site, twin.Input{Gateways: []protocol.GatewayStatus{{Name: "gateway"}}})
 	_, metrics := sendRequest(t, http.MethodGet, c.Nodes[0].URL+"/metrics", "", "Authorization", "Bearer "+servertest.ReadToken)
 	rules, err := os.ReadFile("../../deploy/prometheus/alerts.yml")
-	check(t, err)
+	expect.NoError(t, err)
 	for _, name := range regexp.MustCompile(`twinsync_\w+`).FindAllString(string(rules), -1) {
-		servertest.ExpectEqual(t, "presence of "+name, strings.Contains(metrics, "\n"+name+"{"), true)
+		expect.Equal(t, "presence of "+name, strings.Contains(metrics, "\n"+name+"{"), true)
 	}
 }

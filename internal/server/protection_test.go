@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/internal/expect"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/server/servertest"
@@ -37,8 +38,8 @@ func TestConditionIsUndeterminedUnlessTheWholeIntervalAgrees(t *testing.T) {
 	guarded.Write(readings{"speed": math.Nextafter(13.2, 14)})
 	ctx, stub := c.Nodes[0].NewStub(servertest.ReadToken)
 	response, err := stub.EvaluateCondition(ctx, &apiv1.EvaluateConditionRequest{Condition: "speed > 13.2"})
-	check(t, err)
-	servertest.ExpectEqual(t, "results", describeResults(response.Results), []string{"a STALE", "b FALSE", "c STRADDLE", "d TRUE", "e BAD_QUALITY", "f STALE", "g TRUE"})
+	expect.NoError(t, err)
+	expect.Equal(t, "results", describeResults(response.Results), []string{"a STALE", "b FALSE", "c STRADDLE", "d TRUE", "e BAD_QUALITY", "f STALE", "g TRUE"})
 }
 
 // watchCondition returns the events up to the log's current end, and the cursor there.
@@ -46,7 +47,7 @@ func watchCondition(t *testing.T, c *servertest.Cluster, node int, cursors ...[]
 	t.Helper()
 	ctx, stub := c.Nodes[node].NewStub(servertest.ReadToken)
 	stream, err := stub.WatchCondition(ctx, &apiv1.WatchConditionRequest{Condition: "fenmark/*/speed > 13.2", Cursors: cursors})
-	check(t, err)
+	expect.NoError(t, err)
 	replica, _ := c.Nodes[node].GetReplica(site)
 	last = receiveUntil(t, stream, func(message *apiv1.WatchConditionResponse) bool {
 		events = append(events, describeResults(message.Events)...)
@@ -76,18 +77,18 @@ func TestConditionEventsDoNotDependOnWhereTheWatchResumes(t *testing.T) {
 		{func() { c.Advance(2 * time.Second); a.Write(readings{"speed": 15.0}) }, []string{"c STALE", "a TRUE"}},
 	}
 	events, first := watchCondition(t, c, 0)
-	servertest.ExpectEqual(t, "snapshot", events, []string{"a FALSE", "b STALE"})
+	expect.Equal(t, "snapshot", events, []string{"a FALSE", "b STALE"})
 	var all []string
 	progress := first
 	for index, step := range steps {
 		step.action()
 		events, progress = watchCondition(t, c, (index+1)%3, progress.Cursor)
-		servertest.ExpectEqual(t, fmt.Sprint("events of step ", index), events, step.expected)
+		expect.Equal(t, fmt.Sprint("events of step ", index), events, step.expected)
 		all = append(all, events...)
 	}
 	events, last := watchCondition(t, c, 1, first.Cursor)
-	servertest.ExpectEqual(t, "events without interruption", events, all)
-	servertest.ExpectEqual(t, "cursor", last.Cursor, progress.Cursor)
+	expect.Equal(t, "events without interruption", events, all)
+	expect.Equal(t, "cursor", last.Cursor, progress.Cursor)
 }
 
 func TestConditionFollowsAChangedChannelList(t *testing.T) {
@@ -96,8 +97,8 @@ func TestConditionFollowsAChangedChannelList(t *testing.T) {
 	device.Write(readings{"speed": 14.0})
 	ctx, stub := c.Nodes[0].NewStub(servertest.ReadToken)
 	stream, err := stub.WatchCondition(ctx, &apiv1.WatchConditionRequest{Condition: "fenmark/*/speed > 13.2"})
-	check(t, err)
-	servertest.ExpectEqual(t, "first Receive", stream.Receive(), true)
+	expect.NoError(t, err)
+	expect.Equal(t, "first Receive", stream.Receive(), true)
 	cursor := stream.Msg().Progress.Cursor
 	device.Restart(servertest.ListChannels()[:2])
 	device.Write(readings{"speed": 12.0})
@@ -106,11 +107,11 @@ func TestConditionFollowsAChangedChannelList(t *testing.T) {
 		events = append(events, describeResults(message.Events)...)
 		return len(events) >= 2
 	})
-	servertest.ExpectEqual(t, "events", events, []string{"a STALE", "a FALSE"})
+	expect.Equal(t, "events", events, []string{"a STALE", "a FALSE"})
 
 	events, progress := watchCondition(t, c, 1, cursor)
-	servertest.ExpectEqual(t, "events after a resume across the change", events, []string{"a FALSE"})
-	servertest.ExpectEqual(t, "presence of the missed range", progress.Missed != nil, true)
+	expect.Equal(t, "events after a resume across the change", events, []string{"a FALSE"})
+	expect.Equal(t, "presence of the missed range", progress.Missed != nil, true)
 }
 
 func TestAggregateContainsTheTruthAndNamesWeakMembers(t *testing.T) {
@@ -122,18 +123,18 @@ func TestAggregateContainsTheTruthAndNamesWeakMembers(t *testing.T) {
 	}
 	reader := c.NewClient(servertest.ReadToken)
 	a, err := reader.GetAggregate(t.Context(), "fenmark/*/power")
-	check(t, err)
+	expect.NoError(t, err)
 	for estimate, expected := range map[*apiv1.Estimate][2]float64{a.Sum: {2070.5, 1.5}, a.Mean: {2070.5 / 3, 0.5}, a.Minimum: {-30.5, 0.5}, a.Maximum: {2000.75, 0.5}} {
 		if math.Abs(estimate.Value-expected[0]) > estimate.Bound || math.Abs(estimate.Bound-expected[1]) > 1e-9 {
 			t.Errorf("estimate is %v, expected %v", estimate, expected)
 		}
 	}
-	servertest.ExpectEqual(t, "members", []any{a.MemberCount, a.Stale, a.StaleMembers, a.BadMembers, a.OldestAsOf.AsTime().UnixMilli()},
+	expect.Equal(t, "members", []any{a.MemberCount, a.Stale, a.StaleMembers, a.BadMembers, a.OldestAsOf.AsTime().UnixMilli()},
 		[]any{uint32(3), true, []string{"fenmark/a/power"}, []string{"fenmark/d/power"}, oldestMs})
-	servertest.ExpectEqual(t, "fresh_for with a stale member", a.FreshFor.AsDuration(), 0)
+	expect.Equal(t, "fresh_for with a stale member", a.FreshFor.AsDuration(), 0)
 
 	a, err = reader.GetAggregate(t.Context(), "fenmark/b/counter")
-	check(t, err)
+	expect.NoError(t, err)
 	if a.Stale || a.FreshFor.AsDuration() <= 0 || a.Sum.Bound < 1 {
 		t.Errorf("aggregate is %v, expected a fresh one whose bound covers the rounding of 2^53+1", a)
 	}
@@ -145,14 +146,14 @@ func TestGuardsAndLeases(t *testing.T) {
 	c.AddDevice(site, "b")
 	ctx, controller := t.Context(), c.NewClient(servertest.ControlToken)
 	count, err := controller.AddGuard(ctx, 0, "fenmark/*/speed")
-	check(t, err)
-	servertest.ExpectEqual(t, "guarded stream count", count, 2)
+	expect.NoError(t, err)
+	expect.Equal(t, "guarded stream count", count, 2)
 	_, err = controller.RemoveGuard(ctx, 0, "fenmark/a/speed")
-	check(t, err)
+	expect.NoError(t, err)
 	for pattern, expected := range map[string]int{"*/*/*": 1, "fenmark/a/*": 0, "fenmark/b/power": 0} {
 		guards, err := controller.ListGuards(ctx, pattern)
-		check(t, err)
-		servertest.ExpectEqual(t, "guard count of "+pattern, len(guards), expected)
+		expect.NoError(t, err)
+		expect.Equal(t, "guard count of "+pattern, len(guards), expected)
 	}
 
 	reportCapacity := func(hasSpareCapacity bool) {
@@ -164,11 +165,11 @@ func TestGuardsAndLeases(t *testing.T) {
 	reportCapacity(true)
 	for _, node := range c.Nodes {
 		reply := postJSON(t, node, servertest.ControlToken, "RequestLease", `{"streams": ["fenmark/a/speed"], "bound": 0.001, "duration": "60s", "requestId": "once"}`)
-		servertest.ExpectEqual(t, "lease ID", reply["lease"].(map[string]any)["id"], any("fenmark/once"))
+		expect.Equal(t, "lease ID", reply["lease"].(map[string]any)["id"], any("fenmark/once"))
 	}
-	check(t, controller.ReleaseLease(ctx, "fenmark/once"))
+	expect.NoError(t, controller.ReleaseLease(ctx, "fenmark/once"))
 	leases, err := controller.ListLeases(ctx, "")
-	check(t, err)
+	expect.NoError(t, err)
 	if len(leases) != 1 || leases[0].State != apiv1.LeaseState_LEASE_STATE_RELEASED {
 		t.Errorf("leases are %v, expected one that is released", leases)
 	}

@@ -18,6 +18,7 @@ import (
 	"twinsync.example/twinsync/api/twinsync/v1/twinsyncv1connect"
 	"twinsync.example/twinsync/client"
 	"twinsync.example/twinsync/internal/config"
+	"twinsync.example/twinsync/internal/expect"
 	"twinsync.example/twinsync/internal/failover"
 	"twinsync.example/twinsync/internal/pki"
 	"twinsync.example/twinsync/internal/schema"
@@ -32,7 +33,7 @@ func TestEveryMethodNeedsAToken(t *testing.T) {
 		for _, authorization := range []string{"", "Bearer ", "Bearer wrong", "Basic " + servertest.AdminToken, "Bearer " + config.HashSecret(servertest.AdminToken)} {
 			url := node.URL + "/twinsync.v1.TwinService/" + string(methods.Get(index).Name())
 			status, _ := sendRequest(t, http.MethodPost, url, "{}", "Authorization", authorization)
-			servertest.ExpectEqual(t, url+" with "+authorization, status, http.StatusUnauthorized)
+			expect.Equal(t, url+" with "+authorization, status, http.StatusUnauthorized)
 		}
 	}
 }
@@ -45,9 +46,9 @@ func TestCommandsNeedTheControlRole(t *testing.T) {
 		"AddGuard": guard, "RemoveGuard": guard, "ReleaseLease": `{"id": "fenmark/x"}`,
 		"RequestLease": `{"streams": ["fenmark/wtg1/speed"], "bound": 0.01, "duration": "1s"}`,
 	} {
-		servertest.ExpectEqual(t, method, postJSON(t, c.Nodes[0], servertest.ReadToken, method, body)["code"], any("permission_denied"))
+		expect.Equal(t, method, postJSON(t, c.Nodes[0], servertest.ReadToken, method, body)["code"], any("permission_denied"))
 	}
-	servertest.ExpectEqual(t, "reply", postJSON(t, c.Nodes[0], servertest.ControlToken, "AddGuard", guard), map[string]any{"streamCount": 1.0})
+	expect.Equal(t, "reply", postJSON(t, c.Nodes[0], servertest.ControlToken, "AddGuard", guard), map[string]any{"streamCount": 1.0})
 }
 
 func TestScopedTokenSeesOnlyItsSites(t *testing.T) {
@@ -61,11 +62,11 @@ func TestScopedTokenSeesOnlyItsSites(t *testing.T) {
 			servertest.ExpectError(t, err, connect.CodePermissionDenied, other)
 		}
 		values, err := stub.GetValues(ctx, &apiv1.GetValuesRequest{Streams: []string{"*/*/speed"}})
-		check(t, err)
-		servertest.ExpectEqual(t, "streams", listStreams(values.Values), []string{"fenmark/wtg1/speed"})
+		expect.NoError(t, err)
+		expect.Equal(t, "streams", listStreams(values.Values), []string{"fenmark/wtg1/speed"})
 		sites, err := stub.ListSites(ctx, &apiv1.ListSitesRequest{})
-		check(t, err)
-		servertest.ExpectEqual(t, "site count", len(sites.Sites), 1)
+		expect.NoError(t, err)
+		expect.Equal(t, "site count", len(sites.Sites), 1)
 
 		ctx = failover.WithHeader(ctx, http.Header{"Authorization": {"Bearer " + servertest.ScopedToken}, api.SiteHeader: {"holm"}, "Twinsync-Forwarded": {"1"}})
 		_, err = stub.GetValues(ctx, &apiv1.GetValuesRequest{Streams: []string{"*/*/*"}})
@@ -77,8 +78,8 @@ func TestRemovedTokenEndsItsStreams(t *testing.T) {
 	node := newFleet(t).Nodes[0]
 	ctx, stub := node.NewStub(servertest.ReadToken)
 	stream, err := stub.Subscribe(ctx, &apiv1.SubscribeRequest{Streams: []string{"*/*/*"}})
-	check(t, err)
-	servertest.ExpectEqual(t, "first Receive", stream.Receive(), true)
+	expect.NoError(t, err)
+	expect.Equal(t, "first Receive", stream.Receive(), true)
 	node.Server.SetTokens(servertest.ListTokens()[1:])
 	servertest.ExpectError(t, receiveError(stream, nil), connect.CodeUnauthenticated, "not valid")
 }
@@ -92,30 +93,30 @@ func TestAPIOffLoopbackRequiresTLS(t *testing.T) {
 	options := server.Options{Backend: servertest.New(t).Nodes[0], Tokens: servertest.ListTokens()}
 	listen := func() net.Listener {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		check(t, err)
+		expect.NoError(t, err)
 		return listener
 	}
 	servertest.ExpectError(t, server.New(options).Serve(disguisedListener{listen()}, nil), connect.CodeUnknown, "requires TLS")
 
 	authority, _, err := pki.NewAuthority()
-	check(t, err)
+	expect.NoError(t, err)
 	text, err := authority.Issue(pki.Name{Role: pki.RoleTwin, Node: "twin-1"}, "127.0.0.1")
-	check(t, err)
+	expect.NoError(t, err)
 	credential, err := pki.Parse(text)
-	check(t, err)
+	expect.NoError(t, err)
 	s, listener, served := server.New(options), listen(), make(chan error, 1)
 	go func() {
 		served <- s.Serve(disguisedListener{listener}, &tls.Config{Certificates: []tls.Certificate{credential.Certificate}})
 	}()
 	for roots, isTrusted := range map[*x509.CertPool]bool{credential.Roots: true, x509.NewCertPool(): false} {
 		reader, err := client.New(client.Options{URLs: []string{"https://" + listener.Addr().String()}, Token: servertest.ReadToken, TLSConfig: &tls.Config{RootCAs: roots}})
-		check(t, err)
+		expect.NoError(t, err)
 		_, err = reader.ListSites(t.Context())
 		reader.Close()
-		servertest.ExpectEqual(t, "success", err == nil, isTrusted)
+		expect.Equal(t, "success", err == nil, isTrusted)
 	}
-	check(t, s.Shutdown(context.Background()))
-	check(t, <-served)
+	expect.NoError(t, s.Shutdown(context.Background()))
+	expect.NoError(t, <-served)
 }
 
 func TestLargeRepliesWaitForEachOtherButSmallOnesDoNot(t *testing.T) {
@@ -132,10 +133,10 @@ func TestLargeRepliesWaitForEachOtherButSmallOnesDoNot(t *testing.T) {
 	for range 8 {
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, c.Nodes[0].URL+twinsyncv1connect.TwinServiceGetValuesProcedure,
 			strings.NewReader(`{"streams": ["*/*/*"]}`))
-		check(t, err)
+		expect.NoError(t, err)
 		request.Header.Set("Authorization", "Bearer "+servertest.ReadToken)
 		response, err := http.DefaultClient.Do(request) //nolint:bodyclose // It is closed below.
-		check(t, err)
+		expect.NoError(t, err)
 		unread = append(unread, response.Body)
 	}
 	ctx, stub := c.Nodes[0].NewStub(servertest.ReadToken)
@@ -143,10 +144,10 @@ func TestLargeRepliesWaitForEachOtherButSmallOnesDoNot(t *testing.T) {
 	_, err := stub.GetValues(ctx, large)
 	servertest.ExpectError(t, err, connect.CodeUnavailable, "busy with 8 other large replies")
 	_, err = stub.GetValues(ctx, &apiv1.GetValuesRequest{Streams: []string{"*/*/" + channels[0].Name}})
-	check(t, err)
+	expect.NoError(t, err)
 	for _, body := range unread {
-		check(t, body.Close())
+		expect.NoError(t, body.Close())
 	}
 	_, err = stub.GetValues(ctx, large)
-	check(t, err)
+	expect.NoError(t, err)
 }

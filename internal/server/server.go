@@ -20,7 +20,6 @@ import (
 	"connectrpc.com/connect"
 	"connectrpc.com/grpchealth"
 	"connectrpc.com/grpcreflect"
-	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/semaphore"
 
@@ -166,9 +165,6 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	s.mux.ServeHTTP(w, r)
 }
-
-// GetRegistry returns the registry that /metrics serves, for the node's other collectors.
-func (s *Server) GetRegistry() prometheus.Registerer { return s.metrics.registry }
 
 // Serve accepts connections until Shutdown. tlsConfig may be nil only for a loopback listener.
 func (s *Server) Serve(listener net.Listener, tlsConfig *tls.Config) error {

@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/internal/expect"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/server/servertest"
 )
@@ -17,7 +18,7 @@ func subscribe(t *testing.T, node *servertest.Node, cursors ...[]byte) (*connect
 	t.Helper()
 	ctx, stub := node.NewStub(servertest.ReadToken)
 	stream, err := stub.Subscribe(ctx, &apiv1.SubscribeRequest{Streams: []string{"fenmark/*/temperature"}, Cursors: cursors})
-	check(t, err)
+	expect.NoError(t, err)
 	return stream, receiveUntil(t, stream, func(*apiv1.SubscribeResponse) bool { return true })
 }
 
@@ -51,7 +52,7 @@ func TestP5AnnouncementsStayBetweenTheirValues(t *testing.T) {
 		lines = append(lines, describeMessage(message)...)
 		return len(lines) >= 6
 	})
-	servertest.ExpectEqual(t, "messages", lines, []string{
+	expect.Equal(t, "messages", lines, []string{
 		"value 0.1", "ANNOUNCEMENT_KIND_WIDEN 0.1 0.4", "value 0.4", "value 0.4", "ANNOUNCEMENT_KIND_NARROW 0.4 0.1", "value 0.1",
 	})
 }
@@ -63,8 +64,8 @@ func TestP5SnapshotRestatesAnnouncements(t *testing.T) {
 	device.Write(readings{"temperature": 60.0})
 	device.SetParameters(schema.Low, schema.Parameters{Level: 1, Shed: true})
 	_, message := subscribe(t, c.Nodes[0])
-	servertest.ExpectEqual(t, "snapshot", describeMessage(message), []string{"ANNOUNCEMENT_KIND_WIDEN 0.1 0.2", "ANNOUNCEMENT_KIND_SHED", "value 0.2"})
-	servertest.ExpectEqual(t, "stale flag", message.Values[0].Stale, true)
+	expect.Equal(t, "snapshot", describeMessage(message), []string{"ANNOUNCEMENT_KIND_WIDEN 0.1 0.2", "ANNOUNCEMENT_KIND_SHED", "value 0.2"})
+	expect.Equal(t, "stale flag", message.Values[0].Stale, true)
 }
 
 func TestCursorThatNoLongerAppliesGetsSnapshotAndMissedRange(t *testing.T) {
@@ -81,8 +82,8 @@ func TestCursorThatNoLongerAppliesGetsSnapshotAndMissedRange(t *testing.T) {
 	for _, node := range []*servertest.Node{c.Nodes[1], other.Nodes[0]} {
 		_, message := subscribe(t, node, first.Progress.Cursor)
 		progress := message.Progress
-		servertest.ExpectEqual(t, "snapshot flag", progress.Snapshot, true)
-		servertest.ExpectEqual(t, "missed range", []uint64{progress.Missed.GetAfterIndex(), progress.Missed.GetThroughIndex()}, []uint64{first.Progress.Index, progress.Index})
+		expect.Equal(t, "snapshot flag", progress.Snapshot, true)
+		expect.Equal(t, "missed range", []uint64{progress.Missed.GetAfterIndex(), progress.Missed.GetThroughIndex()}, []uint64{first.Progress.Index, progress.Index})
 	}
 
 	ctx, stub := c.Nodes[0].NewStub(servertest.ReadToken)
@@ -96,7 +97,7 @@ func TestHeartbeatsNeedAQuorum(t *testing.T) {
 	c := servertest.New(t)
 	stream, _ := subscribe(t, c.Nodes[0])
 	for range 3 {
-		servertest.ExpectEqual(t, "Receive", stream.Receive(), true)
+		expect.Equal(t, "Receive", stream.Receive(), true)
 	}
 	c.Nodes[0].SetMode(site, servertest.Frozen)
 	servertest.ExpectError(t, receiveError(stream, nil), connect.CodeUnavailable, "no quorum")
@@ -105,7 +106,7 @@ func TestHeartbeatsNeedAQuorum(t *testing.T) {
 func TestShutdownEndsSubscriptionsAsUnavailable(t *testing.T) {
 	c := servertest.New(t)
 	stream, _ := subscribe(t, c.Nodes[0])
-	check(t, c.Nodes[0].Server.Shutdown(t.Context()))
+	expect.NoError(t, c.Nodes[0].Server.Shutdown(t.Context()))
 	servertest.ExpectError(t, receiveError(stream, nil), connect.CodeUnavailable, "shutting down")
 }
 
@@ -122,8 +123,8 @@ func TestSubscriberThatStopsReadingDelaysNoOneAndLearnsWhatItMissed(t *testing.T
 	open := func(pattern string) *connect.ServerStreamForClient[apiv1.SubscribeResponse] {
 		ctx, stub := c.Nodes[0].NewStub(servertest.ReadToken)
 		stream, err := stub.Subscribe(ctx, &apiv1.SubscribeRequest{Streams: []string{pattern}})
-		check(t, err)
-		servertest.ExpectEqual(t, "first Receive", stream.Receive(), true)
+		expect.NoError(t, err)
+		expect.Equal(t, "first Receive", stream.Receive(), true)
 		return stream
 	}
 	stalled, active := open("fenmark/*/*"), open("fenmark/*/c0")
@@ -143,6 +144,6 @@ func TestSubscriberThatStopsReadingDelaysNoOneAndLearnsWhatItMissed(t *testing.T
 		}
 		return message.Progress.Missed != nil
 	})
-	servertest.ExpectEqual(t, "start of the missed range", message.Progress.Missed.AfterIndex, lastIndex)
-	servertest.ExpectEqual(t, "value count of the snapshot", len(message.Values), len(channels))
+	expect.Equal(t, "start of the missed range", message.Progress.Missed.AfterIndex, lastIndex)
+	expect.Equal(t, "value count of the snapshot", len(message.Values), len(channels))
 }

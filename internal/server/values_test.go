@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/internal/expect"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/server/servertest"
 )
@@ -34,9 +35,9 @@ func TestValuesAsJSON(t *testing.T) {
 
 	speed := values["speed"]
 	asOf, err := time.Parse(time.RFC3339, speed["asOf"].(string))
-	check(t, err)
+	expect.NoError(t, err)
 	_, err = time.ParseDuration(speed["age"].(string))
-	check(t, err)
+	expect.NoError(t, err)
 	if math.Abs(speed["value"].(float64)-12.08) > speed["bound"].(float64) || asOf.UnixMilli() != timeMs {
 		t.Errorf("speed is %v, expected 12.08 at %d", speed, timeMs)
 	}
@@ -49,7 +50,7 @@ func TestValuesAsJSON(t *testing.T) {
 		"temperature": {"quality": "QUALITY_NO_DATA", "value": nil, "asOf": nil, "age": nil, "stale": true, "unit": "°C"},
 	} {
 		for field, value := range expected {
-			servertest.ExpectEqual(t, channel+"."+field, values[channel][field], value)
+			expect.Equal(t, channel+"."+field, values[channel][field], value)
 		}
 	}
 }
@@ -60,7 +61,7 @@ func TestP1ExtremeValuesStayWithinBoundInJSON(t *testing.T) {
 	for _, reading := range []float64{1e308, 0, -math.MaxFloat64, 5e-324, math.Copysign(0, -1), 1e17 + 16, 0.1 + 0.2} {
 		device.Write(readings{"speed": reading, "exact": reading})
 		values := getJSONValues(t, c.Nodes[0])
-		servertest.ExpectEqual(t, "bits of exact", math.Float64bits(values["exact"]["value"].(float64)), math.Float64bits(reading))
+		expect.Equal(t, "bits of exact", math.Float64bits(values["exact"]["value"].(float64)), math.Float64bits(reading))
 		if speed := values["speed"]; !(math.Abs(speed["value"].(float64)-reading) <= speed["bound"].(float64)) {
 			t.Errorf("speed is %v, expected %v within the bound", speed, reading)
 		}
@@ -75,7 +76,7 @@ func TestP2StalenessFollowsEachChannel(t *testing.T) {
 		t.Helper()
 		values := getJSONValues(t, c.Nodes[0])
 		maps.DeleteFunc(values, func(_ string, value map[string]any) bool { return value["stale"] == false })
-		servertest.ExpectEqual(t, "stale channels", slices.Sorted(maps.Keys(values)), expected)
+		expect.Equal(t, "stale channels", slices.Sorted(maps.Keys(values)), expected)
 	}
 	device.Write(readings{"speed": 1.0, "power": 1.0, "counter": uint64(1), "code": int64(1), "exact": 1.0, "temperature": 1.0, "slow": 1.0})
 	c.Advance(2 * time.Second)
@@ -97,8 +98,8 @@ func TestP4ReadsPassTheBarrier(t *testing.T) {
 	c.Nodes[2].SetMode(site, servertest.Isolated)
 	timeMs := device.Write(readings{"speed": 1.0})
 	values, err := c.NewClient(servertest.ReadToken, c.Nodes[1].URL).GetValues(t.Context(), "fenmark/wtg1/speed")
-	check(t, err)
-	servertest.ExpectEqual(t, "as-of time", values[0].AsOf.UnixMilli(), timeMs)
+	expect.NoError(t, err)
+	expect.Equal(t, "as-of time", values[0].AsOf.UnixMilli(), timeMs)
 
 	const query = `{"streams": ["fenmark/*/speed"], "from": "2020-01-01T00:00:00Z"}`
 	for method, body := range map[string]string{
@@ -106,7 +107,7 @@ func TestP4ReadsPassTheBarrier(t *testing.T) {
 		"EvaluateCondition": `{"condition": "speed > 1"}`, "GetOverview": "", "ListAnnouncements": "", "ListDecisions": "", "ListGuards": "", "ListLeases": "",
 	} {
 		reply := postJSON(t, c.Nodes[2], servertest.ReadToken, method, body)
-		servertest.ExpectEqual(t, method, reply, map[string]any{"code": "unavailable", "message": `site "fenmark": no quorum`})
+		expect.Equal(t, method, reply, map[string]any{"code": "unavailable", "message": `site "fenmark": no quorum`})
 	}
 }
 
@@ -114,18 +115,18 @@ func TestPatternsSelectEachStreamOnce(t *testing.T) {
 	c := servertest.New(t)
 	ctx, stub := c.Nodes[0].NewStub(servertest.ReadToken)
 	response, err := stub.GetValues(ctx, &apiv1.GetValuesRequest{Streams: []string{"fenmark/*/*"}})
-	check(t, err)
-	servertest.ExpectEqual(t, "value count of an empty site", len(response.Values), 0)
+	expect.NoError(t, err)
+	expect.Equal(t, "value count of an empty site", len(response.Values), 0)
 	for _, name := range []string{"wtg2", "mast", "wtg1"} {
 		c.AddDevice(site, name)
 	}
 	response, err = stub.GetValues(ctx, &apiv1.GetValuesRequest{Streams: []string{"fenmark/wtg2/power", "*/wtg*/*e*r", "fenmark/mast/speed"}})
-	check(t, err)
+	expect.NoError(t, err)
 	var names []string
 	for _, value := range response.Values {
 		names = append(names, strings.TrimPrefix(value.Stream, "fenmark/"))
 	}
-	servertest.ExpectEqual(t, "streams", names, []string{"mast/speed", "wtg1/power", "wtg1/counter", "wtg2/power", "wtg2/counter"})
+	expect.Equal(t, "streams", names, []string{"mast/speed", "wtg1/power", "wtg1/counter", "wtg2/power", "wtg2/counter"})
 }
 
 func TestErrorsNameTheCause(t *testing.T) {
@@ -176,15 +177,15 @@ func TestOverviewCountsStreamsByState(t *testing.T) {
 	device.Parameters[schema.Low].Level = 1
 	device.Write(readings{"speed": 1.0, "power": math.Inf(1), "code": int64(1), "exact": 1.0, "temperature": 1.0})
 	overviews, err := c.NewClient(servertest.ReadToken).GetOverview(t.Context(), "")
-	check(t, err)
+	expect.NoError(t, err)
 	o := overviews[0]
-	servertest.ExpectEqual(t, "fresh, widened, bad and stale counts", []uint32{o.FreshCount, o.WidenedCount, o.BadCount, o.StaleCount}, []uint32{3, 1, 1, 1})
-	servertest.ExpectEqual(t, "presence of high_lag", o.HighLag != nil, true)
-	servertest.ExpectEqual(t, "fresh_for with a stale stream", o.FreshFor.AsDuration(), 0)
+	expect.Equal(t, "fresh, widened, bad and stale counts", []uint32{o.FreshCount, o.WidenedCount, o.BadCount, o.StaleCount}, []uint32{3, 1, 1, 1})
+	expect.Equal(t, "presence of high_lag", o.HighLag != nil, true)
+	expect.Equal(t, "fresh_for with a stale stream", o.FreshFor.AsDuration(), 0)
 
 	device.Write(readings{"speed": 1.0, "power": 1.0, "counter": uint64(1)})
 	overviews, err = c.NewClient(servertest.ReadToken).GetOverview(t.Context(), "")
-	check(t, err)
+	expect.NoError(t, err)
 	limit := overviews[0].HighFreshFor.AsDuration() + overviews[0].HighLag.AsDuration()
-	servertest.ExpectEqual(t, "high_fresh_for plus high_lag", limit.Truncate(10*time.Millisecond), schema.DefaultLagLimits()[schema.High])
+	expect.Equal(t, "high_fresh_for plus high_lag", limit.Truncate(10*time.Millisecond), schema.DefaultLagLimits()[schema.High])
 }

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"twinsync.example/twinsync/internal/expect"
 	"twinsync.example/twinsync/internal/schema"
-	"twinsync.example/twinsync/internal/server/servertest"
 	"twinsync.example/twinsync/internal/sparkplug/payload"
 )
 
@@ -158,7 +158,7 @@ func (h *testHost) waitUntil(description string, isMet func() bool) {
 		h.withLock(func() { result = isMet() })
 		return result
 	}
-	for deadline := time.Now().Add(servertest.Timeout); !check(); time.Sleep(5 * time.Millisecond) {
+	for deadline := time.Now().Add(expect.Timeout); !check(); time.Sleep(5 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			h.t.Fatalf("timeout while waiting for %s", description)
 		}

@@ -17,6 +17,7 @@ import (
 
 	"github.com/eclipse/paho.golang/paho"
 
+	"twinsync.example/twinsync/internal/expect"
 	"twinsync.example/twinsync/internal/mqtt"
 	"twinsync.example/twinsync/internal/peertest"
 	"twinsync.example/twinsync/internal/server/servertest"
@@ -26,14 +27,14 @@ import (
 func loadBroker(t testing.TB, m *peertest.Mosquitto) mqtt.Broker {
 	settings := BrokerSettings{URL: "mqtts://127.0.0.1:" + m.Port, Username: m.Username, PasswordFile: m.PasswordPath, CAFile: m.CertificatePath}
 	broker, err := settings.Load()
-	servertest.Check(t, err)
+	expect.NoError(t, err)
 	return broker
 }
 
 // subscribeToGroup passes every message of the group "twinsync" to receive.
 func subscribeToGroup(t testing.TB, broker mqtt.Broker, receive func(topic string, data []byte)) *paho.Client {
 	socket, err := broker.Dial(t.Context())
-	servertest.Check(t, err)
+	expect.NoError(t, err)
 	handle := func(received paho.PublishReceived) (bool, error) {
 		packet := received.Packet
 		if packet.Retain || (packet.QoS != 0 && !strings.Contains(packet.Topic, NodeDeath)) {
@@ -44,10 +45,10 @@ func subscribeToGroup(t testing.TB, broker mqtt.Broker, receive func(topic strin
 	}
 	config := paho.ClientConfig{Conn: socket, OnPublishReceived: []func(paho.PublishReceived) (bool, error){handle}}
 	connected, err := broker.Connect(t.Context(), config, paho.Connect{}, func(error) {})
-	servertest.Check(t, err)
+	expect.NoError(t, err)
 	t.Cleanup(func() { _ = connected.Disconnect(&paho.Disconnect{}) })
 	_, err = connected.Subscribe(t.Context(), &paho.Subscribe{Subscriptions: []paho.SubscribeOptions{{Topic: "spBv1.0/twinsync/#", QoS: 1, RetainAsPublished: true}}})
-	servertest.Check(t, err)
+	expect.NoError(t, err)
 	return connected
 }
 
@@ -96,7 +97,7 @@ func (f *brokerFixture) startPublisher(primaryHost string) (stop func()) {
 
 func (f *brokerFixture) publish(topic string, data []byte, isRetained bool) {
 	_, err := f.client.Publish(f.t.Context(), &paho.Publish{Topic: topic, Payload: data, Retain: isRetained})
-	servertest.Check(f.t, err)
+	expect.NoError(f.t, err)
 }
 
 func (f *brokerFixture) publishState(isOnline bool, timestampMs int) {
@@ -123,7 +124,7 @@ func TestLifeCycleWithMosquittoAndIndependentDecoder(t *testing.T) {
 	f.waitForTag(counterTag, "±0 500")
 	// The second NDEATH is the will.
 	f.waitForMessages(NodeDeath, 2)
-	servertest.ExpectEqual(t, "the number of NBIRTH messages", f.messageCounts[NodeBirth], 2)
+	expect.Equal(t, "the number of NBIRTH messages", f.messageCounts[NodeBirth], 2)
 	compareWithSparkplugPayload(t, f.payloads)
 }
 
@@ -148,8 +149,8 @@ func compareWithSparkplugPayload(t *testing.T, payloads [][]byte) {
 	command := peertest.NewCommand(t, "node", "testdata/decode.js")
 	command.Stdin, command.Stderr = strings.NewReader(input.String()), os.Stderr
 	output, err := command.Output()
-	servertest.Check(t, err)
-	servertest.ExpectEqual(t, "the output of sparkplug-payload", string(output), expected.String())
+	expect.NoError(t, err)
+	expect.Equal(t, "the output of sparkplug-payload", string(output), expected.String())
 }
 
 func formatTypedValue(m payload.Metric) string {
@@ -196,10 +197,10 @@ func TestPublisherOutlivesBrokerFaults(t *testing.T) {
 	f.publishState(true, 2)
 	f.waitForTag(counterTag, "2 ±0 192")
 
-	servertest.Check(t, f.server.Signal(syscall.SIGSTOP))
+	expect.NoError(t, f.server.Signal(syscall.SIGSTOP))
 	f.device.Write(servertest.Readings{"counter": uint64(3)})
 	time.Sleep(3 * keepAliveSeconds * time.Second)
-	servertest.Check(t, f.server.Signal(syscall.SIGCONT))
+	expect.NoError(t, f.server.Signal(syscall.SIGCONT))
 	f.waitForMessages(NodeBirth, 2)
 	f.waitForTag(counterTag, "3 ±0 192")
 }

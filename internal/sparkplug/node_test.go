@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/client"
+	"twinsync.example/twinsync/internal/expect"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/server/servertest"
 	"twinsync.example/twinsync/internal/twin"
@@ -100,7 +101,7 @@ func TestEveryChangeIsPublishedUnlessNewestOnly(t *testing.T) {
 			}
 			f.cluster.Commit(servertest.Site, input)
 			f.waitForTag("wtg1/code", "4 ±0 192")
-			servertest.ExpectEqual(t, "the published codes", actual, expected)
+			expect.Equal(t, "the published codes", actual, expected)
 		})
 	}
 }

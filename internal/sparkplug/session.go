@@ -11,6 +11,7 @@ import (
 	"github.com/eclipse/paho.golang/paho"
 
 	"twinsync.example/twinsync/client"
+	"twinsync.example/twinsync/internal/clock"
 	"twinsync.example/twinsync/internal/mqtt"
 )
 
@@ -66,10 +67,8 @@ func (p *sitePublisher) run(ctx context.Context) {
 			p.logger.Warn("no connection to the broker", "error", err)
 		}
 		previous = err.Error()
-		select {
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, reconnectDelay) {
 			return
-		case <-time.After(reconnectDelay):
 		}
 	}
 }

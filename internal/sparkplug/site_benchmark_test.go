@@ -17,10 +17,10 @@ import (
 	"github.com/HdrHistogram/hdrhistogram-go"
 
 	"twinsync.example/twinsync/internal/check"
+	"twinsync.example/twinsync/internal/expect"
 	"twinsync.example/twinsync/internal/peertest"
 	"twinsync.example/twinsync/internal/runfile"
 	"twinsync.example/twinsync/internal/schema"
-	"twinsync.example/twinsync/internal/server/servertest"
 	"twinsync.example/twinsync/internal/sim/workload"
 )
 
@@ -36,7 +36,7 @@ const warmUpDuration = 10 * time.Second
 func startProgram(b *testing.B, binary string, arguments ...string) (stop func() *os.ProcessState) {
 	command := exec.Command(binary, arguments...)
 	command.Stderr = os.Stderr
-	servertest.Check(b, command.Start())
+	expect.NoError(b, command.Start())
 	stop = func() *os.ProcessState {
 		_ = command.Process.Signal(syscall.SIGTERM)
 		_ = command.Wait()
@@ -61,7 +61,7 @@ func (d *siteDevice) getRow(b *testing.B, timeMs int64) *schema.Block {
 	const retentionMs = 30_000
 	for d.generatedMs < timeMs {
 		row := new(schema.Block)
-		servertest.Check(b, d.source.Next(row))
+		expect.NoError(b, d.source.Next(row))
 		d.generatedMs, d.rows[row.Times[0]] = row.Times[0], row
 		delete(d.rows, d.generatedMs-retentionMs)
 	}
@@ -70,7 +70,7 @@ func (d *siteDevice) getRow(b *testing.B, timeMs int64) *schema.Block {
 
 func openSiteDevices(b *testing.B) map[string]*siteDevice {
 	w, err := workload.Open(workload.Options{Name: *siteWorkload, DeviceCount: *siteDeviceCount, Endless: true})
-	servertest.Check(b, err)
+	expect.NoError(b, err)
 	devices := map[string]*siteDevice{}
 	for index, description := range w.Devices {
 		d := &siteDevice{channels: map[string]int{}, rows: map[int64]*schema.Block{}, generatedMs: -1}
@@ -78,7 +78,7 @@ func openSiteDevices(b *testing.B) map[string]*siteDevice {
 			d.channels[channel.Name], d.priority = position, append(d.priority, channel.Priority)
 		}
 		d.source, err = w.OpenSource(index)
-		servertest.Check(b, err)
+		expect.NoError(b, err)
 		devices[description.Name] = d
 	}
 	return devices

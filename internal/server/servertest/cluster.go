@@ -23,6 +23,7 @@ import (
 	"twinsync.example/twinsync/api/twinsync/v1/twinsyncv1connect"
 	"twinsync.example/twinsync/client"
 	"twinsync.example/twinsync/internal/config"
+	"twinsync.example/twinsync/internal/expect"
 	"twinsync.example/twinsync/internal/failover"
 	"twinsync.example/twinsync/internal/server"
 	"twinsync.example/twinsync/internal/store"
@@ -84,8 +85,8 @@ func New(t testing.TB) *Cluster { return NewFleet(t, 3, map[string][]int{Site: {
 func NewFleet(t testing.TB, nodeCount int, hosts map[string][]int) *Cluster {
 	c := &Cluster{t: t, start: time.Now(), logs: map[string][]twin.Input{}}
 	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), Logger: silentLogger{pebble.DefaultLogger}})
-	Check(t, err)
-	t.Cleanup(func() { Check(t, db.Close()) })
+	expect.NoError(t, err)
+	t.Cleanup(func() { expect.NoError(t, db.Close()) })
 	for index := range nodeCount {
 		c.Nodes = append(c.Nodes, c.startNode(fmt.Sprint("twin-", index+1)))
 	}
@@ -119,14 +120,14 @@ func ListTokens() []config.Token {
 
 func (c *Cluster) startNode(name string) *Node {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	Check(c.t, err)
+	expect.NoError(c.t, err)
 	node := &Node{URL: "http://" + listener.Addr().String(), name: name, cluster: c, replicas: map[string]*replica{}}
 	node.Server = server.New(server.Options{Backend: node, Tokens: ListTokens(), Logger: slog.New(slog.DiscardHandler)})
 	served := make(chan error, 1)
 	go func() { served <- node.Server.Serve(listener, nil) }()
 	c.t.Cleanup(func() {
 		node.Stop()
-		Check(c.t, <-served)
+		expect.NoError(c.t, <-served)
 	})
 	return node
 }
@@ -145,7 +146,7 @@ func (c *Cluster) NewClient(token string, urls ...string) *client.Client {
 		urls = c.ListURLs()
 	}
 	result, err := client.New(client.Options{URLs: urls, Token: token})
-	Check(c.t, err)
+	expect.NoError(c.t, err)
 	c.t.Cleanup(result.Close)
 	return result
 }
@@ -179,7 +180,7 @@ func (c *Cluster) Commit(site string, input twin.Input) {
 // NewStub returns the generated client of the node, without failover, and a context with token.
 func (n *Node) NewStub(token string) (context.Context, failover.Stub) {
 	t, transport := n.cluster.t, failover.NewTransport(nil)
-	ctx, cancel := context.WithTimeout(t.Context(), Timeout)
+	ctx, cancel := context.WithTimeout(t.Context(), expect.Timeout)
 	t.Cleanup(func() { cancel(); transport.CloseIdleConnections() })
 	return failover.WithHeader(ctx, http.Header{"Authorization": {"Bearer " + token}}), twinsyncv1connect.NewTwinServiceClient(transport, n.URL)
 }

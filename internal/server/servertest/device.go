@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/codec"
+	"twinsync.example/twinsync/internal/expect"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/twin"
@@ -54,7 +55,7 @@ func (c *Cluster) AddDevice(site, name string, channels ...schema.Channel) *Devi
 // Restart registers a new incarnation with channels.
 func (d *Device) Restart(channels []schema.Channel) {
 	parsed, err := schema.New(channels)
-	Check(d.cluster.t, err)
+	expect.NoError(d.cluster.t, err)
 	*d = Device{cluster: d.cluster, site: d.site, name: d.name, bootCount: d.bootCount + 1, schema: parsed}
 	register := &protocol.Register{CodecVersion: codec.Version, InstallationID: 1, BootCount: d.bootCount, SchemaHash: parsed.Hash}
 	segment := d.getSegment(protocol.ControlSegment)
