@@ -56,7 +56,7 @@ without its namespace, and gopcua splits at the first semicolon.
 
 | Assumption | Source | Verdict |
 | --- | --- | --- |
-| With `InsecureSkipVerify`, both ends still call `VerifyPeerCertificate`, and the peer's signature is verified. | `internal/handshake/protected_flight.go` | Holds. |
+| With `InsecureSkipVerify`, both ends still call `VerifyPeerCertificate`, and the peer's signature is verified. | `verifyPeerIdentity`, `protected_flight.go` | Holds. |
 | 8192 bytes hold any record that `Read` returns. | `defaultReceiveBufferSize` | Holds. |
 | An error from `Read` means that the session has ended. | `classifyTransportError`, `classifyReadAlert` | Not quite: warning alerts and socket errors are returned too. Closing the session then costs a handshake and no data. A test shows that damaged records and a plaintext alert do not end it. |
 | A session survives an outage of any length. | `reconstructSequenceNumber` | Only while fewer than 32,768 records in a row are lost. After that the direction is silent, and the gateway dials again after 3 s of silence. |
