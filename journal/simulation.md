@@ -31,6 +31,8 @@ The other two, and later batches:
 | A `no_data` sample kept its widened bound after backfill. | 2 in 2,000 | History's merge now treats all qualities alike. |
 | One log entry held a lane's wide frame and its narrowing, so wide values followed the narrowing announcement. | 1 in 1,000 | The checker applies an announcement from its effective time. |
 | A replica that had rejoined reported ready while its old ID was still a voter. A second lost disk then stalled the site. | 3 in 2,400 | Passed to the membership logic; see the replication entries. |
+| A resumed former leader passed on a follower's read request, which the new leader refused as forged. | 2 in 10,000 | It drops the request; the follower repeats it. |
+| A second gateway delivered a rejected segment again, and one divergence was counted twice. | 1 in 10,000 | It is counted once. |
 | Replicas disagreed for good, with as-of regressions and lost readings. | 1 in 2,400 | A fault of the injection, below. |
 
 The last one looked like the worst possible bug. A replica and a device had both been told to corrupt the

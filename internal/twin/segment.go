@@ -85,7 +85,10 @@ func (w *worker) applyMessage(device *deviceState, index int) bool {
 		if !errors.Is(err, history.ErrFrameInvalid) {
 			w.err = cmp.Or(w.err, fmt.Errorf("rebuild the decoder of device %q, segment %d: %w", device.name, target.number, err))
 		}
-		w.counters.Divergences++
+		// A second gateway can deliver a rejected live segment again, which is no new divergence.
+		if target.span.IsBackfill || device.isLive(target) {
+			w.counters.Divergences++
+		}
 		w.removeSegment(device, target)
 		return false
 	}

@@ -256,6 +256,10 @@ func (r *replica) receiveRaft(p *peer, payload []byte) error {
 		return err
 	}
 	if m.GetFrom()>>32 != p.key {
+		// A former leader passes on the read requests that it still receives. Their senders repeat them.
+		if m.GetType() == raftpb.MsgReadIndex {
+			return nil
+		}
 		return fmt.Errorf("member %x is not on node %s", m.GetFrom(), p.name)
 	}
 	if m.GetTo() != r.log.MemberID || !r.mayStep(m) || m.GetType() == raftpb.MsgReadIndex && r.answerRead(m) {
