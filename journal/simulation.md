@@ -37,7 +37,8 @@ The other two, and later batches:
 
 The last one looked like the worst possible bug. A replica and a device had both been told to corrupt the
 same idle lane, and the injection made the same change on both ends, so that replica alone decoded the
-corrupt frames. Real faults are independent, so the two ends now get different corruptions. It does show a
+corrupt frames. Real faults are independent, so the two ends now get different corruptions. My first fix told the ends apart by
+a flag that a restored decoder sets only at its first frame, and 1 seed of the next 10,240 found that. It does show a
 limit: a replica decides from its own disk whether a frame is bad, and never compares with its peers.
 
 ## Planted bugs

@@ -205,3 +205,13 @@ func TestCorruptionThatAffectsNoValueIsFoundWithinTheAuditInterval(t *testing.T)
 	}
 	t.Error("the corruption was not found")
 }
+
+func TestInjectedDivergencesOnBothEndsDoNotCancelOut(t *testing.T) {
+	s := sendMixedSegment(t, 5, 5)
+	s.restoreDecoder(t)
+	s.encoder.InjectDivergence()
+	s.decoder.InjectDivergence()
+	if err := decodeFrames(s.decoder, s.encoder.Encode(nil, &schema.Block{}, s.encoder.parameters.current)); !errors.Is(err, ErrChecksum) {
+		t.Fatalf("error is %v, expected %v", err, ErrChecksum)
+	}
+}

@@ -85,16 +85,19 @@ func newLane(channels []schema.Channel, identity uint64) lane {
 // CorrectionCount returns how many Good samples of the segment were not suppressed.
 func (l *lane) CorrectionCount() uint64 { return l.correctionCount }
 
-// InjectDivergence corrupts the predictors, for fault tests. It also corrupts the checksum, so that
-// the next frame fails even if it has no Good sample.
-func (l *lane) InjectDivergence() {
+// InjectDivergence corrupts the predictors, for fault tests.
+func (e *Encoder) InjectDivergence() { e.corrupt(1) }
+
+// InjectDivergence corrupts the predictors, for fault tests. Real faults are independent, so it
+// differs from the Encoder's: one on each end must not cancel out.
+func (d *Decoder) InjectDivergence() { d.corrupt(0x5bd1e996) }
+
+// corrupt also changes the checksum, so that the next frame fails even if it has no Good sample.
+func (l *lane) corrupt(checksumError checksum) {
 	for index := range l.bounded {
 		l.bounded[index].estimate += l.bounded[index].unit
 	}
-	// Two faults are independent, so one on each end must not cancel out.
-	if l.checksum++; l.coder.isDecoding {
-		l.checksum += 0x5bd1e995
-	}
+	l.checksum += checksumError
 }
 
 // codeFrame reads rows and p when encoding. When decoding, it fills the empty block rows.
