@@ -44,7 +44,7 @@ func startShellNode(t *testing.T, script string) (*node, <-chan error) {
 	t.Helper()
 	directory, crashes := t.TempDir(), make(chan error, 1)
 	n := &node{
-		name: "shell", command: []string{"sh", "-c", `cd "$0" && ` + script, directory}, dataDirectory: directory, logPath: filepath.Join(t.TempDir(), "log"),
+		name: "shell", command: []string{"/bin/sh", "-c", `cd "$0" && ` + script, directory}, dataDirectory: directory, logPath: filepath.Join(t.TempDir(), "log"),
 		onChange: func(crash error) {
 			if crash != nil {
 				crashes <- crash
