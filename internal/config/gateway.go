@@ -15,6 +15,9 @@ type Gateway struct {
 	// LinkKbps is the most that the site's gateways together may send, IP headers included.
 	LinkKbps  int       `yaml:"link_kbps"`
 	LagLimits LagLimits `yaml:"lag_limits,omitempty"`
+	// BatchRows never sends a high lane's rows one by one. That saves a seventh of all nodes' CPU time
+	// and adds up to 100 ms of lag, so it is off unless CPU is short; see journal/batch-rows.md.
+	BatchRows bool `yaml:"batch_rows,omitempty"`
 	// Revoked holds the serial numbers of revoked credentials.
 	Revoked []string `yaml:"revoked,omitempty"`
 }

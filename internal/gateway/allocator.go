@@ -48,8 +48,9 @@ type allocator struct {
 	tierTime, leaseTime, restoreTime time.Duration
 }
 
-func newAllocator(limits schema.LagLimits) allocator {
-	return allocator{limits: limits, tiers: buildTiers(limits), allowsLeases: true, leaseTime: -leaseHold}
+func newAllocator(limits schema.LagLimits, batchRows bool) allocator {
+	tiers := slices.DeleteFunc(buildTiers(limits), func(t tier) bool { return batchRows && t.intervals[schema.High] == 0 })
+	return allocator{limits: limits, tiers: tiers, allowsLeases: true, leaseTime: -leaseHold}
 }
 
 func (a *allocator) getTier() *tier { return &a.tiers[a.tierIndex] }

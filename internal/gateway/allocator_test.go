@@ -22,7 +22,7 @@ func makeInput(capacity float64) *allocatorInput {
 func TestP5DegradationFollowsTheOrderOfPriority(t *testing.T) {
 	stagesSeen := map[int]bool{}
 	for capacity := 1000.0; capacity < 12_000; capacity += 100 {
-		input, a := makeInput(capacity), newAllocator(schema.DefaultLagLimits())
+		input, a := makeInput(capacity), newAllocator(schema.DefaultLagLimits(), false)
 		input.backlog[schema.Low] = 4 * capacity
 		a.allocate(0, input)
 		// counts is in the order of degradation: each stage is complete before the next starts.
@@ -46,7 +46,7 @@ func TestP5DegradationFollowsTheOrderOfPriority(t *testing.T) {
 }
 
 func TestNoisyLaneIsWidenedAlone(t *testing.T) {
-	input, a := makeInput(20_000), newAllocator(schema.DefaultLagLimits())
+	input, a := makeInput(20_000), newAllocator(schema.DefaultLagLimits(), false)
 	noisy := input.lanes[schema.Low][7]
 	noisy.channelCount, noisy.byteCount, noisy.topLevel = 4000, 35_000, 7
 	a.allocate(0, input)
@@ -60,7 +60,7 @@ func TestNoisyLaneIsWidenedAlone(t *testing.T) {
 }
 
 func TestLeasesEndBeforeAnyWideningAndReturnAfterAHold(t *testing.T) {
-	input, a := makeInput(11_000), newAllocator(schema.DefaultLagLimits())
+	input, a := makeInput(11_000), newAllocator(schema.DefaultLagLimits(), false)
 	if a.allocate(0, input); a.allowsLeases || a.isDegraded() {
 		t.Fatalf("leases allowed: %v, degraded: %v; expected neither", a.allowsLeases, a.isDegraded())
 	}
@@ -75,7 +75,7 @@ func TestLeasesEndBeforeAnyWideningAndReturnAfterAHold(t *testing.T) {
 }
 
 func TestShedLaneIsTriedAgain(t *testing.T) {
-	input, a := makeInput(20_000), newAllocator(schema.DefaultLagLimits())
+	input, a := makeInput(20_000), newAllocator(schema.DefaultLagLimits(), false)
 	noisy := input.lanes[schema.Low][7]
 	noisy.byteCount, input.backlog[schema.Low] = 100_000, 200_000
 	a.allocate(0, input)
@@ -91,6 +91,16 @@ func TestShedLaneIsTriedAgain(t *testing.T) {
 		}
 		if a.allocate(now, input); now > time.Minute {
 			t.Fatal("the lane is still shed after a minute with spare capacity on the link")
+		}
+	}
+}
+
+func TestBatchRowsKeepsAnIntervalAndLeasesOnAnIdleLink(t *testing.T) {
+	for batchRows, expected := range map[bool]time.Duration{false: 0, true: 200 * time.Millisecond} {
+		a := newAllocator(schema.DefaultLagLimits(), batchRows)
+		a.allocate(time.Minute, makeInput(1e6))
+		if interval := a.getTier().intervals[schema.High]; interval != expected || !a.allowsLeases {
+			t.Errorf("batchRows %v: interval = %v, leases allowed: %v", batchRows, interval, a.allowsLeases)
 		}
 	}
 }

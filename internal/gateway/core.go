@@ -44,7 +44,9 @@ type CoreOptions struct {
 	// Name is the gateway's name in its status reports.
 	Name string
 	link.SenderOptions
-	Logger *slog.Logger
+	// BatchRows is config.Gateway.BatchRows.
+	BatchRows bool
+	Logger    *slog.Logger
 }
 
 // Core is the gateway's deterministic logic. It is not safe for concurrent use.
@@ -70,7 +72,7 @@ type Core struct {
 // NewCore returns a Core without connections.
 func NewCore(options CoreOptions, output Output) *Core {
 	return &Core{
-		options: options, output: output, sender: link.NewSender(options.SenderOptions), allocator: newAllocator(options.LagLimits),
+		options: options, output: output, sender: link.NewSender(options.SenderOptions), allocator: newAllocator(options.LagLimits, options.BatchRows),
 		connections: map[ConnectionID]*device{}, deviceByName: map[string]*device{},
 	}
 }

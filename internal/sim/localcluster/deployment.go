@@ -8,6 +8,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"runtime"
 	"time"
 
 	"twinsync.example/twinsync/device"
@@ -163,9 +164,13 @@ func (d *deployment) addGateways() {
 			Credential: d.issueCredential(pki.Name{Role: pki.RoleGateway, Site: d.Site, Node: name}),
 			Listen:     address,
 			Replicas:   d.replicas, LinkKbps: getHighestKbps(&d.Workload.Scenario),
+			BatchRows: len(d.Workload.Devices) > maxDevicesPerCore*runtime.NumCPU(),
 		})
 	}
 }
+
+// maxDevicesPerCore is how many devices one core carries, with all nodes, at one frame per row.
+const maxDevicesPerCore = 200
 
 // getHighestKbps returns the link's clear-sky rate, which is what an operator configures.
 func getHighestKbps(scenario *workload.Scenario) int {
