@@ -68,6 +68,38 @@ dashboard, outages over 30 s, and the systemd units, because the machines had no
 
 One device wrote nothing for 78 s of run B: the auditor's script restarted it while the old process held the spool's lock.
 
+## The repeat after the last fixes
+
+A second model, which also wrote none of the audited code, repeated both fault schedules once, with the same machines
+and checks. Run A had no replaced twin. For run B the writer also recorded every pair of rows with one timestamp.
+0b1a8bd, which lets a gateway batch `high` rows, landed after both builds and is not audited.
+
+| | A, 8 minutes, b9ed47b | B, 6 minutes, ed4e590 |
+| --- | --- | --- |
+| Live values; outside their bound | 43.0 million; 0 | 26.2 million; 0 |
+| Of those, checked for age and the stale flag; wrong | 18.7 million; 0 | 12.5 million; 0 |
+| Smallest age margin | 271 ms | 268 ms |
+| Replies; as-of moved back | 142,074; 0 | 107,809; 0 |
+| Condition events; devices whose two watchers differ | 77,602; 0 | 50,326; 0 |
+| Rows reported saved; missing | 1,467,229; 0 | 966,583; **530** |
+| Rows in `lost` gaps, from a full disk during a cut | 0 | 13,536, as many as the devices reported |
+| History samples on three replicas; disagreeing with their row | 162 million; 0 | 112 million; **369** |
+| Devices whose history differs between replicas | 0 | 0 |
+
+- **Finding 1 recurred, with the other reading kept.** The step of -6.1 s gave 530 pairs of rows one timestamp, on 38
+  devices. In every pair and lane, history now has the second row, which was live, at nominal bounds. The 530 missing
+  rows are exactly the first ones, whose writes had returned `ErrTimestampFuture`. They still count as saved, which is
+  the stated limit. No saved row is missing for another reason.
+- **History merges per stream, so a row can mix the two readings.** In 123 pairs only the refused row had a sample of
+  the irregular channel, and history keeps it. On three replicas, that equals the 369 samples above. The 200 that
+  were logged are each within the bound of the refused reading, which has that timestamp.
+- **Findings 2 and 3 remain.** In A, `high` lagged by up to 2.2 s at 150 kbps, and by at most 1.5 s through a fault of one
+  twin or gateway at the full rate, against 1.2 s before. In B, the fade with a killed gateway and a device host's power loss
+  kept some of `high` stale for 16 s, until 5 s after the fade. Disks at 15 operations a second gave 2.9 s.
+- **The README and the guarantees promised more than was measured:** 2 s whenever the link is up, "full precision" for
+  backfill at nominal bounds, and a minimum link rate without its 99.9% and its single seed. c7ebb71 corrects them.
+  The demo on two cores was not checked.
+
 ## The deployment guide
 
 Followed word for word on seven of the machines, from the example OPC UA server across the emulated link, it worked
