@@ -112,6 +112,9 @@ twelve kinds of command: package, init, copy and unpack the release, install, co
 and the publisher. The installer now starts the node too, which leaves seven: package, init, copy, install, link, curl
 and the publisher. Copy and install are repeated for each node, and the OPC UA server and the broker come on top.
 
+The guide's author then followed the shortened guide on six machines at c7ebb71, with the installer's foreground branch.
+`rotor_speed` was within its bound through `curl`, and in all 90 metrics at a Mosquitto subscriber.
+
 ## Changes to tests
 
 | Change | Verdict |
