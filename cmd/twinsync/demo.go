@@ -33,6 +33,7 @@ func addClusterFlags(command *cobra.Command, options *localcluster.Options) {
 	flags.DurationVar(&options.DeviceSyncInterval, "device-sync-interval", 0,
 		"the time between a device's syncs (default: 900ms as in production, or 10ms per device if that is longer)")
 	flags.IntVar(&options.KillCount, "kills", 0, "also kill the leader and a follower in turn, this many times, from the storm's peak on")
+	flags.DurationVar(&options.FaultInterval, "fault-interval", 0, "also play one random fault in each such interval, such as 50s")
 }
 
 func newSimulateDevicesCommand() *cobra.Command {

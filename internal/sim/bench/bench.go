@@ -22,6 +22,7 @@ import (
 const (
 	// rejoinTimeout is how long after the run a replica may take to serve again.
 	rejoinTimeout                         = time.Minute
+	footprintInterval                     = time.Minute
 	maxSubscriberCount, maxPointReadsPerS = 10_000, 1_000_000
 )
 
@@ -157,6 +158,12 @@ func (r *run) playScenario(ctx context.Context) error {
 		})
 	})
 	group.Go(func() error { return r.monitorReplicas(playCtx) })
+	group.Go(func() error {
+		return repeatUntilDone(playCtx, footprintInterval, func() error {
+			r.result.Footprints = append(r.result.Footprints, r.cluster.ListFootprints()...)
+			return nil
+		})
+	})
 	err := group.Wait()
 	r.result.Resources = map[string]Resources{}
 	for role, usage := range r.cluster.GetUsage() {

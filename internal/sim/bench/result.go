@@ -11,6 +11,7 @@ import (
 
 	"twinsync.example/twinsync/internal/check"
 	"twinsync.example/twinsync/internal/sim/linkemu"
+	"twinsync.example/twinsync/internal/sim/localcluster"
 )
 
 // Result is the report of one run. docs/bench.md defines its fields.
@@ -44,6 +45,8 @@ type Result struct {
 	Requests   map[string]Latency   `json:"requests"`
 	Resources  map[string]Resources `json:"resources"`
 	Protection *ProtectionCounts    `json:"protection,omitempty"`
+	// Footprints holds one element per running process and footprintInterval.
+	Footprints []localcluster.Footprint `json:"footprints,omitempty"`
 	// Failures describes what went wrong besides a violation, such as a replica that did not rejoin.
 	Failures []string `json:"failures,omitempty"`
 

@@ -92,6 +92,9 @@ func (c *Cluster) prepare() (err error) {
 	if options.KillCount < 0 {
 		return fmt.Errorf("the number of kills is %d; expected at least 0", options.KillCount)
 	}
+	if options.FaultInterval != 0 && options.FaultInterval < minFaultInterval {
+		return fmt.Errorf("the fault interval is %v; expected at least %v", options.FaultInterval, minFaultInterval)
+	}
 	if options.Executable == "" {
 		if options.Executable, err = os.Executable(); err != nil {
 			return err

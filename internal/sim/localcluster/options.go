@@ -15,6 +15,9 @@ const DefaultDevicesPerProcess = 100
 // Each of Options.KillCount's kills lasts killSeconds, and the next follows killSpacingSeconds after its start.
 const killSeconds, killSpacingSeconds = 2, 6
 
+// minFaultInterval leaves a restarted process the time to start before the next fault.
+const minFaultInterval = 5 * time.Second
+
 // Options describe a cluster.
 type Options struct {
 	// Executable is the twinsync binary that the nodes run. It defaults to the calling program.
@@ -31,6 +34,8 @@ type Options struct {
 	// KillCount adds that many kills, of the leader and a follower in turn, from the storm's peak on,
 	// or from the middle of a run without a storm.
 	KillCount int
+	// FaultInterval, unless it is 0, adds one random fault per interval.
+	FaultInterval time.Duration
 	// ControlURL is the demo's control endpoint, which the twins pass on to the dashboard.
 	ControlURL string
 	// Deployment is a directory from `twinsync init` whose twins are running. If it is set, the
@@ -45,7 +50,7 @@ type Options struct {
 	TolerateCrashes bool
 }
 
-// AdjustScenario returns the workload's scenario with LinkKbps and KillCount applied.
+// AdjustScenario returns the workload's scenario with LinkKbps, KillCount and FaultInterval applied.
 func (o *Options) AdjustScenario(w *workload.Workload) workload.Scenario {
 	scenario := w.Scenario
 	scenario.Link.RateKbps = cmp.Or(o.LinkKbps, scenario.Link.RateKbps)
@@ -54,6 +59,9 @@ func (o *Options) AdjustScenario(w *workload.Workload) workload.Scenario {
 	for index := 0; index < o.KillCount && at < scenario.DurationS; index, at = index+1, at+killSpacingSeconds {
 		target := [...]string{workload.TargetActiveReplica, workload.TargetStandbyReplica}[index%2]
 		scenario.Events = append(scenario.Events, workload.Event{AtS: at, Action: workload.ActionKill, Target: target, ForS: new(workload.Seconds(killSeconds))})
+	}
+	if o.FaultInterval > 0 {
+		scenario.Events = append(scenario.Events, workload.DrawFaults(o.Workload.Seed, o.FaultInterval, scenario.DurationS.Duration())...)
 	}
 	slices.SortStableFunc(scenario.Events, func(a, b workload.Event) int { return cmp.Compare(a.AtS, b.AtS) })
 	return scenario
