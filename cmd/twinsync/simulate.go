@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"runtime"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -36,6 +37,8 @@ func newSimulateCommand() *cobra.Command {
 			if isVerbose {
 				options.Logger = slog.Default()
 			}
+			// A long outage keeps gigabytes of spools, which hold no pointers and are cheap to mark.
+			debug.SetGCPercent(25)
 			result, err := deterministic.Run(command.Context(), options)
 			return errors.Join(err, result.Err(), options.Workload.Close(), printJSON(command, struct {
 				deterministic.Result

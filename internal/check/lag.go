@@ -36,7 +36,12 @@ func (l *LagCounts) add(other *LagCounts) {
 type LagSample struct {
 	TimeMs     int64
 	Priorities [schema.PriorityCount]LagCounts
+	// highLagCounts counts the high streams by lag, rounded up to a multiple of lagBucketMs. The last
+	// bucket holds all greater lags.
+	highLagCounts [lagBucketCount]uint32
 }
+
+const lagBucketMs, lagBucketCount = 10, 160
 
 type lagRecorder struct {
 	timeline   []LagSample
@@ -88,7 +93,7 @@ func (c *Client) takeSample(timeMs int64) {
 		}
 		oldestAsOfMs := int64(math.MaxInt64)
 		for priority := range schema.Priority(schema.PriorityCount) {
-			counts, newestAsOfMs := c.sampleLane(deviceIndex, priority, timeMs)
+			counts, newestAsOfMs := c.sampleLane(deviceIndex, priority, sample)
 			if counts.StreamCount == 0 {
 				continue
 			}
@@ -104,16 +109,21 @@ func (c *Client) takeSample(timeMs int64) {
 	}
 }
 
-// sampleLane records the lag of each stream of a lane that has been sampled by timeMs. Until its
-// first value arrives, a stream's lag counts from its first reading.
-func (c *Client) sampleLane(deviceIndex int, priority schema.Priority, timeMs int64) (counts LagCounts, newestAsOfMs int64) {
-	checker := c.checker
+// sampleLane records the lag of each stream of a lane that has been sampled by the time of sample.
+// Until its first value arrives, a stream's lag counts from its first reading.
+func (c *Client) sampleLane(deviceIndex int, priority schema.Priority, sample *LagSample) (counts LagCounts, newestAsOfMs int64) {
+	checker, timeMs := c.checker, sample.TimeMs
 	device, histogram := checker.devices[deviceIndex], checker.lag.priorities[priority]
 	held := c.held[checker.firstStreams[deviceIndex]:]
 	firstSampledAtMs := device.window.Load().firstSampledAtMs
 	newestAsOfMs = never
 	// A lane's streams usually share one lag, so equal lags are recorded as a run.
 	var runLagMs, runLength int64
+	recordRun := func() {
+		if recordLag(histogram, runLagMs, runLength); priority == schema.High {
+			sample.highLagCounts[min(max(runLagMs+lagBucketMs-1, 0)/lagBucketMs, lagBucketCount-1)] += uint32(runLength)
+		}
+	}
 	for _, channel := range checker.lanes[getLaneID(deviceIndex, priority)] {
 		value := held[channel]
 		if value.asOfMs == never {
@@ -123,7 +133,7 @@ func (c *Client) sampleLane(deviceIndex int, priority schema.Priority, timeMs in
 		}
 		lagMs := timeMs - value.sampledAtMs
 		if lagMs != runLagMs && runLength > 0 {
-			recordLag(histogram, runLagMs, runLength)
+			recordRun()
 			runLength = 0
 		}
 		runLagMs, runLength = lagMs, runLength+1
@@ -131,7 +141,7 @@ func (c *Client) sampleLane(deviceIndex int, priority schema.Priority, timeMs in
 		counts.addStream(lagMs, lagMs < device.Channels[channel].StaleAfter(checker.options.LagLimits).Milliseconds(), !value.isWidened)
 	}
 	if runLength > 0 {
-		recordLag(histogram, runLagMs, runLength)
+		recordRun()
 	}
 	return counts, newestAsOfMs
 }

@@ -152,6 +152,39 @@ func (t *Truth) MarkOptional(fromMs, toMs int64) { t.optional.add(fromMs, toMs) 
 // MarkInDoubt states that the row at timeMs may not have been written: a kill interrupted the write.
 func (t *Truth) MarkInDoubt(timeMs int64) { t.inDoubt.add(timeMs, timeMs) }
 
+// CopyMarks returns a Truth with the marks of t and no rows, in which to record them again.
+func (t *Truth) CopyMarks() *Truth {
+	empty := NewTruth(t.Name, t.Channels)
+	empty.saved, empty.optional, empty.inDoubt = t.saved, t.optional, t.inDoubt
+	return empty
+}
+
+// ReleaseSuperseded frees the rows from fromMs, inclusive, to toMs, exclusive, except those with a
+// channel's newest reading among them.
+func (t *Truth) ReleaseSuperseded(fromMs, toMs int64) {
+	next := *t.window.Load()
+	start, end := next.findIndex(fromMs), next.findIndex(toMs)
+	if start >= end {
+		return
+	}
+	var kept []row
+	hasReading := make([]bool, len(t.Channels))
+	for _, candidate := range slices.Backward(next.rows[start:end]) {
+		isNewest := false
+		for channel, quality := range candidate.qualities {
+			if quality != schema.Absent && !hasReading[channel] {
+				hasReading[channel], isNewest = true, true
+			}
+		}
+		if isNewest {
+			kept = append(kept, candidate)
+		}
+	}
+	slices.Reverse(kept)
+	next.rows = slices.Concat(next.rows[:start], kept, next.rows[end:])
+	t.window.Store(&next)
+}
+
 // listReadings yields a channel's readings from fromMs to toMs, inclusive.
 func (t *Truth) listReadings(channel int, fromMs, toMs int64) iter.Seq[reading] {
 	return func(yield func(reading) bool) {

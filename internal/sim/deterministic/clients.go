@@ -1,7 +1,6 @@
 package deterministic
 
 import (
-	"context"
 	"math"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 	"twinsync.example/twinsync/internal/clock"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/twin"
-	"twinsync.example/twinsync/internal/twin/history"
 )
 
 const (
@@ -169,36 +167,4 @@ func (s *simulation) logAnnouncements(site *twin.Site) error {
 		s.checker.LogAnnouncement(s.convertAnnouncement(announcement))
 		return true
 	})
-}
-
-// checkHistory compares all history with what the devices wrote. The replicas take turns, so that
-// one that rejoined without its history is found; newest stands in for one that does not serve.
-func (s *simulation) checkHistory(ctx context.Context, newest *twin.Site) error {
-	for deviceIndex, device := range s.devices {
-		site := newest
-		if replica := s.replicas[deviceIndex%len(s.replicas)]; replica.isServing() {
-			site = replica.getMachine().Twin
-		}
-		if device.isRunning {
-			device.markSaved()
-		}
-		query := history.Query{Device: device.name, FromMs: epochMs, ToMs: s.getTrueTimeMs() + time.Minute.Milliseconds()}
-		for _, channel := range device.schema.Channels {
-			query.Channels = append(query.Channels, channel.Name)
-		}
-		samples := make([][]check.Sample, len(query.Channels))
-		err := site.ReadHistory(ctx, query, func(page history.Page) error {
-			for _, sample := range page.Samples {
-				samples[page.Channel] = append(samples[page.Channel], check.Sample{AsOfMs: sample.TimeMs, Value: sample.Value, Bound: sample.Bound, Quality: sample.Quality})
-			}
-			return nil
-		})
-		if err != nil {
-			return err
-		}
-		for channel := range samples {
-			s.checker.CheckHistory(check.Stream{Device: deviceIndex, Channel: channel}, device.truth, samples[channel])
-		}
-	}
-	return nil
 }

@@ -1,11 +1,10 @@
 package deterministic
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinsync.example/twinsync/internal/check"
 	"twinsync.example/twinsync/internal/lan"
@@ -13,7 +12,6 @@ import (
 	"twinsync.example/twinsync/internal/sender"
 	"twinsync.example/twinsync/internal/sim/workload"
 	"twinsync.example/twinsync/internal/spool"
-	"twinsync.example/twinsync/internal/spool/spooltest"
 )
 
 const (
@@ -33,10 +31,13 @@ type deviceProcess struct {
 	// row is the next row to write, at rowAt after the workload's start.
 	row   schema.Block
 	rowAt time.Duration
-	// writtenTimes holds the timestamps of this start's rows.
-	writtenTimes []int64
+	// writtenRows holds the rows of all starts; this start's begin at firstRowIndex.
+	writtenRows   []writtenRow
+	firstRowIndex int
+	// failure is the device's first error. Devices run in parallel, so they cannot use require.
+	failure error
 
-	disk         *vfs.MemFS
+	disk         *spoolDirectory
 	spool        *spool.Spool
 	sender       *sender.Sender
 	connection   *connection
@@ -58,7 +59,7 @@ func (s *simulation) createDevices() {
 			return
 		}
 		d.readRow()
-		d.disk = vfs.NewCrashableMem()
+		d.disk = newSpoolDirectory()
 		d.boot()
 		s.devices, s.deviceIndexes[d.name] = append(s.devices, d), index
 	}
@@ -67,7 +68,7 @@ func (s *simulation) createDevices() {
 func (d *deviceProcess) readRow() {
 	if err := d.source.Next(&d.row); err != nil {
 		if !errors.Is(err, io.EOF) {
-			d.require(err)
+			d.recordFailure(err)
 		}
 		d.rowAt = never
 		return
@@ -82,13 +83,13 @@ func (d *deviceProcess) boot() {
 		return
 	}
 	var err error
-	if d.spool, err = spool.Open(spooltest.NewDirectory(d.disk, ""), d.schema, spool.Options{InstallationID: d.random.Uint64()}, 0); err != nil {
+	if d.spool, err = spool.Open(d.disk, d.schema, spool.Options{InstallationID: d.random.Uint64()}, 0); err != nil {
 		d.require(err)
 		return
 	}
 	d.markStarted()
 	d.sender = sender.New(sender.Options{Name: d.name, Incarnation: d.random.Uint64(), Spool: d.spool}, d.getNow(), d.getWallMs())
-	d.gatewayIndex, d.switchAt, d.writtenTimes = -1, 0, nil
+	d.gatewayIndex, d.switchAt, d.firstRowIndex = -1, 0, len(d.writtenRows)
 	for d.start+d.rowAt < d.now {
 		d.readRow()
 	}
@@ -105,22 +106,22 @@ func (d *deviceProcess) kill() {
 
 // markSaved records which rows the device has been told are saved.
 func (d *deviceProcess) markSaved() {
-	if count := d.sender.GetStatus(d.getNow()).RowsSaved; count > 0 {
+	if saved := d.writtenRows[d.firstRowIndex:][:d.sender.GetStatus(d.getNow()).RowsSaved]; len(saved) > 0 {
 		for priority := range schema.Priority(schema.PriorityCount) {
-			d.truth.MarkSaved(priority, d.writtenTimes[0], d.writtenTimes[count-1])
+			d.truth.MarkSaved(priority, saved[0].timeMs, saved[len(saved)-1].timeMs)
 		}
 	}
 }
 
 func (d *deviceProcess) copyDisk() func() {
-	disk := d.disk.CrashClone(vfs.CrashCloneCfg{})
+	disk := d.disk.copySynced()
 	return func() { d.replaceDisk(disk) }
 }
 
-func (d *deviceProcess) wipeDisk() { d.replaceDisk(vfs.NewCrashableMem()) }
+func (d *deviceProcess) wipeDisk() { d.replaceDisk(newSpoolDirectory()) }
 
 // replaceDisk destroys the only copy of the rows that are not saved.
-func (d *deviceProcess) replaceDisk(disk *vfs.MemFS) {
+func (d *deviceProcess) replaceDisk(disk *spoolDirectory) {
 	d.disk = disk
 	d.truth.MarkOptional(0, d.getTrueTimeMs()+time.Second.Milliseconds())
 }
@@ -135,11 +136,32 @@ func (d *deviceProcess) hasUnsavedRows() bool {
 	return d.isScheduled() && (d.spool.GetFirstPending() < d.spool.EndIndex() || !d.sender.GetStatus(d.getNow()).Accepted)
 }
 
-func (d *deviceProcess) step() {
+func (d *deviceProcess) recordFailure(err error) { d.failure = cmp.Or(d.failure, err) }
+
+// stepDevices runs the devices that have input or a deadline. What touches a gateway runs in
+// device order, and the rest in parallel.
+func (s *simulation) stepDevices() {
+	s.dueDevices = s.dueDevices[:0]
+	for _, d := range s.devices {
+		if d.isScheduled() && d.handleConnection() {
+			s.dueDevices = append(s.dueDevices, d)
+		}
+	}
+	s.runParallel(len(s.dueDevices), func(index int) { s.dueDevices[index].writeAndPoll() })
+	for _, d := range s.dueDevices {
+		if output := d.sender.TakeOutput(); d.connection != nil {
+			d.connection.send(output)
+		}
+		d.require(d.failure)
+	}
+}
+
+// handleConnection reads the gateway's messages, and reports whether the device runs in this step.
+func (d *deviceProcess) handleConnection() bool {
 	c := d.connection
 	hasInput := c != nil && (len(c.received) > 0 || c.isClosed)
 	if !hasInput && d.now < min(d.switchAt, d.pollAt, d.start+d.rowAt) {
-		return
+		return false
 	}
 	if hasInput {
 		d.receive(c)
@@ -147,17 +169,18 @@ func (d *deviceProcess) step() {
 	if d.now >= d.switchAt {
 		d.switchGateway()
 	}
+	return true
+}
+
+func (d *deviceProcess) writeAndPoll() {
 	for d.start+d.rowAt <= d.now {
 		d.writeRow()
 		d.readRow()
 	}
 	d.sender.Poll(d.getNow())
-	if output := d.sender.TakeOutput(); d.connection != nil {
-		d.connection.send(output)
-	}
 	d.pollAt = d.startedAt + min(d.sender.NextDeadline(d.getNow()), never)
 	if d.syncTicker.isDue(d.now, spoolSyncInterval) {
-		d.require(errors.Join(d.sender.TakeError(), d.spool.PrepareSync(d.getNow()).Run()))
+		d.recordFailure(errors.Join(d.sender.TakeError(), d.spool.PrepareSync(d.getNow()).Run()))
 	}
 }
 
@@ -203,14 +226,14 @@ func (d *deviceProcess) writeRow() {
 	switch {
 	case !d.usesOwnClock:
 		d.row.Times[0] = getTimeMs(d.start + d.rowAt)
-		d.require(d.sender.WriteAt(d.getNow(), d.getWallMs(), d.row.Times[0], qualities, values))
+		d.recordFailure(d.sender.WriteAt(d.getNow(), d.getWallMs(), d.row.Times[0], qualities, values))
 	case d.sender.GetStatus(d.getNow()).Accepted:
 		timeMs, err := d.sender.Write(d.getNow(), qualities, values)
-		d.require(err)
+		d.recordFailure(err)
 		d.row.Times[0], clockErrorMs = timeMs, timeMs-d.getTrueTimeMs()
 	default:
 		return
 	}
 	d.truth.Record(&d.row, clockErrorMs)
-	d.writtenTimes = append(d.writtenTimes, d.row.Times[0])
+	d.writtenRows = append(d.writtenRows, writtenRow{d.rowAt.Milliseconds(), d.row.Times[0]})
 }

@@ -49,6 +49,7 @@ func (s *simulation) updateLink() {
 	s.conditions = s.Scenario.GetLinkAt(s.now - s.start)
 	s.uplink.SetConditions(s.now, s.conditions)
 	s.downlink.SetConditions(s.now, s.conditions)
+	s.observeLink()
 }
 
 // injectFault applies event to target and returns the function that ends the fault.

@@ -14,6 +14,8 @@ import (
 	"runtime/debug"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"twinsync.example/twinsync/internal/check"
@@ -29,7 +31,7 @@ const (
 	// stepLength is the resolution of virtual time, and so the least latency of any message.
 	stepLength     = 2 * time.Millisecond
 	startupTimeout = time.Minute
-	// truthMargin is how long a run without the check of history keeps superseded readings.
+	// truthMargin is how long the live truth keeps superseded readings.
 	truthMargin = 5 * time.Second
 	// minDrainTimeout limits recovery and backfill after a short run; a longer one gets its duration.
 	minDrainTimeout = 5 * time.Minute
@@ -48,7 +50,8 @@ type Options struct {
 	// Stress adds what only a simulation can vary, all drawn from Seed: disk latency, delay and loss
 	// between replicas, frequent snapshots, and devices that leave timestamps to their own clock.
 	Stress bool
-	// Parallelism is twin.Options.Parallelism, which does not change the result. The default is 1.
+	// Parallelism is the number of goroutines that run devices, decode and compare history. It does
+	// not change the result. The default is 1.
 	Parallelism int
 	// Logger receives the nodes' logs with virtual times. The default discards them.
 	Logger *slog.Logger
@@ -66,6 +69,8 @@ type Result struct {
 	Status twin.Status `json:"-"`
 	// DrainTime is the time from the last reading until all were saved and every stream was served.
 	DrainTime time.Duration `json:"-"`
+	// Outage describes the last link outage, if the site recovered from it while the devices wrote.
+	Outage *check.Outage `json:"outage,omitempty"`
 }
 
 // simulation owns virtual time and every process.
@@ -83,7 +88,10 @@ type simulation struct {
 	deviceIndexes    map[string]int
 	uplink, downlink *linkemu.Bottleneck
 	conditions       linkemu.Conditions
+	outage           outage
 	timers           queue[func()]
+	// dueDevices holds the devices that run in the current step.
+	dueDevices []*deviceProcess
 	// divergenceCount counts the predictors that were corrupted on devices.
 	divergenceCount uint64
 
@@ -150,6 +158,7 @@ func (s *simulation) runWorkload(ctx context.Context) (Result, error) {
 	}
 	err = errors.Join(err, s.logAnnouncements(site))
 	result.Report, result.Status = s.checker.Report(), site.GetStatus()
+	result.Outage = s.outage.measure(&result.Report)
 	// The checksum would hide a fault in ordering or in a replica's repair behind a new keyframe.
 	if result.Status.Divergences > s.divergenceCount {
 		err = errors.Join(err, fmt.Errorf("%d segments diverged, but only %d were corrupted on devices", result.Status.Divergences, s.divergenceCount))
@@ -175,11 +184,7 @@ func (s *simulation) step() {
 	for action := range s.timers.takeDue(s.now) {
 		action()
 	}
-	for _, device := range s.devices {
-		if device.isScheduled() {
-			device.step()
-		}
-	}
+	s.stepDevices()
 	s.deliverDatagrams()
 	for _, gateway := range s.gateways {
 		if gateway.isScheduled() {
@@ -194,10 +199,29 @@ func (s *simulation) step() {
 	if s.checker != nil {
 		s.subscriber.step()
 		s.reader.step()
-		if s.SkipHistory && s.now%truthMargin == 0 {
-			s.checker.ReleaseTruth(truthMargin.Milliseconds())
+		if s.now%truthMargin == 0 {
+			s.releaseTruth()
+		}
+		if s.now%time.Second == 0 {
+			s.observeBackfill()
 		}
 	}
+}
+
+// runParallel calls run with each index below count, on up to Parallelism goroutines.
+func (s *simulation) runParallel(count int, run func(index int)) {
+	var nextIndex atomic.Int64
+	work := func() {
+		for index := int(nextIndex.Add(1)) - 1; index < count; index = int(nextIndex.Add(1)) - 1 {
+			run(index)
+		}
+	}
+	var workers sync.WaitGroup
+	for range min(s.Parallelism, count) - 1 {
+		workers.Go(work)
+	}
+	work()
+	workers.Wait()
 }
 
 func getTimeMs(now time.Duration) int64 { return epochMs + now.Milliseconds() }
