@@ -2,16 +2,22 @@ package server
 
 import (
 	"context"
-	"time"
+	"net/http"
+	"runtime"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/semaphore"
 )
 
+// Go's scheduler has no priorities, so ingestion waits behind every runnable request at each of its
+// steps. These limits keep that queue short; journal/isolation.md has the measurements.
 const (
-	// maxLargeReplyCount limits the large replies of one kind that are in memory at one time.
-	maxLargeReplyCount = 8
-	admissionTimeout   = 5 * time.Second
+	// smallReadSlotCount limits a site's small reads in progress. A read takes one slot, and one
+	// more per streamsPerSlot streams, which cost about as much as a request.
+	smallReadSlotCount, streamsPerSlot = 64, 100
+	// The large replies of one kind that are in memory at one time.
+	siteReplyCount, nodeReplyCount = 8, 12
+	// siteScanCount leaves two of the history's eight scans to other sites.
+	siteScanCount = 6
 
 	// A read of values is large if its patterns probably select more than largeStreamCount streams.
 	largeStreamCount = 2000
@@ -19,57 +25,159 @@ const (
 	typicalDeviceCount, typicalChannelCount = 600, 80
 )
 
-// admission queues requests with large replies, so that their memory is bounded and small
-// requests never wait for them.
+// admission bounds the CPU and memory that requests take, so that they delay neither ingestion nor
+// the requests of other sites. Small reads never wait for large ones.
 type admission struct {
-	// Forwarded requests have their own slots, or two nodes could wait for each other.
-	direct, forwarded *semaphore.Weighted
+	smallReads, scans *limiter
+	// cores is held only while a large request computes, never while it waits for a peer or a client.
+	cores                        *limiter
+	valueReplies, historyReplies replyLimiters
+}
+
+// replyLimiters gives forwarded requests their own slots, or two nodes could wait for each other.
+type replyLimiters struct {
+	direct, forwarded *limiter
 }
 
 func newAdmission() admission {
-	return admission{semaphore.NewWeighted(maxLargeReplyCount), semaphore.NewWeighted(maxLargeReplyCount)}
+	newReplyLimiters := func() replyLimiters {
+		return replyLimiters{newLimiter("large replies", siteReplyCount, nodeReplyCount), newLimiter("large replies", siteReplyCount, nodeReplyCount)}
+	}
+	coreCount := max(runtime.GOMAXPROCS(0)/2, 1)
+	return admission{
+		smallReads: newLimiter("reads", smallReadSlotCount, 0), scans: newLimiter("history reads", siteScanCount, 0),
+		cores: newLimiter("large reads", coreCount, coreCount), valueReplies: newReplyLimiters(), historyReplies: newReplyLimiters(),
+	}
 }
 
-// admit takes a slot, which the request holds until its reply is sent.
-func (a admission) admit(ctx context.Context) error {
-	c, slots := getCaller(ctx), a.direct
-	if c.isForwarded {
-		slots = a.forwarded
-	}
-	waitCtx, cancel := context.WithTimeout(ctx, admissionTimeout)
-	defer cancel()
-	if slots.Acquire(waitCtx, 1) != nil {
-		return newError(connect.CodeUnavailable, "this node has been busy with %d other large replies for %v", maxLargeReplyCount, admissionTimeout)
-	}
-	c.heldSlots = slots
-	return nil
-}
-
-// admitValueRead is admit for a read of targets' values, if that is large.
-func (s *Server) admitValueRead(ctx context.Context, targets []*target) error {
-	streamCount := 0
+// estimateStreamCount returns the number of streams that the patterns of targets probably select.
+func estimateStreamCount(targets ...*target) (streamCount int64) {
 	for _, t := range targets {
 		for _, p := range t.patterns {
-			count := 1
+			count := int64(1)
 			if !p.Device.IsLiteral() {
 				count *= typicalDeviceCount
 			}
 			if !p.Channel.IsLiteral() {
 				count *= typicalChannelCount
 			}
-			if streamCount += count; streamCount > largeStreamCount {
-				return s.valueReads.admit(ctx)
-			}
+			streamCount += count
 		}
 	}
-	return nil
+	return streamCount
+}
+
+// getQueueName returns the site under which a request about targets queues. Requests that span
+// sites share one queue.
+func getQueueName(targets []*target) string {
+	if len(targets) > 1 {
+		return "*"
+	}
+	return targets[0].Site
+}
+
+// admit takes a slot for the large reply about targets. The request holds it until the reply is sent.
+func (r replyLimiters) admit(ctx context.Context, targets ...*target) (err error) {
+	c, slots := getCaller(ctx), r.direct
+	if c.isForwarded {
+		slots = r.forwarded
+	}
+	c.reply.site = getQueueName(targets)
+	c.reply.releaseMemory, err = slots.admit(ctx, c.reply.site, 1)
+	return err
+}
+
+// admitValueReply takes a slot for a reply with the values of targets, if that is large.
+func (s *Server) admitValueReply(ctx context.Context, targets []*target) error {
+	if estimateStreamCount(targets...) <= largeStreamCount {
+		return nil
+	}
+	return s.admission.valueReplies.admit(ctx, targets...)
 }
 
 // findValueTargets is findTargets for a request that returns a message per stream.
 func (s *Server) findValueTargets(ctx context.Context, texts []string) ([]*target, error) {
 	targets, err := s.findTargets(ctx, texts)
 	if err == nil {
-		err = s.admitValueRead(ctx, targets)
+		err = s.admitValueReply(ctx, targets)
 	}
 	return targets, err
 }
+
+// runOnCore calls compute, which must not block, once the site has one of the cores for large requests.
+func (s *site) runOnCore(ctx context.Context, compute func() error) error {
+	release, err := s.admission.cores.admit(ctx, s.name, 1)
+	if err != nil {
+		return err
+	}
+	defer release()
+	return compute()
+}
+
+// runScan calls read once the site may start another read of the twin's history. A scan can take
+// long, so its wait lasts as long as a request may.
+func (s *site) runScan(ctx context.Context, read func() error) error {
+	release, err := s.admission.scans.acquire(ctx, s.name, 1, replyTimeout)
+	if err != nil {
+		return err
+	}
+	defer release()
+	return read()
+}
+
+// replyWriter holds a request's slots. Connect encodes a message after the handler has returned
+// it, and then writes it, so the first write ends the computation.
+type replyWriter struct {
+	http.ResponseWriter
+	// site is set if the reply is large.
+	site string
+	// releaseMemory and releaseCore are nil unless the request holds that slot.
+	releaseMemory, releaseCore func()
+}
+
+// admitEncoding takes a core until the next write, if the reply is large.
+func (a *admission) admitEncoding(ctx context.Context) (err error) {
+	if w := &getCaller(ctx).reply; w.site != "" {
+		w.finishEncoding()
+		w.releaseCore, err = a.cores.admit(ctx, w.site, 1)
+	}
+	return err
+}
+
+// newInterceptor returns an interceptor that calls admitEncoding for unary replies.
+func (a *admission) newInterceptor() connect.UnaryInterceptorFunc {
+	return func(next connect.UnaryFunc) connect.UnaryFunc {
+		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+			response, err := next(ctx, request)
+			if err == nil {
+				err = a.admitEncoding(ctx)
+			}
+			return response, err
+		}
+	}
+}
+
+func (w *replyWriter) finishEncoding() {
+	if w.releaseCore != nil {
+		w.releaseCore()
+		w.releaseCore = nil
+	}
+}
+
+func (w *replyWriter) releaseSlots() {
+	w.finishEncoding()
+	if w.releaseMemory != nil {
+		w.releaseMemory()
+	}
+}
+
+func (w *replyWriter) Write(data []byte) (int, error) {
+	w.finishEncoding()
+	return w.ResponseWriter.Write(data)
+}
+
+// Flush implements http.Flusher, which Connect requires for streams. The next write reports a failure.
+func (w *replyWriter) Flush() { _ = http.NewResponseController(w.ResponseWriter).Flush() }
+
+// Unwrap is for http.ResponseController.
+func (w *replyWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }

@@ -65,8 +65,8 @@ func getInterval(value *liveValue) interval.Interval {
 	return interval.Interval{Low: math.Nextafter(number, math.Inf(-1)), High: math.Nextafter(number, math.Inf(1))}
 }
 
-func getAggregate(ctx context.Context, s *site, t *target) (*apiv1.GetAggregateResponse, error) {
-	state, err := s.readSnapshot(ctx, t)
+func getAggregate(_ context.Context, s *site, t *target) (*apiv1.GetAggregateResponse, error) {
+	state, err := s.copySnapshot(t, false)
 	if err != nil {
 		return nil, err
 	}

@@ -52,9 +52,9 @@ func (s *Server) ListAnnouncements(ctx context.Context, request *apiv1.ListAnnou
 	}
 	query := twin.AnnouncementQuery{FromMs: span.fromMs, ToMs: span.toMs, NewestFirst: request.NewestFirst}
 	response, err := siteCall[apiv1.ListAnnouncementsRequest, apiv1.ListAnnouncementsResponse]{
-		request: request, method: failover.Stub.ListAnnouncements, isQuery: true,
-		answer: func(ctx context.Context, local *site, t *target) (*apiv1.ListAnnouncementsResponse, error) {
-			return local.listAnnouncements(ctx, t, query, p.start, size)
+		request: request, method: failover.Stub.ListAnnouncements, kind: logCall,
+		answer: func(_ context.Context, local *site, t *target) (*apiv1.ListAnnouncementsResponse, error) {
+			return local.listAnnouncements(t, query, p.start, size)
 		},
 	}.run(ctx, s, p.target)
 	if err == nil {
@@ -63,10 +63,7 @@ func (s *Server) ListAnnouncements(ctx context.Context, request *apiv1.ListAnnou
 	return response, err
 }
 
-func (s *site) listAnnouncements(ctx context.Context, t *target, query twin.AnnouncementQuery, start pageToken, size int) (*apiv1.ListAnnouncementsResponse, error) {
-	if err := s.waitForQuorum(ctx); err != nil {
-		return nil, err
-	}
+func (s *site) listAnnouncements(t *target, query twin.AnnouncementQuery, start pageToken, size int) (*apiv1.ListAnnouncementsResponse, error) {
 	if _, err := s.findMembers(t); err != nil {
 		return nil, err
 	}
@@ -103,9 +100,9 @@ func (s *Server) ListDecisions(ctx context.Context, request *apiv1.ListDecisions
 		return nil, err
 	}
 	responses, unavailable, err := siteCall[apiv1.ListDecisionsRequest, apiv1.ListDecisionsResponse]{
-		request: request, method: failover.Stub.ListDecisions, isQuery: true,
-		answer: func(ctx context.Context, local *site, t *target) (*apiv1.ListDecisionsResponse, error) {
-			return local.listDecisions(ctx, t, span, limit)
+		request: request, method: failover.Stub.ListDecisions, kind: logCall,
+		answer: func(_ context.Context, local *site, t *target) (*apiv1.ListDecisionsResponse, error) {
+			return local.listDecisions(t, span, limit)
 		},
 	}.gather(ctx, s, targets)
 	decisions := concatenate(responses, (*apiv1.ListDecisionsResponse).GetDecisions)
@@ -115,10 +112,7 @@ func (s *Server) ListDecisions(ctx context.Context, request *apiv1.ListDecisions
 	return &apiv1.ListDecisionsResponse{Decisions: decisions, UnavailableSites: unavailable}, err
 }
 
-func (s *site) listDecisions(ctx context.Context, t *target, span timeRange, limit int) (*apiv1.ListDecisionsResponse, error) {
-	if err := s.waitForQuorum(ctx); err != nil {
-		return nil, err
-	}
+func (s *site) listDecisions(t *target, span timeRange, limit int) (*apiv1.ListDecisionsResponse, error) {
 	decisions, err := s.twin.ListDecisions(span.fromMs, span.toMs, limit)
 	response, selector := &apiv1.ListDecisionsResponse{}, newSelector(t.patterns)
 	for _, decision := range decisions {

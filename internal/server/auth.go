@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/semaphore"
 
 	"twinsync.example/twinsync/api"
 	"twinsync.example/twinsync/internal/clock"
@@ -30,9 +29,7 @@ type caller struct {
 	site        string
 	isForwarded bool
 	receivedAt  time.Duration
-	response    http.ResponseWriter
-	// heldSlots, if not nil, gets one slot back when the request ends.
-	heldSlots *semaphore.Weighted
+	reply       replyWriter
 }
 
 type callerKey struct{}
@@ -89,7 +86,7 @@ func (s *Server) RequireRole(role config.Role, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		c := &caller{
 			authorization: r.Header.Get("Authorization"), site: r.Header.Get(api.SiteHeader),
-			isForwarded: r.Header.Get(forwardedHeader) != "", receivedAt: clock.Now(), response: w,
+			isForwarded: r.Header.Get(forwardedHeader) != "", receivedAt: clock.Now(), reply: replyWriter{ResponseWriter: w},
 		}
 		var err error
 		if c.token, err = s.findToken(c.authorization); err == nil {
@@ -100,12 +97,8 @@ func (s *Server) RequireRole(role config.Role, next http.Handler) http.Handler {
 			_ = errorWriter.Write(w, r, err) // It fails only if the client is gone.
 			return
 		}
-		defer func() {
-			if c.heldSlots != nil {
-				c.heldSlots.Release(1)
-			}
-		}()
-		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, c)))
+		defer c.reply.releaseSlots()
+		next.ServeHTTP(&c.reply, r.WithContext(context.WithValue(r.Context(), callerKey{}, c)))
 	})
 }
 

@@ -38,6 +38,7 @@ func runCommand[Request, Response any](
 		return nil, err
 	}
 	*requestID = cmp.Or(*requestID, rand.Text())
+	call.kind = controlCall
 	response, err := call.run(ctx, s, t)
 	if method, _ := connect.CallInfoForHandlerContext(ctx); err == nil && !c.isForwarded {
 		s.logger.Info("command applied", "method", method.Spec().Procedure, "token", c.token.Name, "site", t.Site, "request_id", *requestID)
@@ -124,10 +125,7 @@ func (s *Server) ListGuards(ctx context.Context, request *apiv1.ListGuardsReques
 	return &apiv1.ListGuardsResponse{Guards: concatenate(responses, (*apiv1.ListGuardsResponse).GetGuards), UnavailableSites: unavailable}, err
 }
 
-func listGuards(ctx context.Context, s *site, t *target) (*apiv1.ListGuardsResponse, error) {
-	if err := s.waitForQuorum(ctx); err != nil {
-		return nil, err
-	}
+func listGuards(_ context.Context, s *site, t *target) (*apiv1.ListGuardsResponse, error) {
 	if _, err := s.findMembers(t); err != nil {
 		return nil, err
 	}
@@ -193,12 +191,12 @@ func (s *Server) ListLeases(ctx context.Context, request *apiv1.ListLeasesReques
 	}
 	responses, unavailable, err := siteCall[apiv1.ListLeasesRequest, apiv1.ListLeasesResponse]{
 		request: request, method: failover.Stub.ListLeases,
-		answer: func(ctx context.Context, local *site, _ *target) (*apiv1.ListLeasesResponse, error) {
-			response, err := &apiv1.ListLeasesResponse{}, local.waitForQuorum(ctx)
+		answer: func(_ context.Context, local *site, _ *target) (*apiv1.ListLeasesResponse, error) {
+			response := &apiv1.ListLeasesResponse{}
 			for _, lease := range local.twin.ListLeases() {
 				response.Leases = append(response.Leases, local.convertLease(&lease))
 			}
-			return response, err
+			return response, nil
 		},
 	}.gather(ctx, s, targets)
 	return &apiv1.ListLeasesResponse{Leases: concatenate(responses, (*apiv1.ListLeasesResponse).GetLeases), UnavailableSites: unavailable}, err

@@ -68,15 +68,15 @@ func (s *Server) parseCondition(ctx context.Context, text string) (*condition.Co
 func (s *Server) EvaluateCondition(ctx context.Context, request *apiv1.EvaluateConditionRequest) (*apiv1.EvaluateConditionResponse, error) {
 	c, targets, err := s.parseCondition(ctx, request.Condition)
 	if err == nil {
-		err = s.admitValueRead(ctx, targets)
+		err = s.admitValueReply(ctx, targets)
 	}
 	if err != nil {
 		return nil, err
 	}
 	responses, unavailable, err := siteCall[apiv1.EvaluateConditionRequest, apiv1.EvaluateConditionResponse]{
 		request: request, method: failover.Stub.EvaluateCondition,
-		answer: func(ctx context.Context, local *site, t *target) (*apiv1.EvaluateConditionResponse, error) {
-			state, err := local.readSnapshot(ctx, t)
+		answer: func(_ context.Context, local *site, t *target) (*apiv1.EvaluateConditionResponse, error) {
+			state, err := local.copySnapshot(t, false)
 			if err != nil {
 				return nil, err
 			}

@@ -63,6 +63,10 @@ func (s *site) listHistoryDevices(t *target) ([]historyDevice, error) {
 	return devices, checkRequired(required, candidates)
 }
 
+func (s *site) readHistory(ctx context.Context, query history.Query, visit func(history.Page) error) error {
+	return s.runScan(ctx, func() error { return s.twin.ReadHistory(ctx, query, visit) })
+}
+
 // GetHistory implements TwinService.
 func (s *Server) GetHistory(ctx context.Context, request *apiv1.GetHistoryRequest) (*apiv1.GetHistoryResponse, error) {
 	targets, err := s.findTargets(ctx, request.Streams)
@@ -78,13 +82,13 @@ func (s *Server) GetHistory(ctx context.Context, request *apiv1.GetHistoryReques
 		err = s.checkSpanningPatterns(ctx, request.Streams)
 	}
 	if err == nil {
-		err = s.historyReads.admit(ctx)
+		err = s.admission.historyReplies.admit(ctx, p.target)
 	}
 	if err != nil {
 		return nil, err
 	}
 	response, err := siteCall[apiv1.GetHistoryRequest, apiv1.GetHistoryResponse]{
-		request: request, method: failover.Stub.GetHistory, isQuery: true,
+		request: request, method: failover.Stub.GetHistory, kind: historyCall,
 		answer: func(ctx context.Context, local *site, t *target) (*apiv1.GetHistoryResponse, error) {
 			span, err := local.prepareQuery(ctx, request.From, request.To)
 			if err != nil {
@@ -149,7 +153,7 @@ func (p *historyPager) addStreams(ctx context.Context, device historyDevice, fir
 	}
 	device.channels, device.units = device.channels[first:first+count], device.units[first:first+count]
 	pages, size := make([]history.Page, count), 0
-	err := p.site.twin.ReadHistory(ctx, device.newQuery(timeRange{fromMs, p.span.toMs}), func(part history.Page) error {
+	err := p.site.readHistory(ctx, device.newQuery(timeRange{fromMs, p.span.toMs}), func(part history.Page) error {
 		page := &pages[part.Channel]
 		page.Samples, page.Gaps = append(page.Samples, part.Samples...), append(page.Gaps, part.Gaps...)
 		if size += len(part.Samples) + len(part.Gaps); size > p.remainingCount {
@@ -163,13 +167,16 @@ func (p *historyPager) addStreams(ctx context.Context, device historyDevice, fir
 	} else if err != nil && !errors.Is(err, errPageFull) {
 		return 0, err
 	}
-	for index := range pages {
-		p.addSeries(&device, index, &pages[index])
-	}
+	err = p.site.runOnCore(ctx, func() error {
+		for index := range pages {
+			p.addSeries(&device, index, &pages[index])
+		}
+		return nil
+	})
 	if p.lastSize = 0; fromMs == p.span.fromMs {
 		p.lastSize = max(size/count, 1)
 	}
-	return count, nil
+	return count, err
 }
 
 // addSeries adds page's samples and gaps in time order. The first that does not fit starts the next page.

@@ -29,7 +29,8 @@ func (s *Server) StreamHistory(ctx context.Context, request *apiv1.StreamHistory
 	if err != nil {
 		return err
 	}
-	return serveStream(ctx, s, s.historyStreams, stream, func(ctx context.Context, send func(*apiv1.StreamHistoryResponse) error) error {
+	getCaller(ctx).reply.site = t.Site
+	return serveStream(ctx, s, s.historyStreams, t.Site, stream, func(ctx context.Context, send func(*apiv1.StreamHistoryResponse) error) error {
 		if local, found := s.findSite(t.Site); found {
 			return convertQueryError(local.streamHistory(ctx, t, request, send))
 		}
@@ -70,7 +71,7 @@ func (s *site) streamHistory(ctx context.Context, t *target, request *apiv1.Stre
 		writer.send = func(chunks []*apiv1.Chunk, share float64) error {
 			return send(&apiv1.StreamHistoryResponse{Device: device.name, Chunks: chunks, Progress: (float64(index) + share) / float64(len(devices))})
 		}
-		if err := s.twin.ReadHistory(ctx, device.newQuery(span), writer.addPage); err != nil {
+		if err := s.readHistory(ctx, device.newQuery(span), writer.addPage); err != nil {
 			return err
 		}
 		if err := writer.send(writer.chunks, 1); err != nil {

@@ -96,10 +96,7 @@ func (s *Server) GetOverview(ctx context.Context, request *apiv1.GetOverviewRequ
 	return &apiv1.GetOverviewResponse{Devices: concatenate(responses, (*apiv1.GetOverviewResponse).GetDevices), UnavailableSites: unavailable}, err
 }
 
-func getOverview(ctx context.Context, s *site, _ *target) (*apiv1.GetOverviewResponse, error) {
-	if err := s.waitForQuorum(ctx); err != nil {
-		return nil, err
-	}
+func getOverview(_ context.Context, s *site, _ *target) (*apiv1.GetOverviewResponse, error) {
 	summaries, err := s.summarizeDevices()
 	response := &apiv1.GetOverviewResponse{}
 	for _, summary := range summaries {

@@ -33,8 +33,8 @@ func (s *Server) GetSnapshot(ctx context.Context, request *apiv1.GetValuesReques
 	return response, checkMatched(deviceCount, targets, unavailable)
 }
 
-func getSnapshot(ctx context.Context, s *site, t *target) (*apiv1.GetSnapshotResponse, error) {
-	state, err := s.readSnapshot(ctx, t)
+func getSnapshot(_ context.Context, s *site, t *target) (*apiv1.GetSnapshotResponse, error) {
+	state, err := s.copySnapshot(t, false)
 	if err != nil {
 		return nil, err
 	}

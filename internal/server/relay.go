@@ -11,7 +11,6 @@ import (
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/internal/clock"
@@ -20,20 +19,21 @@ import (
 
 // streamLimits bounds the resources that the open calls of one kind hold.
 type streamLimits struct {
-	slots       *semaphore.Weighted
+	slots       *limiter
 	sendTimeout time.Duration
 }
 
-// serveStream runs a server-streaming method: it takes a slot, ends the stream at
+// serveStream runs a server-streaming method: it takes one of site's slots, ends the stream at
 // shutdown, and gives serve a send function that is safe for concurrent use.
 func serveStream[Message any](
-	ctx context.Context, s *Server, limits streamLimits, stream *connect.ServerStream[Message],
+	ctx context.Context, s *Server, limits streamLimits, site string, stream *connect.ServerStream[Message],
 	serve func(ctx context.Context, send func(*Message) error) error,
 ) error {
-	if !limits.slots.TryAcquire(1) {
-		return newError(connect.CodeUnavailable, "this node has reached its limit of open %s calls", stream.Conn().Spec().Procedure)
+	release, err := limits.slots.acquire(ctx, site, 1, 0)
+	if err != nil {
+		return err
 	}
-	defer limits.slots.Release(1)
+	defer release()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(s.lifetime, cancel)()
@@ -44,7 +44,7 @@ func serveStream[Message any](
 	c := getCaller(ctx)
 	var mutex sync.Mutex
 	var checkedTokens any
-	err := serve(ctx, func(message *Message) error {
+	err = serve(ctx, func(message *Message) error {
 		mutex.Lock()
 		defer mutex.Unlock()
 		if tokens := s.tokens.Load(); tokens != checkedTokens {
@@ -53,8 +53,11 @@ func serveStream[Message any](
 			}
 			checkedTokens = tokens
 		}
+		if err := s.admission.admitEncoding(ctx); err != nil {
+			return err
+		}
 		// Without deadline support, the subscriber is merely never disconnected.
-		_ = http.NewResponseController(c.response).SetWriteDeadline(time.Now().Add(limits.sendTimeout))
+		_ = http.NewResponseController(&c.reply).SetWriteDeadline(time.Now().Add(limits.sendTimeout))
 		return stream.Send(message)
 	})
 	if errors.Is(err, os.ErrDeadlineExceeded) {
@@ -92,7 +95,7 @@ func (r *relay[Request, Message]) serve(ctx context.Context, targets []*target, 
 		}
 		cursorBySite[parsed.site] = data
 	}
-	return serveStream(ctx, r.server, r.server.subscriptions, stream, func(ctx context.Context, send func(*Message) error) error {
+	return serveStream(ctx, r.server, r.server.subscriptions, getQueueName(targets), stream, func(ctx context.Context, send func(*Message) error) error {
 		group, ctx := errgroup.WithContext(ctx)
 		if len(cursors) == 0 {
 			// The sites do not wait for the check, because an unavailable one delays it.

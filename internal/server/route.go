@@ -123,26 +123,67 @@ func (s *Server) prepareForward(ctx context.Context, t *target) (context.Context
 	return failover.WithHeader(ctx, http.Header{"Authorization": {c.authorization}, api.SiteHeader: {t.Site}, forwardedHeader: {"1"}}), f.pool, nil
 }
 
+// callKind determines what precedes the answer to a siteCall.
+type callKind uint8
+
+const (
+	// liveCall reads the twin's present state after a barrier. Its cost follows from its patterns.
+	liveCall callKind = iota
+	// logCall scans the announcement log after a barrier.
+	logCall
+	// historyCall runs its own barrier, and takes slots for each of its steps.
+	historyCall
+	// controlCall is a command or a status request. It waits for no read.
+	controlCall
+)
+
 // siteCall is a unary request in the form that one site answers.
 type siteCall[Request, Response any] struct {
 	request *Request
 	// answer serves it from a replica on this node; method forwards it to another node.
 	answer func(context.Context, *site, *target) (*Response, error)
 	method failover.Method[Request, Response]
-	// isQuery means that it reads history, and may therefore take seconds.
-	isQuery bool
+	kind   callKind
 }
 
 func (c siteCall[Request, Response]) run(ctx context.Context, s *Server, t *target) (*Response, error) {
-	if local, found := s.findSite(t.Site); found {
+	streamCount := estimateStreamCount(t)
+	isSmallRead := c.kind == liveCall && streamCount <= largeStreamCount
+	if isSmallRead {
+		release, err := s.admission.smallReads.admit(ctx, t.Site, 1+streamCount/streamsPerSlot)
+		if err != nil {
+			return nil, err
+		}
+		defer release()
+	}
+	local, found := s.findSite(t.Site)
+	switch {
+	case !found:
+		return c.forward(ctx, s, t)
+	case c.kind == historyCall || c.kind == controlCall:
 		return c.answer(ctx, local, t)
 	}
+	if err := local.waitForQuorum(ctx); err != nil {
+		return nil, err
+	}
+	if isSmallRead {
+		return c.answer(ctx, local, t)
+	}
+	var response *Response
+	err := local.runOnCore(ctx, func() (err error) {
+		response, err = c.answer(ctx, local, t)
+		return err
+	})
+	return response, err
+}
+
+func (c siteCall[Request, Response]) forward(ctx context.Context, s *Server, t *target) (*Response, error) {
 	ctx, pool, err := s.prepareForward(ctx, t)
 	if err != nil {
 		return nil, err
 	}
 	hedgeDelay := failover.SilenceTimeout
-	if c.isQuery {
+	if c.kind == logCall || c.kind == historyCall {
 		hedgeDelay = failover.QueryTimeout
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Duration(len(t.URLs))*(hedgeDelay+barrierTimeout))

@@ -119,8 +119,9 @@ func TestAPIOffLoopbackRequiresTLS(t *testing.T) {
 	expect.NoError(t, <-served)
 }
 
-func TestLargeRepliesWaitForEachOtherButSmallOnesDoNot(t *testing.T) {
-	c := servertest.New(t)
+func TestUnreadLargeRepliesBlockOnlyLargeRepliesOfTheirSite(t *testing.T) {
+	c := servertest.NewFleet(t, 1, map[string][]int{site: {0}, "holm": {0}})
+	c.AddDevice("holm", "wtg1")
 	channels := make([]schema.Channel, schema.MaxChannelCount)
 	for index := range channels {
 		channels[index] = schema.Channel{Name: fmt.Sprintf("%0128d", index), Unit: strings.Repeat("u", 128)}
@@ -132,7 +133,7 @@ func TestLargeRepliesWaitForEachOtherButSmallOnesDoNot(t *testing.T) {
 	var unread []io.Closer
 	for range 8 {
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, c.Nodes[0].URL+twinsyncv1connect.TwinServiceGetValuesProcedure,
-			strings.NewReader(`{"streams": ["*/*/*"]}`))
+			strings.NewReader(`{"streams": ["fenmark/*/*"]}`))
 		expect.NoError(t, err)
 		request.Header.Set("Authorization", "Bearer "+servertest.ReadToken)
 		response, err := http.DefaultClient.Do(request) //nolint:bodyclose // It is closed below.
@@ -140,10 +141,12 @@ func TestLargeRepliesWaitForEachOtherButSmallOnesDoNot(t *testing.T) {
 		unread = append(unread, response.Body)
 	}
 	ctx, stub := c.Nodes[0].NewStub(servertest.ReadToken)
-	large := &apiv1.GetValuesRequest{Streams: []string{"*/*/*0000"}}
+	large := &apiv1.GetValuesRequest{Streams: []string{"fenmark/*/*0000"}}
 	_, err := stub.GetValues(ctx, large)
-	servertest.ExpectError(t, err, connect.CodeUnavailable, "busy with 8 other large replies")
-	_, err = stub.GetValues(ctx, &apiv1.GetValuesRequest{Streams: []string{"*/*/" + channels[0].Name}})
+	servertest.ExpectError(t, err, connect.CodeUnavailable, "busy with other large replies")
+	_, err = stub.GetValues(ctx, &apiv1.GetValuesRequest{Streams: []string{"fenmark/*/" + channels[0].Name}})
+	expect.NoError(t, err)
+	_, err = stub.GetValues(ctx, &apiv1.GetValuesRequest{Streams: []string{"holm/*/*"}})
 	expect.NoError(t, err)
 	for _, body := range unread {
 		expect.NoError(t, body.Close())

@@ -21,7 +21,6 @@ import (
 	"connectrpc.com/grpchealth"
 	"connectrpc.com/grpcreflect"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"golang.org/x/sync/semaphore"
 
 	"twinsync.example/twinsync/api/twinsync/v1/twinsyncv1connect"
 	"twinsync.example/twinsync/internal/config"
@@ -43,6 +42,7 @@ const (
 	// barrierTimeout is above an election, so a read usually waits through one.
 	barrierTimeout = time.Second
 
+	// These limit one site's open streams. The node takes half as many again, for the other sites.
 	maxSubscriptionCount  = 4096
 	maxHistoryStreamCount = 64
 )
@@ -84,7 +84,7 @@ type Server struct {
 	sites, forwarders sync.Map
 
 	subscriptions, historyStreams streamLimits
-	valueReads, historyReads      admission
+	admission                     admission
 }
 
 // New returns a server that is ready to serve.
@@ -92,9 +92,9 @@ func New(options Options) *Server {
 	s := &Server{
 		backend: options.Backend, isConnected: options.IsConnected, lagLimits: cmp.Or(options.LagLimits, schema.DefaultLagLimits()),
 		logger: cmp.Or(options.Logger, slog.Default()), mux: http.NewServeMux(), transport: failover.NewTransport(options.ForwardTLS),
-		subscriptions:  streamLimits{semaphore.NewWeighted(maxSubscriptionCount), sendTimeout},
-		historyStreams: streamLimits{semaphore.NewWeighted(maxHistoryStreamCount), historySendTimeout},
-		valueReads:     newAdmission(), historyReads: newAdmission(),
+		subscriptions:  streamLimits{newLimiter("subscriptions", maxSubscriptionCount, maxSubscriptionCount*3/2), sendTimeout},
+		historyStreams: streamLimits{newLimiter("history streams", maxHistoryStreamCount, maxHistoryStreamCount*3/2), historySendTimeout},
+		admission:      newAdmission(),
 	}
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	s.metrics = newMetrics(s)
@@ -116,7 +116,7 @@ func (s *Server) addRoutes(fallback http.Handler) {
 	// Replies are not compressed: gzip would take longer than building them.
 	options := connect.WithHandlerOptions(connect.WithReadMaxBytes(maxRequestSize), connect.WithCompressMinBytes(math.MaxInt),
 		connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")))
-	path, handler := twinsyncv1connect.NewTwinServiceHandler(s, options, connect.WithInterceptors(s.metrics.newInterceptor(), newRateLimiter()))
+	path, handler := twinsyncv1connect.NewTwinServiceHandler(s, options, connect.WithInterceptors(s.metrics.newInterceptor(), newRateLimiter(), s.admission.newInterceptor()))
 	s.mux.Handle(path, adaptToScripts(s.RequireRole(config.RoleRead, handler)))
 
 	reflector := grpcreflect.NewStaticReflector(twinsyncv1connect.TwinServiceName, grpchealth.HealthV1ServiceName)

@@ -24,6 +24,7 @@ type site struct {
 	replica   Replica
 	twin      *twin.Site
 	lagLimits schema.LagLimits
+	admission *admission
 
 	mutex sync.Mutex
 	// confirmation is the newest quorum check, finished or not.
@@ -48,7 +49,7 @@ func (s *Server) findSite(name string) (*site, bool) {
 	cached, _ := s.sites.Load(name)
 	local, _ := cached.(*site)
 	if state := replica.GetTwin(); local == nil || local.twin != state {
-		local = &site{name: name, replica: replica, twin: state, lagLimits: s.lagLimits, encoders: map[string]*rowEncoder{}}
+		local = &site{name: name, replica: replica, twin: state, lagLimits: s.lagLimits, admission: &s.admission, encoders: map[string]*rowEncoder{}}
 		s.sites.Store(name, local)
 	}
 	return local, true

@@ -48,10 +48,8 @@ func (s *Server) mayMatch(ctx context.Context, placement Placement, p pattern.Pa
 	// An aggregate has the smallest reply of the methods that resolve a pattern.
 	_, err := siteCall[apiv1.GetAggregateRequest, apiv1.GetAggregateResponse]{
 		request: &apiv1.GetAggregateRequest{Streams: []string{p.String()}}, method: failover.Stub.GetAggregate,
-		answer: func(ctx context.Context, local *site, t *target) (_ *apiv1.GetAggregateResponse, err error) {
-			if err = local.waitForQuorum(ctx); err == nil {
-				_, err = local.findMembers(t)
-			}
+		answer: func(_ context.Context, local *site, t *target) (*apiv1.GetAggregateResponse, error) {
+			_, err := local.findMembers(t)
 			return nil, err
 		},
 	}.run(ctx, s, &target{Placement: placement, patterns: []pattern.Pattern{p}, required: []pattern.Pattern{p}})

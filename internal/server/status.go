@@ -26,7 +26,7 @@ func (s *Server) GetStatus(ctx context.Context, request *apiv1.GetStatusRequest)
 		return nil, err
 	}
 	responses, unavailable, err := siteCall[apiv1.GetStatusRequest, apiv1.GetStatusResponse]{
-		request: request, method: failover.Stub.GetStatus,
+		request: request, method: failover.Stub.GetStatus, kind: controlCall,
 		answer: func(_ context.Context, local *site, _ *target) (*apiv1.GetStatusResponse, error) {
 			return &apiv1.GetStatusResponse{Sites: []*apiv1.SiteStatus{local.getStatus()}}, nil
 		},

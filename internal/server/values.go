@@ -35,14 +35,6 @@ type liveValue struct {
 	channel *schema.Channel
 }
 
-// readSnapshot is a linearizable read of t's streams.
-func (s *site) readSnapshot(ctx context.Context, t *target) (*snapshot, error) {
-	if err := s.waitForQuorum(ctx); err != nil {
-		return nil, err
-	}
-	return s.copySnapshot(t, false)
-}
-
 // copySnapshot reads the replica as it is, which without a barrier can be out of date.
 func (s *site) copySnapshot(t *target, includeAnnouncements bool) (*snapshot, error) {
 	result := &snapshot{}
@@ -177,8 +169,8 @@ func (s *Server) GetValues(ctx context.Context, request *apiv1.GetValuesRequest)
 	return &apiv1.GetValuesResponse{Values: values, UnavailableSites: unavailable}, checkMatched(len(values), targets, unavailable)
 }
 
-func getValues(ctx context.Context, s *site, t *target) (*apiv1.GetValuesResponse, error) {
-	state, err := s.readSnapshot(ctx, t)
+func getValues(_ context.Context, s *site, t *target) (*apiv1.GetValuesResponse, error) {
+	state, err := s.copySnapshot(t, false)
 	if err != nil {
 		return nil, err
 	}

@@ -34,11 +34,11 @@ func (s *Server) GetWindows(ctx context.Context, request *apiv1.GetWindowsReques
 	} else if length < 0 || length%time.Millisecond != 0 {
 		return nil, newError(connect.CodeInvalidArgument, "length %v must be a positive whole number of milliseconds", length)
 	}
-	if err := s.historyReads.admit(ctx); err != nil {
+	if err := s.admission.historyReplies.admit(ctx, targets...); err != nil {
 		return nil, err
 	}
 	responses, unavailable, err := siteCall[apiv1.GetWindowsRequest, apiv1.GetWindowsResponse]{
-		request: request, method: failover.Stub.GetWindows, isQuery: true,
+		request: request, method: failover.Stub.GetWindows, kind: historyCall,
 		answer: func(ctx context.Context, local *site, t *target) (*apiv1.GetWindowsResponse, error) {
 			span, err := local.prepareQuery(ctx, request.From, request.To)
 			if err != nil {
@@ -77,7 +77,11 @@ func (s *site) readWindows(ctx context.Context, t *target, span timeRange, lengt
 			if ctx.Err() != nil {
 				return ctx.Err()
 			}
-			windows, err := s.twin.ReadWindows(ctx, device.newQuery(span), length)
+			var windows [][]history.Window
+			err := s.runScan(ctx, func() (err error) {
+				windows, err = s.twin.ReadWindows(ctx, device.newQuery(span), length)
+				return err
+			})
 			for channel := range windows {
 				seriesByDevice[index] = append(seriesByDevice[index], &apiv1.WindowSeries{
 					Stream: pattern.JoinStream(s.name, device.name, device.channels[channel]), Unit: device.units[channel], Windows: convertWindows(windows[channel]),
