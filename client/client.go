@@ -40,7 +40,9 @@ type Client struct {
 	options   Options
 	header    http.Header
 	transport failover.Transport
-	pool      *failover.Pool
+	// pool holds all configured nodes.
+	pool   *failover.Pool
+	routes routeCache
 }
 
 // New validates options. It opens no connection.
@@ -83,20 +85,23 @@ func (c *Client) restrictToSite(ctx context.Context, site string) context.Contex
 	return failover.WithHeader(ctx, header)
 }
 
+// callWithDelay sends request to the nodes that findPool returns for selections.
 func callWithDelay[Request, Response any](
-	ctx context.Context, c *Client, hedgeDelay time.Duration, method failover.Method[Request, Response], request *Request,
+	ctx context.Context, c *Client, hedgeDelay time.Duration, method failover.Method[Request, Response], request *Request, selections ...string,
 ) (*Response, error) {
 	callCtx, cancel := context.WithTimeout(failover.WithHeader(ctx, c.header), c.options.Timeout)
 	defer cancel()
-	response, err := failover.Call(callCtx, c.pool, hedgeDelay, method, request)
+	response, err := failover.Call(callCtx, c.findPool(selections), hedgeDelay, method, request)
 	if err != nil && ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
 	return response, err
 }
 
-func call[Request, Response any](ctx context.Context, c *Client, method failover.Method[Request, Response], request *Request) (*Response, error) {
-	return callWithDelay(ctx, c, failover.SilenceTimeout, method, request)
+func call[Request, Response any](
+	ctx context.Context, c *Client, method failover.Method[Request, Response], request *Request, selections ...string,
+) (*Response, error) {
+	return callWithDelay(ctx, c, failover.SilenceTimeout, method, request, selections...)
 }
 
 // PartialError means that a result which spans sites lacks some of them. The call that returns
@@ -126,12 +131,12 @@ func (c *Client) ListSites(ctx context.Context) ([]*apiv1.Site, error) {
 // GetStatus returns one replica's state for each site that matches site; "" matches all.
 // To see one particular replica, use a Client with only its URL.
 func (c *Client) GetStatus(ctx context.Context, site string) ([]*apiv1.SiteStatus, error) {
-	response, err := call(ctx, c, failover.Stub.GetStatus, &apiv1.GetStatusRequest{Site: site})
+	response, err := call(ctx, c, failover.Stub.GetStatus, &apiv1.GetStatusRequest{Site: site}, site)
 	return response.GetSites(), checkComplete(response, err)
 }
 
 // GetOverview returns each device's stream counts by state, for the sites that match site.
 func (c *Client) GetOverview(ctx context.Context, site string) ([]*apiv1.DeviceOverview, error) {
-	response, err := call(ctx, c, failover.Stub.GetOverview, &apiv1.GetOverviewRequest{Site: site})
+	response, err := call(ctx, c, failover.Stub.GetOverview, &apiv1.GetOverviewRequest{Site: site}, site)
 	return response.GetDevices(), checkComplete(response, err)
 }

@@ -3,11 +3,9 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
-	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
@@ -17,53 +15,11 @@ import (
 )
 
 const (
-	// discoveryInterval is how often a subscription with a wildcard site looks for new sites.
-	discoveryInterval = 10 * time.Second
 	// A stream is renewed if every message of one renewalWindow seemed older than maxSlack. That
 	// bounds the overestimate of ages that a slow start or the drift margin would otherwise leave.
 	renewalWindow = 5 * time.Second
 	maxSlack      = 50 * time.Millisecond
 )
-
-// route is the way to one site.
-type route struct {
-	site string
-	pool *failover.Pool
-}
-
-// findRoutes returns a route to each site that a pattern selects. A route uses the configured
-// nodes that host the site, or all of them if none is known to.
-func (c *Client) findRoutes(ctx context.Context, patterns []pattern.Pattern) ([]route, error) {
-	sites, err := c.ListSites(ctx)
-	if err != nil && !failover.IsUnavailable(err) {
-		return nil, err
-	}
-	for _, p := range patterns {
-		switch {
-		case slices.ContainsFunc(sites, func(site *apiv1.Site) bool { return p.Site.Match(site.GetName()) }):
-		case p.Site.IsLiteral():
-			// The site's own request reports why it is not listed.
-			sites = append(sites, &apiv1.Site{Name: string(p.Site)})
-		case err != nil:
-			return nil, err
-		default:
-			return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("pattern %q matches no site", p))
-		}
-	}
-	var routes []route
-	for _, site := range sites {
-		if !slices.ContainsFunc(patterns, func(p pattern.Pattern) bool { return p.Site.Match(site.GetName()) }) {
-			continue
-		}
-		urls := slices.DeleteFunc(slices.Clone(c.options.URLs), func(url string) bool { return !slices.Contains(site.GetUrls(), url) })
-		if len(urls) < 2 {
-			// A single host would leave nothing to fail over to, so the others follow it.
-			urls = append(urls, slices.DeleteFunc(slices.Clone(c.options.URLs), func(url string) bool { return slices.Contains(urls, url) })...)
-		}
-		routes = append(routes, route{site.GetName(), failover.NewPool(c.transport, urls)})
-	}
-	return routes, nil
-}
 
 // runPerSite calls run concurrently for each site that a pattern selects, now or later, until
 // one call fails. Sites have separate connections, so none can delay another.

@@ -161,7 +161,7 @@ func convertTime(t time.Time) *timestamppb.Timestamp {
 func (c *Client) GetWindows(ctx context.Context, query Query, length time.Duration) ([]*apiv1.WindowSeries, error) {
 	response, err := callWithDelay(ctx, c, failover.QueryTimeout, failover.Stub.GetWindows, &apiv1.GetWindowsRequest{
 		Streams: query.Patterns, From: convertTime(query.From), To: convertTime(query.To), Length: durationpb.New(length),
-	})
+	}, query.Patterns...)
 	return response.GetSeries(), checkComplete(response, err)
 }
 
@@ -171,7 +171,7 @@ func (c *Client) ReadAnnouncements(ctx context.Context, query Query, visit func(
 	for token := ""; ; {
 		response, err := callWithDelay(ctx, c, failover.QueryTimeout, failover.Stub.ListAnnouncements, &apiv1.ListAnnouncementsRequest{
 			Streams: query.Patterns, From: convertTime(query.From), To: convertTime(query.To), PageToken: token,
-		})
+		}, query.Patterns...)
 		for _, announcement := range response.GetAnnouncements() {
 			if err := visit(announcement); err != nil {
 				return err
@@ -187,6 +187,6 @@ func (c *Client) ReadAnnouncements(ctx context.Context, query Query, visit func(
 // matches site, newest first. Zero arguments select the defaults.
 func (c *Client) ListDecisions(ctx context.Context, site string, from, to time.Time, limit uint32) ([]*apiv1.Decision, error) {
 	response, err := callWithDelay(ctx, c, failover.QueryTimeout, failover.Stub.ListDecisions,
-		&apiv1.ListDecisionsRequest{Site: site, From: convertTime(from), To: convertTime(to), Limit: limit})
+		&apiv1.ListDecisionsRequest{Site: site, From: convertTime(from), To: convertTime(to), Limit: limit}, site)
 	return response.GetDecisions(), checkComplete(response, err)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -79,7 +80,7 @@ func convertResults(messages []*apiv1.ConditionResult, measuredAt time.Duration)
 // EvaluateCondition evaluates a condition such as "fenmark/*/rotor_speed > 13.2" for each stream.
 func (c *Client) EvaluateCondition(ctx context.Context, text string) ([]ConditionResult, error) {
 	sentAt := clock.Now()
-	response, err := call(ctx, c, failover.Stub.EvaluateCondition, &apiv1.EvaluateConditionRequest{Condition: text})
+	response, err := call(ctx, c, failover.Stub.EvaluateCondition, &apiv1.EvaluateConditionRequest{Condition: text}, strings.TrimSpace(text))
 	results := convertResults(response.GetResults(), sentAt)
 	for index := range results {
 		// A value can turn stale on its way here.
@@ -141,26 +142,26 @@ func (c *Client) WatchCondition(ctx context.Context, text string, handle func(*C
 
 // GetAggregate returns the bounded sum, mean, minimum and maximum of streams with one unit.
 func (c *Client) GetAggregate(ctx context.Context, patterns ...string) (*apiv1.GetAggregateResponse, error) {
-	response, err := call(ctx, c, failover.Stub.GetAggregate, &apiv1.GetAggregateRequest{Streams: patterns})
+	response, err := call(ctx, c, failover.Stub.GetAggregate, &apiv1.GetAggregateRequest{Streams: patterns}, patterns...)
 	return response, checkComplete(response, err)
 }
 
 // AddGuard makes the devices keep threshold out of the interval of every later value of the
 // streams, and returns their number. ListGuards shows when a device has applied it.
 func (c *Client) AddGuard(ctx context.Context, threshold float64, patterns ...string) (int, error) {
-	response, err := call(ctx, c, failover.Stub.AddGuard, &apiv1.GuardRequest{Streams: patterns, Threshold: &threshold, RequestId: rand.Text()})
+	response, err := call(ctx, c, failover.Stub.AddGuard, &apiv1.GuardRequest{Streams: patterns, Threshold: &threshold, RequestId: rand.Text()}, patterns...)
 	return int(response.GetStreamCount()), err
 }
 
 // RemoveGuard undoes AddGuard.
 func (c *Client) RemoveGuard(ctx context.Context, threshold float64, patterns ...string) (int, error) {
-	response, err := call(ctx, c, failover.Stub.RemoveGuard, &apiv1.GuardRequest{Streams: patterns, Threshold: &threshold, RequestId: rand.Text()})
+	response, err := call(ctx, c, failover.Stub.RemoveGuard, &apiv1.GuardRequest{Streams: patterns, Threshold: &threshold, RequestId: rand.Text()}, patterns...)
 	return int(response.GetStreamCount()), err
 }
 
 // ListGuards returns the guards of the streams, or of all streams if there is no pattern.
 func (c *Client) ListGuards(ctx context.Context, patterns ...string) ([]*apiv1.Guard, error) {
-	response, err := call(ctx, c, failover.Stub.ListGuards, &apiv1.ListGuardsRequest{Streams: patterns})
+	response, err := call(ctx, c, failover.Stub.ListGuards, &apiv1.ListGuardsRequest{Streams: patterns}, patterns...)
 	return response.GetGuards(), checkComplete(response, err)
 }
 
@@ -168,18 +169,18 @@ func (c *Client) ListGuards(ctx context.Context, patterns ...string) ([]*apiv1.G
 // connect.CodeResourceExhausted if the link has no spare capacity.
 func (c *Client) RequestLease(ctx context.Context, bound float64, duration time.Duration, patterns ...string) (*apiv1.Lease, error) {
 	response, err := call(ctx, c, failover.Stub.RequestLease,
-		&apiv1.RequestLeaseRequest{Streams: patterns, Bound: bound, Duration: durationpb.New(duration), RequestId: rand.Text()})
+		&apiv1.RequestLeaseRequest{Streams: patterns, Bound: bound, Duration: durationpb.New(duration), RequestId: rand.Text()}, patterns...)
 	return response.GetLease(), err
 }
 
 // ReleaseLease ends a lease early.
 func (c *Client) ReleaseLease(ctx context.Context, id string) error {
-	_, err := call(ctx, c, failover.Stub.ReleaseLease, &apiv1.ReleaseLeaseRequest{Id: id, RequestId: rand.Text()})
+	_, err := call(ctx, c, failover.Stub.ReleaseLease, &apiv1.ReleaseLeaseRequest{Id: id, RequestId: rand.Text()}, id)
 	return err
 }
 
 // ListLeases returns the active and the recently ended leases of the sites that match site.
 func (c *Client) ListLeases(ctx context.Context, site string) ([]*apiv1.Lease, error) {
-	response, err := call(ctx, c, failover.Stub.ListLeases, &apiv1.ListLeasesRequest{Site: site})
+	response, err := call(ctx, c, failover.Stub.ListLeases, &apiv1.ListLeasesRequest{Site: site}, site)
 	return response.GetLeases(), checkComplete(response, err)
 }

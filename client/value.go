@@ -113,7 +113,7 @@ func (v *Value) GetProto() *apiv1.Value {
 // returns an older value than an earlier call did, whichever nodes answer.
 func (c *Client) GetValues(ctx context.Context, patterns ...string) ([]Value, error) {
 	sentAt := clock.Now()
-	response, err := call(ctx, c, failover.Stub.GetSnapshot, &apiv1.GetValuesRequest{Streams: patterns})
+	response, err := call(ctx, c, failover.Stub.GetSnapshot, &apiv1.GetValuesRequest{Streams: patterns}, patterns...)
 	var values []Value
 	for _, message := range response.GetSites() {
 		update, err := newSiteState(message.GetProgress().GetSite()).applyMessage(message, sentAt)

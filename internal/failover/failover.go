@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -55,6 +56,9 @@ func NewPool(transport Transport, urls []string) *Pool {
 
 // Len returns the number of nodes.
 func (p *Pool) Len() int { return len(p.stubs) }
+
+// HasURLs reports whether the pool was created with urls.
+func (p *Pool) HasURLs(urls []string) bool { return slices.Equal(p.urls, urls) }
 
 // IsUnavailable reports whether another node, or a later attempt, might succeed.
 func IsUnavailable(err error) bool { return connect.CodeOf(err) == connect.CodeUnavailable }

@@ -1,0 +1,128 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/internal/clock"
+	"twinsync.example/twinsync/internal/failover"
+	"twinsync.example/twinsync/internal/pattern"
+)
+
+const (
+	// discoveryInterval is how often a client that is in use looks for new and moved sites.
+	discoveryInterval = 10 * time.Second
+	// maxRouteAge keeps a client that was idle from calling only nodes that have since left.
+	maxRouteAge = 2 * discoveryInterval
+)
+
+// route is the way to one site.
+type route struct {
+	site string
+	pool *failover.Pool
+}
+
+// routeTable holds the pools of unary calls. It is immutable.
+type routeTable struct {
+	listedAt   time.Duration
+	poolBySite map[string]*failover.Pool
+}
+
+// routeCache is a client's newest routeTable.
+type routeCache struct {
+	table atomic.Pointer[routeTable]
+	// refreshAt is the monotonic time from which a call starts the next refresh.
+	refreshAt atomic.Int64
+}
+
+// listHosts returns the configured nodes that host site, or all of them if none is known to.
+func (c *Client) listHosts(site *apiv1.Site) []string {
+	urls := slices.DeleteFunc(slices.Clone(c.options.URLs), func(url string) bool { return !slices.Contains(site.GetUrls(), url) })
+	if len(urls) < 2 {
+		// A single host would leave nothing to fail over to, so the others follow it.
+		urls = append(urls, slices.DeleteFunc(slices.Clone(c.options.URLs), func(url string) bool { return slices.Contains(urls, url) })...)
+	}
+	return urls
+}
+
+// findPool returns the nodes for a unary call. selections holds the call's patterns, site or
+// lease ID, each of which starts with a site. It never waits: any node answers, so a missing or
+// outdated route only costs a forward.
+func (c *Client) findPool(selections []string) *failover.Pool {
+	if len(selections) == 0 || c.pool.Len() == 1 {
+		return c.pool
+	}
+	site, _, _ := strings.Cut(selections[0], "/")
+	for _, selection := range selections[1:] {
+		if other, _, _ := strings.Cut(selection, "/"); other != site {
+			return c.pool
+		}
+	}
+	now := clock.Now()
+	if refreshAt := c.routes.refreshAt.Load(); int64(now) >= refreshAt && c.routes.refreshAt.CompareAndSwap(refreshAt, int64(now+discoveryInterval)) {
+		go c.refreshRoutes()
+	}
+	if table := c.routes.table.Load(); table != nil && now-table.listedAt < maxRouteAge && table.poolBySite[site] != nil {
+		return table.poolBySite[site]
+	}
+	return c.pool
+}
+
+// refreshRoutes keeps the pools whose nodes are unchanged, and with them their preferred node.
+func (c *Client) refreshRoutes() {
+	table := &routeTable{listedAt: clock.Now(), poolBySite: map[string]*failover.Pool{}}
+	ctx, cancel := context.WithTimeout(context.Background(), discoveryInterval)
+	defer cancel()
+	sites, err := c.ListSites(ctx)
+	if err != nil {
+		// The calls themselves report a lasting failure.
+		return
+	}
+	previous := c.routes.table.Load()
+	for _, site := range sites {
+		name, urls := site.GetName(), c.listHosts(site)
+		switch {
+		case c.pool.HasURLs(urls):
+		case previous != nil && previous.poolBySite[name] != nil && previous.poolBySite[name].HasURLs(urls):
+			table.poolBySite[name] = previous.poolBySite[name]
+		default:
+			table.poolBySite[name] = failover.NewPool(c.transport, urls)
+		}
+	}
+	c.routes.table.Store(table)
+}
+
+// findRoutes returns a route to each site that a pattern selects. Each has its own pool, for one stream.
+func (c *Client) findRoutes(ctx context.Context, patterns []pattern.Pattern) ([]route, error) {
+	sites, err := c.ListSites(ctx)
+	if err != nil && !failover.IsUnavailable(err) {
+		return nil, err
+	}
+	for _, p := range patterns {
+		switch {
+		case slices.ContainsFunc(sites, func(site *apiv1.Site) bool { return p.Site.Match(site.GetName()) }):
+		case p.Site.IsLiteral():
+			// The site's own request reports why it is not listed.
+			sites = append(sites, &apiv1.Site{Name: string(p.Site)})
+		case err != nil:
+			return nil, err
+		default:
+			return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("pattern %q matches no site", p))
+		}
+	}
+	var routes []route
+	for _, site := range sites {
+		if !slices.ContainsFunc(patterns, func(p pattern.Pattern) bool { return p.Site.Match(site.GetName()) }) {
+			continue
+		}
+		routes = append(routes, route{site.GetName(), failover.NewPool(c.transport, c.listHosts(site))})
+	}
+	return routes, nil
+}

@@ -1,0 +1,61 @@
+package client_test
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"path"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/client"
+	"twinsync.example/twinsync/internal/expect"
+	"twinsync.example/twinsync/internal/server/servertest"
+)
+
+// startCountingProxy returns the URL of a proxy to node, and its count of calls other than ListSites.
+func startCountingProxy(t *testing.T, node *servertest.Node) (string, *atomic.Int64) {
+	var callCount atomic.Int64
+	next := httputil.NewSingleHostReverseProxy(expect.Must(url.Parse(node.URL)))
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if path.Base(r.URL.Path) != "ListSites" {
+			callCount.Add(1)
+		}
+		next.ServeHTTP(w, r)
+	}))
+	t.Cleanup(proxy.Close)
+	return proxy.URL, &callCount
+}
+
+func getError[Result any](_ Result, err error) error { return err }
+
+func TestSingleSiteCallsGoToTheSitesOwnNodes(t *testing.T) {
+	c := servertest.NewFleet(t, 3, map[string][]int{site: {0}, "holm": {1, 2}})
+	for _, name := range []string{site, "holm"} {
+		c.AddDevice(name, "wtg1").Write(readings{"speed": 1.0})
+	}
+	proxyURL, callCount := startCountingProxy(t, c.Nodes[0])
+	reader, ctx := c.NewClient(servertest.ControlToken, proxyURL, c.Nodes[1].URL, c.Nodes[2].URL), t.Context()
+	expect.WaitUntil(t, func() bool {
+		callCount.Store(0)
+		expect.NoError(t, getError(reader.GetValues(ctx, "holm/wtg1/speed")))
+		return callCount.Load() == 0
+	}, func() string { return "reads still go to the node without a replica" })
+
+	query := client.Query{Patterns: []string{"holm/*/speed"}, From: time.Now().Add(-time.Minute)}
+	expect.NoError(t,
+		getError(reader.GetValues(ctx, "holm/wtg1/speed", "holm/*/power")), getError(reader.GetAggregate(ctx, "holm/*/speed")),
+		getError(reader.EvaluateCondition(ctx, " holm/*/speed > 1")), getError(reader.GetWindows(ctx, query, time.Minute)),
+		getError(reader.GetStatus(ctx, "holm")), getError(reader.GetOverview(ctx, "holm")), getError(reader.ListLeases(ctx, "holm")),
+		getError(reader.AddGuard(ctx, 2, "holm/wtg1/speed")), getError(reader.ListGuards(ctx, "holm/*/*")),
+		reader.ReadAnnouncements(ctx, query, func(*apiv1.Announcement) error { return nil }))
+	expect.Equal(t, "calls at the node without a replica", callCount.Load(), 0)
+
+	c.Nodes[1].Stop()
+	values, err := reader.GetValues(ctx, "holm/wtg1/speed", "fenmark/wtg1/speed")
+	expect.NoError(t, err, getError(reader.GetValues(ctx, "holm/wtg1/speed")))
+	expect.Equal(t, "values of two sites", len(values), 2)
+}
