@@ -20,6 +20,7 @@ import (
 	"twinsync.example/twinsync/internal/runfile"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/server/servertest"
+	"twinsync.example/twinsync/internal/twin"
 )
 
 const site = servertest.Site
@@ -70,8 +71,17 @@ func TestReadHistoryResumesWithoutLossOrRepetition(t *testing.T) {
 		row[channels[index].Name] = 1.0
 	}
 	from, device := time.Now(), c.AddDevice(site, "wtg1", channels...)
-	for range rowCount {
-		device.Write(row)
+	// Each timestamp has three readings, which a resumed read must neither skip nor repeat.
+	var timeMs int64
+	for number := range rowCount {
+		for name := range row {
+			row[name] = float64(number)
+		}
+		if number%3 == 0 {
+			timeMs = device.Write(row)
+		} else {
+			c.Commit(site, twin.Input{Messages: device.EncodeRow(timeMs, row)})
+		}
 	}
 	c.Advance(time.Millisecond)
 
@@ -84,8 +94,8 @@ func TestReadHistoryResumesWithoutLossOrRepetition(t *testing.T) {
 	reader := c.NewClient(servertest.ReadToken, proxy.URL, c.Nodes[1].URL)
 	expect.NoError(t, reader.ReadHistory(t.Context(), client.Query{Patterns: []string{"fenmark/*/*"}, From: from}, func(series *client.Series) error {
 		for _, sample := range series.Samples {
-			if sample.TimeMs <= lastMs[series.Channel] {
-				return fmt.Errorf("time %d of %s follows %d", sample.TimeMs, series.Channel, lastMs[series.Channel])
+			if sample.TimeMs < lastMs[series.Channel] || sample.Number.Float() != float64(counts[series.Channel]) {
+				return fmt.Errorf("%+v of %s follows time %d and %d samples", sample, series.Channel, lastMs[series.Channel], counts[series.Channel])
 			}
 			counts[series.Channel], lastMs[series.Channel] = counts[series.Channel]+1, sample.TimeMs
 		}

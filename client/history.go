@@ -30,7 +30,8 @@ type HistorySample struct {
 }
 
 // Series is the next part of one stream's history. Samples and Gaps each ascend in time and
-// follow those of the stream's previous Series. It is valid only until the visitor returns.
+// follow those of the stream's previous Series. Samples have equal times if the device's caller
+// gave several readings one timestamp. It is valid only until the visitor returns.
 type Series struct {
 	Site, Device, Channel, Unit string
 	Kind                        Kind
@@ -71,7 +72,23 @@ type historyReader struct {
 }
 
 type deliveredRange struct {
-	samplesEndMs, gapsEndMs int64
+	lastSampleMs, gapsEndMs int64
+	// deliveredCount samples at lastSampleMs were delivered, and receivedCount came in this attempt.
+	deliveredCount, receivedCount int
+}
+
+// addSample reports whether a sample at timeMs is yet to be delivered.
+func (r *deliveredRange) addSample(timeMs int64) bool {
+	if timeMs < r.lastSampleMs {
+		return false
+	}
+	if timeMs > r.lastSampleMs {
+		r.lastSampleMs, r.deliveredCount, r.receivedCount = timeMs, 0, 0
+	}
+	r.receivedCount++
+	isNew := r.receivedCount > r.deliveredCount
+	r.deliveredCount = max(r.deliveredCount, r.receivedCount)
+	return isNew
 }
 
 func (r *historyReader) run(ctx context.Context, pool *failover.Pool, query Query) error {
@@ -81,6 +98,10 @@ func (r *historyReader) run(ctx context.Context, pool *failover.Pool, query Quer
 	for attemptCount := 1; ; attemptCount++ {
 		var visitErr error
 		visitCount := r.visitCount
+		for channel, end := range r.delivered {
+			end.receivedCount = 0
+			r.delivered[channel] = end
+		}
 		request := &apiv1.StreamHistoryRequest{
 			Streams: query.Patterns, From: convertTime(query.From), To: convertTime(query.To), FirstDevice: r.series.Device,
 		}
@@ -130,13 +151,12 @@ func (r *historyReader) decodeChunk(chunk *apiv1.Chunk) error {
 	end, found := r.delivered[series.Channel]
 	if !found {
 		start := time.Time{}.UnixMilli()
-		end = deliveredRange{start, start}
+		end = deliveredRange{lastSampleMs: start, gapsEndMs: start}
 	}
 	timeMs := int64(0)
 	for index, delta := range deltas {
-		if timeMs += delta; timeMs >= end.samplesEndMs {
+		if timeMs += delta; end.addSample(timeMs) {
 			series.Samples = append(series.Samples, HistorySample{timeMs, Number(values[index]), bounds[min(index, len(bounds)-1)], Quality(qualities[index])})
-			end.samplesEndMs = timeMs + 1
 		}
 	}
 	for _, gap := range chunk.GetGaps() {

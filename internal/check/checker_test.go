@@ -195,6 +195,30 @@ func TestP3HistoryIsComplete(t *testing.T) {
 	}
 }
 
+func TestP3HistoryHoldsEachReadingOfOneTimestamp(t *testing.T) {
+	first, second := newSample(0, 5, 0.5), newSample(0, 5.75, 0.5)
+	for name, test := range map[string]struct {
+		samples  []Sample
+		expected Violations
+	}{
+		"both":               {[]Sample{second, first}, Violations{}},
+		"one":                {[]Sample{first}, Violations{ReadingsMissing: 1}},
+		"one twice":          {[]Sample{first, first}, Violations{ReadingsMissing: 1}},
+		"one that fits both": {[]Sample{newSample(0, 5.25, 0.5)}, Violations{}},
+		"three":              {[]Sample{first, second, second}, Violations{BoundViolations: 1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			truth := NewTruth("a", []schema.Channel{{Name: "speed", Bound: 0.5, MaxBound: 0.5}})
+			truth.Record(&schema.Block{
+				Width: 1, Times: []int64{first.AsOfMs, second.AsOfMs}, Qualities: []schema.Quality{schema.Good, schema.Good}, Values: []schema.Value{first.Value, second.Value},
+			}, 0)
+			checker := newChecker(truth)
+			checker.CheckHistory(Stream{}, truth, test.samples)
+			expectViolations(t, checker, test.expected)
+		})
+	}
+}
+
 func TestP4AsOfNeverDecreasesPerClient(t *testing.T) {
 	checker := newChecker(newTruth("a", 0))
 	first, second := checker.AddReader("first"), checker.AddReader("second")

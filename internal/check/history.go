@@ -1,6 +1,11 @@
 package check
 
-import "twinsync.example/twinsync/internal/schema"
+import (
+	"math"
+	"slices"
+
+	"twinsync.example/twinsync/internal/schema"
+)
 
 // HistoryCounts describes the comparison of history with the truth.
 type HistoryCounts struct {
@@ -15,29 +20,66 @@ func (c *Checker) CheckHistory(stream Stream, truth *Truth, samples []Sample) {
 	rows := truth.window.Load().rows
 	var counts HistoryCounts
 	for len(rows) > 0 || len(samples) > 0 {
-		if len(samples) == 0 || len(rows) > 0 && rows[0].timeMs < samples[0].AsOfMs {
-			if rows[0].qualities[stream.Channel] != schema.Absent && c.checkMissing(stream, truth, rows[0].timeMs) {
-				counts.ReadingsDestroyed++
-			}
-			rows = rows[1:]
-			continue
+		timeMs := int64(math.MaxInt64)
+		if len(rows) > 0 {
+			timeMs = rows[0].timeMs
 		}
-		sample, rowCount := &samples[0], 0
-		for rowCount < len(rows) && rows[rowCount].timeMs == sample.AsOfMs {
+		if len(samples) > 0 {
+			timeMs = min(timeMs, samples[0].AsOfMs)
+		}
+		rowCount, sampleCount := 0, 0
+		for rowCount < len(rows) && rows[rowCount].timeMs == timeMs {
 			rowCount++
 		}
-		c.matchReading("history", stream, sample, rows[:rowCount], &reading{})
-		if c.checkMaxBound("history", stream, *sample) && sample.Bound > c.getChannel(stream).Bound && !truth.optional.contains(sample.AsOfMs) {
-			c.reportViolation(&c.violations.ReadingsWidened, "history holds %s as of %d with bound %v, not the nominal bound",
-				c.formatStream(stream), sample.AsOfMs, sample.Bound)
+		for sampleCount < len(samples) && samples[sampleCount].AsOfMs == timeMs {
+			sampleCount++
 		}
-		counts.HistoryValuesChecked++
-		rows, samples = rows[rowCount:], samples[1:]
+		counts.HistoryValuesChecked += int64(sampleCount)
+		counts.ReadingsDestroyed += c.checkInstant(stream, truth, rows[:rowCount], samples[:sampleCount])
+		rows, samples = rows[rowCount:], samples[sampleCount:]
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.history.HistoryValuesChecked += counts.HistoryValuesChecked
 	c.history.ReadingsDestroyed += counts.ReadingsDestroyed
+}
+
+// checkInstant compares the rows and the samples of one time: each sample describes a reading,
+// each reading has a sample that describes it, and there are no more samples than readings. It
+// returns the number of readings that a fault destroyed.
+func (c *Checker) checkInstant(stream Stream, truth *Truth, rows []row, samples []Sample) (destroyedCount int64) {
+	channel, wrongCount := c.getChannel(stream), 0
+	for index := range samples {
+		sample := &samples[index]
+		if _, isMatched := c.matchReading("history", stream, sample, rows, &reading{}); !isMatched {
+			wrongCount++
+		}
+		if c.checkMaxBound("history", stream, *sample) && sample.Bound > channel.Bound && !truth.optional.contains(sample.AsOfMs) {
+			c.reportViolation(&c.violations.ReadingsWidened, "history holds %s as of %d with bound %v, not the nominal bound",
+				c.formatStream(stream), sample.AsOfMs, sample.Bound)
+		}
+	}
+	readingCount, rightCount := 0, len(samples)-wrongCount
+	for index := range rows {
+		written := rows[index].getReading(stream.Channel)
+		if written.quality == schema.Absent {
+			continue
+		}
+		readingCount++
+		if slices.ContainsFunc(samples, func(sample Sample) bool { return sample.describes(channel.Kind, written.quality, written.value) }) {
+			continue
+		}
+		// A wrong sample has been reported in place of its reading.
+		if wrongCount--; wrongCount < 0 && c.checkMissing(stream, truth, written.timeMs) {
+			destroyedCount++
+		}
+	}
+	// The next start of a device can write a row that was in doubt again.
+	if rightCount > readingCount && (rightCount > readingCount+1 || !truth.inDoubt.contains(samples[0].AsOfMs)) {
+		c.reportViolation(&c.violations.BoundViolations, "history holds %d samples of %s as of %d for %d readings",
+			rightCount, c.formatStream(stream), samples[0].AsOfMs, readingCount)
+	}
+	return destroyedCount
 }
 
 // checkMissing classifies a reading that history lacks, and reports whether a fault destroyed it.

@@ -3,6 +3,7 @@ package protocol
 import (
 	"bytes"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -34,7 +35,8 @@ func TestMessagesSurviveEncoding(t *testing.T) {
 	if parsed, err := ParseDirective(testDirective.Append(nil)); err != nil || !reflect.DeepEqual(parsed, testDirective) {
 		t.Errorf("directive: parsed = %+v, err = %v", parsed, err)
 	}
-	for _, header := range []SegmentHeader{{Priority: schema.Low}, {Priority: schema.Normal, Backfill: true, SchemaHash: schema.Hash{1, 2}}} {
+	for _, header := range []SegmentHeader{{Priority: schema.Low}, {Priority: schema.Normal, Backfill: true, SchemaHash: schema.Hash{1, 2}},
+		{Priority: schema.Low, Series: 1 << 31}, {Backfill: true, SchemaHash: schema.Hash{3}, Series: 1}} {
 		if parsed, frame, err := ParseSegmentHeader(append(header.Append(nil), 42)); err != nil || parsed != header || !bytes.Equal(frame, []byte{42}) {
 			t.Errorf("header: parsed = %+v, frame = %v, err = %v", parsed, frame, err)
 		}
@@ -67,6 +69,11 @@ func FuzzParse(f *testing.F) {
 		if directive, err := ParseDirective(payload); err == nil {
 			if _, err := ParseDirective(directive.Append(nil)); err != nil {
 				t.Fatalf("accepted directive does not survive encoding: %v", err)
+			}
+		}
+		if tags, frame, err := ParseRowTags(payload); err == nil {
+			if again, _, _ := ParseRowTags(append(AppendRowTags(nil, tags), frame...)); !slices.Equal(again, tags) {
+				t.Errorf("tags %v were parsed again as %v", tags, again)
 			}
 		}
 		if header, _, err := ParseSegmentHeader(payload); err == nil && header.Priority >= schema.PriorityCount {

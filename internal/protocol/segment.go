@@ -3,6 +3,7 @@
 package protocol
 
 import (
+	"encoding/binary"
 	"fmt"
 	"hash/fnv"
 
@@ -59,23 +60,45 @@ type SegmentHeader struct {
 	// SchemaHash is sent for backfill only, whose readings can predate a change of the channel
 	// list. A live segment uses the schema that its incarnation registered.
 	SchemaHash schema.Hash
+	// Series names the run of the device that wrote the readings. Within a series, no two untagged
+	// readings of a channel have one timestamp. It is 0 for readings from a spool of format version 1.
+	Series uint32
 }
+
+// The first byte of a header is the priority plus any of these.
+const (
+	backfillOffset = schema.PriorityCount
+	seriesOffset   = 2 * schema.PriorityCount
+)
+
+// HasRowTags reports whether each frame of the segment follows a list of RowTag.
+func (h SegmentHeader) HasRowTags() bool { return h.Backfill && h.Series != 0 }
 
 // Append appends the header to dst.
 func (h SegmentHeader) Append(dst []byte) []byte {
-	if !h.Backfill {
-		return append(dst, byte(h.Priority))
+	class := len(dst)
+	dst = append(dst, byte(h.Priority))
+	if h.Backfill {
+		dst[class] += backfillOffset
+		dst = append(dst, h.SchemaHash[:]...)
 	}
-	return append(append(dst, byte(h.Priority)+schema.PriorityCount), h.SchemaHash[:]...)
+	if h.Series != 0 {
+		dst[class] += seriesOffset
+		dst = binary.LittleEndian.AppendUint32(dst, h.Series)
+	}
+	return dst
 }
 
 // ParseSegmentHeader splits a segment's first payload into its header and its keyframe.
 func ParseSegmentHeader(payload []byte) (SegmentHeader, []byte, error) {
 	reader := wire.NewReader(payload)
-	class := reader.ReadUvarintMax(2*schema.PriorityCount - 1)
-	header := SegmentHeader{Priority: schema.Priority(class % schema.PriorityCount), Backfill: class >= schema.PriorityCount}
+	class := reader.ReadUvarintMax(2*seriesOffset - 1)
+	header := SegmentHeader{Priority: schema.Priority(class % schema.PriorityCount), Backfill: class%seriesOffset >= backfillOffset}
 	if header.Backfill {
 		header.SchemaHash = schema.ReadHash(reader)
+	}
+	if class >= seriesOffset {
+		header.Series = reader.ReadUint32()
 	}
 	if err := reader.Err(); err != nil {
 		return SegmentHeader{}, nil, fmt.Errorf("parse segment header: %w", err)

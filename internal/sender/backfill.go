@@ -24,8 +24,9 @@ const (
 // backfill sends a lane's pending rows that are not in flight, oldest first.
 type backfill struct {
 	segment *segment
-	// schema is the schema of segment, which may be that of an earlier start.
+	// schema and series are those of segment, which may be of an earlier start.
 	schema *schema.Schema
+	series uint32
 	reader *spool.Reader
 	block  schema.Block
 	// rowLimit adapts, so that a frame has about backfillFrameSize bytes.
@@ -66,18 +67,20 @@ func (s *Sender) sendBackfill(now time.Duration) {
 // sendBackfillFrame sends a prefix of requested at nominal bounds.
 func (s *Sender) sendBackfillFrame(now time.Duration, l *lane, requested spool.Range) error {
 	b := &l.backfill
-	if rowSchema := s.spool.GetSchemaAt(requested.Start); b.schema != rowSchema {
-		// One segment is open per lane, so the last one has to be saved before the schema changes.
+	if rowSchema, series := s.spool.GetSchemaAt(requested.Start), s.spool.GetSeriesAt(requested.Start); b.schema != rowSchema || b.series != series {
+		// One segment is open per lane, so the last one has to be saved before its header changes.
 		if b.segment != nil && len(b.segment.unsaved) > 0 {
 			b.retryAt = now + lan.HeartbeatInterval
 			return nil
 		}
 		s.closeSegment(l, &b.segment)
-		*b = backfill{schema: rowSchema, reader: s.spool.NewReader(l.priority)}
+		*b = backfill{schema: rowSchema, series: series, reader: s.spool.NewReader(l.priority)}
 	}
 	channels := b.schema.Lanes[l.priority].Channels
+	// A read can return one row more than its limit.
+	maxRowLimit := codec.GetRowLimit(len(channels)) - 1
 	if b.segment == nil {
-		b.rowLimit = min(1+backfillFrameSize/max(len(channels), 1), codec.GetRowLimit(len(channels)))
+		b.rowLimit = min(1+backfillFrameSize/max(len(channels), 1), maxRowLimit)
 	}
 	b.usedAt = now
 	rows, err := b.reader.Read(requested, b.rowLimit, &b.block)
@@ -89,17 +92,17 @@ func (s *Sender) sendBackfillFrame(now time.Duration, l *lane, requested spool.R
 		return nil
 	}
 	if b.segment == nil {
-		header := protocol.SegmentHeader{Priority: l.priority, Backfill: true, SchemaHash: b.schema.Hash}
+		header := protocol.SegmentHeader{Priority: l.priority, Backfill: true, SchemaHash: b.schema.Hash, Series: b.series}
 		b.segment = s.openSegment(lan.ClassBackfill, header, channels)
 	}
-	frame := s.encodeFrame(b.segment, &b.block, schema.Parameters{})
+	frame := s.encodeFrame(b.segment, &b.block, b.reader.GetTags(), schema.Parameters{})
 	frame.rows, frame.isNominal = rows, true
 	l.inFlight.Add(rows)
 	s.sendFrame(now, b.segment, frame)
 	s.backfillSent += uint64(len(frame.Payload))
-	if len(b.block.Times) == b.rowLimit {
+	if len(b.block.Times) >= b.rowLimit {
 		fitting := b.rowLimit * backfillFrameSize / len(frame.Payload)
-		b.rowLimit = max(1, min(fitting, 2*b.rowLimit, codec.GetRowLimit(len(channels))))
+		b.rowLimit = max(1, min(fitting, 2*b.rowLimit, maxRowLimit))
 	}
 	return nil
 }

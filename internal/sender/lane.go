@@ -120,7 +120,7 @@ func (s *Sender) resume(now time.Duration, l *lane) {
 // flush encodes the buffer, which may be empty, with the allocation now in force and sends it.
 func (s *Sender) flush(now time.Duration, l *lane) {
 	if l.live == nil {
-		l.live = s.openSegment(lan.Class(l.priority), protocol.SegmentHeader{Priority: l.priority}, l.Channels)
+		l.live = s.openSegment(lan.Class(l.priority), protocol.SegmentHeader{Priority: l.priority, Series: s.spool.GetSeries()}, l.Channels)
 		s.counters.KeyframeCount++
 	}
 	parameters := schema.Parameters{
@@ -134,7 +134,7 @@ func (s *Sender) flush(now time.Duration, l *lane) {
 		parameters.ClockErrorMs = l.clockError.getUpperBound(now, l.bufferLeadMs)
 	}
 	correctionCount := l.live.encoder.CorrectionCount()
-	frame := s.encodeFrame(l.live, &l.buffer, parameters)
+	frame := s.encodeFrame(l.live, &l.buffer, nil, parameters)
 	s.counters.CorrectionCount += l.live.encoder.CorrectionCount() - correctionCount
 	if l.isLive {
 		l.sentEnd = l.claimedEnd

@@ -68,10 +68,13 @@ func (s *Sender) openSegment(class lan.Class, header protocol.SegmentHeader, cha
 }
 
 // encodeFrame returns the segment's next frame.
-func (s *Sender) encodeFrame(g *segment, rows *schema.Block, parameters schema.Parameters) unsavedFrame {
+func (s *Sender) encodeFrame(g *segment, rows *schema.Block, tags []protocol.RowTag, parameters schema.Parameters) unsavedFrame {
 	s.scratch = s.scratch[:0]
 	if g.nextSequence == 0 {
 		s.scratch = g.header.Append(s.scratch)
+	}
+	if g.header.HasRowTags() {
+		s.scratch = protocol.AppendRowTags(s.scratch, tags)
 	}
 	s.scratch = g.encoder.Encode(s.scratch, rows, parameters)
 	return unsavedFrame{Frame: lan.Frame{Level: parameters.Level, RowCount: uint32(len(rows.Times)), Payload: slices.Clone(s.scratch)}}

@@ -39,6 +39,8 @@ type timeline struct {
 	offsetMs int64
 	startMs  int64
 	mapped   bool
+	// mappingCount exceeds 1 once cluster time has gone back.
+	mappingCount int
 	// Cluster time was at least anchorClusterMs at monotonic time anchorAt.
 	anchorAt          time.Duration
 	anchorClusterMs   int64
@@ -89,6 +91,9 @@ func (t *timeline) observeHeartbeat(now time.Duration, wallMs int64, heartbeat *
 	}
 	if isNew = !t.mapped || t.lowHeartbeatCount >= resetHeartbeatCount; isNew || gainMs > 0 {
 		t.anchorAt, t.anchorClusterMs, t.lowHeartbeatCount = now, heartbeat.ClusterTimeLowerMs, 0
+	}
+	if isNew {
+		t.mappingCount++
 	}
 	t.mapped, t.uncertaintyMs = true, int64(heartbeat.UncertaintyMs)
 

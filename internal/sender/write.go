@@ -81,12 +81,13 @@ func (s *Sender) loadRow(qualities []schema.Quality, values []schema.Value) erro
 // acceptRow spools s.row and gives it to the lanes. A spool error does not stop live data.
 func (s *Sender) acceptRow(now time.Duration, isCallerTime bool) error {
 	s.updateReadiness(now)
+	isFuture, isRefused := s.timeline.isFuture(s.row.TimeMs, now), false
+	s.markRefused(isFuture)
 	index, err := s.spool.Append(now, &s.row)
 	sample := latestSample{timeMs: s.row.TimeMs, index: index, writtenAt: now, isCallerTime: isCallerTime}
 	if s.timeline.mapped {
 		sample.leadMs = s.timeline.getLeadMs(sample.timeMs, now, isCallerTime)
 	}
-	isFuture, isRefused := s.timeline.isFuture(sample.timeMs, now), false
 	for priority := range s.lanes {
 		isRefused = s.addToLane(now, &s.lanes[priority], sample, isFuture) || isRefused
 	}
@@ -102,6 +103,27 @@ func (s *Sender) acceptRow(now time.Duration, isCallerTime bool) error {
 	return errors.Join(err, fmt.Errorf("%s: %w", time.UnixMilli(sample.timeMs).UTC().Format(time.RFC3339Nano), cause))
 }
 
+// isSupersededAt reports whether a sample at timeMs may become live after l.
+func (l *latestSample) isSupersededAt(timeMs int64, isFuture bool) bool {
+	return !isFuture && timeMs > l.timeMs
+}
+
+// markRefused lists the samples of s.row that history must tell from others with their timestamp.
+// An exact repeat of a channel's latest sample is the same reading.
+func (s *Sender) markRefused(isFuture bool) {
+	row, current := &s.row, s.spool.Schema()
+	row.Refused = row.Refused[:0]
+	for channel, quality := range row.Qualities {
+		latest := &s.lanes[current.Channels[channel].Priority].latest[current.LaneIndexes[channel]]
+		if quality == schema.Absent || latest.isSupersededAt(row.TimeMs, isFuture) {
+			continue
+		}
+		if row.TimeMs != latest.timeMs || quality != latest.quality || row.Values[channel] != latest.value {
+			row.Refused = append(row.Refused, channel)
+		}
+	}
+}
+
 // addToLane buffers the lane's samples of s.row that may become live, and reports whether any may not.
 func (s *Sender) addToLane(now time.Duration, l *lane, sample latestSample, isFuture bool) (isRefused bool) {
 	var qualities []schema.Quality
@@ -113,7 +135,7 @@ func (s *Sender) addToLane(now time.Duration, l *lane, sample latestSample, isFu
 		}
 		isSampled = true
 		s.counters.ReadingCount++
-		if isFuture || sample.timeMs <= l.latest[laneIndex].timeMs {
+		if !l.latest[laneIndex].isSupersededAt(sample.timeMs, isFuture) {
 			isRefused = true
 			continue
 		}
@@ -152,7 +174,8 @@ func (l *lane) claimRows(claimed spool.Range, isPartial bool) {
 	l.inFlight.Add(claimed)
 }
 
-// applyNewMapping corrects what was written before cluster time was known.
+// applyNewMapping corrects what was written before cluster time was known. If later rows can then
+// repeat the timestamps of earlier ones, they get a new series.
 func (s *Sender) applyNewMapping(shift spool.TimeShift) {
 	shift.ToMs = max(shift.ToMs, s.lastWriteMs)
 	s.reportError(s.spool.ShiftProvisionalTimes(shift))
@@ -180,5 +203,9 @@ func (s *Sender) applyNewMapping(shift spool.TimeShift) {
 	}
 	if hasFuture {
 		s.counters.RefusedTimestampCount++
+	}
+	if hasFuture || s.timeline.mappingCount > 1 {
+		s.closeAllSegments()
+		s.reportError(s.spool.StartSeries())
 	}
 }

@@ -116,6 +116,12 @@ type historyPager struct {
 	response *apiv1.GetHistoryResponse
 }
 
+// samplePosition is the position after the first count samples of a stream that have timeMs.
+type samplePosition struct {
+	timeMs int64
+	count  uint64
+}
+
 var errPageFull = errors.New("the page is full")
 
 func (p *historyPager) fill(ctx context.Context, t *target) error {
@@ -127,18 +133,18 @@ func (p *historyPager) fill(ctx context.Context, t *target) error {
 		p.span.toMs = p.start.endMs
 	}
 	for _, device := range devices {
-		first, fromMs := 0, p.span.fromMs
+		first, start := 0, samplePosition{timeMs: p.span.fromMs}
 		if device.name < p.start.device {
 			continue
 		} else if index := slices.Index(device.channels, p.start.channel); device.name == p.start.device && index >= 0 {
-			first, fromMs = index, p.start.timeMs
+			first, start = index, samplePosition{p.start.timeMs, p.start.sequence}
 		}
 		for first < len(device.channels) {
-			count, err := p.addStreams(ctx, device, first, fromMs)
+			count, err := p.addStreams(ctx, device, first, start)
 			if err != nil || p.response.NextPageToken != "" {
 				return err
 			}
-			first, fromMs = first+count, p.span.fromMs
+			first, start = first+count, samplePosition{timeMs: p.span.fromMs}
 		}
 	}
 	return nil
@@ -146,14 +152,18 @@ func (p *historyPager) fill(ctx context.Context, t *target) error {
 
 // addStreams adds channels from first on and returns their number. It reads as many at once as
 // are likely to fit, because the channels of a lane are decoded together.
-func (p *historyPager) addStreams(ctx context.Context, device historyDevice, first int, fromMs int64) (int, error) {
+func (p *historyPager) addStreams(ctx context.Context, device historyDevice, first int, start samplePosition) (int, error) {
 	count := 1
 	if p.lastSize > 0 {
 		count = min(max(p.remainingCount/p.lastSize, 1), len(device.channels)-first)
 	}
 	device.channels, device.units = device.channels[first:first+count], device.units[first:first+count]
-	pages, size := make([]history.Page, count), 0
-	err := p.site.readHistory(ctx, device.newQuery(timeRange{fromMs, p.span.toMs}), func(part history.Page) error {
+	// Only a page's first stream, which is read alone, has samples to skip.
+	pages, size, skipCount := make([]history.Page, count), 0, start.count
+	err := p.site.readHistory(ctx, device.newQuery(timeRange{start.timeMs, p.span.toMs}), func(part history.Page) error {
+		for ; skipCount > 0 && len(part.Samples) > 0 && part.Samples[0].TimeMs == start.timeMs; skipCount-- {
+			part.Samples = part.Samples[1:]
+		}
 		page := &pages[part.Channel]
 		page.Samples, page.Gaps = append(page.Samples, part.Samples...), append(page.Gaps, part.Gaps...)
 		if size += len(part.Samples) + len(part.Gaps); size > p.remainingCount {
@@ -169,18 +179,18 @@ func (p *historyPager) addStreams(ctx context.Context, device historyDevice, fir
 	}
 	err = p.site.runOnCore(ctx, func() error {
 		for index := range pages {
-			p.addSeries(&device, index, &pages[index])
+			p.addSeries(&device, index, &pages[index], start)
 		}
 		return nil
 	})
-	if p.lastSize = 0; fromMs == p.span.fromMs {
+	if p.lastSize = 0; start == (samplePosition{timeMs: p.span.fromMs}) {
 		p.lastSize = max(size/count, 1)
 	}
 	return count, err
 }
 
 // addSeries adds page's samples and gaps in time order. The first that does not fit starts the next page.
-func (p *historyPager) addSeries(device *historyDevice, channel int, page *history.Page) {
+func (p *historyPager) addSeries(device *historyDevice, channel int, page *history.Page, reached samplePosition) {
 	series := &apiv1.Series{Stream: pattern.JoinStream(p.site.name, device.name, device.channels[channel]), Unit: device.units[channel]}
 	for samples, gaps := page.Samples, page.Gaps; len(samples)+len(gaps) > 0; p.remainingCount-- {
 		isGap := len(samples) == 0 || (len(gaps) > 0 && gaps[0].FromMs < samples[0].TimeMs)
@@ -188,8 +198,8 @@ func (p *historyPager) addSeries(device *historyDevice, channel int, page *histo
 			next := pageToken{site: p.site.name, device: device.name, channel: device.channels[channel], endMs: p.span.toMs}
 			if isGap {
 				next.timeMs = gaps[0].FromMs
-			} else {
-				next.timeMs = samples[0].TimeMs
+			} else if next.timeMs = samples[0].TimeMs; next.timeMs == reached.timeMs {
+				next.sequence = reached.count
 			}
 			p.response.NextPageToken = next.encode()
 			break
@@ -197,6 +207,10 @@ func (p *historyPager) addSeries(device *historyDevice, channel int, page *histo
 		if isGap {
 			series.Gaps, gaps = append(series.Gaps, convertGap(gaps[0])), gaps[1:]
 		} else {
+			if samples[0].TimeMs != reached.timeMs {
+				reached = samplePosition{timeMs: samples[0].TimeMs}
+			}
+			reached.count++
 			series.Samples, samples = append(series.Samples, convertSample(&samples[0])), samples[1:]
 		}
 	}

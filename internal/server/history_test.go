@@ -14,6 +14,7 @@ import (
 	"twinsync.example/twinsync/internal/expect"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/server/servertest"
+	"twinsync.example/twinsync/internal/twin"
 )
 
 // writeHistory gives two devices 20 rows each, with an outage and a widened stretch.
@@ -57,6 +58,34 @@ func readPages(t *testing.T, node *servertest.Node, request *apiv1.GetHistoryReq
 		if request.PageToken = page.NextPageToken; request.PageToken == "" {
 			return samples, gaps
 		}
+	}
+}
+
+func TestP3PagesAndWindowsHoldEveryReadingOfOneTimestamp(t *testing.T) {
+	c := servertest.New(t)
+	device := c.AddDevice(site, "wtg1")
+	var expected []string
+	for range 2 {
+		timeMs := device.Write(readings{"exact": 0.0})
+		for number := range 5 {
+			c.Commit(site, twin.Input{Messages: device.EncodeRow(timeMs, readings{"exact": float64(number)})})
+			expected = append(expected, fmt.Sprint(timeMs, " ", number, " 0 1"))
+		}
+	}
+	c.Advance(time.Millisecond)
+	query := client.Query{Patterns: []string{"fenmark/wtg1/exact"}, From: time.UnixMilli(c.NowMs()).Add(-time.Hour), To: time.UnixMilli(c.NowMs())}
+	for pageSize := range uint32(7) {
+		samples, _ := readPages(t, c.Nodes[0], &apiv1.GetHistoryRequest{Streams: query.Patterns, From: timestamppb.New(query.From), PageSize: pageSize})
+		expect.Equal(t, fmt.Sprint("samples with page size ", pageSize), samples[query.Patterns[0]], expected)
+	}
+	for _, length := range []time.Duration{time.Minute, 10 * time.Minute} {
+		series, err := c.NewClient(servertest.ReadToken).GetWindows(t.Context(), query, length)
+		expect.NoError(t, err)
+		count, sum := uint64(0), 0.0
+		for _, window := range series[0].Windows {
+			count, sum = count+window.GoodCount, sum+float64(window.GoodCount)*window.GetMean().GetValue()
+		}
+		expect.Equal(t, fmt.Sprint("count and sum of windows of ", length), fmt.Sprint(count, sum), "10 20")
 	}
 }
 

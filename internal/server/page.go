@@ -88,7 +88,8 @@ type pageToken struct {
 	device, channel string
 	timeMs          int64
 	// endMs fixes the end of a history query whose request leaves it to the default.
-	endMs    int64
+	endMs int64
+	// sequence is that of the next announcement, or the number of samples at timeMs that were returned.
 	sequence uint64
 }
 

@@ -6,6 +6,7 @@ import (
 	"io"
 	"sort"
 
+	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 )
 
@@ -20,6 +21,7 @@ type Reader struct {
 	// consumedEnd is the index after the last consumed row, and consumedTimeMs that row's time.
 	consumedEnd    uint64
 	consumedTimeMs int64
+	tags           []protocol.RowTag
 }
 
 // NewReader returns a Reader of lane.
@@ -41,11 +43,19 @@ func (s *Spool) GetSchemaAt(index uint64) *schema.Schema {
 	return s.schema
 }
 
+// GetSeriesAt returns the series of the rows that Read returns from index on.
+func (s *Spool) GetSeriesAt(index uint64) uint32 { return s.findFile(index).series }
+
+// GetTags returns the tags of the last Read's block. They are valid until the next Read.
+func (r *Reader) GetTags() []protocol.RowTag { return r.tags }
+
 // Read resets block to the lane's samples in a prefix of requested, and returns that prefix,
 // which is not empty. It stops at the end of a file and at rowLimit rows. Rows without a sample
-// in the lane are left out. Rows that are missing or damaged are reported as lost.
+// in the lane are left out. Rows that are missing or damaged are reported as lost. Refused
+// samples get a row of their own, with a tag, so the block can exceed rowLimit by one row.
 func (r *Reader) Read(requested Range, rowLimit int, block *schema.Block) (Range, error) {
 	f := r.spool.findFile(requested.Start)
+	r.tags = r.tags[:0]
 	block.Reset(len(r.spool.GetSchemaAt(requested.Start).Lanes[r.lane].Channels))
 	if f.rows.Start > requested.Start {
 		return Range{requested.Start, min(requested.End, f.rows.Start)}, nil
@@ -98,9 +108,17 @@ func (r *Reader) consumeNext() {
 
 func (r *Reader) appendNext(rowSchema *schema.Schema, block *schema.Block) {
 	r.consumeNext()
+	r.appendSamples(rowSchema, false, block)
+	if len(r.next.refused) > 0 && r.appendSamples(rowSchema, true, block) {
+		r.tags = append(r.tags, protocol.RowTag{Row: uint64(len(block.Times) - 1), Index: r.next.index})
+	}
+}
+
+// appendSamples adds a row with the refused samples of next or the others, and reports whether it did.
+func (r *Reader) appendSamples(rowSchema *schema.Schema, isRefused bool, block *schema.Block) bool {
 	rowCount := len(block.Times)
 	qualities, values := block.AppendRow(r.consumedTimeMs)
-	sampled, err := r.next.decodeLane(rowSchema, r.lane, qualities, values)
+	sampled, err := r.next.decodeLane(rowSchema, r.lane, isRefused, qualities, values)
 	if err != nil {
 		r.spool.recordLoss(Range{r.next.index, r.consumedEnd}, r.consumedTimeMs, r.consumedTimeMs)
 	}
@@ -108,4 +126,5 @@ func (r *Reader) appendNext(rowSchema *schema.Schema, block *schema.Block) {
 		sampleCount := rowCount * block.Width
 		block.Times, block.Qualities, block.Values = block.Times[:rowCount], block.Qualities[:sampleCount], block.Values[:sampleCount]
 	}
+	return len(block.Times) > rowCount
 }

@@ -11,7 +11,8 @@ import (
 	"twinsync.example/twinsync/internal/wire"
 )
 
-const formatVersion = 1
+// Version 1 has no series and no refused samples.
+const formatVersion, versionWithoutSeries = 2, 1
 
 // A record is the marker, a CRC-32C of all that follows it, the body's length, and the body.
 const (
@@ -55,6 +56,7 @@ type Identity struct {
 // header is the first record of a file.
 type header struct {
 	Identity
+	series uint32
 	// createdAt is the spool's uptime when the file was created.
 	createdAt time.Duration
 	// previousTimeMs is the time of the row before the file's first, or 0.
@@ -64,15 +66,23 @@ type header struct {
 
 func (h *header) append(dst []byte) []byte {
 	start := len(dst)
-	dst = wire.AppendUint64(append(beginRecord(dst, kindHeader), formatVersion), h.InstallationID)
+	dst = binary.LittleEndian.AppendUint32(append(beginRecord(dst, kindHeader), formatVersion), h.series)
+	dst = wire.AppendUint64(dst, h.InstallationID)
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, h.BootCount), uint64(h.createdAt))
 	return finishRecord(append(binary.AppendVarint(dst, h.previousTimeMs), h.encodedSchema...), start)
 }
 
 func parseHeader(body []byte) (header, error) {
 	reader := wire.NewReader(body)
-	reader.ExpectVersion("spool", formatVersion)
+	var series uint32
+	if len(body) > 0 && body[0] == versionWithoutSeries {
+		reader.ReadUint8()
+	} else {
+		reader.ExpectVersion("spool", formatVersion)
+		series = reader.ReadUint32()
+	}
 	parsed := header{
+		series:    series,
 		Identity:  Identity{InstallationID: reader.ReadUint64(), BootCount: reader.ReadUvarint()},
 		createdAt: readUptime(reader), previousTimeMs: reader.ReadVarint(), encodedSchema: reader.ReadRest(),
 	}
@@ -151,14 +161,31 @@ type Row struct {
 	Provisional bool
 	Qualities   []schema.Quality
 	Values      []schema.Value
+	// Refused lists, ascending, the channels whose sample may share TimeMs with another of the series.
+	Refused []int
 }
 
 const qualitiesPerByte = 4
 
+// The bits of a row's flags byte.
+const (
+	flagProvisional = 1 << iota
+	flagRefused
+)
+
 func (r *Row) append(dst []byte, index uint64) []byte {
 	start := len(dst)
 	dst = binary.AppendVarint(binary.AppendUvarint(beginRecord(dst, kindRow), index), r.TimeMs)
+	flags := len(dst)
 	dst = wire.AppendBool(dst, r.Provisional)
+	if len(r.Refused) > 0 {
+		mask := make([]byte, r.Refused[len(r.Refused)-1]/8+1)
+		for _, channel := range r.Refused {
+			mask[channel/8] |= 1 << (channel % 8)
+		}
+		dst[flags] |= flagRefused
+		dst = wire.AppendBytes(dst, mask)
+	}
 	packedStart := len(dst)
 	dst = append(dst, make([]byte, (len(r.Qualities)+qualitiesPerByte-1)/qualitiesPerByte)...)
 	for channel, quality := range r.Qualities {
@@ -175,18 +202,28 @@ type storedRow struct {
 	index       uint64
 	timeMs      int64
 	provisional bool
-	samples     []byte
+	// refused has one bit per channel, up to the last that is set.
+	refused, samples []byte
+}
+
+func (r *storedRow) isRefused(channel int) bool {
+	return channel/8 < len(r.refused) && r.refused[channel/8]>>(channel%8)&1 != 0
 }
 
 func parseRow(body []byte) (storedRow, error) {
 	reader := wire.NewReader(body)
-	parsed := storedRow{reader.ReadUvarintMax(maxRowIndex), reader.ReadVarint(), reader.ReadBool(), reader.ReadRest()}
+	parsed := storedRow{index: reader.ReadUvarintMax(maxRowIndex), timeMs: reader.ReadVarint()}
+	flags := reader.ReadUvarintMax(flagProvisional | flagRefused)
+	if parsed.provisional = flags&flagProvisional != 0; flags&flagRefused != 0 {
+		parsed.refused = reader.ReadBytes()
+	}
+	parsed.samples = reader.ReadRest()
 	return parsed, reader.Err()
 }
 
-// decodeLane fills qualities and values, which are zeroed and as wide as the lane, and reports
-// whether the row has a sample in that lane.
-func (r *storedRow) decodeLane(s *schema.Schema, lane schema.Priority, qualities []schema.Quality, values []schema.Value) (bool, error) {
+// decodeLane fills qualities and values, which are zeroed and as wide as the lane, with either
+// the refused samples or the others, and reports whether the lane has any.
+func (r *storedRow) decodeLane(s *schema.Schema, lane schema.Priority, isRefused bool, qualities []schema.Quality, values []schema.Value) (bool, error) {
 	reader := wire.NewReader(r.samples)
 	packed := reader.ReadRaw((len(s.Channels) + qualitiesPerByte - 1) / qualitiesPerByte)
 	sampled := false
@@ -195,7 +232,7 @@ func (r *storedRow) decodeLane(s *schema.Schema, lane schema.Priority, qualities
 		if quality == schema.Good {
 			value = reader.ReadUint64()
 		}
-		if quality != schema.Absent && s.Channels[channel].Priority == lane {
+		if quality != schema.Absent && s.Channels[channel].Priority == lane && r.isRefused(channel) == isRefused {
 			qualities[s.LaneIndexes[channel]], values[s.LaneIndexes[channel]], sampled = quality, schema.Value(value), true
 		}
 	}

@@ -33,7 +33,7 @@ func Open(directory Directory, current *schema.Schema, options Options, now time
 	s.identity.BootCount++
 	s.uptimeOffset = s.uptime - now
 	// A full disk must not keep live readings from flowing: Append reports it.
-	if err := s.createFile(); s.writer == nil {
+	if err := s.StartSeries(); s.writer == nil {
 		return nil, fmt.Errorf("open spool: %w", err)
 	}
 	return s, nil
@@ -54,6 +54,8 @@ func (s *Spool) loadFiles() error {
 			name != fmt.Sprintf(fileNameFormat, f.number, f.rows.Start, hash) || f.rows.Start > maxRowIndex {
 			continue
 		}
+		// If the header is damaged, a series of its own can repeat a reading in history, but not hide one.
+		f.series = uint32(f.number) + 1
 		if err := s.loadHeader(f, hash, schemas); err != nil {
 			return fmt.Errorf("%s: %w", name, err)
 		}
@@ -80,7 +82,7 @@ func (s *Spool) loadHeader(f *file, hash string, schemas map[string]*schema.Sche
 	if err != nil {
 		return err
 	}
-	s.identity, f.createdAt, f.previousTimeMs = parsed.Identity, parsed.createdAt, parsed.previousTimeMs
+	s.identity, f.series, f.createdAt, f.previousTimeMs = parsed.Identity, parsed.series, parsed.createdAt, parsed.previousTimeMs
 	if schemas[hash] == nil {
 		schemas[hash], err = schema.Parse(parsed.encodedSchema)
 	}

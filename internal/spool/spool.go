@@ -9,10 +9,12 @@ package spool
 import (
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"slices"
 	"time"
 
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/wire"
 )
 
 // Defaults and limits of Options. The default size holds 72 hours of 190 channels at 10 Hz.
@@ -45,7 +47,8 @@ type Options struct {
 	// Retention is how long an unsaved row is kept, counted while the device runs.
 	Retention time.Duration
 	MaxBytes  int64
-	// InstallationID is a random number, which the spool adopts if its directory is new.
+	// InstallationID is a random number, drawn at each start. The spool adopts it if its directory is
+	// new, and derives this start's series from it.
 	InstallationID uint64
 }
 
@@ -58,6 +61,7 @@ type file struct {
 	size int64
 	// schema is nil if every header that describes it is damaged.
 	schema *schema.Schema
+	series uint32
 	// createdAt and sealedAt are uptimes. All of the file's rows were appended between them.
 	createdAt, sealedAt time.Duration
 	// previousTimeMs and lastTimeMs are the times of rows Start-1 and End-1, or 0 if unknown.
@@ -72,6 +76,8 @@ type Spool struct {
 	options   Options
 	schema    *schema.Schema
 	identity  Identity
+	// series is that of the next file.
+	series uint32
 	progress
 	// uptimeOffset is the uptime minus the process's monotonic time.
 	uptimeOffset time.Duration
@@ -95,6 +101,17 @@ func (s *Spool) Schema() *schema.Schema { return s.schema }
 
 // Identity returns the directory's installation ID and the number of this start.
 func (s *Spool) Identity() Identity { return s.identity }
+
+// GetSeries returns the protocol.SegmentHeader.Series of appended rows.
+func (s *Spool) GetSeries() uint32 { return s.getActiveFile().series }
+
+// StartSeries gives later rows a new series, because they may repeat the timestamps of earlier ones.
+func (s *Spool) StartSeries() error {
+	// The series must differ even after a rollback of the disk, so it has a random input.
+	seed := wire.AppendUint64(wire.AppendUint64(wire.AppendUint64(nil, s.options.InstallationID), s.identity.BootCount), uint64(s.series))
+	s.series = max(crc32.Checksum(seed, checksumTable), 1)
+	return s.createFile()
+}
 
 // EndIndex returns the index that the next row gets.
 func (s *Spool) EndIndex() uint64 { return s.endIndex }
@@ -169,7 +186,7 @@ func (s *Spool) writeBuffer() error {
 
 // createFile starts a new active file, which describes the spool without any older file.
 func (s *Spool) createFile() error {
-	next := &file{rows: Range{s.endIndex, s.endIndex}, schema: s.schema, createdAt: s.uptime}
+	next := &file{rows: Range{s.endIndex, s.endIndex}, schema: s.schema, series: s.series, createdAt: s.uptime}
 	if len(s.files) > 0 {
 		previous := s.getActiveFile()
 		previous.sealedAt = s.uptime
@@ -184,7 +201,7 @@ func (s *Spool) createFile() error {
 		s.sealedWriters = append(s.sealedWriters, s.writer)
 	}
 	s.files, s.writer, s.created = append(s.files, next), writer, true
-	first := header{Identity: s.identity, createdAt: s.uptime, previousTimeMs: next.previousTimeMs, encodedSchema: s.schema.Append(nil)}
+	first := header{Identity: s.identity, series: s.series, createdAt: s.uptime, previousTimeMs: next.previousTimeMs, encodedSchema: s.schema.Append(nil)}
 	s.buffer = s.appendProgress(first.append(s.buffer[:0]))
 	return s.writeBuffer()
 }

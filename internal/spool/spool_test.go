@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"syscall"
@@ -257,17 +258,46 @@ func TestFullDiskLosesOnlyTheRowsThatItRefused(t *testing.T) {
 	}
 }
 
+func TestOpenReadsVersion1(t *testing.T) {
+	path := t.TempDir()
+	expect.NoError(t, os.CopyFS(path, os.DirFS("testdata/version1")))
+	s := openSpool(t, spooltest.NewDirectory(vfs.Default, path), smallOptions)
+	expect.NoError(t, appendRows(s, 30, 40))
+	expect.Equal(t, "which rows have no series", []bool{s.GetSeriesAt(29) == 0, s.GetSeriesAt(30) == 0}, []bool{true, false})
+	expectRows(t, drainLane(t, s, schema.High), 0, 40, 1)
+	expectRows(t, drainLane(t, s, schema.Low), 0, 40, 10)
+	expect.NoError(t, s.Close(0))
+}
+
+func TestRefusedSamplesGetATaggedRowThatSurvivesARestart(t *testing.T) {
+	channels := expect.Must(schema.New([]schema.Channel{{Name: "a", Kind: schema.Uint}, {Name: "b", Kind: schema.Uint}}))
+	directory := spooltest.NewDirectory(vfs.NewMem(), "")
+	s := expect.Must(spool.Open(directory, channels, smallOptions, 0))
+	for _, refused := range [][]int{nil, {1}, {0, 1}} {
+		expect.Must(s.Append(0, &spool.Row{TimeMs: startMs, Qualities: []schema.Quality{schema.Good, schema.Good}, Values: []schema.Value{1, 2}, Refused: refused}))
+	}
+	series := s.GetSeries()
+	expect.NoError(t, s.Close(0))
+	s = expect.Must(spool.Open(directory, channels, smallOptions, 0))
+	var block schema.Block
+	reader := s.NewReader(schema.High)
+	expect.Must(reader.Read(s.GetPending(schema.High)[0], 10, &block))
+	expect.Equal(t, "values", block.Values, []schema.Value{1, 2, 1, 0, 0, 2, 1, 2})
+	expect.Equal(t, "tags", reader.GetTags(), []protocol.RowTag{{Row: 2, Index: 1}, {Row: 3, Index: 2}})
+	expect.Equal(t, "which rows have the first series", []bool{s.GetSeriesAt(0) == series, s.GetSeries() == series}, []bool{true, false})
+}
+
 func TestOpenRefusesAnotherVersion(t *testing.T) {
 	directory := spooltest.NewDirectory(vfs.NewMem(), "")
 	expect.NoError(t, openSpool(t, directory, smallOptions).Close(0))
 	editFile(directory, listFiles(directory)[0], func(data []byte) []byte {
-		data[11] = 2
+		data[11] = 3
 		end := 10 + binary.LittleEndian.Uint32(data[6:])
 		binary.LittleEndian.PutUint32(data[2:], crc32.Checksum(data[6:end], crc32.MakeTable(crc32.Castagnoli)))
 		return data
 	})
-	if _, err := spool.Open(directory, testSchema, smallOptions, 0); err == nil || !strings.Contains(err.Error(), "spool version 2") {
-		t.Fatalf("Open() = %v, expected an error that names version 2", err)
+	if _, err := spool.Open(directory, testSchema, smallOptions, 0); err == nil || !strings.Contains(err.Error(), "spool version 3") {
+		t.Fatalf("Open() = %v, expected an error that names version 3", err)
 	}
 }
 

@@ -150,7 +150,7 @@ func (w *worker) startSegment(device *deviceState, message *protocol.Message, sp
 		span:    history.NewSpan(spanID, identity, channels, header.Priority),
 		decoder: codec.NewDecoder(channels.Lanes[header.Priority].Channels, identity),
 	}
-	if started.span.IsBackfill = header.Backfill; !header.Backfill {
+	if started.span.IsBackfill, started.span.Series = header.Backfill, header.Series; !header.Backfill {
 		w.counters.Keyframes++
 	}
 	if device.isLive(started) {
@@ -181,9 +181,13 @@ func (w *worker) retireSegments(device *deviceState, started *segment) {
 	}
 }
 
-// decodeFrame decodes frame into w.rows. If it fails, the decoder is rebuilt from the Store and
+// decodeFrame decodes payload into w.rows. If it fails, the decoder is rebuilt from the Store and
 // tried again: success then shows that only this replica had diverged.
-func (w *worker) decodeFrame(device *deviceState, target *segment, frame []byte, spanID history.SpanID) (schema.Parameters, error) {
+func (w *worker) decodeFrame(device *deviceState, target *segment, payload []byte, spanID history.SpanID) (schema.Parameters, error) {
+	_, frame, err := target.span.SplitPayload(payload)
+	if err != nil {
+		return schema.Parameters{}, errors.Join(history.ErrFrameInvalid, err)
+	}
 	if target.decoder != nil && target.span.IsFull() {
 		w.closeSpan(device, &target.span)
 		target.span = w.writer.ContinueSpan(spanID, &target.span, target.decoder)

@@ -96,6 +96,14 @@ func (r *Reader) ReadUint8() uint8 {
 // ReadBool reads one byte that is 0 or 1.
 func (r *Reader) ReadBool() bool { return r.ReadUvarintMax(1) == 1 }
 
+// ReadUint32 reads four little-endian bytes.
+func (r *Reader) ReadUint32() uint32 {
+	if data := r.ReadRaw(4); data != nil {
+		return binary.LittleEndian.Uint32(data)
+	}
+	return 0
+}
+
 // ReadUint64 reads eight little-endian bytes.
 func (r *Reader) ReadUint64() uint64 {
 	if data := r.ReadRaw(8); data != nil {

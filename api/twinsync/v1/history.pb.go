@@ -246,7 +246,8 @@ func (x *Gap) GetReason() GapReason {
 	return GapReason_GAP_REASON_UNSPECIFIED
 }
 
-// Series is a part of one stream's history. Samples and gaps each ascend in time.
+// Series is a part of one stream's history. Samples and gaps each ascend in time. Samples have
+// equal times if the device's caller gave several readings one timestamp.
 type Series struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stream        string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`

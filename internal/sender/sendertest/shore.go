@@ -174,6 +174,10 @@ func (s *Shore) applyFrame(id protocol.SegmentID, target *segment, payload []byt
 		target.header, target.channels, payload = header, s.Schemas[header.SchemaHash].Lanes[header.Priority].Channels, keyframe
 		target.decoder = codec.NewDecoder(target.channels, id.Hash())
 	}
+	if target.header.HasRowTags() {
+		// A payload whose tags do not parse leaves no frame, which does not decode.
+		_, payload, _ = protocol.ParseRowTags(payload)
+	}
 	var rows schema.Block
 	parameters, err := target.decoder.Decode(payload, &rows)
 	if err != nil {

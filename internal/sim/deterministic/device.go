@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"slices"
+	"strings"
 	"time"
 
 	"twinsync.example/twinsync/internal/check"
@@ -27,7 +29,9 @@ type deviceProcess struct {
 	truth  *check.Truth
 	// usesOwnClock selects Write instead of WriteAt.
 	usesOwnClock bool
-	source       workload.Source
+	// repeatsTimestamps makes the caller of WriteAt give some rows the timestamps of others.
+	repeatsTimestamps bool
+	source            workload.Source
 	// row is the next row to write, at rowAt after the workload's start.
 	row   schema.Block
 	rowAt time.Duration
@@ -52,6 +56,7 @@ func (s *simulation) createDevices() {
 	for index, device := range s.Workload.Devices {
 		d := &deviceProcess{process: process{simulation: s, name: device.Name}, truth: check.NewTruth(device.Name, device.Channels)}
 		d.usesOwnClock = s.Stress && s.random.IntN(2) == 0
+		d.repeatsTimestamps = s.Stress && index == 0 && !slices.ContainsFunc(s.Scenario.Events, destroysDeviceDisk)
 		var schemaErr, sourceErr error
 		d.schema, schemaErr = schema.New(device.Channels)
 		d.source, sourceErr = s.Workload.OpenSource(index)
@@ -63,6 +68,11 @@ func (s *simulation) createDevices() {
 		d.boot()
 		s.devices, s.deviceIndexes[d.name] = append(s.devices, d), index
 	}
+}
+
+// destroysDeviceDisk matters because the checker tells saved readings from destroyed ones by time.
+func destroysDeviceDisk(event workload.Event) bool {
+	return (event.Action == workload.ActionWipe || event.Action == workload.ActionRollback) && strings.HasPrefix(event.Target, "device")
 }
 
 func (d *deviceProcess) readRow() {
@@ -218,6 +228,23 @@ func (d *deviceProcess) switchGateway() {
 	}
 }
 
+// getTimestampError steps the caller's clock back, forward, and stops it, once in every 8 seconds.
+func (d *deviceProcess) getTimestampError() time.Duration {
+	if !d.repeatsTimestamps {
+		return 0
+	}
+	switch d.rowAt / time.Second % 8 {
+	case 2:
+		return -2 * time.Second
+	case 4:
+		return 3 * time.Second
+	case 6:
+		return -(d.rowAt % time.Second)
+	default:
+		return 0
+	}
+}
+
 // writeRow writes d.row. A device on its own clock skips the rows before it has cluster time,
 // whose final timestamps its caller does not learn.
 func (d *deviceProcess) writeRow() {
@@ -225,8 +252,11 @@ func (d *deviceProcess) writeRow() {
 	var clockErrorMs int64
 	switch {
 	case !d.usesOwnClock:
-		d.row.Times[0] = getTimeMs(d.start + d.rowAt)
-		d.recordFailure(d.sender.WriteAt(d.getNow(), d.getWallMs(), d.row.Times[0], qualities, values))
+		d.row.Times[0] = getTimeMs(d.start + d.rowAt + d.getTimestampError())
+		err := d.sender.WriteAt(d.getNow(), d.getWallMs(), d.row.Times[0], qualities, values)
+		if isRefused := errors.Is(err, sender.ErrTimestampBackward) || errors.Is(err, sender.ErrTimestampFuture); !isRefused || !d.repeatsTimestamps {
+			d.recordFailure(err)
+		}
 	case d.sender.GetStatus(d.getNow()).Accepted:
 		timeMs, err := d.sender.Write(d.getNow(), qualities, values)
 		d.recordFailure(err)

@@ -48,7 +48,8 @@ type Options struct {
 	// SkipHistory ends the run with the readings, without backfill and the check of history.
 	SkipHistory bool
 	// Stress adds what only a simulation can vary, all drawn from Seed: disk latency, delay and loss
-	// between replicas, frequent snapshots, and devices that leave timestamps to their own clock.
+	// between replicas, frequent snapshots, devices that leave timestamps to their own clock, and one
+	// whose caller repeats timestamps.
 	Stress bool
 	// Parallelism is the number of goroutines that run devices, decode and compare history. It does
 	// not change the result. The default is 1.
@@ -199,7 +200,8 @@ func (s *simulation) step() {
 	if s.checker != nil {
 		s.subscriber.step()
 		s.reader.step()
-		if s.now%truthMargin == 0 {
+		// The release assumes that a later timestamp supersedes a reading, which Stress breaks.
+		if !s.Stress && s.now%truthMargin == 0 {
 			s.releaseTruth()
 		}
 		if s.now%time.Second == 0 {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"twinsync.example/twinsync/internal/codec"
+	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/wire"
 )
@@ -65,14 +66,18 @@ func (r *replayer) seekStart(span *Span, stepCount int) (*codec.Decoder, error) 
 
 // decodeSpan passes the frames of span to decoder, and their rows to visit unless that is nil.
 // It stops decoding when visit returns false.
-func (r *replayer) decodeSpan(span *Span, decoder *codec.Decoder, visit func(*schema.Block) bool) error {
+func (r *replayer) decodeSpan(span *Span, decoder *codec.Decoder, visit func(*schema.Block, []protocol.RowTag) bool) error {
 	needsMore := true
 	decodeFrames := func(frames *wire.Reader) error {
 		for frames.Len() > 0 && needsMore {
-			if _, err := decoder.Decode(frames.ReadBytes(), &r.rows); err != nil {
+			tags, frame, err := span.SplitPayload(frames.ReadBytes())
+			if err == nil {
+				_, err = decoder.Decode(frame, &r.rows)
+			}
+			if err != nil {
 				return fmt.Errorf("%w: frame of span %v: %w", errCorrupt, span.id, err)
 			}
-			needsMore = visit == nil || visit(&r.rows)
+			needsMore = visit == nil || visit(&r.rows, tags)
 		}
 		return nil
 	}

@@ -16,6 +16,10 @@ const (
 	rollupRebuilt
 )
 
+// mergeVersion is part of every fingerprint. A change of mergeSamples' results needs a new one, so
+// that the rollups which an earlier build rebuilt are not used.
+const mergeVersion = 2
+
 func (a *Archive) getRollupKey(device, channel string, startMs int64, kind byte) []byte {
 	return append(appendKeyTime(a.newKey(tableRollups, device, channel), startMs), kind)
 }
@@ -88,7 +92,7 @@ func markStale(rollups []rollup, fromMs int64, spans []*Span, channel string) {
 		if _, found := span.findColumn(channel); !found {
 			continue
 		}
-		digest := sha256.Sum256(wire.AppendUint64(span.id.appendKey(nil), span.unsummarizedCount))
+		digest := sha256.Sum256(wire.AppendUint64(span.id.appendKey([]byte{mergeVersion}), span.unsummarizedCount))
 		endMs := min(span.unsummarized.maxMs, toMs-1) + 1
 		for startMs := GetRollupStart(max(span.unsummarized.minMs, fromMs)); startMs < endMs; startMs += rollupMs {
 			target := &rollups[(startMs-fromMs)/rollupMs]

@@ -1,14 +1,12 @@
 package history
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"math"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
+	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 )
 
@@ -19,7 +17,7 @@ const (
 	maxPendingSampleCount = 1 << 20
 )
 
-// scan merges overlapping spans into ascending samples without duplicates.
+// scan merges overlapping spans into ascending samples, one per reading.
 //
 // It decodes spans in the order of their oldest row, so a sample is final once it is older than
 // the next span. If too many samples wait, a pass ends early and another starts from there.
@@ -30,17 +28,17 @@ type scan struct {
 	// emit receives the next samples of the reader's stream at an index. It may modify them.
 	emit       func(stream int, samples []Sample) error
 	maxPending int
-	// The current pass covers fromMs, inclusive, to endMs, exclusive.
-	fromMs, endMs int64
-	pending       [][]Sample
+	// The current pass covers start, inclusive, to end, exclusive.
+	start, end position
+	pending    [][]Sample
 }
 
 // selection is a span with the columns that a scan reads.
 type selection struct {
 	span *Span
-	// columns[i] is the lane index of the scan's stream at positions[i].
-	columns, positions []int
-	samples            [][]Sample
+	// columns[i] is the lane index of the scan's stream at indexes[i].
+	columns, indexes []int
+	samples          [][]Sample
 }
 
 // scanRange emits the samples of streams in a range. spans is ordered as by listSpans.
@@ -50,8 +48,8 @@ func (r *Reader) scanRange(ctx context.Context, spans []*Span, streams []int, fr
 	}
 	defer r.archive.limiter.scans.Release(1)
 	state := scan{reader: r, streams: streams, emit: emit, maxPending: r.maxPending, pending: make([][]Sample, len(streams))}
-	for state.fromMs = fromMs; state.fromMs < toMs; state.fromMs = state.endMs {
-		state.endMs = toMs
+	for state.start = (position{timeMs: fromMs}); state.start.timeMs < toMs; state.start = state.end {
+		state.end = position{timeMs: toMs}
 		if err := state.runPass(ctx, spans); err != nil {
 			return err
 		}
@@ -67,15 +65,15 @@ func (s *scan) runPass(ctx context.Context, spans []*Span) error {
 			return err
 		}
 		for _, selected := range group {
-			for index, position := range selected.positions {
-				s.pending[position] = mergeSamples(s.pending[position], selected.samples[index])
+			for column, index := range selected.indexes {
+				s.pending[index] = mergeSamples(s.pending[index], selected.samples[column])
 			}
 		}
-		finalMs := s.endMs
-		if len(spans) > 0 {
-			finalMs = min(finalMs, spans[0].rows.minMs)
+		final := s.end
+		if len(spans) > 0 && spans[0].rows.minMs <= final.timeMs {
+			final = position{timeMs: spans[0].rows.minMs}
 		}
-		if err := s.emitBefore(finalMs); err != nil {
+		if err := s.emitBefore(final); err != nil {
 			return err
 		}
 		s.limitPending()
@@ -87,13 +85,13 @@ func (s *scan) runPass(ctx context.Context, spans []*Span) error {
 func (s *scan) selectGroup(spans []*Span) (group []*selection, rest []*Span) {
 	sampleCount := 0
 	for ; len(spans) > 0 && len(group) < s.reader.archive.limiter.getGroupSize() && sampleCount < maxGroupSampleCount; spans = spans[1:] {
-		if !spans[0].rows.overlaps(s.fromMs, s.endMs) {
+		if !spans[0].rows.overlaps(s.start.timeMs, s.end.timeMs+1) {
 			continue
 		}
 		selected := &selection{span: spans[0]}
-		for position, stream := range s.streams {
+		for index, stream := range s.streams {
 			if column, found := selected.span.findColumn(s.reader.state.Streams[stream].Channel.Name); found {
-				selected.columns, selected.positions = append(selected.columns, column), append(selected.positions, position)
+				selected.columns, selected.indexes = append(selected.columns, column), append(selected.indexes, index)
 			}
 		}
 		if len(selected.columns) > 0 {
@@ -140,7 +138,9 @@ func (s *scan) decodeSelection(selected *selection) error {
 		}
 		decoder, err := replay.seekStart(selected.span, stepCount)
 		if err == nil {
-			err = replay.decodeSpan(selected.span, decoder, func(rows *schema.Block) bool { return selected.collectRows(rows, s.fromMs, s.endMs) })
+			err = replay.decodeSpan(selected.span, decoder, func(rows *schema.Block, tags []protocol.RowTag) bool {
+				return selected.collectRows(rows, tags, s.start, s.end)
+			})
 		}
 		if !errors.Is(err, errCorrupt) || stepCount == maxStepCount {
 			return err
@@ -148,91 +148,38 @@ func (s *scan) decodeSelection(selected *selection) error {
 	}
 }
 
-// collectRows adds the samples of rows that are in a range, and reports whether later rows can be.
-func (s *selection) collectRows(rows *schema.Block, fromMs, toMs int64) bool {
+// collectRows adds the samples of rows from start, inclusive, to end, exclusive, and reports whether
+// later rows can be in that range.
+func (s *selection) collectRows(rows *schema.Block, tags []protocol.RowTag, start, end position) bool {
 	channels := s.span.GetChannels()
 	for row, timeMs := range rows.Times {
-		if timeMs >= toMs && !s.span.isUnordered {
+		if timeMs > end.timeMs && !s.span.isUnordered {
 			return false
 		}
-		if timeMs < fromMs || timeMs >= toMs {
+		sample := Sample{TimeMs: timeMs, isBackfill: s.span.IsBackfill, origin: s.span.Series}
+		if len(tags) > 0 && tags[0].Row == uint64(row) {
+			sample.isTagged, sample.origin, tags = true, sample.origin+uint32(tags[0].Index), tags[1:]
+		}
+		if at := sample.getPosition(); at.isBefore(start) || !at.isBefore(end) {
 			continue
 		}
 		for index, column := range s.columns {
 			if cell := row*rows.Width + column; rows.Qualities[cell] != schema.Absent {
-				s.samples[index] = append(s.samples[index], Sample{
-					TimeMs: timeMs, Value: rows.Values[cell], Bound: rows.Bounds[cell], Quality: rows.Qualities[cell], Kind: channels[column].Kind,
-					isBackfill: s.span.IsBackfill,
-				})
+				sample.Value, sample.Bound, sample.Quality, sample.Kind = rows.Values[cell], rows.Bounds[cell], rows.Qualities[cell], channels[column].Kind
+				s.samples[index] = append(s.samples[index], sample)
 			}
 		}
 	}
 	return true
 }
 
-// mergeSamples adds samples, in any order, to the ascending list merged, and keeps one per time.
-func mergeSamples(merged, samples []Sample) []Sample {
-	start := max(len(merged), 1)
-	if len(merged) == 0 {
-		merged = samples
-	} else {
-		merged = append(merged, samples...)
-	}
-	for start < len(merged) && merged[start-1].TimeMs < merged[start].TimeMs {
-		start++
-	}
-	if start >= len(merged) {
-		return merged
-	}
-	slices.SortStableFunc(merged, func(a, b Sample) int { return cmp.Compare(a.TimeMs, b.TimeMs) })
-	unique := merged[:1]
-	for _, sample := range merged[1:] {
-		last := &unique[len(unique)-1]
-		if sample.TimeMs != last.TimeMs {
-			unique = append(unique, sample)
-		} else {
-			*last = chooseSample(*last, sample)
-		}
-	}
-	return unique
-}
-
-// chooseSample returns the one of two samples with one time that history keeps: the tighter, or
-// else the first. A caller can give two readings one timestamp, so backfill replaces a live sample,
-// on which clients may have acted, only if it can be a tighter copy of it.
-func chooseSample(first, second Sample) Sample {
-	if first.isBackfill && !second.isBackfill {
-		first, second = second, first
-	}
-	if second.Quality != first.Quality || second.Bound >= first.Bound {
-		return first
-	}
-	if second.isBackfill && !first.isBackfill {
-		const roundingMargin = 1 + 0x1p-40
-		if math.Abs(second.Value.Float()-first.Value.Float()) > (first.Bound+second.Bound)*roundingMargin {
-			return first
-		}
-		second.isBackfill = false
-	}
-	return second
-}
-
-// countBefore returns how many of the ascending samples are before timeMs.
-func countBefore(samples []Sample, timeMs int64) int {
-	count, _ := slices.BinarySearchFunc(samples, timeMs, func(sample Sample, timeMs int64) int { return cmp.Compare(sample.TimeMs, timeMs) })
-	return count
-}
-
-func (s *scan) emitBefore(timeMs int64) error {
-	for position, samples := range s.pending {
-		if count := countBefore(samples, timeMs); count > 0 {
-			for index := range count {
-				samples[index].isBackfill = false
-			}
-			if err := s.emit(s.streams[position], samples[:count]); err != nil {
+func (s *scan) emitBefore(end position) error {
+	for index, samples := range s.pending {
+		if count := countBefore(samples, end); count > 0 {
+			if err := s.emit(s.streams[index], finishSamples(samples[:count])); err != nil {
 				return err
 			}
-			s.pending[position] = samples[:copy(samples, samples[count:])]
+			s.pending[index] = samples[:copy(samples, samples[count:])]
 		}
 	}
 	return nil
@@ -250,11 +197,14 @@ func (s *scan) limitPending() {
 	}
 	keepCount := max(s.maxPending/2/len(s.pending), 1)
 	for _, samples := range s.pending {
-		if len(samples) > keepCount {
-			s.endMs = min(s.endMs, samples[keepCount].TimeMs)
+		if len(samples) <= keepCount {
+			continue
+		}
+		if last := samples[keepCount-1].getPosition(); last.isBefore(s.end) {
+			s.end = position{last.timeMs, last.rank + 1}
 		}
 	}
-	for position, samples := range s.pending {
-		s.pending[position] = samples[:countBefore(samples, s.endMs)]
+	for index, samples := range s.pending {
+		s.pending[index] = samples[:countBefore(samples, s.end)]
 	}
 }

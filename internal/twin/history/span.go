@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"twinsync.example/twinsync/internal/codec"
+	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/wire"
 )
@@ -74,6 +75,8 @@ type Span struct {
 	Priority schema.Priority
 	// IsBackfill means that no client saw the span's samples as live values.
 	IsBackfill bool
+	// Series is that of the segment's header.
+	Series uint32
 	// identity is the segment's checksum seed.
 	identity      uint64
 	hasCheckpoint bool
@@ -106,6 +109,14 @@ func (s *Span) findColumn(name string) (int, bool) {
 	return s.Schema.LaneIndexes[index], true
 }
 
+// SplitPayload returns the row tags and the codec's frame in a payload of the span's segment.
+func (s *Span) SplitPayload(payload []byte) ([]protocol.RowTag, []byte, error) {
+	if !(protocol.SegmentHeader{Backfill: s.IsBackfill, Series: s.Series}).HasRowTags() {
+		return nil, payload, nil
+	}
+	return protocol.ParseRowTags(payload)
+}
+
 // IsFull reports whether the next frame belongs in a new span. The length of a segment's first
 // span depends on its identity, so lanes that start together write their checkpoints apart.
 func (s *Span) IsFull() bool {
@@ -132,18 +143,39 @@ func (s *Span) SharesRollup(summary *Summary) bool {
 // Append appends the span's encoding, with the frames that are not in a chunk yet.
 func (s *Span) Append(dst []byte) []byte {
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, s.id.Index), s.id.Message)
-	dst = wire.AppendBool(append(append(dst, s.Schema.Hash[:]...), byte(s.Priority)), s.IsBackfill)
+	dst = s.appendSource(append(append(dst, s.Schema.Hash[:]...), byte(s.Priority)))
 	dst = wire.AppendBool(wire.AppendBool(wire.AppendUint64(dst, s.identity), s.hasCheckpoint), s.isUnordered)
 	dst = s.rows.append(binary.AppendUvarint(binary.AppendUvarint(dst, s.rowCount), s.chunkCount))
 	dst = binary.AppendUvarint(s.unsummarized.append(dst), s.unsummarizedCount)
 	return wire.AppendBytes(dst, s.tail)
 }
 
+// The bits of a span's flags byte.
+const (
+	flagBackfill = 1 << iota
+	flagSeries
+)
+
+func (s *Span) appendSource(dst []byte) []byte {
+	var flags byte
+	if s.IsBackfill {
+		flags = flagBackfill
+	}
+	if s.Series == 0 {
+		return append(dst, flags)
+	}
+	return binary.LittleEndian.AppendUint32(append(dst, flags|flagSeries), s.Series)
+}
+
 // ReadSpan reads what Append wrote. schemas must hold the span's schema.
 func ReadSpan(reader *wire.Reader, schemas []*schema.Schema) Span {
 	span := Span{id: readSpanID(reader)}
 	hash := schema.ReadHash(reader)
-	span.Priority, span.IsBackfill = schema.Priority(reader.ReadUvarintMax(schema.PriorityCount-1)), reader.ReadBool()
+	span.Priority = schema.Priority(reader.ReadUvarintMax(schema.PriorityCount - 1))
+	flags := reader.ReadUvarintMax(flagBackfill | flagSeries)
+	if span.IsBackfill = flags&flagBackfill != 0; flags&flagSeries != 0 {
+		span.Series = reader.ReadUint32()
+	}
 	span.identity, span.hasCheckpoint, span.isUnordered = reader.ReadUint64(), reader.ReadBool(), reader.ReadBool()
 	span.rowCount, span.chunkCount, span.rows = reader.ReadUvarint(), reader.ReadUvarint(), readTimeRange(reader)
 	span.unsummarized, span.unsummarizedCount = readTimeRange(reader), reader.ReadUvarint()
@@ -162,14 +194,14 @@ func (a *Archive) getPartKey(id SpanID, part uint64) []byte {
 	return binary.BigEndian.AppendUint32(id.appendKey(a.newKey(tableFrames)), uint32(part))
 }
 
-// AppendFrame adds a verified frame, whose rows have times, to span.
-func (w *Writer) AppendFrame(span *Span, frame []byte, times []int64) {
+// AppendFrame adds the payload of a verified frame, whose rows have times, to span.
+func (w *Writer) AppendFrame(span *Span, payload []byte, times []int64) {
 	for _, timeMs := range times {
 		span.isUnordered = span.isUnordered || timeMs < span.rows.maxMs
 		span.rows.include(timeMs)
 	}
 	span.rowCount += uint64(max(len(times), 1))
-	if span.tail = wire.AppendBytes(span.tail, frame); len(span.tail) >= chunkSize {
+	if span.tail = wire.AppendBytes(span.tail, payload); len(span.tail) >= chunkSize {
 		w.writeChunk(span)
 	}
 }
@@ -196,7 +228,7 @@ func (w *Writer) CloseSpan(device string, span *Span, uptimeMs int64) {
 // frames of previous.
 func (w *Writer) ContinueSpan(id SpanID, previous *Span, decoder *codec.Decoder) Span {
 	span := NewSpan(id, previous.identity, previous.Schema, previous.Priority)
-	span.IsBackfill, span.hasCheckpoint = previous.IsBackfill, true
+	span.IsBackfill, span.Series, span.hasCheckpoint = previous.IsBackfill, previous.Series, true
 	w.writeCheckpoint(id, previous, decoder.AppendState(nil))
 	return span
 }

@@ -53,7 +53,7 @@ func (s *Summary) getCount() uint64 { return s.goodCount + s.badCount }
 // EndsBefore reports whether s has samples, and all are before timeMs.
 func (s *Summary) EndsBefore(timeMs int64) bool { return s.lastMs < timeMs && s.getCount() > 0 }
 
-// Add includes sample, which is later than all earlier ones.
+// Add includes sample, which is not before any earlier one.
 func (s *Summary) Add(sample Sample, gapThresholdMs int64) {
 	if s.getCount() == 0 {
 		s.firstMs = sample.TimeMs

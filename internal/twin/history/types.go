@@ -19,8 +19,10 @@ type Sample struct {
 	Quality schema.Quality
 	// Kind interprets Value. It can change within a stream, with the device's channel list.
 	Kind schema.Kind
-	// isBackfill is set only while a scan merges the sample.
-	isBackfill bool
+	// The rest is set only while a scan merges the sample. origin is the segment's series, plus the
+	// spool index of a row that isTagged.
+	isBackfill, isTagged bool
+	origin               uint32
 }
 
 // GapReason states why a time range has no samples.
@@ -44,7 +46,8 @@ type Gap struct {
 }
 
 // Page is the next part of one channel's history. Samples and Gaps each ascend in time, and
-// follow those of the channel's previous Page. The slices are valid only during the callback.
+// follow those of the channel's previous Page. Samples have equal times if the device's caller gave
+// several readings one timestamp. The slices are valid only during the callback.
 type Page struct {
 	// Channel is an index into Query.Channels.
 	Channel int

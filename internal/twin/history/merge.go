@@ -1,0 +1,111 @@
+package history
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// maxUnidentifiedCount limits the samples that are kept with one identity. Only data without a
+// series has more than one.
+const maxUnidentifiedCount = 16
+
+// position orders the samples of a stream. The untagged samples of a time share rank 0. Each
+// tagged one has its own rank, so a scan can stop among any number of readings with one time.
+type position struct {
+	timeMs int64
+	rank   uint64
+}
+
+func (p position) compare(other position) int {
+	return cmp.Or(cmp.Compare(p.timeMs, other.timeMs), cmp.Compare(p.rank, other.rank))
+}
+
+func (p position) isBefore(other position) bool {
+	return p.timeMs < other.timeMs || p.timeMs == other.timeMs && p.rank < other.rank
+}
+
+func (s *Sample) getPosition() position {
+	if s.isTagged {
+		return position{s.TimeMs, 1 + uint64(s.origin)}
+	}
+	return position{timeMs: s.TimeMs}
+}
+
+// compareIdentities returns 0 for the copies of one reading; see journal/repeated-timestamps.md.
+func compareIdentities(a, b Sample) int {
+	return cmp.Or(a.getPosition().compare(b.getPosition()), cmp.Compare(a.origin, b.origin))
+}
+
+// mergeSamples adds samples, in any order, to the ascending list merged, and keeps one per reading.
+func mergeSamples(merged, samples []Sample) []Sample {
+	start := max(len(merged), 1)
+	if len(merged) == 0 {
+		merged = samples
+	} else {
+		merged = append(merged, samples...)
+	}
+	for start < len(merged) && merged[start-1].TimeMs < merged[start].TimeMs {
+		start++
+	}
+	if start >= len(merged) {
+		return merged
+	}
+	slices.SortStableFunc(merged, compareIdentities)
+	// unique[first:] has the identity of the previous sample.
+	unique, first := merged[:1], 0
+	for _, sample := range merged[1:] {
+		if compareIdentities(unique[first], sample) != 0 {
+			first = len(unique)
+		}
+		if index := slices.IndexFunc(unique[first:], sample.canBeCopyOf); index >= 0 {
+			unique[first+index] = chooseCopy(unique[first+index], sample)
+		} else if len(unique)-first < maxUnidentifiedCount {
+			unique = append(unique, sample)
+		}
+	}
+	return unique
+}
+
+// canBeCopyOf reports whether some reading agrees with both samples.
+func (s *Sample) canBeCopyOf(other Sample) bool {
+	const roundingMargin = 1 + 0x1p-40
+	if s.Quality != other.Quality || s.Kind != other.Kind {
+		return false
+	}
+	return s.Value == other.Value || s.Kind == schema.Float && math.Abs(s.Value.Float()-other.Value.Float()) <= (s.Bound+other.Bound)*roundingMargin
+}
+
+// chooseCopy returns the tighter sample, or else the live one, on which clients may have acted.
+func chooseCopy(first, second Sample) Sample {
+	if second.Bound < first.Bound || second.Bound == first.Bound && first.isBackfill && !second.isBackfill {
+		return second
+	}
+	return first
+}
+
+// finishSamples clears the identities of samples that no span can add to. It drops an untagged
+// sample that equals another, which loses no reading: a source that starts over repeats its rows.
+func finishSamples(samples []Sample) []Sample {
+	// finished[first:] has the time of the previous sample.
+	finished, first := samples[:0], 0
+	for _, sample := range samples {
+		isTagged := sample.isTagged
+		sample.origin, sample.isTagged, sample.isBackfill = 0, false, false
+		if len(finished) == 0 || finished[first].TimeMs != sample.TimeMs {
+			first = len(finished)
+		} else if !isTagged && slices.Contains(finished[first:], sample) {
+			continue
+		}
+		finished = append(finished, sample)
+	}
+	return finished
+}
+
+// countBefore returns how many of the ascending samples are before end.
+func countBefore(samples []Sample, end position) int {
+	count, _ := slices.BinarySearchFunc(samples, end, func(sample Sample, end position) int { return sample.getPosition().compare(end) })
+	return count
+}
