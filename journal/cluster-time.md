@@ -32,6 +32,20 @@ Those seeds then passed, and so did 15,000 new ones.
 
 A step first followed an error that had lasted 3 s. A benchmark that set all three clocks ten years ahead for 5 s, as a faulty time server would, then left every value flagged stale for good. A step now needs 5 minutes of evidence. The price is that a cluster that starts with slow clocks treats source timestamps as future ones for 5 minutes after the clocks are corrected.
 
+## A lasting fault of every clock
+
+Five minutes only delayed the damage. A time server that is wrong for longer still moved cluster time for good.
+
+| Option | Verdict |
+| --- | --- |
+| An operator command that sets cluster time back | Not built. Devices that use `Write` follow cluster time, so their as-of times are in the future too. P4 forbids moving those back, so their streams would freeze until true time caught up: ten years in the test. Only prevention keeps both P4 and fresh values. |
+| Never step | Not built. A new cluster whose time service syncs a minute after boot would keep wrong as-of times until someone noticed. |
+| Step only if sources' timestamps are being refused as future | Not built. The site often uses the same time server. |
+| Step only within 30 minutes of a start from the wall clocks (chosen) | Shore cannot tell "were wrong, now right" from the reverse, but the first is typical after boot. And the two errors differ: time that is behind is repaired by restarting all nodes, while time that is ahead is not. |
+
+The slew was a second path, which I had missed at first: an hour of wrong clocks moved cluster time 1.44 s
+at 400 ppm, with no step, and that takes an hour to undo. It now stops while the median is over 2 s ahead.
+
 ## Limits
 
-A majority of clocks that stays in the future moves cluster time for good; it returns only by slewing at 400 ppm. The stored lead exists so that a restart then does not make it run slow. The simulation's monotonic clocks do not drift.
+A majority of clocks that is in the future when all nodes start, or in the 30 minutes after, moves cluster time for good; it returns only by slewing at 400 ppm. The stored lead exists so that a restart then does not make it run slow. The simulation's monotonic clocks do not drift.

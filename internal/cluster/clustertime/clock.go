@@ -24,6 +24,10 @@ const (
 	// stepDelay is how long an error must last to be stepped. A step cannot be undone, so a time
 	// server that briefly sets every clock ahead must not cause one.
 	stepDelay = 5 * time.Minute
+	// stepPeriod is how long after a start from the wall clocks a step is allowed: their time service
+	// may not have run yet. Later, clocks that jump ahead together are taken to have a faulty time
+	// server, because cluster time that is behind can be repaired and cluster time that is ahead cannot.
+	stepPeriod = 30 * time.Minute
 	// errorWindow is how long an error must last to be stored. It exceeds
 	// sampleLifetime, so that faults on two nodes in turn never form a majority.
 	errorWindow    = 3 * time.Second
@@ -84,6 +88,8 @@ type Clock struct {
 	// The error has been at least stepMs, which exceeds stepThresholdMs, for stepAge.
 	stepMs  int64
 	stepAge time.Duration
+	// stepDeadline is the end of stepPeriod, or 0 on a node that adopted a peer's time.
+	stepDeadline time.Duration
 }
 
 // New returns a clock that is not synchronized yet.
@@ -160,15 +166,16 @@ func (c *Clock) synchronize(now, clusterTime time.Duration) {
 	c.offset, c.confirmedAt = max(c.offset, clusterTime-now), now
 }
 
-// Tick steers cluster time toward the median wall clock.
-func (c *Clock) Tick(now time.Duration, wallMs int64) {
+// Tick steers cluster time toward the median wall clock. Once per stepDelay it returns how far
+// ahead the wall clocks are, if it does not follow them, and otherwise 0.
+func (c *Clock) Tick(now time.Duration, wallMs int64) (refusedStepMs int64) {
 	elapsed := now - c.lastTick
 	c.lastTick, c.wallOffsetMs = now, wallMs-now.Milliseconds()
 	if c.synchronized {
-		c.correctOffset(now, elapsed)
-	} else {
-		c.start(now, elapsed)
+		return c.correctOffset(now, elapsed)
 	}
+	c.start(now, elapsed)
+	return 0
 }
 
 // getMedianRange returns the two middle wall clocks among the count that were read lately and not
@@ -200,22 +207,26 @@ func (c *Clock) start(now, elapsed time.Duration) {
 	hasMajority := count >= 3 && waited >= startDelay || count == 2 && waited >= pairStartDelay && upperMs-lowerMs <= pairToleranceMs
 	if hasMajority && isStable(upperMs) {
 		c.synchronize(now, time.Duration(upperMs+c.state.LeadMs)*time.Millisecond)
+		c.stepDeadline = now + stepPeriod
 	}
 }
 
 // correctOffset corrects only an error that both middle clocks agree on: with two nodes up, one is correct.
-func (c *Clock) correctOffset(now, elapsed time.Duration) {
+func (c *Clock) correctOffset(now, elapsed time.Duration) (refusedStepMs int64) {
 	lowerMs, upperMs, count := c.getMedianRange(now, 0)
 	timeMs := c.GetTimeMs(now)
 	errorMs := min(max(timeMs, lowerMs), upperMs) - timeMs
 	if count < 2 || elapsed > sampleLifetime {
 		c.startWindow(now)
-		return
+		return 0
 	}
-	c.offset += time.Duration(cmp.Compare(errorMs, 0)) * elapsed / slewDivisor
+	// Slewing toward clocks that are far ahead would take as long to undo as their fault lasts.
+	if errorMs <= stepThresholdMs {
+		c.offset += time.Duration(cmp.Compare(errorMs, 0)) * elapsed / slewDivisor
+	}
 	c.minErrorMs, c.maxErrorMs = min(c.minErrorMs, errorMs), max(c.maxErrorMs, errorMs)
 	if now-c.windowStart < errorWindow {
-		return
+		return 0
 	}
 	if c.stepAge == 0 || c.minErrorMs < c.stepMs {
 		c.stepMs = c.minErrorMs
@@ -223,13 +234,17 @@ func (c *Clock) correctOffset(now, elapsed time.Duration) {
 	if c.stepAge += now - c.windowStart; c.minErrorMs <= stepThresholdMs {
 		c.stepAge = 0
 	} else if c.stepAge >= stepDelay {
-		c.Advance(now, timeMs+min(c.stepMs, errorMs))
-		c.stepAge = 0
+		if c.stepAge = 0; now < c.stepDeadline {
+			c.Advance(now, timeMs+min(c.stepMs, errorMs))
+		} else {
+			refusedStepMs = c.stepMs
+		}
 	}
 	if count >= 3 {
 		c.state.LeadMs = max(0, -c.maxErrorMs)
 	}
 	c.startWindow(now)
+	return refusedStepMs
 }
 
 func (c *Clock) startWindow(now time.Duration) {

@@ -87,7 +87,10 @@ func (n *Node) Tick(now time.Duration, wallMs int64) {
 	}
 	n.uptime += min(now-n.lastTick, 2*TickInterval)
 	n.now, n.lastTick = now, now
-	n.clock.Tick(now, wallMs)
+	if leadMs := n.clock.Tick(now, wallMs); leadMs > 0 {
+		n.options.Logger.Warn("most wall clocks are ahead of cluster time, which does not follow them: repair the time service, "+
+			"or, only if the clocks are right, stop all shore nodes and then start them", "lead_ms", leadMs)
+	}
 	for n.nextRaftTick <= n.uptime+TickInterval/2 {
 		n.nextRaftTick += TickInterval
 		for _, r := range n.replicas {

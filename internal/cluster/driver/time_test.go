@@ -32,7 +32,7 @@ func TestOneWrongClockNeverMovesClusterTime(t *testing.T) {
 	}
 }
 
-func TestClusterTimeFollowsALastingMajorityForwardButNeverBack(t *testing.T) {
+func TestNewClusterFollowsALastingMajorityForwardButNeverBack(t *testing.T) {
 	s, _, _, _ := startSite(t, 1)
 	stepClocks := func(offsetMs int64, duration time.Duration) {
 		s.hasWorkload = false
