@@ -219,6 +219,23 @@ func TestP3HistoryHoldsEachReadingOfOneTimestamp(t *testing.T) {
 	}
 }
 
+func TestOutageSeparatesTheBaselineFromBackfill(t *testing.T) {
+	var report Report
+	// One of 200 streams is always 300 ms behind the others, which the percentile leaves out.
+	for second, lagMs := range []int64{900, 900, 400, 410, 1400, 2400, 3400, 520, 500, 400} {
+		sample := LagSample{TimeMs: int64(second) * 1000}
+		sample.Priorities[schema.High] = LagCounts{StreamCount: 200, MaxLagMs: lagMs + 300}
+		if lagMs < 2000 {
+			sample.Priorities[schema.High].FreshCount, sample.highLagCounts[lagMs/lagBucketMs] = 200, 199
+		}
+		report.Timeline = append(report.Timeline, sample)
+	}
+	expected := Outage{HighFreshAfterMs: 1500, BackfillMs: 3500, Before: HighLag{410, 710}, DuringBackfill: HighLag{520, 820}}
+	if actual := report.MeasureOutage(4000, 5500, 9000); *actual != expected {
+		t.Errorf("outage = %+v, expected %+v", *actual, expected)
+	}
+}
+
 func TestP4AsOfNeverDecreasesPerClient(t *testing.T) {
 	checker := newChecker(newTruth("a", 0))
 	first, second := checker.AddReader("first"), checker.AddReader("second")

@@ -232,6 +232,7 @@ func (r *run) verify(ctx context.Context) error {
 	result.Readings = result.HistoryValuesChecked + result.ReadingsMissing + result.ReadingsDestroyed
 	result.addLinkUse(&link)
 	r.addCounters(ctx, result)
+	result.Outage = r.measureOutage(&result.Report)
 	result.Phases = listPhases(r.cluster.ListEvents(), r.duration)
 	measurePhases(result.Phases, result.Timeline, r.unreadyRanges)
 	for at := time.Duration(0); at <= r.duration; at += linkemu.IntervalLength {

@@ -42,6 +42,7 @@ type Result struct {
 	DrainS float64 `json:"drain_s"`
 
 	Phases     []Phase              `json:"phases"`
+	Outage     *check.Outage        `json:"outage,omitempty"`
 	Requests   map[string]Latency   `json:"requests"`
 	Resources  map[string]Resources `json:"resources"`
 	Protection *ProtectionCounts    `json:"protection,omitempty"`

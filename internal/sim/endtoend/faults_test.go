@@ -15,6 +15,7 @@ func TestBuiltInWorkloads(t *testing.T) {
 	// effects shows that a scenario's faults happened.
 	effects := map[string]func(*bench.Result) bool{
 		"divergence":     func(r *bench.Result) bool { return r.Divergences > 0 && r.LocalRepairs > 0 },
+		"long-outage":    func(r *bench.Result) bool { return r.BackfillReadings > 0 && r.Outage != nil },
 		"outage":         func(r *bench.Result) bool { return r.BackfillReadings > 0 },
 		"storm-failover": func(r *bench.Result) bool { return r.Elections > 0 },
 		"storm-isolate":  func(r *bench.Result) bool { return r.Elections > 0 },
