@@ -92,6 +92,9 @@ func (p *Printer) printSite(replicas map[string]*apiv1.SiteStatus) (isReady bool
 	for _, gateway := range newest.Gateways {
 		p.printText("  gateway "+gateway.Name, fmt.Sprintf("%d devices, %d of %d kbps, %d rows to backfill, %d rows lost, %d timestamps refused, reported %s ago",
 			gateway.DeviceCount, gateway.SendKbps, gateway.CapacityKbps, gateway.BackfillPending, gateway.SpoolLost, gateway.TimestampsRefused, formatDuration(gateway.Age)))
+		if gateway.ClaimantsRefused > 0 {
+			p.printText("  refused at "+gateway.Name, fmt.Sprintf("%d connections of a device whose name was in use; the gateway's log names it", gateway.ClaimantsRefused))
+		}
 	}
 	for _, lanes := range newest.Lanes {
 		p.printText("  "+formatEnum(lanes.Priority, "PRIORITY_")+" lanes", fmt.Sprintf("%d widened, %d shed", lanes.Widened, lanes.Shed))

@@ -62,16 +62,16 @@ func TestFleetChangesOnline(t *testing.T) {
 	change("added a node", func() { s.planTwin("twin-4") })
 	change("drained a node", func() { s.plan.Twins[0].Drain = true })
 	change("replaced a dead machine under a new name", func() {
-		s.stopTwin("twin-4", syscall.SIGKILL)
+		s.stopNode("twin-4", syscall.SIGKILL)
 		s.planTwin("twin-5")
 		s.plan.Twins = slices.Delete(s.plan.Twins, 3, 4)
 	})
 	change("replaced a dead machine under the same name", func() {
-		s.stopTwin("twin-2", syscall.SIGKILL)
+		s.stopNode("twin-2", syscall.SIGKILL)
 		s.requireSuccess(os.RemoveAll(s.getPath("twin-2", "data")))
 	})
 	for _, twin := range s.plan.Twins {
-		change("restarted "+twin.Name, func() { s.stopTwin(twin.Name, syscall.SIGTERM) })
+		change("restarted "+twin.Name, func() { s.stopNode(twin.Name, syscall.SIGTERM) })
 	}
 	benches.Wait()
 	s.compareFinalValues(subscription)

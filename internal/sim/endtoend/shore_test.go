@@ -30,33 +30,48 @@ type shore struct {
 	directory string
 	plan      deploy.Plan
 	processes map[string]*exec.Cmd
+	logPaths  []string
 }
 
+// firstTwinPort is the start of the ports that planTwin picks from.
+const firstTwinPort = 8000
+
 func newShore(t *testing.T, siteNames ...string) *shore {
+	s := planShore(t)
+	for _, name := range siteNames {
+		s.planSite(name)
+	}
+	s.create(nil)
+	return s
+}
+
+// planShore returns a shore with three twins and no site, which is yet to be created.
+func planShore(t *testing.T) *shore {
 	s := &shore{t: t, directory: t.TempDir(), processes: map[string]*exec.Cmd{}}
 	s.plan.Tokens = []deploy.Token{{Name: "admin", Role: config.RoleAdmin}}
 	for index := range config.ReplicaCount {
 		s.planTwin(fmt.Sprint("twin-", index+1))
 	}
-	for _, name := range siteNames {
-		s.planSite(name)
-	}
-	_, err := deploy.Create(s.directory, &s.plan, nil)
+	return s
+}
+
+// create writes the deployment directory and starts the twins.
+func (s *shore) create(channelLists map[string]string) {
+	_, err := deploy.Create(s.directory, &s.plan, channelLists)
 	s.requireSuccess(err)
-	t.Cleanup(func() {
+	s.t.Cleanup(func() {
 		for name := range s.processes {
-			s.stopTwin(name, syscall.SIGKILL)
+			s.stopNode(name, syscall.SIGKILL)
 		}
-		for _, twin := range s.plan.Twins {
-			if log, _ := os.ReadFile(s.getPath(twin.Name, "log")); t.Failed() {
-				t.Logf("the log of %s:\n%s", twin.Name, log)
+		for _, path := range slices.Compact(slices.Sorted(slices.Values(s.logPaths))) {
+			if log, _ := os.ReadFile(path); s.t.Failed() {
+				s.t.Logf("%s:\n%s", path, log)
 			}
 		}
 	})
 	for _, twin := range s.plan.Twins {
 		s.startTwin(twin.Name)
 	}
-	return s
 }
 
 func (s *shore) requireSuccess(err error) {
@@ -72,9 +87,9 @@ func (s *shore) getPath(elements ...string) string {
 
 // planTwin picks three free ports below those of localcluster, from a range that is the twin's own.
 func (s *shore) planTwin(name string) {
-	const firstPort, portsPerTwin = 8000, 500
+	const portsPerTwin = 500
 	for {
-		port := firstPort + portsPerTwin*len(s.plan.Twins) + rand.IntN(portsPerTwin-2)
+		port := firstTwinPort + portsPerTwin*len(s.plan.Twins) + rand.IntN(portsPerTwin-2)
 		twin := deploy.Twin{Machine: deploy.Machine{Name: name, Host: "127.0.0.1", Port: port}}
 		if node := twin.GetNode(); isFree(net.Listen("tcp", node.APIAddress)) && isFree(net.Listen("tcp", node.PeerAddress)) &&
 			isFree(net.ListenPacket("udp", node.LinkAddress)) {
@@ -105,16 +120,20 @@ func (s *shore) applyPlan() {
 	}
 }
 
-func (s *shore) startTwin(name string) {
+func (s *shore) startTwin(name string) { s.startNode("twin", name, nil) }
+
+// startNode runs subcommand with the configuration in the node's directory.
+func (s *shore) startNode(subcommand, name string, input io.Reader) {
+	s.logPaths = append(s.logPaths, s.getPath(name, "log"))
 	log, err := os.OpenFile(s.getPath(name, "log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	s.requireSuccess(err)
-	command := newCommand(s.t, "twin", "--config", s.getPath(name, "config.yaml"))
-	command.Stderr = log
+	command := newCommand(s.t, subcommand, "--config", s.getPath(name, "config.yaml"))
+	command.Stdin, command.Stderr = input, log
 	s.requireSuccess(errors.Join(command.Start(), log.Close()))
 	s.processes[name] = command
 }
 
-func (s *shore) stopTwin(name string, signal syscall.Signal) {
+func (s *shore) stopNode(name string, signal syscall.Signal) {
 	command := s.processes[name]
 	delete(s.processes, name)
 	if err := errors.Join(command.Process.Signal(signal), command.Wait()); err != nil && signal != syscall.SIGKILL {
