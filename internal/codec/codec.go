@@ -36,7 +36,7 @@ type Encoder struct{ lane }
 
 // NewEncoder returns an Encoder whose first frame is a keyframe. identity seeds the checksum.
 func NewEncoder(channels []schema.Channel, identity uint64) *Encoder {
-	encoder := &Encoder{newLane(channels, identity)}
+	encoder := NewHoldEncoder(channels, identity)
 	encoder.selector = newSelector(len(encoder.bounded), identity)
 	return encoder
 }
@@ -44,7 +44,9 @@ func NewEncoder(channels []schema.Channel, identity uint64) *Encoder {
 // NewHoldEncoder returns an Encoder that never leaves the hold predictor. It is the reference
 // against which prediction is measured; its frames decode like any others.
 func NewHoldEncoder(channels []schema.Channel, identity uint64) *Encoder {
-	return &Encoder{newLane(channels, identity)}
+	encoder := &Encoder{}
+	encoder.initialize(channels, identity)
+	return encoder
 }
 
 // Encode appends one frame to dst. A Good Float sample that is not finite becomes a SensorFault.
@@ -66,7 +68,9 @@ type Decoder struct{ lane }
 
 // NewDecoder returns a Decoder that expects the keyframe of the segment with this identity.
 func NewDecoder(channels []schema.Channel, identity uint64) *Decoder {
-	return &Decoder{newLane(channels, identity)}
+	decoder := &Decoder{}
+	decoder.initialize(channels, identity)
+	return decoder
 }
 
 // Decode resets out and fills it, Bounds included, from the segment's next frame. A sample's bound

@@ -61,15 +61,26 @@ type lane struct {
 	guards        guardModel
 }
 
-func newLane(channels []schema.Channel, identity uint64) lane {
-	l := lane{channels: channels, qualities: newQualityModel(len(channels))}
+func isBounded(channel *schema.Channel) bool {
+	return channel.Kind == schema.Float && channel.Bound > 0
+}
+
+// initialize prepares a zero lane. It leaves no garbage: when a fleet starts, every allocated
+// page is a page fault on the path of the first frames.
+func (l *lane) initialize(channels []schema.Channel, identity uint64) {
+	boundedCount := 0
+	for index := range channels {
+		boundedCount += toInt(isBounded(&channels[index]))
+	}
+	l.channels, l.qualities = channels, newQualityModel(len(channels))
+	l.bounded, l.exact = make([]boundedChannel, 0, boundedCount), make([]exactChannel, 0, len(channels)-boundedCount)
 	l.residuals.exceeds = initialDigitModels
 	l.predictors.phase = uint8(identity % changeInterval)
 	l.unauditedRows = int64(identity % AuditRowCount) // spreads the audits of lanes that start together
 	l.checksum.add(identity)
 	for index, channel := range channels {
 		l.checksum.add(uint64(channel.Kind))
-		if channel.Kind == schema.Float && channel.Bound > 0 {
+		if isBounded(&channel) {
 			l.bounded = append(l.bounded, newBoundedChannel(index, channel.Bound))
 		} else {
 			l.exact = append(l.exact, exactChannel{index: uint16(index), isFloat: channel.Kind == schema.Float})
@@ -79,7 +90,6 @@ func newLane(channels []schema.Channel, identity uint64) lane {
 	l.mixer = newScaleMixer(len(l.bounded))
 	l.allocateFilters()
 	l.applyParameters()
-	return l
 }
 
 // CorrectionCount returns how many Good samples of the segment were not suppressed.

@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"sync"
 
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/wire"
@@ -23,9 +24,14 @@ func (d *Decoder) AppendState(dst []byte) []byte {
 	return binary.LittleEndian.AppendUint32(visitor.data, crc32.Checksum(visitor.data[len(dst):], stateChecksumTable))
 }
 
+// auditVisitors recycles the audits' buffers, which would be a third of a twin's garbage.
+var auditVisitors = sync.Pool{New: func() any { return &stateVisitor{} }}
+
 func (l *lane) hashState() uint64 {
-	var visitor stateVisitor
-	l.visitState(&visitor)
+	visitor := auditVisitors.Get().(*stateVisitor)
+	defer auditVisitors.Put(visitor)
+	visitor.data = visitor.data[:0]
+	l.visitState(visitor)
 	return uint64(crc32.Checksum(visitor.data, stateChecksumTable))
 }
 
@@ -151,7 +157,7 @@ func (v *stateVisitor) visitIntegerModels(models ...*integerModel) {
 	}
 }
 
-// visitState visits everything that newLane and applyParameters do not derive.
+// visitState visits everything that initialize and applyParameters do not derive.
 func (l *lane) visitState(v *stateVisitor) {
 	visitUnsigned(v, &l.checksum, math.MaxUint64)
 	visitUnsigned(v, &l.correctionCount, math.MaxUint64)
