@@ -41,8 +41,9 @@ type Client struct {
 	header    http.Header
 	transport failover.Transport
 	// pool holds all configured nodes.
-	pool   *failover.Pool
-	routes routeCache
+	pool        *failover.Pool
+	routes      routeCache
+	pointQueues pointQueues
 }
 
 // New validates options. It opens no connection.
@@ -59,7 +60,7 @@ func New(options Options) (*Client, error) {
 	transport := failover.NewTransport(options.TLSConfig)
 	return &Client{
 		options: options, header: http.Header{"Authorization": {"Bearer " + options.Token}},
-		transport: transport, pool: failover.NewPool(transport, options.URLs),
+		transport: transport, pool: failover.NewPool(transport, options.URLs), pointQueues: pointQueues{bySite: map[string][]*pointBatch{}},
 	}, nil
 }
 

@@ -12,6 +12,7 @@ import (
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/internal/clock"
 	"twinsync.example/twinsync/internal/failover"
+	"twinsync.example/twinsync/internal/pattern"
 	"twinsync.example/twinsync/internal/schema"
 )
 
@@ -110,8 +111,18 @@ func (v *Value) GetProto() *apiv1.Value {
 }
 
 // GetValues returns the newest saved value of each stream that matches a pattern. No call
-// returns an older value than an earlier call did, whichever nodes answer.
+// returns an older value than an earlier call did, whichever nodes answer. Concurrent calls for
+// one stream each share requests.
 func (c *Client) GetValues(ctx context.Context, patterns ...string) ([]Value, error) {
+	if len(patterns) == 1 && pattern.Glob(patterns[0]).IsLiteral() {
+		if parsed, err := pattern.Parse(patterns[0]); err == nil {
+			return c.readPoint(ctx, string(parsed.Site), patterns[0])
+		}
+	}
+	return c.requestValues(ctx, patterns)
+}
+
+func (c *Client) requestValues(ctx context.Context, patterns []string) ([]Value, error) {
 	sentAt := clock.Now()
 	response, err := call(ctx, c, failover.Stub.GetSnapshot, &apiv1.GetValuesRequest{Streams: patterns}, patterns...)
 	var values []Value

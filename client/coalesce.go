@@ -1,0 +1,104 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+
+	"connectrpc.com/connect"
+
+	"twinsync.example/twinsync/internal/failover"
+)
+
+// maxBatchStreamCount keeps a shared request among a node's small reads.
+const maxBatchStreamCount = 1000
+
+// pointQueues coalesces concurrent reads of single streams, because a stream costs a node far less
+// than a request (journal/point-reads.md). Each site has one request in flight. A read joins only
+// a request that is not yet sent, so it stays linearizable.
+type pointQueues struct {
+	mutex sync.Mutex
+	// bySite has an entry for each site with a request in flight: its unsent batches, in order.
+	bySite map[string][]*pointBatch
+}
+
+type pointBatch struct {
+	streams []string
+	// values and err are valid once done is closed.
+	done   chan struct{}
+	values map[string]*Value
+	err    error
+}
+
+// join returns the batch that will read stream, or nil if the caller must send its own request
+// and then call takeNext.
+func (p *pointQueues) join(site, stream string) *pointBatch {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	batches, isInFlight := p.bySite[site]
+	if !isInFlight {
+		p.bySite[site] = nil
+		return nil
+	}
+	if len(batches) == 0 || len(batches[len(batches)-1].streams) == maxBatchStreamCount {
+		batches = append(batches, &pointBatch{done: make(chan struct{})})
+		p.bySite[site] = batches
+	}
+	batch := batches[len(batches)-1]
+	batch.streams = append(batch.streams, stream)
+	return batch
+}
+
+// takeNext ends site's request. It returns the batch that the caller must send instead, or nil.
+func (p *pointQueues) takeNext(site string) *pointBatch {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	batches := p.bySite[site]
+	if len(batches) == 0 {
+		delete(p.bySite, site)
+		return nil
+	}
+	p.bySite[site] = batches[1:]
+	return batches[0]
+}
+
+// sendBatches sends batch and its successors. No caller's context applies, because others share the request.
+func (c *Client) sendBatches(site string, batch *pointBatch) {
+	for ; batch != nil; batch = c.pointQueues.takeNext(site) {
+		values, err := c.requestValues(context.Background(), batch.streams)
+		batch.values, batch.err = make(map[string]*Value, len(values)), err
+		for index := range values {
+			batch.values[values[index].Stream] = &values[index]
+		}
+		close(batch.done)
+	}
+}
+
+// readPoint is GetValues for one stream of site.
+func (c *Client) readPoint(ctx context.Context, site, stream string) ([]Value, error) {
+	batch := c.pointQueues.join(site, stream)
+	if batch == nil {
+		defer func() {
+			if next := c.pointQueues.takeNext(site); next != nil {
+				go c.sendBatches(site, next)
+			}
+		}()
+		return c.requestValues(ctx, []string{stream})
+	}
+	waitCtx, cancel := context.WithTimeout(ctx, c.options.Timeout)
+	defer cancel()
+	select {
+	case <-batch.done:
+	case <-waitCtx.Done():
+		return nil, cmp.Or[error](ctx.Err(), connect.NewError(connect.CodeUnavailable, fmt.Errorf("no node answered within %v", c.options.Timeout)))
+	}
+	if value := batch.values[stream]; value != nil {
+		return []Value{*value}, nil
+	}
+	if failover.IsUnavailable(batch.err) {
+		return nil, batch.err
+	}
+	// The error can be another stream's.
+	return c.requestValues(ctx, []string{stream})
+}

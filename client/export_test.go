@@ -1,0 +1,11 @@
+package client
+
+// CountQueuedReads returns the number of point reads of site that wait in unsent batches.
+func (c *Client) CountQueuedReads(site string) (count int) {
+	c.pointQueues.mutex.Lock()
+	defer c.pointQueues.mutex.Unlock()
+	for _, batch := range c.pointQueues.bySite[site] {
+		count += len(batch.streams)
+	}
+	return count
+}
