@@ -20,6 +20,8 @@ type builtIn struct {
 	Scenario
 	Storm     bool `json:"storm"`
 	BadInputs bool `json:"bad_inputs"`
+	// SurgeBounds is the size of a surge that lasts as long as the first event.
+	SurgeBounds float64 `json:"surge_bounds"`
 }
 
 // ListNames returns the names of the built-in workloads, in alphabetical order.
@@ -58,6 +60,11 @@ func openBuiltIn(options Options) (*Workload, error) {
 		if event.ForS != nil {
 			*event.ForS *= timeScale
 		}
+	}
+	if definition.SurgeBounds > 0 {
+		event := &w.Scenario.Events[0]
+		end, _ := event.GetEnd()
+		w.farm.surge = surge{definition.SurgeBounds, event.AtS.Duration().Milliseconds(), end.Milliseconds()}
 	}
 	if definition.Storm {
 		w.farm.weather.timeScale = float64(timeScale)

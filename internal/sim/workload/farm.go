@@ -13,6 +13,14 @@ type farm struct {
 	seed      uint64
 	weather   weather
 	badInputs bool
+	surge     surge
+}
+
+// surge adds noise with a deviation of boundCount bounds to every float channel of every turbine at
+// once, from startMs until endMs. Unlike a front, it is a step of demand with a known time.
+type surge struct {
+	boundCount     float64
+	startMs, endMs int64
 }
 
 // turbineSource samples one simulated turbine at every tick.
@@ -52,6 +60,9 @@ func (s *turbineSource) Next(row *schema.Block) error {
 			continue
 		}
 		number += sensor.noise * s.turbine.noiseFactor * s.noise.NormFloat64()
+		if surge := &s.farm.surge; s.timeMs >= surge.startMs && s.timeMs < surge.endMs {
+			number += surge.boundCount * sensor.Bound * s.noise.NormFloat64()
+		}
 		values[index] = schema.FloatValue(math.Floor(number*sensor.stepsPerUnit+0.5) / sensor.stepsPerUnit)
 	}
 	if s.hasBadInputs {
