@@ -99,8 +99,38 @@ func TestBatchRowsKeepsAnIntervalAndLeasesOnAnIdleLink(t *testing.T) {
 	for batchRows, expected := range map[bool]time.Duration{false: 0, true: 200 * time.Millisecond} {
 		a := newAllocator(schema.DefaultLagLimits(), batchRows)
 		a.allocate(time.Minute, makeInput(1e6))
-		if interval := a.getTier().intervals[schema.High]; interval != expected || !a.allowsLeases {
+		if interval := a.current.intervals[schema.High]; interval != expected || !a.allowsLeases {
 			t.Errorf("batchRows %v: interval = %v, leases allowed: %v", batchRows, interval, a.allowsLeases)
+		}
+	}
+}
+
+func TestP5HighIsShedLastAndResumedFirst(t *testing.T) {
+	const capacity = 10_000
+	input, a := makeInput(capacity), newAllocator(schema.DefaultLagLimits(), false)
+	input.backlog[schema.High] = 5.5 * capacity
+	a.allocate(0, input)
+	if counts := a.shedCounts; counts[schema.High] == 0 || counts[schema.Normal] < 100 || counts[schema.Low] < 100 {
+		t.Fatalf("shed counts = %v, expected some of High and all others", counts)
+	}
+	input.backlog = [schema.PriorityCount]float64{schema.Low: 30 * capacity}
+	for now := allocationInterval; a.isHighShed(); now += allocationInterval {
+		if a.allocate(now, input); now > 3*time.Second {
+			t.Fatalf("%d High lanes are still shed, for the backlog of Low", a.shedCounts[schema.High])
+		}
+	}
+	if counts := a.shedCounts; counts[schema.Normal] < 100 {
+		t.Errorf("shed counts = %v, expected the others to wait for their backlog", counts)
+	}
+}
+
+func TestHighIntervalLeavesTimeForOneRepair(t *testing.T) {
+	const ms = time.Millisecond
+	for repairTime, expected := range map[time.Duration]time.Duration{1170 * ms: 800 * ms, 1350 * ms: 600 * ms, 1900 * ms: 500 * ms} {
+		input, a := makeInput(8000), newAllocator(schema.DefaultLagLimits(), false)
+		input.repairTime = repairTime
+		if a.allocate(0, input); a.current.intervals[schema.High] != expected {
+			t.Errorf("repair time %v: interval = %v, expected %v", repairTime, a.current.intervals[schema.High], expected)
 		}
 	}
 }

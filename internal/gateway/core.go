@@ -63,10 +63,12 @@ type Core struct {
 
 	allocationTime, statusTime, backfillTime time.Duration
 	statusCounters                           link.Counters
-	claimantsRefused                         uint64
-	backfillCursor                           int
-	isLinkUp                                 bool
-	buffer                                   []byte
+	// liveRate is what live lanes took in the last statusInterval, in bytes per second.
+	liveRate         float64
+	claimantsRefused uint64
+	backfillCursor   int
+	isLinkUp         bool
+	buffer           []byte
 }
 
 // NewCore returns a Core without connections.
@@ -198,6 +200,7 @@ func (c *Core) Tick(now time.Duration) {
 
 func (c *Core) reallocate(now time.Duration) {
 	input := allocatorInput{capacity: c.sender.GetCapacity(), lossRate: c.sender.GetLossRate(), isFaded: c.sender.IsFaded()}
+	input.isDraining, input.repairTime, input.liveRate = c.sender.IsDraining(now), c.sender.GetRepairTime(), c.liveRate
 	input.wait = max(c.sender.GetWait(now, link.Normal), c.sender.GetWait(now, link.Low))
 	input.backlog[schema.High] = float64(c.sender.GetBacklog(now, link.Control))
 	for priority := range input.lanes {
@@ -210,17 +213,17 @@ func (c *Core) reallocate(now time.Duration) {
 		}
 	}
 	c.allocator.allocate(now, &input)
-	c.sender.SetPolicy(c.allocator.getTier().policy)
+	c.sender.SetPolicy(c.allocator.current.policy)
 }
 
 // measureStatus returns the status for the time since its last call.
 func (c *Core) measureStatus(now time.Duration) protocol.GatewayStatus {
 	counters, seconds := c.sender.GetCounters(), (now - c.statusTime).Seconds()
 	total, optional := float64(counters.Total-c.statusCounters.Total), float64(counters.Optional-c.statusCounters.Optional)
-	c.statusTime, c.statusCounters = now, counters
+	c.statusTime, c.statusCounters, c.liveRate = now, counters, (total-optional)/seconds
 	status := protocol.GatewayStatus{
 		Name: c.options.Name, DeviceCount: uint64(len(c.devices)), CapacityKbps: convertToKbps(c.sender.GetCapacity()),
-		SendKbps: convertToKbps(total / seconds), LiveKbps: convertToKbps((total - optional) / seconds),
+		SendKbps: convertToKbps(total / seconds), LiveKbps: convertToKbps(c.liveRate),
 		ClaimantsRefused: c.claimantsRefused, LeasesAllowed: c.allocator.allowsLeases,
 	}
 	for _, class := range linkClasses[:schema.PriorityCount] {

@@ -18,33 +18,51 @@ const (
 	shedDecay = 0.95
 )
 
-// updateEstimates measures the live lanes. A shed lane sends nothing, so it follows their trend.
-// It reports whether most devices' demand is rising.
+// updateEstimates measures the live lanes, and reports whether most devices' demand is rising.
+//
+// A shed lane sends nothing, so it follows the trend of the first priority that has live lanes, whose
+// frames are the most recent.
 func updateEstimates(now time.Duration, lanes [schema.PriorityCount][]*lane, maxIntervals [schema.PriorityCount]time.Duration) (isSurging bool) {
-	var before, after float64
+	var trend float64
 	for priority := range lanes {
+		var before, after float64
 		surge := measureSurge(lanes[priority])
 		isSurging = isSurging || surge.factor > 1
 		for _, item := range lanes[priority] {
-			if previous := item.payloadRate; !item.isShed {
+			if previous := item.getNominalRate(); !item.isShed {
 				if item.updateEstimate(now, maxIntervals[priority], surge); previous > 0 {
-					before, after = before+previous, after+item.payloadRate
+					before, after = before+previous, after+item.getNominalRate()
 				}
 			}
 		}
+		if trend == 0 && before > 0 {
+			trend = after / before
+		}
 	}
-	trend := shedDecay
-	if before > 0 {
-		trend = after / before
-	}
+	trend = cmp.Or(trend, shedDecay)
 	for priority := range lanes {
 		for _, item := range lanes[priority] {
 			if item.isShed {
-				item.payloadRate *= trend
+				item.setNominalRate(item.getNominalRate() * trend)
 			}
 		}
 	}
 	return isSurging
+}
+
+// measureSampleSize returns the median of the lanes' bytes per sample, converted to level 0.
+func measureSampleSize(lanes []*lane) float64 {
+	var sizes []float64
+	for _, item := range lanes {
+		if item.rowRate > 0 {
+			sizes = append(sizes, item.getNominalRate()/item.getSampleRate())
+		}
+	}
+	if len(sizes) == 0 {
+		return 0
+	}
+	slices.Sort(sizes)
+	return sizes[len(sizes)/2]
 }
 
 // surge is a change by factor, within period, that most of a priority's new frames show. It

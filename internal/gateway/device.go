@@ -139,9 +139,9 @@ func (d *device) send(message lan.Message) {
 
 // needsHeartbeat reports whether the interval is over or the device's instructions have changed.
 func (d *device) needsHeartbeat(now time.Duration) bool {
-	last, intervals := &d.heartbeat, &d.core.allocator.getTier().intervals
+	last, intervals := &d.heartbeat, &d.core.allocator.current.intervals
 	for priority := range d.lanes {
-		if sent := &last.Allocations[priority]; d.lanes[priority].decision != sent.Decision || intervals[priority] != sent.FrameInterval {
+		if sent := &last.Allocations[priority]; d.lanes[priority].decision != sent.Decision || d.lanes[priority].level != sent.Level || intervals[priority] != sent.FrameInterval {
 			return true
 		}
 	}
@@ -159,7 +159,7 @@ func (d *device) sendHeartbeat(now time.Duration) {
 		item := &d.lanes[priority]
 		message.Allocations[priority] = lan.Allocation{
 			Level: item.level, Shed: item.isShed, Reason: item.reason, Decision: item.decision,
-			FrameInterval: core.allocator.getTier().intervals[priority],
+			FrameInterval: core.allocator.current.intervals[priority],
 		}
 	}
 	for index := range d.segments {

@@ -43,6 +43,8 @@ type lane struct {
 	isMeasuring bool
 	// surprise is the latest frame's size relative to the estimate, until the allocator takes it.
 	surprise surge
+	// wasRestored means that the next frame shows the error of a prediction, not a change of demand.
+	wasRestored bool
 	// payloadRate, at level, and rowRate are the estimates per second that the allocator last took.
 	payloadRate, rowRate float64
 }
@@ -68,6 +70,10 @@ func (l *lane) convertSize(size, rowCount float64, from, to uint8) float64 {
 
 // recordFrame updates the demand. Keyframes and resent frames are no sign of it: they show as backlog.
 func (l *lane) recordFrame(now time.Duration, frame *lan.Frame) {
+	if frame.Resent {
+		// The device comes from another gateway, which knew the link's capacity. Its level stands.
+		l.level, l.reason = min(frame.Level, l.topLevel), schema.ReasonOverload
+	}
 	period := now - l.frameTime
 	elapsed := period.Seconds()
 	l.frameTime = now
@@ -79,7 +85,10 @@ func (l *lane) recordFrame(now time.Duration, frame *lan.Frame) {
 	decay := max(1-elapsed/demandMemory.Seconds()/2, 0) / (1 + elapsed/demandMemory.Seconds()/2)
 	rowCount := float64(frame.RowCount)
 	size := l.convertSize(float64(max(len(frame.Payload)-frameOverhead, 0)), rowCount, min(frame.Level, l.topLevel), l.level)
-	l.surprise = surge{(size + frameOverhead) / (l.byteCount/max(l.rowCount, 1)*rowCount + frameOverhead), period}
+	if !l.wasRestored {
+		l.surprise = surge{(size + frameOverhead) / (l.byteCount/max(l.rowCount, 1)*rowCount + frameOverhead), period}
+	}
+	l.wasRestored = false
 	l.byteCount = l.byteCount*decay + size
 	l.rowCount, l.seconds = l.rowCount*decay+rowCount, l.seconds*decay+elapsed
 }
@@ -90,13 +99,23 @@ func (l *lane) updateEstimate(now, maxInterval time.Duration, change surge) {
 	l.payloadRate, l.rowRate = l.byteCount/seconds*change.getFactor(now-l.frameTime), l.rowCount/seconds
 }
 
+func (l *lane) getSampleRate() float64 { return l.channelCount * l.rowRate }
+
+func (l *lane) getNominalRate() float64 { return l.convertSize(l.payloadRate, l.rowRate, l.level, 0) }
+
+func (l *lane) setNominalRate(rate float64) {
+	l.payloadRate = l.convertSize(rate, l.rowRate, 0, l.level)
+}
+
 // setAllocation converts the estimates to level. A lane that resumes continues from the estimate
 // that was extrapolated while it was shed.
 func (l *lane) setAllocation(now time.Duration, level uint8, isShed bool) {
 	if l.isShed && !isShed {
-		l.frameTime, l.byteCount = now, l.payloadRate*l.seconds
+		// The first frame pays for the gap, so it is no measurement.
+		l.frameTime, l.byteCount, l.isMeasuring = now, l.payloadRate*l.seconds, false
 	}
 	l.byteCount, l.payloadRate = l.convertSize(l.byteCount, l.rowCount, l.level, level), l.convertSize(l.payloadRate, l.rowRate, l.level, level)
+	l.wasRestored = l.wasRestored || level < l.level || l.isShed && !isShed
 	l.level, l.isShed = level, isShed
 }
 

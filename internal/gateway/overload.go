@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -16,8 +17,13 @@ const (
 	// load is extrapolated by its rise over the last trendMemory.
 	overloadLoad = 2.5
 	trendMemory  = 2 * time.Second
-	// Once degraded, a load above 1 is taken for noise until a backlog of toleratedBacklog confirms it.
+	// Once degraded or faded, a load above 1 is taken for noise until a queue in the link or a
+	// backlog of toleratedBacklog confirms it.
 	toleratedBacklog = 300 * time.Millisecond
+
+	// High is not shed before its own backlog reaches toleratedHighBacklog, because the first second of
+	// a surge, in which the predictors learn, costs more than the rest.
+	toleratedHighBacklog = 600 * time.Millisecond
 
 	// threatHorizon is how far ahead the backlog is projected.
 	threatHorizon = 300 * time.Millisecond
@@ -26,9 +32,11 @@ const (
 	unconfirmedAllowance = 1.2
 	// deliveryTime is the part of a lag limit that is reserved for the way to the client.
 	deliveryTime = 400 * time.Millisecond
-	// drainTime is how soon a backlog should be gone, and highDrainTime how soon that of High.
+	// drainTime is how soon a backlog should be gone. High is widened to drain its own backlog in
+	// highDrainTime, and shed only if that would take longer than highShedTime.
 	drainTime     = 25 * time.Second
 	highDrainTime = 3 * time.Second
+	highShedTime  = 6 * time.Second
 
 	// Restoring starts below restoreStartLoad and aims at restoreLoad. It waits until every lane has
 	// sent a frame since the last degradation, and takes one step per restoreInterval.
@@ -40,18 +48,19 @@ const (
 // pressure is the link's state during one decision. Rates are in bytes per second.
 type pressure struct {
 	budget float64
-	// limit is the demand at which the backlog drains in time, and highLimit the same for High alone.
-	limit, highLimit float64
-	backlog          float64
+	// limit is the demand at which the backlog drains in time.
+	limit                float64
+	backlog, highBacklog float64
 	// allowedSeconds is how long the backlog may take to send.
-	allowedSeconds float64
+	allowedSeconds      float64
+	isFaded, isDraining bool
 }
 
 func (a *allocator) measurePressure(p *plan, input *allocatorInput, budget float64) pressure {
 	allowedWait := min(a.limits[schema.Normal]-p.intervals[schema.Normal], a.limits[schema.Low]-p.intervals[schema.Low]) - deliveryTime
-	result := pressure{budget: budget, backlog: sum(input.backlog[:]), allowedSeconds: max(allowedWait, 0).Seconds()}
+	result := pressure{isFaded: input.isFaded, isDraining: input.isDraining, budget: budget, backlog: sum(input.backlog[:]), allowedSeconds: max(allowedWait, 0).Seconds()}
 	result.limit = budget - result.backlog/drainTime.Seconds()
-	result.highLimit = budget - input.backlog[schema.High]/highDrainTime.Seconds()
+	result.highBacklog = input.backlog[schema.High]
 	if input.wait < allowedWait {
 		result.allowedSeconds *= unconfirmedAllowance
 	}
@@ -66,11 +75,12 @@ func (s pressure) threatens(p *plan) bool {
 
 // degrade widens and sheds as little as keeps the lag limits. Nominal bounds are kept for as long as
 // the backlog fits the lag limit. Once they are given up the backlog is drained, so that it can
-// absorb a peak again before High is widened or anything is shed.
+// absorb a peak again before High is widened or anything is shed. A fade outlasts any backlog, so
+// it gives them up at once.
 func (a *allocator) degrade(p *plan, state pressure, isSurging bool) {
 	rise := max(p.getTotal()-a.recentDemand, 0)
 	isRising := p.getTotal()+rise > state.budget*overloadLoad
-	isConfirmed := a.isDegraded() && state.backlog > state.budget*toleratedBacklog.Seconds()
+	isConfirmed := (a.isDegraded() || state.isFaded) && (state.isDraining || state.backlog > state.budget*toleratedBacklog.Seconds())
 	if state.threatens(p) || p.getTotal() > state.limit && (isRising || isConfirmed) {
 		target := state.limit * degradeLoad
 		if isSurging {
@@ -85,22 +95,58 @@ func (a *allocator) degrade(p *plan, state pressure, isSurging bool) {
 		p.shed(schema.Low, target)
 		p.shed(schema.Normal, target)
 	}
-	// High is served first, so only its own backlog can threaten it.
-	if p.rates[schema.High] > state.highLimit {
-		p.shed(schema.High, p.getTotal()-p.rates[schema.High]+state.highLimit*degradeLoad)
+	a.degradeHigh(p, state)
+}
+
+// degradeHigh answers High's own backlog, which alone can threaten it because High is served first.
+// The other lanes get no bytes meanwhile, so they take each step before High does.
+func (a *allocator) degradeHigh(p *plan, state pressure) {
+	if limit := state.budget - state.highBacklog/highDrainTime.Seconds(); p.rates[schema.High] > limit {
+		p.widen(schema.Low, lowestTarget)
+		p.widen(schema.Normal, lowestTarget)
+		p.widen(schema.High, p.getTotal()-p.rates[schema.High]+limit*degradeLoad)
+	}
+	limit := state.budget - state.highBacklog/highShedTime.Seconds()
+	isOverLimit := p.rates[schema.High] > limit && state.highBacklog > state.budget*toleratedHighBacklog.Seconds()
+	if isOverLimit || a.isHighShed() {
+		p.shed(schema.Low, lowestTarget)
+		p.shed(schema.Normal, lowestTarget)
+	}
+	if isOverLimit {
+		p.shed(schema.High, limit*degradeLoad)
 	}
 }
 
+// getSettleTime returns how long it takes until every live lane has sent a frame.
+func (a *allocator) getSettleTime(p *plan) time.Duration {
+	if a.isHighShed() {
+		return max(p.intervals[schema.High], allocationInterval)
+	}
+	return slices.Max(p.intervals[:])
+}
+
 // restore takes a step back if there is spare capacity. What it adds is a prediction until the lanes have sent
-// a frame, so it counts twice for that long.
+// a frame, so it counts twice for that long. If the nominal demand fits, one step restores all.
 func (a *allocator) restore(p *plan, input *allocatorInput, budget float64) {
-	a.restoreReserve *= max(1-allocationInterval.Seconds()/slices.Max(p.intervals[:]).Seconds(), 0)
+	a.restoreReserve *= max(1-allocationInterval.Seconds()/a.getSettleTime(p).Seconds(), 0)
 	before := p.getTotal()
-	committed := before + a.restoreReserve + sum(input.backlog[:])/drainTime.Seconds()
+	drainRate := input.backlog[schema.High] / highDrainTime.Seconds()
+	// The other lanes' backlog waits for High, so it must not keep High shed.
+	if !a.isHighShed() {
+		drainRate += sum(input.backlog[schema.Normal:]) / drainTime.Seconds()
+	}
+	committed := before + a.restoreReserve + drainRate
 	if !a.isDegraded() || p.now < a.restoreTime || committed > budget*restoreStartLoad {
 		return
 	}
 	p.reason, a.restoreTime = schema.ReasonRecovery, p.now+restoreInterval
-	p.restore(budget*restoreLoad - committed)
+	if p.predictNominalTotal()+drainRate <= budget*restoreLoad && !a.isHighShed() {
+		p.restore(math.Inf(1), false)
+	} else {
+		p.restore(budget*restoreLoad-committed, a.isHighShed())
+	}
 	a.restoreReserve += p.getTotal() - before
+	if p.hasChanged && p.now < a.recoveryEnd {
+		a.recoveryEnd = p.now + tierHold
+	}
 }

@@ -12,6 +12,9 @@ import (
 // Only resuming it can show whether it has become quiet.
 const blockedDecay = 0.97
 
+// lowestTarget is below any demand, so every step is applied.
+const lowestTarget = -1
+
 // plan applies one decision to the lanes, while it tracks their predicted demand.
 type plan struct {
 	now       time.Duration
@@ -22,6 +25,8 @@ type plan struct {
 	decision   uint16
 	reason     schema.Reason
 	hasChanged bool
+	// minSampleSize is the least that a lane is assumed to need per sample at level 0 once it is shed.
+	minSampleSize float64
 }
 
 func newPlan(now time.Duration, lanes [schema.PriorityCount][]*lane, current *tier, decision uint16) *plan {
@@ -40,6 +45,16 @@ func predictRates(lanes [schema.PriorityCount][]*lane, candidate *tier) (rates [
 }
 
 func (p *plan) getTotal() float64 { return sum(p.rates[:]) }
+
+// predictNominalTotal returns the demand with every lane live at level 0.
+func (p *plan) predictNominalTotal() (total float64) {
+	for priority := range p.lanes {
+		for _, item := range p.lanes[priority] {
+			total += item.predictRate(0, p.intervals[priority])
+		}
+	}
+	return total
+}
 
 func countLanes(lanes []*lane) (widenedCount, shedCount int) {
 	for _, item := range lanes {
@@ -62,6 +77,9 @@ type step struct {
 
 func (p *plan) applyStep(priority schema.Priority, s step) {
 	s.lane.setAllocation(p.now, s.level, s.isShed)
+	if s.isShed {
+		s.lane.setNominalRate(max(s.lane.getNominalRate(), p.minSampleSize*s.lane.getSampleRate()))
+	}
 	s.lane.reason, s.lane.decision = p.reason, p.decision
 	p.rates[priority] += s.change
 	p.hasChanged = true
@@ -103,7 +121,8 @@ func (p *plan) shed(priority schema.Priority, target float64) {
 
 // restore undoes steps in the reverse order of degradation, the lightest lane first. It uses half of
 // spareCapacity, or up to all of it for a single step, which may be large on a small site.
-func (p *plan) restore(spareCapacity float64) {
+// isHighOnly stops it once High is resumed.
+func (p *plan) restore(spareCapacity float64, isHighOnly bool) {
 	target := p.getTotal() + spareCapacity/2
 	for _, listSteps := range []func(schema.Priority) []step{p.listResumptions, p.listNarrowings} {
 		for priority := range schema.Priority(schema.PriorityCount) {
@@ -117,6 +136,9 @@ func (p *plan) restore(spareCapacity float64) {
 				if !p.hasChanged && s.lane.isShed {
 					s.lane.payloadRate *= blockedDecay
 				}
+				return
+			}
+			if isHighOnly {
 				return
 			}
 		}

@@ -241,6 +241,20 @@ func (s *testSite) countDegraded() (widened, shed [schema.PriorityCount]int) {
 	return widened, shed
 }
 
+// runUntil runs in steps of testRowPeriod until isDone, and returns how long that took.
+func (s *testSite) runUntil(timeout time.Duration, isDone func() bool) time.Duration {
+	start := s.now
+	for !isDone() && s.now-start <= timeout {
+		s.run(testRowPeriod)
+	}
+	return s.now - start
+}
+
+func (s *testSite) isDegraded() bool {
+	widened, shed := s.countDegraded()
+	return widened != [3]int{} || shed != [3]int{}
+}
+
 func (s *testSite) expectNominal() {
 	s.t.Helper()
 	if widened, shed := s.countDegraded(); widened != [3]int{} || shed != [3]int{} {

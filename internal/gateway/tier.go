@@ -13,9 +13,16 @@ const (
 	tierExitLoad  = 0.85
 	tierEntryLoad = 0.72
 	tierHold      = 2 * time.Second
-	// The last tier's High interval leaves time for one retransmission and nothing else, so it is not
-	// used above maxLossForLastTier, or while capacity probes add delay.
-	maxLossForLastTier = 0.03
+	// A High interval above minLastInterval is used only if it leaves time for one repair. Shorter ones
+	// cost too many bytes to be forced.
+	minLastInterval = 500 * time.Millisecond
+
+	// While lanes are degraded although the link would be below recoveryLoad, Normal and Low send
+	// recoverySpeedup times as often, so that their estimates, and then their bounds, return sooner.
+	// A backlog of recoveryBacklog ends that at once.
+	recoveryLoad    = 0.7
+	recoverySpeedup = 4
+	recoveryBacklog = time.Second
 )
 
 // tier is a trade of latency for bytes that leaves every bound and every lag limit intact.
@@ -37,6 +44,8 @@ var tierTable = []struct {
 	{200 * time.Millisecond, 0.2, link.Policy{CopyCount: 1, BatchDelay: 20 * time.Millisecond}},
 	{300 * time.Millisecond, 0.3, link.Policy{BatchDelay: 30 * time.Millisecond}},
 	{500 * time.Millisecond, 0.4, link.Policy{BatchDelay: 30 * time.Millisecond}},
+	{600 * time.Millisecond, 0.4, link.Policy{BatchDelay: 30 * time.Millisecond}},
+	{700 * time.Millisecond, 0.4, link.Policy{BatchDelay: 30 * time.Millisecond}},
 	{800 * time.Millisecond, 0.4, link.Policy{BatchDelay: 30 * time.Millisecond}},
 }
 
@@ -55,7 +64,8 @@ func buildTiers(limits schema.LagLimits) []tier {
 // chooseTier selects the lowest latency that fits, and reports whether no cheaper tier is left.
 func (a *allocator) chooseTier(now time.Duration, input *allocatorInput, budget float64) bool {
 	last := len(a.tiers) - 1
-	if input.lossRate > maxLossForLastTier || input.isFaded {
+	maxInterval := max(a.limits[schema.High]-input.repairTime, minLastInterval)
+	for a.tiers[last].intervals[schema.High] > maxInterval {
 		last--
 	}
 	if a.isDegraded() || a.tierIndex > last {
@@ -75,4 +85,29 @@ func (a *allocator) chooseTier(now time.Duration, input *allocatorInput, budget 
 		a.tierIndex--
 	}
 	return a.tierIndex == last
+}
+
+// applyRecovery sets a.current to the chosen tier, with shorter intervals during a recovery. It goes by
+// the bytes that were sent, because the estimates are what lags.
+func (a *allocator) applyRecovery(now time.Duration, input *allocatorInput, budget float64) {
+	a.current = a.tiers[a.tierIndex]
+	faster := a.current
+	for priority := schema.Normal; priority <= schema.Low; priority++ {
+		faster.intervals[priority] = (faster.intervals[priority] / recoverySpeedup).Round(time.Millisecond)
+	}
+	if sum(input.backlog[:]) > budget*recoveryBacklog.Seconds() {
+		a.recoveryEnd = 0
+	} else if a.isDegraded() {
+		load := input.liveRate
+		if now >= a.recoveryEnd {
+			after, before := predictRates(input.lanes, &faster), predictRates(input.lanes, &a.current)
+			load += sum(after[:]) - sum(before[:])
+		}
+		if load < budget*recoveryLoad {
+			a.recoveryEnd = now + tierHold
+		}
+	}
+	if now < a.recoveryEnd {
+		a.current = faster
+	}
 }

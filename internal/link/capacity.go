@@ -17,6 +17,8 @@ const (
 	congestionDelay = 50 * time.Millisecond
 	// minSaturation is how long the link must stay saturated before its delivery rate counts.
 	minSaturation = 250 * time.Millisecond
+	// minCollapse replaces it if less than half of the sending rate passes, which jitter cannot imitate.
+	minCollapse = 80 * time.Millisecond
 	// A queue must grow by minQueueGrowth, or drop so that less than overflowShare passes. A constant
 	// delay may be a longer route; after steadyQueueTimeout it is drained without lowering the estimate.
 	minQueueGrowth     = 20 * time.Millisecond
@@ -78,6 +80,11 @@ func (e *capacityEstimator) isProbing(now time.Duration) bool {
 	return e.probeRate > 0 && now-e.probeStart < probeDuration
 }
 
+// getPacketTime returns how long the link takes to send a full packet.
+func (e *capacityEstimator) getPacketTime() time.Duration {
+	return time.Duration(MaxPacketSize / e.capacity * float64(time.Second))
+}
+
 // getPacingRate returns the rate at which this gateway may send now.
 func (e *capacityEstimator) getPacingRate(now time.Duration) float64 {
 	switch {
@@ -133,8 +140,7 @@ func (e *capacityEstimator) addSample(now time.Duration, sample deliverySample, 
 func (e *capacityEstimator) updateBaseline(sample deliverySample) {
 	const weight = 64
 	e.delayDeviation += (min((sample.queueDelay-e.previousDelay).Abs(), congestionDelay) - e.delayDeviation) / weight
-	packetTime := time.Duration(MaxPacketSize / e.capacity * float64(time.Second))
-	e.typicalDelay = min(e.typicalDelay+(sample.queueDelay-e.typicalDelay)/weight, 2*e.delayDeviation+packetTime)
+	e.typicalDelay = min(e.typicalDelay+(sample.queueDelay-e.typicalDelay)/weight, 2*e.delayDeviation+e.getPacketTime())
 	e.previousDelay = sample.queueDelay
 	total := float64(sample.receivedBytes + sample.lostBytes)
 	e.lossBasis = max(min(e.lossBasis+total, lossMemory), lossMemory/8, total)
@@ -169,7 +175,12 @@ func (e *capacityEstimator) measureSaturation(now time.Duration, sample delivery
 	first.receivedBytes += sample.receivedBytes
 	first.lostBytes += sample.lostBytes
 	span := sample.sendTime + sample.queueDelay - first.sendTime - first.queueDelay
-	if span < minSaturation || first.receivedBytes == 0 {
+	isCollapse := span >= minCollapse && sample.queueDelay-first.queueDelay > span/2+2*e.delayDeviation
+	if span < minSaturation && !isCollapse || first.receivedBytes == 0 {
+		return
+	}
+	// Each path reports its overflow at another time, so a refinement across it is worse than none.
+	if e.hasMeasured && first.lostBytes > 0 {
 		return
 	}
 	deliveredShare := e.getDeliveredShare(first, sample.queueDelay)
@@ -184,11 +195,12 @@ func (e *capacityEstimator) measureSaturation(now time.Duration, sample delivery
 	rate := float64(sample.sentTotal-first.sentTotal) * deliveredShare / span.Seconds()
 	e.capacity = min(max(rate/e.share*backoffFactor, minCapacity), e.ceiling)
 	e.probeRate, e.probeStart, e.probeGain = 0, now+probePause, minProbeGain
-	if !e.hasMeasured {
-		sentSince := time.Duration(float64(sentTotal-sample.sentTotal) / rate * float64(time.Second))
-		queueNow := sample.queueDelay + sentSince - (now - sample.sendTime)
-		e.hasMeasured, e.resumeTime = true, now+min(max(queueNow, 0), maxDrainTime)
+	if e.hasMeasured {
+		return
 	}
+	sentSince := time.Duration(float64(sentTotal-sample.sentTotal) / rate * float64(time.Second))
+	queueNow := sample.queueDelay + sentSince - (now - sample.sendTime)
+	e.hasMeasured, e.resumeTime = true, now+min(max(queueNow, 0), maxDrainTime)
 }
 
 // getDeliveredShare returns the share of the counted bytes that crossed the bottleneck. Random loss

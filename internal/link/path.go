@@ -216,5 +216,7 @@ func (m *windowedMinimum) getExcess(now, value time.Duration) time.Duration {
 		m.previous, m.current, m.rotateTime = m.current, value, now
 	}
 	m.current = min(m.current, value)
-	return value - min(m.current, m.previous)
+	return value - m.getValue()
 }
+
+func (m *windowedMinimum) getValue() time.Duration { return min(m.current, m.previous) }

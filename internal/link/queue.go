@@ -155,6 +155,7 @@ func (q *classQueue) encodeBlock(chunks []chunk) []byte {
 
 func (q *classQueue) addBlock(chunks []chunk, data []byte) *sentBlock {
 	sent := &sentBlock{number: q.nextNumber, data: data, flows: make([]*Flow, len(chunks))}
+	sent.isUrgent = q.class <= High
 	for position, item := range chunks {
 		flow := q.flows[item.handle]
 		sent.flows[position] = flow

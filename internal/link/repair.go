@@ -11,28 +11,24 @@ const (
 	handoverTimeout = 200 * time.Millisecond
 	// suspicionPeriod is how long a replica that did not commit a block is avoided.
 	suspicionPeriod = 2 * time.Second
-	// From heavyLossRate on, a retransmitted High block is always copied: a second loss would break
-	// the lag limit, and retransmissions are few.
-	heavyLossRate = 0.025
-	// copyExpiry drops a copy that has waited so long that a retransmission would be as fast.
-	copyExpiry = 400 * time.Millisecond
+	// urgentMargin, beyond a round trip, is how long an urgent block waits for an acknowledgement. It
+	// covers one ackInterval, jitter and the sending of a packet, but no lost acknowledgement.
+	urgentMargin = ackInterval + 60*time.Millisecond
+	// repairOverhead is what batching, the wait for an acknowledgement and the commit add to a repair.
+	repairOverhead = ackInterval + 70*time.Millisecond
 )
-
-// MaxCopyCount limits Policy.CopyCount.
-const MaxCopyCount = 2
-
-// copyDelays holds the time from a block's first transmission to each copy. The first lets the
-// original commit, so that the copy is not logged; the second outlasts a long loss burst.
-var copyDelays = [MaxCopyCount]time.Duration{50 * time.Millisecond, 120 * time.Millisecond}
 
 // repairState decides when an uncommitted block is sent again.
 type repairState struct {
+	// isUrgent marks a Control or High block, which cannot wait for proof of its loss.
+	isUrgent bool
 	// sendTime is that of the first transmission or the latest retransmission.
 	sendTime time.Duration
 	// inFlightCount counts the packets with the block that are neither received nor lost.
 	inFlightCount int
 	// copyCount of the copyLimit copies of that transmission are sent.
 	copyCount, copyLimit int
+	hasSpareCopy         bool
 	// holder is the path that last reported the block received, at holdTime. It is nil after a
 	// retransmission.
 	holder       *path
@@ -40,10 +36,11 @@ type repairState struct {
 	timeoutCount int
 }
 
-// needsRetransmission reports whether every transmission was lost or has failed to commit.
+// needsRetransmission reports whether every transmission was lost or has failed to commit, or,
+// for an urgent block, has gone unacknowledged for too long.
 func (r *repairState) needsRetransmission(now time.Duration, primary *path) bool {
 	if r.inFlightCount > 0 {
-		return false
+		return r.isUrgent && r.holder == nil && now-r.sendTime > primary.roundTrip+urgentMargin
 	}
 	if r.holder == nil {
 		return true
@@ -62,9 +59,4 @@ func (r *repairState) recordTransmission(now time.Duration, copyLimit int) {
 		r.holder = nil
 		r.timeoutCount++
 	}
-}
-
-func (r *repairState) needsCopy(now time.Duration) bool {
-	age := now - r.sendTime
-	return r.copyCount < r.copyLimit && age >= copyDelays[r.copyCount] && age < copyExpiry
 }

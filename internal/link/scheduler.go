@@ -1,7 +1,6 @@
 package link
 
 import (
-	"slices"
 	"time"
 
 	"twinsync.example/twinsync/internal/schema"
@@ -86,19 +85,6 @@ func (s *Sender) choosePrimary(now time.Duration) {
 	}
 }
 
-// chooseCopyPath returns the path of a block's copy number index. Each copy goes to another
-// replica while there is one, so that no death and single loss together remove them all.
-func (s *Sender) chooseCopyPath(now time.Duration, index int) *path {
-	others := slices.DeleteFunc(slices.Clone(s.paths), func(item *path) bool {
-		return item == s.primary || !item.isConnected || item.isSilent(now)
-	})
-	if index >= len(others) {
-		return s.primary
-	}
-	slices.SortStableFunc(others, func(a, b *path) int { return a.getRank(now) - b.getRank(now) })
-	return others[index]
-}
-
 func (s *Sender) getProbeInterval(now time.Duration, item *path) time.Duration {
 	switch {
 	case s.deviceCount == 0:
@@ -123,15 +109,19 @@ func (s *Sender) sendPacket(now time.Duration, packet *packetBuilder, transmit T
 	transmit(packet.path.index, packet.data)
 }
 
-// buildPacket returns the most important packet that is due, or nil: repairs and High, then its
-// copies, then the other classes, then the padding of a capacity probe.
+// buildPacket returns the most important packet that is due, or nil: repairs, copies, High, the
+// other live classes, spare copies, backfill, and then the padding of a capacity probe. Copies
+// precede High because on a slow link High is always due.
 func (s *Sender) buildPacket(now time.Duration) *packetBuilder {
 	packet := s.startPacket(s.primary)
 	s.addRetransmissions(now, packet)
 	isProbing := s.estimator.isProbing(now)
-	if len(packet.blocks) == 0 && !s.isDue(now, High) {
+	if len(packet.blocks) == 0 {
 		if copies := s.buildCopies(now); copies != nil {
 			return copies
+		}
+		if !s.isDue(now, Low) && s.addSpareCopies(now, packet) {
+			return packet
 		}
 		if !isProbing && !s.isDue(now, Backfill) {
 			return nil
@@ -201,10 +191,7 @@ func (s *Sender) addNewBlock(now time.Duration, packet *packetBuilder, class Cla
 // addRetransmissions starts a packet with lost blocks, since a block cannot be split to fit behind
 // new data. It stops at a class that a more important one's backlog would keep waiting.
 func (s *Sender) addRetransmissions(now time.Duration, packet *packetBuilder) {
-	backlog, copyLimit := 0, s.policy.CopyCount
-	if s.estimator.lossRate >= heavyLossRate {
-		copyLimit = max(copyLimit, 1)
-	}
+	backlog := 0
 	for _, queue := range s.session.queues {
 		// High ranks with Control, and Low with Normal.
 		if backlog >= maxBlockSize && (queue.class == Normal || queue.class == Backfill) {
@@ -217,31 +204,10 @@ func (s *Sender) addRetransmissions(now time.Duration, packet *packetBuilder) {
 			if queue.emptyIfObsolete(sent); len(sent.data) > packet.getFreeBytes() {
 				return
 			}
-			sent.recordTransmission(now, copyLimit)
+			sent.recordTransmission(now, s.getRepairCopyCount())
 			packet.addBlock(sent)
 			s.counters.Retransmitted += int64(len(sent.data))
 		}
 		backlog += queue.queuedBytes
 	}
-}
-
-// buildCopies returns a packet of High blocks whose next copy is due, or nil.
-func (s *Sender) buildCopies(now time.Duration) *packetBuilder {
-	blocks := s.session.queues[High].blocks
-	first := slices.IndexFunc(blocks, func(sent *sentBlock) bool { return sent.needsCopy(now) })
-	if first < 0 {
-		return nil
-	}
-	index := blocks[first].copyCount
-	packet := s.startPacket(s.chooseCopyPath(now, index))
-	for _, sent := range blocks[first:] {
-		// Taking copies a little early halves the number of packets.
-		isDue := sent == blocks[first] || sent.copyCount == index && sent.needsCopy(now+PollInterval)
-		if isDue && len(sent.data) <= packet.getFreeBytes() {
-			sent.copyCount++
-			packet.addBlock(sent)
-		}
-	}
-	s.counters.Optional += int64(len(packet.data) + PacketOverhead)
-	return packet
 }

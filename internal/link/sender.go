@@ -197,8 +197,24 @@ func (s *Sender) GetBackfillRate() float64 { return s.GetCapacity() * s.backfill
 // IsFaded reports whether the estimated capacity is below the configured rate.
 func (s *Sender) IsFaded() bool { return s.estimator.capacity < s.estimator.ceiling }
 
+// IsDraining reports whether sending is paused until the link's queue is empty.
+func (s *Sender) IsDraining(now time.Duration) bool { return now < s.estimator.resumeTime }
+
 // GetLossRate returns the share of packets that the link loses when it is not saturated.
 func (s *Sender) GetLossRate() float64 { return s.estimator.lossRate }
+
+// GetRepairTime returns the time from Flow.Write until a High payload that is lost once is saved.
+// A fade adds the queue of a probe, and heavy loss the last copy of the retransmission.
+func (s *Sender) GetRepairTime() time.Duration {
+	delay := s.primary.minRoundTrip.getValue()*3/2 + 3*s.estimator.getPacketTime() + repairOverhead
+	if s.IsFaded() {
+		delay += probeDuration / 2
+	}
+	if s.estimator.lossRate >= heavyLossRate {
+		delay += copyDelays[len(copyDelays)-1]
+	}
+	return delay
+}
 
 // GetBacklog returns the bytes of class that wait for their first transmission or a retransmission.
 func (s *Sender) GetBacklog(now time.Duration, class Class) int {
