@@ -22,8 +22,6 @@ const (
 type repairState struct {
 	// isUrgent marks a Control or High block, which cannot wait for proof of its loss.
 	isUrgent bool
-	// isPresumedLost means that an urgent block was sent into a queue that has probably overflowed.
-	isPresumedLost bool
 	// sendTime is that of the first transmission or the latest retransmission.
 	sendTime time.Duration
 	// inFlightCount counts the packets with the block that are neither received nor lost.
@@ -42,7 +40,7 @@ type repairState struct {
 // for an urgent block, has gone unacknowledged for too long.
 func (r *repairState) needsRetransmission(now time.Duration, primary *path) bool {
 	if r.inFlightCount > 0 {
-		return r.isUrgent && r.holder == nil && (r.isPresumedLost || now-r.sendTime > primary.roundTrip+urgentMargin)
+		return r.isUrgent && r.holder == nil && now-r.sendTime > primary.roundTrip+urgentMargin
 	}
 	if r.holder == nil {
 		return true
@@ -55,7 +53,7 @@ func (r *repairState) needsRetransmission(now time.Duration, primary *path) bool
 
 // recordTransmission starts a transmission that copyLimit copies follow.
 func (r *repairState) recordTransmission(now time.Duration, copyLimit int) {
-	r.sendTime, r.copyCount, r.copyLimit, r.isPresumedLost = now, 0, copyLimit, false
+	r.sendTime, r.copyCount, r.copyLimit = now, 0, copyLimit
 	if r.holder != nil {
 		r.holder.suspectUntil = now + suspicionPeriod
 		r.holder = nil

@@ -140,11 +140,7 @@ func (s *Sender) HandleAck(now time.Duration, pathIndex int, datagram []byte) er
 		}
 		// A gateway without devices sends too little to measure the link.
 		if s.deviceCount > 0 {
-			before := s.estimator.resumeTime
 			s.estimator.addSample(now, sample, s.counters.Total)
-			if resumeTime := s.estimator.resumeTime; resumeTime != before && resumeTime == now+maxDrainTime {
-				s.session.presumeLoss()
-			}
 		}
 	}
 	if lowerMs, _ := s.GetClusterTime(now); message.replica.ClusterTimeMs > lowerMs {

@@ -115,15 +115,6 @@ func (s *senderSession) dispatchOutbox() error {
 	}
 }
 
-// presumeLoss has the urgent blocks in flight sent again, unless they are acknowledged first.
-func (s *senderSession) presumeLoss() {
-	for _, queue := range s.queues {
-		for _, sent := range queue.blocks {
-			sent.isPresumedLost = true
-		}
-	}
-}
-
 func (s *senderSession) commitBlocks(message *ack) {
 	for class, queue := range s.queues {
 		queue.commitBlocks(message.committed[class])
