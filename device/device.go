@@ -44,6 +44,7 @@ type Device struct {
 	// timer calls poll at timerDeadline.
 	timer         *time.Timer
 	timerDeadline time.Duration
+	backfillDue   chan struct{}
 	// warning is a background error that the next write returns.
 	warning   error
 	qualities []Quality
@@ -67,6 +68,7 @@ func Open(config Config) (*Device, error) {
 	d := &Device{
 		logger: cmp.Or(config.Logger, slog.Default()).With("device", credential.Node), wallClock: config.WallClock,
 		qualities: make([]Quality, len(channels.Channels)), values: make([]Value, len(channels.Channels)), timerDeadline: sender.Never,
+		backfillDue: make(chan struct{}, 1),
 	}
 	if d.wallClock == nil {
 		d.wallClock = new(clock.Wall).NowMs
@@ -80,6 +82,7 @@ func Open(config Config) (*Device, error) {
 	d.stop = stop
 	d.startGateways(ctx, config.Gateways, credential)
 	d.workers.Go(func() { d.syncPeriodically(ctx, cmp.Or(config.SyncInterval, DefaultSyncInterval)) })
+	d.workers.Go(func() { d.runBackfill(ctx) })
 	return d, nil
 }
 
@@ -158,13 +161,16 @@ func (d *Device) setWarning(err error) {
 	}
 }
 
-// flush sends the sender's output in one socket write and sets the timer. The mutex is held.
+// flush sends the sender's output in one socket write and schedules its next work. The mutex is held.
 func (d *Device) flush(now time.Duration) {
 	d.setWarning(d.sender.TakeError())
 	if output := d.sender.TakeOutput(); len(output) > 0 {
 		d.gateways.active.send(output)
 	}
-	if deadline := min(d.sender.NextDeadline(now), d.gateways.getDeadline()); deadline != d.timerDeadline {
+	if d.sender.HasBackfill(now) {
+		d.requestBackfill()
+	}
+	if deadline := min(d.sender.NextDeadline(), d.gateways.getDeadline()); deadline != d.timerDeadline {
 		d.timerDeadline = deadline
 		d.timer.Reset(deadline - now)
 	}

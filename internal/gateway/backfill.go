@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"math"
 	"time"
 
 	"twinsync.example/twinsync/internal/link"
@@ -39,23 +40,42 @@ func (c *Core) grantBackfill(now time.Duration) {
 			maxBytes -= int(account.credit - account.usedBytes)
 		}
 	}
+	if len(c.devices) == 0 {
+		return
+	}
+	stride := getSpreadingStride(len(c.devices))
 	if now-c.backfillTime >= backfillTurn {
-		c.backfillCursor, c.backfillTime = (c.backfillCursor+1)%max(len(c.devices), 1), now
+		c.backfillCursor, c.backfillTime = (c.backfillCursor+stride)%len(c.devices), now
 	}
 	for range len(c.devices) {
 		if c.devices[c.backfillCursor%len(c.devices)].status.BackfillPending > 0 {
 			break
 		}
-		c.backfillCursor = (c.backfillCursor + 1) % len(c.devices)
+		c.backfillCursor = (c.backfillCursor + stride) % len(c.devices)
 	}
-	c.grantInTurn(now, c.grantInTurn(now, maxBytes, grantSpacing), 0)
+	c.grantInTurn(now, stride, c.grantInTurn(now, stride, maxBytes, grantSpacing), 0)
+}
+
+// getSpreadingStride returns a step that visits each of count devices once, and neighbours far
+// apart. Devices that connect together often share a host, which would otherwise encode the whole
+// site's backfill ahead of its live rows; see journal/backfill.md.
+func getSpreadingStride(count int) int {
+	for stride := int(float64(count) / math.Phi); ; stride++ {
+		divisor, remainder := count, stride
+		for remainder != 0 {
+			divisor, remainder = remainder, divisor%remainder
+		}
+		if divisor == 1 {
+			return stride
+		}
+	}
 }
 
 // grantInTurn grants up to maxBytes to devices whose last grant is at least spacing old, and
 // returns the bytes that are left.
-func (c *Core) grantInTurn(now time.Duration, maxBytes int, spacing time.Duration) int {
+func (c *Core) grantInTurn(now time.Duration, stride, maxBytes int, spacing time.Duration) int {
 	for offset := 0; offset < len(c.devices) && maxBytes > 0; offset++ {
-		d := c.devices[(c.backfillCursor+offset)%len(c.devices)]
+		d := c.devices[(c.backfillCursor+offset*stride)%len(c.devices)]
 		if account := &d.backfill; d.status.BackfillPending > 0 && account.credit <= account.usedBytes && now-account.grantTime >= spacing {
 			account.credit, account.grantTime = account.usedBytes+backfillQuantum, now
 			maxBytes -= backfillQuantum

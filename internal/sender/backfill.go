@@ -13,8 +13,6 @@ import (
 const (
 	// backfillFrameSize is the target payload of a backfill frame: about one datagram.
 	backfillFrameSize = 1000
-	// backfillReadsPerPoll bounds the time for which one Poll delays a Write.
-	backfillReadsPerPoll = 2
 	// backfillIdleTime is how long a backfill segment without pending rows keeps its predictors and memory.
 	backfillIdleTime = 20 * time.Second
 	// backfillRetryDelay follows a rejection or a read error.
@@ -51,12 +49,16 @@ func (s *Sender) findBackfill(now time.Duration) (*lane, spool.Range) {
 	return nil, spool.Range{}
 }
 
-func (s *Sender) sendBackfill(now time.Duration) {
-	for range backfillReadsPerPoll {
-		l, rows := s.findBackfill(now)
-		if l == nil {
-			return
-		}
+// HasBackfill reports whether SendBackfill has work to do.
+func (s *Sender) HasBackfill(now time.Duration) bool {
+	l, _ := s.findBackfill(now)
+	return l != nil
+}
+
+// SendBackfill sends at most one backfill frame, which bounds the time for which it delays a Write.
+func (s *Sender) SendBackfill(now time.Duration) {
+	s.updateReadiness(now)
+	if l, rows := s.findBackfill(now); l != nil {
 		if err := s.sendBackfillFrame(now, l, rows); err != nil {
 			s.reportError(err)
 			l.backfill.retryAt = now + backfillRetryDelay

@@ -195,8 +195,9 @@ func (h *harness) run(duration time.Duration) {
 		if h.connection != nil {
 			h.runGateway()
 		}
-		for h.sender.NextDeadline(h.now) <= h.now {
+		for h.sender.NextDeadline() <= h.now || h.sender.HasBackfill(h.now) {
 			h.sender.Poll(h.now)
+			h.sender.SendBackfill(h.now)
 			h.collectOutput()
 		}
 		if h.now%time.Second == 0 {

@@ -3,7 +3,8 @@
 // save at nominal bounds.
 //
 // A Sender starts no goroutine, reads no clock and uses no socket. After any call, its owner
-// sends TakeOutput to the gateway and calls Poll at NextDeadline. now is the monotonic time.
+// sends TakeOutput to the gateway, calls Poll at NextDeadline, and calls SendBackfill while
+// HasBackfill. now is the monotonic time.
 package sender
 
 import (
@@ -270,21 +271,17 @@ func (s *Sender) updateLanes(now time.Duration) {
 	}
 }
 
-// Poll sends the live frames that are due, and then some backfill.
+// Poll sends the live frames that are due.
 func (s *Sender) Poll(now time.Duration) {
 	s.updateReadiness(now)
 	s.updateLanes(now)
-	s.sendBackfill(now)
 }
 
-// NextDeadline returns when Poll has work to do, which may be now, or Never. Timeouts that need
+// NextDeadline returns when Poll has work to do, or Never. Timeouts that need
 // no precision are checked at each heartbeat and write.
-func (s *Sender) NextDeadline(now time.Duration) time.Duration {
+func (s *Sender) NextDeadline() time.Duration {
 	if !s.isReady {
 		return Never
-	}
-	if l, _ := s.findBackfill(now); l != nil {
-		return now
 	}
 	deadline := Never
 	for priority := range s.lanes {

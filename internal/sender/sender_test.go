@@ -236,6 +236,7 @@ func FuzzHandle(f *testing.F) {
 				t.Fatal(err)
 			}
 			h.sender.Poll(h.now)
+			h.sender.SendBackfill(h.now)
 		}
 	})
 }

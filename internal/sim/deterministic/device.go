@@ -188,7 +188,10 @@ func (d *deviceProcess) writeAndPoll() {
 		d.readRow()
 	}
 	d.sender.Poll(d.getNow())
-	d.pollAt = d.startedAt + min(d.sender.NextDeadline(d.getNow()), never)
+	d.sender.SendBackfill(d.getNow())
+	if d.pollAt = d.startedAt + min(d.sender.NextDeadline(), never); d.sender.HasBackfill(d.getNow()) {
+		d.pollAt = d.now
+	}
 	if d.syncTicker.isDue(d.now, spoolSyncInterval) {
 		d.recordFailure(errors.Join(d.sender.TakeError(), d.spool.PrepareSync(d.getNow()).Run()))
 	}
