@@ -59,7 +59,7 @@ handshake at both ends, which keeps it slow. Unary calls now share HTTP/2 connec
 Afterwards 20 sites on 6 nodes, where half are forwarded, answered 99.7% of the reads at 4.2-4.6 cores, with no handshake
 in the profile. I could not repeat the 30-site run, so the two runs differ in the forwarded share as well.
 
-Reads still have the same priority as ingestion. A node that they overload delays its sites.
+Reads then still had the priority of ingestion; [isolation.md](isolation.md) continues from there.
 
 ## CPU and memory
 
@@ -74,5 +74,48 @@ The first profile had 3.4 cores per node: decoding 1.1, reads 0.5 at half of the
 
 The node stays at about four times its floor. Point reads cost 147 µs each, and the profile is flat: the handler, with its
 barrier, is a quarter, and the rest is `net/http`, TLS, Connect and system calls. Halving that needs a leaner protocol or
-batched reads. Decoding and live values wait for memory once per frame, so only longer frames, which cost lag, or smaller
-state would help much.
+batched reads, which [point-reads.md](point-reads.md) has.
+
+## Decoding is not bound by memory
+
+I had concluded that decoding and live values wait for memory, because the decoder took 76 ns per reading "warm" and 233 on a
+node. That was wrong. The 76 ns were the minimum of 25 runs of the same frame, which also trains the branch predictor.
+
+`BenchmarkFleetApply` applies one site's log to ten sites in turn, with real frame sizes. With five devices of one site
+instead, all state is in the cache and the data is still new. Variants ran at the same time on their own cores of a shared
+machine, whose speed differed between the two sessions. The figures are ns per reading, for all of `Apply`.
+
+| Variant | First session | Second session | Kept |
+| --- | --- | --- | --- |
+| Before | 277, 291 | 199, 203, 191 | |
+| Audits reuse their buffer: 39% less garbage | 268, 287 | 200, 175, 199 | Yes, for the collector |
+| Also prefetching the next devices' segments and decoders, in four stages | 266, 272 | | No: within the noise |
+| Profile-guided optimization instead | | 219, 180, 169 | No: within the noise, and 3 CPU minutes per clean build |
+| Without the existing prefetches | | 225, 233, 224 | |
+| All state in the cache | 202, 222, 215 | 160, 136, 144 | The limit of any prefetching |
+
+Perfect caching would save a quarter. The filter's update took the same time warm and cold (37 ns per reading), and so did its
+prediction (25 ns). The rest is spread over the range coder's branches and the models. These are chains of dependent
+operations, whose order the format fixes, so only another codec would be much cheaper.
+
+## Cold start
+
+With 3 sites of 400 devices, a twin took 20,000 page faults in the half second after the first frames arrived, and 0.4 s more
+system time than usual: 19 µs per fault. In other runs a fault cost about 2 µs, as it does in a C loop over memory that the
+guest has used before. So the cost is probably the hypervisor's, for a page that it has not backed. I had suspected the
+collector too, but it ran twice in that second, for 0.05 CPU seconds in all, and no snapshot falls into it.
+
+`BenchmarkFleetColdStart` applies the first second of 6,000 devices.
+
+| Option | Result |
+| --- | --- |
+| Build a lane in place, with slices of their final size (kept) | 742 to 603 MB. On real twins 30,000-34,000 faults in the first 2 s became 26,000-28,000, and once 33,000. |
+| Allocate a filter only when its channel starts one | 552 MB, but filters are no longer contiguous, so not prefetched, until the lane's next change. Rejected. |
+| `MADV_POPULATE_WRITE`, in C | 1.7 instead of 2.1 µs per page |
+| `MADV_HUGEPAGE`, in C | 10 µs per 4 KiB, which matches the earlier result for `always` |
+| Allocating decoders at registration, or touching a reserve at the start | Not built. `bench` registers seconds before its first row, so it would show a gain that a real start does not have, and a reserve serves only an empty cluster. |
+
+The benchmark's time did not change (1.7-2.3 s before, 1.8-2.0 s after), and neither did the p99 lag of three alternating runs
+(479-486 ms before, 476-485 after), but faults were cheap in all of them. The other 600 MB are live state: about 300 of filters
+and their inputs, 120 of other decoder state, 90 of live values and 60 of published rows. So the miss on freshly booted
+machines is reduced by at most a fifth, and I could not repeat that run.
