@@ -100,6 +100,8 @@ and checks. Run A had no replaced twin. For run B the writer also recorded every
   backfill at nominal bounds, and a minimum link rate without its 99.9% and its single seed. c7ebb71 corrects them.
   The demo on two cores was not checked.
 
+Finding 1 has since been fixed; see [repeated-timestamps.md](repeated-timestamps.md). That fix is not audited.
+
 ## The deployment guide
 
 Followed word for word on seven of the machines, from the example OPC UA server across the emulated link, it worked

@@ -1,0 +1,45 @@
+# Several readings with one timestamp
+
+## Problem
+
+The audit stepped the wall clock of 38 devices back by 6.1 s. Their callers gave 530 pairs of rows one
+timestamp. All were reported saved, and history held one of each pair, because a read merged by time: it
+has to, since resending, backfill and widening all store a reading more than once. That broke P3.
+
+A pair can arise in five ways: a timestamp that goes backward; one refused as future and later reached;
+a stopped clock; a restart after a step, when the device knows nothing of its earlier run; and a future
+timestamp written before the device knew cluster time.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Keep both samples if their intervals are disjoint | Needs no format change, but two readings up to four bounds apart can overlap, which is the usual case for a temperature. Kept only for data without an identity. |
+| Refuse the second write | The device cannot know after a restart, and the caller would lose the reading instead. |
+| Send doubtful readings exactly, and drop those that another sample contains | Not built. 64 bits per reading instead of about 2 for as long as a clock is wrong, and a wiped device does not know what is doubtful. |
+| A new segment at each repeat | Not built. A backfill segment starts once the last is saved, so a source that repeats in every row would drain 1.5 rows a second. |
+| The spool index in every row | Not built. Live frames have no bytes to spare. |
+| A series per device run, and the spool index of refused rows only (chosen) | Rows that can be live have ascending times within a run, so series and time identify them. The others travel only by backfill. |
+
+By the formats, the cost is 4 bytes per segment, 1 byte per backfill frame of about 1,000, and about 2 bytes
+per refused row. The codec's bits are unchanged, and a sample still takes 32 bytes in a read.
+
+## What else had assumed one sample per time
+
+- The scan bounded its memory by ending a pass at a time. A stopped clock puts any number of samples at one
+  time, so a pass now ends at a time and a rank.
+- A page token and the Go client's resumption named a time. Both now also count the samples at that time.
+- Stored rollups of merged history had been computed with the old rule. Their fingerprint now has a version.
+- The checker accepted one sample for several rows. It now requires a right sample for each reading, and
+  no more samples than readings. One device of the seeded simulation steps its clock back, forward, and stops it.
+
+## A wrong guess, and its price
+
+A source that writes its rows again after a restart used to leave one sample each. I expected merging
+equal samples of two runs to preserve that, since the codec is deterministic. A file of 2,000 rows sent
+twice left 3,767 samples: which rows go live and which by backfill depends on timing, and so do the
+predictions. The rule stays, because it merges exact channels and loses nothing.
+
+From decoded samples alone, a replay cannot be told from a stepped clock with close values. One of the
+two has to be wrong, and a repeated right sample is the smaller harm than a lost reading. A device could
+keep a digest of each row that it has written and give a replayed row its first series. That is not built.
