@@ -37,11 +37,11 @@ Each row above is one limit's gain by itself, because each load meets only one o
   response writer returns it.
 - **Fairness from two semaphores.** A request queues for its site and then for the node, so a backlog stays in its site's
   queue. That gives round robin without a scheduler of our own.
-- **History decoding still has its own half of the cores.** The two halves can fill the node, which is the middle column.
-  The last column is a prototype, not in the tree, in which each span also takes one of the cores for large reads.
+- **History decoding takes the same cores, span by span.** I first left it with its own half of the cores. The two halves
+  then filled the node, which is the middle column.
 
 The price is the flooding site's own throughput: 22 to 26% fewer point reads (23,000 to 29,000 a second on two nodes),
-27 to 33% fewer replies of all values, and 13 to 48% fewer history replies. Its own paced point reads queue behind its flood:
+27 to 33% fewer replies of all values, and up to 61% fewer history replies. Its own paced point reads queue behind its flood:
 their p99 rose from 150-190 to 250-310 ms.
 
 ## Options rejected on paper
@@ -55,7 +55,7 @@ their p99 rose from 150-190 to 250-310 ms.
 
 ## What remains
 
-- Site 2's point reads still have a p99 of 14 to 101 ms under a flood, against 8 to 12 without. On 2 cores they share one
+- Site 2's point reads still have a p99 of 14 to 64 ms under a flood, against 8 to 12 without. On 2 cores they share one
   with ingestion, the collector and the writes of large replies.
 - Subscriptions are limited only by their number, so thousands of full feeds would still take a node's CPU.
 - A request's size is estimated from its patterns. A site with 6,000 devices gets ten times the intended work per slot.

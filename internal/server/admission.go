@@ -6,6 +6,8 @@ import (
 	"runtime"
 
 	"connectrpc.com/connect"
+
+	"twinsync.example/twinsync/internal/twin/history"
 )
 
 // Go's scheduler has no priorities, so ingestion waits behind every runnable request at each of its
@@ -18,6 +20,8 @@ const (
 	siteReplyCount, nodeReplyCount = 8, 12
 	// siteScanCount leaves two of the history's eight scans to other sites.
 	siteScanCount = 6
+	// decodingQueueName, which is no site's name, takes turns with the sites for the spans of all scans.
+	decodingQueueName = "*/history"
 
 	// A read of values is large if its patterns probably select more than largeStreamCount streams.
 	largeStreamCount = 2000
@@ -116,13 +120,15 @@ func (s *site) runOnCore(ctx context.Context, compute func() error) error {
 
 // runScan calls read once the site may start another read of the twin's history. A scan can take
 // long, so its wait lasts as long as a request may.
-func (s *site) runScan(ctx context.Context, read func() error) error {
+func (s *site) runScan(ctx context.Context, read func(context.Context) error) error {
 	release, err := s.admission.scans.acquire(ctx, s.name, 1, replyTimeout)
 	if err != nil {
 		return err
 	}
 	defer release()
-	return read()
+	return read(history.WithAdmission(ctx, func(ctx context.Context) (func(), error) {
+		return s.admission.cores.acquire(ctx, decodingQueueName, 1, replyTimeout)
+	}))
 }
 
 // replyWriter holds a request's slots. Connect encodes a message after the handler has returned

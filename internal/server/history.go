@@ -64,7 +64,7 @@ func (s *site) listHistoryDevices(t *target) ([]historyDevice, error) {
 }
 
 func (s *site) readHistory(ctx context.Context, query history.Query, visit func(history.Page) error) error {
-	return s.runScan(ctx, func() error { return s.twin.ReadHistory(ctx, query, visit) })
+	return s.runScan(ctx, func(ctx context.Context) error { return s.twin.ReadHistory(ctx, query, visit) })
 }
 
 // GetHistory implements TwinService.

@@ -78,7 +78,7 @@ func (s *site) readWindows(ctx context.Context, t *target, span timeRange, lengt
 				return ctx.Err()
 			}
 			var windows [][]history.Window
-			err := s.runScan(ctx, func() (err error) {
+			err := s.runScan(ctx, func(ctx context.Context) (err error) {
 				windows, err = s.twin.ReadWindows(ctx, device.newQuery(span), length)
 				return err
 			})

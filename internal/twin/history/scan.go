@@ -115,6 +115,11 @@ func (s *scan) decodeGroup(ctx context.Context, group []*selection, isWholePass 
 				return err
 			}
 			defer limiter.decoders.Release(1)
+			release, err := admitDecoding(ctx)
+			if err != nil {
+				return err
+			}
+			defer release()
 		}
 		return s.decodeSelection(selected)
 	}
