@@ -36,7 +36,7 @@ const (
 	// lossMemory is the number of bytes over which the loss rate is averaged: about 1000 packets.
 	lossMemory = 1.5e6
 
-	probeDuration = 400 * time.Millisecond
+	probeDuration = 300 * time.Millisecond
 	probePause    = time.Second
 	// The gain of a probe starts at minProbeGain and is squared by each success.
 	minProbeGain = 1.25
@@ -58,8 +58,9 @@ type capacityEstimator struct {
 	latestSendTime time.Duration
 
 	// saturation is the first of the consecutive samples that met a queue, with the later ones' bytes.
-	saturation  *deliverySample
-	hasMeasured bool
+	saturation *deliverySample
+	// wasLossless means that the rate last measured in it involved no loss.
+	hasMeasured, wasLossless bool
 	// Nothing is sent before resumeTime, so that the link's queue drains.
 	resumeTime time.Duration
 
@@ -179,8 +180,9 @@ func (e *capacityEstimator) measureSaturation(now time.Duration, sample delivery
 	if span < minSaturation && !isCollapse || first.receivedBytes == 0 {
 		return
 	}
-	// Each path reports its overflow at another time, so a refinement across it is worse than none.
-	if e.hasMeasured && first.lostBytes > 0 {
+	// Each path reports its overflow at another time, so a measurement from before it is not refined
+	// across it. One with loss is, because that loss may have been a random burst.
+	if e.hasMeasured && e.wasLossless && first.lostBytes > 0 {
 		return
 	}
 	deliveredShare := e.getDeliveredShare(first, sample.queueDelay)
@@ -194,7 +196,7 @@ func (e *capacityEstimator) measureSaturation(now time.Duration, sample delivery
 	}
 	rate := float64(sample.sentTotal-first.sentTotal) * deliveredShare / span.Seconds()
 	e.capacity = min(max(rate/e.share*backoffFactor, minCapacity), e.ceiling)
-	e.probeRate, e.probeStart, e.probeGain = 0, now+probePause, minProbeGain
+	e.probeRate, e.probeStart, e.probeGain, e.wasLossless = 0, now+probePause, minProbeGain, first.lostBytes == 0
 	if e.hasMeasured {
 		return
 	}
