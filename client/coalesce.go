@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 
 	"connectrpc.com/connect"
@@ -25,15 +26,17 @@ type pointQueues struct {
 
 type pointBatch struct {
 	streams []string
+	// waiterCount is the number of reads that have joined and not left. pointQueues.mutex guards it.
+	waiterCount int
 	// values and err are valid once done is closed.
 	done   chan struct{}
 	values map[string]*Value
 	err    error
 }
 
-// join returns the batch that will read stream, or nil if the caller must send its own request
-// and then call takeNext.
-func (p *pointQueues) join(site, stream string) *pointBatch {
+// joinBatch returns the batch that will read stream, or nil if the caller must send its own request
+// and then call takeNextBatch.
+func (p *pointQueues) joinBatch(site, stream string) *pointBatch {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	batches, isInFlight := p.bySite[site]
@@ -47,11 +50,25 @@ func (p *pointQueues) join(site, stream string) *pointBatch {
 	}
 	batch := batches[len(batches)-1]
 	batch.streams = append(batch.streams, stream)
+	batch.waiterCount++
 	return batch
 }
 
-// takeNext ends site's request. It returns the batch that the caller must send instead, or nil.
-func (p *pointQueues) takeNext(site string) *pointBatch {
+// leaveBatch ends a read's wait before batch is done. An unsent batch without a waiter is dropped, so
+// that reads which time out during an outage neither accumulate nor delay those after it.
+func (p *pointQueues) leaveBatch(site string, batch *pointBatch) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if batch.waiterCount--; batch.waiterCount > 0 {
+		return
+	}
+	if index := slices.Index(p.bySite[site], batch); index >= 0 {
+		p.bySite[site] = slices.Delete(p.bySite[site], index, index+1)
+	}
+}
+
+// takeNextBatch ends site's request. It returns the batch that the caller must send instead, or nil.
+func (p *pointQueues) takeNextBatch(site string) *pointBatch {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	batches := p.bySite[site]
@@ -65,7 +82,7 @@ func (p *pointQueues) takeNext(site string) *pointBatch {
 
 // sendBatches sends batch and its successors. No caller's context applies, because others share the request.
 func (c *Client) sendBatches(site string, batch *pointBatch) {
-	for ; batch != nil; batch = c.pointQueues.takeNext(site) {
+	for ; batch != nil; batch = c.pointQueues.takeNextBatch(site) {
 		values, err := c.requestValues(context.Background(), batch.streams)
 		batch.values, batch.err = make(map[string]*Value, len(values)), err
 		for index := range values {
@@ -77,10 +94,10 @@ func (c *Client) sendBatches(site string, batch *pointBatch) {
 
 // readPoint is GetValues for one stream of site.
 func (c *Client) readPoint(ctx context.Context, site, stream string) ([]Value, error) {
-	batch := c.pointQueues.join(site, stream)
+	batch := c.pointQueues.joinBatch(site, stream)
 	if batch == nil {
 		defer func() {
-			if next := c.pointQueues.takeNext(site); next != nil {
+			if next := c.pointQueues.takeNextBatch(site); next != nil {
 				go c.sendBatches(site, next)
 			}
 		}()
@@ -91,6 +108,7 @@ func (c *Client) readPoint(ctx context.Context, site, stream string) ([]Value, e
 	select {
 	case <-batch.done:
 	case <-waitCtx.Done():
+		c.pointQueues.leaveBatch(site, batch)
 		return nil, cmp.Or[error](ctx.Err(), connect.NewError(connect.CodeUnavailable, fmt.Errorf("no node answered within %v", c.options.Timeout)))
 	}
 	if value := batch.values[stream]; value != nil {

@@ -112,3 +112,23 @@ func TestUnavailableSiteFailsASharedRequestOnce(t *testing.T) {
 	expect.Equal(t, "results", []string{<-first, <-second}, []string{"unavailable", "unavailable"})
 	expect.Equal(t, "request count", h.requestCount.Load(), 2)
 }
+
+func TestCancelledReadsLeaveTheQueue(t *testing.T) {
+	h := startHeldRead(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	var cancelled []<-chan string
+	for range 2000 {
+		cancelled = append(cancelled, h.startRead(ctx, "exact"))
+	}
+	h.waitForQueue(len(cancelled))
+	remaining := h.startRead(t.Context(), "code")
+	h.waitForQueue(len(cancelled) + 1)
+	cancel()
+	for _, result := range cancelled {
+		expect.Equal(t, "result of a cancelled read", <-result, "context canceled")
+	}
+	expect.Equal(t, "queued read count", h.reader.CountQueuedReads(site), 1)
+	h.release()
+	expect.Equal(t, "results", []string{<-h.first, <-remaining}, []string{"1", "7"})
+	expect.Equal(t, "request count", h.requestCount.Load(), 2)
+}
