@@ -51,6 +51,7 @@ Each is one replaced line, applied with `go test -overlay`, so production code h
 | Skip the sequence check | 58 | Seen through "more divergences than were injected". The checksum keeps the values right, so the promises alone would not show it. |
 | Acknowledge before fsync | 54 | |
 | Vote after rollback | 0, then 2 of 100 | See below. |
+| Leave rows with a refused timestamp untagged | 75 | History then merges close readings with one timestamp. |
 
 The rollback bug was invisible at first. The harness allowed a disk to be lost only while all replicas were
 ready, which excluded the very case that matters: one follower behind, the other rolled back, the leader

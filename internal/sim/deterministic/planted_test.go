@@ -16,10 +16,11 @@ import (
 // and requires that a seed fails.
 func TestSimulationFindsPlantedBugs(t *testing.T) {
 	for name, bug := range map[string]struct{ file, correct, planted string }{
-		"acknowledge before fsync": {"cluster/storage/disk.go", "w.batch.Commit(pebble.Sync)", "w.batch.Commit(pebble.NoSync)"},
-		"skip the sequence check":  {"twin/segment.go", "message.Sequence != target.nextSequence", "false"},
-		"read without the barrier": {"cluster/core/barrier.go", "r.reads.barriers = append(r.reads.barriers, &barrier{", "callback(nil); _ = append(r.reads.barriers, &barrier{"},
-		"vote after rollback":      {"cluster/core/replica.go", "&recovery{answers: map[string]report{}}", "nil"},
+		"acknowledge before fsync":    {"cluster/storage/disk.go", "w.batch.Commit(pebble.Sync)", "w.batch.Commit(pebble.NoSync)"},
+		"skip the sequence check":     {"twin/segment.go", "message.Sequence != target.nextSequence", "false"},
+		"read without the barrier":    {"cluster/core/barrier.go", "r.reads.barriers = append(r.reads.barriers, &barrier{", "callback(nil); _ = append(r.reads.barriers, &barrier{"},
+		"leave refused rows untagged": {"sender/write.go", "s.markRefused(isFuture)", ""},
+		"vote after rollback":         {"cluster/core/replica.go", "&recovery{answers: map[string]report{}}", "nil"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			overlay := writeOverlay(t, filepath.Join("..", "..", bug.file), bug.correct, bug.planted)

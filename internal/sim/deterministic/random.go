@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -19,9 +18,11 @@ const (
 	tenYearsS      = 10 * 365 * 24 * 3600
 )
 
-// RunRandom simulates a small site under a workload, a link and overlapping faults that seed
-// selects. It fails on a broken promise, and if the site does not recover once the faults end.
-func RunRandom(ctx context.Context, seed uint64, logger *slog.Logger) (Result, error) {
+// RunRandom simulates a small site under a workload, a link and overlapping faults that
+// options.Seed selects. It fails on a broken promise, and if the site does not recover once the
+// faults end.
+func RunRandom(ctx context.Context, options Options) (Result, error) {
+	seed := options.Seed
 	random := rand.New(rand.NewPCG(seed, 1))
 	farm, err := workload.Open(workload.Options{
 		Name: choose(random, "storm", "bad-inputs"), DeviceCount: 3 + random.IntN(3), Seed: seed,
@@ -30,7 +31,8 @@ func RunRandom(ctx context.Context, seed uint64, logger *slog.Logger) (Result, e
 	if err != nil {
 		return Result{}, err
 	}
-	result, err := Run(ctx, Options{Workload: farm, Scenario: newRandomScenario(random, farm.Devices), Seed: seed, Stress: true, Logger: logger})
+	options.Workload, options.Scenario, options.Stress = farm, newRandomScenario(random, farm.Devices), true
+	result, err := Run(ctx, options)
 	if err = errors.Join(err, result.Err(), farm.Close()); err != nil {
 		return result, fmt.Errorf("seed %d: %w", seed, err)
 	}

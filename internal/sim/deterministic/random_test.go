@@ -23,7 +23,7 @@ func TestRandomFaults(t *testing.T) {
 			if *seedCount == 1 {
 				logger = slog.New(slog.NewTextHandler(t.Output(), nil))
 			}
-			result, err := RunRandom(t.Context(), seed, logger)
+			result, err := RunRandom(t.Context(), Options{Seed: seed, Logger: logger})
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -34,11 +34,11 @@ func TestRandomFaults(t *testing.T) {
 	}
 }
 
-func TestSeedReproducesItsRun(t *testing.T) {
+func TestSeedReproducesItsRunAtAnyParallelism(t *testing.T) {
 	var previous Result
 	for seed := range uint64(3) {
-		first, firstErr := RunRandom(t.Context(), seed, nil)
-		second, secondErr := RunRandom(t.Context(), seed, nil)
+		first, firstErr := RunRandom(t.Context(), Options{Seed: seed})
+		second, secondErr := RunRandom(t.Context(), Options{Seed: seed, Parallelism: 4})
 		if firstErr != nil || secondErr != nil || !reflect.DeepEqual(first, second) {
 			t.Errorf("seed %d: runs differ or fail: %v, %v\n%+v\n%+v", seed, firstErr, secondErr, first.Status, second.Status)
 		}
