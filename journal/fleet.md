@@ -83,9 +83,9 @@ node. That was wrong. The 76 ns were the minimum of 25 runs of the same frame, w
 
 `BenchmarkFleetApply` applies one site's log to ten sites in turn, with real frame sizes. With five devices of one site
 instead, all state is in the cache and the data is still new. Variants ran at the same time on their own cores of a shared
-machine, whose speed differed between the two sessions. The figures are ns per reading, for all of `Apply`.
+machine, whose speed differed between the two sets of runs. The figures are ns per reading, for all of `Apply`.
 
-| Variant | First session | Second session | Kept |
+| Variant | First set | Second set | Kept |
 | --- | --- | --- | --- |
 | Before | 277, 291 | 199, 203, 191 | |
 | Audits reuse their buffer: 39% less garbage | 268, 287 | 200, 175, 199 | Yes, for the collector |

@@ -33,6 +33,9 @@ path a read can take two round trips instead of one.
 
 A stream that does not exist fails the whole request, so its readers then repeat their reads alone.
 
+At first a batch stayed queued after all its callers had timed out. While nodes hang, one batch leaves per 30 s, so callers with
+short deadlines grew the queue without limit, and later reads waited behind it. A batch without a waiter is now dropped.
+
 This helps only a program that reads concurrently through one `Client`. The point readers of `bench` call the API directly, so
 the fleet's figure of 147 µs stands. The p99 at 2,000 a second did not change: it is scheduling
 ([read-latency.md](read-latency.md)), and this machine was too busy to study a target of 5 ms.

@@ -43,3 +43,7 @@ predictions. The rule stays, because it merges exact channels and loses nothing.
 From decoded samples alone, a replay cannot be told from a stepped clock with close values. One of the
 two has to be wrong, and a repeated right sample is the smaller harm than a lost reading. A device could
 keep a digest of each row that it has written and give a replayed row its first series. That is not built.
+
+By the code, a new series within a run has the same price: a lane resumes with its latest samples under the new series, and
+backfill sends them under the old one, so each channel can get one repeated sample. That needs a future timestamp before the
+first heartbeat, or a reinstalled shore.
