@@ -92,7 +92,7 @@ func TestP4SharedRequestIsSentAfterEachOfItsReadsBegan(t *testing.T) {
 	expect.Equal(t, "request count", h.requestCount.Load(), 3)
 }
 
-func TestFailureOfOneReadSparesThoseThatShareItsRequest(t *testing.T) {
+func TestFailureOfOneReadDoesNotFailOthersInItsBatch(t *testing.T) {
 	h := startHeldRead(t)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancelled, misspelled, valid := h.startRead(ctx, "code"), h.startRead(t.Context(), "exakt"), h.startRead(t.Context(), "code")

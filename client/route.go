@@ -23,7 +23,7 @@ const (
 	maxRouteAge = 2 * discoveryInterval
 )
 
-// route is the way to one site.
+// route holds the nodes that serve one site.
 type route struct {
 	site string
 	pool *failover.Pool

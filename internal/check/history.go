@@ -35,7 +35,7 @@ func (c *Checker) CheckHistory(stream Stream, truth *Truth, samples []Sample) {
 			sampleCount++
 		}
 		counts.HistoryValuesChecked += int64(sampleCount)
-		counts.ReadingsDestroyed += c.checkInstant(stream, truth, rows[:rowCount], samples[:sampleCount])
+		counts.ReadingsDestroyed += c.checkTimestamp(stream, truth, rows[:rowCount], samples[:sampleCount])
 		rows, samples = rows[rowCount:], samples[sampleCount:]
 	}
 	c.mutex.Lock()
@@ -44,10 +44,10 @@ func (c *Checker) CheckHistory(stream Stream, truth *Truth, samples []Sample) {
 	c.history.ReadingsDestroyed += counts.ReadingsDestroyed
 }
 
-// checkInstant compares the rows and the samples of one time: each sample describes a reading,
+// checkTimestamp compares the rows and the samples of one time: each sample describes a reading,
 // each reading has a sample that describes it, and there are no more samples than readings. It
 // returns the number of readings that a fault destroyed.
-func (c *Checker) checkInstant(stream Stream, truth *Truth, rows []row, samples []Sample) (destroyedCount int64) {
+func (c *Checker) checkTimestamp(stream Stream, truth *Truth, rows []row, samples []Sample) (destroyedCount int64) {
 	channel, wrongCount := c.getChannel(stream), 0
 	for index := range samples {
 		sample := &samples[index]
@@ -69,7 +69,7 @@ func (c *Checker) checkInstant(stream Stream, truth *Truth, rows []row, samples 
 		if slices.ContainsFunc(samples, func(sample Sample) bool { return sample.describes(channel.Kind, written.quality, written.value) }) {
 			continue
 		}
-		// A wrong sample has been reported in place of its reading.
+		// A wrong sample has been reported instead of its reading.
 		if wrongCount--; wrongCount < 0 && c.checkMissing(stream, truth, written.timeMs) {
 			destroyedCount++
 		}

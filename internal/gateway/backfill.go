@@ -56,7 +56,7 @@ func (c *Core) grantBackfill(now time.Duration) {
 	c.grantInTurn(now, stride, c.grantInTurn(now, stride, maxBytes, grantSpacing), 0)
 }
 
-// getSpreadingStride returns a step that visits each of count devices once, and neighbours far
+// getSpreadingStride returns a step that visits each of count devices once, and adjacent ones far
 // apart. Devices that connect together often share a host, which would otherwise encode the whole
 // site's backfill ahead of its live rows; see journal/backfill.md.
 func getSpreadingStride(count int) int {

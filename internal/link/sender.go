@@ -210,7 +210,7 @@ func (s *Sender) GetRepairTime() time.Duration {
 	if s.IsFaded() {
 		delay += probeDuration / 2
 	}
-	if s.estimator.lossRate >= heavyLossRate {
+	if s.isLossHeavy() {
 		delay += copyDelays[len(copyDelays)-1]
 	}
 	return delay

@@ -10,7 +10,7 @@ import (
 // RowTag marks a row of a backfill frame whose timestamp the device refused, so that another
 // reading of its series can have the same one.
 type RowTag struct {
-	// Row is the row's position in the frame.
+	// Row is the row's index in the frame.
 	Row uint64
 	// Index is the row's index in the device's spool, which is the same in every copy of it.
 	Index uint64

@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"net/http"
 	"runtime"
 
 	"connectrpc.com/connect"
@@ -131,16 +130,6 @@ func (s *site) runScan(ctx context.Context, read func(context.Context) error) er
 	}))
 }
 
-// replyWriter holds a request's slots. Connect encodes a message after the handler has returned
-// it, and then writes it, so the first write ends the computation.
-type replyWriter struct {
-	http.ResponseWriter
-	// site is set if the reply is large.
-	site string
-	// releaseMemory and releaseCore are nil unless the request holds that slot.
-	releaseMemory, releaseCore func()
-}
-
 // admitEncoding takes a core until the next write, if the reply is large.
 func (a *admission) admitEncoding(ctx context.Context) (err error) {
 	if w := &getCaller(ctx).reply; w.site != "" {
@@ -162,28 +151,3 @@ func (a *admission) newInterceptor() connect.UnaryInterceptorFunc {
 		}
 	}
 }
-
-func (w *replyWriter) finishEncoding() {
-	if w.releaseCore != nil {
-		w.releaseCore()
-		w.releaseCore = nil
-	}
-}
-
-func (w *replyWriter) releaseSlots() {
-	w.finishEncoding()
-	if w.releaseMemory != nil {
-		w.releaseMemory()
-	}
-}
-
-func (w *replyWriter) Write(data []byte) (int, error) {
-	w.finishEncoding()
-	return w.ResponseWriter.Write(data)
-}
-
-// Flush implements http.Flusher, which Connect requires for streams. The next write reports a failure.
-func (w *replyWriter) Flush() { _ = http.NewResponseController(w.ResponseWriter).Flush() }
-
-// Unwrap is for http.ResponseController.
-func (w *replyWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }

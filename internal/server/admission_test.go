@@ -39,8 +39,8 @@ func (r stubReplica) Barrier(ctx context.Context) error {
 
 const answerDuration = time.Millisecond
 
-// timeCall returns how long a call waited before its answer began.
-func timeCall(s *Server, kind callKind, pattern string) (time.Duration, error) {
+// measureWait returns how long a call waited before its answer began.
+func measureWait(s *Server, kind callKind, pattern string) (time.Duration, error) {
 	ctx, start := context.WithValue(context.Background(), callerKey{}, &caller{token: &config.Token{}}), time.Now()
 	_, err := siteCall[apiv1.GetValuesRequest, apiv1.GetValuesResponse]{
 		kind: kind, answer: func(context.Context, *site, *target) (*apiv1.GetValuesResponse, error) {
@@ -77,10 +77,10 @@ func TestFloodOfOneSiteDelaysNoOther(t *testing.T) {
 			// Every call of the flood has ended by then.
 			defer time.Sleep(replyTimeout)
 			for range floodCount {
-				go func() { _, _ = timeCall(s, liveCall, test.flood) }()
+				go func() { _, _ = measureWait(s, liveCall, test.flood) }()
 			}
 			synctest.Wait()
-			waited, err := timeCall(s, test.kind, test.pattern)
+			waited, err := measureWait(s, test.kind, test.pattern)
 			expect.NoError(t, err)
 			expect.Equal(t, "wait of "+test.pattern+" in a flood of "+test.flood, waited, test.expectedTurnCount*answerDuration)
 		})

@@ -14,8 +14,8 @@ import (
 // writtenRow identifies a row that a device wrote. Its source regenerates the samples.
 type writtenRow struct{ workloadMs, timeMs int64 }
 
-// checkHistory compares all history with what the devices wrote. The replicas take turns, so that
-// one that rejoined without its history is found; newest stands in for one that does not serve.
+// checkHistory compares all history with what the devices wrote. It reads the replicas round-robin, so
+// that one that rejoined without its history is found; newest replaces one that does not serve.
 func (s *simulation) checkHistory(ctx context.Context, newest *twin.Site) error {
 	errs := make([]error, len(s.devices))
 	s.runParallel(len(s.devices), func(deviceIndex int) {
