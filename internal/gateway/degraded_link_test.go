@@ -61,3 +61,14 @@ func TestGatewayKeepsTheLevelOfADeviceThatItTakesOver(t *testing.T) {
 	s.run(time.Second)
 	s.expectNominal()
 }
+
+func TestFullPacketsDoNotShortenTheHighInterval(t *testing.T) {
+	t.Parallel()
+	s := newTestSite(t, makeConditions(383), 1, 600)
+	s.sampleBits = 6
+	for range 45 {
+		if s.run(time.Second); s.cores[0].allocator.current.intervals[schema.High] != 800*time.Millisecond {
+			t.Fatalf("at %v the interval is %v, expected 800 ms", s.now, s.cores[0].allocator.current.intervals[schema.High])
+		}
+	}
+}

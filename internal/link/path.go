@@ -201,21 +201,25 @@ func (s *sentPacket) canDrop(now time.Duration) bool {
 // minimumWindow lets a path's base delay follow clock drift and a change of route.
 const minimumWindow = 10 * time.Second
 
-// windowedMinimum tracks the minimum of the last one to two minimumWindow periods.
+// windowedMinimum tracks the minimum of the last one to two windows.
 type windowedMinimum struct {
 	current, previous time.Duration
 	rotateTime        time.Duration
 	hasValue          bool
 }
 
-// getExcess records value and returns its excess over the minimum.
-func (m *windowedMinimum) getExcess(now, value time.Duration) time.Duration {
+func (m *windowedMinimum) record(now, value, window time.Duration) {
 	if !m.hasValue {
 		*m = windowedMinimum{value, value, now, true}
-	} else if now-m.rotateTime > minimumWindow {
+	} else if now-m.rotateTime > window {
 		m.previous, m.current, m.rotateTime = m.current, value, now
 	}
 	m.current = min(m.current, value)
+}
+
+// getExcess records value and returns its excess over the minimum of minimumWindow.
+func (m *windowedMinimum) getExcess(now, value time.Duration) time.Duration {
+	m.record(now, value, minimumWindow)
 	return value - m.getValue()
 }
 

@@ -19,6 +19,8 @@ const (
 	outageTimeout = 1500 * time.Millisecond
 	// redialDelay lets a path without traffic lose a probe or two.
 	redialDelay = 2 * idleProbeInterval
+	// baseRoundTripWindow outlasts a storm, in which every round trip includes a full packet's sending.
+	baseRoundTripWindow = 5 * time.Minute
 	// clockDriftDivisor bounds how much slower cluster time runs than the local clock: 1000 ppm.
 	clockDriftDivisor = 1000
 )
@@ -56,6 +58,8 @@ type Sender struct {
 	primary *path
 	// progressTime is when a ready replica last acknowledged a new packet.
 	progressTime time.Duration
+	// baseRoundTrip is the least of any path within baseRoundTripWindow.
+	baseRoundTrip windowedMinimum
 
 	estimator                     capacityEstimator
 	pacer                         pacer
@@ -132,6 +136,7 @@ func (s *Sender) HandleAck(now time.Duration, pathIndex int, datagram []byte) er
 		return s.restartSession(nil)
 	}
 	if sample, isNew := source.applyAck(now, message); isNew {
+		s.baseRoundTrip.record(now, source.roundTrip, baseRoundTripWindow)
 		if message.replica.Ready {
 			s.progressTime = now
 		}
@@ -206,7 +211,7 @@ func (s *Sender) GetLossRate() float64 { return s.estimator.lossRate }
 // GetRepairTime returns the time from Flow.Write until a High payload that is lost once is saved.
 // A fade adds the queue of a probe, and heavy loss the last copy of the retransmission.
 func (s *Sender) GetRepairTime() time.Duration {
-	delay := s.primary.minRoundTrip.getValue()*3/2 + 3*s.estimator.getPacketTime() + repairOverhead
+	delay := s.baseRoundTrip.getValue()*3/2 + 3*s.estimator.getPacketTime() + repairOverhead
 	if s.IsFaded() {
 		delay += probeDuration / 2
 	}
