@@ -61,3 +61,22 @@ second row was a surprise. When a few devices send fast, a repaired loss release
 overload and is one. Spreading the rate over more devices makes that burst small.
 
 With an unlimited shore, three minutes of outage drain in 24 s, so an hour takes about 8 minutes.
+
+## A collapse, again
+
+Counts are seeds in which `high` reached 2 s, as in [link-repair.md](link-repair.md#a-second-loss).
+
+| Change | By itself |
+| --- | --- |
+| Measure after 80 ms if less than half passes | The estimate comes 0.8 s after the collapse instead of 1.0. With the repair timer it now pays: 1 of 32 against 3. |
+| Do not refine a measurement across the overflow | Each path reports its losses at another time, which took the estimate to 362 kbps on a link of 260. 1 of 32 against 32. |
+| But refine one that itself involved loss | The previous row alone kept 65 kbps on a link of 700 after a random burst, and shed `high`, in 3 of 72 storms with a fade. Now 0 of 96. |
+| Count the bytes of overtaken acknowledgements | No change. Dropped. |
+| Stop spare copies at the first sign of a queue | 21 of 96 against 26 in `fade`, together with a change of the allocator. |
+| Probes of 300 ms instead of 400 | 11 of 96 against 25. 240 ms gave 15. |
+| Probe every 5 s unless lanes are degraded | 15 of 64 against 14: it only moves the moment. Dropped. |
+
+What remains is the link's queue. An unannounced drop is invisible for a round trip, and by then the queue holds 600 ms of old packets. The first lost
+row arrives 1.8 s late at best, so a random loss among the next twenty packets passes 2 s: 8 of 48 seeds in `overload`. In `fade`, a step to a rate that is
+still above the demand is found only by a probe, which fills the queue seconds later: 13 of 96 seeds have a stale moment more than 3 s after a step,
+and 0.008% of all samples are stale. If the link is full at each step, as in a storm with that fade, it is 46 of 96 and 0.14%.

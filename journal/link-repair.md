@@ -49,3 +49,41 @@ would allow saves 9.
 
 With these fixes, 20 kills at the storm's peak in the whole-system simulation (10 leaders, 10 followers, seeds 2 and 3) gave a
 maximum `high` lag of 538 ms.
+
+## A second loss
+
+In `fade` and `overload`, `high` passed 2 s, also long after any change of the link. A log of every transmission of the late blocks showed
+three causes:
+
+- Acknowledgements are lost in bursts too, so a loss was noticed up to half a second late.
+- A retransmission was lost again, and a second round does not fit the limit.
+- Its copy was never sent. Copies ranked below `high`, and on a slow link `high` is due whenever the pacer has tokens.
+
+The model site of `internal/gateway`, with frame sizes from the real codec, runs a workload in 2 s instead of 90. Cells count the seeds
+in which any `high` stream reached 2 s. Each row removes one change from an intermediate build that had them all.
+
+| | `fade`, of 48 | `overload`, of 32 |
+| --- | --- | --- |
+| All changes | 8 | 1 |
+| Without the timer of a round trip and 160 ms | 18 | 31 |
+| Without more copies of a retransmission | 14 | 8 |
+| With copies below `high` again | 11 | 3 |
+| Without spare copies from idle capacity | 19 | 1 |
+
+Seeds differ a lot: that build failed 5 of 24 other `overload` seeds. On 48 further seeds, ffe6545 against the release went from 28 to
+13 in `fade`, from 48 to 6 in `overload` and from 9 to 0 in `loss`. On a known link of 430 to 1,100 kbps with the leader killed, 26 of 64 became 3.
+
+What failed:
+
+- **Presuming that everything in flight is lost when the queue overflows** (759d5ac, removed in d74354c). It lowered the median
+  maximum in `overload` from 1.9 to 1.7 s. But small copies slip into a full queue, so most blocks had arrived, and resending them
+  delayed newer rows: 17 of 48 in `fade` against 10, and 10 of 24 in `overload` against 5.
+- **Copies always before `high`.** After an overflow, three copies of every repair starved it. Each copy now yields at its own wait.
+- **A 300 ms interval under heavy loss** (12 of 64 against 14) and **a spare copy after 180 ms** (15): within the noise.
+
+## The interval that leaves time for a repair
+
+The 800 ms interval was right for one link only: at 260 kbps, or with a longer delay, every repair ended after 2 s. It now follows the
+measured round trip and packet time. My first version took the round trip from the 10 s minimum that the queue estimate uses. In a storm all
+packets are full, so that minimum rose by a packet's sending time and the interval fell to 700 ms at the peak. The search for the
+minimum link rate gave 401 kbps instead of 383. The model had not shown it, because I had compared rates too far from the cliff.

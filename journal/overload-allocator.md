@@ -70,3 +70,35 @@ operators saw 20 s old lanes with no announcement. The two lanes are now served 
 
 Allocations reach devices in heartbeats. At 100 ms their writes were 48% of the gateway's CPU profile. At 200 ms, with changes still sent at once and the
 devices' timeout at 500 ms instead of 300, the gateway fell from 41% to 31% of a core and the 600 devices from 72% to 57% (one run each, on a busy machine).
+
+## A priority inversion
+
+The audit saw `high` stale for 16 s when a gateway died in a deep fade. In virtual time at 170 kbps, the standby's resent frames made a `high` backlog,
+and the rule for that shed 434 `high` lanes while no other lane was shed. They then waited for the backlog of `normal` and `low` before they resumed.
+
+| Change, in order | Worst `high` lag, with a gateway and later half of the devices killed |
+| --- | --- |
+| Before | 19.6 s |
+| The other lanes take each step first, and `high` resumes on its own backlog | 7.3 s |
+| The standby keeps the levels of the resent frames | 6.5 s; the backlog after the takeover is 108 kB instead of 182 |
+
+Later builds gave 6.2 to 8.3 s. The standby still starts from the configured rate. Telling it the estimate needs a new field in acknowledgements, and by
+calculation would leave 3.5 s, because 600 bindings and the unsaved frames take that long at this rate. It was not built.
+
+## A step of demand
+
+`overload` drops the rate as the front arrives, so it measured the estimator more than the allocator. `surge` raises demand to five times a known
+link at one instant. Its first run, on 500 kbps, showed three faults that the table of frame sizes had hidden.
+
+| Symptom | Cause | Change |
+| --- | --- | --- |
+| `high` shed for 6 s although it fitted | The first second, in which predictors learn, costs 1.6 times the rest. | Shed `high` only once it has 600 ms of backlog. |
+| 411 lanes resumed with a demand of 2,337 kbps, and were shed again | They had been shed before any frame showed the surge. | A lane shed in a surge is assumed to cost per sample what `high` does. |
+| Nominal bounds 15 s after the end, on 650 kbps | With 4 s frames, seeing the end, measuring resumed lanes and delivering a narrowed frame each take 4 s. | While the link is idle, send four times as often: 8 and 11 s, and 7 to 8 s once that outlasts the last narrowing. |
+
+In a fade, waiting for the lag limit before widening only built a backlog that later cost `high` its precision. The decision now comes 1.0 s after a collapse instead of 4.2.
+Widening on any excess in a fade oscillated during recovery (490 lanes), so it needs a queue or a backlog. The frame after a restoration no longer counts as a
+surge, which removed the other 178.
+
+Two attempts at the shed lanes' estimate failed. Both extrapolated a lane by the change in `high` since its last frame. With a frame per row, `high`'s payload
+is lost in the 3 bytes of overhead and measures 1 byte a second instead of 9, so a change of tier looked like a ninefold surge. Lanes then stayed shed with 60% of the link idle.
