@@ -100,7 +100,56 @@ and checks. Run A had no replaced twin. For run B the writer also recorded every
   backfill at nominal bounds, and a minimum link rate without its 99.9% and its single seed. c7ebb71 corrects them.
   The demo on two cores was not checked.
 
-Finding 1 has since been fixed; see [repeated-timestamps.md](repeated-timestamps.md). That fix is not audited.
+Finding 1 has since been fixed; see [repeated-timestamps.md](repeated-timestamps.md). The next section audits that fix.
+
+## The repeat after the fix for repeated timestamps
+
+A third model, which also wrote none of the audited code, audited 9f17b60 on the same machines, once per run. Later commits
+are not audited. It first made the checks stricter:
+
+- Each reading needs its own right sample, and a timestamp may not have more samples than readings.
+- Replicas are compared by a hash of every sample. Before, only their sets of rows were compared.
+- 48 concurrent callers on three Go clients read eight streams, about 2,800 times a second. Each reply is checked against
+  the newest as-of that any reader held before the call. One call in 100 names an absent stream or times out at once.
+
+Run B was whole. The machines' time allowed only 4 minutes of run A. It kept the twins' power losses, the partitions, the paused
+leaders, the twin's full disk, the gateway faults, the fade and the clock steps. It gained 14 s with all twins' clocks
+ten years ahead, and 15 s of 450 concurrent large reads. The upgrade ran on loopback: from 8f2e068, under the same load,
+in the documented order, with the devices restarted during link cuts and 27,011 unsaved rows in their old spools.
+
+| | A, shortened | B | Upgrade |
+| --- | --- | --- | --- |
+| Live values; outside their bound | 31.2 million; 0 | 25.9 million; 0 | 8.0 million; 0 |
+| Of those, checked for age and the stale flag; wrong | 17.6 million; 0 | 12.7 million; 0 | 4.1 million; 0 |
+| JSON replies; Go point reads; as-of moved back | 73,057; 654,702; 0 | 103,553; 791,117; 0 | 33,512; 357,803; 0 |
+| Rows reported saved; missing | 797,454; 0 | 943,887; 0 | 319,902; 0, nor any other written row |
+| Pairs of rows with one timestamp; both kept | 0 | 335; 335 | 0 |
+| Rows in `lost` gaps | 0 | 13,000, as many as the devices reported | 0 |
+| History samples on three replicas; wrong or surplus | 87 million; 0 | 109 million; 0 | 38 million; 0 |
+| Devices whose history differs between replicas | 0 | 0 | 0 |
+| Condition events; devices whose two watchers differ | 45,236; 0 | 47,184; **37** | 16,820; 0 |
+
+- **Upgrading devices before twins gives wrong answers.** The changelog forbids that order, but says that the readings only
+  wait in the spool. 150 new devices ran for 15 s against released twins, which were then upgraded one at a time. Once
+  the first was new, as-of moved back by 16 s, in 77,561 JSON values and 27,694 point reads. In the end the replicas held different
+  samples, each within its bound, for all 150 devices. One replica could not read one device's 676 saved rows ("stored
+  history is damaged"), also after a restart. The other two had every saved row. The likely cause is that the new
+  segment header reaches the log, where an old replica rejects it and a new one accepts it.
+- **Finding 1 is fixed.**
+- **Finding 2 is smaller.** In B, the fade with a killed gateway and a device host's power loss kept some of `high` stale for
+  11.3 s instead of 16, until 1 s after the fade. That host wrote nothing for 5 s of it. In A, `high` lagged by up to 2.2 s at 150 kbps
+  as before, 2.4 s with a paused leader at 400 kbps, and 1.6 s through a fault of one twin or gateway at the full rate.
+- **`high` was not shed before the others, but it looked so.** One decision shed 275 `high` lanes, effective at 119.2 s, and
+  all `normal` and `low` lanes of the surviving host, from 118.8 s. An announcement travels in its lane, so that of
+  `high` was saved 10.7 s before theirs, and the other host's 150 devices never announced it for those lanes.
+- **Finding 3 remains:** 3.0 s with all disks at 15 operations a second.
+- **Clocks and admission.** With all twins ten years ahead and one of them restarted, no stream's lag exceeded its limit. Of 1,547 large
+  reads, 624 got "this node is busy" and the others a reply, whose values were whole and right. `high` lagged by at most 1.0 s meanwhile.
+- **The 37 differing event sequences are unexplained.** No event was wrong or repeated, and no checked crossing lacked one.
+  The subscribers got two more snapshots in that run, and watchers that resume from snapshots at different log positions
+  would differ legitimately. The reader did not save the sequences, so this is a guess.
+
+Not audited: isolation between sites, and clocks that stay wrong for the 5 minutes after which cluster time may step.
 
 ## The deployment guide
 
