@@ -47,3 +47,16 @@ keep a digest of each row that it has written and give a replayed row its first 
 By the code, a new series within a run has the same price: a lane resumes with its latest samples under the new series, and
 backfill sends them under the old one, so each channel can get one repeated sample. That needs a future timestamp before the
 first heartbeat, or a reinstalled shore.
+
+## An upgrade in the wrong order
+
+The series changed the segment header without changing any version, on the belief that an old twin would merely reject it. It does, but an upgraded
+twin accepts the same log entry, also on replay. The audit upgraded devices first: the replicas diverged and as-of went back by 16 s.
+
+| Option | Verdict |
+| --- | --- |
+| A log entry that enables series once all members are upgraded | Complete, but it needs the members' versions and a start-up path for new clusters. Not built. |
+| A new version of the link protocol | A new gateway would still reach the log through the first upgraded twin. |
+| Keep such segments out of the log (chosen) | Hello has version 2, which old gateways refuse, and a new gateway sends nothing while a replica's acknowledgements lack a flag. |
+
+The chosen one does not cover an old twin that the gateway has not heard, such as one that is down. The changelog says so.

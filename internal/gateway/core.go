@@ -184,6 +184,9 @@ func (c *Core) Tick(now time.Duration) {
 		c.grantBackfill(now)
 	}
 	if now-c.statusTime >= statusInterval {
+		if c.sender.HasOutdatedReplica() {
+			c.options.Logger.Warn("a twin runs an older release; devices spool until all twins are upgraded")
+		}
 		status := c.measureStatus(now)
 		c.sender.SendStatus(status)
 		c.options.Logger.Debug("link status", "capacity_kbps", status.CapacityKbps, "send_kbps", status.SendKbps, "live_kbps", status.LiveKbps,

@@ -13,8 +13,10 @@ import (
 	"twinsync.example/twinsync/internal/wire"
 )
 
-// Version is the version of the protocol. Hello carries it.
-const Version = 1
+// Version is the version of the protocol. Hello carries it. Version 1 differs only in that its
+// devices send no series, so it is accepted too. Its gateways refuse later devices, whose segments
+// twins of that release would reject while upgraded ones accept them.
+const Version, oldestVersion = 2, 1
 
 const (
 	lengthSize = 4

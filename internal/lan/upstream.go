@@ -2,6 +2,7 @@ package lan
 
 import (
 	"encoding/binary"
+	"fmt"
 
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/wire"
@@ -41,7 +42,9 @@ func (m *Hello) appendBody(dst []byte) []byte {
 }
 
 func (m *Hello) readBody(reader *wire.Reader) {
-	reader.ExpectVersion("LAN protocol", Version)
+	if version := reader.ReadUint8(); version < oldestVersion || version > Version {
+		reader.Fail(fmt.Errorf("LAN protocol version %d is not supported: this build reads versions %d to %d", version, oldestVersion, Version))
+	}
 	m.Incarnation = reader.ReadUint64()
 	for lane := range m.ChannelCounts {
 		m.ChannelCounts[lane] = uint32(reader.ReadUvarintMax(schema.MaxChannelCount))

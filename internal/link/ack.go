@@ -29,6 +29,8 @@ type ack struct {
 	acceptsShortHeader bool
 	// isForgotten means that the Demux has dropped the state that the Sender's identity names.
 	isForgotten bool
+	// knowsSeries means that the replica accepts segments with a series, which the first release rejects.
+	knowsSeries bool
 
 	// received holds recent packet numbers. The highest arrived at receiveTime on the replica's
 	// monotonic clock, ackDelay before the ack was sent.
@@ -48,7 +50,7 @@ type ack struct {
 }
 
 func (a *ack) listFlags() []*bool {
-	return []*bool{&a.replica.Ready, &a.replica.Leader, &a.acceptsShortHeader, &a.isForgotten}
+	return []*bool{&a.replica.Ready, &a.replica.Leader, &a.acceptsShortHeader, &a.isForgotten, &a.knowsSeries}
 }
 
 func (a *ack) listDurations() []*time.Duration {

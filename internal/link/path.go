@@ -56,6 +56,8 @@ type path struct {
 	readyTime          time.Duration
 	acceptsShortHeader bool
 	suspectUntil       time.Duration
+	// isOutdated means that the last acknowledgement lacked knowsSeries. A new connection keeps it.
+	isOutdated bool
 
 	roundTrip, reorderWindow time.Duration
 	minRoundTrip, minOneWay  windowedMinimum
@@ -68,7 +70,7 @@ func (p *path) reset(isConnected bool) {
 	}
 	*p = path{
 		index: p.index, isConnected: isConnected, nextNumber: p.nextNumber, ackedEnd: p.nextNumber,
-		sendTime: -idleProbeInterval, roundTrip: initialRoundTrip,
+		sendTime: -idleProbeInterval, roundTrip: initialRoundTrip, isOutdated: p.isOutdated && isConnected,
 	}
 }
 

@@ -140,7 +140,7 @@ func (r *Receiver) Poll(now time.Duration, demux *Demux, state ReplicaState) []b
 	}
 	r.hasPacket, r.hasOriginal, r.hasGap, r.ackTime, r.ackedState = false, false, false, now, state
 	message := ack{
-		replica: state, identity: session.identity, acceptsShortHeader: r.identity.sessionID != 0,
+		replica: state, knowsSeries: true, identity: session.identity, acceptsShortHeader: r.identity.sessionID != 0,
 		// A replica that lags has not reached the session's creation and cannot tell.
 		isForgotten: r.identity.sessionID != 0 && r.identity != session.identity && view.timeMs > r.identity.sessionID,
 		received:    r.received, receiveTime: r.receiveTime, ackDelay: now - r.receiveTime, applyDelay: r.applyDelay,

@@ -3,6 +3,7 @@ package link
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"twinsync.example/twinsync/internal/protocol"
@@ -128,6 +129,7 @@ func (s *Sender) HandleAck(now time.Duration, pathIndex int, datagram []byte) er
 		return err
 	}
 	source := s.paths[pathIndex]
+	source.isOutdated = !message.knowsSeries
 	if message.identity.incarnation != s.session.identity.incarnation {
 		source.acceptsShortHeader = false
 		return nil
@@ -184,8 +186,16 @@ func (s *Sender) GetClusterTime(now time.Duration) (lowerMs int64, uncertainty t
 	return s.clusterTimeMs + (now - s.clusterTimeAt - drift).Milliseconds(), s.clockUncertainty + 2*drift
 }
 
-// IsUp reports whether a replica that can commit is receiving packets.
-func (s *Sender) IsUp(now time.Duration) bool { return now-s.progressTime < outageTimeout }
+// IsUp reports whether a replica that can commit is receiving packets, and none is outdated.
+func (s *Sender) IsUp(now time.Duration) bool {
+	return now-s.progressTime < outageTimeout && !s.HasOutdatedReplica()
+}
+
+// HasOutdatedReplica reports whether a replica would reject segments that the others accept. Sending
+// them would make the replicas diverge, so devices spool until it is upgraded.
+func (s *Sender) HasOutdatedReplica() bool {
+	return slices.ContainsFunc(s.paths, func(item *path) bool { return item.isOutdated })
+}
 
 // NeedsRedial reports whether a connected path's replica has been silent for so long that it may
 // have restarted and lost the session.
