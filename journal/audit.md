@@ -151,6 +151,9 @@ in the documented order, with the devices restarted during link cuts and 27,011 
 
 Not audited: isolation between sites, and clocks that stay wrong for the 5 minutes after which cluster time may step.
 
+bb29fdb fixes the upgrade; [repeated-timestamps.md](repeated-timestamps.md#an-upgrade-in-the-wrong-order) has the design. Its author, not the auditor, then ran the
+auditor's script with devices first, and with gateways and devices first. Neither run had a violation or a difference between replicas.
+
 ## The deployment guide
 
 Followed word for word on seven of the machines, from the example OPC UA server across the emulated link, it worked
