@@ -33,3 +33,16 @@ ahead of its live rows. The 35 ms variant meets the lag target and misses the ra
 With an outage of 6 minutes the chosen variant backfilled in 71 s, which is 12 minutes for an hour, and p99 rose
 from 450 to 650 ms. That misses the lag target. The cores are probably the limit, but separate machines were not
 measured. Before the changes, and with 20 subscribers, the 5 cores were saturated and lag reached 12 s.
+
+## With the full reader load
+
+20 subscribers and 2,000 reads a second, one run each. History was complete in all three.
+
+| Machine | Outage | Backfill | p99 before and during, ms |
+| --- | --- | --- | --- |
+| 8 cores, beside other work | 6 minutes | 69 s | 470, 6,259 |
+| 32 cores | 3 minutes | 21 s | 450, 1,040 |
+| 32 cores, 5 devices per process instead of 100 | 3 minutes | 21 s | 450, 760 |
+
+So the cores are not the whole limit, as guessed above. Sharing a thread among 100 devices explains 280 ms, and the other 310 are not isolated.
+With spare cores backfill runs at twice the rate that the target needs. Untried: a cap on that rate, and a limiter that also sees delay at devices and subscribers.
