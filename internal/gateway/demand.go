@@ -29,13 +29,19 @@ func updateEstimates(now time.Duration, lanes [schema.PriorityCount][]*lane, max
 		surge := measureSurge(lanes[priority])
 		isSurging = isSurging || surge.factor > 1
 		for _, item := range lanes[priority] {
-			if previous := item.getNominalRate(); !item.isShed {
-				if item.updateEstimate(now, maxIntervals[priority], surge); previous > 0 {
-					before, after = before+previous, after+item.getNominalRate()
-				}
+			if item.isShed {
+				continue
+			}
+			// Converting a level is costly, and only one priority sets the trend.
+			var previous float64
+			if trend == 0 {
+				previous = item.getNominalRate()
+			}
+			if item.updateEstimate(now, maxIntervals[priority], surge); previous > 0 {
+				before, after = before+previous, after+item.getNominalRate()
 			}
 		}
-		if trend == 0 && before > 0 {
+		if before > 0 {
 			trend = after / before
 		}
 	}

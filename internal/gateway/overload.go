@@ -52,15 +52,16 @@ type pressure struct {
 	limit                float64
 	backlog, highBacklog float64
 	// allowedSeconds is how long the backlog may take to send.
-	allowedSeconds      float64
-	isFaded, isDraining bool
+	allowedSeconds float64
+	// isConfirmed means that a load above 1 is no noise; see toleratedBacklog.
+	isConfirmed bool
 }
 
 func (a *allocator) measurePressure(p *plan, input *allocatorInput, budget float64) pressure {
 	allowedWait := min(a.limits[schema.Normal]-p.intervals[schema.Normal], a.limits[schema.Low]-p.intervals[schema.Low]) - deliveryTime
-	result := pressure{isFaded: input.isFaded, isDraining: input.isDraining, budget: budget, backlog: sum(input.backlog[:]), allowedSeconds: max(allowedWait, 0).Seconds()}
+	result := pressure{budget: budget, backlog: sum(input.backlog[:]), highBacklog: input.backlog[schema.High], allowedSeconds: max(allowedWait, 0).Seconds()}
 	result.limit = budget - result.backlog/drainTime.Seconds()
-	result.highBacklog = input.backlog[schema.High]
+	result.isConfirmed = (a.isDegraded() || input.isFaded) && (input.isDraining || result.backlog > budget*toleratedBacklog.Seconds())
 	if input.wait < allowedWait {
 		result.allowedSeconds *= unconfirmedAllowance
 	}
@@ -80,8 +81,7 @@ func (s pressure) threatens(p *plan) bool {
 func (a *allocator) degrade(p *plan, state pressure, isSurging bool) {
 	rise := max(p.getTotal()-a.recentDemand, 0)
 	isRising := p.getTotal()+rise > state.budget*overloadLoad
-	isConfirmed := (a.isDegraded() || state.isFaded) && (state.isDraining || state.backlog > state.budget*toleratedBacklog.Seconds())
-	if state.threatens(p) || p.getTotal() > state.limit && (isRising || isConfirmed) {
+	if state.threatens(p) || p.getTotal() > state.limit && (isRising || state.isConfirmed) {
 		target := state.limit * degradeLoad
 		if isSurging {
 			target -= rise / 2
@@ -140,11 +140,11 @@ func (a *allocator) restore(p *plan, input *allocatorInput, budget float64) {
 		return
 	}
 	p.reason, a.restoreTime = schema.ReasonRecovery, p.now+restoreInterval
-	if p.predictNominalTotal()+drainRate <= budget*restoreLoad && !a.isHighShed() {
-		p.restore(math.Inf(1), false)
-	} else {
-		p.restore(budget*restoreLoad-committed, a.isHighShed())
+	spareCapacity := budget*restoreLoad - committed
+	if !a.isHighShed() && p.predictNominalTotal()+drainRate <= budget*restoreLoad {
+		spareCapacity = math.Inf(1)
 	}
+	p.restore(spareCapacity, a.isHighShed())
 	a.restoreReserve += p.getTotal() - before
 	if p.hasChanged && p.now < a.recoveryEnd {
 		a.recoveryEnd = p.now + tierHold
