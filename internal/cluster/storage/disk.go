@@ -23,6 +23,10 @@ import (
 
 const formatVersion = 1
 
+// maxOpenFiles makes Pebble cache 64 open tables, its minimum; it reserves 10 for other files. A
+// table that an iterator uses stays open regardless, so the limit never blocks a read.
+const maxOpenFiles = 74
+
 // The first byte of each key.
 const (
 	keyClock    = 'c'
@@ -72,12 +76,15 @@ func Open(options Options) (*Disk, error) {
 		CacheSize:                   2 * int64(options.MemoryBytes),
 		MemTableSize:                options.MemoryBytes,
 		MemTableStopWritesThreshold: 4,
+		MaxOpenFiles:                maxOpenFiles,
 		// A write stall stops every site's log, which is worse than slower history reads.
 		L0StopWritesThreshold: 1000,
 	}
 	// Values take kilobytes. Both settings make compactions cheaper (journal/replica-storage.md).
 	d.pebbleOptions.Levels[0].BlockSize = 32 << 10
 	d.pebbleOptions.Experimental.SpanPolicyFunc = getSpanPolicy
+	// The default of a shard per core would leave each shard one or two tables on a large machine.
+	d.pebbleOptions.Experimental.FileCacheShards = 2
 	d.pebbleOptions.EnsureDefaults()
 	if err := d.createDirectories(); err != nil {
 		return nil, err
