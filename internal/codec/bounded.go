@@ -80,30 +80,47 @@ func (b *boundedChannel) reconstruct(prediction float64, residual int64) float64
 	return prediction + float64(float64(residual)*b.step)
 }
 
+// groupSize is the number of consecutive channels whose filters are computed together.
+const groupSize = 16
+
+// channelGroup is the temporary state of up to groupSize channels in one row.
+type channelGroup struct {
+	// samples is indexed by a channel's index modulo groupSize.
+	samples [groupSize]filterSample
+	// updateMask selects the samples from which their filters must learn.
+	updateMask uint32
+}
+
 // codeBoundedSamples codes one row of the bounded channels. It writes values and bounds when decoding.
-func (l *lane) codeBoundedSamples(qualities []schema.Quality, values []schema.Value, bounds []float64) {
+func (l *lane) codeBoundedSamples(group *channelGroup, qualities []schema.Quality, values []schema.Value, bounds []float64) {
 	l.history.advance()
 	l.codePredictorChanges()
-	for index := range l.bounded {
-		channel := &l.bounded[index]
-		quality, value, bound := qualities[channel.index], 0.0, channel.bound
-		if quality == schema.Good {
-			reading := values[channel.index].Float()
-			value = l.codeReading(index, reading)
-			if channel.hasGuards {
-				value, bound = l.codeGuards(channel, value, bound, reading)
+	for first := 0; first < len(l.bounded); first += groupSize {
+		end := min(first+groupSize, len(l.bounded))
+		predictBase(group.samples[:], l.bounded[first:end], &l.history, first)
+		group.updateMask = 0
+		for index := first; index < end; index++ {
+			channel := &l.bounded[index]
+			quality, value, bound := qualities[channel.index], 0.0, channel.bound
+			if quality == schema.Good {
+				reading := values[channel.index].Float()
+				value = l.codeReading(group, index, reading)
+				if channel.hasGuards {
+					value, bound = l.codeGuards(channel, value, bound, reading)
+				}
+				if !isFinite(value) {
+					l.coder.fail(errNotFinite)
+				}
+			} else {
+				l.history.record(index, 0, 0)
 			}
-			if !isFinite(value) {
-				l.coder.fail(errNotFinite)
+			l.checksum.add(math.Float64bits(value))
+			l.checksum.add(math.Float64bits(bound) + uint64(quality))
+			if l.coder.isDecoding {
+				values[channel.index], bounds[channel.index] = schema.FloatValue(value), bound
 			}
-		} else {
-			l.history.record(index, 0, 0)
 		}
-		l.checksum.add(math.Float64bits(value))
-		l.checksum.add(math.Float64bits(bound) + uint64(quality))
-		if l.coder.isDecoding {
-			values[channel.index], bounds[channel.index] = schema.FloatValue(value), bound
-		}
+		updateFilters(group.samples[:], group.updateMask)
 	}
 	if l.selector != nil {
 		l.selector.recordRow(l.bounded)
@@ -111,11 +128,11 @@ func (l *lane) codeBoundedSamples(qualities []schema.Quality, values []schema.Va
 }
 
 // codeReading returns the decoded value, and updates the channel's models and history.
-func (l *lane) codeReading(index int, reading float64) float64 {
+func (l *lane) codeReading(group *channelGroup, index int, reading float64) float64 {
 	c, channel := &l.coder, &l.bounded[index]
 	prediction, change := channel.estimate, float32(0)
 	if channel.isFiltering {
-		change = channel.filter.predict(&l.history, index, &l.inputs)
+		change = channel.filter.predict(&l.history, &group.samples[uint(index)%groupSize])
 		prediction += float64(float64(change) * channel.unit)
 	}
 	var residual, coded int64
@@ -142,7 +159,7 @@ func (l *lane) codeReading(index int, reading float64) float64 {
 		channel.estimate = value
 	} else {
 		channel.estimate, channel.wasEscape = prediction, !isRegular
-		innovation = l.learnResidual(channel, class, features, coded)
+		innovation = l.learnResidual(group, uint(index)%groupSize, channel, class, features, coded)
 		if l.selector != nil {
 			estimateError = float32((reading - channel.estimate) / channel.unit)
 		}
@@ -156,7 +173,7 @@ func (l *lane) codeReading(index int, reading float64) float64 {
 
 // learnResidual moves the channel's estimate from the prediction to the centroid of the residual's
 // cell, adapts the models, and returns that move in units.
-func (l *lane) learnResidual(channel *boundedChannel, class int, features scaleFeatures, residual int64) (innovation float32) {
+func (l *lane) learnResidual(group *channelGroup, slot uint, channel *boundedChannel, class int, features scaleFeatures, residual int64) (innovation float32) {
 	if residual == 0 && class == 0 {
 		channel.scale.update(0)
 		return 0
@@ -174,7 +191,8 @@ func (l *lane) learnResidual(channel *boundedChannel, class int, features scaleF
 	switch {
 	case channel.isFiltering && (residual != 0 || class >= minLearningClass):
 		errorScale := float32(float32(distribution.errorScale*multiplier) * channel.stepInUnits)
-		channel.filter.adapt(&l.inputs, innovation, errorScale, distribution.information)
+		channel.filter.prepareUpdate(&group.samples[slot], innovation, errorScale, distribution.information)
+		group.updateMask |= 1 << slot
 	case residual != 0:
 		l.codeFilterStart(channel)
 	}

@@ -1,6 +1,9 @@
 package codec
 
-import "math"
+import (
+	"math"
+	"math/bits"
+)
 
 const (
 	// Every filter has baseInputCount inputs from its own channel: the deviation, then the changes
@@ -18,6 +21,9 @@ const (
 	maxGrowth = 1.12
 	// outlierShare is the least variance of a sample, as a share of its squared error.
 	outlierShare = 0.25
+	// maxGain limits the change of a covariance in one update. A valid covariance stays far below it;
+	// it keeps one that rounding has made indefinite from overflowing.
+	maxGain = 64
 )
 
 // filter predicts a channel's change as a weighted sum of inputs. Both ends adapt the weights by
@@ -69,13 +75,10 @@ func (f *filter) resetCovariance() {
 	f.growth = 1
 }
 
-// predict fills x with the inputs, and returns the channel's predicted change in the current row.
-func (f *filter) predict(h *history, channel int, x *inputVector) float32 {
-	own, starts, w := h.series[changeSeries].numbers[channel:], &h.baseStarts, (*vector)(f.numbers)
-	x[0], x[1], x[2], x[3] = h.series[deviationSeries].numbers[starts[0]+channel], own[starts[1]], own[starts[2]], own[starts[3]]
-	x[4], x[5], x[6], x[7] = own[starts[4]], own[starts[5]], own[starts[6]], own[starts[7]]
-	change := (float32(w[0]*x[0]) + float32(w[1]*x[1]) + (float32(w[2]*x[2]) + float32(w[3]*x[3]))) +
-		(float32(w[4]*x[4]) + float32(w[5]*x[5]) + (float32(w[6]*x[6]) + float32(w[7]*x[7])))
+// predict adds the extra inputs to what predictBase left in sample, and returns the channel's
+// predicted change in the current row.
+func (f *filter) predict(h *history, sample *filterSample) float32 {
+	x, change := &sample.inputs, sample.baseChange
 	if len(f.extraInputs) > 0 {
 		*(*vector)(x[roundUpToVector(len(f.extraInputs)):]) = vector{}
 		weights, inputs := f.numbers[baseInputCount:][:len(f.extraInputs)], x[baseInputCount:][:len(f.extraInputs)]
@@ -92,27 +95,52 @@ func (f *filter) predict(h *history, channel int, x *inputVector) float32 {
 	return flushToZero(change)
 }
 
-// adapt learns from the current sample. It forgets fast while the error scale rises, so that the
-// samples of a new regime soon outweigh those of the old one.
-func (f *filter) adapt(inputs *inputVector, innovation, errorScale, information float32) {
-	o := observation{innovation, float32(errorScale * errorScale), information, 1 + float32(information*forgettingRate)}
+// observation is the error of a filter's prediction.
+type observation struct {
+	// predictionError has the given variance if the weights are right.
+	predictionError, variance float32
+	// information is the share of an exact sample's information that the quantized one carries.
+	information float32
+	// growth multiplies the covariance afterwards, so that old samples lose weight.
+	growth float32
+}
+
+// prepareUpdate completes sample for updateFilters. The filter forgets fast while the error scale
+// rises, so that the samples of a new regime soon outweigh those of the old one.
+func (f *filter) prepareUpdate(sample *filterSample, innovation, errorScale, information float32) {
+	growth := 1 + float32(information*forgettingRate)
 	if errorScale > float32(f.errorScale*regimeChangeRatio) {
-		f.errorScale, o.growth = float32(f.errorScale*1.05)+float32(errorScale*(1.0/64)), 1.1
+		f.errorScale, growth = float32(f.errorScale*1.05)+float32(errorScale*(1.0/64)), 1.1
 	} else {
 		f.errorScale += float32((errorScale - f.errorScale) * 0.01)
 	}
-	f.observe(inputs, &o)
-	if f.growth = float32(f.growth * o.growth); f.growth > maxGrowth {
-		f.limitCovariance()
-	}
+	sample.filter, sample.observation = f, observation{innovation, float32(errorScale * errorScale), information, growth}
 }
 
-func (f *filter) observe(inputs *inputVector, o *observation) {
-	if least := float32(float32(o.predictionError*o.predictionError) * outlierShare); o.variance < least {
-		o.variance = least
+// updateFilters takes one step of recursive least squares for each samples[i] with bit i set in
+// mask. Their filters are distinct. One whose covariance is not positive definite is reset instead.
+func updateFilters(samples []filterSample, mask uint32) {
+	computeGains(samples, mask)
+	var grownMask uint32
+	for rest := mask; rest != 0; rest &= rest - 1 {
+		s, bit := &samples[bits.TrailingZeros32(rest)], rest&-rest
+		variance := s.variance
+		if least := float32(float32(s.predictionError*s.predictionError) * outlierShare); variance < least {
+			variance = least
+		}
+		if variance += s.leverage; s.leverage >= 0 && s.squaredGain < float32(variance*maxGain) {
+			s.weightFactor, s.gainFactor = s.predictionError/variance, float32(math.Sqrt(float64(s.information/variance)))
+		} else {
+			mask &^= bit
+			s.filter.resetCovariance()
+		}
+		if s.filter.growth = float32(s.filter.growth * s.growth); s.filter.growth > maxGrowth {
+			grownMask |= bit
+		}
 	}
-	if !updateFilter(f.numbers, inputs, f.getInputCount(), o) {
-		f.resetCovariance()
+	applyGains(samples, mask)
+	for ; grownMask != 0; grownMask &= grownMask - 1 {
+		samples[bits.TrailingZeros32(grownMask)].filter.limitCovariance()
 	}
 }
 
@@ -123,23 +151,27 @@ func (f *filter) limitCovariance() {
 	for index := range f.getInputCount() {
 		variance, prior := f.getVariance(index), getPriorVariance(index)
 		if *variance = float32(*variance * (1 + 1.0/(1<<16))); *variance > float32(1.5*prior) {
-			var inputs inputVector
-			inputs[index] = 1
-			f.observe(&inputs, &observation{-f.numbers[index], float32(prior**variance) / (*variance - prior), 1, 1})
+			samples := []filterSample{{filter: f, observation: observation{-f.numbers[index], float32(prior**variance) / (*variance - prior), 1, 1}}}
+			samples[0].inputs[index] = 1
+			updateFilters(samples, 1)
 		} else if !(*variance > 0) {
 			f.resetCovariance()
 		}
 	}
 }
 
-// replay trains the filter, from its prior covariance, on a rewound history.
-func (f *filter) replay(past history, channel int, errorScale float32) {
+// replayFilter trains the filter of the channel at index, from its prior covariance, on a rewound history.
+func (l *lane) replayFilter(past history, index int) {
+	channel := &l.bounded[index]
+	f, errorScale := &channel.filter, float32(channel.scale.getDistribution().errorScale*channel.stepInUnits)
 	f.resetCovariance()
-	var inputs inputVector
+	samples := []filterSample{{filter: f}}
 	for range replayRowCount {
 		past.advance()
-		if change := past.getNumber(newInput(changeSeries, channel, 0)); change != 0 {
-			f.observe(&inputs, &observation{change - f.predict(&past, channel, &inputs), float32(errorScale * errorScale), 1, 1})
+		if change := past.getNumber(newInput(changeSeries, index, 0)); change != 0 {
+			predictBase(samples, l.bounded[index:][:1], &past, index)
+			samples[0].observation = observation{change - f.predict(&past, &samples[0]), float32(errorScale * errorScale), 1, 1}
+			updateFilters(samples, 1)
 		}
 	}
 }

@@ -77,7 +77,7 @@ func (s *segment) restoreDecoder(t failer) {
 		t.Fatalf("RestoreDecoder: %v", err)
 	}
 	expected := s.decoder.lane
-	expected.coder, expected.inputs, expected.history = restored.coder, restored.inputs, restored.history
+	expected.coder, expected.history = restored.coder, restored.history
 	expected.qualities.row, expected.qualities.isSteady = restored.qualities.row, false
 	if !reflect.DeepEqual(restored.lane, expected) || !bytes.Equal(restored.AppendState(nil), state) {
 		t.Fatalf("the restored decoder has another state")

@@ -1,15 +1,9 @@
 package codec
 
-import "math"
-
 // This file defines the vector arithmetic. kernels_amd64.s performs the same IEEE 754 operations
 // in the same order, eight elements at a time, so the results are identical.
 
 const vectorLength = 8
-
-// maxGain limits the change of a covariance in one update. A valid covariance stays far below it;
-// it keeps one that rounding has made indefinite from overflowing.
-const maxGain = 64
 
 type vector [vectorLength]float32
 
@@ -42,52 +36,6 @@ func subtractScaledGeneric(target, source []float32, factor float32) {
 	for index := range target {
 		target[index] -= float32(source[index] * factor)
 	}
-}
-
-// observation is one sample as a filter sees it.
-type observation struct {
-	// predictionError has the given variance if the weights are right.
-	predictionError, variance float32
-	// information is the share of an exact sample's information that the quantized one carries.
-	information float32
-	// growth multiplies the covariance afterwards, so that old samples lose weight.
-	growth float32
-}
-
-// updateFilterGeneric is one step of recursive least squares on a filter's numbers. It returns
-// false, and changes nothing, if the covariance is not positive definite.
-func updateFilterGeneric(numbers []float32, inputs *inputVector, inputCount int, o *observation) bool {
-	width := roundUpToVector(inputCount)
-	var storage inputVector
-	gain, rows := storage[:width], numbers[width:]
-	for start := 0; start < inputCount; start += vectorLength {
-		for index := start; index < inputCount; index, rows = index+1, rows[vectorLength:] {
-			subtractScaledGeneric(gain[start:][:vectorLength], rows, -inputs[index])
-			if index >= start+vectorLength {
-				gain[index] += dotProductGeneric(rows[:vectorLength], inputs[start:])
-			}
-		}
-	}
-	leverage := dotProductGeneric(gain, inputs[:])
-	variance := leverage + o.variance
-	if !(leverage >= 0 && dotProductGeneric(gain, gain) < float32(variance*maxGain)) {
-		return false
-	}
-	subtractScaledGeneric(numbers[:width], gain, -(o.predictionError / variance))
-	scale := float32(math.Sqrt(float64(o.information / variance)))
-	for index := range gain {
-		gain[index] = float32(gain[index] * scale)
-	}
-	rows = numbers[width:]
-	for start := 0; start < inputCount; start += vectorLength {
-		for index := start; index < inputCount; index, rows = index+1, rows[vectorLength:] {
-			row := (*vector)(rows)
-			for column, element := range (*vector)(gain[start:]) {
-				row[column] = float32((row[column] - float32(element*gain[index])) * o.growth)
-			}
-		}
-	}
-	return true
 }
 
 // multiplyGeneric sets products to the elementwise product of a and b.

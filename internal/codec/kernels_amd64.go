@@ -17,7 +17,13 @@ func correlateAVX(products, series, data []float32, starts []int32)
 func subtractScaledAVX(target, source []float32, factor float32)
 
 //go:noescape
-func updateFilterAVX(numbers *float32, inputs *inputVector, inputCount int, o *observation) bool
+func predictBaseAVX(samples []filterSample, channels []boundedChannel, h *history, first int)
+
+//go:noescape
+func computeGainsAVX(samples []filterSample, mask uint32)
+
+//go:noescape
+func applyGainsAVX(samples []filterSample, mask uint32)
 
 func dotProduct(a, b []float32) float32 {
 	if cpu.X86.HasAVX {
@@ -42,11 +48,28 @@ func subtractScaled(target, source []float32, factor float32) {
 	}
 }
 
-func updateFilter(numbers []float32, inputs *inputVector, inputCount int, o *observation) bool {
+func predictBase(samples []filterSample, channels []boundedChannel, h *history, first int) {
 	if cpu.X86.HasAVX {
-		return updateFilterAVX(&numbers[0], inputs, inputCount, o)
+		predictBaseAVX(samples[:len(channels)], channels, h, first)
+	} else {
+		predictBaseGeneric(samples, channels, h, first)
 	}
-	return updateFilterGeneric(numbers, inputs, inputCount, o)
+}
+
+func computeGains(samples []filterSample, mask uint32) {
+	if cpu.X86.HasAVX && mask != 0 {
+		computeGainsAVX(samples, mask)
+	} else {
+		computeGainsGeneric(samples, mask)
+	}
+}
+
+func applyGains(samples []filterSample, mask uint32) {
+	if cpu.X86.HasAVX && mask != 0 {
+		applyGainsAVX(samples, mask)
+	} else {
+		applyGainsGeneric(samples, mask)
+	}
 }
 
 //go:noescape

@@ -12,8 +12,14 @@ func subtractScaled(target, source []float32, factor float32) {
 	subtractScaledGeneric(target, source, factor)
 }
 
-func updateFilter(numbers []float32, inputs *inputVector, inputCount int, o *observation) bool {
-	return updateFilterGeneric(numbers, inputs, inputCount, o)
+func predictBase(samples []filterSample, channels []boundedChannel, h *history, first int) {
+	predictBaseGeneric(samples, channels, h, first)
 }
 
+func computeGains(samples []filterSample, mask uint32) { computeGainsGeneric(samples, mask) }
+
+func applyGains(samples []filterSample, mask uint32) { applyGainsGeneric(samples, mask) }
+
 func multiply(products, a, b []float32) { multiplyGeneric(products, a, b) }
+
+func (*lane) decodeRegular(_ *channelGroup, _ *sampleRow, index, _ int) int { return index }

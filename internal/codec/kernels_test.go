@@ -1,6 +1,7 @@
 package codec
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"testing"
@@ -48,21 +49,59 @@ func newTestFilter(inputCount int) *filter {
 	return f
 }
 
-// The inputs range from zeros and subnormal products to ones that make the covariance indefinite.
+func TestBasePredictionMatchesTheGenericOne(t *testing.T) {
+	const channelCount, first = 11, 3
+	noise, h, channels := newNoiseSource(4), newHistory(first+channelCount), make([]boundedChannel, channelCount)
+	for range 2 * replayRowCount {
+		h.advance()
+		for _, series := range h.series {
+			copy(series.numbers, noise.getNumbers(len(series.numbers), 10))
+		}
+		for index := range channels {
+			channels[index].filter.numbers = noise.getNumbers(baseInputCount, 1)
+		}
+		actual, expected := make([]filterSample, channelCount), make([]filterSample, channelCount)
+		predictBase(actual, channels, &h, first)
+		predictBaseGeneric(expected, channels, &h, first)
+		for index := range actual {
+			checkSameBits(t, "predictBase", append(actual[index].inputs[:], actual[index].baseChange), append(expected[index].inputs[:], expected[index].baseChange))
+		}
+	}
+}
+
+// There is a filter of each size. The inputs range from zeros and subnormal products to ones that make the covariance indefinite.
 func TestFilterUpdateMatchesTheGenericOne(t *testing.T) {
-	noise, refusalCount := newNoiseSource(2), 0
-	for inputCount := baseInputCount; inputCount <= maxInputCount; inputCount++ {
-		actual, expected := newTestFilter(inputCount), newTestFilter(inputCount)
-		for step := range 600 {
-			var inputs inputVector
-			copy(inputs[:], noise.getNumbers(inputCount, []float64{1, 0, 1e-20, 50, 1e6, 1e25}[step/100]))
-			o := observation{float32(noise.getNoise()), 0.1, 0.8, 1.002}
-			isValid := updateFilter(actual.numbers, &inputs, inputCount, &o)
-			if isValid != updateFilterGeneric(expected.numbers, &inputs, inputCount, &o) {
-				t.Fatalf("%d inputs, step %d: only one version refuses the update", inputCount, step)
+	noise, samples, refusalCount := newNoiseSource(2), make([]filterSample, maxExtraCount+1), 0
+	for index := range samples {
+		samples[index].filter = newTestFilter(baseInputCount + index)
+	}
+	for step := range 600 {
+		mask := uint32(step) * 0x9e3779b1 >> (32 - len(samples))
+		for index := range samples {
+			s := &samples[index]
+			copy(s.inputs[:], noise.getNumbers(baseInputCount+index, []float64{1, 0, 1e-20, 50, 1e6, 1e25}[step/100]))
+			s.observation = observation{float32(noise.getNoise()), 0.1, 0.8, 1.002}
+			s.gainFactor, s.filter.growth = -1, 1
+		}
+		expected := slices.Clone(samples)
+		for index := range expected {
+			expected[index].filter = &filter{numbers: slices.Clone(samples[index].filter.numbers), extraInputs: samples[index].filter.extraInputs}
+		}
+		updateFilters(samples, mask)
+		computeGainsGeneric(expected, mask)
+		for index := range samples {
+			s, e := &samples[index], &expected[index]
+			// A NaN's bits differ between CPUs, but any NaN refuses the update.
+			if cmp.Compare(s.leverage, e.leverage) != 0 || cmp.Compare(s.squaredGain, e.squaredGain) != 0 {
+				t.Fatalf("step %d: leverage and squaredGain are %v and %v, expected %v and %v", step, s.leverage, s.squaredGain, e.leverage, e.squaredGain)
 			}
-			checkSameBits(t, "updateFilter", actual.numbers, expected.numbers)
-			refusalCount += toInt(!isValid)
+			if e.weightFactor, e.gainFactor = s.weightFactor, s.gainFactor; s.gainFactor != -1 {
+				applyGainsGeneric(expected, 1<<index)
+			} else if mask>>index&1 != 0 {
+				e.filter.resetCovariance()
+				refusalCount++
+			}
+			checkSameBits(t, "updateFilters", s.filter.numbers, e.filter.numbers)
 		}
 	}
 	if refusalCount == 0 {
@@ -81,7 +120,12 @@ func TestFilterLearnsTheWeightsOfEveryInput(t *testing.T) {
 				inputs[index] = number
 				predictionError += (expected[index] - f.numbers[index]) * number
 			}
-			updateFilter(f.numbers, &inputs, inputCount, &observation{predictionError, 0.1, 1, 1})
+			// updateFilters would take the first errors for outliers.
+			samples := []filterSample{{inputs: inputs, filter: f, observation: observation{growth: 1}}}
+			computeGains(samples, 1)
+			variance := samples[0].leverage + 0.1
+			samples[0].weightFactor, samples[0].gainFactor = predictionError/variance, float32(math.Sqrt(float64(1/variance)))
+			applyGains(samples, 1)
 		}
 		for index, weight := range expected {
 			if getAbsolute(f.numbers[index]-weight) > 0.01 {

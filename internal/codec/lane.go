@@ -50,7 +50,6 @@ type lane struct {
 
 	history       history
 	mixer         scaleMixer
-	inputs        inputVector // of the sample being coded
 	qualities     qualityModel
 	times         timeModel
 	rowCountModel integerModel
@@ -128,8 +127,9 @@ func (l *lane) codeFrame(rows *schema.Block, p schema.Parameters) {
 	if c.isDecoding {
 		resizeBlock(rows, int(l.rowCount))
 	}
+	var group channelGroup
 	for row := 0; row < int(l.rowCount) && c.err == nil; row++ {
-		l.codeRow(rows, row)
+		l.codeRow(&group, rows, row)
 	}
 	l.unauditedRows += l.rowCount
 	l.checksum.add(uint64(l.rowCount))
@@ -178,7 +178,7 @@ func resizeBlock(block *schema.Block, rowCount int) {
 	clear(block.Values)
 }
 
-func (l *lane) codeRow(rows *schema.Block, row int) {
+func (l *lane) codeRow(group *channelGroup, rows *schema.Block, row int) {
 	c := &l.coder
 	timeMs := l.times.codeTime(c, rows.Times[row])
 	l.checksum.add(uint64(timeMs))
@@ -202,7 +202,7 @@ func (l *lane) codeRow(rows *schema.Block, row int) {
 		}
 	}
 	if len(l.bounded) > 0 {
-		l.codeBoundedSamples(qualities, values, bounds)
+		l.codeBoundedSamples(group, qualities, values, bounds)
 	}
 }
 

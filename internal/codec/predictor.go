@@ -83,8 +83,8 @@ func (l *lane) codePredictorChanges() {
 	l.allocateFilters()
 	past := l.history.rewind()
 	for index := range l.bounded {
-		if channel := &l.bounded[index]; channel.isFiltering && changes[index].isChanged {
-			channel.filter.replay(past, index, float32(channel.scale.getDistribution().errorScale*channel.stepInUnits))
+		if l.bounded[index].isFiltering && changes[index].isChanged {
+			l.replayFilter(past, index)
 		}
 	}
 }
