@@ -88,11 +88,18 @@ type channelGroup struct {
 	// samples is indexed by a channel's index modulo groupSize.
 	samples [groupSize]filterSample
 	// updateMask selects the samples from which their filters must learn.
-	updateMask uint32
+	updateMask uint16
 }
 
-// codeBoundedSamples codes one row of the bounded channels. It writes values and bounds when decoding.
-func (l *lane) codeBoundedSamples(group *channelGroup, qualities []schema.Quality, values []schema.Value, bounds []float64) {
+// sampleRow holds one row of all channels. Decoding writes values and bounds; encoding has no bounds.
+type sampleRow struct {
+	qualities []schema.Quality
+	values    []schema.Value
+	bounds    []float64
+}
+
+// codeBoundedSamples codes one row of the bounded channels.
+func (l *lane) codeBoundedSamples(group *channelGroup, row *sampleRow) {
 	l.history.advance()
 	l.codePredictorChanges()
 	for first := 0; first < len(l.bounded); first += groupSize {
@@ -100,30 +107,36 @@ func (l *lane) codeBoundedSamples(group *channelGroup, qualities []schema.Qualit
 		predictBase(group.samples[:], l.bounded[first:end], &l.history, first)
 		group.updateMask = 0
 		for index := first; index < end; index++ {
-			channel := &l.bounded[index]
-			quality, value, bound := qualities[channel.index], 0.0, channel.bound
-			if quality == schema.Good {
-				reading := values[channel.index].Float()
-				value = l.codeReading(group, index, reading)
-				if channel.hasGuards {
-					value, bound = l.codeGuards(channel, value, bound, reading)
-				}
-				if !isFinite(value) {
-					l.coder.fail(errNotFinite)
-				}
-			} else {
-				l.history.record(index, 0, 0)
-			}
-			l.checksum.add(math.Float64bits(value))
-			l.checksum.add(math.Float64bits(bound) + uint64(quality))
-			if l.coder.isDecoding {
-				values[channel.index], bounds[channel.index] = schema.FloatValue(value), bound
+			if index = l.decodeRegular(group, row, index, end); index < end {
+				l.codeBoundedSample(group, row, index)
 			}
 		}
-		updateFilters(group.samples[:], group.updateMask)
+		updateFilters(group.samples[:], uint32(group.updateMask))
 	}
 	if l.selector != nil {
 		l.selector.recordRow(l.bounded)
+	}
+}
+
+func (l *lane) codeBoundedSample(group *channelGroup, row *sampleRow, index int) {
+	channel := &l.bounded[index]
+	quality, value, bound := row.qualities[channel.index], 0.0, channel.bound
+	if quality == schema.Good {
+		reading := row.values[channel.index].Float()
+		value = l.codeReading(group, index, reading)
+		if channel.hasGuards {
+			value, bound = l.codeGuards(channel, value, bound, reading)
+		}
+		if !isFinite(value) {
+			l.coder.fail(errNotFinite)
+		}
+	} else {
+		l.history.record(index, 0, 0)
+	}
+	l.checksum.add(math.Float64bits(value))
+	l.checksum.add(math.Float64bits(bound) + uint64(quality))
+	if l.coder.isDecoding {
+		row.values[channel.index], row.bounds[channel.index] = schema.FloatValue(value), bound
 	}
 }
 
@@ -181,7 +194,7 @@ func (l *lane) learnResidual(group *channelGroup, slot uint, channel *boundedCha
 	row, shift := splitClass(class)
 	distribution, multiplier := &distributions[row], float32(int32(1)<<shift)
 	magnitude, expected := float32(int64(getMagnitude(residual))), float32(distribution.magnitude*multiplier)
-	l.mixer.update(features, magnitude, expected)
+	l.mixer.update(features, getGradient(magnitude, expected))
 	channel.scale.update(min(magnitude, float32(4*expected)+3))
 	if residual != 0 {
 		steps := float32((magnitude - distribution.shrinkage[toInt(magnitude > 1)]) * float32(residual>>63|1))

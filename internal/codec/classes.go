@@ -26,6 +26,8 @@ type distribution struct {
 	// shrinkage is how much closer to 0 than its cell's centre the error is on average, for a
 	// magnitude of 1 and for larger ones.
 	shrinkage [2]float32
+	// gradients holds getGradient of the magnitudes 0 and 1.
+	gradients [2]float32
 	// digitLimit is the number of unary digits from which a residual is an escape.
 	digitLimit uint8
 }
@@ -112,6 +114,7 @@ func newDistribution(magnitude float32, scale float64, cells *[64]cell) distribu
 			}
 		}
 	}
+	result.gradients = [2]float32{getGradient(0, magnitude), getGradient(1, magnitude)}
 	result.information = float32(min(1, revealed/variance))
 	return result
 }

@@ -17,6 +17,10 @@ const (
 	forgettingRate = 0.0025
 	// An error scale above regimeChangeRatio times its slow average is a change of regime.
 	regimeChangeRatio = 1.6
+	// errorScaleRate is the rate of that average. In a change of regime, regimeScaleGrowth and
+	// regimeScaleGain weight the average and the sample instead, and the covariance grows by regimeGrowth.
+	errorScaleRate                                   = 0.01
+	regimeScaleGrowth, regimeScaleGain, regimeGrowth = 1.05, 1.0 / 64, 1.1
 	// maxGrowth is the growth of the covariance after which limitCovariance runs.
 	maxGrowth = 1.12
 	// outlierShare is the least variance of a sample, as a share of its squared error.
@@ -110,9 +114,9 @@ type observation struct {
 func (f *filter) prepareUpdate(sample *filterSample, innovation, errorScale, information float32) {
 	growth := 1 + float32(information*forgettingRate)
 	if errorScale > float32(f.errorScale*regimeChangeRatio) {
-		f.errorScale, growth = float32(f.errorScale*1.05)+float32(errorScale*(1.0/64)), 1.1
+		f.errorScale, growth = float32(f.errorScale*regimeScaleGrowth)+float32(errorScale*regimeScaleGain), regimeGrowth
 	} else {
-		f.errorScale += float32((errorScale - f.errorScale) * 0.01)
+		f.errorScale += float32((errorScale - f.errorScale) * errorScaleRate)
 	}
 	sample.filter, sample.observation = f, observation{innovation, float32(errorScale * errorScale), information, growth}
 }

@@ -11,6 +11,9 @@ const (
 	// The deviation series remembers about 20 rows. Its gain sets the scale of its prior weight.
 	deviationDecay = 0.95
 	deviationGain  = 1.5
+
+	// minNumber is the least magnitude that flushToZero keeps.
+	minNumber = 1.0 / (1 << 16)
 )
 
 // The series that the history keeps for every bounded channel, in units. A row without a Good
@@ -142,7 +145,7 @@ func getNextDeviation(previous, change float32) float32 {
 
 // flushToZero ends a decay before it reaches subnormal numbers, which are slow on some CPUs.
 func flushToZero(number float32) float32 {
-	if getAbsolute(number) < 1.0/(1<<16) {
+	if getAbsolute(number) < minNumber {
 		return 0
 	}
 	return number

@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	checksumBits = 16
+	checksumBits                     = 16
+	checksumFactor, checksumRotation = 0x9e3779b97f4a7c15, 29
 	// AuditRowCount is the number of rows after which the checksum takes in the whole state. That
 	// exposes a corruption that has affected no value yet, before it enters a second checkpoint.
 	AuditRowCount = 512
@@ -24,7 +25,7 @@ type checksum uint64
 
 // add is a bijection of the state for every word, so a divergence never heals by itself.
 func (h *checksum) add(word uint64) {
-	*h = checksum(bits.RotateLeft64((uint64(*h)^word)*0x9e3779b97f4a7c15, 29))
+	*h = checksum(bits.RotateLeft64((uint64(*h)^word)*checksumFactor, checksumRotation))
 }
 
 func (h checksum) getDigest() uint64 {
@@ -202,7 +203,7 @@ func (l *lane) codeRow(group *channelGroup, rows *schema.Block, row int) {
 		}
 	}
 	if len(l.bounded) > 0 {
-		l.codeBoundedSamples(group, qualities, values, bounds)
+		l.codeBoundedSamples(group, &sampleRow{qualities, values, bounds})
 	}
 }
 
