@@ -64,6 +64,7 @@ var errRenew = errors.New("the stream is due for renewal")
 
 func (f *follower[Request, Message]) run(ctx context.Context, pool *failover.Pool) error {
 	stream := failover.Follower[Request, Message]{Pool: pool, Method: f.method, Timeout: failover.SilenceTimeout}
+	stream.HasGap = func(message *Message) bool { return f.getProgress(message).GetMissed() != nil }
 	var cursors [][]byte
 	isOutageReported := false
 	for {

@@ -58,20 +58,21 @@ func superviseSpeed(ctx context.Context, streams string, limit float64) error {
 			fmt.Println("MISSED", update.Site)
 		}
 		for _, event := range update.Events {
-			printAction(&event, update.Snapshot)
+			// A snapshot after a gap can end a curtailment, so only the first leaves out CLEAR.
+			printAction(&event, update.Snapshot && update.Missed == nil)
 		}
 		return nil
 	})
 }
 
-func printAction(event *client.ConditionResult, isSnapshot bool) {
+func printAction(event *client.ConditionResult, isInitial bool) {
 	switch {
 	case event.Truth == client.True:
 		fmt.Printf("CURTAIL %s %.3f ± %.3f\n", event.Stream, event.Value.GetFloat(), event.Value.Bound)
 	case event.Truth == client.Undetermined:
 		// Undetermined is not false: the turbine may be over the limit.
 		fmt.Println("UNKNOWN", event.Stream, event.Cause)
-	case !isSnapshot:
+	case !isInitial:
 		fmt.Println("CLEAR", event.Stream)
 	}
 }

@@ -118,14 +118,14 @@ class Cluster:
                 time.sleep(0.02)
 
 
-def print_action(event: Message, is_snapshot: bool) -> None:
+def print_action(event: Message, is_initial: bool) -> None:
     if event["truth"] == "TRUTH_TRUE":
         value = event["value"]
         print(f"CURTAIL {event['stream']} {float(value.get('value', value.get('intValue'))):.3f} ± {value['bound']:.3f}")
     elif event["truth"] == "TRUTH_UNDETERMINED":
         # Undetermined is not false: the turbine may be over the limit.
         print("UNKNOWN", event["stream"], event["cause"])
-    elif not is_snapshot:
+    elif not is_initial:
         print("CLEAR", event["stream"])
 
 
@@ -140,7 +140,8 @@ def supervise_speed(streams: str, limit: float) -> None:
         if "missed" in message.get("progress", {}):
             print("MISSED", site)
         for event in message.get("events", []):
-            print_action(event, message["progress"]["snapshot"])
+            # A snapshot after a gap can end a curtailment, so only the first leaves out CLEAR.
+            print_action(event, message["progress"]["snapshot"] and "missed" not in message["progress"])
         sys.stdout.flush()
 
 

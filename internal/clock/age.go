@@ -16,6 +16,12 @@ func GetAge(nowMs, originMs int64) time.Duration {
 	return age + GetDriftMargin(age)
 }
 
+// GetDeadlineMs returns the first cluster time at which GetAge reaches age.
+func GetDeadlineMs(originMs int64, age time.Duration) int64 {
+	agePerMs := GetAge(1, 0)
+	return originMs + int64((age+agePerMs-1)/agePerMs)
+}
+
 // RoundAge rounds age up to a millisecond, so that it remains an upper bound.
 func RoundAge(age time.Duration) time.Duration {
 	return (age + time.Millisecond - 1).Truncate(time.Millisecond)

@@ -2,6 +2,7 @@ package failover
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -26,9 +27,15 @@ type Follower[Request, Message any] struct {
 	// Timeout is the silence after which the stream is abandoned. It doubles each time that every
 	// node has exceeded it, so that a slow network or an overloaded cluster still makes progress.
 	Timeout time.Duration
+	// HasGap, if set, reports whether a message skips data. A stream that starts with such a message is
+	// first tried on the other nodes, because one that has restarted holds less than they do.
+	HasGap func(*Message) bool
 
 	// failureCount and timeoutCount count attempts since the last message.
 	failureCount, timeoutCount int
+	// searchCount counts the attempts since the node at searchStart offered a gap, that one included.
+	// It is 0 outside such a search.
+	searchStart, searchCount int
 }
 
 // HasTriedAll reports whether every node has failed since the last message.
@@ -43,7 +50,11 @@ func (f *Follower[Request, Message]) Receive(ctx context.Context, request *Reque
 			return err
 		}
 	}
-	index := int(f.Pool.preferred.Load())
+	if f.searchCount == 0 {
+		f.searchStart = int(f.Pool.preferred.Load())
+	}
+	// Other streams change the preferred node, so a search keeps its own order.
+	index := (f.searchStart + f.searchCount) % nodeCount
 	timeout := f.Timeout << min(f.timeoutCount/nodeCount, maxTimeoutDoublings)
 	streamCtx, cancel := context.WithCancel(ctx)
 	watchdog := time.AfterFunc(timeout, cancel)
@@ -54,9 +65,14 @@ func (f *Follower[Request, Message]) Receive(ctx context.Context, request *Reque
 	if err == nil {
 		// Close reads to the end of the stream unless the request is cancelled first.
 		defer func() { cancel(); _ = stream.Close() }()
-		for stream.Receive() {
+		for isFirst := true; stream.Receive(); isFirst = false {
 			watchdog.Stop()
 			f.failureCount, f.timeoutCount = 0, 0
+			if isFirst && f.searchCount < nodeCount-1 && f.HasGap != nil && f.HasGap(stream.Msg()) {
+				f.searchCount++
+				return f.Pool.classifyError(index, errors.New("the node does not hold the cursor's position"))
+			}
+			f.searchCount = 0
 			if err := handle(stream.Msg()); err != nil {
 				return err
 			}
@@ -72,7 +88,9 @@ func (f *Follower[Request, Message]) Receive(ctx context.Context, request *Reque
 		err = fmt.Errorf("no message for %v", timeout)
 	}
 	if err = f.Pool.classifyError(index, err); IsUnavailable(err) {
-		f.failureCount++
+		if f.failureCount++; f.searchCount > 0 {
+			f.searchCount++
+		}
 		f.Pool.preferred.CompareAndSwap(int32(index), int32((index+1)%nodeCount))
 	}
 	return err

@@ -20,7 +20,8 @@ const maxConditionStreamCount = 10_000
 
 // conditionFeed is the feed of WatchCondition. Its events are a function of the log alone:
 // staleness is judged at each entry's time, not on a clock. The cursor holds its whole state, so
-// any replica continues with exactly the events that this one would have sent.
+// any replica continues with exactly the events that this one would have sent. After each entry that
+// state equals a snapshot's, so later events do not depend on where a watch started.
 type conditionFeed struct {
 	site      *site
 	condition *condition.Condition
@@ -89,7 +90,7 @@ func (f *conditionFeed) addSnapshot(state *snapshot) error {
 // evaluateSample updates stream and reports whether its verdict changed.
 func (f *conditionFeed) evaluateSample(stream *watchedStream, value *liveValue, timeMs int64) bool {
 	staleAfter, previous := value.channel.StaleAfter(f.site.lagLimits), stream.verdict
-	*stream = watchedStream{f.site.evaluateValue(f.condition, value, timeMs), value.OriginMs + (staleAfter - clock.GetDriftMargin(staleAfter)).Milliseconds()}
+	*stream = watchedStream{f.site.evaluateValue(f.condition, value, timeMs), clock.GetDeadlineMs(value.OriginMs, staleAfter)}
 	if stream.verdict != verdictStale {
 		f.earliestMs = min(f.earliestMs, stream.deadlineMs)
 	}
@@ -105,18 +106,41 @@ func (f *conditionFeed) markStale(device *watchedDevice, position int) {
 
 func (f *conditionFeed) addBatches(batches []*twin.Batch) (count int, hasChanges bool) {
 	for ; count < len(batches) && len(f.events) < maxConditionStreamCount; count++ {
-		batch := batches[count]
-		f.expireStreams(batch.TimeMs)
-		for _, device := range batch.Devices {
-			f.replaceDevice(device)
-		}
-		for index := range batch.Updates {
-			if update := &batch.Updates[index]; int(update.Device.ID) < len(f.devices) && f.devices[update.Device.ID] != nil {
-				f.addUpdate(f.devices[update.Device.ID], batch, update)
-			}
-		}
+		f.addBatch(batches[count])
 	}
 	return count, len(f.events) > 0
+}
+
+func (f *conditionFeed) addBatch(batch *twin.Batch) {
+	f.expireStreams(batch.TimeMs)
+	// A device's last frames can share an entry with its replacement, so that waits until an update
+	// proves it to be earlier. IDs ascend in log order.
+	newDevices := batch.Devices
+	replaceThrough := func(id uint32) {
+		for ; len(newDevices) > 0 && newDevices[0].ID <= id; newDevices = newDevices[1:] {
+			f.replaceDevice(newDevices[0])
+		}
+	}
+	for index := range batch.Updates {
+		update := &batch.Updates[index]
+		replaceThrough(update.Device.ID)
+		if device := f.findDevice(update.Device.ID); device != nil {
+			f.addUpdate(device, batch, update)
+		}
+	}
+	replaceThrough(math.MaxUint32)
+	for _, lane := range batch.Restated {
+		if device := f.findDevice(lane.Device.ID); device != nil {
+			f.addLaneValues(device, lane, batch.TimeMs)
+		}
+	}
+}
+
+func (f *conditionFeed) findDevice(id uint32) *watchedDevice {
+	if int(id) >= len(f.devices) {
+		return nil
+	}
+	return f.devices[id]
 }
 
 func (f *conditionFeed) expireStreams(timeMs int64) {
@@ -135,22 +159,44 @@ func (f *conditionFeed) expireStreams(timeMs int64) {
 	}
 }
 
-// replaceDevice handles a new device or a new channel list. Its streams are stale until their next samples.
+// replaceDevice handles a new device or a new channel list. Streams keep their state by channel
+// name, as their values do. One that is added or removed is reported stale.
 func (f *conditionFeed) replaceDevice(device *twin.Device) {
-	isKnown := map[string]bool{}
+	kept := map[string]watchedStream{}
 	if id := slices.IndexFunc(f.devices, func(old *watchedDevice) bool { return old != nil && old.Name == device.Name }); id >= 0 {
 		old := f.devices[id]
 		for position, channel := range old.channels {
-			f.markStale(old, position)
-			isKnown[old.Schema.Channels[channel].Name] = true
+			name := old.Schema.Channels[channel].Name
+			if _, isListed := device.Schema.FindChannel(name); isListed {
+				kept[name] = old.streams[position]
+			} else {
+				f.markStale(old, position)
+			}
 		}
 		f.devices[id] = nil
 	}
 	watched := f.watchDevice(device)
 	for position := 0; watched != nil && position < len(watched.streams); position++ {
-		if value := watched.newEmptyValue(position); !isKnown[value.channel.Name] {
+		value := watched.newEmptyValue(position)
+		if stream, found := kept[value.channel.Name]; found {
+			watched.streams[position] = stream
+		} else {
 			f.events = append(f.events, conditionEvent{verdictStale, value})
 		}
+	}
+}
+
+func (f *conditionFeed) addSample(stream *watchedStream, value *liveValue, timeMs int64) {
+	if f.evaluateSample(stream, value, timeMs) {
+		f.events = append(f.events, conditionEvent{stream.verdict, *value})
+	}
+}
+
+func (f *conditionFeed) addLaneValues(device *watchedDevice, lane twin.LaneValues, timeMs int64) {
+	for index, position := range device.positions[lane.Priority] {
+		value := device.newEmptyValue(position)
+		value.Value = lane.Values[device.columns[lane.Priority][index]]
+		f.addSample(&device.streams[position], &value, timeMs)
 	}
 }
 
@@ -158,9 +204,7 @@ func (f *conditionFeed) addUpdate(device *watchedDevice, batch *twin.Batch, upda
 	for position, value := range iterateSamples(batch, update, device.projection) {
 		// The last samples before shedding still count, so that no excursion is missed.
 		value.Shed = false
-		if stream := &device.streams[position]; f.evaluateSample(stream, &value, batch.TimeMs) {
-			f.events = append(f.events, conditionEvent{stream.verdict, value})
-		}
+		f.addSample(&device.streams[position], &value, batch.TimeMs)
 	}
 	if update.Parameters.Shed {
 		for _, position := range device.positions[update.Priority] {
@@ -200,21 +244,27 @@ func (f *conditionFeed) encodeState() (state []byte) {
 	return state
 }
 
-// resume fails if a device of state has changed its channel list since.
-func (f *conditionFeed) resume(state []byte) bool {
-	current := map[uint32]*twin.Device{}
+func (f *conditionFeed) resume(previous *cursor) bool {
+	deviceByID := map[uint32]*twin.Device{}
 	f.site.twin.View(func(view *twin.View) {
 		for _, device := range view.Devices() {
-			current[device.ID] = device
+			deviceByID[device.ID] = device
 		}
 	})
-	reader, previousMs := wire.NewReader(state), int64(0)
+	// The ring is read after the view, so it has every device that the view no longer has.
+	batches, _, _ := f.site.twin.ReadBatches(previous.index)
+	for _, batch := range batches {
+		for _, device := range batch.Replaced {
+			deviceByID[device.ID] = device
+		}
+	}
+	reader, previousMs := wire.NewReader(previous.state), int64(0)
 	for f.earliestMs = math.MinInt64; reader.Len() > 0; {
-		device := current[reader.ReadUvarint32()]
+		device := deviceByID[reader.ReadUvarint32()]
 		if device == nil {
 			return false
 		}
-		delete(current, device.ID)
+		delete(deviceByID, device.ID)
 		watched := f.watchDevice(device)
 		for position := 0; watched != nil && position < len(watched.streams); position++ {
 			stream := &watched.streams[position]

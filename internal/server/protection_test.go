@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"strings"
@@ -46,6 +47,8 @@ func TestConditionIsUndeterminedUnlessTheWholeIntervalAgrees(t *testing.T) {
 func watchCondition(t *testing.T, c *servertest.Cluster, node int, cursors ...[]byte) (events []string, last *apiv1.Progress) {
 	t.Helper()
 	ctx, stub := c.Nodes[node].NewStub(servertest.ReadToken)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	stream, err := stub.WatchCondition(ctx, &apiv1.WatchConditionRequest{Condition: "fenmark/*/speed > 13.2", Cursors: cursors})
 	expect.NoError(t, err)
 	replica, _ := c.Nodes[node].GetReplica(site)
@@ -105,13 +108,13 @@ func TestConditionFollowsAChangedChannelList(t *testing.T) {
 	var events []string
 	receiveUntil(t, stream, func(message *apiv1.WatchConditionResponse) bool {
 		events = append(events, describeResults(message.Events)...)
-		return len(events) >= 2
+		return len(events) > 0
 	})
-	expect.Equal(t, "events", events, []string{"a STALE", "a FALSE"})
+	expect.Equal(t, "events", events, []string{"a FALSE"})
 
 	events, progress := watchCondition(t, c, 1, cursor)
 	expect.Equal(t, "events after a resume across the change", events, []string{"a FALSE"})
-	expect.Equal(t, "presence of the missed range", progress.Missed != nil, true)
+	expect.Equal(t, "presence of the missed range", progress.Missed != nil, false)
 }
 
 func TestAggregateContainsTheTruthAndNamesWeakMembers(t *testing.T) {

@@ -12,8 +12,8 @@ import (
 // feed turns one site's log into the messages of one subscription. It collects changes, and
 // flush takes them.
 type feed[Message any] interface {
-	// resume restores the state that flush returned, or reports false if a snapshot is needed.
-	resume(state []byte) bool
+	// resume restores previous.state, which flush returned, or reports false if a snapshot is needed.
+	resume(previous *cursor) bool
 	// addSnapshot replaces the feed's state and adds all of it to the next message.
 	addSnapshot(state *snapshot) error
 	// addBatches adds a prefix of batches, at least one. It returns the prefix's length, and
@@ -82,7 +82,7 @@ func (s *session[Message]) start(ctx context.Context, previous *cursor) error {
 	if previous == nil {
 		return s.sendSnapshot(nil)
 	}
-	if !s.site.holdsPosition(previous.position) || !s.feed.resume(previous.state) {
+	if !s.site.holdsPosition(previous.position) || !s.feed.resume(previous) {
 		return s.sendSnapshot(&previous.position)
 	}
 	s.cursor.position = previous.position

@@ -61,7 +61,7 @@ type sampleFeed struct {
 }
 
 // resume needs no state: the log position determines what the subscriber holds.
-func (f *sampleFeed) resume([]byte) bool { return true }
+func (f *sampleFeed) resume(*cursor) bool { return true }
 
 func (f *sampleFeed) close() { f.site.releaseEncoder(f.encoder) }
 

@@ -74,7 +74,7 @@ func TestCursorThatNoLongerAppliesGetsSnapshotAndMissedRange(t *testing.T) {
 	_, first := subscribe(t, c.Nodes[0])
 	for range 3 {
 		device.Write(readings{"temperature": 60.0})
-		c.Advance(10 * time.Second)
+		c.RunIdle(10 * time.Second)
 	}
 	// other has a different log that reaches the cursor's index.
 	other.Advance(time.Hour)

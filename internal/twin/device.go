@@ -90,6 +90,14 @@ func (d *deviceState) locateStream(index int) (*lane, int) {
 	return &d.lanes[d.info.Schema.Channels[index].Priority], d.info.Schema.LaneIndexes[index]
 }
 
+func (d *deviceState) copyLaneValues(priority schema.Priority) LaneValues {
+	values := slices.Clone(d.lanes[priority].values)
+	for column := range values {
+		values[column].Shed = d.lanes[priority].Shed
+	}
+	return LaneValues{Device: d.info, Priority: priority, Values: values}
+}
+
 // replaceSchema switches to the channel list of info. Streams keep their state by name.
 func (d *deviceState) replaceSchema(info *Device) {
 	if d.info != nil {

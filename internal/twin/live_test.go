@@ -150,7 +150,7 @@ func TestRingIsBoundedInBytes(t *testing.T) {
 	batches.reset(0)
 	updates := []LaneUpdate{{Rows: schema.Block{Values: make([]schema.Value, 1<<20), Bounds: make([]float64, 1<<20)}}}
 	for index := range uint64(20) {
-		batches.push(&Batch{Index: index + 1, Updates: updates}, 0)
+		batches.push(&Batch{Index: index + 1, Updates: updates})
 	}
 	expect.Equal(t, "batches of 17 MiB", len(batches.items), ringByteLimit/(17<<20))
 }

@@ -151,6 +151,9 @@ func (s *Site) acceptClaim(device *deviceState, claimant claim, channels *schema
 		s.nextDeviceID++
 		result := &s.entry.outcomes[index]
 		result.announcements = append(result.announcements, device.announceSchema(info, s.timeMs)...)
+		if device.info != nil {
+			s.entry.replacedDevices = append(s.entry.replacedDevices, device.info)
+		}
 		device.replaceSchema(info)
 		s.entry.newDevices = append(s.entry.newDevices, info)
 		s.markTouched(device)

@@ -11,6 +11,9 @@ import (
 const (
 	ringDurationMs = 10_000
 	ringByteLimit  = 96 << 20
+	// maxRingStepMs limits how much one entry ages the others. No subscriber can read while the
+	// cluster is down or paused, so that time must not evict its position.
+	maxRingStepMs = 1000
 )
 
 // ring holds the newest Batches, from which subscribers resume.
@@ -24,8 +27,9 @@ type ring struct {
 }
 
 type ringItem struct {
-	batch     *Batch
-	uptimeMs  int64
+	batch *Batch
+	// elapsedMs is the sum of the limited steps of cluster time since the ring's reset.
+	elapsedMs int64
 	byteCount int
 }
 
@@ -37,10 +41,14 @@ func (r *ring) reset(index uint64) {
 	*r = ring{floorIndex: index, wake: make(chan struct{})}
 }
 
-func (r *ring) push(batch *Batch, uptimeMs int64) {
-	item := ringItem{batch: batch, uptimeMs: uptimeMs, byteCount: batch.estimateSize()}
+func (r *ring) push(batch *Batch) {
+	item := ringItem{batch: batch, byteCount: batch.estimateSize()}
+	if len(r.items) > 0 {
+		previous := &r.items[len(r.items)-1]
+		item.elapsedMs = previous.elapsedMs + min(batch.TimeMs-previous.batch.TimeMs, maxRingStepMs)
+	}
 	r.items, r.byteCount = append(r.items, item), r.byteCount+item.byteCount
-	for len(r.items) > 1 && (r.byteCount > ringByteLimit || uptimeMs-r.items[0].uptimeMs > ringDurationMs) {
+	for len(r.items) > 1 && (r.byteCount > ringByteLimit || item.elapsedMs-r.items[0].elapsedMs > ringDurationMs) {
 		r.floorIndex, r.byteCount = r.items[0].batch.Index, r.byteCount-r.items[0].byteCount
 		r.items[0], r.items = ringItem{}, r.items[1:]
 	}
@@ -57,6 +65,9 @@ func (b *Batch) estimateSize() int {
 	}
 	for index := range b.Announcements {
 		size += int(unsafe.Sizeof(Announcement{})) + cap(b.Announcements[index].Changes)*int(unsafe.Sizeof(BoundChange{}))
+	}
+	for index := range b.Restated {
+		size += int(unsafe.Sizeof(LaneValues{})) + cap(b.Restated[index].Values)*int(unsafe.Sizeof(Value{}))
 	}
 	return size
 }

@@ -101,9 +101,9 @@ type entry struct {
 	// outcomes has one element per message.
 	outcomes []outcome
 	// touched holds the devices with frames or a new channel list, and workBytes their cost.
-	touched    []*deviceState
-	workBytes  int
-	newDevices []*Device
+	touched                     []*deviceState
+	workBytes                   int
+	newDevices, replacedDevices []*Device
 }
 
 // outcome is the effect of one message.
@@ -225,7 +225,10 @@ func (s *Site) runParallel(taskCount, workerCount int, task func(w *worker, inde
 
 // gatherBatch collects the outcomes in message order and stores the announcements.
 func (s *Site) gatherBatch() *Batch {
-	batch := &Batch{Index: s.index, TimeMs: s.timeMs, Devices: s.entry.newDevices, Updates: make([]LaneUpdate, 0, len(s.entry.outcomes))}
+	batch := &Batch{
+		Index: s.index, TimeMs: s.timeMs, Devices: s.entry.newDevices, Replaced: s.entry.replacedDevices,
+		Updates: make([]LaneUpdate, 0, len(s.entry.outcomes)),
+	}
 	for index := range s.entry.outcomes {
 		result := &s.entry.outcomes[index]
 		if result.isRejected {
@@ -237,9 +240,17 @@ func (s *Site) gatherBatch() *Batch {
 			announcement.Sequence, announcement.TimeMs = s.counters.Announcements, s.timeMs
 			s.deviceByName[announcement.Device.Name].lanes[announcement.Priority].recordCause(&announcement)
 			batch.Announcements = append(batch.Announcements, announcement)
+			if announcement.Kind == Resume {
+				batch.Restated = append(batch.Restated, s.deviceByName[announcement.Device.Name].copyLaneValues(announcement.Priority))
+			}
 		}
 		if result.update.Device != nil {
 			batch.Updates = append(batch.Updates, result.update)
+		}
+	}
+	for _, device := range batch.Devices {
+		for priority := range schema.Priority(schema.PriorityCount) {
+			batch.Restated = append(batch.Restated, s.deviceByName[device.Name].copyLaneValues(priority))
 		}
 	}
 	if len(batch.Announcements) > 0 {

@@ -51,10 +51,20 @@ type Value struct {
 type Batch struct {
 	Index  uint64
 	TimeMs int64
-	// Devices holds new devices, and those that replace a Device with the same name.
-	Devices       []*Device
-	Announcements []Announcement
-	Updates       []LaneUpdate
+	// Devices holds new devices, and those that replace a Device with the same name, which is in Replaced.
+	Devices, Replaced []*Device
+	Announcements     []Announcement
+	Updates           []LaneUpdate
+	// Restated holds, as of the entry's end, the lanes whose earlier values can be fresh without a new
+	// sample: those that stopped shedding, and those of Devices.
+	Restated []LaneValues
+}
+
+// LaneValues holds the live value of each of Device.Schema.Lanes[Priority].Channels.
+type LaneValues struct {
+	Device   *Device
+	Priority schema.Priority
+	Values   []Value
 }
 
 // LaneUpdate holds one live frame. Column c of Rows is Device.Schema.Lanes[Priority].Channels[c].

@@ -125,7 +125,7 @@ func (s *Site) publishBatch(batch *Batch) {
 	s.viewMutex.Lock()
 	defer s.viewMutex.Unlock()
 	s.view.update(s.index, s.timeMs, s.entry.touched)
-	s.ring.push(batch, s.uptimeMs)
+	s.ring.push(batch)
 }
 
 // resetView publishes the whole state, and ends every subscriber's position in the ring.

@@ -195,7 +195,7 @@ type ConditionResult struct {
 	Stream string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
 	Truth  Truth                  `protobuf:"varint,2,opt,name=truth,proto3,enum=twinsync.v1.Truth" json:"truth,omitempty"`
 	Cause  Cause                  `protobuf:"varint,3,opt,name=cause,proto3,enum=twinsync.v1.Cause" json:"cause,omitempty"`
-	// The value that was compared. In an event that no new sample caused, it is absent.
+	// The value that was compared. It can be absent if the cause is CAUSE_STALE.
 	Value         *Value `protobuf:"bytes,4,opt,name=value,proto3" json:"value,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -3,6 +3,7 @@
 package servertest
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -164,6 +165,13 @@ func (c *Cluster) Advance(duration time.Duration) {
 	}
 }
 
+// RunIdle is Advance with an entry each second, as in a cluster that keeps running.
+func (c *Cluster) RunIdle(duration time.Duration) {
+	for ; duration > 0; duration -= time.Second {
+		c.Advance(min(duration, time.Second))
+	}
+}
+
 // Commit appends input to a site's log, and applies it on the Healthy replicas.
 func (c *Cluster) Commit(site string, input twin.Input) {
 	c.mutex.Lock()
@@ -201,6 +209,15 @@ func (n *Node) SetMode(site string, mode Mode) {
 	if r.mode = mode; mode == Healthy {
 		r.catchUp()
 	}
+}
+
+// RestoreSnapshot gives the node's replica of site the state that it has after a restart from a new snapshot.
+func (n *Node) RestoreSnapshot(site string) {
+	n.cluster.mutex.Lock()
+	defer n.cluster.mutex.Unlock()
+	var snapshot bytes.Buffer
+	state := n.replicas[site].twin
+	expect.NoError(n.cluster.t, expect.Must(state.Snapshot())(&snapshot), state.Restore(&snapshot))
 }
 
 // ListSites implements server.Backend.

@@ -52,17 +52,17 @@ func (c *Cluster) AddDevice(site, name string, channels ...schema.Channel) *Devi
 	return d
 }
 
-// Restart registers a new incarnation with channels.
-func (d *Device) Restart(channels []schema.Channel) {
+// Restart registers a new incarnation with channels, in one entry with the frames that precede it.
+func (d *Device) Restart(channels []schema.Channel, lastFrames ...protocol.Message) {
 	parsed, err := schema.New(channels)
 	expect.NoError(d.cluster.t, err)
 	*d = Device{cluster: d.cluster, site: d.site, name: d.name, bootCount: d.bootCount + 1, schema: parsed}
 	register := &protocol.Register{CodecVersion: codec.Version, InstallationID: 1, BootCount: d.bootCount, SchemaHash: parsed.Hash}
 	segment := d.getSegment(protocol.ControlSegment)
-	d.cluster.Commit(d.site, twin.Input{Messages: []protocol.Message{
-		{Segment: segment, Payload: register.Append(nil)},
-		{Segment: segment, Sequence: 1, Payload: (&protocol.SchemaUpload{Schema: parsed}).Append(nil)},
-	}})
+	d.cluster.Commit(d.site, twin.Input{Messages: append(lastFrames,
+		protocol.Message{Segment: segment, Payload: register.Append(nil)},
+		protocol.Message{Segment: segment, Sequence: 1, Payload: (&protocol.SchemaUpload{Schema: parsed}).Append(nil)},
+	)})
 }
 
 func (d *Device) getSegment(number uint32) protocol.SegmentID {
