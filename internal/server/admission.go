@@ -17,8 +17,8 @@ const (
 	smallReadSlotCount, streamsPerSlot = 64, 100
 	// The large replies of one kind that are in memory at one time.
 	siteReplyCount, nodeReplyCount = 8, 12
-	// siteScanCount leaves two of the history's eight scans to other sites.
-	siteScanCount = 6
+	// The scans of one kind that hold decoded samples at one time.
+	siteScanCount, nodeScanCount = 6, 8
 	// decodingQueueName, which is no site's name, takes turns with the sites for the spans of all scans.
 	decodingQueueName = "*/history"
 
@@ -31,7 +31,9 @@ const (
 // admission bounds the CPU and memory that requests take, so that they delay neither ingestion nor
 // the requests of other sites. Small reads never wait for large ones.
 type admission struct {
-	smallReads, scans *limiter
+	smallReads *limiter
+	// A scan of StreamHistory runs at its client's pace, so no unary read waits for its slot.
+	scans, streamScans *limiter
 	// cores is held only while a large request computes, never while it waits for a peer or a client.
 	cores                        *limiter
 	valueReplies, historyReplies replyLimiters
@@ -48,8 +50,9 @@ func newAdmission() admission {
 	}
 	coreCount := max(runtime.GOMAXPROCS(0)/2, 1)
 	return admission{
-		smallReads: newLimiter("reads", smallReadSlotCount, 0), scans: newLimiter("history reads", siteScanCount, 0),
-		cores: newLimiter("large reads", coreCount, coreCount), valueReplies: newReplyLimiters(), historyReplies: newReplyLimiters(),
+		smallReads: newLimiter("reads", smallReadSlotCount, 0), scans: newLimiter("history reads", siteScanCount, nodeScanCount),
+		streamScans: newLimiter("history streams", siteScanCount, nodeScanCount),
+		cores:       newLimiter("large reads", coreCount, coreCount), valueReplies: newReplyLimiters(), historyReplies: newReplyLimiters(),
 	}
 }
 
@@ -85,7 +88,7 @@ func (r replyLimiters) admit(ctx context.Context, targets ...*target) (err error
 	if c.isForwarded {
 		slots = r.forwarded
 	}
-	c.reply.site = getQueueName(targets)
+	c.reply.site, c.reply.memorySlots = getQueueName(targets), slots
 	c.reply.releaseMemory, err = slots.admit(ctx, c.reply.site, 1)
 	return err
 }
@@ -125,9 +128,14 @@ func (s *site) runScan(ctx context.Context, read func(context.Context) error) er
 		return err
 	}
 	defer release()
-	return read(history.WithAdmission(ctx, func(ctx context.Context) (func(), error) {
-		return s.admission.cores.acquire(ctx, decodingQueueName, 1, replyTimeout)
-	}))
+	return read(s.admission.newScanContext(ctx))
+}
+
+// newScanContext returns a context whose history reads decode on the cores for large requests.
+func (a *admission) newScanContext(ctx context.Context) context.Context {
+	return history.WithAdmission(ctx, func(ctx context.Context) (func(), error) {
+		return a.cores.acquire(ctx, decodingQueueName, 1, replyTimeout)
+	})
 }
 
 // admitEncoding takes a core until the next write, if the reply is large.

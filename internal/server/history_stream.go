@@ -20,6 +20,10 @@ const (
 	historyFlushInterval = failover.QueryTimeout / 10
 )
 
+// scanStallTimeout is how long one message can block before its stream yields its scan to another.
+// It exceeds the time to decode the current spans again.
+const scanStallTimeout = 100 * time.Millisecond
+
 // StreamHistory implements TwinService.
 func (s *Server) StreamHistory(ctx context.Context, request *apiv1.StreamHistoryRequest, stream *connect.ServerStream[apiv1.StreamHistoryResponse]) error {
 	t, err := s.findSingleTarget(ctx, request.Streams)
@@ -71,7 +75,7 @@ func (s *site) streamHistory(ctx context.Context, t *target, request *apiv1.Stre
 		writer.send = func(chunks []*apiv1.Chunk, share float64) error {
 			return send(&apiv1.StreamHistoryResponse{Device: device.name, Chunks: chunks, Progress: (float64(index) + share) / float64(len(devices))})
 		}
-		if err := s.readHistory(ctx, device.newQuery(span), writer.addPage); err != nil {
+		if err := s.streamDevice(ctx, &writer); err != nil {
 			return err
 		}
 		if err := writer.send(writer.chunks, 1); err != nil {
@@ -79,6 +83,38 @@ func (s *site) streamHistory(ctx context.Context, t *target, request *apiv1.Stre
 		}
 	}
 	return nil
+}
+
+// streamDevice sends all of a device's history but the last message. While the client is stalled and
+// another stream waits, the scan gives up its slot and its decoded samples.
+func (s *site) streamDevice(ctx context.Context, writer *chunkWriter) error {
+	slots := s.admission.streamScans
+	// release is nil after a failed acquire.
+	release, err := slots.acquire(ctx, s.name, 1, replyTimeout)
+	if err != nil {
+		return err
+	}
+	defer func() {
+		if release != nil {
+			release()
+		}
+	}()
+	return s.twin.ReadHistory(s.admission.newScanContext(ctx), writer.device.newQuery(writer.span), func(page history.Page) error {
+		if writer.addPage(page); writer.sampleCount < historyMessageSize && clock.Now()-writer.sentAt < historyFlushInterval {
+			return nil
+		}
+		result, isStalled := slots.startWrite(s.name, scanStallTimeout, writer.flush)
+		if !isStalled {
+			return <-result
+		}
+		return &history.Pause{Wait: func() (err error) {
+			release()
+			if release, err = nil, <-result; err == nil {
+				release, err = slots.acquire(ctx, s.name, 1, replyTimeout)
+			}
+			return err
+		}}
+	})
 }
 
 // chunkWriter collects one device's history into messages.
@@ -95,10 +131,10 @@ type chunkWriter struct {
 	reachedMs []int64
 }
 
-func (w *chunkWriter) addPage(page history.Page) error {
+func (w *chunkWriter) addPage(page history.Page) {
 	for samples, isFirst := page.Samples, true; isFirst || len(samples) > 0; isFirst = false {
 		chunk := &apiv1.Chunk{Channel: w.device.channels[page.Channel], Unit: w.device.units[page.Channel], Kind: apiv1.Kind_KIND_FLOAT}
-		count := fillChunk(chunk, samples[:min(len(samples), historyMessageSize)])
+		count := fillChunk(chunk, samples)
 		if count > 0 {
 			w.reachedMs[page.Channel] = samples[count-1].TimeMs - w.span.fromMs
 		}
@@ -107,13 +143,7 @@ func (w *chunkWriter) addPage(page history.Page) error {
 			chunk.Gaps, page.Gaps = append(chunk.Gaps, convertGap(page.Gaps[0])), page.Gaps[1:]
 		}
 		w.chunks, w.sampleCount = append(w.chunks, chunk), w.sampleCount+count+len(chunk.Gaps)
-		if w.sampleCount >= historyMessageSize || clock.Now()-w.sentAt >= historyFlushInterval {
-			if err := w.flush(); err != nil {
-				return err
-			}
-		}
 	}
-	return nil
 }
 
 func (w *chunkWriter) flush() error {

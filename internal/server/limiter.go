@@ -15,6 +15,8 @@ const (
 	admissionTimeout = 5 * time.Second
 	// maxWaitingCount bounds the memory of one site's requests that wait in one limiter.
 	maxWaitingCount = 10_000
+	// stallPollInterval is how often a blocked write checks for requests that wait for its slot.
+	stallPollInterval = 10 * time.Millisecond
 )
 
 // limiter shares a node's slots between sites. A request queues first for its site's slots, and
@@ -26,6 +28,8 @@ type limiter struct {
 	siteSlotCount int64
 	// nodeSlots is nil if sites do not compete.
 	nodeSlots *semaphore.Weighted
+	// nodeWaitingCount counts the requests that have their site's slots and wait for the node's.
+	nodeWaitingCount atomic.Int64
 	// sites maps a site's name to its *siteQueue.
 	sites sync.Map
 }
@@ -69,12 +73,35 @@ func (l *limiter) acquire(ctx context.Context, site string, slotCount int64, tim
 		if l.nodeSlots == nil {
 			return func() { queue.slots.Release(slotCount) }, nil
 		}
+		l.nodeWaitingCount.Add(1)
+		defer l.nodeWaitingCount.Add(-1)
 		if acquireBefore(ctx, deadline, l.nodeSlots, slotCount) {
 			return func() { l.nodeSlots.Release(slotCount); queue.slots.Release(slotCount) }, nil
 		}
 		queue.slots.Release(slotCount)
 	}
 	return nil, l.newBusyError(site, fmt.Sprint("no slot was free after a wait of ", timeout))
+}
+
+// startWrite runs write for a request that holds one of site's slots. It returns when write has
+// finished, or with isStalled when write has blocked for timeout and another request waits for the
+// slot. The caller must receive write's result before its handler returns.
+func (l *limiter) startWrite(site string, timeout time.Duration, write func() error) (result <-chan error, isStalled bool) {
+	results, done := make(chan error, 1), make(chan struct{})
+	go func() {
+		results <- write()
+		close(done)
+	}()
+	for timer := time.NewTimer(timeout); ; timer.Reset(stallPollInterval) {
+		select {
+		case <-done:
+			return results, false
+		case <-timer.C:
+			if l.getQueue(site).waitingCount.Load()+l.nodeWaitingCount.Load() > 0 {
+				return results, true
+			}
+		}
+	}
 }
 
 // acquireBefore starts a timer only if it must wait.

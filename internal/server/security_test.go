@@ -119,7 +119,7 @@ func TestAPIOffLoopbackRequiresTLS(t *testing.T) {
 	expect.NoError(t, <-served)
 }
 
-func TestUnreadLargeRepliesBlockOnlyLargeRepliesOfTheirSite(t *testing.T) {
+func TestUnreadLargeRepliesYieldTheirSlots(t *testing.T) {
 	c := servertest.NewFleet(t, 1, map[string][]int{site: {0}, "holm": {0}})
 	c.AddDevice("holm", "wtg1")
 	channels := make([]schema.Channel, schema.MaxChannelCount)
@@ -130,7 +130,7 @@ func TestUnreadLargeRepliesBlockOnlyLargeRepliesOfTheirSite(t *testing.T) {
 		c.AddDevice(site, fmt.Sprintf("%0128d", index), channels...)
 	}
 	// Each reply takes 18 MB, far more than the socket buffers, and nobody reads it.
-	var unread []io.Closer
+	var unread []io.ReadCloser
 	for range 8 {
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, c.Nodes[0].URL+twinsyncv1connect.TwinServiceGetValuesProcedure,
 			strings.NewReader(`{"streams": ["fenmark/*/*"]}`))
@@ -141,16 +141,16 @@ func TestUnreadLargeRepliesBlockOnlyLargeRepliesOfTheirSite(t *testing.T) {
 		unread = append(unread, response.Body)
 	}
 	ctx, stub := c.Nodes[0].NewStub(servertest.ReadToken)
-	large := &apiv1.GetValuesRequest{Streams: []string{"fenmark/*/*0000"}}
-	_, err := stub.GetValues(ctx, large)
-	servertest.ExpectError(t, err, connect.CodeUnavailable, "busy with other large replies")
-	_, err = stub.GetValues(ctx, &apiv1.GetValuesRequest{Streams: []string{"fenmark/*/" + channels[0].Name}})
-	expect.NoError(t, err)
-	_, err = stub.GetValues(ctx, &apiv1.GetValuesRequest{Streams: []string{"holm/*/*"}})
-	expect.NoError(t, err)
+	for _, pattern := range []string{"fenmark/*/" + channels[0].Name, "holm/*/*", "fenmark/*/*0000"} {
+		_, err := stub.GetValues(ctx, &apiv1.GetValuesRequest{Streams: []string{pattern}})
+		expect.NoError(t, err)
+	}
+	// The site has 8 slots, so the last read must have aborted a reply.
+	hasAborted := false
 	for _, body := range unread {
+		_, err := io.Copy(io.Discard, body)
+		hasAborted = hasAborted || err != nil
 		expect.NoError(t, body.Close())
 	}
-	_, err = stub.GetValues(ctx, large)
-	expect.NoError(t, err)
+	expect.Equal(t, "presence of an aborted reply", hasAborted, true)
 }

@@ -33,10 +33,10 @@ const (
 	maxRequestSize = 1 << 20
 	maxHeaderSize  = 64 << 10
 	readTimeout    = 30 * time.Second
-	// replyTimeout limits a unary request, and so the time that a slow client holds an admission slot.
+	// replyTimeout limits a unary request.
 	replyTimeout = time.Minute
 	// sendTimeout disconnects a client that accepts no data. A history stream gets less, because
-	// it holds one of the twin's few scans.
+	// it pins a view of the store.
 	sendTimeout        = 2 * time.Minute
 	historySendTimeout = 15 * time.Second
 	// barrierTimeout is above an election, so a read usually waits through one.
@@ -108,6 +108,8 @@ func New(options Options) *Server {
 	s.http = &http.Server{
 		Handler: s, Protocols: protocols, ReadTimeout: readTimeout, WriteTimeout: replyTimeout, IdleTimeout: 2 * time.Minute,
 		MaxHeaderBytes: maxHeaderSize, ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
+		// A stream's write deadline has no effect while its whole HTTP/2 connection is blocked.
+		HTTP2: &http.HTTP2Config{WriteByteTimeout: sendTimeout},
 	}
 	return s
 }

@@ -27,6 +27,8 @@ func (p position) isBefore(other position) bool {
 	return p.timeMs < other.timeMs || p.timeMs == other.timeMs && p.rank < other.rank
 }
 
+func (p position) getNext() position { return position{p.timeMs, p.rank + 1} }
+
 func (s *Sample) getPosition() position {
 	if s.isTagged {
 		return position{s.TimeMs, 1 + uint64(s.origin)}

@@ -20,17 +20,18 @@ var ErrInvalidQuery = errors.New("invalid history query")
 // maxTimeMs limits the magnitude of a query's times, so that no time arithmetic overflows.
 const maxTimeMs = 1 << 60
 
-// maxScanCount limits the reads that hold decoded samples in memory at one time.
-const maxScanCount = 8
+// maxRebuildCount limits the calls of RebuildRollups that hold decoded samples at one time.
+const maxRebuildCount = 4
 
-// Limiter bounds the CPU and memory that history reads take. Sites on one node share one.
+// Limiter bounds the CPU that history reads take, and the memory of maintenance. The caller of a
+// query bounds its memory. Sites on one node share one.
 //
 // A short read that finds no decoder running may burst: it takes every slot and decodes all of
 // its spans at once, on fewer than twice as many goroutines. An hour is 7 spans, which would
 // otherwise take two rounds on 8 cores; see journal/read-latency.md.
 type Limiter struct {
-	decoderCount    int
-	scans, decoders *semaphore.Weighted
+	decoderCount       int
+	rebuilds, decoders *semaphore.Weighted
 }
 
 // NewLimiter returns a Limiter that lets decoderCount goroutines decode at one time. With a
@@ -39,7 +40,7 @@ func NewLimiter(decoderCount int) *Limiter {
 	decoderCount = max(decoderCount, 1)
 	return &Limiter{
 		decoderCount: decoderCount,
-		scans:        semaphore.NewWeighted(maxScanCount),
+		rebuilds:     semaphore.NewWeighted(maxRebuildCount),
 		decoders:     semaphore.NewWeighted(int64(decoderCount)),
 	}
 }

@@ -2,13 +2,28 @@ package history
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"twinsync.example/twinsync/internal/wire"
 )
 
-// MaxPageSize limits the samples of one Page.
-const MaxPageSize = 8192
+// Pause is the error with which the visitor of ReadSamples accepts a Page and suspends the read. The
+// read frees its decoded samples, calls Wait, and continues with the same result unless Wait fails.
+// It then decodes the current spans again.
+type Pause struct {
+	Wait func() error
+}
+
+func (*Pause) Error() string { return "the history read is paused" }
+
+// finishPause waits if err is a *Pause, and otherwise returns it.
+func finishPause(err error) error {
+	if pause, isPause := errors.AsType[*Pause](err); isPause {
+		return pause.Wait()
+	}
+	return err
+}
 
 // WriteLostRange records that the device's spool dropped readings from fromMs to toMs, inclusive.
 func (w *Writer) WriteLostRange(device string, fromMs, toMs int64) {
@@ -103,21 +118,17 @@ func (r *Reader) ReadSamples(ctx context.Context, fromMs, toMs int64, visit func
 	}
 	err = r.scanRange(ctx, spans, r.listStreams(), startMs, toMs, func(stream int, samples []Sample) error {
 		finder := &finders[stream]
-		for page := range slices.Chunk(samples, MaxPageSize) {
-			for _, sample := range page {
-				finder.advanceTo(sample.TimeMs, false)
-			}
-			if err := visit(Page{Channel: stream, Samples: page, Gaps: finder.gaps}); err != nil {
-				return err
-			}
-			finder.gaps = finder.gaps[:0]
+		for _, sample := range samples {
+			finder.advanceTo(sample.TimeMs, false)
 		}
-		return nil
+		page := Page{Channel: stream, Samples: samples, Gaps: finder.gaps}
+		finder.gaps = finder.gaps[:0]
+		return visit(page)
 	})
 	for stream := 0; stream < len(finders) && err == nil; stream++ {
 		finder := &finders[stream]
 		if finder.advanceTo(min(toMs, r.state.TimeMs), finder.nextMs == startMs); len(finder.gaps) > 0 {
-			err = visit(Page{Channel: stream, Gaps: finder.gaps})
+			err = finishPause(visit(Page{Channel: stream, Gaps: finder.gaps}))
 		}
 	}
 	return err

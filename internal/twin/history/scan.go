@@ -3,6 +3,7 @@ package history
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,6 +16,8 @@ const (
 	maxGroupSampleCount = 1 << 18
 	// maxPendingSampleCount limits the decoded samples that wait for an overlapping span.
 	maxPendingSampleCount = 1 << 20
+	// A Page ends at the first change of position after pageSize samples.
+	pageSize = 8192
 )
 
 // scan merges overlapping spans into ascending samples, one per reading.
@@ -25,12 +28,15 @@ type scan struct {
 	reader *Reader
 	// streams holds indexes into the reader's streams.
 	streams []int
-	// emit receives the next samples of the reader's stream at an index. It may modify them.
+	// emit receives the next samples of the reader's stream at an index, about pageSize at most.
+	// It may modify them, and may return a *Pause.
 	emit       func(stream int, samples []Sample) error
 	maxPending int
-	// The current pass covers start, inclusive, to end, exclusive.
+	// The rest of the current pass covers start, inclusive, to end, exclusive.
 	start, end position
 	pending    [][]Sample
+	// emittedEnds holds the position after each stream's emitted samples. A pause can leave it past start.
+	emittedEnds []position
 }
 
 // selection is a span with the columns that a scan reads.
@@ -43,15 +49,18 @@ type selection struct {
 
 // scanRange emits the samples of streams in a range. spans is ordered as by listSpans.
 func (r *Reader) scanRange(ctx context.Context, spans []*Span, streams []int, fromMs, toMs int64, emit func(int, []Sample) error) error {
-	if err := r.archive.limiter.scans.Acquire(ctx, 1); err != nil {
-		return err
+	state := scan{
+		reader: r, streams: streams, emit: emit, maxPending: r.maxPending,
+		pending: make([][]Sample, len(streams)), emittedEnds: slices.Repeat([]position{{timeMs: fromMs}}, len(streams)),
 	}
-	defer r.archive.limiter.scans.Release(1)
-	state := scan{reader: r, streams: streams, emit: emit, maxPending: r.maxPending, pending: make([][]Sample, len(streams))}
 	for state.start = (position{timeMs: fromMs}); state.start.timeMs < toMs; state.start = state.end {
 		state.end = position{timeMs: toMs}
 		if err := state.runPass(ctx, spans); err != nil {
-			return err
+			clear(state.pending)
+			if err := finishPause(err); err != nil {
+				return err
+			}
+			state.end = state.start
 		}
 	}
 	return nil
@@ -180,12 +189,21 @@ func (s *selection) collectRows(rows *schema.Block, tags []protocol.RowTag, star
 
 func (s *scan) emitBefore(end position) error {
 	for index, samples := range s.pending {
-		if count := countBefore(samples, end); count > 0 {
-			if err := s.emit(s.streams[index], finishSamples(samples[:count])); err != nil {
+		count := countBefore(samples, end)
+		for ready := samples[countBefore(samples[:count], s.emittedEnds[index]):count]; len(ready) > 0; {
+			s.emittedEnds[index] = ready[min(len(ready), pageSize)-1].getPosition().getNext()
+			size := countBefore(ready, s.emittedEnds[index])
+			if err := s.emit(s.streams[index], finishSamples(ready[:size])); err != nil {
 				return err
 			}
+			ready = ready[size:]
+		}
+		if count > 0 {
 			s.pending[index] = samples[:copy(samples, samples[count:])]
 		}
+	}
+	if s.start.isBefore(end) {
+		s.start = end
 	}
 	return nil
 }
@@ -206,7 +224,7 @@ func (s *scan) limitPending() {
 			continue
 		}
 		if last := samples[keepCount-1].getPosition(); last.isBefore(s.end) {
-			s.end = position{last.timeMs, last.rank + 1}
+			s.end = last.getNext()
 		}
 	}
 	for index, samples := range s.pending {

@@ -31,7 +31,8 @@ type reading struct {
 // originSpacing separates the values of two readings by more than any bound.
 const originSpacing = 100
 
-// TestScanMergesAnySpans reads spans with unordered, overlapping rows under a small memory limit.
+// TestScanMergesAnySpans reads spans with unordered, overlapping rows under a small memory limit,
+// and pauses after any page.
 func TestScanMergesAnySpans(t *testing.T) {
 	db, err := pebble.Open("store", &pebble.Options{FS: vfs.NewMem()})
 	if err != nil {
@@ -83,6 +84,9 @@ func TestScanMergesAnySpans(t *testing.T) {
 			for _, sample := range page.Samples {
 				actual[page.Channel][reading{sample.TimeMs, uint32(sample.Value.Float()/originSpacing + 0.5)}] = sample.Bound
 				times[page.Channel] = append(times[page.Channel], sample.TimeMs)
+			}
+			if rapid.Bool().Draw(t, "isPaused") {
+				return &Pause{Wait: func() error { return nil }}
 			}
 			return nil
 		})
