@@ -18,8 +18,8 @@ func GetAge(nowMs, originMs int64) time.Duration {
 
 // GetDeadlineMs returns the first cluster time at which GetAge reaches age.
 func GetDeadlineMs(originMs int64, age time.Duration) int64 {
-	agePerMs := GetAge(1, 0)
-	return originMs + int64((age+agePerMs-1)/agePerMs)
+	ageStep := GetAge(1, 0)
+	return originMs + int64((age+ageStep-1)/ageStep)
 }
 
 // RoundAge rounds age up to a millisecond, so that it remains an upper bound.
