@@ -53,6 +53,11 @@ type Config struct {
 	// unsaved readings. The default keeps that under a second. Raise it only where many devices
 	// share one disk, which 600 syncs a second can saturate; see journal/bench-harness.md.
 	SyncInterval time.Duration
+	// SkipRepeats makes WriteAt and WriteRow leave out what was written, with the same timestamp and
+	// values, before Open or StartSession, so that history holds it once. Set it if the source can
+	// deliver old rows again. It is off because it takes up to SpoolMaxBytes/64 more of the disk, and takes
+	// equal rows on both sides of a clock step for one; see journal/repeated-timestamps.md.
+	SkipRepeats bool
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 	// WallClock returns Unix milliseconds. It replaces the system's wall clock in fault tests.

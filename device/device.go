@@ -90,7 +90,7 @@ func (d *Device) openSpool(config Config, channels *schema.Schema) (err error) {
 	if d.directory, err = spool.OpenDiskDirectory(config.DataDirectory); err != nil {
 		return err
 	}
-	options := spool.Options{Retention: config.SpoolRetention, MaxBytes: config.SpoolMaxBytes, InstallationID: rand.Uint64()}
+	options := spool.Options{Retention: config.SpoolRetention, MaxBytes: config.SpoolMaxBytes, InstallationID: rand.Uint64(), SkipRepeats: config.SkipRepeats}
 	if d.spool, err = spool.Open(d.directory, channels, options, clock.Now()); err != nil {
 		return errors.Join(err, d.directory.Close())
 	}
@@ -128,6 +128,12 @@ func (d *Device) WriteAt(timestamp time.Time, samples ...Sample) error {
 // have one element per entry of Config.Channels.
 func (d *Device) WriteRow(timeMs int64, qualities []Quality, values []Value) error {
 	return d.write(func(now time.Duration) error { return d.sender.WriteAt(now, d.wallClock(), timeMs, qualities, values) })
+}
+
+// StartSession states that the source has reconnected, and may deliver any row so far again. It has
+// no effect without Config.SkipRepeats.
+func (d *Device) StartSession() {
+	d.update(func(time.Duration) { d.spool.StartSession() })
 }
 
 func (d *Device) write(writeRow func(now time.Duration) error) error {

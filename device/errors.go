@@ -24,6 +24,8 @@ var (
 	// ErrTimestampFuture means that the timestamp is ahead of shore's clock. The samples reach
 	// history and do not become live values.
 	ErrTimestampFuture = sender.ErrTimestampFuture
+	// ErrRepeated means that Config.SkipRepeats left out samples that the device has already taken.
+	ErrRepeated = sender.ErrRepeated
 	// ErrSpoolFull means that the oldest unsaved readings were dropped to stay within the spool's
 	// size or retention. History shows them as a gap.
 	ErrSpoolFull = spool.ErrFull

@@ -41,12 +41,44 @@ twice left 3,767 samples: which rows go live and which by backfill depends on ti
 predictions. The rule stays, because it merges exact channels and loses nothing.
 
 From decoded samples alone, a replay cannot be told from a stepped clock with close values. One of the
-two has to be wrong, and a repeated right sample is the smaller harm than a lost reading. A device could
-keep a digest of each row that it has written and give a replayed row its first series. That is not built.
+two has to be wrong, and a repeated right sample is the smaller harm than a lost reading. The device, which
+has the exact values, now [tells them apart](#sources-that-repeat-rows).
 
 By the code, a new series within a run has the same price: a lane resumes with its latest samples under the new series, and
 backfill sends them under the old one, so each channel can get one repeated sample. That needs a future timestamp before the
 first heartbeat, or a reinstalled shore.
+
+## Sources that repeat rows
+
+The changelog first told users not to write old rows again. Two shipped sources do so under default settings:
+
+| Source | After a restart, reload or reconnection | At 4ca00d3 | Now |
+| --- | --- | --- | --- |
+| MQTT | The broker delivers each retained message again. | 5 samples for 4 readings, with Mosquitto | 4 |
+| Standard input | `cat` or `tail -F` starts over. | 3,904 samples for 2,002 readings | 2,002 |
+| OPC UA, Modbus | Every sample, the initial value too, is timed within its session. | Not affected, by the code | |
+| Trace replay | It skips to the present. | Not affected, by the code | |
+
+Each figure was the same in three runs. Sparkplug is only an output.
+
+| Option | Verdict |
+| --- | --- |
+| Subscribe without retained messages | Loses a reading that was published while the device was disconnected. |
+| Skip everything up to the newest timestamp so far | Loses the readings after a clock step, which is the original fault. |
+| Send a replayed row again under its first series | Not built. It needs a series per row, and a segment per change of series. |
+| A digest file that the source writes | Not built. A crash separates it from the spool: a digest without its row loses a reading, and a row without its digest is just what `tail -F` repeats. |
+| Digests that the spool derives from its own rows (chosen) | They are stored after their rows are synced, recomputed at a start, and dropped when their rows are lost. |
+
+Only earlier sessions are compared, because a source with whole-second timestamps writes equal rows that are distinct readings.
+Across sessions, rows that are equal in time and in every bit count as one, as equal samples of two runs already did.
+Each channel's last sample is also kept by name, since a retained message can outlive any limit, and a reload often changes the channel list.
+
+For 200,000 rows of 80 channels, alternating, an append took 2.7, 3.0 and 2.8 µs without digests and 6.7, 6.5 and 6.5 µs with them. Skipping a row took
+2.1 to 2.9 µs, and `Open` 7 to 9 ms either way. The Go package leaves it off: its caller knows whether it replays.
+
+The price: a sample that was spooled but never live, as during an outage, no longer becomes live when it is delivered again after a restart.
+It reaches history, and the stream stays stale until its next sample, as with every other source. A live frame also leaves before
+the sync, so a power loss can forget up to a second of rows that shore has; a replay then repeats those.
 
 ## An upgrade in the wrong order
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"twinsync.example/twinsync/internal/schema"
@@ -18,6 +19,7 @@ var (
 	ErrInvalidRow        = errors.New("invalid row")
 	ErrTimestampBackward = errors.New("timestamp is not later than the channel's previous one: the reading goes to history only")
 	ErrTimestampFuture   = errors.New("timestamp is in the future by cluster time: the reading goes to history only")
+	ErrRepeated          = errors.New("skipped samples that were already written before a restart or reconnection")
 )
 
 // Write takes a row in schema order that was sampled now, and returns its timestamp. Before the
@@ -53,7 +55,18 @@ func (s *Sender) WriteAt(now time.Duration, wallMs, timeMs int64, qualities []sc
 	}
 	s.timeline.observeCaller(now, wallMs, timeMs)
 	s.row.TimeMs, s.row.Provisional = timeMs, false
-	return s.acceptRow(now, true)
+	if !s.spool.RemoveRepeats(&s.row) {
+		return s.acceptRow(now, true)
+	}
+	warning := newRowWarning(timeMs, ErrRepeated)
+	if slices.Max(s.row.Qualities) == schema.Absent {
+		return warning
+	}
+	return errors.Join(s.acceptRow(now, true), warning)
+}
+
+func newRowWarning(timeMs int64, cause error) error {
+	return fmt.Errorf("%s: %w", time.UnixMilli(timeMs).UTC().Format(time.RFC3339Nano), cause)
 }
 
 // loadRow copies the caller's samples into s.row, with NaN and infinities as sensor faults.
@@ -100,7 +113,7 @@ func (s *Sender) acceptRow(now time.Duration, isCallerTime bool) error {
 	if isFuture {
 		cause = ErrTimestampFuture
 	}
-	return errors.Join(err, fmt.Errorf("%s: %w", time.UnixMilli(sample.timeMs).UTC().Format(time.RFC3339Nano), cause))
+	return errors.Join(err, newRowWarning(sample.timeMs, cause))
 }
 
 // isSupersededAt reports whether a sample at timeMs may become live after l.

@@ -49,7 +49,7 @@ func (n *Node) loadSetup() (*nodeSetup, error) {
 		return nil, err
 	}
 	setup.device, err = device.LoadConfig(n.configPath)
-	setup.device.Channels, setup.device.Logger = setup.source.Channels, n.logger
+	setup.device.Channels, setup.device.SkipRepeats, setup.device.Logger = setup.source.Channels, setup.source.canRepeat, n.logger
 	return setup, err
 }
 

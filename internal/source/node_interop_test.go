@@ -3,11 +3,16 @@
 package source_test
 
 import (
+	"fmt"
 	"math"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"twinsync.example/twinsync/client"
+	"twinsync.example/twinsync/internal/config"
+	"twinsync.example/twinsync/internal/expect"
 	"twinsync.example/twinsync/internal/peertest"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/source"
@@ -37,4 +42,40 @@ func TestOPCUAValuesReachTheTwinWithinTheirBounds(t *testing.T) {
 	site.waitForTwin("gearbox_oil_temperature", func(v *client.Value) bool { return math.Abs(v.GetFloat()-61.4) <= v.Bound && v.GetAge() < time.Second })
 	server.Kill()
 	site.waitForTwin("rotor_speed", (*client.Value).IsStale)
+}
+
+func TestRetainedMessageLeavesOneSample(t *testing.T) {
+	t.Parallel()
+	port, start := peertest.ReservePort(t), time.Now().Add(-time.Hour)
+	configPath := peertest.WriteFile(t, fmt.Sprintf("user root\nallow_anonymous true\nlistener %s 127.0.0.1\n", port))
+	broker := peertest.StartServer(t, port, "sbin/mosquitto", "-c", configPath)
+	site := startSite(t, "mqtt://127.0.0.1:"+port+"/data")
+	publish := func(speed int, flags ...string) {
+		payload := fmt.Sprintf(`{"time": %d, "rotor_speed": %v}`, start.UnixMilli()+int64(speed), float64(speed)*1.013)
+		expect.NoError(t, peertest.NewCommand(t, "bin/mosquitto_pub", append(flags, "-h", "127.0.0.1", "-p", port, "-q", "1", "-t", "data", "-m", payload)...).Run())
+	}
+	var expected []int
+	publishNext := func(connectionCount int, flags ...string) {
+		site.WaitUntil(t, "a connection", func() bool { return strings.Count(site.GetLog(), "connected to the source") == connectionCount })
+		expected = append(expected, len(expected)+1)
+		publish(len(expected), flags...)
+		site.waitForTwin("rotor_speed", func(v *client.Value) bool { return int(math.Round(v.GetFloat())) == len(expected) })
+	}
+	node, result := site.startNode(strings.NewReader(""))
+	publishNext(1)
+	publishNext(1, "-r")
+	expect.NoError(t, node.Reload(t.Context()))
+	publishNext(2)
+	broker.Kill()
+	peertest.StartServer(t, port, "sbin/mosquitto", "-c", configPath)
+	publish(2, "-r")
+	publishNext(3)
+
+	// With an empty standard input as its source, the node ends once everything is saved.
+	var settings config.Device
+	settingsPath := filepath.Join(site.deviceDirectory, "config.yaml")
+	expect.NoError(t, config.Load(settingsPath, &settings))
+	settings.Source = config.Source{}
+	expect.NoError(t, config.Save(settingsPath, &settings), node.Reload(t.Context()), <-result)
+	expect.Equal(t, "speeds", site.listSpeeds(start), expected)
 }

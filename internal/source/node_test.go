@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -127,4 +129,41 @@ func TestNodeReloadsItsChannelsAndSavesAllInput(t *testing.T) {
 		t.Fatalf("Run = %v; log:\n%s", err, site.GetLog())
 	}
 	site.waitForTwin("added", func(v *client.Value) bool { return v.Number == 9007199254740993 })
+}
+
+// listSpeeds returns the history of rotor_speed from start on, rounded to integers and sorted.
+func (s *testSite) listSpeeds(start time.Time) (speeds []int) {
+	s.t.Helper()
+	query := client.Query{Patterns: []string{"plant/wtg1/rotor_speed"}, From: start}
+	expect.NoError(s.t, s.reader.ReadHistory(s.t.Context(), query, func(series *client.Series) error {
+		for _, sample := range series.Samples {
+			speeds = append(speeds, int(math.Round(sample.Number.Float())))
+		}
+		return nil
+	}))
+	slices.Sort(speeds)
+	return speeds
+}
+
+func TestInputThatStartsOverLeavesOneSamplePerReading(t *testing.T) {
+	site, start := startSite(t, ""), time.Now().Add(-time.Hour).Truncate(time.Second)
+	input, expected := "time,rotor_speed\n", []int(nil)
+	addRow := func(row int) {
+		speed := len(expected)
+		input, expected = input+fmt.Sprintf("%d,%v\n", start.UnixMilli()+100*int64(row), float64(speed)+math.Sin(float64(speed*speed))/3), append(expected, speed)
+	}
+	for row := range 2000 {
+		addRow(row)
+	}
+	for run := range 3 {
+		_, result := site.startNode(strings.NewReader(input))
+		expect.NoError(t, <-result)
+		speeds := site.listSpeeds(start)
+		expect.Equal(t, fmt.Sprint("sample count after run ", run), len(speeds), len(expected))
+		expect.Equal(t, "speeds", speeds, expected)
+		// The next run lacks the first rows, and adds a new row and another reading with an old timestamp.
+		input = "time,rotor_speed\n" + strings.SplitN(input, "\n", 100)[99]
+		addRow(2000 + run)
+		addRow(1000)
+	}
 }

@@ -31,6 +31,8 @@ type Sink interface {
 	WriteMeasuredRow(timeMs int64, qualities []schema.Quality, values []schema.Value) error
 	// WriteRow takes a row whose Unix time comes from the peer.
 	WriteRow(timeMs int64, qualities []schema.Quality, values []schema.Value) error
+	// StartSession precedes each connection attempt.
+	StartSession()
 }
 
 // Options configures a Source.
@@ -60,7 +62,10 @@ type Source struct {
 	scalings []scaling
 	// reconnects is false for standard input.
 	reconnects bool
-	logger     *slog.Logger
+	// canRepeat means that the peer can deliver a timestamped row again: a retained MQTT message, or
+	// input that starts over. OPC UA and Modbus samples are never older than their session.
+	canRepeat bool
+	logger    *slog.Logger
 }
 
 // New validates the channels' addresses. It does not connect.
@@ -88,7 +93,8 @@ func New(options Options) (*Source, error) {
 	default:
 		s.adapter, err = newInputAdapter(options)
 	}
-	if address.Scheme == config.SchemeOPCUA || address.Scheme == config.SchemeModbus {
+	isSampled := address.Scheme == config.SchemeOPCUA || address.Scheme == config.SchemeModbus
+	if s.canRepeat = !isSampled; isSampled {
 		for index := range s.Channels {
 			s.Channels[index].Interval = max(s.Channels[index].Interval, options.Settings.Interval)
 		}
@@ -111,6 +117,7 @@ func (s *Source) Run(ctx context.Context, sink Sink) error {
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		writer.isConnected = false
 		writer.discardRow()
+		sink.StartSession()
 		err := s.adapter.runSession(ctx, writer)
 		switch {
 		case writer.sinkError != nil:

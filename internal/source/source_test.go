@@ -41,6 +41,8 @@ func (r *Recorder) Now() time.Time {
 	return r.fixedNow
 }
 
+func (r *Recorder) StartSession() {}
+
 func (r *Recorder) WriteMeasuredRow(timeMs int64, qualities []schema.Quality, values []schema.Value) error {
 	return r.WriteRow(timeMs, qualities, values)
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // Directory is the file system as the spool uses it: one flat directory of append-only files.
-// Sync and Remove run concurrently with the other methods.
+// Create, Sync and Remove run concurrently with the other methods.
 type Directory interface {
 	// List returns the size of each file by name.
 	List() (map[string]int64, error)

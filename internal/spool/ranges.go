@@ -13,6 +13,8 @@ type Range struct {
 // Count returns the number of indexes in r.
 func (r Range) Count() uint64 { return r.End - min(r.Start, r.End) }
 
+func (r Range) overlaps(other Range) bool { return r.Start < other.End && other.Start < r.End }
+
 // Ranges is a set of row indexes. Its ranges ascend, are not empty and do not touch.
 type Ranges []Range
 

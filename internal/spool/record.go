@@ -31,6 +31,7 @@ const (
 	kindHeader = iota
 	kindProgress
 	kindRow
+	kindDigests
 )
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
@@ -224,17 +225,25 @@ func parseRow(body []byte) (storedRow, error) {
 // decodeLane fills qualities and values, which are zeroed and as wide as the lane, with either
 // the refused samples or the others, and reports whether the lane has any.
 func (r *storedRow) decodeLane(s *schema.Schema, lane schema.Priority, isRefused bool, qualities []schema.Quality, values []schema.Value) (bool, error) {
-	reader := wire.NewReader(r.samples)
-	packed := reader.ReadRaw((len(s.Channels) + qualitiesPerByte - 1) / qualitiesPerByte)
 	sampled := false
-	for channel := 0; channel < len(s.Channels) && reader.Err() == nil; channel++ {
+	err := r.decodeSamples(len(s.Channels), func(channel int, quality schema.Quality, value schema.Value) {
+		if quality != schema.Absent && s.Channels[channel].Priority == lane && r.isRefused(channel) == isRefused {
+			qualities[s.LaneIndexes[channel]], values[s.LaneIndexes[channel]], sampled = quality, value, true
+		}
+	})
+	return sampled, err
+}
+
+// decodeSamples calls visit for each channel, also if it is Absent.
+func (r *storedRow) decodeSamples(channelCount int, visit func(channel int, quality schema.Quality, value schema.Value)) error {
+	reader := wire.NewReader(r.samples)
+	packed := reader.ReadRaw((channelCount + qualitiesPerByte - 1) / qualitiesPerByte)
+	for channel := 0; channel < channelCount && reader.Err() == nil; channel++ {
 		quality, value := schema.Quality(packed[channel/qualitiesPerByte]>>(channel%qualitiesPerByte*2)&3), uint64(0)
 		if quality == schema.Good {
 			value = reader.ReadUint64()
 		}
-		if quality != schema.Absent && s.Channels[channel].Priority == lane && r.isRefused(channel) == isRefused {
-			qualities[s.LaneIndexes[channel]], values[s.LaneIndexes[channel]], sampled = quality, schema.Value(value), true
-		}
+		visit(channel, quality, schema.Value(value))
 	}
-	return sampled, reader.Finish()
+	return reader.Finish()
 }

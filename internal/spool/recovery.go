@@ -24,10 +24,17 @@ func Open(directory Directory, current *schema.Schema, options Options, now time
 			options.Retention, options.MaxBytes, MinMaxBytes)
 	}
 	s := &Spool{directory: directory, options: options, schema: current, identity: Identity{InstallationID: options.InstallationID}}
-	if err := s.loadFiles(); err != nil {
-		return nil, fmt.Errorf("open spool: %w", err)
+	sizes, err := directory.List()
+	if err == nil {
+		err = s.loadFiles(sizes)
 	}
-	if err := s.loadProgress(); err != nil {
+	if err == nil {
+		err = s.loadProgress()
+	}
+	if err == nil && options.SkipRepeats {
+		err = s.loadDigests(sizes)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("open spool: %w", err)
 	}
 	s.identity.BootCount++
@@ -40,11 +47,7 @@ func Open(directory Directory, current *schema.Schema, options Options, now time
 }
 
 // loadFiles reads the name and the header of every log file and ignores other files.
-func (s *Spool) loadFiles() error {
-	sizes, err := s.directory.List()
-	if err != nil {
-		return err
-	}
+func (s *Spool) loadFiles(sizes map[string]int64) error {
 	// A file's name holds its schema's hash, so any intact header can replace a damaged one.
 	schemas := map[string]*schema.Schema{string(s.schema.Hash[:]): s.schema}
 	var hashes []string

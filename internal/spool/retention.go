@@ -94,7 +94,9 @@ func (s *Spool) recordLoss(rows Range, fromMs, toMs int64) {
 		s.pending[lane].Remove(rows)
 		s.pending[lane].limitLength(maxPendingRangeCount)
 	}
-	s.lostRowCount += count
+	if s.lostRowCount += count; count > 0 {
+		s.forgetRows(rows)
+	}
 	s.progressChanged = true
 	fromMs, toMs = cmp.Or(fromMs, toMs), cmp.Or(toMs, fromMs)
 	if count == 0 || fromMs == 0 {

@@ -50,6 +50,8 @@ type Options struct {
 	// InstallationID is a random number, drawn at each start. The spool adopts it if its directory is
 	// new, and derives this start's series from it.
 	InstallationID uint64
+	// SkipRepeats keeps the digests that RemoveRepeats needs.
+	SkipRepeats bool
 }
 
 // file describes one log file.
@@ -94,6 +96,8 @@ type Spool struct {
 	lostRowCount             uint64
 	damagedBytes             int64
 	buffer                   []byte
+	// repeats is nil unless Options.SkipRepeats is set.
+	repeats *repeatFilter
 }
 
 // Schema returns the schema of appended rows.
@@ -159,7 +163,11 @@ func (s *Spool) Append(now time.Duration, row *Row) (uint64, error) {
 		}
 	}
 	s.buffer = row.append(s.buffer[:0], index)
-	return index, errors.Join(rotateErr, s.writeBuffer())
+	err := s.writeBuffer()
+	if err == nil && s.repeats != nil && !row.Provisional {
+		s.repeats.addRow(index, row, s.repeats.channelKeys)
+	}
+	return index, errors.Join(rotateErr, err)
 }
 
 // markPending bridges the rows that have no sample in the lane, so that a slow lane's backlog
@@ -197,6 +205,7 @@ func (s *Spool) createFile() error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrWrite, err)
 	}
+	s.sealDigests()
 	if s.writer != nil {
 		s.sealedWriters = append(s.sealedWriters, s.writer)
 	}

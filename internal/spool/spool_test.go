@@ -38,15 +38,19 @@ func openSpool(t testing.TB, directory spool.Directory, options spool.Options) *
 	return s
 }
 
-// appendRows appends rows whose value is their number and whose time is startMs plus 100 times
-// it. Every tenth has a slow sample.
+// newRow returns a row whose value is number and whose time is startMs plus 100 times it. Every
+// tenth has a slow sample.
+func newRow(number int) *spool.Row {
+	row := &spool.Row{TimeMs: startMs + int64(number)*100, Qualities: []schema.Quality{schema.Good, schema.Absent}, Values: []schema.Value{schema.Value(number), 0}}
+	if number%10 == 0 {
+		row.Qualities[1], row.Values[1] = schema.Good, schema.Value(number)
+	}
+	return row
+}
+
 func appendRows(s *spool.Spool, from, to int) (result error) {
 	for number := from; number < to; number++ {
-		row := spool.Row{TimeMs: startMs + int64(number)*100, Qualities: []schema.Quality{schema.Good, schema.Absent}, Values: []schema.Value{schema.Value(number), 0}}
-		if number%10 == 0 {
-			row.Qualities[1], row.Values[1] = schema.Good, schema.Value(number)
-		}
-		_, err := s.Append(0, &row)
+		_, err := s.Append(0, newRow(number))
 		result = errors.Join(result, err)
 	}
 	return result

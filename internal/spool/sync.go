@@ -13,6 +13,7 @@ type SyncJob struct {
 	// active is nil if nothing was written since the last job.
 	active        File
 	sealed        []File
+	digestSets    []*digestSet
 	syncDirectory bool
 	obsoleteNames []string
 	err           error
@@ -30,6 +31,10 @@ func (s *Spool) PrepareSync(now time.Duration) *SyncJob {
 		s.progressChanged = err != nil
 		job.active, job.obsoleteNames, job.err = s.writer, s.detachSavedFiles(), errors.Join(job.err, err)
 	}
+	if f := s.repeats; f != nil {
+		job.digestSets, job.obsoleteNames = f.unstored, append(job.obsoleteNames, f.obsoleteNames...)
+		f.unstored, f.obsoleteNames = nil, nil
+	}
 	return job
 }
 
@@ -42,7 +47,11 @@ func (j *SyncJob) Run() error {
 	if j.active != nil {
 		err = errors.Join(err, j.active.Sync())
 	}
-	if j.syncDirectory {
+	// A digest must not survive a power loss that its row does not.
+	for index := 0; index < len(j.digestSets) && err == nil; index++ {
+		err = j.digestSets[index].storeRecord(j.directory)
+	}
+	if j.syncDirectory || len(j.digestSets) > 0 {
 		err = errors.Join(err, j.directory.Sync())
 	}
 	// Deleting after the sync keeps a recovery from finding pending rows whose file is gone.
