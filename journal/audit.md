@@ -145,14 +145,47 @@ in the documented order, with the devices restarted during link cuts and 27,011 
 - **Finding 3 remains:** 3.0 s with all disks at 15 operations a second.
 - **Clocks and admission.** With all twins ten years ahead and one of them restarted, no stream's lag exceeded its limit. Of 1,547 large
   reads, 624 got "this node is busy" and the others a reply, whose values were whole and right. `high` lagged by at most 1.0 s meanwhile.
-- **The 37 differing event sequences are unexplained.** No event was wrong or repeated, and no checked crossing lacked one.
-  The subscribers got two more snapshots in that run, and watchers that resume from snapshots at different log positions
-  would differ legitimately. The reader did not save the sequences, so this is a guess.
+- **37 devices' event sequences differed.** No event was wrong or repeated, and no checked crossing lacked one. The subscribers got
+  two more snapshots in that run. The sequences were not saved; [the next section](#why-two-watchers-differed) reproduces such differences.
 
 Not audited: isolation between sites, and clocks that stay wrong for the 5 minutes after which cluster time may step.
 
 bb29fdb fixes the upgrade; [repeated-timestamps.md](repeated-timestamps.md#an-upgrade-in-the-wrong-order) has the design. Its author, not the auditor, then ran the
 auditor's script with devices first, and with gateways and devices first. Neither run had a violation or a difference between replicas.
+
+## Why two watchers differed
+
+`TestWatchersAgreeOutsideAnnouncedGaps` runs real processes on loopback: 90 devices, two conditions, a watcher on each replica and one
+that changes its replica every 700 ms. Its faults are a killed, a wiped and an isolated twin, a fade, a clock step, all twins killed for
+1 and for 11 s, and all paused for 12 s as in run B. It saves every message, and compares events and evaluator state wherever two watchers
+have a message at one log index. Three runs of each version had about 56,000 events each:
+
+| | 4ca00d3 | Fixed |
+| --- | --- | --- |
+| Differences outside `missed` ranges; snapshots without the exact range | 0; 0 | 0; 0 |
+| Gaps of the changing watcher, per condition | 2, 2, 2 | 0, 0, 0 |
+| Gaps of the three others together | 8, 8, 8 | 2, 2, 2 |
+
+**The pause of 12 s gave every watcher a snapshot, although no replica had lost anything.** The ring aged by cluster time, so the first
+entry after the pause evicted every cursor. That accounts for one more snapshot per subscriber in run B. In two runs of three, two watchers
+got theirs at different log positions, and in one of these the snapshots held different samples of all 90 devices. The two gaps that remain
+are legitimate and announced: the watcher that stays on the wiped twin misses 1.2 to 1.3 s, and the one on the isolated twin 12 s.
+
+Reading the code found five more faults, which these runs did not trigger. The first four were silent. Each now has a test.
+
+| Fault | Fix |
+| --- | --- |
+| Samples in the entry that changed their device's channel list gave no event, so an excursion was lost. | The replacement takes effect in log order. |
+| When shedding ended without a new sample, a running watch stayed `STALE`, while a new watch and `EvaluateCondition` gave the held value's result. | The entry restates the lane's values. |
+| The same after a changed channel list. | Streams keep their state by name. |
+| A running watch turned stale 1 ms before a snapshot did. | One rule for both. |
+| A twin that had just restarted answered `missed` for a cursor that its peers held, and any twin did so after a changed channel list. | The Go client first tries the other nodes. The ring keeps replaced devices. |
+
+The invariant behind the middle three is now tested after each of 400 random steps: a watch's state equals a snapshot's. Run B had shedding and a wiped
+twin as well as the pause, and without its sequences I cannot say how many of the 37 each caused.
+
+A forwarding node could try the other replicas too. I built that and removed it before committing: with one replica paused, the search outlasts
+a client's 300 ms timeout and would start over for ever.
 
 ## The deployment guide
 

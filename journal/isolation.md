@@ -53,6 +53,24 @@ their p99 rose from 150-190 to 250-310 ms.
 | Threads with a low priority for queries | A descheduled thread still holds its Go processor, and delays the collector's pauses. |
 | One core for a whole history query | A query can run for a minute, and would block all large reads of a small node. |
 
+## Stalled clients
+
+A history stream sent from inside its scan, so six clients that stopped reading held all of a site's scans until their 15 s timeout. Eight unread
+large replies likewise held its reply slots for a minute.
+
+| Option | Verdict |
+| --- | --- |
+| Release the slot during each send | The slot bounds memory, and each of 96 streams could keep a million decoded samples. |
+| Pause the scan at every send | A message is a tenth or less of the spans that are decoded together, and each pause decodes them again. |
+| Pause only a stalled scan, in one pool | `GetWindows` takes a slot per device, so it would wait for slow clients 600 times. |
+| A pool for streams, whose scans pause after 100 ms in one send if another waits (chosen) | A node can hold 16 scans instead of 8, and 4 of maintenance. |
+
+Only the last was built. A reply that is already encoded cannot be paused, so it is aborted, after 2 s and only if another request waits.
+
+On a demo of 20 devices with 3 to 5 minutes of history and 20 stalled streams, alternating, `GetWindows` of all streams took 0.04, 12.9 and 42.7 s
+before, and 0.04, 0.04 and 0.05 s afterwards, as without them. I did not find out why the first run was not delayed; a stream that stalls
+between two devices holds no scan.
+
 ## What remains
 
 - Site 2's point reads still have a p99 of 14 to 64 ms under a flood, against 8 to 12 without. On 2 cores they share one
