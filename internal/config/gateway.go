@@ -5,6 +5,9 @@ import (
 	"fmt"
 )
 
+// DefaultBackfillSpeed restores an hour of readings in 11 minutes.
+const DefaultBackfillSpeed = 5.5
+
 // Gateway configures one of a site's gateways.
 type Gateway struct {
 	Credential string `yaml:"credential"`
@@ -18,6 +21,9 @@ type Gateway struct {
 	// BatchRows never sends a high lane's rows one by one. That saves a seventh of all nodes' CPU time
 	// and adds up to 100 ms of lag, so it is off unless CPU is short; see journal/batch-rows.md.
 	BatchRows bool `yaml:"batch_rows,omitempty"`
+	// BackfillSpeed limits backfill to this multiple of the live readings per second; 0 means
+	// DefaultBackfillSpeed. Raise it if device hosts and twins have CPU to spare; see journal/backfill.md.
+	BackfillSpeed float64 `yaml:"backfill_speed,omitempty"`
 	// Revoked holds the serial numbers of revoked credentials.
 	Revoked []string `yaml:"revoked,omitempty"`
 }
@@ -33,6 +39,9 @@ func (c *Gateway) Complete(directory string) error {
 	problems := []error{ResolvePath("credential", &c.Credential, directory), ValidateAddress("listen", c.Listen), c.LagLimits.validate()}
 	if c.LinkKbps <= 0 {
 		problems = append(problems, fmt.Errorf("link_kbps is %d; expected the link's rate in kilobits per second", c.LinkKbps))
+	}
+	if !(c.BackfillSpeed >= 0) {
+		problems = append(problems, fmt.Errorf("backfill_speed is %v; expected a positive multiple of the live readings per second", c.BackfillSpeed))
 	}
 	if len(c.Replicas) == 0 {
 		problems = append(problems, errors.New("replicas is required"))

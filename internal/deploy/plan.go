@@ -71,11 +71,12 @@ func (t Twin) GetNode() config.Node {
 
 // Site is a group of devices behind one link.
 type Site struct {
-	Name      string        `yaml:"name"`
-	LinkKbps  int           `yaml:"link_kbps"`
-	BatchRows bool          `yaml:"batch_rows,omitempty"`
-	Gateways  []Machine     `yaml:"gateways"`
-	Devices   []DeviceGroup `yaml:"devices"`
+	Name          string        `yaml:"name"`
+	LinkKbps      int           `yaml:"link_kbps"`
+	BatchRows     bool          `yaml:"batch_rows,omitempty"`
+	BackfillSpeed float64       `yaml:"backfill_speed,omitempty"`
+	Gateways      []Machine     `yaml:"gateways"`
+	Devices       []DeviceGroup `yaml:"devices"`
 }
 
 // DeviceGroup lists devices that share a channel list.

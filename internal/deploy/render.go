@@ -157,7 +157,7 @@ func (r *renderer) renderGateways(plan *Plan, site Site) error {
 	for _, gateway := range site.Gateways {
 		file := &config.Gateway{
 			Credential: credentialName, Listen: gateway.getListenAddress(0), Replicas: replicas,
-			LinkKbps: site.LinkKbps, BatchRows: site.BatchRows, LagLimits: plan.LagLimits, Revoked: r.next.Revoked,
+			LinkKbps: site.LinkKbps, BatchRows: site.BatchRows, BackfillSpeed: site.BackfillSpeed, LagLimits: plan.LagLimits, Revoked: r.next.Revoked,
 		}
 		if err := r.addConfig(path.Join(site.Name, gateway.Name), file); err != nil {
 			return err

@@ -34,6 +34,7 @@ func (c *Core) grantBackfill(now time.Duration) {
 	if c.allocator.isDegraded() {
 		return
 	}
+	c.sender.SetMaxBackfillRate(c.getBackfillSampleRate() * c.backfillMeter.getSampleSize())
 	maxBytes := backfillQuantum + int(c.sender.GetBackfillRate()*backfillWindow.Seconds()) - c.sender.GetBacklog(now, link.Backfill)
 	for _, d := range c.devices {
 		if account := &d.backfill; account.credit > account.usedBytes && now-account.grantTime < grantTimeout {

@@ -44,9 +44,10 @@ type CoreOptions struct {
 	// Name is the gateway's name in its status reports.
 	Name string
 	link.SenderOptions
-	// BatchRows is config.Gateway.BatchRows.
-	BatchRows bool
-	Logger    *slog.Logger
+	// BatchRows and BackfillSpeed are those of config.Gateway.
+	BatchRows     bool
+	BackfillSpeed float64
+	Logger        *slog.Logger
 }
 
 // Core is the gateway's deterministic logic. It is not safe for concurrent use.
@@ -67,6 +68,7 @@ type Core struct {
 	liveRate         float64
 	claimantsRefused uint64
 	backfillCursor   int
+	backfillMeter    backfillMeter
 	isLinkUp         bool
 	buffer           []byte
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -165,6 +166,31 @@ func TestBackfillLeavesCapacityOnASlowShore(t *testing.T) {
 	s.expectLag(schema.High, 0.99, before+100*time.Millisecond)
 	if kbps := s.backfillBytes * 8 / 60_000; kbps < 800 {
 		t.Errorf("backfill ran at %d kbps, expected most of shore's spare 1200", kbps)
+	}
+}
+
+func TestBackfillSpeedLimitsSamplesWhateverTheirSize(t *testing.T) {
+	t.Parallel()
+	for _, item := range []struct {
+		deviceCount     int
+		rowCount        uint32
+		speed, expected float64
+	}{
+		{600, 4000, 0, 5.5 * 480_000},
+		{600, 16_000, 0, 5.5 * 480_000},
+		{600, 4000, 8, 8 * 480_000},
+		{20, 4000, 0, 5.5 * 200_000},
+	} {
+		s := newTestSite(t, makeConditions(4000), 1, item.deviceCount)
+		s.cores[0].options.BackfillSpeed, s.backfillRowCount = item.speed, item.rowCount
+		s.startBackfill()
+		s.run(10 * time.Second)
+		s.backfillBytes = 0
+		s.run(20 * time.Second)
+		rate := float64(s.backfillBytes) / backfillFrameSize * float64(item.rowCount*testHello.ChannelCounts[schema.High]) / 20
+		if math.Abs(rate/item.expected-1) > 0.08 {
+			t.Errorf("%+v: backfill ran at %.0f samples a second", item, rate)
+		}
 	}
 }
 

@@ -46,6 +46,8 @@ type segment struct {
 	flow   *link.Flow
 	// reportedSequence is the last Saved.NextSequence that the device was told.
 	reportedSequence uint64
+	// channelCount is set for backfill.
+	channelCount float64
 }
 
 func (d *device) handleMessage(now time.Duration, message lan.Message) error {
@@ -92,6 +94,10 @@ func (d *device) handleFrame(now time.Duration, frame *lan.Frame) error {
 		d.lanes[frame.Class].recordFrame(now, frame)
 	} else if frame.Class == lan.ClassBackfill {
 		d.backfill.usedBytes += uint64(len(frame.Payload))
+		if item.channelCount == 0 {
+			item.channelCount = d.getChannelCount(frame)
+		}
+		d.core.backfillMeter.recordFrame(frame, item.channelCount)
 	}
 	return nil
 }

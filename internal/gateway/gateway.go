@@ -54,7 +54,10 @@ func Start(options Options) (*Gateway, error) {
 	g.ctx, g.cancel = context.WithCancel(context.Background())
 	senderOptions := link.SenderOptions{RateKbps: options.Config.LinkKbps, LagLimits: options.Config.LagLimits.Resolve()}
 	rand.Read(senderOptions.Seed[:])
-	g.core = NewCore(CoreOptions{Name: options.Credential.Node, SenderOptions: senderOptions, BatchRows: options.Config.BatchRows, Logger: options.Logger}, (*socketOutput)(g))
+	g.core = NewCore(CoreOptions{
+		Name: options.Credential.Node, SenderOptions: senderOptions, Logger: options.Logger,
+		BatchRows: options.Config.BatchRows, BackfillSpeed: options.Config.BackfillSpeed,
+	}, (*socketOutput)(g))
 	g.Reload(options.Config)
 	g.workers.Go(g.acceptDevices)
 	g.workers.Go(g.runTimer)

@@ -18,8 +18,9 @@ import (
 )
 
 const (
-	testRowPeriod   = 100 * time.Millisecond
-	backfillSegment = 100
+	testRowPeriod     = 100 * time.Millisecond
+	backfillSegment   = 100
+	backfillFrameSize = 3000
 	// testLevelFactor deliberately differs from the allocator's model.
 	testLevelFactor = 0.7
 )
@@ -36,9 +37,11 @@ type testSite struct {
 	devices    []*testDevice
 	byName     map[string]*testDevice
 	// sampleBits is the cost of a sample at nominal bounds.
-	sampleBits    float64
-	getRowSize    func(d *testDevice, priority int, level uint8, at time.Duration) float64
-	backfillBytes int
+	sampleBits float64
+	getRowSize func(d *testDevice, priority int, level uint8, at time.Duration) float64
+	// backfillRowCount is the rows in each backfill frame, which holds the high lane.
+	backfillRowCount uint32
+	backfillBytes    int
 	// lags holds each lane's lag every testRowPeriod; changeCount counts changes of allocations.
 	lags        [schema.PriorityCount][]time.Duration
 	changeCount int
@@ -177,7 +180,7 @@ func (s *testSite) sampleDevice(d *testDevice) {
 		s.sampleLane(d, priority)
 	}
 	for d.hasPending && d.backfillSent < d.heartbeat.BackfillCredit {
-		frame := lan.Frame{Class: lan.ClassBackfill, Segment: backfillSegment, Sequence: d.backfillSequence, Payload: make([]byte, 3000)}
+		frame := lan.Frame{Class: lan.ClassBackfill, Segment: backfillSegment, Sequence: d.backfillSequence, RowCount: s.backfillRowCount, Payload: make([]byte, backfillFrameSize)}
 		d.core.HandleMessage(s.now, d.id, &frame)
 		d.backfillSent, d.backfillSequence = d.backfillSent+uint64(len(frame.Payload)), d.backfillSequence+1
 	}

@@ -23,7 +23,8 @@ const (
 // apply one log in order, so live frames would wait behind it.
 type backfillLimiter struct {
 	pacer
-	share                           float64
+	// maxRate is in bytes per second.
+	share, maxRate                  float64
 	hasBackedOff, wasDelayed        bool
 	minDelay                        windowedMinimum
 	growTime, backoffTime, busyTime time.Duration
@@ -37,22 +38,24 @@ func (l *backfillLimiter) update(now time.Duration, capacity float64, isBusy boo
 	if isBusy {
 		l.busyTime = now
 	}
-	if isBusy && now-l.growTime >= backfillStep {
+	if isBusy && now-l.growTime >= backfillStep && l.share*capacity < l.maxRate {
 		increment := l.share * (backfillGrowth - 1)
 		if l.hasBackedOff {
 			increment = backfillIncrement
 		}
 		l.share, l.growTime = min(l.share+increment, 1), now
 	}
-	l.refill(now, l.share*capacity)
+	l.refill(now, l.getRate(capacity))
 }
 
+func (l *backfillLimiter) getRate(capacity float64) float64 { return min(l.share*capacity, l.maxRate) }
+
 // observeDelay takes the primary replica's apply delay.
-func (l *backfillLimiter) observeDelay(now, delay time.Duration) {
+func (l *backfillLimiter) observeDelay(now, delay time.Duration, capacity float64) {
 	isDelayed := l.minDelay.getExcess(now, delay) > applyDelayLimit
 	if isDelayed && l.wasDelayed {
 		if l.growTime = now; now-l.backoffTime >= backfillStep {
-			l.share, l.hasBackedOff, l.backoffTime = max(l.share*backfillBackoff, minBackfillShare), true, now
+			l.share, l.hasBackedOff, l.backoffTime = max(l.getRate(capacity)/capacity*backfillBackoff, minBackfillShare), true, now
 		}
 	}
 	l.wasDelayed = isDelayed

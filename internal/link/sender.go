@@ -86,7 +86,7 @@ type Counters struct {
 func NewSender(options SenderOptions) *Sender {
 	s := &Sender{options: options, random: rand.New(rand.NewChaCha8(options.Seed)), progressTime: -outageTimeout}
 	s.estimator = newCapacityEstimator(float64(options.RateKbps) * 1000 / 8 * utilization)
-	s.session = newSenderSession(s.random.Uint64())
+	s.session, s.backfill.maxRate = newSenderSession(s.random.Uint64()), s.estimator.ceiling
 	return s
 }
 
@@ -143,7 +143,7 @@ func (s *Sender) HandleAck(now time.Duration, pathIndex int, datagram []byte) er
 			s.progressTime = now
 		}
 		if source == s.primary {
-			s.backfill.observeDelay(now, message.applyDelay)
+			s.backfill.observeDelay(now, message.applyDelay, s.GetCapacity())
 		}
 		// A gateway without devices sends too little to measure the link.
 		if s.deviceCount > 0 {
@@ -207,7 +207,10 @@ func (s *Sender) NeedsRedial(now time.Duration, index int) bool {
 func (s *Sender) GetCapacity() float64 { return s.estimator.capacity * s.estimator.share }
 
 // GetBackfillRate returns the most that backfill may take at present, in bytes per second.
-func (s *Sender) GetBackfillRate() float64 { return s.GetCapacity() * s.backfill.share }
+func (s *Sender) GetBackfillRate() float64 { return s.backfill.getRate(s.GetCapacity()) }
+
+// SetMaxBackfillRate limits GetBackfillRate.
+func (s *Sender) SetMaxBackfillRate(rate float64) { s.backfill.maxRate = rate }
 
 // IsFaded reports whether the estimated capacity is below the configured rate.
 func (s *Sender) IsFaded() bool { return s.estimator.capacity < s.estimator.ceiling }

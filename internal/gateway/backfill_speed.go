@@ -1,0 +1,58 @@
+package gateway
+
+import (
+	"cmp"
+
+	"twinsync.example/twinsync/internal/config"
+	"twinsync.example/twinsync/internal/lan"
+	"twinsync.example/twinsync/internal/protocol"
+)
+
+const (
+	// minBackfillChannelCount lets a small site backfill at a rate that one core still carries easily.
+	minBackfillChannelCount = 20_000
+	// backfillMeterBytes is how much recent backfill the size of a sample is averaged over.
+	backfillMeterBytes = 64 << 10
+)
+
+// getBackfillSampleRate returns the most samples per second that backfill may carry. CPU time on
+// devices and shore follows samples, not bytes, and the link sees neither a device host's delay
+// nor a subscriber's; see journal/backfill.md. A lane that has stopped still has rows to backfill.
+func (c *Core) getBackfillSampleRate() float64 {
+	minRowRate, liveRate := 1/priorRowPeriod.Seconds(), 0.0
+	for _, d := range c.devices {
+		for priority := range d.lanes {
+			liveRate += d.lanes[priority].channelCount * max(d.lanes[priority].rowRate, minRowRate)
+		}
+	}
+	return cmp.Or(c.options.BackfillSpeed, config.DefaultBackfillSpeed) * max(liveRate, minBackfillChannelCount*minRowRate)
+}
+
+// backfillMeter holds decaying sums over the site's backfill frames.
+type backfillMeter struct {
+	byteCount, sampleCount float64
+}
+
+func (m *backfillMeter) recordFrame(frame *lan.Frame, channelCount float64) {
+	size := float64(len(frame.Payload))
+	decay := backfillMeterBytes / (backfillMeterBytes + size)
+	m.byteCount, m.sampleCount = m.byteCount*decay+size, m.sampleCount*decay+float64(frame.RowCount)*channelCount
+}
+
+// getSampleSize returns bytes per sample.
+func (m *backfillMeter) getSampleSize() float64 {
+	return (m.byteCount + priorSampleSize) / (m.sampleCount + 1)
+}
+
+// getChannelCount returns the width of the segment whose first frame on this connection is frame.
+// One that began at another gateway does not name its lane, and gets the mean width.
+func (d *device) getChannelCount(frame *lan.Frame) float64 {
+	if header, _, err := protocol.ParseSegmentHeader(frame.Payload); err == nil && frame.Sequence == 0 {
+		return d.lanes[header.Priority].channelCount
+	}
+	var total, laneCount float64
+	for priority := range d.lanes {
+		total, laneCount = total+d.lanes[priority].channelCount, laneCount+min(d.lanes[priority].channelCount, 1)
+	}
+	return total / max(laneCount, 1)
+}
