@@ -13,7 +13,7 @@ const (
 	backfillBackoff   = 0.7
 	// applyDelayLimit is the extra delay from receipt to application, in two consecutive
 	// acknowledgements, that means that shore is falling behind.
-	applyDelayLimit = 60 * time.Millisecond
+	applyDelayLimit = 35 * time.Millisecond
 	// backfillIdleTimeout starts the next backfill slowly again.
 	backfillIdleTimeout = 5 * time.Second
 )
