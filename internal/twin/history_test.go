@@ -121,6 +121,36 @@ func (f *fixture) expectWindowsMatchHistory(length time.Duration) {
 	}
 }
 
+func TestGapCountsHoweverLittleOfItIsInTheRange(t *testing.T) {
+	f := newFixture(t, Options{})
+	live := f.addDevice("a").startSegment(schema.High, false)
+	boundaryMs := history.GetRollupStart(startMs) + 2*history.RollupLength.Milliseconds()
+	f.runLive(live, boundaryMs-1200-f.nowMs)
+	f.advance(2800)
+	f.runLive(live, 700_000)
+	for _, length := range []time.Duration{2 * time.Second, history.RollupLength} {
+		lengthMs := length.Milliseconds()
+		expected := []float64{1 - 1299/float64(lengthMs), 1 - 1600/float64(lengthMs)}
+		for index, window := range f.readWindows("speed", boundaryMs-1, boundaryMs+1, length) {
+			expect.Equal(t, "completeness", window.Completeness, expected[index])
+			expect.Equal(t, "the window read alone", f.readWindows("speed", window.FromMs, window.ToMs, length), []history.Window{window})
+		}
+	}
+	expect.Equal(t, "completeness between two samples", f.readWindows("speed", boundaryMs+5000, boundaryMs+5001, 1234*time.Millisecond)[0].Completeness, 1)
+	for _, item := range []struct {
+		fromMs, toMs int64
+		expected     []history.Gap
+	}{
+		{-2000, 0, []history.Gap{{FromMs: boundaryMs - 1299, ToMs: boundaryMs}}},
+		{0, 2000, []history.Gap{{FromMs: boundaryMs, ToMs: boundaryMs + 1600}}},
+		{-2000, -1200, nil},
+		{1550, 2950, nil},
+	} {
+		_, gaps := f.readHistory("a", "speed", boundaryMs+item.fromMs, boundaryMs+item.toMs)
+		expect.Equal(t, "gaps", gaps, item.expected)
+	}
+}
+
 func TestWindowsStayRightUnderBackfillAndDuplicates(t *testing.T) {
 	f := newFixture(t, Options{})
 	device := f.addDevice("a")

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -43,9 +44,27 @@ func (r *Reader) listLostRanges(fromMs, toMs int64) (ranges []timeRange, err err
 	return ranges, err
 }
 
-// gapFinder derives one channel's gaps from its ascending samples.
+const (
+	// maxGapMarginMs limits getGapMarginMs, and so what a slow channel adds to a read of fast ones.
+	maxGapMarginMs = 60_000
+	// sampleJitterMs is how much later than its interval a sample may be.
+	sampleJitterMs = 250
+)
+
+// getGapMarginMs returns how far a read looks beyond each end of its range. Only a sample there
+// shows whether that end lies in a gap.
+func (r *Reader) getGapMarginMs() (marginMs int64) {
+	for _, stream := range r.state.Streams {
+		marginMs = max(marginMs, GetGapThresholdMs(stream.Channel))
+	}
+	return min(marginMs, maxGapMarginMs)
+}
+
+// gapFinder derives one channel's gaps between fromMs and toMs from its ascending samples.
 type gapFinder struct {
-	thresholdMs int64
+	fromMs, toMs, thresholdMs int64
+	// A gap without data that reaches at most spacingMs into the range takes no sample from it.
+	spacingMs int64
 	// nextMs is the time after the last sample.
 	nextMs int64
 	// lost holds the lost ranges that do not end before nextMs, ordered by start.
@@ -54,15 +73,15 @@ type gapFinder struct {
 }
 
 // advanceTo adds the gaps before a sample at timeMs. A distance below the threshold is a gap
-// only if force is set or it contains a whole lost range.
-func (f *gapFinder) advanceTo(timeMs int64, force bool) {
-	fromMs := f.nextMs
+// only if it contains a whole lost range, or if the range has no sample and isEnd is set.
+func (f *gapFinder) advanceTo(timeMs int64, isEnd bool) {
+	fromMs, isEmpty := f.nextMs, isEnd && f.nextMs <= f.fromMs
 	f.nextMs = timeMs + 1
 	for len(f.lost) > 0 && f.lost[0].maxMs < fromMs {
 		f.lost = f.lost[1:]
 	}
 	containsLoss := len(f.lost) > 0 && f.lost[0].minMs >= fromMs && f.lost[0].maxMs < timeMs
-	if timeMs-fromMs < f.thresholdMs && !force && !containsLoss {
+	if timeMs-fromMs < f.thresholdMs && !isEmpty && !containsLoss {
 		return
 	}
 	// A lost range absorbs the ordinary sample distance on either side of it.
@@ -82,15 +101,21 @@ func (f *gapFinder) advanceTo(timeMs int64, force bool) {
 		}
 		fromMs = f.addGap(fromMs, lost.maxMs+1, GapLost)
 	}
-	f.addGap(fromMs, timeMs, GapNoData)
+	if isEmpty || min(timeMs, f.toMs)-max(fromMs, f.fromMs) > f.spacingMs {
+		f.addGap(fromMs, timeMs, GapNoData)
+	}
 }
 
-// addGap adds a gap, or extends an adjacent one with the same reason, and returns toMs.
+// addGap adds the part of a gap that is in the range, or extends an adjacent one with the same
+// reason, and returns toMs.
 func (f *gapFinder) addGap(fromMs, toMs int64, reason GapReason) int64 {
-	if last := len(f.gaps) - 1; last >= 0 && f.gaps[last].ToMs == fromMs && f.gaps[last].Reason == reason {
-		f.gaps[last].ToMs = toMs
-	} else if fromMs < toMs {
-		f.gaps = append(f.gaps, Gap{FromMs: fromMs, ToMs: toMs, Reason: reason})
+	gap, last := Gap{FromMs: max(fromMs, f.fromMs), ToMs: min(toMs, f.toMs), Reason: reason}, len(f.gaps)-1
+	switch {
+	case gap.FromMs >= gap.ToMs:
+	case last >= 0 && f.gaps[last].ToMs == gap.FromMs && f.gaps[last].Reason == reason:
+		f.gaps[last].ToMs = gap.ToMs
+	default:
+		f.gaps = append(f.gaps, gap)
 	}
 	return toMs
 }
@@ -103,23 +128,35 @@ func (r *Reader) ReadSamples(ctx context.Context, fromMs, toMs int64, visit func
 		return err
 	}
 	startMs := min(max(fromMs, r.state.HorizonMs), toMs)
-	spans, err := r.listSpans(startMs, toMs)
+	marginMs := r.getGapMarginMs()
+	scanFromMs, scanToMs := max(fromMs-marginMs, r.state.HorizonMs), toMs+marginMs
+	spans, err := r.listSpans(scanFromMs, scanToMs)
 	if err != nil {
 		return err
 	}
-	lost, err := r.listLostRanges(startMs, toMs)
+	lost, err := r.listLostRanges(scanFromMs, scanToMs)
 	if err != nil {
 		return err
 	}
 	finders := make([]gapFinder, len(r.state.Streams))
 	for stream := range finders {
-		finders[stream] = gapFinder{thresholdMs: GetGapThresholdMs(r.state.Streams[stream].Channel), nextMs: startMs, lost: lost}
-		finders[stream].addGap(fromMs, startMs, GapBeyondRetention)
+		channel := r.state.Streams[stream].Channel
+		finders[stream] = gapFinder{
+			fromMs: startMs, toMs: toMs, thresholdMs: GetGapThresholdMs(channel), spacingMs: cmp.Or(channel.Interval.Milliseconds(), sampleJitterMs),
+			nextMs: scanFromMs, lost: lost,
+		}
+		if fromMs < startMs {
+			finders[stream].gaps = []Gap{{FromMs: fromMs, ToMs: startMs, Reason: GapBeyondRetention}}
+		}
 	}
-	err = r.scanRange(ctx, spans, r.listStreams(), startMs, toMs, func(stream int, samples []Sample) error {
+	err = r.scanRange(ctx, spans, r.listStreams(), scanFromMs, scanToMs, func(stream int, samples []Sample) error {
 		finder := &finders[stream]
 		for _, sample := range samples {
-			finder.advanceTo(sample.TimeMs, false)
+			finder.advanceTo(sample.TimeMs, sample.TimeMs >= toMs)
+		}
+		samples = samples[countBefore(samples, position{timeMs: startMs}):countBefore(samples, position{timeMs: toMs})]
+		if len(samples) == 0 && len(finder.gaps) == 0 {
+			return nil
 		}
 		page := Page{Channel: stream, Samples: samples, Gaps: finder.gaps}
 		finder.gaps = finder.gaps[:0]
@@ -127,7 +164,7 @@ func (r *Reader) ReadSamples(ctx context.Context, fromMs, toMs int64, visit func
 	})
 	for stream := 0; stream < len(finders) && err == nil; stream++ {
 		finder := &finders[stream]
-		if finder.advanceTo(min(toMs, r.state.TimeMs), finder.nextMs == startMs); len(finder.gaps) > 0 {
+		if finder.advanceTo(min(scanToMs, r.state.TimeMs), true); len(finder.gaps) > 0 {
 			err = finishPause(visit(Page{Channel: stream, Gaps: finder.gaps}))
 		}
 	}

@@ -31,7 +31,7 @@ func GetRollupStart(timeMs int64) int64 { return floorTime(timeMs, rollupMs) }
 // GetGapThresholdMs returns the longest time between two samples of channel that is not a gap.
 func GetGapThresholdMs(channel *schema.Channel) int64 {
 	if channel.Interval > 0 {
-		return max(channel.Interval.Milliseconds()/2*3, channel.Interval.Milliseconds()+250)
+		return max(channel.Interval.Milliseconds()/2*3, channel.Interval.Milliseconds()+sampleJitterMs)
 	}
 	limits := schema.DefaultLagLimits()
 	return max(limits[schema.High], limits[channel.Priority]/2).Milliseconds()
@@ -122,17 +122,19 @@ func (s *Summary) merge(later *Summary, gapThresholdMs int64) {
 	s.lastMs, s.maxBound = later.lastMs, max(s.maxBound, later.maxBound)
 }
 
-// getWindow returns the statistics of a window that holds exactly the samples of s.
-func (s *Summary) getWindow(fromMs, toMs, gapThresholdMs int64) Window {
+// getWindow returns the statistics of a window that holds exactly the samples of s. previousMs and
+// nextMs are the times of the samples around it.
+func (s *Summary) getWindow(fromMs, toMs, previousMs, nextMs, gapThresholdMs int64) Window {
 	window := Window{FromMs: fromMs, ToMs: toMs, GoodCount: s.goodCount, BadCount: s.badCount}
 	if s.getCount() == 0 {
 		return window
 	}
 	gapMs := s.gapMs
-	for _, distance := range [...]int64{s.firstMs - fromMs, toMs - s.lastMs} {
-		if distance > gapThresholdMs {
-			gapMs += distance
-		}
+	if s.firstMs-previousMs > gapThresholdMs {
+		gapMs += s.firstMs - fromMs
+	}
+	if nextMs-s.lastMs > gapThresholdMs {
+		gapMs += toMs - 1 - s.lastMs
 	}
 	window.Completeness = 1 - float64(gapMs)/float64(toMs-fromMs)
 	if s.goodCount > 0 {

@@ -32,7 +32,7 @@ func TestMeanBoundIsRigorous(t *testing.T) {
 			trueMean.Add(trueMean, new(big.Rat).SetFloat64(value)).Add(trueMean, new(big.Rat).SetFloat64(sample.Bound))
 		}
 		first.merge(&second, 1)
-		mean := first.getWindow(0, int64(len(values)), 1).Mean
+		mean := first.getWindow(0, int64(len(values)), -1, int64(len(values)), 1).Mean
 		deviation := trueMean.Quo(trueMean, big.NewRat(int64(len(values)), 1))
 		deviation.Abs(deviation.Sub(deviation, new(big.Rat).SetFloat64(mean.Value)))
 		if math.IsInf(mean.Bound, 0) || deviation.Cmp(new(big.Rat).SetFloat64(mean.Bound)) > 0 {

@@ -36,27 +36,56 @@ func (r *Reader) ReadWindows(ctx context.Context, fromMs, toMs int64, length tim
 	}
 	windows := make([][]Window, len(summaries))
 	for stream := range windows {
-		thresholdMs := GetGapThresholdMs(r.state.Streams[stream].Channel)
-		windows[stream] = make([]Window, len(summaries[stream]))
-		for index := range windows[stream] {
-			startMs := fromMs + int64(index)*lengthMs
-			windows[stream][index] = summaries[stream][index].getWindow(startMs, startMs+lengthMs, thresholdMs)
-		}
+		windows[stream] = r.listWindows(summaries[stream], fromMs, lengthMs, GetGapThresholdMs(r.state.Streams[stream].Channel))
 	}
 	return windows, nil
 }
 
+// newSummaries returns, for each stream, empty summaries of the margin before the range, of each window, and of the margin after it.
+func (r *Reader) newSummaries(fromMs, toMs, lengthMs int64) [][]Summary {
+	summaries := make([][]Summary, len(r.state.Streams))
+	for stream := range summaries {
+		summaries[stream] = make([]Summary, (toMs-fromMs)/lengthMs+2)
+	}
+	return summaries
+}
+
+func getSummaryIndex(timeMs, fromMs, toMs, lengthMs int64) int64 {
+	return max(min(timeMs, toMs)-fromMs+lengthMs, 0) / lengthMs
+}
+
+func (r *Reader) listWindows(summaries []Summary, fromMs, lengthMs, thresholdMs int64) []Window {
+	windows := make([]Window, len(summaries)-2)
+	// Without a sample in a margin, the nearest time at which one could be takes its role.
+	marginMs, toMs := min(thresholdMs, maxGapMarginMs), fromMs+int64(len(windows))*lengthMs
+	previousMs, endMs := max(fromMs-marginMs, r.state.HorizonMs)-1, min(toMs+marginMs, max(toMs, r.state.TimeMs))
+	for index := range windows {
+		if previous := &summaries[index]; previous.getCount() > 0 {
+			previousMs = previous.lastMs
+		}
+		summary, nextMs := &summaries[index+1], endMs
+		for next := index + 2; summary.getCount() > 0 && next < len(summaries); next++ {
+			if summaries[next].getCount() > 0 {
+				nextMs = summaries[next].firstMs
+				break
+			}
+		}
+		startMs := fromMs + int64(index)*lengthMs
+		windows[index] = summary.getWindow(startMs, startMs+lengthMs, previousMs, nextMs, thresholdMs)
+	}
+	return windows
+}
+
 func (r *Reader) summarizeRollups(ctx context.Context, fromMs, toMs, lengthMs int64) ([][]Summary, error) {
-	rollups, err := r.readRollups(ctx, fromMs, toMs)
+	rollups, err := r.readRollups(ctx, fromMs-rollupMs, toMs+rollupMs)
 	if err != nil {
 		return nil, err
 	}
-	summaries := make([][]Summary, len(rollups))
+	summaries := r.newSummaries(fromMs, toMs, lengthMs)
 	for stream := range summaries {
 		thresholdMs := GetGapThresholdMs(r.state.Streams[stream].Channel)
-		summaries[stream] = make([]Summary, (toMs-fromMs)/lengthMs)
 		for index := range rollups[stream] {
-			summary := &summaries[stream][int64(index)*rollupMs/lengthMs]
+			summary := &summaries[stream][getSummaryIndex(fromMs+int64(index-1)*rollupMs, fromMs, toMs, lengthMs)]
 			summary.merge(&rollups[stream][index].head, thresholdMs)
 			summary.merge(&rollups[stream][index].tail, thresholdMs)
 		}
@@ -65,18 +94,16 @@ func (r *Reader) summarizeRollups(ctx context.Context, fromMs, toMs, lengthMs in
 }
 
 func (r *Reader) summarizeSamples(ctx context.Context, fromMs, toMs, lengthMs int64) ([][]Summary, error) {
-	spans, err := r.listSpans(fromMs, toMs)
+	marginMs := r.getGapMarginMs()
+	spans, err := r.listSpans(fromMs-marginMs, toMs+marginMs)
 	if err != nil {
 		return nil, err
 	}
-	summaries := make([][]Summary, len(r.state.Streams))
-	for stream := range summaries {
-		summaries[stream] = make([]Summary, (toMs-fromMs)/lengthMs)
-	}
-	return summaries, r.scanRange(ctx, spans, r.listStreams(), max(fromMs, r.state.HorizonMs), toMs, func(stream int, samples []Sample) error {
+	summaries := r.newSummaries(fromMs, toMs, lengthMs)
+	return summaries, r.scanRange(ctx, spans, r.listStreams(), max(fromMs-marginMs, r.state.HorizonMs), toMs+marginMs, func(stream int, samples []Sample) error {
 		thresholdMs := GetGapThresholdMs(r.state.Streams[stream].Channel)
 		for _, sample := range samples {
-			summaries[stream][(sample.TimeMs-fromMs)/lengthMs].Add(sample, thresholdMs)
+			summaries[stream][getSummaryIndex(sample.TimeMs, fromMs, toMs, lengthMs)].Add(sample, thresholdMs)
 		}
 		return nil
 	})
