@@ -71,7 +71,7 @@ func (v *Value) GetAge() time.Duration {
 		return math.MaxInt64
 	}
 	elapsed := clock.Now() - v.measuredAt
-	return v.age + elapsed + clock.GetDriftMargin(elapsed)
+	return clock.RoundAge(v.age + elapsed + clock.GetDriftMargin(elapsed))
 }
 
 // IsStale reports whether the value is too old to act on, at the moment of the call.
@@ -79,7 +79,11 @@ func (v *Value) IsStale() bool { return v.IsStaleWithin(0) }
 
 // IsStaleWithin reports whether the value is stale now or reaches its age limit within duration.
 func (v *Value) IsStaleWithin(duration time.Duration) bool {
-	return v.isStale || v.GetAge() >= v.staleAfter-duration
+	return v.isStaleAt(v.GetAge(), duration)
+}
+
+func (v *Value) isStaleAt(age, margin time.Duration) bool {
+	return v.isStale || age >= v.staleAfter-margin
 }
 
 // GetFloat returns the number as a float64, or NaN unless Quality is Good.
@@ -93,12 +97,13 @@ func (v *Value) GetFloat() float64 {
 
 // GetProto returns the value as the API would state it now.
 func (v *Value) GetProto() *apiv1.Value {
+	age := v.GetAge()
 	message := &apiv1.Value{
-		Stream: v.Stream, Bound: v.Bound, NominalBound: v.NominalBound, Stale: v.IsStale(), Quality: apiv1.Quality_QUALITY_NO_DATA,
+		Stream: v.Stream, Bound: v.Bound, NominalBound: v.NominalBound, Stale: v.isStaleAt(age, 0), Quality: apiv1.Quality_QUALITY_NO_DATA,
 		Unit: v.Unit, Priority: apiv1.Priority(v.Priority) + 1, StaleAfter: durationpb.New(v.staleAfter), Shed: v.Shed,
 	}
 	if v.Quality != Absent {
-		message.AsOf, message.Age, message.Quality = timestamppb.New(v.AsOf), durationpb.New(clock.RoundAge(v.GetAge())), apiv1.Quality(v.Quality)
+		message.AsOf, message.Age, message.Quality = timestamppb.New(v.AsOf), durationpb.New(age), apiv1.Quality(v.Quality)
 	}
 	switch {
 	case v.Quality != Good:

@@ -13,16 +13,16 @@ func GetDriftMargin(elapsed time.Duration) time.Duration { return elapsed / drif
 func GetAge(nowMs, originMs int64) time.Duration {
 	const maxAgeMs = 200 * 365 * 24 * 3600 * 1000 // A Duration overflows at 292 years.
 	age := time.Duration(min(max(nowMs-originMs, 0), maxAgeMs)) * time.Millisecond
-	return age + GetDriftMargin(age)
+	return RoundAge(age + GetDriftMargin(age))
 }
 
 // GetDeadlineMs returns the first cluster time at which GetAge reaches age.
 func GetDeadlineMs(originMs int64, age time.Duration) int64 {
-	ageStep := GetAge(1, 0)
-	return originMs + int64((age+ageStep-1)/ageStep)
+	return originMs + int64((RoundAge(age)-time.Millisecond)/(time.Millisecond+GetDriftMargin(time.Millisecond))) + 1
 }
 
-// RoundAge rounds age up to a millisecond, so that it remains an upper bound.
+// RoundAge rounds age up to a millisecond, so that it remains an upper bound. Staleness follows the
+// rounded age, which is the one that clients see.
 func RoundAge(age time.Duration) time.Duration {
 	return (age + time.Millisecond - 1).Truncate(time.Millisecond)
 }

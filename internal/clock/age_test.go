@@ -14,3 +14,9 @@ func TestDeadlineIsTheFirstTimeWithTheAge(t *testing.T) {
 		}
 	}
 }
+
+func TestAgeIsAWholeNumberOfMilliseconds(t *testing.T) {
+	if age := GetAge(1998, 0); age != 2*time.Second {
+		t.Errorf("age is %v, expected 2s: a value that is reported as 2s old must be stale", age)
+	}
+}

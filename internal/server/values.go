@@ -150,7 +150,7 @@ func convertKind(kind schema.Kind) apiv1.Kind { return apiv1.Kind(kind) + 1 }
 func convertTime(timeMs int64) *timestamppb.Timestamp { return timestamppb.New(time.UnixMilli(timeMs)) }
 
 func convertAge(nowMs, originMs int64) *durationpb.Duration {
-	return durationpb.New(clock.RoundAge(clock.GetAge(nowMs, originMs)))
+	return durationpb.New(clock.GetAge(nowMs, originMs))
 }
 
 // GetValues implements TwinService.
