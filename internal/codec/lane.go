@@ -139,10 +139,15 @@ func (l *lane) codeFrame(rows *schema.Block, p schema.Parameters) {
 	}
 }
 
+// PrefetchHeader starts loading the fields through which Decode finds the rest of the state. d may be nil.
+func (d *Decoder) PrefetchHeader() {
+	prefetch.Load((*[unsafe.Offsetof(lane{}.times)]byte)(unsafe.Pointer(d)))
+}
+
 // prefetchState requests what the first row needs all at once. A site's lanes take turns, so none
 // of it is cached, and waiting for one miss after the other would take longer than the coding.
 func (l *lane) prefetchState() {
-	prefetch.LoadSlice(unsafe.Slice(l, 1))
+	prefetch.Load(l)
 	prefetch.LoadSlice(l.bounded)
 	prefetch.LoadSlice(l.exact)
 	prefetch.LoadSlice(l.qualities.row)

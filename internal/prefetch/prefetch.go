@@ -8,3 +8,6 @@ func LoadSlice[T any](elements []T) {
 	start := unsafe.SliceData(elements)
 	loadBytes(unsafe.Pointer(start), uintptr(len(elements))*unsafe.Sizeof(*start))
 }
+
+// Load starts loading what pointer refers to, which may be nil.
+func Load[T any](pointer *T) { loadBytes(unsafe.Pointer(pointer), unsafe.Sizeof(*pointer)) }

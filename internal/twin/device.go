@@ -39,6 +39,8 @@ type deviceState struct {
 	guards map[string][]float64
 	leases []leaseShare
 
+	// published is the View's copy of the lanes, or nil.
+	published *deviceView
 	// queue holds the indexes of the entry's frames that are not applied yet.
 	queue     []int
 	isTouched bool

@@ -1,7 +1,6 @@
 package twin
 
 import (
-	"twinsync.example/twinsync/internal/prefetch"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/twin/history"
 )
@@ -10,14 +9,6 @@ import (
 // difference between well-synchronized clocks when the link has almost no delay.
 const futureToleranceMs = 100
 
-// prefetchStreams lets the lane's state arrive while its frame is decoded. A node's lanes take
-// turns, so none is in the cache.
-func (l *lane) prefetchStreams() {
-	prefetch.LoadSlice(l.values)
-	prefetch.LoadSlice(l.summaries)
-	prefetch.LoadSlice(l.gapThresholdsMs)
-}
-
 // applyLiveRows makes live those samples of w.rows that are later than their stream's as-of time
 // and not in the future. The others are in history only.
 func (w *worker) applyLiveRows(device *deviceState, source *segment, parameters schema.Parameters, result *outcome) {
@@ -25,7 +16,7 @@ func (w *worker) applyLiveRows(device *deviceState, source *segment, parameters 
 	target := &device.lanes[priority]
 	result.update = LaneUpdate{Device: device.info, Priority: priority, Parameters: parameters, Rows: w.arena.allocateBlock(rows.Width, len(rows.Times))}
 	live := &result.update.Rows
-	needsBounds := hasOtherBound(rows, device.info.Schema.Lanes[priority].Channels, parameters.Level)
+	needsBounds := hasOtherBound(rows, device.info.Schema.Lanes[priority].Channels, &parameters)
 	if needsBounds {
 		live.Bounds = takeSlice(&w.arena.bounds, len(rows.Bounds))
 	}
@@ -55,10 +46,14 @@ func (w *worker) applyLiveRows(device *deviceState, source *segment, parameters 
 	target.isChanged = true
 }
 
-// hasOtherBound reports whether a sample of rows has another bound than its channel's at level.
-func hasOtherBound(rows *schema.Block, channels []schema.Channel, level uint8) bool {
+// hasOtherBound reports whether a sample of rows has another bound than its channel's at the frame's level.
+func hasOtherBound(rows *schema.Block, channels []schema.Channel, parameters *schema.Parameters) bool {
+	// At MaxLevel, an exact channel stays exact even if it has a max_bound.
+	if len(parameters.Overrides) == 0 && parameters.Level < schema.MaxLevel {
+		return false
+	}
 	for column := range channels {
-		bound := channels[column].BoundAt(level)
+		bound := channels[column].BoundAt(parameters.Level)
 		for cell := column; cell < len(rows.Bounds); cell += rows.Width {
 			if rows.Bounds[cell] != bound && rows.Qualities[cell] != schema.Absent {
 				return true

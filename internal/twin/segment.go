@@ -78,7 +78,7 @@ func (w *worker) applyMessage(device *deviceState, index int) bool {
 		return w.refuseOutOfSequence(device, target, message.Sequence)
 	}
 	if device.isLive(target) {
-		device.lanes[target.span.Priority].prefetchStreams()
+		device.prefetchStreams(target.span.Priority)
 	}
 	parameters, err := w.decodeFrame(device, target, frame, spanID)
 	if err != nil {

@@ -26,6 +26,8 @@ const (
 	// defaultWorkerBytes, about 1 ms of decoding, because waking a thread costs tens of microseconds.
 	frameOverheadBytes = 8
 	defaultWorkerBytes = 1024
+	// tasksPerWorker gives a task about 16 devices with live frames, or one with backfill.
+	tasksPerWorker = 4
 	// maxUptimeStepMs and maxTrafficStepMs limit what one entry adds to the clocks of that name.
 	maxUptimeStepMs  = 60_000
 	maxTrafficStepMs = 1000
@@ -151,8 +153,7 @@ func (s *Site) Apply(input Input) (Output, error) {
 	if s.err = s.workers[0].writer.Commit(); s.err != nil {
 		return Output{}, s.err
 	}
-	touched := s.entry.touched
-	s.runParallel(len(touched), 1+s.entry.workBytes/s.workerBytes, func(w *worker, index int) { w.applyQueue(touched[index]) })
+	s.applyQueues()
 	s.applyGatewayReports(input.Gateways)
 	s.expireLeases()
 	for _, command := range input.Commands {
@@ -205,6 +206,19 @@ func (s *Site) markTouched(device *deviceState) {
 		device.isTouched = true
 		s.entry.touched = append(s.entry.touched, device)
 	}
+}
+
+// applyQueues applies the queued frames of all devices.
+func (s *Site) applyQueues() {
+	touched, workBytes := s.entry.touched, s.entry.workBytes
+	taskCount := min(len(touched), 1+tasksPerWorker*workBytes/s.workerBytes)
+	s.runParallel(taskCount, 1+workBytes/s.workerBytes, func(w *worker, index int) {
+		devices := touched[index*len(touched)/taskCount : (index+1)*len(touched)/taskCount]
+		w.prefetchDevices(devices)
+		for _, device := range devices {
+			w.applyQueue(device)
+		}
+	})
 }
 
 // runParallel calls task once for each index below taskCount, on at most workerCount workers.

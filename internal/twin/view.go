@@ -95,14 +95,15 @@ func (v *View) ListStandingAnnouncements(device *Device) (announcements []Announ
 func (v *View) update(index uint64, timeMs int64, devices []*deviceState) {
 	v.index, v.timeMs = index, timeMs
 	hasNewDevice := false
-	for _, device := range devices {
+	for index, device := range devices {
+		devices[min(index+prefetchDistance, len(devices)-1)].prefetchPublished()
 		if device.info == nil {
 			continue
 		}
-		published := v.byName[device.name]
+		published := device.published
 		if published == nil || published.info != device.info {
 			published, hasNewDevice = &deviceView{info: device.info}, true
-			v.byName[device.name] = published
+			v.byName[device.name], device.published = published, published
 		}
 		for priority := range device.lanes {
 			if source := &device.lanes[priority]; source.isChanged {

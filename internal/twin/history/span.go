@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"twinsync.example/twinsync/internal/codec"
+	"twinsync.example/twinsync/internal/prefetch"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/wire"
@@ -91,6 +92,9 @@ type Span struct {
 	// tail holds the length-prefixed frames after the last chunk. It is only appended to.
 	tail []byte
 }
+
+// PrefetchTail starts loading the memory to which AppendFrame writes.
+func (s *Span) PrefetchTail() { prefetch.LoadSlice(s.tail[len(s.tail):]) }
 
 // NewSpan returns the first span of the segment with identity.
 func NewSpan(id SpanID, identity uint64, channels *schema.Schema, priority schema.Priority) Span {
