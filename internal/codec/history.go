@@ -108,10 +108,11 @@ func (h *history) prefetchRows() {
 }
 
 // rewind returns a read-only view from which replayRowCount calls of advance reach the row
-// before the current one.
-func (h history) rewind() history {
+// before the current one. It keeps the deviations in buffer.
+func (h history) rewind(buffer *[]float32) history {
 	changes := &h.series[changeSeries]
-	deviations := newRing(int(changes.width), replayRowCount+2)
+	*buffer = append((*buffer)[:0], make([]float32, int(changes.width)*(replayRowCount+2))...)
+	deviations := ring{numbers: *buffer, width: changes.width}
 	copy(deviations.getRow(1), h.series[deviationSeries].getRow(1))
 	for lag := 1; lag <= replayRowCount; lag++ {
 		earlier, later := deviations.getRow(lag+1), deviations.getRow(lag)

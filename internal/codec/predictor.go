@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math/bits"
 	"slices"
+	"sync"
 )
 
 // changeInterval is the number of rows between opportunities to change inputs. It limits the
@@ -29,20 +30,29 @@ type predictorChange struct {
 	extraInputs       []input
 }
 
-// allocateFilters gives the filters new storage that is contiguous, so that a row's pass over
-// them is sequential in memory. Each filter keeps its old numbers, followed by zeros.
+// numberBuffers recycles the temporary storage of predictor changes, which are frequent while a segment is new.
+var numberBuffers = sync.Pool{New: func() any { return new([]float32) }}
+
+// allocateFilters makes the filters' storage contiguous, so that a row's pass over them is
+// sequential in memory. Each filter keeps its old numbers, followed by zeros.
 func (l *lane) allocateFilters() {
-	numberCount, extraCount := 0, 0
+	buffer := numberBuffers.Get().(*[]float32)
+	defer numberBuffers.Put(buffer)
+	numbers, extraCount := (*buffer)[:0], 0
 	for index := range l.bounded {
 		f := &l.bounded[index].filter
-		numberCount, extraCount = numberCount+f.getNumberCount(), extraCount+len(f.extraInputs)
+		kept := f.numbers[:min(len(f.numbers), f.getNumberCount())]
+		numbers = append(append(numbers, kept...), make([]float32, f.getNumberCount()-len(kept))...)
+		extraCount += len(f.extraInputs)
 	}
-	numbers, extraInputs := make([]float32, numberCount), make([]input, extraCount)
-	l.filterNumbers, l.filterInputs = numbers, extraInputs
+	if *buffer = numbers; len(numbers) > cap(l.filterNumbers) {
+		l.filterNumbers = nil // append then rounds the size up only to the allocator's next class
+	}
+	l.filterNumbers, l.filterInputs = append(l.filterNumbers[:0], numbers...), make([]input, extraCount)
+	numbers, extraInputs := l.filterNumbers, l.filterInputs
 	for index := range l.bounded {
 		f := &l.bounded[index].filter
-		numberCount, extraCount = f.getNumberCount(), copy(extraInputs, f.extraInputs)
-		copy(numbers, f.numbers)
+		numberCount, extraCount := f.getNumberCount(), copy(extraInputs, f.extraInputs)
 		f.numbers, numbers = numbers[:numberCount], numbers[numberCount:]
 		f.extraInputs, extraInputs = extraInputs[:extraCount], extraInputs[extraCount:]
 	}
@@ -81,7 +91,9 @@ func (l *lane) codePredictorChanges() {
 		}
 	}
 	l.allocateFilters()
-	past := l.history.rewind()
+	buffer := numberBuffers.Get().(*[]float32)
+	defer numberBuffers.Put(buffer)
+	past := l.history.rewind(buffer)
 	for index := range l.bounded {
 		if l.bounded[index].isFiltering && changes[index].isChanged {
 			l.replayFilter(past, index)

@@ -108,7 +108,7 @@ func TestRewoundHistoryRepeatsThePastRows(t *testing.T) {
 		}
 	}
 	h.advance()
-	past := h.rewind()
+	past := h.rewind(new([]float32))
 	for index, number := range expected[len(expected)-replayRowCount*len(inputs):] {
 		if index%len(inputs) == 0 {
 			past.advance()
