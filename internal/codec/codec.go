@@ -45,7 +45,8 @@ func NewEncoder(channels []schema.Channel, identity uint64) *Encoder {
 // against which prediction is measured; its frames decode like any others.
 func NewHoldEncoder(channels []schema.Channel, identity uint64) *Encoder {
 	encoder := &Encoder{}
-	encoder.initialize(channels, identity)
+	encoder.allocate(channels)
+	encoder.startSegment(identity)
 	return encoder
 }
 
@@ -68,10 +69,24 @@ type Decoder struct{ lane }
 
 // NewDecoder returns a Decoder that expects the keyframe of the segment with this identity.
 func NewDecoder(channels []schema.Channel, identity uint64) *Decoder {
-	decoder := &Decoder{}
-	decoder.initialize(channels, identity)
+	decoder := AllocateDecoder(channels)
+	decoder.StartSegment(identity)
 	return decoder
 }
+
+// AllocateDecoder is the expensive half of NewDecoder, with all of the Decoder's page faults.
+// StartSegment must follow, once.
+func AllocateDecoder(channels []schema.Channel) *Decoder {
+	decoder := &Decoder{}
+	decoder.allocate(channels)
+	for _, series := range decoder.history.series {
+		clear(series.numbers) // Go does not touch memory that is new to the process
+	}
+	return decoder
+}
+
+// StartSegment makes the result of AllocateDecoder expect the keyframe of the segment with identity.
+func (d *Decoder) StartSegment(identity uint64) { d.startSegment(identity) }
 
 // Decode resets out and fills it, Bounds included, from the segment's next frame. A sample's bound
 // is that of the level or the lease, or narrower next to a guard threshold. After an error out is

@@ -65,9 +65,9 @@ func isBounded(channel *schema.Channel) bool {
 	return channel.Kind == schema.Float && channel.Bound > 0
 }
 
-// initialize prepares a zero lane. It leaves no garbage: when a fleet starts, every allocated
+// allocate prepares a zero lane for startSegment. It leaves no garbage: when a fleet starts, every allocated
 // page is a page fault on the path of the first frames.
-func (l *lane) initialize(channels []schema.Channel, identity uint64) {
+func (l *lane) allocate(channels []schema.Channel) {
 	boundedCount := 0
 	for index := range channels {
 		boundedCount += toInt(isBounded(&channels[index]))
@@ -75,11 +75,7 @@ func (l *lane) initialize(channels []schema.Channel, identity uint64) {
 	l.channels, l.qualities = channels, newQualityModel(len(channels))
 	l.bounded, l.exact = make([]boundedChannel, 0, boundedCount), make([]exactChannel, 0, len(channels)-boundedCount)
 	l.residuals.exceeds = initialDigitModels
-	l.predictors.phase = uint8(identity % changeInterval)
-	l.unauditedRows = int64(identity % AuditRowCount) // spreads the audits of lanes that start together
-	l.checksum.add(identity)
 	for index, channel := range channels {
-		l.checksum.add(uint64(channel.Kind))
 		if isBounded(&channel) {
 			l.bounded = append(l.bounded, newBoundedChannel(index, channel.Bound))
 		} else {
@@ -90,6 +86,15 @@ func (l *lane) initialize(channels []schema.Channel, identity uint64) {
 	l.mixer = newScaleMixer(len(l.bounded))
 	l.allocateFilters()
 	l.applyParameters()
+}
+
+func (l *lane) startSegment(identity uint64) {
+	l.predictors.phase = uint8(identity % changeInterval)
+	l.unauditedRows = int64(identity % AuditRowCount) // spreads the audits of lanes that start together
+	l.checksum.add(identity)
+	for index := range l.channels {
+		l.checksum.add(uint64(l.channels[index].Kind))
+	}
 }
 
 // CorrectionCount returns how many Good samples of the segment were not suppressed.

@@ -157,7 +157,7 @@ func (v *stateVisitor) visitIntegerModels(models ...*integerModel) {
 	}
 }
 
-// visitState visits everything that initialize and applyParameters do not derive.
+// visitState visits everything that allocate and applyParameters do not derive.
 func (l *lane) visitState(v *stateVisitor) {
 	visitUnsigned(v, &l.checksum, math.MaxUint64)
 	visitUnsigned(v, &l.correctionCount, math.MaxUint64)

@@ -67,6 +67,8 @@ type lane struct {
 	values          []Value
 	summaries       []history.Summary
 	gapThresholdsMs []int64
+	// spareDecoder is nil unless the channel list is new and has had no segment in this lane.
+	spareDecoder spareDecoder
 	// isChanged means that the View does not have the lane's present state.
 	isChanged bool
 }

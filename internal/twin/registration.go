@@ -155,6 +155,7 @@ func (s *Site) acceptClaim(device *deviceState, claimant claim, channels *schema
 			s.entry.replacedDevices = append(s.entry.replacedDevices, device.info)
 		}
 		device.replaceSchema(info)
+		s.entry.addSpareDecoders(device)
 		s.entry.newDevices = append(s.entry.newDevices, info)
 		s.markTouched(device)
 	}

@@ -148,7 +148,7 @@ func (w *worker) startSegment(device *deviceState, message *protocol.Message, sp
 	started := &segment{
 		incarnation: sender.incarnation, number: message.Segment.Number,
 		span:    history.NewSpan(spanID, identity, channels, header.Priority),
-		decoder: codec.NewDecoder(channels.Lanes[header.Priority].Channels, identity),
+		decoder: device.newDecoder(channels, header.Priority, identity),
 	}
 	if started.span.IsBackfill, started.span.Series = header.Backfill, header.Series; !header.Backfill {
 		w.counters.Keyframes++

@@ -106,6 +106,7 @@ type entry struct {
 	touched                     []*deviceState
 	workBytes                   int
 	newDevices, replacedDevices []*Device
+	spareDecoders               []spareDecoder
 }
 
 // outcome is the effect of one message.
@@ -167,6 +168,7 @@ func (s *Site) Apply(input Input) (Output, error) {
 		return Output{}, s.err
 	}
 	s.publishBatch(batch)
+	s.buildSpareDecoders()
 	return s.entry.output, nil
 }
 
