@@ -33,6 +33,8 @@ type segment struct {
 	// the next frame rebuilds the decoder from it.
 	span    history.Span
 	decoder *codec.Decoder
+	// getCapturedState is set from a snapshot until the decoder next changes; see captureDecoder.
+	getCapturedState func() []byte
 }
 
 // worker applies the frames of one device at a time.
@@ -211,6 +213,7 @@ func (w *worker) decodeFrame(device *deviceState, target *segment, payload []byt
 }
 
 func (w *worker) decodeAndCount(target *segment, frame []byte) (schema.Parameters, error) {
+	target.finishCapture()
 	correctionCount := target.decoder.CorrectionCount()
 	parameters, err := target.decoder.Decode(frame, &w.rows)
 	if err == nil && !target.span.IsBackfill {
@@ -234,7 +237,7 @@ func (w *worker) closeSpan(device *deviceState, span *history.Span) {
 func (w *worker) parkSegment(device *deviceState, target *segment) {
 	if target.decoder != nil {
 		w.closeSpan(device, &target.span)
-		target.decoder = nil
+		target.decoder, target.getCapturedState = nil, nil
 	}
 }
 
@@ -268,6 +271,7 @@ func (s *Site) InjectDivergence(deviceName string) error {
 	if device := s.deviceByName[deviceName]; device != nil {
 		for _, target := range device.segments {
 			if device.isLive(target) && target.decoder != nil {
+				target.finishCapture()
 				target.decoder.InjectDivergence()
 				return nil
 			}

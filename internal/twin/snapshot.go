@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"net"
 	"slices"
 
 	"twinsync.example/twinsync/internal/protocol"
@@ -29,24 +30,29 @@ func (s *Site) Snapshot() (func(io.Writer) error, error) {
 	if s.err != nil {
 		return nil, s.err
 	}
-	records := make([][]byte, len(s.devices)+2)
-	records[0], records[len(records)-1] = s.appendHeader(nil), s.appendControls(nil)
-	s.runParallel(len(s.devices), len(s.workers), func(w *worker, index int) {
-		// Copying from a warm buffer avoids both regrowth and zeroing the new memory.
-		w.buffer = s.devices[index].appendState(w.buffer[:0])
-		records[1+index] = bytes.Clone(w.buffer)
-	})
+	header, controls, devices := s.appendHeader(nil), s.appendControls(nil), make([]deviceCapture, len(s.devices))
+	s.runParallel(len(s.devices), len(s.workers), func(w *worker, index int) { devices[index] = w.captureDevice(s.devices[index]) })
 	return func(writer io.Writer) error {
-		for _, record := range records {
-			if _, err := writer.Write(binary.LittleEndian.AppendUint32(nil, uint32(len(record)))); err != nil {
-				return err
-			}
-			if _, err := writer.Write(record); err != nil {
-				return err
-			}
+		err := writeRecord(writer, header)
+		for index := 0; index < len(devices) && err == nil; index++ {
+			err = writeRecord(writer, devices[index].listParts()...)
 		}
-		return nil
+		if err != nil {
+			return err
+		}
+		return writeRecord(writer, controls)
 	}, nil
+}
+
+// writeRecord writes the total length of parts, and then each.
+func writeRecord(writer io.Writer, parts ...[]byte) error {
+	length := 0
+	for _, part := range parts {
+		length += len(part)
+	}
+	record := append(net.Buffers{binary.LittleEndian.AppendUint32(nil, uint32(length))}, parts...)
+	_, err := record.WriteTo(writer)
+	return err
 }
 
 // Restore replaces the state with a snapshot, and reads no further than its end. The Store must

@@ -1,8 +1,10 @@
 package twin
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
+	"sync"
 
 	"twinsync.example/twinsync/internal/codec"
 	"twinsync.example/twinsync/internal/protocol"
@@ -11,7 +13,68 @@ import (
 	"twinsync.example/twinsync/internal/wire"
 )
 
-// appendState appends the device's snapshot record.
+// deviceCapture holds a device's snapshot record, except for what decoders have yet to serialize.
+type deviceCapture struct {
+	head     []byte
+	segments []segmentCapture
+}
+
+type segmentCapture struct {
+	head []byte
+	// getDecoderState is nil if the segment is parked.
+	getDecoderState func() []byte
+}
+
+func (w *worker) captureDevice(device *deviceState) deviceCapture {
+	// Copying from a warm buffer avoids both regrowth and zeroing the new memory.
+	w.buffer = device.appendState(w.buffer[:0])
+	capture := deviceCapture{bytes.Clone(w.buffer), make([]segmentCapture, len(device.segments))}
+	for index, s := range device.segments {
+		w.buffer = s.appendState(w.buffer[:0])
+		capture.segments[index] = segmentCapture{bytes.Clone(w.buffer), s.captureDecoder()}
+	}
+	return capture
+}
+
+// listParts returns the pieces of the record, in order. It may run concurrently with Apply.
+func (c *deviceCapture) listParts() [][]byte {
+	parts := [][]byte{c.head}
+	for _, s := range c.segments {
+		var state []byte
+		if s.getDecoderState != nil {
+			state = s.getDecoderState()
+		}
+		parts = append(parts, s.head, wire.AppendUint64(nil, uint64(len(state))), state)
+	}
+	return parts
+}
+
+var stateBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// captureDecoder returns a function for the decoder's present state. Decoders are most of a
+// snapshot, so they are copied on write: the snapshot's writer or finishCapture serializes each,
+// whichever comes first.
+func (s *segment) captureDecoder() func() []byte {
+	if decoder := s.decoder; decoder != nil && s.getCapturedState == nil {
+		s.getCapturedState = sync.OnceValue(func() []byte {
+			buffer := stateBuffers.Get().(*[]byte)
+			defer stateBuffers.Put(buffer)
+			*buffer = decoder.AppendState((*buffer)[:0])
+			return bytes.Clone(*buffer)
+		})
+	}
+	return s.getCapturedState
+}
+
+// finishCapture must precede every change of the decoder's state.
+func (s *segment) finishCapture() {
+	if s.getCapturedState != nil {
+		s.getCapturedState()
+		s.getCapturedState = nil
+	}
+}
+
+// appendState appends the device's snapshot record, up to the number of its segments.
 func (d *deviceState) appendState(dst []byte) []byte {
 	dst = appendList(wire.AppendString(dst, d.name), d.schemas, appendSchemaHash)
 	dst = appendTimes(wire.AppendString(dst, d.refusal.Reason), d.refusal.TimeMs, d.askedMs, d.heardMs, d.warnedMs)
@@ -29,7 +92,7 @@ func (d *deviceState) appendState(dst []byte) []byte {
 	dst = appendMap(dst, d.retired, func(dst []byte, stream streamState) []byte {
 		return wire.AppendString(append(stream.summary.Append(appendValue(dst, &stream.value)), byte(stream.kind)), stream.unit)
 	})
-	return appendList(appendMap(dst, d.guards, appendFloats), d.segments, appendSegment)
+	return binary.AppendUvarint(appendMap(dst, d.guards, appendFloats), uint64(len(d.segments)))
 }
 
 // readDeviceState adds the device of a snapshot record.
@@ -115,15 +178,10 @@ func readValue(reader *wire.Reader) Value {
 	}
 }
 
-// appendSegment appends the decoder's state in position and then fills in its length, 0 if parked.
-func appendSegment(dst []byte, s *segment) []byte {
+// appendState appends the fields before the decoder's state.
+func (s *segment) appendState(dst []byte) []byte {
 	dst = binary.AppendUvarint(wire.AppendUint64(dst, s.incarnation), uint64(s.number))
-	dst = wire.AppendUint64(s.span.Append(appendTimes(binary.AppendUvarint(dst, s.nextSequence), s.activeMs)), 0)
-	if start := len(dst); s.decoder != nil {
-		dst = s.decoder.AppendState(dst)
-		binary.LittleEndian.PutUint64(dst[start-8:], uint64(len(dst)-start))
-	}
-	return dst
+	return s.span.Append(appendTimes(binary.AppendUvarint(dst, s.nextSequence), s.activeMs))
 }
 
 func readSegment(reader *wire.Reader, schemas []*schema.Schema) *segment {
