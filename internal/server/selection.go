@@ -23,6 +23,16 @@ type projection struct {
 	columns, positions [schema.PriorityCount][]int
 }
 
+func newProjection(layoutID uint32, s *schema.Schema, channels []int) *projection {
+	p := &projection{layoutID: layoutID, channels: channels}
+	for position, index := range channels {
+		priority := s.Channels[index].Priority
+		p.columns[priority] = append(p.columns[priority], s.LaneIndexes[index])
+		p.positions[priority] = append(p.positions[priority], position)
+	}
+	return p
+}
+
 // selector matches one site's patterns against devices. It is not safe for concurrent use.
 type selector struct {
 	// channelsByDevice holds the patterns that name a device, and wildcards all others.
@@ -79,12 +89,7 @@ func (s *selector) project(device *twin.Device) *projection {
 	if cached := s.projections[string(key)]; cached != nil {
 		return cached
 	}
-	p := &projection{layoutID: uint32(len(s.projections)), channels: matchChannels(device.Schema, globs...)}
-	for position, index := range p.channels {
-		priority := device.Schema.Channels[index].Priority
-		p.columns[priority] = append(p.columns[priority], device.Schema.LaneIndexes[index])
-		p.positions[priority] = append(p.positions[priority], position)
-	}
+	p := newProjection(uint32(len(s.projections)), device.Schema, matchChannels(device.Schema, globs...))
 	s.projections[string(key)] = p
 	return p
 }
@@ -169,6 +174,9 @@ func findDevice(devices []*twin.Device, name string) (int, bool) {
 // viewMembers resolves t's patterns, and calls read with the result in a view in which it is
 // current. The matching runs outside the view, which blocks the state machine.
 func (s *site) viewMembers(t *target, read func(view *twin.View, members []member, streamCount int)) error {
+	if len(t.patterns) == 1 && s.viewStream(t.patterns[0], read) {
+		return nil
+	}
 	selector := newSelector(t.patterns)
 	var devices []*twin.Device
 	s.twin.View(func(view *twin.View) { devices = selector.listCandidates(view) })
@@ -185,6 +193,22 @@ func (s *site) viewMembers(t *target, read func(view *twin.View, members []membe
 		})
 	}
 	return nil
+}
+
+// viewStream is viewMembers for a point read. It reports false, and does nothing, unless p is the name of an existing stream.
+func (s *site) viewStream(p pattern.Pattern, read func(view *twin.View, members []member, streamCount int)) (exists bool) {
+	if !p.Device.IsLiteral() || !p.Channel.IsLiteral() {
+		return false
+	}
+	s.twin.View(func(view *twin.View) {
+		if device, found := view.FindDevice(string(p.Device)); found {
+			channels := matchChannels(device.Schema, p.Channel)
+			if exists = len(channels) > 0; exists {
+				read(view, []member{{device, newProjection(0, device.Schema, channels)}}, 1)
+			}
+		}
+	})
+	return exists
 }
 
 // findMembers resolves t's patterns.
