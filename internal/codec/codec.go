@@ -56,6 +56,9 @@ func (e *Encoder) Encode(dst []byte, rows *schema.Block, p schema.Parameters) []
 	if len(rows.Times) > 0 && rows.Width != len(e.channels) {
 		panic(fmt.Sprintf("codec: rows.Width is %d, but the lane has %d channels", rows.Width, len(e.channels)))
 	}
+	if e.selector != nil && p.Level > e.parameters.current.Level {
+		e.selector.wideningStart = e.selector.rowCount
+	}
 	e.coder.startEncoding(dst)
 	e.codeFrame(rows, p)
 	if e.coder.err != nil {

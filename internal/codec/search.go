@@ -51,6 +51,8 @@ type inputSearch struct {
 	errors          []float32
 	relations       []relation
 	minSignificance float32
+	// savingShare is the part of a saving on the window that later rows are expected to repeat.
+	savingShare float32
 	// screenedStarts and screenedWeights hold the start and the inverse energy of each channel's
 	// innovations at each screened lag, and one vector of padding.
 	screenedStarts  []int32
@@ -59,6 +61,7 @@ type inputSearch struct {
 
 func (s *inputSearch) prepare(from *recording, rowCount int) {
 	s.load(from, rowCount)
+	s.savingShare = 1
 	s.minSignificance = min(float32(from.rowCount)*significancePerRow, maxSignificance)
 	s.screenedStarts, s.screenedWeights = s.screenedStarts[:0], s.screenedWeights[:0]
 	for slot := range s.channelCount*screenedLagCount + vectorLength {
@@ -100,7 +103,7 @@ func (s *inputSearch) selectPredictor(channel *boundedChannel, index int) predic
 func (s *inputSearch) addInputs(extraInputs []input, channel *boundedChannel) (_ []input, saving float32) {
 	rowCount := float32(s.rowCount)
 	// Where most samples are suppressed, a smaller error saves less than at a high rate.
-	sampleCount := float32(rowCount * min(1, float32(2*channel.scale.getDistribution().information)))
+	sampleCount := float32(float32(rowCount*s.savingShare) * min(1, float32(2*channel.scale.getDistribution().information)))
 	noise := float32(float32(rowCount*noiseEnergy) * float32(channel.stepInUnits*channel.stepInUnits))
 	for limit := min(len(extraInputs)+maxAddedCount, maxExtraCount); len(extraInputs) < limit; {
 		slot, excess := s.findBest(sampleCount, noise)

@@ -18,6 +18,10 @@ const (
 // The mean change in a lane's code lengths, and the rise in one channel's, that count as drift.
 const laneDriftBits, channelDriftBits = 0.7, 2
 
+// widenedSavingShare discounts savings after a widening, while the window is short or holds rows of
+// the narrower step, whose inputs were more precise than later ones are.
+const widenedSavingShare = 0.5
+
 // selector chooses predictors on the device. Its choices affect cost only, never correctness.
 //
 // It reviews the lane at ages that grow geometrically from the start of a regime, because the
@@ -25,7 +29,7 @@ const laneDriftBits, channelDriftBits = 0.7, 2
 type selector struct {
 	recording
 	// These are values of rowCount.
-	regimeStart, nextReview, nextPartialReview int64
+	regimeStart, nextReview, nextPartialReview, wideningStart int64
 	// codeLengths holds each channel's code length at its last review or the regime's start.
 	codeLengths []float32
 	// jitter keeps the devices of a site from reviewing at the same time.
@@ -96,6 +100,9 @@ func (s *selector) revisePredictors(channels []boundedChannel, rowCount int64, m
 	search := searchPool.Get().(*inputSearch)
 	defer searchPool.Put(search)
 	search.prepare(&s.recording, int(rowCount))
+	if age := s.rowCount - s.wideningStart; s.wideningStart > 0 && age < max(rowCount, matureRowCount) {
+		search.savingShare = widenedSavingShare
+	}
 	changes, hasChanges := make([]predictorChange, len(channels)), false
 	for index := range channels {
 		codeLength := getCodeLength(&channels[index])
