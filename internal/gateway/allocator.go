@@ -46,8 +46,9 @@ type allocator struct {
 	allowsLeases              bool
 	decision                  uint16
 	widenedCounts, shedCounts [schema.PriorityCount]int
-	// demand is in bytes per second, and recentDemand is its moving average over trendMemory.
-	demand, recentDemand float64
+	// demand is in bytes per second.
+	demand float64
+	growth growthEstimator
 	// surgeEnd is when every lane has sent a frame since demand last surged.
 	surgeEnd time.Duration
 	// restoreReserve is the decaying margin on recently restored demand.
@@ -72,6 +73,7 @@ func (a *allocator) isHighShed() bool { return a.shedCounts[schema.High] > 0 }
 // allocate updates the tier, and the level and shedding state of the lanes.
 func (a *allocator) allocate(now time.Duration, input *allocatorInput) {
 	isSurging := updateEstimates(now, input.lanes, a.tiers[len(a.tiers)-1].intervals)
+	a.growth.update(input.lanes)
 	budget := max(input.capacity*packetEfficiency*(1-input.lossRate)-fixedRate, 1)
 	isLastTier := a.chooseTier(now, input, budget)
 	a.applyRecovery(now, input, budget)
@@ -87,7 +89,7 @@ func (a *allocator) allocate(now time.Duration, input *allocatorInput) {
 		if now < a.surgeEnd {
 			p.minSampleSize = measureSampleSize(input.lanes[schema.High])
 		}
-		a.degrade(p, a.measurePressure(p, input, budget), isSurging)
+		a.degrade(p, a.measurePressure(p, input, budget))
 	}
 	isDegrading := p.hasChanged
 	if !isDegrading {
@@ -103,7 +105,6 @@ func (a *allocator) allocate(now time.Duration, input *allocatorInput) {
 		a.restoreTime = now + a.getSettleTime(p) + restoreInterval
 	}
 	a.demand = p.getTotal()
-	a.recentDemand += (a.demand - a.recentDemand) * allocationInterval.Seconds() / trendMemory.Seconds()
 	if a.current.policy.CopyCount == 0 {
 		a.leaseTime = now
 	}

@@ -47,9 +47,10 @@ func TestP5DegradationFollowsTheOrderOfPriority(t *testing.T) {
 
 func TestNoisyLaneIsWidenedAlone(t *testing.T) {
 	input, a := makeInput(20_000), newAllocator(schema.DefaultLagLimits(), false)
+	a.allocate(0, input)
 	noisy := input.lanes[schema.Low][7]
 	noisy.channelCount, noisy.byteCount, noisy.topLevel = 4000, 35_000, 7
-	a.allocate(0, input)
+	a.allocate(allocationInterval, input)
 	for priority, lanes := range input.lanes {
 		for _, item := range lanes {
 			if isDegraded := item.level > 0 || item.isShed; isDegraded != (item == noisy) {

@@ -16,6 +16,8 @@ const (
 	surgeRatio       = 1.3
 	// shedDecay lowers the estimates at each allocation while no lane is live, so that one is tried again.
 	shedDecay = 0.95
+	// minRowSize, in bytes, keeps the noise of nearly idle lanes from counting as growth.
+	minRowSize = 0.1
 )
 
 // updateEstimates measures the live lanes, and reports whether most devices' demand is rising.
@@ -102,4 +104,30 @@ func (s surge) getFactor(age time.Duration) float64 {
 		return s.factor
 	}
 	return math.Pow(s.factor, age.Seconds()/s.period.Seconds())
+}
+
+// growthEstimator measures how fast the size of a row is rising. A size is independent of the number
+// of devices, and High's shows a storm seconds before the other lanes' frames do.
+type growthEstimator struct {
+	// averageSizes holds the moving averages, over trendMemory, of the bytes per row at level 0.
+	averageSizes [schema.PriorityCount]float64
+	// factor is the largest ratio of a current size to its average, and at least 1.
+	factor float64
+}
+
+func (g *growthEstimator) update(lanes [schema.PriorityCount][]*lane) {
+	g.factor = 1
+	for priority := range lanes {
+		var byteCount, rowCount float64
+		for _, item := range lanes[priority] {
+			byteCount, rowCount = byteCount+item.convertSize(item.byteCount, item.rowCount, item.level, 0), rowCount+item.rowCount
+		}
+		if rowCount == 0 {
+			continue
+		}
+		size := byteCount/rowCount + minRowSize
+		average := cmp.Or(g.averageSizes[priority], size)
+		average += (size - average) * allocationInterval.Seconds() / trendMemory.Seconds()
+		g.averageSizes[priority], g.factor = average, max(g.factor, size/average)
+	}
 }

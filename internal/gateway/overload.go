@@ -14,9 +14,10 @@ const (
 	// degradeLoad is what degrading aims at.
 	degradeLoad = 0.95
 	// overloadLoad is a load that no lag limit absorbs, so widening starts without a backlog. The
-	// load is extrapolated by its rise over the last trendMemory.
-	overloadLoad = 2.5
-	trendMemory  = 2 * time.Second
+	// load is extrapolated at its growth over the last trendMemory, for growthExponent times as long.
+	overloadLoad   = 2.5
+	trendMemory    = 2 * time.Second
+	growthExponent = 1.5
 	// Once degraded or faded, a load above 1 is taken for noise until a queue in the link or a
 	// backlog of toleratedBacklog confirms it.
 	toleratedBacklog = 300 * time.Millisecond
@@ -28,7 +29,7 @@ const (
 	// threatHorizon is how far ahead the backlog is projected.
 	threatHorizon = 300 * time.Millisecond
 	// The projection assumes that a peak lasts. Until a frame has really waited as long as allowed,
-	// the backlog may reach unconfirmedAllowance times what fits the lag limit.
+	// High stays nominal up to a backlog of unconfirmedAllowance times what fits the lag limit.
 	unconfirmedAllowance = 1.2
 	// deliveryTime is the part of a lag limit that is reserved for the way to the client.
 	deliveryTime = 400 * time.Millisecond
@@ -51,8 +52,8 @@ type pressure struct {
 	// limit is the demand at which the backlog drains in time.
 	limit                float64
 	backlog, highBacklog float64
-	// allowedSeconds is how long the backlog may take to send.
-	allowedSeconds float64
+	// allowedSeconds is how long the backlog may take to send. Beyond toleratedSeconds, High is widened too.
+	allowedSeconds, toleratedSeconds float64
 	// isConfirmed means that a load above 1 is no noise; see toleratedBacklog.
 	isConfirmed bool
 }
@@ -62,34 +63,35 @@ func (a *allocator) measurePressure(p *plan, input *allocatorInput, budget float
 	result := pressure{budget: budget, backlog: sum(input.backlog[:]), highBacklog: input.backlog[schema.High], allowedSeconds: max(allowedWait, 0).Seconds()}
 	result.limit = budget - result.backlog/drainTime.Seconds()
 	result.isConfirmed = (a.isDegraded() || input.isFaded) && (input.isDraining || result.backlog > budget*toleratedBacklog.Seconds())
-	if input.wait < allowedWait {
-		result.allowedSeconds *= unconfirmedAllowance
+	if result.toleratedSeconds = result.allowedSeconds; input.wait < allowedWait {
+		result.toleratedSeconds *= unconfirmedAllowance
 	}
 	return result
 }
 
-// threatens reports whether p would let Normal and Low, which get what High leaves, exceed their lag limit.
-func (s pressure) threatens(p *plan) bool {
+// threatens reports whether p would let Normal and Low, which get what High leaves, wait longer than maxSeconds.
+func (s pressure) threatens(p *plan, maxSeconds float64) bool {
 	projected := s.backlog + (p.getTotal()-s.budget)*threatHorizon.Seconds()
-	return p.getTotal() > s.limit && projected > s.allowedSeconds*max(s.budget-p.rates[schema.High], 0)
+	return p.getTotal() > s.limit && projected > maxSeconds*max(s.budget-p.rates[schema.High], 0)
 }
 
 // degrade widens and sheds as little as keeps the lag limits. Nominal bounds are kept for as long as
 // the backlog fits the lag limit. Once they are given up the backlog is drained, so that it can
 // absorb a peak again before High is widened or anything is shed. A fade outlasts any backlog, so
 // it gives them up at once.
-func (a *allocator) degrade(p *plan, state pressure, isSurging bool) {
-	rise := max(p.getTotal()-a.recentDemand, 0)
-	isRising := p.getTotal()+rise > state.budget*overloadLoad
-	if state.threatens(p) || p.getTotal() > state.limit && (isRising || state.isConfirmed) {
+func (a *allocator) degrade(p *plan, state pressure) {
+	growth := math.Pow(a.growth.factor, growthExponent)
+	isRising := p.getTotal()*growth > state.budget*overloadLoad
+	if state.threatens(p, state.allowedSeconds) || p.getTotal() > state.limit && (isRising || state.isConfirmed) {
 		target := state.limit * degradeLoad
-		if isSurging {
-			target -= rise / 2
+		// Only the growth of most devices is widened for in advance, so a noisy one costs the others nothing.
+		if p.now < a.surgeEnd {
+			target /= growth
 		}
 		p.widen(schema.Low, target)
 		p.widen(schema.Normal, target)
 	}
-	if state.threatens(p) {
+	if state.threatens(p, state.toleratedSeconds) {
 		target := min(state.limit, state.budget*degradeLoad)
 		p.widen(schema.High, target)
 		p.shed(schema.Low, target)
