@@ -64,6 +64,7 @@ type Core struct {
 
 	allocationTime, statusTime, backfillTime time.Duration
 	statusCounters                           link.Counters
+	status                                   protocol.GatewayStatus
 	// liveRate is what live lanes took in the last statusInterval, in bytes per second.
 	liveRate         float64
 	claimantsRefused uint64
@@ -189,8 +190,9 @@ func (c *Core) Tick(now time.Duration) {
 		if c.sender.HasOutdatedReplica() {
 			c.options.Logger.Warn("a twin runs an older release; devices spool until all twins are upgraded")
 		}
-		status := c.measureStatus(now)
-		c.sender.SendStatus(status)
+		c.status = c.measureStatus(now)
+		c.sender.SendStatus(c.status)
+		status := &c.status
 		c.options.Logger.Debug("link status", "capacity_kbps", status.CapacityKbps, "send_kbps", status.SendKbps, "live_kbps", status.LiveKbps,
 			"demand_kbps", convertToKbps(c.allocator.demand), "backlog_bytes", status.BacklogBytes, "loss_rate", c.sender.GetLossRate(),
 			"tier", c.allocator.tierIndex, "widened_lanes", c.allocator.widenedCounts, "shed_lanes", c.allocator.shedCounts)
@@ -207,7 +209,8 @@ func (c *Core) reallocate(now time.Duration) {
 	input := allocatorInput{capacity: c.sender.GetCapacity(), lossRate: c.sender.GetLossRate(), isFaded: c.sender.IsFaded()}
 	input.isDraining, input.repairTime, input.liveRate = c.sender.IsDraining(now), c.sender.GetRepairTime(), c.liveRate
 	input.wait = max(c.sender.GetWait(now, link.Normal), c.sender.GetWait(now, link.Low))
-	input.backlog[schema.High] = float64(c.sender.GetBacklog(now, link.Control))
+	// Control is served after High, so it delays only the other lanes.
+	input.backlog[schema.Normal] = float64(c.sender.GetBacklog(now, link.Control))
 	for priority := range input.lanes {
 		input.backlog[priority] += float64(c.sender.GetBacklog(now, linkClasses[priority]))
 		input.lanes[priority] = make([]*lane, 0, len(c.devices))
@@ -219,6 +222,12 @@ func (c *Core) reallocate(now time.Duration) {
 	}
 	c.allocator.allocate(now, &input)
 	c.sender.SetPolicy(c.allocator.current.policy)
+	if c.status.LeasesAllowed && !c.allocator.allowsLeases {
+		// Shore revokes the leases on this report, which therefore must precede any widened frame.
+		c.status.DeviceCount, c.status.LeasesAllowed = uint64(len(c.devices)), false
+		c.status.CapacityKbps = convertToKbps(input.capacity)
+		c.sender.SendStatus(c.status)
+	}
 }
 
 // measureStatus returns the status for the time since its last call.

@@ -1,10 +1,12 @@
 package gateway
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"twinsync.example/twinsync/internal/lan"
+	"twinsync.example/twinsync/internal/link"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/sim/linkemu"
 )
@@ -70,5 +72,68 @@ func TestFullPacketsDoNotShortenTheHighInterval(t *testing.T) {
 		if s.run(time.Second); s.cores[0].allocator.current.intervals[schema.High] != 800*time.Millisecond {
 			t.Fatalf("at %v the interval is %v, expected 800 ms", s.now, s.cores[0].allocator.current.intervals[schema.High])
 		}
+	}
+}
+
+func TestP2StandbyTakesOverAtTheFadedRate(t *testing.T) {
+	t.Parallel()
+	for rateKbps, maxLag := range map[float64]time.Duration{4000: 700 * time.Millisecond, 400: 2 * time.Second, 150: 3 * time.Second} {
+		// The offsets cover the period of the standby's empty packets.
+		for offset := time.Duration(0); offset < time.Second; offset += 300 * time.Millisecond {
+			t.Run(fmt.Sprint(rateKbps, "kbps/", offset), func(t *testing.T) {
+				t.Parallel()
+				s := newTestSite(t, makeConditions(4000), 1, 600, 0)
+				s.sampleBits = 0.5
+				s.setLink(func(conditions *linkemu.Conditions) { conditions.RateKbps = rateKbps })
+				s.run(20*time.Second + offset)
+				s.resetMeasurements()
+				s.killFirstGateway()
+				for range 100 {
+					s.run(testRowPeriod)
+					_, shed := s.countDegraded()
+					if kbps := float64(convertToKbps(s.cores[0].sender.GetCapacity())); kbps < 0.8*rateKbps || kbps > 1.2*rateKbps || shed[schema.High] > 0 {
+						t.Fatalf("at %v the capacity is %v kbps and %d High lanes are shed, expected about %v and 0", s.now, kbps, shed[schema.High], rateKbps)
+					}
+				}
+				s.expectLag(schema.High, 1, maxLag)
+			})
+		}
+	}
+}
+
+func TestFastGrowthWidensBeforeABacklogBuilds(t *testing.T) {
+	t.Parallel()
+	s := newTestSite(t, makeConditions(700), 1, 600)
+	s.expectNominal()
+	for !s.isDegraded() {
+		s.sampleBits *= 1.04
+		s.run(testRowPeriod)
+	}
+	if wait := s.cores[0].sender.GetWait(s.now, link.Normal); wait > 550*time.Millisecond {
+		t.Errorf("frames at nominal bounds had queued for %v at the first widening, expected at most 550 ms", wait)
+	}
+}
+
+func TestShoreLearnsOfTheEndOfLeasesWithoutWaitingForTheNextStatus(t *testing.T) {
+	s := newTestSite(t, linkemu.Conditions{RateKbps: 400, DelayMs: 300}, 1, 30)
+	s.run(2 * testRowPeriod)
+	s.sampleBits = 60
+	s.runUntil(time.Second, func() bool { return !s.devices[0].heartbeat.LeasesAllowed })
+	s.run(400 * time.Millisecond)
+	statuses := s.shore.Demux.TakeStatuses()
+	if last := statuses[len(statuses)-2:]; !last[0].LeasesAllowed || last[1].LeasesAllowed {
+		t.Errorf("the last statuses are %+v, expected LeasesAllowed to turn false", last)
+	}
+}
+
+func TestConnectingDevicesAreNoGrowth(t *testing.T) {
+	t.Parallel()
+	s := newTestSite(t, makeConditions(370), 1, 0)
+	s.sampleBits = 0.5
+	for index := range 600 {
+		s.addDevice(s.cores[0], fmt.Sprint("wtg", index), 1)
+	}
+	if s.run(15 * time.Second); s.changeCount > 0 {
+		t.Errorf("%d allocations changed, expected none because the demand fits", s.changeCount)
 	}
 }

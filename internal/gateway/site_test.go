@@ -51,6 +51,7 @@ type testSite struct {
 type testDevice struct {
 	core       *Core
 	id         ConnectionID
+	name       string
 	gain       float64
 	heartbeat  lan.Heartbeat
 	lanes      [schema.PriorityCount]testLane
@@ -66,6 +67,7 @@ type testLane struct {
 	rowCount  int
 	carry     float64
 	shoreTime time.Duration
+	unsaved   []lan.Frame
 }
 
 type testOutput struct {
@@ -90,6 +92,12 @@ func (o testOutput) SendDevice(id ConnectionID, data []byte) {
 			if old := d.heartbeat.Allocations[priority]; old.Level != allocation.Level || old.Shed != allocation.Shed {
 				o.site.changeCount++
 			}
+		}
+		for _, saved := range message.Saved {
+			item := &d.lanes[(saved.Segment-1)%schema.PriorityCount]
+			item.unsaved = slices.DeleteFunc(item.unsaved, func(frame lan.Frame) bool {
+				return frame.Segment == saved.Segment && frame.Sequence < saved.NextSequence
+			})
 		}
 		d.heartbeat = *message
 	case *lan.Refuse:
@@ -119,7 +127,7 @@ func newTestSite(t testing.TB, conditions linkemu.Conditions, seed uint64, devic
 }
 
 func (s *testSite) addDevice(core *Core, name string, incarnation uint64) *testDevice {
-	d := &testDevice{core: core, id: ConnectionID(len(s.devices)), gain: 0.5 + float64(len(s.devices)%11)/10}
+	d := &testDevice{core: core, id: ConnectionID(len(s.devices)), name: name, gain: 0.5 + float64(len(s.devices)%11)/10}
 	for priority := range d.lanes {
 		d.lanes[priority].segment = uint32(priority + 1)
 	}
@@ -130,6 +138,28 @@ func (s *testSite) addDevice(core *Core, name string, incarnation uint64) *testD
 	core.HandleMessage(s.now, d.id, &hello)
 	core.HandleMessage(s.now, d.id, &lan.Frame{Class: lan.ClassControl, Payload: []byte{1}})
 	return d
+}
+
+// killFirstGateway moves its devices to the next one. They resend their unsaved frames and register again.
+func (s *testSite) killFirstGateway() {
+	killed := s.cores[0]
+	s.cores = s.cores[1:]
+	for _, d := range s.devices {
+		if d.core != killed {
+			continue
+		}
+		killed.Disconnect(d.id)
+		d.core = s.cores[0]
+		d.core.Connect(d.id, d.name)
+		d.core.HandleMessage(s.now, d.id, &lan.Hello{Incarnation: 1, ChannelCounts: testHello.ChannelCounts, TopLevels: testHello.TopLevels})
+		for _, item := range d.lanes {
+			for _, frame := range item.unsaved {
+				frame.Resent = true
+				d.core.HandleMessage(s.now, d.id, &frame)
+			}
+		}
+		d.core.HandleMessage(s.now, d.id, &lan.Frame{Class: lan.ClassControl, Sequence: 1, Payload: new(protocol.Register).Append(nil)})
+	}
 }
 
 func (s *testSite) deliver(message protocol.Message) {
@@ -190,7 +220,7 @@ func (s *testSite) sampleLane(d *testDevice, priority int) {
 	item, allocation := &d.lanes[priority], d.heartbeat.Allocations[priority]
 	if !d.heartbeat.LinkUp && item.sequence > 0 {
 		d.core.HandleMessage(s.now, d.id, &lan.Close{Segment: item.segment})
-		item.segment, item.sequence = item.segment+schema.PriorityCount, 0
+		item.segment, item.sequence, item.unsaved = item.segment+schema.PriorityCount, 0, nil
 	}
 	if !d.heartbeat.LinkUp || allocation.Shed {
 		item.rowCount = 0
@@ -206,9 +236,10 @@ func (s *testSite) sampleLane(d *testDevice, priority int) {
 	}
 	payload := make([]byte, frameOverhead+int(item.carry))
 	binary.LittleEndian.PutUint16(payload, uint16(s.now/TickInterval))
-	d.core.HandleMessage(s.now, d.id, &lan.Frame{
+	item.unsaved = append(item.unsaved, lan.Frame{
 		Class: lan.Class(priority), Segment: item.segment, Sequence: item.sequence, Level: allocation.Level, RowCount: uint32(item.rowCount), Payload: payload,
 	})
+	d.core.HandleMessage(s.now, d.id, &item.unsaved[len(item.unsaved)-1])
 	item.sequence, item.rowCount, item.carry = item.sequence+1, 0, math.Mod(item.carry, 1)
 }
 

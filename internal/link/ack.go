@@ -41,6 +41,9 @@ type ack struct {
 
 	// otherDeviceCount counts the devices of the site's other live gateways.
 	otherDeviceCount uint64
+	// otherCapacityKbps is their share of the link as they estimate it, or 0 if unknown. It replaces
+	// outboxOffset when there is no outboxData, where gateways that do not know it ignore it.
+	otherCapacityKbps uint64
 	// committed counts only once the Sender holds the outbox up to outboxEnd, because the outbox
 	// says which of the committed chunks the twin rejected.
 	committed    [ClassCount]rangeSet
@@ -75,6 +78,8 @@ func (a *ack) append(dst []byte) []byte {
 	}
 	if dst = binary.AppendUvarint(dst, a.outboxEnd); len(a.outboxData) > 0 {
 		dst = append(binary.AppendUvarint(dst, a.outboxOffset), a.outboxData...)
+	} else if a.otherCapacityKbps > 0 {
+		dst = binary.AppendUvarint(dst, a.otherCapacityKbps)
 	}
 	return dst
 }
@@ -100,6 +105,9 @@ func parseAck(data []byte) (*ack, error) {
 	}
 	if a.outboxEnd = reader.ReadUvarintMax(maxNumber); reader.Len() > 0 {
 		a.outboxOffset, a.outboxData = reader.ReadUvarintMax(maxNumber), reader.ReadRest()
+	}
+	if len(a.outboxData) == 0 {
+		a.otherCapacityKbps, a.outboxOffset = a.outboxOffset, 0
 	}
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("parse acknowledgement: %w", err)

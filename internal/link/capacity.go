@@ -58,9 +58,8 @@ type capacityEstimator struct {
 	latestSendTime time.Duration
 
 	// saturation is the first of the consecutive samples that met a queue, with the later ones' bytes.
-	saturation *deliverySample
-	// wasLossless means that the rate last measured in it involved no loss.
-	hasMeasured, wasLossless bool
+	saturation  *deliverySample
+	hasMeasured bool
 	// Nothing is sent before resumeTime, so that the link's queue drains.
 	resumeTime time.Duration
 
@@ -106,13 +105,22 @@ func (e *capacityEstimator) startProbeIfDue(now time.Duration) {
 	}
 }
 
-// suspend discards measurements in progress, which an outage would falsify.
+// suspend discards measurements in progress and the samples of all packets sent so far.
 func (e *capacityEstimator) suspend(now time.Duration) {
 	e.saturation, e.probeRate, e.probeStart, e.latestSendTime = nil, 0, now+probePause, now
 }
 
+func (e *capacityEstimator) setCapacity(capacity float64) {
+	e.capacity = min(max(capacity, minCapacity), e.ceiling)
+}
+
 // addSample takes a sample when sentTotal bytes have been sent.
 func (e *capacityEstimator) addSample(now time.Duration, sample deliverySample, sentTotal int64) {
+	// The bytes count even if another path has already reported a later packet.
+	if first := e.saturation; first != nil && sample.sendTime > first.sendTime {
+		first.receivedBytes += sample.receivedBytes
+		first.lostBytes += sample.lostBytes
+	}
 	if sample.sendTime <= e.latestSendTime {
 		return
 	}
@@ -173,16 +181,9 @@ func (e *capacityEstimator) measureSaturation(now time.Duration, sample delivery
 		e.saturation, e.hasMeasured = &sample, false
 		return
 	}
-	first.receivedBytes += sample.receivedBytes
-	first.lostBytes += sample.lostBytes
 	span := sample.sendTime + sample.queueDelay - first.sendTime - first.queueDelay
 	isCollapse := span >= minCollapse && sample.queueDelay-first.queueDelay > span/2+2*e.delayDeviation
 	if span < minSaturation && !isCollapse || first.receivedBytes == 0 {
-		return
-	}
-	// Each path reports its overflow at another time, so a measurement from before it is not refined
-	// across it. One with loss is, because that loss may have been a random burst.
-	if e.hasMeasured && e.wasLossless && first.lostBytes > 0 {
 		return
 	}
 	deliveredShare := e.getDeliveredShare(first, sample.queueDelay)
@@ -195,14 +196,28 @@ func (e *capacityEstimator) measureSaturation(now time.Duration, sample delivery
 		return
 	}
 	rate := float64(sample.sentTotal-first.sentTotal) * deliveredShare / span.Seconds()
-	e.capacity = min(max(rate/e.share*backoffFactor, minCapacity), e.ceiling)
-	e.probeRate, e.probeStart, e.probeGain, e.wasLossless = 0, now+probePause, minProbeGain, first.lostBytes == 0
+	if e.hasMeasured {
+		rate = e.limitRefinement(rate, span)
+	}
+	e.setCapacity(rate / e.share * backoffFactor)
+	e.probeRate, e.probeStart, e.probeGain = 0, now+probePause, minProbeGain
 	if e.hasMeasured {
 		return
 	}
 	sentSince := time.Duration(float64(sentTotal-sample.sentTotal) / rate * float64(time.Second))
 	queueNow := sample.queueDelay + sentSince - (now - sample.sendTime)
 	e.hasMeasured, e.resumeTime = true, now+min(max(queueNow, 0), maxDrainTime)
+}
+
+// limitRefinement bounds a later measurement of one saturation. rate counts the sent bytes that are
+// not known to be lost, and each path reports an overflow at another time. So only received bytes can
+// raise the estimate. Loss cannot lower it, because it may be a random burst.
+func (e *capacityEstimator) limitRefinement(rate float64, span time.Duration) float64 {
+	previousRate := e.capacity * e.share / backoffFactor
+	if e.saturation.lostBytes > 0 {
+		rate = max(rate, previousRate)
+	}
+	return min(rate, max(float64(e.saturation.receivedBytes)/(1-e.lossRate)/span.Seconds(), previousRate))
 }
 
 // getDeliveredShare returns the share of the counted bytes that crossed the bottleneck. Random loss

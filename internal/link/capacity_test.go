@@ -26,3 +26,19 @@ func TestLossBurstInTheFirstMeasurementIsCorrected(t *testing.T) {
 		t.Errorf("capacity = %v, expected a little below %v", estimator.capacity, linkRate)
 	}
 }
+
+func TestUnreportedOverflowDoesNotRaiseTheEstimate(t *testing.T) {
+	// 150 kB/s are sent into a link of 30 kB/s, so 3 kB arrive in each 100 ms.
+	const sendRate, linkRate, sampleBytes = 150_000, 30_000, 3000
+	estimator := newCapacityEstimator(sendRate)
+	for arrival := 100 * time.Millisecond; arrival <= time.Second; arrival += 100 * time.Millisecond {
+		// From 600 ms on the queue drops packets, of a path that has not reported them yet.
+		queueDelay := min(arrival*4/5, 600*time.Millisecond)
+		sample := deliverySample{sendTime: arrival - queueDelay, queueDelay: queueDelay, receivedBytes: sampleBytes}
+		sample.sentTotal = int64(sample.sendTime.Seconds() * sendRate)
+		estimator.addSample(arrival+600*time.Millisecond, sample, sample.sentTotal+sendRate)
+	}
+	if estimator.capacity < 0.9*linkRate || estimator.capacity > linkRate {
+		t.Errorf("capacity = %v, expected a little below %v", estimator.capacity, linkRate)
+	}
+}

@@ -38,10 +38,11 @@ type demuxView struct {
 }
 
 type sessionView struct {
-	identity    identity
-	heardMs     int64
-	deviceCount uint64
-	applied     [ClassCount]rangeSet
+	identity     identity
+	heardMs      int64
+	deviceCount  uint64
+	capacityKbps uint64
+	applied      [ClassCount]rangeSet
 	// outbox holds the unconfirmed bytes of the stream, from offset outboxStart.
 	outbox      []byte
 	outboxStart uint64
@@ -160,12 +161,12 @@ func (v *demuxView) findSession(incarnation uint64) *sessionView {
 	return &sessionView{identity: identity{incarnation: incarnation}}
 }
 
-// countOtherDevices counts the devices of the live gateways other than incarnation.
-func (v *demuxView) countOtherDevices(incarnation uint64) (count uint64) {
+// sumOtherGateways returns the totals of the live gateways with devices, other than incarnation.
+func (v *demuxView) sumOtherGateways(incarnation uint64) (deviceCount, capacityKbps uint64) {
 	for _, session := range v.sessions {
-		if session.identity.incarnation != incarnation && v.timeMs-session.heardMs <= sessionLiveMs {
-			count += session.deviceCount
+		if session.identity.incarnation != incarnation && session.deviceCount > 0 && v.timeMs-session.heardMs <= sessionLiveMs {
+			deviceCount, capacityKbps = deviceCount+session.deviceCount, capacityKbps+session.capacityKbps
 		}
 	}
-	return count
+	return deviceCount, min(capacityKbps, maxNumber)
 }

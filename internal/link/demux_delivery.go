@@ -136,6 +136,9 @@ func (d *delivery) applyReport(payload []byte) error {
 	}
 	if parsed.status != nil {
 		d.demux.statuses = append(d.demux.statuses, *parsed.status)
+		if d.session.capacityKbps = 0; parsed.status.DeviceCount > 0 {
+			d.session.capacityKbps = parsed.status.CapacityKbps
+		}
 	}
 	return nil
 }

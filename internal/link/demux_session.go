@@ -25,6 +25,9 @@ type demuxSession struct {
 	outboxStart uint64
 	// isBroken makes Publish drop a session that exceeded a limit. Its Sender then starts again.
 	isBroken bool
+	// capacityKbps is that of the Sender's last status, or 0 if it had no devices. Only acknowledgements
+	// use it and the next status replaces it, so snapshots omit it.
+	capacityKbps uint64
 
 	// The remaining fields are derived from those above.
 
@@ -66,7 +69,8 @@ func (f *demuxFlow) getBufferedBytes() int {
 func (s *demuxSession) getView() *sessionView {
 	if s.view == nil {
 		s.view = &sessionView{
-			identity: s.identity, heardMs: s.heardMs, deviceCount: s.deviceCount, outbox: s.outbox, outboxStart: s.outboxStart,
+			identity: s.identity, heardMs: s.heardMs, deviceCount: s.deviceCount, capacityKbps: s.capacityKbps,
+			outbox: s.outbox, outboxStart: s.outboxStart,
 		}
 		for class, set := range s.applied {
 			s.view.applied[class] = slices.Clone(set)

@@ -61,6 +61,19 @@ func (f *Flow) enqueue(now time.Duration, payload []byte) {
 	}
 }
 
+// Expedite moves the flow's unsent messages to the front of their queue, whose wait they inherit.
+func (f *Flow) Expedite() {
+	messages, count := f.queue.messages, 0
+	for index, message := range messages {
+		if message.flow == f {
+			message.queueTime = messages[0].queueTime
+			copy(messages[count+1:index+1], messages[count:index])
+			messages[count] = message
+			count++
+		}
+	}
+}
+
 // GetNextSequence returns the sequence number of the payload that Write takes next.
 func (f *Flow) GetNextSequence() uint64 { return f.firstSequence + f.writtenCount - 1 }
 

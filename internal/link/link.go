@@ -20,7 +20,7 @@ const Version = 1
 // leaves no holes in the acknowledgements of another.
 type Class uint8
 
-// The classes in the order in which the Sender serves them.
+// The classes; Sender.orderClasses has the order in which they are served.
 const (
 	Control Class = iota
 	High

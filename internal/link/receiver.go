@@ -144,8 +144,9 @@ func (r *Receiver) Poll(now time.Duration, demux *Demux, state ReplicaState) []b
 		// A replica that lags has not reached the session's creation and cannot tell.
 		isForgotten: r.identity.sessionID != 0 && r.identity != session.identity && view.timeMs > r.identity.sessionID,
 		received:    r.received, receiveTime: r.receiveTime, ackDelay: now - r.receiveTime, applyDelay: r.applyDelay,
-		otherDeviceCount: view.countOtherDevices(r.identity.incarnation), outboxEnd: session.getOutboxEnd(),
+		outboxEnd: session.getOutboxEnd(),
 	}
+	message.otherDeviceCount, message.otherCapacityKbps = view.sumOtherGateways(r.identity.incarnation)
 	for class, set := range session.applied {
 		message.committed[class] = set[:min(len(set), maxCommittedRanges)]
 	}

@@ -58,6 +58,9 @@ func (s *Sender) Poll(now time.Duration, transmit Transmit) {
 	s.choosePrimary(now)
 	s.pacer.refill(now, s.estimator.getPacingRate(now))
 	s.backfill.update(now, s.GetCapacity(), s.IsUp(now) && s.session.queues[Backfill].canFormBlock())
+	if s.isStandby || !s.IsUp(now) {
+		s.estimator.suspend(now)
+	}
 	if s.IsUp(now) {
 		s.estimator.startProbeIfDue(now)
 		for s.pacer.tokens > 0 && s.primary.isConnected {
@@ -67,8 +70,6 @@ func (s *Sender) Poll(now time.Duration, transmit Transmit) {
 			}
 			s.sendPacket(now, packet, transmit)
 		}
-	} else {
-		s.estimator.suspend(now)
 	}
 	for _, item := range s.paths {
 		if item.isConnected && now-item.sendTime >= s.getProbeInterval(now, item) {
@@ -109,8 +110,8 @@ func (s *Sender) sendPacket(now time.Duration, packet *packetBuilder, transmit T
 	transmit(packet.path.index, packet.data)
 }
 
-// buildPacket returns the most important packet that is due, or nil: repairs, copies, High, the
-// other live classes, spare copies, backfill, and then the padding of a capacity probe. Copies
+// buildPacket returns the most important packet that is due, or nil: repairs, copies, High, Control,
+// the other live classes, spare copies, backfill, and then the padding of a capacity probe. Copies
 // precede High because on a slow link High is always due.
 func (s *Sender) buildPacket(now time.Duration) *packetBuilder {
 	packet := s.startPacket(s.primary)
@@ -166,13 +167,14 @@ func (s *Sender) isDue(now time.Duration, last Class) bool {
 }
 
 // orderClasses serves Normal and Low by earliest deadline, so that both can use their whole lag
-// limit as a buffer, and the frame that announces a shedding does not starve.
+// limit as a buffer, and the frame that announces a shedding does not starve. High precedes Control
+// because after a takeover every device registers again, which its frames need not wait for.
 func (s *Sender) orderClasses(now time.Duration) [ClassCount]Class {
 	limits, queues := s.options.LagLimits, s.session.queues
 	if limits[schema.Low]-queues[Low].getWait(now) < limits[schema.Normal]-queues[Normal].getWait(now) {
-		return [...]Class{Control, High, Low, Normal, Backfill}
+		return [...]Class{High, Control, Low, Normal, Backfill}
 	}
-	return [...]Class{Control, High, Normal, Low, Backfill}
+	return [...]Class{High, Control, Normal, Low, Backfill}
 }
 
 func (s *Sender) addNewBlock(now time.Duration, packet *packetBuilder, class Class) {

@@ -12,9 +12,8 @@ import (
 
 const (
 	// utilization leaves part of the configured rate to the standby gateway and to handshakes.
-	utilization = 0.99
-	// minShare is the part of the link that a gateway without devices may use.
-	minShare = 0.01
+	utilization     = 0.99
+	bytesPerKilobit = 1000 / 8
 	// outageTimeout is how long no ready replica may acknowledge a new packet before the link is
 	// down. It exceeds an election, and the detection of a dead replica plus a round trip.
 	outageTimeout = 1500 * time.Millisecond
@@ -62,11 +61,14 @@ type Sender struct {
 	// baseRoundTrip is the least of any path within baseRoundTripWindow.
 	baseRoundTrip windowedMinimum
 
-	estimator                     capacityEstimator
-	pacer                         pacer
-	backfill                      backfillLimiter
-	deviceCount, otherDeviceCount uint64
-	counters                      Counters
+	estimator capacityEstimator
+	pacer     pacer
+	backfill  backfillLimiter
+	counters  Counters
+
+	deviceCount, otherDeviceCount, otherCapacityKbps uint64
+	// isStandby suspends the estimator, because this gateway sends too little to measure the link.
+	isStandby bool
 
 	// Cluster time was at least clusterTimeMs at clusterTimeAt.
 	clusterTimeMs int64
@@ -85,7 +87,7 @@ type Counters struct {
 // NewSender returns a Sender without paths.
 func NewSender(options SenderOptions) *Sender {
 	s := &Sender{options: options, random: rand.New(rand.NewChaCha8(options.Seed)), progressTime: -outageTimeout}
-	s.estimator = newCapacityEstimator(float64(options.RateKbps) * 1000 / 8 * utilization)
+	s.estimator = newCapacityEstimator(float64(options.RateKbps) * bytesPerKilobit * utilization)
 	s.session, s.backfill.maxRate = newSenderSession(s.random.Uint64()), s.estimator.ceiling
 	return s
 }
@@ -101,12 +103,6 @@ func (s *Sender) SetPathConnected(index int, isConnected bool) {
 
 // SetPolicy replaces the policy.
 func (s *Sender) SetPolicy(policy Policy) { s.policy = policy }
-
-// SetDeviceCount sets the weight of this gateway's share of the link. Call it before each Poll.
-func (s *Sender) SetDeviceCount(count int) {
-	s.deviceCount = uint64(count)
-	s.estimator.share = max(float64(s.deviceCount)/float64(max(s.deviceCount+s.otherDeviceCount, 1)), minShare)
-}
 
 // SendStatus has status delivered to shore, unless a newer one replaces it first.
 func (s *Sender) SendStatus(status protocol.GatewayStatus) { s.session.status = &status }
@@ -145,10 +141,7 @@ func (s *Sender) HandleAck(now time.Duration, pathIndex int, datagram []byte) er
 		if source == s.primary {
 			s.backfill.observeDelay(now, message.applyDelay, s.GetCapacity())
 		}
-		// A gateway without devices sends too little to measure the link.
-		if s.deviceCount > 0 {
-			s.estimator.addSample(now, sample, s.counters.Total)
-		}
+		s.estimator.addSample(now, sample, s.counters.Total)
 	}
 	if lowerMs, _ := s.GetClusterTime(now); message.replica.ClusterTimeMs > lowerMs {
 		s.clusterTimeMs, s.clusterTimeAt, s.clockUncertainty = message.replica.ClusterTimeMs, now, source.roundTrip
@@ -160,7 +153,7 @@ func (s *Sender) HandleAck(now time.Duration, pathIndex int, datagram []byte) er
 		return nil
 	}
 	if message.replica.Ready {
-		s.otherDeviceCount = message.otherDeviceCount
+		s.otherDeviceCount, s.otherCapacityKbps = message.otherDeviceCount, message.otherCapacityKbps
 	}
 	if err := s.session.applyAck(message); err != nil {
 		return s.restartSession(err)

@@ -46,6 +46,16 @@ func newSenderSession(incarnation uint64) *senderSession {
 	return s
 }
 
+// countBoundDevices counts the open control flows of devices whose binding is saved.
+func (s *senderSession) countBoundDevices() (count int) {
+	for _, flow := range s.queues[Control].flows {
+		if flow != s.reportFlow && flow.savedCount > 0 && !flow.isClosed {
+			count++
+		}
+	}
+	return count
+}
+
 // queueReport queues a report if there is news and it is not too early.
 func (s *senderSession) queueReport(now time.Duration) {
 	if now-s.reportTime < reportInterval || len(s.unsavedCloses) >= maxUnsavedReports {
@@ -63,6 +73,8 @@ func (s *senderSession) queueReport(now time.Duration) {
 		return
 	}
 	s.reportFlow.enqueue(now, message.append(nil))
+	// Until a report confirms the outbox every replica repeats it, which can fill a faded downlink.
+	s.reportFlow.Expedite()
 	s.unsavedCloses = append(s.unsavedCloses, message.closed)
 	s.reportTime, s.reportedOffset, s.status = now, s.outboxOffset, nil
 }

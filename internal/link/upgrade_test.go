@@ -1,6 +1,8 @@
 package link
 
 import (
+	"bytes"
+	"encoding/binary"
 	"testing"
 	"time"
 )
@@ -25,5 +27,20 @@ func TestLinkIsDownWhileAReplicaIsOutdated(t *testing.T) {
 	}
 	if acknowledge(1, true); !s.IsUp(time.Second) {
 		t.Error("the link is down although every replica is upgraded")
+	}
+}
+
+func TestOtherCapacityIsAnOutboxOffsetWithoutDataToOlderGateways(t *testing.T) {
+	const capacityKbps = 150
+	data := (&ack{otherCapacityKbps: capacityKbps}).append(nil)
+	if expected := binary.AppendUvarint(new(ack).append(nil), capacityKbps); !bytes.Equal(data, expected) {
+		t.Errorf("the acknowledgement is %x, expected %x", data, expected)
+	}
+	if parsed, err := parseAck(data); err != nil || parsed.otherCapacityKbps != capacityKbps {
+		t.Errorf("parseAck = %+v, %v; expected otherCapacityKbps %d", parsed, err, capacityKbps)
+	}
+	data = (&ack{otherCapacityKbps: capacityKbps, outboxOffset: 7, outboxData: []byte{1}}).append(nil)
+	if parsed, err := parseAck(data); err != nil || parsed.otherCapacityKbps != 0 || parsed.outboxOffset != 7 {
+		t.Errorf("parseAck = %+v, %v; expected outboxOffset 7 and no capacity", parsed, err)
 	}
 }

@@ -1,0 +1,25 @@
+package link
+
+const (
+	// minShare is the part of the link that a gateway without devices may use.
+	minShare = 0.01
+	// maxStandbyShare is the share below which a gateway adopts the others' capacity estimate.
+	maxStandbyShare = 0.1
+)
+
+// SetDeviceCount sets the weight of this gateway's share of the link. Call it before each Poll.
+func (s *Sender) SetDeviceCount(count int) {
+	s.deviceCount = uint64(count)
+	otherCount := s.otherDeviceCount
+	if otherCount > 0 {
+		// Shore counts a device at its former gateway until its control flow is bound at this one.
+		otherCount -= min(uint64(max(count-s.session.countBoundDevices(), 0)), otherCount)
+	}
+	share := float64(count) / float64(max(s.deviceCount+otherCount, 1))
+	s.estimator.share, s.isStandby = max(share, minShare), count == 0
+	if share < maxStandbyShare && s.otherCapacityKbps > 0 {
+		// The report is rounded, which must not make the configured rate look like a fade.
+		s.estimator.setCapacity(float64(s.otherCapacityKbps+1) * bytesPerKilobit / (1 - share))
+		s.isStandby = true
+	}
+}
