@@ -117,11 +117,15 @@ func (s *Sender) resume(now time.Duration, l *lane) {
 	}
 }
 
+func (s *Sender) openLiveSegment(l *lane, class lan.Class) {
+	l.live = s.openSegment(class, protocol.SegmentHeader{Priority: l.priority, Series: s.spool.GetSeries()}, l.Channels)
+	s.counters.KeyframeCount++
+}
+
 // flush encodes the buffer, which may be empty, with the allocation now in force and sends it.
 func (s *Sender) flush(now time.Duration, l *lane) {
 	if l.live == nil {
-		l.live = s.openSegment(lan.Class(l.priority), protocol.SegmentHeader{Priority: l.priority, Series: s.spool.GetSeries()}, l.Channels)
-		s.counters.KeyframeCount++
+		s.openLiveSegment(l, lan.Class(l.priority))
 	}
 	parameters := schema.Parameters{
 		Level: min(l.allocation.Level, l.topLevel), Shed: l.allocation.Shed, Overrides: l.overrides,
@@ -148,7 +152,7 @@ func (s *Sender) flush(now time.Duration, l *lane) {
 // updateLane brings a lane in line with the link's state and its allocation.
 func (s *Sender) updateLane(now time.Duration, l *lane) {
 	isOutdated := !s.isReady && now-s.readyUntil >= keepTime && l.live != nil && len(l.live.unsaved) > 0
-	if isOutdated || l.live.isOverLimit(now) {
+	if isOutdated || l.live.isOverLimit(now) || l.isExpedited() && !l.allocation.Shed {
 		s.abandonLive(l)
 	}
 	if !s.isReady {
@@ -161,6 +165,9 @@ func (s *Sender) updateLane(now time.Duration, l *lane) {
 		l.suspend()
 	} else if !l.allocation.Shed && !l.isLive {
 		s.resume(now, l)
+	}
+	if l.priority == schema.High && l.isSheddingUnannounced() && !s.announceLowerLanes(now) {
+		return
 	}
 	if now >= l.schedule.due || l.isBufferFull() || l.needsAnnouncement() {
 		s.flush(now, l)

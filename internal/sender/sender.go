@@ -202,8 +202,12 @@ func (s *Sender) handleHeartbeat(now time.Duration, wallMs int64, heartbeat *lan
 			s.confirmControl(saved.NextSequence)
 		}
 	}
+	// High has already skipped rows, so its shedding is announced before any lane resumes.
+	isAllocationFixed := s.lanes[schema.High].isSheddingUnannounced()
 	for priority, allocation := range heartbeat.Allocations {
-		s.lanes[priority].allocation = allocation
+		if !isAllocationFixed {
+			s.lanes[priority].allocation = allocation
+		}
 		s.lanes[priority].schedule.setInterval(now, allocation.FrameInterval, s.getGrid())
 	}
 	if len(s.control.directive.Controls) > 0 {
