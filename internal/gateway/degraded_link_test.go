@@ -2,11 +2,13 @@ package gateway
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"twinsync.example/twinsync/internal/lan"
 	"twinsync.example/twinsync/internal/link"
+	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/sim/linkemu"
 )
@@ -123,6 +125,22 @@ func TestShoreLearnsOfTheEndOfLeasesWithoutWaitingForTheNextStatus(t *testing.T)
 	statuses := s.shore.Demux.TakeStatuses()
 	if last := statuses[len(statuses)-2:]; !last[0].LeasesAllowed || last[1].LeasesAllowed {
 		t.Errorf("the last statuses are %+v, expected LeasesAllowed to turn false", last)
+	}
+}
+
+func TestEmptyKeyframeOvertakesTheBacklogOfItsClass(t *testing.T) {
+	s := newTestSite(t, linkemu.Conditions{RateKbps: 100, DelayMs: 300}, 1, 2)
+	var delivered []uint32
+	s.shore.Deliver = func(message protocol.Message) { delivered = append(delivered, message.Segment.Number) }
+	s.cores[0].HandleMessage(s.now, 0, &lan.Frame{Class: lan.ClassLow, Segment: 98, RowCount: 1, Payload: make([]byte, 50_000)})
+	s.run(testRowPeriod)
+	s.cores[0].HandleMessage(s.now, 1, &lan.Frame{Class: lan.ClassLow, Segment: 99, Payload: []byte{1}})
+	s.run(time.Second)
+	if !slices.Contains(delivered, 99) || slices.Contains(delivered, 98) {
+		t.Errorf("segments %v were delivered, expected 99 and not yet 98", delivered)
+	}
+	if s.run(10 * time.Second); !slices.Contains(delivered, 98) {
+		t.Error("the overtaken frame of segment 98 was not delivered")
 	}
 }
 

@@ -92,6 +92,10 @@ func (d *device) handleFrame(now time.Duration, frame *lan.Frame) error {
 	}
 	if frame.Class < schema.PriorityCount {
 		d.lanes[frame.Class].recordFrame(now, frame)
+		// An empty keyframe announces a shedding, and the announcement of High waits for it.
+		if frame.Sequence == 0 && frame.RowCount == 0 {
+			item.flow.Expedite()
+		}
 	} else if frame.Class == lan.ClassBackfill {
 		d.backfill.usedBytes += uint64(len(frame.Payload))
 		if item.channelCount == 0 {

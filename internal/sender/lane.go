@@ -117,15 +117,11 @@ func (s *Sender) resume(now time.Duration, l *lane) {
 	}
 }
 
-func (s *Sender) openLiveSegment(l *lane, class lan.Class) {
-	l.live = s.openSegment(class, protocol.SegmentHeader{Priority: l.priority, Series: s.spool.GetSeries()}, l.Channels)
-	s.counters.KeyframeCount++
-}
-
 // flush encodes the buffer, which may be empty, with the allocation now in force and sends it.
 func (s *Sender) flush(now time.Duration, l *lane) {
 	if l.live == nil {
-		s.openLiveSegment(l, lan.Class(l.priority))
+		l.live = s.openSegment(lan.Class(l.priority), protocol.SegmentHeader{Priority: l.priority, Series: s.spool.GetSeries()}, l.Channels)
+		s.counters.KeyframeCount++
 	}
 	parameters := schema.Parameters{
 		Level: min(l.allocation.Level, l.topLevel), Shed: l.allocation.Shed, Overrides: l.overrides,
@@ -152,7 +148,7 @@ func (s *Sender) flush(now time.Duration, l *lane) {
 // updateLane brings a lane in line with the link's state and its allocation.
 func (s *Sender) updateLane(now time.Duration, l *lane) {
 	isOutdated := !s.isReady && now-s.readyUntil >= keepTime && l.live != nil && len(l.live.unsaved) > 0
-	if isOutdated || l.live.isOverLimit(now) || l.isExpedited() && !l.allocation.Shed {
+	if isOutdated || l.live.isOverLimit(now) {
 		s.abandonLive(l)
 	}
 	if !s.isReady {
