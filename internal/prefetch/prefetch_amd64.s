@@ -8,7 +8,7 @@ TEXT ·loadBytes(SB), NOSPLIT, $0-16
 	ANDQ $-64, SI
 
 loop:
-	PREFETCHT1 (SI)
+	PREFETCHT0 (SI)
 	ADDQ       $64, SI
 	CMPQ       SI, CX
 	JCS        loop
