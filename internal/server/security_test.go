@@ -129,6 +129,12 @@ func TestUnreadLargeRepliesYieldTheirSlots(t *testing.T) {
 	for index := range 8 {
 		c.AddDevice(site, fmt.Sprintf("%0128d", index), channels...)
 	}
+	expect.Equal(t, "an abort for a small read or another site", readBehindUnreadReplies(t, c, "fenmark/*/"+channels[0].Name, "holm/*/*"), false)
+	expect.Equal(t, "an abort for a large read", readBehindUnreadReplies(t, c, "fenmark/*/*0000"), true)
+}
+
+// readBehindUnreadReplies reads patterns while unread replies hold the site's 8 slots.
+func readBehindUnreadReplies(t *testing.T, c *servertest.Cluster, patterns ...string) (hasAborted bool) {
 	// Each reply takes 18 MB, far more than the socket buffers, and nobody reads it.
 	var unread []io.ReadCloser
 	for range 8 {
@@ -141,16 +147,14 @@ func TestUnreadLargeRepliesYieldTheirSlots(t *testing.T) {
 		unread = append(unread, response.Body)
 	}
 	ctx, stub := c.Nodes[0].NewStub(servertest.ReadToken)
-	for _, pattern := range []string{"fenmark/*/" + channels[0].Name, "holm/*/*", "fenmark/*/*0000"} {
+	for _, pattern := range patterns {
 		_, err := stub.GetValues(ctx, &apiv1.GetValuesRequest{Streams: []string{pattern}})
 		expect.NoError(t, err)
 	}
-	// The site has 8 slots, so the last read must have aborted a reply.
-	hasAborted := false
 	for _, body := range unread {
 		_, err := io.Copy(io.Discard, body)
 		hasAborted = hasAborted || err != nil
 		expect.NoError(t, body.Close())
 	}
-	expect.Equal(t, "presence of an aborted reply", hasAborted, true)
+	return hasAborted
 }
