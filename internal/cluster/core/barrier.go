@@ -27,10 +27,6 @@ type reads struct {
 	lastRound uint64
 	inFlight  bool
 	sentAt    time.Duration
-	// lastResponder sent the newest heartbeat response, and confirmer the one that ended the last round.
-	lastResponder, confirmer uint64
-	// isStartingRound is set while Raft's output is that of a new round.
-	isStartingRound bool
 }
 
 // Barrier calls callback with nil once site's state machine holds everything that was committed
@@ -57,22 +53,6 @@ func (r *replica) requestReadIndex() {
 	}
 	reads.lastRound, reads.inFlight, reads.sentAt = reads.lastRound+1, true, r.node.now
 	r.getRaftForInput().ReadIndex(wire.AppendUint64(wire.AppendUint64(nil, r.proposer.origin), reads.lastRound))
-	reads.isStartingRound = true
-	r.processOutput()
-	reads.isStartingRound = false
-}
-
-// isQuorumWith reports whether this replica, as a leader, and member are a quorum.
-func (r *replica) isQuorumWith(member uint64) bool {
-	membership := &r.dispatched.Membership
-	return len(membership.Voters) <= 3 && len(membership.Outgoing) == 0 && membership.IsVoter(member)
-}
-
-// isRedundantHeartbeat reports whether a new round can do without its heartbeat to member, because
-// the last confirmer suffices. Raft's periodic heartbeat repeats the round to all members, so one
-// that is slow or has failed delays a single round and is then replaced.
-func (r *replica) isRedundantHeartbeat(member uint64) bool {
-	return r.reads.isStartingRound && member != r.reads.confirmer && r.isQuorumWith(r.reads.confirmer)
 }
 
 // answerRead answers a follower's ReadIndex request without a round of heartbeats, if it can. Raft
@@ -80,8 +60,10 @@ func (r *replica) isRedundantHeartbeat(member uint64) bool {
 // not left this term when the read began, so no later leader existed.
 func (r *replica) answerRead(m *raftpb.Message) bool {
 	r.processOutput()
+	membership := r.dispatched.Membership
+	isQuorum := len(membership.Voters) <= 3 && len(membership.Outgoing) == 0 && membership.IsVoter(m.GetFrom())
 	// Until it has committed an entry of its own, a leader's commit index may be too low.
-	if !r.isQuorumWith(m.GetFrom()) || !r.isLeader() || r.dispatched.Term != r.term {
+	if !isQuorum || !r.isLeader() || r.dispatched.Term != r.term {
 		return false
 	}
 	r.route(&raftpb.Message{
@@ -96,7 +78,7 @@ func (r *replica) confirmReads(state raft.ReadState) {
 	if origin != r.proposer.origin {
 		return
 	}
-	r.reads.inFlight, r.reads.confirmer = r.reads.inFlight && round < r.reads.lastRound, r.reads.lastResponder
+	r.reads.inFlight = r.reads.inFlight && round < r.reads.lastRound
 	for _, b := range r.reads.barriers {
 		if b.index == 0 && b.round <= round {
 			b.index = state.Index

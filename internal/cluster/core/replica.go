@@ -191,9 +191,6 @@ func (r *replica) route(m *raftpb.Message) {
 		r.startTransfer(m.GetTo())
 	default:
 		if m.GetType() == raftpb.MsgHeartbeat {
-			if r.isRedundantHeartbeat(m.GetTo()) {
-				return
-			}
 			r.addCommitTerm(m)
 		}
 		payload, err := proto.Marshal(m)
@@ -270,9 +267,6 @@ func (r *replica) receiveRaft(p *peer, payload []byte) error {
 	}
 	if kind := m.GetType(); (kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat) && m.GetTerm() >= r.term {
 		r.election.leaderHeardAt = r.node.uptime
-	}
-	if m.GetType() == raftpb.MsgHeartbeatResp {
-		r.reads.lastResponder = m.GetFrom()
 	}
 	r.isRepeatingProbe = m.GetType() == raftpb.MsgHeartbeatResp && r.isLeader() && r.getProgress(m.GetFrom()).State == tracker.StateProbe
 	r.step(m)
