@@ -73,7 +73,10 @@ type capacityEstimator struct {
 }
 
 func newCapacityEstimator(ceiling float64) capacityEstimator {
-	return capacityEstimator{ceiling: ceiling, capacity: ceiling, share: 1, probeGain: minProbeGain}
+	e := capacityEstimator{ceiling: ceiling, capacity: ceiling, share: 1, probeGain: minProbeGain}
+	// On a slow link the sending time of the first full packets would otherwise count as a queue.
+	e.typicalDelay = e.getPacketTime()
+	return e
 }
 
 func (e *capacityEstimator) isProbing(now time.Duration) bool {

@@ -42,3 +42,19 @@ func TestUnreportedOverflowDoesNotRaiseTheEstimate(t *testing.T) {
 		t.Errorf("capacity = %v, expected a little below %v", estimator.capacity, linkRate)
 	}
 }
+
+func TestFirstFullPacketsOnASlowLinkAreNoFade(t *testing.T) {
+	// At 366 kbps a packet and the pacer's burst take 52 ms, and a late handshake adds 25 ms.
+	const linkRate, sampleBytes = 45_750, 4575
+	estimator := newCapacityEstimator(linkRate)
+	for index, delayMs := range []time.Duration{52, 54, 77, 77, 75, 76} {
+		sample := deliverySample{
+			sendTime: time.Duration(index+1) * 100 * time.Millisecond, sentTotal: int64(index) * sampleBytes,
+			queueDelay: delayMs * time.Millisecond, receivedBytes: sampleBytes,
+		}
+		estimator.addSample(sample.sendTime+700*time.Millisecond, sample, sample.sentTotal+7*sampleBytes)
+	}
+	if estimator.capacity != linkRate {
+		t.Errorf("capacity = %v, expected %v", estimator.capacity, linkRate)
+	}
+}
