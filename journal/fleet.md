@@ -96,7 +96,7 @@ machine, whose speed differed between the two sets of runs. The figures are ns p
 
 Perfect caching would save a quarter. The filter's update took the same time warm and cold (37 ns per reading), and so did its
 prediction (25 ns). The rest is spread over the range coder's branches and the models. These are chains of dependent
-operations, whose order the format fixes, so only another codec would be much cheaper.
+operations, whose order the format fixes, so I concluded that only another codec would be much cheaper. [shore-cpu.md](shore-cpu.md) later took 28% off.
 
 ## Cold start
 
@@ -119,3 +119,8 @@ The benchmark's time did not change (1.7-2.3 s before, 1.8-2.0 s after), and nei
 (479-486 ms before, 476-485 after), but faults were cheap in all of them. The other 600 MB are live state: about 300 of filters
 and their inputs, 120 of other decoder state, 90 of live values and 60 of published rows. So the miss on freshly booted
 machines is reduced by at most a fifth, and I could not repeat that run.
+
+The objection to allocating at registration was wrong: a real device also sends nothing until its acceptance has arrived, so its keyframes follow
+the registration by at least the link's round trip of 600 ms. A goroutine now builds the decoders in that time (04646db). With one site of 600 devices,
+a twin's page faults in the first 2 s after the first row went from 13,400, 13,800 and 14,000 to 1,900, 2,100 and 900. At 19 µs each, a site's decoders take about
+0.25 s of one core, which fits. Faults cost 2.4 µs on this machine, so I could not reproduce the lag itself, and the 30-site run is not repeated.

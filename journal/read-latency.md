@@ -48,6 +48,25 @@ decoder's turn to other processes. It landed in 30dfacd and was removed in 32498
 The target is therefore not reliably met: p99 is about 5 ms with spare cores, and 7.6 to 12 ms when three
 twins, 600 devices, the readers and the checker share 8. The median is 1 ms.
 
+## Point reads on busy cores
+
+Three twins shared three vCPUs, which is about a fleet's load per core, with 600 turbines and 2,000 reads a second from a client on its own vCPU. A fifth of
+its requests were `GET /healthz`, which has no barrier and does nothing. The host had load averages of 20 to 55, and a 1 ms sleep on an idle vCPU ended
+1.1 to 1.5 ms late at p99. Timers in the barrier and the collector's trace gave these causes:
+
+| Cause | Size | Change |
+| --- | --- | --- |
+| Waiting for a vCPU | `/healthz` alone had a p99 of 3 to 14 ms. A read also waits for a second twin. | None helped; see below. |
+| A snapshot's capture | 50 ms on all cores, every 25 s. The two seconds with the most reads above 10 ms had 45% of them. | 9 to 15 ms ([twin-apply.md](twin-apply.md)) |
+| Applying an entry | 2.2 ms at the median and 10 ms at p99, on all three twins at once | Measured after it became 28% cheaper ([shore-cpu.md](shore-cpu.md)) |
+| The collector | 14 to 27 ms of marking every 5 s | None |
+
+With one old and one new follower in the same run, the p99 was 11.7, 10.6 and 28.3 ms at the old one and 9.8, 9.5 and 20.0 at the new one. The maxima were 52, 47 and
+157 ms against 20, 29 and 37. The p99 of reads stayed near twice that of `/healthz`.
+
+One or two decoding workers instead of three, a worker per 4 kB instead of 1 kB, and a 20 ms time slice for decoding threads, so that any other thread preempts
+them, each left the p99 at 10 to 12 ms in single runs. The target of 5 ms could not be tested on this host, where an empty request usually misses it.
+
 ## Condition events
 
 `BenchmarkConditionEvents` starts at the entry's creation, so it includes replication and two fsyncs:

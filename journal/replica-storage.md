@@ -30,3 +30,22 @@ Blob files were best, but they are experimental in Pebble 2.1 and would mix shor
 ## A test that proved nothing
 
 A truncation during a slow install made the follower need the history twice. My first two versions of the test passed without the fix: the wiped replica's dead member ID still looked like a replicating follower and held the log back by accident. It fails now because it wipes the leader.
+
+## Open files
+
+In a two-hour run a twin's file descriptors grew from about 100 to 300. All sites share one database, whose `MaxOpenFiles` was the
+default of 1,000. In Pebble 2.1's source that option only sizes the cache of table readers, to the value minus 10 and at least 64. An iterator
+keeps an evicted table open, and readahead opens it a second time, so the limit is soft and never blocks a read. The cache has a
+shard per core by default, each rounded up, so I fixed them at two.
+
+With the minimum, a miss reopens the table and reads its footer and properties. Three alternating runs, with the files in the page cache:
+
+| | 990 tables cached | 64 (chosen) |
+| --- | --- | --- |
+| One value from a random table of 900 (`BenchmarkManyTables`), µs | 21, 24, 23 | 60, 56, 57 |
+| A whole table of 1 MB, µs | 402, 413, 437 | 492, 461, 533 |
+| Rewriting and compacting all 900, s | 8.9, 11.9, 12.6 | 11.6, 12.0, 13.1 |
+| A `high` stream's hour, in a store cut into 353 tables, ms | 87, 76, 64 | 75, 81, 75 |
+| A day of windows of 600 devices, in a store cut into 560 tables, ms | 206, 254, 224 | 230, 300, 254 |
+
+A miss costs 35 to 80 µs. The last row is the worst case: its tables had 300 kB, and real ones have megabytes.

@@ -38,10 +38,15 @@ removed in de36001).
 
 ## Snapshots
 
-Capture serializes all decoders between two entries, in parallel: 6-10 ms with 8 threads and 42 ms
+At first the capture serialized all decoders between two entries, in parallel: 6-10 ms with 8 threads and 42 ms
 with one, for 14 MB. Copy-on-write was rejected on paper: every lane is written within one frame
 interval, so the same work would fall into the next 100 ms. Leaving decoders out and rebuilding them
 from history would make a restart decode several minutes of the whole site.
+
+That paper argument was wrong. With the final codec a snapshot has 39 MB, and on three twins that shared three cores the capture stopped a
+site for 47 to 51 ms, and its reads with it. Only `high` lanes are written within 100 ms, the writer reaches most others first, and
+work that is spread over entries blocks no read for long. Decoders are now copied on write (2058190): on one core,
+`BenchmarkLiveState/Snapshot` went from 70-84 ms to 7-10 ms, and on those twins the stop to 9-15 ms. The rest is live values and summaries.
 
 ## Writes that another worker could not see
 
