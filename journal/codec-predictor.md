@@ -109,6 +109,22 @@ With 4 s frames on both sides:
 That is 8 to 9%, of which about one point is two checksums fewer. Lanes stay independent, because a lost,
 shed or restarted `high` segment would otherwise stall the other two, and history could not decode one lane alone.
 
+## Reviews after a widening
+
+Just after a widening, a review's window is short or holds rows of the narrower step, and its changes did not pay within the storm. Payload of `normal`
+and `low` at `max_bound`, from 44 to 72 s, seed 1, 60 devices scaled to 600:
+
+| Savings count | kbps | Spar trace at level 4, widened after 120 rows |
+| --- | --- | --- |
+| In full | 180.1 | |
+| Not at all while widened | 174.5 | |
+| Half while widened | 175.6 | +4.0% |
+| Half while widened, in windows under 256 rows | 178.7 | +0.6% |
+| **Half until a window has 256 rows, all widened** | 176.3 | +2.8% |
+
+The cost falls on a lane that is widened before it has learned: widened after 1,200 or 4,000 rows, the spar trace changes by under 1%. Nominal frames of a
+lane that was never widened are the same. No other threshold of the search gained more than 1 kbps in `high`.
+
 ## What is left
 
 Learning. A lane that has lived through a few storms needs about 15% fewer bits than in its first (0.92

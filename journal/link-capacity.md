@@ -76,7 +76,48 @@ Counts are seeds in which `high` reached 2 s, as in [link-repair.md](link-repair
 | Probes of 300 ms instead of 400 | 11 of 96 against 25. 240 ms gave 15. |
 | Probe every 5 s unless lanes are degraded | 15 of 64 against 14: it only moves the moment. Dropped. |
 
-What remains is the link's queue. An unannounced drop is invisible for a round trip, and by then the queue holds 600 ms of old packets. The first lost
+What seemed to remain is the link's queue. An unannounced drop is invisible for a round trip, and by then the queue holds 600 ms of old packets. The first lost
 row arrives 1.8 s late at best, so a random loss among the next twenty packets passes 2 s: 8 of 48 seeds in `overload`. In `fade`, a step to a rate that is
 still above the demand is found only by a probe, which fills the queue seconds later: 13 of 96 seeds have a stale moment more than 3 s after a step,
 and 0.008% of all samples are stale. If the link is full at each step, as in a storm with that fade, it is 46 of 96 and 0.14%.
+
+## Refining across an overflow
+
+Most of `overload`'s failures were not random loss. The first estimate was right, and 0.6 s later a refinement raised it from 250 to 370 kbps or more, which
+filled the queue a second time. The rate counted all sent bytes that were not known to be lost, and another path had not yet reported its overflow.
+
+A new model, with the codec's frame sizes and a standby, shows this more often than the earlier one. Cells count the seeds in which `high` reached 2 s.
+
+| A refinement | Drop to 260 kbps | The same at five phases | To 180 kbps |
+| --- | --- | --- | --- |
+| As before | 38 of 60 | 15 of 30 | 8 of 30 |
+| Never follows a lossless measurement | 4 of 60 | | |
+| Raises a lossless one by at most 10% | 1 of 60 | 4 of 30, up to 3.2 s | 8 of 30 |
+| Uses the received bytes once there is loss | 24 of 40 | 20 of 40 | 4 of 40 |
+| **Raises only as far as the received bytes prove** | 1 of 40 | 5 of 40, up to 2.1 s | 4 of 40 |
+
+The last row was measured together with the earlier measurement that is described below. On 96 other seeds:
+
+| | Before | After |
+| --- | --- | --- |
+| `overload` reaches 2 s; worst lag | 73; 3.2 s | 7; 2.1 s |
+| `fade` has a stale moment later than 3 s after a step | 14 | 5 |
+| The same with a storm; `high` was shed | 42; 0 | 47; 2 |
+
+In the whole system, 1 of 12 `overload` seeds reaches 2 s, against 3. In that one a block, its retransmission and the copy were all lost at random. The gain in `fade` is
+within the spread between sets of seeds, which gave 7 to 14 of 100 for similar builds.
+
+What did not clearly help the storm with a fade, which had 43 of 100:
+
+- **Measuring after 80 ms when under three quarters pass:** 35. Dropped, because a scheduling stall could imitate it.
+- **Also holding back `normal` and `low` from the first sign of a queue:** 32, but 14 against 9 in `fade`.
+
+In the traces, a step on a full link leaves `high` 0.5 s of queue and then 14 kB of backlog, so one more loss passes 2 s up to 3.5 s after the step. Later
+stale moments follow repeated loss of one lane's blocks. Both sheddings came from a first measurement that took a random burst for an overflow, and gave 42 and 66 kbps on a link
+of 400. That is not fixed.
+
+## A false fade at the start
+
+On real processes at 370 kbps, 2 of 8 short starts lowered the estimate, to 306 and 346 kbps, and so widened `normal` and `low`. A full packet and the pacer's burst take 52 ms there,
+which is already the threshold while the typical delay is still 0. A late DTLS handshake, which is not paced, probably supplied the growth. The typical delay now starts at one packet's sending time.
+`storm-failover` at 370 kbps failed its one run before that, and passed both after.

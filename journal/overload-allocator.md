@@ -83,7 +83,7 @@ and the rule for that shed 434 `high` lanes while no other lane was shed. They t
 | The standby keeps the levels of the resent frames | 6.5 s; the backlog after the takeover is 108 kB instead of 182 |
 
 Later builds gave 6.2 to 8.3 s. The standby still starts from the configured rate. Telling it the estimate needs a new field in acknowledgements, and by
-calculation would leave 3.5 s, because 600 bindings and the unsaved frames take that long at this rate. It was not built.
+calculation would leave 3.5 s, because 600 bindings and the unsaved frames take that long at this rate. It was built later: [gateway-takeover.md](gateway-takeover.md).
 
 ## A step of demand
 
@@ -102,3 +102,31 @@ surge, which removed the other 178.
 
 Two attempts at the shed lanes' estimate failed. Both extrapolated a lane by the change in `high` since its last frame. With a frame per row, `high`'s payload
 is lost in the 3 bytes of overhead and measures 1 byte a second instead of 9, so a change of tier looked like a ninefold surge. Lanes then stayed shed with 60% of the link idle.
+
+## Widening on the growth of a row
+
+At 383 kbps, seeds 12 and 13 failed. Widening came 5 s after the front, with 50 to 60 kB already queued at nominal bounds, of about 125 kB that the lag
+limit holds. In the model, widening at a fixed 4 s lowered the minimum by 5%, and before the front by 7%. Never widening `high` gained nothing.
+
+The trigger extrapolated total demand, whose estimate is 4 s old. The bytes per `high` row show the front within a second, so demand is now multiplied by the
+largest ratio of a priority's row size to its 2 s average, to the power 1.5. At 360 kbps that passes 2.5 after 3.7 s; at 1,080 kbps it peaks at 2.33.
+With the power 1 the first comes 0.5 s later, and with 2 the second triggers too.
+
+| Change, in order; whole system in virtual time, seed 1 | Fails at | Passes at |
+| --- | --- | --- |
+| Growth of `high`'s total demand | 368 | 374 |
+| Growth of its bytes per row | 363 | 367 |
+| Without the old rise of total demand, and with the [codec's discount](codec-predictor.md#reviews-after-a-widening) | 357 | 362 |
+
+The surprise was the start of the run. Connecting devices looked like a rise, so lanes were widened for their first 20 s, learned worse predictors, and
+cost about 10 kbps more in the storm. A size per row does not depend on the number of devices. On real processes a
+[false fade](link-capacity.md#a-false-fade-at-the-start) had the same effect.
+
+Two mistakes on the way:
+
+- At 1,000 and 1,040 kbps, where the old trigger fired and then oscillated (958 lanes), the new one waited for the backlog, and `normal` was stale for 0.6% of the
+  time. The 20% allowance was meant for `high`, and now applies only to it.
+- Dividing the target by the growth let one noisy lane widen the quiet ones. That now needs a surge of the median device.
+
+Seeds 11, 12 and 13 were not used for tuning. All pass at 370 kbps in virtual time, and only 11 at 364. The backlog is now near zero 6 s after the front, so no
+earlier trigger can gain more. By calculation, intervals that follow the backlog, handles in phase order and 99.5% utilization would each gain 1% or less; none was built.
