@@ -187,6 +187,78 @@ twin as well as the pause, and without its sequences I cannot say how many of th
 A forwarding node could try the other replicas too. I built that and removed it before committing: with one replica paused, the search outlasts
 a client's 300 ms timeout and would start over for ever.
 
+## The audit of 56d11d0
+
+Another model, which wrote none of the audited code, wrote new tools on `device`, `client` and plain HTTP, and ran four plans once each.
+Eleven virtual machines (34 cores, MTU 1,500) held four twins and two sites: 300 devices behind two gateways, and 60 behind one.
+A device had 80 channels at 10 Hz, and each site its own emulated link. Every tenth device wrote backward, repeated and future timestamps.
+
+Readers made 200 JSON reads a second in rotation, a fifth of them across both sites, and 600 Go point reads. They also read aggregates, windows
+and history pages, each page from another node, and requested leases. One subscription and three conditions each had a steady reader and one
+that changed its node every 700 ms. All of that was saved, with log positions, and checked afterwards. The feed of all streams, and the final
+history of all but two devices, were too large to fetch. They were checked on the machines, and history was saved as a verdict per row and a hash.
+
+| Plan | Faults |
+| --- | --- |
+| Shore, 225 s | Power loss of one, two and three twins, the last in a fade; three partitions, one of them one-way; one twin paused, and all for 12 s; a wiped and a rolled-back twin; disks at 60 and 15 operations a second. |
+| Site, 190 s | A killed and a paused gateway; power loss and pause of a device host; a fade to 150 kbps with burst loss, with a killed gateway and a twin's power loss; power loss of devices and both gateways during a cut; a twin wiped during backfill; a one-way cut. |
+| Fleet, 276 s | One link down for 90 s; 72 concurrent large reads of that site; a twin added, another drained and stopped, and a third's power loss. |
+| Upgrade, 165 s | From 4ca00d3 with its data and its Go client, in the documented order. A cut, backfill and a fade while the twins differed; devices upgraded with unsaved rows; then power loss of all twins. |
+
+| Checked; violations | Shore | Site | Fleet | Upgrade |
+| --- | --- | --- | --- | --- |
+| P1: live values, millions | 58.0; 0 | 46.7; 0 | 56.4; 0 | 38.7; 0 |
+| P2: ages and stale flags, millions | 3.1; 0 | 2.6; 0 | 3.2; 0 | 2.1; **46** |
+| P3: saved rows, each on three replicas | 812,351; 0 | 663,580; 0 | 995,902; 0 | 580,288; 0 |
+| P3: saved samples, read in pages during the faults | 132,925; 0 | 112,794; 0 | 161,055; 0 | 98,223; 0 |
+| P4: values, against what any reader held | 274,639; 0 | 273,689; 0 | 381,131; 0 | 230,415; 0 |
+| P5: widened values, millions | 1.4; 0 | 9.2; 0 | none | 5.5; 0 |
+| Announcements, on each replica and in the feed | 1,633; 0 | 2,779; 0 | 143; 0 | 3,096; 0 |
+| History samples, right and equal on three replicas, millions | 192; 0 | 159; 0 | 236; 0 | 141; 0 |
+| Pairs of rows with one timestamp | 4,635; 0 | 3,472; 0 | 5,329; 0 | 3,099; 0 |
+| Condition events, right and equal for both watchers | 54,576; 0 | 54,594; 0 | 47,441; 0 | 41,778; 0 |
+| Samples and announcements, equal for both subscribers | 261,149; 0 | 221,437; 0 | 290,519; 0 | 183,711; 0 |
+| Windows | 514,728; 0 | 831,639; 0 | 516,340; 0 | 813,703; 0 |
+| Aggregates | 441; 0 | 465; 0 | 671; 0 | 388; 0 |
+| Leases | 75; **1** | 42; 0 | 75; 0 | 32; 0 |
+
+No guard was straddled. No reader got a second snapshot, so the watchers had no difference to explain.
+Each of 14 corruptions of one saved reply, such as a shifted value, an older as-of time or a dropped event, made the checker fail.
+
+| Lag of `high`, ms | The site under load | The other site |
+| --- | --- | --- |
+| p99 before the outage of 90 s | 490 | 365 |
+| p99 during its backfill, which took 20 s | 475 | 365 |
+| p99 under the large reads | 495 | 380; its point reads' p99 rose from 21 to 58 |
+| Maximum while twins were added and drained | 1,105 | 980 |
+
+The machines' clocks differ by tens of milliseconds and their speeds vary, so compare within a column. Predictors were corrupted
+on purpose every few seconds, and maxima of 1.1 s also occur with no other fault.
+
+- **A paused twin lets a future timestamp through.** 0.3 s after a twin resumed from a pause of 6 s, one device accepted two rows stamped
+  6 s ahead, and then refused the next 6 s of right rows as backward. Its `high` lag reached 6.5 s; history is whole. The likely cause is that the gateway
+  takes the uncertainty of cluster time from the round trip of that twin's late acknowledgement. Not fixed in 56d11d0.
+- **A lease was listed as active for 0.9 s after its expiry**, with all disks at 15 operations a second. `high` then lagged by up to 3.1 s, as in finding 3.
+- **A gateway killed at 150 kbps now costs a lag of 2.0 s.** A rehearsal on one machine gave 8.9 s before f69aa5f and 3.3 s after it.
+  The step to that rate gave 2.6 s, and a twin's power loss in the fade 2.9 s.
+- **Gateways that restart during a cut** need a new handshake: `high` was fresh about 4 s after the link's return, against about 1 s after the plain outage.
+- **The 46 stale flags** had an age of exactly 2 s, a fault of the released code (below). 44 came while released twins still ran, and two later from the released client.
+
+Rehearsals of the same plans on one machine found these first:
+
+| Finding | Outcome |
+| --- | --- |
+| A window's completeness ignored the end of a longer gap: it was 1 with 4 of 20 readings. | Fixed in f5b16f9. |
+| An age was rounded up to the limit, but the value was not flagged stale. | Fixed in b31db68. |
+| Old and new twins therefore judge a sample at that age differently. In a fade during the upgrade, two watchers differed in 14 and in 10 of about 11,500 intervals of the log. | No truth was wrong. It ends with the last old twin. |
+| With 30 devices at 30 kbps, leases were listed as active for 1.2 s after the first widening. | Not seen with 300 devices. |
+
+`SkipRepeats` was checked on loopback at 04646db, in 366 runs of `twinsync device` that replayed equal and nearly equal rows. In half of them the
+device was killed or stopped, and its spool sometimes truncated, deleted or rolled back, before a last complete replay. History held all 207,617 distinct readings.
+
+Not audited: clock steps, `Write` and the device's own timeline, full disks and spools, changed channel lists, retention, backup, revocation,
+OPC UA, Modbus, MQTT, Sparkplug, the dashboard, and the performance figures. These runs shed only `low` lanes, and caused no `missed` snapshot.
+
 ## The deployment guide
 
 Followed word for word on seven of the machines, from the example OPC UA server across the emulated link, it worked
@@ -210,3 +282,6 @@ The guide's author then followed the shortened guide on six machines at c7ebb71,
 | 2633b38, bounds checked against the effective time | Sound. It accepts a wide value from before a narrowing, which the old check wrongly refused. It now refuses a value from before its widening, and still requires the announcement to arrive first. |
 | Election on slow disks, limit raised from 2.5 to 3 s | Weaker, and still wrong. Of 1,500 seeds, 70% take four writes of 500 ms, 26% five and 4% six; 3 s leaves no time for detection, so six could never pass. ca86d09 allows six writes and the 100 ms of fast disks, and adds limits of 2.1 s on the median and 2.6 s on the 90th percentile. Another model, which did not write it, checked it. |
 | 5938bcf, codec cost as the mean of 16 segments | As strict: the limits are unchanged, and the mean no longer depends on one checksum. The same commit hashes the whole predictor state, so a harmless difference between CPUs would now reject frames. With 40 seeds of extreme values, the hash was equal in encoder and decoder, and on amd64, arm64 and arm. |
+| 35b3b36, `TestConditionFollowsAChangedChannelList` | As strict. It refuses the `STALE` event and the `missed` snapshot that it used to require. Another test requires `STALE` for a removed channel. |
+| 35b3b36, `TestCursorThatNoLongerAppliesGetsSnapshotAndMissedRange` | As strict: the same 30 s and the same assertions, now with a running cluster. Downtime has its own test. |
+| 925c5f6, `TestUnreadLargeRepliesYieldTheirSlots` | Weaker at first: it passed when small reads, or another site's large reads, had to wait for the held slots. The old test failed for both mutations. With f3b6d08 this one does too. |
