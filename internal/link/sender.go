@@ -73,7 +73,7 @@ type Sender struct {
 	// Cluster time was at least clusterTimeMs at clusterTimeAt.
 	clusterTimeMs int64
 	clusterTimeAt time.Duration
-	// clockUncertainty is the round trip of the acknowledgement that gave that bound.
+	// clockUncertainty is at most the round trip of the acknowledgement that gave that bound.
 	clockUncertainty time.Duration
 }
 
@@ -143,9 +143,7 @@ func (s *Sender) HandleAck(now time.Duration, pathIndex int, datagram []byte) er
 		}
 		s.estimator.addSample(now, sample, s.counters.Total)
 	}
-	if lowerMs, _ := s.GetClusterTime(now); message.replica.ClusterTimeMs > lowerMs {
-		s.clusterTimeMs, s.clusterTimeAt, s.clockUncertainty = message.replica.ClusterTimeMs, now, source.roundTrip
-	}
+	s.observeClusterTime(now, message.replica.ClusterTimeMs, source.roundTrip)
 	if s.session.identity.sessionID == 0 {
 		s.session.identity = message.identity
 	}
@@ -167,6 +165,19 @@ func (s *Sender) restartSession(cause error) error {
 		item.reset(item.isConnected)
 	}
 	return errors.Join(ErrForgotten, cause)
+}
+
+// observeClusterTime takes the time of an acknowledgement. A replica that was paused reports its pause
+// as a round trip, so the uncertainty does not grow while the previous upper bound still holds.
+func (s *Sender) observeClusterTime(now time.Duration, timeMs int64, roundTrip time.Duration) {
+	lowerMs, uncertainty := s.GetClusterTime(now)
+	if timeMs <= lowerMs {
+		return
+	}
+	if timeMs <= lowerMs+uncertainty.Milliseconds() {
+		roundTrip = min(roundTrip, max(uncertainty, s.baseRoundTrip.getValue()))
+	}
+	s.clusterTimeMs, s.clusterTimeAt, s.clockUncertainty = timeMs, now, roundTrip
 }
 
 // GetClusterTime returns a lower bound of cluster time, or 0 if there is none yet, and by how
