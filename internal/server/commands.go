@@ -192,8 +192,16 @@ func (s *Server) ListLeases(ctx context.Context, request *apiv1.ListLeasesReques
 	responses, unavailable, err := siteCall[apiv1.ListLeasesRequest, apiv1.ListLeasesResponse]{
 		request: request, method: failover.Stub.ListLeases,
 		answer: func(_ context.Context, local *site, _ *target) (*apiv1.ListLeasesResponse, error) {
-			response := &apiv1.ListLeasesResponse{}
-			for _, lease := range local.twin.ListLeases() {
+			response, leases := &apiv1.ListLeasesResponse{}, local.twin.ListLeases()
+			nowMs, err := local.getNowMs()
+			if err != nil {
+				return nil, err
+			}
+			for _, lease := range leases {
+				// The entry that records the expiry can be late, but devices end the lease on time.
+				if lease.State == twin.LeaseActive && nowMs >= lease.ExpiryMs {
+					lease.State = twin.LeaseExpired
+				}
 				response.Leases = append(response.Leases, local.convertLease(&lease))
 			}
 			return response, nil

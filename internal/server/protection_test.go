@@ -143,6 +143,19 @@ func TestAggregateContainsTheTruthAndNamesWeakMembers(t *testing.T) {
 	}
 }
 
+func TestLeaseIsListedAsExpiredBeforeAnEntrySaysSo(t *testing.T) {
+	c := servertest.New(t)
+	c.AddDevice(site, "a")
+	c.Commit(site, twin.Input{Gateways: []protocol.GatewayStatus{{Name: "gateway", DeviceCount: 1, LeasesAllowed: true}}})
+	controller := c.NewClient(servertest.ControlToken)
+	_, err := controller.RequestLease(t.Context(), 0.001, time.Minute, "fenmark/a/speed")
+	expect.NoError(t, err)
+	c.Advance(61 * time.Second)
+	leases, err := controller.ListLeases(t.Context(), "")
+	expect.NoError(t, err)
+	expect.Equal(t, "state", leases[0].State, apiv1.LeaseState_LEASE_STATE_EXPIRED)
+}
+
 func TestGuardsAndLeases(t *testing.T) {
 	c := servertest.New(t)
 	c.AddDevice(site, "a")
