@@ -204,10 +204,12 @@ func (t *Truth) release(beforeMs int64) {
 	next := *t.window.Load()
 	count := next.findIndex(beforeMs)
 	next.released = slices.Clone(next.released)
-	for index := range count {
-		for channel, quality := range next.rows[index].qualities {
-			if quality != schema.Absent {
+	// Clients wait for this, so its time must not grow with the length of an outage.
+	for channel := range next.released {
+		for index := count - 1; index >= 0; index-- {
+			if next.rows[index].qualities[channel] != schema.Absent {
 				next.released[channel] = next.rows[index].getReading(channel)
+				break
 			}
 		}
 	}

@@ -20,6 +20,8 @@ const (
 	// truthMargin is how much older than every subscriber's values a point read's value may be.
 	truthMargin     = 10 * time.Second
 	releaseInterval = 2 * time.Second
+	// keptOutageTime is the start of an outage whose readings all stay in memory: about 3 GB for 600 turbines.
+	keptOutageTime = 5 * time.Minute
 )
 
 // rowReader regenerates one device's rows. Sources are deterministic, so the readings need not
@@ -88,10 +90,13 @@ type liveTruth struct {
 	truths      []*check.Truth
 	readers     []*rowReader
 	lastRelease time.Time
+	scenario    *workload.Scenario
+	// linkUpMs is the Unix time of the last release at which the uplink was up.
+	linkUpMs int64
 }
 
 func newLiveTruth(w *workload.Workload, startMs int64) (*liveTruth, error) {
-	live := &liveTruth{startMs: startMs}
+	live := &liveTruth{startMs: startMs, scenario: &w.Scenario, linkUpMs: startMs}
 	for index, device := range w.Devices {
 		reader, err := openRowReader(w, index, startMs)
 		if err != nil {
@@ -128,9 +133,20 @@ func (l *liveTruth) advance(now time.Time) error {
 	l.throughMs.Store(throughMs)
 	if now.Sub(l.lastRelease) >= releaseInterval {
 		l.checker.ReleaseTruth(truthMargin.Milliseconds())
+		l.releaseOutage(now.UnixMilli())
 		l.lastRelease = now
 	}
 	return nil
+}
+
+// releaseOutage frees the readings of a long outage, after which a lane resumes with its latest samples.
+func (l *liveTruth) releaseOutage(nowMs int64) {
+	if !l.scenario.GetLinkAt(time.Duration(nowMs-l.startMs) * time.Millisecond).UplinkDown {
+		l.linkUpMs = nowMs
+	}
+	for _, truth := range l.truths {
+		truth.ReleaseSuperseded(l.linkUpMs+keptOutageTime.Milliseconds(), nowMs-truthMargin.Milliseconds())
+	}
 }
 
 // rebuildTruth returns all that one device wrote, according to its sessions. Its unsaved readings
