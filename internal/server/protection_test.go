@@ -150,7 +150,8 @@ func TestLeaseIsListedAsExpiredBeforeAnEntrySaysSo(t *testing.T) {
 	controller := c.NewClient(servertest.ControlToken)
 	_, err := controller.RequestLease(t.Context(), 0.001, time.Minute, "fenmark/a/speed")
 	expect.NoError(t, err)
-	c.Advance(61 * time.Second)
+	c.Advance(time.Minute - 200*time.Millisecond)
+	time.Sleep(210 * time.Millisecond) // Unlike Advance, this commits no entry.
 	leases, err := controller.ListLeases(t.Context(), "")
 	expect.NoError(t, err)
 	expect.Equal(t, "state", leases[0].State, apiv1.LeaseState_LEASE_STATE_EXPIRED)
