@@ -259,6 +259,21 @@ device was killed or stopped, and its spool sometimes truncated, deleted or roll
 Not audited: clock steps, `Write` and the device's own timeline, full disks and spools, changed channel lists, retention, backup, revocation,
 OPC UA, Modbus, MQTT, Sparkplug, the dashboard, and the performance figures. These runs shed only `low` lanes, and caused no `missed` snapshot.
 
+## Repeat at 8618277
+
+The shore plan ran again on the same layout, followed by seven more pauses of one twin and 30 s more at 15 disk operations a second: 332 s.
+The binary had two added log statements, which show when either fix applies. All 83 rules held, over 87.5 million live values,
+1,196,717 saved rows on three replicas, and 118 leases.
+
+- **The late lease expiry is gone (1df8a60).** The fix applied 16 times, five of them 0.5 to 1.0 s after the expiry. No lease was listed as expired early.
+- **The future timestamp did not recur, but this run did not exercise its fix (c08de85).** All 2,251 future rows were refused, and no correct row.
+  But in nine pauses no acknowledgement with a round trip above 2 s set cluster time, nor in 30 pauses on one machine with 30 devices.
+- **That fix refuses no correct timestamp while cluster time does not step.** The new upper bound is either the measured one or at least the previous one.
+  It held for 24 million simulated acknowledgements with drift, queues and outages. A forward step can be masked by a downlink delay that grows by about as much:
+  after a step of 2.1 s with a delay of 2 s, the upper bound was 1.4 s too low until a faster acknowledgement arrived. Rows would then go to history only.
+- **It does not cover round trips below 1 ms**, where the uncertainty is truncated to 0 ms. At a simulated 0.3 ms, 7,115 of 7,311 late acknowledgements
+  that set cluster time still raised the uncertainty; from 1 to 600 ms, none of 23,928.
+
 ## The deployment guide
 
 Followed word for word on seven of the machines, from the example OPC UA server across the emulated link, it worked
@@ -285,3 +300,4 @@ The guide's author then followed the shortened guide on six machines at c7ebb71,
 | 35b3b36, `TestConditionFollowsAChangedChannelList` | As strict. It refuses the `STALE` event and the `missed` snapshot that it used to require. Another test requires `STALE` for a removed channel. |
 | 35b3b36, `TestCursorThatNoLongerAppliesGetsSnapshotAndMissedRange` | As strict: the same 30 s and the same assertions, now with a running cluster. Downtime has its own test. |
 | 925c5f6, `TestUnreadLargeRepliesYieldTheirSlots` | Weaker at first: it passed when small reads, or another site's large reads, had to wait for the held slots. The old test failed for both mutations. With f3b6d08 this one does too. |
+| 29fc3e0, the benchmark's checker frees readings in a long outage | As strict. `release` equalled the old loop in 40,000 random calls. Readings are freed only from 5 minutes into an outage, and a value that refers to a freed one counts as a P1 violation. History is checked against regenerated readings. |
