@@ -266,8 +266,10 @@ The binary had two added log statements, which show when either fix applies. All
 1,196,717 saved rows on three replicas, and 118 leases.
 
 - **The late lease expiry is gone (1df8a60).** The fix applied 16 times, five of them 0.5 to 1.0 s after the expiry. No lease was listed as expired early.
-- **The future timestamp did not recur, but this run did not exercise its fix (c08de85).** All 2,251 future rows were refused, and no correct row.
+- **The future timestamp is gone (c08de85), but only a forced run exercised the fix.** All 2,251 future rows were refused, and no correct row.
   But in nine pauses no acknowledgement with a round trip above 2 s set cluster time, nor in 30 pauses on one machine with 30 devices.
+  Eight more pauses there dropped the paused twin's packets and shortened the link's delay as it resumed. Then 36 acknowledgements with round trips
+  of 3.5 to 4.0 s set cluster time, and the uncertainty stayed at or below 580 ms. All 79 applicable rules held, and no correct row was refused.
 - **That fix refuses no correct timestamp while cluster time does not step.** The new upper bound is either the measured one or at least the previous one.
   It held for 24 million simulated acknowledgements with drift, queues and outages. A forward step can be masked by a downlink delay that grows by about as much:
   after a step of 2.1 s with a delay of 2 s, the upper bound was 1.4 s too low until a faster acknowledgement arrived. Rows would then go to history only.
