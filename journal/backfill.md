@@ -44,5 +44,44 @@ measured. Before the changes, and with 20 subscribers, the 5 cores were saturate
 | 32 cores | 3 minutes | 21 s | 450, 1,040 |
 | 32 cores, 5 devices per process instead of 100 | 3 minutes | 21 s | 450, 760 |
 
-So the cores are not the whole limit, as guessed above. Sharing a thread among 100 devices explains 280 ms, and the other 310 are not isolated.
-With spare cores backfill runs at twice the rate that the target needs. Untried: a cap on that rate, and a limiter that also sees delay at devices and subscribers.
+I concluded that the cores were not the whole limit, and that 310 ms were not isolated. The next sections correct that.
+
+## Where the delay is
+
+A scratch build logged each stage: how late a device host wrote, the gateway's wait, a twin's queue and `Apply`, and the
+subscribers' lag. It filled the spools before the start, so a long backfill needed no outage. With the full reader load:
+
+| Cores | Variant | p99, ms | Million readings a second |
+| --- | --- | --- | --- |
+| 12 | Before | 480 | 7 |
+| 8 | Before | 510, 580 | |
+| 8 | Capped at 5.5 times the live readings (80d1227) | 490, 470 | |
+| 6 | No backfill | 470 | |
+| 6 | Before | 570, 650 | |
+| 6 | Capped | 650, 530, 510 | 2.3 to 2.6 |
+| 6 | Capped, backing off at 35 ms (e92bfd6, chosen) | 500, 500 | 2.0 |
+| 5 | Capped | 820, 800 | 1.9 |
+| 5 | Capped, and down to 1% of the link at 150 ms of delay | 790, 1,120 | 1.9 |
+| 5 | Chosen | 510, 500 | 1.4 |
+| 4 | No backfill; any variant | 540; about 11,000 | 1.0 to 1.3 |
+
+The cap counts samples, because CPU time follows them and a byte holds from a few to dozens. It costs a host with spare cores
+half its speed or more, hence `backfill_speed`. On 4 cores the twins stay within 300 ms, but the process of the 20 subscribers is
+starved and falls behind. No gateway can see that, and a slow subscriber must not slow anything else, so it stays.
+
+Alternating runs of `long-outage --duration 240s --seed 13`, on a contended host, showed less. The rise of p99, in ms:
+
+| Cores | Before | Chosen |
+| --- | --- | --- |
+| 16 | 40, 10, 0 | 40, 260, 0 |
+| 8 | 80, 70, 10 | 30, 40, -10 |
+| 6 | 530, 80, 70 | 150, 210, 50 |
+
+## The checker stalled its own subscribers
+
+A real hour's outage then gave a p99 of 34 s, with every stale moment in the first 43 s, while no point read took over 153 ms.
+The checker had kept the hour's readings, 35 GB. When the link returned it visited all 1.7 billion under the lock that its
+subscribers need. That stall grows with the outage, which fits the 1,040 and 6,259 ms above, and explains why filled spools
+never showed it. I had blamed the product for a fault of the measurement. 29fc3e0 searches from the newest row and frees a
+long outage's readings. Afterwards the rise on 8 cores of a quiet host was 0, 10 and 0 ms, with seeds 11 to 13.
+The uncapped variant was not run again with that checker.
