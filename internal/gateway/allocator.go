@@ -51,6 +51,8 @@ type allocator struct {
 	growth growthEstimator
 	// surgeEnd is when every lane has sent a frame since demand last surged.
 	surgeEnd time.Duration
+	// lightLoadEnd is lightLoadMemory after the payload last took less than lightLoad.
+	lightLoadEnd time.Duration
 	// restoreReserve is the decaying margin on recently restored demand.
 	restoreReserve float64
 
@@ -81,6 +83,9 @@ func (a *allocator) allocate(now time.Duration, input *allocatorInput) {
 	if p.reason = schema.ReasonOverload; input.isFaded {
 		p.reason = schema.ReasonCapacityDrop
 	}
+	if sumPayloadRates(input.lanes) < budget*lightLoad {
+		a.lightLoadEnd = now + lightLoadMemory
+	}
 	if isSurging {
 		a.surgeEnd = now + slices.Max(p.intervals[:])
 	}
@@ -109,6 +114,15 @@ func (a *allocator) allocate(now time.Duration, input *allocatorInput) {
 		a.leaseTime = now
 	}
 	a.allowsLeases = now-a.leaseTime >= leaseHold
+}
+
+func sumPayloadRates(lanes [schema.PriorityCount][]*lane) (total float64) {
+	for priority := range lanes {
+		for _, item := range lanes[priority] {
+			total += item.payloadRate
+		}
+	}
+	return total
 }
 
 func sum(values []float64) (total float64) {

@@ -116,6 +116,18 @@ func TestFastGrowthWidensBeforeABacklogBuilds(t *testing.T) {
 	}
 }
 
+func TestFastGrowthFromALightLoadToAShortPeakWidensNothing(t *testing.T) {
+	t.Parallel()
+	s := newTestSite(t, makeConditions(3000), 1, 600)
+	for s.sampleBits < 7 {
+		s.sampleBits *= 1.04
+		s.run(testRowPeriod)
+	}
+	if s.run(3 * time.Second); s.changeCount > 0 {
+		t.Errorf("%d allocations changed, expected none because the backlog fits the lag limits", s.changeCount)
+	}
+}
+
 func TestShoreLearnsOfTheEndOfLeasesWithoutWaitingForTheNextStatus(t *testing.T) {
 	s := newTestSite(t, linkemu.Conditions{RateKbps: 400, DelayMs: 300}, 1, 30)
 	s.run(2 * testRowPeriod)

@@ -18,6 +18,10 @@ const (
 	overloadLoad   = 2.5
 	trendMemory    = 2 * time.Second
 	growthExponent = 1.5
+	// Within lightLoadMemory of a load below lightLoad, the extrapolation must reach lightOverloadLoad
+	// for the first widening: it overshoots at the onset of a storm, whose peak such a link absorbs.
+	lightLoad, lightOverloadLoad = 0.5, 3.5
+	lightLoadMemory              = 10 * time.Second
 	// Once degraded or faded, a load above 1 is taken for noise until a queue in the link or a
 	// backlog of toleratedBacklog confirms it.
 	toleratedBacklog = 300 * time.Millisecond
@@ -81,7 +85,9 @@ func (s pressure) threatens(p *plan, maxSeconds float64) bool {
 // it gives them up at once.
 func (a *allocator) degrade(p *plan, state pressure) {
 	growth := math.Pow(a.growth.factor, growthExponent)
-	isRising := p.getTotal()*growth > state.budget*overloadLoad
+	load := p.getTotal() / state.budget
+	wasLight := p.now < a.lightLoadEnd && !a.isDegraded()
+	isRising := load > overloadLoad || load*growth > lightOverloadLoad || !wasLight && load*growth > overloadLoad
 	if state.threatens(p, state.allowedSeconds) || p.getTotal() > state.limit && (isRising || state.isConfirmed) {
 		target := state.limit * degradeLoad
 		// Only the growth of most devices is widened for in advance, so a noisy one costs the others nothing.
