@@ -85,3 +85,4 @@ subscribers need. That stall grows with the outage, which fits the 1,040 and 6,2
 never showed it. I had blamed the product for a fault of the measurement. 29fc3e0 searches from the newest row and frees a
 long outage's readings. Afterwards the rise on 8 cores of a quiet host was 0, 10 and 0 ms, with seeds 11 to 13.
 The uncapped variant was not run again with that checker.
+An outage of 23 minutes on a busy machine gave 460 to 560 ms, a maximum of 991 ms, and backfill in 288 s.
