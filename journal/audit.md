@@ -276,6 +276,12 @@ The binary had two added log statements, which show when either fix applies. All
 - **It does not cover round trips below 1 ms**, where the uncertainty is truncated to 0 ms. At a simulated 0.3 ms, 7,115 of 7,311 late acknowledgements
   that set cluster time still raised the uncertainty; from 1 to 600 ms, none of 23,928.
 
+## Repeat at c0e756c
+
+The site plan ran once more on the same layout, after the change to when the gateway first widens. All 84 applicable rules held, over 43.0 million live values,
+159 million history samples, 999 widenings and 42 leases. It shed 300 `low`, 300 `normal` and one `high` lane, and resumed all; at 56d11d0 it shed only 141 `low` lanes.
+Maximum lag after the gateway's kill at 150 kbit/s was 2.7 s, against 2.0 s. One run of each does not show the cause. The other plans were not repeated at this commit.
+
 ## The deployment guide
 
 Followed word for word on seven of the machines, from the example OPC UA server across the emulated link, it worked
