@@ -59,12 +59,13 @@ subscribers' lag. It filled the spools before the start, so a long backfill need
 | 6 | No backfill | 470 | |
 | 6 | Before | 570, 650 | |
 | 6 | Capped | 650, 530, 510 | 2.3 to 2.6 |
-| 6 | Capped, backing off at 35 ms (e92bfd6, chosen) | 500, 500 | 2.0 |
+| 6 | Capped, backing off at 30 ms instead of 60 | 500, 500 | 2.0 |
 | 5 | Capped | 820, 800 | 1.9 |
 | 5 | Capped, and down to 1% of the link at 150 ms of delay | 790, 1,120 | 1.9 |
-| 5 | Chosen | 510, 500 | 1.4 |
+| 5 | Capped, backing off at 30 ms | 510, 500 | 1.4 |
 | 4 | No backfill; any variant | 540; about 11,000 | 1.0 to 1.3 |
 
+I chose the cap with 35 ms (e92bfd6), because 30 left almost no margin on the rate. The runs below have 35.
 The cap counts samples, because CPU time follows them and a byte holds from a few to dozens. It costs a host with spare cores
 half its speed or more, hence `backfill_speed`. On 4 cores the twins stay within 300 ms, but the process of the 20 subscribers is
 starved and falls behind. No gateway can see that, and a slow subscriber must not slow anything else, so it stays.

@@ -142,4 +142,6 @@ and 1,224 kbps, so the search gave a nominal rate of 1,420. Their estimates are 
 | At 3.5 | 1 of 1 | 1 of 3 |
 | At 3.5 only if the payload took under half of the link in the last 10 s (c0e756c) | 4 of 4 | 3 of 4 |
 
-The failed run had widened 7 s after its start, long before the storm; the cause is unknown. Seeds 11 to 13 were used for this choice.
+I also tried requiring a measured load of 1.8 for every such widening, in partial runs. At 1,133 kbps the load reached 1.76, and at
+370 one of two runs built a backlog that threatened the lag limit, so I dropped it.
+The failed run of the last row had widened 7 s after its start, long before the storm; the cause is unknown. Seeds 11 to 13 were used for this choice.
