@@ -20,9 +20,9 @@ import (
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/api/twinsync/v1/twinsyncv1connect"
 	"twinsync.example/twinsync/client"
-	"twinsync.example/twinsync/internal/expect"
-	"twinsync.example/twinsync/internal/failover"
-	"twinsync.example/twinsync/internal/runfile"
+	"twinsync.example/twinsync/internal/ops/runfile"
+	"twinsync.example/twinsync/internal/protocol/failover"
+	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
 // These benchmarks measure a running demo with 600 turbines; docs/performance.md has the commands.

@@ -19,7 +19,7 @@ import (
 
 	"twinsync.example/twinsync/api"
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
-	"twinsync.example/twinsync/internal/failover"
+	"twinsync.example/twinsync/internal/protocol/failover"
 )
 
 // DefaultTimeout limits a call that is not a stream, unless Options.Timeout is set.

@@ -16,23 +16,23 @@ import (
 	"connectrpc.com/connect"
 
 	"twinsync.example/twinsync/client"
-	"twinsync.example/twinsync/internal/expect"
-	"twinsync.example/twinsync/internal/runfile"
+	"twinsync.example/twinsync/internal/ops/runfile"
 	"twinsync.example/twinsync/internal/schema"
-	"twinsync.example/twinsync/internal/server/servertest"
-	"twinsync.example/twinsync/internal/twin"
+	"twinsync.example/twinsync/internal/shore/api/apitest"
+	"twinsync.example/twinsync/internal/shore/twin"
+	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
-const site = servertest.Site
+const site = apitest.Site
 
-type readings = servertest.Readings
+type readings = apitest.Readings
 
 func TestGetValuesFailsOver(t *testing.T) {
-	c := servertest.New(t)
+	c := apitest.New(t)
 	c.AddDevice(site, "wtg1").Write(readings{"counter": uint64(math.MaxUint64), "code": int64(math.MinInt64), "exact": 0.1, "power": math.NaN()})
 	c.Nodes[0].Stop()
-	c.Nodes[1].SetMode(site, servertest.Frozen)
-	reader := c.NewClient(servertest.ReadToken)
+	c.Nodes[1].SetMode(site, apitest.Frozen)
+	reader := c.NewClient(apitest.ReadToken)
 	values, err := reader.GetValues(t.Context(), "fenmark/wtg1/*")
 	expect.NoError(t, err)
 	var lines []string
@@ -44,17 +44,17 @@ func TestGetValuesFailsOver(t *testing.T) {
 	})
 
 	_, err = reader.GetValues(t.Context(), "fenmark/wtg2/*")
-	servertest.ExpectError(t, err, connect.CodeNotFound, "wtg2")
-	c.Nodes[2].SetMode(site, servertest.Isolated)
+	apitest.ExpectError(t, err, connect.CodeNotFound, "wtg2")
+	c.Nodes[2].SetMode(site, apitest.Isolated)
 	_, err = reader.GetValues(t.Context(), "fenmark/wtg1/*")
-	servertest.ExpectError(t, err, connect.CodeUnavailable, c.Nodes[2].URL+`: site "fenmark": no quorum`)
+	apitest.ExpectError(t, err, connect.CodeUnavailable, c.Nodes[2].URL+`: site "fenmark": no quorum`)
 }
 
 func TestP2ValueAgesOnTheLocalClock(t *testing.T) {
-	c := servertest.New(t)
+	c := apitest.New(t)
 	c.AddDevice(site, "wtg1").Write(readings{"speed": 1.0})
 	c.Advance(1700 * time.Millisecond)
-	values, err := c.NewClient(servertest.ReadToken).GetValues(t.Context(), "fenmark/wtg1/speed")
+	values, err := c.NewClient(apitest.ReadToken).GetValues(t.Context(), "fenmark/wtg1/speed")
 	expect.NoError(t, err)
 	time.Sleep(300 * time.Millisecond)
 	if value := values[0]; !value.IsStale() || value.GetAge() < 2*time.Second || !value.GetProto().Stale {
@@ -63,7 +63,7 @@ func TestP2ValueAgesOnTheLocalClock(t *testing.T) {
 }
 
 func TestReadHistoryResumesWithoutLossOrRepetition(t *testing.T) {
-	c := servertest.New(t)
+	c := apitest.New(t)
 	const channelCount, rowCount = 2000, 300
 	channels, row := make([]schema.Channel, channelCount), readings{}
 	for index := range channels {
@@ -91,7 +91,7 @@ func TestReadHistoryResumesWithoutLossOrRepetition(t *testing.T) {
 	proxy := httptest.NewServer(truncateReplies(httputil.NewSingleHostReverseProxy(target), 1<<20))
 	defer proxy.Close()
 	counts, lastMs, progress := map[string]int{}, map[string]int64{}, 0.0
-	reader := c.NewClient(servertest.ReadToken, proxy.URL, c.Nodes[1].URL)
+	reader := c.NewClient(apitest.ReadToken, proxy.URL, c.Nodes[1].URL)
 	expect.NoError(t, reader.ReadHistory(t.Context(), client.Query{Patterns: []string{"fenmark/*/*"}, From: from}, func(series *client.Series) error {
 		for _, sample := range series.Samples {
 			if sample.TimeMs < lastMs[series.Channel] || sample.Number.Float() != float64(counts[series.Channel]) {
@@ -108,8 +108,8 @@ func TestReadHistoryResumesWithoutLossOrRepetition(t *testing.T) {
 	expect.Equal(t, "progress above 0.9", progress > 0.9, true)
 
 	// Alone, the proxy never gets further, which must not repeat forever.
-	err = c.NewClient(servertest.ReadToken, proxy.URL).ReadHistory(t.Context(), client.Query{Patterns: []string{"fenmark/*/*"}, From: from}, func(*client.Series) error { return nil })
-	servertest.ExpectError(t, err, connect.CodeUnavailable, proxy.URL)
+	err = c.NewClient(apitest.ReadToken, proxy.URL).ReadHistory(t.Context(), client.Query{Patterns: []string{"fenmark/*/*"}, From: from}, func(*client.Series) error { return nil })
+	apitest.ExpectError(t, err, connect.CodeUnavailable, proxy.URL)
 }
 
 func TestTokenIsNeverSentUnencryptedOffLoopback(t *testing.T) {
@@ -135,7 +135,7 @@ func TestDiscovery(t *testing.T) {
 		expect.Equal(t, "options", fmt.Sprint(options.URLs, " ", options.Token), expected)
 	}
 	_, err := client.Discovery{}.FindOptions()
-	servertest.ExpectError(t, err, connect.CodeUnknown, "no running demo")
+	apitest.ExpectError(t, err, connect.CodeUnknown, "no running demo")
 
 	tokenFile := filepath.Join(directory, "read.token")
 	expect.NoError(t, errors.Join(runfile.Write(directory, &runfile.Run{API: []string{"a", "b"}, Token: "demo"}), runfile.SetCurrent(directory),
@@ -143,9 +143,9 @@ func TestDiscovery(t *testing.T) {
 	expectOptions(client.Discovery{}, "[a b] demo")
 	expectOptions(client.Discovery{URLs: []string{"b"}}, "[b] demo")
 	_, err = client.Discovery{URLs: []string{"c"}}.FindOptions()
-	servertest.ExpectError(t, err, connect.CodeUnknown, "no token")
+	apitest.ExpectError(t, err, connect.CodeUnknown, "no token")
 	_, err = client.Discovery{CAFile: tokenFile}.FindOptions()
-	servertest.ExpectError(t, err, connect.CodeUnknown, "no PEM certificate")
+	apitest.ExpectError(t, err, connect.CodeUnknown, "no PEM certificate")
 
 	t.Setenv("TWINSYNC_API", "c, d")
 	t.Setenv("TWINSYNC_TOKEN", "environment")

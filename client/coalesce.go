@@ -9,7 +9,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"twinsync.example/twinsync/internal/failover"
+	"twinsync.example/twinsync/internal/protocol/failover"
 )
 
 // maxBatchStreamCount keeps a shared request among a node's small reads.

@@ -13,15 +13,15 @@ import (
 	"connectrpc.com/connect"
 
 	"twinsync.example/twinsync/client"
-	"twinsync.example/twinsync/internal/expect"
-	"twinsync.example/twinsync/internal/server/servertest"
+	"twinsync.example/twinsync/internal/shore/api/apitest"
+	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
 // heldRead is a client with one point read in flight, whose reply a proxy holds until release.
 type heldRead struct {
-	*servertest.Cluster
+	*apitest.Cluster
 	t            *testing.T
-	device       *servertest.Device
+	device       *apitest.Device
 	reader       *client.Client
 	requestCount atomic.Int64
 	release      func()
@@ -30,7 +30,7 @@ type heldRead struct {
 }
 
 func startHeldRead(t *testing.T) *heldRead {
-	h := &heldRead{Cluster: servertest.New(t), t: t}
+	h := &heldRead{Cluster: apitest.New(t), t: t}
 	h.device = h.AddDevice(site, "wtg1")
 	h.device.Write(readings{"exact": 1.0, "code": int64(7)})
 	next, isHeld := httputil.NewSingleHostReverseProxy(expect.Must(url.Parse(h.Nodes[0].URL))), make(chan struct{})
@@ -46,7 +46,7 @@ func startHeldRead(t *testing.T) *heldRead {
 	proxy := httptest.NewServer(next)
 	t.Cleanup(proxy.Close)
 	ctx, cancel := context.WithCancel(t.Context())
-	h.reader, h.release, h.cancelFirst = h.NewClient(servertest.ReadToken, proxy.URL), release, cancel
+	h.reader, h.release, h.cancelFirst = h.NewClient(apitest.ReadToken, proxy.URL), release, cancel
 	h.first = h.startRead(ctx, "exact")
 	<-isHeld
 	return h
@@ -107,7 +107,7 @@ func TestUnavailableSiteFailsASharedRequestOnce(t *testing.T) {
 	h := startHeldRead(t)
 	first, second := h.startRead(t.Context(), "code"), h.startRead(t.Context(), "exact")
 	h.waitForQueue(2)
-	h.Nodes[0].SetMode(site, servertest.Isolated)
+	h.Nodes[0].SetMode(site, apitest.Isolated)
 	h.release()
 	expect.Equal(t, "results", []string{<-first, <-second}, []string{"unavailable", "unavailable"})
 	expect.Equal(t, "request count", h.requestCount.Load(), 2)

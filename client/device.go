@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"twinsync.example/twinsync/internal/clock"
-	"twinsync.example/twinsync/internal/packed"
-	"twinsync.example/twinsync/internal/pattern"
+	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/protocol/packed"
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/schema/pattern"
 )
 
 // outageTimeout is the silence of a site after which all of its held values are stale.

@@ -10,7 +10,7 @@ import (
 	"slices"
 	"strings"
 
-	"twinsync.example/twinsync/internal/runfile"
+	"twinsync.example/twinsync/internal/ops/runfile"
 )
 
 // Discovery finds a cluster. An empty field falls back to its environment variable. Without URLs,

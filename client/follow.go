@@ -9,9 +9,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
-	"twinsync.example/twinsync/internal/clock"
-	"twinsync.example/twinsync/internal/failover"
-	"twinsync.example/twinsync/internal/pattern"
+	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/protocol/failover"
+	"twinsync.example/twinsync/internal/schema/pattern"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
-	"twinsync.example/twinsync/internal/failover"
-	"twinsync.example/twinsync/internal/pattern"
+	"twinsync.example/twinsync/internal/protocol/failover"
+	"twinsync.example/twinsync/internal/schema/pattern"
 )
 
 // Query selects the streams that match Patterns, from From, inclusive, to To, exclusive.

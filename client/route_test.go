@@ -12,12 +12,12 @@ import (
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/client"
-	"twinsync.example/twinsync/internal/expect"
-	"twinsync.example/twinsync/internal/server/servertest"
+	"twinsync.example/twinsync/internal/shore/api/apitest"
+	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
 // startCountingProxy returns the URL of a proxy to node, and its count of calls other than ListSites.
-func startCountingProxy(t *testing.T, node *servertest.Node) (string, *atomic.Int64) {
+func startCountingProxy(t *testing.T, node *apitest.Node) (string, *atomic.Int64) {
 	var callCount atomic.Int64
 	next := httputil.NewSingleHostReverseProxy(expect.Must(url.Parse(node.URL)))
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -33,12 +33,12 @@ func startCountingProxy(t *testing.T, node *servertest.Node) (string, *atomic.In
 func getError[Result any](_ Result, err error) error { return err }
 
 func TestSingleSiteCallsGoToTheSitesOwnNodes(t *testing.T) {
-	c := servertest.NewFleet(t, 3, map[string][]int{site: {0}, "holm": {1, 2}})
+	c := apitest.NewFleet(t, 3, map[string][]int{site: {0}, "holm": {1, 2}})
 	for _, name := range []string{site, "holm"} {
 		c.AddDevice(name, "wtg1").Write(readings{"speed": 1.0})
 	}
 	proxyURL, callCount := startCountingProxy(t, c.Nodes[0])
-	reader, ctx := c.NewClient(servertest.ControlToken, proxyURL, c.Nodes[1].URL, c.Nodes[2].URL), t.Context()
+	reader, ctx := c.NewClient(apitest.ControlToken, proxyURL, c.Nodes[1].URL, c.Nodes[2].URL), t.Context()
 	expect.WaitUntil(t, func() bool {
 		callCount.Store(0)
 		expect.NoError(t, getError(reader.GetValues(ctx, "holm/wtg1/speed")))

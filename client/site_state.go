@@ -5,7 +5,7 @@ import (
 	"time"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
-	"twinsync.example/twinsync/internal/packed"
+	"twinsync.example/twinsync/internal/protocol/packed"
 	"twinsync.example/twinsync/internal/schema"
 )
 

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
-	"twinsync.example/twinsync/internal/clock"
-	"twinsync.example/twinsync/internal/failover"
-	"twinsync.example/twinsync/internal/pattern"
+	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/protocol/failover"
+	"twinsync.example/twinsync/internal/schema/pattern"
 )
 
 // Update is the next part of one site's subscription. Apply its fields in order.

@@ -17,9 +17,9 @@ import (
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/api/twinsync/v1/twinsyncv1connect"
 	"twinsync.example/twinsync/client"
-	"twinsync.example/twinsync/internal/expect"
 	"twinsync.example/twinsync/internal/schema"
-	"twinsync.example/twinsync/internal/server/servertest"
+	"twinsync.example/twinsync/internal/shore/api/apitest"
+	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
 // update is a copy of a client.Update that outlives the handler.
@@ -83,14 +83,14 @@ func waitForUpdate[T any](t *testing.T, updates <-chan T, isExpected func(T) boo
 func hasValues(u update) bool { return len(u.values) > 0 }
 
 func TestP4EverySampleArrivesOnceAcrossFailovers(t *testing.T) {
-	c := servertest.New(t)
+	c := apitest.New(t)
 	device := c.AddDevice(site, "wtg1")
-	_, updates := subscribe(t, c.NewClient(servertest.ReadToken), "fenmark/*/counter", "fenmark/*/code")
+	_, updates := subscribe(t, c.NewClient(apitest.ReadToken), "fenmark/*/counter", "fenmark/*/code")
 	var received, expected []string
 	for _, fault := range []func(){
-		func() { c.Nodes[0].SetMode(site, servertest.Frozen) },
+		func() { c.Nodes[0].SetMode(site, apitest.Frozen) },
 		func() { c.Nodes[1].Stop() },
-		func() { c.Nodes[0].SetMode(site, servertest.Healthy); c.Nodes[2].SetMode(site, servertest.Isolated) },
+		func() { c.Nodes[0].SetMode(site, apitest.Healthy); c.Nodes[2].SetMode(site, apitest.Isolated) },
 	} {
 		for index := range 6 {
 			if index == 3 {
@@ -119,16 +119,16 @@ func describeValue(value *apiv1.Value) string {
 }
 
 func TestPackedValuesEqualThoseOfGetValues(t *testing.T) {
-	c, random := servertest.New(t), rand.New(rand.NewPCG(1, 2))
-	reader, patterns := c.NewClient(servertest.ReadToken), []string{"fenmark/wtg1/*", "fenmark/*/*e*r*"}
-	devices := []*servertest.Device{c.AddDevice(site, "wtg1")}
+	c, random := apitest.New(t), rand.New(rand.NewPCG(1, 2))
+	reader, patterns := c.NewClient(apitest.ReadToken), []string{"fenmark/wtg1/*", "fenmark/*/*e*r*"}
+	devices := []*apitest.Device{c.AddDevice(site, "wtg1")}
 	early, updates := subscribe(t, reader, patterns...)
 	for round := range 8 {
 		switch round {
 		case 2:
 			devices = append(devices, c.AddDevice(site, "wtg2"))
 		case 5:
-			channels := servertest.ListChannels()
+			channels := apitest.ListChannels()
 			channels[0].Priority, channels[1].Unit = schema.Low, "K"
 			devices[0].Restart(channels)
 		}
@@ -148,7 +148,7 @@ func TestPackedValuesEqualThoseOfGetValues(t *testing.T) {
 		late, _ := subscribe(t, reader, patterns...)
 		values, err := reader.GetValues(t.Context(), patterns...)
 		expect.NoError(t, err)
-		ctx, stub := c.Nodes[0].NewStub(servertest.ReadToken)
+		ctx, stub := c.Nodes[0].NewStub(apitest.ReadToken)
 		reference, err := stub.GetValues(ctx, &apiv1.GetValuesRequest{Streams: patterns})
 		expect.NoError(t, err)
 		expect.Equal(t, "value count", len(values), len(reference.Values))
@@ -163,9 +163,9 @@ func TestPackedValuesEqualThoseOfGetValues(t *testing.T) {
 }
 
 func TestP2TimeInASocketBufferCountsTowardAge(t *testing.T) {
-	c := servertest.New(t)
+	c := apitest.New(t)
 	device := c.AddDevice(site, "wtg1")
-	_, updates := subscribe(t, c.NewClient(servertest.ReadToken), "fenmark/*/speed")
+	_, updates := subscribe(t, c.NewClient(apitest.ReadToken), "fenmark/*/speed")
 	// The handler now blocks on the first sample, so the second one waits in the socket.
 	device.Write(readings{"speed": 1.0})
 	time.Sleep(50 * time.Millisecond)
@@ -179,31 +179,31 @@ func TestP2TimeInASocketBufferCountsTowardAge(t *testing.T) {
 }
 
 func TestP2HeldValuesTurnStaleWithoutAQuorum(t *testing.T) {
-	c := servertest.New(t)
+	c := apitest.New(t)
 	device := c.AddDevice(site, "wtg1")
 	device.Write(readings{"temperature": 1.0})
-	subscription, updates := subscribe(t, c.NewClient(servertest.ReadToken), "fenmark/*/temperature")
+	subscription, updates := subscribe(t, c.NewClient(apitest.ReadToken), "fenmark/*/temperature")
 	for _, node := range c.Nodes {
-		node.SetMode(site, servertest.Isolated)
+		node.SetMode(site, apitest.Isolated)
 	}
 	outage := waitForUpdate(t, updates, func(u update) bool { return u.Unavailable != nil })
-	servertest.ExpectError(t, outage.Unavailable, connect.CodeUnavailable, "no quorum")
+	apitest.ExpectError(t, outage.Unavailable, connect.CodeUnavailable, "no quorum")
 	time.Sleep(2 * time.Second)
 	value := subscription.GetValue(subscription.ListDevices()[0], 0)
 	expect.Equal(t, "stale flag within the lag limit", value.IsStale(), true)
 
 	timeMs := device.Write(readings{"temperature": 2.0})
-	c.Nodes[1].SetMode(site, servertest.Healthy)
+	c.Nodes[1].SetMode(site, apitest.Healthy)
 	expect.Equal(t, "as-of time after the outage", waitForUpdate(t, updates, hasValues).values[0].AsOf.UnixMilli(), timeMs)
 }
 
 func TestP4HoldsAgainstAClusterRestoredFromBackup(t *testing.T) {
-	current, restored := servertest.New(t), servertest.New(t)
+	current, restored := apitest.New(t), apitest.New(t)
 	current.Advance(time.Hour)
 	timeMs := current.AddDevice(site, "wtg1").Write(readings{"exact": 2.0})
 	device := restored.AddDevice(site, "wtg1")
 	device.Write(readings{"exact": 1.0})
-	subscription, updates := subscribe(t, current.NewClient(servertest.ReadToken, current.Nodes[0].URL, restored.Nodes[0].URL), "fenmark/*/exact")
+	subscription, updates := subscribe(t, current.NewClient(apitest.ReadToken, current.Nodes[0].URL, restored.Nodes[0].URL), "fenmark/*/exact")
 	current.Nodes[0].Stop()
 	snapshot := waitForUpdate(t, updates, func(u update) bool { return u.Missed != nil })
 	device.Write(readings{"exact": 1.5})
@@ -213,26 +213,26 @@ func TestP4HoldsAgainstAClusterRestoredFromBackup(t *testing.T) {
 }
 
 func TestSitesOfOneSubscriptionAreIndependent(t *testing.T) {
-	c := servertest.NewFleet(t, 3, map[string][]int{site: {0}, "holm": {1, 2}})
+	c := apitest.NewFleet(t, 3, map[string][]int{site: {0}, "holm": {1, 2}})
 	c.AddDevice(site, "wtg1")
 	device := c.AddDevice("holm", "wtg1")
-	c.Nodes[0].SetMode(site, servertest.Frozen)
-	reader := c.NewClient(servertest.ReadToken)
+	c.Nodes[0].SetMode(site, apitest.Frozen)
+	reader := c.NewClient(apitest.ReadToken)
 	_, updates := subscribe(t, reader, "*/*/exact")
 	device.Write(readings{"exact": 1.0})
 	expect.Equal(t, "stream", waitForUpdate(t, updates, hasValues).values[0].Stream, "holm/wtg1/exact")
 
-	c.Nodes[0].SetMode(site, servertest.Healthy)
-	servertest.ExpectError(t, reader.NewSubscription("holm/*/exakt").Run(t.Context(), nil), connect.CodeNotFound, "exakt")
-	servertest.ExpectError(t, reader.NewSubscription("home/*/*").Run(t.Context(), nil), connect.CodeNotFound, "home")
-	servertest.ExpectError(t, reader.WatchCondition(t.Context(), "exakt > 1", nil), connect.CodeNotFound, "exakt")
+	c.Nodes[0].SetMode(site, apitest.Healthy)
+	apitest.ExpectError(t, reader.NewSubscription("holm/*/exakt").Run(t.Context(), nil), connect.CodeNotFound, "exakt")
+	apitest.ExpectError(t, reader.NewSubscription("home/*/*").Run(t.Context(), nil), connect.CodeNotFound, "home")
+	apitest.ExpectError(t, reader.WatchCondition(t.Context(), "exakt > 1", nil), connect.CodeNotFound, "exakt")
 }
 
 func TestWatchConditionResumesAfterFailover(t *testing.T) {
-	c := servertest.New(t)
+	c := apitest.New(t)
 	device, updates := c.AddDevice(site, "wtg1"), make(chan *client.ConditionUpdate)
 	startStream(t, func(ctx context.Context) error {
-		return c.NewClient(servertest.ReadToken).WatchCondition(ctx, "temperature >= 80", func(u *client.ConditionUpdate) error { return send(ctx, updates, u) })
+		return c.NewClient(apitest.ReadToken).WatchCondition(ctx, "temperature >= 80", func(u *client.ConditionUpdate) error { return send(ctx, updates, u) })
 	})
 	var truths []client.Truth
 	collect := func(count int) {
@@ -246,7 +246,7 @@ func TestWatchConditionResumesAfterFailover(t *testing.T) {
 	collect(1)
 	for index, temperature := range []float64{70, 90, 90, 70} {
 		if index == 1 {
-			c.Nodes[0].SetMode(site, servertest.Frozen)
+			c.Nodes[0].SetMode(site, apitest.Frozen)
 		}
 		device.Write(readings{"temperature": temperature})
 	}

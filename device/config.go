@@ -6,9 +6,9 @@ import (
 	"log/slog"
 	"time"
 
-	"twinsync.example/twinsync/internal/config"
+	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/schema"
-	"twinsync.example/twinsync/internal/table"
+	"twinsync.example/twinsync/internal/schema/table"
 )
 
 // Channel describes one sensor channel: Name, Unit, Bound, MaxBound, Priority, Kind, and for a

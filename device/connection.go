@@ -7,7 +7,7 @@ import (
 	"net"
 	"time"
 
-	"twinsync.example/twinsync/internal/lan"
+	"twinsync.example/twinsync/internal/protocol/lan"
 )
 
 const (

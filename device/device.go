@@ -15,11 +15,11 @@ import (
 	"sync"
 	"time"
 
-	"twinsync.example/twinsync/internal/clock"
-	"twinsync.example/twinsync/internal/pki"
+	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/edge/session"
+	"twinsync.example/twinsync/internal/edge/spool"
+	"twinsync.example/twinsync/internal/ops/pki"
 	"twinsync.example/twinsync/internal/schema"
-	"twinsync.example/twinsync/internal/sender"
-	"twinsync.example/twinsync/internal/spool"
 )
 
 // savedPollInterval is how often WaitUntilSaved checks.
@@ -39,7 +39,7 @@ type Device struct {
 	mutex    sync.Mutex
 	isClosed bool
 	spool    *spool.Spool
-	sender   *sender.Sender
+	sender   *session.Sender
 	gateways gatewaySet
 	// timer calls poll at timerDeadline.
 	timer         *time.Timer
@@ -67,7 +67,7 @@ func Open(config Config) (*Device, error) {
 	}
 	d := &Device{
 		logger: cmp.Or(config.Logger, slog.Default()).With("device", credential.Node), wallClock: config.WallClock,
-		qualities: make([]Quality, len(channels.Channels)), values: make([]Value, len(channels.Channels)), timerDeadline: sender.Never,
+		qualities: make([]Quality, len(channels.Channels)), values: make([]Value, len(channels.Channels)), timerDeadline: session.Never,
 		backfillDue: make(chan struct{}, 1),
 	}
 	if d.wallClock == nil {
@@ -76,8 +76,8 @@ func Open(config Config) (*Device, error) {
 	if err := d.openSpool(config, channels); err != nil {
 		return nil, fmt.Errorf("open device %s: %w", credential.Node, err)
 	}
-	d.sender = sender.New(sender.Options{Name: credential.Node, Incarnation: rand.Uint64(), Spool: d.spool}, clock.Now(), d.wallClock())
-	d.timer = time.AfterFunc(sender.Never, d.poll)
+	d.sender = session.New(session.Options{Name: credential.Node, Incarnation: rand.Uint64(), Spool: d.spool}, clock.Now(), d.wallClock())
+	d.timer = time.AfterFunc(session.Never, d.poll)
 	ctx, stop := context.WithCancel(context.Background())
 	d.stop = stop
 	d.startGateways(ctx, config.Gateways, credential)
@@ -184,7 +184,7 @@ func (d *Device) flush(now time.Duration) {
 
 func (d *Device) poll() {
 	d.update(func(now time.Duration) {
-		d.timerDeadline = sender.Never
+		d.timerDeadline = session.Never
 		d.selectGateway(now)
 		d.sender.Poll(now)
 	})

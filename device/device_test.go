@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/device"
-	"twinsync.example/twinsync/internal/expect"
-	"twinsync.example/twinsync/internal/pki"
+	"twinsync.example/twinsync/internal/ops/pki"
+	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
 const testTimeout = 20 * time.Second

@@ -3,15 +3,15 @@ package device
 import (
 	"errors"
 
-	"twinsync.example/twinsync/internal/sender"
-	"twinsync.example/twinsync/internal/spool"
+	"twinsync.example/twinsync/internal/edge/session"
+	"twinsync.example/twinsync/internal/edge/spool"
 )
 
 // Errors of a write that took nothing. Test for them with errors.Is.
 var (
 	// ErrInvalidRow means an unknown or repeated channel, a number that does not fit its channel,
 	// or a timestamp outside the years 1970 to 9999.
-	ErrInvalidRow = sender.ErrInvalidRow
+	ErrInvalidRow = session.ErrInvalidRow
 	// ErrClosed means that Close was called.
 	ErrClosed = errors.New("device is closed")
 )
@@ -20,12 +20,12 @@ var (
 var (
 	// ErrTimestampBackward means that a sample is not later than its channel's previous one. It
 	// reaches history and does not become the live value.
-	ErrTimestampBackward = sender.ErrTimestampBackward
+	ErrTimestampBackward = session.ErrTimestampBackward
 	// ErrTimestampFuture means that the timestamp is ahead of shore's clock. The samples reach
 	// history and do not become live values.
-	ErrTimestampFuture = sender.ErrTimestampFuture
+	ErrTimestampFuture = session.ErrTimestampFuture
 	// ErrRepeated means that Config.SkipRepeats left out samples that the device has already taken.
-	ErrRepeated = sender.ErrRepeated
+	ErrRepeated = session.ErrRepeated
 	// ErrSpoolFull means that the oldest unsaved readings were dropped to stay within the spool's
 	// size or retention. History shows them as a gap.
 	ErrSpoolFull = spool.ErrFull
@@ -34,7 +34,7 @@ var (
 	ErrSpoolWrite = spool.ErrWrite
 	// ErrRefused means that a gateway or shore refuses the device, for example because another
 	// device has its name. The samples wait in the spool, and the device keeps trying.
-	ErrRefused = sender.ErrRefused
+	ErrRefused = session.ErrRefused
 )
 
 // IsWarning reports whether err, from a write, means that the samples were taken in spite of it.

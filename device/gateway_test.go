@@ -10,20 +10,20 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/device"
-	"twinsync.example/twinsync/internal/expect"
-	"twinsync.example/twinsync/internal/lan"
-	"twinsync.example/twinsync/internal/pki"
-	"twinsync.example/twinsync/internal/sender/sendertest"
+	"twinsync.example/twinsync/internal/edge/session/sessiontest"
+	"twinsync.example/twinsync/internal/ops/pki"
+	"twinsync.example/twinsync/internal/protocol/lan"
+	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
-// testSite runs two gateways on loopback in front of one sendertest.Shore.
+// testSite runs two gateways on loopback in front of one sessiontest.Shore.
 type testSite struct {
 	directory string
 	authority *pki.Authority
 	gateways  [2]*testGateway
 
 	mutex sync.Mutex
-	shore *sendertest.Shore
+	shore *sessiontest.Shore
 }
 
 type testGateway struct {
@@ -39,7 +39,7 @@ type testGateway struct {
 func startTestSite() *testSite {
 	authority, _, err := pki.NewAuthority()
 	expect.Must(0, err)
-	site := &testSite{directory: expect.Must(os.MkdirTemp("", "device")), authority: authority, shore: sendertest.NewShore("wtg0001")}
+	site := &testSite{directory: expect.Must(os.MkdirTemp("", "device")), authority: authority, shore: sessiontest.NewShore("wtg0001")}
 	credential := expect.Must(authority.Issue(pki.Name{Role: pki.RoleDevice, Site: "fenmark", Node: "wtg0001"}))
 	expect.Must(0, os.WriteFile(site.getPath("wtg0001.pem"), credential, 0o600))
 	for index := range site.gateways {

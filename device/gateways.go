@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"twinsync.example/twinsync/internal/clock"
-	"twinsync.example/twinsync/internal/lan"
-	"twinsync.example/twinsync/internal/pki"
-	"twinsync.example/twinsync/internal/sender"
+	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/edge/session"
+	"twinsync.example/twinsync/internal/ops/pki"
+	"twinsync.example/twinsync/internal/protocol/lan"
 )
 
 const (
@@ -50,7 +50,7 @@ type gatewaySet struct {
 func (g *gatewaySet) getDeadline() time.Duration {
 	switch {
 	case len(g.standbys) == 0:
-		return sender.Never
+		return session.Never
 	case g.active == nil:
 		return g.activateAt
 	}
@@ -62,7 +62,7 @@ func (g *gatewaySet) observeLife(heardAt time.Duration) {
 	if timeout := min(2*(heardAt-g.heardAt), maxHeartbeatTimeout); timeout >= g.timeout {
 		g.timeout, g.timeoutSetAt = timeout, heardAt
 	} else if heardAt-g.timeoutSetAt >= timeoutHalfLife {
-		g.timeout, g.timeoutSetAt = max(g.timeout/2, sender.HeartbeatTimeout), heardAt
+		g.timeout, g.timeoutSetAt = max(g.timeout/2, session.HeartbeatTimeout), heardAt
 	}
 	g.heardAt = max(g.heardAt, heardAt)
 }

@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"twinsync.example/twinsync/internal/schema"
-	"twinsync.example/twinsync/internal/table"
+	"twinsync.example/twinsync/internal/schema/table"
 )
 
 // Sample is one channel's reading, from Float, Int, Uint, Bool, Fault or NoData.

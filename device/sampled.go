@@ -3,7 +3,7 @@ package device
 import (
 	"time"
 
-	"twinsync.example/twinsync/internal/clock"
+	"twinsync.example/twinsync/internal/base/clock"
 )
 
 // WriteRowSampled is WriteRow for samples whose age is known, such as those of a slow poll. sampled

@@ -3,7 +3,7 @@ package device
 import (
 	"cmp"
 
-	"twinsync.example/twinsync/internal/clock"
+	"twinsync.example/twinsync/internal/base/clock"
 )
 
 // Status is a device's state. Counts start at Open. A row is the samples of one write.

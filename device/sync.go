@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"twinsync.example/twinsync/internal/clock"
+	"twinsync.example/twinsync/internal/base/clock"
 )
 
 // DefaultSyncInterval leaves 100 ms of the second that a power loss may cost for waiting and syncing.

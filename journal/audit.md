@@ -1,7 +1,7 @@
 # Independent audit
 
 The auditor is a model that wrote none of the audited code. It listed the customer's promises and those of
-`docs/`, and checked them with its own writer and readers, without `internal/check`. All data is simulated.
+`docs/`, and checked them with its own writer and readers, without `internal/lab/check`. All data is simulated.
 
 ## Method
 

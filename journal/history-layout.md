@@ -15,7 +15,7 @@ a point on a grid, so a column is close to 64 bits per reading or needs a second
 ## Span length
 
 A span is the frames between two decoder checkpoints. Three alternating runs each of
-`GOMAXPROCS=8 go test -bench 'RecordDevice|Repair|ReadHour' -benchtime 20x ./internal/twin`;
+`GOMAXPROCS=8 go test -bench 'RecordDevice|Repair|ReadHour' -benchtime 20x ./internal/shore/twin`;
 the frames alone are 1.55 bits per reading.
 
 | Rows per span | Stored bits per reading | Hour of a `normal` stream | One repair |

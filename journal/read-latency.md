@@ -5,7 +5,7 @@ Unless stated otherwise, figures are from a 32-core AMD EPYC VM that ran nothing
 25 s after its storm button, with 20 polling dashboards (`HighLag` has none):
 
     go test ./client -run X -bench 'PointReads/^2000$|ConditionEvents|HighLag' -demo DIR
-    GOMAXPROCS=8 go test ./internal/server -run X -bench LastHour
+    GOMAXPROCS=8 go test ./internal/shore/api -run X -bench LastHour
 
 ## Point reads: the tail is not the apply path
 

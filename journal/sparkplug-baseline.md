@@ -7,13 +7,13 @@ link emulator relays UDP, so it cannot drop TCP segments, and this kernel has no
 
 ## Apparatus
 
-`internal/sim/mqttbaseline` makes two network namespaces with one TUN device each, and carries their
+`internal/lab/mqttbaseline` makes two network namespaces with one TUN device each, and carries their
 IP packets through the `linkemu.Bottleneck` that our own runs use. So the queue, the losses and the
 byte counts are the same code for both. The alternative, VDE's wirefilter, would have been a second
 emulator to calibrate, and I did not try it. Edge nodes on one side publish through the kernel's TCP
 to Mosquitto 2.0.20 on the other. A subscriber there decodes every payload and checks `seq`.
 
-    go test -tags interop -v ./internal/sim/mqttbaseline -devices 600 -duration 120s -allow-backlog \
+    go test -tags interop -v ./internal/lab/mqttbaseline -devices 600 -duration 120s -allow-backlog \
         -workload storm -compress -seed 1
 
 The readings are our simulated workloads, and the deadband is the nominal bound. In Sparkplug's

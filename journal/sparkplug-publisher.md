@@ -34,7 +34,7 @@ decides. I rejected a free publishing interval: with 10 s, a host would hold a 1
 
 ## Measurements
 
-`go test -tags interop ./internal/sparkplug -run '^$' -bench Site -benchtime 1x`, with
+`go test -tags interop ./internal/consumer/sparkplug -run '^$' -bench Site -benchtime 1x`, with
 `-duration 20s` or `-workload storm -duration 110s`: a demo of 600 simulated turbines at 4 Mbps, the
 publisher as a process, Mosquitto 2.0.20 with TLS, and one subscriber. The modes alternate. Lag is the
 subscriber's clock minus the newest timestamp of each device's `high` metrics, every 97 ms, so it

@@ -19,7 +19,7 @@ lock at the end of the entry. Published rows come from slabs: about 200 allocati
 
 ## Cost beyond the codec
 
-`GOMAXPROCS=8 go test -bench Apply ./internal/twin`, one worker, ns per reading, two runs:
+`GOMAXPROCS=8 go test -bench Apply ./internal/shore/twin`, one worker, ns per reading, two runs:
 
 | Rows per frame | Codec alone | Apply | Difference |
 | --- | --- | --- | --- |

@@ -7,10 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"twinsync.example/twinsync/internal/atomicfile"
-	"twinsync.example/twinsync/internal/cluster"
-	"twinsync.example/twinsync/internal/config"
-	"twinsync.example/twinsync/internal/pki"
+	"twinsync.example/twinsync/internal/base/atomicfile"
+	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/ops/pki"
+	"twinsync.example/twinsync/internal/shore/cluster"
 )
 
 // withTwinConfig makes command load a shore node's configuration and credential and pass them to run.

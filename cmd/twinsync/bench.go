@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"twinsync.example/twinsync/internal/sim/bench"
-	"twinsync.example/twinsync/internal/sim/localcluster"
+	"twinsync.example/twinsync/internal/lab/bench"
+	"twinsync.example/twinsync/internal/lab/localcluster"
 )
 
 // benchReport is the result of one run or of a search.

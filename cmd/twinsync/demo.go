@@ -3,10 +3,10 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"twinsync.example/twinsync/internal/config"
-	"twinsync.example/twinsync/internal/sim/demo"
-	"twinsync.example/twinsync/internal/sim/devicehost"
-	"twinsync.example/twinsync/internal/sim/localcluster"
+	"twinsync.example/twinsync/internal/lab/demo"
+	"twinsync.example/twinsync/internal/lab/devicehost"
+	"twinsync.example/twinsync/internal/lab/localcluster"
+	"twinsync.example/twinsync/internal/ops/config"
 )
 
 func newDemoCommand() *cobra.Command {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"twinsync.example/twinsync/internal/source"
+	"twinsync.example/twinsync/internal/edge/source"
 )
 
 func newDeviceCommand() *cobra.Command {

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"twinsync.example/twinsync/internal/lab/eval"
+	"twinsync.example/twinsync/internal/lab/workload"
 	"twinsync.example/twinsync/internal/schema"
-	"twinsync.example/twinsync/internal/sim/eval"
-	"twinsync.example/twinsync/internal/sim/workload"
 )
 
 func newEvalCommand() *cobra.Command {

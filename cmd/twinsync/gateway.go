@@ -5,10 +5,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"twinsync.example/twinsync/internal/config"
 	"twinsync.example/twinsync/internal/gateway"
-	"twinsync.example/twinsync/internal/pki"
-	"twinsync.example/twinsync/internal/supervise"
+	"twinsync.example/twinsync/internal/lab/supervise"
+	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/ops/pki"
 )
 
 func newGatewayCommand() *cobra.Command {

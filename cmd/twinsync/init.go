@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"twinsync.example/twinsync/internal/config"
-	"twinsync.example/twinsync/internal/deploy"
-	"twinsync.example/twinsync/internal/sim/linkemu"
+	"twinsync.example/twinsync/internal/lab/linkemu"
+	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/ops/deploy"
 )
 
 // emulatorPortOffset separates the link emulator's ports from those of twins on the same host.

@@ -9,9 +9,9 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"twinsync.example/twinsync/internal/config"
-	"twinsync.example/twinsync/internal/sim/linkemu"
-	"twinsync.example/twinsync/internal/supervise"
+	"twinsync.example/twinsync/internal/lab/linkemu"
+	"twinsync.example/twinsync/internal/lab/supervise"
+	"twinsync.example/twinsync/internal/ops/config"
 )
 
 func newLinkCommand() *cobra.Command {

@@ -15,9 +15,9 @@ import (
 	"golang.org/x/term"
 
 	"twinsync.example/twinsync/client"
-	"twinsync.example/twinsync/internal/atomicfile"
-	"twinsync.example/twinsync/internal/console"
-	"twinsync.example/twinsync/internal/export"
+	"twinsync.example/twinsync/internal/base/atomicfile"
+	"twinsync.example/twinsync/internal/consumer/console"
+	"twinsync.example/twinsync/internal/consumer/export"
 )
 
 // reader is what a command that calls the API works with.

@@ -11,24 +11,24 @@ import (
 	"testing"
 	"time"
 
-	"twinsync.example/twinsync/internal/expect"
+	"twinsync.example/twinsync/internal/ops/runfile"
 	"twinsync.example/twinsync/internal/protocol"
-	"twinsync.example/twinsync/internal/runfile"
 	"twinsync.example/twinsync/internal/schema"
-	"twinsync.example/twinsync/internal/server/servertest"
-	"twinsync.example/twinsync/internal/twin"
+	"twinsync.example/twinsync/internal/shore/api/apitest"
+	"twinsync.example/twinsync/internal/shore/twin"
+	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
 // startReadCluster returns a cluster that the commands find as they find a demo.
-func startReadCluster(t *testing.T) (*servertest.Cluster, *servertest.Device) {
-	c, directory := servertest.New(t), t.TempDir()
+func startReadCluster(t *testing.T) (*apitest.Cluster, *apitest.Device) {
+	c, directory := apitest.New(t), t.TempDir()
 	t.Setenv("XDG_CACHE_HOME", directory)
 	for _, name := range []string{"TWINSYNC_API", "TWINSYNC_TOKEN", "TWINSYNC_TOKEN_FILE"} {
 		t.Setenv(name, "")
 	}
-	expect.NoError(t, runfile.Write(directory, &runfile.Run{API: c.ListURLs(), Token: servertest.ControlToken}))
+	expect.NoError(t, runfile.Write(directory, &runfile.Run{API: c.ListURLs(), Token: apitest.ControlToken}))
 	expect.NoError(t, runfile.SetCurrent(directory))
-	return c, c.AddDevice(servertest.Site, "wtg1")
+	return c, c.AddDevice(apitest.Site, "wtg1")
 }
 
 func runReadCommand(ctx context.Context, output io.Writer, arguments ...string) error {
@@ -41,10 +41,10 @@ func runReadCommand(ctx context.Context, output io.Writer, arguments ...string) 
 func TestReadCommands(t *testing.T) {
 	c, device := startReadCluster(t)
 	device.Parameters[schema.Low] = schema.Parameters{Level: 1, Reason: schema.ReasonOverload, Decision: 1}
-	device.Write(servertest.Readings{"temperature": 60.0, "code": int64(-3)})
+	device.Write(apitest.Readings{"temperature": 60.0, "code": int64(-3)})
 	c.Advance(time.Millisecond)
-	c.Commit(servertest.Site, twin.Input{Gateways: []protocol.GatewayStatus{{Name: "gw1", DeviceCount: 1, SendKbps: 7, CapacityKbps: 9, TimestampsRefused: 3, LeasesAllowed: true}}})
-	c.Nodes[1].SetMode(servertest.Site, servertest.Isolated)
+	c.Commit(apitest.Site, twin.Input{Gateways: []protocol.GatewayStatus{{Name: "gw1", DeviceCount: 1, SendKbps: 7, CapacityKbps: 9, TimestampsRefused: 3, LeasesAllowed: true}}})
+	c.Nodes[1].SetMode(apitest.Site, apitest.Isolated)
 	c.Nodes[2].Stop()
 	path := filepath.Join(t.TempDir(), "out.parquet")
 	for _, test := range [][2]string{
@@ -81,7 +81,7 @@ func TestReadCommands(t *testing.T) {
 	expect.NoError(t, err)
 	expect.Equal(t, "magic number", string(data[:4]), "PAR1")
 
-	c.Nodes[0].SetMode(servertest.Site, servertest.Isolated)
+	c.Nodes[0].SetMode(apitest.Site, apitest.Isolated)
 	if err := runReadCommand(t.Context(), io.Discard, "status"); err == nil || !strings.Contains(err.Error(), "no replica is ready") {
 		t.Errorf("status without a ready replica returned %v", err)
 	}
@@ -89,7 +89,7 @@ func TestReadCommands(t *testing.T) {
 
 func TestWatchPrintsAnnouncementsAndTheOnsetOfStaleness(t *testing.T) {
 	c, device := startReadCluster(t)
-	device.Write(servertest.Readings{"temperature": 60.0})
+	device.Write(apitest.Readings{"temperature": 60.0})
 	ctx, cancel := context.WithTimeout(t.Context(), expect.Timeout)
 	defer cancel()
 	reader, writer := io.Pipe()
@@ -103,7 +103,7 @@ func TestWatchPrintsAnnouncementsAndTheOnsetOfStaleness(t *testing.T) {
 	}
 	expectLine("fresh")
 	device.Parameters[schema.Low].Level = 1
-	device.Write(servertest.Readings{"temperature": 61.0})
+	device.Write(apitest.Readings{"temperature": 61.0})
 	expectLine("widen low level 0 -> 1")
 	expectLine("fresh, widened")
 	c.Advance(10 * time.Second)

@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"twinsync.example/twinsync/internal/sim/deterministic"
-	"twinsync.example/twinsync/internal/sim/workload"
+	"twinsync.example/twinsync/internal/lab/deterministic"
+	"twinsync.example/twinsync/internal/lab/workload"
 )
 
 func newSimulateCommand() *cobra.Command {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"twinsync.example/twinsync/internal/sparkplug"
+	"twinsync.example/twinsync/internal/consumer/sparkplug"
 )
 
 func newSparkplugCommand() *cobra.Command {

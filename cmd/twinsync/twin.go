@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"twinsync.example/twinsync/internal/config"
-	"twinsync.example/twinsync/internal/replica"
-	"twinsync.example/twinsync/internal/supervise"
+	"twinsync.example/twinsync/internal/lab/supervise"
+	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/shore"
 )
 
 func newTwinCommand() *cobra.Command {
@@ -23,7 +23,7 @@ func newTwinCommand() *cobra.Command {
 			if err := config.Load(configPath, &settings); err != nil {
 				return err
 			}
-			node, err := replica.Start(settings, slog.Default())
+			node, err := shore.Start(settings, slog.Default())
 			if err != nil {
 				return err
 			}
@@ -47,7 +47,7 @@ func newTwinCommand() *cobra.Command {
 	return command
 }
 
-func injectTwinFault(node *replica.Node, fault supervise.Fault) {
+func injectTwinFault(node *shore.Node, fault supervise.Fault) {
 	switch fault.Action {
 	case supervise.ClockStep:
 		node.Clock.Step(time.Duration(fault.OffsetSeconds * float64(time.Second)))

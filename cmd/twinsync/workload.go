@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"twinsync.example/twinsync/internal/sim/workload"
+	"twinsync.example/twinsync/internal/lab/workload"
 )
 
 // addWorkloadFlags adds the flags that select the readings. options.Seed is the default seed.

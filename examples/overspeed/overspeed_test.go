@@ -11,10 +11,10 @@ import (
 	"testing"
 	"time"
 
-	"twinsync.example/twinsync/internal/expect"
-	"twinsync.example/twinsync/internal/server/servertest"
-	"twinsync.example/twinsync/internal/sim/localcluster"
-	"twinsync.example/twinsync/internal/sim/workload"
+	"twinsync.example/twinsync/internal/lab/localcluster"
+	"twinsync.example/twinsync/internal/lab/workload"
+	"twinsync.example/twinsync/internal/shore/api/apitest"
+	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
 // runMainVariable makes the test binary run the Go example.
@@ -62,9 +62,9 @@ func runExamples(t *testing.T, test func(t *testing.T, start func(urls []string,
 
 func TestExamplesMissNoExcursionAcrossFailures(t *testing.T) {
 	runExamples(t, func(t *testing.T, start func([]string, string, ...string), readLine func() string) {
-		c := servertest.New(t)
-		device := c.AddDevice(servertest.Site, "wtg1")
-		start(c.ListURLs(), servertest.ControlToken, "--streams", "fenmark/*/exact", "--limit", "13.2")
+		c := apitest.New(t)
+		device := c.AddDevice(apitest.Site, "wtg1")
+		start(c.ListURLs(), apitest.ControlToken, "--streams", "fenmark/*/exact", "--limit", "13.2")
 		expectEvent := func(expected string) {
 			t.Helper()
 			line := readLine()
@@ -75,17 +75,17 @@ func TestExamplesMissNoExcursionAcrossFailures(t *testing.T) {
 			expect.Equal(t, "line", line, expected)
 		}
 		expectEvent("UNKNOWN fenmark/wtg1/exact CAUSE_STALE")
-		c.Nodes[0].SetMode(servertest.Site, servertest.Frozen)
+		c.Nodes[0].SetMode(apitest.Site, apitest.Frozen)
 		c.Nodes[1].Stop()
 		for _, speed := range []float64{13, 13.25, 13} {
-			device.Write(servertest.Readings{"exact": speed})
+			device.Write(apitest.Readings{"exact": speed})
 		}
 		expectEvent("CLEAR fenmark/wtg1/exact")
 		expectEvent("CURTAIL fenmark/wtg1/exact 13.250 ± 0.000")
 		expectEvent("CLEAR fenmark/wtg1/exact")
-		c.Nodes[2].SetMode(servertest.Site, servertest.Isolated)
+		c.Nodes[2].SetMode(apitest.Site, apitest.Isolated)
 		expectEvent("OFFLINE fenmark")
-		c.Nodes[0].SetMode(servertest.Site, servertest.Healthy)
+		c.Nodes[0].SetMode(apitest.Site, apitest.Healthy)
 		expectEvent("ONLINE fenmark")
 	})
 }

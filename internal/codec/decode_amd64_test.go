@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/sys/cpu"
 
-	"twinsync.example/twinsync/internal/expect"
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
 // checkSameDecoding decodes frame from state with and without assembly. Replicas on different

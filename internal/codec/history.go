@@ -1,6 +1,6 @@
 package codec
 
-import "twinsync.example/twinsync/internal/prefetch"
+import "twinsync.example/twinsync/internal/base/prefetch"
 
 const (
 	// maxLag is the age in rows of the oldest input.

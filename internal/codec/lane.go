@@ -7,9 +7,9 @@ import (
 	"slices"
 	"unsafe"
 
-	"twinsync.example/twinsync/internal/prefetch"
+	"twinsync.example/twinsync/internal/base/prefetch"
+	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/schema"
-	"twinsync.example/twinsync/internal/wire"
 )
 
 const (

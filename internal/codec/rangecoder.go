@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"math"
 
-	"twinsync.example/twinsync/internal/wire"
+	"twinsync.example/twinsync/internal/base/wire"
 )
 
 const (

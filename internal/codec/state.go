@@ -10,8 +10,8 @@ import (
 	"slices"
 	"sync"
 
+	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/schema"
-	"twinsync.example/twinsync/internal/wire"
 )
 
 var stateChecksumTable = crc32.MakeTable(crc32.Castagnoli)

@@ -3,9 +3,9 @@ package gateway
 import (
 	"cmp"
 
-	"twinsync.example/twinsync/internal/config"
-	"twinsync.example/twinsync/internal/lan"
+	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/protocol/lan"
 )
 
 const (

@@ -9,9 +9,9 @@ import (
 	"net"
 	"time"
 
-	"twinsync.example/twinsync/internal/clock"
-	"twinsync.example/twinsync/internal/lan"
-	"twinsync.example/twinsync/internal/pki"
+	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/ops/pki"
+	"twinsync.example/twinsync/internal/protocol/lan"
 )
 
 const (

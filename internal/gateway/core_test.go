@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"twinsync.example/twinsync/internal/lan"
+	"twinsync.example/twinsync/internal/lab/linkemu"
+	"twinsync.example/twinsync/internal/lab/linksim"
+	"twinsync.example/twinsync/internal/protocol/lan"
 	"twinsync.example/twinsync/internal/schema"
-	"twinsync.example/twinsync/internal/sim/linkemu"
-	"twinsync.example/twinsync/internal/sim/linksim"
 )
 
 func makeConditions(rateKbps float64) linkemu.Conditions {

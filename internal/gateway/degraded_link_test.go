@@ -6,11 +6,11 @@ import (
 	"testing"
 	"time"
 
-	"twinsync.example/twinsync/internal/lan"
+	"twinsync.example/twinsync/internal/lab/linkemu"
 	"twinsync.example/twinsync/internal/link"
 	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/protocol/lan"
 	"twinsync.example/twinsync/internal/schema"
-	"twinsync.example/twinsync/internal/sim/linkemu"
 )
 
 func TestP2SecondLossDoesNotMakeHighStaleOnAFullLink(t *testing.T) {

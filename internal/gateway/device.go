@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"twinsync.example/twinsync/internal/lan"
 	"twinsync.example/twinsync/internal/link"
 	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/protocol/lan"
 	"twinsync.example/twinsync/internal/schema"
 )
 

@@ -9,11 +9,11 @@ import (
 	"sync"
 	"time"
 
-	"twinsync.example/twinsync/internal/clock"
-	"twinsync.example/twinsync/internal/config"
+	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/link"
-	"twinsync.example/twinsync/internal/link/transport"
-	"twinsync.example/twinsync/internal/pki"
+	"twinsync.example/twinsync/internal/link/dtls"
+	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/ops/pki"
 )
 
 // Options configures a Gateway.
@@ -41,7 +41,7 @@ type Gateway struct {
 	replicas []*replicaSession
 	// configured holds the replicas of the configuration, and placement shore's newest list, if any.
 	configured []config.Endpoint
-	placement  *transport.Placement
+	placement  *dtls.Placement
 }
 
 // Start listens for devices and connects to the replicas in the background.

@@ -11,14 +11,14 @@ import (
 	"testing"
 	"time"
 
-	"twinsync.example/twinsync/internal/config"
-	"twinsync.example/twinsync/internal/lan"
+	"twinsync.example/twinsync/internal/lab/linkemu"
 	"twinsync.example/twinsync/internal/link"
-	"twinsync.example/twinsync/internal/link/transport"
-	"twinsync.example/twinsync/internal/pki"
-	"twinsync.example/twinsync/internal/pki/pkitest"
+	"twinsync.example/twinsync/internal/link/dtls"
+	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/ops/pki"
+	"twinsync.example/twinsync/internal/ops/pki/pkitest"
 	"twinsync.example/twinsync/internal/protocol"
-	"twinsync.example/twinsync/internal/sim/linkemu"
+	"twinsync.example/twinsync/internal/protocol/lan"
 )
 
 const socketTimeout = 30 * time.Second
@@ -50,7 +50,7 @@ type socketFixture struct {
 	t        *testing.T
 	issuer   *pkitest.Issuer
 	site     *echoSite
-	listener *transport.Listener
+	listener *dtls.Listener
 	relay    *linkemu.Relay
 	settings config.Gateway
 	topology atomic.Pointer[config.Topology]
@@ -85,10 +85,10 @@ func (f *socketFixture) check(err error) {
 	}
 }
 
-func (f *socketFixture) listen(name, address string) *transport.Listener {
-	listener, err := transport.Listen(transport.ListenerOptions{
+func (f *socketFixture) listen(name, address string) *dtls.Listener {
+	listener, err := dtls.Listen(dtls.ListenerOptions{
 		Address: address, Credential: f.issuer.Issue(pki.RoleTwin, "", name), Logger: slog.New(slog.DiscardHandler),
-		FindSite:    func(name string) (transport.Site, bool) { return f.site, name == "fenmark" },
+		FindSite:    func(name string) (dtls.Site, bool) { return f.site, name == "fenmark" },
 		GetTopology: func() config.Topology { return *f.topology.Load() },
 	})
 	f.check(err)
@@ -202,7 +202,7 @@ func TestDialChecksTheReplicaName(t *testing.T) {
 	f := newSocketFixture(t)
 	ctx, cancel := context.WithTimeout(t.Context(), socketTimeout)
 	defer cancel()
-	_, err := transport.Dial(ctx, config.Endpoint{Name: "twin-2", Address: f.listener.GetAddress()}, f.issuer.Issue(pki.RoleGateway, "fenmark", "gateway-2"))
+	_, err := dtls.Dial(ctx, config.Endpoint{Name: "twin-2", Address: f.listener.GetAddress()}, f.issuer.Issue(pki.RoleGateway, "fenmark", "gateway-2"))
 	if err == nil || !strings.Contains(err.Error(), "twin-2") {
 		t.Errorf("Dial() = %v, expected an error that names twin-2", err)
 	}

@@ -4,8 +4,8 @@ import (
 	"math"
 	"time"
 
-	"twinsync.example/twinsync/internal/lan"
 	"twinsync.example/twinsync/internal/link"
+	"twinsync.example/twinsync/internal/protocol/lan"
 	"twinsync.example/twinsync/internal/schema"
 )
 

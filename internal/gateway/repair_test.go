@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"twinsync.example/twinsync/internal/lab/linkemu"
 	"twinsync.example/twinsync/internal/link"
 	"twinsync.example/twinsync/internal/schema"
-	"twinsync.example/twinsync/internal/sim/linkemu"
 )
 
 // The benchmarks report the High lag and the link use in virtual time. Run them with -benchtime 1x.

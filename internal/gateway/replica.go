@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"twinsync.example/twinsync/internal/clock"
-	"twinsync.example/twinsync/internal/config"
-	"twinsync.example/twinsync/internal/link/transport"
+	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/link/dtls"
+	"twinsync.example/twinsync/internal/ops/config"
 )
 
 const (
@@ -26,7 +26,7 @@ type replicaSession struct {
 	endpoint config.Endpoint
 	cancel   context.CancelFunc
 	// connection is guarded by the Gateway's lock. It is nil while there is no session.
-	connection *transport.Connection
+	connection *dtls.Connection
 }
 
 // listReplicas returns the nodes that host the site. A configured address takes precedence over
@@ -84,7 +84,7 @@ func (s *replicaSession) stopIfUnlisted(ctx context.Context) bool {
 }
 
 // setConnection replaces the session's connection. The caller holds the lock.
-func (s *replicaSession) setConnection(connection *transport.Connection) {
+func (s *replicaSession) setConnection(connection *dtls.Connection) {
 	if s.connection != nil {
 		s.connection.Close()
 	}
@@ -130,7 +130,7 @@ func (s *replicaSession) dial(ctx context.Context, ticks <-chan time.Time) {
 			}
 		}
 	})
-	connection, err := transport.Dial(dialContext, s.endpoint, g.credential)
+	connection, err := dtls.Dial(dialContext, s.endpoint, g.credential)
 	if err != nil {
 		if ctx.Err() == nil && s.needsDial() {
 			g.logger.Warn("cannot connect to a replica", "replica", s.endpoint.Name, "error", err)
@@ -148,7 +148,7 @@ func (s *replicaSession) dial(ctx context.Context, ticks <-chan time.Time) {
 	g.workers.Go(func() { s.readAcks(ctx, connection) })
 }
 
-func (s *replicaSession) readAcks(ctx context.Context, connection *transport.Connection) {
+func (s *replicaSession) readAcks(ctx context.Context, connection *dtls.Connection) {
 	g := s.gateway
 	defer context.AfterFunc(ctx, connection.Close)()
 	connection.Serve(g.logger, func(datagram []byte) error {
@@ -169,7 +169,7 @@ func (s *replicaSession) readAcks(ctx context.Context, connection *transport.Con
 // handleDatagram takes an acknowledgement or a placement. The caller holds the lock.
 func (s *replicaSession) handleDatagram(datagram []byte) error {
 	g := s.gateway
-	placement, err := transport.ParsePlacement(datagram)
+	placement, err := dtls.ParsePlacement(datagram)
 	switch {
 	case err != nil:
 		return err

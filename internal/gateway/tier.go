@@ -3,8 +3,8 @@ package gateway
 import (
 	"time"
 
-	"twinsync.example/twinsync/internal/lan"
 	"twinsync.example/twinsync/internal/link"
+	"twinsync.example/twinsync/internal/protocol/lan"
 	"twinsync.example/twinsync/internal/schema"
 )
 

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"twinsync.example/twinsync/internal/wire"
+	"twinsync.example/twinsync/internal/base/wire"
 )
 
 // maxTimeMs keeps a peer's times in milliseconds within the range of time.Duration.

@@ -3,7 +3,7 @@ package link
 import (
 	"fmt"
 
-	"twinsync.example/twinsync/internal/wire"
+	"twinsync.example/twinsync/internal/base/wire"
 )
 
 // maxRiceParameter is the largest parameter that a block header can state.

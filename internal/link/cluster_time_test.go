@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"twinsync.example/twinsync/internal/expect"
+	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
 func TestPausedReplicaDoesNotRaiseTheClockUncertainty(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/protocol"
-	"twinsync.example/twinsync/internal/wire"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/protocol"
-	"twinsync.example/twinsync/internal/wire"
 )
 
 // delivery applies the blocks of one command: block, then chunk, then message.

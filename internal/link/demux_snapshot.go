@@ -8,7 +8,7 @@ import (
 	"maps"
 	"slices"
 
-	"twinsync.example/twinsync/internal/wire"
+	"twinsync.example/twinsync/internal/base/wire"
 )
 
 // AppendState appends a snapshot to dst. Call it between log entries. Replicas that applied the

@@ -9,11 +9,11 @@ import (
 	"testing"
 	"time"
 
+	"twinsync.example/twinsync/internal/lab/linkemu"
+	"twinsync.example/twinsync/internal/lab/linksim"
 	"twinsync.example/twinsync/internal/link"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
-	"twinsync.example/twinsync/internal/sim/linkemu"
-	"twinsync.example/twinsync/internal/sim/linksim"
 )
 
 // stream is a segment with what was written to it and what came back.

@@ -4,9 +4,9 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
-	"twinsync.example/twinsync/internal/wire"
 )
 
 // flowID names a flow within a session. A handle is used again only after its close is committed.

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"twinsync.example/twinsync/internal/wire"
+	"twinsync.example/twinsync/internal/base/wire"
 )
 
 const (

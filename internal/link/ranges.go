@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sort"
 
-	"twinsync.example/twinsync/internal/wire"
+	"twinsync.example/twinsync/internal/base/wire"
 )
 
 // numberRange holds the numbers from start up to, but excluding, end.

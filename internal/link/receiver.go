@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"twinsync.example/twinsync/internal/wire"
+	"twinsync.example/twinsync/internal/base/wire"
 )
 
 // PollInterval is the time between calls to Receiver.Poll and to Sender.Poll.

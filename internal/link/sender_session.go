@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/protocol"
-	"twinsync.example/twinsync/internal/wire"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/schema"
-	"twinsync.example/twinsync/internal/wire"
 )
 
 // Control is a payload of the control segment: *Register, *SchemaUpload or *LostRange.

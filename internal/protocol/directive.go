@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/schema"
-	"twinsync.example/twinsync/internal/wire"
 )
 
 // Admission is the twin's answer to a Register.

@@ -3,7 +3,7 @@ package protocol
 import (
 	"encoding/binary"
 
-	"twinsync.example/twinsync/internal/wire"
+	"twinsync.example/twinsync/internal/base/wire"
 )
 
 // GatewayStatus is a gateway's periodic report to shore. Rates count bytes from the IP header inward.

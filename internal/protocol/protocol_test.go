@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/schema"
-	"twinsync.example/twinsync/internal/wire"
 )
 
 var testDirective = Directive{Revision: 9, Admission: Refused, Reason: "name in use", Controls: []ChannelControl{

@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"hash/fnv"
 
+	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/schema"
-	"twinsync.example/twinsync/internal/wire"
 )
 
 // Version is the version of the formats in this package.

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"twinsync.example/twinsync/internal/wire"
+	"twinsync.example/twinsync/internal/base/wire"
 )
 
 const formatVersion = 1

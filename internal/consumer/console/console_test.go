@@ -1,0 +1,48 @@
+package console
+
+import (
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+func TestPrintedIntervalContainsTheGivenOne(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		value, bound := rapid.Float64Range(-1e9, 1e9).Draw(t, "value"), rapid.Float64Range(1e-20, 1e6).Draw(t, "bound")
+		text := formatEstimate(value, bound)
+		valueText, boundText, _ := strings.Cut(text, " ± ")
+		printedValue, _ := strconv.ParseFloat(valueText, 64)
+		printedBound, _ := strconv.ParseFloat(boundText, 64)
+		// The factor allows for the conversion of the printed decimals to binary.
+		if max(value-printedValue, printedValue-value)+bound > printedBound*(1+1e-12) || printedBound > bound*1.02 {
+			t.Fatalf("%v ± %v prints as %s", value, bound, text)
+		}
+	})
+}
+
+func TestParseTime(t *testing.T) {
+	now := time.Date(2027, 1, 7, 12, 0, 0, 0, time.UTC)
+	for _, text := range []string{"90m", "-1h30m", "2027-01-07T10:30:00Z", "2027-01-07 11:30+01:00", "2027-01-07t10:30:00,000z"} {
+		parsed, err := ParseTime(text, now)
+		expect.NoError(t, err)
+		expect.Equal(t, text, parsed.UTC(), now.Add(-90*time.Minute))
+	}
+	for _, text := range []string{"2027-01-07 10:30", "07/01/2027"} {
+		if _, err := ParseTime(text, now); err == nil || !strings.Contains(err.Error(), "zone") {
+			t.Errorf("error for %q is %v, expected one that asks for a zone", text, err)
+		}
+	}
+}
+
+func TestProgressBarEndsItsLineWhenComplete(t *testing.T) {
+	var output strings.Builder
+	report := NewProgressBar(&output)
+	report(0.5, 10)
+	report(1, 20)
+	expect.Equal(t, "output", output.String(), "\r[###############               ]  50%  10 records\r[##############################] 100%  20 records\n")
+}

@@ -1,0 +1,110 @@
+package console
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/client"
+	"twinsync.example/twinsync/internal/protocol/failover"
+)
+
+// statusTimeout is how long one node may take to answer.
+const statusTimeout = 3 * time.Second
+
+// PrintStatus asks every node for the sites that match site, and prints each replica that
+// answered. It fails unless every site has a ready replica.
+func (p *Printer) PrintStatus(ctx context.Context, options client.Options, site string) error {
+	replicasBySite, failures := collectStatuses(ctx, options, site)
+	if len(replicasBySite) == 0 {
+		return errors.Join(failures...)
+	}
+	var unready []string
+	for _, name := range slices.Sorted(maps.Keys(replicasBySite)) {
+		if !p.printSite(replicasBySite[name]) {
+			unready = append(unready, name)
+		}
+	}
+	for _, err := range failures {
+		if partial, isPartial := errors.AsType[*client.PartialError](err); isPartial {
+			for _, missing := range partial.Sites {
+				if replicasBySite[missing.Site] == nil && !slices.Contains(unready, missing.Site) {
+					unready = append(unready, missing.Site)
+				}
+			}
+		}
+		p.printText("# " + failover.GetMessage(err))
+	}
+	if len(unready) > 0 {
+		return fmt.Errorf("no replica is ready for: %s", strings.Join(unready, ", "))
+	}
+	return nil
+}
+
+// collectStatuses returns the statuses by site and node.
+func collectStatuses(ctx context.Context, options client.Options, site string) (map[string]map[string]*apiv1.SiteStatus, []error) {
+	replies, failures := make([][]*apiv1.SiteStatus, len(options.URLs)), make([]error, len(options.URLs))
+	var group sync.WaitGroup
+	for index, url := range options.URLs {
+		group.Go(func() {
+			c, err := client.New(client.Options{URLs: []string{url}, Token: options.Token, TLSConfig: options.TLSConfig, Timeout: statusTimeout})
+			if failures[index] = err; err == nil {
+				defer c.Close()
+				replies[index], failures[index] = c.GetStatus(ctx, site)
+			}
+		})
+	}
+	group.Wait()
+	replicasBySite := map[string]map[string]*apiv1.SiteStatus{}
+	for _, status := range slices.Concat(replies...) {
+		if replicasBySite[status.Site] == nil {
+			replicasBySite[status.Site] = map[string]*apiv1.SiteStatus{}
+		}
+		replicasBySite[status.Site][status.Replica.GetNode()] = status
+	}
+	failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil })
+	return replicasBySite, slices.CompactFunc(failures, func(a, b error) bool { return a.Error() == b.Error() })
+}
+
+// printSite reports whether any of replicas is ready.
+func (p *Printer) printSite(replicas map[string]*apiv1.SiteStatus) (isReady bool) {
+	var newest *apiv1.SiteStatus
+	for _, status := range replicas {
+		if newest == nil || status.Replica.GetAppliedIndex() > newest.Replica.GetAppliedIndex() {
+			newest = status
+		}
+	}
+	p.printText(fmt.Sprintf("site %s: %d devices, %d streams, cluster time %s", newest.Site, newest.DeviceCount, newest.StreamCount, formatTime(newest.Time)))
+	for _, node := range slices.Sorted(maps.Keys(replicas)) {
+		replica, state := replicas[node].Replica, "ready"
+		if !replica.GetReady() {
+			state = "NOT READY: " + replica.GetReason()
+		}
+		isReady = isReady || replica.GetReady()
+		p.printRow(replicas[node], "  replica "+node, fmt.Sprintf("%s, term %d, applied %d, %s", replica.GetRole(), replica.GetTerm(), replica.GetAppliedIndex(), state))
+	}
+	for _, gateway := range newest.Gateways {
+		p.printText("  gateway "+gateway.Name, fmt.Sprintf("%d devices, %d of %d kbps, %d rows to backfill, %d rows lost, %d timestamps refused, reported %s ago",
+			gateway.DeviceCount, gateway.SendKbps, gateway.CapacityKbps, gateway.BackfillPending, gateway.SpoolLost, gateway.TimestampsRefused, formatDuration(gateway.Age)))
+		if gateway.ClaimantsRefused > 0 {
+			p.printText("  refused at "+gateway.Name, fmt.Sprintf("%d connections of a device whose name was in use; the gateway's log names it", gateway.ClaimantsRefused))
+		}
+	}
+	for _, lanes := range newest.Lanes {
+		p.printText("  "+formatEnum(lanes.Priority, "PRIORITY_")+" lanes", fmt.Sprintf("%d widened, %d shed", lanes.Widened, lanes.Shed))
+	}
+	counters := newest.Counters
+	p.printText("  readings", fmt.Sprintf("%d live, %d corrections, %d backfilled, %d late, %d in the future",
+		counters.GetReadings(), counters.GetCorrections(), counters.GetBackfillReadings(), counters.GetLateReadings(), counters.GetFutureReadings()))
+	p.printText("  segments", fmt.Sprintf("%d keyframes, %d divergences, %d local repairs", counters.GetKeyframes(), counters.GetDivergences(), counters.GetLocalRepairs()))
+	for _, refusal := range newest.Refusals {
+		p.printText("  refused "+refusal.Device, formatTime(refusal.Time)+" "+refusal.Reason)
+	}
+	return isReady
+}

@@ -1,0 +1,77 @@
+// Package export writes history as CSV, JSON Lines or Parquet, in bounded memory.
+// Each format has one record per sample and one per gap; docs/cli.md lists the columns.
+package export
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math"
+	"strings"
+	"time"
+
+	"twinsync.example/twinsync/client"
+	"twinsync.example/twinsync/internal/schema/pattern"
+)
+
+// TimeLayout formats a time in UTC, to the millisecond.
+const TimeLayout = "2006-01-02T15:04:05.000Z07:00"
+
+// record is a sample, or a gap from TimeMs to gapEndMs.
+type record struct {
+	stream, unit string
+	kind         client.Kind
+	client.HistorySample
+	// label is the sample's quality, or "gap_" and the gap's reason.
+	label    string
+	gapEndMs int64
+}
+
+func (r *record) isGap() bool { return r.Quality == client.Absent }
+
+func formatTime(timeMs int64) string { return time.UnixMilli(timeMs).UTC().Format(TimeLayout) }
+
+// encoder writes one format. Its output is complete after close.
+type encoder interface {
+	encode(*record) error
+	close() error
+}
+
+var encoders = map[string]func(io.Writer) encoder{"csv": newCSVEncoder, "jsonl": newJSONEncoder, "parquet": newParquetEncoder}
+
+// Write reads query and writes it to output as "csv", "jsonl" or "parquet". It calls report with
+// the share that is complete, which is 1 only in the last call, and the number of records so far.
+func Write(ctx context.Context, c *client.Client, query client.Query, format string, output io.Writer, report func(float64, int64)) error {
+	newEncoder, found := encoders[strings.ToLower(format)]
+	if !found {
+		return fmt.Errorf("format %q is not csv, jsonl or parquet", format)
+	}
+	target, recordCount := newEncoder(output), int64(0)
+	err := c.ReadHistory(ctx, query, func(series *client.Series) error {
+		recordCount += int64(len(series.Samples) + len(series.Gaps))
+		report(min(series.Progress, math.Nextafter(1, 0)), recordCount)
+		return encodeSeries(target, series)
+	})
+	if err != nil {
+		return err
+	}
+	report(1, recordCount)
+	return target.close()
+}
+
+// encodeSeries merges the samples and gaps by time.
+func encodeSeries(target encoder, series *client.Series) error {
+	r := record{stream: pattern.JoinStream(series.Site, series.Device, series.Channel), unit: series.Unit, kind: series.Kind}
+	for samples, gaps := series.Samples, series.Gaps; len(samples)+len(gaps) > 0; {
+		if len(gaps) > 0 && (len(samples) == 0 || gaps[0].GetFrom().AsTime().UnixMilli() < samples[0].TimeMs) {
+			r.HistorySample, r.gapEndMs = client.HistorySample{TimeMs: gaps[0].GetFrom().AsTime().UnixMilli()}, gaps[0].GetTo().AsTime().UnixMilli()
+			r.label, gaps = strings.ToLower(strings.Replace(gaps[0].GetReason().String(), "_REASON", "", 1)), gaps[1:]
+		} else {
+			r.HistorySample, r.label, samples = samples[0], samples[0].Quality.String(), samples[1:]
+		}
+		if err := target.encode(&r); err != nil {
+			return err
+		}
+	}
+	return nil
+}

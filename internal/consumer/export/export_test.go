@@ -1,0 +1,89 @@
+package export
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/parquet-go/parquet-go"
+
+	"twinsync.example/twinsync/client"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/api/apitest"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+// exportExample exports a zero, a fault and a gap of a float channel, and two integers.
+func exportExample(t *testing.T, format string) *bytes.Buffer {
+	c := apitest.New(t)
+	device := c.AddDevice(apitest.Site, "wtg1", schema.Channel{Name: "a,\"b\"", Unit: "=1+1", Interval: time.Second},
+		schema.Channel{Name: "i", Kind: schema.Int, Interval: time.Hour}, schema.Channel{Name: "u", Kind: schema.Uint, Interval: time.Hour})
+	from := time.UnixMilli(device.Write(apitest.Readings{`a,"b"`: 0.0, "i": int64(-5), "u": uint64(math.MaxUint64)}))
+	c.Advance(time.Minute)
+	to := time.UnixMilli(device.Write(apitest.Readings{`a,"b"`: math.NaN()}) + 1)
+	var output bytes.Buffer
+	var shares []float64
+	expect.NoError(t, Write(t.Context(), c.NewClient(apitest.ReadToken), client.Query{Patterns: []string{"*/*/*"}, From: from, To: to}, format, &output,
+		func(share float64, _ int64) { shares = append(shares, share) }))
+	expect.Equal(t, "index of the report of completion", slices.Index(shares, 1), len(shares)-1)
+	return &output
+}
+
+// listLines returns the sorted lines of text, with T for each time.
+func listLines(text string) []string {
+	text = regexp.MustCompile(`\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d\.\d{3}Z`).ReplaceAllString(strings.TrimSpace(text), "T")
+	return slices.Sorted(strings.SplitSeq(text, "\n"))
+}
+
+func TestCSV(t *testing.T) {
+	expect.Equal(t, "lines", listLines(exportExample(t, "CSV").String()), listLines(`
+stream,time,value,bound,unit,quality,gap_end
+"fenmark/wtg1/a,""b""",T,0,0,'=1+1,good,
+"fenmark/wtg1/a,""b""",T,,,'=1+1,gap_no_data,T
+"fenmark/wtg1/a,""b""",T,,,'=1+1,sensor_fault,
+fenmark/wtg1/i,T,-5,0,,good,
+fenmark/wtg1/u,T,18446744073709551615,0,,good,`))
+}
+
+func TestJSONLines(t *testing.T) {
+	expect.Equal(t, "lines", listLines(exportExample(t, "jsonl").String()), listLines(`
+{"stream":"fenmark/wtg1/a,\"b\"","time":"T","value":0,"bound":0,"unit":"=1+1","quality":"good"}
+{"stream":"fenmark/wtg1/a,\"b\"","time":"T","unit":"=1+1","quality":"gap_no_data","gap_end":"T"}
+{"stream":"fenmark/wtg1/a,\"b\"","time":"T","unit":"=1+1","quality":"sensor_fault"}
+{"stream":"fenmark/wtg1/i","time":"T","int_value":"-5","bound":0,"unit":"","quality":"good"}
+{"stream":"fenmark/wtg1/u","time":"T","int_value":"18446744073709551615","bound":0,"unit":"","quality":"good"}`))
+}
+
+func formatOptional[T any](pointer *T) string {
+	if pointer == nil {
+		return " null"
+	}
+	return fmt.Sprint(" ", *pointer)
+}
+
+func TestParquet(t *testing.T) {
+	data := exportExample(t, "parquet").Bytes()
+	rows, err := parquet.Read[parquetRow](bytes.NewReader(data), int64(len(data)))
+	expect.NoError(t, err)
+	var text strings.Builder
+	for _, row := range rows {
+		fmt.Fprintln(&text, row.Quality+formatOptional(row.Value)+formatOptional(row.IntValue)+formatOptional(row.UintValue)+formatOptional(row.Bound), row.GapEnd != nil)
+	}
+	expect.Equal(t, "rows", listLines(text.String()), listLines(`
+good 0 null null 0 false
+gap_no_data null null null null true
+sensor_fault null null null null false
+good null -5 null 0 false
+good null null 18446744073709551615 0 false`))
+}
+
+func TestNamesNeverBecomeFormulas(t *testing.T) {
+	for text, expected := range map[string]string{"m/s": "m/s", "a-b": "a-b", "-": "'-", "@x": "'@x", "a; +1": "a;' +1", "a;=1;b": "a;'=1;b"} {
+		expect.Equal(t, "cell", escapeFormula(text), expected)
+	}
+}

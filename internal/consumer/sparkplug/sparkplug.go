@@ -1,0 +1,116 @@
+// Package sparkplug publishes twins to an MQTT broker as Sparkplug B 3.0: one edge node for each
+// site, one device for each device and one metric for each stream. It reads them like any other client.
+package sparkplug
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/url"
+	"os"
+	"strings"
+	"sync"
+
+	"twinsync.example/twinsync/client"
+	"twinsync.example/twinsync/internal/base/mqtt"
+)
+
+// Options configures Run.
+type Options struct {
+	Client *client.Client
+	// Patterns selects the streams.
+	Patterns []string
+	Broker   mqtt.Broker
+	// Group is the Sparkplug group ID.
+	Group string
+	// PrimaryHost, if set, is the ID of the host application that must be online for a node to be born.
+	PrimaryHost string
+	// NewestOnly publishes only the newest sample of each frame, for a host that cannot take every
+	// sample. It is off by default because the host then misses short excursions and state changes.
+	// journal/sparkplug-publisher.md has its gain.
+	NewestOnly bool
+	Logger     *slog.Logger
+}
+
+// Run publishes until ctx ends or the API refuses the subscription. It reconnects to both sides by itself.
+func Run(ctx context.Context, options Options) error {
+	if err := validateID("group ID", options.Group); err != nil {
+		return err
+	}
+	if err := validateID("primary host ID", options.PrimaryHost); err != nil && options.PrimaryHost != "" {
+		return err
+	}
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	subscription, sites := options.Client.NewSubscription(options.Patterns...), map[string]*sitePublisher{}
+	return subscription.Run(ctx, func(update *client.Update) error {
+		site, exists := sites[update.Site]
+		if !exists {
+			site = &sitePublisher{
+				options: &options, logger: options.Logger.With("site", update.Site),
+				node: edgeNode{group: options.Group, site: update.Site, subscription: subscription, isNewestOnly: options.NewestOnly},
+			}
+			sites[update.Site] = site
+			defer running.Go(func() { site.run(ctx) })
+		}
+		site.applyUpdate(update)
+		return nil
+	})
+}
+
+// BrokerSettings describes a broker as a user does. Every field but URL is optional.
+type BrokerSettings struct {
+	URL, Username, PasswordFile string
+	// These are PEM files: the broker's authority, and a client certificate with its key.
+	CAFile, CertificateFile, KeyFile string
+}
+
+// Load validates the settings and reads their files.
+func (s *BrokerSettings) Load() (mqtt.Broker, error) {
+	if strings.Contains(s.URL, "@") {
+		return mqtt.Broker{}, errors.New("the broker's URL must not hold credentials; use a user name and a password file")
+	}
+	parsed, err := url.Parse(s.URL)
+	if err != nil || parsed.Hostname() == "" || (parsed.Scheme != "mqtt" && parsed.Scheme != "mqtts") {
+		return mqtt.Broker{}, fmt.Errorf("the broker's URL is %q; expected mqtts://HOST[:PORT] or mqtt://HOST[:PORT]", s.URL)
+	}
+	broker, defaultPort := mqtt.Broker{Username: s.Username}, "1883"
+	if parsed.Scheme == "mqtts" {
+		defaultPort = "8883"
+		if broker.TLS, err = s.loadTLSConfig(); err != nil {
+			return mqtt.Broker{}, err
+		}
+	} else if s.CAFile+s.CertificateFile+s.KeyFile != "" {
+		return mqtt.Broker{}, fmt.Errorf("the broker's URL %q has no TLS, but a certificate is configured; use mqtts://", s.URL)
+	}
+	broker.Address = net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), defaultPort))
+	if s.PasswordFile != "" {
+		text, err := os.ReadFile(s.PasswordFile)
+		if err != nil {
+			return mqtt.Broker{}, fmt.Errorf("read the broker's password: %w", err)
+		}
+		broker.Password = strings.TrimRight(string(text), "\r\n")
+	}
+	return broker, nil
+}
+
+func (s *BrokerSettings) loadTLSConfig() (*tls.Config, error) {
+	config, err := mqtt.LoadTLSConfig(s.CAFile)
+	if err != nil {
+		return nil, fmt.Errorf("read the broker's authority: %w", err)
+	}
+	if s.CertificateFile+s.KeyFile != "" {
+		certificate, err := tls.LoadX509KeyPair(s.CertificateFile, cmp.Or(s.KeyFile, s.CertificateFile))
+		if err != nil {
+			return nil, fmt.Errorf("read the client certificate and its key: %w", err)
+		}
+		config.Certificates = []tls.Certificate{certificate}
+	}
+	return config, nil
+}

@@ -1,0 +1,149 @@
+package session
+
+import (
+	"time"
+
+	"twinsync.example/twinsync/internal/codec"
+	"twinsync.example/twinsync/internal/edge/spool"
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/protocol/lan"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+const (
+	// backfillFrameSize is the target payload of a backfill frame: about one datagram.
+	backfillFrameSize = 1000
+	// backfillIdleTime is how long a backfill segment without pending rows keeps its predictors and memory.
+	backfillIdleTime = 20 * time.Second
+	// backfillRetryDelay follows a rejection or a read error.
+	backfillRetryDelay = time.Second
+)
+
+// backfill sends a lane's pending rows that are not in flight, oldest first.
+type backfill struct {
+	segment *segment
+	// schema and series are those of segment, which may be of an earlier start.
+	schema *schema.Schema
+	series uint32
+	reader *spool.Reader
+	block  schema.Block
+	// rowLimit adapts, so that a frame has about backfillFrameSize bytes.
+	rowLimit        int
+	usedAt, retryAt time.Duration
+}
+
+// findBackfill returns the most important lane that may send backfill now, and its next rows.
+func (s *Sender) findBackfill(now time.Duration) (*lane, spool.Range) {
+	if !s.isReady || s.backfillSent >= s.backfillCredit || s.control.isUploading() {
+		return nil, spool.Range{}
+	}
+	for priority := range s.lanes {
+		l := &s.lanes[priority]
+		if g := l.backfill.segment; now < l.backfill.retryAt || g != nil && g.unsavedBytes > maxUnsavedBytes/2 {
+			continue
+		}
+		if rows, found := s.spool.GetPending(l.priority).FindFirstOutside(l.inFlight); found {
+			return l, rows
+		}
+	}
+	return nil, spool.Range{}
+}
+
+// HasBackfill reports whether SendBackfill has work to do.
+func (s *Sender) HasBackfill(now time.Duration) bool {
+	l, _ := s.findBackfill(now)
+	return l != nil
+}
+
+// SendBackfill sends at most one backfill frame, which bounds the time for which it delays a Write.
+func (s *Sender) SendBackfill(now time.Duration) {
+	s.updateReadiness(now)
+	if l, rows := s.findBackfill(now); l != nil {
+		if err := s.sendBackfillFrame(now, l, rows); err != nil {
+			s.reportError(err)
+			l.backfill.retryAt = now + backfillRetryDelay
+		}
+	}
+}
+
+// sendBackfillFrame sends a prefix of requested at nominal bounds.
+func (s *Sender) sendBackfillFrame(now time.Duration, l *lane, requested spool.Range) error {
+	b := &l.backfill
+	if rowSchema, series := s.spool.GetSchemaAt(requested.Start), s.spool.GetSeriesAt(requested.Start); b.schema != rowSchema || b.series != series {
+		// One segment is open per lane, so the last one has to be saved before its header changes.
+		if b.segment != nil && len(b.segment.unsaved) > 0 {
+			b.retryAt = now + lan.HeartbeatInterval
+			return nil
+		}
+		s.closeSegment(l, &b.segment)
+		*b = backfill{schema: rowSchema, series: series, reader: s.spool.NewReader(l.priority)}
+	}
+	channels := b.schema.Lanes[l.priority].Channels
+	// A read can return one row more than its limit.
+	maxRowLimit := codec.GetRowLimit(len(channels)) - 1
+	if b.segment == nil {
+		b.rowLimit = min(1+backfillFrameSize/max(len(channels), 1), maxRowLimit)
+	}
+	b.usedAt = now
+	rows, err := b.reader.Read(requested, b.rowLimit, &b.block)
+	if err != nil {
+		return err
+	}
+	if len(b.block.Times) == 0 {
+		s.spool.MarkSaved(l.priority, rows)
+		return nil
+	}
+	if b.segment == nil {
+		header := protocol.SegmentHeader{Priority: l.priority, Backfill: true, SchemaHash: b.schema.Hash, Series: b.series}
+		b.segment = s.openSegment(lan.ClassBackfill, header, channels)
+	}
+	frame := s.encodeFrame(b.segment, &b.block, b.reader.GetTags(), schema.Parameters{})
+	frame.rows, frame.isNominal = rows, true
+	l.inFlight.Add(rows)
+	s.sendFrame(now, b.segment, frame)
+	s.backfillSent += uint64(len(frame.Payload))
+	if len(b.block.Times) >= b.rowLimit {
+		fitting := b.rowLimit * backfillFrameSize / len(frame.Payload)
+		b.rowLimit = max(1, min(fitting, 2*b.rowLimit, maxRowLimit))
+	}
+	return nil
+}
+
+// expireBackfill closes a backfill segment that is stuck or idle.
+func (s *Sender) expireBackfill(now time.Duration, l *lane) {
+	b := &l.backfill
+	isIdle := b.reader != nil && now-b.usedAt >= backfillIdleTime && (b.segment == nil || len(b.segment.unsaved) == 0) &&
+		s.spool.GetPending(l.priority).CountOutside(l.inFlight) == 0
+	if isIdle || b.segment.isOverLimit(now) {
+		s.closeSegment(l, &b.segment)
+		*b = backfill{}
+	}
+}
+
+// rejectBackfill starts over. Shore nearly always knows the schema of an earlier start, so it is
+// uploaded only after a keyframe that names it was rejected.
+func (s *Sender) rejectBackfill(now time.Duration, l *lane) {
+	b := &l.backfill
+	if b.schema != s.spool.Schema() && b.segment.getSavedCount() == 0 {
+		s.uploadSchema(now, b.schema)
+	}
+	s.closeSegment(l, &b.segment)
+	b.retryAt = now + backfillRetryDelay
+}
+
+// countBackfillRows returns the rows that wait for backfill, and those plus the rows in unsaved
+// backfill frames, each for the lane that has the most.
+func (s *Sender) countBackfillRows() (waiting, unsaved uint64) {
+	for priority := range s.lanes {
+		l := &s.lanes[priority]
+		count := s.spool.GetPending(l.priority).CountOutside(l.inFlight)
+		waiting = max(waiting, count)
+		if g := l.backfill.segment; g != nil {
+			for index := range g.unsaved {
+				count += g.unsaved[index].rows.Count()
+			}
+		}
+		unsaved = max(unsaved, count)
+	}
+	return waiting, unsaved
+}

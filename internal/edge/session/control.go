@@ -1,0 +1,153 @@
+package session
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"twinsync.example/twinsync/internal/codec"
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/protocol/lan"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+const (
+	// refusedRetryDelay follows a refusal. unansweredRetryDelay follows any other answer that is
+	// not an acceptance, and no answer.
+	refusedRetryDelay    = time.Second
+	unansweredRetryDelay = 5 * time.Second
+	// maxUnsavedControlCount bounds the control segment, which cannot be abandoned.
+	maxUnsavedControlCount = 16
+)
+
+// control is the state of the control segment and of the registration that it carries.
+type control struct {
+	segment segment
+	// directive is the newest one, if hasDirective.
+	directive    protocol.Directive
+	hasDirective bool
+	// needsRegister means that this connection has not carried a Register yet.
+	needsRegister bool
+	// retryAt is when an incarnation that is not accepted registers again.
+	retryAt time.Duration
+	// uploadEnd and lossEnd follow the sequence numbers of the last SchemaUpload and LostRange.
+	// lossEnd is 0 once loss is confirmed.
+	uploadEnd, lossEnd uint64
+	uploadedHash       schema.Hash
+	loss               protocol.LostRange
+}
+
+func newControl() control {
+	return control{segment: segment{number: protocol.ControlSegment, class: lan.ClassControl}}
+}
+
+func (c *control) isAccepted() bool {
+	return c.hasDirective && c.directive.Admission == protocol.Accepted
+}
+
+func (c *control) isUploading() bool { return c.segment.getSavedCount() < c.uploadEnd }
+
+func (s *Sender) sendControl(now time.Duration, message protocol.Control) {
+	s.sendFrame(now, &s.control.segment, unsavedFrame{Frame: lan.Frame{Payload: message.Append(nil)}})
+}
+
+// updateControl sends what is due on the control segment. Heartbeats drive it.
+func (s *Sender) updateControl(now time.Duration) {
+	c := &s.control
+	if !s.isLinkUp || len(c.segment.unsaved) >= maxUnsavedControlCount {
+		return
+	}
+	if c.needsRegister || !c.isAccepted() && now >= c.retryAt && len(c.segment.unsaved) == 0 {
+		identity := s.spool.Identity()
+		s.sendControl(now, &protocol.Register{
+			CodecVersion: codec.Version, InstallationID: identity.InstallationID, BootCount: identity.BootCount, SchemaHash: s.spool.Schema().Hash,
+		})
+		c.needsRegister, c.retryAt = false, now+unansweredRetryDelay
+	}
+	if loss, found := s.spool.GetUnreportedLoss(); found && c.isAccepted() && c.lossEnd == 0 {
+		s.sendControl(now, &protocol.LostRange{FromMs: loss.FromMs, ToMs: loss.ToMs})
+		c.loss, c.lossEnd = loss, c.segment.nextSequence
+	}
+}
+
+func (s *Sender) confirmControl(nextSequence uint64) {
+	c := &s.control
+	c.segment.releaseFrames(nextSequence, func(*unsavedFrame) {})
+	if c.lossEnd != 0 && c.segment.getSavedCount() >= c.lossEnd {
+		s.spool.ConfirmLoss(c.loss)
+		c.lossEnd = 0
+	}
+}
+
+func (s *Sender) uploadSchema(now time.Duration, uploaded *schema.Schema) {
+	c := &s.control
+	if c.isUploading() && c.uploadedHash == uploaded.Hash || len(c.segment.unsaved) >= maxUnsavedControlCount {
+		return
+	}
+	s.sendControl(now, &protocol.SchemaUpload{Schema: uploaded})
+	c.uploadEnd, c.uploadedHash = c.segment.nextSequence, uploaded.Hash
+}
+
+func (s *Sender) handleDirective(now time.Duration, payload []byte) error {
+	directive, err := protocol.ParseDirective(payload)
+	c := &s.control
+	if err != nil || c.hasDirective && directive.Revision <= c.directive.Revision {
+		return err
+	}
+	c.directive, c.hasDirective, c.retryAt = directive, true, now+unansweredRetryDelay
+	switch directive.Admission {
+	case protocol.Accepted:
+		s.refusal = ""
+	case protocol.SendSchema:
+		s.uploadSchema(now, s.spool.Schema())
+	case protocol.Waiting:
+	case protocol.Refused:
+		s.refusal, c.retryAt = "shore: "+directive.Reason, now+refusedRetryDelay
+	}
+	if !c.isAccepted() {
+		s.closeAllSegments()
+	}
+	s.updateOverrides(now)
+	return nil
+}
+
+// updateOverrides derives each lane's overrides from the directive. A lease applies until it
+// expires by cluster time, and only while the link has spare capacity and its lane is not widened.
+func (s *Sender) updateOverrides(now time.Duration) {
+	var overrides [schema.PriorityCount][]schema.Override
+	current := s.spool.Schema()
+	for _, request := range s.control.directive.Controls {
+		if request.Channel >= len(current.Channels) || current.Channels[request.Channel].Kind != schema.Float {
+			continue
+		}
+		priority := current.Channels[request.Channel].Priority
+		override := schema.Override{Channel: current.LaneIndexes[request.Channel], Guards: sanitizeGuards(request.Guards)}
+		if s.leasesAllowed && s.lanes[priority].allocation.Level == 0 && s.timeline.getLowerMs(now) < request.LeaseExpiryMs &&
+			request.LeaseBound > 0 && request.LeaseBound <= math.MaxFloat64 {
+			override.LeaseBound = request.LeaseBound
+		}
+		if override.LeaseBound > 0 || len(override.Guards) > 0 {
+			overrides[priority] = append(overrides[priority], override)
+		}
+	}
+	for priority, list := range overrides {
+		slices.SortStableFunc(list, func(a, b schema.Override) int { return a.Channel - b.Channel })
+		list = slices.CompactFunc(list, func(a, b schema.Override) bool { return a.Channel == b.Channel })
+		if l := &s.lanes[priority]; !equalOverrides(list, l.overrides) {
+			l.overrides = list
+		}
+	}
+}
+
+// sanitizeGuards returns the finite thresholds in strictly ascending order, as the codec needs them.
+func sanitizeGuards(guards []float64) []float64 {
+	finite := slices.DeleteFunc(slices.Clone(guards), func(guard float64) bool { return !(math.Abs(guard) <= math.MaxFloat64) })
+	slices.Sort(finite)
+	return slices.Compact(finite)
+}
+
+func equalOverrides(a, b []schema.Override) bool {
+	return slices.EqualFunc(a, b, func(a, b schema.Override) bool {
+		return a.Channel == b.Channel && a.LeaseBound == b.LeaseBound && slices.Equal(a.Guards, b.Guards)
+	})
+}

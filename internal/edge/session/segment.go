@@ -1,0 +1,117 @@
+package session
+
+import (
+	"slices"
+	"time"
+
+	"twinsync.example/twinsync/internal/codec"
+	"twinsync.example/twinsync/internal/edge/spool"
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/protocol/lan"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// A segment whose unsaved frames exceed any of these limits is given up to the spool.
+const (
+	maxUnsavedAge        = 30 * time.Second
+	maxUnsavedBytes      = 2 << 20
+	maxUnsavedFrameCount = 8192
+)
+
+// unsavedFrame is a frame that is kept to be sent again through another gateway.
+type unsavedFrame struct {
+	lan.Frame
+	sentAt time.Duration
+	// rows holds the spool rows that this frame keeps from backfill while it is unsaved.
+	rows spool.Range
+	// isNominal means that saving the frame saves all of rows at nominal bounds.
+	isNominal bool
+	// sentEnd is the lane's sentEnd after a live frame.
+	sentEnd uint64
+}
+
+// segment is the sending end of a chain of frames.
+type segment struct {
+	number uint32
+	class  lan.Class
+	header protocol.SegmentHeader
+	// encoder is nil for the control segment.
+	encoder      *codec.Encoder
+	nextSequence uint64
+	// unsaved holds consecutive frames that end at nextSequence.
+	unsaved      []unsavedFrame
+	unsavedBytes int
+}
+
+func (g *segment) getSavedCount() uint64 { return g.nextSequence - uint64(len(g.unsaved)) }
+
+func (g *segment) isOverLimit(now time.Duration) bool {
+	return g != nil && len(g.unsaved) > 0 &&
+		(now-g.unsaved[0].sentAt >= maxUnsavedAge || g.unsavedBytes > maxUnsavedBytes || len(g.unsaved) > maxUnsavedFrameCount)
+}
+
+// releaseFrames forgets the frames below nextSequence and passes each to release.
+func (g *segment) releaseFrames(nextSequence uint64, release func(*unsavedFrame)) {
+	count := 0
+	for ; count < len(g.unsaved) && g.unsaved[count].Sequence < nextSequence; count++ {
+		g.unsavedBytes -= len(g.unsaved[count].Payload)
+		release(&g.unsaved[count])
+	}
+	g.unsaved = slices.Delete(g.unsaved, 0, count)
+}
+
+// openSegment starts a segment of a lane. Its first frame will be a keyframe.
+func (s *Sender) openSegment(class lan.Class, header protocol.SegmentHeader, channels []schema.Channel) *segment {
+	s.lastSegmentNumber++
+	id := protocol.SegmentID{Device: s.name, Incarnation: s.incarnation, Number: s.lastSegmentNumber}
+	return &segment{number: id.Number, class: class, header: header, encoder: codec.NewEncoder(channels, id.Hash())}
+}
+
+// encodeFrame returns the segment's next frame.
+func (s *Sender) encodeFrame(g *segment, rows *schema.Block, tags []protocol.RowTag, parameters schema.Parameters) unsavedFrame {
+	s.scratch = s.scratch[:0]
+	if g.nextSequence == 0 {
+		s.scratch = g.header.Append(s.scratch)
+	}
+	if g.header.HasRowTags() {
+		s.scratch = protocol.AppendRowTags(s.scratch, tags)
+	}
+	s.scratch = g.encoder.Encode(s.scratch, rows, parameters)
+	return unsavedFrame{Frame: lan.Frame{Level: parameters.Level, RowCount: uint32(len(rows.Times)), Payload: slices.Clone(s.scratch)}}
+}
+
+// sendFrame numbers frame, keeps it until it is saved, and sends it.
+func (s *Sender) sendFrame(now time.Duration, g *segment, frame unsavedFrame) {
+	frame.Class, frame.Segment, frame.Sequence, frame.sentAt = g.class, g.number, g.nextSequence, now
+	g.nextSequence++
+	g.unsaved, g.unsavedBytes = append(g.unsaved, frame), g.unsavedBytes+len(frame.Payload)
+	s.send(&g.unsaved[len(g.unsaved)-1].Frame)
+}
+
+// resendUnsaved continues a segment on a new connection.
+func (s *Sender) resendUnsaved(g *segment) {
+	for index := range g.unsaved {
+		g.unsaved[index].Resent = true
+		s.send(&g.unsaved[index].Frame)
+	}
+}
+
+// confirmFrames handles the report that a lane's segment is saved below nextSequence.
+func (s *Sender) confirmFrames(l *lane, g *segment, nextSequence uint64) {
+	g.releaseFrames(nextSequence, func(frame *unsavedFrame) {
+		l.inFlight.Remove(frame.rows)
+		l.savedEnd = max(l.savedEnd, frame.sentEnd)
+		if frame.isNominal {
+			s.spool.MarkSaved(l.priority, frame.rows)
+		}
+	})
+}
+
+// closeSegment ends a lane's segment, if it exists, and leaves its unsaved rows to backfill.
+func (s *Sender) closeSegment(l *lane, reference **segment) {
+	if g := *reference; g != nil {
+		g.releaseFrames(g.nextSequence, func(frame *unsavedFrame) { l.inFlight.Remove(frame.rows) })
+		s.send(&lan.Close{Segment: g.number})
+		*reference = nil
+	}
+}

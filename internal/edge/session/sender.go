@@ -1,0 +1,307 @@
+// Package session is the device's protocol logic: it registers, turns rows into live frames,
+// keeps frames until they are saved, and backfills from the spool whatever live frames did not
+// save at nominal bounds.
+//
+// A Sender starts no goroutine, reads no clock and uses no socket. After any call, its owner
+// sends TakeOutput to the gateway, calls Poll at NextDeadline, and calls SendBackfill while
+// HasBackfill. now is the monotonic time.
+package session
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"twinsync.example/twinsync/internal/edge/spool"
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/protocol/lan"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+const (
+	// HeartbeatTimeout is the silence after which the owner should try another gateway.
+	HeartbeatTimeout = 500 * time.Millisecond
+	// silenceLimit is the silence after which no more frames are encoded for a gateway.
+	silenceLimit = 2 * time.Second
+	// holdTime is how long rows stay buffered while they cannot be sent, so that a change of
+	// gateway leaves no gap in the live data. After it they are left to backfill.
+	holdTime = time.Second
+	// keepTime is the outage through which a live segment keeps its unsaved frames, and so the
+	// predictors that both ends have learned. After a longer one a keyframe is cheaper and sooner
+	// (journal/device-outage.md).
+	keepTime = 10 * time.Second
+)
+
+// ErrRefused means that a gateway or shore does not accept this device.
+var ErrRefused = errors.New("device is refused")
+
+// Options configures a Sender.
+type Options struct {
+	// Name is the device's name in its certificate.
+	Name string
+	// Incarnation is a random number, drawn anew at each start.
+	Incarnation uint64
+	// Spool supplies the schema and stores the rows. The owner syncs and closes it.
+	Spool *spool.Spool
+}
+
+// Sender is one device's end of the protocol. It is not safe for concurrent use.
+type Sender struct {
+	name        string
+	incarnation uint64
+	phase       uint64
+	spool       *spool.Spool
+	// firstIndex is the spool index of this start's first row.
+	firstIndex        uint64
+	timeline          timeline
+	control           control
+	lanes             [schema.PriorityCount]lane
+	lastSegmentNumber uint32
+
+	connection
+	// isReady means that frames can be sent. readyUntil is the last time at which it held.
+	isReady    bool
+	readyUntil time.Duration
+	refusal    string
+
+	// row is the row being written. lastWriteMs and writeTimesMs hold the last timestamp that Write
+	// chose, overall and by channel.
+	row          spool.Row
+	lastWriteMs  int64
+	writeTimesMs []int64
+
+	counters        Counters
+	backgroundError error
+	output, scratch []byte
+}
+
+// connection is the state that ends with a gateway connection.
+type connection struct {
+	isConnected, hasHeartbeat    bool
+	heartbeatAt                  time.Duration
+	isLinkUp, leasesAllowed      bool
+	backfillCredit, backfillSent uint64
+	reported                     lan.Status
+	reportedAt                   time.Duration
+}
+
+// New returns a disconnected Sender. wallMs is the wall clock.
+func New(options Options, now time.Duration, wallMs int64) *Sender {
+	current := options.Spool.Schema()
+	width := len(current.Channels)
+	s := &Sender{
+		name: options.Name, incarnation: options.Incarnation, phase: getPhase(options.Name),
+		spool: options.Spool, firstIndex: options.Spool.EndIndex(), timeline: newTimeline(now, wallMs), control: newControl(),
+		row:          spool.Row{Qualities: make([]schema.Quality, width), Values: make([]schema.Value, width)},
+		writeTimesMs: make([]int64, width),
+	}
+	for priority := range s.lanes {
+		s.lanes[priority] = newLane(schema.Priority(priority), current.Lanes[priority], s.firstIndex)
+	}
+	return s
+}
+
+func (s *Sender) send(message lan.Message) {
+	if s.isConnected {
+		s.output = lan.Append(s.output, message)
+	}
+}
+
+// TakeOutput returns the framed messages for the gateway. They are valid until the next call of
+// any other method.
+func (s *Sender) TakeOutput() []byte {
+	output := s.output
+	s.output = s.output[:0]
+	return output
+}
+
+func (s *Sender) reportError(err error) {
+	if err != nil {
+		s.backgroundError = err
+	}
+}
+
+// TakeError returns the last spool error that arose outside a write, once.
+func (s *Sender) TakeError() error {
+	err := s.backgroundError
+	s.backgroundError = nil
+	return err
+}
+
+// Connect starts a gateway connection, which replaces any other, and continues the live segments on it.
+func (s *Sender) Connect(now time.Duration) {
+	s.Disconnect(now)
+	hello := lan.Hello{Incarnation: s.incarnation}
+	for priority := range s.lanes {
+		l := &s.lanes[priority]
+		hello.ChannelCounts[priority], hello.TopLevels[priority] = uint32(len(l.Channels)), l.topLevel
+		// Backfill needs the new gateway's credit, so its unsaved frames are not sent again.
+		if g := l.backfill.segment; g != nil && len(g.unsaved) > 0 {
+			s.closeSegment(l, &l.backfill.segment)
+		}
+	}
+	s.updateLanes(now)
+	s.isConnected, s.control.needsRegister = true, true
+	s.send(&hello)
+	s.send(&s.reported)
+	s.resendUnsaved(&s.control.segment)
+	for priority := range s.lanes {
+		if g := s.lanes[priority].live; g != nil {
+			s.resendUnsaved(g)
+		}
+	}
+}
+
+// Disconnect ends the gateway connection, if there is one.
+func (s *Sender) Disconnect(now time.Duration) {
+	s.updateReadiness(now)
+	s.connection, s.isReady, s.output = connection{}, false, s.output[:0]
+}
+
+// Handle processes a message from the gateway. wallMs is the wall clock. After an error the
+// owner closes the connection, and waits about a second before the next.
+func (s *Sender) Handle(now time.Duration, wallMs int64, message lan.Message) (err error) {
+	s.updateReadiness(now)
+	switch message := message.(type) {
+	case *lan.Heartbeat:
+		s.handleHeartbeat(now, wallMs, message)
+	case *lan.Directive:
+		err = s.handleDirective(now, message.Payload)
+	case *lan.Reject:
+		err = s.handleReject(now, message.Segment)
+	case *lan.Refuse:
+		s.refusal = "gateway: " + message.Reason
+		err = fmt.Errorf("%w by %s", ErrRefused, s.refusal)
+	default:
+		err = fmt.Errorf("gateway sent %T, which only a device may send", message)
+	}
+	if err != nil {
+		s.Disconnect(now)
+		return err
+	}
+	s.updateReadiness(now)
+	s.updateControl(now)
+	s.updateLanes(now)
+	s.reportStatus(now)
+	return nil
+}
+
+func (s *Sender) handleHeartbeat(now time.Duration, wallMs int64, heartbeat *lan.Heartbeat) {
+	s.hasHeartbeat, s.heartbeatAt, s.backfillCredit = true, now, heartbeat.BackfillCredit
+	s.isLinkUp, s.leasesAllowed = heartbeat.LinkUp, heartbeat.LeasesAllowed
+	if s.control.isAccepted() {
+		s.refusal = ""
+	}
+	if shift, isNew := s.timeline.observeHeartbeat(now, wallMs, heartbeat); isNew {
+		s.applyNewMapping(shift)
+	}
+	for _, saved := range heartbeat.Saved {
+		if l, g := s.findSegment(saved.Segment); g != nil {
+			s.confirmFrames(l, g, saved.NextSequence)
+		} else if saved.Segment == protocol.ControlSegment {
+			s.confirmControl(saved.NextSequence)
+		}
+	}
+	// High has already skipped rows, so its shedding is announced before any lane resumes.
+	isAllocationFixed := s.lanes[schema.High].isSheddingUnannounced()
+	for priority, allocation := range heartbeat.Allocations {
+		if !isAllocationFixed {
+			s.lanes[priority].allocation = allocation
+		}
+		s.lanes[priority].schedule.setInterval(now, allocation.FrameInterval, s.getGrid())
+	}
+	if len(s.control.directive.Controls) > 0 {
+		s.updateOverrides(now)
+	}
+}
+
+// findSegment returns the open live or backfill segment with a number, or nil.
+func (s *Sender) findSegment(number uint32) (*lane, *segment) {
+	for priority := range s.lanes {
+		l := &s.lanes[priority]
+		for _, g := range [...]*segment{l.live, l.backfill.segment} {
+			if g != nil && g.number == number {
+				return l, g
+			}
+		}
+	}
+	return nil, nil
+}
+
+func (s *Sender) handleReject(now time.Duration, number uint32) error {
+	l, g := s.findSegment(number)
+	switch {
+	case number == protocol.ControlSegment:
+		// An incarnation has one control segment, so only a new incarnation can go on.
+		s.closeAllSegments()
+		s.incarnation, s.control = protocol.SegmentID{Device: s.name, Incarnation: s.incarnation}.Hash(), newControl()
+		s.counters.RejectionCount++
+		return errors.New("shore rejected the control segment: registering as a new incarnation")
+	case g == nil:
+		return nil
+	case g == l.live:
+		s.abandonLive(l)
+	default:
+		s.rejectBackfill(now, l)
+	}
+	s.counters.RejectionCount++
+	return nil
+}
+
+func (s *Sender) closeAllSegments() {
+	for priority := range s.lanes {
+		l := &s.lanes[priority]
+		s.abandonLive(l)
+		s.closeSegment(l, &l.backfill.segment)
+	}
+}
+
+func (s *Sender) getGrid() grid { return grid{phase: s.phase, offsetMs: s.timeline.offsetMs} }
+
+func (s *Sender) updateReadiness(now time.Duration) {
+	if s.isReady {
+		s.readyUntil = min(now, s.heartbeatAt+silenceLimit)
+	}
+	s.isReady = s.isLinkUp && now-s.heartbeatAt < silenceLimit && s.timeline.mapped && s.control.isAccepted()
+}
+
+func (s *Sender) updateLanes(now time.Duration) {
+	for priority := range s.lanes {
+		l := &s.lanes[priority]
+		if len(l.Channels) > 0 {
+			s.updateLane(now, l)
+		}
+		s.expireBackfill(now, l)
+	}
+}
+
+// Poll sends the live frames that are due.
+func (s *Sender) Poll(now time.Duration) {
+	s.updateReadiness(now)
+	s.updateLanes(now)
+}
+
+// NextDeadline returns when Poll has work to do, or Never. Timeouts that need
+// no precision are checked at each heartbeat and write.
+func (s *Sender) NextDeadline() time.Duration {
+	if !s.isReady {
+		return Never
+	}
+	deadline := Never
+	for priority := range s.lanes {
+		deadline = min(deadline, s.lanes[priority].schedule.due)
+	}
+	return deadline
+}
+
+// InjectDivergence corrupts the predictor state of the most important lane that has a live
+// segment, for fault tests. It reports whether there was one.
+func (s *Sender) InjectDivergence() bool {
+	for priority := range s.lanes {
+		if g := s.lanes[priority].live; g != nil {
+			g.encoder.InjectDivergence()
+			return true
+		}
+	}
+	return false
+}

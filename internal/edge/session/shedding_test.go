@@ -1,0 +1,36 @@
+package session
+
+import (
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/protocol/lan"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+func TestP5HighIsAnnouncedAsShedOnlyAfterTheLowerLanes(t *testing.T) {
+	// The shorter shedding ends before any announcement is saved.
+	for _, duration := range []time.Duration{lan.HeartbeatInterval, 3 * time.Second} {
+		h := newLiveHarness(t)
+		h.setAllocations(lan.Allocation{Shed: true, Reason: schema.ReasonOverload, Decision: 1})
+		h.sentFrames = nil
+		h.run(duration)
+		h.setAllocations(lan.Allocation{Reason: schema.ReasonRecovery, Decision: 2})
+		h.run(3 * time.Second)
+		announcements := map[lan.Class]sentFrame{}
+		for _, frame := range h.sentFrames {
+			if _, found := announcements[frame.Class]; !found && frame.RowCount == 0 {
+				announcements[frame.Class] = frame
+			}
+		}
+		for _, class := range []lan.Class{lan.ClassNormal, lan.ClassLow} {
+			if lower, found := announcements[class]; !found || lower.Sequence != 0 || announcements[lan.ClassHigh].at < lower.at+2*oneWayDelay {
+				t.Errorf("shed for %v: announcements %+v, expected a keyframe of class %d a round trip before High's", duration, announcements, class)
+			}
+		}
+		h.expectLagBelow("speed", time.Second)
+		h.expectLagBelow("power", time.Second)
+		h.expectKeyframeCount(5)
+		h.expectComplete()
+	}
+}

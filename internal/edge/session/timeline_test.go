@@ -1,0 +1,149 @@
+package session
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/schema"
+)
+
+var wallLeadsMs = []int64{0, 200, -200, 5000, -5000, tenYearsMs, -tenYearsMs}
+
+// expectHonestAges checks every live row against sampledMs, the true time of each timestamp, and
+// returns the number of changes of the high lane's ClockErrorMs.
+func (h *harness) expectHonestAges(sampledMs map[int64]int64) (changeCount int) {
+	h.t.Helper()
+	var last uint32
+	for _, frame := range h.shore.Frames {
+		for _, timeMs := range frame.Times {
+			if !frame.Backfill && timeMs-int64(frame.ClockErrorMs) > sampledMs[timeMs] {
+				h.t.Fatalf("row %d with ClockErrorMs %d was sampled at %d", timeMs, frame.ClockErrorMs, sampledMs[timeMs])
+			}
+		}
+		if frame.Priority == schema.High && !frame.Backfill && frame.ClockErrorMs != last {
+			changeCount, last = changeCount+1, frame.ClockErrorMs
+		}
+	}
+	return changeCount
+}
+
+func TestWriteIgnoresWallClockSteps(t *testing.T) {
+	for _, leadMs := range wallLeadsMs {
+		t.Run(fmt.Sprint(leadMs), func(t *testing.T) {
+			h, sampledMs, lastMs := newHarness(t, 1), map[int64]int64{}, int64(0)
+			h.write = func(qualities []schema.Quality, values []schema.Value) (int64, error) {
+				timeMs, err := h.writeOnTimeline(qualities, values)
+				if timeMs <= lastMs || getMagnitude(timeMs-h.getTrueMs()) > 200 {
+					t.Fatalf("timestamp %d follows %d at true time %d", timeMs, lastMs, h.getTrueMs())
+				}
+				lastMs, sampledMs[timeMs] = timeMs, h.getTrueMs()
+				return timeMs, err
+			}
+			h.connect()
+			for _, h.wallLeadMs = range []int64{0, leadMs, 0} {
+				h.run(time.Minute)
+				h.expectLagBelow("speed", time.Second)
+			}
+			if changeCount := h.expectHonestAges(sampledMs); changeCount > 10 || leadMs == 0 && changeCount > 1 {
+				t.Errorf("ClockErrorMs changed %d times in 3 minutes", changeCount)
+			}
+			h.expectComplete()
+		})
+	}
+}
+
+func TestReadingsBeforeTheFirstMappingAreCorrected(t *testing.T) {
+	for _, leadMs := range []int64{5000, -5000, tenYearsMs, -tenYearsMs} {
+		for _, isSampledEarlier := range []bool{false, true} {
+			h := newHarness(t, 1)
+			h.wallLeadMs, h.write = leadMs, h.writeOnTimeline
+			if isSampledEarlier {
+				h.write = func(qualities []schema.Quality, values []schema.Value) (int64, error) {
+					sampledAt := h.now - stepDuration
+					return h.sender.GetTimeMs(sampledAt), h.sender.WriteSampled(h.now, sampledAt, qualities, values)
+				}
+			}
+			for range 2 {
+				h.start(testChannels)
+				h.run(11 * time.Second)
+			}
+			provisionalMs := h.sender.timeline.offsetMs
+			h.hasCredit = false
+			h.connect()
+			h.run(5 * stepDuration)
+			shiftMs := h.sender.timeline.offsetMs - provisionalMs
+			if getMagnitude(shiftMs+leadMs) > 50 {
+				t.Fatalf("a wall clock that leads by %d ms was shifted by %d ms", leadMs, shiftMs)
+			}
+			for index := range h.readings {
+				h.readings[index].timeMs += shiftMs
+			}
+			h.run(2 * time.Second)
+			h.expectLagBelow("oil", 5*time.Second)
+			h.start(testChannels)
+			h.connect()
+			h.expectComplete()
+		}
+	}
+}
+
+func TestDelayedReadingsFromAWrongWallClockDoNotLookFresh(t *testing.T) {
+	const delayMs = 5000
+	for _, isWrongFromStart := range []bool{true, false} {
+		h, sampledMs := newHarness(t, 1), map[int64]int64{}
+		h.write = func(qualities []schema.Quality, values []schema.Value) (int64, error) {
+			timeMs := h.getWallMs() - delayMs
+			sampledMs[timeMs] = h.getTrueMs() - delayMs
+			return timeMs, h.sender.WriteAt(h.now, h.getWallMs(), timeMs, qualities, values)
+		}
+		if isWrongFromStart {
+			h.wallLeadMs = delayMs
+			h.start(testChannels)
+		}
+		h.connect()
+		h.run(5 * time.Second)
+		h.wallLeadMs = delayMs
+		h.run(5 * time.Second)
+		h.expectLagBelow("speed", time.Second)
+		h.expectHonestAges(sampledMs)
+	}
+}
+
+func TestRightTimestampsStayFreshThroughWallClockSteps(t *testing.T) {
+	h := newLiveHarness(t)
+	for _, h.wallLeadMs = range wallLeadsMs {
+		h.run(3 * time.Second)
+		if h.expectLagBelow("speed", time.Second); h.getLastFrame(schema.High).ClockErrorMs > 400 {
+			t.Errorf("ClockErrorMs is %d with the wall clock %d ms ahead", h.getLastFrame(schema.High).ClockErrorMs, h.wallLeadMs)
+		}
+	}
+}
+
+func TestBackwardAndFutureTimestampsReachHistoryOnly(t *testing.T) {
+	h := newLiveHarness(t)
+	h.heartbeat.Allocations[schema.High].FrameInterval = time.Second
+	for offsetMs, expected := range map[int64]error{-1050: ErrTimestampBackward, -tenYearsMs: ErrTimestampBackward, 5050: ErrTimestampFuture, tenYearsMs: ErrTimestampFuture} {
+		timeMs, value := h.getTrueMs()+offsetMs, schema.FloatValue(99)
+		if err := h.sender.WriteAt(h.now, h.getWallMs(), timeMs, []schema.Quality{schema.Good, 0, 0, 0}, []schema.Value{value, 0, 0, 0}); !errors.Is(err, expected) {
+			t.Errorf("WriteAt(%+d ms) = %v, expected %v", offsetMs, err, expected)
+		}
+		h.readings = append(h.readings, reading{testChannels[0], timeMs, value})
+		h.run(2300 * time.Millisecond)
+		h.expectLagBelow("speed", 2*time.Second)
+	}
+	if h.expectComplete(); h.connection.Status.TimestampsRefused != 4 {
+		t.Errorf("status %+v, expected 4 refused timestamps", h.connection.Status)
+	}
+}
+
+func TestWritesInOneMillisecondGetDistinctTimestamps(t *testing.T) {
+	h := newLiveHarness(t)
+	h.write = h.writeOnTimeline
+	h.now += 5 * stepDuration
+	for range 100 {
+		h.writeSignal()
+	}
+	h.expectComplete()
+}

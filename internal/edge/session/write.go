@@ -1,0 +1,224 @@
+package session
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"twinsync.example/twinsync/internal/edge/spool"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// MaxTimeMs is the last millisecond of the year 9999. A timestamp lies between 1 and it.
+const MaxTimeMs = 253402300799999
+
+// Errors of Write and WriteAt. Only ErrInvalidRow means that the row was not taken.
+var (
+	ErrInvalidRow        = errors.New("invalid row")
+	ErrTimestampBackward = errors.New("timestamp is not later than the channel's previous one: the reading goes to history only")
+	ErrTimestampFuture   = errors.New("timestamp is in the future by cluster time: the reading goes to history only")
+	ErrRepeated          = errors.New("skipped samples that were already written before a restart or reconnection")
+)
+
+// Write takes a row in schema order that was sampled now, and returns its timestamp. Before the
+// first mapping to cluster time the timestamp is provisional. A second sample of a channel within
+// one millisecond gets the next millisecond.
+func (s *Sender) Write(now time.Duration, qualities []schema.Quality, values []schema.Value) (int64, error) {
+	if err := s.loadRow(qualities, values); err != nil {
+		return 0, err
+	}
+	s.row.TimeMs, s.row.Provisional = max(s.timeline.getTimeMs(now), s.lastWriteMs), !s.timeline.mapped
+	for channel, quality := range s.row.Qualities {
+		if quality != schema.Absent && s.writeTimesMs[channel] == s.row.TimeMs {
+			s.row.TimeMs++
+			break
+		}
+	}
+	for channel, quality := range s.row.Qualities {
+		if quality != schema.Absent {
+			s.writeTimesMs[channel] = s.row.TimeMs
+		}
+	}
+	s.lastWriteMs = s.row.TimeMs
+	return s.row.TimeMs, s.acceptRow(now, false)
+}
+
+// WriteAt takes a row in schema order with the caller's timestamp. wallMs is the wall clock.
+func (s *Sender) WriteAt(now time.Duration, wallMs, timeMs int64, qualities []schema.Quality, values []schema.Value) error {
+	if timeMs <= 0 || timeMs > MaxTimeMs {
+		return fmt.Errorf("%w: timestamp %d ms is not between the years 1970 and 9999", ErrInvalidRow, timeMs)
+	}
+	if err := s.loadRow(qualities, values); err != nil {
+		return err
+	}
+	s.timeline.observeCaller(now, wallMs, timeMs)
+	s.row.TimeMs, s.row.Provisional = timeMs, false
+	if !s.spool.RemoveRepeats(&s.row) {
+		return s.acceptRow(now, true)
+	}
+	warning := newRowWarning(timeMs, ErrRepeated)
+	if slices.Max(s.row.Qualities) == schema.Absent {
+		return warning
+	}
+	return errors.Join(s.acceptRow(now, true), warning)
+}
+
+func newRowWarning(timeMs int64, cause error) error {
+	return fmt.Errorf("%s: %w", time.UnixMilli(timeMs).UTC().Format(time.RFC3339Nano), cause)
+}
+
+// loadRow copies the caller's samples into s.row, with NaN and infinities as sensor faults.
+func (s *Sender) loadRow(qualities []schema.Quality, values []schema.Value) error {
+	channels := s.spool.Schema().Channels
+	if len(qualities) != len(channels) || len(values) != len(channels) {
+		return fmt.Errorf("%w: %d qualities and %d values for %d channels", ErrInvalidRow, len(qualities), len(values), len(channels))
+	}
+	for channel, quality := range qualities {
+		value := values[channel]
+		if quality > schema.NoData {
+			return fmt.Errorf("%w: quality %d of channel %q is unknown", ErrInvalidRow, quality, channels[channel].Name)
+		}
+		if quality == schema.Good && !(math.Abs(value.Float()) <= math.MaxFloat64) && channels[channel].Kind == schema.Float {
+			quality = schema.SensorFault
+		}
+		if quality != schema.Good {
+			value = 0
+		}
+		s.row.Qualities[channel], s.row.Values[channel] = quality, value
+	}
+	return nil
+}
+
+// acceptRow spools s.row and gives it to the lanes. A spool error does not stop live data.
+func (s *Sender) acceptRow(now time.Duration, isCallerTime bool) error {
+	s.updateReadiness(now)
+	isFuture, isRefused := s.timeline.isFuture(s.row.TimeMs, now), false
+	s.markRefused(isFuture)
+	index, err := s.spool.Append(now, &s.row)
+	sample := latestSample{timeMs: s.row.TimeMs, index: index, writtenAt: now, isCallerTime: isCallerTime}
+	if s.timeline.mapped {
+		sample.leadMs = s.timeline.getLeadMs(sample.timeMs, now, isCallerTime)
+	}
+	for priority := range s.lanes {
+		isRefused = s.addToLane(now, &s.lanes[priority], sample, isFuture) || isRefused
+	}
+	s.updateLanes(now)
+	if !isRefused {
+		return err
+	}
+	s.counters.RefusedTimestampCount++
+	cause := ErrTimestampBackward
+	if isFuture {
+		cause = ErrTimestampFuture
+	}
+	return errors.Join(err, newRowWarning(sample.timeMs, cause))
+}
+
+// isSupersededAt reports whether a sample at timeMs may become live after l.
+func (l *latestSample) isSupersededAt(timeMs int64, isFuture bool) bool {
+	return !isFuture && timeMs > l.timeMs
+}
+
+// markRefused lists the samples of s.row that history must tell from others with their timestamp.
+// An exact repeat of a channel's latest sample is the same reading.
+func (s *Sender) markRefused(isFuture bool) {
+	row, current := &s.row, s.spool.Schema()
+	row.Refused = row.Refused[:0]
+	for channel, quality := range row.Qualities {
+		latest := &s.lanes[current.Channels[channel].Priority].latest[current.LaneIndexes[channel]]
+		if quality == schema.Absent || latest.isSupersededAt(row.TimeMs, isFuture) {
+			continue
+		}
+		if row.TimeMs != latest.timeMs || quality != latest.quality || row.Values[channel] != latest.value {
+			row.Refused = append(row.Refused, channel)
+		}
+	}
+}
+
+// addToLane buffers the lane's samples of s.row that may become live, and reports whether any may not.
+func (s *Sender) addToLane(now time.Duration, l *lane, sample latestSample, isFuture bool) (isRefused bool) {
+	var qualities []schema.Quality
+	var values []schema.Value
+	isSampled := false
+	for laneIndex, channel := range l.Indexes {
+		if sample.quality, sample.value = s.row.Qualities[channel], s.row.Values[channel]; sample.quality == schema.Absent {
+			continue
+		}
+		isSampled = true
+		s.counters.ReadingCount++
+		if !l.latest[laneIndex].isSupersededAt(sample.timeMs, isFuture) {
+			isRefused = true
+			continue
+		}
+		l.latest[laneIndex] = sample
+		if l.isLive {
+			if qualities == nil {
+				qualities, values = l.buffer.AppendRow(sample.timeMs)
+			}
+			qualities[laneIndex], values[laneIndex] = sample.quality, sample.value
+		}
+	}
+	if !isSampled {
+		return false
+	}
+	// A buffer's rows are one range, so it also covers a refused row between two live ones.
+	claimed := spool.Range{Start: l.claimedEnd, End: sample.index + 1}
+	if l.claimedEnd = claimed.End; qualities != nil || l.bufferRows.Count() > 0 {
+		l.claimRows(claimed, isRefused)
+	}
+	if qualities != nil {
+		l.bufferLeadMs = max(l.bufferLeadMs, sample.leadMs)
+		l.schedule.observeRow(sample.timeMs)
+		l.schedule.assignSlot(now, s.getGrid())
+		if s.isReady && l.schedule.isLastRowOfSlot(now) {
+			s.flush(now, l)
+		}
+	}
+	return isRefused
+}
+
+func (l *lane) claimRows(claimed spool.Range, isPartial bool) {
+	if l.bufferRows.Count() == 0 {
+		l.bufferRows.Start = claimed.Start
+	}
+	l.bufferRows.End, l.bufferIsPartial = claimed.End, l.bufferIsPartial || isPartial
+	l.inFlight.Add(claimed)
+}
+
+// applyNewMapping corrects what was written before cluster time was known. If later rows can then
+// repeat the timestamps of earlier ones, they get a new series.
+func (s *Sender) applyNewMapping(shift spool.TimeShift) {
+	shift.ToMs = max(shift.ToMs, s.lastWriteMs)
+	s.reportError(s.spool.ShiftProvisionalTimes(shift))
+	if s.lastWriteMs != 0 {
+		s.lastWriteMs += shift.ShiftMs
+		for channel := range s.writeTimesMs {
+			s.writeTimesMs[channel] += shift.ShiftMs
+		}
+	}
+	hasFuture := false
+	for priority := range s.lanes {
+		for channel := range s.lanes[priority].latest {
+			sample := &s.lanes[priority].latest[channel]
+			if sample.quality == schema.Absent {
+				continue
+			}
+			if !sample.isCallerTime {
+				sample.timeMs += shift.ShiftMs
+			}
+			sample.leadMs = s.timeline.getLeadMs(sample.timeMs, sample.writtenAt, sample.isCallerTime)
+			if s.timeline.isFuture(sample.timeMs, sample.writtenAt) {
+				*sample, hasFuture = latestSample{}, true
+			}
+		}
+	}
+	if hasFuture {
+		s.counters.RefusedTimestampCount++
+	}
+	if hasFuture || s.timeline.mappingCount > 1 {
+		s.closeAllSegments()
+		s.reportError(s.spool.StartSeries())
+	}
+}

@@ -1,0 +1,134 @@
+package source
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"time"
+
+	"twinsync.example/twinsync/device"
+	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/schema/table"
+)
+
+// Node is `twinsync device`: a source that writes to a device.
+type Node struct {
+	configPath string
+	input      *Input
+	logger     *slog.Logger
+	reloads    chan *nodeSetup
+}
+
+// nodeSetup is one valid version of the configuration and the channel list.
+type nodeSetup struct {
+	source *Source
+	device device.Config
+}
+
+// NewNode returns a node for the configuration file at configPath. It reads from input if the
+// file names no source.
+func NewNode(configPath string, input io.Reader, logger *slog.Logger) *Node {
+	return &Node{configPath: configPath, input: NewInput(input), logger: logger, reloads: make(chan *nodeSetup)}
+}
+
+func (n *Node) loadSetup() (*nodeSetup, error) {
+	var settings config.Device
+	if err := config.Load(n.configPath, &settings); err != nil {
+		return nil, err
+	}
+	rows, err := table.ReadChannelRows(settings.Channels)
+	if err != nil {
+		return nil, err
+	}
+	setup := &nodeSetup{}
+	setup.source, err = New(Options{Settings: settings.Source, Channels: rows, DataDirectory: settings.DataDirectory, Input: n.input, Logger: n.logger})
+	if err != nil {
+		return nil, err
+	}
+	setup.device, err = device.LoadConfig(n.configPath)
+	setup.device.Channels, setup.device.SkipRepeats, setup.device.Logger = setup.source.Channels, setup.source.canRepeat, n.logger
+	return setup, err
+}
+
+// Reload makes Run restart the source and the device with the current files, unless they are invalid.
+func (n *Node) Reload(ctx context.Context) error {
+	setup, err := n.loadSetup()
+	if err != nil {
+		return err
+	}
+	select {
+	case n.reloads <- setup:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Run returns when ctx ends, or when standard input has ended and shore has saved its readings.
+func (n *Node) Run(ctx context.Context) error {
+	setup, err := n.loadSetup()
+	for previous := (*nodeSetup)(nil); setup != nil && err == nil; {
+		target, openErr := device.Open(setup.device)
+		if openErr != nil && previous == nil {
+			return openErr
+		} else if openErr != nil {
+			n.logger.Error("returning to the previous configuration", "error", openErr)
+			setup, previous = previous, nil
+			continue
+		}
+		n.logger.Info("device started", "channel_count", len(setup.device.Channels))
+		previous = setup
+		setup, err = n.runSource(ctx, setup.source, target)
+		err = errors.Join(err, target.Close())
+	}
+	return err
+}
+
+// runSource returns the setup of a reload, or nil if the node is to end.
+func (n *Node) runSource(ctx context.Context, source *Source, target *device.Device) (*nodeSetup, error) {
+	sourceContext, stop := context.WithCancel(ctx)
+	defer stop()
+	result := make(chan error, 1)
+	go func() { result <- source.Run(sourceContext, newDeviceSink(target)) }()
+	var err error
+	select {
+	case next := <-n.reloads:
+		stop()
+		if err = <-result; err == nil {
+			return next, nil
+		}
+	case err = <-result:
+	}
+	if !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	n.logger.Info("standard input has ended; waiting until shore has saved the readings")
+	if err := target.WaitUntilSaved(ctx); err != nil {
+		return nil, fmt.Errorf("not all readings are saved; the next start sends what the spool holds: %w", err)
+	}
+	if count := n.input.GetSkippedCount(); count > 0 {
+		return nil, fmt.Errorf("skipped %d invalid lines of standard input", count)
+	}
+	return nil, nil
+}
+
+// deviceSink is a Sink whose clock is monotonic and starts at the device's own time. Times on it
+// therefore reach the twin unchanged, unless the device has to correct its clock.
+type deviceSink struct {
+	*device.Device
+	start, startTimestamp time.Time
+}
+
+func newDeviceSink(target *device.Device) *deviceSink {
+	start := time.Now()
+	return &deviceSink{target, start, target.GetTimestamp(start)}
+}
+
+func (s *deviceSink) Now() time.Time { return s.startTimestamp.Add(time.Since(s.start)) }
+
+func (s *deviceSink) WriteMeasuredRow(timeMs int64, qualities []schema.Quality, values []schema.Value) error {
+	return s.WriteRowSampled(s.start.Add(time.UnixMilli(timeMs).Sub(s.startTimestamp)), qualities, values)
+}

@@ -1,0 +1,81 @@
+//go:build interop
+
+package source_test
+
+import (
+	"fmt"
+	"math"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/client"
+	"twinsync.example/twinsync/internal/edge/source"
+	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/testutil/expect"
+	"twinsync.example/twinsync/internal/testutil/peertest"
+)
+
+func TestOPCUAValuesReachTheTwinWithinTheirBounds(t *testing.T) {
+	t.Parallel()
+	port := peertest.ReservePort(t)
+	server := source.StartOPCUAServer(t, port, t.TempDir())
+	site := startSite(t, "opc.tcp://127.0.0.1:"+port)
+	site.startNode(nil)
+	// The server computes the speed from the source timestamp. The first value, and a confirmation
+	// while the server stalls, repeat an earlier speed, so a few samples may differ from the formula.
+	matchingTimes, otherTimes := map[int64]bool{}, map[int64]bool{}
+	site.waitForTwin("rotor_speed", func(v *client.Value) bool {
+		if asOfMs := v.AsOf.UnixMilli(); math.Abs(v.GetFloat()-11-math.Sin(float64(asOfMs)/5000)) <= v.Bound {
+			matchingTimes[asOfMs] = true
+		} else if v.Quality == schema.Good {
+			otherTimes[asOfMs] = true
+		}
+		return len(matchingTimes) == 30
+	})
+	if len(otherTimes) > 10 {
+		t.Errorf("%d samples are not within their bound of the speed at their as-of time", len(otherTimes))
+	}
+	t.Logf("%d samples repeat an earlier speed", len(otherTimes))
+	site.waitForTwin("gearbox_oil_temperature", func(v *client.Value) bool { return math.Abs(v.GetFloat()-61.4) <= v.Bound && v.GetAge() < time.Second })
+	server.Kill()
+	site.waitForTwin("rotor_speed", (*client.Value).IsStale)
+}
+
+func TestRetainedMessageLeavesOneSample(t *testing.T) {
+	t.Parallel()
+	port, start := peertest.ReservePort(t), time.Now().Add(-time.Hour)
+	configPath := peertest.WriteFile(t, fmt.Sprintf("user root\nallow_anonymous true\nlistener %s 127.0.0.1\n", port))
+	broker := peertest.StartServer(t, port, "sbin/mosquitto", "-c", configPath)
+	site := startSite(t, "mqtt://127.0.0.1:"+port+"/data")
+	publish := func(speed int, flags ...string) {
+		payload := fmt.Sprintf(`{"time": %d, "rotor_speed": %v}`, start.UnixMilli()+int64(speed), float64(speed)*1.013)
+		expect.NoError(t, peertest.NewCommand(t, "bin/mosquitto_pub", append(flags, "-h", "127.0.0.1", "-p", port, "-q", "1", "-t", "data", "-m", payload)...).Run())
+	}
+	var expected []int
+	publishNext := func(connectionCount int, flags ...string) {
+		site.WaitUntil(t, "a connection", func() bool { return strings.Count(site.GetLog(), "connected to the source") == connectionCount })
+		expected = append(expected, len(expected)+1)
+		publish(len(expected), flags...)
+		site.waitForTwin("rotor_speed", func(v *client.Value) bool { return int(math.Round(v.GetFloat())) == len(expected) })
+	}
+	node, result := site.startNode(strings.NewReader(""))
+	publishNext(1)
+	publishNext(1, "-r")
+	expect.NoError(t, node.Reload(t.Context()))
+	publishNext(2)
+	broker.Kill()
+	peertest.StartServer(t, port, "sbin/mosquitto", "-c", configPath)
+	publish(2, "-r")
+	publishNext(3)
+
+	// With an empty standard input as its source, the node ends once everything is saved.
+	var settings config.Device
+	settingsPath := filepath.Join(site.deviceDirectory, "config.yaml")
+	expect.NoError(t, config.Load(settingsPath, &settings))
+	settings.Source = config.Source{}
+	expect.NoError(t, config.Save(settingsPath, &settings), node.Reload(t.Context()), <-result)
+	expect.Equal(t, "speeds", site.listSpeeds(start), expected)
+}

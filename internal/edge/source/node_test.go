@@ -1,0 +1,169 @@
+package source_test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/client"
+	"twinsync.example/twinsync/internal/edge/source"
+	"twinsync.example/twinsync/internal/gateway"
+	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/ops/deploy"
+	"twinsync.example/twinsync/internal/ops/pki"
+	"twinsync.example/twinsync/internal/shore"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+// testSite is a deployment whose replicas and gateway run in the test's process. Its device is plant/wtg1.
+type testSite struct {
+	*source.Recorder
+	t               *testing.T
+	deviceDirectory string
+	reader          *client.Client
+}
+
+// reserveAddress returns a loopback address whose port and the next two were free a moment ago.
+// It stays below the ephemeral ports, which any connection could take.
+func reserveAddress() string {
+	for {
+		port, isFree := 10_000+10*rand.N(2000), true
+		for offset := range 3 {
+			listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port+offset))
+			isFree = err == nil && listener.Close() == nil && isFree
+		}
+		if isFree {
+			return fmt.Sprintf("127.0.0.1:%d", port)
+		}
+	}
+}
+
+func startSite(t *testing.T, sourceURL string) *testSite {
+	directory := filepath.Join(t.TempDir(), "deployment")
+	group := deploy.DeviceGroup{Names: []string{"wtg1"}, Channels: "channels.csv", Source: config.Source{URL: sourceURL}}
+	twinAddresses := []string{reserveAddress(), reserveAddress(), reserveAddress()}
+	plan := deploy.NewPlan(deploy.Site{Name: "plant", LinkKbps: 4000, Devices: []deploy.DeviceGroup{group}}, twinAddresses, []string{reserveAddress()})
+	_, err := deploy.Create(directory, plan, map[string]string{group.Channels: "../../../examples/opcua-server/channels.csv"})
+	expect.NoError(t, err)
+	site := &testSite{Recorder: &source.Recorder{}, t: t, deviceDirectory: filepath.Join(directory, "plant", "wtg1")}
+	logger := slog.New(slog.NewTextHandler(site, nil))
+	for _, twin := range plan.Twins {
+		var settings config.Twin
+		expect.NoError(t, config.Load(filepath.Join(directory, twin.Name, "config.yaml"), &settings))
+		node, err := shore.Start(settings, logger)
+		expect.NoError(t, err)
+		t.Cleanup(func() { _ = node.Close() })
+	}
+	var settings config.Gateway
+	expect.NoError(t, config.Load(filepath.Join(directory, "plant", "gateway-1", "config.yaml"), &settings))
+	credential, err := pki.Load(settings.Credential)
+	expect.NoError(t, err)
+	node, err := gateway.Start(gateway.Options{Config: settings, Credential: credential, Logger: logger})
+	expect.NoError(t, err)
+	t.Cleanup(func() { _ = node.Close() })
+
+	token, err := os.ReadFile(filepath.Join(directory, "read.token"))
+	expect.NoError(t, err)
+	site.reader, err = client.New(client.Options{URLs: []string{"http://" + twinAddresses[0]}, Token: strings.TrimSpace(string(token))})
+	expect.NoError(t, err)
+	return site
+}
+
+// startNode returns the device's node and a channel that receives the result of its Run.
+func (s *testSite) startNode(input io.Reader) (*source.Node, <-chan error) {
+	node := source.NewNode(filepath.Join(s.deviceDirectory, "config.yaml"), input, slog.New(slog.NewTextHandler(s, nil)))
+	ctx, cancel := context.WithTimeout(s.t.Context(), time.Minute)
+	result := make(chan error, 1)
+	go func() {
+		defer close(result)
+		result <- node.Run(ctx)
+	}()
+	s.t.Cleanup(func() {
+		cancel()
+		if err := <-result; err != nil {
+			s.t.Errorf("Run = %v", err)
+		}
+	})
+	return node, result
+}
+
+func (s *testSite) waitForTwin(channel string, condition func(*client.Value) bool) {
+	s.t.Helper()
+	s.WaitUntil(s.t, "the twin of "+channel, func() bool {
+		values, err := s.reader.GetValues(s.t.Context(), "plant/wtg1/"+channel)
+		return err == nil && condition(&values[0])
+	})
+}
+
+func TestNodeReloadsItsChannelsAndSavesAllInput(t *testing.T) {
+	site := startSite(t, "")
+	reader, writer := io.Pipe()
+	node, result := site.startNode(reader)
+	fmt.Fprintln(writer, `{"rotor_speed": 12, "added": 1}`)
+	site.waitForTwin("rotor_speed", func(v *client.Value) bool { return v.GetFloat() >= 12-v.Bound && v.GetFloat() <= 12+v.Bound })
+
+	channelsPath := filepath.Join(site.deviceDirectory, "channels.csv")
+	expect.NoError(t, os.WriteFile(channelsPath, []byte("channel,bound,max_bound,priority\nadded,0,0,urgent\n"), 0o600))
+	if err := node.Reload(t.Context()); err == nil || !strings.Contains(err.Error(), `line 2, field "priority"`) {
+		t.Fatalf("Reload of an invalid list = %v", err)
+	}
+	fmt.Fprintln(writer, `{"yaw_brake_state": 3}`)
+	site.waitForTwin("yaw_brake_state", func(v *client.Value) bool { return v.Number == 3 })
+
+	expect.NoError(t, os.WriteFile(channelsPath, []byte("channel,bound,max_bound,priority\nadded,0,0,high\n"), 0o600))
+	expect.NoError(t, node.Reload(t.Context()))
+	site.WaitUntil(t, "the restart", func() bool { return strings.Count(site.GetLog(), "device started") == 2 })
+	fmt.Fprint(writer, "{\"added\": 9007199254740993}\n{broken\n")
+	expect.NoError(t, writer.Close())
+	if err := <-result; err == nil || err.Error() != "skipped 1 invalid lines of standard input" {
+		t.Fatalf("Run = %v; log:\n%s", err, site.GetLog())
+	}
+	site.waitForTwin("added", func(v *client.Value) bool { return v.Number == 9007199254740993 })
+}
+
+// listSpeeds returns the history of rotor_speed from start on, rounded to integers and sorted.
+func (s *testSite) listSpeeds(start time.Time) (speeds []int) {
+	s.t.Helper()
+	query := client.Query{Patterns: []string{"plant/wtg1/rotor_speed"}, From: start}
+	expect.NoError(s.t, s.reader.ReadHistory(s.t.Context(), query, func(series *client.Series) error {
+		for _, sample := range series.Samples {
+			speeds = append(speeds, int(math.Round(sample.Number.Float())))
+		}
+		return nil
+	}))
+	slices.Sort(speeds)
+	return speeds
+}
+
+func TestInputThatStartsOverLeavesOneSamplePerReading(t *testing.T) {
+	site, start := startSite(t, ""), time.Now().Add(-time.Hour).Truncate(time.Second)
+	input, expected := "time,rotor_speed\n", []int(nil)
+	addRow := func(row int) {
+		speed := len(expected)
+		input, expected = input+fmt.Sprintf("%d,%v\n", start.UnixMilli()+100*int64(row), float64(speed)+math.Sin(float64(speed*speed))/3), append(expected, speed)
+	}
+	for row := range 2000 {
+		addRow(row)
+	}
+	for run := range 3 {
+		_, result := site.startNode(strings.NewReader(input))
+		expect.NoError(t, <-result)
+		speeds := site.listSpeeds(start)
+		expect.Equal(t, fmt.Sprint("sample count after run ", run), len(speeds), len(expected))
+		expect.Equal(t, "speeds", speeds, expected)
+		// The next run lacks the first rows, and adds a new row and another reading with an old timestamp.
+		input = "time,rotor_speed\n" + strings.SplitN(input, "\n", 100)[99]
+		addRow(2000 + run)
+		addRow(1000)
+	}
+}

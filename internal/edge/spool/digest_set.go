@@ -1,0 +1,160 @@
+package spool
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync/atomic"
+
+	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+const (
+	// digestNameFormat holds the installation ID, the range of row indexes, and the range of their times.
+	digestNameFormat = "%016x-%d-%d-%d-%d.digests"
+	// The digest files take at most Options.MaxBytes / digestShare: 8 million rows by default.
+	digestShare = 64
+	// minDigestFileSize is the disk space that the smallest file takes.
+	minDigestFileSize = 4 << 10
+	// maxRecoveredFileCount limits the files that Open reads because their rows have no digests yet.
+	maxRecoveredFileCount = 128
+)
+
+// digestSet holds the digests of consecutive rows. A sealed set is a file of one record.
+type digestSet struct {
+	name         string
+	size         int64
+	rows         Range
+	minMs, maxMs int64
+	// digests is in row order until the set is sealed. Afterwards it ascends, and is valid if isLoaded.
+	digests  []uint64
+	isLoaded bool
+	// record is the file's content until a SyncJob has stored it.
+	record atomic.Pointer[[]byte]
+}
+
+func (d *digestSet) formatName(identity Identity) string {
+	return fmt.Sprintf(digestNameFormat, identity.InstallationID, d.rows.Start, d.rows.End, d.minMs, d.maxMs)
+}
+
+// sealDigests closes the open set, and drops the oldest sets beyond the size limit.
+func (s *Spool) sealDigests() {
+	f := s.repeats
+	if f == nil || f.open == nil {
+		return
+	}
+	set := f.open
+	record := binary.AppendUvarint(beginRecord(nil, kindDigests), uint64(len(f.lastSamples)))
+	for _, key := range slices.Sorted(maps.Keys(f.lastSamples)) {
+		record = wire.AppendUint64(wire.AppendUint64(record, key), f.lastSamples[key])
+	}
+	slices.Sort(set.digests)
+	for _, digest := range set.digests {
+		record = wire.AppendUint64(record, digest)
+	}
+	set.record.Store(new(finishRecord(record, 0)))
+	set.name, set.size, set.digests = set.formatName(s.identity), int64(len(record)), nil
+	f.open, f.sets, f.unstored = nil, append(f.sets, set), append(f.unstored, set)
+
+	totalSize := set.size
+	for index, older := range slices.Backward(f.sets[:len(f.sets)-1]) {
+		if totalSize += max(older.size, minDigestFileSize); totalSize > s.options.MaxBytes/digestShare {
+			f.sets, f.obsoleteNames = slices.Delete(f.sets, index, index+1), append(f.obsoleteNames, older.name)
+		}
+	}
+}
+
+// storeRecord writes the set's file. Its rows must be durable.
+func (d *digestSet) storeRecord(directory Directory) error {
+	writer, err := directory.Create(d.name)
+	if err != nil {
+		return err
+	}
+	_, err = writer.Write(*d.record.Load())
+	if err = errors.Join(err, writer.Sync(), writer.Close()); err == nil {
+		d.record.Store(nil)
+	}
+	return err
+}
+
+// readDigests returns nothing for an unreadable file, which can repeat a reading but not lose one.
+func (d *digestSet) readDigests(directory Directory) (digests []uint64, lastSamples map[uint64]uint64) {
+	var body []byte
+	if record := d.record.Load(); record != nil {
+		body = (*record)[prefixSize+1:]
+	} else {
+		records := scanner{directory: directory, file: &file{name: d.name, size: d.size}}
+		if kind, stored, err := records.readRecord(); err == nil && kind == kindDigests {
+			body = stored
+		}
+	}
+	reader, lastSamples := wire.NewReader(body), map[uint64]uint64{}
+	for range reader.ReadCount() {
+		key := reader.ReadUint64()
+		lastSamples[key] = reader.ReadUint64()
+	}
+	for reader.Len() > 0 && reader.Err() == nil {
+		digests = append(digests, reader.ReadUint64())
+	}
+	return digests, lastSamples
+}
+
+// loadDigests finds the stored sets, and computes the digests of the rows after them.
+func (s *Spool) loadDigests(sizes map[string]int64) error {
+	f := &repeatFilter{channelKeys: listChannelKeys(s.schema), lastSamples: map[uint64]uint64{}}
+	for name, size := range sizes {
+		set := &digestSet{name: name, size: size}
+		if _, err := fmt.Sscanf(name, digestNameFormat, new(uint64), &set.rows.Start, &set.rows.End, &set.minMs, &set.maxMs); err != nil {
+			continue
+		}
+		if name == set.formatName(s.identity) && set.rows.End <= s.endIndex {
+			f.sets = append(f.sets, set)
+			continue
+		}
+		// The set's spool files were deleted or rolled back, perhaps before they were saved. It must be
+		// gone before its row indexes are used again.
+		if err := s.directory.Remove(name); err != nil {
+			return err
+		}
+	}
+	slices.SortFunc(f.sets, func(a, b *digestSet) int { return cmp.Compare(a.rows.Start, b.rows.Start) })
+	var storedEnd uint64
+	for index, set := range slices.Backward(f.sets) {
+		if digests, lastSamples := set.readDigests(s.directory); len(digests) > 0 {
+			storedEnd, f.lastSamples = set.rows.End, lastSamples
+			break
+		}
+		// A crash interrupted storeRecord. The file is removed now, because its replacement can have its name.
+		_ = s.directory.Remove(set.name)
+		f.sets = f.sets[:index]
+	}
+	s.repeats = f
+	for _, source := range s.files[max(len(s.files)-maxRecoveredFileCount, 0):] {
+		if source.schema != nil && source.rows.End > storedEnd {
+			s.recoverDigests(source, storedEnd)
+		}
+	}
+	maps.DeleteFunc(f.lastSamples, func(key, _ uint64) bool { return !slices.Contains(f.channelKeys, key) })
+	s.StartSession()
+	return nil
+}
+
+// recoverDigests adds a set with the readable rows of source from startIndex on.
+func (s *Spool) recoverDigests(source *file, startIndex uint64) {
+	rows, keys := scanner{directory: s.directory, file: source}, listChannelKeys(source.schema)
+	row := Row{Qualities: make([]schema.Quality, len(keys)), Values: make([]schema.Value, len(keys))}
+	for stored, err := rows.readRow(); err == nil; stored, err = rows.readRow() {
+		row.TimeMs = stored.timeMs
+		decodeErr := stored.decodeSamples(len(keys), func(channel int, quality schema.Quality, value schema.Value) {
+			row.Qualities[channel], row.Values[channel] = quality, value
+		})
+		if decodeErr == nil && stored.index >= startIndex && !stored.provisional {
+			s.repeats.addRow(stored.index, &row, keys)
+		}
+	}
+	s.sealDigests()
+}

@@ -1,0 +1,249 @@
+package spool
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"math"
+	"time"
+
+	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// Version 1 has no series and no refused samples.
+const formatVersion, versionWithoutSeries = 2, 1
+
+// A record is the marker, a CRC-32C of all that follows it, the body's length, and the body.
+const (
+	recordMarker   = "\xd5\x7a"
+	checksumOffset = 2
+	lengthOffset   = 6
+	prefixSize     = 10
+	// maxHeaderSize holds the largest schema. It applies to a file's first record only, which
+	// bounds the work of searching damaged data for the next record.
+	maxHeaderSize = 2 << 20
+	maxBodySize   = 64 << 10
+)
+
+// The first byte of a record's body.
+const (
+	kindHeader = iota
+	kindProgress
+	kindRow
+	kindDigests
+)
+
+var checksumTable = crc32.MakeTable(crc32.Castagnoli)
+
+// beginRecord appends a prefix that finishRecord completes.
+func beginRecord(dst []byte, kind byte) []byte {
+	return append(append(append(dst, recordMarker...), make([]byte, prefixSize-checksumOffset)...), kind)
+}
+
+// finishRecord completes the record that starts at dst[start].
+func finishRecord(dst []byte, start int) []byte {
+	record := dst[start:]
+	binary.LittleEndian.PutUint32(record[lengthOffset:], uint32(len(record)-prefixSize))
+	binary.LittleEndian.PutUint32(record[checksumOffset:], crc32.Checksum(record[lengthOffset:], checksumTable))
+	return dst
+}
+
+// Identity tells a restart of a device from a second device with the same name.
+type Identity struct {
+	InstallationID, BootCount uint64
+}
+
+// header is the first record of a file.
+type header struct {
+	Identity
+	series uint32
+	// createdAt is the spool's uptime when the file was created.
+	createdAt time.Duration
+	// previousTimeMs is the time of the row before the file's first, or 0.
+	previousTimeMs int64
+	encodedSchema  []byte
+}
+
+func (h *header) append(dst []byte) []byte {
+	start := len(dst)
+	dst = binary.LittleEndian.AppendUint32(append(beginRecord(dst, kindHeader), formatVersion), h.series)
+	dst = wire.AppendUint64(dst, h.InstallationID)
+	dst = binary.AppendUvarint(binary.AppendUvarint(dst, h.BootCount), uint64(h.createdAt))
+	return finishRecord(append(binary.AppendVarint(dst, h.previousTimeMs), h.encodedSchema...), start)
+}
+
+func parseHeader(body []byte) (header, error) {
+	reader := wire.NewReader(body)
+	var series uint32
+	if len(body) > 0 && body[0] == versionWithoutSeries {
+		reader.ReadUint8()
+	} else {
+		reader.ExpectVersion("spool", formatVersion)
+		series = reader.ReadUint32()
+	}
+	parsed := header{
+		series:    series,
+		Identity:  Identity{InstallationID: reader.ReadUint64(), BootCount: reader.ReadUvarint()},
+		createdAt: readUptime(reader), previousTimeMs: reader.ReadVarint(), encodedSchema: reader.ReadRest(),
+	}
+	return parsed, reader.Err()
+}
+
+func readUptime(reader *wire.Reader) time.Duration {
+	return time.Duration(reader.ReadUvarintMax(math.MaxInt64 / 2))
+}
+
+// TimeShift corrects the provisional times from FromMs to ToMs, inclusive, by ShiftMs.
+type TimeShift struct {
+	FromMs, ToMs, ShiftMs int64
+	// endIndex is the first row that was appended after the shift became known.
+	endIndex uint64
+}
+
+// progress is the spool's state apart from its rows. The newest such record in the log is in
+// force. It describes only rows that precede it, so losing a tail of the log never hides a row.
+type progress struct {
+	// endIndex is the index of the next row.
+	endIndex uint64
+	// uptime is the sum of the device's running times. Retention uses it and no wall clock.
+	uptime time.Duration
+	// pending holds, per lane, a superset of the rows that are not saved at nominal bounds.
+	pending [schema.PriorityCount]Ranges
+	// shifts ascend by endIndex.
+	shifts []TimeShift
+	// lost holds the ranges that shore has not been told of yet.
+	lost []protocol.LostRange
+}
+
+func (p *progress) appendProgress(dst []byte) []byte {
+	start := len(dst)
+	dst = binary.AppendUvarint(binary.AppendUvarint(beginRecord(dst, kindProgress), p.endIndex), uint64(p.uptime))
+	for _, ranges := range p.pending {
+		dst = binary.AppendUvarint(dst, uint64(len(ranges)))
+		for _, r := range ranges {
+			dst = binary.AppendUvarint(binary.AppendUvarint(dst, r.Start), r.End)
+		}
+	}
+	dst = binary.AppendUvarint(dst, uint64(len(p.shifts)))
+	for _, shift := range p.shifts {
+		dst = binary.AppendVarint(binary.AppendVarint(dst, shift.FromMs), shift.ToMs)
+		dst = binary.AppendUvarint(binary.AppendVarint(dst, shift.ShiftMs), shift.endIndex)
+	}
+	dst = binary.AppendUvarint(dst, uint64(len(p.lost)))
+	for _, lost := range p.lost {
+		dst = binary.AppendVarint(binary.AppendVarint(dst, lost.FromMs), lost.ToMs)
+	}
+	return finishRecord(dst, start)
+}
+
+func parseProgress(body []byte) (progress, error) {
+	reader := wire.NewReader(body)
+	parsed := progress{endIndex: reader.ReadUvarintMax(maxRowIndex), uptime: readUptime(reader)}
+	for lane := range parsed.pending {
+		for range reader.ReadUvarintMax(maxPendingRangeCount) {
+			parsed.pending[lane].Add(Range{reader.ReadUvarint(), reader.ReadUvarintMax(parsed.endIndex)})
+		}
+	}
+	for range reader.ReadUvarintMax(maxListLength) {
+		parsed.shifts = append(parsed.shifts, TimeShift{reader.ReadVarint(), reader.ReadVarint(), reader.ReadVarint(), reader.ReadUvarint()})
+	}
+	for range reader.ReadUvarintMax(maxListLength) {
+		parsed.lost = append(parsed.lost, protocol.LostRange{FromMs: reader.ReadVarint(), ToMs: reader.ReadVarint()})
+	}
+	return parsed, reader.Finish()
+}
+
+// Row is one write: a sample or schema.Absent for each channel, in schema order.
+type Row struct {
+	TimeMs int64
+	// Provisional means that TimeMs comes from a clock that has not been compared with cluster
+	// time yet; see ShiftProvisionalTimes.
+	Provisional bool
+	Qualities   []schema.Quality
+	Values      []schema.Value
+	// Refused lists, ascending, the channels whose sample may share TimeMs with another of the series.
+	Refused []int
+}
+
+const qualitiesPerByte = 4
+
+// The bits of a row's flags byte.
+const (
+	flagProvisional = 1 << iota
+	flagRefused
+)
+
+func (r *Row) append(dst []byte, index uint64) []byte {
+	start := len(dst)
+	dst = binary.AppendVarint(binary.AppendUvarint(beginRecord(dst, kindRow), index), r.TimeMs)
+	flags := len(dst)
+	dst = wire.AppendBool(dst, r.Provisional)
+	if len(r.Refused) > 0 {
+		mask := make([]byte, r.Refused[len(r.Refused)-1]/8+1)
+		for _, channel := range r.Refused {
+			mask[channel/8] |= 1 << (channel % 8)
+		}
+		dst[flags] |= flagRefused
+		dst = wire.AppendBytes(dst, mask)
+	}
+	packedStart := len(dst)
+	dst = append(dst, make([]byte, (len(r.Qualities)+qualitiesPerByte-1)/qualitiesPerByte)...)
+	for channel, quality := range r.Qualities {
+		dst[packedStart+channel/qualitiesPerByte] |= byte(quality) << (channel % qualitiesPerByte * 2)
+		if quality == schema.Good {
+			dst = wire.AppendUint64(dst, uint64(r.Values[channel]))
+		}
+	}
+	return finishRecord(dst, start)
+}
+
+// storedRow is a row record whose samples are still encoded.
+type storedRow struct {
+	index       uint64
+	timeMs      int64
+	provisional bool
+	// refused has one bit per channel, up to the last that is set.
+	refused, samples []byte
+}
+
+func (r *storedRow) isRefused(channel int) bool {
+	return channel/8 < len(r.refused) && r.refused[channel/8]>>(channel%8)&1 != 0
+}
+
+func parseRow(body []byte) (storedRow, error) {
+	reader := wire.NewReader(body)
+	parsed := storedRow{index: reader.ReadUvarintMax(maxRowIndex), timeMs: reader.ReadVarint()}
+	flags := reader.ReadUvarintMax(flagProvisional | flagRefused)
+	if parsed.provisional = flags&flagProvisional != 0; flags&flagRefused != 0 {
+		parsed.refused = reader.ReadBytes()
+	}
+	parsed.samples = reader.ReadRest()
+	return parsed, reader.Err()
+}
+
+// decodeLane fills qualities and values, which are zeroed and as wide as the lane, with either
+// the refused samples or the others, and reports whether the lane has any.
+func (r *storedRow) decodeLane(s *schema.Schema, lane schema.Priority, isRefused bool, qualities []schema.Quality, values []schema.Value) (bool, error) {
+	sampled := false
+	err := r.decodeSamples(len(s.Channels), func(channel int, quality schema.Quality, value schema.Value) {
+		if quality != schema.Absent && s.Channels[channel].Priority == lane && r.isRefused(channel) == isRefused {
+			qualities[s.LaneIndexes[channel]], values[s.LaneIndexes[channel]], sampled = quality, value, true
+		}
+	})
+	return sampled, err
+}
+
+// decodeSamples calls visit for each channel, also if it is Absent.
+func (r *storedRow) decodeSamples(channelCount int, visit func(channel int, quality schema.Quality, value schema.Value)) error {
+	reader := wire.NewReader(r.samples)
+	packed := reader.ReadRaw((channelCount + qualitiesPerByte - 1) / qualitiesPerByte)
+	for channel := 0; channel < channelCount && reader.Err() == nil; channel++ {
+		quality, value := schema.Quality(packed[channel/qualitiesPerByte]>>(channel%qualitiesPerByte*2)&3), uint64(0)
+		if quality == schema.Good {
+			value = reader.ReadUint64()
+		}
+		visit(channel, quality, schema.Value(value))
+	}
+	return reader.Finish()
+}

@@ -1,0 +1,147 @@
+package spool
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// repeatFilter recognizes the rows of earlier sessions by their digests. A digest exists only for a
+// row that is on disk or saved, so removing a repeat loses no reading. See journal/repeated-timestamps.md.
+type repeatFilter struct {
+	// channelKeys is listChannelKeys of the spool's schema.
+	channelKeys []uint64
+	// sets holds the sealed sets, ascending by row index. open holds the later rows, and can be nil.
+	sets []*digestSet
+	open *digestSet
+	// The rows of earlier sessions have indexes below sessionStart, and times up to earlierMaxMs.
+	sessionStart uint64
+	earlierMaxMs int64
+	// lastSamples maps a channel's key to the digest of its last sample, and earlierSamples is its copy
+	// from the session's start. They outlive the sets and a changed channel list, as a retained message does.
+	lastSamples, earlierSamples map[uint64]uint64
+	// The next SyncJob stores unstored and deletes obsoleteNames.
+	unstored      []*digestSet
+	obsoleteNames []string
+}
+
+// listChannelKeys identifies each channel by what gives its numbers their meaning.
+func listChannelKeys(channels *schema.Schema) (keys []uint64) {
+	for _, channel := range channels.Channels {
+		keys = append(keys, xxhash.Sum64(wire.AppendString(wire.AppendString([]byte{byte(channel.Kind)}, channel.Name), channel.Unit)))
+	}
+	return keys
+}
+
+func (r *Row) hashSample(channel int, key uint64) uint64 {
+	var data [25]byte
+	binary.LittleEndian.PutUint64(data[0:], key)
+	binary.LittleEndian.PutUint64(data[8:], uint64(r.TimeMs))
+	binary.LittleEndian.PutUint64(data[16:], uint64(r.Values[channel]))
+	data[24] = byte(r.Qualities[channel])
+	return xxhash.Sum64(data[:])
+}
+
+// addRow records the row at index. Its digest is the sum of its samples', so channel order does not matter.
+func (f *repeatFilter) addRow(index uint64, row *Row, channelKeys []uint64) {
+	var rowDigest uint64
+	for channel, key := range channelKeys {
+		if row.Qualities[channel] != schema.Absent {
+			digest := row.hashSample(channel, key)
+			f.lastSamples[key], rowDigest = digest, rowDigest+digest
+		}
+	}
+	if f.open == nil {
+		f.open = &digestSet{rows: Range{Start: index}, minMs: row.TimeMs, maxMs: row.TimeMs}
+	}
+	set := f.open
+	set.rows.End, set.minMs, set.maxMs, set.digests = index+1, min(set.minMs, row.TimeMs), max(set.maxMs, row.TimeMs), append(set.digests, rowDigest)
+}
+
+// StartSession makes RemoveRepeats compare with all rows so far. Open starts the first session.
+func (s *Spool) StartSession() {
+	f := s.repeats
+	if f == nil {
+		return
+	}
+	s.sealDigests()
+	f.sessionStart, f.earlierSamples = s.endIndex, maps.Clone(f.lastSamples)
+	for _, set := range f.sets {
+		f.earlierMaxMs = max(f.earlierMaxMs, set.maxMs)
+	}
+}
+
+// RemoveRepeats makes all samples of row Absent if an earlier session appended an equal row, and
+// otherwise those that equal their channel's last sample before this session. It reports whether it
+// removed any, which requires Options.SkipRepeats.
+func (s *Spool) RemoveRepeats(row *Row) (hasRemoved bool) {
+	f := s.repeats
+	if f == nil {
+		return false
+	}
+	var rowDigest, remainderDigest uint64
+	for channel, key := range f.channelKeys {
+		if row.Qualities[channel] == schema.Absent {
+			continue
+		}
+		digest := row.hashSample(channel, key)
+		if rowDigest += digest; digest == f.earlierSamples[key] {
+			row.Qualities[channel], row.Values[channel], hasRemoved = schema.Absent, 0, true
+		} else {
+			remainderDigest += digest
+		}
+	}
+	// An earlier session may have appended only the remainder.
+	if s.hasEarlierRow(row.TimeMs, rowDigest) || hasRemoved && s.hasEarlierRow(row.TimeMs, remainderDigest) {
+		clear(row.Qualities)
+		clear(row.Values)
+		return true
+	}
+	return hasRemoved
+}
+
+// hasEarlierRow keeps in memory only the sets that cover timeMs, so a replay loads each set once.
+func (s *Spool) hasEarlierRow(timeMs int64, digest uint64) (found bool) {
+	if timeMs > s.repeats.earlierMaxMs {
+		return false
+	}
+	for _, set := range s.repeats.sets {
+		if timeMs < set.minMs || timeMs > set.maxMs || set.rows.Start >= s.repeats.sessionStart {
+			set.digests, set.isLoaded = nil, false
+		} else if !found {
+			if !set.isLoaded {
+				set.digests, _ = set.readDigests(s.directory)
+				set.isLoaded = true
+			}
+			_, found = slices.BinarySearch(set.digests, digest)
+		}
+	}
+	return found
+}
+
+// forgetRows lets a source write lost rows again, and with them the other rows of their sets.
+func (s *Spool) forgetRows(lost Range) {
+	f := s.repeats
+	if f == nil {
+		return
+	}
+	clear(f.lastSamples)
+	clear(f.earlierSamples)
+	if f.open != nil && f.open.rows.overlaps(lost) {
+		f.open = nil
+	}
+	f.sets = slices.DeleteFunc(f.sets, func(set *digestSet) bool {
+		if !set.rows.overlaps(lost) {
+			return false
+		}
+		// A SyncJob may still create the file, so the next one removes it again and reports any error.
+		_ = s.directory.Remove(set.name)
+		f.obsoleteNames = append(f.obsoleteNames, set.name)
+		return true
+	})
+}

@@ -1,0 +1,265 @@
+// Package spool keeps a device's readings on disk until shore has saved them at their nominal
+// bounds. It is an append-only log of numbered rows, split into files, with a set of pending
+// rows per lane. docs/device.md has the byte layouts.
+//
+// A Spool starts no goroutine, reads no clock and is not safe for concurrent use, except for
+// SyncJob.Run.
+package spool
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"slices"
+	"time"
+
+	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// Defaults and limits of Options. The default size holds 72 hours of 190 channels at 10 Hz.
+const (
+	DefaultRetention = 72 * time.Hour
+	DefaultMaxBytes  = 4 << 30
+	MinMaxBytes      = 64 << 10
+)
+
+const (
+	maxFileSize = 1 << 20
+	// minFileCount splits both limits, so that dropping one file loses a small share of the spool.
+	minFileCount         = 16
+	maxRowIndex          = 1 << 62
+	maxPendingRangeCount = 256
+	// maxListLength limits the time shifts and the lost ranges in a progress record.
+	maxListLength = 64
+)
+
+// Errors of Append and PrepareSync.
+var (
+	// ErrFull means that the spool dropped its oldest unsaved rows to stay within its limits.
+	ErrFull = errors.New("spool is full: the oldest unsaved readings were dropped")
+	// ErrWrite means that the disk did not take a record.
+	ErrWrite = errors.New("spool write failed")
+)
+
+// Options configures a Spool. Zero limits select the defaults.
+type Options struct {
+	// Retention is how long an unsaved row is kept, counted while the device runs.
+	Retention time.Duration
+	MaxBytes  int64
+	// InstallationID is a random number, drawn at each start. The spool adopts it if its directory is
+	// new, and derives this start's series from it.
+	InstallationID uint64
+	// SkipRepeats keeps the digests that RemoveRepeats needs.
+	SkipRepeats bool
+}
+
+// file describes one log file.
+type file struct {
+	name   string
+	number uint64
+	// rows holds the indexes that were assigned while the file was the newest.
+	rows Range
+	size int64
+	// schema is nil if every header that describes it is damaged.
+	schema *schema.Schema
+	series uint32
+	// createdAt and sealedAt are uptimes. All of the file's rows were appended between them.
+	createdAt, sealedAt time.Duration
+	// previousTimeMs and lastTimeMs are the times of rows Start-1 and End-1, or 0 if unknown.
+	previousTimeMs, lastTimeMs int64
+}
+
+const fileNameFormat = "%010d-%d-%x.spool"
+
+// Spool is a device's log of readings.
+type Spool struct {
+	directory Directory
+	options   Options
+	schema    *schema.Schema
+	identity  Identity
+	// series is that of the next file.
+	series uint32
+	progress
+	// uptimeOffset is the uptime minus the process's monotonic time.
+	uptimeOffset time.Duration
+	// files ascends by number. The last is open as writer.
+	files  []*file
+	writer File
+	// sealedWriters await their last sync.
+	sealedWriters []File
+	// laneEnds holds, per lane, the index after the last row that has a sample in it.
+	laneEnds [schema.PriorityCount]uint64
+	// progressChanged and created mean that the next sync has to write a progress record, and
+	// to sync the directory.
+	progressChanged, created bool
+	lostRowCount             uint64
+	damagedBytes             int64
+	buffer                   []byte
+	// repeats is nil unless Options.SkipRepeats is set.
+	repeats *repeatFilter
+}
+
+// Schema returns the schema of appended rows.
+func (s *Spool) Schema() *schema.Schema { return s.schema }
+
+// Identity returns the directory's installation ID and the number of this start.
+func (s *Spool) Identity() Identity { return s.identity }
+
+// GetSeries returns the protocol.SegmentHeader.Series of appended rows.
+func (s *Spool) GetSeries() uint32 { return s.getActiveFile().series }
+
+// StartSeries gives later rows a new series, because they may repeat the timestamps of earlier ones.
+func (s *Spool) StartSeries() error {
+	// The series must differ even after a rollback of the disk, so it has a random input.
+	seed := wire.AppendUint64(wire.AppendUint64(wire.AppendUint64(nil, s.options.InstallationID), s.identity.BootCount), uint64(s.series))
+	s.series = max(crc32.Checksum(seed, checksumTable), 1)
+	return s.createFile()
+}
+
+// EndIndex returns the index that the next row gets.
+func (s *Spool) EndIndex() uint64 { return s.endIndex }
+
+// Usage describes the spool's size and what it has lost since Open.
+type Usage struct {
+	SizeBytes    int64
+	LostRowCount uint64
+	// DamagedBytes counts what Open skipped in the newest file: usually a write cut by power loss.
+	DamagedBytes int64
+}
+
+// GetUsage returns the spool's size and losses.
+func (s *Spool) GetUsage() Usage {
+	usage := Usage{LostRowCount: s.lostRowCount, DamagedBytes: s.damagedBytes}
+	for _, f := range s.files {
+		usage.SizeBytes += f.size
+	}
+	return usage
+}
+
+// GetLostRowCount returns Usage.LostRowCount without visiting every file.
+func (s *Spool) GetLostRowCount() uint64 { return s.lostRowCount }
+
+func (s *Spool) getActiveFile() *file { return s.files[len(s.files)-1] }
+
+func (s *Spool) getFileSizeLimit() int64 { return min(maxFileSize, s.options.MaxBytes/minFileCount) }
+
+// Append writes row with one write call and makes it pending in each lane in which it has a
+// sample. The row gets an index even on an error: if it is not on disk when a Reader needs it,
+// it is reported as lost then.
+func (s *Spool) Append(now time.Duration, row *Row) (uint64, error) {
+	s.uptime = now + s.uptimeOffset
+	var rotateErr error
+	if active := s.getActiveFile(); active.rows.Count() > 0 &&
+		(active.size >= s.getFileSizeLimit() || s.uptime-active.createdAt >= s.options.Retention/minFileCount) {
+		rotateErr = errors.Join(s.enforceSizeLimit(), s.createFile())
+	}
+	index, active := s.endIndex, s.getActiveFile()
+	s.endIndex++
+	active.rows.End, active.lastTimeMs = s.endIndex, row.TimeMs
+	for lane := range s.schema.Lanes {
+		if slices.ContainsFunc(s.schema.Lanes[lane].Indexes, func(channel int) bool { return row.Qualities[channel] != schema.Absent }) {
+			s.markPending(lane, index)
+		}
+	}
+	s.buffer = row.append(s.buffer[:0], index)
+	err := s.writeBuffer()
+	if err == nil && s.repeats != nil && !row.Provisional {
+		s.repeats.addRow(index, row, s.repeats.channelKeys)
+	}
+	return index, errors.Join(rotateErr, err)
+}
+
+// markPending bridges the rows that have no sample in the lane, so that a slow lane's backlog
+// is one range per file.
+func (s *Spool) markPending(lane int, index uint64) {
+	added, pending := Range{index, index + 1}, &s.pending[lane]
+	if previous := s.laneEnds[lane]; previous > s.getActiveFile().rows.Start && pending.Contains(previous-1) {
+		added.Start = previous
+	}
+	pending.Add(added)
+	pending.limitLength(maxPendingRangeCount)
+	s.laneEnds[lane] = added.End
+}
+
+func (s *Spool) writeBuffer() error {
+	count, err := s.writer.Write(s.buffer)
+	s.getActiveFile().size += int64(count)
+	s.progressChanged = true
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrWrite, err)
+	}
+	return nil
+}
+
+// createFile starts a new active file, which describes the spool without any older file.
+func (s *Spool) createFile() error {
+	next := &file{rows: Range{s.endIndex, s.endIndex}, schema: s.schema, series: s.series, createdAt: s.uptime}
+	if len(s.files) > 0 {
+		previous := s.getActiveFile()
+		previous.sealedAt = s.uptime
+		next.number, next.previousTimeMs, next.lastTimeMs = previous.number+1, previous.lastTimeMs, previous.lastTimeMs
+	}
+	next.name = fmt.Sprintf(fileNameFormat, next.number, next.rows.Start, s.schema.Hash[:])
+	writer, err := s.directory.Create(next.name)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrWrite, err)
+	}
+	s.sealDigests()
+	if s.writer != nil {
+		s.sealedWriters = append(s.sealedWriters, s.writer)
+	}
+	s.files, s.writer, s.created = append(s.files, next), writer, true
+	first := header{Identity: s.identity, series: s.series, createdAt: s.uptime, previousTimeMs: next.previousTimeMs, encodedSchema: s.schema.Append(nil)}
+	s.buffer = s.appendProgress(first.append(s.buffer[:0]))
+	return s.writeBuffer()
+}
+
+// GetPending returns the rows of a lane that are not known to be saved at nominal bounds. The
+// result is valid until the next change of the spool.
+func (s *Spool) GetPending(lane schema.Priority) Ranges { return s.pending[lane] }
+
+// GetFirstPending returns the lowest index that is pending in any lane, or EndIndex.
+func (s *Spool) GetFirstPending() uint64 {
+	first := s.endIndex
+	for _, pending := range s.pending {
+		if len(pending) > 0 {
+			first = min(first, pending[0].Start)
+		}
+	}
+	return first
+}
+
+// MarkSaved records that a lane's samples in rows are saved at nominal bounds. The next sync
+// persists it; after a crash before that, the rows are pending again.
+func (s *Spool) MarkSaved(lane schema.Priority, rows Range) {
+	s.pending[lane].Remove(rows)
+	s.pending[lane].limitLength(maxPendingRangeCount)
+	s.progressChanged = true
+}
+
+// ShiftProvisionalTimes corrects the provisional rows that no earlier call has corrected.
+func (s *Spool) ShiftProvisionalTimes(shift TimeShift) error {
+	shift.endIndex = s.endIndex
+	firstPending := s.GetFirstPending()
+	s.shifts = slices.DeleteFunc(append(s.shifts, shift), func(old TimeShift) bool { return old.endIndex <= firstPending })
+	s.shifts = s.shifts[max(0, len(s.shifts)-maxListLength):]
+	s.buffer = s.appendProgress(s.buffer[:0])
+	return s.writeBuffer()
+}
+
+// getRowTime returns the time of row after any correction.
+func (s *Spool) getRowTime(row *storedRow) int64 {
+	if !row.provisional {
+		return row.timeMs
+	}
+	for _, shift := range s.shifts {
+		if row.index < shift.endIndex {
+			if shift.FromMs <= row.timeMs && row.timeMs <= shift.ToMs {
+				return row.timeMs + shift.ShiftMs
+			}
+			break
+		}
+	}
+	return row.timeMs
+}

@@ -1,0 +1,115 @@
+package bench
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/internal/lab/localcluster"
+	"twinsync.example/twinsync/internal/lab/workload"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+const (
+	monitorInterval = 250 * time.Millisecond
+	// settleTime is how long after a fault its keyframes can still arrive.
+	settleTime = 10 * time.Second
+)
+
+// statusSample holds the replicated counters at one time from the start.
+type statusSample struct {
+	at       time.Duration
+	term     uint64
+	counters *apiv1.Counters
+}
+
+// sampleStatus appends to r.statusSamples, if a replica answers.
+func (r *run) sampleStatus(ctx context.Context) error {
+	status, err := r.cluster.GetStatus(ctx)
+	if err == nil {
+		r.addStatusSample(status)
+	}
+	return err
+}
+
+func (r *run) addStatusSample(status *apiv1.SiteStatus) {
+	r.statusSamples = append(r.statusSamples, statusSample{time.Since(r.cluster.StartTime), status.GetReplica().GetTerm(), status.GetCounters()})
+}
+
+// monitorReplicas extends r.unreadyRanges from each failed check to the next one.
+func (r *run) monitorReplicas(ctx context.Context) error {
+	return repeatUntilDone(ctx, monitorInterval, func() error {
+		from := time.Since(r.cluster.StartTime)
+		if r.cluster.CheckReplicas(ctx) != nil && ctx.Err() == nil {
+			r.unreadyRanges = append(r.unreadyRanges, timeRange{from, time.Since(r.cluster.StartTime) + monitorInterval})
+		}
+		return nil
+	})
+}
+
+type timeRange struct{ from, to time.Duration }
+
+func containsTime(ranges []timeRange, at time.Duration) bool {
+	return slices.ContainsFunc(ranges, func(r timeRange) bool { return r.from <= at && at <= r.to })
+}
+
+// countFailoverKeyframes counts the keyframes that arrived during and shortly after a fault of
+// one replica or gateway, or a change of term. It leaves out each lane's first keyframe, and the
+// times at which another event restarts segments by design: an outage or a device's fault.
+func countFailoverKeyframes(samples []statusSample, records []localcluster.EventRecord, laneCount uint64) (count uint64) {
+	var failovers, restarts []timeRange
+	for _, record := range records {
+		end, _ := record.GetEnd()
+		during := timeRange{record.AtS.Duration(), max(end, record.AppliedAt) + settleTime}
+		switch {
+		case record.Action == workload.ActionLinkDown || record.Target == workload.TargetAllReplicas || strings.HasPrefix(record.Target, "device"):
+			restarts = append(restarts, during)
+		case record.Action != workload.ActionSetLink:
+			failovers = append(failovers, during)
+		}
+	}
+	counted := samples[0].counters.GetKeyframes() + laneCount
+	for index, sample := range samples[1:] {
+		if sample.term != samples[index].term {
+			failovers = append(failovers, timeRange{sample.at, sample.at + settleTime})
+		}
+		total := max(counted, sample.counters.GetKeyframes())
+		if containsTime(failovers, sample.at) && !containsTime(restarts, sample.at) {
+			count += total - counted
+		}
+		counted = total
+	}
+	return count
+}
+
+func countLanes(devices []workload.Device) (count uint64) {
+	for _, device := range devices {
+		for priority := range schema.Priority(schema.PriorityCount) {
+			if slices.ContainsFunc(device.Channels, func(channel schema.Channel) bool { return channel.Priority == priority }) {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+// addCounters sets the fields of result that come from the replicas' counters.
+func (r *run) addCounters(ctx context.Context, result *Result) {
+	first, last := r.statusSamples[0], r.statusSamples[len(r.statusSamples)-1]
+	getIncrease := func(get func(*apiv1.Counters) uint64) uint64 { return get(last.counters) - get(first.counters) }
+	result.FailoverKeyframes = countFailoverKeyframes(r.statusSamples, r.cluster.ListEvents(), countLanes(r.table.devices))
+	result.Keyframes = getIncrease((*apiv1.Counters).GetKeyframes)
+	result.Divergences = getIncrease((*apiv1.Counters).GetDivergences)
+	result.BackfillReadings = getIncrease((*apiv1.Counters).GetBackfillReadings)
+	result.Elections = last.term - first.term
+	if liveCount := getIncrease((*apiv1.Counters).GetReadings); liveCount > 0 {
+		result.SuppressedFraction = 1 - float64(getIncrease((*apiv1.Counters).GetCorrections))/float64(liveCount)
+	}
+	result.PayloadBitsPerReading = result.getBitsPerReading(int64(getIncrease((*apiv1.Counters).GetFrameBytes)))
+	for index := range r.cluster.Replicas {
+		status, _ := r.cluster.GetReplicaStatus(ctx, index)
+		result.LocalRepairs += status.GetCounters().GetLocalRepairs()
+	}
+}

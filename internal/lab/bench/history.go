@@ -1,0 +1,180 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/internal/lab/check"
+	"twinsync.example/twinsync/internal/lab/devicehost"
+	"twinsync.example/twinsync/internal/lab/localcluster"
+	"twinsync.example/twinsync/internal/lab/workload"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+const (
+	// drainTimeout is how long the drain may go without a saved reading before it is given up.
+	drainTimeout = 30 * time.Second
+	// retryTimeout is how long a read after the run may keep failing.
+	retryTimeout = 30 * time.Second
+	// maxHistoryWorkers bounds the memory of the comparison, which holds one device per worker.
+	maxHistoryWorkers = 8
+)
+
+// drain waits until every device has written its last row and holds nothing unsaved. It returns
+// an error if that stops making progress; the comparison then reports what is missing.
+func (r *run) drain(ctx context.Context) error {
+	var savedCount uint64
+	for {
+		err := localcluster.WaitUntil(ctx, drainTimeout, func() error {
+			count, err := r.cluster.CountDevices(func(session devicehost.Session) bool { return session.IsDrained })
+			if err == nil && count < len(r.table.devices) {
+				err = fmt.Errorf("%d of %d devices still hold unsaved readings", len(r.table.devices)-count, len(r.table.devices))
+			}
+			return err
+		})
+		if err == nil {
+			return nil
+		}
+		status, _ := r.cluster.GetStatus(ctx)
+		counters := status.GetCounters()
+		if total := counters.GetReadings() + counters.GetBackfillReadings(); total > savedCount {
+			savedCount = total
+			continue
+		}
+		return fmt.Errorf("backfill made no progress: %w", err)
+	}
+}
+
+// findDestroyedMs returns, per device, the last time at which an event replaced its disk, or -1.
+func (r *run) findDestroyedMs() []int64 {
+	destroyedMs := slices.Repeat([]int64{-1}, len(r.table.devices))
+	for _, record := range r.cluster.ListEvents() {
+		if record.Action == workload.ActionWipe || record.Action == workload.ActionRollback {
+			for _, index := range record.SelectDevices(r.table.devices) {
+				destroyedMs[index] = max(destroyedMs[index], record.AppliedAt.Milliseconds())
+			}
+		}
+	}
+	return destroyedMs
+}
+
+// compareHistory checks all of history against what the devices wrote.
+// Devices rotate over the replicas, so a replica that lacks history is found.
+func (r *run) compareHistory(ctx context.Context) error {
+	sessions, err := r.cluster.ReadSessions()
+	if err != nil {
+		return err
+	}
+	destroyedMs := r.findDestroyedMs()
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(min(runtime.GOMAXPROCS(0)+1, maxHistoryWorkers))
+	for index, device := range r.table.devices {
+		group.Go(func() error {
+			truth, err := rebuildTruth(r.cluster.Workload, index, r.startMs, sessions[index], destroyedMs[index])
+			if err == nil {
+				err = r.compareDevice(ctx, index, truth, destroyedMs[index] < 0 && len(sessions[index]) == 1)
+			}
+			if err != nil {
+				return fmt.Errorf("compare the history of %s: %w", device.Name, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// compareDevice also checks windows if isExact, which means that truth has no optional readings.
+func (r *run) compareDevice(ctx context.Context, deviceIndex int, truth *check.Truth, isExact bool) error {
+	replica := r.servingReplicas[deviceIndex%len(r.servingReplicas)]
+	var columns [][]check.Sample
+	err := localcluster.WaitUntil(ctx, retryTimeout, func() (err error) {
+		columns, err = r.readHistory(ctx, replica, deviceIndex)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	for channel, samples := range columns {
+		r.checker.CheckHistory(check.Stream{Device: deviceIndex, Channel: channel}, truth, samples)
+	}
+	if r.protection != nil && isExact {
+		return r.protection.checkWindows(ctx, replica, deviceIndex, truth)
+	}
+	return nil
+}
+
+// getHistoryRange covers the run and an hour after it, where no sample may be.
+func (r *run) getHistoryRange() (from, to *timestamppb.Timestamp) {
+	return timestamppb.New(r.cluster.StartTime), timestamppb.New(r.cluster.StartTime.Add(r.duration + time.Hour))
+}
+
+// readHistory returns the samples of each of a device's channels.
+func (r *run) readHistory(ctx context.Context, replica, deviceIndex int) ([][]check.Sample, error) {
+	device := r.table.devices[deviceIndex]
+	request := &apiv1.StreamHistoryRequest{Streams: []string{r.table.formatStream(device.Name, "*")}}
+	request.From, request.To = r.getHistoryRange()
+	responses, err := r.cluster.Replicas[replica].StreamHistory(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	columns := make([][]check.Sample, len(device.Channels))
+	for err == nil && responses.Receive() {
+		for _, chunk := range responses.Msg().GetChunks() {
+			if stream, isKnown := r.table.streams[r.table.formatStream(device.Name, chunk.GetChannel())]; isKnown && err == nil {
+				columns[stream.Channel], err = appendChunk(columns[stream.Channel], chunk)
+			}
+		}
+	}
+	return columns, errors.Join(err, responses.Err(), responses.Close())
+}
+
+func appendChunk(samples []check.Sample, chunk *apiv1.Chunk) ([]check.Sample, error) {
+	count, bounds := len(chunk.GetTimeDeltas()), chunk.GetBounds()
+	if len(chunk.GetQualities()) != count || len(chunk.GetValues()) != count || len(bounds) != count && len(bounds) != 1 {
+		return nil, fmt.Errorf("the columns of channel %s differ in length", chunk.GetChannel())
+	}
+	timeMs := int64(0)
+	for index, delta := range chunk.GetTimeDeltas() {
+		timeMs += delta
+		samples = append(samples, check.Sample{
+			AsOfMs: timeMs, Value: schema.Value(chunk.GetValues()[index]), Bound: bounds[min(index, len(bounds)-1)],
+			Quality: qualities[apiv1.Quality(chunk.GetQualities()[index])],
+		})
+	}
+	return samples, nil
+}
+
+// readAnnouncements gives the checker the run's part of the durable log.
+func (r *run) readAnnouncements(ctx context.Context) error {
+	const pageSize = 10_000
+	request := &apiv1.ListAnnouncementsRequest{Streams: []string{r.table.formatStream("*", "*")}, PageSize: pageSize}
+	for {
+		var page *apiv1.ListAnnouncementsResponse
+		err := localcluster.WaitUntil(ctx, retryTimeout, func() (err error) {
+			page, err = r.cluster.Replicas[r.servingReplicas[0]].ListAnnouncements(ctx, request)
+			return err
+		})
+		if err != nil {
+			return fmt.Errorf("read the announcement log: %w", err)
+		}
+		for _, announcement := range page.GetAnnouncements() {
+			if device, isKnown := r.table.deviceIndexes[announcement.GetDevice()]; isKnown {
+				r.checker.LogAnnouncement(check.Announcement{
+					Device: device, Priority: priorities[announcement.GetPriority()], Level: uint8(announcement.GetNewLevel()),
+					EffectiveMs: announcement.GetEffectiveTime().AsTime().UnixMilli(),
+				})
+			}
+		}
+		if request.PageToken = page.GetNextPageToken(); request.GetPageToken() == "" {
+			return nil
+		}
+	}
+}

@@ -1,0 +1,202 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"runtime"
+	"runtime/debug"
+	"slices"
+
+	"github.com/prometheus/procfs"
+
+	"twinsync.example/twinsync/internal/lab/check"
+	"twinsync.example/twinsync/internal/lab/deterministic"
+	"twinsync.example/twinsync/internal/lab/eval"
+	"twinsync.example/twinsync/internal/lab/localcluster"
+	"twinsync.example/twinsync/internal/lab/workload"
+)
+
+const (
+	// maxProbeParallelism is where more probes per round stop saving rounds.
+	maxProbeParallelism = 8
+	// probeBytesPerReading estimates a simulation's memory, whose disks are in memory too.
+	probeBytesPerReading = 90
+	// After a failed confirmation the rate rises by firstConfirmStep, and then by twice the last step.
+	firstConfirmStep   = 0.04
+	maxConfirmAttempts = 5
+	// With fewer than fullLoadCoreCount cores, a confirmation runs a tenth of the default readers,
+	// because their CPU use, not the link, would decide it.
+	fullLoadCoreCount                         = 6
+	lightSubscriberCount, lightPointReadsPerS = 2, 200
+)
+
+// Probe is one run of the search.
+type Probe struct {
+	LinkKbps int `json:"link_kbps"`
+	// IsReal distinguishes a run on real processes from one in virtual time.
+	IsReal       bool             `json:"real"`
+	MeetsMinimum bool             `json:"meets_minimum"`
+	MeetsNominal bool             `json:"meets_nominal"`
+	Priorities   check.Priorities `json:"priorities"`
+}
+
+// LinkRates is the result of FindLinkRates.
+type LinkRates struct {
+	// MinLinkKbps and NominalLinkKbps passed on real processes. One that did not is the rate found
+	// in virtual time, and Failures says so.
+	MinLinkKbps     int `json:"min_link_kbps"`
+	NominalLinkKbps int `json:"nominal_link_kbps"`
+	// Result is the real run at MinLinkKbps.
+	*Result
+	// Codec holds the payload of the codec and of the baselines on the same readings.
+	Codec  *eval.Report `json:"codec"`
+	Probes []Probe      `json:"probes"`
+}
+
+// linkFinder is the state of one FindLinkRates call.
+type linkFinder struct {
+	options  Options
+	workload *workload.Workload
+	rates    LinkRates
+}
+
+// FindLinkRates searches for the minimum and the nominal link rate in virtual time, and confirms
+// each on real processes, raising it until it passes there. The workload defaults to storm. Unless
+// its scenario has a fault of a replica, the leader is killed at the peak.
+func FindLinkRates(ctx context.Context, options Options) (rates *LinkRates, err error) {
+	if options.Workload.Name == "" && options.Workload.TraceDirectory == "" {
+		options.Workload.Name = "storm"
+	}
+	f := &linkFinder{options: options}
+	if f.workload, err = workload.Open(options.Workload); err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, f.workload.Close()) }()
+	if !slices.ContainsFunc(f.workload.Scenario.Events, localcluster.TargetsReplica) {
+		f.options.KillCount = max(1, options.KillCount)
+	}
+	fmt.Fprintln(options.Progress, "Measuring the codec and the baselines.")
+	if f.rates.Codec, err = eval.Run(ctx, f.workload, eval.Options{FrameIntervals: eval.DefaultFrameIntervals()}); err != nil {
+		return nil, err
+	}
+	simulated, err := f.search(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if runtime.GOMAXPROCS(0) < fullLoadCoreCount {
+		f.options.SubscriberCount = cmp.Or(options.SubscriberCount, lightSubscriberCount)
+		f.options.PointReadsPerS = cmp.Or(options.PointReadsPerS, lightPointReadsPerS)
+	}
+	err = f.confirm(ctx, simulated[0], &f.rates.MinLinkKbps)
+	if err == nil {
+		err = f.confirm(ctx, max(simulated[1], f.rates.MinLinkKbps), &f.rates.NominalLinkKbps)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if f.rates.NominalLinkKbps == 0 {
+		f.rates.MinLinkKbps, f.rates.NominalLinkKbps = cmp.Or(f.rates.MinLinkKbps, simulated[0]), simulated[1]
+		f.rates.Failures = append(f.rates.Failures, "real processes did not confirm the rates from virtual time; the machine may lack CPU")
+	}
+	return &f.rates, nil
+}
+
+// search starts around the codec's peak payloads, which are close to the answers.
+func (f *linkFinder) search(ctx context.Context) ([]int, error) {
+	var firstRates []int
+	// The limit makes the collector work harder if the estimate is too low. The real processes
+	// need the memory afterwards.
+	budget := min(getMemoryBudget(), debug.SetMemoryLimit(-1))
+	defer debug.FreeOSMemory()
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(budget))
+	fittingCount := budget / (1 + f.rates.Codec.ReadingCount*probeBytesPerReading)
+	parallelism := int(max(1, min(int64(runtime.GOMAXPROCS(0)), maxProbeParallelism, fittingCount)))
+	for _, payload := range []eval.Rate{f.rates.Codec.HighNominal, f.rates.Codec.Nominal} {
+		firstRates = append(firstRates, listRates(max(minSearchKbps, int(0.7*payload.PeakKbps)), max(2*minSearchKbps, int(1.3*payload.PeakKbps)), max(1, parallelism/2))...)
+	}
+	search := rateSearch{parallelism: parallelism, probe: f.simulate, onResult: func(kbps int, report *check.Report) {
+		f.addProbe(kbps, false, report)
+	}}
+	return search.findRates(ctx, firstRates, meetsMinimum, meetsNominal)
+}
+
+// getMemoryBudget returns three quarters of the free memory, or no limit if that is unknown.
+func getMemoryBudget() int64 {
+	if proc, err := procfs.NewDefaultFS(); err == nil {
+		if memory, err := proc.Meminfo(); err == nil && memory.MemAvailableBytes != nil {
+			return int64(*memory.MemAvailableBytes / 4 * 3)
+		}
+	}
+	return math.MaxInt64
+}
+
+func (f *linkFinder) simulate(ctx context.Context, kbps int) (check.Report, error) {
+	options := f.options.Options
+	options.LinkKbps = float64(kbps)
+	result, err := deterministic.Run(ctx, deterministic.Options{
+		Workload: f.workload, Scenario: options.AdjustScenario(f.workload), Seed: options.Workload.Seed, SkipHistory: true,
+	})
+	if errors.Is(err, deterministic.ErrNoProgress) {
+		// The link cannot even carry the registrations. The zero report meets no criterion.
+		return check.Report{}, nil
+	}
+	return result.Report, err
+}
+
+// confirm runs real processes at rising rates from kbps on, until one sets goal, a field of f.rates.
+func (f *linkFinder) confirm(ctx context.Context, kbps int, goal *int) error {
+	options, rates := f.options, &f.rates
+	for attempt := 0; attempt < maxConfirmAttempts && *goal == 0; attempt++ {
+		options.LinkKbps = float64(kbps)
+		result, err := Run(ctx, options)
+		if err == nil {
+			err = result.Err()
+		}
+		if err != nil {
+			return fmt.Errorf("confirm %d kbps: %w", kbps, err)
+		}
+		f.addProbe(kbps, true, &result.Report)
+		if rates.MinLinkKbps == 0 {
+			if rates.Result = result; meetsMinimum(&result.Report) {
+				rates.MinLinkKbps = kbps
+			}
+		}
+		if meetsNominal(&result.Report) {
+			rates.NominalLinkKbps = kbps
+		}
+		kbps = int(math.Ceil(float64(kbps) * (1 + math.Ldexp(firstConfirmStep, attempt))))
+	}
+	return nil
+}
+
+func (f *linkFinder) addProbe(kbps int, isReal bool, report *check.Report) {
+	probe := Probe{kbps, isReal, meetsMinimum(report), meetsNominal(report), report.Priorities}
+	f.rates.Probes = append(f.rates.Probes, probe)
+	fmt.Fprintln(f.options.Progress, probe)
+}
+
+func (p Probe) String() string {
+	kind, verdict := "virtual time", "too slow"
+	if p.IsReal {
+		kind = "real processes"
+	}
+	if p.MeetsNominal {
+		verdict = "sufficient without widening"
+	} else if p.MeetsMinimum {
+		verdict = "sufficient"
+	}
+	return fmt.Sprintf("%d kbps, %s: %s (high fresh and nominal %.3f%%, normal fresh %.2f%%, low fresh %.2f%%)", p.LinkKbps, kind, verdict,
+		100*p.Priorities.High.FreshNominalFraction, 100*p.Priorities.Normal.FreshFraction, 100*p.Priorities.Low.FreshFraction)
+}
+
+// WriteText prints the rates, the codec's report and the run at the minimum rate.
+func (l *LinkRates) WriteText(output io.Writer) error {
+	fmt.Fprintf(output, "Minimum link rate: %d kbps\nNominal link rate: %d kbps\n\n", l.MinLinkKbps, l.NominalLinkKbps)
+	codecErr := l.Codec.WriteText(output)
+	fmt.Fprintln(output)
+	return errors.Join(codecErr, l.Result.WriteText(output))
+}

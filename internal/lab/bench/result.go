@@ -1,0 +1,153 @@
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"text/tabwriter"
+	"time"
+
+	"twinsync.example/twinsync/internal/lab/check"
+	"twinsync.example/twinsync/internal/lab/linkemu"
+	"twinsync.example/twinsync/internal/lab/localcluster"
+)
+
+// Result is the report of one run. docs/bench.md defines its fields.
+type Result struct {
+	Devices     int     `json:"devices"`
+	DurationS   float64 `json:"duration_s"`
+	LinkKbps    float64 `json:"link_kbps"`
+	Subscribers int     `json:"subscribers"`
+	Readings    int64   `json:"readings"`
+	check.Report
+
+	WireBitsPerReading    float64 `json:"wire_bits_per_reading"`
+	PayloadBitsPerReading float64 `json:"payload_bits_per_reading"`
+	SuppressedFraction    float64 `json:"suppressed_fraction"`
+	UplinkKbpsMean        float64 `json:"uplink_kbps_mean"`
+	UplinkKbpsPeak        float64 `json:"uplink_kbps_peak"`
+	DownlinkKbpsMean      float64 `json:"downlink_kbps_mean"`
+
+	FailoverKeyframes uint64 `json:"failover_keyframes"`
+	Keyframes         uint64 `json:"keyframes"`
+	Elections         uint64 `json:"elections"`
+	Divergences       uint64 `json:"divergences"`
+	LocalRepairs      uint64 `json:"local_repairs"`
+	BackfillReadings  uint64 `json:"backfill_readings"`
+	// SubscriberGaps counts the times that a subscriber was told that it had missed samples.
+	SubscriberGaps int64 `json:"subscriber_gaps"`
+	// DrainS is the time from the end of the run until no device held an unsaved reading.
+	DrainS float64 `json:"drain_s"`
+
+	Phases     []Phase              `json:"phases"`
+	Outage     *check.Outage        `json:"outage,omitempty"`
+	Requests   map[string]Latency   `json:"requests"`
+	Resources  map[string]Resources `json:"resources"`
+	Protection *ProtectionCounts    `json:"protection,omitempty"`
+	// Footprints holds one element per running process and footprintInterval.
+	Footprints []localcluster.Footprint `json:"footprints,omitempty"`
+	// Failures describes what went wrong besides a violation, such as a replica that did not rejoin.
+	Failures []string `json:"failures,omitempty"`
+
+	// uplinkBytes and downlinkBytes hold one count per linkemu.IntervalLength of the run.
+	uplinkBytes, downlinkBytes []int64
+	linkRates                  []point
+}
+
+// Resources describes the processes of one role during the run.
+type Resources struct {
+	Processes int `json:"processes"`
+	// Cores is the mean CPU use of all of them together.
+	Cores float64 `json:"cores"`
+	// PeakMemoryMB is the highest resident size of one of them.
+	PeakMemoryMB float64 `json:"peak_memory_mb"`
+}
+
+// Err returns an error if a promise was broken or the system did not recover.
+func (r *Result) Err() error {
+	errs := []error{r.Report.Err()}
+	for _, failure := range r.Failures {
+		errs = append(errs, errors.New(failure))
+	}
+	return errors.Join(errs...)
+}
+
+func (r *Result) getBitsPerReading(byteCount int64) float64 {
+	return 8 * float64(byteCount) / float64(max(1, r.Readings))
+}
+
+func sumBytes(intervals []int64) (total int64) {
+	for _, byteCount := range intervals {
+		total += byteCount
+	}
+	return total
+}
+
+func getKbps(intervals []int64) float64 {
+	return 8 * float64(sumBytes(intervals)) / float64(int64(max(1, len(intervals)))*linkemu.IntervalLength.Milliseconds())
+}
+
+// addLinkUse sets the rates over the run, and the bits per reading over the run and the drain.
+// status starts at the run's first interval.
+func (r *Result) addLinkUse(status *linkemu.Status) {
+	up, down := status.Uplink.Intervals, status.Downlink.Intervals
+	r.WireBitsPerReading = r.getBitsPerReading(sumBytes(up) + sumBytes(down))
+	count := min(len(up), len(down), int(r.DurationS/linkemu.IntervalLength.Seconds()))
+	r.uplinkBytes, r.downlinkBytes = up[:count], down[:count]
+	r.UplinkKbpsMean, r.DownlinkKbpsMean = getKbps(r.uplinkBytes), getKbps(r.downlinkBytes)
+	r.UplinkKbpsPeak = (&linkemu.Counters{Intervals: r.uplinkBytes}).GetPeakKbps(time.Second)
+}
+
+// WriteText prints the result for a person.
+func (r *Result) WriteText(output io.Writer) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	printf := func(format string, arguments ...any) { fmt.Fprintf(table, format+"\n", arguments...) }
+	printf("%d devices wrote %d readings in %v s on %v kbps.", r.Devices, r.Readings, r.DurationS, r.LinkKbps)
+	printf("Checked %d live values and %d history values.", r.ValuesChecked, r.HistoryValuesChecked)
+	printf("Uplink %.0f kbps mean, %.0f peak; downlink %.1f kbps; %.2f wire and %.2f payload bits per reading; %.1f%% suppressed.",
+		r.UplinkKbpsMean, r.UplinkKbpsPeak, r.DownlinkKbpsMean, r.WireBitsPerReading, r.PayloadBitsPerReading, 100*r.SuppressedFraction)
+	printf("%d keyframes, %d of them for failover; %d elections; %d divergences; %d local repairs; %d level changes, %d oscillations; drained in %.1f s.",
+		r.Keyframes, r.FailoverKeyframes, r.Elections, r.Divergences, r.LocalRepairs, r.LevelChanges, r.Oscillations, r.DrainS)
+
+	if counts := r.Protection; counts != nil {
+		printf("Condition %s: %d events, %d guards applied, %d leased values.", counts.Condition, counts.ConditionEvents, counts.GuardsApplied, counts.LeasedValues)
+	}
+
+	printf("\nlag, ms\tp50\tp99\tp99.9\tmax\tfresh\tnominal")
+	printLag := func(name string, lag check.PriorityReport) {
+		printf("%s\t%d\t%d\t%d\t%d\t%.3f%%\t%.3f%%", name, lag.LagMsP50, lag.LagMsP99, lag.LagMsP999, lag.LagMsMax, 100*lag.FreshFraction, 100*lag.NominalFraction)
+	}
+	printLag("high", r.Priorities.High)
+	printLag("normal", r.Priorities.Normal)
+	printLag("low", r.Priorities.Low)
+	printf("worst: %s\t\t%d\t%d\t%d", r.WorstDevice.Name, r.WorstDevice.LagMsP99, r.WorstDevice.LagMsP999, r.WorstDevice.LagMsMax)
+
+	printf("\nat, s\tmax high lag\thigh fresh\tall fresh\twidened\tnominal\treplicas\tevent (times in ms after it)")
+	for _, phase := range r.Phases {
+		printf("%v\t%d\t%s\t%s\t%s\t%s\t%s\t%s", phase.AtS, phase.HighLagMsMax, formatMs(phase.HighFreshAfterMs), formatMs(phase.AllFreshAfterMs),
+			formatMs(phase.WidenedAfterMs), formatMs(phase.NominalAfterMs), formatMs(phase.ReplicasReadyAfterMs), phase.Event)
+	}
+	printf("\nrequest\tanswered\tfailed\tp50, ms\tp99, ms\tmax, ms")
+	for _, name := range slices.Sorted(maps.Keys(r.Requests)) {
+		latency := r.Requests[name]
+		printf("%s\t%d\t%d\t%.2f\t%.2f\t%.1f", name, latency.Answered, latency.Failed, latency.MsP50, latency.MsP99, latency.MsMax)
+	}
+	printf("\nrole\tprocesses\tcores\tpeak MB")
+	for _, role := range slices.Sorted(maps.Keys(r.Resources)) {
+		resources := r.Resources[role]
+		printf("%s\t%d\t%.2f\t%.0f", role, resources.Processes, resources.Cores, resources.PeakMemoryMB)
+	}
+	if r.Err() == nil {
+		printf("\nNo promise was broken.")
+	}
+	return table.Flush()
+}
+
+func formatMs(milliseconds *int64) string {
+	if milliseconds == nil {
+		return "-"
+	}
+	return fmt.Sprint(*milliseconds)
+}

@@ -1,0 +1,173 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/client"
+	"twinsync.example/twinsync/internal/lab/check"
+)
+
+// ageCheckInterval is the time between checks of one device's locally aged values.
+const ageCheckInterval = 100 * time.Millisecond
+
+// newClient returns a client with failover that prefers the replica with index modulo their count.
+func (r *run) newClient(index int) (*client.Client, error) {
+	urls := r.cluster.APIURLs
+	first := index % len(urls)
+	return client.New(client.Options{URLs: slices.Concat(urls[first:], urls[:first]), Token: r.cluster.Token, TLSConfig: r.cluster.TLSConfig})
+}
+
+// subscriber follows every stream of some devices through the Go client and checks every sample.
+type subscriber struct {
+	*run
+	index         int
+	deviceIndexes []int
+	subscription  *client.Subscription
+	observer      *check.Client
+	// streams maps a client.Device's Index and channel to the checker's stream. It is nil for a
+	// device that is not in the workload.
+	streams [][]check.Stream
+}
+
+// selectDevices returns the devices that a subscriber follows, and the patterns for them.
+// Subscriber 0 follows all. The others' devices are random, so no two share a selection.
+func (r *run) selectDevices(subscriberIndex int) (deviceIndexes []int, patterns []string) {
+	deviceIndexes = rand.New(rand.NewPCG(r.options.Workload.Seed, uint64(subscriberIndex))).Perm(len(r.table.devices))
+	count := r.options.DevicesPerSubscriber
+	if subscriberIndex == 0 || count <= 0 || count >= len(deviceIndexes) {
+		slices.Sort(deviceIndexes)
+		return deviceIndexes, []string{r.table.formatStream("*", "*")}
+	}
+	for _, index := range deviceIndexes[:count] {
+		patterns = append(patterns, r.table.formatStream(r.table.devices[index].Name, "*"))
+	}
+	return deviceIndexes[:count], patterns
+}
+
+// runSubscriber returns when ctx ends.
+func (r *run) runSubscriber(ctx context.Context, index int) error {
+	deviceIndexes, patterns := r.selectDevices(index)
+	observer := r.checker.AddPartialSubscriber(fmt.Sprint("subscriber ", index), deviceIndexes)
+	connection, err := r.newClient(index)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	s := &subscriber{run: r, index: index, deviceIndexes: deviceIndexes, subscription: connection.NewSubscription(patterns...), observer: observer}
+	ageErr := make(chan error, 1)
+	ageCtx, stopAgeChecks := context.WithCancel(ctx)
+	go func() { ageErr <- s.checkAges(ageCtx) }()
+	err = s.subscription.Run(ctx, s.handleUpdate)
+	stopAgeChecks()
+	observer.SampleLag(time.Now().UnixMilli())
+	if otherErr := <-ageErr; ctx.Err() != nil {
+		return otherErr
+	}
+	return fmt.Errorf("subscriber %d: %w", index, err)
+}
+
+// findStreams returns the checker's stream for each of the device's channels, or nil.
+func (r *run) findStreams(device *client.Device) []check.Stream {
+	streams := make([]check.Stream, len(device.Channels))
+	for index, channel := range device.Channels {
+		var isKnown bool
+		if streams[index], isKnown = r.table.streams[r.table.formatStream(device.Name, channel.Name)]; !isKnown {
+			return nil
+		}
+	}
+	return streams
+}
+
+func (s *subscriber) handleUpdate(update *client.Update) error {
+	now := time.Now()
+	if err := s.truth.catchUp(now); err != nil {
+		return err
+	}
+	s.observer.SampleLag(now.UnixMilli())
+	if update.Missed != nil {
+		s.missedCount.Add(1)
+	}
+	if update.Snapshot {
+		s.observer.ResetAnnouncements()
+	}
+	for _, device := range update.Devices {
+		s.streams = append(s.streams, make([][]check.Stream, max(0, device.Index+1-len(s.streams)))...)
+		s.streams[device.Index] = s.findStreams(device)
+	}
+	for _, announcement := range update.Announcements {
+		s.observeAnnouncement(announcement)
+	}
+	for index := range update.Rows {
+		s.observeRow(&update.Rows[index], update.Snapshot)
+	}
+	return nil
+}
+
+func (s *subscriber) observeAnnouncement(announcement *apiv1.Announcement) {
+	deviceIndex, isKnown := s.table.deviceIndexes[announcement.GetDevice()]
+	if !isKnown {
+		return
+	}
+	effectiveMs := announcement.GetEffectiveTime().AsTime().UnixMilli()
+	s.observer.ObserveAnnouncement(check.Announcement{
+		Device: deviceIndex, Priority: priorities[announcement.GetPriority()], Level: uint8(announcement.GetNewLevel()), EffectiveMs: effectiveMs,
+	})
+	for _, change := range announcement.GetChanges() {
+		stream := s.table.streams[s.table.formatStream(announcement.GetDevice(), change.GetChannel())]
+		if announcement.GetKind() == apiv1.AnnouncementKind_ANNOUNCEMENT_KIND_LEASE_START {
+			s.observer.ObserveLease(stream, change.GetNewBound(), effectiveMs)
+		} else if announcement.GetKind() == apiv1.AnnouncementKind_ANNOUNCEMENT_KIND_LEASE_END {
+			s.observer.ObserveLease(stream, 0, effectiveMs)
+		}
+	}
+}
+
+func (s *subscriber) observeRow(row *client.Row, isSnapshot bool) {
+	streams := s.streams[row.Device.Index]
+	if streams == nil || s.isFromEarlierRun(row.AsOfMs) {
+		return
+	}
+	for index := range row.Len() {
+		received := row.At(index)
+		stream := streams[received.Channel]
+		sample := check.Sample{AsOfMs: row.AsOfMs, Value: received.Number, Bound: received.Bound, Quality: received.Quality}
+		if isSnapshot {
+			s.observer.ObserveValue(stream, sample)
+		} else {
+			s.observer.ObserveUpdate(stream, sample)
+		}
+		if s.index == 0 && s.protection != nil {
+			s.protection.observeLiveSample(stream, &sample)
+		}
+	}
+}
+
+// checkAges reads the subscription's held values as a job would. It runs beside the handler, so
+// it also covers the times at which no replica answers.
+func (s *subscriber) checkAges(ctx context.Context) error {
+	observer := s.checker.AddReader(fmt.Sprint("the held values of subscriber ", s.index))
+	checkCount := rand.IntN(len(s.table.devices))
+	return repeatUntilDone(ctx, ageCheckInterval, func() error {
+		checkCount++
+		deviceIndex := s.deviceIndexes[checkCount%len(s.deviceIndexes)]
+		for channel := range s.table.devices[deviceIndex].Channels {
+			stream := check.Stream{Device: deviceIndex, Channel: channel}
+			value, isHeld := s.subscription.FindValue(s.table.getName(stream))
+			now := time.Now()
+			if !isHeld || s.isFromEarlierRun(value.AsOf.UnixMilli()) {
+				continue
+			}
+			if err := s.truth.catchUp(now); err != nil {
+				return err
+			}
+			observer.ObserveValue(stream, check.Sample{AsOfMs: value.AsOf.UnixMilli(), Value: value.Number, Bound: value.Bound, Quality: value.Quality})
+			observer.CheckAge(stream, value.GetAge().Milliseconds(), value.IsStale(), now.UnixMilli())
+		}
+		return nil
+	})
+}

@@ -1,0 +1,59 @@
+package clusterdriver
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/shore/cluster/clustertest"
+)
+
+// The checker compares cluster time with true time at every read.
+func TestOneWrongClockNeverMovesClusterTime(t *testing.T) {
+	for _, offsetMs := range []int64{-tenYearsMs, -5000, 5000, tenYearsMs} {
+		for wrongIndex := range 3 {
+			t.Run(fmt.Sprint(offsetMs, " ms on node ", wrongIndex), func(t *testing.T) {
+				s := newSimulation(t, 1, 3, clustertest.NewSite(site, 0, 1, 2))
+				s.hosts[wrongIndex].wallOffsetMs = offsetMs
+				for range 2 { // the bootstrap, and a restart of all three
+					s.start(s.hosts...)
+					s.waitForConvergence()
+					s.run(7 * time.Second)
+					s.kill(s.hosts[(wrongIndex+1)%3])
+					count := s.checker.barrierCount
+					if s.run(7 * time.Second); s.checker.barrierCount == count {
+						s.fail("no read passed with one replica down")
+					}
+					s.crash(s.hosts...)
+					s.run(time.Second)
+				}
+			})
+		}
+	}
+}
+
+func TestNewClusterFollowsALastingMajorityForwardButNeverBack(t *testing.T) {
+	s, _, _, _ := startSite(t, 1)
+	stepClocks := func(offsetMs int64, duration time.Duration) {
+		s.hasWorkload = false
+		s.run(time.Second)
+		for _, h := range s.hosts {
+			h.wallOffsetMs = offsetMs
+		}
+		s.run(duration)
+		s.hasWorkload = true
+		s.run(time.Second)
+	}
+	stepClocks(tenYearsMs, 10*time.Second)
+	stepClocks(0, 10*time.Second)
+	s.checker.expectedTimeOffsetMs = time.Hour.Milliseconds()
+	stepClocks(time.Hour.Milliseconds(), 320*time.Second)
+	stepClocks(0, 10*time.Second)
+	s.crash(s.hosts...)
+	s.run(20 * time.Second)
+	s.start(s.hosts...)
+	count := s.checker.barrierCount
+	if s.run(2 * time.Second); s.checker.barrierCount == count {
+		s.fail("no read passed after the restart")
+	}
+}

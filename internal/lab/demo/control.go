@@ -1,0 +1,127 @@
+package demo
+
+import (
+	"context"
+	"crypto/subtle"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"twinsync.example/twinsync/internal/lab/localcluster"
+	"twinsync.example/twinsync/internal/lab/workload"
+)
+
+const (
+	stormAction = "storm"
+	// stormLength is how long a front takes to pass, during which another is refused.
+	stormLength = 50 * time.Second
+)
+
+// faultActions are the dashboard's buttons, other than stormAction.
+var faultActions = map[string]workload.Event{
+	"rain_fade": {
+		Action: workload.ActionSetLink, ForS: new(workload.Seconds(30)),
+		Link: json.RawMessage(`{"rate_kbps": 400, "loss_percent": 5, "loss_burst": 4}`),
+	},
+	"link_cut":    {Action: workload.ActionLinkDown, ForS: new(workload.Seconds(15))},
+	"leader_kill": {Action: workload.ActionKill, Target: workload.TargetActiveReplica, ForS: new(workload.Seconds(10))},
+}
+
+// control serves the endpoint through which the dashboard injects faults and reads the truth.
+type control struct {
+	cluster *localcluster.Cluster
+
+	mutex sync.Mutex
+	// busyUntil holds when each action that was started ends.
+	busyUntil map[string]time.Time
+	isStopped bool
+	actions   sync.WaitGroup
+}
+
+// serveControl returns once ctx has ended and no action is in progress.
+func serveControl(ctx context.Context, cluster *localcluster.Cluster, listener net.Listener) error {
+	c := &control{cluster: cluster, busyUntil: map[string]time.Time{}}
+	routes := http.NewServeMux()
+	routes.HandleFunc("POST /actions/{name}", func(w http.ResponseWriter, r *http.Request) {
+		reply, status, err := c.startAction(ctx, r.PathValue("name"))
+		writeReply(w, reply, status, err)
+	})
+	readings := newReadingSource(cluster.Workload, cluster.StartTime)
+	routes.HandleFunc("GET /readings", func(w http.ResponseWriter, r *http.Request) {
+		reply, err := readings.read(r.URL.Query(), time.Now())
+		writeReply(w, reply, http.StatusBadRequest, err)
+	})
+	server := &http.Server{Handler: requireToken(cluster.Token, routes), ReadHeaderTimeout: 5 * time.Second}
+	context.AfterFunc(ctx, func() { _ = server.Close() })
+	err := server.Serve(listener)
+	c.mutex.Lock()
+	c.isStopped = true
+	c.mutex.Unlock()
+	c.actions.Wait()
+	if errors.Is(err, http.ErrServerClosed) {
+		return nil
+	}
+	return err
+}
+
+// requireToken admits every origin, because the token, not the origin, is the authority.
+func requireToken(token string, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Access-Control-Allow-Origin", "*")
+		w.Header().Set("Access-Control-Allow-Headers", "Authorization, Content-Type")
+		switch {
+		case r.Method == http.MethodOptions:
+			w.WriteHeader(http.StatusNoContent)
+		case subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+token)) != 1:
+			writeReply(w, nil, http.StatusUnauthorized, errors.New("the Authorization header must hold the demo's bearer token"))
+		default:
+			next.ServeHTTP(w, r)
+		}
+	})
+}
+
+// writeReply sends reply as JSON, or err with errorStatus.
+func writeReply(w http.ResponseWriter, reply any, errorStatus int, err error) {
+	w.Header().Set("Content-Type", "application/json")
+	if err != nil {
+		w.WriteHeader(errorStatus)
+		reply = map[string]string{"message": err.Error()}
+	}
+	_ = json.NewEncoder(w).Encode(reply) // It fails only if the client has gone.
+}
+
+type actionReply struct {
+	DurationS float64 `json:"duration_s"`
+}
+
+// startAction returns an HTTP status with its error.
+func (c *control) startAction(ctx context.Context, name string) (actionReply, int, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	event, isFault := faultActions[name]
+	duration := stormLength
+	switch {
+	case !isFault && name != stormAction:
+		return actionReply{}, http.StatusNotFound, fmt.Errorf("action %q is not storm, rain_fade, link_cut or leader_kill", name)
+	case c.isStopped || time.Now().Before(c.busyUntil[name]):
+		return actionReply{}, http.StatusConflict, fmt.Errorf("action %s is still in progress", name)
+	case isFault:
+		duration = event.ForS.Duration()
+		c.actions.Go(func() {
+			if err := c.cluster.Inject(ctx, event); err != nil {
+				slog.Error("a dashboard action failed", "action", name, "error", err)
+			}
+		})
+	default:
+		if err := c.cluster.TriggerStorm(); err != nil {
+			return actionReply{}, http.StatusConflict, err
+		}
+	}
+	c.busyUntil[name] = time.Now().Add(duration)
+	return actionReply{duration.Seconds()}, http.StatusOK, nil
+}

@@ -1,0 +1,89 @@
+// Package demo runs a local cluster for a person: it says how to read the twins, shows a status
+// line, and lets the dashboard inject faults.
+package demo
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"twinsync.example/twinsync/api/twinsync/v1/twinsyncv1connect"
+	"twinsync.example/twinsync/internal/lab/localcluster"
+	"twinsync.example/twinsync/internal/ops/runfile"
+)
+
+// sampledDeviceCount is the number of devices from which the workload's figures are extrapolated.
+const sampledDeviceCount = 100
+
+// Run serves until ctx ends or, if options.Workload.Duration is set, until that has passed.
+func Run(ctx context.Context, options localcluster.Options, output io.Writer) (err error) {
+	// A trace ends, because a row's as-of time is promised to be start_time plus its time.
+	options.Workload.Endless = options.Workload.Duration == 0 && options.Workload.TraceDirectory == ""
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return err
+	}
+	defer func() { _ = listener.Close() }()
+	options.ControlURL, options.TolerateCrashes = "http://"+listener.Addr().String(), true
+	fmt.Fprintln(output, "Starting 3 twins, 2 gateways, the link emulator and the simulated devices.")
+	cluster, clusterCtx, err := localcluster.Start(ctx, options)
+	if err != nil {
+		if ctx.Err() != nil {
+			return nil
+		}
+		return err
+	}
+	defer func() { err = errors.Join(err, cluster.Close()) }()
+	if err := runfile.SetCurrent(cluster.DataDirectory); err != nil {
+		slog.Warn("the readers' commands will not find this demo without flags", "error", err)
+	}
+
+	runCtx, stop := context.WithCancel(clusterCtx)
+	defer stop()
+	group, runCtx := errgroup.WithContext(runCtx)
+	group.Go(func() error { return cluster.Play(runCtx) })
+	group.Go(func() error { return serveControl(runCtx, cluster, listener) })
+	group.Go(func() error {
+		if err := printIntroduction(cluster, output); err != nil {
+			return err
+		}
+		showStatus(runCtx, cluster, output)
+		return nil
+	})
+	if duration := options.Workload.Duration; duration > 0 {
+		cluster.SleepUntil(runCtx, duration)
+		stop()
+	}
+	return group.Wait()
+}
+
+func printIntroduction(cluster *localcluster.Cluster, output io.Writer) error {
+	w, link := cluster.Workload, cluster.Workload.Scenario.Link
+	streamCount := 0
+	for _, device := range w.Devices {
+		streamCount += len(device.Channels)
+	}
+	fmt.Fprintf(output, "\n%d devices, %d streams, over %v kbps with %v ms delay and %v%% loss.\n\n",
+		len(w.Devices), streamCount, link.RateKbps, link.DelayMs, link.LossPercent)
+	fmt.Fprintf(output, "  Dashboard  %s/#token=%s\n", cluster.APIURLs[0], cluster.Token)
+	fmt.Fprintf(output, "  Processes  %s\n", filepath.Join(cluster.DataDirectory, runfile.Name))
+	stream := localcluster.DefaultSite + "/" + w.Devices[0].Name + "/" + w.Devices[0].Channels[0].Name
+	fmt.Fprintf(output, "  Read       twinsync get %s\n\n", quoteForShell(stream))
+	fmt.Fprintf(output, "  curl -H 'Authorization: Bearer %s' -H 'Content-Type: application/json' \\\n    -d %s %s%s\n\n",
+		cluster.Token, quoteForShell(fmt.Sprintf(`{"streams": [%q]}`, stream)), cluster.APIURLs[0], twinsyncv1connect.TwinServiceGetValuesProcedure)
+	figures, err := w.MeasureHold(min(len(w.Devices), sampledDeviceCount))
+	if err == nil {
+		fmt.Fprintf(output, "%v\nPress Ctrl-C to stop.\n\n", figures)
+	}
+	return err
+}
+
+// quoteForShell keeps a trace's device and channel names text in a command that the user pastes.
+func quoteForShell(text string) string { return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'" }

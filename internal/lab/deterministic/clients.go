@@ -1,0 +1,170 @@
+package deterministic
+
+import (
+	"math"
+	"time"
+
+	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/lab/check"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/twin"
+)
+
+const (
+	// clientTimeout is the silence after which a client turns to the next replica.
+	clientTimeout = 300 * time.Millisecond
+	readInterval  = 20 * time.Millisecond
+)
+
+func (s *simulation) createClients(duration time.Duration) {
+	var truths []*check.Truth
+	for _, device := range s.devices {
+		truths = append(truths, device.truth)
+	}
+	s.checker = check.New(truths, check.Options{StartMs: getTimeMs(s.start), EndMs: getTimeMs(s.start + duration)})
+	s.subscriber = &subscriber{simulation: s, client: s.checker.AddSubscriber("subscriber")}
+	s.reader = &reader{simulation: s, client: s.checker.AddReader("reader")}
+}
+
+func getSample(value twin.Value) check.Sample {
+	return check.Sample{AsOfMs: value.AsOfMs, Value: value.Value, Bound: value.Bound, Quality: value.Quality}
+}
+
+func (s *simulation) convertAnnouncement(announcement twin.Announcement) check.Announcement {
+	return check.Announcement{
+		Device: s.deviceIndexes[announcement.Device.Name], Priority: announcement.Priority,
+		Level: announcement.NewLevel, EffectiveMs: announcement.EffectiveMs,
+	}
+}
+
+// subscriber follows every stream on one replica, and resumes on another from its log position.
+type subscriber struct {
+	*simulation
+	client       *check.Client
+	replicaIndex int
+	index        uint64
+	switchAt     time.Duration
+}
+
+func (u *subscriber) step() {
+	replica := u.replicas[u.replicaIndex]
+	machine := replica.getMachine()
+	if machine == nil || u.now >= u.switchAt {
+		u.replicaIndex, u.switchAt = (u.replicaIndex+1)%len(u.replicas), u.now+clientTimeout
+		return
+	}
+	if replica.isPaused {
+		return
+	}
+	u.client.SampleLag(u.getTrueTimeMs())
+	batches, _, isRetained := machine.Twin.ReadBatches(u.index)
+	if !isRetained {
+		machine.Twin.View(u.readSnapshot)
+	}
+	for _, batch := range batches {
+		u.readBatch(batch)
+	}
+}
+
+func (u *subscriber) readSnapshot(view *twin.View) {
+	if view.Index() <= u.index {
+		return
+	}
+	u.index, u.switchAt = view.Index(), u.now+clientTimeout
+	for _, device := range view.Devices() {
+		deviceIndex := u.deviceIndexes[device.Name]
+		for priority := range schema.Priority(schema.PriorityCount) {
+			u.client.ObserveAnnouncement(check.Announcement{Device: deviceIndex, Priority: priority, Level: view.GetLane(device, priority).Level})
+		}
+		for channel := range device.Schema.Channels {
+			u.client.ObserveValue(check.Stream{Device: deviceIndex, Channel: channel}, getSample(view.GetValue(device, channel)))
+		}
+	}
+}
+
+func (u *subscriber) readBatch(batch *twin.Batch) {
+	u.index, u.switchAt = batch.Index, u.now+clientTimeout
+	for _, announcement := range batch.Announcements {
+		u.client.ObserveAnnouncement(u.convertAnnouncement(announcement))
+	}
+	for _, update := range batch.Updates {
+		deviceIndex, rows := u.deviceIndexes[update.Device.Name], &update.Rows
+		for row, timeMs := range rows.Times {
+			for column, channel := range update.Device.Schema.Lanes[update.Priority].Indexes {
+				if cell := row*rows.Width + column; rows.Qualities[cell] != schema.Absent {
+					sample := check.Sample{AsOfMs: timeMs, Value: rows.Values[cell], Bound: update.GetBound(row, column), Quality: rows.Qualities[cell]}
+					u.client.ObserveUpdate(check.Stream{Device: deviceIndex, Channel: channel}, sample)
+				}
+			}
+		}
+	}
+}
+
+// reader reads one device at a time and rotates over the replicas, as a plain HTTP client does.
+type reader struct {
+	*simulation
+	client *check.Client
+	// requestCount identifies the request in progress; the answer to an earlier one is ignored.
+	requestCount int
+	nextAt       time.Duration
+}
+
+func (r *reader) step() {
+	if r.now < r.nextAt {
+		return
+	}
+	r.requestCount++
+	request, askedAtMs := r.requestCount, r.getTrueTimeMs()
+	replica := r.replicas[request%len(r.replicas)]
+	if r.nextAt = r.now + clientTimeout; !replica.isRunning {
+		r.nextAt = r.now + readInterval
+		return
+	}
+	replica.inbox.add(r.now, func() {
+		replica.driver.Barrier(replica.getNow(), siteName, func(err error) {
+			if request != r.requestCount {
+				return
+			}
+			if r.nextAt = r.now + readInterval; err == nil {
+				// Consecutive requests read one device on every replica, which exposes any that lags.
+				r.readDevice(replica, request/(2*len(r.replicas))%len(r.devices), askedAtMs)
+			}
+		})
+	})
+}
+
+func (r *reader) readDevice(replica *replicaProcess, deviceIndex int, askedAtMs int64) {
+	nowMs, isTimeValid := replica.driver.NowMs(replica.getNow())
+	if !isTimeValid {
+		return
+	}
+	replica.getMachine().Twin.View(func(view *twin.View) {
+		device, isKnown := view.FindDevice(r.devices[deviceIndex].name)
+		for index, channel := range r.devices[deviceIndex].schema.Channels {
+			var value twin.Value
+			if isKnown {
+				value = view.GetValue(device, index)
+			}
+			stream, age := check.Stream{Device: deviceIndex, Channel: index}, clock.GetAge(nowMs, value.OriginMs)
+			r.client.ObserveValue(stream, getSample(value))
+			r.client.CheckAge(stream, age.Milliseconds(), age >= channel.StaleAfter(schema.DefaultLagLimits()), askedAtMs)
+		}
+	})
+}
+
+// findNewestSite returns the twin that has applied the most, or nil.
+func (s *simulation) findNewestSite() (newest *twin.Site) {
+	for _, replica := range s.replicas {
+		if machine := replica.getMachine(); machine != nil && (newest == nil || machine.Twin.GetStatus().Index > newest.GetStatus().Index) {
+			newest = machine.Twin
+		}
+	}
+	return newest
+}
+
+func (s *simulation) logAnnouncements(site *twin.Site) error {
+	return site.ListAnnouncements(twin.AnnouncementQuery{ToMs: math.MaxInt64}, func(announcement twin.Announcement) bool {
+		s.checker.LogAnnouncement(s.convertAnnouncement(announcement))
+		return true
+	})
+}

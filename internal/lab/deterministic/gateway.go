@@ -1,0 +1,194 @@
+package deterministic
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"twinsync.example/twinsync/internal/gateway"
+	"twinsync.example/twinsync/internal/lab/linkemu"
+	"twinsync.example/twinsync/internal/link"
+	"twinsync.example/twinsync/internal/protocol/lan"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+const (
+	gatewayCount = 2
+	// handshakeFlightCount is the number of one-way trips that establish a DTLS session.
+	handshakeFlightCount = 5
+	// recordOverhead is what DTLS adds to a datagram; the bottleneck adds IP and UDP.
+	recordOverhead = link.PacketOverhead - linkemu.HeaderSize
+)
+
+func padRecord(datagram []byte) []byte { return slices.Concat(datagram, make([]byte, recordOverhead)) }
+
+func unpadRecord(record []byte) []byte { return record[:len(record)-recordOverhead] }
+
+// gatewayConnection is a DTLS session. Either end forgets it without telling the other.
+type gatewayConnection struct {
+	gateway      *gatewayProcess
+	replicaIndex int
+	receiver     link.Receiver
+}
+
+// path is a gateway's connection to one replica.
+type path struct {
+	session *gatewayConnection
+	// handshakeEnd is when the handshake in progress ends, or 0.
+	handshakeEnd time.Duration
+}
+
+// gatewayProcess is a gateway, and the gateway.Output of its core.
+type gatewayProcess struct {
+	process
+	core             *gateway.Core
+	paths            []path
+	connections      map[gateway.ConnectionID]*connection
+	lastConnectionID gateway.ConnectionID
+	inbox            queue[func()]
+	decoder          lan.Decoder
+	ticker           ticker
+}
+
+func (s *simulation) createGateways() {
+	for index := range gatewayCount {
+		g := &gatewayProcess{process: process{simulation: s, name: fmt.Sprint("gateway-", index+1)}}
+		g.boot()
+		s.gateways = append(s.gateways, g)
+	}
+}
+
+func (g *gatewayProcess) boot() {
+	if g.isRunning {
+		return
+	}
+	g.markStarted()
+	options := gateway.CoreOptions{Name: g.name, Logger: g.newLogger()}
+	options.RateKbps, options.LagLimits = int(g.Scenario.Link.RateKbps), schema.DefaultLagLimits()
+	binary.LittleEndian.PutUint64(options.Seed[:], g.random.Uint64())
+	g.core = gateway.NewCore(options, g)
+	g.paths, g.connections = make([]path, len(g.replicas)), map[gateway.ConnectionID]*connection{}
+}
+
+func (g *gatewayProcess) kill() {
+	for id := range g.connections {
+		g.CloseDevice(id)
+	}
+	g.isRunning, g.paths, g.inbox = false, nil, queue[func()]{}
+}
+
+// A gateway has no disk and no predictor.
+func (g *gatewayProcess) copyDisk() func()  { return func() {} }
+func (g *gatewayProcess) wipeDisk()         {}
+func (g *gatewayProcess) injectDivergence() {}
+
+func (g *gatewayProcess) step() {
+	for handle := range g.inbox.takeDue(g.now) {
+		handle()
+	}
+	if g.ticker.isDue(g.now, gateway.TickInterval) {
+		for index := range g.paths {
+			g.maintainPath(index)
+		}
+		g.core.Tick(g.getNow())
+	}
+}
+
+// maintainPath dials a replica that has no session or is silent. The old session serves until then.
+func (g *gatewayProcess) maintainPath(index int) {
+	path, replica := &g.paths[index], g.replicas[index]
+	isReachable := replica.isScheduled() && !g.conditions.UplinkDown && !g.conditions.DownlinkDown
+	switch {
+	case !isReachable || (path.session != nil && !g.core.IsReplicaSilent(g.getNow(), index)):
+		path.handshakeEnd = 0
+	case path.handshakeEnd == 0:
+		path.handshakeEnd = g.now + handshakeFlightCount*time.Duration(g.conditions.DelayMs*float64(time.Millisecond))
+	case g.now >= path.handshakeEnd:
+		path.session, path.handshakeEnd = &gatewayConnection{gateway: g, replicaIndex: index}, 0
+		replica.sessions = append(slices.DeleteFunc(replica.sessions, func(old *gatewayConnection) bool { return old.gateway == g }), path.session)
+		g.core.SetReplicaConnected(index, true)
+	}
+}
+
+// SendReplica implements gateway.Output.
+func (g *gatewayProcess) SendReplica(index int, packet []byte) {
+	g.uplink.Send(g.now, linkemu.Packet{Payload: padRecord(packet), Destination: g.paths[index].session})
+}
+
+// SendDevice implements gateway.Output.
+func (g *gatewayProcess) SendDevice(id gateway.ConnectionID, data []byte) {
+	if connection := g.connections[id]; connection != nil {
+		connection.received = append(connection.received, data...)
+	}
+}
+
+// CloseDevice implements gateway.Output.
+func (g *gatewayProcess) CloseDevice(id gateway.ConnectionID) {
+	if connection := g.connections[id]; connection != nil {
+		connection.isClosed = true
+		delete(g.connections, id)
+	}
+}
+
+// connection is a LAN connection, from the device's side.
+type connection struct {
+	gateway  *gatewayProcess
+	id       gateway.ConnectionID
+	received []byte
+	isClosed bool
+}
+
+// accept succeeds for a paused gateway too, since devices keep a standby connection to it.
+func (g *gatewayProcess) accept(deviceName string) *connection {
+	g.lastConnectionID++
+	c := &connection{gateway: g, id: g.lastConnectionID}
+	g.connections[c.id] = c
+	g.inbox.add(g.now, func() { g.core.Connect(c.id, deviceName) })
+	return c
+}
+
+func (c *connection) send(data []byte) {
+	if c.isClosed || len(data) == 0 {
+		return
+	}
+	g, data := c.gateway, slices.Clone(data)
+	g.inbox.add(g.now, func() {
+		g.require(decodeMessages(&g.decoder, data, func(message lan.Message) { g.core.HandleMessage(g.getNow(), c.id, message) }))
+	})
+}
+
+func (c *connection) close() {
+	if g := c.gateway; !c.isClosed {
+		g.CloseDevice(c.id)
+		g.inbox.add(g.now, func() { g.core.Disconnect(c.id) })
+	}
+}
+
+func decodeMessages(decoder *lan.Decoder, data []byte, handle func(lan.Message)) error {
+	for len(data) > 0 {
+		message, rest, err := decoder.Decode(data)
+		if err != nil {
+			return err
+		}
+		handle(message)
+		data = rest
+	}
+	return nil
+}
+
+// deliverDatagrams moves what has crossed the link into the sockets of running processes.
+func (s *simulation) deliverDatagrams() {
+	for packet, found := s.uplink.Receive(s.now); found; packet, found = s.uplink.Receive(s.now) {
+		session, datagram := packet.Destination.(*gatewayConnection), unpadRecord(packet.Payload)
+		if r := s.replicas[session.replicaIndex]; r.isRunning {
+			r.inbox.add(s.now, func() { r.handleDatagram(session, datagram) })
+		}
+	}
+	for packet, found := s.downlink.Receive(s.now); found; packet, found = s.downlink.Receive(s.now) {
+		session, datagram := packet.Destination.(*gatewayConnection), unpadRecord(packet.Payload)
+		if g := session.gateway; g.isRunning && g.paths[session.replicaIndex].session == session {
+			g.inbox.add(s.now, func() { g.require(g.core.HandleDatagram(g.getNow(), session.replicaIndex, datagram)) })
+		}
+	}
+}

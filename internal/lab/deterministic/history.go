@@ -1,0 +1,77 @@
+package deterministic
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"twinsync.example/twinsync/internal/lab/check"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/twin"
+	"twinsync.example/twinsync/internal/shore/twin/history"
+)
+
+// writtenRow identifies a row that a device wrote. Its source regenerates the samples.
+type writtenRow struct{ workloadMs, timeMs int64 }
+
+// checkHistory compares all history with what the devices wrote. It reads the replicas round-robin, so
+// that one that rejoined without its history is found; newest replaces one that does not serve.
+func (s *simulation) checkHistory(ctx context.Context, newest *twin.Site) error {
+	errs := make([]error, len(s.devices))
+	s.runParallel(len(s.devices), func(deviceIndex int) {
+		site := newest
+		if replica := s.replicas[deviceIndex%len(s.replicas)]; replica.isServing() {
+			site = replica.getMachine().Twin
+		}
+		errs[deviceIndex] = s.checkDeviceHistory(ctx, site, deviceIndex)
+	})
+	return errors.Join(errs...)
+}
+
+func (s *simulation) checkDeviceHistory(ctx context.Context, site *twin.Site, deviceIndex int) error {
+	device := s.devices[deviceIndex]
+	if device.isRunning {
+		device.markSaved()
+	}
+	truth, err := s.rebuildTruth(deviceIndex)
+	if err != nil {
+		return err
+	}
+	query := history.Query{Device: device.name, FromMs: epochMs, ToMs: s.getTrueTimeMs() + time.Minute.Milliseconds()}
+	var samples [][]check.Sample
+	for _, channel := range device.schema.Channels {
+		query.Channels, samples = append(query.Channels, channel.Name), append(samples, make([]check.Sample, 0, len(device.writtenRows)))
+	}
+	err = site.ReadHistory(ctx, query, func(page history.Page) error {
+		for _, sample := range page.Samples {
+			samples[page.Channel] = append(samples[page.Channel], check.Sample{AsOfMs: sample.TimeMs, Value: sample.Value, Bound: sample.Bound, Quality: sample.Quality})
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	for channel := range samples {
+		s.checker.CheckHistory(check.Stream{Device: deviceIndex, Channel: channel}, truth, samples[channel])
+	}
+	return nil
+}
+
+// rebuildTruth returns all that a device wrote. Its live truth keeps only what clients can still receive.
+func (s *simulation) rebuildTruth(deviceIndex int) (*check.Truth, error) {
+	device := s.devices[deviceIndex]
+	source, err := s.Workload.OpenSource(deviceIndex)
+	if err != nil {
+		return nil, err
+	}
+	truth := device.truth.CopyMarks()
+	var row schema.Block
+	for _, written := range device.writtenRows {
+		if err := errors.Join(source.SkipTo(written.workloadMs), source.Next(&row)); err != nil {
+			return nil, err
+		}
+		row.Times[0] = written.timeMs
+		truth.Record(&row, 0)
+	}
+	return truth, nil
+}

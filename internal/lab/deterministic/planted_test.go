@@ -1,0 +1,54 @@
+//go:build faults
+
+package deterministic
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// TestSimulationFindsPlantedBugs builds the simulation with one line of production code replaced,
+// and requires that a seed fails.
+func TestSimulationFindsPlantedBugs(t *testing.T) {
+	for name, bug := range map[string]struct{ file, correct, planted string }{
+		"acknowledge before fsync":    {"shore/cluster/storage/disk.go", "w.batch.Commit(pebble.Sync)", "w.batch.Commit(pebble.NoSync)"},
+		"skip the sequence check":     {"shore/twin/segment.go", "message.Sequence != target.nextSequence", "false"},
+		"read without the barrier":    {"shore/cluster/core/barrier.go", "r.reads.barriers = append(r.reads.barriers, &barrier{", "callback(nil); _ = append(r.reads.barriers, &barrier{"},
+		"leave refused rows untagged": {"edge/session/write.go", "s.markRefused(isFuture)", ""},
+		"vote after rollback":         {"shore/cluster/core/replica.go", "&recovery{answers: map[string]report{}}", "nil"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			overlay := writeOverlay(t, filepath.Join("..", "..", bug.file), bug.correct, bug.planted)
+			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-run", "TestRandomFaults", "-failfast", "-seeds", "200", ".").CombinedOutput()
+			failures := regexp.MustCompile(`seed \d+: .*`).FindAll(output, -1)
+			if len(failures) == 0 {
+				t.Fatalf("no seed failed:\n%s", output)
+			}
+			t.Logf("%d seeds failed, such as %.300s", len(failures), failures[0])
+		})
+	}
+}
+
+// writeOverlay returns the path of a build overlay in which planted replaces correct in file.
+func writeOverlay(t *testing.T, file, correct, planted string) string {
+	source, err := os.ReadFile(file)
+	if count := strings.Count(string(source), correct); err != nil || count != 1 {
+		t.Fatalf("%s has %d occurrences of %q: %v", file, count, correct, err)
+	}
+	replacement, overlay := filepath.Join(t.TempDir(), "planted.go"), filepath.Join(t.TempDir(), "overlay.json")
+	description, err := json.Marshal(map[string]map[string]string{"Replace": {file: replacement}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for path, content := range map[string]string{replacement: strings.Replace(string(source), correct, planted, 1), overlay: string(description)} {
+		if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return overlay
+}

@@ -1,0 +1,105 @@
+package deterministic
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"twinsync.example/twinsync/internal/lab/linkemu"
+	"twinsync.example/twinsync/internal/lab/workload"
+)
+
+const (
+	randomDuration = 30 * time.Second
+	tenYearsS      = 10 * 365 * 24 * 3600
+)
+
+// RunRandom simulates a small site under a workload, a link and overlapping faults that
+// options.Seed selects. It fails on a broken promise, and if the site does not recover once the
+// faults end.
+func RunRandom(ctx context.Context, options Options) (Result, error) {
+	seed := options.Seed
+	random := rand.New(rand.NewPCG(seed, 1))
+	farm, err := workload.Open(workload.Options{
+		Name: choose(random, "storm", "bad-inputs"), DeviceCount: 3 + random.IntN(3), Seed: seed,
+		BoundScale: choose(random, 1, 1, 0.01), Duration: randomDuration,
+	})
+	if err != nil {
+		return Result{}, err
+	}
+	options.Workload, options.Scenario, options.Stress = farm, newRandomScenario(random, farm.Devices), true
+	result, err := Run(ctx, options)
+	if err = errors.Join(err, result.Err(), farm.Close()); err != nil {
+		return result, fmt.Errorf("seed %d: %w", seed, err)
+	}
+	return result, nil
+}
+
+func choose[T any](random *rand.Rand, options ...T) T { return options[random.IntN(len(options))] }
+
+func newRandomScenario(random *rand.Rand, devices []workload.Device) workload.Scenario {
+	scenario := workload.Scenario{DurationS: workload.Seconds(randomDuration.Seconds()), Link: linkemu.Conditions{
+		RateKbps: choose(random, 100.0, 400, 4000), DelayMs: choose(random, 300.0, 300, 5), JitterMs: choose(random, 0.0, 30),
+		LossPercent: choose(random, 0.0, 1, 5, 20), LossBurst: choose(random, 1.0, 4),
+		DuplicatePercent: choose(random, 0.0, 5), ReorderPercent: choose(random, 0.0, 10),
+	}}
+	isReplicaClockWrong := false
+	for range 1 + random.IntN(10) {
+		event := newRandomEvent(random, devices)
+		// Cluster time tolerates one wrong replica clock.
+		if event.Action == workload.ActionClockStep && event.Target == workload.TargetActiveReplica {
+			if isReplicaClockWrong {
+				event.Target = workload.TargetGateway
+			}
+			isReplicaClockWrong = true
+		}
+		scenario.Events = append(scenario.Events, event)
+	}
+	if random.IntN(4) == 0 {
+		scenario.Events = append(scenario.Events, newQuorumEvents(random)...)
+	}
+	slices.SortStableFunc(scenario.Events, func(a, b workload.Event) int { return cmp.Compare(a.AtS, b.AtS) })
+	return scenario
+}
+
+// newQuorumEvents returns a sequence that independent draws rarely give: one follower falls
+// behind, the other loses what it acknowledged meanwhile, and then the leader stops.
+func newQuorumEvents(random *rand.Rand) []workload.Event {
+	start := workload.Seconds(3 + 15*random.Float64())
+	lagS, downS, stopS := workload.Seconds(3), workload.Seconds(0.05), workload.Seconds(5)
+	return []workload.Event{
+		{AtS: start, Action: choose(random, workload.ActionIsolate, workload.ActionPause), Target: workload.TargetStandbyReplica, ForS: &lagS},
+		{AtS: start + 2.9, Action: choose(random, workload.ActionRollback, workload.ActionWipe), Target: workload.TargetStandbyReplica, ForS: &downS, AgeS: 3},
+		{AtS: start + 2.9, Action: choose(random, workload.ActionKill, workload.ActionPause), Target: workload.TargetActiveReplica, ForS: &stopS},
+	}
+}
+
+func newRandomEvent(random *rand.Rand, devices []workload.Device) workload.Event {
+	length := workload.Seconds(random.Float64() * choose(random, 0.5, 3, 12))
+	event := workload.Event{AtS: workload.Seconds(random.Float64() * 0.9 * randomDuration.Seconds()), ForS: &length}
+	replica := choose(random, workload.TargetActiveReplica, workload.TargetStandbyReplica)
+	device := choose(random, "device:"+choose(random, devices...).Name, "devices:100")
+	event.Action = choose(random, workload.ActionKill, workload.ActionKill, workload.ActionPause, workload.ActionPause,
+		workload.ActionWipe, workload.ActionRollback, workload.ActionIsolate, workload.ActionClockStep,
+		workload.ActionDiverge, workload.ActionLinkDown, workload.ActionSetLink)
+	switch event.Action {
+	case workload.ActionKill, workload.ActionPause:
+		event.Target = choose(random, replica, replica, workload.TargetAllReplicas, workload.TargetGateway, device)
+	case workload.ActionWipe, workload.ActionRollback, workload.ActionDiverge:
+		event.Target, event.AgeS = choose(random, replica, replica, device), event.AtS*workload.Seconds(random.Float64())
+	case workload.ActionIsolate:
+		event.Target = replica
+	case workload.ActionClockStep:
+		event.Target = choose(random, workload.TargetActiveReplica, device)
+		event.OffsetS = choose[workload.Seconds](random, -tenYearsS, -5, -0.5, 0.5, 5, tenYearsS)
+	case workload.ActionLinkDown:
+		event.Direction = choose(random, "up", "down", "both")
+	case workload.ActionSetLink:
+		event.Link = fmt.Appendf(nil, `{"rate_kbps": %d, "loss_percent": %d}`, choose(random, 20, 40, 80), choose(random, 0, 5, 20))
+	}
+	return event
+}

@@ -1,0 +1,209 @@
+package deterministic
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinsync.example/twinsync/internal/lab/clusterdriver"
+	"twinsync.example/twinsync/internal/lab/linkemu"
+	"twinsync.example/twinsync/internal/link"
+	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/shore"
+	"twinsync.example/twinsync/internal/shore/cluster/core"
+	"twinsync.example/twinsync/internal/shore/store"
+	"twinsync.example/twinsync/internal/shore/twin"
+)
+
+// A replica may send its peers baseTrafficBytes a second, plus deviceTrafficBytes per device, apart
+// from snapshots. More means that replicas answer each other's messages without end.
+const baseTrafficBytes, deviceTrafficBytes = 4 << 20, 256 << 10
+
+// replicaProcess is a shore node. Killing it is a power loss: unsynced writes are gone.
+type replicaProcess struct {
+	process
+	topology   config.Topology
+	disk       *vfs.MemFS
+	driver     *clusterdriver.Driver
+	isIsolated bool
+	// hasLostDisk holds from a wipe or rollback until the replica serves again.
+	hasLostDisk bool
+	// maxDiskLatency limits the duration of each job.
+	maxDiskLatency time.Duration
+	// inbox holds the handling of messages that are in flight or wait in a socket.
+	inbox    queue[func()]
+	sessions []*gatewayConnection
+	ticker   ticker
+	// sentBytes counts what the replica has sent its peers since trafficTicker last fired.
+	sentBytes     int
+	trafficTicker ticker
+}
+
+func (s *simulation) createReplicas() {
+	topology := config.Topology{Generation: 1, Sites: []config.Site{{Name: siteName}}}
+	for index := range config.ReplicaCount {
+		name := fmt.Sprint("twin-", index+1)
+		topology.Nodes = append(topology.Nodes, config.Node{Name: name, PeerAddress: name + ":1", LinkAddress: name + ":2", APIAddress: name + ":3"})
+		topology.Sites[0].Replicas = append(topology.Sites[0].Replicas, name)
+	}
+	for _, node := range topology.Nodes {
+		r := &replicaProcess{process: process{simulation: s, name: node.Name}, topology: topology, maxDiskLatency: 4 * time.Millisecond}
+		if s.Stress && s.random.IntN(2) == 0 {
+			r.maxDiskLatency += s.drawDuration(100 * time.Millisecond)
+		}
+		r.wipeDisk()
+		r.boot()
+		s.replicas = append(s.replicas, r)
+	}
+}
+
+func (r *replicaProcess) boot() {
+	if r.isRunning {
+		return
+	}
+	r.markStarted()
+	logger := r.newLogger()
+	options := core.Options{Name: r.name, Topology: r.topology, Logger: logger, NewStateMachine: func(site string, storage store.Store) core.StateMachine {
+		return shore.NewMachine(site, storage, twin.Options{Parallelism: cmp.Or(r.Parallelism, 1)}, logger)
+	}}
+	if r.Stress {
+		options.SnapshotInterval, options.RetainedEntryCount = time.Second+r.drawDuration(8*time.Second), 10+r.random.Uint64N(500)
+	}
+	var err error
+	r.driver, err = clusterdriver.Open(clusterdriver.Options{
+		Options: options, FS: r.disk, RunSeed: r.random.Uint64(),
+		GetLatency: func(kind core.JobKind) time.Duration {
+			if kind == core.JobApply {
+				return 0
+			}
+			return r.drawDuration(r.maxDiskLatency)
+		},
+	}, r.getNow(), r.getWallMs())
+	r.require(err)
+	r.isRunning = err == nil
+}
+
+func (r *replicaProcess) kill() {
+	if !r.isRunning {
+		return
+	}
+	r.isRunning, r.disk, r.inbox, r.sessions = false, r.driver.Crash(), queue[func()]{}, nil
+	// A killed process closes its connections; a machine that loses power does not.
+	if r.Stress && r.random.IntN(2) == 0 {
+		return
+	}
+	for _, peer := range r.replicas {
+		r.sendPeer(peer, func() { peer.driver.LoseConnection(peer.getNow(), r.name) })
+	}
+}
+
+func (r *replicaProcess) copyDisk() func() {
+	disk := r.disk.CrashClone(vfs.CrashCloneCfg{})
+	return func() { r.disk = disk }
+}
+
+func (r *replicaProcess) wipeDisk() { r.disk = vfs.NewCrashableMem() }
+
+func (r *replicaProcess) injectDivergence() {
+	if machine := r.getMachine(); machine != nil {
+		// The device may have no live segment at this time, and then there is nothing to corrupt.
+		_ = machine.Twin.InjectDivergence(r.devices[r.random.IntN(len(r.devices))].name)
+	}
+}
+
+// getMachine returns nil if the process holds no state machine.
+func (r *replicaProcess) getMachine() *shore.Machine {
+	if !r.isRunning {
+		return nil
+	}
+	machine, _ := r.driver.GetStateMachine(siteName).(*shore.Machine)
+	return machine
+}
+
+// isServing reports whether no fault keeps the replica from answering clients.
+func (r *replicaProcess) isServing() bool { return r.isScheduled() && !r.isIsolated }
+
+func (r *replicaProcess) getStatus() core.Status {
+	if !r.isRunning {
+		return core.Status{Reason: "not running"}
+	}
+	return r.driver.GetStatus(r.getNow(), siteName)
+}
+
+func (r *replicaProcess) sendPeer(peer *replicaProcess, handle func()) {
+	latency := stepLength
+	if r.Stress {
+		switch r.random.IntN(200) {
+		case 0:
+			return
+		case 1:
+			latency += r.drawDuration(100 * time.Millisecond)
+		}
+	}
+	if peer.isRunning && !peer.isIsolated && !r.isIsolated {
+		peer.inbox.add(r.now+latency, handle)
+	}
+}
+
+func (r *replicaProcess) step() {
+	// After a pause the timer can fire before or after the sockets are read.
+	isTickDue := r.ticker.isDue(r.now, link.PollInterval)
+	if isTickDue && r.random.IntN(2) == 0 {
+		r.tick()
+		isTickDue = false
+	}
+	for handle := range r.inbox.takeDue(r.now) {
+		handle()
+	}
+	if isTickDue {
+		r.tick()
+	}
+	for _, message := range r.driver.Poll(r.getNow()) {
+		r.countTraffic(message)
+		peer := r.replicas[slices.IndexFunc(r.replicas, func(peer *replicaProcess) bool { return peer.name == message.To })]
+		r.sendPeer(peer, func() { peer.require(peer.driver.Receive(peer.getNow(), r.name, message.Data)) })
+	}
+	r.require(r.driver.Err())
+}
+
+func (r *replicaProcess) countTraffic(message core.Message) {
+	if r.trafficTicker.isDue(r.now, time.Second) {
+		r.sentBytes = 0
+	}
+	if !message.Bulk {
+		r.sentBytes += len(message.Data)
+	}
+	if limit := baseTrafficBytes + deviceTrafficBytes*len(r.devices); r.sentBytes > limit {
+		r.require(fmt.Errorf("sent its peers more than %d bytes in one second", limit))
+	}
+}
+
+func (r *replicaProcess) tick() {
+	r.driver.Tick(r.getNow(), r.getWallMs())
+	machine := r.getMachine()
+	if machine == nil {
+		return
+	}
+	timeMs, isTimeValid := r.driver.NowMs(r.getNow())
+	state := shore.GetLinkState(r.getStatus(), timeMs, isTimeValid)
+	r.hasLostDisk = r.hasLostDisk && !state.Ready
+	for _, session := range r.sessions {
+		if ack := session.receiver.Poll(r.getNow(), machine.Demux, state); ack != nil {
+			r.downlink.Send(r.now, linkemu.Packet{Payload: padRecord(ack), Destination: session})
+		}
+	}
+}
+
+func (r *replicaProcess) handleDatagram(connection *gatewayConnection, packet []byte) {
+	machine := r.getMachine()
+	if machine == nil || !slices.Contains(r.sessions, connection) {
+		return
+	}
+	command, err := connection.receiver.HandleDatagram(r.getNow(), packet, machine.Demux)
+	if r.require(err); command != nil {
+		r.driver.Propose(r.getNow(), siteName, shore.WrapLinkCommand(command))
+	}
+}

@@ -1,0 +1,272 @@
+// Package deterministic runs the production device, gateway, link, twin and Raft logic on a
+// virtual network, disk and clock, and checks every value. Equal options give an equal run.
+//
+// It models what the runtimes add to that logic: connections, handshakes and the API's reads.
+package deterministic
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"twinsync.example/twinsync/internal/lab/check"
+	"twinsync.example/twinsync/internal/lab/linkemu"
+	"twinsync.example/twinsync/internal/lab/workload"
+	"twinsync.example/twinsync/internal/shore/twin"
+)
+
+const (
+	siteName = "fenmark"
+	// epochMs is the true time at which every simulation starts.
+	epochMs = 1_800_000_000_000
+	// stepLength is the resolution of virtual time, and so the least latency of any message.
+	stepLength     = 2 * time.Millisecond
+	startupTimeout = time.Minute
+	// truthMargin is how long the live truth keeps superseded readings.
+	truthMargin = 5 * time.Second
+	// minDrainTimeout limits recovery and backfill after a short run; a longer one gets its duration.
+	minDrainTimeout = 5 * time.Minute
+)
+
+// ErrNoProgress means that a stage of the run did not end in time.
+var ErrNoProgress = errors.New("no progress")
+
+// Options selects a run.
+type Options struct {
+	Workload *workload.Workload
+	Scenario workload.Scenario
+	Seed     uint64
+	// SkipHistory ends the run with the readings, without backfill and the check of history.
+	SkipHistory bool
+	// Stress adds what only a simulation can vary, all drawn from Seed: disk latency, delay and loss
+	// between replicas, frequent snapshots, devices that leave timestamps to their own clock, and one
+	// whose caller repeats timestamps.
+	Stress bool
+	// Parallelism is the number of goroutines that run devices, decode and compare history. It does
+	// not change the result. The default is 1.
+	Parallelism int
+	// Logger receives the nodes' logs with virtual times. The default discards them.
+	Logger *slog.Logger
+}
+
+// Result describes a run. Times are virtual.
+type Result struct {
+	check.Report
+	// StartMs is the time of the workload's start in Report.Timeline.
+	StartMs int64 `json:"-"`
+	// Uplink and Downlink hold the Intervals of the workload's duration.
+	Uplink   linkemu.Counters `json:"-"`
+	Downlink linkemu.Counters `json:"-"`
+	// Status is the twin's at the end of the run.
+	Status twin.Status `json:"-"`
+	// DrainTime is the time from the last reading until all were saved and every stream was served.
+	DrainTime time.Duration `json:"-"`
+	// Outage describes the last link outage, if the site recovered from it while the devices wrote.
+	Outage *check.Outage `json:"outage,omitempty"`
+}
+
+// simulation owns virtual time and every process.
+type simulation struct {
+	Options
+	now time.Duration
+	// start is the time of the workload's start, or never during startup.
+	start  time.Duration
+	random *rand.Rand
+	err    error
+
+	replicas         []*replicaProcess
+	gateways         []*gatewayProcess
+	devices          []*deviceProcess
+	deviceIndexes    map[string]int
+	uplink, downlink *linkemu.Bottleneck
+	conditions       linkemu.Conditions
+	outage           outage
+	timers           queue[func()]
+	// dueDevices holds the devices that run in the current step.
+	dueDevices []*deviceProcess
+	// divergenceCount counts the predictors that were corrupted on devices.
+	divergenceCount uint64
+
+	checker    *check.Checker
+	subscriber *subscriber
+	reader     *reader
+}
+
+// Run simulates options.Scenario. The error reports a node's failure or a lack of progress;
+// Result.Err reports broken promises.
+func Run(ctx context.Context, options Options) (result Result, err error) {
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	s := &simulation{Options: options, start: never, random: rand.New(rand.NewPCG(options.Seed, 0)), deviceIndexes: map[string]int{}}
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("panic at %v: %v\n%s", s.now-s.start, cause, debug.Stack())
+			return
+		}
+		for _, replica := range s.replicas {
+			replica.kill()
+		}
+	}()
+	s.createProcesses()
+	if err := s.runUntil(ctx, "register the devices", startupTimeout, s.areDevicesAccepted); err != nil {
+		return Result{}, err
+	}
+	return s.runWorkload(ctx)
+}
+
+func (s *simulation) createProcesses() {
+	s.conditions = s.Scenario.Link
+	s.uplink = linkemu.NewBottleneck(linkemu.Uplink, s.conditions, s.Seed)
+	s.downlink = linkemu.NewBottleneck(linkemu.Downlink, s.conditions, s.Seed)
+	s.createReplicas()
+	s.createGateways()
+	s.createDevices()
+}
+
+func (s *simulation) runWorkload(ctx context.Context) (Result, error) {
+	s.start = (s.now + 2*time.Second).Truncate(time.Second)
+	duration := s.Scenario.DurationS.Duration()
+	s.createClients(duration)
+	s.scheduleEvents()
+	if err := s.runUntil(ctx, "finish", never, func() bool { return s.now >= s.start+duration }); err != nil {
+		return Result{}, err
+	}
+	s.subscriber.client.SampleLag(s.getTrueTimeMs())
+	firstInterval := int(s.start / linkemu.IntervalLength)
+	result := Result{
+		StartMs: getTimeMs(s.start), Uplink: s.uplink.GetCounters(s.now, firstInterval), Downlink: s.downlink.GetCounters(s.now, firstInterval),
+	}
+	var err error
+	if !s.SkipHistory {
+		err = s.runUntil(ctx, "save every reading", max(minDrainTimeout, duration), s.isDrained)
+		result.DrainTime = s.now - s.start - duration
+		err = cmp.Or(err, s.waitForBarriers(ctx))
+	}
+	site := s.findNewestSite()
+	if site == nil {
+		return result, errors.Join(err, errors.New("no replica is running at the end"))
+	}
+	if err == nil && !s.SkipHistory {
+		err = s.checkHistory(ctx, site)
+	}
+	err = errors.Join(err, s.logAnnouncements(site))
+	result.Report, result.Status = s.checker.Report(), site.GetStatus()
+	result.Outage = s.outage.measure(&result.Report)
+	// The checksum would hide a fault in ordering or in a replica's repair behind a new keyframe.
+	if result.Status.Divergences > s.divergenceCount {
+		err = errors.Join(err, fmt.Errorf("%d segments diverged, but only %d were corrupted on devices", result.Status.Divergences, s.divergenceCount))
+	}
+	return result, err
+}
+
+// runUntil advances time until isDone, which it asks every 100 ms.
+func (s *simulation) runUntil(ctx context.Context, goal string, timeout time.Duration, isDone func() bool) error {
+	for from := s.now; s.err == nil && ctx.Err() == nil && !isDone(); {
+		if s.now-from >= timeout {
+			return fmt.Errorf("%w: did not %s within %v: %s", ErrNoProgress, goal, timeout, s.describeProgress())
+		}
+		for range 100 * time.Millisecond / stepLength {
+			s.step()
+		}
+	}
+	return cmp.Or(s.err, ctx.Err())
+}
+
+func (s *simulation) step() {
+	s.now += stepLength
+	for action := range s.timers.takeDue(s.now) {
+		action()
+	}
+	s.stepDevices()
+	s.deliverDatagrams()
+	for _, gateway := range s.gateways {
+		if gateway.isScheduled() {
+			gateway.step()
+		}
+	}
+	for _, replica := range s.replicas {
+		if replica.isScheduled() {
+			replica.step()
+		}
+	}
+	if s.checker != nil {
+		s.subscriber.step()
+		s.reader.step()
+		// The release assumes that a later timestamp supersedes a reading, which Stress breaks.
+		if !s.Stress && s.now%truthMargin == 0 {
+			s.releaseTruth()
+		}
+		if s.now%time.Second == 0 {
+			s.observeBackfill()
+		}
+	}
+}
+
+// runParallel calls run with each index below count, on up to Parallelism goroutines.
+func (s *simulation) runParallel(count int, run func(index int)) {
+	var nextIndex atomic.Int64
+	work := func() {
+		for index := int(nextIndex.Add(1)) - 1; index < count; index = int(nextIndex.Add(1)) - 1 {
+			run(index)
+		}
+	}
+	var workers sync.WaitGroup
+	for range min(s.Parallelism, count) - 1 {
+		workers.Go(work)
+	}
+	work()
+	workers.Wait()
+}
+
+func getTimeMs(now time.Duration) int64 { return epochMs + now.Milliseconds() }
+
+func (s *simulation) getTrueTimeMs() int64 { return getTimeMs(s.now) }
+
+// drawDuration returns a uniform duration below limit.
+func (s *simulation) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(s.random.Int64N(int64(limit)))
+}
+
+func (s *simulation) areDevicesAccepted() bool {
+	return !slices.ContainsFunc(s.devices, func(d *deviceProcess) bool { return !d.sender.GetStatus(d.getNow()).Accepted })
+}
+
+// isDrained reports whether every fault has ended and the processes that still run have recovered.
+func (s *simulation) isDrained() bool {
+	return s.timers.isEmpty() &&
+		!slices.ContainsFunc(s.devices, (*deviceProcess).hasUnsavedRows) &&
+		!slices.ContainsFunc(s.replicas, func(r *replicaProcess) bool { return r.isServing() && !r.getStatus().Ready })
+}
+
+// waitForBarriers returns once each serving replica has passed a read barrier, as a history request must.
+func (s *simulation) waitForBarriers(ctx context.Context) error {
+	pending := slices.DeleteFunc(slices.Clone(s.replicas), func(r *replicaProcess) bool { return !r.isServing() })
+	return s.runUntil(ctx, "pass a read barrier", startupTimeout, func() bool {
+		for _, r := range slices.Clone(pending) {
+			r.driver.Barrier(r.getNow(), siteName, func(err error) {
+				pending = slices.DeleteFunc(pending, func(other *replicaProcess) bool { return err == nil && other == r })
+			})
+		}
+		return len(pending) == 0
+	})
+}
+
+func (s *simulation) describeProgress() string {
+	var description strings.Builder
+	for _, replica := range s.replicas {
+		fmt.Fprintf(&description, "\n%s: %+v", replica.name, replica.getStatus())
+	}
+	if index := slices.IndexFunc(s.devices, (*deviceProcess).hasUnsavedRows); index >= 0 {
+		device := s.devices[index]
+		fmt.Fprintf(&description, "\n%s: %+v", device.name, device.sender.GetStatus(device.getNow()))
+	}
+	return description.String()
+}

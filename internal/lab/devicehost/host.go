@@ -1,0 +1,260 @@
+// Package devicehost runs simulated devices in one process. Each is a device.Device with its own
+// credential, connection and data directory, fed from a workload in real time. The host records
+// what it wrote and what was saved in a ledger that survives SIGKILL.
+package devicehost
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"twinsync.example/twinsync/device"
+	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/lab/supervise"
+	"twinsync.example/twinsync/internal/lab/workload"
+	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// CommandName is the twinsync subcommand that calls Run.
+const CommandName = "simulate-devices"
+
+// openParallelism overlaps the directory syncs of the devices' spools.
+const openParallelism = 16
+
+// Config is the content of a host's configuration file.
+type Config struct {
+	Workload workload.Options `yaml:"workload"`
+	// Devices holds indexes into the workload's devices.
+	Devices  []int    `yaml:"devices,flow"`
+	Gateways []string `yaml:"gateways,flow"`
+	// CredentialDirectory holds NAME.pem, and DataDirectory the directory NAME, for each device.
+	CredentialDirectory string `yaml:"credential_dir"`
+	DataDirectory       string `yaml:"data_dir"`
+	// SyncInterval is device.Config.SyncInterval.
+	SyncInterval time.Duration `yaml:"sync_interval"`
+	// RunDirectory holds the schedule and the ledgers.
+	RunDirectory string `yaml:"run_dir"`
+}
+
+// Complete implements config.File.
+func (c *Config) Complete(directory string) error {
+	return errors.Join(
+		config.ResolvePath("credential_dir", &c.CredentialDirectory, directory),
+		config.ResolvePath("data_dir", &c.DataDirectory, directory), config.ResolvePath("run_dir", &c.RunDirectory, directory))
+}
+
+// hostedDevice is a device and the row that it writes next.
+type hostedDevice struct {
+	*device.Device
+	name    string
+	source  workload.Source
+	row     schema.Block
+	session *Session
+	// hasWarned limits the log to the first of consecutive write problems.
+	hasWarned bool
+}
+
+type host struct {
+	config   Config
+	workload *workload.Workload
+	wall     clock.Wall
+	ledger   *ledger
+	schedule Schedule
+	devices  []hostedDevice
+	sessions []Session
+	// precedesStart means that the process existed before the run had a start time.
+	precedesStart bool
+}
+
+// Run writes each row at its time until ctx ends. Rows that were due while the process did not
+// exist are skipped; rows that were due while it was paused are written late. After the last row
+// the devices keep running, so that their spools drain.
+func Run(ctx context.Context, settings Config) (err error) {
+	h := &host{config: settings, devices: make([]hostedDevice, len(settings.Devices)), sessions: make([]Session, len(settings.Devices))}
+	if h.workload, err = workload.Open(settings.Workload); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, h.close()) }()
+	if h.ledger, err = createLedger(settings.RunDirectory); err != nil {
+		return err
+	}
+	if err := h.runOnDevices(h.openDevice); err != nil {
+		return err
+	}
+	return h.runLoop(supervise.Watch(ctx, h.injectFault))
+}
+
+func (h *host) runOnDevices(action func(index int) error) error {
+	var group errgroup.Group
+	group.SetLimit(openParallelism)
+	for index := range h.devices {
+		group.Go(func() error { return action(index) })
+	}
+	return group.Wait()
+}
+
+func (h *host) openDevice(index int) (err error) {
+	hosted, deviceIndex := &h.devices[index], h.config.Devices[index]
+	if hosted.source, err = h.workload.OpenSource(deviceIndex); err != nil {
+		return err
+	}
+	h.sessions[index] = Session{DeviceIndex: int64(deviceIndex)}
+	hosted.name, hosted.session = h.workload.Devices[deviceIndex].Name, &h.sessions[index]
+	hosted.Device, err = device.Open(device.Config{
+		CredentialFile: filepath.Join(h.config.CredentialDirectory, hosted.name+".pem"),
+		DataDirectory:  filepath.Join(h.config.DataDirectory, hosted.name),
+		Gateways:       h.config.Gateways, Channels: h.workload.Devices[deviceIndex].Channels,
+		SyncInterval: h.config.SyncInterval, WallClock: h.wall.NowMs,
+	})
+	if err != nil {
+		return fmt.Errorf("open device %s: %w", hosted.name, err)
+	}
+	return nil
+}
+
+func (h *host) close() error {
+	err := h.runOnDevices(func(index int) error {
+		if opened := h.devices[index].Device; opened != nil {
+			return opened.Close()
+		}
+		return nil
+	})
+	if h.ledger != nil {
+		err = errors.Join(err, h.ledger.file.Close())
+	}
+	return errors.Join(err, h.workload.Close())
+}
+
+func (h *host) injectFault(fault supervise.Fault) {
+	switch fault.Action {
+	case supervise.ClockStep:
+		h.wall.Step(workload.Seconds(fault.OffsetSeconds).Duration())
+	case supervise.Diverge:
+		for index := range h.devices {
+			if h.devices[index].name == fault.Device {
+				h.devices[index].InjectDivergence()
+			}
+		}
+	}
+}
+
+// runLoop writes at most one row per device between two updates of the ledger, so a SIGKILL
+// leaves at most one row per device in doubt.
+func (h *host) runLoop(ctx context.Context) error {
+	var nextPoll time.Time
+	timer := time.NewTimer(0)
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-timer.C:
+		}
+		now := time.Now()
+		if !now.Before(nextPoll) {
+			if err := h.poll(now); err != nil {
+				return err
+			}
+			nextPoll = now.Add(PollInterval)
+		}
+		wakeTime, err := h.writeDueRows(now, nextPoll)
+		if err = errors.Join(err, h.ledger.write(h.sessions)); err != nil {
+			return err
+		}
+		timer.Reset(time.Until(wakeTime))
+	}
+}
+
+// poll copies the devices' status into their sessions and follows the schedule.
+func (h *host) poll(now time.Time) error {
+	for index := range h.devices {
+		status, session := h.devices[index].Status(), &h.sessions[index]
+		session.SavedCount, session.IsAccepted = int64(status.RowsSaved), status.Accepted
+		session.IsDrained = session.IsFinished && status.RowsSaved == status.RowsWritten && status.BackfillPending == 0
+	}
+	schedule, err := readSchedule(h.config.RunDirectory)
+	if err != nil || schedule.StartMs == 0 {
+		h.precedesStart = true
+		return err
+	}
+	for _, start := range schedule.Storms[min(len(h.schedule.Storms), len(schedule.Storms)):] {
+		if err := h.workload.TriggerStorm(start); err != nil {
+			return err
+		}
+	}
+	isStarting := h.schedule.StartMs == 0
+	h.schedule = schedule
+	if isStarting {
+		return h.startSessions(now)
+	}
+	return nil
+}
+
+func (h *host) startSessions(now time.Time) error {
+	firstMs := max(0, now.UnixMilli()-h.schedule.StartMs)
+	if h.precedesStart {
+		firstMs = 0
+	}
+	err := h.runOnDevices(func(index int) error {
+		hosted := &h.devices[index]
+		hosted.session.FirstMs, hosted.session.IsStarted = firstMs, true
+		if err := hosted.source.SkipTo(firstMs); err != nil && !errors.Is(err, io.EOF) {
+			return err
+		}
+		return hosted.readRow()
+	})
+	return errors.Join(err, h.ledger.write(h.sessions))
+}
+
+// writeDueRows returns when the next row is due, or wakeTime if that is earlier.
+func (h *host) writeDueRows(now, wakeTime time.Time) (time.Time, error) {
+	for index := range h.devices {
+		hosted := &h.devices[index]
+		if !hosted.session.IsStarted || hosted.session.IsFinished {
+			continue
+		}
+		if timeMs := h.schedule.StartMs + hosted.row.Times[0]; timeMs <= now.UnixMilli() {
+			if !hosted.writeRow(timeMs) {
+				continue
+			}
+			if err := hosted.readRow(); err != nil {
+				return wakeTime, err
+			}
+			if hosted.session.IsFinished {
+				continue
+			}
+		}
+		if dueTime := time.UnixMilli(h.schedule.StartMs + hosted.row.Times[0]); dueTime.Before(wakeTime) {
+			wakeTime = dueTime
+		}
+	}
+	return wakeTime, nil
+}
+
+// writeRow reports whether the device took the row. One that it refused is offered again.
+func (d *hostedDevice) writeRow(timeMs int64) bool {
+	qualities, values := d.row.Row(0)
+	err := d.WriteRow(timeMs, qualities, values)
+	if err != nil && !d.hasWarned {
+		slog.Warn("a write reported a problem", "device", d.name, "error", err)
+	}
+	if d.hasWarned = err != nil; err != nil && !device.IsWarning(err) {
+		return false
+	}
+	d.session.WrittenCount++
+	return true
+}
+
+func (d *hostedDevice) readRow() error {
+	err := d.source.Next(&d.row)
+	if d.session.IsFinished = errors.Is(err, io.EOF); err != nil && !d.session.IsFinished {
+		return fmt.Errorf("read the next row of %s: %w", d.name, err)
+	}
+	return nil
+}

@@ -1,0 +1,127 @@
+//go:build browser
+
+package endtoend_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"twinsync.example/twinsync/internal/ops/runfile"
+)
+
+// startBrowser starts the Chromium on PATH. Each openPage call on its context opens a window.
+func startBrowser(t testing.TB) context.Context {
+	t.Helper()
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.DisableGPU,
+		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true))
+	ctx, stopAllocator := chromedp.NewExecAllocator(context.Background(), options...)
+	t.Cleanup(stopAllocator)
+	ctx, stopBrowser := chromedp.NewContext(ctx)
+	t.Cleanup(stopBrowser)
+	if err := chromedp.Do(ctx); err != nil {
+		t.Fatalf("start Chromium: %v", err)
+	}
+	return ctx
+}
+
+// startDemoUntilCleanup runs `twinsync demo` with arguments.
+func startDemoUntilCleanup(t testing.TB, arguments ...string) *runfile.Run {
+	t.Helper()
+	demo, run := startDemo(t, t.TempDir(), arguments...)
+	t.Cleanup(func() {
+		_ = demo.Process.Signal(os.Interrupt) // The end of the test's context may have ended it.
+		_ = demo.Wait()
+		waitForExit(t, run.Processes...)
+	})
+	return run
+}
+
+// page is one browser window. An uncaught exception or a policy violation in it fails the test.
+type page struct {
+	t   testing.TB
+	ctx context.Context
+}
+
+func openPage(browser context.Context, t testing.TB, url string) *page {
+	t.Helper()
+	// A browser context of its own gives the page its own connections, like another operator's.
+	ctx, closePage := chromedp.NewContext(browser, chromedp.WithNewBrowserContext())
+	messages, done := chromedp.Console(ctx), make(chan struct{})
+	go func() {
+		defer close(done)
+		for message, err := range messages {
+			if err == nil && (message.IsException() || message.Source == "security") {
+				t.Errorf("browser console: %v", message)
+			}
+		}
+	}()
+	t.Cleanup(func() {
+		closePage()
+		<-done
+	})
+	p := &page{t, ctx}
+	p.runActions(chromedp.EmulateViewport(1600, 950), chromedp.Navigate(url))
+	return p
+}
+
+func (p *page) runActions(actions ...chromedp.Action[chromedp.Void]) {
+	p.t.Helper()
+	ctx, cancel := context.WithTimeout(p.ctx, time.Minute)
+	defer cancel()
+	if err := chromedp.Do(ctx, actions...); err != nil {
+		p.t.Fatal(err)
+	}
+}
+
+func evaluate[Result any](p *page, expression string) Result {
+	p.t.Helper()
+	result, err := chromedp.Run(p.ctx, chromedp.Evaluate[Result](expression, chromedp.EvalAwaitPromise))
+	if err != nil {
+		p.t.Fatalf("evaluate %s: %v", expression, err)
+	}
+	return result
+}
+
+// readTexts returns the visible text of each match of selector, with its white space normalized.
+func (p *page) readTexts(selector string) ([]string, error) {
+	texts, err := chromedp.Run(p.ctx, chromedp.Evaluate[[]string](
+		fmt.Sprintf(`[...document.querySelectorAll(%q)].filter(e => e.checkVisibility()).map(e => e.innerText)`, selector)))
+	for index, text := range texts {
+		texts[index] = strings.Join(strings.Fields(text), " ")
+	}
+	return texts, err
+}
+
+// waitForText waits until the matches of selector, joined by "|", match pattern as a whole.
+func (p *page) waitForText(selector, pattern string) {
+	p.t.Helper()
+	expected := regexp.MustCompile("^(?:" + pattern + ")$")
+	waitUntil(p.t, func() error {
+		texts, err := p.readTexts(selector)
+		if text := strings.Join(texts, "|"); err == nil && !expected.MatchString(text) {
+			return fmt.Errorf("%s shows %q, expected %s", selector, text, expected)
+		}
+		return err
+	})
+}
+
+func getDashboardURL(run *runfile.Run, replicaIndex int) string {
+	return run.API[replicaIndex] + "/#token=" + run.Token
+}
+
+func (p *page) click(selector string) {
+	p.t.Helper()
+	p.runActions(chromedp.Click(chromedp.CSS(selector)))
+}
+
+func (p *page) typeText(selector, text string) {
+	p.t.Helper()
+	p.runActions(chromedp.SendKeys(chromedp.CSS(selector), text))
+}

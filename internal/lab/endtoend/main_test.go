@@ -1,0 +1,89 @@
+// Package endtoend_test runs the twinsync binary as scripts do, with real processes, sockets and
+// disks. It asserts safety and recovery, never speed.
+package endtoend_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"twinsync.example/twinsync/internal/lab/bench"
+)
+
+// executable is the binary that TestMain builds.
+var executable string
+
+func TestMain(m *testing.M) {
+	directory, err := os.MkdirTemp("", "twinsync-test-")
+	if err != nil {
+		panic(err)
+	}
+	defer func() { _ = os.RemoveAll(directory) }()
+	executable = filepath.Join(directory, "twinsync")
+	if output, err := exec.Command("go", "build", "-o", executable, "twinsync.example/twinsync/cmd/twinsync").CombinedOutput(); err != nil {
+		panic(fmt.Sprintf("build twinsync: %v\n%s", err, output))
+	}
+	m.Run()
+}
+
+// newCommand keeps the pointer to the current demo out of the user's own cache directory.
+func newCommand(t testing.TB, arguments ...string) *exec.Cmd {
+	t.Helper()
+	command := exec.CommandContext(t.Context(), executable, arguments...)
+	command.Env = append(os.Environ(), "XDG_CACHE_HOME="+t.TempDir())
+	return command
+}
+
+// writeTrace writes a trace of three devices with a float, an exact and a sparse channel. Each
+// lasts 120 s; scenario sets the length of the run.
+func writeTrace(t *testing.T, scenario string) string {
+	t.Helper()
+	files := map[string]string{
+		"scenario.json": scenario,
+		"channels.csv":  "channel,unit,bound,max_bound,priority\nspeed,rpm,0.02,0.08,high\nstate,,0,0,normal\noil,degC,0.1,1.6,low\n",
+	}
+	for deviceIndex, name := range []string{"a", "b", "c"} {
+		var text strings.Builder
+		text.WriteString("time,speed,state,oil\n")
+		for row := range 1200 {
+			fmt.Fprintf(&text, "%.1f,%v,%d,%s\n", float64(row)/10, getSpeed(deviceIndex, row), row/7, []string{"61.4", "", "NaN", "", "70"}[row%5])
+		}
+		files[filepath.Join("devices", name+".csv")] = text.String()
+	}
+	directory := t.TempDir()
+	if err := os.Mkdir(filepath.Join(directory, "devices"), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	for name, text := range files {
+		if err := os.WriteFile(filepath.Join(directory, name), []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return directory
+}
+
+func getSpeed(deviceIndex, row int) float64 { return float64(deviceIndex) + float64(row*row%101)/16 }
+
+// runBench fails the test unless bench exits with status 0, which means that no promise was broken.
+func runBench(t *testing.T, arguments ...string) *bench.Result {
+	t.Helper()
+	var diagnostics strings.Builder
+	command := newCommand(t, append([]string{"bench", "--json"}, arguments...)...)
+	command.Stderr = &diagnostics
+	output, err := command.Output()
+	var result bench.Result
+	if err == nil {
+		err = json.Unmarshal(output, &result)
+	}
+	if err != nil {
+		t.Fatalf("bench %q: %v\n%s", arguments, err, &diagnostics)
+	}
+	if result.ValuesChecked == 0 || result.HistoryValuesChecked == 0 {
+		t.Fatalf("bench %q checked nothing:\n%s", arguments, output)
+	}
+	return &result
+}

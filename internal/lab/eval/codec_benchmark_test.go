@@ -1,0 +1,136 @@
+package eval
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"runtime"
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/codec"
+	"twinsync.example/twinsync/internal/lab/workload"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+var (
+	benchmarkTrace    = flag.String("trace", "", "trace directory that BenchmarkSite replays instead of the built-in workloads")
+	benchmarkDuration = flag.Duration("duration", 120*time.Second, "length of the workload in BenchmarkSite")
+)
+
+// BenchmarkSite times the codec with cold caches: the lanes of 600 devices take turns, and all
+// encode before any decodes.
+func BenchmarkSite(b *testing.B) {
+	sources := []workload.Options{{Name: "normal"}, {Name: "storm"}}
+	if *benchmarkTrace != "" {
+		sources = []workload.Options{{TraceDirectory: *benchmarkTrace}}
+	}
+	for _, source := range sources {
+		for _, rowCount := range []int{1, 5, 40} {
+			b.Run(fmt.Sprintf("%s/rows=%d", source.Name, rowCount), func(b *testing.B) {
+				source.DeviceCount, source.Duration = workload.DefaultDeviceCount, *benchmarkDuration
+				for b.Loop() {
+					benchmarkSite(b, source, rowCount)
+				}
+			})
+		}
+	}
+}
+
+// benchmarkDevice holds one frame of each of a device's lanes.
+type benchmarkDevice struct {
+	source workload.Source
+	lanes  [schema.PriorityCount]*laneRun
+}
+
+// readRows returns the number of samples read, which is 0 at the end.
+func (d *benchmarkDevice) readRows(b *testing.B, row *schema.Block, rowCount int) (sampleCount int) {
+	for _, lane := range d.lanes {
+		lane.rows.Reset(lane.rows.Width)
+	}
+	for range rowCount {
+		err := d.source.Next(row)
+		if errors.Is(err, io.EOF) {
+			break
+		}
+		for _, lane := range d.lanes {
+			if err = errors.Join(err, lane.addRow(row)); err != nil {
+				b.Fatal(err)
+			}
+		}
+		sampleCount += row.Width
+	}
+	return sampleCount
+}
+
+func openBenchmarkDevices(b *testing.B, options workload.Options) []benchmarkDevice {
+	w, err := workload.Open(options)
+	if err != nil {
+		b.Fatal(err)
+	}
+	b.Cleanup(func() { _ = w.Close() })
+	devices := make([]benchmarkDevice, len(w.Devices))
+	for index := range devices {
+		deviceSchema, schemaErr := schema.New(w.Devices[index].Channels)
+		if devices[index].source, err = w.OpenSource(index); errors.Join(err, schemaErr) != nil {
+			b.Fatal(err, schemaErr)
+		}
+		for priority, lane := range deviceSchema.Lanes {
+			devices[index].lanes[priority] = newLaneRun(lane, uint64(index), codec.NewEncoder, time.Hour, nil, nil)
+		}
+	}
+	return devices
+}
+
+func getHeapBytes() float64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return float64(stats.HeapAlloc)
+}
+
+func benchmarkSite(b *testing.B, options workload.Options, rowCount int) {
+	devices := openBenchmarkDevices(b, options)
+	timeLanes := func(visit func(*laneRun)) time.Duration {
+		start := time.Now()
+		for index := range devices {
+			for _, lane := range devices[index].lanes {
+				visit(lane)
+			}
+		}
+		return time.Since(start)
+	}
+	var block schema.Block
+	var encodeTime, decodeTime time.Duration
+	var sampleCount, streamCount, stateBytes int
+	for previousCount := -1; sampleCount != previousCount; {
+		previousCount = sampleCount
+		for index := range devices {
+			sampleCount += devices[index].readRows(b, &block, rowCount)
+		}
+		encodeTime += timeLanes(func(lane *laneRun) { lane.frame = lane.encoder.Encode(lane.frame[:0], &lane.rows, schema.Parameters{}) })
+		decodeTime += timeLanes(func(lane *laneRun) {
+			if _, err := lane.decoder.Decode(lane.frame, &block); err != nil {
+				b.Fatal(err)
+			}
+		})
+	}
+	var state []byte
+	stateTime := timeLanes(func(lane *laneRun) {
+		state = lane.decoder.AppendState(state[:0])
+		streamCount, stateBytes = streamCount+lane.rows.Width, stateBytes+len(state)
+	})
+	getHeapBytes() // The first collection only demotes pooled buffers.
+	bothBytes := getHeapBytes()
+	timeLanes(func(lane *laneRun) { lane.encoder = nil })
+	decoderBytes := getHeapBytes()
+	timeLanes(func(lane *laneRun) { lane.decoder = nil })
+	b.ReportMetric((decoderBytes-getHeapBytes())/float64(streamCount), "decoder-B/stream")
+	b.ReportMetric((bothBytes-decoderBytes)/float64(streamCount), "encoder-B/stream")
+	b.ReportMetric(float64(stateBytes)/float64(streamCount), "state-B/stream")
+	b.ReportMetric(float64(stateTime)/float64(streamCount), "state-ns/stream")
+	b.ReportMetric(float64(encodeTime)/float64(sampleCount), "encode-ns/reading")
+	b.ReportMetric(float64(decodeTime)/float64(sampleCount), "decode-ns/reading")
+	runtime.KeepAlive(devices)
+}

@@ -1,0 +1,185 @@
+// Package eval measures the codec and its alternatives on a workload, without a link or a cluster.
+package eval
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"twinsync.example/twinsync/internal/codec"
+	"twinsync.example/twinsync/internal/lab/workload"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// The names of the baselines.
+const (
+	DeltaZstd           = "delta_zstd"
+	DualPrediction      = "dual_prediction"
+	HoldRangeCoded      = "hold_range_coded"
+	Sparkplug           = "sparkplug"
+	SparkplugCompressed = "sparkplug_compressed"
+)
+
+// FrameIntervals holds the time that one frame of each priority covers.
+type FrameIntervals [schema.PriorityCount]time.Duration
+
+// DefaultFrameIntervals returns the intervals of a link without spare capacity.
+func DefaultFrameIntervals() FrameIntervals {
+	return FrameIntervals{500 * time.Millisecond, 4 * time.Second, 4 * time.Second}
+}
+
+// Options selects what Run measures.
+type Options struct {
+	FrameIntervals FrameIntervals
+	// WidenAt is the time until which the max_bound figures use the nominal bounds, as a link does
+	// that has spare capacity before a storm. No peak is taken before it.
+	WidenAt       time.Duration
+	SkipBaselines bool
+}
+
+// totals accumulates the results of one device, or of all.
+type totals struct {
+	readingCounts                   [schema.PriorityCount]int64
+	violationCount, correctionCount int64
+	lastMs                          int64
+	nominal, widest                 [schema.PriorityCount]meter
+	baselines                       map[string]*meter
+}
+
+func newTotals(options Options) *totals {
+	result := &totals{baselines: map[string]*meter{}}
+	if !options.SkipBaselines {
+		for _, name := range []string{DeltaZstd, DualPrediction, HoldRangeCoded, Sparkplug, SparkplugCompressed} {
+			result.baselines[name] = &meter{}
+		}
+	}
+	return result
+}
+
+func (t *totals) merge(other *totals) {
+	t.violationCount += other.violationCount
+	t.correctionCount += other.correctionCount
+	t.lastMs = max(t.lastMs, other.lastMs)
+	for priority := range t.nominal {
+		t.readingCounts[priority] += other.readingCounts[priority]
+		t.nominal[priority].merge(&other.nominal[priority])
+		t.widest[priority].merge(&other.widest[priority])
+	}
+	for name, baseline := range other.baselines {
+		t.baselines[name].merge(baseline)
+	}
+}
+
+// Run encodes and decodes every reading of w, which must not be endless, at the nominal bounds and
+// at max_bound, and measures the baselines at the nominal bounds.
+func Run(ctx context.Context, w *workload.Workload, options Options) (*Report, error) {
+	for priority, interval := range options.FrameIntervals {
+		if interval < time.Millisecond {
+			return nil, fmt.Errorf("the %v frame interval %v is below 1ms", schema.Priority(priority), interval)
+		}
+	}
+	total := newTotals(options)
+	var mutex sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	start := func(measure func(*totals) error) {
+		group.Go(func() error {
+			result := newTotals(options)
+			err := measure(result)
+			mutex.Lock()
+			defer mutex.Unlock()
+			total.merge(result)
+			return err
+		})
+	}
+	if !options.SkipBaselines {
+		start(func(result *totals) error { return measureDeltaZstd(ctx, w, result.baselines[DeltaZstd]) })
+	}
+	for index, device := range w.Devices {
+		start(func(result *totals) error {
+			if err := measureDevice(ctx, w, index, options, result); err != nil {
+				return fmt.Errorf("device %s: %w", device.Name, err)
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return newReport(total, len(w.Devices), options)
+}
+
+// rowConsumer is one method of sending a device's readings.
+type rowConsumer interface {
+	// addRow takes a block with one row of all the device's channels.
+	addRow(row *schema.Block) error
+	// flush sends the buffered rows.
+	flush() error
+}
+
+func measureDevice(ctx context.Context, w *workload.Workload, index int, options Options, result *totals) error {
+	deviceSchema, err := schema.New(w.Devices[index].Channels)
+	if err != nil {
+		return err
+	}
+	source, err := w.OpenSource(index)
+	if err != nil {
+		return err
+	}
+	consumers := listConsumers(deviceSchema, uint64(index), options, result)
+	var row schema.Block
+	for ctx.Err() == nil {
+		if err := source.Next(&row); errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return err
+		}
+		result.lastMs = row.Times[0]
+		for channel, quality := range row.Qualities {
+			if quality != schema.Absent {
+				result.readingCounts[deviceSchema.Channels[channel].Priority]++
+			}
+		}
+		for _, consumer := range consumers {
+			if err := consumer.addRow(&row); err != nil {
+				return err
+			}
+		}
+	}
+	for _, consumer := range consumers {
+		if err := consumer.flush(); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+func listConsumers(deviceSchema *schema.Schema, identity uint64, options Options, result *totals) []rowConsumer {
+	var consumers []rowConsumer
+	for priority, lane := range deviceSchema.Lanes {
+		interval := options.FrameIntervals[priority]
+		nominal := newLaneRun(lane, identity, codec.NewEncoder, interval, &result.nominal[priority], &result.violationCount)
+		nominal.correctionCount = &result.correctionCount
+		widest := newLaneRun(lane, identity, codec.NewEncoder, interval, &result.widest[priority], &result.violationCount)
+		widest.widenMs = epochMs + options.WidenAt.Milliseconds()
+		consumers = append(consumers, nominal, widest)
+		if !options.SkipBaselines {
+			consumers = append(consumers,
+				newLaneRun(lane, identity, codec.NewHoldEncoder, interval, result.baselines[HoldRangeCoded], &result.violationCount))
+		}
+	}
+	if options.SkipBaselines {
+		return consumers
+	}
+	return append(consumers, newDualPredictionRun(deviceSchema.Channels, result.baselines[DualPrediction]),
+		&sparkplugRun{
+			encoder: NewSparkplugEncoder(deviceSchema.Channels, 1), intervalMs: options.FrameIntervals[schema.High].Milliseconds(),
+			plain: result.baselines[Sparkplug], compressed: result.baselines[SparkplugCompressed],
+		})
+}

@@ -1,0 +1,115 @@
+package eval
+
+import (
+	"encoding/hex"
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/lab/workload"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+func runWorkload(t *testing.T, options workload.Options) *Report {
+	t.Helper()
+	w, err := workload.Open(options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	report, err := Run(t.Context(), w, Options{FrameIntervals: DefaultFrameIntervals()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if report.BoundViolations != 0 {
+		t.Errorf("%d bound violations", report.BoundViolations)
+	}
+	return report
+}
+
+func TestCodecBeatsEveryBaselineInAStorm(t *testing.T) {
+	report := runWorkload(t, workload.Options{Name: "storm", DeviceCount: 4, Seed: 7})
+	if expected := int64(4 * 80 * 10 * 120); report.ReadingCount != expected || len(report.Baselines) != 5 {
+		t.Fatalf("%d readings and %d baselines, expected %d and 5", report.ReadingCount, len(report.Baselines), expected)
+	}
+	for name, bits := range report.Baselines {
+		if bits <= report.PayloadBitsPerReading {
+			t.Errorf("%s needs %.3f bits per reading and the codec %.3f", name, bits, report.PayloadBitsPerReading)
+		}
+	}
+	if report.MaxBound.PeakKbps >= report.HighNominal.PeakKbps || report.HighNominal.PeakKbps >= report.Nominal.PeakKbps {
+		t.Errorf("wider bounds do not lower the peak: %+v", report)
+	}
+	var text strings.Builder
+	if err := report.WriteText(&text); err != nil || !strings.Contains(text.String(), "baseline delta_zstd") {
+		t.Errorf("error %v, text:\n%s", err, &text)
+	}
+}
+
+func TestBadInputsStayWithinTheirBounds(t *testing.T) {
+	runWorkload(t, workload.Options{Name: "bad-inputs", DeviceCount: 3, Duration: 60 * time.Second})
+}
+
+func TestEveryKindOfViolationIsCounted(t *testing.T) {
+	channels := []schema.Channel{{Bound: 1, MaxBound: 4}, {Kind: schema.Int}}
+	good := []schema.Quality{schema.Good, schema.Good}
+	readings := &schema.Block{Qualities: good, Values: []schema.Value{schema.FloatValue(10), 5}}
+	for name, test := range map[string]struct {
+		decoded  schema.Block
+		expected int64
+	}{
+		"at the bound":  {schema.Block{Qualities: good, Values: []schema.Value{schema.FloatValue(11), 5}, Bounds: []float64{1, 0}}, 0},
+		"beyond it":     {schema.Block{Qualities: good, Values: []schema.Value{schema.FloatValue(math.Nextafter(11, 12)), 6}, Bounds: []float64{1, 0}}, 2},
+		"widened bound": {schema.Block{Qualities: good, Values: readings.Values, Bounds: []float64{2, 0}}, 1},
+		"wrong quality": {schema.Block{Qualities: []schema.Quality{schema.NoData, schema.Good}, Values: readings.Values, Bounds: []float64{1, 0}}, 1},
+	} {
+		if actual := countViolations(channels, 0, readings, &test.decoded); actual != test.expected {
+			t.Errorf("%s: %d violations, expected %d", name, actual, test.expected)
+		}
+	}
+}
+
+func TestMeterKeepsEveryBitOfAFrame(t *testing.T) {
+	var payload meter
+	payload.spreadBits(1000, 3900, 3001)
+	payload.addBits(2500, 999)
+	if actual, expected := (period{secondCount: 4}).getRate(100, payload), (Rate{40, 1, 1.999, 2, 1}); actual != expected {
+		t.Errorf("rate is %+v, expected %+v", actual, expected)
+	}
+}
+
+func TestPeaksStartAtTheFirstPeakSecond(t *testing.T) {
+	var payload meter
+	payload.addBits(0, 90_000)
+	payload.spreadBits(20_000, 24_000, 10_000)
+	if actual, expected := (period{50, 5}).getRate(1000, payload), (Rate{100, 2, 2, 20, 1}); actual != expected {
+		t.Errorf("rate is %+v, expected %+v", actual, expected)
+	}
+}
+
+func TestDualPredictionUsesTheBestPredictor(t *testing.T) {
+	var stream textbookStream
+	updateCount := 0
+	for row := range 1000 {
+		if stream.addSample(&schema.Channel{Bound: 1}, schema.Good, schema.FloatValue(5*float64(row))) {
+			updateCount++
+		}
+	}
+	if updateCount < 2 || updateCount > 6 {
+		t.Errorf("a ramp needs %d updates, expected 2 to 6", updateCount)
+	}
+}
+
+func TestSparkplugReportsByException(t *testing.T) {
+	encoder := NewSparkplugEncoder([]schema.Channel{{Bound: 1}}, 1)
+	addReading := func(unixMs int64, reading float64) {
+		encoder.AddRow(unixMs, []schema.Quality{schema.Good}, []schema.Value{schema.FloatValue(reading)})
+	}
+	addReading(1, 1.5)
+	if actual, expected := hex.EncodeToString(encoder.TakePayload(2, 1)), "0802"+"1209"+"1001"+"1801"+"650000c03f"+"1801"; actual != expected {
+		t.Errorf("payload is %s, expected %s", actual, expected)
+	}
+	if addReading(3, 2.5); encoder.TakePayload(3, 2) != nil {
+		t.Error("a reading inside the deadband was reported")
+	}
+}

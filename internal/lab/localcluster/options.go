@@ -1,0 +1,71 @@
+package localcluster
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"twinsync.example/twinsync/internal/lab/workload"
+)
+
+// DefaultDevicesPerProcess keeps the demo's per-process overhead small.
+const DefaultDevicesPerProcess = 100
+
+// Each of Options.KillCount's kills lasts killSeconds, and the next follows killSpacingSeconds after its start.
+const killSeconds, killSpacingSeconds = 2, 6
+
+// minFaultInterval leaves a restarted process the time to start before the next fault.
+const minFaultInterval = 5 * time.Second
+
+// Options describe a cluster.
+type Options struct {
+	// Executable is the twinsync binary that the nodes run. It defaults to the calling program.
+	Executable string
+	// DataDirectory may hold an earlier run's data. If it is empty, the cluster uses a temporary
+	// directory and deletes it in Close.
+	DataDirectory     string
+	Workload          workload.Options
+	DevicesPerProcess int
+	// DeviceSyncInterval replaces the interval that deviceSyncsPerSecond gives, unless it is 0.
+	DeviceSyncInterval time.Duration
+	// LinkKbps replaces the scenario's initial rate unless it is 0.
+	LinkKbps float64
+	// KillCount adds that many kills, of the leader and a follower in turn, from the storm's peak on,
+	// or from the middle of a run without a storm.
+	KillCount int
+	// FaultInterval, unless it is 0, adds one random fault per interval.
+	FaultInterval time.Duration
+	// ControlURL is the demo's control endpoint, which the twins pass on to the dashboard.
+	ControlURL string
+	// Deployment is a directory from `twinsync init` whose twins are running. If it is set, the
+	// cluster starts no twins and acts as that deployment's Site.
+	Deployment string
+	Site       string
+	// ReadsAnyNode sends requests to all of Deployment's twins, not only to those that host Site.
+	ReadsAnyNode bool
+	// StartTime, unless it is zero, lets the sites of a deployment start together.
+	StartTime time.Time
+	// TolerateCrashes logs a node's failure after the start instead of ending the cluster's context.
+	TolerateCrashes bool
+}
+
+// AdjustScenario returns the workload's scenario with LinkKbps, KillCount and FaultInterval applied.
+func (o *Options) AdjustScenario(w *workload.Workload) workload.Scenario {
+	scenario := w.Scenario
+	scenario.Link.RateKbps = cmp.Or(o.LinkKbps, scenario.Link.RateKbps)
+	scenario.Events = slices.Clone(scenario.Events)
+	at := cmp.Or(workload.Seconds(w.StormPeak.Seconds()), scenario.DurationS/2)
+	for index := 0; index < o.KillCount && at < scenario.DurationS; index, at = index+1, at+killSpacingSeconds {
+		target := [...]string{workload.TargetActiveReplica, workload.TargetStandbyReplica}[index%2]
+		scenario.Events = append(scenario.Events, workload.Event{AtS: at, Action: workload.ActionKill, Target: target, ForS: new(workload.Seconds(killSeconds))})
+	}
+	if o.FaultInterval > 0 {
+		scenario.Events = append(scenario.Events, workload.DrawFaults(o.Workload.Seed, o.FaultInterval, scenario.DurationS.Duration())...)
+	}
+	slices.SortStableFunc(scenario.Events, func(a, b workload.Event) int { return cmp.Compare(a.AtS, b.AtS) })
+	return scenario
+}
+
+// TargetsReplica reports whether event is a fault of one replica or of all.
+func TargetsReplica(event workload.Event) bool { return strings.HasPrefix(event.Target, "replica:") }

@@ -1,0 +1,223 @@
+package localcluster
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"twinsync.example/twinsync/internal/lab/supervise"
+	"twinsync.example/twinsync/internal/ops/runfile"
+)
+
+// The roles in run.json.
+const (
+	RoleTwin    = "twin"
+	RoleGateway = "gateway"
+	RoleLink    = "link"
+	RoleDevice  = "device"
+)
+
+// stopTimeout is the time between SIGTERM and SIGKILL.
+const stopTimeout = 5 * time.Second
+
+// incarnation is one run of a node's command.
+type incarnation struct {
+	process *os.Process
+	input   io.Writer
+	exited  chan struct{}
+	// isEnding is set, under the node's mutex, before the cluster itself ends the process.
+	isEnding bool
+}
+
+// faultState is the sum of the faults in force on a node, so that overlapping events compose.
+type faultState struct {
+	killCount, pauseCount, isolateCount int
+	clockOffsetSeconds                  float64
+}
+
+// node is one supervised process across its restarts. It is safe for concurrent use.
+type node struct {
+	name, role    string
+	command       []string
+	dataDirectory string
+	logPath       string
+	// deviceIndexes lists the workload's devices that a device host runs.
+	deviceIndexes []int
+	// onChange is called without the mutex after a start or an exit. crash is not nil if the
+	// process failed by itself, and nil if the cluster or a signal from outside ended it.
+	onChange func(crash error)
+
+	// transition serializes starts and stops. It is taken before mutex.
+	transition sync.Mutex
+	mutex      sync.Mutex
+	current    *incarnation
+	lastPID    int
+	faults     faultState
+	usage      usageMeter
+}
+
+// setFaults applies change to the node's faults and brings the process into the resulting state.
+// whileDown, if not nil, runs after a kill and before any restart.
+func (n *node) setFaults(change func(*faultState), whileDown func() error) error {
+	n.transition.Lock()
+	defer n.transition.Unlock()
+	before := n.faults
+	change(&n.faults)
+	if n.faults.killCount > 0 {
+		n.stop(syscall.SIGKILL)
+		if whileDown != nil {
+			return whileDown()
+		}
+		return nil
+	}
+	if before.killCount > 0 {
+		return n.start()
+	}
+	n.applyFaults(before)
+	return nil
+}
+
+// applyFaults moves the running process from the state before to n.faults.
+func (n *node) applyFaults(before faultState) {
+	if offset := n.faults.clockOffsetSeconds - before.clockOffsetSeconds; offset != 0 {
+		n.sendFault(supervise.Fault{Action: supervise.ClockStep, OffsetSeconds: offset})
+	}
+	if isIsolated := n.faults.isolateCount > 0; isIsolated != (before.isolateCount > 0) {
+		n.sendFault(supervise.Fault{Action: supervise.Isolate, Enabled: isIsolated})
+	}
+	if n.faults.pauseCount > 0 {
+		n.sendSignal(syscall.SIGSTOP)
+	} else if before.pauseCount > 0 {
+		n.sendSignal(syscall.SIGCONT)
+	}
+}
+
+// start runs the command. The caller holds transition, or is the node's only user.
+func (n *node) start() error {
+	log, err := os.OpenFile(n.logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	command := exec.Command(n.command[0], n.command[1:]...)
+	command.Env = append(os.Environ(), supervise.Environment+"=1")
+	command.Stdout, command.Stderr, command.SysProcAttr = log, log, newProcessAttributes()
+	input, err := command.StdinPipe()
+	if err == nil {
+		err = command.Start()
+	}
+	if err = errors.Join(err, log.Close()); err != nil {
+		return fmt.Errorf("start %s: %w", n.name, err)
+	}
+	started := &incarnation{process: command.Process, input: input, exited: make(chan struct{})}
+	n.mutex.Lock()
+	n.current, n.lastPID = started, command.Process.Pid
+	n.mutex.Unlock()
+	go n.waitForExit(command, started)
+	n.applyFaults(faultState{})
+	n.onChange(nil)
+	return nil
+}
+
+func (n *node) waitForExit(command *exec.Cmd, started *incarnation) {
+	defer close(started.exited)
+	err := command.Wait()
+	n.mutex.Lock()
+	n.current = nil
+	n.usage.addExited(command.ProcessState)
+	isCrash := err != nil && !started.isEnding && command.ProcessState.Exited()
+	n.mutex.Unlock()
+	if isCrash {
+		n.onChange(fmt.Errorf("%s failed: %w; its log %s ends with:\n%s", n.name, err, n.logPath, readLogTail(n.logPath)))
+	} else {
+		n.onChange(nil)
+	}
+}
+
+// stop sends signal and waits for the exit. The caller holds transition.
+func (n *node) stop(signal syscall.Signal) {
+	n.mutex.Lock()
+	running := n.current
+	if running != nil {
+		running.isEnding = true
+		n.usage.sample(running.process.Pid)
+	}
+	n.mutex.Unlock()
+	if running == nil {
+		return
+	}
+	n.sendSignal(signal)
+	n.sendSignal(syscall.SIGCONT)
+	timer := time.AfterFunc(stopTimeout, func() { n.sendSignal(syscall.SIGKILL) })
+	defer timer.Stop()
+	<-running.exited
+}
+
+// terminate stops the node gracefully and, if restart is set, starts it again.
+func (n *node) terminate(restart bool) error {
+	n.transition.Lock()
+	defer n.transition.Unlock()
+	n.stop(syscall.SIGTERM)
+	if restart {
+		return n.start()
+	}
+	return nil
+}
+
+// isFaulty reports whether the node is down, paused or isolated.
+func (n *node) isFaulty() bool {
+	n.transition.Lock()
+	defer n.transition.Unlock()
+	return n.getCurrent() == nil || n.faults.pauseCount > 0 || n.faults.isolateCount > 0
+}
+
+func (n *node) getCurrent() *incarnation {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.current
+}
+
+// sendSignal and sendFault fail only if the process has exited, when the fault has no effect anyway.
+func (n *node) sendSignal(signal syscall.Signal) {
+	if running := n.getCurrent(); running != nil {
+		_ = running.process.Signal(signal)
+	}
+}
+
+func (n *node) sendFault(fault supervise.Fault) {
+	if running := n.getCurrent(); running != nil {
+		_ = json.NewEncoder(running.input).Encode(fault)
+	}
+}
+
+// describe keeps the last PID of a node that is down: a script that signals PID 0 would hit itself.
+func (n *node) describe() runfile.Process {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return runfile.Process{
+		Name: n.name, Role: n.role, PID: n.lastPID, Running: n.current != nil, Command: n.command, DataDirectory: n.dataDirectory,
+	}
+}
+
+// readLogTail returns a panic's first lines, or else the last lines of the log.
+func readLogTail(path string) string {
+	const lineCount = 20
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err.Error()
+	}
+	lines := strings.Split(strings.TrimSpace(string(text)), "\n")
+	first := max(0, len(lines)-lineCount)
+	for index, line := range lines {
+		if strings.HasPrefix(line, "panic: ") || strings.HasPrefix(line, "fatal error: ") {
+			first = index
+		}
+	}
+	return strings.Join(lines[first:min(len(lines), first+lineCount)], "\n")
+}

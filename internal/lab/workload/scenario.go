@@ -1,0 +1,236 @@
+package workload
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"twinsync.example/twinsync/internal/lab/linkemu"
+)
+
+// The actions of an Event.
+const (
+	ActionSetLink   = "set_link"
+	ActionLinkDown  = "link_down"
+	ActionKill      = "kill"
+	ActionPause     = "pause"
+	ActionWipe      = "wipe"
+	ActionRollback  = "rollback"
+	ActionIsolate   = "isolate"
+	ActionClockStep = "clock_step"
+	// ActionDiverge corrupts a predictor on a replica or a device.
+	ActionDiverge = "diverge"
+)
+
+// The targets that have no argument. The others are "device:NAME" and "devices:PERCENT".
+const (
+	TargetActiveReplica  = "replica:active"
+	TargetStandbyReplica = "replica:standby"
+	TargetAllReplicas    = "replica:all"
+	TargetGateway        = "gateway"
+)
+
+const (
+	maxScenarioSize = 1 << 20
+	maxEventCount   = 1000
+	// maxSeconds is 100 years, so that any sum of two times fits in a time.Duration.
+	maxSeconds = 100 * 365.25 * 86400
+)
+
+// Seconds is a time in scenario.json.
+type Seconds float64
+
+// Duration converts s, rounded to the millisecond.
+func (s Seconds) Duration() time.Duration {
+	return time.Duration(math.Round(float64(s)*1000)) * time.Millisecond
+}
+
+// Scenario describes the link, the readers and the faults of a run.
+type Scenario struct {
+	DurationS Seconds            `json:"duration_s"`
+	Link      linkemu.Conditions `json:"link"`
+	Readers   Readers            `json:"readers"`
+	// Events is ordered by AtS.
+	Events []Event `json:"events"`
+}
+
+// Readers describes the client load.
+type Readers struct {
+	Subscribers    int     `json:"subscribers"`
+	PointReadsPerS float64 `json:"point_reads_per_s"`
+	// ZipfS skews the streams that are read. It can be at most 1, which rand.NewZipf refuses.
+	ZipfS float64 `json:"zipf_s"`
+}
+
+// Event is one fault or change of the link.
+type Event struct {
+	AtS    Seconds `json:"at_s"`
+	Action string  `json:"action"`
+	Target string  `json:"target,omitempty"`
+	// ForS is the time until the action is undone. nil means that it is permanent.
+	ForS *Seconds `json:"for_s,omitempty"`
+	// Link holds the fields that set_link changes; see Scenario.GetLinkAt.
+	Link json.RawMessage `json:"link,omitempty"`
+	// Direction is "up", "down", or "both" or empty, for link_down.
+	Direction string `json:"direction,omitempty"`
+	// AgeS is the age of the disk copy that rollback restores.
+	AgeS Seconds `json:"age_s,omitempty"`
+	// OffsetS is the step of clock_step.
+	OffsetS Seconds `json:"offset_s,omitempty"`
+}
+
+// GetEnd returns the time at which the action is undone, or false if it is permanent.
+func (e *Event) GetEnd() (time.Duration, bool) {
+	if e.ForS == nil {
+		return 0, false
+	}
+	return e.AtS.Duration() + e.ForS.Duration(), true
+}
+
+// SelectDevices returns the indexes of the devices that the event targets: none for a replica
+// or gateway target, and an evenly spaced subset for "devices:PERCENT".
+func (e *Event) SelectDevices(devices []Device) []int {
+	var indexes []int
+	switch kind, argument, _ := strings.Cut(e.Target, ":"); kind {
+	case "device":
+		if index := slices.IndexFunc(devices, func(d Device) bool { return d.Name == argument }); index >= 0 {
+			indexes = append(indexes, index)
+		}
+	case "devices":
+		percent, err := strconv.ParseFloat(strings.TrimSuffix(argument, "%"), 64)
+		if err != nil || !(percent > 0 && percent <= 100) {
+			return nil
+		}
+		count := max(1, int(math.Round(percent*float64(len(devices))/100)))
+		for position := range count {
+			indexes = append(indexes, position*len(devices)/count)
+		}
+	}
+	return indexes
+}
+
+// GetLinkAt returns the link's conditions at time at: Link, changed by every set_link and
+// link_down event in force. Events may overlap. They change the link only at AtS and GetEnd.
+func (s *Scenario) GetLinkAt(at time.Duration) linkemu.Conditions {
+	conditions := s.Link
+	for _, event := range s.Events {
+		if end, ends := event.GetEnd(); at < event.AtS.Duration() || ends && at >= end {
+			continue
+		}
+		switch event.Action {
+		case ActionSetLink:
+			conditions, _ = conditions.Merge(event.Link) // Validate has checked event.Link.
+		case ActionLinkDown:
+			conditions.UplinkDown = conditions.UplinkDown || event.Direction != "down"
+			conditions.DownlinkDown = conditions.DownlinkDown || event.Direction != "up"
+		}
+	}
+	return conditions
+}
+
+func newDefaultScenario() Scenario {
+	return Scenario{Link: linkemu.DefaultConditions(), Readers: Readers{Subscribers: 20, PointReadsPerS: 2000, ZipfS: 1.1}}
+}
+
+// decodeJSON decodes one object over the defaults in target and refuses unknown fields.
+func decodeJSON(data []byte, target any) error {
+	if len(data) > maxScenarioSize {
+		return fmt.Errorf("the file exceeds %d bytes", maxScenarioSize)
+	}
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	err := decoder.Decode(target)
+	if syntaxError, ok := errors.AsType[*json.SyntaxError](err); ok {
+		return fmt.Errorf("line %d: %w", 1+bytes.Count(data[:syntaxError.Offset], []byte("\n")), err)
+	}
+	if err != nil {
+		return fmt.Errorf("parse JSON: %w", err)
+	}
+	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+		return errors.New("text follows the JSON object")
+	}
+	return nil
+}
+
+// validate checks s against the run's devices and sorts its events.
+func (s *Scenario) validate(devices []Device) error {
+	if err := s.Link.Validate(); err != nil {
+		return fmt.Errorf("link: %w", err)
+	}
+	err := cmp.Or(
+		checkRange("duration_s", s.DurationS, 0, maxSeconds),
+		checkRange("readers.subscribers", s.Readers.Subscribers, 0, 10_000),
+		checkRange("readers.point_reads_per_s", s.Readers.PointReadsPerS, 0, 1e6),
+		checkRange("readers.zipf_s", s.Readers.ZipfS, 0, 10),
+		checkRange("the number of events", len(s.Events), 0, maxEventCount))
+	if err != nil {
+		return err
+	}
+	for index := range s.Events {
+		if err := s.Events[index].validate(devices); err != nil {
+			return fmt.Errorf("events[%d]: %w", index, err)
+		}
+	}
+	slices.SortStableFunc(s.Events, func(a, b Event) int { return cmp.Compare(a.AtS, b.AtS) })
+	return nil
+}
+
+func (e *Event) validate(devices []Device) error {
+	err := cmp.Or(
+		checkRange("at_s", e.AtS, 0, maxSeconds),
+		checkRange("for_s", *cmp.Or(e.ForS, new(Seconds)), 0, maxSeconds),
+		checkRange("age_s", e.AgeS, 0, maxSeconds),
+		checkRange("offset_s", e.OffsetS, -maxSeconds, maxSeconds))
+	if err != nil {
+		return err
+	}
+	switch e.Action {
+	case ActionSetLink:
+		if e.Link == nil {
+			return errors.New("set_link needs a link object")
+		}
+		_, err := linkemu.DefaultConditions().Merge(e.Link)
+		return err
+	case ActionLinkDown:
+		if !slices.Contains([]string{"", "up", "down", "both"}, e.Direction) {
+			return fmt.Errorf("direction %q is not up, down or both", e.Direction)
+		}
+		return nil
+	case ActionKill, ActionPause, ActionWipe, ActionRollback, ActionIsolate, ActionClockStep, ActionDiverge:
+		return e.validateFault(devices)
+	}
+	return fmt.Errorf("action %q is not set_link, link_down, kill, pause, wipe, rollback, isolate, clock_step or diverge", e.Action)
+}
+
+func (e *Event) validateFault(devices []Device) error {
+	isReplica := slices.Contains([]string{TargetActiveReplica, TargetStandbyReplica, TargetAllReplicas}, e.Target)
+	switch {
+	case !isReplica && e.Target != TargetGateway && len(e.SelectDevices(devices)) == 0:
+		return fmt.Errorf("target %q is not replica:active, replica:standby, replica:all, gateway, "+
+			"device:NAME with a device of this run, or devices:PERCENT with a percentage above 0 and up to 100", e.Target)
+	case e.Action == ActionIsolate && !isReplica:
+		return fmt.Errorf("isolate needs a replica as its target, not %q", e.Target)
+	case e.Action == ActionDiverge && e.Target == TargetGateway:
+		return errors.New("diverge needs a replica or device as its target, because a gateway has no predictors")
+	case e.Action == ActionRollback && e.AgeS == 0:
+		return errors.New("rollback needs age_s")
+	case e.Action == ActionClockStep && e.OffsetS == 0:
+		return errors.New("clock_step needs offset_s")
+	}
+	return nil
+}
+
+func checkRange[T ~int | ~float64](name string, value, low, high T) error {
+	if value < low || value > high || math.IsNaN(float64(value)) {
+		return fmt.Errorf("%s is %v, which is not between %v and %v", name, value, low, high)
+	}
+	return nil
+}

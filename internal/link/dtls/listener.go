@@ -1,0 +1,217 @@
+package dtls
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/pion/dtls/v4"
+
+	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/link"
+	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/ops/pki"
+)
+
+const (
+	handshakeTimeout  = 15 * time.Second
+	maxHandshakeCount = 1024
+	// maxSessionsPerGateway bounds the sessions that restarts leave behind. Sessions have no idle
+	// timeout, so that they survive an outage of any length.
+	maxSessionsPerGateway = 4
+	// socketBufferSize absorbs the datagrams of many sites while the process is not scheduled.
+	socketBufferSize = 4 << 20
+)
+
+// Site is a replica of one site, as its gateways see it. Its methods must not block.
+type Site interface {
+	// Propose takes over a command for Demux.Apply. It may drop it.
+	Propose(command []byte)
+	GetDemux() *link.Demux
+	GetState() link.ReplicaState
+}
+
+// ListenerOptions configures a Listener.
+type ListenerOptions struct {
+	Address    string
+	Credential *pki.Credential
+	// FindSite returns the site that a gateway's certificate names, if this node hosts it.
+	FindSite func(name string) (Site, bool)
+	// GetTopology returns the current topology, of which each gateway is told its site's part.
+	GetTopology func() config.Topology
+	Logger      *slog.Logger
+}
+
+// Listener is a shore node's end of the link, for all of its sites.
+type Listener struct {
+	options  ListenerOptions
+	listener net.Listener
+	ctx      context.Context
+	cancel   context.CancelFunc
+	workers  sync.WaitGroup
+
+	mutex sync.Mutex
+	// sessions is ordered by age. It is replaced, never modified.
+	sessions []*shoreSession
+}
+
+type shoreSession struct {
+	connection *Connection
+	mutex      sync.Mutex
+	receiver   link.Receiver
+	// hasDatagram shows that the gateway has finished its side of the handshake.
+	hasDatagram atomic.Bool
+}
+
+// Listen accepts gateways until Close.
+func Listen(options ListenerOptions) (*Listener, error) {
+	socket, err := net.ListenPacket("udp", options.Address)
+	if err != nil {
+		return nil, fmt.Errorf("listen for gateways: %w", err)
+	}
+	_ = socket.(*net.UDPConn).SetReadBuffer(socketBufferSize) // The system's default works too.
+	serverOptions := []dtls.ServerOption{dtls.WithClientAuth(dtls.RequireAnyClientCert)}
+	for _, option := range listOptions(options.Credential, pki.Name{Role: pki.RoleGateway}) {
+		serverOptions = append(serverOptions, option)
+	}
+	listener, err := dtls.Listen(socket, serverOptions...)
+	if err != nil {
+		_ = socket.Close()
+		return nil, fmt.Errorf("listen for gateways: %w", err)
+	}
+	l := &Listener{options: options, listener: listener}
+	l.ctx, l.cancel = context.WithCancel(context.Background())
+	l.workers.Go(l.acceptGateways)
+	l.workers.Go(l.runTimer)
+	return l, nil
+}
+
+// GetAddress returns the address at which gateways connect.
+func (l *Listener) GetAddress() string { return l.listener.Addr().String() }
+
+// HasSession reports whether gateway has a session in which it has sent a datagram.
+func (l *Listener) HasSession(gateway pki.Name) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.ContainsFunc(l.sessions, func(s *shoreSession) bool { return s.connection.Peer.Name == gateway && s.hasDatagram.Load() })
+}
+
+// Close ends all sessions. Afterwards no Site is called.
+func (l *Listener) Close() error {
+	l.cancel()
+	err := l.listener.Close()
+	l.workers.Wait()
+	return err
+}
+
+func (l *Listener) acceptGateways() {
+	slots := make(chan struct{}, maxHandshakeCount)
+	for {
+		session, err := l.listener.Accept()
+		if err != nil {
+			if l.ctx.Err() == nil {
+				l.options.Logger.Error("no longer accepting gateways", "error", err)
+			}
+			return
+		}
+		slots <- struct{}{}
+		l.workers.Go(func() {
+			ctx, cancel := context.WithTimeout(l.ctx, handshakeTimeout)
+			connection, err := establish(ctx, session.(*dtls.Conn))
+			cancel()
+			if <-slots; err == nil {
+				l.serveGateway(connection)
+			} else if l.ctx.Err() == nil {
+				l.options.Logger.Warn("gateway handshake failed", "error", err)
+			}
+		})
+	}
+}
+
+func (l *Listener) serveGateway(connection *Connection) {
+	defer context.AfterFunc(l.ctx, connection.Close)()
+	session := &shoreSession{connection: connection}
+	l.addSession(session)
+	defer l.removeSession(session)
+	placementTime := clock.Now() - placementInterval
+	connection.Serve(l.options.Logger, func(packet []byte) error {
+		if now := clock.Now(); now-placementTime >= placementInterval {
+			placementTime = now
+			session.hasDatagram.Store(true)
+			if placement, found := findPlacement(l.options.GetTopology(), connection.Peer.Site); found {
+				connection.Send(placement.append(nil))
+			}
+		}
+		site, found := l.options.FindSite(connection.Peer.Site)
+		if !found {
+			return fmt.Errorf("this node does not host site %q", connection.Peer.Site)
+		}
+		session.mutex.Lock()
+		command, err := session.receiver.HandleDatagram(clock.Now(), packet, site.GetDemux())
+		session.mutex.Unlock()
+		if command != nil {
+			site.Propose(command)
+		}
+		return err
+	})
+}
+
+func (l *Listener) addSession(session *shoreSession) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	count := 1
+	for _, other := range slices.Backward(l.sessions) {
+		if other.connection.Peer.Name == session.connection.Peer.Name {
+			if count++; count > maxSessionsPerGateway {
+				other.connection.Close()
+			}
+		}
+	}
+	l.sessions = append(slices.Clip(l.sessions), session)
+}
+
+func (l *Listener) removeSession(session *shoreSession) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.sessions = slices.DeleteFunc(slices.Clone(l.sessions), func(other *shoreSession) bool { return other == session })
+}
+
+func (l *Listener) runTimer() {
+	ticker := time.NewTicker(link.PollInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-l.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		l.mutex.Lock()
+		sessions := l.sessions
+		l.mutex.Unlock()
+		for _, session := range sessions {
+			l.pollSession(session)
+		}
+	}
+}
+
+func (l *Listener) pollSession(session *shoreSession) {
+	if l.options.Credential.IsRevoked(session.connection.Peer) {
+		session.connection.Close()
+		return
+	}
+	site, found := l.options.FindSite(session.connection.Peer.Site)
+	if !found {
+		return
+	}
+	state := site.GetState()
+	session.mutex.Lock()
+	defer session.mutex.Unlock()
+	if ack := session.receiver.Poll(clock.Now(), site.GetDemux(), state); ack != nil {
+		session.connection.Send(ack)
+	}
+}

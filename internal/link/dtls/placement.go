@@ -1,0 +1,60 @@
+package dtls
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/link"
+	"twinsync.example/twinsync/internal/ops/config"
+)
+
+const (
+	// placementMarker starts a placement datagram. An acknowledgement starts with the bare version.
+	placementMarker = 0x80 | link.Version
+	// placementInterval is how often a gateway is told, since a datagram may be lost.
+	placementInterval = 5 * time.Second
+	maxPlacementSize  = 16
+)
+
+// Placement tells a gateway which nodes host its site, so that it follows a change of replicas.
+type Placement struct {
+	// Generation is that of the topology. The highest one counts.
+	Generation uint64
+	Replicas   []config.Endpoint
+}
+
+func findPlacement(topology config.Topology, siteName string) (Placement, bool) {
+	site, found := topology.FindSite(siteName)
+	placement := Placement{Generation: topology.Generation}
+	for _, name := range site.Replicas {
+		node, _ := topology.FindNode(name)
+		placement.Replicas = append(placement.Replicas, config.Endpoint{Name: name, Address: node.LinkAddress})
+	}
+	return placement, found
+}
+
+func (p Placement) append(dst []byte) []byte {
+	dst = binary.AppendUvarint(binary.AppendUvarint(append(dst, placementMarker), p.Generation), uint64(len(p.Replicas)))
+	for _, replica := range p.Replicas {
+		dst = wire.AppendString(wire.AppendString(dst, replica.Name), replica.Address)
+	}
+	return dst
+}
+
+// ParsePlacement parses a datagram from a replica. It returns nil if that is not a placement.
+func ParsePlacement(datagram []byte) (*Placement, error) {
+	reader := wire.NewReader(datagram)
+	if reader.ReadUint8() != placementMarker {
+		return nil, nil
+	}
+	placement := &Placement{Generation: reader.ReadUvarint()}
+	for range reader.ReadUvarintMax(maxPlacementSize) {
+		placement.Replicas = append(placement.Replicas, config.Endpoint{Name: reader.ReadString(), Address: reader.ReadString()})
+	}
+	if err := reader.Finish(); err != nil {
+		return nil, fmt.Errorf("parse placement: %w", err)
+	}
+	return placement, nil
+}

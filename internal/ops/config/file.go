@@ -1,0 +1,66 @@
+// Package config defines and validates the YAML configuration of each kind of node.
+// A node's name and site come from its credential, never from its configuration.
+package config
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+
+	"go.yaml.in/yaml/v4"
+
+	"twinsync.example/twinsync/internal/base/atomicfile"
+)
+
+// File is the content of one configuration file.
+type File interface {
+	// Complete fills in defaults, resolves relative paths against directory, and validates.
+	Complete(directory string) error
+}
+
+// Load reads the YAML file at path into file and completes it. An unknown key is an error.
+func Load(path string, file File) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return fmt.Errorf("read configuration: %w", err)
+	}
+	if err = yaml.Load(text, file, yaml.WithKnownFields()); err == nil {
+		err = file.Complete(filepath.Dir(path))
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// Encode returns file as YAML.
+func Encode(file any) ([]byte, error) { return yaml.Dump(file, yaml.WithIndent(2)) }
+
+// Save writes file to path as YAML.
+func Save(path string, file any) error {
+	text, err := Encode(file)
+	if err != nil {
+		return fmt.Errorf("encode %s: %w", path, err)
+	}
+	return atomicfile.Write(path, text)
+}
+
+// ResolvePath makes the required path in the named field relative to directory.
+func ResolvePath(field string, path *string, directory string) error {
+	if *path == "" {
+		return fmt.Errorf("%s is required", field)
+	}
+	if !filepath.IsAbs(*path) {
+		*path = filepath.Join(directory, *path)
+	}
+	return nil
+}
+
+// ValidateAddress checks that the named field holds host:port.
+func ValidateAddress(field, address string) error {
+	if _, port, err := net.SplitHostPort(address); err != nil || port == "" {
+		return fmt.Errorf("%s is %q; expected host:port", field, address)
+	}
+	return nil
+}

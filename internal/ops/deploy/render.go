@@ -1,0 +1,212 @@
+package deploy
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path"
+	"reflect"
+	"slices"
+	"strings"
+
+	"twinsync.example/twinsync/internal/edge/source"
+	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/ops/pki"
+	"twinsync.example/twinsync/internal/schema/table"
+)
+
+// Names in a node's directory, and of a token's file.
+const (
+	configName     = "config.yaml"
+	credentialName = "credential.pem"
+	channelsName   = "channels.csv"
+	dataName       = "data"
+	tokenExtension = ".token"
+)
+
+// renderer computes the files of a deployment from its plan and its previous state.
+type renderer struct {
+	authority      *pki.Authority
+	previous, next state
+	replaced       []string
+	revokedNodes   []string
+	// files maps a relative path to its content. A secret is here only when it is new.
+	files map[string][]byte
+}
+
+func newRenderer(authority *pki.Authority, previous state, replaced []string) *renderer {
+	return &renderer{
+		authority: authority, previous: previous, replaced: replaced,
+		next:  state{Version: stateVersion, Credentials: map[string]issuedCredential{}, TokenHashes: map[string]string{}},
+		files: map[string][]byte{"ca.pem": authority.EncodeCertificate()},
+	}
+}
+
+func (r *renderer) render(plan *Plan) error {
+	// Credentials come first, because every configuration holds the revocation list.
+	if err := r.issueCredentials(plan); err != nil {
+		return err
+	}
+	r.updateTopology(plan)
+	tokens := r.issueTokens(plan)
+	for _, twin := range plan.Twins {
+		err := r.addConfig(twin.Name, &config.Twin{
+			Credential: credentialName, DataDirectory: dataName, Topology: r.next.Topology, Tokens: tokens, Revoked: r.next.Revoked,
+			Listen:         config.Listen{API: twin.getListenAddress(0), Link: twin.getListenAddress(1), Peer: twin.getListenAddress(2)},
+			APICertificate: twin.APICertificate, Retention: plan.Retention, LagLimits: plan.LagLimits,
+		})
+		if err != nil {
+			return err
+		}
+	}
+	for _, site := range plan.Sites {
+		if err := errors.Join(r.renderGateways(plan, site), r.renderDevices(site)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *renderer) issueCredentials(plan *Plan) error {
+	var problems []error
+	for _, twin := range plan.Twins {
+		problems = append(problems, r.issueCredential(pki.Name{Role: pki.RoleTwin, Node: twin.Name}, twin.Host))
+	}
+	for _, site := range plan.Sites {
+		for _, gateway := range site.Gateways {
+			problems = append(problems, r.issueCredential(pki.Name{Role: pki.RoleGateway, Site: site.Name, Node: gateway.Name}, ""))
+		}
+		for _, group := range site.Devices {
+			for _, name := range group.Names {
+				problems = append(problems, r.issueCredential(pki.Name{Role: pki.RoleDevice, Site: site.Name, Node: name}, ""))
+			}
+		}
+	}
+	r.next.Revoked = r.previous.Revoked
+	for _, node := range slices.Sorted(maps.Keys(r.previous.Credentials)) {
+		if serial := r.previous.Credentials[node].Serial; serial != r.next.Credentials[node].Serial {
+			r.next.Revoked = append(r.next.Revoked, serial)
+			r.revokedNodes = append(r.revokedNodes, node)
+		}
+	}
+	return errors.Join(problems...)
+}
+
+// issueCredential keeps the node's credential unless it is being replaced or names another host.
+func (r *renderer) issueCredential(name pki.Name, host string) error {
+	node := path.Join(name.Site, name.Node)
+	if old, exists := r.previous.Credentials[node]; exists && old.Host == host && !slices.Contains(r.replaced, node) {
+		r.next.Credentials[node] = old
+		return nil
+	}
+	text, err := r.authority.Issue(name, strings.Fields(host)...)
+	if err != nil {
+		return err
+	}
+	credential, err := pki.Parse(text)
+	if err != nil {
+		return err
+	}
+	r.files[path.Join(node, credentialName)] = text
+	r.next.Credentials[node] = issuedCredential{Serial: credential.Serial, Host: host}
+	return nil
+}
+
+func (r *renderer) issueTokens(plan *Plan) []config.Token {
+	var tokens []config.Token
+	for _, planned := range plan.Tokens {
+		file := planned.Name + tokenExtension
+		token, secret := config.NewToken(planned.Name, planned.Role, planned.Sites)
+		if hash, exists := r.previous.TokenHashes[file]; exists && !slices.Contains(r.replaced, file) {
+			token.SHA256 = hash
+		} else {
+			r.files[file] = []byte(secret + "\n")
+		}
+		r.next.TokenHashes[file] = token.SHA256
+		tokens = append(tokens, token)
+	}
+	return tokens
+}
+
+func (r *renderer) updateTopology(plan *Plan) {
+	topology := config.Topology{Generation: r.previous.Topology.Generation}
+	for _, twin := range plan.Twins {
+		topology.Nodes = append(topology.Nodes, twin.GetNode())
+	}
+	var siteNames []string
+	for _, site := range plan.Sites {
+		siteNames = append(siteNames, site.Name)
+	}
+	topology.Sites = PlaceReplicas(siteNames, plan.listActiveTwins(), r.previous.Topology.Sites)
+	if !reflect.DeepEqual(topology, r.previous.Topology) {
+		topology.Generation++
+	}
+	r.next.Topology = topology
+}
+
+func (r *renderer) renderGateways(plan *Plan, site Site) error {
+	placed, _ := r.next.Topology.FindSite(site.Name)
+	var replicas []config.Endpoint
+	for _, twin := range plan.Twins {
+		if slices.Contains(placed.Replicas, twin.Name) {
+			replicas = append(replicas, config.Endpoint{Name: twin.Name, Address: cmp.Or(twin.LinkAddress, twin.GetNode().LinkAddress)})
+		}
+	}
+	for _, gateway := range site.Gateways {
+		file := &config.Gateway{
+			Credential: credentialName, Listen: gateway.getListenAddress(0), Replicas: replicas,
+			LinkKbps: site.LinkKbps, BatchRows: site.BatchRows, BackfillSpeed: site.BackfillSpeed, LagLimits: plan.LagLimits, Revoked: r.next.Revoked,
+		}
+		if err := r.addConfig(path.Join(site.Name, gateway.Name), file); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *renderer) renderDevices(site Site) error {
+	var gateways []string
+	for _, gateway := range site.Gateways {
+		gateways = append(gateways, gateway.getAddress(0))
+	}
+	for _, group := range site.Devices {
+		rows, err := table.ReadChannelRows(group.Channels)
+		if err != nil {
+			return err
+		}
+		channels, err := os.ReadFile(group.Channels)
+		if err != nil {
+			return err
+		}
+		for _, name := range group.Names {
+			node := path.Join(site.Name, name)
+			r.files[path.Join(node, channelsName)] = channels
+			settings := &config.Device{
+				Credential: credentialName, DataDirectory: dataName, Gateways: gateways, Channels: channelsName,
+				Source: group.Source.ForDevice(name), SpoolRetention: group.SpoolRetention, SpoolMaxBytes: group.SpoolMaxBytes,
+			}
+			if err := r.addConfig(node, settings); err != nil {
+				return err
+			}
+			if err := source.ValidateChannels(settings.Source, rows); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// addConfig adds a node's configuration and validates it as the node will.
+func (r *renderer) addConfig(node string, file config.File) error {
+	if err := errors.Join(r.addYAML(path.Join(node, configName), file), file.Complete(node)); err != nil {
+		return fmt.Errorf("configuration of %s: %w", node, err)
+	}
+	return nil
+}
+
+func (r *renderer) addYAML(path string, file any) (err error) {
+	r.files[path], err = config.Encode(file)
+	return err
+}

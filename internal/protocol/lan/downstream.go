@@ -1,0 +1,121 @@
+package lan
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+
+	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// HeartbeatInterval is the longest time between a gateway's heartbeats on an active connection.
+// Heartbeats are the largest part of a gateway's CPU time.
+const HeartbeatInterval = 200 * time.Millisecond
+
+// MaxFrameInterval limits Allocation.FrameInterval.
+const MaxFrameInterval = time.Minute
+
+// maxClusterTimeMs keeps arithmetic on cluster time far from overflow.
+const maxClusterTimeMs = 1 << 50
+
+// Allocation is the gateway's decision for one lane of one device.
+type Allocation struct {
+	Level uint8
+	Shed  bool
+	// Reason and Decision identify the decision that last changed Level or Shed. The device copies
+	// them into its frames, where each change costs bytes.
+	Reason   schema.Reason
+	Decision uint16
+	// FrameInterval, in whole milliseconds, is the longest that a row waits for its frame. At or
+	// below the sample period each row is sent at once.
+	FrameInterval time.Duration
+}
+
+// Saved reports that a segment's frames below NextSequence are saved.
+type Saved struct {
+	Segment      uint32
+	NextSequence uint64
+}
+
+// Heartbeat carries the gateway's whole state for one device, except Saved, which lists only
+// the segments that advanced. The gateway sends one in answer to Hello, one at least every
+// HeartbeatInterval, and one at once when an allocation changes.
+type Heartbeat struct {
+	// ClusterTimeLowerMs is a lower bound of cluster time when the heartbeat was sent, or 0 while
+	// the gateway has none. Cluster time was at most UncertaintyMs later.
+	ClusterTimeLowerMs int64
+	UncertaintyMs      uint32
+	// LinkUp is false while nothing is being saved on shore.
+	LinkUp        bool
+	LeasesAllowed bool
+	Allocations   [schema.PriorityCount]Allocation
+	// BackfillCredit is cumulative over the connection: the device sends a backfill frame only
+	// while the backfill payload bytes that it has sent on this connection are below it.
+	BackfillCredit uint64
+	Saved          []Saved
+}
+
+func (m *Heartbeat) appendBody(dst []byte) []byte {
+	dst = binary.AppendUvarint(append(dst, kindHeartbeat), uint64(max(m.ClusterTimeLowerMs, 0)))
+	dst = binary.AppendUvarint(dst, uint64(m.UncertaintyMs))
+	dst = wire.AppendBool(wire.AppendBool(dst, m.LinkUp), m.LeasesAllowed)
+	for _, allocation := range m.Allocations {
+		dst = append(wire.AppendBool(append(dst, allocation.Level), allocation.Shed), byte(allocation.Reason))
+		dst = binary.AppendUvarint(dst, uint64(allocation.Decision))
+		dst = binary.AppendUvarint(dst, uint64(allocation.FrameInterval.Milliseconds()))
+	}
+	dst = binary.AppendUvarint(binary.AppendUvarint(dst, m.BackfillCredit), uint64(len(m.Saved)))
+	for _, saved := range m.Saved {
+		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(saved.Segment)), saved.NextSequence)
+	}
+	return dst
+}
+
+func (m *Heartbeat) readBody(reader *wire.Reader) {
+	m.ClusterTimeLowerMs, m.UncertaintyMs = int64(reader.ReadUvarintMax(maxClusterTimeMs)), reader.ReadUvarint32()
+	m.LinkUp, m.LeasesAllowed = reader.ReadBool(), reader.ReadBool()
+	for lane := range m.Allocations {
+		m.Allocations[lane] = Allocation{
+			Level: uint8(reader.ReadUvarintMax(schema.MaxLevel)), Shed: reader.ReadBool(),
+			Reason:        schema.Reason(reader.ReadUvarintMax(uint64(schema.ReasonCount - 1))),
+			Decision:      uint16(reader.ReadUvarintMax(math.MaxUint16)),
+			FrameInterval: time.Duration(reader.ReadUvarintMax(uint64(MaxFrameInterval/time.Millisecond))) * time.Millisecond,
+		}
+	}
+	m.BackfillCredit, m.Saved = reader.ReadUvarint(), m.Saved[:0]
+	for range reader.ReadCount() {
+		m.Saved = append(m.Saved, Saved{Segment: reader.ReadUvarint32(), NextSequence: reader.ReadUvarint()})
+	}
+}
+
+// Reject reports that the twin could not decode a segment. No later frame of it will be saved.
+type Reject struct {
+	Segment uint32
+}
+
+func (m *Reject) appendBody(dst []byte) []byte {
+	return binary.AppendUvarint(append(dst, kindReject), uint64(m.Segment))
+}
+
+func (m *Reject) readBody(reader *wire.Reader) { m.Segment = reader.ReadUvarint32() }
+
+// Directive carries an encoded protocol.Directive for the connection's incarnation.
+type Directive struct {
+	Payload []byte
+}
+
+func (m *Directive) appendBody(dst []byte) []byte {
+	return append(append(dst, kindDirective), m.Payload...)
+}
+
+func (m *Directive) readBody(reader *wire.Reader) { m.Payload = reader.ReadRest() }
+
+// Refuse states why the gateway is about to close the connection.
+type Refuse struct {
+	Reason string
+}
+
+func (m *Refuse) appendBody(dst []byte) []byte { return append(append(dst, kindRefuse), m.Reason...) }
+
+func (m *Refuse) readBody(reader *wire.Reader) { m.Reason = string(reader.ReadRest()) }

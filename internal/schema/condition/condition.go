@@ -1,0 +1,90 @@
+// Package condition compares bounded values with a threshold.
+package condition
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"math/big"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/schema/pattern"
+)
+
+// maxLength limits the text of a condition.
+const maxLength = 1024
+
+// sides is a set of positions relative to the threshold.
+type sides uint8
+
+const (
+	below sides = 1 << iota
+	equal
+	above
+)
+
+var (
+	operators  = map[string]sides{"<": below, "<=": below | equal, "==": equal, "!=": below | above, ">=": equal | above, ">": above}
+	expression = regexp.MustCompile(`^\s*(\S|\S.*\S)\s*(>=|<=|==|!=|>|<)\s*([^\s<>=]+)\s*$`)
+)
+
+// Condition is a comparison of every stream that matches Pattern with one threshold.
+type Condition struct {
+	Pattern   pattern.Pattern
+	accepted  sides
+	threshold float64
+	// exactThreshold keeps the digits that matter to an integer beyond 2^53.
+	exactThreshold *big.Float
+}
+
+// Parse reads "PATTERN OPERATOR NUMBER". A pattern without a slash is a channel of every device.
+func Parse(text string) (*Condition, error) {
+	if len(text) > maxLength {
+		return nil, fmt.Errorf("condition has %d bytes; the limit is %d", len(text), maxLength)
+	}
+	parts := expression.FindStringSubmatch(text)
+	if parts == nil {
+		return nil, fmt.Errorf(`condition %q must be a pattern, one of > >= < <= == != and a number, as in "fenmark/*/rotor_speed > 13.2"`, text)
+	}
+	if !strings.Contains(parts[1], "/") {
+		parts[1] = "*/*/" + parts[1]
+	}
+	streams, err := pattern.Parse(parts[1])
+	if err != nil {
+		return nil, err
+	}
+	threshold, err := strconv.ParseFloat(parts[3], 64)
+	if err != nil || math.IsNaN(threshold) || math.IsInf(threshold, 0) {
+		return nil, fmt.Errorf("condition %q: threshold %q must be a finite number with a decimal point, such as 13.2", text, parts[3])
+	}
+	exact := big.NewFloat(threshold)
+	if integer, isInteger := new(big.Int).SetString(parts[3], 10); isInteger {
+		exact = new(big.Float).SetInt(integer)
+	}
+	return &Condition{Pattern: streams, accepted: operators[parts[2]], threshold: threshold, exactThreshold: exact}, nil
+}
+
+// Evaluate reports whether the comparison can hold, and whether it can fail, for a reading within
+// bound of value. The codec keeps each reading, and no guard threshold, between value-bound and
+// value+bound as rounded to float64, so those are the ends that are compared.
+func (c *Condition) Evaluate(kind schema.Kind, value schema.Value, bound float64) (canHold, canFail bool) {
+	var low, high int
+	switch kind {
+	case schema.Int:
+		low = new(big.Float).SetInt64(int64(value)).Cmp(c.exactThreshold)
+		high = low
+	case schema.Uint:
+		low = new(big.Float).SetUint64(uint64(value)).Cmp(c.exactThreshold)
+		high = low
+	default:
+		low, high = cmp.Compare(value.Float()-bound, c.threshold), cmp.Compare(value.Float()+bound, c.threshold)
+	}
+	var possible sides
+	for side := low; side <= high; side++ {
+		possible |= 1 << (side + 1)
+	}
+	return possible&c.accepted != 0, possible&^c.accepted != 0
+}

@@ -1,0 +1,141 @@
+package api
+
+import (
+	"context"
+	"math"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/internal/base/interval"
+	"twinsync.example/twinsync/internal/protocol/failover"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// aggregator accumulates the members of one site, or the aggregates of several.
+type aggregator struct {
+	sum, minimum, maximum interval.Interval
+	response              *apiv1.GetAggregateResponse
+	hasUnit               bool
+}
+
+func newAggregator() *aggregator {
+	return &aggregator{
+		minimum: interval.Interval{Low: math.Inf(1), High: math.Inf(1)}, maximum: interval.Interval{Low: math.Inf(-1), High: math.Inf(-1)},
+		response: &apiv1.GetAggregateResponse{},
+	}
+}
+
+func (a *aggregator) checkUnit(unit string) error {
+	if a.hasUnit && unit != a.response.Unit {
+		return newError(connect.CodeInvalidArgument, "the patterns select streams with the units %q and %q; an aggregate needs one unit", a.response.Unit, unit)
+	}
+	a.response.Unit, a.hasUnit = unit, true
+	return nil
+}
+
+func (a *aggregator) add(count uint32, sum, minimum, maximum interval.Interval) {
+	a.sum, a.minimum, a.maximum = a.sum.Add(sum), a.minimum.Min(minimum), a.maximum.Max(maximum)
+	a.response.MemberCount += count
+}
+
+func (a *aggregator) finish() *apiv1.GetAggregateResponse {
+	r := a.response
+	if r.MemberCount > 0 {
+		r.Sum, r.Mean = convertInterval(a.sum), convertInterval(a.sum.Divide(r.MemberCount))
+		r.Minimum, r.Maximum = convertInterval(a.minimum), convertInterval(a.maximum)
+	}
+	r.Stale = r.MemberCount == 0 || len(r.StaleMembers)+len(r.BadMembers)+len(r.UnavailableSites) > 0
+	return r
+}
+
+func convertInterval(i interval.Interval) *apiv1.Estimate {
+	value, bound := i.GetEstimate()
+	return &apiv1.Estimate{Value: value, Bound: bound}
+}
+
+// getInterval returns an interval that contains the reading of a good value.
+func getInterval(value *liveValue) interval.Interval {
+	number := value.Value.Value.ToFloat(value.channel.Kind)
+	if value.channel.Kind == schema.Float || math.Abs(number) < 1<<53 {
+		return interval.New(number, value.Bound)
+	}
+	// The conversion has rounded.
+	return interval.Interval{Low: math.Nextafter(number, math.Inf(-1)), High: math.Nextafter(number, math.Inf(1))}
+}
+
+func getAggregate(_ context.Context, s *site, t *target) (*apiv1.GetAggregateResponse, error) {
+	state, err := s.copySnapshot(t, false)
+	if err != nil {
+		return nil, err
+	}
+	a, asOfMs, originMs := newAggregator(), int64(math.MaxInt64), int64(math.MaxInt64)
+	freshFor := maxDuration
+	for value := range state.iterateValues() {
+		if err := a.checkUnit(value.channel.Unit); err != nil {
+			return nil, err
+		}
+		if s.isStale(&value, state.nowMs) {
+			a.response.StaleMembers = append(a.response.StaleMembers, s.getStreamName(&value))
+		}
+		if value.Quality != schema.Good {
+			a.response.BadMembers = append(a.response.BadMembers, s.getStreamName(&value))
+			continue
+		}
+		reading := getInterval(&value)
+		a.add(1, reading, reading, reading)
+		asOfMs, originMs = min(asOfMs, value.AsOfMs), min(originMs, value.OriginMs)
+		freshFor = min(freshFor, s.getFreshDuration(&value, state.nowMs))
+	}
+	if a.response.MemberCount > 0 {
+		a.response.OldestAsOf, a.response.MaxAge = convertTime(asOfMs), convertAge(state.nowMs, originMs)
+		a.response.FreshFor = durationpb.New(freshFor)
+	}
+	return a.finish(), nil
+}
+
+// GetAggregate implements TwinService.
+func (s *Server) GetAggregate(ctx context.Context, request *apiv1.GetAggregateRequest) (*apiv1.GetAggregateResponse, error) {
+	targets, err := s.findTargets(ctx, request.Streams)
+	if err != nil {
+		return nil, err
+	}
+	parts, unavailable, err := siteCall[apiv1.GetAggregateRequest, apiv1.GetAggregateResponse]{
+		request: request, method: failover.Stub.GetAggregate, answer: getAggregate,
+	}.gather(ctx, s, targets)
+	if err != nil {
+		return nil, err
+	}
+	if len(targets) == 1 {
+		return parts[0], nil
+	}
+	a := newAggregator()
+	for _, part := range parts {
+		if err := a.merge(part); err != nil {
+			return nil, err
+		}
+	}
+	a.response.UnavailableSites = unavailable
+	return a.finish(), checkMatched(int(a.response.MemberCount)+len(a.response.BadMembers), targets, unavailable)
+}
+
+func (a *aggregator) merge(part *apiv1.GetAggregateResponse) error {
+	r := a.response
+	r.StaleMembers, r.BadMembers = append(r.StaleMembers, part.StaleMembers...), append(r.BadMembers, part.BadMembers...)
+	if part.MemberCount == 0 {
+		return nil
+	}
+	parse := func(estimate *apiv1.Estimate) interval.Interval {
+		return interval.New(estimate.GetValue(), estimate.GetBound())
+	}
+	a.add(part.MemberCount, parse(part.Sum), parse(part.Minimum), parse(part.Maximum))
+	if r.OldestAsOf == nil || part.OldestAsOf.AsTime().Before(r.OldestAsOf.AsTime()) {
+		r.OldestAsOf = part.OldestAsOf
+	}
+	if r.FreshFor == nil || part.FreshFor.AsDuration() < r.FreshFor.AsDuration() {
+		r.FreshFor = part.FreshFor
+	}
+	r.MaxAge = durationpb.New(max(r.MaxAge.AsDuration(), part.MaxAge.AsDuration()))
+	return a.checkUnit(part.Unit)
+}

@@ -1,0 +1,114 @@
+package api
+
+import (
+	"context"
+	"crypto/subtle"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	publicapi "twinsync.example/twinsync/api"
+	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/ops/config"
+)
+
+// forwardedHeader marks a request from another node, which is never forwarded again.
+const forwardedHeader = "Twinsync-Forwarded"
+
+var errorWriter = connect.NewErrorWriter()
+
+// caller describes an authenticated request.
+type caller struct {
+	token *config.Token
+	// authorization is the request's header, for forwarding.
+	authorization string
+	// site, if not empty, is the only site that the request concerns.
+	site        string
+	isForwarded bool
+	receivedAt  time.Duration
+	reply       replyWriter
+}
+
+type callerKey struct{}
+
+func getCaller(ctx context.Context) *caller { return ctx.Value(callerKey{}).(*caller) }
+
+func (c *caller) mayAccess(site string) bool {
+	return len(c.token.Sites) == 0 || slices.Contains(c.token.Sites, site)
+}
+
+func (c *caller) checkRole(role config.Role) error {
+	if !c.token.Role.Includes(role) {
+		return newError(connect.CodePermissionDenied, "token %q has the role %s; the request needs %s", c.token.Name, c.token.Role, role)
+	}
+	return nil
+}
+
+// SetTokens replaces the accepted tokens. Open streams of a changed token end at their next message.
+func (s *Server) SetTokens(tokens []config.Token) {
+	tokens = slices.Clone(tokens)
+	for index := range tokens {
+		tokens[index].SHA256 = strings.ToLower(tokens[index].SHA256)
+	}
+	s.tokens.Store(&tokens)
+}
+
+// findToken compares every token's hash in constant time.
+func (s *Server) findToken(authorization string) (*config.Token, error) {
+	scheme, secret, _ := strings.Cut(authorization, " ")
+	if secret = strings.TrimSpace(secret); !strings.EqualFold(scheme, "Bearer") || secret == "" {
+		return nil, newError(connect.CodeUnauthenticated, `the request has no header "Authorization: Bearer TOKEN"`)
+	}
+	hash, tokens, match := []byte(config.HashSecret(secret)), *s.tokens.Load(), -1
+	for index := range tokens {
+		match = subtle.ConstantTimeSelect(subtle.ConstantTimeCompare(hash, []byte(tokens[index].SHA256)), index, match)
+	}
+	if match < 0 {
+		return nil, newError(connect.CodeUnauthenticated, "the bearer token is not valid")
+	}
+	return &tokens[match], nil
+}
+
+// recheckToken fails if the token of an open stream has been removed or its sites have changed.
+func (s *Server) recheckToken(c *caller) error {
+	token, err := s.findToken(c.authorization)
+	if err == nil && !slices.Equal(token.Sites, c.token.Sites) {
+		return newError(connect.CodeUnavailable, "the sites of token %q changed", token.Name)
+	}
+	return err
+}
+
+// RequireRole returns a handler that passes on only requests whose bearer token includes role.
+func (s *Server) RequireRole(role config.Role, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		c := &caller{
+			authorization: r.Header.Get("Authorization"), site: r.Header.Get(publicapi.SiteHeader),
+			isForwarded: r.Header.Get(forwardedHeader) != "", receivedAt: clock.Now(), reply: replyWriter{ResponseWriter: w},
+		}
+		var err error
+		if c.token, err = s.findToken(c.authorization); err == nil {
+			err = c.checkRole(role)
+		}
+		if err != nil {
+			s.metrics.refusedRequests.Inc()
+			_ = errorWriter.Write(w, r, err) // It fails only if the client is gone.
+			return
+		}
+		defer c.reply.releaseSlots()
+		next.ServeHTTP(&c.reply, r.WithContext(context.WithValue(r.Context(), callerKey{}, c)))
+	})
+}
+
+// requireAllSites guards node-wide data from a token with a site scope. It follows RequireRole.
+func requireAllSites(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if len(getCaller(r.Context()).token.Sites) > 0 {
+			http.Error(w, "this endpoint covers every site, so it needs a token without a site scope", http.StatusForbidden)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}

@@ -1,0 +1,278 @@
+package api
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/schema/condition"
+	"twinsync.example/twinsync/internal/shore/twin"
+)
+
+// maxConditionStreamCount limits one site's streams in a WatchCondition, and so its cursor's size.
+const maxConditionStreamCount = 10_000
+
+// conditionFeed is the feed of WatchCondition. Its events are a function of the log alone:
+// staleness is judged at each entry's time, not on a clock. The cursor holds its whole state, so
+// any replica continues with exactly the events that this one would have sent. After each entry that
+// state equals a snapshot's, so later events do not depend on where a watch started.
+type conditionFeed struct {
+	site      *site
+	condition *condition.Condition
+	selector  *selector
+
+	// devices is indexed by device ID, with nil for a device that is replaced or not selected.
+	devices []*watchedDevice
+	// earliestMs is at most the deadline of every stream that is not stale.
+	earliestMs int64
+	events     []conditionEvent
+}
+
+type watchedDevice struct {
+	member
+	// streams has one element per selected channel.
+	streams []watchedStream
+}
+
+type watchedStream struct {
+	verdict verdict
+	// deadlineMs is the cluster time from which the stream is stale, unless it is already.
+	deadlineMs int64
+}
+
+type conditionEvent struct {
+	verdict verdict
+	// value has the Quality Absent if no sample caused the event.
+	value liveValue
+}
+
+func (d *watchedDevice) newEmptyValue(position int) liveValue {
+	return liveValue{device: d.Device, channel: &d.Schema.Channels[d.channels[position]]}
+}
+
+func (f *conditionFeed) close() {}
+
+// watchDevice starts with all of device's streams stale. It returns nil if none is selected.
+func (f *conditionFeed) watchDevice(device *twin.Device) *watchedDevice {
+	p := f.selector.project(device)
+	if len(p.channels) == 0 {
+		return nil
+	}
+	f.devices = append(f.devices, make([]*watchedDevice, max(int(device.ID)+1-len(f.devices), 0))...)
+	f.devices[device.ID] = &watchedDevice{member{device, p}, make([]watchedStream, len(p.channels))}
+	return f.devices[device.ID]
+}
+
+func (f *conditionFeed) addSnapshot(state *snapshot) error {
+	if len(state.values) > maxConditionStreamCount {
+		return newError(connect.CodeInvalidArgument, "the condition selects %d streams of site %q; the limit for WatchCondition is %d",
+			len(state.values), f.site.name, maxConditionStreamCount)
+	}
+	f.devices = nil
+	for index, values := range state.iterateMembers() {
+		device := f.watchDevice(state.members[index].Device)
+		for position := range values {
+			value := device.newEmptyValue(position)
+			value.Value = values[position]
+			f.evaluateSample(&device.streams[position], &value, state.timeMs)
+			f.events = append(f.events, conditionEvent{device.streams[position].verdict, value})
+		}
+	}
+	return nil
+}
+
+// evaluateSample updates stream and reports whether its verdict changed.
+func (f *conditionFeed) evaluateSample(stream *watchedStream, value *liveValue, timeMs int64) bool {
+	staleAfter, previous := value.channel.StaleAfter(f.site.lagLimits), stream.verdict
+	*stream = watchedStream{f.site.evaluateValue(f.condition, value, timeMs), clock.GetDeadlineMs(value.OriginMs, staleAfter)}
+	if stream.verdict != verdictStale {
+		f.earliestMs = min(f.earliestMs, stream.deadlineMs)
+	}
+	return stream.verdict != previous
+}
+
+func (f *conditionFeed) markStale(device *watchedDevice, position int) {
+	if stream := &device.streams[position]; stream.verdict != verdictStale {
+		stream.verdict = verdictStale
+		f.events = append(f.events, conditionEvent{verdictStale, device.newEmptyValue(position)})
+	}
+}
+
+func (f *conditionFeed) addBatches(batches []*twin.Batch) (count int, hasChanges bool) {
+	for ; count < len(batches) && len(f.events) < maxConditionStreamCount; count++ {
+		f.addBatch(batches[count])
+	}
+	return count, len(f.events) > 0
+}
+
+func (f *conditionFeed) addBatch(batch *twin.Batch) {
+	f.expireStreams(batch.TimeMs)
+	// A device's last frames can share an entry with its replacement, so that waits until an update
+	// proves it to be earlier. IDs ascend in log order.
+	newDevices := batch.Devices
+	replaceThrough := func(id uint32) {
+		for ; len(newDevices) > 0 && newDevices[0].ID <= id; newDevices = newDevices[1:] {
+			f.replaceDevice(newDevices[0])
+		}
+	}
+	for index := range batch.Updates {
+		update := &batch.Updates[index]
+		replaceThrough(update.Device.ID)
+		if device := f.findDevice(update.Device.ID); device != nil {
+			f.addUpdate(device, batch, update)
+		}
+	}
+	replaceThrough(math.MaxUint32)
+	for _, lane := range batch.Restated {
+		if device := f.findDevice(lane.Device.ID); device != nil {
+			f.addLaneValues(device, lane, batch.TimeMs)
+		}
+	}
+}
+
+func (f *conditionFeed) findDevice(id uint32) *watchedDevice {
+	if int(id) >= len(f.devices) {
+		return nil
+	}
+	return f.devices[id]
+}
+
+func (f *conditionFeed) expireStreams(timeMs int64) {
+	if timeMs < f.earliestMs {
+		return
+	}
+	f.earliestMs = math.MaxInt64
+	for _, device := range f.devices {
+		for position := 0; device != nil && position < len(device.streams); position++ {
+			if stream := &device.streams[position]; timeMs >= stream.deadlineMs {
+				f.markStale(device, position)
+			} else if stream.verdict != verdictStale {
+				f.earliestMs = min(f.earliestMs, stream.deadlineMs)
+			}
+		}
+	}
+}
+
+// replaceDevice handles a new device or a new channel list. Streams keep their state by channel
+// name, as their values do. One that is added or removed is reported stale.
+func (f *conditionFeed) replaceDevice(device *twin.Device) {
+	kept := map[string]watchedStream{}
+	if id := slices.IndexFunc(f.devices, func(old *watchedDevice) bool { return old != nil && old.Name == device.Name }); id >= 0 {
+		old := f.devices[id]
+		for position, channel := range old.channels {
+			name := old.Schema.Channels[channel].Name
+			if _, isListed := device.Schema.FindChannel(name); isListed {
+				kept[name] = old.streams[position]
+			} else {
+				f.markStale(old, position)
+			}
+		}
+		f.devices[id] = nil
+	}
+	watched := f.watchDevice(device)
+	for position := 0; watched != nil && position < len(watched.streams); position++ {
+		value := watched.newEmptyValue(position)
+		if stream, found := kept[value.channel.Name]; found {
+			watched.streams[position] = stream
+		} else {
+			f.events = append(f.events, conditionEvent{verdictStale, value})
+		}
+	}
+}
+
+func (f *conditionFeed) addSample(stream *watchedStream, value *liveValue, timeMs int64) {
+	if f.evaluateSample(stream, value, timeMs) {
+		f.events = append(f.events, conditionEvent{stream.verdict, *value})
+	}
+}
+
+func (f *conditionFeed) addLaneValues(device *watchedDevice, lane twin.LaneValues, timeMs int64) {
+	for index, position := range device.positions[lane.Priority] {
+		value := device.newEmptyValue(position)
+		value.Value = lane.Values[device.columns[lane.Priority][index]]
+		f.addSample(&device.streams[position], &value, timeMs)
+	}
+}
+
+func (f *conditionFeed) addUpdate(device *watchedDevice, batch *twin.Batch, update *twin.LaneUpdate) {
+	for position, value := range iterateSamples(batch, update, device.projection) {
+		// The last samples before shedding still count, so that no excursion is missed.
+		value.Shed = false
+		f.addSample(&device.streams[position], &value, batch.TimeMs)
+	}
+	if update.Parameters.Shed {
+		for _, position := range device.positions[update.Priority] {
+			f.markStale(device, position)
+		}
+	}
+}
+
+func (f *conditionFeed) flush(progress *apiv1.Progress) (*apiv1.WatchConditionResponse, []byte) {
+	message, builder := &apiv1.WatchConditionResponse{Progress: progress}, valueBuilder{site: f.site, nowMs: progress.ClusterTimeMs}
+	for _, event := range f.events {
+		var value *apiv1.Value
+		if event.value.Quality != schema.Absent {
+			value = builder.build(&event.value)
+		}
+		message.Events = append(message.Events, event.verdict.newResult(f.site.getStreamName(&event.value), value))
+	}
+	f.events = f.events[:0]
+	return message, f.encodeState()
+}
+
+// encodeState writes, for each device, its ID and each stream's verdict and deadline. A deadline
+// is the difference from the previous one.
+func (f *conditionFeed) encodeState() (state []byte) {
+	previousMs := int64(0)
+	for id, device := range f.devices {
+		if device == nil {
+			continue
+		}
+		state = binary.AppendUvarint(state, uint64(id))
+		for _, stream := range device.streams {
+			if state = append(state, byte(stream.verdict)); stream.verdict != verdictStale {
+				state, previousMs = binary.AppendVarint(state, stream.deadlineMs-previousMs), stream.deadlineMs
+			}
+		}
+	}
+	return state
+}
+
+func (f *conditionFeed) resume(previous *cursor) bool {
+	deviceByID := map[uint32]*twin.Device{}
+	f.site.twin.View(func(view *twin.View) {
+		for _, device := range view.Devices() {
+			deviceByID[device.ID] = device
+		}
+	})
+	// The ring is read after the view, so it has every device that the view no longer has.
+	batches, _, _ := f.site.twin.ReadBatches(previous.index)
+	for _, batch := range batches {
+		for _, device := range batch.Replaced {
+			deviceByID[device.ID] = device
+		}
+	}
+	reader, previousMs := wire.NewReader(previous.state), int64(0)
+	for f.earliestMs = math.MinInt64; reader.Len() > 0; {
+		device := deviceByID[reader.ReadUvarint32()]
+		if device == nil {
+			return false
+		}
+		delete(deviceByID, device.ID)
+		watched := f.watchDevice(device)
+		for position := 0; watched != nil && position < len(watched.streams); position++ {
+			stream := &watched.streams[position]
+			if stream.verdict = verdict(reader.ReadUvarintMax(uint64(verdictFalse))); stream.verdict != verdictStale {
+				previousMs += reader.ReadVarint()
+				stream.deadlineMs = previousMs
+			}
+		}
+	}
+	return reader.Err() == nil
+}

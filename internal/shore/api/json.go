@@ -1,0 +1,151 @@
+package api
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+)
+
+// jsonCodec is Connect's JSON codec, except that replies include zero values and that an unknown
+// field in a request is an error. Its value is its name.
+type jsonCodec string
+
+func (c jsonCodec) Name() string { return string(c) }
+
+func (jsonCodec) Unmarshal(data []byte, message any) error {
+	if len(data) == 0 {
+		return nil
+	}
+	return protojson.Unmarshal(data, message.(proto.Message))
+}
+
+func (jsonCodec) Marshal(message any) ([]byte, error) {
+	// protojson's reflection would take most of the time of these two replies.
+	switch response := message.(type) {
+	case *apiv1.GetValuesResponse:
+		if len(response.UnavailableSites) == 0 {
+			return marshalValues(response.Values), nil
+		}
+	case *apiv1.GetHistoryResponse:
+		dst := appendList([]byte(`{"series":`), response.Series, appendSeries)
+		return append(appendString(append(dst, `,"nextPageToken":`...), response.NextPageToken), '}'), nil
+	}
+	return protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(message.(proto.Message))
+}
+
+// The typical sizes of elements, for preallocation.
+const typicalValueJSONSize, typicalSampleJSONSize = 300, 110
+
+// marshalValues returns the JSON of a GetValuesResponse. Like all below, it is equivalent to protojson's.
+func marshalValues(values []*apiv1.Value) []byte {
+	dst := append(make([]byte, 0, (len(values)+1)*typicalValueJSONSize), `{"values":`...)
+	return append(appendList(dst, values, appendValue), `,"unavailableSites":[]}`...)
+}
+
+func appendList[Element any](dst []byte, elements []Element, appendElement func([]byte, Element) []byte) []byte {
+	dst = append(dst, '[')
+	for index, element := range elements {
+		if index > 0 {
+			dst = append(dst, ',')
+		}
+		dst = appendElement(dst, element)
+	}
+	return append(dst, ']')
+}
+
+func appendSeries(dst []byte, series *apiv1.Series) []byte {
+	dst = appendString(append(slices.Grow(dst, len(series.Samples)*typicalSampleJSONSize), `{"stream":`...), series.Stream)
+	dst = appendString(append(dst, `,"unit":`...), series.Unit)
+	dst = appendList(append(dst, `,"samples":`...), series.Samples, appendSample)
+	return append(appendList(append(dst, `,"gaps":`...), series.Gaps, appendGap), '}')
+}
+
+func appendSample(dst []byte, sample *apiv1.Sample) []byte {
+	dst = appendTime(append(dst, `{"time":`...), sample.Time)
+	switch number := sample.Number.(type) {
+	case *apiv1.Sample_Value:
+		dst = appendFloat(append(dst, `,"value":`...), number.Value)
+	case *apiv1.Sample_IntValue:
+		dst = appendString(append(dst, `,"intValue":`...), number.IntValue)
+	}
+	dst = appendFloat(append(dst, `,"bound":`...), sample.Bound)
+	return append(appendString(append(dst, `,"quality":`...), apiv1.Quality_name[int32(sample.Quality)]), '}')
+}
+
+func appendGap(dst []byte, gap *apiv1.Gap) []byte {
+	dst = appendTime(append(appendTime(append(dst, `{"from":`...), gap.From), `,"to":`...), gap.To)
+	return append(appendString(append(dst, `,"reason":`...), gap.Reason.String()), '}')
+}
+
+func appendValue(dst []byte, value *apiv1.Value) []byte {
+	dst = appendString(append(dst, `{"stream":`...), value.Stream)
+	switch number := value.Number.(type) {
+	case *apiv1.Value_Value:
+		dst = appendFloat(append(dst, `,"value":`...), number.Value)
+	case *apiv1.Value_IntValue:
+		dst = appendString(append(dst, `,"intValue":`...), number.IntValue)
+	}
+	dst = appendFloat(append(dst, `,"bound":`...), value.Bound)
+	dst = appendFloat(append(dst, `,"nominalBound":`...), value.NominalBound)
+	if value.AsOf != nil {
+		dst = appendTime(append(dst, `,"asOf":`...), value.AsOf)
+		dst = appendDuration(append(dst, `,"age":`...), value.Age)
+	}
+	dst = strconv.AppendBool(append(dst, `,"stale":`...), value.Stale)
+	dst = append(append(append(dst, `,"quality":"`...), apiv1.Quality_name[int32(value.Quality)]...), '"')
+	dst = appendString(append(dst, `,"unit":`...), value.Unit)
+	dst = append(append(append(dst, `,"priority":"`...), apiv1.Priority_name[int32(value.Priority)]...), '"')
+	dst = appendDuration(append(dst, `,"staleAfter":`...), value.StaleAfter)
+	return append(strconv.AppendBool(append(dst, `,"shed":`...), value.Shed), '}')
+}
+
+// appendFloat appends the shortest text that parses to the same finite number.
+func appendFloat(dst []byte, number float64) []byte {
+	return strconv.AppendFloat(dst, number, 'g', -1, 64)
+}
+
+// appendString quotes valid UTF-8 text.
+func appendString(dst []byte, text string) []byte {
+	dst = append(dst, '"')
+	start := 0
+	for index := range len(text) {
+		if character := text[index]; character == '"' || character == '\\' || character < ' ' {
+			dst, start = fmt.Appendf(append(dst, text[start:index]...), `\u%04x`, character), index+1
+		}
+	}
+	return append(append(dst, text[start:]...), '"')
+}
+
+func appendTime(dst []byte, timestamp *timestamppb.Timestamp) []byte {
+	dst = time.Unix(timestamp.GetSeconds(), 0).UTC().AppendFormat(append(dst, '"'), time.RFC3339)
+	return append(appendFraction(dst[:len(dst)-len("Z")], timestamp.GetNanos()), `Z"`...)
+}
+
+// appendDuration appends a duration that is not negative.
+func appendDuration(dst []byte, duration *durationpb.Duration) []byte {
+	dst = strconv.AppendInt(append(dst, '"'), duration.GetSeconds(), 10)
+	return append(appendFraction(dst, duration.GetNanos()), `s"`...)
+}
+
+// appendFraction appends nanoseconds as 0, 3, 6 or 9 decimals.
+func appendFraction(dst []byte, nanoseconds int32) []byte {
+	if nanoseconds == 0 {
+		return dst
+	}
+	// The leading 1 pads the digits with zeros and is then replaced by the decimal point.
+	digits, start := int64(nanoseconds)+int64(time.Second), len(dst)
+	for digits%1000 == 0 {
+		digits /= 1000
+	}
+	dst = strconv.AppendInt(dst, digits, 10)
+	dst[start] = '.'
+	return dst
+}

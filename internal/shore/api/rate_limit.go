@@ -1,0 +1,32 @@
+package api
+
+import (
+	"context"
+	"sync"
+
+	"connectrpc.com/connect"
+	"golang.org/x/time/rate"
+)
+
+// maxRequestRate is the number of unary requests that a node takes from one token per second,
+// and in one burst. Streams are limited by their number instead, so a subscription can always resume.
+const maxRequestRate = 50_000
+
+// newRateLimiter returns an interceptor that enforces maxRequestRate. It follows RequireRole.
+func newRateLimiter() connect.UnaryInterceptorFunc {
+	var limiterByHash sync.Map
+	return func(next connect.UnaryFunc) connect.UnaryFunc {
+		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+			token := getCaller(ctx).token
+			limiter, found := limiterByHash.Load(token.SHA256)
+			if !found {
+				limiter, _ = limiterByHash.LoadOrStore(token.SHA256, rate.NewLimiter(maxRequestRate, maxRequestRate))
+			}
+			if !limiter.(*rate.Limiter).Allow() {
+				return nil, newError(connect.CodeResourceExhausted,
+					"token %q has exceeded %d requests a second on this node; read several streams per request, or subscribe", token.Name, maxRequestRate)
+			}
+			return next(ctx, request)
+		}
+	}
+}

@@ -1,0 +1,192 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"os"
+	"path"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/protocol/failover"
+)
+
+// streamLimits bounds the resources that the open calls of one kind hold.
+type streamLimits struct {
+	slots       *limiter
+	sendTimeout time.Duration
+}
+
+// serveStream runs a server-streaming method: it takes one of site's slots, ends the stream at
+// shutdown, and gives serve a send function that is safe for concurrent use.
+func serveStream[Message any](
+	ctx context.Context, s *Server, limits streamLimits, site string, stream *connect.ServerStream[Message],
+	serve func(ctx context.Context, send func(*Message) error) error,
+) error {
+	release, err := limits.slots.acquire(ctx, site, 1, 0)
+	if err != nil {
+		return err
+	}
+	defer release()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.lifetime, cancel)()
+	openStreams := s.metrics.openStreams.WithLabelValues(path.Base(stream.Conn().Spec().Procedure))
+	openStreams.Inc()
+	defer openStreams.Dec()
+
+	c := getCaller(ctx)
+	var mutex sync.Mutex
+	var checkedTokens any
+	err = serve(ctx, func(message *Message) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if tokens := s.tokens.Load(); tokens != checkedTokens {
+			if err := s.recheckToken(c); err != nil {
+				return err
+			}
+			checkedTokens = tokens
+		}
+		if err := s.admission.admitEncoding(ctx); err != nil {
+			return err
+		}
+		// Without deadline support, the subscriber is merely never disconnected.
+		_ = http.NewResponseController(&c.reply).SetWriteDeadline(time.Now().Add(limits.sendTimeout))
+		return stream.Send(message)
+	})
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		s.logger.Warn("disconnected a client that stopped reading", "token", c.token.Name, "address", stream.Conn().Peer().Addr, "timeout", limits.sendTimeout)
+	}
+	if err != nil && s.lifetime.Err() != nil {
+		return newShutdownError()
+	}
+	return err
+}
+
+// relay merges the subscriptions of all sites that a request selects into one stream. Each site
+// has its own goroutine and cursor, so one that is busy or unavailable holds up no other.
+type relay[Request, Message any] struct {
+	server      *Server
+	patterns    []string
+	requestHash uint64
+	// newFeed serves a site from a local replica, with coalesceInterval.
+	newFeed          func(*site, *target) feed[Message]
+	coalesceInterval time.Duration
+	// method and newRequest forward a site to another node.
+	method     failover.StreamMethod[Request, Message]
+	newRequest func(cursors [][]byte) *Request
+	// newMessage returns a message that holds only progress; getProgress is its inverse.
+	newMessage  func(*apiv1.Progress) *Message
+	getProgress func(*Message) *apiv1.Progress
+}
+
+func (r *relay[Request, Message]) serve(ctx context.Context, targets []*target, cursors [][]byte, stream *connect.ServerStream[Message]) error {
+	cursorBySite := map[string][]byte{}
+	for _, data := range cursors {
+		parsed, err := parseCursor(data, r.requestHash)
+		if err != nil {
+			return err
+		}
+		cursorBySite[parsed.site] = data
+	}
+	return serveStream(ctx, r.server, r.server.subscriptions, getQueueName(targets), stream, func(ctx context.Context, send func(*Message) error) error {
+		group, ctx := errgroup.WithContext(ctx)
+		if len(cursors) == 0 {
+			// The sites do not wait for the check, because an unavailable one delays it.
+			group.Go(func() error { return r.server.checkSpanningPatterns(ctx, r.patterns) })
+		}
+		for _, t := range targets {
+			group.Go(func() error { return r.followSite(ctx, t, cursorBySite[t.Site], len(targets) > 1, send) })
+		}
+		return group.Wait()
+	})
+}
+
+// followSite relays one site. While the site is unavailable, a stream that has other sites says
+// so and continues; any other stream ends, so that its client tries another node.
+func (r *relay[Request, Message]) followSite(ctx context.Context, t *target, cursor []byte, hasOtherSites bool, send func(*Message) error) error {
+	isOutageReported := false
+	sendAndTrack := func(message *Message) error {
+		progress := r.getProgress(message)
+		if cursor, isOutageReported = progress.GetCursor(), false; progress.GetMissed() != nil {
+			r.server.metrics.missedRanges.Inc()
+		}
+		return send(message)
+	}
+	for {
+		var err error
+		if local, found := r.server.findSite(t.Site); found {
+			err = r.serveLocally(ctx, local, t, cursor, sendAndTrack)
+		} else {
+			err = r.forward(ctx, t, &cursor, sendAndTrack)
+		}
+		if !hasOtherSites || !failover.IsUnavailable(err) || r.server.recheckToken(getCaller(ctx)) != nil {
+			return err
+		}
+		if !isOutageReported {
+			isOutageReported = true
+			if err := send(r.newMessage(&apiv1.Progress{Site: t.Site, Unavailable: failover.GetMessage(err)})); err != nil {
+				return err
+			}
+		}
+		if err := failover.WaitToRetry(ctx); err != nil {
+			return err
+		}
+		// The site may have moved.
+		for _, placement := range r.server.backend.ListSites() {
+			if placement.Site == t.Site {
+				t.Placement = placement
+			}
+		}
+	}
+}
+
+func (r *relay[Request, Message]) serveLocally(ctx context.Context, local *site, t *target, encodedCursor []byte, send func(*Message) error) error {
+	var previous *cursor
+	if encodedCursor != nil {
+		var err error
+		if previous, err = parseCursor(encodedCursor, r.requestHash); err != nil {
+			return err
+		}
+	}
+	s := &session[Message]{
+		site: local, target: t, feed: r.newFeed(local, t), coalesceInterval: r.coalesceInterval,
+		receivedAt: getCaller(ctx).receivedAt, send: send, cursor: cursor{site: t.Site, requestHash: r.requestHash},
+	}
+	defer s.feed.close()
+	return s.run(ctx, previous)
+}
+
+// forward relays the site from its nodes until all of them fail. send advances *cursor.
+func (r *relay[Request, Message]) forward(ctx context.Context, t *target, cursor *[]byte, send func(*Message) error) error {
+	ctx, pool, err := r.server.prepareForward(ctx, t)
+	if err != nil {
+		return err
+	}
+	stream := failover.Follower[Request, Message]{Pool: pool, Method: r.method, Timeout: failover.SilenceTimeout}
+	for {
+		var cursors [][]byte
+		if *cursor != nil {
+			cursors = [][]byte{*cursor}
+		}
+		// The other node counts from this request, which is later than the client's by delay.
+		delay := clock.Now() - getCaller(ctx).receivedAt
+		var sendErr error
+		err := stream.Receive(ctx, r.newRequest(cursors), func(message *Message) error {
+			if progress := r.getProgress(message); progress != nil {
+				progress.ElapsedUs += delay.Microseconds()
+			}
+			sendErr = send(message)
+			return sendErr
+		})
+		if sendErr != nil || !failover.IsUnavailable(err) || stream.HasTriedAll() {
+			return err
+		}
+	}
+}

@@ -1,0 +1,205 @@
+// Package api serves the twinsync.v1 API, health endpoints and metrics from one shore node.
+// It answers from the node's own replicas and forwards requests for other sites.
+package api
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"connectrpc.com/grpchealth"
+	"connectrpc.com/grpcreflect"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"twinsync.example/twinsync/api/twinsync/v1/twinsyncv1connect"
+	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/protocol/failover"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// Limits on requests. docs/api.md lists them with those of the single methods.
+const (
+	maxRequestSize = 1 << 20
+	maxHeaderSize  = 64 << 10
+	readTimeout    = 30 * time.Second
+	// replyTimeout limits a unary request.
+	replyTimeout = time.Minute
+	// sendTimeout disconnects a client that accepts no data. A history stream gets less, because
+	// it pins a view of the store.
+	sendTimeout        = 2 * time.Minute
+	historySendTimeout = 15 * time.Second
+	// barrierTimeout is above an election, so a read usually waits through one.
+	barrierTimeout = time.Second
+
+	// These limit one site's open streams. The node takes half as many again, for the other sites.
+	maxSubscriptionCount  = 4096
+	maxHistoryStreamCount = 64
+)
+
+// Options configures a Server.
+type Options struct {
+	Backend Backend
+	Tokens  []config.Token
+	// LagLimits defaults to schema.DefaultLagLimits.
+	LagLimits schema.LagLimits
+	// ForwardTLS verifies the other nodes' API certificates.
+	ForwardTLS *tls.Config
+	// Fallback serves every other path, without authentication; see Server.RequireRole.
+	Fallback http.Handler
+	// IsConnected, if set, must also be true for the node to be ready.
+	IsConnected func() bool
+	// Logger defaults to slog.Default.
+	Logger *slog.Logger
+}
+
+// Server is the API of one node. It implements http.Handler.
+type Server struct {
+	backend     Backend
+	isConnected func() bool
+	lagLimits   schema.LagLimits
+	logger      *slog.Logger
+	tokens      atomic.Pointer[[]config.Token]
+	mux         *http.ServeMux
+	http        *http.Server
+	metrics     *metrics
+	// lifetime ends at Shutdown, and with it every stream.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+	// handlers is read-locked by every request, so that Shutdown can wait for the last one.
+	handlers sync.RWMutex
+
+	transport failover.Transport
+	// sites maps a site's name to its *site, and forwarders to its *forwarder.
+	sites, forwarders sync.Map
+
+	subscriptions, historyStreams streamLimits
+	admission                     admission
+}
+
+// New returns a server that is ready to serve.
+func New(options Options) *Server {
+	s := &Server{
+		backend: options.Backend, isConnected: options.IsConnected, lagLimits: cmp.Or(options.LagLimits, schema.DefaultLagLimits()),
+		logger: cmp.Or(options.Logger, slog.Default()), mux: http.NewServeMux(), transport: failover.NewTransport(options.ForwardTLS),
+		subscriptions:  streamLimits{newLimiter("subscriptions", maxSubscriptionCount, maxSubscriptionCount*3/2), sendTimeout},
+		historyStreams: streamLimits{newLimiter("history streams", maxHistoryStreamCount, maxHistoryStreamCount*3/2), historySendTimeout},
+		admission:      newAdmission(),
+	}
+	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
+	s.metrics = newMetrics(s)
+	s.SetTokens(options.Tokens)
+	s.addRoutes(options.Fallback)
+
+	protocols := new(http.Protocols)
+	protocols.SetHTTP1(true)
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true)
+	s.http = &http.Server{
+		Handler: s, Protocols: protocols, ReadTimeout: readTimeout, WriteTimeout: replyTimeout, IdleTimeout: 2 * time.Minute,
+		MaxHeaderBytes: maxHeaderSize, ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
+		// A stream's write deadline has no effect while its whole HTTP/2 connection is blocked.
+		HTTP2: &http.HTTP2Config{WriteByteTimeout: sendTimeout},
+	}
+	return s
+}
+
+func (s *Server) addRoutes(fallback http.Handler) {
+	// Replies are not compressed: gzip would take longer than building them.
+	options := connect.WithHandlerOptions(connect.WithReadMaxBytes(maxRequestSize), connect.WithCompressMinBytes(math.MaxInt),
+		connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")))
+	path, handler := twinsyncv1connect.NewTwinServiceHandler(s, options, connect.WithInterceptors(s.metrics.newInterceptor(), newRateLimiter(), s.admission.newInterceptor()))
+	s.mux.Handle(path, adaptToScripts(s.RequireRole(config.RoleRead, handler)))
+
+	reflector := grpcreflect.NewStaticReflector(twinsyncv1connect.TwinServiceName, grpchealth.HealthV1ServiceName)
+	s.mux.Handle(grpcreflect.NewHandlerV1(reflector, options))
+	s.mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, options))
+	s.mux.Handle(grpchealth.NewHandler(healthChecker{s}, options))
+	s.mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	s.mux.HandleFunc("GET /readyz", s.serveReadiness)
+	s.mux.Handle("GET /metrics", s.RequireRole(config.RoleRead, requireAllSites(promhttp.HandlerFor(s.metrics.registry, promhttp.HandlerOpts{}))))
+	for name, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
+		s.mux.Handle("GET /debug/pprof/"+name, s.RequireRole(config.RoleAdmin, requireAllSites(handler)))
+	}
+	if fallback != nil {
+		s.mux.Handle("/", fallback)
+	}
+}
+
+// adaptToScripts lets curl omit the content type, and lets a page from one node call another.
+// Any origin is safe because the API takes no cookies.
+func adaptToScripts(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Origin") != "" {
+			w.Header().Set("Access-Control-Allow-Origin", "*")
+			w.Header().Set("Access-Control-Expose-Headers", "*")
+		}
+		if r.Method == http.MethodOptions {
+			w.Header().Set("Access-Control-Allow-Headers", "Authorization, *")
+			w.Header().Set("Access-Control-Max-Age", "7200")
+			w.WriteHeader(http.StatusNoContent)
+			return
+		}
+		if contentType := r.Header.Get("Content-Type"); contentType == "" || contentType == "application/x-www-form-urlencoded" {
+			r.Header.Set("Content-Type", "application/json")
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// ServeHTTP implements http.Handler.
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	s.handlers.RLock()
+	defer s.handlers.RUnlock()
+	if s.lifetime.Err() != nil {
+		_ = errorWriter.Write(w, r, newShutdownError()) // It fails only if the client is gone.
+		return
+	}
+	s.mux.ServeHTTP(w, r)
+}
+
+// Serve accepts connections until Shutdown. tlsConfig may be nil only for a loopback listener.
+func (s *Server) Serve(listener net.Listener, tlsConfig *tls.Config) error {
+	if tlsConfig != nil {
+		tlsConfig = tlsConfig.Clone()
+		tlsConfig.NextProtos = []string{"h2", "http/1.1"}
+		listener = tls.NewListener(listener, tlsConfig)
+	} else if address, isTCP := listener.Addr().(*net.TCPAddr); !isTCP || !address.IP.IsLoopback() {
+		return errors.Join(fmt.Errorf("the API address %v is not on loopback, so it requires TLS", listener.Addr()), listener.Close())
+	}
+	if err := s.http.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// Shutdown ends every stream, so that clients resume on other nodes, and gives other requests a
+// short time to finish. When it returns, no request uses the Backend.
+func (s *Server) Shutdown(ctx context.Context) (err error) {
+	s.endLifetime()
+	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
+	defer cancel()
+	if s.http.Shutdown(ctx) != nil {
+		err = s.http.Close()
+	}
+	s.handlers.Lock()
+	defer s.handlers.Unlock()
+	s.transport.CloseIdleConnections()
+	return err
+}
+
+func newShutdownError() error { return newError(connect.CodeUnavailable, "this node is shutting down") }
+
+func newError(code connect.Code, format string, arguments ...any) error {
+	return connect.NewError(code, fmt.Errorf(format, arguments...))
+}

@@ -1,0 +1,97 @@
+package shore
+
+import (
+	"cmp"
+	"slices"
+
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/internal/link"
+	"twinsync.example/twinsync/internal/link/dtls"
+	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/shore/api"
+	"twinsync.example/twinsync/internal/shore/cluster"
+	"twinsync.example/twinsync/internal/shore/twin"
+)
+
+// directory is an immutable view of where sites are, so that a request takes no lock to find one.
+type directory struct {
+	topology   config.Topology
+	placements []api.Placement
+	groups     map[string]*cluster.Group
+}
+
+// newDirectory leaves out a replica that has moved and can no longer serve. It is deleted only
+// later, and requests for its site must be forwarded meanwhile.
+func newDirectory(nodeName string, topology config.Topology, groups []*cluster.Group) *directory {
+	result := &directory{topology: topology, groups: map[string]*cluster.Group{}}
+	for _, group := range groups {
+		if site, _ := topology.FindSite(group.Site()); slices.Contains(site.Replicas, nodeName) || group.Status().Ready {
+			result.groups[group.Site()] = group
+		}
+	}
+	for _, site := range topology.Sites {
+		placement := api.Placement{Site: site.Name}
+		for _, name := range site.Replicas {
+			node, _ := topology.FindNode(name)
+			placement.URLs = append(placement.URLs, node.GetAPIURL())
+		}
+		result.placements = append(result.placements, placement)
+	}
+	slices.SortFunc(result.placements, func(a, b api.Placement) int { return cmp.Compare(a.Site, b.Site) })
+	return result
+}
+
+func getMachine(group *cluster.Group) *Machine { return group.StateMachine().(*Machine) }
+
+// ListSites implements server.Backend.
+func (n *Node) ListSites() []api.Placement { return n.directory.Load().placements }
+
+// GetReplica implements server.Backend.
+func (n *Node) GetReplica(site string) (api.Replica, bool) {
+	group, found := n.directory.Load().groups[site]
+	return apiReplica{Group: group, nodeName: n.credential.Node}, found
+}
+
+func (n *Node) findLinkSite(site string) (dtls.Site, bool) {
+	group, found := n.directory.Load().groups[site]
+	return linkSite{group}, found
+}
+
+// apiReplica adapts a group to server.Replica.
+type apiReplica struct {
+	*cluster.Group
+	nodeName string
+}
+
+func (r apiReplica) GetTwin() *twin.Site { return getMachine(r.Group).Twin }
+
+func (r apiReplica) Propose(command []byte) error {
+	r.Group.Propose(WrapTwinCommand(command))
+	return nil
+}
+
+func (r apiReplica) GetStatus() *apiv1.ReplicaStatus {
+	status := r.Status()
+	result := &apiv1.ReplicaStatus{
+		Node: r.nodeName, Role: status.Role, Leader: status.Leader, Ready: status.Ready, Reason: status.Reason,
+		Term: status.Term, CommitIndex: status.CommitIndex, AppliedIndex: status.AppliedIndex,
+	}
+	for _, member := range status.Members {
+		result.Members = append(result.Members, &apiv1.Member{Node: member.Node, Learner: member.Learner})
+	}
+	return result
+}
+
+// linkSite adapts a group to transport.Site.
+type linkSite struct {
+	group *cluster.Group
+}
+
+func (s linkSite) Propose(command []byte) { s.group.Propose(WrapLinkCommand(command)) }
+
+func (s linkSite) GetDemux() *link.Demux { return getMachine(s.group).Demux }
+
+func (s linkSite) GetState() link.ReplicaState {
+	timeMs, isTimeValid := s.group.NowMs()
+	return GetLinkState(s.group.Status(), timeMs, isTimeValid)
+}

@@ -1,0 +1,93 @@
+// Package cluster replicates each site's state machine over three shore nodes. It runs the logic
+// of package core on goroutines, TLS connections and a real disk. docs/replication.md describes it.
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/shore/cluster/core"
+)
+
+// The types that a state machine and its readers need; package core documents them.
+type (
+	// Entry is one committed batch of commands.
+	Entry = core.Entry
+	// StateMachine is one site's replicated state.
+	StateMachine = core.StateMachine
+	// Status describes one replica.
+	Status = core.Status
+	// Member is one replica in a site's Raft configuration.
+	Member = core.Member
+)
+
+// ErrUnavailable means that a replica cannot confirm that it is up to date. Errors wrap it with the reason.
+var ErrUnavailable = core.ErrUnavailable
+
+// Group is this node's replica of one site. It is safe for concurrent use. Once the replica has
+// moved to another node, the group stays unavailable.
+type Group struct {
+	node    *Node
+	site    string
+	machine StateMachine
+}
+
+// Site returns the site's name.
+func (g *Group) Site() string { return g.site }
+
+// StateMachine returns what Options.NewStateMachine returned for this replica.
+func (g *Group) StateMachine() StateMachine { return g.machine }
+
+// Propose submits a copy of command without blocking. The command is committed at least once,
+// unless it exceeds core.MaxCommandBytes, no quorum is reached within ten seconds, or this
+// process stops first.
+func (g *Group) Propose(command []byte) {
+	command = slices.Clone(command)
+	g.node.run(func(now time.Duration) { g.node.core.Propose(now, g.site, command) })
+}
+
+// Barrier returns nil once the state machine holds everything that was committed before the
+// call. Otherwise it returns an ErrUnavailable or the context's error.
+func (g *Group) Barrier(ctx context.Context) error {
+	result := make(chan error, 1)
+	g.node.run(func(now time.Duration) {
+		if g.node.groups[g.site] != g {
+			result <- fmt.Errorf("%w: the replica of site %s has moved to another node", ErrUnavailable, g.site)
+			return
+		}
+		g.node.core.Barrier(now, g.site, func(err error) {
+			g.node.publishTime()
+			result <- err
+		})
+	})
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// NowMs returns cluster time, which never decreases, and whether a peer has confirmed it within
+// the last second. It takes no lock.
+func (g *Group) NowMs() (int64, bool) {
+	n, now := g.node, clock.Now()
+	valid := now <= time.Duration(n.timeValidUntil.Load())
+	timeMs := (now + time.Duration(n.timeOffset.Load())).Milliseconds()
+	for {
+		last := n.lastTimeMs.Load()
+		if timeMs <= last || n.lastTimeMs.CompareAndSwap(last, timeMs) {
+			return max(timeMs, last), valid
+		}
+	}
+}
+
+// Status describes the replica.
+func (g *Group) Status() Status {
+	g.node.mutex.Lock()
+	defer g.node.mutex.Unlock()
+	return g.node.core.GetStatus(clock.Now(), g.site)
+}

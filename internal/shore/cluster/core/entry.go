@@ -1,0 +1,71 @@
+package core
+
+import (
+	"encoding/binary"
+
+	"twinsync.example/twinsync/internal/base/wire"
+)
+
+const entryVersion = 1
+
+// mark says that the log holds the commands of origin before nextSequence.
+type mark struct{ origin, nextSequence uint64 }
+
+// entryData is the data of a normal Raft entry.
+type entryData struct {
+	timeMs   int64
+	marks    []mark
+	commands [][]byte
+}
+
+func (e entryData) appendTo(dst []byte) []byte {
+	dst = binary.AppendUvarint(binary.AppendVarint(append(dst, entryVersion), e.timeMs), uint64(len(e.marks)))
+	for _, m := range e.marks {
+		dst = binary.AppendUvarint(wire.AppendUint64(dst, m.origin), m.nextSequence)
+	}
+	return appendCommands(dst, e.commands)
+}
+
+func parseEntryData(data []byte) (entryData, error) {
+	reader := wire.NewReader(data)
+	reader.ExpectVersion("log entry", entryVersion)
+	e := entryData{timeMs: reader.ReadVarint()}
+	for range reader.ReadCount() {
+		e.marks = append(e.marks, mark{origin: reader.ReadUint64(), nextSequence: reader.ReadUvarint()})
+	}
+	e.commands = readCommands(reader)
+	return e, reader.Err()
+}
+
+// forward carries consecutive commands of one origin to the leader.
+type forward struct {
+	origin uint64
+	// The origin no longer holds the commands before baseSequence.
+	baseSequence, firstSequence uint64
+	commands                    [][]byte
+}
+
+func (f forward) appendTo(dst []byte) []byte {
+	dst = binary.AppendUvarint(binary.AppendUvarint(wire.AppendUint64(dst, f.origin), f.baseSequence), f.firstSequence)
+	return appendCommands(dst, f.commands)
+}
+
+func parseForward(payload []byte) (forward, error) {
+	reader := wire.NewReader(payload)
+	f := forward{origin: reader.ReadUint64(), baseSequence: reader.ReadUvarint(), firstSequence: reader.ReadUvarint(), commands: readCommands(reader)}
+	return f, reader.Err()
+}
+
+func appendCommands(dst []byte, commands [][]byte) []byte {
+	for _, command := range commands {
+		dst = wire.AppendBytes(dst, command)
+	}
+	return dst
+}
+
+func readCommands(reader *wire.Reader) (commands [][]byte) {
+	for reader.Len() > 0 {
+		commands = append(commands, reader.ReadBytes())
+	}
+	return commands
+}

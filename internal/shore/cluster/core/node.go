@@ -1,0 +1,174 @@
+package core
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/shore/cluster/clustertime"
+	"twinsync.example/twinsync/internal/shore/cluster/storage"
+)
+
+// Node is not safe for concurrent use. Each now is the process's monotonic time. The caller
+// calls Flush after every other call that takes now, or after a batch of them.
+type Node struct {
+	options  Options
+	topology config.Topology
+	disk     *storage.Disk
+	random   *rand.Rand
+	clock    *clustertime.Clock
+	bootID   uint64
+	peers    []*peer
+	replicas []*replica
+	writer   logWriter
+	jobs     []*Job
+	sealed   []Message
+	stopping bool
+	err      error
+
+	now, lastTick time.Duration
+	// uptime omits pauses of this process, so that a node never blames a peer for its own stall.
+	uptime                   time.Duration
+	nextRaftTick, nextReport time.Duration
+}
+
+// New starts a node on disk, which the caller closes once the node and its jobs are finished.
+func New(options Options, disk *storage.Disk, now time.Duration, wallMs int64) (*Node, error) {
+	options.SnapshotInterval = cmp.Or(options.SnapshotInterval, defaultSnapshotInterval)
+	options.RetainedEntryCount = cmp.Or(options.RetainedEntryCount, defaultRetainedEntryCount)
+	n := &Node{
+		options: options, disk: disk, now: now, lastTick: now,
+		random: rand.New(rand.NewChaCha8(options.Seed)), clock: clustertime.New(disk.Clock, now, wallMs),
+		writer: logWriter{queue: jobQueue{kind: JobLogWrite, name: "write the log"}},
+	}
+	n.bootID = n.random.Uint64()
+	topology, err := chooseTopology(options.Topology, disk.Topology)
+	if err != nil {
+		return nil, err
+	}
+	for _, log := range disk.GetLogs() {
+		if !isMemberOn(log.MemberID, options.Name) {
+			return nil, fmt.Errorf("the data directory belongs to another node, not to %s", options.Name)
+		}
+		n.addReplica(log)
+	}
+	n.adoptTopology(topology)
+	return n, n.err
+}
+
+func (n *Node) findReplica(site string) *replica {
+	for _, r := range n.replicas {
+		if r.site == site {
+			return r
+		}
+	}
+	return nil
+}
+
+// getReplica returns site's replica for a call from outside, or an ErrUnavailable.
+func (n *Node) getReplica(now time.Duration, site string) (*replica, error) {
+	n.now = now
+	if n.err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnavailable, n.err)
+	}
+	if r := n.findReplica(site); r != nil {
+		return r, nil
+	}
+	return nil, fmt.Errorf("%w: node %s holds no replica of site %s", ErrUnavailable, n.options.Name, site)
+}
+
+// Tick advances the timers. wallMs is this node's wall clock, which may be wrong.
+func (n *Node) Tick(now time.Duration, wallMs int64) {
+	if n.err != nil {
+		return
+	}
+	n.uptime += min(now-n.lastTick, 2*TickInterval)
+	n.now, n.lastTick = now, now
+	if leadMs := n.clock.Tick(now, wallMs); leadMs > 0 {
+		n.options.Logger.Warn("most wall clocks are ahead of cluster time, which does not follow them: repair the time service, "+
+			"or, only if the clocks are right, stop all shore nodes and then start them", "lead_ms", leadMs)
+	}
+	for n.nextRaftTick <= n.uptime+TickInterval/2 {
+		n.nextRaftTick += TickInterval
+		for _, r := range n.replicas {
+			r.tick()
+		}
+	}
+	if n.uptime >= n.nextReport {
+		n.nextReport = n.uptime + reportInterval
+		for _, r := range slices.Clone(n.replicas) {
+			r.maintain()
+		}
+		n.sendReports(n.peers...)
+	}
+	if n.getWriteDuration() > maxWriteDuration {
+		n.Fail(fmt.Errorf("a write to the disk has not finished in %v; repair the disk and restart the node", maxWriteDuration))
+	}
+}
+
+// Flush returns the messages and jobs that the calls since the last Flush have produced.
+func (n *Node) Flush() Output {
+	for _, r := range n.replicas {
+		if n.err == nil {
+			r.flush()
+		}
+	}
+	if n.err != nil {
+		return Output{}
+	}
+	n.startWrite()
+	for _, p := range n.peers {
+		n.sealEnvelope(p)
+	}
+	output := Output{Messages: n.sealed, Jobs: n.jobs}
+	n.sealed, n.jobs = nil, nil
+	return output
+}
+
+// Fail stops the node: it sends nothing more and every barrier and export fails.
+func (n *Node) Fail(err error) {
+	if n.err != nil {
+		return
+	}
+	n.err = err
+	for _, r := range n.replicas {
+		r.cancelRequests(fmt.Errorf("%w: %w", ErrUnavailable, err))
+	}
+}
+
+// Err returns the error that stopped the node, or nil.
+func (n *Node) Err() error { return n.err }
+
+// BeginShutdown makes the node hand over its leaderships and seek no new ones.
+func (n *Node) BeginShutdown() { n.stopping = true }
+
+// IsDrained reports whether stopping the node now would cause no election and drop no command.
+func (n *Node) IsDrained() bool {
+	return n.err != nil || !slices.ContainsFunc(n.replicas, func(r *replica) bool {
+		return r.isLeader() && r.findSuccessor() != 0 || len(r.proposer.pending) > 0
+	})
+}
+
+// GetClock returns the node's cluster time.
+func (n *Node) GetClock() *clustertime.Clock { return n.clock }
+
+// GetSites returns the sorted names of the sites that have a replica on this node.
+func (n *Node) GetSites() []string {
+	sites := make([]string, len(n.replicas))
+	for index, r := range n.replicas {
+		sites[index] = r.site
+	}
+	slices.Sort(sites)
+	return sites
+}
+
+// GetStateMachine returns the state machine of site's replica, or nil.
+func (n *Node) GetStateMachine(site string) StateMachine {
+	if r := n.findReplica(site); r != nil {
+		return r.machine
+	}
+	return nil
+}

@@ -1,0 +1,103 @@
+package core
+
+import (
+	"encoding/binary"
+
+	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/shore/cluster/storage"
+)
+
+type reportFlags uint8
+
+const (
+	flagLeader reportFlags = 1 << iota
+	// flagRecovered: the replica holds everything that it may have promised before its restart.
+	flagRecovered
+	flagReady
+	// flagCanLead: ready, not shutting down, its disk keeps up, and it has applied its membership changes.
+	flagCanLead
+	// flagHasCommitted: the replica knows of a committed entry after the bootstrap.
+	flagHasCommitted
+	// flagUnsettled: membership omits a change that the replica knows to be committed.
+	flagUnsettled
+	// flagWasDiscarded: the replica has dropped a log of this site.
+	flagWasDiscarded
+)
+
+// report is what a replica tells every peer ten times a second. Recovery, bootstrap and
+// membership decisions rest on reports. The zero value stands for a node without a replica.
+type report struct {
+	site    string
+	lineage storage.Lineage
+	// memberID is 0 until it is durable.
+	memberID uint64
+	flags    reportFlags
+	// term and last include what is not durable yet.
+	term       uint64
+	last       storage.Position
+	membership storage.Membership
+}
+
+func (r report) has(flag reportFlags) bool { return r.flags&flag != 0 }
+
+func (r report) appendTo(dst []byte) []byte {
+	dst = append(wire.AppendUint64(r.lineage.AppendTo(wire.AppendString(dst, r.site)), r.memberID), byte(r.flags))
+	return r.membership.AppendTo(r.last.AppendTo(binary.AppendUvarint(dst, r.term)))
+}
+
+func parseReports(payload []byte) ([]report, error) {
+	reader := wire.NewReader(payload)
+	var reports []report
+	for reader.Len() > 0 {
+		reports = append(reports, report{
+			site: reader.ReadString(), lineage: storage.ReadLineage(reader), memberID: reader.ReadUint64(), flags: reportFlags(reader.ReadUint8()),
+			term: reader.ReadUvarint(), last: storage.ReadPosition(reader), membership: storage.ReadMembership(reader),
+		})
+	}
+	return reports, reader.Err()
+}
+
+func (p *peer) findReport(site string) report {
+	for _, report := range p.reports {
+		if report.site == site {
+			return report
+		}
+	}
+	return report{}
+}
+
+func (r *replica) getReport() report {
+	result := report{site: r.site, lineage: r.log.Lineage, term: r.term, last: r.log.Last, membership: r.dispatched.Membership}
+	if r.isMemberIDDurable {
+		result.memberID = r.log.MemberID
+	}
+	ready := r.isReady()
+	for bit, isSet := range []bool{
+		r.isLeader(),
+		r.recovery == nil,
+		ready,
+		ready && !r.node.stopping && !r.node.isDiskSlow() && r.appliedIndex >= r.log.LastChangeIndex,
+		r.log.Commit > bootstrapIndex,
+		r.dispatched.Index < min(r.log.LastChangeIndex, r.log.Commit),
+		r.log.WasDiscarded,
+	} {
+		if isSet {
+			result.flags |= 1 << bit
+		}
+	}
+	return result
+}
+
+// getRecentReport returns p's report on this site, if p exists and has been heard lately.
+func (r *replica) getRecentReport(p *peer) (report, bool) {
+	if p == nil || !p.hasReported || r.node.uptime-p.reportedAt > reportLifetime {
+		return report{}, false
+	}
+	return p.findReport(r.site), true
+}
+
+// hasMemberFlag reports whether member, a peer's replica of this lineage, has lately reported flag.
+func (r *replica) hasMemberFlag(member uint64, flag reportFlags) bool {
+	report, _ := r.getRecentReport(r.node.findMemberPeer(member))
+	return report.memberID == member && report.lineage == r.log.Lineage && report.has(flag)
+}

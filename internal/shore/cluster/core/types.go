@@ -1,0 +1,144 @@
+// Package core is the replication logic of one shore node: one Raft group per site, recovery
+// after a restart, membership, snapshots and cluster time.
+//
+// It has no goroutine, socket or clock, and a seed determines its random choices. The caller
+// passes in time and messages, and gets back messages to send and jobs to run. Everything that
+// writes to the disk or runs a state machine is a job. docs/replication.md describes the protocol.
+package core
+
+import (
+	"errors"
+	"io"
+	"log/slog"
+	"time"
+
+	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/shore/cluster/storage"
+	"twinsync.example/twinsync/internal/shore/store"
+)
+
+// ErrUnavailable means that a replica cannot confirm that it is up to date. Errors wrap it with the reason.
+var ErrUnavailable = errors.New("unavailable")
+
+// Entry is one committed batch of commands. Without commands there is one about every 100 ms.
+type Entry struct {
+	// Index rises, with gaps where Raft has entries of its own.
+	Index uint64
+	// TimeMs is cluster time when the leader made the entry. It never decreases.
+	TimeMs int64
+	// Commands may be retained but not modified.
+	Commands [][]byte
+}
+
+// StateMachine is one site's replicated state. Its methods are never called concurrently, and
+// an error stops the node.
+//
+// After a restart the entries since the last snapshot are applied again to a store that may
+// already hold their effects and those of later entries, so writes to the store must be
+// idempotent. They need no sync.
+type StateMachine interface {
+	Apply(Entry) error
+	// Snapshot writes buffered data to the store and captures the state quickly. The function
+	// that it returns runs concurrently with later calls of Apply.
+	Snapshot() (func(io.Writer) error, error)
+	// Restore replaces the state. It can follow calls of Apply, when a peer's snapshot has
+	// replaced the store.
+	Restore(io.Reader) error
+}
+
+// Options configure a node.
+type Options struct {
+	Name     string
+	Topology config.Topology
+	// Seed must differ for each start of each node: nonces and member IDs derive from it.
+	Seed            [32]byte
+	Logger          *slog.Logger
+	NewStateMachine func(site string, store store.Store) StateMachine
+	// SnapshotInterval bounds the log that a restart applies again. The default is 25 s.
+	SnapshotInterval time.Duration
+	// RetainedEntryCount is the number of entries kept before the snapshot. A replica that lags
+	// further needs the site's whole history. The default is 20 minutes of a busy site.
+	RetainedEntryCount uint64
+}
+
+// Message is an envelope for a peer. The network may lose, repeat or reorder it.
+type Message struct {
+	To   string
+	Data []byte
+	// Bulk marks a snapshot chunk, which should not delay other messages.
+	Bulk bool
+}
+
+// JobKind says what a job does.
+type JobKind uint8
+
+// The kinds of job.
+const (
+	// JobLogWrite writes and syncs the logs of all sites.
+	JobLogWrite JobKind = iota
+	// JobApply runs a state machine.
+	JobApply
+	// JobSnapshot writes or removes a snapshot file.
+	JobSnapshot
+	// JobTransfer reads or stages a chunk of a snapshot transfer.
+	JobTransfer
+)
+
+// Job is blocking work. The caller calls Run, concurrently with the node and other jobs if it
+// likes, and then passes the job to Node.Complete.
+type Job struct {
+	Kind JobKind
+	Run  func() error
+
+	queue    *jobQueue
+	complete func()
+}
+
+// Output is what a node asks its caller to do.
+type Output struct {
+	Messages []Message
+	Jobs     []*Job
+}
+
+// Member is one replica in a site's Raft configuration.
+type Member struct {
+	Node    string
+	ID      uint64
+	Learner bool
+}
+
+// The roles of a replica.
+const (
+	RoleLeader     = "leader"
+	RoleFollower   = "follower"
+	RoleCandidate  = "candidate"
+	RoleLearner    = "learner"
+	RoleRecovering = "recovering"
+)
+
+// Status describes one replica.
+type Status struct {
+	Site string
+	Role string
+	// Leader is the leader's node, or empty.
+	Leader   string
+	IsLeader bool
+	// Ready means that the replica is a voter, follows a leader and is up to date. Otherwise Reason says why not.
+	Ready  bool
+	Reason string
+
+	Term, CommitIndex, AppliedIndex, SnapshotIndex uint64
+	// Members is shared and must not be modified.
+	Members []Member
+	Counters
+}
+
+// Counters count a replica's events since the process started.
+type Counters struct {
+	LeaderChangeCount, SnapshotCount, InstalledSnapshotCount, RejoinCount uint64
+	// DroppedCommandCount counts proposals that were too large, too many or not committed in time.
+	DroppedCommandCount uint64
+}
+
+// ExportCallback receives an export, which it must close, or the reason why there is none.
+type ExportCallback func(*storage.Export, error)

@@ -1,0 +1,271 @@
+package cluster
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/ops/pki"
+	"twinsync.example/twinsync/internal/shore/cluster/core"
+	"twinsync.example/twinsync/internal/shore/cluster/storage"
+	"twinsync.example/twinsync/internal/shore/cluster/transport"
+	"twinsync.example/twinsync/internal/shore/store"
+)
+
+// drainTimeout bounds the handover of leaderships in Close.
+const drainTimeout = 2 * time.Second
+
+var errClosed = errors.New("the node is shutting down")
+
+// Options configure a node.
+type Options struct {
+	// Name defaults to the credential's node name.
+	Name          string
+	DataDirectory string
+	Topology      config.Topology
+	Credential    *pki.Credential
+	// ListenAddress defaults to the node's peer address in Topology.
+	ListenAddress string
+	// Clock, Logger and FS default to the system's wall clock, the default logger and the real disk.
+	Clock  *clock.Wall
+	Logger *slog.Logger
+	FS     vfs.FS
+	// NewStateMachine is called when a replica is opened or created. It must be quick, must not
+	// call the node, and must return a pointer.
+	NewStateMachine func(site string, store store.Store) StateMachine
+	// SnapshotInterval and RetainedEntryCount are as in core.Options.
+	SnapshotInterval   time.Duration
+	RetainedEntryCount uint64
+}
+
+// Node is one shore node. It is safe for concurrent use.
+type Node struct {
+	options   Options
+	disk      *storage.Disk
+	transport *transport.Transport
+	workers   sync.WaitGroup
+	isolated  atomic.Bool
+	// diskErr receives the failure that has blocked one of Pebble's callers for good.
+	diskErr   chan error
+	done      chan struct{}
+	closeOnce func() error
+
+	// The clock's offset and validity for Group.NowMs, and the last time that it returned.
+	timeOffset, timeValidUntil, lastTimeMs atomic.Int64
+
+	// mutex guards the fields below. It is never held during a disk write or a state machine call.
+	mutex   sync.Mutex
+	core    *core.Node
+	groups  map[string]*Group
+	stopped bool
+}
+
+// Open starts a node. Its groups become ready in the background, once their peers have answered.
+func Open(options Options) (*Node, error) {
+	options.Name = cmp.Or(options.Name, options.Credential.Node)
+	options.Clock, options.Logger = cmp.Or(options.Clock, &clock.Wall{}), cmp.Or(options.Logger, slog.Default())
+	options.FS = cmp.Or(options.FS, vfs.Default)
+	self, found := options.Topology.FindNode(options.Name)
+	if !found {
+		return nil, fmt.Errorf("node %q is not in the topology", options.Name)
+	}
+	n := &Node{options: options, groups: map[string]*Group{}, done: make(chan struct{}), diskErr: make(chan error, 1)}
+	n.closeOnce = sync.OnceValue(n.shutDown)
+	if err := n.openDisk(); err != nil {
+		return nil, err
+	}
+	if err := n.start(cmp.Or(options.ListenAddress, self.PeerAddress)); err != nil {
+		return nil, errors.Join(err, n.disk.Close())
+	}
+	return n, nil
+}
+
+func (n *Node) start(address string) (err error) {
+	options := core.Options{
+		Name: n.options.Name, Topology: n.options.Topology, Logger: n.options.Logger, NewStateMachine: n.options.NewStateMachine,
+		SnapshotInterval: n.options.SnapshotInterval, RetainedEntryCount: n.options.RetainedEntryCount,
+	}
+	_, _ = rand.Read(options.Seed[:]) // never fails
+	if n.core, err = core.New(options, n.disk, clock.Now(), n.options.Clock.NowMs()); err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return fmt.Errorf("listen for peers: %w", err)
+	}
+	n.transport = transport.New(transport.Options{
+		Credential: n.options.Credential, Listener: listener, Logger: n.options.Logger, MaxMessageBytes: core.MaxMessageBytes,
+		Receive: n.receive, ServeStream: n.serveBackup,
+		Disconnect: func(name string) { n.run(func(now time.Duration) { n.core.LoseConnection(now, name) }) },
+	})
+	n.run(func(time.Duration) { n.followTopology() })
+	n.transport.Serve()
+	n.workers.Go(n.runTicker)
+	n.workers.Go(n.watchFreeSpace)
+	return nil
+}
+
+// run calls the core under the mutex and carries out what the core then asks for.
+func (n *Node) run(call func(now time.Duration)) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	call(clock.Now())
+	output := n.core.Flush()
+	n.publishTime()
+	if n.core.Err() != nil && !n.stopped {
+		n.stopped = true
+		close(n.done)
+	}
+	for _, message := range output.Messages {
+		if !n.isolated.Load() {
+			n.transport.Send(message.To, message.Data, message.Bulk)
+		}
+	}
+	for _, job := range output.Jobs {
+		n.workers.Go(func() {
+			err := job.Run()
+			n.run(func(now time.Duration) { n.core.Complete(now, job, err) })
+		})
+	}
+}
+
+// publishTime precedes whatever can make a later cluster time visible: an apply job or a barrier.
+func (n *Node) publishTime() {
+	offset, validUntil := n.core.GetClock().GetOffset()
+	n.timeOffset.Store(int64(offset))
+	n.timeValidUntil.Store(int64(validUntil))
+}
+
+func (n *Node) receive(from string, data []byte) (err error) {
+	if !n.isolated.Load() {
+		n.run(func(now time.Duration) { err = n.core.Receive(now, from, data) })
+	}
+	return err
+}
+
+func (n *Node) runTicker() {
+	ticker := time.NewTicker(core.TickInterval)
+	defer ticker.Stop()
+	for count := 0; ; count++ {
+		select {
+		case <-ticker.C:
+			n.run(func(now time.Duration) {
+				n.core.Tick(now, n.options.Clock.NowMs())
+				if count%10 == 0 {
+					n.followTopology()
+				}
+			})
+		case err := <-n.diskErr:
+			n.fail(err)
+		case <-n.done:
+			return
+		}
+	}
+}
+
+// followTopology updates the connections and the groups. The caller holds the mutex.
+func (n *Node) followTopology() {
+	for _, node := range n.core.GetTopology().Nodes {
+		if node.Name != n.options.Name {
+			n.transport.SetPeer(node.Name, node.PeerAddress)
+		}
+	}
+	maps.DeleteFunc(n.groups, func(site string, group *Group) bool { return n.core.GetStateMachine(site) != group.machine })
+	for _, site := range n.core.GetSites() {
+		if n.groups[site] == nil {
+			n.groups[site] = &Group{node: n, site: site, machine: n.core.GetStateMachine(site)}
+		}
+	}
+}
+
+func (n *Node) fail(err error) { n.run(func(time.Duration) { n.core.Fail(err) }) }
+
+// Group returns this node's replica of site, or nil if it has none.
+func (n *Node) Group(site string) *Group {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.groups[site]
+}
+
+// Groups returns this node's replicas, sorted by site.
+func (n *Node) Groups() []*Group {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return slices.SortedFunc(maps.Values(n.groups), func(a, b *Group) int { return cmp.Compare(a.site, b.site) })
+}
+
+// GetTopology returns the topology with the highest generation seen. The caller must not modify it.
+func (n *Node) GetTopology() config.Topology {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.core.GetTopology()
+}
+
+// SetTopology adopts topology if its generation is higher, and spreads it to the peers. The
+// sites' leaders then move the replicas.
+func (n *Node) SetTopology(topology config.Topology) (err error) {
+	n.run(func(time.Duration) {
+		err = n.core.SetTopology(topology)
+		n.followTopology()
+	})
+	return err
+}
+
+// SetIsolated drops every message to and from the peers while isolated is true. It injects a fault.
+func (n *Node) SetIsolated(isolated bool) { n.isolated.Store(isolated) }
+
+// Done is closed when the node has stopped, through Close or because of Err.
+func (n *Node) Done() <-chan struct{} { return n.done }
+
+// Err returns the failure of the disk or of a state machine that has stopped the node, or nil.
+// The process should then exit.
+func (n *Node) Err() error {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if err := n.core.Err(); !errors.Is(err, errClosed) {
+		return err
+	}
+	return nil
+}
+
+// Close hands over the node's leaderships and stops it. Nothing may use a store afterwards.
+func (n *Node) Close() error { return n.closeOnce() }
+
+func (n *Node) shutDown() error {
+	drained := false
+	for deadline := clock.Now() + drainTimeout; !drained && clock.Now() < deadline; time.Sleep(core.TickInterval) {
+		n.run(func(time.Duration) {
+			n.core.BeginShutdown()
+			drained = n.core.IsDrained()
+		})
+	}
+	n.fail(errClosed)
+	n.transport.Close()
+	closed := make(chan error, 1)
+	go func() {
+		n.workers.Wait()
+		closed <- n.disk.Close()
+	}()
+	var timeout <-chan time.Time
+	if n.Err() != nil {
+		timeout = time.After(drainTimeout) // a write may be blocked for good; the process's exit releases the disk
+	}
+	select {
+	case err := <-closed:
+		return err
+	case <-timeout:
+		return nil
+	}
+}

@@ -1,0 +1,282 @@
+// Package storage is a node's disk: one Pebble database for the Raft logs and the sites' stores,
+// and snapshot files beside it. docs/replication.md describes the formats.
+package storage
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/shore/cluster/clustertime"
+	"twinsync.example/twinsync/internal/shore/store"
+)
+
+const formatVersion = 1
+
+// maxOpenFiles makes Pebble cache 64 open tables, its minimum; it reserves 10 for other files. A
+// table that an iterator uses stays open regardless, so the limit never blocks a read.
+const maxOpenFiles = 74
+
+// The first byte of each key.
+const (
+	keyClock    = 'c'
+	keyLog      = 'l'
+	keyMetadata = 'm'
+	keyStore    = 's'
+	keyTopology = 't'
+)
+
+// Options configure Open.
+type Options struct {
+	FS        vfs.FS
+	Directory string
+	// MemoryBytes is the size of a memtable, and half the size of the block cache.
+	MemoryBytes uint64
+	Logger      *slog.Logger
+	// OnFatal receives a write error after which Pebble cannot continue. It must not return,
+	// because Pebble would then report the failed write as durable.
+	OnFatal func(error)
+}
+
+// Disk collects the changes of all logs in one batch, so that all sites share each fsync.
+// Seal, the Set methods and every Log belong to one goroutine at a time; the snapshot methods
+// and Write.Commit may run on others.
+type Disk struct {
+	// Clock and Topology hold what was stored when the disk was opened.
+	Clock    clustertime.State
+	Topology []byte
+
+	fs                vfs.FS
+	snapshotDirectory string
+	db                *pebble.DB
+	pebbleOptions     *pebble.Options
+	logs              []*Log
+	batch             *pebble.Batch
+	lastFileID        atomic.Uint64
+	resources         sync.Map // the io.Closer of each open Export and Import
+}
+
+// Open opens or creates the disk and deletes the files that no log refers to.
+func Open(options Options) (*Disk, error) {
+	d := &Disk{fs: options.FS, snapshotDirectory: options.FS.PathJoin(options.Directory, "snapshots")}
+	d.pebbleOptions = &pebble.Options{
+		FS:                          options.FS,
+		FormatMajorVersion:          pebble.FormatTableFormatV6,
+		Logger:                      pebbleLogger{options},
+		CacheSize:                   2 * int64(options.MemoryBytes),
+		MemTableSize:                options.MemoryBytes,
+		MemTableStopWritesThreshold: 4,
+		MaxOpenFiles:                maxOpenFiles,
+		// A write stall stops every site's log, which is worse than slower history reads.
+		L0StopWritesThreshold: 1000,
+	}
+	// Values take kilobytes. Both settings make compactions cheaper (journal/replica-storage.md).
+	d.pebbleOptions.Levels[0].BlockSize = 32 << 10
+	d.pebbleOptions.Experimental.SpanPolicyFunc = getSpanPolicy
+	// The default of a shard per core would leave each shard one or two tables on a large machine.
+	d.pebbleOptions.Experimental.FileCacheShards = 2
+	d.pebbleOptions.EnsureDefaults()
+	if err := d.createDirectories(); err != nil {
+		return nil, err
+	}
+	var err error
+	if d.db, err = pebble.Open(d.fs.PathJoin(options.Directory, "db"), d.pebbleOptions); err != nil {
+		return nil, fmt.Errorf("open the database in %s (no other process may be using it; if it is damaged, move it away and the node copies its peers): %w", options.Directory, err)
+	}
+	d.batch = d.db.NewBatch()
+	if err := d.load(); err != nil {
+		return nil, errors.Join(fmt.Errorf("read %s: %w", options.Directory, err), d.db.Close())
+	}
+	return d, nil
+}
+
+// getSpanPolicy ends a table where a site's log or store ends. A log's tables then never overlap,
+// so Pebble moves and drops them without rewriting them.
+func getSpanPolicy(startKey []byte) (pebble.SpanPolicy, []byte, error) {
+	prefixLength := max(bytes.IndexByte(startKey, 0)+1, min(len(startKey), 1))
+	return pebble.SpanPolicy{}, store.GetPrefixEnd(startKey[:prefixLength]), nil
+}
+
+// createDirectories syncs every ancestor, or a power loss could drop the whole data directory.
+func (d *Disk) createDirectories() error {
+	if err := d.fs.MkdirAll(d.snapshotDirectory, 0o700); err != nil {
+		return err
+	}
+	for path := d.snapshotDirectory; path != d.fs.PathDir(path); {
+		path = d.fs.PathDir(path)
+		// An ancestor that cannot be read or written is not one that was just created.
+		if err := d.syncDirectory(path); err != nil && path == d.fs.PathDir(d.snapshotDirectory) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *Disk) syncDirectory(path string) error {
+	directory, err := d.fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+func (d *Disk) load() error {
+	err := errors.Join(
+		scanPrefix(d.db, []byte{keyClock}, nil, func(_, value []byte) (bool, error) {
+			reader := wire.NewReader(value)
+			reader.ExpectVersion("clock record", formatVersion)
+			d.Clock = clustertime.State{FloorMs: reader.ReadVarint(), LeadMs: reader.ReadVarint()}
+			return false, reader.Finish()
+		}),
+		scanPrefix(d.db, []byte{keyTopology}, nil, func(_, value []byte) (bool, error) {
+			d.Topology = slices.Clone(value)
+			return false, nil
+		}))
+	if err != nil {
+		return err
+	}
+	err = scanPrefix(d.db, []byte{keyMetadata}, nil, func(site, value []byte) (bool, error) {
+		metadata, err := parseMetadata(value)
+		d.logs = append(d.logs, &Log{Metadata: metadata, Site: string(site), disk: d, durableIndex: metadata.Last.Index})
+		return true, err
+	})
+	if err != nil {
+		return err
+	}
+	return d.removeUnusedFiles()
+}
+
+// scanPrefix visits the keys from prefix+start, without prefix, until visit returns false.
+func scanPrefix(db *pebble.DB, prefix, start []byte, visit func(key, value []byte) (bool, error)) error {
+	iterator, err := db.NewIter(&pebble.IterOptions{LowerBound: slices.Concat(prefix, start), UpperBound: store.GetPrefixEnd(prefix)})
+	if err != nil {
+		return err
+	}
+	for more := iterator.First(); more; more = more && err == nil && iterator.Next() {
+		var value []byte
+		if value, err = iterator.ValueAndErr(); err == nil {
+			more, err = visit(iterator.Key()[len(prefix):], value)
+		}
+	}
+	return errors.Join(err, iterator.Close())
+}
+
+func getSitePrefix(kind byte, site string) []byte { return append(append([]byte{kind}, site...), 0) }
+
+func getMetadataKey(site string) []byte { return append([]byte{keyMetadata}, site...) }
+
+// GetLogs returns the log of each site on the disk.
+func (d *Disk) GetLogs() []*Log { return slices.Clone(d.logs) }
+
+// FindLog returns site's log, or nil.
+func (d *Disk) FindLog(site string) *Log {
+	if index := slices.IndexFunc(d.logs, func(log *Log) bool { return log.Site == site }); index >= 0 {
+		return d.logs[index]
+	}
+	return nil
+}
+
+// CreateLog adds an empty log for site.
+func (d *Disk) CreateLog(site string) *Log {
+	log := &Log{Site: site, disk: d, changed: true}
+	d.logs = append(d.logs, log)
+	return log
+}
+
+// DeleteLog removes log and its site's store with the next write.
+func (d *Disk) DeleteLog(log *Log) {
+	d.logs = slices.DeleteFunc(d.logs, func(other *Log) bool { return other == log })
+	d.deletePrefix(getSitePrefix(keyLog, log.Site))
+	d.deletePrefix(getSitePrefix(keyStore, log.Site))
+	_ = d.batch.Delete(getMetadataKey(log.Site), nil) // a batch without an index cannot fail
+}
+
+func (d *Disk) set(key, value []byte) {
+	_ = d.batch.Set(key, value, nil) // a batch without an index cannot fail
+}
+
+func (d *Disk) deleteRange(start, end []byte) {
+	_ = d.batch.DeleteRange(start, end, nil) // a batch without an index cannot fail
+}
+
+func (d *Disk) deletePrefix(prefix []byte) { d.deleteRange(prefix, store.GetPrefixEnd(prefix)) }
+
+// GetStore returns the key range of site's state machine.
+func (d *Disk) GetStore(site string) store.Store {
+	return store.Store{DB: d.db, Prefix: getSitePrefix(keyStore, site)}
+}
+
+// SetTopology stores an encoded topology with the next write.
+func (d *Disk) SetTopology(encoded []byte) { d.set([]byte{keyTopology}, encoded) }
+
+// HasChanges reports whether Seal has anything to write.
+func (d *Disk) HasChanges() bool {
+	return !d.batch.Empty() || slices.ContainsFunc(d.logs, (*Log).HasChanges)
+}
+
+// Write is one atomic change of the disk.
+type Write struct {
+	batch *pebble.Batch
+	logs  []*Log
+}
+
+// Seal returns the changes so far. The caller commits and finishes the write before the next Seal.
+func (d *Disk) Seal(clock clustertime.State) Write {
+	write := Write{batch: d.batch}
+	for _, log := range d.logs {
+		if log.changed {
+			d.set(getMetadataKey(log.Site), log.encode())
+			log.changed, log.sealedIndex = false, log.Last.Index
+			write.logs = append(write.logs, log)
+		}
+	}
+	d.set([]byte{keyClock}, binary.AppendVarint(binary.AppendVarint([]byte{formatVersion}, clock.FloorMs), clock.LeadMs))
+	d.batch = d.db.NewBatch()
+	return write
+}
+
+// Commit returns once the write is durable, and with it every earlier write to a store: they
+// share one write-ahead log.
+func (w Write) Commit() error {
+	return errors.Join(w.batch.Commit(pebble.Sync), w.batch.Close())
+}
+
+// Finish lets the logs evict the committed entries from memory.
+func (w Write) Finish() {
+	for _, log := range w.logs {
+		log.markDurable()
+	}
+}
+
+// Close discards the unsealed changes. No other call may be running.
+func (d *Disk) Close() error {
+	var err error
+	for resource := range d.resources.Range {
+		err = errors.Join(err, resource.(io.Closer).Close())
+	}
+	return errors.Join(err, d.batch.Close(), d.db.Close())
+}
+
+type pebbleLogger struct{ options Options }
+
+func (l pebbleLogger) Infof(format string, arguments ...any) {
+	l.options.Logger.Debug("pebble", "message", fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.options.Logger.Error("pebble", "message", fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	l.options.OnFatal(fmt.Errorf("write to %s failed: %s", l.options.Directory, fmt.Sprintf(format, arguments...)))
+}

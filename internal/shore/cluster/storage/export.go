@@ -1,0 +1,105 @@
+package storage
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/shore/store"
+)
+
+// chunkBytes is the size at which a chunk ends. One key and value can exceed it.
+const chunkBytes = 1 << 20
+
+// The kinds of chunk, in the order of a stream.
+const (
+	chunkHeader = iota + 1
+	chunkState
+	chunkPairs
+	chunkEnd
+)
+
+// Export is a site's state and whole store at one log position, read as a sequence of chunks.
+// Snapshot transfers and backups consist of these chunks.
+type Export struct {
+	disk     *Disk
+	site     string
+	snapshot Snapshot
+	// pairs is at the next pair to export. A Pebble snapshot would not do: Import.Install excises
+	// the store, and only open iterators keep seeing the old data.
+	pairs *pebble.Iterator
+	file  vfs.File
+	kind  byte   // of the next chunk
+	count uint64 // of the chunks read
+}
+
+// BeginExport pins the current contents of site's store. Attach completes the export.
+func (d *Disk) BeginExport(site string) (*Export, error) {
+	prefix := getSitePrefix(keyStore, site)
+	pairs, err := d.db.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: store.GetPrefixEnd(prefix)})
+	if err != nil {
+		return nil, err
+	}
+	pairs.First() // ReadChunk returns any error.
+	e := &Export{disk: d, site: site, pairs: pairs, kind: chunkHeader}
+	d.resources.Store(e, nil)
+	return e, nil
+}
+
+// Attach opens the state that was captured together with the store. Its file may be removed afterwards.
+func (e *Export) Attach(snapshot Snapshot) (err error) {
+	e.snapshot = snapshot
+	e.file, err = e.disk.fs.Open(e.disk.getPath(snapshot.FileID))
+	return err
+}
+
+// ReadChunk returns the next chunk, and whether it is the last.
+func (e *Export) ReadChunk() (chunk []byte, last bool, err error) {
+	chunk = binary.AppendUvarint([]byte{formatVersion, e.kind}, e.count)
+	e.count++
+	complete := true
+	switch e.kind {
+	case chunkHeader:
+		chunk = e.snapshot.appendTo(wire.AppendString(chunk, e.site))
+	case chunkState:
+		var state []byte
+		state, err = io.ReadAll(io.LimitReader(e.file, chunkBytes))
+		chunk, complete = append(chunk, state...), len(state) < chunkBytes
+	case chunkPairs:
+		chunk, err = e.appendPairs(chunk)
+		complete = !e.pairs.Valid()
+	default:
+		last = true
+	}
+	if complete {
+		e.kind++
+	}
+	return binary.LittleEndian.AppendUint32(chunk, crc32.Checksum(chunk, castagnoli)), last, err
+}
+
+// appendPairs fills chunk with the next pairs, whose keys omit the store's prefix.
+func (e *Export) appendPairs(chunk []byte) ([]byte, error) {
+	prefixLength := len(getSitePrefix(keyStore, e.site))
+	for ; e.pairs.Valid() && len(chunk) < chunkBytes; e.pairs.Next() {
+		value, err := e.pairs.ValueAndErr()
+		if err != nil {
+			return nil, err
+		}
+		chunk = wire.AppendBytes(wire.AppendBytes(chunk, e.pairs.Key()[prefixLength:]), value)
+	}
+	return chunk, e.pairs.Error()
+}
+
+// Close releases the store's pinned contents and the state file.
+func (e *Export) Close() error {
+	e.disk.resources.Delete(e)
+	if e.file == nil {
+		return e.pairs.Close()
+	}
+	return errors.Join(e.pairs.Close(), e.file.Close())
+}

@@ -1,0 +1,174 @@
+package storage
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"twinsync.example/twinsync/internal/base/wire"
+)
+
+const (
+	// cacheBytes of durable entries stay in memory, for applying and for followers that lag a little.
+	cacheBytes = 2 << 20
+	// entryOverheadBytes approximates the memory of an entry besides its data.
+	entryOverheadBytes = 160
+)
+
+// Log is one replica's Raft log. A change is visible at once and durable after the disk's next
+// write. It provides the reading methods of raft.Storage.
+type Log struct {
+	// A caller that assigns to Metadata calls MarkChanged, unless the change may be lost.
+	Metadata
+	Site string
+
+	disk *Disk
+	// cache holds a suffix of the log that includes every entry after durableIndex.
+	cache       []*raftpb.Entry
+	cachedBytes int
+	// The entries up to durableIndex are in the database; those up to sealedIndex will be after
+	// the write in flight.
+	durableIndex, sealedIndex uint64
+	changed                   bool
+}
+
+// MarkChanged includes Metadata in the disk's next write.
+func (l *Log) MarkChanged() { l.changed = true }
+
+// HasChanges reports whether the disk's next write includes this log.
+func (l *Log) HasChanges() bool { return l.changed }
+
+func (l *Log) getKey(index uint64) []byte {
+	return binary.BigEndian.AppendUint64(getSitePrefix(keyLog, l.Site), index)
+}
+
+// getCacheStart returns the index of cache[0].
+func (l *Log) getCacheStart() uint64 { return l.Last.Index + 1 - uint64(len(l.cache)) }
+
+// Append replaces the log from the first of entries on. Keys after the new end stay in the
+// database until they are overwritten.
+func (l *Log) Append(entries []*raftpb.Entry) {
+	if len(entries) == 0 {
+		return
+	}
+	first := entries[0].GetIndex()
+	if start := l.getCacheStart(); first <= l.Last.Index {
+		kept := max(first, start) - start
+		l.cachedBytes -= getSize(l.cache[kept:]...)
+		l.cache = slices.Clip(l.cache[:kept]) // Raft may still hold the replaced entries' slice
+		l.durableIndex, l.sealedIndex = min(l.durableIndex, first-1), min(l.sealedIndex, first-1)
+	}
+	for _, entry := range entries {
+		value := make([]byte, 0, 1+binary.MaxVarintLen64+len(entry.GetData()))
+		value = binary.AppendUvarint(append(value, byte(entry.GetType())), entry.GetTerm())
+		l.disk.set(l.getKey(entry.GetIndex()), append(value, entry.GetData()...))
+		l.Last = Position{Term: entry.GetTerm(), Index: entry.GetIndex()}
+		if entry.GetType() != raftpb.EntryNormal {
+			l.LastChangeIndex = entry.GetIndex()
+		}
+	}
+	l.cache, l.cachedBytes, l.changed = append(l.cache, entries...), l.cachedBytes+getSize(entries...), true
+}
+
+// Reset discards every entry and continues the log after snapshot.
+func (l *Log) Reset(snapshot Snapshot) {
+	l.disk.deletePrefix(getSitePrefix(keyLog, l.Site))
+	l.Snapshot, l.Truncated, l.Last = snapshot, snapshot.Position, snapshot.Position
+	l.CurrentTerm, l.Commit, l.LastChangeIndex = max(l.CurrentTerm, snapshot.Term), snapshot.Index, 0
+	l.cache, l.cachedBytes, l.durableIndex, l.sealedIndex, l.changed = nil, 0, 0, 0, true
+}
+
+// Truncate discards the entries up to index, which must not exceed Snapshot.Index.
+func (l *Log) Truncate(index uint64) error {
+	if index <= l.Truncated.Index {
+		return nil
+	}
+	term, err := l.Term(index)
+	if err != nil {
+		return err
+	}
+	l.disk.deleteRange(l.getKey(l.Truncated.Index+1), l.getKey(index+1))
+	l.Truncated, l.changed = Position{Term: term, Index: index}, true
+	return nil
+}
+
+func (l *Log) markDurable() {
+	l.durableIndex = l.sealedIndex
+	for l.cachedBytes > cacheBytes && l.cache[0].GetIndex() <= l.durableIndex {
+		l.cachedBytes -= getSize(l.cache[0])
+		l.cache = l.cache[1:]
+	}
+}
+
+func getSize(entries ...*raftpb.Entry) int {
+	size := 0
+	for _, entry := range entries {
+		size += entryOverheadBytes + len(entry.GetData())
+	}
+	return size
+}
+
+// FirstIndex implements raft.Storage.
+func (l *Log) FirstIndex() (uint64, error) { return l.Truncated.Index + 1, nil }
+
+// LastIndex implements raft.Storage.
+func (l *Log) LastIndex() (uint64, error) { return l.Last.Index, nil }
+
+// Term implements raft.Storage.
+func (l *Log) Term(index uint64) (uint64, error) {
+	switch start := l.getCacheStart(); {
+	case index == l.Truncated.Index:
+		return l.Truncated.Term, nil
+	case index == l.Last.Index:
+		return l.Last.Term, nil
+	case index > l.Truncated.Index && index >= start && index < l.Last.Index:
+		return l.cache[index-start].GetTerm(), nil
+	}
+	entries, err := l.Entries(index, index+1, 0)
+	if err != nil {
+		return 0, err
+	}
+	return entries[0].GetTerm(), nil
+}
+
+// Entries implements raft.Storage: it returns a prefix of [low, high) of about maxSize bytes, and
+// at least one entry.
+func (l *Log) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
+	if low <= l.Truncated.Index {
+		return nil, raft.ErrCompacted
+	}
+	if high > l.Last.Index+1 {
+		return nil, raft.ErrUnavailable
+	}
+	var entries []*raftpb.Entry
+	var size uint64
+	next, start := low, l.getCacheStart()
+	add := func(entry *raftpb.Entry) bool {
+		if size += uint64(getSize(entry)); size > maxSize && len(entries) > 0 {
+			high = next
+		} else {
+			entries, next = append(entries, entry), next+1
+		}
+		return next < high
+	}
+	if low < start {
+		err := scanPrefix(l.disk.db, getSitePrefix(keyLog, l.Site), binary.BigEndian.AppendUint64(nil, low), func(key, value []byte) (bool, error) {
+			reader := wire.NewReader(slices.Clone(value))
+			entry := &raftpb.Entry{Index: new(next), Type: raftpb.EntryType(reader.ReadUint8()).Enum(), Term: new(reader.ReadUvarint()), Data: reader.ReadRest()}
+			return binary.BigEndian.Uint64(key) == next && add(entry) && next < start, reader.Err()
+		})
+		if err != nil {
+			return nil, fmt.Errorf("read log entry %d of site %s: %w", next, l.Site, err)
+		}
+		if next < min(start, high) {
+			return nil, fmt.Errorf("log entry %d of site %s is missing", next, l.Site)
+		}
+	}
+	for next < high {
+		add(l.cache[next-start])
+	}
+	return entries, nil
+}

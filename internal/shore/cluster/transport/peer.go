@@ -1,0 +1,185 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"twinsync.example/twinsync/internal/ops/pki"
+)
+
+const (
+	minRedialDelay = 20 * time.Millisecond
+	maxRedialDelay = time.Second
+	queueLength    = 4096
+	maxQueuedBytes = 32 << 20
+)
+
+// peer holds the outgoing connections to one node: for ordinary messages, and for bulk data.
+type peer struct {
+	name, address string
+	cancel        context.CancelFunc
+	channels      [2]channel
+}
+
+type channel struct {
+	queue       chan []byte
+	queuedBytes atomic.Int64
+	connected   atomic.Bool
+	// wake ends the wait before the next dial.
+	wake chan struct{}
+}
+
+// SetPeer keeps connections to the node called name at address.
+func (t *Transport) SetPeer(name, address string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	previous := t.peers[name]
+	if t.ctx.Err() != nil || previous != nil && previous.address == address {
+		return
+	}
+	if previous != nil {
+		previous.cancel()
+	}
+	ctx, cancel := context.WithCancel(t.ctx)
+	p := &peer{name: name, address: address, cancel: cancel}
+	t.peers[name] = p
+	for index := range p.channels {
+		c := &p.channels[index]
+		c.queue, c.wake = make(chan []byte, queueLength), make(chan struct{}, 1)
+		t.workers.Go(func() { t.maintainChannel(ctx, p, c) })
+	}
+}
+
+func (t *Transport) findPeer(name string) *peer {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.peers[name]
+}
+
+func (t *Transport) wakePeer(name string) {
+	p := t.findPeer(name)
+	for index := 0; p != nil && index < len(p.channels); index++ {
+		select {
+		case p.channels[index].wake <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// Send queues data for the node called name. It drops data if there is no connection or its queue is full.
+func (t *Transport) Send(name string, data []byte, bulk bool) {
+	p := t.findPeer(name)
+	if p == nil {
+		return
+	}
+	c := &p.channels[0]
+	if bulk {
+		c = &p.channels[1]
+	}
+	if !c.connected.Load() || c.queuedBytes.Load() > maxQueuedBytes {
+		return
+	}
+	select {
+	case c.queue <- data:
+		c.queuedBytes.Add(int64(len(data)))
+	default:
+	}
+}
+
+func (t *Transport) maintainChannel(ctx context.Context, p *peer, c *channel) {
+	isPrimary, lastError := c == &p.channels[0], ""
+	for delay := minRedialDelay; ctx.Err() == nil; delay = min(2*delay, maxRedialDelay) {
+		connection, err := dial(ctx, t.options.Credential, p.name, p.address, purposeMessages)
+		if err == nil {
+			startedAt := time.Now()
+			if err = c.sendMessages(ctx, connection, t.options.Credential); time.Since(startedAt) > maxRedialDelay {
+				delay, lastError = minRedialDelay, ""
+			}
+			if isPrimary {
+				t.options.Disconnect(p.name)
+			}
+		}
+		// One line per outage, and another if the peer is up but the handshake fails.
+		var networkErr *net.OpError
+		if isPrimary && ctx.Err() == nil && (lastError == "" || !errors.As(err, &networkErr) && err.Error() != lastError) {
+			lastError = err.Error()
+			t.options.Logger.Info("no connection to peer", "node", p.name, "address", p.address, "error", err)
+		}
+		select {
+		case <-time.After(delay):
+		case <-c.wake:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// sendMessages writes the queue to connection until the connection fails, and returns why.
+func (c *channel) sendMessages(ctx context.Context, connection *tls.Conn, credential *pki.Credential) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	context.AfterFunc(ctx, func() { _ = connection.NetConn().Close() })
+	go func() { cancel(receiveKeepalives(connection, credential)) }()
+	for len(c.queue) > 0 { // what the previous connection left is out of date
+		c.queuedBytes.Add(-int64(len(<-c.queue)))
+	}
+	c.connected.Store(true)
+	defer c.connected.Store(false)
+	writer := bufio.NewWriterSize(connection, bufferBytes)
+	for {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case data := <-c.queue:
+			c.queuedBytes.Add(-int64(len(data)))
+			err := WriteFrame(writer, data)
+			if err == nil && len(c.queue) == 0 {
+				err = writer.Flush()
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func getRemote(connection *tls.Conn) pki.Peer {
+	return pki.GetPeer(connection.ConnectionState().PeerCertificates[0])
+}
+
+func receiveKeepalives(connection *tls.Conn, credential *pki.Credential) error {
+	for buffer, remote := make([]byte, 64), getRemote(connection); !credential.IsRevoked(remote); {
+		_ = connection.SetReadDeadline(time.Now().Add(keepaliveTimeout)) // fails only if Read does
+		if _, err := connection.Read(buffer); err != nil {
+			return err
+		}
+	}
+	return errors.New("the peer's credential is revoked")
+}
+
+func dial(ctx context.Context, credential *pki.Credential, name, address string, purpose byte) (*tls.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	dialer := tls.Dialer{Config: credential.NewTLSConfig(pki.Name{Role: pki.RoleTwin, Node: name})}
+	connection, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := connection.Write([]byte{purpose}); err != nil {
+		return nil, errors.Join(err, connection.Close())
+	}
+	return connection.(*tls.Conn), nil
+}
+
+// OpenStream returns a connection that carries what Options.ServeStream writes on the node called name.
+func OpenStream(ctx context.Context, credential *pki.Credential, name, address string) (net.Conn, error) {
+	connection, err := dial(ctx, credential, name, address, purposeStream)
+	if err != nil {
+		return nil, err
+	}
+	return connection, nil
+}

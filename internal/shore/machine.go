@@ -1,0 +1,124 @@
+// Package shore assembles a shore node: the link's demultiplexer and the twin form each site's
+// state machine, the cluster replicates it, and the link listener and the API serve it.
+package shore
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"log/slog"
+
+	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/link"
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/shore/cluster"
+	"twinsync.example/twinsync/internal/shore/store"
+	"twinsync.example/twinsync/internal/shore/twin"
+)
+
+// The first byte of a log command names its consumer, whose own format carries a version.
+const (
+	kindLink = iota + 1
+	kindTwin
+)
+
+const snapshotVersion = 1
+
+// WrapLinkCommand returns the log command for a command from link.Receiver.
+func WrapLinkCommand(command []byte) []byte { return append([]byte{kindLink}, command...) }
+
+// WrapTwinCommand returns the log command for an encoded twin.Command.
+func WrapTwinCommand(command []byte) []byte { return append([]byte{kindTwin}, command...) }
+
+// GetLinkState returns what a replica tells gateways about itself.
+func GetLinkState(status cluster.Status, timeMs int64, isTimeValid bool) link.ReplicaState {
+	state := link.ReplicaState{Ready: status.Ready, Leader: status.IsLeader}
+	if isTimeValid {
+		state.ClusterTimeMs = timeMs
+	}
+	return state
+}
+
+// Machine is the cluster.StateMachine of one site.
+type Machine struct {
+	Demux    *link.Demux
+	Twin     *twin.Site
+	logger   *slog.Logger
+	messages []protocol.Message
+}
+
+// NewMachine returns the state machine of a site without data.
+func NewMachine(site string, storage store.Store, options twin.Options, logger *slog.Logger) *Machine {
+	return &Machine{Demux: link.NewDemux(), Twin: twin.New(site, storage, options), logger: logger.With("site", site)}
+}
+
+// Apply implements cluster.StateMachine.
+func (m *Machine) Apply(entry cluster.Entry) error {
+	input := twin.Input{Index: entry.Index, TimeMs: entry.TimeMs, Messages: m.messages[:0]}
+	for _, command := range entry.Commands {
+		reader := wire.NewReader(command)
+		switch kind := reader.ReadUint8(); kind {
+		case kindLink:
+			var err error
+			if input.Messages, err = m.Demux.Apply(input.Messages, entry.TimeMs, reader.ReadRest()); err != nil {
+				m.logger.Warn("skipped malformed link data", "index", entry.Index, "error", err)
+			}
+		case kindTwin:
+			input.Commands = append(input.Commands, reader.ReadRest())
+		default:
+			// Skipping the command would make this replica differ from one that knows the kind.
+			return fmt.Errorf("entry %d has a command of kind %d, which this build does not support", entry.Index, kind)
+		}
+	}
+	input.Gateways, m.messages = m.Demux.TakeStatuses(), input.Messages
+	output, err := m.Twin.Apply(input)
+	if err != nil {
+		return err
+	}
+	for _, message := range output.Rejected {
+		m.Demux.Reject(message)
+	}
+	for _, reply := range output.Replies {
+		m.Demux.Send(reply)
+	}
+	// Publishing last means that no acknowledgement precedes the twin's verdict on its frames.
+	m.Demux.Publish(entry.TimeMs)
+	return nil
+}
+
+// Snapshot implements cluster.StateMachine. The layout is a version byte, the length of the
+// demultiplexer's state as 32 little-endian bits, that state, and the twin's.
+func (m *Machine) Snapshot() (func(io.Writer) error, error) {
+	writeTwin, err := m.Twin.Snapshot()
+	if err != nil {
+		return nil, err
+	}
+	state := m.Demux.AppendState(nil)
+	header := binary.LittleEndian.AppendUint32([]byte{snapshotVersion}, uint32(len(state)))
+	return func(output io.Writer) error {
+		if _, err := output.Write(append(header, state...)); err != nil {
+			return err
+		}
+		return writeTwin(output)
+	}, nil
+}
+
+// Restore implements cluster.StateMachine.
+func (m *Machine) Restore(input io.Reader) error {
+	var header [5]byte
+	if _, err := io.ReadFull(input, header[:]); err != nil {
+		return fmt.Errorf("read site snapshot: %w", err)
+	}
+	reader := wire.NewReader(header[:])
+	if reader.ExpectVersion("site snapshot", snapshotVersion); reader.Err() != nil {
+		return reader.Err()
+	}
+	state, err := io.ReadAll(io.LimitReader(input, int64(binary.LittleEndian.Uint32(reader.ReadRest()))))
+	if err != nil {
+		return fmt.Errorf("read site snapshot: %w", err)
+	}
+	if err := m.Twin.Restore(input); err != nil {
+		return err
+	}
+	return m.Demux.Restore(state)
+}

@@ -1,0 +1,162 @@
+package shore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/link/dtls"
+	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/ops/pki"
+	"twinsync.example/twinsync/internal/shore/api"
+	"twinsync.example/twinsync/internal/shore/cluster"
+	"twinsync.example/twinsync/internal/shore/store"
+	"twinsync.example/twinsync/internal/shore/twin"
+	"twinsync.example/twinsync/internal/shore/twin/history"
+)
+
+const (
+	// directoryInterval is the time until a new or moved replica is served.
+	directoryInterval = 100 * time.Millisecond
+	// reconnectTimeout is how long after its start a node waits for gateways before it is ready.
+	reconnectTimeout = 15 * time.Second
+)
+
+// Node is a running shore node.
+type Node struct {
+	// Clock is the node's wall clock, which fault injection steps.
+	Clock clock.Wall
+	// Cluster stops on its own after a disk failure; its owner then closes the Node.
+	Cluster *cluster.Node
+
+	credential *pki.Credential
+	logger     *slog.Logger
+	startedAt  time.Duration
+	directory  atomic.Pointer[directory]
+	link       *dtls.Listener
+	api        *api.Server
+	stop       context.CancelFunc
+	workers    sync.WaitGroup
+}
+
+// Start opens the node's data directory and its three listeners.
+func Start(settings config.Twin, logger *slog.Logger) (*Node, error) {
+	credential, err := pki.LoadRole(settings.Credential, pki.RoleTwin)
+	if err != nil {
+		return nil, err
+	}
+	credential.SetRevoked(settings.Revoked)
+	n := &Node{credential: credential, logger: logger, startedAt: clock.Now()}
+	twinOptions := twin.Options{Retention: settings.Retention, Limiter: history.NewLimiter(runtime.GOMAXPROCS(0) / 2)}
+	n.Cluster, err = cluster.Open(cluster.Options{
+		DataDirectory: settings.DataDirectory, Topology: settings.Topology, Credential: credential,
+		ListenAddress: settings.Listen.Peer, Clock: &n.Clock, Logger: logger,
+		NewStateMachine: func(site string, storage store.Store) cluster.StateMachine {
+			return NewMachine(site, storage, twinOptions, logger)
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+	n.directory.Store(newDirectory(n.credential.Node, n.Cluster.GetTopology(), n.Cluster.Groups()))
+	if err := n.listen(settings); err != nil {
+		return nil, errors.Join(err, n.Cluster.Close())
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	n.stop = stop
+	n.workers.Go(func() { n.followGroups(ctx) })
+	return n, nil
+}
+
+func (n *Node) listen(settings config.Twin) (err error) {
+	self, _ := settings.Topology.FindNode(n.credential.Node)
+	n.link, err = dtls.Listen(dtls.ListenerOptions{
+		Address: cmp.Or(settings.Listen.Link, self.LinkAddress), Credential: n.credential, Logger: n.logger,
+		FindSite: n.findLinkSite, GetTopology: func() config.Topology { return n.directory.Load().topology },
+	})
+	if err != nil {
+		return err
+	}
+	if err := n.startAPI(cmp.Or(settings.Listen.API, self.APIAddress), settings); err != nil {
+		return errors.Join(err, n.link.Close())
+	}
+	return nil
+}
+
+// followGroups keeps the directory current and runs history maintenance for each hosted replica.
+func (n *Node) followGroups(ctx context.Context) {
+	maintained := map[*cluster.Group]context.CancelFunc{}
+	for ticks := time.Tick(directoryInterval); ; {
+		groups := n.Cluster.Groups()
+		n.directory.Store(newDirectory(n.credential.Node, n.Cluster.GetTopology(), groups))
+		for group, cancel := range maintained {
+			if !slices.Contains(groups, group) {
+				cancel()
+				delete(maintained, group)
+			}
+		}
+		for _, group := range groups {
+			if maintained[group] == nil {
+				maintained[group] = n.startMaintenance(ctx, group)
+			}
+		}
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (n *Node) startMaintenance(ctx context.Context, group *cluster.Group) context.CancelFunc {
+	ctx, cancel := context.WithCancel(ctx)
+	n.workers.Go(func() { getMachine(group).Twin.RunMaintenance(ctx, n.logger) })
+	return cancel
+}
+
+// hasGatewaySessions reports whether each gateway that carries devices has a session with this
+// node. A handshake takes seconds, so a rolling restart that did not wait would cut a site off.
+func (n *Node) hasGatewaySessions() bool {
+	if clock.Now()-n.startedAt > reconnectTimeout {
+		return true
+	}
+	for site, group := range n.directory.Load().groups {
+		for _, gateway := range getMachine(group).Twin.GetStatus().Gateways {
+			if gateway.DeviceCount > 0 && !n.link.HasSession(pki.Name{Role: pki.RoleGateway, Site: site, Node: gateway.Name}) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// Reload applies the topology, tokens and revocations of settings. The rest takes a restart.
+func (n *Node) Reload(settings config.Twin) error {
+	n.credential.SetRevoked(settings.Revoked)
+	n.api.SetTokens(settings.Tokens)
+	return n.Cluster.SetTopology(settings.Topology)
+}
+
+// InjectDivergence corrupts a predictor of device on this node alone, in every site that has it.
+func (n *Node) InjectDivergence(device string) error {
+	var problems []error
+	for _, group := range n.Cluster.Groups() {
+		problems = append(problems, getMachine(group).Twin.InjectDivergence(device))
+	}
+	return errors.Join(problems...)
+}
+
+// Close sends clients and gateways to the other replicas, hands over leadership and stops.
+func (n *Node) Close() error {
+	err := errors.Join(n.api.Shutdown(context.Background()), n.link.Close())
+	n.stop()
+	n.workers.Wait()
+	return errors.Join(n.Cluster.Err(), err, n.Cluster.Close())
+}

@@ -1,0 +1,166 @@
+package twin
+
+import (
+	"slices"
+
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/twin/history"
+)
+
+// deviceState is everything about one device name. During the parallel stage of Apply, one
+// worker owns it.
+type deviceState struct {
+	name string
+	// info is nil, and owner has no meaning, until an incarnation is accepted.
+	info  *Device
+	owner claim
+	// former holds the incarnations that were replaced last, whose late frames enter history.
+	former []claim
+	// waiting is a registration whose schema is unknown. If isAsked, it was told to upload the
+	// schema at uptime askedMs.
+	waiting *claim
+	isAsked bool
+	askedMs int64
+	// heardMs is the traffic time of the owner's last message, and warnedMs that at which a
+	// former incarnation was last replaced or told so.
+	heardMs, warnedMs int64
+	// revision is that of the last Directive to any incarnation.
+	revision           uint64
+	refusal            Refusal
+	refusedIncarnation uint64
+	// schemas holds every schema that the device's history may use. It is only appended to.
+	schemas []*schema.Schema
+	// segments is in order of creation.
+	segments []*segment
+	lanes    [schema.PriorityCount]lane
+	// retired holds the channels that left the channel list, so that as-of survives their return.
+	retired map[string]streamState
+	// guards maps a channel name to its ascending thresholds.
+	guards map[string][]float64
+	leases []leaseShare
+
+	// published is the View's copy of the lanes, or nil.
+	published *deviceView
+	// queue holds the indexes of the entry's frames that are not applied yet.
+	queue     []int
+	isTouched bool
+	// deletedBeforeMs is the horizon at which this process last deleted the device's history.
+	deletedBeforeMs int64
+}
+
+// streamState is one stream's part of a lane, with the definition that its value has.
+type streamState struct {
+	value   Value
+	summary history.Summary
+	kind    schema.Kind
+	unit    string
+}
+
+// lane holds the live state of one priority. It outlives segments and incarnations.
+type lane struct {
+	laneBounds
+	// minSegment is the number of the owner's live segment, or the lowest that can become it.
+	minSegment uint64
+	// newestMs is the newest as-of time of any of its streams.
+	newestMs int64
+	// The slices are indexed like the lane's channels.
+	values          []Value
+	summaries       []history.Summary
+	gapThresholdsMs []int64
+	// spareDecoder is nil unless the channel list is new and has had no segment in this lane.
+	spareDecoder spareDecoder
+	// isChanged means that the View does not have the lane's present state.
+	isChanged bool
+}
+
+func newDeviceState(name string) *deviceState {
+	return &deviceState{name: name, retired: map[string]streamState{}, guards: map[string][]float64{}}
+}
+
+// allocateLanes gives each lane empty streams for the device's channel list.
+func (d *deviceState) allocateLanes() {
+	for priority := range d.lanes {
+		channels, target := d.info.Schema.Lanes[priority].Channels, &d.lanes[priority]
+		target.values, target.summaries = make([]Value, len(channels)), make([]history.Summary, len(channels))
+		target.gapThresholdsMs, target.isChanged = make([]int64, len(channels)), true
+		for column := range channels {
+			target.gapThresholdsMs[column] = history.GetGapThresholdMs(&channels[column])
+		}
+	}
+}
+
+// locateStream returns the lane and the column of the channel at index in the device's schema.
+func (d *deviceState) locateStream(index int) (*lane, int) {
+	return &d.lanes[d.info.Schema.Channels[index].Priority], d.info.Schema.LaneIndexes[index]
+}
+
+func (d *deviceState) copyLaneValues(priority schema.Priority) LaneValues {
+	values := slices.Clone(d.lanes[priority].values)
+	for column := range values {
+		values[column].Shed = d.lanes[priority].Shed
+	}
+	return LaneValues{Device: d.info, Priority: priority, Values: values}
+}
+
+// replaceSchema switches to the channel list of info. Streams keep their state by name.
+func (d *deviceState) replaceSchema(info *Device) {
+	if d.info != nil {
+		for index, channel := range d.info.Schema.Channels {
+			source, column := d.locateStream(index)
+			d.retired[channel.Name] = streamState{source.values[column], source.summaries[column], channel.Kind, channel.Unit}
+		}
+	}
+	d.info = info
+	d.allocateLanes()
+	for priority := range d.lanes {
+		d.lanes[priority].overrides = nil
+	}
+	for index, channel := range info.Schema.Channels {
+		stream := d.retired[channel.Name]
+		delete(d.retired, channel.Name)
+		if stream.value.Quality != schema.Absent && (stream.kind != channel.Kind || stream.unit != channel.Unit) {
+			// The old number would be wrong under the new definition. The origin makes it stale.
+			stream.value = Value{AsOfMs: stream.value.AsOfMs, Quality: schema.NoData}
+		}
+		target, column := d.locateStream(index)
+		target.values[column], target.summaries[column] = stream.value, stream.summary
+	}
+}
+
+// findSchema returns the device's schema with hash, or nil.
+func (d *deviceState) findSchema(hash schema.Hash) *schema.Schema {
+	index := slices.IndexFunc(d.schemas, func(candidate *schema.Schema) bool { return candidate.Hash == hash })
+	if index < 0 {
+		return nil
+	}
+	return d.schemas[index]
+}
+
+// addSchema adds channels to the device's schemas, unless it has too many.
+func (d *deviceState) addSchema(channels *schema.Schema) bool {
+	if d.findSchema(channels.Hash) != nil {
+		return true
+	}
+	if len(d.schemas) >= maxSchemaCount {
+		return false
+	}
+	d.schemas = append(d.schemas, channels)
+	return true
+}
+
+func (d *deviceState) isOwner(incarnation uint64) bool {
+	return d.info != nil && d.owner.incarnation == incarnation
+}
+
+// findClaim returns the claim of the owner or of a former incarnation, or nil.
+func (d *deviceState) findClaim(incarnation uint64) *claim {
+	if d.isOwner(incarnation) {
+		return &d.owner
+	}
+	for index := range d.former {
+		if d.former[index].incarnation == incarnation {
+			return &d.former[index]
+		}
+	}
+	return nil
+}

@@ -1,0 +1,178 @@
+package history
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/shore/store"
+)
+
+// formatVersion is the first byte of every value in the Store.
+const formatVersion = 1
+
+// The first byte of a key, after the Store's prefix, selects its table.
+const (
+	tableAnnouncements = 'a'
+	tableFrames        = 'f'
+	tableLostRanges    = 'l'
+	tableRebuildQueue  = 'q'
+	tableRollups       = 'r'
+	tableSpans         = 's'
+)
+
+// Archive is the history of one site. It holds no state but the Store, so it is safe for
+// concurrent use.
+type Archive struct {
+	store   store.Store
+	limiter *Limiter
+}
+
+// NewArchive returns the Archive in siteStore. Its reads share limiter.
+func NewArchive(siteStore store.Store, limiter *Limiter) *Archive {
+	return &Archive{store: siteStore, limiter: limiter}
+}
+
+// newKey returns the key prefix of names in table. Appending to it never modifies it.
+func (a *Archive) newKey(table byte, names ...string) []byte {
+	key := a.store.NewKey(table)
+	for _, name := range names {
+		key = wire.AppendString(key, name)
+	}
+	return slices.Clip(key)
+}
+
+// appendKeyTime appends timeMs so that keys sort by time.
+func appendKeyTime(key []byte, timeMs int64) []byte {
+	return binary.BigEndian.AppendUint64(key, uint64(timeMs)^1<<63)
+}
+
+func readKeyTime(key []byte) int64 { return int64(binary.BigEndian.Uint64(key) ^ 1<<63) }
+
+// errStopIteration ends iterate without an error.
+var errStopIteration = errors.New("stop iteration")
+
+// keyRange is the range from lower, inclusive, to upper, exclusive.
+type keyRange struct {
+	lower, upper []byte
+	descending   bool
+}
+
+func getPrefixRange(prefix []byte) keyRange {
+	return keyRange{lower: prefix, upper: store.GetPrefixEnd(prefix)}
+}
+
+// getRangeFrom selects the keys of prefix whose next field is a time of at least fromMs.
+func getRangeFrom(prefix []byte, fromMs int64) keyRange {
+	return keyRange{lower: appendKeyTime(prefix, fromMs), upper: store.GetPrefixEnd(prefix)}
+}
+
+// getRangeBefore selects the keys of prefix whose next field is a time below toMs.
+func getRangeBefore(prefix []byte, toMs int64) keyRange {
+	return keyRange{lower: prefix, upper: appendKeyTime(prefix, toMs)}
+}
+
+// iteratorSource opens an iterator on one view of the Store.
+type iteratorSource func(*pebble.IterOptions) (*pebble.Iterator, error)
+
+// iterate calls visit with each key of keys and a Reader of its value, after the version byte.
+// Both are valid only during the call. A value that visit cannot parse ends it with errCorrupt.
+func iterate(source iteratorSource, keys keyRange, visit func(key []byte, value *wire.Reader) error) (err error) {
+	iterator, err := source(&pebble.IterOptions{LowerBound: keys.lower, UpperBound: keys.upper})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, iterator.Close()) }()
+	start, advance := iterator.First, iterator.Next
+	if keys.descending {
+		start, advance = iterator.Last, iterator.Prev
+	}
+	var value wire.Reader
+	for valid := start(); valid; valid = advance() {
+		data, err := iterator.ValueAndErr()
+		if err != nil {
+			return err
+		}
+		value = *wire.NewReader(data)
+		if value.ExpectVersion("history", formatVersion); value.Err() == nil {
+			err = visit(iterator.Key(), &value)
+		}
+		switch {
+		case value.Err() != nil:
+			return fmt.Errorf("%w: key %x: %w", errCorrupt, iterator.Key(), value.Err())
+		case errors.Is(err, errStopIteration):
+			return nil
+		case err != nil:
+			return err
+		}
+	}
+	return nil
+}
+
+// Writer groups writes into one Pebble batch. It is not safe for concurrent use.
+//
+// Whatever the state machine writes is a function of the log alone, so applying entries again
+// after a restart rewrites the same values. Nothing is synced: the log covers a write until a
+// snapshot has synced the Store.
+type Writer struct {
+	archive *Archive
+	batch   *pebble.Batch
+	err     error
+}
+
+// NewWriter returns an empty Writer.
+func (a *Archive) NewWriter() *Writer { return &Writer{archive: a} }
+
+func (w *Writer) getBatch() *pebble.Batch {
+	if w.batch == nil {
+		w.batch = w.archive.store.DB.NewBatch()
+	}
+	return w.batch
+}
+
+func (w *Writer) setValue(key, value []byte) {
+	w.err = errors.Join(w.err, w.getBatch().Set(key, append([]byte{formatVersion}, value...), nil))
+}
+
+func (w *Writer) deleteKey(key []byte) { w.err = errors.Join(w.err, w.getBatch().Delete(key, nil)) }
+
+// Commit writes what was added since the last Commit.
+func (w *Writer) Commit() error {
+	if w.batch == nil {
+		return nil
+	}
+	batch, err := w.batch, w.err
+	w.batch, w.err = nil, nil
+	if err == nil {
+		err = batch.Commit(pebble.NoSync)
+	}
+	if err = errors.Join(err, batch.Close()); err != nil {
+		return fmt.Errorf("write history: %w", err)
+	}
+	return nil
+}
+
+// WriteAnnouncements stores the encoded announcements of the log entry at index.
+func (w *Writer) WriteAnnouncements(timeMs int64, index uint64, data []byte) {
+	w.setValue(binary.BigEndian.AppendUint64(appendKeyTime(w.archive.newKey(tableAnnouncements), timeMs), index), data)
+}
+
+// ReadAnnouncements calls visit with what WriteAnnouncements stored from fromMs, inclusive, to
+// toMs, exclusive, until it returns false.
+func (a *Archive) ReadAnnouncements(fromMs, toMs int64, descending bool, visit func(*wire.Reader) bool) error {
+	if fromMs >= toMs {
+		return nil
+	}
+	prefix := a.newKey(tableAnnouncements)
+	keys := keyRange{lower: appendKeyTime(prefix, fromMs), upper: appendKeyTime(prefix, toMs), descending: descending}
+	return iterate(a.store.DB.NewIter, keys, func(_ []byte, value *wire.Reader) error {
+		if !visit(value) {
+			return errStopIteration
+		}
+		return nil
+	})
+}

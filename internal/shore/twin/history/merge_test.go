@@ -1,0 +1,49 @@
+package history
+
+import (
+	"cmp"
+	"slices"
+	"testing"
+
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+func TestP3MergeKeepsOneSamplePerReading(t *testing.T) {
+	live := func(value, bound float64, series uint32) Sample {
+		return Sample{TimeMs: 1, Value: schema.FloatValue(value), Bound: bound, Quality: schema.Good, origin: series}
+	}
+	backfill := func(value, bound float64, series uint32) Sample {
+		sample := live(value, bound, series)
+		sample.isBackfill = true
+		return sample
+	}
+	tagged := func(value float64, origin uint32) Sample {
+		sample := backfill(value, 1, origin)
+		sample.isTagged = true
+		return sample
+	}
+	result := func(value, bound float64) Sample { return live(value, bound, 0) }
+	noData := func(bound float64) Sample { return Sample{TimeMs: 1, Quality: schema.NoData, Bound: bound} }
+	for name, test := range map[string]struct{ samples, expected []Sample }{
+		"copy with an equal bound":      {[]Sample{live(5, 1, 7), backfill(6, 1, 7)}, []Sample{result(5, 1)}},
+		"tighter copy":                  {[]Sample{live(5, 4, 7), backfill(10, 1, 7)}, []Sample{result(10, 1)}},
+		"tighter copy without a number": {[]Sample{noData(16), noData(1)}, []Sample{noData(1)}},
+		"close reading of another run":  {[]Sample{live(5, 1, 7), live(6, 1, 8)}, []Sample{result(5, 1), result(6, 1)}},
+		"equal sample of another run":   {[]Sample{live(5, 1, 7), backfill(5, 1, 8)}, []Sample{result(5, 1)}},
+		"widened in two runs": {
+			[]Sample{live(5, 4, 7), live(5, 4, 8), backfill(3, 1, 7), backfill(4, 1, 8)}, []Sample{result(3, 1), result(4, 1)},
+		},
+		"refused readings, one resent": {
+			[]Sample{live(5, 1, 7), tagged(5, 7), tagged(6, 8), tagged(6, 8)}, []Sample{result(5, 1), result(5, 1), result(6, 1)},
+		},
+		"disjoint without a series": {[]Sample{live(5, 4, 0), backfill(11, 1, 0)}, []Sample{result(5, 4), result(11, 1)}},
+	} {
+		for range 2 {
+			merged := finishSamples(mergeSamples(nil, slices.Clone(test.samples)))
+			slices.SortFunc(merged, func(a, b Sample) int { return cmp.Compare(a.Value, b.Value) })
+			expect.Equal(t, name, merged, test.expected)
+			slices.Reverse(test.samples)
+		}
+	}
+}

@@ -1,0 +1,145 @@
+package history
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/semaphore"
+
+	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// ErrInvalidQuery is wrapped by the errors for a wrong or oversized range.
+var ErrInvalidQuery = errors.New("invalid history query")
+
+// maxTimeMs limits the magnitude of a query's times, so that no time arithmetic overflows.
+const maxTimeMs = 1 << 60
+
+// maxRebuildCount limits the calls of RebuildRollups that hold decoded samples at one time.
+const maxRebuildCount = 4
+
+// Limiter bounds the CPU that history reads take, and the memory of maintenance. The caller of a
+// query bounds its memory. Sites on one node share one.
+//
+// A short read that finds no decoder running may burst: it takes every slot and decodes all of
+// its spans at once, on fewer than twice as many goroutines. An hour is 7 spans, which would
+// otherwise take two rounds on 8 cores; see journal/read-latency.md.
+type Limiter struct {
+	decoderCount       int
+	rebuilds, decoders *semaphore.Weighted
+}
+
+// NewLimiter returns a Limiter that lets decoderCount goroutines decode at one time. With a
+// decoderCount of 1, reads start no goroutines.
+func NewLimiter(decoderCount int) *Limiter {
+	decoderCount = max(decoderCount, 1)
+	return &Limiter{
+		decoderCount: decoderCount,
+		rebuilds:     semaphore.NewWeighted(maxRebuildCount),
+		decoders:     semaphore.NewWeighted(int64(decoderCount)),
+	}
+}
+
+// getGroupSize returns the most spans that a read decodes before it merges them.
+func (l *Limiter) getGroupSize() int {
+	if l.decoderCount == 1 {
+		return 1
+	}
+	return 2 * l.decoderCount
+}
+
+// tryBurst takes all decoder slots if they are free and a burst would speed up spanCount spans.
+func (l *Limiter) tryBurst(spanCount int) bool {
+	return spanCount > l.decoderCount && spanCount < 2*l.decoderCount && l.decoders.TryAcquire(int64(l.decoderCount))
+}
+
+// Stream is a selected channel, as its newest schema defines it.
+type Stream struct {
+	Channel *schema.Channel
+	AsOfMs  int64
+	// Live summarizes the live samples after the last stored rollup.
+	Live Summary
+}
+
+// DeviceState is the part of one device's history that is in the state machine, not in the Store.
+type DeviceState struct {
+	Name string
+	// Index and TimeMs are those of the last applied entry.
+	Index  uint64
+	TimeMs int64
+	// HorizonMs is the start of the oldest rollup window within retention.
+	HorizonMs int64
+	Schemas   []*schema.Schema
+	OpenSpans []Span
+	Streams   []Stream
+}
+
+// Reader reads the selected streams of one device as of one log entry.
+type Reader struct {
+	archive *Archive
+	// pinned holds the Reader's view of the Store, and is only cloned. A Pebble snapshot would not
+	// do: a snapshot transfer excises the Store, and only open iterators keep seeing the old data.
+	pinned     *pebble.Iterator
+	cloneMutex sync.Mutex
+	state      DeviceState
+	// maxPending limits the samples that a scan holds back.
+	maxPending int
+}
+
+// NewReader returns a Reader of state and the Store. No entry may have been applied since state
+// was captured.
+func (a *Archive) NewReader(state DeviceState) (*Reader, error) {
+	pinned, err := a.store.DB.NewIter(nil)
+	if err != nil {
+		return nil, fmt.Errorf("read history: %w", err)
+	}
+	return &Reader{archive: a, pinned: pinned, state: state, maxPending: maxPendingSampleCount}, nil
+}
+
+// Close releases the Reader's view of the Store.
+func (r *Reader) Close() error { return r.pinned.Close() }
+
+func (r *Reader) openIterator(options *pebble.IterOptions) (*pebble.Iterator, error) {
+	r.cloneMutex.Lock()
+	defer r.cloneMutex.Unlock()
+	return r.pinned.Clone(pebble.CloneOptions{IterOptions: options})
+}
+
+// checkRange returns the range limited to ±maxTimeMs.
+func checkRange(fromMs, toMs int64) (int64, int64, error) {
+	if fromMs >= toMs {
+		return 0, 0, fmt.Errorf("%w: start %d ms must be before end %d ms", ErrInvalidQuery, fromMs, toMs)
+	}
+	return min(max(fromMs, -maxTimeMs), maxTimeMs-1), min(max(toMs, 1-maxTimeMs), maxTimeMs), nil
+}
+
+// listSpans returns the spans that overlap a range, ordered by their oldest row.
+func (r *Reader) listSpans(fromMs, toMs int64) ([]*Span, error) {
+	var spans []*Span
+	for index := range r.state.OpenSpans {
+		if span := &r.state.OpenSpans[index]; span.rows.overlaps(fromMs, toMs) {
+			spans = append(spans, span)
+		}
+	}
+	keys := getRangeFrom(r.archive.newKey(tableSpans, r.state.Name), fromMs)
+	err := iterate(r.openIterator, keys, func(_ []byte, value *wire.Reader) error {
+		value.ReadVarint() // The uptime at which the span was closed.
+		// While the log is applied again, the Store is ahead of the state.
+		lookahead := *value
+		id := readSpanID(&lookahead)
+		if id.Index > r.state.Index || slices.ContainsFunc(r.state.OpenSpans, func(open Span) bool { return open.id == id }) {
+			return nil
+		}
+		if span := ReadSpan(value, r.state.Schemas); span.rows.overlaps(fromMs, toMs) {
+			spans = append(spans, &span)
+		}
+		return nil
+	})
+	slices.SortFunc(spans, func(a, b *Span) int { return cmp.Or(compareStarts(a.rows, b.rows), a.id.compare(b.id)) })
+	return spans, err
+}

@@ -1,0 +1,157 @@
+package history
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/codec"
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// maxStepCount limits how many checkpoints a replay steps back over. A checkpoint is bad if the
+// decoder had diverged, unnoticed, when it was written.
+const maxStepCount = 3
+
+// errCorrupt marks stored data that is missing or does not decode, as opposed to a failed read.
+var errCorrupt = errors.New("stored history is damaged")
+
+// ErrFrameInvalid means that a frame does not decode against a verified state either.
+var ErrFrameInvalid = errors.New("frame does not decode against the stored frames")
+
+// replayer decodes stored spans.
+type replayer struct {
+	archive *Archive
+	source  iteratorSource
+	rows    schema.Block
+}
+
+// readCheckpoint returns the span before span, and the decoder state between the two.
+func (r *replayer) readCheckpoint(span *Span) (previous Span, state []byte, err error) {
+	err = iterate(r.source, getPrefixRange(r.archive.getPartKey(span.id, 0)), func(_ []byte, value *wire.Reader) error {
+		previous, state = ReadSpan(value, []*schema.Schema{span.Schema}), bytes.Clone(value.ReadRest())
+		return nil
+	})
+	if err == nil && previous.Schema == nil {
+		err = fmt.Errorf("%w: span %v has no checkpoint", errCorrupt, span.id)
+	}
+	return previous, state, err
+}
+
+// seekStart returns a decoder for the first frame of span. It starts stepCount checkpoints
+// before the span's own, or at the keyframe if that is nearer.
+func (r *replayer) seekStart(span *Span, stepCount int) (*codec.Decoder, error) {
+	if !span.hasCheckpoint {
+		return codec.NewDecoder(span.GetChannels(), span.identity), nil
+	}
+	previous, state, err := r.readCheckpoint(span)
+	if err != nil {
+		return nil, err
+	}
+	if stepCount > 0 {
+		decoder, err := r.seekStart(&previous, stepCount-1)
+		if err != nil {
+			return nil, err
+		}
+		return decoder, r.decodeSpan(&previous, decoder, nil)
+	}
+	decoder, err := codec.RestoreDecoder(span.GetChannels(), state)
+	if err != nil {
+		return nil, fmt.Errorf("%w: checkpoint of span %v: %w", errCorrupt, span.id, err)
+	}
+	return decoder, nil
+}
+
+// decodeSpan passes the frames of span to decoder, and their rows to visit unless that is nil.
+// It stops decoding when visit returns false.
+func (r *replayer) decodeSpan(span *Span, decoder *codec.Decoder, visit func(*schema.Block, []protocol.RowTag) bool) error {
+	needsMore := true
+	decodeFrames := func(frames *wire.Reader) error {
+		for frames.Len() > 0 && needsMore {
+			tags, frame, err := span.SplitPayload(frames.ReadBytes())
+			if err == nil {
+				_, err = decoder.Decode(frame, &r.rows)
+			}
+			if err != nil {
+				return fmt.Errorf("%w: frame of span %v: %w", errCorrupt, span.id, err)
+			}
+			needsMore = visit == nil || visit(&r.rows, tags)
+		}
+		return nil
+	}
+	// While the log is applied again, the Store can hold more chunks than span counts.
+	chunks := keyRange{lower: r.archive.getPartKey(span.id, 1), upper: r.archive.getPartKey(span.id, span.chunkCount+1)}
+	var chunkCount uint64
+	err := iterate(r.source, chunks, func(_ []byte, value *wire.Reader) error {
+		chunkCount++
+		return decodeFrames(value)
+	})
+	if err != nil {
+		return err
+	}
+	if chunkCount != span.chunkCount {
+		return fmt.Errorf("%w: span %v has %d of %d chunks", errCorrupt, span.id, chunkCount, span.chunkCount)
+	}
+	return decodeFrames(wire.NewReader(span.tail))
+}
+
+// Rebuild returns a decoder that has decoded all frames of span and accepts the frame next. It
+// steps back to earlier checkpoints while that gives a different state, and replaces the span's
+// checkpoint if it was bad.
+//
+// The error is ErrFrameInvalid if only next fails. Every replica then has the same result.
+func (w *Writer) Rebuild(span *Span, next []byte) (*codec.Decoder, error) {
+	if err := w.Commit(); err != nil {
+		return nil, err
+	}
+	replay := replayer{archive: w.archive, source: w.archive.store.DB.NewIter}
+	var lastStart []byte
+	var result error
+	for stepCount := range maxStepCount + 1 {
+		decoder, err := replay.seekStart(span, stepCount)
+		if err == nil {
+			start := decoder.AppendState(nil)
+			if bytes.Equal(start, lastStart) && errors.Is(result, ErrFrameInvalid) {
+				break
+			}
+			lastStart = start
+			decoder, err = replay.verifySpan(span, decoder, next)
+		}
+		switch {
+		case err == nil && stepCount > 0:
+			return decoder, w.replaceCheckpoint(&replay, span, lastStart)
+		case err == nil:
+			return decoder, nil
+		case !errors.Is(err, errCorrupt) && !errors.Is(err, ErrFrameInvalid):
+			return nil, err
+		case !errors.Is(result, ErrFrameInvalid):
+			result = err
+		}
+	}
+	return nil, result
+}
+
+// verifySpan returns decoder at the end of span, if a copy of it decodes next.
+func (r *replayer) verifySpan(span *Span, decoder *codec.Decoder, next []byte) (*codec.Decoder, error) {
+	if err := r.decodeSpan(span, decoder, nil); err != nil {
+		return nil, err
+	}
+	trial, err := codec.RestoreDecoder(span.GetChannels(), decoder.AppendState(nil))
+	if err != nil {
+		return nil, fmt.Errorf("%w: state after span %v: %w", errCorrupt, span.id, err)
+	}
+	if _, err := trial.Decode(next, &r.rows); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrFrameInvalid, err)
+	}
+	return decoder, nil
+}
+
+func (w *Writer) replaceCheckpoint(replay *replayer, span *Span, state []byte) error {
+	previous, _, err := replay.readCheckpoint(span)
+	if err == nil {
+		w.writeCheckpoint(span.id, &previous, state)
+	}
+	return err
+}

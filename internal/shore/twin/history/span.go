@@ -1,0 +1,242 @@
+package history
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+
+	"twinsync.example/twinsync/internal/base/prefetch"
+	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/codec"
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+const (
+	// chunkSize is how many bytes of frames a span buffers before they become one Pebble key.
+	chunkSize = 4096
+	// A span has at most maxSpanRowCount rows, and fewer if its lane is so wide that it would
+	// exceed spanSampleCount. That limits the cost of a seek and of a repair. A checkpoint is
+	// as large as several thousand rows, hence minSpanRowCount. That also exceeds
+	// codec.AuditRowCount, so a corrupted decoder writes at most one checkpoint before it fails.
+	maxSpanRowCount = 6000
+	minSpanRowCount = 600
+	spanSampleCount = 300_000
+)
+
+// SpanID is the log position of a span's first frame: an entry and a message in it.
+type SpanID struct {
+	Index, Message uint64
+}
+
+func (id SpanID) appendKey(key []byte) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(key, id.Index), uint32(id.Message))
+}
+
+func (id SpanID) compare(other SpanID) int {
+	return cmp.Or(cmp.Compare(id.Index, other.Index), cmp.Compare(id.Message, other.Message))
+}
+
+func readSpanID(reader *wire.Reader) SpanID {
+	return SpanID{Index: reader.ReadUvarint(), Message: reader.ReadUvarint()}
+}
+
+// timeRange is the range from minMs to maxMs, inclusive. It is empty if minMs > maxMs.
+type timeRange struct {
+	minMs, maxMs int64
+}
+
+var emptyRange = timeRange{minMs: math.MaxInt64, maxMs: math.MinInt64}
+
+func (r *timeRange) include(timeMs int64) {
+	r.minMs, r.maxMs = min(r.minMs, timeMs), max(r.maxMs, timeMs)
+}
+
+func (r timeRange) overlaps(fromMs, toMs int64) bool { return r.minMs < toMs && r.maxMs >= fromMs }
+
+func compareStarts(a, b timeRange) int { return cmp.Compare(a.minMs, b.minMs) }
+
+func (r timeRange) append(dst []byte) []byte {
+	return binary.AppendVarint(binary.AppendVarint(dst, r.minMs), r.maxMs)
+}
+
+func readTimeRange(reader *wire.Reader) timeRange {
+	return timeRange{minMs: reader.ReadVarint(), maxMs: reader.ReadVarint()}
+}
+
+// Span is a run of consecutive frames of one segment that decodes without the frames before it:
+// it starts with the keyframe or has a decoder checkpoint. A copy of a Span stays valid while
+// the original grows.
+type Span struct {
+	id       SpanID
+	Schema   *schema.Schema
+	Priority schema.Priority
+	// IsBackfill means that no client saw the span's samples as live values.
+	IsBackfill bool
+	// Series is that of the segment's header.
+	Series uint32
+	// identity is the segment's checksum seed.
+	identity      uint64
+	hasCheckpoint bool
+	// isUnordered means that some row is older than one before it.
+	isUnordered bool
+	// rowCount counts a frame without rows as one, so that it bounds the frame count too.
+	rowCount, chunkCount uint64
+	rows                 timeRange
+	// unsummarized covers the rows with a sample that is in no live Summary.
+	unsummarized      timeRange
+	unsummarizedCount uint64
+	// tail holds the length-prefixed frames after the last chunk. It is only appended to.
+	tail []byte
+}
+
+// PrefetchTail starts loading the memory to which AppendFrame writes.
+func (s *Span) PrefetchTail() { prefetch.LoadSlice(s.tail[len(s.tail):]) }
+
+// NewSpan returns the first span of the segment with identity.
+func NewSpan(id SpanID, identity uint64, channels *schema.Schema, priority schema.Priority) Span {
+	return Span{id: id, Schema: channels, Priority: priority, identity: identity, rows: emptyRange, unsummarized: emptyRange}
+}
+
+// GetChannels returns the channels of the span's lane.
+func (s *Span) GetChannels() []schema.Channel { return s.Schema.Lanes[s.Priority].Channels }
+
+// findColumn returns the lane index of the channel called name.
+func (s *Span) findColumn(name string) (int, bool) {
+	index, found := s.Schema.FindChannel(name)
+	if !found || s.Schema.Channels[index].Priority != s.Priority {
+		return 0, false
+	}
+	return s.Schema.LaneIndexes[index], true
+}
+
+// SplitPayload returns the row tags and the codec's frame in a payload of the span's segment.
+func (s *Span) SplitPayload(payload []byte) ([]protocol.RowTag, []byte, error) {
+	if !(protocol.SegmentHeader{Backfill: s.IsBackfill, Series: s.Series}).HasRowTags() {
+		return nil, payload, nil
+	}
+	return protocol.ParseRowTags(payload)
+}
+
+// IsFull reports whether the next frame belongs in a new span. The length of a segment's first
+// span depends on its identity, so lanes that start together write their checkpoints apart.
+func (s *Span) IsFull() bool {
+	limit := uint64(min(max(spanSampleCount/len(s.GetChannels()), minSpanRowCount), maxSpanRowCount))
+	if !s.hasCheckpoint {
+		limit -= s.identity % (limit * 3 / 4)
+	}
+	return s.rowCount >= limit
+}
+
+// MarkUnsummarized records that a sample of the row at timeMs is in no live Summary, so that
+// the rollup of its time must be rebuilt from frames.
+func (s *Span) MarkUnsummarized(timeMs int64) {
+	s.unsummarized.include(timeMs)
+	s.unsummarizedCount++
+}
+
+// SharesRollup reports whether summary is in the rollup window of the span's last unsummarized row.
+func (s *Span) SharesRollup(summary *Summary) bool {
+	startMs := GetRollupStart(summary.lastMs)
+	return summary.getCount() > 0 && s.unsummarized.maxMs >= startMs && s.unsummarized.maxMs < startMs+rollupMs
+}
+
+// Append appends the span's encoding, with the frames that are not in a chunk yet.
+func (s *Span) Append(dst []byte) []byte {
+	dst = binary.AppendUvarint(binary.AppendUvarint(dst, s.id.Index), s.id.Message)
+	dst = s.appendSource(append(append(dst, s.Schema.Hash[:]...), byte(s.Priority)))
+	dst = wire.AppendBool(wire.AppendBool(wire.AppendUint64(dst, s.identity), s.hasCheckpoint), s.isUnordered)
+	dst = s.rows.append(binary.AppendUvarint(binary.AppendUvarint(dst, s.rowCount), s.chunkCount))
+	dst = binary.AppendUvarint(s.unsummarized.append(dst), s.unsummarizedCount)
+	return wire.AppendBytes(dst, s.tail)
+}
+
+// The bits of a span's flags byte.
+const (
+	flagBackfill = 1 << iota
+	flagSeries
+)
+
+func (s *Span) appendSource(dst []byte) []byte {
+	var flags byte
+	if s.IsBackfill {
+		flags = flagBackfill
+	}
+	if s.Series == 0 {
+		return append(dst, flags)
+	}
+	return binary.LittleEndian.AppendUint32(append(dst, flags|flagSeries), s.Series)
+}
+
+// ReadSpan reads what Append wrote. schemas must hold the span's schema.
+func ReadSpan(reader *wire.Reader, schemas []*schema.Schema) Span {
+	span := Span{id: readSpanID(reader)}
+	hash := schema.ReadHash(reader)
+	span.Priority = schema.Priority(reader.ReadUvarintMax(schema.PriorityCount - 1))
+	flags := reader.ReadUvarintMax(flagBackfill | flagSeries)
+	if span.IsBackfill = flags&flagBackfill != 0; flags&flagSeries != 0 {
+		span.Series = reader.ReadUint32()
+	}
+	span.identity, span.hasCheckpoint, span.isUnordered = reader.ReadUint64(), reader.ReadBool(), reader.ReadBool()
+	span.rowCount, span.chunkCount, span.rows = reader.ReadUvarint(), reader.ReadUvarint(), readTimeRange(reader)
+	span.unsummarized, span.unsummarizedCount = readTimeRange(reader), reader.ReadUvarint()
+	span.tail = bytes.Clone(reader.ReadBytes())
+	index := slices.IndexFunc(schemas, func(candidate *schema.Schema) bool { return candidate.Hash == hash })
+	if index < 0 || len(schemas[index].Lanes[span.Priority].Channels) == 0 {
+		reader.Fail(fmt.Errorf("schema %x is unknown or has no %v lane", hash, span.Priority))
+		return Span{}
+	}
+	span.Schema = schemas[index]
+	return span
+}
+
+// getPartKey returns the key of a span's checkpoint (part 0) or of a chunk (part 1 and above).
+func (a *Archive) getPartKey(id SpanID, part uint64) []byte {
+	return binary.BigEndian.AppendUint32(id.appendKey(a.newKey(tableFrames)), uint32(part))
+}
+
+// AppendFrame adds the payload of a verified frame, whose rows have times, to span.
+func (w *Writer) AppendFrame(span *Span, payload []byte, times []int64) {
+	for _, timeMs := range times {
+		span.isUnordered = span.isUnordered || timeMs < span.rows.maxMs
+		span.rows.include(timeMs)
+	}
+	span.rowCount += uint64(max(len(times), 1))
+	if span.tail = wire.AppendBytes(span.tail, payload); len(span.tail) >= chunkSize {
+		w.writeChunk(span)
+	}
+}
+
+func (w *Writer) writeChunk(span *Span) {
+	span.chunkCount++
+	w.setValue(w.archive.getPartKey(span.id, span.chunkCount), span.tail)
+	span.tail = nil
+}
+
+// CloseSpan ends span and lists it in the device's index. uptimeMs is the site's uptime.
+func (w *Writer) CloseSpan(device string, span *Span, uptimeMs int64) {
+	if len(span.tail) > 0 {
+		w.writeChunk(span)
+	}
+	key := span.id.appendKey(appendKeyTime(w.archive.newKey(tableSpans, device), span.rows.maxMs))
+	w.setValue(key, span.Append(binary.AppendVarint(nil, uptimeMs)))
+	if span.unsummarizedCount > 0 {
+		w.setValue(span.id.appendKey(w.archive.newKey(tableRebuildQueue, device)), span.unsummarized.append(nil))
+	}
+}
+
+// ContinueSpan returns the span that follows the closed span previous. decoder has decoded all
+// frames of previous.
+func (w *Writer) ContinueSpan(id SpanID, previous *Span, decoder *codec.Decoder) Span {
+	span := NewSpan(id, previous.identity, previous.Schema, previous.Priority)
+	span.IsBackfill, span.Series, span.hasCheckpoint = previous.IsBackfill, previous.Series, true
+	w.writeCheckpoint(id, previous, decoder.AppendState(nil))
+	return span
+}
+
+func (w *Writer) writeCheckpoint(id SpanID, previous *Span, state []byte) {
+	w.setValue(w.archive.getPartKey(id, 0), append(previous.Append(nil), state...))
+}

@@ -1,0 +1,158 @@
+package twin
+
+import (
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/twin/history"
+)
+
+// futureToleranceMs is how far a live as-of time may be ahead of cluster time. It covers the
+// difference between well-synchronized clocks when the link has almost no delay.
+const futureToleranceMs = 100
+
+// applyLiveRows makes live those samples of w.rows that are later than their stream's as-of time
+// and not in the future. The others are in history only.
+func (w *worker) applyLiveRows(device *deviceState, source *segment, parameters schema.Parameters, result *outcome) {
+	priority, rows := source.span.Priority, &w.rows
+	target := &device.lanes[priority]
+	result.update = LaneUpdate{Device: device.info, Priority: priority, Parameters: parameters, Rows: w.arena.allocateBlock(rows.Width, len(rows.Times))}
+	live := &result.update.Rows
+	needsBounds := hasOtherBound(rows, device.info.Schema.Lanes[priority].Channels, &parameters)
+	if needsBounds {
+		live.Bounds = takeSlice(&w.arena.bounds, len(rows.Bounds))
+	}
+	for row, timeMs := range rows.Times {
+		qualities, values := rows.Row(row)
+		if timeMs > w.site.timeMs+futureToleranceMs {
+			sampleCount := markUnsummarized(&source.span, timeMs, qualities)
+			w.counters.Readings += sampleCount
+			w.counters.FutureReadings += sampleCount
+			continue
+		}
+		liveCount, lateCount := w.applyLiveRow(device, priority, row, result.update.GetOriginMs(timeMs, w.site.timeMs))
+		w.counters.Readings += liveCount + lateCount
+		if lateCount > 0 {
+			w.counters.LateReadings += lateCount
+			source.span.MarkUnsummarized(timeMs)
+		}
+		if liveCount > 0 {
+			target.newestMs = max(target.newestMs, timeMs)
+			live.Times, live.Qualities, live.Values = append(live.Times, timeMs), append(live.Qualities, qualities...), append(live.Values, values...)
+			if needsBounds {
+				live.Bounds = append(live.Bounds, rows.Bounds[row*rows.Width:][:rows.Width]...)
+			}
+		}
+	}
+	result.announcements = target.announceParameters(&result.update, w.site.timeMs)
+	target.isChanged = true
+}
+
+// hasOtherBound reports whether a sample of rows has another bound than its channel's at the frame's level.
+func hasOtherBound(rows *schema.Block, channels []schema.Channel, parameters *schema.Parameters) bool {
+	// At MaxLevel, an exact channel stays exact even if it has a max_bound.
+	if len(parameters.Overrides) == 0 && parameters.Level < schema.MaxLevel {
+		return false
+	}
+	for column := range channels {
+		bound := channels[column].BoundAt(parameters.Level)
+		for cell := column; cell < len(rows.Bounds); cell += rows.Width {
+			if rows.Bounds[cell] != bound && rows.Qualities[cell] != schema.Absent {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// applyLiveRow updates a lane from one row of w.rows, and makes the row's late samples Absent.
+func (w *worker) applyLiveRow(device *deviceState, priority schema.Priority, row int, originMs int64) (liveCount, lateCount uint64) {
+	target, channels := &device.lanes[priority], device.info.Schema.Lanes[priority].Channels
+	timeMs, bounds := w.rows.Times[row], w.rows.Bounds[row*w.rows.Width:]
+	qualities, values := w.rows.Row(row)
+	rollupStartMs := history.GetRollupStart(timeMs)
+	for column, quality := range qualities {
+		if quality == schema.Absent {
+			continue
+		}
+		current := &target.values[column]
+		if timeMs <= current.AsOfMs {
+			qualities[column], values[column], bounds[column] = schema.Absent, 0, 0
+			lateCount++
+			continue
+		}
+		liveCount++
+		current.Value, current.Bound, current.Quality = values[column], bounds[column], quality
+		current.AsOfMs, current.OriginMs = timeMs, originMs
+		summary := &target.summaries[column]
+		if summary.EndsBefore(rollupStartMs) {
+			w.writer.WriteRollup(device.name, channels[column].Name, summary)
+		}
+		summary.Add(history.Sample{
+			TimeMs: timeMs, Value: values[column], Bound: bounds[column], Quality: quality, Kind: channels[column].Kind,
+		}, target.gapThresholdsMs[column])
+	}
+	return liveCount, lateCount
+}
+
+// applyHistoricRows accounts for w.rows of a backfill segment or of a replaced live segment.
+func (w *worker) applyHistoricRows(source *segment) {
+	var sampleCount uint64
+	for row, timeMs := range w.rows.Times {
+		qualities, _ := w.rows.Row(row)
+		sampleCount += markUnsummarized(&source.span, timeMs, qualities)
+	}
+	if source.span.IsBackfill {
+		w.counters.BackfillReadings += sampleCount
+		return
+	}
+	w.counters.Readings += sampleCount
+	w.counters.LateReadings += sampleCount
+}
+
+// markUnsummarized records a row that is in history only, and returns its number of samples.
+func markUnsummarized(span *history.Span, timeMs int64, qualities []schema.Quality) (sampleCount uint64) {
+	for _, quality := range qualities {
+		if quality != schema.Absent {
+			sampleCount++
+		}
+	}
+	if sampleCount > 0 {
+		span.MarkUnsummarized(timeMs)
+	}
+	return sampleCount
+}
+
+// slabLength is the number of elements that an arena allocates at a time.
+const slabLength = 4096
+
+// arena hands out the storage of published rows. It never reuses any: the garbage collector
+// frees a slab when no Batch refers to it.
+type arena struct {
+	times     []int64
+	qualities []schema.Quality
+	values    []schema.Value
+	bounds    []float64
+}
+
+// allocateBlock returns an empty Block with room for rowCount rows without bounds.
+func (a *arena) allocateBlock(width, rowCount int) schema.Block {
+	sampleCount := width * rowCount
+	return schema.Block{
+		Width: width, Times: takeSlice(&a.times, rowCount), Qualities: takeSlice(&a.qualities, sampleCount),
+		Values: takeSlice(&a.values, sampleCount),
+	}
+}
+
+func takeSlice[T any](slab *[]T, capacity int) []T {
+	if capacity == 0 {
+		return nil
+	}
+	if capacity > len(*slab) {
+		if capacity > slabLength/4 {
+			return make([]T, 0, capacity)
+		}
+		*slab = make([]T, slabLength)
+	}
+	taken := (*slab)[:0:capacity]
+	*slab = (*slab)[capacity:]
+	return taken
+}

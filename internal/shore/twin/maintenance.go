@@ -1,0 +1,99 @@
+package twin
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/shore/twin/history"
+)
+
+const (
+	// retentionMarkCount is how many steps the horizon takes per retention period.
+	retentionMarkCount = 64
+	// deletionDelayMs is the uptime for which a closed span is kept whatever its age. A parked
+	// segment needs it, also when the log is applied again after a restart.
+	deletionDelayMs     = 6 * segmentTimeoutMs
+	maintenanceInterval = 30 * time.Second
+	// maintenancePauseFactor limits maintenance to a sixteenth of the time.
+	maintenancePauseFactor = 15
+)
+
+// retentionClock computes the horizon as the cluster time of one retention period of uptime ago.
+// Subtracting the period from cluster time would delete everything when clocks step ahead.
+type retentionClock struct {
+	// horizonMs is a multiple of history.RollupLength and never decreases.
+	horizonMs int64
+	marks     []retentionMark
+}
+
+type retentionMark struct {
+	uptimeMs, timeMs int64
+}
+
+func (c *retentionClock) advance(uptimeMs, timeMs, retentionMs int64) {
+	if len(c.marks) == 0 || uptimeMs-c.marks[len(c.marks)-1].uptimeMs >= retentionMs/retentionMarkCount {
+		c.marks = append(c.marks, retentionMark{uptimeMs, timeMs})
+	}
+	for len(c.marks) > 0 && uptimeMs-c.marks[0].uptimeMs >= retentionMs {
+		c.horizonMs, c.marks = history.GetRollupStart(c.marks[0].timeMs), c.marks[1:]
+	}
+}
+
+// RunMaintenance deletes history beyond retention and rebuilds the rollups that backfill made
+// stale, until ctx ends. No answer depends on it; only disk use and the time of window reads do.
+// It must return before the Store is closed.
+func (s *Site) RunMaintenance(ctx context.Context, logger *slog.Logger) {
+	for ctx.Err() == nil {
+		clock.Sleep(ctx, maintenanceInterval)
+		for _, name := range s.listDeviceNames() {
+			start := time.Now()
+			if err := s.maintainDevice(ctx, name); err != nil && ctx.Err() == nil && !errors.Is(err, ErrUnknownStream) {
+				logger.Error("history maintenance failed", "site", s.name, "device", name, "error", err)
+			}
+			clock.Sleep(ctx, time.Since(start)*maintenancePauseFactor)
+		}
+	}
+}
+
+func (s *Site) listDeviceNames() (names []string) {
+	s.View(func(view *View) {
+		for _, device := range view.Devices() {
+			names = append(names, device.Name)
+		}
+	})
+	return names
+}
+
+func (s *Site) maintainDevice(ctx context.Context, name string) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	s.stateMutex.Lock()
+	device, uptimeMs, timeMs, horizonMs := s.deviceByName[name], s.uptimeMs, s.timeMs, s.retention.horizonMs
+	if device == nil {
+		s.stateMutex.Unlock()
+		return nil
+	}
+	schemas, isDeletionDue := device.schemas, device.deletedBeforeMs < horizonMs
+	device.deletedBeforeMs = horizonMs
+	s.stateMutex.Unlock()
+	var channels []string
+	for _, channelList := range schemas {
+		for index := range channelList.Channels {
+			channels = append(channels, channelList.Channels[index].Name)
+		}
+	}
+	slices.Sort(channels)
+	return s.useReader(name, slices.Compact(channels), func(reader *history.Reader) error {
+		if isDeletionDue {
+			if err := reader.DeleteExpired(uptimeMs - deletionDelayMs); err != nil {
+				return err
+			}
+		}
+		return reader.RebuildRollups(ctx, timeMs-s.retentionMs)
+	})
+}

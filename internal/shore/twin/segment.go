@@ -1,0 +1,281 @@
+package twin
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"twinsync.example/twinsync/internal/codec"
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/twin/history"
+)
+
+// Limits on segments other than the lanes' live ones, which stay through any outage or shedding.
+// The times are uptime.
+const (
+	// parkTimeoutMs is the idle time after which a segment's decoder is freed.
+	parkTimeoutMs = 20_000
+	// segmentTimeoutMs is the idle time after which a segment is forgotten, and cannot continue.
+	segmentTimeoutMs = 10 * 60_000
+	maxSegmentCount  = 32
+)
+
+// segment is the decoding state of one live or backfill segment.
+type segment struct {
+	incarnation  uint64
+	number       uint32
+	nextSequence uint64
+	// activeMs is the uptime of its last saved frame.
+	activeMs int64
+	// span holds the newest frames. If decoder is nil the segment is parked: span is closed, and
+	// the next frame rebuilds the decoder from it.
+	span    history.Span
+	decoder *codec.Decoder
+	// getCapturedState is set from a snapshot until the decoder next changes; see captureDecoder.
+	getCapturedState func() []byte
+}
+
+// worker applies the frames of one device at a time.
+type worker struct {
+	site   *Site
+	writer *history.Writer
+	rows   schema.Block
+	arena  arena
+	buffer []byte
+	// The rest accumulates until finishEntry.
+	counters     Counters
+	localRepairs uint64
+	err          error
+}
+
+// finishEntry commits the worker's writes and counts.
+func (w *worker) finishEntry() error {
+	w.site.counters.add(&w.counters)
+	w.site.localRepairs += w.localRepairs
+	err := errors.Join(w.err, w.writer.Commit())
+	w.counters, w.localRepairs, w.err = Counters{}, 0, nil
+	return err
+}
+
+func (w *worker) applyQueue(device *deviceState) {
+	for _, index := range device.queue {
+		w.site.entry.outcomes[index].isRejected = !w.applyMessage(device, index)
+	}
+	device.queue = device.queue[:0]
+}
+
+// applyMessage reports whether the frame of the message at index is saved, now or before.
+func (w *worker) applyMessage(device *deviceState, index int) bool {
+	message := &w.site.entry.Messages[index]
+	spanID := history.SpanID{Index: w.site.index, Message: uint64(index)}
+	frame, target := message.Payload, device.findSegment(message.Segment)
+	if target == nil {
+		if target, frame = w.startSegment(device, message, spanID); target == nil {
+			return false
+		}
+	}
+	if message.Sequence != target.nextSequence {
+		return w.refuseOutOfSequence(device, target, message.Sequence)
+	}
+	if device.isLive(target) {
+		device.prefetchStreams(target.span.Priority)
+	}
+	parameters, err := w.decodeFrame(device, target, frame, spanID)
+	if err != nil {
+		if !errors.Is(err, history.ErrFrameInvalid) {
+			w.err = cmp.Or(w.err, fmt.Errorf("rebuild the decoder of device %q, segment %d: %w", device.name, target.number, err))
+		}
+		// A second gateway can deliver a rejected live segment again, which is no new divergence.
+		if target.span.IsBackfill || device.isLive(target) {
+			w.counters.Divergences++
+		}
+		w.removeSegment(device, target)
+		return false
+	}
+	target.nextSequence++
+	target.activeMs = w.site.uptimeMs
+	w.counters.Frames++
+	w.counters.FrameBytes += uint64(len(frame))
+	w.writer.AppendFrame(&target.span, frame, w.rows.Times)
+	if device.isLive(target) {
+		w.applyLiveRows(device, target, parameters, &w.site.entry.outcomes[index])
+	} else {
+		w.applyHistoricRows(target)
+	}
+	return true
+}
+
+// refuseOutOfSequence drops a duplicate, which is saved, and ends the segment at a gap.
+func (w *worker) refuseOutOfSequence(device *deviceState, target *segment, sequence uint64) (isSaved bool) {
+	if sequence < target.nextSequence {
+		w.counters.DuplicateFrames++
+		return true
+	}
+	w.removeSegment(device, target)
+	return false
+}
+
+func (d *deviceState) findSegment(id protocol.SegmentID) *segment {
+	for _, candidate := range d.segments {
+		if candidate.number == id.Number && candidate.incarnation == id.Incarnation {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// isLive reports whether the frames of candidate update live values.
+func (d *deviceState) isLive(candidate *segment) bool {
+	return !candidate.span.IsBackfill && d.isOwner(candidate.incarnation) && candidate.span.Schema == d.info.Schema &&
+		uint64(candidate.number) >= d.lanes[candidate.span.Priority].minSegment
+}
+
+// startSegment returns the segment that message starts and its keyframe, or nil if it cannot start one.
+func (w *worker) startSegment(device *deviceState, message *protocol.Message, spanID history.SpanID) (*segment, []byte) {
+	sender := device.findClaim(message.Segment.Incarnation)
+	header, keyframe, err := protocol.ParseSegmentHeader(message.Payload)
+	if message.Sequence != 0 || sender == nil || err != nil {
+		return nil, nil
+	}
+	if !header.Backfill {
+		header.SchemaHash = sender.SchemaHash
+	}
+	channels := w.site.schemas[header.SchemaHash]
+	if channels == nil || len(channels.Lanes[header.Priority].Channels) == 0 || !device.addSchema(channels) {
+		return nil, nil
+	}
+	identity := message.Segment.Hash()
+	started := &segment{
+		incarnation: sender.incarnation, number: message.Segment.Number,
+		span:    history.NewSpan(spanID, identity, channels, header.Priority),
+		decoder: device.newDecoder(channels, header.Priority, identity),
+	}
+	if started.span.IsBackfill, started.span.Series = header.Backfill, header.Series; !header.Backfill {
+		w.counters.Keyframes++
+	}
+	if device.isLive(started) {
+		device.lanes[header.Priority].minSegment = uint64(started.number)
+	}
+	w.retireSegments(device, started)
+	device.segments = append(device.segments, started)
+	return started, keyframe
+}
+
+// retireSegments parks the segments that started succeeds, and forgets the least recently active
+// segment of a device that has too many.
+func (w *worker) retireSegments(device *deviceState, started *segment) {
+	var oldest *segment
+	for _, other := range device.segments {
+		if device.isLive(other) {
+			continue
+		}
+		if other.span.IsBackfill == started.span.IsBackfill && other.span.Priority == started.span.Priority {
+			w.parkSegment(device, other)
+		}
+		if oldest == nil || other.activeMs < oldest.activeMs {
+			oldest = other
+		}
+	}
+	if len(device.segments) >= maxSegmentCount && oldest != nil {
+		w.removeSegment(device, oldest)
+	}
+}
+
+// decodeFrame decodes payload into w.rows. If it fails, the decoder is rebuilt from the Store and
+// tried again: success then shows that only this replica had diverged.
+func (w *worker) decodeFrame(device *deviceState, target *segment, payload []byte, spanID history.SpanID) (schema.Parameters, error) {
+	_, frame, err := target.span.SplitPayload(payload)
+	if err != nil {
+		return schema.Parameters{}, errors.Join(history.ErrFrameInvalid, err)
+	}
+	if target.decoder != nil && target.span.IsFull() {
+		w.closeSpan(device, &target.span)
+		target.span = w.writer.ContinueSpan(spanID, &target.span, target.decoder)
+	}
+	if target.decoder != nil {
+		if parameters, err := w.decodeAndCount(target, frame); err == nil {
+			return parameters, nil
+		}
+	}
+	decoder, err := w.writer.Rebuild(&target.span, frame)
+	if err != nil {
+		return schema.Parameters{}, err
+	}
+	if target.decoder == nil {
+		target.span = w.writer.ContinueSpan(spanID, &target.span, decoder)
+	} else {
+		w.localRepairs++
+	}
+	target.decoder = decoder
+	return w.decodeAndCount(target, frame)
+}
+
+func (w *worker) decodeAndCount(target *segment, frame []byte) (schema.Parameters, error) {
+	target.finishCapture()
+	correctionCount := target.decoder.CorrectionCount()
+	parameters, err := target.decoder.Decode(frame, &w.rows)
+	if err == nil && !target.span.IsBackfill {
+		w.counters.Corrections += target.decoder.CorrectionCount() - correctionCount
+	}
+	return parameters, err
+}
+
+// closeSpan ends span. If it made the open rollup window stale, the lane's live summaries are
+// stored too. Later live samples then start new ones, and leave the rebuilt part valid.
+func (w *worker) closeSpan(device *deviceState, span *history.Span) {
+	w.writer.CloseSpan(device.name, span, w.site.uptimeMs)
+	channels, summaries := device.info.Schema.Lanes[span.Priority].Channels, device.lanes[span.Priority].summaries
+	for column := range summaries {
+		if span.SharesRollup(&summaries[column]) {
+			w.writer.WriteRollup(device.name, channels[column].Name, &summaries[column])
+		}
+	}
+}
+
+func (w *worker) parkSegment(device *deviceState, target *segment) {
+	if target.decoder != nil {
+		w.closeSpan(device, &target.span)
+		target.decoder, target.getCapturedState = nil, nil
+	}
+}
+
+// removeSegment ends a segment. Its saved frames stay in history, and later ones are rejected.
+func (w *worker) removeSegment(device *deviceState, target *segment) {
+	if device.isLive(target) {
+		device.lanes[target.span.Priority].minSegment = uint64(target.number) + 1
+	}
+	w.parkSegment(device, target)
+	device.segments = slices.DeleteFunc(device.segments, func(other *segment) bool { return other == target })
+}
+
+// expireSegments parks and then forgets the device's idle segments.
+func (w *worker) expireSegments(device *deviceState) {
+	for _, target := range slices.Backward(device.segments) {
+		switch idleMs := w.site.uptimeMs - target.activeMs; {
+		case idleMs < parkTimeoutMs || device.isLive(target):
+		case idleMs < segmentTimeoutMs:
+			w.parkSegment(device, target)
+		default:
+			w.removeSegment(device, target)
+		}
+	}
+}
+
+// InjectDivergence corrupts this replica's decoder of one of the device's live segments, as a
+// memory fault would. It is for fault tests.
+func (s *Site) InjectDivergence(deviceName string) error {
+	s.stateMutex.Lock()
+	defer s.stateMutex.Unlock()
+	if device := s.deviceByName[deviceName]; device != nil {
+		for _, target := range device.segments {
+			if device.isLive(target) && target.decoder != nil {
+				target.finishCapture()
+				target.decoder.InjectDivergence()
+				return nil
+			}
+		}
+	}
+	return fmt.Errorf("device %q has no live segment", deviceName)
+}

@@ -1,0 +1,162 @@
+package twin
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net"
+	"slices"
+
+	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+const (
+	snapshotVersion = 1
+	// recordHeaderSize is the size of a record's little-endian length.
+	recordHeaderSize = 4
+)
+
+// Snapshot captures the state and returns a function that writes it, which may run concurrently
+// with later Applies. Frames that are not in the Store yet are part of the snapshot, so the
+// Store's content does not depend on when snapshots are taken.
+func (s *Site) Snapshot() (func(io.Writer) error, error) {
+	s.stateMutex.Lock()
+	defer s.stateMutex.Unlock()
+	if s.err != nil {
+		return nil, s.err
+	}
+	header, controls, devices := s.appendHeader(nil), s.appendControls(nil), make([]deviceCapture, len(s.devices))
+	s.runParallel(len(s.devices), len(s.workers), func(w *worker, index int) { devices[index] = w.captureDevice(s.devices[index]) })
+	return func(writer io.Writer) error {
+		err := writeRecord(writer, header)
+		for index := 0; index < len(devices) && err == nil; index++ {
+			err = writeRecord(writer, devices[index].listParts()...)
+		}
+		if err != nil {
+			return err
+		}
+		return writeRecord(writer, controls)
+	}, nil
+}
+
+// writeRecord writes the total length of parts, and then each.
+func writeRecord(writer io.Writer, parts ...[]byte) error {
+	length := 0
+	for _, part := range parts {
+		length += len(part)
+	}
+	record := append(net.Buffers{binary.LittleEndian.AppendUint32(nil, uint32(length))}, parts...)
+	_, err := record.WriteTo(writer)
+	return err
+}
+
+// Restore replaces the state with a snapshot, and reads no further than its end. The Store must
+// hold what it held at the snapshot, or at a later entry. After an error the state is unchanged.
+func (s *Site) Restore(source io.Reader) error {
+	var buffer bytes.Buffer
+	readRecord := func(parse func(*wire.Reader)) error {
+		buffer.Reset()
+		if _, err := io.CopyN(&buffer, source, recordHeaderSize); err != nil {
+			return err
+		}
+		// The buffer grows with the bytes that arrive, not with the stated length.
+		if _, err := io.CopyN(&buffer, source, int64(binary.LittleEndian.Uint32(buffer.Next(recordHeaderSize)))); err != nil {
+			return err
+		}
+		reader := wire.NewReader(buffer.Bytes())
+		parse(reader)
+		return reader.Finish()
+	}
+	restored, deviceCount := newState(), 0
+	err := readRecord(func(reader *wire.Reader) { deviceCount = restored.readHeader(reader) })
+	for ; deviceCount > 0 && err == nil; deviceCount-- {
+		err = readRecord(restored.readDeviceState)
+	}
+	if err == nil {
+		err = readRecord(restored.readControls)
+	}
+	if err != nil {
+		return fmt.Errorf("restore the snapshot of site %q: %w", s.name, err)
+	}
+	s.stateMutex.Lock()
+	defer s.stateMutex.Unlock()
+	s.state, s.err = restored, nil
+	s.resetView()
+	return nil
+}
+
+func (s *state) appendHeader(dst []byte) []byte {
+	dst = binary.AppendUvarint(append(dst, snapshotVersion), s.index)
+	dst = appendTimes(dst, s.timeMs, s.uptimeMs, s.trafficMs, s.lastTrafficUptimeMs, s.retention.horizonMs)
+	dst = appendList(dst, s.retention.marks, func(dst []byte, mark retentionMark) []byte { return appendTimes(dst, mark.uptimeMs, mark.timeMs) })
+	for _, counter := range s.counters.listFields() {
+		dst = binary.AppendUvarint(dst, *counter)
+	}
+	hashes := slices.SortedFunc(maps.Keys(s.schemas), func(a, b schema.Hash) int { return bytes.Compare(a[:], b[:]) })
+	dst = appendList(dst, hashes, func(dst []byte, hash schema.Hash) []byte { return wire.AppendBytes(dst, s.schemas[hash].Append(nil)) })
+	return binary.AppendUvarint(binary.AppendUvarint(dst, uint64(s.nextDeviceID)), uint64(len(s.devices)))
+}
+
+func (s *state) readHeader(reader *wire.Reader) (deviceCount int) {
+	reader.ExpectVersion("twin snapshot", snapshotVersion)
+	s.index = reader.ReadUvarint()
+	readTimes(reader, &s.timeMs, &s.uptimeMs, &s.trafficMs, &s.lastTrafficUptimeMs, &s.retention.horizonMs)
+	s.retention.marks = readList(reader, func(reader *wire.Reader) retentionMark {
+		return retentionMark{reader.ReadVarint(), reader.ReadVarint()}
+	})
+	for _, counter := range s.counters.listFields() {
+		*counter = reader.ReadUvarint()
+	}
+	readEach(reader, func() {
+		channels, err := schema.Parse(reader.ReadBytes())
+		if err != nil {
+			reader.Fail(err)
+			return
+		}
+		s.schemas[channels.Hash] = channels
+	})
+	s.nextDeviceID = reader.ReadUvarint32()
+	return int(reader.ReadUvarintMax(maxDeviceCount))
+}
+
+// appendControls appends the gateway reports, the leases and the command results.
+func (s *state) appendControls(dst []byte) []byte {
+	dst = appendList(dst, s.gateways, func(dst []byte, gateway Gateway) []byte { return appendTimes(gateway.Append(dst), gateway.ReceivedMs) })
+	dst = appendList(dst, s.leases, func(dst []byte, lease *Lease) []byte {
+		dst = appendList(wire.AppendString(dst, lease.ID), lease.Streams, appendStream)
+		return append(appendTimes(wire.AppendFloat64(dst, lease.Bound), lease.ExpiryMs), byte(lease.State))
+	})
+	return appendList(dst, s.results.records, func(dst []byte, record resultRecord) []byte {
+		result := s.results.byRequestID[record.requestID]
+		dst = appendTimes(wire.AppendString(dst, record.requestID), record.timeMs)
+		return appendTimes(wire.AppendString(append(dst, byte(result.Outcome)), result.Message), result.ExpiryMs)
+	})
+}
+
+func (s *state) readControls(reader *wire.Reader) {
+	s.gateways = readList(reader, func(reader *wire.Reader) Gateway {
+		return Gateway{GatewayStatus: protocol.ReadGatewayStatus(reader), ReceivedMs: reader.ReadVarint()}
+	})
+	readEach(reader, func() {
+		lease := &Lease{
+			ID: reader.ReadString(), Streams: readList(reader, readStream), Bound: reader.ReadFloat64(),
+			ExpiryMs: reader.ReadVarint(), State: LeaseState(reader.ReadUvarintMax(uint64(LeaseRevoked))),
+		}
+		if slices.ContainsFunc(lease.Streams, func(stream Stream) bool { return s.deviceByName[stream.Device] == nil }) {
+			reader.Fail(errors.New("a lease names an unknown device"))
+			return
+		}
+		s.addLease(lease)
+	})
+	readEach(reader, func() {
+		s.results.add(
+			resultRecord{requestID: reader.ReadString(), timeMs: reader.ReadVarint()},
+			Result{Outcome: Outcome(reader.ReadUvarintMax(uint64(Exhausted))), Message: reader.ReadString(), ExpiryMs: reader.ReadVarint()},
+		)
+	})
+}

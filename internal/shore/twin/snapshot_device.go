@@ -1,0 +1,200 @@
+package twin
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"sync"
+
+	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/codec"
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/twin/history"
+)
+
+// deviceCapture holds a device's snapshot record, except for what decoders have yet to serialize.
+type deviceCapture struct {
+	head     []byte
+	segments []segmentCapture
+}
+
+type segmentCapture struct {
+	head []byte
+	// getDecoderState is nil if the segment is parked.
+	getDecoderState func() []byte
+}
+
+func (w *worker) captureDevice(device *deviceState) deviceCapture {
+	// Copying from a warm buffer avoids both regrowth and zeroing the new memory.
+	w.buffer = device.appendState(w.buffer[:0])
+	capture := deviceCapture{bytes.Clone(w.buffer), make([]segmentCapture, len(device.segments))}
+	for index, s := range device.segments {
+		w.buffer = s.appendState(w.buffer[:0])
+		capture.segments[index] = segmentCapture{bytes.Clone(w.buffer), s.captureDecoder()}
+	}
+	return capture
+}
+
+// listParts returns the pieces of the record, in order. It may run concurrently with Apply.
+func (c *deviceCapture) listParts() [][]byte {
+	parts := [][]byte{c.head}
+	for _, s := range c.segments {
+		var state []byte
+		if s.getDecoderState != nil {
+			state = s.getDecoderState()
+		}
+		parts = append(parts, s.head, wire.AppendUint64(nil, uint64(len(state))), state)
+	}
+	return parts
+}
+
+var stateBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// captureDecoder returns a function for the decoder's present state. Decoders are most of a
+// snapshot, so they are copied on write: the snapshot's writer or finishCapture serializes each,
+// whichever comes first.
+func (s *segment) captureDecoder() func() []byte {
+	if decoder := s.decoder; decoder != nil && s.getCapturedState == nil {
+		s.getCapturedState = sync.OnceValue(func() []byte {
+			buffer := stateBuffers.Get().(*[]byte)
+			defer stateBuffers.Put(buffer)
+			*buffer = decoder.AppendState((*buffer)[:0])
+			return bytes.Clone(*buffer)
+		})
+	}
+	return s.getCapturedState
+}
+
+// finishCapture must precede every change of the decoder's state.
+func (s *segment) finishCapture() {
+	if s.getCapturedState != nil {
+		s.getCapturedState()
+		s.getCapturedState = nil
+	}
+}
+
+// appendState appends the device's snapshot record, up to the number of its segments.
+func (d *deviceState) appendState(dst []byte) []byte {
+	dst = appendList(wire.AppendString(dst, d.name), d.schemas, appendSchemaHash)
+	dst = appendTimes(wire.AppendString(dst, d.refusal.Reason), d.refusal.TimeMs, d.askedMs, d.heardMs, d.warnedMs)
+	dst = wire.AppendBool(wire.AppendUint64(binary.AppendUvarint(dst, d.revision), d.refusedIncarnation), d.isAsked)
+	if dst = wire.AppendBool(dst, d.waiting != nil); d.waiting != nil {
+		dst = appendClaim(dst, *d.waiting)
+	}
+	if dst = wire.AppendBool(dst, d.info != nil); d.info == nil {
+		return dst
+	}
+	dst = appendList(appendClaim(appendDevice(dst, d.info), d.owner), d.former, appendClaim)
+	for priority := range d.lanes {
+		dst = d.lanes[priority].appendState(dst)
+	}
+	dst = appendMap(dst, d.retired, func(dst []byte, stream streamState) []byte {
+		return wire.AppendString(append(stream.summary.Append(appendValue(dst, &stream.value)), byte(stream.kind)), stream.unit)
+	})
+	return binary.AppendUvarint(appendMap(dst, d.guards, appendFloats), uint64(len(d.segments)))
+}
+
+// readDeviceState adds the device of a snapshot record.
+func (s *state) readDeviceState(reader *wire.Reader) {
+	d := newDeviceState(reader.ReadString())
+	s.addDevice(d)
+	d.schemas = readList(reader, func(reader *wire.Reader) *schema.Schema { return readSchemaHash(reader, s.schemas) })
+	d.refusal = Refusal{Device: d.name, Reason: reader.ReadString()}
+	readTimes(reader, &d.refusal.TimeMs, &d.askedMs, &d.heardMs, &d.warnedMs)
+	d.revision, d.refusedIncarnation, d.isAsked = reader.ReadUvarint(), reader.ReadUint64(), reader.ReadBool()
+	if reader.ReadBool() {
+		d.waiting = new(readClaim(reader))
+	}
+	if !reader.ReadBool() {
+		return
+	}
+	d.info, d.owner, d.former = readDevice(reader, s.schemas), readClaim(reader), readList(reader, readClaim)
+	if d.info.ID >= s.nextDeviceID || d.info.Name != d.name {
+		reader.Fail(fmt.Errorf("device %q has the wrong ID %d or name %q", d.name, d.info.ID, d.info.Name))
+	}
+	if reader.Err() != nil {
+		return
+	}
+	d.allocateLanes()
+	for priority := range d.lanes {
+		d.lanes[priority].readState(reader)
+	}
+	readMap(reader, d.retired, func(reader *wire.Reader) streamState {
+		return streamState{readValue(reader), history.ReadSummary(reader), schema.Kind(reader.ReadUint8()), reader.ReadString()}
+	})
+	readMap(reader, d.guards, readFloats)
+	d.segments = readList(reader, func(reader *wire.Reader) *segment { return readSegment(reader, d.schemas) })
+}
+
+func appendClaim(dst []byte, c claim) []byte {
+	dst = wire.AppendUint64(append(dst, c.CodecVersion), c.InstallationID)
+	return wire.AppendUint64(append(binary.AppendUvarint(dst, c.BootCount), c.SchemaHash[:]...), c.incarnation)
+}
+
+func readClaim(reader *wire.Reader) claim {
+	register := protocol.Register{CodecVersion: reader.ReadUint8(), InstallationID: reader.ReadUint64()}
+	register.BootCount, register.SchemaHash = reader.ReadUvarint(), schema.ReadHash(reader)
+	return claim{Register: register, incarnation: reader.ReadUint64()}
+}
+
+func (l *lane) appendState(dst []byte) []byte {
+	dst = appendTimes(binary.AppendUvarint(wire.AppendBool(append(dst, l.Level), l.Shed), l.minSegment), l.newestMs)
+	dst = appendList(dst, l.overrides, func(dst []byte, override schema.Override) []byte {
+		return appendFloats(wire.AppendFloat64(binary.AppendUvarint(dst, uint64(override.Channel)), override.LeaseBound), override.Guards)
+	})
+	for _, origin := range l.causes {
+		dst = appendCause(dst, origin)
+	}
+	for column := range l.values {
+		dst = l.summaries[column].Append(appendValue(dst, &l.values[column]))
+	}
+	return dst
+}
+
+// readState fills a lane whose streams are allocated.
+func (l *lane) readState(reader *wire.Reader) {
+	l.Level, l.Shed, l.minSegment, l.newestMs = reader.ReadUint8(), reader.ReadBool(), reader.ReadUvarint(), reader.ReadVarint()
+	l.overrides = readList(reader, func(reader *wire.Reader) schema.Override {
+		return schema.Override{Channel: int(reader.ReadUvarintMax(schema.MaxChannelCount)), LeaseBound: reader.ReadFloat64(), Guards: readFloats(reader)}
+	})
+	for aspect := range l.causes {
+		l.causes[aspect] = readCause(reader)
+	}
+	for column := range l.values {
+		l.values[column], l.summaries[column] = readValue(reader), history.ReadSummary(reader)
+	}
+}
+
+func appendValue(dst []byte, value *Value) []byte {
+	dst = wire.AppendFloat64(wire.AppendUint64(append(dst, byte(value.Quality)), uint64(value.Value)), value.Bound)
+	return appendTimes(dst, value.AsOfMs, value.OriginMs)
+}
+
+func readValue(reader *wire.Reader) Value {
+	return Value{
+		Quality: schema.Quality(reader.ReadUvarintMax(uint64(schema.NoData))), Value: schema.Value(reader.ReadUint64()),
+		Bound: reader.ReadFloat64(), AsOfMs: reader.ReadVarint(), OriginMs: reader.ReadVarint(),
+	}
+}
+
+// appendState appends the fields before the decoder's state.
+func (s *segment) appendState(dst []byte) []byte {
+	dst = binary.AppendUvarint(wire.AppendUint64(dst, s.incarnation), uint64(s.number))
+	return s.span.Append(appendTimes(binary.AppendUvarint(dst, s.nextSequence), s.activeMs))
+}
+
+func readSegment(reader *wire.Reader, schemas []*schema.Schema) *segment {
+	s := &segment{
+		incarnation: reader.ReadUint64(), number: reader.ReadUvarint32(),
+		nextSequence: reader.ReadUvarint(), activeMs: reader.ReadVarint(), span: history.ReadSpan(reader, schemas),
+	}
+	decoderState := reader.ReadRaw(int(min(reader.ReadUint64(), uint64(reader.Len())+1)))
+	if len(decoderState) > 0 {
+		var err error
+		if s.decoder, err = codec.RestoreDecoder(s.span.GetChannels(), decoderState); err != nil {
+			reader.Fail(err)
+		}
+	}
+	return s
+}
