@@ -13,7 +13,11 @@ import (
 
 // Channel describes one sensor channel: Name, Unit, Bound, MaxBound, Priority, Kind, and for a
 // channel that is sampled less often than once a second, Interval. A MaxBound of 0 means Bound.
+// Period makes means circular; it defaults to 360 for a unit of degrees.
 type Channel = schema.Channel
+
+// NotPeriodic is the Period of a channel in degrees whose means must not be circular.
+const NotPeriodic = schema.NotPeriodic
 
 // Priority selects how long a channel keeps its precision and freshness under overload.
 type Priority = schema.Priority

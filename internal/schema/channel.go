@@ -5,6 +5,7 @@ package schema
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"time"
 	"unicode"
@@ -77,6 +78,31 @@ type Channel struct {
 	Kind     Kind
 	// Interval is the expected time between samples. 0 means well below the lag limit.
 	Interval time.Duration
+	// Period is the distance at which a circular quantity repeats, such as 360 for a direction.
+	// 0 selects the default of Unit, and NotPeriodic turns that default off. See GetPeriod.
+	Period float64
+}
+
+// NotPeriodic is the Period of a channel that is not circular although its unit is degrees.
+const NotPeriodic = -1
+
+var degreeUnits = []string{"deg", "deg.", "degs", "degree", "degrees", "°", "º"}
+
+// GetPeriod returns the period with which means of the channel are computed, or 0 if it has none.
+// The default is 360 for a unit of degrees.
+func (c *Channel) GetPeriod() float64 {
+	if c.Period != 0 {
+		return max(c.Period, 0)
+	}
+	if slices.Contains(degreeUnits, strings.ToLower(strings.TrimSpace(c.Unit))) {
+		return 360
+	}
+	return 0
+}
+
+// HasSameMeaning reports whether the numbers of c and other can be compared and combined.
+func (c *Channel) HasSameMeaning(other *Channel) bool {
+	return c.Name == other.Name && c.Unit == other.Unit && c.Kind == other.Kind
 }
 
 // MaxLevel is the bound level at which every channel is at its MaxBound.
@@ -117,6 +143,8 @@ func (c *Channel) Validate() error {
 		problem = "an integer channel is exact, so bound and max_bound must be 0"
 	case c.Interval < 0:
 		problem = fmt.Sprintf("interval %v is negative", c.Interval)
+	case c.Period != NotPeriodic && (!(c.Period >= 0) || math.IsInf(c.Period, 0)):
+		problem = fmt.Sprintf("period %v must be a finite number above 0, 0 for the default, or NotPeriodic", c.Period)
 	default:
 		return nil
 	}

@@ -10,7 +10,15 @@ import (
 	"twinsync.example/twinsync/internal/base/wire"
 )
 
-const formatVersion = 1
+// A schema is encoded in the lowest version that can hold it, because stored frames name their
+// schema by the Hash of that encoding.
+const (
+	basicVersion = 1
+	// extendedVersion adds Channel.Period.
+	extendedVersion = 2
+)
+
+func (c *Channel) needsExtendedVersion() bool { return c.Period != 0 }
 
 // Hash identifies a schema by content. It is long enough that no device can construct a
 // collision with another device's schema.
@@ -65,11 +73,18 @@ func (s *Schema) FindChannel(name string) (int, bool) {
 
 // Append appends the schema's canonical encoding to dst.
 func (s *Schema) Append(dst []byte) []byte {
-	dst = binary.AppendUvarint(append(dst, formatVersion), uint64(len(s.Channels)))
+	version := byte(basicVersion)
+	if slices.ContainsFunc(s.Channels, func(channel Channel) bool { return channel.needsExtendedVersion() }) {
+		version = extendedVersion
+	}
+	dst = binary.AppendUvarint(append(dst, version), uint64(len(s.Channels)))
 	for _, channel := range s.Channels {
 		dst = wire.AppendString(wire.AppendString(dst, channel.Name), channel.Unit)
 		dst = wire.AppendFloat64(wire.AppendFloat64(dst, channel.Bound), channel.MaxBound)
 		dst = binary.AppendVarint(append(dst, byte(channel.Priority), byte(channel.Kind)), int64(channel.Interval))
+		if version == extendedVersion {
+			dst = wire.AppendFloat64(dst, channel.Period)
+		}
 	}
 	return dst
 }
@@ -77,7 +92,10 @@ func (s *Schema) Append(dst []byte) []byte {
 // Parse decodes and validates what Append wrote.
 func Parse(data []byte) (*Schema, error) {
 	reader := wire.NewReader(data)
-	reader.ExpectVersion("schema", formatVersion)
+	version := reader.ReadUint8()
+	if reader.Err() == nil && version != basicVersion && version != extendedVersion {
+		return nil, fmt.Errorf("parse schema: format version %d is not %d or %d", version, basicVersion, extendedVersion)
+	}
 	channels := make([]Channel, reader.ReadUvarintMax(MaxChannelCount))
 	for index := range channels {
 		channels[index] = Channel{
@@ -85,6 +103,9 @@ func Parse(data []byte) (*Schema, error) {
 			Bound: reader.ReadFloat64(), MaxBound: reader.ReadFloat64(),
 			Priority: Priority(reader.ReadUint8()), Kind: Kind(reader.ReadUint8()),
 			Interval: time.Duration(reader.ReadVarint()),
+		}
+		if version == extendedVersion {
+			channels[index].Period = reader.ReadFloat64()
 		}
 	}
 	if err := reader.Finish(); err != nil {

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"fmt"
 	"math"
 	"reflect"
 	"strings"
@@ -27,6 +28,28 @@ func TestSchemaGroupsLanesAndSurvivesEncoding(t *testing.T) {
 	}
 }
 
+func TestPeriodSurvivesEncodingAndLeavesOtherHashesUnchanged(t *testing.T) {
+	basic, _ := New(testChannels)
+	if hash := fmt.Sprintf("%x", basic.Hash); hash != "da505a56be743e2277d96167b6503b87" {
+		t.Errorf("hash of a version 1 schema = %s, so stored frames no longer find it", hash)
+	}
+	extended, _ := New(append([]Channel{{Name: "phase", Unit: "rad", Period: 2 * math.Pi}}, testChannels...))
+	if parsed, err := Parse(extended.Append(nil)); err != nil || !reflect.DeepEqual(parsed, extended) {
+		t.Errorf("parsed = %+v, err = %v", parsed, err)
+	}
+}
+
+func TestPeriodDefaultsTo360ForDegrees(t *testing.T) {
+	for channel, expected := range map[Channel]float64{
+		{Unit: "deg"}: 360, {Unit: "Degrees"}: 360, {Unit: "°"}: 360, {Unit: "°C"}: 0, {Unit: "degC"}: 0, {Unit: "deg/s"}: 0,
+		{Unit: "deg", Period: NotPeriodic}: 0, {Unit: "deg", Period: 120}: 120, {Unit: "h", Period: 24}: 24,
+	} {
+		if period := channel.GetPeriod(); period != expected {
+			t.Errorf("%+v: period = %v; expected %v", channel, period, expected)
+		}
+	}
+}
+
 func TestNewNamesTheInvalidField(t *testing.T) {
 	for expected, channel := range map[string]Channel{
 		"bound NaN":       {Name: "a", Bound: math.NaN()},
@@ -34,6 +57,7 @@ func TestNewNamesTheInvalidField(t *testing.T) {
 		"integer channel": {Name: "a", Bound: 1, MaxBound: 1, Kind: Int},
 		`contain "/"`:     {Name: "a/b"},
 		"printable":       {Name: "a\n"},
+		"period -2":       {Name: "a", Period: -2},
 		"listed twice":    {Name: "alarm"},
 	} {
 		if _, err := New(append([]Channel{channel}, testChannels...)); err == nil || !strings.Contains(err.Error(), expected) {

@@ -86,7 +86,7 @@ func ReadChannelRows(path string) ([]ChannelRow, error) {
 }
 
 // ParseChannelRows parses a channel list. The columns channel, bound, max_bound and priority are
-// required; unit, type and interval are optional. name identifies input in errors.
+// required; unit, type, interval and period are optional. name identifies input in errors.
 func ParseChannelRows(input io.Reader, name string) ([]ChannelRow, error) {
 	reader, err := NewReader(NewLineReader(input), name, 2, "channel")
 	if err != nil {
@@ -160,7 +160,7 @@ func parseChannelRow(reader *Reader) (ChannelRow, error) {
 	case row.MaxBound < row.Bound:
 		return row, row.NewError("max_bound", fmt.Errorf("%v is less than bound %v", row.MaxBound, row.Bound))
 	}
-	if err := cmp.Or(row.parseType(), row.parseInterval()); err != nil {
+	if err := cmp.Or(row.parseType(), row.parseInterval(), row.parsePeriod()); err != nil {
 		return row, err
 	}
 	return row, row.NewError("", row.Validate())
@@ -195,6 +195,27 @@ func (c *ChannelRow) parseInterval() error {
 		return c.NewError("interval", fmt.Errorf("%q is not a number of seconds or a duration such as 500ms, of at most a year", text))
 	}
 	c.Interval = time.Duration(seconds*1000+0.5) * time.Millisecond
+	return nil
+}
+
+// parsePeriod accepts a number above 0, or 0 or "none" for a channel that is not circular.
+func (c *ChannelRow) parsePeriod() error {
+	text := c.GetField("period")
+	if text == "" {
+		return nil
+	}
+	c.Period = schema.NotPeriodic
+	if strings.EqualFold(text, "none") {
+		return nil
+	}
+	period, err := c.ParseField("period", 0)
+	if err != nil || period < 0 {
+		return c.NewError("period", fmt.Errorf(
+			"%q is not the period of a circular quantity, such as 360, or none; the time between samples goes in interval", text))
+	}
+	if period > 0 {
+		c.Period = period
+	}
 	return nil
 }
 
