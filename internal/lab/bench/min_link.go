@@ -16,7 +16,6 @@ import (
 	"twinsync.example/twinsync/internal/lab/check"
 	"twinsync.example/twinsync/internal/lab/deterministic"
 	"twinsync.example/twinsync/internal/lab/eval"
-	"twinsync.example/twinsync/internal/lab/localcluster"
 	"twinsync.example/twinsync/internal/lab/workload"
 )
 
@@ -76,7 +75,7 @@ func FindLinkRates(ctx context.Context, options Options) (rates *LinkRates, err 
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, f.workload.Close()) }()
-	if !slices.ContainsFunc(f.workload.Scenario.Events, localcluster.TargetsReplica) {
+	if !slices.ContainsFunc(f.workload.Scenario.Events, func(event workload.Event) bool { return event.TargetsReplica() }) {
 		f.options.KillCount = max(1, options.KillCount)
 	}
 	fmt.Fprintln(options.Progress, "Measuring the codec and the baselines.")

@@ -53,7 +53,7 @@ func (u *subscriber) step() {
 		u.replicaIndex, u.switchAt = (u.replicaIndex+1)%len(u.replicas), u.now+clientTimeout
 		return
 	}
-	if replica.isPaused {
+	if replica.isPaused() {
 		return
 	}
 	u.client.SampleLag(u.getTrueTimeMs())

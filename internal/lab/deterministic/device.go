@@ -11,6 +11,7 @@ import (
 	"twinsync.example/twinsync/internal/edge/session"
 	"twinsync.example/twinsync/internal/edge/spool"
 	"twinsync.example/twinsync/internal/lab/check"
+	"twinsync.example/twinsync/internal/lab/faults"
 	"twinsync.example/twinsync/internal/lab/workload"
 	"twinsync.example/twinsync/internal/protocol/lan"
 	"twinsync.example/twinsync/internal/schema"
@@ -123,12 +124,19 @@ func (d *deviceProcess) markSaved() {
 	}
 }
 
-func (d *deviceProcess) copyDisk() func() {
-	disk := d.disk.copySynced()
-	return func() { d.replaceDisk(disk) }
+func (d *deviceProcess) ChangeFaults(change func(*faults.State)) error {
+	return d.changeFaults(d, change)
 }
 
-func (d *deviceProcess) wipeDisk() { d.replaceDisk(newSpoolDirectory()) }
+func (d *deviceProcess) CopyDisk() (faults.DiskCopy, error) {
+	disk := d.disk.copySynced()
+	return newDiskCopy(func() { d.replaceDisk(disk) })
+}
+
+func (d *deviceProcess) WipeDisk() error {
+	d.replaceDisk(newSpoolDirectory())
+	return nil
+}
 
 // replaceDisk destroys the only copy of the rows that are not saved.
 func (d *deviceProcess) replaceDisk(disk *spoolDirectory) {
@@ -136,7 +144,7 @@ func (d *deviceProcess) replaceDisk(disk *spoolDirectory) {
 	d.truth.MarkOptional(0, d.getTrueTimeMs()+time.Second.Milliseconds())
 }
 
-func (d *deviceProcess) injectDivergence() {
+func (d *deviceProcess) InjectDivergence() {
 	if d.isRunning && d.sender.InjectDivergence() {
 		d.divergenceCount++
 	}

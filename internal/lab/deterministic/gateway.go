@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/gateway"
+	"twinsync.example/twinsync/internal/lab/faults"
 	"twinsync.example/twinsync/internal/lab/linkemu"
 	"twinsync.example/twinsync/internal/link"
 	"twinsync.example/twinsync/internal/protocol/lan"
@@ -78,10 +79,14 @@ func (g *gatewayProcess) kill() {
 	g.isRunning, g.paths, g.inbox = false, nil, queue[func()]{}
 }
 
+func (g *gatewayProcess) ChangeFaults(change func(*faults.State)) error {
+	return g.changeFaults(g, change)
+}
+
 // A gateway has no disk and no predictor.
-func (g *gatewayProcess) copyDisk() func()  { return func() {} }
-func (g *gatewayProcess) wipeDisk()         {}
-func (g *gatewayProcess) injectDivergence() {}
+func (*gatewayProcess) CopyDisk() (faults.DiskCopy, error) { return newDiskCopy(func() {}) }
+func (*gatewayProcess) WipeDisk() error                    { return nil }
+func (*gatewayProcess) InjectDivergence()                  {}
 
 func (g *gatewayProcess) step() {
 	for handle := range g.inbox.takeDue(g.now) {

@@ -1,6 +1,7 @@
 package deterministic
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -9,6 +10,8 @@ import (
 	"slices"
 	"sort"
 	"time"
+
+	"twinsync.example/twinsync/internal/lab/faults"
 )
 
 // never is later than any virtual time, and can be added to one without overflow.
@@ -17,44 +20,42 @@ const never = time.Duration(math.MaxInt64 / 2)
 // process holds what every kind of node has: its clocks and whether it gets to run.
 type process struct {
 	*simulation
-	name                string
-	isRunning, isPaused bool
+	name      string
+	isRunning bool
+	faults    faults.State
 	// startedAt is the origin of the monotonic clock, which therefore differs between processes.
-	startedAt  time.Duration
-	wallOffset time.Duration
+	startedAt time.Duration
 }
 
-// node is a process as faults see it.
-type node interface {
-	getProcess() *process
-	// boot starts the process on its disk, and kill ends it; both do nothing if it is in that state.
-	boot()
-	kill()
-	// copyDisk returns the function that replaces the disk of the killed process with its present content.
-	copyDisk() func()
-	wipeDisk()
-	injectDivergence()
-}
+func (p *process) GetName() string { return p.name }
 
-func (p *process) getProcess() *process { return p }
+func (p *process) IsFaulty() bool { return !p.isScheduled() || p.isIsolated() }
 
-func (p *process) isScheduled() bool { return p.isRunning && !p.isPaused }
+func (p *process) isScheduled() bool { return p.isRunning && !p.isPaused() }
+
+func (p *process) isPaused() bool { return p.faults.PauseCount > 0 }
+
+func (p *process) isIsolated() bool { return p.faults.IsolateCount > 0 }
 
 func (p *process) getNow() time.Duration { return p.now - p.startedAt }
 
-func (p *process) getWallMs() int64 { return p.getTrueTimeMs() + p.wallOffset.Milliseconds() }
+func (p *process) getWallMs() int64 { return p.getTrueTimeMs() + p.faults.ClockOffset.Milliseconds() }
 
-func (p *process) markStarted() { p.isRunning, p.isPaused, p.startedAt = true, false, p.now }
+func (p *process) markStarted() { p.isRunning, p.startedAt = true, p.now }
 
 // require ends the run if err is not nil.
 func (p *process) require(err error) {
-	if err != nil && p.err == nil {
-		p.err = fmt.Errorf("%s at %v: %w", p.name, p.now, err)
+	if err != nil {
+		p.recordError(fmt.Errorf("%s at %v: %w", p.name, p.now, err))
 	}
 }
 
-func (p *process) newLogger() *slog.Logger {
-	return slog.New(virtualTimeHandler{p.Logger.Handler(), p.simulation}).With("process", p.name)
+func (s *simulation) recordError(err error) { s.err = cmp.Or(s.err, err) }
+
+func (p *process) newLogger() *slog.Logger { return p.newProcessLogger(p.name) }
+
+func (s *simulation) newProcessLogger(name string) *slog.Logger {
+	return slog.New(virtualTimeHandler{s.Logger.Handler(), s}).With("process", name)
 }
 
 // virtualTimeHandler stamps log records with the simulation's time.

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"twinsync.example/twinsync/internal/lab/clusterdriver"
+	"twinsync.example/twinsync/internal/lab/faults"
 	"twinsync.example/twinsync/internal/lab/linkemu"
 	"twinsync.example/twinsync/internal/link"
 	"twinsync.example/twinsync/internal/ops/config"
@@ -25,10 +26,9 @@ const baseTrafficBytes, deviceTrafficBytes = 4 << 20, 256 << 10
 // replicaProcess is a shore node. Killing it is a power loss: unsynced writes are gone.
 type replicaProcess struct {
 	process
-	topology   config.Topology
-	disk       *vfs.MemFS
-	driver     *clusterdriver.Driver
-	isIsolated bool
+	topology config.Topology
+	disk     *vfs.MemFS
+	driver   *clusterdriver.Driver
 	// hasLostDisk holds from a wipe or rollback until the replica serves again.
 	hasLostDisk bool
 	// maxDiskLatency limits the duration of each job.
@@ -54,7 +54,7 @@ func (s *simulation) createReplicas() {
 		if s.Stress && s.random.IntN(2) == 0 {
 			r.maxDiskLatency += s.drawDuration(100 * time.Millisecond)
 		}
-		r.wipeDisk()
+		r.disk = vfs.NewCrashableMem()
 		r.boot()
 		s.replicas = append(s.replicas, r)
 	}
@@ -100,14 +100,28 @@ func (r *replicaProcess) kill() {
 	}
 }
 
-func (r *replicaProcess) copyDisk() func() {
-	disk := r.disk.CrashClone(vfs.CrashCloneCfg{})
-	return func() { r.disk = disk }
+func (r *replicaProcess) ChangeFaults(change func(*faults.State)) error {
+	return r.changeFaults(r, change)
 }
 
-func (r *replicaProcess) wipeDisk() { r.disk = vfs.NewCrashableMem() }
+func (r *replicaProcess) CopyDisk() (faults.DiskCopy, error) {
+	disk := r.disk.CrashClone(vfs.CrashCloneCfg{})
+	return newDiskCopy(func() { r.replaceDisk(disk) })
+}
 
-func (r *replicaProcess) injectDivergence() {
+func (r *replicaProcess) WipeDisk() error {
+	r.replaceDisk(vfs.NewCrashableMem())
+	return nil
+}
+
+// replaceDisk does nothing while a replica's disk is lost, because the promises cover one at a time.
+func (r *replicaProcess) replaceDisk(disk *vfs.MemFS) {
+	if !slices.ContainsFunc(r.replicas, func(other *replicaProcess) bool { return other.hasLostDisk }) {
+		r.disk, r.hasLostDisk = disk, true
+	}
+}
+
+func (r *replicaProcess) InjectDivergence() {
 	if machine := r.getMachine(); machine != nil {
 		// The device may have no live segment at this time, and then there is nothing to corrupt.
 		_ = machine.Twin.InjectDivergence(r.devices[r.random.IntN(len(r.devices))].name)
@@ -124,7 +138,7 @@ func (r *replicaProcess) getMachine() *shore.Machine {
 }
 
 // isServing reports whether no fault keeps the replica from answering clients.
-func (r *replicaProcess) isServing() bool { return r.isScheduled() && !r.isIsolated }
+func (r *replicaProcess) isServing() bool { return r.isScheduled() && !r.isIsolated() }
 
 func (r *replicaProcess) getStatus() core.Status {
 	if !r.isRunning {
@@ -143,7 +157,7 @@ func (r *replicaProcess) sendPeer(peer *replicaProcess, handle func()) {
 			latency += r.drawDuration(100 * time.Millisecond)
 		}
 	}
-	if peer.isRunning && !peer.isIsolated && !r.isIsolated {
+	if peer.isRunning && !peer.isIsolated() && !r.isIsolated() {
 		peer.inbox.add(r.now+latency, handle)
 	}
 }

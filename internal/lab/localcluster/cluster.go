@@ -207,7 +207,7 @@ func (c *Cluster) listNodes(role string) []*node {
 }
 
 // runOnNodes calls action for all nodes at once and waits.
-func runOnNodes(nodes []*node, action func(*node) error) error {
+func runOnNodes[N any](nodes []N, action func(N) error) error {
 	errs := make([]error, len(nodes))
 	var group sync.WaitGroup
 	for index, node := range nodes {

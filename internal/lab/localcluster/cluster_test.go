@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"twinsync.example/twinsync/internal/lab/faults"
 	"twinsync.example/twinsync/internal/lab/workload"
 )
 
@@ -60,7 +61,7 @@ func startShellNode(t *testing.T, script string) (*node, <-chan error) {
 
 func applyFault(t *testing.T, n *node, event workload.Event, sign int) {
 	t.Helper()
-	if err := n.setFaults(func(faults *faultState) { faults.add(&event, sign) }, nil); err != nil {
+	if err := n.ChangeFaults(func(state *faults.State) { state.Add(&event, sign) }); err != nil {
 		t.Fatal(err)
 	}
 }

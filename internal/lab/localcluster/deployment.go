@@ -109,6 +109,7 @@ func (d *deployment) addNode(name, role, subcommand string, file any) *node {
 	added := &node{
 		name: name, role: role, command: []string{d.options.Executable, subcommand, "--config", d.getConfigPath(name)},
 		dataDirectory: d.getPath(name), logPath: d.getPath(logsDirectory, name+".log"), onChange: d.handleChange,
+		deviceNames: []string{d.Workload.Devices[0].Name},
 	}
 	d.nodes = append(d.nodes, added)
 	d.errs = append(d.errs, config.Save(d.getConfigPath(name), file), os.MkdirAll(added.dataDirectory, 0o700))
@@ -189,10 +190,14 @@ func (d *deployment) addDeviceHosts() {
 		max(device.DefaultSyncInterval, time.Duration(len(d.Workload.Devices))*time.Second/deviceSyncsPerSecond))
 	for index, deviceIndexes := range partitionDevices(d.Workload, d.options.DevicesPerProcess) {
 		name := fmt.Sprintf("devices-%d", index+1)
-		d.addNode(name, RoleDevice, devicehost.CommandName, devicehost.Config{
+		host := d.addNode(name, RoleDevice, devicehost.CommandName, devicehost.Config{
 			Workload: d.options.Workload, Devices: deviceIndexes, Gateways: d.gatewayAddresses, SyncInterval: syncInterval,
 			CredentialDirectory: d.getCredentialDirectory(pki.RoleDevice), DataDirectory: d.getPath(name), RunDirectory: d.getPath(runDirectory),
-		}).deviceIndexes = deviceIndexes
+		})
+		host.deviceIndexes, host.deviceNames = deviceIndexes, nil
+		for _, deviceIndex := range deviceIndexes {
+			host.deviceNames = append(host.deviceNames, d.Workload.Devices[deviceIndex].Name)
+		}
 	}
 }
 

@@ -5,39 +5,29 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"twinsync.example/twinsync/internal/lab/faults"
 )
 
 // stopSettleTime lets the threads of a process that received SIGSTOP finish their system calls.
 const stopSettleTime = 10 * time.Millisecond
 
-// copyDisks copies the nodes' data directories into a new directory, which it returns. Each node
-// is paused during its own copy, so the copy is a state that a crash could have left.
-func (c *Cluster) copyDisks(nodes []*node) (string, error) {
-	backupDirectory, err := os.MkdirTemp(c.getPath(runDirectory), "backup-")
+// CopyDisk pauses the node during the copy, so the copy is a state that a crash could have left.
+func (n *node) CopyDisk() (faults.DiskCopy, error) {
+	directory, err := os.MkdirTemp(filepath.Dir(n.dataDirectory), "disk-copy-")
 	if err != nil {
-		return "", err
+		return faults.DiskCopy{}, err
 	}
-	for _, n := range nodes {
-		err := n.setFaults(func(faults *faultState) { faults.pauseCount++ }, nil)
-		if err == nil {
-			time.Sleep(stopSettleTime)
-			err = os.CopyFS(filepath.Join(backupDirectory, n.name), os.DirFS(n.dataDirectory))
-		}
-		if err = errors.Join(err, n.setFaults(func(faults *faultState) { faults.pauseCount-- }, nil)); err != nil {
-			return "", err
-		}
+	if err = n.ChangeFaults(func(state *faults.State) { state.PauseCount++ }); err == nil {
+		time.Sleep(stopSettleTime)
+		err = os.CopyFS(directory, os.DirFS(n.dataDirectory))
 	}
-	return backupDirectory, nil
+	return faults.DiskCopy{
+		Restore: func() error { return errors.Join(os.RemoveAll(n.dataDirectory), os.Rename(directory, n.dataDirectory)) },
+		Discard: func() error { return os.RemoveAll(directory) },
+	}, errors.Join(err, n.ChangeFaults(func(state *faults.State) { state.PauseCount-- }))
 }
 
-// replaceDisk replaces the data directory of a node that is down with its copy in
-// backupDirectory, or with an empty directory if backupDirectory is empty.
-func (n *node) replaceDisk(backupDirectory string) error {
-	if err := os.RemoveAll(n.dataDirectory); err != nil {
-		return err
-	}
-	if backupDirectory == "" {
-		return os.Mkdir(n.dataDirectory, 0o700)
-	}
-	return os.Rename(filepath.Join(backupDirectory, n.name), n.dataDirectory)
+func (n *node) WipeDisk() error {
+	return errors.Join(os.RemoveAll(n.dataDirectory), os.Mkdir(n.dataDirectory, 0o700))
 }

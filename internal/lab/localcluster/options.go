@@ -3,7 +3,6 @@ package localcluster
 import (
 	"cmp"
 	"slices"
-	"strings"
 	"time"
 
 	"twinsync.example/twinsync/internal/lab/workload"
@@ -66,6 +65,3 @@ func (o *Options) AdjustScenario(w *workload.Workload) workload.Scenario {
 	slices.SortStableFunc(scenario.Events, func(a, b workload.Event) int { return cmp.Compare(a.AtS, b.AtS) })
 	return scenario
 }
-
-// TargetsReplica reports whether event is a fault of one replica or of all.
-func TargetsReplica(event workload.Event) bool { return strings.HasPrefix(event.Target, "replica:") }

@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"twinsync.example/twinsync/internal/lab/faults"
 	"twinsync.example/twinsync/internal/lab/supervise"
 	"twinsync.example/twinsync/internal/ops/runfile"
 )
@@ -36,12 +37,6 @@ type incarnation struct {
 	isEnding bool
 }
 
-// faultState is the sum of the faults in force on a node, so that overlapping events compose.
-type faultState struct {
-	killCount, pauseCount, isolateCount int
-	clockOffsetSeconds                  float64
-}
-
 // node is one supervised process across its restarts. It is safe for concurrent use.
 type node struct {
 	name, role    string
@@ -50,6 +45,8 @@ type node struct {
 	logPath       string
 	// deviceIndexes lists the workload's devices that a device host runs.
 	deviceIndexes []int
+	// deviceNames lists those devices, or the first device for a twin.
+	deviceNames []string
 	// onChange is called without the mutex after a start or an exit. crash is not nil if the
 	// process failed by itself, and nil if the cluster or a signal from outside ended it.
 	onChange func(crash error)
@@ -59,25 +56,21 @@ type node struct {
 	mutex      sync.Mutex
 	current    *incarnation
 	lastPID    int
-	faults     faultState
+	faults     faults.State
 	usage      usageMeter
 }
 
-// setFaults applies change to the node's faults and brings the process into the resulting state.
-// whileDown, if not nil, runs after a kill and before any restart.
-func (n *node) setFaults(change func(*faultState), whileDown func() error) error {
+// ChangeFaults implements faults.Node.
+func (n *node) ChangeFaults(change func(*faults.State)) error {
 	n.transition.Lock()
 	defer n.transition.Unlock()
 	before := n.faults
 	change(&n.faults)
-	if n.faults.killCount > 0 {
+	if n.faults.KillCount > 0 {
 		n.stop(syscall.SIGKILL)
-		if whileDown != nil {
-			return whileDown()
-		}
 		return nil
 	}
-	if before.killCount > 0 {
+	if before.KillCount > 0 {
 		return n.start()
 	}
 	n.applyFaults(before)
@@ -85,16 +78,16 @@ func (n *node) setFaults(change func(*faultState), whileDown func() error) error
 }
 
 // applyFaults moves the running process from the state before to n.faults.
-func (n *node) applyFaults(before faultState) {
-	if offset := n.faults.clockOffsetSeconds - before.clockOffsetSeconds; offset != 0 {
-		n.sendFault(supervise.Fault{Action: supervise.ClockStep, OffsetSeconds: offset})
+func (n *node) applyFaults(before faults.State) {
+	if offset := n.faults.ClockOffset - before.ClockOffset; offset != 0 {
+		n.sendFault(supervise.Fault{Action: supervise.ClockStep, OffsetSeconds: offset.Seconds()})
 	}
-	if isIsolated := n.faults.isolateCount > 0; isIsolated != (before.isolateCount > 0) {
+	if isIsolated := n.faults.IsolateCount > 0; isIsolated != (before.IsolateCount > 0) {
 		n.sendFault(supervise.Fault{Action: supervise.Isolate, Enabled: isIsolated})
 	}
-	if n.faults.pauseCount > 0 {
+	if n.faults.PauseCount > 0 {
 		n.sendSignal(syscall.SIGSTOP)
-	} else if before.pauseCount > 0 {
+	} else if before.PauseCount > 0 {
 		n.sendSignal(syscall.SIGCONT)
 	}
 }
@@ -120,7 +113,7 @@ func (n *node) start() error {
 	n.current, n.lastPID = started, command.Process.Pid
 	n.mutex.Unlock()
 	go n.waitForExit(command, started)
-	n.applyFaults(faultState{})
+	n.applyFaults(faults.State{})
 	n.onChange(nil)
 	return nil
 }
@@ -170,11 +163,19 @@ func (n *node) terminate(restart bool) error {
 	return nil
 }
 
-// isFaulty reports whether the node is down, paused or isolated.
-func (n *node) isFaulty() bool {
+func (n *node) GetName() string { return n.name }
+
+// InjectDivergence corrupts the predictor of each of deviceNames.
+func (n *node) InjectDivergence() {
+	for _, name := range n.deviceNames {
+		n.sendFault(supervise.Fault{Action: supervise.Diverge, Device: name})
+	}
+}
+
+func (n *node) IsFaulty() bool {
 	n.transition.Lock()
 	defer n.transition.Unlock()
-	return n.getCurrent() == nil || n.faults.pauseCount > 0 || n.faults.isolateCount > 0
+	return n.getCurrent() == nil || n.faults.PauseCount > 0 || n.faults.IsolateCount > 0
 }
 
 func (n *node) getCurrent() *incarnation {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"twinsync.example/twinsync/client"
+	"twinsync.example/twinsync/internal/lab/workload"
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/ops/deploy"
 )
@@ -14,7 +15,7 @@ import (
 // the twins that host the site. A gateway reaches a later host directly, without the link emulator.
 func (d *deployment) findTwins() ([]config.Node, error) {
 	directory := d.options.Deployment
-	if slices.ContainsFunc(d.scenario.Events, TargetsReplica) {
+	if slices.ContainsFunc(d.scenario.Events, func(event workload.Event) bool { return event.TargetsReplica() }) {
 		return nil, fmt.Errorf("the scenario has a fault of a replica, but the twins of %s are not this command's processes", directory)
 	}
 	authority, topology, err := deploy.Load(directory)

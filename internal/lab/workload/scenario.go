@@ -95,6 +95,14 @@ func (e *Event) GetEnd() (time.Duration, bool) {
 	return e.AtS.Duration() + e.ForS.Duration(), true
 }
 
+// ChangesLink reports whether the event acts on the link, and so has no target.
+func (e *Event) ChangesLink() bool { return e.Action == ActionSetLink || e.Action == ActionLinkDown }
+
+// TargetsReplica reports whether the event is a fault of one replica or of all.
+func (e *Event) TargetsReplica() bool {
+	return e.Target == TargetActiveReplica || e.Target == TargetStandbyReplica || e.Target == TargetAllReplicas
+}
+
 // SelectDevices returns the indexes of the devices that the event targets: none for a replica
 // or gateway target, and an evenly spaced subset for "devices:PERCENT".
 func (e *Event) SelectDevices(devices []Device) []int {
@@ -211,7 +219,7 @@ func (e *Event) validate(devices []Device) error {
 }
 
 func (e *Event) validateFault(devices []Device) error {
-	isReplica := slices.Contains([]string{TargetActiveReplica, TargetStandbyReplica, TargetAllReplicas}, e.Target)
+	isReplica := e.TargetsReplica()
 	switch {
 	case !isReplica && e.Target != TargetGateway && len(e.SelectDevices(devices)) == 0:
 		return fmt.Errorf("target %q is not replica:active, replica:standby, replica:all, gateway, "+
