@@ -8,6 +8,9 @@ import (
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/shore/api/admission"
+	"twinsync.example/twinsync/internal/shore/api/live"
+	"twinsync.example/twinsync/internal/shore/api/selection"
 	"twinsync.example/twinsync/internal/shore/twin"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
@@ -16,7 +19,7 @@ import (
 type stubBackend struct{}
 
 type stubReplica struct {
-	Replica
+	live.Replica
 	isFrozen bool
 }
 
@@ -24,7 +27,7 @@ func (stubBackend) ListSites() []Placement {
 	return []Placement{{Site: "a"}, {Site: "b"}, {Site: "frozen"}}
 }
 
-func (stubBackend) GetReplica(site string) (Replica, bool) {
+func (stubBackend) GetReplica(site string) (live.Replica, bool) {
 	return stubReplica{isFrozen: site == "frozen"}, true
 }
 
@@ -43,7 +46,7 @@ const answerDuration = time.Millisecond
 func measureWait(s *Server, kind callKind, pattern string) (time.Duration, error) {
 	ctx, start := context.WithValue(context.Background(), callerKey{}, &caller{token: &config.Token{}}), time.Now()
 	_, err := siteCall[apiv1.GetValuesRequest, apiv1.GetValuesResponse]{
-		kind: kind, answer: func(context.Context, *site, *target) (*apiv1.GetValuesResponse, error) {
+		kind: kind, answer: func(context.Context, *localSite, *selection.Target) (*apiv1.GetValuesResponse, error) {
 			time.Sleep(answerDuration)
 			return &apiv1.GetValuesResponse{}, nil
 		},
@@ -59,11 +62,11 @@ func TestFloodOfOneSiteDelaysNoOther(t *testing.T) {
 		// expectedTurnCount is the number of answers that the call waits for, one after another.
 		expectedTurnCount time.Duration
 	}{
-		{"a/d/c", "a/d/c", liveCall, floodCount / smallReadSlotCount},
+		{"a/d/c", "a/d/c", liveCall, floodCount / admission.SmallReadSlotCount},
 		{"a/d/c", "b/d/c", liveCall, 0},
 		{"a/d/c", "a/*/*", liveCall, 0},
 		{"a/d/c", "a/d/c", controlCall, 0},
-		{"a/*/c", "a/*/c", liveCall, floodCount / (smallReadSlotCount / 7)},
+		{"a/*/c", "a/*/c", liveCall, floodCount / (admission.SmallReadSlotCount / 7)},
 		{"a/*/*", "a/*/*", liveCall, floodCount / 2},
 		{"a/*/*", "b/*/*", liveCall, 1},
 		{"a/*/*", "b/d/c", logCall, 1},
@@ -73,16 +76,17 @@ func TestFloodOfOneSiteDelaysNoOther(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			s := New(Options{Backend: stubBackend{}})
-			s.admission.cores = newLimiter("large reads", 2, 2)
+			s.admission.Cores = admission.NewLimiter("large reads", 2, 2)
 			// Every call of the flood has ended by then.
-			defer time.Sleep(replyTimeout)
+			defer time.Sleep(admission.RequestTimeout)
 			for range floodCount {
 				go func() { _, _ = measureWait(s, liveCall, test.flood) }()
 			}
 			synctest.Wait()
 			waited, err := measureWait(s, test.kind, test.pattern)
 			expect.NoError(t, err)
-			expect.Equal(t, "wait of "+test.pattern+" in a flood of "+test.flood, waited, test.expectedTurnCount*answerDuration)
+			expect.Equal(t, "wait of "+test.pattern+" in a flood of "+test.flood, waited,
+				test.expectedTurnCount*answerDuration)
 		})
 	}
 }

@@ -13,6 +13,8 @@ import (
 	publicapi "twinsync.example/twinsync/api"
 	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/shore/api/admission"
+	"twinsync.example/twinsync/internal/shore/api/apierror"
 )
 
 // forwardedHeader marks a request from another node, which is never forwarded again.
@@ -29,7 +31,7 @@ type caller struct {
 	site        string
 	isForwarded bool
 	receivedAt  time.Duration
-	reply       replyWriter
+	reply       admission.ReplyWriter
 }
 
 type callerKey struct{}
@@ -42,7 +44,8 @@ func (c *caller) mayAccess(site string) bool {
 
 func (c *caller) checkRole(role config.Role) error {
 	if !c.token.Role.Includes(role) {
-		return newError(connect.CodePermissionDenied, "token %q has the role %s; the request needs %s", c.token.Name, c.token.Role, role)
+		return apierror.New(connect.CodePermissionDenied, "token %q has the role %s; the request needs %s",
+			c.token.Name, c.token.Role, role)
 	}
 	return nil
 }
@@ -60,14 +63,16 @@ func (s *Server) SetTokens(tokens []config.Token) {
 func (s *Server) findToken(authorization string) (*config.Token, error) {
 	scheme, secret, _ := strings.Cut(authorization, " ")
 	if secret = strings.TrimSpace(secret); !strings.EqualFold(scheme, "Bearer") || secret == "" {
-		return nil, newError(connect.CodeUnauthenticated, `the request has no header "Authorization: Bearer TOKEN"`)
+		return nil, apierror.New(connect.CodeUnauthenticated, `the request has no header "Authorization: Bearer TOKEN"`)
 	}
-	hash, tokens, match := []byte(config.HashSecret(secret)), *s.tokens.Load(), -1
+	hash := []byte(config.HashSecret(secret))
+	tokens := *s.tokens.Load()
+	match := -1
 	for index := range tokens {
 		match = subtle.ConstantTimeSelect(subtle.ConstantTimeCompare(hash, []byte(tokens[index].SHA256)), index, match)
 	}
 	if match < 0 {
-		return nil, newError(connect.CodeUnauthenticated, "the bearer token is not valid")
+		return nil, apierror.New(connect.CodeUnauthenticated, "the bearer token is not valid")
 	}
 	return &tokens[match], nil
 }
@@ -76,7 +81,7 @@ func (s *Server) findToken(authorization string) (*config.Token, error) {
 func (s *Server) recheckToken(c *caller) error {
 	token, err := s.findToken(c.authorization)
 	if err == nil && !slices.Equal(token.Sites, c.token.Sites) {
-		return newError(connect.CodeUnavailable, "the sites of token %q changed", token.Name)
+		return apierror.New(connect.CodeUnavailable, "the sites of token %q changed", token.Name)
 	}
 	return err
 }
@@ -85,8 +90,11 @@ func (s *Server) recheckToken(c *caller) error {
 func (s *Server) RequireRole(role config.Role, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		c := &caller{
-			authorization: r.Header.Get("Authorization"), site: r.Header.Get(publicapi.SiteHeader),
-			isForwarded: r.Header.Get(forwardedHeader) != "", receivedAt: clock.Now(), reply: replyWriter{ResponseWriter: w},
+			authorization: r.Header.Get("Authorization"),
+			site:          r.Header.Get(publicapi.SiteHeader),
+			isForwarded:   r.Header.Get(forwardedHeader) != "",
+			receivedAt:    clock.Now(),
+			reply:         admission.ReplyWriter{ResponseWriter: w},
 		}
 		var err error
 		if c.token, err = s.findToken(c.authorization); err == nil {
@@ -97,7 +105,7 @@ func (s *Server) RequireRole(role config.Role, next http.Handler) http.Handler {
 			_ = errorWriter.Write(w, r, err) // It fails only if the client is gone.
 			return
 		}
-		defer c.reply.releaseSlots()
+		defer c.reply.ReleaseSlots()
 		next.ServeHTTP(&c.reply, r.WithContext(context.WithValue(r.Context(), callerKey{}, c)))
 	})
 }
@@ -106,7 +114,8 @@ func (s *Server) RequireRole(role config.Role, next http.Handler) http.Handler {
 func requireAllSites(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if len(getCaller(r.Context()).token.Sites) > 0 {
-			http.Error(w, "this endpoint covers every site, so it needs a token without a site scope", http.StatusForbidden)
+			http.Error(w,
+				"this endpoint covers every site, so it needs a token without a site scope", http.StatusForbidden)
 			return
 		}
 		next.ServeHTTP(w, r)

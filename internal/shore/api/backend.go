@@ -1,10 +1,7 @@
 package api
 
 import (
-	"context"
-
-	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
-	"twinsync.example/twinsync/internal/shore/twin"
+	"twinsync.example/twinsync/internal/shore/api/live"
 )
 
 // Backend is the node that the API runs on. Its methods are called for every request.
@@ -23,16 +20,4 @@ type Placement struct {
 }
 
 // Replica is this node's replica of one site.
-type Replica interface {
-	// GetTwin returns the replica's state machine.
-	GetTwin() *twin.Site
-	// Barrier returns once a quorum has confirmed that the twin includes everything that was
-	// committed before the call. Its error says why the replica cannot serve.
-	Barrier(ctx context.Context) error
-	// NowMs returns an upper bound of cluster time, or false if none is known.
-	NowMs() (int64, bool)
-	// Propose submits an encoded twin.Command at least once.
-	Propose(command []byte) error
-	// GetStatus returns the replica's view of its Raft group.
-	GetStatus() *apiv1.ReplicaStatus
-}
+type Replica = live.Replica

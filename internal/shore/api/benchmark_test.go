@@ -59,17 +59,20 @@ func BenchmarkLastHour(b *testing.B) {
 		b.Run(priority.String()+"/client", func(b *testing.B) {
 			sampleCount := 0
 			for b.Loop() {
-				expect.NoError(b, reader.ReadHistory(b.Context(), client.Query{Patterns: []string{stream}, From: from}, func(series *client.Series) error {
-					sampleCount += len(series.Samples)
-					return nil
-				}))
+				expect.NoError(b,
+					reader.ReadHistory(b.Context(), client.Query{Patterns: []string{stream}, From: from},
+						func(series *client.Series) error {
+							sampleCount += len(series.Samples)
+							return nil
+						}))
 			}
 			b.ReportMetric(float64(sampleCount)/float64(b.N), "samples/op")
 		})
 		b.Run(priority.String()+"/json", func(b *testing.B) {
 			body := `{"streams": ["` + stream + `"], "from": "` + from.Format(time.RFC3339) + `"}`
 			for b.Loop() {
-				request, err := http.NewRequest(http.MethodPost, cluster.Nodes[0].URL+twinsyncv1connect.TwinServiceGetHistoryProcedure, strings.NewReader(body))
+				request, err := http.NewRequest(http.MethodPost,
+					cluster.Nodes[0].URL+twinsyncv1connect.TwinServiceGetHistoryProcedure, strings.NewReader(body))
 				expect.NoError(b, err)
 				request.Header.Set("Authorization", "Bearer "+apitest.ReadToken)
 				response, err := http.DefaultClient.Do(request)

@@ -14,6 +14,9 @@ import (
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/protocol/failover"
 	"twinsync.example/twinsync/internal/schema/pattern"
+	"twinsync.example/twinsync/internal/shore/api/apierror"
+	"twinsync.example/twinsync/internal/shore/api/convert"
+	"twinsync.example/twinsync/internal/shore/api/selection"
 	"twinsync.example/twinsync/internal/shore/twin"
 )
 
@@ -21,7 +24,8 @@ import (
 const commandTimeout = 3 * time.Second
 
 var outcomeCodes = map[twin.Outcome]connect.Code{
-	twin.Invalid: connect.CodeInvalidArgument, twin.NotFound: connect.CodeNotFound, twin.Exhausted: connect.CodeResourceExhausted,
+	twin.Invalid: connect.CodeInvalidArgument, twin.NotFound: connect.CodeNotFound,
+	twin.Exhausted: connect.CodeResourceExhausted,
 }
 
 // runCommand authorizes a command and runs it on its site. It fills an empty *requestID first, so
@@ -41,19 +45,20 @@ func runCommand[Request, Response any](
 	call.kind = controlCall
 	response, err := call.run(ctx, s, t)
 	if method, _ := connect.CallInfoForHandlerContext(ctx); err == nil && !c.isForwarded {
-		s.logger.Info("command applied", "method", method.Spec().Procedure, "token", c.token.Name, "site", t.Site, "request_id", *requestID)
+		s.logger.Info("command applied", "method", method.Spec().Procedure, "token", c.token.Name, "site", t.Site,
+			"request_id", *requestID)
 	}
 	return response, err
 }
 
 // execute fills command.Streams from t, unless t is nil, and returns once the command is applied.
-func (s *site) execute(ctx context.Context, t *target, command *twin.Command) error {
-	err := s.waitForQuorum(ctx)
+func (s *localSite) execute(ctx context.Context, t *selection.Target, command *twin.Command) error {
+	err := s.WaitForQuorum(ctx)
 	if err == nil && t != nil {
-		command.Streams, err = s.listStreams(t)
+		command.Streams, err = s.ListStreams(t)
 	}
 	if err == nil {
-		command.IssuedMs, err = s.getNowMs()
+		command.IssuedMs, err = s.GetNowMs()
 	}
 	if err != nil {
 		return err
@@ -64,27 +69,18 @@ func (s *site) execute(ctx context.Context, t *target, command *twin.Command) er
 	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
 	defer cancel()
 	var result twin.Result
-	if err = s.replica.Propose(command.Append(nil)); err == nil {
-		result, err = s.twin.WaitForResult(ctx, command.RequestID)
+	if err = s.Replica.Propose(command.Append(nil)); err == nil {
+		result, err = s.Twin.WaitForResult(ctx, command.RequestID)
 	}
 	if err != nil {
-		return newError(connect.CodeUnavailable, "site %q: the command may or may not take effect; repeat it with request_id %q: %w", s.name, command.RequestID, err)
+		return apierror.New(connect.CodeUnavailable,
+			"site %q: the command may or may not take effect; repeat it with request_id %q: %w", s.Name,
+			command.RequestID, err)
 	}
 	if result.Outcome != twin.Succeeded {
-		return newError(outcomeCodes[result.Outcome], "%s", result.Message)
+		return apierror.New(outcomeCodes[result.Outcome], "%s", result.Message)
 	}
 	return nil
-}
-
-func (s *site) listStreams(t *target) ([]twin.Stream, error) {
-	members, err := s.findMembers(t)
-	var streams []twin.Stream
-	for _, m := range members {
-		for _, channel := range m.channels {
-			streams = append(streams, twin.Stream{Device: m.Name, Channel: m.Schema.Channels[channel].Name})
-		}
-	}
-	return streams, err
 }
 
 // AddGuard implements TwinService.
@@ -98,14 +94,15 @@ func (s *Server) RemoveGuard(ctx context.Context, request *apiv1.GuardRequest) (
 }
 
 func (s *Server) changeGuard(
-	ctx context.Context, request *apiv1.GuardRequest, operation twin.Operation, method failover.Method[apiv1.GuardRequest, apiv1.GuardResponse],
+	ctx context.Context, request *apiv1.GuardRequest, operation twin.Operation,
+	method failover.Method[apiv1.GuardRequest, apiv1.GuardResponse],
 ) (*apiv1.GuardResponse, error) {
 	if request.Threshold == nil {
-		return nil, newError(connect.CodeInvalidArgument, "threshold is required")
+		return nil, apierror.New(connect.CodeInvalidArgument, "threshold is required")
 	}
 	return runCommand(ctx, s, request.Streams, &request.RequestId, siteCall[apiv1.GuardRequest, apiv1.GuardResponse]{
 		request: request, method: method,
-		answer: func(ctx context.Context, local *site, t *target) (*apiv1.GuardResponse, error) {
+		answer: func(ctx context.Context, local *localSite, t *selection.Target) (*apiv1.GuardResponse, error) {
 			command := twin.Command{RequestID: request.RequestId, Operation: operation, Threshold: *request.Threshold}
 			err := local.execute(ctx, t, &command)
 			return &apiv1.GuardResponse{StreamCount: uint32(len(command.Streams))}, err
@@ -122,65 +119,89 @@ func (s *Server) ListGuards(ctx context.Context, request *apiv1.ListGuardsReques
 	responses, unavailable, err := siteCall[apiv1.ListGuardsRequest, apiv1.ListGuardsResponse]{
 		request: request, method: failover.Stub.ListGuards, answer: listGuards,
 	}.gather(ctx, s, targets)
-	return &apiv1.ListGuardsResponse{Guards: concatenate(responses, (*apiv1.ListGuardsResponse).GetGuards), UnavailableSites: unavailable}, err
+	return &apiv1.ListGuardsResponse{
+		Guards: concatenate(responses, (*apiv1.ListGuardsResponse).GetGuards), UnavailableSites: unavailable,
+	}, err
 }
 
-func listGuards(_ context.Context, s *site, t *target) (*apiv1.ListGuardsResponse, error) {
-	if _, err := s.findMembers(t); err != nil {
+func listGuards(_ context.Context, s *localSite, t *selection.Target) (*apiv1.ListGuardsResponse, error) {
+	if _, err := s.FindMembers(t); err != nil {
 		return nil, err
 	}
-	response, selector := &apiv1.ListGuardsResponse{}, newSelector(t.patterns)
-	for _, guard := range s.twin.ListGuards() {
-		if slices.ContainsFunc(selector.listGlobs(guard.Device), func(glob pattern.Glob) bool { return glob.Match(guard.Channel) }) {
+	response, selector := &apiv1.ListGuardsResponse{}, selection.NewSelector(t.Patterns)
+	for _, guard := range s.Twin.ListGuards() {
+		if slices.ContainsFunc(selector.ListGlobs(guard.Device), func(glob pattern.Glob) bool {
+			return glob.Match(guard.Channel)
+		}) {
 			response.Guards = append(response.Guards, &apiv1.Guard{
-				Stream: pattern.JoinStream(s.name, guard.Device, guard.Channel), Threshold: guard.Threshold, Applied: guard.Applied,
+				Stream: pattern.JoinStream(s.Name, guard.Device, guard.Channel), Threshold: guard.Threshold,
+				Applied: guard.Applied,
 			})
 		}
 	}
 	return response, nil
 }
 
-func (s *site) convertLease(lease *twin.Lease) *apiv1.Lease {
-	message := &apiv1.Lease{Id: s.name + "/" + lease.ID, Bound: lease.Bound, Expiry: convertTime(lease.ExpiryMs), State: apiv1.LeaseState(lease.State) + 1}
+func (s *localSite) convertLease(lease *twin.Lease) *apiv1.Lease {
+	message := &apiv1.Lease{
+		Id: s.Name + "/" + lease.ID, Bound: lease.Bound, Expiry: convert.Time(lease.ExpiryMs),
+		State: apiv1.LeaseState(lease.State) + 1,
+	}
 	for _, stream := range lease.Streams {
-		message.Streams = append(message.Streams, pattern.JoinStream(s.name, stream.Device, stream.Channel))
+		message.Streams = append(message.Streams, pattern.JoinStream(s.Name, stream.Device, stream.Channel))
 	}
 	return message
 }
 
 // RequestLease implements TwinService.
-func (s *Server) RequestLease(ctx context.Context, request *apiv1.RequestLeaseRequest) (*apiv1.RequestLeaseResponse, error) {
-	return runCommand(ctx, s, request.Streams, &request.RequestId, siteCall[apiv1.RequestLeaseRequest, apiv1.RequestLeaseResponse]{
-		request: request, method: failover.Stub.RequestLease,
-		answer: func(ctx context.Context, local *site, t *target) (*apiv1.RequestLeaseResponse, error) {
-			command := twin.Command{RequestID: request.RequestId, Operation: twin.RequestLease, Bound: request.Bound, Duration: request.Duration.AsDuration()}
-			if err := local.execute(ctx, t, &command); err != nil {
-				return nil, err
-			}
-			// After a repeated request the stored lease, not this request, says what was granted.
-			for _, lease := range local.twin.ListLeases() {
-				if lease.ID == command.RequestID {
-					return &apiv1.RequestLeaseResponse{Lease: local.convertLease(&lease)}, nil
+func (s *Server) RequestLease(
+	ctx context.Context, request *apiv1.RequestLeaseRequest,
+) (*apiv1.RequestLeaseResponse, error) {
+	return runCommand(ctx, s, request.Streams, &request.RequestId,
+		siteCall[apiv1.RequestLeaseRequest, apiv1.RequestLeaseResponse]{
+			request: request, method: failover.Stub.RequestLease,
+			answer: func(
+				ctx context.Context, local *localSite, t *selection.Target,
+			) (*apiv1.RequestLeaseResponse, error) {
+				command := twin.Command{
+					RequestID: request.RequestId, Operation: twin.RequestLease, Bound: request.Bound,
+					Duration: request.Duration.AsDuration(),
 				}
-			}
-			return nil, newError(connect.CodeAlreadyExists, "request_id %q belongs to an earlier command", command.RequestID)
-		},
-	})
+				if err := local.execute(ctx, t, &command); err != nil {
+					return nil, err
+				}
+				// After a repeated request the stored lease, not this request, says what was granted.
+				for _, lease := range local.Twin.ListLeases() {
+					if lease.ID == command.RequestID {
+						return &apiv1.RequestLeaseResponse{Lease: local.convertLease(&lease)}, nil
+					}
+				}
+				return nil, apierror.New(connect.CodeAlreadyExists, "request_id %q belongs to an earlier command",
+					command.RequestID)
+			},
+		})
 }
 
 // ReleaseLease implements TwinService.
-func (s *Server) ReleaseLease(ctx context.Context, request *apiv1.ReleaseLeaseRequest) (*apiv1.ReleaseLeaseResponse, error) {
+func (s *Server) ReleaseLease(
+	ctx context.Context, request *apiv1.ReleaseLeaseRequest,
+) (*apiv1.ReleaseLeaseResponse, error) {
 	siteName, leaseID, found := strings.Cut(request.Id, "/")
 	if !found {
-		return nil, newError(connect.CodeInvalidArgument, "id %.300q must be a lease's id, which starts with its site and a slash", request.Id)
+		return nil, apierror.New(connect.CodeInvalidArgument,
+			"id %.300q must be a lease's id, which starts with its site and a slash", request.Id)
 	}
-	return runCommand(ctx, s, []string{siteName + "/*/*"}, &request.RequestId, siteCall[apiv1.ReleaseLeaseRequest, apiv1.ReleaseLeaseResponse]{
-		request: request, method: failover.Stub.ReleaseLease,
-		answer: func(ctx context.Context, local *site, _ *target) (*apiv1.ReleaseLeaseResponse, error) {
-			err := local.execute(ctx, nil, &twin.Command{RequestID: request.RequestId, Operation: twin.ReleaseLease, LeaseID: leaseID})
-			return &apiv1.ReleaseLeaseResponse{}, err
-		},
-	})
+	return runCommand(ctx, s, []string{siteName + "/*/*"}, &request.RequestId,
+		siteCall[apiv1.ReleaseLeaseRequest, apiv1.ReleaseLeaseResponse]{
+			request: request, method: failover.Stub.ReleaseLease,
+			answer: func(
+				ctx context.Context, local *localSite, _ *selection.Target,
+			) (*apiv1.ReleaseLeaseResponse, error) {
+				err := local.execute(ctx, nil,
+					&twin.Command{RequestID: request.RequestId, Operation: twin.ReleaseLease, LeaseID: leaseID})
+				return &apiv1.ReleaseLeaseResponse{}, err
+			},
+		})
 }
 
 // ListLeases implements TwinService.
@@ -191,9 +212,9 @@ func (s *Server) ListLeases(ctx context.Context, request *apiv1.ListLeasesReques
 	}
 	responses, unavailable, err := siteCall[apiv1.ListLeasesRequest, apiv1.ListLeasesResponse]{
 		request: request, method: failover.Stub.ListLeases,
-		answer: func(_ context.Context, local *site, _ *target) (*apiv1.ListLeasesResponse, error) {
-			response, leases := &apiv1.ListLeasesResponse{}, local.twin.ListLeases()
-			nowMs, err := local.getNowMs()
+		answer: func(_ context.Context, local *localSite, _ *selection.Target) (*apiv1.ListLeasesResponse, error) {
+			response, leases := &apiv1.ListLeasesResponse{}, local.Twin.ListLeases()
+			nowMs, err := local.GetNowMs()
 			if err != nil {
 				return nil, err
 			}
@@ -207,5 +228,7 @@ func (s *Server) ListLeases(ctx context.Context, request *apiv1.ListLeasesReques
 			return response, nil
 		},
 	}.gather(ctx, s, targets)
-	return &apiv1.ListLeasesResponse{Leases: concatenate(responses, (*apiv1.ListLeasesResponse).GetLeases), UnavailableSites: unavailable}, err
+	return &apiv1.ListLeasesResponse{
+		Leases: concatenate(responses, (*apiv1.ListLeasesResponse).GetLeases), UnavailableSites: unavailable,
+	}, err
 }

@@ -65,26 +65,27 @@ func TestClientAcceptsAGapOnlyIfNoReplicaHoldsItsCursor(t *testing.T) {
 		defer cancel()
 		var events []string
 		errFinished := errors.New("the last event has arrived")
-		err := c.NewClient(apitest.ReadToken).WatchCondition(ctx, "fenmark/a/speed > 13.2", func(update *client.ConditionUpdate) error {
-			if update.Missed != nil {
-				events = append(events, "missed")
-			} else if update.Snapshot {
-				c.Nodes[0].Stop()
-				device.Write(readings{"speed": 14.0})
-				device.Write(readings{"speed": 12.0})
-				c.Nodes[1].SetMode(site, apitest.Healthy)
-				c.Nodes[2].SetMode(site, apitest.Healthy)
-				c.Nodes[1].RestoreSnapshot(site)
-				test.prepareLastNode(c.Nodes[2])
-				return nil
-			}
-			for _, event := range update.Events {
-				if events = append(events, event.Truth.String()); event.Truth == client.False {
-					return errFinished
+		err := c.NewClient(apitest.ReadToken).WatchCondition(ctx, "fenmark/a/speed > 13.2",
+			func(update *client.ConditionUpdate) error {
+				if update.Missed != nil {
+					events = append(events, "missed")
+				} else if update.Snapshot {
+					c.Nodes[0].Stop()
+					device.Write(readings{"speed": 14.0})
+					device.Write(readings{"speed": 12.0})
+					c.Nodes[1].SetMode(site, apitest.Healthy)
+					c.Nodes[2].SetMode(site, apitest.Healthy)
+					c.Nodes[1].RestoreSnapshot(site)
+					test.prepareLastNode(c.Nodes[2])
+					return nil
 				}
-			}
-			return nil
-		})
+				for _, event := range update.Events {
+					if events = append(events, event.Truth.String()); event.Truth == client.False {
+						return errFinished
+					}
+				}
+				return nil
+			})
 		expect.Equal(t, "error", err, errFinished)
 		expect.Equal(t, "events if the last node is "+name, events, test.expected)
 	}
@@ -105,13 +106,16 @@ func TestWatchStateEqualsASnapshotAfterEveryEntry(t *testing.T) {
 		c.Advance(time.Duration(1+random.IntN(700)) * time.Millisecond)
 		device := devices[random.IntN(len(devices))]
 		encodeRow := func() []protocol.Message {
-			return device.EncodeRow(c.NowMs()-random.Int64N(2500), readings{"speed": []float64{12, 13.2, 14, math.NaN()}[random.IntN(4)]})
+			return device.EncodeRow(c.NowMs()-random.Int64N(2500), readings{
+				"speed": []float64{12, 13.2, 14, math.NaN()}[random.IntN(4)],
+			})
 		}
 		switch action := random.IntN(8); {
 		case action == 0:
 			device.Restart(channelLists[random.IntN(len(channelLists))], encodeRow()...)
 		case action < 4:
-			device.SetParameters([]schema.Priority{schema.High, schema.Low}[random.IntN(2)], schema.Parameters{Shed: action == 1})
+			device.SetParameters([]schema.Priority{schema.High, schema.Low}[random.IntN(2)],
+				schema.Parameters{Shed: action == 1})
 		default:
 			c.Commit(site, twin.Input{Messages: encodeRow()})
 		}

@@ -48,10 +48,14 @@ func TestAnyNodeAnswersForAnySite(t *testing.T) {
 
 		sum, err := stub.GetAggregate(ctx, &apiv1.GetAggregateRequest{Streams: []string{"*/*/exact"}})
 		expect.NoError(t, err)
-		expect.Equal(t, "sum, bound, mean and maximum", []float64{sum.Sum.Value, sum.Sum.Bound, sum.Mean.Value, sum.Maximum.Value}, []float64{3, 0, 1.5, 2})
+		expect.Equal(t, "sum, bound, mean and maximum", []float64{
+			sum.Sum.Value, sum.Sum.Bound, sum.Mean.Value, sum.Maximum.Value,
+		}, []float64{3, 0, 1.5, 2})
 
 		var series []string
-		for request := (&apiv1.GetHistoryRequest{Streams: []string{"*/*/exact"}, From: timestamppb.New(time.Now().Add(-time.Hour))}); ; {
+		for request := (&apiv1.GetHistoryRequest{
+			Streams: []string{"*/*/exact"}, From: timestamppb.New(time.Now().Add(-time.Hour)),
+		}); ; {
 			page, err := stub.GetHistory(ctx, request)
 			expect.NoError(t, err)
 			series = append(series, page.Series[0].Stream)
@@ -63,12 +67,15 @@ func TestAnyNodeAnswersForAnySite(t *testing.T) {
 
 		reader, total := f.NewClient(apitest.ControlToken, node.URL), 0.0
 		f.Advance(time.Millisecond)
-		expect.NoError(t, reader.ReadHistory(ctx, client.Query{Patterns: []string{"*/*/exact"}, From: time.Now().Add(-time.Hour)}, func(series *client.Series) error {
-			for _, sample := range series.Samples {
-				total += sample.Number.Float()
-			}
-			return nil
-		}))
+		expect.NoError(t,
+			reader.ReadHistory(ctx, client.Query{
+				Patterns: []string{"*/*/exact"}, From: time.Now().Add(-time.Hour),
+			}, func(series *client.Series) error {
+				for _, sample := range series.Samples {
+					total += sample.Number.Float()
+				}
+				return nil
+			}))
 		expect.Equal(t, "total of history", total, 3)
 		_, err = reader.AddGuard(t.Context(), 5, "holm/*/speed")
 		expect.NoError(t, err)
@@ -86,16 +93,22 @@ func TestMisspelledPatternOverSeveralSitesIsAnError(t *testing.T) {
 		ctx, stub := node.NewStub(apitest.ReadToken)
 		reader := f.NewClient(apitest.ReadToken, node.URL)
 		readHistory := func(patterns ...string) error {
-			return reader.ReadHistory(ctx, client.Query{Patterns: patterns, From: from}, func(*client.Series) error { return nil })
+			return reader.ReadHistory(ctx, client.Query{Patterns: patterns, From: from}, func(*client.Series) error {
+				return nil
+			})
 		}
 		expect.NoError(t, readHistory("*/mast1/exact")) // Only one of the sites has this device.
 		for _, patterns := range [][]string{{"*/*/exakt"}, {"*/*/exact", "*/wtg2/*"}} {
 			_, pageErr := stub.GetHistory(ctx, &apiv1.GetHistoryRequest{Streams: patterns, From: timestamppb.New(from)})
-			for _, err := range []error{pageErr, readHistory(patterns...), reader.NewSubscription(patterns...).Run(ctx, nil)} {
-				apitest.ExpectError(t, err, connect.CodeNotFound, patterns[len(patterns)-1]+`" matches no stream of any site`)
+			for _, err := range []error{
+				pageErr, readHistory(patterns...), reader.NewSubscription(patterns...).Run(ctx, nil),
+			} {
+				apitest.ExpectError(t, err, connect.CodeNotFound,
+					patterns[len(patterns)-1]+`" matches no stream of any site`)
 			}
 		}
-		apitest.ExpectError(t, reader.WatchCondition(ctx, "*/*/exakt > 1", nil), connect.CodeNotFound, "no stream of any site")
+		apitest.ExpectError(t, reader.WatchCondition(ctx, "*/*/exakt > 1", nil), connect.CodeNotFound,
+			"no stream of any site")
 	}
 }
 
@@ -139,7 +152,9 @@ func TestSubscriptionSpansSitesAndOutlivesAnOutageOfOne(t *testing.T) {
 	ctx, stub := f.Nodes[0].NewStub(apitest.ReadToken)
 	stream, err := stub.Subscribe(ctx, &apiv1.SubscribeRequest{Streams: []string{"*/*/exact"}})
 	expect.NoError(t, err)
-	received, elapsedUs, isOutageReported := map[string][]float64{}, int64(0), false
+	received := map[string][]float64{}
+	elapsedUs := int64(0)
+	isOutageReported := false
 	waitUntil := func(isDone func() bool) {
 		receiveUntil(t, stream, func(message *apiv1.SubscribeResponse) bool {
 			progress := message.Progress

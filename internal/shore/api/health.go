@@ -10,13 +10,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"twinsync.example/twinsync/api/twinsync/v1/twinsyncv1connect"
+	"twinsync.example/twinsync/internal/shore/api/apierror"
 )
 
 // isReady reports whether every replica on this node can serve a read now, and its gateways are connected.
 func (s *Server) isReady(ctx context.Context) bool {
 	var group errgroup.Group
 	for _, local := range s.listLocalSites() {
-		group.Go(func() error { return local.waitForQuorum(ctx) })
+		group.Go(func() error { return local.WaitForQuorum(ctx) })
 	}
 	return group.Wait() == nil && (s.isConnected == nil || s.isConnected())
 }
@@ -24,7 +25,8 @@ func (s *Server) isReady(ctx context.Context) bool {
 // serveReadiness needs no token, so it names no site.
 func (s *Server) serveReadiness(w http.ResponseWriter, r *http.Request) {
 	if !s.isReady(r.Context()) {
-		http.Error(w, "a replica on this node has no quorum, is catching up or waits for a gateway to reconnect; see twinsync status", http.StatusServiceUnavailable)
+		http.Error(w, "a replica on this node has no quorum, is catching up or waits for a gateway to reconnect; see "+
+			"twinsync status", http.StatusServiceUnavailable)
 		return
 	}
 	fmt.Fprintln(w, "ok")
@@ -37,7 +39,7 @@ type healthChecker struct {
 
 func (h healthChecker) Check(ctx context.Context, request *grpchealth.CheckRequest) (*grpchealth.CheckResponse, error) {
 	if request.Service != "" && request.Service != twinsyncv1connect.TwinServiceName {
-		return nil, newError(connect.CodeNotFound, "service %.200q is unknown", request.Service)
+		return nil, apierror.New(connect.CodeNotFound, "service %.200q is unknown", request.Service)
 	}
 	if !h.server.isReady(ctx) {
 		return &grpchealth.CheckResponse{Status: grpchealth.StatusNotServing}, nil

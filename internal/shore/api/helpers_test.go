@@ -43,7 +43,9 @@ func postJSON(t *testing.T, node *apitest.Node, token, method, body string) (rep
 }
 
 // receiveUntil returns the first message of stream that satisfies isExpected.
-func receiveUntil[Message any](t *testing.T, stream *connect.ServerStreamForClient[Message], isExpected func(*Message) bool) *Message {
+func receiveUntil[Message any](
+	t *testing.T, stream *connect.ServerStreamForClient[Message], isExpected func(*Message) bool,
+) *Message {
 	t.Helper()
 	for stream.Receive() {
 		if isExpected(stream.Msg()) {

@@ -45,7 +45,8 @@ func TestOperationalEndpoints(t *testing.T) {
 		{0, "GET", "/debug/pprof/goroutine?debug=1", apitest.AdminToken, 200, "goroutine profile"},
 		{0, "OPTIONS", twinsyncv1connect.TwinServiceGetValuesProcedure, "", 204, ""},
 	} {
-		status, body := sendRequest(t, test.method, c.Nodes[test.node].URL+test.path, "", "Authorization", "Bearer "+test.token, "Content-Type", "application/json")
+		status, body := sendRequest(t, test.method, c.Nodes[test.node].URL+test.path, "", "Authorization",
+			"Bearer "+test.token, "Content-Type", "application/json")
 		if status != test.status || !strings.Contains(body, test.text) {
 			t.Errorf("%+v: status is %d and body %.300q", test, status, body)
 		}
@@ -68,7 +69,8 @@ func TestGRPCWithReflection(t *testing.T) {
 	expect.NoError(t, err)
 
 	ctx, _ := c.Nodes[0].NewStub(apitest.ReadToken)
-	response, err := twinsyncv1connect.NewTwinServiceClient(transport, c.Nodes[0].URL, connect.WithGRPC()).GetValues(ctx, &apiv1.GetValuesRequest{Streams: []string{"*/*/speed"}})
+	response, err := twinsyncv1connect.NewTwinServiceClient(transport, c.Nodes[0].URL,
+		connect.WithGRPC()).GetValues(ctx, &apiv1.GetValuesRequest{Streams: []string{"*/*/speed"}})
 	expect.NoError(t, err)
 	expect.Equal(t, "streams", listStreams(response.Values), []string{"fenmark/wtg1/speed"})
 }
@@ -76,7 +78,8 @@ func TestGRPCWithReflection(t *testing.T) {
 func TestAlertRulesUseExportedMetrics(t *testing.T) {
 	c := apitest.New(t)
 	c.Commit(site, twin.Input{Gateways: []protocol.GatewayStatus{{Name: "gateway"}}})
-	_, metrics := sendRequest(t, http.MethodGet, c.Nodes[0].URL+"/metrics", "", "Authorization", "Bearer "+apitest.ReadToken)
+	_, metrics := sendRequest(t, http.MethodGet, c.Nodes[0].URL+"/metrics", "", "Authorization",
+		"Bearer "+apitest.ReadToken)
 	rules, err := os.ReadFile("../../../deploy/prometheus/alerts.yml")
 	expect.NoError(t, err)
 	for _, name := range regexp.MustCompile(`twinsync_\w+`).FindAllString(string(rules), -1) {

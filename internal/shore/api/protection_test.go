@@ -21,7 +21,9 @@ import (
 func describeResults(results []*apiv1.ConditionResult) (lines []string) {
 	for _, result := range results {
 		line := fmt.Sprint(strings.Split(result.Stream, "/")[1], " ", result.Truth, " ", result.Cause)
-		lines = append(lines, strings.NewReplacer("TRUTH_UNDETERMINED ", "", " CAUSE_UNSPECIFIED", "", "TRUTH_", "", "CAUSE_", "").Replace(line))
+		lines = append(lines,
+			strings.NewReplacer("TRUTH_UNDETERMINED ", "", " CAUSE_UNSPECIFIED", "", "TRUTH_", "", "CAUSE_",
+				"").Replace(line))
 	}
 	return lines
 }
@@ -35,21 +37,28 @@ func TestConditionIsUndeterminedUnlessTheWholeIntervalAgrees(t *testing.T) {
 	}
 	c.AddDevice(site, "f")
 	guarded := c.AddDevice(site, "g")
-	guarded.Parameters[schema.High] = schema.Parameters{Level: 2, Overrides: []schema.Override{{Guards: []float64{13.2}}}}
+	guarded.Parameters[schema.High] = schema.Parameters{
+		Level: 2, Overrides: []schema.Override{{Guards: []float64{13.2}}},
+	}
 	guarded.Write(readings{"speed": math.Nextafter(13.2, 14)})
 	ctx, stub := c.Nodes[0].NewStub(apitest.ReadToken)
 	response, err := stub.EvaluateCondition(ctx, &apiv1.EvaluateConditionRequest{Condition: "speed > 13.2"})
 	expect.NoError(t, err)
-	expect.Equal(t, "results", describeResults(response.Results), []string{"a STALE", "b FALSE", "c STRADDLE", "d TRUE", "e BAD_QUALITY", "f STALE", "g TRUE"})
+	expect.Equal(t, "results", describeResults(response.Results), []string{
+		"a STALE", "b FALSE", "c STRADDLE", "d TRUE", "e BAD_QUALITY", "f STALE", "g TRUE",
+	})
 }
 
 // watchCondition returns the events up to the log's current end, and the cursor there.
-func watchCondition(t *testing.T, c *apitest.Cluster, node int, cursors ...[]byte) (events []string, last *apiv1.Progress) {
+func watchCondition(
+	t *testing.T, c *apitest.Cluster, node int, cursors ...[]byte,
+) (events []string, last *apiv1.Progress) {
 	t.Helper()
 	ctx, stub := c.Nodes[node].NewStub(apitest.ReadToken)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream, err := stub.WatchCondition(ctx, &apiv1.WatchConditionRequest{Condition: "fenmark/*/speed > 13.2", Cursors: cursors})
+	stream, err := stub.WatchCondition(ctx,
+		&apiv1.WatchConditionRequest{Condition: "fenmark/*/speed > 13.2", Cursors: cursors})
 	expect.NoError(t, err)
 	replica, _ := c.Nodes[node].GetReplica(site)
 	last = receiveUntil(t, stream, func(message *apiv1.WatchConditionResponse) bool {
@@ -72,9 +81,15 @@ func TestConditionEventsDoNotDependOnWhereTheWatchResumes(t *testing.T) {
 			// One entry holds an excursion of one sample.
 			c.Advance(10 * time.Millisecond)
 			nowMs := c.NowMs()
-			c.Commit(site, twin.Input{Messages: append(a.EncodeRow(nowMs-1, readings{"speed": 14.0}), a.EncodeRow(nowMs, readings{"speed": 12.0})...)})
+			c.Commit(site, twin.Input{
+				Messages: append(a.EncodeRow(nowMs-1, readings{"speed": 14.0}),
+					a.EncodeRow(nowMs, readings{"speed": 12.0})...),
+			})
 		}, []string{"a TRUE", "a FALSE"}},
-		{func() { c.Advance(2 * time.Second); b.Write(readings{"speed": math.NaN()}) }, []string{"a STALE", "b BAD_QUALITY"}},
+		{
+			func() { c.Advance(2 * time.Second); b.Write(readings{"speed": math.NaN()}) },
+			[]string{"a STALE", "b BAD_QUALITY"},
+		},
 		{func() { c.AddDevice(site, "c").Write(readings{"speed": 13.2}) }, []string{"c STALE", "c STRADDLE"}},
 		{func() { b.SetParameters(schema.High, schema.Parameters{Shed: true}) }, []string{"b STALE"}},
 		{func() { c.Advance(2 * time.Second); a.Write(readings{"speed": 15.0}) }, []string{"c STALE", "a TRUE"}},
@@ -127,12 +142,16 @@ func TestAggregateContainsTheTruthAndNamesWeakMembers(t *testing.T) {
 	reader := c.NewClient(apitest.ReadToken)
 	a, err := reader.GetAggregate(t.Context(), "fenmark/*/power")
 	expect.NoError(t, err)
-	for estimate, expected := range map[*apiv1.Estimate][2]float64{a.Sum: {2070.5, 1.5}, a.Mean: {2070.5 / 3, 0.5}, a.Minimum: {-30.5, 0.5}, a.Maximum: {2000.75, 0.5}} {
+	for estimate, expected := range map[*apiv1.Estimate][2]float64{
+		a.Sum: {2070.5, 1.5}, a.Mean: {2070.5 / 3, 0.5}, a.Minimum: {-30.5, 0.5}, a.Maximum: {2000.75, 0.5},
+	} {
 		if math.Abs(estimate.Value-expected[0]) > estimate.Bound || math.Abs(estimate.Bound-expected[1]) > 1e-9 {
 			t.Errorf("estimate is %v, expected %v", estimate, expected)
 		}
 	}
-	expect.Equal(t, "members", []any{a.MemberCount, a.Stale, a.StaleMembers, a.BadMembers, a.OldestAsOf.AsTime().UnixMilli()},
+	expect.Equal(t, "members", []any{
+		a.MemberCount, a.Stale, a.StaleMembers, a.BadMembers, a.OldestAsOf.AsTime().UnixMilli(),
+	},
 		[]any{uint32(3), true, []string{"fenmark/a/power"}, []string{"fenmark/d/power"}, oldestMs})
 	expect.Equal(t, "fresh_for with a stale member", a.FreshFor.AsDuration(), 0)
 
@@ -146,7 +165,9 @@ func TestAggregateContainsTheTruthAndNamesWeakMembers(t *testing.T) {
 func TestLeaseIsListedAsExpiredBeforeAnEntrySaysSo(t *testing.T) {
 	c := apitest.New(t)
 	c.AddDevice(site, "a")
-	c.Commit(site, twin.Input{Gateways: []protocol.GatewayStatus{{Name: "gateway", DeviceCount: 1, LeasesAllowed: true}}})
+	c.Commit(site, twin.Input{
+		Gateways: []protocol.GatewayStatus{{Name: "gateway", DeviceCount: 1, LeasesAllowed: true}},
+	})
 	controller := c.NewClient(apitest.ControlToken)
 	_, err := controller.RequestLease(t.Context(), 0.001, time.Minute, "fenmark/a/speed")
 	expect.NoError(t, err)
@@ -174,14 +195,17 @@ func TestGuardsAndLeases(t *testing.T) {
 	}
 
 	reportCapacity := func(hasSpareCapacity bool) {
-		c.Commit(site, twin.Input{Gateways: []protocol.GatewayStatus{{Name: "gateway", DeviceCount: 2, LeasesAllowed: hasSpareCapacity}}})
+		c.Commit(site, twin.Input{
+			Gateways: []protocol.GatewayStatus{{Name: "gateway", DeviceCount: 2, LeasesAllowed: hasSpareCapacity}},
+		})
 	}
 	reportCapacity(false)
 	_, err = controller.RequestLease(ctx, 0.001, time.Minute, "fenmark/a/speed")
 	apitest.ExpectError(t, err, connect.CodeResourceExhausted, "no spare capacity")
 	reportCapacity(true)
 	for _, node := range c.Nodes {
-		reply := postJSON(t, node, apitest.ControlToken, "RequestLease", `{"streams": ["fenmark/a/speed"], "bound": 0.001, "duration": "60s", "requestId": "once"}`)
+		reply := postJSON(t, node, apitest.ControlToken, "RequestLease",
+			`{"streams": ["fenmark/a/speed"], "bound": 0.001, "duration": "60s", "requestId": "once"}`)
 		expect.Equal(t, "lease ID", reply["lease"].(map[string]any)["id"], any("fenmark/once"))
 	}
 	expect.NoError(t, controller.ReleaseLease(ctx, "fenmark/once"))

@@ -6,6 +6,8 @@ import (
 
 	"connectrpc.com/connect"
 	"golang.org/x/time/rate"
+
+	"twinsync.example/twinsync/internal/shore/api/apierror"
 )
 
 // maxRequestRate is the number of unary requests that a node takes from one token per second,
@@ -23,8 +25,9 @@ func newRateLimiter() connect.UnaryInterceptorFunc {
 				limiter, _ = limiterByHash.LoadOrStore(token.SHA256, rate.NewLimiter(maxRequestRate, maxRequestRate))
 			}
 			if !limiter.(*rate.Limiter).Allow() {
-				return nil, newError(connect.CodeResourceExhausted,
-					"token %q has exceeded %d requests a second on this node; read several streams per request, or subscribe", token.Name, maxRequestRate)
+				return nil, apierror.New(connect.CodeResourceExhausted,
+					"token %q has exceeded %d requests a second on this node; read several streams per request, "+
+						"or subscribe", token.Name, maxRequestRate)
 			}
 			return next(ctx, request)
 		}

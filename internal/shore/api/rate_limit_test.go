@@ -10,12 +10,14 @@ import (
 
 	"twinsync.example/twinsync/api/twinsync/v1/twinsyncv1connect"
 	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/shore/api/live"
 )
 
 type emptyBackend struct{}
 
-func (emptyBackend) ListSites() []Placement            { return nil }
-func (emptyBackend) GetReplica(string) (Replica, bool) { return nil, false }
+func (emptyBackend) ListSites() []Placement { return nil }
+
+func (emptyBackend) GetReplica(string) (live.Replica, bool) { return nil, false }
 
 func TestRequestRateIsLimitedPerToken(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -24,20 +26,24 @@ func TestRequestRateIsLimitedPerToken(t *testing.T) {
 			{Name: "other", SHA256: config.HashSecret("other"), Role: config.RoleRead},
 		}})
 		expectReply := func(secret string, expectedStatus int, expectedText string) {
-			request, err := http.NewRequest(http.MethodPost, twinsyncv1connect.TwinServiceListSitesProcedure, strings.NewReader("{}"))
+			request, err := http.NewRequest(http.MethodPost, twinsyncv1connect.TwinServiceListSitesProcedure,
+				strings.NewReader("{}"))
 			if err != nil {
 				t.Fatal(err)
 			}
 			request.Header.Set("Authorization", "Bearer "+secret)
 			reply := httptest.NewRecorder()
-			if s.ServeHTTP(reply, request); reply.Code != expectedStatus || !strings.Contains(reply.Body.String(), expectedText) {
-				t.Fatalf("got status %d and body %s, expected %d and %q", reply.Code, reply.Body, expectedStatus, expectedText)
+			if s.ServeHTTP(reply, request); reply.Code != expectedStatus ||
+				!strings.Contains(reply.Body.String(), expectedText) {
+				t.Fatalf("got status %d and body %s, expected %d and %q", reply.Code, reply.Body, expectedStatus,
+					expectedText)
 			}
 		}
 		for range maxRequestRate {
 			expectReply("busy", http.StatusOK, "sites")
 		}
-		expectReply("busy", http.StatusTooManyRequests, `"resource_exhausted","message":"token \"busy\" has exceeded 50000 requests a second`)
+		expectReply("busy", http.StatusTooManyRequests,
+			`"resource_exhausted","message":"token \"busy\" has exceeded 50000 requests a second`)
 		expectReply("other", http.StatusOK, "sites")
 		time.Sleep(time.Millisecond)
 		expectReply("busy", http.StatusOK, "sites")

@@ -15,11 +15,14 @@ import (
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/protocol/failover"
+	"twinsync.example/twinsync/internal/shore/api/admission"
+	"twinsync.example/twinsync/internal/shore/api/selection"
+	"twinsync.example/twinsync/internal/shore/api/subscription"
 )
 
 // streamLimits bounds the resources that the open calls of one kind hold.
 type streamLimits struct {
-	slots       *limiter
+	slots       *admission.Limiter
 	sendTimeout time.Duration
 }
 
@@ -29,7 +32,7 @@ func serveStream[Message any](
 	ctx context.Context, s *Server, limits streamLimits, site string, stream *connect.ServerStream[Message],
 	serve func(ctx context.Context, send func(*Message) error) error,
 ) error {
-	release, err := limits.slots.acquire(ctx, site, 1, 0)
+	release, err := limits.slots.Acquire(ctx, site, 1, 0)
 	if err != nil {
 		return err
 	}
@@ -53,7 +56,7 @@ func serveStream[Message any](
 			}
 			checkedTokens = tokens
 		}
-		if err := s.admission.admitEncoding(ctx); err != nil {
+		if err := s.admitEncoding(ctx); err != nil {
 			return err
 		}
 		// Without deadline support, the subscriber is merely never disconnected.
@@ -61,7 +64,8 @@ func serveStream[Message any](
 		return stream.Send(message)
 	})
 	if errors.Is(err, os.ErrDeadlineExceeded) {
-		s.logger.Warn("disconnected a client that stopped reading", "token", c.token.Name, "address", stream.Conn().Peer().Addr, "timeout", limits.sendTimeout)
+		s.logger.Warn("disconnected a client that stopped reading", "token", c.token.Name,
+			"address", stream.Conn().Peer().Addr, "timeout", limits.sendTimeout)
 	}
 	if err != nil && s.lifetime.Err() != nil {
 		return newShutdownError()
@@ -76,7 +80,7 @@ type relay[Request, Message any] struct {
 	patterns    []string
 	requestHash uint64
 	// newFeed serves a site from a local replica, with coalesceInterval.
-	newFeed          func(*site, *target) feed[Message]
+	newFeed          func(*localSite, *selection.Target) subscription.Feed[Message]
 	coalesceInterval time.Duration
 	// method and newRequest forward a site to another node.
 	method     failover.StreamMethod[Request, Message]
@@ -86,31 +90,32 @@ type relay[Request, Message any] struct {
 	getProgress func(*Message) *apiv1.Progress
 }
 
-func (r *relay[Request, Message]) serve(ctx context.Context, targets []*target, cursors [][]byte, stream *connect.ServerStream[Message]) error {
-	cursorBySite := map[string][]byte{}
-	for _, data := range cursors {
-		parsed, err := parseCursor(data, r.requestHash)
-		if err != nil {
-			return err
-		}
-		cursorBySite[parsed.site] = data
+func (r *relay[Request, Message]) serve(
+	ctx context.Context, targets []*selection.Target, cursors [][]byte, stream *connect.ServerStream[Message],
+) error {
+	cursorBySite, err := subscription.GroupCursors(cursors, r.requestHash)
+	if err != nil {
+		return err
 	}
-	return serveStream(ctx, r.server, r.server.subscriptions, getQueueName(targets), stream, func(ctx context.Context, send func(*Message) error) error {
-		group, ctx := errgroup.WithContext(ctx)
-		if len(cursors) == 0 {
-			// The sites do not wait for the check, because an unavailable one delays it.
-			group.Go(func() error { return r.server.checkSpanningPatterns(ctx, r.patterns) })
-		}
-		for _, t := range targets {
-			group.Go(func() error { return r.followSite(ctx, t, cursorBySite[t.Site], len(targets) > 1, send) })
-		}
-		return group.Wait()
-	})
+	return serveStream(ctx, r.server, r.server.subscriptions, getQueueName(targets), stream,
+		func(ctx context.Context, send func(*Message) error) error {
+			group, ctx := errgroup.WithContext(ctx)
+			if len(cursors) == 0 {
+				// The sites do not wait for the check, because an unavailable one delays it.
+				group.Go(func() error { return r.server.checkSpanningPatterns(ctx, r.patterns) })
+			}
+			for _, t := range targets {
+				group.Go(func() error { return r.followSite(ctx, t, cursorBySite[t.Site], len(targets) > 1, send) })
+			}
+			return group.Wait()
+		})
 }
 
 // followSite relays one site. While the site is unavailable, a stream that has other sites says
 // so and continues; any other stream ends, so that its client tries another node.
-func (r *relay[Request, Message]) followSite(ctx context.Context, t *target, cursor []byte, hasOtherSites bool, send func(*Message) error) error {
+func (r *relay[Request, Message]) followSite(
+	ctx context.Context, t *selection.Target, cursor []byte, hasOtherSites bool, send func(*Message) error,
+) error {
 	isOutageReported := false
 	sendAndTrack := func(message *Message) error {
 		progress := r.getProgress(message)
@@ -131,40 +136,32 @@ func (r *relay[Request, Message]) followSite(ctx context.Context, t *target, cur
 		}
 		if !isOutageReported {
 			isOutageReported = true
-			if err := send(r.newMessage(&apiv1.Progress{Site: t.Site, Unavailable: failover.GetMessage(err)})); err != nil {
+			if err := send(r.newMessage(&apiv1.Progress{
+				Site: t.Site, Unavailable: failover.GetMessage(err),
+			})); err != nil {
 				return err
 			}
 		}
 		if err := failover.WaitToRetry(ctx); err != nil {
 			return err
 		}
-		// The site may have moved.
-		for _, placement := range r.server.backend.ListSites() {
-			if placement.Site == t.Site {
-				t.Placement = placement
-			}
-		}
 	}
 }
 
-func (r *relay[Request, Message]) serveLocally(ctx context.Context, local *site, t *target, encodedCursor []byte, send func(*Message) error) error {
-	var previous *cursor
-	if encodedCursor != nil {
-		var err error
-		if previous, err = parseCursor(encodedCursor, r.requestHash); err != nil {
-			return err
-		}
+func (r *relay[Request, Message]) serveLocally(
+	ctx context.Context, local *localSite, t *selection.Target, encodedCursor []byte, send func(*Message) error,
+) error {
+	s := &subscription.Session[Message]{
+		Site: local.subscriptions, Target: t, Feed: r.newFeed(local, t), CoalesceInterval: r.coalesceInterval,
+		ReceivedAt: getCaller(ctx).receivedAt, Send: send, RequestHash: r.requestHash,
 	}
-	s := &session[Message]{
-		site: local, target: t, feed: r.newFeed(local, t), coalesceInterval: r.coalesceInterval,
-		receivedAt: getCaller(ctx).receivedAt, send: send, cursor: cursor{site: t.Site, requestHash: r.requestHash},
-	}
-	defer s.feed.close()
-	return s.run(ctx, previous)
+	return s.Run(ctx, encodedCursor)
 }
 
 // forward relays the site from its nodes until all of them fail. send advances *cursor.
-func (r *relay[Request, Message]) forward(ctx context.Context, t *target, cursor *[]byte, send func(*Message) error) error {
+func (r *relay[Request, Message]) forward(
+	ctx context.Context, t *selection.Target, cursor *[]byte, send func(*Message) error,
+) error {
 	ctx, pool, err := r.server.prepareForward(ctx, t)
 	if err != nil {
 		return err

@@ -15,24 +15,20 @@ import (
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/internal/protocol/failover"
 	"twinsync.example/twinsync/internal/schema/pattern"
+	"twinsync.example/twinsync/internal/shore/api/admission"
+	"twinsync.example/twinsync/internal/shore/api/apierror"
+	"twinsync.example/twinsync/internal/shore/api/live"
+	"twinsync.example/twinsync/internal/shore/api/selection"
 )
 
-// target is one site's part of a request.
-type target struct {
-	Placement
-	patterns []pattern.Pattern
-	// required holds the patterns that select no other site, so they must match a stream here.
-	required []pattern.Pattern
-}
-
 // findTargets validates a request's patterns and splits them by site.
-func (s *Server) findTargets(ctx context.Context, texts []string) ([]*target, error) {
+func (s *Server) findTargets(ctx context.Context, texts []string) ([]*selection.Target, error) {
 	patterns, err := pattern.ParseList(texts)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	c, placements := getCaller(ctx), s.backend.ListSites()
-	var targets []*target
+	var targets []*selection.Target
 	for _, p := range patterns {
 		matches, err := matchSites(c, placements, p.Site)
 		if err != nil {
@@ -42,18 +38,20 @@ func (s *Server) findTargets(ctx context.Context, texts []string) ([]*target, er
 			if c.site != "" && c.site != placement.Site {
 				continue
 			}
-			index, found := slices.BinarySearchFunc(targets, placement.Site, func(t *target, site string) int { return cmp.Compare(t.Site, site) })
+			index, found := slices.BinarySearchFunc(targets, placement.Site,
+				func(t *selection.Target, site string) int { return cmp.Compare(t.Site, site) })
 			if !found {
-				targets = slices.Insert(targets, index, &target{Placement: placement})
+				targets = slices.Insert(targets, index, &selection.Target{Site: placement.Site})
 			}
 			t := targets[index]
-			if t.patterns = append(t.patterns, p); len(matches) == 1 {
-				t.required = append(t.required, p)
+			if t.Patterns = append(t.Patterns, p); len(matches) == 1 {
+				t.Required = append(t.Required, p)
 			}
 		}
 	}
 	if len(targets) == 0 {
-		return nil, newError(connect.CodeNotFound, "no pattern selects site %q of the header %s", c.site, publicapi.SiteHeader)
+		return nil, apierror.New(connect.CodeNotFound, "no pattern selects site %q of the header %s", c.site,
+			publicapi.SiteHeader)
 	}
 	return targets, nil
 }
@@ -61,7 +59,7 @@ func (s *Server) findTargets(ctx context.Context, texts []string) ([]*target, er
 // matchSites returns the sites within the caller's scope that match glob: at least one.
 func matchSites(c *caller, placements []Placement, glob pattern.Glob) ([]Placement, error) {
 	if glob.IsLiteral() && !c.mayAccess(string(glob)) {
-		return nil, newError(connect.CodePermissionDenied, "token %q has no access to site %q", c.token.Name, glob)
+		return nil, apierror.New(connect.CodePermissionDenied, "token %q has no access to site %q", c.token.Name, glob)
 	}
 	var matches []Placement
 	for _, placement := range placements {
@@ -70,18 +68,18 @@ func matchSites(c *caller, placements []Placement, glob pattern.Glob) ([]Placeme
 		}
 	}
 	if len(matches) == 0 {
-		return nil, newError(connect.CodeNotFound, "no site matches %q; ListSites returns the sites", glob)
+		return nil, apierror.New(connect.CodeNotFound, "no site matches %q; ListSites returns the sites", glob)
 	}
 	return matches, nil
 }
 
 // findSiteTargets is findTargets for a request that names sites; "" selects all of them.
-func (s *Server) findSiteTargets(ctx context.Context, site string) ([]*target, error) {
+func (s *Server) findSiteTargets(ctx context.Context, site string) ([]*selection.Target, error) {
 	return s.findTargets(ctx, []string{cmp.Or(site, "*") + "/*/*"})
 }
 
 // findOptionalTargets is findTargets for a request in which no pattern selects every stream.
-func (s *Server) findOptionalTargets(ctx context.Context, texts []string) ([]*target, error) {
+func (s *Server) findOptionalTargets(ctx context.Context, texts []string) ([]*selection.Target, error) {
 	if len(texts) == 0 {
 		return s.findSiteTargets(ctx, "")
 	}
@@ -89,16 +87,26 @@ func (s *Server) findOptionalTargets(ctx context.Context, texts []string) ([]*ta
 }
 
 // findSingleTarget is findTargets for a request that cannot span sites.
-func (s *Server) findSingleTarget(ctx context.Context, texts []string) (*target, error) {
+func (s *Server) findSingleTarget(ctx context.Context, texts []string) (*selection.Target, error) {
 	targets, err := s.findTargets(ctx, texts)
 	if err != nil {
 		return nil, err
 	}
 	if len(targets) > 1 {
-		return nil, newError(connect.CodeInvalidArgument, "the patterns select the sites %q and %q; this method takes one site per request",
+		return nil, apierror.New(connect.CodeInvalidArgument,
+			"the patterns select the sites %q and %q; this method takes one site per request",
 			targets[0].Site, targets[1].Site)
 	}
 	return targets[0], nil
+}
+
+func (s *Server) getSiteURLs(site string) []string {
+	for _, placement := range s.backend.ListSites() {
+		if placement.Site == site {
+			return placement.URLs
+		}
+	}
+	return nil
 }
 
 // forwarder holds the connections to one site's nodes, and remembers which of them answers.
@@ -108,19 +116,21 @@ type forwarder struct {
 }
 
 // prepareForward returns the nodes that host t's site and the context for requests to them.
-func (s *Server) prepareForward(ctx context.Context, t *target) (context.Context, *failover.Pool, error) {
-	c := getCaller(ctx)
-	if c.isForwarded || len(t.URLs) == 0 {
-		return nil, nil, newError(connect.CodeUnavailable, "this node has no replica of site %q", t.Site)
+func (s *Server) prepareForward(ctx context.Context, t *selection.Target) (context.Context, *failover.Pool, error) {
+	c, urls := getCaller(ctx), s.getSiteURLs(t.Site)
+	if c.isForwarded || len(urls) == 0 {
+		return nil, nil, apierror.New(connect.CodeUnavailable, "this node has no replica of site %q", t.Site)
 	}
 	cached, _ := s.forwarders.Load(t.Site)
 	f, _ := cached.(*forwarder)
-	if f == nil || !slices.Equal(f.urls, t.URLs) {
-		first := rand.IntN(len(t.URLs))
-		f = &forwarder{urls: t.URLs, pool: failover.NewPool(s.transport, slices.Concat(t.URLs[first:], t.URLs[:first]))}
+	if f == nil || !slices.Equal(f.urls, urls) {
+		first := rand.IntN(len(urls))
+		f = &forwarder{urls: urls, pool: failover.NewPool(s.transport, slices.Concat(urls[first:], urls[:first]))}
 		s.forwarders.Store(t.Site, f)
 	}
-	return failover.WithHeader(ctx, http.Header{"Authorization": {c.authorization}, publicapi.SiteHeader: {t.Site}, forwardedHeader: {"1"}}), f.pool, nil
+	return failover.WithHeader(ctx, http.Header{
+		"Authorization": {c.authorization}, publicapi.SiteHeader: {t.Site}, forwardedHeader: {"1"},
+	}), f.pool, nil
 }
 
 // callKind determines what precedes the answer to a siteCall.
@@ -141,16 +151,16 @@ const (
 type siteCall[Request, Response any] struct {
 	request *Request
 	// answer serves it from a replica on this node; method forwards it to another node.
-	answer func(context.Context, *site, *target) (*Response, error)
+	answer func(context.Context, *localSite, *selection.Target) (*Response, error)
 	method failover.Method[Request, Response]
 	kind   callKind
 }
 
-func (c siteCall[Request, Response]) run(ctx context.Context, s *Server, t *target) (*Response, error) {
+func (c siteCall[Request, Response]) run(ctx context.Context, s *Server, t *selection.Target) (*Response, error) {
 	streamCount := estimateStreamCount(t)
 	isSmallRead := c.kind == liveCall && streamCount <= largeStreamCount
 	if isSmallRead {
-		release, err := s.admission.smallReads.admit(ctx, t.Site, 1+streamCount/streamsPerSlot)
+		release, err := s.admission.SmallReads.Admit(ctx, t.Site, 1+streamCount/admission.StreamsPerSlot)
 		if err != nil {
 			return nil, err
 		}
@@ -163,21 +173,21 @@ func (c siteCall[Request, Response]) run(ctx context.Context, s *Server, t *targ
 	case c.kind == historyCall || c.kind == controlCall:
 		return c.answer(ctx, local, t)
 	}
-	if err := local.waitForQuorum(ctx); err != nil {
+	if err := local.WaitForQuorum(ctx); err != nil {
 		return nil, err
 	}
 	if isSmallRead {
 		return c.answer(ctx, local, t)
 	}
 	var response *Response
-	err := local.runOnCore(ctx, func() (err error) {
+	err := s.admission.RunOnCore(ctx, t.Site, func() (err error) {
 		response, err = c.answer(ctx, local, t)
 		return err
 	})
 	return response, err
 }
 
-func (c siteCall[Request, Response]) forward(ctx context.Context, s *Server, t *target) (*Response, error) {
+func (c siteCall[Request, Response]) forward(ctx context.Context, s *Server, t *selection.Target) (*Response, error) {
 	ctx, pool, err := s.prepareForward(ctx, t)
 	if err != nil {
 		return nil, err
@@ -186,14 +196,16 @@ func (c siteCall[Request, Response]) forward(ctx context.Context, s *Server, t *
 	if c.kind == logCall || c.kind == historyCall {
 		hedgeDelay = failover.QueryTimeout
 	}
-	ctx, cancel := context.WithTimeout(ctx, time.Duration(len(t.URLs))*(hedgeDelay+barrierTimeout))
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(len(s.getSiteURLs(t.Site)))*(hedgeDelay+live.BarrierTimeout))
 	defer cancel()
 	return failover.Call(ctx, pool, hedgeDelay, c.method, c.request)
 }
 
 // gather runs the call on all targets at once and returns the responses in their order. It
 // reports unavailable sites beside the others' responses, unless no site answered.
-func (c siteCall[Request, Response]) gather(ctx context.Context, s *Server, targets []*target) ([]*Response, []*apiv1.SiteError, error) {
+func (c siteCall[Request, Response]) gather(
+	ctx context.Context, s *Server, targets []*selection.Target,
+) ([]*Response, []*apiv1.SiteError, error) {
 	responses, failures := make([]*Response, len(targets)), make([]error, len(targets))
 	var group sync.WaitGroup
 	for index := 1; index < len(targets); index++ {
@@ -211,7 +223,8 @@ func (c siteCall[Request, Response]) gather(ctx context.Context, s *Server, targ
 		case !failover.IsUnavailable(err) || len(unavailable) == len(targets)-1:
 			return nil, nil, err
 		default:
-			unavailable = append(unavailable, &apiv1.SiteError{Site: targets[index].Site, Reason: failover.GetMessage(err)})
+			unavailable = append(unavailable,
+				&apiv1.SiteError{Site: targets[index].Site, Reason: failover.GetMessage(err)})
 		}
 	}
 	return answered, unavailable, nil
@@ -231,9 +244,18 @@ func concatenate[Response, Element any](responses []*Response, getList func(*Res
 }
 
 // checkMatched fails if a request that spans sites selected no stream on any of them.
-func checkMatched(streamCount int, targets []*target, unavailable []*apiv1.SiteError) error {
+func checkMatched(streamCount int, targets []*selection.Target, unavailable []*apiv1.SiteError) error {
 	if streamCount == 0 && len(targets) > 1 && len(unavailable) == 0 {
-		return newNoMatchError(targets[0].patterns[0])
+		return newNoMatchError(targets[0].Patterns[0])
 	}
 	return nil
+}
+
+// answerLive adapts a read of the twin's present state to siteCall.answer.
+func answerLive[Response any](
+	read func(*live.Site, *selection.Target) (*Response, error),
+) func(context.Context, *localSite, *selection.Target) (*Response, error) {
+	return func(_ context.Context, local *localSite, t *selection.Target) (*Response, error) {
+		return read(local.Site, t)
+	}
 }

@@ -30,7 +30,10 @@ func TestEveryMethodNeedsAToken(t *testing.T) {
 	node := apitest.New(t).Nodes[0]
 	methods := apiv1.File_twinsync_v1_service_proto.Services().Get(0).Methods()
 	for index := range methods.Len() {
-		for _, authorization := range []string{"", "Bearer ", "Bearer wrong", "Basic " + apitest.AdminToken, "Bearer " + config.HashSecret(apitest.AdminToken)} {
+		for _, authorization := range []string{
+			"", "Bearer ", "Bearer wrong", "Basic " + apitest.AdminToken,
+			"Bearer " + config.HashSecret(apitest.AdminToken),
+		} {
 			url := node.URL + "/twinsync.v1.TwinService/" + string(methods.Get(index).Name())
 			status, _ := sendRequest(t, http.MethodPost, url, "{}", "Authorization", authorization)
 			expect.Equal(t, url+" with "+authorization, status, http.StatusUnauthorized)
@@ -46,9 +49,11 @@ func TestCommandsNeedTheControlRole(t *testing.T) {
 		"AddGuard": guard, "RemoveGuard": guard, "ReleaseLease": `{"id": "fenmark/x"}`,
 		"RequestLease": `{"streams": ["fenmark/wtg1/speed"], "bound": 0.01, "duration": "1s"}`,
 	} {
-		expect.Equal(t, method, postJSON(t, c.Nodes[0], apitest.ReadToken, method, body)["code"], any("permission_denied"))
+		expect.Equal(t, method, postJSON(t, c.Nodes[0], apitest.ReadToken, method, body)["code"],
+			any("permission_denied"))
 	}
-	expect.Equal(t, "reply", postJSON(t, c.Nodes[0], apitest.ControlToken, "AddGuard", guard), map[string]any{"streamCount": 1.0})
+	expect.Equal(t, "reply", postJSON(t, c.Nodes[0], apitest.ControlToken, "AddGuard", guard),
+		map[string]any{"streamCount": 1.0})
 }
 
 func TestScopedTokenSeesOnlyItsSites(t *testing.T) {
@@ -68,7 +73,10 @@ func TestScopedTokenSeesOnlyItsSites(t *testing.T) {
 		expect.NoError(t, err)
 		expect.Equal(t, "site count", len(sites.Sites), 1)
 
-		ctx = failover.WithHeader(ctx, http.Header{"Authorization": {"Bearer " + apitest.ScopedToken}, publicapi.SiteHeader: {"holm"}, "Twinsync-Forwarded": {"1"}})
+		ctx = failover.WithHeader(ctx, http.Header{
+			"Authorization": {"Bearer " + apitest.ScopedToken}, publicapi.SiteHeader: {"holm"},
+			"Twinsync-Forwarded": {"1"},
+		})
 		_, err = stub.GetValues(ctx, &apiv1.GetValuesRequest{Streams: []string{"*/*/*"}})
 		apitest.ExpectError(t, err, connect.CodeNotFound, "holm")
 	}
@@ -96,7 +104,8 @@ func TestAPIOffLoopbackRequiresTLS(t *testing.T) {
 		expect.NoError(t, err)
 		return listener
 	}
-	apitest.ExpectError(t, api.New(options).Serve(disguisedListener{listen()}, nil), connect.CodeUnknown, "requires TLS")
+	apitest.ExpectError(t, api.New(options).Serve(disguisedListener{listen()}, nil), connect.CodeUnknown,
+		"requires TLS")
 
 	authority, _, err := pki.NewAuthority()
 	expect.NoError(t, err)
@@ -104,12 +113,18 @@ func TestAPIOffLoopbackRequiresTLS(t *testing.T) {
 	expect.NoError(t, err)
 	credential, err := pki.Parse(text)
 	expect.NoError(t, err)
-	s, listener, served := api.New(options), listen(), make(chan error, 1)
+	s := api.New(options)
+	listener := listen()
+	served := make(chan error, 1)
 	go func() {
-		served <- s.Serve(disguisedListener{listener}, &tls.Config{Certificates: []tls.Certificate{credential.Certificate}})
+		served <- s.Serve(disguisedListener{listener},
+			&tls.Config{Certificates: []tls.Certificate{credential.Certificate}})
 	}()
 	for roots, isTrusted := range map[*x509.CertPool]bool{credential.Roots: true, x509.NewCertPool(): false} {
-		reader, err := client.New(client.Options{URLs: []string{"https://" + listener.Addr().String()}, Token: apitest.ReadToken, TLSConfig: &tls.Config{RootCAs: roots}})
+		reader, err := client.New(client.Options{
+			URLs: []string{"https://" + listener.Addr().String()}, Token: apitest.ReadToken,
+			TLSConfig: &tls.Config{RootCAs: roots},
+		})
 		expect.NoError(t, err)
 		_, err = reader.ListSites(t.Context())
 		reader.Close()
@@ -129,7 +144,8 @@ func TestUnreadLargeRepliesYieldTheirSlots(t *testing.T) {
 	for index := range 8 {
 		c.AddDevice(site, fmt.Sprintf("%0128d", index), channels...)
 	}
-	expect.Equal(t, "an abort for a small read or another site", readBehindUnreadReplies(t, c, "fenmark/*/"+channels[0].Name, "holm/*/*"), false)
+	expect.Equal(t, "an abort for a small read or another site",
+		readBehindUnreadReplies(t, c, "fenmark/*/"+channels[0].Name, "holm/*/*"), false)
 	expect.Equal(t, "an abort for a large read", readBehindUnreadReplies(t, c, "fenmark/*/*0000"), true)
 }
 
@@ -138,7 +154,8 @@ func readBehindUnreadReplies(t *testing.T, c *apitest.Cluster, patterns ...strin
 	// Each reply takes 18 MB, far more than the socket buffers, and nobody reads it.
 	var unread []io.ReadCloser
 	for range 8 {
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, c.Nodes[0].URL+twinsyncv1connect.TwinServiceGetValuesProcedure,
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost,
+			c.Nodes[0].URL+twinsyncv1connect.TwinServiceGetValuesProcedure,
 			strings.NewReader(`{"streams": ["fenmark/*/*"]}`))
 		expect.NoError(t, err)
 		request.Header.Set("Authorization", "Bearer "+apitest.ReadToken)

@@ -1,5 +1,5 @@
-// Package api serves the twinsync.v1 API, health endpoints and metrics from one shore node.
-// It answers from the node's own replicas and forwards requests for other sites.
+// Package api serves the twinsync.v1 API, health endpoints and metrics from one shore node. It authenticates and
+// routes each request: its subpackages answer from the node's own replicas, and other sites are forwarded.
 package api
 
 import (
@@ -26,6 +26,10 @@ import (
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/protocol/failover"
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/api/admission"
+	"twinsync.example/twinsync/internal/shore/api/apierror"
+	"twinsync.example/twinsync/internal/shore/api/jsoncodec"
+	"twinsync.example/twinsync/internal/shore/api/live"
 )
 
 // Limits on requests. docs/api.md lists them with those of the single methods.
@@ -33,14 +37,10 @@ const (
 	maxRequestSize = 1 << 20
 	maxHeaderSize  = 64 << 10
 	readTimeout    = 30 * time.Second
-	// replyTimeout limits a unary request.
-	replyTimeout = time.Minute
 	// sendTimeout disconnects a client that accepts no data. A history stream gets less, because
 	// it pins a view of the store.
 	sendTimeout        = 2 * time.Minute
 	historySendTimeout = 15 * time.Second
-	// barrierTimeout is above an election, so a read usually waits through one.
-	barrierTimeout = time.Second
 
 	// These limit one site's open streams. The node takes half as many again, for the other sites.
 	maxSubscriptionCount  = 4096
@@ -84,17 +84,24 @@ type Server struct {
 	sites, forwarders sync.Map
 
 	subscriptions, historyStreams streamLimits
-	admission                     admission
+	admission                     admission.Controller
 }
 
 // New returns a server that is ready to serve.
 func New(options Options) *Server {
 	s := &Server{
-		backend: options.Backend, isConnected: options.IsConnected, lagLimits: cmp.Or(options.LagLimits, schema.DefaultLagLimits()),
-		logger: cmp.Or(options.Logger, slog.Default()), mux: http.NewServeMux(), transport: failover.NewTransport(options.ForwardTLS),
-		subscriptions:  streamLimits{newLimiter("subscriptions", maxSubscriptionCount, maxSubscriptionCount*3/2), sendTimeout},
-		historyStreams: streamLimits{newLimiter("history streams", maxHistoryStreamCount, maxHistoryStreamCount*3/2), historySendTimeout},
-		admission:      newAdmission(),
+		backend: options.Backend, isConnected: options.IsConnected,
+		lagLimits: cmp.Or(options.LagLimits, schema.DefaultLagLimits()),
+		logger:    cmp.Or(options.Logger, slog.Default()), mux: http.NewServeMux(),
+		transport: failover.NewTransport(options.ForwardTLS),
+		subscriptions: streamLimits{
+			admission.NewLimiter("subscriptions", maxSubscriptionCount, maxSubscriptionCount*3/2), sendTimeout,
+		},
+		historyStreams: streamLimits{
+			admission.NewLimiter("history streams", maxHistoryStreamCount, maxHistoryStreamCount*3/2),
+			historySendTimeout,
+		},
+		admission: admission.New(),
 	}
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	s.metrics = newMetrics(s)
@@ -106,8 +113,13 @@ func New(options Options) *Server {
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
 	s.http = &http.Server{
-		Handler: s, Protocols: protocols, ReadTimeout: readTimeout, WriteTimeout: replyTimeout, IdleTimeout: 2 * time.Minute,
-		MaxHeaderBytes: maxHeaderSize, ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
+		Handler:        s,
+		Protocols:      protocols,
+		ReadTimeout:    readTimeout,
+		WriteTimeout:   admission.RequestTimeout,
+		IdleTimeout:    2 * time.Minute,
+		MaxHeaderBytes: maxHeaderSize,
+		ErrorLog:       slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
 		// A stream's write deadline has no effect while its whole HTTP/2 connection is blocked.
 		HTTP2: &http.HTTP2Config{WriteByteTimeout: sendTimeout},
 	}
@@ -116,9 +128,11 @@ func New(options Options) *Server {
 
 func (s *Server) addRoutes(fallback http.Handler) {
 	// Replies are not compressed: gzip would take longer than building them.
-	options := connect.WithHandlerOptions(connect.WithReadMaxBytes(maxRequestSize), connect.WithCompressMinBytes(math.MaxInt),
-		connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")))
-	path, handler := twinsyncv1connect.NewTwinServiceHandler(s, options, connect.WithInterceptors(s.metrics.newInterceptor(), newRateLimiter(), s.admission.newInterceptor()))
+	options := connect.WithHandlerOptions(connect.WithReadMaxBytes(maxRequestSize),
+		connect.WithCompressMinBytes(math.MaxInt),
+		connect.WithCodec(jsoncodec.Codec("json")), connect.WithCodec(jsoncodec.Codec("json; charset=utf-8")))
+	path, handler := twinsyncv1connect.NewTwinServiceHandler(s, options,
+		connect.WithInterceptors(s.metrics.newInterceptor(), newRateLimiter(), s.newEncodingInterceptor()))
 	s.mux.Handle(path, adaptToScripts(s.RequireRole(config.RoleRead, handler)))
 
 	reflector := grpcreflect.NewStaticReflector(twinsyncv1connect.TwinServiceName, grpchealth.HealthV1ServiceName)
@@ -127,8 +141,12 @@ func (s *Server) addRoutes(fallback http.Handler) {
 	s.mux.Handle(grpchealth.NewHandler(healthChecker{s}, options))
 	s.mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	s.mux.HandleFunc("GET /readyz", s.serveReadiness)
-	s.mux.Handle("GET /metrics", s.RequireRole(config.RoleRead, requireAllSites(promhttp.HandlerFor(s.metrics.registry, promhttp.HandlerOpts{}))))
-	for name, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
+	s.mux.Handle("GET /metrics",
+		s.RequireRole(config.RoleRead,
+			requireAllSites(promhttp.HandlerFor(s.metrics.registry, promhttp.HandlerOpts{}))))
+	for name, handler := range map[string]http.HandlerFunc{
+		"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace,
+	} {
 		s.mux.Handle("GET /debug/pprof/"+name, s.RequireRole(config.RoleAdmin, requireAllSites(handler)))
 	}
 	if fallback != nil {
@@ -150,7 +168,8 @@ func adaptToScripts(next http.Handler) http.Handler {
 			w.WriteHeader(http.StatusNoContent)
 			return
 		}
-		if contentType := r.Header.Get("Content-Type"); contentType == "" || contentType == "application/x-www-form-urlencoded" {
+		if contentType := r.Header.Get("Content-Type"); contentType == "" ||
+			contentType == "application/x-www-form-urlencoded" {
 			r.Header.Set("Content-Type", "application/json")
 		}
 		next.ServeHTTP(w, r)
@@ -175,7 +194,8 @@ func (s *Server) Serve(listener net.Listener, tlsConfig *tls.Config) error {
 		tlsConfig.NextProtos = []string{"h2", "http/1.1"}
 		listener = tls.NewListener(listener, tlsConfig)
 	} else if address, isTCP := listener.Addr().(*net.TCPAddr); !isTCP || !address.IP.IsLoopback() {
-		return errors.Join(fmt.Errorf("the API address %v is not on loopback, so it requires TLS", listener.Addr()), listener.Close())
+		return errors.Join(fmt.Errorf("the API address %v is not on loopback, so it requires TLS", listener.Addr()),
+			listener.Close())
 	}
 	if err := s.http.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err
@@ -187,7 +207,7 @@ func (s *Server) Serve(listener net.Listener, tlsConfig *tls.Config) error {
 // short time to finish. When it returns, no request uses the Backend.
 func (s *Server) Shutdown(ctx context.Context) (err error) {
 	s.endLifetime()
-	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
+	ctx, cancel := context.WithTimeout(ctx, live.BarrierTimeout)
 	defer cancel()
 	if s.http.Shutdown(ctx) != nil {
 		err = s.http.Close()
@@ -198,8 +218,6 @@ func (s *Server) Shutdown(ctx context.Context) (err error) {
 	return err
 }
 
-func newShutdownError() error { return newError(connect.CodeUnavailable, "this node is shutting down") }
-
-func newError(code connect.Code, format string, arguments ...any) error {
-	return connect.NewError(code, fmt.Errorf(format, arguments...))
+func newShutdownError() error {
+	return apierror.New(connect.CodeUnavailable, "this node is shutting down")
 }

@@ -46,12 +46,15 @@ func (w stalledWriter) Write(data []byte) (int, error) {
 }
 
 // startStalledClients returns once clientCount requests are blocked in their first write.
-func startStalledClients(t *testing.T, node *apitest.Node, clientCount int32, method, contentType string, body []byte) *stalledClients {
+func startStalledClients(
+	t *testing.T, node *apitest.Node, clientCount int32, method, contentType string, body []byte,
+) *stalledClients {
 	clients := &stalledClients{resumed: make(chan struct{})}
 	clients.resume = sync.OnceFunc(func() { close(clients.resumed); clients.handlers.Wait() })
 	t.Cleanup(clients.resume)
 	for range clientCount {
-		request := httptest.NewRequestWithContext(context.Background(), http.MethodPost, "/twinsync.v1.TwinService/"+method, bytes.NewReader(body))
+		request := httptest.NewRequestWithContext(context.Background(), http.MethodPost,
+			"/twinsync.v1.TwinService/"+method, bytes.NewReader(body))
 		request.Header = http.Header{"Authorization": {"Bearer " + apitest.ReadToken}, "Content-Type": {contentType}}
 		writer := stalledWriter{httptest.NewRecorder(), clients}
 		clients.replies = append(clients.replies, writer.ResponseRecorder)
@@ -68,12 +71,16 @@ const counterRowCount = 50_000
 
 // writeCounters gives the channels x and y the values from 0 to counterRowCount-1, and returns the first time.
 func writeCounters(c *apitest.Cluster) *timestamppb.Timestamp {
-	device := c.AddDevice(site, "wtg1", schema.Channel{Name: "x", Kind: schema.Uint}, schema.Channel{Name: "y", Kind: schema.Uint})
+	device := c.AddDevice(site, "wtg1", schema.Channel{Name: "x", Kind: schema.Uint},
+		schema.Channel{Name: "y", Kind: schema.Uint})
 	startMs, rows := c.NowMs(), schema.Block{Width: 2}
 	c.Advance(time.Minute)
 	for row := range int64(counterRowCount) {
 		qualities, values := rows.AppendRow(startMs + row)
-		qualities[0], qualities[1], values[0], values[1] = schema.Good, schema.Good, schema.Value(row), schema.Value(row)
+		qualities[0] = schema.Good
+		qualities[1] = schema.Good
+		values[0] = schema.Value(row)
+		values[1] = schema.Value(row)
 		if len(rows.Times) == 100 {
 			c.Commit(site, twin.Input{Messages: []protocol.Message{device.EncodeFrame(schema.High, &rows)}})
 			rows.Reset(2)
@@ -85,7 +92,8 @@ func writeCounters(c *apitest.Cluster) *timestamppb.Timestamp {
 func expectWindows(t *testing.T, node *apitest.Node, from *timestamppb.Timestamp) {
 	t.Helper()
 	ctx, stub := node.NewStub(apitest.ReadToken)
-	response, err := stub.GetWindows(ctx, &apiv1.GetWindowsRequest{Streams: []string{"fenmark/wtg1/x"}, From: from, Length: durationpb.New(time.Minute)})
+	response, err := stub.GetWindows(ctx,
+		&apiv1.GetWindowsRequest{Streams: []string{"fenmark/wtg1/x"}, From: from, Length: durationpb.New(time.Minute)})
 	expect.NoError(t, err)
 	sampleCount := uint64(0)
 	for _, window := range response.Series[0].Windows {

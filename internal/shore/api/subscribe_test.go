@@ -14,10 +14,13 @@ import (
 )
 
 // subscribe returns a stream of the channel temperature, and its first message.
-func subscribe(t *testing.T, node *apitest.Node, cursors ...[]byte) (*connect.ServerStreamForClient[apiv1.SubscribeResponse], *apiv1.SubscribeResponse) {
+func subscribe(
+	t *testing.T, node *apitest.Node, cursors ...[]byte,
+) (*connect.ServerStreamForClient[apiv1.SubscribeResponse], *apiv1.SubscribeResponse) {
 	t.Helper()
 	ctx, stub := node.NewStub(apitest.ReadToken)
-	stream, err := stub.Subscribe(ctx, &apiv1.SubscribeRequest{Streams: []string{"fenmark/*/temperature"}, Cursors: cursors})
+	stream, err := stub.Subscribe(ctx,
+		&apiv1.SubscribeRequest{Streams: []string{"fenmark/*/temperature"}, Cursors: cursors})
 	expect.NoError(t, err)
 	return stream, receiveUntil(t, stream, func(*apiv1.SubscribeResponse) bool { return true })
 }
@@ -53,7 +56,8 @@ func TestP5AnnouncementsStayBetweenTheirValues(t *testing.T) {
 		return len(lines) >= 6
 	})
 	expect.Equal(t, "messages", lines, []string{
-		"value 0.1", "ANNOUNCEMENT_KIND_WIDEN 0.1 0.4", "value 0.4", "value 0.4", "ANNOUNCEMENT_KIND_NARROW 0.4 0.1", "value 0.1",
+		"value 0.1", "ANNOUNCEMENT_KIND_WIDEN 0.1 0.4", "value 0.4", "value 0.4", "ANNOUNCEMENT_KIND_NARROW 0.4 0.1",
+		"value 0.1",
 	})
 }
 
@@ -64,7 +68,9 @@ func TestP5SnapshotRestatesAnnouncements(t *testing.T) {
 	device.Write(readings{"temperature": 60.0})
 	device.SetParameters(schema.Low, schema.Parameters{Level: 1, Shed: true})
 	_, message := subscribe(t, c.Nodes[0])
-	expect.Equal(t, "snapshot", describeMessage(message), []string{"ANNOUNCEMENT_KIND_WIDEN 0.1 0.2", "ANNOUNCEMENT_KIND_SHED", "value 0.2"})
+	expect.Equal(t, "snapshot", describeMessage(message), []string{
+		"ANNOUNCEMENT_KIND_WIDEN 0.1 0.2", "ANNOUNCEMENT_KIND_SHED", "value 0.2",
+	})
 	expect.Equal(t, "stale flag", message.Values[0].Stale, true)
 }
 
@@ -83,12 +89,17 @@ func TestCursorThatNoLongerAppliesGetsSnapshotAndMissedRange(t *testing.T) {
 		_, message := subscribe(t, node, first.Progress.Cursor)
 		progress := message.Progress
 		expect.Equal(t, "snapshot flag", progress.Snapshot, true)
-		expect.Equal(t, "missed range", []uint64{progress.Missed.GetAfterIndex(), progress.Missed.GetThroughIndex()}, []uint64{first.Progress.Index, progress.Index})
+		expect.Equal(t, "missed range", []uint64{
+			progress.Missed.GetAfterIndex(), progress.Missed.GetThroughIndex(),
+		}, []uint64{first.Progress.Index, progress.Index})
 	}
 
 	ctx, stub := c.Nodes[0].NewStub(apitest.ReadToken)
-	for text, cursor := range map[string][]byte{"other arguments": first.Progress.Cursor, "malformed": first.Progress.Cursor[:5]} {
-		err := receiveError(stub.Subscribe(ctx, &apiv1.SubscribeRequest{Streams: []string{"fenmark/*/*"}, Cursors: [][]byte{cursor}}))
+	for text, cursor := range map[string][]byte{
+		"other arguments": first.Progress.Cursor, "malformed": first.Progress.Cursor[:5],
+	} {
+		err := receiveError(stub.Subscribe(ctx,
+			&apiv1.SubscribeRequest{Streams: []string{"fenmark/*/*"}, Cursors: [][]byte{cursor}}))
 		apitest.ExpectError(t, err, connect.CodeInvalidArgument, text)
 	}
 }
@@ -132,7 +143,9 @@ func TestSubscriberThatStopsReadingDelaysNoOneAndLearnsWhatItMissed(t *testing.T
 	for range 60 {
 		c.Advance(2 * time.Second)
 		timeMs := device.Write(row)
-		message := receiveUntil(t, active, func(message *apiv1.SubscribeResponse) bool { return len(message.Values) > 0 })
+		message := receiveUntil(t, active, func(message *apiv1.SubscribeResponse) bool {
+			return len(message.Values) > 0
+		})
 		if message.Progress.Snapshot || message.Values[0].AsOf.AsTime().UnixMilli() != timeMs {
 			t.Fatalf("the active subscriber received %v, expected the sample at %d", message, timeMs)
 		}

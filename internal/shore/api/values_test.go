@@ -21,7 +21,8 @@ import (
 func getJSONValues(t *testing.T, node *apitest.Node) map[string]map[string]any {
 	t.Helper()
 	values := map[string]map[string]any{}
-	for _, value := range postJSON(t, node, apitest.ReadToken, "GetValues", `{"streams": ["fenmark/wtg1/*"]}`)["values"].([]any) {
+	for _, value := range postJSON(t, node, apitest.ReadToken, "GetValues",
+		`{"streams": ["fenmark/wtg1/*"]}`)["values"].([]any) {
 		fields := value.(map[string]any)
 		values[strings.TrimPrefix(fields["stream"].(string), "fenmark/wtg1/")] = fields
 	}
@@ -30,7 +31,9 @@ func getJSONValues(t *testing.T, node *apitest.Node) map[string]map[string]any {
 
 func TestValuesAsJSON(t *testing.T) {
 	c := apitest.New(t)
-	timeMs := c.AddDevice(site, "wtg1").Write(readings{"speed": 12.08, "power": math.NaN(), "counter": uint64(math.MaxUint64), "code": int64(-7), "exact": 0.0})
+	timeMs := c.AddDevice(site, "wtg1").Write(readings{
+		"speed": 12.08, "power": math.NaN(), "counter": uint64(math.MaxUint64), "code": int64(-7), "exact": 0.0,
+	})
 	values := getJSONValues(t, c.Nodes[0])
 
 	speed := values["speed"]
@@ -42,12 +45,16 @@ func TestValuesAsJSON(t *testing.T) {
 		t.Errorf("speed is %v, expected 12.08 at %d", speed, timeMs)
 	}
 	for channel, expected := range map[string]map[string]any{
-		"speed":       {"bound": 0.02, "nominalBound": 0.02, "stale": false, "quality": "QUALITY_GOOD", "intValue": nil},
-		"exact":       {"value": 0.0, "bound": 0.0, "nominalBound": 0.0},
-		"counter":     {"intValue": "18446744073709551615", "value": nil},
-		"code":        {"intValue": "-7", "value": nil},
-		"power":       {"quality": "QUALITY_SENSOR_FAULT", "value": nil, "intValue": nil, "stale": false},
-		"temperature": {"quality": "QUALITY_NO_DATA", "value": nil, "asOf": nil, "age": nil, "stale": true, "unit": "°C"},
+		"speed": {
+			"bound": 0.02, "nominalBound": 0.02, "stale": false, "quality": "QUALITY_GOOD", "intValue": nil,
+		},
+		"exact":   {"value": 0.0, "bound": 0.0, "nominalBound": 0.0},
+		"counter": {"intValue": "18446744073709551615", "value": nil},
+		"code":    {"intValue": "-7", "value": nil},
+		"power":   {"quality": "QUALITY_SENSOR_FAULT", "value": nil, "intValue": nil, "stale": false},
+		"temperature": {
+			"quality": "QUALITY_NO_DATA", "value": nil, "asOf": nil, "age": nil, "stale": true, "unit": "°C",
+		},
 	} {
 		for field, value := range expected {
 			expect.Equal(t, channel+"."+field, values[channel][field], value)
@@ -61,7 +68,8 @@ func TestP1ExtremeValuesStayWithinBoundInJSON(t *testing.T) {
 	for _, reading := range []float64{1e308, 0, -math.MaxFloat64, 5e-324, math.Copysign(0, -1), 1e17 + 16, 0.1 + 0.2} {
 		device.Write(readings{"speed": reading, "exact": reading})
 		values := getJSONValues(t, c.Nodes[0])
-		expect.Equal(t, "bits of exact", math.Float64bits(values["exact"]["value"].(float64)), math.Float64bits(reading))
+		expect.Equal(t, "bits of exact", math.Float64bits(values["exact"]["value"].(float64)),
+			math.Float64bits(reading))
 		if speed := values["speed"]; !(math.Abs(speed["value"].(float64)-reading) <= speed["bound"].(float64)) {
 			t.Errorf("speed is %v, expected %v within the bound", speed, reading)
 		}
@@ -70,7 +78,9 @@ func TestP1ExtremeValuesStayWithinBoundInJSON(t *testing.T) {
 
 func TestP2StalenessFollowsEachChannel(t *testing.T) {
 	c := apitest.New(t)
-	channels := append(apitest.ListChannels(), schema.Channel{Name: "slow", Priority: schema.High, Interval: time.Minute})
+	channels := append(apitest.ListChannels(), schema.Channel{
+		Name: "slow", Priority: schema.High, Interval: time.Minute,
+	})
 	device := c.AddDevice(site, "wtg1", channels...)
 	expectStale := func(expected ...string) {
 		t.Helper()
@@ -78,11 +88,15 @@ func TestP2StalenessFollowsEachChannel(t *testing.T) {
 		maps.DeleteFunc(values, func(_ string, value map[string]any) bool { return value["stale"] == false })
 		expect.Equal(t, "stale channels", slices.Sorted(maps.Keys(values)), expected)
 	}
-	device.Write(readings{"speed": 1.0, "power": 1.0, "counter": uint64(1), "code": int64(1), "exact": 1.0, "temperature": 1.0, "slow": 1.0})
+	device.Write(readings{
+		"speed": 1.0, "power": 1.0, "counter": uint64(1), "code": int64(1), "exact": 1.0, "temperature": 1.0,
+		"slow": 1.0,
+	})
 	c.Advance(2 * time.Second)
 	device.Write(readings{"speed": 1.0, "counter": uint64(1)})
 	expectStale("power")
-	if age, _ := time.ParseDuration(getJSONValues(t, c.Nodes[0])["power"]["age"].(string)); age < 2100*time.Millisecond {
+	if age, _ := time.ParseDuration(
+		getJSONValues(t, c.Nodes[0])["power"]["age"].(string)); age < 2100*time.Millisecond {
 		t.Errorf("age is %v, expected at least 2.1s", age)
 	}
 	device.SetParameters(schema.Low, schema.Parameters{Shed: true})
@@ -103,8 +117,17 @@ func TestP4ReadsPassTheBarrier(t *testing.T) {
 
 	const query = `{"streams": ["fenmark/*/speed"], "from": "2020-01-01T00:00:00Z"}`
 	for method, body := range map[string]string{
-		"GetValues": `{"streams": ["fenmark/*/*"]}`, "GetSnapshot": `{"streams": ["fenmark/*/*"]}`, "GetAggregate": `{"streams": ["fenmark/*/speed"]}`, "GetHistory": query, "GetWindows": query,
-		"EvaluateCondition": `{"condition": "speed > 1"}`, "GetOverview": "", "ListAnnouncements": "", "ListDecisions": "", "ListGuards": "", "ListLeases": "",
+		"GetValues":         `{"streams": ["fenmark/*/*"]}`,
+		"GetSnapshot":       `{"streams": ["fenmark/*/*"]}`,
+		"GetAggregate":      `{"streams": ["fenmark/*/speed"]}`,
+		"GetHistory":        query,
+		"GetWindows":        query,
+		"EvaluateCondition": `{"condition": "speed > 1"}`,
+		"GetOverview":       "",
+		"ListAnnouncements": "",
+		"ListDecisions":     "",
+		"ListGuards":        "",
+		"ListLeases":        "",
 	} {
 		reply := postJSON(t, c.Nodes[2], apitest.ReadToken, method, body)
 		expect.Equal(t, method, reply, map[string]any{"code": "unavailable", "message": `site "fenmark": no quorum`})
@@ -120,13 +143,16 @@ func TestPatternsSelectEachStreamOnce(t *testing.T) {
 	for _, name := range []string{"wtg2", "mast", "wtg1"} {
 		c.AddDevice(site, name)
 	}
-	response, err = stub.GetValues(ctx, &apiv1.GetValuesRequest{Streams: []string{"fenmark/wtg2/power", "*/wtg*/*e*r", "fenmark/mast/speed"}})
+	response, err = stub.GetValues(ctx,
+		&apiv1.GetValuesRequest{Streams: []string{"fenmark/wtg2/power", "*/wtg*/*e*r", "fenmark/mast/speed"}})
 	expect.NoError(t, err)
 	var names []string
 	for _, value := range response.Values {
 		names = append(names, strings.TrimPrefix(value.Stream, "fenmark/"))
 	}
-	expect.Equal(t, "streams", names, []string{"mast/speed", "wtg1/power", "wtg1/counter", "wtg2/power", "wtg2/counter"})
+	expect.Equal(t, "streams", names, []string{
+		"mast/speed", "wtg1/power", "wtg1/counter", "wtg2/power", "wtg2/counter",
+	})
 }
 
 func TestErrorsNameTheCause(t *testing.T) {
@@ -146,21 +172,48 @@ func TestErrorsNameTheCause(t *testing.T) {
 		{"GetValues", `{"streams": ["fenmarc/*/*"]}`, connect.CodeNotFound, `no site matches "fenmarc"`},
 		{"GetValues", `{"streams": ["fenmark/wtg2/*"]}`, connect.CodeNotFound, `no device "wtg2"`},
 		{"GetValues", `{"streams": ["fenmark/wgt*/*"]}`, connect.CodeNotFound, `no device matches "wgt*"`},
-		{"GetValues", `{"streams": ["fenmark/*/speed", "*/*/sped"]}`, connect.CodeNotFound, `no channel matches "sped"`},
-		{"GetValues", `{"streams": [` + strings.Repeat(`"a/b/c",`, 10_000) + `"a/b/c"]}`, connect.CodeInvalidArgument, "the limit is 10000"},
-		{"GetValues", `{"streams": [` + strings.Repeat(`"a/*/c",`, 256) + `"a/*/c"]}`, connect.CodeInvalidArgument, "the limit is 256"},
-		{"GetValues", `{"streams": ["` + strings.Repeat("a", 1<<20) + `"]}`, connect.CodeResourceExhausted, "larger than configured max"},
+		{
+			"GetValues", `{"streams": ["fenmark/*/speed", "*/*/sped"]}`, connect.CodeNotFound,
+			`no channel matches "sped"`,
+		},
+		{
+			"GetValues", `{"streams": [` + strings.Repeat(`"a/b/c",`, 10_000) + `"a/b/c"]}`,
+			connect.CodeInvalidArgument, "the limit is 10000",
+		},
+		{
+			"GetValues", `{"streams": [` + strings.Repeat(`"a/*/c",`, 256) + `"a/*/c"]}`, connect.CodeInvalidArgument,
+			"the limit is 256",
+		},
+		{
+			"GetValues", `{"streams": ["` + strings.Repeat("a", 1<<20) + `"]}`, connect.CodeResourceExhausted,
+			"larger than configured max",
+		},
 		{"GetHistory", `{"streams": ["fenmark/wtg1/speed"]}`, connect.CodeInvalidArgument, "from is required"},
 		{"GetHistory", `{"streams": ["fenmark/wtg1/sped"], ` + from + `}`, connect.CodeNotFound, "fenmark/wtg1/sped"},
-		{"GetHistory", `{"streams": ["*/*/*"], "to": "2019-01-01T00:00:00Z", ` + from + `}`, connect.CodeInvalidArgument, "must be before"},
-		{"GetHistory", `{"streams": ["*/*/*"], "pageSize": 200001, ` + from + `}`, connect.CodeInvalidArgument, "page_size is 200001"},
-		{"GetHistory", `{"streams": ["*/*/*"], "pageToken": "AQ", ` + from + `}`, connect.CodeInvalidArgument, "page_token is malformed"},
+		{
+			"GetHistory", `{"streams": ["*/*/*"], "to": "2019-01-01T00:00:00Z", ` + from + `}`,
+			connect.CodeInvalidArgument, "must be before",
+		},
+		{
+			"GetHistory", `{"streams": ["*/*/*"], "pageSize": 200001, ` + from + `}`, connect.CodeInvalidArgument,
+			"page_size is 200001",
+		},
+		{
+			"GetHistory", `{"streams": ["*/*/*"], "pageToken": "AQ", ` + from + `}`, connect.CodeInvalidArgument,
+			"page_token is malformed",
+		},
 		{"GetWindows", `{"streams": ["*/*/*"], ` + from + `}`, connect.CodeInvalidArgument, "exceed the limit"},
-		{"GetWindows", `{"streams": ["*/*/*"], "length": "-1s", ` + from + `}`, connect.CodeInvalidArgument, "length -1s"},
+		{
+			"GetWindows", `{"streams": ["*/*/*"], "length": "-1s", ` + from + `}`, connect.CodeInvalidArgument,
+			"length -1s",
+		},
 		{"EvaluateCondition", `{"condition": "speed = 3"}`, connect.CodeInvalidArgument, "one of > >="},
 		{"GetAggregate", `{"streams": ["fenmark/wtg1/*"]}`, connect.CodeInvalidArgument, `units "rpm" and "°C"`},
 		{"AddGuard", `{"streams": ["fenmark/wtg1/speed"]}`, connect.CodeInvalidArgument, "threshold is required"},
-		{"AddGuard", `{"streams": ["fenmark/wtg1/speed"], "threshold": "NaN"}`, connect.CodeInvalidArgument, "threshold"},
+		{
+			"AddGuard", `{"streams": ["fenmark/wtg1/speed"], "threshold": "NaN"}`, connect.CodeInvalidArgument,
+			"threshold",
+		},
 		{"RequestLease", `{"streams": ["fenmark/wtg1/speed"], "bound": 0.01}`, connect.CodeInvalidArgument, "duration"},
 		{"ReleaseLease", `{"id": "fenmark/unknown"}`, connect.CodeNotFound, "unknown"},
 	} {
@@ -179,7 +232,8 @@ func TestOverviewCountsStreamsByState(t *testing.T) {
 	overviews, err := c.NewClient(apitest.ReadToken).GetOverview(t.Context(), "")
 	expect.NoError(t, err)
 	o := overviews[0]
-	expect.Equal(t, "fresh, widened, bad and stale counts", []uint32{o.FreshCount, o.WidenedCount, o.BadCount, o.StaleCount}, []uint32{3, 1, 1, 1})
+	expect.Equal(t, "fresh, widened, bad and stale counts",
+		[]uint32{o.FreshCount, o.WidenedCount, o.BadCount, o.StaleCount}, []uint32{3, 1, 1, 1})
 	expect.Equal(t, "presence of high_lag", o.HighLag != nil, true)
 	expect.Equal(t, "fresh_for with a stale stream", o.FreshFor.AsDuration(), 0)
 
@@ -187,5 +241,6 @@ func TestOverviewCountsStreamsByState(t *testing.T) {
 	overviews, err = c.NewClient(apitest.ReadToken).GetOverview(t.Context(), "")
 	expect.NoError(t, err)
 	limit := overviews[0].HighFreshFor.AsDuration() + overviews[0].HighLag.AsDuration()
-	expect.Equal(t, "high_fresh_for plus high_lag", limit.Truncate(10*time.Millisecond), schema.DefaultLagLimits()[schema.High])
+	expect.Equal(t, "high_fresh_for plus high_lag", limit.Truncate(10*time.Millisecond),
+		schema.DefaultLagLimits()[schema.High])
 }

@@ -190,7 +190,8 @@ func (n *Node) NewStub(token string) (context.Context, failover.Stub) {
 	t, transport := n.cluster.t, failover.NewTransport(nil)
 	ctx, cancel := context.WithTimeout(t.Context(), expect.Timeout)
 	t.Cleanup(func() { cancel(); transport.CloseIdleConnections() })
-	return failover.WithHeader(ctx, http.Header{"Authorization": {"Bearer " + token}}), twinsyncv1connect.NewTwinServiceClient(transport, n.URL)
+	return failover.WithHeader(ctx,
+		http.Header{"Authorization": {"Bearer " + token}}), twinsyncv1connect.NewTwinServiceClient(transport, n.URL)
 }
 
 // Stop shuts the node's server down at once.
@@ -240,7 +241,8 @@ type replica struct {
 func (r *replica) catchUp() {
 	for log := r.node.cluster.logs[r.site]; r.appliedCount < len(log); r.appliedCount++ {
 		if output, err := r.twin.Apply(log[r.appliedCount]); err != nil || len(output.Rejected) > 0 {
-			r.node.cluster.t.Errorf("entry %d: %d messages were rejected, error %v", r.appliedCount+1, len(output.Rejected), err)
+			r.node.cluster.t.Errorf("entry %d: %d messages were rejected, error %v", r.appliedCount+1,
+				len(output.Rejected), err)
 		}
 	}
 }
@@ -275,7 +277,9 @@ func (r *replica) Propose(command []byte) error {
 func (r *replica) GetStatus() *apiv1.ReplicaStatus {
 	r.node.cluster.mutex.Lock()
 	defer r.node.cluster.mutex.Unlock()
-	status := &apiv1.ReplicaStatus{Node: r.node.name, Role: "follower", Ready: r.mode < Isolated, AppliedIndex: uint64(r.appliedCount)}
+	status := &apiv1.ReplicaStatus{
+		Node: r.node.name, Role: "follower", Ready: r.mode < Isolated, AppliedIndex: uint64(r.appliedCount),
+	}
 	if !status.Ready {
 		status.Reason = errNoQuorum.Error()
 	}

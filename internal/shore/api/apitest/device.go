@@ -57,7 +57,9 @@ func (d *Device) Restart(channels []schema.Channel, lastFrames ...protocol.Messa
 	parsed, err := schema.New(channels)
 	expect.NoError(d.cluster.t, err)
 	*d = Device{cluster: d.cluster, site: d.site, name: d.name, bootCount: d.bootCount + 1, schema: parsed}
-	register := &protocol.Register{CodecVersion: codec.Version, InstallationID: 1, BootCount: d.bootCount, SchemaHash: parsed.Hash}
+	register := &protocol.Register{
+		CodecVersion: codec.Version, InstallationID: 1, BootCount: d.bootCount, SchemaHash: parsed.Hash,
+	}
 	segment := d.getSegment(protocol.ControlSegment)
 	d.cluster.Commit(d.site, twin.Input{Messages: append(lastFrames,
 		protocol.Message{Segment: segment, Payload: register.Append(nil)},
@@ -84,7 +86,9 @@ func (d *Device) EncodeRow(timeMs int64, readings Readings) (messages []protocol
 		qualities, values := rows.AppendRow(timeMs)
 		for column, channel := range lane.Channels {
 			if reading, found := readings[channel.Name]; found {
-				qualities[column], values[column], isSampled = schema.Good, convertReading(reading), true
+				qualities[column] = schema.Good
+				values[column] = convertReading(reading)
+				isSampled = true
 			}
 		}
 		if isSampled {

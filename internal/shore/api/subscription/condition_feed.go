@@ -1,4 +1,4 @@
-package api
+package subscription
 
 import (
 	"encoding/binary"
@@ -12,6 +12,9 @@ import (
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/condition"
+	"twinsync.example/twinsync/internal/shore/api/apierror"
+	"twinsync.example/twinsync/internal/shore/api/live"
+	"twinsync.example/twinsync/internal/shore/api/selection"
 	"twinsync.example/twinsync/internal/shore/twin"
 )
 
@@ -23,9 +26,9 @@ const maxConditionStreamCount = 10_000
 // any replica continues with exactly the events that this one would have sent. After each entry that
 // state equals a snapshot's, so later events do not depend on where a watch started.
 type conditionFeed struct {
-	site      *site
+	site      *Site
 	condition *condition.Condition
-	selector  *selector
+	selector  *selection.Selector
 
 	// devices is indexed by device ID, with nil for a device that is replaced or not selected.
 	devices []*watchedDevice
@@ -34,53 +37,61 @@ type conditionFeed struct {
 	events     []conditionEvent
 }
 
+// NewConditionFeed returns the feed of a WatchCondition call for c on the streams of t.
+func NewConditionFeed(site *Site, t *selection.Target, c *condition.Condition) Feed[apiv1.WatchConditionResponse] {
+	return &conditionFeed{site: site, condition: c, selector: selection.NewSelector(t.Patterns)}
+}
+
 type watchedDevice struct {
-	member
+	selection.Member
 	// streams has one element per selected channel.
 	streams []watchedStream
 }
 
 type watchedStream struct {
-	verdict verdict
+	verdict live.Verdict
 	// deadlineMs is the cluster time from which the stream is stale, unless it is already.
 	deadlineMs int64
 }
 
 type conditionEvent struct {
-	verdict verdict
+	verdict live.Verdict
 	// value has the Quality Absent if no sample caused the event.
-	value liveValue
+	value live.StreamValue
 }
 
-func (d *watchedDevice) newEmptyValue(position int) liveValue {
-	return liveValue{device: d.Device, channel: &d.Schema.Channels[d.channels[position]]}
+func (d *watchedDevice) newEmptyValue(position int) live.StreamValue {
+	return live.StreamValue{Device: d.Device, Channel: &d.Schema.Channels[d.Channels[position]]}
 }
 
 func (f *conditionFeed) close() {}
 
 // watchDevice starts with all of device's streams stale. It returns nil if none is selected.
 func (f *conditionFeed) watchDevice(device *twin.Device) *watchedDevice {
-	p := f.selector.project(device)
-	if len(p.channels) == 0 {
+	p := f.selector.Project(device)
+	if len(p.Channels) == 0 {
 		return nil
 	}
 	f.devices = append(f.devices, make([]*watchedDevice, max(int(device.ID)+1-len(f.devices), 0))...)
-	f.devices[device.ID] = &watchedDevice{member{device, p}, make([]watchedStream, len(p.channels))}
+	f.devices[device.ID] = &watchedDevice{
+		selection.Member{Device: device, Projection: p}, make([]watchedStream, len(p.Channels)),
+	}
 	return f.devices[device.ID]
 }
 
-func (f *conditionFeed) addSnapshot(state *snapshot) error {
-	if len(state.values) > maxConditionStreamCount {
-		return newError(connect.CodeInvalidArgument, "the condition selects %d streams of site %q; the limit for WatchCondition is %d",
-			len(state.values), f.site.name, maxConditionStreamCount)
+func (f *conditionFeed) addSnapshot(state *live.Snapshot) error {
+	if len(state.Values) > maxConditionStreamCount {
+		return apierror.New(connect.CodeInvalidArgument,
+			"the condition selects %d streams of site %q; the limit for WatchCondition is %d",
+			len(state.Values), f.site.Name, maxConditionStreamCount)
 	}
 	f.devices = nil
-	for index, values := range state.iterateMembers() {
-		device := f.watchDevice(state.members[index].Device)
+	for index, values := range state.IterateMembers() {
+		device := f.watchDevice(state.Members[index].Device)
 		for position := range values {
 			value := device.newEmptyValue(position)
 			value.Value = values[position]
-			f.evaluateSample(&device.streams[position], &value, state.timeMs)
+			f.evaluateSample(&device.streams[position], &value, state.TimeMs)
 			f.events = append(f.events, conditionEvent{device.streams[position].verdict, value})
 		}
 	}
@@ -88,19 +99,21 @@ func (f *conditionFeed) addSnapshot(state *snapshot) error {
 }
 
 // evaluateSample updates stream and reports whether its verdict changed.
-func (f *conditionFeed) evaluateSample(stream *watchedStream, value *liveValue, timeMs int64) bool {
-	staleAfter, previous := value.channel.StaleAfter(f.site.lagLimits), stream.verdict
-	*stream = watchedStream{f.site.evaluateValue(f.condition, value, timeMs), clock.GetDeadlineMs(value.OriginMs, staleAfter)}
-	if stream.verdict != verdictStale {
+func (f *conditionFeed) evaluateSample(stream *watchedStream, value *live.StreamValue, timeMs int64) bool {
+	staleAfter, previous := value.Channel.StaleAfter(f.site.LagLimits), stream.verdict
+	*stream = watchedStream{
+		f.site.EvaluateValue(f.condition, value, timeMs), clock.GetDeadlineMs(value.OriginMs, staleAfter),
+	}
+	if stream.verdict != live.VerdictStale {
 		f.earliestMs = min(f.earliestMs, stream.deadlineMs)
 	}
 	return stream.verdict != previous
 }
 
 func (f *conditionFeed) markStale(device *watchedDevice, position int) {
-	if stream := &device.streams[position]; stream.verdict != verdictStale {
-		stream.verdict = verdictStale
-		f.events = append(f.events, conditionEvent{verdictStale, device.newEmptyValue(position)})
+	if stream := &device.streams[position]; stream.verdict != live.VerdictStale {
+		stream.verdict = live.VerdictStale
+		f.events = append(f.events, conditionEvent{live.VerdictStale, device.newEmptyValue(position)})
 	}
 }
 
@@ -152,7 +165,7 @@ func (f *conditionFeed) expireStreams(timeMs int64) {
 		for position := 0; device != nil && position < len(device.streams); position++ {
 			if stream := &device.streams[position]; timeMs >= stream.deadlineMs {
 				f.markStale(device, position)
-			} else if stream.verdict != verdictStale {
+			} else if stream.verdict != live.VerdictStale {
 				f.earliestMs = min(f.earliestMs, stream.deadlineMs)
 			}
 		}
@@ -163,9 +176,11 @@ func (f *conditionFeed) expireStreams(timeMs int64) {
 // name, as their values do. One that is added or removed is reported stale.
 func (f *conditionFeed) replaceDevice(device *twin.Device) {
 	kept := map[string]watchedStream{}
-	if id := slices.IndexFunc(f.devices, func(old *watchedDevice) bool { return old != nil && old.Name == device.Name }); id >= 0 {
+	if id := slices.IndexFunc(f.devices, func(old *watchedDevice) bool {
+		return old != nil && old.Name == device.Name
+	}); id >= 0 {
 		old := f.devices[id]
-		for position, channel := range old.channels {
+		for position, channel := range old.Channels {
 			name := old.Schema.Channels[channel].Name
 			if _, isListed := device.Schema.FindChannel(name); isListed {
 				kept[name] = old.streams[position]
@@ -178,49 +193,50 @@ func (f *conditionFeed) replaceDevice(device *twin.Device) {
 	watched := f.watchDevice(device)
 	for position := 0; watched != nil && position < len(watched.streams); position++ {
 		value := watched.newEmptyValue(position)
-		if stream, found := kept[value.channel.Name]; found {
+		if stream, found := kept[value.Channel.Name]; found {
 			watched.streams[position] = stream
 		} else {
-			f.events = append(f.events, conditionEvent{verdictStale, value})
+			f.events = append(f.events, conditionEvent{live.VerdictStale, value})
 		}
 	}
 }
 
-func (f *conditionFeed) addSample(stream *watchedStream, value *liveValue, timeMs int64) {
+func (f *conditionFeed) addSample(stream *watchedStream, value *live.StreamValue, timeMs int64) {
 	if f.evaluateSample(stream, value, timeMs) {
 		f.events = append(f.events, conditionEvent{stream.verdict, *value})
 	}
 }
 
 func (f *conditionFeed) addLaneValues(device *watchedDevice, lane twin.LaneValues, timeMs int64) {
-	for index, position := range device.positions[lane.Priority] {
+	for index, position := range device.Positions[lane.Priority] {
 		value := device.newEmptyValue(position)
-		value.Value = lane.Values[device.columns[lane.Priority][index]]
+		value.Value = lane.Values[device.Columns[lane.Priority][index]]
 		f.addSample(&device.streams[position], &value, timeMs)
 	}
 }
 
 func (f *conditionFeed) addUpdate(device *watchedDevice, batch *twin.Batch, update *twin.LaneUpdate) {
-	for position, value := range iterateSamples(batch, update, device.projection) {
+	for position, value := range iterateSamples(batch, update, device.Projection) {
 		// The last samples before shedding still count, so that no excursion is missed.
 		value.Shed = false
 		f.addSample(&device.streams[position], &value, batch.TimeMs)
 	}
 	if update.Parameters.Shed {
-		for _, position := range device.positions[update.Priority] {
+		for _, position := range device.Positions[update.Priority] {
 			f.markStale(device, position)
 		}
 	}
 }
 
 func (f *conditionFeed) flush(progress *apiv1.Progress) (*apiv1.WatchConditionResponse, []byte) {
-	message, builder := &apiv1.WatchConditionResponse{Progress: progress}, valueBuilder{site: f.site, nowMs: progress.ClusterTimeMs}
+	message := &apiv1.WatchConditionResponse{Progress: progress}
+	builder := live.ValueBuilder{Site: f.site.Site, NowMs: progress.ClusterTimeMs}
 	for _, event := range f.events {
 		var value *apiv1.Value
 		if event.value.Quality != schema.Absent {
-			value = builder.build(&event.value)
+			value = builder.Build(&event.value)
 		}
-		message.Events = append(message.Events, event.verdict.newResult(f.site.getStreamName(&event.value), value))
+		message.Events = append(message.Events, event.verdict.NewResult(f.site.GetStreamName(&event.value), value))
 	}
 	f.events = f.events[:0]
 	return message, f.encodeState()
@@ -236,7 +252,7 @@ func (f *conditionFeed) encodeState() (state []byte) {
 		}
 		state = binary.AppendUvarint(state, uint64(id))
 		for _, stream := range device.streams {
-			if state = append(state, byte(stream.verdict)); stream.verdict != verdictStale {
+			if state = append(state, byte(stream.verdict)); stream.verdict != live.VerdictStale {
 				state, previousMs = binary.AppendVarint(state, stream.deadlineMs-previousMs), stream.deadlineMs
 			}
 		}
@@ -246,13 +262,13 @@ func (f *conditionFeed) encodeState() (state []byte) {
 
 func (f *conditionFeed) resume(previous *cursor) bool {
 	deviceByID := map[uint32]*twin.Device{}
-	f.site.twin.View(func(view *twin.View) {
+	f.site.Twin.View(func(view *twin.View) {
 		for _, device := range view.Devices() {
 			deviceByID[device.ID] = device
 		}
 	})
 	// The ring is read after the view, so it has every device that the view no longer has.
-	batches, _, _ := f.site.twin.ReadBatches(previous.index)
+	batches, _, _ := f.site.Twin.ReadBatches(previous.Index)
 	for _, batch := range batches {
 		for _, device := range batch.Replaced {
 			deviceByID[device.ID] = device
@@ -268,7 +284,8 @@ func (f *conditionFeed) resume(previous *cursor) bool {
 		watched := f.watchDevice(device)
 		for position := 0; watched != nil && position < len(watched.streams); position++ {
 			stream := &watched.streams[position]
-			if stream.verdict = verdict(reader.ReadUvarintMax(uint64(verdictFalse))); stream.verdict != verdictStale {
+			if stream.verdict = live.Verdict(
+				reader.ReadUvarintMax(uint64(live.VerdictFalse))); stream.verdict != live.VerdictStale {
 				previousMs += reader.ReadVarint()
 				stream.deadlineMs = previousMs
 			}

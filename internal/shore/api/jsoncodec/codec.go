@@ -1,4 +1,5 @@
-package api
+// Package jsoncodec encodes API messages as JSON.
+package jsoncodec
 
 import (
 	"fmt"
@@ -14,20 +15,23 @@ import (
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 )
 
-// jsonCodec is Connect's JSON codec, except that replies include zero values and that an unknown
+// Codec is Connect's JSON codec, except that replies include zero values and that an unknown
 // field in a request is an error. Its value is its name.
-type jsonCodec string
+type Codec string
 
-func (c jsonCodec) Name() string { return string(c) }
+// Name implements connect.Codec.
+func (c Codec) Name() string { return string(c) }
 
-func (jsonCodec) Unmarshal(data []byte, message any) error {
+// Unmarshal implements connect.Codec.
+func (Codec) Unmarshal(data []byte, message any) error {
 	if len(data) == 0 {
 		return nil
 	}
 	return protojson.Unmarshal(data, message.(proto.Message))
 }
 
-func (jsonCodec) Marshal(message any) ([]byte, error) {
+// Marshal implements connect.Codec.
+func (Codec) Marshal(message any) ([]byte, error) {
 	// protojson's reflection would take most of the time of these two replies.
 	switch response := message.(type) {
 	case *apiv1.GetValuesResponse:
@@ -62,7 +66,8 @@ func appendList[Element any](dst []byte, elements []Element, appendElement func(
 }
 
 func appendSeries(dst []byte, series *apiv1.Series) []byte {
-	dst = appendString(append(slices.Grow(dst, len(series.Samples)*typicalSampleJSONSize), `{"stream":`...), series.Stream)
+	dst = appendString(append(slices.Grow(dst, len(series.Samples)*typicalSampleJSONSize), `{"stream":`...),
+		series.Stream)
 	dst = appendString(append(dst, `,"unit":`...), series.Unit)
 	dst = appendList(append(dst, `,"samples":`...), series.Samples, appendSample)
 	return append(appendList(append(dst, `,"gaps":`...), series.Gaps, appendGap), '}')

@@ -9,6 +9,8 @@ import (
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/internal/protocol/failover"
 	"twinsync.example/twinsync/internal/schema/pattern"
+	"twinsync.example/twinsync/internal/shore/api/apierror"
+	"twinsync.example/twinsync/internal/shore/api/selection"
 )
 
 // maxSpanningCheckCount limits the patterns that checkSpanningPatterns checks, because each costs
@@ -32,7 +34,8 @@ func (s *Server) checkSpanningPatterns(ctx context.Context, texts []string) erro
 		if err != nil {
 			return err
 		}
-		if len(placements) > 1 && !slices.ContainsFunc(placements, func(placement Placement) bool { return s.mayMatch(ctx, placement, p) }) {
+		if len(placements) > 1 &&
+			!slices.ContainsFunc(placements, func(placement Placement) bool { return s.mayMatch(ctx, placement, p) }) {
 			return newNoMatchError(p)
 		}
 		if checkCount++; checkCount == maxSpanningCheckCount {
@@ -48,14 +51,15 @@ func (s *Server) mayMatch(ctx context.Context, placement Placement, p pattern.Pa
 	// An aggregate has the smallest reply of the methods that resolve a pattern.
 	_, err := siteCall[apiv1.GetAggregateRequest, apiv1.GetAggregateResponse]{
 		request: &apiv1.GetAggregateRequest{Streams: []string{p.String()}}, method: failover.Stub.GetAggregate,
-		answer: func(_ context.Context, local *site, t *target) (*apiv1.GetAggregateResponse, error) {
-			_, err := local.findMembers(t)
+		answer: func(_ context.Context, local *localSite, t *selection.Target) (*apiv1.GetAggregateResponse, error) {
+			_, err := local.FindMembers(t)
 			return nil, err
 		},
-	}.run(ctx, s, &target{Placement: placement, patterns: []pattern.Pattern{p}, required: []pattern.Pattern{p}})
+	}.run(ctx, s,
+		&selection.Target{Site: placement.Site, Patterns: []pattern.Pattern{p}, Required: []pattern.Pattern{p}})
 	return connect.CodeOf(err) != connect.CodeNotFound
 }
 
 func newNoMatchError(p pattern.Pattern) error {
-	return newError(connect.CodeNotFound, "pattern %q matches no stream of any site", p)
+	return apierror.New(connect.CodeNotFound, "pattern %q matches no stream of any site", p)
 }

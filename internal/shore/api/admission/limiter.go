@@ -1,4 +1,4 @@
-package api
+package admission
 
 import (
 	"context"
@@ -9,6 +9,8 @@ import (
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/semaphore"
+
+	"twinsync.example/twinsync/internal/shore/api/apierror"
 )
 
 const (
@@ -19,10 +21,10 @@ const (
 	stallPollInterval = 10 * time.Millisecond
 )
 
-// limiter shares a node's slots between sites. A request queues first for its site's slots, and
+// Limiter shares a node's slots between sites. A request queues first for its site's slots, and
 // only then for the node's. However many requests a site has, at most siteSlotCount of them are
 // therefore ahead of another site's.
-type limiter struct {
+type Limiter struct {
 	// activity names what holds the slots, in errors.
 	activity      string
 	siteSlotCount int64
@@ -39,16 +41,16 @@ type siteQueue struct {
 	waitingCount atomic.Int64
 }
 
-// newLimiter returns a limiter without a limit for the node if nodeSlotCount is 0.
-func newLimiter(activity string, siteSlotCount, nodeSlotCount int) *limiter {
-	l := &limiter{activity: activity, siteSlotCount: int64(siteSlotCount)}
+// NewLimiter returns a limiter without a limit for the node if nodeSlotCount is 0.
+func NewLimiter(activity string, siteSlotCount, nodeSlotCount int) *Limiter {
+	l := &Limiter{activity: activity, siteSlotCount: int64(siteSlotCount)}
 	if nodeSlotCount > 0 {
 		l.nodeSlots = semaphore.NewWeighted(int64(nodeSlotCount))
 	}
 	return l
 }
 
-func (l *limiter) getQueue(site string) *siteQueue {
+func (l *Limiter) getQueue(site string) *siteQueue {
 	queue, found := l.sites.Load(site)
 	if !found {
 		queue, _ = l.sites.LoadOrStore(site, &siteQueue{slots: semaphore.NewWeighted(l.siteSlotCount)})
@@ -56,13 +58,15 @@ func (l *limiter) getQueue(site string) *siteQueue {
 	return queue.(*siteQueue)
 }
 
-// admit is acquire with admissionTimeout.
-func (l *limiter) admit(ctx context.Context, site string, slotCount int64) (release func(), err error) {
-	return l.acquire(ctx, site, slotCount, admissionTimeout)
+// Admit is acquire with admissionTimeout.
+func (l *Limiter) Admit(ctx context.Context, site string, slotCount int64) (release func(), err error) {
+	return l.Acquire(ctx, site, slotCount, admissionTimeout)
 }
 
-// acquire takes slotCount slots for site. The caller calls release once, unless there is an error.
-func (l *limiter) acquire(ctx context.Context, site string, slotCount int64, timeout time.Duration) (release func(), err error) {
+// Acquire takes slotCount slots for site. The caller calls release once, unless there is an error.
+func (l *Limiter) Acquire(
+	ctx context.Context, site string, slotCount int64, timeout time.Duration,
+) (release func(), err error) {
 	queue := l.getQueue(site)
 	defer queue.waitingCount.Add(-1)
 	if queue.waitingCount.Add(1) > maxWaitingCount {
@@ -83,10 +87,12 @@ func (l *limiter) acquire(ctx context.Context, site string, slotCount int64, tim
 	return nil, l.newBusyError(site, fmt.Sprint("no slot was free after a wait of ", timeout))
 }
 
-// startWrite runs write for a request that holds one of site's slots. It returns when write has
+// StartWrite runs write for a request that holds one of site's slots. It returns when write has
 // finished, or with isStalled when write has blocked for timeout and another request waits for the
 // slot. The caller must receive write's result before its handler returns.
-func (l *limiter) startWrite(site string, timeout time.Duration, write func() error) (result <-chan error, isStalled bool) {
+func (l *Limiter) StartWrite(
+	site string, timeout time.Duration, write func() error,
+) (result <-chan error, isStalled bool) {
 	results, done := make(chan error, 1), make(chan struct{})
 	go func() {
 		results <- write()
@@ -114,6 +120,7 @@ func acquireBefore(ctx context.Context, deadline time.Time, slots *semaphore.Wei
 	return slots.Acquire(ctx, slotCount) == nil
 }
 
-func (l *limiter) newBusyError(site, reason string) error {
-	return newError(connect.CodeUnavailable, "site %q: this node is busy with other %s: %s; retry later or on another node", site, l.activity, reason)
+func (l *Limiter) newBusyError(site, reason string) error {
+	return apierror.New(connect.CodeUnavailable,
+		"site %q: this node is busy with other %s: %s; retry later or on another node", site, l.activity, reason)
 }

@@ -1,4 +1,4 @@
-package api
+package admission
 
 import (
 	"context"
@@ -21,10 +21,10 @@ func expectBusy(t *testing.T, err error, expectedText string) {
 
 func TestSitesTakeTurnsWhateverTheirBacklog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l, order := newLimiter("reads", 1, 1), make(chan string, 8)
+		l, order := NewLimiter("reads", 1, 1), make(chan string, 8)
 		for site := range strings.SplitSeq("aaaaabbc", "") {
 			go func() {
-				release := expect.Must(l.admit(t.Context(), site, 1))
+				release := expect.Must(l.Admit(t.Context(), site, 1))
 				time.Sleep(time.Millisecond)
 				order <- site
 				release()
@@ -41,16 +41,16 @@ func TestSitesTakeTurnsWhateverTheirBacklog(t *testing.T) {
 
 func TestFailedWaitReturnsItsSlots(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l, start := newLimiter("reads", 2, 3), time.Now()
-		release := expect.Must(l.admit(t.Context(), "a", 2))
+		l, start := NewLimiter("reads", 2, 3), time.Now()
+		release := expect.Must(l.Admit(t.Context(), "a", 2))
 		for _, site := range []string{"a", "b"} {
-			_, err := l.admit(t.Context(), site, 2)
+			_, err := l.Admit(t.Context(), site, 2)
 			expectBusy(t, err, "busy with other reads: no slot was free after a wait of 5s")
 		}
 		expect.Equal(t, "time waited", time.Since(start), 2*admissionTimeout)
 		release()
 		for site, slotCount := range map[string]int64{"a": 1, "b": 2} {
-			_, err := l.acquire(t.Context(), site, slotCount, 0)
+			_, err := l.Acquire(t.Context(), site, slotCount, 0)
 			expect.NoError(t, err)
 		}
 	})
@@ -58,22 +58,22 @@ func TestFailedWaitReturnsItsSlots(t *testing.T) {
 
 func TestFullQueueRefusesOnlyItsSiteAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l, start := newLimiter("reads", 1, 0), time.Now()
-		release := expect.Must(l.admit(t.Context(), "a", 1))
+		l, start := NewLimiter("reads", 1, 0), time.Now()
+		release := expect.Must(l.Admit(t.Context(), "a", 1))
 		ctx, cancel := context.WithCancel(t.Context())
 		for range maxWaitingCount {
-			go func() { _, _ = l.admit(ctx, "a", 1) }()
+			go func() { _, _ = l.Admit(ctx, "a", 1) }()
 		}
 		synctest.Wait()
-		_, err := l.admit(ctx, "a", 1)
+		_, err := l.Admit(ctx, "a", 1)
 		expectBusy(t, err, "10000 others are waiting")
-		_, err = l.admit(ctx, "b", 1)
+		_, err = l.Admit(ctx, "b", 1)
 		expect.NoError(t, err)
 
 		cancel()
 		synctest.Wait()
 		release()
-		_, err = l.admit(t.Context(), "a", 1)
+		_, err = l.Admit(t.Context(), "a", 1)
 		expect.NoError(t, err)
 		expect.Equal(t, "time waited", time.Since(start), 0)
 	})

@@ -1,7 +1,6 @@
-package api
+package live
 
 import (
-	"context"
 	"math"
 
 	"connectrpc.com/connect"
@@ -9,8 +8,10 @@ import (
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/internal/base/interval"
-	"twinsync.example/twinsync/internal/protocol/failover"
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/api/apierror"
+	"twinsync.example/twinsync/internal/shore/api/convert"
+	"twinsync.example/twinsync/internal/shore/api/selection"
 )
 
 // aggregator accumulates the members of one site, or the aggregates of several.
@@ -22,21 +23,25 @@ type aggregator struct {
 
 func newAggregator() *aggregator {
 	return &aggregator{
-		minimum: interval.Interval{Low: math.Inf(1), High: math.Inf(1)}, maximum: interval.Interval{Low: math.Inf(-1), High: math.Inf(-1)},
+		minimum:  interval.Interval{Low: math.Inf(1), High: math.Inf(1)},
+		maximum:  interval.Interval{Low: math.Inf(-1), High: math.Inf(-1)},
 		response: &apiv1.GetAggregateResponse{},
 	}
 }
 
 func (a *aggregator) checkUnit(unit string) error {
 	if a.hasUnit && unit != a.response.Unit {
-		return newError(connect.CodeInvalidArgument, "the patterns select streams with the units %q and %q; an aggregate needs one unit", a.response.Unit, unit)
+		return apierror.New(connect.CodeInvalidArgument,
+			"the patterns select streams with the units %q and %q; an aggregate needs one unit", a.response.Unit, unit)
 	}
 	a.response.Unit, a.hasUnit = unit, true
 	return nil
 }
 
 func (a *aggregator) add(count uint32, sum, minimum, maximum interval.Interval) {
-	a.sum, a.minimum, a.maximum = a.sum.Add(sum), a.minimum.Min(minimum), a.maximum.Max(maximum)
+	a.sum = a.sum.Add(sum)
+	a.minimum = a.minimum.Min(minimum)
+	a.maximum = a.maximum.Max(maximum)
 	a.response.MemberCount += count
 }
 
@@ -56,60 +61,52 @@ func convertInterval(i interval.Interval) *apiv1.Estimate {
 }
 
 // getInterval returns an interval that contains the reading of a good value.
-func getInterval(value *liveValue) interval.Interval {
-	number := value.Value.Value.ToFloat(value.channel.Kind)
-	if value.channel.Kind == schema.Float || math.Abs(number) < 1<<53 {
+func getInterval(value *StreamValue) interval.Interval {
+	number := value.Value.Value.ToFloat(value.Channel.Kind)
+	if value.Channel.Kind == schema.Float || math.Abs(number) < 1<<53 {
 		return interval.New(number, value.Bound)
 	}
 	// The conversion has rounded.
 	return interval.Interval{Low: math.Nextafter(number, math.Inf(-1)), High: math.Nextafter(number, math.Inf(1))}
 }
 
-func getAggregate(_ context.Context, s *site, t *target) (*apiv1.GetAggregateResponse, error) {
-	state, err := s.copySnapshot(t, false)
+// GetAggregate returns the part of the reply that s holds.
+func GetAggregate(s *Site, t *selection.Target) (*apiv1.GetAggregateResponse, error) {
+	state, err := s.CopySnapshot(t, false)
 	if err != nil {
 		return nil, err
 	}
-	a, asOfMs, originMs := newAggregator(), int64(math.MaxInt64), int64(math.MaxInt64)
+	a := newAggregator()
+	asOfMs := int64(math.MaxInt64)
+	originMs := int64(math.MaxInt64)
 	freshFor := maxDuration
-	for value := range state.iterateValues() {
-		if err := a.checkUnit(value.channel.Unit); err != nil {
+	for value := range state.IterateValues() {
+		if err := a.checkUnit(value.Channel.Unit); err != nil {
 			return nil, err
 		}
-		if s.isStale(&value, state.nowMs) {
-			a.response.StaleMembers = append(a.response.StaleMembers, s.getStreamName(&value))
+		if s.isStale(&value, state.NowMs) {
+			a.response.StaleMembers = append(a.response.StaleMembers, s.GetStreamName(&value))
 		}
 		if value.Quality != schema.Good {
-			a.response.BadMembers = append(a.response.BadMembers, s.getStreamName(&value))
+			a.response.BadMembers = append(a.response.BadMembers, s.GetStreamName(&value))
 			continue
 		}
 		reading := getInterval(&value)
 		a.add(1, reading, reading, reading)
 		asOfMs, originMs = min(asOfMs, value.AsOfMs), min(originMs, value.OriginMs)
-		freshFor = min(freshFor, s.getFreshDuration(&value, state.nowMs))
+		freshFor = min(freshFor, s.getFreshDuration(&value, state.NowMs))
 	}
 	if a.response.MemberCount > 0 {
-		a.response.OldestAsOf, a.response.MaxAge = convertTime(asOfMs), convertAge(state.nowMs, originMs)
+		a.response.OldestAsOf, a.response.MaxAge = convert.Time(asOfMs), convert.Age(state.NowMs, originMs)
 		a.response.FreshFor = durationpb.New(freshFor)
 	}
 	return a.finish(), nil
 }
 
-// GetAggregate implements TwinService.
-func (s *Server) GetAggregate(ctx context.Context, request *apiv1.GetAggregateRequest) (*apiv1.GetAggregateResponse, error) {
-	targets, err := s.findTargets(ctx, request.Streams)
-	if err != nil {
-		return nil, err
-	}
-	parts, unavailable, err := siteCall[apiv1.GetAggregateRequest, apiv1.GetAggregateResponse]{
-		request: request, method: failover.Stub.GetAggregate, answer: getAggregate,
-	}.gather(ctx, s, targets)
-	if err != nil {
-		return nil, err
-	}
-	if len(targets) == 1 {
-		return parts[0], nil
-	}
+// MergeAggregates combines the aggregates of several sites.
+func MergeAggregates(
+	parts []*apiv1.GetAggregateResponse, unavailable []*apiv1.SiteError,
+) (*apiv1.GetAggregateResponse, error) {
 	a := newAggregator()
 	for _, part := range parts {
 		if err := a.merge(part); err != nil {
@@ -117,12 +114,13 @@ func (s *Server) GetAggregate(ctx context.Context, request *apiv1.GetAggregateRe
 		}
 	}
 	a.response.UnavailableSites = unavailable
-	return a.finish(), checkMatched(int(a.response.MemberCount)+len(a.response.BadMembers), targets, unavailable)
+	return a.finish(), nil
 }
 
 func (a *aggregator) merge(part *apiv1.GetAggregateResponse) error {
 	r := a.response
-	r.StaleMembers, r.BadMembers = append(r.StaleMembers, part.StaleMembers...), append(r.BadMembers, part.BadMembers...)
+	r.StaleMembers = append(r.StaleMembers, part.StaleMembers...)
+	r.BadMembers = append(r.BadMembers, part.BadMembers...)
 	if part.MemberCount == 0 {
 		return nil
 	}

@@ -1,0 +1,54 @@
+package live
+
+import (
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/schema/condition"
+)
+
+// Verdict is a condition's result for one stream. Cursors store its values.
+type Verdict uint8
+
+// The results of a condition.
+const (
+	VerdictStale Verdict = iota
+	verdictBadQuality
+	verdictStraddle
+	verdictTrue
+	VerdictFalse
+)
+
+// NewResult returns the message for the verdict v on stream. value may be nil.
+func (v Verdict) NewResult(stream string, value *apiv1.Value) *apiv1.ConditionResult {
+	result := &apiv1.ConditionResult{Stream: stream, Truth: apiv1.Truth_TRUTH_UNDETERMINED, Value: value}
+	switch v {
+	case VerdictStale:
+		result.Cause = apiv1.Cause_CAUSE_STALE
+	case verdictBadQuality:
+		result.Cause = apiv1.Cause_CAUSE_BAD_QUALITY
+	case verdictStraddle:
+		result.Cause = apiv1.Cause_CAUSE_STRADDLE
+	case verdictTrue:
+		result.Truth = apiv1.Truth_TRUTH_TRUE
+	case VerdictFalse:
+		result.Truth = apiv1.Truth_TRUTH_FALSE
+	}
+	return result
+}
+
+// EvaluateValue evaluates c for value at cluster time nowMs.
+func (s *Site) EvaluateValue(c *condition.Condition, value *StreamValue, nowMs int64) Verdict {
+	if s.isStale(value, nowMs) {
+		return VerdictStale
+	}
+	if value.Quality != schema.Good {
+		return verdictBadQuality
+	}
+	switch canHold, canFail := c.Evaluate(value.Channel.Kind, value.Value.Value, value.Bound); {
+	case !canFail:
+		return verdictTrue
+	case !canHold:
+		return VerdictFalse
+	}
+	return verdictStraddle
+}

@@ -1,0 +1,74 @@
+package live
+
+import (
+	"slices"
+
+	"twinsync.example/twinsync/internal/schema/pattern"
+	"twinsync.example/twinsync/internal/shore/api/selection"
+	"twinsync.example/twinsync/internal/shore/twin"
+)
+
+// ListStreams returns the streams that t selects.
+func (s *Site) ListStreams(t *selection.Target) ([]twin.Stream, error) {
+	members, err := s.FindMembers(t)
+	var streams []twin.Stream
+	for _, m := range members {
+		for _, channel := range m.Channels {
+			streams = append(streams, twin.Stream{Device: m.Name, Channel: m.Schema.Channels[channel].Name})
+		}
+	}
+	return streams, err
+}
+
+// viewMembers resolves t's patterns, and calls read with the result in a view in which it is
+// current. The matching runs outside the view, which blocks the state machine.
+func (s *Site) viewMembers(
+	t *selection.Target, read func(view *twin.View, members []selection.Member, streamCount int),
+) error {
+	if len(t.Patterns) == 1 && s.viewStream(t.Patterns[0], read) {
+		return nil
+	}
+	selector := selection.NewSelector(t.Patterns)
+	var devices []*twin.Device
+	s.Twin.View(func(view *twin.View) { devices = selector.ListCandidates(view) })
+	for isCurrent := false; !isCurrent; {
+		if err := selection.CheckRequired(t.Required, devices); err != nil {
+			return err
+		}
+		members, streamCount := selector.ListMembers(devices)
+		s.Twin.View(func(view *twin.View) {
+			current := selector.ListCandidates(view)
+			if isCurrent, devices = slices.Equal(current, devices), current; isCurrent {
+				read(view, members, streamCount)
+			}
+		})
+	}
+	return nil
+}
+
+// viewStream is viewMembers for a point read. It reports false, and does nothing, unless p is the name of an existing
+// stream.
+func (s *Site) viewStream(
+	p pattern.Pattern, read func(view *twin.View, members []selection.Member, streamCount int),
+) (exists bool) {
+	if !p.Device.IsLiteral() || !p.Channel.IsLiteral() {
+		return false
+	}
+	s.Twin.View(func(view *twin.View) {
+		if device, found := view.FindDevice(string(p.Device)); found {
+			channels := selection.MatchChannels(device.Schema, p.Channel)
+			if exists = len(channels) > 0; exists {
+				read(view, []selection.Member{
+					{Device: device, Projection: selection.NewProjection(0, device.Schema, channels)},
+				}, 1)
+			}
+		}
+	})
+	return exists
+}
+
+// FindMembers resolves t's patterns.
+func (s *Site) FindMembers(t *selection.Target) (members []selection.Member, err error) {
+	err = s.viewMembers(t, func(_ *twin.View, found []selection.Member, _ int) { members = found })
+	return members, err
+}

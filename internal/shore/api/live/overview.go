@@ -1,0 +1,115 @@
+package live
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/api/convert"
+	"twinsync.example/twinsync/internal/shore/api/selection"
+	"twinsync.example/twinsync/internal/shore/twin"
+)
+
+const maxDuration = time.Duration(math.MaxInt64)
+
+// StreamCounts counts streams by the first state that applies: stale, bad, widened, fresh.
+type StreamCounts struct {
+	Stale, Bad, Widened, Fresh uint32
+}
+
+// Add adds the counts of other.
+func (c *StreamCounts) Add(other StreamCounts) {
+	*c = StreamCounts{c.Stale + other.Stale, c.Bad + other.Bad, c.Widened + other.Widened, c.Fresh + other.Fresh}
+}
+
+// DeviceSummary is the state of one device's streams at cluster time nowMs.
+type DeviceSummary struct {
+	name  string
+	Lanes [schema.PriorityCount]StreamCounts
+	// freshFor is the time until a lane's first stream is stale, or maxDuration for an empty lane.
+	freshFor [schema.PriorityCount]time.Duration
+	// highOriginMs is the origin of the newest high sample, or math.MinInt64.
+	highOriginMs, nowMs int64
+}
+
+// SummarizeDevices reads one device per view. A summary needs no consistent cut of the site, and
+// one long view would hold up the state machine and, behind it, every point read.
+func (s *Site) SummarizeDevices() ([]DeviceSummary, error) {
+	var devices []*twin.Device
+	s.Twin.View(func(view *twin.View) { devices = view.Devices() })
+	summaries := make([]DeviceSummary, len(devices))
+	var values []twin.Value
+	for index, device := range devices {
+		values = values[:0]
+		s.Twin.View(func(view *twin.View) {
+			for channel := range device.Schema.Channels {
+				values = append(values, view.GetValue(device, channel))
+			}
+		})
+		nowMs, err := s.GetNowMs()
+		if err != nil {
+			return nil, err
+		}
+		summaries[index] = s.summarizeValues(device, values, nowMs)
+	}
+	return summaries, nil
+}
+
+func (s *Site) summarizeValues(device *twin.Device, values []twin.Value, nowMs int64) DeviceSummary {
+	summary := DeviceSummary{name: device.Name, highOriginMs: math.MinInt64, nowMs: nowMs}
+	for priority := range summary.freshFor {
+		summary.freshFor[priority] = maxDuration
+	}
+	for index := range values {
+		value := StreamValue{values[index], device, &device.Schema.Channels[index]}
+		freshDuration := s.getFreshDuration(&value, nowMs)
+		summary.freshFor[value.Channel.Priority] = min(summary.freshFor[value.Channel.Priority], freshDuration)
+		switch counts := &summary.Lanes[value.Channel.Priority]; {
+		case freshDuration == 0:
+			counts.Stale++
+		case value.Quality != schema.Good:
+			counts.Bad++
+		case value.Bound > value.Channel.Bound:
+			counts.Widened++
+		default:
+			counts.Fresh++
+		}
+		if value.Channel.Priority == schema.High && value.Quality != schema.Absent {
+			summary.highOriginMs = max(summary.highOriginMs, value.OriginMs)
+		}
+	}
+	return summary
+}
+
+// GetOverview returns the part of the reply that s holds.
+func GetOverview(s *Site, _ *selection.Target) (*apiv1.GetOverviewResponse, error) {
+	summaries, err := s.SummarizeDevices()
+	response := &apiv1.GetOverviewResponse{}
+	for _, summary := range summaries {
+		var total StreamCounts
+		for _, counts := range summary.Lanes {
+			total.Add(counts)
+		}
+		overview := &apiv1.DeviceOverview{
+			Site:         s.Name,
+			Device:       summary.name,
+			FreshCount:   total.Fresh,
+			WidenedCount: total.Widened,
+			BadCount:     total.Bad,
+			StaleCount:   total.Stale,
+			FreshFor:     durationpb.New(slices.Min(summary.freshFor[:])),
+		}
+		if freshFor := summary.freshFor[schema.High]; freshFor < maxDuration {
+			overview.HighFreshFor = durationpb.New(freshFor)
+		}
+		if summary.highOriginMs > math.MinInt64 {
+			overview.HighLag = convert.Age(summary.nowMs, summary.highOriginMs)
+		}
+		response.Devices = append(response.Devices, overview)
+	}
+	return response, err
+}

@@ -1,0 +1,67 @@
+// Package live reads the present state of one replica: values, aggregates, conditions and status.
+package live
+
+import (
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/api/apierror"
+	"twinsync.example/twinsync/internal/shore/twin"
+)
+
+// Replica is this node's replica of one site.
+type Replica interface {
+	// GetTwin returns the replica's state machine.
+	GetTwin() *twin.Site
+	// Barrier returns once a quorum has confirmed that the twin includes everything that was
+	// committed before the call. Its error says why the replica cannot serve.
+	Barrier(ctx context.Context) error
+	// NowMs returns an upper bound of cluster time, or false if none is known.
+	NowMs() (int64, bool)
+	// Propose submits an encoded twin.Command at least once.
+	Propose(command []byte) error
+	// GetStatus returns the replica's view of its Raft group.
+	GetStatus() *apiv1.ReplicaStatus
+}
+
+// BarrierTimeout is above an election, so a read usually waits through one.
+const BarrierTimeout = time.Second
+
+// Site is a replica on this node.
+type Site struct {
+	Name      string
+	Replica   Replica
+	Twin      *twin.Site
+	LagLimits schema.LagLimits
+}
+
+// NewSite returns the site that reads the present twin of replica.
+func NewSite(name string, replica Replica, lagLimits schema.LagLimits) *Site {
+	return &Site{Name: name, Replica: replica, Twin: replica.GetTwin(), LagLimits: lagLimits}
+}
+
+// WaitForQuorum returns once the twin holds everything that was saved before the call.
+func (s *Site) WaitForQuorum(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, BarrierTimeout)
+	defer cancel()
+	if err := s.Replica.Barrier(ctx); err != nil {
+		return apierror.New(connect.CodeUnavailable, "site %q: %w", s.Name, err)
+	}
+	if s.Replica.GetTwin() != s.Twin {
+		return apierror.New(connect.CodeUnavailable, "site %q: the replica was reopened", s.Name)
+	}
+	return nil
+}
+
+// GetNowMs returns an upper bound of cluster time. Call it after reading the values to be aged.
+func (s *Site) GetNowMs() (int64, error) {
+	nowMs, isKnown := s.Replica.NowMs()
+	if !isKnown {
+		return 0, apierror.New(connect.CodeUnavailable, "site %q: the replica does not know cluster time", s.Name)
+	}
+	return nowMs, nil
+}

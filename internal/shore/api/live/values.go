@@ -1,0 +1,177 @@
+package live
+
+import (
+	"iter"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/schema/pattern"
+	"twinsync.example/twinsync/internal/shore/api/convert"
+	"twinsync.example/twinsync/internal/shore/api/selection"
+	"twinsync.example/twinsync/internal/shore/twin"
+)
+
+// Position identifies a log entry. Its time tells it from an entry with the same index in
+// another log, as after a restore from backup.
+type Position struct {
+	Index  uint64
+	TimeMs int64
+}
+
+// Snapshot holds the selected live values at one log position.
+type Snapshot struct {
+	Position
+	Members []selection.Member
+	// Values has one element per selected channel of each member.
+	Values []twin.Value
+	// Announcements holds those in force for the members. Only a subscription reads them.
+	Announcements []twin.Announcement
+	// NowMs is an upper bound of cluster time, read after the values.
+	NowMs int64
+}
+
+// StreamValue is a sample with its stream.
+type StreamValue struct {
+	twin.Value
+	Device  *twin.Device
+	Channel *schema.Channel
+}
+
+// CopySnapshot reads the replica as it is, which without a barrier can be out of date.
+func (s *Site) CopySnapshot(t *selection.Target, includeAnnouncements bool) (*Snapshot, error) {
+	result := &Snapshot{}
+	err := s.viewMembers(t, func(view *twin.View, members []selection.Member, streamCount int) {
+		result.Position, result.Members = Position{view.Index(), view.TimeMs()}, members
+		result.Values = make([]twin.Value, 0, streamCount)
+		for _, m := range members {
+			for _, channel := range m.Channels {
+				result.Values = append(result.Values, view.GetValue(m.Device, channel))
+			}
+			if includeAnnouncements {
+				result.Announcements = append(result.Announcements, view.ListStandingAnnouncements(m.Device)...)
+			}
+		}
+	})
+	if err == nil {
+		result.NowMs, err = s.GetNowMs()
+	}
+	return result, err
+}
+
+// IterateMembers yields each member's index with its values.
+func (s *Snapshot) IterateMembers() iter.Seq2[int, []twin.Value] {
+	return func(yield func(int, []twin.Value) bool) {
+		values := s.Values
+		for index, m := range s.Members {
+			if !yield(index, values[:len(m.Channels)]) {
+				return
+			}
+			values = values[len(m.Channels):]
+		}
+	}
+}
+
+// IterateValues yields every value with its stream.
+func (s *Snapshot) IterateValues() iter.Seq[StreamValue] {
+	return func(yield func(StreamValue) bool) {
+		for index, values := range s.IterateMembers() {
+			m := s.Members[index]
+			for position, value := range values {
+				if !yield(StreamValue{value, m.Device, &m.Schema.Channels[m.Channels[position]]}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// getFreshDuration returns the time from nowMs until value is stale, which is 0 if it already is.
+func (s *Site) getFreshDuration(value *StreamValue, nowMs int64) time.Duration {
+	if value.Quality == schema.Absent || value.Shed {
+		return 0
+	}
+	return max(value.Channel.StaleAfter(s.LagLimits)-clock.GetAge(nowMs, value.OriginMs), 0)
+}
+
+func (s *Site) isStale(value *StreamValue, nowMs int64) bool {
+	return s.getFreshDuration(value, nowMs) == 0
+}
+
+// GetStreamName returns the full name of value's stream.
+func (s *Site) GetStreamName(value *StreamValue) string {
+	return pattern.JoinStream(s.Name, value.Device.Name, value.Channel.Name)
+}
+
+// ValueBuilder converts values. Neighbours in a lane share their time messages, which would
+// otherwise be most of the allocations.
+type ValueBuilder struct {
+	Site  *Site
+	NowMs int64
+	lanes [schema.PriorityCount]struct {
+		asOfMs, originMs int64
+		asOf             *timestamppb.Timestamp
+		age, staleAfter  *durationpb.Duration
+	}
+}
+
+// Build returns the message for value.
+func (b *ValueBuilder) Build(value *StreamValue) *apiv1.Value {
+	channel, lane := value.Channel, &b.lanes[value.Channel.Priority]
+	if staleAfter := channel.StaleAfter(b.Site.LagLimits); lane.staleAfter.AsDuration() != staleAfter {
+		lane.staleAfter = durationpb.New(staleAfter)
+	}
+	// One allocation holds the message and its number.
+	cell := &struct {
+		message apiv1.Value
+		number  apiv1.Value_Value
+	}{message: apiv1.Value{
+		Stream:       b.Site.GetStreamName(value),
+		Bound:        channel.Bound,
+		NominalBound: channel.Bound,
+		Stale:        b.Site.isStale(value, b.NowMs),
+		Quality:      apiv1.Quality_QUALITY_NO_DATA,
+		Unit:         channel.Unit,
+		Priority:     convert.Priority(channel.Priority),
+		StaleAfter:   lane.staleAfter,
+		Shed:         value.Shed,
+	}}
+	message := &cell.message
+	if value.Quality == schema.Absent {
+		return message
+	}
+	if lane.asOf == nil || lane.asOfMs != value.AsOfMs || lane.originMs != value.OriginMs {
+		lane.asOfMs, lane.originMs = value.AsOfMs, value.OriginMs
+		lane.asOf, lane.age = convert.Time(value.AsOfMs), convert.Age(b.NowMs, value.OriginMs)
+	}
+	message.AsOf = lane.asOf
+	message.Age = lane.age
+	message.Quality = apiv1.Quality(value.Quality)
+	message.Bound = value.Bound
+	switch {
+	case value.Quality != schema.Good:
+	case channel.Kind == schema.Float:
+		cell.number.Value, message.Number = value.Value.Value.Float(), &cell.number
+	default:
+		message.Number = &apiv1.Value_IntValue{IntValue: value.Value.Value.Format(channel.Kind)}
+	}
+	return message
+}
+
+// GetValues returns the part of the reply that s holds.
+func GetValues(s *Site, t *selection.Target) (*apiv1.GetValuesResponse, error) {
+	state, err := s.CopySnapshot(t, false)
+	if err != nil {
+		return nil, err
+	}
+	builder := ValueBuilder{Site: s, NowMs: state.NowMs}
+	response := &apiv1.GetValuesResponse{Values: make([]*apiv1.Value, 0, len(state.Values))}
+	for value := range state.IterateValues() {
+		response.Values = append(response.Values, builder.Build(&value))
+	}
+	return response, nil
+}

@@ -1,0 +1,71 @@
+package query
+
+import (
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/internal/shore/api/convert"
+	"twinsync.example/twinsync/internal/shore/api/selection"
+	"twinsync.example/twinsync/internal/shore/twin"
+)
+
+// Limits on the length of replies.
+const (
+	DefaultAnnouncementPageSize = 1000
+	MaxAnnouncementPageSize     = 10_000
+	// maxAnnouncementScanCount ends a page early if the patterns select little of a long log.
+	maxAnnouncementScanCount = 200_000
+
+	DefaultDecisionCount = 100
+	MaxDecisionCount     = 1000
+)
+
+// ListAnnouncements returns at most size announcements of t's streams, from start on.
+func (s *Site) ListAnnouncements(
+	t *selection.Target, filter twin.AnnouncementQuery, start PageToken, size int,
+) (*apiv1.ListAnnouncementsResponse, error) {
+	if _, err := s.FindMembers(t); err != nil {
+		return nil, err
+	}
+	// Announcements share times, so the token's time narrows the scan and its sequence decides.
+	isBeforeStart := func(sequence uint64) bool { return sequence < start.sequence }
+	if start.sequence > 0 && filter.NewestFirst {
+		filter.ToMs, isBeforeStart = start.timeMs+1, func(sequence uint64) bool { return sequence > start.sequence }
+	} else if start.sequence > 0 {
+		filter.FromMs = start.timeMs
+	}
+	response := &apiv1.ListAnnouncementsResponse{}
+	cache := selection.ProjectionCache{Selector: selection.NewSelector(t.Patterns)}
+	scanCount := 0
+	err := s.Twin.ListAnnouncements(filter, func(announcement twin.Announcement) bool {
+		if isBeforeStart(announcement.Sequence) {
+			return true
+		}
+		if scanCount++; len(response.Announcements) == size || scanCount > maxAnnouncementScanCount {
+			response.NextPageToken = (&PageToken{
+				site: s.Name, timeMs: announcement.TimeMs, sequence: announcement.Sequence,
+			}).encode()
+			return false
+		}
+		if p := cache.Project(announcement.Device); len(p.Columns[announcement.Priority]) > 0 {
+			response.Announcements = append(response.Announcements,
+				convert.Announcement(s.Name, &announcement, p.Channels))
+		}
+		return true
+	})
+	return response, ConvertError(err)
+}
+
+// ListDecisions returns the newest decisions within span, at most limit.
+func (s *Site) ListDecisions(t *selection.Target, span TimeRange, limit int) (*apiv1.ListDecisionsResponse, error) {
+	decisions, err := s.Twin.ListDecisions(span.FromMs, span.ToMs, limit)
+	response, selector := &apiv1.ListDecisionsResponse{}, selection.NewSelector(t.Patterns)
+	for _, decision := range decisions {
+		response.Decisions = append(response.Decisions, &apiv1.Decision{
+			First: convert.Announcement(s.Name, &decision.First,
+				selector.Project(decision.First.Device).Channels),
+			LastTime:    convert.Time(decision.LastTimeMs),
+			Devices:     decision.Devices,
+			ChangeCount: uint32(decision.ChangeCount),
+		})
+	}
+	return response, ConvertError(err)
+}

@@ -1,0 +1,100 @@
+package query
+
+import (
+	"context"
+	"runtime"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/internal/schema/pattern"
+	"twinsync.example/twinsync/internal/shore/api/apierror"
+	"twinsync.example/twinsync/internal/shore/api/convert"
+	"twinsync.example/twinsync/internal/shore/api/selection"
+	"twinsync.example/twinsync/internal/shore/twin/history"
+)
+
+const (
+	// DefaultWindowLength applies to a request without a length.
+	DefaultWindowLength = 10 * time.Minute
+	// maxWindowCount limits the windows of one site's reply.
+	maxWindowCount = 250_000
+)
+
+// ReadWindows returns the windows of t's streams within span.
+func (s *Site) ReadWindows(
+	ctx context.Context, t *selection.Target, span TimeRange, length time.Duration,
+) ([]*apiv1.WindowSeries, error) {
+	devices, err := s.listHistoryDevices(t)
+	if err != nil {
+		return nil, err
+	}
+	streamCount := int64(0)
+	for _, device := range devices {
+		streamCount += int64(len(device.channels))
+	}
+	if count := (span.ToMs-span.FromMs)/length.Milliseconds() + 1; count > maxWindowCount/max(streamCount, 1) {
+		return nil, apierror.New(connect.CodeInvalidArgument, "%d windows of %v for each of %d streams exceed the "+
+			"limit of %d; shorten the range or lengthen the windows",
+			count, length, streamCount, maxWindowCount)
+	}
+	seriesByDevice := make([][]*apiv1.WindowSeries, len(devices))
+	group, ctx := errgroup.WithContext(ctx)
+	// Half of the cores stay free for live data.
+	group.SetLimit(max(1, runtime.GOMAXPROCS(0)/2))
+	for index, device := range devices {
+		group.Go(func() error {
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			var windows [][]history.Window
+			err := s.Admission.RunScan(ctx, s.Name, func(ctx context.Context) (err error) {
+				windows, err = s.Twin.ReadWindows(ctx, device.newQuery(span), length)
+				return err
+			})
+			for channel := range windows {
+				seriesByDevice[index] = append(seriesByDevice[index], &apiv1.WindowSeries{
+					Stream: pattern.JoinStream(s.Name, device.name, device.channels[channel]),
+					Unit:   device.units[channel], Windows: convertWindows(windows[channel]),
+				})
+			}
+			return err
+		})
+	}
+	err = group.Wait()
+	return slices.Concat(seriesByDevice...), err
+}
+
+func convertWindows(windows []history.Window) []*apiv1.Window {
+	// One allocation holds all messages of the series.
+	cells := make([]struct {
+		window    apiv1.Window
+		estimates [3]apiv1.Estimate
+	}, len(windows))
+	messages := make([]*apiv1.Window, len(windows))
+	var previousTo *timestamppb.Timestamp
+	for index, window := range windows {
+		cell := &cells[index]
+		if index == 0 || windows[index-1].ToMs != window.FromMs {
+			previousTo = convert.Time(window.FromMs)
+		}
+		cell.window = apiv1.Window{
+			From: previousTo, To: convert.Time(window.ToMs), GoodCount: window.GoodCount, BadCount: window.BadCount,
+			Completeness: window.Completeness,
+		}
+		if window.GoodCount > 0 {
+			for position, estimate := range [...]history.Estimate{window.Mean, window.Minimum, window.Maximum} {
+				cell.estimates[position].Value, cell.estimates[position].Bound = estimate.Value, estimate.Bound
+			}
+			cell.window.Mean = &cell.estimates[0]
+			cell.window.Minimum = &cell.estimates[1]
+			cell.window.Maximum = &cell.estimates[2]
+		}
+		messages[index], previousTo = &cell.window, cell.window.To
+	}
+	return messages
+}

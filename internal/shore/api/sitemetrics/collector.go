@@ -1,0 +1,123 @@
+// Package sitemetrics exports the state of a node's replicas to Prometheus.
+package sitemetrics
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/api/live"
+)
+
+// Prefix starts the name of every metric of a twin node.
+const Prefix = "twinsync_"
+
+// Collector reports this node's replicas at each scrape, without a barrier.
+type Collector struct {
+	ListSites func() []*live.Site
+}
+
+// Describe leaves the collector unchecked, because its sites change.
+func (Collector) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements prometheus.Collector.
+func (c Collector) Collect(output chan<- prometheus.Metric) {
+	for _, local := range c.ListSites() {
+		e, status := emitter{output, prometheus.Labels{"site": local.Name}}, local.GetStatus()
+		e.emitStatus(status)
+		for _, gateway := range status.Gateways {
+			e.withLabel("gateway", gateway.Name).emitGateway(gateway)
+		}
+		if summaries, err := local.SummarizeDevices(); err == nil {
+			e.emitStreams(summaries)
+		}
+	}
+}
+
+// emitter sends metrics with a fixed set of labels.
+type emitter struct {
+	output chan<- prometheus.Metric
+	labels prometheus.Labels
+}
+
+func (e emitter) withLabel(name, value string) emitter {
+	return emitter{e.output, prometheus.Labels{"site": e.labels["site"], name: value}}
+}
+
+func (e emitter) emit(kind prometheus.ValueType, name, help string, value float64) {
+	description := prometheus.NewDesc(Prefix+name, help, nil, e.labels)
+	metric, err := prometheus.NewConstMetric(description, kind, value)
+	if err != nil {
+		metric = prometheus.NewInvalidMetric(description, err)
+	}
+	e.output <- metric
+}
+
+func (e emitter) emitGauge(name, help string, value float64) {
+	e.emit(prometheus.GaugeValue, name, help, value)
+}
+
+func (e emitter) emitFlag(name, help string, isSet bool) {
+	value := 0.0
+	if isSet {
+		value = 1
+	}
+	e.emitGauge(name, help, value)
+}
+
+func (e emitter) emitStatus(status *apiv1.SiteStatus) {
+	replica := status.Replica
+	e.emitFlag("replica_ready", "Whether this replica serves reads.", replica.GetReady())
+	e.emitFlag("replica_leader", "Whether this replica leads its Raft group.",
+		replica.GetLeader() != "" && replica.GetLeader() == replica.GetNode())
+	e.emitGauge("replica_term", "The Raft term.", float64(replica.GetTerm()))
+	e.emitGauge("replica_commit_index", "The highest committed log index.", float64(replica.GetCommitIndex()))
+	e.emitGauge("replica_applied_index", "The highest applied log index.", float64(replica.GetAppliedIndex()))
+	e.emitGauge("devices", "Registered devices.", float64(status.DeviceCount))
+	counters := status.Counters.ProtoReflect()
+	for index := range counters.Descriptor().Fields().Len() {
+		field := counters.Descriptor().Fields().Get(index)
+		e.emit(prometheus.CounterValue, string(field.Name())+"_total", "The counter "+field.JSONName()+" of GetStatus.",
+			float64(counters.Get(field).Uint()))
+	}
+	for priority, lanes := range status.Lanes {
+		e := e.withLabel("priority", schema.Priority(priority).String())
+		e.emitGauge("widened_lanes", "Lanes above their nominal bounds.", float64(lanes.Widened))
+		e.emitGauge("shed_lanes", "Lanes that send no live readings.", float64(lanes.Shed))
+	}
+}
+
+func (e emitter) emitGateway(gateway *apiv1.Gateway) {
+	const bytesPerKilobit = 125
+	e.emitGauge("gateway_report_age_seconds", "Time since the gateway's newest report.",
+		gateway.Age.AsDuration().Seconds())
+	e.emitGauge("gateway_devices", "Connected devices.", float64(gateway.DeviceCount))
+	e.emitGauge("gateway_capacity_bytes_per_second", "The gateway's share of the link's estimated capacity.",
+		float64(gateway.CapacityKbps)*bytesPerKilobit)
+	e.emitGauge("gateway_send_bytes_per_second", "All that the gateway sends.",
+		float64(gateway.SendKbps)*bytesPerKilobit)
+	e.emitGauge("gateway_live_bytes_per_second", "What it sends without backfill and optional redundancy.",
+		float64(gateway.LiveKbps)*bytesPerKilobit)
+	e.emitGauge("gateway_backlog_bytes", "Live frames that wait for the link.", float64(gateway.BacklogBytes))
+	e.emitGauge("gateway_backfill_pending_rows", "Spooled rows that wait for backfill.",
+		float64(gateway.BackfillPending))
+	e.emitGauge("gateway_spool_lost_rows", "Rows that the connected devices' spools dropped.",
+		float64(gateway.SpoolLost))
+	e.emitGauge("gateway_timestamps_refused_rows", "Rows whose timestamps the connected devices refused.",
+		float64(gateway.TimestampsRefused))
+	e.emitGauge("gateway_claimants_refused", "Connections refused because their name was in use.",
+		float64(gateway.ClaimantsRefused))
+}
+
+func (e emitter) emitStreams(summaries []live.DeviceSummary) {
+	for priority := range schema.Priority(schema.PriorityCount) {
+		var total live.StreamCounts
+		for index := range summaries {
+			total.Add(summaries[index].Lanes[priority])
+		}
+		e := e.withLabel("priority", priority.String())
+		e.emitGauge("streams", "Registered streams.", float64(total.Stale+total.Bad+total.Widened+total.Fresh))
+		e.emitGauge("stale_streams", "Streams that are stale.", float64(total.Stale))
+		e.emitGauge("bad_streams", "Fresh streams whose quality is not good.", float64(total.Bad))
+	}
+}

@@ -1,0 +1,138 @@
+package subscription
+
+import (
+	"connectrpc.com/connect"
+
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/internal/protocol/packed"
+	"twinsync.example/twinsync/internal/shore/api/apierror"
+	"twinsync.example/twinsync/internal/shore/api/convert"
+	"twinsync.example/twinsync/internal/shore/api/live"
+	"twinsync.example/twinsync/internal/shore/api/selection"
+	"twinsync.example/twinsync/internal/shore/twin"
+)
+
+const (
+	// A message takes no further batch once it holds maxMessageSize bytes of rows, or
+	// maxUnpackedStreamCount values.
+	maxMessageSize         = 512 << 10
+	maxUnpackedStreamCount = 10_000
+)
+
+// sampleFeed is the feed of Subscribe.
+type sampleFeed struct {
+	site         *Site
+	isPacked     bool
+	encoder      *rowEncoder
+	isLayoutSent map[uint32]bool
+
+	// The next message. Its samples are in rows if isPacked is set, and otherwise in values.
+	message *apiv1.SubscribeResponse
+	rows    []byte
+	values  []live.StreamValue
+}
+
+// NewSampleFeed returns the feed of a Subscribe call on the streams of t.
+func NewSampleFeed(local *Site, t *selection.Target, isPacked bool) Feed[apiv1.SubscribeResponse] {
+	return &sampleFeed{
+		site: local, isPacked: isPacked, encoder: local.acquireEncoder(t.Patterns),
+		message: &apiv1.SubscribeResponse{}, rows: packed.AppendPrefix(nil), isLayoutSent: map[uint32]bool{},
+	}
+}
+
+// resume needs no state: the log position determines what the subscriber holds.
+func (f *sampleFeed) resume(*cursor) bool { return true }
+
+func (f *sampleFeed) close() { f.site.releaseEncoder(f.encoder) }
+
+func (f *sampleFeed) addSnapshot(state *live.Snapshot) error {
+	if !f.isPacked && len(state.Values) > maxUnpackedStreamCount {
+		return apierror.New(connect.CodeInvalidArgument,
+			"the patterns select %d streams of site %q; without packed the limit is %d",
+			len(state.Values), f.site.Name, maxUnpackedStreamCount)
+	}
+	f.encoder.mutex.Lock()
+	defer f.encoder.mutex.Unlock()
+	for index := range state.Announcements {
+		f.addAnnouncement(&state.Announcements[index])
+	}
+	if !f.isPacked {
+		for value := range state.IterateValues() {
+			f.values = append(f.values, value)
+		}
+		return nil
+	}
+	f.rows = f.site.PackSnapshot(f.message, f.rows, state)
+	// The snapshot numbered its own layouts, which may have replaced the encoder's.
+	clear(f.isLayoutSent)
+	return nil
+}
+
+func (f *sampleFeed) addAnnouncement(announcement *twin.Announcement) {
+	p := f.encoder.Project(announcement.Device)
+	if len(p.Columns[announcement.Priority]) == 0 {
+		return
+	}
+	channels := p.Channels
+	if f.isPacked && (announcement.Kind == twin.Widen || announcement.Kind == twin.Narrow) {
+		// One decision can change every stream's bound, and a packed subscriber has the layouts.
+		channels = nil
+	}
+	f.message.Announcements = append(f.message.Announcements, convert.Announcement(f.site.Name, announcement, channels))
+}
+
+func (f *sampleFeed) hasSamples() bool { return len(f.rows) > packed.PrefixSize || len(f.values) > 0 }
+
+func (f *sampleFeed) addBatches(batches []*twin.Batch) (count int, hasChanges bool) {
+	f.encoder.mutex.Lock()
+	defer f.encoder.mutex.Unlock()
+	for _, batch := range batches {
+		// A message's devices and announcements precede all of its samples, so they must not
+		// join the samples of an earlier batch.
+		mustLead := len(batch.Devices)+len(batch.Announcements) > 0
+		if (mustLead && f.hasSamples()) || len(f.rows) >= maxMessageSize ||
+			len(f.values)+len(f.message.Announcements) >= maxUnpackedStreamCount {
+			break
+		}
+		f.addBatch(batch)
+		count++
+	}
+	return count, f.hasSamples() || len(f.message.Devices)+len(f.message.Announcements) > 0
+}
+
+func (f *sampleFeed) addBatch(batch *twin.Batch) {
+	for _, device := range batch.Devices {
+		if p := f.encoder.Project(device); f.isPacked && len(p.Channels) > 0 {
+			f.site.DescribeDevice(f.message, f.isLayoutSent, selection.Member{Device: device, Projection: p})
+		}
+	}
+	for index := range batch.Announcements {
+		f.addAnnouncement(&batch.Announcements[index])
+	}
+	if f.isPacked {
+		f.rows = f.encoder.appendBatch(f.rows, batch)
+		return
+	}
+	for index := range batch.Updates {
+		update := &batch.Updates[index]
+		for _, value := range iterateSamples(batch, update, f.encoder.Project(update.Device)) {
+			f.values = append(f.values, value)
+		}
+	}
+}
+
+func (f *sampleFeed) flush(progress *apiv1.Progress) (*apiv1.SubscribeResponse, []byte) {
+	message := f.message
+	if message.Progress = progress; len(f.rows) > packed.PrefixSize {
+		// The message is sent before the next one is collected, so they can share the buffer.
+		message.Rows = f.rows
+	}
+	builder := live.ValueBuilder{Site: f.site.Site, NowMs: progress.ClusterTimeMs}
+	for index := range f.values {
+		message.Values = append(message.Values, builder.Build(&f.values[index]))
+	}
+	f.message = &apiv1.SubscribeResponse{}
+	f.rows = f.rows[:packed.PrefixSize]
+	f.values = f.values[:0]
+	return message, nil
+}

@@ -1,0 +1,181 @@
+// Package subscription turns the log of one replica into the messages of Subscribe and WatchCondition.
+package subscription
+
+import (
+	"context"
+	"time"
+
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/shore/api/convert"
+	"twinsync.example/twinsync/internal/shore/api/live"
+	"twinsync.example/twinsync/internal/shore/api/selection"
+	"twinsync.example/twinsync/internal/shore/twin"
+)
+
+// Feed turns one site's log into the messages of one subscription. It collects changes, and
+// flush takes them.
+type Feed[Message any] interface {
+	// resume restores previous.state, which flush returned, or reports false if a snapshot is needed.
+	resume(previous *cursor) bool
+	// addSnapshot replaces the feed's state and adds all of it to the next message.
+	addSnapshot(state *live.Snapshot) error
+	// addBatches adds a prefix of batches, at least one. It returns the prefix's length, and
+	// whether the subscriber has anything to receive.
+	addBatches(batches []*twin.Batch) (count int, hasChanges bool)
+	// flush returns the next message, with ages as of progress, and the feed's state after it.
+	flush(progress *apiv1.Progress) (message *Message, state []byte)
+	close()
+}
+
+// Session serves one site's part of a subscription from a local replica. It has no queue: it
+// reads the twin's ring of batches at its own pace, so a subscriber that stops reading holds one
+// message and delays nobody.
+type Session[Message any] struct {
+	Site   *Site
+	Target *selection.Target
+	Feed   Feed[Message]
+	// CoalesceInterval is the least time between two reads of the ring.
+	CoalesceInterval time.Duration
+	// ReceivedAt is the monotonic time at which the request arrived.
+	ReceivedAt time.Duration
+	// RequestHash binds the session's cursors to its request.
+	RequestHash uint64
+	Send        func(*Message) error
+
+	cursor cursor
+	sentAt time.Duration
+}
+
+// Run sends messages until it fails. encodedCursor is nil for a new subscription.
+func (s *Session[Message]) Run(ctx context.Context, encodedCursor []byte) error {
+	defer s.Feed.close()
+	s.cursor = cursor{site: s.Site.Name, requestHash: s.RequestHash}
+	var previous *cursor
+	if encodedCursor != nil {
+		var err error
+		if previous, err = parseCursor(encodedCursor, s.RequestHash); err != nil {
+			return err
+		}
+	}
+	if err := s.start(ctx, previous); err != nil {
+		return err
+	}
+	confirmation := s.Site.getNextConfirmation()
+	for isConfirmed := false; ; {
+		readAt := clock.Now()
+		wake, err := s.sendChanges(isConfirmed && readAt-s.sentAt >= heartbeatInterval/2)
+		if err != nil {
+			return err
+		}
+		if wake != nil {
+			time.Sleep(readAt + s.CoalesceInterval - clock.Now())
+			select {
+			case <-wake:
+			case <-confirmation.done:
+			case <-ctx.Done():
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-confirmation.done:
+			if confirmation.err != nil {
+				return confirmation.err
+			}
+			confirmation, isConfirmed = s.Site.getNextConfirmation(), true
+		default:
+			isConfirmed = false
+		}
+	}
+}
+
+func (s *Session[Message]) start(ctx context.Context, previous *cursor) error {
+	if err := s.Site.WaitForQuorum(ctx); err != nil {
+		return err
+	}
+	if previous == nil {
+		return s.sendSnapshot(nil)
+	}
+	if !s.Site.holdsPosition(previous.Position) || !s.Feed.resume(previous) {
+		return s.sendSnapshot(&previous.Position)
+	}
+	s.cursor.Position = previous.Position
+	_, err := s.sendChanges(true)
+	return err
+}
+
+// holdsPosition reports whether p is an entry of this replica's log, with all later ones in the ring.
+func (s *Site) holdsPosition(p live.Position) bool {
+	var current live.Position
+	s.Twin.View(func(view *twin.View) { current = live.Position{Index: view.Index(), TimeMs: view.TimeMs()} })
+	if p.Index >= current.Index || p.Index == 0 {
+		return p == current
+	}
+	batches, _, isHeld := s.Twin.ReadBatches(p.Index - 1)
+	return isHeld && len(batches) > 0 && p == live.Position{Index: batches[0].Index, TimeMs: batches[0].TimeMs}
+}
+
+// sendSnapshot sends the current state. previous, if not nil, is the position that the subscriber holds.
+func (s *Session[Message]) sendSnapshot(previous *live.Position) error {
+	t := *s.Target
+	if previous != nil {
+		// The patterns were accepted before; a channel that has since gone must not end the stream.
+		t.Required = nil
+	}
+	state, err := s.Site.CopySnapshot(&t, true)
+	if err == nil {
+		err = s.Feed.addSnapshot(state)
+	}
+	if err != nil {
+		return err
+	}
+	progress := &apiv1.Progress{Snapshot: true}
+	if previous != nil {
+		progress.Missed = &apiv1.Missed{
+			AfterIndex: previous.Index, ThroughIndex: state.Index, From: convert.Time(previous.TimeMs),
+			To: convert.Time(state.TimeMs),
+		}
+	}
+	s.cursor.Position = state.Position
+	return s.flush(progress)
+}
+
+// sendChanges sends at most one message. It returns a channel that signals the next batch, or
+// nil if more are ready.
+func (s *Session[Message]) sendChanges(isHeartbeatDue bool) (<-chan struct{}, error) {
+	batches, wake, isHeld := s.Site.Twin.ReadBatches(s.cursor.Index)
+	if !isHeld {
+		previous := s.cursor.Position
+		return nil, s.sendSnapshot(&previous)
+	}
+	hasChanges := false
+	if len(batches) > 0 {
+		var count int
+		if count, hasChanges = s.Feed.addBatches(batches); count < len(batches) {
+			wake = nil
+		}
+		s.cursor.Position = live.Position{Index: batches[count-1].Index, TimeMs: batches[count-1].TimeMs}
+	}
+	if !hasChanges && !isHeartbeatDue {
+		return wake, nil
+	}
+	return wake, s.flush(&apiv1.Progress{})
+}
+
+func (s *Session[Message]) flush(progress *apiv1.Progress) error {
+	// Elapsed time is read before cluster time, so a pause between them makes values look older.
+	s.sentAt = clock.Now()
+	nowMs, err := s.Site.GetNowMs()
+	if err != nil {
+		return err
+	}
+	progress.Site = s.Site.Name
+	progress.Index = s.cursor.Index
+	progress.EntryTimeMs = s.cursor.TimeMs
+	progress.ClusterTimeMs, progress.ElapsedUs = nowMs, (s.sentAt - s.ReceivedAt).Microseconds()
+	message, state := s.Feed.flush(progress)
+	s.cursor.state = state
+	progress.Cursor = s.cursor.encode()
+	return s.Send(message)
+}
