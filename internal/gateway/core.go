@@ -1,5 +1,5 @@
 // Package gateway connects a site's devices to the link. It multiplexes their frames through one
-// link.Sender, and allocates the link's capacity among their lanes. It keeps no durable state.
+// send.Sender, and allocates the link's capacity among their lanes. It keeps no durable state.
 // Core holds the logic, without I/O or a clock; Gateway runs a Core on sockets.
 package gateway
 
@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/link"
+	"twinsync.example/twinsync/internal/link/send"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/protocol/lan"
 	"twinsync.example/twinsync/internal/schema"
@@ -43,7 +44,7 @@ type Output interface {
 type CoreOptions struct {
 	// Name is the gateway's name in its status reports.
 	Name string
-	link.SenderOptions
+	send.SenderOptions
 	// BatchRows and BackfillSpeed are those of config.Gateway.
 	BatchRows     bool
 	BackfillSpeed float64
@@ -54,7 +55,7 @@ type CoreOptions struct {
 type Core struct {
 	options   CoreOptions
 	output    Output
-	sender    *link.Sender
+	sender    *send.Sender
 	allocator allocator
 
 	// connections includes the standby connections. devices holds the others, in order of activation.
@@ -63,7 +64,7 @@ type Core struct {
 	deviceByName map[string]*device
 
 	allocationTime, statusTime, backfillTime time.Duration
-	statusCounters                           link.Counters
+	statusCounters                           send.Counters
 	status                                   protocol.GatewayStatus
 	// liveRate is what live lanes took in the last statusInterval, in bytes per second.
 	liveRate         float64
@@ -77,7 +78,7 @@ type Core struct {
 // NewCore returns a Core without connections.
 func NewCore(options CoreOptions, output Output) *Core {
 	return &Core{
-		options: options, output: output, sender: link.NewSender(options.SenderOptions), allocator: newAllocator(options.LagLimits, options.BatchRows),
+		options: options, output: output, sender: send.NewSender(options.SenderOptions), allocator: newAllocator(options.LagLimits, options.BatchRows),
 		connections: map[ConnectionID]*device{}, deviceByName: map[string]*device{},
 	}
 }
@@ -164,7 +165,7 @@ func (c *Core) IsReplicaSilent(now time.Duration, index int) bool {
 // HandleDatagram takes a datagram from a connected replica. The error describes a malformed one.
 func (c *Core) HandleDatagram(now time.Duration, index int, datagram []byte) error {
 	err := c.sender.HandleAck(now, index, datagram)
-	if !errors.Is(err, link.ErrForgotten) {
+	if !errors.Is(err, send.ErrForgotten) {
 		return err
 	}
 	c.options.Logger.Warn("starting a new link session; devices will reconnect", "reason", err)
@@ -187,9 +188,6 @@ func (c *Core) Tick(now time.Duration) {
 		c.grantBackfill(now)
 	}
 	if now-c.statusTime >= statusInterval {
-		if c.sender.HasOutdatedReplica() {
-			c.options.Logger.Warn("a twin runs an older release; devices spool until all twins are upgraded")
-		}
 		c.status = c.measureStatus(now)
 		c.sender.SendStatus(c.status)
 		status := &c.status

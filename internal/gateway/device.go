@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/link"
+	"twinsync.example/twinsync/internal/link/send"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/protocol/lan"
 	"twinsync.example/twinsync/internal/schema"
@@ -21,7 +22,7 @@ var linkClasses = [lan.ClassCount]link.Class{
 	lan.ClassBackfill: link.Backfill, lan.ClassControl: link.Control,
 }
 
-// device is one connection. It implements link.FlowHandler.
+// device is one connection. It implements send.FlowHandler.
 type device struct {
 	core *Core
 	id   ConnectionID
@@ -43,7 +44,7 @@ type device struct {
 type segment struct {
 	number uint32
 	class  lan.Class
-	flow   *link.Flow
+	flow   *send.Flow
 	// reportedSequence is the last Saved.NextSequence that the device was told.
 	reportedSequence uint64
 	// channelCount is set for backfill.
@@ -130,8 +131,8 @@ func (d *device) closeSegments() {
 	d.segments = nil
 }
 
-// HandleRejection implements link.FlowHandler. The flow discards frames until the device closes it.
-func (d *device) HandleRejection(flow *link.Flow) {
+// HandleRejection implements send.FlowHandler. The flow discards frames until the device closes it.
+func (d *device) HandleRejection(flow *send.Flow) {
 	for _, item := range d.segments {
 		if item.flow == flow {
 			d.send(&lan.Reject{Segment: item.number})
@@ -139,7 +140,7 @@ func (d *device) HandleRejection(flow *link.Flow) {
 	}
 }
 
-// HandleDirective implements link.FlowHandler.
+// HandleDirective implements send.FlowHandler.
 func (d *device) HandleDirective(payload []byte) { d.send(&lan.Directive{Payload: payload}) }
 
 func (d *device) send(message lan.Message) {

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/base/clock"
-	"twinsync.example/twinsync/internal/link"
 	"twinsync.example/twinsync/internal/link/dtls"
+	"twinsync.example/twinsync/internal/link/send"
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/ops/pki"
 )
@@ -52,7 +52,7 @@ func Start(options Options) (*Gateway, error) {
 	}
 	g := &Gateway{credential: options.Credential, logger: options.Logger, listener: listener, connections: map[ConnectionID]*connection{}}
 	g.ctx, g.cancel = context.WithCancel(context.Background())
-	senderOptions := link.SenderOptions{RateKbps: options.Config.LinkKbps, LagLimits: options.Config.LagLimits.Resolve()}
+	senderOptions := send.SenderOptions{RateKbps: options.Config.LinkKbps, LagLimits: options.Config.LagLimits.Resolve()}
 	rand.Read(senderOptions.Seed[:])
 	g.core = NewCore(CoreOptions{
 		Name: options.Credential.Node, SenderOptions: senderOptions, Logger: options.Logger,

@@ -14,6 +14,7 @@ import (
 	"twinsync.example/twinsync/internal/lab/linkemu"
 	"twinsync.example/twinsync/internal/link"
 	"twinsync.example/twinsync/internal/link/dtls"
+	"twinsync.example/twinsync/internal/link/receive"
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/ops/pki"
 	"twinsync.example/twinsync/internal/ops/pki/pkitest"
@@ -26,10 +27,10 @@ const socketTimeout = 30 * time.Second
 // echoSite commits at once and answers each message with its device's name.
 type echoSite struct {
 	mutex sync.Mutex
-	demux *link.Demux
+	demux *receive.Demux
 }
 
-func (s *echoSite) GetDemux() *link.Demux { return s.demux }
+func (s *echoSite) GetDemux() *receive.Demux { return s.demux }
 
 func (s *echoSite) GetState() link.ReplicaState {
 	return link.ReplicaState{ClusterTimeMs: time.Now().UnixMilli(), Ready: true}
@@ -58,7 +59,7 @@ type socketFixture struct {
 }
 
 func newSocketFixture(t *testing.T) *socketFixture {
-	f := &socketFixture{t: t, issuer: pkitest.NewIssuer(t), site: &echoSite{demux: link.NewDemux()}}
+	f := &socketFixture{t: t, issuer: pkitest.NewIssuer(t), site: &echoSite{demux: receive.NewDemux()}}
 	f.topology.Store(&config.Topology{})
 	f.listener = f.listen("twin-1", "127.0.0.1:0")
 	var err error

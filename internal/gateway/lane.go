@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"twinsync.example/twinsync/internal/link"
+	"twinsync.example/twinsync/internal/link/send"
 	"twinsync.example/twinsync/internal/protocol/lan"
 	"twinsync.example/twinsync/internal/schema"
 )
@@ -125,5 +125,5 @@ func (l *lane) predictRate(level uint8, interval time.Duration) float64 {
 	if interval > 0 {
 		frameRate = min(frameRate, 1/interval.Seconds())
 	}
-	return l.convertSize(l.payloadRate, l.rowRate, l.level, level) + frameRate*(frameOverhead+link.ChunkOverhead)
+	return l.convertSize(l.payloadRate, l.rowRate, l.level, level) + frameRate*(frameOverhead+send.ChunkOverhead)
 }

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/lab/linkemu"
-	"twinsync.example/twinsync/internal/link"
+	"twinsync.example/twinsync/internal/link/send"
 	"twinsync.example/twinsync/internal/schema"
 )
 
@@ -14,10 +14,10 @@ import (
 
 func BenchmarkRepair(b *testing.B) {
 	for _, loss := range [][2]float64{{1, 1}, {1, 4}, {5, 4}} {
-		for copyCount := range link.MaxCopyCount + 1 {
+		for copyCount := range send.MaxCopyCount + 1 {
 			b.Run(fmt.Sprintf("loss=%v/burst=%v/copies=%d", loss[0], loss[1], copyCount), func(b *testing.B) {
 				measureTier(b, linkemu.Conditions{RateKbps: 4000, DelayMs: 300, LossPercent: loss[0], LossBurst: loss[1]},
-					tier{[3]time.Duration{0, time.Second, time.Second}, link.Policy{CopyCount: copyCount}})
+					tier{[3]time.Duration{0, time.Second, time.Second}, send.Policy{CopyCount: copyCount}})
 			})
 		}
 	}
@@ -27,7 +27,7 @@ func BenchmarkFrameInterval(b *testing.B) {
 	for _, intervals := range [][2]time.Duration{{0, 100}, {0, 500}, {0, 4000}, {200, 4000}, {500, 4000}, {800, 1000}, {800, 2000}, {800, 4000}, {1000, 4000}, {1200, 4000}} {
 		high, other := intervals[0]*time.Millisecond, intervals[1]*time.Millisecond
 		b.Run(fmt.Sprintf("high=%v/other=%v", high, other), func(b *testing.B) {
-			measureTier(b, linkemu.DefaultConditions(), tier{[3]time.Duration{high, other, other}, link.Policy{BatchDelay: min(high, 30*time.Millisecond)}})
+			measureTier(b, linkemu.DefaultConditions(), tier{[3]time.Duration{high, other, other}, send.Policy{BatchDelay: min(high, 30*time.Millisecond)}})
 		})
 	}
 }

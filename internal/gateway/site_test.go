@@ -11,7 +11,7 @@ import (
 
 	"twinsync.example/twinsync/internal/lab/linkemu"
 	"twinsync.example/twinsync/internal/lab/linksim"
-	"twinsync.example/twinsync/internal/link"
+	"twinsync.example/twinsync/internal/link/send"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/protocol/lan"
 	"twinsync.example/twinsync/internal/schema"
@@ -113,7 +113,7 @@ func newTestSite(t testing.TB, conditions linkemu.Conditions, seed uint64, devic
 	}
 	s.shore = linksim.NewShore(conditions, seed, s.deliver)
 	for index, count := range deviceCounts {
-		options := link.SenderOptions{RateKbps: int(conditions.RateKbps), LagLimits: schema.DefaultLagLimits(), Seed: [32]byte{byte(index)}}
+		options := send.SenderOptions{RateKbps: int(conditions.RateKbps), LagLimits: schema.DefaultLagLimits(), Seed: [32]byte{byte(index)}}
 		core := NewCore(CoreOptions{Name: fmt.Sprint("gateway", index), SenderOptions: options, Logger: slog.New(slog.DiscardHandler)}, testOutput{s, index})
 		s.cores = append(s.cores, core)
 		s.shore.AddGateway(core)

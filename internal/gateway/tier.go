@@ -3,7 +3,7 @@ package gateway
 import (
 	"time"
 
-	"twinsync.example/twinsync/internal/link"
+	"twinsync.example/twinsync/internal/link/send"
 	"twinsync.example/twinsync/internal/protocol/lan"
 	"twinsync.example/twinsync/internal/schema"
 )
@@ -28,7 +28,7 @@ const (
 // tier is a trade of latency for bytes that leaves every bound and every lag limit intact.
 type tier struct {
 	intervals [schema.PriorityCount]time.Duration
-	policy    link.Policy
+	policy    send.Policy
 }
 
 // tierTable runs from the lowest latency to the fewest bytes. High's interval of 0 sends each row at
@@ -36,17 +36,17 @@ type tier struct {
 var tierTable = []struct {
 	highInterval time.Duration
 	lagShare     float64
-	policy       link.Policy
+	policy       send.Policy
 }{
-	{0, 0.05, link.Policy{CopyCount: 2}},
-	{0, 0.1, link.Policy{CopyCount: 2}},
-	{0, 0.2, link.Policy{CopyCount: 1}},
-	{200 * time.Millisecond, 0.2, link.Policy{CopyCount: 1, BatchDelay: 20 * time.Millisecond}},
-	{300 * time.Millisecond, 0.3, link.Policy{BatchDelay: 30 * time.Millisecond}},
-	{500 * time.Millisecond, 0.4, link.Policy{BatchDelay: 30 * time.Millisecond}},
-	{600 * time.Millisecond, 0.4, link.Policy{BatchDelay: 30 * time.Millisecond}},
-	{700 * time.Millisecond, 0.4, link.Policy{BatchDelay: 30 * time.Millisecond}},
-	{800 * time.Millisecond, 0.4, link.Policy{BatchDelay: 30 * time.Millisecond}},
+	{0, 0.05, send.Policy{CopyCount: 2}},
+	{0, 0.1, send.Policy{CopyCount: 2}},
+	{0, 0.2, send.Policy{CopyCount: 1}},
+	{200 * time.Millisecond, 0.2, send.Policy{CopyCount: 1, BatchDelay: 20 * time.Millisecond}},
+	{300 * time.Millisecond, 0.3, send.Policy{BatchDelay: 30 * time.Millisecond}},
+	{500 * time.Millisecond, 0.4, send.Policy{BatchDelay: 30 * time.Millisecond}},
+	{600 * time.Millisecond, 0.4, send.Policy{BatchDelay: 30 * time.Millisecond}},
+	{700 * time.Millisecond, 0.4, send.Policy{BatchDelay: 30 * time.Millisecond}},
+	{800 * time.Millisecond, 0.4, send.Policy{BatchDelay: 30 * time.Millisecond}},
 }
 
 func buildTiers(limits schema.LagLimits) []tier {

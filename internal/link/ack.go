@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"twinsync.example/twinsync/internal/base/rangeset"
 	"twinsync.example/twinsync/internal/base/wire"
 )
 
@@ -20,94 +21,87 @@ type ReplicaState struct {
 	Leader bool
 }
 
-// ack is the only message from shore to site. It is complete in itself, so losing one costs time only.
-type ack struct {
-	replica ReplicaState
-	// identity has the incarnation of the newest packet and the ID of the Demux's state for it.
-	identity identity
-	// acceptsShortHeader means that the Receiver knows the Sender's complete identity.
-	acceptsShortHeader bool
-	// isForgotten means that the Demux has dropped the state that the Sender's identity names.
-	isForgotten bool
-	// knowsSeries means that the replica accepts segments with a series, which the first release rejects.
-	knowsSeries bool
+// Ack is the only message from shore to site. It is complete in itself, so losing one costs time only.
+type Ack struct {
+	Replica ReplicaState
+	// Identity has the incarnation of the newest packet and the ID of the Demux's state for it.
+	Identity Identity
+	// AcceptsShortHeader means that the Receiver knows the Sender's complete identity.
+	AcceptsShortHeader bool
+	// IsForgotten means that the Demux has dropped the state that the Sender's identity names.
+	IsForgotten bool
 
-	// received holds recent packet numbers. The highest arrived at receiveTime on the replica's
-	// monotonic clock, ackDelay before the ack was sent.
-	received              rangeSet
-	receiveTime, ackDelay time.Duration
-	// applyDelay is how long the replica currently takes from receiving a block to applying it.
-	applyDelay time.Duration
+	// Received holds recent packet numbers. The highest arrived at ReceiveTime on the replica's
+	// monotonic clock, AckDelay before the ack was sent.
+	Received              rangeset.Set
+	ReceiveTime, AckDelay time.Duration
+	// ApplyDelay is how long the replica currently takes from receiving a block to applying it.
+	ApplyDelay time.Duration
 
-	// otherDeviceCount counts the devices of the site's other live gateways.
-	otherDeviceCount uint64
-	// otherCapacityKbps is their share of the link as they estimate it, or 0 if unknown. It replaces
-	// outboxOffset when there is no outboxData, where gateways that do not know it ignore it.
-	otherCapacityKbps uint64
-	// committed counts only once the Sender holds the outbox up to outboxEnd, because the outbox
+	// OtherDeviceCount counts the devices of the site's other live gateways.
+	OtherDeviceCount uint64
+	// OtherCapacityKbps is their share of the link as they estimate it, or 0 if unknown.
+	OtherCapacityKbps uint64
+	// Committed counts only once the Sender holds the outbox up to OutboxEnd, because the outbox
 	// says which of the committed chunks the twin rejected.
-	committed    [ClassCount]rangeSet
-	outboxEnd    uint64
-	outboxOffset uint64
-	outboxData   []byte
+	Committed    [ClassCount]rangeset.Set
+	OutboxEnd    uint64
+	OutboxOffset uint64
+	OutboxData   []byte
 }
 
-func (a *ack) listFlags() []*bool {
-	return []*bool{&a.replica.Ready, &a.replica.Leader, &a.acceptsShortHeader, &a.isForgotten, &a.knowsSeries}
+func (a *Ack) listFlags() []*bool {
+	return []*bool{&a.Replica.Ready, &a.Replica.Leader, &a.AcceptsShortHeader, &a.IsForgotten}
 }
 
-func (a *ack) listDurations() []*time.Duration {
-	return []*time.Duration{&a.receiveTime, &a.ackDelay, &a.applyDelay}
+func (a *Ack) listDurations() []*time.Duration {
+	return []*time.Duration{&a.ReceiveTime, &a.AckDelay, &a.ApplyDelay}
 }
 
-func (a *ack) append(dst []byte) []byte {
+func (a *Ack) Append(dst []byte) []byte {
 	var flags byte
 	for bit, flag := range a.listFlags() {
 		if *flag {
 			flags |= 1 << bit
 		}
 	}
-	dst = binary.AppendUvarint(a.identity.append(append(dst, Version, flags)), uint64(max(a.replica.ClusterTimeMs, 0)))
-	dst = a.received.append(dst)
+	dst = binary.AppendUvarint(a.Identity.Append(append(dst, Version, flags)), uint64(max(a.Replica.ClusterTimeMs, 0)))
+	dst = AppendRangeSet(dst, a.Received)
 	for _, duration := range a.listDurations() {
 		dst = binary.AppendUvarint(dst, uint64(duration.Milliseconds()))
 	}
-	dst = binary.AppendUvarint(dst, a.otherDeviceCount)
-	for _, set := range a.committed {
-		dst = set.append(dst)
+	dst = binary.AppendUvarint(binary.AppendUvarint(dst, a.OtherDeviceCount), a.OtherCapacityKbps)
+	for _, set := range a.Committed {
+		dst = AppendRangeSet(dst, set)
 	}
-	if dst = binary.AppendUvarint(dst, a.outboxEnd); len(a.outboxData) > 0 {
-		dst = append(binary.AppendUvarint(dst, a.outboxOffset), a.outboxData...)
-	} else if a.otherCapacityKbps > 0 {
-		dst = binary.AppendUvarint(dst, a.otherCapacityKbps)
+	if dst = binary.AppendUvarint(dst, a.OutboxEnd); len(a.OutboxData) > 0 {
+		dst = append(binary.AppendUvarint(dst, a.OutboxOffset), a.OutboxData...)
 	}
 	return dst
 }
 
-func parseAck(data []byte) (*ack, error) {
+func ParseAck(data []byte) (*Ack, error) {
 	if len(data) > MaxPacketSize {
 		return nil, fmt.Errorf("acknowledgement of %d bytes exceeds the limit of %d", len(data), MaxPacketSize)
 	}
 	reader := wire.NewReader(data)
 	reader.ExpectVersion("link protocol", Version)
-	a, flags := &ack{}, reader.ReadUint8()
+	a, flags := &Ack{}, reader.ReadUint8()
 	for bit, flag := range a.listFlags() {
 		*flag = flags&(1<<bit) != 0
 	}
-	a.identity, a.replica.ClusterTimeMs = readIdentity(reader), int64(reader.ReadUvarintMax(maxNumber))
-	a.received = readRangeSet(reader)
+	a.Identity, a.Replica.ClusterTimeMs = ReadIdentity(reader), int64(reader.ReadUvarintMax(MaxNumber))
+	a.Received = ReadRangeSet(reader)
 	for _, duration := range a.listDurations() {
 		*duration = time.Duration(reader.ReadUvarintMax(maxTimeMs)) * time.Millisecond
 	}
-	a.otherDeviceCount = reader.ReadUvarintMax(maxNumber)
-	for class := range a.committed {
-		a.committed[class] = readRangeSet(reader)
+	a.OtherDeviceCount = reader.ReadUvarintMax(MaxNumber)
+	a.OtherCapacityKbps = reader.ReadUvarintMax(MaxNumber)
+	for class := range a.Committed {
+		a.Committed[class] = ReadRangeSet(reader)
 	}
-	if a.outboxEnd = reader.ReadUvarintMax(maxNumber); reader.Len() > 0 {
-		a.outboxOffset, a.outboxData = reader.ReadUvarintMax(maxNumber), reader.ReadRest()
-	}
-	if len(a.outboxData) == 0 {
-		a.otherCapacityKbps, a.outboxOffset = a.outboxOffset, 0
+	if a.OutboxEnd = reader.ReadUvarintMax(MaxNumber); reader.Len() > 0 {
+		a.OutboxOffset, a.OutboxData = reader.ReadUvarintMax(MaxNumber), reader.ReadRest()
 	}
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("parse acknowledgement: %w", err)

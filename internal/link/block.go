@@ -14,84 +14,84 @@ const (
 	widthShift   = 4
 )
 
-// chunk is a message of a flow, or a fragment of one.
-type chunk struct {
-	handle uint16
-	// index counts the flow's chunks from 0. Only its low block.indexWidth bits are sent.
-	index uint64
-	// isFragment means that the flow's next chunk continues the message.
-	isFragment bool
-	payload    []byte
+// Chunk is a message of a flow, or a fragment of one.
+type Chunk struct {
+	Handle uint16
+	// Index counts the flow's chunks from 0. Only its low block.indexWidth bits are sent.
+	Index uint64
+	// IsFragment means that the flow's next chunk continues the message.
+	IsFragment bool
+	Payload    []byte
 }
 
-// block is the unit of repair and of commitment. A chunk is in exactly one block and the Demux
+// Block is the unit of repair and of commitment. A chunk is in exactly one block and the Demux
 // applies a block once. However late a block arrives, each of its chunks is therefore at or after
 // its flow's next undelivered one, which makes a truncated index unambiguous.
-type block struct {
-	class      Class
-	number     uint64
-	indexWidth int
-	// chunks is ordered by handle and holds at most one fragment.
-	chunks []chunk
+type Block struct {
+	Class      Class
+	Number     uint64
+	IndexWidth int
+	// Chunks is ordered by handle and holds at most one fragment.
+	Chunks []Chunk
 }
 
-func (b *block) append(dst []byte) []byte {
-	gaps, lengths := make([]uint32, len(b.chunks)), make([]uint32, len(b.chunks))
+func (b *Block) Append(dst []byte) []byte {
+	gaps, lengths := make([]uint32, len(b.Chunks)), make([]uint32, len(b.Chunks))
 	fragmentPosition := -1
 	var previous uint16
-	for position, item := range b.chunks {
-		gaps[position], lengths[position], previous = uint32(item.handle-previous), uint32(len(item.payload)), item.handle
-		if item.isFragment {
+	for position, item := range b.Chunks {
+		gaps[position], lengths[position], previous = uint32(item.Handle-previous), uint32(len(item.Payload)), item.Handle
+		if item.IsFragment {
 			fragmentPosition = position
 		}
 	}
 	gapParameter, lengthParameter := chooseRiceParameter(gaps), chooseRiceParameter(lengths)
 	start := len(dst)
-	dst = append(dst, byte(b.class)|byte(b.indexWidth)<<widthShift, byte(gapParameter|lengthParameter<<4))
-	dst = binary.AppendUvarint(binary.AppendUvarint(dst, b.number), uint64(len(b.chunks)))
+	dst = append(dst, byte(b.Class)|byte(b.IndexWidth)<<widthShift, byte(gapParameter|lengthParameter<<4))
+	dst = binary.AppendUvarint(binary.AppendUvarint(dst, b.Number), uint64(len(b.Chunks)))
 	if fragmentPosition >= 0 {
 		dst[start] |= fragmentFlag
 		dst = binary.AppendUvarint(dst, uint64(fragmentPosition))
 	}
 	table := bitWriter{data: dst}
-	for position, item := range b.chunks {
+	for position, item := range b.Chunks {
 		table.writeRice(gaps[position], gapParameter)
-		table.writeBits(uint32(item.index), b.indexWidth)
+		table.writeBits(uint32(item.Index), b.IndexWidth)
 		table.writeRice(lengths[position], lengthParameter)
 	}
 	dst = table.finish()
-	for _, item := range b.chunks {
-		dst = append(dst, item.payload...)
+	for _, item := range b.Chunks {
+		dst = append(dst, item.Payload...)
 	}
 	return dst
 }
 
 // readBlock reads what block.append wrote. The payloads alias the reader's input.
-func readBlock(reader *wire.Reader) block {
+func readBlock(reader *wire.Reader) Block {
 	first, parameters := reader.ReadUint8(), reader.ReadUint8()
-	b := block{class: Class(first & classMask), indexWidth: int(first >> widthShift), number: reader.ReadUvarintMax(maxNumber)}
-	if b.class >= ClassCount {
-		reader.Fail(fmt.Errorf("block class %d is unknown", b.class))
+	b := Block{Class: Class(first & classMask), IndexWidth: int(first >> widthShift), Number: reader.ReadUvarintMax(MaxNumber)}
+	if b.Class >= ClassCount {
+		reader.Fail(fmt.Errorf("block class %d is unknown", b.Class))
 	}
-	b.chunks = make([]chunk, reader.ReadUvarintMax(maxBlockSize))
-	if first&fragmentFlag != 0 && len(b.chunks) > 0 {
-		b.chunks[reader.ReadUvarintMax(uint64(len(b.chunks)-1))].isFragment = true
+	b.Chunks = make([]Chunk, reader.ReadUvarintMax(MaxBlockSize))
+	if first&fragmentFlag != 0 && len(b.Chunks) > 0 {
+		b.Chunks[reader.ReadUvarintMax(uint64(len(b.Chunks)-1))].IsFragment = true
 	}
 	table := bitReader{source: reader}
-	lengths := make([]uint32, len(b.chunks))
+	lengths := make([]uint32, len(b.Chunks))
 	var handle uint32
-	for position := range b.chunks {
-		handle += table.readRice(int(parameters&0x0f), maxFlowCount-1-handle)
-		b.chunks[position].handle, b.chunks[position].index = uint16(handle), uint64(table.readBits(b.indexWidth))
-		lengths[position] = table.readRice(int(parameters>>4), maxBlockSize)
+	for position := range b.Chunks {
+		handle += table.readRice(int(parameters&0x0f), MaxFlowCount-1-handle)
+		b.Chunks[position].Handle, b.Chunks[position].Index = uint16(handle), uint64(table.readBits(b.IndexWidth))
+		lengths[position] = table.readRice(int(parameters>>4), MaxBlockSize)
 	}
 	for position, length := range lengths {
-		b.chunks[position].payload = reader.ReadRaw(int(length))
+		b.Chunks[position].Payload = reader.ReadRaw(int(length))
 	}
 	return b
 }
 
-// expandNumber returns the lowest number from lowest on whose low width bits are truncated.
-func expandNumber(truncated uint64, width int, lowest uint64) uint64 {
+// ExpandNumber returns the lowest number from lowest on whose low width bits are truncated.
+func ExpandNumber(truncated uint64, width int, lowest uint64) uint64 {
 	return lowest + (truncated-lowest)&(1<<width-1)
 }

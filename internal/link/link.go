@@ -1,20 +1,20 @@
 // Package link is the datagram protocol between a gateway and the shore replicas. It carries
-// opaque payloads in order per segment. docs/link.md has the byte layouts.
+// opaque payloads in order per segment. This package holds the formats; see docs/format/link.md.
 //
 // A payload passes through these stages, none of which performs I/O or reads a clock:
 //
-//  1. Sender, at the gateway, queues it on its flow, packs chunks of many flows into a numbered
+//  1. send.Sender, at the gateway, queues it on its flow, packs chunks of many flows into a numbered
 //     block and paces blocks onto the link in packets, until a replica reports them committed.
-//  2. Receiver, one per connection on a replica, acknowledges the packet and turns the blocks
+//  2. receive.Receiver, one per connection on a replica, acknowledges the packet and turns the blocks
 //     that are not yet applied into a Raft command.
-//  3. Demux, part of the replicated state machine, applies each block once and restores the
+//  3. receive.Demux, part of the replicated state machine, applies each block once and restores the
 //     order of each flow.
 package link
 
 import "time"
 
-// Version is the version of packets, acknowledgements, commands and the Demux snapshot.
-const Version = 1
+// Version is the version of packets and acknowledgements. Each end refuses any other.
+const Version = 2
 
 // Class selects a queue. Each class numbers its own blocks and flows, so that a backlog in one
 // leaves no holes in the acknowledgements of another.
@@ -36,26 +36,34 @@ const (
 	PacketOverhead = 20 + 8 + 22
 	// MaxPacketSize makes a packet or an acknowledgement fit an IP MTU of 1500.
 	MaxPacketSize = 1500 - PacketOverhead
-	// maxBlockSize leaves space for the longest packet header, so any block can be sent again.
-	maxBlockSize = MaxPacketSize - 40
-	// minFragmentSize is the least that a chunk holds unless it ends its message.
-	minFragmentSize = 256
+	// MaxBlockSize leaves space for the longest packet header, so any block can be sent again.
+	MaxBlockSize = MaxPacketSize - 40
+	// MinFragmentSize is the least that a chunk holds unless it ends its message.
+	MinFragmentSize = 256
 )
 
 // Protocol limits.
 const (
-	// maxFlowCount limits the handles of one class.
-	maxFlowCount = 1 << 16
-	// maxIndexWidth limits the bits of a chunk index on the wire. The two limits below keep a flow's
-	// unsaved chunks, at most maxUnsavedCount + maxUnsavedBytes/minFragmentSize, within that width.
-	maxIndexWidth   = 15
-	maxUnsavedCount = 8192
-	maxUnsavedBytes = 4 << 20
-	// blockWindow limits how far a class's block numbers run ahead of its first uncommitted one.
-	blockWindow = 1 << 13
-	// maxNumber keeps arithmetic on block numbers, packet numbers and times far from overflow.
-	maxNumber = 1 << 50
+	// MaxFlowCount limits the handles of one class.
+	MaxFlowCount = 1 << 16
+	// MaxIndexWidth limits the bits of a chunk index on the wire. The two limits below keep a flow's
+	// unsaved chunks, at most MaxUnsavedCount + maxUnsavedBytes/minFragmentSize, within that width.
+	MaxIndexWidth   = 15
+	MaxUnsavedCount = 8192
+	MaxUnsavedBytes = 4 << 20
+	// BlockWindow limits how far a class's block numbers run ahead of its first uncommitted one.
+	BlockWindow = 1 << 13
+	// MaxOutboxBytes limits the unconfirmed outbox of a session.
+	MaxOutboxBytes = 16 << 20
+	// MaxNumber keeps arithmetic on block numbers, packet numbers and times far from overflow.
+	MaxNumber = 1 << 50
 )
 
-// ackInterval is the time between a Receiver's acknowledgements while packets arrive.
-const ackInterval = 100 * time.Millisecond
+// AckInterval is the time between a Receiver's acknowledgements while packets arrive.
+const AckInterval = 100 * time.Millisecond
+
+// PollInterval is the time between calls to Receiver.Poll and to Sender.Poll.
+const PollInterval = 10 * time.Millisecond
+
+// CommitTimeout is how long a replica may hold a block before it is sent again. It exceeds an election.
+const CommitTimeout = 800 * time.Millisecond

@@ -12,6 +12,8 @@ import (
 	"twinsync.example/twinsync/internal/lab/linkemu"
 	"twinsync.example/twinsync/internal/lab/linksim"
 	"twinsync.example/twinsync/internal/link"
+	"twinsync.example/twinsync/internal/link/receive"
+	"twinsync.example/twinsync/internal/link/send"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 )
@@ -19,7 +21,7 @@ import (
 // stream is a segment with what was written to it and what came back.
 type stream struct {
 	id             protocol.SegmentID
-	flow           *link.Flow
+	flow           *send.Flow
 	payloads       [][]byte
 	deliveredCount uint64
 	// rejectSequence, if not 0, is the payload that the twin cannot decode.
@@ -28,7 +30,7 @@ type stream struct {
 	directives     [][]byte
 }
 
-func (s *stream) HandleRejection(*link.Flow) { s.isRejected = true }
+func (s *stream) HandleRejection(*send.Flow) { s.isRejected = true }
 
 func (s *stream) HandleDirective(payload []byte) {
 	s.directives = append(s.directives, bytes.Clone(payload))
@@ -39,7 +41,7 @@ type fixture struct {
 	t              *testing.T
 	now            time.Duration
 	random         *rand.Rand
-	sender         *link.Sender
+	sender         *send.Sender
 	shore          *linksim.Shore
 	streams        map[protocol.SegmentID]*stream
 	open           []*stream
@@ -48,7 +50,7 @@ type fixture struct {
 
 func newFixture(t *testing.T, conditions linkemu.Conditions, seed uint64) *fixture {
 	f := &fixture{t: t, random: rand.New(rand.NewPCG(seed, 0)), streams: map[protocol.SegmentID]*stream{}}
-	f.sender = link.NewSender(link.SenderOptions{RateKbps: int(conditions.RateKbps), LagLimits: schema.DefaultLagLimits()})
+	f.sender = send.NewSender(send.SenderOptions{RateKbps: int(conditions.RateKbps), LagLimits: schema.DefaultLagLimits()})
 	f.sender.SetDeviceCount(1)
 	f.shore = linksim.NewShore(conditions, seed, f.deliver)
 	f.shore.AddGateway(f)
@@ -61,7 +63,7 @@ func (f *fixture) SetReplicaConnected(index int, isConnected bool) {
 
 func (f *fixture) HandleDatagram(now time.Duration, index int, datagram []byte) error {
 	err := f.sender.HandleAck(now, index, datagram)
-	if errors.Is(err, link.ErrForgotten) {
+	if errors.Is(err, send.ErrForgotten) {
 		f.forgottenCount++
 		return nil
 	}
@@ -151,7 +153,7 @@ func (f *fixture) applyRandomAction() {
 		}
 	case draw == 14:
 		state := f.shore.Demux.AppendState(nil)
-		f.shore.Demux = link.NewDemux()
+		f.shore.Demux = receive.NewDemux()
 		if err := f.shore.Demux.Restore(state); err != nil || !bytes.Equal(f.shore.Demux.AppendState(nil), state) {
 			f.t.Fatalf("the restored state differs; error %v", err)
 		}
@@ -174,7 +176,7 @@ func TestP3PayloadsAreSavedInOrderThroughRandomFaults(t *testing.T) {
 			faulty, replica := conditions, f.random.IntN(linksim.ReplicaCount)
 			faulty.UplinkDown, faulty.DownlinkDown = f.random.IntN(5) == 0, f.random.IntN(5) == 0
 			f.shore.SetConditions(f.now, faulty)
-			f.sender.SetPolicy(link.Policy{CopyCount: f.random.IntN(link.MaxCopyCount + 1)})
+			f.sender.SetPolicy(send.Policy{CopyCount: f.random.IntN(send.MaxCopyCount + 1)})
 			for step := range 400 {
 				if step == 100 {
 					f.shore.Kill(f.now, replica)
@@ -216,7 +218,7 @@ func TestForgottenSenderStartsAgain(t *testing.T) {
 	old := f.openStream(link.High)
 	f.write(old, 10)
 	f.run(3 * time.Second)
-	f.shore.Demux = link.NewDemux()
+	f.shore.Demux = receive.NewDemux()
 	f.write(old, 10)
 	f.run(3 * time.Second)
 	if f.forgottenCount != 1 || old.flow.GetFirstUnsaved() != 1 {
@@ -244,14 +246,14 @@ func TestClosedFlowsLeaveNoState(t *testing.T) {
 }
 
 func TestVersionMismatchIsNamedAtBothEnds(t *testing.T) {
-	var receiver link.Receiver
-	demux := link.NewDemux()
+	var receiver receive.Receiver
+	demux := receive.NewDemux()
 	_, shoreError := receiver.HandleDatagram(time.Second, []byte{link.Version + 1, 0, 0}, demux)
 	ack := receiver.Poll(time.Second, demux, link.ReplicaState{})
 	ack[0]++
 	siteError := newFixture(t, linkemu.DefaultConditions(), 1).sender.HandleAck(0, 0, ack)
 	for _, err := range []error{shoreError, siteError} {
-		if !bytes.Contains(fmt.Append(nil, err), []byte("link protocol version 2 is not supported")) {
+		if !bytes.Contains(fmt.Append(nil, err), []byte("link protocol version 3 is not supported")) {
 			t.Errorf("error %v does not name the version", err)
 		}
 	}

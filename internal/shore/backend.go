@@ -7,6 +7,7 @@ import (
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/internal/link"
 	"twinsync.example/twinsync/internal/link/dtls"
+	"twinsync.example/twinsync/internal/link/receive"
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/shore/api"
 	"twinsync.example/twinsync/internal/shore/cluster"
@@ -89,7 +90,7 @@ type linkSite struct {
 
 func (s linkSite) Propose(command []byte) { s.group.Propose(WrapLinkCommand(command)) }
 
-func (s linkSite) GetDemux() *link.Demux { return getMachine(s.group).Demux }
+func (s linkSite) GetDemux() *receive.Demux { return getMachine(s.group).Demux }
 
 func (s linkSite) GetState() link.ReplicaState {
 	timeMs, isTimeValid := s.group.NowMs()

@@ -10,6 +10,7 @@ import (
 
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/link"
+	"twinsync.example/twinsync/internal/link/receive"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/shore/cluster"
 	"twinsync.example/twinsync/internal/shore/store"
@@ -24,7 +25,7 @@ const (
 
 const snapshotVersion = 1
 
-// WrapLinkCommand returns the log command for a command from link.Receiver.
+// WrapLinkCommand returns the log command for a command from receive.Receiver.
 func WrapLinkCommand(command []byte) []byte { return append([]byte{kindLink}, command...) }
 
 // WrapTwinCommand returns the log command for an encoded twin.Command.
@@ -41,7 +42,7 @@ func GetLinkState(status cluster.Status, timeMs int64, isTimeValid bool) link.Re
 
 // Machine is the cluster.StateMachine of one site.
 type Machine struct {
-	Demux    *link.Demux
+	Demux    *receive.Demux
 	Twin     *twin.Site
 	logger   *slog.Logger
 	messages []protocol.Message
@@ -49,7 +50,7 @@ type Machine struct {
 
 // NewMachine returns the state machine of a site without data.
 func NewMachine(site string, storage store.Store, options twin.Options, logger *slog.Logger) *Machine {
-	return &Machine{Demux: link.NewDemux(), Twin: twin.New(site, storage, options), logger: logger.With("site", site)}
+	return &Machine{Demux: receive.NewDemux(), Twin: twin.New(site, storage, options), logger: logger.With("site", site)}
 }
 
 // Apply implements cluster.StateMachine.

@@ -3,6 +3,7 @@ package session
 import (
 	"time"
 
+	"twinsync.example/twinsync/internal/base/rangeset"
 	"twinsync.example/twinsync/internal/codec"
 	"twinsync.example/twinsync/internal/edge/spool"
 	"twinsync.example/twinsync/internal/protocol"
@@ -33,9 +34,9 @@ type backfill struct {
 }
 
 // findBackfill returns the most important lane that may send backfill now, and its next rows.
-func (s *Sender) findBackfill(now time.Duration) (*lane, spool.Range) {
+func (s *Sender) findBackfill(now time.Duration) (*lane, rangeset.Range) {
 	if !s.isReady || s.backfillSent >= s.backfillCredit || s.control.isUploading() {
-		return nil, spool.Range{}
+		return nil, rangeset.Range{}
 	}
 	for priority := range s.lanes {
 		l := &s.lanes[priority]
@@ -46,7 +47,7 @@ func (s *Sender) findBackfill(now time.Duration) (*lane, spool.Range) {
 			return l, rows
 		}
 	}
-	return nil, spool.Range{}
+	return nil, rangeset.Range{}
 }
 
 // HasBackfill reports whether SendBackfill has work to do.
@@ -67,7 +68,7 @@ func (s *Sender) SendBackfill(now time.Duration) {
 }
 
 // sendBackfillFrame sends a prefix of requested at nominal bounds.
-func (s *Sender) sendBackfillFrame(now time.Duration, l *lane, requested spool.Range) error {
+func (s *Sender) sendBackfillFrame(now time.Duration, l *lane, requested rangeset.Range) error {
 	b := &l.backfill
 	if rowSchema, series := s.spool.GetSchemaAt(requested.Start), s.spool.GetSeriesAt(requested.Start); b.schema != rowSchema || b.series != series {
 		// One segment is open per lane, so the last one has to be saved before its header changes.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"twinsync.example/twinsync/internal/base/rangeset"
 	"twinsync.example/twinsync/internal/codec"
-	"twinsync.example/twinsync/internal/edge/spool"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/protocol/lan"
 	"twinsync.example/twinsync/internal/schema"
@@ -22,14 +22,14 @@ type lane struct {
 	allocation lan.Allocation
 	overrides  []schema.Override
 	// inFlight holds the rows of buffer and of the unsaved live and backfill frames.
-	inFlight spool.Ranges
+	inFlight rangeset.Set
 
 	// isLive means that new rows enter buffer. Otherwise they only update latest.
 	isLive bool
 	latest []latestSample
 	buffer schema.Block
 	// bufferRows holds the spool rows of buffer; bufferLeadMs is the ClockErrorMs that they need.
-	bufferRows   spool.Range
+	bufferRows   rangeset.Range
 	bufferLeadMs int64
 	// bufferIsPartial means that some sample of bufferRows is not in buffer.
 	bufferIsPartial bool
@@ -75,7 +75,7 @@ func newLane(priority schema.Priority, channels schema.Lane, endIndex uint64) la
 
 func (l *lane) clearBuffer() {
 	l.buffer.Reset(len(l.Channels))
-	l.bufferRows, l.bufferLeadMs, l.bufferIsPartial = spool.Range{}, 0, false
+	l.bufferRows, l.bufferLeadMs, l.bufferIsPartial = rangeset.Range{}, 0, false
 	l.schedule.releaseSlot()
 }
 

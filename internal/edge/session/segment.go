@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"twinsync.example/twinsync/internal/base/rangeset"
 	"twinsync.example/twinsync/internal/codec"
-	"twinsync.example/twinsync/internal/edge/spool"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/protocol/lan"
 	"twinsync.example/twinsync/internal/schema"
@@ -23,7 +23,7 @@ type unsavedFrame struct {
 	lan.Frame
 	sentAt time.Duration
 	// rows holds the spool rows that this frame keeps from backfill while it is unsaved.
-	rows spool.Range
+	rows rangeset.Range
 	// isNominal means that saving the frame saves all of rows at nominal bounds.
 	isNominal bool
 	// sentEnd is the lane's sentEnd after a live frame.

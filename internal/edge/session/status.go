@@ -3,6 +3,7 @@ package session
 import (
 	"time"
 
+	"twinsync.example/twinsync/internal/base/rangeset"
 	"twinsync.example/twinsync/internal/edge/spool"
 	"twinsync.example/twinsync/internal/protocol/lan"
 )
@@ -47,7 +48,7 @@ func (s *Sender) GetStatus(now time.Duration) Status {
 	_, status.BackfillPending = s.countBackfillRows()
 	status.LinkUp, status.RowsSaved = status.Connected && s.isLinkUp, status.RowsWritten
 	for priority := range s.lanes {
-		if rows, found := s.spool.GetPending(s.lanes[priority].priority).FindFirstOutside(spool.Ranges{{End: s.firstIndex}}); found {
+		if rows, found := s.spool.GetPending(s.lanes[priority].priority).FindFirstOutside(rangeset.Set{{End: s.firstIndex}}); found {
 			status.RowsSaved = min(status.RowsSaved, rows.Start-s.firstIndex)
 		}
 	}

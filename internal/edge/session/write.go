@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"twinsync.example/twinsync/internal/base/rangeset"
 	"twinsync.example/twinsync/internal/edge/spool"
 	"twinsync.example/twinsync/internal/schema"
 )
@@ -164,7 +165,7 @@ func (s *Sender) addToLane(now time.Duration, l *lane, sample latestSample, isFu
 		return false
 	}
 	// A buffer's rows are one range, so it also covers a refused row between two live ones.
-	claimed := spool.Range{Start: l.claimedEnd, End: sample.index + 1}
+	claimed := rangeset.Range{Start: l.claimedEnd, End: sample.index + 1}
 	if l.claimedEnd = claimed.End; qualities != nil || l.bufferRows.Count() > 0 {
 		l.claimRows(claimed, isRefused)
 	}
@@ -179,7 +180,7 @@ func (s *Sender) addToLane(now time.Duration, l *lane, sample latestSample, isFu
 	return isRefused
 }
 
-func (l *lane) claimRows(claimed spool.Range, isPartial bool) {
+func (l *lane) claimRows(claimed rangeset.Range, isPartial bool) {
 	if l.bufferRows.Count() == 0 {
 		l.bufferRows.Start = claimed.Start
 	}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"twinsync.example/twinsync/internal/base/rangeset"
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/schema"
 )
@@ -28,7 +29,7 @@ const (
 type digestSet struct {
 	name         string
 	size         int64
-	rows         Range
+	rows         rangeset.Range
 	minMs, maxMs int64
 	// digests is in row order until the set is sealed. Afterwards it ascends, and is valid if isLoaded.
 	digests  []uint64

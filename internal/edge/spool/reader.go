@@ -6,6 +6,7 @@ import (
 	"io"
 	"sort"
 
+	"twinsync.example/twinsync/internal/base/rangeset"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 )
@@ -53,12 +54,12 @@ func (r *Reader) GetTags() []protocol.RowTag { return r.tags }
 // which is not empty. It stops at the end of a file and at rowLimit rows. Rows without a sample
 // in the lane are left out. Rows that are missing or damaged are reported as lost. Refused
 // samples get a row of their own, with a tag, so the block can exceed rowLimit by one row.
-func (r *Reader) Read(requested Range, rowLimit int, block *schema.Block) (Range, error) {
+func (r *Reader) Read(requested rangeset.Range, rowLimit int, block *schema.Block) (rangeset.Range, error) {
 	f := r.spool.findFile(requested.Start)
 	r.tags = r.tags[:0]
 	block.Reset(len(r.spool.GetSchemaAt(requested.Start).Lanes[r.lane].Channels))
 	if f.rows.Start > requested.Start {
-		return Range{requested.Start, min(requested.End, f.rows.Start)}, nil
+		return rangeset.Range{Start: requested.Start, End: min(requested.End, f.rows.Start)}, nil
 	}
 	if f != r.rows.file || requested.Start < r.consumedEnd {
 		r.rows = scanner{directory: r.rows.directory, file: f, buffer: r.rows.buffer[:0]}
@@ -69,12 +70,12 @@ func (r *Reader) Read(requested Range, rowLimit int, block *schema.Block) (Range
 		found, err := r.seek(index)
 		switch {
 		case err != nil:
-			return Range{}, fmt.Errorf("read spool file %s: %w", f.name, err)
+			return rangeset.Range{}, fmt.Errorf("read spool file %s: %w", f.name, err)
 		case !found || f.schema == nil:
-			r.spool.recordLoss(Range{index, end}, r.consumedTimeMs, f.lastTimeMs)
+			r.spool.recordLoss(rangeset.Range{Start: index, End: end}, r.consumedTimeMs, f.lastTimeMs)
 			index = end
 		case r.next.index > index:
-			missing := Range{index, min(r.next.index, end)}
+			missing := rangeset.Range{Start: index, End: min(r.next.index, end)}
 			r.spool.recordLoss(missing, r.consumedTimeMs, r.spool.getRowTime(&r.next))
 			index = missing.End
 		default:
@@ -82,7 +83,7 @@ func (r *Reader) Read(requested Range, rowLimit int, block *schema.Block) (Range
 			index++
 		}
 	}
-	return Range{requested.Start, index}, nil
+	return rangeset.Range{Start: requested.Start, End: index}, nil
 }
 
 // seek sets next to the file's first row at or after index, if there is one.
@@ -120,7 +121,7 @@ func (r *Reader) appendSamples(rowSchema *schema.Schema, isRefused bool, block *
 	qualities, values := block.AppendRow(r.consumedTimeMs)
 	sampled, err := r.next.decodeLane(rowSchema, r.lane, isRefused, qualities, values)
 	if err != nil {
-		r.spool.recordLoss(Range{r.next.index, r.consumedEnd}, r.consumedTimeMs, r.consumedTimeMs)
+		r.spool.recordLoss(rangeset.Range{Start: r.next.index, End: r.consumedEnd}, r.consumedTimeMs, r.consumedTimeMs)
 	}
 	if err != nil || !sampled {
 		sampleCount := rowCount * block.Width

@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"twinsync.example/twinsync/internal/base/rangeset"
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
@@ -109,7 +110,7 @@ type progress struct {
 	// uptime is the sum of the device's running times. Retention uses it and no wall clock.
 	uptime time.Duration
 	// pending holds, per lane, a superset of the rows that are not saved at nominal bounds.
-	pending [schema.PriorityCount]Ranges
+	pending [schema.PriorityCount]rangeset.Set
 	// shifts ascend by endIndex.
 	shifts []TimeShift
 	// lost holds the ranges that shore has not been told of yet.
@@ -142,7 +143,7 @@ func parseProgress(body []byte) (progress, error) {
 	parsed := progress{endIndex: reader.ReadUvarintMax(maxRowIndex), uptime: readUptime(reader)}
 	for lane := range parsed.pending {
 		for range reader.ReadUvarintMax(maxPendingRangeCount) {
-			parsed.pending[lane].Add(Range{reader.ReadUvarint(), reader.ReadUvarintMax(parsed.endIndex)})
+			parsed.pending[lane].Add(rangeset.Range{Start: reader.ReadUvarint(), End: reader.ReadUvarintMax(parsed.endIndex)})
 		}
 	}
 	for range reader.ReadUvarintMax(maxListLength) {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"twinsync.example/twinsync/internal/base/rangeset"
 	"twinsync.example/twinsync/internal/schema"
 )
 
@@ -110,8 +111,8 @@ func (s *Spool) loadProgress() error {
 	newest := s.getActiveFile()
 	newest.rows.End = max(newest.rows.End, s.endIndex)
 	for lane := range s.pending {
-		s.pending[lane].Add(Range{s.endIndex, newest.rows.End})
-		s.pending[lane].limitLength(maxPendingRangeCount)
+		s.pending[lane].Add(rangeset.Range{Start: s.endIndex, End: newest.rows.End})
+		s.pending[lane].LimitLength(maxPendingRangeCount)
 	}
 	s.endIndex = newest.rows.End
 	for _, f := range s.files {

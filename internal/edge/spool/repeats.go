@@ -7,6 +7,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"twinsync.example/twinsync/internal/base/rangeset"
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/schema"
 )
@@ -57,7 +58,7 @@ func (f *repeatFilter) addRow(index uint64, row *Row, channelKeys []uint64) {
 		}
 	}
 	if f.open == nil {
-		f.open = &digestSet{rows: Range{Start: index}, minMs: row.TimeMs, maxMs: row.TimeMs}
+		f.open = &digestSet{rows: rangeset.Range{Start: index}, minMs: row.TimeMs, maxMs: row.TimeMs}
 	}
 	set := f.open
 	set.rows.End, set.minMs, set.maxMs, set.digests = index+1, min(set.minMs, row.TimeMs), max(set.maxMs, row.TimeMs), append(set.digests, rowDigest)
@@ -125,18 +126,18 @@ func (s *Spool) hasEarlierRow(timeMs int64, digest uint64) (found bool) {
 }
 
 // forgetRows lets a source write lost rows again, and with them the other rows of their sets.
-func (s *Spool) forgetRows(lost Range) {
+func (s *Spool) forgetRows(lost rangeset.Range) {
 	f := s.repeats
 	if f == nil {
 		return
 	}
 	clear(f.lastSamples)
 	clear(f.earlierSamples)
-	if f.open != nil && f.open.rows.overlaps(lost) {
+	if f.open != nil && f.open.rows.Overlaps(lost) {
 		f.open = nil
 	}
 	f.sets = slices.DeleteFunc(f.sets, func(set *digestSet) bool {
-		if !set.rows.overlaps(lost) {
+		if !set.rows.Overlaps(lost) {
 			return false
 		}
 		// A SyncJob may still create the file, so the next one removes it again and reports any error.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"twinsync.example/twinsync/internal/base/rangeset"
 	"twinsync.example/twinsync/internal/edge/spool"
 	"twinsync.example/twinsync/internal/edge/spool/spooltest"
 	"twinsync.example/twinsync/internal/schema"
@@ -21,7 +22,7 @@ func isRepeat(s *spool.Spool, number int) bool { return s.RemoveRepeats(newRow(n
 
 func markAllSaved(s *spool.Spool) {
 	for lane := range schema.Priority(schema.PriorityCount) {
-		s.MarkSaved(lane, spool.Range{End: s.EndIndex()})
+		s.MarkSaved(lane, rangeset.Range{End: s.EndIndex()})
 	}
 }
 

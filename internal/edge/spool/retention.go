@@ -7,14 +7,15 @@ import (
 	"math"
 	"slices"
 
+	"twinsync.example/twinsync/internal/base/rangeset"
 	"twinsync.example/twinsync/internal/protocol"
 )
 
 // lostMergeDistanceMs joins lost ranges that are about a sample interval apart.
 const lostMergeDistanceMs = 1000
 
-func (s *Spool) hasPending(rows Range) bool {
-	return slices.ContainsFunc(s.pending[:], func(pending Ranges) bool { return pending.CountWithin(rows) > 0 })
+func (s *Spool) hasPending(rows rangeset.Range) bool {
+	return slices.ContainsFunc(s.pending[:], func(pending rangeset.Set) bool { return pending.CountWithin(rows) > 0 })
 }
 
 // detachSavedFiles forgets the sealed files without pending rows and returns their names.
@@ -75,7 +76,7 @@ func (s *Spool) dropPending(f *file) {
 	fromMs, toMs := int64(math.MaxInt64), int64(math.MinInt64)
 	rows := scanner{directory: s.directory, file: f}
 	for row, err := rows.readRow(); err == nil; row, err = rows.readRow() {
-		if s.hasPending(Range{row.index, row.index + 1}) {
+		if s.hasPending(rangeset.Range{Start: row.index, End: row.index + 1}) {
 			fromMs, toMs = min(fromMs, s.getRowTime(&row)), max(toMs, s.getRowTime(&row))
 		}
 	}
@@ -87,12 +88,12 @@ func (s *Spool) dropPending(f *file) {
 
 // recordLoss removes rows from every lane. Their times lie between fromMs and toMs, either of
 // which is 0 if it is unknown.
-func (s *Spool) recordLoss(rows Range, fromMs, toMs int64) {
+func (s *Spool) recordLoss(rows rangeset.Range, fromMs, toMs int64) {
 	var count uint64
 	for lane := range s.pending {
 		count = max(count, s.pending[lane].CountWithin(rows))
 		s.pending[lane].Remove(rows)
-		s.pending[lane].limitLength(maxPendingRangeCount)
+		s.pending[lane].LimitLength(maxPendingRangeCount)
 	}
 	if s.lostRowCount += count; count > 0 {
 		s.forgetRows(rows)

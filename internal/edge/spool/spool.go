@@ -13,6 +13,7 @@ import (
 	"slices"
 	"time"
 
+	"twinsync.example/twinsync/internal/base/rangeset"
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/schema"
 )
@@ -59,7 +60,7 @@ type file struct {
 	name   string
 	number uint64
 	// rows holds the indexes that were assigned while the file was the newest.
-	rows Range
+	rows rangeset.Range
 	size int64
 	// schema is nil if every header that describes it is damaged.
 	schema *schema.Schema
@@ -173,12 +174,12 @@ func (s *Spool) Append(now time.Duration, row *Row) (uint64, error) {
 // markPending bridges the rows that have no sample in the lane, so that a slow lane's backlog
 // is one range per file.
 func (s *Spool) markPending(lane int, index uint64) {
-	added, pending := Range{index, index + 1}, &s.pending[lane]
+	added, pending := rangeset.Range{Start: index, End: index + 1}, &s.pending[lane]
 	if previous := s.laneEnds[lane]; previous > s.getActiveFile().rows.Start && pending.Contains(previous-1) {
 		added.Start = previous
 	}
 	pending.Add(added)
-	pending.limitLength(maxPendingRangeCount)
+	pending.LimitLength(maxPendingRangeCount)
 	s.laneEnds[lane] = added.End
 }
 
@@ -194,7 +195,7 @@ func (s *Spool) writeBuffer() error {
 
 // createFile starts a new active file, which describes the spool without any older file.
 func (s *Spool) createFile() error {
-	next := &file{rows: Range{s.endIndex, s.endIndex}, schema: s.schema, series: s.series, createdAt: s.uptime}
+	next := &file{rows: rangeset.Range{Start: s.endIndex, End: s.endIndex}, schema: s.schema, series: s.series, createdAt: s.uptime}
 	if len(s.files) > 0 {
 		previous := s.getActiveFile()
 		previous.sealedAt = s.uptime
@@ -217,7 +218,7 @@ func (s *Spool) createFile() error {
 
 // GetPending returns the rows of a lane that are not known to be saved at nominal bounds. The
 // result is valid until the next change of the spool.
-func (s *Spool) GetPending(lane schema.Priority) Ranges { return s.pending[lane] }
+func (s *Spool) GetPending(lane schema.Priority) rangeset.Set { return s.pending[lane] }
 
 // GetFirstPending returns the lowest index that is pending in any lane, or EndIndex.
 func (s *Spool) GetFirstPending() uint64 {
@@ -232,9 +233,9 @@ func (s *Spool) GetFirstPending() uint64 {
 
 // MarkSaved records that a lane's samples in rows are saved at nominal bounds. The next sync
 // persists it; after a crash before that, the rows are pending again.
-func (s *Spool) MarkSaved(lane schema.Priority, rows Range) {
+func (s *Spool) MarkSaved(lane schema.Priority, rows rangeset.Range) {
 	s.pending[lane].Remove(rows)
-	s.pending[lane].limitLength(maxPendingRangeCount)
+	s.pending[lane].LimitLength(maxPendingRangeCount)
 	s.progressChanged = true
 }
 

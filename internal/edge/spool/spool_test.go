@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"twinsync.example/twinsync/internal/base/rangeset"
 	"twinsync.example/twinsync/internal/edge/spool"
 	"twinsync.example/twinsync/internal/edge/spool/spooltest"
 	"twinsync.example/twinsync/internal/protocol"
@@ -99,7 +100,7 @@ func TestRestartKeepsIdentityAndOnlyUnsavedRows(t *testing.T) {
 	directory := spooltest.NewDirectory(vfs.NewMem(), "")
 	s := openSpool(t, directory, smallOptions)
 	expect.NoError(t, appendRows(s, 0, 600))
-	s.MarkSaved(schema.High, spool.Range{Start: 100, End: 550})
+	s.MarkSaved(schema.High, rangeset.Range{Start: 100, End: 550})
 	expect.NoError(t, s.Close(0))
 
 	s = openSpool(t, directory, spool.Options{InstallationID: 8})
@@ -135,7 +136,7 @@ func TestPowerLossKeepsEverySyncedUnsavedRow(t *testing.T) {
 				from := firstNumber + random.IntN(next-firstNumber+1)
 				to := from + random.IntN(next-from+1)
 				for lane := range schema.Priority(schema.PriorityCount) {
-					s.MarkSaved(lane, spool.Range{Start: firstIndex + uint64(from-firstNumber), End: firstIndex + uint64(to-firstNumber)})
+					s.MarkSaved(lane, rangeset.Range{Start: firstIndex + uint64(from-firstNumber), End: firstIndex + uint64(to-firstNumber)})
 				}
 				for number := from; number < to; number++ {
 					saved[number] = true

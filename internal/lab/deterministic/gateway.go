@@ -10,6 +10,7 @@ import (
 	"twinsync.example/twinsync/internal/lab/faults"
 	"twinsync.example/twinsync/internal/lab/linkemu"
 	"twinsync.example/twinsync/internal/link"
+	"twinsync.example/twinsync/internal/link/receive"
 	"twinsync.example/twinsync/internal/protocol/lan"
 	"twinsync.example/twinsync/internal/schema"
 )
@@ -30,7 +31,7 @@ func unpadRecord(record []byte) []byte { return record[:len(record)-recordOverhe
 type gatewayConnection struct {
 	gateway      *gatewayProcess
 	replicaIndex int
-	receiver     link.Receiver
+	receiver     receive.Receiver
 }
 
 // path is a gateway's connection to one replica.

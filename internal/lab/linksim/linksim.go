@@ -8,6 +8,7 @@ import (
 
 	"twinsync.example/twinsync/internal/lab/linkemu"
 	"twinsync.example/twinsync/internal/link"
+	"twinsync.example/twinsync/internal/link/receive"
 	"twinsync.example/twinsync/internal/protocol"
 )
 
@@ -38,7 +39,7 @@ type proposal struct {
 // Shore is the link and three replicas that share one Demux.
 type Shore struct {
 	Uplink, Downlink *linkemu.Bottleneck
-	Demux            *link.Demux
+	Demux            *receive.Demux
 	// Deliver is the twin. It may call the Demux's Reject and Send.
 	Deliver func(message protocol.Message)
 	// ByteCost is the time that the twin takes per payload byte.
@@ -47,7 +48,7 @@ type Shore struct {
 	Log [][]byte
 
 	gateways  []Gateway
-	receivers [][ReplicaCount]link.Receiver
+	receivers [][ReplicaCount]receive.Receiver
 	isDead    [ReplicaCount]bool
 	leader    int
 	// electionEnd is when commits resume after the leader's death.
@@ -61,13 +62,13 @@ type Shore struct {
 func NewShore(conditions linkemu.Conditions, seed uint64, deliver func(protocol.Message)) *Shore {
 	return &Shore{
 		Uplink: linkemu.NewBottleneck(linkemu.Uplink, conditions, seed), Downlink: linkemu.NewBottleneck(linkemu.Downlink, conditions, seed),
-		Demux: link.NewDemux(), Deliver: deliver,
+		Demux: receive.NewDemux(), Deliver: deliver,
 	}
 }
 
 // AddGateway connects gateway to every replica and returns its index for Send.
 func (s *Shore) AddGateway(gateway Gateway) int {
-	s.gateways, s.receivers = append(s.gateways, gateway), append(s.receivers, [ReplicaCount]link.Receiver{})
+	s.gateways, s.receivers = append(s.gateways, gateway), append(s.receivers, [ReplicaCount]receive.Receiver{})
 	for replica := range ReplicaCount {
 		gateway.SetReplicaConnected(replica, true)
 	}
@@ -108,7 +109,7 @@ func (s *Shore) Kill(now time.Duration, replica int) {
 func (s *Shore) Restart(replica int) {
 	s.isDead[replica] = false
 	for index, gateway := range s.gateways {
-		s.receivers[index][replica] = link.Receiver{}
+		s.receivers[index][replica] = receive.Receiver{}
 		gateway.SetReplicaConnected(replica, true)
 	}
 }

@@ -14,6 +14,7 @@ import (
 
 	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/link"
+	"twinsync.example/twinsync/internal/link/receive"
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/ops/pki"
 )
@@ -32,7 +33,7 @@ const (
 type Site interface {
 	// Propose takes over a command for Demux.Apply. It may drop it.
 	Propose(command []byte)
-	GetDemux() *link.Demux
+	GetDemux() *receive.Demux
 	GetState() link.ReplicaState
 }
 
@@ -63,7 +64,7 @@ type Listener struct {
 type shoreSession struct {
 	connection *Connection
 	mutex      sync.Mutex
-	receiver   link.Receiver
+	receiver   receive.Receiver
 	// hasDatagram shows that the gateway has finished its side of the handshake.
 	hasDatagram atomic.Bool
 }

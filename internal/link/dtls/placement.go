@@ -6,13 +6,13 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/base/wire"
-	"twinsync.example/twinsync/internal/link"
 	"twinsync.example/twinsync/internal/ops/config"
 )
 
 const (
-	// placementMarker starts a placement datagram. An acknowledgement starts with the bare version.
-	placementMarker = 0x80 | link.Version
+	// placementMarker starts a placement datagram and holds its version, 1. An acknowledgement starts
+	// with link.Version, which is below 0x80.
+	placementMarker = 0x81
 	// placementInterval is how often a gateway is told, since a datagram may be lost.
 	placementInterval = 5 * time.Second
 	maxPlacementSize  = 16

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/link"
+	"twinsync.example/twinsync/internal/link/receive"
+	"twinsync.example/twinsync/internal/link/send"
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/ops/pki"
 	"twinsync.example/twinsync/internal/ops/pki/pkitest"
@@ -31,7 +33,7 @@ type recordingSite struct {
 }
 
 func (s recordingSite) Propose(command []byte)    { s.proposals <- proposal{s.name, command} }
-func (recordingSite) GetDemux() *link.Demux       { return link.NewDemux() }
+func (recordingSite) GetDemux() *receive.Demux    { return receive.NewDemux() }
 func (recordingSite) GetState() link.ReplicaState { return link.ReplicaState{Ready: true} }
 
 func startListener(t *testing.T, credential *pki.Credential) (config.Endpoint, <-chan proposal) {
@@ -50,7 +52,7 @@ func startListener(t *testing.T, credential *pki.Credential) (config.Endpoint, <
 
 // newPacket returns a link packet that carries payload.
 func newPacket(t *testing.T, payload string) []byte {
-	sender := link.NewSender(link.SenderOptions{RateKbps: 4000, LagLimits: schema.DefaultLagLimits()})
+	sender := send.NewSender(send.SenderOptions{RateKbps: 4000, LagLimits: schema.DefaultLagLimits()})
 	sender.SetPathConnected(0, true)
 	flow, err := sender.OpenFlow(0, link.Control, protocol.SegmentID{Device: "wtg1"}, 0, nil)
 	if err != nil || flow.Write(0, []byte(payload)) != nil {
@@ -58,15 +60,15 @@ func newPacket(t *testing.T, payload string) []byte {
 	}
 	var result []byte
 	// The sender transmits data only once a replica has answered.
-	var receiver link.Receiver
+	var receiver receive.Receiver
 	for now := time.Duration(0); result == nil && now < 10*time.Second; now += link.PollInterval {
 		sender.Poll(now, func(_ int, packet []byte) {
 			if bytes.Contains(packet, []byte(payload)) {
 				result = packet
 			}
-			_, _ = receiver.HandleDatagram(now, packet, link.NewDemux())
+			_, _ = receiver.HandleDatagram(now, packet, receive.NewDemux())
 		})
-		if ack := receiver.Poll(now, link.NewDemux(), link.ReplicaState{Ready: true, ClusterTimeMs: 1}); ack != nil {
+		if ack := receiver.Poll(now, receive.NewDemux(), link.ReplicaState{Ready: true, ClusterTimeMs: 1}); ack != nil {
 			_ = sender.HandleAck(now, 0, ack)
 		}
 	}

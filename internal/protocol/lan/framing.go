@@ -13,10 +13,8 @@ import (
 	"twinsync.example/twinsync/internal/protocol"
 )
 
-// Version is the version of the protocol. Hello carries it. Version 1 differs only in that its
-// devices send no series, so it is accepted too. Its gateways refuse later devices, whose segments
-// twins of that release would reject while upgraded ones accept them.
-const Version, oldestVersion = 2, 1
+// Version is the version of the protocol. Hello carries it, and a gateway refuses any other.
+const Version = 3
 
 const (
 	lengthSize = 4

@@ -51,7 +51,7 @@ func TestReaderNamesTheCauseOfBadInput(t *testing.T) {
 		"exceeds the limit": {255, 255, 255, 255},
 		"unexpected EOF":    {9, 0, 0, 0, kindClose},
 		"kind 99":           {1, 0, 0, 0, 99},
-		"version 3":         {2, 0, 0, 0, kindHello, 3},
+		"version 2":         {2, 0, 0, 0, kindHello, 2},
 		"trailing":          {3, 0, 0, 0, kindClose, 1, 1},
 	} {
 		if _, err := NewReader(bytes.NewReader(stream)).Read(); err == nil || !strings.Contains(err.Error(), cause) {

@@ -2,7 +2,6 @@ package lan
 
 import (
 	"encoding/binary"
-	"fmt"
 
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/schema"
@@ -42,9 +41,7 @@ func (m *Hello) appendBody(dst []byte) []byte {
 }
 
 func (m *Hello) readBody(reader *wire.Reader) {
-	if version := reader.ReadUint8(); version < oldestVersion || version > Version {
-		reader.Fail(fmt.Errorf("LAN protocol version %d is not supported: this build reads versions %d to %d", version, oldestVersion, Version))
-	}
+	reader.ExpectVersion("LAN protocol", Version)
 	m.Incarnation = reader.ReadUint64()
 	for lane := range m.ChannelCounts {
 		m.ChannelCounts[lane] = uint32(reader.ReadUvarintMax(schema.MaxChannelCount))

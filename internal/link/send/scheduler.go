@@ -1,8 +1,9 @@
-package link
+package send
 
 import (
 	"time"
 
+	"twinsync.example/twinsync/internal/link"
 	"twinsync.example/twinsync/internal/schema"
 )
 
@@ -15,7 +16,7 @@ const (
 	// bulkBatchDelay is how long a message outside Control and High may wait for a packet to fill.
 	bulkBatchDelay = 50 * time.Millisecond
 	// maxBurst is how much sending time the pacer makes up for after a late Poll.
-	maxBurst = 3 * PollInterval
+	maxBurst = 3 * link.PollInterval
 )
 
 // pacer is a token bucket that may be overdrawn by one packet.
@@ -39,7 +40,7 @@ type packetBuilder struct {
 	blocks []*sentBlock
 }
 
-func (b *packetBuilder) getFreeBytes() int { return MaxPacketSize - len(b.data) }
+func (b *packetBuilder) getFreeBytes() int { return link.MaxPacketSize - len(b.data) }
 
 func (b *packetBuilder) addBlock(sent *sentBlock) {
 	b.data, b.blocks = append(b.data, sent.data...), append(b.blocks, sent)
@@ -56,13 +57,13 @@ func (s *Sender) Poll(now time.Duration, transmit Transmit) {
 	}
 	s.session.queueReport(now)
 	s.choosePrimary(now)
-	s.pacer.refill(now, s.estimator.getPacingRate(now))
-	s.backfill.update(now, s.GetCapacity(), s.IsUp(now) && s.session.queues[Backfill].canFormBlock())
+	s.pacer.refill(now, s.estimator.GetPacingRate(now))
+	s.backfill.update(now, s.GetCapacity(), s.IsUp(now) && s.session.queues[link.Backfill].canFormBlock())
 	if s.isStandby || !s.IsUp(now) {
-		s.estimator.suspend(now)
+		s.estimator.Suspend(now)
 	}
 	if s.IsUp(now) {
-		s.estimator.startProbeIfDue(now)
+		s.estimator.StartProbeIfDue(now)
 		for s.pacer.tokens > 0 && s.primary.isConnected {
 			packet := s.buildPacket(now)
 			if packet == nil {
@@ -99,11 +100,11 @@ func (s *Sender) getProbeInterval(now time.Duration, item *path) time.Duration {
 }
 
 func (s *Sender) startPacket(destination *path) *packetBuilder {
-	return &packetBuilder{path: destination, data: destination.getHeader(s.session.identity).append(make([]byte, 0, MaxPacketSize))}
+	return &packetBuilder{path: destination, data: destination.getHeader(s.session.identity).Append(make([]byte, 0, link.MaxPacketSize))}
 }
 
 func (s *Sender) sendPacket(now time.Duration, packet *packetBuilder, transmit Transmit) {
-	size := len(packet.data) + PacketOverhead
+	size := len(packet.data) + link.PacketOverhead
 	s.pacer.tokens -= float64(size)
 	s.counters.Total += int64(size)
 	packet.path.recordPacket(sentPacket{sendTime: now, size: size, sentTotal: s.counters.Total, blocks: packet.blocks})
@@ -116,15 +117,15 @@ func (s *Sender) sendPacket(now time.Duration, packet *packetBuilder, transmit T
 func (s *Sender) buildPacket(now time.Duration) *packetBuilder {
 	packet := s.startPacket(s.primary)
 	s.addRetransmissions(now, packet)
-	isProbing := s.estimator.isProbing(now)
+	isProbing := s.estimator.IsProbing(now)
 	if len(packet.blocks) == 0 {
 		if copies := s.buildCopies(now); copies != nil {
 			return copies
 		}
-		if !s.isDue(now, Low) && s.addSpareCopies(now, packet) {
+		if !s.isDue(now, link.Low) && s.addSpareCopies(now, packet) {
 			return packet
 		}
-		if !isProbing && !s.isDue(now, Backfill) {
+		if !isProbing && !s.isDue(now, link.Backfill) {
 			return nil
 		}
 	}
@@ -140,26 +141,26 @@ func (s *Sender) buildPacket(now time.Duration) *packetBuilder {
 		return nil
 	}
 	s.counters.Optional += int64(packet.getFreeBytes())
-	packet.data = append(packet.data, paddingMarker)[:MaxPacketSize]
+	packet.data = append(packet.data, link.PaddingMarker)[:link.MaxPacketSize]
 	return packet
 }
 
-func (s *Sender) canSend(class Class) bool {
-	return s.session.queues[class].canFormBlock() && (class != Backfill || s.backfill.tokens > 0)
+func (s *Sender) canSend(class link.Class) bool {
+	return s.session.queues[class].canFormBlock() && (class != link.Backfill || s.backfill.tokens > 0)
 }
 
 // isDue reports whether the classes up to last fill a packet or have waited long enough.
-func (s *Sender) isDue(now time.Duration, last Class) bool {
+func (s *Sender) isDue(now time.Duration, last link.Class) bool {
 	size := 0
 	for _, queue := range s.session.queues[:last+1] {
 		if !s.canSend(queue.class) {
 			continue
 		}
 		delay := bulkBatchDelay
-		if queue.class <= High {
+		if queue.class <= link.High {
 			delay = s.policy.BatchDelay
 		}
-		if size += queue.queuedBytes; size >= maxBlockSize || queue.getWait(now) >= delay {
+		if size += queue.queuedBytes; size >= link.MaxBlockSize || queue.getWait(now) >= delay {
 			return true
 		}
 	}
@@ -169,22 +170,22 @@ func (s *Sender) isDue(now time.Duration, last Class) bool {
 // orderClasses serves Normal and Low by earliest deadline, so that both can use their whole lag
 // limit as a buffer, and the frame that announces a shedding does not starve. High precedes Control
 // because after a takeover every device registers again, which its frames need not wait for.
-func (s *Sender) orderClasses(now time.Duration) [ClassCount]Class {
+func (s *Sender) orderClasses(now time.Duration) [link.ClassCount]link.Class {
 	limits, queues := s.options.LagLimits, s.session.queues
-	if limits[schema.Low]-queues[Low].getWait(now) < limits[schema.Normal]-queues[Normal].getWait(now) {
-		return [...]Class{High, Control, Low, Normal, Backfill}
+	if limits[schema.Low]-queues[link.Low].getWait(now) < limits[schema.Normal]-queues[link.Normal].getWait(now) {
+		return [...]link.Class{link.High, link.Control, link.Low, link.Normal, link.Backfill}
 	}
-	return [...]Class{High, Control, Normal, Low, Backfill}
+	return [...]link.Class{link.High, link.Control, link.Normal, link.Low, link.Backfill}
 }
 
-func (s *Sender) addNewBlock(now time.Duration, packet *packetBuilder, class Class) {
+func (s *Sender) addNewBlock(now time.Duration, packet *packetBuilder, class link.Class) {
 	sent := s.session.queues[class].formBlock(packet.getFreeBytes())
 	if sent == nil {
 		return
 	}
 	sent.recordTransmission(now, s.policy.CopyCount)
 	packet.addBlock(sent)
-	if class == Backfill {
+	if class == link.Backfill {
 		s.counters.Optional += int64(len(sent.data))
 		s.backfill.tokens -= float64(len(sent.data))
 	}
@@ -196,7 +197,7 @@ func (s *Sender) addRetransmissions(now time.Duration, packet *packetBuilder) {
 	backlog := 0
 	for _, queue := range s.session.queues {
 		// High ranks with Control, and Low with Normal.
-		if backlog >= maxBlockSize && (queue.class == Normal || queue.class == Backfill) {
+		if backlog >= link.MaxBlockSize && (queue.class == link.Normal || queue.class == link.Backfill) {
 			return
 		}
 		for _, sent := range queue.blocks {

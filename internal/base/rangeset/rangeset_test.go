@@ -1,4 +1,4 @@
-package spool
+package rangeset
 
 import (
 	"testing"
@@ -8,7 +8,7 @@ import (
 
 const modelSize = 40
 
-func drawRanges(t *rapid.T) (set Ranges, model [modelSize]bool) {
+func drawRanges(t *rapid.T) (set Set, model [modelSize]bool) {
 	for range rapid.IntRange(0, 12).Draw(t, "operationCount") {
 		r := Range{rapid.Uint64Range(0, modelSize).Draw(t, "start"), rapid.Uint64Range(0, modelSize).Draw(t, "end")}
 		isAdded := rapid.Bool().Draw(t, "isAdded")
@@ -51,10 +51,10 @@ func TestRangesMatchABitSet(t *testing.T) {
 		if first, _ := set.FindFirstOutside(excluded); first != expectedFirst || set.CountOutside(excluded) != expectedCount {
 			t.Fatalf("%v outside %v: first %v, count %d; expected %v, %d", set, excluded, first, set.CountOutside(excluded), expectedFirst, expectedCount)
 		}
-		set.limitLength(2)
+		set.LimitLength(2)
 		for index := range uint64(modelSize) {
 			if len(set) > 2 || model[index] && !set.Contains(index) {
-				t.Fatalf("limitLength left %v, which is too long or lacks %d", set, index)
+				t.Fatalf("LimitLength left %v, which is too long or lacks %d", set, index)
 			}
 		}
 	})

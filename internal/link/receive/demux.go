@@ -1,4 +1,4 @@
-package link
+package receive
 
 import (
 	"cmp"
@@ -6,8 +6,16 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"twinsync.example/twinsync/internal/base/rangeset"
 	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/link"
 	"twinsync.example/twinsync/internal/protocol"
+)
+
+// The versions of the stored formats: a command in the Raft log, and the Demux snapshot.
+const (
+	commandVersion = 1
+	stateVersion   = 1
 )
 
 const (
@@ -38,11 +46,11 @@ type demuxView struct {
 }
 
 type sessionView struct {
-	identity     identity
+	identity     link.Identity
 	heardMs      int64
 	deviceCount  uint64
 	capacityKbps uint64
-	applied      [ClassCount]rangeSet
+	applied      [link.ClassCount]rangeset.Set
 	// outbox holds the unconfirmed bytes of the stream, from offset outboxStart.
 	outbox      []byte
 	outboxStart uint64
@@ -60,9 +68,9 @@ func NewDemux() *Demux {
 // again has no effect. An error describes input that was skipped; the Demux stays usable.
 func (d *Demux) Apply(dst []protocol.Message, timeMs int64, command []byte) ([]protocol.Message, error) {
 	reader := wire.NewReader(command)
-	reader.ExpectVersion("link command", Version)
-	id := readIdentity(reader)
-	blocks, err := parseBlocks(reader.ReadRest())
+	reader.ExpectVersion("link command", commandVersion)
+	id := link.ReadIdentity(reader)
+	blocks, err := link.ParseBlocks(reader.ReadRest())
 	if err := cmp.Or(reader.Err(), err); err != nil {
 		return dst, fmt.Errorf("apply link command: %w", err)
 	}
@@ -73,24 +81,24 @@ func (d *Demux) Apply(dst []protocol.Message, timeMs int64, command []byte) ([]p
 	session.heardMs, session.view = timeMs, nil
 	delivery := delivery{demux: d, session: session, messages: dst}
 	for _, item := range blocks {
-		delivery.applyBlock(item.block)
+		delivery.applyBlock(item.Block)
 	}
 	return delivery.messages, delivery.err
 }
 
 // admitSession returns the session that id names, which it creates for a new Sender. It returns
 // nil if that session was dropped.
-func (d *Demux) admitSession(id identity, timeMs int64) *demuxSession {
+func (d *Demux) admitSession(id link.Identity, timeMs int64) *demuxSession {
 	for _, session := range d.sessions {
-		if session.identity.incarnation != id.incarnation {
+		if session.identity.Incarnation != id.Incarnation {
 			continue
 		}
-		if session.isBroken || id.sessionID != 0 && id != session.identity {
+		if session.isBroken || id.SessionID != 0 && id != session.identity {
 			return nil
 		}
 		return session
 	}
-	if id.sessionID != 0 {
+	if id.SessionID != 0 {
 		return nil
 	}
 	if len(d.sessions) == maxSessionCount {
@@ -98,7 +106,7 @@ func (d *Demux) admitSession(id identity, timeMs int64) *demuxSession {
 		d.sessions = slices.DeleteFunc(d.sessions, func(session *demuxSession) bool { return session == oldest })
 	}
 	d.lastSerial++
-	session := newDemuxSession(identity{id.incarnation, max(timeMs, 1)}, d.lastSerial)
+	session := newDemuxSession(link.Identity{Incarnation: id.Incarnation, SessionID: max(timeMs, 1)}, d.lastSerial)
 	d.sessions = append(d.sessions, session)
 	return session
 }
@@ -110,8 +118,8 @@ func (d *Demux) Reject(message protocol.Message) {
 		if uint64(session.serial) != message.Route>>32 {
 			continue
 		}
-		id := unpackFlowID(uint64(uint32(message.Route)))
-		if flow := session.flows[id]; flow != nil && flow.binding.segment == message.Segment {
+		id := link.UnpackFlowID(uint64(uint32(message.Route)))
+		if flow := session.flows[id]; flow != nil && flow.binding.Segment == message.Segment {
 			session.rejectFlow(id, flow)
 		}
 	}
@@ -124,8 +132,8 @@ func (d *Demux) Send(reply protocol.Reply) {
 	}
 	for _, session := range d.sessions {
 		for _, handle := range session.controlHandles[reply.Device] {
-			if id := (flowID{Control, handle}); session.flows[id].binding.segment.Incarnation == reply.Incarnation {
-				session.queueItem(outboxItem{id, reply.Payload})
+			if id := (link.FlowID{Class: link.Control, Handle: handle}); session.flows[id].binding.Segment.Incarnation == reply.Incarnation {
+				session.queueItem(link.OutboxItem{Flow: id, Directive: reply.Payload})
 			}
 		}
 	}
@@ -154,19 +162,19 @@ func (d *Demux) Publish(timeMs int64) {
 // findSession returns the state of incarnation, which is empty if the Demux has none.
 func (v *demuxView) findSession(incarnation uint64) *sessionView {
 	for _, session := range v.sessions {
-		if session.identity.incarnation == incarnation {
+		if session.identity.Incarnation == incarnation {
 			return session
 		}
 	}
-	return &sessionView{identity: identity{incarnation: incarnation}}
+	return &sessionView{identity: link.Identity{Incarnation: incarnation}}
 }
 
 // sumOtherGateways returns the totals of the live gateways with devices, other than incarnation.
 func (v *demuxView) sumOtherGateways(incarnation uint64) (deviceCount, capacityKbps uint64) {
 	for _, session := range v.sessions {
-		if session.identity.incarnation != incarnation && session.deviceCount > 0 && v.timeMs-session.heardMs <= sessionLiveMs {
+		if session.identity.Incarnation != incarnation && session.deviceCount > 0 && v.timeMs-session.heardMs <= sessionLiveMs {
 			deviceCount, capacityKbps = deviceCount+session.deviceCount, capacityKbps+session.capacityKbps
 		}
 	}
-	return deviceCount, min(capacityKbps, maxNumber)
+	return deviceCount, min(capacityKbps, link.MaxNumber)
 }

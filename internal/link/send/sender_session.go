@@ -1,4 +1,4 @@
-package link
+package send
 
 import (
 	"errors"
@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/link"
 	"twinsync.example/twinsync/internal/protocol"
 )
 
@@ -19,12 +20,12 @@ const (
 
 // senderSession is the part of a Sender that mirrors the Demux's state, and ends with it.
 type senderSession struct {
-	identity identity
-	queues   [ClassCount]*classQueue
+	identity link.Identity
+	queues   [link.ClassCount]*classQueue
 
 	reportFlow *Flow
 	// unsavedCloses holds the closed flows of each unsaved report.
-	unsavedCloses  [][]flowID
+	unsavedCloses  [][]link.FlowID
 	reportTime     time.Duration
 	reportedOffset uint64
 	status         *protocol.GatewayStatus
@@ -33,22 +34,22 @@ type senderSession struct {
 	outboxOffset uint64
 	outboxTail   []byte
 	// deferredAck is an acknowledgement whose committed ranges wait for more of the outbox.
-	deferredAck *ack
+	deferredAck *link.Ack
 }
 
 func newSenderSession(incarnation uint64) *senderSession {
-	s := &senderSession{identity: identity{incarnation: incarnation}, reportTime: -reportInterval}
-	for class := range ClassCount {
+	s := &senderSession{identity: link.Identity{Incarnation: incarnation}, reportTime: -reportInterval}
+	for class := range link.ClassCount {
 		s.queues[class] = &classQueue{class: class}
 	}
-	s.reportFlow = &Flow{queue: s.queues[Control]}
-	s.queues[Control].flows = []*Flow{s.reportFlow}
+	s.reportFlow = &Flow{queue: s.queues[link.Control]}
+	s.queues[link.Control].flows = []*Flow{s.reportFlow}
 	return s
 }
 
 // countBoundDevices counts the open control flows of devices whose binding is saved.
 func (s *senderSession) countBoundDevices() (count int) {
-	for _, flow := range s.queues[Control].flows {
+	for _, flow := range s.queues[link.Control].flows {
 		if flow != s.reportFlow && flow.savedCount > 0 && !flow.isClosed {
 			count++
 		}
@@ -61,42 +62,42 @@ func (s *senderSession) queueReport(now time.Duration) {
 	if now-s.reportTime < reportInterval || len(s.unsavedCloses) >= maxUnsavedReports {
 		return
 	}
-	message := report{outboxOffset: s.outboxOffset, status: s.status}
+	message := link.Report{OutboxOffset: s.outboxOffset, Status: s.status}
 	for _, queue := range s.queues {
 		count := min(len(queue.closedHandles), maxClosesPerReport)
 		for _, handle := range queue.closedHandles[:count] {
-			message.closed = append(message.closed, flowID{queue.class, handle})
+			message.Closed = append(message.Closed, link.FlowID{Class: queue.class, Handle: handle})
 		}
 		queue.closedHandles = queue.closedHandles[count:]
 	}
-	if message.status == nil && len(message.closed) == 0 && s.outboxOffset == s.reportedOffset {
+	if message.Status == nil && len(message.Closed) == 0 && s.outboxOffset == s.reportedOffset {
 		return
 	}
-	s.reportFlow.enqueue(now, message.append(nil))
+	s.reportFlow.enqueue(now, message.Append(nil))
 	// Until a report confirms the outbox every replica repeats it, which can fill a faded downlink.
 	s.reportFlow.Expedite()
-	s.unsavedCloses = append(s.unsavedCloses, message.closed)
+	s.unsavedCloses = append(s.unsavedCloses, message.Closed)
 	s.reportTime, s.reportedOffset, s.status = now, s.outboxOffset, nil
 }
 
 // applyAck takes the outbox bytes and the committed ranges of an acknowledgement of this session.
-func (s *senderSession) applyAck(message *ack) error {
-	if end := message.outboxOffset + uint64(len(message.outboxData)); message.outboxOffset <= s.outboxOffset && end > s.outboxOffset {
-		s.outboxTail = append(s.outboxTail, message.outboxData[s.outboxOffset-message.outboxOffset:]...)
+func (s *senderSession) applyAck(message *link.Ack) error {
+	if end := message.OutboxOffset + uint64(len(message.OutboxData)); message.OutboxOffset <= s.outboxOffset && end > s.outboxOffset {
+		s.outboxTail = append(s.outboxTail, message.OutboxData[s.outboxOffset-message.OutboxOffset:]...)
 		s.outboxOffset = end
 		if err := s.dispatchOutbox(); err != nil {
 			return err
 		}
 	}
-	if s.deferredAck != nil && s.deferredAck.outboxEnd <= s.outboxOffset {
+	if s.deferredAck != nil && s.deferredAck.OutboxEnd <= s.outboxOffset {
 		s.commitBlocks(s.deferredAck)
 		s.deferredAck = nil
 	}
-	if message.outboxEnd <= s.outboxOffset {
+	if message.OutboxEnd <= s.outboxOffset {
 		s.commitBlocks(message)
 	} else if s.deferredAck == nil {
 		// Keeping the oldest lets commitment advance while the outbox keeps growing.
-		message.outboxData, s.deferredAck = nil, message
+		message.OutboxData, s.deferredAck = nil, message
 	}
 	return nil
 }
@@ -104,22 +105,22 @@ func (s *senderSession) applyAck(message *ack) error {
 func (s *senderSession) dispatchOutbox() error {
 	for {
 		reader := wire.NewReader(s.outboxTail)
-		item := readOutboxItem(reader)
-		if errors.Is(reader.Err(), wire.ErrTruncated) && len(s.outboxTail) <= maxOutboxBytes {
+		item := link.ReadOutboxItem(reader)
+		if errors.Is(reader.Err(), wire.ErrTruncated) && len(s.outboxTail) <= link.MaxOutboxBytes {
 			return nil
 		}
-		flows := s.queues[item.flow.class].flows
-		if int(item.flow.handle) >= len(flows) || item.flow == sessionFlowID {
-			reader.Fail(fmt.Errorf("flow %d of class %d does not exist", item.flow.handle, item.flow.class))
+		flows := s.queues[item.Flow.Class].flows
+		if int(item.Flow.Handle) >= len(flows) || item.Flow == link.SessionFlowID {
+			reader.Fail(fmt.Errorf("flow %d of class %d does not exist", item.Flow.Handle, item.Flow.Class))
 		}
 		if err := reader.Err(); err != nil {
 			return fmt.Errorf("parse outbox item: %w", err)
 		}
 		s.outboxTail = reader.ReadRest()
-		switch flow := flows[item.flow.handle]; {
+		switch flow := flows[item.Flow.Handle]; {
 		case flow.isStopped:
-		case len(item.directive) > 0:
-			flow.handler.HandleDirective(item.directive)
+		case len(item.Directive) > 0:
+			flow.handler.HandleDirective(item.Directive)
 		default:
 			flow.stop()
 			flow.handler.HandleRejection(flow)
@@ -127,14 +128,14 @@ func (s *senderSession) dispatchOutbox() error {
 	}
 }
 
-func (s *senderSession) commitBlocks(message *ack) {
+func (s *senderSession) commitBlocks(message *link.Ack) {
 	for class, queue := range s.queues {
-		queue.commitBlocks(message.committed[class])
+		queue.commitBlocks(message.Committed[class])
 	}
 	for uint64(len(s.unsavedCloses)) > s.reportFlow.writtenCount-s.reportFlow.savedCount {
 		for _, id := range s.unsavedCloses[0] {
-			queue := s.queues[id.class]
-			queue.freeHandles = append(queue.freeHandles, id.handle)
+			queue := s.queues[id.Class]
+			queue.freeHandles = append(queue.freeHandles, id.Handle)
 		}
 		s.unsavedCloses = s.unsavedCloses[1:]
 	}

@@ -1,11 +1,12 @@
-package spool
+// Package rangeset holds sets of unsigned indexes as sorted ranges.
+package rangeset
 
 import (
 	"slices"
 	"sort"
 )
 
-// Range holds the row indexes from Start up to, but not including, End.
+// Range holds the indexes from Start up to, but not including, End.
 type Range struct {
 	Start, End uint64
 }
@@ -13,18 +14,19 @@ type Range struct {
 // Count returns the number of indexes in r.
 func (r Range) Count() uint64 { return r.End - min(r.Start, r.End) }
 
-func (r Range) overlaps(other Range) bool { return r.Start < other.End && other.Start < r.End }
+// Overlaps reports whether r and other share an index.
+func (r Range) Overlaps(other Range) bool { return r.Start < other.End && other.Start < r.End }
 
-// Ranges is a set of row indexes. Its ranges ascend, are not empty and do not touch.
-type Ranges []Range
+// Set is a set of indexes. Its ranges ascend, are not empty and do not touch.
+type Set []Range
 
 // findEndAbove returns the position of the first range whose End exceeds index.
-func (s Ranges) findEndAbove(index uint64) int {
+func (s Set) findEndAbove(index uint64) int {
 	return sort.Search(len(s), func(position int) bool { return s[position].End > index })
 }
 
 // Add inserts the indexes of added.
-func (s *Ranges) Add(added Range) {
+func (s *Set) Add(added Range) {
 	if added.Count() == 0 {
 		return
 	}
@@ -36,8 +38,33 @@ func (s *Ranges) Add(added Range) {
 	*s = slices.Replace(*s, first, last, added)
 }
 
+// AddIndex inserts index and reports whether it was new.
+func (s *Set) AddIndex(index uint64) bool {
+	if s.Contains(index) {
+		return false
+	}
+	s.Add(Range{index, index + 1})
+	return true
+}
+
+// GetFirstMissing returns the lowest index that is not in the set.
+func (s Set) GetFirstMissing() uint64 {
+	if len(s) == 0 || s[0].Start > 0 {
+		return 0
+	}
+	return s[0].End
+}
+
+// GetEnd returns one more than the highest index, or 0 if the set is empty.
+func (s Set) GetEnd() uint64 {
+	if len(s) == 0 {
+		return 0
+	}
+	return s[len(s)-1].End
+}
+
 // Remove deletes the indexes of removed.
-func (s *Ranges) Remove(removed Range) {
+func (s *Set) Remove(removed Range) {
 	first := s.findEndAbove(removed.Start)
 	last := first
 	for last < len(*s) && (*s)[last].Start < removed.End {
@@ -53,10 +80,10 @@ func (s *Ranges) Remove(removed Range) {
 }
 
 // Contains reports whether index is in the set.
-func (s Ranges) Contains(index uint64) bool { return s.CountWithin(Range{index, index + 1}) > 0 }
+func (s Set) Contains(index uint64) bool { return s.CountWithin(Range{index, index + 1}) > 0 }
 
 // CountWithin returns how many indexes of window are in the set.
-func (s Ranges) CountWithin(window Range) (count uint64) {
+func (s Set) CountWithin(window Range) (count uint64) {
 	for _, r := range s[s.findEndAbove(window.Start):] {
 		if r.Start >= window.End {
 			break
@@ -67,7 +94,7 @@ func (s Ranges) CountWithin(window Range) (count uint64) {
 }
 
 // CountOutside returns how many indexes of the set are not in excluded.
-func (s Ranges) CountOutside(excluded Ranges) (count uint64) {
+func (s Set) CountOutside(excluded Set) (count uint64) {
 	for _, r := range s {
 		count += r.Count() - excluded.CountWithin(r)
 	}
@@ -75,7 +102,7 @@ func (s Ranges) CountOutside(excluded Ranges) (count uint64) {
 }
 
 // FindFirstOutside returns the lowest run of indexes that are in the set and not in excluded.
-func (s Ranges) FindFirstOutside(excluded Ranges) (Range, bool) {
+func (s Set) FindFirstOutside(excluded Set) (Range, bool) {
 	for _, r := range s {
 		next := excluded[excluded.findEndAbove(r.Start):]
 		if len(next) > 0 && next[0].Start <= r.Start {
@@ -91,8 +118,8 @@ func (s Ranges) FindFirstOutside(excluded Ranges) (Range, bool) {
 	return Range{}, false
 }
 
-// limitLength fills the narrowest gaps until at most limit ranges are left.
-func (s *Ranges) limitLength(limit int) {
+// LimitLength fills the narrowest gaps until at most limit ranges are left.
+func (s *Set) LimitLength(limit int) {
 	for len(*s) > limit {
 		narrowest := Range{(*s)[0].End, (*s)[1].Start}
 		for position := 2; position < len(*s); position++ {

@@ -1,10 +1,11 @@
-package link
+package send
 
 import (
 	"bytes"
 	"fmt"
 	"time"
 
+	"twinsync.example/twinsync/internal/link"
 	"twinsync.example/twinsync/internal/protocol"
 )
 
@@ -44,8 +45,8 @@ func (f *Flow) Write(now time.Duration, payload []byte) error {
 	switch {
 	case len(payload) > protocol.MaxPayloadSize:
 		return fmt.Errorf("payload of %d bytes exceeds the limit of %d", len(payload), protocol.MaxPayloadSize)
-	case f.writtenCount-f.savedCount >= maxUnsavedCount || f.unsavedBytes+len(payload) > maxUnsavedBytes:
-		return fmt.Errorf("the segment's unsaved payloads exceed %d messages or %d bytes", maxUnsavedCount, maxUnsavedBytes)
+	case f.writtenCount-f.savedCount >= link.MaxUnsavedCount || f.unsavedBytes+len(payload) > link.MaxUnsavedBytes:
+		return fmt.Errorf("the segment's unsaved payloads exceed %d messages or %d bytes", link.MaxUnsavedCount, link.MaxUnsavedBytes)
 	case f.queue.queuedBytes > maxQueuedBytes:
 		return fmt.Errorf("the queue of class %d exceeds %d bytes", f.queue.class, maxQueuedBytes)
 	}

@@ -1,14 +1,15 @@
-package link
+// Package receive is shore's end of the link: a Receiver acknowledges one connection, and the
+// replicated Demux restores the order of each flow. It performs no I/O and reads no clock.
+package receive
 
 import (
 	"fmt"
 	"time"
 
+	"twinsync.example/twinsync/internal/base/rangeset"
 	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/link"
 )
-
-// PollInterval is the time between calls to Receiver.Poll and to Sender.Poll.
-const PollInterval = 10 * time.Millisecond
 
 // The downlink budget: these keep two gateways' acknowledgements under 40 kbps.
 const (
@@ -17,7 +18,7 @@ const (
 	idleAckInterval    = 300 * time.Millisecond
 	standbyAckInterval = time.Second
 	// copyAckInterval replaces ackInterval while only copies of applied blocks arrive.
-	copyAckInterval = 2 * ackInterval
+	copyAckInterval = 2 * link.AckInterval
 	// urgentAckInterval limits the extra acknowledgements that report a loss or a change of role.
 	urgentAckInterval = 200 * time.Millisecond
 	// receiverIdleTimeout ends acknowledgements to a gateway that has gone silent.
@@ -37,9 +38,9 @@ const (
 // lost with it. The zero value is ready to use.
 type Receiver struct {
 	// identity is that of the long headers, from packet number identityStart on.
-	identity      identity
+	identity      link.Identity
 	identityStart uint64
-	received      rangeSet
+	received      rangeset.Set
 	// receiveTime belongs to the highest packet number; heardTime to the latest datagram.
 	receiveTime, heardTime time.Duration
 	hasHeard               bool
@@ -47,10 +48,10 @@ type Receiver struct {
 	// These describe the packets since the last acknowledgement.
 	hasPacket, hasOriginal, hasGap bool
 	ackTime, urgentAckTime         time.Duration
-	ackedState                     ReplicaState
+	ackedState                     link.ReplicaState
 
 	// proposed is the block whose application is being timed, since proposeTime, if isTiming.
-	proposed    block
+	proposed    link.Block
 	proposeTime time.Duration
 	isTiming    bool
 	// applyDelay is how long the last timed block took.
@@ -67,31 +68,31 @@ type Receiver struct {
 func (r *Receiver) HandleDatagram(now time.Duration, packet []byte, demux *Demux) ([]byte, error) {
 	// A malformed packet is answered too, so that a gateway of another version learns this one.
 	r.hasHeard, r.heardTime = true, now
-	if len(packet) > MaxPacketSize {
-		return nil, fmt.Errorf("packet of %d bytes exceeds the limit of %d", len(packet), MaxPacketSize)
+	if len(packet) > link.MaxPacketSize {
+		return nil, fmt.Errorf("packet of %d bytes exceeds the limit of %d", len(packet), link.MaxPacketSize)
 	}
 	reader := wire.NewReader(packet)
-	header := readPacketHeader(reader)
+	header := link.ReadPacketHeader(reader)
 	if err := reader.Err(); err != nil {
 		return nil, fmt.Errorf("parse packet header: %w", err)
 	}
-	blocks, err := parseBlocks(reader.ReadRest())
+	blocks, err := link.ParseBlocks(reader.ReadRest())
 	if err != nil || !r.completeHeader(&header) {
 		return nil, err
 	}
-	r.recordPacket(now, header.number)
-	session := demux.view.Load().findSession(header.identity.incarnation)
+	r.recordPacket(now, header.Number)
+	session := demux.view.Load().findSession(header.Identity.Incarnation)
 	var command []byte
 	for _, item := range blocks {
-		if session.applied[item.class].contains(item.number) {
+		if session.applied[item.Class].Contains(item.Number) {
 			continue
 		}
 		if command == nil {
-			command = header.identity.append(append(make([]byte, 0, len(packet)+32), Version))
+			command = header.Identity.Append(append(make([]byte, 0, len(packet)+32), commandVersion))
 		}
-		command = append(command, item.data...)
+		command = append(command, item.Data...)
 		if !r.isTiming {
-			r.proposed, r.proposeTime, r.isTiming = block{class: item.class, number: item.number}, now, true
+			r.proposed, r.proposeTime, r.isTiming = link.Block{Class: item.Class, Number: item.Number}, now, true
 		}
 	}
 	r.hasOriginal = r.hasOriginal || command != nil || len(blocks) == 0
@@ -100,55 +101,55 @@ func (r *Receiver) HandleDatagram(now time.Duration, packet []byte, demux *Demux
 
 // completeHeader fills in what a short header leaves out. It reports whether the packet belongs
 // to the Sender's current incarnation.
-func (r *Receiver) completeHeader(header *packetHeader) bool {
-	end := r.received.getEnd()
-	if !header.isLong {
-		header.number = expandNumber(header.number, shortNumberWidth, end-min(end, 1<<(shortNumberWidth-1)))
-		header.identity = r.identity
-		return r.identity.sessionID != 0 && header.number >= r.identityStart
+func (r *Receiver) completeHeader(header *link.PacketHeader) bool {
+	end := r.received.GetEnd()
+	if !header.IsLong {
+		header.Number = link.ExpandNumber(header.Number, link.ShortNumberWidth, end-min(end, 1<<(link.ShortNumberWidth-1)))
+		header.Identity = r.identity
+		return r.identity.SessionID != 0 && header.Number >= r.identityStart
 	}
-	if header.number >= end && header.identity != r.identity {
-		if header.identity.incarnation != r.identity.incarnation {
+	if header.Number >= end && header.Identity != r.identity {
+		if header.Identity.Incarnation != r.identity.Incarnation {
 			r.outboxOffset, r.outboxStart = 0, 0
 		}
-		r.identity, r.identityStart = header.identity, header.number
+		r.identity, r.identityStart = header.Identity, header.Number
 	}
-	return header.identity.incarnation == r.identity.incarnation
+	return header.Identity.Incarnation == r.identity.Incarnation
 }
 
 func (r *Receiver) recordPacket(now time.Duration, number uint64) {
-	if end := r.received.getEnd(); number >= end {
+	if end := r.received.GetEnd(); number >= end {
 		r.receiveTime, r.hasGap = now, r.hasGap || number > end
 	}
-	r.hasPacket = r.received.add(number) || r.hasPacket
-	for len(r.received) > maxReceivedRanges || r.received[0].end+ackHistory < r.received.getEnd() {
+	r.hasPacket = r.received.AddIndex(number) || r.hasPacket
+	for len(r.received) > maxReceivedRanges || r.received[0].End+ackHistory < r.received.GetEnd() {
 		r.received = r.received[1:]
 	}
 }
 
 // Poll returns the acknowledgement that is due, or nil.
-func (r *Receiver) Poll(now time.Duration, demux *Demux, state ReplicaState) []byte {
+func (r *Receiver) Poll(now time.Duration, demux *Demux, state link.ReplicaState) []byte {
 	if !r.hasHeard || now-r.heardTime > receiverIdleTimeout {
 		return nil
 	}
 	view := demux.view.Load()
-	session := view.findSession(r.identity.incarnation)
+	session := view.findSession(r.identity.Incarnation)
 	r.updateOutbox(now, session)
 	r.updateApplyDelay(now, session)
 	if !r.takeAckTurn(now, session, state) {
 		return nil
 	}
 	r.hasPacket, r.hasOriginal, r.hasGap, r.ackTime, r.ackedState = false, false, false, now, state
-	message := ack{
-		replica: state, knowsSeries: true, identity: session.identity, acceptsShortHeader: r.identity.sessionID != 0,
+	message := link.Ack{
+		Replica: state, Identity: session.identity, AcceptsShortHeader: r.identity.SessionID != 0,
 		// A replica that lags has not reached the session's creation and cannot tell.
-		isForgotten: r.identity.sessionID != 0 && r.identity != session.identity && view.timeMs > r.identity.sessionID,
-		received:    r.received, receiveTime: r.receiveTime, ackDelay: now - r.receiveTime, applyDelay: r.applyDelay,
-		outboxEnd: session.getOutboxEnd(),
+		IsForgotten: r.identity.SessionID != 0 && r.identity != session.identity && view.timeMs > r.identity.SessionID,
+		Received:    r.received, ReceiveTime: r.receiveTime, AckDelay: now - r.receiveTime, ApplyDelay: r.applyDelay,
+		OutboxEnd: session.getOutboxEnd(),
 	}
-	message.otherDeviceCount, message.otherCapacityKbps = view.sumOtherGateways(r.identity.incarnation)
+	message.OtherDeviceCount, message.OtherCapacityKbps = view.sumOtherGateways(r.identity.Incarnation)
 	for class, set := range session.applied {
-		message.committed[class] = set[:min(len(set), maxCommittedRanges)]
+		message.Committed[class] = set[:min(len(set), maxCommittedRanges)]
 	}
 	return r.encodeWithOutbox(&message, session)
 }
@@ -159,7 +160,7 @@ func (r *Receiver) updateApplyDelay(now time.Duration, session *sessionView) {
 		return
 	}
 	elapsed := now - r.proposeTime
-	r.isTiming = !session.applied[r.proposed.class].contains(r.proposed.number) && elapsed < commitTimeout
+	r.isTiming = !session.applied[r.proposed.Class].Contains(r.proposed.Number) && elapsed < link.CommitTimeout
 	if !r.isTiming || elapsed > r.applyDelay {
 		r.applyDelay = elapsed
 	}
@@ -178,13 +179,13 @@ func (r *Receiver) updateOutbox(now time.Duration, session *sessionView) {
 	r.outboxOffset = min(max(r.outboxOffset, session.outboxStart), session.getOutboxEnd())
 }
 
-func (r *Receiver) takeAckTurn(now time.Duration, session *sessionView, state ReplicaState) bool {
+func (r *Receiver) takeAckTurn(now time.Duration, session *sessionView, state link.ReplicaState) bool {
 	interval := standbyAckInterval
 	switch {
 	case r.outboxOffset < session.getOutboxEnd():
 		interval = outboxInterval
 	case r.hasOriginal:
-		interval = ackInterval
+		interval = link.AckInterval
 	case r.hasPacket:
 		interval = copyAckInterval
 	case session.deviceCount > 0:
@@ -202,9 +203,9 @@ func (r *Receiver) takeAckTurn(now time.Duration, session *sessionView, state Re
 }
 
 // encodeWithOutbox encodes message with as much of the unsent outbox as fits.
-func (r *Receiver) encodeWithOutbox(message *ack, session *sessionView) []byte {
+func (r *Receiver) encodeWithOutbox(message *link.Ack, session *sessionView) []byte {
 	const maxOffsetSize = 10
-	data := message.append(nil)
+	data := message.Append(nil)
 	if len(session.outbox) <= smallOutboxSize {
 		r.outboxOffset = session.outboxStart
 	}
@@ -212,7 +213,7 @@ func (r *Receiver) encodeWithOutbox(message *ack, session *sessionView) []byte {
 	if len(unsent) == 0 {
 		return data
 	}
-	message.outboxOffset, message.outboxData = r.outboxOffset, unsent[:min(len(unsent), max(MaxPacketSize-maxOffsetSize-len(data), 0))]
-	r.outboxOffset += uint64(len(message.outboxData))
-	return message.append(data[:0])
+	message.OutboxOffset, message.OutboxData = r.outboxOffset, unsent[:min(len(unsent), max(link.MaxPacketSize-maxOffsetSize-len(data), 0))]
+	r.outboxOffset += uint64(len(message.OutboxData))
+	return message.Append(data[:0])
 }

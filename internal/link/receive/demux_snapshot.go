@@ -1,4 +1,4 @@
-package link
+package receive
 
 import (
 	"bytes"
@@ -9,12 +9,13 @@ import (
 	"slices"
 
 	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/link"
 )
 
 // AppendState appends a snapshot to dst. Call it between log entries. Replicas that applied the
 // same entries produce the same bytes.
 func (d *Demux) AppendState(dst []byte) []byte {
-	dst = binary.AppendVarint(append(dst, Version), d.view.Load().timeMs)
+	dst = binary.AppendVarint(append(dst, stateVersion), d.view.Load().timeMs)
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(d.lastSerial)), uint64(len(d.sessions)))
 	for _, session := range d.sessions {
 		dst = session.append(dst)
@@ -25,7 +26,7 @@ func (d *Demux) AppendState(dst []byte) []byte {
 // Restore replaces the state with what AppendState wrote. After an error the state is unchanged.
 func (d *Demux) Restore(state []byte) error {
 	reader := wire.NewReader(state)
-	reader.ExpectVersion("link state", Version)
+	reader.ExpectVersion("link state", stateVersion)
 	timeMs, lastSerial := reader.ReadVarint(), reader.ReadUvarint32()
 	sessions := make([]*demuxSession, reader.ReadUvarintMax(maxSessionCount))
 	for index := range sessions {
@@ -40,37 +41,37 @@ func (d *Demux) Restore(state []byte) error {
 }
 
 func (s *demuxSession) append(dst []byte) []byte {
-	dst = binary.AppendVarint(binary.AppendUvarint(s.identity.append(dst), uint64(s.serial)), s.heardMs)
+	dst = binary.AppendVarint(binary.AppendUvarint(s.identity.Append(dst), uint64(s.serial)), s.heardMs)
 	for _, set := range s.applied {
-		dst = set.append(dst)
+		dst = link.AppendRangeSet(dst, set)
 	}
 	dst = wire.AppendBytes(binary.AppendUvarint(dst, s.outboxStart), s.outbox)
 	dst = binary.AppendUvarint(dst, uint64(len(s.flows)))
-	for _, id := range slices.SortedFunc(maps.Keys(s.flows), func(a, b flowID) int { return cmp.Compare(a.pack(), b.pack()) }) {
-		dst = s.flows[id].append(id.append(dst))
+	for _, id := range slices.SortedFunc(maps.Keys(s.flows), func(a, b link.FlowID) int { return cmp.Compare(a.Pack(), b.Pack()) }) {
+		dst = s.flows[id].append(id.Append(dst))
 	}
 	return dst
 }
 
 func readDemuxSession(reader *wire.Reader) *demuxSession {
-	s := newDemuxSession(readIdentity(reader), reader.ReadUvarint32())
+	s := newDemuxSession(link.ReadIdentity(reader), reader.ReadUvarint32())
 	s.heardMs = reader.ReadVarint()
 	for class := range s.applied {
-		s.applied[class] = readRangeSet(reader)
+		s.applied[class] = link.ReadRangeSet(reader)
 	}
 	s.outboxStart, s.outbox = reader.ReadUvarint(), bytes.Clone(reader.ReadBytes())
 	for range reader.ReadCount() {
-		id, flow := readFlowID(reader), readDemuxFlow(reader)
+		id, flow := link.ReadFlowID(reader), readDemuxFlow(reader)
 		if s.flows[id] != nil {
-			reader.Fail(fmt.Errorf("flow %d of class %d is listed twice", id.handle, id.class))
+			reader.Fail(fmt.Errorf("flow %d of class %d is listed twice", id.Handle, id.Class))
 		}
 		if reader.Err() != nil {
 			break
 		}
 		s.flows[id] = flow
 		s.bufferedBytes += flow.getBufferedBytes()
-		if id.class == Control && flow.isBound {
-			s.indexControlFlow(id.handle, flow)
+		if id.Class == link.Control && flow.isBound {
+			s.indexControlFlow(id.Handle, flow)
 		}
 	}
 	return s
@@ -80,11 +81,11 @@ func (f *demuxFlow) append(dst []byte) []byte {
 	dst = wire.AppendBytes(binary.AppendUvarint(dst, f.nextIndex), f.partial)
 	dst = wire.AppendBool(wire.AppendBool(wire.AppendBool(dst, f.isRejected), f.isCurrent), f.isBound)
 	if f.isBound {
-		dst = f.binding.append(dst)
+		dst = f.binding.Append(dst)
 	}
 	dst = binary.AppendUvarint(dst, uint64(len(f.waiting)))
 	for _, item := range f.waiting {
-		dst = wire.AppendBytes(wire.AppendBool(binary.AppendUvarint(dst, item.index), item.isFragment), item.payload)
+		dst = wire.AppendBytes(wire.AppendBool(binary.AppendUvarint(dst, item.Index), item.IsFragment), item.Payload)
 	}
 	return dst
 }
@@ -95,10 +96,10 @@ func readDemuxFlow(reader *wire.Reader) *demuxFlow {
 		isRejected: reader.ReadBool(), isCurrent: reader.ReadBool(), isBound: reader.ReadBool(),
 	}
 	if f.isBound {
-		f.binding = readBinding(reader)
+		f.binding = link.ReadBinding(reader)
 	}
 	for range reader.ReadCount() {
-		f.waiting = append(f.waiting, chunk{index: reader.ReadUvarint(), isFragment: reader.ReadBool(), payload: bytes.Clone(reader.ReadBytes())})
+		f.waiting = append(f.waiting, link.Chunk{Index: reader.ReadUvarint(), IsFragment: reader.ReadBool(), Payload: bytes.Clone(reader.ReadBytes())})
 	}
 	return f
 }

@@ -1,4 +1,4 @@
-package link
+package send
 
 import (
 	"cmp"
@@ -6,6 +6,9 @@ import (
 	"math/bits"
 	"slices"
 	"time"
+
+	"twinsync.example/twinsync/internal/base/rangeset"
+	"twinsync.example/twinsync/internal/link"
 )
 
 const (
@@ -26,7 +29,7 @@ type queuedMessage struct {
 
 // classQueue holds a Sender's flows, unsent messages and uncommitted blocks of one class.
 type classQueue struct {
-	class Class
+	class link.Class
 	// flows is indexed by handle. A handle moves from closedHandles into a report, and to
 	// freeHandles when that report is saved.
 	flows                      []*Flow
@@ -57,10 +60,10 @@ func (q *classQueue) addFlow(handler FlowHandler) (*Flow, error) {
 	case last >= 0:
 		flow.handle, q.freeHandles = q.freeHandles[last], q.freeHandles[:last]
 		q.flows[flow.handle] = flow
-	case len(q.flows) < maxFlowCount:
+	case len(q.flows) < link.MaxFlowCount:
 		flow.handle, q.flows = uint16(len(q.flows)), append(q.flows, flow)
 	default:
-		return nil, fmt.Errorf("class %d has reached its limit of %d open segments", q.class, maxFlowCount)
+		return nil, fmt.Errorf("class %d has reached its limit of %d open segments", q.class, link.MaxFlowCount)
 	}
 	return flow, nil
 }
@@ -93,7 +96,7 @@ func (q *classQueue) getWait(now time.Duration) time.Duration {
 
 // canFormBlock reports whether a message waits and the block window is open.
 func (q *classQueue) canFormBlock() bool {
-	return len(q.messages) > 0 && (len(q.blocks) == 0 || q.nextNumber < q.blocks[0].number+blockWindow)
+	return len(q.messages) > 0 && (len(q.blocks) == 0 || q.nextNumber < q.blocks[0].number+link.BlockWindow)
 }
 
 // formBlock moves the oldest messages into a new block of at most maxBytes, or returns nil.
@@ -101,7 +104,7 @@ func (q *classQueue) formBlock(maxBytes int) *sentBlock {
 	if !q.canFormBlock() {
 		return nil
 	}
-	maxBytes = min(maxBytes, maxBlockSize)
+	maxBytes = min(maxBytes, link.MaxBlockSize)
 	for budget := maxBytes - blockOverhead; ; {
 		chunks := q.selectChunks(budget)
 		if len(chunks) == 0 {
@@ -116,18 +119,18 @@ func (q *classQueue) formBlock(maxBytes int) *sentBlock {
 }
 
 // selectChunks returns the chunks for the leading messages that fit budget, in queue order.
-func (q *classQueue) selectChunks(budget int) []chunk {
-	var chunks []chunk
+func (q *classQueue) selectChunks(budget int) []link.Chunk {
+	var chunks []link.Chunk
 	for _, message := range q.messages {
-		item := chunk{handle: message.flow.handle, payload: message.payload}
-		if budget -= ChunkOverhead; len(item.payload) > budget {
-			if budget >= minFragmentSize {
-				item.payload, item.isFragment = item.payload[:budget], true
+		item := link.Chunk{Handle: message.flow.handle, Payload: message.payload}
+		if budget -= ChunkOverhead; len(item.Payload) > budget {
+			if budget >= link.MinFragmentSize {
+				item.Payload, item.IsFragment = item.Payload[:budget], true
 				chunks = append(chunks, item)
 			}
 			break
 		}
-		budget -= len(item.payload)
+		budget -= len(item.Payload)
 		chunks = append(chunks, item)
 	}
 	return chunks
@@ -135,33 +138,33 @@ func (q *classQueue) selectChunks(budget int) []chunk {
 
 // encodeBlock numbers the chunks and encodes them with the narrowest index that is unambiguous:
 // the Demux has delivered at least each flow's chunks below savedIndex.
-func (q *classQueue) encodeBlock(chunks []chunk) []byte {
-	b := block{class: q.class, number: q.nextNumber, chunks: slices.Clone(chunks)}
-	slices.SortStableFunc(b.chunks, func(a, b chunk) int { return cmp.Compare(a.handle, b.handle) })
-	for position := range b.chunks {
-		item := &b.chunks[position]
-		flow := q.flows[item.handle]
-		item.index = flow.savedIndex + uint64(len(flow.unsaved))
-		if position > 0 && b.chunks[position-1].handle == item.handle {
-			item.index = b.chunks[position-1].index + 1
+func (q *classQueue) encodeBlock(chunks []link.Chunk) []byte {
+	b := link.Block{Class: q.class, Number: q.nextNumber, Chunks: slices.Clone(chunks)}
+	slices.SortStableFunc(b.Chunks, func(a, b link.Chunk) int { return cmp.Compare(a.Handle, b.Handle) })
+	for position := range b.Chunks {
+		item := &b.Chunks[position]
+		flow := q.flows[item.Handle]
+		item.Index = flow.savedIndex + uint64(len(flow.unsaved))
+		if position > 0 && b.Chunks[position-1].Handle == item.Handle {
+			item.Index = b.Chunks[position-1].Index + 1
 		}
-		b.indexWidth = max(b.indexWidth, bits.Len64(item.index-flow.savedIndex))
+		b.IndexWidth = max(b.IndexWidth, bits.Len64(item.Index-flow.savedIndex))
 	}
-	if b.indexWidth > maxIndexWidth {
-		panic(fmt.Sprintf("link: index width %d exceeds %d despite the limits of Flow.Write", b.indexWidth, maxIndexWidth))
+	if b.IndexWidth > link.MaxIndexWidth {
+		panic(fmt.Sprintf("link: index width %d exceeds %d despite the limits of Flow.Write", b.IndexWidth, link.MaxIndexWidth))
 	}
-	return b.append(nil)
+	return b.Append(nil)
 }
 
-func (q *classQueue) addBlock(chunks []chunk, data []byte) *sentBlock {
+func (q *classQueue) addBlock(chunks []link.Chunk, data []byte) *sentBlock {
 	sent := &sentBlock{number: q.nextNumber, data: data, flows: make([]*Flow, len(chunks))}
-	sent.isUrgent = q.class <= High
+	sent.isUrgent = q.class <= link.High
 	for position, item := range chunks {
-		flow := q.flows[item.handle]
+		flow := q.flows[item.Handle]
 		sent.flows[position] = flow
-		flow.unsaved = append(flow.unsaved, sentChunk{sent, len(item.payload), item.isFragment})
-		if q.queuedBytes -= len(item.payload); item.isFragment {
-			q.messages[0].payload = q.messages[0].payload[len(item.payload):]
+		flow.unsaved = append(flow.unsaved, sentChunk{sent, len(item.Payload), item.IsFragment})
+		if q.queuedBytes -= len(item.Payload); item.IsFragment {
+			q.messages[0].payload = q.messages[0].payload[len(item.Payload):]
 		} else {
 			q.messages[0] = queuedMessage{}
 			q.messages, q.queuedBytes = q.messages[1:], q.queuedBytes-ChunkOverhead
@@ -176,13 +179,13 @@ func (q *classQueue) addBlock(chunks []chunk, data []byte) *sentBlock {
 // The Demux may apply either.
 func (q *classQueue) emptyIfObsolete(sent *sentBlock) {
 	if !slices.ContainsFunc(sent.flows, func(flow *Flow) bool { return !flow.isStopped }) {
-		sent.data = (&block{class: q.class, number: sent.number}).append(nil)
+		sent.data = (&link.Block{Class: q.class, Number: sent.number}).Append(nil)
 	}
 }
 
-func (q *classQueue) commitBlocks(committed rangeSet) {
+func (q *classQueue) commitBlocks(committed rangeset.Set) {
 	q.blocks = slices.DeleteFunc(q.blocks, func(sent *sentBlock) bool {
-		if !committed.contains(sent.number) {
+		if !committed.Contains(sent.number) {
 			return false
 		}
 		sent.isCommitted = true

@@ -1,11 +1,13 @@
-package link
+package send
 
-import "time"
+import (
+	"time"
+
+	"twinsync.example/twinsync/internal/link"
+)
 
 const (
-	// commitTimeout is how long a replica may hold a block before it is sent again. It exceeds an
-	// election, and doubles with each attempt up to maxCommitBackoff times.
-	commitTimeout    = 800 * time.Millisecond
+	// The commit timeout doubles with each attempt, up to maxCommitBackoff times.
 	maxCommitBackoff = 2
 	// handoverTimeout replaces commitTimeout if the holder has failed and another replica has not.
 	handoverTimeout = 200 * time.Millisecond
@@ -13,9 +15,9 @@ const (
 	suspicionPeriod = 2 * time.Second
 	// urgentMargin, beyond a round trip, is how long an urgent block waits for an acknowledgement. It
 	// covers one ackInterval, jitter and the sending of a packet, but no lost acknowledgement.
-	urgentMargin = ackInterval + 60*time.Millisecond
+	urgentMargin = link.AckInterval + 60*time.Millisecond
 	// repairOverhead is what batching, the wait for an acknowledgement and the commit add to a repair.
-	repairOverhead = ackInterval + 70*time.Millisecond
+	repairOverhead = link.AckInterval + 70*time.Millisecond
 )
 
 // repairState decides when an uncommitted block is sent again.
@@ -48,7 +50,7 @@ func (r *repairState) needsRetransmission(now time.Duration, primary *path) bool
 	if !r.holder.isHealthy(now) && primary.isHealthy(now) {
 		return now-r.holdTime > handoverTimeout
 	}
-	return now-r.holdTime > commitTimeout<<min(r.timeoutCount, maxCommitBackoff)
+	return now-r.holdTime > link.CommitTimeout<<min(r.timeoutCount, maxCommitBackoff)
 }
 
 // recordTransmission starts a transmission that copyLimit copies follow.

@@ -1,8 +1,10 @@
-package link
+package send
 
 import (
 	"slices"
 	"time"
+
+	"twinsync.example/twinsync/internal/link"
 )
 
 const (
@@ -27,7 +29,7 @@ var copyDelays = [...]time.Duration{50 * time.Millisecond, 120 * time.Millisecon
 // rows are older than theirs, but after an overflow the copies of many repairs would starve them.
 var copyPrecedences = [len(copyDelays)]time.Duration{500 * time.Millisecond, 150 * time.Millisecond, 150 * time.Millisecond}
 
-func (s *Sender) isLossHeavy() bool { return s.estimator.lossRate >= heavyLossRate }
+func (s *Sender) isLossHeavy() bool { return s.estimator.LossRate >= heavyLossRate }
 
 // getRepairCopyCount returns the number of copies of a retransmitted High block. It is never 0:
 // a second loss would break the lag limit, and retransmissions are few.
@@ -59,7 +61,7 @@ func (s *Sender) chooseCopyPath(now time.Duration, index int) *path {
 
 // buildCopies returns a packet of High blocks whose next copy is due, or nil.
 func (s *Sender) buildCopies(now time.Duration) *packetBuilder {
-	blocks, highWait := s.session.queues[High].blocks, s.GetWait(now, High)
+	blocks, highWait := s.session.queues[link.High].blocks, s.GetWait(now, link.High)
 	first := slices.IndexFunc(blocks, func(sent *sentBlock) bool { return sent.needsCopy(now, highWait) })
 	if first < 0 {
 		return nil
@@ -68,13 +70,13 @@ func (s *Sender) buildCopies(now time.Duration) *packetBuilder {
 	packet := s.startPacket(s.chooseCopyPath(now, index))
 	for _, sent := range blocks[first:] {
 		// Taking copies a little early halves the number of packets.
-		isDue := sent == blocks[first] || sent.copyCount == index && sent.needsCopy(now+PollInterval, highWait)
+		isDue := sent == blocks[first] || sent.copyCount == index && sent.needsCopy(now+link.PollInterval, highWait)
 		if isDue && len(sent.data) <= packet.getFreeBytes() {
 			sent.copyCount++
 			packet.addBlock(sent)
 		}
 	}
-	s.counters.Optional += int64(len(packet.data) + PacketOverhead)
+	s.counters.Optional += int64(len(packet.data) + link.PacketOverhead)
 	return packet
 }
 
@@ -82,11 +84,11 @@ func (s *Sender) buildCopies(now time.Duration) *packetBuilder {
 // the link has no queue, and reports whether it did.
 // The allocator reserves nothing for them: call it only if no live data is due.
 func (s *Sender) addSpareCopies(now time.Duration, packet *packetBuilder) bool {
-	if !s.isLossHeavy() || s.estimator.saturation != nil {
+	if !s.isLossHeavy() || s.estimator.Saturation != nil {
 		return false
 	}
 	minAge := spareCopyDelay
-	for _, sent := range s.session.queues[High].blocks {
+	for _, sent := range s.session.queues[link.High].blocks {
 		age := now - sent.sendTime
 		if !sent.hasSpareCopy && age >= minAge && age < copyExpiry+spareCopyWindow && len(sent.data) <= packet.getFreeBytes() {
 			sent.hasSpareCopy, minAge = true, spareCopyDelay-spareCopyWindow
@@ -96,6 +98,6 @@ func (s *Sender) addSpareCopies(now time.Duration, packet *packetBuilder) bool {
 	if len(packet.blocks) == 0 {
 		return false
 	}
-	s.counters.Optional += int64(len(packet.data) + PacketOverhead)
+	s.counters.Optional += int64(len(packet.data) + link.PacketOverhead)
 	return true
 }

@@ -1,6 +1,10 @@
-package link
+package send
 
-import "time"
+import (
+	"time"
+
+	"twinsync.example/twinsync/internal/link/capacity"
+)
 
 // The backfill rate is a share of the capacity.
 const (
@@ -26,7 +30,7 @@ type backfillLimiter struct {
 	// maxRate is in bytes per second.
 	share, maxRate                  float64
 	hasBackedOff, wasDelayed        bool
-	minDelay                        windowedMinimum
+	minDelay                        capacity.WindowedMinimum
 	growTime, backoffTime, busyTime time.Duration
 }
 
@@ -52,7 +56,7 @@ func (l *backfillLimiter) getRate(capacity float64) float64 { return min(l.share
 
 // observeDelay takes the primary replica's apply delay.
 func (l *backfillLimiter) observeDelay(now, delay time.Duration, capacity float64) {
-	isDelayed := l.minDelay.getExcess(now, delay) > applyDelayLimit
+	isDelayed := l.minDelay.GetExcess(now, delay) > applyDelayLimit
 	if isDelayed && l.wasDelayed {
 		if l.growTime = now; now-l.backoffTime >= backfillStep {
 			l.share, l.hasBackedOff, l.backoffTime = max(l.getRate(capacity)/capacity*backfillBackoff, minBackfillShare), true, now

@@ -1,25 +1,27 @@
-package link
+package receive
 
 import (
 	"slices"
+
+	"twinsync.example/twinsync/internal/base/rangeset"
+	"twinsync.example/twinsync/internal/link"
 )
 
 // Limits on one session's memory.
 const (
 	maxBufferedBytes = 64 << 20
-	maxOutboxBytes   = 16 << 20
 	// bufferedChunkCost is charged for each waiting chunk in addition to its payload.
 	bufferedChunkCost = 48
 )
 
 // demuxSession is the Demux's state for one Sender.
 type demuxSession struct {
-	identity identity
+	identity link.Identity
 	// serial names the session in protocol.Message.Route.
 	serial  uint32
 	heardMs int64
-	applied [ClassCount]rangeSet
-	flows   map[flowID]*demuxFlow
+	applied [link.ClassCount]rangeset.Set
+	flows   map[link.FlowID]*demuxFlow
 	// outbox is only appended to and resliced, so that views can share it.
 	outbox      []byte
 	outboxStart uint64
@@ -43,25 +45,25 @@ type demuxSession struct {
 type demuxFlow struct {
 	// nextIndex is the first chunk that is not delivered. waiting holds later ones, by index.
 	nextIndex uint64
-	waiting   []chunk
+	waiting   []link.Chunk
 	// partial holds the delivered fragments of the next message.
 	partial []byte
 	isBound bool
-	binding binding
+	binding link.Binding
 	// isRejected discards all further chunks.
 	isRejected bool
 	// isCurrent marks the control flow that was bound last for its device, in any session.
 	isCurrent bool
 }
 
-func newDemuxSession(id identity, serial uint32) *demuxSession {
-	return &demuxSession{identity: id, serial: serial, flows: map[flowID]*demuxFlow{}, controlHandles: map[string][]uint16{}}
+func newDemuxSession(id link.Identity, serial uint32) *demuxSession {
+	return &demuxSession{identity: id, serial: serial, flows: map[link.FlowID]*demuxFlow{}, controlHandles: map[string][]uint16{}}
 }
 
 func (f *demuxFlow) getBufferedBytes() int {
 	size := len(f.partial)
 	for _, item := range f.waiting {
-		size += len(item.payload) + bufferedChunkCost
+		size += len(item.Payload) + bufferedChunkCost
 	}
 	return size
 }
@@ -79,9 +81,9 @@ func (s *demuxSession) getView() *sessionView {
 	return s.view
 }
 
-func (s *demuxSession) queueItem(item outboxItem) {
-	s.outbox, s.view = item.append(s.outbox), nil
-	s.isBroken = s.isBroken || len(s.outbox) > maxOutboxBytes
+func (s *demuxSession) queueItem(item link.OutboxItem) {
+	s.outbox, s.view = item.Append(s.outbox), nil
+	s.isBroken = s.isBroken || len(s.outbox) > link.MaxOutboxBytes
 }
 
 func (s *demuxSession) trimOutbox(offset uint64) {
@@ -90,19 +92,19 @@ func (s *demuxSession) trimOutbox(offset uint64) {
 	}
 }
 
-func (s *demuxSession) rejectFlow(id flowID, flow *demuxFlow) {
+func (s *demuxSession) rejectFlow(id link.FlowID, flow *demuxFlow) {
 	if flow.isRejected {
 		return
 	}
 	s.bufferedBytes -= flow.getBufferedBytes()
 	flow.isRejected, flow.waiting, flow.partial = true, nil, nil
-	s.isBroken = s.isBroken || id == sessionFlowID
-	s.queueItem(outboxItem{flow: id})
+	s.isBroken = s.isBroken || id == link.SessionFlowID
+	s.queueItem(link.OutboxItem{Flow: id})
 }
 
 // indexControlFlow records a bound flow of the Control class under its device's name.
 func (s *demuxSession) indexControlFlow(handle uint16, flow *demuxFlow) {
-	name := flow.binding.segment.Device
+	name := flow.binding.Segment.Device
 	position, _ := slices.BinarySearch(s.controlHandles[name], handle)
 	s.controlHandles[name] = slices.Insert(s.controlHandles[name], position, handle)
 	if flow.isCurrent {
@@ -113,28 +115,28 @@ func (s *demuxSession) indexControlFlow(handle uint16, flow *demuxFlow) {
 // releaseDevice stops counting a device that has connected again.
 func (s *demuxSession) releaseDevice(name string) {
 	for _, handle := range s.controlHandles[name] {
-		if flow := s.flows[flowID{Control, handle}]; flow.isCurrent {
+		if flow := s.flows[link.FlowID{Class: link.Control, Handle: handle}]; flow.isCurrent {
 			flow.isCurrent, s.view = false, nil
 			s.deviceCount--
 		}
 	}
 }
 
-func (s *demuxSession) closeFlow(id flowID) {
+func (s *demuxSession) closeFlow(id link.FlowID) {
 	flow := s.flows[id]
-	if flow == nil || id == sessionFlowID {
+	if flow == nil || id == link.SessionFlowID {
 		return
 	}
 	delete(s.flows, id)
 	s.bufferedBytes -= flow.getBufferedBytes()
-	if id.class != Control || !flow.isBound {
+	if id.Class != link.Control || !flow.isBound {
 		return
 	}
 	if flow.isCurrent {
 		s.deviceCount--
 	}
-	name := flow.binding.segment.Device
-	s.controlHandles[name] = slices.DeleteFunc(s.controlHandles[name], func(handle uint16) bool { return handle == id.handle })
+	name := flow.binding.Segment.Device
+	s.controlHandles[name] = slices.DeleteFunc(s.controlHandles[name], func(handle uint16) bool { return handle == id.Handle })
 	if len(s.controlHandles[name]) == 0 {
 		delete(s.controlHandles, name)
 	}

@@ -1,11 +1,14 @@
-package link
+// Package send is a gateway's end of the link: flows, blocks, repair and pacing. It performs no I/O
+// and reads no clock.
+package send
 
 import (
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"time"
 
+	"twinsync.example/twinsync/internal/link"
+	"twinsync.example/twinsync/internal/link/capacity"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 )
@@ -59,9 +62,9 @@ type Sender struct {
 	// progressTime is when a ready replica last acknowledged a new packet.
 	progressTime time.Duration
 	// baseRoundTrip is the least of any path within baseRoundTripWindow.
-	baseRoundTrip windowedMinimum
+	baseRoundTrip capacity.WindowedMinimum
 
-	estimator capacityEstimator
+	estimator capacity.Estimator
 	pacer     pacer
 	backfill  backfillLimiter
 	counters  Counters
@@ -87,8 +90,8 @@ type Counters struct {
 // NewSender returns a Sender without paths.
 func NewSender(options SenderOptions) *Sender {
 	s := &Sender{options: options, random: rand.New(rand.NewChaCha8(options.Seed)), progressTime: -outageTimeout}
-	s.estimator = newCapacityEstimator(float64(options.RateKbps) * bytesPerKilobit * utilization)
-	s.session, s.backfill.maxRate = newSenderSession(s.random.Uint64()), s.estimator.ceiling
+	s.estimator = capacity.NewEstimator(float64(options.RateKbps) * bytesPerKilobit * utilization)
+	s.session, s.backfill.maxRate = newSenderSession(s.random.Uint64()), s.estimator.Ceiling
 	return s
 }
 
@@ -108,50 +111,49 @@ func (s *Sender) SetPolicy(policy Policy) { s.policy = policy }
 func (s *Sender) SendStatus(status protocol.GatewayStatus) { s.session.status = &status }
 
 // OpenFlow starts a flow whose first payload has number sequence in segment.
-func (s *Sender) OpenFlow(now time.Duration, class Class, segment protocol.SegmentID, sequence uint64, handler FlowHandler) (*Flow, error) {
+func (s *Sender) OpenFlow(now time.Duration, class link.Class, segment protocol.SegmentID, sequence uint64, handler FlowHandler) (*Flow, error) {
 	flow, err := s.session.queues[class].addFlow(handler)
 	if err != nil {
 		return nil, err
 	}
 	flow.firstSequence = sequence
-	flow.enqueue(now, binding{segment, sequence}.append(nil))
+	flow.enqueue(now, link.Binding{Segment: segment, Sequence: sequence}.Append(nil))
 	return flow, nil
 }
 
 // HandleAck takes a datagram from the replica of a connected path. It may call FlowHandlers.
 func (s *Sender) HandleAck(now time.Duration, pathIndex int, datagram []byte) error {
-	message, err := parseAck(datagram)
+	message, err := link.ParseAck(datagram)
 	if err != nil {
 		return err
 	}
 	source := s.paths[pathIndex]
-	source.isOutdated = !message.knowsSeries
-	if message.identity.incarnation != s.session.identity.incarnation {
+	if message.Identity.Incarnation != s.session.identity.Incarnation {
 		source.acceptsShortHeader = false
 		return nil
 	}
-	if message.isForgotten {
+	if message.IsForgotten {
 		return s.restartSession(nil)
 	}
 	if sample, isNew := source.applyAck(now, message); isNew {
-		s.baseRoundTrip.record(now, source.roundTrip, baseRoundTripWindow)
-		if message.replica.Ready {
+		s.baseRoundTrip.Record(now, source.roundTrip, baseRoundTripWindow)
+		if message.Replica.Ready {
 			s.progressTime = now
 		}
 		if source == s.primary {
-			s.backfill.observeDelay(now, message.applyDelay, s.GetCapacity())
+			s.backfill.observeDelay(now, message.ApplyDelay, s.GetCapacity())
 		}
-		s.estimator.addSample(now, sample, s.counters.Total)
+		s.estimator.AddSample(now, sample, s.counters.Total)
 	}
-	s.observeClusterTime(now, message.replica.ClusterTimeMs, source.roundTrip)
-	if s.session.identity.sessionID == 0 {
-		s.session.identity = message.identity
+	s.observeClusterTime(now, message.Replica.ClusterTimeMs, source.roundTrip)
+	if s.session.identity.SessionID == 0 {
+		s.session.identity = message.Identity
 	}
-	if message.identity.sessionID == 0 || message.identity != s.session.identity {
+	if message.Identity.SessionID == 0 || message.Identity != s.session.identity {
 		return nil
 	}
-	if message.replica.Ready {
-		s.otherDeviceCount, s.otherCapacityKbps = message.otherDeviceCount, message.otherCapacityKbps
+	if message.Replica.Ready {
+		s.otherDeviceCount, s.otherCapacityKbps = message.OtherDeviceCount, message.OtherCapacityKbps
 	}
 	if err := s.session.applyAck(message); err != nil {
 		return s.restartSession(err)
@@ -175,7 +177,7 @@ func (s *Sender) observeClusterTime(now time.Duration, timeMs int64, roundTrip t
 		return
 	}
 	if timeMs <= lowerMs+uncertainty.Milliseconds() {
-		roundTrip = min(roundTrip, max(uncertainty, s.baseRoundTrip.getValue()))
+		roundTrip = min(roundTrip, max(uncertainty, s.baseRoundTrip.GetValue()))
 	}
 	s.clusterTimeMs, s.clusterTimeAt, s.clockUncertainty = timeMs, now, roundTrip
 }
@@ -190,15 +192,9 @@ func (s *Sender) GetClusterTime(now time.Duration) (lowerMs int64, uncertainty t
 	return s.clusterTimeMs + (now - s.clusterTimeAt - drift).Milliseconds(), s.clockUncertainty + 2*drift
 }
 
-// IsUp reports whether a replica that can commit is receiving packets, and none is outdated.
+// IsUp reports whether a replica that can commit is receiving packets.
 func (s *Sender) IsUp(now time.Duration) bool {
-	return now-s.progressTime < outageTimeout && !s.HasOutdatedReplica()
-}
-
-// HasOutdatedReplica reports whether a replica would reject segments that the others accept. Sending
-// them would make the replicas diverge, so devices spool until it is upgraded.
-func (s *Sender) HasOutdatedReplica() bool {
-	return slices.ContainsFunc(s.paths, func(item *path) bool { return item.isOutdated })
+	return now-s.progressTime < outageTimeout
 }
 
 // NeedsRedial reports whether a connected path's replica has been silent for so long that it may
@@ -208,7 +204,7 @@ func (s *Sender) NeedsRedial(now time.Duration, index int) bool {
 }
 
 // GetCapacity returns this gateway's share of the link's estimated capacity, in bytes per second.
-func (s *Sender) GetCapacity() float64 { return s.estimator.capacity * s.estimator.share }
+func (s *Sender) GetCapacity() float64 { return s.estimator.Capacity * s.estimator.Share }
 
 // GetBackfillRate returns the most that backfill may take at present, in bytes per second.
 func (s *Sender) GetBackfillRate() float64 { return s.backfill.getRate(s.GetCapacity()) }
@@ -217,20 +213,20 @@ func (s *Sender) GetBackfillRate() float64 { return s.backfill.getRate(s.GetCapa
 func (s *Sender) SetMaxBackfillRate(rate float64) { s.backfill.maxRate = rate }
 
 // IsFaded reports whether the estimated capacity is below the configured rate.
-func (s *Sender) IsFaded() bool { return s.estimator.capacity < s.estimator.ceiling }
+func (s *Sender) IsFaded() bool { return s.estimator.Capacity < s.estimator.Ceiling }
 
 // IsDraining reports whether sending is paused until the link's queue is empty.
-func (s *Sender) IsDraining(now time.Duration) bool { return now < s.estimator.resumeTime }
+func (s *Sender) IsDraining(now time.Duration) bool { return now < s.estimator.ResumeTime }
 
 // GetLossRate returns the share of packets that the link loses when it is not saturated.
-func (s *Sender) GetLossRate() float64 { return s.estimator.lossRate }
+func (s *Sender) GetLossRate() float64 { return s.estimator.LossRate }
 
 // GetRepairTime returns the time from Flow.Write until a High payload that is lost once is saved.
 // A fade adds the queue of a probe, and heavy loss the last copy of the retransmission.
 func (s *Sender) GetRepairTime() time.Duration {
-	delay := s.baseRoundTrip.getValue()*3/2 + 3*s.estimator.getPacketTime() + repairOverhead
+	delay := s.baseRoundTrip.GetValue()*3/2 + 3*s.estimator.GetPacketTime() + repairOverhead
 	if s.IsFaded() {
-		delay += probeDuration / 2
+		delay += capacity.ProbeDuration / 2
 	}
 	if s.isLossHeavy() {
 		delay += copyDelays[len(copyDelays)-1]
@@ -239,7 +235,7 @@ func (s *Sender) GetRepairTime() time.Duration {
 }
 
 // GetBacklog returns the bytes of class that wait for their first transmission or a retransmission.
-func (s *Sender) GetBacklog(now time.Duration, class Class) int {
+func (s *Sender) GetBacklog(now time.Duration, class link.Class) int {
 	queue := s.session.queues[class]
 	size := queue.queuedBytes
 	for _, sent := range queue.blocks {
@@ -251,7 +247,7 @@ func (s *Sender) GetBacklog(now time.Duration, class Class) int {
 }
 
 // GetWait returns how long the oldest unsent message of class has waited.
-func (s *Sender) GetWait(now time.Duration, class Class) time.Duration {
+func (s *Sender) GetWait(now time.Duration, class link.Class) time.Duration {
 	return s.session.queues[class].getWait(now)
 }
 

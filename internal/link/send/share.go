@@ -1,4 +1,4 @@
-package link
+package send
 
 const (
 	// minShare is the part of the link that a gateway without devices may use.
@@ -16,10 +16,10 @@ func (s *Sender) SetDeviceCount(count int) {
 		otherCount -= min(uint64(max(count-s.session.countBoundDevices(), 0)), otherCount)
 	}
 	share := float64(count) / float64(max(s.deviceCount+otherCount, 1))
-	s.estimator.share, s.isStandby = max(share, minShare), count == 0
+	s.estimator.Share, s.isStandby = max(share, minShare), count == 0
 	if share < maxStandbyShare && s.otherCapacityKbps > 0 {
 		// The report is rounded, which must not make the configured rate look like a fade.
-		s.estimator.setCapacity(float64(s.otherCapacityKbps+1) * bytesPerKilobit / (1 - share))
+		s.estimator.SetCapacity(float64(s.otherCapacityKbps+1) * bytesPerKilobit / (1 - share))
 		s.isStandby = true
 	}
 }

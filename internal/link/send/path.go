@@ -1,13 +1,17 @@
-package link
+package send
 
 import (
 	"time"
+
+	"twinsync.example/twinsync/internal/base/rangeset"
+	"twinsync.example/twinsync/internal/link"
+	"twinsync.example/twinsync/internal/link/capacity"
 )
 
 const (
 	initialRoundTrip = time.Second
 	// silenceMargin tolerates one lost acknowledgement before a path counts as silent.
-	silenceMargin = 2*ackInterval + 80*time.Millisecond
+	silenceMargin = 2*link.AckInterval + 80*time.Millisecond
 	// packetRetention is how long a packet's record waits for a late acknowledgement.
 	packetRetention = 10 * time.Second
 	// A packet that a later one overtook is lost after the reorder window. The window grows by
@@ -52,15 +56,13 @@ type path struct {
 	unansweredTime, progressTime time.Duration
 
 	// readyTime is when an acknowledgement last said that the replica is ready.
-	replica            ReplicaState
+	replica            link.ReplicaState
 	readyTime          time.Duration
 	acceptsShortHeader bool
 	suspectUntil       time.Duration
-	// isOutdated means that the last acknowledgement lacked knowsSeries. A new connection keeps it.
-	isOutdated bool
 
 	roundTrip, reorderWindow time.Duration
-	minRoundTrip, minOneWay  windowedMinimum
+	minRoundTrip, minOneWay  capacity.WindowedMinimum
 }
 
 // reset starts a new connection or incarnation. Packet numbers continue.
@@ -70,7 +72,7 @@ func (p *path) reset(isConnected bool) {
 	}
 	*p = path{
 		index: p.index, isConnected: isConnected, nextNumber: p.nextNumber, ackedEnd: p.nextNumber,
-		sendTime: -idleProbeInterval, roundTrip: initialRoundTrip, isOutdated: p.isOutdated && isConnected,
+		sendTime: -idleProbeInterval, roundTrip: initialRoundTrip,
 	}
 }
 
@@ -84,9 +86,9 @@ func (s *sentPacket) release(holder *path, now time.Duration) {
 	s.blocks = nil
 }
 
-func (p *path) getHeader(id identity) packetHeader {
-	isShort := p.acceptsShortHeader && p.nextNumber-p.ackedEnd < 1<<(shortNumberWidth-2)
-	return packetHeader{isLong: !isShort, number: p.nextNumber, identity: id}
+func (p *path) getHeader(id link.Identity) link.PacketHeader {
+	isShort := p.acceptsShortHeader && p.nextNumber-p.ackedEnd < 1<<(link.ShortNumberWidth-2)
+	return link.PacketHeader{IsLong: !isShort, Number: p.nextNumber, Identity: id}
 }
 
 func (p *path) recordPacket(packet sentPacket) {
@@ -124,56 +126,56 @@ func (p *path) getRank(now time.Duration) (rank int) {
 // later acknowledgement shows that p is better off.
 func (p *path) isBetterThan(now time.Duration, primary *path) bool {
 	isElectionPossible := primary.isConnected && !primary.replica.Ready && !primary.isSilent(now)
-	return p.getRank(now) < primary.getRank(now) && (!isElectionPossible || p.readyTime > primary.readyTime+2*ackInterval)
+	return p.getRank(now) < primary.getRank(now) && (!isElectionPossible || p.readyTime > primary.readyTime+2*link.AckInterval)
 }
 
 // applyAck updates the packets' states. It returns a sample if message acknowledges a new highest packet.
-func (p *path) applyAck(now time.Duration, message *ack) (deliverySample, bool) {
-	end := message.received.getEnd()
+func (p *path) applyAck(now time.Duration, message *link.Ack) (capacity.Sample, bool) {
+	end := message.Received.GetEnd()
 	if end < p.ackedEnd && end > 0 || end > p.nextNumber {
-		return deliverySample{}, false
+		return capacity.Sample{}, false
 	}
-	p.replica, p.acceptsShortHeader = message.replica, message.acceptsShortHeader
+	p.replica, p.acceptsShortHeader = message.Replica, message.AcceptsShortHeader
 	if p.replica.Ready {
 		p.readyTime = now
 	}
 	position := len(p.packets) - int(min(p.nextNumber-end, uint64(len(p.packets)))) - 1
 	if position < 0 {
-		return deliverySample{}, false
+		return capacity.Sample{}, false
 	}
 	newest := p.packets[position]
-	sample := deliverySample{sendTime: newest.sendTime, sentTotal: newest.sentTotal}
+	sample := capacity.Sample{SendTime: newest.sendTime, SentTotal: newest.sentTotal}
 	for index := range position + 1 {
-		p.resolvePacket(now, &p.packets[index], message.received, &sample)
+		p.resolvePacket(now, &p.packets[index], message.Received, &sample)
 	}
 	if end == p.ackedEnd {
-		return deliverySample{}, false
+		return capacity.Sample{}, false
 	}
 	p.ackedEnd, p.progressTime = end, now
 	if position+1 < len(p.packets) {
 		p.unansweredTime = p.packets[position+1].sendTime
 	}
-	p.roundTrip = max(now-newest.sendTime-message.ackDelay, 0)
+	p.roundTrip = max(now-newest.sendTime-message.AckDelay, 0)
 	// The one-way delay ignores the downlink, and the round trip survives a jump of the replica's clock.
-	sample.queueDelay = min(p.minRoundTrip.getExcess(now, p.roundTrip), p.minOneWay.getExcess(now, message.receiveTime-newest.sendTime))
+	sample.QueueDelay = min(p.minRoundTrip.GetExcess(now, p.roundTrip), p.minOneWay.GetExcess(now, message.ReceiveTime-newest.sendTime))
 	return sample, true
 }
 
-func (p *path) resolvePacket(now time.Duration, packet *sentPacket, set rangeSet, sample *deliverySample) {
+func (p *path) resolvePacket(now time.Duration, packet *sentPacket, set rangeset.Set, sample *capacity.Sample) {
 	switch {
 	case packet.state == received:
-	case set.contains(packet.number):
+	case set.Contains(packet.number):
 		if packet.state == lost {
 			p.reorderWindow = min(p.reorderWindow+reorderStep, maxReorderWindow)
 		}
 		if packet.state == inFlight {
-			sample.receivedBytes += packet.size
+			sample.ReceivedBytes += packet.size
 		}
 		packet.state = received
 		packet.release(p, now)
 	case packet.state == inFlight:
-		packet.state, packet.lossTime = overtaken, now+p.reorderWindow-(sample.sendTime-packet.sendTime)
-		sample.lostBytes += packet.size
+		packet.state, packet.lossTime = overtaken, now+p.reorderWindow-(sample.SendTime-packet.sendTime)
+		sample.LostBytes += packet.size
 	}
 }
 
@@ -196,33 +198,6 @@ func (p *path) detectLosses(now time.Duration) {
 }
 
 func (s *sentPacket) canDrop(now time.Duration) bool {
-	return s.state == received || s.state == lost && now-s.lossTime > maxReorderWindow+ackInterval ||
+	return s.state == received || s.state == lost && now-s.lossTime > maxReorderWindow+link.AckInterval ||
 		s.state == timedOut && now-s.sendTime > packetRetention
 }
-
-// minimumWindow lets a path's base delay follow clock drift and a change of route.
-const minimumWindow = 10 * time.Second
-
-// windowedMinimum tracks the minimum of the last one to two windows.
-type windowedMinimum struct {
-	current, previous time.Duration
-	rotateTime        time.Duration
-	hasValue          bool
-}
-
-func (m *windowedMinimum) record(now, value, window time.Duration) {
-	if !m.hasValue {
-		*m = windowedMinimum{value, value, now, true}
-	} else if now-m.rotateTime > window {
-		m.previous, m.current, m.rotateTime = m.current, value, now
-	}
-	m.current = min(m.current, value)
-}
-
-// getExcess records value and returns its excess over the minimum of minimumWindow.
-func (m *windowedMinimum) getExcess(now, value time.Duration) time.Duration {
-	m.record(now, value, minimumWindow)
-	return value - m.getValue()
-}
-
-func (m *windowedMinimum) getValue() time.Duration { return min(m.current, m.previous) }
