@@ -8,7 +8,7 @@ import (
 	"twinsync.example/twinsync/internal/schema"
 )
 
-// Control is a payload of the control segment: *Register, *SchemaUpload or *LostRange.
+// Control is a payload of the control segment: *Register, *SchemaUpload, *LostRange or *Checkpoint.
 type Control interface {
 	// Append appends the versioned encoding that ParseControl reads.
 	Append(dst []byte) []byte
@@ -18,6 +18,7 @@ const (
 	kindRegister = iota
 	kindSchemaUpload
 	kindLostRange
+	kindCheckpoint
 )
 
 // Register claims the device's name for an incarnation. The twin answers with a Directive.
@@ -28,12 +29,15 @@ type Register struct {
 	InstallationID uint64
 	BootCount      uint64
 	SchemaHash     schema.Hash
+	// Epoch is the one in which the device's rows count as saved, or 0 if it has not learned any.
+	Epoch Epoch
 }
 
 // Append implements Control.
 func (m *Register) Append(dst []byte) []byte {
 	dst = wire.AppendUint64(append(dst, Version, kindRegister, m.CodecVersion), m.InstallationID)
-	return append(binary.AppendUvarint(dst, m.BootCount), m.SchemaHash[:]...)
+	dst = append(binary.AppendUvarint(dst, m.BootCount), m.SchemaHash[:]...)
+	return wire.AppendUint64(dst, uint64(m.Epoch))
 }
 
 // SchemaUpload carries a schema that the twin asked for, or that a backfill segment will name.
@@ -60,14 +64,23 @@ func (m *LostRange) Append(dst []byte) []byte {
 // ParseControl decodes a payload of the control segment.
 func ParseControl(payload []byte) (Control, error) {
 	reader := wire.NewReader(payload)
-	reader.ExpectVersion("device protocol", Version)
+	isStored := len(payload) > 0 && payload[0] == storedVersion
+	if isStored {
+		reader.ReadUint8()
+	} else {
+		reader.ExpectVersion("device protocol", Version)
+	}
 	var message Control
 	switch kind := reader.ReadUint8(); kind {
 	case kindRegister:
-		message = &Register{
+		register := &Register{
 			CodecVersion: reader.ReadUint8(), InstallationID: reader.ReadUint64(),
 			BootCount: reader.ReadUvarint(), SchemaHash: schema.ReadHash(reader),
 		}
+		if !isStored {
+			register.Epoch = Epoch(reader.ReadUint64())
+		}
+		message = register
 	case kindSchemaUpload:
 		parsed, err := schema.Parse(reader.ReadRest())
 		if err != nil {
@@ -76,6 +89,8 @@ func ParseControl(payload []byte) (Control, error) {
 		message = &SchemaUpload{Schema: parsed}
 	case kindLostRange:
 		message = &LostRange{FromMs: reader.ReadVarint(), ToMs: reader.ReadVarint()}
+	case kindCheckpoint:
+		message = new(readCheckpointPosition(reader))
 	default:
 		reader.Fail(fmt.Errorf("kind %d is unknown", kind))
 	}

@@ -20,6 +20,8 @@ const (
 	Waiting
 	// Refused forbids all segments; Directive.Reason says why. The device may register again.
 	Refused
+	// OtherEpoch means that Register.Epoch is not the twin's. Only a new incarnation can go on.
+	OtherEpoch
 )
 
 // ChannelControl holds what clients requested for one channel.
@@ -39,13 +41,23 @@ type Directive struct {
 	Revision  uint64
 	Admission Admission
 	Reason    string
-	Controls  []ChannelControl
+	// Epoch is the twin's. Revision has no meaning in another.
+	Epoch Epoch
+	// Checkpoint is what the twin holds of the device's spool. It is set with OtherEpoch, and from a
+	// rollback until the device's next Checkpoint.
+	Checkpoint Checkpoint
+	Controls   []ChannelControl
 }
 
 // Append appends the versioned encoding that ParseDirective reads.
 func (d *Directive) Append(dst []byte) []byte {
 	dst = binary.AppendUvarint(append(dst, Version), d.Revision)
 	dst = wire.AppendString(append(dst, byte(d.Admission)), d.Reason)
+	dst = wire.AppendUint64(dst, uint64(d.Epoch))
+	hasCheckpoint := d.Checkpoint != Checkpoint{}
+	if dst = wire.AppendBool(dst, hasCheckpoint); hasCheckpoint {
+		dst = d.Checkpoint.AppendFields(dst)
+	}
 	dst = binary.AppendUvarint(dst, uint64(len(d.Controls)))
 	for _, control := range d.Controls {
 		dst = append(binary.AppendUvarint(dst, uint64(control.Channel)), byte(len(control.Guards)))
@@ -64,7 +76,11 @@ func ParseDirective(payload []byte) (Directive, error) {
 	reader := wire.NewReader(payload)
 	reader.ExpectVersion("twin protocol", Version)
 	directive := Directive{
-		Revision: reader.ReadUvarint(), Admission: Admission(reader.ReadUvarintMax(uint64(Refused))), Reason: reader.ReadString(),
+		Revision: reader.ReadUvarint(), Admission: Admission(reader.ReadUvarintMax(uint64(OtherEpoch))),
+		Reason: reader.ReadString(), Epoch: Epoch(reader.ReadUint64()),
+	}
+	if reader.ReadBool() {
+		directive.Checkpoint = ReadCheckpoint(reader)
 	}
 	for range reader.ReadCount() {
 		control := ChannelControl{Channel: int(reader.ReadUvarintMax(schema.MaxChannelCount - 1))}

@@ -13,7 +13,7 @@ import (
 
 var testDirective = Directive{Revision: 9, Admission: Refused, Reason: "name in use", Controls: []ChannelControl{
 	{Channel: 3, Guards: []float64{-1, 13.2}}, {Channel: 300, LeaseBound: 0.005, LeaseExpiryMs: 1 << 41},
-}}
+}, Epoch: 1 << 63, Checkpoint: Checkpoint{InstallationID: 7, Series: 1 << 31, EndIndex: 300, TimeMs: 1 << 41}}
 
 func listTestControls(t testing.TB) []Control {
 	uploaded, err := schema.New([]schema.Channel{{Name: "rotor_speed", Bound: 0.02, MaxBound: 0.08}})
@@ -21,7 +21,8 @@ func listTestControls(t testing.TB) []Control {
 		t.Fatal(err)
 	}
 	return []Control{
-		&Register{CodecVersion: 1, InstallationID: 1 << 63, BootCount: 200, SchemaHash: uploaded.Hash},
+		&Register{CodecVersion: 1, InstallationID: 1 << 63, BootCount: 200, SchemaHash: uploaded.Hash, Epoch: 5},
+		&Checkpoint{Series: 3, EndIndex: 1 << 40, TimeMs: 1 << 41},
 		&SchemaUpload{Schema: uploaded}, &LostRange{FromMs: -5, ToMs: 1 << 41},
 	}
 }
@@ -50,7 +51,7 @@ func TestMessagesSurviveEncoding(t *testing.T) {
 func TestOtherVersionIsRefused(t *testing.T) {
 	payload := listTestControls(t)[0].Append(nil)
 	payload[0]++
-	if _, err := ParseControl(payload); err == nil || !strings.Contains(err.Error(), "version 2 is not supported") {
+	if _, err := ParseControl(payload); err == nil || !strings.Contains(err.Error(), "version 3 is not supported") {
 		t.Errorf("err = %v", err)
 	}
 }

@@ -12,7 +12,10 @@ import (
 )
 
 // Version is the version of the formats in this package.
-const Version = 1
+const Version = 2
+
+// storedVersion is the version of the Control messages that the log of an upgraded twin can hold.
+const storedVersion = 1
 
 // MaxPayloadSize limits the payload of one Message.
 const MaxPayloadSize = 1 << 20

@@ -22,7 +22,9 @@ func (r *replica) dispatchEntries(m *raftpb.Message) {
 			data, err = parseEntryData(entry.GetData())
 			r.releaseCommands(data.marks)
 			r.dispatched.TimeMs = max(r.dispatched.TimeMs, data.timeMs)
-			entries = append(entries, Entry{Index: entry.GetIndex(), TimeMs: r.dispatched.TimeMs, Commands: data.commands})
+			entries = append(entries, Entry{
+				Index: entry.GetIndex(), TimeMs: r.dispatched.TimeMs, Epoch: data.epoch, Commands: data.commands,
+			})
 		}
 		if err != nil {
 			r.node.Fail(fmt.Errorf("log entry %d of site %s: %w", entry.GetIndex(), r.site, err))

@@ -6,7 +6,8 @@ import (
 	"twinsync.example/twinsync/internal/base/wire"
 )
 
-const entryVersion = 1
+// Entries of versionWithoutEpoch can be in a stored log.
+const entryVersion, versionWithoutEpoch = 2, 1
 
 // mark says that the log holds the commands of origin before nextSequence.
 type mark struct{ origin, nextSequence uint64 }
@@ -14,12 +15,14 @@ type mark struct{ origin, nextSequence uint64 }
 // entryData is the data of a normal Raft entry.
 type entryData struct {
 	timeMs   int64
+	epoch    Epoch
 	marks    []mark
 	commands [][]byte
 }
 
 func (e entryData) appendTo(dst []byte) []byte {
-	dst = binary.AppendUvarint(binary.AppendVarint(append(dst, entryVersion), e.timeMs), uint64(len(e.marks)))
+	dst = wire.AppendBool(wire.AppendUint64(append(dst, entryVersion), e.epoch.ID), e.epoch.IsRollback)
+	dst = binary.AppendUvarint(binary.AppendVarint(dst, e.timeMs), uint64(len(e.marks)))
 	for _, m := range e.marks {
 		dst = binary.AppendUvarint(wire.AppendUint64(dst, m.origin), m.nextSequence)
 	}
@@ -28,8 +31,14 @@ func (e entryData) appendTo(dst []byte) []byte {
 
 func parseEntryData(data []byte) (entryData, error) {
 	reader := wire.NewReader(data)
-	reader.ExpectVersion("log entry", entryVersion)
-	e := entryData{timeMs: reader.ReadVarint()}
+	var e entryData
+	if len(data) > 0 && data[0] == versionWithoutEpoch {
+		reader.ReadUint8()
+	} else {
+		reader.ExpectVersion("log entry", entryVersion)
+		e.epoch = Epoch{ID: reader.ReadUint64(), IsRollback: reader.ReadBool()}
+	}
+	e.timeMs = reader.ReadVarint()
 	for range reader.ReadCount() {
 		e.marks = append(e.marks, mark{origin: reader.ReadUint64(), nextSequence: reader.ReadUvarint()})
 	}

@@ -36,7 +36,7 @@ func FuzzEnvelope(f *testing.F) {
 		items  []item
 	}
 	example := envelope{header{bootID: 1, challenge: 2, echo: 3, generation: 4}, []item{
-		{kind: itemReports, payload: []byte{1}}, {kind: itemRaft, site: "north", lineage: storage.Lineage{Origin: 5, Epoch: 6}, payload: []byte{2}},
+		{kind: itemReports, payload: []byte{1}}, {kind: itemRaft, site: "north", lineage: storage.Lineage{Origin: 5, Generation: 6}, payload: []byte{2}},
 	}}
 	fuzzFormat(f, example, func(e envelope, dst []byte) []byte {
 		dst = e.header.appendTo(dst)

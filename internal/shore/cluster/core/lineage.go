@@ -73,7 +73,7 @@ func (r *replica) resetLineage(lineage storage.Lineage, snapshot storage.Snapsho
 // follows whichever lineage is active.
 func (r *replica) acceptLineage(lineage storage.Lineage) bool {
 	own := r.log.Lineage
-	if lineage != own && !r.hasData() && r.receiver == nil && (lineage.Origin != own.Origin || lineage.Epoch > own.Epoch) {
+	if lineage != own && !r.hasData() && r.receiver == nil && (lineage.Origin != own.Origin || lineage.Generation > own.Generation) {
 		r.log.Lineage = lineage
 		r.log.MarkChanged()
 	}
@@ -91,7 +91,7 @@ func (r *replica) isSuperseded(peer report) bool {
 	if r.isForeign(peer) {
 		return r.log.Commit <= bootstrapIndex
 	}
-	return r.hasData() && peer.lineage.Origin == r.log.Lineage.Origin && peer.lineage.Epoch > r.log.Lineage.Epoch
+	return r.hasData() && peer.lineage.Origin == r.log.Lineage.Origin && peer.lineage.Generation > r.log.Lineage.Generation
 }
 
 func (r *replica) compareLineage(peer report) {
@@ -114,15 +114,16 @@ func (r *replica) discardLog(lineage storage.Lineage) {
 // AdoptBackup makes log, which has no data, the only voter of a new lineage that starts at
 // snapshot. The site's other replicas then copy it.
 func AdoptBackup(log *storage.Log, name string, snapshot storage.Snapshot, random uint64) {
-	log.MemberID, log.Lineage, log.Vote = newMemberID(name, uint32(random)), storage.Lineage{Origin: random}, 0
+	log.MemberID, log.Vote = newMemberID(name, uint32(random)), 0
+	log.Lineage = storage.Lineage{Origin: random, Generation: 1}
 	snapshot.Membership = storage.Membership{Index: snapshot.Index, Voters: []uint64{log.MemberID}}
 	log.Reset(snapshot)
 }
 
-// ForceRecovery makes the stopped replica that owns log the only voter of a new epoch, which
+// ForceRecovery makes the stopped replica that owns log the only voter of a new lineage, which
 // the other replicas then copy. Whatever they committed without this replica is lost.
 func ForceRecovery(log *storage.Log, random uint32) {
-	log.Lineage.Epoch = (log.Lineage.Epoch>>32+1)<<32 | uint64(random)
+	log.Lineage.Generation = (log.Lineage.Generation>>32+1)<<32 | uint64(random)
 	log.Commit = log.Last.Index
 	log.Snapshot.Membership = storage.Membership{Index: log.Last.Index, Voters: []uint64{log.MemberID}}
 	log.MarkChanged()

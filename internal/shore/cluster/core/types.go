@@ -26,8 +26,20 @@ type Entry struct {
 	Index uint64
 	// TimeMs is cluster time when the leader made the entry. It never decreases.
 	TimeMs int64
+	// Epoch is that of the leader that made the entry.
+	Epoch Epoch
 	// Commands may be retained but not modified.
 	Commands [][]byte
+}
+
+// Epoch describes a lineage to the state machine. A leader makes an entry before it adds a second
+// voter, so the state machine learns a new epoch before any command is applied or read is served in it.
+type Epoch struct {
+	// ID is 0 in an entry of format version 1.
+	ID uint64
+	// IsRollback means that a restore or a forced recovery started the epoch, from a state that can
+	// lack acknowledged entries.
+	IsRollback bool
 }
 
 // StateMachine is one site's replicated state. Its methods are never called concurrently, and

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"twinsync.example/twinsync/internal/base/wire"
@@ -14,18 +15,22 @@ import (
 type Lineage struct {
 	// Origin is drawn at random when a site is bootstrapped or restored.
 	Origin uint64
-	// Epoch rises when an operator forces a recovery. The highest epoch of an origin wins.
-	Epoch uint64
+	// Generation is 0 after a bootstrap and 1 after a restore. It rises, by a random amount, when an
+	// operator forces a recovery. The highest generation of an origin wins.
+	Generation uint64
 }
+
+// GetEpoch returns the lineage's ID outside the cluster, which is not 0.
+func (l Lineage) GetEpoch() uint64 { return max(xxhash.Sum64(l.AppendTo(nil)), 1) }
 
 // AppendTo appends the lineage's encoding.
 func (l Lineage) AppendTo(dst []byte) []byte {
-	return binary.AppendUvarint(wire.AppendUint64(dst, l.Origin), l.Epoch)
+	return binary.AppendUvarint(wire.AppendUint64(dst, l.Origin), l.Generation)
 }
 
 // ReadLineage reads what Lineage.AppendTo wrote.
 func ReadLineage(reader *wire.Reader) Lineage {
-	return Lineage{Origin: reader.ReadUint64(), Epoch: reader.ReadUvarint()}
+	return Lineage{Origin: reader.ReadUint64(), Generation: reader.ReadUvarint()}
 }
 
 // Position identifies a log entry.
