@@ -18,10 +18,15 @@ var scenarioFiles embed.FS
 // builtIn is a file in scenarios/: a scenario and the settings of the turbine model.
 type builtIn struct {
 	Scenario
-	Storm     bool `json:"storm"`
-	BadInputs bool `json:"bad_inputs"`
+	Storm      bool       `json:"storm"`
+	StormShape stormShape `json:"storm_shape"`
+	BadInputs  bool       `json:"bad_inputs"`
 	// SurgeBounds is the size of a surge that lasts as long as the first event.
 	SurgeBounds float64 `json:"surge_bounds"`
+
+	// deviceCount is the default size of the farm. priorities, unless it is nil, replaces each sensor's.
+	deviceCount int
+	priorities  []schema.Priority
 }
 
 // ListNames returns the names of the built-in workloads, in alphabetical order.
@@ -30,22 +35,36 @@ func ListNames() []string {
 	for index, name := range names {
 		names[index] = strings.TrimSuffix(path.Base(name), ".json")
 	}
+	names = append(names, drawnName)
 	slices.Sort(names)
 	return names
 }
 
-func openBuiltIn(options Options) (*Workload, error) {
-	name := cmp.Or(options.Name, "normal")
+func loadBuiltIn(name string, options Options) (builtIn, error) {
+	definition := builtIn{Scenario: newDefaultScenario(), StormShape: defaultStormShape, deviceCount: DefaultDeviceCount}
+	if name == drawnName {
+		definition.draw(options.Seed, options.DeviceCount)
+		return definition, nil
+	}
 	data, err := scenarioFiles.ReadFile("scenarios/" + name + ".json")
 	if err != nil {
-		return nil, fmt.Errorf("workload %q is not one of %s", name, strings.Join(ListNames(), ", "))
+		return definition, fmt.Errorf("workload %q is not one of %s", name, strings.Join(ListNames(), ", "))
 	}
-	definition := builtIn{Scenario: newDefaultScenario()}
 	if err := decodeJSON(data, &definition); err != nil {
-		return nil, fmt.Errorf("workload %q: %w", name, err)
+		return definition, fmt.Errorf("workload %q: %w", name, err)
+	}
+	return definition, nil
+}
+
+func openBuiltIn(options Options) (*Workload, error) {
+	name := cmp.Or(options.Name, "normal")
+	definition, err := loadBuiltIn(name, options)
+	if err != nil {
+		return nil, err
 	}
 	w := &Workload{Scenario: definition.Scenario, farm: &farm{seed: options.Seed, badInputs: definition.BadInputs}}
-	w.Devices = w.farm.listDevices(cmp.Or(options.DeviceCount, DefaultDeviceCount), options.BoundScale)
+	deviceCount := cmp.Or(options.DeviceCount, definition.deviceCount)
+	w.Devices = w.farm.listDevices(deviceCount, options.BoundScale, definition.priorities)
 	if err := w.Scenario.validate(w.Devices); err != nil {
 		return nil, fmt.Errorf("workload %q: %w", name, err)
 	}
@@ -67,16 +86,19 @@ func openBuiltIn(options Options) (*Workload, error) {
 		w.farm.surge = surge{definition.SurgeBounds, event.AtS.Duration().Milliseconds(), end.Milliseconds()}
 	}
 	if definition.Storm {
-		w.farm.weather.timeScale = float64(timeScale)
-		w.StormPeak = (stormPeak * timeScale).Duration()
+		w.farm.weather.shape, w.farm.weather.timeScale = definition.StormShape, float64(timeScale)
+		w.StormPeak = (definition.StormShape.getPeak() * timeScale).Duration()
 	}
 	return w, nil
 }
 
-func (f *farm) listDevices(deviceCount int, boundScale float64) []Device {
+func (f *farm) listDevices(deviceCount int, boundScale float64, priorities []schema.Priority) []Device {
 	channels := make([]schema.Channel, len(sensors))
 	for index := range sensors {
 		channels[index] = sensors[index].Channel
+		if priorities != nil {
+			channels[index].Priority = priorities[index]
+		}
 	}
 	channels = scaleBounds(channels, boundScale)
 	badInputChannels := slices.Clone(channels)

@@ -110,8 +110,9 @@ func TestTurbinesStayPhysicalThroughRecurringStorms(t *testing.T) {
 				t.Fatalf("device %d: %s = %v at %d ms", deviceIndex, sensors[channel].Name, value.Float(), rows.Times[index/rows.Width])
 			}
 		}
-		_, fair := rows.Row(10 * (3*stormPeriod + stormStart - 1))
-		_, peak := rows.Row(10 * (3*stormPeriod + stormPeak + 5))
+		period := int(defaultStormShape.getLength() + calmLength)
+		_, fair := rows.Row(10 * (3*period + stormStart - 1))
+		_, peak := rows.Row(10 * (3*period + int(defaultStormShape.getPeak()) + 5))
 		if fair[stateIndex] == stateParked {
 			parkedCount++
 		} else if fair[speedIndex].Float() > 11 || peak[speedIndex].Float() < 11 {

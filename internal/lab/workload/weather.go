@@ -6,22 +6,48 @@ import (
 	"sync/atomic"
 )
 
-// The course of a storm, in seconds.
+// Times of a storm, in seconds.
 const (
-	stormStart  = 40.0
-	stormPeriod = 180.0
+	stormStart = 40.0
 	// frontCrossing is the time between the front's arrival at the first and at the last turbine.
 	frontCrossing = 6.0
-	stormRise     = 3.0
-	stormPlateau  = 21.0
 	stormDecay    = 20.0
-	// stormPeak leaves the last turbines 3 s to respond to the full wind.
-	stormPeak = stormStart + frontCrossing + stormRise + 3
+	// stormResponse is the time that a turbine takes to respond to the full wind.
+	stormResponse = 3.0
+	// calmLength is the fair weather between the end of a storm at the first turbine and its next start.
+	calmLength = 136.0
 )
+
+// stormShape is the course of a storm at one turbine.
+type stormShape struct {
+	RiseS    float64 `json:"rise_s"`
+	PlateauS float64 `json:"plateau_s"`
+	// Height is the plateau's intensity.
+	Height float64 `json:"height"`
+}
+
+var defaultStormShape = stormShape{RiseS: 3, PlateauS: 21, Height: 1}
+
+func (s stormShape) getLength() float64 { return s.RiseS + s.PlateauS + stormDecay }
+
+// getPeak returns the time at which the last turbine has responded to the first storm's full wind.
+func (s stormShape) getPeak() Seconds {
+	return Seconds(stormStart + frontCrossing + s.RiseS + stormResponse)
+}
+
+// getIntensity returns the intensity at elapsed seconds after the front's arrival.
+func (s stormShape) getIntensity(elapsed float64) float64 {
+	if elapsed <= 0 || elapsed >= s.getLength() {
+		return 0
+	}
+	ramp := min(elapsed/s.RiseS, 1, (s.getLength()-elapsed)/stormDecay)
+	return s.Height * (ramp * ramp * (3 - 2*ramp))
+}
 
 // weather is the storm schedule that all turbines of a farm share.
 type weather struct {
-	// timeScale compresses the recurring storm; 0 means that there is none.
+	// shape describes the recurring storm, and timeScale compresses it; 0 means that there is none.
+	shape     stormShape
 	timeScale float64
 	// triggered holds the start times of added storms. It is replaced, never modified.
 	triggered atomic.Pointer[[]float64]
@@ -49,20 +75,11 @@ func (w *weather) getIntensity(seconds, position float64) float64 {
 	intensity := 0.0
 	if w.timeScale > 0 {
 		scaled := seconds / w.timeScale
-		intensity = getEnvelope(scaled - stormPeriod*float64(int64(scaled/stormPeriod)) - stormStart - delay)
+		period := w.shape.getLength() + calmLength
+		intensity = w.shape.getIntensity(scaled - period*float64(int64(scaled/period)) - stormStart - delay)
 	}
 	for _, start := range w.getTriggered() {
-		intensity = max(intensity, getEnvelope(seconds-start-delay))
+		intensity = max(intensity, defaultStormShape.getIntensity(seconds-start-delay))
 	}
 	return intensity
-}
-
-// getEnvelope returns the intensity at elapsed seconds after the front's arrival.
-func getEnvelope(elapsed float64) float64 {
-	const end = stormRise + stormPlateau + stormDecay
-	if elapsed <= 0 || elapsed >= end {
-		return 0
-	}
-	ramp := min(elapsed/stormRise, 1, (end-elapsed)/stormDecay)
-	return ramp * ramp * (3 - 2*ramp)
 }
