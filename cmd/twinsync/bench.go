@@ -52,7 +52,8 @@ func newBenchCommand() *cobra.Command {
 	addClusterFlags(command, &options.Options)
 	flags := command.Flags()
 	flags.BoolVar(&asJSON, "json", false, "print the result as JSON")
-	flags.BoolVar(&findsMinLink, "find-min-link", false, "search for the minimum and the nominal link rate (default workload: storm)")
+	flags.BoolVar(&findsMinLink, "find-min-link", false,
+		"search for the survival, minimum and nominal link rates (default workload: storm)")
 	flags.StringVar(&plotPath, "plot", "", "write an SVG plot of link use, bounds and lag to this file")
 	flags.IntVar(&options.SubscriberCount, "subscribers", 0, "the number of subscribers to every stream (default: the scenario's)")
 	flags.Float64Var(&options.PointReadsPerS, "point-reads-per-s", 0, "the rate of point reads (default: the scenario's)")

@@ -28,12 +28,10 @@ func addClusterFlags(command *cobra.Command, options *localcluster.Options) {
 	addWorkloadFlags(command, &options.Workload)
 	flags := command.Flags()
 	flags.IntVar(&options.DevicesPerProcess, "devices-per-process", localcluster.DefaultDevicesPerProcess, "the most devices that share a process")
-	flags.Float64Var(&options.LinkKbps, "link-kbps", 0, "the link's initial rate (default: the scenario's)")
 	flags.StringVar(&options.DataDirectory, "data-dir", "", "keep data, logs and run.json here (default: a temporary directory)")
 	flags.DurationVar(&options.DeviceSyncInterval, "device-sync-interval", 0,
 		"the time between a device's syncs (default: 900ms as in production, or 10ms per device if that is longer)")
-	flags.IntVar(&options.KillCount, "kills", 0, "also kill the leader and a follower in turn, this many times, from the storm's peak on")
-	flags.DurationVar(&options.FaultInterval, "fault-interval", 0, "also play one random fault in each such interval, such as 50s")
+	addScenarioFlags(command, options)
 }
 
 func newSimulateDevicesCommand() *cobra.Command {

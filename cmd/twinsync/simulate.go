@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"errors"
 	"log/slog"
 	"runtime"
@@ -11,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"twinsync.example/twinsync/internal/lab/deterministic"
+	"twinsync.example/twinsync/internal/lab/localcluster"
 	"twinsync.example/twinsync/internal/lab/workload"
 )
 
@@ -18,7 +18,7 @@ func newSimulateCommand() *cobra.Command {
 	var (
 		selection = workload.Options{Seed: 1}
 		options   = deterministic.Options{Parallelism: runtime.GOMAXPROCS(0)}
-		linkKbps  float64
+		changes   localcluster.Options
 		isVerbose bool
 	)
 	command := &cobra.Command{
@@ -26,11 +26,14 @@ func newSimulateCommand() *cobra.Command {
 		Short: "Run a workload and its faults in virtual time, check every value, and print JSON",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if err := changes.ValidateFaults(); err != nil {
+				return err
+			}
 			if options.Workload, err = workload.Open(selection); err != nil {
 				return err
 			}
-			options.Scenario, options.Seed = options.Workload.Scenario, selection.Seed
-			options.Scenario.Link.RateKbps = cmp.Or(linkKbps, options.Scenario.Link.RateKbps)
+			changes.Workload = selection
+			options.Scenario, options.Seed = changes.AdjustScenario(options.Workload), selection.Seed
 			if err := options.Scenario.Link.Validate(); err != nil {
 				return errors.Join(err, options.Workload.Close())
 			}
@@ -57,7 +60,7 @@ func newSimulateCommand() *cobra.Command {
 	}
 	addWorkloadFlags(command, &selection)
 	flags := command.Flags()
-	flags.Float64Var(&linkKbps, "link-kbps", 0, "the link's initial rate (default: the scenario's)")
+	addScenarioFlags(command, &changes)
 	flags.BoolVar(&options.SkipHistory, "skip-history", false, "do not wait for backfill or compare history")
 	flags.BoolVar(&isVerbose, "verbose", false, "print the nodes' logs")
 	return command

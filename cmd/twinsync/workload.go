@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"twinsync.example/twinsync/internal/lab/localcluster"
 	"twinsync.example/twinsync/internal/lab/workload"
 )
 
@@ -26,4 +27,14 @@ func addWorkloadFlags(command *cobra.Command, options *workload.Options) {
 		}
 		return nil
 	}
+}
+
+// addScenarioFlags adds the flags that change the workload's scenario.
+func addScenarioFlags(command *cobra.Command, options *localcluster.Options) {
+	flags := command.Flags()
+	flags.Float64Var(&options.LinkKbps, "link-kbps", 0, "the link's initial rate (default: the scenario's)")
+	flags.IntVar(&options.KillCount, "kills", 0,
+		"also kill the leader and a follower in turn, this many times, from the storm's peak on")
+	flags.DurationVar(&options.FaultInterval, "fault-interval", 0,
+		"also play one random fault in each such interval, such as 50s")
 }

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -58,8 +59,10 @@ type run struct {
 	servingReplicas []int
 	// unreadyRanges holds the times at which some replica did not serve.
 	unreadyRanges []timeRange
-	missedCount   atomic.Int64
-	result        Result
+	// checkerLoads holds each subscriber's loadMeter.peakFraction.
+	checkerLoads []float64
+	missedCount  atomic.Int64
+	result       Result
 }
 
 // Run returns an error only if it could not finish. Result.Err reports broken promises.
@@ -121,6 +124,7 @@ func (r *run) startLoad(ctx context.Context, group *errgroup.Group) {
 	readers.PointReadsPerS = cmp.Or(r.options.PointReadsPerS, readers.PointReadsPerS)
 	// Lag is measured at subscribers, so there is always one.
 	r.result.Subscribers = max(1, cmp.Or(r.options.SubscriberCount, readers.Subscribers))
+	r.checkerLoads = make([]float64, r.result.Subscribers)
 	for index := range r.result.Subscribers {
 		group.Go(func() error { return r.runSubscriber(ctx, index) })
 	}
@@ -231,6 +235,7 @@ func (r *run) verify(ctx context.Context) error {
 	result.Report, result.SubscriberGaps = r.checker.Report(), r.missedCount.Load()
 	result.Readings = result.HistoryValuesChecked + result.ReadingsMissing + result.ReadingsDestroyed
 	result.addLinkUse(&link)
+	result.addCheckerLoad(slices.Max(r.checkerLoads))
 	r.addCounters(ctx, result)
 	result.Outage = r.measureOutage(&result.Report)
 	result.Phases = listPhases(r.cluster.ListEvents(), r.duration)

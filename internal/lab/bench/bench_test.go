@@ -20,15 +20,19 @@ func newRecord(action, target string, atS, forS workload.Seconds) localcluster.E
 	return localcluster.EventRecord{Event: workload.Event{Action: action, Target: target, AtS: atS, ForS: &forS}, AppliedAt: atS.Duration()}
 }
 
-// newReport returns the report of a link that needs 500 kbps with widening and 1,300 without.
+// newReport returns the report of a link that needs 200 kbps with decimation, 500 with widening and
+// 1,300 without.
 func newReport(kbps int) check.Report {
-	good := check.PriorityReport{FreshFraction: 1, NominalFraction: 1, FreshNominalFraction: 1}
+	good := check.PriorityReport{FreshFraction: 1, NominalFraction: 1, FreshCompleteFraction: 1, FreshNominalCompleteFraction: 1}
 	report := check.Report{Priorities: check.Priorities{High: good, Normal: good, Low: good}}
 	if kbps < 1300 {
 		report.Priorities.Low.NominalFraction = 0.9999
 	}
 	if kbps < 500 {
-		report.Priorities.High.FreshNominalFraction = 0.998
+		report.Priorities.Low.FreshCompleteFraction = 0.98
+	}
+	if kbps < 200 {
+		report.Priorities.High.FreshFraction = 0.998
 	}
 	return report
 }
@@ -40,13 +44,19 @@ func newSearch(parallelism int, getReport func(kbps int) check.Report) *rateSear
 	}
 }
 
-func TestSearchFindsBothRates(t *testing.T) {
+func TestSearchFindsEachRate(t *testing.T) {
 	for _, parallelism := range []int{1, 2, 12} {
 		for _, firstKbps := range []int{100, 4000} {
 			search := newSearch(parallelism, newReport)
-			rates, err := search.findRates(t.Context(), []int{firstKbps}, meetsMinimum, meetsNominal)
-			if err != nil || rates[0] < 500 || rates[0] > 515 || rates[1] < 1300 || rates[1] > 1339 {
-				t.Errorf("parallelism %d from %d kbps: rates = %v, %v; expected 500 and 1300 within 3%%", parallelism, firstKbps, rates, err)
+			rates, err := search.findRates(t.Context(), []int{firstKbps}, searchedServices...)
+			if err != nil {
+				t.Fatal(err)
+			}
+			for index, expected := range []int{200, 500, 1300} {
+				if rates[index] < expected || rates[index] > expected*103/100 {
+					t.Errorf("parallelism %d from %d kbps: rates = %v; expected %d within 3%%",
+						parallelism, firstKbps, rates, expected)
+				}
 			}
 		}
 	}
@@ -58,7 +68,7 @@ func TestSearchFails(t *testing.T) {
 		"promises broken": {Violations: check.Violations{BoundViolations: 1}},
 	} {
 		search := newSearch(4, func(int) check.Report { return report })
-		if _, err := search.findRates(t.Context(), []int{4000}, meetsMinimum); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := search.findRates(t.Context(), []int{4000}, check.ServiceMinimum); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error = %v, expected %q", err, expected)
 		}
 	}
@@ -155,6 +165,21 @@ func TestZipfSkewsReads(t *testing.T) {
 	for rank, expected := range []int{6000, 3000, 2000} {
 		if count := counts[table.indexes[rank]]; count < expected-200 || count > expected+200 {
 			t.Errorf("rank %d was drawn %d times, expected about %d", rank, count, expected)
+		}
+	}
+}
+
+func TestBenchWarnsWhenItsReadersFallBehind(t *testing.T) {
+	for busyMs, expectedCount := range map[time.Duration]int{20: 0, 95: 1} {
+		var meter loadMeter
+		for step := range time.Duration(30) {
+			from := time.Unix(1, 0).Add(step * 100 * time.Millisecond)
+			meter.addBusyTime(from, from.Add(busyMs*time.Millisecond))
+		}
+		var result Result
+		result.addCheckerLoad(meter.peakFraction)
+		if len(result.Warnings) != expectedCount {
+			t.Errorf("busy for %d of 100 ms: warnings = %q, expected %d", int(busyMs), result.Warnings, expectedCount)
 		}
 	}
 }

@@ -21,7 +21,9 @@ import (
 
 const (
 	// maxProbeParallelism is where more probes per round stop saving rounds.
-	maxProbeParallelism = 8
+	maxProbeParallelism = 12
+	// survivalShare is the first guess of the survival rate, as a share of the minimum rate.
+	survivalShare = 0.35
 	// probeBytesPerReading estimates a simulation's memory, whose disks are in memory too.
 	probeBytesPerReading = 90
 	// After a failed confirmation the rate rises by firstConfirmStep, and then by twice the last step.
@@ -37,23 +39,36 @@ const (
 type Probe struct {
 	LinkKbps int `json:"link_kbps"`
 	// IsReal distinguishes a run on real processes from one in virtual time.
-	IsReal       bool             `json:"real"`
-	MeetsMinimum bool             `json:"meets_minimum"`
-	MeetsNominal bool             `json:"meets_nominal"`
-	Priorities   check.Priorities `json:"priorities"`
+	IsReal        bool             `json:"real"`
+	MeetsSurvival bool             `json:"meets_survival"`
+	MeetsMinimum  bool             `json:"meets_minimum"`
+	MeetsNominal  bool             `json:"meets_nominal"`
+	Priorities    check.Priorities `json:"priorities"`
 }
 
 // LinkRates is the result of FindLinkRates.
 type LinkRates struct {
-	// MinLinkKbps and NominalLinkKbps passed on real processes. One that did not is the rate found
-	// in virtual time, and Failures says so.
-	MinLinkKbps     int `json:"min_link_kbps"`
-	NominalLinkKbps int `json:"nominal_link_kbps"`
+	// The three rates passed on real processes. One that did not is the rate found in virtual time,
+	// and Failures says so.
+	SurvivalLinkKbps int `json:"survival_link_kbps"`
+	MinLinkKbps      int `json:"min_link_kbps"`
+	NominalLinkKbps  int `json:"nominal_link_kbps"`
 	// Result is the real run at MinLinkKbps.
 	*Result
 	// Codec holds the payload of the codec and of the baselines on the same readings.
 	Codec  *eval.Report `json:"codec"`
 	Probes []Probe      `json:"probes"`
+}
+
+// searchedServices are those whose rates LinkRates holds, from worst to best.
+var searchedServices = []check.Service{check.ServiceSurvival, check.ServiceMinimum, check.ServiceNominal}
+
+func (l *LinkRates) getRate(service check.Service) *int {
+	return [...]*int{
+		check.ServiceSurvival: &l.SurvivalLinkKbps,
+		check.ServiceMinimum:  &l.MinLinkKbps,
+		check.ServiceNominal:  &l.NominalLinkKbps,
+	}[service]
 }
 
 // linkFinder is the state of one FindLinkRates call.
@@ -63,9 +78,9 @@ type linkFinder struct {
 	rates    LinkRates
 }
 
-// FindLinkRates searches for the minimum and the nominal link rate in virtual time, and confirms
-// each on real processes, raising it until it passes there. The workload defaults to storm. Unless
-// its scenario has a fault of a replica, the leader is killed at the peak.
+// FindLinkRates searches for the survival, minimum and nominal link rates in virtual time, and
+// confirms each on real processes, raising it until it passes there. The workload defaults to storm.
+// Unless its scenario has a fault of a replica, the leader is killed at the peak.
 func FindLinkRates(ctx context.Context, options Options) (rates *LinkRates, err error) {
 	if options.Workload.Name == "" && options.Workload.TraceDirectory == "" {
 		options.Workload.Name = "storm"
@@ -90,16 +105,17 @@ func FindLinkRates(ctx context.Context, options Options) (rates *LinkRates, err 
 		f.options.SubscriberCount = cmp.Or(options.SubscriberCount, lightSubscriberCount)
 		f.options.PointReadsPerS = cmp.Or(options.PointReadsPerS, lightPointReadsPerS)
 	}
-	err = f.confirm(ctx, simulated[0], &f.rates.MinLinkKbps)
-	if err == nil {
-		err = f.confirm(ctx, max(simulated[1], f.rates.MinLinkKbps), &f.rates.NominalLinkKbps)
+	for index, service := range searchedServices {
+		if err := f.confirm(ctx, service, simulated[index]); err != nil {
+			return nil, err
+		}
 	}
-	if err != nil {
-		return nil, err
-	}
-	if f.rates.NominalLinkKbps == 0 {
-		f.rates.MinLinkKbps, f.rates.NominalLinkKbps = cmp.Or(f.rates.MinLinkKbps, simulated[0]), simulated[1]
-		f.rates.Failures = append(f.rates.Failures, "real processes did not confirm the rates from virtual time; the machine may lack CPU")
+	for index, service := range searchedServices {
+		if rate := f.rates.getRate(service); *rate == 0 {
+			*rate = simulated[index]
+			f.rates.Failures = append(f.rates.Failures, fmt.Sprintf(
+				"real processes did not confirm the %v rate from virtual time; the machine may lack CPU", service))
+		}
 	}
 	return &f.rates, nil
 }
@@ -114,13 +130,15 @@ func (f *linkFinder) search(ctx context.Context) ([]int, error) {
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(budget))
 	fittingCount := budget / (1 + f.rates.Codec.ReadingCount*probeBytesPerReading)
 	parallelism := int(max(1, min(int64(runtime.GOMAXPROCS(0)), maxProbeParallelism, fittingCount)))
-	for _, payload := range []eval.Rate{f.rates.Codec.HighNominal, f.rates.Codec.Nominal} {
-		firstRates = append(firstRates, listRates(max(minSearchKbps, int(0.7*payload.PeakKbps)), max(2*minSearchKbps, int(1.3*payload.PeakKbps)), max(1, parallelism/2))...)
+	highNominalKbps := f.rates.Codec.HighNominal.PeakKbps
+	for _, payloadKbps := range []float64{survivalShare * highNominalKbps, highNominalKbps, f.rates.Codec.Nominal.PeakKbps} {
+		lowKbps, highKbps := max(minSearchKbps, int(0.7*payloadKbps)), max(2*minSearchKbps, int(1.3*payloadKbps))
+		firstRates = append(firstRates, listRates(lowKbps, highKbps, max(1, parallelism/len(searchedServices)))...)
 	}
 	search := rateSearch{parallelism: parallelism, probe: f.simulate, onResult: func(kbps int, report *check.Report) {
 		f.addProbe(kbps, false, report)
 	}}
-	return search.findRates(ctx, firstRates, meetsMinimum, meetsNominal)
+	return search.findRates(ctx, firstRates, searchedServices...)
 }
 
 // getMemoryBudget returns three quarters of the free memory, or no limit if that is unknown.
@@ -146,10 +164,11 @@ func (f *linkFinder) simulate(ctx context.Context, kbps int) (check.Report, erro
 	return result.Report, err
 }
 
-// confirm runs real processes at rising rates from kbps on, until one sets goal, a field of f.rates.
-func (f *linkFinder) confirm(ctx context.Context, kbps int, goal *int) error {
+// confirm runs real processes at rising rates from kbps on, until one gives service. A run also
+// confirms the better services that it gives.
+func (f *linkFinder) confirm(ctx context.Context, service check.Service, kbps int) error {
 	options, rates := f.options, &f.rates
-	for attempt := 0; attempt < maxConfirmAttempts && *goal == 0; attempt++ {
+	for attempt := 0; attempt < maxConfirmAttempts && *rates.getRate(service) == 0; attempt++ {
 		options.LinkKbps = float64(kbps)
 		result, err := Run(ctx, options)
 		if err == nil {
@@ -160,12 +179,12 @@ func (f *linkFinder) confirm(ctx context.Context, kbps int, goal *int) error {
 		}
 		f.addProbe(kbps, true, &result.Report)
 		if rates.MinLinkKbps == 0 {
-			if rates.Result = result; meetsMinimum(&result.Report) {
-				rates.MinLinkKbps = kbps
-			}
+			rates.Result = result
 		}
-		if meetsNominal(&result.Report) {
-			rates.NominalLinkKbps = kbps
+		for _, met := range searchedServices {
+			if rate := rates.getRate(met); *rate == 0 && met <= result.GetService() {
+				*rate = kbps
+			}
 		}
 		kbps = int(math.Ceil(float64(kbps) * (1 + math.Ldexp(firstConfirmStep, attempt))))
 	}
@@ -173,7 +192,15 @@ func (f *linkFinder) confirm(ctx context.Context, kbps int, goal *int) error {
 }
 
 func (f *linkFinder) addProbe(kbps int, isReal bool, report *check.Report) {
-	probe := Probe{kbps, isReal, meetsMinimum(report), meetsNominal(report), report.Priorities}
+	service := report.GetService()
+	probe := Probe{
+		LinkKbps:      kbps,
+		IsReal:        isReal,
+		MeetsSurvival: service >= check.ServiceSurvival,
+		MeetsMinimum:  service >= check.ServiceMinimum,
+		MeetsNominal:  service >= check.ServiceNominal,
+		Priorities:    report.Priorities,
+	}
 	f.rates.Probes = append(f.rates.Probes, probe)
 	fmt.Fprintln(f.options.Progress, probe)
 }
@@ -183,10 +210,13 @@ func (p Probe) String() string {
 	if p.IsReal {
 		kind = "real processes"
 	}
-	if p.MeetsNominal {
+	switch {
+	case p.MeetsNominal:
 		verdict = "sufficient without widening"
-	} else if p.MeetsMinimum {
+	case p.MeetsMinimum:
 		verdict = "sufficient"
+	case p.MeetsSurvival:
+		verdict = "sufficient for a current view"
 	}
 	return fmt.Sprintf("%d kbps, %s: %s (high fresh and nominal %.3f%%, normal fresh %.2f%%, low fresh %.2f%%)", p.LinkKbps, kind, verdict,
 		100*p.Priorities.High.FreshNominalFraction, 100*p.Priorities.Normal.FreshFraction, 100*p.Priorities.Low.FreshFraction)
@@ -194,7 +224,8 @@ func (p Probe) String() string {
 
 // WriteText prints the rates, the codec's report and the run at the minimum rate.
 func (l *LinkRates) WriteText(output io.Writer) error {
-	fmt.Fprintf(output, "Minimum link rate: %d kbps\nNominal link rate: %d kbps\n\n", l.MinLinkKbps, l.NominalLinkKbps)
+	fmt.Fprintf(output, "Survival link rate: %d kbps\nMinimum link rate: %d kbps\nNominal link rate: %d kbps\n\n",
+		l.SurvivalLinkKbps, l.MinLinkKbps, l.NominalLinkKbps)
 	codecErr := l.Codec.WriteText(output)
 	fmt.Fprintln(output)
 	return errors.Join(codecErr, l.Result.WriteText(output))

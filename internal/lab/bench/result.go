@@ -48,6 +48,10 @@ type Result struct {
 	Protection *ProtectionCounts    `json:"protection,omitempty"`
 	// Footprints holds one element per running process and footprintInterval.
 	Footprints []localcluster.Footprint `json:"footprints,omitempty"`
+	// CheckerBusyFraction is the highest share of a second that a subscriber spent checking values.
+	CheckerBusyFraction float64 `json:"checker_busy_fraction"`
+	// Warnings describes what makes a figure unreliable without failing the run.
+	Warnings []string `json:"warnings,omitempty"`
 	// Failures describes what went wrong besides a violation, such as a replica that did not rejoin.
 	Failures []string `json:"failures,omitempty"`
 
@@ -115,9 +119,10 @@ func (r *Result) WriteText(output io.Writer) error {
 		printf("Condition %s: %d events, %d guards applied, %d leased values.", counts.Condition, counts.ConditionEvents, counts.GuardsApplied, counts.LeasedValues)
 	}
 
-	printf("\nlag, ms\tp50\tp99\tp99.9\tmax\tfresh\tnominal")
+	printf("\nlag, ms\tp50\tp99\tp99.9\tmax\tfresh\tnominal\tlive")
 	printLag := func(name string, lag check.PriorityReport) {
-		printf("%s\t%d\t%d\t%d\t%d\t%.3f%%\t%.3f%%", name, lag.LagMsP50, lag.LagMsP99, lag.LagMsP999, lag.LagMsMax, 100*lag.FreshFraction, 100*lag.NominalFraction)
+		printf("%s\t%d\t%d\t%d\t%d\t%.3f%%\t%.3f%%\t%.3f%%", name, lag.LagMsP50, lag.LagMsP99, lag.LagMsP999, lag.LagMsMax,
+			100*lag.FreshFraction, 100*lag.NominalFraction, 100*lag.LiveFraction)
 	}
 	printLag("high", r.Priorities.High)
 	printLag("normal", r.Priorities.Normal)
@@ -138,6 +143,9 @@ func (r *Result) WriteText(output io.Writer) error {
 	for _, role := range slices.Sorted(maps.Keys(r.Resources)) {
 		resources := r.Resources[role]
 		printf("%s\t%d\t%.2f\t%.0f", role, resources.Processes, resources.Cores, resources.PeakMemoryMB)
+	}
+	for _, warning := range r.Warnings {
+		printf("\nWarning: %s.", warning)
 	}
 	if r.Err() == nil {
 		printf("\nNo promise was broken.")

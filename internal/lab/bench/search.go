@@ -23,26 +23,7 @@ const (
 	downwardStep, upwardStep = 1.2, 1.5
 )
 
-// The shares of stream-seconds that define the minimum link rate.
-const highFraction, otherFraction = 0.999, 0.99
-
-// criterion reports whether a run's link was sufficient.
-type criterion func(*check.Report) bool
-
-// meetsMinimum defines the minimum link rate: high streams fresh at their nominal bounds, the
-// others fresh, and no promise broken.
-func meetsMinimum(report *check.Report) bool {
-	p := &report.Priorities
-	return report.Err() == nil && p.High.FreshNominalFraction >= highFraction && min(p.Normal.FreshFraction, p.Low.FreshFraction) >= otherFraction
-}
-
-// meetsNominal defines the nominal link rate: the same with no stream widened.
-func meetsNominal(report *check.Report) bool {
-	p := &report.Priorities
-	return meetsMinimum(report) && min(p.High.NominalFraction, p.Normal.NominalFraction, p.Low.NominalFraction) == 1
-}
-
-// rateSearch finds the lowest sufficient rate for several criteria from one set of probes.
+// rateSearch finds the lowest sufficient rate for several services from one set of probes.
 type rateSearch struct {
 	probe func(ctx context.Context, kbps int) (check.Report, error)
 	// onResult is called for one probe at a time.
@@ -51,11 +32,11 @@ type rateSearch struct {
 	reports     map[int]*check.Report
 }
 
-// getBracket returns the highest probed rate that fails isMet and the next higher one, which
+// getBracket returns the highest probed rate that fails service and the next higher one, which
 // passes. Either is 0 if there is none. A pass below a failure is noise, so it does not count.
-func (s *rateSearch) getBracket(isMet criterion) (failing, passing int) {
+func (s *rateSearch) getBracket(service check.Service) (failing, passing int) {
 	for _, kbps := range slices.Backward(slices.Sorted(maps.Keys(s.reports))) {
-		if !isMet(s.reports[kbps]) {
+		if s.reports[kbps].GetService() < service {
 			return kbps, passing
 		}
 		passing = kbps
@@ -75,29 +56,32 @@ func listRates(failing, passing, count int) (rates []int) {
 		case float64(passing) <= float64(failing)*searchResolution:
 			return nil
 		}
-		if kbps := int(math.Round(rate)); kbps != failing && kbps != passing && kbps >= minSearchKbps && kbps <= maxSearchKbps {
+		kbps := int(math.Round(rate))
+		if kbps != failing && kbps != passing && kbps >= minSearchKbps && kbps <= maxSearchKbps {
 			rates = append(rates, kbps)
 		}
 	}
 	return rates
 }
 
-// findRates returns the lowest sufficient rate of each criterion, starting with probes of rates.
-func (s *rateSearch) findRates(ctx context.Context, rates []int, criteria ...criterion) ([]int, error) {
+// findRates returns the lowest sufficient rate of each service, starting with probes of rates.
+func (s *rateSearch) findRates(ctx context.Context, rates []int, services ...check.Service) ([]int, error) {
 	s.reports = map[int]*check.Report{}
-	results := make([]int, len(criteria))
+	results := make([]int, len(services))
 	for len(rates) > 0 {
 		if err := s.probeRates(ctx, rates); err != nil {
 			return nil, err
 		}
 		rates = nil
-		for index, isMet := range criteria {
-			failing, passing := s.getBracket(isMet)
-			results[index], rates = passing, append(rates, listRates(failing, passing, max(1, s.parallelism/len(criteria)))...)
+		for index, service := range services {
+			failing, passing := s.getBracket(service)
+			results[index] = passing
+			rates = append(rates, listRates(failing, passing, max(1, s.parallelism/len(services)))...)
 		}
 	}
 	if slices.Contains(results, 0) {
-		return nil, fmt.Errorf("no link rate up to %d kbps is sufficient, so something other than the rate limits this scenario", maxSearchKbps)
+		return nil, fmt.Errorf("no link rate up to %d kbps is sufficient, so something else limits this scenario",
+			maxSearchKbps)
 	}
 	return results, nil
 }

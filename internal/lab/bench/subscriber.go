@@ -29,6 +29,7 @@ type subscriber struct {
 	deviceIndexes []int
 	subscription  *client.Subscription
 	observer      *check.Client
+	load          loadMeter
 	// streams maps a client.Device's Index and channel to the checker's stream. It is nil for a
 	// device that is not in the workload.
 	streams [][]check.Stream
@@ -64,6 +65,7 @@ func (r *run) runSubscriber(ctx context.Context, index int) error {
 	go func() { ageErr <- s.checkAges(ageCtx) }()
 	err = s.subscription.Run(ctx, s.handleUpdate)
 	stopAgeChecks()
+	r.checkerLoads[index] = s.load.peakFraction
 	observer.SampleLag(time.Now().UnixMilli())
 	if otherErr := <-ageErr; ctx.Err() != nil {
 		return otherErr
@@ -85,6 +87,7 @@ func (r *run) findStreams(device *client.Device) []check.Stream {
 
 func (s *subscriber) handleUpdate(update *client.Update) error {
 	now := time.Now()
+	defer func() { s.load.addBusyTime(now, time.Now()) }()
 	if err := s.truth.catchUp(now); err != nil {
 		return err
 	}

@@ -39,15 +39,20 @@ type Checker struct {
 	streamCount  int
 	// lanes lists the channel indexes of each lane, by laneID.
 	lanes [][]int
+	// staleAfterMs holds each stream's lag limit, by flat index.
+	staleAfterMs []int64
+	deviceLags   []deviceLag
 
 	mutex      sync.Mutex
 	violations Violations
 	examples   []string
 	clients    []*Client
 	conditions []*Condition
-	lag        *lagRecorder
-	log        announcementLog
-	history    HistoryCounts
+	timeline   []LagSample
+	// written holds, per device, the counts of its Truth, or of the one that history was compared with.
+	written []readingCounts
+	log     announcementLog
+	history HistoryCounts
 }
 
 // New returns a checker for devices. A Stream's Device is an index into devices.
@@ -62,9 +67,13 @@ func New(devices []*Truth, options Options) *Checker {
 		for channelIndex, channel := range device.Channels {
 			lane := getLaneID(deviceIndex, channel.Priority)
 			c.lanes[lane] = append(c.lanes[lane], channelIndex)
+			c.staleAfterMs = append(c.staleAfterMs, channel.StaleAfter(options.LagLimits).Milliseconds())
 		}
 	}
-	c.lag = newLagRecorder(len(devices))
+	c.deviceLags = newDeviceLags(len(devices))
+	for _, device := range devices {
+		c.written = append(c.written, device.counts)
+	}
 	c.log = announcementLog{entries: map[laneID]changes[uint8]{}, uses: map[levelUse]uint8{}}
 	return c
 }

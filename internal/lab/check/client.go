@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/HdrHistogram/hdrhistogram-go"
+
 	"twinsync.example/twinsync/internal/schema"
 )
 
@@ -15,6 +17,10 @@ type heldValue struct {
 	// sampledAtMs is when that reading was taken, by the clients' clock.
 	sampledAtMs int64
 	isWidened   bool
+	// hasSkipped means that an update in the period of lag sample skipIndex, the latest period with
+	// an update, left out a reading.
+	hasSkipped bool
+	skipIndex  int32
 }
 
 // rowCursor caches the lookups of the last value, because the next usually comes from the same row.
@@ -24,6 +30,9 @@ type rowCursor struct {
 	channels []schema.Channel
 	// row is the device's first with its time. It has no samples if there was none.
 	row
+	// earlierRows holds the rows before row, and previousMs the time of the last of them.
+	earlierRows []row
+	previousMs  int64
 }
 
 // Client checks the values that one sequential reader receives. It is not safe for concurrent use.
@@ -40,9 +49,12 @@ type Client struct {
 	leaseCounts []int
 	// oldestAsOfMs holds, per device, the oldest of its lanes' newest as-of times at the last lag sample.
 	// It is math.MaxInt64 for a device that the client does not follow.
-	oldestAsOfMs []atomic.Int64
-	sampleIndex  int
-	valueCount   int64
+	oldestAsOfMs  []atomic.Int64
+	sampleIndex   int
+	valueCount    int64
+	lagHistograms [schema.PriorityCount]*hdrhistogram.Histogram
+	// liveCounts holds the number of readings received, of those for which Checker.isDueLive holds.
+	liveCounts [schema.PriorityCount]int64
 	// ageCounts holds, as StreamCount and FreshCount, the values given to CheckAge and those not flagged stale.
 	ageCounts [schema.PriorityCount]LagCounts
 	cursor    rowCursor
@@ -74,6 +86,9 @@ func (c *Checker) addClient(name string, followed []int) *Client {
 		leases:       map[Stream]changes[float64]{},
 		leaseCounts:  make([]int, len(c.devices)),
 		oldestAsOfMs: make([]atomic.Int64, len(c.devices)),
+	}
+	for priority := range client.lagHistograms {
+		client.lagHistograms[priority] = newLagHistogram()
 	}
 	for index := range client.oldestAsOfMs {
 		client.oldestAsOfMs[index].Store(math.MaxInt64)
@@ -151,7 +166,11 @@ func (c *Client) observe(stream Stream, sample *Sample) bool {
 	if sample.AsOfMs < held.asOfMs {
 		c.reportRegression(stream, sample.AsOfMs, held.asOfMs)
 	}
-	if held.asOfMs = sample.AsOfMs; sample.Quality == schema.Absent {
+	if sample.AsOfMs > held.asOfMs && c.followed != nil {
+		c.countLiveReading(stream.Channel, held)
+	}
+	held.asOfMs = sample.AsOfMs
+	if sample.Quality == schema.Absent {
 		return false
 	}
 	c.valueCount++
@@ -165,8 +184,14 @@ func (c *Client) observe(stream Stream, sample *Sample) bool {
 func (c *Client) moveCursor(device int, timeMs int64) {
 	truth := c.checker.devices[device]
 	c.cursor = rowCursor{device: device, held: c.held[c.checker.firstStreams[device]:], channels: truth.Channels}
-	if rows := truth.window.Load().findRows(timeMs); len(rows) > 0 {
-		c.cursor.row = rows[0]
+	window := truth.window.Load()
+	index := window.findIndex(timeMs)
+	if index < len(window.rows) && window.rows[index].timeMs == timeMs {
+		c.cursor.row = window.rows[index]
+	}
+	c.cursor.earlierRows, c.cursor.previousMs = window.rows[:index], never
+	if index > 0 {
+		c.cursor.previousMs = window.rows[index-1].timeMs
 	}
 	c.cursor.timeMs = timeMs
 }
@@ -210,7 +235,7 @@ func (c *Client) CheckAge(stream Stream, ageMs int64, isStale bool, askedAtMs in
 	}
 	trueAgeMs, channel := askedAtMs-held.sampledAtMs, checker.getChannel(stream)
 	if askedAtMs <= min(checker.options.EndMs, checker.devices[stream.Device].endMs.Load()) {
-		c.ageCounts[channel.Priority].addStream(ageMs, !isStale, !held.isWidened)
+		c.ageCounts[channel.Priority].addStream(ageMs, !isStale, held)
 	}
 	if ageMs < trueAgeMs {
 		checker.reportViolation(&checker.violations.UnderestimatedAges, "P1: %s received %s as of %d with age %d ms, but it was at least %d ms old",

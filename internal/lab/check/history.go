@@ -40,6 +40,7 @@ func (c *Checker) CheckHistory(stream Stream, truth *Truth, samples []Sample) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.written[stream.Device] = truth.counts
 	c.history.HistoryValuesChecked += counts.HistoryValuesChecked
 	c.history.ReadingsDestroyed += counts.ReadingsDestroyed
 }

@@ -2,6 +2,7 @@ package check
 
 import (
 	"math"
+	"sync"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
 
@@ -21,7 +22,10 @@ type LagCounts struct {
 	// FreshCount counts streams under their lag limit, NominalCount those not widened, and
 	// FreshNominalCount those that are both.
 	FreshCount, NominalCount, FreshNominalCount int64
-	MaxLagMs                                    int64
+	// FreshCompleteCount and FreshNominalCompleteCount leave out the streams whose latest update
+	// skipped a reading, as a decimated lane's does.
+	FreshCompleteCount, FreshNominalCompleteCount int64
+	MaxLagMs                                      int64
 }
 
 func (l *LagCounts) add(other *LagCounts) {
@@ -29,6 +33,8 @@ func (l *LagCounts) add(other *LagCounts) {
 	l.FreshCount += other.FreshCount
 	l.NominalCount += other.NominalCount
 	l.FreshNominalCount += other.FreshNominalCount
+	l.FreshCompleteCount += other.FreshCompleteCount
+	l.FreshNominalCompleteCount += other.FreshNominalCompleteCount
 	l.MaxLagMs = max(l.MaxLagMs, other.MaxLagMs)
 }
 
@@ -43,23 +49,37 @@ type LagSample struct {
 
 const lagBucketMs, lagBucketCount = 10, 160
 
-type lagRecorder struct {
-	timeline   []LagSample
-	priorities [schema.PriorityCount]*hdrhistogram.Histogram
-	// devices holds the lag of each device's slowest high stream.
-	devices []*hdrhistogram.Histogram
+func (s *LagSample) add(other *LagSample) {
+	for priority := range s.Priorities {
+		s.Priorities[priority].add(&other.Priorities[priority])
+	}
+	for bucket, count := range other.highLagCounts {
+		s.highLagCounts[bucket] += count
+	}
 }
 
-func newLagRecorder(deviceCount int) *lagRecorder {
-	recorder := &lagRecorder{devices: make([]*hdrhistogram.Histogram, deviceCount)}
-	for priority := range recorder.priorities {
-		recorder.priorities[priority] = hdrhistogram.New(1, maxLagMs, 3)
-	}
-	for index := range recorder.devices {
-		recorder.devices[index] = hdrhistogram.New(1, maxLagMs, 2)
-	}
-	return recorder
+// deviceLag holds the lag of one device's slowest high stream, over all subscribers. Subscribers
+// sample in parallel, so they share no lock that covers more than one device.
+type deviceLag struct {
+	mutex     sync.Mutex
+	histogram *hdrhistogram.Histogram
 }
+
+func newDeviceLags(deviceCount int) []deviceLag {
+	devices := make([]deviceLag, deviceCount)
+	for index := range devices {
+		devices[index].histogram = hdrhistogram.New(1, maxLagMs, 2)
+	}
+	return devices
+}
+
+func (d *deviceLag) record(lagMs int64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	recordLag(d.histogram, lagMs, 1)
+}
+
+func newLagHistogram() *hdrhistogram.Histogram { return hdrhistogram.New(1, maxLagMs, 3) }
 
 func recordLag(histogram *hdrhistogram.Histogram, lagMs, count int64) {
 	// RecordValues fails only for a value outside the histogram's range.
@@ -81,12 +101,7 @@ func (c *Client) SampleLag(nowMs int64) {
 
 func (c *Client) takeSample(timeMs int64) {
 	checker := c.checker
-	checker.mutex.Lock()
-	defer checker.mutex.Unlock()
-	if c.sampleIndex == len(checker.lag.timeline) {
-		checker.lag.timeline = append(checker.lag.timeline, LagSample{TimeMs: timeMs})
-	}
-	sample := &checker.lag.timeline[c.sampleIndex]
+	sample := &LagSample{TimeMs: timeMs}
 	for _, deviceIndex := range c.followed {
 		if timeMs > checker.devices[deviceIndex].endMs.Load() {
 			continue
@@ -100,27 +115,35 @@ func (c *Client) takeSample(timeMs int64) {
 			sample.Priorities[priority].add(&counts)
 			oldestAsOfMs = min(oldestAsOfMs, newestAsOfMs)
 			if priority == schema.High {
-				recordLag(checker.lag.devices[deviceIndex], counts.MaxLagMs, 1)
+				checker.deviceLags[deviceIndex].record(counts.MaxLagMs)
 			}
 		}
 		if oldestAsOfMs != math.MaxInt64 {
 			c.oldestAsOfMs[deviceIndex].Store(oldestAsOfMs)
 		}
 	}
+	checker.mutex.Lock()
+	defer checker.mutex.Unlock()
+	if c.sampleIndex == len(checker.timeline) {
+		checker.timeline = append(checker.timeline, LagSample{TimeMs: timeMs})
+	}
+	checker.timeline[c.sampleIndex].add(sample)
 }
 
 // sampleLane records the lag of each stream of a lane that has been sampled by the time of sample.
 // Until its first value arrives, a stream's lag counts from its first reading.
 func (c *Client) sampleLane(deviceIndex int, priority schema.Priority, sample *LagSample) (counts LagCounts, newestAsOfMs int64) {
 	checker, timeMs := c.checker, sample.TimeMs
-	device, histogram := checker.devices[deviceIndex], checker.lag.priorities[priority]
+	device, histogram := checker.devices[deviceIndex], c.lagHistograms[priority]
 	held := c.held[checker.firstStreams[deviceIndex]:]
 	firstSampledAtMs := device.window.Load().firstSampledAtMs
+	staleAfterMs := checker.staleAfterMs[checker.firstStreams[deviceIndex]:]
 	newestAsOfMs = never
 	// A lane's streams usually share one lag, so equal lags are recorded as a run.
 	var runLagMs, runLength int64
 	recordRun := func() {
-		if recordLag(histogram, runLagMs, runLength); priority == schema.High {
+		recordLag(histogram, runLagMs, runLength)
+		if priority == schema.High {
 			sample.highLagCounts[min(max(runLagMs+lagBucketMs-1, 0)/lagBucketMs, lagBucketCount-1)] += uint32(runLength)
 		}
 	}
@@ -138,7 +161,7 @@ func (c *Client) sampleLane(deviceIndex int, priority schema.Priority, sample *L
 		}
 		runLagMs, runLength = lagMs, runLength+1
 		newestAsOfMs = max(newestAsOfMs, value.asOfMs)
-		counts.addStream(lagMs, lagMs < device.Channels[channel].StaleAfter(checker.options.LagLimits).Milliseconds(), !value.isWidened)
+		counts.addStream(lagMs, lagMs < staleAfterMs[channel], &value)
 	}
 	if runLength > 0 {
 		recordRun()
@@ -146,7 +169,8 @@ func (c *Client) sampleLane(deviceIndex int, priority schema.Priority, sample *L
 	return counts, newestAsOfMs
 }
 
-func (l *LagCounts) addStream(lagMs int64, isFresh, isNominal bool) {
+func (l *LagCounts) addStream(lagMs int64, isFresh bool, value *heldValue) {
+	isNominal := !value.isWidened
 	l.StreamCount++
 	l.MaxLagMs = max(l.MaxLagMs, lagMs)
 	if isFresh {
@@ -157,5 +181,11 @@ func (l *LagCounts) addStream(lagMs int64, isFresh, isNominal bool) {
 	}
 	if isFresh && isNominal {
 		l.FreshNominalCount++
+	}
+	if isFresh && !value.hasSkipped {
+		l.FreshCompleteCount++
+		if isNominal {
+			l.FreshNominalCompleteCount++
+		}
 	}
 }

@@ -39,6 +39,11 @@ type PriorityReport struct {
 	FreshFraction        float64 `json:"fresh_fraction"`
 	NominalFraction      float64 `json:"nominal_fraction"`
 	FreshNominalFraction float64 `json:"fresh_nominal_fraction"`
+	// The next two leave out the stream-seconds in which readings were skipped, as by decimation.
+	FreshCompleteFraction        float64 `json:"fresh_complete_fraction"`
+	FreshNominalCompleteFraction float64 `json:"fresh_nominal_complete_fraction"`
+	// LiveFraction is the share of the written readings that reached subscribers live.
+	LiveFraction float64 `json:"live_fraction"`
 	// UnflaggedFraction is the share of read values without the stale flag. It falls below
 	// FreshFraction if ages are overestimated, which is safe but makes values useless.
 	UnflaggedFraction float64 `json:"unflagged_fraction"`
@@ -66,6 +71,8 @@ type Report struct {
 	Violations
 	HistoryCounts
 	Priorities Priorities `json:"priorities"`
+	// Service is the result of GetService.
+	Service Service `json:"service"`
 	// WorstDevice is the device with the highest 99th percentile of high lag.
 	WorstDevice DeviceReport `json:"worst_device"`
 	// LevelChanges counts the announced changes of a lane's bound level. Oscillations counts the
@@ -92,36 +99,48 @@ func (c *Checker) Report() Report {
 		condition.verifyEvents()
 	}
 	report := Report{
-		Violations: c.violations, HistoryCounts: c.history, Examples: c.examples, Timeline: c.lag.timeline,
+		Violations: c.violations, HistoryCounts: c.history, Examples: c.examples, Timeline: c.timeline,
 		Priorities: Priorities{c.summarizePriority(schema.High), c.summarizePriority(schema.Normal), c.summarizePriority(schema.Low)},
 	}
 	report.LevelChanges, report.Oscillations = c.log.countChanges()
 	for _, client := range c.clients {
 		report.ValuesChecked += client.valueCount
 	}
-	for index, histogram := range c.lag.devices {
+	for index := range c.deviceLags {
+		histogram := c.deviceLags[index].histogram
 		if lagMs := histogram.ValueAtQuantile(99); lagMs > report.WorstDevice.LagMsP99 {
 			report.WorstDevice = DeviceReport{c.devices[index].Name, lagMs, histogram.ValueAtQuantile(99.9), histogram.Max()}
 		}
 	}
+	report.Service = report.GetService()
 	return report
 }
 
 func (c *Checker) summarizePriority(priority schema.Priority) PriorityReport {
 	var total, ages LagCounts
+	histogram := newLagHistogram()
 	for _, client := range c.clients {
 		ages.add(&client.ageCounts[priority])
+		histogram.Merge(client.lagHistograms[priority])
 	}
-	for index := range c.lag.timeline {
-		total.add(&c.lag.timeline[index].Priorities[priority])
+	for index := range c.timeline {
+		total.add(&c.timeline[index].Priorities[priority])
 	}
 	getPercentile := func(percent float64) int64 {
-		return min(c.lag.priorities[priority].ValueAtQuantile(percent), total.MaxLagMs)
+		return min(histogram.ValueAtQuantile(percent), total.MaxLagMs)
 	}
 	return PriorityReport{
-		LagMsP50: getPercentile(50), LagMsP99: getPercentile(99), LagMsP999: getPercentile(99.9), LagMsMax: total.MaxLagMs,
-		FreshFraction: total.GetFraction(total.FreshCount), NominalFraction: total.GetFraction(total.NominalCount),
-		FreshNominalFraction: total.GetFraction(total.FreshNominalCount), UnflaggedFraction: ages.GetFraction(ages.FreshCount),
+		LagMsP50:                     getPercentile(50),
+		LagMsP99:                     getPercentile(99),
+		LagMsP999:                    getPercentile(99.9),
+		LagMsMax:                     total.MaxLagMs,
+		FreshFraction:                total.GetFraction(total.FreshCount),
+		NominalFraction:              total.GetFraction(total.NominalCount),
+		FreshNominalFraction:         total.GetFraction(total.FreshNominalCount),
+		FreshCompleteFraction:        total.GetFraction(total.FreshCompleteCount),
+		FreshNominalCompleteFraction: total.GetFraction(total.FreshNominalCompleteCount),
+		LiveFraction:                 c.getLiveFraction(priority),
+		UnflaggedFraction:            ages.GetFraction(ages.FreshCount),
 	}
 }
 

@@ -88,6 +88,7 @@ type Truth struct {
 	Name     string
 	Channels []schema.Channel
 
+	counts            readingCounts
 	window            atomic.Pointer[window]
 	endMs             atomic.Int64
 	saved             [schema.PriorityCount]intervals
@@ -96,7 +97,7 @@ type Truth struct {
 
 // NewTruth returns the empty record of a device.
 func NewTruth(name string, channels []schema.Channel) *Truth {
-	t := &Truth{Name: name, Channels: channels}
+	t := &Truth{Name: name, Channels: channels, counts: readingCounts{}}
 	t.window.Store(&window{
 		released:         make([]reading, len(channels)),
 		firstSampledAtMs: slices.Repeat([]int64{never}, len(channels)),
@@ -118,6 +119,7 @@ func (t *Truth) Record(block *schema.Block, clockErrorMs int64) {
 			next.rows = slices.Insert(slices.Clip(next.rows), next.findIndex(timeMs+1), added)
 		}
 		next.recordFirstSamples(&added)
+		t.counts.addRow(&added, t.Channels)
 	}
 	t.window.Store(&next)
 }

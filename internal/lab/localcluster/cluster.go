@@ -89,11 +89,8 @@ func (c *Cluster) prepare() (err error) {
 	if options.DevicesPerProcess = cmp.Or(options.DevicesPerProcess, DefaultDevicesPerProcess); options.DevicesPerProcess < 0 {
 		return fmt.Errorf("the number of devices per process is %d; expected at least 1", options.DevicesPerProcess)
 	}
-	if options.KillCount < 0 {
-		return fmt.Errorf("the number of kills is %d; expected at least 0", options.KillCount)
-	}
-	if options.FaultInterval != 0 && options.FaultInterval < minFaultInterval {
-		return fmt.Errorf("the fault interval is %v; expected at least %v", options.FaultInterval, minFaultInterval)
+	if err := options.ValidateFaults(); err != nil {
+		return err
 	}
 	if options.Executable == "" {
 		if options.Executable, err = os.Executable(); err != nil {

@@ -2,6 +2,7 @@ package localcluster
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -47,6 +48,17 @@ type Options struct {
 	StartTime time.Time
 	// TolerateCrashes logs a node's failure after the start instead of ending the cluster's context.
 	TolerateCrashes bool
+}
+
+// ValidateFaults checks KillCount and FaultInterval.
+func (o *Options) ValidateFaults() error {
+	if o.KillCount < 0 {
+		return fmt.Errorf("the number of kills is %d; expected at least 0", o.KillCount)
+	}
+	if o.FaultInterval != 0 && o.FaultInterval < minFaultInterval {
+		return fmt.Errorf("the fault interval is %v; expected at least %v", o.FaultInterval, minFaultInterval)
+	}
+	return nil
 }
 
 // AdjustScenario returns the workload's scenario with LinkKbps, KillCount and FaultInterval applied.

@@ -1,0 +1,75 @@
+package check
+
+import (
+	"slices"
+
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// readingCounts holds the number of readings that a device wrote, by the second in which they were taken.
+type readingCounts map[int64][schema.PriorityCount]int64
+
+func (r readingCounts) addRow(added *row, channels []schema.Channel) {
+	second := added.sampledAtMs / 1000
+	counts := r[second]
+	for channel, quality := range added.qualities {
+		if quality != schema.Absent {
+			counts[channels[channel].Priority]++
+		}
+	}
+	r[second] = counts
+}
+
+// isDueLive reports whether the readings of priority that were taken in second had their whole lag
+// limit in which to arrive before the end of the run.
+func (c *Checker) isDueLive(priority schema.Priority, second int64) bool {
+	return 1000*(second+1)+c.options.LagLimits[priority].Milliseconds() <= c.options.EndMs
+}
+
+// countLiveReading counts the cursor's reading of channel, which is about to replace held.
+func (c *Client) countLiveReading(channel int, held *heldValue) {
+	cursor := &c.cursor
+	priority := cursor.channels[channel].Priority
+	if cursor.qualities != nil && c.checker.isDueLive(priority, cursor.sampledAtMs/1000) {
+		c.liveCounts[priority]++
+	}
+	if held.asOfMs != cursor.previousMs && cursor.hasReadingAfter(channel, held.asOfMs) {
+		held.hasSkipped, held.skipIndex = true, int32(c.sampleIndex)
+	} else if held.skipIndex != int32(c.sampleIndex) {
+		held.hasSkipped = false
+	}
+}
+
+// hasReadingAfter reports whether channel has a reading after timeMs and before the cursor's row.
+func (c *rowCursor) hasReadingAfter(channel int, timeMs int64) bool {
+	for index := range slices.Backward(c.earlierRows) {
+		earlier := &c.earlierRows[index]
+		if earlier.timeMs <= timeMs || earlier.qualities[channel] != schema.Absent {
+			return earlier.timeMs > timeMs
+		}
+	}
+	return false
+}
+
+// getLiveFraction returns the share of the due readings of priority that subscribers received, or 1 if none was due.
+func (c *Checker) getLiveFraction(priority schema.Priority) float64 {
+	dueCounts := make([]int64, len(c.written))
+	for deviceIndex, written := range c.written {
+		for second, counts := range written {
+			if c.isDueLive(priority, second) {
+				dueCounts[deviceIndex] += counts[priority]
+			}
+		}
+	}
+	var dueCount, receivedCount int64
+	for _, client := range c.clients {
+		receivedCount += client.liveCounts[priority]
+		for _, deviceIndex := range client.followed {
+			dueCount += dueCounts[deviceIndex]
+		}
+	}
+	if dueCount == 0 {
+		return 1
+	}
+	return float64(receivedCount) / float64(dueCount)
+}
