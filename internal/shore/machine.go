@@ -55,7 +55,14 @@ func NewMachine(site string, storage store.Store, options twin.Options, logger *
 
 // Apply implements cluster.StateMachine.
 func (m *Machine) Apply(entry cluster.Entry) error {
-	input := twin.Input{Index: entry.Index, TimeMs: entry.TimeMs, Messages: m.messages[:0]}
+	input := twin.Input{
+		Index: entry.Index, TimeMs: entry.TimeMs, Epoch: protocol.Epoch(entry.Epoch.ID), IsRollback: entry.Epoch.IsRollback,
+		Messages: m.messages[:0],
+	}
+	if input.IsRollback && input.Epoch != m.Twin.GetEpoch() {
+		m.logger.Warn("starting a new epoch; devices will send again what it lacks", "epoch", input.Epoch, "index", entry.Index)
+		m.Demux.DropSessions()
+	}
 	for _, command := range entry.Commands {
 		reader := wire.NewReader(command)
 		switch kind := reader.ReadUint8(); kind {

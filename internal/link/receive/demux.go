@@ -36,13 +36,17 @@ type Demux struct {
 	sessions   []*demuxSession
 	lastSerial uint32
 	statuses   []protocol.GatewayStatus
-	view       atomic.Pointer[demuxView]
+	// refused holds the last identities whose commands named a dropped session. It is replaced, never
+	// modified. Only acknowledgements use it and the next command renews it, so snapshots omit it.
+	refused []link.Identity
+	view    atomic.Pointer[demuxView]
 }
 
 // demuxView is the immutable state that Receivers acknowledge.
 type demuxView struct {
 	timeMs   int64
 	sessions []*sessionView
+	refused  []link.Identity
 }
 
 type sessionView struct {
@@ -76,6 +80,9 @@ func (d *Demux) Apply(dst []protocol.Message, timeMs int64, command []byte) ([]p
 	}
 	session := d.admitSession(id, timeMs)
 	if session == nil {
+		if !slices.Contains(d.refused, id) {
+			d.refused = append(slices.Clip(d.refused[max(len(d.refused)+1-maxSessionCount, 0):]), id)
+		}
 		return dst, nil
 	}
 	session.heardMs, session.view = timeMs, nil
@@ -85,6 +92,11 @@ func (d *Demux) Apply(dst []protocol.Message, timeMs int64, command []byte) ([]p
 	}
 	return delivery.messages, delivery.err
 }
+
+// DropSessions starts an epoch after a rollback. A gateway has released blocks that the rolled-back
+// state lacks, so its flows would wait for them for ever, and its truncated chunk indexes would be
+// expanded from the wrong base.
+func (d *Demux) DropSessions() { d.sessions, d.statuses = nil, nil }
 
 // admitSession returns the session that id names, which it creates for a new Sender. It returns
 // nil if that session was dropped.
@@ -152,7 +164,7 @@ func (d *Demux) Publish(timeMs int64) {
 	d.sessions = slices.DeleteFunc(d.sessions, func(session *demuxSession) bool {
 		return session.isBroken || timeMs-session.heardMs > sessionExpiryMs
 	})
-	view := &demuxView{timeMs: timeMs, sessions: make([]*sessionView, len(d.sessions))}
+	view := &demuxView{timeMs: timeMs, refused: d.refused, sessions: make([]*sessionView, len(d.sessions))}
 	for index, session := range d.sessions {
 		view.sessions[index] = session.getView()
 	}
@@ -167,6 +179,15 @@ func (v *demuxView) findSession(incarnation uint64) *sessionView {
 		}
 	}
 	return &sessionView{identity: link.Identity{Incarnation: incarnation}}
+}
+
+// hasDropped reports whether the session that id names has ended. A replica that lags has not reached
+// its creation and cannot tell by the time. Nor can one whose time is behind after a rollback.
+func (v *demuxView) hasDropped(id link.Identity) bool {
+	if id.SessionID == 0 || id == v.findSession(id.Incarnation).identity {
+		return false
+	}
+	return v.timeMs > id.SessionID || slices.Contains(v.refused, id)
 }
 
 // sumOtherGateways returns the totals of the live gateways with devices, other than incarnation.

@@ -142,8 +142,7 @@ func (r *Receiver) Poll(now time.Duration, demux *Demux, state link.ReplicaState
 	r.hasPacket, r.hasOriginal, r.hasGap, r.ackTime, r.ackedState = false, false, false, now, state
 	message := link.Ack{
 		Replica: state, Identity: session.identity, AcceptsShortHeader: r.identity.SessionID != 0,
-		// A replica that lags has not reached the session's creation and cannot tell.
-		IsForgotten: r.identity.SessionID != 0 && r.identity != session.identity && view.timeMs > r.identity.SessionID,
+		IsForgotten: view.hasDropped(r.identity),
 		Received:    r.received, ReceiveTime: r.receiveTime, AckDelay: now - r.receiveTime, ApplyDelay: r.applyDelay,
 		OutboxEnd: session.getOutboxEnd(),
 	}

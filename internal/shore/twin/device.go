@@ -24,6 +24,7 @@ type deviceState struct {
 	// heardMs is the traffic time of the owner's last message, and warnedMs that at which a
 	// former incarnation was last replaced or told so.
 	heardMs, warnedMs int64
+	refill            refillState
 	// revision is that of the last Directive to any incarnation.
 	revision           uint64
 	refusal            Refusal
@@ -149,7 +150,7 @@ func (d *deviceState) addSchema(channels *schema.Schema) bool {
 }
 
 func (d *deviceState) isOwner(incarnation uint64) bool {
-	return d.info != nil && d.owner.incarnation == incarnation
+	return incarnation != noIncarnation && d.owner.incarnation == incarnation
 }
 
 // findClaim returns the claim of the owner or of a former incarnation, or nil.

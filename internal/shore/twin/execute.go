@@ -134,7 +134,7 @@ func (s *Site) notifyDevices(streams []Stream) {
 	}
 	slices.Sort(names)
 	for _, name := range slices.Compact(names) {
-		if device := s.deviceByName[name]; device.info != nil {
+		if device := s.deviceByName[name]; device.owner.incarnation != noIncarnation {
 			s.sendControls(device)
 		}
 	}

@@ -74,7 +74,9 @@ func (w *worker) applyLiveRow(device *deviceState, priority schema.Priority, row
 			continue
 		}
 		current := &target.values[column]
-		if timeMs <= current.AsOfMs {
+		// After a rollback the device supplies its latest sample again, which the summary can hold already.
+		isRestated := timeMs == current.AsOfMs && current.Quality == schema.Absent
+		if timeMs <= current.AsOfMs && !isRestated {
 			qualities[column], values[column], bounds[column] = schema.Absent, 0, 0
 			lateCount++
 			continue
@@ -82,6 +84,9 @@ func (w *worker) applyLiveRow(device *deviceState, priority schema.Priority, row
 		liveCount++
 		current.Value, current.Bound, current.Quality = values[column], bounds[column], quality
 		current.AsOfMs, current.OriginMs = timeMs, originMs
+		if isRestated {
+			continue
+		}
 		summary := &target.summaries[column]
 		if summary.EndsBefore(rollupStartMs) {
 			w.writer.WriteRollup(device.name, channels[column].Name, summary)

@@ -81,6 +81,8 @@ func (s *Site) applyControl(device *deviceState, index int) {
 		if control.FromMs <= control.ToMs {
 			s.workers[0].writer.WriteLostRange(device.name, control.FromMs, control.ToMs)
 		}
+	case *protocol.Checkpoint:
+		s.applyCheckpoint(device, message.Segment.Incarnation, *control)
 	default:
 		s.counters.MalformedMessages++
 		s.refuseIncarnation(device, message.Segment.Incarnation, err.Error())
@@ -91,6 +93,9 @@ func (s *Site) applyControl(device *deviceState, index int) {
 func (s *Site) registerClaim(device *deviceState, claimant claim, index int) {
 	if device.waiting != nil && device.waiting.incarnation == claimant.incarnation {
 		device.waiting = nil
+	}
+	if s.refuseOtherEpoch(device, &claimant) {
+		return
 	}
 	channels := s.schemas[claimant.SchemaHash]
 	switch {
@@ -119,8 +124,8 @@ func describeNameConflict(name string) string {
 // isClaimable reports whether claimant is the owner, is its restart, or may replace it because
 // it has been silent for longer than any of its streams stays fresh.
 func (d *deviceState) isClaimable(claimant claim, trafficMs int64) bool {
-	if d.info == nil || d.isOwner(claimant.incarnation) ||
-		claimant.InstallationID == d.owner.InstallationID && claimant.BootCount > d.owner.BootCount {
+	isLater := claimant.BootCount > d.owner.BootCount || d.owner.incarnation == noIncarnation
+	if d.info == nil || d.isOwner(claimant.incarnation) || claimant.InstallationID == d.owner.InstallationID && isLater {
 		return true
 	}
 	timeout := maxClaimTimeout
@@ -136,7 +141,7 @@ func (s *Site) acceptClaim(device *deviceState, claimant claim, channels *schema
 	s.workers[0].applyQueue(device)
 	if !device.isOwner(claimant.incarnation) {
 		device.former = slices.DeleteFunc(device.former, func(old claim) bool { return old.incarnation == claimant.incarnation })
-		if device.info != nil {
+		if device.owner.incarnation != noIncarnation {
 			device.former = append(device.former[max(len(device.former)+1-maxFormerCount, 0):], device.owner)
 		}
 		for priority := range device.lanes {
@@ -231,5 +236,6 @@ func (s *Site) refuseIncarnation(device *deviceState, incarnation uint64, reason
 func (s *Site) sendDirective(device *deviceState, incarnation uint64, directive protocol.Directive) {
 	device.revision++
 	directive.Revision = device.revision
+	s.describeEpoch(device, &directive)
 	s.entry.output.Replies = append(s.entry.output.Replies, protocol.Reply{Device: device.name, Incarnation: incarnation, Payload: directive.Append(nil)})
 }

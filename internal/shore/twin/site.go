@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/store"
 	"twinsync.example/twinsync/internal/shore/twin/history"
@@ -48,6 +49,7 @@ type Options struct {
 
 // state is what a snapshot holds.
 type state struct {
+	epoch  protocol.Epoch
 	index  uint64
 	timeMs int64
 	// uptimeMs advances with cluster time, but not across its steps or the cluster's downtime.
@@ -179,6 +181,7 @@ func (s *Site) startEntry(input Input) {
 	previousUptimeMs := s.uptimeMs
 	s.uptimeMs += min(max(input.TimeMs-s.timeMs, 0), maxUptimeStepMs)
 	s.index, s.timeMs = input.Index, max(s.timeMs, input.TimeMs)
+	s.startEpoch(&input)
 	if len(input.Messages) > 0 {
 		s.trafficMs += min(s.uptimeMs-s.lastTrafficUptimeMs, maxTrafficStepMs)
 		s.lastTrafficUptimeMs = s.uptimeMs

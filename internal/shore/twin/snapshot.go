@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	snapshotVersion = 1
+	// A snapshot of versionWithoutEpoch can be in a data directory or a backup.
+	snapshotVersion, versionWithoutEpoch = 2, 1
 	// recordHeaderSize is the size of a record's little-endian length.
 	recordHeaderSize = 4
 )
@@ -73,9 +74,10 @@ func (s *Site) Restore(source io.Reader) error {
 		return reader.Finish()
 	}
 	restored, deviceCount := newState(), 0
-	err := readRecord(func(reader *wire.Reader) { deviceCount = restored.readHeader(reader) })
+	var version uint8
+	err := readRecord(func(reader *wire.Reader) { version, deviceCount = restored.readHeader(reader) })
 	for ; deviceCount > 0 && err == nil; deviceCount-- {
-		err = readRecord(restored.readDeviceState)
+		err = readRecord(func(reader *wire.Reader) { restored.readDeviceState(reader, version) })
 	}
 	if err == nil {
 		err = readRecord(restored.readControls)
@@ -91,7 +93,7 @@ func (s *Site) Restore(source io.Reader) error {
 }
 
 func (s *state) appendHeader(dst []byte) []byte {
-	dst = binary.AppendUvarint(append(dst, snapshotVersion), s.index)
+	dst = binary.AppendUvarint(wire.AppendUint64(append(dst, snapshotVersion), uint64(s.epoch)), s.index)
 	dst = appendTimes(dst, s.timeMs, s.uptimeMs, s.trafficMs, s.lastTrafficUptimeMs, s.retention.horizonMs)
 	dst = appendList(dst, s.retention.marks, func(dst []byte, mark retentionMark) []byte { return appendTimes(dst, mark.uptimeMs, mark.timeMs) })
 	for _, counter := range s.counters.listFields() {
@@ -102,8 +104,15 @@ func (s *state) appendHeader(dst []byte) []byte {
 	return binary.AppendUvarint(binary.AppendUvarint(dst, uint64(s.nextDeviceID)), uint64(len(s.devices)))
 }
 
-func (s *state) readHeader(reader *wire.Reader) (deviceCount int) {
-	reader.ExpectVersion("twin snapshot", snapshotVersion)
+func (s *state) readHeader(reader *wire.Reader) (version uint8, deviceCount int) {
+	switch version = reader.ReadUint8(); version {
+	case snapshotVersion:
+		s.epoch = protocol.Epoch(reader.ReadUint64())
+	case versionWithoutEpoch:
+	default:
+		reader.Fail(fmt.Errorf("twin snapshot version %d is not supported: this build reads versions %d to %d",
+			version, versionWithoutEpoch, snapshotVersion))
+	}
 	s.index = reader.ReadUvarint()
 	readTimes(reader, &s.timeMs, &s.uptimeMs, &s.trafficMs, &s.lastTrafficUptimeMs, &s.retention.horizonMs)
 	s.retention.marks = readList(reader, func(reader *wire.Reader) retentionMark {
@@ -121,7 +130,7 @@ func (s *state) readHeader(reader *wire.Reader) (deviceCount int) {
 		s.schemas[channels.Hash] = channels
 	})
 	s.nextDeviceID = reader.ReadUvarint32()
-	return int(reader.ReadUvarintMax(maxDeviceCount))
+	return version, int(reader.ReadUvarintMax(maxDeviceCount))
 }
 
 // appendControls appends the gateway reports, the leases and the command results.

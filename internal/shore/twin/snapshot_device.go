@@ -79,6 +79,7 @@ func (d *deviceState) appendState(dst []byte) []byte {
 	dst = appendList(wire.AppendString(dst, d.name), d.schemas, appendSchemaHash)
 	dst = appendTimes(wire.AppendString(dst, d.refusal.Reason), d.refusal.TimeMs, d.askedMs, d.heardMs, d.warnedMs)
 	dst = wire.AppendBool(wire.AppendUint64(binary.AppendUvarint(dst, d.revision), d.refusedIncarnation), d.isAsked)
+	dst = d.refill.appendState(dst)
 	if dst = wire.AppendBool(dst, d.waiting != nil); d.waiting != nil {
 		dst = appendClaim(dst, *d.waiting)
 	}
@@ -96,13 +97,16 @@ func (d *deviceState) appendState(dst []byte) []byte {
 }
 
 // readDeviceState adds the device of a snapshot record.
-func (s *state) readDeviceState(reader *wire.Reader) {
+func (s *state) readDeviceState(reader *wire.Reader, version uint8) {
 	d := newDeviceState(reader.ReadString())
 	s.addDevice(d)
 	d.schemas = readList(reader, func(reader *wire.Reader) *schema.Schema { return readSchemaHash(reader, s.schemas) })
 	d.refusal = Refusal{Device: d.name, Reason: reader.ReadString()}
 	readTimes(reader, &d.refusal.TimeMs, &d.askedMs, &d.heardMs, &d.warnedMs)
 	d.revision, d.refusedIncarnation, d.isAsked = reader.ReadUvarint(), reader.ReadUint64(), reader.ReadBool()
+	if version != versionWithoutEpoch {
+		d.refill = readRefillState(reader)
+	}
 	if reader.ReadBool() {
 		d.waiting = new(readClaim(reader))
 	}
@@ -127,6 +131,7 @@ func (s *state) readDeviceState(reader *wire.Reader) {
 	d.segments = readList(reader, func(reader *wire.Reader) *segment { return readSegment(reader, d.schemas) })
 }
 
+// appendClaim leaves out Epoch, which is checked before a claim is stored.
 func appendClaim(dst []byte, c claim) []byte {
 	dst = wire.AppendUint64(append(dst, c.CodecVersion), c.InstallationID)
 	return wire.AppendUint64(append(binary.AppendUvarint(dst, c.BootCount), c.SchemaHash[:]...), c.incarnation)

@@ -42,6 +42,7 @@ type Gateway struct {
 
 // Status summarizes a site.
 type Status struct {
+	Epoch  protocol.Epoch
 	Index  uint64
 	TimeMs int64
 	Counters
@@ -94,7 +95,7 @@ func (s *Site) GetStatus() Status {
 	s.stateMutex.Lock()
 	defer s.stateMutex.Unlock()
 	status := Status{
-		Index: s.index, TimeMs: s.timeMs, Counters: s.counters, LocalRepairs: s.localRepairs,
+		Epoch: s.epoch, Index: s.index, TimeMs: s.timeMs, Counters: s.counters, LocalRepairs: s.localRepairs,
 		HorizonMs: s.retention.horizonMs, Gateways: slices.Clone(s.gateways),
 	}
 	for _, device := range s.devices {

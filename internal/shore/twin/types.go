@@ -10,8 +10,12 @@ type Input struct {
 	// Index rises with every Input; it may skip numbers.
 	Index uint64
 	// TimeMs is cluster time. It never decreases.
-	TimeMs   int64
-	Messages []protocol.Message
+	TimeMs int64
+	// Epoch is that of the entry, or 0 if the entry states none. IsRollback means that the epoch
+	// started from a state that can lack acknowledged entries.
+	Epoch      protocol.Epoch
+	IsRollback bool
+	Messages   []protocol.Message
 	// Commands holds encoded Commands.
 	Commands [][]byte
 	// Gateways holds the reports that arrived in this entry, not those of earlier entries.
@@ -33,7 +37,8 @@ type Device struct {
 	Schema *schema.Schema
 }
 
-// Value is the live value of a stream. Its Quality is Absent until the first sample is saved.
+// Value is the live value of a stream. Its Quality is Absent until a sample is saved in this epoch, and then
+// no other field has a meaning.
 type Value struct {
 	Value schema.Value
 	Bound float64

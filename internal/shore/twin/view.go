@@ -4,11 +4,13 @@ import (
 	"slices"
 	"strings"
 
+	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 )
 
 // View holds the live values as of one log entry.
 type View struct {
+	epoch  protocol.Epoch
 	index  uint64
 	timeMs int64
 	// devices is ordered by name. It is replaced, never modified.
@@ -33,6 +35,9 @@ func (s *Site) View(read func(*View)) {
 
 // Index returns the index of the last applied entry. ReadBatches continues from it.
 func (v *View) Index() uint64 { return v.index }
+
+// Epoch returns the epoch of the last applied entry. Index has no meaning in another.
+func (v *View) Epoch() protocol.Epoch { return v.epoch }
 
 // TimeMs returns the cluster time of the last applied entry.
 func (v *View) TimeMs() int64 { return v.timeMs }
@@ -92,8 +97,9 @@ func (v *View) ListStandingAnnouncements(device *Device) (announcements []Announ
 }
 
 // update copies the changed lanes of devices.
-func (v *View) update(index uint64, timeMs int64, devices []*deviceState) {
-	v.index, v.timeMs = index, timeMs
+func (v *View) update(source *state, devices []*deviceState) {
+	v.epoch = source.epoch
+	v.index, v.timeMs = source.index, source.timeMs
 	hasNewDevice := false
 	for index, device := range devices {
 		devices[min(index+prefetchDistance, len(devices)-1)].prefetchPublished()
@@ -125,7 +131,7 @@ func (v *View) update(index uint64, timeMs int64, devices []*deviceState) {
 func (s *Site) publishBatch(batch *Batch) {
 	s.viewMutex.Lock()
 	defer s.viewMutex.Unlock()
-	s.view.update(s.index, s.timeMs, s.entry.touched)
+	s.view.update(&s.state, s.entry.touched)
 	s.ring.push(batch)
 }
 
@@ -134,6 +140,6 @@ func (s *Site) resetView() {
 	s.viewMutex.Lock()
 	defer s.viewMutex.Unlock()
 	s.view = View{byName: map[string]*deviceView{}}
-	s.view.update(s.index, s.timeMs, s.devices)
+	s.view.update(&s.state, s.devices)
 	s.ring.reset(s.index)
 }

@@ -1,0 +1,138 @@
+package twin
+
+import (
+	"slices"
+
+	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// noIncarnation is the owner's incarnation from a rollback until the device has registered again.
+const noIncarnation = 0
+
+// refillState is what the twin holds of a device's spool.
+type refillState struct {
+	checkpoint protocol.Checkpoint
+	// isInherited means that checkpoint is from before the last rollback.
+	isInherited bool
+}
+
+// GetEpoch returns the epoch of the last applied entry.
+func (s *Site) GetEpoch() (epoch protocol.Epoch) {
+	s.View(func(view *View) { epoch = view.epoch })
+	return epoch
+}
+
+// startEpoch adopts the epoch of the entry. After a rollback it keeps history, channel lists and
+// guards, and ends everything that devices or clients can have seen in a later state.
+func (s *Site) startEpoch(input *Input) {
+	if input.Epoch == 0 || input.Epoch == s.epoch {
+		return
+	}
+	s.epoch = input.Epoch
+	if !input.IsRollback {
+		return
+	}
+	s.gateways = nil
+	for _, device := range s.devices {
+		s.workers[0].resetDevice(device)
+		s.markTouched(device)
+	}
+	for _, lease := range s.leases {
+		s.endLease(lease, LeaseRevoked)
+	}
+}
+
+// resetDevice forgets the device's incarnations and live values.
+func (w *worker) resetDevice(device *deviceState) {
+	device.waiting, device.isAsked = nil, false
+	if device.info == nil {
+		return
+	}
+	for _, target := range slices.Backward(device.segments) {
+		w.removeSegment(device, target)
+	}
+	// The owner's installation keeps its precedence over another device with the name.
+	device.owner.incarnation, device.heardMs = noIncarnation, w.site.trafficMs
+	device.former = nil
+	device.refill.isInherited = true
+	if device.refill.checkpoint == (protocol.Checkpoint{}) {
+		device.refill.checkpoint.TimeMs = device.getOldestLaneTime()
+	}
+	for priority := range device.lanes {
+		device.lanes[priority].clearValues()
+	}
+	for name, stream := range device.retired {
+		stream.value = Value{AsOfMs: stream.value.AsOfMs}
+		device.retired[name] = stream
+	}
+}
+
+// getOldestLaneTime returns the time up to which every lane with data has live samples, or 0.
+func (d *deviceState) getOldestLaneTime() (timeMs int64) {
+	for priority := range d.lanes {
+		if newestMs := d.lanes[priority].newestMs; newestMs != 0 && (timeMs == 0 || newestMs < timeMs) {
+			timeMs = newestMs
+		}
+	}
+	return timeMs
+}
+
+// clearValues makes the lane's values Absent, with their as-of times as lower limits, and its guards pending.
+func (l *lane) clearValues() {
+	for column := range l.values {
+		l.values[column] = Value{AsOfMs: l.values[column].AsOfMs}
+	}
+	// Published views share overrides. The lease bounds stay until a frame announces their end.
+	var leased []schema.Override
+	for _, override := range l.overrides {
+		if override.LeaseBound > 0 {
+			leased = append(leased, schema.Override{Channel: override.Channel, LeaseBound: override.LeaseBound})
+		}
+	}
+	l.overrides, l.isChanged = leased, true
+}
+
+// refuseOtherEpoch answers a registration that names another epoch, and reports whether it did.
+func (s *Site) refuseOtherEpoch(device *deviceState, registration *claim) bool {
+	if registration.Epoch == 0 || registration.Epoch == s.epoch {
+		return false
+	}
+	if device.isOwner(registration.incarnation) {
+		// It registered without an epoch, and has learned one from another cluster since.
+		s.workers[0].resetDevice(device)
+		s.markTouched(device)
+	}
+	s.sendDirective(device, registration.incarnation, protocol.Directive{Admission: protocol.OtherEpoch})
+	return true
+}
+
+// describeEpoch completes a directive to the device.
+func (s *Site) describeEpoch(device *deviceState, directive *protocol.Directive) {
+	directive.Epoch = s.epoch
+	if device.refill.isInherited || directive.Admission == protocol.OtherEpoch {
+		directive.Checkpoint = device.refill.checkpoint
+	}
+}
+
+// applyCheckpoint ignores all but the owner, whose acknowledgements are of this epoch. An older
+// checkpoint can replace a newer one, since it is still true.
+func (s *Site) applyCheckpoint(device *deviceState, incarnation uint64, checkpoint protocol.Checkpoint) {
+	if !device.isOwner(incarnation) {
+		return
+	}
+	checkpoint.InstallationID = device.owner.InstallationID
+	if checkpoint.TimeMs == 0 {
+		checkpoint.TimeMs = s.timeMs
+	}
+	device.refill = refillState{checkpoint: checkpoint}
+}
+
+func (r *refillState) appendState(dst []byte) []byte {
+	return wire.AppendBool(r.checkpoint.AppendFields(dst), r.isInherited)
+}
+
+func readRefillState(reader *wire.Reader) refillState {
+	return refillState{checkpoint: protocol.ReadCheckpoint(reader), isInherited: reader.ReadBool()}
+}

@@ -1,0 +1,72 @@
+package twin
+
+import (
+	"testing"
+
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+const firstEpoch, secondEpoch protocol.Epoch = 0xa, 0xb
+
+func TestNothingOfADeviceCrossesARollback(t *testing.T) {
+	f := newFixture(t, Options{})
+	f.applyInput(Input{Epoch: firstEpoch})
+	device := f.addDevice("a")
+	live := device.startSegment(schema.High, false)
+	f.runLive(live, 5000)
+	lastMs := f.getValue("a", "speed").AsOfMs
+	checkpoint := protocol.Checkpoint{InstallationID: 7, Series: 3, EndIndex: 40, TimeMs: startMs + 3900}
+	f.save(device.encodeControl(&checkpoint))
+
+	f.applyInput(Input{Epoch: secondEpoch, IsRollback: true})
+	f.restoreSnapshot(f.takeSnapshot())
+	expect.Equal(t, "quality", f.getValue("a", "speed").Quality, schema.Absent)
+	f.expectCompleteHistory(startMs, startMs+5000, 0.02)
+	keyframe := device.startSegment(schema.High, false).encodeTimes(f.nowMs)
+	expect.Equal(t, "rejected frames of the old incarnation", len(f.apply(live.encodeTimes(f.nowMs), keyframe).Rejected), 2)
+	f.save(device.encodeControl(&protocol.Checkpoint{Series: 3, EndIndex: 90, TimeMs: f.nowMs}))
+	device.register.Epoch = firstEpoch
+	directive := f.register(device)
+	expect.Equal(t, "directive", directive, protocol.Directive{
+		Revision: directive.Revision, Admission: protocol.OtherEpoch, Epoch: secondEpoch, Checkpoint: checkpoint,
+	})
+
+	duplicate := newTestDevice(t, "a", newTestChannels())
+	duplicate.incarnation, duplicate.register.InstallationID = 50, 8
+	expect.Equal(t, "admission of another installation", f.register(duplicate).Admission, protocol.Refused)
+	device.incarnation, device.register.Epoch = 2, secondEpoch
+	expect.Equal(t, "admission", f.register(device).Admission, protocol.Accepted)
+	live = device.startSegment(schema.High, false)
+	f.save(live.encodeTimes(lastMs - tickMs))
+	expect.Equal(t, "quality after an older sample", f.getValue("a", "speed").Quality, schema.Absent)
+	f.save(live.encodeTimes(lastMs))
+	value := f.getValue("a", "speed")
+	expect.Equal(t, "restated sample", []any{value.Quality, value.AsOfMs}, []any{schema.Good, lastMs})
+}
+
+func TestRollbackEndsLeasesAndMakesGuardsPending(t *testing.T) {
+	f := newFixture(t, Options{})
+	live := f.addDevice("a").startSegment(schema.High, false)
+	streams := []Stream{{"a", "speed"}}
+	f.site.changeGuards(streams, 12, true)
+	f.site.addLease(&Lease{ID: "lease", Streams: streams, Bound: 0.01, ExpiryMs: startMs + hourMs})
+	live.parameters.Overrides = []schema.Override{{LeaseBound: 0.01, Guards: []float64{12}}}
+	f.runLive(live, 1000)
+	expect.Equal(t, "guard is applied", f.site.ListGuards()[0].Applied, true)
+	f.applyInput(Input{Epoch: secondEpoch, IsRollback: true})
+	expect.Equal(t, "guard is applied", f.site.ListGuards()[0].Applied, false)
+	expect.Equal(t, "lease state", f.site.ListLeases()[0].State, LeaseRevoked)
+}
+
+// The log of an upgraded twin starts with entries that state no epoch.
+func TestFirstEpochWithoutARollbackKeepsLiveValues(t *testing.T) {
+	f := newFixture(t, Options{})
+	live := f.addDevice("a").startSegment(schema.High, false)
+	f.runLive(live, 1000)
+	f.applyInput(Input{Epoch: firstEpoch})
+	expect.Equal(t, "epoch", f.site.GetEpoch(), firstEpoch)
+	expect.Equal(t, "quality", f.getValue("a", "speed").Quality, schema.Good)
+	f.runLive(live, 1000)
+}
