@@ -50,17 +50,23 @@ type Machine struct {
 
 // NewMachine returns the state machine of a site without data.
 func NewMachine(site string, storage store.Store, options twin.Options, logger *slog.Logger) *Machine {
-	return &Machine{Demux: receive.NewDemux(), Twin: twin.New(site, storage, options), logger: logger.With("site", site)}
+	return &Machine{
+		Demux: receive.NewDemux(), Twin: twin.New(site, storage, options), logger: logger.With("site", site),
+	}
 }
 
 // Apply implements cluster.StateMachine.
 func (m *Machine) Apply(entry cluster.Entry) error {
 	input := twin.Input{
-		Index: entry.Index, TimeMs: entry.TimeMs, Epoch: protocol.Epoch(entry.Epoch.ID), IsRollback: entry.Epoch.IsRollback,
-		Messages: m.messages[:0],
+		Index:      entry.Index,
+		TimeMs:     entry.TimeMs,
+		Epoch:      protocol.Epoch(entry.Epoch.ID),
+		IsRollback: entry.Epoch.IsRollback,
+		Messages:   m.messages[:0],
 	}
 	if input.IsRollback && input.Epoch != m.Twin.GetEpoch() {
-		m.logger.Warn("starting a new epoch; devices will send again what it lacks", "epoch", input.Epoch, "index", entry.Index)
+		m.logger.Warn("starting a new epoch; devices will send again what it lacks", "epoch", input.Epoch,
+			"index", entry.Index)
 		m.Demux.DropSessions()
 	}
 	for _, command := range entry.Commands {

@@ -25,7 +25,8 @@ func TestNothingOfADeviceCrossesARollback(t *testing.T) {
 	expect.Equal(t, "quality", f.getValue("a", "speed").Quality, schema.Absent)
 	f.expectCompleteHistory(startMs, startMs+5000, 0.02)
 	keyframe := device.startSegment(schema.High, false).encodeTimes(f.nowMs)
-	expect.Equal(t, "rejected frames of the old incarnation", len(f.apply(live.encodeTimes(f.nowMs), keyframe).Rejected), 2)
+	expect.Equal(t, "rejected frames of the old incarnation",
+		len(f.apply(live.encodeTimes(f.nowMs), keyframe).Rejected), 2)
 	f.save(device.encodeControl(&protocol.Checkpoint{Series: 3, EndIndex: 90, TimeMs: f.nowMs}))
 	device.register.Epoch = firstEpoch
 	directive := f.register(device)

@@ -162,7 +162,7 @@ func TestWindowsStayRightUnderBackfillAndDuplicates(t *testing.T) {
 		func() { f.advance(1_100_000); live.parameters.Level = 0; f.runLive(live, 100_000) },
 		func() { f.save(backfill.encodeRange(startMs+650_000, startMs+1_500_000)...) },
 		func() { f.save(backfill.encodeRange(startMs+1_500_000, f.nowMs)...) },
-		// Live samples enter a window that was rebuilt, before and after the backfill segment is parked.
+		// Live samples enter a window that was rebuilt, before and after the backfill decoder is released.
 		func() { f.runLive(live, 5000) },
 		func() { f.runLive(live, 50_000) },
 		func() { f.runLive(live, 100_000) },

@@ -97,8 +97,8 @@ func TestIdleSegmentsExpireButLiveOnesStay(t *testing.T) {
 	device := f.addDevice("a")
 	live, backfill := device.startSegment(schema.High, false), device.startSegment(schema.High, true)
 	f.save(live.encodeTimes(startMs), backfill.encodeTimes(startMs-300))
-	f.advance(parkTimeoutMs + sweepIntervalMs)
-	expect.Equal(t, "decoders after the park timeout", f.site.GetStatus().DecoderCount, 1)
+	f.advance(decoderTimeoutMs + sweepIntervalMs)
+	expect.Equal(t, "decoders after the decoder timeout", f.site.GetStatus().DecoderCount, 1)
 	f.save(backfill.encodeTimes(startMs-200), backfill.encodeTimes(startMs-100))
 	expect.Equal(t, "local repairs", f.site.GetStatus().LocalRepairs, 0)
 
@@ -168,8 +168,8 @@ func TestStoreWriteErrorIsReturned(t *testing.T) {
 	}
 }
 
-// One worker parks the segments, and others rebuild them from the Store in the same entry.
-func TestSegmentsContinueInTheEntryThatParksThem(t *testing.T) {
+// One worker releases the decoders, and others rebuild them from the Store in the same entry.
+func TestSegmentsContinueInTheEntryThatReleasesTheirDecoders(t *testing.T) {
 	f := newFixture(t, Options{Parallelism: 8})
 	for round := range 10 {
 		var frames []protocol.Message
@@ -178,7 +178,7 @@ func TestSegmentsContinueInTheEntryThatParksThem(t *testing.T) {
 			f.save(backfill.encodeTimes(startMs - hourMs))
 			frames = append(frames, backfill.encodeRange(startMs-60_000, startMs)...)
 		}
-		f.nowMs += parkTimeoutMs
+		f.nowMs += decoderTimeoutMs
 		f.save(frames...)
 	}
 }

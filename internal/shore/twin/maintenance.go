@@ -14,7 +14,7 @@ import (
 const (
 	// retentionMarkCount is how many steps the horizon takes per retention period.
 	retentionMarkCount = 64
-	// deletionDelayMs is the uptime for which a closed span is kept whatever its age. A parked
+	// deletionDelayMs is the uptime for which a closed span is kept whatever its age. An idle
 	// segment needs it, also when the log is applied again after a restart.
 	deletionDelayMs     = 6 * segmentTimeoutMs
 	maintenanceInterval = 30 * time.Second

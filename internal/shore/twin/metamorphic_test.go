@@ -70,8 +70,8 @@ func generateLog(t testing.TB, seed uint64) (log []Input) {
 				backfill := device.startSegment(schema.High, true)
 				frames := backfill.encodeRange(fromMs, fromMs+60_000)
 				input.Messages, late = append(input.Messages, frames[:5]...), append(late, frames[3:]...)
-				// The segment continues after a pause, around its park timeout.
-				resumeMs := nowMs + 5000*random.Int64N(4) + parkTimeoutMs - 5000
+				// The segment continues after a pause, around its decoder timeout.
+				resumeMs := nowMs + 5000*random.Int64N(4) + decoderTimeoutMs - 5000
 				delayed[resumeMs] = append(delayed[resumeMs], backfill.encodeRange(fromMs+60_000, fromMs+70_000)...)
 			case 7:
 				segment.encoder.InjectDivergence()

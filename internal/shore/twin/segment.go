@@ -15,8 +15,8 @@ import (
 // Limits on segments other than the lanes' live ones, which stay through any outage or shedding.
 // The times are uptime.
 const (
-	// parkTimeoutMs is the idle time after which a segment's decoder is freed.
-	parkTimeoutMs = 20_000
+	// decoderTimeoutMs is the idle time after which a segment's decoder is freed.
+	decoderTimeoutMs = 20_000
 	// segmentTimeoutMs is the idle time after which a segment is forgotten, and cannot continue.
 	segmentTimeoutMs = 10 * 60_000
 	maxSegmentCount  = 32
@@ -29,7 +29,7 @@ type segment struct {
 	nextSequence uint64
 	// activeMs is the uptime of its last saved frame.
 	activeMs int64
-	// span holds the newest frames. If decoder is nil the segment is parked: span is closed, and
+	// span holds the newest frames. If decoder is nil the segment is idle: span is closed, and
 	// the next frame rebuilds the decoder from it.
 	span    history.Span
 	decoder *codec.Decoder
@@ -163,7 +163,7 @@ func (w *worker) startSegment(device *deviceState, message *protocol.Message, sp
 	return started, keyframe
 }
 
-// retireSegments parks the segments that started succeeds, and forgets the least recently active
+// retireSegments releases the decoders of the segments that started succeeds, and forgets the least recently active
 // segment of a device that has too many.
 func (w *worker) retireSegments(device *deviceState, started *segment) {
 	var oldest *segment
@@ -172,7 +172,7 @@ func (w *worker) retireSegments(device *deviceState, started *segment) {
 			continue
 		}
 		if other.span.IsBackfill == started.span.IsBackfill && other.span.Priority == started.span.Priority {
-			w.parkSegment(device, other)
+			w.releaseDecoder(device, other)
 		}
 		if oldest == nil || other.activeMs < oldest.activeMs {
 			oldest = other
@@ -234,7 +234,7 @@ func (w *worker) closeSpan(device *deviceState, span *history.Span) {
 	}
 }
 
-func (w *worker) parkSegment(device *deviceState, target *segment) {
+func (w *worker) releaseDecoder(device *deviceState, target *segment) {
 	if target.decoder != nil {
 		w.closeSpan(device, &target.span)
 		target.decoder, target.getCapturedState = nil, nil
@@ -246,17 +246,17 @@ func (w *worker) removeSegment(device *deviceState, target *segment) {
 	if device.isLive(target) {
 		device.lanes[target.span.Priority].minSegment = uint64(target.number) + 1
 	}
-	w.parkSegment(device, target)
+	w.releaseDecoder(device, target)
 	device.segments = slices.DeleteFunc(device.segments, func(other *segment) bool { return other == target })
 }
 
-// expireSegments parks and then forgets the device's idle segments.
+// expireSegments releases the decoders of the device's idle segments, and later forgets the segments.
 func (w *worker) expireSegments(device *deviceState) {
 	for _, target := range slices.Backward(device.segments) {
 		switch idleMs := w.site.uptimeMs - target.activeMs; {
-		case idleMs < parkTimeoutMs || device.isLive(target):
+		case idleMs < decoderTimeoutMs || device.isLive(target):
 		case idleMs < segmentTimeoutMs:
-			w.parkSegment(device, target)
+			w.releaseDecoder(device, target)
 		default:
 			w.removeSegment(device, target)
 		}

@@ -31,8 +31,12 @@ func (s *Site) Snapshot() (func(io.Writer) error, error) {
 	if s.err != nil {
 		return nil, s.err
 	}
-	header, controls, devices := s.appendHeader(nil), s.appendControls(nil), make([]deviceCapture, len(s.devices))
-	s.runParallel(len(s.devices), len(s.workers), func(w *worker, index int) { devices[index] = w.captureDevice(s.devices[index]) })
+	header := s.appendHeader(nil)
+	controls := s.appendControls(nil)
+	devices := make([]deviceCapture, len(s.devices))
+	s.runParallel(len(s.devices), len(s.workers), func(w *worker, index int) {
+		devices[index] = w.captureDevice(s.devices[index])
+	})
 	return func(writer io.Writer) error {
 		err := writeRecord(writer, header)
 		for index := 0; index < len(devices) && err == nil; index++ {
@@ -66,7 +70,8 @@ func (s *Site) Restore(source io.Reader) error {
 			return err
 		}
 		// The buffer grows with the bytes that arrive, not with the stated length.
-		if _, err := io.CopyN(&buffer, source, int64(binary.LittleEndian.Uint32(buffer.Next(recordHeaderSize)))); err != nil {
+		if _, err := io.CopyN(&buffer, source,
+			int64(binary.LittleEndian.Uint32(buffer.Next(recordHeaderSize)))); err != nil {
 			return err
 		}
 		reader := wire.NewReader(buffer.Bytes())
@@ -95,12 +100,16 @@ func (s *Site) Restore(source io.Reader) error {
 func (s *state) appendHeader(dst []byte) []byte {
 	dst = binary.AppendUvarint(wire.AppendUint64(append(dst, snapshotVersion), uint64(s.epoch)), s.index)
 	dst = appendTimes(dst, s.timeMs, s.uptimeMs, s.trafficMs, s.lastTrafficUptimeMs, s.retention.horizonMs)
-	dst = appendList(dst, s.retention.marks, func(dst []byte, mark retentionMark) []byte { return appendTimes(dst, mark.uptimeMs, mark.timeMs) })
+	dst = appendList(dst, s.retention.marks, func(dst []byte, mark retentionMark) []byte {
+		return appendTimes(dst, mark.uptimeMs, mark.timeMs)
+	})
 	for _, counter := range s.counters.listFields() {
 		dst = binary.AppendUvarint(dst, *counter)
 	}
 	hashes := slices.SortedFunc(maps.Keys(s.schemas), func(a, b schema.Hash) int { return bytes.Compare(a[:], b[:]) })
-	dst = appendList(dst, hashes, func(dst []byte, hash schema.Hash) []byte { return wire.AppendBytes(dst, s.schemas[hash].Append(nil)) })
+	dst = appendList(dst, hashes, func(dst []byte, hash schema.Hash) []byte {
+		return wire.AppendBytes(dst, s.schemas[hash].Append(nil))
+	})
 	return binary.AppendUvarint(binary.AppendUvarint(dst, uint64(s.nextDeviceID)), uint64(len(s.devices)))
 }
 
@@ -135,7 +144,9 @@ func (s *state) readHeader(reader *wire.Reader) (version uint8, deviceCount int)
 
 // appendControls appends the gateway reports, the leases and the command results.
 func (s *state) appendControls(dst []byte) []byte {
-	dst = appendList(dst, s.gateways, func(dst []byte, gateway Gateway) []byte { return appendTimes(gateway.Append(dst), gateway.ReceivedMs) })
+	dst = appendList(dst, s.gateways, func(dst []byte, gateway Gateway) []byte {
+		return appendTimes(gateway.Append(dst), gateway.ReceivedMs)
+	})
 	dst = appendList(dst, s.leases, func(dst []byte, lease *Lease) []byte {
 		dst = appendList(wire.AppendString(dst, lease.ID), lease.Streams, appendStream)
 		return append(appendTimes(wire.AppendFloat64(dst, lease.Bound), lease.ExpiryMs), byte(lease.State))
@@ -156,7 +167,9 @@ func (s *state) readControls(reader *wire.Reader) {
 			ID: reader.ReadString(), Streams: readList(reader, readStream), Bound: reader.ReadFloat64(),
 			ExpiryMs: reader.ReadVarint(), State: LeaseState(reader.ReadUvarintMax(uint64(LeaseRevoked))),
 		}
-		if slices.ContainsFunc(lease.Streams, func(stream Stream) bool { return s.deviceByName[stream.Device] == nil }) {
+		if slices.ContainsFunc(lease.Streams, func(stream Stream) bool {
+			return s.deviceByName[stream.Device] == nil
+		}) {
 			reader.Fail(errors.New("a lease names an unknown device"))
 			return
 		}
@@ -165,7 +178,10 @@ func (s *state) readControls(reader *wire.Reader) {
 	readEach(reader, func() {
 		s.results.add(
 			resultRecord{requestID: reader.ReadString(), timeMs: reader.ReadVarint()},
-			Result{Outcome: Outcome(reader.ReadUvarintMax(uint64(Exhausted))), Message: reader.ReadString(), ExpiryMs: reader.ReadVarint()},
+			Result{
+				Outcome: Outcome(reader.ReadUvarintMax(uint64(Exhausted))), Message: reader.ReadString(),
+				ExpiryMs: reader.ReadVarint(),
+			},
 		)
 	})
 }

@@ -21,7 +21,7 @@ type deviceCapture struct {
 
 type segmentCapture struct {
 	head []byte
-	// getDecoderState is nil if the segment is parked.
+	// getDecoderState is nil if the segment has no decoder.
 	getDecoderState func() []byte
 }
 
