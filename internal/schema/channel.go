@@ -81,6 +81,11 @@ type Channel struct {
 	// Period is the distance at which a circular quantity repeats, such as 360 for a direction.
 	// 0 selects the default of Unit, and NotPeriodic turns that default off. See GetPeriod.
 	Period float64
+	// IsCounter lets decimation skip the changes of an exact channel, which are otherwise all sent live.
+	IsCounter bool
+	// ForbidsDecimation keeps all channels of this priority from being decimated. Under overload they
+	// are shed instead.
+	ForbidsDecimation bool
 }
 
 // NotPeriodic is the Period of a channel that is not circular although its unit is degrees.

@@ -1,6 +1,6 @@
 package schema
 
-// Reason states why a lane's bound level or shedding state changed.
+// Reason states why a lane's bound level, decimation or shedding state changed.
 type Reason uint8
 
 // The reasons that announcements report.
@@ -32,9 +32,12 @@ type Override struct {
 type Parameters struct {
 	// Level selects every channel's bound; see Channel.BoundAt.
 	Level uint8
+	// Decimated means that samples before each channel's last one in this frame may be left to
+	// backfill. Those that Channel.IsEvent reports are not.
+	Decimated bool
 	// Shed means that the lane sends no live rows after this frame until a frame clears it.
 	Shed bool
-	// Reason and Decision identify the gateway decision that set Level and Shed.
+	// Reason and Decision identify the gateway decision that set Level, Decimated and Shed.
 	Reason   Reason
 	Decision uint16
 	// ClockErrorMs bounds the age of the frame's rows: a row with time t was sampled no earlier

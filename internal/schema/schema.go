@@ -14,11 +14,11 @@ import (
 // schema by the Hash of that encoding.
 const (
 	basicVersion = 1
-	// extendedVersion adds Channel.Period.
+	// extendedVersion adds Channel.Period, IsCounter and ForbidsDecimation.
 	extendedVersion = 2
 )
 
-func (c *Channel) needsExtendedVersion() bool { return c.Period != 0 }
+func (c *Channel) needsExtendedVersion() bool { return c.Period != 0 || c.IsCounter || c.ForbidsDecimation }
 
 // Hash identifies a schema by content. It is long enough that no device can construct a
 // collision with another device's schema.
@@ -84,6 +84,7 @@ func (s *Schema) Append(dst []byte) []byte {
 		dst = binary.AppendVarint(append(dst, byte(channel.Priority), byte(channel.Kind)), int64(channel.Interval))
 		if version == extendedVersion {
 			dst = wire.AppendFloat64(dst, channel.Period)
+			dst = wire.AppendBool(wire.AppendBool(dst, channel.IsCounter), channel.ForbidsDecimation)
 		}
 	}
 	return dst
@@ -106,6 +107,7 @@ func Parse(data []byte) (*Schema, error) {
 		}
 		if version == extendedVersion {
 			channels[index].Period = reader.ReadFloat64()
+			channels[index].IsCounter, channels[index].ForbidsDecimation = reader.ReadBool(), reader.ReadBool()
 		}
 	}
 	if err := reader.Finish(); err != nil {

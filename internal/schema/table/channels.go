@@ -86,7 +86,8 @@ func ReadChannelRows(path string) ([]ChannelRow, error) {
 }
 
 // ParseChannelRows parses a channel list. The columns channel, bound, max_bound and priority are
-// required; unit, type, interval and period are optional. name identifies input in errors.
+// required; unit, type, interval, period, counter and decimate are optional. name
+// identifies input in errors.
 func ParseChannelRows(input io.Reader, name string) ([]ChannelRow, error) {
 	reader, err := NewReader(NewLineReader(input), name, 2, "channel")
 	if err != nil {
@@ -160,7 +161,7 @@ func parseChannelRow(reader *Reader) (ChannelRow, error) {
 	case row.MaxBound < row.Bound:
 		return row, row.NewError("max_bound", fmt.Errorf("%v is less than bound %v", row.MaxBound, row.Bound))
 	}
-	if err := cmp.Or(row.parseType(), row.parseInterval(), row.parsePeriod()); err != nil {
+	if err := cmp.Or(row.parseType(), row.parseInterval(), row.parsePeriod(), row.parseDecimation()); err != nil {
 		return row, err
 	}
 	return row, row.NewError("", row.Validate())
