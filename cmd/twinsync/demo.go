@@ -3,6 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
+	"twinsync.example/twinsync/internal/base/duration"
 	"twinsync.example/twinsync/internal/lab/demo"
 	"twinsync.example/twinsync/internal/lab/devicehost"
 	"twinsync.example/twinsync/internal/lab/localcluster"
@@ -27,9 +28,11 @@ func newDemoCommand() *cobra.Command {
 func addClusterFlags(command *cobra.Command, options *localcluster.Options) {
 	addWorkloadFlags(command, &options.Workload)
 	flags := command.Flags()
-	flags.IntVar(&options.DevicesPerProcess, "devices-per-process", localcluster.DefaultDevicesPerProcess, "the most devices that share a process")
-	flags.StringVar(&options.DataDirectory, "data-dir", "", "keep data, logs and run.json here (default: a temporary directory)")
-	flags.DurationVar(&options.DeviceSyncInterval, "device-sync-interval", 0,
+	flags.IntVar(&options.DevicesPerProcess, "devices-per-process", localcluster.DefaultDevicesPerProcess,
+		"the most devices that share a process")
+	flags.StringVar(&options.DataDirectory, "data-dir", "",
+		"keep data, logs and run.json here (default: a temporary directory)")
+	flags.Var(duration.NewFlag(&options.DeviceSyncInterval, 0), "device-sync-interval",
 		"the time between a device's syncs (default: 900ms as in production, or 10ms per device if that is longer)")
 	addScenarioFlags(command, options)
 }

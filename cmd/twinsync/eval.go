@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"twinsync.example/twinsync/internal/base/duration"
 	"twinsync.example/twinsync/internal/lab/eval"
 	"twinsync.example/twinsync/internal/lab/workload"
 	"twinsync.example/twinsync/internal/schema"
@@ -44,9 +45,11 @@ func newEvalCommand() *cobra.Command {
 	flags := command.Flags()
 	for priority, interval := range options.FrameIntervals {
 		name := schema.Priority(priority).String()
-		flags.DurationVar(&options.FrameIntervals[priority], name+"-interval", interval, "time that a frame of a "+name+" lane covers")
+		flags.Var(duration.NewFlag(&options.FrameIntervals[priority], interval), name+"-interval",
+			"time that a frame of a "+name+" lane covers")
 	}
-	flags.DurationVar(&options.WidenAt, "widen-at", 0, "time until which the max_bound figures use the nominal bounds; peaks start there")
+	flags.Var(duration.NewFlag(&options.WidenAt, 0), "widen-at",
+		"time until which the max_bound figures use the nominal bounds; peaks start there")
 	flags.BoolVar(&options.SkipBaselines, "no-baselines", false, "measure the codec only")
 	flags.BoolVar(&isJSON, "json", false, "print JSON")
 	return command

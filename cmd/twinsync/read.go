@@ -16,6 +16,7 @@ import (
 
 	"twinsync.example/twinsync/client"
 	"twinsync.example/twinsync/internal/base/atomicfile"
+	"twinsync.example/twinsync/internal/base/duration"
 	"twinsync.example/twinsync/internal/consumer/console"
 	"twinsync.example/twinsync/internal/consumer/export"
 )
@@ -36,10 +37,14 @@ func attachReader(command *cobra.Command, run func(*reader) error) *cobra.Comman
 	var discovery client.Discovery
 	r := &reader{command: command}
 	flags := command.Flags()
-	flags.StringSliceVar(&discovery.URLs, "api", nil, "URLs of the shore nodes (default $TWINSYNC_API, or the running demo)")
-	flags.StringVar(&discovery.TokenFile, "token-file", "", "file with the API token (default $TWINSYNC_TOKEN_FILE, or the token in $TWINSYNC_TOKEN)")
-	flags.StringVar(&discovery.CAFile, "ca", "", "PEM file with the deployment's certificate authority (default $TWINSYNC_CA)")
-	flags.StringVar(&discovery.DemoDirectory, "data-dir", "", "data directory of the demo to read (default: the one started last)")
+	flags.StringSliceVar(&discovery.URLs, "api", nil,
+		"URLs of the shore nodes (default $TWINSYNC_API, or the running demo)")
+	flags.StringVar(&discovery.TokenFile, "token-file", "",
+		"file with the API token (default $TWINSYNC_TOKEN_FILE, or the token in $TWINSYNC_TOKEN)")
+	flags.StringVar(&discovery.CAFile, "ca", "",
+		"PEM file with the deployment's certificate authority (default $TWINSYNC_CA)")
+	flags.StringVar(&discovery.DemoDirectory, "data-dir", "",
+		"data directory of the demo to read (default: the one started last)")
 	flags.BoolVar(&r.isJSON, "json", false, "print one JSON object per line")
 	command.RunE = func(_ *cobra.Command, arguments []string) (err error) {
 		if r.options, err = discovery.FindOptions(); err != nil {
@@ -49,7 +54,9 @@ func attachReader(command *cobra.Command, run func(*reader) error) *cobra.Comman
 			return err
 		}
 		defer r.client.Close()
-		r.ctx, r.arguments, r.printer = command.Context(), arguments, console.NewPrinter(command.OutOrStdout(), r.isJSON)
+		r.ctx = command.Context()
+		r.arguments = arguments
+		r.printer = console.NewPrinter(command.OutOrStdout(), r.isJSON)
 		return cmp.Or(run(r), r.printer.Flush())
 	}
 	return command
@@ -73,7 +80,8 @@ func (r *reader) ignoreInterrupt(err error) error {
 
 func newGetCommand() *cobra.Command {
 	return attachReader(&cobra.Command{
-		Use: "get [PATTERN...]", Short: "Print current values with their bounds and ages", Example: "  twinsync get 'fenmark/wtg0001/*'",
+		Use: "get [PATTERN...]", Short: "Print current values with their bounds and ages",
+		Example: "  twinsync get 'fenmark/wtg0001/*'",
 	}, func(r *reader) error {
 		values, err := r.client.GetValues(r.ctx, r.getPatterns()...)
 		r.printer.PrintValues(values)
@@ -83,7 +91,8 @@ func newGetCommand() *cobra.Command {
 
 func newWatchCommand() *cobra.Command {
 	return attachReader(&cobra.Command{
-		Use: "watch [PATTERN...]", Short: "Print every sample and announcement until interrupted", Example: "  twinsync watch fenmark/wtg0001/rotor_speed",
+		Use: "watch [PATTERN...]", Short: "Print every sample and announcement until interrupted",
+		Example: "  twinsync watch fenmark/wtg0001/rotor_speed",
 	}, func(r *reader) error {
 		return r.ignoreInterrupt(r.printer.Watch(r.ctx, r.client.NewSubscription(r.getPatterns()...)))
 	})
@@ -128,7 +137,8 @@ func newAnnouncementsCommand() *cobra.Command {
 		return r.printer.PrintDecisions(r.ctx, r.client, query)
 	})
 	span.addTo(command, "")
-	command.Flags().BoolVar(&isPerLane, "lanes", false, "print every lane instead of one row per decision; a pattern or --json implies it")
+	command.Flags().BoolVar(&isPerLane, "lanes", false,
+		"print every lane instead of one row per decision; a pattern or --json implies it")
 	return command
 }
 
@@ -137,8 +147,10 @@ func newHistoryCommand() *cobra.Command {
 	var path, format string
 	var window time.Duration
 	command := attachReader(&cobra.Command{
-		Use: "history PATTERN...", Short: "Export saved samples and gaps, or print their statistics", Args: cobra.MinimumNArgs(1),
-		Example: "  twinsync history 'fenmark/wtg0001/*' --from 1h --output wtg0001.parquet\n  twinsync history 'fenmark/*/rotor_speed' --from 24h --window 10m",
+		Use: "history PATTERN...", Short: "Export saved samples and gaps, or print their statistics",
+		Args: cobra.MinimumNArgs(1),
+		Example: "  twinsync history 'fenmark/wtg0001/*' --from 1h --output wtg0001.parquet\n  twinsync history " +
+			"'fenmark/*/rotor_speed' --from 24h --window 10m",
 	}, func(r *reader) error {
 		query, err := span.newQuery(r.arguments)
 		if err != nil {
@@ -154,7 +166,8 @@ func newHistoryCommand() *cobra.Command {
 	span.addTo(command, "10m")
 	command.Flags().StringVarP(&path, "output", "o", "", "file to write (default standard output)")
 	command.Flags().StringVar(&format, "format", "", "csv, jsonl or parquet (default: by the file's extension, or csv)")
-	command.Flags().DurationVar(&window, "window", 0, "print the mean, minimum and maximum of windows of this length")
+	command.Flags().Var(duration.NewFlag(&window, 0), "window",
+		"print the mean, minimum and maximum of windows of this length")
 	command.MarkFlagsMutuallyExclusive("window", "output")
 	command.MarkFlagsMutuallyExclusive("window", "format")
 	command.MarkFlagsMutuallyExclusive("json", "format")

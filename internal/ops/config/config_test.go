@@ -47,7 +47,8 @@ func TestLoadNamesTheCause(t *testing.T) {
 		"expected host:port": strings.Replace(gatewayText, "shore:7402", "shore", 1),
 		"lag_limits.low":     strings.Replace(gatewayText, "1m", "1s", 1),
 	} {
-		if _, err := loadText(t, text, &Gateway{}); err == nil || !strings.Contains(err.Error(), expected) || !strings.Contains(err.Error(), "config.yaml") {
+		if _, err := loadText(t, text, &Gateway{}); err == nil || !strings.Contains(err.Error(), expected) ||
+			!strings.Contains(err.Error(), "config.yaml") {
 			t.Errorf("err = %v; expected %q", err, expected)
 		}
 	}
@@ -56,7 +57,9 @@ func TestLoadNamesTheCause(t *testing.T) {
 func TestTopologyNeedsThreeDistinctKnownReplicas(t *testing.T) {
 	var topology Topology
 	for _, name := range []string{"a", "b", "c"} {
-		topology.Nodes = append(topology.Nodes, Node{Name: name, PeerAddress: name + ":1", LinkAddress: name + ":2", APIAddress: name + ":3"})
+		topology.Nodes = append(topology.Nodes, Node{
+			Name: name, PeerAddress: name + ":1", LinkAddress: name + ":2", APIAddress: name + ":3",
+		})
 	}
 	for replicas, valid := range map[string]bool{"a b c": true, "a b": false, "a b b": false, "a b d": false} {
 		topology.Sites = []Site{{Name: "fenmark", Replicas: strings.Fields(replicas)}}

@@ -25,7 +25,7 @@ func Load(path string, file File) error {
 	if err != nil {
 		return fmt.Errorf("read configuration: %w", err)
 	}
-	if err = yaml.Load(text, file, yaml.WithKnownFields()); err == nil {
+	if err = decode(text, file); err == nil {
 		err = file.Complete(filepath.Dir(path))
 	}
 	if err != nil {
