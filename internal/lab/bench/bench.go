@@ -18,6 +18,7 @@ import (
 	"twinsync.example/twinsync/internal/lab/check"
 	"twinsync.example/twinsync/internal/lab/linkemu"
 	"twinsync.example/twinsync/internal/lab/localcluster"
+	"twinsync.example/twinsync/internal/lab/truth"
 )
 
 const (
@@ -237,7 +238,11 @@ func (r *run) verify(ctx context.Context) error {
 	result.addLinkUse(&link)
 	result.addCheckerLoad(slices.Max(r.checkerLoads))
 	r.addCounters(ctx, result)
-	result.Outage = r.measureOutage(&result.Report)
+	var outage truth.OutageMeter
+	for _, sample := range r.statusSamples {
+		outage.ObserveBackfill(sample.at, sample.counters.GetBackfillReadings())
+	}
+	result.Outage = outage.Measure(&result.Report, scenario, r.startMs)
 	result.Phases = listPhases(r.cluster.ListEvents(), r.duration)
 	measurePhases(result.Phases, result.Timeline, r.unreadyRanges)
 	for at := time.Duration(0); at <= r.duration; at += linkemu.IntervalLength {

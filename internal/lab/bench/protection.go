@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strconv"
 	"sync/atomic"
@@ -15,6 +16,7 @@ import (
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/client"
 	"twinsync.example/twinsync/internal/lab/check"
+	"twinsync.example/twinsync/internal/lab/workload"
 	"twinsync.example/twinsync/internal/schema"
 )
 
@@ -76,18 +78,31 @@ func newProtection(r *run) (*protection, error) {
 			p.streams, p.channels[stream.Device] = append(p.streams, stream), stream.Channel
 		}
 	}
-	reader, err := openRowReader(r.cluster.Workload, 0, 0)
-	readings := []float64{0}
-	for ; err == nil && !reader.isAtEnd(); err = reader.advance() {
-		readings = append(readings, reader.next.Values[selected].Float())
-	}
-	slices.Sort(readings)
-	p.threshold = readings[len(readings)/2]
+	var err error
+	p.threshold, err = findMedian(r.cluster.Workload, selected)
 	p.condition = r.checker.AddCondition(p.streams, p.threshold)
 	if err == nil {
 		p.client, err = r.newClient(0)
 	}
 	return p, err
+}
+
+// findMedian returns the median reading of a channel of the first device.
+func findMedian(w *workload.Workload, channel int) (float64, error) {
+	source, err := w.OpenSource(0)
+	if err != nil {
+		return 0, err
+	}
+	readings := []float64{0}
+	var row schema.Block
+	for err = source.Next(&row); err == nil; err = source.Next(&row) {
+		readings = append(readings, row.Values[channel].Float())
+	}
+	if !errors.Is(err, io.EOF) {
+		return 0, err
+	}
+	slices.Sort(readings)
+	return readings[len(readings)/2], nil
 }
 
 func (p *protection) formatCondition() string {

@@ -167,3 +167,10 @@ func (c *Checker) ReleaseTruth(marginMs int64) {
 		}
 	}
 }
+
+// ReleaseSuperseded calls Truth.ReleaseSuperseded for every device.
+func (c *Checker) ReleaseSuperseded(fromMs, toMs int64) {
+	for _, device := range c.devices {
+		device.ReleaseSuperseded(fromMs, toMs)
+	}
+}

@@ -79,7 +79,6 @@ func (s faultSite) UpdateLink() error {
 	s.conditions = s.Scenario.GetLinkAt(s.now - s.start)
 	s.uplink.SetConditions(s.now, s.conditions)
 	s.downlink.SetConditions(s.now, s.conditions)
-	s.observeLink()
 	return nil
 }
 

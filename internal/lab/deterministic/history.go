@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/lab/check"
-	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/lab/truth"
 	"twinsync.example/twinsync/internal/shore/twin"
 	"twinsync.example/twinsync/internal/shore/twin/history"
 )
@@ -33,7 +33,7 @@ func (s *simulation) checkDeviceHistory(ctx context.Context, site *twin.Site, de
 	if device.isRunning {
 		device.markSaved()
 	}
-	truth, err := s.rebuildTruth(deviceIndex)
+	written, err := s.rebuildTruth(deviceIndex)
 	if err != nil {
 		return err
 	}
@@ -52,7 +52,7 @@ func (s *simulation) checkDeviceHistory(ctx context.Context, site *twin.Site, de
 		return err
 	}
 	for channel := range samples {
-		s.checker.CheckHistory(check.Stream{Device: deviceIndex, Channel: channel}, truth, samples[channel])
+		s.checker.CheckHistory(check.Stream{Device: deviceIndex, Channel: channel}, written, samples[channel])
 	}
 	return nil
 }
@@ -60,18 +60,10 @@ func (s *simulation) checkDeviceHistory(ctx context.Context, site *twin.Site, de
 // rebuildTruth returns all that a device wrote. Its live truth keeps only what clients can still receive.
 func (s *simulation) rebuildTruth(deviceIndex int) (*check.Truth, error) {
 	device := s.devices[deviceIndex]
-	source, err := s.Workload.OpenSource(deviceIndex)
-	if err != nil {
-		return nil, err
-	}
-	truth := device.truth.CopyMarks()
-	var row schema.Block
+	var runs []truth.Run
 	for _, written := range device.writtenRows {
-		if err := errors.Join(source.SkipTo(written.workloadMs), source.Next(&row)); err != nil {
-			return nil, err
-		}
-		row.Times[0] = written.timeMs
-		truth.Record(&row, 0)
+		runs = append(runs, truth.Run{FirstMs: written.workloadMs, RowCount: 1, OffsetMs: written.timeMs - written.workloadMs})
 	}
-	return truth, nil
+	rebuilt := device.truth.CopyMarks()
+	return rebuilt, truth.Rebuild(rebuilt, s.Workload, deviceIndex, runs)
 }

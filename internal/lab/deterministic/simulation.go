@@ -20,6 +20,7 @@ import (
 
 	"twinsync.example/twinsync/internal/lab/check"
 	"twinsync.example/twinsync/internal/lab/linkemu"
+	"twinsync.example/twinsync/internal/lab/truth"
 	"twinsync.example/twinsync/internal/lab/workload"
 	"twinsync.example/twinsync/internal/shore/twin"
 )
@@ -31,8 +32,8 @@ const (
 	// stepLength is the resolution of virtual time, and so the least latency of any message.
 	stepLength     = 2 * time.Millisecond
 	startupTimeout = time.Minute
-	// truthMargin is how long the live truth keeps superseded readings.
-	truthMargin = 5 * time.Second
+	// releaseInterval is the time between releases of the live truth.
+	releaseInterval = 5 * time.Second
 	// minDrainTimeout limits recovery and backfill after a short run; a longer one gets its duration.
 	minDrainTimeout = 5 * time.Minute
 )
@@ -89,7 +90,7 @@ type simulation struct {
 	deviceIndexes    map[string]int
 	uplink, downlink *linkemu.Bottleneck
 	conditions       linkemu.Conditions
-	outage           outage
+	outage           truth.OutageMeter
 	timers           queue[func()]
 	// dueDevices holds the devices that run in the current step.
 	dueDevices []*deviceProcess
@@ -159,7 +160,7 @@ func (s *simulation) runWorkload(ctx context.Context) (Result, error) {
 	}
 	err = errors.Join(err, s.logAnnouncements(site))
 	result.Report, result.Status = s.checker.Report(), site.GetStatus()
-	result.Outage = s.outage.measure(&result.Report)
+	result.Outage = s.outage.Measure(&result.Report, &s.Scenario, result.StartMs)
 	// The checksum would hide a fault in ordering or in a replica's repair behind a new keyframe.
 	if result.Status.Divergences > s.divergenceCount {
 		err = errors.Join(err, fmt.Errorf("%d segments diverged, but only %d were corrupted on devices", result.Status.Divergences, s.divergenceCount))
@@ -201,11 +202,13 @@ func (s *simulation) step() {
 		s.subscriber.step()
 		s.reader.step()
 		// The release assumes that a later timestamp supersedes a reading, which Stress breaks.
-		if !s.Stress && s.now%truthMargin == 0 {
-			s.releaseTruth()
+		if !s.Stress && s.now%releaseInterval == 0 {
+			truth.Release(s.checker, &s.Scenario, getTimeMs(s.start), s.now-s.start)
 		}
 		if s.now%time.Second == 0 {
-			s.observeBackfill()
+			if site := s.findNewestSite(); site != nil {
+				s.outage.ObserveBackfill(s.now-s.start, site.GetStatus().BackfillReadings)
+			}
 		}
 	}
 }

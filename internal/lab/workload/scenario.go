@@ -144,6 +144,21 @@ func (s *Scenario) GetLinkAt(at time.Duration) linkemu.Conditions {
 	return conditions
 }
 
+// FindLastOutage returns the start and end of the last link_down event that starts by time at. A
+// permanent one ends after any run.
+func (s *Scenario) FindLastOutage(at time.Duration) (from, to time.Duration, exists bool) {
+	for _, event := range slices.Backward(s.Events) {
+		if event.Action == ActionLinkDown && event.AtS.Duration() <= at {
+			end, hasEnd := event.GetEnd()
+			if !hasEnd {
+				end = math.MaxInt64
+			}
+			return event.AtS.Duration(), end, true
+		}
+	}
+	return 0, 0, false
+}
+
 func newDefaultScenario() Scenario {
 	return Scenario{Link: linkemu.DefaultConditions(), Readers: Readers{Subscribers: 20, PointReadsPerS: 2000, ZipfS: 1.1}}
 }
