@@ -486,11 +486,13 @@ func (x *ListAnnouncementsResponse) GetNextPageToken() string {
 // Decision groups the announcements that one gateway decision caused in lanes of one priority.
 type Decision struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The group's oldest announcement.
-	First         *Announcement          `protobuf:"bytes,1,opt,name=first,proto3" json:"first,omitempty"`
-	LastTime      *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=last_time,json=lastTime,proto3" json:"last_time,omitempty"`
-	Devices       []string               `protobuf:"bytes,3,rep,name=devices,proto3" json:"devices,omitempty"`
-	ChangeCount   uint32                 `protobuf:"varint,4,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"`
+	// The group's announcement with the oldest effective_time.
+	First       *Announcement          `protobuf:"bytes,1,opt,name=first,proto3" json:"first,omitempty"`
+	LastTime    *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=last_time,json=lastTime,proto3" json:"last_time,omitempty"`
+	Devices     []string               `protobuf:"bytes,3,rep,name=devices,proto3" json:"devices,omitempty"`
+	ChangeCount uint32                 `protobuf:"varint,4,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"`
+	// The sequence of the group's newest announcement.
+	LastSequence  uint64 `protobuf:"varint,5,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -549,6 +551,13 @@ func (x *Decision) GetDevices() []string {
 func (x *Decision) GetChangeCount() uint32 {
 	if x != nil {
 		return x.ChangeCount
+	}
+	return 0
+}
+
+func (x *Decision) GetLastSequence() uint64 {
+	if x != nil {
+		return x.LastSequence
 	}
 	return 0
 }
@@ -625,7 +634,7 @@ func (x *ListDecisionsRequest) GetLimit() uint32 {
 
 type ListDecisionsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Newest first.
+	// Newest first. The first that names a device and a priority has that lane's newest announcement.
 	Decisions        []*Decision  `protobuf:"bytes,1,rep,name=decisions,proto3" json:"decisions,omitempty"`
 	UnavailableSites []*SiteError `protobuf:"bytes,2,rep,name=unavailable_sites,json=unavailableSites,proto3" json:"unavailable_sites,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -709,12 +718,13 @@ const file_twinsync_v1_announcement_proto_rawDesc = "" +
 	"page_token\x18\x06 \x01(\tR\tpageToken\"\x84\x01\n" +
 	"\x19ListAnnouncementsResponse\x12?\n" +
 	"\rannouncements\x18\x01 \x03(\v2\x19.twinsync.v1.AnnouncementR\rannouncements\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xb1\x01\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xd6\x01\n" +
 	"\bDecision\x12/\n" +
 	"\x05first\x18\x01 \x01(\v2\x19.twinsync.v1.AnnouncementR\x05first\x127\n" +
 	"\tlast_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\blastTime\x12\x18\n" +
 	"\adevices\x18\x03 \x03(\tR\adevices\x12!\n" +
-	"\fchange_count\x18\x04 \x01(\rR\vchangeCount\"\x9c\x01\n" +
+	"\fchange_count\x18\x04 \x01(\rR\vchangeCount\x12#\n" +
+	"\rlast_sequence\x18\x05 \x01(\x04R\flastSequence\"\x9c\x01\n" +
 	"\x14ListDecisionsRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12.\n" +
 	"\x04from\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12*\n" +

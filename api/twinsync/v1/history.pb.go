@@ -33,6 +33,8 @@ const (
 	// The device's spool dropped the readings.
 	GapReason_GAP_REASON_LOST             GapReason = 2
 	GapReason_GAP_REASON_BEYOND_RETENTION GapReason = 3
+	// The device skipped the readings while their lane was decimated, and has yet to backfill them.
+	GapReason_GAP_REASON_PENDING GapReason = 4
 )
 
 // Enum value maps for GapReason.
@@ -42,12 +44,14 @@ var (
 		1: "GAP_REASON_NO_DATA",
 		2: "GAP_REASON_LOST",
 		3: "GAP_REASON_BEYOND_RETENTION",
+		4: "GAP_REASON_PENDING",
 	}
 	GapReason_value = map[string]int32{
 		"GAP_REASON_UNSPECIFIED":      0,
 		"GAP_REASON_NO_DATA":          1,
 		"GAP_REASON_LOST":             2,
 		"GAP_REASON_BEYOND_RETENTION": 3,
+		"GAP_REASON_PENDING":          4,
 	}
 )
 
@@ -76,6 +80,66 @@ func (x GapReason) Number() protoreflect.EnumNumber {
 // Deprecated: Use GapReason.Descriptor instead.
 func (GapReason) EnumDescriptor() ([]byte, []int) {
 	return file_twinsync_v1_history_proto_rawDescGZIP(), []int{0}
+}
+
+// MeanStatus states how a mean was computed, or why there is none.
+type MeanStatus int32
+
+const (
+	MeanStatus_MEAN_STATUS_UNSPECIFIED MeanStatus = 0
+	// There is no mean, because there is no good value.
+	MeanStatus_MEAN_STATUS_NO_VALUE MeanStatus = 1
+	// The bound holds under plain subtraction.
+	MeanStatus_MEAN_STATUS_LINEAR MeanStatus = 2
+	// The values span more than half a period and were unwrapped. The bound holds modulo the period.
+	MeanStatus_MEAN_STATUS_CIRCULAR MeanStatus = 3
+	// There is no mean, because the values fit in no half circle.
+	MeanStatus_MEAN_STATUS_DISPERSED MeanStatus = 4
+)
+
+// Enum value maps for MeanStatus.
+var (
+	MeanStatus_name = map[int32]string{
+		0: "MEAN_STATUS_UNSPECIFIED",
+		1: "MEAN_STATUS_NO_VALUE",
+		2: "MEAN_STATUS_LINEAR",
+		3: "MEAN_STATUS_CIRCULAR",
+		4: "MEAN_STATUS_DISPERSED",
+	}
+	MeanStatus_value = map[string]int32{
+		"MEAN_STATUS_UNSPECIFIED": 0,
+		"MEAN_STATUS_NO_VALUE":    1,
+		"MEAN_STATUS_LINEAR":      2,
+		"MEAN_STATUS_CIRCULAR":    3,
+		"MEAN_STATUS_DISPERSED":   4,
+	}
+)
+
+func (x MeanStatus) Enum() *MeanStatus {
+	p := new(MeanStatus)
+	*p = x
+	return p
+}
+
+func (x MeanStatus) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (MeanStatus) Descriptor() protoreflect.EnumDescriptor {
+	return file_twinsync_v1_history_proto_enumTypes[1].Descriptor()
+}
+
+func (MeanStatus) Type() protoreflect.EnumType {
+	return &file_twinsync_v1_history_proto_enumTypes[1]
+}
+
+func (x MeanStatus) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use MeanStatus.Descriptor instead.
+func (MeanStatus) EnumDescriptor() ([]byte, []int) {
+	return file_twinsync_v1_history_proto_rawDescGZIP(), []int{1}
 }
 
 // Sample is one saved reading: abs(value - reading) <= bound.
@@ -185,7 +249,7 @@ func (*Sample_Value) isSample_Number() {}
 
 func (*Sample_IntValue) isSample_Number() {}
 
-// Gap is a range without samples: from is inclusive, to exclusive.
+// Gap is a range in which no sample holds: from is inclusive, to exclusive.
 type Gap struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	From          *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
@@ -247,7 +311,8 @@ func (x *Gap) GetReason() GapReason {
 }
 
 // Series is a part of one stream's history. Samples and gaps each ascend in time. Samples have
-// equal times if the device's caller gave several readings one timestamp.
+// equal times if the device's caller gave several readings one timestamp. A new Series starts
+// where the stream's unit or kind changes.
 type Series struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stream        string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
@@ -692,12 +757,15 @@ type Window struct {
 	To        *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
 	GoodCount uint64                 `protobuf:"varint,3,opt,name=good_count,json=goodCount,proto3" json:"good_count,omitempty"`
 	BadCount  uint64                 `protobuf:"varint,4,opt,name=bad_count,json=badCount,proto3" json:"bad_count,omitempty"`
-	// Absent if good_count is 0.
-	Mean    *Estimate `protobuf:"bytes,5,opt,name=mean,proto3" json:"mean,omitempty"`
+	// Weights each good sample by how long it holds in the window: until the next sample, for at most
+	// the channel's interval, and never across a gap. That includes one from before the window.
+	Mean *Estimate `protobuf:"bytes,5,opt,name=mean,proto3" json:"mean,omitempty"`
+	// The extremes of the window's own good samples. Absent if good_count is 0.
 	Minimum *Estimate `protobuf:"bytes,6,opt,name=minimum,proto3" json:"minimum,omitempty"`
 	Maximum *Estimate `protobuf:"bytes,7,opt,name=maximum,proto3" json:"maximum,omitempty"`
-	// The share of the window that is not in a gap, from 0 to 1.
-	Completeness  float64 `protobuf:"fixed64,8,opt,name=completeness,proto3" json:"completeness,omitempty"`
+	// The share of the window that has passed and is not in a gap, from 0 to 1.
+	Completeness  float64    `protobuf:"fixed64,8,opt,name=completeness,proto3" json:"completeness,omitempty"`
+	MeanStatus    MeanStatus `protobuf:"varint,9,opt,name=mean_status,json=meanStatus,proto3,enum=twinsync.v1.MeanStatus" json:"mean_status,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -788,12 +856,23 @@ func (x *Window) GetCompleteness() float64 {
 	return 0
 }
 
-// WindowSeries holds the windows of one stream.
+func (x *Window) GetMeanStatus() MeanStatus {
+	if x != nil {
+		return x.MeanStatus
+	}
+	return MeanStatus_MEAN_STATUS_UNSPECIFIED
+}
+
+// WindowSeries holds the windows of one stream. A stream whose unit, kind or period changed in the
+// range has a series for each, the oldest first, which covers only the samples written under it.
 type WindowSeries struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stream        string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
-	Unit          string                 `protobuf:"bytes,2,opt,name=unit,proto3" json:"unit,omitempty"`
-	Windows       []*Window              `protobuf:"bytes,3,rep,name=windows,proto3" json:"windows,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Stream  string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	Unit    string                 `protobuf:"bytes,2,opt,name=unit,proto3" json:"unit,omitempty"`
+	Windows []*Window              `protobuf:"bytes,3,rep,name=windows,proto3" json:"windows,omitempty"`
+	Kind    Kind                   `protobuf:"varint,4,opt,name=kind,proto3,enum=twinsync.v1.Kind" json:"kind,omitempty"`
+	// 0 if the stream is not circular.
+	Period        float64 `protobuf:"fixed64,5,opt,name=period,proto3" json:"period,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -847,6 +926,20 @@ func (x *WindowSeries) GetWindows() []*Window {
 		return x.Windows
 	}
 	return nil
+}
+
+func (x *WindowSeries) GetKind() Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Kind_KIND_UNSPECIFIED
+}
+
+func (x *WindowSeries) GetPeriod() float64 {
+	if x != nil {
+		return x.Period
+	}
+	return 0
 }
 
 type GetWindowsRequest struct {
@@ -1019,7 +1112,7 @@ const file_twinsync_v1_history_proto_rawDesc = "" +
 	"\x15StreamHistoryResponse\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\tR\x06device\x12*\n" +
 	"\x06chunks\x18\x02 \x03(\v2\x12.twinsync.v1.ChunkR\x06chunks\x12\x1a\n" +
-	"\bprogress\x18\x03 \x01(\x01R\bprogress\"\xd1\x02\n" +
+	"\bprogress\x18\x03 \x01(\x01R\bprogress\"\x8b\x03\n" +
 	"\x06Window\x12.\n" +
 	"\x04from\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12*\n" +
 	"\x02to\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\x12\x1d\n" +
@@ -1029,11 +1122,15 @@ const file_twinsync_v1_history_proto_rawDesc = "" +
 	"\x04mean\x18\x05 \x01(\v2\x15.twinsync.v1.EstimateR\x04mean\x12/\n" +
 	"\aminimum\x18\x06 \x01(\v2\x15.twinsync.v1.EstimateR\aminimum\x12/\n" +
 	"\amaximum\x18\a \x01(\v2\x15.twinsync.v1.EstimateR\amaximum\x12\"\n" +
-	"\fcompleteness\x18\b \x01(\x01R\fcompleteness\"i\n" +
+	"\fcompleteness\x18\b \x01(\x01R\fcompleteness\x128\n" +
+	"\vmean_status\x18\t \x01(\x0e2\x17.twinsync.v1.MeanStatusR\n" +
+	"meanStatus\"\xa8\x01\n" +
 	"\fWindowSeries\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x12\n" +
 	"\x04unit\x18\x02 \x01(\tR\x04unit\x12-\n" +
-	"\awindows\x18\x03 \x03(\v2\x13.twinsync.v1.WindowR\awindows\"\xbc\x01\n" +
+	"\awindows\x18\x03 \x03(\v2\x13.twinsync.v1.WindowR\awindows\x12%\n" +
+	"\x04kind\x18\x04 \x01(\x0e2\x11.twinsync.v1.KindR\x04kind\x12\x16\n" +
+	"\x06period\x18\x05 \x01(\x01R\x06period\"\xbc\x01\n" +
 	"\x11GetWindowsRequest\x12\x18\n" +
 	"\astreams\x18\x01 \x03(\tR\astreams\x12.\n" +
 	"\x04from\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12*\n" +
@@ -1041,12 +1138,20 @@ const file_twinsync_v1_history_proto_rawDesc = "" +
 	"\x06length\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x06length\"\x8c\x01\n" +
 	"\x12GetWindowsResponse\x121\n" +
 	"\x06series\x18\x01 \x03(\v2\x19.twinsync.v1.WindowSeriesR\x06series\x12C\n" +
-	"\x11unavailable_sites\x18\x02 \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSites*u\n" +
+	"\x11unavailable_sites\x18\x02 \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSites*\x8d\x01\n" +
 	"\tGapReason\x12\x1a\n" +
 	"\x16GAP_REASON_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12GAP_REASON_NO_DATA\x10\x01\x12\x13\n" +
 	"\x0fGAP_REASON_LOST\x10\x02\x12\x1f\n" +
-	"\x1bGAP_REASON_BEYOND_RETENTION\x10\x03B6Z4twinsync.example/twinsync/api/twinsync/v1;twinsyncv1b\x06proto3"
+	"\x1bGAP_REASON_BEYOND_RETENTION\x10\x03\x12\x16\n" +
+	"\x12GAP_REASON_PENDING\x10\x04*\x90\x01\n" +
+	"\n" +
+	"MeanStatus\x12\x1b\n" +
+	"\x17MEAN_STATUS_UNSPECIFIED\x10\x00\x12\x18\n" +
+	"\x14MEAN_STATUS_NO_VALUE\x10\x01\x12\x16\n" +
+	"\x12MEAN_STATUS_LINEAR\x10\x02\x12\x18\n" +
+	"\x14MEAN_STATUS_CIRCULAR\x10\x03\x12\x19\n" +
+	"\x15MEAN_STATUS_DISPERSED\x10\x04B6Z4twinsync.example/twinsync/api/twinsync/v1;twinsyncv1b\x06proto3"
 
 var (
 	file_twinsync_v1_history_proto_rawDescOnce sync.Once
@@ -1060,61 +1165,64 @@ func file_twinsync_v1_history_proto_rawDescGZIP() []byte {
 	return file_twinsync_v1_history_proto_rawDescData
 }
 
-var file_twinsync_v1_history_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_twinsync_v1_history_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_twinsync_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_twinsync_v1_history_proto_goTypes = []any{
 	(GapReason)(0),                // 0: twinsync.v1.GapReason
-	(*Sample)(nil),                // 1: twinsync.v1.Sample
-	(*Gap)(nil),                   // 2: twinsync.v1.Gap
-	(*Series)(nil),                // 3: twinsync.v1.Series
-	(*GetHistoryRequest)(nil),     // 4: twinsync.v1.GetHistoryRequest
-	(*GetHistoryResponse)(nil),    // 5: twinsync.v1.GetHistoryResponse
-	(*StreamHistoryRequest)(nil),  // 6: twinsync.v1.StreamHistoryRequest
-	(*Chunk)(nil),                 // 7: twinsync.v1.Chunk
-	(*StreamHistoryResponse)(nil), // 8: twinsync.v1.StreamHistoryResponse
-	(*Window)(nil),                // 9: twinsync.v1.Window
-	(*WindowSeries)(nil),          // 10: twinsync.v1.WindowSeries
-	(*GetWindowsRequest)(nil),     // 11: twinsync.v1.GetWindowsRequest
-	(*GetWindowsResponse)(nil),    // 12: twinsync.v1.GetWindowsResponse
-	(*timestamppb.Timestamp)(nil), // 13: google.protobuf.Timestamp
-	(Quality)(0),                  // 14: twinsync.v1.Quality
-	(Kind)(0),                     // 15: twinsync.v1.Kind
-	(*Estimate)(nil),              // 16: twinsync.v1.Estimate
-	(*durationpb.Duration)(nil),   // 17: google.protobuf.Duration
-	(*SiteError)(nil),             // 18: twinsync.v1.SiteError
+	(MeanStatus)(0),               // 1: twinsync.v1.MeanStatus
+	(*Sample)(nil),                // 2: twinsync.v1.Sample
+	(*Gap)(nil),                   // 3: twinsync.v1.Gap
+	(*Series)(nil),                // 4: twinsync.v1.Series
+	(*GetHistoryRequest)(nil),     // 5: twinsync.v1.GetHistoryRequest
+	(*GetHistoryResponse)(nil),    // 6: twinsync.v1.GetHistoryResponse
+	(*StreamHistoryRequest)(nil),  // 7: twinsync.v1.StreamHistoryRequest
+	(*Chunk)(nil),                 // 8: twinsync.v1.Chunk
+	(*StreamHistoryResponse)(nil), // 9: twinsync.v1.StreamHistoryResponse
+	(*Window)(nil),                // 10: twinsync.v1.Window
+	(*WindowSeries)(nil),          // 11: twinsync.v1.WindowSeries
+	(*GetWindowsRequest)(nil),     // 12: twinsync.v1.GetWindowsRequest
+	(*GetWindowsResponse)(nil),    // 13: twinsync.v1.GetWindowsResponse
+	(*timestamppb.Timestamp)(nil), // 14: google.protobuf.Timestamp
+	(Quality)(0),                  // 15: twinsync.v1.Quality
+	(Kind)(0),                     // 16: twinsync.v1.Kind
+	(*Estimate)(nil),              // 17: twinsync.v1.Estimate
+	(*durationpb.Duration)(nil),   // 18: google.protobuf.Duration
+	(*SiteError)(nil),             // 19: twinsync.v1.SiteError
 }
 var file_twinsync_v1_history_proto_depIdxs = []int32{
-	13, // 0: twinsync.v1.Sample.time:type_name -> google.protobuf.Timestamp
-	14, // 1: twinsync.v1.Sample.quality:type_name -> twinsync.v1.Quality
-	13, // 2: twinsync.v1.Gap.from:type_name -> google.protobuf.Timestamp
-	13, // 3: twinsync.v1.Gap.to:type_name -> google.protobuf.Timestamp
+	14, // 0: twinsync.v1.Sample.time:type_name -> google.protobuf.Timestamp
+	15, // 1: twinsync.v1.Sample.quality:type_name -> twinsync.v1.Quality
+	14, // 2: twinsync.v1.Gap.from:type_name -> google.protobuf.Timestamp
+	14, // 3: twinsync.v1.Gap.to:type_name -> google.protobuf.Timestamp
 	0,  // 4: twinsync.v1.Gap.reason:type_name -> twinsync.v1.GapReason
-	1,  // 5: twinsync.v1.Series.samples:type_name -> twinsync.v1.Sample
-	2,  // 6: twinsync.v1.Series.gaps:type_name -> twinsync.v1.Gap
-	13, // 7: twinsync.v1.GetHistoryRequest.from:type_name -> google.protobuf.Timestamp
-	13, // 8: twinsync.v1.GetHistoryRequest.to:type_name -> google.protobuf.Timestamp
-	3,  // 9: twinsync.v1.GetHistoryResponse.series:type_name -> twinsync.v1.Series
-	13, // 10: twinsync.v1.StreamHistoryRequest.from:type_name -> google.protobuf.Timestamp
-	13, // 11: twinsync.v1.StreamHistoryRequest.to:type_name -> google.protobuf.Timestamp
-	15, // 12: twinsync.v1.Chunk.kind:type_name -> twinsync.v1.Kind
-	2,  // 13: twinsync.v1.Chunk.gaps:type_name -> twinsync.v1.Gap
-	7,  // 14: twinsync.v1.StreamHistoryResponse.chunks:type_name -> twinsync.v1.Chunk
-	13, // 15: twinsync.v1.Window.from:type_name -> google.protobuf.Timestamp
-	13, // 16: twinsync.v1.Window.to:type_name -> google.protobuf.Timestamp
-	16, // 17: twinsync.v1.Window.mean:type_name -> twinsync.v1.Estimate
-	16, // 18: twinsync.v1.Window.minimum:type_name -> twinsync.v1.Estimate
-	16, // 19: twinsync.v1.Window.maximum:type_name -> twinsync.v1.Estimate
-	9,  // 20: twinsync.v1.WindowSeries.windows:type_name -> twinsync.v1.Window
-	13, // 21: twinsync.v1.GetWindowsRequest.from:type_name -> google.protobuf.Timestamp
-	13, // 22: twinsync.v1.GetWindowsRequest.to:type_name -> google.protobuf.Timestamp
-	17, // 23: twinsync.v1.GetWindowsRequest.length:type_name -> google.protobuf.Duration
-	10, // 24: twinsync.v1.GetWindowsResponse.series:type_name -> twinsync.v1.WindowSeries
-	18, // 25: twinsync.v1.GetWindowsResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	2,  // 5: twinsync.v1.Series.samples:type_name -> twinsync.v1.Sample
+	3,  // 6: twinsync.v1.Series.gaps:type_name -> twinsync.v1.Gap
+	14, // 7: twinsync.v1.GetHistoryRequest.from:type_name -> google.protobuf.Timestamp
+	14, // 8: twinsync.v1.GetHistoryRequest.to:type_name -> google.protobuf.Timestamp
+	4,  // 9: twinsync.v1.GetHistoryResponse.series:type_name -> twinsync.v1.Series
+	14, // 10: twinsync.v1.StreamHistoryRequest.from:type_name -> google.protobuf.Timestamp
+	14, // 11: twinsync.v1.StreamHistoryRequest.to:type_name -> google.protobuf.Timestamp
+	16, // 12: twinsync.v1.Chunk.kind:type_name -> twinsync.v1.Kind
+	3,  // 13: twinsync.v1.Chunk.gaps:type_name -> twinsync.v1.Gap
+	8,  // 14: twinsync.v1.StreamHistoryResponse.chunks:type_name -> twinsync.v1.Chunk
+	14, // 15: twinsync.v1.Window.from:type_name -> google.protobuf.Timestamp
+	14, // 16: twinsync.v1.Window.to:type_name -> google.protobuf.Timestamp
+	17, // 17: twinsync.v1.Window.mean:type_name -> twinsync.v1.Estimate
+	17, // 18: twinsync.v1.Window.minimum:type_name -> twinsync.v1.Estimate
+	17, // 19: twinsync.v1.Window.maximum:type_name -> twinsync.v1.Estimate
+	1,  // 20: twinsync.v1.Window.mean_status:type_name -> twinsync.v1.MeanStatus
+	10, // 21: twinsync.v1.WindowSeries.windows:type_name -> twinsync.v1.Window
+	16, // 22: twinsync.v1.WindowSeries.kind:type_name -> twinsync.v1.Kind
+	14, // 23: twinsync.v1.GetWindowsRequest.from:type_name -> google.protobuf.Timestamp
+	14, // 24: twinsync.v1.GetWindowsRequest.to:type_name -> google.protobuf.Timestamp
+	18, // 25: twinsync.v1.GetWindowsRequest.length:type_name -> google.protobuf.Duration
+	11, // 26: twinsync.v1.GetWindowsResponse.series:type_name -> twinsync.v1.WindowSeries
+	19, // 27: twinsync.v1.GetWindowsResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_twinsync_v1_history_proto_init() }
@@ -1132,7 +1240,7 @@ func file_twinsync_v1_history_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsync_v1_history_proto_rawDesc), len(file_twinsync_v1_history_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -87,6 +87,8 @@ const (
 	Cause_CAUSE_STRADDLE    Cause = 1
 	Cause_CAUSE_STALE       Cause = 2
 	Cause_CAUSE_BAD_QUALITY Cause = 3
+	// The channel has left its device's channel list, or the device has left the plan.
+	Cause_CAUSE_REMOVED Cause = 4
 )
 
 // Enum value maps for Cause.
@@ -96,12 +98,14 @@ var (
 		1: "CAUSE_STRADDLE",
 		2: "CAUSE_STALE",
 		3: "CAUSE_BAD_QUALITY",
+		4: "CAUSE_REMOVED",
 	}
 	Cause_value = map[string]int32{
 		"CAUSE_UNSPECIFIED": 0,
 		"CAUSE_STRADDLE":    1,
 		"CAUSE_STALE":       2,
 		"CAUSE_BAD_QUALITY": 3,
+		"CAUSE_REMOVED":     4,
 	}
 )
 
@@ -195,7 +199,7 @@ type ConditionResult struct {
 	Stream string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
 	Truth  Truth                  `protobuf:"varint,2,opt,name=truth,proto3,enum=twinsync.v1.Truth" json:"truth,omitempty"`
 	Cause  Cause                  `protobuf:"varint,3,opt,name=cause,proto3,enum=twinsync.v1.Cause" json:"cause,omitempty"`
-	// The value that was compared. It can be absent if the cause is CAUSE_STALE.
+	// The value that was compared. It can be absent if the cause is CAUSE_STALE or CAUSE_REMOVED.
 	Value         *Value `protobuf:"bytes,4,opt,name=value,proto3" json:"value,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -464,7 +468,7 @@ func (x *WatchConditionResponse) GetEvents() []*ConditionResult {
 
 type GetAggregateRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The streams must share one unit.
+	// The streams must share one unit and one period.
 	Streams       []string `protobuf:"bytes,1,rep,name=streams,proto3" json:"streams,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -522,12 +526,18 @@ type GetAggregateResponse struct {
 	// True if any member is stale or left out, or any site is unavailable.
 	Stale        bool     `protobuf:"varint,9,opt,name=stale,proto3" json:"stale,omitempty"`
 	StaleMembers []string `protobuf:"bytes,10,rep,name=stale_members,json=staleMembers,proto3" json:"stale_members,omitempty"`
-	// The members that are left out because they have no number.
+	// The members that are left out because they have no number, or have left their device's channel list.
 	BadMembers       []string     `protobuf:"bytes,11,rep,name=bad_members,json=badMembers,proto3" json:"bad_members,omitempty"`
 	UnavailableSites []*SiteError `protobuf:"bytes,12,rep,name=unavailable_sites,json=unavailableSites,proto3" json:"unavailable_sites,omitempty"`
 	// The time from this reply until the first member in the statistics is stale, unless newer
 	// samples arrive. Absent if there are none.
-	FreshFor      *durationpb.Duration `protobuf:"bytes,13,opt,name=fresh_for,json=freshFor,proto3" json:"fresh_for,omitempty"`
+	FreshFor   *durationpb.Duration `protobuf:"bytes,13,opt,name=fresh_for,json=freshFor,proto3" json:"fresh_for,omitempty"`
+	MeanStatus MeanStatus           `protobuf:"varint,14,opt,name=mean_status,json=meanStatus,proto3,enum=twinsync.v1.MeanStatus" json:"mean_status,omitempty"`
+	// The members' period, or 0 if they are not circular.
+	Period float64 `protobuf:"fixed64,15,opt,name=period,proto3" json:"period,omitempty"`
+	// With a period and a mean: the ends of the shortest arc that holds all values. arc_start <= arc_end.
+	ArcStart      float64 `protobuf:"fixed64,16,opt,name=arc_start,json=arcStart,proto3" json:"arc_start,omitempty"`
+	ArcEnd        float64 `protobuf:"fixed64,17,opt,name=arc_end,json=arcEnd,proto3" json:"arc_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -651,6 +661,34 @@ func (x *GetAggregateResponse) GetFreshFor() *durationpb.Duration {
 		return x.FreshFor
 	}
 	return nil
+}
+
+func (x *GetAggregateResponse) GetMeanStatus() MeanStatus {
+	if x != nil {
+		return x.MeanStatus
+	}
+	return MeanStatus_MEAN_STATUS_UNSPECIFIED
+}
+
+func (x *GetAggregateResponse) GetPeriod() float64 {
+	if x != nil {
+		return x.Period
+	}
+	return 0
+}
+
+func (x *GetAggregateResponse) GetArcStart() float64 {
+	if x != nil {
+		return x.ArcStart
+	}
+	return 0
+}
+
+func (x *GetAggregateResponse) GetArcEnd() float64 {
+	if x != nil {
+		return x.ArcEnd
+	}
+	return 0
 }
 
 type GuardRequest struct {
@@ -1300,7 +1338,7 @@ var File_twinsync_v1_protection_proto protoreflect.FileDescriptor
 
 const file_twinsync_v1_protection_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctwinsync/v1/protection.proto\x12\vtwinsync.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1etwinsync/v1/subscription.proto\x1a\x17twinsync/v1/value.proto\"\xa7\x01\n" +
+	"\x1ctwinsync/v1/protection.proto\x12\vtwinsync.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x19twinsync/v1/history.proto\x1a\x1etwinsync/v1/subscription.proto\x1a\x17twinsync/v1/value.proto\"\xa7\x01\n" +
 	"\x0fConditionResult\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12(\n" +
 	"\x05truth\x18\x02 \x01(\x0e2\x12.twinsync.v1.TruthR\x05truth\x12(\n" +
@@ -1318,7 +1356,7 @@ const file_twinsync_v1_protection_proto_rawDesc = "" +
 	"\bprogress\x18\x01 \x01(\v2\x15.twinsync.v1.ProgressR\bprogress\x124\n" +
 	"\x06events\x18\x02 \x03(\v2\x1c.twinsync.v1.ConditionResultR\x06events\"/\n" +
 	"\x13GetAggregateRequest\x12\x18\n" +
-	"\astreams\x18\x01 \x03(\tR\astreams\"\xce\x04\n" +
+	"\astreams\x18\x01 \x03(\tR\astreams\"\xd6\x05\n" +
 	"\x14GetAggregateResponse\x12'\n" +
 	"\x03sum\x18\x01 \x01(\v2\x15.twinsync.v1.EstimateR\x03sum\x12)\n" +
 	"\x04mean\x18\x02 \x01(\v2\x15.twinsync.v1.EstimateR\x04mean\x12/\n" +
@@ -1335,7 +1373,12 @@ const file_twinsync_v1_protection_proto_rawDesc = "" +
 	"\vbad_members\x18\v \x03(\tR\n" +
 	"badMembers\x12C\n" +
 	"\x11unavailable_sites\x18\f \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSites\x126\n" +
-	"\tfresh_for\x18\r \x01(\v2\x19.google.protobuf.DurationR\bfreshFor\"x\n" +
+	"\tfresh_for\x18\r \x01(\v2\x19.google.protobuf.DurationR\bfreshFor\x128\n" +
+	"\vmean_status\x18\x0e \x01(\x0e2\x17.twinsync.v1.MeanStatusR\n" +
+	"meanStatus\x12\x16\n" +
+	"\x06period\x18\x0f \x01(\x01R\x06period\x12\x1b\n" +
+	"\tarc_start\x18\x10 \x01(\x01R\barcStart\x12\x17\n" +
+	"\aarc_end\x18\x11 \x01(\x01R\x06arcEnd\"x\n" +
 	"\fGuardRequest\x12\x18\n" +
 	"\astreams\x18\x01 \x03(\tR\astreams\x12!\n" +
 	"\tthreshold\x18\x02 \x01(\x01H\x00R\tthreshold\x88\x01\x01\x12\x1d\n" +
@@ -1383,12 +1426,13 @@ const file_twinsync_v1_protection_proto_rawDesc = "" +
 	"\n" +
 	"TRUTH_TRUE\x10\x01\x12\x0f\n" +
 	"\vTRUTH_FALSE\x10\x02\x12\x16\n" +
-	"\x12TRUTH_UNDETERMINED\x10\x03*Z\n" +
+	"\x12TRUTH_UNDETERMINED\x10\x03*m\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eCAUSE_STRADDLE\x10\x01\x12\x0f\n" +
 	"\vCAUSE_STALE\x10\x02\x12\x15\n" +
-	"\x11CAUSE_BAD_QUALITY\x10\x03*\x8d\x01\n" +
+	"\x11CAUSE_BAD_QUALITY\x10\x03\x12\x11\n" +
+	"\rCAUSE_REMOVED\x10\x04*\x8d\x01\n" +
 	"\n" +
 	"LeaseState\x12\x1b\n" +
 	"\x17LEASE_STATE_UNSPECIFIED\x10\x00\x12\x16\n" +
@@ -1440,6 +1484,7 @@ var file_twinsync_v1_protection_proto_goTypes = []any{
 	(*Estimate)(nil),                  // 25: twinsync.v1.Estimate
 	(*timestamppb.Timestamp)(nil),     // 26: google.protobuf.Timestamp
 	(*durationpb.Duration)(nil),       // 27: google.protobuf.Duration
+	(MeanStatus)(0),                   // 28: twinsync.v1.MeanStatus
 }
 var file_twinsync_v1_protection_proto_depIdxs = []int32{
 	0,  // 0: twinsync.v1.ConditionResult.truth:type_name -> twinsync.v1.Truth
@@ -1457,19 +1502,20 @@ var file_twinsync_v1_protection_proto_depIdxs = []int32{
 	27, // 12: twinsync.v1.GetAggregateResponse.max_age:type_name -> google.protobuf.Duration
 	23, // 13: twinsync.v1.GetAggregateResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
 	27, // 14: twinsync.v1.GetAggregateResponse.fresh_for:type_name -> google.protobuf.Duration
-	12, // 15: twinsync.v1.ListGuardsResponse.guards:type_name -> twinsync.v1.Guard
-	23, // 16: twinsync.v1.ListGuardsResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	26, // 17: twinsync.v1.Lease.expiry:type_name -> google.protobuf.Timestamp
-	2,  // 18: twinsync.v1.Lease.state:type_name -> twinsync.v1.LeaseState
-	27, // 19: twinsync.v1.RequestLeaseRequest.duration:type_name -> google.protobuf.Duration
-	15, // 20: twinsync.v1.RequestLeaseResponse.lease:type_name -> twinsync.v1.Lease
-	15, // 21: twinsync.v1.ListLeasesResponse.leases:type_name -> twinsync.v1.Lease
-	23, // 22: twinsync.v1.ListLeasesResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	28, // 15: twinsync.v1.GetAggregateResponse.mean_status:type_name -> twinsync.v1.MeanStatus
+	12, // 16: twinsync.v1.ListGuardsResponse.guards:type_name -> twinsync.v1.Guard
+	23, // 17: twinsync.v1.ListGuardsResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	26, // 18: twinsync.v1.Lease.expiry:type_name -> google.protobuf.Timestamp
+	2,  // 19: twinsync.v1.Lease.state:type_name -> twinsync.v1.LeaseState
+	27, // 20: twinsync.v1.RequestLeaseRequest.duration:type_name -> google.protobuf.Duration
+	15, // 21: twinsync.v1.RequestLeaseResponse.lease:type_name -> twinsync.v1.Lease
+	15, // 22: twinsync.v1.ListLeasesResponse.leases:type_name -> twinsync.v1.Lease
+	23, // 23: twinsync.v1.ListLeasesResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_twinsync_v1_protection_proto_init() }
@@ -1477,6 +1523,7 @@ func file_twinsync_v1_protection_proto_init() {
 	if File_twinsync_v1_protection_proto != nil {
 		return
 	}
+	file_twinsync_v1_history_proto_init()
 	file_twinsync_v1_subscription_proto_init()
 	file_twinsync_v1_value_proto_init()
 	file_twinsync_v1_protection_proto_msgTypes[7].OneofWrappers = []any{}

@@ -343,8 +343,10 @@ type Counters struct {
 	RefusedClaimants  uint64 `protobuf:"varint,13,opt,name=refused_claimants,json=refusedClaimants,proto3" json:"refused_claimants,omitempty"`
 	MalformedMessages uint64 `protobuf:"varint,14,opt,name=malformed_messages,json=malformedMessages,proto3" json:"malformed_messages,omitempty"`
 	Announcements     uint64 `protobuf:"varint,15,opt,name=announcements,proto3" json:"announcements,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Samples that arrived with a time beyond retention. They were acknowledged, but cannot be read.
+	ExpiredReadings uint64 `protobuf:"varint,16,opt,name=expired_readings,json=expiredReadings,proto3" json:"expired_readings,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Counters) Reset() {
@@ -478,6 +480,13 @@ func (x *Counters) GetMalformedMessages() uint64 {
 func (x *Counters) GetAnnouncements() uint64 {
 	if x != nil {
 		return x.Announcements
+	}
+	return 0
+}
+
+func (x *Counters) GetExpiredReadings() uint64 {
+	if x != nil {
+		return x.ExpiredReadings
 	}
 	return 0
 }
@@ -1189,7 +1198,7 @@ const file_twinsync_v1_status_proto_rawDesc = "" +
 	"\x04term\x18\x06 \x01(\x04R\x04term\x12!\n" +
 	"\fcommit_index\x18\a \x01(\x04R\vcommitIndex\x12#\n" +
 	"\rapplied_index\x18\b \x01(\x04R\fappliedIndex\x12-\n" +
-	"\amembers\x18\t \x03(\v2\x13.twinsync.v1.MemberR\amembers\"\xb7\x04\n" +
+	"\amembers\x18\t \x03(\v2\x13.twinsync.v1.MemberR\amembers\"\xe2\x04\n" +
 	"\bCounters\x12\x1a\n" +
 	"\breadings\x18\x01 \x01(\x04R\breadings\x12 \n" +
 	"\vcorrections\x18\x02 \x01(\x04R\vcorrections\x12+\n" +
@@ -1207,7 +1216,8 @@ const file_twinsync_v1_status_proto_rawDesc = "" +
 	"\x0ffuture_readings\x18\f \x01(\x04R\x0efutureReadings\x12+\n" +
 	"\x11refused_claimants\x18\r \x01(\x04R\x10refusedClaimants\x12-\n" +
 	"\x12malformed_messages\x18\x0e \x01(\x04R\x11malformedMessages\x12$\n" +
-	"\rannouncements\x18\x0f \x01(\x04R\rannouncements\"\xbe\x03\n" +
+	"\rannouncements\x18\x0f \x01(\x04R\rannouncements\x12)\n" +
+	"\x10expired_readings\x18\x10 \x01(\x04R\x0fexpiredReadings\"\xbe\x03\n" +
 	"\aGateway\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\x03age\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x03age\x12!\n" +
