@@ -36,6 +36,8 @@ type digestSet struct {
 	isLoaded bool
 	// record is the file's content until a SyncJob has stored it.
 	record atomic.Pointer[[]byte]
+	// isObsolete keeps a SyncJob that repeats earlier work from storing a set whose file was deleted.
+	isObsolete atomic.Bool
 }
 
 func (d *digestSet) formatName(identity Identity) string {
@@ -58,12 +60,17 @@ func (s *Spool) sealDigests() {
 		record = wire.AppendUint64(record, digest)
 	}
 	set.record.Store(new(finishRecord(record, 0)))
-	set.name, set.size, set.digests = set.formatName(s.identity), int64(len(record)), nil
-	f.open, f.sets, f.unstored = nil, append(f.sets, set), append(f.unstored, set)
+	set.name = set.formatName(s.identity)
+	set.size = int64(len(record))
+	set.digests = nil
+	f.open = nil
+	f.sets = append(f.sets, set)
+	f.unstored = append(f.unstored, set)
 
 	totalSize := set.size
 	for index, older := range slices.Backward(f.sets[:len(f.sets)-1]) {
 		if totalSize += max(older.size, minDigestFileSize); totalSize > s.options.MaxBytes/digestShare {
+			older.isObsolete.Store(true)
 			f.sets, f.obsoleteNames = slices.Delete(f.sets, index, index+1), append(f.obsoleteNames, older.name)
 		}
 	}
@@ -109,7 +116,8 @@ func (s *Spool) loadDigests(sizes map[string]int64) error {
 	f := &repeatFilter{channelKeys: listChannelKeys(s.schema), lastSamples: map[uint64]uint64{}}
 	for name, size := range sizes {
 		set := &digestSet{name: name, size: size}
-		if _, err := fmt.Sscanf(name, digestNameFormat, new(uint64), &set.rows.Start, &set.rows.End, &set.minMs, &set.maxMs); err != nil {
+		if _, err := fmt.Sscanf(name, digestNameFormat, new(uint64), &set.rows.Start, &set.rows.End, &set.minMs,
+			&set.maxMs); err != nil {
 			continue
 		}
 		if name == set.formatName(s.identity) && set.rows.End <= s.endIndex {

@@ -9,8 +9,8 @@ import (
 	"syscall"
 )
 
-// Directory is the file system as the spool uses it: one flat directory of append-only files.
-// Create, Sync and Remove run concurrently with the other methods.
+// Directory is the file system as the spool uses it: one flat directory. A SyncJob calls its
+// methods concurrently with the Spool.
 type Directory interface {
 	// List returns the size of each file by name.
 	List() (map[string]int64, error)
@@ -18,6 +18,10 @@ type Directory interface {
 	Create(name string) (File, error)
 	// ReadAt reads from the named file as io.ReaderAt does.
 	ReadAt(name string, buffer []byte, offset int64) (int, error)
+	// Overwrite writes data at the start of an existing file, and syncs the file if isSynced.
+	Overwrite(name string, data []byte, isSynced bool) error
+	// IsNearlyFull reports whether other users of the file system are about to lack space.
+	IsNearlyFull() bool
 	Remove(name string) error
 	// Sync makes created files durable.
 	Sync() error
@@ -28,6 +32,12 @@ type File interface {
 	io.WriteCloser
 	Sync() error
 }
+
+// Saved rows leave reservedShare of the file system free, or maxReservedBytes if that is less.
+const (
+	reservedShare    = 0.1
+	maxReservedBytes = 2 << 30
+)
 
 // DiskDirectory is a Directory that its process holds exclusively.
 type DiskDirectory struct {
@@ -44,7 +54,8 @@ func OpenDiskDirectory(path string) (*DiskDirectory, error) {
 		return nil, err
 	}
 	if err := syscall.Flock(int(handle.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		return nil, errors.Join(fmt.Errorf("lock %s, which another running device may be using: %w", path, err), handle.Close())
+		return nil, errors.Join(fmt.Errorf("lock %s, which another running device may be using: %w", path, err),
+			handle.Close())
 	}
 	return &DiskDirectory{handle: handle}, nil
 }
@@ -81,6 +92,29 @@ func (d *DiskDirectory) ReadAt(name string, buffer []byte, offset int64) (int, e
 	}
 	defer func() { _ = file.Close() }()
 	return file.ReadAt(buffer, offset)
+}
+
+// Overwrite implements Directory.
+func (d *DiskDirectory) Overwrite(name string, data []byte, isSynced bool) error {
+	file, err := os.OpenFile(d.getPath(name), os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	if err == nil && isSynced {
+		err = file.Sync()
+	}
+	return errors.Join(err, file.Close())
+}
+
+// IsNearlyFull implements Directory.
+func (d *DiskDirectory) IsNearlyFull() bool {
+	var usage syscall.Statfs_t
+	if err := syscall.Statfs(d.handle.Name(), &usage); err != nil {
+		return false
+	}
+	blockSize := float64(usage.Bsize)
+	return float64(usage.Bavail)*blockSize < min(float64(usage.Blocks)*blockSize*reservedShare, maxReservedBytes)
 }
 
 // Remove implements Directory.

@@ -1,6 +1,7 @@
 package spool
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -59,11 +60,15 @@ func (r *Reader) Read(requested rangeset.Range, rowLimit int, block *schema.Bloc
 	r.tags = r.tags[:0]
 	block.Reset(len(r.spool.GetSchemaAt(requested.Start).Lanes[r.lane].Channels))
 	if f.rows.Start > requested.Start {
-		return rangeset.Range{Start: requested.Start, End: min(requested.End, f.rows.Start)}, nil
+		deleted := rangeset.Range{Start: requested.Start, End: min(requested.End, f.rows.Start)}
+		r.spool.recordMissingRows(deleted, 0, cmp.Or(f.previousTimeMs, r.spool.getEndTime(f)))
+		return deleted, nil
 	}
 	if f != r.rows.file || requested.Start < r.consumedEnd {
 		r.rows = scanner{directory: r.rows.directory, file: f, buffer: r.rows.buffer[:0]}
-		r.hasNext, r.consumedEnd, r.consumedTimeMs = false, f.rows.Start, f.previousTimeMs
+		r.hasNext = false
+		r.consumedEnd = f.rows.Start
+		r.consumedTimeMs = r.spool.getStartTime(f)
 	}
 	index, end := requested.Start, min(requested.End, f.rows.End)
 	for index < end && len(block.Times) < rowLimit {
@@ -72,11 +77,11 @@ func (r *Reader) Read(requested rangeset.Range, rowLimit int, block *schema.Bloc
 		case err != nil:
 			return rangeset.Range{}, fmt.Errorf("read spool file %s: %w", f.name, err)
 		case !found || f.schema == nil:
-			r.spool.recordLoss(rangeset.Range{Start: index, End: end}, r.consumedTimeMs, f.lastTimeMs)
+			r.spool.recordMissingRows(rangeset.Range{Start: index, End: end}, r.consumedTimeMs, r.spool.getEndTime(f))
 			index = end
 		case r.next.index > index:
 			missing := rangeset.Range{Start: index, End: min(r.next.index, end)}
-			r.spool.recordLoss(missing, r.consumedTimeMs, r.spool.getRowTime(&r.next))
+			r.spool.recordMissingRows(missing, r.consumedTimeMs, r.spool.getRowTime(&r.next))
 			index = missing.End
 		default:
 			r.appendNext(f.schema, block)
@@ -103,7 +108,9 @@ func (r *Reader) seek(index uint64) (bool, error) {
 
 func (r *Reader) consumeNext() {
 	if r.hasNext {
-		r.hasNext, r.consumedEnd, r.consumedTimeMs = false, r.next.index+1, r.spool.getRowTime(&r.next)
+		r.hasNext = false
+		r.consumedEnd = r.next.index + 1
+		r.consumedTimeMs = r.spool.getRowTime(&r.next)
 	}
 }
 
@@ -121,11 +128,14 @@ func (r *Reader) appendSamples(rowSchema *schema.Schema, isRefused bool, block *
 	qualities, values := block.AppendRow(r.consumedTimeMs)
 	sampled, err := r.next.decodeLane(rowSchema, r.lane, isRefused, qualities, values)
 	if err != nil {
-		r.spool.recordLoss(rangeset.Range{Start: r.next.index, End: r.consumedEnd}, r.consumedTimeMs, r.consumedTimeMs)
+		r.spool.recordMissingRows(rangeset.Range{Start: r.next.index, End: r.consumedEnd}, r.consumedTimeMs,
+			r.consumedTimeMs)
 	}
 	if err != nil || !sampled {
 		sampleCount := rowCount * block.Width
-		block.Times, block.Qualities, block.Values = block.Times[:rowCount], block.Qualities[:sampleCount], block.Values[:sampleCount]
+		block.Times = block.Times[:rowCount]
+		block.Qualities = block.Qualities[:sampleCount]
+		block.Values = block.Values[:sampleCount]
 	}
 	return len(block.Times) > rowCount
 }

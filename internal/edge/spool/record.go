@@ -12,8 +12,8 @@ import (
 	"twinsync.example/twinsync/internal/schema"
 )
 
-// Version 1 has no series and no refused samples.
-const formatVersion, versionWithoutSeries = 2, 1
+// Version 2 has no end mark, and its progress records end before the epoch.
+const formatVersion, versionWithoutEpoch = 3, 2
 
 // A record is the marker, a CRC-32C of all that follows it, the body's length, and the body.
 const (
@@ -33,6 +33,7 @@ const (
 	kindProgress
 	kindRow
 	kindDigests
+	kindEndMark
 )
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
@@ -76,17 +77,17 @@ func (h *header) append(dst []byte) []byte {
 
 func parseHeader(body []byte) (header, error) {
 	reader := wire.NewReader(body)
-	var series uint32
-	if len(body) > 0 && body[0] == versionWithoutSeries {
+	if len(body) > 0 && body[0] == versionWithoutEpoch {
 		reader.ReadUint8()
 	} else {
 		reader.ExpectVersion("spool", formatVersion)
-		series = reader.ReadUint32()
 	}
 	parsed := header{
-		series:    series,
-		Identity:  Identity{InstallationID: reader.ReadUint64(), BootCount: reader.ReadUvarint()},
-		createdAt: readUptime(reader), previousTimeMs: reader.ReadVarint(), encodedSchema: reader.ReadRest(),
+		series:         reader.ReadUint32(),
+		Identity:       Identity{InstallationID: reader.ReadUint64(), BootCount: reader.ReadUvarint()},
+		createdAt:      readUptime(reader),
+		previousTimeMs: reader.ReadVarint(),
+		encodedSchema:  reader.ReadRest(),
 	}
 	return parsed, reader.Err()
 }
@@ -115,6 +116,11 @@ type progress struct {
 	shifts []TimeShift
 	// lost holds the ranges that shore has not been told of yet.
 	lost []protocol.LostRange
+	// epoch is the one that pending and lost refer to.
+	epoch        protocol.Epoch
+	lostRowCount uint64
+	// originMs is the time of the first row that was ever appended, or 0.
+	originMs int64
 }
 
 func (p *progress) appendProgress(dst []byte) []byte {
@@ -135,6 +141,8 @@ func (p *progress) appendProgress(dst []byte) []byte {
 	for _, lost := range p.lost {
 		dst = binary.AppendVarint(binary.AppendVarint(dst, lost.FromMs), lost.ToMs)
 	}
+	dst = binary.AppendUvarint(wire.AppendUint64(dst, uint64(p.epoch)), p.lostRowCount)
+	dst = binary.AppendVarint(dst, p.originMs)
 	return finishRecord(dst, start)
 }
 
@@ -143,14 +151,22 @@ func parseProgress(body []byte) (progress, error) {
 	parsed := progress{endIndex: reader.ReadUvarintMax(maxRowIndex), uptime: readUptime(reader)}
 	for lane := range parsed.pending {
 		for range reader.ReadUvarintMax(maxPendingRangeCount) {
-			parsed.pending[lane].Add(rangeset.Range{Start: reader.ReadUvarint(), End: reader.ReadUvarintMax(parsed.endIndex)})
+			parsed.pending[lane].Add(rangeset.Range{
+				Start: reader.ReadUvarint(), End: reader.ReadUvarintMax(parsed.endIndex),
+			})
 		}
 	}
 	for range reader.ReadUvarintMax(maxListLength) {
-		parsed.shifts = append(parsed.shifts, TimeShift{reader.ReadVarint(), reader.ReadVarint(), reader.ReadVarint(), reader.ReadUvarint()})
+		parsed.shifts = append(parsed.shifts, TimeShift{
+			reader.ReadVarint(), reader.ReadVarint(), reader.ReadVarint(), reader.ReadUvarint(),
+		})
 	}
 	for range reader.ReadUvarintMax(maxListLength) {
 		parsed.lost = append(parsed.lost, protocol.LostRange{FromMs: reader.ReadVarint(), ToMs: reader.ReadVarint()})
+	}
+	if reader.Len() > 0 {
+		parsed.epoch = protocol.Epoch(reader.ReadUint64())
+		parsed.lostRowCount, parsed.originMs = reader.ReadUvarint(), reader.ReadVarint()
 	}
 	return parsed, reader.Finish()
 }
@@ -225,18 +241,24 @@ func parseRow(body []byte) (storedRow, error) {
 
 // decodeLane fills qualities and values, which are zeroed and as wide as the lane, with either
 // the refused samples or the others, and reports whether the lane has any.
-func (r *storedRow) decodeLane(s *schema.Schema, lane schema.Priority, isRefused bool, qualities []schema.Quality, values []schema.Value) (bool, error) {
+func (r *storedRow) decodeLane(
+	s *schema.Schema, lane schema.Priority, isRefused bool, qualities []schema.Quality, values []schema.Value,
+) (bool, error) {
 	sampled := false
 	err := r.decodeSamples(len(s.Channels), func(channel int, quality schema.Quality, value schema.Value) {
 		if quality != schema.Absent && s.Channels[channel].Priority == lane && r.isRefused(channel) == isRefused {
-			qualities[s.LaneIndexes[channel]], values[s.LaneIndexes[channel]], sampled = quality, value, true
+			qualities[s.LaneIndexes[channel]] = quality
+			values[s.LaneIndexes[channel]] = value
+			sampled = true
 		}
 	})
 	return sampled, err
 }
 
 // decodeSamples calls visit for each channel, also if it is Absent.
-func (r *storedRow) decodeSamples(channelCount int, visit func(channel int, quality schema.Quality, value schema.Value)) error {
+func (r *storedRow) decodeSamples(
+	channelCount int, visit func(channel int, quality schema.Quality, value schema.Value),
+) error {
 	reader := wire.NewReader(r.samples)
 	packed := reader.ReadRaw((channelCount + qualitiesPerByte - 1) / qualitiesPerByte)
 	for channel := 0; channel < channelCount && reader.Err() == nil; channel++ {

@@ -16,35 +16,71 @@ import (
 // unknownUptime is the creation time of a file whose header is damaged.
 const unknownUptime = -1
 
-// Open recovers the spool in directory and starts a file for rows of current. It never writes
+// maxUnsyncedFileCount limits the files of earlier runs that the first sync writes again.
+const maxUnsyncedFileCount = 4
+
+// Open recovers the spool in directory and starts a file for rows of current. It never appends
 // to an older file, so a torn tail needs no repair. now is the process's monotonic time.
 func Open(directory Directory, current *schema.Schema, options Options, now time.Duration) (*Spool, error) {
-	options.Retention, options.MaxBytes = cmp.Or(options.Retention, DefaultRetention), cmp.Or(options.MaxBytes, DefaultMaxBytes)
+	options.Retention = cmp.Or(options.Retention, DefaultRetention)
+	options.MaxBytes = cmp.Or(options.MaxBytes, DefaultMaxBytes)
+	options.SavedMaxBytes = cmp.Or(options.SavedMaxBytes, options.MaxBytes)
 	if options.Retention < time.Second || options.MaxBytes < MinMaxBytes {
 		return nil, fmt.Errorf("spool retention %v must be at least 1s, and its size limit %d at least %d bytes",
 			options.Retention, options.MaxBytes, MinMaxBytes)
 	}
-	s := &Spool{directory: directory, options: options, schema: current, identity: Identity{InstallationID: options.InstallationID}}
-	sizes, err := directory.List()
-	if err == nil {
-		err = s.loadFiles(sizes)
-	}
-	if err == nil {
-		err = s.loadProgress()
-	}
-	if err == nil && options.SkipRepeats {
-		err = s.loadDigests(sizes)
-	}
-	if err != nil {
+	s := &Spool{directory: directory, options: options, schema: current}
+	if err := s.load(); err != nil {
 		return nil, fmt.Errorf("open spool: %w", err)
 	}
 	s.identity.BootCount++
 	s.uptimeOffset = s.uptime - now
 	// A full disk must not keep live readings from flowing: Append reports it.
-	if err := s.StartSeries(); s.writer == nil {
+	err := s.StartSeries()
+	if s.writer == nil {
 		return nil, fmt.Errorf("open spool: %w", err)
 	}
 	return s, nil
+}
+
+func (s *Spool) load() error {
+	sizes, err := s.directory.List()
+	if err != nil {
+		return err
+	}
+	mark, err := readEndMark(s.directory, sizes[endMarkName])
+	if err != nil {
+		return fmt.Errorf("%s: %w", endMarkName, err)
+	}
+	// Any intact header replaces this identity.
+	s.identity = Identity{InstallationID: s.options.InstallationID}
+	if mark != nil {
+		s.identity = mark.Identity
+	}
+	if err := s.loadFiles(sizes); err != nil {
+		return err
+	}
+	if err := s.loadProgress(); err != nil {
+		return err
+	}
+	if s.options.SkipRepeats {
+		if err := s.loadDigests(sizes); err != nil {
+			return err
+		}
+	}
+	if mark == nil || mark.InstallationID != s.identity.InstallationID {
+		mark = &endMark{}
+		_ = createEndMark(s.directory) // Each sync reports a mark that cannot be written.
+	}
+	// A process that crashed, or whose sync failed, has left rows that are only in the page cache.
+	for _, f := range s.files {
+		if f.rows.End > mark.endIndex || mark.hasFailedWrite {
+			s.backlog.unsyncedNames = append(s.backlog.unsyncedNames, f.name)
+		}
+	}
+	s.backlog.unsyncedNames = s.backlog.unsyncedNames[max(len(s.backlog.unsyncedNames)-maxUnsyncedFileCount, 0):]
+	s.applyEndMark(mark)
+	return nil
 }
 
 // loadFiles reads the name and the header of every log file and ignores other files.
@@ -63,10 +99,13 @@ func (s *Spool) loadFiles(sizes map[string]int64) error {
 		if err := s.loadHeader(f, hash, schemas); err != nil {
 			return fmt.Errorf("%s: %w", name, err)
 		}
-		f.rows.End = f.rows.Start
+		f.rows.End, f.lastTimeMs = f.rows.Start, f.previousTimeMs
+		s.sizeBytes += f.size
 		if len(s.files) > 0 {
 			previous := s.getActiveFile()
-			previous.rows.End, previous.sealedAt, previous.lastTimeMs = f.rows.Start, f.createdAt, f.previousTimeMs
+			previous.rows.End = f.rows.Start
+			previous.sealedAt = f.createdAt
+			previous.lastTimeMs = f.previousTimeMs
 		}
 		s.files, hashes = append(s.files, f), append(hashes, hash)
 	}
@@ -86,7 +125,10 @@ func (s *Spool) loadHeader(f *file, hash string, schemas map[string]*schema.Sche
 	if err != nil {
 		return err
 	}
-	s.identity, f.series, f.createdAt, f.previousTimeMs = parsed.Identity, parsed.series, parsed.createdAt, parsed.previousTimeMs
+	s.identity = parsed.Identity
+	f.series = parsed.series
+	f.createdAt = parsed.createdAt
+	f.previousTimeMs = parsed.previousTimeMs
 	if schemas[hash] == nil {
 		schemas[hash], err = schema.Parse(parsed.encodedSchema)
 	}
@@ -114,7 +156,7 @@ func (s *Spool) loadProgress() error {
 		s.pending[lane].Add(rangeset.Range{Start: s.endIndex, End: newest.rows.End})
 		s.pending[lane].LimitLength(maxPendingRangeCount)
 	}
-	s.endIndex = newest.rows.End
+	s.endIndex, s.previousTimeMs = newest.rows.End, newest.lastTimeMs
 	for _, f := range s.files {
 		s.uptime = max(s.uptime, f.createdAt)
 	}

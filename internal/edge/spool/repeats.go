@@ -34,7 +34,8 @@ type repeatFilter struct {
 // listChannelKeys identifies each channel by what gives its numbers their meaning.
 func listChannelKeys(channels *schema.Schema) (keys []uint64) {
 	for _, channel := range channels.Channels {
-		keys = append(keys, xxhash.Sum64(wire.AppendString(wire.AppendString([]byte{byte(channel.Kind)}, channel.Name), channel.Unit)))
+		keys = append(keys,
+			xxhash.Sum64(wire.AppendString(wire.AppendString([]byte{byte(channel.Kind)}, channel.Name), channel.Unit)))
 	}
 	return keys
 }
@@ -61,7 +62,10 @@ func (f *repeatFilter) addRow(index uint64, row *Row, channelKeys []uint64) {
 		f.open = &digestSet{rows: rangeset.Range{Start: index}, minMs: row.TimeMs, maxMs: row.TimeMs}
 	}
 	set := f.open
-	set.rows.End, set.minMs, set.maxMs, set.digests = index+1, min(set.minMs, row.TimeMs), max(set.maxMs, row.TimeMs), append(set.digests, rowDigest)
+	set.rows.End = index + 1
+	set.minMs = min(set.minMs, row.TimeMs)
+	set.maxMs = max(set.maxMs, row.TimeMs)
+	set.digests = append(set.digests, rowDigest)
 }
 
 // StartSession makes RemoveRepeats compare with all rows so far. Open starts the first session.
@@ -92,7 +96,9 @@ func (s *Spool) RemoveRepeats(row *Row) (hasRemoved bool) {
 		}
 		digest := row.hashSample(channel, key)
 		if rowDigest += digest; digest == f.earlierSamples[key] {
-			row.Qualities[channel], row.Values[channel], hasRemoved = schema.Absent, 0, true
+			row.Qualities[channel] = schema.Absent
+			row.Values[channel] = 0
+			hasRemoved = true
 		} else {
 			remainderDigest += digest
 		}
@@ -141,6 +147,7 @@ func (s *Spool) forgetRows(lost rangeset.Range) {
 			return false
 		}
 		// A SyncJob may still create the file, so the next one removes it again and reports any error.
+		set.isObsolete.Store(true)
 		_ = s.directory.Remove(set.name)
 		f.obsoleteNames = append(f.obsoleteNames, set.name)
 		return true

@@ -32,7 +32,9 @@ func TestOnlyEqualRowsOfEarlierSessionsAreRepeats(t *testing.T) {
 	expect.NoError(t, appendRows(s, 0, 40_000))
 	expect.Equal(t, "repeats within the session", []bool{isRepeat(s, 5), isRepeat(s, 39_999)}, []bool{false, false})
 	s.StartSession()
-	expect.Equal(t, "repeats", []bool{isRepeat(s, 5), isRepeat(s, 39_998), isRepeat(s, 40_000)}, []bool{true, true, false})
+	expect.Equal(t, "repeats", []bool{
+		isRepeat(s, 5), isRepeat(s, 39_998), isRepeat(s, 40_000),
+	}, []bool{true, true, false})
 	for name, change := range map[string]func(*spool.Row){
 		"time":    func(row *spool.Row) { row.TimeMs++ },
 		"value":   func(row *spool.Row) { row.Values[1]++ },
@@ -48,7 +50,9 @@ func TestAfterPowerLossExactlyTheSurvivingRowsAreRepeats(t *testing.T) {
 	for seed := range uint64(100) {
 		random, fs := rand.New(rand.NewPCG(seed, 0)), vfs.NewCrashableMem()
 		// A reported loss also forgets the rows around it, which are below forgottenEnd.
-		isSaved, next, forgottenEnd := map[int]bool{}, 0, 0
+		isSaved := map[int]bool{}
+		next := 0
+		forgottenEnd := 0
 		for range 5 {
 			s := openSpool(t, spooltest.NewDirectory(fs, ""), repeatOptions)
 			for number := range drainLane(t, s, schema.High) {
@@ -80,7 +84,8 @@ func TestAfterPowerLossExactlyTheSurvivingRowsAreRepeats(t *testing.T) {
 }
 
 func TestLastSampleOutlivesTheDigestLimitAndTheChannelList(t *testing.T) {
-	directory, options := spooltest.NewDirectory(vfs.NewMem(), ""), spool.Options{MaxBytes: spool.MinMaxBytes, SkipRepeats: true}
+	directory := spooltest.NewDirectory(vfs.NewMem(), "")
+	options := spool.Options{MaxBytes: spool.MinMaxBytes, SavedMaxBytes: 1, SkipRepeats: true}
 	s := openSpool(t, directory, options)
 	for number := range 5000 {
 		if number == 10 || number%10 != 0 {
@@ -92,7 +97,9 @@ func TestLastSampleOutlivesTheDigestLimitAndTheChannelList(t *testing.T) {
 	expect.NoError(t, s.Close(0))
 	expect.Equal(t, "count of the spool and digest files", len(listFiles(directory)), 2)
 
-	changed := expect.Must(schema.New([]schema.Channel{{Name: "slow", Kind: schema.Uint}, {Name: "added", Kind: schema.Uint}}))
+	changed := expect.Must(schema.New([]schema.Channel{
+		{Name: "slow", Kind: schema.Uint}, {Name: "added", Kind: schema.Uint},
+	}))
 	row := newRow(10)
 	expect.Must(spool.Open(directory, changed, options, 0)).RemoveRepeats(row)
 	expect.Equal(t, "qualities", row.Qualities, []schema.Quality{schema.Absent, schema.Good})
@@ -115,7 +122,8 @@ func TestLostRowsCanBeWrittenAgain(t *testing.T) {
 			expect.NoError(t, directory.Remove(name))
 		}
 	}
-	expect.Equal(t, "repeat after the spool files were deleted", isRepeat(openSpool(t, directory, repeatOptions), 100), false)
+	expect.Equal(t, "repeat after the spool files were deleted", isRepeat(openSpool(t, directory, repeatOptions), 100),
+		false)
 }
 
 func TestTruncatedDigestFileIsRebuilt(t *testing.T) {
@@ -124,7 +132,9 @@ func TestTruncatedDigestFileIsRebuilt(t *testing.T) {
 	expect.NoError(t, appendRows(s, 0, 100))
 	s.StartSession()
 	expect.NoError(t, s.Close(0))
-	names := slices.DeleteFunc(listFiles(directory), func(name string) bool { return !strings.HasSuffix(name, ".digests") })
+	names := slices.DeleteFunc(listFiles(directory), func(name string) bool {
+		return !strings.HasSuffix(name, ".digests")
+	})
 	editFile(directory, names[0], func(data []byte) []byte { return data[:len(data)/2] })
 	for range 2 {
 		s = openSpool(t, directory, repeatOptions)

@@ -1,12 +1,14 @@
 // Package spool keeps a device's readings on disk until shore has saved them at their nominal
-// bounds. It is an append-only log of numbered rows, split into files, with a set of pending
-// rows per lane. docs/device.md has the byte layouts.
+// bounds, and then for as long as there is room, so that a restored twin can get them again. It is an
+// append-only log of numbered rows, split into files, with a set of pending rows per lane.
+// docs/format/spool.md has the byte layouts.
 //
 // A Spool starts no goroutine, reads no clock and is not safe for concurrent use, except for
 // SyncJob.Run.
 package spool
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -15,6 +17,7 @@ import (
 
 	"twinsync.example/twinsync/internal/base/rangeset"
 	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 )
 
@@ -35,19 +38,23 @@ const (
 	maxListLength = 64
 )
 
-// Errors of Append and PrepareSync.
+// The causes of a loss.
 var (
 	// ErrFull means that the spool dropped its oldest unsaved rows to stay within its limits.
 	ErrFull = errors.New("spool is full: the oldest unsaved readings were dropped")
 	// ErrWrite means that the disk did not take a record.
 	ErrWrite = errors.New("spool write failed")
+	// ErrDamaged means that a file was truncated, corrupted or deleted.
+	ErrDamaged = errors.New("spool is damaged")
 )
 
 // Options configures a Spool. Zero limits select the defaults.
 type Options struct {
-	// Retention is how long an unsaved row is kept, counted while the device runs.
+	// Retention is how long a row is kept, counted while the device runs.
 	Retention time.Duration
 	MaxBytes  int64
+	// SavedMaxBytes is the size above which saved rows are evicted. The default is MaxBytes.
+	SavedMaxBytes int64
 	// InstallationID is a random number, drawn at each start. The spool adopts it if its directory is
 	// new, and derives this start's series from it.
 	InstallationID uint64
@@ -69,6 +76,8 @@ type file struct {
 	createdAt, sealedAt time.Duration
 	// previousTimeMs and lastTimeMs are the times of rows Start-1 and End-1, or 0 if unknown.
 	previousTimeMs, lastTimeMs int64
+	// firstTimeMs is the time of row Start if this process appended it, and otherwise 0.
+	firstTimeMs int64
 }
 
 const fileNameFormat = "%010d-%d-%x.spool"
@@ -79,24 +88,35 @@ type Spool struct {
 	options   Options
 	schema    *schema.Schema
 	identity  Identity
-	// series is that of the next file.
-	series uint32
+	// series and previousTimeMs are those of the next file.
+	series         uint32
+	previousTimeMs int64
 	progress
 	// uptimeOffset is the uptime minus the process's monotonic time.
 	uptimeOffset time.Duration
 	// files ascends by number. The last is open as writer.
-	files  []*file
-	writer File
-	// sealedWriters await their last sync.
-	sealedWriters []File
+	files     []*file
+	sizeBytes int64
+	writer    File
+	// sealedFiles await their last sync, and obsoleteNames another attempt to delete them.
+	sealedFiles   []openFile
+	obsoleteNames []string
+	backlog       syncBacklog
 	// laneEnds holds, per lane, the index after the last row that has a sample in it.
 	laneEnds [schema.PriorityCount]uint64
-	// progressChanged and created mean that the next sync has to write a progress record, and
+	// progressChanged and hasCreatedFile mean that the next sync has to write a progress record, and
 	// to sync the directory.
-	progressChanged, created bool
-	lostRowCount             uint64
-	damagedBytes             int64
-	buffer                   []byte
+	progressChanged, hasCreatedFile bool
+	// checkpoint is the last result of GetCheckpoint.
+	checkpoint protocol.Checkpoint
+	// unwrittenRows holds the rows that the disk refused, and refilledRows those that StartEpoch made
+	// pending. They explain a missing row.
+	unwrittenRows  rangeset.Set
+	refilledRows   rangeset.Range
+	lossCause      error
+	hasUntakenLoss bool
+	damagedBytes   int64
+	buffer         []byte
 	// repeats is nil unless Options.SkipRepeats is set.
 	repeats *repeatFilter
 }
@@ -113,7 +133,8 @@ func (s *Spool) GetSeries() uint32 { return s.getActiveFile().series }
 // StartSeries gives later rows a new series, because they may repeat the timestamps of earlier ones.
 func (s *Spool) StartSeries() error {
 	// The series must differ even after a rollback of the disk, so it has a random input.
-	seed := wire.AppendUint64(wire.AppendUint64(wire.AppendUint64(nil, s.options.InstallationID), s.identity.BootCount), uint64(s.series))
+	seed := wire.AppendUint64(wire.AppendUint64(wire.AppendUint64(nil, s.options.InstallationID), s.identity.BootCount),
+		uint64(s.series))
 	s.series = max(crc32.Checksum(seed, checksumTable), 1)
 	return s.createFile()
 }
@@ -121,7 +142,7 @@ func (s *Spool) StartSeries() error {
 // EndIndex returns the index that the next row gets.
 func (s *Spool) EndIndex() uint64 { return s.endIndex }
 
-// Usage describes the spool's size and what it has lost since Open.
+// Usage describes the spool's size and what it has lost since it was created.
 type Usage struct {
 	SizeBytes    int64
 	LostRowCount uint64
@@ -131,15 +152,10 @@ type Usage struct {
 
 // GetUsage returns the spool's size and losses.
 func (s *Spool) GetUsage() Usage {
-	usage := Usage{LostRowCount: s.lostRowCount, DamagedBytes: s.damagedBytes}
-	for _, f := range s.files {
-		usage.SizeBytes += f.size
-	}
-	return usage
+	return Usage{SizeBytes: s.sizeBytes, LostRowCount: s.lostRowCount, DamagedBytes: s.damagedBytes}
 }
 
-// GetLostRowCount returns Usage.LostRowCount without visiting every file.
-func (s *Spool) GetLostRowCount() uint64 { return s.lostRowCount }
+func (s *Spool) getOpenFile() openFile { return openFile{s.writer, s.getActiveFile().name} }
 
 func (s *Spool) getActiveFile() *file { return s.files[len(s.files)-1] }
 
@@ -158,14 +174,21 @@ func (s *Spool) Append(now time.Duration, row *Row) (uint64, error) {
 	index, active := s.endIndex, s.getActiveFile()
 	s.endIndex++
 	active.rows.End, active.lastTimeMs = s.endIndex, row.TimeMs
+	active.firstTimeMs, s.originMs = cmp.Or(active.firstTimeMs, row.TimeMs), cmp.Or(s.originMs, row.TimeMs)
+	s.previousTimeMs = row.TimeMs
 	for lane := range s.schema.Lanes {
-		if slices.ContainsFunc(s.schema.Lanes[lane].Indexes, func(channel int) bool { return row.Qualities[channel] != schema.Absent }) {
+		if slices.ContainsFunc(s.schema.Lanes[lane].Indexes, func(channel int) bool {
+			return row.Qualities[channel] != schema.Absent
+		}) {
 			s.markPending(lane, index)
 		}
 	}
 	s.buffer = row.append(s.buffer[:0], index)
 	err := s.writeBuffer()
-	if err == nil && s.repeats != nil && !row.Provisional {
+	if err != nil {
+		s.unwrittenRows.AddIndex(index)
+		s.unwrittenRows.LimitLength(maxListLength)
+	} else if s.repeats != nil && !row.Provisional {
 		s.repeats.addRow(index, row, s.repeats.channelKeys)
 	}
 	return index, errors.Join(rotateErr, err)
@@ -183,35 +206,55 @@ func (s *Spool) markPending(lane int, index uint64) {
 	s.laneEnds[lane] = added.End
 }
 
+// writeBuffer appends s.buffer to the active file. On a full disk, saved rows make way for it.
 func (s *Spool) writeBuffer() error {
-	count, err := s.writer.Write(s.buffer)
-	s.getActiveFile().size += int64(count)
 	s.progressChanged = true
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrWrite, err)
+	for {
+		count, err := s.writer.Write(s.buffer)
+		s.getActiveFile().size += int64(count)
+		s.sizeBytes += int64(count)
+		if err == nil {
+			return nil
+		}
+		if !s.releaseSpace(err) {
+			return fmt.Errorf("%w: %w", ErrWrite, err)
+		}
 	}
-	return nil
+}
+
+func (s *Spool) writeProgress() error {
+	s.buffer = s.appendProgress(s.buffer[:0])
+	return s.writeBuffer()
 }
 
 // createFile starts a new active file, which describes the spool without any older file.
 func (s *Spool) createFile() error {
-	next := &file{rows: rangeset.Range{Start: s.endIndex, End: s.endIndex}, schema: s.schema, series: s.series, createdAt: s.uptime}
+	next := &file{
+		rows: rangeset.Range{Start: s.endIndex, End: s.endIndex}, schema: s.schema, series: s.series,
+		createdAt: s.uptime, previousTimeMs: s.previousTimeMs, lastTimeMs: s.previousTimeMs,
+	}
 	if len(s.files) > 0 {
-		previous := s.getActiveFile()
-		previous.sealedAt = s.uptime
-		next.number, next.previousTimeMs, next.lastTimeMs = previous.number+1, previous.lastTimeMs, previous.lastTimeMs
+		s.getActiveFile().sealedAt = s.uptime
+		next.number = s.getActiveFile().number + 1
 	}
 	next.name = fmt.Sprintf(fileNameFormat, next.number, next.rows.Start, s.schema.Hash[:])
 	writer, err := s.directory.Create(next.name)
+	for s.releaseSpace(err) {
+		writer, err = s.directory.Create(next.name)
+	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrWrite, err)
 	}
 	s.sealDigests()
 	if s.writer != nil {
-		s.sealedWriters = append(s.sealedWriters, s.writer)
+		s.sealedFiles = append(s.sealedFiles, s.getOpenFile())
 	}
-	s.files, s.writer, s.created = append(s.files, next), writer, true
-	first := header{Identity: s.identity, series: s.series, createdAt: s.uptime, previousTimeMs: next.previousTimeMs, encodedSchema: s.schema.Append(nil)}
+	s.files, s.writer = append(s.files, next), writer
+	s.hasCreatedFile = true
+	first := header{
+		Identity: s.identity, series: s.series, createdAt: s.uptime, previousTimeMs: next.previousTimeMs,
+		encodedSchema: s.schema.Append(nil),
+	}
 	s.buffer = s.appendProgress(first.append(s.buffer[:0]))
 	return s.writeBuffer()
 }
@@ -242,11 +285,16 @@ func (s *Spool) MarkSaved(lane schema.Priority, rows rangeset.Range) {
 // ShiftProvisionalTimes corrects the provisional rows that no earlier call has corrected.
 func (s *Spool) ShiftProvisionalTimes(shift TimeShift) error {
 	shift.endIndex = s.endIndex
-	firstPending := s.GetFirstPending()
-	s.shifts = slices.DeleteFunc(append(s.shifts, shift), func(old TimeShift) bool { return old.endIndex <= firstPending })
-	s.shifts = s.shifts[max(0, len(s.shifts)-maxListLength):]
-	s.buffer = s.appendProgress(s.buffer[:0])
-	return s.writeBuffer()
+	s.shifts = slices.DeleteFunc(append(s.shifts, shift), func(old TimeShift) bool {
+		return old.endIndex <= s.files[0].rows.Start
+	})
+	var names []string
+	if len(s.shifts) > maxListLength {
+		// A refill without its shift would give a row another time than it was saved with.
+		names = s.detachSavedFiles(func(f *file) bool { return f.rows.Start < s.shifts[0].endIndex })
+		s.shifts = s.shifts[1:]
+	}
+	return errors.Join(s.writeProgress(), s.removeFiles(names))
 }
 
 // getRowTime returns the time of row after any correction.

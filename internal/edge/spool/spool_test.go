@@ -25,7 +25,9 @@ import (
 
 const startMs = 1_800_000_000_000
 
-var testSchema = expect.Must(schema.New([]schema.Channel{{Name: "fast", Kind: schema.Uint}, {Name: "slow", Kind: schema.Uint, Priority: schema.Low}}))
+var testSchema = expect.Must(schema.New([]schema.Channel{
+	{Name: "fast", Kind: schema.Uint}, {Name: "slow", Kind: schema.Uint, Priority: schema.Low},
+}))
 
 // smallOptions gives files of 4 kB, about 110 rows.
 var smallOptions = spool.Options{MaxBytes: spool.MinMaxBytes, InstallationID: 7}
@@ -42,7 +44,10 @@ func openSpool(t testing.TB, directory spool.Directory, options spool.Options) *
 // newRow returns a row whose value is number and whose time is startMs plus 100 times it. Every
 // tenth has a slow sample.
 func newRow(number int) *spool.Row {
-	row := &spool.Row{TimeMs: startMs + int64(number)*100, Qualities: []schema.Quality{schema.Good, schema.Absent}, Values: []schema.Value{schema.Value(number), 0}}
+	row := &spool.Row{
+		TimeMs: startMs + int64(number)*100, Qualities: []schema.Quality{schema.Good, schema.Absent},
+		Values: []schema.Value{schema.Value(number), 0},
+	}
 	if number%10 == 0 {
 		row.Qualities[1], row.Values[1] = schema.Good, schema.Value(number)
 	}
@@ -85,7 +90,9 @@ func expectRows(t *testing.T, times map[int]int64, from, to, step int) {
 }
 
 func listFiles(directory spool.Directory) []string {
-	return slices.Sorted(maps.Keys(expect.Must(directory.List())))
+	sizes := expect.Must(directory.List())
+	delete(sizes, "end.mark")
+	return slices.Sorted(maps.Keys(sizes))
 }
 
 func editFile(directory spool.Directory, name string, edit func([]byte) []byte) {
@@ -103,7 +110,7 @@ func TestRestartKeepsIdentityAndOnlyUnsavedRows(t *testing.T) {
 	s.MarkSaved(schema.High, rangeset.Range{Start: 100, End: 550})
 	expect.NoError(t, s.Close(0))
 
-	s = openSpool(t, directory, spool.Options{InstallationID: 8})
+	s = openSpool(t, directory, spool.Options{InstallationID: 8, SavedMaxBytes: 1})
 	if identity := s.Identity(); identity != (spool.Identity{InstallationID: 7, BootCount: 2}) {
 		t.Errorf("Identity() = %+v", identity)
 	}
@@ -127,7 +134,9 @@ func TestPowerLossKeepsEverySyncedUnsavedRow(t *testing.T) {
 		durable, next := map[int]bool{}, 0
 		for range 4 {
 			s := openSpool(t, spooltest.NewDirectory(fs, ""), spool.Options{MaxBytes: 2 * spool.MinMaxBytes})
-			firstIndex, firstNumber, synced := s.EndIndex(), next, next
+			firstIndex := s.EndIndex()
+			firstNumber := next
+			synced := next
 			saved := map[int]bool{}
 			for range 6 {
 				count := random.IntN(100)
@@ -136,7 +145,9 @@ func TestPowerLossKeepsEverySyncedUnsavedRow(t *testing.T) {
 				from := firstNumber + random.IntN(next-firstNumber+1)
 				to := from + random.IntN(next-from+1)
 				for lane := range schema.Priority(schema.PriorityCount) {
-					s.MarkSaved(lane, rangeset.Range{Start: firstIndex + uint64(from-firstNumber), End: firstIndex + uint64(to-firstNumber)})
+					s.MarkSaved(lane, rangeset.Range{
+						Start: firstIndex + uint64(from-firstNumber), End: firstIndex + uint64(to-firstNumber),
+					})
 				}
 				for number := from; number < to; number++ {
 					saved[number] = true
@@ -174,7 +185,8 @@ func TestDamageCostsOnlyTheRecordsThatItTouches(t *testing.T) {
 	s = openSpool(t, directory, smallOptions)
 	times := drainLane(t, s, schema.High)
 	lost, _ := s.GetUnreportedLoss()
-	if usage := s.GetUsage(); len(times) != 399 || usage.LostRowCount != 1 || usage.DamagedBytes == 0 || lost.ToMs-lost.FromMs != 200 {
+	if usage := s.GetUsage(); len(times) != 399 || usage.LostRowCount != 1 || usage.DamagedBytes == 0 ||
+		lost.ToMs-lost.FromMs != 200 {
 		t.Fatalf("read %d rows, usage %+v, lost %+v; expected one lost row", len(times), usage, lost)
 	}
 	missing := int(lost.FromMs-startMs)/100 + 1
@@ -258,28 +270,39 @@ func TestFullDiskLosesOnlyTheRowsThatItRefused(t *testing.T) {
 	times := drainLane(t, s, schema.High)
 	expectRows(t, times, 0, 50, 1)
 	expectRows(t, times, 300, 350, 1)
-	if lost, _ := s.GetUnreportedLoss(); s.GetLostRowCount() != 250 || lost.FromMs > startMs+5000 || lost.ToMs < startMs+29900 {
+	if lost, _ := s.GetUnreportedLoss(); s.GetLostRowCount() != 250 || lost.FromMs > startMs+5000 ||
+		lost.ToMs < startMs+29900 {
 		t.Errorf("lost %d rows in %+v, expected rows 50 to 299", s.GetLostRowCount(), lost)
 	}
 }
 
-func TestOpenReadsVersion1(t *testing.T) {
+// The last release wrote testdata/version2: 300 rows, of which 200 are saved and their first file deleted.
+func TestOpenReadsVersion2(t *testing.T) {
 	path := t.TempDir()
-	expect.NoError(t, os.CopyFS(path, os.DirFS("testdata/version1")))
-	s := openSpool(t, spooltest.NewDirectory(vfs.Default, path), smallOptions)
-	expect.NoError(t, appendRows(s, 30, 40))
-	expect.Equal(t, "which rows have no series", []bool{s.GetSeriesAt(29) == 0, s.GetSeriesAt(30) == 0}, []bool{true, false})
-	expectRows(t, drainLane(t, s, schema.High), 0, 40, 1)
-	expectRows(t, drainLane(t, s, schema.Low), 0, 40, 10)
+	expect.NoError(t, os.CopyFS(path, os.DirFS("testdata/version2")))
+	s := openSpool(t, spooltest.NewDirectory(vfs.Default, path), spool.Options{InstallationID: 8})
+	expect.Equal(t, "identity", s.Identity(), spool.Identity{InstallationID: 7, BootCount: 2})
+	expect.Equal(t, "first pending row", s.GetFirstPending(), 200)
+	expect.NoError(t, appendRows(s, 300, 310), s.StartEpoch(firstEpoch, protocol.Checkpoint{}, 0))
+	expectRows(t, drainLane(t, s, schema.High), 200, 310, 1)
+	expectRows(t, drainLane(t, s, schema.Low), 200, 310, 10)
+	_, hasLoss := s.GetUnreportedLoss()
+	expect.Equal(t, "loss", hasLoss, false)
 	expect.NoError(t, s.Close(0))
 }
 
 func TestRefusedSamplesGetATaggedRowThatSurvivesARestart(t *testing.T) {
-	channels := expect.Must(schema.New([]schema.Channel{{Name: "a", Kind: schema.Uint}, {Name: "b", Kind: schema.Uint}}))
+	channels := expect.Must(schema.New([]schema.Channel{
+		{Name: "a", Kind: schema.Uint}, {Name: "b", Kind: schema.Uint},
+	}))
 	directory := spooltest.NewDirectory(vfs.NewMem(), "")
 	s := expect.Must(spool.Open(directory, channels, smallOptions, 0))
 	for _, refused := range [][]int{nil, {1}, {0, 1}} {
-		expect.Must(s.Append(0, &spool.Row{TimeMs: startMs, Qualities: []schema.Quality{schema.Good, schema.Good}, Values: []schema.Value{1, 2}, Refused: refused}))
+		expect.Must(s.Append(0,
+			&spool.Row{
+				TimeMs: startMs, Qualities: []schema.Quality{schema.Good, schema.Good}, Values: []schema.Value{1, 2},
+				Refused: refused,
+			}))
 	}
 	series := s.GetSeries()
 	expect.NoError(t, s.Close(0))
@@ -289,20 +312,22 @@ func TestRefusedSamplesGetATaggedRowThatSurvivesARestart(t *testing.T) {
 	expect.Must(reader.Read(s.GetPending(schema.High)[0], 10, &block))
 	expect.Equal(t, "values", block.Values, []schema.Value{1, 2, 1, 0, 0, 2, 1, 2})
 	expect.Equal(t, "tags", reader.GetTags(), []protocol.RowTag{{Row: 2, Index: 1}, {Row: 3, Index: 2}})
-	expect.Equal(t, "which rows have the first series", []bool{s.GetSeriesAt(0) == series, s.GetSeries() == series}, []bool{true, false})
+	expect.Equal(t, "which rows have the first series", []bool{s.GetSeriesAt(0) == series, s.GetSeries() == series},
+		[]bool{true, false})
 }
 
 func TestOpenRefusesAnotherVersion(t *testing.T) {
 	directory := spooltest.NewDirectory(vfs.NewMem(), "")
 	expect.NoError(t, openSpool(t, directory, smallOptions).Close(0))
 	editFile(directory, listFiles(directory)[0], func(data []byte) []byte {
-		data[11] = 3
+		data[11] = 4
 		end := 10 + binary.LittleEndian.Uint32(data[6:])
 		binary.LittleEndian.PutUint32(data[2:], crc32.Checksum(data[6:end], crc32.MakeTable(crc32.Castagnoli)))
 		return data
 	})
-	if _, err := spool.Open(directory, testSchema, smallOptions, 0); err == nil || !strings.Contains(err.Error(), "spool version 3") {
-		t.Fatalf("Open() = %v, expected an error that names version 3", err)
+	if _, err := spool.Open(directory, testSchema, smallOptions, 0); err == nil ||
+		!strings.Contains(err.Error(), "spool version 4") {
+		t.Fatalf("Open() = %v, expected an error that names version 4", err)
 	}
 }
 
@@ -316,7 +341,8 @@ func FuzzOpen(f *testing.F) {
 		expect.NoError(t, appendRows(s, 0, 20), s.Close(0))
 		editFile(directory, listFiles(directory)[0], func(data []byte) []byte {
 			covered := append(binary.LittleEndian.AppendUint32(nil, uint32(len(body))), body...)
-			data = binary.LittleEndian.AppendUint32(append(data, 0xd5, 0x7a), crc32.Checksum(covered, crc32.MakeTable(crc32.Castagnoli)))
+			data = binary.LittleEndian.AppendUint32(append(data, 0xd5, 0x7a),
+				crc32.Checksum(covered, crc32.MakeTable(crc32.Castagnoli)))
 			return slices.Concat(data, covered, tail)
 		})
 		s = openSpool(t, directory, smallOptions)

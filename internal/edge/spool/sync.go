@@ -3,34 +3,61 @@ package spool
 import (
 	"errors"
 	"fmt"
+	"io"
+	"io/fs"
+	"slices"
 	"time"
 )
+
+// openFile is a log file that is open for appending.
+type openFile struct {
+	File
+	name string
+}
+
+// syncBacklog is the work that earlier jobs failed to do. A job returns nil only if it has done all
+// of it. Only the running job uses it.
+type syncBacklog struct {
+	// unsyncedNames holds the files whose sync failed. Linux marks their pages clean
+	// without writing them, so a second sync would succeed and store nothing.
+	unsyncedNames      []string
+	digestSets         []*digestSet
+	needsDirectorySync bool
+	obsoleteNames      []string
+}
 
 // SyncJob is the slow part of a sync. It may run while the Spool is in use, but jobs run one at
 // a time, in the order in which they were prepared.
 type SyncJob struct {
 	directory Directory
-	// active is nil if nothing was written since the last job.
-	active        File
-	sealed        []File
-	digestSets    []*digestSet
-	syncDirectory bool
-	obsoleteNames []string
-	err           error
+	backlog   *syncBacklog
+	// active has no File if nothing was written since the last job.
+	active         openFile
+	sealed         []openFile
+	digestSets     []*digestSet
+	hasCreatedFile bool
+	obsoleteNames  []string
+	mark           endMark
+	isLast         bool
+	err            error
 }
 
-// PrepareSync applies the retention, records the progress, and returns the job that makes all
-// earlier writes durable and then deletes the files that are no longer needed.
+// PrepareSync applies the limits, records the progress, and returns the job that makes all
+// earlier writes durable and then deletes the files that are no longer kept.
 func (s *Spool) PrepareSync(now time.Duration) *SyncJob {
 	s.uptime = now + s.uptimeOffset
-	job := &SyncJob{directory: s.directory, sealed: s.sealedWriters, syncDirectory: s.created, err: s.enforceRetention()}
-	s.sealedWriters, s.created = nil, false
-	if s.progressChanged {
-		s.buffer = s.appendProgress(s.buffer[:0])
-		err := s.writeBuffer()
-		s.progressChanged = err != nil
-		job.active, job.obsoleteNames, job.err = s.writer, s.detachSavedFiles(), errors.Join(job.err, err)
+	job := &SyncJob{
+		directory: s.directory, backlog: &s.backlog, sealed: s.sealedFiles, hasCreatedFile: s.hasCreatedFile,
 	}
+	s.sealedFiles, s.hasCreatedFile = nil, false
+	job.err = s.enforceRetention()
+	job.obsoleteNames, s.obsoleteNames = append(s.evictAtSync(), s.obsoleteNames...), nil
+	if s.progressChanged {
+		err := s.writeProgress()
+		s.progressChanged = err != nil
+		job.active, job.err = s.getOpenFile(), errors.Join(job.err, err)
+	}
+	job.mark = s.newEndMark()
 	if f := s.repeats; f != nil {
 		job.digestSets, job.obsoleteNames = f.unstored, append(job.obsoleteNames, f.obsoleteNames...)
 		f.unstored, f.obsoleteNames = nil, nil
@@ -40,29 +67,122 @@ func (s *Spool) PrepareSync(now time.Duration) *SyncJob {
 
 // Run returns the errors of PrepareSync, such as ErrFull, and its own.
 func (j *SyncJob) Run() error {
-	var err error
-	for _, sealed := range j.sealed {
-		err = errors.Join(err, sealed.Sync(), sealed.Close())
-	}
-	if j.active != nil {
-		err = errors.Join(err, j.active.Sync())
-	}
+	backlog := j.backlog
+	backlog.digestSets = append(backlog.digestSets, j.digestSets...)
+	backlog.obsoleteNames = append(backlog.obsoleteNames, j.obsoleteNames...)
+	backlog.needsDirectorySync = backlog.needsDirectorySync || j.hasCreatedFile
+	err := j.syncFiles()
 	// A digest must not survive a power loss that its row does not.
-	for index := 0; index < len(j.digestSets) && err == nil; index++ {
-		err = j.digestSets[index].storeRecord(j.directory)
+	if err == nil {
+		err = backlog.storeDigests(j.directory)
 	}
-	if j.syncDirectory || len(j.digestSets) > 0 {
-		err = errors.Join(err, j.directory.Sync())
+	err = errors.Join(err, backlog.syncDirectory(j.directory))
+	// The mark follows the sync, so that it is ahead of the log only if rows are really missing.
+	if j.active.File != nil || j.isLast {
+		j.mark.hasFailedWrite = j.mark.hasFailedWrite || err != nil
+		err = errors.Join(err, j.mark.store(j.directory, j.isLast || j.mark.hasFailedWrite))
 	}
 	// Deleting after the sync keeps a recovery from finding pending rows whose file is gone.
 	// Deleting in spite of an error lets a full disk recover.
-	if err = errors.Join(err, removeFiles(j.directory, j.obsoleteNames)); err != nil {
+	err = errors.Join(err, backlog.removeFiles(j.directory))
+	if err != nil {
 		err = fmt.Errorf("%w: %w", ErrWrite, err)
 	}
 	return errors.Join(j.err, err)
 }
 
+func (j *SyncJob) syncFiles() error {
+	err := j.backlog.rewriteFiles(j.directory)
+	for _, sealed := range j.sealed {
+		err = errors.Join(err, j.backlog.syncFile(sealed), sealed.Close())
+	}
+	if j.active.File != nil {
+		err = errors.Join(err, j.backlog.syncFile(j.active))
+	}
+	return err
+}
+
+func (b *syncBacklog) syncFile(target openFile) error {
+	err := target.Sync()
+	if err != nil && !slices.Contains(b.unsyncedNames, target.name) {
+		b.unsyncedNames = append(b.unsyncedNames, target.name)
+	}
+	return err
+}
+
+// rewriteFiles writes the content of the unsynced files again, which makes their pages dirty, and syncs them.
+func (b *syncBacklog) rewriteFiles(directory Directory) error {
+	if len(b.unsyncedNames) == 0 {
+		return nil
+	}
+	sizes, result := directory.List()
+	if result != nil {
+		return result
+	}
+	b.unsyncedNames = slices.DeleteFunc(b.unsyncedNames, func(name string) bool {
+		err := rewriteFile(directory, name, sizes[name])
+		result = errors.Join(result, err)
+		return err == nil
+	})
+	return result
+}
+
+func rewriteFile(directory Directory, name string, size int64) error {
+	if size == 0 {
+		return nil
+	}
+	data := make([]byte, size)
+	count, err := directory.ReadAt(name, data, 0)
+	if err == nil || errors.Is(err, io.EOF) {
+		err = directory.Overwrite(name, data[:count], true)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil // The file was evicted meanwhile.
+	}
+	return err
+}
+
+func (b *syncBacklog) storeDigests(directory Directory) error {
+	for len(b.digestSets) > 0 {
+		if set := b.digestSets[0]; !set.isObsolete.Load() {
+			b.needsDirectorySync = true
+			if err := set.storeRecord(directory); err != nil {
+				return err
+			}
+		}
+		b.digestSets = b.digestSets[1:]
+	}
+	return nil
+}
+
+func (b *syncBacklog) syncDirectory(directory Directory) error {
+	if !b.needsDirectorySync {
+		return nil
+	}
+	err := directory.Sync()
+	b.needsDirectorySync = err != nil
+	return err
+}
+
+func (b *syncBacklog) removeFiles(directory Directory) (result error) {
+	b.obsoleteNames = slices.DeleteFunc(b.obsoleteNames, func(name string) bool {
+		err := removeFile(directory, name)
+		result = errors.Join(result, err)
+		return err == nil
+	})
+	return result
+}
+
+func removeFile(directory Directory, name string) error {
+	if err := directory.Remove(name); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
 // Close syncs and closes the spool. No SyncJob may be running.
 func (s *Spool) Close(now time.Duration) error {
-	return errors.Join(s.PrepareSync(now).Run(), s.writer.Close())
+	job := s.PrepareSync(now)
+	job.isLast = true
+	return errors.Join(job.Run(), s.writer.Close())
 }

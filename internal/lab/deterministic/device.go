@@ -94,7 +94,7 @@ func (d *deviceProcess) boot() {
 		return
 	}
 	var err error
-	if d.spool, err = spool.Open(d.disk, d.schema, spool.Options{InstallationID: d.random.Uint64()}, 0); err != nil {
+	if d.spool, err = spool.Open(d.disk, d.schema, spool.Options{InstallationID: d.random.Uint64(), SavedMaxBytes: 1}, 0); err != nil {
 		d.require(err)
 		return
 	}

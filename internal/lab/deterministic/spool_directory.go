@@ -54,6 +54,22 @@ func (d *spoolDirectory) ReadAt(name string, buffer []byte, offset int64) (int, 
 	return bytes.NewReader(file.data).ReadAt(buffer, offset)
 }
 
+// Overwrite changes the synced content too, as the kernel's writeback can at any time.
+func (d *spoolDirectory) Overwrite(name string, data []byte, isSynced bool) error {
+	file, found := d.files[name]
+	if !found {
+		return fs.ErrNotExist
+	}
+	// The copy of an earlier disk state can share the old bytes.
+	file.data = slices.Concat(data, file.data[min(len(data), len(file.data)):])
+	if isSynced || file.syncedSize == 0 {
+		return file.Sync()
+	}
+	return nil
+}
+
+func (d *spoolDirectory) IsNearlyFull() bool { return false }
+
 func (d *spoolDirectory) Remove(name string) error {
 	delete(d.files, name)
 	return nil

@@ -47,6 +47,24 @@ func (d directory) ReadAt(name string, buffer []byte, offset int64) (int, error)
 	return file.ReadAt(buffer, offset)
 }
 
+func (d directory) Overwrite(name string, data []byte, isSynced bool) error {
+	path := d.fs.PathJoin(d.path, name)
+	if _, err := d.fs.Stat(path); err != nil {
+		return err
+	}
+	file, err := d.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(data, 0)
+	if err == nil && isSynced {
+		err = file.Sync()
+	}
+	return errors.Join(err, file.Close())
+}
+
+func (d directory) IsNearlyFull() bool { return false }
+
 func (d directory) Remove(name string) error { return d.fs.Remove(d.fs.PathJoin(d.path, name)) }
 
 func (d directory) Sync() error {

@@ -1,0 +1,133 @@
+package spool
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+	"io/fs"
+
+	"twinsync.example/twinsync/internal/base/rangeset"
+	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/protocol"
+)
+
+const (
+	endMarkName = "end.mark"
+	// endMarkSize is within one disk sector, so a write replaces all of the mark or none of it.
+	endMarkSize = 128
+)
+
+// endMark says where the log ends. A log cannot show that its own tail is missing, after a truncation
+// or because the disk was full. The mark is overwritten in place, which needs no free space.
+type endMark struct {
+	Identity
+	epoch      protocol.Epoch
+	checkpoint protocol.Checkpoint
+	// lastTimeMs is the time of the row before endIndex.
+	endIndex             uint64
+	originMs, lastTimeMs int64
+	lostRowCount         uint64
+	// hasFailedWrite means that the disk refused the last row or the last sync.
+	hasFailedWrite bool
+}
+
+func (s *Spool) newEndMark() endMark {
+	return endMark{
+		Identity:       s.identity,
+		epoch:          s.epoch,
+		checkpoint:     s.GetCheckpoint(),
+		endIndex:       s.endIndex,
+		originMs:       s.originMs,
+		lastTimeMs:     s.getActiveFile().lastTimeMs,
+		lostRowCount:   s.lostRowCount,
+		hasFailedWrite: s.endIndex > 0 && s.unwrittenRows.Contains(s.endIndex-1),
+	}
+}
+
+func (m *endMark) encode() []byte {
+	dst := wire.AppendUint64(append(beginRecord(nil, kindEndMark), formatVersion), m.InstallationID)
+	dst = wire.AppendUint64(binary.AppendUvarint(dst, m.BootCount), uint64(m.epoch))
+	dst = binary.AppendUvarint(m.checkpoint.AppendFields(dst), m.endIndex)
+	dst = binary.AppendVarint(binary.AppendVarint(dst, m.originMs), m.lastTimeMs)
+	dst = finishRecord(wire.AppendBool(binary.AppendUvarint(dst, m.lostRowCount), m.hasFailedWrite), 0)
+	return append(dst, make([]byte, endMarkSize-len(dst))...)
+}
+
+func (m *endMark) store(directory Directory, isSynced bool) error {
+	err := directory.Overwrite(endMarkName, m.encode(), isSynced)
+	if errors.Is(err, fs.ErrNotExist) && createEndMark(directory) == nil {
+		return directory.Overwrite(endMarkName, m.encode(), isSynced)
+	}
+	return err
+}
+
+// createEndMark reserves the mark's disk space.
+func createEndMark(directory Directory) error {
+	writer, err := directory.Create(endMarkName)
+	if err != nil {
+		return err
+	}
+	_, err = writer.Write(make([]byte, endMarkSize))
+	return errors.Join(err, writer.Close())
+}
+
+// readEndMark returns nil if the directory has no intact mark.
+func readEndMark(directory Directory, size int64) (*endMark, error) {
+	records := scanner{directory: directory, file: &file{name: endMarkName, size: size}}
+	kind, body, err := records.readRecord()
+	if errors.Is(err, io.EOF) || err == nil && kind != kindEndMark {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	reader := wire.NewReader(body)
+	reader.ExpectVersion("spool", formatVersion)
+	mark := &endMark{
+		Identity:       Identity{InstallationID: reader.ReadUint64(), BootCount: reader.ReadUvarint()},
+		epoch:          protocol.Epoch(reader.ReadUint64()),
+		checkpoint:     protocol.ReadCheckpoint(reader),
+		endIndex:       reader.ReadUvarintMax(maxRowIndex),
+		originMs:       reader.ReadVarint(),
+		lastTimeMs:     reader.ReadVarint(),
+		lostRowCount:   reader.ReadUvarint(),
+		hasFailedWrite: reader.ReadBool(),
+	}
+	return mark, reader.Finish()
+}
+
+// applyEndMark adds to the recovered log what only mark knows, and reports the missing tail as lost.
+func (s *Spool) applyEndMark(mark *endMark) {
+	missing := rangeset.Range{Start: s.endIndex, End: mark.endIndex}
+	s.identity.BootCount = max(s.identity.BootCount, mark.BootCount)
+	s.lostRowCount = max(s.lostRowCount, mark.lostRowCount)
+	if s.originMs == 0 {
+		s.originMs = mark.originMs
+	}
+	if s.epoch == 0 {
+		s.epoch = mark.epoch
+	}
+	if mark.epoch == s.epoch {
+		s.checkpoint = mark.checkpoint
+	}
+	for lane := range s.pending {
+		s.pending[lane].Add(missing)
+		s.pending[lane].Remove(rangeset.Range{End: s.checkpoint.EndIndex})
+	}
+	if missing.Count() == 0 {
+		return
+	}
+	cause, fromMs := ErrDamaged, s.checkpoint.TimeMs
+	if mark.hasFailedWrite {
+		cause = ErrWrite
+	}
+	s.endIndex, s.previousTimeMs = missing.End, mark.lastTimeMs
+	if len(s.files) > 0 {
+		newest := s.getActiveFile()
+		if newest.lastTimeMs != 0 {
+			fromMs = newest.lastTimeMs
+		}
+		newest.rows.End, newest.lastTimeMs = missing.End, mark.lastTimeMs
+	}
+	s.recordLoss(missing, fromMs, mark.lastTimeMs, cause)
+}

@@ -1,0 +1,112 @@
+package spool_test
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinsync.example/twinsync/internal/base/rangeset"
+	"twinsync.example/twinsync/internal/edge/spool"
+	"twinsync.example/twinsync/internal/edge/spool/spooltest"
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+const firstEpoch, secondEpoch protocol.Epoch = 0xa, 0xb
+
+func openInFirstEpoch(t *testing.T, directory spool.Directory) *spool.Spool {
+	s := openSpool(t, directory, smallOptions)
+	expect.NoError(t, s.StartEpoch(firstEpoch, protocol.Checkpoint{}, startMs))
+	return s
+}
+
+func saveRows(t *testing.T, s *spool.Spool, from, to int) {
+	for number := from; number < to; number++ {
+		expect.NoError(t, appendRows(s, number, number+1))
+		markAllSaved(s)
+	}
+}
+
+func expectRefill(t *testing.T, s *spool.Spool, from, to int) {
+	t.Helper()
+	times := drainLane(t, s, schema.High)
+	expectRows(t, times, from, to, 1)
+	expect.Equal(t, "refilled row count", len(times), to-from)
+}
+
+func TestNewEpochGetsTheRowsAfterItsCheckpoint(t *testing.T) {
+	directory := spooltest.NewDirectory(vfs.NewMem(), "")
+	s := openInFirstEpoch(t, directory)
+	saveRows(t, s, 0, 300)
+	held := s.GetCheckpoint()
+	saveRows(t, s, 300, 900)
+	expect.NoError(t, s.Close(0))
+	s = openSpool(t, directory, smallOptions)
+	expect.NoError(t, s.StartEpoch(secondEpoch, held, 0), s.Close(0))
+
+	s = openSpool(t, directory, smallOptions)
+	expect.Equal(t, "epoch", s.GetEpoch(), secondEpoch)
+	expect.Equal(t, "series", s.GetSeriesAt(300), held.Series)
+	expectRefill(t, s, 300, 900)
+	expect.Equal(t, "lost row count", s.GetLostRowCount(), 0)
+}
+
+func TestSavedRowsAreEvictedFirstAndAreLostOnlyToAnOlderCheckpoint(t *testing.T) {
+	s := openInFirstEpoch(t, spooltest.NewDirectory(vfs.NewMem(), ""))
+	saveRows(t, s, 0, 100)
+	held := s.GetCheckpoint()
+	saveRows(t, s, 100, 3000)
+	// Rows 3000 to 3099 stay unsaved while later ones pass through the spool.
+	expect.NoError(t, appendRows(s, 3000, 3100))
+	for number := 3100; number < 9000; number++ {
+		expect.NoError(t, appendRows(s, number, number+1))
+		for lane := range schema.Priority(schema.PriorityCount) {
+			s.MarkSaved(lane, rangeset.Range{Start: 3100, End: s.EndIndex()})
+		}
+	}
+	expect.Equal(t, "lost row count", s.GetLostRowCount(), 0)
+	if sizeBytes := s.GetUsage().SizeBytes; sizeBytes > spool.MinMaxBytes || sizeBytes < spool.MinMaxBytes*3/4 {
+		t.Errorf("size %d is not just below the limit", sizeBytes)
+	}
+
+	expect.NoError(t, s.StartEpoch(secondEpoch, held, 0))
+	times := drainLane(t, s, schema.High)
+	expectRows(t, times, 3000, 3100, 1)
+	expectRows(t, times, 8000, 9000, 1)
+	expect.Equal(t, "lost row count", s.GetLostRowCount(), uint64(8900-len(times)))
+	expect.Equal(t, "checkpoint before the loss is reported", s.GetCheckpoint(), protocol.Checkpoint{})
+	var lostTimes rangeset.Set
+	for lost, found := s.GetUnreportedLoss(); found; lost, found = s.GetUnreportedLoss() {
+		lostTimes.Add(rangeset.Range{Start: uint64(lost.FromMs), End: uint64(lost.ToMs + 1)})
+		s.ConfirmLoss(lost)
+	}
+	for number := 100; number < 9000; number++ {
+		if times[number] == 0 && !lostTimes.Contains(uint64(newRow(number).TimeMs)) {
+			t.Fatalf("row %d is neither refilled nor in the lost ranges %v", number, lostTimes)
+		}
+	}
+}
+
+func TestCheckpointDoesNotCoverIndexesThatWereUsedAgain(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	s := openInFirstEpoch(t, spooltest.NewDirectory(fs, ""))
+	saveRows(t, s, 0, 50)
+	expect.NoError(t, s.PrepareSync(0).Run())
+	saveRows(t, s, 50, 60)
+	held := s.GetCheckpoint()
+	s = openSpool(t, spooltest.NewDirectory(fs.CrashClone(vfs.CrashCloneCfg{}), ""), smallOptions)
+	saveRows(t, s, 60, 100)
+	expect.NoError(t, s.StartEpoch(secondEpoch, held, 0))
+	expectRefill(t, s, 60, 100)
+}
+
+func TestRowsOfAReplacedSpoolAreLost(t *testing.T) {
+	s := openSpool(t, spooltest.NewDirectory(vfs.NewMem(), ""), smallOptions)
+	expect.NoError(t, appendRows(s, 500, 600))
+	held := protocol.Checkpoint{InstallationID: 99, EndIndex: 80, TimeMs: newRow(80).TimeMs}
+	expect.NoError(t, s.StartEpoch(secondEpoch, held, 0))
+	lost, _ := s.GetUnreportedLoss()
+	expect.Equal(t, "lost range", lost, protocol.LostRange{FromMs: held.TimeMs, ToMs: newRow(500).TimeMs})
+	expectRefill(t, s, 500, 600)
+}
