@@ -49,11 +49,15 @@ type Config struct {
 	// Gateways holds the gateways' host:port addresses, the preferred one first.
 	Gateways []string
 	Channels []Channel
-	// SpoolRetention is how long unsaved readings are kept, counted while the device runs.
+	// SpoolRetention is how long readings are kept, counted while the device runs.
 	// The default is 72 hours.
 	SpoolRetention time.Duration
 	// SpoolMaxBytes limits the spool's size. The default is 4 GiB.
 	SpoolMaxBytes int64
+	// SpoolSavedMaxBytes is the spool size above which readings that shore has saved are deleted. Until
+	// then a restored twin can get them again. The default is SpoolMaxBytes. Lower it only where many
+	// devices share one disk; see journal/epochs.md.
+	SpoolSavedMaxBytes int64
 	// SyncInterval is the time between automatic syncs, and so what a power loss can lose of the
 	// unsaved readings. The default keeps that under a second. Raise it only where many devices
 	// share one disk, which 600 syncs a second can saturate; see journal/bench-harness.md.

@@ -2,7 +2,8 @@
 //
 // A write puts its samples in a spool on disk and returns. The device sends them through a
 // gateway within their channels' bounds, and keeps them until shore has saved them at their
-// nominal bounds, across outages and restarts.
+// nominal bounds, across outages and restarts. It keeps them longer while there is room, for a
+// twin that is restored from a backup.
 package device
 
 import (
@@ -63,12 +64,16 @@ func Open(config Config) (*Device, error) {
 		return nil, fmt.Errorf("open device: %w", err)
 	}
 	if credential.Role != pki.RoleDevice {
-		return nil, fmt.Errorf("open device: %s is the credential of %v, not of a device", config.CredentialFile, credential.Name)
+		return nil, fmt.Errorf("open device: %s is the credential of %v, not of a device", config.CredentialFile,
+			credential.Name)
 	}
 	d := &Device{
-		logger: cmp.Or(config.Logger, slog.Default()).With("device", credential.Node), wallClock: config.WallClock,
-		qualities: make([]Quality, len(channels.Channels)), values: make([]Value, len(channels.Channels)), timerDeadline: session.Never,
-		backfillDue: make(chan struct{}, 1),
+		logger:        cmp.Or(config.Logger, slog.Default()).With("device", credential.Node),
+		wallClock:     config.WallClock,
+		qualities:     make([]Quality, len(channels.Channels)),
+		values:        make([]Value, len(channels.Channels)),
+		timerDeadline: session.Never,
+		backfillDue:   make(chan struct{}, 1),
 	}
 	if d.wallClock == nil {
 		d.wallClock = new(clock.Wall).NowMs
@@ -76,7 +81,9 @@ func Open(config Config) (*Device, error) {
 	if err := d.openSpool(config, channels); err != nil {
 		return nil, fmt.Errorf("open device %s: %w", credential.Node, err)
 	}
-	d.sender = session.New(session.Options{Name: credential.Node, Incarnation: rand.Uint64(), Spool: d.spool}, clock.Now(), d.wallClock())
+	d.sender = session.New(session.Options{
+		Name: credential.Node, Incarnation: rand.Uint64(), Spool: d.spool,
+	}, clock.Now(), d.wallClock())
 	d.timer = time.AfterFunc(session.Never, d.poll)
 	ctx, stop := context.WithCancel(context.Background())
 	d.stop = stop
@@ -87,16 +94,22 @@ func Open(config Config) (*Device, error) {
 }
 
 func (d *Device) openSpool(config Config, channels *schema.Schema) (err error) {
-	if d.directory, err = spool.OpenDiskDirectory(config.DataDirectory); err != nil {
+	d.directory, err = spool.OpenDiskDirectory(config.DataDirectory)
+	if err != nil {
 		return err
 	}
-	options := spool.Options{Retention: config.SpoolRetention, MaxBytes: config.SpoolMaxBytes, InstallationID: rand.Uint64(), SkipRepeats: config.SkipRepeats}
-	if d.spool, err = spool.Open(d.directory, channels, options, clock.Now()); err != nil {
+	options := spool.Options{
+		Retention: config.SpoolRetention, MaxBytes: config.SpoolMaxBytes, SavedMaxBytes: config.SpoolSavedMaxBytes,
+		InstallationID: rand.Uint64(), SkipRepeats: config.SkipRepeats,
+	}
+	d.spool, err = spool.Open(d.directory, channels, options, clock.Now())
+	if err != nil {
 		return errors.Join(err, d.directory.Close())
 	}
 	if damagedBytes := d.spool.GetUsage().DamagedBytes; damagedBytes > 0 {
 		d.logger.Warn("skipped an incomplete or damaged part of the spool", "bytes", damagedBytes)
 	}
+	d.setWarning(d.spool.TakeLossError())
 	return nil
 }
 
@@ -127,7 +140,9 @@ func (d *Device) WriteAt(timestamp time.Time, samples ...Sample) error {
 // WriteRow is WriteAt without name lookups: timeMs is Unix milliseconds, and qualities and values
 // have one element per entry of Config.Channels.
 func (d *Device) WriteRow(timeMs int64, qualities []Quality, values []Value) error {
-	return d.write(func(now time.Duration) error { return d.sender.WriteAt(now, d.wallClock(), timeMs, qualities, values) })
+	return d.write(func(now time.Duration) error {
+		return d.sender.WriteAt(now, d.wallClock(), timeMs, qualities, values)
+	})
 }
 
 // StartSession states that the source has reconnected, and may deliver any row so far again. It has
@@ -169,7 +184,7 @@ func (d *Device) setWarning(err error) {
 
 // flush sends the sender's output in one socket write and schedules its next work. The mutex is held.
 func (d *Device) flush(now time.Duration) {
-	d.setWarning(d.sender.TakeError())
+	d.setWarning(errors.Join(d.sender.TakeError(), d.spool.TakeLossError()))
 	if output := d.sender.TakeOutput(); len(output) > 0 {
 		d.gateways.active.send(output)
 	}
@@ -191,7 +206,8 @@ func (d *Device) poll() {
 }
 
 // WaitUntilSaved waits until shore has saved, at nominal bounds, everything that was written
-// before the call, in earlier runs too. It returns ErrSpoolFull if readings are lost meanwhile.
+// before the call, in earlier runs too. If readings are lost meanwhile, it returns the cause:
+// ErrSpoolFull, ErrSpoolWrite or ErrSpoolDamaged.
 func (d *Device) WaitUntilSaved(ctx context.Context) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -208,7 +224,7 @@ func (d *Device) WaitUntilSaved(ctx context.Context) error {
 		d.mutex.Lock()
 	}
 	if count := d.spool.GetLostRowCount() - lostCount; count > 0 {
-		return fmt.Errorf("%d rows were lost: %w", count, ErrSpoolFull)
+		return fmt.Errorf("%d rows were lost: %w", count, d.spool.GetLossCause())
 	}
 	return nil
 }

@@ -32,6 +32,9 @@ var (
 	// ErrSpoolWrite means that the disk failed or is full. The samples are sent live if possible,
 	// and are lost otherwise.
 	ErrSpoolWrite = spool.ErrWrite
+	// ErrSpoolDamaged means that unsaved readings were in a spool file that is truncated, corrupted
+	// or deleted. History shows them as a gap.
+	ErrSpoolDamaged = spool.ErrDamaged
 	// ErrRefused means that a gateway or shore refuses the device, for example because another
 	// device has its name. The samples wait in the spool, and the device keeps trying.
 	ErrRefused = session.ErrRefused

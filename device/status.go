@@ -6,7 +6,7 @@ import (
 	"twinsync.example/twinsync/internal/base/clock"
 )
 
-// Status is a device's state. Counts start at Open. A row is the samples of one write.
+// Status is a device's state. Counts but RowsLost start at Open. A row is the samples of one write.
 type Status struct {
 	// Gateway is the address of the gateway in use, or empty.
 	Gateway string
@@ -17,11 +17,14 @@ type Status struct {
 	Accepted bool
 	// Refusal is why a gateway or shore refuses the device, or empty.
 	Refusal string
+	// Epoch is the site's epoch as the device last learned it, or empty. When it changes, rows that
+	// counted as saved can be pending again.
+	Epoch string
 	// The first RowsSaved of RowsWritten are saved at nominal bounds, or are among RowsLost.
 	RowsWritten, RowsSaved uint64
 	// BackfillPending counts the rows, of earlier runs too, that backfill has yet to save.
 	BackfillPending uint64
-	// RowsLost counts unsaved rows that a full or damaged spool lost.
+	// RowsLost counts the unsaved rows that a full or damaged spool has lost, in earlier runs too.
 	RowsLost uint64
 	// TimestampsRefused counts rows with a backward or future timestamp.
 	TimestampsRefused uint64
@@ -40,10 +43,22 @@ func (d *Device) Status() Status {
 	defer d.mutex.Unlock()
 	s := d.sender.GetStatus(clock.Now())
 	status := Status{
-		Connected: s.Connected, LinkUp: s.LinkUp, Accepted: s.Accepted, Refusal: cmp.Or(s.Refusal, d.gateways.refusal),
-		RowsWritten: s.RowsWritten, RowsSaved: s.RowsSaved, BackfillPending: s.BackfillPending, RowsLost: s.LostRowCount,
-		TimestampsRefused: s.RefusedTimestampCount, Readings: s.ReadingCount, Corrections: s.CorrectionCount,
-		Keyframes: s.KeyframeCount, Rejections: s.RejectionCount, GatewaySwitches: d.gateways.switchCount, SpoolBytes: s.SizeBytes,
+		Connected:         s.Connected,
+		LinkUp:            s.LinkUp,
+		Accepted:          s.Accepted,
+		Refusal:           cmp.Or(s.Refusal, d.gateways.refusal),
+		RowsWritten:       s.RowsWritten,
+		RowsSaved:         s.RowsSaved,
+		BackfillPending:   s.BackfillPending,
+		RowsLost:          s.LostRowCount,
+		TimestampsRefused: s.RefusedTimestampCount,
+		Readings:          s.ReadingCount,
+		Corrections:       s.CorrectionCount,
+		Keyframes:         s.KeyframeCount,
+		Rejections:        s.RejectionCount,
+		GatewaySwitches:   d.gateways.switchCount,
+		SpoolBytes:        s.SizeBytes,
+		Epoch:             d.spool.GetEpoch().String(),
 	}
 	if d.gateways.active != nil {
 		status.Gateway = d.gateways.active.address

@@ -55,7 +55,9 @@ type deviceProcess struct {
 
 func (s *simulation) createDevices() {
 	for index, device := range s.Workload.Devices {
-		d := &deviceProcess{process: process{simulation: s, name: device.Name}, truth: check.NewTruth(device.Name, device.Channels)}
+		d := &deviceProcess{
+			process: process{simulation: s, name: device.Name}, truth: check.NewTruth(device.Name, device.Channels),
+		}
 		d.usesOwnClock = s.Stress && s.random.IntN(2) == 0
 		d.repeatsTimestamps = s.Stress && index == 0 && !slices.ContainsFunc(s.Scenario.Events, destroysDeviceDisk)
 		var schemaErr, sourceErr error
@@ -73,7 +75,8 @@ func (s *simulation) createDevices() {
 
 // destroysDeviceDisk matters because the checker tells saved readings from destroyed ones by time.
 func destroysDeviceDisk(event workload.Event) bool {
-	return (event.Action == workload.ActionWipe || event.Action == workload.ActionRollback) && strings.HasPrefix(event.Target, "device")
+	return (event.Action == workload.ActionWipe || event.Action == workload.ActionRollback) &&
+		strings.HasPrefix(event.Target, "device")
 }
 
 func (d *deviceProcess) readRow() {
@@ -94,13 +97,18 @@ func (d *deviceProcess) boot() {
 		return
 	}
 	var err error
-	if d.spool, err = spool.Open(d.disk, d.schema, spool.Options{InstallationID: d.random.Uint64(), SavedMaxBytes: 1}, 0); err != nil {
+	if d.spool, err = spool.Open(d.disk, d.schema, spool.Options{InstallationID: d.random.Uint64(), SavedMaxBytes: 1},
+		0); err != nil {
 		d.require(err)
 		return
 	}
 	d.markStarted()
-	d.sender = session.New(session.Options{Name: d.name, Incarnation: d.random.Uint64(), Spool: d.spool}, d.getNow(), d.getWallMs())
-	d.gatewayIndex, d.switchAt, d.firstRowIndex = -1, 0, len(d.writtenRows)
+	d.sender = session.New(session.Options{
+		Name: d.name, Incarnation: d.random.Uint64(), Spool: d.spool,
+	}, d.getNow(), d.getWallMs())
+	d.gatewayIndex = -1
+	d.switchAt = 0
+	d.firstRowIndex = len(d.writtenRows)
 	for d.start+d.rowAt < d.now {
 		d.readRow()
 	}
@@ -151,7 +159,8 @@ func (d *deviceProcess) InjectDivergence() {
 }
 
 func (d *deviceProcess) hasUnsavedRows() bool {
-	return d.isScheduled() && (d.spool.GetFirstPending() < d.spool.EndIndex() || !d.sender.GetStatus(d.getNow()).Accepted)
+	return d.isScheduled() &&
+		(d.spool.GetFirstPending() < d.spool.EndIndex() || !d.sender.GetStatus(d.getNow()).Accepted)
 }
 
 func (d *deviceProcess) recordFailure(err error) { d.failure = cmp.Or(d.failure, err) }
@@ -265,7 +274,8 @@ func (d *deviceProcess) writeRow() {
 	case !d.usesOwnClock:
 		d.row.Times[0] = getTimeMs(d.start + d.rowAt + d.getTimestampError())
 		err := d.sender.WriteAt(d.getNow(), d.getWallMs(), d.row.Times[0], qualities, values)
-		if isRefused := errors.Is(err, session.ErrTimestampBackward) || errors.Is(err, session.ErrTimestampFuture); !isRefused || !d.repeatsTimestamps {
+		if isRefused := errors.Is(err, session.ErrTimestampBackward) ||
+			errors.Is(err, session.ErrTimestampFuture); !isRefused || !d.repeatsTimestamps {
 			d.recordFailure(err)
 		}
 	case d.sender.GetStatus(d.getNow()).Accepted:

@@ -43,6 +43,9 @@ type Config struct {
 	RunDirectory string `yaml:"run_dir"`
 }
 
+// savedSpoolBytes holds 20 minutes of a turbine's saved rows. All devices share one disk.
+const savedSpoolBytes = 8 << 20
+
 // Complete implements config.File.
 func (c *Config) Complete(directory string) error {
 	return errors.Join(
@@ -111,7 +114,7 @@ func (h *host) openDevice(index int) (err error) {
 		CredentialFile: filepath.Join(h.config.CredentialDirectory, hosted.name+".pem"),
 		DataDirectory:  filepath.Join(h.config.DataDirectory, hosted.name),
 		Gateways:       h.config.Gateways, Channels: h.workload.Devices[deviceIndex].Channels,
-		SyncInterval: h.config.SyncInterval, WallClock: h.wall.NowMs,
+		SyncInterval: h.config.SyncInterval, WallClock: h.wall.NowMs, SpoolSavedMaxBytes: savedSpoolBytes,
 	})
 	if err != nil {
 		return fmt.Errorf("open device %s: %w", hosted.name, err)
