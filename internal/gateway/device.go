@@ -161,9 +161,11 @@ func (d *device) needsHeartbeat(now time.Duration) bool {
 
 func (d *device) sendHeartbeat(now time.Duration) {
 	core, message := d.core, &d.heartbeat
-	lowerMs, uncertainty := core.sender.GetClusterTime(now)
+	clusterTime, era := core.sender.GetClusterTime(now)
+	lowerMs := clusterTime.Lower.Milliseconds()
 	*message = lan.Heartbeat{
-		ClusterTimeLowerMs: lowerMs, UncertaintyMs: uint32(uncertainty.Milliseconds()), LinkUp: core.isLinkUp,
+		ClusterTimeLowerMs: lowerMs, UncertaintyMs: uint32(clusterTime.Upper.Milliseconds() - lowerMs), Era: era,
+		LinkUp:        core.isLinkUp,
 		LeasesAllowed: core.allocator.allowsLeases, BackfillCredit: d.backfill.credit, Saved: message.Saved[:0],
 	}
 	for priority := range d.lanes {

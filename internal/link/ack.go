@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/base/rangeset"
 	"twinsync.example/twinsync/internal/base/wire"
 )
@@ -16,6 +17,7 @@ const maxTimeMs = 1 << 40
 type ReplicaState struct {
 	// ClusterTimeMs is a lower bound of cluster time, or 0 if the replica has none.
 	ClusterTimeMs int64
+	Era           clock.Era
 	// Ready means that the replica expects its proposals to commit.
 	Ready  bool
 	Leader bool
@@ -50,6 +52,9 @@ type Ack struct {
 	OutboxData   []byte
 }
 
+// flagHasEra is the highest bit of the flags byte. The bits of listFlags start at the lowest.
+const flagHasEra = 1 << 7
+
 func (a *Ack) listFlags() []*bool {
 	return []*bool{&a.Replica.Ready, &a.Replica.Leader, &a.AcceptsShortHeader, &a.IsForgotten}
 }
@@ -60,12 +65,18 @@ func (a *Ack) listDurations() []*time.Duration {
 
 func (a *Ack) Append(dst []byte) []byte {
 	var flags byte
+	if a.Replica.Era != 0 {
+		flags = flagHasEra
+	}
 	for bit, flag := range a.listFlags() {
 		if *flag {
 			flags |= 1 << bit
 		}
 	}
 	dst = binary.AppendUvarint(a.Identity.Append(append(dst, Version, flags)), uint64(max(a.Replica.ClusterTimeMs, 0)))
+	if a.Replica.Era != 0 {
+		dst = binary.LittleEndian.AppendUint32(dst, uint32(a.Replica.Era))
+	}
 	dst = AppendRangeSet(dst, a.Received)
 	for _, duration := range a.listDurations() {
 		dst = binary.AppendUvarint(dst, uint64(duration.Milliseconds()))
@@ -90,7 +101,10 @@ func ParseAck(data []byte) (*Ack, error) {
 	for bit, flag := range a.listFlags() {
 		*flag = flags&(1<<bit) != 0
 	}
-	a.Identity, a.Replica.ClusterTimeMs = ReadIdentity(reader), int64(reader.ReadUvarintMax(MaxNumber))
+	a.Identity, a.Replica.ClusterTimeMs = ReadIdentity(reader), int64(reader.ReadUvarintMax(clock.MaxClusterTimeMs))
+	if flags&flagHasEra != 0 {
+		a.Replica.Era = clock.Era(reader.ReadUint32())
+	}
 	a.Received = ReadRangeSet(reader)
 	for _, duration := range a.listDurations() {
 		*duration = time.Duration(reader.ReadUvarintMax(maxTimeMs)) * time.Millisecond

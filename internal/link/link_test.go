@@ -119,7 +119,8 @@ func (f *fixture) run(duration time.Duration) {
 				f.t.Fatalf("%v: %d payloads are reported saved, but %d were delivered", s.id, saved, s.deliveredCount)
 			}
 		}
-		if lowerMs, _ := f.sender.GetClusterTime(f.now); lowerMs > linksim.StartTimeMs+f.now.Milliseconds() {
+		clusterTime, _ := f.sender.GetClusterTime(f.now)
+		if lowerMs := clusterTime.Lower.Milliseconds(); lowerMs > linksim.StartTimeMs+f.now.Milliseconds() {
 			f.t.Fatalf("the lower bound %d of cluster time is in the future at %v", lowerMs, f.now)
 		}
 	}

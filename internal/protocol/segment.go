@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/fnv"
 
+	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/schema"
 )
@@ -66,12 +67,15 @@ type SegmentHeader struct {
 	// Series names the run of the device that wrote the readings. Within a series, no two untagged
 	// readings of a channel have one timestamp. It is 0 for readings from a spool of format version 1.
 	Series uint32
+	// Era is that of the cluster time to which a live segment's ClockErrorMs refers.
+	Era clock.Era
 }
 
 // The first byte of a header is the priority plus any of these.
 const (
 	backfillOffset = schema.PriorityCount
 	seriesOffset   = 2 * schema.PriorityCount
+	eraOffset      = 4 * schema.PriorityCount
 )
 
 // HasRowTags reports whether each frame of the segment follows a list of RowTag.
@@ -89,19 +93,26 @@ func (h SegmentHeader) Append(dst []byte) []byte {
 		dst[class] += seriesOffset
 		dst = binary.LittleEndian.AppendUint32(dst, h.Series)
 	}
+	if h.Era != 0 {
+		dst[class] += eraOffset
+		dst = binary.LittleEndian.AppendUint32(dst, uint32(h.Era))
+	}
 	return dst
 }
 
 // ParseSegmentHeader splits a segment's first payload into its header and its keyframe.
 func ParseSegmentHeader(payload []byte) (SegmentHeader, []byte, error) {
 	reader := wire.NewReader(payload)
-	class := reader.ReadUvarintMax(2*seriesOffset - 1)
+	class := reader.ReadUvarintMax(2*eraOffset - 1)
 	header := SegmentHeader{Priority: schema.Priority(class % schema.PriorityCount), Backfill: class%seriesOffset >= backfillOffset}
 	if header.Backfill {
 		header.SchemaHash = schema.ReadHash(reader)
 	}
-	if class >= seriesOffset {
+	if class%eraOffset >= seriesOffset {
 		header.Series = reader.ReadUint32()
+	}
+	if class >= eraOffset {
+		header.Era = clock.Era(reader.ReadUint32())
 	}
 	if err := reader.Err(); err != nil {
 		return SegmentHeader{}, nil, fmt.Errorf("parse segment header: %w", err)

@@ -35,7 +35,7 @@ func WrapTwinCommand(command []byte) []byte { return append([]byte{kindTwin}, co
 func GetLinkState(status cluster.Status, timeMs int64, isTimeValid bool) link.ReplicaState {
 	state := link.ReplicaState{Ready: status.Ready, Leader: status.IsLeader}
 	if isTimeValid {
-		state.ClusterTimeMs = timeMs
+		state.ClusterTimeMs, state.Era = timeMs, status.Era
 	}
 	return state
 }
@@ -60,6 +60,7 @@ func (m *Machine) Apply(entry cluster.Entry) error {
 	input := twin.Input{
 		Index:      entry.Index,
 		TimeMs:     entry.TimeMs,
+		Era:        entry.Era,
 		Epoch:      protocol.Epoch(entry.Epoch.ID),
 		IsRollback: entry.Epoch.IsRollback,
 		Messages:   m.messages[:0],

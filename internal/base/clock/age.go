@@ -2,11 +2,12 @@ package clock
 
 import "time"
 
-// driftDivisor gives the margin for the rate error between two clocks: 1000 ppm.
-const driftDivisor = 1000
+// UnknownOriginMs is the origin of a value whose age has not been measured. It gives an age of
+// decades, so the value is stale under any limit.
+const UnknownOriginMs = 0
 
-// GetDriftMargin returns the most by which two clocks disagree about the length of elapsed.
-func GetDriftMargin(elapsed time.Duration) time.Duration { return elapsed / driftDivisor }
+// IsAgeKnown reports whether age was measured, and does not come from UnknownOriginMs.
+func IsAgeKnown(age time.Duration) bool { return age < 30*365*24*time.Hour }
 
 // GetAge returns an upper bound of the age, at cluster time nowMs, of a value that was sampled
 // no earlier than cluster time originMs.
@@ -18,7 +19,8 @@ func GetAge(nowMs, originMs int64) time.Duration {
 
 // GetDeadlineMs returns the first cluster time at which GetAge reaches age.
 func GetDeadlineMs(originMs int64, age time.Duration) int64 {
-	return originMs + int64((RoundAge(age)-time.Millisecond)/(time.Millisecond+GetDriftMargin(time.Millisecond))) + 1
+	agePerMs := time.Millisecond + GetDriftMargin(time.Millisecond)
+	return originMs + int64((RoundAge(age)-time.Millisecond)/agePerMs) + 1
 }
 
 // RoundAge rounds age up to a millisecond, so that it remains an upper bound. Staleness follows the

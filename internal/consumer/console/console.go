@@ -18,6 +18,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/consumer/export"
 )
 
@@ -76,6 +77,9 @@ func formatTime(timestamp *timestamppb.Timestamp) string {
 func formatDuration(duration *durationpb.Duration) string {
 	if duration == nil {
 		return "-"
+	}
+	if !clock.IsAgeKnown(duration.AsDuration()) {
+		return "unknown"
 	}
 	return duration.AsDuration().Round(time.Millisecond).String()
 }

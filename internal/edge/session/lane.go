@@ -120,7 +120,8 @@ func (s *Sender) resume(now time.Duration, l *lane) {
 // flush encodes the buffer, which may be empty, with the allocation now in force and sends it.
 func (s *Sender) flush(now time.Duration, l *lane) {
 	if l.live == nil {
-		l.live = s.openSegment(lan.Class(l.priority), protocol.SegmentHeader{Priority: l.priority, Series: s.spool.GetSeries()}, l.Channels)
+		header := protocol.SegmentHeader{Priority: l.priority, Series: s.spool.GetSeries(), Era: s.timeline.era}
+		l.live = s.openSegment(lan.Class(l.priority), header, l.Channels)
 		s.counters.KeyframeCount++
 	}
 	parameters := schema.Parameters{

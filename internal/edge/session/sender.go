@@ -69,6 +69,8 @@ type Sender struct {
 	row          spool.Row
 	lastWriteMs  int64
 	writeTimesMs []int64
+	// unreportedFutureCount counts the rows from before the first mapping that the writer has yet to hear of.
+	unreportedFutureCount uint64
 
 	counters        Counters
 	backgroundError error
@@ -192,9 +194,7 @@ func (s *Sender) handleHeartbeat(now time.Duration, wallMs int64, heartbeat *lan
 	if s.control.isAccepted() {
 		s.refusal = ""
 	}
-	if shift, isNew := s.timeline.observeHeartbeat(now, wallMs, heartbeat); isNew {
-		s.applyNewMapping(shift)
-	}
+	s.updateMapping(now, wallMs, heartbeat)
 	for _, saved := range heartbeat.Saved {
 		if l, g := s.findSegment(saved.Segment); g != nil {
 			s.confirmFrames(l, g, saved.NextSequence)

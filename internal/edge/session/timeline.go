@@ -1,126 +1,123 @@
 package session
 
 import (
+	"cmp"
 	"math"
 	"time"
 
-	"twinsync.example/twinsync/internal/edge/spool"
+	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/protocol/lan"
 )
 
 const (
-	// driftPerMillion covers cluster time running 500 ppm slow and the local oscillator's error.
-	driftPerMillion = 700
-	// agreementToleranceMs is how far outside the measured interval of cluster time the wall
-	// clock may be and still count as right.
-	agreementToleranceMs = 100
-	// futureToleranceMs is how far past that interval a timestamp may be and still become live.
-	futureToleranceMs = 250
-	// slewThresholdMs and stepThresholdMs are the errors from which the timeline is corrected by
-	// 1 ms per heartbeat, and at once. It steps only forward.
-	slewThresholdMs = 50
-	stepThresholdMs = 1000
 	// maxCallerLeadMs limits the wall clock error that is charged to a caller's timestamps. A
 	// caller that used a clock any further ahead would have its timestamps refused as future.
 	maxCallerLeadMs = 60_000
-	// Cluster time never decreases, unless shore is reinstalled. A mapping is replaced if this many
-	// consecutive heartbeats, which no socket buffer holds, fall this far below it.
-	resetHeartbeatCount = 300
-	resetDistanceMs     = 10_000
-	// sharedWallErrorMs is how long before this start an earlier start's unmapped rows may lie and
-	// still be taken to share its wall clock error.
-	sharedWallErrorMs = 7 * 24 * 3600 * 1000
+	// maxUnmappedOffsetCount bounds the memory of timeline.unmappedRowCounts.
+	maxUnmappedOffsetCount = 4096
+	toleranceMs            = int64(clock.Tolerance / time.Millisecond)
 )
 
-// timeline maps the monotonic clock to timestamps and to a lower bound of cluster time.
-// An offset is a Unix time minus the monotonic time, in milliseconds.
+// timeline maps the monotonic clock to timestamps and to cluster time. An offset is a Unix time
+// minus the monotonic time, in milliseconds.
 type timeline struct {
 	// offsetMs gives the timestamps of Write. It comes from the wall clock until mapped.
 	offsetMs int64
-	startMs  int64
-	mapped   bool
-	// mappingCount exceeds 1 once cluster time has gone back.
-	mappingCount int
-	// Cluster time was at least anchorClusterMs at monotonic time anchorAt.
-	anchorAt          time.Duration
-	anchorClusterMs   int64
-	uncertaintyMs     int64
-	lowHeartbeatCount int
-	// callerWallOffsetMs is the wall clock as the caller of WriteAt may have read it: a step of the
-	// wall clock counts only if the caller's timestamps followed it.
-	callerWallOffsetMs int64
-	callerOffsetMs     int64
+	// cluster bounds cluster time of era, once mapped.
+	mapped  bool
+	era     clock.Era
+	cluster clock.Interval
+	// callerOffsetMs is that of the caller's last timestamp. callerWallOffsetMs is the wall clock as
+	// the caller may have read it: a step of the wall clock counts only if the timestamps followed it.
+	callerOffsetMs, callerWallOffsetMs int64
+	// unmappedRowCounts counts the caller's rows before the first mapping by their offset, rounded
+	// down to a multiple of toleranceMs.
+	unmappedRowCounts map[int64]uint64
+}
+
+// mappingChange is the effect of a heartbeat on a timeline.
+type mappingChange struct {
+	// isFirst holds for the first mapping, and isNewEra for one that replaces a mapping.
+	isFirst, isNewEra bool
+	// stepMs is the change of the timeline's offset, unless that was only slewed.
+	stepMs int64
 }
 
 func newTimeline(now time.Duration, wallMs int64) timeline {
 	offsetMs := wallMs - now.Milliseconds()
-	return timeline{offsetMs: offsetMs, startMs: wallMs, callerWallOffsetMs: offsetMs, callerOffsetMs: offsetMs}
+	return timeline{
+		offsetMs: offsetMs, callerOffsetMs: offsetMs, callerWallOffsetMs: offsetMs,
+		unmappedRowCounts: map[int64]uint64{},
+	}
 }
 
 func getMagnitude(value int64) int64 { return max(value, -value) }
 
 func (t *timeline) getTimeMs(at time.Duration) int64 { return at.Milliseconds() + t.offsetMs }
 
-func (t *timeline) getDriftMs(at time.Duration) int64 {
-	return (at - t.anchorAt).Abs().Milliseconds() * driftPerMillion / 1e6
-}
-
 // getLowerMs returns a cluster time from which the age of an event at monotonic time at is never
-// underestimated. The constant covers the rounding of both terms.
+// underestimated.
 func (t *timeline) getLowerMs(at time.Duration) int64 {
-	return t.anchorClusterMs + (at - t.anchorAt).Milliseconds() - t.getDriftMs(at) - 2
+	return t.cluster.Extrapolate(at).Lower.Milliseconds()
 }
 
-func (t *timeline) getUpperMs(at time.Duration) int64 {
-	return t.getLowerMs(at) + t.uncertaintyMs + 2*t.getDriftMs(at)
-}
-
+// isFuture reports whether timeMs was certainly more than clock.MaxSkew ahead at monotonic time at.
 func (t *timeline) isFuture(timeMs int64, at time.Duration) bool {
-	return t.mapped && timeMs > t.getUpperMs(at)+futureToleranceMs
+	return t.mapped && clock.IsFuture(timeMs, t.cluster.Extrapolate(at).Upper.Milliseconds())
 }
 
-// observeHeartbeat refines the mapping. If it starts a new one, it returns the correction of the
-// timestamps that were taken before.
-func (t *timeline) observeHeartbeat(now time.Duration, wallMs int64, heartbeat *lan.Heartbeat) (shift spool.TimeShift, isNew bool) {
+// observeHeartbeat refines the mapping, and steers the timeline toward cluster time.
+func (t *timeline) observeHeartbeat(now time.Duration, wallMs int64, heartbeat *lan.Heartbeat) mappingChange {
 	if heartbeat.ClusterTimeLowerMs == 0 {
-		return shift, false
+		return mappingChange{}
 	}
-	gainMs := heartbeat.ClusterTimeLowerMs - 2 - t.getLowerMs(now)
-	if t.lowHeartbeatCount++; gainMs > -resetDistanceMs {
-		t.lowHeartbeatCount = 0
+	change := mappingChange{isFirst: !t.mapped, isNewEra: t.mapped && heartbeat.Era != t.era}
+	received := clock.NewInterval(now, heartbeat.ClusterTimeLowerMs, time.Duration(heartbeat.UncertaintyMs)*time.Millisecond)
+	if change.isFirst || change.isNewEra {
+		t.mapped, t.era = true, heartbeat.Era
+		t.cluster = received
 	}
-	if isNew = !t.mapped || t.lowHeartbeatCount >= resetHeartbeatCount; isNew || gainMs > 0 {
-		t.anchorAt, t.anchorClusterMs, t.lowHeartbeatCount = now, heartbeat.ClusterTimeLowerMs, 0
-	}
-	if isNew {
-		t.mappingCount++
-	}
-	t.mapped, t.uncertaintyMs = true, int64(heartbeat.UncertaintyMs)
+	t.cluster = t.cluster.CompensateDelay(received)
 
-	targetMs, thresholdMs := wallMs, int64(slewThresholdMs)
-	if wallMs < t.getLowerMs(now)-agreementToleranceMs || wallMs > t.getUpperMs(now)+agreementToleranceMs {
-		targetMs, thresholdMs = t.getLowerMs(now)+t.uncertaintyMs/2, thresholdMs+t.uncertaintyMs/2
+	// A wall clock within the interval is more precise than the midpoint of a link's round trip.
+	timeMs, targetMs := t.getTimeMs(now), t.cluster.GetMidpointMs()
+	if t.cluster.Contains(wallMs) {
+		targetMs = wallMs
 	}
-	errorMs := targetMs - t.getTimeMs(now)
-	if getMagnitude(errorMs) <= slewThresholdMs {
-		errorMs = 0
+	isBehind := timeMs < targetMs && !t.cluster.Contains(timeMs)
+	switch {
+	case getMagnitude(targetMs-timeMs) <= toleranceMs:
+	case change.isFirst || isBehind || t.isFuture(timeMs, now):
+		change.stepMs = targetMs - timeMs
+		t.offsetMs += change.stepMs
+	default:
+		t.offsetMs += int64(cmp.Compare(targetMs, timeMs))
 	}
-	shift = spool.TimeShift{FromMs: t.startMs - sharedWallErrorMs, ToMs: t.getTimeMs(now), ShiftMs: errorMs}
-	if isNew || errorMs > thresholdMs+stepThresholdMs {
-		t.offsetMs += errorMs
-	} else if getMagnitude(errorMs) > thresholdMs {
-		t.offsetMs += errorMs / getMagnitude(errorMs)
-	}
-	return shift, isNew
+	return change
 }
 
 // observeCaller notes a timestamp that the caller supplied.
 func (t *timeline) observeCaller(now time.Duration, wallMs, timeMs int64) {
-	jumpMs, stepMs := timeMs-now.Milliseconds()-t.callerOffsetMs, wallMs-now.Milliseconds()-t.callerWallOffsetMs
-	if stepMs <= slewThresholdMs || getMagnitude(jumpMs-stepMs) <= getMagnitude(jumpMs) {
+	jumpMs := timeMs - now.Milliseconds() - t.callerOffsetMs
+	stepMs := wallMs - now.Milliseconds() - t.callerWallOffsetMs
+	if stepMs <= toleranceMs || getMagnitude(jumpMs-stepMs) <= getMagnitude(jumpMs) {
 		t.callerWallOffsetMs += stepMs
 	}
 	t.callerOffsetMs += jumpMs
+	if !t.mapped && len(t.unmappedRowCounts) < maxUnmappedOffsetCount {
+		t.unmappedRowCounts[t.callerOffsetMs-t.callerOffsetMs%toleranceMs]++
+	}
+}
+
+// takeUnmappedFutureCount returns, at the first mapping, how many of the caller's rows so far were future.
+func (t *timeline) takeUnmappedFutureCount(now time.Duration) (futureCount uint64) {
+	for offsetMs, rowCount := range t.unmappedRowCounts {
+		if t.isFuture(now.Milliseconds()+offsetMs, now) {
+			futureCount += rowCount
+		}
+	}
+	t.unmappedRowCounts = nil
+	return futureCount
 }
 
 // getLeadMs returns the ClockErrorMs that a row needs. A row is sampled no later than it is
@@ -128,7 +125,8 @@ func (t *timeline) observeCaller(now time.Duration, wallMs, timeMs int64) {
 func (t *timeline) getLeadMs(timeMs int64, writtenAt time.Duration, isCallerTime bool) int64 {
 	lowerMs := t.getLowerMs(writtenAt)
 	leadMs := max(timeMs, t.getTimeMs(writtenAt)) - lowerMs
-	if wallLeadMs := writtenAt.Milliseconds() + t.callerWallOffsetMs - lowerMs; isCallerTime && wallLeadMs <= maxCallerLeadMs {
+	wallLeadMs := writtenAt.Milliseconds() + t.callerWallOffsetMs - lowerMs
+	if isCallerTime && wallLeadMs <= maxCallerLeadMs {
 		leadMs = max(leadMs, wallLeadMs)
 	}
 	return max(leadMs, 0)

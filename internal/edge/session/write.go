@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/base/rangeset"
-	"twinsync.example/twinsync/internal/edge/spool"
 	"twinsync.example/twinsync/internal/schema"
 )
 
@@ -19,7 +18,7 @@ const MaxTimeMs = 253402300799999
 var (
 	ErrInvalidRow        = errors.New("invalid row")
 	ErrTimestampBackward = errors.New("timestamp is not later than the channel's previous one: the reading goes to history only")
-	ErrTimestampFuture   = errors.New("timestamp is in the future by cluster time: the reading goes to history only")
+	ErrTimestampFuture   = errors.New("timestamp is more than 2 s ahead of cluster time: the reading goes to history only")
 	ErrRepeated          = errors.New("skipped samples that were already written before a restart or reconnection")
 )
 
@@ -57,7 +56,7 @@ func (s *Sender) WriteAt(now time.Duration, wallMs, timeMs int64, qualities []sc
 	s.timeline.observeCaller(now, wallMs, timeMs)
 	s.row.TimeMs, s.row.Provisional = timeMs, false
 	if !s.spool.RemoveRepeats(&s.row) {
-		return s.acceptRow(now, true)
+		return s.addUnreportedFutureRows(s.acceptRow(now, true))
 	}
 	warning := newRowWarning(timeMs, ErrRepeated)
 	if slices.Max(s.row.Qualities) == schema.Absent {
@@ -186,40 +185,4 @@ func (l *lane) claimRows(claimed rangeset.Range, isPartial bool) {
 	}
 	l.bufferRows.End, l.bufferIsPartial = claimed.End, l.bufferIsPartial || isPartial
 	l.inFlight.Add(claimed)
-}
-
-// applyNewMapping corrects what was written before cluster time was known. If later rows can then
-// repeat the timestamps of earlier ones, they get a new series.
-func (s *Sender) applyNewMapping(shift spool.TimeShift) {
-	shift.ToMs = max(shift.ToMs, s.lastWriteMs)
-	s.reportError(s.spool.ShiftProvisionalTimes(shift))
-	if s.lastWriteMs != 0 {
-		s.lastWriteMs += shift.ShiftMs
-		for channel := range s.writeTimesMs {
-			s.writeTimesMs[channel] += shift.ShiftMs
-		}
-	}
-	hasFuture := false
-	for priority := range s.lanes {
-		for channel := range s.lanes[priority].latest {
-			sample := &s.lanes[priority].latest[channel]
-			if sample.quality == schema.Absent {
-				continue
-			}
-			if !sample.isCallerTime {
-				sample.timeMs += shift.ShiftMs
-			}
-			sample.leadMs = s.timeline.getLeadMs(sample.timeMs, sample.writtenAt, sample.isCallerTime)
-			if s.timeline.isFuture(sample.timeMs, sample.writtenAt) {
-				*sample, hasFuture = latestSample{}, true
-			}
-		}
-	}
-	if hasFuture {
-		s.counters.RefusedTimestampCount++
-	}
-	if hasFuture || s.timeline.mappingCount > 1 {
-		s.closeAllSegments()
-		s.reportError(s.spool.StartSeries())
-	}
 }

@@ -51,6 +51,8 @@ func TestNewClusterFollowsALastingMajorityForwardButNeverBack(t *testing.T) {
 	stepClocks(0, 10*time.Second)
 	s.crash(s.hosts...)
 	s.run(20 * time.Second)
+	// Cluster time resumes from its stored floor, and so loses the downtime and the start delay.
+	s.checker.expectedTimeOffsetMs -= 20_000 + 270
 	s.start(s.hosts...)
 	count := s.checker.barrierCount
 	if s.run(2 * time.Second); s.checker.barrierCount == count {

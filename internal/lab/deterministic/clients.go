@@ -147,7 +147,8 @@ func (r *reader) readDevice(replica *replicaProcess, deviceIndex int, askedAtMs 
 			}
 			stream, age := check.Stream{Device: deviceIndex, Channel: index}, clock.GetAge(nowMs, value.OriginMs)
 			r.client.ObserveValue(stream, getSample(value))
-			r.client.CheckAge(stream, age.Milliseconds(), age >= channel.StaleAfter(schema.DefaultLagLimits()), askedAtMs)
+			isStale := value.GetFreshDuration(channel.StaleAfter(schema.DefaultLagLimits()), nowMs) == 0
+			r.client.CheckAge(stream, age.Milliseconds(), isStale, askedAtMs)
 		}
 	})
 }

@@ -24,8 +24,6 @@ const (
 	redialDelay = 2 * idleProbeInterval
 	// baseRoundTripWindow outlasts a storm, in which every round trip includes a full packet's sending.
 	baseRoundTripWindow = 5 * time.Minute
-	// clockDriftDivisor bounds how much slower cluster time runs than the local clock: 1000 ppm.
-	clockDriftDivisor = 1000
 )
 
 // ErrForgotten means that shore has dropped the Sender's state. The Sender has started a new
@@ -73,11 +71,7 @@ type Sender struct {
 	// isStandby suspends the estimator, because this gateway sends too little to measure the link.
 	isStandby bool
 
-	// Cluster time was at least clusterTimeMs at clusterTimeAt.
-	clusterTimeMs int64
-	clusterTimeAt time.Duration
-	// clockUncertainty is at most the round trip of the acknowledgement that gave that bound.
-	clockUncertainty time.Duration
+	clusterClock clusterClock
 }
 
 // Counters holds the bytes that a Sender has sent, from the IP header inward.
@@ -137,6 +131,7 @@ func (s *Sender) HandleAck(now time.Duration, pathIndex int, datagram []byte) er
 	}
 	if sample, isNew := source.applyAck(now, message); isNew {
 		s.baseRoundTrip.Record(now, source.roundTrip, baseRoundTripWindow)
+		s.clusterClock.observeAck(now, message.Replica, source.roundTrip)
 		if message.Replica.Ready {
 			s.progressTime = now
 		}
@@ -145,7 +140,6 @@ func (s *Sender) HandleAck(now time.Duration, pathIndex int, datagram []byte) er
 		}
 		s.estimator.AddSample(now, sample, s.counters.Total)
 	}
-	s.observeClusterTime(now, message.Replica.ClusterTimeMs, source.roundTrip)
 	if s.session.identity.SessionID == 0 {
 		s.session.identity = message.Identity
 	}
@@ -167,29 +161,6 @@ func (s *Sender) restartSession(cause error) error {
 		item.reset(item.isConnected)
 	}
 	return errors.Join(ErrForgotten, cause)
-}
-
-// observeClusterTime takes the time of an acknowledgement. A replica that was paused reports its pause
-// as a round trip, so the uncertainty does not grow while the previous upper bound still holds.
-func (s *Sender) observeClusterTime(now time.Duration, timeMs int64, roundTrip time.Duration) {
-	lowerMs, uncertainty := s.GetClusterTime(now)
-	if timeMs <= lowerMs {
-		return
-	}
-	if timeMs <= lowerMs+uncertainty.Milliseconds() {
-		roundTrip = min(roundTrip, max(uncertainty, s.baseRoundTrip.GetValue()))
-	}
-	s.clusterTimeMs, s.clusterTimeAt, s.clockUncertainty = timeMs, now, roundTrip
-}
-
-// GetClusterTime returns a lower bound of cluster time, or 0 if there is none yet, and by how
-// much cluster time may exceed it.
-func (s *Sender) GetClusterTime(now time.Duration) (lowerMs int64, uncertainty time.Duration) {
-	if s.clusterTimeMs == 0 {
-		return 0, 0
-	}
-	drift := (now - s.clusterTimeAt) / clockDriftDivisor
-	return s.clusterTimeMs + (now - s.clusterTimeAt - drift).Milliseconds(), s.clockUncertainty + 2*drift
 }
 
 // IsUp reports whether a replica that can commit is receiving packets.

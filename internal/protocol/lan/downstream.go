@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/schema"
 )
@@ -15,9 +16,6 @@ const HeartbeatInterval = 200 * time.Millisecond
 
 // MaxFrameInterval limits Allocation.FrameInterval.
 const MaxFrameInterval = time.Minute
-
-// maxClusterTimeMs keeps arithmetic on cluster time far from overflow.
-const maxClusterTimeMs = 1 << 50
 
 // Allocation is the gateway's decision for one lane of one device.
 type Allocation struct {
@@ -46,6 +44,7 @@ type Heartbeat struct {
 	// the gateway has none. Cluster time was at most UncertaintyMs later.
 	ClusterTimeLowerMs int64
 	UncertaintyMs      uint32
+	Era                clock.Era
 	// LinkUp is false while nothing is being saved on shore.
 	LinkUp        bool
 	LeasesAllowed bool
@@ -59,6 +58,7 @@ type Heartbeat struct {
 func (m *Heartbeat) appendBody(dst []byte) []byte {
 	dst = binary.AppendUvarint(append(dst, kindHeartbeat), uint64(max(m.ClusterTimeLowerMs, 0)))
 	dst = binary.AppendUvarint(dst, uint64(m.UncertaintyMs))
+	dst = binary.LittleEndian.AppendUint32(dst, uint32(m.Era))
 	dst = wire.AppendBool(wire.AppendBool(dst, m.LinkUp), m.LeasesAllowed)
 	for _, allocation := range m.Allocations {
 		dst = append(wire.AppendBool(append(dst, allocation.Level), allocation.Shed), byte(allocation.Reason))
@@ -73,7 +73,8 @@ func (m *Heartbeat) appendBody(dst []byte) []byte {
 }
 
 func (m *Heartbeat) readBody(reader *wire.Reader) {
-	m.ClusterTimeLowerMs, m.UncertaintyMs = int64(reader.ReadUvarintMax(maxClusterTimeMs)), reader.ReadUvarint32()
+	m.ClusterTimeLowerMs, m.UncertaintyMs = int64(reader.ReadUvarintMax(clock.MaxClusterTimeMs)), reader.ReadUvarint32()
+	m.Era = clock.Era(reader.ReadUint32())
 	m.LinkUp, m.LeasesAllowed = reader.ReadBool(), reader.ReadBool()
 	for lane := range m.Allocations {
 		m.Allocations[lane] = Allocation{

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/codec"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
@@ -58,6 +59,7 @@ func openStore(t testing.TB, options pebble.Options) store.Store {
 
 // fixture is a Site with a log that the test writes.
 type fixture struct {
+	era     clock.Era
 	t       testing.TB
 	store   store.Store
 	options Options
@@ -83,6 +85,7 @@ func (f *fixture) applyInput(input Input) Output {
 		f.site.workerBytes = 1
 	}
 	input.Index, input.TimeMs = f.index, f.nowMs
+	input.Era = f.era
 	f.log = append(f.log, input)
 	output, err := f.site.Apply(input)
 	expect.NoError(f.t, err)

@@ -1,13 +1,10 @@
 package twin
 
 import (
+	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/twin/history"
 )
-
-// futureToleranceMs is how far a live as-of time may be ahead of cluster time. It covers the
-// difference between well-synchronized clocks when the link has almost no delay.
-const futureToleranceMs = 100
 
 // applyLiveRows makes live those samples of w.rows that are later than their stream's as-of time
 // and not in the future. The others are in history only.
@@ -22,7 +19,7 @@ func (w *worker) applyLiveRows(device *deviceState, source *segment, parameters 
 	}
 	for row, timeMs := range rows.Times {
 		qualities, values := rows.Row(row)
-		if timeMs > w.site.timeMs+futureToleranceMs {
+		if clock.IsFuture(timeMs, w.site.timeMs) {
 			sampleCount := markUnsummarized(&source.span, timeMs, qualities)
 			w.counters.Readings += sampleCount
 			w.counters.FutureReadings += sampleCount
@@ -74,8 +71,8 @@ func (w *worker) applyLiveRow(device *deviceState, priority schema.Priority, row
 			continue
 		}
 		current := &target.values[column]
-		// After a rollback the device supplies its latest sample again, which the summary can hold already.
-		isRestated := timeMs == current.AsOfMs && current.Quality == schema.Absent
+		// In a new epoch or era the device supplies its latest sample again, which the summary can hold already.
+		isRestated := timeMs == current.AsOfMs && current.OriginMs == clock.UnknownOriginMs
 		if timeMs <= current.AsOfMs && !isRestated {
 			qualities[column], values[column], bounds[column] = schema.Absent, 0, 0
 			lateCount++

@@ -139,6 +139,9 @@ func (w *worker) startSegment(device *deviceState, message *protocol.Message, sp
 	if message.Sequence != 0 || sender == nil || err != nil {
 		return nil, nil
 	}
+	if !header.Backfill && header.Era != w.site.era {
+		return nil, nil
+	}
 	if !header.Backfill {
 		header.SchemaHash = sender.SchemaHash
 	}

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
@@ -50,6 +51,7 @@ type Options struct {
 // state is what a snapshot holds.
 type state struct {
 	epoch  protocol.Epoch
+	era    clock.Era
 	index  uint64
 	timeMs int64
 	// uptimeMs advances with cluster time, but not across its steps or the cluster's downtime.
@@ -101,7 +103,8 @@ type Site struct {
 // entry holds the progress of one Apply.
 type entry struct {
 	Input
-	output Output
+	output   Output
+	isNewEra bool
 	// outcomes has one element per message.
 	outcomes []outcome
 	// touched holds the devices with frames or a new channel list, and workBytes their cost.
@@ -182,6 +185,7 @@ func (s *Site) startEntry(input Input) {
 	s.uptimeMs += min(max(input.TimeMs-s.timeMs, 0), maxUptimeStepMs)
 	s.index, s.timeMs = input.Index, max(s.timeMs, input.TimeMs)
 	s.startEpoch(&input)
+	s.startEra(input.Era)
 	if len(input.Messages) > 0 {
 		s.trafficMs += min(s.uptimeMs-s.lastTrafficUptimeMs, maxTrafficStepMs)
 		s.lastTrafficUptimeMs = s.uptimeMs

@@ -10,6 +10,7 @@ import (
 	"net"
 	"slices"
 
+	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
@@ -98,7 +99,8 @@ func (s *Site) Restore(source io.Reader) error {
 }
 
 func (s *state) appendHeader(dst []byte) []byte {
-	dst = binary.AppendUvarint(wire.AppendUint64(append(dst, snapshotVersion), uint64(s.epoch)), s.index)
+	dst = wire.AppendUint64(append(dst, snapshotVersion), uint64(s.epoch))
+	dst = binary.AppendUvarint(binary.LittleEndian.AppendUint32(dst, uint32(s.era)), s.index)
 	dst = appendTimes(dst, s.timeMs, s.uptimeMs, s.trafficMs, s.lastTrafficUptimeMs, s.retention.horizonMs)
 	dst = appendList(dst, s.retention.marks, func(dst []byte, mark retentionMark) []byte {
 		return appendTimes(dst, mark.uptimeMs, mark.timeMs)
@@ -117,6 +119,7 @@ func (s *state) readHeader(reader *wire.Reader) (version uint8, deviceCount int)
 	switch version = reader.ReadUint8(); version {
 	case snapshotVersion:
 		s.epoch = protocol.Epoch(reader.ReadUint64())
+		s.era = clock.Era(reader.ReadUint32())
 	case versionWithoutEpoch:
 	default:
 		reader.Fail(fmt.Errorf("twin snapshot version %d is not supported: this build reads versions %d to %d",

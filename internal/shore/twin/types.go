@@ -1,6 +1,7 @@
 package twin
 
 import (
+	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 )
@@ -11,6 +12,8 @@ type Input struct {
 	Index uint64
 	// TimeMs is cluster time. It never decreases.
 	TimeMs int64
+	// Era is that of TimeMs.
+	Era clock.Era
 	// Epoch is that of the entry, or 0 if the entry states none. IsRollback means that the epoch
 	// started from a state that can lack acknowledged entries.
 	Epoch      protocol.Epoch
@@ -44,7 +47,8 @@ type Value struct {
 	Bound float64
 	// AsOfMs is the reading's timestamp. It never decreases.
 	AsOfMs int64
-	// OriginMs is a lower bound of the cluster time at which the reading was sampled.
+	// OriginMs is a lower bound of the cluster time at which the reading was sampled, or
+	// clock.UnknownOriginMs.
 	OriginMs int64
 	Quality  schema.Quality
 	// Shed means that the lane sends no live readings at present, so the value is stale.

@@ -10,9 +10,10 @@ import (
 
 // View holds the live values as of one log entry.
 type View struct {
-	epoch  protocol.Epoch
-	index  uint64
-	timeMs int64
+	epoch        protocol.Epoch
+	index        uint64
+	timeMs       int64
+	newestAsOfMs int64
 	// devices is ordered by name. It is replaced, never modified.
 	devices []*Device
 	byName  map[string]*deviceView
@@ -41,6 +42,9 @@ func (v *View) Epoch() protocol.Epoch { return v.epoch }
 
 // TimeMs returns the cluster time of the last applied entry.
 func (v *View) TimeMs() int64 { return v.timeMs }
+
+// NewestAsOfMs returns the latest as-of time of any stream. It can be ahead of cluster time.
+func (v *View) NewestAsOfMs() int64 { return v.newestAsOfMs }
 
 // Devices returns the accepted devices, ordered by name. The slice is immutable, and is the
 // same slice until a device is added or replaced.
@@ -115,6 +119,7 @@ func (v *View) update(source *state, devices []*deviceState) {
 			if source := &device.lanes[priority]; source.isChanged {
 				published.values[priority] = append(published.values[priority][:0], source.values...)
 				published.bounds[priority], source.isChanged = source.laneBounds, false
+				v.newestAsOfMs = max(v.newestAsOfMs, source.newestMs)
 			}
 		}
 	}
@@ -132,6 +137,11 @@ func (s *Site) publishBatch(batch *Batch) {
 	s.viewMutex.Lock()
 	defer s.viewMutex.Unlock()
 	s.view.update(&s.state, s.entry.touched)
+	if s.entry.isNewEra {
+		// Subscribers hold origins of the previous era, so they start again from the View.
+		s.ring.reset(s.index)
+		return
+	}
 	s.ring.push(batch)
 }
 

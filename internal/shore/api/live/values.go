@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
-	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/pattern"
 	"twinsync.example/twinsync/internal/shore/api/convert"
@@ -92,10 +91,7 @@ func (s *Snapshot) IterateValues() iter.Seq[StreamValue] {
 
 // getFreshDuration returns the time from nowMs until value is stale, which is 0 if it already is.
 func (s *Site) getFreshDuration(value *StreamValue, nowMs int64) time.Duration {
-	if value.Quality == schema.Absent || value.Shed {
-		return 0
-	}
-	return max(value.Channel.StaleAfter(s.LagLimits)-clock.GetAge(nowMs, value.OriginMs), 0)
+	return value.GetFreshDuration(value.Channel.StaleAfter(s.LagLimits), nowMs)
 }
 
 func (s *Site) isStale(value *StreamValue, nowMs int64) bool {

@@ -46,7 +46,8 @@ func ParseRange(from, to *timestamppb.Timestamp) (TimeRange, error) {
 	return TimeRange{ends[0], ends[1]}, nil
 }
 
-// PrepareQuery passes the barrier and returns a range of history, which by default ends now.
+// PrepareQuery passes the barrier and returns a range of history, which by default ends
+// now, or after the newest live value if a source's clock is ahead.
 func (s *Site) PrepareQuery(ctx context.Context, from, to *timestamppb.Timestamp) (TimeRange, error) {
 	if from == nil {
 		return TimeRange{}, apierror.New(connect.CodeInvalidArgument, `from is required, as in "2027-01-07T12:00:00Z"`)
@@ -59,7 +60,7 @@ func (s *Site) PrepareQuery(ctx context.Context, from, to *timestamppb.Timestamp
 		if err != nil {
 			return TimeRange{}, err
 		}
-		to = convert.Time(nowMs)
+		s.Twin.View(func(view *twin.View) { to = convert.Time(max(nowMs, view.NewestAsOfMs()+1)) })
 	}
 	return ParseRange(from, to)
 }

@@ -3,52 +3,41 @@
 //
 // Cluster time runs on the monotonic clock. Every message carries the sender's cluster time and
 // the receiver adopts it if it is later, so connected nodes differ by one network delay at most.
-// Wall clocks count only through their median.
+// Wall clocks count only through their median. journal/cluster-time.md has the reasons.
 package clustertime
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
+
+	"twinsync.example/twinsync/internal/base/clock"
 )
 
 const (
-	// slewDivisor limits the correction to 400 ppm, which leaves 100 ppm for the oscillator.
-	slewDivisor = 2500
-	// driftDivisor bounds the drift between two monotonic clocks to 1000 ppm.
-	driftDivisor = 1000
-	// stepThresholdMs is the largest error that is slewed. It exceeds the skew between correct
-	// clocks, because a wrong third clock makes either correct one the median.
-	stepThresholdMs = 2000
-	// stepDelay is how long an error must last to be stepped. A step cannot be undone, so a time
-	// server that briefly sets every clock ahead must not cause one.
-	stepDelay = 5 * time.Minute
-	// stepPeriod is how long after a start from the wall clocks a step is allowed: their time service
-	// may not have run yet. Later, clocks that jump ahead together are taken to have a faulty time
-	// server, because cluster time that is behind can be repaired and cluster time that is ahead cannot.
-	stepPeriod = 30 * time.Minute
-	// errorWindow is how long an error must last to be stored. It exceeds
-	// sampleLifetime, so that faults on two nodes in turn never form a majority.
-	errorWindow    = 3 * time.Second
-	sampleLifetime = time.Second
-	// Without a synchronized peer, the median decides once it has stayed within startToleranceMs for startDelay.
+	// readingLifetime is how long a peer's reading counts.
+	readingLifetime = time.Second
+	// Without a synchronized peer, three wall clocks decide once their median has stayed within
+	// startToleranceMs for startDelay. Two that agree decide after pairStartDelay.
 	startDelay       = 250 * time.Millisecond
 	startToleranceMs = 5
-	// maxStartRoundTrip bounds the age of the peer's time that a node starts from: the peer may
-	// stop before a faster message corrects it.
-	maxStartRoundTrip = 50 * time.Millisecond
-	// Two wall clocks decide after pairStartDelay without a third, if they agree within pairToleranceMs.
-	pairStartDelay  = 10 * time.Second
-	pairToleranceMs = 500
+	pairStartDelay   = 10 * time.Second
+	// stepDelay is how long the median must be more than clock.MaxSkew ahead before cluster time
+	// steps. A step cannot be undone, so a time server that briefly sets every clock ahead must not
+	// cause one.
+	stepDelay = 5 * time.Minute
+	// stepPeriod is how long after a start from the wall clocks a step is allowed: their time service
+	// may not have run yet. Later, clocks that jump ahead together have a faulty time server.
+	stepPeriod = 30 * time.Minute
 )
 
-// State is what a node stores, so that cluster time continues after every node has restarted.
+// State is what a node stores, so that cluster time does not decrease after every node has restarted.
 type State struct {
 	// FloorMs is a cluster time that has passed.
 	FloorMs int64
-	// LeadMs is how far cluster time was ahead of the median wall clock, and 0 if it was behind.
-	LeadMs int64
+	// ErrorMs is the distance from cluster time to the nearest wall clock. If it exceeds
+	// clock.MaxSkew, FloorMs itself may be wrong.
+	ErrorMs int64
 }
 
 // Reading is the time information in a message.
@@ -56,62 +45,83 @@ type Reading struct {
 	// Monotonic is the sender's monotonic time, and Echo a lower bound of the receiver's at that moment.
 	Monotonic, Echo time.Duration
 	WallMs          int64
-	// Time is cluster time since the Unix epoch, or 0 if the sender is not synchronized.
+	// Time is cluster time since the Unix epoch. Era is 0 if the sender is not synchronized.
 	Time time.Duration
+	Era  clock.Era
 }
 
-// sample is a peer's latest reading.
-type sample struct {
+// peerClock holds a peer's latest reading.
+type peerClock struct {
 	Reading
-	// sentAt is when the peer took the reading, on the local monotonic clock. It rests on the
-	// fastest message so far, so a delayed message does not make a wall clock look slow.
-	sentAt time.Duration
+	// monotonic bounds the peer's monotonic clock from below. It rests on the fastest message so
+	// far, so a delayed message does not make a wall clock look slow.
+	monotonic clock.Interval
+}
+
+// getSentAt returns the latest local monotonic time at which the peer can have taken the reading.
+func (p peerClock) getSentAt() time.Duration {
+	return p.monotonic.At - (p.monotonic.Lower - p.Monotonic)
 }
 
 // Clock is not safe for concurrent use. Each now is the process's monotonic time.
 type Clock struct {
-	state        State
-	offset       time.Duration // cluster time minus monotonic time, once synchronized
-	synchronized bool
-	confirmedAt  time.Duration // when a synchronized peer was last heard
-	wallOffsetMs int64
-	samples      map[string]sample
-	sorted       []int64
-	lastTick     time.Duration
-	// Before synchronization, the median of stableCount wall clocks has been near stableOffsetMs since stableSince.
-	stableCount    int
-	stableOffsetMs int64
-	stableSince    time.Duration
-	// The error has been between minErrorMs and maxErrorMs since windowStart.
-	minErrorMs, maxErrorMs int64
-	windowStart            time.Duration
-	// The error has been at least stepMs, which exceeds stepThresholdMs, for stepAge.
-	stepMs  int64
-	stepAge time.Duration
-	// stepDeadline is the end of stepPeriod, or 0 on a node that adopted a peer's time.
-	stepDeadline time.Duration
+	state State
+	// era is 0 until the clock is synchronized. ownEra is the one that this node would begin.
+	era, ownEra clock.Era
+	// offset is cluster time minus monotonic time, and confirmedAt when a synchronized peer was last heard.
+	offset, confirmedAt time.Duration
+	wallOffsetMs        int64
+	peers               map[string]peerClock
+	lastTick            time.Duration
+	start               startState
+	step                stepState
+	// wallTimesMs is the buffer of listWallTimes.
+	wallTimesMs []int64
 }
 
-// New returns a clock that is not synchronized yet.
-func New(state State, now time.Duration, wallMs int64) *Clock {
-	return &Clock{state: state, samples: map[string]sample{}, lastTick: now, stableSince: now, wallOffsetMs: wallMs - now.Milliseconds()}
+// startState says that the median of clockCount wall clocks has been near offsetMs since stableSince.
+type startState struct {
+	clockCount  int
+	offsetMs    int64
+	stableSince time.Duration
+}
+
+// stepState says that the median has been at least leadMs ahead of cluster time for duration.
+type stepState struct {
+	leadMs   int64
+	duration time.Duration
+	// delay is the duration that a step needs. deadline ends stepPeriod; it is 0 on a node that
+	// adopted a peer's time.
+	delay, deadline time.Duration
+}
+
+// New returns a clock that is not synchronized yet. random must differ for each start of each node.
+func New(state State, random uint32, now time.Duration, wallMs int64) *Clock {
+	return &Clock{
+		state: state, ownEra: clock.Era(max(random, 1)), wallOffsetMs: wallMs - now.Milliseconds(),
+		peers: map[string]peerClock{}, lastTick: now,
+		start: startState{stableSince: now}, step: stepState{delay: stepDelay},
+	}
 }
 
 // IsSynchronized reports whether cluster time is known.
-func (c *Clock) IsSynchronized() bool { return c.synchronized }
+func (c *Clock) IsSynchronized() bool { return c.era != 0 }
+
+// GetEra returns the era of cluster time. Nodes that began one each converge on the highest.
+func (c *Clock) GetEra() clock.Era { return c.era }
 
 // GetOffset returns cluster time minus monotonic time, and the monotonic time until which the
 // offset is within a millisecond of drift from the peers'.
 func (c *Clock) GetOffset() (offset, validUntil time.Duration) {
-	if !c.synchronized {
+	if !c.IsSynchronized() {
 		return 0, -1
 	}
-	return c.offset, c.confirmedAt + sampleLifetime
+	return c.offset, c.confirmedAt + readingLifetime
 }
 
 // GetTimeMs returns cluster time, or its stored floor before synchronization.
 func (c *Clock) GetTimeMs(now time.Duration) int64 {
-	if c.synchronized {
+	if c.IsSynchronized() {
 		c.state.FloorMs = max(c.state.FloorMs, (now + c.offset).Milliseconds())
 	}
 	return c.state.FloorMs
@@ -119,50 +129,53 @@ func (c *Clock) GetTimeMs(now time.Duration) int64 {
 
 // GetState returns what to store.
 func (c *Clock) GetState(now time.Duration) State {
-	return State{FloorMs: c.GetTimeMs(now), LeadMs: c.state.LeadMs}
+	return State{FloorMs: c.GetTimeMs(now), ErrorMs: c.state.ErrorMs}
 }
 
-// GetReading returns what to put in a message to peer.
-func (c *Clock) GetReading(now time.Duration, peer string) Reading {
-	reading := Reading{Monotonic: now, WallMs: now.Milliseconds() + c.wallOffsetMs}
-	if sample, found := c.samples[peer]; found {
-		reading.Echo = sample.Monotonic + now - sample.sentAt
+// GetReading returns what to put in a message to the peer called name.
+func (c *Clock) GetReading(now time.Duration, name string) Reading {
+	reading := Reading{Monotonic: now, WallMs: now.Milliseconds() + c.wallOffsetMs, Era: c.era}
+	if peer, found := c.peers[name]; found {
+		reading.Echo = peer.monotonic.Extrapolate(now).Lower
 	}
-	if c.synchronized {
+	if c.IsSynchronized() {
 		reading.Time = now + c.offset
 	}
 	return reading
 }
 
-// Observe takes the reading in a message from peer.
-func (c *Clock) Observe(now time.Duration, peer string, reading Reading) {
-	if previous, found := c.samples[peer]; !found {
-		c.samples[peer] = sample{reading, now}
-	} else if elapsed := reading.Monotonic - previous.Monotonic; elapsed >= 0 {
-		c.samples[peer] = sample{reading, min(now, previous.sentAt+elapsed+elapsed/driftDivisor)}
+// Observe takes the reading in a message from the peer called name.
+func (c *Clock) Observe(now time.Duration, name string, reading Reading) {
+	received := clock.Interval{At: now, Lower: reading.Monotonic, Upper: reading.Monotonic}
+	switch previous, found := c.peers[name]; {
+	case !found:
+		c.peers[name] = peerClock{reading, received}
+	case reading.Monotonic >= previous.Monotonic:
+		c.peers[name] = peerClock{reading, previous.monotonic.CompensateDelay(received)}
 	}
-	if reading.Time > 0 && (c.synchronized || reading.Echo > 0 && now-reading.Echo <= maxStartRoundTrip) {
-		c.synchronize(now, reading.Time)
+	// A node starts only from a recent reading: the peer may stop before a faster message corrects it.
+	isRecent := reading.Echo > 0 && now-reading.Echo <= clock.Tolerance
+	if reading.Era != 0 && (c.IsSynchronized() || isRecent) {
+		c.synchronize(now, reading.Time, reading.Era)
 	}
 }
 
-// Forget discards the readings of a peer that has restarted.
-func (c *Clock) Forget(peer string) { delete(c.samples, peer) }
+// RemovePeer discards the readings of a peer that has restarted.
+func (c *Clock) RemovePeer(name string) { delete(c.peers, name) }
 
 // Advance moves cluster time up to timeMs, which is known to have passed.
 func (c *Clock) Advance(now time.Duration, timeMs int64) {
 	c.state.FloorMs = max(c.state.FloorMs, timeMs)
-	if c.synchronized {
+	if c.IsSynchronized() {
 		c.offset = max(c.offset, time.Duration(timeMs)*time.Millisecond-now)
 	}
 }
 
-func (c *Clock) synchronize(now, clusterTime time.Duration) {
-	if !c.synchronized {
-		c.synchronized = true
-		c.startWindow(now)
+func (c *Clock) synchronize(now, clusterTime time.Duration, era clock.Era) {
+	if !c.IsSynchronized() {
 		c.offset = time.Duration(c.state.FloorMs)*time.Millisecond - now
 	}
+	c.era = max(c.era, era)
 	c.offset, c.confirmedAt = max(c.offset, clusterTime-now), now
 }
 
@@ -171,82 +184,109 @@ func (c *Clock) synchronize(now, clusterTime time.Duration) {
 func (c *Clock) Tick(now time.Duration, wallMs int64) (refusedStepMs int64) {
 	elapsed := now - c.lastTick
 	c.lastTick, c.wallOffsetMs = now, wallMs-now.Milliseconds()
-	if c.synchronized {
+	if c.IsSynchronized() {
 		return c.correctOffset(now, elapsed)
 	}
-	c.start(now, elapsed)
+	if wallTimesMs := c.findStableWallTimes(now, elapsed); wallTimesMs != nil {
+		c.beginEra(now, wallTimesMs)
+	}
 	return 0
 }
 
-// getMedianRange returns the two middle wall clocks among the count that were read lately and not
-// before since. They are the same clock if count is odd.
-func (c *Clock) getMedianRange(now, since time.Duration) (lowerMs, upperMs int64, count int) {
-	c.sorted = append(c.sorted[:0], c.wallOffsetMs)
-	for _, sample := range c.samples {
-		if sample.sentAt >= max(since, now-sampleLifetime) {
-			c.sorted = append(c.sorted, sample.WallMs-sample.sentAt.Milliseconds())
+// listWallTimes returns, in ascending order, the time at now of this node's wall clock and of those
+// that were read within readingLifetime and not before since. The next call overwrites the result.
+func (c *Clock) listWallTimes(now, since time.Duration) []int64 {
+	c.wallTimesMs = append(c.wallTimesMs[:0], now.Milliseconds()+c.wallOffsetMs)
+	for _, peer := range c.peers {
+		if sentAt := peer.getSentAt(); sentAt >= max(since, now-readingLifetime) {
+			c.wallTimesMs = append(c.wallTimesMs, peer.WallMs+now.Milliseconds()-sentAt.Milliseconds())
 		}
 	}
-	slices.Sort(c.sorted)
-	count = len(c.sorted)
-	return now.Milliseconds() + c.sorted[(count-1)/2], now.Milliseconds() + c.sorted[count/2], count
+	slices.Sort(c.wallTimesMs)
+	return c.wallTimesMs
 }
 
-func (c *Clock) start(now, elapsed time.Duration) {
+// getMedians returns the two middle elements of timesMs, which are the same if its length is odd.
+func getMedians(timesMs []int64) (lowerMs, upperMs int64) {
+	return timesMs[(len(timesMs)-1)/2], timesMs[len(timesMs)/2]
+}
+
+func getDistance(a, b int64) int64 { return max(a-b, b-a) }
+
+// findStableWallTimes returns the wall clocks to start from, or nil if they cannot decide yet.
+func (c *Clock) findStableWallTimes(now, elapsed time.Duration) []int64 {
 	isStable := func(medianMs int64) bool {
-		changeMs := medianMs - now.Milliseconds() - c.stableOffsetMs
-		return max(changeMs, -changeMs) <= startToleranceMs
+		return getDistance(medianMs, now.Milliseconds()+c.start.offsetMs) <= startToleranceMs
 	}
+	timesMs := c.listWallTimes(now, 0)
+	_, upperMs := getMedians(timesMs)
 	// After a pause of this process, the first readings come from a backlog of unknown age.
-	if _, upperMs, count := c.getMedianRange(now, 0); count != c.stableCount || !isStable(upperMs) || elapsed > startDelay/2 {
-		c.stableCount, c.stableOffsetMs, c.stableSince = count, upperMs-now.Milliseconds(), now
+	if len(timesMs) != c.start.clockCount || !isStable(upperMs) || elapsed > startDelay/2 {
+		c.start = startState{clockCount: len(timesMs), offsetMs: upperMs - now.Milliseconds(), stableSince: now}
 	}
 	// Readings from well after stableSince confirm it: an older one may predate a clock's repair.
-	waited := now - c.stableSince
-	lowerMs, upperMs, count := c.getMedianRange(now, max(c.stableSince, now-startDelay)+startDelay/2)
-	hasMajority := count >= 3 && waited >= startDelay || count == 2 && waited >= pairStartDelay && upperMs-lowerMs <= pairToleranceMs
-	if hasMajority && isStable(upperMs) {
-		c.synchronize(now, time.Duration(upperMs+c.state.LeadMs)*time.Millisecond)
-		c.stepDeadline = now + stepPeriod
+	timesMs = c.listWallTimes(now, max(c.start.stableSince, now-startDelay)+startDelay/2)
+	lowerMs, upperMs := getMedians(timesMs)
+	waited := now - c.start.stableSince
+	hasMedian := len(timesMs) >= 3 && waited >= startDelay
+	hasPair := len(timesMs) == 2 && waited >= pairStartDelay && upperMs-lowerMs <= clock.Tolerance.Milliseconds()
+	if (hasMedian || hasPair) && isStable(upperMs) {
+		return timesMs
 	}
+	return nil
+}
+
+// beginEra starts cluster time from the median of wallTimesMs. A floor that a wall clock once
+// confirmed refutes the clocks that are far behind it, and the next later clock then decides.
+func (c *Clock) beginEra(now time.Duration, wallTimesMs []int64) {
+	isRefuted := func(wallMs int64) bool { return clock.IsFuture(c.state.FloorMs, wallMs) }
+	candidatesMs := wallTimesMs[len(wallTimesMs)/2:]
+	for len(candidatesMs) > 1 && isRefuted(candidatesMs[0]) && c.state.ErrorMs <= clock.MaxSkew.Milliseconds() {
+		candidatesMs = candidatesMs[1:]
+	}
+	if isRefuted(candidatesMs[0]) {
+		// Cluster time starts at the floor and lacks the downtime, so it follows the clocks' repair at
+		// once. The delay only keeps faults on two nodes in turn from forming a majority.
+		c.step.delay = 3 * readingLifetime
+	}
+	c.step.deadline = now + stepPeriod
+	c.synchronize(now, time.Duration(candidatesMs[0])*time.Millisecond, c.ownEra)
 }
 
 // correctOffset corrects only an error that both middle clocks agree on: with two nodes up, one is correct.
 func (c *Clock) correctOffset(now, elapsed time.Duration) (refusedStepMs int64) {
-	lowerMs, upperMs, count := c.getMedianRange(now, 0)
-	timeMs := c.GetTimeMs(now)
-	errorMs := min(max(timeMs, lowerMs), upperMs) - timeMs
-	if count < 2 || elapsed > sampleLifetime {
-		c.startWindow(now)
+	wallTimesMs, timeMs := c.listWallTimes(now, 0), c.GetTimeMs(now)
+	if len(wallTimesMs) < 2 || elapsed > readingLifetime {
 		return 0
 	}
+	c.state.ErrorMs = getDistance(timeMs, wallTimesMs[0])
+	for _, wallMs := range wallTimesMs[1:] {
+		c.state.ErrorMs = min(c.state.ErrorMs, getDistance(timeMs, wallMs))
+	}
+	lowerMs, upperMs := getMedians(wallTimesMs)
+	medianMs := min(max(timeMs, lowerMs), upperMs)
 	// Slewing toward clocks that are far ahead would take as long to undo as their fault lasts.
-	if errorMs <= stepThresholdMs {
-		c.offset += time.Duration(cmp.Compare(errorMs, 0)) * elapsed / slewDivisor
+	if clock.IsFuture(medianMs, timeMs) {
+		return c.trackLead(now, elapsed, medianMs-timeMs)
 	}
-	c.minErrorMs, c.maxErrorMs = min(c.minErrorMs, errorMs), max(c.maxErrorMs, errorMs)
-	if now-c.windowStart < errorWindow {
-		return 0
-	}
-	if c.stepAge == 0 || c.minErrorMs < c.stepMs {
-		c.stepMs = c.minErrorMs
-	}
-	if c.stepAge += now - c.windowStart; c.minErrorMs <= stepThresholdMs {
-		c.stepAge = 0
-	} else if c.stepAge >= stepDelay {
-		if c.stepAge = 0; now < c.stepDeadline {
-			c.Advance(now, timeMs+min(c.stepMs, errorMs))
-		} else {
-			refusedStepMs = c.stepMs
-		}
-	}
-	if count >= 3 {
-		c.state.LeadMs = max(0, -c.maxErrorMs)
-	}
-	c.startWindow(now)
-	return refusedStepMs
+	c.offset += time.Duration(cmp.Compare(medianMs, timeMs)) * clock.GetMaxSlew(elapsed)
+	c.step.duration = 0
+	return 0
 }
 
-func (c *Clock) startWindow(now time.Duration) {
-	c.minErrorMs, c.maxErrorMs, c.windowStart = math.MaxInt64, math.MinInt64, now
+// trackLead records that the median is leadMs ahead, and steps by the least lead during step.delay.
+func (c *Clock) trackLead(now, elapsed time.Duration, leadMs int64) (refusedStepMs int64) {
+	if c.step.duration == 0 || leadMs < c.step.leadMs {
+		c.step.leadMs = leadMs
+	}
+	c.step.duration += elapsed
+	if c.step.duration < c.step.delay {
+		return 0
+	}
+	c.step.duration, c.step.delay = 0, stepDelay
+	if now >= c.step.deadline {
+		return c.step.leadMs
+	}
+	c.Advance(now, c.GetTimeMs(now)+c.step.leadMs)
+	return 0
 }

@@ -11,16 +11,21 @@ const (
 	tickInterval = 100 * time.Millisecond
 )
 
-// cluster is three clocks whose messages take no time, and whose wall clocks share one error.
+// cluster is three clocks whose messages take no time, and whose wall clocks share wallError.
 type cluster struct {
 	clocks    [3]*Clock
 	now       time.Duration
 	wallError time.Duration
+	// extraErrors holds each wall clock's own error.
+	extraErrors [3]time.Duration
+	startCount  uint32
 	// refusedStepMs is the last step that a clock has refused.
 	refusedStepMs int64
 }
 
-func (c *cluster) getWallMs() int64 { return epochMs + (c.now + c.wallError).Milliseconds() }
+func (c *cluster) getWallMs(index int) int64 {
+	return epochMs + (c.now + c.wallError + c.extraErrors[index]).Milliseconds()
+}
 
 // restart replaces the clocks at indexes with new ones that have their stored state.
 func (c *cluster) restart(indexes ...int) {
@@ -29,9 +34,20 @@ func (c *cluster) restart(indexes ...int) {
 		if c.clocks[index] != nil {
 			state = c.clocks[index].GetState(c.now)
 		}
-		c.clocks[index] = New(state, c.now, c.getWallMs())
+		c.startCount++
+		c.clocks[index] = New(state, c.startCount, c.now, c.getWallMs(index))
 	}
 	c.run(time.Second)
+}
+
+// cutPower stops all nodes for downtime, and starts them with the given errors of their wall clocks.
+func (c *cluster) cutPower(downtime time.Duration, wallErrors [3]time.Duration) {
+	for index, clock := range c.clocks {
+		c.clocks[index] = New(clock.GetState(c.now), 0, c.now, 0)
+	}
+	c.now += downtime
+	c.wallError, c.extraErrors = 0, wallErrors
+	c.restart(0, 1, 2)
 }
 
 func (c *cluster) run(duration time.Duration) {
@@ -39,7 +55,7 @@ func (c *cluster) run(duration time.Duration) {
 	for end := c.now + duration; c.now < end; {
 		c.now += tickInterval
 		for index, clock := range c.clocks {
-			if stepMs := clock.Tick(c.now, c.getWallMs()); stepMs != 0 {
+			if stepMs := clock.Tick(c.now, c.getWallMs(index)); stepMs != 0 {
 				c.refusedStepMs = stepMs
 			}
 			for peerIndex, peer := range c.clocks {
@@ -54,7 +70,8 @@ func (c *cluster) run(duration time.Duration) {
 func (c *cluster) expectError(t *testing.T, event string, expected time.Duration) {
 	t.Helper()
 	for index, clock := range c.clocks {
-		if actual := time.Duration(clock.GetTimeMs(c.now)-epochMs)*time.Millisecond - c.now; (actual - expected).Abs() > 5*time.Millisecond {
+		actual := time.Duration(clock.GetTimeMs(c.now)-epochMs)*time.Millisecond - c.now
+		if (actual - expected).Abs() > 5*time.Millisecond {
 			t.Fatalf("after %s, clock %d is %v ahead of true time, expected %v", event, index, actual, expected)
 		}
 	}
@@ -69,7 +86,8 @@ func TestFaultyTimeServerDoesNotMoveClusterTime(t *testing.T) {
 			c.wallError = wallError
 			c.run(time.Hour)
 			c.expectError(t, "an hour of wrong clocks", 0)
-			if actual := time.Duration(c.refusedStepMs) * time.Millisecond; (actual - wallError).Abs() > 5*time.Millisecond {
+			actual := time.Duration(c.refusedStepMs) * time.Millisecond
+			if (actual - wallError).Abs() > 5*time.Millisecond {
 				t.Errorf("the reported lead is %v, expected %v", actual, wallError)
 			}
 			for index := range c.clocks {
@@ -89,7 +107,7 @@ func TestClusterThatStartsWithSlowClocksCatchesUp(t *testing.T) {
 	early.restart(0, 1, 2)
 	early.run(stepPeriod / 2)
 	early.wallError = 0
-	early.run(stepDelay + 2*errorWindow + time.Second)
+	early.run(stepDelay + time.Second)
 	early.expectError(t, "an early correction", 0)
 
 	late := cluster{wallError: -time.Hour}
@@ -100,4 +118,58 @@ func TestClusterThatStartsWithSlowClocksCatchesUp(t *testing.T) {
 	late.expectError(t, "a late correction", -time.Hour)
 	late.restart(0, 1, 2)
 	late.expectError(t, "a restart of all nodes", 0)
+}
+
+func startCluster() *cluster {
+	c := &cluster{}
+	c.restart(0, 1, 2)
+	c.run(10 * time.Second)
+	return c
+}
+
+func TestClocksThatWereBehindBeforeAPowerLossLeaveNoLead(t *testing.T) {
+	c := startCluster()
+	c.wallError = -time.Minute
+	c.run(10 * time.Second)
+	c.cutPower(5*time.Second, [3]time.Duration{})
+	c.expectError(t, "a start with corrected clocks", 0)
+}
+
+func TestStoredTimeRefutesClocksThatAreBehindIt(t *testing.T) {
+	c := startCluster()
+	c.cutPower(20*time.Second, [3]time.Duration{-time.Minute, 0, -time.Minute})
+	c.expectError(t, "a start with two refuted clocks", 0)
+
+	c.cutPower(20*time.Second, [3]time.Duration{-time.Minute, -time.Minute, -time.Minute})
+	c.extraErrors = [3]time.Duration{}
+	c.run(4 * time.Second)
+	c.expectError(t, "the repair of three refuted clocks", 0)
+}
+
+func TestUnconfirmedStoredTimeRefutesNoClock(t *testing.T) {
+	c := cluster{wallError: time.Hour}
+	c.restart(0, 1, 2)
+	c.wallError = 0
+	c.run(time.Second)
+	c.cutPower(0, [3]time.Duration{0, 0, 1000 * time.Hour})
+	if leadMs := c.clocks[0].GetTimeMs(c.now) - c.getWallMs(0); leadMs > time.Hour.Milliseconds() {
+		t.Errorf("cluster time is %d ms ahead, expected at most the hour from before the start", leadMs)
+	}
+}
+
+func TestOnlyAStartOfAllNodesBeginsAnEra(t *testing.T) {
+	c := startCluster()
+	first := c.clocks[0].GetEra()
+	for index := range c.clocks {
+		c.restart(index)
+	}
+	if era := c.clocks[0].GetEra(); era != first {
+		t.Errorf("a rolling restart changed the era from %d to %d", first, era)
+	}
+	c.cutPower(0, [3]time.Duration{})
+	for _, clock := range c.clocks {
+		if era := clock.GetEra(); era == first || era != c.clocks[0].GetEra() {
+			t.Errorf("the era is %d, expected one new era after %d on all nodes", era, first)
+		}
+	}
 }

@@ -23,7 +23,8 @@ func (r *replica) dispatchEntries(m *raftpb.Message) {
 			r.releaseCommands(data.marks)
 			r.dispatched.TimeMs = max(r.dispatched.TimeMs, data.timeMs)
 			entries = append(entries, Entry{
-				Index: entry.GetIndex(), TimeMs: r.dispatched.TimeMs, Epoch: data.epoch, Commands: data.commands,
+				Index: entry.GetIndex(), TimeMs: r.dispatched.TimeMs, Era: data.era, Epoch: data.epoch,
+				Commands: data.commands,
 			})
 		}
 		if err != nil {
@@ -32,6 +33,7 @@ func (r *replica) dispatchEntries(m *raftpb.Message) {
 		}
 		r.dispatched.Position = storage.Position{Term: entry.GetTerm(), Index: entry.GetIndex()}
 	}
+	respond := r.newResponder(m)
 	r.submitUpdate(r.dispatched, func() error {
 		for _, entry := range entries {
 			if err := r.machine.Apply(entry); err != nil {
@@ -39,7 +41,12 @@ func (r *replica) dispatchEntries(m *raftpb.Message) {
 			}
 		}
 		return nil
-	}, r.newResponder(m))
+	}, func() {
+		if len(entries) > 0 {
+			r.appliedEra = entries[len(entries)-1].Era
+		}
+		respond()
+	})
 }
 
 func (r *replica) applyMembershipChange(entry *raftpb.Entry) error {
@@ -73,5 +80,8 @@ func (r *replica) restoreState(snapshot storage.Snapshot, prepare func() error, 
 			return err
 		}
 		return r.node.disk.ReadState(snapshot.FileID, r.machine.Restore)
-	}, complete)
+	}, func() {
+		r.appliedEra = 0
+		complete()
+	})
 }

@@ -3,6 +3,7 @@ package core
 import (
 	"encoding/binary"
 
+	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/base/wire"
 )
 
@@ -16,12 +17,14 @@ type mark struct{ origin, nextSequence uint64 }
 type entryData struct {
 	timeMs   int64
 	epoch    Epoch
+	era      clock.Era
 	marks    []mark
 	commands [][]byte
 }
 
 func (e entryData) appendTo(dst []byte) []byte {
 	dst = wire.AppendBool(wire.AppendUint64(append(dst, entryVersion), e.epoch.ID), e.epoch.IsRollback)
+	dst = binary.LittleEndian.AppendUint32(dst, uint32(e.era))
 	dst = binary.AppendUvarint(binary.AppendVarint(dst, e.timeMs), uint64(len(e.marks)))
 	for _, m := range e.marks {
 		dst = binary.AppendUvarint(wire.AppendUint64(dst, m.origin), m.nextSequence)
@@ -37,6 +40,7 @@ func parseEntryData(data []byte) (entryData, error) {
 	} else {
 		reader.ExpectVersion("log entry", entryVersion)
 		e.epoch = Epoch{ID: reader.ReadUint64(), IsRollback: reader.ReadBool()}
+		e.era = clock.Era(reader.ReadUint32())
 	}
 	e.timeMs = reader.ReadVarint()
 	for range reader.ReadCount() {

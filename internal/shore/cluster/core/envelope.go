@@ -9,12 +9,13 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/shore/cluster/clustertime"
 	"twinsync.example/twinsync/internal/shore/cluster/storage"
 )
 
-const envelopeVersion = 1
+const envelopeVersion = 2
 
 // itemKind says what an item of an envelope holds.
 type itemKind uint8
@@ -52,7 +53,7 @@ func (h header) appendTo(dst []byte) []byte {
 	for _, value := range []int64{int64(h.reading.Monotonic), int64(h.reading.Echo), h.reading.WallMs, int64(h.reading.Time)} {
 		dst = binary.AppendVarint(dst, value)
 	}
-	return dst
+	return binary.LittleEndian.AppendUint32(dst, uint32(h.reading.Era))
 }
 
 func (i item) appendTo(dst []byte) []byte {
@@ -69,7 +70,7 @@ func parseEnvelope(data []byte) (header, []item, error) {
 		bootID: reader.ReadUint64(), challenge: reader.ReadUint64(), echo: reader.ReadUint64(), generation: reader.ReadUvarint(),
 		reading: clustertime.Reading{
 			Monotonic: time.Duration(reader.ReadVarint()), Echo: time.Duration(reader.ReadVarint()),
-			WallMs: reader.ReadVarint(), Time: time.Duration(reader.ReadVarint()),
+			WallMs: reader.ReadVarint(), Time: time.Duration(reader.ReadVarint()), Era: clock.Era(reader.ReadUint32()),
 		},
 	}
 	var items []item

@@ -41,10 +41,11 @@ func New(options Options, disk *storage.Disk, now time.Duration, wallMs int64) (
 	options.RetainedEntryCount = cmp.Or(options.RetainedEntryCount, defaultRetainedEntryCount)
 	n := &Node{
 		options: options, disk: disk, now: now, lastTick: now,
-		random: rand.New(rand.NewChaCha8(options.Seed)), clock: clustertime.New(disk.Clock, now, wallMs),
+		random: rand.New(rand.NewChaCha8(options.Seed)),
 		writer: logWriter{queue: jobQueue{kind: JobLogWrite, name: "write the log"}},
 	}
 	n.bootID = n.random.Uint64()
+	n.clock = clustertime.New(disk.Clock, uint32(n.bootID), now, wallMs)
 	topology, err := chooseTopology(options.Topology, disk.Topology)
 	if err != nil {
 		return nil, err

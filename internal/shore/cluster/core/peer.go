@@ -125,7 +125,7 @@ func (n *Node) acceptHeader(p *peer, h header) bool {
 	restarted := h.bootID != p.bootID
 	if restarted {
 		p.bootID, p.nextTopology = h.bootID, 0
-		n.clock.Forget(p.name)
+		n.clock.RemovePeer(p.name)
 		n.losePeer(p)
 	}
 	p.generation = h.generation

@@ -160,6 +160,7 @@ func (r *replica) proposeBatch() {
 	b, n := &r.batcher, r.node
 	for r.hasRedundancy() && len(b.queue) > 0 || n.uptime >= b.nextEntryAt {
 		data, size := entryData{timeMs: n.clock.GetTimeMs(n.now), marks: slices.Clone(b.repeats)}, 0
+		data.era = n.clock.GetEra()
 		data.epoch = Epoch{ID: r.log.Lineage.GetEpoch(), IsRollback: r.log.Lineage.Generation > 0}
 		for _, queued := range b.queue {
 			if size >= batchBytes || !r.hasRedundancy() {

@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
+	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/shore/cluster/storage"
 )
 
@@ -40,6 +41,7 @@ type replica struct {
 	dispatched    storage.Snapshot
 	appliedIndex  uint64
 	appliedTimeMs int64
+	appliedEra    clock.Era
 	// members is reset when dispatched.Membership or the topology changes.
 	members []Member
 

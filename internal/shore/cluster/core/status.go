@@ -18,7 +18,7 @@ func (n *Node) GetStatus(now time.Duration, site string) Status {
 	status := Status{
 		Site: site, Role: r.getRole(), IsLeader: r.isLeader(), Ready: r.isReady() && r.hasRedundancy() && r.isAdmitted(),
 		Term: r.term, CommitIndex: r.log.Commit, AppliedIndex: r.appliedIndex, SnapshotIndex: r.log.Snapshot.Index,
-		Members: r.listMembers(), Counters: r.counters,
+		Members: r.listMembers(), Counters: r.counters, Era: n.clock.GetEra(),
 	}
 	if r.leader != raft.None {
 		status.Leader = n.getNodeName(r.leader)
@@ -71,7 +71,8 @@ func (r *replica) getApplyLagMs() int64 { return r.node.clock.GetTimeMs(r.node.n
 
 // mayServe reports whether a barrier has a chance to pass soon.
 func (r *replica) mayServe() bool {
-	return r.recovery == nil && r.hasData() && r.node.clock.IsSynchronized() && r.getApplyLagMs() <= maxApplyLagMs+barrierTimeout.Milliseconds()
+	return r.recovery == nil && r.hasData() && r.node.clock.IsSynchronized() && r.appliedEra == r.node.clock.GetEra() &&
+		r.getApplyLagMs() <= maxApplyLagMs+barrierTimeout.Milliseconds()
 }
 
 func (r *replica) isReady() bool {

@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"time"
 
+	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/shore/cluster/storage"
 	"twinsync.example/twinsync/internal/shore/store"
@@ -26,6 +27,8 @@ type Entry struct {
 	Index uint64
 	// TimeMs is cluster time when the leader made the entry. It never decreases.
 	TimeMs int64
+	// Era is that of TimeMs, or 0 in an entry of format version 1.
+	Era clock.Era
 	// Epoch is that of the leader that made the entry.
 	Epoch Epoch
 	// Commands may be retained but not modified.
@@ -138,6 +141,8 @@ type Status struct {
 	// Ready means that the replica is a voter, follows a leader and is up to date. Otherwise Reason says why not.
 	Ready  bool
 	Reason string
+	// Era is that of the node's cluster time.
+	Era clock.Era
 
 	Term, CommitIndex, AppliedIndex, SnapshotIndex uint64
 	// Members is shared and must not be modified.

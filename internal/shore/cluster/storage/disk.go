@@ -135,7 +135,7 @@ func (d *Disk) load() error {
 		scanPrefix(d.db, []byte{keyClock}, nil, func(_, value []byte) (bool, error) {
 			reader := wire.NewReader(value)
 			reader.ExpectVersion("clock record", formatVersion)
-			d.Clock = clustertime.State{FloorMs: reader.ReadVarint(), LeadMs: reader.ReadVarint()}
+			d.Clock = clustertime.State{FloorMs: reader.ReadVarint(), ErrorMs: reader.ReadVarint()}
 			return false, reader.Finish()
 		}),
 		scanPrefix(d.db, []byte{keyTopology}, nil, func(_, value []byte) (bool, error) {
@@ -240,7 +240,7 @@ func (d *Disk) Seal(clock clustertime.State) Write {
 			write.logs = append(write.logs, log)
 		}
 	}
-	d.set([]byte{keyClock}, binary.AppendVarint(binary.AppendVarint([]byte{formatVersion}, clock.FloorMs), clock.LeadMs))
+	d.set([]byte{keyClock}, binary.AppendVarint(binary.AppendVarint([]byte{formatVersion}, clock.FloorMs), clock.ErrorMs))
 	d.batch = d.db.NewBatch()
 	return write
 }

@@ -80,6 +80,10 @@ export function formatReading({ value, intValue, bound }) {
  * @returns {string}
  */
 export function formatAge(ageMs) {
+  // An age of decades means that shore has not measured it since all its nodes started.
+  if (ageMs >= 30 * 365 * 86_400_000) {
+    return "unknown";
+  }
   if (ageMs < 100_000) {
     return `${(Math.ceil(ageMs / 100) / 10).toFixed(1)} s`;
   }

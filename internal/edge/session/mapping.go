@@ -1,0 +1,76 @@
+package session
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"twinsync.example/twinsync/internal/edge/spool"
+	"twinsync.example/twinsync/internal/protocol/lan"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// updateMapping takes cluster time from a heartbeat, and corrects what was derived from the previous mapping.
+func (s *Sender) updateMapping(now time.Duration, wallMs int64, heartbeat *lan.Heartbeat) {
+	provisionalEndMs := max(s.timeline.getTimeMs(now), s.lastWriteMs)
+	change := s.timeline.observeHeartbeat(now, wallMs, heartbeat)
+	if !change.isFirst && !change.isNewEra && change.stepMs >= 0 {
+		return
+	}
+	if change.isFirst {
+		s.reportError(s.spool.ShiftProvisionalTimes(spool.TimeShift{ToMs: provisionalEndMs, ShiftMs: change.stepMs}))
+		s.unreportedFutureCount = s.timeline.takeUnmappedFutureCount(now)
+		s.counters.RefusedTimestampCount += s.unreportedFutureCount
+	}
+	if s.lastWriteMs != 0 {
+		s.lastWriteMs += change.stepMs
+		for channel := range s.writeTimesMs {
+			s.writeTimesMs[channel] += change.stepMs
+		}
+	}
+	// After a step back, or a future sample that was taken for a live one, timestamps can repeat.
+	hasFutureSample := s.remapLatestSamples(change)
+	if hasFutureSample || !change.isFirst && change.stepMs < 0 {
+		s.closeAllSegments()
+		s.reportError(s.spool.StartSeries())
+	}
+	if change.isNewEra {
+		// Shore knows no age from another era, so each channel's latest sample is sent again.
+		for priority := range s.lanes {
+			l := &s.lanes[priority]
+			s.abandonLive(l)
+			l.sentEnd, l.savedEnd = 0, 0
+		}
+	}
+}
+
+// remapLatestSamples gives each channel's latest sample its lead under the present mapping. It
+// discards those that are future, and reports whether there were any.
+func (s *Sender) remapLatestSamples(change mappingChange) (hasFutureSample bool) {
+	for priority := range s.lanes {
+		for channel := range s.lanes[priority].latest {
+			sample := &s.lanes[priority].latest[channel]
+			if sample.quality == schema.Absent {
+				continue
+			}
+			if change.isFirst && !sample.isCallerTime {
+				sample.timeMs += change.stepMs
+			}
+			sample.leadMs = s.timeline.getLeadMs(sample.timeMs, sample.writtenAt, sample.isCallerTime)
+			if s.timeline.isFuture(sample.timeMs, sample.writtenAt) {
+				*sample, hasFutureSample = latestSample{}, true
+			}
+		}
+	}
+	return hasFutureSample
+}
+
+// addUnreportedFutureRows adds to err, once, the rows that the first mapping showed to be future.
+func (s *Sender) addUnreportedFutureRows(err error) error {
+	if s.unreportedFutureCount == 0 {
+		return err
+	}
+	rowCount := s.unreportedFutureCount
+	s.unreportedFutureCount = 0
+	return errors.Join(err, fmt.Errorf("%d rows from before cluster time was known: %w", rowCount, ErrTimestampFuture))
+}

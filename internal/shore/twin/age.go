@@ -1,0 +1,53 @@
+package twin
+
+import (
+	"slices"
+	"time"
+
+	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// GetFreshDuration returns the time from cluster time nowMs until the value is stale, which is 0
+// if it already is. staleAfter is its channel's limit.
+func (v *Value) GetFreshDuration(staleAfter time.Duration, nowMs int64) time.Duration {
+	if v.Quality == schema.Absent || v.Shed {
+		return 0
+	}
+	return max(staleAfter-clock.GetAge(nowMs, v.OriginMs), 0)
+}
+
+// startEra adopts the era of the entry. No origin of another era is comparable with cluster time,
+// so every age becomes unknown, and the live segments end: their frames in flight have such origins.
+func (s *Site) startEra(era clock.Era) {
+	if era == s.era {
+		return
+	}
+	s.era, s.entry.isNewEra = era, true
+	for _, device := range s.devices {
+		if device.info == nil {
+			continue
+		}
+		for _, target := range slices.Backward(device.segments) {
+			if device.isLive(target) {
+				s.workers[0].removeSegment(device, target)
+			}
+		}
+		device.clearOrigins()
+		s.markTouched(device)
+	}
+}
+
+func (d *deviceState) clearOrigins() {
+	for priority := range d.lanes {
+		target := &d.lanes[priority]
+		for column := range target.values {
+			target.values[column].OriginMs = clock.UnknownOriginMs
+		}
+		target.isChanged = true
+	}
+	for name, stream := range d.retired {
+		stream.value.OriginMs = clock.UnknownOriginMs
+		d.retired[name] = stream
+	}
+}
