@@ -764,8 +764,10 @@ type SiteStatus struct {
 	Refusals    []*Refusal             `protobuf:"bytes,9,rep,name=refusals,proto3" json:"refusals,omitempty"`
 	// History before this time is beyond retention. Absent if none is.
 	HistoryHorizon *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=history_horizon,json=historyHorizon,proto3" json:"history_horizon,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A random ID that a restore or a forced recovery changes. Later commands are lost with the old one.
+	Epoch         string `protobuf:"bytes,11,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SiteStatus) Reset() {
@@ -866,6 +868,13 @@ func (x *SiteStatus) GetHistoryHorizon() *timestamppb.Timestamp {
 		return x.HistoryHorizon
 	}
 	return nil
+}
+
+func (x *SiteStatus) GetEpoch() string {
+	if x != nil {
+		return x.Epoch
+	}
+	return ""
 }
 
 type GetStatusRequest struct {
@@ -1241,7 +1250,7 @@ const file_twinsync_v1_status_proto_rawDesc = "" +
 	"LaneCounts\x121\n" +
 	"\bpriority\x18\x01 \x01(\x0e2\x15.twinsync.v1.PriorityR\bpriority\x12\x18\n" +
 	"\awidened\x18\x02 \x01(\rR\awidened\x12\x12\n" +
-	"\x04shed\x18\x03 \x01(\rR\x04shed\"\xd7\x03\n" +
+	"\x04shed\x18\x03 \x01(\rR\x04shed\"\xed\x03\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x124\n" +
@@ -1254,7 +1263,8 @@ const file_twinsync_v1_status_proto_rawDesc = "" +
 	"\bgateways\x18\b \x03(\v2\x14.twinsync.v1.GatewayR\bgateways\x120\n" +
 	"\brefusals\x18\t \x03(\v2\x14.twinsync.v1.RefusalR\brefusals\x12C\n" +
 	"\x0fhistory_horizon\x18\n" +
-	" \x01(\v2\x1a.google.protobuf.TimestampR\x0ehistoryHorizon\"&\n" +
+	" \x01(\v2\x1a.google.protobuf.TimestampR\x0ehistoryHorizon\x12\x14\n" +
+	"\x05epoch\x18\v \x01(\tR\x05epoch\"&\n" +
 	"\x10GetStatusRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\"\x87\x01\n" +
 	"\x11GetStatusResponse\x12-\n" +

@@ -44,7 +44,12 @@ type Progress struct {
 	// site is set with it. The node resumes the site by itself.
 	Unavailable string `protobuf:"bytes,8,opt,name=unavailable,proto3" json:"unavailable,omitempty"`
 	// The cluster time, in Unix milliseconds, at which the leader created the entry at index.
-	EntryTimeMs   int64 `protobuf:"varint,9,opt,name=entry_time_ms,json=entryTimeMs,proto3" json:"entry_time_ms,omitempty"`
+	EntryTimeMs int64 `protobuf:"varint,9,opt,name=entry_time_ms,json=entryTimeMs,proto3" json:"entry_time_ms,omitempty"`
+	// The site's epoch, which a restore or a forced recovery changes. Nothing that a subscriber holds,
+	// index and device ids included, has a meaning in another epoch.
+	Epoch string `protobuf:"bytes,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Set on the snapshot that answers a cursor of another epoch. It has no missed.
+	EpochChanged  bool `protobuf:"varint,11,opt,name=epoch_changed,json=epochChanged,proto3" json:"epoch_changed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -140,6 +145,20 @@ func (x *Progress) GetEntryTimeMs() int64 {
 		return x.EntryTimeMs
 	}
 	return 0
+}
+
+func (x *Progress) GetEpoch() string {
+	if x != nil {
+		return x.Epoch
+	}
+	return ""
+}
+
+func (x *Progress) GetEpochChanged() bool {
+	if x != nil {
+		return x.EpochChanged
+	}
+	return false
 }
 
 // Missed states which part of the log a subscription skipped. History holds its samples.
@@ -643,7 +662,7 @@ var File_twinsync_v1_subscription_proto protoreflect.FileDescriptor
 
 const file_twinsync_v1_subscription_proto_rawDesc = "" +
 	"\n" +
-	"\x1etwinsync/v1/subscription.proto\x12\vtwinsync.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1etwinsync/v1/announcement.proto\x1a\x17twinsync/v1/value.proto\"\xa2\x02\n" +
+	"\x1etwinsync/v1/subscription.proto\x12\vtwinsync.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1etwinsync/v1/announcement.proto\x1a\x17twinsync/v1/value.proto\"\xdd\x02\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x14\n" +
@@ -654,7 +673,10 @@ const file_twinsync_v1_subscription_proto_rawDesc = "" +
 	"\bsnapshot\x18\x06 \x01(\bR\bsnapshot\x12+\n" +
 	"\x06missed\x18\a \x01(\v2\x13.twinsync.v1.MissedR\x06missed\x12 \n" +
 	"\vunavailable\x18\b \x01(\tR\vunavailable\x12\"\n" +
-	"\rentry_time_ms\x18\t \x01(\x03R\ventryTimeMs\"\xaa\x01\n" +
+	"\rentry_time_ms\x18\t \x01(\x03R\ventryTimeMs\x12\x14\n" +
+	"\x05epoch\x18\n" +
+	" \x01(\tR\x05epoch\x12#\n" +
+	"\repoch_changed\x18\v \x01(\bR\fepochChanged\"\xaa\x01\n" +
 	"\x06Missed\x12\x1f\n" +
 	"\vafter_index\x18\x01 \x01(\x04R\n" +
 	"afterIndex\x12#\n" +
