@@ -63,7 +63,9 @@ func (r *Row) At(index int) Sample {
 // GetValue returns the sample at index with its name, age and staleness. It allocates; At does not.
 func (r *Row) GetValue(index int) Value {
 	sample := r.At(index)
-	return r.Device.newValue(sample.Channel, heldSample{sample.Number, sample.Bound, r.AsOfMs, r.row.OriginMs, sample.Quality}, clock.Now())
+	return r.Device.newValue(sample.Channel, heldSample{
+		sample.Number, sample.Bound, r.AsOfMs, r.row.OriginMs, sample.Quality,
+	}, clock.Now())
 }
 
 // heldSample is the newest sample of one stream.
@@ -92,7 +94,10 @@ func newDevice(site *siteState, name string, layout *layout, previous *Device) *
 	if previous != nil && previous.layout.Hash == layout.Hash {
 		return previous
 	}
-	device := &Device{Site: site.name, Name: name, Channels: layout.Channels, Index: len(site.deviceByName), site: site, layout: layout}
+	device := &Device{
+		Site: site.name, Name: name, Channels: layout.Channels, Index: len(site.deviceByName), site: site,
+		layout: layout,
+	}
 	for priority := range device.lanes {
 		device.lanes[priority] = laneState{channels: layout.Lanes[priority].Channels, newestMs: math.MinInt64}
 	}
@@ -109,13 +114,26 @@ func newDevice(site *siteState, name string, layout *layout, previous *Device) *
 			continue
 		}
 		sample := previous.getSample(old)
-		if sample.quality != Absent && (previous.Channels[old].Kind != channel.Kind || previous.Channels[old].Unit != channel.Unit) {
+		if sample.quality != Absent &&
+			(previous.Channels[old].Kind != channel.Kind || previous.Channels[old].Unit != channel.Unit) {
 			// As in the twin, the number no longer applies, but the as-of time must not move backward.
 			sample = heldSample{asOfMs: sample.asOfMs, quality: NoData}
 		}
 		device.lanes[channel.Priority].holdSample(layout.LaneIndexes[index], sample)
 	}
 	return device
+}
+
+// discardOrigins makes the held values stale. They stay, so that no as-of time moves backward, but
+// their origins are in the cluster time of another epoch.
+func (d *Device) discardOrigins() {
+	for priority := range d.lanes {
+		lane := &d.lanes[priority]
+		lane.header.OriginMs = 0
+		for column := range lane.samples {
+			lane.samples[column].originMs = 0
+		}
+	}
 }
 
 func (d *Device) getSample(channel int) heldSample {
@@ -129,9 +147,18 @@ func (d *Device) getValue(index int, now time.Duration) Value {
 func (d *Device) newValue(index int, sample heldSample, now time.Duration) Value {
 	channel := &d.Channels[index]
 	value := Value{
-		Stream: pattern.JoinStream(d.Site, d.Name, channel.Name), Unit: channel.Unit, Number: sample.number, Bound: sample.bound,
-		NominalBound: channel.Bound, Kind: channel.Kind, Quality: sample.quality, Priority: channel.Priority, Shed: d.lanes[channel.Priority].isShed,
-		age: clock.GetAge(d.site.clusterMs, sample.originMs), measuredAt: d.site.createdAt, staleAfter: d.layout.staleAfter[index],
+		Stream:       pattern.JoinStream(d.Site, d.Name, channel.Name),
+		Unit:         channel.Unit,
+		Number:       sample.number,
+		Bound:        sample.bound,
+		NominalBound: channel.Bound,
+		Kind:         channel.Kind,
+		Quality:      sample.quality,
+		Priority:     channel.Priority,
+		Shed:         d.lanes[channel.Priority].isShed,
+		age:          clock.GetAge(d.site.clusterMs, sample.originMs),
+		measuredAt:   d.site.createdAt,
+		staleAfter:   d.layout.staleAfter[index],
 	}
 	value.isStale = value.Shed || now-d.site.createdAt >= outageTimeout
 	if sample.quality == Absent {
@@ -145,7 +172,9 @@ func (d *Device) newValue(index int, sample heldSample, now time.Duration) Value
 func (l *laneState) getSample(column int) heldSample {
 	switch {
 	case len(l.dense) > 0:
-		return heldSample{l.dense.At(column), l.channels[column].BoundAt(l.header.Level), l.header.AsOfMs, l.header.OriginMs, Good}
+		return heldSample{
+			l.dense.At(column), l.channels[column].BoundAt(l.header.Level), l.header.AsOfMs, l.header.OriginMs, Good,
+		}
 	case l.samples == nil:
 		return heldSample{}
 	}
@@ -177,15 +206,21 @@ func (l *laneState) applyRow(row *packed.Row) error {
 	}
 	l.isShed = row.Shed
 	if row.Dense != nil && row.AsOfMs >= l.newestMs {
-		l.dense, l.header, l.newestMs = append(l.dense[:0], row.Dense...), row.Header, row.AsOfMs
+		l.dense = append(l.dense[:0], row.Dense...)
+		l.header = row.Header
+		l.newestMs = row.AsOfMs
 		return nil
 	}
 	for column := range row.Dense.Len() {
-		row.Samples = append(row.Samples, packed.Sample{Column: column, Quality: Good, Value: row.Dense.At(column), Bound: l.channels[column].BoundAt(row.Level)})
+		row.Samples = append(row.Samples, packed.Sample{
+			Column: column, Quality: Good, Value: row.Dense.At(column), Bound: l.channels[column].BoundAt(row.Level),
+		})
 	}
 	row.Dense = nil
 	row.Samples = slices.DeleteFunc(row.Samples, func(sample packed.Sample) bool {
-		return !l.holdSample(sample.Column, heldSample{sample.Value, sample.Bound, row.AsOfMs, row.OriginMs, sample.Quality})
+		return !l.holdSample(sample.Column, heldSample{
+			sample.Value, sample.Bound, row.AsOfMs, row.OriginMs, sample.Quality,
+		})
 	})
 	return nil
 }

@@ -49,9 +49,16 @@ type ConditionResult struct {
 // convertValue converts a message whose age was computed no earlier than measuredAt.
 func convertValue(message *apiv1.Value, measuredAt time.Duration) Value {
 	value := Value{
-		Stream: message.GetStream(), Unit: message.GetUnit(), Bound: message.GetBound(), NominalBound: message.GetNominalBound(),
-		Priority: Priority(message.GetPriority() - 1), Shed: message.GetShed(), isStale: message.GetStale(),
-		age: message.GetAge().AsDuration(), measuredAt: measuredAt, staleAfter: message.GetStaleAfter().AsDuration(),
+		Stream:       message.GetStream(),
+		Unit:         message.GetUnit(),
+		Bound:        message.GetBound(),
+		NominalBound: message.GetNominalBound(),
+		Priority:     Priority(message.GetPriority() - 1),
+		Shed:         message.GetShed(),
+		isStale:      message.GetStale(),
+		age:          message.GetAge().AsDuration(),
+		measuredAt:   measuredAt,
+		staleAfter:   message.GetStaleAfter().AsDuration(),
 	}
 	if message.GetAsOf() != nil {
 		value.AsOf, value.Quality = message.GetAsOf().AsTime(), Quality(message.GetQuality())
@@ -72,7 +79,9 @@ func convertValue(message *apiv1.Value, measuredAt time.Duration) Value {
 func convertResults(messages []*apiv1.ConditionResult, measuredAt time.Duration) []ConditionResult {
 	results := make([]ConditionResult, len(messages))
 	for index, message := range messages {
-		results[index] = ConditionResult{message.GetStream(), message.GetTruth(), message.GetCause(), convertValue(message.GetValue(), measuredAt)}
+		results[index] = ConditionResult{
+			message.GetStream(), message.GetTruth(), message.GetCause(), convertValue(message.GetValue(), measuredAt),
+		}
 	}
 	return results
 }
@@ -80,7 +89,8 @@ func convertResults(messages []*apiv1.ConditionResult, measuredAt time.Duration)
 // EvaluateCondition evaluates a condition such as "fenmark/*/rotor_speed > 13.2" for each stream.
 func (c *Client) EvaluateCondition(ctx context.Context, text string) ([]ConditionResult, error) {
 	sentAt := clock.Now()
-	response, err := call(ctx, c, failover.Stub.EvaluateCondition, &apiv1.EvaluateConditionRequest{Condition: text}, strings.TrimSpace(text))
+	response, err := call(ctx, c, failover.Stub.EvaluateCondition, &apiv1.EvaluateConditionRequest{Condition: text},
+		strings.TrimSpace(text))
 	results := convertResults(response.GetResults(), sentAt)
 	for index := range results {
 		// A value can turn stale on its way here.
@@ -103,6 +113,9 @@ type ConditionUpdate struct {
 	Snapshot bool
 	// Missed is set on a snapshot that replaces events which no node could reproduce any longer.
 	Missed *apiv1.Missed
+	// EpochChanged means that the site was restored or recovered. Its leases have ended, and guards
+	// that were changed after the backup must be changed again. Snapshot and Missed are set with it.
+	EpochChanged bool
 	// Events holds each change of a stream's Truth or Cause, in order. A heartbeat has none.
 	Events []ConditionResult
 }
@@ -130,8 +143,12 @@ func (c *Client) WatchCondition(ctx context.Context, text string, handle func(*C
 			},
 			handle: func(message *apiv1.WatchConditionResponse, createdAt time.Duration) error {
 				return deliver(&ConditionUpdate{
-					Site: r.site, Delay: clock.Now() - createdAt, Snapshot: message.GetProgress().GetSnapshot(),
-					Missed: message.GetProgress().GetMissed(), Events: convertResults(message.GetEvents(), createdAt),
+					Site:         r.site,
+					Delay:        clock.Now() - createdAt,
+					Snapshot:     message.GetProgress().GetSnapshot(),
+					Missed:       message.GetProgress().GetMissed(),
+					EpochChanged: message.GetProgress().GetEpochChanged(),
+					Events:       convertResults(message.GetEvents(), createdAt),
 				})
 			},
 			handleOutage: func(err error) error { return deliver(&ConditionUpdate{Site: r.site, Unavailable: err}) },
@@ -142,20 +159,23 @@ func (c *Client) WatchCondition(ctx context.Context, text string, handle func(*C
 
 // GetAggregate returns the bounded sum, mean, minimum and maximum of streams with one unit.
 func (c *Client) GetAggregate(ctx context.Context, patterns ...string) (*apiv1.GetAggregateResponse, error) {
-	response, err := call(ctx, c, failover.Stub.GetAggregate, &apiv1.GetAggregateRequest{Streams: patterns}, patterns...)
+	response, err := call(ctx, c, failover.Stub.GetAggregate, &apiv1.GetAggregateRequest{Streams: patterns},
+		patterns...)
 	return response, checkComplete(response, err)
 }
 
 // AddGuard makes the devices keep threshold out of the interval of every later value of the
 // streams, and returns their number. ListGuards shows when a device has applied it.
 func (c *Client) AddGuard(ctx context.Context, threshold float64, patterns ...string) (int, error) {
-	response, err := call(ctx, c, failover.Stub.AddGuard, &apiv1.GuardRequest{Streams: patterns, Threshold: &threshold, RequestId: rand.Text()}, patterns...)
+	response, err := call(ctx, c, failover.Stub.AddGuard,
+		&apiv1.GuardRequest{Streams: patterns, Threshold: &threshold, RequestId: rand.Text()}, patterns...)
 	return int(response.GetStreamCount()), err
 }
 
 // RemoveGuard undoes AddGuard.
 func (c *Client) RemoveGuard(ctx context.Context, threshold float64, patterns ...string) (int, error) {
-	response, err := call(ctx, c, failover.Stub.RemoveGuard, &apiv1.GuardRequest{Streams: patterns, Threshold: &threshold, RequestId: rand.Text()}, patterns...)
+	response, err := call(ctx, c, failover.Stub.RemoveGuard,
+		&apiv1.GuardRequest{Streams: patterns, Threshold: &threshold, RequestId: rand.Text()}, patterns...)
 	return int(response.GetStreamCount()), err
 }
 
@@ -167,9 +187,13 @@ func (c *Client) ListGuards(ctx context.Context, patterns ...string) ([]*apiv1.G
 
 // RequestLease asks for bound on the streams for duration. It fails with
 // connect.CodeResourceExhausted if the link has no spare capacity.
-func (c *Client) RequestLease(ctx context.Context, bound float64, duration time.Duration, patterns ...string) (*apiv1.Lease, error) {
+func (c *Client) RequestLease(
+	ctx context.Context, bound float64, duration time.Duration, patterns ...string,
+) (*apiv1.Lease, error) {
 	response, err := call(ctx, c, failover.Stub.RequestLease,
-		&apiv1.RequestLeaseRequest{Streams: patterns, Bound: bound, Duration: durationpb.New(duration), RequestId: rand.Text()}, patterns...)
+		&apiv1.RequestLeaseRequest{
+			Streams: patterns, Bound: bound, Duration: durationpb.New(duration), RequestId: rand.Text(),
+		}, patterns...)
 	return response.GetLease(), err
 }
 

@@ -30,7 +30,9 @@ type layout struct {
 }
 
 func newSiteState(name string) *siteState {
-	return &siteState{name: name, layouts: map[uint32]*layout{}, deviceByID: map[uint32]*Device{}, deviceByName: map[string]*Device{}}
+	return &siteState{
+		name: name, layouts: map[uint32]*layout{}, deviceByID: map[uint32]*Device{}, deviceByName: map[string]*Device{},
+	}
 }
 
 func (s *siteState) applyMessage(message *apiv1.SubscribeResponse, createdAt time.Duration) (*Update, error) {
@@ -38,7 +40,13 @@ func (s *siteState) applyMessage(message *apiv1.SubscribeResponse, createdAt tim
 	s.clusterMs, s.createdAt = progress.GetClusterTimeMs(), createdAt
 	update := &Update{
 		Site: s.name, Index: progress.GetIndex(), Snapshot: progress.GetSnapshot(), Missed: progress.GetMissed(),
-		Announcements: message.GetAnnouncements(),
+		Announcements: message.GetAnnouncements(), Epoch: progress.GetEpoch(), EpochChanged: progress.GetEpochChanged(),
+	}
+	if update.EpochChanged {
+		clear(s.deviceByID)
+		for _, device := range s.deviceByName {
+			device.discardOrigins()
+		}
 	}
 	for _, description := range message.GetLayouts() {
 		parsed, err := parseLayout(description)
@@ -50,7 +58,8 @@ func (s *siteState) applyMessage(message *apiv1.SubscribeResponse, createdAt tim
 	for _, description := range message.GetDevices() {
 		layout := s.layouts[description.GetLayoutId()]
 		if layout == nil {
-			return nil, fmt.Errorf("device %q has the unknown layout %d", description.GetName(), description.GetLayoutId())
+			return nil, fmt.Errorf("device %q has the unknown layout %d", description.GetName(),
+				description.GetLayoutId())
 		}
 		device := newDevice(s, description.GetName(), layout, s.deviceByName[description.GetName()])
 		s.deviceByID[description.GetId()], s.deviceByName[device.Name] = device, device
@@ -74,7 +83,10 @@ func (s *siteState) applyRows(data []byte) error {
 			return fmt.Errorf("device %q: %w", device.Name, err)
 		}
 		if row.Dense != nil || len(row.Samples) > 0 {
-			s.rows = append(s.rows, Row{Device: device, Priority: row.Priority, AsOfMs: row.AsOfMs, lane: &device.layout.Lanes[row.Priority], row: row})
+			s.rows = append(s.rows, Row{
+				Device: device, Priority: row.Priority, AsOfMs: row.AsOfMs, lane: &device.layout.Lanes[row.Priority],
+				row: row,
+			})
 		}
 	}
 	return err
@@ -85,8 +97,13 @@ func parseLayout(description *apiv1.Layout) (*layout, error) {
 	var channels []Channel
 	for _, channel := range description.GetChannels() {
 		channels = append(channels, Channel{
-			Name: channel.GetName(), Unit: channel.GetUnit(), Bound: channel.GetNominalBound(), MaxBound: channel.GetMaxBound(),
-			Priority: Priority(channel.GetPriority() - 1), Kind: Kind(channel.GetKind() - 1), Interval: channel.GetInterval().AsDuration(),
+			Name:     channel.GetName(),
+			Unit:     channel.GetUnit(),
+			Bound:    channel.GetNominalBound(),
+			MaxBound: channel.GetMaxBound(),
+			Priority: Priority(channel.GetPriority() - 1),
+			Kind:     Kind(channel.GetKind() - 1),
+			Interval: channel.GetInterval().AsDuration(),
 		})
 		parsed.staleAfter = append(parsed.staleAfter, channel.GetStaleAfter().AsDuration())
 	}

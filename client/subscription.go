@@ -22,7 +22,11 @@ type Update struct {
 	// Unavailable, if not nil, says why no node serves the site; no other field is set.
 	// The subscription keeps trying, and the next Update ends the outage.
 	Unavailable error
-	// Index is the site's log position after the update.
+	// Epoch changes when the site is restored or recovered. The first Update of a new one has
+	// EpochChanged, Snapshot and Missed set, and the held values are stale until devices replace them.
+	Epoch        string
+	EpochChanged bool
+	// Index is the site's log position after the update. It has no meaning in another epoch.
 	Index uint64
 	// Snapshot means that Rows holds every stream's current value, and that Announcements
 	// restates every lane that is widened or shed.
@@ -132,6 +136,8 @@ func (s *Subscription) ListDevices() []*Device {
 	for _, site := range s.sites {
 		devices = slices.AppendSeq(devices, maps.Values(site.deviceByName))
 	}
-	slices.SortFunc(devices, func(a, b *Device) int { return cmp.Or(cmp.Compare(a.Site, b.Site), cmp.Compare(a.Name, b.Name)) })
+	slices.SortFunc(devices, func(a, b *Device) int {
+		return cmp.Or(cmp.Compare(a.Site, b.Site), cmp.Compare(a.Name, b.Name))
+	})
 	return devices
 }

@@ -19,6 +19,7 @@ import (
 	"twinsync.example/twinsync/client"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/api/apitest"
+	"twinsync.example/twinsync/internal/shore/twin"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
@@ -133,7 +134,10 @@ func TestPackedValuesEqualThoseOfGetValues(t *testing.T) {
 			devices[0].Restart(channels)
 		}
 		for range 4 {
-			device, row := devices[random.IntN(len(devices))], readings{"speed": random.Float64(), "power": random.Float64(), "counter": random.Uint64(), "temperature": 1.0}
+			device := devices[random.IntN(len(devices))]
+			row := readings{
+				"speed": random.Float64(), "power": random.Float64(), "counter": random.Uint64(), "temperature": 1.0,
+			}
 			if random.IntN(2) == 0 {
 				row["power"] = math.NaN()
 				delete(row, "counter")
@@ -153,10 +157,12 @@ func TestPackedValuesEqualThoseOfGetValues(t *testing.T) {
 		expect.NoError(t, err)
 		expect.Equal(t, "value count", len(values), len(reference.Values))
 		for index, expected := range reference.Values {
-			expect.Equal(t, fmt.Sprint("value in round ", round), describeValue(values[index].GetProto()), describeValue(expected))
+			expect.Equal(t, fmt.Sprint("value in round ", round), describeValue(values[index].GetProto()),
+				describeValue(expected))
 			for _, subscription := range []*client.Subscription{early, late} {
 				held, _ := subscription.FindValue(expected.Stream)
-				expect.Equal(t, fmt.Sprint("held value in round ", round), describeValue(held.GetProto()), describeValue(expected))
+				expect.Equal(t, fmt.Sprint("held value in round ", round), describeValue(held.GetProto()),
+					describeValue(expected))
 			}
 		}
 	}
@@ -172,7 +178,9 @@ func TestP2TimeInASocketBufferCountsTowardAge(t *testing.T) {
 	timeMs := device.Write(readings{"speed": 2.0})
 	const pause = 500 * time.Millisecond
 	time.Sleep(pause)
-	values := waitForUpdate(t, updates, func(u update) bool { return hasValues(u) && u.values[len(u.values)-1].AsOf.UnixMilli() == timeMs }).values
+	values := waitForUpdate(t, updates, func(u update) bool {
+		return hasValues(u) && u.values[len(u.values)-1].AsOf.UnixMilli() == timeMs
+	}).values
 	if age := values[len(values)-1].GetAge(); age < pause {
 		t.Errorf("age is %v, expected at least %v", age, pause)
 	}
@@ -194,22 +202,32 @@ func TestP2HeldValuesTurnStaleWithoutAQuorum(t *testing.T) {
 
 	timeMs := device.Write(readings{"temperature": 2.0})
 	c.Nodes[1].SetMode(site, apitest.Healthy)
-	expect.Equal(t, "as-of time after the outage", waitForUpdate(t, updates, hasValues).values[0].AsOf.UnixMilli(), timeMs)
+	expect.Equal(t, "as-of time after the outage", waitForUpdate(t, updates, hasValues).values[0].AsOf.UnixMilli(),
+		timeMs)
 }
 
 func TestP4HoldsAgainstAClusterRestoredFromBackup(t *testing.T) {
 	current, restored := apitest.New(t), apitest.New(t)
+	current.Commit(site, twin.Input{Epoch: 0xa})
+	restored.Commit(site, twin.Input{Epoch: 0xb, IsRollback: true})
 	current.Advance(time.Hour)
 	timeMs := current.AddDevice(site, "wtg1").Write(readings{"exact": 2.0})
 	device := restored.AddDevice(site, "wtg1")
 	device.Write(readings{"exact": 1.0})
-	subscription, updates := subscribe(t, current.NewClient(apitest.ReadToken, current.Nodes[0].URL, restored.Nodes[0].URL), "fenmark/*/exact")
+	subscription, updates := subscribe(t,
+		current.NewClient(apitest.ReadToken, current.Nodes[0].URL, restored.Nodes[0].URL), "fenmark/*/exact")
 	current.Nodes[0].Stop()
 	snapshot := waitForUpdate(t, updates, func(u update) bool { return u.Missed != nil })
 	device.Write(readings{"exact": 1.5})
 	next := waitForUpdate(t, updates, func(u update) bool { return u.Index > snapshot.Index })
 	held, _ := subscription.FindValue("fenmark/wtg1/exact")
-	expect.Equal(t, "older samples and held as-of time", []int64{int64(len(snapshot.values) + len(next.values)), held.AsOf.UnixMilli()}, []int64{0, timeMs})
+	expect.Equal(t, "epoch", []any{
+		snapshot.Epoch, snapshot.EpochChanged, next.EpochChanged,
+	}, []any{"000000000000000b", true, false})
+	expect.Equal(t, "staleness of a value of the old epoch", held.IsStale(), true)
+	expect.Equal(t, "older samples and held as-of time", []int64{
+		int64(len(snapshot.values) + len(next.values)), held.AsOf.UnixMilli(),
+	}, []int64{0, timeMs})
 }
 
 func TestSitesOfOneSubscriptionAreIndependent(t *testing.T) {
@@ -232,7 +250,8 @@ func TestWatchConditionResumesAfterFailover(t *testing.T) {
 	c := apitest.New(t)
 	device, updates := c.AddDevice(site, "wtg1"), make(chan *client.ConditionUpdate)
 	startStream(t, func(ctx context.Context) error {
-		return c.NewClient(apitest.ReadToken).WatchCondition(ctx, "temperature >= 80", func(u *client.ConditionUpdate) error { return send(ctx, updates, u) })
+		return c.NewClient(apitest.ReadToken).WatchCondition(ctx, "temperature >= 80",
+			func(u *client.ConditionUpdate) error { return send(ctx, updates, u) })
 	})
 	var truths []client.Truth
 	collect := func(count int) {
@@ -264,7 +283,9 @@ func (n *suspendedNode) ListSites(context.Context, *apiv1.ListSitesRequest) (*ap
 	return &apiv1.ListSitesResponse{}, nil
 }
 
-func (n *suspendedNode) Subscribe(ctx context.Context, _ *apiv1.SubscribeRequest, stream *connect.ServerStream[apiv1.SubscribeResponse]) error {
+func (n *suspendedNode) Subscribe(
+	ctx context.Context, _ *apiv1.SubscribeRequest, stream *connect.ServerStream[apiv1.SubscribeResponse],
+) error {
 	progress := &apiv1.Progress{Index: n.callCount.Add(1)}
 	if progress.Index == 1 {
 		progress.ElapsedUs = time.Hour.Microseconds()

@@ -45,10 +45,11 @@ type Progress struct {
 	Unavailable string `protobuf:"bytes,8,opt,name=unavailable,proto3" json:"unavailable,omitempty"`
 	// The cluster time, in Unix milliseconds, at which the leader created the entry at index.
 	EntryTimeMs int64 `protobuf:"varint,9,opt,name=entry_time_ms,json=entryTimeMs,proto3" json:"entry_time_ms,omitempty"`
-	// The site's epoch, which a restore or a forced recovery changes. Nothing that a subscriber holds,
-	// index and device ids included, has a meaning in another epoch.
+	// The site's epoch, which a restore or a forced recovery changes. Indexes, device ids and
+	// announcement sequences have no meaning in another epoch.
 	Epoch string `protobuf:"bytes,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// Set on the snapshot that answers a cursor of another epoch. It has no missed.
+	// Set, with missed, on the snapshot that answers a cursor of another epoch. History lacks the
+	// samples of the old epoch until the devices have sent them again.
 	EpochChanged  bool `protobuf:"varint,11,opt,name=epoch_changed,json=epochChanged,proto3" json:"epoch_changed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -48,12 +48,16 @@ func (p *Printer) PrintStatus(ctx context.Context, options client.Options, site 
 }
 
 // collectStatuses returns the statuses by site and node.
-func collectStatuses(ctx context.Context, options client.Options, site string) (map[string]map[string]*apiv1.SiteStatus, []error) {
+func collectStatuses(
+	ctx context.Context, options client.Options, site string,
+) (map[string]map[string]*apiv1.SiteStatus, []error) {
 	replies, failures := make([][]*apiv1.SiteStatus, len(options.URLs)), make([]error, len(options.URLs))
 	var group sync.WaitGroup
 	for index, url := range options.URLs {
 		group.Go(func() {
-			c, err := client.New(client.Options{URLs: []string{url}, Token: options.Token, TLSConfig: options.TLSConfig, Timeout: statusTimeout})
+			c, err := client.New(client.Options{
+				URLs: []string{url}, Token: options.Token, TLSConfig: options.TLSConfig, Timeout: statusTimeout,
+			})
 			if failures[index] = err; err == nil {
 				defer c.Close()
 				replies[index], failures[index] = c.GetStatus(ctx, site)
@@ -80,29 +84,41 @@ func (p *Printer) printSite(replicas map[string]*apiv1.SiteStatus) (isReady bool
 			newest = status
 		}
 	}
-	p.printText(fmt.Sprintf("site %s: %d devices, %d streams, cluster time %s", newest.Site, newest.DeviceCount, newest.StreamCount, formatTime(newest.Time)))
+	p.printText(fmt.Sprintf("site %s: %d devices, %d streams, cluster time %s, epoch %s",
+		newest.Site, newest.DeviceCount, newest.StreamCount, formatTime(newest.Time), newest.Epoch))
 	for _, node := range slices.Sorted(maps.Keys(replicas)) {
 		replica, state := replicas[node].Replica, "ready"
 		if !replica.GetReady() {
 			state = "NOT READY: " + replica.GetReason()
 		}
 		isReady = isReady || replica.GetReady()
-		p.printRow(replicas[node], "  replica "+node, fmt.Sprintf("%s, term %d, applied %d, %s", replica.GetRole(), replica.GetTerm(), replica.GetAppliedIndex(), state))
+		p.printRow(replicas[node], "  replica "+node,
+			fmt.Sprintf("%s, term %d, applied %d, %s", replica.GetRole(), replica.GetTerm(), replica.GetAppliedIndex(),
+				state))
 	}
 	for _, gateway := range newest.Gateways {
-		p.printText("  gateway "+gateway.Name, fmt.Sprintf("%d devices, %d of %d kbps, %d rows to backfill, %d rows lost, %d timestamps refused, reported %s ago",
-			gateway.DeviceCount, gateway.SendKbps, gateway.CapacityKbps, gateway.BackfillPending, gateway.SpoolLost, gateway.TimestampsRefused, formatDuration(gateway.Age)))
+		p.printText("  gateway "+gateway.Name,
+			fmt.Sprintf(
+				"%d devices, %d of %d kbps, %d rows to backfill, %d rows lost, %d timestamps refused, reported %s ago",
+				gateway.DeviceCount, gateway.SendKbps, gateway.CapacityKbps, gateway.BackfillPending, gateway.SpoolLost,
+				gateway.TimestampsRefused, formatDuration(gateway.Age)))
 		if gateway.ClaimantsRefused > 0 {
-			p.printText("  refused at "+gateway.Name, fmt.Sprintf("%d connections of a device whose name was in use; the gateway's log names it", gateway.ClaimantsRefused))
+			p.printText("  refused at "+gateway.Name,
+				fmt.Sprintf("%d connections of a device whose name was in use; the gateway's log names it",
+					gateway.ClaimantsRefused))
 		}
 	}
 	for _, lanes := range newest.Lanes {
-		p.printText("  "+formatEnum(lanes.Priority, "PRIORITY_")+" lanes", fmt.Sprintf("%d widened, %d shed", lanes.Widened, lanes.Shed))
+		p.printText("  "+formatEnum(lanes.Priority, "PRIORITY_")+" lanes",
+			fmt.Sprintf("%d widened, %d shed", lanes.Widened, lanes.Shed))
 	}
 	counters := newest.Counters
 	p.printText("  readings", fmt.Sprintf("%d live, %d corrections, %d backfilled, %d late, %d in the future",
-		counters.GetReadings(), counters.GetCorrections(), counters.GetBackfillReadings(), counters.GetLateReadings(), counters.GetFutureReadings()))
-	p.printText("  segments", fmt.Sprintf("%d keyframes, %d divergences, %d local repairs", counters.GetKeyframes(), counters.GetDivergences(), counters.GetLocalRepairs()))
+		counters.GetReadings(), counters.GetCorrections(), counters.GetBackfillReadings(), counters.GetLateReadings(),
+		counters.GetFutureReadings()))
+	p.printText("  segments",
+		fmt.Sprintf("%d keyframes, %d divergences, %d local repairs", counters.GetKeyframes(),
+			counters.GetDivergences(), counters.GetLocalRepairs()))
 	for _, refusal := range newest.Refusals {
 		p.printText("  refused "+refusal.Device, formatTime(refusal.Time)+" "+refusal.Reason)
 	}

@@ -42,7 +42,8 @@ func formatState(value *apiv1.Value) string {
 
 func (p *Printer) printValue(value *client.Value) {
 	message := value.GetProto()
-	p.printRow(message, message.Stream, formatValue(message), message.Unit, formatTime(message.AsOf), formatDuration(message.Age), formatState(message))
+	p.printRow(message, message.Stream, formatValue(message), message.Unit, formatTime(message.AsOf),
+		formatDuration(message.Age), formatState(message))
 }
 
 // PrintValues prints a table of values.
@@ -59,11 +60,13 @@ func (p *Printer) PrintValues(values []client.Value) {
 func (p *Printer) printInterruption(site string, unavailable error, missed *apiv1.Missed) {
 	if unavailable != nil {
 		reason := failover.GetMessage(unavailable)
-		p.printRow(&apiv1.Progress{Site: site, Unavailable: reason}, fmt.Sprintf("# site %s is unavailable: %s", site, reason))
+		p.printRow(&apiv1.Progress{Site: site, Unavailable: reason},
+			fmt.Sprintf("# site %s is unavailable: %s", site, reason))
 	}
 	if missed != nil {
 		p.printRow(&apiv1.Progress{Site: site, Missed: missed},
-			fmt.Sprintf("# missed what site %s saved from %s to %s; history holds it", site, formatTime(missed.From), formatTime(missed.To)))
+			fmt.Sprintf("# missed what site %s saved from %s to %s; history holds it", site, formatTime(missed.From),
+				formatTime(missed.To)))
 	}
 }
 
@@ -76,7 +79,9 @@ func (p *Printer) Watch(ctx context.Context, subscription *client.Subscription) 
 	}
 	// fresh holds the streams whose last line said so. All is printed from this goroutine.
 	fresh := map[stream]bool{}
-	updates, handled, finished := make(chan *client.Update), make(chan error), make(chan error, 1)
+	updates := make(chan *client.Update)
+	handled := make(chan error)
+	finished := make(chan error, 1)
 	go func() {
 		finished <- subscription.Run(ctx, func(update *client.Update) error { updates <- update; return <-handled })
 	}()
@@ -100,7 +105,8 @@ func (p *Printer) Watch(ctx context.Context, subscription *client.Subscription) 
 		case <-ticks:
 			for _, device := range subscription.ListDevices() {
 				for channel := range device.Channels {
-					if value := subscription.GetValue(device, channel); fresh[stream{device, channel}] && value.IsStale() {
+					if value := subscription.GetValue(device, channel); fresh[stream{device, channel}] &&
+						value.IsStale() {
 						delete(fresh, stream{device, channel})
 						p.printValue(&value)
 					}

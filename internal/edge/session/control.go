@@ -35,6 +35,9 @@ type control struct {
 	uploadEnd, lossEnd uint64
 	uploadedHash       schema.Hash
 	loss               protocol.LostRange
+	// checkpoint is the last one that was sent. The next is due at checkpointAt.
+	checkpoint   protocol.Checkpoint
+	checkpointAt time.Duration
 }
 
 func newControl() control {
@@ -60,11 +63,16 @@ func (s *Sender) updateControl(now time.Duration) {
 	if c.needsRegister || !c.isAccepted() && now >= c.retryAt && len(c.segment.unsaved) == 0 {
 		identity := s.spool.Identity()
 		s.sendControl(now, &protocol.Register{
-			CodecVersion: codec.Version, InstallationID: identity.InstallationID, BootCount: identity.BootCount, SchemaHash: s.spool.Schema().Hash,
+			CodecVersion: codec.Version, InstallationID: identity.InstallationID, BootCount: identity.BootCount,
+			SchemaHash: s.spool.Schema().Hash, Epoch: s.spool.GetEpoch(),
 		})
 		c.needsRegister, c.retryAt = false, now+unansweredRetryDelay
 	}
-	if loss, found := s.spool.GetUnreportedLoss(); found && c.isAccepted() && c.lossEnd == 0 {
+	if !c.isAccepted() {
+		return
+	}
+	s.sendCheckpoint(now)
+	if loss, found := s.spool.GetUnreportedLoss(); found && c.lossEnd == 0 {
 		s.sendControl(now, &protocol.LostRange{FromMs: loss.FromMs, ToMs: loss.ToMs})
 		c.loss, c.lossEnd = loss, c.segment.nextSequence
 	}
@@ -90,17 +98,21 @@ func (s *Sender) uploadSchema(now time.Duration, uploaded *schema.Schema) {
 
 func (s *Sender) handleDirective(now time.Duration, payload []byte) error {
 	directive, err := protocol.ParseDirective(payload)
+	if err == nil && directive.Epoch != s.spool.GetEpoch() {
+		err = s.changeEpoch(now, &directive)
+	}
 	c := &s.control
 	if err != nil || c.hasDirective && directive.Revision <= c.directive.Revision {
 		return err
 	}
-	c.directive, c.hasDirective, c.retryAt = directive, true, now+unansweredRetryDelay
+	c.directive, c.hasDirective = directive, true
+	c.retryAt = now + unansweredRetryDelay
 	switch directive.Admission {
 	case protocol.Accepted:
 		s.refusal = ""
 	case protocol.SendSchema:
 		s.uploadSchema(now, s.spool.Schema())
-	case protocol.Waiting:
+	case protocol.Waiting, protocol.OtherEpoch:
 	case protocol.Refused:
 		s.refusal, c.retryAt = "shore: "+directive.Reason, now+refusedRetryDelay
 	}
@@ -121,8 +133,11 @@ func (s *Sender) updateOverrides(now time.Duration) {
 			continue
 		}
 		priority := current.Channels[request.Channel].Priority
-		override := schema.Override{Channel: current.LaneIndexes[request.Channel], Guards: sanitizeGuards(request.Guards)}
-		if s.leasesAllowed && s.lanes[priority].allocation.Level == 0 && s.timeline.getLowerMs(now) < request.LeaseExpiryMs &&
+		override := schema.Override{
+			Channel: current.LaneIndexes[request.Channel], Guards: sanitizeGuards(request.Guards),
+		}
+		if s.leasesAllowed && s.lanes[priority].allocation.Level == 0 &&
+			s.timeline.getLowerMs(now) < request.LeaseExpiryMs &&
 			request.LeaseBound > 0 && request.LeaseBound <= math.MaxFloat64 {
 			override.LeaseBound = request.LeaseBound
 		}
@@ -141,7 +156,9 @@ func (s *Sender) updateOverrides(now time.Duration) {
 
 // sanitizeGuards returns the finite thresholds in strictly ascending order, as the codec needs them.
 func sanitizeGuards(guards []float64) []float64 {
-	finite := slices.DeleteFunc(slices.Clone(guards), func(guard float64) bool { return !(math.Abs(guard) <= math.MaxFloat64) })
+	finite := slices.DeleteFunc(slices.Clone(guards), func(guard float64) bool {
+		return !(math.Abs(guard) <= math.MaxFloat64)
+	})
 	slices.Sort(finite)
 	return slices.Compact(finite)
 }

@@ -92,8 +92,13 @@ func New(options Options, now time.Duration, wallMs int64) *Sender {
 	current := options.Spool.Schema()
 	width := len(current.Channels)
 	s := &Sender{
-		name: options.Name, incarnation: options.Incarnation, phase: getPhase(options.Name),
-		spool: options.Spool, firstIndex: options.Spool.EndIndex(), timeline: newTimeline(now, wallMs), control: newControl(),
+		name:         options.Name,
+		incarnation:  options.Incarnation,
+		phase:        getPhase(options.Name),
+		spool:        options.Spool,
+		firstIndex:   options.Spool.EndIndex(),
+		timeline:     newTimeline(now, wallMs),
+		control:      newControl(),
 		row:          spool.Row{Qualities: make([]schema.Quality, width), Values: make([]schema.Value, width)},
 		writeTimesMs: make([]int64, width),
 	}
@@ -157,7 +162,9 @@ func (s *Sender) Connect(now time.Duration) {
 // Disconnect ends the gateway connection, if there is one.
 func (s *Sender) Disconnect(now time.Duration) {
 	s.updateReadiness(now)
-	s.connection, s.isReady, s.output = connection{}, false, s.output[:0]
+	s.connection = connection{}
+	s.isReady = false
+	s.output = s.output[:0]
 }
 
 // Handle processes a message from the gateway. wallMs is the wall clock. After an error the
@@ -189,7 +196,9 @@ func (s *Sender) Handle(now time.Duration, wallMs int64, message lan.Message) (e
 }
 
 func (s *Sender) handleHeartbeat(now time.Duration, wallMs int64, heartbeat *lan.Heartbeat) {
-	s.hasHeartbeat, s.heartbeatAt, s.backfillCredit = true, now, heartbeat.BackfillCredit
+	s.hasHeartbeat = true
+	s.heartbeatAt = now
+	s.backfillCredit = heartbeat.BackfillCredit
 	s.isLinkUp, s.leasesAllowed = heartbeat.LinkUp, heartbeat.LeasesAllowed
 	if s.control.isAccepted() {
 		s.refusal = ""
@@ -233,8 +242,7 @@ func (s *Sender) handleReject(now time.Duration, number uint32) error {
 	switch {
 	case number == protocol.ControlSegment:
 		// An incarnation has one control segment, so only a new incarnation can go on.
-		s.closeAllSegments()
-		s.incarnation, s.control = protocol.SegmentID{Device: s.name, Incarnation: s.incarnation}.Hash(), newControl()
+		s.startIncarnation()
 		s.counters.RejectionCount++
 		return errors.New("shore rejected the control segment: registering as a new incarnation")
 	case g == nil:

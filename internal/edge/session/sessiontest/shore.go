@@ -56,8 +56,12 @@ type segment struct {
 // NewShore returns a Shore that knows no schema.
 func NewShore(name string) *Shore {
 	return &Shore{
-		Name: name, Live: map[string]Sample{}, History: map[string]map[int64]Sample{}, Schemas: map[schema.Hash]*schema.Schema{},
-		registered: map[uint64]schema.Hash{}, segments: map[protocol.SegmentID]*segment{},
+		Name:       name,
+		Live:       map[string]Sample{},
+		History:    map[string]map[int64]Sample{},
+		Schemas:    map[schema.Hash]*schema.Schema{},
+		registered: map[uint64]schema.Hash{},
+		segments:   map[protocol.SegmentID]*segment{},
 	}
 }
 
@@ -100,7 +104,8 @@ func (c *Connection) Handle(message lan.Message) (lan.Message, error) {
 		c.Status = *message
 	case *lan.Frame:
 		if expected, found := c.nextSequences[message.Segment]; found && expected != message.Sequence {
-			return nil, fmt.Errorf("segment %d has sequence %d, expected %d", message.Segment, message.Sequence, expected)
+			return nil, fmt.Errorf("segment %d has sequence %d, expected %d", message.Segment, message.Sequence,
+				expected)
 		}
 		c.nextSequences[message.Segment] = message.Sequence + 1
 		return c.handleFrame(message)
@@ -120,7 +125,8 @@ func (c *Connection) handleFrame(frame *lan.Frame) (reply lan.Message, err error
 	switch {
 	case target.isRejected || frame.Sequence < target.nextSequence:
 	case frame.Sequence > target.nextSequence:
-		return nil, fmt.Errorf("segment %d skips from sequence %d to %d", frame.Segment, target.nextSequence, frame.Sequence)
+		return nil, fmt.Errorf("segment %d skips from sequence %d to %d", frame.Segment, target.nextSequence,
+			frame.Sequence)
 	case frame.Segment == protocol.ControlSegment:
 		reply, err = c.shore.applyControl(id.Incarnation, frame.Payload)
 	default:
@@ -148,6 +154,8 @@ func (s *Shore) applyControl(incarnation uint64, payload []byte) (lan.Message, e
 		s.registered[incarnation] = control.SchemaHash
 	case *protocol.SchemaUpload:
 		s.Schemas[control.Schema.Hash] = control.Schema
+	case *protocol.Checkpoint:
+		return nil, nil
 	case *protocol.LostRange:
 		s.Lost = append(s.Lost, *control)
 		return nil, nil
@@ -171,7 +179,9 @@ func (s *Shore) applyFrame(id protocol.SegmentID, target *segment, payload []byt
 		if err != nil || s.Schemas[header.SchemaHash] == nil {
 			return false
 		}
-		target.header, target.channels, payload = header, s.Schemas[header.SchemaHash].Lanes[header.Priority].Channels, keyframe
+		target.header = header
+		target.channels = s.Schemas[header.SchemaHash].Lanes[header.Priority].Channels
+		payload = keyframe
 		target.decoder = codec.NewDecoder(target.channels, id.Hash())
 	}
 	if target.header.HasRowTags() {
@@ -186,7 +196,9 @@ func (s *Shore) applyFrame(id protocol.SegmentID, target *segment, payload []byt
 	s.Frames = append(s.Frames, Frame{target.header, parameters, rows.Times})
 	for index, quality := range rows.Qualities {
 		if quality != schema.Absent {
-			s.addSample(target.channels[index%rows.Width].Name, Sample{rows.Times[index/rows.Width], quality, rows.Values[index], rows.Bounds[index]}, target.header.Backfill)
+			s.addSample(target.channels[index%rows.Width].Name, Sample{
+				rows.Times[index/rows.Width], quality, rows.Values[index], rows.Bounds[index],
+			}, target.header.Backfill)
 		}
 	}
 	return true

@@ -23,6 +23,7 @@ func GetSnapshot(s *Site, t *selection.Target) (*apiv1.GetSnapshotResponse, erro
 	message := &apiv1.SubscribeResponse{
 		Progress: &apiv1.Progress{
 			Site: s.Name, Index: state.Index, EntryTimeMs: state.TimeMs, ClusterTimeMs: state.NowMs, Snapshot: true,
+			Epoch: state.Epoch.String(),
 		},
 	}
 	message.Rows = s.PackSnapshot(message, packed.AppendPrefix(nil), state)

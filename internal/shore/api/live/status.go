@@ -12,6 +12,7 @@ func (s *Site) GetStatus() *apiv1.SiteStatus {
 	nowMs, _ := s.Replica.NowMs()
 	message := &apiv1.SiteStatus{
 		Site: s.Name, Replica: s.Replica.GetStatus(), Time: convert.Time(status.TimeMs),
+		Epoch:       status.Epoch.String(),
 		DeviceCount: uint32(status.DeviceCount), StreamCount: uint32(status.StreamCount),
 		Counters: &apiv1.Counters{
 			Readings:          status.Readings,

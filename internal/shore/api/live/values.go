@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/pattern"
 	"twinsync.example/twinsync/internal/shore/api/convert"
@@ -15,11 +16,16 @@ import (
 	"twinsync.example/twinsync/internal/shore/twin"
 )
 
-// Position identifies a log entry. Its time tells it from an entry with the same index in
-// another log, as after a restore from backup.
+// Position identifies a log entry.
 type Position struct {
+	Epoch  protocol.Epoch
 	Index  uint64
 	TimeMs int64
+}
+
+// GetPosition returns the position of view's entry.
+func GetPosition(view *twin.View) Position {
+	return Position{Epoch: view.Epoch(), Index: view.Index(), TimeMs: view.TimeMs()}
 }
 
 // Snapshot holds the selected live values at one log position.
@@ -45,7 +51,7 @@ type StreamValue struct {
 func (s *Site) CopySnapshot(t *selection.Target, includeAnnouncements bool) (*Snapshot, error) {
 	result := &Snapshot{}
 	err := s.viewMembers(t, func(view *twin.View, members []selection.Member, streamCount int) {
-		result.Position, result.Members = Position{view.Index(), view.TimeMs()}, members
+		result.Position, result.Members = GetPosition(view), members
 		result.Values = make([]twin.Value, 0, streamCount)
 		for _, m := range members {
 			for _, channel := range m.Channels {

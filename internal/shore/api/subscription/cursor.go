@@ -7,11 +7,13 @@ import (
 	"connectrpc.com/connect"
 
 	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/shore/api/apierror"
 	"twinsync.example/twinsync/internal/shore/api/live"
 )
 
-const cursorVersion = 1
+// A subscriber can hold a cursor of versionWithoutEpoch through an upgrade.
+const cursorVersion, versionWithoutEpoch = 2, 1
 
 // cursor holds all that another node needs to continue one site's subscription.
 type cursor struct {
@@ -33,17 +35,26 @@ func HashRequest(parts ...string) uint64 {
 }
 
 func (c *cursor) encode() []byte {
-	dst := wire.AppendUint64(wire.AppendString([]byte{cursorVersion}, c.site), c.requestHash)
+	dst := wire.AppendUint64([]byte{cursorVersion}, uint64(c.Epoch))
+	dst = wire.AppendUint64(wire.AppendString(dst, c.site), c.requestHash)
 	return append(binary.AppendVarint(binary.AppendUvarint(dst, c.Index), c.TimeMs), c.state...)
 }
 
 // parseCursor decodes a cursor, and fails unless it belongs to the request with requestHash.
 func parseCursor(data []byte, requestHash uint64) (*cursor, error) {
 	reader := wire.NewReader(data)
-	reader.ExpectVersion("cursor", cursorVersion)
+	var epoch protocol.Epoch
+	if len(data) > 0 && data[0] == versionWithoutEpoch {
+		reader.ReadUint8()
+	} else {
+		reader.ExpectVersion("cursor", cursorVersion)
+		epoch = protocol.Epoch(reader.ReadUint64())
+	}
 	c := &cursor{
-		site: reader.ReadString(), requestHash: reader.ReadUint64(),
-		Position: live.Position{Index: reader.ReadUvarint(), TimeMs: reader.ReadVarint()}, state: reader.ReadRest(),
+		site:        reader.ReadString(),
+		requestHash: reader.ReadUint64(),
+		Position:    live.Position{Epoch: epoch, Index: reader.ReadUvarint(), TimeMs: reader.ReadVarint()},
+		state:       reader.ReadRest(),
 	}
 	if err := reader.Err(); err != nil {
 		return nil, apierror.New(connect.CodeInvalidArgument, "a cursor is malformed: %w", err)

@@ -108,12 +108,12 @@ func (s *Session[Message]) start(ctx context.Context, previous *cursor) error {
 // holdsPosition reports whether p is an entry of this replica's log, with all later ones in the ring.
 func (s *Site) holdsPosition(p live.Position) bool {
 	var current live.Position
-	s.Twin.View(func(view *twin.View) { current = live.Position{Index: view.Index(), TimeMs: view.TimeMs()} })
-	if p.Index >= current.Index || p.Index == 0 {
+	s.Twin.View(func(view *twin.View) { current = live.GetPosition(view) })
+	if p.Epoch != current.Epoch || p.Index >= current.Index || p.Index == 0 {
 		return p == current
 	}
 	batches, _, isHeld := s.Twin.ReadBatches(p.Index - 1)
-	return isHeld && len(batches) > 0 && p == live.Position{Index: batches[0].Index, TimeMs: batches[0].TimeMs}
+	return isHeld && len(batches) > 0 && p.Index == batches[0].Index && p.TimeMs == batches[0].TimeMs
 }
 
 // sendSnapshot sends the current state. previous, if not nil, is the position that the subscriber holds.
@@ -132,6 +132,7 @@ func (s *Session[Message]) sendSnapshot(previous *live.Position) error {
 	}
 	progress := &apiv1.Progress{Snapshot: true}
 	if previous != nil {
+		progress.EpochChanged = previous.Epoch != 0 && previous.Epoch != state.Epoch
 		progress.Missed = &apiv1.Missed{
 			AfterIndex: previous.Index, ThroughIndex: state.Index, From: convert.Time(previous.TimeMs),
 			To: convert.Time(state.TimeMs),
@@ -145,7 +146,7 @@ func (s *Session[Message]) sendSnapshot(previous *live.Position) error {
 // nil if more are ready.
 func (s *Session[Message]) sendChanges(isHeartbeatDue bool) (<-chan struct{}, error) {
 	batches, wake, isHeld := s.Site.Twin.ReadBatches(s.cursor.Index)
-	if !isHeld {
+	if !isHeld || s.Site.Twin.GetEpoch() != s.cursor.Epoch {
 		previous := s.cursor.Position
 		return nil, s.sendSnapshot(&previous)
 	}
@@ -155,7 +156,7 @@ func (s *Session[Message]) sendChanges(isHeartbeatDue bool) (<-chan struct{}, er
 		if count, hasChanges = s.Feed.addBatches(batches); count < len(batches) {
 			wake = nil
 		}
-		s.cursor.Position = live.Position{Index: batches[count-1].Index, TimeMs: batches[count-1].TimeMs}
+		s.cursor.Index, s.cursor.TimeMs = batches[count-1].Index, batches[count-1].TimeMs
 	}
 	if !hasChanges && !isHeartbeatDue {
 		return wake, nil
@@ -171,7 +172,7 @@ func (s *Session[Message]) flush(progress *apiv1.Progress) error {
 		return err
 	}
 	progress.Site = s.Site.Name
-	progress.Index = s.cursor.Index
+	progress.Epoch, progress.Index = s.cursor.Epoch.String(), s.cursor.Index
 	progress.EntryTimeMs = s.cursor.TimeMs
 	progress.ClusterTimeMs, progress.ElapsedUs = nowMs, (s.sentAt - s.ReceivedAt).Microseconds()
 	message, state := s.Feed.flush(progress)

@@ -1,0 +1,57 @@
+package session
+
+import (
+	"fmt"
+	"time"
+
+	"twinsync.example/twinsync/internal/protocol"
+)
+
+// checkpointInterval trades uplink bytes against the rows that a restored twin gets twice
+// (journal/epochs.md).
+const checkpointInterval = 30 * time.Second
+
+// changeEpoch is the one transition between epochs, for a directive whose epoch is not the spool's.
+// Everything that shore has confirmed ends here. The error, if there is one, ends the connection.
+func (s *Sender) changeEpoch(now time.Duration, directive *protocol.Directive) error {
+	previous := s.spool.GetEpoch()
+	s.reportError(s.spool.StartEpoch(directive.Epoch, directive.Checkpoint, s.timeline.getTimeMs(now)))
+	if previous == 0 {
+		// Nothing was confirmed yet, and shore takes the incarnation into whichever epoch it is in.
+		return nil
+	}
+	for priority := range s.lanes {
+		// The new epoch has no live values, so each lane resumes with all of its latest samples.
+		s.lanes[priority].savedEnd = 0
+	}
+	s.startIncarnation()
+	s.updateOverrides(now)
+	return fmt.Errorf("shore's epoch changed from %v to %v: registering as a new incarnation", previous,
+		directive.Epoch)
+}
+
+// startIncarnation ends all segments and the registration. The next connection registers anew.
+func (s *Sender) startIncarnation() {
+	s.closeAllSegments()
+	s.incarnation = protocol.SegmentID{Device: s.name, Incarnation: s.incarnation}.Hash()
+	s.control = newControl()
+}
+
+// sendCheckpoint tells shore how far the spool is saved, if that is due and has changed.
+func (s *Sender) sendCheckpoint(now time.Duration) {
+	c := &s.control
+	if now < c.checkpointAt {
+		return
+	}
+	checkpoint := s.spool.GetCheckpoint()
+	if checkpoint == (protocol.Checkpoint{}) {
+		return
+	}
+	// The phase spreads the devices of a site over the interval.
+	c.checkpointAt = now +
+		checkpointInterval - (now+time.Duration(s.phase%uint64(checkpointInterval)))%checkpointInterval
+	if checkpoint != c.checkpoint {
+		c.checkpoint = checkpoint
+		s.sendControl(now, &checkpoint)
+	}
+}
