@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/client"
@@ -25,11 +26,13 @@ func formatAnnouncement(announcement *apiv1.Announcement, scope string) []string
 	}
 	var changes []string
 	for _, change := range announcement.Changes {
-		changes = append(changes, fmt.Sprintf("%s %s -> %s", change.Channel, formatNumber(change.OldBound), formatNumber(change.NewBound)))
+		changes = append(changes,
+			fmt.Sprintf("%s %s -> %s", change.Channel, formatNumber(change.OldBound), formatNumber(change.NewBound)))
 	}
 	return []string{
 		formatTime(announcement.EffectiveTime), announcement.Site, formatEnum(announcement.Kind, "ANNOUNCEMENT_KIND_"),
-		formatEnum(announcement.Priority, "PRIORITY_"), "level " + level, formatEnum(announcement.Reason, "REASON_"), scope, formatNames(changes),
+		formatEnum(announcement.Priority, "PRIORITY_"), "level " + level, formatEnum(announcement.Reason, "REASON_"),
+		scope, formatNames(changes),
 	}
 }
 
@@ -54,7 +57,8 @@ func (p *Printer) PrintAnnouncements(ctx context.Context, c *client.Client, quer
 func (p *Printer) PrintDecisions(ctx context.Context, c *client.Client, query client.Query) error {
 	decisions, err := c.ListDecisions(ctx, "", query.From, query.To, maxDecisionCount)
 	if len(decisions) >= maxDecisionCount {
-		p.printText(fmt.Sprintf("# only a site's newest %d decisions are shown; use --to or --lanes for older ones", maxDecisionCount))
+		p.printText(fmt.Sprintf("# only a site's newest %d decisions are shown; use --to or --lanes for older ones",
+			maxDecisionCount))
 	}
 	if err == nil || len(decisions) > 0 {
 		p.printAnnouncementHeader()
@@ -72,6 +76,19 @@ func formatOptionalEstimate(estimate *apiv1.Estimate) string {
 	return formatEstimate(estimate.Value, estimate.Bound)
 }
 
+// formatMean says when a mean's bound is circular, and why circular values have none.
+func formatMean(mean *apiv1.Estimate, status apiv1.MeanStatus, unit string) string {
+	text := strings.TrimSpace(formatOptionalEstimate(mean) + " " + unit)
+	switch status {
+	case apiv1.MeanStatus_MEAN_STATUS_CIRCULAR:
+		return text + " (circular)"
+	case apiv1.MeanStatus_MEAN_STATUS_DISPERSED:
+		return "none (the values fit in no half circle)"
+	default:
+		return text
+	}
+}
+
 // PrintWindows prints one row per window, or one JSON object per stream.
 func (p *Printer) PrintWindows(allSeries []*apiv1.WindowSeries) {
 	if len(allSeries) > 0 {
@@ -84,8 +101,10 @@ func (p *Printer) PrintWindows(allSeries []*apiv1.WindowSeries) {
 		}
 		for _, window := range series.Windows {
 			p.printText(series.Stream, formatTime(window.From),
-				formatOptionalEstimate(window.Mean), formatOptionalEstimate(window.Minimum), formatOptionalEstimate(window.Maximum), series.Unit,
-				fmt.Sprint(window.GoodCount), fmt.Sprint(window.BadCount), fmt.Sprintf("%.1f%%", 100*window.Completeness))
+				formatMean(window.Mean, window.MeanStatus, ""),
+				formatOptionalEstimate(window.Minimum), formatOptionalEstimate(window.Maximum), series.Unit,
+				fmt.Sprint(window.GoodCount), fmt.Sprint(window.BadCount),
+				fmt.Sprintf("%.1f%%", 100*window.Completeness))
 		}
 	}
 }

@@ -18,7 +18,8 @@ func (p *Printer) PrintConditionResults(results []client.ConditionResult) {
 		if result.Truth == client.Undetermined {
 			truth += " (" + formatEnum(result.Cause, "CAUSE_") + ")"
 		}
-		p.printRow(message, result.Stream, truth, formatValue(message.Value), result.Value.Unit, formatTime(message.Value.GetAsOf()))
+		p.printRow(message, result.Stream, truth, formatValue(message.Value), result.Value.Unit,
+			formatTime(message.Value.GetAsOf()))
 	}
 }
 
@@ -36,11 +37,12 @@ func (p *Printer) PrintAggregate(aggregate *apiv1.GetAggregateResponse) {
 	}
 	format := func(estimate *apiv1.Estimate) string { return formatOptionalEstimate(estimate) + " " + aggregate.Unit }
 	p.printRow(aggregate, "sum", format(aggregate.Sum))
-	p.printText("mean", format(aggregate.Mean))
+	p.printText("mean", formatMean(aggregate.Mean, aggregate.MeanStatus, aggregate.Unit))
 	p.printText("minimum", format(aggregate.Minimum))
 	p.printText("maximum", format(aggregate.Maximum))
 	p.printText("members", fmt.Sprint(aggregate.MemberCount))
-	p.printText("oldest", fmt.Sprintf("%s (age %s)", formatTime(aggregate.OldestAsOf), formatDuration(aggregate.MaxAge)))
+	p.printText("oldest",
+		fmt.Sprintf("%s (age %s)", formatTime(aggregate.OldestAsOf), formatDuration(aggregate.MaxAge)))
 	if len(aggregate.StaleMembers) > 0 {
 		p.printText("STALE", formatNames(aggregate.StaleMembers))
 	}
@@ -51,7 +53,8 @@ func (p *Printer) PrintAggregate(aggregate *apiv1.GetAggregateResponse) {
 
 // PrintGuardChange prints the number of streams that a guard was added to or removed from.
 func (p *Printer) PrintGuardChange(streamCount int) {
-	p.printRow(&apiv1.GuardResponse{StreamCount: uint32(streamCount)}, fmt.Sprintf("Saved for %d stream(s).", streamCount))
+	p.printRow(&apiv1.GuardResponse{StreamCount: uint32(streamCount)},
+		fmt.Sprintf("Saved for %d stream(s).", streamCount))
 }
 
 // PrintGuards prints a table of guards.
@@ -74,6 +77,7 @@ func (p *Printer) PrintLeases(leases ...*apiv1.Lease) {
 		p.printText("ID", "STATE", "BOUND", "EXPIRY", "STREAMS")
 	}
 	for _, lease := range leases {
-		p.printRow(lease, lease.Id, formatEnum(lease.State, "LEASE_STATE_"), formatNumber(lease.Bound), formatTime(lease.Expiry), formatNames(lease.Streams))
+		p.printRow(lease, lease.Id, formatEnum(lease.State, "LEASE_STATE_"), formatNumber(lease.Bound),
+			formatTime(lease.Expiry), formatNames(lease.Streams))
 	}
 }

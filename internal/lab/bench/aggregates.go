@@ -17,12 +17,32 @@ func parseEstimate(estimate *apiv1.Estimate) check.Estimate {
 	return check.Estimate{Value: estimate.GetValue(), Bound: estimate.GetBound()}
 }
 
+// statisticsMessage is an aggregate or a window.
+type statisticsMessage interface {
+	GetMean() *apiv1.Estimate
+	GetMinimum() *apiv1.Estimate
+	GetMaximum() *apiv1.Estimate
+	GetMeanStatus() apiv1.MeanStatus
+}
+
+func parseStatistics(message statisticsMessage) check.Statistics {
+	statistics := check.Statistics{
+		Minimum: parseEstimate(message.GetMinimum()), Maximum: parseEstimate(message.GetMaximum()),
+		IsCircular: message.GetMeanStatus() == apiv1.MeanStatus_MEAN_STATUS_CIRCULAR,
+	}
+	if message.GetMeanStatus() != apiv1.MeanStatus_MEAN_STATUS_DISPERSED {
+		statistics.Mean = new(parseEstimate(message.GetMean()))
+	}
+	return statistics
+}
+
 // checkAggregate reads the members before and after the aggregate. Reads are linearizable, so
 // each member's as-of time in the aggregate lies between those two.
 func (p *protection) checkAggregate(ctx context.Context, replica int) error {
 	before, beforeErr := p.getValues(ctx, replica, p.pattern)
 	start := time.Now()
-	aggregate, err := p.cluster.Replicas[replica].GetAggregate(ctx, &apiv1.GetAggregateRequest{Streams: []string{p.pattern}})
+	aggregate, err := p.cluster.Replicas[replica].GetAggregate(ctx,
+		&apiv1.GetAggregateRequest{Streams: []string{p.pattern}})
 	p.aggregateLatency.record(start, err)
 	after, afterErr := p.getValues(ctx, replica, p.pattern)
 	if beforeErr != nil || err != nil || afterErr != nil || aggregate.GetSum() == nil || len(before) != len(after) {
@@ -39,13 +59,14 @@ func (p *protection) checkAggregate(ctx context.Context, replica int) error {
 			return nil
 		}
 		if !slices.Contains(aggregate.GetBadMembers(), value.GetStream()) {
-			members = append(members, check.Member{Stream: stream, FromMs: fromMs, ToMs: after[index].GetAsOf().AsTime().UnixMilli()})
+			members = append(members, check.Member{
+				Stream: stream, FromMs: fromMs, ToMs: after[index].GetAsOf().AsTime().UnixMilli(),
+			})
 		}
 	}
-	p.checker.CheckAggregate(members, check.Statistics{
-		Sum: new(parseEstimate(aggregate.GetSum())), Mean: parseEstimate(aggregate.GetMean()),
-		Minimum: parseEstimate(aggregate.GetMinimum()), Maximum: parseEstimate(aggregate.GetMaximum()),
-	})
+	statistics := parseStatistics(aggregate)
+	statistics.Sum = new(parseEstimate(aggregate.GetSum()))
+	p.checker.CheckAggregate(members, statistics)
 	return nil
 }
 
@@ -64,11 +85,12 @@ func (p *protection) checkWindows(ctx context.Context, replica, deviceIndex int,
 	}
 	for _, series := range response.GetSeries() {
 		for _, window := range series.GetWindows() {
-			member := check.Member{Stream: stream, FromMs: window.GetFrom().AsTime().UnixMilli(), ToMs: window.GetTo().AsTime().UnixMilli() - 1}
+			member := check.Member{
+				Stream: stream, FromMs: window.GetFrom().AsTime().UnixMilli(),
+				ToMs: window.GetTo().AsTime().UnixMilli() - 1,
+			}
 			if window.GetGoodCount() > 0 && !p.isFromEarlierRun(member.FromMs) {
-				p.checker.CheckWindow(member, truth, check.Statistics{
-					Mean: parseEstimate(window.GetMean()), Minimum: parseEstimate(window.GetMinimum()), Maximum: parseEstimate(window.GetMaximum()),
-				})
+				p.checker.CheckWindow(member, truth, parseStatistics(window))
 			}
 		}
 	}

@@ -2,6 +2,7 @@ package check
 
 import (
 	"testing"
+	"time"
 
 	"twinsync.example/twinsync/internal/schema"
 )
@@ -38,7 +39,9 @@ func TestConditionEvents(t *testing.T) {
 		events         []event
 		violationCount int64
 	}{
-		"complete":          {[]event{{0, False}, {faultRow, BadQuality}, {faultRow + 1, False}, {50, Straddling}, {52, True}}, 0},
+		"complete": {
+			[]event{{0, False}, {faultRow, BadQuality}, {faultRow + 1, False}, {50, Straddling}, {52, True}}, 0,
+		},
 		"one sample missed": {[]event{{0, False}, {51, True}}, 1},
 		"one sample late":   {[]event{{10, False}, {52, True}}, 1},
 		"duplicate":         {[]event{{51, True}, {51, True}}, 1},
@@ -72,19 +75,46 @@ func TestLeaseHoldsUntilItsEndIsAnnounced(t *testing.T) {
 func TestAggregateAgreesWithSomeChoiceOfReadings(t *testing.T) {
 	checker := newChecker(newTruth("a", 0), newTruth("b", 0))
 	members := []Member{{Stream{0, 0}, getTimeMs(10), getTimeMs(12)}, {Stream{1, 0}, getTimeMs(20), getTimeMs(20)}}
-	checker.CheckAggregate(members, Statistics{&Estimate{33, 1}, Estimate{14.5, 0.5}, Estimate{11, 0}, Estimate{20, 0}})
+	checker.CheckAggregate(members, Statistics{
+		Sum: &Estimate{33, 1}, Mean: &Estimate{14.5, 0.5}, Minimum: Estimate{11, 0}, Maximum: Estimate{20, 0},
+	})
 	expectViolations(t, checker, Violations{})
-	checker.CheckAggregate(members, Statistics{&Estimate{33.5, 1}, Estimate{14, 0.5}, Estimate{13, 0.5}, Estimate{19, 0.5}})
+	checker.CheckAggregate(members, Statistics{
+		Sum: &Estimate{33.5, 1}, Mean: &Estimate{14, 0.5}, Minimum: Estimate{13, 0.5}, Maximum: Estimate{19, 0.5},
+	})
 	expectViolations(t, checker, Violations{AggregateViolations: 4})
 }
 
 func TestWindowLeavesOutFaults(t *testing.T) {
 	truth := newTruth("a", 0)
 	checker := newChecker(truth)
-	window := Member{speed, getTimeMs(faultRow - 1), getTimeMs(faultRow + 1)}
-	checker.CheckWindow(window, truth, Statistics{nil, Estimate{faultRow, 0}, Estimate{faultRow - 1, 0}, Estimate{faultRow + 1, 0}})
+	window := Member{speed, getTimeMs(faultRow - 1), getTimeMs(faultRow+2) - 1}
+	checker.CheckWindow(window, truth, Statistics{
+		Mean: &Estimate{faultRow, 0}, Minimum: Estimate{faultRow - 1, 0}, Maximum: Estimate{faultRow + 1, 0},
+	})
 	expectViolations(t, checker, Violations{})
-	checker.CheckWindow(window, truth, Statistics{nil, Estimate{faultRow, 0}, Estimate{0, 0.5}, Estimate{faultRow + 1, 0}})
+	checker.CheckWindow(window, truth, Statistics{
+		Mean: &Estimate{faultRow, 0}, Minimum: Estimate{0, 0.5}, Maximum: Estimate{faultRow + 1, 0},
+	})
+	expectViolations(t, checker, Violations{AggregateViolations: 1})
+}
+
+func TestWindowMeanIsWeightedByTimeAndUnwrapped(t *testing.T) {
+	truth := NewTruth("a", []schema.Channel{{Name: "direction", Unit: "deg", Interval: time.Minute}})
+	rows := schema.Block{Width: 1}
+	for index, direction := range []float64{350, 10} {
+		qualities, values := rows.AppendRow(startMs + int64(index)*15_000)
+		qualities[0], values[0] = schema.Good, schema.FloatValue(direction)
+	}
+	truth.Record(&rows, 0)
+	checker := newChecker(truth)
+	statistics := Statistics{
+		Mean: &Estimate{5, 0}, Minimum: Estimate{10, 0}, Maximum: Estimate{350, 0}, IsCircular: true,
+	}
+	checker.CheckWindow(Member{speed, startMs, startMs + 59_999}, truth, statistics)
+	expectViolations(t, checker, Violations{})
+	statistics.Mean.Value = 0
+	checker.CheckWindow(Member{speed, startMs, startMs + 59_999}, truth, statistics)
 	expectViolations(t, checker, Violations{AggregateViolations: 1})
 }
 

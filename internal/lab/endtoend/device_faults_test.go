@@ -51,21 +51,46 @@ func TestP3WrongTimestampsLoseNoReading(t *testing.T) {
 	readings = append(readings, p.finish()...)
 	s.expectHistory(speedStream, readings)
 
+	// The newest reading holds for 250 ms, which must have passed.
+	time.Sleep(time.Second)
 	for _, length := range []time.Duration{time.Minute, 10 * time.Minute} {
-		series, err := s.client.GetWindows(t.Context(), client.Query{Patterns: []string{speedStream}, From: s.start}, length)
+		series, err := s.client.GetWindows(t.Context(), client.Query{Patterns: []string{speedStream}, From: s.start},
+			length)
 		s.requireSuccess(err)
 		for _, window := range series[0].GetWindows() {
-			var count, sum float64
-			for _, written := range readings {
-				if written.timeMs >= window.GetFrom().AsTime().UnixMilli() && written.timeMs < window.GetTo().AsTime().UnixMilli() {
-					count, sum = count+1, sum+written.value
-				}
-			}
-			if mean := window.GetMean(); float64(window.GetGoodCount()) != count || math.Abs(mean.GetValue()-sum/count) > mean.GetBound() {
-				t.Errorf("the window is {%v}, expected %v readings with a mean of %v", window, count, sum/count)
+			fromMs, toMs := window.GetFrom().AsTime().UnixMilli(), window.GetTo().AsTime().UnixMilli()
+			count, expectedMean := computeWindow(readings, fromMs, toMs)
+			if mean := window.GetMean(); window.GetGoodCount() != count ||
+				math.Abs(mean.GetValue()-expectedMean) > mean.GetBound() {
+				t.Errorf("the window is {%v}, expected %v readings with a mean of %v", window, count, expectedMean)
 			}
 		}
 	}
+}
+
+// computeWindow returns the count and the mean by time of the readings of a high channel without an
+// interval. Readings with one time share the time until the next, or 250 ms if that is above 2 s.
+func computeWindow(readings []reading, fromMs, toMs int64) (count uint64, mean float64) {
+	var sum, weight float64
+	for _, written := range readings {
+		distanceMs, shareCount := int64(math.MaxInt64), 0.0
+		for _, other := range readings {
+			if other.timeMs == written.timeMs {
+				shareCount++
+			} else if other.timeMs > written.timeMs {
+				distanceMs = min(distanceMs, other.timeMs-written.timeMs)
+			}
+		}
+		if distanceMs > 2000 {
+			distanceMs = 250
+		}
+		share := float64(max(min(written.timeMs+distanceMs, toMs)-max(written.timeMs, fromMs), 0)) / shareCount
+		sum, weight = sum+share*written.value, weight+share
+		if written.timeMs >= fromMs && written.timeMs < toMs {
+			count++
+		}
+	}
+	return count, sum / weight
 }
 
 func TestSecondDeviceWithOneNameIsRefusedAndSpools(t *testing.T) {
@@ -96,7 +121,8 @@ func TestChangedChannelListKeepsSpooledReadings(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, deploy.DeviceGroup{})
 	writeChannels := func(lines string) {
-		s.requireSuccess(os.WriteFile(s.getPath(deviceNode, "channels.csv"), []byte("channel,unit,bound,max_bound,priority\n"+lines), 0o600))
+		s.requireSuccess(os.WriteFile(s.getPath(deviceNode, "channels.csv"),
+			[]byte("channel,unit,bound,max_bound,priority\n"+lines), 0o600))
 	}
 	writeChannels("speed,rpm,0.5,2,high\noil,degC,0.1,1,low\n")
 	before := s.startProducer(deviceNode, "speed", "oil")
@@ -137,7 +163,8 @@ func TestFullSpoolLeavesExactlyALostGap(t *testing.T) {
 	var samples []client.HistorySample
 	var gaps []*apiv1.Gap
 	waitUntil(t, func() error {
-		if samples, gaps = s.readHistory(s.client, speedStream); samples[0].TimeMs > s.start.Add(500*time.Second).UnixMilli() {
+		if samples, gaps = s.readHistory(s.client,
+			speedStream); samples[0].TimeMs > s.start.Add(500*time.Second).UnixMilli() {
 			return fmt.Errorf("the first sample is %+v, expected one from the outage", samples[0])
 		}
 		return nil
@@ -146,9 +173,11 @@ func TestFullSpoolLeavesExactlyALostGap(t *testing.T) {
 	s.waitForStatus(fmt.Sprint(lostCount, " rows lost"))
 	s.expectHistory(speedStream, p.finish()[lostCount:])
 	_, gaps = s.readHistory(s.client, speedStream)
-	if gap := gaps[0]; gap.GetReason() != apiv1.GapReason_GAP_REASON_LOST || gap.GetFrom().AsTime().UnixMilli() != s.start.UnixMilli() ||
+	if gap := gaps[0]; gap.GetReason() != apiv1.GapReason_GAP_REASON_LOST ||
+		gap.GetFrom().AsTime().UnixMilli() != s.start.UnixMilli() ||
 		gap.GetTo().AsTime().UnixMilli() != samples[0].TimeMs {
-		t.Errorf("the first gap is {%v}, expected a lost one from %v to the first sample, %+v", gap, s.start, samples[0])
+		t.Errorf("the first gap is {%v}, expected a lost one from %v to the first sample, %+v", gap, s.start,
+			samples[0])
 	}
 	t.Logf("%d rows were lost", lostCount)
 }

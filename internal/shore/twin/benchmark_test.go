@@ -36,7 +36,8 @@ func newFarm(b *testing.B, deviceCount int, options Options) *farm {
 	for index, description := range storm.Devices {
 		source, err := storm.OpenSource(index)
 		expect.NoError(b, err)
-		f.devices, f.sources = append(f.devices, newTestDevice(b, description.Name, description.Channels)), append(f.sources, source)
+		f.devices = append(f.devices, newTestDevice(b, description.Name, description.Channels))
+		f.sources = append(f.sources, source)
 		f.register(f.devices[index])
 	}
 	f.startSegments()
@@ -157,7 +158,9 @@ func BenchmarkReadHour(b *testing.B) {
 	f := newFarm(b, 1, Options{})
 	f.run(2*time.Hour, 2)
 	channels := f.devices[0].schema
-	selections := [][]schema.Channel{channels.Lanes[schema.High].Channels[:1], channels.Lanes[schema.Normal].Channels[:1], channels.Channels}
+	selections := [][]schema.Channel{
+		channels.Lanes[schema.High].Channels[:1], channels.Lanes[schema.Normal].Channels[:1], channels.Channels,
+	}
 	for index, name := range []string{"high", "normal", "all"} {
 		query := history.Query{Device: f.devices[0].name, FromMs: f.nowMs - hourMs, ToMs: math.MaxInt64}
 		for _, channel := range selections[index] {
@@ -246,9 +249,12 @@ func BenchmarkReadWindowAfterBackfill(b *testing.B) {
 // readAllWindows reads every device's first channel, and checks the last window's sample count.
 func (f *farm) readAllWindows(expectedCount int64) {
 	for _, device := range f.devices {
-		query := history.Query{Device: device.name, Channels: []string{device.schema.Channels[0].Name}, FromMs: startMs, ToMs: f.nowMs}
+		query := history.Query{
+			Device: device.name, Channels: []string{device.schema.Channels[0].Name}, FromMs: startMs, ToMs: f.nowMs,
+		}
 		windows, err := f.site.ReadWindows(f.t.Context(), query, history.RollupLength)
 		expect.NoError(f.t, err)
-		expect.Equal(f.t, "sample count of the last window", int64(windows[0][len(windows[0])-1].GoodCount), expectedCount)
+		expect.Equal(f.t, "sample count of the last window",
+			int64(windows[0].Windows[len(windows[0].Windows)-1].GoodCount), expectedCount)
 	}
 }

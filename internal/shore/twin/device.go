@@ -65,9 +65,9 @@ type lane struct {
 	// newestMs is the newest as-of time of any of its streams.
 	newestMs int64
 	// The slices are indexed like the lane's channels.
-	values          []Value
-	summaries       []history.Summary
-	gapThresholdsMs []int64
+	values      []Value
+	summaries   []history.Summary
+	definitions []history.Definition
 	// spareDecoder is nil unless the channel list is new and has had no segment in this lane.
 	spareDecoder spareDecoder
 	// isChanged means that the View does not have the lane's present state.
@@ -80,12 +80,13 @@ func newDeviceState(name string) *deviceState {
 
 // allocateLanes gives each lane empty streams for the device's channel list.
 func (d *deviceState) allocateLanes() {
+	schemaIndex := slices.Index(d.schemas, d.info.Schema)
 	for priority := range d.lanes {
 		channels, target := d.info.Schema.Lanes[priority].Channels, &d.lanes[priority]
 		target.values, target.summaries = make([]Value, len(channels)), make([]history.Summary, len(channels))
-		target.gapThresholdsMs, target.isChanged = make([]int64, len(channels)), true
+		target.definitions, target.isChanged = make([]history.Definition, len(channels)), true
 		for column := range channels {
-			target.gapThresholdsMs[column] = history.GetGapThresholdMs(&channels[column])
+			target.definitions[column] = history.NewDefinition(&channels[column], schemaIndex)
 		}
 	}
 }
@@ -108,7 +109,9 @@ func (d *deviceState) replaceSchema(info *Device) {
 	if d.info != nil {
 		for index, channel := range d.info.Schema.Channels {
 			source, column := d.locateStream(index)
-			d.retired[channel.Name] = streamState{source.values[column], source.summaries[column], channel.Kind, channel.Unit}
+			d.retired[channel.Name] = streamState{
+				source.values[column], source.summaries[column], channel.Kind, channel.Unit,
+			}
 		}
 	}
 	d.info = info

@@ -25,7 +25,9 @@ func TestBackfillFillsGapsAndTightensBounds(t *testing.T) {
 	f.runLive(live, 10_000)
 	before := f.getValue("a", "speed")
 	_, gaps := f.readHistory("a", "speed", startMs, math.MaxInt64)
-	expect.Equal(t, "gaps", gaps, []history.Gap{{FromMs: startMs + 899_901, ToMs: startMs + 1_000_000, Reason: history.GapNoData}})
+	expect.Equal(t, "gaps", gaps, []history.Gap{
+		{FromMs: startMs + 900_000, ToMs: startMs + 1_000_000, Reason: history.GapNoData},
+	})
 
 	f.save(device.startSegment(schema.High, true).encodeRange(startMs+500_000, f.nowMs+tickMs)...)
 	f.save(device.startSegment(schema.High, true).encodeRange(startMs+100_000, startMs+600_000)...)
@@ -52,11 +54,11 @@ func TestGapsStateTheirReason(t *testing.T) {
 	_, gaps := f.readHistory("a", "speed", startMs-5000, math.MaxInt64)
 	expect.Equal(t, "gaps", gaps, []history.Gap{
 		{FromMs: startMs - 5000, ToMs: startMs, Reason: history.GapNoData},
-		{FromMs: startMs + 901, ToMs: startMs + 4001, Reason: history.GapLost},
+		{FromMs: startMs + 1000, ToMs: startMs + 4001, Reason: history.GapLost},
 		{FromMs: startMs + 4001, ToMs: startMs + 7000, Reason: history.GapNoData},
 		{FromMs: startMs + 7000, ToMs: startMs + 10_000, Reason: history.GapLost},
-		{FromMs: startMs + 10_901, ToMs: startMs + 11_100, Reason: history.GapLost},
-		{FromMs: startMs + 11_101, ToMs: f.nowMs, Reason: history.GapNoData},
+		{FromMs: startMs + 11_000, ToMs: startMs + 11_100, Reason: history.GapLost},
+		{FromMs: startMs + 11_200, ToMs: f.nowMs, Reason: history.GapNoData},
 	})
 }
 
@@ -89,9 +91,11 @@ func TestRetentionNeverDeletesInsideItsWindow(t *testing.T) {
 
 func (f *fixture) readWindows(channel string, fromMs, toMs int64, length time.Duration) []history.Window {
 	f.t.Helper()
-	windows, err := f.site.ReadWindows(f.t.Context(), history.Query{Device: "a", Channels: []string{channel}, FromMs: fromMs, ToMs: toMs}, length)
+	windows, err := f.site.ReadWindows(f.t.Context(), history.Query{
+		Device: "a", Channels: []string{channel}, FromMs: fromMs, ToMs: toMs,
+	}, length)
 	expect.NoError(f.t, err)
-	return windows[0]
+	return windows[0].Windows
 }
 
 // expectWindowsMatchHistory compares windows with the true readings at the times in history.
@@ -107,7 +111,10 @@ func (f *fixture) expectWindowsMatchHistory(length time.Duration) {
 		minimum, maximum := math.Inf(1), math.Inf(-1)
 		for _, sample := range samples {
 			reading := getReading(&newTestChannels()[0], sample.TimeMs).Float()
-			sum, minimum, maximum, maxBound = sum+reading, min(minimum, reading), max(maximum, reading), max(maxBound, sample.Bound)
+			sum = sum + reading
+			minimum = min(minimum, reading)
+			maximum = max(maximum, reading)
+			maxBound = max(maxBound, sample.Bound)
 		}
 		expected := []float64{sum / float64(len(samples)), minimum, maximum}
 		for index, estimate := range []history.Estimate{window.Mean, window.Minimum, window.Maximum} {
@@ -115,7 +122,8 @@ func (f *fixture) expectWindowsMatchHistory(length time.Duration) {
 				f.t.Fatalf("window is %+v, expected mean, minimum and maximum %v within %v", window, expected, maxBound)
 			}
 		}
-		if share := float64(len(samples)*tickMs) / float64(length.Milliseconds()); math.Abs(window.Completeness-share) > 0.01 {
+		if share := float64(len(samples)*tickMs) / float64(length.Milliseconds()); math.Abs(
+			window.Completeness-share) > 0.01 {
 			f.t.Fatalf("completeness is %v, expected %v", window.Completeness, share)
 		}
 	}
@@ -130,21 +138,23 @@ func TestGapCountsHoweverLittleOfItIsInTheRange(t *testing.T) {
 	f.runLive(live, 700_000)
 	for _, length := range []time.Duration{2 * time.Second, history.RollupLength} {
 		lengthMs := length.Milliseconds()
-		expected := []float64{1 - 1299/float64(lengthMs), 1 - 1600/float64(lengthMs)}
+		expected := []float64{float64(lengthMs-1200) / float64(lengthMs), float64(lengthMs-1600) / float64(lengthMs)}
 		for index, window := range f.readWindows("speed", boundaryMs-1, boundaryMs+1, length) {
 			expect.Equal(t, "completeness", window.Completeness, expected[index])
-			expect.Equal(t, "the window read alone", f.readWindows("speed", window.FromMs, window.ToMs, length), []history.Window{window})
+			expect.Equal(t, "the window read alone", f.readWindows("speed", window.FromMs, window.ToMs, length),
+				[]history.Window{window})
 		}
 	}
-	expect.Equal(t, "completeness between two samples", f.readWindows("speed", boundaryMs+5000, boundaryMs+5001, 1234*time.Millisecond)[0].Completeness, 1)
+	expect.Equal(t, "completeness between two samples",
+		f.readWindows("speed", boundaryMs+5000, boundaryMs+5001, 1234*time.Millisecond)[0].Completeness, 1)
 	for _, item := range []struct {
 		fromMs, toMs int64
 		expected     []history.Gap
 	}{
-		{-2000, 0, []history.Gap{{FromMs: boundaryMs - 1299, ToMs: boundaryMs}}},
+		{-2000, 0, []history.Gap{{FromMs: boundaryMs - 1200, ToMs: boundaryMs}}},
 		{0, 2000, []history.Gap{{FromMs: boundaryMs, ToMs: boundaryMs + 1600}}},
 		{-2000, -1200, nil},
-		{1550, 2950, nil},
+		{1550, 2950, []history.Gap{{FromMs: boundaryMs + 1550, ToMs: boundaryMs + 1600}}},
 	} {
 		_, gaps := f.readHistory("a", "speed", boundaryMs+item.fromMs, boundaryMs+item.toMs)
 		expect.Equal(t, "gaps", gaps, item.expected)
@@ -202,7 +212,10 @@ func TestBadQueriesNameTheCause(t *testing.T) {
 		{history.Query{Device: "a", Channels: []string{"sped"}, ToMs: 1}, time.Second, ErrUnknownStream},
 		{history.Query{Device: "a", Channels: []string{"speed"}}, time.Second, ErrInvalidQuery},
 		{history.Query{Device: "a", Channels: []string{"speed"}, ToMs: 1}, 0, ErrInvalidQuery},
-		{history.Query{Device: "a", Channels: []string{"speed"}, FromMs: math.MinInt64, ToMs: math.MaxInt64}, time.Hour, ErrInvalidQuery},
+		{
+			history.Query{Device: "a", Channels: []string{"speed"}, FromMs: math.MinInt64, ToMs: math.MaxInt64},
+			time.Hour, ErrInvalidQuery,
+		},
 	} {
 		if _, err := f.site.ReadWindows(t.Context(), test.query, test.length); !errors.Is(err, test.expected) {
 			t.Errorf("query %+v with length %v returned %v, expected %v", test.query, test.length, err, test.expected)
@@ -216,7 +229,10 @@ func TestReadSurvivesReplacementOfTheStore(t *testing.T) {
 	f.runLive(f.addDevice("a").startSegment(schema.High, false), hourMs)
 	sampleCount := 0
 	expect.NoError(t, f.site.useReader("a", []string{"speed"}, func(reader *history.Reader) error {
-		expect.NoError(t, f.store.DB.Excise(t.Context(), pebble.KeyRange{Start: f.store.Prefix, End: store.GetPrefixEnd(f.store.Prefix)}))
+		expect.NoError(t,
+			f.store.DB.Excise(t.Context(), pebble.KeyRange{
+				Start: f.store.Prefix, End: store.GetPrefixEnd(f.store.Prefix),
+			}))
 		expect.NoError(t, f.store.DB.Flush())
 		return reader.ReadSamples(t.Context(), startMs, f.nowMs, func(page history.Page) error {
 			sampleCount += len(page.Samples)

@@ -11,7 +11,10 @@ import (
 func (w *worker) applyLiveRows(device *deviceState, source *segment, parameters schema.Parameters, result *outcome) {
 	priority, rows := source.span.Priority, &w.rows
 	target := &device.lanes[priority]
-	result.update = LaneUpdate{Device: device.info, Priority: priority, Parameters: parameters, Rows: w.arena.allocateBlock(rows.Width, len(rows.Times))}
+	result.update = LaneUpdate{
+		Device: device.info, Priority: priority, Parameters: parameters,
+		Rows: w.arena.allocateBlock(rows.Width, len(rows.Times)),
+	}
 	live := &result.update.Rows
 	needsBounds := hasOtherBound(rows, device.info.Schema.Lanes[priority].Channels, &parameters)
 	if needsBounds {
@@ -33,7 +36,9 @@ func (w *worker) applyLiveRows(device *deviceState, source *segment, parameters 
 		}
 		if liveCount > 0 {
 			target.newestMs = max(target.newestMs, timeMs)
-			live.Times, live.Qualities, live.Values = append(live.Times, timeMs), append(live.Qualities, qualities...), append(live.Values, values...)
+			live.Times = append(live.Times, timeMs)
+			live.Qualities = append(live.Qualities, qualities...)
+			live.Values = append(live.Values, values...)
 			if needsBounds {
 				live.Bounds = append(live.Bounds, rows.Bounds[row*rows.Width:][:rows.Width]...)
 			}
@@ -61,7 +66,9 @@ func hasOtherBound(rows *schema.Block, channels []schema.Channel, parameters *sc
 }
 
 // applyLiveRow updates a lane from one row of w.rows, and makes the row's late samples Absent.
-func (w *worker) applyLiveRow(device *deviceState, priority schema.Priority, row int, originMs int64) (liveCount, lateCount uint64) {
+func (w *worker) applyLiveRow(
+	device *deviceState, priority schema.Priority, row int, originMs int64,
+) (liveCount, lateCount uint64) {
 	target, channels := &device.lanes[priority], device.info.Schema.Lanes[priority].Channels
 	timeMs, bounds := w.rows.Times[row], w.rows.Bounds[row*w.rows.Width:]
 	qualities, values := w.rows.Row(row)
@@ -74,23 +81,26 @@ func (w *worker) applyLiveRow(device *deviceState, priority schema.Priority, row
 		// In a new epoch or era the device supplies its latest sample again, which the summary can hold already.
 		isRestated := timeMs == current.AsOfMs && current.OriginMs == clock.UnknownOriginMs
 		if timeMs <= current.AsOfMs && !isRestated {
-			qualities[column], values[column], bounds[column] = schema.Absent, 0, 0
+			qualities[column] = schema.Absent
+			values[column] = 0
+			bounds[column] = 0
 			lateCount++
 			continue
 		}
 		liveCount++
-		current.Value, current.Bound, current.Quality = values[column], bounds[column], quality
+		current.Value = values[column]
+		current.Bound = bounds[column]
+		current.Quality = quality
 		current.AsOfMs, current.OriginMs = timeMs, originMs
 		if isRestated {
 			continue
 		}
 		summary := &target.summaries[column]
-		if summary.EndsBefore(rollupStartMs) {
+		if !summary.CanAdd(rollupStartMs, &target.definitions[column]) {
 			w.writer.WriteRollup(device.name, channels[column].Name, summary)
 		}
-		summary.Add(history.Sample{
-			TimeMs: timeMs, Value: values[column], Bound: bounds[column], Quality: quality, Kind: channels[column].Kind,
-		}, target.gapThresholdsMs[column])
+		sample := history.Sample{TimeMs: timeMs, Value: values[column], Bound: bounds[column], Quality: quality}
+		summary.Add(sample, &target.definitions[column])
 	}
 	return liveCount, lateCount
 }

@@ -50,13 +50,15 @@ func generateLog(t testing.TB, seed uint64) (log []Input) {
 			event := random.IntN(60 << index)
 			if device == nil || event == 0 {
 				channels := newTestChannels()
-				channels[0].Bound, channels[2].Priority = 0.01*float64(1+random.IntN(2)), schema.Priority(random.IntN(2))
+				channels[0].Bound = 0.01 * float64(1+random.IntN(2))
+				channels[2].Priority = schema.Priority(random.IntN(2))
 				if device == nil {
 					device = newTestDevice(t, fmt.Sprint("device", index), channels)
 				}
 				device = device.restart(t, channels)
 				devices[index], segments[index] = device, nil
-				input.Messages = append(input.Messages, device.encodeControl(&device.register), device.encodeControl(&protocol.SchemaUpload{Schema: device.schema}))
+				input.Messages = append(input.Messages, device.encodeControl(&device.register),
+					device.encodeControl(&protocol.SchemaUpload{Schema: device.schema}))
 			}
 			if segments[index] == nil || event == 1 {
 				segments[index] = device.startSegment(schema.High, false)
@@ -64,7 +66,9 @@ func generateLog(t testing.TB, seed uint64) (log []Input) {
 			segment := segments[index]
 			switch event {
 			case 2, 3, 4:
-				segment.parameters = schema.Parameters{Level: uint8(random.IntN(3)), Shed: event == 2, Decision: uint16(len(log))}
+				segment.parameters = schema.Parameters{
+					Level: uint8(random.IntN(3)), Shed: event == 2, Decision: uint16(len(log)),
+				}
 			case 5, 6:
 				fromMs := nowMs - random.Int64N(6000)*tickMs
 				backfill := device.startSegment(schema.High, true)
@@ -79,7 +83,10 @@ func generateLog(t testing.TB, seed uint64) (log []Input) {
 			case 8:
 				input.Messages = append(input.Messages, segment.encodeTimes(nowMs+hourMs, nowMs-hourMs))
 			case 9:
-				command := Command{RequestID: fmt.Sprint(len(log)), IssuedMs: nowMs, Streams: []Stream{{device.name, "speed"}}, Threshold: random.Float64()}
+				command := Command{
+					RequestID: fmt.Sprint(len(log)), IssuedMs: nowMs, Streams: []Stream{{device.name, "speed"}},
+					Threshold: random.Float64(),
+				}
 				input.Commands = append(input.Commands, command.Append(nil))
 			}
 			frames := segment.encodeRange(nowMs-5000, nowMs)
@@ -97,7 +104,9 @@ func splitEntries(log []Input, random *rand.Rand) (split []Input) {
 	for _, input := range log {
 		for len(input.Messages) > 1 && random.IntN(3) > 0 {
 			count := random.IntN(len(input.Messages))
-			split = append(split, Input{Index: uint64(len(split) + 1), TimeMs: input.TimeMs, Messages: input.Messages[:count]})
+			split = append(split, Input{
+				Index: uint64(len(split) + 1), TimeMs: input.TimeMs, Messages: input.Messages[:count],
+			})
 			input.Messages = input.Messages[count:]
 		}
 		input.Index = uint64(len(split) + 1)
@@ -128,21 +137,25 @@ func (o *observation) record(output Output, batch *Batch) {
 
 // hashReads returns a digest of each kind of read. It checks the rollups against the samples.
 func (f *fixture) hashReads() map[string]string {
-	digests := map[string]string{"guards": hashValue(f.site.ListGuards()), "counters": fmt.Sprint(f.site.GetStatus().Counters)}
+	digests := map[string]string{
+		"guards": hashValue(f.site.ListGuards()), "counters": fmt.Sprint(f.site.GetStatus().Counters),
+	}
 	for _, name := range f.site.listDeviceNames() {
 		for _, channel := range []string{"speed", "power"} {
 			samples, gaps := f.readHistory(name, channel, 0, math.MaxInt64)
-			query := history.Query{Device: name, Channels: []string{channel}, FromMs: startMs - hourMs, ToMs: f.nowMs + hourMs}
+			query := history.Query{
+				Device: name, Channels: []string{channel}, FromMs: startMs - hourMs, ToMs: f.nowMs + hourMs,
+			}
 			windows, err := f.site.ReadWindows(f.t.Context(), query, history.RollupLength)
 			expect.NoError(f.t, err)
 			counts := map[int64]uint64{}
 			for _, sample := range samples {
 				counts[history.GetRollupStart(sample.TimeMs)]++
 			}
-			for _, window := range windows[0] {
+			for _, window := range windows[0].Windows {
 				expect.Equal(f.t, "sample count of a window", window.GoodCount, counts[window.FromMs])
 			}
-			digests[name+"/"+channel] = hashValue([]any{f.getValue(name, channel), samples, gaps, windows})
+			digests[name+"/"+channel] = hashValue([]any{f.getValue(name, channel), samples, gaps, windows[0].Windows})
 		}
 	}
 	return digests
@@ -165,7 +178,9 @@ func TestResultsDependOnTheMessagesAlone(t *testing.T) {
 			log, random := generateLog(t, seed), rand.New(rand.NewPCG(seed, 1))
 			reference := newFixture(t, Options{Parallelism: 1})
 			expected := reference.observeLog(log, func() {})
-			expectedStore, expectedSnapshot, expectedReads := reference.hashStore(), hashValue(reference.takeSnapshot()), reference.hashReads()
+			expectedStore := reference.hashStore()
+			expectedSnapshot := hashValue(reference.takeSnapshot())
+			expectedReads := reference.hashReads()
 			expectSameResults := func(f *fixture, seen observation) {
 				t.Helper()
 				expect.Equal(t, "observation", hashValue(seen), hashValue(expected))
@@ -220,8 +235,13 @@ func TestReadsRunConcurrentlyWithApply(t *testing.T) {
 		for ctx.Err() == nil {
 			var asOfMs, nextMs int64 = 0, startMs
 			site.View(func(view *View) { asOfMs = view.GetValue(view.Devices()[0], 0).AsOfMs })
-			err := site.ReadHistory(t.Context(), history.Query{Device: "a", Channels: []string{"speed"}, FromMs: startMs, ToMs: math.MaxInt64}, func(page history.Page) error {
-				if slices.ContainsFunc(page.Samples, func(sample history.Sample) bool { nextMs += tickMs; return sample.TimeMs != nextMs-tickMs }) {
+			err := site.ReadHistory(t.Context(), history.Query{
+				Device: "a", Channels: []string{"speed"}, FromMs: startMs, ToMs: math.MaxInt64,
+			}, func(page history.Page) error {
+				if slices.ContainsFunc(page.Samples, func(sample history.Sample) bool {
+					nextMs += tickMs
+					return sample.TimeMs != nextMs-tickMs
+				}) {
 					return fmt.Errorf("the sample before %d ms is missing", nextMs)
 				}
 				return nil

@@ -35,7 +35,7 @@ func (w *worker) prefetchDevices(devices []*deviceState) {
 func (d *deviceState) prefetchStreams(priority schema.Priority) {
 	prefetch.LoadSlice(d.lanes[priority].values)
 	prefetch.LoadSlice(d.lanes[priority].summaries)
-	prefetch.LoadSlice(d.lanes[priority].gapThresholdsMs)
+	prefetch.LoadSlice(d.lanes[priority].definitions)
 }
 
 // prefetchDistance is the number of devices by which prefetchPublished precedes the copy.

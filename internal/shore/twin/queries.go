@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
+	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/twin/history"
 )
 
@@ -25,15 +27,67 @@ func (s *Site) ReadHistory(ctx context.Context, query history.Query, visit func(
 	})
 }
 
-// ReadWindows returns, for each of query.Channels, the windows that overlap the query's range.
-// Windows start at multiples of length since the Unix epoch. They are fastest if length is a
-// multiple of history.RollupLength.
-func (s *Site) ReadWindows(ctx context.Context, query history.Query, length time.Duration) (windows [][]history.Window, err error) {
+// ReadWindows returns the windows that overlap the query's range; see history.Reader.ReadWindows.
+func (s *Site) ReadWindows(
+	ctx context.Context, query history.Query, length time.Duration,
+) (series []history.WindowSeries, err error) {
 	err = s.useReader(query.Device, query.Channels, func(reader *history.Reader) (err error) {
-		windows, err = reader.ReadWindows(ctx, query.FromMs, query.ToMs, length)
+		series, err = reader.ReadWindows(ctx, query.FromMs, query.ToMs, length)
 		return err
 	})
-	return windows, err
+	return series, err
+}
+
+// FindSavedChannels reports, for each of query.Channels, whether its lane has rows around the query's range.
+func (s *Site) FindSavedChannels(query history.Query) (isSaved []bool, err error) {
+	if len(query.Channels) == 0 {
+		return nil, nil
+	}
+	err = s.useReader(query.Device, query.Channels, func(reader *history.Reader) (err error) {
+		isSaved, err = reader.FindSavedStreams(query.FromMs, query.ToMs)
+		return err
+	})
+	return isSaved, err
+}
+
+// RecordedDevice is a device that can have history.
+type RecordedDevice struct {
+	*Device
+	// IsRemoved means that the device has left the plan, and so the View.
+	IsRemoved bool
+	schemas   []*schema.Schema
+}
+
+// ListFormerChannels returns, in ascending order, the names that only the device's other channel
+// lists have. That includes lists which the twin knows from backfill alone.
+func (d *RecordedDevice) ListFormerChannels() []string {
+	return listFormerChannels(d.schemas, d.Schema)
+}
+
+func listFormerChannels(schemas []*schema.Schema, current *schema.Schema) (names []string) {
+	for _, channels := range schemas {
+		for index := 0; channels != current && index < len(channels.Channels); index++ {
+			if _, isListed := current.FindChannel(channels.Channels[index].Name); !isListed {
+				names = append(names, channels.Channels[index].Name)
+			}
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// ListRecordedDevices returns every device that was ever accepted, ordered by name.
+func (s *Site) ListRecordedDevices() []RecordedDevice {
+	s.stateMutex.Lock()
+	devices := make([]RecordedDevice, 0, len(s.devices))
+	for _, device := range s.devices {
+		if device.info != nil {
+			devices = append(devices, RecordedDevice{Device: device.info, schemas: device.schemas})
+		}
+	}
+	s.stateMutex.Unlock()
+	slices.SortFunc(devices, func(a, b RecordedDevice) int { return strings.Compare(a.Name, b.Name) })
+	return devices
 }
 
 // useReader calls read with a Reader of a device's channels. Apply continues meanwhile.
@@ -56,7 +110,9 @@ func (s *Site) openReader(deviceName string, channels []string) (*history.Reader
 	if device == nil || device.info == nil {
 		return nil, fmt.Errorf("%w: site %q has no device %q", ErrUnknownStream, s.name, deviceName)
 	}
-	captured := history.DeviceState{Name: deviceName, Index: s.index, TimeMs: s.timeMs, HorizonMs: s.retention.horizonMs, Schemas: device.schemas}
+	captured := history.DeviceState{
+		Name: deviceName, Index: s.index, TimeMs: s.timeMs, HorizonMs: s.retention.horizonMs, Schemas: device.schemas,
+	}
 	for _, name := range channels {
 		stream, found := device.findStream(name)
 		if !found {
@@ -76,11 +132,16 @@ func (s *Site) openReader(deviceName string, channels []string) (*history.Reader
 func (d *deviceState) findStream(name string) (history.Stream, bool) {
 	if index, found := d.info.Schema.FindChannel(name); found {
 		source, column := d.locateStream(index)
-		return history.Stream{Channel: &d.info.Schema.Channels[index], AsOfMs: source.values[column].AsOfMs, Live: source.summaries[column]}, true
+		return history.Stream{
+			Channel: &d.info.Schema.Channels[index], AsOfMs: source.values[column].AsOfMs,
+			Live: source.summaries[column],
+		}, true
 	}
 	for _, channels := range slices.Backward(d.schemas) {
 		if index, found := channels.FindChannel(name); found {
-			return history.Stream{Channel: &channels.Channels[index], AsOfMs: d.retired[name].value.AsOfMs, Live: d.retired[name].summary}, true
+			return history.Stream{
+				Channel: &channels.Channels[index], AsOfMs: d.retired[name].value.AsOfMs, Live: d.retired[name].summary,
+			}, true
 		}
 	}
 	return history.Stream{}, false

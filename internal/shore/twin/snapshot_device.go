@@ -91,7 +91,8 @@ func (d *deviceState) appendState(dst []byte) []byte {
 		dst = d.lanes[priority].appendState(dst)
 	}
 	dst = appendMap(dst, d.retired, func(dst []byte, stream streamState) []byte {
-		return wire.AppendString(append(stream.summary.Append(appendValue(dst, &stream.value)), byte(stream.kind)), stream.unit)
+		return wire.AppendString(append(stream.summary.Append(appendValue(dst, &stream.value)), byte(stream.kind)),
+			stream.unit)
 	})
 	return binary.AppendUvarint(appendMap(dst, d.guards, appendFloats), uint64(len(d.segments)))
 }
@@ -103,7 +104,9 @@ func (s *state) readDeviceState(reader *wire.Reader, version uint8) {
 	d.schemas = readList(reader, func(reader *wire.Reader) *schema.Schema { return readSchemaHash(reader, s.schemas) })
 	d.refusal = Refusal{Device: d.name, Reason: reader.ReadString()}
 	readTimes(reader, &d.refusal.TimeMs, &d.askedMs, &d.heardMs, &d.warnedMs)
-	d.revision, d.refusedIncarnation, d.isAsked = reader.ReadUvarint(), reader.ReadUint64(), reader.ReadBool()
+	d.revision = reader.ReadUvarint()
+	d.refusedIncarnation = reader.ReadUint64()
+	d.isAsked = reader.ReadBool()
 	if version != versionWithoutEpoch {
 		d.refill = readRefillState(reader)
 	}
@@ -113,7 +116,9 @@ func (s *state) readDeviceState(reader *wire.Reader, version uint8) {
 	if !reader.ReadBool() {
 		return
 	}
-	d.info, d.owner, d.former = readDevice(reader, s.schemas), readClaim(reader), readList(reader, readClaim)
+	d.info = readDevice(reader, s.schemas)
+	d.owner = readClaim(reader)
+	d.former = readList(reader, readClaim)
 	if d.info.ID >= s.nextDeviceID || d.info.Name != d.name {
 		reader.Fail(fmt.Errorf("device %q has the wrong ID %d or name %q", d.name, d.info.ID, d.info.Name))
 	}
@@ -122,10 +127,12 @@ func (s *state) readDeviceState(reader *wire.Reader, version uint8) {
 	}
 	d.allocateLanes()
 	for priority := range d.lanes {
-		d.lanes[priority].readState(reader)
+		d.lanes[priority].readState(reader, version)
 	}
 	readMap(reader, d.retired, func(reader *wire.Reader) streamState {
-		return streamState{readValue(reader), history.ReadSummary(reader), schema.Kind(reader.ReadUint8()), reader.ReadString()}
+		return streamState{
+			readValue(reader), readSummary(reader, version), schema.Kind(reader.ReadUint8()), reader.ReadString(),
+		}
 	})
 	readMap(reader, d.guards, readFloats)
 	d.segments = readList(reader, func(reader *wire.Reader) *segment { return readSegment(reader, d.schemas) })
@@ -146,7 +153,8 @@ func readClaim(reader *wire.Reader) claim {
 func (l *lane) appendState(dst []byte) []byte {
 	dst = appendTimes(binary.AppendUvarint(wire.AppendBool(append(dst, l.Level), l.Shed), l.minSegment), l.newestMs)
 	dst = appendList(dst, l.overrides, func(dst []byte, override schema.Override) []byte {
-		return appendFloats(wire.AppendFloat64(binary.AppendUvarint(dst, uint64(override.Channel)), override.LeaseBound), override.Guards)
+		return appendFloats(wire.AppendFloat64(binary.AppendUvarint(dst, uint64(override.Channel)),
+			override.LeaseBound), override.Guards)
 	})
 	for _, origin := range l.causes {
 		dst = appendCause(dst, origin)
@@ -158,16 +166,22 @@ func (l *lane) appendState(dst []byte) []byte {
 }
 
 // readState fills a lane whose streams are allocated.
-func (l *lane) readState(reader *wire.Reader) {
-	l.Level, l.Shed, l.minSegment, l.newestMs = reader.ReadUint8(), reader.ReadBool(), reader.ReadUvarint(), reader.ReadVarint()
+func (l *lane) readState(reader *wire.Reader, version uint8) {
+	l.Level = reader.ReadUint8()
+	l.Shed = reader.ReadBool()
+	l.minSegment = reader.ReadUvarint()
+	l.newestMs = reader.ReadVarint()
 	l.overrides = readList(reader, func(reader *wire.Reader) schema.Override {
-		return schema.Override{Channel: int(reader.ReadUvarintMax(schema.MaxChannelCount)), LeaseBound: reader.ReadFloat64(), Guards: readFloats(reader)}
+		return schema.Override{
+			Channel: int(reader.ReadUvarintMax(schema.MaxChannelCount)), LeaseBound: reader.ReadFloat64(),
+			Guards: readFloats(reader),
+		}
 	})
 	for aspect := range l.causes {
 		l.causes[aspect] = readCause(reader)
 	}
 	for column := range l.values {
-		l.values[column], l.summaries[column] = readValue(reader), history.ReadSummary(reader)
+		l.values[column], l.summaries[column] = readValue(reader), readSummary(reader, version)
 	}
 }
 
@@ -202,4 +216,11 @@ func readSegment(reader *wire.Reader, schemas []*schema.Schema) *segment {
 		}
 	}
 	return s
+}
+
+func readSummary(reader *wire.Reader, version uint8) history.Summary {
+	if version == versionWithoutEpoch {
+		return history.ReadUnweightedSummary(reader)
+	}
+	return history.ReadSummary(reader)
 }

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/internal/base/circular"
 	"twinsync.example/twinsync/internal/base/interval"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/api/apierror"
@@ -17,6 +18,7 @@ import (
 // aggregator accumulates the members of one site, or the aggregates of several.
 type aggregator struct {
 	sum, minimum, maximum interval.Interval
+	circular              circularMean
 	response              *apiv1.GetAggregateResponse
 	hasUnit               bool
 }
@@ -29,12 +31,18 @@ func newAggregator() *aggregator {
 	}
 }
 
-func (a *aggregator) checkUnit(unit string) error {
+func (a *aggregator) checkUnit(unit string, period float64) error {
 	if a.hasUnit && unit != a.response.Unit {
 		return apierror.New(connect.CodeInvalidArgument,
 			"the patterns select streams with the units %q and %q; an aggregate needs one unit", a.response.Unit, unit)
 	}
-	a.response.Unit, a.hasUnit = unit, true
+	if a.hasUnit && period != a.response.Period {
+		return apierror.New(connect.CodeInvalidArgument,
+			"the patterns select streams with the periods %v and %v; an aggregate needs one period", a.response.Period,
+			period)
+	}
+	a.response.Unit, a.response.Period = unit, period
+	a.hasUnit = true
 	return nil
 }
 
@@ -47,9 +55,12 @@ func (a *aggregator) add(count uint32, sum, minimum, maximum interval.Interval) 
 
 func (a *aggregator) finish() *apiv1.GetAggregateResponse {
 	r := a.response
+	r.MeanStatus = apiv1.MeanStatus_MEAN_STATUS_NO_VALUE
 	if r.MemberCount > 0 {
 		r.Sum, r.Mean = convertInterval(a.sum), convertInterval(a.sum.Divide(r.MemberCount))
 		r.Minimum, r.Maximum = convertInterval(a.minimum), convertInterval(a.maximum)
+		r.MeanStatus = apiv1.MeanStatus_MEAN_STATUS_LINEAR
+		a.circular.replaceMean(r, r.Minimum.Value, r.Maximum.Value)
 	}
 	r.Stale = r.MemberCount == 0 || len(r.StaleMembers)+len(r.BadMembers)+len(r.UnavailableSites) > 0
 	return r
@@ -58,6 +69,10 @@ func (a *aggregator) finish() *apiv1.GetAggregateResponse {
 func convertInterval(i interval.Interval) *apiv1.Estimate {
 	value, bound := i.GetEstimate()
 	return &apiv1.Estimate{Value: value, Bound: bound}
+}
+
+func parseEstimate(estimate *apiv1.Estimate) interval.Interval {
+	return interval.New(estimate.GetValue(), estimate.GetBound())
 }
 
 // getInterval returns an interval that contains the reading of a good value.
@@ -81,7 +96,7 @@ func GetAggregate(s *Site, t *selection.Target) (*apiv1.GetAggregateResponse, er
 	originMs := int64(math.MaxInt64)
 	freshFor := maxDuration
 	for value := range state.IterateValues() {
-		if err := a.checkUnit(value.Channel.Unit); err != nil {
+		if err := a.checkUnit(value.Channel.Unit, value.Channel.GetPeriod()); err != nil {
 			return nil, err
 		}
 		if s.isStale(&value, state.NowMs) {
@@ -93,6 +108,10 @@ func GetAggregate(s *Site, t *selection.Target) (*apiv1.GetAggregateResponse, er
 		}
 		reading := getInterval(&value)
 		a.add(1, reading, reading, reading)
+		if period := a.response.Period; period != 0 {
+			number := value.Value.Value.ToFloat(value.Channel.Kind)
+			a.circular.add(1, reading, circular.Arc{Low: number, High: number}, period)
+		}
 		asOfMs, originMs = min(asOfMs, value.AsOfMs), min(originMs, value.OriginMs)
 		freshFor = min(freshFor, s.getFreshDuration(&value, state.NowMs))
 	}
@@ -124,10 +143,10 @@ func (a *aggregator) merge(part *apiv1.GetAggregateResponse) error {
 	if part.MemberCount == 0 {
 		return nil
 	}
-	parse := func(estimate *apiv1.Estimate) interval.Interval {
-		return interval.New(estimate.GetValue(), estimate.GetBound())
+	a.add(part.MemberCount, parseEstimate(part.Sum), parseEstimate(part.Minimum), parseEstimate(part.Maximum))
+	if part.Period != 0 {
+		a.circular.addPart(part)
 	}
-	a.add(part.MemberCount, parse(part.Sum), parse(part.Minimum), parse(part.Maximum))
 	if r.OldestAsOf == nil || part.OldestAsOf.AsTime().Before(r.OldestAsOf.AsTime()) {
 		r.OldestAsOf = part.OldestAsOf
 	}
@@ -135,5 +154,5 @@ func (a *aggregator) merge(part *apiv1.GetAggregateResponse) error {
 		r.FreshFor = part.FreshFor
 	}
 	r.MaxAge = durationpb.New(max(r.MaxAge.AsDuration(), part.MaxAge.AsDuration()))
-	return a.checkUnit(part.Unit)
+	return a.checkUnit(part.Unit, part.Period)
 }

@@ -6,10 +6,8 @@ import (
 	"slices"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
-	"twinsync.example/twinsync/internal/schema/pattern"
 	"twinsync.example/twinsync/internal/shore/api/convert"
 	"twinsync.example/twinsync/internal/shore/api/selection"
-	"twinsync.example/twinsync/internal/shore/twin"
 	"twinsync.example/twinsync/internal/shore/twin/history"
 )
 
@@ -18,50 +16,6 @@ const (
 	DefaultHistoryPageSize = 50_000
 	MaxHistoryPageSize     = 200_000
 )
-
-// historyDevice holds the selected channels of one device.
-type historyDevice struct {
-	name            string
-	channels, units []string
-}
-
-func (d *historyDevice) newQuery(r TimeRange) history.Query {
-	return history.Query{Device: d.name, Channels: d.channels, FromMs: r.FromMs, ToMs: r.ToMs}
-}
-
-// listHistoryDevices resolves t's patterns, in order of device name. A stream that is named in
-// full goes to the twin even if it has left the channel list, because its history remains.
-func (s *Site) listHistoryDevices(t *selection.Target) ([]historyDevice, error) {
-	isExact := func(p pattern.Pattern) bool { return p.Device.IsLiteral() && p.Channel.IsLiteral() }
-	selector := selection.NewSelector(t.Patterns)
-	var candidates []*twin.Device
-	s.Twin.View(func(view *twin.View) { candidates = selector.ListCandidates(view) })
-	retired := map[string][]string{}
-	var required []pattern.Pattern
-	for _, p := range t.Required {
-		index, found := selection.FindDevice(candidates, string(p.Device))
-		if !isExact(p) || !found {
-			required = append(required, p)
-		} else if _, isListed := candidates[index].Schema.FindChannel(string(p.Channel)); !isListed {
-			retired[string(p.Device)] = append(retired[string(p.Device)], string(p.Channel))
-		}
-	}
-	var devices []historyDevice
-	for _, candidate := range candidates {
-		device := historyDevice{name: candidate.Name}
-		for _, index := range selector.Project(candidate).Channels {
-			channel := &candidate.Schema.Channels[index]
-			device.channels, device.units = append(device.channels, channel.Name), append(device.units, channel.Unit)
-		}
-		for _, name := range slices.Compact(slices.Sorted(slices.Values(retired[device.name]))) {
-			device.channels, device.units = append(device.channels, name), append(device.units, "")
-		}
-		if len(device.channels) > 0 {
-			devices = append(devices, device)
-		}
-	}
-	return devices, selection.CheckRequired(required, candidates)
-}
 
 func (s *Site) readHistory(ctx context.Context, query history.Query, visit func(history.Page) error) error {
 	return s.Admission.RunScan(ctx, s.Name, func(ctx context.Context) error {
@@ -101,12 +55,12 @@ type samplePosition struct {
 var errPageFull = errors.New("the page is full")
 
 func (p *historyPager) fill(ctx context.Context, t *selection.Target) error {
-	devices, err := p.site.listHistoryDevices(t)
-	if err != nil {
-		return err
-	}
 	if p.start.device != "" {
 		p.span.ToMs = p.start.endMs
+	}
+	devices, err := p.site.listHistoryDevices(t, p.span)
+	if err != nil {
+		return err
 	}
 	for _, device := range devices {
 		first, start := 0, samplePosition{timeMs: p.span.FromMs}
@@ -135,9 +89,9 @@ func (p *historyPager) addStreams(
 	if p.lastSize > 0 {
 		count = min(max(p.remainingCount/p.lastSize, 1), len(device.channels)-first)
 	}
-	device.channels, device.units = device.channels[first:first+count], device.units[first:first+count]
+	device.channels = device.channels[first : first+count]
 	// Only a page's first stream, which is read alone, has samples to skip.
-	pages := make([]history.Page, count)
+	pages := make([][]history.Page, count)
 	size := 0
 	skipCount := start.count
 	err := p.site.readHistory(ctx, device.newQuery(TimeRange{start.timeMs, p.span.ToMs}),
@@ -145,9 +99,9 @@ func (p *historyPager) addStreams(
 			for ; skipCount > 0 && len(part.Samples) > 0 && part.Samples[0].TimeMs == start.timeMs; skipCount-- {
 				part.Samples = part.Samples[1:]
 			}
-			page := &pages[part.Channel]
-			page.Samples, page.Gaps = append(page.Samples, part.Samples...), append(page.Gaps, part.Gaps...)
-			if size += len(part.Samples) + len(part.Gaps); size > p.remainingCount {
+			pages[part.Channel] = appendPage(pages[part.Channel], part)
+			size += len(part.Samples) + len(part.Gaps)
+			if size > p.remainingCount {
 				return errPageFull
 			}
 			return nil
@@ -160,30 +114,49 @@ func (p *historyPager) addStreams(
 	}
 	err = p.site.Admission.RunOnCore(ctx, p.site.Name, func() error {
 		for index := range pages {
-			p.addSeries(&device, index, &pages[index], start)
+			reached := start
+			for part := 0; part < len(pages[index]) && p.response.NextPageToken == ""; part++ {
+				p.addSeries(&device, &pages[index][part], &reached)
+			}
 		}
 		return nil
 	})
-	if p.lastSize = 0; start == (samplePosition{timeMs: p.span.FromMs}) {
+	p.lastSize = 0
+	if start == (samplePosition{timeMs: p.span.FromMs}) {
 		p.lastSize = max(size/count, 1)
 	}
 	return count, err
 }
 
-// addSeries adds page's samples and gaps in time order. The first that does not fit starts the next page.
-func (p *historyPager) addSeries(device *historyDevice, channel int, page *history.Page, reached samplePosition) {
-	series := &apiv1.Series{
-		Stream: pattern.JoinStream(p.site.Name, device.name, device.channels[channel]), Unit: device.units[channel],
+// appendPage copies part to the end of one stream's pages. A new one starts where the unit or the kind changes.
+func appendPage(pages []history.Page, part history.Page) []history.Page {
+	if len(pages) == 0 || len(part.Samples) > 0 && len(pages[len(pages)-1].Samples) > 0 &&
+		!pages[len(pages)-1].Definition.HasSameMeaning(part.Definition) {
+		pages = append(pages, history.Page{Channel: part.Channel})
 	}
+	page := &pages[len(pages)-1]
+	if len(page.Samples) == 0 {
+		page.Definition = part.Definition
+	}
+	page.Samples, page.Gaps = append(page.Samples, part.Samples...), append(page.Gaps, part.Gaps...)
+	return pages
+}
+
+// addSeries adds page's samples and gaps in time order. The first that does not fit starts the next page.
+func (p *historyPager) addSeries(device *historyDevice, page *history.Page, reached *samplePosition) {
+	series := &apiv1.Series{Stream: p.site.getStreamName(device, page.Channel), Unit: page.Definition.Unit}
 	for samples, gaps := page.Samples, page.Gaps; len(samples)+len(gaps) > 0; p.remainingCount-- {
 		isGap := len(samples) == 0 || (len(gaps) > 0 && gaps[0].FromMs < samples[0].TimeMs)
 		if p.remainingCount == 0 {
 			next := PageToken{
-				site: p.site.Name, device: device.name, channel: device.channels[channel], endMs: p.span.ToMs,
+				site: p.site.Name, device: device.name, channel: device.channels[page.Channel], endMs: p.span.ToMs,
 			}
 			if isGap {
 				next.timeMs = gaps[0].FromMs
-			} else if next.timeMs = samples[0].TimeMs; next.timeMs == reached.timeMs {
+			} else {
+				next.timeMs = samples[0].TimeMs
+			}
+			if !isGap && next.timeMs == reached.timeMs {
 				next.sequence = reached.count
 			}
 			p.response.NextPageToken = next.encode()
@@ -193,7 +166,7 @@ func (p *historyPager) addSeries(device *historyDevice, channel int, page *histo
 			series.Gaps, gaps = append(series.Gaps, convert.Gap(gaps[0])), gaps[1:]
 		} else {
 			if samples[0].TimeMs != reached.timeMs {
-				reached = samplePosition{timeMs: samples[0].TimeMs}
+				*reached = samplePosition{timeMs: samples[0].TimeMs}
 			}
 			reached.count++
 			series.Samples, samples = append(series.Samples, convert.Sample(&samples[0])), samples[1:]

@@ -2,7 +2,6 @@ package query
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
@@ -34,7 +33,7 @@ func (s *Site) StreamHistory(
 	if err != nil {
 		return err
 	}
-	devices, err := s.listHistoryDevices(t)
+	devices, err := s.listHistoryDevices(t, span)
 	if err != nil {
 		return err
 	}
@@ -76,8 +75,8 @@ func (s *Site) streamDevice(ctx context.Context, writer *chunkWriter) error {
 	}()
 	return s.Twin.ReadHistory(s.Admission.NewScanContext(ctx), writer.device.newQuery(writer.span),
 		func(page history.Page) error {
-			if writer.addPage(page); writer.sampleCount < historyMessageSize &&
-				clock.Now()-writer.sentAt < historyFlushInterval {
+			writer.addPage(page)
+			if writer.sampleCount < historyMessageSize && clock.Now()-writer.sentAt < historyFlushInterval {
 				return nil
 			}
 			result, isStalled := slots.StartWrite(s.Name, scanStallTimeout, writer.flush)
@@ -109,21 +108,18 @@ type chunkWriter struct {
 }
 
 func (w *chunkWriter) addPage(page history.Page) {
-	for samples, isFirst := page.Samples, true; isFirst || len(samples) > 0; isFirst = false {
-		chunk := &apiv1.Chunk{
-			Channel: w.device.channels[page.Channel], Unit: w.device.units[page.Channel], Kind: apiv1.Kind_KIND_FLOAT,
-		}
-		count := fillChunk(chunk, samples)
-		if count > 0 {
-			w.reachedMs[page.Channel] = samples[count-1].TimeMs - w.span.FromMs
-		}
-		// A gap travels with the sample that follows it, so that a reader can merge them by time.
-		for samples = samples[count:]; len(page.Gaps) > 0 &&
-			(len(samples) == 0 || page.Gaps[0].ToMs-w.span.FromMs <= w.reachedMs[page.Channel]); {
-			chunk.Gaps, page.Gaps = append(chunk.Gaps, convert.Gap(page.Gaps[0])), page.Gaps[1:]
-		}
-		w.chunks, w.sampleCount = append(w.chunks, chunk), w.sampleCount+count+len(chunk.Gaps)
+	chunk := &apiv1.Chunk{
+		Channel: w.device.channels[page.Channel], Unit: page.Definition.Unit, Kind: convert.Kind(page.Definition.Kind),
 	}
+	if count := len(page.Samples); count > 0 {
+		fillChunk(chunk, page.Samples)
+		w.reachedMs[page.Channel] = page.Samples[count-1].TimeMs - w.span.FromMs
+	}
+	for _, gap := range page.Gaps {
+		chunk.Gaps = append(chunk.Gaps, convert.Gap(gap))
+	}
+	w.chunks = append(w.chunks, chunk)
+	w.sampleCount += len(page.Samples) + len(page.Gaps)
 }
 
 func (w *chunkWriter) flush() error {
@@ -138,18 +134,9 @@ func (w *chunkWriter) flush() error {
 	return err
 }
 
-// fillChunk takes the leading samples that have one Kind and returns their number.
-func fillChunk(chunk *apiv1.Chunk, samples []history.Sample) int {
-	if len(samples) == 0 {
-		return 0
-	}
+func fillChunk(chunk *apiv1.Chunk, samples []history.Sample) {
 	first := samples[0]
-	if index := slices.IndexFunc(samples, func(sample history.Sample) bool {
-		return sample.Kind != first.Kind
-	}); index >= 0 {
-		samples = samples[:index]
-	}
-	chunk.Kind, chunk.Bounds = convert.Kind(first.Kind), []float64{first.Bound}
+	chunk.Bounds = []float64{first.Bound}
 	chunk.TimeDeltas = make([]int64, len(samples))
 	chunk.Qualities = make([]byte, len(samples))
 	chunk.Values = make([]uint64, len(samples))
@@ -163,5 +150,4 @@ func fillChunk(chunk *apiv1.Chunk, samples []history.Sample) int {
 	for index := 1; !hasOneBound && index < len(samples); index++ {
 		chunk.Bounds = append(chunk.Bounds, samples[index].Bound)
 	}
-	return len(samples)
 }

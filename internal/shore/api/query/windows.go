@@ -11,7 +11,6 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
-	"twinsync.example/twinsync/internal/schema/pattern"
 	"twinsync.example/twinsync/internal/shore/api/apierror"
 	"twinsync.example/twinsync/internal/shore/api/convert"
 	"twinsync.example/twinsync/internal/shore/api/selection"
@@ -29,7 +28,7 @@ const (
 func (s *Site) ReadWindows(
 	ctx context.Context, t *selection.Target, span TimeRange, length time.Duration,
 ) ([]*apiv1.WindowSeries, error) {
-	devices, err := s.listHistoryDevices(t)
+	devices, err := s.listHistoryDevices(t, span)
 	if err != nil {
 		return nil, err
 	}
@@ -51,15 +50,18 @@ func (s *Site) ReadWindows(
 			if ctx.Err() != nil {
 				return ctx.Err()
 			}
-			var windows [][]history.Window
+			var allSeries []history.WindowSeries
 			err := s.Admission.RunScan(ctx, s.Name, func(ctx context.Context) (err error) {
-				windows, err = s.Twin.ReadWindows(ctx, device.newQuery(span), length)
+				allSeries, err = s.Twin.ReadWindows(ctx, device.newQuery(span), length)
 				return err
 			})
-			for channel := range windows {
+			for _, series := range allSeries {
 				seriesByDevice[index] = append(seriesByDevice[index], &apiv1.WindowSeries{
-					Stream: pattern.JoinStream(s.Name, device.name, device.channels[channel]),
-					Unit:   device.units[channel], Windows: convertWindows(windows[channel]),
+					Stream:  s.getStreamName(&device, series.Channel),
+					Windows: convertWindows(series.Windows),
+					Unit:    series.Definition.Unit,
+					Kind:    convert.Kind(series.Definition.Kind),
+					Period:  series.Definition.GetPeriod(),
 				})
 			}
 			return err
@@ -84,15 +86,16 @@ func convertWindows(windows []history.Window) []*apiv1.Window {
 		}
 		cell.window = apiv1.Window{
 			From: previousTo, To: convert.Time(window.ToMs), GoodCount: window.GoodCount, BadCount: window.BadCount,
-			Completeness: window.Completeness,
+			Completeness: window.Completeness, MeanStatus: apiv1.MeanStatus(window.MeanStatus) + 1,
+		}
+		for position, estimate := range [...]history.Estimate{window.Mean, window.Minimum, window.Maximum} {
+			cell.estimates[position].Value, cell.estimates[position].Bound = estimate.Value, estimate.Bound
+		}
+		if window.MeanStatus == history.MeanLinear || window.MeanStatus == history.MeanCircular {
+			cell.window.Mean = &cell.estimates[0]
 		}
 		if window.GoodCount > 0 {
-			for position, estimate := range [...]history.Estimate{window.Mean, window.Minimum, window.Maximum} {
-				cell.estimates[position].Value, cell.estimates[position].Bound = estimate.Value, estimate.Bound
-			}
-			cell.window.Mean = &cell.estimates[0]
-			cell.window.Minimum = &cell.estimates[1]
-			cell.window.Maximum = &cell.estimates[2]
+			cell.window.Minimum, cell.window.Maximum = &cell.estimates[1], &cell.estimates[2]
 		}
 		messages[index], previousTo = &cell.window, cell.window.To
 	}

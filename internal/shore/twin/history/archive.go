@@ -20,6 +20,7 @@ const (
 	tableAnnouncements = 'a'
 	tableFrames        = 'f'
 	tableLostRanges    = 'l'
+	tableMigration     = 'm'
 	tableRebuildQueue  = 'q'
 	tableRollups       = 'r'
 	tableSpans         = 's'
@@ -98,7 +99,8 @@ func iterate(source iteratorSource, keys keyRange, visit func(key []byte, value 
 			return err
 		}
 		value = *wire.NewReader(data)
-		if value.ExpectVersion("history", formatVersion); value.Err() == nil {
+		value.ExpectVersion("history", formatVersion)
+		if value.Err() == nil {
 			err = visit(iterator.Key(), &value)
 		}
 		switch {
@@ -150,7 +152,7 @@ func (w *Writer) Commit() error {
 	if err == nil {
 		err = batch.Commit(pebble.NoSync)
 	}
-	if err = errors.Join(err, batch.Close()); err != nil {
+	if err := errors.Join(err, batch.Close()); err != nil {
 		return fmt.Errorf("write history: %w", err)
 	}
 	return nil
@@ -158,7 +160,8 @@ func (w *Writer) Commit() error {
 
 // WriteAnnouncements stores the encoded announcements of the log entry at index.
 func (w *Writer) WriteAnnouncements(timeMs int64, index uint64, data []byte) {
-	w.setValue(binary.BigEndian.AppendUint64(appendKeyTime(w.archive.newKey(tableAnnouncements), timeMs), index), data)
+	key := appendKeyTime(w.archive.newKey(tableAnnouncements), timeMs)
+	w.setValue(binary.BigEndian.AppendUint64(key, index), data)
 }
 
 // ReadAnnouncements calls visit with what WriteAnnouncements stored from fromMs, inclusive, to

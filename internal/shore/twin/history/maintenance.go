@@ -2,13 +2,14 @@ package history
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"slices"
 
 	"twinsync.example/twinsync/internal/base/wire"
 )
 
-// maxRebuildWindowCount limits the windows that one readRollups call of RebuildRollups covers.
+// maxRebuildWindowCount limits the windows that one call of rebuildRange covers.
 const maxRebuildWindowCount = 6
 
 // RebuildRollups rebuilds the stale rollups of the closed spans, so that no query has to. It
@@ -20,7 +21,8 @@ func (r *Reader) RebuildRollups(ctx context.Context, fromMs int64) error {
 	defer r.archive.limiter.rebuilds.Release(1)
 	writer := r.archive.NewWriter()
 	var ranges []timeRange
-	err := iterate(r.openIterator, getPrefixRange(r.archive.newKey(tableRebuildQueue, r.state.Name)), func(key []byte, value *wire.Reader) error {
+	queue := getPrefixRange(r.archive.newKey(tableRebuildQueue, r.state.Name))
+	err := iterate(r.openIterator, queue, func(key []byte, value *wire.Reader) error {
 		ranges = append(ranges, readTimeRange(value))
 		writer.deleteKey(key)
 		return nil
@@ -34,14 +36,67 @@ func (r *Reader) RebuildRollups(ctx context.Context, fromMs int64) error {
 		endMs := GetRollupStart(min(stale.maxMs, r.state.TimeMs)) + rollupMs
 		for nextMs = GetRollupStart(max(nextMs, stale.minMs)); nextMs < endMs && err == nil; {
 			toMs := min(nextMs+maxRebuildWindowCount*rollupMs, endMs)
-			_, err = r.readRollups(ctx, nextMs, toMs)
+			err = r.rebuildRange(ctx, nextMs, toMs)
 			nextMs = toMs
 		}
+	}
+	if err == nil {
+		err = r.migrateRollups(ctx, writer)
 	}
 	if err != nil {
 		return err
 	}
 	return writer.Commit()
+}
+
+// rebuildRange rebuilds the stale rollups of all streams. fromMs and toMs are multiples of rollupMs.
+func (r *Reader) rebuildRange(ctx context.Context, fromMs, toMs int64) error {
+	e, err := r.newExtent(ctx, fromMs, toMs, true)
+	if err != nil {
+		return err
+	}
+	return e.readRollups(ctx, r.listStreams(), max(fromMs, r.state.HorizonMs), toMs, func(int, *Summary) {})
+}
+
+// migrateRollups rebuilds the newest few windows that have version 1 summaries and were not rebuilt
+// yet. tableMigration holds the time from which none are left. Reads do not depend on it.
+func (r *Reader) migrateRollups(ctx context.Context, writer *Writer) error {
+	key, doneFromMs := r.archive.newKey(tableMigration, r.state.Name), int64(maxTimeMs)
+	err := iterate(r.openIterator, getPrefixRange(key), func(_ []byte, value *wire.Reader) error {
+		doneFromMs = value.ReadVarint()
+		return nil
+	})
+	if err != nil || doneFromMs <= r.state.HorizonMs {
+		return err
+	}
+	toMs, err := r.findUnweightedEnd(doneFromMs)
+	if err != nil {
+		return err
+	}
+	fromMs := toMs - maxRebuildWindowCount*rollupMs
+	writer.setValue(key, binary.AppendVarint(nil, fromMs))
+	return r.rebuildRange(ctx, fromMs, toMs)
+}
+
+// findUnweightedEnd returns the end of the newest window before beforeMs that has a version 1
+// summary, or the horizon if there is none.
+func (r *Reader) findUnweightedEnd(beforeMs int64) (int64, error) {
+	endMs := r.state.HorizonMs
+	for _, stream := range r.state.Streams {
+		prefix := r.archive.newKey(tableRollups, r.state.Name, stream.Channel.Name)
+		keys := keyRange{lower: appendKeyTime(prefix, endMs), upper: appendKeyTime(prefix, beforeMs), descending: true}
+		err := iterate(r.openIterator, keys, func(key []byte, _ *wire.Reader) error {
+			if key[len(keys.lower)] != rollupUnweightedLive {
+				return nil
+			}
+			endMs = readKeyTime(key[len(prefix):]) + rollupMs
+			return errStopIteration
+		})
+		if err != nil || endMs >= beforeMs {
+			return endMs, err
+		}
+	}
+	return endMs, nil
 }
 
 // DeleteExpired deletes the device's history before the horizon, except for spans that were
@@ -65,7 +120,8 @@ func (r *Reader) DeleteExpired(closedBeforeMs int64) error {
 		prefixes = append(prefixes, r.archive.newKey(tableRollups, r.state.Name, stream.Channel.Name))
 	}
 	for _, prefix := range prefixes {
-		err = errors.Join(err, iterate(r.openIterator, getRangeBefore(prefix, r.state.HorizonMs), func(key []byte, _ *wire.Reader) error {
+		expired := getRangeBefore(prefix, r.state.HorizonMs)
+		err = errors.Join(err, iterate(r.openIterator, expired, func(key []byte, _ *wire.Reader) error {
 			writer.deleteKey(key)
 			return nil
 		}))

@@ -30,7 +30,7 @@ func (p position) isBefore(other position) bool {
 func (p position) getNext() position { return position{p.timeMs, p.rank + 1} }
 
 func (s *Sample) getPosition() position {
-	if s.isTagged {
+	if s.isTagged() {
 		return position{s.TimeMs, 1 + uint64(s.origin)}
 	}
 	return position{timeMs: s.TimeMs}
@@ -74,15 +74,16 @@ func mergeSamples(merged, samples []Sample) []Sample {
 // canBeCopyOf reports whether some reading agrees with both samples.
 func (s *Sample) canBeCopyOf(other Sample) bool {
 	const roundingMargin = 1 + 0x1p-40
-	if s.Quality != other.Quality || s.Kind != other.Kind {
+	if s.Quality != other.Quality || s.schemaIndex != other.schemaIndex {
 		return false
 	}
-	return s.Value == other.Value || s.Kind == schema.Float && math.Abs(s.Value.Float()-other.Value.Float()) <= (s.Bound+other.Bound)*roundingMargin
+	distance := math.Abs(s.Value.Float() - other.Value.Float())
+	return s.Value == other.Value || s.Kind == schema.Float && distance <= (s.Bound+other.Bound)*roundingMargin
 }
 
 // chooseCopy returns the tighter sample, or else the live one, on which clients may have acted.
 func chooseCopy(first, second Sample) Sample {
-	if second.Bound < first.Bound || second.Bound == first.Bound && first.isBackfill && !second.isBackfill {
+	if second.Bound < first.Bound || second.Bound == first.Bound && first.isBackfill() && !second.isBackfill() {
 		return second
 	}
 	return first
@@ -94,8 +95,8 @@ func finishSamples(samples []Sample) []Sample {
 	// finished[first:] has the time of the previous sample.
 	finished, first := samples[:0], 0
 	for _, sample := range samples {
-		isTagged := sample.isTagged
-		sample.origin, sample.isTagged, sample.isBackfill = 0, false, false
+		isTagged := sample.isTagged()
+		sample.origin, sample.source = 0, 0
 		if len(finished) == 0 || finished[first].TimeMs != sample.TimeMs {
 			first = len(finished)
 		} else if !isTagged && slices.Contains(finished[first:], sample) {
@@ -108,6 +109,8 @@ func finishSamples(samples []Sample) []Sample {
 
 // countBefore returns how many of the ascending samples are before end.
 func countBefore(samples []Sample, end position) int {
-	count, _ := slices.BinarySearchFunc(samples, end, func(sample Sample, end position) int { return sample.getPosition().compare(end) })
+	count, _ := slices.BinarySearchFunc(samples, end, func(sample Sample, end position) int {
+		return sample.getPosition().compare(end)
+	})
 	return count
 }

@@ -15,12 +15,12 @@ func TestP3MergeKeepsOneSamplePerReading(t *testing.T) {
 	}
 	backfill := func(value, bound float64, series uint32) Sample {
 		sample := live(value, bound, series)
-		sample.isBackfill = true
+		sample.source = sourceBackfill
 		return sample
 	}
 	tagged := func(value float64, origin uint32) Sample {
 		sample := backfill(value, 1, origin)
-		sample.isTagged = true
+		sample.source |= sourceTagged
 		return sample
 	}
 	result := func(value, bound float64) Sample { return live(value, bound, 0) }
@@ -32,12 +32,16 @@ func TestP3MergeKeepsOneSamplePerReading(t *testing.T) {
 		"close reading of another run":  {[]Sample{live(5, 1, 7), live(6, 1, 8)}, []Sample{result(5, 1), result(6, 1)}},
 		"equal sample of another run":   {[]Sample{live(5, 1, 7), backfill(5, 1, 8)}, []Sample{result(5, 1)}},
 		"widened in two runs": {
-			[]Sample{live(5, 4, 7), live(5, 4, 8), backfill(3, 1, 7), backfill(4, 1, 8)}, []Sample{result(3, 1), result(4, 1)},
+			[]Sample{live(5, 4, 7), live(5, 4, 8), backfill(3, 1, 7), backfill(4, 1, 8)},
+			[]Sample{result(3, 1), result(4, 1)},
 		},
 		"refused readings, one resent": {
-			[]Sample{live(5, 1, 7), tagged(5, 7), tagged(6, 8), tagged(6, 8)}, []Sample{result(5, 1), result(5, 1), result(6, 1)},
+			[]Sample{live(5, 1, 7), tagged(5, 7), tagged(6, 8), tagged(6, 8)},
+			[]Sample{result(5, 1), result(5, 1), result(6, 1)},
 		},
-		"disjoint without a series": {[]Sample{live(5, 4, 0), backfill(11, 1, 0)}, []Sample{result(5, 4), result(11, 1)}},
+		"disjoint without a series": {
+			[]Sample{live(5, 4, 0), backfill(11, 1, 0)}, []Sample{result(5, 4), result(11, 1)},
+		},
 	} {
 		for range 2 {
 			merged := finishSamples(mergeSamples(nil, slices.Clone(test.samples)))

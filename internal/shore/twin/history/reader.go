@@ -74,9 +74,19 @@ type DeviceState struct {
 	TimeMs int64
 	// HorizonMs is the start of the oldest rollup window within retention.
 	HorizonMs int64
+	// Schemas holds at most 256 channel lists, and is only ever appended to.
 	Schemas   []*schema.Schema
 	OpenSpans []Span
 	Streams   []Stream
+	Pending   []PendingRange
+}
+
+// PendingRange holds the times of the first and the last of consecutive rows that a lane skipped and
+// has yet to backfill. No sample holds across it, however short it is.
+type PendingRange struct {
+	Schema          *schema.Schema
+	Priority        schema.Priority
+	FirstMs, LastMs int64
 }
 
 // Reader reads the selected streams of one device as of one log entry.
@@ -87,6 +97,8 @@ type Reader struct {
 	pinned     *pebble.Iterator
 	cloneMutex sync.Mutex
 	state      DeviceState
+	// definitions holds the result of listDefinitions for each stream.
+	definitions [][]definedChannel
 	// maxPending limits the samples that a scan holds back.
 	maxPending int
 }
@@ -98,7 +110,11 @@ func (a *Archive) NewReader(state DeviceState) (*Reader, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read history: %w", err)
 	}
-	return &Reader{archive: a, pinned: pinned, state: state, maxPending: maxPendingSampleCount}, nil
+	reader := &Reader{archive: a, pinned: pinned, state: state, maxPending: maxPendingSampleCount}
+	for _, stream := range state.Streams {
+		reader.definitions = append(reader.definitions, listDefinitions(state.Schemas, stream.Channel.Name))
+	}
+	return reader, nil
 }
 
 // Close releases the Reader's view of the Store.
@@ -132,7 +148,8 @@ func (r *Reader) listSpans(fromMs, toMs int64) ([]*Span, error) {
 		// While the log is applied again, the Store is ahead of the state.
 		lookahead := *value
 		id := readSpanID(&lookahead)
-		if id.Index > r.state.Index || slices.ContainsFunc(r.state.OpenSpans, func(open Span) bool { return open.id == id }) {
+		isOpen := slices.ContainsFunc(r.state.OpenSpans, func(open Span) bool { return open.id == id })
+		if id.Index > r.state.Index || isOpen {
 			return nil
 		}
 		if span := ReadSpan(value, r.state.Schemas); span.rows.overlaps(fromMs, toMs) {
@@ -142,4 +159,17 @@ func (r *Reader) listSpans(fromMs, toMs int64) ([]*Span, error) {
 	})
 	slices.SortFunc(spans, func(a, b *Span) int { return cmp.Or(compareStarts(a.rows, b.rows), a.id.compare(b.id)) })
 	return spans, err
+}
+
+// FindSavedStreams reports, for each stream, whether its lane has saved rows around a range. It decodes nothing.
+func (r *Reader) FindSavedStreams(fromMs, toMs int64) ([]bool, error) {
+	spans, err := r.listSpans(max(fromMs, r.state.HorizonMs), toMs)
+	isSaved := make([]bool, len(r.state.Streams))
+	for index, stream := range r.state.Streams {
+		isSaved[index] = slices.ContainsFunc(spans, func(span *Span) bool {
+			_, found := findColumn(span.Schema, span.Priority, stream.Channel.Name)
+			return found
+		})
+	}
+	return isSaved, err
 }

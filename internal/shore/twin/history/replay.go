@@ -66,7 +66,9 @@ func (r *replayer) seekStart(span *Span, stepCount int) (*codec.Decoder, error) 
 
 // decodeSpan passes the frames of span to decoder, and their rows to visit unless that is nil.
 // It stops decoding when visit returns false.
-func (r *replayer) decodeSpan(span *Span, decoder *codec.Decoder, visit func(*schema.Block, []protocol.RowTag) bool) error {
+func (r *replayer) decodeSpan(
+	span *Span, decoder *codec.Decoder, visit func(*schema.Block, []protocol.RowTag) bool,
+) error {
 	needsMore := true
 	decodeFrames := func(frames *wire.Reader) error {
 		for frames.Len() > 0 && needsMore {

@@ -4,15 +4,35 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
 
 	"twinsync.example/twinsync/internal/base/wire"
 )
 
-// The kinds of rollup. A live one summarizes consecutive samples that became live, which cannot
-// hold a duplicate; a window has one or more. A rebuilt one summarizes merged history, from the
-// start of a window to past its last unsummarized sample.
+// RollupLength is the length of the stored windows, which start at its multiples.
+const RollupLength = 10 * time.Minute
+
+const rollupMs = int64(RollupLength / time.Millisecond)
+
+// floorTime returns the largest multiple of lengthMs that is at most timeMs.
+func floorTime(timeMs, lengthMs int64) int64 { return timeMs - (timeMs%lengthMs+lengthMs)%lengthMs }
+
+// ceilTime returns the smallest multiple of lengthMs that is at least timeMs.
+func ceilTime(timeMs, lengthMs int64) int64 { return floorTime(timeMs+lengthMs-1, lengthMs) }
+
+// GetRollupStart returns the start of the rollup window that holds timeMs.
+func GetRollupStart(timeMs int64) int64 { return floorTime(timeMs, rollupMs) }
+
+// The kinds of rollup, in key order. A live one summarizes consecutive samples that became live,
+// which cannot hold a duplicate; a window has one or more. A rebuilt one summarizes merged history,
+// from the start of a window to past its last unsummarized sample. The unweighted kinds hold version 1
+// summaries: a live one only marks its samples for a rebuild, and a rebuilt one is ignored.
 const (
-	rollupLive = iota
+	rollupUnweightedLive = iota
+	rollupUnweightedRebuilt
+	rollupLive
 	rollupRebuilt
 )
 
@@ -31,129 +51,209 @@ func (w *Writer) WriteRollup(device, channel string, summary *Summary) {
 	*summary = Summary{}
 }
 
-// rollup is one stream's summary of one rollup window, in two parts.
+// rollup holds one stream's Summaries of one rollup window, in two parts.
 type rollup struct {
 	// head covers the times before splitMs. They need a rebuild if isStale.
-	head    Summary
+	head    []Summary
 	splitMs int64
 	isStale bool
-	// fingerprint identifies the samples that head must cover. It is the sum of a hash of each
+	// fingerprint identifies what head must cover. It is the sum of a hash of each hole and of each
 	// span with unsummarized rows, plus the count of live samples.
 	fingerprint uint64
 	// tail covers the times from splitMs, which have live samples only.
-	tail Summary
+	tail []Summary
+}
+
+// markStale makes the times before endMs need a rebuild, for a cause with fingerprint.
+func (r *rollup) markStale(endMs int64, fingerprint uint64) {
+	r.isStale = true
+	r.splitMs = max(r.splitMs, endMs)
+	r.fingerprint += fingerprint
 }
 
 // addLive includes the window's next live summary.
-func (r *rollup) addLive(summary *Summary, gapThresholdMs int64) {
-	if r.isStale && summary.firstMs < r.splitMs {
-		r.splitMs = max(r.splitMs, summary.lastMs+1)
-		r.fingerprint += summary.getCount()
-	} else {
-		r.tail.merge(summary, gapThresholdMs)
+func (r *rollup) addLive(summary *Summary) {
+	if !summary.isUnweighted && (!r.isStale || summary.firstMs >= r.splitMs) {
+		r.tail = append(r.tail, *summary)
+		return
+	}
+	r.markStale(summary.lastMs+1, summary.getCount())
+	for index := range r.tail {
+		r.markStale(r.tail[index].lastMs+1, r.tail[index].getCount())
+	}
+	r.tail = nil
+}
+
+// rollupRange holds one stream's rollups, of consecutive windows from fromMs.
+type rollupRange struct {
+	stream  int
+	fromMs  int64
+	rollups []rollup
+}
+
+func (r *rollupRange) getEndMs() int64 { return r.fromMs + int64(len(r.rollups))*rollupMs }
+
+func (r *rollupRange) getRollup(timeMs int64) *rollup { return &r.rollups[(timeMs-r.fromMs)/rollupMs] }
+
+// markStale marks the rollups that overlap rows. identity must change whenever those rows do.
+func (r *rollupRange) markStale(rows timeRange, identity []byte) {
+	digest := sha256.Sum256(identity)
+	endMs := min(rows.maxMs, r.getEndMs()-1) + 1
+	for startMs := GetRollupStart(max(rows.minMs, r.fromMs)); startMs < endMs; startMs += rollupMs {
+		r.getRollup(startMs).markStale(min(endMs, startMs+rollupMs), binary.LittleEndian.Uint64(digest[:]))
 	}
 }
 
-// readRollups returns each stream's rollups of a range whose ends are multiples of rollupMs.
-// It rebuilds stale heads from frames, and stores them for later reads.
-func (r *Reader) readRollups(ctx context.Context, fromMs, toMs int64) ([][]rollup, error) {
-	startMs := min(max(fromMs, r.state.HorizonMs), toMs)
-	spans, err := r.listSpans(startMs, toMs)
-	if err != nil {
-		return nil, err
+// readRollups passes the Summaries of each of streams to visit, in order of time. fromMs and toMs are
+// multiples of rollupMs within the extent. It rebuilds stale heads from frames, and stores them.
+func (e *extent) readRollups(
+	ctx context.Context, streams []int, fromMs, toMs int64, visit func(stream int, summary *Summary),
+) error {
+	if fromMs >= toMs {
+		return nil
 	}
-	all := make([][]rollup, len(r.state.Streams))
-	retained := make([][]rollup, len(all))
-	for stream := range all {
-		all[stream] = make([]rollup, (toMs-fromMs)/rollupMs)
-		retained[stream] = all[stream][(startMs-fromMs)/rollupMs:]
-		markStale(retained[stream], startMs, spans, r.state.Streams[stream].Channel.Name)
-		if err := r.loadRollups(retained[stream], startMs, &r.state.Streams[stream]); err != nil {
-			return nil, err
+	windowCount := int((toMs - fromMs) / rollupMs)
+	ranges := make([]rollupRange, len(streams))
+	for index, stream := range streams {
+		ranges[index] = rollupRange{stream: stream, fromMs: fromMs, rollups: make([]rollup, windowCount)}
+		e.markStale(&ranges[index])
+		if err := e.reader.loadRollups(&ranges[index]); err != nil {
+			return err
 		}
 	}
-	for first, windowCount := 0, int((toMs-startMs)/rollupMs); first < windowCount; {
-		run := findStaleRun(retained, first, windowCount)
-		if err := r.rebuildRun(ctx, retained, startMs, run, spans); err != nil {
-			return nil, err
+	for first := 0; first < windowCount; {
+		run := findStaleRun(ranges, first, windowCount)
+		if err := e.rebuildRun(ctx, run); err != nil {
+			return err
 		}
 		first = run.end + 1
 	}
-	return all, nil
+	for _, target := range ranges {
+		for _, window := range target.rollups {
+			for _, part := range [...][]Summary{window.head, window.tail} {
+				for index := range part {
+					if err := e.reader.checkDefinition(target.stream, &part[index]); err != nil {
+						return err
+					}
+					visit(target.stream, &part[index])
+				}
+			}
+		}
+	}
+	return nil
 }
 
-// markStale marks the rollups, which start at fromMs, in which channel may have unsummarized samples.
-func markStale(rollups []rollup, fromMs int64, spans []*Span, channel string) {
-	toMs := fromMs + int64(len(rollups))*rollupMs
-	for _, span := range spans {
-		if !span.unsummarized.overlaps(fromMs, toMs) {
+func (r *Reader) checkDefinition(stream int, summary *Summary) error {
+	definitions := r.definitions[stream]
+	if int(summary.schemaIndex) >= len(definitions) || definitions[summary.schemaIndex].channel == nil {
+		return fmt.Errorf("%w: a rollup of channel %q names channel list %d, which does not have it",
+			errCorrupt, r.state.Streams[stream].Channel.Name, summary.schemaIndex)
+	}
+	return nil
+}
+
+// markStale marks the rollups whose live summaries may lack samples, or may hold a sample across a hole.
+func (e *extent) markStale(target *rollupRange) {
+	name := e.reader.state.Streams[target.stream].Channel.Name
+	for _, span := range e.spans {
+		if !span.unsummarized.overlaps(target.fromMs, target.getEndMs()) {
 			continue
 		}
-		if _, found := span.findColumn(channel); !found {
-			continue
+		if _, found := findColumn(span.Schema, span.Priority, name); found {
+			target.markStale(span.unsummarized,
+				wire.AppendUint64(span.id.appendKey([]byte{mergeVersion}), span.unsummarizedCount))
 		}
-		digest := sha256.Sum256(wire.AppendUint64(span.id.appendKey([]byte{mergeVersion}), span.unsummarizedCount))
-		endMs := min(span.unsummarized.maxMs, toMs-1) + 1
-		for startMs := GetRollupStart(max(span.unsummarized.minMs, fromMs)); startMs < endMs; startMs += rollupMs {
-			target := &rollups[(startMs-fromMs)/rollupMs]
-			target.fingerprint += binary.LittleEndian.Uint64(digest[:])
-			target.isStale, target.splitMs = true, max(target.splitMs, min(endMs, startMs+rollupMs))
+	}
+	for _, missing := range e.holes[target.stream] {
+		if missing.overlaps(target.fromMs, target.getEndMs()) {
+			target.markStale(missing.timeRange, missing.append([]byte{mergeVersion, byte(missing.reason)}))
 		}
 	}
 }
 
 // loadRollups adds the live summaries, and fills stale heads from matching rebuilt ones.
-func (r *Reader) loadRollups(rollups []rollup, fromMs int64, stream *Stream) error {
-	thresholdMs := GetGapThresholdMs(stream.Channel)
+func (r *Reader) loadRollups(target *rollupRange) error {
+	stream := &r.state.Streams[target.stream]
 	// While the log is applied again, the Store also holds summaries from storedEndMs on.
-	storedEndMs, isLivePending := stream.AsOfMs+1, stream.Live.getCount() > 0
-	if isLivePending {
+	storedEndMs := stream.AsOfMs + 1
+	if stream.Live.getCount() > 0 {
 		storedEndMs = stream.Live.firstMs
 	}
-	toMs, liveStartMs := fromMs+int64(len(rollups))*rollupMs, GetRollupStart(stream.Live.lastMs)
-	addPendingLive := func(startMs int64) {
-		if isLivePending && startMs == liveStartMs && startMs >= fromMs && startMs < toMs {
-			isLivePending = false
-			rollups[(startMs-fromMs)/rollupMs].addLive(&stream.Live, thresholdMs)
-		}
-	}
+	rebuiltValues := map[*rollup][]byte{}
 	prefix := r.archive.newKey(tableRollups, r.state.Name, stream.Channel.Name)
-	keys := keyRange{lower: appendKeyTime(prefix, fromMs), upper: appendKeyTime(prefix, toMs)}
+	keys := keyRange{lower: appendKeyTime(prefix, target.fromMs), upper: appendKeyTime(prefix, target.getEndMs())}
 	err := iterate(r.openIterator, keys, func(key []byte, value *wire.Reader) error {
-		startMs, summary := readKeyTime(key[len(prefix):]), ReadSummary(value)
-		target := &rollups[(startMs-fromMs)/rollupMs]
-		if key[len(keys.lower)] == rollupRebuilt {
-			if addPendingLive(startMs); target.isStale && target.fingerprint == value.ReadUint64() {
-				target.head, target.isStale = summary, false
-			}
-		} else if summary.lastMs < storedEndMs {
-			target.addLive(&summary, thresholdMs)
+		window := target.getRollup(readKeyTime(key[len(prefix):]))
+		var summary Summary
+		switch key[len(keys.lower)] {
+		case rollupUnweightedLive:
+			summary = ReadUnweightedSummary(value)
+		case rollupLive:
+			summary = ReadSummary(value)
+		case rollupRebuilt:
+			rebuiltValues[window] = slices.Clone(value.ReadRest())
+		}
+		if summary.getCount() > 0 && summary.lastMs < storedEndMs {
+			window.addLive(&summary)
 		}
 		return nil
 	})
-	addPendingLive(liveStartMs)
+	if live := &stream.Live; live.getCount() > 0 && live.lastMs >= target.fromMs && live.lastMs < target.getEndMs() {
+		target.getRollup(live.lastMs).addLive(live)
+	}
+	for window, value := range rebuiltValues {
+		window.readHead(wire.NewReader(value))
+	}
 	return err
 }
 
-// staleRun is the windows from first, inclusive, to end, exclusive. Each has a stale rollup of
-// one of streams, and none needs samples from endMs on.
+func (r *rollup) appendHead(dst []byte) []byte {
+	dst = binary.AppendVarint(wire.AppendUint64(dst, r.fingerprint), r.splitMs)
+	for index := range r.head {
+		dst = r.head[index].Append(dst)
+	}
+	return dst
+}
+
+// readHead fills a stale head from what appendHead wrote, if that is intact and covers the same samples.
+func (r *rollup) readHead(value *wire.Reader) {
+	if !r.isStale || value.ReadUint64() != r.fingerprint || value.ReadVarint() != r.splitMs {
+		return
+	}
+	var head []Summary
+	for value.Len() > 0 && value.Err() == nil {
+		head = append(head, ReadSummary(value))
+	}
+	if value.Err() == nil {
+		r.head, r.isStale = head, false
+	}
+}
+
+// staleRun is the windows from first, inclusive, to end, exclusive. Each has a stale rollup in
+// one of ranges, and none needs samples from endMs on.
 type staleRun struct {
 	first, end int
-	streams    []int
 	endMs      int64
+	// streams holds the keys of ranges.
+	streams []int
+	ranges  map[int]*rollupRange
 }
 
 // findStaleRun returns the longest run that starts at first. It may be empty.
-func findStaleRun(rollups [][]rollup, first, windowCount int) staleRun {
-	run, isSelected := staleRun{first: first}, map[int]bool{}
+func findStaleRun(ranges []rollupRange, first, windowCount int) staleRun {
+	run := staleRun{first: first, ranges: map[int]*rollupRange{}}
 	for run.end = first; run.end < windowCount; run.end++ {
 		isStale := false
-		for stream := range rollups {
-			if candidate := &rollups[stream][run.end]; candidate.isStale {
-				isStale, run.endMs = true, max(run.endMs, candidate.splitMs)
-				if !isSelected[stream] {
-					isSelected[stream], run.streams = true, append(run.streams, stream)
-				}
+		for index := range ranges {
+			candidate := &ranges[index]
+			if !candidate.rollups[run.end].isStale {
+				continue
+			}
+			isStale = true
+			run.endMs = max(run.endMs, candidate.rollups[run.end].splitMs)
+			if run.ranges[candidate.stream] == nil {
+				run.ranges[candidate.stream] = candidate
+				run.streams = append(run.streams, candidate.stream)
 			}
 		}
 		if !isStale {
@@ -163,16 +263,25 @@ func findStaleRun(rollups [][]rollup, first, windowCount int) staleRun {
 	return run
 }
 
-// rebuildRun fills and stores the stale heads of run with one scan. rollups start at fromMs.
-func (r *Reader) rebuildRun(ctx context.Context, rollups [][]rollup, fromMs int64, run staleRun, spans []*Span) error {
+// rebuildRun fills and stores the stale heads of run with one scan.
+func (e *extent) rebuildRun(ctx context.Context, run staleRun) error {
 	if len(run.streams) == 0 {
 		return nil
 	}
-	err := r.scanRange(ctx, spans, run.streams, fromMs+int64(run.first)*rollupMs, run.endMs, func(stream int, samples []Sample) error {
-		thresholdMs := GetGapThresholdMs(r.state.Streams[stream].Channel)
+	r, fromMs := e.reader, run.ranges[run.streams[0]].fromMs
+	summarizers := make([]*summarizer, len(e.holes))
+	for _, stream := range run.streams {
+		summarizers[stream] = e.newSummarizer(stream, rollupMs, func(summary *Summary) {
+			window := run.ranges[stream].getRollup(summary.firstMs)
+			window.head = append(window.head, *summary)
+		})
+	}
+	startMs := fromMs + int64(run.first)*rollupMs
+	err := r.scanRange(ctx, e.spans, run.streams, startMs, run.endMs, func(stream int, samples []Sample) error {
+		target := run.ranges[stream]
 		for _, sample := range samples {
-			if target := &rollups[stream][(sample.TimeMs-fromMs)/rollupMs]; target.isStale && sample.TimeMs < target.splitMs {
-				target.head.Add(sample, thresholdMs)
+			if window := target.getRollup(sample.TimeMs); window.isStale && sample.TimeMs < window.splitMs {
+				summarizers[stream].addSample(sample)
 			}
 		}
 		return nil
@@ -182,10 +291,12 @@ func (r *Reader) rebuildRun(ctx context.Context, rollups [][]rollup, fromMs int6
 	}
 	writer := r.archive.NewWriter()
 	for _, stream := range run.streams {
+		summarizers[stream].flush()
+		name := r.state.Streams[stream].Channel.Name
 		for index := run.first; index < run.end; index++ {
-			if target := &rollups[stream][index]; target.isStale {
-				key := r.archive.getRollupKey(r.state.Name, r.state.Streams[stream].Channel.Name, fromMs+int64(index)*rollupMs, rollupRebuilt)
-				writer.setValue(key, wire.AppendUint64(target.head.Append(nil), target.fingerprint))
+			if window := &run.ranges[stream].rollups[index]; window.isStale {
+				key := r.archive.getRollupKey(r.state.Name, name, fromMs+int64(index)*rollupMs, rollupRebuilt)
+				writer.setValue(key, window.appendHead(nil))
 			}
 		}
 	}

@@ -43,15 +43,23 @@ type scan struct {
 type selection struct {
 	span *Span
 	// columns[i] is the lane index of the scan's stream at indexes[i].
+	// schemaIndexes[i] is the Sample.schemaIndex of that stream's samples in the span.
 	columns, indexes []int
+	schemaIndexes    []uint8
 	samples          [][]Sample
 }
 
 // scanRange emits the samples of streams in a range. spans is ordered as by listSpans.
-func (r *Reader) scanRange(ctx context.Context, spans []*Span, streams []int, fromMs, toMs int64, emit func(int, []Sample) error) error {
+func (r *Reader) scanRange(
+	ctx context.Context, spans []*Span, streams []int, fromMs, toMs int64, emit func(int, []Sample) error,
+) error {
 	state := scan{
-		reader: r, streams: streams, emit: emit, maxPending: r.maxPending,
-		pending: make([][]Sample, len(streams)), emittedEnds: slices.Repeat([]position{{timeMs: fromMs}}, len(streams)),
+		reader:      r,
+		streams:     streams,
+		emit:        emit,
+		maxPending:  r.maxPending,
+		pending:     make([][]Sample, len(streams)),
+		emittedEnds: slices.Repeat([]position{{timeMs: fromMs}}, len(streams)),
 	}
 	for state.start = (position{timeMs: fromMs}); state.start.timeMs < toMs; state.start = state.end {
 		state.end = position{timeMs: toMs}
@@ -92,15 +100,19 @@ func (s *scan) runPass(ctx context.Context, spans []*Span) error {
 
 // selectGroup takes the next spans to decode from the front of spans.
 func (s *scan) selectGroup(spans []*Span) (group []*selection, rest []*Span) {
-	sampleCount := 0
-	for ; len(spans) > 0 && len(group) < s.reader.archive.limiter.getGroupSize() && sampleCount < maxGroupSampleCount; spans = spans[1:] {
+	sampleCount, groupSize := 0, s.reader.archive.limiter.getGroupSize()
+	for ; len(spans) > 0 && len(group) < groupSize && sampleCount < maxGroupSampleCount; spans = spans[1:] {
 		if !spans[0].rows.overlaps(s.start.timeMs, s.end.timeMs+1) {
 			continue
 		}
 		selected := &selection{span: spans[0]}
+		schemaIndex := slices.Index(s.reader.state.Schemas, selected.span.Schema)
 		for index, stream := range s.streams {
-			if column, found := selected.span.findColumn(s.reader.state.Streams[stream].Channel.Name); found {
+			name := s.reader.state.Streams[stream].Channel.Name
+			if column, found := findColumn(selected.span.Schema, selected.span.Priority, name); found {
 				selected.columns, selected.indexes = append(selected.columns, column), append(selected.indexes, index)
+				selected.schemaIndexes = append(selected.schemaIndexes,
+					s.reader.definitions[stream][schemaIndex].schemaIndex)
 			}
 		}
 		if len(selected.columns) > 0 {
@@ -170,16 +182,23 @@ func (s *selection) collectRows(rows *schema.Block, tags []protocol.RowTag, star
 		if timeMs > end.timeMs && !s.span.isUnordered {
 			return false
 		}
-		sample := Sample{TimeMs: timeMs, isBackfill: s.span.IsBackfill, origin: s.span.Series}
+		sample := Sample{TimeMs: timeMs, origin: s.span.Series}
+		if s.span.IsBackfill {
+			sample.source = sourceBackfill
+		}
 		if len(tags) > 0 && tags[0].Row == uint64(row) {
-			sample.isTagged, sample.origin, tags = true, sample.origin+uint32(tags[0].Index), tags[1:]
+			sample.source |= sourceTagged
+			sample.origin += uint32(tags[0].Index)
+			tags = tags[1:]
 		}
 		if at := sample.getPosition(); at.isBefore(start) || !at.isBefore(end) {
 			continue
 		}
 		for index, column := range s.columns {
 			if cell := row*rows.Width + column; rows.Qualities[cell] != schema.Absent {
-				sample.Value, sample.Bound, sample.Quality, sample.Kind = rows.Values[cell], rows.Bounds[cell], rows.Qualities[cell], channels[column].Kind
+				sample.Value, sample.Bound = rows.Values[cell], rows.Bounds[cell]
+				sample.Quality = rows.Qualities[cell]
+				sample.Kind, sample.schemaIndex = channels[column].Kind, s.schemaIndexes[index]
 				s.samples[index] = append(s.samples[index], sample)
 			}
 		}

@@ -57,6 +57,11 @@ func (r *timeRange) include(timeMs int64) {
 
 func (r timeRange) overlaps(fromMs, toMs int64) bool { return r.minMs < toMs && r.maxMs >= fromMs }
 
+// limit returns the range within ±maxTimeMs, where time arithmetic cannot overflow.
+func (r timeRange) limit() timeRange {
+	return timeRange{minMs: min(max(r.minMs, -maxTimeMs), maxTimeMs), maxMs: min(max(r.maxMs, -maxTimeMs), maxTimeMs)}
+}
+
 func compareStarts(a, b timeRange) int { return cmp.Compare(a.minMs, b.minMs) }
 
 func (r timeRange) append(dst []byte) []byte {
@@ -98,19 +103,21 @@ func (s *Span) PrefetchTail() { prefetch.LoadSlice(s.tail[len(s.tail):]) }
 
 // NewSpan returns the first span of the segment with identity.
 func NewSpan(id SpanID, identity uint64, channels *schema.Schema, priority schema.Priority) Span {
-	return Span{id: id, Schema: channels, Priority: priority, identity: identity, rows: emptyRange, unsummarized: emptyRange}
+	return Span{
+		id: id, Schema: channels, Priority: priority, identity: identity, rows: emptyRange, unsummarized: emptyRange,
+	}
 }
 
 // GetChannels returns the channels of the span's lane.
 func (s *Span) GetChannels() []schema.Channel { return s.Schema.Lanes[s.Priority].Channels }
 
-// findColumn returns the lane index of the channel called name.
-func (s *Span) findColumn(name string) (int, bool) {
-	index, found := s.Schema.FindChannel(name)
-	if !found || s.Schema.Channels[index].Priority != s.Priority {
+// findColumn returns the index of the channel called name in one lane of channels.
+func findColumn(channels *schema.Schema, priority schema.Priority, name string) (int, bool) {
+	index, found := channels.FindChannel(name)
+	if !found || channels.Channels[index].Priority != priority {
 		return 0, false
 	}
-	return s.Schema.LaneIndexes[index], true
+	return channels.LaneIndexes[index], true
 }
 
 // SplitPayload returns the row tags and the codec's frame in a payload of the span's segment.
@@ -177,11 +184,14 @@ func ReadSpan(reader *wire.Reader, schemas []*schema.Schema) Span {
 	hash := schema.ReadHash(reader)
 	span.Priority = schema.Priority(reader.ReadUvarintMax(schema.PriorityCount - 1))
 	flags := reader.ReadUvarintMax(flagBackfill | flagSeries)
-	if span.IsBackfill = flags&flagBackfill != 0; flags&flagSeries != 0 {
+	span.IsBackfill = flags&flagBackfill != 0
+	if flags&flagSeries != 0 {
 		span.Series = reader.ReadUint32()
 	}
-	span.identity, span.hasCheckpoint, span.isUnordered = reader.ReadUint64(), reader.ReadBool(), reader.ReadBool()
-	span.rowCount, span.chunkCount, span.rows = reader.ReadUvarint(), reader.ReadUvarint(), readTimeRange(reader)
+	span.identity = reader.ReadUint64()
+	span.hasCheckpoint, span.isUnordered = reader.ReadBool(), reader.ReadBool()
+	span.rowCount, span.chunkCount = reader.ReadUvarint(), reader.ReadUvarint()
+	span.rows = readTimeRange(reader)
 	span.unsummarized, span.unsummarizedCount = readTimeRange(reader), reader.ReadUvarint()
 	span.tail = bytes.Clone(reader.ReadBytes())
 	index := slices.IndexFunc(schemas, func(candidate *schema.Schema) bool { return candidate.Hash == hash })
@@ -205,7 +215,8 @@ func (w *Writer) AppendFrame(span *Span, payload []byte, times []int64) {
 		span.rows.include(timeMs)
 	}
 	span.rowCount += uint64(max(len(times), 1))
-	if span.tail = wire.AppendBytes(span.tail, payload); len(span.tail) >= chunkSize {
+	span.tail = wire.AppendBytes(span.tail, payload)
+	if len(span.tail) >= chunkSize {
 		w.writeChunk(span)
 	}
 }
@@ -232,7 +243,8 @@ func (w *Writer) CloseSpan(device string, span *Span, uptimeMs int64) {
 // frames of previous.
 func (w *Writer) ContinueSpan(id SpanID, previous *Span, decoder *codec.Decoder) Span {
 	span := NewSpan(id, previous.identity, previous.Schema, previous.Priority)
-	span.IsBackfill, span.Series, span.hasCheckpoint = previous.IsBackfill, previous.Series, true
+	span.IsBackfill, span.Series = previous.IsBackfill, previous.Series
+	span.hasCheckpoint = true
 	w.writeCheckpoint(id, previous, decoder.AppendState(nil))
 	return span
 }

@@ -3,62 +3,46 @@ package history
 import (
 	"encoding/binary"
 	"math"
-	"time"
 
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/schema"
 )
 
-// RollupLength is the length of the stored windows, which start at its multiples.
-const RollupLength = 10 * time.Minute
-
-const (
-	rollupMs = int64(RollupLength / time.Millisecond)
-	// sumScale keeps a sum of finite numbers finite. Scaling by it is exact unless it underflows.
-	sumScale = 0x1p-48
-	// unitRoundoff is the largest relative error of one rounding.
-	unitRoundoff = 0x1p-53
-	// underflowError exceeds what scaling and division can lose near zero.
-	underflowError = 0x1p-1020
-)
-
-// floorTime returns the largest multiple of lengthMs that is at most timeMs.
-func floorTime(timeMs, lengthMs int64) int64 { return timeMs - (timeMs%lengthMs+lengthMs)%lengthMs }
-
-// GetRollupStart returns the start of the rollup window that holds timeMs.
-func GetRollupStart(timeMs int64) int64 { return floorTime(timeMs, rollupMs) }
-
-// GetGapThresholdMs returns the longest time between two samples of channel that is not a gap.
-func GetGapThresholdMs(channel *schema.Channel) int64 {
-	if channel.Interval > 0 {
-		return max(channel.Interval.Milliseconds()/2*3, channel.Interval.Milliseconds()+sampleJitterMs)
-	}
-	limits := schema.DefaultLagLimits()
-	return max(limits[schema.High], limits[channel.Priority]/2).Milliseconds()
-}
-
-// Summary accumulates one channel's samples, which must ascend in time. The zero value is empty.
+// Summary accumulates consecutive samples of one stream that have one Definition and no hole
+// between them. How long the last one holds depends on what follows, so it is kept apart. The zero
+// value is empty.
 type Summary struct {
 	goodCount, badCount uint64
 	firstMs, lastMs     int64
 	// gapMs is the length of the gaps between firstMs and lastMs.
-	gapMs int64
-	// sum and boundSum are scaled by sumScale.
-	sum, boundSum              float64
-	minimum, maximum, maxBound float64
+	gapMs    int64
+	maxBound float64
+	// held weights the good samples before lastMs by the milliseconds for which they hold.
+	held weightedValues
+	// last has the good samples at lastMs, each with weight 1.
+	last        weightedValues
+	schemaIndex uint8
+	// isUnweighted means that some samples came from a version 1 summary, so that only the counts
+	// and the times are valid, and the rollup must be rebuilt.
+	isUnweighted bool
 }
 
 func (s *Summary) getCount() uint64 { return s.goodCount + s.badCount }
 
-// EndsBefore reports whether s has samples, and all are before timeMs.
-func (s *Summary) EndsBefore(timeMs int64) bool { return s.lastMs < timeMs && s.getCount() > 0 }
+// CanAdd reports whether a sample with definition, in the window that starts at startMs, belongs in s.
+func (s *Summary) CanAdd(startMs int64, definition *Definition) bool {
+	return s.lastMs >= startMs && s.schemaIndex == definition.schemaIndex || s.getCount() == 0
+}
 
-// Add includes sample, which is not before any earlier one.
-func (s *Summary) Add(sample Sample, gapThresholdMs int64) {
+// Add includes sample, which is not before any earlier one. Samples with one time share their hold equally.
+func (s *Summary) Add(sample Sample, definition *Definition) {
 	if s.getCount() == 0 {
-		s.firstMs = sample.TimeMs
-	} else if distance := sample.TimeMs - s.lastMs; distance > gapThresholdMs {
-		s.gapMs += distance
+		s.firstMs, s.schemaIndex = sample.TimeMs, definition.schemaIndex
+	} else if sample.TimeMs > s.lastMs {
+		holdMs, gapMs := definition.splitDistance(sample.TimeMs - s.lastMs)
+		s.gapMs += gapMs
+		s.held.add(&s.last, float64(holdMs), definition.period)
+		s.last = weightedValues{}
 	}
 	s.lastMs = sample.TimeMs
 	if sample.Quality != schema.Good {
@@ -66,114 +50,93 @@ func (s *Summary) Add(sample Sample, gapThresholdMs int64) {
 		return
 	}
 	number, bound := sample.Value.Float(), sample.Bound
-	if sample.Kind != schema.Float {
-		number, bound = convertInteger(sample.Value, sample.Kind)
-	}
-	// Comparisons are several times cheaper than min and max, which also order NaN and -0.
-	if number < s.minimum || s.goodCount == 0 {
-		s.minimum = number
-	}
-	if number > s.maximum || s.goodCount == 0 {
-		s.maximum = number
+	if definition.kind != schema.Float {
+		number, bound = convertInteger(sample.Value, definition.kind)
 	}
 	if bound > s.maxBound {
 		s.maxBound = bound
 	}
 	s.goodCount++
-	// The conversions forbid fused operations, so every CPU computes the same sums.
-	s.sum += float64(number * sumScale)
-	s.boundSum += float64(bound * sumScale)
+	if s.last.weight == 0 {
+		s.last = newWeightedValue(number, bound, definition.period)
+		return
+	}
+	s.last.add(new(newWeightedValue(number, bound, definition.period)), 1, definition.period)
 }
 
 // convertInteger returns the float64 nearest to an integer, and a bound of their difference.
 func convertInteger(value schema.Value, kind schema.Kind) (number, bound float64) {
-	number = float64(uint64(value))
-	if kind == schema.Int {
-		number = float64(int64(value))
-	}
+	number = value.ToFloat(kind)
 	if magnitude := math.Abs(number); magnitude >= 1/unitRoundoff {
 		bound = magnitude * unitRoundoff
 	}
 	return number, bound
 }
 
-// merge includes later, whose samples follow those of s.
-func (s *Summary) merge(later *Summary, gapThresholdMs int64) {
-	if later.getCount() == 0 {
-		return
-	}
-	if s.getCount() == 0 {
-		*s = *later
-		return
-	}
-	if distance := later.firstMs - s.lastMs; distance > gapThresholdMs {
-		s.gapMs += distance
-	}
-	if s.goodCount == 0 {
-		s.minimum, s.maximum = later.minimum, later.maximum
-	} else if later.goodCount > 0 {
-		s.minimum, s.maximum = min(s.minimum, later.minimum), max(s.maximum, later.maximum)
-	}
-	s.goodCount += later.goodCount
-	s.badCount += later.badCount
-	s.gapMs += later.gapMs
-	s.sum += later.sum
-	s.boundSum += later.boundSum
-	s.lastMs, s.maxBound = later.lastMs, max(s.maxBound, later.maxBound)
-}
-
-// getWindow returns the statistics of a window that holds exactly the samples of s. previousMs and
-// nextMs are the times of the samples around it.
-func (s *Summary) getWindow(fromMs, toMs, previousMs, nextMs, gapThresholdMs int64) Window {
-	window := Window{FromMs: fromMs, ToMs: toMs, GoodCount: s.goodCount, BadCount: s.badCount}
-	if s.getCount() == 0 {
-		return window
-	}
-	gapMs := s.gapMs
-	if s.firstMs-previousMs > gapThresholdMs {
-		gapMs += s.firstMs - fromMs
-	}
-	if nextMs-s.lastMs > gapThresholdMs {
-		gapMs += toMs - 1 - s.lastMs
-	}
-	window.Completeness = 1 - float64(gapMs)/float64(toMs-fromMs)
-	if s.goodCount > 0 {
-		// No reading is further than maxBound from its value, so neither is an extreme.
-		window.Minimum, window.Maximum = Estimate{s.minimum, s.maxBound}, Estimate{s.maximum, s.maxBound}
-		window.Mean = s.getMean()
-	}
-	return window
-}
-
-// getMean bounds the error by the mean of the samples' bounds plus the rounding error: a sum of
-// n terms in any order is off by less than 2*n*unitRoundoff times the sum of their magnitudes.
-func (s *Summary) getMean() Estimate {
-	if s.minimum == s.maximum && s.maxBound == 0 {
-		return Estimate{Value: s.minimum}
-	}
-	count := float64(s.goodCount)
-	relativeError := 2 * (count + 4) * unitRoundoff
-	meanBound := s.boundSum / count / sumScale
-	roundingError := relativeError*max(-s.minimum, s.maximum) + relativeError*meanBound + underflowError
-	return Estimate{Value: min(max(s.sum/count/sumScale, s.minimum), s.maximum), Bound: meanBound + roundingError}
-}
-
 // Append appends the encoding that ReadSummary reads.
 func (s *Summary) Append(dst []byte) []byte {
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, s.goodCount), s.badCount)
 	dst = binary.AppendVarint(binary.AppendVarint(binary.AppendVarint(dst, s.firstMs), s.lastMs), s.gapMs)
-	for _, number := range [...]float64{s.sum, s.boundSum, s.minimum, s.maximum, s.maxBound} {
-		dst = wire.AppendFloat64(dst, number)
+	dst = wire.AppendBool(append(wire.AppendFloat64(dst, s.maxBound), s.schemaIndex), s.isUnweighted)
+	return s.last.append(s.held.append(dst))
+}
+
+// readSummaryStart reads the fields with which both versions begin.
+func readSummaryStart(reader *wire.Reader) Summary {
+	return Summary{
+		goodCount: reader.ReadUvarint(), badCount: reader.ReadUvarint(),
+		firstMs: reader.ReadVarint(), lastMs: reader.ReadVarint(), gapMs: reader.ReadVarint(),
 	}
-	return dst
 }
 
 // ReadSummary reads what Append wrote.
 func ReadSummary(reader *wire.Reader) Summary {
-	return Summary{
-		goodCount: reader.ReadUvarint(), badCount: reader.ReadUvarint(),
-		firstMs: reader.ReadVarint(), lastMs: reader.ReadVarint(), gapMs: reader.ReadVarint(),
-		sum: reader.ReadFloat64(), boundSum: reader.ReadFloat64(),
-		minimum: reader.ReadFloat64(), maximum: reader.ReadFloat64(), maxBound: reader.ReadFloat64(),
+	summary := readSummaryStart(reader)
+	summary.maxBound = reader.ReadFloat64()
+	summary.schemaIndex = reader.ReadUint8()
+	summary.isUnweighted = reader.ReadBool()
+	summary.held.read(reader)
+	summary.last.read(reader)
+	return summary
+}
+
+// ReadUnweightedSummary reads a version 1 summary. Its statistics are skipped, because they weight
+// all samples equally and can mix units.
+func ReadUnweightedSummary(reader *wire.Reader) Summary {
+	const statisticsSize = 5 * 8
+	summary := readSummaryStart(reader)
+	reader.ReadRaw(statisticsSize)
+	summary.isUnweighted = summary.getCount() > 0
+	return summary
+}
+
+// summarizer divides one stream's samples into Summaries, each within one window of lengthMs.
+type summarizer struct {
+	definitions []definedChannel
+	lengthMs    int64
+	coverage    coverage
+	current     Summary
+	// endMs is the end of the window of current.
+	endMs int64
+	emit  func(*Summary)
+}
+
+func (s *summarizer) addSample(sample Sample) {
+	definition := &s.definitions[sample.schemaIndex]
+	if s.current.getCount() > 0 && (sample.TimeMs >= s.endMs || sample.schemaIndex != s.current.schemaIndex ||
+		s.coverage.measure(sample.TimeMs).isInterrupted) {
+		s.flush()
+	}
+	if s.current.getCount() == 0 {
+		s.endMs = floorTime(sample.TimeMs, s.lengthMs) + s.lengthMs
+	}
+	s.current.Add(sample, &definition.Definition)
+	s.coverage.advance(sample.TimeMs, definition)
+}
+
+func (s *summarizer) flush() {
+	if s.current.getCount() > 0 {
+		s.emit(&s.current)
+		s.current = Summary{}
 	}
 }

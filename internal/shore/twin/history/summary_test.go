@@ -4,9 +4,11 @@ import (
 	"math"
 	"math/big"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
+	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/schema"
 )
 
@@ -17,23 +19,29 @@ func TestMeanBoundIsRigorous(t *testing.T) {
 		rapid.SampledFrom([]float64{0, 0.1, math.MaxFloat64, math.SmallestNonzeroFloat64}),
 	)
 	bounds := rapid.SampledFrom([]float64{0, 0, 1e-310, 0.1})
+	definition := NewDefinition(&schema.Channel{Interval: time.Hour}, 0)
 	rapid.Check(t, func(t *rapid.T) {
+		var totals windowTotals
+		var summary Summary
+		var timeMs int64
+		trueSum := new(big.Rat)
 		values := rapid.SliceOfN(numbers, 1, 50).Draw(t, "values")
-		splitIndex := rapid.IntRange(0, len(values)).Draw(t, "splitIndex")
-		var first, second Summary
-		trueMean := new(big.Rat)
 		for index, value := range values {
-			sample := Sample{TimeMs: int64(index), Value: schema.FloatValue(value), Bound: bounds.Draw(t, "bound"), Quality: schema.Good}
-			if index < splitIndex {
-				first.Add(sample, 1)
-			} else {
-				second.Add(sample, 1)
+			bound, holdMs := bounds.Draw(t, "bound"), rapid.Int64Range(1, 3600_000).Draw(t, "holdMs")
+			sample := Sample{TimeMs: timeMs, Value: schema.FloatValue(value), Bound: bound, Quality: schema.Good}
+			summary.Add(sample, &definition)
+			reading := new(big.Rat).Add(new(big.Rat).SetFloat64(value), new(big.Rat).SetFloat64(bound))
+			trueSum.Add(trueSum, reading.Mul(reading, big.NewRat(holdMs, 1)))
+			timeMs += holdMs
+			if index == len(values)-1 || rapid.Bool().Draw(t, "endsSummary") {
+				stored := ReadSummary(wire.NewReader(summary.Append(nil)))
+				totals.addSamples(&stored, 0)
+				totals.addHold(&stored, &stored.last, float64(holdMs), 0)
+				summary = Summary{}
 			}
-			trueMean.Add(trueMean, new(big.Rat).SetFloat64(value)).Add(trueMean, new(big.Rat).SetFloat64(sample.Bound))
 		}
-		first.merge(&second, 1)
-		mean := first.getWindow(0, int64(len(values)), -1, int64(len(values)), 1).Mean
-		deviation := trueMean.Quo(trueMean, big.NewRat(int64(len(values)), 1))
+		mean := totals.getWindow(0, timeMs, 0).Mean
+		deviation := trueSum.Quo(trueSum, big.NewRat(timeMs, 1))
 		deviation.Abs(deviation.Sub(deviation, new(big.Rat).SetFloat64(mean.Value)))
 		if math.IsInf(mean.Bound, 0) || deviation.Cmp(new(big.Rat).SetFloat64(mean.Bound)) > 0 {
 			t.Fatalf("mean is %+v, but its deviation is %v", mean, deviation.FloatString(30))

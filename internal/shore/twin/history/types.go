@@ -1,5 +1,5 @@
 // Package history stores a site's frames with decoder checkpoints, and reads them back as
-// samples, gaps and window statistics. docs/storage.md describes the formats.
+// samples, gaps and window statistics. docs/format/storage.md has the formats.
 package history
 
 import "twinsync.example/twinsync/internal/schema"
@@ -19,11 +19,25 @@ type Sample struct {
 	Quality schema.Quality
 	// Kind interprets Value. It can change within a stream, with the device's channel list.
 	Kind schema.Kind
+	// schemaIndex selects the sample's element of Reader.definitions.
+	schemaIndex uint8
 	// The rest is set only while a scan merges the sample. origin is the segment's series, plus the
-	// spool index of a row that isTagged.
-	isBackfill, isTagged bool
-	origin               uint32
+	// spool index of a row that is tagged.
+	source sampleSource
+	origin uint32
 }
+
+// sampleSource holds flags in one byte, so that a Sample takes 32 bytes.
+type sampleSource uint8
+
+const (
+	sourceBackfill sampleSource = 1 << iota
+	sourceTagged
+)
+
+func (s *Sample) isBackfill() bool { return s.source&sourceBackfill != 0 }
+
+func (s *Sample) isTagged() bool { return s.source&sourceTagged != 0 }
 
 // GapReason states why a time range has no samples.
 type GapReason uint8
@@ -35,11 +49,15 @@ const (
 	GapLost
 	// GapBeyondRetention means that the range is older than the retention window.
 	GapBeyondRetention
+	// GapPending means that the device has rows of the range that it has not sent yet.
+	GapPending
 )
 
-func (r GapReason) String() string { return [...]string{"no_data", "lost", "beyond_retention"}[r] }
+func (r GapReason) String() string {
+	return [...]string{"no_data", "lost", "beyond_retention", "pending"}[r]
+}
 
-// Gap is a range without samples from FromMs, inclusive, to ToMs, exclusive.
+// Gap is a range in which no sample holds, from FromMs, inclusive, to ToMs, exclusive.
 type Gap struct {
 	FromMs, ToMs int64
 	Reason       GapReason
@@ -51,8 +69,10 @@ type Gap struct {
 type Page struct {
 	// Channel is an index into Query.Channels.
 	Channel int
-	Samples []Sample
-	Gaps    []Gap
+	// Definition has the unit and the kind that Samples were written with.
+	Definition *schema.Channel
+	Samples    []Sample
+	Gaps       []Gap
 }
 
 // Estimate is a number whose true value lies within Bound of Value.
@@ -60,13 +80,39 @@ type Estimate struct {
 	Value, Bound float64
 }
 
+// MeanStatus states how a Window's mean was computed, or why it has none.
+type MeanStatus uint8
+
+const (
+	// MeanNoValue means that no good sample holds in the window.
+	MeanNoValue MeanStatus = iota
+	// MeanLinear means that the bound holds under plain subtraction.
+	MeanLinear
+	// MeanCircular means that the values were unwrapped, so the bound holds modulo the period.
+	MeanCircular
+	// MeanDispersed means that the values fit in no half circle, so they have no mean.
+	MeanDispersed
+)
+
 // Window holds the statistics of one channel from FromMs, inclusive, to ToMs, exclusive.
 type Window struct {
 	FromMs, ToMs int64
-	// GoodCount counts the samples with a number and BadCount all others.
+	// GoodCount counts the window's samples with a number and BadCount all others.
 	GoodCount, BadCount uint64
-	// Mean, Minimum and Maximum cover the good samples. They are zero if GoodCount is 0.
-	Mean, Minimum, Maximum Estimate
-	// Completeness is the share of the window, from 0 to 1, that is not in a gap.
+	// Minimum and Maximum cover the window's good samples. They are zero if GoodCount is 0.
+	Minimum, Maximum Estimate
+	// Mean weights each good sample by how long it holds in the window, so it includes one from
+	// before FromMs that still holds.
+	Mean       Estimate
+	MeanStatus MeanStatus
+	// Completeness is the share of the window, from 0 to 1, that has passed and is not in a gap.
 	Completeness float64
+}
+
+// WindowSeries holds the windows of those samples of a channel that have one unit, kind and period.
+type WindowSeries struct {
+	// Channel is an index into Query.Channels.
+	Channel    int
+	Definition *schema.Channel
+	Windows    []Window
 }

@@ -1,0 +1,61 @@
+package check
+
+import (
+	"math/big"
+
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// defaultIntervalMs is how long a reading holds before a gap if its channel declares no interval.
+const defaultIntervalMs = 250
+
+// CheckWindow checks the statistics of a window of history: the extremes of its good readings, and
+// their mean by time. truth describes the window's device.
+func (c *Checker) CheckWindow(window Member, truth *Truth, statistics Statistics) {
+	subject := "a window of " + c.formatStream(window.Stream)
+	var actual exactStatistics
+	truth.addReadings(&actual, window, toRational)
+	if c.checkExtremes(subject, &actual, &actual, statistics) && statistics.Mean != nil {
+		mean := truth.computeMean(window, statistics.newUnwrapper(c.getChannel(window.Stream)))
+		c.checkEstimate(subject, "mean", statistics.Mean, mean, mean)
+	}
+}
+
+// getHoldMs returns how long a reading holds if the next one follows after distanceMs.
+func getHoldMs(channel *schema.Channel, distanceMs int64) int64 {
+	if channel.Interval > 0 {
+		return min(distanceMs, channel.Interval.Milliseconds())
+	}
+	limits := schema.DefaultLagLimits()
+	if distanceMs > max(limits[schema.High], limits[channel.Priority]/2).Milliseconds() {
+		return defaultIntervalMs
+	}
+	return distanceMs
+}
+
+// computeMean weights each good reading by how long it holds in window. Readings with one time share that.
+func (t *Truth) computeMean(window Member, unwrap func(float64) *big.Rat) *big.Rat {
+	channel := &t.Channels[window.Channel]
+	marginMs := channel.StaleAfter(schema.DefaultLagLimits()).Milliseconds()
+	var sum, weight big.Rat
+	var group exactStatistics
+	groupMs := window.FromMs - marginMs
+	endGroup := func(nextMs int64) {
+		holdMs := min(groupMs+getHoldMs(channel, nextMs-groupMs), window.ToMs+1) - max(groupMs, window.FromMs)
+		if group.count > 0 && holdMs > 0 {
+			weight.Add(&weight, big.NewRat(holdMs, 1))
+			sum.Add(&sum, new(big.Rat).Mul(group.getMean(), big.NewRat(holdMs, 1)))
+		}
+		group, groupMs = exactStatistics{}, nextMs
+	}
+	for written := range t.listReadings(window.Channel, groupMs, window.ToMs+marginMs) {
+		if written.timeMs > groupMs {
+			endGroup(written.timeMs)
+		}
+		if written.quality == schema.Good {
+			group.add(unwrap(written.value.Float()))
+		}
+	}
+	endGroup(window.ToMs + 2*marginMs + 1)
+	return sum.Quo(&sum, &weight)
+}

@@ -1,0 +1,139 @@
+package history
+
+import (
+	"slices"
+
+	"twinsync.example/twinsync/internal/base/wire"
+)
+
+// hole is a range in which readings are known to be missing, for GapLost or GapPending.
+type hole struct {
+	timeRange
+	reason GapReason
+}
+
+// interrupts reports whether h takes readings from between consecutive samples at lastMs and nextMs.
+// A lost range is reported for a whole device, so a sample inside it shows that its lane was saved.
+func (h *hole) interrupts(lastMs, nextMs, gapThresholdMs int64) bool {
+	if !h.overlaps(lastMs+1, nextMs) || nextMs-lastMs <= 1 {
+		return false
+	}
+	return h.reason == GapPending || h.minMs > lastMs && (h.maxMs < nextMs || nextMs-lastMs > gapThresholdMs)
+}
+
+// WriteLostRange records that the device's spool dropped readings from fromMs to toMs, inclusive.
+func (w *Writer) WriteLostRange(device string, fromMs, toMs int64) {
+	key := appendKeyTime(appendKeyTime(w.archive.newKey(tableLostRanges, device), toMs), fromMs)
+	w.setValue(key, timeRange{minMs: fromMs, maxMs: toMs}.append(nil))
+}
+
+// listHoles returns, for each stream, the holes that overlap a range, ordered by start.
+func (r *Reader) listHoles(fromMs, toMs int64) ([][]hole, error) {
+	var lost []hole
+	keys := getRangeFrom(r.archive.newKey(tableLostRanges, r.state.Name), fromMs)
+	err := iterate(r.openIterator, keys, func(_ []byte, value *wire.Reader) error {
+		if stored := readTimeRange(value); stored.overlaps(fromMs, toMs) {
+			lost = append(lost, hole{stored.limit(), GapLost})
+		}
+		return nil
+	})
+	compare := func(a, b hole) int { return compareStarts(a.timeRange, b.timeRange) }
+	slices.SortStableFunc(lost, compare)
+	holes := make([][]hole, len(r.state.Streams))
+	for stream := range holes {
+		holes[stream] = slices.Clip(lost)
+		for _, pending := range r.state.Pending {
+			rows := timeRange{minMs: pending.FirstMs, maxMs: pending.LastMs}
+			_, isInLane := findColumn(pending.Schema, pending.Priority, r.state.Streams[stream].Channel.Name)
+			if isInLane && rows.overlaps(fromMs, toMs) {
+				holes[stream] = append(holes[stream], hole{rows.limit(), GapPending})
+			}
+		}
+		if len(holes[stream]) > len(lost) {
+			slices.SortStableFunc(holes[stream], compare)
+		}
+	}
+	return holes, err
+}
+
+// coverage follows one stream's samples in time, and decides how long each holds and where gaps
+// are. Gaps, completeness and the weights of means all come from it.
+type coverage struct {
+	// lastMs is the time of the last sample, and definition is that sample's. Until hasSample is
+	// true, lastMs is just before the first time that is read.
+	lastMs     int64
+	definition *definedChannel
+	hasSample  bool
+	// waiting holds the holes that measure has not reached, and active those that it has not passed.
+	waiting, active []hole
+}
+
+// stretch divides the time from coverage.lastMs to endMs. The last sample holds until holdEndMs,
+// and the time from gapStartMs is a gap.
+type stretch struct {
+	holdEndMs, gapStartMs, endMs int64
+	// isInterrupted means that a hole caused or lengthened the gap.
+	isInterrupted bool
+}
+
+// advance moves past a sample, or past the last sample of a Summary.
+func (c *coverage) advance(timeMs int64, definition *definedChannel) {
+	c.lastMs, c.definition = timeMs, definition
+	c.hasSample = true
+}
+
+// measure returns the stretch up to the next sample, at nextMs. nextMs must not decrease between calls.
+func (c *coverage) measure(nextMs int64) stretch {
+	holdMs, gapMs := c.definition.splitDistance(nextMs - c.lastMs)
+	result := stretch{holdEndMs: c.lastMs + holdMs, gapStartMs: nextMs - gapMs, endMs: nextMs}
+	if !c.hasSample && gapMs > 0 {
+		result.gapStartMs = c.lastMs + 1
+	}
+	for len(c.waiting) > 0 && c.waiting[0].minMs < nextMs {
+		c.active, c.waiting = append(c.active, c.waiting[0]), c.waiting[1:]
+	}
+	if len(c.active) == 0 {
+		return result
+	}
+	c.active = slices.DeleteFunc(c.active, func(passed hole) bool { return passed.maxMs <= c.lastMs })
+	for index := range c.active {
+		if missing := &c.active[index]; missing.interrupts(c.lastMs, nextMs, c.definition.gapThresholdMs) {
+			result.gapStartMs = min(result.gapStartMs, max(missing.minMs, c.lastMs+1))
+			result.holdEndMs = min(result.holdEndMs, result.gapStartMs)
+			result.isInterrupted = true
+		}
+	}
+	return result
+}
+
+// measureEnd returns the stretch up to endMs, before which the stream has no further sample.
+func (c *coverage) measureEnd(endMs int64) stretch {
+	result := c.measure(max(endMs, c.lastMs+1))
+	result.holdEndMs = min(result.holdEndMs, c.lastMs+c.definition.getFinalHoldMs())
+	if !c.hasSample {
+		result.gapStartMs = c.lastMs + 1
+	}
+	return result
+}
+
+// visitGaps divides the gap of the stretch that was measured last by reason. A hole absorbs up to
+// gapThresholdMs on either side of it, which is the ordinary distance to the neighbouring samples.
+func (c *coverage) visitGaps(measured stretch, visit func(Gap)) {
+	startMs, reason := measured.gapStartMs, GapNoData
+	for _, missing := range c.active {
+		if missing.maxMs < startMs {
+			continue
+		}
+		if missing.minMs-startMs >= c.definition.gapThresholdMs {
+			visit(Gap{FromMs: startMs, ToMs: missing.minMs, Reason: GapNoData})
+			startMs = missing.minMs
+		}
+		endMs := min(missing.maxMs+1, measured.endMs)
+		visit(Gap{FromMs: startMs, ToMs: endMs, Reason: missing.reason})
+		startMs, reason = endMs, missing.reason
+	}
+	if measured.endMs-startMs >= c.definition.gapThresholdMs {
+		reason = GapNoData
+	}
+	visit(Gap{FromMs: startMs, ToMs: measured.endMs, Reason: reason})
+}

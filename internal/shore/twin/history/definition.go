@@ -1,0 +1,82 @@
+package history
+
+import (
+	"slices"
+
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// sampleJitterMs is how much later than its interval a sample may be. It also stands in for the
+// interval of a channel that declares none.
+const sampleJitterMs = 250
+
+// Definition is what one of a device's channel lists says about a channel's samples.
+type Definition struct {
+	// intervalMs is 0 if the channel declares none.
+	intervalMs int64
+	// gapThresholdMs is the longest distance between two samples that leaves no gap.
+	gapThresholdMs int64
+	period         float64
+	kind           schema.Kind
+	// schemaIndex is the index of the channel list in DeviceState.Schemas.
+	schemaIndex uint8
+}
+
+// NewDefinition returns the Definition of channel in the device's channel list at schemaIndex.
+func NewDefinition(channel *schema.Channel, schemaIndex int) Definition {
+	definition := Definition{period: channel.GetPeriod(), kind: channel.Kind, schemaIndex: uint8(schemaIndex)}
+	if channel.Interval > 0 {
+		definition.intervalMs = max(channel.Interval.Milliseconds(), 1)
+		definition.gapThresholdMs = definition.intervalMs + max(definition.intervalMs/2, sampleJitterMs)
+		return definition
+	}
+	limits := schema.DefaultLagLimits()
+	definition.gapThresholdMs = max(limits[schema.High], limits[channel.Priority]/2).Milliseconds()
+	return definition
+}
+
+// getFinalHoldMs returns how long a sample holds if no sample follows it in time.
+func (d *Definition) getFinalHoldMs() int64 {
+	if d.intervalMs > 0 {
+		return d.intervalMs
+	}
+	return sampleJitterMs
+}
+
+// splitDistance divides the distanceMs from a sample to the next. The sample holds for the first
+// holdMs, and the last gapMs are a gap. What remains is jitter, which has no weight but is complete.
+func (d *Definition) splitDistance(distanceMs int64) (holdMs, gapMs int64) {
+	switch {
+	case distanceMs > d.gapThresholdMs:
+		return d.getFinalHoldMs(), distanceMs - d.getFinalHoldMs()
+	case d.intervalMs > 0:
+		return min(distanceMs, d.intervalMs), 0
+	}
+	return distanceMs, 0
+}
+
+// definedChannel is a channel with its Definition. Its channel is nil if the list does not have the name.
+type definedChannel struct {
+	Definition
+	channel *schema.Channel
+}
+
+// listDefinitions returns the channel called name in each of schemas. Lists that agree on its unit
+// and Definition share the first one's element, so equal schemaIndex values mean equal definitions.
+func listDefinitions(schemas []*schema.Schema, name string) []definedChannel {
+	definitions := make([]definedChannel, len(schemas))
+	for schemaIndex, channels := range schemas {
+		index, found := channels.FindChannel(name)
+		if !found {
+			continue
+		}
+		channel := &channels.Channels[index]
+		definitions[schemaIndex] = definedChannel{NewDefinition(channel, schemaIndex), channel}
+		first := slices.IndexFunc(definitions, func(other definedChannel) bool {
+			return other.channel != nil && other.channel.Unit == channel.Unit &&
+				other.Definition == NewDefinition(channel, int(other.schemaIndex))
+		})
+		definitions[schemaIndex] = definitions[first]
+	}
+	return definitions
+}
