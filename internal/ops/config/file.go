@@ -4,7 +4,6 @@ package config
 
 import (
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 
@@ -53,14 +52,6 @@ func ResolvePath(field string, path *string, directory string) error {
 	}
 	if !filepath.IsAbs(*path) {
 		*path = filepath.Join(directory, *path)
-	}
-	return nil
-}
-
-// ValidateAddress checks that the named field holds host:port.
-func ValidateAddress(field, address string) error {
-	if _, port, err := net.SplitHostPort(address); err != nil || port == "" {
-		return fmt.Errorf("%s is %q; expected host:port", field, address)
 	}
 	return nil
 }

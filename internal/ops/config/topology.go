@@ -1,105 +1,22 @@
 package config
 
-import (
-	"errors"
-	"fmt"
-	"net"
-	"slices"
+import "twinsync.example/twinsync/internal/protocol/topology"
 
-	"twinsync.example/twinsync/internal/schema"
+// The topology's types, as they appear in configuration files.
+type (
+	// Topology lists the shore nodes and the sites that they replicate.
+	Topology = topology.Topology
+	// Node holds the addresses at which others reach one shore node.
+	Node = topology.Node
+	// Site names the nodes that hold one site's replicas.
+	Site = topology.Site
 )
 
 // ReplicaCount is the number of replicas of each site.
-const ReplicaCount = 3
+const ReplicaCount = topology.ReplicaCount
 
-// Topology lists the shore nodes and the sites that they replicate.
-type Topology struct {
-	// Generation rises with each change. Nodes follow the highest generation that they have seen.
-	Generation uint64 `yaml:"generation"`
-	Nodes      []Node `yaml:"nodes"`
-	Sites      []Site `yaml:"sites"`
-}
+// IsLoopback reports whether only this machine can reach address.
+func IsLoopback(address string) bool { return topology.IsLoopback(address) }
 
-// Node holds the addresses at which others reach one shore node.
-type Node struct {
-	Name        string `yaml:"name"`
-	PeerAddress string `yaml:"peer_address"`
-	LinkAddress string `yaml:"link_address"`
-	APIAddress  string `yaml:"api_address"`
-}
-
-// IsLoopback reports whether only this machine can reach address. Everywhere else the API uses TLS.
-func IsLoopback(address string) bool {
-	host, _, _ := net.SplitHostPort(address)
-	return host == "localhost" || net.ParseIP(host).IsLoopback()
-}
-
-// GetAPIURL returns the base URL of the node's API.
-func (n Node) GetAPIURL() string {
-	if IsLoopback(n.APIAddress) {
-		return "http://" + n.APIAddress
-	}
-	return "https://" + n.APIAddress
-}
-
-// Site names the nodes that hold one site's replicas.
-type Site struct {
-	Name     string   `yaml:"name"`
-	Replicas []string `yaml:"replicas,flow"`
-}
-
-// FindNode returns the node called name.
-func (t *Topology) FindNode(name string) (Node, bool) {
-	for _, node := range t.Nodes {
-		if node.Name == name {
-			return node, true
-		}
-	}
-	return Node{}, false
-}
-
-// FindSite returns the site called name.
-func (t *Topology) FindSite(name string) (Site, bool) {
-	for _, site := range t.Sites {
-		if site.Name == name {
-			return site, true
-		}
-	}
-	return Site{}, false
-}
-
-// Validate checks names, addresses and that each site has three replicas on distinct nodes.
-func (t *Topology) Validate() error {
-	for index, node := range t.Nodes {
-		err := errors.Join(schema.ValidateName(node.Name), ValidateAddress("peer_address", node.PeerAddress),
-			ValidateAddress("link_address", node.LinkAddress), ValidateAddress("api_address", node.APIAddress))
-		if slices.ContainsFunc(t.Nodes[:index], func(other Node) bool { return other.Name == node.Name }) {
-			err = errors.New("is listed twice")
-		}
-		if err != nil {
-			return fmt.Errorf("topology node %q: %w", node.Name, err)
-		}
-	}
-	for index, site := range t.Sites {
-		err := t.validateSite(site)
-		if slices.ContainsFunc(t.Sites[:index], func(other Site) bool { return other.Name == site.Name }) {
-			err = errors.New("is listed twice")
-		}
-		if err != nil {
-			return fmt.Errorf("topology site %q: %w", site.Name, err)
-		}
-	}
-	return nil
-}
-
-func (t *Topology) validateSite(site Site) error {
-	if len(site.Replicas) != ReplicaCount || len(slices.Compact(slices.Sorted(slices.Values(site.Replicas)))) != ReplicaCount {
-		return fmt.Errorf("replicas is %q; expected %d distinct nodes", site.Replicas, ReplicaCount)
-	}
-	for _, name := range site.Replicas {
-		if _, found := t.FindNode(name); !found {
-			return fmt.Errorf("replica %q is not in nodes", name)
-		}
-	}
-	return schema.ValidateName(site.Name)
-}
+// ValidateAddress checks that the value of field has the form host:port.
+func ValidateAddress(field, address string) error { return topology.ValidateAddress(field, address) }

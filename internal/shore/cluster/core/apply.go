@@ -6,82 +6,124 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/shore/cluster/storage"
 )
 
+// applier is Raft's apply thread. It runs the state machine in jobs.
+type applier struct {
+	replica *replica
+	machine StateMachine
+	queue   jobQueue
+	// dispatched describes the state after the queued jobs.
+	dispatched storage.Snapshot
+	// index, timeMs and era describe the state now. era is 0 from a restore until the next entry.
+	index  uint64
+	timeMs int64
+	era    clock.Era
+}
+
+func (a *applier) setDispatched(snapshot storage.Snapshot) {
+	a.dispatched = snapshot
+	a.replica.membership.resetCache()
+}
+
 // dispatchEntries handles a MsgStorageApply. Membership changes take effect here, in log order
 // with the snapshots that Raft restores; the state machine follows in a job.
-func (r *replica) dispatchEntries(m *raftpb.Message) {
+func (a *applier) dispatchEntries(m *raftpb.Message) {
+	r := a.replica
 	var entries []Entry
 	for _, entry := range m.GetEntries() {
 		var err error
 		if entry.GetType() != raftpb.EntryNormal {
-			err = r.applyMembershipChange(entry)
+			err = a.applyMembershipChange(entry)
 		} else if len(entry.GetData()) > 0 {
-			var data entryData
-			data, err = parseEntryData(entry.GetData())
-			r.releaseCommands(data.marks)
-			r.dispatched.TimeMs = max(r.dispatched.TimeMs, data.timeMs)
-			entries = append(entries, Entry{
-				Index: entry.GetIndex(), TimeMs: r.dispatched.TimeMs, Era: data.era, Epoch: data.epoch,
-				Commands: data.commands,
-			})
+			entries, err = a.appendEntry(entries, entry)
 		}
 		if err != nil {
 			r.node.Fail(fmt.Errorf("log entry %d of site %s: %w", entry.GetIndex(), r.site, err))
 			return
 		}
-		r.dispatched.Position = storage.Position{Term: entry.GetTerm(), Index: entry.GetIndex()}
+		a.dispatched.Position = storage.Position{Term: entry.GetTerm(), Index: entry.GetIndex()}
 	}
-	respond := r.newResponder(m)
-	r.submitUpdate(r.dispatched, func() error {
-		for _, entry := range entries {
-			if err := r.machine.Apply(entry); err != nil {
-				return fmt.Errorf("entry %d: %w", entry.Index, err)
-			}
-		}
-		return nil
-	}, func() {
+	respond := r.raft.newResponder(m)
+	a.submitUpdate(a.dispatched, func() error { return a.applyEntries(entries) }, func() {
 		if len(entries) > 0 {
-			r.appliedEra = entries[len(entries)-1].Era
+			a.era = entries[len(entries)-1].Era
 		}
 		respond()
 	})
 }
 
-func (r *replica) applyMembershipChange(entry *raftpb.Entry) error {
+// appendEntry parses a committed entry and appends it to entries.
+func (a *applier) appendEntry(entries []Entry, entry *raftpb.Entry) ([]Entry, error) {
+	data, err := parseEntryData(entry.GetData())
+	if err != nil {
+		return nil, err
+	}
+	a.replica.proposer.releaseCommands(data.marks)
+	a.dispatched.TimeMs = max(a.dispatched.TimeMs, data.timeMs)
+	return append(entries, Entry{
+		Index: entry.GetIndex(), TimeMs: a.dispatched.TimeMs, Era: data.era, Epoch: data.epoch, Commands: data.commands,
+	}), nil
+}
+
+// applyEntries runs in a job.
+func (a *applier) applyEntries(entries []Entry) error {
+	for _, entry := range entries {
+		if err := a.machine.Apply(entry); err != nil {
+			return fmt.Errorf("entry %d: %w", entry.Index, err)
+		}
+	}
+	return nil
+}
+
+func (a *applier) applyMembershipChange(entry *raftpb.Entry) error {
+	r := a.replica
 	change := &raftpb.ConfChangeV2{}
-	if err := proto.Unmarshal(entry.GetData(), change); err != nil || entry.GetIndex() <= r.dispatched.Membership.Index {
+	if err := proto.Unmarshal(entry.GetData(), change); err != nil {
 		return err
 	}
-	state := r.getRaftForInput().ApplyConfChange(change)
-	r.dispatched.Membership = storage.Membership{Index: entry.GetIndex(), Voters: state.Voters, Learners: state.Learners, Outgoing: state.VotersOutgoing}
-	r.members = nil
+	if entry.GetIndex() <= a.dispatched.Membership.Index {
+		return nil
+	}
+	state := r.raft.getForInput().ApplyConfChange(change)
+	a.dispatched.Membership = storage.Membership{
+		Index: entry.GetIndex(), Voters: state.Voters, Learners: state.Learners, Outgoing: state.VotersOutgoing,
+	}
+	r.membership.resetCache()
 	// With an older commit index, a restart would return to a quorum that includes a lost member.
 	r.log.MarkChanged()
-	r.logger.Info("membership changed", "index", entry.GetIndex(), "members", fmt.Sprint(r.listMembers()))
+	r.logger.Info("membership changed", "index", entry.GetIndex(), "members", fmt.Sprint(r.membership.listMembers()))
 	return nil
 }
 
 // submitUpdate queues update, after which the state machine is at target.
-func (r *replica) submitUpdate(target storage.Snapshot, update func() error, complete func()) {
-	r.node.clock.Advance(r.node.now, target.TimeMs)
-	r.node.submit(&r.applyQueue, update, func() {
-		r.appliedIndex, r.appliedTimeMs = target.Index, target.TimeMs
+func (a *applier) submitUpdate(target storage.Snapshot, update func() error, complete func()) {
+	n := a.replica.node
+	n.clock.Advance(n.now, target.TimeMs)
+	n.submit(&a.queue, update, func() {
+		a.index, a.timeMs = target.Index, target.TimeMs
 		complete()
-		r.releaseBarriers()
+		a.replica.reads.releaseApplied()
 	})
 }
 
 // restoreState queues prepare and then the restore of the state machine from snapshot.
-func (r *replica) restoreState(snapshot storage.Snapshot, prepare func() error, complete func()) {
-	r.submitUpdate(snapshot, func() error {
+func (a *applier) restoreState(snapshot storage.Snapshot, prepare func() error, complete func()) {
+	a.submitUpdate(snapshot, func() error {
 		if err := prepare(); err != nil || snapshot.FileID == 0 {
 			return err
 		}
-		return r.node.disk.ReadState(snapshot.FileID, r.machine.Restore)
+		return a.replica.node.disk.ReadState(snapshot.FileID, a.machine.Restore)
 	}, func() {
-		r.appliedEra = 0
+		a.era = 0
 		complete()
 	})
+}
+
+// getLagMs returns the age of the last applied entry.
+func (a *applier) getLagMs() int64 {
+	n := a.replica.node
+	return n.clock.GetTimeMs(n.now) - a.timeMs
 }

@@ -20,13 +20,15 @@ type barrier struct {
 	callback  func(error)
 }
 
-// reads batches barriers: one ReadIndex round is in flight, and those that begin meanwhile share the next.
-type reads struct {
-	// barriers is in order of arrival.
-	barriers  []*barrier
-	lastRound uint64
-	inFlight  bool
-	sentAt    time.Duration
+// readBarriers batches barriers: one ReadIndex round is in flight, and those that begin meanwhile
+// share the next.
+type readBarriers struct {
+	replica *replica
+	// waiting is in order of arrival.
+	waiting         []*barrier
+	lastRound       uint64
+	isRoundInFlight bool
+	sentAt          time.Duration
 }
 
 // Barrier calls callback with nil once site's state machine holds everything that was committed
@@ -34,92 +36,117 @@ type reads struct {
 // the node, and must not call the node.
 func (n *Node) Barrier(now time.Duration, site string, callback func(error)) {
 	r, err := n.getReplica(now, site)
-	switch {
-	case err != nil:
+	if err != nil {
 		callback(err)
-	case !r.mayServe() || !r.hasRedundancy() || r.leader == raft.None && n.uptime-r.election.leaderHeardAt > confirmTimeout:
-		callback(r.newUnavailableError())
-	case len(r.reads.barriers) >= maxBarrierCount:
-		callback(fmt.Errorf("%w: %d reads are waiting", ErrUnavailable, maxBarrierCount))
-	default:
-		r.reads.barriers = append(r.reads.barriers, &barrier{round: r.reads.lastRound + 1, startedAt: n.uptime, callback: callback})
-	}
-}
-
-func (r *replica) requestReadIndex() {
-	reads := &r.reads
-	if reads.inFlight || r.leader == raft.None || len(reads.barriers) == 0 || reads.barriers[len(reads.barriers)-1].index != 0 {
 		return
 	}
-	reads.lastRound, reads.inFlight, reads.sentAt = reads.lastRound+1, true, r.node.now
-	r.getRaftForInput().ReadIndex(wire.AppendUint64(wire.AppendUint64(nil, r.proposer.origin), reads.lastRound))
+	r.reads.add(callback)
 }
 
-// answerRead answers a follower's ReadIndex request without a round of heartbeats, if it can. Raft
-// on the follower ignores the answer if it is in a later term. Otherwise two of three voters had
-// not left this term when the read began, so no later leader existed.
-func (r *replica) answerRead(m *raftpb.Message) bool {
-	r.processOutput()
-	membership := r.dispatched.Membership
+func (b *readBarriers) add(callback func(error)) {
+	r := b.replica
+	isLeaderless := !r.raft.hasLeader() && r.election.getLeaderSilence() > confirmTimeout
+	switch {
+	case !r.mayServe() || !r.hasRedundancy() || isLeaderless || r.isDiskSlow():
+		callback(r.newUnavailableError())
+	case len(b.waiting) >= maxBarrierCount:
+		callback(fmt.Errorf("%w: %d reads are waiting", ErrUnavailable, maxBarrierCount))
+	default:
+		b.waiting = append(b.waiting, &barrier{round: b.lastRound + 1, startedAt: r.node.uptime, callback: callback})
+	}
+}
+
+func (b *readBarriers) requestReadIndex() {
+	r := b.replica
+	hasUnconfirmed := len(b.waiting) > 0 && b.waiting[len(b.waiting)-1].index == 0
+	if b.isRoundInFlight || !r.raft.hasLeader() || !hasUnconfirmed {
+		return
+	}
+	b.lastRound++
+	b.isRoundInFlight, b.sentAt = true, r.node.now
+	r.raft.getForInput().ReadIndex(wire.AppendUint64(wire.AppendUint64(nil, r.proposer.origin), b.lastRound))
+}
+
+// abandonRound lets the next flush start a round, because Raft may have dropped the one in flight.
+func (b *readBarriers) abandonRound() { b.isRoundInFlight = false }
+
+// answerFollower answers a ReadIndex request without a round of heartbeats, if it can. Raft on the
+// follower ignores the answer if it is in a later term. Otherwise two of three voters had not left
+// this term when the read began, so no later leader existed.
+func (b *readBarriers) answerFollower(m *raftpb.Message) bool {
+	r := b.replica
+	r.raft.processOutput()
+	membership := r.getMembership()
 	isQuorum := len(membership.Voters) <= 3 && len(membership.Outgoing) == 0 && membership.IsVoter(m.GetFrom())
-	// Until it has committed an entry of its own, a leader's commit index may be too low.
-	if !isQuorum || !r.isLeader() || r.dispatched.Term != r.term {
+	if !isQuorum || !r.raft.isLeader() || !r.raft.hasCommittedInTerm() {
 		return false
 	}
-	r.route(&raftpb.Message{
-		Type: raftpb.MsgReadIndexResp.Enum(), From: m.To, To: m.From, Term: new(r.term), Index: new(r.log.Commit), Entries: m.GetEntries(),
+	r.raft.routeMessage(&raftpb.Message{
+		Type: raftpb.MsgReadIndexResp.Enum(), From: m.To, To: m.From,
+		Term: new(r.raft.term), Index: new(r.log.Commit), Entries: m.GetEntries(),
 	})
 	return true
 }
 
-func (r *replica) confirmReads(state raft.ReadState) {
+func (b *readBarriers) confirmRound(state raft.ReadState) {
 	reader := wire.NewReader(state.RequestCtx)
 	origin, round := reader.ReadUint64(), reader.ReadUint64()
-	if origin != r.proposer.origin {
+	if origin != b.replica.proposer.origin {
 		return
 	}
-	r.reads.inFlight = r.reads.inFlight && round < r.reads.lastRound
-	for _, b := range r.reads.barriers {
-		if b.index == 0 && b.round <= round {
-			b.index = state.Index
+	b.isRoundInFlight = b.isRoundInFlight && round < b.lastRound
+	for _, waiter := range b.waiting {
+		if waiter.index == 0 && waiter.round <= round {
+			waiter.index = state.Index
 		}
 	}
-	r.releaseBarriers()
+	b.releaseApplied()
 }
 
-func (r *replica) releaseBarriers() {
-	r.reads.barriers = slices.DeleteFunc(r.reads.barriers, func(b *barrier) bool {
-		passed := b.index != 0 && b.index <= r.appliedIndex
-		if passed {
-			b.callback(nil)
+// releaseApplied ends the barriers whose index the state machine has reached.
+func (b *readBarriers) releaseApplied() {
+	b.waiting = slices.DeleteFunc(b.waiting, func(waiter *barrier) bool {
+		hasPassed := waiter.index != 0 && waiter.index <= b.replica.applier.index
+		if hasPassed {
+			waiter.callback(nil)
 		}
-		return passed
+		return hasPassed
 	})
 }
 
-// failBarriers ends the barriers for which getError returns an error.
-func (r *replica) failBarriers(getError func(*barrier) error) {
-	r.reads.barriers = slices.DeleteFunc(r.reads.barriers, func(b *barrier) bool {
-		err := getError(b)
+func (b *readBarriers) failAll(err error) {
+	for _, waiter := range b.waiting {
+		waiter.callback(err)
+	}
+	b.waiting = nil
+}
+
+// tick repeats a round that Raft has dropped silently, and ends the barriers that are overdue.
+func (b *readBarriers) tick() {
+	r := b.replica
+	if r.node.now-b.sentAt >= readRetryInterval {
+		b.abandonRound()
+	}
+	if len(b.waiting) > 0 && r.isDiskSlow() {
+		b.failAll(r.newUnavailableError())
+	}
+	b.waiting = slices.DeleteFunc(b.waiting, func(waiter *barrier) bool {
+		err := b.checkTimeout(waiter)
 		if err != nil {
-			b.callback(err)
+			waiter.callback(err)
 		}
 		return err != nil
 	})
 }
 
-// tickReads repeats a round that Raft has dropped silently, and ends the barriers that are overdue.
-func (r *replica) tickReads() {
-	if r.node.now-r.reads.sentAt >= readRetryInterval {
-		r.reads.inFlight = false
+func (b *readBarriers) checkTimeout(waiter *barrier) error {
+	r := b.replica
+	switch waited := r.node.uptime - waiter.startedAt; {
+	case waiter.index == 0 && waited >= confirmTimeout:
+		return fmt.Errorf("%w: no quorum of site %s answered within %v", ErrUnavailable, r.site, confirmTimeout)
+	case waited >= barrierTimeout:
+		return fmt.Errorf("%w: site %s has applied entry %d and needs entry %d",
+			ErrUnavailable, r.site, r.applier.index, waiter.index)
 	}
-	r.failBarriers(func(b *barrier) error {
-		switch waited := r.node.uptime - b.startedAt; {
-		case b.index == 0 && waited >= confirmTimeout:
-			return fmt.Errorf("%w: no quorum of site %s answered within %v", ErrUnavailable, r.site, confirmTimeout)
-		case waited >= barrierTimeout:
-			return fmt.Errorf("%w: site %s has applied entry %d and needs entry %d", ErrUnavailable, r.site, r.appliedIndex, b.index)
-		}
-		return nil
-	})
+	return nil
 }

@@ -22,13 +22,16 @@ const (
 	campaignStagger = 20 * time.Millisecond
 	// preVoteTimeout is short because a pre-vote disturbs no one.
 	preVoteTimeout = 50 * time.Millisecond
-	// voteTimeout doubles with each failed term, because a vote waits for an fsync.
-	voteTimeout        = 100 * time.Millisecond
-	maxVoteTimeout     = 5 * time.Second
-	reportInterval     = 100 * time.Millisecond
-	reportLifetime     = 500 * time.Millisecond
-	topologyInterval   = time.Second
-	slowWriteThreshold = time.Second
+	// A vote's timeout doubles with each failed term, because a vote waits for an fsync.
+	minVoteTimeout   = 100 * time.Millisecond
+	maxVoteTimeout   = 5 * time.Second
+	reportInterval   = 100 * time.Millisecond
+	reportLifetime   = 500 * time.Millisecond
+	topologyInterval = time.Second
+	// A disk is slow if a write takes slowWriteThreshold while a ready peer's takes at most
+	// fastWriteThreshold. An entry is applied only after its write, which can wait for another.
+	slowWriteThreshold = 250 * time.Millisecond
+	fastWriteThreshold = slowWriteThreshold / 2
 	// maxWriteDuration stops a node whose disk hangs, which bounds what waits for the write.
 	maxWriteDuration = time.Minute
 )

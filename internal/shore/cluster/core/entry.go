@@ -65,7 +65,8 @@ func (f forward) appendTo(dst []byte) []byte {
 
 func parseForward(payload []byte) (forward, error) {
 	reader := wire.NewReader(payload)
-	f := forward{origin: reader.ReadUint64(), baseSequence: reader.ReadUvarint(), firstSequence: reader.ReadUvarint(), commands: readCommands(reader)}
+	f := forward{origin: reader.ReadUint64(), baseSequence: reader.ReadUvarint(), firstSequence: reader.ReadUvarint()}
+	f.commands = readCommands(reader)
 	return f, reader.Err()
 }
 

@@ -48,16 +48,17 @@ type item struct {
 }
 
 func (h header) appendTo(dst []byte) []byte {
-	dst = wire.AppendUint64(wire.AppendUint64(wire.AppendUint64(append(dst, envelopeVersion), h.bootID), h.challenge), h.echo)
+	dst = wire.AppendUint64(append(dst, envelopeVersion), h.bootID)
+	dst = wire.AppendUint64(wire.AppendUint64(dst, h.challenge), h.echo)
 	dst = binary.AppendUvarint(dst, h.generation)
-	for _, value := range []int64{int64(h.reading.Monotonic), int64(h.reading.Echo), h.reading.WallMs, int64(h.reading.Time)} {
-		dst = binary.AppendVarint(dst, value)
-	}
+	dst = binary.AppendVarint(binary.AppendVarint(dst, int64(h.reading.Monotonic)), int64(h.reading.Echo))
+	dst = binary.AppendVarint(binary.AppendVarint(dst, h.reading.WallMs), int64(h.reading.Time))
 	return binary.LittleEndian.AppendUint32(dst, uint32(h.reading.Era))
 }
 
 func (i item) appendTo(dst []byte) []byte {
-	if dst = append(dst, byte(i.kind)); i.kind >= itemRaft {
+	dst = append(dst, byte(i.kind))
+	if i.kind >= itemRaft {
 		dst = i.lineage.AppendTo(wire.AppendString(dst, i.site))
 	}
 	return wire.AppendBytes(dst, i.payload)
@@ -67,7 +68,8 @@ func parseEnvelope(data []byte) (header, []item, error) {
 	reader := wire.NewReader(data)
 	reader.ExpectVersion("peer protocol", envelopeVersion)
 	h := header{
-		bootID: reader.ReadUint64(), challenge: reader.ReadUint64(), echo: reader.ReadUint64(), generation: reader.ReadUvarint(),
+		bootID: reader.ReadUint64(), challenge: reader.ReadUint64(), echo: reader.ReadUint64(),
+		generation: reader.ReadUvarint(),
 		reading: clustertime.Reading{
 			Monotonic: time.Duration(reader.ReadVarint()), Echo: time.Duration(reader.ReadVarint()),
 			WallMs: reader.ReadVarint(), Time: time.Duration(reader.ReadVarint()), Era: clock.Era(reader.ReadUint32()),

@@ -9,7 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/protocol/topology"
 	"twinsync.example/twinsync/internal/shore/cluster/storage"
 )
 
@@ -74,11 +74,11 @@ func FuzzTransferMessage(f *testing.F) {
 }
 
 func FuzzTopology(f *testing.F) {
-	example := config.Topology{Generation: 3, Sites: []config.Site{{Name: "north", Replicas: []string{"a", "b", "c"}}}}
+	example := topology.Topology{Generation: 3, Sites: []topology.Site{{Name: "north", Replicas: []string{"a", "b", "c"}}}}
 	for _, name := range example.Sites[0].Replicas {
-		example.Nodes = append(example.Nodes, config.Node{Name: name, PeerAddress: "127.0.0.1:1", LinkAddress: "127.0.0.1:2", APIAddress: "127.0.0.1:3"})
+		example.Nodes = append(example.Nodes, topology.Node{Name: name, PeerAddress: "127.0.0.1:1", LinkAddress: "127.0.0.1:2", APIAddress: "127.0.0.1:3"})
 	}
-	fuzzFormat(f, example, func(topology config.Topology, dst []byte) []byte { return appendTopology(dst, topology) }, parseTopology)
+	fuzzFormat(f, example, func(topology topology.Topology, dst []byte) []byte { return appendTopology(dst, topology) }, parseTopology)
 }
 
 func TestMalformedRaftMessagesAreRefused(t *testing.T) {

@@ -11,26 +11,28 @@ import (
 // other replica starts from a snapshot transfer.
 const bootstrapIndex = 1
 
-func (r *replica) hasData() bool { return r.dispatched.Index > 0 }
+// lineageTracker creates a site's first lineage, and decides which lineage the replica follows.
+// Its state is storage.Metadata.Lineage.
+type lineageTracker struct{ replica *replica }
 
 // findBootstrapVoters returns the initial voters of a new site, or the reason why the site must
 // not be created now. Every node in the topology must have denied having data, because an empty
 // disk cannot tell a new site from a lost one.
-func (r *replica) findBootstrapVoters() (voters []uint64, reason string) {
-	n := r.node
-	site, _ := n.topology.FindSite(r.site)
+func (l lineageTracker) findBootstrapVoters() (voters []uint64, reason string) {
+	r, n := l.replica, l.replica.node
 	for _, node := range n.topology.Nodes {
-		report, recent := r.getReport(), true
+		report, isRecent := r.getReport(), true
 		if p := n.findPeer(node.Name); p != nil {
-			report, recent = r.getRecentReport(p)
-			recent = recent && p.generation == n.topology.Generation
+			report, isRecent = r.getRecentReport(p)
+			isRecent = isRecent && p.generation == n.topology.Generation
 		}
-		switch isReplica := slices.Contains(site.Replicas, node.Name); {
+		switch isReplica := slices.Contains(r.getReplicaNames(), node.Name); {
 		case report.last.Index > 0:
 			return nil, fmt.Sprintf("waiting for a leader to send the site's data, which %s has", node.Name)
 		case report.has(flagWasDiscarded):
-			reason = fmt.Sprintf("has no data, and %s has lost its copy; if no other node has one, restore a backup", node.Name)
-		case !recent || isReplica && report.memberID == 0:
+			reason = fmt.Sprintf("has no data, and %s has lost its copy; if no other node has one, restore a backup",
+				node.Name)
+		case !isRecent || isReplica && report.memberID == 0:
 			reason = fmt.Sprintf("has no data, and %s has not said whether it has any", node.Name)
 		case isReplica:
 			voters = append(voters, report.memberID)
@@ -43,37 +45,42 @@ func (r *replica) findBootstrapVoters() (voters []uint64, reason string) {
 	return voters, "the site is being created"
 }
 
-// considerBootstrap creates a new site on its first replica.
-func (r *replica) considerBootstrap() {
-	site, found := r.node.topology.FindSite(r.site)
-	if r.hasData() || !found || site.Replicas[0] != r.node.options.Name || !r.node.clock.IsSynchronized() || !r.isIdle() {
+// bootstrapIfNew creates a new site on its first replica.
+func (l lineageTracker) bootstrapIfNew() {
+	r, names := l.replica, l.replica.getReplicaNames()
+	isFirstReplica := len(names) > 0 && names[0] == r.node.options.Name
+	if r.hasData() || !isFirstReplica || !r.node.clock.IsSynchronized() || !r.isIdle() {
 		return
 	}
-	voters, _ := r.findBootstrapVoters()
+	voters, _ := l.findBootstrapVoters()
 	if voters == nil {
 		return
 	}
 	r.logger.Info("creating the site: no node has data for it")
-	r.recovery = nil
-	r.resetLineage(storage.Lineage{Origin: r.node.random.Uint64()}, storage.Snapshot{
+	r.recovery.becomeRecovered()
+	l.reset(storage.Lineage{Origin: r.node.random.Uint64()}, storage.Snapshot{
 		Position:   storage.Position{Term: 1, Index: bootstrapIndex},
 		Membership: storage.Membership{Index: bootstrapIndex, Voters: voters},
 	})
-	r.startRaft()
+	r.raft.start()
 }
 
-func (r *replica) resetLineage(lineage storage.Lineage, snapshot storage.Snapshot) {
-	r.processOutput()
+// reset starts lineage at snapshot, which has no state.
+func (l lineageTracker) reset(lineage storage.Lineage, snapshot storage.Snapshot) {
+	r := l.replica
+	r.raft.processOutput()
 	r.log.Lineage = lineage
-	r.resetLog(snapshot)
-	r.dispatched, r.members, r.appliedIndex, r.appliedTimeMs = snapshot, nil, snapshot.Index, snapshot.TimeMs
+	r.appender.resetLog(snapshot)
+	r.applier.setDispatched(snapshot)
+	r.applier.index, r.applier.timeMs = snapshot.Index, snapshot.TimeMs
 }
 
-// acceptLineage reports whether a message of lineage is for this replica. One without data
-// follows whichever lineage is active.
-func (r *replica) acceptLineage(lineage storage.Lineage) bool {
-	own := r.log.Lineage
-	if lineage != own && !r.hasData() && r.receiver == nil && (lineage.Origin != own.Origin || lineage.Generation > own.Generation) {
+// accept reports whether a message of lineage is for this replica. One without data follows
+// whichever lineage is active.
+func (l lineageTracker) accept(lineage storage.Lineage) bool {
+	r, own := l.replica, l.replica.log.Lineage
+	isNewer := lineage.Origin != own.Origin || lineage.Generation > own.Generation
+	if isNewer && !r.hasData() && !r.receiver.isActive() {
 		r.log.Lineage = lineage
 		r.log.MarkChanged()
 	}
@@ -81,34 +88,38 @@ func (r *replica) acceptLineage(lineage storage.Lineage) bool {
 }
 
 // isForeign reports whether the peer holds another deployment's data for this site.
-func (r *replica) isForeign(peer report) bool {
-	return r.hasData() && peer.has(flagHasCommitted) && peer.lineage.Origin != r.log.Lineage.Origin
+func (l lineageTracker) isForeign(peer report) bool {
+	return l.replica.hasData() && peer.has(flagHasCommitted) && peer.lineage.Origin != l.replica.log.Lineage.Origin
 }
 
-// isSuperseded reports whether the peer's lineage replaces this replica's: an operator has forced
+// isSupersededBy reports whether the peer's lineage replaces this replica's: an operator has forced
 // a recovery there, or the bootstrap here committed nothing and was repeated.
-func (r *replica) isSuperseded(peer report) bool {
-	if r.isForeign(peer) {
+func (l lineageTracker) isSupersededBy(peer report) bool {
+	r, own := l.replica, l.replica.log.Lineage
+	if l.isForeign(peer) {
 		return r.log.Commit <= bootstrapIndex
 	}
-	return r.hasData() && peer.lineage.Origin == r.log.Lineage.Origin && peer.lineage.Generation > r.log.Lineage.Generation
+	return r.hasData() && peer.lineage.Origin == own.Origin && peer.lineage.Generation > own.Generation
 }
 
-func (r *replica) compareLineage(peer report) {
-	if r.processOutput(); !r.isSuperseded(peer) || !r.isIdle() {
+func (l lineageTracker) discardIfSuperseded(peer report) {
+	r := l.replica
+	r.raft.processOutput()
+	if !l.isSupersededBy(peer) || !r.isIdle() {
 		return
 	}
 	r.logger.Warn("discarding the log, because a newer lineage of the site replaces it", "last_index", r.log.Last.Index)
-	r.discardLog(peer.lineage)
-	r.failBarriers(func(*barrier) error { return r.newUnavailableError() })
+	l.discardLog(peer.lineage)
+	r.reads.failAll(r.newUnavailableError())
 }
 
 // discardLog makes the replica a new member without data. Its store stays until a snapshot replaces it.
-func (r *replica) discardLog(lineage storage.Lineage) {
-	r.resetLineage(lineage, storage.Snapshot{})
+func (l lineageTracker) discardLog(lineage storage.Lineage) {
+	r := l.replica
+	l.reset(lineage, storage.Snapshot{})
 	r.log.WasDiscarded = true
 	r.counters.RejoinCount++
-	r.takeNewMemberID()
+	r.recovery.takeNewMemberID()
 }
 
 // AdoptBackup makes log, which has no data, the only voter of a new lineage that starts at

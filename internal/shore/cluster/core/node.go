@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/protocol/topology"
 	"twinsync.example/twinsync/internal/shore/cluster/clustertime"
 	"twinsync.example/twinsync/internal/shore/cluster/storage"
 )
@@ -16,7 +16,7 @@ import (
 // calls Flush after every other call that takes now, or after a batch of them.
 type Node struct {
 	options  Options
-	topology config.Topology
+	topology topology.Topology
 	disk     *storage.Disk
 	random   *rand.Rand
 	clock    *clustertime.Clock
@@ -30,7 +30,7 @@ type Node struct {
 	err      error
 
 	now, lastTick time.Duration
-	// uptime omits pauses of this process, so that a node never blames a peer for its own stall.
+	// uptime omits pauses of this process, so that a node never takes its own stall for a peer's.
 	uptime                   time.Duration
 	nextRaftTick, nextReport time.Duration
 }
@@ -46,7 +46,7 @@ func New(options Options, disk *storage.Disk, now time.Duration, wallMs int64) (
 	}
 	n.bootID = n.random.Uint64()
 	n.clock = clustertime.New(disk.Clock, uint32(n.bootID), now, wallMs)
-	topology, err := chooseTopology(options.Topology, disk.Topology)
+	chosen, err := chooseTopology(options.Topology, disk.Topology)
 	if err != nil {
 		return nil, err
 	}
@@ -56,7 +56,7 @@ func New(options Options, disk *storage.Disk, now time.Duration, wallMs int64) (
 		}
 		n.addReplica(log)
 	}
-	n.adoptTopology(topology)
+	n.adoptTopology(chosen)
 	return n, n.err
 }
 
@@ -89,8 +89,9 @@ func (n *Node) Tick(now time.Duration, wallMs int64) {
 	n.uptime += min(now-n.lastTick, 2*TickInterval)
 	n.now, n.lastTick = now, now
 	if leadMs := n.clock.Tick(now, wallMs); leadMs > 0 {
-		n.options.Logger.Warn("most wall clocks are ahead of cluster time, which does not follow them: repair the time service, "+
-			"or, only if the clocks are right, stop all shore nodes and then start them", "lead_ms", leadMs)
+		n.options.Logger.Warn("most wall clocks are ahead of cluster time, which does not follow them: "+
+			"repair the time service, or, only if the clocks are right, stop all shore nodes and then start them",
+			"lead_ms", leadMs)
 	}
 	for n.nextRaftTick <= n.uptime+TickInterval/2 {
 		n.nextRaftTick += TickInterval
@@ -106,7 +107,8 @@ func (n *Node) Tick(now time.Duration, wallMs int64) {
 		n.sendReports(n.peers...)
 	}
 	if n.getWriteDuration() > maxWriteDuration {
-		n.Fail(fmt.Errorf("a write to the disk has not finished in %v; repair the disk and restart the node", maxWriteDuration))
+		n.Fail(fmt.Errorf("a write to the disk has not finished in %v; repair the disk and restart the node",
+			maxWriteDuration))
 	}
 }
 
@@ -149,7 +151,7 @@ func (n *Node) BeginShutdown() { n.stopping = true }
 // IsDrained reports whether stopping the node now would cause no election and drop no command.
 func (n *Node) IsDrained() bool {
 	return n.err != nil || !slices.ContainsFunc(n.replicas, func(r *replica) bool {
-		return r.isLeader() && r.findSuccessor() != 0 || len(r.proposer.pending) > 0
+		return r.raft.isLeader() && r.handover.findSuccessor() != 0 || len(r.proposer.pending) > 0
 	})
 }
 
@@ -169,7 +171,7 @@ func (n *Node) GetSites() []string {
 // GetStateMachine returns the state machine of site's replica, or nil.
 func (n *Node) GetStateMachine(site string) StateMachine {
 	if r := n.findReplica(site); r != nil {
-		return r.machine
+		return r.applier.machine
 	}
 	return nil
 }

@@ -9,9 +9,10 @@ import (
 // envelopeBytes is the size at which an envelope ends and the next one begins.
 const envelopeBytes = 1 << 20
 
-// peer is the session with another node. An envelope counts only if it echoes challenge, which
-// is drawn anew whenever either process restarts or the connection ends. So every accepted report was made after this
-// process started, and no message of a peer's previous process follows one of its current process.
+// peer is the session with another node. An envelope counts only if it echoes challenge, which is
+// drawn anew whenever either process restarts or the connection ends. So every accepted report was
+// made after this process started, and no message of a peer's previous process follows one of its
+// current process.
 type peer struct {
 	name            string
 	key             uint64
@@ -37,7 +38,7 @@ func (n *Node) findPeer(name string) *peer {
 
 func (n *Node) findMemberPeer(member uint64) *peer {
 	for _, p := range n.peers {
-		if p.key == member>>32 {
+		if p.key == getMemberNodeKey(member) {
 			return p
 		}
 	}
@@ -45,7 +46,10 @@ func (n *Node) findMemberPeer(member uint64) *peer {
 }
 
 func (n *Node) newEnvelope(p *peer) []byte {
-	h := header{bootID: n.bootID, challenge: p.challenge, echo: p.echo, generation: n.topology.Generation, reading: n.clock.GetReading(n.now, p.name)}
+	h := header{
+		bootID: n.bootID, challenge: p.challenge, echo: p.echo, generation: n.topology.Generation,
+		reading: n.clock.GetReading(n.now, p.name),
+	}
 	return h.appendTo(make([]byte, 0, 256))
 }
 
@@ -60,7 +64,8 @@ func (n *Node) send(p *peer, i item) {
 	case p.outbox == nil:
 		p.outbox = n.newEnvelope(p)
 	}
-	if p.outbox = i.appendTo(p.outbox); len(p.outbox) >= envelopeBytes {
+	p.outbox = i.appendTo(p.outbox)
+	if len(p.outbox) >= envelopeBytes {
 		n.sealEnvelope(p)
 	}
 }
@@ -113,9 +118,9 @@ func (n *Node) Receive(now time.Duration, from string, data []byte) error {
 }
 
 func (n *Node) receiveTopology(payload []byte) error {
-	topology, err := parseTopology(payload)
-	if err == nil && topology.Generation > n.topology.Generation {
-		n.adoptTopology(topology)
+	received, err := parseTopology(payload)
+	if err == nil && received.Generation > n.topology.Generation {
+		n.adoptTopology(received)
 	}
 	return err
 }
@@ -126,7 +131,7 @@ func (n *Node) acceptHeader(p *peer, h header) bool {
 	if restarted {
 		p.bootID, p.nextTopology = h.bootID, 0
 		n.clock.RemovePeer(p.name)
-		n.losePeer(p)
+		n.endSession(p)
 	}
 	p.generation = h.generation
 	if restarted || h.challenge != p.echo {
@@ -146,18 +151,18 @@ func (n *Node) receiveItem(p *peer, i item) error {
 		return n.receiveReports(p, i.payload)
 	}
 	r := n.findReplica(i.site)
-	if r == nil || !r.acceptLineage(i.lineage) {
+	if r == nil || !r.lineage.accept(i.lineage) {
 		return nil
 	}
 	switch i.kind {
 	case itemRaft:
-		return r.receiveRaft(p, i.payload)
+		return r.raft.receiveMessage(p, i.payload)
 	case itemForward:
-		return r.receiveForward(i.payload)
+		return r.batcher.receiveForward(i.payload)
 	case itemChunk:
-		return r.receiveChunk(p, i.payload)
+		return r.receiver.receiveChunk(p, i.payload)
 	default:
-		return r.receiveChunkAck(i.payload)
+		return r.sender.receiveAck(i.payload)
 	}
 }
 
@@ -166,9 +171,12 @@ func (n *Node) receiveReports(p *peer, payload []byte) error {
 	if err != nil {
 		return err
 	}
-	p.reports, p.hasReported, p.reportedAt = reports, true, n.uptime
+	p.reports, p.hasReported = reports, true
+	p.reportedAt = n.uptime
 	for _, r := range n.replicas {
-		r.receiveReport(p, p.findReport(r.site))
+		received := p.findReport(r.site)
+		r.lineage.discardIfSuperseded(received)
+		r.recovery.receiveAnswer(p, received)
 	}
 	return nil
 }
@@ -178,16 +186,17 @@ func (n *Node) receiveReports(p *peer, payload []byte) error {
 func (n *Node) LoseConnection(now time.Duration, name string) {
 	if p := n.findPeer(name); p != nil && n.err == nil {
 		n.now = now
-		n.losePeer(p)
+		n.endSession(p)
 	}
 }
 
-// losePeer ends the session, so that a dead leader's last messages cannot end the suspicion.
-func (n *Node) losePeer(p *peer) {
-	p.challenge, p.reports, p.hasReported = n.random.Uint64(), nil, false
+// endSession draws a new challenge, so that a dead leader's last messages cannot cancel the election.
+func (n *Node) endSession(p *peer) {
+	p.challenge = n.random.Uint64()
+	p.reports, p.hasReported = nil, false
 	for _, r := range n.replicas {
-		if r.leader>>32 == p.key {
-			r.suspectLeader()
+		if getMemberNodeKey(r.raft.leader) == p.key {
+			r.election.handleLeaderLoss()
 		}
 	}
 }

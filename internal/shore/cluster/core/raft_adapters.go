@@ -13,18 +13,18 @@ import (
 // raftStorage implements raft.Storage.
 type raftStorage struct {
 	*storage.Log
-	replica *replica
+	raft *raftInstance
 }
 
 func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	state := &raftpb.HardState{Term: new(s.CurrentTerm), Vote: new(s.Vote), Commit: new(s.Commit)}
-	return state, s.replica.dispatched.Membership.GetConfState(), nil
+	return state, s.raft.replica.applier.dispatched.Membership.GetConfState(), nil
 }
 
 // Entries limits a repeated probe to one entry. Raft repeats an unanswered probe at every heartbeat
 // response, and each round of reads has a heartbeat, so full messages would flood a replica that returns.
 func (s raftStorage) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
-	if s.replica.isRepeatingProbe {
+	if s.raft.isRepeatingProbe {
 		maxSize = 0
 	}
 	return s.Log.Entries(low, high, maxSize)

@@ -8,48 +8,96 @@ import (
 	"twinsync.example/twinsync/internal/shore/cluster/storage"
 )
 
-// recovery is the state of a restarted replica, which cannot tell whether its disk is old. Any
-// vote or acknowledgement that it has forgotten is known to another voter. So it ignores Raft
-// until every other voter has answered, then adopts the highest term and votes as if it held
-// the most up-to-date log among the answers. It campaigns and serves once it holds such a log.
+type recoveryState uint8
+
+const (
+	// recovered: the replica holds everything that it may have promised under its member ID.
+	recovered recoveryState = iota
+	// awaitingAnswers: it ignores Raft until every other voter has sent a report.
+	awaitingAnswers
+	// catchingUp: it votes as if its log ended at floor, and neither campaigns nor serves.
+	catchingUp
+)
+
+// recovery protects the promises of a restarted replica, which cannot tell whether its disk is
+// old. Any vote or acknowledgement that it has lost is known to another voter.
 type recovery struct {
+	replica *replica
+	state   recoveryState
 	// answers holds each peer's latest report, with the lowest last position since the restart:
 	// any report is a valid answer, and a peer can lose an unsynced tail that no one can supply.
 	answers map[string]report
-	// answered means that every other voter has answered; floor is valid from then on.
-	answered bool
-	floor    storage.Position
+	// floor is the end of the most up-to-date log among the answers. It is valid in catchingUp.
+	floor storage.Position
+	// abstainTerm is the highest term in which the replica may have voted before its restart.
+	abstainTerm       uint64
+	isMemberIDDurable bool
 }
 
-func (r *replica) receiveReport(p *peer, answer report) {
-	r.compareLineage(answer)
+func (c *recovery) becomeAwaitingAnswers() {
+	c.state, c.answers = awaitingAnswers, map[string]report{}
+}
+
+// becomeCatchingUp adopts the highest reported term, as if the replica had voted in it.
+func (c *recovery) becomeCatchingUp() {
+	r := c.replica
+	c.state, c.abstainTerm = catchingUp, r.raft.term
+	for _, answer := range c.answers {
+		c.abstainTerm = max(c.abstainTerm, answer.term)
+	}
+	// Any message raises the term.
+	r.raft.step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: new(c.abstainTerm)})
+	r.raft.processOutput()
+	r.election.resetBackoff()
+}
+
+func (c *recovery) becomeRecovered() { c.state, c.answers = recovered, nil }
+
+func (c *recovery) finishIfCaughtUp() {
+	r := c.replica
+	if c.state == catchingUp && r.log.Last.Compare(c.floor) >= 0 {
+		c.becomeRecovered()
+		r.logger.Info("recovered after restart", "term", r.raft.term, "last_index", r.log.Last.Index)
+	}
+}
+
+func (c *recovery) receiveAnswer(p *peer, answer report) {
+	r := c.replica
 	// A newer topology may list voters that this node would otherwise take for removed.
-	if r.recovery == nil || answer.has(flagUnsettled) || p.generation > r.node.topology.Generation {
+	if c.state == recovered || answer.has(flagUnsettled) || p.generation > r.node.topology.Generation {
 		return
 	}
 	if r.hasData() && answer.lineage != r.log.Lineage {
-		if r.isForeign(answer) || r.isSuperseded(answer) {
+		if r.lineage.isForeign(answer) || r.lineage.isSupersededBy(answer) {
 			return
 		}
 		answer = report{} // the peer has nothing of this lineage yet
 	}
-	if previous, found := r.recovery.answers[p.name]; found && previous.memberID == answer.memberID && previous.last.Compare(answer.last) < 0 {
+	previous, found := c.answers[p.name]
+	if found && previous.memberID == answer.memberID && previous.last.Compare(answer.last) < 0 {
 		answer.last = previous.last
 	}
-	r.recovery.answers[p.name] = answer
-	r.evaluateAnswers()
-	// A member that the leader does not count need not wait for a voter that may be down.
-	if r.recovery != nil && !r.recovery.answered && answer.has(flagLeader) &&
-		answer.membership.Index >= r.dispatched.Membership.Index && !answer.membership.IsVoter(r.log.MemberID) {
-		r.rejoin("it is not a voter")
+	c.answers[p.name] = answer
+	if c.state == awaitingAnswers && len(c.listMissingAnswers()) > 0 {
+		// A member that the leader does not count need not wait for a voter that may be down.
+		isCurrent := answer.has(flagLeader) && answer.membership.Index >= r.getMembership().Index
+		if isCurrent && !answer.membership.IsVoter(r.log.MemberID) {
+			c.rejoin("it is not a voter")
+		}
+		return
 	}
+	c.floor = c.findFloor()
+	if c.state == awaitingAnswers {
+		c.becomeCatchingUp()
+	}
+	c.finishIfCaughtUp()
 }
 
 // getNewestMembership returns the newest membership among the answers and the replica's own.
-func (r *replica) getNewestMembership() storage.Membership {
-	newest := r.dispatched.Membership
-	for _, p := range r.node.peers {
-		if membership := r.recovery.answers[p.name].membership; membership.Index > newest.Index {
+func (c *recovery) getNewestMembership() storage.Membership {
+	newest := c.replica.getMembership()
+	for _, p := range c.replica.node.peers {
+		if membership := c.answers[p.name].membership; membership.Index > newest.Index {
 			newest = membership
 		}
 	}
@@ -58,82 +106,61 @@ func (r *replica) getNewestMembership() storage.Membership {
 
 // listMissingAnswers returns the nodes that must still answer: those of the voters, or all if no
 // membership is known. By removing a node from the topology, the operator declares it lost.
-func (r *replica) listMissingAnswers() []string {
-	voters := r.getNewestMembership().GetAllVoters()
+func (c *recovery) listMissingAnswers() []string {
+	n, voters := c.replica.node, c.getNewestMembership().GetAllVoters()
 	var missing []string
-	for _, node := range r.node.topology.Nodes {
-		_, answered := r.recovery.answers[node.Name]
-		required := len(voters) == 0 || slices.ContainsFunc(voters, func(voter uint64) bool { return isMemberOn(voter, node.Name) })
-		if required && !answered && node.Name != r.node.options.Name {
+	for _, node := range n.topology.Nodes {
+		_, hasAnswered := c.answers[node.Name]
+		hasVoter := slices.ContainsFunc(voters, func(voter uint64) bool { return isMemberOn(voter, node.Name) })
+		if (hasVoter || len(voters) == 0) && !hasAnswered && node.Name != n.options.Name {
 			missing = append(missing, node.Name)
 		}
 	}
 	return missing
 }
 
-func (r *replica) evaluateAnswers() {
-	if !r.recovery.answered && len(r.listMissingAnswers()) > 0 {
-		return
-	}
-	membership, term := r.getNewestMembership(), r.term
-	r.recovery.floor = storage.Position{}
-	for _, answer := range r.recovery.answers {
-		term = max(term, answer.term)
-		// Only a log whose holder can campaign may set the floor, or no one might ever reach it.
+// findFloor counts only the logs whose holders can campaign, or no one might ever reach it.
+func (c *recovery) findFloor() (floor storage.Position) {
+	membership := c.getNewestMembership()
+	for _, answer := range c.answers {
 		isVoter := membership.IsVoter(answer.memberID) && answer.membership.IsVoter(answer.memberID)
-		if isVoter && answer.last.Compare(r.recovery.floor) > 0 {
-			r.recovery.floor = answer.last
+		if isVoter && answer.last.Compare(floor) > 0 {
+			floor = answer.last
 		}
 	}
-	if !r.recovery.answered {
-		r.recovery.answered, r.abstainTerm = true, term
-		r.step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: new(term)}) // any message raises the term
-		r.processOutput()
-		r.election.timeout = 0
-		r.postponeCampaign(preVoteTimeout)
-	}
-	r.checkRecovered()
+	return floor
 }
 
-func (r *replica) checkRecovered() {
-	if r.recovery != nil && r.recovery.answered && r.log.Last.Compare(r.recovery.floor) >= 0 {
-		r.recovery = nil
-		r.logger.Info("recovered after restart", "term", r.term, "last_index", r.log.Last.Index)
-	}
-}
-
-func (r *replica) isAwaitingAnswers() bool { return r.recovery != nil && !r.recovery.answered }
-
-// mayStep reports whether m cannot make the replica break a promise that it has forgotten.
-func (r *replica) mayStep(m *raftpb.Message) bool {
-	if r.isAwaitingAnswers() {
+// mayStep reports whether m cannot make the replica break a promise that its disk has lost.
+func (c *recovery) mayStep(m *raftpb.Message) bool {
+	if c.state == awaitingAnswers {
 		return false
 	}
 	switch m.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
-		return r.mayVote(m)
+		return c.mayVote(m)
 	case raftpb.MsgTimeoutNow:
-		return r.mayCampaign()
+		return c.replica.election.mayCampaign()
 	case raftpb.MsgReadIndex:
-		return r.isLeader() // a follower would forward it under its origin's member ID
+		return c.replica.raft.isLeader() // a follower would forward it under its origin's member ID
 	case raftpb.MsgHeartbeat:
-		return r.checkHeartbeat(m)
+		return c.checkHeartbeat(m)
 	default:
 		return true
 	}
 }
 
-func (r *replica) mayVote(m *raftpb.Message) bool {
+func (c *recovery) mayVote(m *raftpb.Message) bool {
 	candidate := storage.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}
 	// Raft rejects a stale pre-vote with the current term, which the candidate needs to learn.
-	isNewTerm := m.GetTerm() > r.abstainTerm || m.GetType() == raftpb.MsgPreVote
-	return isNewTerm && (r.recovery == nil || candidate.Compare(r.recovery.floor) >= 0)
+	isNewTerm := m.GetTerm() > c.abstainTerm || m.GetType() == raftpb.MsgPreVote
+	return isNewTerm && (c.state == recovered || candidate.Compare(c.floor) >= 0)
 }
 
 // addCommitTerm lets the receiver of a heartbeat verify that it holds the entry at the commit
 // index, which Raft assumes because the receiver once acknowledged it.
-func (r *replica) addCommitTerm(m *raftpb.Message) {
-	term, err := r.log.Term(m.GetCommit())
+func (c *recovery) addCommitTerm(m *raftpb.Message) {
+	term, err := c.replica.log.Term(m.GetCommit())
 	if err != nil {
 		m.Commit = nil // the receiver is behind the truncation point and gets a snapshot
 	}
@@ -142,38 +169,45 @@ func (r *replica) addCommitTerm(m *raftpb.Message) {
 
 // checkHeartbeat detects a disk that has lost acknowledged entries. The leader never sends those
 // again to the same member in the same term.
-func (r *replica) checkHeartbeat(m *raftpb.Message) bool {
-	if m.GetTerm() < r.term || m.GetCommit() <= r.log.Commit {
+func (c *recovery) checkHeartbeat(m *raftpb.Message) bool {
+	r := c.replica
+	if m.GetTerm() < r.raft.term || m.GetCommit() <= r.log.Commit {
 		return true
 	}
 	if term, err := r.log.Term(m.GetCommit()); err == nil && term == m.GetLogTerm() {
 		return true
 	}
-	// Without the other voters no quorum could admit a new member. Silence then ends the term.
-	report, _ := r.getRecentReport(r.node.findMemberPeer(m.GetFrom()))
-	if report.has(flagLeader) && !slices.ContainsFunc(report.membership.GetAllVoters(), func(voter uint64) bool {
+	// Admitting a new member needs all other voters. Without them, dropping heartbeats ends the term.
+	leader, _ := r.getRecentReport(r.node.findMemberPeer(m.GetFrom()))
+	isUnavailable := func(voter uint64) bool {
 		return voter != r.log.MemberID && !r.hasMemberFlag(voter, flagRecovered)
-	}) {
-		r.rejoin("its disk has lost acknowledged entries")
+	}
+	if leader.has(flagLeader) && !slices.ContainsFunc(leader.membership.GetAllVoters(), isUnavailable) {
+		c.rejoin("its disk has lost acknowledged entries")
 	}
 	return false
 }
 
 // rejoin abandons the member ID. The log is kept, so the leader sends only what is missing.
-func (r *replica) rejoin(reason string) {
-	if r.processOutput(); r.heldAppends != nil {
+func (c *recovery) rejoin(reason string) {
+	r := c.replica
+	r.raft.processOutput()
+	if r.appender.state == installingSnapshot {
 		return // the next report or heartbeat tries again
 	}
 	r.logger.Warn("rejoining as a new member, because "+reason, "last_index", r.log.Last.Index)
 	r.counters.RejoinCount++
-	r.takeNewMemberID()
+	c.takeNewMemberID()
 }
 
 // takeNewMemberID makes the replica a member that has promised nothing and needs no recovery.
-func (r *replica) takeNewMemberID() {
+func (c *recovery) takeNewMemberID() {
+	r := c.replica
 	member := newMemberID(r.node.options.Name, r.node.random.Uint32())
-	r.log.MemberID, r.isMemberIDDurable, r.recovery, r.abstainTerm = member, false, nil, 0
+	c.becomeRecovered()
+	c.abstainTerm, c.isMemberIDDurable = 0, false
+	r.log.MemberID = member
 	r.log.MarkChanged()
-	r.afterWrite(func() { r.isMemberIDDurable = r.log.MemberID == member })
-	r.startRaft()
+	r.afterWrite(func() { c.isMemberIDDurable = r.log.MemberID == member })
+	r.raft.start()
 }

@@ -22,6 +22,8 @@ const (
 	flagUnsettled
 	// flagWasDiscarded: the replica has dropped a log of this site.
 	flagWasDiscarded
+	// flagFastDisk: a write takes at most fastWriteThreshold.
+	flagFastDisk
 )
 
 // report is what a replica tells every peer ten times a second. Recovery, bootstrap and
@@ -50,8 +52,9 @@ func parseReports(payload []byte) ([]report, error) {
 	var reports []report
 	for reader.Len() > 0 {
 		reports = append(reports, report{
-			site: reader.ReadString(), lineage: storage.ReadLineage(reader), memberID: reader.ReadUint64(), flags: reportFlags(reader.ReadUint8()),
-			term: reader.ReadUvarint(), last: storage.ReadPosition(reader), membership: storage.ReadMembership(reader),
+			site: reader.ReadString(), lineage: storage.ReadLineage(reader), memberID: reader.ReadUint64(),
+			flags: reportFlags(reader.ReadUint8()), term: reader.ReadUvarint(),
+			last: storage.ReadPosition(reader), membership: storage.ReadMembership(reader),
 		})
 	}
 	return reports, reader.Err()
@@ -66,25 +69,29 @@ func (p *peer) findReport(site string) report {
 	return report{}
 }
 
+func (f *reportFlags) set(flag reportFlags, isSet bool) {
+	if isSet {
+		*f |= flag
+	}
+}
+
 func (r *replica) getReport() report {
-	result := report{site: r.site, lineage: r.log.Lineage, term: r.term, last: r.log.Last, membership: r.dispatched.Membership}
-	if r.isMemberIDDurable {
+	dispatched, lastChangeIndex := r.applier.dispatched, r.log.LastChangeIndex
+	result := report{
+		site: r.site, lineage: r.log.Lineage, term: r.raft.term, last: r.log.Last, membership: dispatched.Membership,
+	}
+	if r.recovery.isMemberIDDurable {
 		result.memberID = r.log.MemberID
 	}
-	ready := r.isReady()
-	for bit, isSet := range []bool{
-		r.isLeader(),
-		r.recovery == nil,
-		ready,
-		ready && !r.node.stopping && !r.node.isDiskSlow() && r.appliedIndex >= r.log.LastChangeIndex,
-		r.log.Commit > bootstrapIndex,
-		r.dispatched.Index < min(r.log.LastChangeIndex, r.log.Commit),
-		r.log.WasDiscarded,
-	} {
-		if isSet {
-			result.flags |= 1 << bit
-		}
-	}
+	isReady := r.isReady()
+	result.flags.set(flagLeader, r.raft.isLeader())
+	result.flags.set(flagRecovered, r.recovery.state == recovered)
+	result.flags.set(flagReady, isReady)
+	result.flags.set(flagCanLead, isReady && !r.node.stopping && !r.isDiskSlow() && r.applier.index >= lastChangeIndex)
+	result.flags.set(flagHasCommitted, r.log.Commit > bootstrapIndex)
+	result.flags.set(flagUnsettled, dispatched.Index < min(lastChangeIndex, r.log.Commit))
+	result.flags.set(flagWasDiscarded, r.log.WasDiscarded)
+	result.flags.set(flagFastDisk, r.node.getWriteLatency() <= fastWriteThreshold)
 	return result
 }
 

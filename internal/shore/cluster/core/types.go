@@ -1,9 +1,3 @@
-// Package core is the replication logic of one shore node: one Raft group per site, recovery
-// after a restart, membership, snapshots and cluster time.
-//
-// It has no goroutine, socket or clock, and a seed determines its random choices. The caller
-// passes in time and messages, and gets back messages to send and jobs to run. Everything that
-// writes to the disk or runs a state machine is a job. docs/replication.md describes the protocol.
 package core
 
 import (
@@ -13,7 +7,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/base/clock"
-	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/protocol/topology"
 	"twinsync.example/twinsync/internal/shore/cluster/storage"
 	"twinsync.example/twinsync/internal/shore/store"
 )
@@ -64,7 +58,7 @@ type StateMachine interface {
 // Options configure a node.
 type Options struct {
 	Name     string
-	Topology config.Topology
+	Topology topology.Topology
 	// Seed must differ for each start of each node: nonces and member IDs derive from it.
 	Seed            [32]byte
 	Logger          *slog.Logger
@@ -141,6 +135,8 @@ type Status struct {
 	// Ready means that the replica is a voter, follows a leader and is up to date. Otherwise Reason says why not.
 	Ready  bool
 	Reason string
+	// IsDiskSlow means that the replica serves no reads, because a peer's disk is much faster.
+	IsDiskSlow bool
 	// Era is that of the node's cluster time.
 	Era clock.Era
 

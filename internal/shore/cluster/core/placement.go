@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"twinsync.example/twinsync/internal/base/wire"
-	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/protocol/topology"
 )
 
 const topologyVersion = 1
@@ -17,7 +17,9 @@ const topologyVersion = 1
 // thereby enough to route messages, and a node that lost its promises never reuses an ID.
 func getNodeKey(name string) uint64 { return uint64(crc32.ChecksumIEEE([]byte(name)) >> 1) }
 
-func isMemberOn(member uint64, name string) bool { return member>>32 == getNodeKey(name) }
+func getMemberNodeKey(member uint64) uint64 { return member >> 32 }
+
+func isMemberOn(member uint64, name string) bool { return getMemberNodeKey(member) == getNodeKey(name) }
 
 func newMemberID(name string, random uint32) uint64 {
 	return getNodeKey(name)<<32 | uint64(max(random, 1))
@@ -31,41 +33,43 @@ func (n *Node) getNodeName(member uint64) string {
 	if p := n.findMemberPeer(member); p != nil {
 		return p.name
 	}
-	return fmt.Sprintf("removed-%08x", member>>32)
+	return fmt.Sprintf("removed-%08x", getMemberNodeKey(member))
 }
 
 // GetTopology returns the topology with the highest generation seen. The caller must not modify it.
-func (n *Node) GetTopology() config.Topology { return n.topology }
+func (n *Node) GetTopology() topology.Topology { return n.topology }
 
-// SetTopology adopts topology if its generation is higher than the current one, and spreads it
+// SetTopology adopts next if its generation is higher than the current one, and spreads it
 // to the peers. A lower generation is ignored, because a peer may have supplied a newer one.
-func (n *Node) SetTopology(topology config.Topology) error {
-	if err := validateTopology(topology); err != nil {
+func (n *Node) SetTopology(next topology.Topology) error {
+	if err := validateTopology(next); err != nil {
 		return err
 	}
-	if topology.Generation == n.topology.Generation && !bytes.Equal(appendTopology(nil, topology), appendTopology(nil, n.topology)) {
+	isChanged := !bytes.Equal(appendTopology(nil, next), appendTopology(nil, n.topology))
+	if next.Generation == n.topology.Generation && isChanged {
 		return fmt.Errorf("the topology has changed, so its generation must be above %d", n.topology.Generation)
 	}
-	if topology.Generation > n.topology.Generation {
-		n.adoptTopology(topology)
+	if next.Generation > n.topology.Generation {
+		n.adoptTopology(next)
 	}
 	return nil
 }
 
-// adoptTopology keeps the peers that topology omits: they may be needed to move their replicas.
-func (n *Node) adoptTopology(topology config.Topology) {
-	n.topology = topology
-	n.disk.SetTopology(appendTopology(nil, topology))
-	n.options.Logger.Info("topology adopted", "generation", topology.Generation)
-	for _, node := range topology.Nodes {
+// adoptTopology keeps the peers that next omits: they may be needed to move their replicas.
+func (n *Node) adoptTopology(next topology.Topology) {
+	n.topology = next
+	n.disk.SetTopology(appendTopology(nil, next))
+	n.options.Logger.Info("topology adopted", "generation", next.Generation)
+	for _, node := range next.Nodes {
 		if node.Name != n.options.Name && n.findPeer(node.Name) == nil {
-			n.peers = append(n.peers, &peer{name: node.Name, key: getNodeKey(node.Name), challenge: n.random.Uint64()})
+			added := &peer{name: node.Name, key: getNodeKey(node.Name), challenge: n.random.Uint64()}
+			n.peers = append(n.peers, added)
 		}
 	}
 	for _, r := range n.replicas {
-		r.members = nil
+		r.membership.resetCache()
 	}
-	for _, site := range topology.Sites {
+	for _, site := range next.Sites {
 		if slices.Contains(site.Replicas, n.options.Name) && n.findReplica(site.Name) == nil {
 			n.addReplica(n.disk.CreateLog(site.Name))
 		}
@@ -73,7 +77,7 @@ func (n *Node) adoptTopology(topology config.Topology) {
 }
 
 // chooseTopology returns the stored topology only if its generation is higher.
-func chooseTopology(configured config.Topology, encoded []byte) (config.Topology, error) {
+func chooseTopology(configured topology.Topology, encoded []byte) (topology.Topology, error) {
 	if err := validateTopology(configured); err != nil || encoded == nil {
 		return configured, err
 	}
@@ -84,28 +88,28 @@ func chooseTopology(configured config.Topology, encoded []byte) (config.Topology
 	return configured, nil
 }
 
-func validateTopology(topology config.Topology) error {
+func validateTopology(value topology.Topology) error {
 	names := map[uint64]string{}
-	for _, node := range topology.Nodes {
+	for _, node := range value.Nodes {
 		key := getNodeKey(node.Name)
 		if other, found := names[key]; found && other != node.Name {
 			return fmt.Errorf("the node names %q and %q have the same hash; rename one", other, node.Name)
 		}
 		names[key] = node.Name
 	}
-	return topology.Validate()
+	return value.Validate()
 }
 
-func appendTopology(dst []byte, topology config.Topology) []byte {
-	dst = binary.AppendUvarint(append(dst, topologyVersion), topology.Generation)
-	dst = binary.AppendUvarint(dst, uint64(len(topology.Nodes)))
-	for _, node := range topology.Nodes {
+func appendTopology(dst []byte, value topology.Topology) []byte {
+	dst = binary.AppendUvarint(append(dst, topologyVersion), value.Generation)
+	dst = binary.AppendUvarint(dst, uint64(len(value.Nodes)))
+	for _, node := range value.Nodes {
 		for _, text := range []string{node.Name, node.PeerAddress, node.LinkAddress, node.APIAddress} {
 			dst = wire.AppendString(dst, text)
 		}
 	}
-	dst = binary.AppendUvarint(dst, uint64(len(topology.Sites)))
-	for _, site := range topology.Sites {
+	dst = binary.AppendUvarint(dst, uint64(len(value.Sites)))
+	for _, site := range value.Sites {
 		dst = binary.AppendUvarint(wire.AppendString(dst, site.Name), uint64(len(site.Replicas)))
 		for _, name := range site.Replicas {
 			dst = wire.AppendString(dst, name)
@@ -114,24 +118,25 @@ func appendTopology(dst []byte, topology config.Topology) []byte {
 	return dst
 }
 
-func parseTopology(data []byte) (config.Topology, error) {
+func parseTopology(data []byte) (topology.Topology, error) {
 	reader := wire.NewReader(data)
 	reader.ExpectVersion("topology", topologyVersion)
-	topology := config.Topology{Generation: reader.ReadUvarint()}
+	value := topology.Topology{Generation: reader.ReadUvarint()}
 	for range reader.ReadCount() {
-		topology.Nodes = append(topology.Nodes, config.Node{
-			Name: reader.ReadString(), PeerAddress: reader.ReadString(), LinkAddress: reader.ReadString(), APIAddress: reader.ReadString(),
+		value.Nodes = append(value.Nodes, topology.Node{
+			Name: reader.ReadString(), PeerAddress: reader.ReadString(),
+			LinkAddress: reader.ReadString(), APIAddress: reader.ReadString(),
 		})
 	}
 	for range reader.ReadCount() {
-		site := config.Site{Name: reader.ReadString()}
+		site := topology.Site{Name: reader.ReadString()}
 		for range reader.ReadCount() {
 			site.Replicas = append(site.Replicas, reader.ReadString())
 		}
-		topology.Sites = append(topology.Sites, site)
+		value.Sites = append(value.Sites, site)
 	}
 	if err := reader.Finish(); err != nil {
-		return topology, fmt.Errorf("topology: %w", err)
+		return value, fmt.Errorf("topology: %w", err)
 	}
-	return topology, validateTopology(topology)
+	return value, validateTopology(value)
 }
