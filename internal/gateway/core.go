@@ -56,6 +56,7 @@ type Core struct {
 	options   CoreOptions
 	output    Output
 	sender    *send.Sender
+	linkLog   linkLog
 	allocator allocator
 
 	// connections includes the standby connections. devices holds the others, in order of activation.
@@ -78,8 +79,12 @@ type Core struct {
 // NewCore returns a Core without connections.
 func NewCore(options CoreOptions, output Output) *Core {
 	return &Core{
-		options: options, output: output, sender: send.NewSender(options.SenderOptions), allocator: newAllocator(options.LagLimits, options.BatchRows),
-		connections: map[ConnectionID]*device{}, deviceByName: map[string]*device{},
+		options:      options,
+		output:       output,
+		sender:       send.NewSender(options.SenderOptions),
+		allocator:    newAllocator(options.LagLimits, options.BatchRows),
+		connections:  map[ConnectionID]*device{},
+		deviceByName: map[string]*device{},
 	}
 }
 
@@ -164,7 +169,7 @@ func (c *Core) IsReplicaSilent(now time.Duration, index int) bool {
 
 // HandleDatagram takes a datagram from a connected replica. The error describes a malformed one.
 func (c *Core) HandleDatagram(now time.Duration, index int, datagram []byte) error {
-	err := c.sender.HandleAck(now, index, datagram)
+	err := c.sender.HandleDatagram(now, index, datagram)
 	if !errors.Is(err, send.ErrForgotten) {
 		return err
 	}
@@ -191,11 +196,15 @@ func (c *Core) Tick(now time.Duration) {
 		c.status = c.measureStatus(now)
 		c.sender.SendStatus(c.status)
 		status := &c.status
-		c.options.Logger.Debug("link status", "capacity_kbps", status.CapacityKbps, "send_kbps", status.SendKbps, "live_kbps", status.LiveKbps,
-			"demand_kbps", convertToKbps(c.allocator.demand), "backlog_bytes", status.BacklogBytes, "loss_rate", c.sender.GetLossRate(),
-			"tier", c.allocator.tierIndex, "widened_lanes", c.allocator.widenedCounts, "shed_lanes", c.allocator.shedCounts)
+		c.options.Logger.Debug("link status", "capacity_kbps", status.CapacityKbps, "send_kbps", status.SendKbps,
+			"live_kbps", status.LiveKbps,
+			"demand_kbps", convertToKbps(c.allocator.demand), "backlog_bytes", status.BacklogBytes,
+			"loss_rate", c.sender.GetLossRate(),
+			"tier", c.allocator.tierIndex, "widened_lanes", c.allocator.widenedCounts,
+			"shed_lanes", c.allocator.shedCounts)
 	}
 	c.sender.Poll(now, c.output.SendReplica)
+	c.linkLog.update(c.options.Logger, c.sender)
 	for _, d := range c.devices {
 		if d.needsHeartbeat(now) {
 			d.sendHeartbeat(now)
@@ -204,8 +213,12 @@ func (c *Core) Tick(now time.Duration) {
 }
 
 func (c *Core) reallocate(now time.Duration) {
-	input := allocatorInput{capacity: c.sender.GetCapacity(), lossRate: c.sender.GetLossRate(), isFaded: c.sender.IsFaded()}
-	input.isDraining, input.repairTime, input.liveRate = c.sender.IsDraining(now), c.sender.GetRepairTime(), c.liveRate
+	input := allocatorInput{
+		capacity: c.sender.GetCapacity(), lossRate: c.sender.GetLossRate(), isFaded: c.sender.IsFaded(),
+	}
+	input.isDraining = c.sender.IsDraining(now)
+	input.repairTime = c.sender.GetRepairTime()
+	input.liveRate = c.liveRate
 	input.wait = max(c.sender.GetWait(now, link.Normal), c.sender.GetWait(now, link.Low))
 	// Control is served after High, so it delays only the other lanes.
 	input.backlog[schema.Normal] = float64(c.sender.GetBacklog(now, link.Control))
@@ -231,12 +244,19 @@ func (c *Core) reallocate(now time.Duration) {
 // measureStatus returns the status for the time since its last call.
 func (c *Core) measureStatus(now time.Duration) protocol.GatewayStatus {
 	counters, seconds := c.sender.GetCounters(), (now - c.statusTime).Seconds()
-	total, optional := float64(counters.Total-c.statusCounters.Total), float64(counters.Optional-c.statusCounters.Optional)
-	c.statusTime, c.statusCounters, c.liveRate = now, counters, (total-optional)/seconds
+	total := float64(counters.Total - c.statusCounters.Total)
+	optional := float64(counters.Optional - c.statusCounters.Optional)
+	c.statusTime = now
+	c.statusCounters = counters
+	c.liveRate = (total - optional) / seconds
 	status := protocol.GatewayStatus{
-		Name: c.options.Name, DeviceCount: uint64(len(c.devices)), CapacityKbps: convertToKbps(c.sender.GetCapacity()),
-		SendKbps: convertToKbps(total / seconds), LiveKbps: convertToKbps(c.liveRate),
-		ClaimantsRefused: c.claimantsRefused, LeasesAllowed: c.allocator.allowsLeases,
+		Name:             c.options.Name,
+		DeviceCount:      uint64(len(c.devices)),
+		CapacityKbps:     convertToKbps(c.sender.GetCapacity()),
+		SendKbps:         convertToKbps(total / seconds),
+		LiveKbps:         convertToKbps(c.liveRate),
+		ClaimantsRefused: c.claimantsRefused,
+		LeasesAllowed:    c.allocator.allowsLeases,
 	}
 	for _, class := range linkClasses[:schema.PriorityCount] {
 		status.BacklogBytes += uint64(c.sender.GetBacklog(now, class))

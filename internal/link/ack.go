@@ -23,7 +23,7 @@ type ReplicaState struct {
 	Leader bool
 }
 
-// Ack is the only message from shore to site. It is complete in itself, so losing one costs time only.
+// Ack tells a Sender what a replica has received and applied. It is complete in itself, so losing one costs time only.
 type Ack struct {
 	Replica ReplicaState
 	// Identity has the incarnation of the newest packet and the ID of the Demux's state for it.
@@ -44,12 +44,10 @@ type Ack struct {
 	OtherDeviceCount uint64
 	// OtherCapacityKbps is their share of the link as they estimate it, or 0 if unknown.
 	OtherCapacityKbps uint64
-	// Committed counts only once the Sender holds the outbox up to OutboxEnd, because the outbox
-	// says which of the committed chunks the twin rejected.
-	Committed    [ClassCount]rangeset.Set
-	OutboxEnd    uint64
-	OutboxOffset uint64
-	OutboxData   []byte
+	// FeedSerials holds the last serial of each feed. Committed holds the applied blocks of each class,
+	// whose payloads are saved unless a rejection up to that serial says otherwise.
+	FeedSerials [FeedCount]uint64
+	Committed   [ClassCount]rangeset.Set
 }
 
 // flagHasEra is the highest bit of the flags byte. The bits of listFlags start at the lowest.
@@ -63,7 +61,29 @@ func (a *Ack) listDurations() []*time.Duration {
 	return []*time.Duration{&a.ReceiveTime, &a.AckDelay, &a.ApplyDelay}
 }
 
-func (a *Ack) Append(dst []byte) []byte {
+// Encode returns the datagram. To fit BasePacketSize it leaves out the highest committed ranges, which
+// a later acknowledgement reports once the holes below them are repaired.
+func (a Ack) Encode() []byte {
+	for {
+		datagram := a.append(nil)
+		if len(datagram) <= BasePacketSize {
+			return datagram
+		}
+		longest := &a.Committed[0]
+		for class := range a.Committed {
+			if len(a.Committed[class]) > len(*longest) {
+				longest = &a.Committed[class]
+			}
+		}
+		if len(*longest) > 1 {
+			*longest = (*longest)[:len(*longest)*3/4]
+		} else {
+			a.Received = a.Received[1:]
+		}
+	}
+}
+
+func (a *Ack) append(dst []byte) []byte {
 	var flags byte
 	if a.Replica.Era != 0 {
 		flags = flagHasEra
@@ -85,12 +105,13 @@ func (a *Ack) Append(dst []byte) []byte {
 	for _, set := range a.Committed {
 		dst = AppendRangeSet(dst, set)
 	}
-	if dst = binary.AppendUvarint(dst, a.OutboxEnd); len(a.OutboxData) > 0 {
-		dst = append(binary.AppendUvarint(dst, a.OutboxOffset), a.OutboxData...)
+	for _, serial := range a.FeedSerials {
+		dst = binary.AppendUvarint(dst, serial)
 	}
 	return dst
 }
 
+// ParseAck reads what Ack.Encode returned.
 func ParseAck(data []byte) (*Ack, error) {
 	if len(data) > MaxPacketSize {
 		return nil, fmt.Errorf("acknowledgement of %d bytes exceeds the limit of %d", len(data), MaxPacketSize)
@@ -114,8 +135,8 @@ func ParseAck(data []byte) (*Ack, error) {
 	for class := range a.Committed {
 		a.Committed[class] = ReadRangeSet(reader)
 	}
-	if a.OutboxEnd = reader.ReadUvarintMax(MaxNumber); reader.Len() > 0 {
-		a.OutboxOffset, a.OutboxData = reader.ReadUvarintMax(MaxNumber), reader.ReadRest()
+	for kind := range a.FeedSerials {
+		a.FeedSerials[kind] = reader.ReadUvarintMax(MaxNumber)
 	}
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("parse acknowledgement: %w", err)

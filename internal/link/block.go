@@ -35,12 +35,15 @@ type Block struct {
 	Chunks []Chunk
 }
 
+// Append appends the block to dst.
 func (b *Block) Append(dst []byte) []byte {
 	gaps, lengths := make([]uint32, len(b.Chunks)), make([]uint32, len(b.Chunks))
 	fragmentPosition := -1
 	var previous uint16
 	for position, item := range b.Chunks {
-		gaps[position], lengths[position], previous = uint32(item.Handle-previous), uint32(len(item.Payload)), item.Handle
+		gaps[position] = uint32(item.Handle - previous)
+		lengths[position] = uint32(len(item.Payload))
+		previous = item.Handle
 		if item.IsFragment {
 			fragmentPosition = position
 		}
@@ -66,14 +69,16 @@ func (b *Block) Append(dst []byte) []byte {
 	return dst
 }
 
-// readBlock reads what block.append wrote. The payloads alias the reader's input.
-func readBlock(reader *wire.Reader) Block {
-	first, parameters := reader.ReadUint8(), reader.ReadUint8()
-	b := Block{Class: Class(first & classMask), IndexWidth: int(first >> widthShift), Number: reader.ReadUvarintMax(MaxNumber)}
+// readBlock reads what Block.Append wrote after its first byte. The payloads alias the reader's input.
+func readBlock(first byte, reader *wire.Reader) Block {
+	parameters := reader.ReadUint8()
+	b := Block{
+		Class: Class(first & classMask), IndexWidth: int(first >> widthShift), Number: reader.ReadUvarintMax(MaxNumber),
+	}
 	if b.Class >= ClassCount {
 		reader.Fail(fmt.Errorf("block class %d is unknown", b.Class))
 	}
-	b.Chunks = make([]Chunk, reader.ReadUvarintMax(MaxBlockSize))
+	b.Chunks = make([]Chunk, reader.ReadUvarintMax(MaxPacketSize))
 	if first&fragmentFlag != 0 && len(b.Chunks) > 0 {
 		b.Chunks[reader.ReadUvarintMax(uint64(len(b.Chunks)-1))].IsFragment = true
 	}
@@ -83,7 +88,7 @@ func readBlock(reader *wire.Reader) Block {
 	for position := range b.Chunks {
 		handle += table.readRice(int(parameters&0x0f), MaxFlowCount-1-handle)
 		b.Chunks[position].Handle, b.Chunks[position].Index = uint16(handle), uint64(table.readBits(b.IndexWidth))
-		lengths[position] = table.readRice(int(parameters>>4), MaxBlockSize)
+		lengths[position] = table.readRice(int(parameters>>4), MaxPacketSize)
 	}
 	for position, length := range lengths {
 		b.Chunks[position].Payload = reader.ReadRaw(int(length))

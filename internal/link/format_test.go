@@ -14,8 +14,10 @@ import (
 func TestBlockRoundTrip(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		b := Block{
-			Class: Class(rapid.IntRange(0, int(ClassCount)-1).Draw(t, "class")), Number: rapid.Uint64Max(MaxNumber).Draw(t, "number"),
-			IndexWidth: rapid.IntRange(0, MaxIndexWidth).Draw(t, "width"), Chunks: []Chunk{},
+			Class:      Class(rapid.IntRange(0, int(ClassCount)-1).Draw(t, "class")),
+			Number:     rapid.Uint64Max(MaxNumber).Draw(t, "number"),
+			IndexWidth: rapid.IntRange(0, MaxIndexWidth).Draw(t, "width"),
+			Chunks:     []Chunk{},
 		}
 		for range rapid.IntRange(0, 12).Draw(t, "count") {
 			b.Chunks = append(b.Chunks, Chunk{
@@ -27,14 +29,18 @@ func TestBlockRoundTrip(t *testing.T) {
 		if position := rapid.IntRange(-1, len(b.Chunks)-1).Draw(t, "fragment"); position >= 0 {
 			b.Chunks[position].IsFragment = true
 		}
-		if parsed, err := ParseBlocks(b.Append(nil)); err != nil || len(parsed) != 1 || !reflect.DeepEqual(parsed[0].Block, b) {
+		if parsed, err := ParseBody(b.Append(nil)); err != nil || len(parsed.Blocks) != 1 ||
+			!reflect.DeepEqual(parsed.Blocks[0].Block, b) {
 			t.Fatalf("parseBlocks() = %+v, %v; expected %+v", parsed, err, b)
 		}
 	})
 }
 
 func TestGoldenPacket(t *testing.T) {
-	b := Block{Class: High, Number: 300, IndexWidth: 2, Chunks: []Chunk{{Handle: 3, Index: 5, Payload: []byte("ab")}, {Handle: 9, Index: 2, Payload: []byte("c")}}}
+	b := Block{
+		Class: High, Number: 300, IndexWidth: 2,
+		Chunks: []Chunk{{Handle: 3, Index: 5, Payload: []byte("ab")}, {Handle: 9, Index: 2, Payload: []byte("c")}},
+	}
 	const expected = "0234122102ac02026e69616263"
 	if actual := hex.EncodeToString(b.Append(PacketHeader{Number: 0x1234}.Append(nil))); actual != expected {
 		t.Errorf("packet is %s, expected %s", actual, expected)

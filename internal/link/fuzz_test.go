@@ -17,10 +17,11 @@ type ignoringHandler struct{}
 func (ignoringHandler) HandleRejection(*send.Flow) {}
 func (ignoringHandler) HandleDirective([]byte)     {}
 
-// exchange holds a Sender with an open flow, and a valid input of each parser.
+// exchange holds a Sender with an open flow, and valid inputs of each parser.
 type exchange struct {
-	sender                      *send.Sender
-	packet, command, ack, state []byte
+	sender           *send.Sender
+	packets, answers [][]byte
+	command, state   []byte
 }
 
 func runExchange(t testing.TB) exchange {
@@ -34,15 +35,24 @@ func runExchange(t testing.TB) exchange {
 	e.sender.SendStatus(protocol.GatewayStatus{Name: "gateway-1"})
 	demux, receiver := receive.NewDemux(), &receive.Receiver{}
 	for now := time.Second; e.command == nil; now += time.Second {
-		if e.ack != nil {
-			err = e.sender.HandleAck(now, 0, e.ack)
-		}
-		e.sender.Poll(now, func(_ int, packet []byte) { e.packet = packet })
-		e.command, _ = receiver.HandleDatagram(now, e.packet, demux)
+		e.sender.Poll(now, func(_ int, packet []byte) {
+			e.packets = append(e.packets, packet)
+			if command, _ := receiver.HandleDatagram(now, packet, demux); command != nil {
+				e.command = command
+			}
+		})
 		_, _ = demux.Apply(nil, 1000, e.command)
-		demux.Send(protocol.Reply{Device: segment.Device, Incarnation: segment.Incarnation, Payload: []byte("directive")})
+		demux.Send(protocol.Reply{
+			Device: segment.Device, Incarnation: segment.Incarnation, Payload: []byte("directive"),
+		})
 		demux.Publish(1000)
-		if e.ack = receiver.Poll(now, demux, link.ReplicaState{Ready: true}); err != nil || now > time.Minute {
+		receiver.Poll(now, demux, link.ReplicaState{Ready: true}, func(answer []byte) {
+			e.answers = append(e.answers, answer)
+			if e.command == nil {
+				err = e.sender.HandleDatagram(now, 0, answer)
+			}
+		})
+		if err != nil || now > time.Minute {
 			t.Fatalf("no command at %v: %v", now, err)
 		}
 	}
@@ -51,16 +61,26 @@ func runExchange(t testing.TB) exchange {
 }
 
 func FuzzReceiver(f *testing.F) {
-	f.Add(runExchange(f).packet, runExchange(f).packet)
+	packets := runExchange(f).packets
+	for _, packet := range packets {
+		f.Add(packets[len(packets)-1], packet)
+	}
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		demux, receiver := receive.NewDemux(), &receive.Receiver{}
-		for _, packet := range [][]byte{first, second} {
+		demux.SetObjectSource(func(name string) ([]byte, bool) { return []byte(name), true })
+		for index, packet := range [][]byte{first, second} {
 			command, _ := receiver.HandleDatagram(time.Second, packet, demux)
 			_, _ = demux.Apply(nil, 1000, command)
 			demux.Publish(1000)
-		}
-		if _, err := link.ParseAck(receiver.Poll(2*time.Second, demux, link.ReplicaState{})); err != nil {
-			t.Fatal(err)
+			receiver.Poll(time.Duration(index+2)*time.Second, demux, link.ReplicaState{}, func(answer []byte) {
+				_, err := link.ParseAck(answer)
+				if link.IsPart(answer) {
+					_, err = link.ParsePart(answer)
+				}
+				if err != nil || len(answer) > link.BasePacketSize {
+					t.Fatalf("the answer has %d bytes; error %v", len(answer), err)
+				}
+			})
 		}
 	})
 }
@@ -82,10 +102,12 @@ func FuzzDemux(f *testing.F) {
 }
 
 func FuzzSender(f *testing.F) {
-	f.Add(runExchange(f).ack)
+	for _, answer := range runExchange(f).answers {
+		f.Add(answer)
+	}
 	f.Fuzz(func(t *testing.T, datagram []byte) {
 		sender := runExchange(t).sender
-		_ = sender.HandleAck(time.Minute, 0, datagram)
+		_ = sender.HandleDatagram(time.Minute, 0, datagram)
 		sender.Poll(time.Minute, func(_ int, packet []byte) {
 			if len(packet) > link.MaxPacketSize {
 				t.Fatalf("packet has %d bytes", len(packet))

@@ -32,12 +32,17 @@ const (
 
 // Sizes on the wire, in bytes.
 const (
+	// ConnectionIDSize is the length of the DTLS connection ID in a datagram to a replica.
+	ConnectionIDSize = 4
 	// PacketOverhead is the size of the IPv4, UDP and DTLS 1.3 record headers and the AEAD tag.
-	PacketOverhead = 20 + 8 + 22
-	// MaxPacketSize makes a packet or an acknowledgement fit an IP MTU of 1500.
-	MaxPacketSize = 1500 - PacketOverhead
-	// MaxBlockSize leaves space for the longest packet header, so any block can be sent again.
-	MaxBlockSize = MaxPacketSize - 40
+	PacketOverhead = 20 + 8 + 22 + ConnectionIDSize
+	// Every path must carry IP packets of BaseMTU. Path MTU discovery looks for more, up to MaxMTU.
+	BaseMTU = 576
+	MaxMTU  = 1500
+	// BasePacketSize limits every datagram from a replica, and a packet until a larger size is confirmed.
+	BasePacketSize = BaseMTU - PacketOverhead
+	// MaxPacketSize limits a packet.
+	MaxPacketSize = MaxMTU - PacketOverhead
 	// MinFragmentSize is the least that a chunk holds unless it ends its message.
 	MinFragmentSize = 256
 )
@@ -47,14 +52,14 @@ const (
 	// MaxFlowCount limits the handles of one class.
 	MaxFlowCount = 1 << 16
 	// MaxIndexWidth limits the bits of a chunk index on the wire. The two limits below keep a flow's
-	// unsaved chunks, at most MaxUnsavedCount + maxUnsavedBytes/minFragmentSize, within that width.
+	// unsaved chunks, at most MaxUnsavedCount + MaxUnsavedBytes/MinFragmentSize, within that width.
 	MaxIndexWidth   = 15
 	MaxUnsavedCount = 8192
 	MaxUnsavedBytes = 4 << 20
 	// BlockWindow limits how far a class's block numbers run ahead of its first uncommitted one.
 	BlockWindow = 1 << 13
-	// MaxOutboxBytes limits the unconfirmed outbox of a session.
-	MaxOutboxBytes = 16 << 20
+	// MaxCommandSize limits the blocks of a command: those of one packet, and those that its slices complete.
+	MaxCommandSize = 64 * MaxMTU
 	// MaxNumber keeps arithmetic on block numbers, packet numbers and times far from overflow.
 	MaxNumber = 1 << 50
 )
@@ -67,3 +72,6 @@ const PollInterval = 10 * time.Millisecond
 
 // CommitTimeout is how long a replica may hold a block before it is sent again. It exceeds an election.
 const CommitTimeout = 800 * time.Millisecond
+
+// ReceiverIdleTimeout is the silence of a gateway after which a Receiver sends it nothing more.
+const ReceiverIdleTimeout = 3 * time.Second

@@ -21,19 +21,21 @@ import (
 // stream is a segment with what was written to it and what came back.
 type stream struct {
 	id             protocol.SegmentID
+	class          link.Class
 	flow           *send.Flow
 	payloads       [][]byte
 	deliveredCount uint64
 	// rejectSequence, if not 0, is the payload that the twin cannot decode.
 	rejectSequence uint64
 	isRejected     bool
-	directives     [][]byte
+	// directive is the last that arrived, and expectedDirective the last that shore sent.
+	directive, expectedDirective []byte
 }
 
 func (s *stream) HandleRejection(*send.Flow) { s.isRejected = true }
 
 func (s *stream) HandleDirective(payload []byte) {
-	s.directives = append(s.directives, bytes.Clone(payload))
+	s.directive = bytes.Clone(payload)
 }
 
 // fixture checks at every step that delivery is exact and in order, and that it precedes "saved".
@@ -50,7 +52,9 @@ type fixture struct {
 
 func newFixture(t *testing.T, conditions linkemu.Conditions, seed uint64) *fixture {
 	f := &fixture{t: t, random: rand.New(rand.NewPCG(seed, 0)), streams: map[protocol.SegmentID]*stream{}}
-	f.sender = send.NewSender(send.SenderOptions{RateKbps: int(conditions.RateKbps), LagLimits: schema.DefaultLagLimits()})
+	f.sender = send.NewSender(send.SenderOptions{
+		RateKbps: int(conditions.RateKbps), LagLimits: schema.DefaultLagLimits(),
+	})
 	f.sender.SetDeviceCount(1)
 	f.shore = linksim.NewShore(conditions, seed, f.deliver)
 	f.shore.AddGateway(f)
@@ -62,7 +66,7 @@ func (f *fixture) SetReplicaConnected(index int, isConnected bool) {
 }
 
 func (f *fixture) HandleDatagram(now time.Duration, index int, datagram []byte) error {
-	err := f.sender.HandleAck(now, index, datagram)
+	err := f.sender.HandleDatagram(now, index, datagram)
 	if errors.Is(err, send.ErrForgotten) {
 		f.forgottenCount++
 		return nil
@@ -83,7 +87,10 @@ func (f *fixture) deliver(message protocol.Message) {
 }
 
 func (f *fixture) openStream(class link.Class) *stream {
-	s := &stream{id: protocol.SegmentID{Device: fmt.Sprint("device", len(f.streams)), Incarnation: f.random.Uint64()}}
+	s := &stream{
+		class: class,
+		id:    protocol.SegmentID{Device: fmt.Sprint("device", len(f.streams)), Incarnation: f.random.Uint64()},
+	}
 	flow, err := f.sender.OpenFlow(f.now, class, s.id, 0, s)
 	if err != nil {
 		f.t.Fatal(err)
@@ -93,10 +100,7 @@ func (f *fixture) openStream(class link.Class) *stream {
 }
 
 func (f *fixture) write(s *stream, size int) {
-	payload := make([]byte, size)
-	for index := range payload {
-		payload[index] = byte(f.random.Uint32())
-	}
+	payload := f.drawBytes(size)
 	s.payloads = append(s.payloads, payload)
 	if err := s.flow.Write(f.now, payload); err != nil {
 		f.t.Fatal(err)
@@ -128,8 +132,12 @@ func (f *fixture) run(duration time.Duration) {
 
 func (f *fixture) expectSaved() {
 	f.t.Helper()
+	if !f.haveDirectivesArrived() {
+		f.t.Error("a device lacks its last directive, or has another's")
+	}
 	for _, s := range f.open {
-		if mustReject := s.rejectSequence > 0 && s.rejectSequence < uint64(len(s.payloads)); mustReject != s.isRejected {
+		if mustReject := s.rejectSequence > 0 &&
+			s.rejectSequence < uint64(len(s.payloads)); mustReject != s.isRejected {
 			f.t.Errorf("%v: rejected is %v, expected %v", s.id, s.isRejected, mustReject)
 		} else if !mustReject && s.flow.GetFirstUnsaved() != uint64(len(s.payloads)) {
 			f.t.Errorf("%v: %d of %d payloads are saved", s.id, s.flow.GetFirstUnsaved(), len(s.payloads))
@@ -144,12 +152,14 @@ func (f *fixture) applyRandomAction() {
 	case draw < 6:
 		f.open[index].flow.Close()
 		f.open = slices.Delete(f.open, index, index+1)
-		f.openStream(link.Class(f.random.IntN(int(link.ClassCount)))).rejectSequence = uint64(max(f.random.IntN(100)-80, 0))
+		f.openStream(link.Class(f.random.IntN(int(link.ClassCount)))).rejectSequence = uint64(max(f.random.IntN(100)-80,
+			0))
 	case draw < 8:
 		f.write(f.open[index], f.random.IntN(20_000))
 	case draw < 14 && len(f.shore.Log) > 0:
 		command := f.shore.Log[f.random.IntN(len(f.shore.Log))]
-		if messages, err := f.shore.Demux.Apply(nil, linksim.StartTimeMs+f.now.Milliseconds(), command); len(messages) > 0 || err != nil {
+		if messages, err := f.shore.Demux.Apply(nil, linksim.StartTimeMs+f.now.Milliseconds(),
+			command); len(messages) > 0 || err != nil {
 			f.t.Fatalf("a replayed command gave %d messages and error %v", len(messages), err)
 		}
 	case draw == 14:
@@ -158,6 +168,9 @@ func (f *fixture) applyRandomAction() {
 		if err := f.shore.Demux.Restore(state); err != nil || !bytes.Equal(f.shore.Demux.AppendState(nil), state) {
 			f.t.Fatalf("the restored state differs; error %v", err)
 		}
+	case draw < 30 && f.open[index].class == link.Control && f.open[index].deliveredCount > 0 &&
+		f.open[index].rejectSequence == 0:
+		f.sendDirective(f.open[index], f.drawBytes(1+f.random.IntN(3000)))
 	default:
 		f.write(f.open[index], f.random.IntN(60))
 	}
@@ -166,8 +179,13 @@ func (f *fixture) applyRandomAction() {
 func TestP3PayloadsAreSavedInOrderThroughRandomFaults(t *testing.T) {
 	for seed := range uint64(30) {
 		conditions := linkemu.Conditions{
-			RateKbps: 2000, DelayMs: 300, JitterMs: 20, LossPercent: []float64{1, 5, 20}[seed%3], LossBurst: float64(1 + seed%4),
-			DuplicatePercent: 5, ReorderPercent: 5,
+			RateKbps:         2000,
+			DelayMs:          300,
+			JitterMs:         20,
+			LossPercent:      []float64{1, 5, 20}[seed%3],
+			LossBurst:        float64(1 + seed%4),
+			DuplicatePercent: 5,
+			ReorderPercent:   5,
 		}
 		f := newFixture(t, conditions, seed)
 		for index := range 30 {
@@ -176,6 +194,7 @@ func TestP3PayloadsAreSavedInOrderThroughRandomFaults(t *testing.T) {
 		for range 8 {
 			faulty, replica := conditions, f.random.IntN(linksim.ReplicaCount)
 			faulty.UplinkDown, faulty.DownlinkDown = f.random.IntN(5) == 0, f.random.IntN(5) == 0
+			faulty.MTUBytes = []int{0, 0, 0, 1420, 900, link.BaseMTU}[f.random.IntN(6)]
 			f.shore.SetConditions(f.now, faulty)
 			f.sender.SetPolicy(send.Policy{CopyCount: f.random.IntN(send.MaxCopyCount + 1)})
 			for step := range 400 {
@@ -203,15 +222,10 @@ func TestLargestPayloadAndLargeDirectiveArrive(t *testing.T) {
 	}
 	f.run(10 * time.Second)
 	f.expectSaved()
-	expected := [][]byte{bytes.Repeat([]byte{1, 2, 3}, 10_000), {4}}
+	f.sendDirective(s, f.drawBytes(protocol.MaxPayloadSize))
 	f.shore.Demux.Send(protocol.Reply{Device: s.id.Device, Incarnation: s.id.Incarnation + 1, Payload: []byte{9}})
-	for _, payload := range expected {
-		f.shore.Demux.Send(protocol.Reply{Device: s.id.Device, Incarnation: s.id.Incarnation, Payload: payload})
-	}
-	f.run(10 * time.Second)
-	if !slices.EqualFunc(s.directives, expected, bytes.Equal) {
-		t.Errorf("%d directives arrived, expected the 2 for this incarnation", len(s.directives))
-	}
+	f.run(15 * time.Second)
+	f.expectSaved()
 }
 
 func TestForgottenSenderStartsAgain(t *testing.T) {
@@ -223,7 +237,8 @@ func TestForgottenSenderStartsAgain(t *testing.T) {
 	f.write(old, 10)
 	f.run(3 * time.Second)
 	if f.forgottenCount != 1 || old.flow.GetFirstUnsaved() != 1 {
-		t.Fatalf("the Sender restarted %d times and saved %d payloads; expected 1 and 1", f.forgottenCount, old.flow.GetFirstUnsaved())
+		t.Fatalf("the Sender restarted %d times and saved %d payloads; expected 1 and 1", f.forgottenCount,
+			old.flow.GetFirstUnsaved())
 	}
 	f.open = nil
 	f.write(f.openStream(link.High), 10)
@@ -250,9 +265,10 @@ func TestVersionMismatchIsNamedAtBothEnds(t *testing.T) {
 	var receiver receive.Receiver
 	demux := receive.NewDemux()
 	_, shoreError := receiver.HandleDatagram(time.Second, []byte{link.Version + 1, 0, 0}, demux)
-	ack := receiver.Poll(time.Second, demux, link.ReplicaState{})
+	var ack []byte
+	receiver.Poll(time.Second, demux, link.ReplicaState{}, func(datagram []byte) { ack = datagram })
 	ack[0]++
-	siteError := newFixture(t, linkemu.DefaultConditions(), 1).sender.HandleAck(0, 0, ack)
+	siteError := newFixture(t, linkemu.DefaultConditions(), 1).sender.HandleDatagram(0, 0, ack)
 	for _, err := range []error{shoreError, siteError} {
 		if !bytes.Contains(fmt.Append(nil, err), []byte("link protocol version 3 is not supported")) {
 			t.Errorf("error %v does not name the version", err)

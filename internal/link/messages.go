@@ -18,14 +18,18 @@ type FlowID struct {
 // SessionFlowID names the flow of the Sender's own reports. It has no binding.
 var SessionFlowID = FlowID{Control, 0}
 
+// Pack returns one number for the class and the handle.
 func (id FlowID) Pack() uint64 { return uint64(id.Handle)*uint64(ClassCount) + uint64(id.Class) }
 
+// UnpackFlowID inverts FlowID.Pack.
 func UnpackFlowID(packed uint64) FlowID {
 	return FlowID{Class(packed % uint64(ClassCount)), uint16(packed / uint64(ClassCount))}
 }
 
+// Append appends the packed ID to dst.
 func (id FlowID) Append(dst []byte) []byte { return binary.AppendUvarint(dst, id.Pack()) }
 
+// ReadFlowID reads what FlowID.Append wrote.
 func ReadFlowID(reader *wire.Reader) FlowID {
 	return UnpackFlowID(reader.ReadUvarintMax(MaxFlowCount*uint64(ClassCount) - 1))
 }
@@ -37,14 +41,18 @@ type Binding struct {
 	Sequence uint64
 }
 
+// Append appends the message to dst.
 func (b Binding) Append(dst []byte) []byte {
 	dst = wire.AppendUint64(wire.AppendString(dst, b.Segment.Device), b.Segment.Incarnation)
 	return binary.AppendUvarint(binary.AppendUvarint(dst, uint64(b.Segment.Number)), b.Sequence)
 }
 
+// ReadBinding reads what Binding.Append wrote.
 func ReadBinding(reader *wire.Reader) Binding {
 	b := Binding{
-		Segment:  protocol.SegmentID{Device: reader.ReadString(), Incarnation: reader.ReadUint64(), Number: reader.ReadUvarint32()},
+		Segment: protocol.SegmentID{
+			Device: reader.ReadString(), Incarnation: reader.ReadUint64(), Number: reader.ReadUvarint32(),
+		},
 		Sequence: reader.ReadUvarint(),
 	}
 	if err := schema.ValidateName(b.Segment.Device); err != nil {
@@ -55,15 +63,14 @@ func ReadBinding(reader *wire.Reader) Binding {
 
 // Report is a message of the session flow.
 type Report struct {
-	// OutboxOffset is the end of the outbox bytes that the Sender holds.
-	OutboxOffset uint64
 	// Closed lists flows of which every block is committed and no more follow.
 	Closed []FlowID
 	Status *protocol.GatewayStatus
 }
 
+// Append appends the message to dst.
 func (r Report) Append(dst []byte) []byte {
-	dst = binary.AppendUvarint(binary.AppendUvarint(dst, r.OutboxOffset), uint64(len(r.Closed)))
+	dst = binary.AppendUvarint(dst, uint64(len(r.Closed)))
 	for _, id := range r.Closed {
 		dst = id.Append(dst)
 	}
@@ -73,9 +80,9 @@ func (r Report) Append(dst []byte) []byte {
 	return dst
 }
 
-func ParseReport(payload []byte) (Report, error) {
-	reader := wire.NewReader(payload)
-	r := Report{OutboxOffset: reader.ReadUvarint()}
+// ReadReport reads what Report.Append wrote, up to the end of reader.
+func ReadReport(reader *wire.Reader) Report {
+	var r Report
 	for range reader.ReadCount() {
 		r.Closed = append(r.Closed, ReadFlowID(reader))
 	}
@@ -83,23 +90,5 @@ func ParseReport(payload []byte) (Report, error) {
 		status := protocol.ReadGatewayStatus(reader)
 		r.Status = &status
 	}
-	if err := reader.Finish(); err != nil {
-		return Report{}, fmt.Errorf("parse gateway report: %w", err)
-	}
-	return r, nil
-}
-
-// OutboxItem is an element of the byte stream from the Demux to one Sender.
-type OutboxItem struct {
-	Flow FlowID
-	// Directive is for the device of a control flow. An item without one rejects the flow.
-	Directive []byte
-}
-
-func (item OutboxItem) Append(dst []byte) []byte {
-	return wire.AppendBytes(item.Flow.Append(dst), item.Directive)
-}
-
-func ReadOutboxItem(reader *wire.Reader) OutboxItem {
-	return OutboxItem{Flow: ReadFlowID(reader), Directive: reader.ReadBytes()}
+	return r
 }

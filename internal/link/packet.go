@@ -7,13 +7,21 @@ import (
 	"twinsync.example/twinsync/internal/base/wire"
 )
 
+// A packet's first byte holds the version and these flags.
 const (
-	// longHeaderFlag shares a packet's first byte with the version.
 	longHeaderFlag = 0x80
-	// ShortNumberWidth is the number of packet number bits in a short header.
-	ShortNumberWidth = 16
-	// PaddingMarker, in the position of a block, makes the rest of the packet padding.
-	PaddingMarker = 0xff
+	stalledFlag    = 0x40
+)
+
+// ShortNumberWidth is the number of packet number bits in a short header.
+const ShortNumberWidth = 16
+
+// These take the position of a block's first byte, where their class bits name no class.
+const (
+	sliceMarker   = 0xfd
+	requestMarker = 0xfe
+	// paddingMarker makes the rest of the packet padding.
+	paddingMarker = 0xff
 )
 
 // Identity names the state that a Demux keeps for one Sender.
@@ -25,38 +33,60 @@ type Identity struct {
 	SessionID int64
 }
 
+// Append appends the identity to dst.
 func (id Identity) Append(dst []byte) []byte {
 	return binary.AppendUvarint(wire.AppendUint64(dst, id.Incarnation), uint64(id.SessionID))
 }
 
+// ReadIdentity reads what Identity.Append wrote.
 func ReadIdentity(reader *wire.Reader) Identity {
 	return Identity{Incarnation: reader.ReadUint64(), SessionID: int64(reader.ReadUvarintMax(MaxNumber))}
 }
 
-// PacketHeader precedes a packet's blocks. A short header truncates number and leaves out the
-// identity, which the Receiver has confirmed.
+// PacketHeader precedes a packet's body. A short header truncates Number and leaves out the
+// Identity, which the Receiver has confirmed.
 type PacketHeader struct {
-	IsLong   bool
-	Number   uint64
-	Identity Identity
+	IsLong bool
+	// IsStalled means that the link is up and yet saves nothing. It is here because a report would stall too.
+	IsStalled bool
+	Number    uint64
+	Identity  Identity
 }
 
+// Append appends the header to dst.
 func (h PacketHeader) Append(dst []byte) []byte {
-	if h.IsLong {
-		return h.Identity.Append(binary.AppendUvarint(append(dst, Version|longHeaderFlag), h.Number))
+	first := byte(Version)
+	if h.IsStalled {
+		first |= stalledFlag
 	}
-	return append(dst, Version, byte(h.Number), byte(h.Number>>8))
+	if h.IsLong {
+		return h.Identity.Append(binary.AppendUvarint(append(dst, first|longHeaderFlag), h.Number))
+	}
+	return binary.LittleEndian.AppendUint16(append(dst, first), uint16(h.Number))
 }
 
+// ReadPacketHeader reads what PacketHeader.Append wrote.
 func ReadPacketHeader(reader *wire.Reader) PacketHeader {
 	first := reader.ReadUint8()
-	if version := first &^ longHeaderFlag; version != Version {
-		reader.Fail(fmt.Errorf("link protocol version %d is not supported: this build reads version %d", version, Version))
+	if version := first &^ (longHeaderFlag | stalledFlag); version != Version {
+		reader.Fail(fmt.Errorf("link protocol version %d is not supported: this build reads version %d", version,
+			Version))
 	}
-	if first&longHeaderFlag != 0 {
-		return PacketHeader{IsLong: true, Number: reader.ReadUvarintMax(MaxNumber), Identity: ReadIdentity(reader)}
+	h := PacketHeader{IsLong: first&longHeaderFlag != 0, IsStalled: first&stalledFlag != 0}
+	if h.IsLong {
+		h.Number, h.Identity = reader.ReadUvarintMax(MaxNumber), ReadIdentity(reader)
+	} else {
+		h.Number = uint64(reader.ReadUint8()) | uint64(reader.ReadUint8())<<8
 	}
-	return PacketHeader{Number: uint64(reader.ReadUint8()) | uint64(reader.ReadUint8())<<8}
+	return h
+}
+
+// AppendPadding extends packet to size bytes.
+func AppendPadding(packet []byte, size int) []byte {
+	if len(packet) >= size {
+		return packet
+	}
+	return append(append(packet, paddingMarker), make([]byte, size-len(packet)-1)...)
 }
 
 // EncodedBlock is a parsed block with the bytes that it was parsed from.
@@ -65,20 +95,34 @@ type EncodedBlock struct {
 	Data []byte
 }
 
-// ParseBlocks parses the body of a packet or a command.
-func ParseBlocks(body []byte) ([]EncodedBlock, error) {
-	if len(body) > 2*MaxPacketSize {
-		return nil, fmt.Errorf("%d bytes of blocks exceed the limit of %d", len(body), 2*MaxPacketSize)
+// Body is what follows the header of a packet. That of a command has only blocks.
+type Body struct {
+	Blocks   []EncodedBlock
+	Slices   []Slice
+	Requests []Request
+}
+
+// ParseBody parses data, which the result aliases.
+func ParseBody(data []byte) (Body, error) {
+	if len(data) > MaxCommandSize {
+		return Body{}, fmt.Errorf("%d bytes of blocks exceed the limit of %d", len(data), MaxCommandSize)
 	}
-	var blocks []EncodedBlock
-	for len(body) > 0 && body[0] != PaddingMarker {
-		reader := wire.NewReader(body)
-		parsed := readBlock(reader)
-		if err := reader.Err(); err != nil {
-			return nil, fmt.Errorf("parse block: %w", err)
+	var body Body
+	for len(data) > 0 && data[0] != paddingMarker {
+		reader := wire.NewReader(data[1:])
+		switch data[0] {
+		case sliceMarker:
+			body.Slices = append(body.Slices, readSlice(reader))
+		case requestMarker:
+			body.Requests = append(body.Requests, readRequest(reader))
+		default:
+			block := readBlock(data[0], reader)
+			body.Blocks = append(body.Blocks, EncodedBlock{block, data[:len(data)-reader.Len()]})
 		}
-		size := len(body) - reader.Len()
-		blocks, body = append(blocks, EncodedBlock{parsed, body[:size]}), body[size:]
+		if err := reader.Err(); err != nil {
+			return Body{}, fmt.Errorf("parse packet body: %w", err)
+		}
+		data = reader.ReadRest()
 	}
-	return blocks, nil
+	return body, nil
 }

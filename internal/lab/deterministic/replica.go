@@ -46,11 +46,15 @@ func (s *simulation) createReplicas() {
 	topology := config.Topology{Generation: 1, Sites: []config.Site{{Name: siteName}}}
 	for index := range config.ReplicaCount {
 		name := fmt.Sprint("twin-", index+1)
-		topology.Nodes = append(topology.Nodes, config.Node{Name: name, PeerAddress: name + ":1", LinkAddress: name + ":2", APIAddress: name + ":3"})
+		topology.Nodes = append(topology.Nodes, config.Node{
+			Name: name, PeerAddress: name + ":1", LinkAddress: name + ":2", APIAddress: name + ":3",
+		})
 		topology.Sites[0].Replicas = append(topology.Sites[0].Replicas, name)
 	}
 	for _, node := range topology.Nodes {
-		r := &replicaProcess{process: process{simulation: s, name: node.Name}, topology: topology, maxDiskLatency: 4 * time.Millisecond}
+		r := &replicaProcess{
+			process: process{simulation: s, name: node.Name}, topology: topology, maxDiskLatency: 4 * time.Millisecond,
+		}
 		if s.Stress && s.random.IntN(2) == 0 {
 			r.maxDiskLatency += s.drawDuration(100 * time.Millisecond)
 		}
@@ -66,11 +70,13 @@ func (r *replicaProcess) boot() {
 	}
 	r.markStarted()
 	logger := r.newLogger()
-	options := core.Options{Name: r.name, Topology: r.topology, Logger: logger, NewStateMachine: func(site string, storage store.Store) core.StateMachine {
-		return shore.NewMachine(site, storage, twin.Options{Parallelism: cmp.Or(r.Parallelism, 1)}, logger)
-	}}
+	options := core.Options{Name: r.name, Topology: r.topology, Logger: logger,
+		NewStateMachine: func(site string, storage store.Store) core.StateMachine {
+			return shore.NewMachine(site, storage, twin.Options{Parallelism: cmp.Or(r.Parallelism, 1)}, logger)
+		}}
 	if r.Stress {
-		options.SnapshotInterval, options.RetainedEntryCount = time.Second+r.drawDuration(8*time.Second), 10+r.random.Uint64N(500)
+		options.SnapshotInterval = time.Second + r.drawDuration(8*time.Second)
+		options.RetainedEntryCount = 10 + r.random.Uint64N(500)
 	}
 	var err error
 	r.driver, err = clusterdriver.Open(clusterdriver.Options{
@@ -90,7 +96,10 @@ func (r *replicaProcess) kill() {
 	if !r.isRunning {
 		return
 	}
-	r.isRunning, r.disk, r.inbox, r.sessions = false, r.driver.Crash(), queue[func()]{}, nil
+	r.isRunning = false
+	r.disk = r.driver.Crash()
+	r.inbox = queue[func()]{}
+	r.sessions = nil
 	// A killed process closes its connections; a machine that loses power does not.
 	if r.Stress && r.random.IntN(2) == 0 {
 		return
@@ -177,7 +186,9 @@ func (r *replicaProcess) step() {
 	}
 	for _, message := range r.driver.Poll(r.getNow()) {
 		r.countTraffic(message)
-		peer := r.replicas[slices.IndexFunc(r.replicas, func(peer *replicaProcess) bool { return peer.name == message.To })]
+		peer := r.replicas[slices.IndexFunc(r.replicas, func(peer *replicaProcess) bool {
+			return peer.name == message.To
+		})]
 		r.sendPeer(peer, func() { peer.require(peer.driver.Receive(peer.getNow(), r.name, message.Data)) })
 	}
 	r.require(r.driver.Err())
@@ -205,9 +216,9 @@ func (r *replicaProcess) tick() {
 	state := shore.GetLinkState(r.getStatus(), timeMs, isTimeValid)
 	r.hasLostDisk = r.hasLostDisk && !state.Ready
 	for _, session := range r.sessions {
-		if ack := session.receiver.Poll(r.getNow(), machine.Demux, state); ack != nil {
-			r.downlink.Send(r.now, linkemu.Packet{Payload: padRecord(ack), Destination: session})
-		}
+		session.receiver.Poll(r.getNow(), machine.Demux, state, func(datagram []byte) {
+			r.downlink.Send(r.now, linkemu.Packet{Payload: padRecord(datagram), Destination: session})
+		})
 	}
 }
 

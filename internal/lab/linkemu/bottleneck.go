@@ -48,7 +48,9 @@ type Bottleneck struct {
 
 // NewBottleneck returns an idle bottleneck. conditions must be valid.
 func NewBottleneck(direction Direction, conditions Conditions, seed uint64) *Bottleneck {
-	return &Bottleneck{direction: direction, conditions: conditions, random: rand.New(rand.NewPCG(seed, uint64(direction)))}
+	return &Bottleneck{
+		direction: direction, conditions: conditions, random: rand.New(rand.NewPCG(seed, uint64(direction))),
+	}
 }
 
 // SetConditions changes the link at time now. A new rate also applies to queued packets, and an
@@ -62,7 +64,9 @@ func (b *Bottleneck) SetConditions(now time.Duration, conditions Conditions) {
 	if conditions.isDown(b.direction) {
 		arrivedCount := b.countArrived(now)
 		b.counters.OutagePackets += int64(len(b.queue) + len(b.inFlight) - arrivedCount)
-		b.queue, b.inFlight, b.counters.QueuedBytes = nil, b.inFlight[:arrivedCount], 0
+		b.queue = nil
+		b.inFlight = b.inFlight[:arrivedCount]
+		b.counters.QueuedBytes = 0
 	}
 }
 
@@ -75,6 +79,8 @@ func (b *Bottleneck) Send(now time.Duration, packet Packet) {
 	switch {
 	case b.conditions.isDown(b.direction):
 		b.counters.OutagePackets++
+	case b.conditions.MTUBytes > 0 && size > b.conditions.MTUBytes:
+		b.counters.OversizePackets++
 	case float64(b.counters.QueuedBytes+size) > capacity || len(b.queue)+len(b.inFlight) >= maxPacketCount:
 		b.counters.OverflowPackets++
 	default:

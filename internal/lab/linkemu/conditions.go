@@ -34,6 +34,8 @@ type Conditions struct {
 	ReorderPercent float64 `json:"reorder_percent" yaml:"reorder_percent"`
 	// QueueMs is the queue's capacity as transmission time at RateKbps. 0 means DefaultQueueMs.
 	QueueMs float64 `json:"queue_ms" yaml:"queue_ms"`
+	// MTUBytes is the largest IP packet that passes; a larger one is dropped silently. 0 means no limit.
+	MTUBytes int `json:"mtu_bytes" yaml:"mtu_bytes"`
 	// UplinkDown and DownlinkDown drop every packet of their direction.
 	UplinkDown   bool `json:"uplink_down" yaml:"uplink_down"`
 	DownlinkDown bool `json:"downlink_down" yaml:"downlink_down"`
@@ -67,6 +69,7 @@ func (c Conditions) Validate() error {
 		{"duplicate_percent", c.DuplicatePercent, 0, 100},
 		{"reorder_percent", c.ReorderPercent, 0, 100},
 		{"queue_ms", c.QueueMs, 0, 60_000},
+		{"mtu_bytes", float64(c.MTUBytes), 0, maxDatagramSize},
 	} {
 		if !(field.value >= field.low && field.value <= field.high) {
 			return fmt.Errorf("%s %v is not between %v and %v", field.name, field.value, field.low, field.high)

@@ -24,6 +24,7 @@ type Counters struct {
 	LostPackets      int64 `json:"lost_packets"`
 	OverflowPackets  int64 `json:"overflow_packets"`
 	OutagePackets    int64 `json:"outage_packets"`
+	OversizePackets  int64 `json:"oversize_packets"`
 	QueuedBytes      int   `json:"queued_bytes"`
 	// Intervals[i] holds the bytes offered during interval number FirstInterval+i, counted from
 	// time 0. The interval in progress is left out.

@@ -44,6 +44,8 @@ type Shore struct {
 	Deliver func(message protocol.Message)
 	// ByteCost is the time that the twin takes per payload byte.
 	ByteCost time.Duration
+	// DropsProposals makes replicas that are ready commit nothing.
+	DropsProposals bool
 	// Log holds every applied command.
 	Log [][]byte
 
@@ -61,8 +63,10 @@ type Shore struct {
 // NewShore returns a Shore without gateways.
 func NewShore(conditions linkemu.Conditions, seed uint64, deliver func(protocol.Message)) *Shore {
 	return &Shore{
-		Uplink: linkemu.NewBottleneck(linkemu.Uplink, conditions, seed), Downlink: linkemu.NewBottleneck(linkemu.Downlink, conditions, seed),
-		Demux: receive.NewDemux(), Deliver: deliver,
+		Uplink:   linkemu.NewBottleneck(linkemu.Uplink, conditions, seed),
+		Downlink: linkemu.NewBottleneck(linkemu.Downlink, conditions, seed),
+		Demux:    receive.NewDemux(),
+		Deliver:  deliver,
 	}
 }
 
@@ -96,6 +100,16 @@ func (s *Shore) SetConditions(now time.Duration, conditions linkemu.Conditions) 
 // GetLeader returns the index of the leader.
 func (s *Shore) GetLeader() int { return s.leader }
 
+// IsStalled reports whether a replica knows that the gateway with an index is stalled.
+func (s *Shore) IsStalled(now time.Duration, gateway int) bool {
+	for replica := range ReplicaCount {
+		if s.receivers[gateway][replica].IsStalled(now) {
+			return true
+		}
+	}
+	return false
+}
+
 // Kill stops a replica, with the proposals that it holds. At most one may be dead at a time.
 func (s *Shore) Kill(now time.Duration, replica int) {
 	s.isDead[replica] = true
@@ -127,15 +141,19 @@ func (s *Shore) Step(now time.Duration) error {
 			if isDead {
 				continue
 			}
-			state := link.ReplicaState{ClusterTimeMs: StartTimeMs + now.Milliseconds(), Ready: now >= s.electionEnd, Leader: replica == s.leader}
-			if ack := s.receivers[gateway][replica].Poll(now, s.Demux, state); ack != nil {
-				s.Downlink.Send(now, wrapDatagram(route{gateway, replica}, ack))
+			state := link.ReplicaState{
+				ClusterTimeMs: StartTimeMs + now.Milliseconds(), Ready: now >= s.electionEnd,
+				Leader: replica == s.leader,
 			}
+			s.receivers[gateway][replica].Poll(now, s.Demux, state, func(datagram []byte) {
+				s.Downlink.Send(now, wrapDatagram(route{gateway, replica}, datagram))
+			})
 		}
 	}
 	for packet, found := s.Downlink.Receive(now); found; packet, found = s.Downlink.Receive(now) {
 		destination := packet.Destination.(route)
-		if err := s.gateways[destination.gateway].HandleDatagram(now, destination.replica, packet.Payload[recordSize:]); err != nil {
+		if err := s.gateways[destination.gateway].HandleDatagram(now, destination.replica,
+			packet.Payload[recordSize:]); err != nil {
 			return err
 		}
 	}
@@ -148,11 +166,12 @@ func (s *Shore) receivePackets(now time.Duration) error {
 		if s.isDead[destination.replica] {
 			continue
 		}
-		command, err := s.receivers[destination.gateway][destination.replica].HandleDatagram(now, packet.Payload[recordSize:], s.Demux)
+		command, err := s.receivers[destination.gateway][destination.replica].HandleDatagram(now,
+			packet.Payload[recordSize:], s.Demux)
 		if err != nil {
 			return err
 		}
-		if command != nil {
+		if command != nil && !s.DropsProposals {
 			s.proposals = append(s.proposals, proposal{destination.replica, now, command})
 		}
 	}
@@ -164,7 +183,8 @@ func (s *Shore) commitProposals(now time.Duration) error {
 		return nil
 	}
 	timeMs := StartTimeMs + now.Milliseconds()
-	for ; len(s.proposals) > 0 && now-s.proposals[0].time >= commitDelay && s.busyUntil <= now; s.proposals = s.proposals[1:] {
+	for ; len(s.proposals) > 0 && now-s.proposals[0].time >= commitDelay &&
+		s.busyUntil <= now; s.proposals = s.proposals[1:] {
 		s.busyUntil = max(s.busyUntil, now-link.PollInterval)
 		s.Log = append(s.Log, s.proposals[0].command)
 		messages, err := s.Demux.Apply(nil, timeMs, s.proposals[0].command)

@@ -16,6 +16,7 @@ import (
 	dtlsprotocol "github.com/pion/dtls/v4/pkg/protocol"
 	"github.com/pion/logging"
 
+	"twinsync.example/twinsync/internal/link"
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/ops/pki"
 )
@@ -23,6 +24,8 @@ import (
 const (
 	// flightInterval retransmits a handshake flight after more than the link's round trip.
 	flightInterval = 800 * time.Millisecond
+	// ipUDPHeaderSize is that of IPv4. An IPv6 path carries 1,280 bytes, far above link.BaseMTU.
+	ipUDPHeaderSize = 28
 	// replayWindow, in records, exceeds any reordering at the link's packet rate.
 	replayWindow = 1024
 	// readBufferSize holds any record that the DTLS library accepts.
@@ -42,7 +45,9 @@ func listOptions(credential *pki.Credential, expected pki.Name) []dtls.Option {
 		dtls.WithCertificates(credential.Certificate), dtls.WithMinVersion(dtlsprotocol.Version1_3),
 		// The post-quantum key share would triple the handshake's size.
 		dtls.WithEllipticCurves(elliptic.X25519),
-		dtls.WithFlightInterval(flightInterval), dtls.WithDisableRetransmitBackoff(true), dtls.WithReplayProtectionWindow(replayWindow),
+		dtls.WithMTU(link.BaseMTU - ipUDPHeaderSize),
+		dtls.WithFlightInterval(flightInterval), dtls.WithDisableRetransmitBackoff(true),
+		dtls.WithReplayProtectionWindow(replayWindow),
 		dtls.WithLoggerFactory(&logging.DefaultLoggerFactory{DefaultLogLevel: logging.LogLevelDisabled}),
 		// Nodes have no host names: Credential.Verify replaces the library's check of the chain.
 		dtls.WithInsecureSkipVerify(true),
@@ -71,12 +76,18 @@ func Dial(ctx context.Context, replica config.Endpoint, credential *pki.Credenti
 	if err != nil {
 		return nil, fmt.Errorf("resolve replica %q: %w", replica.Name, err)
 	}
-	var options []dtls.ClientOption
+	// A replica keeps its address, so datagrams to the gateway need no connection ID.
+	options := []dtls.ClientOption{dtls.WithConnectionID(dtls.OnlySendCIDGenerator(), dtls.CIDPathMigrationRRC)}
 	for _, option := range listOptions(credential, pki.Name{Role: pki.RoleTwin, Node: replica.Name}) {
 		options = append(options, option)
 	}
-	session, err := dtls.Dial("udp", address, options...)
+	socket, err := (&net.ListenConfig{Control: forbidFragmentation}).ListenPacket(ctx, "udp", ":0")
 	if err != nil {
+		return nil, fmt.Errorf("dial replica %q: %w", replica.Name, err)
+	}
+	session, err := dtls.Client(socket, address, options...)
+	if err != nil {
+		_ = socket.Close()
 		return nil, fmt.Errorf("dial replica %q: %w", replica.Name, err)
 	}
 	return establish(ctx, session)
@@ -89,7 +100,9 @@ func establish(ctx context.Context, session *dtls.Conn) (*Connection, error) {
 		_ = session.Close()
 		return nil, fmt.Errorf("DTLS handshake with %v: %w", session.RemoteAddr(), err)
 	}
-	c := &Connection{Peer: peer, session: session, sendQueue: make(chan []byte, sendQueueLength), closed: make(chan struct{})}
+	c := &Connection{
+		Peer: peer, session: session, sendQueue: make(chan []byte, sendQueueLength), closed: make(chan struct{}),
+	}
 	go c.runWriter()
 	return c, nil
 }

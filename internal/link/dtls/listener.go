@@ -76,7 +76,11 @@ func Listen(options ListenerOptions) (*Listener, error) {
 		return nil, fmt.Errorf("listen for gateways: %w", err)
 	}
 	_ = socket.(*net.UDPConn).SetReadBuffer(socketBufferSize) // The system's default works too.
-	serverOptions := []dtls.ServerOption{dtls.WithClientAuth(dtls.RequireAnyClientCert)}
+	serverOptions := []dtls.ServerOption{
+		dtls.WithClientAuth(dtls.RequireAnyClientCert),
+		// A session survives a NAT rebinding. Answers move once the new address is validated (RFC 9853).
+		dtls.WithConnectionID(dtls.RandomCIDGenerator(link.ConnectionIDSize), dtls.CIDPathMigrationRRC),
+	}
 	for _, option := range listOptions(options.Credential, pki.Name{Role: pki.RoleGateway}) {
 		serverOptions = append(serverOptions, option)
 	}
@@ -99,7 +103,24 @@ func (l *Listener) GetAddress() string { return l.listener.Addr().String() }
 func (l *Listener) HasSession(gateway pki.Name) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return slices.ContainsFunc(l.sessions, func(s *shoreSession) bool { return s.connection.Peer.Name == gateway && s.hasDatagram.Load() })
+	return slices.ContainsFunc(l.sessions, func(s *shoreSession) bool {
+		return s.connection.Peer.Name == gateway && s.hasDatagram.Load()
+	})
+}
+
+// ListStalledGateways returns the gateways that reach this node and say that nothing is being saved.
+func (l *Listener) ListStalledGateways() (names []pki.Name) {
+	l.mutex.Lock()
+	sessions := l.sessions
+	l.mutex.Unlock()
+	for _, session := range sessions {
+		session.mutex.Lock()
+		if session.receiver.IsStalled(clock.Now()) {
+			names = append(names, session.connection.Peer.Name)
+		}
+		session.mutex.Unlock()
+	}
+	return names
 }
 
 // Close ends all sessions. Afterwards no Site is called.
@@ -212,7 +233,5 @@ func (l *Listener) pollSession(session *shoreSession) {
 	state := site.GetState()
 	session.mutex.Lock()
 	defer session.mutex.Unlock()
-	if ack := session.receiver.Poll(clock.Now(), site.GetDemux(), state); ack != nil {
-		session.connection.Send(ack)
-	}
+	session.receiver.Poll(clock.Now(), site.GetDemux(), state, session.connection.Send)
 }

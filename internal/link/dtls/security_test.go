@@ -39,7 +39,9 @@ func (recordingSite) GetState() link.ReplicaState { return link.ReplicaState{Rea
 func startListener(t *testing.T, credential *pki.Credential) (config.Endpoint, <-chan proposal) {
 	proposals := make(chan proposal, 1024)
 	listener, err := Listen(ListenerOptions{
-		Address: "127.0.0.1:0", Credential: credential, Logger: slog.New(slog.DiscardHandler),
+		Address:     "127.0.0.1:0",
+		Credential:  credential,
+		Logger:      slog.New(slog.DiscardHandler),
 		FindSite:    func(name string) (Site, bool) { return recordingSite{name, proposals}, true },
 		GetTopology: func() config.Topology { return config.Topology{} },
 	})
@@ -68,9 +70,9 @@ func newPacket(t *testing.T, payload string) []byte {
 			}
 			_, _ = receiver.HandleDatagram(now, packet, receive.NewDemux())
 		})
-		if ack := receiver.Poll(now, receive.NewDemux(), link.ReplicaState{Ready: true, ClusterTimeMs: 1}); ack != nil {
-			_ = sender.HandleAck(now, 0, ack)
-		}
+		receiver.Poll(now, receive.NewDemux(), link.ReplicaState{Ready: true, ClusterTimeMs: 1}, func(ack []byte) {
+			_ = sender.HandleDatagram(now, 0, ack)
+		})
 	}
 	if result == nil {
 		t.Fatal("the sender transmitted no data")
@@ -127,7 +129,9 @@ func listForgeries(record []byte) [][]byte {
 	noise := make([]byte, 9000)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
 	// The last one is an unencrypted fatal alert.
-	forgeries := [][]byte{record[:1], record[:len(record)-1], noise[:100], noise, {21, 0xfe, 0xfd, 0, 0, 0, 0, 0, 0, 0, 99, 0, 2, 2, 40}}
+	forgeries := [][]byte{
+		record[:1], record[:len(record)-1], noise[:100], noise, {21, 0xfe, 0xfd, 0, 0, 0, 0, 0, 0, 0, 99, 0, 2, 2, 40},
+	}
 	for index := range record {
 		damaged := slices.Clone(record)
 		damaged[index] ^= 1

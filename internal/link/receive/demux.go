@@ -14,9 +14,23 @@ import (
 
 // The versions of the stored formats: a command in the Raft log, and the Demux snapshot.
 const (
-	commandVersion = 1
-	stateVersion   = 1
+	commandVersion = 2
+	stateVersion   = 2
+	// outboxVersion is the version of both in the first release, in which a session had a byte stream
+	// in place of feeds, and each report began with an offset in it. Both are skipped: only a gateway
+	// of that release could continue such a session, and it is refused.
+	outboxVersion = 1
 )
+
+// readStoredVersion reads the version of a command or a snapshot.
+func readStoredVersion(reader *wire.Reader, format string, newest uint8) uint8 {
+	version := reader.ReadUint8()
+	if version < outboxVersion || version > newest {
+		reader.Fail(fmt.Errorf("%s version %d is not supported: this build reads versions %d to %d",
+			format, version, outboxVersion, newest))
+	}
+	return version
+}
 
 const (
 	// maxSessionCount limits the gateway incarnations that a Demux remembers.
@@ -38,8 +52,9 @@ type Demux struct {
 	statuses   []protocol.GatewayStatus
 	// refused holds the last identities whose commands named a dropped session. It is replaced, never
 	// modified. Only acknowledgements use it and the next command renews it, so snapshots omit it.
-	refused []link.Identity
-	view    atomic.Pointer[demuxView]
+	refused    []link.Identity
+	view       atomic.Pointer[demuxView]
+	findObject ObjectSource
 }
 
 // demuxView is the immutable state that Receivers acknowledge.
@@ -55,9 +70,7 @@ type sessionView struct {
 	deviceCount  uint64
 	capacityKbps uint64
 	applied      [link.ClassCount]rangeset.Set
-	// outbox holds the unconfirmed bytes of the stream, from offset outboxStart.
-	outbox      []byte
-	outboxStart uint64
+	feeds        [link.FeedCount]feed
 }
 
 // NewDemux returns a Demux that knows no gateway.
@@ -67,14 +80,21 @@ func NewDemux() *Demux {
 	return d
 }
 
+// ObjectSource returns the object with a name, which must be the same on every replica that has it and at
+// most link.MaxObjectSize long. Receivers call it concurrently, at each Poll while it finds nothing.
+type ObjectSource func(name string) (object []byte, found bool)
+
+// SetObjectSource sets what gateways can download with send.Sender.FetchObject. Call it before any Receiver runs.
+func (d *Demux) SetObjectSource(source ObjectSource) { d.findObject = source }
+
 // Apply applies a command from Receiver.HandleDatagram at cluster time timeMs and appends the
 // messages that are now in order to dst. Their payloads may alias command. Applying a command
 // again has no effect. An error describes input that was skipped; the Demux stays usable.
 func (d *Demux) Apply(dst []protocol.Message, timeMs int64, command []byte) ([]protocol.Message, error) {
 	reader := wire.NewReader(command)
-	reader.ExpectVersion("link command", commandVersion)
+	version := readStoredVersion(reader, "link command", commandVersion)
 	id := link.ReadIdentity(reader)
-	blocks, err := link.ParseBlocks(reader.ReadRest())
+	body, err := link.ParseBody(reader.ReadRest())
 	if err := cmp.Or(reader.Err(), err); err != nil {
 		return dst, fmt.Errorf("apply link command: %w", err)
 	}
@@ -86,8 +106,8 @@ func (d *Demux) Apply(dst []protocol.Message, timeMs int64, command []byte) ([]p
 		return dst, nil
 	}
 	session.heardMs, session.view = timeMs, nil
-	delivery := delivery{demux: d, session: session, messages: dst}
-	for _, item := range blocks {
+	delivery := delivery{demux: d, session: session, version: version, messages: dst}
+	for _, item := range body.Blocks {
 		delivery.applyBlock(item.Block)
 	}
 	return delivery.messages, delivery.err
@@ -137,15 +157,17 @@ func (d *Demux) Reject(message protocol.Message) {
 	}
 }
 
-// Send queues reply at every gateway that carries the control segment of its incarnation.
+// Send makes reply, whose payload it keeps, the directive of its incarnation at every gateway that carries
+// its control segment. It replaces the previous one, which may therefore never arrive.
 func (d *Demux) Send(reply protocol.Reply) {
 	if len(reply.Payload) == 0 {
 		return
 	}
 	for _, session := range d.sessions {
 		for _, handle := range session.controlHandles[reply.Device] {
-			if id := (link.FlowID{Class: link.Control, Handle: handle}); session.flows[id].binding.Segment.Incarnation == reply.Incarnation {
-				session.queueItem(link.OutboxItem{Flow: id, Directive: reply.Payload})
+			id := link.FlowID{Class: link.Control, Handle: handle}
+			if flow := session.flows[id]; flow.binding.Segment.Incarnation == reply.Incarnation {
+				session.addItem(link.Directives, id, flow, reply.Payload)
 			}
 		}
 	}
@@ -193,7 +215,8 @@ func (v *demuxView) hasDropped(id link.Identity) bool {
 // sumOtherGateways returns the totals of the live gateways with devices, other than incarnation.
 func (v *demuxView) sumOtherGateways(incarnation uint64) (deviceCount, capacityKbps uint64) {
 	for _, session := range v.sessions {
-		if session.identity.Incarnation != incarnation && session.deviceCount > 0 && v.timeMs-session.heardMs <= sessionLiveMs {
+		if session.identity.Incarnation != incarnation && session.deviceCount > 0 &&
+			v.timeMs-session.heardMs <= sessionLiveMs {
 			deviceCount, capacityKbps = deviceCount+session.deviceCount, capacityKbps+session.capacityKbps
 		}
 	}

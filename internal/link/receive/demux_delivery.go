@@ -13,8 +13,10 @@ import (
 
 // delivery applies the blocks of one command: block, then chunk, then message.
 type delivery struct {
-	demux    *Demux
-	session  *demuxSession
+	demux   *Demux
+	session *demuxSession
+	// version is that of the command.
+	version  uint8
 	messages []protocol.Message
 	// err is the first violation of the protocol or of a limit.
 	err error
@@ -23,7 +25,8 @@ type delivery struct {
 func (d *delivery) applyBlock(b link.Block) {
 	applied := &d.session.applied[b.Class]
 	if first := applied.GetFirstMissing(); b.Number >= first+link.BlockWindow {
-		d.err = cmp.Or(d.err, fmt.Errorf("block %d is more than %d after the first missing block %d", b.Number, link.BlockWindow, first))
+		d.err = cmp.Or(d.err,
+			fmt.Errorf("block %d is more than %d after the first missing block %d", b.Number, link.BlockWindow, first))
 		return
 	}
 	if !applied.AddIndex(b.Number) {
@@ -76,7 +79,8 @@ func (d *delivery) bufferChunk(flow *demuxFlow, item link.Chunk) error {
 }
 
 func (d *delivery) chargeBuffer(size int) error {
-	if d.session.bufferedBytes += size; d.session.bufferedBytes > maxBufferedBytes {
+	d.session.bufferedBytes += size
+	if d.session.bufferedBytes > maxBufferedBytes {
 		return fmt.Errorf("the gateway's incomplete messages exceed %d bytes", maxBufferedBytes)
 	}
 	return nil
@@ -127,17 +131,21 @@ func (d *delivery) bindFlow(id link.FlowID, flow *demuxFlow, payload []byte) err
 }
 
 func (d *delivery) applyReport(payload []byte) error {
-	parsed, err := link.ParseReport(payload)
-	if err != nil {
-		return err
+	reader := wire.NewReader(payload)
+	if d.version == outboxVersion {
+		reader.ReadUvarint()
 	}
-	d.session.trimOutbox(parsed.OutboxOffset)
+	parsed := link.ReadReport(reader)
+	if err := reader.Finish(); err != nil {
+		return fmt.Errorf("parse gateway report: %w", err)
+	}
 	for _, id := range parsed.Closed {
 		d.session.closeFlow(id)
 	}
 	if parsed.Status != nil {
 		d.demux.statuses = append(d.demux.statuses, *parsed.Status)
-		if d.session.capacityKbps = 0; parsed.Status.DeviceCount > 0 {
+		d.session.capacityKbps = 0
+		if parsed.Status.DeviceCount > 0 {
 			d.session.capacityKbps = parsed.Status.CapacityKbps
 		}
 	}

@@ -22,10 +22,8 @@ type demuxSession struct {
 	heardMs int64
 	applied [link.ClassCount]rangeset.Set
 	flows   map[link.FlowID]*demuxFlow
-	// outbox is only appended to and resliced, so that views can share it.
-	outbox      []byte
-	outboxStart uint64
-	// isBroken makes Publish drop a session that exceeded a limit. Its Sender then starts again.
+	feeds   [link.FeedCount]feed
+	// isBroken makes Publish drop a session whose reports were rejected. Its Sender then starts again.
 	isBroken bool
 	// capacityKbps is that of the Sender's last status, or 0 if it had no devices. Only acknowledgements
 	// use it and the next status replaces it, so snapshots omit it.
@@ -54,10 +52,14 @@ type demuxFlow struct {
 	isRejected bool
 	// isCurrent marks the control flow that was bound last for its device, in any session.
 	isCurrent bool
+	// itemSerials holds the serial of the flow's item in each feed, or 0.
+	itemSerials [link.FeedCount]uint64
 }
 
 func newDemuxSession(id link.Identity, serial uint32) *demuxSession {
-	return &demuxSession{identity: id, serial: serial, flows: map[link.FlowID]*demuxFlow{}, controlHandles: map[string][]uint16{}}
+	return &demuxSession{
+		identity: id, serial: serial, flows: map[link.FlowID]*demuxFlow{}, controlHandles: map[string][]uint16{},
+	}
 }
 
 func (f *demuxFlow) getBufferedBytes() int {
@@ -70,9 +72,10 @@ func (f *demuxFlow) getBufferedBytes() int {
 
 func (s *demuxSession) getView() *sessionView {
 	if s.view == nil {
+		s.removeObsoleteItems()
 		s.view = &sessionView{
 			identity: s.identity, heardMs: s.heardMs, deviceCount: s.deviceCount, capacityKbps: s.capacityKbps,
-			outbox: s.outbox, outboxStart: s.outboxStart,
+			feeds: s.feeds,
 		}
 		for class, set := range s.applied {
 			s.view.applied[class] = slices.Clone(set)
@@ -81,25 +84,15 @@ func (s *demuxSession) getView() *sessionView {
 	return s.view
 }
 
-func (s *demuxSession) queueItem(item link.OutboxItem) {
-	s.outbox, s.view = item.Append(s.outbox), nil
-	s.isBroken = s.isBroken || len(s.outbox) > link.MaxOutboxBytes
-}
-
-func (s *demuxSession) trimOutbox(offset uint64) {
-	if offset > s.outboxStart && offset-s.outboxStart <= uint64(len(s.outbox)) {
-		s.outbox, s.outboxStart = s.outbox[offset-s.outboxStart:], offset
-	}
-}
-
 func (s *demuxSession) rejectFlow(id link.FlowID, flow *demuxFlow) {
 	if flow.isRejected {
 		return
 	}
 	s.bufferedBytes -= flow.getBufferedBytes()
-	flow.isRejected, flow.waiting, flow.partial = true, nil, nil
+	flow.isRejected = true
+	flow.waiting, flow.partial = nil, nil
 	s.isBroken = s.isBroken || id == link.SessionFlowID
-	s.queueItem(link.OutboxItem{Flow: id})
+	s.addItem(link.Rejections, id, flow, nil)
 }
 
 // indexControlFlow records a bound flow of the Control class under its device's name.
@@ -128,6 +121,9 @@ func (s *demuxSession) closeFlow(id link.FlowID) {
 		return
 	}
 	delete(s.flows, id)
+	for kind, serial := range flow.itemSerials {
+		s.feeds[kind].hasObsoleteItems = s.feeds[kind].hasObsoleteItems || serial != 0
+	}
 	s.bufferedBytes -= flow.getBufferedBytes()
 	if id.Class != link.Control || !flow.isBound {
 		return
@@ -136,7 +132,9 @@ func (s *demuxSession) closeFlow(id link.FlowID) {
 		s.deviceCount--
 	}
 	name := flow.binding.Segment.Device
-	s.controlHandles[name] = slices.DeleteFunc(s.controlHandles[name], func(handle uint16) bool { return handle == id.Handle })
+	s.controlHandles[name] = slices.DeleteFunc(s.controlHandles[name], func(handle uint16) bool {
+		return handle == id.Handle
+	})
 	if len(s.controlHandles[name]) == 0 {
 		delete(s.controlHandles, name)
 	}

@@ -26,16 +26,17 @@ func (d *Demux) AppendState(dst []byte) []byte {
 // Restore replaces the state with what AppendState wrote. After an error the state is unchanged.
 func (d *Demux) Restore(state []byte) error {
 	reader := wire.NewReader(state)
-	reader.ExpectVersion("link state", stateVersion)
+	version := readStoredVersion(reader, "link state", stateVersion)
 	timeMs, lastSerial := reader.ReadVarint(), reader.ReadUvarint32()
 	sessions := make([]*demuxSession, reader.ReadUvarintMax(maxSessionCount))
 	for index := range sessions {
-		sessions[index] = readDemuxSession(reader)
+		sessions[index] = readDemuxSession(reader, version)
 	}
 	if err := reader.Finish(); err != nil {
 		return fmt.Errorf("restore link state: %w", err)
 	}
-	d.sessions, d.lastSerial, d.statuses = sessions, lastSerial, nil
+	d.sessions, d.lastSerial = sessions, lastSerial
+	d.statuses = nil
 	d.Publish(timeMs)
 	return nil
 }
@@ -45,21 +46,32 @@ func (s *demuxSession) append(dst []byte) []byte {
 	for _, set := range s.applied {
 		dst = link.AppendRangeSet(dst, set)
 	}
-	dst = wire.AppendBytes(binary.AppendUvarint(dst, s.outboxStart), s.outbox)
 	dst = binary.AppendUvarint(dst, uint64(len(s.flows)))
-	for _, id := range slices.SortedFunc(maps.Keys(s.flows), func(a, b link.FlowID) int { return cmp.Compare(a.Pack(), b.Pack()) }) {
+	for _, id := range slices.SortedFunc(maps.Keys(s.flows), func(a, b link.FlowID) int {
+		return cmp.Compare(a.Pack(), b.Pack())
+	}) {
 		dst = s.flows[id].append(id.Append(dst))
+	}
+	s.removeObsoleteItems()
+	for _, f := range s.feeds {
+		dst = binary.AppendUvarint(binary.AppendUvarint(dst, f.lastSerial), uint64(len(f.items)))
+		for _, item := range f.items {
+			dst = wire.AppendBytes(item.Flow.Append(binary.AppendUvarint(dst, item.Serial)), item.Payload)
+		}
 	}
 	return dst
 }
 
-func readDemuxSession(reader *wire.Reader) *demuxSession {
+func readDemuxSession(reader *wire.Reader, version uint8) *demuxSession {
 	s := newDemuxSession(link.ReadIdentity(reader), reader.ReadUvarint32())
 	s.heardMs = reader.ReadVarint()
 	for class := range s.applied {
 		s.applied[class] = link.ReadRangeSet(reader)
 	}
-	s.outboxStart, s.outbox = reader.ReadUvarint(), bytes.Clone(reader.ReadBytes())
+	if version == outboxVersion {
+		reader.ReadUvarint()
+		reader.ReadBytes()
+	}
 	for range reader.ReadCount() {
 		id, flow := link.ReadFlowID(reader), readDemuxFlow(reader)
 		if s.flows[id] != nil {
@@ -74,7 +86,31 @@ func readDemuxSession(reader *wire.Reader) *demuxSession {
 			s.indexControlFlow(id.Handle, flow)
 		}
 	}
+	if version != outboxVersion {
+		for kind := range s.feeds {
+			s.readFeed(reader, kind)
+		}
+	}
 	return s
+}
+
+func (s *demuxSession) readFeed(reader *wire.Reader, kind int) {
+	f := &s.feeds[kind]
+	f.lastSerial = reader.ReadUvarintMax(link.MaxNumber)
+	var previousSerial uint64
+	for range reader.ReadCount() {
+		item := link.FeedItem{
+			Serial: reader.ReadUvarintMax(f.lastSerial), Flow: link.ReadFlowID(reader),
+			Payload: bytes.Clone(reader.ReadBytes()),
+		}
+		flow := s.flows[item.Flow]
+		if flow == nil || flow.itemSerials[kind] != 0 || item.Serial <= previousSerial {
+			reader.Fail(fmt.Errorf("item %d of feed %d is out of order or has no flow of its own", item.Serial, kind))
+			return
+		}
+		flow.itemSerials[kind], previousSerial = item.Serial, item.Serial
+		f.items = append(f.items, item)
+	}
 }
 
 func (f *demuxFlow) append(dst []byte) []byte {
@@ -99,7 +135,9 @@ func readDemuxFlow(reader *wire.Reader) *demuxFlow {
 		f.binding = link.ReadBinding(reader)
 	}
 	for range reader.ReadCount() {
-		f.waiting = append(f.waiting, link.Chunk{Index: reader.ReadUvarint(), IsFragment: reader.ReadBool(), Payload: bytes.Clone(reader.ReadBytes())})
+		f.waiting = append(f.waiting, link.Chunk{
+			Index: reader.ReadUvarint(), IsFragment: reader.ReadBool(), Payload: bytes.Clone(reader.ReadBytes()),
+		})
 	}
 	return f
 }

@@ -17,22 +17,17 @@ const (
 	// devices and to one without.
 	idleAckInterval    = 300 * time.Millisecond
 	standbyAckInterval = time.Second
-	// copyAckInterval replaces ackInterval while only copies of applied blocks arrive.
+	// copyAckInterval replaces link.AckInterval while only copies of applied blocks arrive.
 	copyAckInterval = 2 * link.AckInterval
 	// urgentAckInterval limits the extra acknowledgements that report a loss or a change of role.
 	urgentAckInterval = 200 * time.Millisecond
-	// receiverIdleTimeout ends acknowledgements to a gateway that has gone silent.
-	receiverIdleTimeout = 3 * time.Second
 	// ackHistory is how many packet numbers an acknowledgement covers at most.
-	ackHistory         = 256
-	maxReceivedRanges  = 16
-	maxCommittedRanges = 56
-	// outboxInterval paces the outbox, and outboxTimeout sends its unconfirmed bytes again.
-	outboxInterval = 40 * time.Millisecond
-	outboxTimeout  = time.Second
-	// smallOutboxSize is the most that is repeated in every acknowledgement until it is confirmed.
-	smallOutboxSize = 32
+	ackHistory        = 256
+	maxReceivedRanges = 16
 )
+
+// Transmit sends datagram, which it may keep, to the gateway.
+type Transmit func(datagram []byte)
 
 // Receiver is a replica's end of one gateway connection. It is not replicated, and nothing is
 // lost with it. The zero value is ready to use.
@@ -44,23 +39,17 @@ type Receiver struct {
 	// receiveTime belongs to the highest packet number; heardTime to the latest datagram.
 	receiveTime, heardTime time.Duration
 	hasHeard               bool
+	// isStalled is the flag of the highest packet.
+	isStalled bool
 
 	// These describe the packets since the last acknowledgement.
 	hasPacket, hasOriginal, hasGap bool
 	ackTime, urgentAckTime         time.Duration
 	ackedState                     link.ReplicaState
 
-	// proposed is the block whose application is being timed, since proposeTime, if isTiming.
-	proposed    link.Block
-	proposeTime time.Duration
-	isTiming    bool
-	// applyDelay is how long the last timed block took.
-	applyDelay time.Duration
-
-	// The outbox is sent up to outboxOffset. outboxTime is when outboxStart, the confirmed
-	// offset, last advanced or had nothing after it.
-	outboxOffset, outboxStart uint64
-	outboxTime                time.Duration
+	applyTimer applyTimer
+	joiner     sliceJoiner
+	downloads  downloadServer
 }
 
 // HandleDatagram takes a packet from the gateway and returns the command to propose, or nil if
@@ -68,22 +57,28 @@ type Receiver struct {
 func (r *Receiver) HandleDatagram(now time.Duration, packet []byte, demux *Demux) ([]byte, error) {
 	// A malformed packet is answered too, so that a gateway of another version learns this one.
 	r.hasHeard, r.heardTime = true, now
-	if len(packet) > link.MaxPacketSize {
-		return nil, fmt.Errorf("packet of %d bytes exceeds the limit of %d", len(packet), link.MaxPacketSize)
-	}
 	reader := wire.NewReader(packet)
 	header := link.ReadPacketHeader(reader)
 	if err := reader.Err(); err != nil {
 		return nil, fmt.Errorf("parse packet header: %w", err)
 	}
-	blocks, err := link.ParseBlocks(reader.ReadRest())
+	if len(packet) > link.MaxPacketSize {
+		return nil, fmt.Errorf("packet of %d bytes exceeds the limit of %d", len(packet), link.MaxPacketSize)
+	}
+	body, err := link.ParseBody(reader.ReadRest())
 	if err != nil || !r.completeHeader(&header) {
 		return nil, err
 	}
-	r.recordPacket(now, header.Number)
+	r.recordPacket(now, header)
+	for _, request := range body.Requests {
+		r.downloads.handleRequest(request)
+	}
 	session := demux.view.Load().findSession(header.Identity.Incarnation)
+	if err := r.joinSlices(&body, session); err != nil {
+		return nil, err
+	}
 	var command []byte
-	for _, item := range blocks {
+	for _, item := range body.Blocks {
 		if session.applied[item.Class].Contains(item.Number) {
 			continue
 		}
@@ -91,12 +86,25 @@ func (r *Receiver) HandleDatagram(now time.Duration, packet []byte, demux *Demux
 			command = header.Identity.Append(append(make([]byte, 0, len(packet)+32), commandVersion))
 		}
 		command = append(command, item.Data...)
-		if !r.isTiming {
-			r.proposed, r.proposeTime, r.isTiming = link.Block{Class: item.Class, Number: item.Number}, now, true
-		}
+		r.applyTimer.startIfIdle(now, item.Class, item.Number)
 	}
-	r.hasOriginal = r.hasOriginal || command != nil || len(blocks) == 0
+	r.hasOriginal = r.hasOriginal || command != nil || len(body.Blocks) == 0
 	return command, nil
+}
+
+// joinSlices adds the blocks that the slices of body complete to its blocks.
+func (r *Receiver) joinSlices(body *link.Body, session *sessionView) error {
+	for _, slice := range body.Slices {
+		if session.applied[slice.Class].Contains(slice.Number) {
+			continue
+		}
+		joined, err := link.ParseBody(r.joiner.addSlice(slice))
+		if err != nil {
+			return err
+		}
+		body.Blocks = append(body.Blocks, joined.Blocks...)
+	}
+	return nil
 }
 
 // completeHeader fills in what a short header leaves out. It reports whether the packet belongs
@@ -104,115 +112,90 @@ func (r *Receiver) HandleDatagram(now time.Duration, packet []byte, demux *Demux
 func (r *Receiver) completeHeader(header *link.PacketHeader) bool {
 	end := r.received.GetEnd()
 	if !header.IsLong {
-		header.Number = link.ExpandNumber(header.Number, link.ShortNumberWidth, end-min(end, 1<<(link.ShortNumberWidth-1)))
-		header.Identity = r.identity
+		lowest := end - min(end, 1<<(link.ShortNumberWidth-1))
+		header.Number, header.Identity = link.ExpandNumber(header.Number, link.ShortNumberWidth, lowest), r.identity
 		return r.identity.SessionID != 0 && header.Number >= r.identityStart
 	}
 	if header.Number >= end && header.Identity != r.identity {
 		if header.Identity.Incarnation != r.identity.Incarnation {
-			r.outboxOffset, r.outboxStart = 0, 0
+			r.joiner, r.downloads = nil, downloadServer{}
 		}
 		r.identity, r.identityStart = header.Identity, header.Number
 	}
 	return header.Identity.Incarnation == r.identity.Incarnation
 }
 
-func (r *Receiver) recordPacket(now time.Duration, number uint64) {
-	if end := r.received.GetEnd(); number >= end {
-		r.receiveTime, r.hasGap = now, r.hasGap || number > end
+func (r *Receiver) recordPacket(now time.Duration, header link.PacketHeader) {
+	if end := r.received.GetEnd(); header.Number >= end {
+		r.receiveTime, r.isStalled = now, header.IsStalled
+		r.hasGap = r.hasGap || header.Number > end
 	}
-	r.hasPacket = r.received.AddIndex(number) || r.hasPacket
+	r.hasPacket = r.received.AddIndex(header.Number) || r.hasPacket
 	for len(r.received) > maxReceivedRanges || r.received[0].End+ackHistory < r.received.GetEnd() {
 		r.received = r.received[1:]
 	}
 }
 
-// Poll returns the acknowledgement that is due, or nil.
-func (r *Receiver) Poll(now time.Duration, demux *Demux, state link.ReplicaState) []byte {
-	if !r.hasHeard || now-r.heardTime > receiverIdleTimeout {
-		return nil
+func (r *Receiver) isGatewayHeard(now time.Duration) bool {
+	return r.hasHeard && now-r.heardTime <= link.ReceiverIdleTimeout
+}
+
+// IsStalled reports whether the gateway is heard and says that nothing is being saved.
+func (r *Receiver) IsStalled(now time.Duration) bool { return r.isStalled && r.isGatewayHeard(now) }
+
+// Poll sends the acknowledgement and the download parts that are due. Call it every link.PollInterval.
+func (r *Receiver) Poll(now time.Duration, demux *Demux, state link.ReplicaState, transmit Transmit) {
+	if !r.isGatewayHeard(now) {
+		return
 	}
 	view := demux.view.Load()
 	session := view.findSession(r.identity.Incarnation)
-	r.updateOutbox(now, session)
-	r.updateApplyDelay(now, session)
-	if !r.takeAckTurn(now, session, state) {
-		return nil
+	r.applyTimer.update(now, session)
+	isDue := now-r.ackTime >= r.getAckInterval(session)
+	if !isDue && r.hasUrgentNews(state) && now-r.urgentAckTime >= urgentAckInterval {
+		isDue, r.urgentAckTime = true, now
 	}
-	r.hasPacket, r.hasOriginal, r.hasGap, r.ackTime, r.ackedState = false, false, false, now, state
+	if isDue {
+		transmit(r.buildAck(now, view, state))
+		r.ackTime, r.ackedState = now, state
+		r.hasPacket, r.hasOriginal = false, false
+		r.hasGap = false
+	}
+	r.downloads.sendParts(now, demux, session, transmit)
+}
+
+func (r *Receiver) getAckInterval(session *sessionView) time.Duration {
+	switch {
+	case r.hasOriginal:
+		return link.AckInterval
+	case r.hasPacket:
+		return copyAckInterval
+	case session.deviceCount > 0:
+		return idleAckInterval
+	}
+	return standbyAckInterval
+}
+
+func (r *Receiver) hasUrgentNews(state link.ReplicaState) bool {
+	return r.hasGap && r.hasOriginal || state.Ready != r.ackedState.Ready || state.Leader != r.ackedState.Leader
+}
+
+func (r *Receiver) buildAck(now time.Duration, view *demuxView, state link.ReplicaState) []byte {
+	session := view.findSession(r.identity.Incarnation)
 	message := link.Ack{
-		Replica: state, Identity: session.identity, AcceptsShortHeader: r.identity.SessionID != 0,
-		IsForgotten: view.hasDropped(r.identity),
-		Received:    r.received, ReceiveTime: r.receiveTime, AckDelay: now - r.receiveTime, ApplyDelay: r.applyDelay,
-		OutboxEnd: session.getOutboxEnd(),
+		Replica:            state,
+		Identity:           session.identity,
+		AcceptsShortHeader: r.identity.SessionID != 0,
+		IsForgotten:        view.hasDropped(r.identity),
+		Committed:          session.applied,
+		Received:           r.received,
+		ReceiveTime:        r.receiveTime,
+		AckDelay:           now - r.receiveTime,
+		ApplyDelay:         r.applyTimer.delay,
 	}
 	message.OtherDeviceCount, message.OtherCapacityKbps = view.sumOtherGateways(r.identity.Incarnation)
-	for class, set := range session.applied {
-		message.Committed[class] = set[:min(len(set), maxCommittedRanges)]
+	for kind := range session.feeds {
+		message.FeedSerials[kind] = session.feeds[kind].lastSerial
 	}
-	return r.encodeWithOutbox(&message, session)
-}
-
-// updateApplyDelay times one block after another. It gives up on one whose proposal was dropped.
-func (r *Receiver) updateApplyDelay(now time.Duration, session *sessionView) {
-	if !r.isTiming {
-		return
-	}
-	elapsed := now - r.proposeTime
-	r.isTiming = !session.applied[r.proposed.Class].Contains(r.proposed.Number) && elapsed < link.CommitTimeout
-	if !r.isTiming || elapsed > r.applyDelay {
-		r.applyDelay = elapsed
-	}
-}
-
-func (v *sessionView) getOutboxEnd() uint64 { return v.outboxStart + uint64(len(v.outbox)) }
-
-// updateOutbox rewinds outboxOffset to the confirmed offset once that has stalled.
-func (r *Receiver) updateOutbox(now time.Duration, session *sessionView) {
-	if session.outboxStart != r.outboxStart || r.outboxOffset == session.outboxStart {
-		r.outboxStart, r.outboxTime = session.outboxStart, now
-	}
-	if r.heardTime-r.outboxTime > outboxTimeout {
-		r.outboxOffset = session.outboxStart
-	}
-	r.outboxOffset = min(max(r.outboxOffset, session.outboxStart), session.getOutboxEnd())
-}
-
-func (r *Receiver) takeAckTurn(now time.Duration, session *sessionView, state link.ReplicaState) bool {
-	interval := standbyAckInterval
-	switch {
-	case r.outboxOffset < session.getOutboxEnd():
-		interval = outboxInterval
-	case r.hasOriginal:
-		interval = link.AckInterval
-	case r.hasPacket:
-		interval = copyAckInterval
-	case session.deviceCount > 0:
-		interval = idleAckInterval
-	}
-	if now-r.ackTime >= interval {
-		return true
-	}
-	isUrgent := r.hasGap && r.hasOriginal || state.Ready != r.ackedState.Ready || state.Leader != r.ackedState.Leader
-	if isUrgent && now-r.urgentAckTime >= urgentAckInterval {
-		r.urgentAckTime = now
-		return true
-	}
-	return false
-}
-
-// encodeWithOutbox encodes message with as much of the unsent outbox as fits.
-func (r *Receiver) encodeWithOutbox(message *link.Ack, session *sessionView) []byte {
-	const maxOffsetSize = 10
-	data := message.Append(nil)
-	if len(session.outbox) <= smallOutboxSize {
-		r.outboxOffset = session.outboxStart
-	}
-	unsent := session.outbox[r.outboxOffset-session.outboxStart:]
-	if len(unsent) == 0 {
-		return data
-	}
-	message.OutboxOffset, message.OutboxData = r.outboxOffset, unsent[:min(len(unsent), max(link.MaxPacketSize-maxOffsetSize-len(data), 0))]
-	r.outboxOffset += uint64(len(message.OutboxData))
-	return message.Append(data[:0])
+	return message.Encode()
 }

@@ -3,6 +3,7 @@ package send
 import (
 	"time"
 
+	"twinsync.example/twinsync/internal/link"
 	"twinsync.example/twinsync/internal/link/capacity"
 )
 
@@ -26,7 +27,7 @@ const (
 // within that of the link. A full link of backfill is several times the live readings, and replicas
 // apply one log in order, so live frames would wait behind it.
 type backfillLimiter struct {
-	pacer
+	link.Pacer
 	// maxRate is in bytes per second.
 	share, maxRate                  float64
 	hasBackedOff, wasDelayed        bool
@@ -37,7 +38,9 @@ type backfillLimiter struct {
 // update refills the pacer. isBusy means that backfill is waiting.
 func (l *backfillLimiter) update(now time.Duration, capacity float64, isBusy bool) {
 	if l.share == 0 || now-l.busyTime > backfillIdleTimeout {
-		l.share, l.hasBackedOff, l.growTime = minBackfillShare, false, now
+		l.share = minBackfillShare
+		l.hasBackedOff = false
+		l.growTime = now
 	}
 	if isBusy {
 		l.busyTime = now
@@ -49,7 +52,7 @@ func (l *backfillLimiter) update(now time.Duration, capacity float64, isBusy boo
 		}
 		l.share, l.growTime = min(l.share+increment, 1), now
 	}
-	l.refill(now, l.getRate(capacity))
+	l.Refill(now, l.getRate(capacity))
 }
 
 func (l *backfillLimiter) getRate(capacity float64) float64 { return min(l.share*capacity, l.maxRate) }
@@ -59,7 +62,9 @@ func (l *backfillLimiter) observeDelay(now, delay time.Duration, capacity float6
 	isDelayed := l.minDelay.GetExcess(now, delay) > applyDelayLimit
 	if isDelayed && l.wasDelayed {
 		if l.growTime = now; now-l.backoffTime >= backfillStep {
-			l.share, l.hasBackedOff, l.backoffTime = max(l.getRate(capacity)/capacity*backfillBackoff, minBackfillShare), true, now
+			l.share = max(l.getRate(capacity)/capacity*backfillBackoff, minBackfillShare)
+			l.hasBackedOff = true
+			l.backoffTime = now
 		}
 	}
 	l.wasDelayed = isDelayed

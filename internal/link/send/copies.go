@@ -27,7 +27,9 @@ var copyDelays = [...]time.Duration{50 * time.Millisecond, 120 * time.Millisecon
 
 // copyPrecedences holds the longest wait of new High messages that each copy may add to. A copy's
 // rows are older than theirs, but after an overflow the copies of many repairs would starve them.
-var copyPrecedences = [len(copyDelays)]time.Duration{500 * time.Millisecond, 150 * time.Millisecond, 150 * time.Millisecond}
+var copyPrecedences = [len(copyDelays)]time.Duration{
+	500 * time.Millisecond, 150 * time.Millisecond, 150 * time.Millisecond,
+}
 
 func (s *Sender) isLossHeavy() bool { return s.estimator.LossRate >= heavyLossRate }
 
@@ -43,7 +45,8 @@ func (s *Sender) getRepairCopyCount() int {
 // needsCopy reports whether the next copy is due and precedes High messages that have waited highWait.
 func (r *repairState) needsCopy(now, highWait time.Duration) bool {
 	age := now - r.sendTime
-	return r.copyCount < r.copyLimit && age >= copyDelays[r.copyCount] && age < copyExpiry && highWait < copyPrecedences[r.copyCount]
+	return r.copyCount < r.copyLimit && age >= copyDelays[r.copyCount] && age < copyExpiry &&
+		highWait < copyPrecedences[r.copyCount]
 }
 
 // chooseCopyPath returns the path of a block's copy number index. Each copy goes to another
@@ -68,6 +71,11 @@ func (s *Sender) buildCopies(now time.Duration) *packetBuilder {
 	}
 	index := blocks[first].copyCount
 	packet := s.startPacket(s.chooseCopyPath(now, index))
+	if len(blocks[first].data) > packet.getFreeBytes() {
+		// The MTU has shrunk or the path needs a long header. The block's retransmission is sliced instead.
+		blocks[first].copyCount++
+		return nil
+	}
 	for _, sent := range blocks[first:] {
 		// Taking copies a little early halves the number of packets.
 		isDue := sent == blocks[first] || sent.copyCount == index && sent.needsCopy(now+link.PollInterval, highWait)
@@ -90,7 +98,8 @@ func (s *Sender) addSpareCopies(now time.Duration, packet *packetBuilder) bool {
 	minAge := spareCopyDelay
 	for _, sent := range s.session.queues[link.High].blocks {
 		age := now - sent.sendTime
-		if !sent.hasSpareCopy && age >= minAge && age < copyExpiry+spareCopyWindow && len(sent.data) <= packet.getFreeBytes() {
+		if !sent.hasSpareCopy && age >= minAge && age < copyExpiry+spareCopyWindow &&
+			len(sent.data) <= packet.getFreeBytes() {
 			sent.hasSpareCopy, minAge = true, spareCopyDelay-spareCopyWindow
 			packet.addBlock(sent)
 		}

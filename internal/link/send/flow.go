@@ -13,7 +13,8 @@ import (
 type FlowHandler interface {
 	// HandleRejection reports that no more of the flow's payloads will be saved.
 	HandleRejection(flow *Flow)
-	// HandleDirective passes on a protocol.Reply's payload, which is valid during the call.
+	// HandleDirective passes on a protocol.Reply's payload, which is valid during the call. A reply
+	// that a later one has replaced on shore is skipped.
 	HandleDirective(payload []byte)
 }
 
@@ -30,6 +31,9 @@ type Flow struct {
 	// unsaved holds the chunks that are in blocks, from the one with index savedIndex.
 	unsaved    []sentChunk
 	savedIndex uint64
+	// openSerials holds the feeds' announced serials at the flow's start. An item up to them is for an
+	// earlier flow with this handle, since the acknowledgement that freed the handle announced it.
+	openSerials [link.FeedCount]uint64
 	// isStopped is set by a rejection or by Close; the flow's queued messages are then dropped.
 	isStopped, isClosed bool
 }
@@ -46,7 +50,8 @@ func (f *Flow) Write(now time.Duration, payload []byte) error {
 	case len(payload) > protocol.MaxPayloadSize:
 		return fmt.Errorf("payload of %d bytes exceeds the limit of %d", len(payload), protocol.MaxPayloadSize)
 	case f.writtenCount-f.savedCount >= link.MaxUnsavedCount || f.unsavedBytes+len(payload) > link.MaxUnsavedBytes:
-		return fmt.Errorf("the segment's unsaved payloads exceed %d messages or %d bytes", link.MaxUnsavedCount, link.MaxUnsavedBytes)
+		return fmt.Errorf("the segment's unsaved payloads exceed %d messages or %d bytes", link.MaxUnsavedCount,
+			link.MaxUnsavedBytes)
 	case f.queue.queuedBytes > maxQueuedBytes:
 		return fmt.Errorf("the queue of class %d exceeds %d bytes", f.queue.class, maxQueuedBytes)
 	}

@@ -37,8 +37,9 @@ type sentPacket struct {
 	lossTime time.Duration
 	size     int
 	// sentTotal counts the bytes sent on all paths, up to and including this packet.
-	sentTotal int64
-	state     packetState
+	sentTotal  int64
+	state      packetState
+	isMTUProbe bool
 	// blocks is nil once the packet is no longer in flight.
 	blocks []*sentBlock
 }
@@ -48,7 +49,10 @@ type path struct {
 	index       int
 	isConnected bool
 	nextNumber  uint64
-	sendTime    time.Duration
+	// sendTime is that of the last packet, and emptySendTime that of the last empty one.
+	sendTime, emptySendTime time.Duration
+	// mtu is the Sender's, which learns the fate of every packet.
+	mtu *mtuDiscovery
 	// packets holds consecutive numbers up to nextNumber. Those from ackedEnd on are unanswered.
 	packets  []sentPacket
 	ackedEnd uint64
@@ -61,17 +65,23 @@ type path struct {
 	acceptsShortHeader bool
 	suspectUntil       time.Duration
 
-	roundTrip, reorderWindow time.Duration
-	minRoundTrip, minOneWay  capacity.WindowedMinimum
+	// obsoleteDownloadIDs holds, by kind, a download that the replica still sends, or 0. The next request
+	// to end them is due at downloadEndTime.
+	obsoleteDownloadIDs [link.DownloadKindCount]uint64
+	downloadEndTime     time.Duration
+
+	roundTrip, reorderWindow                time.Duration
+	minRoundTrip, minOneWay, minReturnDelay capacity.WindowedMinimum
 }
 
 // reset starts a new connection or incarnation. Packet numbers continue.
 func (p *path) reset(isConnected bool) {
 	for index := range p.packets {
 		p.packets[index].release(nil, 0)
+		p.reportFate(0, &p.packets[index], fateUnknown)
 	}
 	*p = path{
-		index: p.index, isConnected: isConnected, nextNumber: p.nextNumber, ackedEnd: p.nextNumber,
+		index: p.index, mtu: p.mtu, isConnected: isConnected, nextNumber: p.nextNumber, ackedEnd: p.nextNumber,
 		sendTime: -idleProbeInterval, roundTrip: initialRoundTrip,
 	}
 }
@@ -84,6 +94,20 @@ func (s *sentPacket) release(holder *path, now time.Duration) {
 		}
 	}
 	s.blocks = nil
+}
+
+// reportFate passes the first known fate of packet to path MTU discovery.
+func (p *path) reportFate(now time.Duration, packet *sentPacket, fate packetFate) {
+	size := packet.size - link.PacketOverhead
+	switch {
+	case packet.state != inFlight && packet.state != timedOut:
+	case packet.isMTUProbe:
+		p.mtu.recordProbe(now, size, fate)
+	case fate == fateReceived:
+		p.mtu.recordArrival(packet.sendTime, size)
+	case fate == fateLost:
+		p.mtu.recordLoss(packet.sendTime, size)
+	}
 }
 
 func (p *path) getHeader(id link.Identity) link.PacketHeader {
@@ -103,7 +127,8 @@ func (p *path) recordPacket(packet sentPacket) {
 // isSilent reports whether an acknowledgement is overdue. A growing queue delays packets, but
 // they keep arriving, so it does not make a path silent.
 func (p *path) isSilent(now time.Duration) bool {
-	return p.ackedEnd < p.nextNumber && now-p.unansweredTime > p.roundTrip+silenceMargin && now-p.progressTime > silenceMargin
+	return p.ackedEnd < p.nextNumber && now-p.unansweredTime > p.roundTrip+silenceMargin &&
+		now-p.progressTime > silenceMargin
 }
 
 func (p *path) isHealthy(now time.Duration) bool {
@@ -113,7 +138,9 @@ func (p *path) isHealthy(now time.Duration) bool {
 // getRank orders the paths; lower is better. A follower keeps what it was sent when the leader
 // dies, and the leader does not.
 func (p *path) getRank(now time.Duration) (rank int) {
-	for _, isWorse := range [...]bool{!p.isConnected, p.isSilent(now), !p.replica.Ready, now < p.suspectUntil, p.replica.Leader} {
+	for _, isWorse := range [...]bool{
+		!p.isConnected, p.isSilent(now), !p.replica.Ready, now < p.suspectUntil, p.replica.Leader,
+	} {
 		if rank *= 2; isWorse {
 			rank++
 		}
@@ -126,7 +153,8 @@ func (p *path) getRank(now time.Duration) (rank int) {
 // later acknowledgement shows that p is better off.
 func (p *path) isBetterThan(now time.Duration, primary *path) bool {
 	isElectionPossible := primary.isConnected && !primary.replica.Ready && !primary.isSilent(now)
-	return p.getRank(now) < primary.getRank(now) && (!isElectionPossible || p.readyTime > primary.readyTime+2*link.AckInterval)
+	return p.getRank(now) < primary.getRank(now) &&
+		(!isElectionPossible || p.readyTime > primary.readyTime+2*link.AckInterval)
 }
 
 // applyAck updates the packets' states. It returns a sample if message acknowledges a new highest packet.
@@ -157,7 +185,8 @@ func (p *path) applyAck(now time.Duration, message *link.Ack) (capacity.Sample, 
 	}
 	p.roundTrip = max(now-newest.sendTime-message.AckDelay, 0)
 	// The one-way delay ignores the downlink, and the round trip survives a jump of the replica's clock.
-	sample.QueueDelay = min(p.minRoundTrip.GetExcess(now, p.roundTrip), p.minOneWay.GetExcess(now, message.ReceiveTime-newest.sendTime))
+	sample.QueueDelay = min(p.minRoundTrip.GetExcess(now, p.roundTrip),
+		p.minOneWay.GetExcess(now, message.ReceiveTime-newest.sendTime))
 	return sample, true
 }
 
@@ -171,11 +200,15 @@ func (p *path) resolvePacket(now time.Duration, packet *sentPacket, set rangeset
 		if packet.state == inFlight {
 			sample.ReceivedBytes += packet.size
 		}
+		p.reportFate(now, packet, fateReceived)
 		packet.state = received
 		packet.release(p, now)
-	case packet.state == inFlight:
+	case packet.state == inFlight || packet.state == timedOut:
+		if packet.state == inFlight && !packet.isMTUProbe {
+			sample.LostBytes += packet.size
+		}
+		p.reportFate(now, packet, fateLost)
 		packet.state, packet.lossTime = overtaken, now+p.reorderWindow-(sample.SendTime-packet.sendTime)
-		sample.LostBytes += packet.size
 	}
 }
 
@@ -187,7 +220,9 @@ func (p *path) detectLosses(now time.Duration) {
 		case packet.state == overtaken && now >= packet.lossTime:
 			packet.state, p.reorderWindow = lost, p.reorderWindow-p.reorderWindow/32
 			packet.release(nil, now)
-		case packet.state == inFlight && (isSilent && now-packet.sendTime > p.roundTrip+silenceMargin || now-packet.sendTime > packetRetention):
+		case packet.state == inFlight &&
+			(isSilent && now-packet.sendTime > p.roundTrip+silenceMargin || now-packet.sendTime > packetRetention):
+			p.reportFate(now, packet, fateUnknown)
 			packet.state = timedOut
 			packet.release(nil, now)
 		}

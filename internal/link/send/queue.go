@@ -45,11 +45,14 @@ type classQueue struct {
 	nextNumber uint64
 }
 
-// sentBlock is a block that awaits commitment.
+// sentBlock is a block that awaits commitment, or a slice of one.
 type sentBlock struct {
 	number uint64
 	data   []byte
 	flows  []*Flow
+	// slice and whole are set for a slice, whose flows are those of whole.
+	slice *link.Slice
+	whole *sentBlock
 	repairState
 	isCommitted bool
 }
@@ -104,7 +107,6 @@ func (q *classQueue) formBlock(maxBytes int) *sentBlock {
 	if !q.canFormBlock() {
 		return nil
 	}
-	maxBytes = min(maxBytes, link.MaxBlockSize)
 	for budget := maxBytes - blockOverhead; ; {
 		chunks := q.selectChunks(budget)
 		if len(chunks) == 0 {
@@ -151,7 +153,8 @@ func (q *classQueue) encodeBlock(chunks []link.Chunk) []byte {
 		b.IndexWidth = max(b.IndexWidth, bits.Len64(item.Index-flow.savedIndex))
 	}
 	if b.IndexWidth > link.MaxIndexWidth {
-		panic(fmt.Sprintf("link: index width %d exceeds %d despite the limits of Flow.Write", b.IndexWidth, link.MaxIndexWidth))
+		panic(fmt.Sprintf("link: index width %d exceeds %d despite the limits of Flow.Write", b.IndexWidth,
+			link.MaxIndexWidth))
 	}
 	return b.Append(nil)
 }
@@ -178,21 +181,49 @@ func (q *classQueue) addBlock(chunks []link.Chunk, data []byte) *sentBlock {
 // emptyIfObsolete replaces a block whose flows have all stopped by an empty one with its number.
 // The Demux may apply either.
 func (q *classQueue) emptyIfObsolete(sent *sentBlock) {
-	if !slices.ContainsFunc(sent.flows, func(flow *Flow) bool { return !flow.isStopped }) {
-		sent.data = (&link.Block{Class: q.class, Number: sent.number}).Append(nil)
+	if !slices.ContainsFunc(cmp.Or(sent.whole, sent).flows, func(flow *Flow) bool { return !flow.isStopped }) {
+		sent.data, sent.slice = (&link.Block{Class: q.class, Number: sent.number}).Append(nil), nil
 	}
 }
 
-func (q *classQueue) commitBlocks(committed rangeset.Set) {
+// sliceBlock replaces blocks[index], which exceeds maxBytes, by slices that do not. Each is repaired by itself.
+func (q *classQueue) sliceBlock(index, maxBytes int) {
+	sent := q.blocks[index]
+	whole := sent.slice
+	if whole == nil {
+		whole = &link.Slice{Class: q.class, Number: sent.number, BlockSize: len(sent.data), Data: sent.data}
+	}
+	var parts []*sentBlock
+	offset := whole.Offset
+	for data := range slices.Chunk(whole.Data, maxBytes-link.MaxSliceHeaderSize) {
+		slice := &link.Slice{
+			Class: q.class, Number: sent.number, BlockSize: whole.BlockSize, Offset: offset, Data: data,
+		}
+		part := &sentBlock{number: sent.number, data: slice.Append(nil), slice: slice, whole: cmp.Or(sent.whole, sent)}
+		part.isUrgent, part.isSlice = sent.isUrgent, true
+		parts = append(parts, part)
+		offset += len(data)
+	}
+	q.blocks = slices.Replace(q.blocks, index, index+1, parts...)
+}
+
+// takeCommitted ends the repair of the blocks in committed, and appends them to dst.
+func (q *classQueue) takeCommitted(dst []*sentBlock, committed rangeset.Set) []*sentBlock {
 	q.blocks = slices.DeleteFunc(q.blocks, func(sent *sentBlock) bool {
-		if !committed.Contains(sent.number) {
-			return false
+		isCommitted := committed.Contains(sent.number)
+		if isCommitted {
+			dst = append(dst, cmp.Or(sent.whole, sent))
 		}
-		sent.isCommitted = true
-		for _, flow := range sent.flows {
-			flow.advance()
-		}
-		sent.data, sent.flows = nil, nil
-		return true
+		return isCommitted
 	})
+	return dst
+}
+
+// markCommitted lets the block's flows count its chunks as saved. A second call has no effect.
+func (b *sentBlock) markCommitted() {
+	b.isCommitted = true
+	for _, flow := range b.flows {
+		flow.advance()
+	}
+	b.data, b.flows = nil, nil
 }

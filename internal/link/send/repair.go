@@ -24,6 +24,7 @@ const (
 type repairState struct {
 	// isUrgent marks a Control or High block, which cannot wait for proof of its loss.
 	isUrgent bool
+	isSlice  bool
 	// sendTime is that of the first transmission or the latest retransmission.
 	sendTime time.Duration
 	// inFlightCount counts the packets with the block that are neither received nor lost.
@@ -55,9 +56,14 @@ func (r *repairState) needsRetransmission(now time.Duration, primary *path) bool
 
 // recordTransmission starts a transmission that copyLimit copies follow.
 func (r *repairState) recordTransmission(now time.Duration, copyLimit int) {
-	r.sendTime, r.copyCount, r.copyLimit = now, 0, copyLimit
+	r.sendTime = now
+	r.copyCount = 0
+	r.copyLimit = copyLimit
 	if r.holder != nil {
-		r.holder.suspectUntil = now + suspicionPeriod
+		// A slice is not committed while another is missing, which is no fault of its holder.
+		if !r.isSlice {
+			r.holder.suspectUntil = now + suspicionPeriod
+		}
 		r.holder = nil
 		r.timeoutCount++
 	}

@@ -15,32 +15,21 @@ const (
 	outageProbeInterval  = 100 * time.Millisecond
 	// bulkBatchDelay is how long a message outside Control and High may wait for a packet to fill.
 	bulkBatchDelay = 50 * time.Millisecond
-	// maxBurst is how much sending time the pacer makes up for after a late Poll.
-	maxBurst = 3 * link.PollInterval
 )
-
-// pacer is a token bucket that may be overdrawn by one packet.
-type pacer struct {
-	tokens     float64
-	refillTime time.Duration
-}
-
-func (p *pacer) refill(now time.Duration, rate float64) {
-	p.tokens = min(p.tokens+rate*(now-p.refillTime).Seconds(), rate*maxBurst.Seconds())
-	p.refillTime = now
-}
 
 // Transmit sends packet, which it may keep, to the replica of a path.
 type Transmit func(pathIndex int, packet []byte)
 
 // packetBuilder collects the blocks of one packet.
 type packetBuilder struct {
-	path   *path
-	data   []byte
-	blocks []*sentBlock
+	path       *path
+	data       []byte
+	blocks     []*sentBlock
+	maxSize    int
+	isMTUProbe bool
 }
 
-func (b *packetBuilder) getFreeBytes() int { return link.MaxPacketSize - len(b.data) }
+func (b *packetBuilder) getFreeBytes() int { return b.maxSize - len(b.data) }
 
 func (b *packetBuilder) addBlock(sent *sentBlock) {
 	b.data, b.blocks = append(b.data, sent.data...), append(b.blocks, sent)
@@ -56,15 +45,23 @@ func (s *Sender) Poll(now time.Duration, transmit Transmit) {
 		queue.dropStoppedMessages()
 	}
 	s.session.queueReport(now)
+	if s.primary != nil && s.primary.isSilent(now) {
+		s.silenceEnd = now + s.primary.roundTrip
+	}
 	s.choosePrimary(now)
-	s.pacer.refill(now, s.estimator.GetPacingRate(now))
+	s.pacer.Refill(now, s.estimator.GetPacingRate(now))
 	s.backfill.update(now, s.GetCapacity(), s.IsUp(now) && s.session.queues[link.Backfill].canFormBlock())
 	if s.isStandby || !s.IsUp(now) {
 		s.estimator.Suspend(now)
 	}
+	s.updateStall(now)
+	if s.primary != nil {
+		s.sendRequests(now, transmit)
+		s.sendMTUProbe(now, transmit)
+	}
 	if s.IsUp(now) {
 		s.estimator.StartProbeIfDue(now)
-		for s.pacer.tokens > 0 && s.primary.isConnected {
+		for s.pacer.CanSend() && s.primary.isConnected {
 			packet := s.buildPacket(now)
 			if packet == nil {
 				break
@@ -73,9 +70,28 @@ func (s *Sender) Poll(now time.Duration, transmit Transmit) {
 		}
 	}
 	for _, item := range s.paths {
-		if item.isConnected && now-item.sendTime >= s.getProbeInterval(now, item) {
+		// A path that drops only large packets answers an empty one, so after a silence only those count.
+		sendTime := item.sendTime
+		if now < s.silenceEnd {
+			sendTime = item.emptySendTime
+		}
+		if item.isConnected && now-sendTime >= s.getProbeInterval(now, item) {
+			item.emptySendTime = now
 			s.sendPacket(now, s.startPacket(item), transmit)
 		}
+	}
+}
+
+// sendMTUProbe sends padding of the size that path MTU discovery wants to test, if any.
+func (s *Sender) sendMTUProbe(now time.Duration, transmit Transmit) {
+	if !s.primary.isConnected || s.primary.isSilent(now) || !s.pacer.CanSend() {
+		return
+	}
+	if size := s.mtu.takeProbeSize(now); size > 0 {
+		packet := s.startPacket(s.primary)
+		packet.data, packet.isMTUProbe = link.AppendPadding(packet.data, size), true
+		s.counters.Optional += int64(size + link.PacketOverhead)
+		s.sendPacket(now, packet, transmit)
 	}
 }
 
@@ -91,7 +107,7 @@ func (s *Sender) getProbeInterval(now time.Duration, item *path) time.Duration {
 	switch {
 	case s.deviceCount == 0:
 		return idleProbeInterval
-	case !s.IsUp(now) || !s.primary.isHealthy(now):
+	case !s.IsUp(now) || !s.primary.isHealthy(now) || now < s.silenceEnd:
 		return outageProbeInterval
 	case item == s.primary:
 		return primaryProbeInterval
@@ -100,14 +116,19 @@ func (s *Sender) getProbeInterval(now time.Duration, item *path) time.Duration {
 }
 
 func (s *Sender) startPacket(destination *path) *packetBuilder {
-	return &packetBuilder{path: destination, data: destination.getHeader(s.session.identity).Append(make([]byte, 0, link.MaxPacketSize))}
+	header := destination.getHeader(s.session.identity)
+	header.IsStalled = s.isStalled
+	size := s.mtu.confirmedSize
+	return &packetBuilder{path: destination, data: header.Append(make([]byte, 0, size)), maxSize: size}
 }
 
 func (s *Sender) sendPacket(now time.Duration, packet *packetBuilder, transmit Transmit) {
 	size := len(packet.data) + link.PacketOverhead
-	s.pacer.tokens -= float64(size)
+	s.pacer.Charge(size)
 	s.counters.Total += int64(size)
-	packet.path.recordPacket(sentPacket{sendTime: now, size: size, sentTotal: s.counters.Total, blocks: packet.blocks})
+	packet.path.recordPacket(sentPacket{
+		sendTime: now, size: size, sentTotal: s.counters.Total, blocks: packet.blocks, isMTUProbe: packet.isMTUProbe,
+	})
 	transmit(packet.path.index, packet.data)
 }
 
@@ -141,12 +162,12 @@ func (s *Sender) buildPacket(now time.Duration) *packetBuilder {
 		return nil
 	}
 	s.counters.Optional += int64(packet.getFreeBytes())
-	packet.data = append(packet.data, link.PaddingMarker)[:link.MaxPacketSize]
+	packet.data = link.AppendPadding(packet.data, packet.maxSize)
 	return packet
 }
 
 func (s *Sender) canSend(class link.Class) bool {
-	return s.session.queues[class].canFormBlock() && (class != link.Backfill || s.backfill.tokens > 0)
+	return s.session.queues[class].canFormBlock() && (class != link.Backfill || s.backfill.CanSend())
 }
 
 // isDue reports whether the classes up to last fill a packet or have waited long enough.
@@ -160,7 +181,7 @@ func (s *Sender) isDue(now time.Duration, last link.Class) bool {
 		if queue.class <= link.High {
 			delay = s.policy.BatchDelay
 		}
-		if size += queue.queuedBytes; size >= link.MaxBlockSize || queue.getWait(now) >= delay {
+		if size += queue.queuedBytes; size >= s.mtu.confirmedSize-blockOverhead || queue.getWait(now) >= delay {
 			return true
 		}
 	}
@@ -187,7 +208,7 @@ func (s *Sender) addNewBlock(now time.Duration, packet *packetBuilder, class lin
 	packet.addBlock(sent)
 	if class == link.Backfill {
 		s.counters.Optional += int64(len(sent.data))
-		s.backfill.tokens -= float64(len(sent.data))
+		s.backfill.Charge(len(sent.data))
 	}
 }
 
@@ -197,14 +218,21 @@ func (s *Sender) addRetransmissions(now time.Duration, packet *packetBuilder) {
 	backlog := 0
 	for _, queue := range s.session.queues {
 		// High ranks with Control, and Low with Normal.
-		if backlog >= link.MaxBlockSize && (queue.class == link.Normal || queue.class == link.Backfill) {
+		if backlog >= s.mtu.confirmedSize-blockOverhead &&
+			(queue.class == link.Normal || queue.class == link.Backfill) {
 			return
 		}
-		for _, sent := range queue.blocks {
+		for index := 0; index < len(queue.blocks); index++ { //nolint:intrange // sliceBlock extends queue.blocks.
+			sent := queue.blocks[index]
 			if !sent.needsRetransmission(now, s.primary) {
 				continue
 			}
-			if queue.emptyIfObsolete(sent); len(sent.data) > packet.getFreeBytes() {
+			queue.emptyIfObsolete(sent)
+			if len(packet.blocks) == 0 && len(sent.data) > packet.getFreeBytes() {
+				queue.sliceBlock(index, packet.getFreeBytes())
+				sent = queue.blocks[index]
+			}
+			if len(sent.data) > packet.getFreeBytes() {
 				return
 			}
 			sent.recordTransmission(now, s.getRepairCopyCount())

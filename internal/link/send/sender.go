@@ -59,11 +59,14 @@ type Sender struct {
 	primary *path
 	// progressTime is when a ready replica last acknowledged a new packet.
 	progressTime time.Duration
+	// silenceEnd is a round trip after the primary path was last silent.
+	silenceEnd time.Duration
 	// baseRoundTrip is the least of any path within baseRoundTripWindow.
 	baseRoundTrip capacity.WindowedMinimum
 
 	estimator capacity.Estimator
-	pacer     pacer
+	pacer     link.Pacer
+	mtu       mtuDiscovery
 	backfill  backfillLimiter
 	counters  Counters
 
@@ -72,6 +75,18 @@ type Sender struct {
 	isStandby bool
 
 	clusterClock clusterClock
+
+	downloads [link.DownloadKindCount]download
+	// downloadSource serves all downloads. fetches holds the objects to download, the running one first.
+	downloadSource *path
+	lastDownloadID uint64
+	downloadRate   downloadRate
+	fetches        []*objectFetch
+
+	// savedReportCount had its value, or no report was expected, at reportProgressTime.
+	savedReportCount   uint64
+	reportProgressTime time.Duration
+	isStalled          bool
 }
 
 // Counters holds the bytes that a Sender has sent, from the IP header inward.
@@ -86,6 +101,11 @@ func NewSender(options SenderOptions) *Sender {
 	s := &Sender{options: options, random: rand.New(rand.NewChaCha8(options.Seed)), progressTime: -outageTimeout}
 	s.estimator = capacity.NewEstimator(float64(options.RateKbps) * bytesPerKilobit * utilization)
 	s.session, s.backfill.maxRate = newSenderSession(s.random.Uint64()), s.estimator.Ceiling
+	s.downloadRate.share = initialDownloadShare
+	s.mtu = newMTUDiscovery()
+	for kind := range link.DownloadKindCount {
+		s.downloads[kind].kind = kind
+	}
 	return s
 }
 
@@ -93,9 +113,10 @@ func NewSender(options SenderOptions) *Sender {
 // with a new Receiver, or has none any more.
 func (s *Sender) SetPathConnected(index int, isConnected bool) {
 	for len(s.paths) <= index {
-		s.paths = append(s.paths, &path{index: len(s.paths)})
+		s.paths = append(s.paths, &path{index: len(s.paths), mtu: &s.mtu})
 	}
 	s.paths[index].reset(isConnected)
+	s.stopDownloads(s.paths[index])
 }
 
 // SetPolicy replaces the policy.
@@ -105,18 +126,23 @@ func (s *Sender) SetPolicy(policy Policy) { s.policy = policy }
 func (s *Sender) SendStatus(status protocol.GatewayStatus) { s.session.status = &status }
 
 // OpenFlow starts a flow whose first payload has number sequence in segment.
-func (s *Sender) OpenFlow(now time.Duration, class link.Class, segment protocol.SegmentID, sequence uint64, handler FlowHandler) (*Flow, error) {
+func (s *Sender) OpenFlow(
+	now time.Duration, class link.Class, segment protocol.SegmentID, sequence uint64, handler FlowHandler,
+) (*Flow, error) {
 	flow, err := s.session.queues[class].addFlow(handler)
 	if err != nil {
 		return nil, err
 	}
-	flow.firstSequence = sequence
+	flow.firstSequence, flow.openSerials = sequence, s.session.announcedSerials
 	flow.enqueue(now, link.Binding{Segment: segment, Sequence: sequence}.Append(nil))
 	return flow, nil
 }
 
-// HandleAck takes a datagram from the replica of a connected path. It may call FlowHandlers.
-func (s *Sender) HandleAck(now time.Duration, pathIndex int, datagram []byte) error {
+// HandleDatagram takes a datagram from the replica of a connected path. It may call FlowHandlers.
+func (s *Sender) HandleDatagram(now time.Duration, pathIndex int, datagram []byte) error {
+	if link.IsPart(datagram) {
+		return s.handlePart(now, s.paths[pathIndex], datagram)
+	}
 	message, err := link.ParseAck(datagram)
 	if err != nil {
 		return err
@@ -131,6 +157,7 @@ func (s *Sender) HandleAck(now time.Duration, pathIndex int, datagram []byte) er
 	}
 	if sample, isNew := source.applyAck(now, message); isNew {
 		s.baseRoundTrip.Record(now, source.roundTrip, baseRoundTripWindow)
+		s.downloadRate.recordAck(now, source.minReturnDelay.GetExcess(now, now-message.ReceiveTime-message.AckDelay))
 		s.clusterClock.observeAck(now, message.Replica, source.roundTrip)
 		if message.Replica.Ready {
 			s.progressTime = now
@@ -149,9 +176,7 @@ func (s *Sender) HandleAck(now time.Duration, pathIndex int, datagram []byte) er
 	if message.Replica.Ready {
 		s.otherDeviceCount, s.otherCapacityKbps = message.OtherDeviceCount, message.OtherCapacityKbps
 	}
-	if err := s.session.applyAck(message); err != nil {
-		return s.restartSession(err)
-	}
+	s.session.applyAck(message)
 	return nil
 }
 
@@ -159,6 +184,7 @@ func (s *Sender) restartSession(cause error) error {
 	s.session = newSenderSession(s.random.Uint64())
 	for _, item := range s.paths {
 		item.reset(item.isConnected)
+		s.stopDownloads(item)
 	}
 	return errors.Join(ErrForgotten, cause)
 }
@@ -203,6 +229,29 @@ func (s *Sender) GetRepairTime() time.Duration {
 		delay += copyDelays[len(copyDelays)-1]
 	}
 	return delay
+}
+
+// GetTransitTime returns the time from the sending of a block until a replica has it, without loss.
+func (s *Sender) GetTransitTime() time.Duration {
+	return s.baseRoundTrip.GetValue()/2 + s.estimator.GetPacketTime()
+}
+
+// GetPayloadRate returns the part of GetCapacity that is left for chunks in full packets, after headers,
+// empty packets, reports and the retransmissions that the measured loss needs.
+func (s *Sender) GetPayloadRate() float64 {
+	const controlRate = 200
+	size := float64(s.mtu.confirmedSize)
+	efficiency := (size - 3 - 2*blockOverhead) / (size + link.PacketOverhead)
+	return max(s.GetCapacity()*efficiency*(1-s.GetLossRate())-controlRate, 0)
+}
+
+// GetSendBudget returns how many more bytes the pacer can send within horizon, beyond those that wait.
+func (s *Sender) GetSendBudget(now, horizon time.Duration) int {
+	budget := int(s.pacer.GetTokens() + s.estimator.GetPacingRate(now)*horizon.Seconds())
+	for class := range link.Backfill {
+		budget -= s.GetBacklog(now, class)
+	}
+	return max(budget, 0)
 }
 
 // GetBacklog returns the bytes of class that wait for their first transmission or a retransmission.

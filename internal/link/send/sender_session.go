@@ -1,11 +1,10 @@
 package send
 
 import (
-	"errors"
 	"fmt"
+	"slices"
 	"time"
 
-	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/link"
 	"twinsync.example/twinsync/internal/protocol"
 )
@@ -25,16 +24,20 @@ type senderSession struct {
 
 	reportFlow *Flow
 	// unsavedCloses holds the closed flows of each unsaved report.
-	unsavedCloses  [][]link.FlowID
-	reportTime     time.Duration
-	reportedOffset uint64
-	status         *protocol.GatewayStatus
+	unsavedCloses [][]link.FlowID
+	reportTime    time.Duration
+	status        *protocol.GatewayStatus
 
-	// The outbox is held up to outboxOffset; outboxTail is its last, incomplete item.
-	outboxOffset uint64
-	outboxTail   []byte
-	// deferredAck is an acknowledgement whose committed ranges wait for more of the outbox.
-	deferredAck *link.Ack
+	// Shore has each feed up to announcedSerials at least, and the Sender has applied it up to heldSerials.
+	announcedSerials, heldSerials [link.FeedCount]uint64
+	pendingCommits                []pendingCommit
+}
+
+// pendingCommit holds committed blocks whose payloads are not saved until the feed of rejections is held
+// up to rejectionSerial, because it says which of them the twin could not decode.
+type pendingCommit struct {
+	rejectionSerial uint64
+	blocks          []*sentBlock
 }
 
 func newSenderSession(incarnation uint64) *senderSession {
@@ -62,7 +65,7 @@ func (s *senderSession) queueReport(now time.Duration) {
 	if now-s.reportTime < reportInterval || len(s.unsavedCloses) >= maxUnsavedReports {
 		return
 	}
-	message := link.Report{OutboxOffset: s.outboxOffset, Status: s.status}
+	message := link.Report{Status: s.status}
 	for _, queue := range s.queues {
 		count := min(len(queue.closedHandles), maxClosesPerReport)
 		for _, handle := range queue.closedHandles[:count] {
@@ -70,68 +73,42 @@ func (s *senderSession) queueReport(now time.Duration) {
 		}
 		queue.closedHandles = queue.closedHandles[count:]
 	}
-	if message.Status == nil && len(message.Closed) == 0 && s.outboxOffset == s.reportedOffset {
+	if message.Status == nil && len(message.Closed) == 0 {
 		return
 	}
 	s.reportFlow.enqueue(now, message.Append(nil))
-	// Until a report confirms the outbox every replica repeats it, which can fill a faded downlink.
+	// A status must not wait behind the registrations of a takeover.
 	s.reportFlow.Expedite()
 	s.unsavedCloses = append(s.unsavedCloses, message.Closed)
-	s.reportTime, s.reportedOffset, s.status = now, s.outboxOffset, nil
+	s.reportTime, s.status = now, nil
 }
 
-// applyAck takes the outbox bytes and the committed ranges of an acknowledgement of this session.
-func (s *senderSession) applyAck(message *link.Ack) error {
-	if end := message.OutboxOffset + uint64(len(message.OutboxData)); message.OutboxOffset <= s.outboxOffset && end > s.outboxOffset {
-		s.outboxTail = append(s.outboxTail, message.OutboxData[s.outboxOffset-message.OutboxOffset:]...)
-		s.outboxOffset = end
-		if err := s.dispatchOutbox(); err != nil {
-			return err
-		}
+// applyAck takes the committed ranges and the feed serials of an acknowledgement of this session.
+func (s *senderSession) applyAck(message *link.Ack) {
+	for kind, serial := range message.FeedSerials {
+		s.announcedSerials[kind] = max(s.announcedSerials[kind], serial)
 	}
-	if s.deferredAck != nil && s.deferredAck.OutboxEnd <= s.outboxOffset {
-		s.commitBlocks(s.deferredAck)
-		s.deferredAck = nil
-	}
-	if message.OutboxEnd <= s.outboxOffset {
-		s.commitBlocks(message)
-	} else if s.deferredAck == nil {
-		// Keeping the oldest lets commitment advance while the outbox keeps growing.
-		message.OutboxData, s.deferredAck = nil, message
-	}
-	return nil
-}
-
-func (s *senderSession) dispatchOutbox() error {
-	for {
-		reader := wire.NewReader(s.outboxTail)
-		item := link.ReadOutboxItem(reader)
-		if errors.Is(reader.Err(), wire.ErrTruncated) && len(s.outboxTail) <= link.MaxOutboxBytes {
-			return nil
-		}
-		flows := s.queues[item.Flow.Class].flows
-		if int(item.Flow.Handle) >= len(flows) || item.Flow == link.SessionFlowID {
-			reader.Fail(fmt.Errorf("flow %d of class %d does not exist", item.Flow.Handle, item.Flow.Class))
-		}
-		if err := reader.Err(); err != nil {
-			return fmt.Errorf("parse outbox item: %w", err)
-		}
-		s.outboxTail = reader.ReadRest()
-		switch flow := flows[item.Flow.Handle]; {
-		case flow.isStopped:
-		case len(item.Directive) > 0:
-			flow.handler.HandleDirective(item.Directive)
-		default:
-			flow.stop()
-			flow.handler.HandleRejection(flow)
-		}
-	}
-}
-
-func (s *senderSession) commitBlocks(message *link.Ack) {
+	pending := pendingCommit{rejectionSerial: message.FeedSerials[link.Rejections]}
 	for class, queue := range s.queues {
-		queue.commitBlocks(message.Committed[class])
+		pending.blocks = queue.takeCommitted(pending.blocks, message.Committed[class])
 	}
+	if len(pending.blocks) > 0 {
+		s.pendingCommits = append(s.pendingCommits, pending)
+	}
+	s.completeCommits()
+}
+
+// completeCommits reports blocks as saved once every rejection that preceded their commit is known.
+func (s *senderSession) completeCommits() {
+	s.pendingCommits = slices.DeleteFunc(s.pendingCommits, func(pending pendingCommit) bool {
+		if pending.rejectionSerial > s.heldSerials[link.Rejections] {
+			return false
+		}
+		for _, sent := range pending.blocks {
+			sent.markCommitted()
+		}
+		return true
+	})
 	for uint64(len(s.unsavedCloses)) > s.reportFlow.writtenCount-s.reportFlow.savedCount {
 		for _, id := range s.unsavedCloses[0] {
 			queue := s.queues[id.Class]
@@ -139,4 +116,37 @@ func (s *senderSession) commitBlocks(message *link.Ack) {
 		}
 		s.unsavedCloses = s.unsavedCloses[1:]
 	}
+}
+
+// applyBatch passes the items of the next record of a feed to their flows' handlers.
+func (s *senderSession) applyBatch(kind link.DownloadKind, record []byte) error {
+	batch, err := link.DecodeBatch(record)
+	if err != nil {
+		return err
+	}
+	if s.identity.SessionID == 0 {
+		s.identity.SessionID = batch.SessionID
+	}
+	if batch.SessionID != s.identity.SessionID || batch.AfterSerial != s.heldSerials[kind] {
+		return fmt.Errorf("batch of session %d follows serial %d; expected session %d and serial %d",
+			batch.SessionID, batch.AfterSerial, s.identity.SessionID, s.heldSerials[kind])
+	}
+	for _, item := range batch.Items {
+		flows := s.queues[item.Flow.Class].flows
+		if int(item.Flow.Handle) >= len(flows) || item.Flow == link.SessionFlowID {
+			return fmt.Errorf("batch names flow %d of class %d, which does not exist", item.Flow.Handle,
+				item.Flow.Class)
+		}
+		switch flow := flows[item.Flow.Handle]; {
+		case flow.isStopped || item.Serial <= flow.openSerials[kind]:
+		case kind == link.Directives:
+			flow.handler.HandleDirective(item.Payload)
+		default:
+			flow.stop()
+			flow.handler.HandleRejection(flow)
+		}
+	}
+	s.heldSerials[kind] = batch.LastSerial
+	s.completeCommits()
+	return nil
 }

@@ -1,0 +1,183 @@
+package link_test
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/lab/linkemu"
+	"twinsync.example/twinsync/internal/lab/linksim"
+	"twinsync.example/twinsync/internal/link"
+	"twinsync.example/twinsync/internal/link/send"
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+func (f *fixture) drawBytes(size int) []byte {
+	data := make([]byte, size)
+	for index := range data {
+		data[index] = byte(f.random.Uint32())
+	}
+	return data
+}
+
+func (f *fixture) sendDirective(s *stream, payload []byte) {
+	s.expectedDirective = payload
+	f.shore.Demux.Send(protocol.Reply{Device: s.id.Device, Incarnation: s.id.Incarnation, Payload: payload})
+}
+
+func (f *fixture) haveDirectivesArrived() bool {
+	return !slices.ContainsFunc(f.open, func(s *stream) bool { return !bytes.Equal(s.directive, s.expectedDirective) })
+}
+
+// runWithHighTraffic writes to a new High flow every 100 ms until isDone. It returns the time taken, and
+// the longest time until a payload was reported saved.
+func (f *fixture) runWithHighTraffic(timeout time.Duration, isDone func() bool) (elapsed, maxSaveTime time.Duration) {
+	f.t.Helper()
+	const interval = 100 * time.Millisecond
+	high, start := f.openStream(link.High), f.now
+	for !isDone() {
+		if f.now-start > timeout {
+			f.t.Fatalf("not done after %v", timeout)
+		}
+		f.write(high, 100)
+		f.run(interval)
+		maxSaveTime = max(maxSaveTime, time.Duration(uint64(len(high.payloads))-high.flow.GetFirstUnsaved())*interval)
+	}
+	return f.now - start, maxSaveTime
+}
+
+func (f *fixture) openControlStreams(count int) (streams []*stream) {
+	for range count {
+		streams = append(streams, f.openStream(link.Control))
+	}
+	f.run(10 * time.Second)
+	f.expectSaved()
+	return streams
+}
+
+// lossFreeSaveTime is a round trip, the commit, an acknowledgement interval and the resolution of the test.
+const lossFreeSaveTime = 900 * time.Millisecond
+
+func TestDirectivesNeverDelayAcknowledgements(t *testing.T) {
+	f := newFixture(t, linkemu.Conditions{RateKbps: 4000, DelayMs: 300}, 1)
+	// 3 MB that do not compress take 12 s at half of the downlink.
+	for _, s := range f.openControlStreams(600) {
+		f.sendDirective(s, f.drawBytes(5000))
+	}
+	elapsed, maxSaveTime := f.runWithHighTraffic(18*time.Second, f.haveDirectivesArrived)
+	if maxSaveTime > lossFreeSaveTime {
+		t.Errorf("a payload took %v to be saved during %v of directives", maxSaveTime, elapsed)
+	}
+}
+
+func TestDirectiveBytesFollowThePresentState(t *testing.T) {
+	f := newFixture(t, linkemu.DefaultConditions(), 1)
+	streams := f.openControlStreams(600)
+	startBytes := f.shore.Downlink.GetCounters(f.now, 0).OfferedBytes
+	// Each of 8 commands gives every device one more guard on each of 80 channels: 14 MB in all.
+	var guards []byte
+	for range 8 {
+		guards = append(guards, f.drawBytes(80*8)...)
+		for index, s := range streams {
+			f.sendDirective(s, append(fmt.Append(nil, index), guards...))
+		}
+		f.run(link.PollInterval)
+	}
+	f.runWithHighTraffic(3*time.Second, f.haveDirectivesArrived)
+	if size := f.shore.Downlink.GetCounters(f.now, 0).OfferedBytes - startBytes; size > 60_000 {
+		t.Errorf("the downlink carried %d bytes for a state of %d bytes that every device shares", size, len(guards))
+	}
+	if size, limit := len(f.shore.Demux.AppendState(nil)), len(streams)*(len(guards)+100); size > limit {
+		t.Errorf("the replicated state has %d bytes, expected at most %d", size, limit)
+	}
+}
+
+func TestMassRejectionIsNeverReportedSaved(t *testing.T) {
+	f := newFixture(t, linkemu.Conditions{RateKbps: 4000, DelayMs: 300, LossPercent: 20}, 1)
+	for index := range 6000 {
+		s := f.openStream(link.Class(1 + index%4))
+		s.rejectSequence = uint64(min(index%10, 1))
+		f.write(s, 10)
+		f.write(s, 10)
+	}
+	f.run(20 * time.Second)
+	f.expectSaved()
+}
+
+func TestObjectYieldsToAcknowledgementsAndDirectives(t *testing.T) {
+	for _, test := range []struct {
+		name                     string
+		uplinkKbps, downlinkKbps float64
+		timeout                  time.Duration
+	}{
+		{"fast link", 4000, 4000, 6 * time.Second},
+		{"slow link", 100, 100, 85 * time.Second},
+		{"slow downlink", 4000, 256, 36 * time.Second},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			f := newFixture(t, linkemu.Conditions{RateKbps: test.uplinkKbps, DelayMs: 300}, 1)
+			f.shore.Downlink.SetConditions(0, linkemu.Conditions{RateKbps: test.downlinkKbps, DelayMs: 300})
+			control, expected := f.openControlStreams(1)[0], f.drawBytes(400_000)
+			f.shore.Demux.SetObjectSource(func(name string) ([]byte, bool) { return expected, name == "model" })
+			var object []byte
+			expect.Must(f.sender.FetchObject("model", func(data []byte) { object = data }))
+			var directiveTime, maxDirectiveTime time.Duration
+			elapsed, maxSaveTime := f.runWithHighTraffic(test.timeout, func() bool {
+				if f.haveDirectivesArrived() {
+					directiveTime = f.now
+					f.sendDirective(control, f.drawBytes(20))
+				}
+				maxDirectiveTime = max(maxDirectiveTime, f.now-directiveTime)
+				return object != nil
+			})
+			t.Log(elapsed, maxSaveTime, maxDirectiveTime)
+			// A downlink that is slower than the uplink is found by a queue, which lasts for a round trip.
+			limit := lossFreeSaveTime
+			if test.downlinkKbps < test.uplinkKbps {
+				limit += linkemu.DefaultQueueMs * time.Millisecond
+			}
+			if !bytes.Equal(object, expected) || maxSaveTime > limit || maxDirectiveTime > limit {
+				t.Errorf("%d bytes took %v; a payload took %v and a directive %v, expected at most %v",
+					len(object), elapsed, maxSaveTime, maxDirectiveTime, limit)
+			}
+		})
+	}
+}
+
+func TestObjectArrivesThroughLossAndReplicaFailures(t *testing.T) {
+	f := newFixture(t, linkemu.Conditions{RateKbps: 400, DelayMs: 300, LossPercent: 10, ReorderPercent: 5}, 1)
+	expected := f.drawBytes(400_000)
+	var objects [][]byte
+	handle := func(object []byte) { objects = append(objects, object) }
+	cancel := expect.Must(f.sender.FetchObject("absent", handle))
+	expect.Must(f.sender.FetchObject("model", handle))
+	f.shore.Demux.SetObjectSource(func(name string) ([]byte, bool) { return expected, name == "model" })
+	f.run(3 * time.Second)
+	cancel()
+	for replica := range linksim.ReplicaCount {
+		f.run(4 * time.Second)
+		f.shore.Kill(f.now, replica)
+		f.run(4 * time.Second)
+		f.shore.Restart(replica)
+	}
+	f.run(30 * time.Second)
+	if len(objects) != 1 || !bytes.Equal(objects[0], expected) {
+		t.Errorf("%d objects arrived, expected the model once", len(objects))
+	}
+}
+
+func TestStallIsReportedWithoutTheLog(t *testing.T) {
+	f := newFixture(t, linkemu.DefaultConditions(), 1)
+	for _, isStalled := range []bool{false, true, false} {
+		f.shore.DropsProposals = isStalled
+		for range send.StallTimeout/time.Second + 5 {
+			f.sender.SendStatus(protocol.GatewayStatus{})
+			f.run(time.Second)
+		}
+		expect.Equal(t, "the gateway's verdict", f.sender.IsStalled(), isStalled)
+		expect.Equal(t, "shore's verdict", f.shore.IsStalled(f.now, 0), isStalled)
+	}
+}

@@ -1,0 +1,83 @@
+package send
+
+import (
+	"time"
+
+	"twinsync.example/twinsync/internal/link"
+)
+
+const (
+	// maxDownloadShare leaves half of the downlink to acknowledgements and to errors of its estimate.
+	maxDownloadShare = 0.5
+	// initialDownloadShare builds no queue on a downlink that is up to 16 times slower than the uplink.
+	initialDownloadShare = maxDownloadShare / 8
+	// minDownlinkRate, 100 kbps, is assumed of a downlink whose uplink has as much.
+	minDownlinkRate = 100 * bytesPerKilobit
+	// minDownloadRate is one part per second.
+	minDownloadRate = link.BaseMTU
+	// downloadMeasureTime holds three acknowledgements.
+	downloadMeasureTime = 3 * link.AckInterval
+	// downloadMeasureBytes makes one part more or less an error of under a quarter.
+	downloadMeasureBytes = 5 * link.BaseMTU
+	// maxDownlinkQueueDelay is what downloads may add to the delay of an acknowledgement.
+	maxDownlinkQueueDelay = link.AckInterval / 2
+)
+
+// downloadRate chooses the rate of downloads. Only the uplink's capacity is known, and the downlink may be
+// slower. So the rate doubles until it is maxDownloadShare of the uplink or the downlink saturates, and
+// starts again once the downloads are idle.
+type downloadRate struct {
+	// share is the rate's part of the uplink's capacity. isLimited means that it has saturated the downlink.
+	share     float64
+	isLimited bool
+	// A measurement covers downloadMeasureTime and downloadMeasureBytes from startTime, when a new rate has taken
+	// effect.
+	startTime     time.Duration
+	receivedBytes int
+	// hasPart covers the wait for startTime too.
+	hasPart bool
+	// delayedAckCount of the measurement's ackCount acknowledgements met a queue.
+	ackCount, delayedAckCount int
+}
+
+func (r *downloadRate) recordAck(now, queueDelay time.Duration) {
+	if now < r.startTime {
+		return
+	}
+	r.ackCount++
+	if queueDelay > maxDownlinkQueueDelay {
+		r.delayedAckCount++
+	}
+}
+
+func (r *downloadRate) recordPart(now time.Duration, size int) {
+	r.hasPart = true
+	if now >= r.startTime {
+		r.receivedBytes += size + link.PacketOverhead
+	}
+}
+
+// update returns the rate in bytes per second. capacity is the uplink's.
+func (r *downloadRate) update(now, roundTrip time.Duration, capacity float64) float64 {
+	elapsed := now - r.startTime
+	if elapsed >= downloadMeasureTime && elapsed.Seconds()*r.getRate(capacity) >= downloadMeasureBytes {
+		receivedShare := float64(r.receivedBytes) / elapsed.Seconds() / capacity
+		next := downloadRate{share: r.share, isLimited: r.isLimited, startTime: now + roundTrip}
+		switch {
+		case !r.hasPart:
+			next.share = min(max(initialDownloadShare, minDownlinkRate*maxDownloadShare/capacity), maxDownloadShare)
+			next.isLimited = false
+		case r.ackCount > 0 && r.delayedAckCount == r.ackCount && receivedShare > 0 && receivedShare < r.share*3/4:
+			// Jitter delays acknowledgements too, but it leaves the rate of arrival as it is.
+			next.share, next.isLimited = receivedShare*maxDownloadShare, true
+		case !r.isLimited:
+			next.share = min(2*r.share, maxDownloadShare)
+		}
+		*r = next
+	}
+	return r.getRate(capacity)
+}
+
+func (r *downloadRate) getRate(capacity float64) float64 {
+	return max(r.share*capacity, minDownloadRate)
+}

@@ -1,0 +1,133 @@
+package send
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"twinsync.example/twinsync/internal/link"
+)
+
+// objectFetch is a call of FetchObject that has not completed.
+type objectFetch struct {
+	name   string
+	handle func(object []byte)
+}
+
+// FetchObject downloads the object that receive.Demux.SetObjectSource has under name, from the
+// downlink's spare capacity, and passes it to handle within a later HandleDatagram. Objects are
+// fetched one after another, through outages and new sessions, until they arrive or cancel is called.
+func (s *Sender) FetchObject(name string, handle func(object []byte)) (cancel func(), err error) {
+	if len(name) > link.MaxObjectNameLength {
+		return nil, fmt.Errorf("object name of %d bytes exceeds the limit of %d", len(name), link.MaxObjectNameLength)
+	}
+	fetch := &objectFetch{name, handle}
+	s.fetches = append(s.fetches, fetch)
+	return func() { s.removeFetch(fetch) }, nil
+}
+
+func (s *Sender) removeFetch(fetch *objectFetch) {
+	if len(s.fetches) > 0 && s.fetches[0] == fetch {
+		s.downloads[link.Object] = download{kind: link.Object}
+	}
+	s.fetches = slices.DeleteFunc(s.fetches, func(other *objectFetch) bool { return other == fetch })
+}
+
+// stopDownloads makes sendRequests start the downloads from source again.
+func (s *Sender) stopDownloads(source *path) {
+	for kind := range s.downloads {
+		if d := &s.downloads[kind]; d.source == source {
+			d.source, d.id = nil, 0
+		}
+	}
+}
+
+// sendRequests starts, confirms and repairs the downloads. They share one replica, which applies
+// their common rate and their order, and they stay with it while it is healthy.
+func (s *Sender) sendRequests(now time.Duration, transmit Transmit) {
+	if s.downloadSource == nil || !s.downloadSource.isHealthy(now) && s.primary.isHealthy(now) {
+		s.downloadSource = s.primary
+	}
+	source := s.downloadSource
+	rate := s.downloadRate.update(now, source.roundTrip, s.GetCapacity())
+	for _, item := range s.paths {
+		s.endObsoleteDownloads(now, item, rate, transmit)
+	}
+	if !source.isConnected || !source.replica.Ready {
+		return
+	}
+	for kind := range link.DownloadKindCount {
+		d := &s.downloads[kind]
+		var afterSerial uint64
+		isBehind := true
+		switch {
+		case kind != link.Object:
+			afterSerial = s.session.heldSerials[kind]
+			isBehind = afterSerial < s.session.announcedSerials[kind]
+		case len(s.fetches) > 0:
+			d.objectName = s.fetches[0].name
+		default:
+			continue
+		}
+		if d.source != source {
+			s.lastDownloadID++
+			d.start(now, source, s.lastDownloadID, afterSerial)
+		}
+		if request := d.takeRequest(now, rate, isBehind); request != nil {
+			packet := s.startPacket(source)
+			packet.data = request.Append(packet.data)
+			s.sendPacket(now, packet, transmit)
+		}
+	}
+}
+
+// endObsoleteDownloads stops a replica that still sends a download which has moved or was canceled.
+func (s *Sender) endObsoleteDownloads(now time.Duration, source *path, rate float64, transmit Transmit) {
+	if source.obsoleteDownloadIDs == [link.DownloadKindCount]uint64{} || now < source.downloadEndTime {
+		return
+	}
+	packet := s.startPacket(source)
+	for kind := range link.DownloadKindCount {
+		if id := source.obsoleteDownloadIDs[kind]; id != 0 {
+			request := link.Request{Kind: kind, ID: id, Rate: uint64(rate), ConfirmedOffset: link.MaxNumber}
+			packet.data = request.Append(packet.data)
+		}
+	}
+	clear(source.obsoleteDownloadIDs[:])
+	source.downloadEndTime = now + source.roundTrip
+	s.sendPacket(now, packet, transmit)
+}
+
+func (s *Sender) handlePart(now time.Duration, source *path, datagram []byte) error {
+	part, err := link.ParsePart(datagram)
+	if err != nil {
+		return err
+	}
+	d := &s.downloads[part.Kind]
+	if d.source != source || d.id != part.ID {
+		source.obsoleteDownloadIDs[part.Kind] = part.ID
+		return nil
+	}
+	s.downloadRate.recordPart(now, len(datagram))
+	if err := d.addPart(now, part); err != nil {
+		return err
+	}
+	for {
+		record, isComplete, err := d.takeRecord()
+		switch {
+		case err != nil:
+			*d = download{kind: d.kind}
+			return err
+		case !isComplete:
+			return nil
+		case part.Kind == link.Object:
+			fetch := s.fetches[0]
+			s.removeFetch(fetch)
+			fetch.handle(record)
+			return nil
+		}
+		if err := s.session.applyBatch(part.Kind, record); err != nil {
+			return s.restartSession(err)
+		}
+	}
+}
