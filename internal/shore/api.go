@@ -32,9 +32,14 @@ func (n *Node) startAPI(address string, settings config.Twin) (err error) {
 		return fmt.Errorf("listen for API clients: %w", err)
 	}
 	n.api = api.New(api.Options{
-		Backend: n, IsConnected: n.hasGatewaySessions,
-		Tokens: settings.Tokens, LagLimits: settings.LagLimits.Resolve(), ForwardTLS: &tls.Config{RootCAs: roots}, Logger: n.logger,
-		Fallback: dashboard.NewHandler(settings.DemoURL),
+		Backend:     n,
+		IsConnected: n.hasGatewaySessions,
+		Tokens:      settings.Tokens,
+		LagLimits:   settings.LagLimits.Resolve(),
+		ForwardTLS:  &tls.Config{RootCAs: roots},
+		Logger:      n.logger,
+		MemoryBytes: settings.APIMemoryMiB << 20,
+		Fallback:    dashboard.NewHandler(settings.DemoURL),
 	})
 	n.workers.Go(func() {
 		if err := n.api.Serve(listener, tlsConfig); err != nil {

@@ -14,6 +14,14 @@ import (
 // DefaultRetention is how long a twin keeps history by default.
 const DefaultRetention = 30 * 24 * time.Hour
 
+// DefaultAPIMemoryMiB keeps a node with one site of 48,000 streams below 2 GB, whatever its clients do.
+// With less than minAPIMemoryMiB, one read of all those streams would not fit.
+const (
+	DefaultAPIMemoryMiB = 768
+	minAPIMemoryMiB     = 128
+	maxAPIMemoryMiB     = 1 << 20
+)
+
 // Twin configures one shore node.
 type Twin struct {
 	Credential    string `yaml:"credential"`
@@ -28,6 +36,8 @@ type Twin struct {
 	APICertificate string        `yaml:"api_certificate,omitempty"`
 	Retention      time.Duration `yaml:"retention,omitempty"`
 	LagLimits      LagLimits     `yaml:"lag_limits,omitempty"`
+	// APIMemoryMiB is the memory budget of all API requests.
+	APIMemoryMiB int64 `yaml:"api_memory_mib,omitempty"`
 	// DemoURL is the demo's control endpoint. It enables the dashboard's demo controls.
 	DemoURL string `yaml:"demo_url,omitempty"`
 }
@@ -100,6 +110,11 @@ func (c *Twin) Complete(directory string) error {
 	}
 	if c.Retention = cmp.Or(c.Retention, DefaultRetention); c.Retention < 0 {
 		problems = append(problems, fmt.Errorf("retention %v is negative", c.Retention))
+	}
+	c.APIMemoryMiB = cmp.Or(c.APIMemoryMiB, DefaultAPIMemoryMiB)
+	if c.APIMemoryMiB < minAPIMemoryMiB || c.APIMemoryMiB > maxAPIMemoryMiB {
+		problems = append(problems,
+			fmt.Errorf("api_memory_mib is %d; expected %d to %d", c.APIMemoryMiB, minAPIMemoryMiB, maxAPIMemoryMiB))
 	}
 	for _, token := range c.Tokens {
 		problems = append(problems, token.Validate())

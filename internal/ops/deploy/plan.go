@@ -31,6 +31,8 @@ type Plan struct {
 	Tokens    []Token          `yaml:"tokens"`
 	Retention time.Duration    `yaml:"retention,omitempty"`
 	LagLimits config.LagLimits `yaml:"lag_limits,omitempty"`
+	// APIMemoryMiB applies to each twin.
+	APIMemoryMiB int64 `yaml:"api_memory_mib,omitempty"`
 }
 
 // Machine says where a node runs.
@@ -66,7 +68,9 @@ type Twin struct {
 
 // GetNode returns the twin's addresses on shore.
 func (t Twin) GetNode() config.Node {
-	return config.Node{Name: t.Name, APIAddress: t.getAddress(0), LinkAddress: t.getAddress(1), PeerAddress: t.getAddress(2)}
+	return config.Node{
+		Name: t.Name, APIAddress: t.getAddress(0), LinkAddress: t.getAddress(1), PeerAddress: t.getAddress(2),
+	}
 }
 
 // Site is a group of devices behind one link.
@@ -134,11 +138,13 @@ func (p *Plan) Complete(directory string) error {
 		twin := &p.Twins[index]
 		problems = append(problems, twin.complete("twin", names, DefaultTwinPort))
 		if host, _, _ := net.SplitHostPort(twin.LinkAddress); twin.LinkAddress != "" && !isHost(host) {
-			problems = append(problems, fmt.Errorf("twin %q: link_address is %q; expected host:port", twin.Name, twin.LinkAddress))
+			problems = append(problems,
+				fmt.Errorf("twin %q: link_address is %q; expected host:port", twin.Name, twin.LinkAddress))
 		}
 	}
 	if count := len(p.listActiveTwins()); count < config.ReplicaCount {
-		problems = append(problems, fmt.Errorf("twins has %d nodes that are not drained; the minimum is %d", count, config.ReplicaCount))
+		problems = append(problems,
+			fmt.Errorf("twins has %d nodes that are not drained; the minimum is %d", count, config.ReplicaCount))
 	}
 	if len(p.Sites) == 0 {
 		problems = append(problems, errors.New("sites is required"))

@@ -38,8 +38,12 @@ type renderer struct {
 
 func newRenderer(authority *pki.Authority, previous state, replaced []string) *renderer {
 	return &renderer{
-		authority: authority, previous: previous, replaced: replaced,
-		next:  state{Version: stateVersion, Credentials: map[string]issuedCredential{}, TokenHashes: map[string]string{}},
+		authority: authority,
+		previous:  previous,
+		replaced:  replaced,
+		next: state{
+			Version: stateVersion, Credentials: map[string]issuedCredential{}, TokenHashes: map[string]string{},
+		},
 		files: map[string][]byte{"ca.pem": authority.EncodeCertificate()},
 	}
 }
@@ -53,9 +57,18 @@ func (r *renderer) render(plan *Plan) error {
 	tokens := r.issueTokens(plan)
 	for _, twin := range plan.Twins {
 		err := r.addConfig(twin.Name, &config.Twin{
-			Credential: credentialName, DataDirectory: dataName, Topology: r.next.Topology, Tokens: tokens, Revoked: r.next.Revoked,
-			Listen:         config.Listen{API: twin.getListenAddress(0), Link: twin.getListenAddress(1), Peer: twin.getListenAddress(2)},
-			APICertificate: twin.APICertificate, Retention: plan.Retention, LagLimits: plan.LagLimits,
+			Credential:    credentialName,
+			DataDirectory: dataName,
+			Topology:      r.next.Topology,
+			Tokens:        tokens,
+			Revoked:       r.next.Revoked,
+			Listen: config.Listen{
+				API: twin.getListenAddress(0), Link: twin.getListenAddress(1), Peer: twin.getListenAddress(2),
+			},
+			APICertificate: twin.APICertificate,
+			Retention:      plan.Retention,
+			APIMemoryMiB:   plan.APIMemoryMiB,
+			LagLimits:      plan.LagLimits,
 		})
 		if err != nil {
 			return err
@@ -76,11 +89,13 @@ func (r *renderer) issueCredentials(plan *Plan) error {
 	}
 	for _, site := range plan.Sites {
 		for _, gateway := range site.Gateways {
-			problems = append(problems, r.issueCredential(pki.Name{Role: pki.RoleGateway, Site: site.Name, Node: gateway.Name}, ""))
+			problems = append(problems,
+				r.issueCredential(pki.Name{Role: pki.RoleGateway, Site: site.Name, Node: gateway.Name}, ""))
 		}
 		for _, group := range site.Devices {
 			for _, name := range group.Names {
-				problems = append(problems, r.issueCredential(pki.Name{Role: pki.RoleDevice, Site: site.Name, Node: name}, ""))
+				problems = append(problems,
+					r.issueCredential(pki.Name{Role: pki.RoleDevice, Site: site.Name, Node: name}, ""))
 			}
 		}
 	}
@@ -151,13 +166,21 @@ func (r *renderer) renderGateways(plan *Plan, site Site) error {
 	var replicas []config.Endpoint
 	for _, twin := range plan.Twins {
 		if slices.Contains(placed.Replicas, twin.Name) {
-			replicas = append(replicas, config.Endpoint{Name: twin.Name, Address: cmp.Or(twin.LinkAddress, twin.GetNode().LinkAddress)})
+			replicas = append(replicas, config.Endpoint{
+				Name: twin.Name, Address: cmp.Or(twin.LinkAddress, twin.GetNode().LinkAddress),
+			})
 		}
 	}
 	for _, gateway := range site.Gateways {
 		file := &config.Gateway{
-			Credential: credentialName, Listen: gateway.getListenAddress(0), Replicas: replicas,
-			LinkKbps: site.LinkKbps, BatchRows: site.BatchRows, BackfillSpeed: site.BackfillSpeed, LagLimits: plan.LagLimits, Revoked: r.next.Revoked,
+			Credential:    credentialName,
+			Listen:        gateway.getListenAddress(0),
+			Replicas:      replicas,
+			LinkKbps:      site.LinkKbps,
+			BatchRows:     site.BatchRows,
+			BackfillSpeed: site.BackfillSpeed,
+			LagLimits:     plan.LagLimits,
+			Revoked:       r.next.Revoked,
 		}
 		if err := r.addConfig(path.Join(site.Name, gateway.Name), file); err != nil {
 			return err
@@ -184,8 +207,13 @@ func (r *renderer) renderDevices(site Site) error {
 			node := path.Join(site.Name, name)
 			r.files[path.Join(node, channelsName)] = channels
 			settings := &config.Device{
-				Credential: credentialName, DataDirectory: dataName, Gateways: gateways, Channels: channelsName,
-				Source: group.Source.ForDevice(name), SpoolRetention: group.SpoolRetention, SpoolMaxBytes: group.SpoolMaxBytes,
+				Credential:     credentialName,
+				DataDirectory:  dataName,
+				Gateways:       gateways,
+				Channels:       channelsName,
+				Source:         group.Source.ForDevice(name),
+				SpoolRetention: group.SpoolRetention,
+				SpoolMaxBytes:  group.SpoolMaxBytes,
 			}
 			if err := r.addConfig(node, settings); err != nil {
 				return err

@@ -44,7 +44,7 @@ type Pool struct {
 }
 
 // NewPool returns a pool of the nodes at urls, which must not be empty. The first is preferred.
-func NewPool(transport Transport, urls []string) *Pool {
+func NewPool(transport connect.HTTPClient, urls []string) *Pool {
 	pool := &Pool{urls: urls}
 	for _, url := range urls {
 		// Compression would cost more CPU than everything else that a subscription does.
@@ -71,9 +71,10 @@ func GetMessage(err error) string {
 	return err.Error()
 }
 
-// classifyError makes every failure that is not the node's own verdict an unavailable error.
+// classifyError makes a failure an unavailable error, unless the node returned it or the reply is too large.
 func (p *Pool) classifyError(index int, err error) error {
-	if connect.IsWireError(err) && !IsUnavailable(err) {
+	isFinal := connect.IsWireError(err) || connect.CodeOf(err) == connect.CodeResourceExhausted
+	if isFinal && !IsUnavailable(err) {
 		return err
 	}
 	return connect.NewError(connect.CodeUnavailable, fmt.Errorf("%s: %s", p.urls[index], GetMessage(err)))

@@ -30,6 +30,7 @@ func (s *Server) ListAnnouncements(
 	filter := twin.AnnouncementQuery{FromMs: span.FromMs, ToMs: span.ToMs, NewestFirst: request.NewestFirst}
 	response, err := siteCall[apiv1.ListAnnouncementsRequest, apiv1.ListAnnouncementsResponse]{
 		request: request, method: failover.Stub.ListAnnouncements, kind: logCall,
+		getMemory: chargeFixed(size * bytesPerAnnouncement),
 		answer: func(
 			_ context.Context, local *localSite, t *selection.Target,
 		) (*apiv1.ListAnnouncementsResponse, error) {
@@ -54,6 +55,7 @@ func (s *Server) ListDecisions(
 	}
 	responses, unavailable, err := siteCall[apiv1.ListDecisionsRequest, apiv1.ListDecisionsResponse]{
 		request: request, method: failover.Stub.ListDecisions, kind: logCall,
+		getMemory: chargeFixed(limit * bytesPerAnnouncement),
 		answer: func(_ context.Context, local *localSite, t *selection.Target) (*apiv1.ListDecisionsResponse, error) {
 			return local.queries.ListDecisions(t, span, limit)
 		},

@@ -17,7 +17,8 @@ import (
 	"twinsync.example/twinsync/internal/shore/api/apierror"
 )
 
-// forwardedHeader marks a request from another node, which is never forwarded again.
+// forwardedHeader marks a request from another node, which is never forwarded again. Any client can
+// send it, so it must not grant or hide anything.
 const forwardedHeader = "Twinsync-Forwarded"
 
 var errorWriter = connect.NewErrorWriter()
@@ -31,7 +32,11 @@ type caller struct {
 	site        string
 	isForwarded bool
 	receivedAt  time.Duration
-	reply       admission.ReplyWriter
+	// isJSON is set if the reply is JSON.
+	isJSON    bool
+	admission *admission.Request
+	// requestBytes is the memory that the request itself has reserved.
+	requestBytes int64
 }
 
 type callerKey struct{}
@@ -94,7 +99,6 @@ func (s *Server) RequireRole(role config.Role, next http.Handler) http.Handler {
 			site:          r.Header.Get(publicapi.SiteHeader),
 			isForwarded:   r.Header.Get(forwardedHeader) != "",
 			receivedAt:    clock.Now(),
-			reply:         admission.ReplyWriter{ResponseWriter: w},
 		}
 		var err error
 		if c.token, err = s.findToken(c.authorization); err == nil {
@@ -105,8 +109,15 @@ func (s *Server) RequireRole(role config.Role, next http.Handler) http.Handler {
 			_ = errorWriter.Write(w, r, err) // It fails only if the client is gone.
 			return
 		}
-		defer c.reply.ReleaseSlots()
-		next.ServeHTTP(&c.reply, r.WithContext(context.WithValue(r.Context(), callerKey{}, c)))
+		var ctx context.Context
+		ctx, c.admission = s.admission.StartRequest(r.Context(), c.token.Name, w)
+		defer c.admission.Finish()
+		r = r.WithContext(context.WithValue(ctx, callerKey{}, c))
+		if err := c.chargeBody(r); err != nil {
+			_ = errorWriter.Write(w, r, err) // It fails only if the client is gone.
+			return
+		}
+		next.ServeHTTP(c.admission.GetWriter(), r)
 	})
 }
 

@@ -27,14 +27,11 @@ func (s *Server) EvaluateCondition(
 	ctx context.Context, request *apiv1.EvaluateConditionRequest,
 ) (*apiv1.EvaluateConditionResponse, error) {
 	c, targets, err := s.parseCondition(ctx, request.Condition)
-	if err == nil {
-		err = s.admitValueReply(ctx, targets)
-	}
 	if err != nil {
 		return nil, err
 	}
 	responses, unavailable, err := siteCall[apiv1.EvaluateConditionRequest, apiv1.EvaluateConditionResponse]{
-		request: request, method: failover.Stub.EvaluateCondition,
+		request: request, method: failover.Stub.EvaluateCondition, getMemory: chargePerStream(bytesPerValue),
 		answer: func(
 			_ context.Context, local *localSite, t *selection.Target,
 		) (*apiv1.EvaluateConditionResponse, error) {
@@ -56,8 +53,8 @@ func (s *Server) EvaluateCondition(
 		return nil, err
 	}
 	results := concatenate(responses, (*apiv1.EvaluateConditionResponse).GetResults)
-	return &apiv1.EvaluateConditionResponse{Results: results, UnavailableSites: unavailable}, checkMatched(len(results),
-		targets, unavailable)
+	response := &apiv1.EvaluateConditionResponse{Results: results, UnavailableSites: unavailable}
+	return response, checkMatched(len(results), targets, unavailable)
 }
 
 // WatchCondition implements TwinService. Its events are not coalesced.
@@ -72,6 +69,7 @@ func (s *Server) WatchCondition(
 	r := relay[apiv1.WatchConditionRequest, apiv1.WatchConditionResponse]{
 		server: s, patterns: []string{c.Pattern.String()}, requestHash: subscription.HashRequest(request.Condition),
 		method: failover.Stub.WatchCondition, getProgress: (*apiv1.WatchConditionResponse).GetProgress,
+		snapshotBytesPerStream: bytesPerValue, stateBytesPerStream: bytesPerWatchedStream,
 		newFeed: func(local *localSite, t *selection.Target) subscription.Feed[apiv1.WatchConditionResponse] {
 			return subscription.NewConditionFeed(local.subscriptions, t, c)
 		},

@@ -9,6 +9,7 @@ import (
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/internal/protocol/failover"
+	"twinsync.example/twinsync/internal/shore/api/admission"
 	"twinsync.example/twinsync/internal/shore/api/apierror"
 	"twinsync.example/twinsync/internal/shore/api/query"
 	"twinsync.example/twinsync/internal/shore/api/selection"
@@ -27,16 +28,13 @@ func (s *Server) GetHistory(ctx context.Context, request *apiv1.GetHistoryReques
 		return nil, err
 	}
 	if request.PageToken == "" {
-		err = s.checkSpanningPatterns(ctx, request.Streams)
-	}
-	if err == nil {
-		err = admitReply(ctx, s.admission.HistoryReplies, p.Target)
-	}
-	if err != nil {
-		return nil, err
+		if err := s.checkSpanningPatterns(ctx, request.Streams); err != nil {
+			return nil, err
+		}
 	}
 	response, err := siteCall[apiv1.GetHistoryRequest, apiv1.GetHistoryResponse]{
 		request: request, method: failover.Stub.GetHistory, kind: historyCall,
+		getMemory: chargeFixed(size * bytesPerSample),
 		answer: func(ctx context.Context, local *localSite, t *selection.Target) (*apiv1.GetHistoryResponse, error) {
 			span, err := local.queries.PrepareQuery(ctx, request.From, request.To)
 			if err != nil {
@@ -62,9 +60,19 @@ func (s *Server) StreamHistory(
 	if err != nil {
 		return err
 	}
-	getCaller(ctx).reply.Site = t.Site
+	c := getCaller(ctx)
 	return serveStream(ctx, s, s.historyStreams, t.Site, stream,
-		func(ctx context.Context, send func(*apiv1.StreamHistoryResponse) error) error {
+		func(ctx context.Context, write func(*apiv1.StreamHistoryResponse) error) error {
+			send := func(message *apiv1.StreamHistoryResponse) error {
+				if err := c.admission.Reserve(admission.Streams, t.Site,
+					streamBytes+c.measureMessage(message)); err != nil {
+					return err
+				}
+				if err := c.admission.AcquireEncodingCore(ctx, t.Site); err != nil {
+					return err
+				}
+				return write(message)
+			}
 			if local, found := s.findSite(t.Site); found {
 				return query.ConvertError(local.queries.StreamHistory(ctx, t, request, send))
 			}
@@ -88,6 +96,8 @@ func (s *Server) StreamHistory(
 		})
 }
 
+const maxWindowCount = 250_000
+
 // GetWindows implements TwinService.
 func (s *Server) GetWindows(ctx context.Context, request *apiv1.GetWindowsRequest) (*apiv1.GetWindowsResponse, error) {
 	targets, err := s.findTargets(ctx, request.Streams)
@@ -101,15 +111,21 @@ func (s *Server) GetWindows(ctx context.Context, request *apiv1.GetWindowsReques
 		return nil, apierror.New(connect.CodeInvalidArgument,
 			"length %v must be a positive whole number of milliseconds", length)
 	}
-	if err := admitReply(ctx, s.admission.HistoryReplies, targets...); err != nil {
-		return nil, err
-	}
 	responses, unavailable, err := siteCall[apiv1.GetWindowsRequest, apiv1.GetWindowsResponse]{
 		request: request, method: failover.Stub.GetWindows, kind: historyCall,
 		answer: func(ctx context.Context, local *localSite, t *selection.Target) (*apiv1.GetWindowsResponse, error) {
 			span, err := local.queries.PrepareQuery(ctx, request.From, request.To)
 			if err != nil {
 				return nil, err
+			}
+			// ReadWindows refuses more than maxWindowCount windows, so those need no memory.
+			streamCount := max(t.CountStreams(local.Twin), 1)
+			if windowCount := (span.ToMs-span.FromMs)/length.Milliseconds() +
+				1; windowCount <= maxWindowCount/streamCount {
+				byteCount := windowCount * streamCount * bytesPerWindow
+				if err := getCaller(ctx).admission.ReserveReply(ctx, t.Site, byteCount); err != nil {
+					return nil, err
+				}
 			}
 			series, err := local.queries.ReadWindows(ctx, t, span, length)
 			return &apiv1.GetWindowsResponse{Series: series}, query.ConvertError(err)
@@ -119,6 +135,6 @@ func (s *Server) GetWindows(ctx context.Context, request *apiv1.GetWindowsReques
 		return nil, err
 	}
 	series := concatenate(responses, (*apiv1.GetWindowsResponse).GetSeries)
-	return &apiv1.GetWindowsResponse{Series: series, UnavailableSites: unavailable}, checkMatched(len(series), targets,
-		unavailable)
+	response := &apiv1.GetWindowsResponse{Series: series, UnavailableSites: unavailable}
+	return response, checkMatched(len(series), targets, unavailable)
 }

@@ -27,6 +27,10 @@ func newMetrics(s *Server) *metrics {
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		sitemetrics.Collector{ListSites: s.listLocalSites})
 	factory := promauto.With(prometheus.WrapRegistererWithPrefix(sitemetrics.Prefix+"api_", registry))
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "memory_reserved_bytes", Help: "Memory that requests hold."},
+		func() float64 { return float64(s.admission.GetReservedBytes()) })
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "memory_refusals_total", Help: "Requests refused for memory."},
+		func() float64 { return float64(s.admission.GetRefusalCount()) })
 	return &metrics{
 		registry: registry,
 		requestDuration: factory.NewHistogramVec(prometheus.HistogramOpts{
@@ -52,8 +56,8 @@ func (m *metrics) newInterceptor() connect.UnaryInterceptorFunc {
 			if err != nil {
 				code = connect.CodeOf(err).String()
 			}
-			m.requestDuration.WithLabelValues(path.Base(request.Spec().Procedure),
-				code).Observe(time.Since(start).Seconds())
+			method := path.Base(request.Spec().Procedure)
+			m.requestDuration.WithLabelValues(method, code).Observe(time.Since(start).Seconds())
 			return response, err
 		}
 	}

@@ -20,10 +20,28 @@ import (
 	"twinsync.example/twinsync/internal/shore/api/subscription"
 )
 
+// anySite, which is no site's name, is the queue and the account of requests that span sites.
+const anySite = "*"
+
+// getQueueName returns the site under which a request about targets queues.
+func getQueueName(targets []*selection.Target) string {
+	if len(targets) > 1 {
+		return anySite
+	}
+	return targets[0].Site
+}
+
 // streamLimits bounds the resources that the open calls of one kind hold.
 type streamLimits struct {
 	slots       *admission.Limiter
 	sendTimeout time.Duration
+}
+
+// newStreamLimits allows one token tokenCount streams of one site. The site takes a quarter more,
+// for other tokens, and the node half more, for other sites.
+func newStreamLimits(activity string, tokenCount int64, sendTimeout time.Duration) streamLimits {
+	counts := admission.SlotCounts{Token: tokenCount, Site: tokenCount * 5 / 4, Node: tokenCount * 3 / 2}
+	return streamLimits{admission.NewLimiter(activity, counts), sendTimeout}
 }
 
 // serveStream runs a server-streaming method: it takes one of site's slots, ends the stream at
@@ -56,11 +74,8 @@ func serveStream[Message any](
 			}
 			checkedTokens = tokens
 		}
-		if err := s.admitEncoding(ctx); err != nil {
-			return err
-		}
 		// Without deadline support, the subscriber is merely never disconnected.
-		_ = http.NewResponseController(&c.reply).SetWriteDeadline(time.Now().Add(limits.sendTimeout))
+		_ = http.NewResponseController(c.admission.GetWriter()).SetWriteDeadline(time.Now().Add(limits.sendTimeout))
 		return stream.Send(message)
 	})
 	if errors.Is(err, os.ErrDeadlineExceeded) {
@@ -82,6 +97,8 @@ type relay[Request, Message any] struct {
 	// newFeed serves a site from a local replica, with coalesceInterval.
 	newFeed          func(*localSite, *selection.Target) subscription.Feed[Message]
 	coalesceInterval time.Duration
+	// The memory per selected stream: of a snapshot until it is sent, and of the feed's state.
+	snapshotBytesPerStream, stateBytesPerStream int64
 	// method and newRequest forward a site to another node.
 	method     failover.StreamMethod[Request, Message]
 	newRequest func(cursors [][]byte) *Request
@@ -116,10 +133,28 @@ func (r *relay[Request, Message]) serve(
 func (r *relay[Request, Message]) followSite(
 	ctx context.Context, t *selection.Target, cursor []byte, hasOtherSites bool, send func(*Message) error,
 ) error {
+	c := getCaller(ctx)
+	stateBytes := int64(streamBytes)
+	if local, found := r.server.findSite(t.Site); found && r.stateBytesPerStream > 0 {
+		stateBytes += t.CountStreams(local.Twin) * r.stateBytesPerStream
+	}
+	if err := c.admission.Reserve(admission.Streams, t.Site, stateBytes); err != nil {
+		return err
+	}
 	isOutageReported := false
 	sendAndTrack := func(message *Message) error {
-		progress := r.getProgress(message)
-		if cursor, isOutageReported = progress.GetCursor(), false; progress.GetMissed() != nil {
+		progress, byteCount := r.getProgress(message), c.measureMessage(message)
+		// A feed reuses its buffers, except a snapshot's, so the reservation stays at its largest message.
+		usage := admission.Streams
+		if progress.GetSnapshot() {
+			usage = admission.GetReplyUsage(byteCount)
+			defer c.admission.ReleaseReply(t.Site)
+		}
+		if err := c.admission.Reserve(usage, t.Site, stateBytes+byteCount); err != nil {
+			return err
+		}
+		cursor, isOutageReported = progress.GetCursor(), false
+		if progress.GetMissed() != nil {
 			r.server.metrics.missedRanges.Inc()
 		}
 		return send(message)
@@ -131,7 +166,7 @@ func (r *relay[Request, Message]) followSite(
 		} else {
 			err = r.forward(ctx, t, &cursor, sendAndTrack)
 		}
-		if !hasOtherSites || !failover.IsUnavailable(err) || r.server.recheckToken(getCaller(ctx)) != nil {
+		if !hasOtherSites || !failover.IsUnavailable(err) || r.server.recheckToken(c) != nil {
 			return err
 		}
 		if !isOutageReported {
@@ -151,9 +186,14 @@ func (r *relay[Request, Message]) followSite(
 func (r *relay[Request, Message]) serveLocally(
 	ctx context.Context, local *localSite, t *selection.Target, encodedCursor []byte, send func(*Message) error,
 ) error {
+	c := getCaller(ctx)
+	defer c.admission.ReleaseReply(t.Site)
 	s := &subscription.Session[Message]{
 		Site: local.subscriptions, Target: t, Feed: r.newFeed(local, t), CoalesceInterval: r.coalesceInterval,
-		ReceivedAt: getCaller(ctx).receivedAt, Send: send, RequestHash: r.requestHash,
+		ReceivedAt: c.receivedAt, Send: send, RequestHash: r.requestHash,
+		AdmitSnapshot: func() error {
+			return c.admission.ReserveReply(ctx, t.Site, t.CountStreams(local.Twin)*r.snapshotBytesPerStream)
+		},
 	}
 	return s.Run(ctx, encodedCursor)
 }

@@ -134,7 +134,7 @@ func TestAPIOffLoopbackRequiresTLS(t *testing.T) {
 	expect.NoError(t, <-served)
 }
 
-func TestUnreadLargeRepliesYieldTheirSlots(t *testing.T) {
+func TestUnreadLargeRepliesYieldTheirMemory(t *testing.T) {
 	c := apitest.NewFleet(t, 1, map[string][]int{site: {0}, "holm": {0}})
 	c.AddDevice("holm", "wtg1")
 	channels := make([]schema.Channel, schema.MaxChannelCount)
@@ -146,14 +146,15 @@ func TestUnreadLargeRepliesYieldTheirSlots(t *testing.T) {
 	}
 	expect.Equal(t, "an abort for a small read or another site",
 		readBehindUnreadReplies(t, c, "fenmark/*/"+channels[0].Name, "holm/*/*"), false)
-	expect.Equal(t, "an abort for a large read", readBehindUnreadReplies(t, c, "fenmark/*/*0000"), true)
+	expect.Equal(t, "an abort for a large read", readBehindUnreadReplies(t, c, "fenmark/*/*"), true)
 }
 
-// readBehindUnreadReplies reads patterns while unread replies hold the site's 8 slots.
+// readBehindUnreadReplies reads patterns while unread replies hold nearly all of the token's memory for the site.
 func readBehindUnreadReplies(t *testing.T, c *apitest.Cluster, patterns ...string) (hasAborted bool) {
 	// Each reply takes 18 MB, far more than the socket buffers, and nobody reads it.
+	// It is charged 32 MiB, of a limit of 341.
 	var unread []io.ReadCloser
-	for range 8 {
+	for range 10 {
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost,
 			c.Nodes[0].URL+twinsyncv1connect.TwinServiceGetValuesProcedure,
 			strings.NewReader(`{"streams": ["fenmark/*/*"]}`))

@@ -13,6 +13,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,7 +43,7 @@ const (
 	sendTimeout        = 2 * time.Minute
 	historySendTimeout = 15 * time.Second
 
-	// These limit one site's open streams. The node takes half as many again, for the other sites.
+	// These limit the open streams of one token for one site; see newStreamLimits.
 	maxSubscriptionCount  = 4096
 	maxHistoryStreamCount = 64
 )
@@ -53,6 +54,8 @@ type Options struct {
 	Tokens  []config.Token
 	// LagLimits defaults to schema.DefaultLagLimits.
 	LagLimits schema.LagLimits
+	// MemoryBytes is the budget of all requests. It defaults to config.DefaultAPIMemoryMiB.
+	MemoryBytes int64
 	// ForwardTLS verifies the other nodes' API certificates.
 	ForwardTLS *tls.Config
 	// Fallback serves every other path, without authentication; see Server.RequireRole.
@@ -84,24 +87,22 @@ type Server struct {
 	sites, forwarders sync.Map
 
 	subscriptions, historyStreams streamLimits
-	admission                     admission.Controller
+	admission                     *admission.Controller
 }
 
 // New returns a server that is ready to serve.
 func New(options Options) *Server {
 	s := &Server{
-		backend: options.Backend, isConnected: options.IsConnected,
-		lagLimits: cmp.Or(options.LagLimits, schema.DefaultLagLimits()),
-		logger:    cmp.Or(options.Logger, slog.Default()), mux: http.NewServeMux(),
-		transport: failover.NewTransport(options.ForwardTLS),
-		subscriptions: streamLimits{
-			admission.NewLimiter("subscriptions", maxSubscriptionCount, maxSubscriptionCount*3/2), sendTimeout,
-		},
-		historyStreams: streamLimits{
-			admission.NewLimiter("history streams", maxHistoryStreamCount, maxHistoryStreamCount*3/2),
-			historySendTimeout,
-		},
-		admission: admission.New(),
+		backend:        options.Backend,
+		isConnected:    options.IsConnected,
+		lagLimits:      cmp.Or(options.LagLimits, schema.DefaultLagLimits()),
+		logger:         cmp.Or(options.Logger, slog.Default()),
+		mux:            http.NewServeMux(),
+		transport:      failover.NewTransport(options.ForwardTLS),
+		subscriptions:  newStreamLimits("subscriptions", maxSubscriptionCount, sendTimeout),
+		historyStreams: newStreamLimits("history streams", maxHistoryStreamCount, historySendTimeout),
+		admission: admission.New(max(runtime.GOMAXPROCS(0)/2, 1),
+			cmp.Or(options.MemoryBytes, config.DefaultAPIMemoryMiB<<20)),
 	}
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	s.metrics = newMetrics(s)
@@ -115,6 +116,7 @@ func New(options Options) *Server {
 	s.http = &http.Server{
 		Handler:        s,
 		Protocols:      protocols,
+		ConnContext:    admission.WithConnection,
 		ReadTimeout:    readTimeout,
 		WriteTimeout:   admission.RequestTimeout,
 		IdleTimeout:    2 * time.Minute,
@@ -132,8 +134,9 @@ func (s *Server) addRoutes(fallback http.Handler) {
 		connect.WithCompressMinBytes(math.MaxInt),
 		connect.WithCodec(jsoncodec.Codec("json")), connect.WithCodec(jsoncodec.Codec("json; charset=utf-8")))
 	path, handler := twinsyncv1connect.NewTwinServiceHandler(s, options,
-		connect.WithInterceptors(s.metrics.newInterceptor(), newRateLimiter(), s.newEncodingInterceptor()))
-	s.mux.Handle(path, adaptToScripts(s.RequireRole(config.RoleRead, handler)))
+		connect.WithInterceptors(s.metrics.newInterceptor(), newRateLimiter(),
+			connect.UnaryInterceptorFunc(admitReplies)))
+	s.mux.Handle(path, allowAnyOrigin(s.RequireRole(config.RoleRead, acceptPlainJSON(handler))))
 
 	reflector := grpcreflect.NewStaticReflector(twinsyncv1connect.TwinServiceName, grpchealth.HealthV1ServiceName)
 	s.mux.Handle(grpcreflect.NewHandlerV1(reflector, options))
@@ -154,9 +157,8 @@ func (s *Server) addRoutes(fallback http.Handler) {
 	}
 }
 
-// adaptToScripts lets curl omit the content type, and lets a page from one node call another.
-// Any origin is safe because the API takes no cookies.
-func adaptToScripts(next http.Handler) http.Handler {
+// allowAnyOrigin lets a page from one node call another. That is safe because the API takes no cookies.
+func allowAnyOrigin(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Header.Get("Origin") != "" {
 			w.Header().Set("Access-Control-Allow-Origin", "*")
@@ -167,10 +169,6 @@ func adaptToScripts(next http.Handler) http.Handler {
 			w.Header().Set("Access-Control-Max-Age", "7200")
 			w.WriteHeader(http.StatusNoContent)
 			return
-		}
-		if contentType := r.Header.Get("Content-Type"); contentType == "" ||
-			contentType == "application/x-www-form-urlencoded" {
-			r.Header.Set("Content-Type", "application/json")
 		}
 		next.ServeHTTP(w, r)
 	})
@@ -189,6 +187,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 // Serve accepts connections until Shutdown. tlsConfig may be nil only for a loopback listener.
 func (s *Server) Serve(listener net.Listener, tlsConfig *tls.Config) error {
+	listener = limitUnsentBytes(listener)
 	if tlsConfig != nil {
 		tlsConfig = tlsConfig.Clone()
 		tlsConfig.NextProtos = []string{"h2", "http/1.1"}

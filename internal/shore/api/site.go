@@ -25,7 +25,7 @@ func (s *Server) findSite(name string) (*localSite, bool) {
 		reader := live.NewSite(name, replica, s.lagLimits)
 		local = &localSite{
 			Site: reader, subscriptions: subscription.NewSite(reader),
-			queries: &query.Site{Site: reader, Admission: &s.admission},
+			queries: &query.Site{Site: reader, Admission: s.admission},
 		}
 		s.sites.Store(name, local)
 	}

@@ -29,7 +29,8 @@ func (s *Server) Subscribe(
 		requestHash: subscription.HashRequest(append([]string{strconv.FormatBool(request.Packed)},
 			request.Streams...)...),
 		coalesceInterval: coalesceInterval, method: failover.Stub.Subscribe,
-		getProgress: (*apiv1.SubscribeResponse).GetProgress,
+		getProgress:            (*apiv1.SubscribeResponse).GetProgress,
+		snapshotBytesPerStream: bytesPerValue,
 		newFeed: func(local *localSite, t *selection.Target) subscription.Feed[apiv1.SubscribeResponse] {
 			return subscription.NewSampleFeed(local.subscriptions, t, request.Packed)
 		},
@@ -39,6 +40,9 @@ func (s *Server) Subscribe(
 		newMessage: func(progress *apiv1.Progress) *apiv1.SubscribeResponse {
 			return &apiv1.SubscribeResponse{Progress: progress}
 		},
+	}
+	if request.Packed {
+		r.snapshotBytesPerStream = bytesPerPackedValue
 	}
 	return r.serve(ctx, targets, request.Cursors, stream)
 }

@@ -18,6 +18,7 @@ func (s *Server) GetAggregate(
 	}
 	parts, unavailable, err := siteCall[apiv1.GetAggregateRequest, apiv1.GetAggregateResponse]{
 		request: request, method: failover.Stub.GetAggregate, answer: answerLive(live.GetAggregate),
+		getMemory: chargePerStream(bytesPerPackedValue),
 	}.gather(ctx, s, targets)
 	if err != nil {
 		return nil, err
@@ -50,12 +51,13 @@ func (s *Server) GetOverview(
 
 // GetSnapshot implements TwinService.
 func (s *Server) GetSnapshot(ctx context.Context, request *apiv1.GetValuesRequest) (*apiv1.GetSnapshotResponse, error) {
-	targets, err := s.findValueTargets(ctx, request.Streams)
+	targets, err := s.findTargets(ctx, request.Streams)
 	if err != nil {
 		return nil, err
 	}
 	responses, unavailable, err := siteCall[apiv1.GetValuesRequest, apiv1.GetSnapshotResponse]{
 		request: request, method: failover.Stub.GetSnapshot, answer: answerLive(live.GetSnapshot),
+		getMemory: chargePerStream(bytesPerPackedValue),
 	}.gather(ctx, s, targets)
 	if err != nil {
 		return nil, err
@@ -72,17 +74,18 @@ func (s *Server) GetSnapshot(ctx context.Context, request *apiv1.GetValuesReques
 
 // GetValues implements TwinService.
 func (s *Server) GetValues(ctx context.Context, request *apiv1.GetValuesRequest) (*apiv1.GetValuesResponse, error) {
-	targets, err := s.findValueTargets(ctx, request.Streams)
+	targets, err := s.findTargets(ctx, request.Streams)
 	if err != nil {
 		return nil, err
 	}
 	responses, unavailable, err := siteCall[apiv1.GetValuesRequest, apiv1.GetValuesResponse]{
 		request: request, method: failover.Stub.GetValues, answer: answerLive(live.GetValues),
+		getMemory: chargePerStream(bytesPerValue),
 	}.gather(ctx, s, targets)
 	if err != nil {
 		return nil, err
 	}
 	values := concatenate(responses, (*apiv1.GetValuesResponse).GetValues)
-	return &apiv1.GetValuesResponse{Values: values, UnavailableSites: unavailable}, checkMatched(len(values), targets,
-		unavailable)
+	response := &apiv1.GetValuesResponse{Values: values, UnavailableSites: unavailable}
+	return response, checkMatched(len(values), targets, unavailable)
 }

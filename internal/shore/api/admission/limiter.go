@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,50 +16,64 @@ import (
 
 const (
 	admissionTimeout = 5 * time.Second
-	// maxWaitingCount bounds the memory of one site's requests that wait in one limiter.
+	// maxWaitingCount bounds the requests of one token for one site that wait in one limiter.
 	maxWaitingCount = 10_000
 	// stallPollInterval is how often a blocked write checks for requests that wait for its slot.
 	stallPollInterval = 10 * time.Millisecond
 )
 
-// Limiter shares a node's slots between sites. A request queues first for its site's slots, and
-// only then for the node's. However many requests a site has, at most siteSlotCount of them are
-// therefore ahead of another site's.
-type Limiter struct {
-	// activity names what holds the slots, in errors.
-	activity      string
-	siteSlotCount int64
-	// nodeSlots is nil if sites do not compete.
-	nodeSlots *semaphore.Weighted
-	// nodeWaitingCount counts the requests that have their site's slots and wait for the node's.
-	nodeWaitingCount atomic.Int64
-	// sites maps a site's name to its *siteQueue.
-	sites sync.Map
+// SlotCounts holds a Limiter's slots at each level. A Node of 0 means that sites do not compete.
+type SlotCounts struct {
+	// Token applies to each token within one site.
+	Token, Site, Node int64
 }
 
-type siteQueue struct {
+// Limiter shares a node's slots between sites, and a site's between tokens. A request queues for its
+// token's slots, then for its site's, and then for the node's. However many requests a token or a site
+// has, only as many as it has slots are therefore ahead of another's.
+type Limiter struct {
+	// activity names what holds the slots, in errors.
+	activity string
+	counts   SlotCounts
+	// queues maps a queueKey to its *queue.
+	queues sync.Map
+}
+
+// queueKey has no token for a site's queue, and neither field for the node's.
+type queueKey struct {
+	site, token string
+}
+
+type queue struct {
 	slots        *semaphore.Weighted
 	waitingCount atomic.Int64
 }
 
-// NewLimiter returns a limiter without a limit for the node if nodeSlotCount is 0.
-func NewLimiter(activity string, siteSlotCount, nodeSlotCount int) *Limiter {
-	l := &Limiter{activity: activity, siteSlotCount: int64(siteSlotCount)}
-	if nodeSlotCount > 0 {
-		l.nodeSlots = semaphore.NewWeighted(int64(nodeSlotCount))
-	}
-	return l
+// NewLimiter returns a limiter whose slots are all free.
+func NewLimiter(activity string, counts SlotCounts) *Limiter {
+	return &Limiter{activity: activity, counts: counts}
 }
 
-func (l *Limiter) getQueue(site string) *siteQueue {
-	queue, found := l.sites.Load(site)
+func (l *Limiter) getQueue(key queueKey, slotCount int64) *queue {
+	existing, found := l.queues.Load(key)
 	if !found {
-		queue, _ = l.sites.LoadOrStore(site, &siteQueue{slots: semaphore.NewWeighted(l.siteSlotCount)})
+		existing, _ = l.queues.LoadOrStore(key, &queue{slots: semaphore.NewWeighted(slotCount)})
 	}
-	return queue.(*siteQueue)
+	return existing.(*queue)
 }
 
-// Admit is acquire with admissionTimeout.
+// listQueues returns the queues that the request of ctx passes for site, in order.
+func (l *Limiter) listQueues(ctx context.Context, site string) []*queue {
+	queues := append(make([]*queue, 0, 3),
+		l.getQueue(queueKey{site, "token " + GetRequest(ctx).tokenName}, l.counts.Token),
+		l.getQueue(queueKey{site: site}, l.counts.Site))
+	if l.counts.Node > 0 {
+		queues = append(queues, l.getQueue(queueKey{}, l.counts.Node))
+	}
+	return queues
+}
+
+// Admit is Acquire with admissionTimeout.
 func (l *Limiter) Admit(ctx context.Context, site string, slotCount int64) (release func(), err error) {
 	return l.Acquire(ctx, site, slotCount, admissionTimeout)
 }
@@ -67,24 +82,37 @@ func (l *Limiter) Admit(ctx context.Context, site string, slotCount int64) (rele
 func (l *Limiter) Acquire(
 	ctx context.Context, site string, slotCount int64, timeout time.Duration,
 ) (release func(), err error) {
-	queue := l.getQueue(site)
-	defer queue.waitingCount.Add(-1)
-	if queue.waitingCount.Add(1) > maxWaitingCount {
-		return nil, l.newBusyError(site, fmt.Sprint(maxWaitingCount, " others are waiting"))
+	queues, deadline := l.listQueues(ctx, site), time.Now().Add(timeout)
+	if queues[0].waitingCount.Load() >= maxWaitingCount {
+		return nil, l.newBusyError(site, fmt.Sprint(maxWaitingCount, " others of this token are waiting"))
 	}
-	deadline := time.Now().Add(timeout)
-	if acquireBefore(ctx, deadline, queue.slots, slotCount) {
-		if l.nodeSlots == nil {
-			return func() { queue.slots.Release(slotCount) }, nil
+	for index, q := range queues {
+		if !q.acquireBefore(ctx, deadline, slotCount) {
+			releaseSlots(queues[:index], slotCount)
+			return nil, l.newBusyError(site, fmt.Sprint("no slot was free after a wait of ", timeout))
 		}
-		l.nodeWaitingCount.Add(1)
-		defer l.nodeWaitingCount.Add(-1)
-		if acquireBefore(ctx, deadline, l.nodeSlots, slotCount) {
-			return func() { l.nodeSlots.Release(slotCount); queue.slots.Release(slotCount) }, nil
-		}
-		queue.slots.Release(slotCount)
 	}
-	return nil, l.newBusyError(site, fmt.Sprint("no slot was free after a wait of ", timeout))
+	return func() { releaseSlots(queues, slotCount) }, nil
+}
+
+// releaseSlots starts with the last queue, so that a request that already waits there precedes the one
+// that the release of the first queue lets through.
+func releaseSlots(queues []*queue, slotCount int64) {
+	for _, q := range slices.Backward(queues) {
+		q.slots.Release(slotCount)
+	}
+}
+
+// acquireBefore starts a timer only if it must wait.
+func (q *queue) acquireBefore(ctx context.Context, deadline time.Time, slotCount int64) bool {
+	if q.slots.TryAcquire(slotCount) {
+		return true
+	}
+	q.waitingCount.Add(1)
+	defer q.waitingCount.Add(-1)
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	return q.slots.Acquire(ctx, slotCount) == nil
 }
 
 // StartWrite runs write for a request that holds one of site's slots. It returns when write has
@@ -103,21 +131,22 @@ func (l *Limiter) StartWrite(
 		case <-done:
 			return results, false
 		case <-timer.C:
-			if l.getQueue(site).waitingCount.Load()+l.nodeWaitingCount.Load() > 0 {
+			if l.hasWaitingRequest(site) {
 				return results, true
 			}
 		}
 	}
 }
 
-// acquireBefore starts a timer only if it must wait.
-func acquireBefore(ctx context.Context, deadline time.Time, slots *semaphore.Weighted, slotCount int64) bool {
-	if slots.TryAcquire(slotCount) {
-		return true
+// hasWaitingRequest reports whether a request waits in one of site's queues or in the node's.
+func (l *Limiter) hasWaitingRequest(site string) bool {
+	for key, q := range l.queues.Range {
+		if queueSite := key.(queueKey).site; (queueSite == site || queueSite == "") &&
+			q.(*queue).waitingCount.Load() > 0 {
+			return true
+		}
 	}
-	ctx, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
-	return slots.Acquire(ctx, slotCount) == nil
+	return false
 }
 
 func (l *Limiter) newBusyError(site, reason string) error {

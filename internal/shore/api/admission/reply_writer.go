@@ -1,56 +1,75 @@
 package admission
 
 import (
-	"cmp"
+	"context"
+	"net"
 	"net/http"
-	"os"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
+
+	"twinsync.example/twinsync/internal/base/clock"
 )
 
-// A large reply is aborted if its client takes replyStallTimeout for replyPartSize bytes while another
-// request waits for its slot. The timeout is below admissionTimeout, so that request does not fail.
+// A client is stalled if one write of at most replyPartSize bytes has blocked for stallTimeout.
+// It is disconnected when another request of its token lacks memory.
 const (
-	replyPartSize     = 256 << 10
-	replyStallTimeout = 2 * time.Second
+	replyPartSize = 256 << 10
+	stallTimeout  = 2 * time.Second
+	// evictionInterval is the least time between two searches of one token's requests.
+	evictionInterval = 100 * time.Millisecond
 )
 
-// ReplyWriter holds a request's slots. Connect encodes a message after the handler has returned
-// it, and then writes it, so the first write ends the computation.
-type ReplyWriter struct {
+type connectionKey struct{}
+
+// WithConnection is an http.Server's ConnContext, which lets a request close its connection.
+func WithConnection(ctx context.Context, connection net.Conn) context.Context {
+	return context.WithValue(ctx, connectionKey{}, connection)
+}
+
+func getConnection(ctx context.Context) net.Conn {
+	connection, _ := ctx.Value(connectionKey{}).(net.Conn)
+	return connection
+}
+
+// replyWriter records how long a write has blocked, and releases the encoding core before it.
+type replyWriter struct {
 	http.ResponseWriter
-	// Site is set if the reply is large.
-	Site string
-	// ReleaseMemory and releaseCore are nil unless the request holds that slot.
-	ReleaseMemory, ReleaseCore func()
-	// MemorySlots is the limiter of releaseMemory.
-	MemorySlots *Limiter
+	// connection is nil for a request that did not come from an http.Server.
+	connection net.Conn
+	// releaseCore is nil unless the request holds a core.
+	releaseCore func()
+	// stalledAt is the monotonic time from which the write in progress counts as stalled, or 0 without one.
+	stalledAt atomic.Int64
+
+	// mutex keeps abort from using ResponseWriter after the handler has returned.
+	mutex      sync.Mutex
+	isFinished bool
+	// abortedAt is the monotonic time of the first abort, or 0.
+	abortedAt time.Duration
 }
 
-// FinishEncoding releases the core, if the request holds one.
-func (w *ReplyWriter) FinishEncoding() {
-	if w.ReleaseCore != nil {
-		w.ReleaseCore()
-		w.ReleaseCore = nil
+func (w *replyWriter) finishEncoding() {
+	if w.releaseCore != nil {
+		w.releaseCore()
+		w.releaseCore = nil
 	}
 }
 
-// ReleaseSlots releases all that the request holds.
-func (w *ReplyWriter) ReleaseSlots() {
-	w.FinishEncoding()
-	if w.ReleaseMemory != nil {
-		w.ReleaseMemory()
-		w.ReleaseMemory = nil
-	}
+func (w *replyWriter) finish() {
+	w.finishEncoding()
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.isFinished = true
 }
 
-func (w *ReplyWriter) Write(data []byte) (writtenCount int, err error) {
-	w.FinishEncoding()
-	if w.ReleaseMemory == nil {
-		return w.ResponseWriter.Write(data)
-	}
+func (w *replyWriter) Write(data []byte) (writtenCount int, err error) {
+	w.finishEncoding()
+	defer w.stalledAt.Store(0)
 	for part := range slices.Chunk(data, replyPartSize) {
-		if err := w.writePart(part); err != nil {
+		w.stalledAt.Store(int64(clock.Now() + stallTimeout))
+		if _, err := w.ResponseWriter.Write(part); err != nil {
 			return writtenCount, err
 		}
 		writtenCount += len(part)
@@ -58,23 +77,45 @@ func (w *ReplyWriter) Write(data []byte) (writtenCount int, err error) {
 	return writtenCount, nil
 }
 
-func (w *ReplyWriter) writePart(part []byte) error {
-	result, isStalled := w.MemorySlots.StartWrite(w.Site, replyStallTimeout, func() error {
-		_, err := w.ResponseWriter.Write(part)
-		return err
-	})
-	if !isStalled {
-		return <-result
-	}
-	// The slot is released first, because the deadline cannot end a write to a blocked HTTP/2 connection.
-	w.ReleaseSlots()
-	// The write ends at replyTimeout otherwise.
-	_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now())
-	return cmp.Or(<-result, os.ErrDeadlineExceeded)
+// Flush implements http.Flusher, which Connect requires for streams. The next write reports a failure.
+func (w *replyWriter) Flush() {
+	defer w.stalledAt.Store(0)
+	w.stalledAt.Store(int64(clock.Now() + stallTimeout))
+	_ = http.NewResponseController(w.ResponseWriter).Flush()
 }
 
-// Flush implements http.Flusher, which Connect requires for streams. The next write reports a failure.
-func (w *ReplyWriter) Flush() { _ = http.NewResponseController(w.ResponseWriter).Flush() }
-
 // Unwrap is for http.ResponseController.
-func (w *ReplyWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+func (w *replyWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+// abort makes the blocked write fail. A deadline spares the other streams of an HTTP/2 connection, but has
+// no effect while the whole connection is blocked, so a write that outlasts it loses its connection.
+// Both calls fail only for a connection that is already closed.
+func (w *replyWriter) abort() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	switch {
+	case w.isFinished:
+	case w.abortedAt == 0:
+		w.abortedAt = clock.Now()
+		_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now())
+	case w.connection != nil && clock.Now()-w.abortedAt > stallTimeout/4:
+		// Closing a TLS connection sends an alert, which can block.
+		go func() { _ = w.connection.Close() }()
+	}
+}
+
+// listStalledWriters returns the writers of the token's stalled clients, at most once per evictionInterval.
+// The caller holds the budget's mutex.
+func (t *tokenAccounts) listStalledWriters() (writers []*replyWriter) {
+	now := clock.Now()
+	if now < t.nextEvictionAt {
+		return nil
+	}
+	t.nextEvictionAt = now + evictionInterval
+	for request := range t.requests {
+		if stalledAt := time.Duration(request.writer.stalledAt.Load()); stalledAt != 0 && now >= stalledAt {
+			writers = append(writers, &request.writer)
+		}
+	}
+	return writers
+}

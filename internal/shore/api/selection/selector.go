@@ -202,3 +202,25 @@ func FindDevice(devices []*twin.Device, name string) (int, bool) {
 		return strings.Compare(device.Name, name)
 	})
 }
+
+// IsLiteral reports whether each of t's patterns names one stream.
+func (t *Target) IsLiteral() bool {
+	return !slices.ContainsFunc(t.Patterns, func(p pattern.Pattern) bool {
+		return !p.Device.IsLiteral() || !p.Channel.IsLiteral()
+	})
+}
+
+// CountStreams returns the number of site's streams that t selects now. Without any wildcard,
+// it counts the patterns instead, which needs no view.
+func (t *Target) CountStreams(site *twin.Site) (streamCount int64) {
+	if t.IsLiteral() {
+		return int64(len(t.Patterns))
+	}
+	selector := NewSelector(t.Patterns)
+	var devices []*twin.Device
+	site.View(func(view *twin.View) { devices = selector.ListCandidates(view) })
+	for _, device := range devices {
+		streamCount += int64(len(selector.Project(device).Channels))
+	}
+	return streamCount
+}

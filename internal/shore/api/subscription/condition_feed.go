@@ -238,7 +238,7 @@ func (f *conditionFeed) flush(progress *apiv1.Progress) (*apiv1.WatchConditionRe
 		}
 		message.Events = append(message.Events, event.verdict.NewResult(f.site.GetStreamName(&event.value), value))
 	}
-	f.events = f.events[:0]
+	f.events = nil
 	return message, f.encodeState()
 }
 

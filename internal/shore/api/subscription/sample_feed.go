@@ -123,7 +123,8 @@ func (f *sampleFeed) addBatch(batch *twin.Batch) {
 
 func (f *sampleFeed) flush(progress *apiv1.Progress) (*apiv1.SubscribeResponse, []byte) {
 	message := f.message
-	if message.Progress = progress; len(f.rows) > packed.PrefixSize {
+	message.Progress = progress
+	if len(f.rows) > packed.PrefixSize {
 		// The message is sent before the next one is collected, so they can share the buffer.
 		message.Rows = f.rows
 	}
@@ -134,5 +135,9 @@ func (f *sampleFeed) flush(progress *apiv1.Progress) (*apiv1.SubscribeResponse, 
 	f.message = &apiv1.SubscribeResponse{}
 	f.rows = f.rows[:packed.PrefixSize]
 	f.values = f.values[:0]
+	if progress.Snapshot {
+		// Later messages are usually far smaller.
+		f.rows, f.values = packed.AppendPrefix(nil), nil
+	}
 	return message, nil
 }

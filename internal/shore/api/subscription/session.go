@@ -42,6 +42,8 @@ type Session[Message any] struct {
 	// RequestHash binds the session's cursors to its request.
 	RequestHash uint64
 	Send        func(*Message) error
+	// AdmitSnapshot returns once there is memory for a snapshot.
+	AdmitSnapshot func() error
 
 	cursor cursor
 	sentAt time.Duration
@@ -118,6 +120,9 @@ func (s *Site) holdsPosition(p live.Position) bool {
 
 // sendSnapshot sends the current state. previous, if not nil, is the position that the subscriber holds.
 func (s *Session[Message]) sendSnapshot(previous *live.Position) error {
+	if err := s.AdmitSnapshot(); err != nil {
+		return err
+	}
 	t := *s.Target
 	if previous != nil {
 		// The patterns were accepted before; a channel that has since gone must not end the stream.

@@ -1,0 +1,219 @@
+package admission
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"time"
+)
+
+const (
+	// largeReplySize is the memory above which a reply is large.
+	largeReplySize = 2 << 20
+	// A reply waits for memory for at most memoryTimeout, which exceeds stallTimeout, so that it outlasts
+	// the stalled clients before it. It is refused at once if the queue, with it, would wait for more than
+	// maxQueueFactor times the account's largest limit.
+	memoryTimeout  = 3 * time.Second
+	maxQueueFactor = 4
+	// memoryPollInterval is how often the first request in a queue tries again. The limit of its account
+	// changes with every reservation on the node, so a notification would wake it far more often.
+	memoryPollInterval = 2 * time.Millisecond
+)
+
+// Request holds the memory and the core of one API call, from its authentication until Finish.
+type Request struct {
+	controller *Controller
+	tokenName  string
+	token      *tokenAccounts
+	writer     replyWriter
+
+	// The budget's mutex guards these.
+	reservations []reservation
+	isFinished   bool
+}
+
+type reservation struct {
+	key       accountKey
+	byteCount int64
+}
+
+type requestKey struct{}
+
+// StartRequest returns the request of the named token that is answered through w, and a context
+// that carries it. The caller writes the reply to Request.GetWriter, and then calls Finish.
+func (c *Controller) StartRequest(
+	ctx context.Context, tokenName string, w http.ResponseWriter,
+) (context.Context, *Request) {
+	r := &Request{controller: c, tokenName: tokenName}
+	r.writer.ResponseWriter = w
+	r.writer.connection = getConnection(ctx)
+	c.memory.mutex.Lock()
+	defer c.memory.mutex.Unlock()
+	r.token = c.memory.getToken(tokenName)
+	r.token.requests[r] = struct{}{}
+	return context.WithValue(ctx, requestKey{}, r), r
+}
+
+// GetRequest returns the request that ctx, which derives from StartRequest's, belongs to.
+func GetRequest(ctx context.Context) *Request { return ctx.Value(requestKey{}).(*Request) }
+
+// GetWriter returns the writer of the reply.
+func (r *Request) GetWriter() http.ResponseWriter { return &r.writer }
+
+// Finish releases all that the request holds.
+func (r *Request) Finish() {
+	r.writer.finish()
+	memory := &r.controller.memory
+	memory.mutex.Lock()
+	defer memory.mutex.Unlock()
+	r.release(func(accountKey) bool { return true })
+	r.isFinished = true
+	delete(r.token.requests, r)
+}
+
+// release frees the reservations that isSelected accepts. The caller holds the budget's mutex.
+func (r *Request) release(isSelected func(accountKey) bool) {
+	r.reservations = slices.DeleteFunc(r.reservations, func(held reservation) bool {
+		if !isSelected(held.key) {
+			return false
+		}
+		r.controller.memory.add(r.token, r.token.getAccount(held.key), -held.byteCount)
+		return true
+	})
+}
+
+// tryReserve raises the reservation for key to byteCount, if the account's limit allows.
+// The caller holds the budget's mutex.
+func (r *Request) tryReserve(key accountKey, byteCount int64) bool {
+	if r.isFinished {
+		// A hedged request to another node can outlive the handler.
+		return false
+	}
+	index := slices.IndexFunc(r.reservations, func(held reservation) bool { return held.key == key })
+	if index < 0 {
+		index = len(r.reservations)
+		r.reservations = append(r.reservations, reservation{key: key})
+	}
+	increase := byteCount - r.reservations[index].byteCount
+	if increase <= 0 {
+		return true
+	}
+	memory, account := &r.controller.memory, r.token.getAccount(key)
+	if account.usedBytes+increase > memory.getLimit(r.token, account) {
+		return false
+	}
+	memory.add(r.token, account, increase)
+	r.reservations[index].byteCount = byteCount
+	return true
+}
+
+// reserveOrEvict is tryReserve. A failure disconnects the token's stalled clients, which frees memory soon after.
+func (r *Request) reserveOrEvict(key accountKey, byteCount int64) bool {
+	memory := &r.controller.memory
+	memory.mutex.Lock()
+	isReserved := r.tryReserve(key, byteCount)
+	var stalled []*replyWriter
+	if !isReserved {
+		stalled = r.token.listStalledWriters()
+	}
+	memory.mutex.Unlock()
+	for _, writer := range stalled {
+		writer.abort()
+	}
+	return isReserved
+}
+
+func (r *Request) refuse(key accountKey, byteCount int64) error {
+	r.controller.refusalCount.Add(1)
+	return r.controller.memory.newRefusal(r.tokenName, key, byteCount)
+}
+
+// Reserve raises the request's reservation for usage and site to byteCount. It never waits, so it
+// suits memory that is already allocated.
+func (r *Request) Reserve(usage Usage, site string, byteCount int64) error {
+	key := accountKey{usage, site}
+	if !r.reserveOrEvict(key, byteCount) {
+		return r.refuse(key, byteCount)
+	}
+	return nil
+}
+
+// GetReplyUsage returns the usage of a reply that takes byteCount bytes.
+func GetReplyUsage(byteCount int64) Usage {
+	if byteCount > largeReplySize {
+		return LargeReplies
+	}
+	return SmallReplies
+}
+
+// ReserveReply reserves byteCount bytes for site's part of a reply that is not built yet.
+// It waits behind the token's earlier replies of the same usage and site.
+func (r *Request) ReserveReply(ctx context.Context, site string, byteCount int64) error {
+	key, memory := accountKey{GetReplyUsage(byteCount), site}, &r.controller.memory
+	memory.mutex.Lock()
+	account := r.token.getAccount(key)
+	if account.queuedBytes == 0 && r.tryReserve(key, byteCount) {
+		memory.mutex.Unlock()
+		return nil
+	}
+	if byteCount > memory.getMaxLimit() || account.queuedBytes+byteCount > maxQueueFactor*memory.getMaxLimit() {
+		memory.mutex.Unlock()
+		return r.refuse(key, byteCount)
+	}
+	account.queuedBytes += byteCount
+	memory.mutex.Unlock()
+	isReserved := r.waitInQueue(ctx, account, key, byteCount)
+	memory.mutex.Lock()
+	account.queuedBytes -= byteCount
+	memory.mutex.Unlock()
+	if !isReserved {
+		return r.refuse(key, byteCount)
+	}
+	return nil
+}
+
+func (r *Request) waitInQueue(ctx context.Context, a *account, key accountKey, byteCount int64) (isReserved bool) {
+	ctx, cancel := context.WithTimeout(ctx, memoryTimeout)
+	defer cancel()
+	select {
+	case a.queueHead <- struct{}{}:
+		defer func() { <-a.queueHead }()
+	case <-ctx.Done():
+		return false
+	}
+	for ticks := time.Tick(memoryPollInterval); !r.reserveOrEvict(key, byteCount); {
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
+}
+
+// ReleaseReply frees the memory of site's part of a reply that has been sent, for a stream that continues.
+func (r *Request) ReleaseReply(site string) {
+	r.controller.memory.mutex.Lock()
+	defer r.controller.memory.mutex.Unlock()
+	r.release(func(key accountKey) bool { return key.usage >= SmallReplies && key.site == site })
+}
+
+// FindLargeReply returns a site for which the request has reserved a large reply.
+func (r *Request) FindLargeReply() (site string, found bool) {
+	r.controller.memory.mutex.Lock()
+	defer r.controller.memory.mutex.Unlock()
+	for _, held := range r.reservations {
+		if held.key.usage == LargeReplies && held.byteCount > 0 {
+			return held.key.site, true
+		}
+	}
+	return "", false
+}
+
+// AcquireEncodingCore takes one of site's cores for large requests until the next write. Connect
+// encodes a message after the handler has returned it, and then writes it.
+func (r *Request) AcquireEncodingCore(ctx context.Context, site string) (err error) {
+	r.writer.finishEncoding()
+	r.writer.releaseCore, err = r.controller.cores.Admit(ctx, site, 1)
+	return err
+}

@@ -1,0 +1,161 @@
+package api
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/internal/protocol/failover"
+	"twinsync.example/twinsync/internal/shore/api/admission"
+	"twinsync.example/twinsync/internal/shore/api/live"
+	"twinsync.example/twinsync/internal/shore/api/selection"
+)
+
+// callKind determines what precedes the answer to a siteCall.
+type callKind uint8
+
+const (
+	// liveCall reads the twin's present state after a barrier. Its cost follows from its patterns.
+	liveCall callKind = iota
+	// logCall scans the announcement log after a barrier.
+	logCall
+	// historyCall runs its own barrier, and takes slots for each of its steps.
+	historyCall
+	// controlCall is a command or a status request. It waits for no read.
+	controlCall
+)
+
+// siteCall is a unary request in the form that one site answers.
+type siteCall[Request, Response any] struct {
+	request *Request
+	// answer serves it from a replica on this node; method forwards it to another node.
+	answer func(context.Context, *localSite, *selection.Target) (*Response, error)
+	method failover.Method[Request, Response]
+	kind   callKind
+	// getMemory returns the bytes that the answer takes for streamCount streams. If it is nil, a reply
+	// is charged once it is built.
+	getMemory func(streamCount int64) int64
+}
+
+func (c siteCall[Request, Response]) run(ctx context.Context, s *Server, t *selection.Target) (*Response, error) {
+	local, found := s.findSite(t.Site)
+	switch {
+	case !found:
+		return c.forward(ctx, s, t)
+	case c.kind == controlCall:
+		return c.answer(ctx, local, t)
+	}
+	streamCount := t.CountStreams(local.Twin)
+	isSmallRead := c.kind == liveCall && streamCount <= admission.MaxSmallStreamCount
+	if isSmallRead {
+		release, err := s.admission.AdmitSmallRead(ctx, t.Site, streamCount)
+		if err != nil {
+			return nil, err
+		}
+		defer release()
+	}
+	if c.getMemory != nil {
+		if err := getCaller(ctx).admission.ReserveReply(ctx, t.Site, c.getMemory(streamCount)); err != nil {
+			return nil, err
+		}
+	}
+	if c.kind == historyCall {
+		return c.answer(ctx, local, t)
+	}
+	if err := local.WaitForQuorum(ctx); err != nil {
+		return nil, err
+	}
+	if isSmallRead {
+		return c.answer(ctx, local, t)
+	}
+	var response *Response
+	err := s.admission.RunOnCore(ctx, t.Site, func() (err error) {
+		response, err = c.answer(ctx, local, t)
+		return err
+	})
+	return response, err
+}
+
+func (c siteCall[Request, Response]) forward(ctx context.Context, s *Server, t *selection.Target) (*Response, error) {
+	ctx, pool, err := s.prepareForward(ctx, t)
+	if err != nil {
+		return nil, err
+	}
+	// Only the hosting node knows what a wildcard selects, and admits it. A small read of named streams
+	// takes slots here too, because forwarding it costs as much as answering it.
+	if streamCount := int64(len(t.Patterns)); c.kind == liveCall && t.IsLiteral() &&
+		streamCount <= admission.MaxSmallStreamCount {
+		release, err := s.admission.AdmitSmallRead(ctx, t.Site, streamCount)
+		if err != nil {
+			return nil, err
+		}
+		defer release()
+	}
+	hedgeDelay := failover.SilenceTimeout
+	if c.kind == logCall || c.kind == historyCall {
+		hedgeDelay = failover.QueryTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(len(s.getSiteURLs(t.Site)))*(hedgeDelay+live.BarrierTimeout))
+	defer cancel()
+	return failover.Call(ctx, pool, hedgeDelay, c.method, c.request)
+}
+
+// gather runs the call on all targets at once and returns the responses in their order. It
+// reports unavailable sites beside the others' responses, unless no site answered.
+func (c siteCall[Request, Response]) gather(
+	ctx context.Context, s *Server, targets []*selection.Target,
+) ([]*Response, []*apiv1.SiteError, error) {
+	responses, failures := make([]*Response, len(targets)), make([]error, len(targets))
+	var group sync.WaitGroup
+	for index := 1; index < len(targets); index++ {
+		group.Go(func() { responses[index], failures[index] = c.run(ctx, s, targets[index]) })
+	}
+	responses[0], failures[0] = c.run(ctx, s, targets[0])
+	group.Wait()
+
+	var answered []*Response
+	var unavailable []*apiv1.SiteError
+	for index, err := range failures {
+		switch {
+		case err == nil:
+			answered = append(answered, responses[index])
+		case !failover.IsUnavailable(err) || len(unavailable) == len(targets)-1:
+			return nil, nil, err
+		default:
+			unavailable = append(unavailable,
+				&apiv1.SiteError{Site: targets[index].Site, Reason: failover.GetMessage(err)})
+		}
+	}
+	return answered, unavailable, nil
+}
+
+// concatenate joins one list of each response.
+func concatenate[Response, Element any](responses []*Response, getList func(*Response) []Element) []Element {
+	var elements []Element
+	for _, response := range responses {
+		if elements == nil {
+			elements = getList(response)
+		} else {
+			elements = append(elements, getList(response)...)
+		}
+	}
+	return elements
+}
+
+// checkMatched fails if a request that spans sites selected no stream on any of them.
+func checkMatched(streamCount int, targets []*selection.Target, unavailable []*apiv1.SiteError) error {
+	if streamCount == 0 && len(targets) > 1 && len(unavailable) == 0 {
+		return newNoMatchError(targets[0].Patterns[0])
+	}
+	return nil
+}
+
+// answerLive adapts a read of the twin's present state to siteCall.answer.
+func answerLive[Response any](
+	read func(*live.Site, *selection.Target) (*Response, error),
+) func(context.Context, *localSite, *selection.Target) (*Response, error) {
+	return func(_ context.Context, local *localSite, t *selection.Target) (*Response, error) {
+		return read(local.Site, t)
+	}
+}
