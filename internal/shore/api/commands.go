@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"twinsync.example/twinsync/internal/shore/api/apierror"
 	"twinsync.example/twinsync/internal/shore/api/convert"
 	"twinsync.example/twinsync/internal/shore/api/selection"
+	"twinsync.example/twinsync/internal/shore/api/subscription"
 	"twinsync.example/twinsync/internal/shore/twin"
 )
 
@@ -28,59 +30,106 @@ var outcomeCodes = map[twin.Outcome]connect.Code{
 	twin.Exhausted: connect.CodeResourceExhausted,
 }
 
-// runCommand authorizes a command and runs it on its site. It fills an empty *requestID first, so
-// that forwarding the request to two nodes cannot apply it twice.
-func runCommand[Request, Response any](
-	ctx context.Context, s *Server, streams []string, requestID *string, call siteCall[Request, Response],
-) (*Response, error) {
-	c := getCaller(ctx)
-	if err := c.checkRole(config.RoleControl); err != nil {
+// commandCall is a request that changes the state of one site.
+type commandCall[Request, Response any] struct {
+	request *Request
+	method  failover.Method[Request, Response]
+	// requestID points into request.
+	requestID *string
+	patterns  []string
+	// command holds the operation and its arguments other than streams.
+	command twin.Command
+	// newResponse describes the result of a command that has succeeded.
+	newResponse func(*localSite, twin.Result) (*Response, error)
+}
+
+// run authorizes the command and runs it on its site.
+func (c commandCall[Request, Response]) run(ctx context.Context, s *Server) (*Response, error) {
+	if err := getCaller(ctx).checkRole(config.RoleControl); err != nil {
 		return nil, err
 	}
-	t, err := s.findSingleTarget(ctx, streams)
+	t, err := s.findSingleTarget(ctx, c.patterns)
 	if err != nil {
 		return nil, err
 	}
-	*requestID = cmp.Or(*requestID, rand.Text())
-	call.kind = controlCall
-	response, err := call.run(ctx, s, t)
-	if method, _ := connect.CallInfoForHandlerContext(ctx); err == nil && !c.isForwarded {
-		s.logger.Info("command applied", "method", method.Spec().Procedure, "token", c.token.Name, "site", t.Site,
-			"request_id", *requestID)
-	}
-	return response, err
+	// With an ID, forwarding the request to two nodes cannot apply it twice.
+	*c.requestID = cmp.Or(*c.requestID, rand.Text())
+	command := c.command
+	command.Issuer, command.RequestID = getCaller(ctx).token.Name, *c.requestID
+	arguments := fmt.Sprint(command.Operation, command.Threshold, command.Bound, command.Duration)
+	command.RequestHash = subscription.HashRequest(append([]string{arguments, command.LeaseID}, c.patterns...)...)
+	return siteCall[Request, Response]{
+		request: c.request, method: c.method, kind: controlCall,
+		answer: func(ctx context.Context, local *localSite, t *selection.Target) (*Response, error) {
+			result, err := local.execute(ctx, t, &command)
+			s.logCommand(ctx, t.Site, c.patterns, &command, err)
+			if err != nil {
+				return nil, err
+			}
+			return c.newResponse(local, result)
+		},
+	}.run(ctx, s, t)
 }
 
-// execute fills command.Streams from t, unless t is nil, and returns once the command is applied.
-func (s *localSite) execute(ctx context.Context, t *selection.Target, command *twin.Command) error {
+// logCommand runs on the node that proposes a command, whichever way the request reached it.
+func (s *Server) logCommand(ctx context.Context, site string, patterns []string, command *twin.Command, err error) {
+	call, _ := connect.CallInfoForHandlerContext(ctx)
+	logger := s.logger.With("method", call.Spec().Procedure, "token", command.Issuer, "address", call.Peer().Addr,
+		"site", site, "request_id", command.RequestID)
+	switch command.Operation {
+	case twin.ReleaseLease:
+		logger = logger.With("lease_id", command.LeaseID)
+	case twin.RequestLease:
+		logger = logger.With("streams", patterns, "stream_count", len(command.Streams), "bound", command.Bound,
+			"duration", command.Duration.String())
+	default:
+		logger = logger.With("streams", patterns, "stream_count", len(command.Streams), "threshold", command.Threshold)
+	}
+	if err != nil {
+		logger.Warn("command failed", "error", err)
+		return
+	}
+	logger.Info("command applied")
+}
+
+// execute fills command.Streams from t, and returns once the command is applied.
+func (s *localSite) execute(ctx context.Context, t *selection.Target, command *twin.Command) (twin.Result, error) {
 	err := s.WaitForQuorum(ctx)
-	if err == nil && t != nil {
+	if err == nil && command.Operation != twin.ReleaseLease {
 		command.Streams, err = s.ListStreams(t)
+	}
+	if err == nil {
+		err = getCaller(ctx).chargeRequest(int64(len(command.Streams)) * bytesPerPackedValue)
 	}
 	if err == nil {
 		command.IssuedMs, err = s.GetNowMs()
 	}
 	if err != nil {
-		return err
+		return twin.Result{}, err
 	}
 	if err := command.Validate(); err != nil {
-		return connect.NewError(connect.CodeInvalidArgument, err)
+		return twin.Result{}, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
 	defer cancel()
 	var result twin.Result
 	if err = s.Replica.Propose(command.Append(nil)); err == nil {
-		result, err = s.Twin.WaitForResult(ctx, command.RequestID)
+		result, err = s.Twin.WaitForResult(ctx, command)
 	}
-	if err != nil {
-		return apierror.New(connect.CodeUnavailable,
+	switch {
+	case err != nil:
+		return result, apierror.New(connect.CodeUnavailable,
 			"site %q: the command may or may not take effect; repeat it with request_id %q: %w", s.Name,
 			command.RequestID, err)
+	case result.RequestHash != command.RequestHash:
+		return result, apierror.New(connect.CodeAlreadyExists,
+			"request_id %q belongs to an earlier command of this token with other arguments, so this one was "+
+				"not applied",
+			command.RequestID)
+	case result.Outcome != twin.Succeeded:
+		return result, apierror.New(outcomeCodes[result.Outcome], "%s", result.Message)
 	}
-	if result.Outcome != twin.Succeeded {
-		return apierror.New(outcomeCodes[result.Outcome], "%s", result.Message)
-	}
-	return nil
+	return result, nil
 }
 
 // AddGuard implements TwinService.
@@ -100,14 +149,13 @@ func (s *Server) changeGuard(
 	if request.Threshold == nil {
 		return nil, apierror.New(connect.CodeInvalidArgument, "threshold is required")
 	}
-	return runCommand(ctx, s, request.Streams, &request.RequestId, siteCall[apiv1.GuardRequest, apiv1.GuardResponse]{
-		request: request, method: method,
-		answer: func(ctx context.Context, local *localSite, t *selection.Target) (*apiv1.GuardResponse, error) {
-			command := twin.Command{RequestID: request.RequestId, Operation: operation, Threshold: *request.Threshold}
-			err := local.execute(ctx, t, &command)
-			return &apiv1.GuardResponse{StreamCount: uint32(len(command.Streams))}, err
+	return commandCall[apiv1.GuardRequest, apiv1.GuardResponse]{
+		request: request, method: method, requestID: &request.RequestId, patterns: request.Streams,
+		command: twin.Command{Operation: operation, Threshold: *request.Threshold},
+		newResponse: func(_ *localSite, result twin.Result) (*apiv1.GuardResponse, error) {
+			return &apiv1.GuardResponse{StreamCount: result.StreamCount}, nil
 		},
-	})
+	}.run(ctx, s)
 }
 
 // ListGuards implements TwinService.
@@ -157,29 +205,22 @@ func (s *localSite) convertLease(lease *twin.Lease) *apiv1.Lease {
 func (s *Server) RequestLease(
 	ctx context.Context, request *apiv1.RequestLeaseRequest,
 ) (*apiv1.RequestLeaseResponse, error) {
-	return runCommand(ctx, s, request.Streams, &request.RequestId,
-		siteCall[apiv1.RequestLeaseRequest, apiv1.RequestLeaseResponse]{
-			request: request, method: failover.Stub.RequestLease,
-			answer: func(
-				ctx context.Context, local *localSite, t *selection.Target,
-			) (*apiv1.RequestLeaseResponse, error) {
-				command := twin.Command{
-					RequestID: request.RequestId, Operation: twin.RequestLease, Bound: request.Bound,
-					Duration: request.Duration.AsDuration(),
+	return commandCall[apiv1.RequestLeaseRequest, apiv1.RequestLeaseResponse]{
+		request: request, method: failover.Stub.RequestLease, requestID: &request.RequestId, patterns: request.Streams,
+		command: twin.Command{
+			Operation: twin.RequestLease, Bound: request.Bound, Duration: request.Duration.AsDuration(),
+		},
+		newResponse: func(local *localSite, _ twin.Result) (*apiv1.RequestLeaseResponse, error) {
+			// After a repeated request the stored lease, not this request, says what was granted.
+			for _, lease := range local.Twin.ListLeases() {
+				if lease.ID == request.RequestId {
+					return &apiv1.RequestLeaseResponse{Lease: local.convertLease(&lease)}, nil
 				}
-				if err := local.execute(ctx, t, &command); err != nil {
-					return nil, err
-				}
-				// After a repeated request the stored lease, not this request, says what was granted.
-				for _, lease := range local.Twin.ListLeases() {
-					if lease.ID == command.RequestID {
-						return &apiv1.RequestLeaseResponse{Lease: local.convertLease(&lease)}, nil
-					}
-				}
-				return nil, apierror.New(connect.CodeAlreadyExists, "request_id %q belongs to an earlier command",
-					command.RequestID)
-			},
-		})
+			}
+			return nil, apierror.New(connect.CodeAlreadyExists, "the lease of request_id %q has ended",
+				request.RequestId)
+		},
+	}.run(ctx, s)
 }
 
 // ReleaseLease implements TwinService.
@@ -191,17 +232,13 @@ func (s *Server) ReleaseLease(
 		return nil, apierror.New(connect.CodeInvalidArgument,
 			"id %.300q must be a lease's id, which starts with its site and a slash", request.Id)
 	}
-	return runCommand(ctx, s, []string{siteName + "/*/*"}, &request.RequestId,
-		siteCall[apiv1.ReleaseLeaseRequest, apiv1.ReleaseLeaseResponse]{
-			request: request, method: failover.Stub.ReleaseLease,
-			answer: func(
-				ctx context.Context, local *localSite, _ *selection.Target,
-			) (*apiv1.ReleaseLeaseResponse, error) {
-				err := local.execute(ctx, nil,
-					&twin.Command{RequestID: request.RequestId, Operation: twin.ReleaseLease, LeaseID: leaseID})
-				return &apiv1.ReleaseLeaseResponse{}, err
-			},
-		})
+	return commandCall[apiv1.ReleaseLeaseRequest, apiv1.ReleaseLeaseResponse]{
+		request: request, method: failover.Stub.ReleaseLease, requestID: &request.RequestId,
+		patterns: []string{siteName + "/*/*"}, command: twin.Command{Operation: twin.ReleaseLease, LeaseID: leaseID},
+		newResponse: func(*localSite, twin.Result) (*apiv1.ReleaseLeaseResponse, error) {
+			return &apiv1.ReleaseLeaseResponse{}, nil
+		},
+	}.run(ctx, s)
 }
 
 // ListLeases implements TwinService.

@@ -9,7 +9,8 @@ import (
 	"twinsync.example/twinsync/internal/base/wire"
 )
 
-const commandVersion = 1
+// A command of versionWithoutIssuer can be in the log of a data directory.
+const commandVersion, versionWithoutIssuer = 2, 1
 
 // Limits on a Command.
 const (
@@ -40,8 +41,10 @@ type Stream struct {
 // Command is a client's request. It takes effect on all of its Streams or on none, and at most
 // once however often it is proposed.
 type Command struct {
-	// RequestID is unique among the site's commands.
-	RequestID string
+	// Issuer names the client. RequestID is unique among its commands.
+	Issuer, RequestID string
+	// RequestHash identifies the request's arguments, so that a reused RequestID can be told from a repetition.
+	RequestHash uint64
 	// IssuedMs is the cluster time of the first proposal. A command takes effect only within a
 	// few minutes of it, which bounds how long RequestID must be remembered.
 	IssuedMs  int64
@@ -74,6 +77,9 @@ type Result struct {
 	Message string
 	// ExpiryMs is the cluster time at which a granted lease ends.
 	ExpiryMs int64
+	// RequestHash and StreamCount are those of the command that was executed.
+	RequestHash uint64
+	StreamCount uint32
 }
 
 // Validate reports the first argument that is wrong whatever the site's state.
@@ -104,17 +110,29 @@ func (c *Command) Append(dst []byte) []byte {
 	dst = wire.AppendString(append(dst, commandVersion, byte(c.Operation)), c.RequestID)
 	dst = appendList(binary.AppendVarint(dst, c.IssuedMs), c.Streams, appendStream)
 	dst = wire.AppendFloat64(wire.AppendFloat64(dst, c.Threshold), c.Bound)
-	return wire.AppendString(binary.AppendVarint(dst, int64(c.Duration)), c.LeaseID)
+	dst = wire.AppendString(binary.AppendVarint(dst, int64(c.Duration)), c.LeaseID)
+	return wire.AppendUint64(wire.AppendString(dst, c.Issuer), c.RequestHash)
 }
 
 func parseCommand(data []byte) (Command, error) {
 	reader := wire.NewReader(data)
-	reader.ExpectVersion("command", commandVersion)
+	version := reader.ReadUint8()
+	if version != commandVersion && version != versionWithoutIssuer {
+		reader.Fail(fmt.Errorf("command version %d is not supported: this build reads versions %d to %d", version,
+			versionWithoutIssuer, commandVersion))
+	}
 	command := Command{
-		Operation: Operation(reader.ReadUint8()), RequestID: reader.ReadString(),
-		IssuedMs: reader.ReadVarint(), Streams: readList(reader, readStream),
-		Threshold: reader.ReadFloat64(), Bound: reader.ReadFloat64(),
-		Duration: time.Duration(reader.ReadVarint()), LeaseID: reader.ReadString(),
+		Operation: Operation(reader.ReadUint8()),
+		RequestID: reader.ReadString(),
+		IssuedMs:  reader.ReadVarint(),
+		Streams:   readList(reader, readStream),
+		Threshold: reader.ReadFloat64(),
+		Bound:     reader.ReadFloat64(),
+		Duration:  time.Duration(reader.ReadVarint()),
+		LeaseID:   reader.ReadString(),
+	}
+	if version != versionWithoutIssuer {
+		command.Issuer, command.RequestHash = reader.ReadString(), reader.ReadUint64()
 	}
 	return command, reader.Finish()
 }

@@ -2,6 +2,7 @@ package twin
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -19,20 +20,28 @@ func (f *fixture) execute(command *Command) (Result, Output) {
 		command.RequestID, command.IssuedMs = fmt.Sprint("request-", f.index), f.nowMs
 	}
 	output := f.applyInput(Input{Commands: [][]byte{command.Append(nil)}})
-	result, err := f.site.WaitForResult(f.t.Context(), command.RequestID)
+	result, err := f.site.WaitForResult(f.t.Context(), command)
 	expect.NoError(f.t, err)
+	expect.Equal(f.t, "stream count", int(result.StreamCount), len(command.Streams))
+	result.StreamCount = 0
 	return result, output
 }
 
 func (f *fixture) reportCapacity(hasSpareCapacity bool) Output {
-	return f.applyInput(Input{Gateways: []protocol.GatewayStatus{{Name: "standby"}, {Name: "active", DeviceCount: 1, LeasesAllowed: hasSpareCapacity}}})
+	return f.applyInput(Input{
+		Gateways: []protocol.GatewayStatus{
+			{Name: "standby"}, {Name: "active", DeviceCount: 1, LeasesAllowed: hasSpareCapacity},
+		},
+	})
 }
 
 func TestGuardReachesEveryIncarnation(t *testing.T) {
 	f := newFixture(t, Options{})
 	device := f.addDevice("a")
 	counterStream := Stream{Device: "a", Channel: "counter"}
-	result, output := f.execute(&Command{Operation: SetGuard, Streams: []Stream{speedStream, counterStream}, Threshold: 13.2})
+	result, output := f.execute(&Command{
+		Operation: SetGuard, Streams: []Stream{speedStream, counterStream}, Threshold: 13.2,
+	})
 	expect.Equal(t, "result", result, Result{})
 	controls := []protocol.ChannelControl{{Channel: 0, Guards: []float64{13.2}}}
 	expect.Equal(t, "controls", parseDirective(t, output.Replies[0]).Controls, controls)
@@ -60,7 +69,30 @@ func TestDuplicateCommandHasNoEffect(t *testing.T) {
 		f.advance(60_000)
 	}
 	expect.Equal(t, "guards", f.site.ListGuards(), nil)
-	expect.Equal(t, "remembered results", len(f.site.results.byRequestID), 0)
+	expect.Equal(t, "remembered results", len(f.site.results.byKey), 0)
+}
+
+func TestResultKeepsItsIssuerAndHashInASnapshot(t *testing.T) {
+	f := newFixture(t, Options{})
+	f.addDevice("a")
+	first := Command{Issuer: "x", RequestID: "1", RequestHash: 7, IssuedMs: f.nowMs, Streams: []Stream{speedStream}}
+	f.execute(&first)
+	f.restoreSnapshot(f.takeSnapshot())
+	second := first
+	second.RequestHash, second.Threshold = 8, 1
+	result, _ := f.execute(&second)
+	expect.Equal(t, "hash for the same issuer", result.RequestHash, 7)
+	second.Issuer = "y"
+	result, _ = f.execute(&second)
+	expect.Equal(t, "hash for another issuer", result.RequestHash, 8)
+	expect.Equal(t, "guard count", len(f.site.ListGuards()), 2)
+}
+
+func TestCommandOfVersion1IsRead(t *testing.T) {
+	// SetGuard with the request ID "r", issued at 1 ms, for the stream a/b and the threshold 2.
+	data := "\x01\x00\x01r\x02\x01\x01a\x01b" + "\x00\x00\x00\x00\x00\x00\x00\x40" + strings.Repeat("\x00", 10)
+	expected := Command{RequestID: "r", IssuedMs: 1, Streams: []Stream{{"a", "b"}}, Threshold: 2}
+	expect.Equal(t, "command", expect.Must(parseCommand([]byte(data))), expected)
 }
 
 func TestFailedCommandChangesNothing(t *testing.T) {
@@ -79,12 +111,16 @@ func TestFailedCommandChangesNothing(t *testing.T) {
 		{Command{Operation: RemoveGuard, Streams: []Stream{speedStream, {"missing", "speed"}}}, NotFound},
 		{Command{Operation: SetGuard}, Invalid},
 		{Command{Operation: RequestLease, Streams: []Stream{speedStream}, Bound: 0.02, Duration: time.Minute}, Invalid},
-		{Command{Operation: RequestLease, Streams: []Stream{speedStream}, Bound: 0.01, Duration: time.Minute}, Exhausted},
+		{
+			Command{Operation: RequestLease, Streams: []Stream{speedStream}, Bound: 0.01, Duration: time.Minute},
+			Exhausted,
+		},
 		{Command{Operation: ReleaseLease, LeaseID: "missing"}, NotFound},
 	} {
 		result, output := f.execute(&test.command)
 		if result.Outcome != test.expected || result.Message == "" || len(output.Replies) > 0 {
-			t.Errorf("command %+v gave %+v and %d replies, expected outcome %d", test.command, result, len(output.Replies), test.expected)
+			t.Errorf("command %+v gave %+v and %d replies, expected outcome %d", test.command, result,
+				len(output.Replies), test.expected)
 		}
 	}
 	expect.Equal(t, "guard count", len(f.site.ListGuards()), schema.MaxGuardCount)
@@ -94,11 +130,14 @@ func TestLeaseLifecycle(t *testing.T) {
 	f := newFixture(t, Options{})
 	segment := f.addDevice("a").startSegment(schema.High, false)
 	requestLease := func(bound float64, duration time.Duration) (Result, Output) {
-		return f.execute(&Command{Operation: RequestLease, Streams: []Stream{speedStream}, Bound: bound, Duration: duration})
+		return f.execute(&Command{
+			Operation: RequestLease, Streams: []Stream{speedStream}, Bound: bound, Duration: duration,
+		})
 	}
 	expectLease := func(output Output, bound float64, expiryMs int64) {
 		t.Helper()
-		expect.Equal(t, "controls", parseDirective(t, output.Replies[0]).Controls, []protocol.ChannelControl{{LeaseBound: bound, LeaseExpiryMs: expiryMs}})
+		expect.Equal(t, "controls", parseDirective(t, output.Replies[0]).Controls,
+			[]protocol.ChannelControl{{LeaseBound: bound, LeaseExpiryMs: expiryMs}})
 	}
 	f.reportCapacity(true)
 	requestLease(0.01, time.Minute)

@@ -19,23 +19,31 @@ const (
 
 // resultLog remembers the results of recent commands.
 type resultLog struct {
-	byRequestID map[string]Result
+	byKey map[resultKey]Result
 	// records is in order of execution.
 	records []resultRecord
 }
 
+// resultKey gives each issuer its own request IDs.
+type resultKey struct {
+	issuer, requestID string
+}
+
+func (c *Command) getResultKey() resultKey { return resultKey{c.Issuer, c.RequestID} }
+
 type resultRecord struct {
-	requestID string
-	timeMs    int64
+	key    resultKey
+	timeMs int64
 }
 
 func (l *resultLog) add(record resultRecord, result Result) {
-	l.records, l.byRequestID[record.requestID] = append(l.records, record), result
+	l.records = append(l.records, record)
+	l.byKey[record.key] = result
 }
 
 func (l *resultLog) expire(timeMs int64) {
 	for len(l.records) > 0 && timeMs-l.records[0].timeMs > 2*commandWindowMs {
-		delete(l.byRequestID, l.records[0].requestID)
+		delete(l.byKey, l.records[0].key)
 		l.records = l.records[1:]
 	}
 }
@@ -44,13 +52,13 @@ func newFailure(outcome Outcome, format string, arguments ...any) Result {
 	return Result{Outcome: outcome, Message: fmt.Sprintf(format, arguments...)}
 }
 
-// WaitForResult returns the result of the command with requestID once it is applied. A command
-// that arrives outside its time window, or while too many results are held, never has one.
-func (s *Site) WaitForResult(ctx context.Context, requestID string) (Result, error) {
+// WaitForResult returns the result of the first command with command's Issuer and RequestID once it is applied.
+// A command that arrives outside its time window, or while too many results are held, never has one.
+func (s *Site) WaitForResult(ctx context.Context, command *Command) (Result, error) {
 	for {
 		_, wake, _ := s.ReadBatches(math.MaxUint64)
 		s.stateMutex.Lock()
-		result, found := s.results.byRequestID[requestID]
+		result, found := s.results.byKey[command.getResultKey()]
 		s.stateMutex.Unlock()
 		if found {
 			return result, nil
@@ -69,10 +77,12 @@ func (s *Site) applyCommand(data []byte) {
 		s.counters.MalformedMessages++
 		return
 	}
-	_, isDuplicate := s.results.byRequestID[command.RequestID]
+	_, isDuplicate := s.results.byKey[command.getResultKey()]
 	isTimely := command.IssuedMs >= s.timeMs-commandWindowMs && command.IssuedMs <= s.timeMs+commandWindowMs
 	if !isDuplicate && isTimely && len(s.results.records) < maxResultCount {
-		s.results.add(resultRecord{requestID: command.RequestID, timeMs: s.timeMs}, s.executeCommand(&command))
+		result := s.executeCommand(&command)
+		result.RequestHash, result.StreamCount = command.RequestHash, uint32(len(command.Streams))
+		s.results.add(resultRecord{key: command.getResultKey(), timeMs: s.timeMs}, result)
 	}
 }
 
@@ -96,7 +106,8 @@ func (s *Site) executeCommand(command *Command) Result {
 
 // formatStream quotes a stream's full name. Its parts come from a client, so their length is limited.
 func (s *Site) formatStream(stream Stream) string {
-	return fmt.Sprintf("%q", fmt.Sprintf("%s/%.*s/%.*s", s.name, schema.MaxNameLength, stream.Device, schema.MaxNameLength, stream.Channel))
+	return fmt.Sprintf("%q",
+		fmt.Sprintf("%s/%.*s/%.*s", s.name, schema.MaxNameLength, stream.Device, schema.MaxNameLength, stream.Channel))
 }
 
 // findChannel returns the definition of stream in its device's present channel list, or nil.

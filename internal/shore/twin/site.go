@@ -73,7 +73,7 @@ type state struct {
 func newState() state {
 	return state{
 		schemas: map[schema.Hash]*schema.Schema{}, deviceByName: map[string]*deviceState{},
-		results: resultLog{byRequestID: map[string]Result{}},
+		results: resultLog{byKey: map[resultKey]Result{}},
 	}
 }
 
@@ -264,7 +264,8 @@ func (s *Site) gatherBatch() *Batch {
 			s.deviceByName[announcement.Device.Name].lanes[announcement.Priority].recordCause(&announcement)
 			batch.Announcements = append(batch.Announcements, announcement)
 			if announcement.Kind == Resume {
-				batch.Restated = append(batch.Restated, s.deviceByName[announcement.Device.Name].copyLaneValues(announcement.Priority))
+				batch.Restated = append(batch.Restated,
+					s.deviceByName[announcement.Device.Name].copyLaneValues(announcement.Priority))
 			}
 		}
 		if result.update.Device != nil {
@@ -277,7 +278,8 @@ func (s *Site) gatherBatch() *Batch {
 		}
 	}
 	if len(batch.Announcements) > 0 {
-		s.workers[0].writer.WriteAnnouncements(s.timeMs, s.index, appendList(nil, batch.Announcements, appendAnnouncement))
+		s.workers[0].writer.WriteAnnouncements(s.timeMs, s.index,
+			appendList(nil, batch.Announcements, appendAnnouncement))
 	}
 	return batch
 }

@@ -86,7 +86,7 @@ func (s *Site) Restore(source io.Reader) error {
 		err = readRecord(func(reader *wire.Reader) { restored.readDeviceState(reader, version) })
 	}
 	if err == nil {
-		err = readRecord(restored.readControls)
+		err = readRecord(func(reader *wire.Reader) { restored.readControls(reader, version) })
 	}
 	if err != nil {
 		return fmt.Errorf("restore the snapshot of site %q: %w", s.name, err)
@@ -155,13 +155,15 @@ func (s *state) appendControls(dst []byte) []byte {
 		return append(appendTimes(wire.AppendFloat64(dst, lease.Bound), lease.ExpiryMs), byte(lease.State))
 	})
 	return appendList(dst, s.results.records, func(dst []byte, record resultRecord) []byte {
-		result := s.results.byRequestID[record.requestID]
-		dst = appendTimes(wire.AppendString(dst, record.requestID), record.timeMs)
-		return appendTimes(wire.AppendString(append(dst, byte(result.Outcome)), result.Message), result.ExpiryMs)
+		result := s.results.byKey[record.key]
+		dst = appendTimes(wire.AppendString(dst, record.key.requestID), record.timeMs)
+		dst = appendTimes(wire.AppendString(append(dst, byte(result.Outcome)), result.Message), result.ExpiryMs)
+		dst = wire.AppendUint64(wire.AppendString(dst, record.key.issuer), result.RequestHash)
+		return binary.AppendUvarint(dst, uint64(result.StreamCount))
 	})
 }
 
-func (s *state) readControls(reader *wire.Reader) {
+func (s *state) readControls(reader *wire.Reader, version uint8) {
 	s.gateways = readList(reader, func(reader *wire.Reader) Gateway {
 		return Gateway{GatewayStatus: protocol.ReadGatewayStatus(reader), ReceivedMs: reader.ReadVarint()}
 	})
@@ -179,12 +181,15 @@ func (s *state) readControls(reader *wire.Reader) {
 		s.addLease(lease)
 	})
 	readEach(reader, func() {
-		s.results.add(
-			resultRecord{requestID: reader.ReadString(), timeMs: reader.ReadVarint()},
-			Result{
-				Outcome: Outcome(reader.ReadUvarintMax(uint64(Exhausted))), Message: reader.ReadString(),
-				ExpiryMs: reader.ReadVarint(),
-			},
-		)
+		record := resultRecord{key: resultKey{requestID: reader.ReadString()}, timeMs: reader.ReadVarint()}
+		result := Result{
+			Outcome: Outcome(reader.ReadUvarintMax(uint64(Exhausted))), Message: reader.ReadString(),
+			ExpiryMs: reader.ReadVarint(),
+		}
+		if version != versionWithoutEpoch {
+			record.key.issuer = reader.ReadString()
+			result.RequestHash, result.StreamCount = reader.ReadUint64(), reader.ReadUvarint32()
+		}
+		s.results.add(record, result)
 	})
 }
