@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"log/slog"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -23,17 +24,20 @@ func newTwinCommand() *cobra.Command {
 			if err := config.Load(configPath, &settings); err != nil {
 				return err
 			}
+			ctx, cancel := context.WithCancel(command.Context())
+			defer cancel()
+			context.AfterFunc(ctx, exitAfterShutdownTimeout)
 			node, err := shore.Start(settings, slog.Default())
 			if err != nil {
 				return err
 			}
 			slog.Info("twin started", "data_dir", settings.DataDirectory)
-			ctx, cancel := context.WithCancel(supervise.Watch(command.Context(), func(fault supervise.Fault) { injectTwinFault(node, fault) }))
+			supervised := supervise.Watch(ctx, func(fault supervise.Fault) { injectTwinFault(node, fault) })
 			go func() {
 				<-node.Cluster.Done()
 				cancel()
 			}()
-			reloadUntilDone(ctx, func() error {
+			reloadUntilDone(supervised, func() error {
 				var changed config.Twin
 				if err := config.Load(configPath, &changed); err != nil {
 					return err
@@ -45,6 +49,15 @@ func newTwinCommand() *cobra.Command {
 	}
 	addConfigFlag(command, &configPath)
 	return command
+}
+
+// exitAfterShutdownTimeout ends a process whose shutdown waits for a disk that never answers. That
+// loses nothing, because a node acknowledges only what is durable.
+func exitAfterShutdownTimeout() {
+	const shutdownTimeout = 8 * time.Second
+	time.Sleep(shutdownTimeout)
+	slog.Error("exiting, because the shutdown has not finished", "timeout", shutdownTimeout.String())
+	os.Exit(1)
 }
 
 func injectTwinFault(node *shore.Node, fault supervise.Fault) {

@@ -57,7 +57,7 @@ type Node struct {
 	transport *transport.Transport
 	workers   sync.WaitGroup
 	isolated  atomic.Bool
-	// diskErr receives the failure that has blocked one of Pebble's callers for good.
+	// diskErr receives the first failure of the disk.
 	diskErr   chan error
 	done      chan struct{}
 	closeOnce func() error
@@ -126,6 +126,9 @@ func (n *Node) run(call func(now time.Duration)) {
 	n.publishTime()
 	if n.core.Err() != nil && !n.stopped {
 		n.stopped = true
+		if !errors.Is(n.core.Err(), errClosed) {
+			n.options.Logger.Error("the node stops", "error", n.core.Err().Error())
+		}
 		close(n.done)
 	}
 	for _, message := range output.Messages {

@@ -1,5 +1,5 @@
 // Package storage is a node's disk: one Pebble database for the Raft logs and the sites' stores,
-// and snapshot files beside it. docs/replication.md describes the formats.
+// and snapshot files beside it. docs/format/cluster.md describes the formats.
 package storage
 
 import (
@@ -46,6 +46,9 @@ type Options struct {
 	// OnFatal receives a write error after which Pebble cannot continue. It must not return,
 	// because Pebble would then report the failed write as durable.
 	OnFatal func(error)
+	// OnDamage, which may be nil, receives an ErrDamaged when a read or a compaction finds corrupt
+	// data. That read fails, and so does every Open until Quarantine.
+	OnDamage func(error)
 }
 
 // Disk collects the changes of all logs in one batch, so that all sites share each fsync.
@@ -62,13 +65,27 @@ type Disk struct {
 	pebbleOptions     *pebble.Options
 	logs              []*Log
 	batch             *pebble.Batch
-	lastFileID        atomic.Uint64
-	resources         sync.Map // the io.Closer of each open Export and Import
+	// replacesQuarantine holds until the first write to a database that replaces a damaged one.
+	replacesQuarantine bool
+	lastFileID         atomic.Uint64
+	resources          sync.Map // the io.Closer of each open Export and Import
 }
 
 // Open opens or creates the disk and deletes the files that no log refers to.
 func Open(options Options) (*Disk, error) {
-	d := &Disk{fs: options.FS, snapshotDirectory: options.FS.PathJoin(options.Directory, "snapshots")}
+	if err := checkDamageMarker(options); err != nil {
+		return nil, err
+	}
+	d, err := open(options)
+	if pebble.IsCorruptionError(err) {
+		return nil, reportDamage(options, err)
+	}
+	return d, err
+}
+
+func open(options Options) (*Disk, error) {
+	d := &Disk{fs: options.FS, snapshotDirectory: options.FS.PathJoin(options.Directory, snapshotsName)}
+	var reportOnce sync.Once
 	d.pebbleOptions = &pebble.Options{
 		FS:                          options.FS,
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
@@ -79,6 +96,14 @@ func Open(options Options) (*Disk, error) {
 		MaxOpenFiles:                maxOpenFiles,
 		// A write stall stops every site's log, which is worse than slower history reads.
 		L0StopWritesThreshold: 1000,
+		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
+			reportOnce.Do(func() {
+				err := reportDamage(options, fmt.Errorf("%s: %w", info.Path, info.Details))
+				if options.OnDamage != nil {
+					options.OnDamage(err)
+				}
+			})
+		}},
 	}
 	// Values take kilobytes. Both settings make compactions cheaper (journal/replica-storage.md).
 	d.pebbleOptions.Levels[0].BlockSize = 32 << 10
@@ -89,14 +114,20 @@ func Open(options Options) (*Disk, error) {
 	if err := d.createDirectories(); err != nil {
 		return nil, err
 	}
-	var err error
-	if d.db, err = pebble.Open(d.fs.PathJoin(options.Directory, "db"), d.pebbleOptions); err != nil {
-		return nil, fmt.Errorf("open the database in %s (no other process may be using it; if it is damaged, move it away and the node copies its peers): %w", options.Directory, err)
+	isQuarantined, err := hasQuarantine(d.fs, options.Directory)
+	if err != nil {
+		return nil, err
+	}
+	d.db, err = pebble.Open(d.fs.PathJoin(options.Directory, databaseName), d.pebbleOptions)
+	if err != nil {
+		return nil, fmt.Errorf("open the database in %s (no other process may be using it): %w", options.Directory, err)
 	}
 	d.batch = d.db.NewBatch()
 	if err := d.load(); err != nil {
-		return nil, errors.Join(fmt.Errorf("read %s: %w", options.Directory, err), d.db.Close())
+		_ = d.db.Close() // err is the cause
+		return nil, fmt.Errorf("read %s: %w", options.Directory, err)
 	}
+	d.replacesQuarantine = isQuarantined && d.Topology == nil
 	return d, nil
 }
 
@@ -115,15 +146,15 @@ func (d *Disk) createDirectories() error {
 	for path := d.snapshotDirectory; path != d.fs.PathDir(path); {
 		path = d.fs.PathDir(path)
 		// An ancestor that cannot be read or written is not one that was just created.
-		if err := d.syncDirectory(path); err != nil && path == d.fs.PathDir(d.snapshotDirectory) {
+		if err := syncDirectory(d.fs, path); err != nil && path == d.fs.PathDir(d.snapshotDirectory) {
 			return err
 		}
 	}
 	return nil
 }
 
-func (d *Disk) syncDirectory(path string) error {
-	directory, err := d.fs.OpenDir(path)
+func syncDirectory(fs vfs.FS, path string) error {
+	directory, err := fs.OpenDir(path)
 	if err != nil {
 		return err
 	}
@@ -188,7 +219,8 @@ func (d *Disk) FindLog(site string) *Log {
 
 // CreateLog adds an empty log for site.
 func (d *Disk) CreateLog(site string) *Log {
-	log := &Log{Site: site, disk: d, changed: true}
+	// Nodes that have all lost their data to damage must not create the site anew.
+	log := &Log{Metadata: Metadata{WasDiscarded: d.replacesQuarantine}, Site: site, disk: d, changed: true}
 	d.logs = append(d.logs, log)
 	return log
 }
@@ -233,6 +265,7 @@ type Write struct {
 // Seal returns the changes so far. The caller commits and finishes the write before the next Seal.
 func (d *Disk) Seal(clock clustertime.State) Write {
 	write := Write{batch: d.batch}
+	d.replacesQuarantine = false
 	for _, log := range d.logs {
 		if log.changed {
 			d.set(getMetadataKey(log.Site), log.encode())

@@ -20,7 +20,7 @@ const (
 	writebackBytes = 1 << 20
 )
 
-// ErrDamaged means that a snapshot file is missing or does not hold what was written.
+// ErrDamaged means that the database or a snapshot file is missing or does not hold what was written.
 var ErrDamaged = errors.New("damaged")
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -57,7 +57,7 @@ func (d *Disk) finishFile(file vfs.File) error {
 	if err := errors.Join(file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	return d.syncDirectory(d.snapshotDirectory)
+	return syncDirectory(d.fs, d.snapshotDirectory)
 }
 
 // RemoveFile deletes a snapshot file. A fileID of 0 names no file.
