@@ -156,6 +156,16 @@ func (r *run) playScenario(ctx context.Context) error {
 	defer cancel()
 	group, playCtx := errgroup.WithContext(playCtx)
 	group.Go(func() error { return r.cluster.Play(playCtx) })
+	for _, event := range r.cluster.Workload.Scenario.Events {
+		if end, _ := event.GetEnd(); event.StartsEpoch() {
+			group.Go(func() error {
+				if r.cluster.SleepUntil(playCtx, end) {
+					r.checker.StartEpoch()
+				}
+				return nil
+			})
+		}
+	}
 	group.Go(func() error {
 		return repeatUntilDone(playCtx, monitorInterval, func() error {
 			_ = r.sampleStatus(playCtx) // No replica answers during some faults.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"sync"
+	"sync/atomic"
 
 	"twinsync.example/twinsync/internal/schema"
 )
@@ -42,6 +43,8 @@ type Checker struct {
 	// staleAfterMs holds each stream's lag limit, by flat index.
 	staleAfterMs []int64
 	deviceLags   []deviceLag
+	// epoch counts the calls of StartEpoch.
+	epoch atomic.Uint32
 
 	mutex      sync.Mutex
 	violations Violations
@@ -76,6 +79,16 @@ func New(devices []*Truth, options Options) *Checker {
 	}
 	c.log = announcementLog{entries: map[laneID]changes[uint8]{}, uses: map[levelUse]uint8{}}
 	return c
+}
+
+// StartEpoch states that the site, while it answers no client, was restored or recovered. A stream may
+// then have no value until its device supplies one, whose as-of time must still not be earlier than any
+// that a client holds. The announcements of the old epoch can be missing from the log.
+func (c *Checker) StartEpoch() {
+	c.epoch.Add(1)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	clear(c.log.uses)
 }
 
 // laneID numbers the lanes of all devices.

@@ -20,7 +20,11 @@ type heldValue struct {
 	// hasSkipped means that an update in the period of lag sample skipIndex, the latest period with
 	// an update, left out a reading.
 	hasSkipped bool
-	skipIndex  int32
+	// epoch is the low byte of Checker.epoch when the value was received. isWithdrawn means that a later
+	// epoch has answered without a value since.
+	epoch       uint8
+	isWithdrawn bool
+	skipIndex   int32
 }
 
 // rowCursor caches the lookups of the last value, because the next usually comes from the same row.
@@ -163,6 +167,12 @@ func (c *Client) observe(stream Stream, sample *Sample) bool {
 		c.moveCursor(stream.Device, sample.AsOfMs)
 	}
 	held, channel := &cursor.held[stream.Channel], &cursor.channels[stream.Channel]
+	epoch := uint8(c.checker.epoch.Load())
+	if sample.Quality == schema.Absent && held.epoch != epoch {
+		held.isWithdrawn = true
+		return false
+	}
+	held.epoch, held.isWithdrawn = epoch, false
 	if sample.AsOfMs < held.asOfMs {
 		c.reportRegression(stream, sample.AsOfMs, held.asOfMs)
 	}
@@ -226,7 +236,7 @@ func (c *Checker) checkMaxBound(observer string, stream Stream, sample Sample) b
 func (c *Client) CheckAge(stream Stream, ageMs int64, isStale bool, askedAtMs int64) {
 	checker := c.checker
 	held := &c.held[checker.firstStreams[stream.Device]+stream.Channel]
-	if held.asOfMs == never {
+	if held.asOfMs == never || held.isWithdrawn {
 		if !isStale {
 			checker.reportViolation(&checker.violations.UnflaggedStale, "P2: %s received %s without a value and without the stale flag",
 				c.name, checker.formatStream(stream))

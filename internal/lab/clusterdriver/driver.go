@@ -5,6 +5,7 @@ package clusterdriver
 import (
 	"cmp"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -46,6 +47,25 @@ type Driver struct {
 	jobs []scheduledJob
 }
 
+func openDisk(fs *vfs.MemFS, logger *slog.Logger) (*storage.Disk, error) {
+	return storage.Open(storage.Options{
+		FS: fs, Directory: Directory, MemoryBytes: 1 << 20, Logger: logger, OnFatal: func(err error) { panic(err) },
+	})
+}
+
+// ChangeDisk commits what change does to the disk of a stopped node, as an operator's command does.
+func ChangeDisk(fs *vfs.MemFS, change func(*storage.Disk) error) error {
+	disk, err := openDisk(fs, slog.New(slog.DiscardHandler))
+	if err != nil {
+		return err
+	}
+	err = change(disk)
+	if err == nil {
+		err = disk.Seal(disk.Clock).Commit()
+	}
+	return errors.Join(err, disk.Close())
+}
+
 // Open starts a node. Two starts of one node in a run must differ in now or in wallMs.
 func Open(options Options, now time.Duration, wallMs int64) (*Driver, error) {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
@@ -53,9 +73,7 @@ func Open(options Options, now time.Duration, wallMs int64) (*Driver, error) {
 	if options.GetLatency == nil {
 		options.GetLatency = func(core.JobKind) time.Duration { return time.Millisecond }
 	}
-	disk, err := storage.Open(storage.Options{
-		FS: options.FS, Directory: Directory, MemoryBytes: 1 << 20, Logger: options.Logger, OnFatal: func(err error) { panic(err) },
-	})
+	disk, err := openDisk(options.FS, options.Logger)
 	if err != nil {
 		return nil, err
 	}

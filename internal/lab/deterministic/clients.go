@@ -44,6 +44,8 @@ type subscriber struct {
 	replicaIndex int
 	index        uint64
 	switchAt     time.Duration
+	// seenRollbackCount is rollbackCount as of index.
+	seenRollbackCount int
 }
 
 func (u *subscriber) step() {
@@ -57,6 +59,14 @@ func (u *subscriber) step() {
 		return
 	}
 	u.client.SampleLag(u.getTrueTimeMs())
+	if u.seenRollbackCount != u.rollbackCount {
+		if replica.getStatus().Ready {
+			u.seenRollbackCount, u.index = u.rollbackCount, 0
+			u.client.ResetAnnouncements()
+			machine.Twin.View(u.readSnapshot)
+		}
+		return
+	}
 	batches, _, isRetained := machine.Twin.ReadBatches(u.index)
 	if !isRetained {
 		machine.Twin.View(u.readSnapshot)

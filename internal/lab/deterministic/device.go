@@ -96,9 +96,14 @@ func (d *deviceProcess) boot() {
 	if d.isRunning {
 		return
 	}
+	// Saved rows take memory, and only a rollback needs them.
+	options := spool.Options{InstallationID: d.random.Uint64(), SavedMaxBytes: 1}
+	if d.hasRollback() {
+		options.SavedMaxBytes = 0
+	}
 	var err error
-	if d.spool, err = spool.Open(d.disk, d.schema, spool.Options{InstallationID: d.random.Uint64(), SavedMaxBytes: 1},
-		0); err != nil {
+	d.spool, err = spool.Open(d.disk, d.schema, options, 0)
+	if err != nil {
 		d.require(err)
 		return
 	}
@@ -125,6 +130,9 @@ func (d *deviceProcess) kill() {
 
 // markSaved records which rows the device has been told are saved.
 func (d *deviceProcess) markSaved() {
+	if d.hasRollback() && slices.ContainsFunc(d.Scenario.Events, destroysDeviceDisk) {
+		return // Together they can destroy both copies of a saved row.
+	}
 	if saved := d.writtenRows[d.firstRowIndex:][:d.sender.GetStatus(d.getNow()).RowsSaved]; len(saved) > 0 {
 		for priority := range schema.Priority(schema.PriorityCount) {
 			d.truth.MarkSaved(priority, saved[0].timeMs, saved[len(saved)-1].timeMs)
@@ -160,7 +168,8 @@ func (d *deviceProcess) InjectDivergence() {
 
 func (d *deviceProcess) hasUnsavedRows() bool {
 	return d.isScheduled() &&
-		(d.spool.GetFirstPending() < d.spool.EndIndex() || !d.sender.GetStatus(d.getNow()).Accepted)
+		(d.spool.GetFirstPending() < d.spool.EndIndex() || !d.sender.GetStatus(d.getNow()).Accepted ||
+			!d.isInSiteEpoch())
 }
 
 func (d *deviceProcess) recordFailure(err error) { d.failure = cmp.Or(d.failure, err) }

@@ -20,6 +20,9 @@ func TestSimulationFindsPlantedBugs(t *testing.T) {
 		"skip the sequence check":     {"shore/twin/segment.go", "message.Sequence != target.nextSequence", "false"},
 		"read without the barrier":    {"shore/cluster/core/barrier.go", "r.reads.barriers = append(r.reads.barriers, &barrier{", "callback(nil); _ = append(r.reads.barriers, &barrier{"},
 		"leave refused rows untagged": {"edge/session/write.go", "s.markRefused(isFuture)", ""},
+		"keep sessions across epochs": {"shore/machine.go", "m.Demux.DropSessions()", ""},
+		"refill nothing":              {"edge/spool/epoch.go", "s.pending[lane].Add(s.refilledRows)", "_ = lane"},
+		"keep values across epochs":   {"shore/twin/epoch.go", "device.lanes[priority].clearValues()", "_ = priority"},
 		"vote after rollback":         {"shore/cluster/core/replica.go", "&recovery{answers: map[string]report{}}", "nil"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -31,7 +31,9 @@ func RunRandom(ctx context.Context, options Options) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	options.Workload, options.Scenario, options.Stress = farm, newRandomScenario(random, farm.Devices), true
+	options.Workload = farm
+	options.Scenario = newRandomScenario(random, farm.Devices)
+	options.Stress = true
 	result, err := Run(ctx, options)
 	if err = errors.Join(err, result.Err(), farm.Close()); err != nil {
 		return result, fmt.Errorf("seed %d: %w", seed, err)
@@ -43,9 +45,13 @@ func choose[T any](random *rand.Rand, options ...T) T { return options[random.In
 
 func newRandomScenario(random *rand.Rand, devices []workload.Device) workload.Scenario {
 	scenario := workload.Scenario{DurationS: workload.Seconds(randomDuration.Seconds()), Link: linkemu.Conditions{
-		RateKbps: choose(random, 100.0, 400, 4000), DelayMs: choose(random, 300.0, 300, 5), JitterMs: choose(random, 0.0, 30),
-		LossPercent: choose(random, 0.0, 1, 5, 20), LossBurst: choose(random, 1.0, 4),
-		DuplicatePercent: choose(random, 0.0, 5), ReorderPercent: choose(random, 0.0, 10),
+		RateKbps:         choose(random, 100.0, 400, 4000),
+		DelayMs:          choose(random, 300.0, 300, 5),
+		JitterMs:         choose(random, 0.0, 30),
+		LossPercent:      choose(random, 0.0, 1, 5, 20),
+		LossBurst:        choose(random, 1.0, 4),
+		DuplicatePercent: choose(random, 0.0, 5),
+		ReorderPercent:   choose(random, 0.0, 10),
 	}}
 	isReplicaClockWrong := false
 	for range 1 + random.IntN(10) {
@@ -62,19 +68,59 @@ func newRandomScenario(random *rand.Rand, devices []workload.Device) workload.Sc
 	if random.IntN(4) == 0 {
 		scenario.Events = append(scenario.Events, newQuorumEvents(random)...)
 	}
+	for range choose(random, 0, 0, 0, 1, 1, 2) {
+		scenario.Events = append(scenario.Events, newRollbackEvent(random))
+	}
+	avoidForeignDisks(scenario.Events)
 	slices.SortStableFunc(scenario.Events, func(a, b workload.Event) int { return cmp.Compare(a.AtS, b.AtS) })
 	return scenario
+}
+
+func newRollbackEvent(random *rand.Rand) workload.Event {
+	start := workload.Seconds((0.1 + 0.8*random.Float64()) * randomDuration.Seconds())
+	return workload.Event{
+		AtS:    start,
+		Action: choose(random, workload.ActionRestore, workload.ActionRecover),
+		Target: workload.TargetAllReplicas,
+		AgeS:   start * workload.Seconds(random.Float64()),
+		ForS:   new(workload.Seconds(random.Float64() * choose(random, 0.5, 5))),
+	}
+}
+
+// avoidForeignDisks turns a replica's rollback to before a restore into a wipe. That disk would belong to
+// another deployment, and the replica would rightly stay apart until an operator wipes it.
+func avoidForeignDisks(events []workload.Event) {
+	for index := range events {
+		event := &events[index]
+		isCrossed := func(other workload.Event) bool {
+			return other.Action == workload.ActionRestore && event.AtS-event.AgeS <= other.AtS && other.AtS <= event.AtS
+		}
+		if event.Action == workload.ActionRollback && event.TargetsReplica() && slices.ContainsFunc(events, isCrossed) {
+			event.Action = workload.ActionWipe
+		}
+	}
 }
 
 // newQuorumEvents returns a sequence that independent draws rarely give: one follower falls
 // behind, the other loses what it acknowledged meanwhile, and then the leader stops.
 func newQuorumEvents(random *rand.Rand) []workload.Event {
 	start := workload.Seconds(3 + 15*random.Float64())
-	lagS, downS, stopS := workload.Seconds(3), workload.Seconds(0.05), workload.Seconds(5)
+	lagS := workload.Seconds(3)
+	downS := workload.Seconds(0.05)
+	stopS := workload.Seconds(5)
 	return []workload.Event{
-		{AtS: start, Action: choose(random, workload.ActionIsolate, workload.ActionPause), Target: workload.TargetStandbyReplica, ForS: &lagS},
-		{AtS: start + 2.9, Action: choose(random, workload.ActionRollback, workload.ActionWipe), Target: workload.TargetStandbyReplica, ForS: &downS, AgeS: 3},
-		{AtS: start + 2.9, Action: choose(random, workload.ActionKill, workload.ActionPause), Target: workload.TargetActiveReplica, ForS: &stopS},
+		{
+			AtS: start, Action: choose(random, workload.ActionIsolate, workload.ActionPause),
+			Target: workload.TargetStandbyReplica, ForS: &lagS,
+		},
+		{
+			AtS: start + 2.9, Action: choose(random, workload.ActionRollback, workload.ActionWipe),
+			Target: workload.TargetStandbyReplica, ForS: &downS, AgeS: 3,
+		},
+		{
+			AtS: start + 2.9, Action: choose(random, workload.ActionKill, workload.ActionPause),
+			Target: workload.TargetActiveReplica, ForS: &stopS,
+		},
 	}
 }
 
@@ -90,7 +136,8 @@ func newRandomEvent(random *rand.Rand, devices []workload.Device) workload.Event
 	case workload.ActionKill, workload.ActionPause:
 		event.Target = choose(random, replica, replica, workload.TargetAllReplicas, workload.TargetGateway, device)
 	case workload.ActionWipe, workload.ActionRollback, workload.ActionDiverge:
-		event.Target, event.AgeS = choose(random, replica, replica, device), event.AtS*workload.Seconds(random.Float64())
+		event.Target = choose(random, replica, replica, device)
+		event.AgeS = event.AtS * workload.Seconds(random.Float64())
 	case workload.ActionIsolate:
 		event.Target = replica
 	case workload.ActionClockStep:
@@ -99,7 +146,8 @@ func newRandomEvent(random *rand.Rand, devices []workload.Device) workload.Event
 	case workload.ActionLinkDown:
 		event.Direction = choose(random, "up", "down", "both")
 	case workload.ActionSetLink:
-		event.Link = fmt.Appendf(nil, `{"rate_kbps": %d, "loss_percent": %d}`, choose(random, 20, 40, 80), choose(random, 0, 5, 20))
+		event.Link = fmt.Appendf(nil, `{"rate_kbps": %d, "loss_percent": %d}`, choose(random, 20, 40, 80),
+			choose(random, 0, 5, 20))
 	}
 	return event
 }

@@ -96,6 +96,8 @@ type simulation struct {
 	dueDevices []*deviceProcess
 	// divergenceCount counts the predictors that were corrupted on devices.
 	divergenceCount uint64
+	// rollbackCount counts the restores and the forced recoveries.
+	rollbackCount int
 
 	checker    *check.Checker
 	subscriber *subscriber

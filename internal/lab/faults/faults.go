@@ -19,7 +19,8 @@ type State struct {
 // Add counts event in if sign is 1, and out again if sign is -1.
 func (s *State) Add(event *workload.Event, sign int) {
 	switch event.Action {
-	case workload.ActionKill, workload.ActionWipe, workload.ActionRollback:
+	case workload.ActionKill, workload.ActionWipe, workload.ActionRollback, workload.ActionRestore,
+		workload.ActionRecover:
 		s.KillCount += sign
 	case workload.ActionPause:
 		s.PauseCount += sign
@@ -60,6 +61,9 @@ type Site interface {
 	// FindLeader and FindActiveGateway return a node's name, or "" if no node has that role.
 	FindLeader() string
 	FindActiveGateway() string
+	// CopyShore takes the state that action, restore or recover, returns to. Restore is called while all
+	// replicas are killed. It destroys their disks and starts a new epoch from the copy.
+	CopyShore(action string) (DiskCopy, error)
 	// UpdateLink sets the link to the scenario's conditions at the present time.
 	UpdateLink() error
 	// RunOnNodes calls action for each of nodes, as simultaneously as the site allows.
@@ -80,6 +84,8 @@ type playback struct {
 	event   workload.Event
 	targets []Node
 	copies  map[Node]DiskCopy
+	// shore is set if the event starts an epoch.
+	shore DiskCopy
 }
 
 // ListSteps returns the steps of event, which must run in order.
@@ -87,6 +93,9 @@ func ListSteps(site Site, event workload.Event) (steps []Step) {
 	p := &playback{site: site, event: event, copies: map[Node]DiskCopy{}}
 	if event.Action == workload.ActionRollback {
 		steps = append(steps, Step{(event.AtS - event.AgeS).Duration(), p.copyDisks})
+	}
+	if event.StartsEpoch() {
+		steps = append(steps, Step{(event.AtS - event.AgeS).Duration(), p.copyShore})
 	}
 	steps = append(steps, Step{event.AtS.Duration(), p.start})
 	if end, hasEnd := event.GetEnd(); hasEnd {
@@ -105,12 +114,20 @@ func (p *playback) copyDisks() (err error) {
 	return nil
 }
 
+func (p *playback) copyShore() (err error) {
+	p.shore, err = p.site.CopyShore(p.event.Action)
+	return err
+}
+
 func (p *playback) start() (err error) {
 	if p.event.ChangesLink() {
 		err = p.site.UpdateLink()
 	} else {
 		p.targets = p.selectTargets()
 		err = p.site.RunOnNodes(p.targets, p.injectFault)
+	}
+	if err == nil && p.event.StartsEpoch() {
+		err = errors.Join(p.shore.Restore(), p.shore.Discard())
 	}
 	if err == nil {
 		p.site.RecordEvent(&p.event, p.targets)

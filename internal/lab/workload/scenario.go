@@ -28,6 +28,10 @@ const (
 	ActionClockStep = "clock_step"
 	// ActionDiverge corrupts a predictor on a replica or a device.
 	ActionDiverge = "diverge"
+	// ActionRestore destroys all replicas and restores a backup. ActionRecover destroys two, and forces
+	// a recovery from the third, which lacks the newest entries. Both use Event.AgeS.
+	ActionRestore = "restore"
+	ActionRecover = "recover"
 )
 
 // The targets that have no argument. The others are "device:NAME" and "devices:PERCENT".
@@ -81,7 +85,7 @@ type Event struct {
 	Link json.RawMessage `json:"link,omitempty"`
 	// Direction is "up", "down", or "both" or empty, for link_down.
 	Direction string `json:"direction,omitempty"`
-	// AgeS is the age of the disk copy that rollback restores.
+	// AgeS is the age of the state that rollback, restore or recover returns to.
 	AgeS Seconds `json:"age_s,omitempty"`
 	// OffsetS is the step of clock_step.
 	OffsetS Seconds `json:"offset_s,omitempty"`
@@ -97,6 +101,9 @@ func (e *Event) GetEnd() (time.Duration, bool) {
 
 // ChangesLink reports whether the event acts on the link, and so has no target.
 func (e *Event) ChangesLink() bool { return e.Action == ActionSetLink || e.Action == ActionLinkDown }
+
+// StartsEpoch reports whether the event rolls the whole site back.
+func (e *Event) StartsEpoch() bool { return e.Action == ActionRestore || e.Action == ActionRecover }
 
 // TargetsReplica reports whether the event is a fault of one replica or of all.
 func (e *Event) TargetsReplica() bool {
@@ -229,8 +236,13 @@ func (e *Event) validate(devices []Device) error {
 		return nil
 	case ActionKill, ActionPause, ActionWipe, ActionRollback, ActionIsolate, ActionClockStep, ActionDiverge:
 		return e.validateFault(devices)
+	case ActionRestore, ActionRecover:
+		if e.Target != TargetAllReplicas || e.AgeS == 0 || e.AgeS > e.AtS || e.ForS == nil {
+			return fmt.Errorf("%s needs the target %s, for_s, and an age_s of at most at_s", e.Action, TargetAllReplicas)
+		}
+		return nil
 	}
-	return fmt.Errorf("action %q is not set_link, link_down, kill, pause, wipe, rollback, isolate, clock_step or diverge", e.Action)
+	return fmt.Errorf("action %q is not set_link, link_down, kill, pause, wipe, rollback, isolate, clock_step, diverge, restore or recover", e.Action)
 }
 
 func (e *Event) validateFault(devices []Device) error {

@@ -1,0 +1,103 @@
+package deterministic
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinsync.example/twinsync/internal/lab/clusterdriver"
+	"twinsync.example/twinsync/internal/lab/faults"
+	"twinsync.example/twinsync/internal/lab/workload"
+	"twinsync.example/twinsync/internal/shore/cluster/core"
+	"twinsync.example/twinsync/internal/shore/cluster/storage"
+)
+
+// CopyShore copies a replica that is ready. If there is none, or its backup is not complete by the
+// time of Restore, the replicas keep their disks.
+func (s faultSite) CopyShore(action string) (faults.DiskCopy, error) {
+	var install func() (*replicaProcess, *vfs.MemFS, error)
+	for _, index := range s.random.Perm(len(s.replicas)) {
+		source := s.replicas[index]
+		if !source.isScheduled() || !source.getStatus().Ready {
+			continue
+		}
+		if action == workload.ActionRecover {
+			disk := source.driver.CopyDisk()
+			install = func() (*replicaProcess, *vfs.MemFS, error) { return source, disk, s.forceRecovery(disk) }
+			break
+		}
+		source.driver.Export(source.getNow(), siteName, func(export *storage.Export, err error) {
+			if err != nil {
+				return
+			}
+			chunks, err := readChunks(export)
+			source.require(err)
+			install = func() (*replicaProcess, *vfs.MemFS, error) {
+				disk := vfs.NewCrashableMem()
+				return s.replicas[0], disk, s.restoreBackup(disk, chunks)
+			}
+		})
+		break
+	}
+	return newDiskCopy(func() {
+		if install == nil {
+			return
+		}
+		survivor, disk, err := install()
+		s.recordError(err)
+		for _, replica := range s.replicas {
+			replica.disk, replica.hasLostDisk = vfs.NewCrashableMem(), true
+		}
+		survivor.disk = disk
+		s.rollbackCount++
+		s.checker.StartEpoch()
+	})
+}
+
+func readChunks(export *storage.Export) (chunks [][]byte, err error) {
+	for isLast := false; !isLast && err == nil; {
+		var chunk []byte
+		chunk, isLast, err = export.ReadChunk()
+		chunks = append(chunks, slices.Clone(chunk))
+	}
+	return chunks, errors.Join(err, export.Close())
+}
+
+func (s *simulation) forceRecovery(fs *vfs.MemFS) error {
+	return clusterdriver.ChangeDisk(fs, func(disk *storage.Disk) error {
+		log := disk.FindLog(siteName)
+		if log == nil || log.Snapshot.Index == 0 {
+			return errors.New("a ready replica has no data on its disk")
+		}
+		core.ForceRecovery(log, s.random.Uint32())
+		return nil
+	})
+}
+
+func (s *simulation) restoreBackup(fs *vfs.MemFS, chunks [][]byte) error {
+	return clusterdriver.ChangeDisk(fs, func(disk *storage.Disk) error {
+		staged := disk.BeginImport()
+		for _, chunk := range chunks {
+			if _, err := staged.WriteChunk(chunk); err != nil {
+				return err
+			}
+		}
+		if err := staged.Install(); err != nil {
+			return err
+		}
+		core.AdoptBackup(disk.CreateLog(siteName), s.replicas[0].name, staged.Snapshot, s.random.Uint64())
+		return nil
+	})
+}
+
+// hasRollback reports whether the scenario restores or recovers the site.
+func (s *simulation) hasRollback() bool {
+	return slices.ContainsFunc(s.Scenario.Events, func(event workload.Event) bool { return event.StartsEpoch() })
+}
+
+// isInSiteEpoch reports whether the device has learned the epoch of the site's newest state.
+func (d *deviceProcess) isInSiteEpoch() bool {
+	site := d.findNewestSite()
+	return site == nil || site.GetEpoch() == d.spool.GetEpoch()
+}
