@@ -66,7 +66,7 @@ func (m *Machine) Apply(entry cluster.Entry) error {
 		Messages:   m.messages[:0],
 	}
 	if input.IsRollback && input.Epoch != m.Twin.GetEpoch() {
-		m.logger.Warn("starting a new epoch; devices will send again what it lacks", "epoch", input.Epoch,
+		m.logger.Warn("starting a new epoch; devices will send again what it lacks", "epoch", input.Epoch.String(),
 			"index", entry.Index)
 		m.Demux.DropSessions()
 	}

@@ -2,13 +2,21 @@ package spool
 
 import (
 	"cmp"
-	"fmt"
 
 	"twinsync.example/twinsync/internal/base/rangeset"
 	"twinsync.example/twinsync/internal/protocol"
 )
 
-var errNotRefilled = fmt.Errorf("shore was restored to a state before the rows that the spool has kept: %w", ErrFull)
+// notRefilledError is an ErrFull for rows that were saved, evicted, and then lost on shore.
+type notRefilledError struct{}
+
+func (notRefilledError) Error() string {
+	return "shore was restored to a state before the rows that the spool has kept"
+}
+
+func (notRefilledError) Unwrap() error { return ErrFull }
+
+var errNotRefilled error = notRefilledError{}
 
 // GetEpoch returns the epoch in which the rows that are not pending are saved, or 0 if there is none yet.
 func (s *Spool) GetEpoch() protocol.Epoch { return s.epoch }
@@ -35,6 +43,9 @@ func (s *Spool) GetCheckpoint() protocol.Checkpoint {
 func (s *Spool) StartEpoch(epoch protocol.Epoch, held protocol.Checkpoint, nowMs int64) error {
 	oldest, hasSavedRows := s.files[0], s.epoch != 0
 	s.epoch, s.checkpoint = epoch, protocol.Checkpoint{}
+	if !hasSavedRows && held == (protocol.Checkpoint{}) {
+		return s.writeProgress()
+	}
 	isOwn := held.InstallationID == s.identity.InstallationID
 	s.refilledRows = rangeset.Range{End: s.endIndex}
 	if isOwn {

@@ -110,3 +110,14 @@ func TestRowsOfAReplacedSpoolAreLost(t *testing.T) {
 	expect.Equal(t, "lost range", lost, protocol.LostRange{FromMs: held.TimeMs, ToMs: newRow(500).TimeMs})
 	expectRefill(t, s, 500, 600)
 }
+
+func TestFirstEpochCountsNoLossTwice(t *testing.T) {
+	directory := spooltest.NewDirectory(vfs.NewMem(), "")
+	s := openSpool(t, directory, smallOptions)
+	expect.NoError(t, appendRows(s, 0, 100), s.Close(0))
+	editFile(directory, listFiles(directory)[0], func(data []byte) []byte { return data[:2000] })
+	s = openSpool(t, directory, smallOptions)
+	expect.NoError(t, s.StartEpoch(firstEpoch, protocol.Checkpoint{}, 0))
+	readCount := len(drainLane(t, s, schema.High))
+	expect.Equal(t, "lost row count", s.GetLostRowCount(), uint64(100-readCount))
+}

@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -91,12 +92,25 @@ func (s *shore) planTwin(name string) {
 	for {
 		port := firstTwinPort + portsPerTwin*len(s.plan.Twins) + rand.IntN(portsPerTwin-2)
 		twin := deploy.Twin{Machine: deploy.Machine{Name: name, Host: "127.0.0.1", Port: port}}
-		if node := twin.GetNode(); isFree(net.Listen("tcp", node.APIAddress)) && isFree(net.Listen("tcp", node.PeerAddress)) &&
+		if node := twin.GetNode(); reservePorts(port, 3) && isFree(net.Listen("tcp", node.APIAddress)) &&
+			isFree(net.Listen("tcp", node.PeerAddress)) &&
 			isFree(net.ListenPacket("udp", node.LinkAddress)) {
 			s.plan.Twins = append(s.plan.Twins, twin)
 			return
 		}
 	}
+}
+
+// reservedPorts keeps parallel tests from picking a port that another has yet to bind, or binds again.
+var reservedPorts sync.Map
+
+func reservePorts(first, count int) bool {
+	for port := first; port < first+count; port++ {
+		if _, isTaken := reservedPorts.LoadOrStore(port, true); isTaken {
+			return false
+		}
+	}
+	return true
 }
 
 func isFree(socket io.Closer, err error) bool { return err == nil && socket.Close() == nil }

@@ -57,7 +57,8 @@ func newSite(t *testing.T, group deploy.DeviceGroup) *site {
 // findGatewayPort returns a free port below those of the twins.
 func findGatewayPort() int {
 	for {
-		if port := firstTwinPort - 1 - rand.IntN(500); isFree(net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))) {
+		port := firstTwinPort - 1 - rand.IntN(500)
+		if reservePorts(port, 1) && isFree(net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))) {
 			return port
 		}
 	}
