@@ -18,12 +18,12 @@ func TestSimulationFindsPlantedBugs(t *testing.T) {
 	for name, bug := range map[string]struct{ file, correct, planted string }{
 		"acknowledge before fsync":    {"shore/cluster/storage/disk.go", "w.batch.Commit(pebble.Sync)", "w.batch.Commit(pebble.NoSync)"},
 		"skip the sequence check":     {"shore/twin/segment.go", "message.Sequence != target.nextSequence", "false"},
-		"read without the barrier":    {"shore/cluster/core/barrier.go", "r.reads.barriers = append(r.reads.barriers, &barrier{", "callback(nil); _ = append(r.reads.barriers, &barrier{"},
+		"read without the barrier":    {"shore/cluster/core/barrier.go", "b.waiting = append(b.waiting, &barrier{", "callback(nil); _ = append(b.waiting, &barrier{"},
 		"leave refused rows untagged": {"edge/session/write.go", "s.markRefused(isFuture)", ""},
 		"keep sessions across epochs": {"shore/machine.go", "m.Demux.DropSessions()", ""},
 		"refill nothing":              {"edge/spool/epoch.go", "s.pending[lane].Add(s.refilledRows)", "_ = lane"},
 		"keep values across epochs":   {"shore/twin/epoch.go", "device.lanes[priority].clearValues()", "_ = priority"},
-		"vote after rollback":         {"shore/cluster/core/replica.go", "&recovery{answers: map[string]report{}}", "nil"},
+		"vote after rollback":         {"shore/cluster/core/replica.go", "r.recovery.becomeAwaitingAnswers()", ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			overlay := writeOverlay(t, filepath.Join("..", "..", bug.file), bug.correct, bug.planted)

@@ -6,6 +6,11 @@ import (
 	"log/slog"
 	"reflect"
 	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/lab/linkemu"
+	"twinsync.example/twinsync/internal/lab/workload"
+	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
 var (
@@ -46,5 +51,21 @@ func TestSeedReproducesItsRunAtAnyParallelism(t *testing.T) {
 			t.Errorf("seed %d sent the same traffic as the previous seed", seed)
 		}
 		previous = first
+	}
+}
+
+// The second recovery starts from a disk that does not know of the first. A replica then returns with a
+// disk that names the first recovery's lineage, which must not replace the second's.
+func TestLaterRecoveryOutranksAnIndependentEarlierOne(t *testing.T) {
+	for seed := range uint64(6) {
+		farm := expect.Must(workload.Open(workload.Options{Name: "normal", DeviceCount: 1, Duration: 20 * time.Second}))
+		downS, all := workload.Seconds(0.5), workload.TargetAllReplicas
+		scenario := workload.Scenario{DurationS: 20, Link: linkemu.DefaultConditions(), Events: []workload.Event{
+			{AtS: 4, Action: workload.ActionRecover, Target: all, AgeS: 2, ForS: &downS},
+			{AtS: 9, Action: workload.ActionRecover, Target: all, AgeS: 6, ForS: &downS},
+			{AtS: 14, Action: workload.ActionRollback, Target: workload.TargetStandbyReplica, AgeS: 6, ForS: &downS},
+		}}
+		result, err := Run(t.Context(), Options{Workload: farm, Scenario: scenario, Seed: seed})
+		expect.NoError(t, err, result.Err(), farm.Close())
 	}
 }

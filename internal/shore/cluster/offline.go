@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -38,7 +39,7 @@ func ForceRecovery(directory, site string) error {
 		if log == nil || log.Snapshot.Index == 0 {
 			return fmt.Errorf("%s holds no data of site %q", directory, site)
 		}
-		core.ForceRecovery(log, rand.Uint32())
+		core.ForceRecovery(log, time.Now().UnixMilli(), rand.Uint32())
 		return nil
 	})
 }

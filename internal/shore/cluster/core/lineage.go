@@ -99,7 +99,9 @@ func (l lineageTracker) isSupersededBy(peer report) bool {
 	if l.isForeign(peer) {
 		return r.log.Commit <= bootstrapIndex
 	}
-	return r.hasData() && peer.lineage.Origin == own.Origin && peer.lineage.Generation > own.Generation
+	// A peer without data can name a lineage that no node holds any longer.
+	isNewer := peer.lineage.Origin == own.Origin && peer.lineage.Generation > own.Generation
+	return r.hasData() && isNewer && peer.last.Index > 0
 }
 
 func (l lineageTracker) discardIfSuperseded(peer report) {
@@ -132,9 +134,12 @@ func AdoptBackup(log *storage.Log, name string, snapshot storage.Snapshot, rando
 }
 
 // ForceRecovery makes the stopped replica that owns log the only voter of a new lineage, which
-// the other replicas then copy. Whatever they committed without this replica is lost.
-func ForceRecovery(log *storage.Log, random uint32) {
-	log.Lineage.Generation = (log.Lineage.Generation>>32+1)<<32 | uint64(random)
+// the other replicas then copy. Whatever they committed without this replica is lost. wallMs lets
+// this recovery outrank an earlier one on another node, which log does not know of.
+func ForceRecovery(log *storage.Log, wallMs int64, random uint32) {
+	const maxRankS = 1<<32 - 1<<16
+	rank := max(log.Lineage.Generation>>32+1, uint64(min(max(wallMs/1000, 0), maxRankS)))
+	log.Lineage.Generation = rank<<32 | uint64(random)
 	log.Commit = log.Last.Index
 	log.Snapshot.Membership = storage.Membership{Index: log.Last.Index, Voters: []uint64{log.MemberID}}
 	log.MarkChanged()
