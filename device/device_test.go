@@ -36,7 +36,9 @@ func openDevice(t testing.TB, config device.Config) *device.Device {
 
 func waitUntil(t testing.TB, d *device.Device, condition func(device.Status) bool) {
 	t.Helper()
-	expect.WaitUntil(t, func() bool { return condition(d.Status()) }, func() string { return fmt.Sprintf("the status is %+v", d.Status()) })
+	expect.WaitUntil(t, func() bool {
+		return condition(d.Status())
+	}, func() string { return fmt.Sprintf("the status is %+v", d.Status()) })
 }
 
 // expectSaved waits for shore and expects exactly the energy readings 0 to count-1 in history.
@@ -52,7 +54,8 @@ func expectSaved(t *testing.T, site *testSite, d *device.Device, count int) {
 		}
 		for value := range device.Value(count) {
 			if !values[value] || len(site.shore.History["energy"]) != count {
-				t.Fatalf("history has %d samples, expected %d with the value %d", len(site.shore.History["energy"]), count, value)
+				t.Fatalf("history has %d samples, expected %d with the value %d", len(site.shore.History["energy"]),
+					count, value)
 			}
 		}
 	})
@@ -123,14 +126,19 @@ func TestRefusalReachesTheCaller(t *testing.T) {
 			g.refusal = map[bool]string{true: "name is connected"}[isRefused]
 		},
 		"certificate": func(site *testSite, g *testGateway, isRefused bool) {
-			g.credential.SetRevoked(map[bool][]string{true: {expect.Must(pki.Load(site.getPath("wtg0001.pem"))).Serial}}[isRefused])
+			g.credential.SetRevoked(map[bool][]string{
+				true: {expect.Must(pki.Load(site.getPath("wtg0001.pem"))).Serial},
+			}[isRefused])
 		},
 	} {
 		t.Run(cause, func(t *testing.T) {
 			t.Parallel()
 			site := newSite(t)
 			setRefused := func(isRefused bool) {
-				site.runLocked(func() { refuse(site, site.gateways[0], isRefused); refuse(site, site.gateways[1], isRefused) })
+				site.runLocked(func() {
+					refuse(site, site.gateways[0], isRefused)
+					refuse(site, site.gateways[1], isRefused)
+				})
 			}
 			setRefused(true)
 			d := openDevice(t, site.newConfig())
@@ -167,7 +175,9 @@ func TestInvalidRowsNameTheCauseAndTakeNothing(t *testing.T) {
 func TestOpenNamesTheCause(t *testing.T) {
 	site := newSite(t)
 	gatewayFile := site.getPath("gateway.pem")
-	expect.NoError(t, os.WriteFile(gatewayFile, expect.Must(site.authority.Issue(pki.Name{Role: pki.RoleGateway, Site: "fenmark", Node: "g"})), 0o600))
+	expect.NoError(t,
+		os.WriteFile(gatewayFile,
+			expect.Must(site.authority.Issue(pki.Name{Role: pki.RoleGateway, Site: "fenmark", Node: "g"})), 0o600))
 	for cause, edit := range map[string]func(*device.Config){
 		"are required":    func(c *device.Config) { c.Gateways = nil },
 		"of Gateways":     func(c *device.Config) { c.Gateways = []string{"no-port"} },

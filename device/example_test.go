@@ -29,7 +29,8 @@ func Example() {
 	}
 	defer func() { _ = turbine.Close() }()
 
-	err = turbine.Write(device.Float("rotor_speed", 12.08), device.Float("oil_temperature", math.NaN()), device.Uint("energy", 1<<60))
+	err = turbine.Write(device.Float("rotor_speed", 12.08), device.Float("oil_temperature", math.NaN()),
+		device.Uint("energy", 1<<60))
 	if err != nil && !device.IsWarning(err) {
 		panic(err)
 	}

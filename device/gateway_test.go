@@ -39,12 +39,21 @@ type testGateway struct {
 func startTestSite() *testSite {
 	authority, _, err := pki.NewAuthority()
 	expect.Must(0, err)
-	site := &testSite{directory: expect.Must(os.MkdirTemp("", "device")), authority: authority, shore: sessiontest.NewShore("wtg0001")}
+	site := &testSite{
+		directory: expect.Must(os.MkdirTemp("", "device")), authority: authority,
+		shore: sessiontest.NewShore("wtg0001"),
+	}
 	credential := expect.Must(authority.Issue(pki.Name{Role: pki.RoleDevice, Site: "fenmark", Node: "wtg0001"}))
 	expect.Must(0, os.WriteFile(site.getPath("wtg0001.pem"), credential, 0o600))
 	for index := range site.gateways {
-		g := &testGateway{site: site, credential: expect.Must(pki.Parse(expect.Must(authority.Issue(pki.Name{Role: pki.RoleGateway, Site: "fenmark", Node: "gateway"}))))}
-		g.listener = expect.Must(tls.Listen("tcp", "127.0.0.1:0", g.credential.NewTLSConfig(pki.Name{Role: pki.RoleDevice})))
+		g := &testGateway{
+			site: site,
+			credential: expect.Must(pki.Parse(expect.Must(authority.Issue(pki.Name{
+				Role: pki.RoleGateway, Site: "fenmark", Node: "gateway",
+			})))),
+		}
+		g.listener = expect.Must(tls.Listen("tcp", "127.0.0.1:0",
+			g.credential.NewTLSConfig(pki.Name{Role: pki.RoleDevice})))
 		site.gateways[index] = g
 		go g.acceptConnections()
 	}
@@ -59,9 +68,13 @@ func (s *testSite) listAddresses() []string {
 
 func (s *testSite) newConfig() device.Config {
 	return device.Config{
-		CredentialFile: s.getPath("wtg0001.pem"), DataDirectory: s.getPath("data"), Gateways: s.listAddresses(),
-		Channels: []device.Channel{{Name: "speed", Bound: 0.02}, {Name: "energy", Kind: device.KindUint, Priority: device.Low}},
-		Logger:   slog.New(slog.DiscardHandler),
+		CredentialFile: s.getPath("wtg0001.pem"),
+		DataDirectory:  s.getPath("data"),
+		Gateways:       s.listAddresses(),
+		Channels: []device.Channel{
+			{Name: "speed", Bound: 0.02}, {Name: "energy", Kind: device.KindUint, Priority: device.Low},
+		},
+		Logger: slog.New(slog.DiscardHandler),
 	}
 }
 
@@ -107,7 +120,10 @@ func (g *testGateway) serve(stream net.Conn) {
 			}
 			g.site.runLocked(func() {
 				if connection.IsActive && !g.isPaused {
-					send(&lan.Heartbeat{ClusterTimeLowerMs: time.Now().UnixMilli(), LinkUp: true, BackfillCredit: 1 << 40, Saved: connection.TakeSaved()})
+					send(&lan.Heartbeat{
+						ClusterTimeLowerMs: time.Now().UnixMilli(), LinkUp: true, BackfillCredit: 1 << 40,
+						Saved: connection.TakeSaved(),
+					})
 				}
 			})
 		}

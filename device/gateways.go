@@ -57,8 +57,8 @@ func (g *gatewaySet) getDeadline() time.Duration {
 	return g.heardAt + g.timeout
 }
 
-// observeLife records that the active gateway was heard at the time heardAt.
-func (g *gatewaySet) observeLife(heardAt time.Duration) {
+// recordActivity records that the active gateway was heard at the time heardAt.
+func (g *gatewaySet) recordActivity(heardAt time.Duration) {
 	if timeout := min(2*(heardAt-g.heardAt), maxHeartbeatTimeout); timeout >= g.timeout {
 		g.timeout, g.timeoutSetAt = timeout, heardAt
 	} else if heardAt-g.timeoutSetAt >= timeoutHalfLife {
@@ -78,15 +78,16 @@ func (d *Device) selectGateway(now time.Duration) {
 	if active := g.active; active != nil {
 		// The silence may be this process's own: it was paused or not scheduled.
 		if active.socket.HasUnreadBytes() || active.socket.GetReadTime() > g.heardAt {
-			g.observeLife(now)
+			g.recordActivity(now)
 			return
 		}
 		if now-deadline > lateTimerLimit && g.timeout < maxHeartbeatTimeout {
 			g.timeout, g.timeoutSetAt = min(2*(now-g.heardAt), maxHeartbeatTimeout), now
 			return
 		}
-		d.logger.Info("gateway is silent: switching to the standby", "gateway", active.address, "silence", now-g.heardAt)
-		g.observeLife(now)
+		d.logger.Info("gateway is silent: switching to the standby", "gateway", active.address,
+			"silence", now-g.heardAt)
+		g.recordActivity(now)
 		g.switchCount++
 		active.close()
 	}
@@ -122,7 +123,8 @@ func (d *Device) hasGateway() bool {
 
 // waitBeforeDial waits briefly, and longer for as long as another gateway serves the device.
 func (d *Device) waitBeforeDial(ctx context.Context) {
-	for end := clock.Now() + standbyDialDelay/3 + rand.N(standbyDialDelay); clock.Sleep(ctx, redialDelay/2+rand.N(redialDelay)); {
+	for end := clock.Now() + standbyDialDelay/3 + rand.N(standbyDialDelay); clock.Sleep(ctx,
+		redialDelay/2+rand.N(redialDelay)); {
 		if clock.Now() >= end || !d.hasGateway() {
 			return
 		}
@@ -158,7 +160,8 @@ func (d *Device) serveConnection(ctx context.Context, c *connection) (err error)
 	})
 	for reader := lan.NewReader(c.tls); err == nil; {
 		var message lan.Message
-		if message, err = reader.Read(); err == nil {
+		message, err = reader.Read()
+		if err == nil {
 			d.update(func(now time.Duration) { err = d.handleMessage(now, c, message) })
 		}
 	}
@@ -183,7 +186,7 @@ func (d *Device) handleMessage(now time.Duration, c *connection, message lan.Mes
 	if g.active != c {
 		return nil
 	}
-	g.observeLife(now)
+	g.recordActivity(now)
 	g.refusal = ""
 	err := d.sender.Handle(now, d.wallClock(), message)
 	if err != nil {

@@ -69,11 +69,14 @@ func fillRow(s *schema.Schema, samples []Sample, qualities []Quality, values []V
 		if qualities[index] != QualityAbsent {
 			return fmt.Errorf("%w: channel %q has two samples", ErrInvalidRow, sample.channel)
 		}
-		if qualities[index] = sample.quality; sample.quality != QualityGood {
+		qualities[index] = sample.quality
+		if sample.quality != QualityGood {
 			continue
 		}
 		var err error
-		if qualities[index], values[index], err = sample.number.ConvertTo(s.Channels[index].Kind, s.Channels[index].Bound); err != nil {
+		channel := &s.Channels[index]
+		qualities[index], values[index], err = sample.number.ConvertTo(channel.Kind, channel.Bound)
+		if err != nil {
 			return fmt.Errorf("%w: channel %q: %w", ErrInvalidRow, sample.channel, err)
 		}
 	}

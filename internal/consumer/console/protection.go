@@ -25,7 +25,7 @@ func (p *Printer) PrintConditionResults(results []client.ConditionResult) {
 
 // PrintConditionUpdate prints and flushes one update of WatchCondition.
 func (p *Printer) PrintConditionUpdate(update *client.ConditionUpdate) error {
-	p.printInterruption(update.Site, update.Unavailable, update.Missed)
+	p.printInterruption(update.Site, update.Unavailable, update.Missed, update.EpochChanged)
 	p.PrintConditionResults(update.Events)
 	return p.Flush()
 }

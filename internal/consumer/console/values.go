@@ -56,14 +56,17 @@ func (p *Printer) PrintValues(values []client.Value) {
 	}
 }
 
-// printInterruption prints an outage or a missed range, if there is one.
-func (p *Printer) printInterruption(site string, unavailable error, missed *apiv1.Missed) {
+// printInterruption prints an outage, a new epoch or a missed range, if there is one.
+func (p *Printer) printInterruption(site string, unavailable error, missed *apiv1.Missed, hasNewEpoch bool) {
 	if unavailable != nil {
 		reason := failover.GetMessage(unavailable)
 		p.printRow(&apiv1.Progress{Site: site, Unavailable: reason},
 			fmt.Sprintf("# site %s is unavailable: %s", site, reason))
 	}
-	if missed != nil {
+	if hasNewEpoch {
+		p.printRow(&apiv1.Progress{Site: site, Missed: missed, EpochChanged: true},
+			fmt.Sprintf("# site %s was restored or recovered; its devices send again what history lacks", site))
+	} else if missed != nil {
 		p.printRow(&apiv1.Progress{Site: site, Missed: missed},
 			fmt.Sprintf("# missed what site %s saved from %s to %s; history holds it", site, formatTime(missed.From),
 				formatTime(missed.To)))
@@ -90,7 +93,7 @@ func (p *Printer) Watch(ctx context.Context, subscription *client.Subscription) 
 		case err := <-finished:
 			return err
 		case update := <-updates:
-			p.printInterruption(update.Site, update.Unavailable, update.Missed)
+			p.printInterruption(update.Site, update.Unavailable, update.Missed, update.EpochChanged)
 			for _, announcement := range update.Announcements {
 				p.printRow(announcement, "# "+strings.Join(formatAnnouncement(announcement, announcement.Device), " "))
 			}

@@ -70,7 +70,8 @@ func (s *Sender) SendBackfill(now time.Duration) {
 // sendBackfillFrame sends a prefix of requested at nominal bounds.
 func (s *Sender) sendBackfillFrame(now time.Duration, l *lane, requested rangeset.Range) error {
 	b := &l.backfill
-	if rowSchema, series := s.spool.GetSchemaAt(requested.Start), s.spool.GetSeriesAt(requested.Start); b.schema != rowSchema || b.series != series {
+	rowSchema, series := s.spool.GetSchemaAt(requested.Start), s.spool.GetSeriesAt(requested.Start)
+	if b.schema != rowSchema || b.series != series {
 		// One segment is open per lane, so the last one has to be saved before its header changes.
 		if b.segment != nil && len(b.segment.unsaved) > 0 {
 			b.retryAt = now + lan.HeartbeatInterval
@@ -95,7 +96,9 @@ func (s *Sender) sendBackfillFrame(now time.Duration, l *lane, requested rangese
 		return nil
 	}
 	if b.segment == nil {
-		header := protocol.SegmentHeader{Priority: l.priority, Backfill: true, SchemaHash: b.schema.Hash, Series: b.series}
+		header := protocol.SegmentHeader{
+			Priority: l.priority, Backfill: true, SchemaHash: b.schema.Hash, Series: b.series,
+		}
 		b.segment = s.openSegment(lan.ClassBackfill, header, channels)
 	}
 	frame := s.encodeFrame(b.segment, &b.block, b.reader.GetTags(), schema.Parameters{})
@@ -104,8 +107,8 @@ func (s *Sender) sendBackfillFrame(now time.Duration, l *lane, requested rangese
 	s.sendFrame(now, b.segment, frame)
 	s.backfillSent += uint64(len(frame.Payload))
 	if len(b.block.Times) >= b.rowLimit {
-		fitting := b.rowLimit * backfillFrameSize / len(frame.Payload)
-		b.rowLimit = max(1, min(fitting, 2*b.rowLimit, maxRowLimit))
+		fittingRowCount := b.rowLimit * backfillFrameSize / len(frame.Payload)
+		b.rowLimit = max(1, min(fittingRowCount, 2*b.rowLimit, maxRowLimit))
 	}
 	return nil
 }
@@ -113,7 +116,8 @@ func (s *Sender) sendBackfillFrame(now time.Duration, l *lane, requested rangese
 // expireBackfill closes a backfill segment that is stuck or idle.
 func (s *Sender) expireBackfill(now time.Duration, l *lane) {
 	b := &l.backfill
-	isIdle := b.reader != nil && now-b.usedAt >= backfillIdleTime && (b.segment == nil || len(b.segment.unsaved) == 0) &&
+	isIdle := b.reader != nil && now-b.usedAt >= backfillIdleTime &&
+		(b.segment == nil || len(b.segment.unsaved) == 0) &&
 		s.spool.GetPending(l.priority).CountOutside(l.inFlight) == 0
 	if isIdle || b.segment.isOverLimit(now) {
 		s.closeSegment(l, &b.segment)

@@ -69,7 +69,8 @@ func (s *Spool) sealDigests() {
 
 	totalSize := set.size
 	for index, older := range slices.Backward(f.sets[:len(f.sets)-1]) {
-		if totalSize += max(older.size, minDigestFileSize); totalSize > s.options.MaxBytes/digestShare {
+		totalSize += max(older.size, minDigestFileSize)
+		if totalSize > s.options.MaxBytes/digestShare {
 			older.isObsolete.Store(true)
 			f.sets, f.obsoleteNames = slices.Delete(f.sets, index, index+1), append(f.obsoleteNames, older.name)
 		}
@@ -83,7 +84,8 @@ func (d *digestSet) storeRecord(directory Directory) error {
 		return err
 	}
 	_, err = writer.Write(*d.record.Load())
-	if err = errors.Join(err, writer.Sync(), writer.Close()); err == nil {
+	err = errors.Join(err, writer.Sync(), writer.Close())
+	if err == nil {
 		d.record.Store(nil)
 	}
 	return err

@@ -175,8 +175,8 @@ func runWithFault(t *testing.T, disk *faultyDisk) {
 				markAllSaved(s)
 				unsaved = nil
 			}
-			if s.PrepareSync(0).Run() != nil && s.PrepareSync(0).Run() != nil {
-				t.Fatalf("two syncs failed after one fault in operation %d", disk.failingOperation)
+			if s.PrepareSync(0).Run() != nil {
+				expect.NoError(t, s.PrepareSync(0).Run())
 			}
 			times := drainLane(t, openSpool(t, disk.cutPower(), options), schema.High)
 			for _, number := range unsaved {

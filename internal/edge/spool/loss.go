@@ -57,7 +57,7 @@ func (s *Spool) recordLoss(rows rangeset.Range, fromMs, toMs int64, cause error)
 	if count == 0 {
 		return
 	}
-	s.forgetRows(rows)
+	s.discardDigests(rows)
 	s.lostRowCount += count
 	s.lossCause, s.hasUntakenLoss = cause, true
 	s.addLostRange(cmp.Or(fromMs, s.checkpoint.TimeMs, s.originMs), toMs)

@@ -95,7 +95,8 @@ func (s *Spool) RemoveRepeats(row *Row) (hasRemoved bool) {
 			continue
 		}
 		digest := row.hashSample(channel, key)
-		if rowDigest += digest; digest == f.earlierSamples[key] {
+		rowDigest += digest
+		if digest == f.earlierSamples[key] {
 			row.Qualities[channel] = schema.Absent
 			row.Values[channel] = 0
 			hasRemoved = true
@@ -131,8 +132,8 @@ func (s *Spool) hasEarlierRow(timeMs int64, digest uint64) (found bool) {
 	return found
 }
 
-// forgetRows lets a source write lost rows again, and with them the other rows of their sets.
-func (s *Spool) forgetRows(lost rangeset.Range) {
+// discardDigests lets a source write lost rows again, and with them the other rows of their sets.
+func (s *Spool) discardDigests(lost rangeset.Range) {
 	f := s.repeats
 	if f == nil {
 		return

@@ -57,7 +57,8 @@ func (s *scanner) peekRecord() ([]byte, error) {
 		return nil, nil
 	}
 	size := prefixSize + int(length)
-	if data, err = s.peek(size); err != nil || len(data) < size {
+	data, err = s.peek(size)
+	if err != nil || len(data) < size {
 		return nil, err
 	}
 	if crc32.Checksum(data[lengthOffset:size], checksumTable) != binary.LittleEndian.Uint32(data[checksumOffset:]) {

@@ -82,7 +82,8 @@ func (s *site) waitUntilGuardIsApplied() {
 // list, incarnation and directive revision are all newer than the state that the site returns to.
 func TestRollbackOfTheSiteLosesNoReading(t *testing.T) {
 	t.Parallel()
-	for name, copyState := range map[string]func(*site) func(){"restore": (*site).takeBackup, "recover": (*site).stopSurvivor} {
+	cases := map[string]func(*site) func(){"restore": (*site).takeBackup, "recover": (*site).stopSurvivor}
+	for name, copyState := range cases {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := newSite(t, deploy.DeviceGroup{})
