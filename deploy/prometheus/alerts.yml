@@ -1,5 +1,8 @@
-# Example alert rules. docs/api.md lists the metrics and shows the scrape configuration.
-# Every replica reports its site, so most rules take the healthiest replica's view.
+# Example alert rules. docs/deployment.md shows the scrape configuration, and alerts_test.yml tests them.
+#
+# Every replica reports its site. One that is not ready reports an old state, so the rules leave it out.
+# A replicated counter falls when its replica restarts and replays the log, which increase() would
+# take for a reset. The rules therefore compare the highest value with the highest earlier one.
 groups:
   - name: twinsync
     rules:
@@ -8,8 +11,16 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "Shore node {{ $labels.instance }} does not answer."}
+      - alert: TwinsyncAllNodesDown
+        expr: absent(up{job="twinsync"} == 1)
+        for: 10s
+        labels: {severity: critical}
+        annotations: {summary: "No shore node answers."}
+      # The second term covers a site whose nodes are all down, so that it has no series.
       - alert: TwinsyncSiteUnavailable
-        expr: max by (site) (twinsync_replica_ready) == 0
+        expr: >
+          max by (site) (twinsync_replica_ready) == 0
+          or (max by (site) (max_over_time(twinsync_replica_ready[1d])) * 0 unless on (site) twinsync_replica_ready)
         for: 10s
         labels: {severity: critical}
         annotations: {summary: "No replica of {{ $labels.site }} serves reads. 'twinsync status' gives the reason."}
@@ -24,36 +35,59 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $value | humanizePercentage }} of the high streams of {{ $labels.site }} are stale."}
       - alert: TwinsyncLinkDown
-        expr: min by (site) (twinsync_gateway_report_age_seconds) > 10
+        expr: >
+          min by (site) (twinsync_gateway_report_age_seconds and on (instance, site) twinsync_replica_ready == 1) > 10
         labels: {severity: critical}
         annotations: {summary: "No gateway of {{ $labels.site }} has reported for {{ $value | humanizeDuration }}."}
       - alert: TwinsyncLanesShed
-        expr: min by (site, priority) (twinsync_shed_lanes) > 0
+        expr: min by (site, priority) (twinsync_shed_lanes and on (instance, site) twinsync_replica_ready == 1) > 0
         for: 2m
         labels: {severity: warning}
-        annotations: {summary: "The link of {{ $labels.site }} cannot carry {{ $value }} {{ $labels.priority }} lanes."}
+        annotations:
+          summary: "The link of {{ $labels.site }} cannot carry {{ $value }} {{ $labels.priority }} lanes."
       - alert: TwinsyncHighLanesWidened
-        expr: min by (site) (twinsync_widened_lanes{priority="high"}) > 0
+        expr: >
+          min by (site) (twinsync_widened_lanes{priority="high"} and on (instance, site) twinsync_replica_ready == 1)
+          > 0
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} high lanes of {{ $labels.site }} are above their nominal bounds."}
+      # A gateway that has stopped reporting keeps its last figures.
       - alert: TwinsyncBackfillNotDraining
-        expr: max by (site, gateway) (min_over_time(twinsync_gateway_backfill_pending_rows[1h])) > 0
+        expr: max by (site) (twinsync_gateway_backfill_pending_rows and twinsync_gateway_report_age_seconds < 60) > 0
+        for: 1h
         labels: {severity: warning}
         annotations: {summary: "Devices of {{ $labels.site }} have had unsaved readings for an hour."}
       - alert: TwinsyncReadingsLost
-        expr: max by (site, gateway) (delta(twinsync_gateway_spool_lost_rows[15m])) > 0
+        expr: min by (site) (twinsync_last_loss_age_seconds and twinsync_replica_ready == 1) < 15 * 60
         labels: {severity: critical}
-        annotations: {summary: "A full spool at {{ $labels.site }} dropped readings before they were saved."}
+        annotations: {summary: "A device of {{ $labels.site }} lost readings. History shows them as lost gaps."}
       - alert: TwinsyncDivergence
-        expr: max by (site) (increase(twinsync_divergences_total[1h]) + increase(twinsync_local_repairs_total[1h])) > 0
+        expr: >
+          max by (site) (twinsync_divergences_total)
+            > max by (site) (max_over_time(twinsync_divergences_total[15m] offset 1h))
+          or max by (site) (increase(twinsync_local_repairs_total[1h])) > 0
         labels: {severity: warning}
         annotations: {summary: "A predictor of {{ $labels.site }} diverged and was repaired. Suspect faulty memory."}
       - alert: TwinsyncDuplicateDeviceName
-        expr: max by (site) (increase(twinsync_refused_claimants_total[15m])) > 0 or max by (site) (delta(twinsync_gateway_claimants_refused[15m])) > 0
+        expr: >
+          max by (site) (twinsync_refused_claimants_total)
+            > max by (site) (max_over_time(twinsync_refused_claimants_total[15m] offset 15m))
+          or max by (site) (delta(twinsync_gateway_claimants_refused[15m])) > 0
         labels: {severity: warning}
-        annotations: {summary: "Two devices of {{ $labels.site }} claim one name."}
+        annotations: {summary: "Two devices of {{ $labels.site }} use one name."}
+      # The gateways' figures are sums over the connected devices, which a reconnection moves without raising them.
       - alert: TwinsyncDeviceClockWrong
-        expr: max by (site) (increase(twinsync_future_readings_total[15m])) > 0 or max by (site) (delta(twinsync_gateway_timestamps_refused_rows[15m])) > 0
+        expr: >
+          max by (site) (twinsync_future_readings_total)
+            > max by (site) (max_over_time(twinsync_future_readings_total[15m] offset 15m))
+          or max by (site) (twinsync_gateway_timestamps_refused_rows)
+            > max by (site) (max_over_time(twinsync_gateway_timestamps_refused_rows[1h] offset 15m))
         labels: {severity: warning}
-        annotations: {summary: "A device of {{ $labels.site }} writes timestamps that go backward or lie in the future."}
+        annotations:
+          summary: "A device of {{ $labels.site }} writes timestamps that go backward or lie in the future."
+      - alert: TwinsyncAPIMemoryExhausted
+        expr: increase(twinsync_api_memory_refusals_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} keeps refusing API requests for lack of memory."}

@@ -1,11 +1,14 @@
 package api_test
 
 import (
+	"math"
 	"net/http"
 	"os"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"connectrpc.com/grpcreflect"
@@ -83,6 +86,25 @@ func TestAlertRulesUseExportedMetrics(t *testing.T) {
 	rules, err := os.ReadFile("../../../deploy/prometheus/alerts.yml")
 	expect.NoError(t, err)
 	for _, name := range regexp.MustCompile(`twinsync_\w+`).FindAllString(string(rules), -1) {
-		expect.Equal(t, "presence of "+name, strings.Contains(metrics, "\n"+name+"{"), true)
+		expect.Equal(t, "presence of "+name, strings.Contains(metrics, "# TYPE "+name+" "), true)
 	}
+}
+
+func TestLossAgeOutlivesARestart(t *testing.T) {
+	c := apitest.New(t)
+	c.AddDevice(site, "a")
+	readLossAge := func() float64 {
+		_, metrics := sendRequest(t, http.MethodGet, c.Nodes[0].URL+"/metrics", "", "Authorization",
+			"Bearer "+apitest.ReadToken)
+		match := regexp.MustCompile(`twinsync_last_loss_age_seconds\{site="fenmark"\} (.*)`).FindStringSubmatch(metrics)
+		return expect.Must(strconv.ParseFloat(match[1], 64))
+	}
+	expect.Equal(t, "age without a loss", readLossAge(), math.Inf(1))
+	c.Commit(site, twin.Input{Messages: []protocol.Message{{
+		Segment: protocol.SegmentID{Device: "a", Incarnation: 1}, Sequence: 2,
+		Payload: (&protocol.LostRange{FromMs: 1000, ToMs: 2000}).Append(nil),
+	}}})
+	c.Advance(time.Hour)
+	c.Nodes[0].RestoreSnapshot(site)
+	expect.Equal(t, "hours since the loss", math.Floor(readLossAge()/3600), 1)
 }

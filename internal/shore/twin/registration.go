@@ -52,10 +52,13 @@ func (s *Site) routeMessage(index int) {
 		s.applyControl(device, index)
 		return
 	}
-	if !device.isOwner(incarnation) && s.trafficMs-device.warnedMs >= warningIntervalMs && device.findClaim(incarnation) != nil {
+	if !device.isOwner(incarnation) && s.trafficMs-device.warnedMs >= warningIntervalMs &&
+		device.findClaim(incarnation) != nil {
 		// The incarnation was taken for dead. A refusal makes it register again.
 		device.warnedMs = s.trafficMs
-		s.sendDirective(device, incarnation, protocol.Directive{Admission: protocol.Refused, Reason: describeNameConflict(name)})
+		s.sendDirective(device, incarnation, protocol.Directive{
+			Admission: protocol.Refused, Reason: describeNameConflict(name),
+		})
 	}
 	device.queue = append(device.queue, index)
 	s.entry.workBytes += frameOverheadBytes + len(message.Payload)
@@ -80,6 +83,7 @@ func (s *Site) applyControl(device *deviceState, index int) {
 	case *protocol.LostRange:
 		if control.FromMs <= control.ToMs {
 			s.workers[0].writer.WriteLostRange(device.name, control.FromMs, control.ToMs)
+			s.lastLossMs = s.timeMs
 		}
 	case *protocol.Checkpoint:
 		s.applyCheckpoint(device, message.Segment.Incarnation, *control)
@@ -101,7 +105,8 @@ func (s *Site) registerClaim(device *deviceState, claimant claim, index int) {
 	switch {
 	case claimant.CodecVersion != codec.Version:
 		s.refuseIncarnation(device, claimant.incarnation,
-			fmt.Sprintf("codec version %d is not supported: the twin decodes version %d", claimant.CodecVersion, codec.Version))
+			fmt.Sprintf("codec version %d is not supported: the twin decodes version %d", claimant.CodecVersion,
+				codec.Version))
 	case !device.isClaimable(claimant, s.trafficMs):
 		if device.refusedIncarnation != claimant.incarnation {
 			device.refusedIncarnation = claimant.incarnation
@@ -109,7 +114,8 @@ func (s *Site) registerClaim(device *deviceState, claimant claim, index int) {
 		}
 		s.refuseIncarnation(device, claimant.incarnation, describeNameConflict(device.name))
 	case len(device.schemas) >= maxSchemaCount && device.findSchema(claimant.SchemaHash) == nil:
-		s.refuseIncarnation(device, claimant.incarnation, fmt.Sprintf("device %q has reached the limit of %d channel lists", device.name, maxSchemaCount))
+		s.refuseIncarnation(device, claimant.incarnation,
+			fmt.Sprintf("device %q has reached the limit of %d channel lists", device.name, maxSchemaCount))
 	case channels == nil:
 		s.requestSchema(device, claimant)
 	default:
@@ -125,7 +131,8 @@ func describeNameConflict(name string) string {
 // it has been silent for longer than any of its streams stays fresh.
 func (d *deviceState) isClaimable(claimant claim, trafficMs int64) bool {
 	isLater := claimant.BootCount > d.owner.BootCount || d.owner.incarnation == noIncarnation
-	if d.info == nil || d.isOwner(claimant.incarnation) || claimant.InstallationID == d.owner.InstallationID && isLater {
+	if d.info == nil || d.isOwner(claimant.incarnation) ||
+		claimant.InstallationID == d.owner.InstallationID && isLater {
 		return true
 	}
 	timeout := maxClaimTimeout
@@ -140,7 +147,9 @@ func (d *deviceState) isClaimable(claimant claim, trafficMs int64) bool {
 func (s *Site) acceptClaim(device *deviceState, claimant claim, channels *schema.Schema, index int) {
 	s.workers[0].applyQueue(device)
 	if !device.isOwner(claimant.incarnation) {
-		device.former = slices.DeleteFunc(device.former, func(old claim) bool { return old.incarnation == claimant.incarnation })
+		device.former = slices.DeleteFunc(device.former, func(old claim) bool {
+			return old.incarnation == claimant.incarnation
+		})
 		if device.owner.incarnation != noIncarnation {
 			device.former = append(device.former[max(len(device.former)+1-maxFormerCount, 0):], device.owner)
 		}
@@ -197,7 +206,8 @@ func (s *Site) repeatSchemaRequests() {
 			continue
 		}
 		hash := device.waiting.SchemaHash
-		if device.isAsked && s.uptimeMs-device.askedMs >= schemaTimeoutMs && device.askedMs < s.lastTrafficUptimeMs+schemaRetryMs {
+		if device.isAsked && s.uptimeMs-device.askedMs >= schemaTimeoutMs &&
+			device.askedMs < s.lastTrafficUptimeMs+schemaRetryMs {
 			device.isAsked, device.askedMs = false, s.uptimeMs
 		}
 		isPending[hash] = isPending[hash] || device.isAsked
@@ -237,5 +247,7 @@ func (s *Site) sendDirective(device *deviceState, incarnation uint64, directive 
 	device.revision++
 	directive.Revision = device.revision
 	s.describeEpoch(device, &directive)
-	s.entry.output.Replies = append(s.entry.output.Replies, protocol.Reply{Device: device.name, Incarnation: incarnation, Payload: directive.Append(nil)})
+	s.entry.output.Replies = append(s.entry.output.Replies, protocol.Reply{
+		Device: device.name, Incarnation: incarnation, Payload: directive.Append(nil),
+	})
 }

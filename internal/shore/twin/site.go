@@ -58,8 +58,10 @@ type state struct {
 	uptimeMs int64
 	// trafficMs advances only while messages arrive, so a link outage is no device's silence.
 	trafficMs, lastTrafficUptimeMs int64
-	counters                       Counters
-	schemas                        map[schema.Hash]*schema.Schema
+	// lastLossMs is the cluster time at which a device last reported lost readings, or 0.
+	lastLossMs int64
+	counters   Counters
+	schemas    map[schema.Hash]*schema.Schema
 	// devices is in order of creation. It includes those that were never accepted.
 	devices      []*deviceState
 	deviceByName map[string]*deviceState

@@ -55,6 +55,8 @@ type Status struct {
 	DecoderCount int
 	// HorizonMs is the time before which history is beyond retention, or 0 if none is.
 	HorizonMs int64
+	// LastLossMs is the cluster time at which a device last reported lost readings, or 0.
+	LastLossMs int64
 	// Gateways is ordered by name.
 	Gateways []Gateway
 	// Refusals holds the newest refusal of each device name within the last hour, ordered by name.
@@ -78,7 +80,8 @@ const refusalDurationMs = 3600_000
 
 func (c *Counters) listFields() [14]*uint64 {
 	return [...]*uint64{
-		&c.Readings, &c.Corrections, &c.BackfillReadings, &c.Frames, &c.FrameBytes, &c.Keyframes, &c.DuplicateFrames, &c.RejectedFrames,
+		&c.Readings, &c.Corrections, &c.BackfillReadings, &c.Frames, &c.FrameBytes, &c.Keyframes, &c.DuplicateFrames,
+		&c.RejectedFrames,
 		&c.Divergences, &c.LateReadings, &c.FutureReadings, &c.RefusedClaimants, &c.MalformedMessages, &c.Announcements,
 	}
 }
@@ -96,7 +99,7 @@ func (s *Site) GetStatus() Status {
 	defer s.stateMutex.Unlock()
 	status := Status{
 		Epoch: s.epoch, Index: s.index, TimeMs: s.timeMs, Counters: s.counters, LocalRepairs: s.localRepairs,
-		HorizonMs: s.retention.horizonMs, Gateways: slices.Clone(s.gateways),
+		HorizonMs: s.retention.horizonMs, LastLossMs: s.lastLossMs, Gateways: slices.Clone(s.gateways),
 	}
 	for _, device := range s.devices {
 		if device.refusal.Reason != "" && s.timeMs-device.refusal.TimeMs < refusalDurationMs {

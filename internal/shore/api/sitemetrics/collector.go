@@ -2,11 +2,14 @@
 package sitemetrics
 
 import (
+	"math"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/api/live"
+	"twinsync.example/twinsync/internal/shore/twin"
 )
 
 // Prefix starts the name of every metric of a twin node.
@@ -25,6 +28,7 @@ func (c Collector) Collect(output chan<- prometheus.Metric) {
 	for _, local := range c.ListSites() {
 		e, status := emitter{output, prometheus.Labels{"site": local.Name}}, local.GetStatus()
 		e.emitStatus(status)
+		e.emitLossAge(local.Twin.GetStatus())
 		for _, gateway := range status.Gateways {
 			e.withLabel("gateway", gateway.Name).emitGateway(gateway)
 		}
@@ -85,6 +89,15 @@ func (e emitter) emitStatus(status *apiv1.SiteStatus) {
 		e.emitGauge("widened_lanes", "Lanes above their nominal bounds.", float64(lanes.Widened))
 		e.emitGauge("shed_lanes", "Lanes that send no live readings.", float64(lanes.Shed))
 	}
+}
+
+// emitLossAge exports an age rather than a count, which a restart, a replay of the log or a restore would change.
+func (e emitter) emitLossAge(status twin.Status) {
+	seconds := math.Inf(1)
+	if status.LastLossMs != 0 {
+		seconds = float64(max(status.TimeMs-status.LastLossMs, 0)) / 1000
+	}
+	e.emitGauge("last_loss_age_seconds", "Time since a device last reported readings as lost.", seconds)
 }
 
 func (e emitter) emitGateway(gateway *apiv1.Gateway) {

@@ -1,0 +1,245 @@
+# Run with: promtool test rules deploy/prometheus/alerts_test.yml
+# Each check lists all alerts that fire at its time. "1x30" is 1 for 30 minutes.
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+tests:
+
+  - name: all nodes stop
+    interval: 1m
+    input_series:
+      - series: 'up{job="twinsync", instance="a"}'
+        values: '1x4 0x60'
+      - series: 'twinsync_replica_ready{site="s", instance="a"}'
+        values: '1x4 stale'
+    promql_expr_test:
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples: []
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="TwinsyncNodeDown", severity="warning"}', value: 1}
+          - {labels: '{alertname="TwinsyncAllNodesDown", severity="critical"}', value: 1}
+          - {labels: '{alertname="TwinsyncSiteUnavailable", severity="critical"}', value: 1}
+
+  - name: the nodes of one site stop while others run
+    interval: 1m
+    input_series:
+      - series: 'up{job="twinsync", instance="a"}'
+        values: '1x200'
+      - series: 'twinsync_replica_ready{site="s", instance="b"}'
+        values: '1x4 stale'
+    promql_expr_test:
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="TwinsyncSiteUnavailable", severity="critical"}', value: 1}
+
+  - name: a replica without a quorum hides no degradation
+    interval: 1m
+    input_series:
+      - series: 'up{job="twinsync", instance="a"}'
+        values: '1x200'
+      - series: 'twinsync_replica_ready{site="s", instance="a"}'
+        values: '1x60'
+      - series: 'twinsync_replica_ready{site="s", instance="b"}'
+        values: '0x60'
+      - series: 'twinsync_shed_lanes{site="s", instance="a", priority="high"}'
+        values: '5x60'
+      - series: 'twinsync_shed_lanes{site="s", instance="b", priority="high"}'
+        values: '0x60'
+      - series: 'twinsync_widened_lanes{site="s", instance="a", priority="high"}'
+        values: '5x60'
+      - series: 'twinsync_widened_lanes{site="s", instance="b", priority="high"}'
+        values: '0x60'
+      - series: 'twinsync_last_loss_age_seconds{site="s", instance="b"}'
+        values: '5x60'
+    promql_expr_test:
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples: []
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="TwinsyncRedundancyLost", severity="warning"}', value: 1}
+          - {labels: '{alertname="TwinsyncLanesShed", severity="warning"}', value: 1}
+          - {labels: '{alertname="TwinsyncHighLanesWidened", severity="warning"}', value: 1}
+
+  - name: the link is cut
+    interval: 1m
+    input_series:
+      - series: 'up{job="twinsync", instance="a"}'
+        values: '1x200'
+      - series: 'twinsync_replica_ready{site="s", instance="a"}'
+        values: '1x200'
+      - series: 'twinsync_replica_ready{site="s", instance="b"}'
+        values: '1x200'
+      - series: 'twinsync_replica_ready{site="s", instance="c"}'
+        values: '1x200'
+      - series: 'twinsync_gateway_report_age_seconds{site="s", instance="a", gateway="g"}'
+        values: '1x4 60+60x20'
+      - series: 'twinsync_streams{site="s", instance="a", priority="high"}'
+        values: '100x30'
+      - series: 'twinsync_stale_streams{site="s", instance="a", priority="high"}'
+        values: '1x4 100x20'
+    promql_expr_test:
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples: []
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="TwinsyncLinkDown", severity="critical"}', value: 1}
+          - {labels: '{alertname="TwinsyncHighStreamsStale", severity="critical"}', value: 1}
+
+  - name: devices with old losses and refusals reconnect
+    interval: 1m
+    input_series:
+      - series: 'up{job="twinsync", instance="a"}'
+        values: '1x200'
+      - series: 'twinsync_replica_ready{site="s", instance="a"}'
+        values: '1x200'
+      - series: 'twinsync_replica_ready{site="s", instance="b"}'
+        values: '1x200'
+      - series: 'twinsync_replica_ready{site="s", instance="c"}'
+        values: '1x200'
+      - series: 'twinsync_gateway_spool_lost_rows{site="s", instance="a", gateway="g"}'
+        values: '500x89 0x20 500x60'
+      - series: 'twinsync_gateway_timestamps_refused_rows{site="s", instance="a", gateway="g"}'
+        values: '9x89 0x20 9x60'
+      - series: 'twinsync_last_loss_age_seconds{site="s", instance="a"}'
+        values: '7200+60x200'
+    promql_expr_test:
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 115m
+        exp_samples: []
+
+  - name: a smaller loss follows a restart of the device
+    interval: 1m
+    input_series:
+      - series: 'up{job="twinsync", instance="a"}'
+        values: '1x200'
+      - series: 'twinsync_replica_ready{site="s", instance="a"}'
+        values: '1x200'
+      - series: 'twinsync_replica_ready{site="s", instance="b"}'
+        values: '1x200'
+      - series: 'twinsync_replica_ready{site="s", instance="c"}'
+        values: '1x200'
+      - series: 'twinsync_gateway_spool_lost_rows{site="s", instance="a", gateway="g"}'
+        values: '500x29 0 20x60'
+      - series: 'twinsync_last_loss_age_seconds{site="s", instance="a"}'
+        values: '7200+60x30 0+60x60'
+    promql_expr_test:
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: []
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 32m
+        exp_samples:
+          - {labels: '{alertname="TwinsyncReadingsLost", severity="critical"}', value: 1}
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 50m
+        exp_samples: []
+
+  - name: a new series has pending rows
+    interval: 1m
+    input_series:
+      - series: 'up{job="twinsync", instance="a"}'
+        values: '1x200'
+      - series: 'twinsync_replica_ready{site="s", instance="a"}'
+        values: '1x200'
+      - series: 'twinsync_replica_ready{site="s", instance="b"}'
+        values: '1x200'
+      - series: 'twinsync_replica_ready{site="s", instance="c"}'
+        values: '1x200'
+      - series: 'twinsync_gateway_backfill_pending_rows{site="s", instance="a", gateway="g"}'
+        values: '_x10 900x100'
+      - series: 'twinsync_gateway_report_age_seconds{site="s", instance="a", gateway="g"}'
+        values: '_x10 1x100'
+    promql_expr_test:
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples: []
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 75m
+        exp_samples:
+          - {labels: '{alertname="TwinsyncBackfillNotDraining", severity="warning"}', value: 1}
+
+  - name: a failed gateway keeps its pending rows
+    interval: 1m
+    input_series:
+      - series: 'up{job="twinsync", instance="a"}'
+        values: '1x200'
+      - series: 'twinsync_replica_ready{site="s", instance="a"}'
+        values: '1x200'
+      - series: 'twinsync_replica_ready{site="s", instance="b"}'
+        values: '1x200'
+      - series: 'twinsync_replica_ready{site="s", instance="c"}'
+        values: '1x200'
+      - series: 'twinsync_gateway_backfill_pending_rows{site="s", instance="a", gateway="g"}'
+        values: '900x100'
+      - series: 'twinsync_gateway_report_age_seconds{site="s", instance="a", gateway="g"}'
+        values: '0+60x100'
+      - series: 'twinsync_gateway_backfill_pending_rows{site="s", instance="a", gateway="h"}'
+        values: '0x100'
+      - series: 'twinsync_gateway_report_age_seconds{site="s", instance="a", gateway="h"}'
+        values: '1x100'
+    promql_expr_test:
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 90m
+        exp_samples: []
+
+  - name: a replica replays old events, and then new ones happen
+    interval: 1m
+    input_series:
+      - series: 'up{job="twinsync", instance="a"}'
+        values: '1x200'
+      - series: 'twinsync_replica_ready{site="s", instance="a"}'
+        values: '1x200'
+      - series: 'twinsync_replica_ready{site="s", instance="b"}'
+        values: '1x200'
+      - series: 'twinsync_replica_ready{site="s", instance="c"}'
+        values: '1x200'
+      - series: 'twinsync_divergences_total{site="s", instance="a"}'
+        values: '5x89 3 5x29 6x30'
+      - series: 'twinsync_refused_claimants_total{site="s", instance="a"}'
+        values: '5x89 3 5x29 6x30'
+      - series: 'twinsync_future_readings_total{site="s", instance="a"}'
+        values: '5x89 3 5x29 6x30'
+      - series: 'twinsync_local_repairs_total{site="s", instance="a"}'
+        values: '0x200'
+    promql_expr_test:
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 95m
+        exp_samples: []
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 110m
+        exp_samples: []
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 125m
+        exp_samples:
+          - {labels: '{alertname="TwinsyncDivergence", severity="warning"}', value: 1}
+          - {labels: '{alertname="TwinsyncDuplicateDeviceName", severity="warning"}', value: 1}
+          - {labels: '{alertname="TwinsyncDeviceClockWrong", severity="warning"}', value: 1}
+
+  - name: the API refuses a burst, and later a lasting flood
+    interval: 1m
+    input_series:
+      - series: 'up{job="twinsync", instance="a"}'
+        values: '1x200'
+      - series: 'twinsync_replica_ready{site="s", instance="a"}'
+        values: '1x200'
+      - series: 'twinsync_replica_ready{site="s", instance="b"}'
+        values: '1x200'
+      - series: 'twinsync_replica_ready{site="s", instance="c"}'
+        values: '1x200'
+      - series: 'twinsync_api_memory_refusals_total{instance="a"}'
+        values: '0x4 900x24 1000+100x30'
+    promql_expr_test:
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples: []
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 50m
+        exp_samples:
+          - {labels: '{alertname="TwinsyncAPIMemoryExhausted", severity="warning"}', value: 1}
