@@ -26,7 +26,9 @@ func newGatewayCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			node, err := gateway.Start(gateway.Options{Config: settings, Credential: credential, Logger: slog.Default()})
+			node, err := gateway.Start(gateway.Options{
+				Config: settings, Credential: credential, Logger: slog.Default(),
+			})
 			if err != nil {
 				return err
 			}
@@ -37,6 +39,8 @@ func newGatewayCommand() *cobra.Command {
 					return err
 				}
 				node.Reload(changed)
+				config.WarnOfRestart(slog.Default(), settings, changed, credential, changed.Credential, "replicas",
+					"revoked")
 				return nil
 			})
 			return node.Close()

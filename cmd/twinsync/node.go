@@ -11,8 +11,13 @@ import (
 	"github.com/spf13/cobra"
 )
 
+// hangups receives the process's SIGHUP.
+var hangups = make(chan os.Signal, 1)
+
 // addConfigFlag adds the flag that names a node's configuration file.
 func addConfigFlag(command *cobra.Command, path *string) {
+	// Without a handler, a SIGHUP that arrives while the node starts would end it.
+	command.PreRun = func(*cobra.Command, []string) { signal.Notify(hangups, syscall.SIGHUP) }
 	command.Flags().StringVar(path, "config", "config.yaml", "the node's configuration file; SIGHUP reloads it")
 }
 
@@ -27,8 +32,6 @@ func useOneThread() {
 // reloadUntilDone calls reload at each SIGHUP until ctx ends. After a failed reload the node
 // keeps its configuration.
 func reloadUntilDone(ctx context.Context, reload func() error) {
-	hangups := make(chan os.Signal, 1)
-	signal.Notify(hangups, syscall.SIGHUP)
 	for {
 		select {
 		case <-ctx.Done():

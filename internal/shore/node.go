@@ -3,6 +3,7 @@ package shore
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"log/slog"
 	"runtime"
@@ -44,6 +45,9 @@ type Node struct {
 	api        *api.Server
 	stop       context.CancelFunc
 	workers    sync.WaitGroup
+	// settings are those that the node started with.
+	settings       config.Twin
+	apiCertificate atomic.Pointer[tls.Certificate]
 }
 
 // Start opens the node's data directory and its three listeners.
@@ -76,15 +80,16 @@ func Start(settings config.Twin, logger *slog.Logger) (*Node, error) {
 }
 
 func (n *Node) listen(settings config.Twin) (err error) {
-	self, _ := settings.Topology.FindNode(n.credential.Node)
+	completeListen(&settings, n.credential.Node)
+	n.settings = settings
 	n.link, err = dtls.Listen(dtls.ListenerOptions{
-		Address: cmp.Or(settings.Listen.Link, self.LinkAddress), Credential: n.credential, Logger: n.logger,
+		Address: settings.Listen.Link, Credential: n.credential, Logger: n.logger,
 		FindSite: n.findLinkSite, GetTopology: func() config.Topology { return n.directory.Load().topology },
 	})
 	if err != nil {
 		return err
 	}
-	if err := n.startAPI(cmp.Or(settings.Listen.API, self.APIAddress), settings); err != nil {
+	if err := n.startAPI(settings); err != nil {
 		return errors.Join(err, n.link.Close())
 	}
 	return nil
@@ -129,7 +134,8 @@ func (n *Node) hasGatewaySessions() bool {
 	}
 	for site, group := range n.directory.Load().groups {
 		for _, gateway := range getMachine(group).Twin.GetStatus().Gateways {
-			if gateway.DeviceCount > 0 && !n.link.HasSession(pki.Name{Role: pki.RoleGateway, Site: site, Node: gateway.Name}) {
+			if gateway.DeviceCount > 0 &&
+				!n.link.HasSession(pki.Name{Role: pki.RoleGateway, Site: site, Node: gateway.Name}) {
 				return false
 			}
 		}
@@ -137,11 +143,31 @@ func (n *Node) hasGatewaySessions() bool {
 	return true
 }
 
-// Reload applies the topology, tokens and revocations of settings. The rest takes a restart.
+// completeListen fills each empty listen address of the named node with its address in the topology.
+func completeListen(settings *config.Twin, nodeName string) {
+	self, _ := settings.Topology.FindNode(nodeName)
+	settings.Listen.API = cmp.Or(settings.Listen.API, self.APIAddress)
+	settings.Listen.Link = cmp.Or(settings.Listen.Link, self.LinkAddress)
+	settings.Listen.Peer = cmp.Or(settings.Listen.Peer, self.PeerAddress)
+}
+
+// Reload applies the topology, tokens, revocations and API certificate of settings, or after an
+// error none of them. It logs any other change, which takes a restart.
 func (n *Node) Reload(settings config.Twin) error {
+	credential, err := n.loadAPICredential(settings.APICertificate)
+	if err != nil {
+		return err
+	}
+	if err := n.Cluster.SetTopology(settings.Topology); err != nil {
+		return err
+	}
 	n.credential.SetRevoked(settings.Revoked)
 	n.api.SetTokens(settings.Tokens)
-	return n.Cluster.SetTopology(settings.Topology)
+	n.setAPICredential(credential)
+	completeListen(&settings, n.credential.Node)
+	config.WarnOfRestart(n.logger, n.settings, settings, n.credential, settings.Credential,
+		"topology", "tokens", "revoked", "api_certificate")
+	return nil
 }
 
 // InjectDivergence corrupts a predictor of device on this node alone, in every site that has it.

@@ -168,15 +168,3 @@ func describeType(expected reflect.Type) string {
 	}
 	return "a mapping of keys to values"
 }
-
-// ListChangedFields returns the top-level YAML keys whose values differ between two configurations.
-func ListChangedFields[Settings any](previous, next Settings) []string {
-	previousFields := maps.Collect(iterateFields(reflect.ValueOf(previous)))
-	var names []string
-	for name, value := range iterateFields(reflect.ValueOf(next)) {
-		if !reflect.DeepEqual(previousFields[name].Interface(), value.Interface()) {
-			names = append(names, name)
-		}
-	}
-	return names
-}

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"crypto/tls"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -23,10 +24,19 @@ func (s *Server) getSiteURLs(site string) []string {
 	return nil
 }
 
+// SetForwardTLS sets how later forwarded requests verify the other nodes' API certificates.
+func (s *Server) SetForwardTLS(tlsConfig *tls.Config) {
+	transport := failover.NewTransport(tlsConfig)
+	if previous := s.transport.Swap(&transport); previous != nil {
+		previous.CloseIdleConnections()
+	}
+}
+
 // forwarder holds the connections to one site's nodes, and remembers which of them answers.
 type forwarder struct {
-	urls []string
-	pool *failover.Pool
+	urls      []string
+	transport *failover.Transport
+	pool      *failover.Pool
 }
 
 // prepareForward returns the nodes that host t's site and the context for requests to them.
@@ -37,10 +47,13 @@ func (s *Server) prepareForward(ctx context.Context, t *selection.Target) (conte
 	}
 	cached, _ := s.forwarders.Load(t.Site)
 	f, _ := cached.(*forwarder)
-	if f == nil || !slices.Equal(f.urls, urls) {
+	transport := s.transport.Load()
+	if f == nil || f.transport != transport || !slices.Equal(f.urls, urls) {
 		first := rand.IntN(len(urls))
-		client := chargingClient{next: s.transport, site: t.Site}
-		f = &forwarder{urls: urls, pool: failover.NewPool(client, slices.Concat(urls[first:], urls[:first]))}
+		client := chargingClient{next: transport, site: t.Site}
+		f = &forwarder{
+			urls: urls, transport: transport, pool: failover.NewPool(client, slices.Concat(urls[first:], urls[:first])),
+		}
 		s.forwarders.Store(t.Site, f)
 	}
 	return failover.WithHeader(ctx, http.Header{

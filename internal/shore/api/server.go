@@ -56,8 +56,6 @@ type Options struct {
 	LagLimits schema.LagLimits
 	// MemoryBytes is the budget of all requests. It defaults to config.DefaultAPIMemoryMiB.
 	MemoryBytes int64
-	// ForwardTLS verifies the other nodes' API certificates.
-	ForwardTLS *tls.Config
 	// Fallback serves every other path, without authentication; see Server.RequireRole.
 	Fallback http.Handler
 	// IsConnected, if set, must also be true for the node to be ready.
@@ -82,7 +80,8 @@ type Server struct {
 	// handlers is read-locked by every request, so that Shutdown can wait for the last one.
 	handlers sync.RWMutex
 
-	transport failover.Transport
+	// transport carries forwarded requests.
+	transport atomic.Pointer[failover.Transport]
 	// sites maps a site's name to its *site, and forwarders to its *forwarder.
 	sites, forwarders sync.Map
 
@@ -98,7 +97,6 @@ func New(options Options) *Server {
 		lagLimits:      cmp.Or(options.LagLimits, schema.DefaultLagLimits()),
 		logger:         cmp.Or(options.Logger, slog.Default()),
 		mux:            http.NewServeMux(),
-		transport:      failover.NewTransport(options.ForwardTLS),
 		subscriptions:  newStreamLimits("subscriptions", maxSubscriptionCount, sendTimeout),
 		historyStreams: newStreamLimits("history streams", maxHistoryStreamCount, historySendTimeout),
 		admission: admission.New(max(runtime.GOMAXPROCS(0)/2, 1),
@@ -107,6 +105,7 @@ func New(options Options) *Server {
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	s.metrics = newMetrics(s)
 	s.SetTokens(options.Tokens)
+	s.SetForwardTLS(nil)
 	s.addRoutes(options.Fallback)
 
 	protocols := new(http.Protocols)
@@ -213,7 +212,7 @@ func (s *Server) Shutdown(ctx context.Context) (err error) {
 	}
 	s.handlers.Lock()
 	defer s.handlers.Unlock()
-	s.transport.CloseIdleConnections()
+	s.transport.Load().CloseIdleConnections()
 	return err
 }
 
