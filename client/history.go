@@ -27,6 +27,9 @@ type HistorySample struct {
 	Number  Number
 	Bound   float64
 	Quality Quality
+	// IsTimeEstimated means that the device restarted before it had compared the clock of TimeMs
+	// with cluster time.
+	IsTimeEstimated bool
 }
 
 // Series is the next part of one stream's history. Samples and Gaps each ascend in time and
@@ -153,10 +156,14 @@ func (r *historyReader) decodeChunk(chunk *apiv1.Chunk) error {
 		start := time.Time{}.UnixMilli()
 		end = deliveredRange{lastSampleMs: start, gapsEndMs: start}
 	}
-	timeMs := int64(0)
+	timeMs, estimated := int64(0), chunk.GetTimesEstimated()
 	for index, delta := range deltas {
-		if timeMs += delta; end.addSample(timeMs) {
-			series.Samples = append(series.Samples, HistorySample{timeMs, Number(values[index]), bounds[min(index, len(bounds)-1)], Quality(qualities[index])})
+		timeMs += delta
+		if end.addSample(timeMs) {
+			series.Samples = append(series.Samples, HistorySample{
+				TimeMs: timeMs, Number: Number(values[index]), Bound: bounds[min(index, len(bounds)-1)],
+				Quality: Quality(qualities[index]), IsTimeEstimated: index < len(estimated) && estimated[index],
+			})
 		}
 	}
 	for _, gap := range chunk.GetGaps() {

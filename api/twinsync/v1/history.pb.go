@@ -150,9 +150,12 @@ type Sample struct {
 	//
 	//	*Sample_Value
 	//	*Sample_IntValue
-	Number        isSample_Number `protobuf_oneof:"number"`
-	Bound         float64         `protobuf:"fixed64,4,opt,name=bound,proto3" json:"bound,omitempty"`
-	Quality       Quality         `protobuf:"varint,5,opt,name=quality,proto3,enum=twinsync.v1.Quality" json:"quality,omitempty"`
+	Number  isSample_Number `protobuf_oneof:"number"`
+	Bound   float64         `protobuf:"fixed64,4,opt,name=bound,proto3" json:"bound,omitempty"`
+	Quality Quality         `protobuf:"varint,5,opt,name=quality,proto3,enum=twinsync.v1.Quality" json:"quality,omitempty"`
+	// Present, and true, only if time is an estimate: the device wrote the reading by its own clock
+	// and restarted before it had compared that clock with cluster time.
+	TimeEstimated *bool `protobuf:"varint,6,opt,name=time_estimated,json=timeEstimated,proto3,oneof" json:"time_estimated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -231,6 +234,13 @@ func (x *Sample) GetQuality() Quality {
 		return x.Quality
 	}
 	return Quality_QUALITY_UNSPECIFIED
+}
+
+func (x *Sample) GetTimeEstimated() bool {
+	if x != nil && x.TimeEstimated != nil {
+		return *x.TimeEstimated
+	}
+	return false
 }
 
 type isSample_Number interface {
@@ -596,10 +606,12 @@ type Chunk struct {
 	// The bits of a float64, int64 or uint64, by kind.
 	Values []uint64 `protobuf:"fixed64,6,rep,packed,name=values,proto3" json:"values,omitempty"`
 	// A single element applies to every sample.
-	Bounds        []float64 `protobuf:"fixed64,7,rep,packed,name=bounds,proto3" json:"bounds,omitempty"`
-	Gaps          []*Gap    `protobuf:"bytes,8,rep,name=gaps,proto3" json:"gaps,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Bounds []float64 `protobuf:"fixed64,7,rep,packed,name=bounds,proto3" json:"bounds,omitempty"`
+	Gaps   []*Gap    `protobuf:"bytes,8,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	// Sample.time_estimated of each sample. It is empty if no sample has an estimated time.
+	TimesEstimated []bool `protobuf:"varint,9,rep,packed,name=times_estimated,json=timesEstimated,proto3" json:"times_estimated,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Chunk) Reset() {
@@ -684,6 +696,13 @@ func (x *Chunk) GetBounds() []float64 {
 func (x *Chunk) GetGaps() []*Gap {
 	if x != nil {
 		return x.Gaps
+	}
+	return nil
+}
+
+func (x *Chunk) GetTimesEstimated() []bool {
+	if x != nil {
+		return x.TimesEstimated
 	}
 	return nil
 }
@@ -1067,14 +1086,16 @@ var File_twinsync_v1_history_proto protoreflect.FileDescriptor
 
 const file_twinsync_v1_history_proto_rawDesc = "" +
 	"\n" +
-	"\x19twinsync/v1/history.proto\x12\vtwinsync.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17twinsync/v1/value.proto\"\xbf\x01\n" +
+	"\x19twinsync/v1/history.proto\x12\vtwinsync.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17twinsync/v1/value.proto\"\xfe\x01\n" +
 	"\x06Sample\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x16\n" +
 	"\x05value\x18\x02 \x01(\x01H\x00R\x05value\x12\x1d\n" +
 	"\tint_value\x18\x03 \x01(\tH\x00R\bintValue\x12\x14\n" +
 	"\x05bound\x18\x04 \x01(\x01R\x05bound\x12.\n" +
-	"\aquality\x18\x05 \x01(\x0e2\x14.twinsync.v1.QualityR\aqualityB\b\n" +
-	"\x06number\"\x91\x01\n" +
+	"\aquality\x18\x05 \x01(\x0e2\x14.twinsync.v1.QualityR\aquality\x12*\n" +
+	"\x0etime_estimated\x18\x06 \x01(\bH\x01R\rtimeEstimated\x88\x01\x01B\b\n" +
+	"\x06numberB\x11\n" +
+	"\x0f_time_estimated\"\x91\x01\n" +
 	"\x03Gap\x12.\n" +
 	"\x04from\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12*\n" +
 	"\x02to\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\x12.\n" +
@@ -1098,7 +1119,7 @@ const file_twinsync_v1_history_proto_rawDesc = "" +
 	"\astreams\x18\x01 \x03(\tR\astreams\x12.\n" +
 	"\x04from\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12*\n" +
 	"\x02to\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\x12!\n" +
-	"\ffirst_device\x18\x04 \x01(\tR\vfirstDevice\"\xf1\x01\n" +
+	"\ffirst_device\x18\x04 \x01(\tR\vfirstDevice\"\x9a\x02\n" +
 	"\x05Chunk\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x12\n" +
 	"\x04unit\x18\x02 \x01(\tR\x04unit\x12%\n" +
@@ -1108,7 +1129,8 @@ const file_twinsync_v1_history_proto_rawDesc = "" +
 	"\tqualities\x18\x05 \x01(\fR\tqualities\x12\x16\n" +
 	"\x06values\x18\x06 \x03(\x06R\x06values\x12\x16\n" +
 	"\x06bounds\x18\a \x03(\x01R\x06bounds\x12$\n" +
-	"\x04gaps\x18\b \x03(\v2\x10.twinsync.v1.GapR\x04gaps\"w\n" +
+	"\x04gaps\x18\b \x03(\v2\x10.twinsync.v1.GapR\x04gaps\x12'\n" +
+	"\x0ftimes_estimated\x18\t \x03(\bR\x0etimesEstimated\"w\n" +
 	"\x15StreamHistoryResponse\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\tR\x06device\x12*\n" +
 	"\x06chunks\x18\x02 \x03(\v2\x12.twinsync.v1.ChunkR\x06chunks\x12\x1a\n" +

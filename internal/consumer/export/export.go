@@ -22,7 +22,8 @@ type record struct {
 	stream, unit string
 	kind         client.Kind
 	client.HistorySample
-	// label is the sample's quality, or "gap_" and the gap's reason.
+	// label is the sample's quality, followed by "_time_estimated" if that applies, or "gap_" and
+	// the gap's reason.
 	label    string
 	gapEndMs int64
 }
@@ -67,7 +68,11 @@ func encodeSeries(target encoder, series *client.Series) error {
 			r.HistorySample, r.gapEndMs = client.HistorySample{TimeMs: gaps[0].GetFrom().AsTime().UnixMilli()}, gaps[0].GetTo().AsTime().UnixMilli()
 			r.label, gaps = strings.ToLower(strings.Replace(gaps[0].GetReason().String(), "_REASON", "", 1)), gaps[1:]
 		} else {
-			r.HistorySample, r.label, samples = samples[0], samples[0].Quality.String(), samples[1:]
+			r.HistorySample, samples = samples[0], samples[1:]
+			r.label = r.Quality.String()
+			if r.IsTimeEstimated {
+				r.label += "_time_estimated"
+			}
 		}
 		if err := target.encode(&r); err != nil {
 			return err

@@ -5,20 +5,18 @@ import (
 	"fmt"
 	"time"
 
-	"twinsync.example/twinsync/internal/edge/spool"
 	"twinsync.example/twinsync/internal/protocol/lan"
 	"twinsync.example/twinsync/internal/schema"
 )
 
 // updateMapping takes cluster time from a heartbeat, and corrects what was derived from the previous mapping.
 func (s *Sender) updateMapping(now time.Duration, wallMs int64, heartbeat *lan.Heartbeat) {
-	provisionalEndMs := max(s.timeline.getTimeMs(now), s.lastWriteMs)
 	change := s.timeline.observeHeartbeat(now, wallMs, heartbeat)
 	if !change.isFirst && !change.isNewEra && change.stepMs >= 0 {
 		return
 	}
 	if change.isFirst {
-		s.reportError(s.spool.ShiftProvisionalTimes(spool.TimeShift{ToMs: provisionalEndMs, ShiftMs: change.stepMs}))
+		s.reportError(s.spool.ShiftProvisionalTimes(now, s.timeline.getTimeMs(now), change.stepMs))
 		s.unreportedFutureCount = s.timeline.takeUnmappedFutureCount(now)
 		s.counters.RefusedTimestampCount += s.unreportedFutureCount
 	}

@@ -116,9 +116,16 @@ func (r *Reader) consumeNext() {
 
 func (r *Reader) appendNext(rowSchema *schema.Schema, block *schema.Block) {
 	r.consumeNext()
-	r.appendSamples(rowSchema, false, block)
+	_, isEstimate := r.spool.resolveRowTime(&r.next)
+	addTag := func() {
+		row := uint64(len(block.Times) - 1)
+		r.tags = append(r.tags, protocol.RowTag{Row: row, Index: r.next.index, IsTimeEstimated: isEstimate})
+	}
+	if r.appendSamples(rowSchema, false, block) && isEstimate {
+		addTag()
+	}
 	if len(r.next.refused) > 0 && r.appendSamples(rowSchema, true, block) {
-		r.tags = append(r.tags, protocol.RowTag{Row: uint64(len(block.Times) - 1), Index: r.next.index})
+		addTag()
 	}
 }
 

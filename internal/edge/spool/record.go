@@ -96,13 +96,6 @@ func readUptime(reader *wire.Reader) time.Duration {
 	return time.Duration(reader.ReadUvarintMax(math.MaxInt64 / 2))
 }
 
-// TimeShift corrects the provisional times from FromMs to ToMs, inclusive, by ShiftMs.
-type TimeShift struct {
-	FromMs, ToMs, ShiftMs int64
-	// endIndex is the first row that was appended after the shift became known.
-	endIndex uint64
-}
-
 // progress is the spool's state apart from its rows. The newest such record in the log is in
 // force. It describes only rows that precede it, so losing a tail of the log never hides a row.
 type progress struct {
@@ -113,7 +106,7 @@ type progress struct {
 	// pending holds, per lane, a superset of the rows that are not saved at nominal bounds.
 	pending [schema.PriorityCount]rangeset.Set
 	// shifts ascend by endIndex.
-	shifts []TimeShift
+	shifts []timeShift
 	// lost holds the ranges that shore has not been told of yet.
 	lost []protocol.LostRange
 	// epoch is the one that pending and lost refer to.
@@ -133,16 +126,20 @@ func (p *progress) appendProgress(dst []byte) []byte {
 		}
 	}
 	dst = binary.AppendUvarint(dst, uint64(len(p.shifts)))
-	for _, shift := range p.shifts {
-		dst = binary.AppendVarint(binary.AppendVarint(dst, shift.FromMs), shift.ToMs)
-		dst = binary.AppendUvarint(binary.AppendVarint(dst, shift.ShiftMs), shift.endIndex)
+	var estimateMask uint64
+	for index, shift := range p.shifts {
+		if shift.isEstimate {
+			estimateMask |= 1 << index
+		}
+		dst = binary.AppendVarint(binary.AppendVarint(dst, shift.fromMs), shift.toMs)
+		dst = binary.AppendUvarint(binary.AppendVarint(dst, shift.shiftMs), shift.endIndex)
 	}
 	dst = binary.AppendUvarint(dst, uint64(len(p.lost)))
 	for _, lost := range p.lost {
 		dst = binary.AppendVarint(binary.AppendVarint(dst, lost.FromMs), lost.ToMs)
 	}
 	dst = binary.AppendUvarint(wire.AppendUint64(dst, uint64(p.epoch)), p.lostRowCount)
-	dst = binary.AppendVarint(dst, p.originMs)
+	dst = binary.AppendUvarint(binary.AppendVarint(dst, p.originMs), estimateMask)
 	return finishRecord(dst, start)
 }
 
@@ -157,8 +154,9 @@ func parseProgress(body []byte) (progress, error) {
 		}
 	}
 	for range reader.ReadUvarintMax(maxListLength) {
-		parsed.shifts = append(parsed.shifts, TimeShift{
-			reader.ReadVarint(), reader.ReadVarint(), reader.ReadVarint(), reader.ReadUvarint(),
+		parsed.shifts = append(parsed.shifts, timeShift{
+			fromMs: reader.ReadVarint(), toMs: reader.ReadVarint(), shiftMs: reader.ReadVarint(),
+			endIndex: reader.ReadUvarint(),
 		})
 	}
 	for range reader.ReadUvarintMax(maxListLength) {
@@ -167,6 +165,10 @@ func parseProgress(body []byte) (progress, error) {
 	if reader.Len() > 0 {
 		parsed.epoch = protocol.Epoch(reader.ReadUint64())
 		parsed.lostRowCount, parsed.originMs = reader.ReadUvarint(), reader.ReadVarint()
+		estimateMask := reader.ReadUvarint()
+		for index := range parsed.shifts {
+			parsed.shifts[index].isEstimate = estimateMask>>index&1 != 0
+		}
 	}
 	return parsed, reader.Finish()
 }

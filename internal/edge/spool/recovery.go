@@ -35,6 +35,7 @@ func Open(directory Directory, current *schema.Schema, options Options, now time
 	}
 	s.identity.BootCount++
 	s.uptimeOffset = s.uptime - now
+	s.run.firstIndex, s.run.startUptime = s.endIndex, s.uptime
 	// A full disk must not keep live readings from flowing: Append reports it.
 	err := s.StartSeries()
 	if s.writer == nil {

@@ -92,6 +92,12 @@ type Spool struct {
 	series         uint32
 	previousTimeMs int64
 	progress
+	// run describes the rows since Open.
+	run struct {
+		firstIndex         uint64
+		startUptime        time.Duration
+		hasProvisionalRows bool
+	}
 	// uptimeOffset is the uptime minus the process's monotonic time.
 	uptimeOffset time.Duration
 	// files ascends by number. The last is open as writer.
@@ -176,6 +182,7 @@ func (s *Spool) Append(now time.Duration, row *Row) (uint64, error) {
 	active.rows.End, active.lastTimeMs = s.endIndex, row.TimeMs
 	active.firstTimeMs, s.originMs = cmp.Or(active.firstTimeMs, row.TimeMs), cmp.Or(s.originMs, row.TimeMs)
 	s.previousTimeMs = row.TimeMs
+	s.run.hasProvisionalRows = s.run.hasProvisionalRows || row.Provisional
 	for lane := range s.schema.Lanes {
 		if slices.ContainsFunc(s.schema.Lanes[lane].Indexes, func(channel int) bool {
 			return row.Qualities[channel] != schema.Absent
@@ -280,35 +287,4 @@ func (s *Spool) MarkSaved(lane schema.Priority, rows rangeset.Range) {
 	s.pending[lane].Remove(rows)
 	s.pending[lane].LimitLength(maxPendingRangeCount)
 	s.progressChanged = true
-}
-
-// ShiftProvisionalTimes corrects the provisional rows that no earlier call has corrected.
-func (s *Spool) ShiftProvisionalTimes(shift TimeShift) error {
-	shift.endIndex = s.endIndex
-	s.shifts = slices.DeleteFunc(append(s.shifts, shift), func(old TimeShift) bool {
-		return old.endIndex <= s.files[0].rows.Start
-	})
-	var names []string
-	if len(s.shifts) > maxListLength {
-		// A refill without its shift would give a row another time than it was saved with.
-		names = s.detachSavedFiles(func(f *file) bool { return f.rows.Start < s.shifts[0].endIndex })
-		s.shifts = s.shifts[1:]
-	}
-	return errors.Join(s.writeProgress(), s.removeFiles(names))
-}
-
-// getRowTime returns the time of row after any correction.
-func (s *Spool) getRowTime(row *storedRow) int64 {
-	if !row.provisional {
-		return row.timeMs
-	}
-	for _, shift := range s.shifts {
-		if row.index < shift.endIndex {
-			if shift.FromMs <= row.timeMs && row.timeMs <= shift.ToMs {
-				return row.timeMs + shift.ShiftMs
-			}
-			break
-		}
-	}
-	return row.timeMs
 }

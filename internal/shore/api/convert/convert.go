@@ -44,6 +44,9 @@ func Announcement(site string, announcement *twin.Announcement, channels []int) 
 // Sample converts a sample of history.
 func Sample(sample *history.Sample) *apiv1.Sample {
 	message := &apiv1.Sample{Time: Time(sample.TimeMs), Bound: sample.Bound, Quality: apiv1.Quality(sample.Quality)}
+	if sample.IsTimeEstimated {
+		message.TimeEstimated = new(true)
+	}
 	switch {
 	case sample.Quality != schema.Good:
 	case sample.Kind == schema.Float:

@@ -82,7 +82,11 @@ func appendSample(dst []byte, sample *apiv1.Sample) []byte {
 		dst = appendString(append(dst, `,"intValue":`...), number.IntValue)
 	}
 	dst = appendFloat(append(dst, `,"bound":`...), sample.Bound)
-	return append(appendString(append(dst, `,"quality":`...), apiv1.Quality_name[int32(sample.Quality)]), '}')
+	dst = appendString(append(dst, `,"quality":`...), apiv1.Quality_name[int32(sample.Quality)])
+	if sample.TimeEstimated != nil {
+		dst = strconv.AppendBool(append(dst, `,"timeEstimated":`...), *sample.TimeEstimated)
+	}
+	return append(dst, '}')
 }
 
 func appendGap(dst []byte, gap *apiv1.Gap) []byte {

@@ -67,6 +67,8 @@ func TestHistoryEncodesAsProtojsonDoes(t *testing.T) {
 					Bound:   rapid.Float64Range(0, 1e300).Draw(t, "bound"),
 					Quality: schema.Good + schema.Quality(count.Draw(t, "quality")),
 					Kind:    schema.Kind(count.Draw(t, "kind")),
+
+					IsTimeEstimated: rapid.Bool().Draw(t, "estimated"),
 				}))
 			}
 			response.Series = append(response.Series, series)

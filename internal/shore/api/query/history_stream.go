@@ -145,6 +145,12 @@ func fillChunk(chunk *apiv1.Chunk, samples []history.Sample) {
 		chunk.TimeDeltas[index] = sample.TimeMs - previousMs
 		chunk.Qualities[index] = byte(sample.Quality)
 		chunk.Values[index] = uint64(sample.Value)
+		if sample.IsTimeEstimated {
+			if chunk.TimesEstimated == nil {
+				chunk.TimesEstimated = make([]bool, len(samples))
+			}
+			chunk.TimesEstimated[index] = true
+		}
 		previousMs, hasOneBound = sample.TimeMs, hasOneBound && sample.Bound == first.Bound
 	}
 	for index := 1; !hasOneBound && index < len(samples); index++ {

@@ -189,6 +189,7 @@ func (s *selection) collectRows(rows *schema.Block, tags []protocol.RowTag, star
 		if len(tags) > 0 && tags[0].Row == uint64(row) {
 			sample.source |= sourceTagged
 			sample.origin += uint32(tags[0].Index)
+			sample.IsTimeEstimated = tags[0].IsTimeEstimated
 			tags = tags[1:]
 		}
 		if at := sample.getPosition(); at.isBefore(start) || !at.isBefore(end) {

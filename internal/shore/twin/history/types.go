@@ -19,6 +19,8 @@ type Sample struct {
 	Quality schema.Quality
 	// Kind interprets Value. It can change within a stream, with the device's channel list.
 	Kind schema.Kind
+	// IsTimeEstimated means that the device lost power before it had measured the clock of TimeMs.
+	IsTimeEstimated bool
 	// schemaIndex selects the sample's element of Reader.definitions.
 	schemaIndex uint8
 	// The rest is set only while a scan merges the sample. origin is the segment's series, plus the

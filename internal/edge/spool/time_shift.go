@@ -1,0 +1,128 @@
+package spool
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"twinsync.example/twinsync/internal/base/clock"
+)
+
+// maxDowntimeMs is how long before the next run an earlier run's clock may place that run's end. It
+// excludes a clock that has reset to its factory date.
+const maxDowntimeMs = int64(365 * 24 * time.Hour / time.Millisecond)
+
+// timeShift corrects the provisional rows between the previous shift's endIndex and its own.
+type timeShift struct {
+	endIndex uint64
+	shiftMs  int64
+	// fromMs and toMs limit it to the provisional times between them, inclusive.
+	fromMs, toMs int64
+	// isEstimate means that the rows' run ended before it had measured its clock.
+	isEstimate bool
+}
+
+func newTimeShift(endIndex uint64, shiftMs int64, isEstimate bool) timeShift {
+	return timeShift{endIndex: endIndex, shiftMs: shiftMs, fromMs: math.MinInt64, toMs: math.MaxInt64, isEstimate: isEstimate}
+}
+
+// resolveRowTime returns the time of row after any correction, and whether it is only an estimate.
+func (s *Spool) resolveRowTime(row *storedRow) (timeMs int64, isEstimate bool) {
+	if !row.provisional {
+		return row.timeMs, false
+	}
+	index := slices.IndexFunc(s.shifts, func(shift timeShift) bool { return row.index < shift.endIndex })
+	if index < 0 || row.timeMs < s.shifts[index].fromMs || row.timeMs > s.shifts[index].toMs {
+		return row.timeMs, true
+	}
+	return row.timeMs + s.shifts[index].shiftMs, s.shifts[index].isEstimate
+}
+
+func (s *Spool) getRowTime(row *storedRow) int64 {
+	timeMs, _ := s.resolveRowTime(row)
+	return timeMs
+}
+
+// ShiftProvisionalTimes records that this run's provisional times need shiftMs, and that the present
+// time is nowMs. It is called once per run. The measurement says nothing about the clock of an
+// earlier run, so the rows that such a run left uncorrected get an estimate.
+func (s *Spool) ShiftProvisionalTimes(now time.Duration, nowMs, shiftMs int64) error {
+	startMs := nowMs - (now + s.uptimeOffset - s.run.startUptime).Milliseconds()
+	estimates := s.estimateEarlierShifts(startMs, shiftMs)
+	s.shifts = append(s.shifts, estimates...)
+	if last := len(s.shifts) - 1; last >= 0 && !s.run.hasProvisionalRows {
+		s.shifts[last].endIndex = s.endIndex
+	} else {
+		s.shifts = append(s.shifts, newTimeShift(s.endIndex, shiftMs, false))
+	}
+	if s.run.hasProvisionalRows {
+		s.shiftFileTimes(shiftMs)
+	}
+	s.shifts = slices.DeleteFunc(s.shifts, func(old timeShift) bool { return old.endIndex <= s.files[0].rows.Start })
+	var names []string
+	if excess := len(s.shifts) - maxListLength; excess > 0 {
+		// A refill without its shift would give a row another time than it was saved with.
+		endIndex := s.shifts[excess-1].endIndex
+		names = s.detachSavedFiles(func(f *file) bool { return f.rows.Start < endIndex })
+		// The next shift covers the rows that are still pending.
+		s.shifts = s.shifts[excess:]
+		s.shifts[0].isEstimate = s.shifts[0].isEstimate || s.files[0].rows.Start < endIndex
+	}
+	return errors.Join(s.writeProgress(), s.removeFiles(names))
+}
+
+// estimateEarlierShifts returns a shift for each earlier run without one, oldest first. Such a run
+// is one series. This run began at startMs, and its clock needed ownShiftMs.
+func (s *Spool) estimateEarlierShifts(startMs, ownShiftMs int64) (estimates []timeShift) {
+	var shiftedEnd uint64
+	if len(s.shifts) > 0 {
+		shiftedEnd = s.shifts[len(s.shifts)-1].endIndex
+	}
+	var series uint32
+	for _, f := range slices.Backward(s.files) {
+		if f.rows.Count() == 0 || f.rows.End <= shiftedEnd || f.rows.Start >= s.run.firstIndex {
+			continue
+		}
+		if f.series != series {
+			shiftMs := estimateShift(f.lastTimeMs, startMs, ownShiftMs)
+			estimates = append(estimates, newTimeShift(f.rows.End, shiftMs, true))
+			series, startMs = f.series, f.lastTimeMs+shiftMs
+		}
+		startMs -= max(f.sealedAt-max(f.createdAt, 0), 0).Milliseconds()
+	}
+	slices.Reverse(estimates)
+	return estimates
+}
+
+// estimateShift returns the shift of a run that ended at endMs by its own clock, and before
+// nextStartMs. Its clock was right, or had the same error as the one that needed laterShiftMs: the
+// hypothesis with the shorter downtime wins. If neither is possible, the downtime is taken as 0.
+func estimateShift(endMs, nextStartMs, laterShiftMs int64) int64 {
+	for _, shiftMs := range []int64{max(0, laterShiftMs), min(0, laterShiftMs)} {
+		if !clock.IsFuture(endMs+shiftMs, nextStartMs) && nextStartMs-(endMs+shiftMs) <= maxDowntimeMs {
+			return shiftMs
+		}
+	}
+	return nextStartMs - endMs
+}
+
+// shiftFileTimes corrects the times that describe this run's files, from which lost ranges and
+// checkpoints are derived.
+func (s *Spool) shiftFileTimes(shiftMs int64) {
+	s.previousTimeMs += shiftMs
+	if s.run.firstIndex == 0 {
+		s.originMs += shiftMs
+	}
+	for _, f := range s.files {
+		if f.rows.Start > s.run.firstIndex {
+			f.previousTimeMs += shiftMs
+		}
+		if f.rows.End > s.run.firstIndex {
+			f.lastTimeMs += shiftMs
+		}
+		if f.firstTimeMs != 0 {
+			f.firstTimeMs += shiftMs
+		}
+	}
+}
