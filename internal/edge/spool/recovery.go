@@ -25,9 +25,8 @@ func Open(directory Directory, current *schema.Schema, options Options, now time
 	options.Retention = cmp.Or(options.Retention, DefaultRetention)
 	options.MaxBytes = cmp.Or(options.MaxBytes, DefaultMaxBytes)
 	options.SavedMaxBytes = cmp.Or(options.SavedMaxBytes, options.MaxBytes)
-	if options.Retention < time.Second || options.MaxBytes < MinMaxBytes {
-		return nil, fmt.Errorf("spool retention %v must be at least 1s, and its size limit %d at least %d bytes",
-			options.Retention, options.MaxBytes, MinMaxBytes)
+	if err := options.Validate(); err != nil {
+		return nil, err
 	}
 	s := &Spool{directory: directory, options: options, schema: current}
 	if err := s.load(); err != nil {

@@ -16,19 +16,31 @@ import (
 
 const authorityName = "authority.pem"
 
-// Result lists what Create or Apply did.
+// Result lists the effects of a change.
 type Result struct {
-	// Changed holds the relative paths of the node directories and tokens that were written.
+	// Changed holds the relative paths of the node directories and tokens that differ.
 	Changed []string
-	// Revoked holds the nodes whose credentials were revoked.
+	// Revoked holds the nodes and tokens whose secrets are revoked.
 	Revoked []string
+	// Irreversible describes each effect that deletes data, or revokes a secret that was not named.
+	Irreversible []string
+}
+
+// Change is an update of a deployment directory that is validated but not yet written.
+type Change struct {
+	Result
+	directory string
+	// files maps the relative path of each file that differs to its new content.
+	files map[string][]byte
+	state state
 }
 
 // Create writes a new deployment into directory, which must be empty or absent. channelLists maps
 // a relative path that plan names to the file to copy there. An invalid plan writes nothing.
 func Create(directory string, plan *Plan, channelLists map[string]string) (Result, error) {
 	if entries, _ := os.ReadDir(directory); len(entries) > 0 {
-		return Result{}, fmt.Errorf("%s is not empty; to change a deployment, edit its %s and run `twinsync apply`", directory, PlanName)
+		return Result{}, fmt.Errorf("%s is not empty; to change a deployment, edit its %s and run `twinsync apply`",
+			directory, PlanName)
 	}
 	authority, authorityText, err := pki.NewAuthority()
 	if err != nil {
@@ -52,54 +64,78 @@ func Create(directory string, plan *Plan, channelLists map[string]string) (Resul
 	if err := plan.Complete("."); err != nil {
 		return Result{}, err
 	}
-	return renderer.run(directory, plan)
-}
-
-// Apply brings the files in directory up to date with its plan. It revokes the credentials of
-// nodes that left the plan, and replaces those of the node directories and tokens in replaced.
-func Apply(directory string, replaced []string) (Result, error) {
-	var plan Plan
-	if err := config.Load(filepath.Join(directory, PlanName), &plan); err != nil {
-		return Result{}, err
-	}
-	authority, previous, err := loadState(directory)
+	change, err := renderer.prepare(directory, plan)
 	if err != nil {
 		return Result{}, err
 	}
-	for _, name := range replaced {
-		_, isNode := previous.Credentials[name]
-		if _, isToken := previous.TokenHashes[name]; !isNode && !isToken {
-			return Result{}, fmt.Errorf("%q is not a node or token of this deployment; expected a path such as twin-1, SITE/DEVICE or NAME.token", name)
-		}
-	}
-	return newRenderer(authority, previous, replaced).run(directory, &plan)
+	return change.Result, change.Write()
 }
 
-// run renders every file in memory first, so that an invalid plan changes nothing. It writes the
-// state last, so that the next run repeats an interrupted one.
-func (r *renderer) run(directory string, plan *Plan) (Result, error) {
-	if err := r.render(plan); err != nil {
+// Prepare returns the change that brings the files in directory up to date with its plan. It revokes the
+// secrets of nodes and tokens that left the plan, and replaces those in replaced. It writes nothing.
+func Prepare(directory string, replaced []string) (*Change, error) {
+	var plan Plan
+	if err := config.Load(filepath.Join(directory, PlanName), &plan); err != nil {
+		return nil, err
+	}
+	authority, previous, err := loadState(directory)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range replaced {
+		_, isNode := previous.Credentials[name]
+		_, isToken := previous.TokenHashes[name]
+		if !isNode && !isToken {
+			return nil,
+				fmt.Errorf(
+					"%q is not a node or token of this deployment; expected a path such as twin-1, SITE/DEVICE "+
+						"or NAME.token", name)
+		}
+	}
+	return newRenderer(authority, previous, replaced).prepare(directory, &plan)
+}
+
+// Apply is Prepare and Write.
+func Apply(directory string, replaced []string) (Result, error) {
+	change, err := Prepare(directory, replaced)
+	if err != nil {
 		return Result{}, err
 	}
-	result := Result{Revoked: r.revokedNodes}
+	return change.Result, change.Write()
+}
+
+// prepare renders every file in memory, so that an invalid plan changes nothing.
+func (r *renderer) prepare(directory string, plan *Plan) (*Change, error) {
+	if err := r.render(plan); err != nil {
+		return nil, err
+	}
+	change := &Change{directory: directory, files: map[string][]byte{}, state: r.next}
+	change.Revoked, change.Irreversible = r.revoked, r.listIrreversible(directory, plan)
 	for _, path := range slices.Sorted(maps.Keys(r.files)) {
-		target := filepath.Join(directory, path)
-		existing, err := os.ReadFile(target)
+		existing, err := os.ReadFile(filepath.Join(directory, path))
 		if err != nil && !errors.Is(err, os.ErrNotExist) {
-			return Result{}, err
+			return nil, err
 		}
 		if bytes.Equal(existing, r.files[path]) {
 			continue
 		}
-		if err := atomicfile.Write(target, r.files[path]); err != nil {
-			return Result{}, err
-		}
+		change.files[path] = r.files[path]
 		if node := filepath.Dir(path); node != "." {
-			result.Changed = append(result.Changed, node)
+			change.Changed = append(change.Changed, node)
 		} else if filepath.Ext(path) == tokenExtension {
-			result.Changed = append(result.Changed, path)
+			change.Changed = append(change.Changed, path)
 		}
 	}
-	result.Changed = slices.Compact(result.Changed)
-	return result, config.Save(filepath.Join(directory, stateName), &r.next)
+	change.Changed = slices.Compact(change.Changed)
+	return change, nil
+}
+
+// Write writes the files, and the state last, so that the next run repeats an interrupted one.
+func (c *Change) Write() error {
+	for path, content := range c.files {
+		if err := atomicfile.Write(filepath.Join(c.directory, path), content); err != nil {
+			return err
+		}
+	}
+	return config.Save(filepath.Join(c.directory, stateName), &c.state)
 }

@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
+	"twinsync.example/twinsync/internal/edge/spool"
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/schema"
 )
@@ -157,8 +159,30 @@ func (p *Plan) Complete(directory string) error {
 	}
 	for _, token := range p.Tokens {
 		problems = append(problems, tokenNames.add("token", token.Name))
+		for _, name := range token.Sites {
+			if !slices.ContainsFunc(p.Sites, func(site Site) bool { return site.Name == name }) {
+				problems = append(problems,
+					fmt.Errorf("token %q: sites lists %q, which is not in the plan", token.Name, name))
+			}
+		}
 	}
-	return errors.Join(problems...)
+	return errors.Join(append(problems, p.checkTwinPorts())...)
+}
+
+// checkTwinPorts fails if two twins would listen on one TCP port of one host.
+func (p *Plan) checkTwinPorts() error {
+	twinByAddress := map[string]string{}
+	for _, twin := range p.Twins {
+		node := twin.GetNode()
+		for _, address := range []string{node.APIAddress, node.PeerAddress} {
+			if other, isTaken := twinByAddress[address]; isTaken {
+				return fmt.Errorf("twins %q and %q both listen on %s; a twin uses its port and the next two", other,
+					twin.Name, address)
+			}
+			twinByAddress[address] = twin.Name
+		}
+	}
+	return nil
 }
 
 func (s *Site) complete(directory string) error {
@@ -170,9 +194,13 @@ func (s *Site) complete(directory string) error {
 	for index := range s.Gateways {
 		problems = append(problems, s.Gateways[index].complete("gateway", names, DefaultGatewayPort))
 	}
+	if len(s.Gateways) == 2 && s.Gateways[0].getAddress(0) == s.Gateways[1].getAddress(0) {
+		problems = append(problems, fmt.Errorf("both gateways listen on %s", s.Gateways[0].getAddress(0)))
+	}
 	for index := range s.Devices {
 		group := &s.Devices[index]
-		problems = append(problems, config.ResolvePath("channels", &group.Channels, directory))
+		limits := spool.Options{Retention: group.SpoolRetention, MaxBytes: group.SpoolMaxBytes}
+		problems = append(problems, config.ResolvePath("channels", &group.Channels, directory), limits.Validate())
 		for _, name := range group.Names {
 			problems = append(problems, names.add("device", name))
 		}

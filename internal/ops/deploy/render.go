@@ -31,7 +31,8 @@ type renderer struct {
 	authority      *pki.Authority
 	previous, next state
 	replaced       []string
-	revokedNodes   []string
+	// revoked holds the nodes and tokens whose previous secrets end.
+	revoked []string
 	// files maps a relative path to its content. A secret is here only when it is new.
 	files map[string][]byte
 }
@@ -103,7 +104,7 @@ func (r *renderer) issueCredentials(plan *Plan) error {
 	for _, node := range slices.Sorted(maps.Keys(r.previous.Credentials)) {
 		if serial := r.previous.Credentials[node].Serial; serial != r.next.Credentials[node].Serial {
 			r.next.Revoked = append(r.next.Revoked, serial)
-			r.revokedNodes = append(r.revokedNodes, node)
+			r.revoked = append(r.revoked, node)
 		}
 	}
 	return errors.Join(problems...)
@@ -141,6 +142,11 @@ func (r *renderer) issueTokens(plan *Plan) []config.Token {
 		}
 		r.next.TokenHashes[file] = token.SHA256
 		tokens = append(tokens, token)
+	}
+	for _, file := range slices.Sorted(maps.Keys(r.previous.TokenHashes)) {
+		if r.previous.TokenHashes[file] != r.next.TokenHashes[file] {
+			r.revoked = append(r.revoked, file)
+		}
 	}
 	return tokens
 }
