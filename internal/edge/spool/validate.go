@@ -9,10 +9,11 @@ import (
 // Validate reports limits that Open refuses. Zero selects the default.
 func (o Options) Validate() error {
 	if retention := cmp.Or(o.Retention, DefaultRetention); retention < time.Second {
-		return fmt.Errorf("spool_retention is %v; the minimum is 1s", retention)
+		return fmt.Errorf("the spool's retention %v (spool_retention) must be at least 1s", retention)
 	}
 	if maxBytes := cmp.Or(o.MaxBytes, DefaultMaxBytes); maxBytes < MinMaxBytes {
-		return fmt.Errorf("spool_max_bytes is %d; the minimum is %d", maxBytes, MinMaxBytes)
+		return fmt.Errorf("the spool's size limit %d (spool_max_bytes) must be at least %d bytes", maxBytes,
+			MinMaxBytes)
 	}
 	return nil
 }

@@ -55,13 +55,13 @@ func TestPrepareListsIrreversibleEffects(t *testing.T) {
 
 func TestPrepareRefusesWhatANodeWouldRefuse(t *testing.T) {
 	for expected, pairs := range map[string][]string{
-		"spool_max_bytes is 20000; the minimum is 65536": addToGroup("spool_max_bytes: 20000"),
-		"spool_retention is -1h0m0s":                     addToGroup("spool_retention: -1h"),
-		`sites[0].devices[0].spool_max_bytes is "4GB"`:   addToGroup("spool_max_bytes: 4GB"),
-		"both listen on a:7403":                          {"port: 7411", "port: 7403"},
-		"both gateways listen on g1:7400":                {"host: g2", "host: g1"},
-		`sites lists "Fenmark"`:                          {"role: read", "role: read\n  sites: [Fenmark]"},
-		"api_memory_mib is 2":                            {"tokens:", "api_memory_mib: 2\ntokens:"},
+		"size limit 20000 (spool_max_bytes)":           addToGroup("spool_max_bytes: 20000"),
+		"-1h0m0s (spool_retention)":                    addToGroup("spool_retention: -1h"),
+		`sites[0].devices[0].spool_max_bytes is "4GB"`: addToGroup("spool_max_bytes: 4GB"),
+		"both listen on a:7403":                        {"port: 7411", "port: 7403"},
+		"both gateways listen on g1:7400":              {"host: g2", "host: g1"},
+		`sites lists "Fenmark"`:                        {"role: read", "role: read\n  sites: [Fenmark]"},
+		"api_memory_mib is 2":                          {"tokens:", "api_memory_mib: 2\ntokens:"},
 	} {
 		if _, err := prepareEdit(t, nil, pairs...); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%q gives the error %v; expected %q", pairs, err, expected)
