@@ -174,8 +174,10 @@ func TestUpgradeFromRelease(t *testing.T) {
 	var saved []storedSample
 	waitUntil(t, func() (err error) {
 		// Each of 3 devices writes 50 rows of 2 channels, and the third channel in 3 rows of 5.
-		if saved, err = s.readHistory(release, "fenmark/*/*", savedEnd); err == nil && len(saved) != 3*(100+30) {
-			err = fmt.Errorf("history has %d samples, expected 390", len(saved))
+		saved, err = s.readHistory(release, "fenmark/*/*", savedEnd)
+		isGap := func(sample storedSample) bool { return strings.HasPrefix(sample.Quality, "gap_") }
+		if err == nil && (len(saved) != 3*(100+30) || slices.ContainsFunc(saved, isGap)) {
+			err = fmt.Errorf("history has %d records, expected 390 samples and no gap", len(saved))
 		}
 		return err
 	})

@@ -1,6 +1,7 @@
 package twin
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -33,8 +34,16 @@ func TestP5WideningIsAnnouncedWithItsFirstValue(t *testing.T) {
 	f.runLive(segment, 1000)
 	batch := f.getLastBatch()
 	expect.Equal(t, "announcements", batch.Announcements, []Announcement{{
-		Sequence: 1, TimeMs: f.nowMs, EffectiveMs: startMs + 1000, Kind: Widen, Device: batch.Updates[0].Device, Priority: schema.High,
-		NewLevel: 2, Reason: schema.ReasonOverload, Decision: 9, Changes: []BoundChange{{0, 0.02, 0.08}, {2, 0.5, 1}},
+		Sequence:    1,
+		TimeMs:      f.nowMs,
+		EffectiveMs: startMs + 1000,
+		Kind:        Widen,
+		Device:      batch.Updates[0].Device,
+		Priority:    schema.High,
+		NewLevel:    2,
+		Reason:      schema.ReasonOverload,
+		Decision:    9,
+		Changes:     []BoundChange{{0, 0.02, 0.08}, {2, 0.5, 1}},
 	}})
 	expect.Equal(t, "bound", f.getValue("a", "speed").Bound, 0.08)
 
@@ -56,16 +65,21 @@ func TestP5WideningIsAnnouncedWithItsFirstValue(t *testing.T) {
 	expect.Equal(t, "stored announcements", all[2:], f.getLastBatch().Announcements)
 	slices.Reverse(all)
 	expect.Equal(t, "newest first", f.listAnnouncements(AnnouncementQuery{ToMs: math.MaxInt64, NewestFirst: true}), all)
-	expect.Equal(t, "time range", f.listAnnouncements(AnnouncementQuery{FromMs: f.nowMs, ToMs: f.nowMs + 1, NewestFirst: true}), all[:2])
+	expect.Equal(t, "time range",
+		f.listAnnouncements(AnnouncementQuery{FromMs: f.nowMs, ToMs: f.nowMs + 1, NewestFirst: true}), all[:2])
 }
 
 func TestAnnouncementsAreGroupedPerDecision(t *testing.T) {
 	f := newFixture(t, Options{})
-	segments := []*testSegment{f.addDevice("b").startSegment(schema.Low, false), f.addDevice("a").startSegment(schema.Low, false)}
+	segments := []*testSegment{
+		f.addDevice("b").startSegment(schema.Low, false), f.addDevice("a").startSegment(schema.Low, false),
+	}
 	// The last decision reuses the first one's number much later.
 	for level, decision := range []uint16{1, 2, 1} {
 		for _, segment := range segments {
-			segment.parameters = schema.Parameters{Level: uint8(level + 1), Reason: schema.ReasonOverload, Decision: decision}
+			segment.parameters = schema.Parameters{
+				Level: uint8(level + 1), Reason: schema.ReasonOverload, Decision: decision,
+			}
 			f.runLive(segment, 1000)
 		}
 		f.advance(decisionGapMs)
@@ -81,4 +95,22 @@ func TestAnnouncementsAreGroupedPerDecision(t *testing.T) {
 			expect.Equal(t, "change count", decision.ChangeCount, 2)
 		}
 	}
+}
+
+// Lane b applies decision 1 only after lane a has moved on to decision 2.
+func TestFirstDecisionThatNamesALaneIsItsNewest(t *testing.T) {
+	f := newFixture(t, Options{})
+	a, b := f.addDevice("a").startSegment(schema.Low, false), f.addDevice("b").startSegment(schema.Low, false)
+	for _, step := range []struct {
+		segment *testSegment
+		level   uint8
+	}{{a, 1}, {a, 4}, {b, 1}} {
+		step.segment.parameters = schema.Parameters{Level: step.level, Decision: uint16(step.level)}
+		f.runLive(step.segment, 1000)
+	}
+	var rows []string
+	for _, decision := range expect.Must(f.site.ListDecisions(0, math.MaxInt64, 10)) {
+		rows = append(rows, fmt.Sprint(decision.First.NewLevel, decision.Devices))
+	}
+	expect.Equal(t, "decisions", rows, []string{"1 [b]", "4 [a]", "1 [a]"})
 }

@@ -21,10 +21,11 @@ type AnnouncementQuery struct {
 // Decision groups the announcements that one gateway decision caused in lanes of one priority
 // and new level.
 type Decision struct {
-	// First is the group's oldest announcement.
+	// First is the group's announcement with the oldest EffectiveMs.
 	First Announcement
-	// LastTimeMs is the TimeMs of its newest announcement.
-	LastTimeMs int64
+	// LastTimeMs and LastSequence are those of its newest announcement, and firstTimeMs that of its oldest.
+	LastTimeMs, firstTimeMs int64
+	LastSequence            uint64
 	// Devices holds the names of the affected devices, in ascending order.
 	Devices []string
 	// ChangeCount is the total number of BoundChanges.
@@ -42,44 +43,73 @@ func (s *Site) ListAnnouncements(query AnnouncementQuery, visit func(Announcemen
 		if lookahead := *reader; lookahead.ReadCount() > 0 && readCause(&lookahead).sequence > lastSequence {
 			return true
 		}
-		announcements := readList(reader, func(reader *wire.Reader) Announcement { return readAnnouncement(reader, schemas) })
+		announcements := readList(reader, func(reader *wire.Reader) Announcement {
+			return readAnnouncement(reader, schemas)
+		})
 		if query.NewestFirst {
 			slices.Reverse(announcements)
 		}
-		return reader.Err() == nil && !slices.ContainsFunc(announcements, func(a Announcement) bool { return !visit(a) })
+		return reader.Err() == nil &&
+			!slices.ContainsFunc(announcements, func(a Announcement) bool { return !visit(a) })
 	})
 }
 
-// ListDecisions returns the newest limit decisions of a time range, newest first.
+// ListDecisions returns the newest limit decisions of a time range, newest first. Each lane's
+// announcements keep their order: the first Decision that names a lane has its newest.
 func (s *Site) ListDecisions(fromMs, toMs int64, limit int) ([]Decision, error) {
-	type decisionKey struct {
-		kind     AnnouncementKind
-		priority schema.Priority
-		reason   schema.Reason
-		decision uint16
-		level    uint8
+	grouper := decisionGrouper{limit: limit, indexByKey: map[decisionKey]int{}, minIndexes: map[laneKey]int{}}
+	err := s.ListAnnouncements(AnnouncementQuery{FromMs: fromMs, ToMs: toMs, NewestFirst: true}, grouper.addOlder)
+	for index := range grouper.decisions {
+		slices.Sort(grouper.decisions[index].Devices)
 	}
-	var decisions []Decision
-	var oldestMs int64
-	indexByKey := map[decisionKey]int{}
-	err := s.ListAnnouncements(AnnouncementQuery{FromMs: fromMs, ToMs: toMs, NewestFirst: true}, func(a Announcement) bool {
-		key := decisionKey{a.Kind, a.Priority, a.Reason, a.Decision, a.NewLevel}
-		index, found := indexByKey[key]
-		if !found || decisions[index].First.TimeMs-a.TimeMs > decisionGapMs {
-			if len(decisions) >= limit {
-				return oldestMs-a.TimeMs <= decisionGapMs && limit > 0
-			}
-			index, indexByKey[key] = len(decisions), len(decisions)
-			decisions = append(decisions, Decision{LastTimeMs: a.TimeMs})
+	return grouper.decisions, err
+}
+
+type decisionKey struct {
+	kind     AnnouncementKind
+	priority schema.Priority
+	reason   schema.Reason
+	decision uint16
+	level    uint8
+}
+
+type laneKey struct {
+	device   string
+	priority schema.Priority
+}
+
+// decisionGrouper groups announcements, from the newest back.
+type decisionGrouper struct {
+	limit     int
+	decisions []Decision
+	// indexByKey holds the oldest Decision with each key.
+	indexByKey map[decisionKey]int
+	// minIndexes holds, for each lane, the index after the Decision with its previous announcement.
+	minIndexes map[laneKey]int
+	// oldestMs is the TimeMs of the oldest announcement in decisions.
+	oldestMs int64
+}
+
+// addOlder adds the next older announcement, and reports whether a still older one can be added.
+func (g *decisionGrouper) addOlder(a Announcement) bool {
+	key, lane := decisionKey{a.Kind, a.Priority, a.Reason, a.Decision, a.NewLevel}, laneKey{a.Device.Name, a.Priority}
+	index, found := g.indexByKey[key]
+	if !found || index < g.minIndexes[lane] || g.decisions[index].firstTimeMs-a.TimeMs > decisionGapMs {
+		if len(g.decisions) >= g.limit {
+			g.minIndexes[lane] = g.limit
+			return g.limit > 0 && g.oldestMs-a.TimeMs <= decisionGapMs
 		}
-		group := &decisions[index]
-		group.First, group.Devices, oldestMs = a, append(group.Devices, a.Device.Name), a.TimeMs
-		group.ChangeCount += len(a.Changes)
-		return true
-	})
-	for index := range decisions {
-		slices.Sort(decisions[index].Devices)
-		decisions[index].Devices = slices.Compact(decisions[index].Devices)
+		index = len(g.decisions)
+		g.indexByKey[key] = index
+		g.decisions = append(g.decisions, Decision{First: a, LastTimeMs: a.TimeMs, LastSequence: a.Sequence})
 	}
-	return decisions, err
+	group := &g.decisions[index]
+	if a.EffectiveMs <= group.First.EffectiveMs {
+		group.First = a
+	}
+	group.Devices = append(group.Devices, a.Device.Name)
+	group.ChangeCount += len(a.Changes)
+	group.firstTimeMs, g.oldestMs = a.TimeMs, a.TimeMs
+	g.minIndexes[lane] = index + 1
+	return true
 }

@@ -62,9 +62,10 @@ func (s *Site) ListDecisions(t *selection.Target, span TimeRange, limit int) (*a
 		response.Decisions = append(response.Decisions, &apiv1.Decision{
 			First: convert.Announcement(s.Name, &decision.First,
 				selector.Project(decision.First.Device).Channels),
-			LastTime:    convert.Time(decision.LastTimeMs),
-			Devices:     decision.Devices,
-			ChangeCount: uint32(decision.ChangeCount),
+			LastTime:     convert.Time(decision.LastTimeMs),
+			LastSequence: decision.LastSequence,
+			Devices:      decision.Devices,
+			ChangeCount:  uint32(decision.ChangeCount),
 		})
 	}
 	return response, ConvertError(err)

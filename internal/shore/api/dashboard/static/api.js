@@ -41,7 +41,10 @@ export function describeError(error) {
  * @returns {Promise<any>} The decoded JSON.
  */
 export async function fetchJson(url, token, options) {
-  const response = await fetch(url, { ...options, headers: { Authorization: `Bearer ${token}`, "Content-Type": "application/json" } });
+  const response = await fetch(url, {
+    ...options,
+    headers: { Authorization: `Bearer ${token}`, "Content-Type": "application/json" },
+  });
   const body = await response.json();
   if (!response.ok) {
     throw new ApiError(body.code, body.message);
@@ -88,7 +91,13 @@ export class NodePool {
         hedgeTimer = setTimeout(startAttempt, hedgeMs);
         pendingCount++;
         try {
-          resolve(await fetchJson(`${url}/twinsync.v1.TwinService/${method}`, this.token, { method: "POST", body: JSON.stringify(request), signal }));
+          resolve(
+            await fetchJson(`${url}/twinsync.v1.TwinService/${method}`, this.token, {
+              method: "POST",
+              body: JSON.stringify(request),
+              signal,
+            }),
+          );
           // A slow query must not undo a move that a later call has made.
           if (url !== this.urls[start]) {
             this.currentUrl = url;

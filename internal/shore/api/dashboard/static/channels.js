@@ -1,6 +1,15 @@
 import { describeError } from "./api.js";
 import { getElapsedMs, getNowMs } from "./clock.js";
-import { KeyedChildren, createElement, getElement, getTypedElement, matchesSearch, setAttribute, setBadge, setText } from "./dom.js";
+import {
+  KeyedChildren,
+  createElement,
+  getElement,
+  getTypedElement,
+  matchesSearch,
+  setAttribute,
+  setBadge,
+  setText,
+} from "./dom.js";
 import { formatAge, formatCount, formatReading } from "./format.js";
 import { describeEnum, parseDuration } from "./messages.js";
 import { Poller } from "./poller.js";
@@ -53,7 +62,9 @@ function getValueState(value, ageMs, isExpired) {
  * @returns {HTMLTableRowElement}
  */
 function createRow(channel) {
-  const cells = ["number value", "bound", "muted", "number", "muted"].map((className) => createElement("td", className));
+  const cells = ["number value", "bound", "muted", "number", "muted"].map((className) =>
+    createElement("td", className),
+  );
   const row = createElement("tr", "", createElement("td", "", createElement("button", "link", channel)), ...cells);
   row.append(createElement("td", "", createElement("span", "badge")));
   row.onclick = () => setParameter("channel", channel);
@@ -90,16 +101,29 @@ export class ChannelTable {
     const { reply, error, isExpired } = this.values;
     const entries = [...(reply ?? [])].map(([channel, { value, sentMs }]) => {
       const ageMs = value.age ? parseDuration(value.age) + getElapsedMs(sentMs) : Infinity;
-      return { channel, value, ageMs, priority: describeEnum(value.priority), ...getValueState(value, ageMs, isExpired) };
+      return {
+        channel,
+        value,
+        ageMs,
+        priority: describeEnum(value.priority),
+        ...getValueState(value, ageMs, isExpired),
+      };
     });
-    const matches = entries.filter(({ channel, value, priority, label }) => matchesSearch(`${channel} ${value.unit} ${priority} ${label}`, this.#search));
+    const matches = entries.filter(({ channel, value, priority, label }) =>
+      matchesSearch(`${channel} ${value.unit} ${priority} ${label}`, this.#search),
+    );
     const matchPrefix = matches.length < entries.length ? `${matches.length} of ` : "";
     setText(getElement("device-name"), this.device);
-    setText(getElement("channel-count"), reply ? matchPrefix + formatCount(entries.length, "channel") : error ? describeError(error) : "");
+    setText(
+      getElement("channel-count"),
+      reply ? matchPrefix + formatCount(entries.length, "channel") : error ? describeError(error) : "",
+    );
     this.#rows.update(matches.map(({ channel }) => channel)).forEach((row, index) => {
       const { channel, value, ageMs, priority, state, label } = matches[index];
       const reading = formatReading(value);
-      [reading.value, reading.bound, value.unit, value.age ? formatAge(ageMs) : "—", priority].forEach((text, column) => setText(row.cells[column + 1], text));
+      [reading.value, reading.bound, value.unit, value.age ? formatAge(ageMs) : "—", priority].forEach((text, column) =>
+        setText(row.cells[column + 1], text),
+      );
       setBadge(row.cells[6].children[0], state, label);
       setAttribute(row, "data-state", state);
       setAttribute(row, "aria-current", String(channel === selectedChannel));

@@ -1,9 +1,9 @@
 import { describeError } from "./api.js";
 import { getElement, getTypedElement, setAttribute, setText } from "./dom.js";
-import { formatCount, formatReading, formatTime } from "./format.js";
-import { describeEnum } from "./messages.js";
+import { formatCount } from "./format.js";
 import { Plots } from "./plot.js";
 import { Poller } from "./poller.js";
+import { describePoint, describeTruth } from "./readout.js";
 import { SeriesLoader } from "./series.js";
 
 /** @import {NodePool} from "./api.js" */
@@ -12,37 +12,6 @@ import { SeriesLoader } from "./series.js";
 
 const CHART_INTERVAL_MS = 500;
 const MIN_LENGTH_MS = 5000;
-
-/**
- * @param {Series} series
- * @returns {string} How many of the samples contain their true reading.
- */
-function describeTruth({ points, truth }) {
-  const truthByTime = new Map(truth.map(({ timeMs, value }) => [timeMs, value]));
-  const results = points.flatMap(({ timeMs, value, reading }) => {
-    const trueValue = truthByTime.get(timeMs);
-    return reading && value !== null && typeof trueValue === "number" ? [Math.abs(trueValue - value) <= reading.bound] : [];
-  });
-  const insideCount = results.filter(Boolean).length;
-  return `True reading: ${insideCount === results.length ? "all" : `${insideCount} of`} ${formatCount(results.length, "sample")} in the band`;
-}
-
-/**
- * @param {Series} series
- * @param {number} timeMs
- * @param {string} unit
- * @returns {string}
- */
-function describePoint({ points, gaps, windowMs }, timeMs, unit) {
-  const gap = gaps.find(({ fromMs, toMs }) => fromMs <= timeMs && timeMs < toMs);
-  const point = points.findLast((point) => point.timeMs <= timeMs);
-  if (!point?.reading || (gap && windowMs === 0)) {
-    return `${formatTime(timeMs)}  ${gap?.label ?? "no data"}`;
-  }
-  const { value, bound } = formatReading(point.reading);
-  const text = point.value === null ? describeEnum(point.reading.quality) : `${windowMs > 0 ? "mean " : ""}${value} ${bound} ${unit}`;
-  return `${formatTime(point.timeMs)}  ${text}${gap ? `, ${gap.label}` : ""}`;
-}
 
 /** Shows one stream's history, up to the present or up to a chosen time. */
 export class Chart {
@@ -83,14 +52,15 @@ export class Chart {
   /**
    * @param {{pool: NodePool, demo: Demo | undefined, stream: string, unit: string, nowMs: number} | undefined} source
    *   Undefined clears the chart. nowMs is cluster time.
+   * @param {string} problem Why source is undefined, or empty.
    * @returns {void}
    */
-  render(source) {
-    const key = source ? `${source.stream}/${this.#lengthMs}/${this.#endMs}` : "";
+  render(source, problem) {
+    const key = source ? `${source.stream}/${source.unit}/${this.#lengthMs}/${this.#endMs}` : "";
     // The estimate of cluster time jitters with each reply, which must not move the chart backward.
     this.#nowMs = Math.max(source?.nowMs ?? 0, key === this.#key ? this.#nowMs : 0);
     if (key !== this.#key) {
-      const loader = source && new SeriesLoader(source.pool, source.demo, source.stream, this.#lengthMs);
+      const loader = source && new SeriesLoader(source.pool, source.demo, source.stream, source.unit, this.#lengthMs);
       this.#series?.stop();
       this.#series = loader && new Poller(() => loader.load(this.#endMs ?? this.#nowMs), CHART_INTERVAL_MS);
       this.#key = key;
@@ -101,6 +71,7 @@ export class Chart {
     const unloaded = { fromMs: series?.toMs ?? fromMs, toMs, label: describeError(error) };
     this.#plots.draw(series, fromMs, toMs, error || isExpired ? [unloaded] : []);
     this.#renderLabels(series, source?.stream.split("/").slice(1).join(" / ") ?? "Chart", source?.unit ?? "");
+    setText(getElement("chart-problem"), problem);
   }
 
   /**
@@ -112,9 +83,13 @@ export class Chart {
   #renderLabels(series, title, unit) {
     const { cursorMs } = this.#plots;
     const windowS = (series?.windowMs ?? 0) / 1000;
+    const statistics = series?.isInteger ? "Range" : "Mean and range";
     setText(getElement("chart-title"), title);
     setText(getElement("chart-unit"), unit);
-    setText(getElement("legend-band"), windowS > 0 ? `Mean and range per ${formatCount(windowS, "second")}` : "Value ± bound");
+    setText(
+      getElement("legend-band"),
+      windowS > 0 ? `${statistics} per ${formatCount(windowS, "second")}` : "Value ± bound",
+    );
     setText(getElement("legend-truth"), series?.truth.length ? describeTruth(series) : "");
     setText(getElement("chart-cursor"), series && cursorMs !== undefined ? describePoint(series, cursorMs, unit) : "");
     setAttribute(getElement("chart-live"), "aria-pressed", String(this.#endMs === undefined));

@@ -30,7 +30,10 @@ export class Demo {
    */
   async #startAction(button) {
     try {
-      const reply = await fetchJson(`${this.#url}/actions/${button.name}`, this.#token, { method: "POST", signal: AbortSignal.timeout(DEMO_TIMEOUT_MS) });
+      const reply = await fetchJson(`${this.#url}/actions/${button.name}`, this.#token, {
+        method: "POST",
+        signal: AbortSignal.timeout(DEMO_TIMEOUT_MS),
+      });
       this.#endByButton.set(button, getNowMs() + reply.duration_s * 1000);
       setText(getElement("demo-error"), "");
     } catch (error) {
@@ -47,7 +50,9 @@ export class Demo {
   async getReadings(stream, fromMs, toMs) {
     const query = new URLSearchParams({ stream, from_ms: String(fromMs), to_ms: String(toMs) });
     /** @type {{times_ms: number[], values: (number | null)[]}} */
-    const reply = await fetchJson(`${this.#url}/readings?${query}`, this.#token, { signal: AbortSignal.timeout(DEMO_TIMEOUT_MS) });
+    const reply = await fetchJson(`${this.#url}/readings?${query}`, this.#token, {
+      signal: AbortSignal.timeout(DEMO_TIMEOUT_MS),
+    });
     return reply.times_ms.map((timeMs, index) => ({ timeMs, value: reply.values[index] }));
   }
 

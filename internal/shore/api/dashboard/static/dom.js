@@ -122,5 +122,8 @@ export class KeyedChildren {
  * @returns {boolean} Whether text contains every word of the search, in any letter case.
  */
 export function matchesSearch(text, search) {
-  return search.value.toLowerCase().split(" ").every((word) => text.toLowerCase().includes(word));
+  return search.value
+    .toLowerCase()
+    .split(" ")
+    .every((word) => text.toLowerCase().includes(word));
 }

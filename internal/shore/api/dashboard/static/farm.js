@@ -1,4 +1,13 @@
-import { KeyedChildren, createElement, getElement, getTypedElement, matchesSearch, setAttribute, setBadge, setText } from "./dom.js";
+import {
+  KeyedChildren,
+  createElement,
+  getElement,
+  getTypedElement,
+  matchesSearch,
+  setAttribute,
+  setBadge,
+  setText,
+} from "./dom.js";
 import { formatAge, formatCount } from "./format.js";
 import { parseDuration } from "./messages.js";
 import { setParameter } from "./route.js";
@@ -6,11 +15,18 @@ import { setParameter } from "./route.js";
 /** @import {State} from "./dom.js" */
 /** @import {DeviceOverview, Replies} from "./messages.js" */
 /** @import {Poller} from "./poller.js" */
+/** @typedef {{device: DeviceOverview, state: State}} Turbine */
 
 /** Up to this many tiles are large enough to show their names. */
 const MAX_LABELLED_COUNT = 72;
 /** @type {Record<State, string>} */
-const STATE_NAMES = { fresh: "Fresh", widened: "Widened", fault: "Sensor fault", partial: "Partly stale", stale: "Stale" };
+const STATE_NAMES = {
+  fresh: "Fresh",
+  widened: "Widened",
+  fault: "Sensor fault",
+  partial: "Partly stale",
+  stale: "Stale",
+};
 
 /**
  * @param {DeviceOverview} device
@@ -58,12 +74,35 @@ function moveSelection(event) {
 /** Shows every turbine as a tile, with the number of turbines in each state and their lag. */
 export class FarmView {
   #tiles = new KeyedChildren(getElement("farm"), createTile);
-  #counters = new KeyedChildren(getElement("states"), () => createElement("li", "", createElement("strong"), createElement("span", "badge")));
+  #counters = new KeyedChildren(getElement("states"), () =>
+    createElement("li", "", createElement("strong"), createElement("span", "badge")),
+  );
   #search = getTypedElement("device-search", HTMLInputElement);
+  /** @type {Turbine[]} */
+  #turbines = [];
 
   constructor() {
     getElement("farm").onkeydown = moveSelection;
-    this.#search.onkeydown = (event) => void (event.key === "Enter" && getElement("farm").querySelector("button")?.click());
+    this.#search.onkeydown = (event) => void (event.key === "Enter" && this.#selectMatch());
+  }
+
+  /** @returns {Turbine[]} */
+  #listMatches() {
+    return this.#turbines.filter(({ device, state }) =>
+      matchesSearch(`${device.device} ${STATE_NAMES[state]}`, this.#search),
+    );
+  }
+
+  /**
+   * Selects the turbine with the typed name, or else the first match. The tiles can lag behind the typing.
+   * @returns {void}
+   */
+  #selectMatch() {
+    const names = this.#listMatches().map(({ device }) => device.device);
+    const name = names.find((name) => name.toLowerCase() === this.#search.value.trim().toLowerCase()) ?? names[0];
+    if (name !== undefined) {
+      setParameter("device", name);
+    }
   }
 
   /**
@@ -72,7 +111,10 @@ export class FarmView {
    * @returns {void}
    */
   render({ reply, elapsedMs, isExpired }, selectedName) {
-    const turbines = (reply?.devices ?? []).map((device) => ({ device, state: getDeviceState(device, { elapsedMs, isExpired }) }));
+    const turbines = (reply?.devices ?? []).map((device) => ({
+      device,
+      state: getDeviceState(device, { elapsedMs, isExpired }),
+    }));
     const states = /** @type {State[]} */ (Object.keys(STATE_NAMES));
     this.#counters.update(states).forEach((counter, index) => {
       const count = turbines.filter(({ state }) => state === states[index]).length;
@@ -80,15 +122,19 @@ export class FarmView {
       setText(counter.children[0], reply ? String(count) : "—");
       setBadge(counter.children[1], states[index], STATE_NAMES[states[index]]);
     });
-    const matches = turbines.filter(({ device, state }) => matchesSearch(`${device.device} ${STATE_NAMES[state]}`, this.#search));
+    this.#turbines = turbines;
+    const matches = this.#listMatches();
     const matchPrefix = matches.length < turbines.length ? `${matches.length} of ` : "";
     setText(getElement("device-count"), reply ? matchPrefix + formatCount(turbines.length, "turbine") : "");
     this.#renderTiles(matches, selectedName);
-    this.#renderLag(turbines.map(({ device }) => device), elapsedMs);
+    this.#renderLag(
+      turbines.map(({ device }) => device),
+      elapsedMs,
+    );
   }
 
   /**
-   * @param {{device: DeviceOverview, state: State}[]} turbines
+   * @param {Turbine[]} turbines
    * @param {string | undefined} selectedName
    * @returns {void}
    */
@@ -111,7 +157,9 @@ export class FarmView {
    * @returns {void}
    */
   #renderLag(devices, elapsedMs) {
-    const lagsMs = devices.flatMap(({ highLag }) => (highLag ? [parseDuration(highLag) + elapsedMs] : [])).sort((a, b) => a - b);
+    const lagsMs = devices
+      .flatMap(({ highLag }) => (highLag ? [parseDuration(highLag) + elapsedMs] : []))
+      .sort((a, b) => a - b);
     setText(getElement("lag"), lagsMs.length > 0 ? formatAge(lagsMs[lagsMs.length - 1]) : "—");
     setText(getElement("lag-detail"), lagsMs.length > 0 ? `median ${formatAge(lagsMs[lagsMs.length >> 1])}` : "");
   }

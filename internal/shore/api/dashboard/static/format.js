@@ -25,8 +25,9 @@ function toNumerator(number) {
  */
 function formatDecimal(significand, exponent) {
   const digits = String(significand);
-  if (exponent < -9 || exponent > 6) {
-    return `${digits[0]}.${digits.slice(1) || "0"}e${exponent + digits.length - 1}`;
+  const leadingExponent = exponent + digits.length - 1;
+  if (leadingExponent < -9 || exponent > 6) {
+    return `${digits[0]}.${digits.slice(1) || "0"}e${leadingExponent}`;
   }
   if (exponent >= 0) {
     return String(significand * 10n ** BigInt(exponent));
@@ -49,7 +50,10 @@ export function formatInterval(value, bound, shift = 0) {
   }
   /** @type {(number: number, digitCount: number) => number} */
   const getLastDigitExponent = (number, digitCount) => Math.floor(Math.log10(Math.abs(number))) + 1 - digitCount;
-  const finestExponent = Math.max(getLastDigitExponent(bound, BOUND_DIGIT_COUNT), getLastDigitExponent(value, MAX_VALUE_DIGIT_COUNT));
+  const finestExponent = Math.max(
+    getLastDigitExponent(bound, BOUND_DIGIT_COUNT),
+    getLastDigitExponent(value, MAX_VALUE_DIGIT_COUNT),
+  );
   const exponent = Number.isFinite(finestExponent) ? finestExponent : 0;
   const scale = 10n ** BigInt(Math.max(-exponent, 0));
   const step = FLOAT_DENOMINATOR * 10n ** BigInt(Math.max(exponent, 0));

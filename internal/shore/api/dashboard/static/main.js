@@ -1,7 +1,7 @@
 import { NodePool, describeError, hasCode } from "./api.js";
 import { Chart } from "./chart.js";
 import { Demo } from "./demo.js";
-import { KeyedChildren, getElement, getTypedElement, setText } from "./dom.js";
+import { KeyedChildren, getElement, getTypedElement, setBadge, setText } from "./dom.js";
 import { Poller, pollerEvents } from "./poller.js";
 import { getParameter, setParameter } from "./route.js";
 import { SiteView } from "./site.js";
@@ -59,19 +59,25 @@ class Dashboard {
       this.#sites.error = undefined;
       return signOut(describeError(error));
     }
-    const placement = reply?.sites.find(({ name }) => name === (getParameter("site") ?? this.#view?.site)) ?? reply?.sites[0];
+    const site = getParameter("site") ?? this.#view?.site ?? reply?.sites[0]?.name;
+    const placement = reply?.sites.find(({ name }) => name === site);
+    this.#siteOptions.update(reply?.sites.map(({ name }) => name) ?? []);
     if (!reply || !placement) {
       this.#view?.stop();
       this.#view = undefined;
       getElement("panels").hidden = Boolean(reply || error);
       getElement("alarm").hidden = !reply && !error;
-      return setText(getElement("alarm"), reply ? "This token has access to no site." : `Cannot list the sites: ${describeError(error)}.`);
+      if (this.#siteSelect.selectedIndex >= 0) {
+        this.#siteSelect.selectedIndex = -1;
+      }
+      const problem = site === undefined ? "This token has access to no site." : `This token has no site "${site}".`;
+      setBadge(getElement("connection"), "stale", reply ? "No site" : "Connecting");
+      return setText(getElement("alarm"), reply ? problem : `Cannot list the sites: ${describeError(error)}.`);
     }
     getElement("panels").hidden = false;
     const urls = selectReachableUrls(placement.urls);
     // Any node forwards, so the one that served the page remains the last resort.
     this.#pool.urls = [...new Set([...urls, location.origin])];
-    this.#siteOptions.update(reply.sites.map(({ name }) => name));
     if (this.#view?.site !== placement.name) {
       this.#view?.stop();
       this.#view = new SiteView(this.#pool, placement.name);

@@ -21,11 +21,14 @@
  * @typedef {{replica: {node: string, role: string, ready: boolean, reason: string}, time?: string,
  *   lanes: {priority: string, shed: number}[], gateways: Gateway[]}} SiteStatus
  * @typedef {{from: string, to: string, reason: string}} Gap
+ * @typedef {{unit: string, samples: Sample[], gaps: Gap[]}} SampleSeries
  * @typedef {{from: string, to: string, mean?: Estimate, minimum?: Estimate, maximum?: Estimate,
- *   badCount: string, completeness: number}} HistoryWindow
- * @typedef {{time: string, kind: string, device: string, priority: string, newLevel: number, reason: string,
- *   decision: number, changes: {channel: string, oldBound: number, newBound: number}[]}} Announcement
- * @typedef {{first: Announcement, lastTime: string, devices: string[]}} Decision
+ *   meanStatus: string, badCount: string, completeness: number}} HistoryWindow
+ * @typedef {{unit: string, kind: string, windows: HistoryWindow[]}} WindowSeries
+ * @typedef {{effectiveTime: string, kind: string, device: string, priority: string, newLevel: number,
+ *   reason: string, decision: number,
+ *   changes: {channel: string, oldBound: number, newBound: number}[]}} Announcement
+ * @typedef {{first: Announcement, lastTime: string, lastSequence: string, devices: string[]}} Decision
  * @typedef {{name: string, urls: string[]}} Placement
  *
  * @typedef {object} Replies The reply of each method.
@@ -34,8 +37,8 @@
  * @property {{devices: DeviceOverview[]}} GetOverview
  * @property {{values: Value[]}} GetValues
  * @property {Aggregate} GetAggregate
- * @property {{series: {samples: Sample[], gaps: Gap[]}[], nextPageToken: string}} GetHistory
- * @property {{series: {windows: HistoryWindow[]}[]}} GetWindows
+ * @property {{series: SampleSeries[], nextPageToken: string}} GetHistory
+ * @property {{series: WindowSeries[]}} GetWindows
  * @property {{decisions: Decision[]}} ListDecisions
  */
 
@@ -60,5 +63,8 @@ export function toTimestamp(timeMs) {
  * @returns {string} Its words without the enum's name, such as "no data".
  */
 export function describeEnum(name) {
-  return name.replace(/^(ANNOUNCEMENT_KIND|GAP_REASON|PRIORITY|QUALITY|REASON)_/, "").replaceAll("_", " ").toLowerCase();
+  return name
+    .replace(/^(ANNOUNCEMENT_KIND|GAP_REASON|PRIORITY|QUALITY|REASON)_/, "")
+    .replaceAll("_", " ")
+    .toLowerCase();
 }

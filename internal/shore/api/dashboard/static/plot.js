@@ -5,12 +5,21 @@ import { getElement } from "./dom.js";
 
 /** @import {Series, Span} from "./series.js" */
 
-const COLORS = { text: "#93a1b1", grid: "#222c38", line: "#6cb6ff", band: "#6cb6ff4d", truth: "#ffffff", gap: "#93a1b140" };
+const COLORS = {
+  text: "#93a1b1",
+  grid: "#222c38",
+  line: "#6cb6ff",
+  band: "#6cb6ff4d",
+  truth: "#ffffff",
+  gap: "#93a1b140",
+};
 const FONT = "11px system-ui, sans-serif";
 const AXIS = { stroke: COLORS.text, font: FONT, grid: { stroke: COLORS.grid, width: 1 }, ticks: { show: false } };
 const HATCH_SPACING_PX = 8;
 /** A mode of uPlot.join. Without it, a line would cross a gap in which the other table has points. */
 const EXPAND_NULLS = 2;
+const MIN_AXIS_WIDTH_PX = 64;
+const AXIS_PADDING_PX = 12;
 const DAY_MS = 86_400_000;
 
 /**
@@ -53,7 +62,13 @@ function drawGap(plot, { fromMs, toMs, label }, hasLabel) {
   }
   context.save();
   context.clip(area);
-  Object.assign(context, { strokeStyle: COLORS.gap, fillStyle: COLORS.truth, lineWidth: 1, textAlign: "center", textBaseline: "top" });
+  Object.assign(context, {
+    strokeStyle: COLORS.gap,
+    fillStyle: COLORS.truth,
+    lineWidth: 1,
+    textAlign: "center",
+    textBaseline: "top",
+  });
   context.setLineDash([]);
   context.stroke(hatching);
   if (hasLabel && context.measureText(label).width < width) {
@@ -83,7 +98,33 @@ function findIsolatedPoints(plot, seriesIndex) {
  */
 function formatTicks(_plot, timesMs) {
   const hasDate = timesMs[timesMs.length - 1] - timesMs[0] > DAY_MS;
-  return timesMs.map((timeMs) => new Date(timeMs).toISOString().slice(hasDate ? 5 : 11, hasDate ? 16 : 19).replace("T", " "));
+  return timesMs.map((timeMs) =>
+    new Date(timeMs)
+      .toISOString()
+      .slice(hasDate ? 5 : 11, hasDate ? 16 : 19)
+      .replace("T", " "),
+  );
+}
+
+/**
+ * @param {number} tick
+ * @returns {string} The tick without the error of its binary fraction.
+ */
+function formatValueTick(tick) {
+  return String(Number(tick.toPrecision(15)));
+}
+
+/**
+ * @param {uPlot} plot
+ * @param {string[] | null} labels
+ * @returns {number} The width in CSS pixels of an axis that shows every digit of labels.
+ */
+function measureAxis({ ctx: context }, labels) {
+  context.save();
+  context.font = FONT;
+  const widths = (labels ?? []).map((label) => context.measureText(label).width + AXIS_PADDING_PX);
+  context.restore();
+  return Math.ceil(Math.max(MIN_AXIS_WIDTH_PX, ...widths));
 }
 
 /** The two plots, with a common time axis and cursor. */
@@ -94,6 +135,8 @@ export class Plots {
   #gaps = [];
   /** @type {Series | undefined} */
   #series;
+  /** What the axis of each plot needs. Both get the larger, so that their times line up. */
+  #axisWidths = [MIN_AXIS_WIDTH_PX, MIN_AXIS_WIDTH_PX];
   #valuePlot;
   #boundPlot;
 
@@ -111,8 +154,25 @@ export class Plots {
    * @returns {uPlot}
    */
   #createPlot(container, isValuePlot, selectRange) {
+    const [linear, stepped] = [uPlot.paths.linear?.(), uPlot.paths.stepped?.({ align: 1 })];
+    /** @type {uPlot.Series.PathBuilder} */
+    const paths = (...parameters) => (this.#series?.isInteger ? stepped : linear)?.(...parameters) ?? null;
+    /** @type {(plot: uPlot, labels: string[] | null) => number} */
+    const getAxisWidth = (plot, labels) => {
+      const previous = Math.max(...this.#axisWidths);
+      this.#axisWidths[isValuePlot ? 0 : 1] = measureAxis(plot, labels);
+      const width = Math.max(...this.#axisWidths);
+      if (width !== previous) {
+        queueMicrotask(() => (isValuePlot ? this.#boundPlot : this.#valuePlot).redraw(false, true));
+      }
+      return width;
+    };
     const edge = { stroke: COLORS.line, width: isValuePlot ? 0 : 1, points: { show: false } };
-    const line = { stroke: COLORS.line, width: 1.5, points: { show: false, filter: findIsolatedPoints, size: 4, fill: COLORS.line } };
+    const line = {
+      stroke: COLORS.line,
+      width: 1.5,
+      points: { show: false, filter: findIsolatedPoints, size: 4, fill: COLORS.line },
+    };
     const truth = { stroke: COLORS.truth, width: 1, dash: isValuePlot ? [2, 3] : [], points: { show: false } };
     /** @type {uPlot.Options} */
     const options = {
@@ -126,9 +186,9 @@ export class Plots {
       scales: { x: { auto: false } },
       axes: [
         { ...AXIS, size: isValuePlot ? 0 : 26, space: 90, values: isValuePlot ? () => [] : formatTicks },
-        { ...AXIS, size: 64, space: 22, values: (_, ticks) => ticks.map((tick) => String(Number(tick.toPrecision(12)))) },
+        { ...AXIS, size: getAxisWidth, space: 22, values: (_, ticks) => ticks.map(formatValueTick) },
       ],
-      series: [{}, edge, edge, line, truth],
+      series: [{}, ...[edge, edge, line, truth].map((style) => ({ ...style, paths }))],
       bands: [{ series: [1, 2], fill: COLORS.band }],
       hooks: {
         drawAxes: [(plot) => this.#gaps.forEach((gap) => drawGap(plot, gap, isValuePlot))],
@@ -144,7 +204,9 @@ export class Plots {
       },
     };
     const plot = new uPlot(options, [[], [], [], [], []], container);
-    new ResizeObserver(() => plot.setSize({ width: container.clientWidth, height: container.clientHeight })).observe(container);
+    new ResizeObserver(() => plot.setSize({ width: container.clientWidth, height: container.clientHeight })).observe(
+      container,
+    );
     return plot;
   }
 
@@ -154,9 +216,13 @@ export class Plots {
    */
   #setSeries(series) {
     const { points = [], truth = [], windowMs = 0 } = series ?? {};
+    this.#series = series;
     const timesMs = points.map(({ timeMs }) => timeMs);
     const truthByTime = new Map(truth.map(({ timeMs, value }) => [timeMs, value]));
-    const bounds = points.map(({ value, reading }) => (value === null || !reading ? null : reading.bound));
+    const bounds = points.map(({ value, reading, window }) => {
+      const bound = (reading ?? window?.mean)?.bound;
+      return value === null || bound === undefined ? null : Number(bound);
+    });
     const errors = points.map(({ timeMs, value }) => {
       const trueValue = truthByTime.get(timeMs);
       return value === null || typeof trueValue !== "number" || windowMs > 0 ? null : trueValue - value;
@@ -166,9 +232,17 @@ export class Plots {
       [timesMs, points.map(({ high }) => high), points.map(({ low }) => low), points.map(({ value }) => value)],
       [[...truthByTime.keys()], [...truthByTime.values()]],
     ];
-    this.#valuePlot.setData(uPlot.join(tables, tables.map((columns) => columns.map(() => EXPAND_NULLS))), false);
-    this.#boundPlot.setData([timesMs, bounds, bounds.map((bound) => bound && -bound), bounds.map(() => null), errors], false);
-    this.#series = series;
+    this.#valuePlot.setData(
+      uPlot.join(
+        tables,
+        tables.map((columns) => columns.map(() => EXPAND_NULLS)),
+      ),
+      false,
+    );
+    this.#boundPlot.setData(
+      [timesMs, bounds, bounds.map((bound) => bound && -bound), bounds.map(() => null), errors],
+      false,
+    );
   }
 
   /**

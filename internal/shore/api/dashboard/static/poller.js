@@ -33,7 +33,9 @@ export class Poller {
   constructor(load, intervalMs, listFreshDurations = () => []) {
     this.#run(load, () => {
       const durations = this.reply === undefined ? [] : listFreshDurations(this.reply);
-      const freshMs = Math.min(...durations.map((duration) => parseDuration(duration ?? "0s")).filter((durationMs) => durationMs > 0));
+      const freshMs = Math.min(
+        ...durations.map((duration) => parseDuration(duration ?? "0s")).filter((durationMs) => durationMs > 0),
+      );
       return Math.min(intervalMs, Math.max(freshMs - REFRESH_MARGIN_MS, MIN_INTERVAL_MS));
     });
   }

@@ -10,7 +10,9 @@ const STATUS_INTERVAL_MS = 500;
 export class ReplicaMonitor {
   /** @type {Map<string, Poller<SiteStatus>>} */
   #pollerByUrl = new Map();
-  #rows = new KeyedChildren(getElement("replicas"), () => createElement("li", "", createElement("span"), createElement("span", "badge")));
+  #rows = new KeyedChildren(getElement("replicas"), () =>
+    createElement("li", "", createElement("span"), createElement("span", "badge")),
+  );
   #site;
   #token;
 
@@ -52,14 +54,21 @@ export class ReplicaMonitor {
 
   /**
    * GetStatus needs no quorum, so the reply with the newest log entry is the best one.
-   * @returns {{status: SiteStatus, elapsedMs: number, isExpired: boolean, entryTimeMs: number, clusterTimeMs: number} | undefined}
+   * @returns {{status: SiteStatus, elapsedMs: number, isExpired: boolean, entryTimeMs: number,
+   *   clusterTimeMs: number} | undefined}
    */
   getNewestStatus() {
     let newest;
     for (const { reply: status, elapsedMs, isExpired } of this.#pollerByUrl.values()) {
       const entryTimeMs = Date.parse(status?.time ?? "");
       if (status && entryTimeMs > (newest?.entryTimeMs ?? 0)) {
-        newest = { status, elapsedMs, isExpired: isExpired || !status.replica.ready, entryTimeMs, clusterTimeMs: entryTimeMs + elapsedMs };
+        newest = {
+          status,
+          elapsedMs,
+          isExpired: isExpired || !status.replica.ready,
+          entryTimeMs,
+          clusterTimeMs: entryTimeMs + elapsedMs,
+        };
       }
     }
     return newest;

@@ -5,7 +5,7 @@ import { describeEnum, toTimestamp } from "./messages.js";
 
 /** @import {NodePool} from "./api.js" */
 /** @import {Demo} from "./demo.js" */
-/** @import {Estimate, Gap, HistoryWindow, Reading, Sample} from "./messages.js" */
+/** @import {Estimate, Gap, HistoryWindow, Reading, Sample, SampleSeries, WindowSeries} from "./messages.js" */
 
 /**
  * @typedef {object} Point
@@ -13,7 +13,8 @@ import { describeEnum, toTimestamp } from "./messages.js";
  * @property {number | null} value Null interrupts the line and the band.
  * @property {number | null} low
  * @property {number | null} high
- * @property {Reading} [reading] The sample, or the window's mean.
+ * @property {Reading} [reading] The sample.
+ * @property {HistoryWindow} [window] The window, if the points are not samples.
  *
  * @typedef {{fromMs: number, toMs: number, label: string}} Span A range in which data is missing.
  *
@@ -23,6 +24,7 @@ import { describeEnum, toTimestamp } from "./messages.js";
  * @property {{timeMs: number, value: number | null}[]} truth The true readings, in the demo.
  * @property {number} toMs The end of the range that was requested.
  * @property {number} windowMs 0 if the points are samples.
+ * @property {boolean} isInteger Integers are states or counts, so no value between two of them is shown.
  */
 
 const MINUTE_MS = 60_000;
@@ -34,6 +36,7 @@ const MAX_DECODED_RANGE_MS = 120 * MINUTE_MS;
 /** Backfill fills gaps and narrows bounds, so the whole range is read again this often. */
 const SAMPLE_RELOAD_MS = 5000;
 const WINDOW_RELOAD_MS = 30_000;
+const OTHER_UNIT_LABEL = "other unit";
 
 /**
  * @param {number} timeMs
@@ -49,7 +52,11 @@ function createBreak(timeMs) {
  * @returns {Pick<Series, "points" | "gaps">}
  */
 export function convertSamples(samples, gaps) {
-  const spans = gaps.map(({ from, to, reason }) => ({ fromMs: Date.parse(from), toMs: Date.parse(to), label: describeEnum(reason) }));
+  const spans = gaps.map(({ from, to, reason }) => ({
+    fromMs: Date.parse(from),
+    toMs: Date.parse(to),
+    label: describeEnum(reason),
+  }));
   const points = spans.map(({ fromMs, toMs }) => createBreak((fromMs + toMs) / 2));
   samples.forEach((reading, index) => {
     const timeMs = Date.parse(reading.time);
@@ -59,36 +66,78 @@ export function convertSamples(samples, gaps) {
       return;
     }
     points.push({ ...createBreak(timeMs), reading });
-    spans.push({ fromMs: timeMs, toMs: Date.parse(samples[index + 1]?.time ?? reading.time), label: describeEnum(reading.quality) });
+    spans.push({
+      fromMs: timeMs,
+      toMs: Date.parse(samples[index + 1]?.time ?? reading.time),
+      label: describeEnum(reading.quality),
+    });
   });
   return { points: points.sort((a, b) => a.timeMs - b.timeMs), gaps: spans.sort((a, b) => a.fromMs - b.fromMs) };
 }
 
 /**
- * Each window is a flat step whose band contains every reading in it.
- * @param {HistoryWindow[]} windows
+ * Samples in another unit cannot share the axis, so their time is marked instead.
+ * @param {SampleSeries[]} parts
+ * @param {string} unit
  * @returns {Pick<Series, "points" | "gaps">}
  */
-export function convertWindows(windows) {
+export function convertSampleSeries(parts, unit) {
+  const gaps = parts.flatMap((part) => {
+    const [first, last] = [part.samples[0], part.samples.at(-1)];
+    if (part.unit === unit || !last) {
+      return part.gaps;
+    }
+    const to = toTimestamp(Date.parse(last.time) + 1);
+    const outside = part.gaps.filter(
+      ({ from }) => Date.parse(from) < Date.parse(first.time) || Date.parse(from) >= Date.parse(to),
+    );
+    return [...outside, { from: first.time, to, reason: OTHER_UNIT_LABEL }];
+  });
+  return convertSamples(
+    parts.flatMap((part) => (part.unit === unit ? part.samples : [])),
+    gaps,
+  );
+}
+
+/**
+ * @param {HistoryWindow} window
+ * @returns {{low: number, high: number} | undefined} A range with every reading of the window, or
+ *   with the earlier one that holds in a window without any.
+ */
+function getBand({ mean, minimum = mean, maximum = mean }) {
   /** @type {(estimate: Estimate, sign: number) => number} */
   const getEdge = ({ value, bound }, sign) => Number(value) + sign * Number(bound);
-  /** @type {Pick<Series, "points" | "gaps">} */
-  const series = { points: [], gaps: [] };
-  for (const { from, to, mean, minimum, maximum, badCount, completeness } of windows) {
+  return minimum && maximum && { low: getEdge(minimum, -1), high: getEdge(maximum, 1) };
+}
+
+/**
+ * Each window is a flat step whose band contains every reading in it.
+ * @param {WindowSeries[]} allSeries One for each unit and kind that the stream had.
+ * @param {string} unit
+ * @returns {Pick<Series, "points" | "gaps" | "isInteger">}
+ */
+export function convertWindows(allSeries, unit) {
+  const matching = allSeries.filter((series) => series.unit === unit);
+  /** @type {Pick<Series, "points" | "gaps" | "isInteger">} */
+  const result = { points: [], gaps: [], isInteger: matching.some(({ kind }) => kind !== "KIND_FLOAT") };
+  allSeries[0]?.windows.forEach(({ from, to }, index) => {
     const [fromMs, toMs] = [Date.parse(from), Date.parse(to)];
-    if (mean && minimum && maximum) {
-      /** @type {Reading} */
-      const reading = { value: Number(mean.value), bound: Number(mean.bound), quality: "QUALITY_GOOD" };
-      const step = { value: Number(mean.value), low: getEdge(minimum, -1), high: getEdge(maximum, 1), reading };
-      series.points.push({ timeMs: fromMs, ...step }, { timeMs: toMs - 0.5, ...step });
-    } else {
-      series.points.push(createBreak(fromMs));
+    const window = matching.map(({ windows }) => windows[index]).findLast(getBand);
+    const band = window && getBand(window);
+    if (!window || !band) {
+      const hasOtherUnit = allSeries.some(({ windows }) => getBand(windows[index]));
+      result.points.push(createBreak(fromMs));
+      result.gaps.push({ fromMs, toMs, label: hasOtherUnit ? OTHER_UNIT_LABEL : "no data" });
+      return;
     }
-    if (!mean || completeness < 1 || badCount !== "0") {
-      series.gaps.push({ fromMs, toMs, label: mean ? "incomplete" : "no data" });
+    const mean = window.mean ? Number(window.mean.value) : null;
+    const step = { ...band, value: !result.isInteger ? mean : band.low === band.high ? band.low : null, window };
+    result.points.push({ timeMs: fromMs, ...step }, { timeMs: toMs - 0.5, ...step });
+    if (window.completeness < 1 || window.badCount !== "0") {
+      result.gaps.push({ fromMs, toMs, label: "incomplete" });
     }
-  }
-  return series;
+  });
+  return result;
 }
 
 /** Follows one stream over a range of one length, whose end only advances. */
@@ -101,9 +150,11 @@ export class SeriesLoader {
    * @param {NodePool} pool
    * @param {Demo | undefined} demo
    * @param {string} stream
+   * @param {string} unit The stream's present unit.
    * @param {number} lengthMs
    */
-  constructor(pool, demo, stream, lengthMs) {
+  constructor(pool, demo, stream, unit, lengthMs) {
+    this.unit = unit;
     this.pool = pool;
     this.demo = demo;
     this.stream = stream;
@@ -123,7 +174,11 @@ export class SeriesLoader {
       this.#reloadedMs = getNowMs();
     } else if (hasSamples && toMs > this.#series.toMs) {
       // Starting at the newest sample lets the twin decide whether a gap follows it.
-      this.#series = await this.#loadSamples(fromMs, toMs, this.#series.points.findLast(({ reading }) => reading)?.timeMs ?? fromMs);
+      this.#series = await this.#loadSamples(
+        fromMs,
+        toMs,
+        this.#series.points.findLast(({ reading }) => reading)?.timeMs ?? fromMs,
+      );
     }
     return this.#series;
   }
@@ -142,12 +197,16 @@ export class SeriesLoader {
       pages.push(...reply.series);
       request.pageToken = reply.nextPageToken;
     } while (request.pageToken !== "");
-    const tail = convertSamples(pages.flatMap(({ samples }) => samples), pages.flatMap(({ gaps }) => gaps));
+    const tail = convertSampleSeries(pages, this.unit);
     const { points = [], gaps = [], truth = [] } = this.#series ?? {};
     // True readings never change. Without the demo's reply, the chart still shows the twin's data.
-    const newTruth = await this.demo?.getReadings(this.stream, (truth.at(-1)?.timeMs ?? fromMs - 1) + 1, toMs).catch(() => []);
+    const newTruth = await this.demo
+      ?.getReadings(this.stream, (truth.at(-1)?.timeMs ?? fromMs - 1) + 1, toMs)
+      .catch(() => []);
+    const allPoints = [...points.filter(({ timeMs }) => timeMs >= fromMs && timeMs < tailMs), ...tail.points];
     return {
-      points: [...points.filter(({ timeMs }) => timeMs >= fromMs && timeMs < tailMs), ...tail.points],
+      points: allPoints,
+      isInteger: allPoints.some(({ reading }) => reading?.intValue !== undefined),
       gaps: [...gaps.filter((gap) => gap.toMs > fromMs && gap.fromMs < tailMs && gap.toMs <= tailMs), ...tail.gaps],
       truth: [...truth.filter(({ timeMs }) => timeMs >= fromMs), ...(newTruth ?? [])],
       toMs,
@@ -163,8 +222,13 @@ export class SeriesLoader {
   async #loadWindows(fromMs, toMs) {
     const stepMs = this.lengthMs > MAX_DECODED_RANGE_MS ? ROLLUP_MS : 1000;
     const windowMs = Math.ceil(this.lengthMs / WINDOW_COUNT / stepMs) * stepMs;
-    const request = { streams: [this.stream], from: toTimestamp(fromMs - (fromMs % windowMs)), to: toTimestamp(toMs), length: `${windowMs / 1000}s` };
+    const request = {
+      streams: [this.stream],
+      from: toTimestamp(fromMs - (fromMs % windowMs)),
+      to: toTimestamp(toMs),
+      length: `${windowMs / 1000}s`,
+    };
     const { series } = await this.pool.call("GetWindows", request);
-    return { ...convertWindows(series.flatMap(({ windows }) => windows)), truth: [], toMs, windowMs };
+    return { ...convertWindows(series, this.unit), truth: [], toMs, windowMs };
   }
 }

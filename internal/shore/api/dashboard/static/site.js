@@ -41,7 +41,11 @@ export class SiteView {
       ({ devices }) => devices.flatMap(({ freshFor, highFreshFor }) => [freshFor, highFreshFor]),
     );
     const getPowerPattern = () => `${site}/*/${getParameter("power") ?? DEFAULT_POWER_CHANNEL}`;
-    this.#power = new Poller(() => pool.call("GetAggregate", { streams: [getPowerPattern()] }), OVERVIEW_INTERVAL_MS, ({ freshFor }) => [freshFor]);
+    this.#power = new Poller(
+      () => pool.call("GetAggregate", { streams: [getPowerPattern()] }),
+      OVERVIEW_INTERVAL_MS,
+      ({ freshFor }) => [freshFor],
+    );
     this.#log = new AnnouncementLog(pool, site);
     this.#selectDevice(undefined);
   }
@@ -77,7 +81,7 @@ export class SiteView {
       this.#selectDevice(device);
     }
     const values = this.#channels?.values.reply ?? new Map();
-    const channel = [getParameter("channel"), ...values.keys()].find((name) => values.has(name));
+    const channel = getParameter("channel") ?? [...values.keys()][0];
     const newest = this.replicas.getNewestStatus();
     this.#renderConnection();
     setText(getElement("clock"), newest ? `${formatTime(newest.clusterTimeMs)} UTC` : "");
@@ -88,7 +92,15 @@ export class SiteView {
     this.#channels?.render(channel);
     this.#log.render();
     const value = values.get(channel)?.value;
-    chart.render(value && newest && { pool: this.#pool, demo, stream: value.stream, unit: value.unit, nowMs: newest.clusterTimeMs });
+    const source = value &&
+      newest && {
+        pool: this.#pool,
+        demo,
+        stream: value.stream,
+        unit: value.unit,
+        nowMs: newest.clusterTimeMs,
+      };
+    chart.render(source, values.size > 0 && !value ? `${device} has no channel "${channel}"` : "");
   }
 
   /** @returns {void} */
@@ -98,9 +110,16 @@ export class SiteView {
     getElement("alarm").hidden = !isExpired;
     if (isExpired) {
       setBadge(badge, "stale", `No data for ${formatAge(elapsedMs)}`);
-      setText(getElement("alarm"), `All values are stale: no replica serves this site (${describeError(error)}). Retrying.`);
+      setText(
+        getElement("alarm"),
+        `All values are stale: no replica serves this site (${describeError(error)}). Retrying.`,
+      );
     } else {
-      setBadge(badge, reply ? "fresh" : "stale", reply ? `Live from ${this.replicas.getNodeName(this.#pool.currentUrl)}` : "Connecting");
+      setBadge(
+        badge,
+        reply ? "fresh" : "stale",
+        reply ? `Live from ${this.replicas.getNodeName(this.#pool.currentUrl)}` : "Connecting",
+      );
     }
   }
 }

@@ -58,9 +58,13 @@ export class LinkView {
     const { status, elapsedMs, isExpired } = newest;
     const newestAgeMs = Math.min(...status.gateways.map(({ age }) => parseDuration(age)));
     // A gateway that has stopped keeps its last report, and a standby gateway has no devices.
-    const reporting = status.gateways.filter(({ age }) => parseDuration(age) < newestAgeMs + GATEWAY_REPORT_LIFETIME_MS);
+    const reporting = status.gateways.filter(
+      ({ age }) => parseDuration(age) < newestAgeMs + GATEWAY_REPORT_LIFETIME_MS,
+    );
     const gateways = reporting.filter(({ deviceCount }) => deviceCount !== "0");
-    const shedLanes = status.lanes.filter(({ shed }) => shed > 0).map(({ shed, priority }) => `${shed} ${describeEnum(priority)}`);
+    const shedLanes = status.lanes
+      .filter(({ shed }) => shed > 0)
+      .map(({ shed, priority }) => `${shed} ${describeEnum(priority)}`);
     this.#renderUse(sumField(gateways, "sendKbps"), sumField(gateways, "capacityKbps"));
     if (shedLanes.length > 0) {
       setBadge(getElement("link-state"), "partial", `Shed lanes: ${shedLanes.join(", ")}`);
@@ -100,7 +104,11 @@ export class LinkView {
     if (lostCount > 0) {
       setBadge(badge, "fault", `${formatCount(lostCount, "row")} lost from spools`);
     } else {
-      setBadge(badge, pendingCount > 0 ? "widened" : "fresh", pendingCount > 0 ? `${Math.floor(progress * 100)}% of peak sent` : "Complete");
+      setBadge(
+        badge,
+        pendingCount > 0 ? "widened" : "fresh",
+        pendingCount > 0 ? `${Math.floor(progress * 100)}% of peak sent` : "Complete",
+      );
     }
   }
 }

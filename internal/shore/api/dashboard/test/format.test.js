@@ -33,14 +33,21 @@ test("intervals of any magnitude and unit are formatted", () => {
   assert.deepEqual(formatInterval(2_883_349, 6000, -3), { value: "2883.3", bound: "6.1" });
   assert.deepEqual(formatInterval(1e300, 0.5), { value: "1.00000000000000e300", bound: "1.0e286" });
   assert.deepEqual(formatInterval(0, 5e-324), { value: "0.0e-325", bound: "5.0e-324" });
+  assert.equal(formatInterval(36.4, 1.3e-11).value, "36.400000000000");
   assert.deepEqual(formatInterval(0, 0), { value: "0", bound: "0" });
   assert.deepEqual(formatInterval(1, Infinity), { value: "0", bound: "∞" });
 });
 
 test("an exact reading keeps every digit, and a bad one has no number", () => {
   const quality = "QUALITY_GOOD";
-  assert.deepEqual(formatReading({ intValue: "18446744073709551615", bound: 0, quality }), { value: "18446744073709551615", bound: "exact" });
-  assert.deepEqual(formatReading({ value: 0.1 + 0.2, bound: 0, quality }), { value: "0.30000000000000004", bound: "exact" });
+  assert.deepEqual(formatReading({ intValue: "18446744073709551615", bound: 0, quality }), {
+    value: "18446744073709551615",
+    bound: "exact",
+  });
+  assert.deepEqual(formatReading({ value: 0.1 + 0.2, bound: 0, quality }), {
+    value: "0.30000000000000004",
+    bound: "exact",
+  });
   assert.deepEqual(formatReading({ bound: 0.5, quality: "QUALITY_SENSOR_FAULT" }), { value: "—", bound: "" });
 });
 

@@ -6,9 +6,11 @@ import { getElapsedMs, getNowMs } from "../static/clock.js";
 import { getDeviceState } from "../static/farm.js";
 import { toTimestamp } from "../static/messages.js";
 import { Poller } from "../static/poller.js";
-import { convertWindows } from "../static/series.js";
+import { describePoint } from "../static/readout.js";
+import { convertSampleSeries, convertWindows } from "../static/series.js";
 
-/** @import {Decision, Value} from "../static/messages.js" */
+/** @import {Log} from "../static/announcements.js" */
+/** @import {Decision, HistoryWindow, SampleSeries, Value} from "../static/messages.js" */
 
 test("elapsed time ignores a wall clock that steps back, and includes a suspension", (context) => {
   let [wallMs, monotonicMs] = [Date.now(), performance.now()];
@@ -49,27 +51,106 @@ test("an older value neither replaces a newer one nor renews its age", () => {
   assert.equal(mergeValues(held, createValues("2027-01-07T12:00:01Z"), 2).get("speed")?.sentMs, 2);
 });
 
+/**
+ * @param {number} sequence Also the second at which the decision took effect. It is saved 5 s later.
+ * @param {number} newLevel
+ * @param {string} devices One letter each.
+ * @returns {Decision}
+ */
+function createDecision(sequence, newLevel, devices) {
+  const change = { kind: "widen", priority: "low", newLevel, reason: "overload", changes: [] };
+  return {
+    first: { ...change, effectiveTime: toTimestamp(sequence * 1000), device: devices[0], decision: sequence },
+    lastTime: toTimestamp(sequence * 1000 + 5000),
+    lastSequence: String(sequence),
+    devices: [...devices],
+  };
+}
+
+/** @type {(log: Log) => string[]} */
+const describeLog = ({ entries }) => entries.map(({ first, devices }) => `${first.newLevel} ${[...devices].join("")}`);
+
 test("equal decisions within 10 s share a row, and an overlapping reply adds none", () => {
-  /** @type {(decision: number, newLevel: number, fromS: number, toS: number, devices: string[]) => Decision} */
-  const createDecision = (decision, newLevel, fromS, toS, devices) => ({
-    first: { time: toTimestamp(fromS * 1000), kind: "widen", device: devices[0], priority: "low", newLevel, reason: "overload", decision, changes: [] },
-    lastTime: toTimestamp(toS * 1000),
-    devices,
-  });
-  let entries = mergeDecisions([], [createDecision(3, 1, 3, 12, ["b", "c"]), createDecision(2, 2, 2, 2, ["d"]), createDecision(1, 1, 1, 2, ["a", "b"])]);
-  entries = mergeDecisions(entries, [createDecision(4, 1, 13, 13, ["e"]), createDecision(3, 1, 12, 12, ["c"])]);
+  const decisions = [createDecision(3, 1, "c"), createDecision(2, 2, "d"), createDecision(1, 1, "ab")];
+  const log = mergeDecisions(mergeDecisions({ entries: [] }, decisions), [createDecision(13, 1, "e"), decisions[0]]);
+  assert.deepEqual(describeLog(log), ["1 e", "2 d", "1 abc"]);
+});
+
+test("the first row that names a turbine has its present level", () => {
+  /** @type {Log} */
+  let log = { entries: [] };
+  const levels = new Map();
+  for (let sequence = 1; sequence < 150; sequence++) {
+    const level = Math.floor(Math.abs(Math.sin(sequence * 7)) * 3);
+    const devices = "abcd".slice(sequence % 3, 3 + (sequence % 2));
+    log = mergeDecisions(log, [createDecision(sequence, level, devices)]);
+    [...devices].forEach((device) => levels.set(device, level));
+    for (const [device, expected] of levels) {
+      assert.equal(log.entries.find((entry) => entry.devices.has(device))?.first.newLevel, expected);
+    }
+  }
+});
+
+/**
+ * @param {number} second
+ * @param {number[]} [statistics] The mean, the minimum and the maximum.
+ * @param {number} [bound]
+ * @returns {HistoryWindow}
+ */
+function createWindow(second, statistics = [], bound = 0.5) {
+  const [mean, minimum, maximum] = statistics.map((value) => ({ value, bound }));
+  const [from, to] = [toTimestamp(second * 1000), toTimestamp(second * 1000 + 1000)];
+  return { from, to, mean, minimum, maximum, meanStatus: "", badCount: "0", completeness: mean ? 1 : 0 };
+}
+
+test("a window's band includes the bounds of its extremes, and missing data is marked", () => {
+  const windows = [{ ...createWindow(0, [5, 3, 8]), completeness: 0.5 }, createWindow(1)];
+  const { points, gaps } = convertWindows([{ unit: "kW", kind: "KIND_FLOAT", windows }], "kW");
+  const expected = [
+    [2.5, 5, 8.5],
+    [2.5, 5, 8.5],
+    [null, null, null],
+  ];
   assert.deepEqual(
-    entries.map(({ decisions, devices }) => `${[...decisions]} ${[...devices]}`),
-    ["4 e", "2 d", "1,3 a,b,c"],
+    points.map(({ low, value, high }) => [low, value, high]),
+    expected,
+  );
+  assert.deepEqual(
+    gaps.map(({ label }) => label),
+    ["incomplete", "no data"],
   );
 });
 
-test("a window's band includes the bounds of its extremes, and missing data is marked", () => {
-  const [mean, minimum, maximum] = [5, 3, 8].map((value) => ({ value, bound: 0.5 }));
-  const { points, gaps } = convertWindows([
-    { from: toTimestamp(0), to: toTimestamp(1000), mean, minimum, maximum, badCount: "0", completeness: 0.5 },
-    { from: toTimestamp(1000), to: toTimestamp(2000), badCount: "0", completeness: 0 },
-  ]);
-  assert.deepEqual(points.map(({ low, value, high }) => [low, value, high]), [[2.5, 5, 8.5], [2.5, 5, 8.5], [null, null, null]]);
-  assert.deepEqual(gaps.map(({ label }) => label), ["incomplete", "no data"]);
+test("values in another unit are marked, not drawn", () => {
+  const windows = convertWindows(
+    [
+      { unit: "kW", kind: "KIND_FLOAT", windows: [createWindow(0, [3000, 3000, 3000]), createWindow(1)] },
+      { unit: "MW", kind: "KIND_FLOAT", windows: [createWindow(0), createWindow(1, [3, 3, 3])] },
+    ],
+    "MW",
+  );
+  /** @type {(unit: string, value: number) => SampleSeries} */
+  const createPart = (unit, value) => ({
+    unit,
+    gaps: [],
+    samples: [{ time: toTimestamp(-value), value, bound: 0, quality: "QUALITY_GOOD" }],
+  });
+  const samples = convertSampleSeries([createPart("kW", 3000), createPart("MW", 3)], "MW");
+  for (const { points, gaps } of [windows, samples]) {
+    assert.deepEqual([...new Set(points.map(({ value }) => value))], [null, 3]);
+    assert.deepEqual(
+      gaps.map(({ label }) => label),
+      ["other unit"],
+    );
+  }
+});
+
+test("a window of integer states shows their range, and a mean has no more digits than it needs", () => {
+  const window = { ...createWindow(0, [36.4, 0, 520], 0), mean: { value: 36.4, bound: 1.3e-11 } };
+  const readouts = ["KIND_INT", "KIND_FLOAT"].map((kind) => {
+    const series = convertWindows([{ unit: "", kind, windows: [window] }], "");
+    assert.equal(series.points[0].value, kind === "KIND_INT" ? null : 36.4);
+    return describePoint({ ...series, truth: [], toMs: 1000, windowMs: 1000 }, 500, "");
+  });
+  assert.deepEqual(readouts, ["1970-01-01 00:00:00  0 to 520", "1970-01-01 00:00:00  mean 36.40 ± 0.53"]);
 });

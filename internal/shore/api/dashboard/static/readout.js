@@ -1,0 +1,73 @@
+// The texts beside the chart: the value under the cursor, and the comparison with the true readings.
+
+import { formatCount, formatReading, formatTime } from "./format.js";
+import { describeEnum } from "./messages.js";
+
+/** @import {HistoryWindow} from "./messages.js" */
+/** @import {Series} from "./series.js" */
+
+/** A mean is shown no finer than this share of its window's range. An exact channel's would have 15 digits. */
+const MEAN_RESOLUTION = 1e-3;
+
+/**
+ * @param {Series} series
+ * @returns {string} How many of the samples contain their true reading.
+ */
+export function describeTruth({ points, truth }) {
+  const truthByTime = new Map(truth.map(({ timeMs, value }) => [timeMs, value]));
+  const results = points.flatMap(({ timeMs, value, reading }) => {
+    const trueValue = truthByTime.get(timeMs);
+    return reading && value !== null && typeof trueValue === "number"
+      ? [Math.abs(trueValue - value) <= reading.bound]
+      : [];
+  });
+  const insideCount = results.filter(Boolean).length;
+  const share = insideCount === results.length ? "all" : `${insideCount} of`;
+  return `True reading: ${share} ${formatCount(results.length, "sample")} in the band`;
+}
+
+/**
+ * @param {HistoryWindow} window
+ * @param {boolean} isInteger
+ * @param {string} unit
+ * @returns {string}
+ */
+function describeWindow({ mean, minimum = mean, maximum = mean, meanStatus }, isInteger, unit) {
+  if (!mean || !minimum || !maximum) {
+    return "no mean: the values fit in no half circle";
+  }
+  const [low, high] = [Number(minimum.value), Number(maximum.value)];
+  if (isInteger && Number(maximum.bound) === 0) {
+    return `${low === high ? low : `${low} to ${high}`} ${unit}`;
+  }
+  const isCircular = meanStatus === "MEAN_STATUS_CIRCULAR";
+  const range = Math.max(high, Number(mean.value)) - Math.min(low, Number(mean.value));
+  const minBound = range * MEAN_RESOLUTION * (isCircular ? MEAN_RESOLUTION : 1);
+  const { value, bound } = formatReading({
+    value: Number(mean.value),
+    bound: Math.max(Number(mean.bound), minBound),
+    quality: "QUALITY_GOOD",
+  });
+  return `${isCircular ? "circular " : ""}mean ${value} ${bound} ${unit}`;
+}
+
+/**
+ * @param {Series} series
+ * @param {number} timeMs
+ * @param {string} unit
+ * @returns {string}
+ */
+export function describePoint({ points, gaps, isInteger }, timeMs, unit) {
+  const gap = gaps.find(({ fromMs, toMs }) => fromMs <= timeMs && timeMs < toMs);
+  const point = points.findLast((point) => point.timeMs <= timeMs);
+  if (point?.window) {
+    const text = describeWindow(point.window, isInteger, unit).trim();
+    return `${formatTime(Date.parse(point.window.from))}  ${text}${gap ? `, ${gap.label}` : ""}`;
+  }
+  if (!point?.reading || gap) {
+    return `${formatTime(timeMs)}  ${gap?.label ?? "no data"}`;
+  }
+  const { value, bound } = formatReading(point.reading);
+  const text = point.value === null ? describeEnum(point.reading.quality) : `${value} ${bound} ${unit}`;
+  return `${formatTime(point.timeMs)}  ${text}`;
+}
