@@ -35,7 +35,7 @@ type control struct {
 	uploadEnd, lossEnd uint64
 	uploadedHash       schema.Hash
 	loss               protocol.LostRange
-	// checkpoint is the last one that was sent. The next is due at checkpointAt.
+	// checkpoint is the last one that was sent. The spool is checked again at checkpointAt.
 	checkpoint   protocol.Checkpoint
 	checkpointAt time.Duration
 }

@@ -7,9 +7,8 @@ import (
 	"twinsync.example/twinsync/internal/protocol"
 )
 
-// checkpointInterval trades uplink bytes against the rows that a restored twin gets twice
-// (journal/epochs.md).
-const checkpointInterval = 30 * time.Second
+// minCheckpointInterval limits the checkpoints of a spool whose files are small.
+const minCheckpointInterval = time.Second
 
 // changeEpoch is the one transition between epochs, for a directive whose epoch is not the spool's.
 // Everything that shore has confirmed ends here. The error, if there is one, ends the connection.
@@ -26,8 +25,7 @@ func (s *Sender) changeEpoch(now time.Duration, directive *protocol.Directive) e
 	}
 	s.startIncarnation()
 	s.updateOverrides(now)
-	return fmt.Errorf("shore's epoch changed from %v to %v: registering as a new incarnation", previous,
-		directive.Epoch)
+	return fmt.Errorf("shore's epoch changed from %v to %v: registering again", previous, directive.Epoch)
 }
 
 // startIncarnation ends all segments and the registration. The next connection registers anew.
@@ -37,20 +35,17 @@ func (s *Sender) startIncarnation() {
 	s.control = newControl()
 }
 
-// sendCheckpoint tells shore how far the spool is saved, if that is due and has changed.
+// sendCheckpoint tells shore how far the spool is saved: after a registration, and then once per spool
+// file, whose start is the checkpoint's time. A restored twin gets at most one file twice
+// (journal/epochs.md).
 func (s *Sender) sendCheckpoint(now time.Duration) {
 	c := &s.control
 	if now < c.checkpointAt {
 		return
 	}
+	c.checkpointAt = now + minCheckpointInterval
 	checkpoint := s.spool.GetCheckpoint()
-	if checkpoint == (protocol.Checkpoint{}) {
-		return
-	}
-	// The phase spreads the devices of a site over the interval.
-	c.checkpointAt = now +
-		checkpointInterval - (now+time.Duration(s.phase%uint64(checkpointInterval)))%checkpointInterval
-	if checkpoint != c.checkpoint {
+	if checkpoint.Series != c.checkpoint.Series || checkpoint.TimeMs != c.checkpoint.TimeMs {
 		c.checkpoint = checkpoint
 		s.sendControl(now, &checkpoint)
 	}

@@ -132,6 +132,20 @@ func TestRollbackOfTheSiteLosesNoReading(t *testing.T) {
 	}
 }
 
+func TestSiteWithoutABackupIsRefilledFromTheSpools(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, deploy.DeviceGroup{})
+	p := s.startProducer(deviceNode, "speed")
+	p.startStream(0)
+	for range 10 {
+		s.waitUntilFresh(speedStream, "the previous value")
+	}
+	s.destroyTwins("twin-1", "twin-2", "twin-3")
+	s.startTwins()
+	s.waitUntilFresh(speedStream, "the loss of all twins")
+	s.expectHistory(speedStream, p.finish())
+}
+
 func TestRowsThatTheSpoolCannotRefillAreALostGap(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, deploy.DeviceGroup{SpoolMaxBytes: spool.MinMaxBytes})
