@@ -87,3 +87,37 @@ every `rotor_speed`, in kbps:
 | 13.2 rpm, rarely approached | 93.65 | 56.18 | 0.03%, 0.10% |
 | 12.1 rpm, the rated speed | 93.82 | 56.52 | 2.5%, 9.7% |
 | Eight from 10 to 13.2 rpm | 96.27 | 59.17 | 5.8%, 19% |
+
+## Is the direct JSON encoder needed?
+
+It is 150 lines that must follow every change of four messages, so I measured it where users meet it, expecting the
+client's parser to hide the difference. Two followers of one simulated 600-turbine demo ran the two encoders. A Python
+client called them alternately, 9 times for the large replies and 50 to 100 for the others, on a busy 32-core machine.
+Medians in ms, with the slowest in brackets:
+
+| Reply | Body received: direct | `protojson` | Also parsed: direct | `protojson` |
+| --- | --- | --- | --- | --- |
+| 1 value | 1.5 (5.5) | 1.4 (4.8) | 1.5 | 1.4 |
+| 80 values | 1.7 (4.7) | 2.2 (5.4) | 2.0 | 2.5 |
+| 600 values | 3.1 (6.0) | 7.1 (9.9) | 5.2 | 9.2 |
+| 48,000 values | 55 (66) | 330 (366) | 249 | 510 |
+| 36,000 samples, an hour of one stream at 10 Hz | 29 (46) | 114 (146) | 75 | 163 |
+
+The dashboard's reads of values do not need it. The two large replies do: each has a target of 100 ms, which `protojson`
+misses and the direct encoder meets, and a Python caller waits twice as long without it. A node of 2 cores gives large
+reads one, so it would serve three reads of the whole site a second instead of eighteen. The encoder stays for these two
+messages only. A test sets every field by reflection, so a field that is added to them fails until it is encoded.
+
+## Streams for plain JSON
+
+Connect frames a stream's messages with a binary prefix, and answers a plain JSON request with an empty 415. Documenting
+the prefix would have left `curl` with `printf` escapes and unreadable output. An adapter in front of Connect adds the
+envelope to the request and turns the reply's envelopes into line ends. It holds back the headers until the first message,
+so that a misspelled pattern gets its HTTP status.
+
+## Request IDs
+
+A command's result was remembered by its ID alone, so another command with the same ID got that result and never ran.
+Deriving the stored ID from the token and the arguments needs no format change, but then "add, remove, add" under one ID
+silently skips the last. The result is instead stored per token with a hash of the arguments, and a mismatch is an error.
+The hash covers the patterns, not the resolved streams, so a retry stays a retry when a device joins in between.

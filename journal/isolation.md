@@ -7,7 +7,7 @@ between the link and a subscriber, so it waits behind every runnable request ten
 history streams and scans were also per node, so one site could take them all.
 
 All figures are from one shared 32-vCPU machine at load averages of 15 to 33, with simulated data.
-[docs/sizing.md](../docs/sizing.md#isolation-between-sites) has the setup. I tuned on seeds 101 and 102, and the table
+[fleet-runs.md](fleet-runs.md#isolation-between-sites) has the setup. I tuned on seeds 101 and 102, and the table
 has three runs on other seeds. The first two columns alternated; the third ran afterwards.
 
 | Load on site 1 | Site 2's `high` p99 lag in ms: before | With admission | Also decoding on the same cores |
@@ -75,5 +75,6 @@ between two devices holds no scan.
 
 - Site 2's point reads still have a p99 of 14 to 64 ms under a flood, against 8 to 12 without. On 2 cores they share one
   with ingestion, the collector and the writes of large replies.
-- Subscriptions are limited only by their number, so thousands of full feeds would still take a node's CPU.
-- A request's size is estimated from its patterns. A site with 6,000 devices gets ten times the intended work per slot.
+- Subscriptions are limited by their number and their [memory](api-memory.md), not their CPU, so thousands of full feeds would still take a node's CPU.
+
+[api-memory.md](api-memory.md) replaced the slots for large replies, and the estimate of a request's size, and added a queue per token.

@@ -1,4 +1,4 @@
-# Example alert rules. docs/deployment.md shows the scrape configuration, and alerts_test.yml tests them.
+# Example alert rules. prometheus.yml has the scrape configuration, and alerts_test.yml tests them.
 #
 # Every replica reports its site. One that is not ready reports an old state, so the rules leave it out.
 # A replicated counter falls when its replica restarts and replays the log, which increase() would

@@ -1,4 +1,4 @@
-// Package packed encodes the rows of a packed subscription; docs/api.md gives the layout.
+// Package packed encodes the rows of a packed subscription; docs/format/api.md gives the layout.
 // Rows are self-contained, so a server can encode them once and concatenate them freely.
 package packed
 
