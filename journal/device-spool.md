@@ -44,3 +44,6 @@ rows before it, so any prefix of the log is consistent.
 In the deterministic simulation (30 simulated devices, `normal`, 200 kbps, which is 4 Mbps per 600), a
 one-hour outage was fully backfilled within 10 minutes of the link's return, with live traffic
 running, and every reading was in history at its nominal bound.
+
+Saved files were later kept for a restored twin (`epochs.md`), and disk faults got an end mark
+(`spool-durability.md`).

@@ -65,7 +65,7 @@ type SegmentHeader struct {
 	// list. A live segment uses the schema that its incarnation registered.
 	SchemaHash schema.Hash
 	// Series names the run of the device that wrote the readings. Within a series, no two untagged
-	// readings of a channel have one timestamp. It is 0 for readings from a spool of format version 1.
+	// readings of a channel have one timestamp. No device sends 0, but a stored segment can have it.
 	Series uint32
 	// Era is that of the cluster time to which a live segment's ClockErrorMs refers.
 	Era clock.Era
