@@ -129,19 +129,23 @@ func BenchmarkSubscribers(b *testing.B) {
 		name        string
 		count       int
 		getPatterns func(index int) []string
-	}{{"none", 0, nil}, {"20x48000", 20, func(int) []string { return []string{everything} }}, {"200x2000", 200, selectDevices}} {
+	}{
+		{"none", 0, nil}, {"20x48000", 20, func(int) []string { return []string{everything} }},
+		{"200x2000", 200, selectDevices},
+	} {
 		b.Run(test.name, func(b *testing.B) {
 			d := findDemo(b)
 			var sampleCount atomic.Int64
 			startLoad(b, test.count, func(ctx context.Context, index int) error {
-				return d.newClient(index).NewSubscription(test.getPatterns(index)...).Run(ctx, func(update *client.Update) error {
-					count := 0
-					for row := range update.Rows {
-						count += update.Rows[row].Len()
-					}
-					sampleCount.Add(int64(count))
-					return update.Unavailable
-				})
+				return d.newClient(index).NewSubscription(test.getPatterns(index)...).Run(ctx,
+					func(update *client.Update) error {
+						count := 0
+						for row := range update.Rows {
+							count += update.Rows[row].Len()
+						}
+						sampleCount.Add(int64(count))
+						return update.Unavailable
+					})
 			})
 			time.Sleep(time.Second)
 			getCores, startCount := d.readCores(), sampleCount.Load()
@@ -170,9 +174,12 @@ func BenchmarkPointReads(b *testing.B) {
 			var latencies []time.Duration
 			var mutex sync.Mutex
 			var group sync.WaitGroup
-			slots, getCores, start := make(chan struct{}, 256), d.readCores(), time.Now()
+			slots := make(chan struct{}, 256)
+			getCores := d.readCores()
+			start := time.Now()
 			for index := 0; b.Loop(); index++ {
-				due, stream := start.Add(time.Duration(index)*time.Second/time.Duration(rate)), values[zipf.Uint64()].Stream
+				due := start.Add(time.Duration(index) * time.Second / time.Duration(rate))
+				stream := values[zipf.Uint64()].Stream
 				if delay := time.Until(due); delay > 0 {
 					time.Sleep(delay)
 				}
@@ -196,12 +203,14 @@ func BenchmarkPointReads(b *testing.B) {
 }
 
 func (d demo) postJSON(index int, method, body string) error {
-	request, err := http.NewRequest(http.MethodPost, d.API[index%len(d.API)]+"/twinsync.v1.TwinService/"+method, strings.NewReader(body))
+	request, err := http.NewRequest(http.MethodPost, d.API[index%len(d.API)]+"/twinsync.v1.TwinService/"+method,
+		strings.NewReader(body))
 	expect.NoError(d.b, err)
 	request.Header.Set("Authorization", "Bearer "+d.Token)
 	response, err := http.DefaultClient.Do(request)
 	expect.NoError(d.b, err)
-	if _, err = io.Copy(io.Discard, response.Body); response.StatusCode != http.StatusOK {
+	_, err = io.Copy(io.Discard, response.Body)
+	if response.StatusCode != http.StatusOK {
 		err = errors.New(response.Status)
 	}
 	return errors.Join(err, response.Body.Close())
@@ -210,7 +219,9 @@ func (d demo) postJSON(index int, method, body string) error {
 func BenchmarkQueries(b *testing.B) {
 	d := findDemo(b)
 	d.startDashboards()
-	ctx, reader, hourAgo := b.Context(), d.newClient(0), time.Now().Add(-time.Hour)
+	ctx := b.Context()
+	reader := d.newClient(0)
+	hourAgo := time.Now().Add(-time.Hour)
 	for _, test := range []struct {
 		name string
 		run  func() error
@@ -219,13 +230,18 @@ func BenchmarkQueries(b *testing.B) {
 		{"all-values-json", func() error { return d.postJSON(0, "GetValues", `{"streams": ["`+everything+`"]}`) }},
 		{"overview", func() error { _, err := reader.GetOverview(ctx, site); return err }},
 		{"last-hour", func() error {
-			return reader.ReadHistory(ctx, client.Query{Patterns: []string{site + "/wtg0001/rotor_speed"}, From: hourAgo}, func(*client.Series) error { return nil })
+			return reader.ReadHistory(ctx, client.Query{
+				Patterns: []string{site + "/wtg0001/rotor_speed"}, From: hourAgo,
+			}, func(*client.Series) error { return nil })
 		}},
 		{"last-hour-json", func() error {
-			return d.postJSON(0, "GetHistory", `{"streams": ["fenmark/wtg0001/rotor_speed"], "from": "`+hourAgo.Format(time.RFC3339)+`"}`)
+			return d.postJSON(0, "GetHistory",
+				`{"streams": ["fenmark/wtg0001/rotor_speed"], "from": "`+hourAgo.Format(time.RFC3339)+`"}`)
 		}},
 		{"day-of-windows", func() error {
-			_, err := reader.GetWindows(ctx, client.Query{Patterns: []string{site + "/*/rotor_speed"}, From: time.Now().Add(-24 * time.Hour)}, 10*time.Minute)
+			_, err := reader.GetWindows(ctx, client.Query{
+				Patterns: []string{site + "/*/rotor_speed"}, From: time.Now().Add(-24 * time.Hour),
+			}, 10*time.Minute)
 			return err
 		}},
 	} {
@@ -266,7 +282,8 @@ func BenchmarkConditionEvents(b *testing.B) {
 func (d demo) startHeavyQueries() *atomic.Int64 {
 	var sampleCount atomic.Int64
 	startLoad(d.b, 6*len(d.API), func(ctx context.Context, index int) (err error) {
-		reader, query := d.newClient(index), client.Query{Patterns: []string{everything}, From: time.Now().Add(-time.Hour)}
+		reader := d.newClient(index)
+		query := client.Query{Patterns: []string{everything}, From: time.Now().Add(-time.Hour)}
 		for err == nil && ctx.Err() == nil {
 			switch index / len(d.API) % 3 {
 			case 0:
@@ -275,9 +292,12 @@ func (d demo) startHeavyQueries() *atomic.Int64 {
 					return nil
 				})
 			case 1:
-				_, err = reader.GetWindows(ctx, client.Query{Patterns: []string{site + "/*/wind_speed_vertical"}, From: query.From}, time.Minute)
+				_, err = reader.GetWindows(ctx, client.Query{
+					Patterns: []string{site + "/*/wind_speed_vertical"}, From: query.From,
+				}, time.Minute)
 			default:
-				err = d.postJSON(index, "GetHistory", `{"streams": ["`+everything+`"], "from": "`+query.From.Format(time.RFC3339)+`"}`)
+				err = d.postJSON(index, "GetHistory",
+					`{"streams": ["`+everything+`"], "from": "`+query.From.Format(time.RFC3339)+`"}`)
 			}
 		}
 		return err
@@ -297,12 +317,13 @@ func BenchmarkHighLag(b *testing.B) {
 			var lags []time.Duration
 			var group sync.WaitGroup
 			group.Go(func() {
-				err := d.newClient(0).NewSubscription(site+"/*/rotor_speed").Run(ctx, func(update *client.Update) error {
-					for index := 0; index < len(update.Rows) && !update.Snapshot; index++ {
-						lags = append(lags, time.Since(time.UnixMilli(update.Rows[index].AsOfMs)))
-					}
-					return update.Unavailable
-				})
+				err := d.newClient(0).NewSubscription(site+"/*/rotor_speed").Run(ctx,
+					func(update *client.Update) error {
+						for index := 0; index < len(update.Rows) && !update.Snapshot; index++ {
+							lags = append(lags, time.Since(time.UnixMilli(update.Rows[index].AsOfMs)))
+						}
+						return update.Unavailable
+					})
 				if ctx.Err() == nil {
 					b.Error(err)
 				}

@@ -59,8 +59,11 @@ func New(options Options) (*Client, error) {
 	options.URLs, options.Timeout = slices.Clone(options.URLs), cmp.Or(options.Timeout, DefaultTimeout)
 	transport := failover.NewTransport(options.TLSConfig)
 	return &Client{
-		options: options, header: http.Header{"Authorization": {"Bearer " + options.Token}},
-		transport: transport, pool: failover.NewPool(transport, options.URLs), pointQueues: pointQueues{bySite: map[string][]*pointBatch{}},
+		options:     options,
+		header:      http.Header{"Authorization": {"Bearer " + options.Token}},
+		transport:   transport,
+		pool:        failover.NewPool(transport, options.URLs),
+		pointQueues: pointQueues{bySite: map[string][]*pointBatch{}},
 	}, nil
 }
 
@@ -88,7 +91,8 @@ func (c *Client) restrictToSite(ctx context.Context, site string) context.Contex
 
 // callWithDelay sends request to the nodes that findPool returns for selections.
 func callWithDelay[Request, Response any](
-	ctx context.Context, c *Client, hedgeDelay time.Duration, method failover.Method[Request, Response], request *Request, selections ...string,
+	ctx context.Context, c *Client, hedgeDelay time.Duration, method failover.Method[Request, Response],
+	request *Request, selections ...string,
 ) (*Response, error) {
 	callCtx, cancel := context.WithTimeout(failover.WithHeader(ctx, c.header), c.options.Timeout)
 	defer cancel()
@@ -112,7 +116,8 @@ type PartialError struct {
 }
 
 func (e *PartialError) Error() string {
-	return fmt.Sprintf("the result lacks %d site(s); site %q is unavailable: %s", len(e.Sites), e.Sites[0].GetSite(), e.Sites[0].GetReason())
+	return fmt.Sprintf("the result lacks %d site(s); site %q is unavailable: %s", len(e.Sites), e.Sites[0].GetSite(),
+		e.Sites[0].GetReason())
 }
 
 // checkComplete returns err, or else a PartialError if response lacks a site.

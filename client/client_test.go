@@ -29,7 +29,9 @@ type readings = apitest.Readings
 
 func TestGetValuesFailsOver(t *testing.T) {
 	c := apitest.New(t)
-	c.AddDevice(site, "wtg1").Write(readings{"counter": uint64(math.MaxUint64), "code": int64(math.MinInt64), "exact": 0.1, "power": math.NaN()})
+	c.AddDevice(site, "wtg1").Write(readings{
+		"counter": uint64(math.MaxUint64), "code": int64(math.MinInt64), "exact": 0.1, "power": math.NaN(),
+	})
 	c.Nodes[0].Stop()
 	c.Nodes[1].SetMode(site, apitest.Frozen)
 	reader := c.NewClient(apitest.ReadToken)
@@ -37,10 +39,12 @@ func TestGetValuesFailsOver(t *testing.T) {
 	expect.NoError(t, err)
 	var lines []string
 	for _, value := range values[1:] {
-		lines = append(lines, fmt.Sprint(value.Quality, " ", value.Number.Format(value.Kind), " ", math.IsNaN(value.GetFloat())))
+		lines = append(lines,
+			fmt.Sprint(value.Quality, " ", value.Number.Format(value.Kind), " ", math.IsNaN(value.GetFloat())))
 	}
 	expect.Equal(t, "values", lines, []string{
-		"absent 0 true", "sensor_fault 0 true", "good 18446744073709551615 false", "good -9223372036854775808 false", "good 0.1 false",
+		"absent 0 true", "sensor_fault 0 true", "good 18446744073709551615 false", "good -9223372036854775808 false",
+		"good 0.1 false",
 	})
 
 	_, err = reader.GetValues(t.Context(), "fenmark/wtg2/*")
@@ -90,25 +94,32 @@ func TestReadHistoryResumesWithoutLossOrRepetition(t *testing.T) {
 	expect.NoError(t, err)
 	proxy := httptest.NewServer(truncateReplies(httputil.NewSingleHostReverseProxy(target), 1<<20))
 	defer proxy.Close()
-	counts, lastMs, progress := map[string]int{}, map[string]int64{}, 0.0
+	counts := map[string]int{}
+	lastMs := map[string]int64{}
+	progress := 0.0
 	reader := c.NewClient(apitest.ReadToken, proxy.URL, c.Nodes[1].URL)
-	expect.NoError(t, reader.ReadHistory(t.Context(), client.Query{Patterns: []string{"fenmark/*/*"}, From: from}, func(series *client.Series) error {
-		for _, sample := range series.Samples {
-			if sample.TimeMs < lastMs[series.Channel] || sample.Number.Float() != float64(counts[series.Channel]) {
-				return fmt.Errorf("%+v of %s follows time %d and %d samples", sample, series.Channel, lastMs[series.Channel], counts[series.Channel])
-			}
-			counts[series.Channel], lastMs[series.Channel] = counts[series.Channel]+1, sample.TimeMs
-		}
-		progress = series.Progress
-		return nil
-	}))
+	expect.NoError(t,
+		reader.ReadHistory(t.Context(), client.Query{Patterns: []string{"fenmark/*/*"}, From: from},
+			func(series *client.Series) error {
+				for _, sample := range series.Samples {
+					if sample.TimeMs < lastMs[series.Channel] ||
+						sample.Number.Float() != float64(counts[series.Channel]) {
+						return fmt.Errorf("%+v of %s follows time %d and %d samples", sample, series.Channel,
+							lastMs[series.Channel], counts[series.Channel])
+					}
+					counts[series.Channel], lastMs[series.Channel] = counts[series.Channel]+1, sample.TimeMs
+				}
+				progress = series.Progress
+				return nil
+			}))
 	for _, channel := range channels {
 		expect.Equal(t, "sample count of "+channel.Name, counts[channel.Name], rowCount)
 	}
 	expect.Equal(t, "progress above 0.9", progress > 0.9, true)
 
 	// Alone, the proxy never gets further, which must not repeat forever.
-	err = c.NewClient(apitest.ReadToken, proxy.URL).ReadHistory(t.Context(), client.Query{Patterns: []string{"fenmark/*/*"}, From: from}, func(*client.Series) error { return nil })
+	err = c.NewClient(apitest.ReadToken, proxy.URL).ReadHistory(t.Context(),
+		client.Query{Patterns: []string{"fenmark/*/*"}, From: from}, func(*client.Series) error { return nil })
 	apitest.ExpectError(t, err, connect.CodeUnavailable, proxy.URL)
 }
 
@@ -138,8 +149,10 @@ func TestDiscovery(t *testing.T) {
 	apitest.ExpectError(t, err, connect.CodeUnknown, "no running demo")
 
 	tokenFile := filepath.Join(directory, "read.token")
-	expect.NoError(t, errors.Join(runfile.Write(directory, &runfile.Run{API: []string{"a", "b"}, Token: "demo"}), runfile.SetCurrent(directory),
-		os.WriteFile(tokenFile, []byte("file\r\n"), 0o600)))
+	expect.NoError(t,
+		errors.Join(runfile.Write(directory, &runfile.Run{API: []string{"a", "b"}, Token: "demo"}),
+			runfile.SetCurrent(directory),
+			os.WriteFile(tokenFile, []byte("file\r\n"), 0o600)))
 	expectOptions(client.Discovery{}, "[a b] demo")
 	expectOptions(client.Discovery{URLs: []string{"b"}}, "[b] demo")
 	_, err = client.Discovery{URLs: []string{"c"}}.FindOptions()
@@ -156,7 +169,9 @@ func TestDiscovery(t *testing.T) {
 
 // truncateReplies aborts every reply of next after size bytes.
 func truncateReplies(next http.Handler, size int) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { next.ServeHTTP(&truncatingWriter{w, size}, r) })
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		next.ServeHTTP(&truncatingWriter{w, size}, r)
+	})
 }
 
 type truncatingWriter struct {
@@ -165,7 +180,8 @@ type truncatingWriter struct {
 }
 
 func (w *truncatingWriter) Write(data []byte) (int, error) {
-	if w.remainingBytes -= len(data); w.remainingBytes < 0 {
+	w.remainingBytes -= len(data)
+	if w.remainingBytes < 0 {
 		panic(http.ErrAbortHandler)
 	}
 	return w.ResponseWriter.Write(data)

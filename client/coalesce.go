@@ -59,7 +59,8 @@ func (p *pointQueues) joinBatch(site, stream string) *pointBatch {
 func (p *pointQueues) leaveBatch(site string, batch *pointBatch) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if batch.waiterCount--; batch.waiterCount > 0 {
+	batch.waiterCount--
+	if batch.waiterCount > 0 {
 		return
 	}
 	if index := slices.Index(p.bySite[site], batch); index >= 0 {
@@ -109,7 +110,8 @@ func (c *Client) readPoint(ctx context.Context, site, stream string) ([]Value, e
 	case <-batch.done:
 	case <-waitCtx.Done():
 		c.pointQueues.leaveBatch(site, batch)
-		return nil, cmp.Or[error](ctx.Err(), connect.NewError(connect.CodeUnavailable, fmt.Errorf("no node answered within %v", c.options.Timeout)))
+		return nil, cmp.Or[error](ctx.Err(),
+			connect.NewError(connect.CodeUnavailable, fmt.Errorf("no node answered within %v", c.options.Timeout)))
 	}
 	if value := batch.values[stream]; value != nil {
 		return []Value{*value}, nil

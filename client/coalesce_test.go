@@ -46,7 +46,9 @@ func startHeldRead(t *testing.T) *heldRead {
 	proxy := httptest.NewServer(next)
 	t.Cleanup(proxy.Close)
 	ctx, cancel := context.WithCancel(t.Context())
-	h.reader, h.release, h.cancelFirst = h.NewClient(apitest.ReadToken, proxy.URL), release, cancel
+	h.reader = h.NewClient(apitest.ReadToken, proxy.URL)
+	h.release = release
+	h.cancelFirst = cancel
 	h.first = h.startRead(ctx, "exact")
 	<-isHeld
 	return h
@@ -95,12 +97,15 @@ func TestP4SharedRequestIsSentAfterEachOfItsReadsBegan(t *testing.T) {
 func TestFailureOfOneReadDoesNotFailOthersInItsBatch(t *testing.T) {
 	h := startHeldRead(t)
 	ctx, cancel := context.WithCancel(t.Context())
-	cancelled, misspelled, valid := h.startRead(ctx, "code"), h.startRead(t.Context(), "exakt"), h.startRead(t.Context(), "code")
+	cancelled := h.startRead(ctx, "code")
+	misspelled := h.startRead(t.Context(), "exakt")
+	valid := h.startRead(t.Context(), "code")
 	h.waitForQueue(3)
 	cancel()
 	expect.Equal(t, "result of the cancelled read", <-cancelled, "context canceled")
 	h.cancelFirst()
-	expect.Equal(t, "results", []string{<-h.first, <-misspelled, <-valid}, []string{"context canceled", "not_found", "7"})
+	expect.Equal(t, "results", []string{<-h.first, <-misspelled, <-valid},
+		[]string{"context canceled", "not_found", "7"})
 }
 
 func TestUnavailableSiteFailsASharedRequestOnce(t *testing.T) {

@@ -44,7 +44,8 @@ func (d Discovery) FindOptions() (options Options, err error) {
 		options.Token = strings.TrimSpace(string(text))
 	}
 	if path := cmp.Or(d.CAFile, getSetting("TWINSYNC_CA")); path != "" {
-		if options.TLSConfig, err = loadAuthority(path); err != nil {
+		options.TLSConfig, err = loadAuthority(path)
+		if err != nil {
 			return Options{}, err
 		}
 	}
@@ -75,10 +76,12 @@ func (d Discovery) completeFromDemo(options *Options) error {
 	run, err := readRun()
 	switch {
 	case len(options.URLs) == 0 && err != nil:
-		return fmt.Errorf("found no running demo (%w); start 'twinsync demo', or set TWINSYNC_API and TWINSYNC_TOKEN_FILE", err)
+		return fmt.Errorf(
+			"found no running demo (%w); start 'twinsync demo', or set TWINSYNC_API and TWINSYNC_TOKEN_FILE", err)
 	case len(options.URLs) == 0:
 		options.URLs = run.API
-	case err != nil || slices.ContainsFunc(options.URLs, func(url string) bool { return !slices.Contains(run.API, url) }):
+	case err != nil ||
+		slices.ContainsFunc(options.URLs, func(url string) bool { return !slices.Contains(run.API, url) }):
 		return errors.New("no token is configured; set TWINSYNC_TOKEN_FILE or TWINSYNC_TOKEN")
 	}
 	options.Token = cmp.Or(options.Token, run.Token)

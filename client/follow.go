@@ -15,15 +15,18 @@ import (
 )
 
 const (
-	// A stream is renewed if every message of one renewalWindow seemed older than maxSlack. That
-	// bounds the overestimate of ages that a slow start or the drift margin would otherwise leave.
+	// A message's age counts from the request's send time, so a slow start and the drift margin make every
+	// later message seem older. If all messages of one renewalWindow seem older than maxMessageAge, a new
+	// request resets that error.
 	renewalWindow = 5 * time.Second
-	maxSlack      = 50 * time.Millisecond
+	maxMessageAge = 50 * time.Millisecond
 )
 
 // runPerSite calls run concurrently for each site that a pattern selects, now or later, until
 // one call fails. Sites have separate connections, so none can delay another.
-func (c *Client) runPerSite(ctx context.Context, patterns []pattern.Pattern, run func(context.Context, route) error) error {
+func (c *Client) runPerSite(
+	ctx context.Context, patterns []pattern.Pattern, run func(context.Context, route) error,
+) error {
 	routes, err := c.findRoutes(ctx, patterns)
 	if err != nil {
 		return err
@@ -70,23 +73,24 @@ func (f *follower[Request, Message]) run(ctx context.Context, pool *failover.Poo
 	for {
 		var handlerErr error
 		sentAt := clock.Now()
-		// lastPromptAt is when a message last arrived within maxSlack.
-		lastPromptAt := sentAt
+		// lastOnTimeAt is when a message last arrived within maxMessageAge.
+		lastOnTimeAt := sentAt
 		err := stream.Receive(ctx, f.newRequest(cursors), func(message *Message) error {
 			progress, now := f.getProgress(message), clock.Now()
 			elapsed := time.Duration(progress.GetElapsedUs()) * time.Microsecond
 			createdAt := sentAt + elapsed - clock.GetDriftMargin(elapsed)
 			if createdAt > now {
-				// This machine's clock stood still, as in a suspend, so sentAt no longer anchors ages.
+				// This machine's clock stood still, as in a suspend, so sentAt is no longer a valid base for ages.
 				return errRenew
 			}
 			cursors, isOutageReported = [][]byte{progress.GetCursor()}, false
-			if handlerErr = f.handle(message, createdAt); handlerErr != nil {
+			handlerErr = f.handle(message, createdAt)
+			if handlerErr != nil {
 				return handlerErr
 			}
-			if now-createdAt <= maxSlack {
-				lastPromptAt = now
-			} else if now-lastPromptAt > renewalWindow {
+			if now-createdAt <= maxMessageAge {
+				lastOnTimeAt = now
+			} else if now-lastOnTimeAt > renewalWindow {
 				return errRenew
 			}
 			return nil

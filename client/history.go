@@ -86,7 +86,9 @@ func (r *deliveredRange) addSample(timeMs int64) bool {
 		return false
 	}
 	if timeMs > r.lastSampleMs {
-		r.lastSampleMs, r.deliveredCount, r.receivedCount = timeMs, 0, 0
+		r.lastSampleMs = timeMs
+		r.deliveredCount = 0
+		r.receivedCount = 0
 	}
 	r.receivedCount++
 	isNew := r.receivedCount > r.deliveredCount
@@ -106,7 +108,8 @@ func (r *historyReader) run(ctx context.Context, pool *failover.Pool, query Quer
 			r.delivered[channel] = end
 		}
 		request := &apiv1.StreamHistoryRequest{
-			Streams: query.Patterns, From: convertTime(query.From), To: convertTime(query.To), FirstDevice: r.series.Device,
+			Streams: query.Patterns, From: convertTime(query.From), To: convertTime(query.To),
+			FirstDevice: r.series.Device,
 		}
 		err := stream.Receive(ctx, request, func(message *apiv1.StreamHistoryResponse) error {
 			visitErr = r.handleMessage(message)
@@ -144,12 +147,17 @@ func (r *historyReader) handleMessage(message *apiv1.StreamHistoryResponse) erro
 
 // decodeChunk fills series with the part of chunk that has not been delivered.
 func (r *historyReader) decodeChunk(chunk *apiv1.Chunk) error {
-	deltas, qualities, values, bounds := chunk.GetTimeDeltas(), chunk.GetQualities(), chunk.GetValues(), chunk.GetBounds()
+	deltas := chunk.GetTimeDeltas()
+	qualities := chunk.GetQualities()
+	values := chunk.GetValues()
+	bounds := chunk.GetBounds()
 	if len(qualities) != len(deltas) || len(values) != len(deltas) || (len(bounds) != len(deltas) && len(bounds) != 1) {
 		return fmt.Errorf("the history columns of channel %q differ in length", chunk.GetChannel())
 	}
 	series := &r.series
-	series.Channel, series.Unit, series.Kind = chunk.GetChannel(), chunk.GetUnit(), Kind(chunk.GetKind()-1)
+	series.Channel = chunk.GetChannel()
+	series.Unit = chunk.GetUnit()
+	series.Kind = Kind(chunk.GetKind() - 1)
 	series.Samples, series.Gaps = series.Samples[:0], nil
 	end, found := r.delivered[series.Channel]
 	if !found {
@@ -187,7 +195,8 @@ func convertTime(t time.Time) *timestamppb.Timestamp {
 // GetWindows returns each stream's bounded mean, minimum and maximum per window of length.
 func (c *Client) GetWindows(ctx context.Context, query Query, length time.Duration) ([]*apiv1.WindowSeries, error) {
 	response, err := callWithDelay(ctx, c, failover.QueryTimeout, failover.Stub.GetWindows, &apiv1.GetWindowsRequest{
-		Streams: query.Patterns, From: convertTime(query.From), To: convertTime(query.To), Length: durationpb.New(length),
+		Streams: query.Patterns, From: convertTime(query.From), To: convertTime(query.To),
+		Length: durationpb.New(length),
 	}, query.Patterns...)
 	return response.GetSeries(), checkComplete(response, err)
 }
@@ -196,15 +205,17 @@ func (c *Client) GetWindows(ctx context.Context, query Query, length time.Durati
 // Every field of query is optional.
 func (c *Client) ReadAnnouncements(ctx context.Context, query Query, visit func(*apiv1.Announcement) error) error {
 	for token := ""; ; {
-		response, err := callWithDelay(ctx, c, failover.QueryTimeout, failover.Stub.ListAnnouncements, &apiv1.ListAnnouncementsRequest{
-			Streams: query.Patterns, From: convertTime(query.From), To: convertTime(query.To), PageToken: token,
-		}, query.Patterns...)
+		response, err := callWithDelay(ctx, c, failover.QueryTimeout, failover.Stub.ListAnnouncements,
+			&apiv1.ListAnnouncementsRequest{
+				Streams: query.Patterns, From: convertTime(query.From), To: convertTime(query.To), PageToken: token,
+			}, query.Patterns...)
 		for _, announcement := range response.GetAnnouncements() {
 			if err := visit(announcement); err != nil {
 				return err
 			}
 		}
-		if token = response.GetNextPageToken(); token == "" {
+		token = response.GetNextPageToken()
+		if token == "" {
 			return err
 		}
 	}
@@ -212,7 +223,9 @@ func (c *Client) ReadAnnouncements(ctx context.Context, query Query, visit func(
 
 // ListDecisions returns up to limit of the newest groups of announcements for each site that
 // matches site, newest first. Zero arguments select the defaults.
-func (c *Client) ListDecisions(ctx context.Context, site string, from, to time.Time, limit uint32) ([]*apiv1.Decision, error) {
+func (c *Client) ListDecisions(
+	ctx context.Context, site string, from, to time.Time, limit uint32,
+) ([]*apiv1.Decision, error) {
 	response, err := callWithDelay(ctx, c, failover.QueryTimeout, failover.Stub.ListDecisions,
 		&apiv1.ListDecisionsRequest{Site: site, From: convertTime(from), To: convertTime(to), Limit: limit}, site)
 	return response.GetDecisions(), checkComplete(response, err)

@@ -44,10 +44,17 @@ type routeCache struct {
 
 // listHosts returns the configured nodes that host site, or all of them if none is known to.
 func (c *Client) listHosts(site *apiv1.Site) []string {
-	urls := slices.DeleteFunc(slices.Clone(c.options.URLs), func(url string) bool { return !slices.Contains(site.GetUrls(), url) })
+	var urls, others []string
+	for _, url := range c.options.URLs {
+		if slices.Contains(site.GetUrls(), url) {
+			urls = append(urls, url)
+		} else {
+			others = append(others, url)
+		}
+	}
 	if len(urls) < 2 {
 		// A single host would leave nothing to fail over to, so the others follow it.
-		urls = append(urls, slices.DeleteFunc(slices.Clone(c.options.URLs), func(url string) bool { return slices.Contains(urls, url) })...)
+		urls = append(urls, others...)
 	}
 	return urls
 }
@@ -66,10 +73,12 @@ func (c *Client) findPool(selections []string) *failover.Pool {
 		}
 	}
 	now := clock.Now()
-	if refreshAt := c.routes.refreshAt.Load(); int64(now) >= refreshAt && c.routes.refreshAt.CompareAndSwap(refreshAt, int64(now+discoveryInterval)) {
+	refreshAt := c.routes.refreshAt.Load()
+	if int64(now) >= refreshAt && c.routes.refreshAt.CompareAndSwap(refreshAt, int64(now+discoveryInterval)) {
 		go c.refreshRoutes()
 	}
-	if table := c.routes.table.Load(); table != nil && now-table.listedAt < maxRouteAge && table.poolBySite[site] != nil {
+	table := c.routes.table.Load()
+	if table != nil && now-table.listedAt < maxRouteAge && table.poolBySite[site] != nil {
 		return table.poolBySite[site]
 	}
 	return c.pool

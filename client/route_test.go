@@ -47,9 +47,12 @@ func TestSingleSiteCallsGoToTheSitesOwnNodes(t *testing.T) {
 
 	query := client.Query{Patterns: []string{"holm/*/speed"}, From: time.Now().Add(-time.Minute)}
 	expect.NoError(t,
-		getError(reader.GetValues(ctx, "holm/wtg1/speed", "holm/*/power")), getError(reader.GetAggregate(ctx, "holm/*/speed")),
-		getError(reader.EvaluateCondition(ctx, " holm/*/speed > 1")), getError(reader.GetWindows(ctx, query, time.Minute)),
-		getError(reader.GetStatus(ctx, "holm")), getError(reader.GetOverview(ctx, "holm")), getError(reader.ListLeases(ctx, "holm")),
+		getError(reader.GetValues(ctx, "holm/wtg1/speed", "holm/*/power")),
+		getError(reader.GetAggregate(ctx, "holm/*/speed")),
+		getError(reader.EvaluateCondition(ctx, " holm/*/speed > 1")),
+		getError(reader.GetWindows(ctx, query, time.Minute)),
+		getError(reader.GetStatus(ctx, "holm")), getError(reader.GetOverview(ctx, "holm")),
+		getError(reader.ListLeases(ctx, "holm")),
 		getError(reader.AddGuard(ctx, 2, "holm/wtg1/speed")), getError(reader.ListGuards(ctx, "holm/*/*")),
 		reader.ReadAnnouncements(ctx, query, func(*apiv1.Announcement) error { return nil }))
 	expect.Equal(t, "calls at the node without a replica", callCount.Load(), 0)

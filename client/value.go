@@ -99,11 +99,20 @@ func (v *Value) GetFloat() float64 {
 func (v *Value) GetProto() *apiv1.Value {
 	age := v.GetAge()
 	message := &apiv1.Value{
-		Stream: v.Stream, Bound: v.Bound, NominalBound: v.NominalBound, Stale: v.isStaleAt(age, 0), Quality: apiv1.Quality_QUALITY_NO_DATA,
-		Unit: v.Unit, Priority: apiv1.Priority(v.Priority) + 1, StaleAfter: durationpb.New(v.staleAfter), Shed: v.Shed,
+		Stream:       v.Stream,
+		Bound:        v.Bound,
+		NominalBound: v.NominalBound,
+		Stale:        v.isStaleAt(age, 0),
+		Quality:      apiv1.Quality_QUALITY_NO_DATA,
+		Unit:         v.Unit,
+		Priority:     apiv1.Priority(v.Priority) + 1,
+		StaleAfter:   durationpb.New(v.staleAfter),
+		Shed:         v.Shed,
 	}
 	if v.Quality != Absent {
-		message.AsOf, message.Age, message.Quality = timestamppb.New(v.AsOf), durationpb.New(age), apiv1.Quality(v.Quality)
+		message.AsOf = timestamppb.New(v.AsOf)
+		message.Age = durationpb.New(age)
+		message.Quality = apiv1.Quality(v.Quality)
 	}
 	switch {
 	case v.Quality != Good:

@@ -14,7 +14,9 @@ import (
 )
 
 // withTwinConfig makes command load a shore node's configuration and credential and pass them to run.
-func withTwinConfig(command *cobra.Command, run func(arguments []string, settings config.Twin, credential *pki.Credential) error) *cobra.Command {
+func withTwinConfig(
+	command *cobra.Command, run func(arguments []string, settings config.Twin, credential *pki.Credential) error,
+) *cobra.Command {
 	configPath := command.Flags().String("config", "config.yaml", "the shore node's configuration file")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		var settings config.Twin
@@ -63,7 +65,8 @@ replicas start with empty data directories and copy it.`,
 			return err
 		}
 		defer func() { _ = backup.Close() }()
-		restored, skipped, err := cluster.RestoreBackup(settings.DataDirectory, credential.Node, settings.Topology, backup)
+		restored, skipped, err := cluster.RestoreBackup(settings.DataDirectory, credential.Node, settings.Topology,
+			backup)
 		if err != nil {
 			return err
 		}

@@ -55,14 +55,21 @@ func newBenchCommand() *cobra.Command {
 	flags.BoolVar(&findsMinLink, "find-min-link", false,
 		"search for the survival, minimum and nominal link rates (default workload: storm)")
 	flags.StringVar(&plotPath, "plot", "", "write an SVG plot of link use, bounds and lag to this file")
-	flags.IntVar(&options.SubscriberCount, "subscribers", 0, "the number of subscribers to every stream (default: the scenario's)")
-	flags.Float64Var(&options.PointReadsPerS, "point-reads-per-s", 0, "the rate of point reads (default: the scenario's)")
-	flags.BoolVar(&options.Protection, "protection", false, "also run and check conditions, guards, a lease and aggregates")
-	flags.IntVar(&options.DevicesPerSubscriber, "devices-per-subscriber", 0, "limit each subscriber but the first to this many random devices")
-	flags.StringVar(&options.Deployment, "deployment", "", "start no twins, and be one site of the running deployment in this directory")
+	flags.IntVar(&options.SubscriberCount, "subscribers", 0,
+		"the number of subscribers to every stream (default: the scenario's)")
+	flags.Float64Var(&options.PointReadsPerS, "point-reads-per-s", 0,
+		"the rate of point reads (default: the scenario's)")
+	flags.BoolVar(&options.Protection, "protection", false,
+		"also run and check conditions, guards, a lease and aggregates")
+	flags.IntVar(&options.DevicesPerSubscriber, "devices-per-subscriber", 0,
+		"limit each subscriber but the first to this many random devices")
+	flags.StringVar(&options.Deployment, "deployment", "",
+		"start no twins, and be one site of the running deployment in this directory")
 	flags.StringVar(&options.Site, "site", localcluster.DefaultSite, "the site's name")
-	flags.BoolVar(&options.ReadsAnyNode, "any-node", false, "read from all of the deployment's twins, and with patterns that span sites")
-	flags.TimeVar(&options.StartTime, "start-time", time.Time{}, []string{time.RFC3339}, "write the first rows at this RFC 3339 time (default: once ready)")
+	flags.BoolVar(&options.ReadsAnyNode, "any-node", false,
+		"read from all of the deployment's twins, and with patterns that span sites")
+	flags.TimeVar(&options.StartTime, "start-time", time.Time{}, []string{time.RFC3339},
+		"write the first rows at this RFC 3339 time (default: once ready)")
 	command.MarkFlagsMutuallyExclusive("deployment", "find-min-link")
 	return command
 }

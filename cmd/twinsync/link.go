@@ -30,7 +30,8 @@ func newLinkCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			slog.Info("link emulator started", "routes", settings.Routes, "control_address", relay.GetControlAddress(), "link", settings.Link)
+			slog.Info("link emulator started", "routes", settings.Routes, "control_address", relay.GetControlAddress(),
+				"link", settings.Link)
 			<-supervise.Watch(command.Context(), func(supervise.Fault) {}).Done()
 			return relay.Close()
 		},

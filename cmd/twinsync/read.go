@@ -47,10 +47,12 @@ func attachReader(command *cobra.Command, run func(*reader) error) *cobra.Comman
 		"data directory of the demo to read (default: the one started last)")
 	flags.BoolVar(&r.isJSON, "json", false, "print one JSON object per line")
 	command.RunE = func(_ *cobra.Command, arguments []string) (err error) {
-		if r.options, err = discovery.FindOptions(); err != nil {
+		r.options, err = discovery.FindOptions()
+		if err != nil {
 			return err
 		}
-		if r.client, err = client.New(r.options); err != nil {
+		r.client, err = client.New(r.options)
+		if err != nil {
 			return err
 		}
 		defer r.client.Close()

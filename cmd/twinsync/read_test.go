@@ -43,15 +43,28 @@ func TestReadCommands(t *testing.T) {
 	device.Parameters[schema.Low] = schema.Parameters{Level: 1, Reason: schema.ReasonOverload, Decision: 1}
 	device.Write(apitest.Readings{"temperature": 60.0, "code": int64(-3)})
 	c.Advance(time.Millisecond)
-	c.Commit(apitest.Site, twin.Input{Gateways: []protocol.GatewayStatus{{Name: "gw1", DeviceCount: 1, SendKbps: 7, CapacityKbps: 9, TimestampsRefused: 3, LeasesAllowed: true}}})
+	c.Commit(apitest.Site, twin.Input{
+		Gateways: []protocol.GatewayStatus{
+			{Name: "gw1", DeviceCount: 1, SendKbps: 7, CapacityKbps: 9, TimestampsRefused: 3, LeasesAllowed: true},
+		},
+	})
 	c.Nodes[1].SetMode(apitest.Site, apitest.Isolated)
 	c.Nodes[2].Stop()
 	path := filepath.Join(t.TempDir(), "out.parquet")
 	for _, test := range [][2]string{
-		{"get", `wtg1/speed +- +rpm +- +- +STALE, no_data\n.*temperature +(59|60)\.\d+ ± 0\.20\d +°C .* fresh, widened\n`},
-		{"get fenmark/wtg1/code --json", `^\{"stream":"fenmark/wtg1/code","intValue":"-3","bound":0,.*"stale":false.*\}\n$`},
+		{
+			"get",
+			`wtg1/speed +- +rpm +- +- +STALE, no_data\n.*temperature +(59|60)\.\d+ ± 0\.20\d +°C .* fresh, widened\n`,
+		},
+		{
+			"get fenmark/wtg1/code --json",
+			`^\{"stream":"fenmark/wtg1/code","intValue":"-3","bound":0,.*"stale":false.*\}\n$`,
+		},
 		{"get fenmark/wtg1", `three segments`},
-		{"status", `(?s)1 devices, 6 streams.*twin-1 .*ready.*twin-2 .*NOT READY: no quorum.*gw1 .*7 of 9 kbps.*3 timestamps refused.*low lanes +1 widened.*# http`},
+		{
+			"status",
+			`(?s)1 devices, 6 streams.*twin-1 .*ready.*twin-2 .*NOT READY: no quorum.*gw1 .*7 of 9 kbps.*3 timestamps refused.*low lanes +1 widened.*# http`,
+		},
 		{"announcements", `fenmark +widen +low +level 0 -> 1 +overload +wtg1 +temperature 0.1 -> 0.2\n$`},
 		{"announcements --json", `"changes":\[\{"channel":"temperature","oldBound":0.1,"newBound":0.2\}\]`},
 		{"history fenmark/wtg1/code", `gap_no_data.*\nfenmark/wtg1/code,.*Z,-3,0,,good,\n`},
@@ -82,7 +95,8 @@ func TestReadCommands(t *testing.T) {
 	expect.Equal(t, "magic number", string(data[:4]), "PAR1")
 
 	c.Nodes[0].SetMode(apitest.Site, apitest.Isolated)
-	if err := runReadCommand(t.Context(), io.Discard, "status"); err == nil || !strings.Contains(err.Error(), "no replica is ready") {
+	if err := runReadCommand(t.Context(), io.Discard, "status"); err == nil ||
+		!strings.Contains(err.Error(), "no replica is ready") {
 		t.Errorf("status without a ready replica returned %v", err)
 	}
 }

@@ -29,7 +29,8 @@ func newSimulateCommand() *cobra.Command {
 			if err := changes.ValidateFaults(); err != nil {
 				return err
 			}
-			if options.Workload, err = workload.Open(selection); err != nil {
+			options.Workload, err = workload.Open(selection)
+			if err != nil {
 				return err
 			}
 			changes.Workload = selection
@@ -52,7 +53,8 @@ func newSimulateCommand() *cobra.Command {
 				Announcements    uint64  `json:"announcements"`
 				DrainSeconds     float64 `json:"drain_s"`
 			}{
-				result, result.Uplink.GetPeakKbps(options.Scenario.DurationS.Duration()), result.Uplink.GetPeakKbps(time.Second),
+				result, result.Uplink.GetPeakKbps(options.Scenario.DurationS.Duration()),
+				result.Uplink.GetPeakKbps(time.Second),
 				result.Downlink.GetPeakKbps(options.Scenario.DurationS.Duration()),
 				result.Status.Keyframes, result.Status.Announcements, result.DrainTime.Seconds(),
 			}))

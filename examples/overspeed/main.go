@@ -25,7 +25,8 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	err := superviseSpeed(ctx, *streams, *limit)
 	isInterrupted := ctx.Err() != nil
-	if stop(); !isInterrupted {
+	stop()
+	if !isInterrupted {
 		log.Fatal(err)
 	}
 }
@@ -46,9 +47,12 @@ func superviseSpeed(ctx context.Context, streams string, limit float64) error {
 		return err
 	}
 	isOffline := map[string]bool{}
-	return twins.WatchCondition(ctx, fmt.Sprintf("%s > %v", streams, limit), func(update *client.ConditionUpdate) error {
-		if hasNoCurrentData := update.Unavailable != nil || update.Delay > maxDelay; hasNoCurrentData != isOffline[update.Site] {
-			if isOffline[update.Site] = hasNoCurrentData; hasNoCurrentData {
+	condition := fmt.Sprintf("%s > %v", streams, limit)
+	return twins.WatchCondition(ctx, condition, func(update *client.ConditionUpdate) error {
+		hasNoCurrentData := update.Unavailable != nil || update.Delay > maxDelay
+		if hasNoCurrentData != isOffline[update.Site] {
+			isOffline[update.Site] = hasNoCurrentData
+			if hasNoCurrentData {
 				fmt.Println("OFFLINE", update.Site)
 			} else {
 				fmt.Println("ONLINE", update.Site)

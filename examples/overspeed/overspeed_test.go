@@ -30,7 +30,10 @@ func TestMain(m *testing.M) {
 
 // runExamples calls test for each example, with a function that starts it and one that returns
 // its next line.
-func runExamples(t *testing.T, test func(t *testing.T, start func(urls []string, token string, arguments ...string), readLine func() string)) {
+func runExamples(
+	t *testing.T,
+	test func(t *testing.T, start func(urls []string, token string, arguments ...string), readLine func() string),
+) {
 	for language, program := range map[string][]string{"go": {os.Args[0]}, "python": {"python3", "overspeed.py"}} {
 		t.Run(language, func(t *testing.T) {
 			if _, err := exec.LookPath(program[0]); err != nil {
@@ -40,7 +43,8 @@ func runExamples(t *testing.T, test func(t *testing.T, start func(urls []string,
 			start := func(urls []string, token string, arguments ...string) {
 				ctx, cancel := context.WithTimeout(t.Context(), expect.Timeout)
 				command := exec.CommandContext(ctx, program[0], append(program[1:], arguments...)...)
-				command.Env = append(os.Environ(), runMainVariable+"=1", "TWINSYNC_API="+strings.Join(urls, ","), "TWINSYNC_TOKEN="+token, "TWINSYNC_TOKEN_FILE=", "PYTHONUTF8=1")
+				command.Env = append(os.Environ(), runMainVariable+"=1", "TWINSYNC_API="+strings.Join(urls, ","),
+					"TWINSYNC_TOKEN="+token, "TWINSYNC_TOKEN_FILE=", "PYTHONUTF8=1")
 				command.Stderr = t.Output()
 				output, err := command.StdoutPipe()
 				expect.NoError(t, errors.Join(err, command.Start()))
@@ -96,7 +100,8 @@ func TestExamplesAgainstADemo(t *testing.T) {
 		t.Fatalf("%v: %s", err, output)
 	}
 	demo, _, err := localcluster.Start(t.Context(), localcluster.Options{
-		Executable: executable, DevicesPerProcess: localcluster.DefaultDevicesPerProcess, Workload: workload.Options{DeviceCount: 4, Seed: 1, Duration: time.Minute},
+		Executable: executable, DevicesPerProcess: localcluster.DefaultDevicesPerProcess,
+		Workload: workload.Options{DeviceCount: 4, Seed: 1, Duration: time.Minute},
 	})
 	expect.NoError(t, err)
 	defer func() { expect.NoError(t, demo.Close()) }()

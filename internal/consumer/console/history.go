@@ -46,7 +46,8 @@ func (p *Printer) PrintAnnouncements(ctx context.Context, c *client.Client, quer
 	rowCount := 0
 	return c.ReadAnnouncements(ctx, query, func(announcement *apiv1.Announcement) error {
 		p.printRow(announcement, formatAnnouncement(announcement, announcement.Device)...)
-		if rowCount++; rowCount%flushRowCount == 0 {
+		rowCount++
+		if rowCount%flushRowCount == 0 {
 			return p.Flush()
 		}
 		return nil

@@ -38,11 +38,16 @@ type encoder interface {
 	close() error
 }
 
-var encoders = map[string]func(io.Writer) encoder{"csv": newCSVEncoder, "jsonl": newJSONEncoder, "parquet": newParquetEncoder}
+var encoders = map[string]func(io.Writer) encoder{
+	"csv": newCSVEncoder, "jsonl": newJSONEncoder, "parquet": newParquetEncoder,
+}
 
 // Write reads query and writes it to output as "csv", "jsonl" or "parquet". It calls report with
 // the share that is complete, which is 1 only in the last call, and the number of records so far.
-func Write(ctx context.Context, c *client.Client, query client.Query, format string, output io.Writer, report func(float64, int64)) error {
+func Write(
+	ctx context.Context, c *client.Client, query client.Query, format string, output io.Writer,
+	report func(float64, int64),
+) error {
 	newEncoder, found := encoders[strings.ToLower(format)]
 	if !found {
 		return fmt.Errorf("format %q is not csv, jsonl or parquet", format)
@@ -62,10 +67,13 @@ func Write(ctx context.Context, c *client.Client, query client.Query, format str
 
 // encodeSeries merges the samples and gaps by time.
 func encodeSeries(target encoder, series *client.Series) error {
-	r := record{stream: pattern.JoinStream(series.Site, series.Device, series.Channel), unit: series.Unit, kind: series.Kind}
+	r := record{
+		stream: pattern.JoinStream(series.Site, series.Device, series.Channel), unit: series.Unit, kind: series.Kind,
+	}
 	for samples, gaps := series.Samples, series.Gaps; len(samples)+len(gaps) > 0; {
 		if len(gaps) > 0 && (len(samples) == 0 || gaps[0].GetFrom().AsTime().UnixMilli() < samples[0].TimeMs) {
-			r.HistorySample, r.gapEndMs = client.HistorySample{TimeMs: gaps[0].GetFrom().AsTime().UnixMilli()}, gaps[0].GetTo().AsTime().UnixMilli()
+			r.HistorySample = client.HistorySample{TimeMs: gaps[0].GetFrom().AsTime().UnixMilli()}
+			r.gapEndMs = gaps[0].GetTo().AsTime().UnixMilli()
 			r.label, gaps = strings.ToLower(strings.Replace(gaps[0].GetReason().String(), "_REASON", "", 1)), gaps[1:]
 		} else {
 			r.HistorySample, samples = samples[0], samples[1:]

@@ -22,14 +22,17 @@ import (
 func exportExample(t *testing.T, format string) *bytes.Buffer {
 	c := apitest.New(t)
 	device := c.AddDevice(apitest.Site, "wtg1", schema.Channel{Name: "a,\"b\"", Unit: "=1+1", Interval: time.Second},
-		schema.Channel{Name: "i", Kind: schema.Int, Interval: time.Hour}, schema.Channel{Name: "u", Kind: schema.Uint, Interval: time.Hour})
+		schema.Channel{Name: "i", Kind: schema.Int, Interval: time.Hour},
+		schema.Channel{Name: "u", Kind: schema.Uint, Interval: time.Hour})
 	from := time.UnixMilli(device.Write(apitest.Readings{`a,"b"`: 0.0, "i": int64(-5), "u": uint64(math.MaxUint64)}))
 	c.Advance(time.Minute)
 	to := time.UnixMilli(device.Write(apitest.Readings{`a,"b"`: math.NaN()}) + 1)
 	var output bytes.Buffer
 	var shares []float64
-	expect.NoError(t, Write(t.Context(), c.NewClient(apitest.ReadToken), client.Query{Patterns: []string{"*/*/*"}, From: from, To: to}, format, &output,
-		func(share float64, _ int64) { shares = append(shares, share) }))
+	expect.NoError(t,
+		Write(t.Context(), c.NewClient(apitest.ReadToken),
+			client.Query{Patterns: []string{"*/*/*"}, From: from, To: to}, format, &output,
+			func(share float64, _ int64) { shares = append(shares, share) }))
 	expect.Equal(t, "index of the report of completion", slices.Index(shares, 1), len(shares)-1)
 	return &output
 }
@@ -72,7 +75,9 @@ func TestParquet(t *testing.T) {
 	expect.NoError(t, err)
 	var text strings.Builder
 	for _, row := range rows {
-		fmt.Fprintln(&text, row.Quality+formatOptional(row.Value)+formatOptional(row.IntValue)+formatOptional(row.UintValue)+formatOptional(row.Bound), row.GapEnd != nil)
+		fmt.Fprintln(&text,
+			row.Quality+formatOptional(row.Value)+formatOptional(row.IntValue)+formatOptional(row.UintValue)+
+				formatOptional(row.Bound), row.GapEnd != nil)
 	}
 	expect.Equal(t, "rows", listLines(text.String()), listLines(`
 good 0 null null 0 false
@@ -83,7 +88,9 @@ good null null 18446744073709551615 0 false`))
 }
 
 func TestNamesNeverBecomeFormulas(t *testing.T) {
-	for text, expected := range map[string]string{"m/s": "m/s", "a-b": "a-b", "-": "'-", "@x": "'@x", "a; +1": "a;' +1", "a;=1;b": "a;'=1;b"} {
+	for text, expected := range map[string]string{
+		"m/s": "m/s", "a-b": "a-b", "-": "'-", "@x": "'@x", "a; +1": "a;' +1", "a;=1;b": "a;'=1;b",
+	} {
 		expect.Equal(t, "cell", escapeFormula(text), expected)
 	}
 }

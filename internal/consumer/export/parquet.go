@@ -33,7 +33,10 @@ type parquetEncoder struct {
 }
 
 func newParquetEncoder(output io.Writer) encoder {
-	return &parquetEncoder{writer: parquet.NewGenericWriter[parquetRow](output, parquet.Compression(&parquet.Zstd), parquet.MaxRowsPerRowGroup(rowGroupSize))}
+	return &parquetEncoder{
+		writer: parquet.NewGenericWriter[parquetRow](output, parquet.Compression(&parquet.Zstd),
+			parquet.MaxRowsPerRowGroup(rowGroupSize)),
+	}
 }
 
 func (e *parquetEncoder) encode(r *record) error {
@@ -49,7 +52,8 @@ func (e *parquetEncoder) encode(r *record) error {
 	default:
 		row.Value, row.Bound = new(r.Number.Float()), new(r.Bound)
 	}
-	if e.rows = append(e.rows, row); len(e.rows) < parquetBatchSize {
+	e.rows = append(e.rows, row)
+	if len(e.rows) < parquetBatchSize {
 		return nil
 	}
 	return e.flush()

@@ -44,7 +44,9 @@ func (e csvEncoder) encode(r *record) error {
 	} else if r.isGap() {
 		gapEnd = formatTime(r.gapEndMs)
 	}
-	return e.writer.Write([]string{escapeFormula(r.stream), formatTime(r.TimeMs), value, bound, escapeFormula(r.unit), r.label, gapEnd})
+	return e.writer.Write([]string{
+		escapeFormula(r.stream), formatTime(r.TimeMs), value, bound, escapeFormula(r.unit), r.label, gapEnd,
+	})
 }
 
 func (e csvEncoder) close() error {

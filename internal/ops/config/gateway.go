@@ -36,18 +36,25 @@ type Endpoint struct {
 
 // Complete implements File.
 func (c *Gateway) Complete(directory string) error {
-	problems := []error{ResolvePath("credential", &c.Credential, directory), ValidateAddress("listen", c.Listen), c.LagLimits.validate()}
+	problems := []error{
+		ResolvePath("credential", &c.Credential, directory), ValidateAddress("listen", c.Listen),
+		c.LagLimits.validate(),
+	}
 	if c.LinkKbps <= 0 {
-		problems = append(problems, fmt.Errorf("link_kbps is %d; expected the link's rate in kilobits per second", c.LinkKbps))
+		problems = append(problems,
+			fmt.Errorf("link_kbps is %d; expected the link's rate in kilobits per second", c.LinkKbps))
 	}
 	if !(c.BackfillSpeed >= 0) {
-		problems = append(problems, fmt.Errorf("backfill_speed is %v; expected a positive multiple of the live readings per second", c.BackfillSpeed))
+		problems = append(problems,
+			fmt.Errorf("backfill_speed is %v; expected a positive multiple of the live readings per second",
+				c.BackfillSpeed))
 	}
 	if len(c.Replicas) == 0 {
 		problems = append(problems, errors.New("replicas is required"))
 	}
 	for _, replica := range c.Replicas {
-		problems = append(problems, ValidateAddress(fmt.Sprintf("address of replica %q", replica.Name), replica.Address))
+		problems = append(problems,
+			ValidateAddress(fmt.Sprintf("address of replica %q", replica.Name), replica.Address))
 	}
 	return errors.Join(problems...)
 }

@@ -26,7 +26,8 @@ func (l LagLimits) validate() error {
 	limits := l.Resolve()
 	for priority, limit := range limits {
 		if limit < limits[schema.High] {
-			return fmt.Errorf("lag_limits.%v is %v; the minimum is %v", schema.Priority(priority), limit, limits[schema.High])
+			return fmt.Errorf("lag_limits.%v is %v; the minimum is %v", schema.Priority(priority), limit,
+				limits[schema.High])
 		}
 	}
 	return nil

@@ -22,8 +22,13 @@ const channelList = "channel,unit,bound,max_bound,priority\nrotor_speed,rpm,0.02
 func createDeployment(t *testing.T, channels string) (string, error) {
 	directory, list := filepath.Join(t.TempDir(), "deployment"), filepath.Join(t.TempDir(), "tags.csv")
 	expect.NoError(t, os.WriteFile(list, []byte(channels), 0o600))
-	group := DeviceGroup{Names: []string{"wtg1", " wtg2"}, Channels: "channels.csv", Source: config.Source{URL: "opc.tcp://{device}:4840"}}
-	plan := NewPlan(Site{Name: "fenmark", LinkKbps: 4000, Devices: []DeviceGroup{group}}, []string{"a", "a", "127.0.0.1:9000"}, []string{"g1", "g2"})
+	group := DeviceGroup{
+		Names: []string{"wtg1", " wtg2"}, Channels: "channels.csv",
+		Source: config.Source{URL: "opc.tcp://{device}:4840"},
+	}
+	plan := NewPlan(Site{
+		Name: "fenmark", LinkKbps: 4000, Devices: []DeviceGroup{group},
+	}, []string{"a", "a", "127.0.0.1:9000"}, []string{"g1", "g2"})
 	_, err := Create(directory, plan, map[string]string{"channels.csv": list})
 	return directory, err
 }
@@ -48,7 +53,8 @@ func TestCreateWritesConfigurationsThatNodesLoadAndKeepsSecretsPrivate(t *testin
 	expect.NoError(t, config.Load(filepath.Join(directory, "fenmark/wtg2/config.yaml"), &device))
 	secret, err := os.ReadFile(filepath.Join(directory, "read.token"))
 	expect.NoError(t, err)
-	if twin.Listen.API != "127.0.0.1:9000" || twin.Tokens[0].SHA256 != config.HashSecret(strings.TrimSpace(string(secret))) {
+	if twin.Listen.API != "127.0.0.1:9000" ||
+		twin.Tokens[0].SHA256 != config.HashSecret(strings.TrimSpace(string(secret))) {
 		t.Errorf("twin = %+v", twin)
 	}
 	if gateway.Replicas[1].Address != "a:7412" || device.Source.URL != "opc.tcp://wtg2:4840" {
@@ -98,8 +104,11 @@ func TestApplyRevokesReplacedAndRemovedNodes(t *testing.T) {
 	expect.NoError(t, config.Load(filepath.Join(directory, "fenmark/gateway-2/config.yaml"), &file))
 	gateway := load("fenmark/gateway-2")
 	gateway.SetRevoked(file.Revoked)
-	for credential, accepted := range map[*pki.Credential]bool{replaced: false, removed: false, load("fenmark/wtg1"): true, load("fenmark/wtg3"): true} {
-		if _, err := gateway.Verify(credential.Certificate.Certificate, pki.Name{Role: pki.RoleDevice}); (err == nil) != accepted {
+	for credential, accepted := range map[*pki.Credential]bool{
+		replaced: false, removed: false, load("fenmark/wtg1"): true, load("fenmark/wtg3"): true,
+	} {
+		if _, err := gateway.Verify(credential.Certificate.Certificate,
+			pki.Name{Role: pki.RoleDevice}); (err == nil) != accepted {
 			t.Errorf("%v: err = %v; expected accepted = %v", credential.Name, err, accepted)
 		}
 	}
@@ -112,7 +121,8 @@ func TestApplyChangesOnlyDevicesAfterABoundChange(t *testing.T) {
 	directory, err := createDeployment(t, channelList)
 	expect.NoError(t, err)
 	editFile(t, filepath.Join(directory, "channels.csv"), "0.02", "0.01")
-	if result, err := Apply(directory, nil); err != nil || !slices.Equal(result.Changed, []string{"fenmark/wtg1", "fenmark/wtg2"}) {
+	if result, err := Apply(directory, nil); err != nil ||
+		!slices.Equal(result.Changed, []string{"fenmark/wtg1", "fenmark/wtg2"}) {
 		t.Errorf("result = %+v, err = %v", result, err)
 	}
 }
@@ -127,7 +137,8 @@ func listNames(prefix string, count int) []string {
 
 func TestPlaceReplicasSpreadsEvenlyAndMovesLittle(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		siteNames, nodes := listNames("site", rapid.IntRange(1, 40).Draw(t, "sites")), listNames("node", rapid.IntRange(4, 12).Draw(t, "nodes"))
+		siteNames := listNames("site", rapid.IntRange(1, 40).Draw(t, "sites"))
+		nodes := listNames("node", rapid.IntRange(4, 12).Draw(t, "nodes"))
 		before := PlaceReplicas(siteNames, nodes[1:], nil)
 		after := PlaceReplicas(siteNames, nodes, before)
 		counts, moveCount := map[string]int{nodes[0]: 0}, 0
@@ -142,7 +153,8 @@ func TestPlaceReplicasSpreadsEvenlyAndMovesLittle(t *testing.T) {
 				}
 			}
 		}
-		if loads := slices.Collect(maps.Values(counts)); slices.Max(loads)-slices.Min(loads) > 1 || moveCount != counts[nodes[0]] {
+		if loads := slices.Collect(maps.Values(counts)); slices.Max(loads)-slices.Min(loads) > 1 ||
+			moveCount != counts[nodes[0]] {
 			t.Fatalf("counts = %v, moves = %d", counts, moveCount)
 		}
 	})
@@ -154,7 +166,8 @@ func TestPlaceReplicasBalancesLeaders(t *testing.T) {
 		for _, site := range PlaceReplicas(listNames("site", siteCount), listNames("node", nodeCount), nil) {
 			counts[site.Replicas[0]]++
 		}
-		if loads := slices.Collect(maps.Values(counts)); len(loads) != nodeCount || slices.Max(loads)-slices.Min(loads) > 1 {
+		if loads := slices.Collect(maps.Values(counts)); len(loads) != nodeCount ||
+			slices.Max(loads)-slices.Min(loads) > 1 {
 			t.Errorf("%d sites: leader counts = %v", siteCount, counts)
 		}
 	}

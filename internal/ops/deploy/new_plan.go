@@ -36,7 +36,9 @@ func listMachines(kind string, hosts []string, defaultPort int) []Machine {
 	nodeCounts := map[string]int{}
 	for index, text := range hosts {
 		text = strings.TrimSpace(text)
-		machine := Machine{Name: fmt.Sprintf("%s-%d", kind, index+1), Host: text, Port: defaultPort + portStride*nodeCounts[text]}
+		machine := Machine{
+			Name: fmt.Sprintf("%s-%d", kind, index+1), Host: text, Port: defaultPort + portStride*nodeCounts[text],
+		}
 		nodeCounts[text]++
 		host, portText, _ := net.SplitHostPort(text)
 		if port, err := strconv.Atoi(portText); err == nil {

@@ -25,7 +25,9 @@ func PlaceReplicas(siteNames, nodes []string, previous []config.Site) []config.S
 	}
 	for index := range sites {
 		for site := &sites[index]; len(site.Replicas) < config.ReplicaCount; {
-			candidates := slices.DeleteFunc(slices.Clone(nodes), func(node string) bool { return slices.Contains(site.Replicas, node) })
+			candidates := slices.DeleteFunc(slices.Clone(nodes), func(node string) bool {
+				return slices.Contains(site.Replicas, node)
+			})
 			node := slices.MinFunc(candidates, compareCounts(replicaCounts))
 			site.Replicas = append(site.Replicas, node)
 			replicaCounts[node]++

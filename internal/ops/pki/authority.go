@@ -96,7 +96,8 @@ func createCertificate(template *x509.Certificate, issuer *Authority) ([]byte, e
 	if err != nil {
 		return nil, fmt.Errorf("encode key: %w", err)
 	}
-	return slices.Concat(encodeCertificate(certificate), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyBytes})), nil
+	return slices.Concat(encodeCertificate(certificate),
+		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyBytes})), nil
 }
 
 func encodeCertificate(der []byte) []byte {

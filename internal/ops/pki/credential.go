@@ -34,7 +34,8 @@ func (n Name) String() string {
 
 // matches treats an empty Site or Node in expected as a wildcard.
 func (n Name) matches(expected Name) bool {
-	return n.Role == expected.Role && (expected.Site == "" || n.Site == expected.Site) && (expected.Node == "" || n.Node == expected.Node)
+	return n.Role == expected.Role && (expected.Site == "" || n.Site == expected.Site) &&
+		(expected.Node == "" || n.Node == expected.Node)
 }
 
 // Peer is the identity in a certificate.
@@ -47,7 +48,10 @@ type Peer struct {
 // GetPeer returns the identity in a certificate. It does not verify the certificate.
 func GetPeer(certificate *x509.Certificate) Peer {
 	subject := certificate.Subject
-	name := Name{Role: Role(strings.Join(subject.OrganizationalUnit, "")), Site: strings.Join(subject.Organization, ""), Node: subject.CommonName}
+	name := Name{
+		Role: Role(strings.Join(subject.OrganizationalUnit, "")), Site: strings.Join(subject.Organization, ""),
+		Node: subject.CommonName,
+	}
 	return Peer{Name: name, Serial: certificate.SerialNumber.Text(16)}
 }
 
@@ -90,7 +94,8 @@ func Parse(text []byte) (*Credential, error) {
 		return nil, fmt.Errorf("parse credential: %w", err)
 	}
 	if len(pair.Certificate) != 2 {
-		return nil, fmt.Errorf("credential has %d certificates; expected the node's and the authority's", len(pair.Certificate))
+		return nil, fmt.Errorf("credential has %d certificates; expected the node's and the authority's",
+			len(pair.Certificate))
 	}
 	root, err := x509.ParseCertificate(pair.Certificate[1])
 	if err != nil {

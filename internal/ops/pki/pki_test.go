@@ -12,7 +12,8 @@ import (
 
 // runHandshake returns the gateway's verdict on client.
 func runHandshake(t *testing.T, gateway, client *pki.Credential) error {
-	listener, err := tls.Listen("tcp", "127.0.0.1:0", gateway.NewTLSConfig(pki.Name{Role: pki.RoleDevice, Site: gateway.Site}))
+	listener, err := tls.Listen("tcp", "127.0.0.1:0",
+		gateway.NewTLSConfig(pki.Name{Role: pki.RoleDevice, Site: gateway.Site}))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -18,7 +18,9 @@ const (
 )
 
 // StreamMethod is a server-streaming method of Stub, such as Stub.Subscribe.
-type StreamMethod[Request, Message any] func(Stub, context.Context, *Request) (*connect.ServerStreamForClient[Message], error)
+type StreamMethod[Request, Message any] func(
+	Stub, context.Context, *Request,
+) (*connect.ServerStreamForClient[Message], error)
 
 // Follower carries one logical stream from node to node. It is not safe for concurrent use.
 type Follower[Request, Message any] struct {
@@ -88,7 +90,8 @@ func (f *Follower[Request, Message]) Receive(ctx context.Context, request *Reque
 		err = fmt.Errorf("no message for %v", timeout)
 	}
 	if err = f.Pool.classifyError(index, err); IsUnavailable(err) {
-		if f.failureCount++; f.searchCount > 0 {
+		f.failureCount++
+		if f.searchCount > 0 {
 			f.searchCount++
 		}
 		f.Pool.preferred.CompareAndSwap(int32(index), int32((index+1)%nodeCount))

@@ -29,8 +29,12 @@ type Transport struct {
 func NewTransport(tlsConfig *tls.Config) Transport {
 	newTransport := func() *http.Transport {
 		return &http.Transport{
-			DialContext: (&net.Dialer{Timeout: QueryTimeout}).DialContext, TLSClientConfig: tlsConfig.Clone(),
-			TLSHandshakeTimeout: QueryTimeout, IdleConnTimeout: time.Minute, MaxIdleConnsPerHost: 256, DisableCompression: true,
+			DialContext:         (&net.Dialer{Timeout: QueryTimeout}).DialContext,
+			TLSClientConfig:     tlsConfig.Clone(),
+			TLSHandshakeTimeout: QueryTimeout,
+			IdleConnTimeout:     time.Minute,
+			MaxIdleConnsPerHost: 256,
+			DisableCompression:  true,
 		}
 	}
 	t := Transport{Transport: newTransport(), multiplexed: newTransport()}

@@ -73,7 +73,8 @@ func appendHeader(dst []byte, header *Header, flags byte, count int) []byte {
 	if header.Shed {
 		flags |= shedFlag
 	}
-	dst = append(binary.AppendUvarint(dst, uint64(header.DeviceID)), flags|byte(header.Priority)|header.Level<<levelShift)
+	dst = append(binary.AppendUvarint(dst, uint64(header.DeviceID)),
+		flags|byte(header.Priority)|header.Level<<levelShift)
 	dst = binary.AppendVarint(wire.AppendUint64(dst, uint64(header.AsOfMs)), header.AsOfMs-header.OriginMs)
 	return binary.AppendUvarint(dst, uint64(count))
 }
@@ -123,7 +124,9 @@ func (d *Decoder) Decode(data []byte) ([]Row, error) {
 func (d *Decoder) readRow(reader *wire.Reader, row *Row) {
 	row.DeviceID = reader.ReadUvarint32()
 	flags := reader.ReadUint8()
-	row.Priority, row.Level, row.Shed = schema.Priority(flags&priorityMask), flags>>levelShift&schema.MaxLevel, flags&shedFlag != 0
+	row.Priority = schema.Priority(flags & priorityMask)
+	row.Level = flags >> levelShift & schema.MaxLevel
+	row.Shed = flags&shedFlag != 0
 	row.AsOfMs = int64(reader.ReadUint64())
 	row.OriginMs = row.AsOfMs - reader.ReadVarint()
 	count := int(reader.ReadUvarintMax(schema.MaxChannelCount))
@@ -136,8 +139,10 @@ func (d *Decoder) readRow(reader *wire.Reader, row *Row) {
 		start := len(d.samples)
 		for ; count > 0 && reader.Err() == nil; count-- {
 			d.samples = append(d.samples, Sample{
-				Column: int(reader.ReadUvarintMax(schema.MaxChannelCount - 1)), Quality: schema.Quality(reader.ReadUvarintMax(uint64(schema.NoData))),
-				Value: schema.Value(reader.ReadUint64()), Bound: reader.ReadFloat64(),
+				Column:  int(reader.ReadUvarintMax(schema.MaxChannelCount - 1)),
+				Quality: schema.Quality(reader.ReadUvarintMax(uint64(schema.NoData))),
+				Value:   schema.Value(reader.ReadUint64()),
+				Bound:   reader.ReadFloat64(),
 			})
 		}
 		row.Samples = d.samples[start:]

@@ -10,8 +10,14 @@ import (
 
 func encodeExample() ([]byte, []Row) {
 	rows := []Row{
-		{Header: Header{DeviceID: 300, Priority: schema.Low, Level: 7, AsOfMs: 0x0102, OriginMs: 0x0100}, Dense: Dense{3, 0, 0, 0, 0, 0, 0, 0}},
-		{Header: Header{DeviceID: 1, Shed: true, AsOfMs: 5, OriginMs: 5}, Samples: []Sample{{Column: 2, Quality: schema.Good, Value: 9, Bound: 2}}},
+		{
+			Header: Header{DeviceID: 300, Priority: schema.Low, Level: 7, AsOfMs: 0x0102, OriginMs: 0x0100},
+			Dense:  Dense{3, 0, 0, 0, 0, 0, 0, 0},
+		},
+		{
+			Header:  Header{DeviceID: 1, Shed: true, AsOfMs: 5, OriginMs: 5},
+			Samples: []Sample{{Column: 2, Quality: schema.Good, Value: 9, Bound: 2}},
+		},
 	}
 	data := AppendDense(AppendPrefix(nil), &rows[0].Header, []schema.Value{1, 2, 3}, []int{2})
 	return AppendSparse(data, &rows[1].Header, rows[1].Samples), rows
@@ -38,7 +44,8 @@ func FuzzDecode(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		rows, _ := new(Decoder).Decode(data)
 		for _, row := range rows {
-			if row.Priority >= schema.PriorityCount || row.Level > schema.MaxLevel || row.Dense.Len()+len(row.Samples) > len(data)/valueSize {
+			if row.Priority >= schema.PriorityCount || row.Level > schema.MaxLevel ||
+				row.Dense.Len()+len(row.Samples) > len(data)/valueSize {
 				t.Fatalf("row %+v is out of range", row)
 			}
 		}

@@ -27,7 +27,9 @@ const (
 )
 
 var (
-	operators  = map[string]sides{"<": below, "<=": below | equal, "==": equal, "!=": below | above, ">=": equal | above, ">": above}
+	operators = map[string]sides{
+		"<": below, "<=": below | equal, "==": equal, "!=": below | above, ">=": equal | above, ">": above,
+	}
 	expression = regexp.MustCompile(`^\s*(\S|\S.*\S)\s*(>=|<=|==|!=|>|<)\s*([^\s<>=]+)\s*$`)
 )
 
@@ -47,7 +49,8 @@ func Parse(text string) (*Condition, error) {
 	}
 	parts := expression.FindStringSubmatch(text)
 	if parts == nil {
-		return nil, fmt.Errorf(`condition %q must be a pattern, one of > >= < <= == != and a number, as in "fenmark/*/rotor_speed > 13.2"`, text)
+		return nil, fmt.Errorf("condition %q must be a pattern, one of > >= < <= == != and a number, "+
+			`as in "fenmark/*/rotor_speed > 13.2"`, text)
 	}
 	if !strings.Contains(parts[1], "/") {
 		parts[1] = "*/*/" + parts[1]
@@ -58,7 +61,8 @@ func Parse(text string) (*Condition, error) {
 	}
 	threshold, err := strconv.ParseFloat(parts[3], 64)
 	if err != nil || math.IsNaN(threshold) || math.IsInf(threshold, 0) {
-		return nil, fmt.Errorf("condition %q: threshold %q must be a finite number with a decimal point, such as 13.2", text, parts[3])
+		return nil, fmt.Errorf("condition %q: threshold %q must be a finite number with a decimal point, such as 13.2",
+			text, parts[3])
 	}
 	exact := big.NewFloat(threshold)
 	if integer, isInteger := new(big.Int).SetString(parts[3], 10); isInteger {

@@ -22,7 +22,9 @@ func evaluate(t *testing.T, text string, kind schema.Kind, value schema.Value, b
 func TestOperators(t *testing.T) {
 	// The intervals lie below, end at, contain, equal, start at and lie above the threshold 10.
 	intervals := [][2]float64{{8, 1}, {9, 1}, {10, 1}, {10, 0}, {11, 1}, {12, 1}}
-	for operator, expected := range map[string]string{">": "FF?F?T", ">=": "F??TTT", "<": "T??FFF", "<=": "TT?T?F", "==": "F??T?F", "!=": "T??F?T"} {
+	for operator, expected := range map[string]string{
+		">": "FF?F?T", ">=": "F??TTT", "<": "T??FFF", "<=": "TT?T?F", "==": "F??T?F", "!=": "T??F?T",
+	} {
 		actual := ""
 		for _, interval := range intervals {
 			actual += evaluate(t, "x"+operator+"10", schema.Float, schema.FloatValue(interval[0]), interval[1])
@@ -34,7 +36,8 @@ func TestOperators(t *testing.T) {
 }
 
 func TestIntegersCompareExactly(t *testing.T) {
-	actual := evaluate(t, "x > 9007199254740992", schema.Uint, 1<<53+1, 0) + evaluate(t, "x == 18446744073709551614", schema.Uint, math.MaxUint64, 0) +
+	actual := evaluate(t, "x > 9007199254740992", schema.Uint, 1<<53+1, 0) +
+		evaluate(t, "x == 18446744073709551614", schema.Uint, math.MaxUint64, 0) +
 		evaluate(t, "x < -0.5", schema.Int, math.MaxUint64, 0) + evaluate(t, "x == 3.0", schema.Int, 3, 0)
 	if actual != "TFTT" {
 		t.Errorf("results are %s, expected TFTT", actual)
@@ -43,12 +46,20 @@ func TestIntegersCompareExactly(t *testing.T) {
 
 func TestParse(t *testing.T) {
 	for text, expected := range map[string]string{
-		" rotor_speed>13.2 ": "*/*/rotor_speed", "s/d/oil temp  <= -1e3": "s/d/oil temp", "s/*/a>b != 1": "s/*/a>b",
-		"x > 13,2": "decimal point", "x > NaN": "finite", "x = 1": "one of", "x >> 1": "*/*/x >", "> 1": "one of", "a/b > 1": "three segments",
+		" rotor_speed>13.2 ":      "*/*/rotor_speed",
+		"s/d/oil temp  <= -1e3":   "s/d/oil temp",
+		"s/*/a>b != 1":            "s/*/a>b",
+		"x > 13,2":                "decimal point",
+		"x > NaN":                 "finite",
+		"x = 1":                   "one of",
+		"x >> 1":                  "*/*/x >",
+		"> 1":                     "one of",
+		"a/b > 1":                 "three segments",
 		strings.Repeat("x", 2000): "the limit",
 	} {
 		parsed, err := Parse(text)
-		if (err == nil && parsed.Pattern.String() != expected) || (err != nil && !strings.Contains(err.Error(), expected)) {
+		if (err == nil && parsed.Pattern.String() != expected) ||
+			(err != nil && !strings.Contains(err.Error(), expected)) {
 			t.Errorf("%.40q parses as %v, %v; expected %q", text, parsed, err, expected)
 		}
 	}

@@ -32,7 +32,8 @@ func (g Glob) Match(name string) bool {
 	name, found := strings.CutPrefix(name, prefix)
 	for found {
 		var part string
-		if part, rest, hasWildcard = strings.Cut(rest, "*"); !hasWildcard {
+		part, rest, hasWildcard = strings.Cut(rest, "*")
+		if !hasWildcard {
 			return strings.HasSuffix(name, part)
 		}
 		_, name, found = strings.Cut(name, part)
@@ -56,7 +57,9 @@ func JoinStream(site, device, channel string) string { return site + "/" + devic
 func Parse(text string) (Pattern, error) {
 	segments := strings.SplitN(text, "/", 4)
 	if len(segments) != 3 {
-		return Pattern{}, fmt.Errorf(`pattern %.400q must have three segments, site/device/channel, as in "fenmark/*/rotor_speed"`, text)
+		return Pattern{},
+			fmt.Errorf(`pattern %.400q must have three segments, site/device/channel, as in "fenmark/*/rotor_speed"`,
+				text)
 	}
 	for index, segment := range segments {
 		if schema.ValidateName(strings.ReplaceAll(segment, "*", "x")) != nil {
@@ -79,7 +82,8 @@ func ParseList(texts []string) ([]Pattern, error) {
 	wildcardCount := 0
 	for index, text := range texts {
 		var err error
-		if patterns[index], err = Parse(text); err != nil {
+		patterns[index], err = Parse(text)
+		if err != nil {
 			return nil, err
 		}
 		if !patterns[index].Device.IsLiteral() {
@@ -87,7 +91,8 @@ func ParseList(texts []string) ([]Pattern, error) {
 		}
 	}
 	if wildcardCount > MaxWildcardCount {
-		return nil, fmt.Errorf("streams has %d patterns with a wildcard in the device segment; the limit is %d", wildcardCount, MaxWildcardCount)
+		return nil, fmt.Errorf("streams has %d patterns with a wildcard in the device segment; the limit is %d",
+			wildcardCount, MaxWildcardCount)
 	}
 	return patterns, nil
 }

@@ -10,7 +10,8 @@ import (
 
 func TestGlobAgreesWithRegularExpression(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		glob, name := rapid.StringMatching(`[ab*]{0,5}`).Draw(t, "glob"), rapid.StringMatching(`[ab]{0,5}`).Draw(t, "name")
+		glob := rapid.StringMatching(`[ab*]{0,5}`).Draw(t, "glob")
+		name := rapid.StringMatching(`[ab]{0,5}`).Draw(t, "name")
 		expected := regexp.MustCompile("^" + strings.ReplaceAll(glob, "*", ".*") + "$").MatchString(name)
 		if actual := Glob(glob).Match(name); actual != expected {
 			t.Fatalf("Match is %v, expected %v", actual, expected)
@@ -30,7 +31,9 @@ func FuzzParse(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, text string) {
 		parsed, err := Parse(text)
-		if err == nil && (parsed.String() != text || parsed.Device == "" || !parsed.Channel.Match(strings.ReplaceAll(string(parsed.Channel), "*", ""))) {
+		if err == nil &&
+			(parsed.String() != text || parsed.Device == "" ||
+				!parsed.Channel.Match(strings.ReplaceAll(string(parsed.Channel), "*", ""))) {
 			t.Fatalf("%q parses as %#v", text, parsed)
 		}
 	})

@@ -67,7 +67,8 @@ func (s *Server) SetTokens(tokens []config.Token) {
 // findToken compares every token's hash in constant time.
 func (s *Server) findToken(authorization string) (*config.Token, error) {
 	scheme, secret, _ := strings.Cut(authorization, " ")
-	if secret = strings.TrimSpace(secret); !strings.EqualFold(scheme, "Bearer") || secret == "" {
+	secret = strings.TrimSpace(secret)
+	if !strings.EqualFold(scheme, "Bearer") || secret == "" {
 		return nil, apierror.New(connect.CodeUnauthenticated, `the request has no header "Authorization: Bearer TOKEN"`)
 	}
 	hash := []byte(config.HashSecret(secret))
@@ -101,7 +102,8 @@ func (s *Server) RequireRole(role config.Role, next http.Handler) http.Handler {
 			receivedAt:    clock.Now(),
 		}
 		var err error
-		if c.token, err = s.findToken(c.authorization); err == nil {
+		c.token, err = s.findToken(c.authorization)
+		if err == nil {
 			err = c.checkRole(role)
 		}
 		if err != nil {

@@ -61,7 +61,8 @@ func readPages(
 		if request.PageSize > 0 && size > int(request.PageSize) {
 			t.Fatalf("a page has %d elements, expected at most %d", size, request.PageSize)
 		}
-		if request.PageToken = page.NextPageToken; request.PageToken == "" {
+		request.PageToken = page.NextPageToken
+		if request.PageToken == "" {
 			return samples, gaps
 		}
 	}
@@ -190,7 +191,8 @@ func TestAnnouncementPagesCoverTheLogInBothDirections(t *testing.T) {
 			for _, announcement := range page.Announcements {
 				sequences = append(sequences, announcement.Sequence)
 			}
-			if request.PageToken = page.NextPageToken; request.PageToken == "" {
+			request.PageToken = page.NextPageToken
+			if request.PageToken == "" {
 				return sequences
 			}
 		}

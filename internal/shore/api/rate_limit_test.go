@@ -33,7 +33,8 @@ func TestRequestRateIsLimitedPerToken(t *testing.T) {
 			}
 			request.Header.Set("Authorization", "Bearer "+secret)
 			reply := httptest.NewRecorder()
-			if s.ServeHTTP(reply, request); reply.Code != expectedStatus ||
+			s.ServeHTTP(reply, request)
+			if reply.Code != expectedStatus ||
 				!strings.Contains(reply.Body.String(), expectedText) {
 				t.Fatalf("got status %d and body %s, expected %d and %q", reply.Code, reply.Body, expectedStatus,
 					expectedText)

@@ -38,7 +38,8 @@ func (s *Server) checkSpanningPatterns(ctx context.Context, texts []string) erro
 			!slices.ContainsFunc(placements, func(placement Placement) bool { return s.mayMatch(ctx, placement, p) }) {
 			return newNoMatchError(p)
 		}
-		if checkCount++; checkCount == maxSpanningCheckCount {
+		checkCount++
+		if checkCount == maxSpanningCheckCount {
 			break
 		}
 	}

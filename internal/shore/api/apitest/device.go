@@ -118,7 +118,8 @@ func (d *Device) SetParameters(priority schema.Priority, parameters schema.Param
 // EncodeFrame returns the next frame of a lane.
 func (d *Device) EncodeFrame(priority schema.Priority, rows *schema.Block) protocol.Message {
 	message := protocol.Message{Segment: d.getSegment(uint32(priority) + 1), Sequence: d.sequences[priority]}
-	if d.sequences[priority]++; message.Sequence == 0 {
+	d.sequences[priority]++
+	if message.Sequence == 0 {
 		d.encoders[priority] = codec.NewEncoder(d.schema.Lanes[priority].Channels, message.Segment.Hash())
 		message.Payload = protocol.SegmentHeader{Priority: priority}.Append(nil)
 	}

@@ -16,7 +16,8 @@ var files embed.FS
 // markup. connect-src names no node, because replicas can move while a page stays open.
 const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; " +
 	"connect-src 'self' https: http://127.0.0.1:* http://localhost:*; " +
-	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
+	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; " +
+	"trusted-types 'none'"
 
 // NewHandler returns the dashboard's handler. A demoURL that is not empty enables the demo controls.
 func NewHandler(demoURL string) http.Handler {

@@ -24,11 +24,14 @@ func TestHandlerServesEmbeddedFilesUnderThePolicy(t *testing.T) {
 	} {
 		response := httptest.NewRecorder()
 		dashboard.NewHandler(c.demoURL).ServeHTTP(response, httptest.NewRequest(http.MethodGet, c.path, nil))
-		if contentType := response.Header().Get("Content-Type"); response.Code != c.status || !strings.HasPrefix(contentType, c.contentType) ||
+		if contentType := response.Header().Get("Content-Type"); response.Code != c.status ||
+			!strings.HasPrefix(contentType, c.contentType) ||
 			!strings.Contains(response.Body.String(), c.text) {
-			t.Errorf("GET %s = %d, %s, %.80q; expected %d, %s and %q", c.path, response.Code, contentType, response.Body, c.status, c.contentType, c.text)
+			t.Errorf("GET %s = %d, %s, %.80q; expected %d, %s and %q", c.path, response.Code, contentType,
+				response.Body, c.status, c.contentType, c.text)
 		}
-		if policy := response.Header().Get("Content-Security-Policy"); !strings.HasPrefix(policy, "default-src 'none'") || strings.Contains(policy, "unsafe") {
+		if policy := response.Header().Get("Content-Security-Policy"); !strings.HasPrefix(policy,
+			"default-src 'none'") || strings.Contains(policy, "unsafe") {
 			t.Errorf("GET %s has the policy %q, expected a strict one", c.path, policy)
 		}
 	}

@@ -13,9 +13,14 @@ import (
 // setAllFields gives every field of message a value other than its default.
 func setAllFields(message protoreflect.Message) {
 	scalars := map[protoreflect.Kind]any{
-		protoreflect.BoolKind: true, protoreflect.StringKind: "x", protoreflect.DoubleKind: 1.5,
-		protoreflect.EnumKind: protoreflect.EnumNumber(1), protoreflect.Int32Kind: int32(1),
-		protoreflect.Int64Kind: int64(1), protoreflect.Uint32Kind: uint32(1), protoreflect.Uint64Kind: uint64(1),
+		protoreflect.BoolKind:   true,
+		protoreflect.StringKind: "x",
+		protoreflect.DoubleKind: 1.5,
+		protoreflect.EnumKind:   protoreflect.EnumNumber(1),
+		protoreflect.Int32Kind:  int32(1),
+		protoreflect.Int64Kind:  int64(1),
+		protoreflect.Uint32Kind: uint32(1),
+		protoreflect.Uint64Kind: uint64(1),
 	}
 	fields := message.Descriptor().Fields()
 	for index := range fields.Len() {

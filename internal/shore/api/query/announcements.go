@@ -39,7 +39,8 @@ func (s *Site) ListAnnouncements(
 		if isBeforeStart(announcement.Sequence) {
 			return true
 		}
-		if scanCount++; len(response.Announcements) == size || scanCount > maxAnnouncementScanCount {
+		scanCount++
+		if len(response.Announcements) == size || scanCount > maxAnnouncementScanCount {
 			response.NextPageToken = (&PageToken{
 				site: s.Name, timeMs: announcement.TimeMs, sequence: announcement.Sequence,
 			}).encode()

@@ -85,7 +85,9 @@ func (s *Site) streamDevice(ctx context.Context, writer *chunkWriter) error {
 			}
 			return &history.Pause{Wait: func() (err error) {
 				release()
-				if release, err = nil, <-result; err == nil {
+				release = nil
+				err = <-result
+				if err == nil {
 					release, err = slots.Acquire(ctx, s.Name, 1, admission.RequestTimeout)
 				}
 				return err

@@ -132,12 +132,14 @@ func FindPage(targets []*selection.Target, text string) (Page, error) {
 	start, index := PageToken{site: targets[0].Site}, 0
 	if text != "" {
 		var err error
-		if start, err = parsePageToken(text); err != nil {
+		start, err = parsePageToken(text)
+		if err != nil {
 			return Page{}, err
 		}
-		if index = slices.IndexFunc(targets, func(t *selection.Target) bool {
+		index = slices.IndexFunc(targets, func(t *selection.Target) bool {
 			return t.Site == start.site
-		}); index < 0 {
+		})
+		if index < 0 {
 			return Page{}, apierror.New(connect.CodeInvalidArgument,
 				"page_token belongs to a request with other patterns")
 		}

@@ -182,7 +182,8 @@ func checkPattern(p pattern.Pattern, devices []*twin.Device) error {
 	var previous *schema.Schema
 	for _, device := range devices {
 		if device.Schema != previous && p.Device.Match(device.Name) {
-			if previous = device.Schema; len(MatchChannels(device.Schema, p.Channel)) > 0 {
+			previous = device.Schema
+			if len(MatchChannels(device.Schema, p.Channel)) > 0 {
 				return nil
 			}
 		}

@@ -56,7 +56,8 @@ func (s *Session[Message]) Run(ctx context.Context, encodedCursor []byte) error 
 	var previous *cursor
 	if encodedCursor != nil {
 		var err error
-		if previous, err = parseCursor(encodedCursor, s.RequestHash); err != nil {
+		previous, err = parseCursor(encodedCursor, s.RequestHash)
+		if err != nil {
 			return err
 		}
 	}
@@ -158,7 +159,8 @@ func (s *Session[Message]) sendChanges(isHeartbeatDue bool) (<-chan struct{}, er
 	hasChanges := false
 	if len(batches) > 0 {
 		var count int
-		if count, hasChanges = s.Feed.addBatches(batches); count < len(batches) {
+		count, hasChanges = s.Feed.addBatches(batches)
+		if count < len(batches) {
 			wake = nil
 		}
 		s.cursor.Index, s.cursor.TimeMs = batches[count-1].Index, batches[count-1].TimeMs
