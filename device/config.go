@@ -79,7 +79,7 @@ func LoadConfig(path string) (Config, error) {
 	if err := config.Load(path, &file); err != nil {
 		return Config{}, err
 	}
-	channels, err := table.ReadChannels(file.Channels)
+	channels, err := table.ReadChannels(file.Channels, file.ChannelsEncoding)
 	return Config{
 		CredentialFile: file.Credential, DataDirectory: file.DataDirectory, Gateways: file.Gateways, Channels: channels,
 		SpoolRetention: file.SpoolRetention, SpoolMaxBytes: file.SpoolMaxBytes,

@@ -50,6 +50,8 @@ func newInitCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&site.Name, "site", "", "name of the site")
 	flags.StringVar(&channels, "channels", "", "channel list as CSV")
+	flags.StringVar(&group.ChannelsEncoding, "channels-encoding", "",
+		"encoding of the channel list, such as windows-1252 for Excel's default CSV (default: UTF-8)")
 	flags.StringSliceVar(&twinHosts, "twins", nil, "hosts of the shore nodes, at least three, as HOST or HOST:PORT")
 	flags.StringSliceVar(&gatewayHosts, "gateways", nil, "hosts of the gateway and its standby, as HOST or HOST:PORT")
 	flags.StringSliceVar(&group.Names, "devices", nil, "names of the devices")
@@ -105,6 +107,9 @@ func addDeploymentFlag(command *cobra.Command, directory *string) {
 }
 
 func printDeployResult(output io.Writer, directory string, result deploy.Result) {
+	for _, warning := range result.Warnings {
+		fmt.Fprintln(output, "Warning:", warning)
+	}
 	if len(result.Revoked) > 0 {
 		fmt.Fprintln(output, "Revoked:", strings.Join(result.Revoked, ", "))
 	}

@@ -54,6 +54,7 @@ func newRootCommand() *cobra.Command {
 		newInitCommand(),
 		newLeaseCommand(),
 		newLinkCommand(),
+		newProbeCommand(),
 		newRecoverCommand(),
 		newRestoreCommand(),
 		newSimulateCommand(),

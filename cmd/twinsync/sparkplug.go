@@ -28,6 +28,8 @@ func newSparkplugCommand() *cobra.Command {
 	flags.StringVar(&broker.CAFile, "broker-ca", "", "PEM file with the broker's certificate authority (default: the system's)")
 	flags.StringVar(&broker.CertificateFile, "broker-cert", "", "PEM file with a client certificate")
 	flags.StringVar(&broker.KeyFile, "broker-key", "", "PEM file with the client certificate's key (default: the certificate's file)")
+	flags.IntVar(&broker.MaxPacketSize, "broker-max-packet-size", 0,
+		"the broker's packet size limit in bytes; an MQTT 5 broker states its own")
 	flags.StringVar(&options.Group, "group", "twinsync", "Sparkplug group ID")
 	flags.StringVar(&options.PrimaryHost, "primary-host", "", "ID of the host application that must be online for anything to be published")
 	flags.BoolVar(&options.NewestOnly, "newest-only", false, "publish only the newest sample of each frame, for a host that cannot take every sample")

@@ -18,7 +18,9 @@ const (
 	extendedVersion = 2
 )
 
-func (c *Channel) needsExtendedVersion() bool { return c.Period != 0 || c.IsCounter || c.ForbidsDecimation }
+func (c *Channel) needsExtendedVersion() bool {
+	return c.Period != 0 || c.IsCounter || c.ForbidsDecimation
+}
 
 // Hash identifies a schema by content. It is long enough that no device can construct a
 // collision with another device's schema.

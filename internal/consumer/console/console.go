@@ -19,7 +19,9 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/base/duration"
 	"twinsync.example/twinsync/internal/consumer/export"
+	"twinsync.example/twinsync/internal/schema/table"
 )
 
 // Printer writes results to one output. Its first error is sticky, and Flush returns it.
@@ -119,21 +121,26 @@ func formatNames(names []string) string {
 	return fmt.Sprintf("%s and %d more", strings.Join(names[:shownCount], ", "), len(names)-shownCount)
 }
 
-// ParseTime reads an RFC 3339 time, or a duration that counts back from now. "" is the zero time.
+// ParseTime reads a timestamp with a zone, "now", or a duration that counts back from now. "" is the zero time.
 func ParseTime(text string, now time.Time) (time.Time, error) {
+	text = strings.TrimSpace(text)
 	if text == "" {
 		return time.Time{}, nil
 	}
-	if duration, err := time.ParseDuration(text); err == nil {
-		return now.Add(-duration.Abs()), nil
+	if strings.EqualFold(text, "now") {
+		return now, nil
 	}
-	normalized := strings.ToUpper(strings.Replace(strings.TrimSpace(text), " ", "T", 1))
-	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04Z07:00"} {
-		if parsed, err := time.Parse(layout, normalized); err == nil {
-			return parsed, nil
+	if age, err := duration.Parse(strings.TrimPrefix(strings.ToLower(text), "now-")); err == nil {
+		return now.Add(-age.Abs()), nil
+	}
+	var dates table.DateFormat
+	if timestamp, err := dates.Parse(text); err == nil && timestamp.HasDate && timestamp.Zone != "" {
+		if instants, err := timestamp.ListInstants(time.Local); err == nil {
+			return instants[0], nil
 		}
 	}
-	return time.Time{}, fmt.Errorf("time %q must have a date, a time of day and a zone, as in 2027-01-07T12:00:00Z, or be a duration before now, as in 90m", text)
+	return time.Time{}, fmt.Errorf("time %q must have a date, a time of day and a zone, as in 2027-01-07T12:00:00Z, "+
+		"or be now, or a duration before now, as in 90m or 7d", text)
 }
 
 // NewProgressBar returns a function that draws the progress of an export on a terminal.

@@ -27,11 +27,15 @@ func TestPrintedIntervalContainsTheGivenOne(t *testing.T) {
 
 func TestParseTime(t *testing.T) {
 	now := time.Date(2027, 1, 7, 12, 0, 0, 0, time.UTC)
-	for _, text := range []string{"90m", "-1h30m", "2027-01-07T10:30:00Z", "2027-01-07 11:30+01:00", "2027-01-07t10:30:00,000z"} {
+	for _, text := range []string{
+		"90m", "-1h30m", "0.0625d", "now-90m", "2027-01-07T10:30:00Z", "2027-01-07 11:30+01:00", "2027-01-07t10:30:00,000z",
+		"2027-01-07T11:30:00+0100", "2027-01-07 11:30:00 +01",
+	} {
 		parsed, err := ParseTime(text, now)
 		expect.NoError(t, err)
 		expect.Equal(t, text, parsed.UTC(), now.Add(-90*time.Minute))
 	}
+	expect.Equal(t, "now", expect.Must(ParseTime("now", now)), now)
 	for _, text := range []string{"2027-01-07 10:30", "07/01/2027"} {
 		if _, err := ParseTime(text, now); err == nil || !strings.Contains(err.Error(), "zone") {
 			t.Errorf("error for %q is %v, expected one that asks for a zone", text, err)

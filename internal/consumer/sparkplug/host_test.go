@@ -1,8 +1,10 @@
 package sparkplug
 
 import (
+	"cmp"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -27,6 +29,10 @@ type testHost struct {
 	tags          map[string]*tag
 	aliases       map[uint64]*tag
 	messageCounts map[string]int
+	// definedAliases holds every alias since NBIRTH, as Eclipse Tahu's host does.
+	definedAliases map[uint64]bool
+	// maxPayloadSize is the broker's limit, or 0.
+	maxPayloadSize int
 }
 
 type tag struct {
@@ -37,8 +43,19 @@ type tag struct {
 }
 
 func newTestHost(t testing.TB) *testHost {
-	return &testHost{t: t, tags: map[string]*tag{}, aliases: map[uint64]*tag{}, messageCounts: map[string]int{}}
+	return &testHost{
+		t: t, tags: map[string]*tag{}, aliases: map[uint64]*tag{}, messageCounts: map[string]int{},
+		definedAliases: map[uint64]bool{},
+	}
 }
+
+// Publish and GetMaxPayloadSize make a testHost a broker.
+func (h *testHost) Publish(topic string, data []byte) {
+	h.require(len(data) <= h.GetMaxPayloadSize(topic), "a payload fits the broker's limit")
+	h.receive(topic, data)
+}
+
+func (h *testHost) GetMaxPayloadSize(string) int { return cmp.Or(h.maxPayloadSize, math.MaxInt32) }
 
 func (h *testHost) require(isMet bool, requirement string) bool {
 	if !isMet && !h.t.Failed() {
@@ -58,6 +75,8 @@ func (h *testHost) receive(topic string, data []byte) {
 	defer h.mutex.Unlock()
 	h.messageCounts[messageType]++
 	h.require(err == nil && message.TimestampMs > 0, "a payload decodes and has a timestamp")
+	compareTimes := func(a, b payload.Metric) int { return cmp.Compare(a.TimestampMs, b.TimestampMs) }
+	h.require(slices.IsSortedFunc(message.Metrics, compareTimes), "a message's metrics are in chronological order")
 	switch messageType {
 	case NodeDeath:
 		h.require(message.Sequence == payload.NoSequence && message.Metrics[0].Name == "bdSeq", "NDEATH has bdSeq and no seq")
@@ -73,6 +92,7 @@ func (h *testHost) receive(topic string, data []byte) {
 		h.require(!h.isOnline || bdSeq.Bits == h.birthSequence, "a rebirth keeps bdSeq")
 		h.isOnline, h.birthSequence, h.sequence = true, bdSeq.Bits, 0
 		clear(h.aliases)
+		clear(h.definedAliases)
 		h.defineMetrics("", message.Metrics[2:])
 	case DeviceDeath:
 		h.markStale(device)
@@ -96,7 +116,8 @@ func (h *testHost) markStale(device string) {
 
 func (h *testHost) defineMetrics(device string, metrics []payload.Metric) {
 	for _, m := range metrics {
-		h.require(m.Name != "" && !m.OmitType && m.Alias != 0 && h.aliases[m.Alias] == nil, "a birth has names, types and unique aliases")
+		h.require(m.Name != "" && !m.OmitType && m.Alias != 0 && !h.definedAliases[m.Alias], "a birth has names, types and new aliases")
+		h.definedAliases[m.Alias] = true
 		born := &tag{device: device, name: m.Name, quality: qualityGood}
 		born.setValue(m)
 		h.tags[device+"/"+m.Name], h.aliases[m.Alias] = born, born

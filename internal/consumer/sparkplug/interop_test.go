@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/eclipse/paho.golang/packets"
 	"github.com/eclipse/paho.golang/paho"
 
 	"twinsync.example/twinsync/internal/base/mqtt"
@@ -43,8 +44,12 @@ func subscribeToGroup(t testing.TB, broker mqtt.Broker, receive func(topic strin
 		receive(packet.Topic, packet.Payload)
 		return true, nil
 	}
-	config := paho.ClientConfig{Conn: socket, OnPublishReceived: []func(paho.PublishReceived) (bool, error){handle}}
-	connected, err := broker.Connect(t.Context(), config, paho.Connect{}, func(error) {})
+	connected := paho.NewClient(paho.ClientConfig{
+		Conn: packets.NewThreadSafeConn(socket), OnPublishReceived: []func(paho.PublishReceived) (bool, error){handle},
+	})
+	_, err = connected.Connect(t.Context(), &paho.Connect{
+		CleanStart: true, Username: broker.Username, UsernameFlag: true, Password: []byte(broker.Password), PasswordFlag: true,
+	})
 	expect.NoError(t, err)
 	t.Cleanup(func() { _ = connected.Disconnect(&paho.Disconnect{}) })
 	_, err = connected.Subscribe(t.Context(), &paho.Subscribe{Subscriptions: []paho.SubscribeOptions{{Topic: "spBv1.0/twinsync/#", QoS: 1, RetainAsPublished: true}}})
@@ -199,7 +204,7 @@ func TestPublisherOutlivesBrokerFaults(t *testing.T) {
 
 	expect.NoError(t, f.server.Signal(syscall.SIGSTOP))
 	f.device.Write(apitest.Readings{"counter": uint64(3)})
-	time.Sleep(3 * keepAliveSeconds * time.Second)
+	time.Sleep(3 * keepAlive)
 	expect.NoError(t, f.server.Signal(syscall.SIGCONT))
 	f.waitForMessages(NodeBirth, 2)
 	f.waitForTag(counterTag, "3 ±0 192")

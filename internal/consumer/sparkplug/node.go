@@ -1,6 +1,7 @@
 package sparkplug
 
 import (
+	"log/slog"
 	"slices"
 	"time"
 
@@ -18,37 +19,63 @@ const (
 	heartbeatName     = "Heartbeat"
 	heartbeatAlias    = 1
 
+	// maxEnvelopeSize covers a payload's timestamp and seq.
+	maxEnvelopeSize = 12
+
 	rebirthName = "Node Control/Rebirth"
 )
+
+// broker is the connection that an edgeNode publishes on.
+type broker interface {
+	// Publish must copy the payload.
+	Publish(topic string, payload []byte)
+	GetMaxPayloadSize(topic string) int
+}
 
 // edgeNode turns one site's subscription into the messages of a Sparkplug edge node. It does no I/O.
 type edgeNode struct {
 	group, site  string
 	subscription *client.Subscription
 	isNewestOnly bool
+	logger       *slog.Logger
 	// devices is indexed by client.Device.Index.
 	devices []*device
 	// aliasCount counts the aliases after heartbeatAlias. None is reused, so none changes its meaning.
 	aliasCount uint64
 
-	// publish is nil unless the node is born. It must copy the payload.
-	publish func(topic string, payload []byte)
+	// broker is nil unless the node is born.
+	broker broker
 	// birthSequence is the bdSeq of the current connection, and sequence the seq of the next message.
 	birthSequence, sequence uint8
 	bornAt, heartbeatAt     time.Time
-	buffer                  []byte
+	// buffer holds a payload, and metricBuffer its metrics.
+	buffer, metricBuffer []byte
 }
 
-// device is a Sparkplug device. It is born while its node is born and one of its metrics is fresh.
+// deviceState is what the host knows of a device since the last NBIRTH.
+type deviceState uint8
+
+const (
+	unborn deviceState = iota
+	// born lasts while the node is born and one of the device's metrics is fresh.
+	born
+	// dead has had a DDEATH. A host can keep its aliases until the next NBIRTH, and Eclipse Tahu then
+	// rejects a DBIRTH that defines them again, so the next DBIRTH gets new ones.
+	dead
+	// replaced is known to the host with another channel list, and waits for an NBIRTH.
+	replaced
+	// oversized has a DBIRTH that exceeds the broker's packet size, and is not published.
+	oversized
+)
+
+// device is a Sparkplug device.
 type device struct {
 	source    *client.Device
 	dataTopic string
 	metrics   []metric
-	// pending holds the encoded metrics of the next message.
-	pending []byte
-	isBorn  bool
-	// needsNodeBirth means that the host knows the device with another channel list.
-	needsNodeBirth bool
+	// pending holds the metrics of the next message.
+	pending metricList
+	state   deviceState
 }
 
 // applyUpdate publishes the samples of update that change a metric.
@@ -69,7 +96,7 @@ func (n *edgeNode) applyUpdate(update *client.Update) {
 			value := row.GetValue(column)
 			d.setValue(row.At(column).Channel, &value)
 		}
-		if len(d.pending) >= maxDataSize {
+		if len(d.pending.data) >= maxDataSize {
 			n.publishData(d)
 		}
 	}
@@ -84,24 +111,33 @@ func (n *edgeNode) setDevice(source *client.Device) {
 	if previous != nil && previous.source == source {
 		return
 	}
-	if previous != nil {
-		n.publishDeviceDeath(previous)
-	}
 	d := &device{
 		source: source, dataTopic: FormatTopic(n.group, DeviceData, n.site, source.Name),
-		metrics: make([]metric, len(source.Channels)), needsNodeBirth: previous != nil,
+		metrics: make([]metric, len(source.Channels)),
+	}
+	if previous != nil {
+		n.publishDeviceDeath(previous)
+		d.state = replaced
 	}
 	for channel := range d.metrics {
-		n.aliasCount++
-		d.metrics[channel] = metric{alias: heartbeatAlias + n.aliasCount, value: n.subscription.GetValue(source, channel)}
+		d.metrics[channel].value = n.subscription.GetValue(source, channel)
 	}
+	n.assignAliases(d)
 	n.devices[source.Index] = d
 }
 
+func (n *edgeNode) assignAliases(d *device) {
+	for channel := range d.metrics {
+		n.aliasCount++
+		d.metrics[channel].alias = heartbeatAlias + n.aliasCount
+	}
+}
+
 func (d *device) setValue(channel int, value *client.Value) {
-	d.metrics[channel].setValue(value)
-	if d.isBorn {
-		d.pending = d.metrics[channel].appendChange(d.pending)
+	m := &d.metrics[channel]
+	m.setValue(value)
+	if d.state == born {
+		d.pending.add(getTimestampMs(m.value.AsOf), m.appendChange(d.pending.data))
 	}
 }
 
@@ -112,11 +148,11 @@ func (n *edgeNode) refresh() {
 		case !isFresh:
 			n.publishData(d)
 			n.publishDeviceDeath(d)
-		case d.isBorn:
+		case d.state == born:
 			n.publishData(d)
-		case !d.needsNodeBirth:
+		case d.state == unborn || d.state == dead:
 			n.publishDeviceBirth(d)
-		case time.Since(n.bornAt) >= rebirthInterval:
+		case d.state == replaced && time.Since(n.bornAt) >= rebirthInterval:
 			n.publishBirths()
 		}
 	}
@@ -148,16 +184,17 @@ func (n *edgeNode) refreshDevice(d *device) (isFresh bool) {
 }
 
 // startSession publishes the births for a new connection.
-func (n *edgeNode) startSession(birthSequence uint8, publish func(topic string, payload []byte)) {
-	n.birthSequence, n.publish = birthSequence, publish
+func (n *edgeNode) startSession(birthSequence uint8, connection broker) {
+	n.birthSequence, n.broker = birthSequence, connection
 	n.publishBirths()
 }
 
 // endSession records that the host receives the node's death, which implies that of every device.
 func (n *edgeNode) endSession() {
-	n.publish = nil
+	n.broker = nil
 	for _, d := range n.devices {
-		d.isBorn = false
+		d.state = unborn
+		d.pending.reset()
 	}
 }
 
@@ -165,42 +202,61 @@ func (n *edgeNode) endSession() {
 // stale, because a host need not reset the devices that a rebirth leaves out.
 func (n *edgeNode) publishBirths() {
 	n.sequence, n.bornAt = 0, time.Now()
-	n.send(FormatTopic(n.group, NodeBirth, n.site), n.appendHeartbeat(AppendNodeBirthMetrics(nil, n.birthSequence, n.bornAt.UnixMilli()), heartbeatName))
+	metrics := AppendNodeBirthMetrics(nil, n.birthSequence, n.bornAt.UnixMilli())
+	n.send(FormatTopic(n.group, NodeBirth, n.site), n.appendHeartbeat(metrics, heartbeatName))
 	for _, d := range n.devices {
-		d.needsNodeBirth = false
-		if n.refreshDevice(d) || d.isBorn {
+		wasBorn := d.state == born
+		d.state = unborn
+		if n.refreshDevice(d) || wasBorn {
 			n.publishDeviceBirth(d)
 		}
 	}
 }
 
+// publishDeviceBirth sends one message or none: a second DBIRTH would replace the first.
 func (n *edgeNode) publishDeviceBirth(d *device) {
-	var metrics []byte
-	for channel := range d.metrics {
-		metrics = d.metrics[channel].appendBirth(metrics, &d.source.Channels[channel])
+	if d.state == dead {
+		n.assignAliases(d)
 	}
-	n.send(FormatTopic(n.group, DeviceBirth, n.site, d.source.Name), metrics)
-	d.isBorn, d.pending = true, d.pending[:0]
+	d.pending.reset()
+	for channel := range d.metrics {
+		m := &d.metrics[channel]
+		d.pending.add(getTimestampMs(m.value.AsOf), m.appendBirth(d.pending.data, &d.source.Channels[channel]))
+	}
+	topic := FormatTopic(n.group, DeviceBirth, n.site, d.source.Name)
+	if excess := len(d.pending.data) + maxEnvelopeSize - n.broker.GetMaxPayloadSize(topic); excess > 0 {
+		n.logger.Error("not publishing a device, because its DBIRTH exceeds the broker's maximum packet size; "+
+			"raise that limit or select fewer streams", "device", d.source.Name, "excess_bytes", excess)
+		d.state = oversized
+		d.pending.reset()
+		return
+	}
+	d.state = born
+	n.sendPending(d, topic)
 }
 
 func (n *edgeNode) publishDeviceDeath(d *device) {
-	if d.isBorn {
+	if d.state == born {
 		n.send(FormatTopic(n.group, DeviceDeath, n.site, d.source.Name), nil)
-		d.isBorn = false
+		d.state = dead
 	}
 }
 
 func (n *edgeNode) publishData(d *device) {
-	if len(d.pending) > 0 {
-		n.send(d.dataTopic, d.pending)
-		d.pending = d.pending[:0]
+	if len(d.pending.entries) > 0 {
+		n.sendPending(d, d.dataTopic)
 	}
+}
+
+func (n *edgeNode) sendPending(d *device, topic string) {
+	maxSize := n.broker.GetMaxPayloadSize(topic) - maxEnvelopeSize
+	n.metricBuffer = d.pending.drain(n.metricBuffer, maxSize, func(metrics []byte) { n.send(topic, metrics) })
 }
 
 func (n *edgeNode) send(topic string, metrics []byte) {
 	n.buffer = payload.Append(n.buffer[:0], time.Now().UnixMilli(), metrics, int(n.sequence))
 	n.sequence++
-	n.publish(topic, n.buffer)
+	n.broker.Publish(topic, n.buffer)
 }
 
 func appendBirthSequence(dst []byte, birthSequence uint8, nowMs int64) []byte {

@@ -2,6 +2,8 @@ package sparkplug
 
 import (
 	"context"
+	"fmt"
+	"log/slog"
 	"math"
 	"slices"
 	"strings"
@@ -38,7 +40,8 @@ func startFixture(t *testing.T, isNewestOnly bool) *fixture {
 	node := &f.publisher.node
 	subscription := f.cluster.NewClient(apitest.ReadToken).NewSubscription("*/*/*")
 	*node = edgeNode{group: "group", site: apitest.Site, subscription: subscription, isNewestOnly: isNewestOnly}
-	node.startSession(0, f.receive)
+	node.logger = slog.New(slog.NewTextHandler(t.Output(), nil))
+	node.startSession(0, f.testHost)
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	running.Go(func() {
@@ -161,8 +164,31 @@ func TestChangedChannelListCausesRebirth(t *testing.T) {
 }
 
 func TestRowOfReplacedDeviceIsDropped(t *testing.T) {
-	node := edgeNode{devices: []*device{{source: &client.Device{}}}, publish: func(topic string, _ []byte) { t.Errorf("published to %s", topic) }}
+	host := newTestHost(t)
+	node := edgeNode{devices: []*device{{source: &client.Device{}}}, broker: host}
 	node.applyUpdate(&client.Update{Rows: []client.Row{{Device: &client.Device{}}}})
+	expect.Equal(t, "the number of message types", len(host.messageCounts), 0)
+}
+
+func TestMessagesFitThePacketSizeAndAnOversizedDeviceIsLeftOut(t *testing.T) {
+	f := startFixture(t, false)
+	f.publisher.updateNode(func() { f.maxPayloadSize = 1000 })
+	wide := listSlowChannels()
+	for index := range 20 {
+		wide = append(wide, schema.Channel{Name: fmt.Sprint("extra", index), Interval: time.Hour})
+	}
+	f.cluster.AddDevice(apitest.Site, "wide", wide...).Write(apitest.Readings{"counter": uint64(1)})
+	device, changeCount := f.addDevice("narrow", listSlowChannels()), 0
+	f.withLock(func() { f.visit = func(*tag) { changeCount++ } })
+	f.cluster.Advance(time.Second)
+	var input twin.Input
+	for index := range int64(200) {
+		row := device.EncodeRow(f.cluster.NowMs()-500+index, apitest.Readings{"code": index + 2, "counter": uint64(index + 2)})
+		input.Messages = append(input.Messages, row...)
+	}
+	f.cluster.Commit(apitest.Site, input)
+	f.waitUntil("400 changes", func() bool { return changeCount == 400 })
+	f.waitUntil("one birth of each kind", func() bool { return f.messageCounts[NodeBirth]+f.messageCounts[DeviceBirth] == 2 })
 }
 
 func TestHeartbeatContinuesWithoutData(t *testing.T) {

@@ -52,10 +52,10 @@ func Run(ctx context.Context, options Options) error {
 	return subscription.Run(ctx, func(update *client.Update) error {
 		site, exists := sites[update.Site]
 		if !exists {
-			site = &sitePublisher{
-				options: &options, logger: options.Logger.With("site", update.Site),
-				node: edgeNode{group: options.Group, site: update.Site, subscription: subscription, isNewestOnly: options.NewestOnly},
-			}
+			site = &sitePublisher{options: &options, node: edgeNode{
+				group: options.Group, site: update.Site, subscription: subscription, isNewestOnly: options.NewestOnly,
+				logger: options.Logger.With("site", update.Site),
+			}}
 			sites[update.Site] = site
 			defer running.Go(func() { site.run(ctx) })
 		}
@@ -69,6 +69,8 @@ type BrokerSettings struct {
 	URL, Username, PasswordFile string
 	// These are PEM files: the broker's authority, and a client certificate with its key.
 	CAFile, CertificateFile, KeyFile string
+	// MaxPacketSize is the limit of a broker that does not state it, or 0.
+	MaxPacketSize int
 }
 
 // Load validates the settings and reads their files.
@@ -76,11 +78,14 @@ func (s *BrokerSettings) Load() (mqtt.Broker, error) {
 	if strings.Contains(s.URL, "@") {
 		return mqtt.Broker{}, errors.New("the broker's URL must not hold credentials; use a user name and a password file")
 	}
+	if s.MaxPacketSize < 0 {
+		return mqtt.Broker{}, fmt.Errorf("the broker's packet size limit %d is negative", s.MaxPacketSize)
+	}
 	parsed, err := url.Parse(s.URL)
 	if err != nil || parsed.Hostname() == "" || (parsed.Scheme != "mqtt" && parsed.Scheme != "mqtts") {
 		return mqtt.Broker{}, fmt.Errorf("the broker's URL is %q; expected mqtts://HOST[:PORT] or mqtt://HOST[:PORT]", s.URL)
 	}
-	broker, defaultPort := mqtt.Broker{Username: s.Username}, "1883"
+	broker, defaultPort := mqtt.Broker{Username: s.Username, MaxPacketSize: s.MaxPacketSize}, "1883"
 	if parsed.Scheme == "mqtts" {
 		defaultPort = "8883"
 		if broker.TLS, err = s.loadTLSConfig(); err != nil {

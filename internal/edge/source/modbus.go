@@ -14,12 +14,30 @@ import (
 
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/schema/record"
 )
 
-// The protocol's limits on one read request.
 const (
+	// The protocol's limits on one read request.
 	maxRegistersPerRequest = 125
 	maxBitsPerRequest      = 2000
+	// mergeInterval is the time between attempts to merge the requests that exceptions have split.
+	mergeInterval = 10 * time.Second
+	// A gateway answers for an unreachable device only after its own timeout. Such requests get one part
+	// in failureTimeDivisor of the time, so that the other channels keep their rate.
+	failureTimeDivisor = 5
+)
+
+// requestState is what the last response to a request says about its points.
+type requestState uint8
+
+const (
+	// healthy requests are sent in every poll.
+	healthy requestState = iota
+	// suspect is one half of a request that failed.
+	suspect
+	// failed has got an exception that halving cannot isolate further.
+	failed
 )
 
 // modbusRequest reads the addresses from start to end, which its points cover without a gap.
@@ -27,16 +45,18 @@ type modbusRequest struct {
 	table      modbusTable
 	start, end int
 	points     []modbusPoint
+	state      requestState
+	sentAt     time.Time
 }
 
-// modbusAdapter polls every point once per interval, and writes one row per poll.
+// modbusAdapter polls every point once per interval.
 type modbusAdapter struct {
 	settings config.Source
 	address  string
 	points   []modbusPoint
 }
 
-func newModbusAdapter(options Options, address *url.URL) (*modbusAdapter, error) {
+func newModbusAdapter(s *Source, options Options, address *url.URL) (*modbusAdapter, error) {
 	if _, err := parseWordOrder(options.Settings.WordOrder); err != nil {
 		return nil, fmt.Errorf("source.word_order: %w", err)
 	}
@@ -48,33 +68,42 @@ func newModbusAdapter(options Options, address *url.URL) (*modbusAdapter, error)
 		}
 		point.channelIndex = index
 		a.points = append(a.points, point)
+		if channel := &s.channels[index]; point.isFloat && !channel.HasType {
+			channel.Kind = schema.Float
+		}
 	}
-	slices.SortStableFunc(a.points, func(a, b modbusPoint) int { return cmp.Or(cmp.Compare(a.table, b.table), a.address-b.address) })
+	s.canRepeat = false
+	s.setMinInterval(a.settings.Interval)
 	return a, nil
 }
 
-// planRequests merges adjacent points, which are sorted. It never reads across a gap, which many
-// servers refuse, and never splits a value, whose halves could then come from different scans.
-func planRequests(points []modbusPoint) []modbusRequest {
+// planRequests merges adjacent points. It never reads across a gap, which many servers refuse, and never
+// splits a value, whose halves could then come from different scans.
+func planRequests(points []modbusPoint, state requestState) []modbusRequest {
 	var requests []modbusRequest
-	for _, point := range points {
-		limit := maxRegistersPerRequest
-		if point.table < inputRegisters {
-			limit = maxBitsPerRequest
+	compare := func(a, b modbusPoint) int { return cmp.Or(cmp.Compare(a.table, b.table), a.address-b.address) }
+	for _, point := range slices.SortedStableFunc(slices.Values(points), compare) {
+		if len(requests) == 0 || !requests[len(requests)-1].canAppend(point) {
+			requests = append(requests, modbusRequest{table: point.table, start: point.address, state: state})
 		}
-		last := len(requests) - 1
-		if last < 0 || requests[last].table != point.table || point.address > requests[last].end || point.getEnd()-requests[last].start > limit {
-			requests, last = append(requests, modbusRequest{table: point.table, start: point.address}), last+1
-		}
-		requests[last].end = max(requests[last].end, point.getEnd())
-		requests[last].points = append(requests[last].points, point)
+		last := &requests[len(requests)-1]
+		last.end, last.points = max(last.end, point.getEnd()), append(last.points, point)
 	}
 	return requests
 }
 
+func (r *modbusRequest) canAppend(point modbusPoint) bool {
+	limit := maxRegistersPerRequest
+	if point.table < inputRegisters {
+		limit = maxBitsPerRequest
+	}
+	return point.table == r.table && point.address <= r.end && point.getEnd()-r.start <= limit
+}
+
 func (a *modbusAdapter) runSession(ctx context.Context, writer *rowWriter) error {
 	client, err := modbus.NewClient(&modbus.ClientConfiguration{
-		URL: "tcp://" + a.address, Timeout: a.settings.Timeout, Logger: slog.NewLogLogger(writer.logger.Handler(), slog.LevelDebug),
+		URL: "tcp://" + a.address, Timeout: a.settings.Timeout,
+		Logger: slog.NewLogLogger(writer.logger.Handler(), slog.LevelDebug),
 	})
 	if err != nil {
 		return err
@@ -83,18 +112,36 @@ func (a *modbusAdapter) runSession(ctx context.Context, writer *rowWriter) error
 		return err
 	}
 	defer func() { _ = client.Close() }()
-	ticker := time.NewTicker(a.settings.Interval)
+	poller := &modbusPoller{
+		writer: writer, interval: a.settings.Interval, requests: planRequests(a.points, healthy),
+		read: func(request *modbusRequest) ([]uint16, error) { return readRegisters(client, request) },
+	}
+	return poller.run(ctx)
+}
+
+// modbusPoller holds the requests of one connection. It halves a request that gets an exception, so that
+// one wrong address does not affect its neighbours, and merges the halves when they succeed again.
+type modbusPoller struct {
+	writer   *rowWriter
+	read     func(*modbusRequest) ([]uint16, error)
+	interval time.Duration
+	requests []modbusRequest
+	// rowTime is when the first request of the writer's current row was sent.
+	rowTime time.Time
+	// mergeAt is when the healthy requests are merged next, and retryAt when others may be sent again.
+	mergeAt, retryAt time.Time
+}
+
+func (p *modbusPoller) run(ctx context.Context) error {
+	ticker := time.NewTicker(p.interval)
 	defer ticker.Stop()
-	for requests := planRequests(a.points); ; {
-		// The time precedes the requests, so that a slow reply cannot make a value look younger.
-		timeMs := writer.sink.Now().UnixMilli()
-		if requests, err = pollRequests(ctx, client, requests, writer); err != nil {
-			return err
+	for {
+		p.rowTime = p.writer.sink.Now()
+		err := p.poll(ctx)
+		if err == nil && !p.writer.isConnected {
+			p.writer.reportConnected()
 		}
-		if !writer.isConnected {
-			writer.reportConnected()
-		}
-		if err := writer.writeMeasuredRow(timeMs); err != nil {
+		if err := cmp.Or(p.writer.writeMeasuredRow(p.rowTime.UnixMilli()), err); err != nil {
 			return err
 		}
 		select {
@@ -105,45 +152,112 @@ func (a *modbusAdapter) runSession(ctx context.Context, writer *rowWriter) error
 	}
 }
 
-// pollRequests fills the writer's row, and returns the requests for the next poll. It halves a
-// request that the server refuses, so that one wrong address does not affect its neighbours.
-func pollRequests(ctx context.Context, client *modbus.ModbusClient, requests []modbusRequest, writer *rowWriter) ([]modbusRequest, error) {
-	for index := 0; index < len(requests); index++ {
-		request := requests[index]
-		registers, err := readRegisters(client, request)
-		quality := getExceptionQuality(err)
-		if err != nil && quality == schema.Absent || ctx.Err() != nil {
-			return nil, fmt.Errorf("read %s:%d: %w", modbusTableNames[request.table], request.start, cmp.Or(err, ctx.Err()))
-		}
-		if half := len(request.points) / 2; quality == schema.NoData && half > 0 {
-			requests = slices.Replace(requests, index, index+1, slices.Concat(planRequests(request.points[:half]), planRequests(request.points[half:]))...)
-			index--
+// poll sends the healthy requests, and then as many of the others as their share of the time allows.
+func (p *modbusPoller) poll(ctx context.Context) error {
+	if !p.rowTime.Before(p.mergeAt) {
+		p.mergeHealthyRequests()
+	}
+	queue := p.requests
+	slices.SortStableFunc(queue, func(a, b modbusRequest) int {
+		return cmp.Or(cmp.Compare(min(a.state, suspect), min(b.state, suspect)), a.sentAt.Compare(b.sentAt))
+	})
+	p.requests = nil
+	for ; len(queue) > 0 && ctx.Err() == nil; queue = queue[1:] {
+		request := queue[0]
+		if request.state != healthy && p.writer.sink.Now().Before(p.retryAt) {
+			p.requests = append(p.requests, request)
 			continue
 		}
-		for _, point := range request.points {
-			if err != nil {
-				writer.setReading(point.channelIndex, reading{quality: quality, problem: err})
-			} else {
-				writer.setReading(point.channelIndex, newReading(point.decode(registers[point.address-request.start:]), nil))
-			}
+		halves, err := p.send(&request)
+		if err != nil {
+			return fmt.Errorf("read %s:%d: %w", modbusTableNames[request.table], request.start, err)
+		}
+		queue = append(queue, halves...)
+		if halves == nil {
+			p.requests = append(p.requests, request)
 		}
 	}
-	return requests, nil
+	return nil
 }
 
-// getExceptionQuality returns the quality that an exception response gives the requested points.
-// It is Absent for any other error, which says nothing about them and ends the session.
-func getExceptionQuality(err error) schema.Quality {
-	switch {
-	case errors.Is(err, modbus.ErrIllegalDataAddress), errors.Is(err, modbus.ErrIllegalDataValue), errors.Is(err, modbus.ErrIllegalFunction):
-		return schema.NoData
-	case errors.Is(err, modbus.ErrServerDeviceFailure), errors.Is(err, modbus.ErrMemoryParityError):
-		return schema.SensorFault
+func (p *modbusPoller) mergeHealthyRequests() {
+	var points []modbusPoint
+	p.requests = slices.DeleteFunc(p.requests, func(request modbusRequest) bool {
+		if request.state == healthy {
+			points = append(points, request.points...)
+		}
+		return request.state == healthy
+	})
+	p.requests, p.mergeAt = append(p.requests, planRequests(points, healthy)...), p.rowTime.Add(mergeInterval)
+}
+
+// send puts the request's readings in the writer's row, or returns the halves that replace it.
+func (p *modbusPoller) send(request *modbusRequest) ([]modbusRequest, error) {
+	// A row's time precedes its requests, so that a slow reply cannot make a value look younger. It does
+	// so by less than an interval, so that a slow poll cannot date a value back.
+	request.sentAt = p.writer.sink.Now()
+	if request.sentAt.Sub(p.rowTime) >= p.interval {
+		if err := p.writer.writeMeasuredRow(p.rowTime.UnixMilli()); err != nil {
+			return nil, err
+		}
+		p.rowTime = request.sentAt
 	}
-	return schema.Absent
+	registers, err := p.read(request)
+	if err == nil {
+		if request.state == failed {
+			p.mergeAt = time.Time{}
+		}
+		request.state = healthy
+		for _, point := range request.points {
+			p.writer.readings[point.channelIndex] =
+				point.decode(registers[point.address-request.start:], &p.writer.channels[point.channelIndex])
+		}
+		return nil, nil
+	}
+	quality, dependsOnAddress, isException := classifyException(err)
+	if !isException {
+		return nil, err
+	}
+	// Exceptions that together take less than an interval do not delay the next retry.
+	failureTime := p.writer.sink.Now().Sub(request.sentAt)
+	if earliest := request.sentAt.Add(-p.interval * (failureTimeDivisor - 1)); p.retryAt.Before(earliest) {
+		p.retryAt = earliest
+	}
+	p.retryAt = p.retryAt.Add(failureTime * failureTimeDivisor)
+	if half := len(request.points) / 2; dependsOnAddress && half > 0 {
+		return slices.Concat(planRequests(request.points[:half], suspect), planRequests(request.points[half:], suspect)), nil
+	}
+	request.state = failed
+	if quality == schema.Absent {
+		p.writer.warn(recordWarning, "the Modbus server did not execute a request", err)
+	}
+	for _, point := range request.points {
+		p.writer.readings[point.channelIndex] = record.Reading{Quality: quality, Problem: err}
+	}
+	return nil, nil
 }
 
-func readRegisters(client *modbus.ModbusClient, request modbusRequest) ([]uint16, error) {
+// classifyException returns the quality that an exception response gives the requested points; see
+// section 7 of the Modbus application protocol. Any other error ends the session.
+func classifyException(err error) (quality schema.Quality, dependsOnAddress, isException bool) {
+	isAny := func(exceptions ...error) bool {
+		return slices.ContainsFunc(exceptions, func(exception error) bool { return errors.Is(err, exception) })
+	}
+	switch {
+	case isAny(modbus.ErrIllegalDataAddress, modbus.ErrIllegalDataValue,
+		modbus.ErrGWPathUnavailable, modbus.ErrGWTargetFailedToRespond):
+		return schema.NoData, true, true
+	case isAny(modbus.ErrServerDeviceFailure, modbus.ErrMemoryParityError):
+		return schema.SensorFault, true, true
+	case isAny(modbus.ErrIllegalFunction):
+		return schema.NoData, false, true
+	case isAny(modbus.ErrServerDeviceBusy, modbus.ErrAcknowledge):
+		return schema.Absent, false, true
+	}
+	return schema.Absent, false, false
+}
+
+func readRegisters(client *modbus.ModbusClient, request *modbusRequest) ([]uint16, error) {
 	start, count := uint16(request.start), uint16(request.end-request.start)
 	readBits := client.ReadCoils
 	switch request.table {

@@ -11,6 +11,8 @@ import (
 	"strconv"
 	"strings"
 
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/schema/record"
 	"twinsync.example/twinsync/internal/schema/table"
 )
 
@@ -48,6 +50,13 @@ var modbusTypes = map[string]modbusType{
 	"float64": {4, func(raw uint64) table.Number { return table.NewFloat(math.Float64frombits(raw)) }},
 }
 
+// modbusTypeAliases holds the names in register maps that have one width. "int" and "long" do not.
+var modbusTypeAliases = map[string]string{
+	"s16": "int16", "u16": "uint16", "word": "uint16", "s32": "int32", "dint": "int32", "u32": "uint32",
+	"udint": "uint32", "dword": "uint32", "s64": "int64", "u64": "uint64",
+	"f32": "float32", "real": "float32", "f64": "float64", "lreal": "float64", "double": "float64",
+}
+
 // wordOrder says how a value differs from the big-endian order ABCD.
 type wordOrder struct{ reversesWords, swapsBytes bool }
 
@@ -65,7 +74,8 @@ type modbusPoint struct {
 	table        modbusTable
 	address      int
 	modbusType
-	order wordOrder
+	order   wordOrder
+	isFloat bool
 }
 
 func (p *modbusPoint) getEnd() int { return p.address + p.registerCount }
@@ -84,9 +94,12 @@ func parseModbusPoint(row *table.ChannelRow, defaultOrder string) (modbusPoint, 
 		point.order.swapsBytes = point.order.swapsBytes && point.table >= inputRegisters
 		return point, nil
 	}
-	var found bool
-	if point.modbusType, found = modbusTypes[strings.ToLower(row.GetField("data_type"))]; !found {
-		return point, row.NewError("data_type", fmt.Errorf("%q is not int16, uint16, int32, uint32, int64, uint64, float32 or float64", row.GetField("data_type")))
+	typeName := table.NormalizeName(row.GetField("data_type"))
+	typeName = cmp.Or(modbusTypeAliases[typeName], typeName)
+	point.modbusType, point.isFloat = modbusTypes[typeName], strings.HasPrefix(typeName, "float")
+	if point.convert == nil {
+		return point, row.NewError("data_type", fmt.Errorf(
+			"%q is not int16, uint16, int32, uint32, int64, uint64, float32 or float64", row.GetField("data_type")))
 	}
 	if point.getEnd() > 1<<16 {
 		return point, row.NewError("address", errors.New("the value ends after register 65535"))
@@ -120,8 +133,8 @@ func (p *modbusPoint) parseAddress(text string) (int, error) {
 	return -1, nil
 }
 
-// decode converts the point's own registers.
-func (p *modbusPoint) decode(registers []uint16) table.Number {
+// decode converts the point's own registers. A fault value can name their bits, as 0x8000 does for an int16.
+func (p *modbusPoint) decode(registers []uint16, channel *record.Channel) record.Reading {
 	var value uint64
 	for index := range p.registerCount {
 		if p.order.reversesWords {
@@ -133,5 +146,8 @@ func (p *modbusPoint) decode(registers []uint16) table.Number {
 		}
 		value = value<<16 | uint64(word)
 	}
-	return p.convert(value)
+	if channel.IsFaultValue(table.NewUint(value)) {
+		return record.Reading{Quality: schema.SensorFault}
+	}
+	return record.NewReading(p.convert(value))
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/schema/record"
 )
 
 func parsePoints(t *testing.T, rows string) []modbusPoint {
@@ -20,7 +21,7 @@ func TestEveryWordOrderGivesTheSameValue(t *testing.T) {
 		"ABCD": {0x0102, 0x0304, 0x0506, 0x0708}, "cdab": {0x0708, 0x0506, 0x0304, 0x0102},
 		"BADC": {0x0201, 0x0403, 0x0605, 0x0807}, "DCBA": {0x0807, 0x0605, 0x0403, 0x0201},
 	} {
-		if actual := parsePoints(t, "a,0,0,low,holding:0,uint64,"+order)[0].decode(registers); actual.Value != 0x0102030405060708 {
+		if actual := parsePoints(t, "a,0,0,low,holding:0,uint64,"+order)[0].decode(registers, &record.Channel{}).Number; actual.Value != 0x0102030405060708 {
 			t.Errorf("%s: value = %#x", order, uint64(actual.Value))
 		}
 	}
@@ -33,7 +34,7 @@ func TestRequestsSpanNoGapAndSplitNoValue(t *testing.T) {
 	}
 	rows.WriteString("gap,1,1,low,400128,int16\nbit,0,0,low,holding:127.2\nin,1,1,low,30001,int32\nc0,0,0,low,00001\nc1,0,0,low,coil:1")
 	var actual []string
-	for _, request := range planRequests(parsePoints(t, rows.String())) {
+	for _, request := range planRequests(parsePoints(t, rows.String()), healthy) {
 		actual = append(actual, fmt.Sprint(modbusTableNames[request.table], request.start, request.end))
 	}
 	if expected := []string{"coil0 2", "input0 2", "holding0 124", "holding124 126", "holding127 128"}; !slices.Equal(actual, expected) {

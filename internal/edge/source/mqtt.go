@@ -1,48 +1,71 @@
 package source
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
+	"hash/maphash"
 	"net/url"
+	"slices"
 	"strings"
-
-	"github.com/eclipse/paho.golang/paho"
+	"time"
 
 	"twinsync.example/twinsync/internal/base/mqtt"
 	"twinsync.example/twinsync/internal/ops/config"
-	"twinsync.example/twinsync/internal/schema/table"
+	"twinsync.example/twinsync/internal/schema/record"
 )
 
-const mqttKeepAliveSeconds = 5
+const (
+	mqttKeepAlive    = 5 * time.Second
+	mqttPingInterval = 250 * time.Millisecond
+	maxMessageSize   = 1 << 20
+	// maxMessageDelay is the longest wait after which the time of arrival is still taken as a message's time.
+	maxMessageDelay = time.Second
+	// maxRetainedGap is the longest time since a topic's previous message within which a different message
+	// with the retain flag counts as new. It must have been published during that time.
+	maxRetainedGap = 2 * time.Second
+	// maxTopicCount bounds the memory for topics.
+	maxTopicCount = 1 << 16
+)
 
-// mqttAdapter turns each JSON message into one row.
+// mqttAdapter turns each message into records.
 type mqttAdapter struct {
 	settings config.Source
 	broker   mqtt.Broker
-	// mappers is keyed by the channels' topic column. The key "" takes every topic.
-	mappers map[string]*recordMapper
+	// decoders is keyed by the channels' topic column. The key "" takes every topic.
+	decoders map[string]*record.Decoder
+	// retained holds the last message of each topic that has had the retain flag.
+	retained map[string]retainedMessage
+	seed     maphash.Seed
 }
 
-func newMQTTAdapter(options Options, address *url.URL) (*mqttAdapter, error) {
+type retainedMessage struct {
+	hash    uint64
+	arrival time.Time
+	isNew   bool
+}
+
+func newMQTTAdapter(s *Source, options Options, address *url.URL) (*mqttAdapter, error) {
 	password, err := readPassword(options.Settings)
 	if err != nil {
 		return nil, err
 	}
-	a := &mqttAdapter{settings: options.Settings, mappers: map[string]*recordMapper{}}
-	a.broker = mqtt.Broker{Address: address.Host, Username: options.Settings.Username, Password: password}
+	a := &mqttAdapter{
+		settings: options.Settings, decoders: map[string]*record.Decoder{},
+		broker:   mqtt.Broker{Address: address.Host, Username: options.Settings.Username, Password: password},
+		retained: map[string]retainedMessage{}, seed: maphash.MakeSeed(),
+	}
+	selections := map[string][]int{}
 	for index := range options.Channels {
 		row := &options.Channels[index]
 		topic := row.GetField("topic")
 		if strings.ContainsAny(topic, "+#") {
 			return nil, row.NewError("topic", fmt.Errorf("%q has a wildcard; only source.topic can", topic))
 		}
-		if a.mappers[topic] == nil {
-			a.mappers[topic] = &recordMapper{}
-		}
-		if err := a.mappers[topic].addChannel(row, index, getAddress(row)); err != nil {
+		selections[topic] = append(selections[topic], index)
+	}
+	for topic, selection := range selections {
+		if a.decoders[topic], err = s.newDecoder(a.settings.Format, selection); err != nil {
 			return nil, err
 		}
 	}
@@ -54,70 +77,112 @@ func newMQTTAdapter(options Options, address *url.URL) (*mqttAdapter, error) {
 	return a, nil
 }
 
+// runSession starts a clean session: a message that the broker queued during an outage would get its
+// time of arrival, and look fresh.
 func (a *mqttAdapter) runSession(ctx context.Context, writer *rowWriter) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	messages := make(chan *paho.Publish)
-	client, err := a.connect(ctx, paho.ClientConfig{PacketTimeout: a.settings.Timeout, OnPublishReceived: mqtt.ForwardMessages(ctx, messages)}, cancel)
+	options := mqtt.Options{
+		ClientID:  "twinsync" + rand.Text()[:15], // A broker need not accept more than 23 characters.
+		KeepAlive: mqttKeepAlive, PingInterval: mqttPingInterval, Timeout: a.settings.Timeout,
+		Filters: []string{a.settings.Topic}, MaxMessageSize: maxMessageSize,
+		KeepsRetainFlag: a.settings.Retained != config.RetainedLive,
+	}
+	// With QoS 1 a message can wait behind the broker's window of unacknowledged ones, which no ping measures.
+	if a.settings.TimeField != "" {
+		options.QoS = 1
+	}
+	client, err := a.broker.Connect(ctx, options)
 	if err != nil {
 		return err
 	}
-	defer func() {
-		cancel(nil)
-		_ = client.Disconnect(&paho.Disconnect{})
-	}()
-	subscription := &paho.Subscribe{Subscriptions: []paho.SubscribeOptions{{Topic: a.settings.Topic, QoS: 1}}}
-	if _, err := client.Subscribe(ctx, subscription); err != nil {
-		return fmt.Errorf("subscribe to %q: %w", a.settings.Topic, err)
-	}
-	writer.reportConnected()
+	defer client.Close()
+	writer.reportConnected("mqtt_version", client.Version)
 	for {
+		var records []record.Record
 		select {
 		case <-ctx.Done():
-			return context.Cause(ctx)
-		case message := <-messages:
-			if err := a.writeMessage(message, writer); err != nil {
-				return err
+			return nil
+		case message := <-client.Messages:
+			records = a.decodeMessage(message, client.Version, writer)
+		case <-client.Context.Done():
+			if len(client.Messages) == 0 {
+				return context.Cause(client.Context)
 			}
 		}
-	}
-}
-
-// connect starts a clean session: a message that the broker queued during an outage would get
-// its time of arrival, and look fresh.
-func (a *mqttAdapter) connect(ctx context.Context, clientConfig paho.ClientConfig, fail func(error)) (_ *paho.Client, err error) {
-	ctx, cancel := context.WithTimeout(ctx, a.settings.Timeout)
-	defer cancel()
-	if clientConfig.Conn, err = a.broker.Dial(ctx); err != nil {
-		return nil, err
-	}
-	return a.broker.Connect(ctx, clientConfig, paho.Connect{
-		// A broker need not accept more than 23 characters.
-		ClientID: "twinsync" + rand.Text()[:15], KeepAlive: mqttKeepAliveSeconds,
-		Properties: &paho.ConnectProperties{MaximumPacketSize: new(uint32(table.MaxRowSize)), ReceiveMaximum: new(uint16(1024)), RequestProblemInfo: true},
-	}, fail)
-}
-
-func (a *mqttAdapter) writeMessage(message *paho.Publish, writer *rowWriter) error {
-	anyTopic, thisTopic := a.mappers[""], a.mappers[message.Topic]
-	if anyTopic == nil && thisTopic == nil {
-		return nil
-	}
-	r, err := parseJSONRecord(message.Payload, a.settings.TimeField)
-	if err == nil && message.Retain && r.timeMs == 0 {
-		return nil // A retained message without a timestamp has an unknown age.
-	}
-	hasMatch := err == nil && anyTopic != nil && anyTopic.setReadings(r, writer)
-	if err == nil && thisTopic != nil {
-		// A payload that is one scalar belongs to the topic's only channel.
-		if len(r.names) == 1 && r.names[0] == "" && len(thisTopic.addresses) == 1 {
-			r.names = thisTopic.addresses
+		for range len(client.Messages) {
+			records = append(records, a.decodeMessage(<-client.Messages, client.Version, writer)...)
 		}
-		hasMatch = thisTopic.setReadings(r, writer) || hasMatch
+		if err := writer.writeRecords(records...); err != nil {
+			return err
+		}
 	}
-	if !hasMatch {
-		writer.warn(recordWarning, "skipping a message", cmp.Or(err, errors.New("no field is the address of a channel")), "topic", message.Topic)
+}
+
+// decodeMessage leaves out the samples that have no time and an unknown age.
+func (a *mqttAdapter) decodeMessage(message mqtt.Message, version string, writer *rowWriter) []record.Record {
+	decoders := slices.DeleteFunc([]*record.Decoder{a.decoders[message.Topic], a.decoders[""]},
+		func(d *record.Decoder) bool { return d == nil })
+	switch {
+	case len(decoders) == 0:
+		writer.reportIgnoredTopic(message.Topic)
+		return nil
+	case message.IsTruncated:
+		writer.warn(recordWarning, "skipping a message of more than 1 MiB", nil, "topic", message.Topic)
 		return nil
 	}
-	return writer.writeRecord(r.timeMs)
+	var records []record.Record
+	for position, decoder := range decoders {
+		isOwnTopic := position == 0 && (a.decoders[message.Topic] != nil || message.Topic == a.settings.Topic)
+		records = append(records, decoder.DecodeMessage(message.Topic, message.Payload, message.Arrival, isOwnTopic)...)
+	}
+	hasArrivalTime := func(sample record.Sample) bool { return sample.Time.Kind == record.ArrivalTime }
+	hasSamples := slices.ContainsFunc(records, func(r record.Record) bool { return len(r.Samples) > 0 })
+	mayBeOld := hasSamples && a.mayBeRetained(message, version)
+	for index := range records {
+		r := &records[index]
+		switch {
+		case r.Err != nil && (!hasSamples || len(decoders) == 1):
+			writer.warn(recordWarning, "skipping a message", r.Err)
+			continue
+		case !slices.ContainsFunc(r.Samples, hasArrivalTime):
+			continue
+		case message.Delay > maxMessageDelay:
+			writer.warn(delayWarning, "skipping messages without a timestamp that were delayed on their way from the broker",
+				nil, "topic", message.Topic, "max_delay", message.Delay.String())
+		case mayBeOld:
+			writer.warn(retainedWarning, "skipping a retained message without a timestamp, because its age is unknown; "+
+				"set source.retained to live if no bridge forwards this topic", nil, "topic", message.Topic)
+		default:
+			continue
+		}
+		r.Samples = slices.DeleteFunc(r.Samples, hasArrivalTime)
+	}
+	return records
+}
+
+// mayBeRetained reports whether message can be a stored one of any age. A broker sends those after a
+// subscription, and a bridge forwards them like new messages whenever it connects.
+func (a *mqttAdapter) mayBeRetained(message mqtt.Message, version string) bool {
+	if a.settings.Retained == config.RetainedLive {
+		return message.IsRetained // The subscription has not asked to keep the flag of live messages.
+	}
+	previous, isRetainedTopic := a.retained[message.Topic]
+	// MQTT 3.1.1 clears the flag of every message that it forwards live.
+	if !message.IsRetained && (version != "3.1.1" || !isRetainedTopic) {
+		return false
+	}
+	current := retainedMessage{hash: maphash.Bytes(a.seed, message.Payload), arrival: message.Arrival}
+	current.isNew = message.Arrival.Sub(previous.arrival) <= maxRetainedGap &&
+		(current.hash != previous.hash || previous.isNew)
+	if len(a.retained) >= maxTopicCount {
+		clear(a.retained)
+	}
+	a.retained[message.Topic] = current
+	return !current.isNew
+}
+
+// reportIgnoredTopic only tells a probe, because a filter may cover many topics of other devices.
+func (w *rowWriter) reportIgnoredTopic(topic string) {
+	if w.probe != nil {
+		w.probe.addIgnored(fmt.Sprintf("topic %.80q", topic))
+	}
 }

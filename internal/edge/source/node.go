@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"time"
 
 	"twinsync.example/twinsync/device"
 	"twinsync.example/twinsync/internal/ops/config"
@@ -26,6 +25,8 @@ type Node struct {
 type nodeSetup struct {
 	source *Source
 	device device.Config
+	// listed holds the channels before the source has changed any.
+	listed []schema.Channel
 }
 
 // NewNode returns a node for the configuration file at configPath. It reads from input if the
@@ -35,22 +36,34 @@ func NewNode(configPath string, input io.Reader, logger *slog.Logger) *Node {
 }
 
 func (n *Node) loadSetup() (*nodeSetup, error) {
+	source, err := loadSource(n.configPath, n.input, n.logger)
+	if err != nil {
+		return nil, err
+	}
+	if len(source.IgnoredColumns) > 0 {
+		n.logger.Warn("ignoring columns of the channel list", "columns", source.IgnoredColumns)
+	}
+	setup := &nodeSetup{source: source, listed: source.ListChannels()}
+	if setup.device, err = device.LoadConfig(n.configPath); err != nil {
+		return nil, err
+	}
+	setup.device.SkipRepeats, setup.device.Logger = source.canRepeat, n.logger
+	return setup, source.loadAdaptations(setup.device.DataDirectory)
+}
+
+// loadSource returns the source that the device configuration at configPath describes.
+func loadSource(configPath string, input *Input, logger *slog.Logger) (*Source, error) {
 	var settings config.Device
-	if err := config.Load(n.configPath, &settings); err != nil {
+	if err := config.Load(configPath, &settings); err != nil {
 		return nil, err
 	}
-	rows, err := table.ReadChannelRows(settings.Channels)
+	rows, err := table.ReadChannelRows(settings.Channels, settings.ChannelsEncoding)
 	if err != nil {
 		return nil, err
 	}
-	setup := &nodeSetup{}
-	setup.source, err = New(Options{Settings: settings.Source, Channels: rows, DataDirectory: settings.DataDirectory, Input: n.input, Logger: n.logger})
-	if err != nil {
-		return nil, err
-	}
-	setup.device, err = device.LoadConfig(n.configPath)
-	setup.device.Channels, setup.device.SkipRepeats, setup.device.Logger = setup.source.Channels, setup.source.canRepeat, n.logger
-	return setup, err
+	return New(Options{
+		Settings: settings.Source, Channels: rows, DataDirectory: settings.DataDirectory, Input: input, Logger: logger,
+	})
 }
 
 // Reload makes Run restart the source and the device with the current files, unless they are invalid.
@@ -71,7 +84,7 @@ func (n *Node) Reload(ctx context.Context) error {
 func (n *Node) Run(ctx context.Context) error {
 	setup, err := n.loadSetup()
 	for previous := (*nodeSetup)(nil); setup != nil && err == nil; {
-		target, openErr := device.Open(setup.device)
+		sink, openErr := openDeviceSink(setup)
 		if openErr != nil && previous == nil {
 			return openErr
 		} else if openErr != nil {
@@ -79,20 +92,20 @@ func (n *Node) Run(ctx context.Context) error {
 			setup, previous = previous, nil
 			continue
 		}
-		n.logger.Info("device started", "channel_count", len(setup.device.Channels))
+		n.logger.Info("device started", "channel_count", len(setup.listed))
 		previous = setup
-		setup, err = n.runSource(ctx, setup.source, target)
-		err = errors.Join(err, target.Close())
+		setup, err = n.runSource(ctx, setup.source, sink)
+		err = errors.Join(err, sink.Close())
 	}
 	return err
 }
 
 // runSource returns the setup of a reload, or nil if the node is to end.
-func (n *Node) runSource(ctx context.Context, source *Source, target *device.Device) (*nodeSetup, error) {
+func (n *Node) runSource(ctx context.Context, source *Source, sink *deviceSink) (*nodeSetup, error) {
 	sourceContext, stop := context.WithCancel(ctx)
 	defer stop()
 	result := make(chan error, 1)
-	go func() { result <- source.Run(sourceContext, newDeviceSink(target)) }()
+	go func() { result <- source.Run(sourceContext, sink) }()
 	var err error
 	select {
 	case next := <-n.reloads:
@@ -106,29 +119,11 @@ func (n *Node) runSource(ctx context.Context, source *Source, target *device.Dev
 		return nil, err
 	}
 	n.logger.Info("standard input has ended; waiting until shore has saved the readings")
-	if err := target.WaitUntilSaved(ctx); err != nil {
+	if err := sink.WaitUntilSaved(ctx); err != nil {
 		return nil, fmt.Errorf("not all readings are saved; the next start sends what the spool holds: %w", err)
 	}
 	if count := n.input.GetSkippedCount(); count > 0 {
 		return nil, fmt.Errorf("skipped %d invalid lines of standard input", count)
 	}
 	return nil, nil
-}
-
-// deviceSink is a Sink whose clock is monotonic and starts at the device's own time. Times on it
-// therefore reach the twin unchanged, unless the device has to correct its clock.
-type deviceSink struct {
-	*device.Device
-	start, startTimestamp time.Time
-}
-
-func newDeviceSink(target *device.Device) *deviceSink {
-	start := time.Now()
-	return &deviceSink{target, start, target.GetTimestamp(start)}
-}
-
-func (s *deviceSink) Now() time.Time { return s.startTimestamp.Add(time.Since(s.start)) }
-
-func (s *deviceSink) WriteMeasuredRow(timeMs int64, qualities []schema.Quality, values []schema.Value) error {
-	return s.WriteRowSampled(s.start.Add(time.UnixMilli(timeMs).Sub(s.startTimestamp)), qualities, values)
 }

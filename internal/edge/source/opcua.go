@@ -1,8 +1,11 @@
 package source
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"log/slog"
 	"net/url"
 	"path/filepath"
 	"slices"
@@ -10,21 +13,24 @@ import (
 	"time"
 
 	"github.com/gopcua/opcua"
+	"github.com/gopcua/opcua/id"
 	"github.com/gopcua/opcua/ua"
 
+	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/schema/record"
 )
 
 const (
-	// opcuaQueueSize is the number of samples per item that the server keeps between two publishes.
-	opcuaQueueSize = 100
-	// maxItemsPerRequest is below the operation limits of small servers.
-	maxItemsPerRequest = 100
-	// itemRetryInterval spaces the attempts to monitor the nodes that the server refused.
-	itemRetryInterval = 10 * time.Second
 	// opcuaLifetime is how long the server keeps the session and subscription of a vanished client.
 	opcuaLifetime = 30 * time.Second
+	// stateRetryDelay spaces the reads of the state of a server that is not running.
+	stateRetryDelay = 500 * time.Millisecond
 )
+
+// errNotRunning is wrapped if the server's own state says that its values are not current.
+var errNotRunning = errors.New("the server is not running")
 
 // opcuaAdapter subscribes to one node per channel. It sends the Publish requests itself, because
 // the library's subscription hides the keep-alives that confirm unchanged values.
@@ -34,6 +40,8 @@ type opcuaAdapter struct {
 	password  string
 	directory string
 	nodes     []opcuaNode
+	// maxHoldTime is how long the server may take to answer a Publish request. It can revise it upward.
+	maxHoldTime time.Duration
 }
 
 // opcuaNode is a node ID whose namespace can be a URI, which each session resolves anew.
@@ -42,26 +50,45 @@ type opcuaNode struct {
 	identifier   string
 }
 
-func newOPCUAAdapter(options Options, address *url.URL) (*opcuaAdapter, error) {
+func newOPCUAAdapter(s *Source, options Options, address *url.URL) (*opcuaAdapter, error) {
 	password, err := readPassword(options.Settings)
 	if err != nil {
 		return nil, err
 	}
-	a := &opcuaAdapter{settings: options.Settings, url: address.String(), password: password, directory: filepath.Join(options.DataDirectory, "opcua")}
+	a := &opcuaAdapter{
+		settings: options.Settings, url: address.String(), password: password,
+		directory:   filepath.Join(options.DataDirectory, "opcua"),
+		maxHoldTime: max(3*options.Settings.Interval, time.Second),
+	}
+	s.canRepeat = a.settings.Timestamps == config.TimestampsSource
+	s.setMinInterval(getConfirmationInterval(a.settings.Interval, a.settings.Interval, 1))
 	for index := range options.Channels {
 		row := &options.Channels[index]
-		node := opcuaNode{identifier: getAddress(row)}
-		if row.GetField("address") == "" {
-			node.identifier = "ns=1;s=" + row.Name
-		} else if rest, found := strings.CutPrefix(node.identifier, "nsu="); found {
-			node.namespaceURI, node.identifier, _ = strings.Cut(rest, ";")
-		}
-		if _, err := node.resolve([]string{node.namespaceURI}); err != nil || !strings.Contains(node.identifier, "=") {
-			return nil, row.NewError("address", fmt.Errorf("%q is not a node ID such as ns=2;s=Rotor.Speed or nsu=URI;i=1001", getAddress(row)))
+		node, err := parseOPCUANode(cmp.Or(row.GetField("address"), "ns=1;s="+row.Name))
+		if err != nil {
+			return nil, row.NewError("address", err)
 		}
 		a.nodes = append(a.nodes, node)
 	}
 	return a, nil
+}
+
+// The text form of a node ID percent-encodes these characters of a namespace URI (OPC 10000-6, 5.1.12).
+var (
+	uriEscaper   = strings.NewReplacer("%", "%25", ";", "%3B")
+	uriUnescaper = strings.NewReplacer("%25", "%", "%3B", ";", "%3b", ";")
+)
+
+func parseOPCUANode(text string) (opcuaNode, error) {
+	node := opcuaNode{identifier: text}
+	if rest, found := strings.CutPrefix(text, "nsu="); found {
+		node.namespaceURI, node.identifier, _ = strings.Cut(rest, ";")
+		node.namespaceURI = uriUnescaper.Replace(node.namespaceURI)
+	}
+	if _, err := node.resolve([]string{node.namespaceURI}); err != nil || !strings.Contains(node.identifier, "=") {
+		return node, fmt.Errorf("%q is not a node ID such as ns=2;s=Rotor.Speed or nsu=URI;i=1001", text)
+	}
+	return node, nil
 }
 
 // resolve returns the node's ID on a server with the given namespace array.
@@ -76,11 +103,11 @@ func (n opcuaNode) resolve(namespaces []string) (*ua.NodeID, error) {
 	return ua.ParseNodeID(fmt.Sprintf("ns=%d;%s", index, n.identifier))
 }
 
-func (a *opcuaAdapter) connect(ctx context.Context, writer *rowWriter) (*opcua.Client, error) {
-	// A server answers a Publish request only after up to a few publishing intervals.
+func (a *opcuaAdapter) connect(ctx context.Context, logger *slog.Logger) (*opcua.Client, error) {
 	options := []opcua.Option{
-		opcua.AutoReconnect(false), opcua.ApplicationName("twinsync"), opcua.SessionTimeout(opcuaLifetime + 6*a.settings.Interval),
-		opcua.DialTimeout(a.settings.Timeout), opcua.RequestTimeout(a.settings.Timeout + 3*a.settings.Interval),
+		opcua.AutoReconnect(false), opcua.ApplicationName("twinsync"),
+		opcua.SessionTimeout(opcuaLifetime + 2*a.maxHoldTime),
+		opcua.DialTimeout(a.settings.Timeout), opcua.RequestTimeout(a.settings.Timeout + a.maxHoldTime),
 	}
 	endpoints, err := opcua.GetEndpoints(ctx, a.url, options...)
 	if err != nil {
@@ -90,7 +117,7 @@ func (a *opcuaAdapter) connect(ctx context.Context, writer *rowWriter) (*opcua.C
 	if err != nil {
 		return nil, err
 	}
-	securityOptions, err := a.listSecurityOptions(endpoint, writer.logger)
+	securityOptions, err := a.listSecurityOptions(endpoint, logger)
 	if err != nil {
 		return nil, err
 	}
@@ -105,96 +132,86 @@ func (a *opcuaAdapter) connect(ctx context.Context, writer *rowWriter) (*opcua.C
 	return client, nil
 }
 
+func closeClient(ctx context.Context, client *opcua.Client) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
+	defer cancel()
+	_ = client.Close(ctx)
+}
+
+// runSession keeps the session while the server is suspended, and subscribes anew when it runs again.
 func (a *opcuaAdapter) runSession(ctx context.Context, writer *rowWriter) error {
-	client, err := a.connect(ctx, writer)
+	client, err := a.connect(ctx, writer.logger)
 	if err != nil {
 		return err
 	}
-	defer func() {
-		closeContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
-		defer cancel()
-		_ = client.Close(closeContext)
-	}()
-	created, err := sendRequest[*ua.CreateSubscriptionResponse](ctx, client, &ua.CreateSubscriptionRequest{
-		RequestedPublishingInterval: float64(a.settings.Interval.Milliseconds()), PublishingEnabled: true,
-		RequestedMaxKeepAliveCount: 1, RequestedLifetimeCount: uint32(opcuaLifetime/a.settings.Interval) + 10,
-	})
-	if err != nil {
-		return fmt.Errorf("create a subscription: %w", err)
-	}
-	writer.reportConnected()
-	state := newSubscriptionState(created, writer)
-	request := &ua.PublishRequest{}
-	for lastAttempt := (time.Time{}); ; {
-		if time.Since(lastAttempt) >= itemRetryInterval {
-			lastAttempt = time.Now()
-			if err := a.monitorItems(ctx, client, created.SubscriptionID, state); err != nil {
-				return fmt.Errorf("create monitored items: %w", err)
-			}
+	defer closeClient(ctx, client)
+	for {
+		err := checkServerState(ctx, client)
+		if err == nil {
+			err = a.runSubscription(ctx, client, writer)
 		}
-		sentMs := writer.sink.Now().UnixMilli()
-		response, err := sendRequest[*ua.PublishResponse](ctx, client, request)
-		if err != nil {
-			return fmt.Errorf("wait for a notification: %w", err)
-		}
-		if err := state.handlePublish(sentMs, response); err != nil {
+		if !errors.Is(err, errNotRunning) {
 			return err
 		}
-		request = &ua.PublishRequest{}
-		if message := response.NotificationMessage; slices.Contains(response.AvailableSequenceNumbers, message.SequenceNumber) {
-			request.SubscriptionAcknowledgements = []*ua.SubscriptionAcknowledgement{{SubscriptionID: response.SubscriptionID, SequenceNumber: message.SequenceNumber}}
+		writer.warn(connectWarning, "the source's streams go stale until it runs again", err)
+		if !clock.Sleep(ctx, stateRetryDelay) {
+			return nil
 		}
 	}
 }
 
-// monitorItems creates a monitored item for each channel that has none. Its handle is the channel's index.
-func (a *opcuaAdapter) monitorItems(ctx context.Context, client *opcua.Client, subscriptionID uint32, state *subscriptionState) error {
-	var requests []*ua.MonitoredItemCreateRequest
-	for index, node := range a.nodes {
-		if state.items[index].isMonitored {
-			continue
-		}
-		nodeID, err := node.resolve(client.Namespaces())
-		if err != nil {
-			state.refuseItem(index, err)
-			continue
-		}
-		request := opcua.NewMonitoredItemCreateRequestWithDefaults(nodeID, ua.AttributeIDValue, uint32(index))
-		request.RequestedParameters.SamplingInterval = float64(a.settings.Interval.Milliseconds())
-		request.RequestedParameters.QueueSize = opcuaQueueSize
-		requests = append(requests, request)
+// checkServerState accepts a server that does not expose its state.
+func checkServerState(ctx context.Context, client *opcua.Client) error {
+	state, isKnown, err := readServerInteger(ctx, client, id.Server_ServerStatus_State)
+	if isKnown && ua.ServerState(state) != ua.ServerStateRunning {
+		return fmt.Errorf("%w: its state is %v", errNotRunning, ua.ServerState(state))
 	}
-	for batch := range slices.Chunk(requests, maxItemsPerRequest) {
-		startMs := state.writer.sink.Now().UnixMilli()
-		response, err := sendRequest[*ua.CreateMonitoredItemsResponse](ctx, client, &ua.CreateMonitoredItemsRequest{
-			SubscriptionID: subscriptionID, TimestampsToReturn: ua.TimestampsToReturnBoth, ItemsToCreate: batch,
-		})
-		if err != nil {
-			return err
-		}
-		if len(response.Results) != len(batch) {
-			return fmt.Errorf("the server returned %d results for %d items", len(response.Results), len(batch))
-		}
-		for position, result := range response.Results {
-			index := int(batch[position].RequestedParameters.ClientHandle)
-			if result.StatusCode&severityMask == ua.StatusGood {
-				state.startItem(index, startMs, int64(result.RevisedSamplingInterval))
-			} else {
-				state.refuseItem(index, fmt.Errorf("monitor %v: %w", batch[position].ItemToMonitor.NodeID, result.StatusCode))
-			}
-		}
+	return err
+}
+
+// readServerInteger reads a variable of the standard Server object.
+func readServerInteger(ctx context.Context, client *opcua.Client, node uint32) (value int, isKnown bool, err error) {
+	values, err := readAttributes(ctx, client, ua.NewNumericNodeID(0, node), ua.AttributeIDValue)
+	if err != nil {
+		return 0, false, fmt.Errorf("read %s: %w", id.Name(node), err)
 	}
-	return nil
+	reading := convertDataValue(values[0], &record.Channel{})
+	return int(reading.Number.Float()), reading.Quality == schema.Good, nil
+}
+
+// readAttributes returns one value for each of attributes.
+func readAttributes(
+	ctx context.Context, client *opcua.Client, node *ua.NodeID, attributes ...ua.AttributeID,
+) ([]*ua.DataValue, error) {
+	request := &ua.ReadRequest{TimestampsToReturn: ua.TimestampsToReturnNeither}
+	for _, attribute := range attributes {
+		request.NodesToRead = append(request.NodesToRead,
+			&ua.ReadValueID{NodeID: node, AttributeID: attribute, DataEncoding: &ua.QualifiedName{}})
+	}
+	response, err := sendRequest[*ua.ReadResponse](ctx, client, request)
+	if err != nil {
+		return nil, err
+	}
+	if len(response.Results) != len(attributes) || slices.Contains(response.Results, nil) {
+		return nil, fmt.Errorf("the server returned %d results for %d attributes", len(response.Results), len(attributes))
+	}
+	return response.Results, nil
 }
 
 func sendRequest[Response ua.Response](ctx context.Context, client *opcua.Client, request ua.Request) (Response, error) {
 	var result Response
-	err := client.Send(ctx, request, func(response ua.Response) error {
-		var isExpected bool
-		if result, isExpected = response.(Response); !isExpected {
+	err := client.Send(ctx, request, newResponseHandler(&result))
+	return result, err
+}
+
+// newResponseHandler returns a function that stores a response of the expected type in result.
+func newResponseHandler[Response ua.Response](result *Response) func(ua.Response) error {
+	return func(response ua.Response) error {
+		expected, isExpected := response.(Response)
+		if !isExpected {
 			return fmt.Errorf("the server answered with %T", response)
 		}
+		*result = expected
 		return nil
-	})
-	return result, err
+	}
 }

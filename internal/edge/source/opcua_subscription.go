@@ -1,176 +1,185 @@
 package source
 
 import (
-	"cmp"
+	"context"
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
+	"time"
 
+	"github.com/gopcua/opcua"
+	"github.com/gopcua/opcua/id"
 	"github.com/gopcua/opcua/ua"
 
-	"twinsync.example/twinsync/internal/schema"
-	"twinsync.example/twinsync/internal/schema/table"
+	"twinsync.example/twinsync/internal/ops/config"
 )
 
-// The fields of an OPC UA status code.
 const (
-	severityMask ua.StatusCode = 0xC000_0000
-	subCodeMask  ua.StatusCode = 0xFFFF_0000
-	overflowBits ua.StatusCode = 0x0000_0480
+	// opcuaQueueSize is the number of samples per item that the server keeps between two publishes.
+	opcuaQueueSize = 100
+	// maxItemsPerRequest applies unless the server has a lower limit.
+	maxItemsPerRequest = 100
+	// itemRetryInterval spaces the attempts to monitor the nodes that the server lacks or refuses.
+	itemRetryInterval = 3 * time.Second
 )
 
-// noDataCodes say that the server has no value, and not that the sensor has failed.
-var noDataCodes = []ua.StatusCode{
-	ua.StatusBadNoData, ua.StatusBadWaitingForInitialData, ua.StatusBadNoCommunication, ua.StatusBadNotConnected,
-	ua.StatusBadCommunicationError, ua.StatusBadOutOfService, ua.StatusBadNodeIDUnknown, ua.StatusBadNotReadable,
-	ua.StatusBadUserAccessDenied, ua.StatusUncertainNoCommunicationLastUsableValue, ua.StatusUncertainInitialValue,
+// opcuaSubscription sends the requests of one subscription.
+type opcuaSubscription struct {
+	*opcuaAdapter
+	client *opcua.Client
+	id     uint32
+	state  *subscriptionState
+	// batchSize is the number of monitored items in one request.
+	batchSize int
 }
 
-// monitoredItem is the state of one channel in a subscription.
-type monitoredItem struct {
-	isMonitored bool
-	// latest is Absent until the first notification.
-	latest reading
-	// writtenMs is the time of the channel's last sample. Each sample must be later.
-	writtenMs int64
-	// marginMs is the time that a change can take from its source timestamp to a publish.
-	marginMs int64
-}
-
-type timedReading struct {
-	timeMs       int64
-	channelIndex int
-	reading
-}
-
-// subscriptionState turns the responses of one subscription into rows. A server reports only
-// changes, so each response, a keep-alive too, also confirms the values that it does not mention.
-type subscriptionState struct {
-	writer               *rowWriter
-	items                []monitoredItem
-	publishingIntervalMs int64
-	nextSequence         uint32
-	clock                serverClock
-}
-
-func newSubscriptionState(created *ua.CreateSubscriptionResponse, writer *rowWriter) *subscriptionState {
-	intervalMs := int64(created.RevisedPublishingInterval)
-	return &subscriptionState{
-		writer: writer, items: make([]monitoredItem, len(writer.channels)), publishingIntervalMs: intervalMs, nextSequence: 1,
-		clock: serverClock{maxHoldMs: intervalMs * int64(created.RevisedMaxKeepAliveCount)},
-	}
-}
-
-// startItem records that the server samples a channel from startMs on. The first notification can
-// carry a much older source timestamp, and is written at startMs then.
-func (s *subscriptionState) startItem(channelIndex int, startMs, samplingIntervalMs int64) {
-	item := &s.items[channelIndex]
-	*item = monitoredItem{isMonitored: true, writtenMs: max(item.writtenMs, startMs-1), marginMs: samplingIntervalMs + s.publishingIntervalMs}
-}
-
-func (s *subscriptionState) refuseItem(channelIndex int, err error) {
-	s.items[channelIndex].latest = reading{quality: schema.NoData, problem: err}
-}
-
-// handlePublish takes the response, which has just arrived, to a request that was sent at sentMs.
-func (s *subscriptionState) handlePublish(sentMs int64, response *ua.PublishResponse) error {
-	message := response.NotificationMessage
-	notifications, err := s.listNotifications(message)
+// runSubscription returns when the session fails or the server stops running.
+func (a *opcuaAdapter) runSubscription(ctx context.Context, client *opcua.Client, writer *rowWriter) error {
+	limit, _, err := readServerInteger(ctx, client, id.Server_ServerCapabilities_OperationLimits_MaxMonitoredItemsPerCall)
 	if err != nil {
 		return err
 	}
-	// A message can wait in the server before it is sent. node-opcua's keep-alives have no publish time.
-	sendTime, publishTime := cmp.Or(response.ResponseHeader.Timestamp, message.PublishTime), cmp.Or(message.PublishTime, response.ResponseHeader.Timestamp)
-	if sendTime.IsZero() {
-		return errors.New("the server sent a response without a timestamp")
+	created, err := sendRequest[*ua.CreateSubscriptionResponse](ctx, client, &ua.CreateSubscriptionRequest{
+		RequestedPublishingInterval: float64(a.settings.Interval.Milliseconds()), PublishingEnabled: true,
+		RequestedMaxKeepAliveCount: 1, RequestedLifetimeCount: uint32(opcuaLifetime/a.settings.Interval) + 10,
+	})
+	if err != nil {
+		return fmt.Errorf("create a subscription: %w", err)
 	}
-	offsetMs := s.clock.updateOffset(sentMs, sendTime.UnixMilli(), s.writer.sink.Now().UnixMilli())
-	publishMs := min(publishTime.UnixMilli(), sendTime.UnixMilli()) + offsetMs
-	var readings []timedReading
-	for _, notification := range notifications {
-		if notification == nil || notification.Value == nil || notification.ClientHandle >= uint32(len(s.items)) {
-			return errors.New("the server sent a notification for an unknown item")
-		}
-		index, value := int(notification.ClientHandle), notification.Value
-		if value.Status&overflowBits == overflowBits {
-			s.writer.warn(recordWarning, "the server dropped samples", errors.New("queue overflow"), "channel", s.writer.channels[index].Name)
-		}
-		item := &s.items[index]
-		timestamp := cmp.Or(value.SourceTimestamp, value.ServerTimestamp, publishTime)
-		item.latest, item.writtenMs = convertDataValue(value), max(item.writtenMs+1, min(timestamp.UnixMilli()+offsetMs, publishMs))
-		readings = append(readings, timedReading{item.writtenMs, index, item.latest})
+	s := &opcuaSubscription{
+		opcuaAdapter: a, client: client, id: created.SubscriptionID, state: newSubscriptionState(created, writer),
+		batchSize: maxItemsPerRequest,
 	}
-	for index := range s.items {
-		item := &s.items[index]
-		if confirmedMs := publishMs - item.marginMs; !response.MoreNotifications && item.latest.quality != schema.Absent && confirmedMs > item.writtenMs {
-			item.writtenMs = confirmedMs
-			readings = append(readings, timedReading{confirmedMs, index, item.latest})
+	if holdTime := time.Duration(s.state.clock.maxHoldMs) * time.Millisecond; holdTime > a.maxHoldTime {
+		a.maxHoldTime = holdTime
+		return fmt.Errorf("the server publishes only every %v, which needs a session with a longer timeout", holdTime)
+	}
+	if limit > 0 { // 0 means no limit.
+		s.batchSize = min(s.batchSize, limit)
+	}
+	s.state.trustsSourceTime = a.settings.Timestamps == config.TimestampsSource
+	if err := s.monitorItems(ctx); err != nil {
+		return err
+	}
+	writer.reportConnected()
+	if err = s.receiveNotifications(ctx); errors.Is(err, errNotRunning) {
+		request := &ua.DeleteSubscriptionsRequest{SubscriptionIDs: []uint32{s.id}}
+		if _, deleteErr := sendRequest[*ua.DeleteSubscriptionsResponse](ctx, client, request); deleteErr != nil {
+			return fmt.Errorf("delete the subscription: %w", deleteErr)
 		}
 	}
-	return s.writeReadings(readings)
+	return err
 }
 
-// listNotifications fails on a gap in the sequence, after which no value could be confirmed.
-// A keep-alive has no data and carries the next sequence number.
-func (s *subscriptionState) listNotifications(message *ua.NotificationMessage) ([]*ua.MonitoredItemNotification, error) {
-	if message == nil {
-		return nil, errors.New("the server sent a response without a notification message")
-	}
-	if message.SequenceNumber != s.nextSequence {
-		return nil, fmt.Errorf("the server sent notification message %d, expected %d", message.SequenceNumber, s.nextSequence)
-	}
-	if len(message.NotificationData) > 0 {
-		s.nextSequence = max(1, s.nextSequence+1) // The sequence wraps to 1.
-	}
-	var notifications []*ua.MonitoredItemNotification
-	for _, data := range message.NotificationData {
-		switch value := cmp.Or(data, &ua.ExtensionObject{}).Value.(type) {
-		case *ua.DataChangeNotification:
-			notifications = append(notifications, value.MonitoredItems...)
-		case *ua.StatusChangeNotification:
-			return nil, fmt.Errorf("the server ended the subscription: %w", value.Status)
-		default:
-			return nil, fmt.Errorf("the server sent a notification of type %T", value)
+func (s *opcuaSubscription) receiveNotifications(ctx context.Context) error {
+	sink, request := s.state.writer.sink, &ua.PublishRequest{}
+	for retryAt := time.Now().Add(itemRetryInterval); ; {
+		sentMs := sink.Now().UnixMilli()
+		response, err := sendRequest[*ua.PublishResponse](ctx, s.client, request)
+		if err != nil {
+			return fmt.Errorf("wait for a notification: %w", err)
 		}
-	}
-	return notifications, nil
-}
-
-// writeReadings writes one row per distinct time. A channel's times are distinct.
-func (s *subscriptionState) writeReadings(readings []timedReading) error {
-	slices.SortFunc(readings, func(a, b timedReading) int { return cmp.Compare(a.timeMs, b.timeMs) })
-	for position, r := range readings {
-		s.writer.setReading(r.channelIndex, r.reading)
-		if position+1 == len(readings) || readings[position+1].timeMs != r.timeMs {
-			if err := s.writer.writeMeasuredRow(r.timeMs); err != nil {
+		arrivedMs := sink.Now().UnixMilli()
+		// A suspended server keeps sending keep-alives, and need not report its state as a change.
+		if err := checkServerState(ctx, s.client); err != nil {
+			return err
+		}
+		if err := s.state.handlePublish(sentMs, arrivedMs, response); err != nil {
+			return err
+		}
+		request = &ua.PublishRequest{}
+		if message := response.NotificationMessage; len(message.NotificationData) > 0 &&
+			slices.Contains(response.AvailableSequenceNumbers, message.SequenceNumber) {
+			request.SubscriptionAcknowledgements = []*ua.SubscriptionAcknowledgement{
+				{SubscriptionID: s.id, SequenceNumber: message.SequenceNumber},
+			}
+		}
+		if time.Now().After(retryAt) {
+			if err := s.monitorItems(ctx); err != nil {
 				return err
 			}
+			retryAt = time.Now().Add(itemRetryInterval)
+		}
+	}
+}
+
+// monitorItems creates a monitored item for each channel that has no working one. Its handle is the
+// channel's index.
+func (s *opcuaSubscription) monitorItems(ctx context.Context) error {
+	if !slices.ContainsFunc(s.state.items, func(item monitoredItem) bool { return item.state != monitored }) {
+		return nil
+	}
+	// A server can register a namespace at any time, as a PLC does when its program starts.
+	namespaces, err := s.client.NamespaceArray(ctx)
+	if err != nil {
+		return fmt.Errorf("read the namespaces: %w", err)
+	}
+	if err := s.deleteOrphanedItems(ctx); err != nil {
+		return fmt.Errorf("delete monitored items: %w", err)
+	}
+	var requests []*ua.MonitoredItemCreateRequest
+	for index, node := range s.nodes {
+		if s.state.items[index].state == monitored {
+			continue
+		}
+		nodeID, err := node.resolve(namespaces)
+		if err != nil {
+			s.state.refuseItem(index, err)
+			continue
+		}
+		request := opcua.NewMonitoredItemCreateRequestWithDefaults(nodeID, ua.AttributeIDValue, uint32(index))
+		request.RequestedParameters.SamplingInterval = float64(s.settings.Interval.Milliseconds())
+		request.RequestedParameters.QueueSize = opcuaQueueSize
+		requests = append(requests, request)
+	}
+	for len(requests) > 0 {
+		count := min(s.batchSize, len(requests))
+		switch err := s.createItems(ctx, requests[:count]); {
+		case errors.Is(err, ua.StatusBadTooManyOperations) && count > 1:
+			s.batchSize = count / 2 // The server has a limit that it does not expose.
+		case err != nil:
+			return fmt.Errorf("create monitored items: %w", err)
+		default:
+			requests = requests[count:]
 		}
 	}
 	return nil
 }
 
-// convertDataValue gives a number only for a Good status: an Uncertain value has no known bound.
-func convertDataValue(value *ua.DataValue) reading {
-	switch {
-	case slices.Contains(noDataCodes, value.Status&subCodeMask):
-		return reading{quality: schema.NoData, problem: value.Status & subCodeMask}
-	case value.Status&severityMask != ua.StatusGood:
-		return reading{quality: schema.SensorFault, problem: value.Status & subCodeMask}
-	case value.Value == nil || value.Value.Value() == nil:
-		return reading{quality: schema.NoData}
+func (s *opcuaSubscription) deleteOrphanedItems(ctx context.Context) error {
+	var ids []uint32
+	for index := range s.state.items {
+		if item := &s.state.items[index]; item.state == orphaned {
+			item.state, ids = unmonitored, append(ids, item.id)
+		}
 	}
-	switch scalar := reflect.ValueOf(value.Value.Value()); {
-	case scalar.CanInt():
-		return newReading(table.NewInt(scalar.Int()), nil)
-	case scalar.CanUint():
-		return newReading(table.NewUint(scalar.Uint()), nil)
-	case scalar.CanFloat():
-		return newReading(table.NewFloat(scalar.Float()), nil)
-	case scalar.Kind() == reflect.Bool:
-		return newReading(table.ParsePlainNumber(fmt.Sprint(scalar)))
-	default:
-		return newReading(table.Number{}, fmt.Errorf("the node holds a %v, not a number or a Boolean", scalar.Type()))
+	for batch := range slices.Chunk(ids, s.batchSize) {
+		request := &ua.DeleteMonitoredItemsRequest{SubscriptionID: s.id, MonitoredItemIDs: batch}
+		if _, err := sendRequest[*ua.DeleteMonitoredItemsResponse](ctx, s.client, request); err != nil {
+			return err
+		}
 	}
+	return nil
+}
+
+func (s *opcuaSubscription) createItems(ctx context.Context, batch []*ua.MonitoredItemCreateRequest) error {
+	startMs := s.state.writer.sink.Now().UnixMilli()
+	response, err := sendRequest[*ua.CreateMonitoredItemsResponse](ctx, s.client, &ua.CreateMonitoredItemsRequest{
+		SubscriptionID: s.id, TimestampsToReturn: ua.TimestampsToReturnBoth, ItemsToCreate: batch,
+	})
+	if err != nil {
+		return err
+	}
+	if len(response.Results) != len(batch) || slices.Contains(response.Results, nil) {
+		return fmt.Errorf("the server returned %d results for %d items", len(response.Results), len(batch))
+	}
+	for position, result := range response.Results {
+		index := int(batch[position].RequestedParameters.ClientHandle)
+		if result.StatusCode&severityMask == ua.StatusGood {
+			s.state.startItem(index, startMs, result)
+		} else {
+			s.state.refuseItem(index, fmt.Errorf("monitor %v: %w", batch[position].ItemToMonitor.NodeID, result.StatusCode))
+		}
+	}
+	return nil
 }

@@ -22,7 +22,7 @@ type scriptedServer struct {
 func newScriptedServer(t *testing.T, clockErrorMs int64) *scriptedServer {
 	s, r := newSource(t, Options{Settings: config.Source{URL: "opc.tcp://127.0.0.1"}}, "\na,1,1,low")
 	state := newSubscriptionState(&ua.CreateSubscriptionResponse{RevisedPublishingInterval: 100, RevisedMaxKeepAliveCount: 10}, newRowWriter(s, r))
-	state.startItem(0, noonMs, 100)
+	state.startItem(0, noonMs, &ua.MonitoredItemCreateResult{RevisedSamplingInterval: 100})
 	r.fixedNow = time.UnixMilli(noonMs)
 	return &scriptedServer{r, t, state, clockErrorMs}
 }
@@ -38,7 +38,7 @@ func (s *scriptedServer) publish(sentMs, receivedMs int64, hasMore bool, changes
 		notification := &ua.DataChangeNotification{MonitoredItems: []*ua.MonitoredItemNotification{{Value: value}}}
 		message.NotificationData = append(message.NotificationData, ua.NewExtensionObject(notification))
 	}
-	if err := s.state.handlePublish(requestMs, &ua.PublishResponse{ResponseHeader: &ua.ResponseHeader{}, NotificationMessage: message, MoreNotifications: hasMore}); err != nil {
+	if err := s.state.handlePublish(requestMs, noonMs+receivedMs, &ua.PublishResponse{ResponseHeader: &ua.ResponseHeader{}, NotificationMessage: message, MoreNotifications: hasMore}); err != nil {
 		s.t.Fatal(err)
 	}
 }
@@ -78,7 +78,7 @@ func TestSourceTimestampsAreKeptInOrderAndOutOfTheFuture(t *testing.T) {
 func TestLostNotificationEndsTheSession(t *testing.T) {
 	s := newScriptedServer(t, 0)
 	s.publish(100, 100, false, [2]int64{10, 1})
-	err := s.state.handlePublish(noonMs, &ua.PublishResponse{NotificationMessage: &ua.NotificationMessage{SequenceNumber: 3, PublishTime: time.Now()}})
+	err := s.state.handlePublish(noonMs, noonMs, &ua.PublishResponse{NotificationMessage: &ua.NotificationMessage{SequenceNumber: 3, PublishTime: time.Now()}})
 	if s.checkSamples(t, "a", sample{noonMs + 10, "1"}); err == nil || !strings.Contains(err.Error(), "message 3, expected 2") {
 		t.Errorf("error = %v", err)
 	}

@@ -14,12 +14,15 @@ import (
 	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/schema/record"
 	"twinsync.example/twinsync/internal/schema/table"
 )
 
 const (
 	minRetryDelay = 250 * time.Millisecond
 	maxRetryDelay = 2 * time.Second
+	// minStableSession is the length of a session after which the retry delay starts over.
+	minStableSession = 10 * time.Second
 )
 
 // Sink receives the rows of a source. A row has one sample per channel, and its slices are reused.
@@ -33,6 +36,8 @@ type Sink interface {
 	WriteRow(timeMs int64, qualities []schema.Quality, values []schema.Value) error
 	// StartSession precedes each connection attempt.
 	StartSession()
+	// SetChannels precedes the first row for which the peer has changed a channel's type or interval.
+	SetChannels(channels []schema.Channel) error
 }
 
 // Options configures a Source.
@@ -55,17 +60,19 @@ type adapter interface {
 
 // Source reads one channel list from one peer.
 type Source struct {
-	// Channels is the channel list, with the source's default intervals.
-	Channels []schema.Channel
+	// IgnoredColumns names the columns of the channel list that have no meaning for this source.
+	IgnoredColumns []string
 
+	channels []record.Channel
 	adapter  adapter
-	scalings []scaling
 	// reconnects is false for standard input.
 	reconnects bool
-	// canRepeat means that the peer can deliver a timestamped row again: a retained MQTT message, or
-	// input that starts over. OPC UA and Modbus samples are never older than their session.
+	// canRepeat means that the peer can deliver a timestamped row again: a retained MQTT message, input
+	// that starts over, or an OPC UA value with its source timestamp.
 	canRepeat bool
 	logger    *slog.Logger
+	// probe, if set, sees every reading and everything that is ignored.
+	probe *Report
 }
 
 // New validates the channels' addresses. It does not connect.
@@ -74,40 +81,64 @@ func New(options Options) (*Source, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Source{Channels: table.ListChannels(options.Channels), reconnects: address.Scheme != ""}
+	s := &Source{reconnects: address.Scheme != "", canRepeat: true}
 	s.logger = options.Logger.With("source", cmp.Or(options.Settings.URL, inputName))
-	for index := range options.Channels {
-		scaling, err := parseScaling(&options.Channels[index])
-		if err != nil {
-			return nil, err
-		}
-		s.scalings = append(s.scalings, scaling)
+	if s.channels, err = record.ParseChannels(options.Channels); err != nil {
+		return nil, err
 	}
 	switch address.Scheme {
 	case config.SchemeOPCUA:
-		s.adapter, err = newOPCUAAdapter(options, address)
+		s.adapter, err = newOPCUAAdapter(s, options, address)
 	case config.SchemeModbus:
-		s.adapter, err = newModbusAdapter(options, address)
+		s.adapter, err = newModbusAdapter(s, options, address)
 	case config.SchemeMQTT, config.SchemeMQTTTLS:
-		s.adapter, err = newMQTTAdapter(options, address)
+		s.adapter, err = newMQTTAdapter(s, options, address)
 	default:
-		s.adapter, err = newInputAdapter(options)
+		s.adapter, err = newInputAdapter(s, options)
 	}
-	isSampled := address.Scheme == config.SchemeOPCUA || address.Scheme == config.SchemeModbus
-	if s.canRepeat = !isSampled; isSampled {
-		for index := range s.Channels {
-			s.Channels[index].Interval = max(s.Channels[index].Interval, options.Settings.Interval)
-		}
-	}
+	s.IgnoredColumns = table.ListIgnoredColumns(options.Channels)
 	return s, err
 }
 
-// ValidateChannels is New's check of channels against the completed settings. It opens no file, so
-// it can run on a machine other than the device's.
-func ValidateChannels(settings config.Source, channels []table.ChannelRow) error {
+// ValidateChannels is New's check of channels against the completed settings, and returns the ignored
+// columns. It opens no file, so it can run on a machine other than the device's.
+func ValidateChannels(settings config.Source, channels []table.ChannelRow) ([]string, error) {
 	settings.PasswordFile, settings.ServerCertificate = "", ""
-	_, err := New(Options{Settings: settings, Channels: channels, Logger: slog.New(slog.DiscardHandler)})
-	return err
+	s, err := New(Options{Settings: settings, Channels: channels, Logger: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		return nil, err
+	}
+	return s.IgnoredColumns, nil
+}
+
+// ListChannels returns the channel list, with the types and intervals that the source is known to have.
+func (s *Source) ListChannels() []schema.Channel {
+	channels := make([]schema.Channel, len(s.channels))
+	for index := range channels {
+		channels[index] = s.channels[index].Channel
+	}
+	return channels
+}
+
+// setMinInterval is for a source that samples every channel at interval.
+func (s *Source) setMinInterval(interval time.Duration) {
+	for index := range s.channels {
+		s.channels[index].Interval = max(s.channels[index].Interval, interval)
+	}
+}
+
+// newDecoder returns a decoder for the channels at the indexes in selection, or for all if it is nil.
+func (s *Source) newDecoder(format table.Format, selection []int) (*record.Decoder, error) {
+	return record.NewDecoder(
+		record.Options{Format: format, Channels: s.channels, Selection: selection, Ignore: s.reportIgnored})
+}
+
+func (s *Source) reportIgnored(description string) {
+	if s.probe != nil {
+		s.probe.addIgnored(description)
+	} else {
+		s.logger.Warn("ignoring input that belongs to no channel", "input", description)
+	}
 }
 
 // Run writes rows to sink and reconnects after each failure. It returns nil when ctx ends, io.EOF
@@ -118,6 +149,7 @@ func (s *Source) Run(ctx context.Context, sink Sink) error {
 		writer.isConnected = false
 		writer.discardRow()
 		sink.StartSession()
+		startedAt := time.Now()
 		err := s.adapter.runSession(ctx, writer)
 		switch {
 		case writer.sinkError != nil:
@@ -127,19 +159,18 @@ func (s *Source) Run(ctx context.Context, sink Sink) error {
 		case !s.reconnects:
 			return err
 		case writer.isConnected:
-			delay = minRetryDelay
 			s.logger.Warn("the source disconnected; its streams go stale until it reconnects", "error", err)
 		default:
 			writer.warn(connectWarning, "cannot connect to the source; retrying", err)
+		}
+		if writer.isConnected && time.Since(startedAt) >= minStableSession {
+			delay = minRetryDelay
 		}
 		if !clock.Sleep(ctx, delay) {
 			return nil
 		}
 	}
 }
-
-// getAddress returns where the source holds a channel: its address column, or else its name.
-func getAddress(row *table.ChannelRow) string { return cmp.Or(row.GetField("address"), row.Name) }
 
 func readPassword(settings config.Source) (string, error) {
 	if settings.PasswordFile == "" {
@@ -149,5 +180,5 @@ func readPassword(settings config.Source) (string, error) {
 	if err != nil {
 		return "", fmt.Errorf("source.password_file: %w", err)
 	}
-	return strings.TrimRight(string(text), "\r\n"), nil
+	return strings.TrimRight(strings.TrimPrefix(string(text), "\ufeff"), "\r\n"), nil
 }

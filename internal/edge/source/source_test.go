@@ -43,6 +43,19 @@ func (r *Recorder) Now() time.Time {
 
 func (r *Recorder) StartSession() {}
 
+func (r *Recorder) SetChannels(channels []schema.Channel) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.channels = channels
+	return nil
+}
+
+func (r *Recorder) getChannel(index int) schema.Channel {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.channels[index]
+}
+
 func (r *Recorder) WriteMeasuredRow(timeMs int64, qualities []schema.Quality, values []schema.Value) error {
 	return r.WriteRow(timeMs, qualities, values)
 }
@@ -109,9 +122,12 @@ func buildSource(options Options, channels string) (*Source, *Recorder, error) {
 	if err = errors.Join(err, options.Settings.Complete("")); err != nil {
 		return nil, nil, err
 	}
-	r := &Recorder{channels: table.ListChannels(rows), samples: map[string][]sample{}}
+	r := &Recorder{samples: map[string][]sample{}}
 	options.Channels, options.Logger = rows, slog.New(slog.NewTextHandler(r, nil))
 	s, err := New(options)
+	if err == nil {
+		r.channels = s.ListChannels()
+	}
 	return s, r, err
 }
 
@@ -180,9 +196,8 @@ func TestBadLineIsSkippedAndNamed(t *testing.T) {
 		"time,speed\n0.1,5\n1799323200,1":                                            `line 2, field \"time\": 0.1 is not a Unix time`,
 		"time,speed\n1799323199\n1799323200,1":                                       "line 2: the row has 1 cells",
 		`{"speed": 5` + goodJSON:                                                     "line 1: parse JSON",
-		`{"speed": 5, "time": "noon"}` + goodJSON:                                    "unambiguous date",
-		`{"sped": 5}` + goodJSON:                                                     "no channel has any of the addresses",
-		`{"oil.0": 5, "oil": [6]}` + goodJSON:                                        "two fields have the path",
+		`{"speed": 5, "time": "noon"}` + goodJSON:                                    "is not a date and time",
+		`{"oil.0": 5, "oil": [6]}` + goodJSON:                                        "different values for one time",
 		`{"a":` + strings.Repeat("[", 40) + strings.Repeat("]", 40) + "}" + goodJSON: "nested deeper",
 	} {
 		r, input, _ := readInput(t, text)
@@ -194,9 +209,9 @@ func TestBadLineIsSkippedAndNamed(t *testing.T) {
 
 func TestAmbiguousInputEndsBeforeAWrongSample(t *testing.T) {
 	for text, expected := range map[string]string{
-		"speed;oil.0\n2.064;9,5\n3.089;9\n":  `line 2, field "oil.0": ambiguous decimal mark`,
-		"speed,oil.0\n\"2,064\",9\n":         `line 2, field "speed": ambiguous decimal mark`,
-		"Zeit;speed\n07.01.2027 13:00;9,5\n": `field "Zeit": the column holds timestamps`,
+		"speed;oil.0\n2.064;9\n3.089;9\n":    `line 2, field "speed": "2.064" is 2064 or 2.064; set decimal_mark`,
+		"speed,oil.0\n\"2,064\",9\n":         `line 2, field "speed": "2,064" is 2064 or 2.064`,
+		"time;speed\n07/01/2027 13:00;9,5\n": `field "time": the date "07/01/2027" is 7 January or 1 July; set date_order`,
 	} {
 		r, _, err := readInput(t, text)
 		if r.checkSamples(t, "speed"); !strings.Contains(err.Error(), expected) {
@@ -212,10 +227,10 @@ func TestNodeIDWithANamespaceURIMayHoldASemicolon(t *testing.T) {
 func TestMisspelledColumnIsLogged(t *testing.T) {
 	for text, isExpected := range map[string]bool{
 		"time,sped,count,oil.0\n1799323200,1,2,3":         true,
-		"time,sped,speed,count,oil.0\n1799323200,0,1,2,3": false,
+		"time,sped,speed,count,oil.0\n1799323200,0,1,2,3": true,
 		"time,count\n1799323200,1":                        false,
 	} {
-		if r, _, _ := readInput(t, text); strings.Contains(r.GetLog(), "match no channel") != isExpected {
+		if r, _, _ := readInput(t, text); strings.Contains(r.GetLog(), "belongs to no channel") != isExpected {
 			t.Errorf("%q: logged %q", text, r.GetLog())
 		}
 	}
@@ -255,7 +270,7 @@ func TestBadSettingsNameTheCause(t *testing.T) {
 		{"mqtt://user:secret@127.0.0.1/a", "\na,1,1,low", "must not hold credentials"},
 		{"mqtt://127.0.0.1", "\na,1,1,low", "source.topic"},
 		{"mqtt://127.0.0.1/a", ",topic\na,1,1,low,a/+", `line 2, field "topic"`},
-		{"", ",address\na,1,1,low\nb,1,1,low,a", `line 3, field "address": another channel`},
+		{"", ",address\na,1,1,low\nb,1,1,low,a", `both have the address "a"`},
 		{"", ",scale\na,1,1,low,x", `line 2, field "scale"`},
 		{"opc.tcp://127.0.0.1", ",address\na,1,1,low,Rotor.Speed", `line 2, field "address"`},
 		{modbusURL, modbusHeader + "100,int16", "is not holding:N"},

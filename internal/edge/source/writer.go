@@ -2,72 +2,49 @@ package source
 
 import (
 	"cmp"
-	"log/slog"
 	"slices"
 	"time"
 
 	"twinsync.example/twinsync/device"
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/schema/record"
 	"twinsync.example/twinsync/internal/schema/table"
 )
 
-// warningInterval is the shortest time between two warnings with one key.
-const warningInterval = 10 * time.Second
+const (
+	// warningInterval is the shortest time between two warnings with one key.
+	warningInterval = 10 * time.Second
+	// maxArrivalLeadMs is how far after its arrival a sample may be stamped, so that it gets a millisecond
+	// of its own, while a later sample of its channel is waiting.
+	maxArrivalLeadMs = 50
+)
 
 // A warning's key is a channel index or one of these.
 const (
 	connectWarning = -1 - iota
 	recordWarning
 	sinkWarning
+	delayWarning
+	retainedWarning
+	clockWarning
 )
-
-// reading is a sample before its conversion to the channel's type. number is set if quality is
-// Good. problem explains any other quality that the operator should know about.
-type reading struct {
-	quality schema.Quality
-	number  table.Number
-	problem error
-}
-
-// newReading returns number as a good reading, or a sensor fault if err is set.
-func newReading(number table.Number, err error) reading {
-	if err != nil {
-		return reading{quality: schema.SensorFault, problem: err}
-	}
-	return reading{quality: schema.Good, number: number}
-}
-
-// scaling converts a raw value to the channel's unit.
-type scaling struct{ scale, offset float64 }
-
-func parseScaling(row *table.ChannelRow) (scaling, error) {
-	scale, scaleErr := row.ParseField("scale", 1)
-	offset, offsetErr := row.ParseField("offset", 0)
-	return scaling{scale, offset}, cmp.Or(scaleErr, offsetErr)
-}
-
-// apply leaves an unscaled number alone, so that a 64-bit integer stays exact.
-func (s scaling) apply(number table.Number) table.Number {
-	if s == (scaling{scale: 1}) {
-		return number
-	}
-	return table.NewFloat(float64(number.Float()*s.scale) + s.offset)
-}
 
 // rowWriter collects readings into rows for a Sink, and limits the rate of warnings.
 type rowWriter struct {
-	channels  []schema.Channel
-	scalings  []scaling
-	sink      Sink
-	logger    *slog.Logger
+	*Source
+	sink Sink
+	// readings is the current row. A channel without a sample is Absent.
+	readings  []record.Reading
 	qualities []schema.Quality
 	values    []schema.Value
+	// hasNewChannels means that the sink has yet to learn of a changed type or interval.
+	hasNewChannels bool
 	// isConnected is set once the current session has reached its peer.
 	isConnected bool
 	sinkError   error
-	// lastArrivalMs is the time given to the last record without a timestamp.
-	lastArrivalMs int64
-	warnings      map[int]warningState
+	// arrivalTimesMs holds each channel's last time that was derived from an arrival.
+	arrivalTimesMs []int64
+	warnings       map[int]warningState
 }
 
 type warningState struct {
@@ -76,50 +53,140 @@ type warningState struct {
 }
 
 func newRowWriter(s *Source, sink Sink) *rowWriter {
+	count := len(s.channels)
 	return &rowWriter{
-		channels: s.Channels, scalings: s.scalings, sink: sink, logger: s.logger, warnings: map[int]warningState{},
-		qualities: make([]schema.Quality, len(s.Channels)), values: make([]schema.Value, len(s.Channels)),
+		Source: s, sink: sink, readings: make([]record.Reading, count), warnings: map[int]warningState{},
+		qualities: make([]schema.Quality, count), values: make([]schema.Value, count),
+		arrivalTimesMs: make([]int64, count),
 	}
 }
 
-func (w *rowWriter) reportConnected() {
+func (w *rowWriter) reportConnected(attributes ...any) {
 	w.isConnected = true
-	w.logger.Info("connected to the source")
+	w.logger.Info("connected to the source", attributes...)
 }
 
-// setReading puts r in the current row. A number that does not fit the channel is a sensor fault.
-func (w *rowWriter) setReading(channelIndex int, r reading) {
-	channel, value := &w.channels[channelIndex], schema.Value(0)
-	if r.quality == schema.Good {
-		r.quality, value, r.problem = w.scalings[channelIndex].apply(r.number).ConvertTo(channel.Kind, channel.Bound)
+// widenKind gives kind to an exact channel whose type the channel list leaves open. A Float stays one.
+func (w *rowWriter) widenKind(channelIndex int, kind schema.Kind) {
+	channel := &w.channels[channelIndex]
+	if !channel.HasType && channel.Kind != schema.Float && channel.Kind != kind {
+		channel.Kind, w.hasNewChannels = kind, true
+		w.logger.Info("the source has decided a channel's type", "channel", channel.Name, "type", table.KindNames[kind])
 	}
-	w.qualities[channelIndex], w.values[channelIndex] = r.quality, value
-	if r.problem != nil {
-		w.warn(channelIndex, "a channel has no valid value", r.problem, "channel", channel.Name)
+}
+
+// raiseInterval makes staleness allow for a peer that delivers a channel more slowly than requested.
+func (w *rowWriter) raiseInterval(channelIndex int, interval time.Duration) {
+	if channel := &w.channels[channelIndex]; interval > channel.Interval {
+		channel.Interval, w.hasNewChannels = interval, true
+		w.warn(channelIndex, "the source is slower than the channel's interval, which is raised", nil,
+			"channel", channel.Name, "interval", interval.String())
+	}
+}
+
+// convertReading scales the channel's reading. A number that does not fit the channel is a sensor fault.
+func (w *rowWriter) convertReading(index int) {
+	channel := &w.channels[index]
+	scaled, value := channel.Scale(w.readings[index]), schema.Value(0)
+	if scaled.Quality == schema.Good {
+		if scaled.Number.IsFinite() && scaled.Number.Kind != schema.Int {
+			w.widenKind(index, scaled.Number.Kind)
+		}
+		scaled.Quality, value, scaled.Problem = scaled.Number.ConvertTo(channel.Kind, channel.Bound)
+	}
+	w.qualities[index], w.values[index] = scaled.Quality, value
+	w.readings[index].Problem = scaled.Problem
+	if scaled.Problem != nil && w.probe == nil {
+		w.warn(index, "a channel has no valid value", scaled.Problem, "channel", channel.Name)
 	}
 }
 
 // writeMeasuredRow writes the current row at a time that is derived from the sink's clock.
-func (w *rowWriter) writeMeasuredRow(timeMs int64) error {
-	return w.writeRow(w.sink.WriteMeasuredRow, timeMs)
-}
+func (w *rowWriter) writeMeasuredRow(timeMs int64) error { return w.writeRow(timeMs, false) }
 
-// writeRow passes the current row to write unless it is empty, and starts a new one.
-func (w *rowWriter) writeRow(write func(int64, []schema.Quality, []schema.Value) error, timeMs int64) error {
-	if slices.Max(w.qualities) != schema.Absent {
-		if err := write(timeMs, w.qualities, w.values); err != nil && device.IsWarning(err) {
-			w.warn(sinkWarning, "the device took a row with a warning", err)
-		} else {
-			w.sinkError = err
+// writeRow writes the current row unless it is empty, and starts a new one.
+func (w *rowWriter) writeRow(timeMs int64, isPeerTime bool) error {
+	defer w.discardRow()
+	for index := range w.readings {
+		if w.readings[index].Quality != schema.Absent {
+			w.convertReading(index)
 		}
 	}
-	w.discardRow()
+	if slices.Max(w.qualities) == schema.Absent {
+		return nil
+	}
+	if w.hasNewChannels {
+		w.hasNewChannels, w.sinkError = false, w.sink.SetChannels(w.ListChannels())
+		if w.sinkError != nil {
+			return w.sinkError
+		}
+	}
+	if w.probe != nil {
+		w.probe.addRow(w, timeMs, isPeerTime)
+	}
+	write := w.sink.WriteMeasuredRow
+	if isPeerTime {
+		write = w.sink.WriteRow
+	}
+	if err := write(timeMs, w.qualities, w.values); device.IsWarning(err) {
+		w.warn(sinkWarning, "the device took a row with a warning", err)
+	} else {
+		w.sinkError = err
+	}
 	return w.sinkError
 }
 
 func (w *rowWriter) discardRow() {
+	clear(w.readings)
 	clear(w.qualities)
 	clear(w.values)
+}
+
+// writeRecords writes one row for each distinct time of each record.
+func (w *rowWriter) writeRecords(records ...record.Record) error {
+	lastRecordByChannel := map[int]int{}
+	for position := 1; position < len(records); position++ {
+		for _, sample := range records[position].Samples {
+			lastRecordByChannel[sample.Channel] = position
+		}
+	}
+	for position, r := range records {
+		slices.SortStableFunc(r.Samples, func(a, b record.Sample) int { return cmp.Compare(a.Time.Ms, b.Time.Ms) })
+		for start, end := 0, 0; start < len(r.Samples); start = end {
+			rowTime, isSuperseded := r.Samples[start].Time, true
+			for ; end < len(r.Samples) && r.Samples[end].Time == rowTime; end++ {
+				sample := &r.Samples[end]
+				w.readings[sample.Channel] = sample.Reading
+				isSuperseded = isSuperseded && lastRecordByChannel[sample.Channel] > position
+			}
+			if rowTime.Kind == record.ArrivalTime {
+				rowTime.Ms = w.assignArrivalTime(r.Samples[start:end], r.Arrival, isSuperseded)
+			}
+			if err := w.writeRow(rowTime.Ms, rowTime.Kind == record.UnixTime); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// assignArrivalTime returns the time of samples that have none, and waits until it has come. Only one
+// sample of a channel per millisecond can become live, so a burst is spread over the following
+// milliseconds. In a longer burst, the superseded samples share a time and reach history only.
+func (w *rowWriter) assignArrivalTime(samples []record.Sample, arrival time.Time, isSuperseded bool) int64 {
+	arrivalMs := w.sink.Now().Add(-time.Since(arrival)).UnixMilli()
+	timeMs := arrivalMs
+	for _, sample := range samples {
+		timeMs = max(timeMs, w.arrivalTimesMs[sample.Channel]+1)
+	}
+	if isSuperseded && timeMs > arrivalMs+maxArrivalLeadMs {
+		timeMs--
+	}
+	for _, sample := range samples {
+		w.arrivalTimesMs[sample.Channel] = timeMs
+	}
+	time.Sleep(time.UnixMilli(timeMs).Sub(w.sink.Now()))
+	return timeMs
 }
 
 func (w *rowWriter) warn(key int, message string, err error, attributes ...any) {
@@ -127,7 +194,10 @@ func (w *rowWriter) warn(key int, message string, err error, attributes ...any) 
 	if time.Since(state.logged) < warningInterval {
 		state.suppressedCount++
 	} else {
-		w.logger.Warn(message, append(attributes, "error", err, "suppressed_count", state.suppressedCount)...)
+		if err != nil {
+			attributes = append(attributes, "error", err)
+		}
+		w.logger.Warn(message, append(attributes, "suppressed_count", state.suppressedCount)...)
 		state = warningState{logged: time.Now()}
 	}
 	w.warnings[key] = state

@@ -162,7 +162,9 @@ func (c *Cluster) launch(ctx context.Context) error {
 
 // writeRunFile needs the mutex.
 func (c *Cluster) writeRunFile() error {
-	run := runfile.Run{StartTime: c.StartTime.UTC().Format(runfile.TimeLayout), Site: c.Site, Token: c.Token, API: c.APIURLs}
+	// A trace row's as-of time is start_time plus its time column, also if the run skips the trace's empty start.
+	startTime := c.StartTime.Add(-c.Workload.TraceOffset)
+	run := runfile.Run{StartTime: startTime.UTC().Format(runfile.TimeLayout), Site: c.Site, Token: c.Token, API: c.APIURLs}
 	for _, node := range c.nodes {
 		run.Processes = append(run.Processes, node.describe())
 	}

@@ -16,7 +16,6 @@ import (
 	"github.com/eclipse/paho.golang/paho"
 	"golang.org/x/sync/errgroup"
 
-	"twinsync.example/twinsync/internal/base/mqtt"
 	"twinsync.example/twinsync/internal/lab/check"
 	"twinsync.example/twinsync/internal/lab/linkemu"
 	"twinsync.example/twinsync/internal/lab/workload"
@@ -66,7 +65,8 @@ func startBroker(t *testing.T, shore *namespace) *host {
 	h.waitUntil(setupTimeout, func() bool { socket, err = net.Dial("unix", socketPath); return err == nil })
 	requireSuccess(t, err)
 	config := paho.ClientConfig{Conn: packets.NewThreadSafeConn(socket), OnPublishReceived: []func(paho.PublishReceived) (bool, error){h.receive}}
-	client, err := new(mqtt.Broker).Connect(t.Context(), config, paho.Connect{}, func(error) {})
+	client := paho.NewClient(config)
+	_, err = client.Connect(t.Context(), &paho.Connect{CleanStart: true})
 	requireSuccess(t, err)
 	_, err = client.Subscribe(t.Context(), &paho.Subscribe{Subscriptions: []paho.SubscribeOptions{{Topic: "#"}}})
 	requireSuccess(t, err)
@@ -92,7 +92,8 @@ func (e *edgeNode) startSession(t *testing.T, site *namespace) error {
 	}
 	t.Cleanup(func() { _ = socket.Close() })
 	e.socket = packets.NewThreadSafeConn(socket)
-	if _, err = new(mqtt.Broker).Connect(t.Context(), paho.ClientConfig{Conn: e.socket, PacketTimeout: setupTimeout}, paho.Connect{ClientID: e.name}, func(error) {}); err != nil {
+	client := paho.NewClient(paho.ClientConfig{Conn: e.socket, PacketTimeout: setupTimeout})
+	if _, err = client.Connect(t.Context(), &paho.Connect{ClientID: e.name, CleanStart: true}); err != nil {
 		return err
 	}
 	return e.publishBirths()

@@ -12,8 +12,12 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
+	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/schema/record"
+	"twinsync.example/twinsync/internal/schema/table"
 )
 
 // trace replays a trace directory from its binary copy.
@@ -41,6 +45,12 @@ func openTrace(options Options) (*Workload, error) {
 	if err := readScenario(scenarioPath, &w.Scenario, w.Devices); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", scenarioPath, err), w.Close())
 	}
+	if t.IsElapsed && w.Scenario.DurationS.Duration().Milliseconds() > t.OriginMs {
+		t.OriginMs = min(t.OriginMs, 0) // The scenario covers the time before the first row.
+	}
+	if t.IsElapsed {
+		w.TraceOffset = time.Duration(t.OriginMs) * time.Millisecond
+	}
 	if w.Scenario.DurationS == 0 {
 		for _, recording := range t.Recordings[:min(deviceCount, len(t.Recordings))] {
 			w.Scenario.DurationS = max(w.Scenario.DurationS, Seconds(recording.LastMs+recording.getRowIntervalMs()-t.OriginMs)/1000)
@@ -65,6 +75,30 @@ func listTraceFiles(directory string) (channelsPath string, devicePaths []string
 		return "", nil, fmt.Errorf("%s holds no .csv file", devicesDirectory)
 	}
 	return filepath.Join(directory, "channels.csv"), devicePaths, nil
+}
+
+// formatName is the optional file with the settings for a trace's text.
+const formatName = "format.yaml"
+
+// formatFile is the content of formatName.
+type formatFile struct {
+	table.Format `yaml:",inline"`
+}
+
+// Complete implements config.File.
+func (f *formatFile) Complete(string) error {
+	if f.TimeFormat == table.TimeArrival {
+		return errors.New("time_format is arrival, but a trace needs times of its own")
+	}
+	return f.Validate("")
+}
+
+func readFormat(path string) (table.Format, error) {
+	var file formatFile
+	if err := config.Load(path, &file); !errors.Is(err, fs.ErrNotExist) {
+		return file.Format, err
+	}
+	return table.Format{}, nil
 }
 
 // readScenario leaves scenario unchanged if there is no file at path.
@@ -112,13 +146,16 @@ type recording struct {
 	Channels []schema.Channel
 	// Offset is the position of the first of RowCount rows. FirstMs and LastMs are row times.
 	Offset, RowCount, FirstMs, LastMs int64
+	// timeKind is set during the conversion only.
+	timeKind record.TimeKind
 }
 
 // A row is a little-endian int64 time and one cell per channel. A cell is a tag and 8 bytes: tag
-// 0 is an empty cell, and any other is 1 plus the Kind of a table.Number.
+// 0 is an empty cell, and any other but noDataTag is 1 plus the Kind of a table.Number.
 const (
-	timeSize = 8
-	cellSize = 9
+	noDataTag = 0xFF
+	timeSize  = 8
+	cellSize  = 9
 )
 
 func (r *recording) getRowSize() int64 { return timeSize + cellSize*int64(len(r.Channels)) }
@@ -134,18 +171,21 @@ func (r *recording) getRowIntervalMs() int64 {
 // traceIndex describes the binary copy.
 type traceIndex struct {
 	Recordings []recording
-	// OriginMs is the row time at which the run starts: 0, or the earliest time if times are dates.
-	OriginMs int64
+	// OriginMs is the row time at which the run starts: the earliest one, rounded down to a second if
+	// IsElapsed says that the times are seconds from the trace's start.
+	OriginMs  int64
+	IsElapsed bool
 }
 
 func (t *traceIndex) setOrigin() error {
-	// Times from the year 2001 on are Unix times, because no trace lasts 31 years.
-	const minUnixTimeMs = 1e12
 	earliest := slices.MinFunc(t.Recordings, func(a, b recording) int { return cmp.Compare(a.FirstMs, b.FirstMs) })
-	if earliest.FirstMs >= minUnixTimeMs || earliest.FirstMs < 0 {
-		t.OriginMs = earliest.FirstMs
-	} else if index := slices.IndexFunc(t.Recordings, func(r recording) bool { return r.LastMs >= minUnixTimeMs }); index >= 0 {
-		return fmt.Errorf("device %s has seconds from the start and device %s has dates or Unix times; use one kind of time", earliest.Name, t.Recordings[index].Name)
+	t.OriginMs, t.IsElapsed = earliest.FirstMs, earliest.timeKind == record.ElapsedTime
+	if t.IsElapsed && t.OriginMs > 0 {
+		t.OriginMs -= t.OriginMs % 1000
+	}
+	if index := slices.IndexFunc(t.Recordings, func(r recording) bool { return r.timeKind != earliest.timeKind }); index >= 0 {
+		return fmt.Errorf("device %s has seconds from the start and device %s has dates or Unix times; use one kind of time",
+			earliest.Name, t.Recordings[index].Name)
 	}
 	return nil
 }

@@ -8,26 +8,32 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
 
+	"twinsync.example/twinsync/internal/schema/record"
 	"twinsync.example/twinsync/internal/schema/table"
 )
 
 // cacheVersion is part of the cache file's name, so that another layout is never read.
-const cacheVersion = 1
+const cacheVersion = 2
 
 // openTraceCache returns the trace's binary copy, and converts the text if cacheDirectory does not
 // hold it yet. The copy is the rows of every recording, the traceIndex as JSON, and the position
 // of that JSON as a little-endian int64.
 func openTraceCache(cacheDirectory, channelsPath string, devicePaths []string) (*trace, error) {
-	channelRows, err := table.ReadChannelRows(channelsPath)
+	format, err := readFormat(filepath.Join(filepath.Dir(channelsPath), formatName))
+	if err != nil {
+		return nil, err
+	}
+	channelRows, err := table.ReadChannelRows(channelsPath, format.Encoding)
 	if err != nil {
 		return nil, err
 	}
 	var cachePath string
 	if cacheDirectory != "" {
-		name, err := getCacheName(append([]string{channelsPath}, devicePaths...))
+		name, err := getCacheName(format, append([]string{channelsPath}, devicePaths...))
 		if err = errors.Join(err, os.MkdirAll(cacheDirectory, 0o700)); err != nil {
 			return nil, err
 		}
@@ -42,7 +48,7 @@ func openTraceCache(cacheDirectory, channelsPath string, devicePaths []string) (
 	}
 	// Without a cache directory the open file needs no name, and disappears with the process.
 	defer func() { _ = os.Remove(file.Name()) }()
-	index, err := writeTraceCache(file, channelRows, devicePaths)
+	index, err := writeTraceCache(file, format, channelRows, devicePaths)
 	if err == nil && cachePath != "" {
 		if err = file.Sync(); err == nil {
 			err = os.Rename(file.Name(), cachePath)
@@ -55,8 +61,9 @@ func openTraceCache(cacheDirectory, channelsPath string, devicePaths []string) (
 }
 
 // getCacheName identifies the text files by path, size and modification time.
-func getCacheName(paths []string) (string, error) {
+func getCacheName(format table.Format, paths []string) (string, error) {
 	hash := sha256.New()
+	fmt.Fprintf(hash, "%q\n", format)
 	for _, path := range paths {
 		absolutePath, pathErr := filepath.Abs(path)
 		info, err := os.Stat(path)
@@ -68,8 +75,17 @@ func getCacheName(paths []string) (string, error) {
 	return fmt.Sprintf("trace-v%d-%x.bin", cacheVersion, hash.Sum(nil)[:16]), nil
 }
 
-func writeTraceCache(file io.Writer, channelRows []table.ChannelRow, devicePaths []string) (traceIndex, error) {
-	converter := newTraceConverter(channelRows, bufio.NewWriterSize(file, 1<<16))
+func writeTraceCache(
+	file io.Writer, format table.Format, channelRows []table.ChannelRow, devicePaths []string,
+) (traceIndex, error) {
+	channels, err := record.ParseChannels(channelRows)
+	if err != nil {
+		return traceIndex{}, err
+	}
+	if ignored := table.ListIgnoredColumns(channelRows); len(ignored) > 0 {
+		slog.Warn("ignoring columns of the channel list", "columns", ignored)
+	}
+	converter := newTraceConverter(format, channels, bufio.NewWriterSize(file, 1<<16))
 	index, err := converter.convertFiles(devicePaths)
 	if err != nil {
 		return traceIndex{}, err

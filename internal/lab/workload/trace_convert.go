@@ -2,11 +2,13 @@ package workload
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"math/bits"
 	"os"
 	"path/filepath"
@@ -15,26 +17,31 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/schema/record"
 	"twinsync.example/twinsync/internal/schema/table"
 )
 
 // traceConverter validates device files and writes their rows in binary.
 type traceConverter struct {
-	channelRows []table.ChannelRow
+	format   table.Format
+	channels []record.Channel
 	// misfits[c][kind] is the error for the first cell of channel c that kind cannot hold exactly.
 	misfits [][schema.Uint + 1]error
 	output  *bufio.Writer
 	offset  int64
 }
 
-// traceColumn is one channel of the file that is being converted.
-type traceColumn struct {
-	columnIndex, channelIndex int
-	intervals                 intervalEstimator
+// traceCell is one sample of the file that is being converted. tag is as in the binary copy.
+type traceCell struct {
+	timeMs int64
+	value  schema.Value
+	line   uint32
+	tag    byte
 }
 
-func newTraceConverter(channelRows []table.ChannelRow, output *bufio.Writer) *traceConverter {
-	return &traceConverter{channelRows: channelRows, misfits: make([][schema.Uint + 1]error, len(channelRows)), output: output}
+func newTraceConverter(format table.Format, channels []record.Channel, output *bufio.Writer) *traceConverter {
+	misfits := make([][schema.Uint + 1]error, len(channels))
+	return &traceConverter{format: format, channels: channels, misfits: misfits, output: output}
 }
 
 func (c *traceConverter) convertFiles(paths []string) (traceIndex, error) {
@@ -67,7 +74,7 @@ func (c *traceConverter) convertFiles(paths []string) (traceIndex, error) {
 // all of its cells in every file.
 func (c *traceConverter) setKinds(recordings []recording) error {
 	kindByName := map[string]schema.Kind{}
-	for index, row := range c.channelRows {
+	for index, row := range c.channels {
 		candidates := []schema.Kind{row.Kind}
 		if !row.HasType && row.Kind == schema.Int {
 			candidates = append(candidates, schema.Uint, schema.Float)
@@ -86,107 +93,136 @@ func (c *traceConverter) setKinds(recordings []recording) error {
 	return nil
 }
 
+// convertFile holds one file's samples in memory, because an export can be ordered by tag or newest first.
 func (c *traceConverter) convertFile(input io.Reader, path string) (recording, error) {
-	reader, err := table.NewReader(table.NewLineReader(input), path, 2, table.TimeColumnNames...)
+	decoder, err := record.NewDecoder(record.Options{
+		Format: c.format, Channels: c.channels, IsTrace: true,
+		Ignore: func(description string) { slog.Warn("ignoring a part of a file", "file", path, "part", description) },
+	})
 	if err != nil {
 		return recording{}, err
 	}
-	reader.AllowShortRows = true
-	timeColumn := reader.FindColumn(table.TimeColumnNames...)
-	columns, err := c.matchColumns(reader, timeColumn)
+	result, columns := recording{Offset: c.offset}, make([][]traceCell, len(c.channels))
+	hasWarned := make([]bool, len(c.channels))
+	err = record.NewStream(decoder, path, func(r record.Record) error {
+		for _, sample := range r.Samples {
+			result.timeKind = cmp.Or(result.timeKind, sample.Time.Kind)
+			if result.timeKind != sample.Time.Kind {
+				return &table.RowError{File: path, Line: r.Line, Err: errors.New("the file mixes dates and elapsed seconds")}
+			}
+			if sample.Problem != nil && !hasWarned[sample.Channel] {
+				hasWarned[sample.Channel] = true
+				slog.Warn("a channel has sensor faults", "file", path, "line", r.Line,
+					"channel", c.channels[sample.Channel].Name, "error", sample.Problem)
+			}
+			columns[sample.Channel] = append(columns[sample.Channel], c.convertSample(sample, path, r.Line))
+		}
+		return r.Err
+	}).ReadAll(input, time.Time{})
 	if err != nil {
-		return recording{}, err
+		return result, withFormatAdvice(err)
 	}
-	result := recording{Offset: c.offset}
-	for ; ; result.RowCount++ {
-		if err := reader.ReadRow(); errors.Is(err, io.EOF) {
-			break
-		} else if err != nil {
+	for index := range columns {
+		if columns[index], err = sortCells(columns[index], path, c.channels[index].Name); err != nil {
 			return result, err
 		}
-		timeMs, err := reader.ParseTime(timeColumn, time.UTC)
-		switch {
-		case err != nil:
-			return result, err
-		case result.RowCount == 0:
-			result.FirstMs = timeMs
-		case timeMs <= result.LastMs:
-			return result, reader.NewError(timeColumn, fmt.Errorf("%q is not at least 1 ms later than the previous row's time", reader.GetText(timeColumn)))
-		}
-		result.LastMs = timeMs
-		if err := c.convertRow(reader, timeMs, columns); err != nil {
-			return result, err
+		if len(columns[index]) > 0 {
+			channel := c.channels[index].Channel
+			channel.Interval = cmp.Or(channel.Interval, estimateCellInterval(columns[index]))
+			result.Channels = append(result.Channels, channel)
 		}
 	}
-	if result.RowCount == 0 {
+	if len(result.Channels) == 0 {
 		return result, fmt.Errorf("%s: the file has no rows below its header", path)
 	}
-	for index := range columns {
-		channel := c.channelRows[columns[index].channelIndex].Channel
-		if channel.Interval == 0 {
-			channel.Interval = columns[index].intervals.estimateInterval()
-		}
-		result.Channels = append(result.Channels, channel)
-	}
-	return result, nil
+	err = c.writeRows(&result, slices.DeleteFunc(columns, func(cells []traceCell) bool { return len(cells) == 0 }))
+	return result, err
 }
 
-// matchColumns returns the file's channels in the order of the channel list. It ignores a column
-// without a name, such as the row numbers that pandas and R write.
-func (c *traceConverter) matchColumns(reader *table.Reader, timeColumn int) ([]traceColumn, error) {
-	var columns []traceColumn
-	isMatched := make([]bool, len(c.channelRows))
-	for columnIndex, channelIndex := range table.MatchChannels(reader.Columns, table.ListNames(c.channelRows)) {
-		switch {
-		case columnIndex == timeColumn || reader.Columns[columnIndex] == "":
-		case channelIndex < 0:
-			slog.Warn("ignoring a column", "cause", reader.NewError(columnIndex, errors.New("channels.csv has no such channel")).Error())
-		case isMatched[channelIndex]:
-			return nil, reader.NewError(columnIndex, errors.New("the header has this channel twice"))
-		default:
-			isMatched[channelIndex] = true
-			columns = append(columns, traceColumn{columnIndex: columnIndex, channelIndex: channelIndex})
-		}
+// withFormatAdvice tells where a trace's settings go, if err asks for one.
+func withFormatAdvice(err error) error {
+	if strings.Contains(err.Error(), " set ") {
+		return fmt.Errorf("%w (settings go in the trace's %s)", err, formatName)
 	}
-	if len(columns) == 0 {
-		return nil, reader.NewError(-1, errors.New("the header names no channel of channels.csv"))
-	}
-	slices.SortFunc(columns, func(a, b traceColumn) int { return a.channelIndex - b.channelIndex })
-	return columns, nil
-}
-
-func (c *traceConverter) convertRow(reader *table.Reader, timeMs int64, columns []traceColumn) error {
-	row := binary.LittleEndian.AppendUint64(c.output.AvailableBuffer(), uint64(timeMs))
-	for index := range columns {
-		column := &columns[index]
-		if reader.GetText(column.columnIndex) == "" {
-			row = append(row, make([]byte, cellSize)...)
-			continue
-		}
-		number, err := reader.ParseNumber(column.columnIndex)
-		if err != nil {
-			return err
-		}
-		if c.channelRows[column.channelIndex].Bound == 0 {
-			c.recordMisfits(reader, column, number)
-		}
-		column.intervals.addSample(timeMs)
-		row = binary.LittleEndian.AppendUint64(append(row, 1+byte(number.Kind)), uint64(number.Value))
-	}
-	c.offset += int64(len(row))
-	_, err := c.output.Write(row)
 	return err
 }
 
-func (c *traceConverter) recordMisfits(reader *table.Reader, column *traceColumn, number table.Number) {
-	misfits := &c.misfits[column.channelIndex]
-	for kind := range misfits {
+func (c *traceConverter) convertSample(sample record.Sample, path string, line int) traceCell {
+	channel := &c.channels[sample.Channel]
+	cell, reading := traceCell{timeMs: sample.Time.Ms, line: uint32(line)}, channel.Scale(sample.Reading)
+	switch reading.Quality {
+	case schema.NoData:
+		cell.tag = noDataTag
+		return cell
+	case schema.SensorFault:
+		reading.Number = table.NewFloat(math.NaN())
+	}
+	cell.tag, cell.value = 1+byte(reading.Number.Kind), reading.Number.Value
+	misfits := &c.misfits[sample.Channel]
+	for kind := 0; kind < len(misfits) && channel.Bound == 0; kind++ {
 		if misfits[kind] != nil {
 			continue
 		}
-		_, _, err := number.ConvertTo(schema.Kind(kind), 0)
-		misfits[kind] = reader.NewError(column.columnIndex, err)
+		if _, _, err := reading.Number.ConvertTo(schema.Kind(kind), 0); err != nil {
+			misfits[kind] = &table.RowError{File: path, Line: line, Field: channel.Name, Err: err}
+		}
 	}
+	return cell
+}
+
+// sortCells orders one channel's cells by time, and removes exact repetitions.
+func sortCells(cells []traceCell, path, channelName string) ([]traceCell, error) {
+	slices.SortStableFunc(cells, func(a, b traceCell) int { return cmp.Compare(a.timeMs, b.timeMs) })
+	cells = slices.CompactFunc(cells, func(a, b traceCell) bool {
+		return a.timeMs == b.timeMs && a.tag == b.tag && a.value == b.value
+	})
+	for index := 1; index < len(cells); index++ {
+		if cells[index].timeMs == cells[index-1].timeMs {
+			return nil, fmt.Errorf("%s, lines %d and %d: the channel %q has two values for one millisecond",
+				path, cells[index-1].line, cells[index].line, channelName)
+		}
+	}
+	return cells, nil
+}
+
+// writeRows merges the sorted columns into one row for each time.
+func (c *traceConverter) writeRows(result *recording, columns [][]traceCell) error {
+	for {
+		timeMs := int64(math.MaxInt64)
+		for _, cells := range columns {
+			if len(cells) > 0 {
+				timeMs = min(timeMs, cells[0].timeMs)
+			}
+		}
+		if timeMs == math.MaxInt64 {
+			return nil
+		}
+		row := binary.LittleEndian.AppendUint64(c.output.AvailableBuffer(), uint64(timeMs))
+		for index, cells := range columns {
+			var cell traceCell
+			if len(cells) > 0 && cells[0].timeMs == timeMs {
+				cell, columns[index] = cells[0], cells[1:]
+			}
+			row = binary.LittleEndian.AppendUint64(append(row, cell.tag), uint64(cell.value))
+		}
+		if _, err := c.output.Write(row); err != nil {
+			return err
+		}
+		if result.RowCount == 0 {
+			result.FirstMs = timeMs
+		}
+		result.RowCount++
+		result.LastMs = timeMs
+		c.offset += int64(len(row))
+	}
+}
+
+func estimateCellInterval(cells []traceCell) time.Duration {
+	var estimator intervalEstimator
+	for _, cell := range cells {
+		estimator.addSample(cell.timeMs)
+	}
+	return estimator.estimateInterval()
 }
 
 // intervalEstimator estimates a channel's sample interval in constant memory. It groups the gaps

@@ -61,7 +61,10 @@ func (s *traceSource) Next(row *schema.Block) error {
 	qualities, values := row.AppendRow(timeMs)
 	for index := range s.recording.Channels {
 		cell, channel := cells[index*cellSize:], &s.recording.Channels[index]
-		if cell[0] == 0 {
+		if cell[0] == noDataTag {
+			qualities[index] = schema.NoData
+		}
+		if cell[0] == 0 || cell[0] == noDataTag {
 			continue
 		}
 		number := table.Number{Kind: schema.Kind(cell[0] - 1), Value: schema.Value(binary.LittleEndian.Uint64(cell[1:]))}

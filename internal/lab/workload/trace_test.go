@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"os"
@@ -83,6 +84,32 @@ func TestDatesCountFromTheEarliestRowOfAnyFile(t *testing.T) {
 	}
 }
 
+func TestExportsGiveTheirReadings(t *testing.T) {
+	for _, test := range []struct{ text, format, expected string }{
+		{"Output of a test run\n\nTime\tspeed\n(s)\t(rpm)\n0.0\t7.5E+00\n0.1\t7.6E+00\n", "", "0 7.5|100 7.6"},
+		{"# Export\n#\n# Date and time,Speed (rpm)\n2027-01-07 12:10:00,8.25\n2027-01-07 12:00:00,7.5", "", "0 7.5|600000 8.25"},
+		{"time,speed\n46394.00000000,7\n46394.00694444,NA\n", "time_format: spreadsheet", "0 7|600000 no_data"},
+		{"time,speed\n600.5,7\n601,Bad\n", "", "500 7|1000 sensor_fault"},
+		{"Tag;Time [ms];Value\nstate;0;1\nstate;500;2\nspeed;500;1.250\n", "decimal_mark: comma", "0 absent 1|500 1250 2"},
+	} {
+		files := []string{"devices/a.csv", test.text, formatName, cmp.Or(test.format, "{}")}
+		if actual := formatRows(t, openWorkload(t, Options{TraceDirectory: writeTrace(t, files...)}), 0); actual != test.expected {
+			t.Errorf("%q = %q, expected %q", test.text, actual, test.expected)
+		}
+	}
+}
+
+func TestRunStartsAtTheFirstRowUnlessTheScenarioCoversTheTimeBefore(t *testing.T) {
+	for scenario, expected := range map[string]string{"{}": "10 10m0s", `{"duration_s": 700}`: "700 0s"} {
+		w := openWorkload(t, Options{
+			TraceDirectory: writeTrace(t, "devices/a.csv", "time,speed\n600,1\n605,2", "scenario.json", scenario),
+		})
+		if actual := fmt.Sprint(float64(w.Scenario.DurationS), " ", w.TraceOffset); actual != expected {
+			t.Errorf("with %s the duration and offset are %s, expected %s", scenario, actual, expected)
+		}
+	}
+}
+
 func TestExtraDevicesReplayReflectedAtOtherOffsetsAndGains(t *testing.T) {
 	w := openWorkload(t, Options{DeviceCount: 2, Duration: 9 * time.Second,
 		TraceDirectory: writeTrace(t, "devices/a.csv", "time,speed,state\n0,10,1\n1,10,2\n3,10,3\n4,10,4\n")})
@@ -118,13 +145,15 @@ func TestIntervalIgnoresOutagesAndCoversJitter(t *testing.T) {
 func TestBadTracesNameTheCause(t *testing.T) {
 	const device, scenario = "devices/a.csv", "scenario.json"
 	for _, test := range [][3]string{
-		{device, "time,speed\n0,1\n0,2", `a.csv, line 3, field "time": "0" is not at least 1 ms later`},
-		{device, "time,speed\n0,fast", `a.csv, line 2, field "speed": "fast" is not a number`},
-		{device, "time,speed\n01/02/2027 10:00,1", "unambiguous date"},
+		{device, "time,speed\n0,1\n0,2", `a.csv, lines 2 and 3: the channel "speed" has two values for one millisecond`},
+		{device, "time,speed\n0,1\nnoon,2", `a.csv, line 3, field "time": "noon" is not a date`},
+		{device, "time,speed\n46394.00694444,1", "set time_format to spreadsheet or seconds (settings go in the trace's format.yaml)"},
+		{formatName, "timezone: Mars", `timezone: "Mars" is not a time zone`},
+		{device, "time,speed\n01/02/2027 10:00,1", "set date_order"},
 		{device, "time,state\n0,-1\n1,18446744073709551615", `line 3, field "state": 18446744073709551615 does not fit`},
 		{"devices/b.csv", "time,speed\n1799323200,1", "device a has seconds from the start and device b has dates"},
 		{device, "time,sped\n0,1", "names no channel"},
-		{device, "time,speed,SPEED\n0,1,1", "this channel twice"},
+		{device, "time,speed,speed\n0,1,1", `the channel "speed" twice`},
 		{device, "time,speed\n", "no rows"},
 		{scenario, "{\n\"duration_s\": 1,\n}", "scenario.json: line 3"},
 		{scenario, `{"duration": 1}`, `unknown field "duration"`},

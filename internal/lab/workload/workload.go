@@ -61,6 +61,8 @@ type Workload struct {
 	Scenario Scenario
 	// StormPeak is the time at which the first front covers the farm, or 0 without a storm.
 	StormPeak time.Duration
+	// TraceOffset is the value of a trace's time column at the start of the run, if that column holds seconds.
+	TraceOffset time.Duration
 
 	// endMs is the exclusive limit of row times. Exactly one of farm and trace is set.
 	endMs int64

@@ -13,7 +13,9 @@ type Device struct {
 	Gateways []string `yaml:"gateways,flow"`
 	// Channels is the path of the channel list.
 	Channels string `yaml:"channels"`
-	Source   Source `yaml:"source,omitempty"`
+	// ChannelsEncoding is the channel list's table.Format.Encoding.
+	ChannelsEncoding string `yaml:"channels_encoding,omitempty"`
+	Source           Source `yaml:"source,omitempty"`
 	// SpoolRetention and SpoolMaxBytes limit the spool. Zero selects the default.
 	SpoolRetention time.Duration `yaml:"spool_retention,omitempty"`
 	SpoolMaxBytes  int64         `yaml:"spool_max_bytes,omitempty"`

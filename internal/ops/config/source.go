@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"twinsync.example/twinsync/internal/schema/table"
 )
 
 // The URL schemes of a Source.
@@ -24,6 +26,14 @@ const (
 	SecuritySignAndEncrypt = "sign-and-encrypt"
 	SecuritySign           = "sign"
 	SecurityNone           = "none"
+)
+
+// The values of Source.Retained and Source.Timestamps. The first of each pair is the default.
+const (
+	RetainedChecked  = "checked"
+	RetainedLive     = "live"
+	TimestampsServer = "server"
+	TimestampsSource = "source"
 )
 
 var defaultPorts = map[string]string{SchemeOPCUA: "4840", SchemeModbus: "502", SchemeMQTT: "1883", SchemeMQTTTLS: "8883"}
@@ -46,8 +56,12 @@ type Source struct {
 	Security string `yaml:"security,omitempty"`
 	// Topic is the MQTT topic filter.
 	Topic string `yaml:"topic,omitempty"`
-	// TimeField is the path of the timestamp in a JSON object, if it is not "time" or "timestamp".
-	TimeField string `yaml:"time_field,omitempty"`
+	// Retained says how an MQTT message is read that is forwarded with the retain flag and has no timestamp.
+	Retained string `yaml:"retained,omitempty"`
+	// Timestamps says whose clock gives an OPC UA value its time.
+	Timestamps string `yaml:"timestamps,omitempty"`
+	// Format applies to standard input and to MQTT payloads.
+	table.Format `yaml:",inline"`
 	// UnitID is the Modbus unit identifier; nil means 1.
 	UnitID *uint8 `yaml:"unit_id,omitempty"`
 	// WordOrder is the Modbus byte order of channels that have none of their own.
@@ -105,6 +119,10 @@ func (s *Source) Complete(directory string) error {
 		return fmt.Errorf("source.timeout is %v; expected 1ms to 1h", s.Timeout)
 	case s.PasswordFile != "" && s.Username == "":
 		return errors.New("source.password_file needs source.username")
+	case !slices.Contains([]string{"", RetainedChecked, RetainedLive}, s.Retained):
+		return fmt.Errorf("source.retained is %q; expected checked or live", s.Retained)
+	case !slices.Contains([]string{"", TimestampsServer, TimestampsSource}, s.Timestamps):
+		return fmt.Errorf("source.timestamps is %q; expected server or source", s.Timestamps)
 	}
-	return nil
+	return s.Validate("source.")
 }

@@ -22,6 +22,8 @@ type Result struct {
 	Changed []string
 	// Revoked holds the nodes and tokens whose secrets are revoked.
 	Revoked []string
+	// Warnings names what the plan's files hold in vain.
+	Warnings []string
 	// Irreversible describes each effect that deletes data, or revokes a secret that was not named.
 	Irreversible []string
 }
@@ -110,6 +112,7 @@ func (r *renderer) prepare(directory string, plan *Plan) (*Change, error) {
 		return nil, err
 	}
 	change := &Change{directory: directory, files: map[string][]byte{}, state: r.next}
+	change.Warnings = r.warnings
 	change.Revoked, change.Irreversible = r.revoked, r.listIrreversible(directory, plan)
 	for _, path := range slices.Sorted(maps.Keys(r.files)) {
 		existing, err := os.ReadFile(filepath.Join(directory, path))

@@ -87,8 +87,9 @@ type Site struct {
 
 // DeviceGroup lists devices that share a channel list.
 type DeviceGroup struct {
-	Names    []string `yaml:"names,flow"`
-	Channels string   `yaml:"channels"`
+	Names            []string `yaml:"names,flow"`
+	Channels         string   `yaml:"channels"`
+	ChannelsEncoding string   `yaml:"channels_encoding,omitempty"`
 	// Source has "{device}" replaced by each device's name.
 	Source         config.Source `yaml:"source,omitempty"`
 	SpoolRetention time.Duration `yaml:"spool_retention,omitempty"`

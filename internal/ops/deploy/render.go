@@ -32,7 +32,8 @@ type renderer struct {
 	previous, next state
 	replaced       []string
 	// revoked holds the nodes and tokens whose previous secrets end.
-	revoked []string
+	revoked  []string
+	warnings []string
 	// files maps a relative path to its content. A secret is here only when it is new.
 	files map[string][]byte
 }
@@ -201,7 +202,7 @@ func (r *renderer) renderDevices(site Site) error {
 		gateways = append(gateways, gateway.getAddress(0))
 	}
 	for _, group := range site.Devices {
-		rows, err := table.ReadChannelRows(group.Channels)
+		rows, err := table.ReadChannelRows(group.Channels, group.ChannelsEncoding)
 		if err != nil {
 			return err
 		}
@@ -213,19 +214,25 @@ func (r *renderer) renderDevices(site Site) error {
 			node := path.Join(site.Name, name)
 			r.files[path.Join(node, channelsName)] = channels
 			settings := &config.Device{
-				Credential:     credentialName,
-				DataDirectory:  dataName,
-				Gateways:       gateways,
-				Channels:       channelsName,
-				Source:         group.Source.ForDevice(name),
-				SpoolRetention: group.SpoolRetention,
-				SpoolMaxBytes:  group.SpoolMaxBytes,
+				Credential:       credentialName,
+				DataDirectory:    dataName,
+				Gateways:         gateways,
+				Channels:         channelsName,
+				ChannelsEncoding: group.ChannelsEncoding,
+				Source:           group.Source.ForDevice(name),
+				SpoolRetention:   group.SpoolRetention,
+				SpoolMaxBytes:    group.SpoolMaxBytes,
 			}
 			if err := r.addConfig(node, settings); err != nil {
 				return err
 			}
-			if err := source.ValidateChannels(settings.Source, rows); err != nil {
+			ignored, err := source.ValidateChannels(settings.Source, rows)
+			if err != nil {
 				return err
+			}
+			warning := fmt.Sprintf("%s: ignoring the columns %q", group.Channels, ignored)
+			if len(ignored) > 0 && !slices.Contains(r.warnings, warning) {
+				r.warnings = append(r.warnings, warning)
 			}
 		}
 	}

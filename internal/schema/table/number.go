@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"regexp"
 	"strconv"
 	"strings"
 
@@ -72,19 +71,24 @@ func (n Number) ConvertTo(kind schema.Kind, bound float64) (schema.Quality, sche
 	case kind == n.Kind || kind == schema.Uint && n.Kind == schema.Int && int64(n.Value) >= 0:
 		return schema.Good, n.Value, nil
 	}
-	return schema.SensorFault, 0, fmt.Errorf("%v does not fit the channel's type %s; set its type column to one that holds it", n, kindNames[kind])
+	return schema.SensorFault, 0, fmt.Errorf(
+		"%v does not fit the channel's type %s; set its type column to one that holds it", n, KindNames[kind])
 }
 
-// ParsePlainNumber parses a number with a decimal point and no digit grouping, NaN, an infinity,
-// or true (1) or false (0).
+// ParsePlainNumber parses a number with a decimal point and no digit grouping, a hexadecimal
+// integer such as 0x8000, NaN or an infinity.
 func ParsePlainNumber(text string) (Number, error) {
 	// Spreadsheets write 7.00 for 7; without the zeros, a large counter parses exactly.
 	whole, fraction, _ := strings.Cut(text, ".")
 	if strings.Trim(fraction, "0") == "" {
-		if number, err := strconv.ParseInt(whole, 10, 64); err == nil {
+		base := 10
+		if len(text) > 2 && strings.EqualFold(text[:2], "0x") {
+			whole, base = text[2:], 16
+		}
+		if number, err := strconv.ParseInt(whole, base, 64); err == nil {
 			return NewInt(number), nil
 		}
-		if number, err := strconv.ParseUint(whole, 10, 64); err == nil {
+		if number, err := strconv.ParseUint(whole, base, 64); err == nil {
 			return NewUint(number), nil
 		}
 	}
@@ -94,84 +98,6 @@ func ParsePlainNumber(text string) (Number, error) {
 		return NewFloat(number), nil
 	case errors.Is(err, strconv.ErrRange):
 		return Number{}, fmt.Errorf("%.40q is too large for a 64-bit float", text)
-	case strings.EqualFold(text, "true"):
-		return NewInt(1), nil
-	case strings.EqualFold(text, "false"):
-		return NewInt(0), nil
 	}
 	return Number{}, fmt.Errorf("%.40q is not a number", text)
-}
-
-// ErrDecimalMark is wrapped by the errors after which a table's decimal mark is unknown.
-var ErrDecimalMark = errors.New("ambiguous decimal mark")
-
-// numberFormat learns a file's decimal mark from its cells, and refuses a cell that contradicts it.
-type numberFormat struct {
-	separator rune
-	// decimalMark is 0 until the cell markText in line markLine has shown it.
-	decimalMark byte
-	markText    string
-	markLine    int
-	// groupsDigits means that a cell has shown the other mark as a thousands separator.
-	groupsDigits bool
-}
-
-var (
-	// groupedNumber captures the thousands separator and the decimal mark, if there is one.
-	groupedNumber = regexp.MustCompile(`^[-+]?[1-9]\d{0,2}(?:([.,'’ \x{a0}\x{202f}])\d{3})+(?:([.,])\d+)?$`)
-	typography    = strings.NewReplacer("−", "-", "∞", "Inf")
-)
-
-func (f *numberFormat) parse(original string, line int) (Number, error) {
-	text := original
-	if strings.ContainsAny(text, "−∞") {
-		text = typography.Replace(text)
-	}
-	text, mark, err := f.removeGrouping(text)
-	if err != nil {
-		return Number{}, err
-	}
-	number, err := ParsePlainNumber(strings.Replace(text, ",", ".", 1))
-	switch {
-	case err != nil && text != original || err != nil && mark == ',':
-		return Number{}, fmt.Errorf("%.40q is not a number", original)
-	case err != nil || mark == 0 || mark == f.decimalMark:
-		return number, err
-	case f.decimalMark != 0:
-		return Number{}, fmt.Errorf("%w: %q and %q in line %d use different decimal marks; use one mark and no thousands separators", ErrDecimalMark, original, f.markText, f.markLine)
-	}
-	f.decimalMark, f.markText, f.markLine = mark, strings.Clone(original), line
-	return number, nil
-}
-
-// removeGrouping returns text without thousands separators, and the decimal mark that it implies.
-func (f *numberFormat) removeGrouping(text string) (string, byte, error) {
-	var mark byte
-	if index := strings.LastIndexAny(text, ".,"); index >= 0 {
-		mark = text[index]
-	}
-	// The common case: one mark at most, and it is the file's decimal mark.
-	if (mark == 0 || mark == f.decimalMark) && !strings.ContainsFunc(text, func(character rune) bool {
-		return character != rune(mark) && (character > 'z' || strings.ContainsRune(".,' ", character))
-	}) && (mark == 0 || strings.Count(text, string(rune(mark))) == 1) {
-		return text, mark, nil
-	}
-	match := groupedNumber.FindStringSubmatch(text)
-	if match == nil || match[1] == match[2] {
-		return text, mark, nil
-	}
-	group := match[1]
-	if group != "." && group != "," {
-		return strings.ReplaceAll(text, group, ""), mark, nil
-	}
-	if match[2] == "" && strings.Count(text, group) == 1 && !f.groupsDigits {
-		// One mark before three digits is a decimal mark, and parse refuses it if the file has
-		// shown the other one. Only in a comma-separated file is a comma more likely to group.
-		if group == "," && f.separator == ',' && f.decimalMark == 0 {
-			return "", 0, fmt.Errorf("%w: the comma in %q is either a decimal mark or a thousands separator; write the number without it or with a decimal point", ErrDecimalMark, text)
-		}
-		return text, mark, nil
-	}
-	f.groupsDigits = true
-	return strings.ReplaceAll(text, group, ""), '.' + ',' - group[0], nil
 }

@@ -1,8 +1,6 @@
 package table
 
 import (
-	"errors"
-	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -67,12 +65,14 @@ func TestErrorsNameFileLineAndField(t *testing.T) {
 		{channelHeader + "a/b,,1,1,low", `line 2, field "channel"`},
 		{channelHeader + "a,,1,1,low\na,,1,1,low", `line 3, field "channel": "a" is also listed in line 2`},
 		{channelHeader + "a,,0,5,1,low", "line 2: the row has 6 cells, but the header has 5"},
-		{channelHeader + "a,\xb0C,1,1,low", `line 2, field "unit": the text is not UTF-8`},
-		{channelHeader + "a,\"m,1,1,low\nb,,1,1,low", "line 2: extraneous or missing \""},
-		{channelHeader + "a,\"" + strings.Repeat("m\n", MaxRowSize), "a row exceeds"},
-		{strings.Repeat("m", 2*MaxRowSize), "line 1: a row exceeds"},
+		{channelHeader + "a,\xb0C,1,1,low", `line 2, field "unit": the text is not UTF-8; for Excel's default CSV`},
+		{channelHeader + "a,\"m,1,1,low\nb,,1,1,low", "line 2: a quotation mark is not closed"},
+		{channelHeader + "a,\"" + strings.Repeat(strings.Repeat("m", 1023)+"\n", MaxRowSize/1000), "a row exceeds"},
+		{strings.Repeat("m", MaxRowSize+1), "line 1: a row exceeds"},
 		{"channel,bound,priority\n", `line 1: the header has no column "max_bound"`},
-		{"channel,bound,Bound,max_bound,priority\n", `field "Bound": the header has this column twice`},
+		{"channel,bound,Bound,max_bound,priority\n", `line 1: the header has the column "Bound" twice`},
+		{"channel;bound;max_bound;priority\na;1,500;;low", `field "bound": "1,500" is 1500 or 1.5; write one of these`},
+		{"channel,bound,max_bound,priority,Skalierung\na,1,1,low,0.1", `"Skalierung" is unknown; rename it to scale`},
 		{channelHeader, "has no rows"},
 		{"", "found no header row"},
 	} {
@@ -87,23 +87,23 @@ func TestNumbersAreReadOrRefusedAsAmbiguous(t *testing.T) {
 		separator       rune
 		cells, expected string
 	}{
-		{',', "1.234|-0.5|1e3|NaN|-inf|TRUE|−2", "1.234|-0.5|1000|NaN|-Inf|1|-2"},
+		{',', "1.234|-0.5|1e3|NaN|-inf|0x8000|−2", "1.234|-0.5|1000|NaN|-Inf|32768|-2"},
 		{',', "9007199254740993|18446744073709551615.00|1e308", "9007199254740993|18446744073709551615|1e+308"},
 		{',', "1,234.5|1,234|1,234,567|1'234.5", "1234.5|1234|1234567|1234.5"},
 		{',', "0,5|1,234", "0.5|1.234"},
-		{',', "1,234", "is either a decimal mark or a thousands separator"},
-		{';', "12,081|1 234,5|1.234,5|1.234", "12.081|1234.5|1234.5|1234"},
-		{';', "12.081|0.5", "12.081|0.5"},
-		{';', "1.234|0,5", "different decimal marks"},
-		{';', "0,5|1.234", "different decimal marks"},
+		{',', "1,234", "is 1234 or 1.234; set decimal_mark"},
+		{';', "1 234,5|12,081|1.234,5|1.234", "1234.5|12.081|1234.5|1234"},
+		{';', "0.5|12.081|1,250", "0.5|12.081|1250"},
+		{';', "1.250", "is 1250 or 1.25; set decimal_mark"},
+		{';', "0,5|1.5", "different decimal marks"},
 		{';', "1,2,3", `"1,2,3" is not a number`},
-		{';', "0x10", "is not a number"},
+		{';', "1_000", "is not a number"},
 		{';', "1e999", "too large"},
 	} {
-		format := numberFormat{separator: test.separator}
+		format := NumberFormat{PrefersPoint: test.separator == ','}
 		var results []string
 		for cell := range strings.SplitSeq(test.cells, "|") {
-			number, err := format.parse(cell, 1)
+			number, err := format.Parse(cell)
 			if results = append(results, number.String()); err != nil {
 				results = []string{err.Error()}
 				break
@@ -126,23 +126,63 @@ func TestExactChannelsRefuseRounding(t *testing.T) {
 		{NewInt(1<<53 + 1), schema.Float, false}, {NewInt(7), schema.Float, true},
 	} {
 		if quality, _, err := test.number.ConvertTo(test.kind, 0); (err == nil) != test.fits || (quality == schema.Good) != test.fits {
-			t.Errorf("%v as %s = %v, %v", test.number, kindNames[test.kind], quality, err)
+			t.Errorf("%v as %s = %v, %v", test.number, KindNames[test.kind], quality, err)
 		}
 	}
 }
 
-func TestTimestampSpellings(t *testing.T) {
-	expected := time.Date(2027, 1, 7, 13, 0, 0, 250e6, time.UTC)
-	for _, text := range []string{
-		"2027-01-07T13:00:00.250Z", "2027-01-07 13:00:00,25", "2027-01-07t14:00:00.25+01:00", "2027-01-07 14:00:00.25 +0100",
-		"2027/1/7 1:00:00.25 PM", "07.01.2027 13:00:00.250 UTC",
-	} {
-		if actual, err := ParseTimestamp(text, time.UTC); err != nil || !actual.Equal(expected) {
-			t.Errorf("ParseTimestamp(%q) = %v, %v", text, actual, err)
-		}
+func TestWindows1252NeedsItsSetting(t *testing.T) {
+	text := channelHeader + "oil,\xb0C,1,1,low"
+	rows, err := parseEncodedChannelRows(strings.NewReader(text), "list.csv", "windows-1252")
+	if err != nil || rows[0].Unit != "°C" {
+		t.Errorf("rows = %v, %v", ListChannels(rows), err)
 	}
-	if _, err := ParseTimestamp("01/07/2027 13:00", time.UTC); err == nil {
-		t.Error("an ambiguous date was accepted")
+}
+
+func TestOtherColumnNamesAreReadOrListed(t *testing.T) {
+	rows, err := ParseChannelRows(strings.NewReader(
+		"Name,bound,max_bound,priority,Scale factor,NodeId,Notes,Empty,#Gain setting\na,1,1,low,0.1,i=5,x,,2"), "list.csv")
+	if err != nil {
+		t.Fatal(err)
+	}
+	actual := append([]string{rows[0].Name, rows[0].GetField("scale"), rows[0].GetField("address")}, ListIgnoredColumns(rows)...)
+	if expected := []string{"a", "0.1", "i=5", "Notes"}; !slices.Equal(actual, expected) {
+		t.Errorf("the name, scale, address and ignored columns are %q, expected %q", actual, expected)
+	}
+}
+
+func TestTimestampSpellings(t *testing.T) {
+	for expected, texts := range map[string][]string{
+		"2026-12-28T13:00:00.25Z": {
+			"2026-12-28T13:00:00.250Z", "2026-12-28 13:00:00,25", "2026-12-28t14:00:00.25+01:00", "28.12.2026 13:00:00:250",
+			"2026-12-28 14:00:00.25 +0100", "2026/12/28 1:00:00.25 PM", "28.12.2026 13:00:00.250 UTC", "20261228T130000.25Z",
+			"2026-12-28 14:00:00.25 +0100 CET", "2026-12-28T14:00:00.25+01:00[Europe/Berlin]", "2026-12-28-13.00.00.250000",
+		},
+		"2026-12-28T09:00:00Z": {
+			"28/12/2026 09:00", "12/28/2026 9:00:00 AM", "12/28/26 9:00", "28-12-2026 09:00:00", "28.12.26 09:00",
+			"28-Dec-2026 09:00:00", "28-Dec-26 09:00", "Dec 28, 2026 9:00 a.m.", "Monday, December 28th, 2026 at 9:00 AM",
+			"Mon Dec 28 09:00:00 2026", "Mon Dec 28 10:00:00 CET 2026", "Mon, 28 Dec 2026 09:00:00 GMT", "28DEC2026:09:00:00",
+			"Mon Dec 28 2026 10:00:00 GMT+0100 (Central European Standard Time)", "28. Dez. 2026, 09:00", "20261228090000",
+			"202612280900", "20261228 09:00", "2026-12-28_09-00-00", "28.12.2026 09.00", "09:00:00 28/12/2026",
+			"2026-12-28T04:00-05", "2026-12-28 10:00 UTC+1", "2026.12.28 09:00", "2026-Dec-28 09:00",
+		},
+		"2026-12-28T00:00:00Z": {"2026-12-28", "2026-12-27 24:00:00", "12/28/2026 12:00:00 AM", "20261228"},
+		"error":                {"01/07/2027 13:00", "26-12-28 09:00", "31/02/2027", "2026-12-28 25:00", "2026-12-28 09:00 IST", "noon", ""},
+	} {
+		for _, text := range texts {
+			var dates DateFormat
+			actual := "error"
+			timestamp, err := dates.Parse(text)
+			if err == nil {
+				var instants []time.Time
+				if instants, err = timestamp.ListInstants(time.UTC); err == nil {
+					actual = instants[0].Format(time.RFC3339Nano)
+				}
+			}
+			if actual != expected {
+				t.Errorf("%q is %s (%v), expected %s", text, actual, err, expected)
+			}
+		}
 	}
 }
 
@@ -153,22 +193,6 @@ func FuzzParseChannelRows(f *testing.F) {
 		if rows, err := ParseChannelRows(strings.NewReader(text), "fuzz"); err == nil {
 			if _, err := schema.New(ListChannels(rows)); err != nil {
 				t.Fatalf("accepted an invalid channel list: %v", err)
-			}
-		}
-	})
-}
-
-func FuzzReader(f *testing.F) {
-	f.Add("time,a\n0.1,1\n2027-01-07T12:00:00Z,\"1,234.5\"\n")
-	f.Fuzz(func(t *testing.T, text string) {
-		reader, err := NewReader(NewLineReader(strings.NewReader(text)), "fuzz", 2, TimeColumnNames...)
-		for isRowError := err == nil; isRowError || err == nil; _, isRowError = errors.AsType[*RowError](err) {
-			if err = reader.ReadRow(); err == nil {
-				_, _ = reader.ParseTime(0, time.UTC)
-				_, err = reader.ParseNumber(1)
-			}
-			if err != nil && !errors.Is(err, io.EOF) && !strings.HasPrefix(err.Error(), "fuzz") {
-				t.Fatalf("the error does not name the file: %v", err)
 			}
 		}
 	})

@@ -1,0 +1,284 @@
+package mqtt
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/eclipse/paho.golang/packets"
+)
+
+const (
+	// queueLength is the number of received messages that can wait for the caller.
+	queueLength = 1024
+	// writeTimeout ends a connection whose broker cannot take batchSize bytes in time.
+	writeTimeout = time.Second
+	batchSize    = 128 << 10
+	// maxProtocolPacketSize is what the Remaining Length field can express.
+	maxProtocolPacketSize = 1 << 28
+	// maxPublishOverhead covers the fixed header, the topic's length and an empty list of properties.
+	maxPublishOverhead = 8
+)
+
+// Options configures a connection.
+type Options struct {
+	ClientID string
+	// KeepAlive is a whole number of seconds. It is also how long the broker may take to answer a ping.
+	KeepAlive time.Duration
+	// PingInterval is below KeepAlive. It is the resolution of Message.Delay.
+	PingInterval time.Duration
+	// Timeout limits the connection attempt with each protocol version.
+	Timeout time.Duration
+	// Will, if set, is published with QoS 1 and without the retain flag.
+	Will *Message
+	// Filters are subscribed to with QoS, which is 0 or 1.
+	Filters []string
+	QoS     byte
+	// KeepsRetainFlag asks an MQTT 5 broker not to clear the retain flag of a message that it forwards live,
+	// which is how a retained message of any age arrives from a bridge.
+	KeepsRetainFlag bool
+	// MaxMessageSize limits received packets.
+	MaxMessageSize int
+}
+
+// Message is an application message.
+type Message struct {
+	Topic   string
+	Payload []byte
+	// IsRetained is the retain flag; see Options.KeepsRetainFlag.
+	IsRetained bool
+	// IsTruncated means that the message exceeds Options.MaxMessageSize. Payload is then incomplete.
+	IsTruncated bool
+	Arrival     time.Time
+	// Delay is the longest time, beyond the network's usual latency, that the message can have waited
+	// between the broker and Arrival. It is up to Options.PingInterval on an idle connection.
+	Delay time.Duration
+}
+
+// Client is one connection. Publish, Flush and Close must not be called concurrently.
+type Client struct {
+	// Messages delivers the messages in order. It is never closed; see Context.
+	Messages <-chan Message
+	// Context ends with the connection, and context.Cause says why.
+	Context context.Context
+	// Version is "5" or "3.1.1".
+	Version string
+
+	options       Options
+	protocol      protocol
+	socket        net.Conn
+	input         *bufio.Reader
+	maxPacketSize int
+	fail          context.CancelCauseFunc
+	workers       sync.WaitGroup
+	batch         bytes.Buffer
+	writeMutex    sync.Mutex
+
+	// pings holds the send time of the ping that has not been answered yet.
+	pings chan time.Time
+	// confirmedAt is when the request of the latest response was sent. TCP keeps the order, so the broker
+	// has sent every later packet after that time. minRoundTrip is the shortest time to a response.
+	confirmedAt  time.Time
+	minRoundTrip time.Duration
+}
+
+// Connect opens a clean session and subscribes. It uses MQTT 3.1.1 if the broker rejects version 5.
+func (b *Broker) Connect(ctx context.Context, options Options) (*Client, error) {
+	var problems []error
+	for _, version := range []protocol{version5{}, version311{}} {
+		dialContext, cancel := context.WithTimeout(ctx, options.Timeout)
+		socket, err := b.Dial(dialContext)
+		cancel()
+		if err != nil {
+			return nil, err
+		}
+		c, err := startClient(ctx, socket, version, b, options)
+		if err == nil || errors.Is(err, errRefused) {
+			return c, err
+		}
+		problems = append(problems, fmt.Errorf("connect with MQTT %s: %w", version.getVersion(), err))
+	}
+	return nil, errors.Join(problems...)
+}
+
+func startClient(ctx context.Context, socket net.Conn, version protocol, b *Broker, options Options) (*Client, error) {
+	c := &Client{
+		Version: version.getVersion(), options: options, protocol: version, socket: socket,
+		input: bufio.NewReader(socket), maxPacketSize: cmp.Or(b.MaxPacketSize, maxProtocolPacketSize),
+		pings: make(chan time.Time, 1), minRoundTrip: options.Timeout,
+	}
+	// The connection outlives ctx until Close, so that the caller can publish a last message.
+	c.Context, c.fail = context.WithCancelCause(context.WithoutCancel(ctx))
+	handshakeContext, cancel := context.WithTimeout(ctx, options.Timeout)
+	defer cancel()
+	stopAbort := context.AfterFunc(handshakeContext, func() { c.abort(handshakeContext.Err()) })
+	early, err := c.runHandshake(b)
+	if !stopAbort() || err != nil {
+		c.abort(err)
+		return nil, context.Cause(c.Context)
+	}
+	messages := make(chan Message, max(queueLength, len(early)))
+	for _, message := range early {
+		messages <- message
+	}
+	c.Messages = messages
+	c.workers.Go(func() { c.abort(c.receiveMessages(messages)) })
+	c.workers.Go(c.sendPings)
+	return c, nil
+}
+
+// runHandshake returns the messages that precede the SUBACK.
+func (c *Client) runHandshake(b *Broker) ([]Message, error) {
+	var early []Message
+	exchange := func(encodeErr error, responseType byte) error {
+		c.confirmedAt = time.Now()
+		c.Flush()
+		for err := encodeErr; ; {
+			packetType, received := byte(0), packet{}
+			if err == nil {
+				packetType, received, err = c.readPacket()
+			}
+			switch {
+			case err != nil:
+				return err
+			case packetType == responseType:
+				c.maxPacketSize = min(c.maxPacketSize, cmp.Or(received.maxPacketSize, maxProtocolPacketSize))
+				c.minRoundTrip = min(c.minRoundTrip, time.Since(c.confirmedAt))
+				return nil
+			case packetType == packets.PUBLISH:
+				early = append(early, received.message)
+			}
+		}
+	}
+	if err := exchange(c.protocol.writeConnect(&c.batch, b, &c.options), packets.CONNACK); err != nil {
+		return nil, err
+	}
+	if err := exchange(c.protocol.writeSubscribe(&c.batch, &c.options), packets.SUBACK); err != nil {
+		return nil, fmt.Errorf("%w: subscribe to %q: %w", errRefused, c.options.Filters, err)
+	}
+	return early, nil
+}
+
+// readPacket reads one packet and acknowledges it. It keeps only the start of an oversized one.
+func (c *Client) readPacket() (packetType byte, received packet, err error) {
+	firstByte, err := c.input.ReadByte()
+	if err != nil {
+		return 0, packet{}, err
+	}
+	// The Remaining Length has the encoding of a Go varint.
+	length, err := binary.ReadUvarint(c.input)
+	if err != nil || length >= maxProtocolPacketSize {
+		return 0, packet{}, cmp.Or(err, errors.New("the broker sent a malformed packet length"))
+	}
+	keptLength := min(int(length), c.options.MaxMessageSize)
+	data := binary.AppendUvarint([]byte{firstByte}, uint64(keptLength))
+	data = append(data, make([]byte, keptLength)...)
+	if _, err := io.ReadFull(c.input, data[len(data)-keptLength:]); err != nil {
+		return 0, packet{}, err
+	}
+	if _, err := c.input.Discard(int(length) - keptLength); err != nil {
+		return 0, packet{}, err
+	}
+	received, err = c.protocol.parsePacket(data)
+	message := &received.message
+	message.Arrival, message.IsTruncated = time.Now(), keptLength < int(length)
+	message.Delay = max(message.Arrival.Sub(c.confirmedAt)-2*c.minRoundTrip, 0)
+	if received.packetID != 0 {
+		c.write(binary.BigEndian.AppendUint16([]byte{packets.PUBACK << 4, 2}, received.packetID))
+	}
+	return firstByte >> 4, received, err
+}
+
+func (c *Client) receiveMessages(messages chan<- Message) error {
+	for {
+		packetType, received, err := c.readPacket()
+		switch {
+		case err != nil:
+			return err
+		case packetType == packets.PINGRESP && len(c.pings) > 0:
+			c.confirmedAt = <-c.pings
+			c.minRoundTrip = min(c.minRoundTrip, received.message.Arrival.Sub(c.confirmedAt))
+		case packetType == packets.PUBLISH:
+			select {
+			case messages <- received.message:
+			case <-c.Context.Done():
+				return nil
+			}
+		}
+	}
+}
+
+// sendPings keeps one ping outstanding at most. A ping queues behind the published messages, so its
+// timeout also limits their backlog.
+func (c *Client) sendPings() {
+	ticker := time.NewTicker(c.options.PingInterval)
+	defer ticker.Stop()
+	for sentAt := time.Now(); ; {
+		select {
+		case <-c.Context.Done():
+			return
+		case <-ticker.C:
+		}
+		if len(c.pings) == 0 {
+			sentAt = time.Now()
+			c.pings <- sentAt
+			c.write([]byte{packets.PINGREQ << 4, 0})
+		} else if time.Since(sentAt) >= c.options.KeepAlive {
+			c.abort(fmt.Errorf("the broker has not answered a ping for %v", c.options.KeepAlive))
+		}
+	}
+}
+
+// GetMaxPayloadSize returns the size of the largest payload that the broker accepts for topic.
+func (c *Client) GetMaxPayloadSize(topic string) int {
+	return c.maxPacketSize - maxPublishOverhead - len(topic)
+}
+
+// Publish adds a QoS 0 message to the batch that Flush writes. A failure ends Context.
+func (c *Client) Publish(topic string, payload []byte) {
+	if err := c.protocol.writePublish(&c.batch, topic, payload); err != nil {
+		c.abort(err)
+	}
+	if c.batch.Len() >= batchSize {
+		c.Flush()
+	}
+}
+
+// Flush writes the batch.
+func (c *Client) Flush() {
+	if c.batch.Len() > 0 {
+		c.write(c.batch.Bytes())
+		c.batch.Reset()
+	}
+}
+
+func (c *Client) write(data []byte) {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	_ = c.socket.SetWriteDeadline(time.Now().Add(writeTimeout)) // It fails only if Write does.
+	if _, err := c.socket.Write(data); err != nil {
+		c.abort(err)
+	}
+}
+
+// abort closes the socket, so that nothing follows a partial packet.
+func (c *Client) abort(cause error) {
+	c.fail(cause)
+	_ = c.socket.Close()
+}
+
+// Close writes the batch and disconnects. An MQTT 5 broker publishes the will all the same.
+func (c *Client) Close() {
+	_ = c.protocol.writeDisconnect(&c.batch) // A bytes.Buffer does not fail.
+	c.Flush()
+	c.abort(net.ErrClosed)
+	c.workers.Wait()
+}

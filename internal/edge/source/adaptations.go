@@ -1,0 +1,83 @@
+package source
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"twinsync.example/twinsync/internal/base/atomicfile"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/schema/table"
+)
+
+const (
+	adaptationsName    = "source-channels.json"
+	adaptationsVersion = 1
+)
+
+// adaptations is the file of the types and intervals that the source has changed. Without it, a
+// channel would return to its listed type at every start.
+type adaptations struct {
+	Version  int                   `json:"version"`
+	Channels map[string]adaptation `json:"channels"`
+}
+
+// adaptation applies while its channel has Address.
+type adaptation struct {
+	Address    string `json:"address"`
+	Type       string `json:"type,omitempty"`
+	IntervalMs int64  `json:"interval_ms,omitempty"`
+}
+
+func (s *Source) loadAdaptations(directory string) error {
+	path := filepath.Join(directory, adaptationsName)
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	var file adaptations
+	if err := json.Unmarshal(text, &file); err != nil || file.Version != adaptationsVersion {
+		return fmt.Errorf("%s is not a file of version %d; delete it", path, adaptationsVersion)
+	}
+	for index := range s.channels {
+		channel := &s.channels[index]
+		saved := file.Channels[channel.Name]
+		if saved.Address != channel.Address {
+			continue
+		}
+		if kind := slices.Index(table.KindNames, saved.Type); kind >= 0 && !channel.HasType && channel.Kind == schema.Int {
+			channel.Kind = schema.Kind(kind)
+		}
+		channel.Interval = max(channel.Interval, time.Duration(saved.IntervalMs)*time.Millisecond)
+	}
+	return nil
+}
+
+// saveAdaptations writes how the channels differ from listed.
+func (s *Source) saveAdaptations(directory string, listed []schema.Channel) error {
+	file := adaptations{Version: adaptationsVersion, Channels: map[string]adaptation{}}
+	for index, channel := range s.channels {
+		saved := adaptation{Address: channel.Address}
+		if channel.Kind != listed[index].Kind {
+			saved.Type = table.KindNames[channel.Kind]
+		}
+		if channel.Interval != listed[index].Interval {
+			saved.IntervalMs = channel.Interval.Milliseconds()
+		}
+		if channel.Channel != listed[index] {
+			file.Channels[channel.Name] = saved
+		}
+	}
+	text, err := json.MarshalIndent(file, "", "  ")
+	if err != nil {
+		return err
+	}
+	return atomicfile.Write(filepath.Join(directory, adaptationsName), text)
+}

@@ -1,0 +1,61 @@
+package source
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/gopcua/opcua/ua"
+
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/schema/record"
+	"twinsync.example/twinsync/internal/schema/table"
+)
+
+// The fields of an OPC UA status code.
+const (
+	severityMask ua.StatusCode = 0xC000_0000
+	subCodeMask  ua.StatusCode = 0xFFFF_0000
+	overflowBits ua.StatusCode = 0x0000_0480
+)
+
+// noDataCodes say that the server has no value, and not that the sensor has failed.
+var noDataCodes = []ua.StatusCode{
+	ua.StatusBadNoData, ua.StatusBadWaitingForInitialData, ua.StatusBadNoCommunication, ua.StatusBadNotConnected,
+	ua.StatusBadCommunicationError, ua.StatusBadOutOfService, ua.StatusBadNodeIDUnknown, ua.StatusBadNotReadable,
+	ua.StatusBadUserAccessDenied, ua.StatusBadNodeIDInvalid,
+	ua.StatusUncertainNoCommunicationLastUsableValue, ua.StatusUncertainInitialValue,
+}
+
+// convertDataValue gives a number only for a Good status: an Uncertain value has no known bound.
+func convertDataValue(value *ua.DataValue, channel *record.Channel) record.Reading {
+	switch {
+	case slices.Contains(noDataCodes, value.Status&subCodeMask):
+		return record.Reading{Quality: schema.NoData, Problem: value.Status & subCodeMask}
+	case value.Status&severityMask != ua.StatusGood:
+		return record.NewFault(value.Status & subCodeMask)
+	case value.Value == nil || value.Value.Value() == nil:
+		return record.Reading{Quality: schema.NoData}
+	}
+	switch scalar := reflect.ValueOf(value.Value.Value()); {
+	case scalar.CanInt():
+		return record.NewReading(table.NewInt(scalar.Int()))
+	case scalar.CanUint():
+		return record.NewReading(table.NewUint(scalar.Uint()))
+	case scalar.CanFloat():
+		return record.NewReading(table.NewFloat(scalar.Float()))
+	case scalar.Kind() == reflect.Bool || scalar.Kind() == reflect.String:
+		reading, err := channel.ParseText(strings.TrimSpace(fmt.Sprint(scalar)), &table.NumberFormat{PrefersPoint: true})
+		if err != nil {
+			return record.NewFault(fmt.Errorf("the text %.40q has two readings as a number", scalar))
+		}
+		return reading
+	default:
+		return record.NewFault(fmt.Errorf("the node holds a %v, not a number or a Boolean", scalar.Type()))
+	}
+}
+
+func hasFloatType(value *ua.DataValue) bool {
+	return value.Value != nil && (value.Value.Type() == ua.TypeIDFloat || value.Value.Type() == ua.TypeIDDouble)
+}

@@ -1,0 +1,201 @@
+package source
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"time"
+	"unicode"
+
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/schema/table"
+)
+
+// maxIgnoredCount limits Report.Ignored.
+const maxIgnoredCount = 200
+
+// Report is what a source delivered during a probe.
+type Report struct {
+	Channels []ChannelReport `json:"channels"`
+	// Ignored describes the columns, fields, tags, topics and rows that belong to no channel.
+	Ignored []string `json:"ignored"`
+	// SkippedCount counts the invalid lines of a file.
+	SkippedCount int `json:"skipped_count"`
+
+	isIgnored map[string]bool
+}
+
+// ChannelReport describes a channel's samples, and the last one of them.
+type ChannelReport struct {
+	Name    string `json:"channel"`
+	Address string `json:"address"`
+	Unit    string `json:"unit"`
+	Type    string `json:"type"`
+	// Raw is the number before scaling. Both are empty if there is none.
+	Raw   string `json:"raw"`
+	Value string `json:"value"`
+	// Quality is "not_found" for a channel without a sample.
+	Quality string    `json:"quality"`
+	Time    time.Time `json:"time,omitzero"`
+	// SkewS is the source's own timestamp minus the time of arrival, or nil if the source has none.
+	SkewS       *float64 `json:"skew_s,omitempty"`
+	SampleCount int      `json:"sample_count"`
+	GoodCount   int      `json:"good_count"`
+	// RateHz is measured between the earliest and the latest timestamp.
+	RateHz float64 `json:"rate_hz"`
+	// Problem is the last explanation of a quality that was not good.
+	Problem string `json:"problem,omitempty"`
+
+	earliestMs, latestMs int64
+}
+
+// Probe reads the source of the device configuration at configPath until ctx or input ends, and stores
+// no reading. It returns the report also if the input ends with an error.
+func Probe(ctx context.Context, configPath string, input io.Reader, logger *slog.Logger) (*Report, error) {
+	in := NewInput(input)
+	source, err := loadSource(configPath, in, logger)
+	if err != nil {
+		return nil, err
+	}
+	report := source.startProbe()
+	if err = source.Run(ctx, discardSink{}); errors.Is(err, io.EOF) {
+		err = nil
+	}
+	if in.stream != nil {
+		err = cmp.Or(err, in.stream.GetAmbiguity())
+	}
+	report.SkippedCount = in.GetSkippedCount()
+	return report, err
+}
+
+// ReadsInput reports whether the device configuration at configPath reads standard input.
+func ReadsInput(configPath string) (bool, error) {
+	source, err := loadSource(configPath, nil, slog.New(slog.DiscardHandler))
+	return err == nil && !source.reconnects, err
+}
+
+func (s *Source) startProbe() *Report {
+	s.probe = &Report{Ignored: []string{}, isIgnored: map[string]bool{}}
+	for _, channel := range s.channels {
+		s.probe.Channels = append(s.probe.Channels, ChannelReport{
+			Name: channel.Name, Address: channel.Address, Unit: channel.Unit, Type: table.KindNames[channel.Kind],
+			Quality: "not_found",
+		})
+	}
+	for _, column := range s.IgnoredColumns {
+		s.probe.addIgnored(fmt.Sprintf("column %q of the channel list", column))
+	}
+	return s.probe
+}
+
+func (r *Report) addIgnored(description string) {
+	if !r.isIgnored[description] && len(r.Ignored) < maxIgnoredCount {
+		r.Ignored, r.isIgnored[description] = append(r.Ignored, description), true
+	}
+}
+
+func (r *Report) setSkew(channelIndex int, skewMs int64) {
+	r.Channels[channelIndex].SkewS = new(float64(skewMs) / 1000)
+}
+
+// addRow takes the writer's converted row.
+func (r *Report) addRow(w *rowWriter, timeMs int64, isPeerTime bool) {
+	for index, quality := range w.qualities {
+		if quality == schema.Absent {
+			continue
+		}
+		c, reading, kind := &r.Channels[index], w.readings[index], w.channels[index].Kind
+		c.Quality, c.Type = quality.String(), table.KindNames[kind]
+		c.Time = time.UnixMilli(timeMs).UTC()
+		c.Raw, c.Value = "", ""
+		if reading.Quality == schema.Good {
+			c.Raw = reading.Number.String()
+		}
+		if quality == schema.Good {
+			c.Value = w.values[index].Format(kind)
+			c.GoodCount++
+		}
+		if reading.Problem != nil {
+			c.Problem = reading.Problem.Error()
+		}
+		if isPeerTime {
+			r.setSkew(index, timeMs-w.sink.Now().UnixMilli())
+		}
+		c.SampleCount++
+		c.earliestMs, c.latestMs = min(cmp.Or(c.earliestMs, timeMs), timeMs), max(c.latestMs, timeMs)
+		if c.latestMs > c.earliestMs {
+			c.RateHz = float64(c.SampleCount-1) * 1000 / float64(c.latestMs-c.earliestMs)
+		}
+	}
+}
+
+// Check returns an error if a line was skipped or a channel has had no good value.
+func (r *Report) Check() error {
+	missingCount := 0
+	for _, channel := range r.Channels {
+		if channel.GoodCount == 0 {
+			missingCount++
+		}
+	}
+	switch {
+	case missingCount > 0:
+		return fmt.Errorf("%d of %d channels had no good value", missingCount, len(r.Channels))
+	case r.SkippedCount > 0:
+		return fmt.Errorf("skipped %d invalid lines", r.SkippedCount)
+	}
+	return nil
+}
+
+// Print writes the report as a table.
+func (r *Report) Print(output io.Writer) error {
+	writer := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(writer, "CHANNEL\tADDRESS\tRAW\tVALUE\tUNIT\tTYPE\tQUALITY\tTIME\tSKEW\tRATE\tGOOD\tPROBLEM")
+	for _, c := range r.Channels {
+		var timeText, skew, rate string
+		if !c.Time.IsZero() {
+			timeText = c.Time.Format("2006-01-02T15:04:05.000Z")
+		}
+		if c.SkewS != nil {
+			skew = convertMilliseconds(*c.SkewS * 1000).Round(time.Millisecond).String()
+		}
+		if c.RateHz >= 1 {
+			rate = fmt.Sprintf("%.1f/s", c.RateHz)
+		} else if c.RateHz > 0 {
+			rate = fmt.Sprint("every ", convertMilliseconds(1000/c.RateHz).Round(100*time.Millisecond))
+		}
+		cells := []string{
+			c.Name, c.Address, c.Raw, c.Value, c.Unit, c.Type, c.Quality, timeText, skew, rate,
+			fmt.Sprintf("%d/%d", c.GoodCount, c.SampleCount), c.Problem,
+		}
+		for index, cell := range cells {
+			if strings.ContainsFunc(cell, unicode.IsControl) {
+				cell = strconv.Quote(cell)
+			}
+			cells[index] = cmp.Or(cell, "-")
+		}
+		fmt.Fprintln(writer, strings.Join(cells, "\t"))
+	}
+	for _, description := range r.Ignored {
+		fmt.Fprintln(writer, "Ignored:", description)
+	}
+	return writer.Flush()
+}
+
+// discardSink is the Sink of a probe.
+type discardSink struct{}
+
+func (discardSink) Now() time.Time { return time.Now() }
+
+func (discardSink) WriteMeasuredRow(int64, []schema.Quality, []schema.Value) error { return nil }
+
+func (discardSink) WriteRow(int64, []schema.Quality, []schema.Value) error { return nil }
+
+func (discardSink) StartSession() {}
+
+func (discardSink) SetChannels([]schema.Channel) error { return nil }

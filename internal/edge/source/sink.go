@@ -1,0 +1,52 @@
+package source
+
+import (
+	"time"
+
+	"twinsync.example/twinsync/device"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// deviceSink is a Sink whose clock is monotonic and starts at the device's own time. Times on it
+// therefore reach the twin unchanged, unless the device has to correct its clock.
+type deviceSink struct {
+	*device.Device
+	setup                 *nodeSetup
+	start, startTimestamp time.Time
+}
+
+func openDeviceSink(setup *nodeSetup) (*deviceSink, error) {
+	s := &deviceSink{setup: setup}
+	if err := s.openDevice(setup.source.ListChannels()); err != nil {
+		return nil, err
+	}
+	s.start = time.Now()
+	s.startTimestamp = s.GetTimestamp(s.start)
+	return s, nil
+}
+
+func (s *deviceSink) openDevice(channels []schema.Channel) error {
+	s.setup.device.Channels = channels
+	opened, err := device.Open(s.setup.device)
+	if err == nil {
+		s.Device = opened
+	}
+	return err
+}
+
+func (s *deviceSink) Now() time.Time { return s.startTimestamp.Add(time.Since(s.start)) }
+
+func (s *deviceSink) WriteMeasuredRow(timeMs int64, qualities []schema.Quality, values []schema.Value) error {
+	return s.WriteRowSampled(s.start.Add(time.UnixMilli(timeMs).Sub(s.startTimestamp)), qualities, values)
+}
+
+// SetChannels restarts the device. The spool keeps the earlier rows with their own channel list.
+func (s *deviceSink) SetChannels(channels []schema.Channel) error {
+	if err := s.setup.source.saveAdaptations(s.setup.device.DataDirectory, s.setup.listed); err != nil {
+		return err
+	}
+	if err := s.Close(); err != nil {
+		return err
+	}
+	return s.openDevice(channels)
+}

@@ -1,0 +1,162 @@
+// Package record turns CSV and JSON into timed readings of channels. Standard input, MQTT payloads
+// and traces all go through it. It does no I/O and reads no clock.
+package record
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/schema/table"
+)
+
+// commonWords holds the texts that mean the same in every channel, in lower case.
+var commonWords = func() map[string]Reading {
+	readings := map[string]Reading{}
+	for words, reading := range map[string]Reading{
+		"true on yes wahr ein ja":             NewReading(table.NewInt(1)),
+		"false off no falsch aus nein":        NewReading(table.NewInt(0)),
+		"null none nil na n/a \\n - -- --- ?": {Quality: schema.NoData},
+	} {
+		for word := range strings.FieldsSeq(words) {
+			readings[word] = reading
+		}
+	}
+	return readings
+}()
+
+// Reading is a source's value before scaling and before its conversion to the channel's type.
+type Reading struct {
+	Quality schema.Quality
+	// Number is set if Quality is Good.
+	Number table.Number
+	// Problem explains any other quality that the operator should know about.
+	Problem error
+}
+
+// NewReading returns number as a good reading.
+func NewReading(number table.Number) Reading { return Reading{Quality: schema.Good, Number: number} }
+
+// NewFault returns a sensor fault that problem explains.
+func NewFault(problem error) Reading { return Reading{Quality: schema.SensorFault, Problem: problem} }
+
+// Channel is a channel and the columns of its row that say how a source's values are read.
+type Channel struct {
+	schema.Channel
+	// HasType is false if the channel list leaves the type open.
+	HasType bool
+	// Address is where the source holds the channel: its address column, or else its name.
+	Address       string
+	scale, offset float64
+	faultValues   []table.Number
+	// states is keyed by lower-case text.
+	states map[string]table.Number
+}
+
+// ParseChannels reads the columns address, scale, offset, fault_values and states.
+func ParseChannels(rows []table.ChannelRow) ([]Channel, error) {
+	channels := make([]Channel, len(rows))
+	for index := range rows {
+		row, c := &rows[index], &channels[index]
+		*c = Channel{Channel: row.Channel, HasType: row.HasType, Address: cmp.Or(row.GetField("address"), row.Name)}
+		var scaleErr, offsetErr error
+		c.scale, scaleErr = row.ParseField("scale", 1)
+		c.offset, offsetErr = row.ParseField("offset", 0)
+		if err := cmp.Or(scaleErr, offsetErr, c.parseFaultValues(row), c.parseStates(row)); err != nil {
+			return nil, err
+		}
+		if c.scale == 0 {
+			return nil, row.NewError("scale", errors.New("0 would make every reading equal; an empty cell means 1"))
+		}
+		if c.scale == math.Trunc(c.scale) && c.offset == math.Trunc(c.offset) || c.Kind == schema.Float {
+			continue
+		}
+		if c.HasType {
+			return nil, row.NewError("type", errors.New("scale and offset give fractions, so the type must be float"))
+		}
+		c.Kind = schema.Float
+	}
+	return channels, nil
+}
+
+func (c *Channel) parseFaultValues(row *table.ChannelRow) error {
+	text := strings.NewReplacer("|", " ", ";", " ", ", ", " ", ",0x", " 0x").Replace(row.GetField("fault_values"))
+	for field := range strings.FieldsSeq(text) {
+		number, err := row.ParseNumber(field)
+		if err != nil {
+			return row.NewError("fault_values", fmt.Errorf("%w; expected numbers such as 0x8000|-9999", err))
+		}
+		c.faultValues = append(c.faultValues, number)
+	}
+	return nil
+}
+
+func (c *Channel) parseStates(row *table.ChannelRow) error {
+	c.states = map[string]table.Number{}
+	isSeparator := func(character rune) bool { return strings.ContainsRune("|;,", character) }
+	for pair := range strings.FieldsFuncSeq(row.GetField("states"), isSeparator) {
+		name, value, _ := strings.Cut(pair, "=")
+		number, err := table.ParsePlainNumber(strings.TrimSpace(value))
+		if err != nil {
+			return row.NewError("states", fmt.Errorf("%q is not TEXT=NUMBER, as in Running=1|Stopped=0", pair))
+		}
+		c.states[strings.ToLower(strings.TrimSpace(name))] = number
+	}
+	return nil
+}
+
+// IsFaultValue reports whether the fault_values column lists the raw number.
+func (c *Channel) IsFaultValue(number table.Number) bool {
+	return slices.ContainsFunc(c.faultValues, func(fault table.Number) bool {
+		// A source that holds -999.9 in 32 bits reports -999.9000244140625.
+		return fault == number || fault.Kind == schema.Float && float64(float32(fault.Float())) == number.Float()
+	})
+}
+
+// ParseText reads a number, a number with the channel's unit, or a state. Any other text is a sensor
+// fault. The error is an *table.AmbiguityError or wraps table.ErrContradiction.
+func (c *Channel) ParseText(text string, numbers *table.NumberFormat) (Reading, error) {
+	number, err := numbers.Parse(text)
+	if err == nil {
+		return NewReading(number), nil
+	}
+	if isAmbiguous(err) || errors.Is(err, table.ErrContradiction) {
+		return Reading{}, err
+	}
+	if number, found := c.states[strings.ToLower(text)]; found {
+		return NewReading(number), nil
+	}
+	if reading, found := commonWords[strings.ToLower(text)]; found {
+		return reading, nil
+	}
+	if rest, found := strings.CutSuffix(text, c.Unit); found && c.Unit != "" && !strings.HasSuffix(rest, c.Unit) {
+		return c.ParseText(strings.TrimSpace(rest), numbers)
+	}
+	return NewFault(fmt.Errorf("%w, and the channel's states column does not list it", err)), nil
+}
+
+// Scale applies fault_values, scale and offset.
+func (c *Channel) Scale(raw Reading) Reading {
+	switch {
+	case raw.Quality != schema.Good:
+		return raw
+	case c.IsFaultValue(raw.Number):
+		return Reading{Quality: schema.SensorFault}
+	case c.scale == 1 && c.offset == 0:
+		return raw // A 64-bit integer stays exact.
+	}
+	scaled := float64(raw.Number.Float() * c.scale)
+	if divisor := math.Round(1 / c.scale); 1/divisor == c.scale {
+		scaled = raw.Number.Float() / divisor // 253 / 10 is 25.3, and 253 * 0.1 is 25.300000000000004.
+	}
+	return NewReading(table.NewFloat(scaled + c.offset))
+}
+
+func isAmbiguous(err error) bool {
+	_, found := errors.AsType[*table.AmbiguityError](err)
+	return found
+}

@@ -1,0 +1,293 @@
+package record
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"twinsync.example/twinsync/internal/schema/table"
+)
+
+var (
+	// tagColumn is a column that describes the tag in its prefix, such as "wind Quality".
+	tagColumn = regexp.MustCompile(`(?i)^(.+?)[ ._/-]+(value|valuey|quality|time|timestamp)$`)
+	// summaryLabel starts a row of statistics, or the first line of a logger's file.
+	summaryLabel = regexp.MustCompile(
+		`(?i)^(#( |$)|TOA5$|((sub|grand )?totals?|sum|summe|gesamt|average|avg|mean|min(imum)?|max(imum)?|count)\b)`)
+	statedZone = regexp.MustCompile(`(?i)time ?zone\W+([\w/+:-]+)`)
+)
+
+// header is the layout of the rows below one header row. A wide table has a column for each channel.
+// A long table has a row for each sample, with the tag in a column.
+type header struct {
+	fields []field
+	// bindings is empty for a long table, whose tag has an id and a value.
+	bindings []binding
+	tag      tagFields
+	// unbound holds the fields that can be the time.
+	unbound []int
+	// unused goes to the first row of values; see rawRecord.
+	unused []unusedField
+	// timeColumn is the first column with the name of a time, or -1.
+	timeColumn int
+	// timeUnit is what a row of units states for timeColumn, or 0.
+	timeUnit time.Duration
+	// hasData and hasTime mean that a row has had values, and a time.
+	hasData, hasTime bool
+}
+
+func (h *header) isLong() bool { return len(h.bindings) == 0 && h.tag.id >= 0 && h.tag.value >= 0 }
+
+// cleanColumnName removes the comment sign with which some exports start their header.
+func cleanColumnName(cell string, index int) string {
+	if index == 0 {
+		return strings.TrimLeft(cell, "#% ")
+	}
+	return cell
+}
+
+// findColumnChannel also accepts a column such as "wind Value" for the channel wind.
+func (d *Decoder) findColumnChannel(name string) match {
+	found := d.addresses.findChannel(name)
+	if found.channel >= 0 {
+		return found
+	}
+	if parts := tagColumn.FindStringSubmatch(name); parts != nil && d.describeName(parts[2]).valueRank >= 0 {
+		return d.addresses.findChannel(parts[1])
+	}
+	return noMatch
+}
+
+func (d *Decoder) isTimeName(name string) bool {
+	if d.format.TimeField == "" {
+		return d.describeName(name).timeRank > possibleTime
+	}
+	names := strings.Split(table.NormalizeName(d.format.TimeField), "+")
+	return slices.Contains(names, table.NormalizeName(name)) || strings.EqualFold(d.format.TimeField, name)
+}
+
+// isSurelyTime reports whether a field is the time even if it is also a channel, which "scan_time" is not.
+func (d *Decoder) isSurelyTime(name string) bool {
+	return d.isTimeName(name) && (d.format.TimeField != "" || d.describeName(name).timeRank == plainTime)
+}
+
+// isHeader reports whether cells name channels, or the parts of a long table. current is the header in
+// force, or nil. A header of other columns counts too if it ends current's rows.
+func (d *Decoder) isHeader(cells []string, separator rune, current *header) bool {
+	if !slices.ContainsFunc(cells, func(cell string) bool { return cell != "" && cell[0] > '9' }) && current != nil ||
+		slices.ContainsFunc(cells, func(cell string) bool { return !isNumeric(cell) && d.isTimeValue(cell) }) {
+		return false
+	}
+	var hasChannel, hasTimeName, hasID, hasValue, hasNumber bool
+	for index, cell := range cells {
+		name := cleanColumnName(cell, index)
+		switch {
+		case d.findColumnChannel(name).channel >= 0 || d.addresses.findChannel(cell).channel >= 0:
+			hasChannel = true
+		case isNumeric(name):
+			hasNumber = true
+		default:
+			info := d.describeName(name)
+			hasID, hasValue = hasID || info.idRank >= 0, hasValue || info.valueRank >= 0
+			hasTimeName = hasTimeName || d.isTimeName(name)
+		}
+	}
+	switch {
+	case separator == ' ':
+		// Any sentence is a row of words.
+		first := d.describeName(cleanColumnName(cells[0], 0))
+		return hasChannel && (first.timeRank > notTime || first.calendarPart == 0)
+	case hasID && hasValue && !hasNumber, hasChannel && hasTimeName:
+		return true
+	case hasChannel:
+		return !hasNumber && (current == nil || !current.isLong())
+	}
+	return hasTimeName && !hasNumber && len(cells) > 1 && current != nil && current.hasData
+}
+
+// isTimeValue tells a time from an address that resembles one, such as "1min_10m".
+func (d *Decoder) isTimeValue(cell string) bool {
+	return resemblesTime(cell) && getTimeShape(cell) != otherShape && d.addresses.findChannel(cell).channel < 0
+}
+
+// newHeader assigns the columns to channels.
+func (d *Decoder) newHeader(columns []string) (*header, error) {
+	h := &header{timeColumn: -1}
+	var bindings []binding
+	for index, column := range columns {
+		name, found := column, d.addresses.findChannel(column)
+		if found.channel < 0 {
+			name = cleanColumnName(column, index)
+			found = d.findColumnChannel(name)
+		}
+		h.fields = append(h.fields, field{name: name, info: d.describeName(name)})
+		if found.channel >= 0 {
+			bindings = append(bindings, binding{match: found, field: index})
+		}
+	}
+	h.bindings = keepClosestMatches(bindings)
+	columnByChannel := map[int]int{}
+	for _, b := range h.bindings {
+		if other, exists := columnByChannel[b.channel]; exists {
+			return nil, fmt.Errorf("the header has the channel %q twice, as %q and %q",
+				d.addresses.channels[b.channel].Name, columns[other], columns[b.field])
+		}
+		columnByChannel[b.channel] = b.field
+	}
+	d.assignOtherColumns(h, columnByChannel)
+	for _, index := range h.unbound {
+		f := &h.fields[index]
+		if !utf8.ValidString(f.name) && len(h.bindings) < len(d.addresses.selection) {
+			return nil, fmt.Errorf("the column %q is not UTF-8; %s", f.name, encodingAdvice)
+		}
+		isTagField := h.isLong() && (index == h.tag.id || index == h.tag.value)
+		isOwnColumn := slices.ContainsFunc(h.bindings, func(b binding) bool { return b.field == index || b.quality == index })
+		if !isTagField && !isOwnColumn && index != h.tag.quality && !d.isTimeName(f.name) && f.name != "" {
+			h.unused = append(h.unused, unusedField{index, fmt.Sprintf("column %.80q", f.name)})
+		}
+	}
+	return h, nil
+}
+
+const encodingAdvice = "for Excel's default CSV, set encoding to windows-1252"
+
+// assignOtherColumns gives each binding its quality and time columns.
+func (d *Decoder) assignOtherColumns(h *header, columnByChannel map[int]int) {
+	isBound := map[int]bool{}
+	for _, column := range columnByChannel {
+		isBound[column] = true
+	}
+	ownColumns := map[int][]int{}
+	for index := range h.fields {
+		f := &h.fields[index]
+		if parts := tagColumn.FindStringSubmatch(f.name); parts != nil && !isBound[index] {
+			if found := d.addresses.findChannel(parts[1]); found.channel >= 0 {
+				f.info, ownColumns[found.channel] = d.describeName(parts[2]), append(ownColumns[found.channel], index)
+				continue
+			}
+		}
+		isTime := d.isTimeName(f.name) && (!isBound[index] || d.isSurelyTime(f.name))
+		if !isBound[index] || isTime {
+			h.unbound = append(h.unbound, index)
+		}
+		if h.timeColumn < 0 && (isTime || index == 0 && !isBound[0] && f.info.timeRank > notTime) {
+			h.timeColumn = index
+		}
+	}
+	h.tag = findTagFields(h.fields, h.unbound)
+	shared := &scope{fields: h.unbound}
+	for position := range h.bindings {
+		b := &h.bindings[position]
+		b.quality, b.scope = h.tag.quality, shared
+		own := append(ownColumns[b.channel], h.listRepeatedColumns(b.field)...)
+		if len(own) > 0 {
+			b.scope = &scope{fields: own, parent: shared, key: h.fields[b.field].name}
+			b.quality = cmp.Or(findTagFields(h.fields, own).quality+1, b.quality+1) - 1
+		}
+	}
+}
+
+// listRepeatedColumns returns the time before column and the quality after it, if the header has a time
+// or a quality for each tag, as in "Time, wind, Time, power".
+func (h *header) listRepeatedColumns(column int) []int {
+	var times, qualities, own []int
+	for _, index := range h.unbound {
+		switch info := h.fields[index].info; {
+		case info.timeRank == plainTime:
+			times = append(times, index)
+		case info.qualityRank >= 0 && info.qualityRank < recordQualityCount:
+			qualities = append(qualities, index)
+		}
+	}
+	if len(times) > 1 && times[0] < h.bindings[0].field && times[len(times)-1] > h.bindings[0].field ||
+		len(times) > 1 && times[len(times)-1]-times[0] >= len(times) && times[len(times)-1] < column {
+		end, _ := slices.BinarySearch(times, column)
+		start := end - 1
+		for start > 0 && times[start-1] == times[start]-1 {
+			start--
+		}
+		own = slices.Clone(times[start:end])
+	}
+	if len(qualities) > 1 && slices.Contains(qualities, column+1) {
+		own = append(own, column+1)
+	}
+	return own
+}
+
+// observeTitle takes the time zone from a line such as "# Time zone: UTC".
+func (d *Decoder) observeTitle(line string) {
+	if match := statedZone.FindStringSubmatch(line); match != nil {
+		location, _ := table.ParseTimezone(match[1])
+		d.times.statedLocation = cmp.Or(location, d.times.statedLocation)
+	}
+}
+
+// isAnnotation reports whether a row below the header holds units, a comment or statistics.
+func (d *Decoder) isAnnotation(h *header, cells []string) bool {
+	getCell := func(index int) string {
+		if index < 0 || index >= len(cells) {
+			return ""
+		}
+		return cells[index]
+	}
+	timeCell := getCell(h.timeColumn)
+	if isNumeric(timeCell) || resemblesTime(timeCell) && !strings.HasPrefix(timeCell, "#") {
+		return false
+	}
+	startsWithValue := len(h.bindings) > 0 && h.bindings[0].field == 0 || h.isLong() && h.tag.id == 0
+	if !startsWithValue && summaryLabel.MatchString(cells[0]) {
+		return true
+	}
+	hasNumber, hasText := false, false
+	for _, b := range append(slices.Clip(h.bindings), binding{match: noMatch, field: h.tag.value}) {
+		if cell := getCell(b.field); cell != "" && (b.channel >= 0 || h.isLong()) {
+			isValue := isNumeric(cell)
+			if b.channel >= 0 && !isValue {
+				reading, _ := d.addresses.channels[b.channel].ParseText(cell, &table.NumberFormat{})
+				isValue = reading.Problem == nil && cell != "-"
+			}
+			hasNumber, hasText = hasNumber || isValue, hasText || !isValue
+		}
+	}
+	if h.timeColumn >= 0 {
+		// A unit can be a number, as 1 is for a ratio.
+		return !hasNumber || hasText && !h.hasData
+	}
+	// Without a time, text below the first values is a fault and not a unit.
+	return !hasNumber && (!h.hasData || !hasText) && !slices.ContainsFunc(cells, d.isTimeValue)
+}
+
+// observeAnnotation takes the unit or zone of the time from a row of units.
+func (d *Decoder) observeAnnotation(h *header, cells []string) {
+	d.observeTitle(strings.Join(cells, " "))
+	if h.timeColumn >= 0 && h.timeColumn < len(cells) && !h.hasData {
+		h.timeUnit = cmp.Or(h.timeUnit, parseTimeUnit(cells[h.timeColumn]))
+		d.times.statedLocation = cmp.Or(findZone(cells[h.timeColumn]), d.times.statedLocation)
+	}
+}
+
+// bindRow returns a row of values as a record. It has no bindings if it holds no channel.
+func (d *Decoder) bindRow(h *header, cells []string) *rawRecord {
+	cells = append(cells, make([]string, len(h.fields)-len(cells))...)
+	r := &rawRecord{fields: h.fields, texts: cells, bindings: h.bindings, header: h, unused: h.unused}
+	h.hasData, h.unused = true, nil
+	if !h.isLong() {
+		return r
+	}
+	id := r.texts[h.tag.id]
+	found := d.addresses.findChannel(id)
+	if found.channel < 0 {
+		d.reportIgnored(fmt.Sprintf("tag %.80q", id))
+		return r
+	}
+	others := slices.DeleteFunc(slices.Clone(h.unbound), func(index int) bool {
+		return index == h.tag.id || index == h.tag.value
+	})
+	tagScope := &scope{fields: others, key: d.addresses.channels[found.channel].Name}
+	r.bindings = []binding{{match: found, field: h.tag.value, quality: h.tag.quality, scope: tagScope}}
+	return r
+}

@@ -1,0 +1,315 @@
+package record
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/schema/table"
+)
+
+const (
+	// maxListedNameCount limits the names in one message, and maxIgnoredCount the calls of Options.Ignore.
+	maxListedNameCount = 10
+	maxIgnoredCount    = 10_000
+)
+
+// Sample is one channel's reading in a record.
+type Sample struct {
+	// Channel is an index into Options.Channels.
+	Channel int
+	// Reading is not scaled yet.
+	Reading
+	Time Time
+}
+
+// Record is a row of a table or a JSON document.
+type Record struct {
+	Samples []Sample
+	// Line is the record's first line, and Arrival the time that was passed with that line.
+	Line    int
+	Arrival time.Time
+	// Err, if set, says why the record was skipped. Samples is then empty.
+	Err error
+}
+
+// Options configures a Decoder.
+type Options struct {
+	// Format has been validated.
+	Format   table.Format
+	Channels []Channel
+	// Selection holds the indexes of the channels that the input can supply. nil means all.
+	Selection []int
+	// IsTrace applies the trace format's rules: a time is required and may be elapsed seconds, the default
+	// time zone is UTC, a row may omit its last cells, and a column may have its channel's name.
+	IsTrace bool
+	// Ignore, if set, is called once for each field or row that is left out, with a description.
+	Ignore func(description string)
+}
+
+// Decoder holds the channels of one input and what the input has shown about its spelling.
+type Decoder struct {
+	format    table.Format
+	isTrace   bool
+	addresses *addressIndex
+	names     map[string]*nameInfo
+	ignore    func(description string)
+	isIgnored map[string]bool
+	// takesBareValue means that a value without a name belongs to the only selected channel.
+	takesBareValue bool
+
+	numbers   table.NumberFormat
+	times     timeFormat
+	qualities qualityFormat
+	// channelByID holds the tags that channels with an array index in their address have been tied to.
+	channelByID map[string]int
+}
+
+// NewDecoder returns a Decoder. It fails if two of the selected channels have one address.
+func NewDecoder(options Options) (*Decoder, error) {
+	location, err := table.ParseTimezone(options.Format.Timezone)
+	if err != nil {
+		return nil, err
+	}
+	if options.Selection == nil {
+		for index := range options.Channels {
+			options.Selection = append(options.Selection, index)
+		}
+	}
+	d := &Decoder{
+		format: options.Format, isTrace: options.IsTrace, names: map[string]*nameInfo{},
+		ignore: options.Ignore, isIgnored: map[string]bool{}, channelByID: map[string]int{},
+		numbers:   table.NewNumberFormat(options.Format.DecimalMark),
+		qualities: qualityFormat{goodValues: options.Format.GoodQuality},
+		times: timeFormat{
+			dates: table.NewDateFormat(options.Format.DateOrder), location: location, sequences: map[string]sequence{},
+		},
+	}
+	d.addresses, err = newAddressIndex(options.Channels, options.Selection, options.IsTrace)
+	return d, err
+}
+
+// valueKind distinguishes the JSON values whose spelling is fixed from text.
+type valueKind uint8
+
+const (
+	textValue valueKind = iota
+	plainNumberValue
+	nullValue
+)
+
+// field is a column or a JSON scalar.
+type field struct {
+	// name is the column's name or the scalar's path. info describes the path's last key.
+	name string
+	info *nameInfo
+	kind valueKind
+}
+
+// binding assigns a field to a channel.
+type binding struct {
+	match
+	field int
+	// quality is the index of the field that holds the value's quality, or -1.
+	quality int
+	scope   *scope
+}
+
+// scope holds the fields that can be the time of some values. If none is, the parent's fields apply.
+type scope struct {
+	fields []int
+	parent *scope
+	// key identifies the sequence of times that the scope's time continues.
+	key string
+}
+
+// rawRecord is a record whose fields have been assigned, but not parsed.
+type rawRecord struct {
+	fields   []field
+	texts    []string
+	bindings []binding
+	// header is nil for JSON.
+	header  *header
+	line    int
+	arrival time.Time
+	// unused holds the fields to report as ignored. parseTimeFields removes those that it reads.
+	unused []unusedField
+}
+
+type unusedField struct {
+	index       int
+	description string
+}
+
+// fieldError attributes an error to a field of the current record.
+type fieldError struct {
+	name string
+	err  error
+}
+
+func (e *fieldError) Error() string { return fmt.Sprintf("field %q: %v", e.name, e.err) }
+
+func (e *fieldError) Unwrap() error { return e.err }
+
+// newError returns nil if err is nil.
+func (r *rawRecord) newError(index int, err error) error {
+	if err == nil {
+		return nil
+	}
+	return &fieldError{r.fields[index].name, err}
+}
+
+func (d *Decoder) reportIgnored(description string) {
+	if d.ignore != nil && !d.isIgnored[description] && len(d.isIgnored) < maxIgnoredCount {
+		d.isIgnored[description] = true
+		d.ignore(description)
+	}
+}
+
+func (d *Decoder) reportUnused(r *rawRecord) {
+	for _, f := range r.unused {
+		d.reportIgnored(f.description)
+	}
+}
+
+// countDecisions returns how many of the input's conventions are known. It never decreases.
+func (d *Decoder) countDecisions() int {
+	count := 0
+	for _, isDecided := range []bool{d.numbers.IsDecided(), d.times.dates.IsDecided(), d.qualities.isOPCDA} {
+		if isDecided {
+			count++
+		}
+	}
+	return count
+}
+
+// decode parses r. It reads every field in spite of an error, and reads again if a later field has
+// decided an earlier one.
+func (d *Decoder) decode(r *rawRecord) ([]Sample, error) {
+	decisionCount := d.countDecisions()
+	samples, times, err := d.parseFields(r)
+	if isAmbiguous(err) && d.countDecisions() > decisionCount {
+		return d.decode(r)
+	} else if err != nil {
+		return nil, err
+	}
+	d.reportUnused(r)
+	for s, t := range times {
+		d.times.recordTime(s.key, t)
+	}
+	return samples, nil
+}
+
+func (d *Decoder) parseFields(r *rawRecord) ([]Sample, map[*scope]Time, error) {
+	samples, times := make([]Sample, 0, len(r.bindings)), map[*scope]Time{}
+	var firstErr error
+	noteError := func(err error) {
+		if firstErr == nil || errors.Is(err, table.ErrContradiction) {
+			firstErr = err
+		}
+	}
+	var current Time
+	var currentScope *scope
+	for _, b := range r.bindings {
+		reading, err := d.parseReading(r, b)
+		if reading.Quality == schema.Absent && err == nil {
+			continue
+		}
+		if b.scope != currentScope {
+			var timeErr error
+			currentScope = b.scope
+			current, timeErr = d.findTime(r, b.scope)
+			times[b.scope] = current
+			noteError(timeErr)
+		}
+		noteError(err)
+		samples = append(samples, Sample{Channel: b.channel, Reading: reading, Time: current})
+	}
+	if firstErr == nil && r.header == nil {
+		firstErr = d.checkRepeats(samples)
+	}
+	return samples, times, firstErr
+}
+
+// parseReading returns an Absent reading for an empty cell that has no bad quality.
+func (d *Decoder) parseReading(r *rawRecord, b binding) (Reading, error) {
+	if b.quality >= 0 {
+		reading, err := d.qualities.parse(r.texts[b.quality], r.fields[b.quality].name)
+		if err != nil || reading.Quality != schema.Good {
+			return reading, r.newError(b.quality, err)
+		}
+	}
+	switch text, kind := r.texts[b.field], r.fields[b.field].kind; {
+	case kind == nullValue || text == "" && r.header == nil:
+		return Reading{Quality: schema.NoData}, nil
+	case text == "":
+		return Reading{}, nil
+	case kind == plainNumberValue:
+		number, err := table.ParsePlainNumber(text)
+		if err != nil {
+			return NewFault(err), nil
+		}
+		return NewReading(number), nil
+	default:
+		reading, err := d.addresses.channels[b.channel].ParseText(text, &d.numbers)
+		return reading, r.newError(b.field, err)
+	}
+}
+
+// checkRepeats refuses a JSON document in which several fields give one channel a value for one time.
+func (d *Decoder) checkRepeats(samples []Sample) error {
+	type key struct {
+		channel int
+		time    Time
+	}
+	readings := make(map[key]Reading, len(samples))
+	for _, sample := range samples {
+		other, exists := readings[key{sample.Channel, sample.Time}]
+		if exists && (other.Quality != sample.Quality || other.Number != sample.Number) {
+			return fmt.Errorf("two fields with the address %q have different values for one time",
+				d.addresses.channels[sample.Channel].Address)
+		}
+		readings[key{sample.Channel, sample.Time}] = sample.Reading
+	}
+	return nil
+}
+
+// DecodeMessage reads a complete payload: JSON, or CSV with a header. name identifies it in errors.
+// If isDedicated is set and one channel is selected, the payload can be its value without a name.
+func (d *Decoder) DecodeMessage(name string, payload []byte, arrival time.Time, isDedicated bool) []Record {
+	d.takesBareValue = isDedicated && len(d.addresses.selection) == 1
+	var records []Record
+	stream := NewStream(d, name, func(r Record) error {
+		records = append(records, r)
+		return nil
+	})
+	if err := stream.pushMessage(payload, arrival); err != nil {
+		records = append(records, Record{Err: err})
+	}
+	return records
+}
+
+// bindBareValue returns text as a record without a time.
+func (d *Decoder) bindBareValue(text string) (*rawRecord, error) {
+	if !d.takesBareValue {
+		return nil, errors.New("a bare value needs a topic that exactly one channel has in its topic column")
+	}
+	r := &rawRecord{fields: []field{{name: "payload"}}, texts: []string{strings.Trim(text, `"`)}}
+	r.bindings = []binding{{match: match{channel: d.addresses.selection[0]}, quality: -1, scope: &scope{}}}
+	return r, nil
+}
+
+// isNumeric reports whether text is a number in any spelling, without learning from it.
+func isNumeric(text string) bool {
+	var numbers table.NumberFormat
+	_, err := numbers.Parse(text)
+	return err == nil || isAmbiguous(err)
+}
+
+func sortByField(bindings []binding) {
+	slices.SortStableFunc(bindings, func(a, b binding) int { return cmp.Compare(a.field, b.field) })
+}

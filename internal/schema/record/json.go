@@ -1,0 +1,270 @@
+package record
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+const (
+	maxJSONDepth  = 32
+	maxPathLength = 1024
+)
+
+// jsonToken matches a string, a bracket, or the NaN and infinities that Python and printf write unquoted.
+var jsonToken = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|[\[\]{}]|-?\b(?i:nan|inf|infinity)\b`)
+
+// countOpenBrackets returns how many more brackets line opens than it closes.
+func countOpenBrackets(line string) int {
+	count := 0
+	for _, token := range jsonToken.FindAllString(line, -1) {
+		switch token {
+		case "{", "[":
+			count++
+		case "}", "]":
+			count--
+		}
+	}
+	return count
+}
+
+func parseJSON(document string) (any, error) {
+	lowerCase := strings.ToLower(document)
+	if strings.Contains(lowerCase, "nan") || strings.Contains(lowerCase, "inf") {
+		document = jsonToken.ReplaceAllStringFunc(document, func(token string) string {
+			if token[0] == '"' || len(token) == 1 {
+				return token
+			}
+			return `"NaN"`
+		})
+	}
+	decoder := json.NewDecoder(strings.NewReader(document))
+	decoder.UseNumber()
+	var root any
+	if err := decoder.Decode(&root); err != nil {
+		return nil, fmt.Errorf("parse JSON: %s", err.Error()) // Not wrapped: io.EOF here is not the end of the input.
+	}
+	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+		return nil, errors.New("text follows the JSON value")
+	}
+	return root, nil
+}
+
+// jsonPosition is where a value lies in its document.
+type jsonPosition struct {
+	// path has every key and array index. alias leaves out the indexes of objects, and starts anew with the
+	// ID of an object that has one.
+	path, alias string
+	// elementID is the ID of the enclosing array element, whose index is no stable address.
+	elementID string
+	isInArray bool
+	depth     int
+	scope     *scope
+	quality   int
+}
+
+func joinPath(prefix, key string) string {
+	if prefix == "" {
+		return key
+	}
+	return prefix + "." + key
+}
+
+func (p jsonPosition) enter(key string) jsonPosition {
+	p.path, p.alias = joinPath(p.path, key), joinPath(p.alias, key)
+	p.depth++
+	return p
+}
+
+// jsonBinder assigns the scalars of one document to channels.
+type jsonBinder struct {
+	*Decoder
+	record rawRecord
+	// outermost holds the fields outside arrays that can be the time, as "header.timestamp" can.
+	outermost scope
+	// positionErr reports an address that selects an array element by index although it has an ID.
+	positionErr error
+}
+
+// bindJSON returns a document as a record.
+func (d *Decoder) bindJSON(document string) (*rawRecord, error) {
+	root, err := parseJSON(document)
+	if err != nil {
+		return nil, err
+	}
+	b := &jsonBinder{Decoder: d}
+	if err := b.visit(root, jsonPosition{scope: &b.outermost, quality: -1}); err != nil {
+		return nil, err
+	}
+	b.record.bindings = keepClosestMatches(b.record.bindings)
+	sortByField(b.record.bindings)
+	if b.positionErr != nil {
+		return nil, b.positionErr
+	}
+	return &b.record, nil
+}
+
+func (b *jsonBinder) visit(node any, position jsonPosition) error {
+	if position.depth > maxJSONDepth || len(position.path) > maxPathLength {
+		return fmt.Errorf("the JSON value is nested deeper than %d levels or has a path of more than %d bytes",
+			maxJSONDepth, maxPathLength)
+	}
+	switch node := node.(type) {
+	case map[string]any:
+		return b.visitObject(node, position, false)
+	case []any:
+		for index, element := range node {
+			inner := position.enter(strconv.Itoa(index))
+			var err error
+			if object, isObject := element.(map[string]any); isObject && inner.depth <= maxJSONDepth {
+				inner.alias, inner.isInArray = position.alias, true
+				err = b.visitObject(object, inner, true)
+			} else {
+				err = b.visit(element, inner)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	default:
+		b.bindField(b.addField(node, position.path, ""), position, position.alias)
+	}
+	return nil
+}
+
+func (b *jsonBinder) addField(scalar any, path, key string) int {
+	f, text := field{name: path, info: b.describeName(key)}, ""
+	switch scalar := scalar.(type) {
+	case nil:
+		f.kind = nullValue
+	case json.Number:
+		f.kind, text = plainNumberValue, scalar.String()
+	default:
+		text = strings.TrimSpace(fmt.Sprint(scalar))
+	}
+	b.record.fields, b.record.texts = append(b.record.fields, f), append(b.record.texts, text)
+	return len(b.record.fields) - 1
+}
+
+// visitObject gives the object a scope, so that its own time and quality apply to its values.
+func (b *jsonBinder) visitObject(object map[string]any, position jsonPosition, isElement bool) error {
+	var scalars, unaddressed []int
+	var scalarKeys, nestedKeys []string
+	for _, key := range slices.Sorted(maps.Keys(object)) {
+		// OPC UA's JSON encoding writes a status as {"Code": 2147483648, "Symbol": "Bad"}.
+		if status, isObject := object[key].(map[string]any); isObject && b.describeName(key).qualityRank >= 0 {
+			if code, isNumber := status["Code"].(json.Number); isNumber {
+				object[key] = code
+			}
+		}
+		switch object[key].(type) {
+		case map[string]any, []any:
+			nestedKeys = append(nestedKeys, key)
+		default:
+			index := b.addField(object[key], joinPath(position.path, key), key)
+			scalars, scalarKeys = append(scalars, index), append(scalarKeys, key)
+			if b.addresses.findChannel(b.record.fields[index].name).channel < 0 || b.record.fields[index].info.valueRank >= 0 {
+				unaddressed = append(unaddressed, index)
+			}
+		}
+	}
+	tag, objectAlias := findTagFields(b.record.fields, unaddressed), position.alias
+	if tag.id >= 0 && (isElement || tag.value >= 0) {
+		position.alias = b.record.texts[tag.id]
+		if isElement {
+			position.elementID = position.alias
+		}
+	}
+	position.scope = &scope{parent: position.scope, key: position.alias}
+	if tag.quality >= 0 {
+		position.quality = tag.quality
+	}
+	for offset, index := range scalars {
+		key, inner := scalarKeys[offset], position.enter(scalarKeys[offset])
+		aliases := []string{inner.alias, joinPath(objectAlias, key)}
+		if index == tag.value {
+			aliases = append([]string{position.alias, objectAlias}, aliases...)
+		}
+		isBound := b.bindField(index, inner, aliases...)
+		if !isBound && index == tag.value && position.depth == 0 && tag.id < 0 && b.takesBareValue {
+			isBound = b.bindField(index, inner, b.addresses.channels[b.addresses.selection[0]].Address)
+		}
+		isTagField := index == tag.value || index == tag.quality || index == tag.id && position.alias != objectAlias
+		if !isTagField && (!isBound || b.isSurelyTime(key)) {
+			position.scope.fields = append(position.scope.fields, index)
+			if !position.isInArray && tag.value < 0 {
+				b.outermost.fields = append(b.outermost.fields, index)
+			}
+		}
+		if !isBound && index == tag.value {
+			b.markUnused(index, cmp.Or(position.alias, key))
+		} else if !isBound && !isTagField && (b.record.fields[index].info.timeRank == notTime || !resemblesTime(b.record.texts[index])) {
+			b.markUnused(index, inner.alias)
+		}
+	}
+	for _, key := range nestedKeys {
+		inner := position.enter(key)
+		if b.describeName(key).valueRank >= 0 && position.elementID != "" {
+			inner.alias = position.alias // {"id": ..., "value": {"value": ..., "time": ...}}
+		}
+		if err := b.visit(object[key], inner); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *jsonBinder) markUnused(index int, name string) {
+	if b.ignore != nil {
+		b.record.unused = append(b.record.unused, unusedField{index, fmt.Sprintf("field %.80q", name)})
+	}
+}
+
+// bindField assigns the field at index to the channel whose address is its path or one of aliases.
+func (b *jsonBinder) bindField(index int, position jsonPosition, aliases ...string) bool {
+	found := b.addresses.findChannel(position.path)
+	if position.elementID != "" {
+		found = b.findElementChannel(found, position)
+	}
+	for _, alias := range aliases {
+		if found.channel < 0 && alias != position.path {
+			found = b.addresses.findChannel(alias)
+		}
+	}
+	if found.channel >= 0 {
+		b.record.bindings = append(b.record.bindings,
+			binding{match: found, field: index, quality: position.quality, scope: position.scope})
+	}
+	return found.channel >= 0
+}
+
+// findElementChannel handles an address such as values.0.v for elements that have IDs. A source that
+// reports by exception moves tags between indexes, so the index only serves to tie the channel to an ID,
+// and only to one that ends with the channel's name.
+func (b *jsonBinder) findElementChannel(byIndex match, position jsonPosition) match {
+	if channel, isTied := b.channelByID[position.alias]; isTied {
+		return match{channel: channel}
+	}
+	if byIndex.channel < 0 || slices.Contains(slices.Collect(maps.Values(b.channelByID)), byIndex.channel) {
+		return noMatch
+	}
+	channel, id := &b.addresses.channels[byIndex.channel], position.elementID
+	if !strings.EqualFold(id[strings.LastIndexAny(id, "./:=")+1:], channel.Name) {
+		address := position.alias
+		if b.describeName(address[strings.LastIndex(address, ".")+1:]).valueRank >= 0 {
+			address = id
+		}
+		b.positionErr = &SettingError{fmt.Sprintf("the address %q of the channel %q selects by index from tags that "+
+			"have IDs; use the tag's ID as the address, which for this element is %q", channel.Address, channel.Name, address)}
+		return noMatch
+	}
+	b.channelByID[position.alias] = byIndex.channel
+	return byIndex
+}

@@ -1,0 +1,59 @@
+package record
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/schema/table"
+)
+
+// The good codes of OPC DA, with their substatus and limit bits, and the lowest OPC UA code that is not good.
+const (
+	minGoodOPCDA      = 0xC0
+	maxGoodOPCDA      = 0xDB
+	minUncertainOPCUA = 0x4000_0000
+)
+
+var (
+	goodQuality = regexp.MustCompile(`(?i)^(good.*|gut|ok|true|valid)$`)
+	badQuality  = regexp.MustCompile(
+		`(?i)^(bad.*|uncertain.*|error.*|fault.*|fail.*|false|invalid|questionable|suspect|stale|schlecht)$`)
+)
+
+// qualityFormat reads quality fields. Their numbers have no common meaning: 0 is bad in OPC DA and
+// good in OPC UA and in several historians.
+type qualityFormat struct {
+	goodValues []string
+	// isOPCDA means that the input has shown a good code of OPC DA.
+	isOPCDA bool
+}
+
+// parse returns a Good reading without a number, or a sensor fault. name is that of the field.
+func (f *qualityFormat) parse(text, name string) (Reading, error) {
+	number, err := table.ParsePlainNumber(text)
+	code, isCode := number.Float(), err == nil
+	var isGood bool
+	switch {
+	case len(f.goodValues) > 0:
+		isGood = slices.ContainsFunc(f.goodValues, func(value string) bool { return strings.EqualFold(value, text) })
+	case text == "" || goodQuality.MatchString(text):
+		isGood = true
+	case isCode && code >= minGoodOPCDA && code <= maxGoodOPCDA:
+		isGood, f.isOPCDA = true, true
+	case badQuality.MatchString(text), isCode && (f.isOPCDA || code >= minUncertainOPCUA || code < 0):
+	case isCode && code == 0 && strings.HasSuffix(table.NormalizeName(name), "statuscode"):
+		isGood = true
+	default:
+		return Reading{}, &table.AmbiguityError{
+			Problem: fmt.Sprintf("the quality %.40q is good in some systems and bad in others", text),
+			Setting: "good_quality", Choices: "the list of good values, or quality_field to " + table.NoField,
+		}
+	}
+	if !isGood {
+		return NewFault(fmt.Errorf("the source reports the quality %.40q", text)), nil
+	}
+	return Reading{Quality: schema.Good}, nil
+}

@@ -1,0 +1,310 @@
+package record
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"twinsync.example/twinsync/internal/schema/table"
+)
+
+const (
+	// maxHeldSize limits the text that waits for a later row to decide how it is read.
+	maxHeldSize = 64 << 20
+	// An input has no header if this many lines, or this many that start with a digit, precede it.
+	maxTitleCount, maxNumericTitleCount = 5000, 100
+)
+
+// jsonStart tells JSON from a title such as "[Data]".
+var jsonStart = regexp.MustCompile(`^\s*(\{|\[\s*($|[\[{]))`)
+
+// Stream reads one input line by line: JSON documents if it starts with one, and otherwise a table.
+//
+// A record with two readings is held, with all that follow it, until another record decides the reading.
+// Nothing that is undecided is emitted.
+type Stream struct {
+	decoder *Decoder
+	name    string
+	emit    func(Record) error
+
+	lineNumber int
+	// isJSON is valid once hasText is set.
+	hasText, isJSON bool
+	// document holds the lines from documentLine on, while a JSON document has openBracketCount > 0.
+	document                       strings.Builder
+	documentLine, openBracketCount int
+
+	splitter table.Splitter
+	// header is nil before the first header row.
+	header                        *header
+	titleCount, numericTitleCount int
+	// firstTitles holds the first few lines, for the message that there is no header.
+	firstTitles   []string
+	hasNonUnicode bool
+	// These mean that there was a record, one that held a channel, and one that was emitted.
+	hasRecord, hasMatch, hasOutput bool
+
+	// held is empty, or starts with a record that heldErr keeps from being read.
+	held     []*rawRecord
+	heldErr  error
+	heldSize int
+}
+
+// NewStream returns a Stream that passes each record to emit. name identifies the input in errors.
+func NewStream(decoder *Decoder, name string, emit func(Record) error) *Stream {
+	s := &Stream{decoder: decoder, name: name, emit: emit}
+	s.splitter.IsHeader = func(cells []string, separator rune) bool {
+		return s.decoder.isHeader(cells, separator, s.header)
+	}
+	decoder.numbers.PrefersPoint = true
+	return s
+}
+
+// Resume continues the input with another channel list or format. It fails if records are held.
+func (s *Stream) Resume(decoder *Decoder, emit func(Record) error) error {
+	previous := s.decoder
+	s.decoder, s.emit = decoder, emit
+	if decoder.format.DecimalMark == "" {
+		decoder.numbers = previous.numbers
+	}
+	if decoder.format.DateOrder == "" {
+		decoder.times.dates = previous.times.dates
+	}
+	decoder.times.statedLocation, decoder.times.sequences = previous.times.statedLocation, previous.times.sequences
+	decoder.qualities.isOPCDA = previous.qualities.isOPCDA
+	if s.heldErr != nil || s.header == nil {
+		return s.heldErr
+	}
+	previousHeader := s.header
+	if err := s.startHeader(); err != nil {
+		return s.newError(s.lineNumber, err)
+	}
+	s.header.hasData, s.header.hasTime = previousHeader.hasData, previousHeader.hasTime
+	return nil
+}
+
+// ReadAll pushes every line of input, which has Format.Encoding, and finishes the Stream.
+func (s *Stream) ReadAll(input io.Reader, arrival time.Time) error {
+	lines, err := table.NewLineReader(input, s.decoder.format.Encoding)
+	for err == nil {
+		var line string
+		if line, err = lines.ReadLine(); errors.Is(err, io.EOF) {
+			return s.Finish()
+		} else if err != nil {
+			return s.newError(s.lineNumber+1, err)
+		}
+		err = s.Push(line, arrival)
+	}
+	return err
+}
+
+// pushMessage reads a complete payload, in which a JSON document may span lines in any way.
+func (s *Stream) pushMessage(payload []byte, arrival time.Time) error {
+	text := strings.Trim(string(payload), "\ufeff\x00 \t\r\n")
+	isJSON, hasLines := strings.HasPrefix(text, "{") || strings.HasPrefix(text, "["), strings.ContainsAny(text, "\r\n")
+	if hasLines || isJSON && s.decoder.format.Encoding != "" {
+		if !isJSON || countOpenBrackets(text[:strings.IndexAny(text+"\n", "\r\n")]) == 0 {
+			return s.ReadAll(bytes.NewReader(payload), arrival)
+		}
+	}
+	bind := s.decoder.bindBareValue
+	if isJSON {
+		bind = s.decoder.bindJSON
+	}
+	r, err := bind(text)
+	if err != nil {
+		return s.newError(1, err)
+	}
+	return cmp.Or(s.pushRecord(r, 1, arrival), s.heldErr)
+}
+
+// Push takes the next line. After an error the Stream is unusable. A problem of a single record is
+// emitted as Record.Err instead.
+func (s *Stream) Push(line string, arrival time.Time) error {
+	s.lineNumber++
+	if !s.hasText && strings.TrimSpace(line) != "" {
+		s.hasText, s.isJSON = true, jsonStart.MatchString(line)
+	}
+	if s.heldErr != nil {
+		s.heldSize += len(line)
+	}
+	switch {
+	case s.heldSize > maxHeldSize:
+		return s.heldErr
+	case s.isJSON:
+		return s.pushJSONLine(strings.TrimSpace(line), arrival)
+	}
+	return s.pushTableLine(line, arrival)
+}
+
+// GetAmbiguity returns why records are held, or nil.
+func (s *Stream) GetAmbiguity() error { return s.heldErr }
+
+// Finish reports what the end of the input leaves unread.
+func (s *Stream) Finish() error {
+	switch line, err := s.splitter.Finish(); {
+	case s.heldErr != nil:
+		return s.heldErr
+	case err != nil:
+		return s.newError(line, err)
+	case s.openBracketCount > 0:
+		return s.newError(s.documentLine, errors.New("a bracket is not closed"))
+	case s.hasText && !s.isJSON && s.header == nil, s.hasRecord && !s.hasMatch:
+		return s.newNoChannelError()
+	}
+	return nil
+}
+
+func (s *Stream) newNoChannelError() error {
+	message := fmt.Sprintf("%s: the input names no channel; expected one of the addresses %.80q",
+		s.name, s.decoder.addresses.listAddresses())
+	if s.header == nil && !s.isJSON {
+		message += fmt.Sprintf(" in a header row, but the input starts with %.200q", s.firstTitles)
+	}
+	if s.hasNonUnicode {
+		message += "; the text is not UTF-8: " + encodingAdvice
+	}
+	return errors.New(message)
+}
+
+func (s *Stream) newError(line int, err error) error {
+	rowError := &table.RowError{File: s.name, Line: line, Err: err}
+	if cause, isFieldError := errors.AsType[*fieldError](err); isFieldError {
+		rowError.Field, rowError.Err = cause.name, cause.err
+	}
+	return rowError
+}
+
+// skipRecord emits err, unless it is one that later records would repeat or that casts doubt on them.
+func (s *Stream) skipRecord(line int, err error) error {
+	_, needsSetting := errors.AsType[*SettingError](err)
+	if needsSetting && !s.hasOutput || errors.Is(err, table.ErrContradiction) || errors.Is(err, table.ErrRowTooLong) {
+		return s.newError(line, err)
+	}
+	return s.emit(Record{Line: line, Err: s.newError(line, err)})
+}
+
+// pushJSONLine joins the lines of an indented document. A line that is cut off elsewhere is skipped alone.
+func (s *Stream) pushJSONLine(line string, arrival time.Time) error {
+	if line == "" {
+		return nil
+	}
+	if s.openBracketCount == 0 {
+		s.documentLine = s.lineNumber
+	}
+	continues := strings.ContainsAny(line[len(line)-1:], "{[") || line[0] == '[' && strings.HasSuffix(line, ",")
+	if s.openBracketCount > 0 || continues {
+		s.document.WriteString(line)
+		s.openBracketCount = max(s.openBracketCount+countOpenBrackets(line), 0)
+		if s.document.Len() > table.MaxRowSize {
+			return s.newError(s.documentLine, table.ErrRowTooLong)
+		}
+		if s.openBracketCount > 0 {
+			return nil
+		}
+		line = s.document.String()
+		s.document.Reset()
+	}
+	r, err := s.decoder.bindJSON(line)
+	if err != nil {
+		return s.skipRecord(s.documentLine, err)
+	}
+	return s.pushRecord(r, s.documentLine, arrival)
+}
+
+func (s *Stream) pushTableLine(line string, arrival time.Time) error {
+	row, err := s.splitter.Push(line, s.lineNumber)
+	switch {
+	case err != nil:
+		return s.newError(row.Line, err)
+	case row.Kind == table.TitleRow:
+		return s.pushTitle(line)
+	case row.Kind == table.HeaderRow:
+		if err := s.startHeader(); err != nil {
+			return s.newError(row.Line, err)
+		}
+		return nil
+	case len(row.Cells) == 0:
+		return nil
+	case s.decoder.isAnnotation(s.header, row.Cells):
+		s.decoder.observeAnnotation(s.header, row.Cells)
+		s.decoder.reportIgnored(fmt.Sprintf("row %.80q", strings.Join(row.Cells, string(s.splitter.Separator))))
+		return nil
+	}
+	if err := s.splitter.CheckWidth(&row, s.decoder.isTrace); err != nil {
+		return s.skipRecord(row.Line, err)
+	}
+	return s.pushRecord(s.decoder.bindRow(s.header, row.Cells), row.Line, arrival)
+}
+
+func (s *Stream) pushTitle(line string) error {
+	s.decoder.observeTitle(line)
+	s.hasNonUnicode = s.hasNonUnicode || !utf8.ValidString(line)
+	s.titleCount++
+	if line[0] >= '0' && line[0] <= '9' {
+		s.numericTitleCount++
+	}
+	if s.titleCount <= 2 {
+		s.firstTitles = append(s.firstTitles, line)
+	}
+	if s.titleCount > maxTitleCount || s.numericTitleCount > maxNumericTitleCount {
+		return s.newNoChannelError()
+	}
+	return nil
+}
+
+func (s *Stream) startHeader() (err error) {
+	s.header, err = s.decoder.newHeader(s.splitter.Columns)
+	s.decoder.numbers.PrefersPoint = s.splitter.Separator == ',' || s.splitter.Separator == ' '
+	return err
+}
+
+// pushRecord emits r, or holds it. A held record is parsed at once too, for what it shows.
+func (s *Stream) pushRecord(r *rawRecord, line int, arrival time.Time) error {
+	r.line, r.arrival = line, arrival
+	s.hasRecord = true
+	if len(r.bindings) == 0 {
+		s.decoder.reportUnused(r)
+		return nil
+	}
+	s.held, s.hasMatch = append(s.held, r), true
+	if s.heldErr != nil {
+		decisionCount := s.decoder.countDecisions()
+		if _, _, err := s.decoder.parseFields(r); errors.Is(err, table.ErrContradiction) {
+			return s.newError(line, err)
+		}
+		if s.decoder.countDecisions() == decisionCount {
+			return nil
+		}
+	}
+	return s.emitHeld()
+}
+
+func (s *Stream) emitHeld() error {
+	for ; len(s.held) > 0; s.held = s.held[1:] {
+		r := s.held[0]
+		samples, err := s.decoder.decode(r)
+		switch {
+		case isAmbiguous(err):
+			s.heldErr = s.newError(r.line, err)
+			return nil
+		case err != nil:
+			err = s.skipRecord(r.line, err)
+		default:
+			s.hasOutput = true
+			err = s.emit(Record{Samples: samples, Line: r.line, Arrival: r.arrival})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	s.held = nil
+	s.heldErr, s.heldSize = nil, 0
+	return nil
+}

@@ -1,0 +1,183 @@
+package table
+
+import (
+	"bufio"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+)
+
+const (
+	// separators is ordered by preference. noSeparator reads a line as one cell.
+	separators     = ",;\t| " + string(noSeparator)
+	noSeparator    = '\x1f'
+	maxColumnCount = 16_384
+)
+
+// RowError reports a problem with one row.
+type RowError struct {
+	File string
+	Line int
+	// Field is empty if the problem concerns the whole row.
+	Field string
+	Err   error
+}
+
+func (e *RowError) Error() string {
+	if e.Field == "" {
+		return fmt.Sprintf("%s, line %d: %v", e.File, e.Line, e.Err)
+	}
+	return fmt.Sprintf("%s, line %d, field %q: %v", e.File, e.Line, e.Field, e.Err)
+}
+
+func (e *RowError) Unwrap() error { return e.Err }
+
+// RowKind classifies the result of Splitter.Push.
+type RowKind uint8
+
+const (
+	// NoRow is an empty row, or a line inside a quoted cell.
+	NoRow RowKind = iota
+	// TitleRow is a line before the first header.
+	TitleRow
+	// HeaderRow has replaced Splitter.Columns.
+	HeaderRow
+	// BodyRow is any other row.
+	BodyRow
+)
+
+// Row is one row of a table.
+type Row struct {
+	Kind RowKind
+	// Line is the number, from 1, of the row's first line.
+	Line int
+	// Cells is without white space around each cell, and without the empty cells at the end.
+	Cells []string
+	// CellCount includes the empty cells at the end.
+	CellCount int
+}
+
+// Splitter turns lines into rows. It finds the separator together with the header, and accepts a new
+// header anywhere, because concatenated files need not have the same columns.
+type Splitter struct {
+	// IsHeader reports whether cells, which were split at separator, are a header.
+	IsHeader func(cells []string, separator rune) bool
+	// Columns and Separator belong to the latest header. Columns is nil before the first.
+	Columns   []string
+	Separator rune
+
+	// openRow holds the lines from openLine on, while a quoted cell continues in the next line.
+	openRow  strings.Builder
+	openLine int
+	buffer   *bufio.Reader
+}
+
+// Push takes the line with the given number. An error other than ErrRowTooLong concerns Row.Line only.
+func (s *Splitter) Push(line string, lineNumber int) (Row, error) {
+	hasOddQuoteCount := strings.Count(line, `"`)%2 == 1
+	if s.openRow.Len() > 0 {
+		s.openRow.WriteString("\n" + line)
+		if s.openRow.Len() > MaxRowSize {
+			return Row{Line: s.openLine}, ErrRowTooLong
+		}
+		if !hasOddQuoteCount {
+			return Row{}, nil
+		}
+		line, lineNumber = s.openRow.String(), s.openLine
+		s.openRow.Reset()
+	} else if hasOddQuoteCount && s.Columns != nil && s.hasQuotedCell(line) {
+		s.openRow.WriteString(line)
+		s.openLine = lineNumber
+		return Row{}, nil
+	}
+	if strings.Trim(line, separators+`"`) == "" {
+		return Row{}, nil
+	}
+	row := Row{Kind: TitleRow, Line: lineNumber}
+	if s.Columns != nil {
+		row.Kind = BodyRow
+		row.Cells, row.CellCount = s.splitCells(line, s.Separator)
+		// A row that fits the header is no header with another separator, unless any text would fit.
+		fitsHeader := row.CellCount >= len(s.Columns) && len(row.Cells) <= len(s.Columns)
+		if fitsHeader && row.CellCount > 1 && s.Separator != ' ' && !s.IsHeader(row.Cells, s.Separator) {
+			return row, nil
+		}
+	}
+	for _, separator := range separators {
+		cells, cellCount := s.splitCells(line, separator)
+		if len(cells) == 0 || cellCount == 1 && separator != noSeparator || !s.IsHeader(cells, separator) {
+			continue
+		}
+		if len(cells) > maxColumnCount {
+			return row, fmt.Errorf("the header has more than %d columns", maxColumnCount)
+		}
+		s.Columns, s.Separator = cells, separator
+		return Row{Kind: HeaderRow, Line: lineNumber, Cells: cells, CellCount: cellCount}, nil
+	}
+	return row, nil
+}
+
+// Finish reports a quoted cell that the input has left open.
+func (s *Splitter) Finish() (line int, err error) {
+	if s.openRow.Len() > 0 {
+		return s.openLine, errors.New("a quotation mark is not closed")
+	}
+	return 0, nil
+}
+
+// CheckWidth reports a row that has lost its alignment with the header, or has been cut off.
+func (s *Splitter) CheckWidth(row *Row, allowsShortRow bool) error {
+	if len(row.Cells) > len(s.Columns) || row.CellCount < len(s.Columns) && !allowsShortRow {
+		cellCount := min(row.CellCount, max(len(row.Cells), len(s.Columns)))
+		return fmt.Errorf("the row has %d cells, but the header has %d", cellCount, len(s.Columns))
+	}
+	return nil
+}
+
+// hasQuotedCell tells an opening quotation mark from one inside a cell, as in `5" pipe`.
+func (s *Splitter) hasQuotedCell(line string) bool {
+	return slices.ContainsFunc(strings.Split(line, string(s.Separator)), func(cell string) bool {
+		return strings.HasPrefix(strings.TrimSpace(cell), `"`) && strings.Count(cell, `"`)%2 == 1
+	})
+}
+
+func (s *Splitter) splitCells(line string, separator rune) (cells []string, cellCount int) {
+	switch {
+	case strings.Contains(line, `"`):
+		// csv.NewReader reuses a bufio.Reader instead of allocating one for each line.
+		if s.buffer == nil {
+			s.buffer = bufio.NewReader(nil)
+		}
+		s.buffer.Reset(strings.NewReader(strings.TrimRight(line, " ")))
+		reader := csv.NewReader(s.buffer)
+		reader.Comma, reader.LazyQuotes = separator, true
+		reader.TrimLeadingSpace = separator != '\t'
+		cells, _ = reader.Read() // With LazyQuotes, every line that is not empty is a record.
+	case separator == ' ':
+		cells = strings.Fields(line)
+	default:
+		cells = strings.Split(line, string(separator))
+	}
+	length := 0
+	for index := range cells {
+		cells[index] = strings.TrimSpace(cells[index])
+		if cells[index] != "" {
+			length = index + 1
+		}
+	}
+	return cells[:length], len(cells)
+}
+
+// NormalizeName makes names equal that differ only in letter case, or in the spaces, hyphens and
+// underscores between their words.
+func NormalizeName(name string) string {
+	return strings.Map(func(character rune) rune {
+		if unicode.IsSpace(character) || character == '_' || character == '-' {
+			return -1
+		}
+		return unicode.ToLower(character)
+	}, name)
+}
