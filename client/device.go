@@ -23,9 +23,11 @@ type Device struct {
 	// Index numbers the site's devices from 0. A replacement keeps the Index of its predecessor.
 	Index int
 
-	site   *siteState
-	layout *layout
-	lanes  [schema.PriorityCount]laneState
+	// isRemoved hides the device. The site keeps it, so that its Index and as-of times survive a return.
+	isRemoved bool
+	site      *siteState
+	layout    *layout
+	lanes     [schema.PriorityCount]laneState
 }
 
 // Row holds samples of one lane that share an as-of time.

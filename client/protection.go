@@ -35,6 +35,7 @@ const (
 	Straddle   = apiv1.Cause_CAUSE_STRADDLE
 	Stale      = apiv1.Cause_CAUSE_STALE
 	BadQuality = apiv1.Cause_CAUSE_BAD_QUALITY
+	Removed    = apiv1.Cause_CAUSE_REMOVED
 )
 
 // ConditionResult is a condition's result for one stream, at Value.AsOf.
@@ -94,7 +95,7 @@ func (c *Client) EvaluateCondition(ctx context.Context, text string) ([]Conditio
 	results := convertResults(response.GetResults(), sentAt)
 	for index := range results {
 		// A value can turn stale on its way here.
-		if result := &results[index]; result.Value.IsStale() {
+		if result := &results[index]; result.Value.IsStale() && result.Cause != Removed {
 			result.Truth, result.Cause = Undetermined, Stale
 		}
 	}
@@ -109,7 +110,8 @@ type ConditionUpdate struct {
 	Unavailable error
 	// Delay is an upper bound of the time since the node created the update.
 	Delay time.Duration
-	// Snapshot means that Events holds every stream's result instead of changes.
+	// Snapshot means that Events holds every stream's result instead of changes. A stream that it
+	// omits has left the site.
 	Snapshot bool
 	// Missed is set on a snapshot that replaces events which no node could reproduce any longer.
 	Missed *apiv1.Missed

@@ -2,6 +2,8 @@ package client
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
@@ -63,11 +65,32 @@ func (s *siteState) applyMessage(message *apiv1.SubscribeResponse, createdAt tim
 		}
 		device := newDevice(s, description.GetName(), layout, s.deviceByName[description.GetName()])
 		s.deviceByID[description.GetId()], s.deviceByName[device.Name] = device, device
+		device.isRemoved = false
 		update.Devices = append(update.Devices, device)
+	}
+	// A restored site can lack devices that are about to register again.
+	if update.Snapshot && !update.EpochChanged && len(update.Devices) < len(s.deviceByName) {
+		update.Removed = s.removeOtherDevices(update.Devices)
 	}
 	err := s.applyRows(message.GetRows())
 	update.Rows = s.rows
 	return update, err
+}
+
+// removeOtherDevices marks the devices that are not in listed as removed, and returns those that were not yet.
+func (s *siteState) removeOtherDevices(listed []*Device) (removed []*Device) {
+	others := maps.Clone(s.deviceByName)
+	for _, device := range listed {
+		delete(others, device.Name)
+	}
+	for _, name := range slices.Sorted(maps.Keys(others)) {
+		if device := others[name]; !device.isRemoved {
+			device.isRemoved = true
+			device.discardOrigins()
+			removed = append(removed, device)
+		}
+	}
+	return removed
 }
 
 func (s *siteState) applyRows(data []byte) error {

@@ -35,7 +35,10 @@ type Update struct {
 	Missed *apiv1.Missed
 	// Devices holds the devices that are new, or that replace one with the same name because its
 	// channels changed. A snapshot lists every device.
-	Devices       []*Device
+	Devices []*Device
+	// Removed holds the devices that a snapshot no longer lists, because they have left the site's plan
+	// or have no selected channel left.
+	Removed       []*Device
 	Announcements []*apiv1.Announcement
 	// Rows holds every saved sample. Each stream's samples ascend in time.
 	Rows []Row
@@ -119,7 +122,7 @@ func (s *Subscription) FindValue(stream string) (Value, bool) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	if site := s.sites[string(name.Site)]; err == nil && site != nil {
-		if device := site.deviceByName[string(name.Device)]; device != nil {
+		if device := site.deviceByName[string(name.Device)]; device != nil && !device.isRemoved {
 			if channel, found := device.layout.FindChannel(string(name.Channel)); found {
 				return device.getValue(channel, clock.Now()), true
 			}
@@ -136,6 +139,7 @@ func (s *Subscription) ListDevices() []*Device {
 	for _, site := range s.sites {
 		devices = slices.AppendSeq(devices, maps.Values(site.deviceByName))
 	}
+	devices = slices.DeleteFunc(devices, func(device *Device) bool { return device.isRemoved })
 	slices.SortFunc(devices, func(a, b *Device) int {
 		return cmp.Or(cmp.Compare(a.Site, b.Site), cmp.Compare(a.Name, b.Name))
 	})

@@ -62,6 +62,10 @@ groups:
         expr: min by (site) (twinsync_last_loss_age_seconds and twinsync_replica_ready == 1) < 15 * 60
         labels: {severity: critical}
         annotations: {summary: "A device of {{ $labels.site }} lost readings. History shows them as lost gaps."}
+      - alert: TwinsyncReadingsBeyondRetention
+        expr: max by (site) (increase(twinsync_expired_readings_total[15m])) > 0
+        labels: {severity: warning}
+        annotations: {summary: "Readings of {{ $labels.site }} arrive beyond retention; see 'twinsync status'."}
       - alert: TwinsyncDivergence
         expr: >
           max by (site) (twinsync_divergences_total)

@@ -206,6 +206,8 @@ tests:
         values: '5x89 3 5x29 6x30'
       - series: 'twinsync_future_readings_total{site="s", instance="a"}'
         values: '5x89 3 5x29 6x30'
+      - series: 'twinsync_expired_readings_total{site="s", instance="a"}'
+        values: '5x89 0x30 6x30'
       - series: 'twinsync_local_repairs_total{site="s", instance="a"}'
         values: '0x200'
     promql_expr_test:
@@ -219,6 +221,7 @@ tests:
         eval_time: 125m
         exp_samples:
           - {labels: '{alertname="TwinsyncDivergence", severity="warning"}', value: 1}
+          - {labels: '{alertname="TwinsyncReadingsBeyondRetention", severity="warning"}', value: 1}
           - {labels: '{alertname="TwinsyncDuplicateDeviceName", severity="warning"}', value: 1}
           - {labels: '{alertname="TwinsyncDeviceClockWrong", severity="warning"}', value: 1}
 

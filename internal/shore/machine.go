@@ -21,6 +21,7 @@ import (
 const (
 	kindLink = iota + 1
 	kindTwin
+	kindRemoval
 )
 
 const snapshotVersion = 1
@@ -80,6 +81,8 @@ func (m *Machine) Apply(entry cluster.Entry) error {
 			}
 		case kindTwin:
 			input.Commands = append(input.Commands, reader.ReadRest())
+		case kindRemoval:
+			input.Removals = append(input.Removals, reader.ReadRest())
 		default:
 			// Skipping the command would make this replica differ from one that knows the kind.
 			return fmt.Errorf("entry %d has a command of kind %d, which this build does not support", entry.Index, kind)

@@ -40,6 +40,7 @@ type Node struct {
 	credential *pki.Credential
 	logger     *slog.Logger
 	startedAt  time.Duration
+	removed    atomic.Pointer[removedDevices]
 	directory  atomic.Pointer[directory]
 	link       *dtls.Listener
 	api        *api.Server
@@ -75,7 +76,9 @@ func Start(settings config.Twin, logger *slog.Logger) (*Node, error) {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	n.stop = stop
+	n.setRemovedDevices(settings)
 	n.workers.Go(func() { n.followGroups(ctx) })
+	n.workers.Go(func() { n.proposeRemovals(ctx) })
 	return n, nil
 }
 
@@ -151,8 +154,8 @@ func completeListen(settings *config.Twin, nodeName string) {
 	settings.Listen.Peer = cmp.Or(settings.Listen.Peer, self.PeerAddress)
 }
 
-// Reload applies the topology, tokens, revocations and API certificate of settings, or after an
-// error none of them. It logs any other change, which takes a restart.
+// Reload applies the topology, tokens, revocations, removed devices and API certificate of settings, or
+// after an error none of them. It logs any other change, which takes a restart.
 func (n *Node) Reload(settings config.Twin) error {
 	credential, err := n.loadAPICredential(settings.APICertificate)
 	if err != nil {
@@ -162,11 +165,12 @@ func (n *Node) Reload(settings config.Twin) error {
 		return err
 	}
 	n.credential.SetRevoked(settings.Revoked)
+	n.setRemovedDevices(settings)
 	n.api.SetTokens(settings.Tokens)
 	n.setAPICredential(credential)
 	completeListen(&settings, n.credential.Node)
 	config.WarnOfRestart(n.logger, n.settings, settings, n.credential, settings.Credential,
-		"topology", "tokens", "revoked", "api_certificate")
+		"topology", "tokens", "revoked", "removed_devices", "api_certificate")
 	return nil
 }
 

@@ -36,7 +36,8 @@ type Progress struct {
 	// later than that instant, however long the message waited in a buffer.
 	ClusterTimeMs int64 `protobuf:"varint,4,opt,name=cluster_time_ms,json=clusterTimeMs,proto3" json:"cluster_time_ms,omitempty"`
 	ElapsedUs     int64 `protobuf:"varint,5,opt,name=elapsed_us,json=elapsedUs,proto3" json:"elapsed_us,omitempty"`
-	// The message holds the whole current state instead of the changes since the previous one.
+	// The message holds the whole current state instead of the changes since the previous one. A
+	// device that it omits has left the site's plan.
 	Snapshot bool `protobuf:"varint,6,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// Set on a snapshot that replaces changes which the node no longer holds.
 	Missed *Missed `protobuf:"bytes,7,opt,name=missed,proto3" json:"missed,omitempty"`
@@ -519,12 +520,10 @@ type SubscribeResponse struct {
 	Devices       []*Device              `protobuf:"bytes,3,rep,name=devices,proto3" json:"devices,omitempty"`
 	Announcements []*Announcement        `protobuf:"bytes,4,rep,name=announcements,proto3" json:"announcements,omitempty"`
 	// Samples in the packed row format of docs/api.md.
-	Rows   []byte   `protobuf:"bytes,5,opt,name=rows,proto3" json:"rows,omitempty"`
-	Values []*Value `protobuf:"bytes,6,rep,name=values,proto3" json:"values,omitempty"`
-	// The names of selected devices that have left the plan. Their streams have no live value any more.
-	RemovedDevices []string `protobuf:"bytes,7,rep,name=removed_devices,json=removedDevices,proto3" json:"removed_devices,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Rows          []byte   `protobuf:"bytes,5,opt,name=rows,proto3" json:"rows,omitempty"`
+	Values        []*Value `protobuf:"bytes,6,rep,name=values,proto3" json:"values,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubscribeResponse) Reset() {
@@ -595,13 +594,6 @@ func (x *SubscribeResponse) GetRows() []byte {
 func (x *SubscribeResponse) GetValues() []*Value {
 	if x != nil {
 		return x.Values
-	}
-	return nil
-}
-
-func (x *SubscribeResponse) GetRemovedDevices() []string {
-	if x != nil {
-		return x.RemovedDevices
 	}
 	return nil
 }
@@ -704,15 +696,14 @@ const file_twinsync_v1_subscription_proto_rawDesc = "" +
 	"\x10SubscribeRequest\x12\x18\n" +
 	"\astreams\x18\x01 \x03(\tR\astreams\x12\x18\n" +
 	"\acursors\x18\x02 \x03(\fR\acursors\x12\x16\n" +
-	"\x06packed\x18\x03 \x01(\bR\x06packed\"\xce\x02\n" +
+	"\x06packed\x18\x03 \x01(\bR\x06packed\"\xa5\x02\n" +
 	"\x11SubscribeResponse\x121\n" +
 	"\bprogress\x18\x01 \x01(\v2\x15.twinsync.v1.ProgressR\bprogress\x12-\n" +
 	"\alayouts\x18\x02 \x03(\v2\x13.twinsync.v1.LayoutR\alayouts\x12-\n" +
 	"\adevices\x18\x03 \x03(\v2\x13.twinsync.v1.DeviceR\adevices\x12?\n" +
 	"\rannouncements\x18\x04 \x03(\v2\x19.twinsync.v1.AnnouncementR\rannouncements\x12\x12\n" +
 	"\x04rows\x18\x05 \x01(\fR\x04rows\x12*\n" +
-	"\x06values\x18\x06 \x03(\v2\x12.twinsync.v1.ValueR\x06values\x12'\n" +
-	"\x0fremoved_devices\x18\a \x03(\tR\x0eremovedDevices\"\x90\x01\n" +
+	"\x06values\x18\x06 \x03(\v2\x12.twinsync.v1.ValueR\x06values\"\x90\x01\n" +
 	"\x13GetSnapshotResponse\x124\n" +
 	"\x05sites\x18\x01 \x03(\v2\x1e.twinsync.v1.SubscribeResponseR\x05sites\x12C\n" +
 	"\x11unavailable_sites\x18\x02 \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSitesB6Z4twinsync.example/twinsync/api/twinsync/v1;twinsyncv1b\x06proto3"

@@ -32,6 +32,9 @@ type Twin struct {
 	Tokens   []Token  `yaml:"tokens"`
 	// Revoked holds the serial numbers of revoked credentials.
 	Revoked []string `yaml:"revoked,omitempty"`
+	// RemovedDevices holds, by site, the devices that have left the plan. They have history but no live
+	// values. A change takes effect only with a higher Topology.Generation.
+	RemovedDevices map[string][]string `yaml:"removed_devices,omitempty"`
 	// APICertificate is a PEM file with a certificate chain and key that replace Credential's on the API.
 	APICertificate string        `yaml:"api_certificate,omitempty"`
 	Retention      time.Duration `yaml:"retention,omitempty"`

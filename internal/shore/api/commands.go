@@ -95,7 +95,11 @@ func (s *Server) logCommand(ctx context.Context, site string, patterns []string,
 // execute fills command.Streams from t, and returns once the command is applied.
 func (s *localSite) execute(ctx context.Context, t *selection.Target, command *twin.Command) (twin.Result, error) {
 	err := s.WaitForQuorum(ctx)
-	if err == nil && command.Operation != twin.ReleaseLease {
+	switch {
+	case err != nil || command.Operation == twin.ReleaseLease:
+	case command.Operation == twin.RemoveGuard:
+		command.Streams, err = s.ListGuardedStreams(t)
+	default:
 		command.Streams, err = s.ListStreams(t)
 	}
 	if err == nil {
@@ -173,7 +177,7 @@ func (s *Server) ListGuards(ctx context.Context, request *apiv1.ListGuardsReques
 }
 
 func listGuards(_ context.Context, s *localSite, t *selection.Target) (*apiv1.ListGuardsResponse, error) {
-	if _, err := s.FindMembers(t); err != nil {
+	if _, err := s.ListGuardedStreams(t); err != nil {
 		return nil, err
 	}
 	response, selector := &apiv1.ListGuardsResponse{}, selection.NewSelector(t.Patterns)

@@ -46,6 +46,9 @@ func (s *Server) EvaluateCondition(
 				response.Results = append(response.Results,
 					local.EvaluateValue(c, &value, state.NowMs).NewResult(message.Stream, message))
 			}
+			for _, stream := range state.FormerStreams {
+				response.Results = append(response.Results, live.NewRemovedResult(stream))
+			}
 			return response, nil
 		},
 	}.gather(ctx, s, targets)

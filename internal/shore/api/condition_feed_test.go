@@ -34,7 +34,7 @@ func TestConditionSeesSamplesInTheEntryThatChangesTheChannelList(t *testing.T) {
 	_, first := watchCondition(t, c, 0)
 	device.Restart(apitest.ListChannels()[1:], device.EncodeRow(c.NowMs(), readings{"speed": 14.0})...)
 	events, _ := watchCondition(t, c, 1, first.Cursor)
-	expect.Equal(t, "events", events, []string{"a TRUE", "a STALE"})
+	expect.Equal(t, "events", events, []string{"a TRUE", "a REMOVED"})
 }
 
 func TestWatchResumesAfterDowntimeOfAllReplicas(t *testing.T) {

@@ -1,6 +1,7 @@
 package twin
 
 import (
+	"maps"
 	"slices"
 
 	"twinsync.example/twinsync/internal/schema"
@@ -40,6 +41,9 @@ type deviceState struct {
 	guards map[string][]float64
 	leases []leaseShare
 
+	// isRemoved means that the site's Removal names the device.
+	isRemoved bool
+	expired   expiredReadings
 	// published is the View's copy of the lanes, or nil.
 	published *deviceView
 	// queue holds the indexes of the entry's frames that are not applied yet.
@@ -129,6 +133,7 @@ func (d *deviceState) replaceSchema(info *Device) {
 		target, column := d.locateStream(index)
 		target.values[column], target.summaries[column] = stream.value, stream.summary
 	}
+	info.FormerChannels = slices.Sorted(maps.Keys(d.retired))
 }
 
 // findSchema returns the device's schema with hash, or nil.

@@ -34,7 +34,7 @@ func (s *Site) startEpoch(input *Input) {
 	if !input.IsRollback {
 		return
 	}
-	s.gateways = nil
+	s.gateways, s.removal.Generation = nil, 0
 	for _, device := range s.devices {
 		s.workers[0].resetDevice(device)
 		s.markTouched(device)

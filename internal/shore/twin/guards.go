@@ -21,7 +21,8 @@ func (s *Site) changeGuards(streams []Stream, threshold float64, isSet bool) Res
 	for _, stream := range streams {
 		thresholds := s.deviceByName[stream.Device].guards[stream.Channel]
 		if isSet && len(thresholds) >= schema.MaxGuardCount && !slices.Contains(thresholds, threshold) {
-			return newFailure(Exhausted, "stream %s has the limit of %d guard thresholds", s.formatStream(stream), schema.MaxGuardCount)
+			return newFailure(Exhausted, "stream %s has the limit of %d guard thresholds", s.formatStream(stream),
+				schema.MaxGuardCount)
 		}
 	}
 	var changed []Stream
@@ -45,16 +46,21 @@ func (s *Site) changeGuards(streams []Stream, threshold float64, isSet bool) Res
 	return Result{}
 }
 
-// ListGuards returns all guards, ordered by device, channel and threshold. It includes those of
-// channels that have left their device's channel list; they apply again if the channel returns.
+// ListGuards returns the guards of the View's devices, ordered by device, channel and threshold. It includes
+// those of channels that have left their device's channel list; they apply again if the channel returns.
 func (s *Site) ListGuards() (guards []Guard) {
 	s.stateMutex.Lock()
 	defer s.stateMutex.Unlock()
 	for _, name := range slices.Sorted(maps.Keys(s.deviceByName)) {
 		device := s.deviceByName[name]
+		if device.isRemoved {
+			continue
+		}
 		for _, channel := range slices.Sorted(maps.Keys(device.guards)) {
 			for _, threshold := range device.guards[channel] {
-				guards = append(guards, Guard{Stream{name, channel}, threshold, device.isGuardApplied(channel, threshold)})
+				guards = append(guards, Guard{
+					Stream{name, channel}, threshold, device.isGuardApplied(channel, threshold),
+				})
 			}
 		}
 	}

@@ -3,6 +3,7 @@ package twin
 import (
 	"errors"
 	"math"
+	"strings"
 	"testing"
 	"time"
 
@@ -240,4 +241,32 @@ func TestReadSurvivesReplacementOfTheStore(t *testing.T) {
 		})
 	}))
 	expect.Equal(t, "sample count", sampleCount, hourMs/tickMs)
+}
+
+func TestReadingsBeyondRetentionAreReported(t *testing.T) {
+	f := newFixture(t, Options{Retention: time.Hour})
+	device := f.addDevice("a")
+	f.advance(3 * hourMs)
+	horizonMs := f.site.GetStatus().HorizonMs
+	f.save(device.startSegment(schema.Low, true).encodeRange(horizonMs-1000, horizonMs+1000)...)
+	f.save(device.startSegment(schema.Low, false).encodeTimes(startMs))
+	status := f.site.GetStatus()
+	expect.Equal(t, "expired readings", status.ExpiredReadings, 11)
+	if len(status.Refusals) != 1 || !strings.Contains(status.Refusals[0].Reason, "older than the retention of 1h") {
+		t.Errorf("refusals are %v, expected one that names the retention", status.Refusals)
+	}
+}
+
+func TestRemovalSurvivesASnapshotAndHistoryStillExpires(t *testing.T) {
+	f := newFixture(t, Options{})
+	f.addDevice("a")
+	f.applyInput(Input{Removals: [][]byte{(&Removal{Generation: 5, Devices: []string{"b", "a"}}).Append(nil)}})
+	f.restoreSnapshot(f.takeSnapshot())
+	f.runLive(f.addDevice("b").startSegment(schema.High, false), 1000)
+	f.site.View(func(view *View) { expect.Equal(t, "live devices", len(view.Devices()), 0) })
+	expect.Equal(t, "updates", len(f.getLastBatch().Updates), 0)
+	expect.Equal(t, "maintained devices", f.site.listDeviceNames(), []string{"a", "b"})
+	// A backup can be restored into a new deployment, whose generations start again.
+	f.applyInput(Input{Epoch: secondEpoch, IsRollback: true})
+	expect.Equal(t, "generation in a new epoch", f.site.GetRemovalGeneration(), 0)
 }

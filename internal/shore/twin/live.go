@@ -122,11 +122,7 @@ func (w *worker) applyHistoricRows(source *segment) {
 
 // markUnsummarized records a row that is in history only, and returns its number of samples.
 func markUnsummarized(span *history.Span, timeMs int64, qualities []schema.Quality) (sampleCount uint64) {
-	for _, quality := range qualities {
-		if quality != schema.Absent {
-			sampleCount++
-		}
-	}
+	sampleCount = countSamples(qualities)
 	if sampleCount > 0 {
 		span.MarkUnsummarized(timeMs)
 	}

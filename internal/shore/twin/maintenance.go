@@ -60,11 +60,9 @@ func (s *Site) RunMaintenance(ctx context.Context, logger *slog.Logger) {
 }
 
 func (s *Site) listDeviceNames() (names []string) {
-	s.View(func(view *View) {
-		for _, device := range view.Devices() {
-			names = append(names, device.Name)
-		}
-	})
+	for _, device := range s.ListRecordedDevices() {
+		names = append(names, device.Name)
+	}
 	return names
 }
 
@@ -73,7 +71,10 @@ func (s *Site) maintainDevice(ctx context.Context, name string) error {
 		return err
 	}
 	s.stateMutex.Lock()
-	device, uptimeMs, timeMs, horizonMs := s.deviceByName[name], s.uptimeMs, s.timeMs, s.retention.horizonMs
+	device := s.deviceByName[name]
+	uptimeMs := s.uptimeMs
+	timeMs := s.timeMs
+	horizonMs := s.retention.horizonMs
 	if device == nil {
 		s.stateMutex.Unlock()
 		return nil

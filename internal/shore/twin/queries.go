@@ -60,14 +60,10 @@ type RecordedDevice struct {
 
 // ListFormerChannels returns, in ascending order, the names that only the device's other channel
 // lists have. That includes lists which the twin knows from backfill alone.
-func (d *RecordedDevice) ListFormerChannels() []string {
-	return listFormerChannels(d.schemas, d.Schema)
-}
-
-func listFormerChannels(schemas []*schema.Schema, current *schema.Schema) (names []string) {
-	for _, channels := range schemas {
-		for index := 0; channels != current && index < len(channels.Channels); index++ {
-			if _, isListed := current.FindChannel(channels.Channels[index].Name); !isListed {
+func (d *RecordedDevice) ListFormerChannels() (names []string) {
+	for _, channels := range d.schemas {
+		for index := 0; channels != d.Schema && index < len(channels.Channels); index++ {
+			if _, isListed := d.Schema.FindChannel(channels.Channels[index].Name); !isListed {
 				names = append(names, channels.Channels[index].Name)
 			}
 		}
@@ -82,7 +78,9 @@ func (s *Site) ListRecordedDevices() []RecordedDevice {
 	devices := make([]RecordedDevice, 0, len(s.devices))
 	for _, device := range s.devices {
 		if device.info != nil {
-			devices = append(devices, RecordedDevice{Device: device.info, schemas: device.schemas})
+			devices = append(devices, RecordedDevice{
+				Device: device.info, IsRemoved: device.isRemoved, schemas: device.schemas,
+			})
 		}
 	}
 	s.stateMutex.Unlock()

@@ -66,6 +66,7 @@ func (s *Site) routeMessage(index int) {
 }
 
 func (s *state) addDevice(device *deviceState) {
+	device.isRemoved = s.isRemoved(device.name)
 	s.devices, s.deviceByName[device.name] = append(s.devices, device), device
 }
 

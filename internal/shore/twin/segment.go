@@ -55,7 +55,9 @@ func (w *worker) finishEntry() error {
 	w.site.counters.add(&w.counters)
 	w.site.localRepairs += w.localRepairs
 	err := errors.Join(w.err, w.writer.Commit())
-	w.counters, w.localRepairs, w.err = Counters{}, 0, nil
+	w.counters = Counters{}
+	w.localRepairs = 0
+	w.err = nil
 	return err
 }
 
@@ -85,7 +87,8 @@ func (w *worker) applyMessage(device *deviceState, index int) bool {
 	parameters, err := w.decodeFrame(device, target, frame, spanID)
 	if err != nil {
 		if !errors.Is(err, history.ErrFrameInvalid) {
-			w.err = cmp.Or(w.err, fmt.Errorf("rebuild the decoder of device %q, segment %d: %w", device.name, target.number, err))
+			w.err = cmp.Or(w.err,
+				fmt.Errorf("rebuild the decoder of device %q, segment %d: %w", device.name, target.number, err))
 		}
 		// A second gateway can deliver a rejected live segment again, which is no new divergence.
 		if target.span.IsBackfill || device.isLive(target) {
@@ -99,6 +102,7 @@ func (w *worker) applyMessage(device *deviceState, index int) bool {
 	w.counters.Frames++
 	w.counters.FrameBytes += uint64(len(frame))
 	w.writer.AppendFrame(&target.span, frame, w.rows.Times)
+	w.countExpiredReadings(device)
 	if device.isLive(target) {
 		w.applyLiveRows(device, target, parameters, &w.site.entry.outcomes[index])
 	} else {
@@ -133,7 +137,9 @@ func (d *deviceState) isLive(candidate *segment) bool {
 }
 
 // startSegment returns the segment that message starts and its keyframe, or nil if it cannot start one.
-func (w *worker) startSegment(device *deviceState, message *protocol.Message, spanID history.SpanID) (*segment, []byte) {
+func (w *worker) startSegment(
+	device *deviceState, message *protocol.Message, spanID history.SpanID,
+) (*segment, []byte) {
 	sender := device.findClaim(message.Segment.Incarnation)
 	header, keyframe, err := protocol.ParseSegmentHeader(message.Payload)
 	if message.Sequence != 0 || sender == nil || err != nil {
@@ -151,9 +157,10 @@ func (w *worker) startSegment(device *deviceState, message *protocol.Message, sp
 	}
 	identity := message.Segment.Hash()
 	started := &segment{
-		incarnation: sender.incarnation, number: message.Segment.Number,
-		span:    history.NewSpan(spanID, identity, channels, header.Priority),
-		decoder: device.newDecoder(channels, header.Priority, identity),
+		incarnation: sender.incarnation,
+		number:      message.Segment.Number,
+		span:        history.NewSpan(spanID, identity, channels, header.Priority),
+		decoder:     device.newDecoder(channels, header.Priority, identity),
 	}
 	if started.span.IsBackfill, started.span.Series = header.Backfill, header.Series; !header.Backfill {
 		w.counters.Keyframes++
@@ -188,7 +195,9 @@ func (w *worker) retireSegments(device *deviceState, started *segment) {
 
 // decodeFrame decodes payload into w.rows. If it fails, the decoder is rebuilt from the Store and
 // tried again: success then shows that only this replica had diverged.
-func (w *worker) decodeFrame(device *deviceState, target *segment, payload []byte, spanID history.SpanID) (schema.Parameters, error) {
+func (w *worker) decodeFrame(
+	device *deviceState, target *segment, payload []byte, spanID history.SpanID,
+) (schema.Parameters, error) {
 	_, frame, err := target.span.SplitPayload(payload)
 	if err != nil {
 		return schema.Parameters{}, errors.Join(history.ErrFrameInvalid, err)

@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/base/clock"
-	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/store"
@@ -23,6 +22,8 @@ import (
 )
 
 const (
+	// defaultRetention applies without Options.Retention. A node always passes its configured one.
+	defaultRetention      = 30 * 24 * time.Hour
 	maxDefaultParallelism = 8
 	// A frame costs about as much as frameOverheadBytes of payload. An entry gets one worker per
 	// defaultWorkerBytes, about 1 ms of decoding, because waking a thread costs tens of microseconds.
@@ -70,6 +71,7 @@ type state struct {
 	leases       []*Lease
 	results      resultLog
 	retention    retentionClock
+	removal      Removal
 }
 
 func newState() state {
@@ -107,6 +109,8 @@ type entry struct {
 	Input
 	output   Output
 	isNewEra bool
+	// hasRemoval means that a device left the plan or returned to it.
+	hasRemoval bool
 	// outcomes has one element per message.
 	outcomes []outcome
 	// touched holds the devices with frames or a new channel list, and workBytes their cost.
@@ -131,7 +135,7 @@ func New(name string, siteStore store.Store, options Options) *Site {
 		options.Limiter = history.NewLimiter(min(parallelism, runtime.GOMAXPROCS(0)/2))
 	}
 	site := &Site{
-		name: name, retentionMs: cmp.Or(max(options.Retention, 0), config.DefaultRetention).Milliseconds(),
+		name: name, retentionMs: cmp.Or(max(options.Retention, 0), defaultRetention).Milliseconds(),
 		archive: history.NewArchive(siteStore, options.Limiter), workerBytes: defaultWorkerBytes, state: newState(),
 	}
 	for range parallelism {
@@ -167,7 +171,11 @@ func (s *Site) Apply(input Input) (Output, error) {
 	for _, command := range input.Commands {
 		s.applyCommand(command)
 	}
+	for _, removal := range input.Removals {
+		s.applyRemoval(removal)
+	}
 	batch := s.gatherBatch()
+	s.hideRemovedDevices(batch)
 	for _, w := range s.workers {
 		s.err = errors.Join(s.err, w.finishEntry())
 	}

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"net"
 	"slices"
 
 	"twinsync.example/twinsync/internal/base/clock"
@@ -56,9 +55,12 @@ func writeRecord(writer io.Writer, parts ...[]byte) error {
 	for _, part := range parts {
 		length += len(part)
 	}
-	record := append(net.Buffers{binary.LittleEndian.AppendUint32(nil, uint32(length))}, parts...)
-	_, err := record.WriteTo(writer)
-	return err
+	for _, part := range slices.Insert(parts, 0, binary.LittleEndian.AppendUint32(nil, uint32(length))) {
+		if _, err := writer.Write(part); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Restore replaces the state with a snapshot, and reads no further than its end. The Store must
@@ -101,7 +103,7 @@ func (s *Site) Restore(source io.Reader) error {
 func (s *state) appendHeader(dst []byte) []byte {
 	dst = wire.AppendUint64(append(dst, snapshotVersion), uint64(s.epoch))
 	dst = appendTimes(binary.LittleEndian.AppendUint32(dst, uint32(s.era)), s.lastLossMs)
-	dst = binary.AppendUvarint(dst, s.index)
+	dst = binary.AppendUvarint(s.removal.Append(dst), s.index)
 	dst = appendTimes(dst, s.timeMs, s.uptimeMs, s.trafficMs, s.lastTrafficUptimeMs, s.retention.horizonMs)
 	dst = appendList(dst, s.retention.marks, func(dst []byte, mark retentionMark) []byte {
 		return appendTimes(dst, mark.uptimeMs, mark.timeMs)
@@ -122,6 +124,7 @@ func (s *state) readHeader(reader *wire.Reader) (version uint8, deviceCount int)
 		s.epoch = protocol.Epoch(reader.ReadUint64())
 		s.era = clock.Era(reader.ReadUint32())
 		readTimes(reader, &s.lastLossMs)
+		s.removal = readRemoval(reader)
 	case versionWithoutEpoch:
 	default:
 		reader.Fail(fmt.Errorf("twin snapshot version %d is not supported: this build reads versions %d to %d",

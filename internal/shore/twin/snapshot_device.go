@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 
 	"twinsync.example/twinsync/internal/base/wire"
@@ -134,6 +136,7 @@ func (s *state) readDeviceState(reader *wire.Reader, version uint8) {
 			readValue(reader), readSummary(reader, version), schema.Kind(reader.ReadUint8()), reader.ReadString(),
 		}
 	})
+	d.info.FormerChannels = slices.Sorted(maps.Keys(d.retired))
 	readMap(reader, d.guards, readFloats)
 	d.segments = readList(reader, func(reader *wire.Reader) *segment { return readSegment(reader, d.schemas) })
 }

@@ -47,7 +47,9 @@ type Status struct {
 	TimeMs int64
 	Counters
 	// LocalRepairs counts the divergences that this process repaired from its own Store.
-	LocalRepairs             uint64
+	LocalRepairs uint64
+	// ExpiredReadings counts the samples that this process saved with a time beyond retention.
+	ExpiredReadings          uint64
 	DeviceCount, StreamCount int
 	// WidenedLanes and ShedLanes count lanes by priority.
 	WidenedLanes, ShedLanes [schema.PriorityCount]int
@@ -59,11 +61,11 @@ type Status struct {
 	LastLossMs int64
 	// Gateways is ordered by name.
 	Gateways []Gateway
-	// Refusals holds the newest refusal of each device name within the last hour, ordered by name.
+	// Refusals holds the newest refusal of each kind and device name within the last hour, ordered by name.
 	Refusals []Refusal
 }
 
-// Refusal reports a registration that the twin refused.
+// Refusal reports a registration that the twin refused, or readings that it does not keep.
 type Refusal struct {
 	Device, Reason string
 	TimeMs         int64
@@ -102,6 +104,13 @@ func (s *Site) GetStatus() Status {
 		HorizonMs: s.retention.horizonMs, LastLossMs: s.lastLossMs, Gateways: slices.Clone(s.gateways),
 	}
 	for _, device := range s.devices {
+		status.ExpiredReadings += device.expired.count
+		if device.isRemoved {
+			continue
+		}
+		if device.expired.count > 0 && s.timeMs-device.expired.savedMs < refusalDurationMs {
+			status.Refusals = append(status.Refusals, device.expired.describe(device.name, s.retentionMs))
+		}
 		if device.refusal.Reason != "" && s.timeMs-device.refusal.TimeMs < refusalDurationMs {
 			status.Refusals = append(status.Refusals, device.refusal)
 		}
@@ -109,7 +118,7 @@ func (s *Site) GetStatus() Status {
 			status.addDevice(device)
 		}
 	}
-	slices.SortFunc(status.Refusals, func(a, b Refusal) int { return strings.Compare(a.Device, b.Device) })
+	slices.SortStableFunc(status.Refusals, func(a, b Refusal) int { return strings.Compare(a.Device, b.Device) })
 	return status
 }
 

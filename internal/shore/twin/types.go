@@ -21,6 +21,8 @@ type Input struct {
 	Messages   []protocol.Message
 	// Commands holds encoded Commands.
 	Commands [][]byte
+	// Removals holds encoded Removals.
+	Removals [][]byte
 	// Gateways holds the reports that arrived in this entry, not those of earlier entries.
 	Gateways []protocol.GatewayStatus
 }
@@ -38,6 +40,9 @@ type Device struct {
 	ID     uint32
 	Name   string
 	Schema *schema.Schema
+	// FormerChannels holds, in ascending order, the names that have left the channel list. It is
+	// empty in an Announcement that was read from the Store.
+	FormerChannels []string
 }
 
 // Value is the live value of a stream. Its Quality is Absent until a sample is saved in this epoch, and then

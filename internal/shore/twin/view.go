@@ -46,8 +46,8 @@ func (v *View) TimeMs() int64 { return v.timeMs }
 // NewestAsOfMs returns the latest as-of time of any stream. It can be ahead of cluster time.
 func (v *View) NewestAsOfMs() int64 { return v.newestAsOfMs }
 
-// Devices returns the accepted devices, ordered by name. The slice is immutable, and is the
-// same slice until a device is added or replaced.
+// Devices returns the accepted devices that are not removed, ordered by name. The slice is
+// immutable, and is the same slice until a device is added, replaced or removed.
 func (v *View) Devices() []*Device { return v.devices }
 
 // FindDevice returns the device called name.
@@ -94,7 +94,8 @@ func (v *View) GetLane(device *Device, priority schema.Priority) LaneStatus {
 func (v *View) ListStandingAnnouncements(device *Device) (announcements []Announcement) {
 	if published := v.byName[device.Name]; published != nil {
 		for priority := range schema.Priority(schema.PriorityCount) {
-			announcements = published.bounds[priority].appendActiveAnnouncements(announcements, published.info, priority)
+			announcements = published.bounds[priority].appendActiveAnnouncements(announcements, published.info,
+				priority)
 		}
 	}
 	return announcements
@@ -107,7 +108,7 @@ func (v *View) update(source *state, devices []*deviceState) {
 	hasNewDevice := false
 	for index, device := range devices {
 		devices[min(index+prefetchDistance, len(devices)-1)].prefetchPublished()
-		if device.info == nil {
+		if device.info == nil || device.isRemoved {
 			continue
 		}
 		published := device.published
@@ -134,6 +135,10 @@ func (v *View) update(source *state, devices []*deviceState) {
 
 // publishBatch makes the entry visible to live readers.
 func (s *Site) publishBatch(batch *Batch) {
+	if s.entry.hasRemoval {
+		s.resetView()
+		return
+	}
 	s.viewMutex.Lock()
 	defer s.viewMutex.Unlock()
 	s.view.update(&s.state, s.entry.touched)
@@ -150,6 +155,12 @@ func (s *Site) resetView() {
 	s.viewMutex.Lock()
 	defer s.viewMutex.Unlock()
 	s.view = View{byName: map[string]*deviceView{}}
+	for _, device := range s.devices {
+		device.published = nil
+		for priority := range device.lanes {
+			device.lanes[priority].isChanged = true
+		}
+	}
 	s.view.update(&s.state, s.devices)
 	s.ring.reset(s.index)
 }

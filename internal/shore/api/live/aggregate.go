@@ -92,6 +92,7 @@ func GetAggregate(s *Site, t *selection.Target) (*apiv1.GetAggregateResponse, er
 		return nil, err
 	}
 	a := newAggregator()
+	a.response.BadMembers = state.FormerStreams
 	asOfMs := int64(math.MaxInt64)
 	originMs := int64(math.MaxInt64)
 	freshFor := maxDuration

@@ -36,6 +36,13 @@ func (v Verdict) NewResult(stream string, value *apiv1.Value) *apiv1.ConditionRe
 	return result
 }
 
+// NewRemovedResult returns the result for a stream that has left its device's channel list.
+func NewRemovedResult(stream string) *apiv1.ConditionResult {
+	return &apiv1.ConditionResult{
+		Stream: stream, Truth: apiv1.Truth_TRUTH_UNDETERMINED, Cause: apiv1.Cause_CAUSE_REMOVED,
+	}
+}
+
 // EvaluateValue evaluates c for value at cluster time nowMs.
 func (s *Site) EvaluateValue(c *condition.Condition, value *StreamValue, nowMs int64) Verdict {
 	if s.isStale(value, nowMs) {

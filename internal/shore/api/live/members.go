@@ -20,10 +20,37 @@ func (s *Site) ListStreams(t *selection.Target) ([]twin.Stream, error) {
 	return streams, err
 }
 
+// ListGuardedStreams is ListStreams with the channels that have left their device's list, whose
+// guards remain.
+func (s *Site) ListGuardedStreams(t *selection.Target) ([]twin.Stream, error) {
+	selector := selection.NewSelector(t.Patterns)
+	var devices []*twin.Device
+	s.Twin.View(func(view *twin.View) { devices = selector.ListCandidates(view) })
+	current := selection.Target{Site: t.Site, Patterns: t.Patterns, Required: slices.Clone(t.Required)}
+	var former []twin.Stream
+	for _, device := range devices {
+		channels := selector.MatchFormerChannels(device)
+		current.Required = selection.DropMatched(current.Required, device.Name, channels)
+		for _, channel := range channels {
+			former = append(former, twin.Stream{Device: device.Name, Channel: channel})
+		}
+	}
+	streams, err := s.ListStreams(&current)
+	return append(streams, former...), err
+}
+
+// selected is what a request's patterns match.
+type selected struct {
+	members     []selection.Member
+	streamCount int
+	// former holds the matching former channels of the devices that are no members.
+	former []twin.Stream
+}
+
 // viewMembers resolves t's patterns, and calls read with the result in a view in which it is
 // current. The matching runs outside the view, which blocks the state machine.
 func (s *Site) viewMembers(
-	t *selection.Target, read func(view *twin.View, members []selection.Member, streamCount int),
+	t *selection.Target, read func(*twin.View, selected),
 ) error {
 	if len(t.Patterns) == 1 && s.viewStream(t.Patterns[0], read) {
 		return nil
@@ -35,11 +62,13 @@ func (s *Site) viewMembers(
 		if err := selection.CheckRequired(t.Required, devices); err != nil {
 			return err
 		}
-		members, streamCount := selector.ListMembers(devices)
+		found := selected{former: selector.ListFormerStreams(devices)}
+		found.members, found.streamCount = selector.ListMembers(devices)
 		s.Twin.View(func(view *twin.View) {
 			current := selector.ListCandidates(view)
-			if isCurrent, devices = slices.Equal(current, devices), current; isCurrent {
-				read(view, members, streamCount)
+			isCurrent, devices = slices.Equal(current, devices), current
+			if isCurrent {
+				read(view, found)
 			}
 		})
 	}
@@ -49,7 +78,7 @@ func (s *Site) viewMembers(
 // viewStream is viewMembers for a point read. It reports false, and does nothing, unless p is the name of an existing
 // stream.
 func (s *Site) viewStream(
-	p pattern.Pattern, read func(view *twin.View, members []selection.Member, streamCount int),
+	p pattern.Pattern, read func(*twin.View, selected),
 ) (exists bool) {
 	if !p.Device.IsLiteral() || !p.Channel.IsLiteral() {
 		return false
@@ -57,10 +86,12 @@ func (s *Site) viewStream(
 	s.Twin.View(func(view *twin.View) {
 		if device, found := view.FindDevice(string(p.Device)); found {
 			channels := selection.MatchChannels(device.Schema, p.Channel)
-			if exists = len(channels) > 0; exists {
-				read(view, []selection.Member{
-					{Device: device, Projection: selection.NewProjection(0, device.Schema, channels)},
-				}, 1)
+			exists = len(channels) > 0
+			if exists {
+				member := selection.Member{
+					Device: device, Projection: selection.NewProjection(0, device.Schema, channels),
+				}
+				read(view, selected{members: []selection.Member{member}, streamCount: 1})
 			}
 		}
 	})
@@ -69,6 +100,6 @@ func (s *Site) viewStream(
 
 // FindMembers resolves t's patterns.
 func (s *Site) FindMembers(t *selection.Target) (members []selection.Member, err error) {
-	err = s.viewMembers(t, func(_ *twin.View, found []selection.Member, _ int) { members = found })
+	err = s.viewMembers(t, func(_ *twin.View, found selected) { members = found.members })
 	return members, err
 }

@@ -25,6 +25,7 @@ func (s *Site) GetStatus() *apiv1.SiteStatus {
 			RejectedFrames:    status.RejectedFrames,
 			Divergences:       status.Divergences,
 			LocalRepairs:      status.LocalRepairs,
+			ExpiredReadings:   status.ExpiredReadings,
 			LateReadings:      status.LateReadings,
 			FutureReadings:    status.FutureReadings,
 			RefusedClaimants:  status.RefusedClaimants,

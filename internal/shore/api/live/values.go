@@ -34,6 +34,8 @@ type Snapshot struct {
 	Members []selection.Member
 	// Values has one element per selected channel of each member.
 	Values []twin.Value
+	// FormerStreams holds the names of the result of Selector.ListFormerStreams.
+	FormerStreams []string
 	// Announcements holds those in force for the members. Only a subscription reads them.
 	Announcements []twin.Announcement
 	// NowMs is an upper bound of cluster time, read after the values.
@@ -50,10 +52,14 @@ type StreamValue struct {
 // CopySnapshot reads the replica as it is, which without a barrier can be out of date.
 func (s *Site) CopySnapshot(t *selection.Target, includeAnnouncements bool) (*Snapshot, error) {
 	result := &Snapshot{}
-	err := s.viewMembers(t, func(view *twin.View, members []selection.Member, streamCount int) {
-		result.Position, result.Members = GetPosition(view), members
-		result.Values = make([]twin.Value, 0, streamCount)
-		for _, m := range members {
+	err := s.viewMembers(t, func(view *twin.View, found selected) {
+		result.Position, result.Members = GetPosition(view), found.members
+		for _, stream := range found.former {
+			result.FormerStreams = append(result.FormerStreams,
+				pattern.JoinStream(s.Name, stream.Device, stream.Channel))
+		}
+		result.Values = make([]twin.Value, 0, found.streamCount)
+		for _, m := range found.members {
 			for _, channel := range m.Channels {
 				result.Values = append(result.Values, view.GetValue(m.Device, channel))
 			}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"twinsync.example/twinsync/internal/schema/pattern"
+	"twinsync.example/twinsync/internal/shore/twin"
 )
 
 // MatchNames returns the channel names that match any of globs.
@@ -24,4 +25,25 @@ func DropMatched(patterns []pattern.Pattern, device string, channels []string) [
 	return slices.DeleteFunc(patterns, func(p pattern.Pattern) bool {
 		return p.Device.Match(device) && slices.ContainsFunc(channels, p.Channel.Match)
 	})
+}
+
+// MatchFormerChannels returns the selected channels that have left the device's channel list.
+func (s *Selector) MatchFormerChannels(device *twin.Device) []string {
+	if len(device.FormerChannels) == 0 {
+		return nil
+	}
+	return MatchNames(device.FormerChannels, s.ListGlobs(device.Name)...)
+}
+
+// ListFormerStreams returns the selected former channels of the devices that have no selected
+// channel left. A condition or an aggregate would otherwise cover fewer devices without saying so.
+func (s *Selector) ListFormerStreams(devices []*twin.Device) (streams []twin.Stream) {
+	for _, device := range devices {
+		for _, channel := range s.MatchFormerChannels(device) {
+			if len(s.Project(device).Channels) == 0 {
+				streams = append(streams, twin.Stream{Device: device.Name, Channel: channel})
+			}
+		}
+	}
+	return streams
 }

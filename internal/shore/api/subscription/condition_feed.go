@@ -12,6 +12,7 @@ import (
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/condition"
+	"twinsync.example/twinsync/internal/schema/pattern"
 	"twinsync.example/twinsync/internal/shore/api/apierror"
 	"twinsync.example/twinsync/internal/shore/api/live"
 	"twinsync.example/twinsync/internal/shore/api/selection"
@@ -55,7 +56,9 @@ type watchedStream struct {
 }
 
 type conditionEvent struct {
-	verdict live.Verdict
+	// removedStream, if not empty, names a stream that has left its channel list, and is the only field.
+	removedStream string
+	verdict       live.Verdict
 	// value has the Quality Absent if no sample caused the event.
 	value live.StreamValue
 }
@@ -92,8 +95,11 @@ func (f *conditionFeed) addSnapshot(state *live.Snapshot) error {
 			value := device.newEmptyValue(position)
 			value.Value = values[position]
 			f.evaluateSample(&device.streams[position], &value, state.TimeMs)
-			f.events = append(f.events, conditionEvent{device.streams[position].verdict, value})
+			f.events = append(f.events, conditionEvent{verdict: device.streams[position].verdict, value: value})
 		}
+	}
+	for _, stream := range state.FormerStreams {
+		f.events = append(f.events, conditionEvent{removedStream: stream})
 	}
 	return nil
 }
@@ -113,7 +119,7 @@ func (f *conditionFeed) evaluateSample(stream *watchedStream, value *live.Stream
 func (f *conditionFeed) markStale(device *watchedDevice, position int) {
 	if stream := &device.streams[position]; stream.verdict != live.VerdictStale {
 		stream.verdict = live.VerdictStale
-		f.events = append(f.events, conditionEvent{live.VerdictStale, device.newEmptyValue(position)})
+		f.events = append(f.events, conditionEvent{verdict: live.VerdictStale, value: device.newEmptyValue(position)})
 	}
 }
 
@@ -173,7 +179,7 @@ func (f *conditionFeed) expireStreams(timeMs int64) {
 }
 
 // replaceDevice handles a new device or a new channel list. Streams keep their state by channel
-// name, as their values do. One that is added or removed is reported stale.
+// name, as their values do. One that is added is reported stale, and one that is gone as removed.
 func (f *conditionFeed) replaceDevice(device *twin.Device) {
 	kept := map[string]watchedStream{}
 	if id := slices.IndexFunc(f.devices, func(old *watchedDevice) bool {
@@ -185,7 +191,9 @@ func (f *conditionFeed) replaceDevice(device *twin.Device) {
 			if _, isListed := device.Schema.FindChannel(name); isListed {
 				kept[name] = old.streams[position]
 			} else {
-				f.markStale(old, position)
+				f.events = append(f.events, conditionEvent{
+					removedStream: pattern.JoinStream(f.site.Name, old.Name, name),
+				})
 			}
 		}
 		f.devices[id] = nil
@@ -196,14 +204,14 @@ func (f *conditionFeed) replaceDevice(device *twin.Device) {
 		if stream, found := kept[value.Channel.Name]; found {
 			watched.streams[position] = stream
 		} else {
-			f.events = append(f.events, conditionEvent{live.VerdictStale, value})
+			f.events = append(f.events, conditionEvent{verdict: live.VerdictStale, value: value})
 		}
 	}
 }
 
 func (f *conditionFeed) addSample(stream *watchedStream, value *live.StreamValue, timeMs int64) {
 	if f.evaluateSample(stream, value, timeMs) {
-		f.events = append(f.events, conditionEvent{stream.verdict, *value})
+		f.events = append(f.events, conditionEvent{verdict: stream.verdict, value: *value})
 	}
 }
 
@@ -232,6 +240,10 @@ func (f *conditionFeed) flush(progress *apiv1.Progress) (*apiv1.WatchConditionRe
 	message := &apiv1.WatchConditionResponse{Progress: progress}
 	builder := live.ValueBuilder{Site: f.site.Site, NowMs: progress.ClusterTimeMs}
 	for _, event := range f.events {
+		if event.removedStream != "" {
+			message.Events = append(message.Events, live.NewRemovedResult(event.removedStream))
+			continue
+		}
 		var value *apiv1.Value
 		if event.value.Quality != schema.Absent {
 			value = builder.Build(&event.value)

@@ -1,0 +1,40 @@
+package shore
+
+import (
+	"context"
+	"time"
+
+	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/shore/twin"
+)
+
+// removalInterval is the time until a removal that was lost, or that a restore undid, is proposed again.
+const removalInterval = 500 * time.Millisecond
+
+// removedDevices holds the names of each site's removed devices, as of one topology generation.
+type removedDevices struct {
+	generation uint64
+	bySite     map[string][]string
+}
+
+func (n *Node) setRemovedDevices(settings config.Twin) {
+	n.removed.Store(&removedDevices{generation: settings.Topology.Generation, bySite: settings.RemovedDevices})
+}
+
+// proposeRemovals brings the removed devices of the node's configuration into each site's log.
+func (n *Node) proposeRemovals(ctx context.Context) {
+	for ticks := time.Tick(removalInterval); ; {
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return
+		}
+		removed := n.removed.Load()
+		for site, group := range n.directory.Load().groups {
+			removal := twin.Removal{Generation: removed.generation, Devices: removed.bySite[site]}
+			if group.Status().Ready && getMachine(group).Twin.GetRemovalGeneration() < removal.Generation {
+				group.Propose(removal.Append([]byte{kindRemoval}))
+			}
+		}
+	}
+}

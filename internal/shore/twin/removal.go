@@ -1,0 +1,76 @@
+package twin
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"twinsync.example/twinsync/internal/base/wire"
+)
+
+const removalVersion = 1
+
+// Removal lists all devices that have left a site's plan. They leave the View, the Batches and the
+// Status. The state machine still saves what they send, and keeps their history and their guards.
+type Removal struct {
+	// Generation orders Removals, because the nodes' configurations change at different times.
+	Generation uint64
+	Devices    []string
+}
+
+// Append appends the encoding that Input.Removals holds.
+func (r *Removal) Append(dst []byte) []byte {
+	return appendList(binary.AppendUvarint(append(dst, removalVersion), r.Generation), r.Devices, wire.AppendString)
+}
+
+func readRemoval(reader *wire.Reader) Removal {
+	reader.ExpectVersion("removal", removalVersion)
+	removal := Removal{Generation: reader.ReadUvarint(), Devices: readList(reader, (*wire.Reader).ReadString)}
+	slices.Sort(removal.Devices)
+	return removal
+}
+
+// GetRemovalGeneration returns the Generation of the Removal that is in force.
+func (s *Site) GetRemovalGeneration() uint64 {
+	s.stateMutex.Lock()
+	defer s.stateMutex.Unlock()
+	return s.removal.Generation
+}
+
+func (s *state) isRemoved(name string) bool {
+	_, found := slices.BinarySearch(s.removal.Devices, name)
+	return found
+}
+
+// applyRemoval replaces the Removal that is in force by a later one.
+func (s *Site) applyRemoval(data []byte) {
+	reader := wire.NewReader(data)
+	removal := readRemoval(reader)
+	if reader.Finish() != nil {
+		s.counters.MalformedMessages++
+		return
+	}
+	if removal.Generation <= s.removal.Generation {
+		return
+	}
+	s.removal = removal
+	for _, device := range s.devices {
+		if device.isRemoved != s.isRemoved(device.name) {
+			device.isRemoved = !device.isRemoved
+			s.entry.hasRemoval = true
+		}
+	}
+}
+
+// hideRemovedDevices deletes from batch what concerns a removed device.
+func (s *Site) hideRemovedDevices(batch *Batch) {
+	if len(s.removal.Devices) == 0 {
+		return
+	}
+	isRemoved := func(device *Device) bool { return s.deviceByName[device.Name].isRemoved }
+	batch.Devices = slices.DeleteFunc(batch.Devices, isRemoved)
+	batch.Announcements = slices.DeleteFunc(batch.Announcements, func(a Announcement) bool {
+		return isRemoved(a.Device)
+	})
+	batch.Updates = slices.DeleteFunc(batch.Updates, func(update LaneUpdate) bool { return isRemoved(update.Device) })
+	batch.Restated = slices.DeleteFunc(batch.Restated, func(lane LaneValues) bool { return isRemoved(lane.Device) })
+}
