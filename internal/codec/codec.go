@@ -1,50 +1,69 @@
-// Package codec turns the readings of one lane into frames and back; docs/codec.md has the format.
+// Package codec turns the readings of one lane into frames and back. docs/codec.md explains the
+// method, and docs/format/codec.md the formats.
 //
 // The device and the twin run the same code. Every function whose name starts with "code" takes
 // the value to write, which is ignored when decoding, and returns the value that both ends now
-// share. Shared state is updated from returned values only.
-//
-// Shared state must be bit-exact on every CPU. Go may fuse a product with a sum, so every
-// floating-point product is rounded by an explicit conversion, and the only library functions
-// used are those that IEEE 754 defines exactly.
+// share. Shared state is updated from returned values only, and is bit-exact on every CPU.
 package codec
 
 import (
+	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"unsafe"
 
+	"twinsync.example/twinsync/internal/base/prefetch"
+	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/codec/internal/entropy"
+	"twinsync.example/twinsync/internal/codec/internal/scan"
+	v1 "twinsync.example/twinsync/internal/codec/v1"
 	"twinsync.example/twinsync/internal/schema"
 )
 
 const (
-	// Version is the frame format version, which every keyframe states.
-	Version = 1
+	// Version is the format that an Encoder writes. Every keyframe and decoder state starts with its version.
+	Version = 2
 	// MaxRowCount limits the rows of one frame.
 	MaxRowCount = 1024
 	// MaxSampleCount limits the rows of one frame times the lane's channels.
 	MaxSampleCount = 1 << 16
+	// ChecksumSize is the length of the little-endian checksum that follows a frame's body.
+	ChecksumSize = 2
+	// FrameOverhead is the typical number of a frame's bytes that do not depend on its rows.
+	FrameOverhead = ChecksumSize + 1
 )
 
 // ErrChecksum means that a frame does not match the decoder's state.
-var ErrChecksum = errors.New("frame checksum mismatch")
+var ErrChecksum = entropy.ErrChecksum
+
+// IsVersionSupported reports whether a Decoder reads segments of version.
+func IsVersionSupported(version int) bool { return version == Version || version == v1.Version }
 
 // GetRowLimit returns the most rows that one frame of a lane with channelCount channels holds.
 func GetRowLimit(channelCount int) int { return min(MaxRowCount, MaxSampleCount/max(channelCount, 1)) }
 
+// MergeRows sorts rows by time and joins those with one time, unless that would change the order of
+// some channel's samples. Samples that were written one by one then cost as little as whole rows.
+func MergeRows(rows *schema.Block) { scan.MergeRows(rows) }
+
 // Encoder encodes one segment of one lane.
-type Encoder struct{ lane }
+type Encoder struct {
+	lane
+	chooser chooser
+}
 
 // NewEncoder returns an Encoder whose first frame is a keyframe. identity seeds the checksum.
 func NewEncoder(channels []schema.Channel, identity uint64) *Encoder {
 	encoder := NewHoldEncoder(channels, identity)
-	encoder.selector = newSelector(len(encoder.bounded), identity)
+	encoder.predictors.adaptive.GetFullRate().EnableSelection(identity)
 	return encoder
 }
 
 // NewHoldEncoder returns an Encoder that never leaves the hold predictor. It is the reference
 // against which prediction is measured; its frames decode like any others.
 func NewHoldEncoder(channels []schema.Channel, identity uint64) *Encoder {
-	encoder := &Encoder{}
+	encoder := &Encoder{chooser: chooser{pathCount: DefaultPathCount}}
 	encoder.allocate(channels)
 	encoder.startSegment(identity)
 	return encoder
@@ -53,22 +72,36 @@ func NewHoldEncoder(channels []schema.Channel, identity uint64) *Encoder {
 // Encode appends one frame to dst. A Good Float sample that is not finite becomes a SensorFault.
 // It panics if rows does not fit the lane and GetRowLimit, or a field of p exceeds its limit.
 func (e *Encoder) Encode(dst []byte, rows *schema.Block, p schema.Parameters) []byte {
-	if len(rows.Times) > 0 && rows.Width != len(e.channels) {
-		panic(fmt.Sprintf("codec: rows.Width is %d, but the lane has %d channels", rows.Width, len(e.channels)))
+	if rowCount := len(rows.Times); rowCount > 0 && rows.Width != len(e.channels) || rowCount > GetRowLimit(rows.Width) {
+		panic(fmt.Sprintf("codec: %d rows of width %d do not fit %d channels", rowCount, rows.Width, len(e.channels)))
 	}
-	if e.selector != nil && p.Level > e.parameters.current.Level {
-		e.selector.wideningStart = e.selector.rowCount
+	w := workspaces.Get().(*workspace)
+	defer workspaces.Put(w)
+	if !e.hasKeyframe {
+		dst = append(dst, Version)
 	}
-	e.coder.startEncoding(dst)
-	e.codeFrame(rows, p)
-	if e.coder.err != nil {
-		panic(fmt.Sprintf("codec: encode frame: %v", e.coder.err))
+	e.scans.Group(&w.table, rows, e.channels)
+	e.coder.StartEncoding(dst)
+	e.codeFrame(w, p, &e.chooser)
+	if err := e.coder.Err(); err != nil {
+		panic(fmt.Sprintf("codec: encode frame: %v", err))
 	}
-	return e.coder.finishEncoding()
+	return binary.LittleEndian.AppendUint16(e.coder.FinishEncoding(), e.checksum.GetDigest())
 }
 
+// CorrectionCount returns how many Good samples of the segment were not suppressed.
+func (e *Encoder) CorrectionCount() uint64 { return e.correctionCount }
+
+// InjectDivergence corrupts the state, for fault tests.
+func (e *Encoder) InjectDivergence() { e.corrupt(1) }
+
 // Decoder decodes one segment of one lane.
-type Decoder struct{ lane }
+type Decoder struct {
+	lane
+	// frozen replaces lane in a segment of version 1.
+	frozen *v1.Decoder
+	err    error
+}
 
 // NewDecoder returns a Decoder that expects the keyframe of the segment with this identity.
 func NewDecoder(channels []schema.Channel, identity uint64) *Decoder {
@@ -82,9 +115,6 @@ func NewDecoder(channels []schema.Channel, identity uint64) *Decoder {
 func AllocateDecoder(channels []schema.Channel) *Decoder {
 	decoder := &Decoder{}
 	decoder.allocate(channels)
-	for _, series := range decoder.history.series {
-		clear(series.numbers) // Go does not touch memory that is new to the process
-	}
 	return decoder
 }
 
@@ -95,15 +125,84 @@ func (d *Decoder) StartSegment(identity uint64) { d.startSegment(identity) }
 // is that of the level or the lease, or narrower next to a guard threshold. After an error out is
 // empty and every later call fails.
 func (d *Decoder) Decode(frame []byte, out *schema.Block) (schema.Parameters, error) {
+	if d.frozen == nil && !d.hasKeyframe && len(frame) > 0 && frame[0] == v1.Version {
+		d.frozen, d.lane = v1.NewDecoder(d.channels, d.identity), lane{channels: d.channels}
+	}
 	out.Reset(len(d.channels))
-	if d.coder.err == nil {
-		d.coder.startDecoding(frame)
-		d.codeFrame(out, schema.Parameters{})
-		d.coder.finishDecoding()
+	var p schema.Parameters
+	switch end := len(frame) - ChecksumSize; {
+	case d.err != nil:
+	case d.frozen != nil:
+		p, d.err = d.frozen.Decode(frame, out)
+	case end < 0:
+		d.err = wire.ErrTruncated
+	default:
+		p, d.err = d.decodeBody(frame[:end], out)
+		if d.err == nil && d.checksum.GetDigest() != binary.LittleEndian.Uint16(frame[end:]) {
+			d.err = ErrChecksum
+		}
 	}
-	if d.coder.err != nil {
+	return d.finishFrame(p, out)
+}
+
+// DecodeBody is Decode for a frame of this Version without its checksum, which it returns. The body
+// and that checksum, little-endian, are the frame. Most wrong bodies decode without an error, so the
+// caller must verify the checksum before it uses out, and discard the Decoder if that fails.
+func (d *Decoder) DecodeBody(body []byte, out *schema.Block) (schema.Parameters, uint16, error) {
+	out.Reset(len(d.channels))
+	var p schema.Parameters
+	if d.frozen != nil {
+		d.err = cmp.Or(d.err, errors.New("a frame of codec version 1 has no separate checksum"))
+	}
+	if d.err == nil {
+		p, d.err = d.decodeBody(body, out)
+	}
+	p, err := d.finishFrame(p, out)
+	return p, d.checksum.GetDigest(), err
+}
+
+func (d *Decoder) decodeBody(body []byte, out *schema.Block) (schema.Parameters, error) {
+	if !d.hasKeyframe {
+		if len(body) == 0 {
+			return schema.Parameters{}, wire.ErrTruncated
+		} else if body[0] != Version {
+			return schema.Parameters{}, fmt.Errorf(
+				"codec version %d is not supported: this build reads versions %d and %d", body[0], v1.Version, Version)
+		}
+		body = body[1:]
+	}
+	w := workspaces.Get().(*workspace)
+	defer workspaces.Put(w)
+	d.coder.StartDecoding(body)
+	d.codeFrame(w, schema.Parameters{}, nil)
+	d.coder.FinishDecoding()
+	if err := d.coder.Err(); err != nil {
+		return schema.Parameters{}, err
+	}
+	return d.parameters.current, w.table.Expand(out, GetRowLimit(len(d.channels)))
+}
+
+func (d *Decoder) finishFrame(p schema.Parameters, out *schema.Block) (schema.Parameters, error) {
+	if d.err != nil {
 		out.Reset(len(d.channels))
-		return schema.Parameters{}, fmt.Errorf("decode frame: %w", d.coder.err)
+		return schema.Parameters{}, fmt.Errorf("decode frame: %w", d.err)
 	}
-	return d.parameters.current, nil
+	return p, nil
+}
+
+// CorrectionCount returns how many Good samples of the segment were not suppressed.
+func (d *Decoder) CorrectionCount() uint64 {
+	if d.frozen != nil {
+		return d.frozen.CorrectionCount()
+	}
+	return d.correctionCount
+}
+
+// InjectDivergence corrupts the state of a segment of this Version, for fault tests. Real faults are
+// independent, so it differs from the Encoder's: one on each end must not cancel out.
+func (d *Decoder) InjectDivergence() { d.corrupt(0x5bd1e996) }
+
+// PrefetchHeader starts loading the fields through which Decode finds the rest of the state. d may be nil.
+func (d *Decoder) PrefetchHeader() {
+	prefetch.Load((*[unsafe.Offsetof(lane{}.parameters)]byte)(unsafe.Pointer(d)))
 }

@@ -7,11 +7,13 @@ import (
 	"strings"
 	"testing"
 
+	"twinsync.example/twinsync/internal/codec/internal/numeric"
+	"twinsync.example/twinsync/internal/codec/internal/signal"
 	"twinsync.example/twinsync/internal/schema"
 )
 
 func TestSingleChannelCosts(t *testing.T) {
-	noise := newNoiseSource(1)
+	noise := signal.NewNoise(1)
 	float := schema.FloatValue
 	for _, test := range []struct {
 		name       string
@@ -25,10 +27,10 @@ func TestSingleChannelCosts(t *testing.T) {
 		{"constant 1e308", newFloatChannel(0.1), nil, func(int) schema.Value { return float(1e308) }, 0.6},
 		{"drift of 1% of the bound", newFloatChannel(1), nil, func(row int) schema.Value { return float(float64(row) / 100) }, 0.7},
 		{"steep ramp", newFloatChannel(1), nil, func(row int) schema.Value { return float(float64(row) * 37.3) }, 0.6},
-		{"step and spike", newFloatChannel(1), nil, func(row int) schema.Value { return float(float64(row/3000*500 + toInt(row == 1000)*9000)) }, 0.7},
+		{"step and spike", newFloatChannel(1), nil, func(row int) schema.Value { return float(float64(row/3000*500 + numeric.ToInt(row == 1000)*9000)) }, 0.7},
 		{"ties between decimal cells", newFloatChannel(0.05), nil, func(int) schema.Value { return float(float64(noise.Uint64()%4) * 0.05) }, 2.6},
 		{"constant at a guard", newFloatChannel(1), []float64{0}, func(int) schema.Value { return 0 }, 0.6},
-		{"noise beside a guard", newFloatChannel(1), []float64{0.5}, func(int) schema.Value { return float(noise.getNoise() / 10) }, 0.6},
+		{"noise beside a guard", newFloatChannel(1), []float64{0.5}, func(int) schema.Value { return float(noise.GetNoise() / 10) }, 0.6},
 		{"counter with rollover", schema.Channel{Kind: schema.Uint}, nil, func(row int) schema.Value { return schema.Value(row*1000 - 2_000_000) }, 0.55},
 		{"counter of seconds", schema.Channel{Kind: schema.Int}, nil, func(row int) schema.Value { return schema.Value(1<<60 + int64(row/10)) }, 0.55},
 		{"exact decimal", schema.Channel{}, nil, func(row int) schema.Value { return float(float64(row) / 100) }, 0.6},
@@ -55,9 +57,9 @@ func TestSingleChannelCosts(t *testing.T) {
 func TestRegularSamplingPatternsAreNearlyFree(t *testing.T) {
 	s := newSegment(slices.Repeat([]schema.Channel{newFloatChannel(1)}, 4)...)
 	bits := s.sendRows(t, 5000, schema.Parameters{}, func(row int, qualities []schema.Quality, _ []schema.Value) {
-		qualities[0] = schema.Quality(toInt(row%10 == 0))
-		qualities[1] = schema.Quality(toInt(row%7 == 3))
-		qualities[2] = schema.Quality(toInt(row < 100))
+		qualities[0] = schema.Quality(numeric.ToInt(row%10 == 0))
+		qualities[1] = schema.Quality(numeric.ToInt(row%7 == 3))
+		qualities[2] = schema.Quality(numeric.ToInt(row < 100))
 		qualities[3] = schema.NoData
 	})
 	if bits > 0.6 {
@@ -67,9 +69,9 @@ func TestRegularSamplingPatternsAreNearlyFree(t *testing.T) {
 
 func TestRelatedChannelIsPredictedAndRecoversFromFaults(t *testing.T) {
 	s := newSegment(newFloatChannel(0.5), newFloatChannel(0.5))
-	noise, walk := newNoiseSource(2), 0.0
+	noise, walk := signal.NewNoise(2), 0.0
 	fillRow := func(row int, _ []schema.Quality, values []schema.Value) {
-		walk += 30 * noise.getNoise()
+		walk += 30 * noise.GetNoise()
 		values[0], values[1] = schema.FloatValue(walk), schema.FloatValue(100-walk/2)
 		if row == 1000 || row == 1001 {
 			values[0] = schema.FloatValue([]float64{math.NaN(), math.Inf(1)}[row-1000])
@@ -126,8 +128,7 @@ func TestCorruptPredictorAloneNeverYieldsOtherValues(t *testing.T) {
 		if err := errors.Join(decodeFrames(intact, s.frames[:first]...), decodeFrames(corrupt, s.frames[:first]...)); err != nil {
 			t.Fatal(err)
 		}
-		channel := &corrupt.bounded[first%4]
-		channel.estimate += channel.unit
+		corrupt.predictors.moveEstimate(first%4, corrupt.bounds.Quantizers[first%4].Unit)
 		var expected, actual schema.Block
 		for index, frame := range s.frames[first:] {
 			if _, err := corrupt.Decode(frame, &actual); err != nil {
@@ -151,7 +152,7 @@ func TestDivergedEncoderFailsEvenAnEmptyFrame(t *testing.T) {
 
 func TestOtherVersionIsNamed(t *testing.T) {
 	err := decodeFrames(NewDecoder(nil, 0), []byte{Version + 1, 0, 0, 0})
-	if err == nil || !strings.Contains(err.Error(), "codec version 2 is not supported") {
+	if err == nil || !strings.Contains(err.Error(), "codec version 3 is not supported") {
 		t.Fatalf("error is %v, expected one that names the version", err)
 	}
 }
@@ -170,7 +171,7 @@ func TestCorruptStateIsRefused(t *testing.T) {
 
 func TestRandomFramesAreRefused(t *testing.T) {
 	s := sendMixedSegment(t, 7, 40)
-	state, noise := s.decoder.AppendState(nil), newNoiseSource(7)
+	state, noise := s.decoder.AppendState(nil), signal.NewNoise(7)
 	for range 2000 {
 		frame := make([]byte, noise.Uint64()%200)
 		for index := range frame {
@@ -192,7 +193,8 @@ func TestCorruptionThatAffectsNoValueIsFoundWithinTheAuditInterval(t *testing.T)
 	var rows schema.Block
 	for index := range int64(AuditRowCount + 2) {
 		if index == 1 {
-			s.decoder.guards.isExact++
+			s.decoder.predictors.hasNewModel++
+			s.decoder.parameters.overrides.HasChange++
 		}
 		rows.Reset(1)
 		qualities, _ := rows.AppendRow(100 * index)

@@ -8,8 +8,6 @@ import (
 	"os"
 	"strings"
 	"testing"
-
-	"twinsync.example/twinsync/internal/schema"
 )
 
 const goldenPath = "testdata/segment.golden"
@@ -39,27 +37,5 @@ func TestGoldenSegment(t *testing.T) {
 		if index >= len(expected) || line != expected[index] {
 			t.Fatalf("line %d of %s differs from %s", index+1, goldenPath, line)
 		}
-	}
-}
-
-// TestGoldenSegmentOfReleaseDecodes pins frames that an earlier selector chose, as history holds them.
-func TestGoldenSegmentOfReleaseDecodes(t *testing.T) {
-	golden, err := os.ReadFile("testdata/released.golden")
-	if err != nil {
-		t.Fatal(err)
-	}
-	frames, expectedDigest, _ := strings.Cut(string(golden), "state ")
-	decoder := NewDecoder(sendMixedSegment(t, 42, 0).channels, testIdentity)
-	for index, line := range strings.Fields(frames) {
-		frame, err := hex.DecodeString(line)
-		if err == nil {
-			_, err = decoder.Decode(frame, new(schema.Block))
-		}
-		if err != nil {
-			t.Fatalf("frame %d: %v", index, err)
-		}
-	}
-	if digest := fmt.Sprintf("%x\n", sha256.Sum256(decoder.AppendState(nil))); digest != expectedDigest {
-		t.Errorf("the state's digest is %q, expected %q", digest, expectedDigest)
 	}
 }

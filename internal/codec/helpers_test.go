@@ -2,11 +2,16 @@ package codec
 
 import (
 	"bytes"
+	"fmt"
 	"math"
-	"math/rand/v2"
 	"reflect"
+	"slices"
+	"strings"
 	"testing"
 
+	"twinsync.example/twinsync/internal/codec/internal/field"
+	"twinsync.example/twinsync/internal/codec/internal/numeric"
+	"twinsync.example/twinsync/internal/codec/internal/signal"
 	"twinsync.example/twinsync/internal/schema"
 )
 
@@ -76,12 +81,13 @@ func (s *segment) restoreDecoder(t failer) {
 	if err != nil {
 		t.Fatalf("RestoreDecoder: %v", err)
 	}
-	expected := s.decoder.lane
-	expected.coder, expected.history = restored.coder, restored.history
-	expected.qualities.row, expected.qualities.isSteady = restored.qualities.row, false
-	if !reflect.DeepEqual(restored.lane, expected) || !bytes.Equal(restored.AppendState(nil), state) {
-		t.Fatalf("the restored decoder has another state")
+	if path := findDifference(reflect.ValueOf(restored.lane), reflect.ValueOf(s.decoder.lane)); path != "" {
+		t.Fatalf("the restored decoder differs in lane%s", path)
 	}
+	if !bytes.Equal(restored.AppendState(nil), state) {
+		t.Fatalf("the restored decoder writes another state")
+	}
+	restored.SetModelResolver(s.decoder.predictors.resolve)
 	s.decoder = restored
 }
 
@@ -93,7 +99,7 @@ func (s *segment) checkSample(t failer, rows *schema.Block, p schema.Parameters,
 		quality = schema.SensorFault
 	}
 	value, bound := s.decoded.Values[index].Float(), s.decoded.Bounds[index]
-	override, _ := findOverride(p.Overrides, index%rows.Width)
+	override, _ := field.FindOverride(p.Overrides, index%rows.Width)
 	limit := channel.BoundAt(p.Level)
 	if override.LeaseBound > 0 {
 		limit = min(limit, override.LeaseBound)
@@ -143,34 +149,13 @@ func (s *segment) sendRows(t *testing.T, rowCount int, p schema.Parameters, fill
 	return float64(bitCount) / float64(rowCount)
 }
 
-// noiseSource returns bell-shaped noise with standard deviation 1 that is the same on every CPU.
-type noiseSource struct{ *rand.PCG }
-
-func newNoiseSource(seed uint64) noiseSource { return noiseSource{rand.NewPCG(seed, 1)} }
-
-func (n noiseSource) getNoise() float64 {
-	sum := int64(0)
-	for range 3 {
-		sum += int64(n.Uint64()>>48) - 1<<15
-	}
-	return float64(sum) / (1 << 15)
-}
-
-// resonator is a noise-driven oscillator with a period of about 20 samples.
-type resonator struct{ current, previous float64 }
-
-func (r *resonator) advance(drive float64) float64 {
-	r.current, r.previous = float64(1.88*r.current)-float64(0.98*r.previous)+drive, r.current
-	return r.current
-}
-
 // sendMixedSegment sends a segment that uses every element of the format.
 func sendMixedSegment(t failer, seed uint64, frameCount int) *segment {
 	t.Helper()
 	s := newSegment(newFloatChannel(0.5), newFloatChannel(0.25), newFloatChannel(0.5), newFloatChannel(2),
 		newFloatChannel(0.01), schema.Channel{Kind: schema.Uint}, schema.Channel{})
-	noise := newNoiseSource(seed)
-	var oscillator resonator
+	noise := signal.NewNoise(seed)
+	var oscillator signal.Resonator
 	var rows schema.Block
 	row, walk := 0, 0.0
 	for frame := range frameCount {
@@ -178,9 +163,9 @@ func sendMixedSegment(t failer, seed uint64, frameCount int) *segment {
 		for range noise.Uint64() % 24 {
 			row++
 			qualities, values := rows.AppendRow(1_800_000_000_000 + int64(row*100+row/97))
-			wave := oscillator.advance(noise.getNoise())
-			walk += noise.getNoise()
-			numbers := []float64{wave, wave + walk, walk + noise.getNoise(), float64(row * 7 % 360), 1e308 * float64(row/200%2), 0, float64(row/30) / 10}
+			wave := oscillator.Advance(noise.GetNoise())
+			walk += noise.GetNoise()
+			numbers := []float64{wave, wave + walk, walk + noise.GetNoise(), float64(row * 7 % 360), 1e308 * float64(row/200%2), 0, float64(row/30) / 10}
 			for index, number := range numbers {
 				qualities[index], values[index] = schema.Good, schema.FloatValue(number)
 			}
@@ -196,4 +181,41 @@ func sendMixedSegment(t failer, seed uint64, frameCount int) *segment {
 		s.sendFrame(t, &rows, p)
 	}
 	return s
+}
+
+// findDifference returns the path of a field in which a and b differ, or "". It skips scratch space,
+// caches, and the rings of the history, which may be rotated.
+func findDifference(a, b reflect.Value) string {
+	switch a.Kind() {
+	case reflect.Pointer:
+		if a.IsNil() || b.IsNil() {
+			return strings.Repeat("(nil)", numeric.ToInt(a.IsNil() != b.IsNil()))
+		}
+		return findDifference(a.Elem(), b.Elem())
+	case reflect.Struct:
+		for index := range a.NumField() {
+			name := a.Type().Field(index).Name
+			if slices.Contains([]string{"coder", "history", "model", "resolve", "channels"}, name) &&
+				a.Type().Name()+"."+name != "Predictor.channels" {
+				continue
+			}
+			if path := findDifference(a.Field(index), b.Field(index)); path != "" {
+				return "." + name + path
+			}
+		}
+	case reflect.Slice, reflect.Array:
+		if a.Len() != b.Len() {
+			return "(length)"
+		}
+		for index := range a.Len() {
+			if path := findDifference(a.Index(index), b.Index(index)); path != "" {
+				return fmt.Sprintf("[%d]%s", index, path)
+			}
+		}
+	default:
+		if !a.Equal(b) {
+			return fmt.Sprintf(" (%v and %v)", a, b)
+		}
+	}
+	return ""
 }

@@ -4,113 +4,136 @@ import (
 	"math"
 	"slices"
 
+	"twinsync.example/twinsync/internal/codec/internal/entropy"
+	"twinsync.example/twinsync/internal/codec/internal/exact"
+	"twinsync.example/twinsync/internal/codec/internal/field"
+	"twinsync.example/twinsync/internal/codec/internal/numeric"
 	"twinsync.example/twinsync/internal/schema"
 )
 
 const levelBits, reasonBits, guardCountBits = 3, 2, 4
 
-// This fails to compile if a limit outgrows its field.
-const _, _, _ uint = 1<<levelBits - 1 - schema.MaxLevel, 1<<reasonBits - uint(schema.ReasonCount), 1<<guardCountBits - 1 - schema.MaxGuardCount
+// These fail to compile if a limit outgrows its field.
+const (
+	_ uint = 1<<levelBits - 1 - schema.MaxLevel
+	_ uint = 1<<reasonBits - uint(schema.ReasonCount)
+	_ uint = 1<<guardCountBits - 1 - schema.MaxGuardCount
+)
 
 // parameterModel codes Parameters as changes from those of the previous frame.
 type parameterModel struct {
-	current schema.Parameters
+	current              schema.Parameters
+	hasNewAllocation     entropy.BitModel
+	decision, clockError entropy.IntegerModel
+	overrides            field.OverrideModel
+	// thresholds is nil until the first override.
+	thresholds *thresholdModel
+}
 
-	hasNewAllocation, hasNewOverrides, hasNewOverride bitModel
-	decision, clockError                              integerModel
+// recentCount is the number of thresholds and lease bounds that a lane remembers.
+const recentCount = 16
+
+// thresholdModel makes a number of an override cheap if the channel or the lane has just had it.
+type thresholdModel struct {
+	// recent starts with the number that was coded last.
+	recent                     [recentCount]float64
+	position, guardCount       [recentCount]entropy.BitModel
+	hasLease, isKept, isRecent entropy.BitModel
+	numbers                    exact.NumberModel
 }
 
 func (l *lane) codeParameters(p schema.Parameters) {
 	c, model := &l.coder, &l.parameters
 	current := &model.current
-	hasNewAllocation := c.codeFlag(&model.hasNewAllocation,
-		p.Level != current.Level || p.Shed != current.Shed || p.Reason != current.Reason || p.Decision != current.Decision)
+	hasNewAllocation := c.CodeFlag(&model.hasNewAllocation, p.Level != current.Level ||
+		p.Decimated != current.Decimated || p.Shed != current.Shed || p.Reason != current.Reason ||
+		p.Decision != current.Decision)
 	if hasNewAllocation {
-		current.Level = uint8(c.codeRawBits(uint64(c.checkLimit("level", int64(p.Level), schema.MaxLevel)), levelBits))
-		current.Shed = c.codeRawBit(p.Shed)
-		current.Reason = schema.Reason(c.codeRawBits(uint64(c.checkLimit("reason", int64(p.Reason), int64(schema.ReasonCount-1))), reasonBits))
-		current.Decision += uint16(c.codeInteger(&model.decision, int64(int16(p.Decision-current.Decision))))
+		current.Level = uint8(codeLimited(c, "level", int64(p.Level), schema.MaxLevel, levelBits))
+		current.Decimated = c.CodeRawBit(p.Decimated)
+		current.Shed = c.CodeRawBit(p.Shed)
+		current.Reason = schema.Reason(codeLimited(c, "reason", int64(p.Reason), int64(schema.ReasonCount-1), reasonBits))
+		current.Decision += uint16(c.CodeInteger(&model.decision, int64(int16(p.Decision-current.Decision))))
 	}
-	current.ClockErrorMs = uint32(c.codeChange(&model.clockError, int64(current.ClockErrorMs), int64(p.ClockErrorMs)))
-	l.checksum.add(uint64(current.ClockErrorMs)<<32 | uint64(current.Decision)<<16 |
-		uint64(current.Reason)<<8 | uint64(toInt(current.Shed))<<7 | uint64(current.Level))
-	hasNewOverrides := c.codeFlag(&model.hasNewOverrides, !slices.EqualFunc(p.Overrides, current.Overrides, areOverridesEqual))
-	if hasNewOverrides {
-		l.codeOverrides(p.Overrides)
-	}
+	current.ClockErrorMs = uint32(c.CodeChange(&model.clockError, int64(current.ClockErrorMs), int64(p.ClockErrorMs)))
+	l.checksum.Add(uint64(current.ClockErrorMs)<<32 | uint64(current.Decision)<<16 | uint64(current.Reason)<<8 |
+		uint64(numeric.ToInt(current.Shed)<<7|numeric.ToInt(current.Decimated)<<6) | uint64(current.Level))
+	hasNewOverrides := model.overrides.Code(c, &l.checksum, &current.Overrides, p.Overrides, len(l.channels), l.codeOverride)
 	if hasNewAllocation || hasNewOverrides {
-		l.applyParameters()
+		l.bounds.Apply(l.channels, current)
 	}
 }
 
-// codeOverrides codes the overrides that differ from the current ones, channel by channel.
-func (l *lane) codeOverrides(overrides []schema.Override) {
-	c, model := &l.coder, &l.parameters
-	var result []schema.Override
-	for index := range l.channels {
-		override, exists := findOverride(model.current.Overrides, index)
-		next, nextExists := findOverride(overrides, index)
-		if c.codeFlag(&model.hasNewOverride, exists != nextExists || !areOverridesEqual(override, next)) {
-			l.checksum.add(uint64(index))
-			if exists = c.codeRawBit(nextExists); exists {
-				override = l.codeOverride(next)
-			}
-		}
-		if exists {
-			result = append(result, override)
-		}
-	}
-	model.current.Overrides = result
+// codeLimited codes value in bitCount bits. It fails on both ends if value is outside 0 to limit.
+func codeLimited(c *entropy.Coder, name string, value, limit int64, bitCount int) int64 {
+	return c.CheckLimit(name, int64(c.CodeRawBits(uint64(c.CheckLimit(name, value, limit)), bitCount)), limit)
 }
 
-func (l *lane) codeOverride(override schema.Override) schema.Override {
-	c := &l.coder
-	result := schema.Override{Channel: override.Channel}
-	if c.codeRawBit(math.Float64bits(override.LeaseBound) != 0) {
-		result.LeaseBound = c.codeRawFloat(override.LeaseBound)
+func (l *lane) codeOverride(previous, next schema.Override) schema.Override {
+	if l.parameters.thresholds == nil {
+		l.parameters.thresholds = new(thresholdModel)
 	}
-	l.checksum.add(math.Float64bits(result.LeaseBound))
-	guardCount := c.checkLimit("guard count", int64(len(override.Guards)), schema.MaxGuardCount)
-	for index := range int(c.checkLimit("guard count", int64(c.codeRawBits(uint64(guardCount), guardCountBits)), schema.MaxGuardCount)) {
+	c, model := &l.coder, l.parameters.thresholds
+	result := schema.Override{Channel: previous.Channel}
+	if c.CodeFlag(&model.hasLease, math.Float64bits(next.LeaseBound) != 0) {
+		result.LeaseBound = model.codeNumber(c, next.LeaseBound)
+	}
+	guardCount := c.CheckLimit("guard count", int64(len(next.Guards)), schema.MaxGuardCount)
+	guardCount = int64(c.CodeSymbol(model.guardCount[:], int(guardCount)))
+	// Thresholds ascend, so those that are kept come in their previous order.
+	keepable := previous.Guards
+	for index := range c.CheckLimit("guard count", guardCount, schema.MaxGuardCount) {
 		var threshold float64
-		if !c.isDecoding {
-			threshold = override.Guards[index]
+		if !c.IsDecoding {
+			threshold = next.Guards[index]
 		}
-		threshold = c.codeRawFloat(threshold)
-		l.checksum.add(math.Float64bits(threshold))
+		position := slices.IndexFunc(keepable, func(kept float64) bool { return field.AreBitsEqual(kept, threshold) })
+		if len(keepable) > 0 && c.CodeFlag(&model.isKept, position >= 0) {
+			skipCount := 0
+			for skipCount < len(keepable)-1 && c.CodeRawBit(skipCount < position) {
+				skipCount++
+			}
+			threshold, keepable = keepable[skipCount], keepable[skipCount+1:]
+		} else {
+			threshold = model.codeNumber(c, threshold)
+		}
 		result.Guards = append(result.Guards, threshold)
 	}
 	return result
 }
 
-// findOverride returns the override of channel, or an empty one and false.
-func findOverride(overrides []schema.Override, channel int) (schema.Override, bool) {
-	index, found := slices.BinarySearchFunc(overrides, channel, func(override schema.Override, channel int) int {
-		return override.Channel - channel
-	})
-	if !found {
-		return schema.Override{Channel: channel}, false
+func (m *thresholdModel) codeNumber(c *entropy.Coder, number float64) float64 {
+	position := slices.IndexFunc(m.recent[:], func(recent float64) bool { return field.AreBitsEqual(recent, number) })
+	if c.CodeFlag(&m.isRecent, position >= 0) {
+		position = c.CodeSymbol(m.position[:], position)
+		number = m.recent[position]
+	} else {
+		position, number = recentCount-1, m.numbers.Code(c, number)
 	}
-	return overrides[index], true
+	copy(m.recent[1:], m.recent[:position])
+	m.recent[0] = number
+	return number
 }
 
-func areOverridesEqual(a, b schema.Override) bool {
-	return a.Channel == b.Channel && areBitsEqual(a.LeaseBound, b.LeaseBound) && slices.EqualFunc(a.Guards, b.Guards, areBitsEqual)
-}
-
-func areBitsEqual(a, b float64) bool { return math.Float64bits(a) == math.Float64bits(b) }
-
-// applyParameters derives every bounded channel's bound from the current parameters.
-func (l *lane) applyParameters() {
-	current := &l.parameters.current
-	for index := range l.bounded {
-		channel := &l.bounded[index]
-		bound := l.channels[channel.index].BoundAt(current.Level)
-		override, _ := findOverride(current.Overrides, int(channel.index))
-		if override.LeaseBound > 0 && override.LeaseBound < bound {
-			bound = override.LeaseBound
+func (m *parameterModel) visitState(v *entropy.StateVisitor, channelCount int) {
+	entropy.VisitSigned(v, &m.hasNewAllocation, &m.overrides.HasChanges, &m.overrides.HasChange)
+	v.VisitIntegerModels(&m.decision, &m.clockError)
+	p := &m.current
+	entropy.VisitUnsigned(v, &p.Level, schema.MaxLevel)
+	v.VisitBool(&p.Decimated)
+	v.VisitBool(&p.Shed)
+	entropy.VisitUnsigned(v, &p.Reason, schema.ReasonCount-1)
+	entropy.VisitUnsigned(v, &p.Decision, math.MaxUint16)
+	entropy.VisitUnsigned(v, &p.ClockErrorMs, math.MaxUint32)
+	field.VisitOverrides(v, &p.Overrides, channelCount)
+	if visitPresence(v, &m.thresholds, func() *thresholdModel { return new(thresholdModel) }) {
+		t := m.thresholds
+		for index := range t.recent {
+			v.VisitFloat64(&t.recent[index])
 		}
-		channel.setBound(bound)
-		channel.hasGuards = len(override.Guards) > 0
+		v.VisitModels(t.position[:])
+		v.VisitModels(t.guardCount[:])
+		entropy.VisitSigned(v, &t.hasLease, &t.isKept, &t.isRecent)
+		t.numbers.VisitState(v)
 	}
 }

@@ -2,9 +2,12 @@ package codec
 
 import (
 	"math"
+	"reflect"
 	"slices"
 	"testing"
 
+	"twinsync.example/twinsync/internal/codec/internal/numeric"
+	"twinsync.example/twinsync/internal/codec/internal/signal"
 	"twinsync.example/twinsync/internal/schema"
 )
 
@@ -29,11 +32,11 @@ func TestWrappingAngleIsPredicted(t *testing.T) {
 // Two random walks cost 7 bits each. The third channel follows one of them for about 1 bit.
 // The other channels are constant, so the lane as a whole does not drift.
 func TestDriftTriggersAPredictorChange(t *testing.T) {
-	s, noise := newUniformSegment(40), newNoiseSource(1)
+	s, noise := newUniformSegment(40), signal.NewNoise(1)
 	var numbers [3]float64
 	follow := func(source int) func(int, []schema.Quality, []schema.Value) {
 		return func(_ int, _ []schema.Quality, values []schema.Value) {
-			changes := [2]float64{30 * noise.getNoise(), 30 * noise.getNoise()}
+			changes := [2]float64{30 * noise.GetNoise(), 30 * noise.GetNoise()}
 			for index, change := range []float64{changes[0], changes[1], changes[source]} {
 				numbers[index] += change
 				values[index] = schema.FloatValue(numbers[index])
@@ -47,11 +50,11 @@ func TestDriftTriggersAPredictorChange(t *testing.T) {
 }
 
 func TestWeightsOutlastALevelChange(t *testing.T) {
-	s, noise := newUniformSegment(1), newNoiseSource(2)
-	var oscillator resonator
+	s, noise := newUniformSegment(1), signal.NewNoise(2)
+	var oscillator signal.Resonator
 	gain := 2.0
 	fillRow := func(_ int, _ []schema.Quality, values []schema.Value) {
-		values[0] = schema.FloatValue(gain * oscillator.advance(noise.getNoise()))
+		values[0] = schema.FloatValue(gain * oscillator.Advance(noise.GetNoise()))
 	}
 	s.sendRows(t, 1000, schema.Parameters{}, fillRow)
 	learned := s.sendRows(t, 1000, schema.Parameters{}, fillRow)
@@ -60,14 +63,14 @@ func TestWeightsOutlastALevelChange(t *testing.T) {
 }
 
 func TestIdleChannelReturnsToHoldAndRestarts(t *testing.T) {
-	s, noise := newUniformSegment(1), newNoiseSource(3)
-	var oscillator resonator
+	s, noise := newUniformSegment(1), signal.NewNoise(3)
+	var oscillator signal.Resonator
 	fillRow := func(_ int, _ []schema.Quality, values []schema.Value) {
-		values[0] = schema.FloatValue(oscillator.advance(2 * noise.getNoise()))
+		values[0] = schema.FloatValue(oscillator.Advance(2 * noise.GetNoise()))
 	}
 	fresh := s.sendRows(t, 500, schema.Parameters{}, fillRow)
 	s.sendRows(t, 200_000, schema.Parameters{}, func(int, []schema.Quality, []schema.Value) {})
-	if s.decoder.bounded[0].isFiltering {
+	if getFilterField(s, 0, "isFiltering").Bool() {
 		t.Error("a constant channel still runs a filter")
 	}
 	checkCost(t, "after five idle hours", s.sendRows(t, 500, schema.Parameters{}, fillRow), fresh+0.3)
@@ -76,45 +79,26 @@ func TestIdleChannelReturnsToHoldAndRestarts(t *testing.T) {
 // The last channel is the sum of more walks than a filter has inputs, in a lane that is wider than
 // a neighbourhood.
 func TestFullFilterInAWideLane(t *testing.T) {
-	const channelCount = maxNeighbourCount + 10
-	s, noise := newUniformSegment(channelCount), newNoiseSource(4)
+	const channelCount = 106
+	s, noise := newUniformSegment(channelCount), signal.NewNoise(4)
 	s.isRestoring = true
 	var walks [channelCount - 1]float64
 	s.sendRows(t, 2500, schema.Parameters{}, func(_ int, _ []schema.Quality, values []schema.Value) {
 		sum := 0.0
 		for index := range walks {
-			walks[index] += 5 * noise.getNoise()
+			walks[index] += 5 * noise.GetNoise()
 			values[index] = schema.FloatValue(walks[index])
-			sum += walks[index] * float64(toInt(index >= len(walks)-30))
+			sum += walks[index] * float64(numeric.ToInt(index >= len(walks)-30))
 		}
 		values[len(walks)] = schema.FloatValue(sum)
 	})
-	if count := len(s.decoder.bounded[channelCount-1].filter.extraInputs); count != maxExtraCount {
-		t.Errorf("the sum has %d extra inputs, expected %d", count, maxExtraCount)
+	if count := getFilterField(s, channelCount-1, "filter").FieldByName("extraInputs").Len(); count != 24 {
+		t.Errorf("the sum has %d extra inputs, expected the limit of 24", count)
 	}
 }
 
-func TestRewoundHistoryRepeatsThePastRows(t *testing.T) {
-	h, noise := newHistory(2), newNoiseSource(5)
-	inputs := []input{newInput(changeSeries, 1, maxLag), newInput(deviationSeries, 0, 0), newInput(deviationSeries, 1, 1), newInput(innovationSeries, 0, 3)}
-	var expected []float32
-	for range 100 {
-		h.advance()
-		for channel, change := range noise.getNumbers(2, 10) {
-			h.record(channel, change, change/3)
-		}
-		for _, of := range inputs {
-			expected = append(expected, h.getNumber(of))
-		}
-	}
-	h.advance()
-	past := h.rewind(new([]float32))
-	for index, number := range expected[len(expected)-replayRowCount*len(inputs):] {
-		if index%len(inputs) == 0 {
-			past.advance()
-		}
-		if of := inputs[index%len(inputs)]; getAbsolute(past.getNumber(of)-number) > 1e-3 {
-			t.Fatalf("replayed row %d has %v for %+v, expected %v", index/len(inputs), past.getNumber(of), of, number)
-		}
-	}
+// getFilterField returns a field of the adaptive predictor's channel at index.
+func getFilterField(s *segment, index int, name string) reflect.Value {
+	predictor := reflect.ValueOf(s.decoder.predictors.adaptive.GetFullRate()).Elem()
+	return predictor.FieldByName("channels").Index(index).FieldByName(name)
 }

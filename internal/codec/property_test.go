@@ -10,6 +10,9 @@ import (
 
 	"pgregory.net/rapid"
 
+	"twinsync.example/twinsync/internal/codec/internal/field"
+	"twinsync.example/twinsync/internal/codec/internal/numeric"
+	"twinsync.example/twinsync/internal/codec/internal/signal"
 	"twinsync.example/twinsync/internal/schema"
 )
 
@@ -28,6 +31,7 @@ func drawChannel(t *rapid.T) schema.Channel {
 func drawParameters(t *rapid.T, channels []schema.Channel) schema.Parameters {
 	p := schema.Parameters{
 		Level:        rapid.Uint8Max(schema.MaxLevel).Draw(t, "level"),
+		Decimated:    rapid.Bool().Draw(t, "decimated"),
 		Shed:         rapid.Bool().Draw(t, "shed"),
 		Reason:       schema.Reason(rapid.Uint8Max(uint8(schema.ReasonCount-1)).Draw(t, "reason")),
 		Decision:     rapid.Uint16().Draw(t, "decision"),
@@ -45,16 +49,16 @@ func drawParameters(t *rapid.T, channels []schema.Channel) schema.Parameters {
 }
 
 // generateReading mixes a signal that predictors can learn with the values that break them.
-func generateReading(noise noiseSource, signal float64, guards []float64, outlierPeriod uint64) schema.Value {
+func generateReading(noise signal.Noise, wave float64, guards []float64, outlierPeriod uint64) schema.Value {
 	choice := noise.Uint64()
 	if noise.Uint64()%outlierPeriod != 0 {
-		return schema.FloatValue(signal)
+		return schema.FloatValue(wave)
 	}
 	switch noise.Uint64() % 4 {
 	case 0:
 		return schema.FloatValue(extremeNumbers[choice%uint64(len(extremeNumbers))])
 	case 1:
-		return schema.FloatValue(math.Round(signal*10) / 10)
+		return schema.FloatValue(math.Round(wave*10) / 10)
 	case 2:
 		if len(guards) > 0 {
 			return schema.FloatValue(guards[choice%uint64(len(guards))]) + schema.Value(noise.Uint64()%3) - 1
@@ -67,11 +71,11 @@ func TestEverySampleKeepsItsGuarantees(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		s := newSegment(rapid.SliceOfN(rapid.Custom(drawChannel), 1, 6).Draw(t, "channels")...)
 		s.isRestoring = rapid.Bool().Draw(t, "is restoring")
-		noise := newNoiseSource(rapid.Uint64().Draw(t, "seed"))
+		noise := signal.NewNoise(rapid.Uint64().Draw(t, "seed"))
 		outlierPeriod := rapid.SampledFrom([]uint64{1, 5, 100, 10000}).Draw(t, "outlier period")
 		var p schema.Parameters
 		var rows schema.Block
-		var oscillator resonator
+		var oscillator signal.Resonator
 		var timeMs int64
 		for range rapid.IntRange(1, 30).Draw(t, "frame count") {
 			if rapid.IntRange(0, 3).Draw(t, "has new parameters") == 0 {
@@ -84,14 +88,14 @@ func TestEverySampleKeepsItsGuarantees(t *testing.T) {
 					timeMs += int64(noise.Uint64()) >> (noise.Uint64() % 64)
 				}
 				qualities, values := rows.AppendRow(timeMs)
-				signal := gain * oscillator.advance(noise.getNoise())
+				wave := gain * oscillator.Advance(noise.GetNoise())
 				for index := range qualities {
-					override, _ := findOverride(p.Overrides, index)
+					override, _ := field.FindOverride(p.Overrides, index)
 					if qualities[index] = schema.Good; noise.Uint64()%outlierPeriod == 0 {
 						qualities[index] = schema.Quality(noise.Uint64() % 4)
 					}
 					if qualities[index] == schema.Good {
-						values[index] = generateReading(noise, signal+gain*noise.getNoise()/4, override.Guards, outlierPeriod)
+						values[index] = generateReading(noise, wave+gain*noise.GetNoise()/4, override.Guards, outlierPeriod)
 					}
 				}
 			}
@@ -123,7 +127,7 @@ func FuzzEncode(f *testing.F) {
 		f.Add(0.1, number, bytes.Repeat(binary.LittleEndian.AppendUint64(nil, math.Float64bits(number)), 3))
 	}
 	f.Fuzz(func(t *testing.T, bound, threshold float64, data []byte) {
-		if !(bound >= 0) || !isFinite(bound) || !isFinite(threshold) {
+		if !(bound >= 0) || !numeric.IsFinite(bound) || !numeric.IsFinite(threshold) {
 			t.Skip("a schema and a directive hold finite numbers only")
 		}
 		s := newSegment(newFloatChannel(bound))
@@ -152,7 +156,7 @@ func FuzzDecode(f *testing.F) {
 		}
 	}
 	f.Fuzz(func(t *testing.T, state, frame []byte) {
-		decoder, err := RestoreDecoder(s.channels, binary.LittleEndian.AppendUint32(slices.Clone(state), crc32.Checksum(state, stateChecksumTable)))
+		decoder, err := RestoreDecoder(s.channels, binary.LittleEndian.AppendUint32(slices.Clone(state), crc32.Checksum(state, crc32.MakeTable(crc32.Castagnoli))))
 		if err != nil {
 			return
 		}
@@ -161,7 +165,7 @@ func FuzzDecode(f *testing.F) {
 			t.Fatalf("%d rows are visible after the error %v", len(out.Times), err)
 		}
 		for index, value := range out.Values {
-			if s.channels[index%out.Width].Kind == schema.Float && !isFinite(value.Float()) {
+			if s.channels[index%out.Width].Kind == schema.Float && !numeric.IsFinite(value.Float()) {
 				t.Fatalf("sample %d is %v", index, value.Float())
 			}
 		}

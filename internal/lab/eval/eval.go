@@ -3,9 +3,7 @@ package eval
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io"
 	"runtime"
 	"sync"
 	"time"
@@ -41,6 +39,8 @@ type Options struct {
 	// that has spare capacity before a storm. No peak is taken before it.
 	WidenAt       time.Duration
 	SkipBaselines bool
+	// Models holds the site's model for each channel list that has one.
+	Models map[schema.Hash]*codec.Model
 }
 
 // totals accumulates the results of one device, or of all.
@@ -128,46 +128,42 @@ func measureDevice(ctx context.Context, w *workload.Workload, index int, options
 	if err != nil {
 		return err
 	}
-	source, err := w.OpenSource(index)
-	if err != nil {
-		return err
-	}
 	consumers := listConsumers(deviceSchema, uint64(index), options, result)
-	var row schema.Block
-	for ctx.Err() == nil {
-		if err := source.Next(&row); errors.Is(err, io.EOF) {
-			break
-		} else if err != nil {
-			return err
-		}
-		result.lastMs = row.Times[0]
-		for channel, quality := range row.Qualities {
-			if quality != schema.Absent {
-				result.readingCounts[deviceSchema.Channels[channel].Priority]++
-			}
-		}
-		for _, consumer := range consumers {
-			if err := consumer.addRow(&row); err != nil {
-				return err
-			}
-		}
-	}
-	for _, consumer := range consumers {
-		if err := consumer.flush(); err != nil {
-			return err
-		}
-	}
-	return ctx.Err()
+	return playDevice(ctx, w, index, append(consumers, &readingCounter{deviceSchema.Channels, result}))
 }
+
+// readingCounter counts a device's readings by priority.
+type readingCounter struct {
+	channels []schema.Channel
+	result   *totals
+}
+
+func (c *readingCounter) addRow(row *schema.Block) error {
+	c.result.lastMs = row.Times[0]
+	for channel, quality := range row.Qualities {
+		if quality != schema.Absent {
+			c.result.readingCounts[c.channels[channel].Priority]++
+		}
+	}
+	return nil
+}
+
+func (*readingCounter) flush() error { return nil }
 
 func listConsumers(deviceSchema *schema.Schema, identity uint64, options Options, result *totals) []rowConsumer {
 	var consumers []rowConsumer
+	model := options.Models[deviceSchema.Hash]
+	resolve := func(codec.ModelHash) (*codec.Model, error) { return model, nil }
 	for priority, lane := range deviceSchema.Lanes {
 		interval := options.FrameIntervals[priority]
 		nominal := newLaneRun(lane, identity, codec.NewEncoder, interval, &result.nominal[priority], &result.violationCount)
 		nominal.correctionCount = &result.correctionCount
 		widest := newLaneRun(lane, identity, codec.NewEncoder, interval, &result.widest[priority], &result.violationCount)
 		widest.widenMs = epochMs + options.WidenAt.Milliseconds()
+		nominal.encoder.SetModel(model)
+		widest.encoder.SetModel(model)
+		nominal.decoder.SetModelResolver(resolve)
+		widest.decoder.SetModelResolver(resolve)
 		consumers = append(consumers, nominal, widest)
 		if !options.SkipBaselines {
 			consumers = append(consumers,

@@ -22,7 +22,9 @@ type laneRun struct {
 	encoder       *codec.Encoder
 	decoder       *codec.Decoder
 	rows, decoded schema.Block
-	frame         []byte
+	// history receives the decoded rows, unless it is nil.
+	history *schema.Block
+	frame   []byte
 
 	payload                         *meter
 	violationCount, correctionCount *int64
@@ -75,6 +77,10 @@ func (r *laneRun) flush() error {
 	*r.correctionCount += int64(r.decoder.CorrectionCount() - previousCorrectionCount)
 	*r.violationCount += countViolations(r.lane.Channels, level, &r.rows, &r.decoded)
 	r.payload.spreadBits(times[0]-epochMs, times[len(times)-1]-epochMs, 8*int64(len(r.frame)))
+	if h := r.history; h != nil {
+		h.Width, h.Times = r.decoded.Width, append(h.Times, r.decoded.Times...)
+		h.Qualities, h.Values = append(h.Qualities, r.decoded.Qualities...), append(h.Values, r.decoded.Values...)
+	}
 	r.rows.Reset(r.rows.Width)
 	return nil
 }

@@ -104,7 +104,7 @@ func (s *Site) registerClaim(device *deviceState, claimant claim, index int) {
 	}
 	channels := s.schemas[claimant.SchemaHash]
 	switch {
-	case claimant.CodecVersion != codec.Version:
+	case !codec.IsVersionSupported(int(claimant.CodecVersion)):
 		s.refuseIncarnation(device, claimant.incarnation,
 			fmt.Sprintf("codec version %d is not supported: the twin decodes version %d", claimant.CodecVersion,
 				codec.Version))

@@ -1,0 +1,186 @@
+package adaptive
+
+import (
+	"fmt"
+	"math"
+	"os"
+	"strconv"
+
+	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/codec/internal/entropy"
+	"twinsync.example/twinsync/internal/codec/internal/numeric"
+	"twinsync.example/twinsync/internal/codec/internal/residual"
+)
+
+// decimatedWeight is the first weight of the deviation in a decimated lane. A channel that oscillates
+// is closer to its recent mean than to its value of seconds ago.
+var decimatedWeight = envf("DW", -0.3)
+
+func envf(name string, value float32) float32 {
+	if number, err := strconv.ParseFloat(os.Getenv("T_"+name), 32); err == nil {
+		return float32(number)
+	}
+	return value
+}
+
+// Lane codes whole frames. It has a second Predictor for decimated frames, whose scans are seconds
+// apart, so that what it has learned at the full rate outlasts them.
+type Lane struct {
+	fullRate Predictor
+	// decimated is nil until the first decimated frame.
+	decimated   *Predictor
+	isDecimated bool
+	// isSkipped says for each channel whether the last scan has no number of it.
+	isSkipped []bool
+}
+
+// Allocate prepares a zero Lane for StartSegment.
+func (l *Lane) Allocate(quantizers []residual.Quantizer) {
+	l.fullRate.Allocate(quantizers)
+	l.isSkipped = make([]bool, len(quantizers))
+}
+
+// GetFullRate returns the predictor with which a segment starts.
+func (l *Lane) GetFullRate() *Predictor { return &l.fullRate }
+
+// GetActive returns the predictor of the last scan.
+func (l *Lane) GetActive() *Predictor {
+	if l.isDecimated {
+		return l.decimated
+	}
+	return &l.fullRate
+}
+
+func (l *Lane) allocateDecimated() {
+	quantizers := make([]residual.Quantizer, len(l.isSkipped))
+	for index := range quantizers {
+		quantizers[index] = l.fullRate.channels[index].Quantizer
+	}
+	l.decimated = &Predictor{initialWeight: decimatedWeight}
+	l.decimated.Allocate(quantizers)
+}
+
+// SetDecimated selects the predictor for the next scan, which continues from the last one's estimates.
+func (l *Lane) SetDecimated(isDecimated bool) {
+	if isDecimated == l.isDecimated {
+		return
+	}
+	previous := l.GetActive()
+	if l.decimated == nil {
+		l.allocateDecimated()
+		if l.fullRate.selector != nil {
+			l.decimated.EnableSelection(0)
+		}
+	}
+	l.isDecimated = isDecimated
+	clear(l.isSkipped)
+	next := l.GetActive()
+	for index := range next.channels {
+		estimate, hasEstimate := previous.GetEstimate(index)
+		if !hasEstimate {
+			continue
+		}
+		deviation, magnitude := float32(0), next.GetMagnitude(index)
+		if isDecimated {
+			deviation = previous.GetDeviation(index)
+			magnitude = previous.GetMagnitude(index) + previous.getSpread(index)/next.channels[index].StepInUnits
+		}
+		next.Resume(index, estimate, deviation, magnitude, func(int) float32 { return 0 })
+	}
+}
+
+// getSpread returns the mean magnitude of the channel's last deviations, in units.
+func (p *Predictor) getSpread(index int) (spread float32) {
+	deviation := p.GetDeviation(index)
+	for lag := range maxLag {
+		spread += float32(numeric.GetAbsolute(deviation) * (1.0 / maxLag))
+		deviation -= p.GetChange(index, lag)
+	}
+	return spread
+}
+
+// Code codes samples, and returns the number that needed a correction.
+func (l *Lane) Code(c *entropy.Coder, samples *residual.Samples) (correctionCount int) {
+	p, width := l.GetActive(), len(l.isSkipped)
+	p.SetQuantizers(samples.Quantizers)
+	var group Group
+	for scan := 0; scan < samples.ScanCount && c.Err() == nil; scan++ {
+		if !samples.IsContinued {
+			for index, isSkipped := range l.isSkipped {
+				if isSkipped {
+					p.removeSkippedSample(index)
+				}
+			}
+			p.StartRow(c)
+		}
+		values := samples.Values[scan*width:][:width]
+		for index, reading := range samples.Readings[scan*width:][:width] {
+			if !math.IsNaN(reading) {
+				value, isCorrection := p.CodeSample(c, &group, index, reading)
+				values[index], l.isSkipped[index] = value, false
+				correctionCount += numeric.ToInt(isCorrection)
+			} else if !samples.IsContinued {
+				p.SkipSample(index)
+				l.isSkipped[index] = true
+			}
+		}
+		group.FinishGroup()
+	}
+	return correctionCount
+}
+
+// Fork returns an encoder's copy of l, which takes over the choice of inputs until Join.
+func (l *Lane) Fork() *Lane {
+	fork, state := new(Lane), new(entropy.StateVisitor)
+	quantizers := make([]residual.Quantizer, len(l.isSkipped))
+	for index := range quantizers {
+		quantizers[index] = l.fullRate.channels[index].Quantizer
+	}
+	fork.Allocate(quantizers)
+	l.VisitState(state)
+	fork.VisitState(&entropy.StateVisitor{Reader: wire.NewReader(state.Data)})
+	fork.fullRate.selector = l.fullRate.selector
+	if l.decimated != nil {
+		fork.decimated.selector = l.decimated.selector
+	}
+	return fork
+}
+
+// Join makes l choose inputs again, at once, from the rows that fork has seen.
+func (l *Lane) Join() {
+	if selector := l.fullRate.selector; selector != nil && selector.rowCount >= firstReviewAge {
+		selector.nextReview = selector.rowCount + changeInterval
+	}
+}
+
+// VisitState visits everything that Allocate does not derive.
+func (l *Lane) VisitState(v *entropy.StateVisitor) {
+	hasDecimated := l.decimated != nil
+	v.VisitBool(&hasDecimated)
+	l.fullRate.visitStateAndBounds(v)
+	if hasDecimated {
+		if v.Reader != nil {
+			l.allocateDecimated()
+		}
+		v.VisitBool(&l.isDecimated)
+		l.decimated.visitStateAndBounds(v)
+	}
+	for index := range l.isSkipped {
+		v.VisitBool(&l.isSkipped[index])
+	}
+}
+
+// visitStateAndBounds includes the bounds, because those of an idle predictor are not the lane's current ones.
+func (p *Predictor) visitStateAndBounds(v *entropy.StateVisitor) {
+	for index := range p.channels {
+		quantizer := &p.channels[index].Quantizer
+		bound := quantizer.Bound
+		v.VisitFloat64(&bound)
+		if v.Reader != nil && !(bound > 0) {
+			v.Reader.Fail(fmt.Errorf("bound %v is not positive", bound))
+		} else if v.Reader != nil {
+			*quantizer = quantizer.WithBound(bound)
+		}
+	}
+	p.VisitState(v, nil)
+}

@@ -1,0 +1,278 @@
+// Package adaptive is the predictor that needs no history: one recursive least squares filter per
+// channel, which both ends adapt and whose inputs the device chooses. Frames of version 1 depend on
+// every number that a decoder computes here.
+package adaptive
+
+import (
+	"math"
+
+	"twinsync.example/twinsync/internal/base/prefetch"
+	"twinsync.example/twinsync/internal/codec/internal/entropy"
+	"twinsync.example/twinsync/internal/codec/internal/numeric"
+	"twinsync.example/twinsync/internal/codec/internal/residual"
+)
+
+// minLearningClass expects a correction every 32 samples. Below it, a suppressed sample tells a
+// filter too little to pay for an update.
+const minLearningClass = 20
+
+// Predictor codes the bounded channels of a lane. A row is StartRow, then CodeSample or SkipSample
+// for each channel, then FinishGroup.
+type Predictor struct {
+	channels []boundedChannel
+	// filterNumbers and filterInputs back the slices of all filters.
+	filterNumbers []float32
+	filterInputs  []input
+	// selector chooses predictors. It is nil in a decoder.
+	selector *selector
+	// initialWeight is the weight of the deviation in a new filter.
+	initialWeight float32
+
+	history    history
+	mixer      scaleMixer
+	predictors predictorModel
+	residuals  residual.Model
+}
+
+// boundedChannel is the state of a Float channel with a positive bound.
+type boundedChannel struct {
+	residual.Quantizer
+	// estimate is the expected value of the previous reading, given what both ends know. It is
+	// usually closer to that reading than the decoded value was.
+	estimate float64
+	// previousEscape is the last residual that was an escape, in units.
+	previousEscape float32
+	scale          scale
+	hasEstimate    bool
+	wasEscape      bool
+	// isFiltering selects filter as the predictor. Otherwise the predictor holds the estimate.
+	isFiltering bool
+	filter      filter
+}
+
+// Allocate prepares a zero Predictor for StartSegment. It touches all of its memory and leaves no
+// garbage: when a fleet starts, every page fault would delay the first frames.
+func (p *Predictor) Allocate(quantizers []residual.Quantizer) {
+	p.channels = make([]boundedChannel, len(quantizers))
+	for index, quantizer := range quantizers {
+		p.channels[index] = boundedChannel{Quantizer: quantizer, scale: newScale()}
+	}
+	p.residuals = residual.NewModel()
+	p.history = newHistory(len(quantizers))
+	for _, series := range p.history.series {
+		clear(series.numbers)
+	}
+	p.mixer = newScaleMixer(len(quantizers))
+	p.allocateFilters()
+}
+
+// StartSegment derives from identity the rows at which inputs can change.
+func (p *Predictor) StartSegment(identity uint64) {
+	p.predictors.phase = uint8(identity % changeInterval)
+}
+
+// EnableSelection lets an encoder leave the hold predictor and choose inputs.
+func (p *Predictor) EnableSelection(identity uint64) {
+	p.selector = newSelector(len(p.channels), identity)
+}
+
+// SetQuantizers changes the bounds.
+func (p *Predictor) SetQuantizers(quantizers []residual.Quantizer) {
+	for index, quantizer := range quantizers {
+		channel := &p.channels[index]
+		if p.selector != nil && quantizer.Bound > max(channel.Bound, quantizer.Unit/2/residual.StepMargin) {
+			p.selector.wideningStart = p.selector.rowCount
+		}
+		if quantizer.StepInUnits != channel.StepInUnits && channel.hasEstimate {
+			// Part of the prediction error is quantization noise, which scales with the step.
+			channel.scale.multiply(float32(math.Sqrt(float64(channel.StepInUnits / quantizer.StepInUnits))))
+			if channel.isFiltering {
+				channel.filter.errorScale = max(channel.filter.errorScale, float32(quantizer.StepInUnits*0.5))
+			}
+		}
+		channel.Quantizer = quantizer
+	}
+}
+
+// Prefetch requests what the first row needs all at once. A site's lanes take turns, so none of it
+// is cached, and waiting for one miss after the other would take longer than the coding.
+func (p *Predictor) Prefetch() {
+	prefetch.LoadSlice(p.channels)
+	prefetch.LoadSlice(p.filterInputs)
+	p.history.prefetchRows()
+	if p.selector != nil {
+		prefetch.LoadSlice(p.selector.current)
+	}
+	prefetch.LoadSlice(p.filterNumbers)
+}
+
+// groupSize is the number of consecutive channels whose filters are computed together.
+const groupSize = 16
+
+// Group is the temporary state of up to groupSize channels in one row. The zero value is empty.
+type Group struct {
+	// samples is indexed by a channel's index modulo groupSize.
+	samples [groupSize]filterSample
+	// end is the index after the group's last channel, or 0 if it is empty.
+	end int
+	// updateMask selects the samples from which their filters must learn.
+	updateMask uint16
+}
+
+// StartRow precedes a row's samples.
+func (p *Predictor) StartRow(c *entropy.Coder) {
+	if len(p.channels) == 0 {
+		return
+	}
+	if p.selector != nil {
+		p.selector.startRow(p.channels)
+	}
+	p.history.advance()
+	p.codePredictorChanges(c)
+}
+
+// FinishGroup lets the filters learn from the samples since the last call.
+func (g *Group) FinishGroup() {
+	if g.updateMask != 0 {
+		updateFilters(g.samples[:], uint32(g.updateMask))
+	}
+	g.end, g.updateMask = 0, 0
+}
+
+// SkipSample records that the channel at index has no number in this row. CodeSample may still follow.
+func (p *Predictor) SkipSample(index int) { p.history.record(index, 0, 0) }
+
+// removeSkippedSample follows a row in which the channel at index had no number. Its base inputs
+// in the next row are then its own last samples, however many rows lie between them.
+func (p *Predictor) removeSkippedSample(index int) {
+	changes, deviations := &p.history.series[changeSeries], &p.history.series[deviationSeries]
+	for lag := range baseInputCount - 1 {
+		changes.getRow(lag)[index] = changes.getRow(lag + 1)[index]
+	}
+	deviations.getRow(0)[index] = deviations.getRow(1)[index]
+}
+
+// CodeSample returns the decoded value of reading, and whether it needed a correction. Between
+// calls of FinishGroup, index ascends.
+func (p *Predictor) CodeSample(c *entropy.Coder, group *Group, index int, reading float64) (float64, bool) {
+	if index >= group.end {
+		group.FinishGroup()
+		first := index &^ (groupSize - 1)
+		group.end = min(first+groupSize, len(p.channels))
+		predictBase(group.samples[:], p.channels[first:group.end], &p.history, first)
+	}
+	channel, slot := &p.channels[index], uint(index)%groupSize
+	prediction, change := channel.estimate, float32(0)
+	if channel.isFiltering {
+		change = channel.filter.predict(&p.history, &group.samples[slot])
+		prediction += float64(float64(change) * channel.Unit)
+	}
+	var actual, coded int64
+	if !c.IsDecoding {
+		actual = channel.Quantize(prediction, reading)
+	}
+	class, features := p.mixer.predictClass(&channel.scale)
+	isRegular := channel.hasEstimate
+	if isRegular {
+		coded, isRegular = p.residuals.CodeResidual(c, class, actual)
+	}
+	if !isRegular {
+		previous := math.RoundToEven(float64(numeric.GetAbsolute(channel.previousEscape) / channel.StepInUnits))
+		coded = p.residuals.CodeEscape(c, int64(previous), actual)
+	}
+	value := prediction
+	if coded == residual.Exact {
+		value = c.CodeRawFloat(reading)
+	} else if coded != 0 {
+		value = channel.Reconstruct(prediction, coded)
+	}
+	var innovation, estimateError float32
+	if !isRegular && channel.isJump(coded) {
+		channel.estimate = value
+	} else {
+		channel.estimate, channel.wasEscape = prediction, !isRegular
+		innovation = p.learnResidual(c, group, slot, channel, class, features, coded)
+		if p.selector != nil {
+			estimateError = float32((reading - channel.estimate) / channel.Unit)
+		}
+	}
+	p.history.record(index, change+innovation, innovation)
+	if p.selector != nil {
+		p.selector.current[index] = newRecordedSample(change+innovation, innovation, estimateError)
+	}
+	return value, coded != 0
+}
+
+// learnResidual moves the channel's estimate from the prediction to the centroid of the cell of
+// coded, adapts the models, and returns that move in units.
+func (p *Predictor) learnResidual(
+	c *entropy.Coder, group *Group, slot uint, channel *boundedChannel, class int, features scaleFeatures, coded int64,
+) (innovation float32) {
+	if coded == 0 && class == 0 {
+		channel.scale.update(0)
+		return 0
+	}
+	distribution, multiplier := residual.GetDistribution(class)
+	magnitude, expected := float32(int64(numeric.GetMagnitude(coded))), float32(distribution.Magnitude*multiplier)
+	p.mixer.update(features, residual.GetGradient(magnitude, expected))
+	channel.scale.update(min(magnitude, float32(4*expected)+3))
+	if coded != 0 {
+		steps := distribution.GetCentroid(coded)
+		innovation = float32(steps * channel.StepInUnits)
+		channel.estimate += float64(float64(steps) * channel.Step)
+	}
+	switch {
+	case channel.isFiltering && (coded != 0 || class >= minLearningClass):
+		errorScale := float32(float32(distribution.ErrorScale*multiplier) * channel.StepInUnits)
+		channel.filter.prepareUpdate(&group.samples[slot], innovation, errorScale, distribution.Information)
+		group.updateMask |= 1 << slot
+	case coded != 0:
+		p.codeFilterStart(c, channel)
+	}
+	return innovation
+}
+
+// isJump reports whether an escape is a discontinuity, which the models must not learn from. A
+// second escape in a row is a change of scale instead, unless it undoes the first.
+func (b *boundedChannel) isJump(coded int64) bool {
+	escape := float32(float32(coded) * b.StepInUnits)
+	previous, wasEscape := b.previousEscape, b.wasEscape
+	isHuge := numeric.GetAbsolute(escape) > residual.MaxChange || coded == residual.Exact
+	if !b.hasEstimate || isHuge {
+		b.hasEstimate = true
+		return true
+	}
+	b.previousEscape, b.wasEscape = escape, true
+	return !wasEscape || float32(4*numeric.GetAbsolute(escape+previous)) < numeric.GetAbsolute(escape)
+}
+
+// GetEstimate returns the expected value of the last reading of the channel at index, and whether it had one.
+func (p *Predictor) GetEstimate(index int) (float64, bool) {
+	return p.channels[index].estimate, p.channels[index].hasEstimate
+}
+
+// GetChange returns, in units, the channel's change lag rows before the last row. lag is at most 16.
+func (p *Predictor) GetChange(index, lag int) float32 {
+	return p.history.series[changeSeries].getRow(lag)[index]
+}
+
+// GetDeviation returns the distance of the channel's estimate from its recent mean, in units.
+func (p *Predictor) GetDeviation(index int) float32 {
+	return p.history.series[deviationSeries].getRow(0)[index] / deviationGain
+}
+
+// GetMagnitude returns the mean magnitude of the channel's recent residuals, in steps.
+func (p *Predictor) GetMagnitude(index int) float32 { return p.channels[index].scale.medium }
+
+// Resume continues the channel at index after another predictor has coded some of its rows. The
+// arguments have the meaning of the Get methods' results.
+func (p *Predictor) Resume(index int, estimate float64, deviation, magnitude float32, getChange func(lag int) float32) {
+	channel := &p.channels[index]
+	channel.estimate, channel.hasEstimate = estimate, true
+	channel.scale = scale{fast: magnitude, medium: magnitude, slow: magnitude}
+	channel.scale.multiply(1)
+	p.history.series[deviationSeries].getRow(0)[index] = float32(deviation * deviationGain)
+	for lag := range maxLag {
+		p.history.series[changeSeries].getRow(lag)[index] = getChange(lag)
+	}
+}

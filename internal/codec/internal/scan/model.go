@@ -1,0 +1,239 @@
+package scan
+
+import (
+	"math"
+	"slices"
+
+	"twinsync.example/twinsync/internal/base/prefetch"
+	"twinsync.example/twinsync/internal/codec/internal/entropy"
+	"twinsync.example/twinsync/internal/codec/internal/field"
+	"twinsync.example/twinsync/internal/codec/internal/numeric"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// Model is the state with which both ends predict a lane's times and qualities.
+type Model struct {
+	patterns []field.SamplingPattern
+	offsets  []offset
+	// current holds the qualities of the last scan, which the next frame can continue.
+	current                             []schema.Quality
+	scanMs, firstSampleMs, lastSampleMs int64
+	scanCount                           uint64
+	// rates is indexed by whether the lane is decimated.
+	rates [2]rateModel
+
+	// isContinued is indexed by wasCut.
+	isContinued [2]entropy.BitModel
+	isCut       entropy.BitModel
+	wasCut      bool
+	cutOffset   entropy.FineIntegerModel
+	// These two are indexed by whether the scan is only a part of one.
+	hasMisses [2]entropy.BitModel
+	// isMiss is then indexed by whether Absent is predicted, whether the previous channel was
+	// mispredicted, and the channel's last two misses.
+	isMiss [2][16]entropy.BitModel
+	// quality holds a binary tree for each predicted quality.
+	quality       [16]entropy.BitModel
+	hasDeviations entropy.BitModel
+	// deviations is indexed by offset.getContext.
+	deviations [3]entropy.FineIntegerModel
+}
+
+// rateModel holds what depends on the rate at which a lane sends scans.
+type rateModel struct {
+	clock clock
+	// meanCount is the mean number of new scans per frame.
+	meanCount int64
+	count     entropy.FineIntegerModel
+}
+
+// NewModel returns the Model of a segment's start.
+func NewModel(channelCount int) Model {
+	return Model{
+		patterns: field.NewSamplingPatterns(channelCount), offsets: make([]offset, channelCount),
+		current: make([]schema.Quality, channelCount),
+	}
+}
+
+// HasScan reports whether the segment has a scan.
+func (m *Model) HasScan() bool { return m.scanCount > 0 }
+
+// GetScanCount returns the number of the segment's scans.
+func (m *Model) GetScanCount() uint64 { return m.scanCount }
+
+// Prefetch requests the state of the channels.
+func (m *Model) Prefetch() {
+	prefetch.LoadSlice(m.patterns)
+	prefetch.LoadSlice(m.offsets)
+	prefetch.LoadSlice(m.current)
+}
+
+// Code codes the times and qualities of t, which has at most scanLimit scans. Decoding leaves its values 0.
+func (m *Model) Code(c *entropy.Coder, t *Table, scanLimit int, isDecimated bool) {
+	rate := &m.rates[numeric.ToInt(isDecimated)]
+	t.IsContinued = m.HasScan() && c.CodeFlag(&m.isContinued[numeric.ToInt(m.wasCut)], t.IsContinued)
+	continuedCount := numeric.ToInt(t.IsContinued)
+	predicted := roundFixed(rate.meanCount)
+	newCount := predicted + c.CodeFineInteger(&rate.count, int64(len(t.Times)-continuedCount)-predicted)
+	newCount = c.CheckLimit("scan count", newCount, int64(scanLimit-continuedCount))
+	if difference := toFixed(newCount) - rate.meanCount; numeric.GetMagnitude(difference) > uint64(rate.meanCount/3) {
+		rate.meanCount += difference
+	} else {
+		rate.meanCount += difference / 4
+	}
+	if c.IsDecoding {
+		t.resize(len(m.current), int(newCount)+continuedCount)
+	}
+	for scan := range t.Times {
+		isNew := scan >= continuedCount
+		if isNew {
+			m.startScan()
+		}
+		qualities, times := t.Qualities[scan*t.Width:][:t.Width], t.SampleTimes[scan*t.Width:][:t.Width]
+		cutMs := int64(math.MaxInt64)
+		if scan == len(t.Times)-1 {
+			cutMs = m.codeCut(c, qualities)
+		}
+		m.codeQualities(c, qualities, cutMs, !isNew || cutMs != math.MaxInt64)
+		if isNew {
+			if !c.IsDecoding {
+				t.Times[scan] = m.selectTime(t, scan, m.scanMs+rate.clock.predictDifference())
+			}
+			m.scanMs += rate.clock.codeDifference(c, t.Times[scan]-m.scanMs)
+			m.firstSampleMs, m.lastSampleMs = math.MaxInt64, math.MinInt64
+		}
+		t.Times[scan] = m.scanMs
+		m.codeSampleTimes(c, qualities, times)
+	}
+}
+
+func (m *Model) startScan() {
+	if m.HasScan() {
+		for column, quality := range m.current {
+			m.patterns[column].Update(quality)
+		}
+	}
+	clear(m.current)
+	m.scanCount++
+}
+
+// predictQuality expects no second sample of a channel in a scan, and none with an offset above cutMs.
+func (m *Model) predictQuality(column int, cutMs int64) schema.Quality {
+	if m.current[column] != schema.Absent || cutMs != math.MaxInt64 && m.offsets[column].predict() > cutMs {
+		return schema.Absent
+	}
+	return m.patterns[column].PredictQuality()
+}
+
+func (m *Model) countMisses(qualities []schema.Quality, cutMs int64) (count int) {
+	for column, quality := range qualities {
+		count += numeric.ToInt(quality != m.predictQuality(column, cutMs))
+	}
+	return count
+}
+
+// codeCut returns the offset at which the frame ends within its last scan, or math.MaxInt64.
+func (m *Model) codeCut(c *entropy.Coder, qualities []schema.Quality) int64 {
+	cutMs, isCut := int64(math.MinInt64), false
+	if !c.IsDecoding {
+		for column, quality := range qualities {
+			if quality != schema.Absent {
+				cutMs = max(cutMs, m.offsets[column].predict())
+			}
+		}
+		isCut = hasSample(qualities) && m.countMisses(qualities, cutMs) < m.countMisses(qualities, math.MaxInt64)
+	}
+	m.wasCut = c.CodeFlag(&m.isCut, isCut)
+	if !m.wasCut {
+		return math.MaxInt64
+	}
+	return c.CodeFineInteger(&m.cutOffset, cutMs)
+}
+
+func (m *Model) codeQualities(c *entropy.Coder, qualities []schema.Quality, cutMs int64, isPartial bool) {
+	partial := numeric.ToInt(isPartial)
+	hasMisses := c.CodeFlag(&m.hasMisses[partial], !c.IsDecoding && m.countMisses(qualities, cutMs) > 0)
+	isMiss := false
+	for column := range qualities {
+		if m.current[column] != schema.Absent {
+			continue
+		}
+		quality := m.predictQuality(column, cutMs)
+		if hasMisses {
+			pattern := &m.patterns[column]
+			context := numeric.ToInt(quality == schema.Absent)<<3 | numeric.ToInt(isMiss)<<2 | int(pattern.Misses&3)
+			isMiss = c.CodeFlag(&m.isMiss[partial][context], qualities[column] != quality)
+			if isMiss {
+				quality = schema.Quality(c.CodeSymbol(m.quality[4*(quality&3):][:4], int(qualities[column])))
+			}
+			pattern.Misses = pattern.Misses<<1 | uint8(numeric.ToInt(isMiss))
+		}
+		qualities[column], m.current[column] = quality, quality
+	}
+}
+
+// selectTime returns the encoder's reference time for a scan: the one that most samples agree on, or
+// predictedMs if their scatter does not contradict it.
+func (m *Model) selectTime(t *Table, scan int, predictedMs int64) int64 {
+	t.times = t.times[:0]
+	for column, quality := range t.Qualities[scan*t.Width:][:t.Width] {
+		if offset := &m.offsets[column]; quality != schema.Absent && offset.sampleCount > 0 {
+			t.times = append(t.times, t.SampleTimes[scan*t.Width+column]-offset.predict())
+		}
+	}
+	count := len(t.times)
+	if count == 0 {
+		return t.Times[scan]
+	}
+	slices.Sort(t.times)
+	medianMs, spreadMs := t.times[count/2], t.times[count*3/4]-t.times[count/4]
+	if distance := float64(numeric.GetMagnitude(medianMs - predictedMs)); distance*math.Sqrt(float64(count)) <
+		float64(2*spreadMs) {
+		return predictedMs
+	}
+	return medianMs
+}
+
+func (m *Model) codeSampleTimes(c *entropy.Coder, qualities []schema.Quality, times []int64) {
+	hasDeviations := false
+	for column := 0; column < len(qualities) && !c.IsDecoding && !hasDeviations; column++ {
+		hasDeviations = qualities[column] != schema.Absent && times[column] != m.scanMs+m.offsets[column].predict()
+	}
+	hasDeviations = c.CodeFlag(&m.hasDeviations, hasDeviations)
+	for column, quality := range qualities {
+		if quality == schema.Absent {
+			continue
+		}
+		offset := &m.offsets[column]
+		offsetMs := offset.predict()
+		if hasDeviations {
+			offsetMs += c.CodeFineInteger(&m.deviations[offset.getContext()], times[column]-m.scanMs-offsetMs)
+		}
+		offset.update(offsetMs)
+		times[column] = m.scanMs + offsetMs
+		m.firstSampleMs, m.lastSampleMs = min(m.firstSampleMs, times[column]), max(m.lastSampleMs, times[column])
+	}
+}
+
+// VisitState visits every field.
+func (m *Model) VisitState(v *entropy.StateVisitor) {
+	for column := range m.patterns {
+		m.patterns[column].VisitState(v)
+		m.offsets[column].visitState(v)
+		entropy.VisitUnsigned(v, &m.current[column], schema.NoData)
+	}
+	entropy.VisitSigned(v, &m.scanMs, &m.firstSampleMs, &m.lastSampleMs)
+	entropy.VisitUnsigned(v, &m.scanCount, math.MaxUint64)
+	v.VisitBool(&m.wasCut)
+	entropy.VisitSigned(v, &m.isCut, &m.hasDeviations)
+	for index := range 2 {
+		rate := &m.rates[index]
+		rate.clock.visitState(v)
+		entropy.VisitSigned(v, &rate.meanCount)
+		v.VisitFineIntegerModels(&rate.count)
+		entropy.VisitSigned(v, &m.isContinued[index], &m.hasMisses[index])
+		v.VisitModels(m.isMiss[index][:])
+	}
+	v.VisitModels(m.quality[:])
+	v.VisitFineIntegerModels(&m.cutOffset, &m.deviations[0], &m.deviations[1], &m.deviations[2])
+}

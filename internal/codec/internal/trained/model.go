@@ -1,0 +1,247 @@
+// Package trained is the predictor whose parameters come from a site's history. It is a Kalman filter
+// with fixed gains over all bounded channels of a lane, so each correction also informs the other
+// channels, and a small network that predicts each residual's distribution.
+package trained
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+
+	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/codec/internal/entropy"
+	"twinsync.example/twinsync/internal/codec/internal/numeric"
+	"twinsync.example/twinsync/internal/codec/internal/residual"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+const (
+	// MaxChannelCount limits the bounded channels of a lane that has a model, whose size grows with their square.
+	MaxChannelCount = 128
+	// MaxExpertCount limits the experts of a lane.
+	MaxExpertCount = 1 << expertIndexBits
+	// MaxHiddenCount limits the hidden units of a network.
+	MaxHiddenCount  = 64
+	expertIndexBits = 6
+
+	// DeviationDecay makes a deviation remember about 20 rows.
+	DeviationDecay = 0.95
+	// DriveRowCount is the number of later rows whose innovations a correction can anticipate.
+	DriveRowCount = 3
+)
+
+// The first rows of a filter. Each has one number per channel, in units. Changes are followed by
+// DriveRowCount rows that are added to the next predicted changes.
+const (
+	// OffsetRow holds the distance of the estimate from the previous row's. As an input of Dynamics
+	// it holds that from the lane's center instead.
+	OffsetRow = iota
+	// DeviationRow holds the distance of the estimate from its recent mean.
+	DeviationRow
+	// ChangeRow is the newest of the rows of changes.
+	ChangeRow
+)
+
+// Layout holds the dimensions of a lane's filter, which follow from its number of channels.
+type Layout struct {
+	// Width is ChannelCount rounded up to whole vectors.
+	ChannelCount, Width, ChangeRowCount int
+}
+
+// NewLayout gives a narrow lane more rows of changes, since it has fewer other inputs.
+func NewLayout(channelCount int) Layout {
+	width := numeric.RoundUpToVector(channelCount)
+	return Layout{channelCount, width, min(max(Tune.ChangeBudget/max(width, 1), 3), 12)}
+}
+
+// GetInputCount returns the length of the part of a filter that Dynamics reads.
+func (l Layout) GetInputCount() int { return (ChangeRow + l.ChangeRowCount) * l.Width }
+
+// GetFilterLength returns the length of a filter.
+func (l Layout) GetFilterLength() int { return l.GetInputCount() + DriveRowCount*l.Width }
+
+// GetRow returns one row of a filter, or of any other table with Width columns.
+func (l Layout) GetRow(table []float32, row int) []float32 { return table[row*l.Width:][:l.Width] }
+
+// Lane is the model of one lane.
+type Lane struct {
+	Layout
+	// Centers holds a typical value of each channel.
+	Centers []float64
+	// ReferenceCenters holds the same for the lane that Dynamics may refer to, in reference levels.
+	ReferenceCenters []float64
+	Dynamics         []*Dynamics
+	Experts          []*Expert
+}
+
+// Dynamics is a vector autoregression that predicts a row's changes.
+type Dynamics struct {
+	// Weights has a row for each input from the filter. ReferenceWeights has one for each input
+	// from the reference lane, or is empty.
+	Biases, Weights, ReferenceWeights []float32
+}
+
+// Expert holds everything that codes one kind of weather at one bound level.
+type Expert struct {
+	Dynamics    *Dynamics
+	Level       uint8
+	IsDecimated bool
+	// Overlap moves every value but the prediction this many steps towards it. Cells then overlap,
+	// and an encoder that looks ahead has a choice.
+	Overlap float32
+	// Steps holds each channel's step at Level, in units, and Magnitudes its mean residual, in steps.
+	Steps, Magnitudes []float32
+	// Gains holds, for each channel, what an innovation of one unit adds to the filter.
+	Gains     []float32
+	Network   Network
+	Residuals residual.Model
+
+	// responses is derived when an encoder first needs it; see getResponses.
+	responses     []float32
+	responsesOnce sync.Once
+}
+
+// HasReference reports whether the expert needs rows of the reference lane.
+func (e *Expert) HasReference() bool { return len(e.Dynamics.ReferenceWeights) > 0 }
+
+// The precision with which each kind of weight is stored, relative to the largest of its row.
+const dynamicsLevelCount, gainLevelCount, networkLevelCount = 8191, 255, 255
+
+// MaxWeight keeps every sum of products finite.
+const MaxWeight = 1 << 20
+
+var errWeight = fmt.Errorf("a weight is not a number from -%d to %[1]d", MaxWeight)
+
+// visit writes the lane, or reads it into a zero Lane.
+func (l *Lane) visit(v *entropy.StateVisitor) {
+	entropy.VisitLength(v, &l.Centers, MaxChannelCount)
+	entropy.VisitLength(v, &l.ReferenceCenters, MaxChannelCount)
+	if len(l.Centers) == 0 {
+		return
+	}
+	l.Layout = NewLayout(len(l.Centers))
+	for _, centers := range [][]float64{l.Centers, l.ReferenceCenters} {
+		for index := range centers {
+			v.VisitFloat64(&centers[index])
+			if v.Reader != nil && !numeric.IsFinite(centers[index]) {
+				v.Reader.Fail(errors.New("a center is not finite"))
+			}
+		}
+	}
+	visitList(v, &l.Dynamics, func(d *Dynamics) { l.visitDynamics(v, d) })
+	visitList(v, &l.Experts, func(e *Expert) { l.visitExpert(v, e) })
+}
+
+// visitList stops reading at the first error, so that a short input cannot demand much memory.
+func visitList[T any](v *entropy.StateVisitor, list *[]*T, visit func(*T)) {
+	entropy.VisitLength(v, list, MaxExpertCount)
+	if v.Reader != nil && len(*list) == 0 {
+		v.Reader.Fail(errors.New("a lane has no dynamics or no expert"))
+	}
+	for index := range *list {
+		if v.Reader != nil {
+			if v.Reader.Err() != nil {
+				return
+			}
+			(*list)[index] = new(T)
+		}
+		visit((*list)[index])
+	}
+}
+
+func (l *Lane) visitDynamics(v *entropy.StateVisitor, d *Dynamics) {
+	hasReference := len(d.ReferenceWeights) > 0
+	v.VisitBool(&hasReference)
+	visitNumbers(v, &d.Biases, l.Width)
+	visitWeights(v, &d.Weights, l.GetInputCount(), l.Width, dynamicsLevelCount)
+	if hasReference {
+		visitWeights(v, &d.ReferenceWeights, GetReferenceInputCount(len(l.ReferenceCenters)), l.Width, dynamicsLevelCount)
+	}
+}
+
+func (l *Lane) visitExpert(v *entropy.StateVisitor, e *Expert) {
+	index := slices.Index(l.Dynamics, e.Dynamics)
+	entropy.VisitUnsigned(v, &index, len(l.Dynamics)-1)
+	e.Dynamics = l.Dynamics[index]
+	entropy.VisitUnsigned(v, &e.Level, schema.MaxLevel)
+	v.VisitBool(&e.IsDecimated)
+	v.VisitNumbers(&e.Overlap)
+	visitNumbers(v, &e.Steps, l.ChannelCount)
+	visitNumbers(v, &e.Magnitudes, l.ChannelCount)
+	if v.Reader != nil && !(e.Overlap >= 0 && e.Overlap <= 0.5 && slices.Min(e.Steps) >= 1 && slices.Min(e.Magnitudes) >= 0) {
+		v.Reader.Fail(errors.New("an expert's overlap, step or magnitude is out of range"))
+	}
+	visitWeights(v, &e.Gains, l.ChannelCount*l.GetFilterLength()/l.Width, l.Width, gainLevelCount)
+	e.Network.visit(v, l.ChannelCount, l.GetNetworkInputCount(e))
+	if v.Reader != nil {
+		e.Residuals = residual.NewModel()
+	}
+	e.Residuals.VisitState(v)
+}
+
+func visitNumbers(v *entropy.StateVisitor, numbers *[]float32, count int) {
+	if v.Reader != nil {
+		*numbers = make([]float32, count)
+	}
+	v.VisitSparseNumbers(*numbers)
+	if v.Reader != nil && slices.ContainsFunc(*numbers, isOutOfRange) {
+		v.Reader.Fail(errWeight)
+	}
+}
+
+func isOutOfRange(weight float32) bool { return !(numeric.GetAbsolute(weight) <= MaxWeight) }
+
+// visitWeights stores each row as whole multiples of its largest magnitude divided by levelCount.
+func visitWeights(v *entropy.StateVisitor, weights *[]float32, rowCount, width int, levelCount int32) {
+	if v.Reader != nil {
+		*weights = make([]float32, rowCount*width)
+	}
+	for row := range slices.Chunk(*weights, width) {
+		quantum := max(slices.Max(row), -slices.Min(row)) / float32(levelCount)
+		if quantum < 1e-12 {
+			quantum = 0
+		}
+		v.VisitNumbers(&quantum)
+		for column := 0; column < width && quantum != 0; column++ {
+			multiple := int32(math.Round(float64(row[column] / quantum)))
+			entropy.VisitSigned(v, &multiple)
+			if v.Reader != nil {
+				row[column] = float32(float32(multiple) * quantum)
+			}
+		}
+		if v.Reader != nil && slices.ContainsFunc(row, isOutOfRange) {
+			v.Reader.Fail(errWeight)
+		}
+	}
+}
+
+// modelVersion is the first byte of a model's encoding.
+const modelVersion = 1
+
+// Model holds the lanes of one channel list. A lane without a model has no channels.
+type Model struct {
+	SchemaHash schema.Hash
+	Lanes      [schema.PriorityCount]Lane
+}
+
+// Append appends the encoding of m, in which weights are rounded.
+func (m *Model) Append(dst []byte) []byte {
+	visitor := entropy.StateVisitor{Data: append(append(dst, modelVersion), m.SchemaHash[:]...)}
+	for priority := range m.Lanes {
+		m.Lanes[priority].visit(&visitor)
+	}
+	return visitor.Data
+}
+
+// Parse reads what Append wrote into a zero Model.
+func (m *Model) Parse(data []byte) error {
+	reader := wire.NewReader(data)
+	reader.ExpectVersion("model", modelVersion)
+	m.SchemaHash = schema.ReadHash(reader)
+	for priority := range m.Lanes {
+		m.Lanes[priority].visit(&entropy.StateVisitor{Reader: reader})
+	}
+	return reader.Finish()
+}

@@ -1,0 +1,373 @@
+package trained
+
+import (
+	"math"
+	"sync"
+
+	"twinsync.example/twinsync/internal/base/prefetch"
+	"twinsync.example/twinsync/internal/codec/internal/entropy"
+	"twinsync.example/twinsync/internal/codec/internal/numeric"
+	"twinsync.example/twinsync/internal/codec/internal/residual"
+)
+
+const (
+	// maxInnovationSteps is the residual from which a sample restarts its channel instead of entering the filter.
+	maxInnovationSteps = 1 << 12
+	activityFloor      = 1.0 / 512
+	maxScaleBias       = 4
+)
+
+// activityRates holds the rate of each average of a channel's residuals.
+var activityRates = [ActivityRowCount]float32{0.35, 0.08, 0.012}
+
+// Frame holds samples and what an expert needs to code them.
+type Frame struct {
+	residual.Samples
+	// Reference holds the reference lane's levels, from ReferenceMargin scans before the first scan
+	// to as many after the last, or is empty.
+	Reference []int32
+
+	// The rest is for encoders. Jumps ascends by scan. Plan is empty, or holds a proposed residual for each sample.
+	Jumps []Jump
+	Plan  []int32
+	// Observer may be nil.
+	Observer Observer
+}
+
+// Observer lets a trainer learn from the samples that a State codes.
+type Observer interface {
+	// ObserveRow precedes the samples of scan. inputs holds the network's, before normalization.
+	ObserveRow(scan int, inputs []float32)
+	// ObserveSample follows the update of the filter. filterError is the reading's distance from
+	// the filter's prediction, and innovation what the filter took it for, both in units.
+	ObserveSample(channel int, coded int64, filterError, innovation, expectedMagnitude float32)
+}
+
+// State is what both ends know about a lane while an expert codes it.
+type State struct {
+	Layout
+	// bases holds each channel's estimate in the previous scan.
+	bases []float64
+	// numbers backs the following slices.
+	numbers []float32
+	Filter  []float32
+	// activities holds ActivityRowCount rows of mean residuals, in steps of the size in steps.
+	activities, steps []float32
+	// scaleBiases adapts to what the network gets wrong about this device, and scales holds the
+	// current scan's direct outputs. Both are in octaves.
+	scaleBiases, scales []float32
+	hidden              []float32
+	residuals           residual.Model
+	jumps               jumpModel
+}
+
+// NewState returns the State of a lane with channelCount bounded channels. SetExpert must follow.
+func NewState(channelCount int) *State {
+	s := &State{Layout: NewLayout(channelCount), bases: make([]float64, channelCount), residuals: residual.NewModel()}
+	s.numbers = make([]float32, s.GetFilterLength()+(ActivityRowCount+3)*s.Width+MaxHiddenCount)
+	rest := s.numbers
+	take := func(count int) (taken []float32) {
+		taken, rest = rest[:count], rest[count:]
+		return taken
+	}
+	s.Filter = take(s.GetFilterLength())
+	s.activities, s.steps = take(ActivityRowCount*s.Width), take(s.Width)
+	s.scaleBiases, s.scales = take(s.Width), take(s.Width)
+	s.hidden = rest
+	return s
+}
+
+// CopyFrom makes s equal to other, which has the same layout.
+func (s *State) CopyFrom(other *State) {
+	copy(s.bases, other.bases)
+	copy(s.numbers, other.numbers)
+	s.residuals, s.jumps = other.residuals, other.jumps
+}
+
+// Prefetch requests the state.
+func (s *State) Prefetch() {
+	prefetch.Load(s)
+	prefetch.LoadSlice(s.bases)
+	prefetch.LoadSlice(s.numbers)
+}
+
+// GetEstimate returns the expected value of the last reading of a channel with unit.
+func (s *State) GetEstimate(channel int, unit float64) float64 {
+	estimate := s.bases[channel] + float64(float64(s.Filter[OffsetRow*s.Width+channel])*unit)
+	if !numeric.IsFinite(estimate) {
+		return 0
+	}
+	return estimate
+}
+
+// GetOffset returns the number in OffsetRow with which the estimate of a channel with unit would be reading.
+func (s *State) GetOffset(channel int, reading, unit float64) float64 {
+	return (reading - s.bases[channel]) / unit
+}
+
+func (s *State) moveBase(channel int, distance float64) {
+	s.bases[channel] += distance
+	if !numeric.IsFinite(s.bases[channel]) {
+		s.bases[channel] = 0
+	}
+}
+
+// GetChange returns, in units, the channel's change lag scans before the last scan, or 0 if the filter has forgotten it.
+func (s *State) GetChange(channel, lag int) float32 {
+	if lag >= s.ChangeRowCount {
+		return 0
+	}
+	return limitChange(s.Filter[(ChangeRow+lag)*s.Width+channel])
+}
+
+// GetDeviation returns the distance of the channel's estimate from its recent mean, in units.
+func (s *State) GetDeviation(channel int) float32 {
+	return limitChange(s.Filter[DeviationRow*s.Width+channel])
+}
+
+func limitChange(change float32) float32 {
+	return min(max(change, -residual.MaxChange), residual.MaxChange)
+}
+
+// GetMagnitude returns the mean magnitude of the channel's recent residuals, in steps.
+func (s *State) GetMagnitude(channel int) float32 { return s.activities[s.Width+channel] }
+
+// Resume continues a channel after another predictor has coded some of its rows. The arguments have
+// the meaning of the Get methods' results.
+func (s *State) Resume(channel int, estimate float64, deviation, magnitude float32, getChange func(lag int) float32) {
+	s.bases[channel], s.steps[channel] = estimate, 0
+	for row := range s.GetFilterLength() / s.Width {
+		s.Filter[row*s.Width+channel] = 0
+	}
+	s.Filter[DeviationRow*s.Width+channel] = deviation
+	for lag := range s.ChangeRowCount {
+		s.Filter[(ChangeRow+lag)*s.Width+channel] = getChange(lag)
+	}
+	for row := range ActivityRowCount {
+		s.activities[row*s.Width+channel] = magnitude
+	}
+}
+
+// SetExpert replaces what the state has learned about the previous expert's errors. If the rate of
+// scans changes too, the past says nothing about them, nor about the next changes.
+func (s *State) SetExpert(e *Expert, isNewRate bool) {
+	s.residuals = e.Residuals
+	clear(s.scaleBiases)
+	if isNewRate {
+		clear(s.Filter[ChangeRow*s.Width:])
+		for row := range ActivityRowCount {
+			copy(s.GetRow(s.activities, row), e.Magnitudes)
+		}
+		copy(s.steps, e.Steps)
+	}
+}
+
+// followSteps converts the activities of the channels whose step has changed.
+func (s *State) followSteps(quantizers []residual.Quantizer) {
+	for channel := range quantizers {
+		previous, step := s.steps[channel], quantizers[channel].StepInUnits
+		for row := 0; row < ActivityRowCount && previous != step && previous > 0; row++ {
+			activity := &s.activities[row*s.Width+channel]
+			*activity = min(float32(*activity*(previous/step)), maxInnovationSteps)
+		}
+		s.steps[channel] = step
+	}
+}
+
+// advance moves filter to the next scan, and adds the predicted change to its offsets. change holds
+// the part that does not come from the filter, and receives the whole.
+func (l Layout) advance(filter []float32, d *Dynamics, change []float32) {
+	inputCount := l.GetInputCount()
+	numeric.Accumulate(change, d.Weights, filter[:inputCount])
+	numeric.AddScaled(change, filter[inputCount:], 1)
+	numeric.Limit(change, residual.MaxChange)
+	copy(filter[inputCount:], filter[inputCount+l.Width:])
+	clear(filter[len(filter)-l.Width:])
+	copy(filter[(ChangeRow+1)*l.Width:inputCount], filter[ChangeRow*l.Width:])
+	copy(l.GetRow(filter, ChangeRow), change)
+	numeric.AddScaled(l.GetRow(filter, OffsetRow), change, 1)
+	deviations := l.GetRow(filter, DeviationRow)
+	numeric.SubtractScaled(deviations, deviations, 1-DeviationDecay)
+	numeric.AddScaled(deviations, change, 1)
+}
+
+// workspace is the temporary storage of one call.
+type workspace struct{ change, referenceInputs, networkInputs []float32 }
+
+var workspaces = sync.Pool{New: func() any { return new(workspace) }}
+
+// startChange sets w.change to the part of the change in scan that does not come from the filter.
+func (w *workspace) startChange(l *Lane, e *Expert, f *Frame, scan int) {
+	w.change = append(w.change[:0], e.Dynamics.Biases...)
+	if e.HasReference() {
+		w.referenceInputs = numeric.Resize(w.referenceInputs, GetReferenceInputCount(len(l.ReferenceCenters)))
+		l.SetReferenceInputs(w.referenceInputs, f.Reference[scan*len(l.ReferenceCenters):])
+		numeric.Accumulate(w.change, e.Dynamics.ReferenceWeights, w.referenceInputs)
+	}
+}
+
+// GetLevel returns the distance of a channel's value from its center, in units.
+func (l *Lane) GetLevel(channel int, value, unit float64) float32 {
+	level := (value - l.Centers[channel]) / unit
+	if math.Abs(level) <= residual.MaxChange {
+		return float32(level)
+	}
+	return 0
+}
+
+// startScan predicts the changes in scan, and sets w.networkInputs.
+func (s *State) startScan(w *workspace, l *Lane, e *Expert, f *Frame, scan int) {
+	w.networkInputs = numeric.Resize(w.networkInputs, len(e.Network.Scales))
+	inputs, offsets := w.networkInputs, s.GetRow(s.Filter, OffsetRow)
+	for channel := range s.bases {
+		unit := f.Quantizers[channel].Unit
+		s.bases[channel] = s.GetEstimate(channel, unit)
+		offsets[channel] = l.GetLevel(channel, s.bases[channel], unit)
+	}
+	clear(offsets[s.ChannelCount:])
+	copy(s.GetRow(inputs, ActivityRowCount), offsets)
+	numeric.Limit(s.Filter, residual.MaxChange)
+	w.startChange(l, e, f, scan)
+	s.advance(s.Filter, e.Dynamics, w.change)
+	copy(offsets, w.change)
+	for index, activity := range s.activities {
+		inputs[index] = numeric.GetLog2(activity + activityFloor)
+	}
+	copy(inputs[(ActivityRowCount+1)*s.Width:networkRowCount*s.Width], s.Filter[ChangeRow*s.Width:])
+	if e.HasReference() {
+		l.setReferenceActivities(inputs[networkRowCount*s.Width:], w.referenceInputs)
+	}
+}
+
+// Code codes f with the expert e of l, and returns the number of samples that needed a correction.
+func (s *State) Code(c *entropy.Coder, l *Lane, e *Expert, f *Frame) (correctionCount int) {
+	w := workspaces.Get().(*workspace)
+	defer workspaces.Put(w)
+	s.followSteps(f.Quantizers)
+	jumps := f.Jumps
+	for scan := 0; scan < f.ScanCount && c.Err() == nil; scan++ {
+		if !f.IsContinued {
+			s.startScan(w, l, e, f, scan)
+		}
+		jumps = s.codeJumps(c, f, scan, jumps)
+		if f.Observer != nil {
+			f.Observer.ObserveRow(scan, w.networkInputs)
+		}
+		if !f.IsContinued {
+			e.Network.Normalize(w.networkInputs)
+			e.Network.StartRow(s.hidden[:e.Network.HiddenCount], s.scales, w.networkInputs)
+		}
+		first := scan * s.ChannelCount
+		for channel, reading := range f.Readings[first:][:s.ChannelCount] {
+			if !math.IsNaN(reading) {
+				correctionCount += numeric.ToInt(s.codeSample(c, e, f, first+channel, channel))
+			}
+		}
+	}
+	return correctionCount
+}
+
+// getSteps returns the distance from the prediction that coded decodes to.
+func (e *Expert) getSteps(coded int64) float64 {
+	if coded == 0 {
+		return 0
+	}
+	return float64(coded) - float64(float64(e.Overlap)*float64(coded>>63|1))
+}
+
+// quantize returns planned if its cell contains reading, and otherwise the smallest residual whose cell does.
+func (e *Expert) quantize(q *residual.Quantizer, prediction, reading float64, planned int64) int64 {
+	if residual.Contains(prediction+float64(e.getSteps(planned)*q.Step), q.Bound, reading) {
+		return planned
+	}
+	if residual.Contains(prediction, q.Bound, reading) {
+		return 0
+	}
+	steps := (reading - prediction) / q.Step
+	if math.Abs(steps) < residual.Exact/2 {
+		coded := int64(math.RoundToEven(steps + math.Copysign(float64(e.Overlap), steps)))
+		if residual.Contains(prediction+float64(e.getSteps(coded)*q.Step), q.Bound, reading) {
+			return coded
+		}
+	}
+	return residual.Exact
+}
+
+// codeSample codes the sample at cell of f, and reports whether it needed a correction.
+func (s *State) codeSample(c *entropy.Coder, e *Expert, f *Frame, cell, channel int) bool {
+	quantizer, hidden := &f.Quantizers[channel], s.hidden[:e.Network.HiddenCount]
+	offset, mean := s.Filter[channel], float32(e.Network.PredictMean(hidden, channel)*e.Steps[channel])
+	if !(numeric.GetAbsolute(mean) <= residual.MaxChange) {
+		mean = 0
+	}
+	prediction := s.bases[channel] + float64(float64(offset+mean)*quantizer.Unit)
+	class := residual.ToClass(s.scales[channel] + s.scaleBiases[channel] + e.Network.PredictScale(hidden, channel))
+	var actual int64
+	if !c.IsDecoding {
+		if len(f.Plan) > 0 {
+			actual = int64(f.Plan[cell])
+		}
+		actual = e.quantize(quantizer, prediction, f.Readings[cell], actual)
+	}
+	coded, isRegular := s.residuals.CodeResidual(c, class, actual)
+	if !isRegular {
+		coded = s.residuals.CodeEscape(c, 0, actual)
+	}
+	value := prediction
+	if coded == residual.Exact {
+		value = c.CodeRawFloat(f.Readings[cell])
+	} else if coded != 0 {
+		value += float64(e.getSteps(coded) * quantizer.Step)
+	}
+	f.Values[cell] = value
+	if numeric.GetMagnitude(coded) > maxInnovationSteps {
+		s.bases[channel], s.Filter[channel] = 0, 0
+		s.moveBase(channel, value)
+		return true
+	}
+	distribution, multiplier := residual.GetDistribution(class)
+	magnitude, expected := float32(int32(numeric.GetMagnitude(coded))), float32(distribution.Magnitude*multiplier)
+	s.learnMagnitude(channel, magnitude, expected, class)
+	innovation := mean
+	if coded != 0 && e.Overlap == 0 {
+		innovation += float32(distribution.GetCentroid(coded) * quantizer.StepInUnits)
+	} else if coded != 0 {
+		innovation += float32(float32(e.getSteps(coded)) * quantizer.StepInUnits)
+	}
+	if innovation != 0 {
+		numeric.AddScaled(s.Filter, e.Gains[channel*len(s.Filter):], innovation)
+		inputs := GetSampleInputs(innovation/quantizer.StepInUnits, magnitude, e.Magnitudes[channel])
+		e.Network.AddSample(hidden, channel, inputs)
+	}
+	if f.Observer != nil {
+		filterError := float32((f.Readings[cell]-s.bases[channel])/quantizer.Unit) - offset
+		f.Observer.ObserveSample(channel, coded, filterError, innovation, expected)
+	}
+	return coded != 0
+}
+
+func (s *State) learnMagnitude(channel int, magnitude, expected float32, class int) {
+	bias := s.scaleBiases[channel] + float32(residual.GetGradient(magnitude, expected)*Tune.BiasRate)
+	if (class > 0 || magnitude > 0) && numeric.GetAbsolute(bias) < maxScaleBias {
+		s.scaleBiases[channel] = bias
+	}
+	// The floor keeps the averages from decaying to subnormal numbers.
+	magnitude += residual.MinMagnitude / 16
+	for row, rate := range activityRates {
+		activity := &s.activities[row*s.Width+channel]
+		*activity += float32((magnitude - *activity) * rate)
+	}
+}
+
+// VisitState visits every field.
+func (s *State) VisitState(v *entropy.StateVisitor) {
+	for channel := range s.bases {
+		v.VisitFloat64(&s.bases[channel])
+	}
+	v.VisitSparseNumbers(s.numbers)
+	s.residuals.VisitState(v)
+	s.jumps.visitState(v, s.ChannelCount)
+}
+
+// GetResiduals returns the probabilities as the state has adapted them.
+func (s *State) GetResiduals() residual.Model { return s.residuals }

@@ -1,0 +1,209 @@
+package codec
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+
+	"twinsync.example/twinsync/internal/base/prefetch"
+	"twinsync.example/twinsync/internal/codec/internal/adaptive"
+	"twinsync.example/twinsync/internal/codec/internal/entropy"
+	"twinsync.example/twinsync/internal/codec/internal/numeric"
+	"twinsync.example/twinsync/internal/codec/internal/residual"
+	"twinsync.example/twinsync/internal/codec/internal/trained"
+)
+
+// selection names the predictor of the bounded channels.
+type selection struct {
+	// isTrained selects the expert at expertIndex of the model with hash. Otherwise the adaptive
+	// predictor codes, and those two fields keep their last values.
+	isTrained   bool
+	hash        ModelHash
+	expertIndex int
+}
+
+// predictorSet holds a lane's predictors. Only the selected one runs.
+type predictorSet struct {
+	selection selection
+	// isDecimated is the flag of the frame in which the last scan started.
+	isDecimated bool
+	// state is nil until the first trained frame.
+	state *trained.State
+	// model caches the model with selection.hash, and resolve finds it in a decoder.
+	model   *Model
+	resolve ModelResolver
+
+	hasNewSelection, isTrained, hasNewModel entropy.BitModel
+	expertIndex                             [trained.MaxExpertCount]entropy.BitModel
+	adaptive                                adaptive.Lane
+}
+
+func (s *predictorSet) prefetchState() {
+	if s.selection.isTrained {
+		s.state.Prefetch()
+	} else {
+		prefetch.Load(s.adaptive.GetActive())
+		s.adaptive.GetActive().Prefetch()
+	}
+}
+
+// moveEstimate is for fault tests.
+func (s *predictorSet) moveEstimate(index int, unit float64) {
+	getNoChange := func(int) float32 { return 0 }
+	if s.selection.isTrained {
+		s.state.Resume(index, s.state.GetEstimate(index, unit)+unit, 0, 0, getNoChange)
+	} else {
+		estimate, _ := s.adaptive.GetActive().GetEstimate(index)
+		s.adaptive.GetActive().Resume(index, estimate+unit, 0, 0, getNoChange)
+	}
+}
+
+// codeBoundedSamples fills w.values. A scan that the frame continues stays with the predictor that started it.
+func (l *lane) codeBoundedSamples(w *workspace, chooser *chooser) {
+	f, width := &w.frame, len(l.bounds.Columns)
+	continuedCount := numeric.ToInt(w.table.IsContinued)
+	setScans := func(start, end int) {
+		f.Samples = residual.Samples{
+			ScanCount: end - start, IsContinued: start < continuedCount, Quantizers: l.bounds.Quantizers,
+			Readings: w.readings[start*width : end*width], Values: w.values[start*width : end*width],
+		}
+		f.Jumps, f.Plan, f.Reference = f.Jumps[:0], f.Plan[:0], f.Reference[:0]
+	}
+	if w.table.IsContinued && l.coder.Err() == nil {
+		setScans(0, 1)
+		if chooser != nil {
+			chooser.continueScan(l, w)
+		}
+		l.codeSamples(f)
+	}
+	if len(w.table.Times) <= continuedCount || l.coder.Err() != nil {
+		return
+	}
+	setScans(continuedCount, len(w.table.Times))
+	if chooser == nil {
+		l.codeSelection(selection{}, nil)
+		l.codeSamples(f)
+		return
+	}
+	l.codeSelection(chooser.selectPredictor(l, w), chooser.model)
+	start := l.coder.GetBitCount()
+	l.codeSamples(f)
+	chooser.recordCost(l, l.coder.GetBitCount()-start)
+}
+
+func (l *lane) codeSamples(f *trained.Frame) {
+	s := &l.predictors
+	if !s.selection.isTrained {
+		l.correctionCount += uint64(s.adaptive.Code(&l.coder, &f.Samples))
+	} else if part, expert := l.getExpert(); expert != nil {
+		if expert.HasReference() && !f.IsContinued {
+			l.coder.Fail(errors.New("no reference"))
+			return
+		}
+		l.correctionCount += uint64(s.state.Code(&l.coder, part, expert, f))
+	}
+}
+
+// getExpert returns the selected expert, or fails and returns nil.
+func (l *lane) getExpert() (*trained.Lane, *trained.Expert) {
+	s, hash := &l.predictors, l.predictors.selection.hash
+	if l.coder.Err() != nil {
+		return nil, nil
+	}
+	if s.model == nil || s.model.hash != hash {
+		err := ErrModelUnknown
+		if s.resolve != nil {
+			s.model, err = s.resolve(hash)
+		}
+		if err != nil {
+			l.coder.Fail(fmt.Errorf("resolve model %v: %w", hash, err))
+			return nil, nil
+		}
+	}
+	part := s.model.findLane(l)
+	if part == nil || s.selection.expertIndex >= len(part.Experts) {
+		l.coder.Fail(fmt.Errorf("model %v has no expert %d for this lane", hash, s.selection.expertIndex))
+		return nil, nil
+	}
+	return part, part.Experts[s.selection.expertIndex]
+}
+
+// codeSelection codes the predictor of the frame's new scans, and continues it from the previous one's estimates.
+func (l *lane) codeSelection(next selection, model *Model) {
+	c, s := &l.coder, &l.predictors
+	previous := s.selection
+	if c.CodeFlag(&s.hasNewSelection, next.isTrained != previous.isTrained || next.isTrained && next != previous) {
+		s.selection.isTrained = c.CodeFlag(&s.isTrained, next.isTrained)
+		if s.selection.isTrained {
+			if c.CodeFlag(&s.hasNewModel, next.hash != previous.hash) {
+				s.selection.hash = ModelHash(c.CodeRawBits(uint64(next.hash), 64))
+			}
+			s.selection.expertIndex = c.CodeSymbol(s.expertIndex[:], next.expertIndex)
+			s.model = cmp.Or(model, s.model)
+		}
+	}
+	isDecimated := l.parameters.current.Decimated
+	isNewRate := isDecimated != s.isDecimated
+	s.isDecimated = isDecimated
+	if !s.selection.isTrained {
+		if previous.isTrained {
+			resumeAdaptive(&s.adaptive, s.state, l.bounds.Quantizers, isDecimated != isNewRate)
+		}
+		s.adaptive.SetDecimated(isDecimated)
+		return
+	}
+	part, expert := l.getExpert()
+	if expert == nil {
+		s.selection = previous
+		return
+	}
+	if !previous.isTrained {
+		if s.state == nil {
+			s.state = trained.NewState(part.ChannelCount)
+		}
+		resumeTrained(s.state, s.adaptive.GetActive(), part, expert)
+	}
+	if s.selection != previous || isNewRate {
+		s.state.SetExpert(expert, isNewRate)
+	}
+}
+
+// resumeTrained continues to from the estimates of from.
+func resumeTrained(to *trained.State, from *adaptive.Predictor, part *trained.Lane, expert *trained.Expert) {
+	for index := range to.ChannelCount {
+		getChange := func(lag int) float32 { return from.GetChange(index, lag) }
+		if estimate, hasEstimate := from.GetEstimate(index); hasEstimate && numeric.IsFinite(estimate) {
+			to.Resume(index, estimate, from.GetDeviation(index), from.GetMagnitude(index), getChange)
+		} else {
+			to.Resume(index, part.Centers[index], 0, expert.Magnitudes[index], getChange)
+		}
+	}
+}
+
+// resumeAdaptive continues to from the estimates of from, whose last scan was decimated or not.
+func resumeAdaptive(to *adaptive.Lane, from *trained.State, quantizers []residual.Quantizer, isDecimated bool) {
+	to.SetDecimated(isDecimated)
+	predictor := to.GetActive()
+	predictor.SetQuantizers(quantizers)
+	for index, quantizer := range quantizers {
+		getChange := func(lag int) float32 { return from.GetChange(index, lag) }
+		estimate := from.GetEstimate(index, quantizer.Unit)
+		predictor.Resume(index, estimate, from.GetDeviation(index), from.GetMagnitude(index), getChange)
+	}
+}
+
+func (s *predictorSet) visitState(v *entropy.StateVisitor, channelCount int) {
+	entropy.VisitSigned(v, &s.hasNewSelection, &s.isTrained, &s.hasNewModel)
+	v.VisitBool(&s.isDecimated)
+	s.adaptive.VisitState(v)
+	if channelCount == 0 || channelCount > trained.MaxChannelCount ||
+		!visitPresence(v, &s.state, func() *trained.State { return trained.NewState(channelCount) }) {
+		return
+	}
+	v.VisitBool(&s.selection.isTrained)
+	entropy.VisitUnsigned(v, &s.selection.hash, math.MaxUint64)
+	entropy.VisitUnsigned(v, &s.selection.expertIndex, trained.MaxExpertCount-1)
+	v.VisitModels(s.expertIndex[:])
+	s.state.VisitState(v)
+}

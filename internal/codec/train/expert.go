@@ -1,0 +1,217 @@
+package train
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+
+	"twinsync.example/twinsync/internal/codec/internal/entropy"
+	"twinsync.example/twinsync/internal/codec/internal/numeric"
+	"twinsync.example/twinsync/internal/codec/internal/residual"
+	"twinsync.example/twinsync/internal/codec/internal/trained"
+)
+
+const (
+	// maxEpisodeScanCount limits how long the closed loop stays with one device.
+	maxEpisodeScanCount = 256
+	// gainPriorCount is the number of innovations of one step that a gain's previous value is worth.
+	gainPriorCount = 4
+)
+
+// expertTrainer trains one expert in closed loop.
+type expertTrainer struct {
+	*trained.Expert
+	lane       *laneTrainer
+	regime     *regime
+	quantizers []residual.Quantizer
+	random     *rand.Rand
+	// episodes holds the rest of the current pass over the regime.
+	episodes []window
+
+	state   *trained.State
+	planner trained.Planner
+	frame   trained.Frame
+	coder   entropy.Coder
+	data    []byte
+
+	// series and firstScan locate frame. truth is the filter that would have no error in the current
+	// scan, and innovations holds the true innovations from firstScan on.
+	series                      *series
+	firstScan                   int
+	truth, scratch, innovations []float32
+	// errorSums holds, for each channel, the weighted sum of its innovations times the filter's errors
+	// since the last update of the gains. energies holds the decaying sum of their squares.
+	errorSums, energies []float32
+	network             networkTrainer
+}
+
+func newExpertTrainer(l *laneTrainer, r *regime, dynamics *trained.Dynamics, level uint8) *expertTrainer {
+	m := l.model
+	t := &expertTrainer{
+		Expert: &trained.Expert{Dynamics: dynamics, Level: level, IsDecimated: r.isDecimated, Residuals: residual.NewModel()},
+		lane:   l, regime: r, random: rand.New(rand.NewPCG(uint64(len(m.Experts)), 2)),
+	}
+	if level > 0 && !r.isDecimated && (!l.isHigh() || trained.Env("HIGHOVERLAP", 0) > 0) {
+		t.Overlap = trained.Env("OVERLAP", 0.25)
+	}
+	// At first, a correction changes only its own channel's newest value.
+	t.Gains = make([]float32, m.ChannelCount*m.GetFilterLength())
+	for channel, column := range l.bounds.Columns {
+		quantizer := l.bounds.Quantizers[channel].WithBound(l.channels[column].BoundAt(level))
+		t.quantizers, t.Steps = append(t.quantizers, quantizer), append(t.Steps, max(quantizer.StepInUnits, 1))
+		t.Magnitudes = append(t.Magnitudes, 0.1)
+		for row := range trained.ChangeRow + 1 {
+			t.Gains[channel*m.GetFilterLength()+row*m.Width+channel] = 1
+		}
+	}
+	return t
+}
+
+// train alternates between coding, during which the gains adapt, and fitting the network to what was coded.
+func (t *expertTrainer) train(ctx context.Context) error {
+	m := t.lane.model
+	t.state = trained.NewState(m.ChannelCount)
+	t.truth, t.scratch = make([]float32, m.GetFilterLength()), make([]float32, m.GetFilterLength())
+	t.errorSums, t.energies = make([]float32, len(t.Gains)), make([]float32, m.ChannelCount)
+	t.network = newNetworkTrainer(m, t.Expert, t.random)
+	// More than a few passes over the same rows would only learn their noise.
+	available := 0
+	for _, w := range t.regime.windows {
+		available += w.end - w.start
+	}
+	scanCount := min(float64(trained.Env("SCANS", 24_000))*t.lane.effort*max(1, 32/float64(m.Width)), float64(available)*float64(trained.Env("PASSES", 4)))
+	roundCount := int(max(8, scanCount/8192))
+	batchScanCount := int(scanCount) / (roundCount * 4)
+	for round := range roundCount {
+		progress := float64(round) / float64(roundCount-1)
+		for batch := range 4 {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			if round == 0 && batch == 3 {
+				t.network.discardRecords()
+			}
+			for count := 0; count <= batchScanCount; {
+				count += t.codeEpisode()
+			}
+			t.updateGains(1 - float32(1/(1+float64(trained.Env("FORGET", 0.4))*float64(4*round+batch))))
+		}
+		t.network.fit(round == 0, progress)
+	}
+	*t = expertTrainer{Expert: t.Expert}
+	return nil
+}
+
+// takeEpisode returns consecutive windows of the regime.
+func (t *expertTrainer) takeEpisode() window {
+	if len(t.episodes) == 0 {
+		for _, w := range t.regime.windows {
+			last := len(t.episodes) - 1
+			if last >= 0 && t.episodes[last].series == w.series && t.episodes[last].end == w.start &&
+				w.end-t.episodes[last].start <= maxEpisodeScanCount {
+				t.episodes[last].end = w.end
+			} else {
+				t.episodes = append(t.episodes, w)
+			}
+		}
+		t.random.Shuffle(len(t.episodes), func(a, b int) { t.episodes[a], t.episodes[b] = t.episodes[b], t.episodes[a] })
+	}
+	episode := t.episodes[0]
+	t.episodes = t.episodes[1:]
+	return episode
+}
+
+// codeEpisode codes one episode in frames as long as a busy link's, and returns its number of scans.
+func (t *expertTrainer) codeEpisode() int {
+	m, episode := t.lane.model, t.takeEpisode()
+	t.series = episode.series
+	for channel, quantizer := range t.quantizers {
+		last := (episode.start-1)*m.Width + channel
+		estimate := m.Centers[channel] + float64(episode.levels[last])*quantizer.Unit
+		t.state.Resume(channel, estimate, episode.deviations[last], t.Magnitudes[channel], func(lag int) float32 {
+			return episode.changes[max(last-lag*m.Width, channel)]
+		})
+	}
+	t.state.SetExpert(t.Expert, false)
+	frameScanCount, f := 64, &t.frame
+	if t.lane.isHigh() {
+		frameScanCount = 8
+	}
+	for t.firstScan = episode.start; t.firstScan < episode.end; t.firstScan += frameScanCount {
+		scanCount := min(frameScanCount, episode.end-t.firstScan)
+		f.Samples = residual.Samples{
+			ScanCount: scanCount, Quantizers: t.quantizers, Values: numeric.Resize(f.Values, scanCount*m.ChannelCount),
+			Readings: episode.readings[t.firstScan*m.ChannelCount:][:scanCount*m.ChannelCount],
+		}
+		if t.HasReference() {
+			f.Reference = episode.reference[t.firstScan*len(m.ReferenceCenters):]
+		}
+		f.Observer = t
+		t.innovations = numeric.Resize(t.innovations, (scanCount+trained.DriveRowCount)*m.Width)
+		for row := range scanCount + trained.DriveRowCount {
+			t.lane.setInnovations(m.GetRow(t.innovations, row), t.scratch, t.Dynamics, t.series, t.firstScan+row)
+		}
+		t.state.FindJumps(f)
+		t.planner.Plan(t.state, m, t.Expert, f, int(trained.Env("TM", 8)))
+		t.coder.StartEncoding(t.data[:0])
+		t.state.Code(&t.coder, m, t.Expert, f)
+		t.data = t.coder.FinishEncoding()
+	}
+	t.Residuals = t.state.GetResiduals()
+	return episode.end - episode.start
+}
+
+// ObserveRow implements trained.Observer.
+func (t *expertTrainer) ObserveRow(scan int, inputs []float32) {
+	m := t.lane.model
+	t.lane.setFilter(t.truth, t.series, t.firstScan+scan)
+	copy(t.truth[m.GetInputCount():], t.innovations[(scan+1)*m.Width:])
+	if t.Overlap == 0 || trained.Tune.NoDrive {
+		clear(t.truth[m.GetInputCount():])
+	}
+	for channel, reading := range t.frame.Readings[scan*m.ChannelCount:][:m.ChannelCount] {
+		offset := t.state.GetOffset(channel, reading, t.quantizers[channel].Unit)
+		if !(math.Abs(offset) <= residual.MaxChange) {
+			offset = float64(t.state.Filter[channel])
+		}
+		t.truth[channel] = float32(offset)
+	}
+	// The filter's older rows hold what it has made of jumps and gaps, which no correction should be blamed for.
+	for index, number := range t.state.Filter[:m.GetInputCount()] {
+		if channel := index % m.Width; index >= m.Width && channel < m.ChannelCount {
+			limit := 4 * (t.Steps[channel]*(1+t.Magnitudes[channel]) + numeric.GetAbsolute(t.truth[channel]-t.state.Filter[channel]))
+			if numeric.GetAbsolute(t.truth[index]-number) > limit {
+				t.truth[index] = number
+			}
+		}
+	}
+	t.network.addRow(inputs)
+}
+
+// ObserveSample implements trained.Observer. The best gain leaves the filter's errors uncorrelated with the innovation.
+func (t *expertTrainer) ObserveSample(channel int, coded int64, filterError, innovation, expectedMagnitude float32) {
+	step := t.Steps[channel]
+	magnitude := float32(numeric.GetMagnitude(coded))
+	t.network.addSample(channel, sampleRecord{true, filterError / step, innovation / step, magnitude})
+	if innovation == 0 {
+		return
+	}
+	steps := innovation / step
+	weight := 1 / (1 + 2*expectedMagnitude*expectedMagnitude + steps*steps/8)
+	sums := t.errorSums[channel*len(t.truth):][:len(t.truth)]
+	numeric.AddScaled(sums, t.truth, weight*innovation)
+	numeric.AddScaled(sums, t.state.Filter, -weight*innovation)
+	t.energies[channel] += weight * innovation * innovation
+}
+
+// updateGains takes a step of recursive least squares, after which the innovations so far count with memory.
+func (t *expertTrainer) updateGains(memory float32) {
+	for channel, step := range t.Steps {
+		gains := t.Gains[channel*len(t.truth):][:len(t.truth)]
+		numeric.AddScaled(gains, t.errorSums[channel*len(t.truth):], 1/(t.energies[channel]+gainPriorCount*step*step))
+		t.energies[channel] *= memory
+	}
+	numeric.Limit(t.Gains, trained.MaxWeight/2)
+	clear(t.errorSums)
+	t.ResetResponses()
+}

@@ -1,0 +1,190 @@
+package train
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+
+	"twinsync.example/twinsync/internal/codec/internal/numeric"
+	"twinsync.example/twinsync/internal/codec/internal/trained"
+)
+
+// regime is a kind of weather: windows that one vector autoregression describes.
+type regime struct {
+	// windows is in the order of the series.
+	windows     []window
+	isDecimated bool
+	// dynamics holds the fit without the reference lane, and then that with it, if there is one.
+	dynamics []*trained.Dynamics
+}
+
+// fitRegimes sets l.regimes.
+func (l *laneTrainer) fitRegimes(ctx context.Context, high *laneTrainer) error {
+	if len(l.series) == 0 {
+		return nil
+	}
+	l.addReferences(high)
+	windows := l.listWindows(l.series, windowScanCount, l.model.ChangeRowCount)
+	if len(windows) == 0 {
+		*l.model = trained.Lane{}
+		return nil
+	}
+	windows = selectWindows(windows, GetScanBudget(l.effort)/windowScanCount)
+	usesLevel := l.listUsefulLevels(windows)
+	// A regime needs many more scans than its fit has inputs.
+	regimeCount := min(max(len(windows)*windowScanCount/(int(trained.Env("PER", 30))*l.model.GetInputCount()), 1), int(trained.Env("K", 3)))
+	l.regimes = splitByActivity(windows, regimeCount)
+	for iteration := range int(trained.Env("EM", 2)) {
+		if iteration > 0 && len(l.regimes) == 1 {
+			break
+		} else if iteration > 0 {
+			l.reassignWindows(windows)
+		}
+		for _, r := range l.regimes {
+			if err := l.fitDynamics(ctx, r, usesLevel); err != nil {
+				return err
+			}
+		}
+	}
+	decimated := &regime{isDecimated: true}
+	decimated.windows = l.listWindows(l.listDecimatedSeries(GetScanBudget(l.effort)/8), decimatedWindowScanCount, decimatedLagCount)
+	if l.topLevel == 0 && false || len(decimated.windows) < minScanCount/decimatedWindowScanCount {
+		return nil
+	}
+	l.regimes = append(l.regimes, decimated)
+	return l.fitDynamics(ctx, decimated, usesLevel)
+}
+
+// selectWindows keeps count windows in their order: half of them the most active, and the others evenly spaced.
+func selectWindows(windows []window, count int) []window {
+	if len(windows) <= count {
+		return windows
+	}
+	byActivity := slices.SortedFunc(slices.Values(windows), func(a, b window) int { return cmp.Compare(b.activity, a.activity) })
+	var selected []window
+	for index, w := range windows {
+		// Neighbours stay together, so that closed-loop training has long episodes.
+		if w.activity > byActivity[count/2].activity || index/8*(count/2)%(len(windows)-count/2) < count/2 {
+			selected = append(selected, w)
+		}
+	}
+	return selected
+}
+
+// listUsefulLevels leaves out the channels that hardly move, whose levels in other seasons the data
+// says nothing about, and those whose jumps make the level a sawtooth.
+func (l *laneTrainer) listUsefulLevels(windows []window) []bool {
+	usesLevel, width := make([]bool, l.model.ChannelCount), l.model.Width
+	for channel := range usesLevel {
+		var movement, jumps, drift float64
+		for _, w := range windows {
+			for cell := w.start*width + channel; cell < w.end*width; cell += width {
+				movement += math.Abs(float64(w.changes[cell]))
+				jumps += math.Abs(float64(w.levels[cell] - w.levels[cell-width] - w.changes[cell]))
+				drift += float64(w.changes[cell])
+			}
+		}
+		usesLevel[channel] = movement > 0.02*float64(len(windows)*windowScanCount) && jumps+math.Abs(drift) < movement/2
+	}
+	return usesLevel
+}
+
+// splitByActivity clusters windows by k-means, in which an active window weighs more, as it does on the link.
+func splitByActivity(windows []window, count int) []*regime {
+	activities := make([]float64, len(windows))
+	for index, w := range windows {
+		activities[index] = w.activity
+	}
+	slices.Sort(activities)
+	centers := make([]float64, count)
+	low, high := activities[len(activities)/20], activities[len(activities)*19/20]
+	for index := range centers {
+		centers[index] = low + (high-low)*(float64(index)+0.5)/float64(count)
+	}
+	getDistance := func(w window, index int) float64 { return math.Abs(w.activity - centers[index]) }
+	for range 8 {
+		sums, weights := make([]float64, count), make([]float64, count)
+		for _, w := range windows {
+			index := findNearest(w, count, getDistance)
+			sums[index], weights[index] = sums[index]+w.activity*w.activity, weights[index]+w.activity
+		}
+		for index, weight := range weights {
+			if weight > 0 {
+				centers[index] = sums[index] / weight
+			}
+		}
+	}
+	return assignWindows(windows, count, getDistance)
+}
+
+func findNearest(w window, count int, getDistance func(window, int) float64) (nearest int) {
+	least := math.Inf(1)
+	for index := range count {
+		if distance := getDistance(w, index); distance < least {
+			nearest, least = index, distance
+		}
+	}
+	return nearest
+}
+
+// assignWindows returns the regimes of the nearest windows, without those that get too few.
+func assignWindows(windows []window, count int, getDistance func(window, int) float64) []*regime {
+	regimes := make([]*regime, count)
+	for index := range regimes {
+		regimes[index] = new(regime)
+	}
+	for _, w := range windows {
+		r := regimes[findNearest(w, count, getDistance)]
+		r.windows = append(r.windows, w)
+	}
+	return slices.DeleteFunc(regimes, func(r *regime) bool { return len(r.windows) <= len(windows)/(8*count) })
+}
+
+// reassignWindows gives each window to the regime whose dynamics predict it best.
+func (l *laneTrainer) reassignWindows(windows []window) {
+	previous := l.regimes
+	filter, errors := make([]float32, l.model.GetFilterLength()), make([]float32, l.model.Width)
+	sums := make([]float64, l.model.ChannelCount)
+	l.regimes = assignWindows(windows, len(previous), func(w window, index int) (bitCount float64) {
+		clear(sums)
+		for scan := w.start; scan < w.end; scan += 2 {
+			l.setInnovations(errors, filter, previous[index].dynamics[0], w.series, scan)
+			for channel := range sums {
+				sums[channel] += math.Abs(float64(errors[channel]))
+			}
+		}
+		for _, sum := range sums {
+			bitCount += math.Log2(sum + 0.1*float64(w.end-w.start))
+		}
+		return bitCount
+	})
+}
+
+// setFilter sets the rows that Dynamics reads to their true values after scan.
+func (l *laneTrainer) setFilter(filter []float32, s *series, scan int) {
+	m := l.model
+	copy(m.GetRow(filter, trained.OffsetRow), m.GetRow(s.levels, scan))
+	copy(m.GetRow(filter, trained.DeviationRow), m.GetRow(s.deviations, scan))
+	for lag := range m.ChangeRowCount {
+		copy(m.GetRow(filter, trained.ChangeRow+lag), m.GetRow(s.changes, max(scan-lag, 0)))
+	}
+}
+
+// setInnovations sets errors to the part of the changes in scan that d does not predict from the
+// true past. It overwrites scratch, which has a filter's length.
+func (l *laneTrainer) setInnovations(errors, scratch []float32, d *trained.Dynamics, s *series, scan int) {
+	m := l.model
+	l.setFilter(scratch, s, scan-1)
+	copy(errors, d.Biases)
+	numeric.Accumulate(errors, d.Weights, scratch[:m.GetInputCount()])
+	if count := len(m.ReferenceCenters); len(d.ReferenceWeights) > 0 {
+		var buffer [trained.MaxChannelCount * (1 + 2*trained.ReferenceMargin)]float32
+		inputs := buffer[:trained.GetReferenceInputCount(count)]
+		m.SetReferenceInputs(inputs, s.reference[scan*count:])
+		numeric.Accumulate(errors, d.ReferenceWeights, inputs)
+	}
+	for channel, change := range m.GetRow(s.changes, scan) {
+		errors[channel] = change - errors[channel]
+	}
+}

@@ -1,0 +1,145 @@
+package train
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"twinsync.example/twinsync/internal/codec/internal/numeric"
+	"twinsync.example/twinsync/internal/codec/internal/trained"
+)
+
+// decimatedLagCount is the number of earlier changes that predict a decimated scan. Older ones say
+// little, because the intervals vary.
+const decimatedLagCount = 2
+
+// normalEquations holds the weighted sums of products between a regression's columns: a constant, the
+// inputs from the filter, those from the reference lane, and the changes that they predict.
+type normalEquations struct {
+	// products is row-major and has its lower triangle.
+	products    []float64
+	columnCount int
+	// columns holds one window, column by column, from the offsets in starts.
+	columns, row, sums []float32
+	starts             []int32
+}
+
+func newNormalEquations(columnCount int) *normalEquations {
+	padded := numeric.RoundUpToVector(columnCount)
+	n := &normalEquations{
+		products: make([]float64, columnCount*columnCount), columnCount: columnCount,
+		columns: make([]float32, padded*windowScanCount), row: make([]float32, padded), sums: make([]float32, padded),
+	}
+	for column := range padded {
+		n.starts = append(n.starts, int32(column*windowScanCount))
+	}
+	return n
+}
+
+// addColumns adds the first scanCount rows of n.columns with weight.
+func (n *normalEquations) addColumns(scanCount int, weight float64) {
+	for column := range n.columnCount {
+		series := n.columns[column*windowScanCount:][:numeric.RoundUpToVector(scanCount)]
+		if !slices.ContainsFunc(series, func(number float32) bool { return number != 0 }) {
+			continue
+		}
+		numeric.Correlate(n.sums, series, n.columns, n.starts[:numeric.RoundUpToVector(column+1)])
+		products := n.products[column*n.columnCount:][:column+1]
+		for other := range products {
+			products[other] += weight * float64(n.sums[other])
+		}
+	}
+}
+
+// fitDynamics sets r.dynamics by ridge regression, in which a window counts less the more active it is.
+func (l *laneTrainer) fitDynamics(ctx context.Context, r *regime, usesLevel []bool) error {
+	m := l.model
+	referenceStart, referenceCount := 1+m.GetInputCount(), 0
+	if len(m.ReferenceCenters) > 0 && !r.isDecimated {
+		referenceCount = trained.GetReferenceInputCount(len(m.ReferenceCenters))
+	}
+	changeStart := referenceStart + referenceCount
+	n := newNormalEquations(changeStart + m.Width)
+	var scanCount int
+	for _, w := range r.windows {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		clear(n.columns)
+		for scan := w.start; scan < w.end; scan++ {
+			n.row[0] = 1
+			l.setFilter(n.row[1:], w.series, scan-1)
+			for channel, isUsed := range usesLevel {
+				n.row[1+channel] *= float32(numeric.ToInt(isUsed))
+			}
+			if r.isDecimated {
+				clear(n.row[1+(trained.ChangeRow+decimatedLagCount)*m.Width : referenceStart])
+			} else if referenceCount > 0 {
+				m.SetReferenceInputs(n.row[referenceStart:changeStart], w.reference[scan*len(m.ReferenceCenters):])
+			}
+			copy(n.row[changeStart:], m.GetRow(w.changes, scan))
+			for column, number := range n.row {
+				n.columns[column*windowScanCount+scan-w.start] = number
+			}
+		}
+		n.addColumns(w.end-w.start, math.Exp2(-2*w.activity))
+		scanCount += w.end - w.start
+	}
+	factor := n.factorize(changeStart, float64(scanCount))
+	r.dynamics = nil
+	for _, inputCount := range slices.Compact([]int{referenceStart, changeStart}) {
+		weights := n.solve(factor, inputCount, changeStart, m.Width)
+		r.dynamics = append(r.dynamics, &trained.Dynamics{
+			Biases: weights[:m.Width], Weights: weights[m.Width : referenceStart*m.Width],
+			ReferenceWeights: weights[referenceStart*m.Width:],
+		})
+	}
+	return nil
+}
+
+// factorize returns the Cholesky factor of the first inputCount columns with their ridge. The ridge
+// treats each input as if it had noise: a little in any case, and more the fewer scans there are.
+func (n *normalEquations) factorize(inputCount int, scanCount float64) []float64 {
+	factor := make([]float64, inputCount*n.columnCount)
+	totalWeight := n.products[0]
+	for row := range inputCount {
+		current, products := factor[row*n.columnCount:][:row+1], n.products[row*n.columnCount:]
+		variance := max(products[row]-products[0]*products[0]/totalWeight, 0)
+		ridge := totalWeight*float64(trained.Env("NOISE", 0.001)+trained.Env("RIDGE2", 20)/float32(scanCount)) + variance*float64(trained.Env("RIDGE", 0.1))/scanCount + products[row]*1e-7
+		for column := range current {
+			sum := products[column]
+			for index, number := range factor[column*n.columnCount:][:column] {
+				sum -= number * current[index]
+			}
+			if column < row {
+				current[column] = sum / factor[column*n.columnCount+column]
+			} else {
+				current[column] = math.Sqrt(max(sum, 0) + ridge)
+			}
+		}
+	}
+	return factor
+}
+
+// solve returns the weights, a row per input, with which the first inputCount columns predict the
+// width columns from firstTarget on.
+func (n *normalEquations) solve(factor []float64, inputCount, firstTarget, width int) []float32 {
+	weights, solution := make([]float32, inputCount*width), make([]float64, inputCount)
+	for target := range width {
+		copy(solution, n.products[(firstTarget+target)*n.columnCount:])
+		for row := range solution {
+			for column, number := range factor[row*n.columnCount:][:row] {
+				solution[row] -= number * solution[column]
+			}
+			solution[row] /= factor[row*n.columnCount+row]
+		}
+		for row := inputCount - 1; row >= 0; row-- {
+			solution[row] /= factor[row*n.columnCount+row]
+			for column, number := range factor[row*n.columnCount:][:row] {
+				solution[column] -= number * solution[row]
+			}
+			weights[row*width+target] = float32(min(max(solution[row], -trained.MaxWeight/2), trained.MaxWeight/2))
+		}
+	}
+	return weights
+}

@@ -1,0 +1,214 @@
+package train
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"twinsync.example/twinsync/internal/codec"
+	"twinsync.example/twinsync/internal/codec/internal/numeric"
+	"twinsync.example/twinsync/internal/codec/internal/residual"
+	"twinsync.example/twinsync/internal/codec/internal/scan"
+	"twinsync.example/twinsync/internal/codec/internal/trained"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+const (
+	// minScanCount is the least number of scans of a lane with a model.
+	minScanCount = 256
+	// windowScanCount is the length of the pieces that are assigned to regimes, and decimatedWindowScanCount
+	// that in a decimated series.
+	windowScanCount, decimatedWindowScanCount = 64, 16
+)
+
+// series holds the consecutive scans of one lane in one run.
+type series struct {
+	times []int64
+	// readings is as in residual.Samples.
+	readings []float64
+	// These have the layout's Width, and hold what a filter without errors would. A change is 0 at a
+	// sample without a number, and leaves out jumps.
+	levels, deviations, changes []float32
+	// reference is empty, or holds the reference levels of these scans, with margins.
+	reference []int32
+}
+
+// window is a part of a series.
+type window struct {
+	*series
+	start, end int
+	// activity estimates the bits per sample, up to a constant.
+	activity float64
+}
+
+// loadRuns sets l.series and the model's centers, unless the lane has no use for a model.
+func (l *laneTrainer) loadRuns(ctx context.Context, runs []Run) error {
+	count := len(l.bounds.Columns)
+	if count == 0 || count > trained.MaxChannelCount {
+		return nil
+	}
+	var all []*series
+	var table scan.Table
+	scanCount := 0
+	for index := range runs {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		rows := runs[index][l.channels[0].Priority]
+		codec.MergeRows(&rows)
+		scans := scan.NewModel(len(l.channels))
+		scans.Group(&table, &rows, l.channels)
+		s := &series{times: slices.Clone(table.Times), readings: make([]float64, len(table.Times)*count)}
+		l.bounds.LoadReadings(s.readings, &table.Block)
+		all, scanCount = append(all, s), scanCount+max(len(s.times)-windowScanCount/2, 0)
+	}
+	if scanCount < minScanCount {
+		return nil
+	}
+	l.series, l.model.Layout = all, trained.NewLayout(count)
+	l.model.Centers = make([]float64, count)
+	for channel := range count {
+		l.model.Centers[channel] = getMedian(all, channel, count, 1+scanCount/1000)
+	}
+	for _, s := range all {
+		l.deriveFeatures(s)
+	}
+	return nil
+}
+
+// getMedian returns the median of a channel's readings in every stride-th scan, or 0.
+func getMedian(all []*series, channel, channelCount, stride int) float64 {
+	var numbers []float64
+	for _, s := range all {
+		for cell := channel; cell < len(s.readings); cell += stride * channelCount {
+			if !math.IsNaN(s.readings[cell]) {
+				numbers = append(numbers, s.readings[cell])
+			}
+		}
+	}
+	if len(numbers) == 0 {
+		return 0
+	}
+	slices.Sort(numbers)
+	return numbers[len(numbers)/2]
+}
+
+// deriveFeatures fills levels, deviations and changes from readings.
+func (l *laneTrainer) deriveFeatures(s *series) {
+	count, width := l.model.ChannelCount, l.model.Width
+	s.levels, s.changes = make([]float32, len(s.times)*width), make([]float32, len(s.times)*width)
+	s.deviations = make([]float32, len(s.times)*width)
+	var changes []float64
+	for channel, quantizer := range l.bounds.Quantizers {
+		previous, level := math.NaN(), float32(0)
+		changes = changes[:0]
+		for scan := range s.times {
+			change := 0.0
+			if reading := s.readings[scan*count+channel]; !math.IsNaN(reading) {
+				change, previous = (reading-previous)/quantizer.Unit, reading
+				level = l.model.GetLevel(channel, reading, quantizer.Unit)
+			}
+			if !(math.Abs(change) <= residual.MaxChange) {
+				change = 0
+			}
+			s.levels[scan*width+channel], changes = level, append(changes, change)
+		}
+		removeJumps(changes)
+		var deviation float32
+		for scan, change := range changes {
+			deviation = deviation*trained.DeviationDecay + float32(change)
+			s.changes[scan*width+channel], s.deviations[scan*width+channel] = float32(change), deviation
+		}
+	}
+}
+
+// removeJumps replaces each change that is far larger than all but one of its neighbours with the previous one.
+func removeJumps(changes []float64) {
+	const radius, ratio, margin = 6, 4, 8
+	for index := 1; index < len(changes); index++ {
+		size, largerCount := math.Abs(changes[index]), 0
+		if size <= margin {
+			continue
+		}
+		for _, neighbour := range changes[max(index-radius, 0):min(index+radius+1, len(changes))] {
+			largerCount += numeric.ToInt(ratio*math.Abs(neighbour)+margin > size)
+		}
+		if largerCount <= 2 {
+			changes[index] = changes[index-1]
+		}
+	}
+}
+
+// addReferences sets the reference of each series whose scans match those of high one to one.
+func (l *laneTrainer) addReferences(high *laneTrainer) {
+	if l == high || len(high.series) == 0 || trained.Env("REF", 0) == 0 {
+		return
+	}
+	count, matchCount := high.model.ChannelCount, 0
+	for index, s := range l.series {
+		other := high.series[index]
+		first, isMatch := trained.AlignScans(s.times, other.times)
+		if !isMatch {
+			continue
+		}
+		matchCount++
+		levels := make([]int32, count)
+		for scan := -trained.ReferenceMargin; scan < len(s.times)+trained.ReferenceMargin; scan++ {
+			for channel, reading := range other.readings[min(max(first+scan, 0), len(other.times)-1)*count:][:count] {
+				if !math.IsNaN(reading) {
+					levels[channel] = trained.ToReferenceLevel(reading, high.bounds.Quantizers[channel].Unit)
+				}
+			}
+			s.reference = append(s.reference, levels...)
+		}
+	}
+	if 2*matchCount <= len(l.series) {
+		return
+	}
+	l.series = slices.DeleteFunc(l.series, func(s *series) bool { return len(s.reference) == 0 })
+	for channel, center := range high.model.Centers {
+		level := trained.ToReferenceLevel(center, high.bounds.Quantizers[channel].Unit)
+		l.model.ReferenceCenters = append(l.model.ReferenceCenters, float64(level))
+	}
+}
+
+// listDecimatedSeries returns about scanCount scans at the irregular intervals of a decimated lane.
+func (l *laneTrainer) listDecimatedSeries(scanCount int) (all []*series) {
+	limit := schema.DefaultLagLimits()[l.channels[0].Priority].Milliseconds()
+	random, count := rand.New(rand.NewPCG(1, 1)), l.model.ChannelCount
+	// Passes over the same rows differ in their phase.
+	for pass := 0; pass < 16 && scanCount > 0; pass++ {
+		for _, source := range l.series {
+			s, dueMs := new(series), int64(math.MinInt64)
+			for scan := random.IntN(64); scan < len(source.times); scan++ {
+				if timeMs := source.times[scan]; timeMs >= dueMs {
+					s.times, s.readings = append(s.times, timeMs), append(s.readings, source.readings[scan*count:][:count]...)
+					dueMs = timeMs + limit*int64(35+random.IntN(40))/100
+				}
+			}
+			l.deriveFeatures(s)
+			all, scanCount = append(all, s), scanCount-len(s.times)
+		}
+	}
+	return all
+}
+
+// listWindows cuts series into windows that have lagCount scans before them and the drive rows after them.
+func (l *laneTrainer) listWindows(all []*series, length, lagCount int) (windows []window) {
+	width := l.model.Width
+	for _, s := range all {
+		for start, end := lagCount+1, len(s.times)-trained.DriveRowCount; start+length/4 <= end; start += length {
+			w := window{series: s, start: start, end: min(start+length, end)}
+			for channel := range l.model.ChannelCount {
+				var sum float64
+				for cell := w.start*width + channel; cell < w.end*width; cell += width {
+					sum += math.Abs(float64(s.changes[cell]))
+				}
+				w.activity += math.Log2(1+2*sum/float64(w.end-w.start)) / float64(l.model.ChannelCount)
+			}
+			windows = append(windows, w)
+		}
+	}
+	return windows
+}

@@ -1,0 +1,152 @@
+// Package train makes a codec model from a site's decoded history.
+//
+// It divides each lane's rows into regimes, fits a vector autoregression to each, and then trains one
+// expert per regime and bound level in closed loop: it codes the rows as a device would, and adapts
+// the expert's gains and network to the errors that it sees.
+package train
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"twinsync.example/twinsync/internal/codec"
+	"twinsync.example/twinsync/internal/codec/internal/field"
+	"twinsync.example/twinsync/internal/codec/internal/trained"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// Run holds one device's rows of one time interval: for each lane, the decoded rows in time order,
+// at the nominal bounds.
+type Run [schema.PriorityCount]schema.Block
+
+// MaxEffort takes about five minutes of one core for 80 channels.
+const MaxEffort = 16
+
+// Options holds the settings of Train. The zero value has the defaults.
+type Options struct {
+	// Effort scales the CPU time and the amount of data used. 0 means 1, and the limit is MaxEffort.
+	Effort float64
+	// WorkerCount is the number of goroutines. 0 means 1. It does not affect the result.
+	WorkerCount int
+}
+
+// ErrTooFewRows means that no lane has enough rows for a model.
+var ErrTooFewRows = errors.New("too few rows to train a model")
+
+func limitEffort(effort float64) float64 { return min(max(cmp.Or(effort, 1), 0.01), MaxEffort) }
+
+// GetScanBudget returns the number of scans per lane beyond which Train uses no more data.
+func GetScanBudget(effort float64) int {
+	return int(float64(trained.Env("BUDGET", 100_000)) * math.Sqrt(limitEffort(effort)))
+}
+
+// Train returns the encoding of a model for channels, which codec.ParseModel reads. It only reads runs.
+func Train(ctx context.Context, channels *schema.Schema, runs []Run, options Options) ([]byte, error) {
+	options.Effort, options.WorkerCount = limitEffort(options.Effort), max(options.WorkerCount, 1)
+	for index := range runs {
+		for priority, rows := range runs[index] {
+			width := len(channels.Lanes[priority].Channels)
+			if count := len(rows.Times) * width; count > 0 &&
+				(rows.Width != width || len(rows.Values) != count || len(rows.Qualities) != count) {
+				return nil, fmt.Errorf("run %d: the %v rows do not have %d channels", index, schema.Priority(priority), width)
+			}
+		}
+	}
+	model := trained.Model{SchemaHash: channels.Hash}
+	var lanes [schema.PriorityCount]*laneTrainer
+	var tasks []func() error
+	for priority := range lanes {
+		lanes[priority] = newLaneTrainer(&model.Lanes[priority], channels.Lanes[priority].Channels, options.Effort)
+		tasks = append(tasks, func() error { return lanes[priority].loadRuns(ctx, runs) })
+	}
+	if err := runTasks(tasks, options.WorkerCount); err != nil {
+		return nil, err
+	}
+	tasks = nil
+	for _, lane := range lanes {
+		tasks = append(tasks, func() error { return lane.fitRegimes(ctx, lanes[schema.High]) })
+	}
+	if err := runTasks(tasks, options.WorkerCount); err != nil {
+		return nil, err
+	}
+	tasks = nil
+	for _, lane := range lanes {
+		for _, expert := range lane.listExperts() {
+			tasks = append(tasks, func() error { return expert.train(ctx) })
+		}
+	}
+	if len(tasks) == 0 {
+		return nil, ErrTooFewRows
+	}
+	if err := runTasks(tasks, options.WorkerCount); err != nil {
+		return nil, err
+	}
+	data := model.Append(nil)
+	if _, err := codec.ParseModel(data); err != nil {
+		return nil, fmt.Errorf("training gave no valid model: %w", err)
+	}
+	return data, nil
+}
+
+func runTasks(tasks []func() error, workerCount int) error {
+	var group errgroup.Group
+	group.SetLimit(workerCount)
+	for _, task := range tasks {
+		group.Go(task)
+	}
+	return group.Wait()
+}
+
+// laneTrainer holds the data and the result of one lane.
+type laneTrainer struct {
+	model    *trained.Lane
+	channels []schema.Channel
+	bounds   field.Bounds
+	effort   float64
+	// topLevel is the lowest level at which every channel is at max_bound.
+	topLevel uint8
+	// series has one element per run, or none if the lane gets no model.
+	series  []*series
+	regimes []*regime
+}
+
+func newLaneTrainer(model *trained.Lane, channels []schema.Channel, effort float64) *laneTrainer {
+	l := &laneTrainer{model: model, channels: channels, bounds: field.NewBounds(channels), effort: effort}
+	for _, column := range l.bounds.Columns {
+		for channel := &channels[column]; channel.BoundAt(l.topLevel) < channel.MaxBound && l.topLevel < schema.MaxLevel; {
+			l.topLevel++
+		}
+	}
+	return l
+}
+
+func (l *laneTrainer) isHigh() bool { return l.channels[0].Priority == schema.High }
+
+// listExperts adds untrained experts to the model. An encoder uses the one with the nearest level.
+func (l *laneTrainer) listExperts() (experts []*expertTrainer) {
+	for _, r := range l.regimes {
+		for _, dynamics := range r.dynamics {
+			l.model.Dynamics = append(l.model.Dynamics, dynamics)
+			levels := []uint8{0, l.topLevel}
+			if r.isDecimated {
+				levels = levels[1:]
+			} else if l.topLevel > 2 && dynamics == r.dynamics[len(r.dynamics)-1] {
+				levels = []uint8{0, l.topLevel / 2, l.topLevel}
+			}
+			for _, level := range slices.Compact(levels) {
+				if only := trained.Env("ONLY", -1); only >= 0 && (r.isDecimated || l.isHigh() && level != 0 || !l.isHigh() && float32(level) != only) {
+					continue
+				}
+				expert := newExpertTrainer(l, r, dynamics, level)
+				l.model.Experts, experts = append(l.model.Experts, expert.Expert), append(experts, expert)
+			}
+		}
+	}
+	return experts
+}
