@@ -2,6 +2,9 @@ package shore
 
 import (
 	"cmp"
+	"context"
+	"errors"
+	"fmt"
 	"slices"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
@@ -10,6 +13,7 @@ import (
 	"twinsync.example/twinsync/internal/link/receive"
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/shore/api"
+	"twinsync.example/twinsync/internal/shore/api/live"
 	"twinsync.example/twinsync/internal/shore/cluster"
 	"twinsync.example/twinsync/internal/shore/twin"
 )
@@ -65,6 +69,14 @@ type apiReplica struct {
 }
 
 func (r apiReplica) GetTwin() *twin.Site { return getMachine(r.Group).Twin }
+
+func (r apiReplica) Barrier(ctx context.Context) error {
+	err := r.Group.Barrier(ctx)
+	if errors.Is(err, cluster.ErrDiskSlow) {
+		return fmt.Errorf("%w; %w", err, live.ErrUsePeer)
+	}
+	return err
+}
 
 func (r apiReplica) Propose(command []byte) error {
 	r.Group.Propose(WrapTwinCommand(command))

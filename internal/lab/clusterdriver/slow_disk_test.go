@@ -1,6 +1,7 @@
 package clusterdriver
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -18,7 +19,7 @@ func TestLeaderWithASlowDiskHandsOverAndRefusesReadsAtOnce(t *testing.T) {
 			s.run(50 * time.Millisecond)
 			var result error
 			s.checker.read(leader, site, func(err error) { result = err })
-			if status := s.getStatus(leader, site); status.IsLeader || !status.IsDiskSlow || result == nil {
+			if s.getStatus(leader, site).IsLeader || !errors.Is(result, core.ErrDiskSlow) {
 				s.fail("with writes of %v, the former leader has not refused a read at once", latency)
 			}
 		}

@@ -182,3 +182,28 @@ func TestSubscriptionSpansSitesAndOutlivesAnOutageOfOne(t *testing.T) {
 	waitUntil(func() bool { return len(received["holm"]) >= 3 })
 	expect.Equal(t, "samples", received, map[string][]float64{site: {1, 10}, "holm": {2, 20, 21}})
 }
+
+func TestNodeWithASlowDiskForwardsReads(t *testing.T) {
+	f := newFleet(t)
+	from := time.UnixMilli(f.NowMs()).Add(-time.Minute)
+	f.Nodes[0].SetMode(site, apitest.SlowDisk)
+	f.devices[site].Write(readings{"exact": 5.0})
+	streams := []string{site + "/wtg1/exact"}
+	ctx, stub := f.Nodes[0].NewStub(apitest.ReadToken)
+
+	values, err := stub.GetValues(ctx, &apiv1.GetValuesRequest{Streams: streams})
+	expect.NoError(t, err)
+	expect.Equal(t, "value", values.Values[0].GetValue(), 5)
+
+	history, err := stub.StreamHistory(ctx, &apiv1.StreamHistoryRequest{Streams: streams, From: timestamppb.New(from)})
+	expect.NoError(t, err)
+	expect.Equal(t, "history has a message", history.Receive(), true)
+	expect.Equal(t, "sample count", len(history.Msg().Chunks[0].Values), 2)
+	expect.NoError(t, history.Close())
+
+	subscription, err := stub.Subscribe(ctx, &apiv1.SubscribeRequest{Streams: streams})
+	expect.NoError(t, err)
+	expect.Equal(t, "subscription has a message", subscription.Receive(), true)
+	expect.Equal(t, "value in the snapshot", subscription.Msg().Values[0].GetValue(), 5)
+	expect.NoError(t, subscription.Close())
+}

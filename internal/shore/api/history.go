@@ -74,7 +74,10 @@ func (s *Server) StreamHistory(
 				return write(message)
 			}
 			if local, found := s.findSite(t.Site); found {
-				return query.ConvertError(local.queries.StreamHistory(ctx, t, request, send))
+				// Only its barrier, which precedes the first message, can fail in this way.
+				if err := local.queries.StreamHistory(ctx, t, request, send); !shouldForward(ctx, err) {
+					return query.ConvertError(err)
+				}
 			}
 			ctx, pool, err := s.prepareForward(ctx, t)
 			if err != nil {

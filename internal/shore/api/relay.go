@@ -161,9 +161,11 @@ func (r *relay[Request, Message]) followSite(
 	}
 	for {
 		var err error
-		if local, found := r.server.findSite(t.Site); found {
+		local, found := r.server.findSite(t.Site)
+		if found {
 			err = r.serveLocally(ctx, local, t, cursor, sendAndTrack)
-		} else {
+		}
+		if !found || shouldForward(ctx, err) {
 			err = r.forward(ctx, t, &cursor, sendAndTrack)
 		}
 		if !hasOtherSites || !failover.IsUnavailable(err) || r.server.recheckToken(c) != nil {

@@ -1,6 +1,9 @@
 package api
 
 import (
+	"context"
+	"errors"
+
 	"twinsync.example/twinsync/internal/shore/api/live"
 	"twinsync.example/twinsync/internal/shore/api/query"
 	"twinsync.example/twinsync/internal/shore/api/subscription"
@@ -30,6 +33,11 @@ func (s *Server) findSite(name string) (*localSite, bool) {
 		s.sites.Store(name, local)
 	}
 	return local, true
+}
+
+// shouldForward reports whether a request that the local replica failed with err goes to its peers.
+func shouldForward(ctx context.Context, err error) bool {
+	return errors.Is(err, live.ErrUsePeer) && !getCaller(ctx).isForwarded
 }
 
 // listLocalSites returns the sites that have a replica on this node.

@@ -39,11 +39,19 @@ type siteCall[Request, Response any] struct {
 }
 
 func (c siteCall[Request, Response]) run(ctx context.Context, s *Server, t *selection.Target) (*Response, error) {
-	local, found := s.findSite(t.Site)
-	switch {
-	case !found:
-		return c.forward(ctx, s, t)
-	case c.kind == controlCall:
+	if local, found := s.findSite(t.Site); found {
+		response, err := c.runLocally(ctx, s, local, t)
+		if !shouldForward(ctx, err) {
+			return response, err
+		}
+	}
+	return c.forward(ctx, s, t)
+}
+
+func (c siteCall[Request, Response]) runLocally(
+	ctx context.Context, s *Server, local *localSite, t *selection.Target,
+) (*Response, error) {
+	if c.kind == controlCall {
 		return c.answer(ctx, local, t)
 	}
 	streamCount := t.CountStreams(local.Twin)

@@ -27,6 +27,9 @@ type (
 // ErrUnavailable means that a replica cannot confirm that it is up to date. Errors wrap it with the reason.
 var ErrUnavailable = core.ErrUnavailable
 
+// ErrDiskSlow is the ErrUnavailable of a replica that leaves reads to a peer with a much faster disk.
+var ErrDiskSlow = core.ErrDiskSlow
+
 // Group is this node's replica of one site. It is safe for concurrent use. Once the replica has
 // moved to another node, the group stays unavailable.
 type Group struct {

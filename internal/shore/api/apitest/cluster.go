@@ -26,6 +26,7 @@ import (
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/protocol/failover"
 	"twinsync.example/twinsync/internal/shore/api"
+	"twinsync.example/twinsync/internal/shore/api/live"
 	"twinsync.example/twinsync/internal/shore/store"
 	"twinsync.example/twinsync/internal/shore/twin"
 	"twinsync.example/twinsync/internal/testutil/expect"
@@ -54,6 +55,8 @@ const (
 	Isolated
 	// Frozen applies nothing, and its barriers never finish.
 	Frozen
+	// SlowDisk applies nothing, and its barriers fail at once with live.ErrUsePeer.
+	SlowDisk
 )
 
 // Cluster is a set of nodes with a shared cluster time.
@@ -262,6 +265,9 @@ func (r *replica) Barrier(ctx context.Context) error {
 	r.node.cluster.mutex.Unlock()
 	if mode == Frozen {
 		<-ctx.Done()
+	}
+	if mode == SlowDisk {
+		return live.ErrUsePeer
 	}
 	if mode >= Isolated {
 		return errNoQuorum

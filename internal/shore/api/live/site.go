@@ -3,6 +3,7 @@ package live
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"connectrpc.com/connect"
@@ -27,6 +28,9 @@ type Replica interface {
 	// GetStatus returns the replica's view of its Raft group.
 	GetStatus() *apiv1.ReplicaStatus
 }
+
+// ErrUsePeer marks an error of Barrier after which another replica is known to serve.
+var ErrUsePeer = errors.New("a peer can serve")
 
 // BarrierTimeout is above an election, so a read usually waits through one.
 const BarrierTimeout = time.Second

@@ -16,14 +16,14 @@ func (n *Node) GetStatus(now time.Duration, site string) Status {
 		return Status{Site: site, Reason: err.Error()}
 	}
 	status := Status{
-		Site: site, Role: r.getRole(), IsLeader: r.raft.isLeader(), IsDiskSlow: r.isDiskSlow(), Era: n.clock.GetEra(),
+		Site: site, Role: r.getRole(), IsLeader: r.raft.isLeader(), Era: n.clock.GetEra(),
 		Term: r.raft.term, CommitIndex: r.log.Commit, AppliedIndex: r.applier.index,
 		SnapshotIndex: r.log.Snapshot.Index, Members: r.membership.listMembers(), Counters: r.counters,
 	}
 	if r.raft.hasLeader() {
 		status.Leader = n.getNodeName(r.raft.leader)
 	}
-	status.Ready = r.isReady() && r.hasRedundancy() && r.isSoleMemberOnNode() && !status.IsDiskSlow
+	status.Ready = r.isReady() && r.hasRedundancy() && r.isSoleMemberOnNode() && !r.isDiskSlow()
 	if !status.Ready {
 		status.Reason = statusExplainer{r}.explainUnready()
 	}
@@ -74,7 +74,11 @@ func (r *replica) isSoleMemberOnNode() bool {
 
 func (r *replica) newUnavailableError() error {
 	reason := statusExplainer{r}.explainUnready()
-	return fmt.Errorf("%w: site %s on %s: %s", ErrUnavailable, r.site, r.node.options.Name, reason)
+	cause := ErrUnavailable
+	if r.isDiskSlow() {
+		cause = ErrDiskSlow
+	}
+	return fmt.Errorf("%w: site %s on %s: %s", cause, r.site, r.node.options.Name, reason)
 }
 
 // statusExplainer words a replica's state for an operator.

@@ -2,6 +2,7 @@ package core
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"time"
@@ -14,6 +15,9 @@ import (
 
 // ErrUnavailable means that a replica cannot confirm that it is up to date. Errors wrap it with the reason.
 var ErrUnavailable = errors.New("unavailable")
+
+// ErrDiskSlow is the ErrUnavailable of a replica that leaves reads to a peer with a much faster disk.
+var ErrDiskSlow = fmt.Errorf("%w, because its disk is slow", ErrUnavailable)
 
 // Entry is one committed batch of commands. Without commands there is one about every 100 ms.
 type Entry struct {
@@ -135,8 +139,6 @@ type Status struct {
 	// Ready means that the replica is a voter, follows a leader and is up to date. Otherwise Reason says why not.
 	Ready  bool
 	Reason string
-	// IsDiskSlow means that the replica serves no reads, because a peer's disk is much faster.
-	IsDiskSlow bool
 	// Era is that of the node's cluster time.
 	Era clock.Era
 
