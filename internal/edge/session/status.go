@@ -55,6 +55,9 @@ func (s *Sender) GetStatus(now time.Duration) Status {
 	return status
 }
 
+// IsMapped reports whether this start has measured cluster time, so that timestamps are final.
+func (s *Sender) IsMapped() bool { return s.timeline.mapped }
+
 // GetRefusal returns Status.Refusal.
 func (s *Sender) GetRefusal() string { return s.refusal }
 

@@ -60,8 +60,9 @@ func (l *liveTruth) advance(now time.Time) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	throughMs := max(now.Add(truthLead).UnixMilli(), l.throughMs.Load())
+	offsetMs := l.startMs + l.scenario.SourceSkewS.Duration().Milliseconds()
 	for index, reader := range l.readers {
-		if err := reader.RecordThrough(l.truths[index], throughMs-l.startMs, l.startMs); err != nil {
+		if err := reader.RecordThrough(l.truths[index], throughMs-l.startMs, offsetMs); err != nil {
 			return err
 		}
 		if endMs, isAtEnd := reader.GetEndMs(); isAtEnd {
@@ -82,13 +83,14 @@ func rebuildTruth(
 	w *workload.Workload, deviceIndex int, startMs int64, sessions []devicehost.Session, destroyedMs int64,
 ) (*check.Truth, error) {
 	rebuilt := check.NewTruth(w.Devices[deviceIndex].Name, w.Devices[deviceIndex].Channels)
-	rebuilt.MarkOptional(math.MinInt64, startMs+destroyedMs)
+	offsetMs := startMs + w.Scenario.SourceSkewS.Duration().Milliseconds()
+	rebuilt.MarkOptional(math.MinInt64, offsetMs+destroyedMs)
 	var runs []truth.Run
 	for _, session := range sessions {
 		if session.IsStarted {
 			runs = append(runs, truth.Run{
 				FirstMs: session.FirstMs, RowCount: session.WrittenCount, SavedCount: session.SavedCount,
-				OffsetMs: startMs, IsInterrupted: !session.IsFinished,
+				OffsetMs: offsetMs, IsInterrupted: !session.IsFinished,
 			})
 		}
 	}

@@ -32,7 +32,7 @@ type rowCursor struct {
 	device   int
 	held     []heldValue
 	channels []schema.Channel
-	// row is the device's first with its time. It has no samples if there was none.
+	// row is the device's last with its time. It has no samples if there was none.
 	row
 	// earlierRows holds the rows before row, and previousMs the time of the last of them.
 	earlierRows []row
@@ -196,8 +196,9 @@ func (c *Client) moveCursor(device int, timeMs int64) {
 	c.cursor = rowCursor{device: device, held: c.held[c.checker.firstStreams[device]:], channels: truth.Channels}
 	window := truth.window.Load()
 	index := window.findIndex(timeMs)
-	if index < len(window.rows) && window.rows[index].timeMs == timeMs {
-		c.cursor.row = window.rows[index]
+	// Of several equal readings with one timestamp, the value can be the one that was sampled last.
+	for last := index; last < len(window.rows) && window.rows[last].timeMs == timeMs; last++ {
+		c.cursor.row = window.rows[last]
 	}
 	c.cursor.earlierRows, c.cursor.previousMs = window.rows[:index], never
 	if index > 0 {

@@ -1,6 +1,7 @@
 package deterministic
 
 import (
+	"fmt"
 	"math"
 	"time"
 
@@ -147,6 +148,9 @@ func (r *reader) readDevice(replica *replicaProcess, deviceIndex int, askedAtMs 
 	nowMs, isTimeValid := replica.driver.NowMs(replica.getNow())
 	if !isTimeValid {
 		return
+	}
+	if leadMs := nowMs - r.getTrueTimeMs(); r.Stress && leadMs > maxClusterTimeLeadMs {
+		replica.require(fmt.Errorf("cluster time is %d ms ahead", leadMs))
 	}
 	replica.getMachine().Twin.View(func(view *twin.View) {
 		device, isKnown := view.FindDevice(r.devices[deviceIndex].name)

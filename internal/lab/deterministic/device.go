@@ -39,6 +39,7 @@ type deviceProcess struct {
 	// writtenRows holds the rows of all starts; this start's begin at firstRowIndex.
 	writtenRows   []writtenRow
 	firstRowIndex int
+	writer        writerState
 	// failure is the device's first error. Devices run in parallel, so they cannot use require.
 	failure error
 
@@ -124,6 +125,7 @@ func (d *deviceProcess) kill() {
 		return
 	}
 	d.markSaved()
+	d.writer.endStart()
 	d.disconnect()
 	d.isRunning = false
 }
@@ -132,6 +134,9 @@ func (d *deviceProcess) kill() {
 func (d *deviceProcess) markSaved() {
 	if d.hasRollback() && slices.ContainsFunc(d.Scenario.Events, destroysDeviceDisk) {
 		return // Together they can destroy both copies of a saved row.
+	}
+	if d.mayClusterTimeLag() && slices.ContainsFunc(d.Scenario.Events, destroysDeviceDisk) {
+		return // Write then repeats timestamps, so a range of times can hold destroyed rows too.
 	}
 	if saved := d.writtenRows[d.firstRowIndex:][:d.sender.GetStatus(d.getNow()).RowsSaved]; len(saved) > 0 {
 		for priority := range schema.Priority(schema.PriorityCount) {
@@ -157,7 +162,7 @@ func (d *deviceProcess) WipeDisk() error {
 // replaceDisk destroys the only copy of the rows that are not saved.
 func (d *deviceProcess) replaceDisk(disk *spoolDirectory) {
 	d.disk = disk
-	d.truth.MarkOptional(0, d.getTrueTimeMs()+time.Second.Milliseconds())
+	d.truth.MarkOptional(0, d.getTrueTimeMs()+(time.Second+max(d.Scenario.SourceSkewS.Duration(), 0)).Milliseconds())
 }
 
 func (d *deviceProcess) InjectDivergence() {
@@ -230,6 +235,7 @@ func (d *deviceProcess) receive(c *connection) {
 			d.disconnect()
 			d.gatewayIndex, d.switchAt = d.gatewayIndex-1, d.now+refusalDelay
 		}
+		d.recordMappedRows()
 	}))
 	if c.received = c.received[:0]; c.isClosed && d.connection != nil {
 		d.switchAt = d.now
@@ -255,45 +261,4 @@ func (d *deviceProcess) switchGateway() {
 			return
 		}
 	}
-}
-
-// getTimestampError steps the caller's clock back, forward, and stops it, once in every 8 seconds.
-func (d *deviceProcess) getTimestampError() time.Duration {
-	if !d.repeatsTimestamps {
-		return 0
-	}
-	switch d.rowAt / time.Second % 8 {
-	case 2:
-		return -2 * time.Second
-	case 4:
-		return 3 * time.Second
-	case 6:
-		return -(d.rowAt % time.Second)
-	default:
-		return 0
-	}
-}
-
-// writeRow writes d.row. A device on its own clock skips the rows before it has cluster time,
-// whose final timestamps its caller does not learn.
-func (d *deviceProcess) writeRow() {
-	qualities, values := d.row.Row(0)
-	var clockErrorMs int64
-	switch {
-	case !d.usesOwnClock:
-		d.row.Times[0] = getTimeMs(d.start + d.rowAt + d.getTimestampError())
-		err := d.sender.WriteAt(d.getNow(), d.getWallMs(), d.row.Times[0], qualities, values)
-		if isRefused := errors.Is(err, session.ErrTimestampBackward) ||
-			errors.Is(err, session.ErrTimestampFuture); !isRefused || !d.repeatsTimestamps {
-			d.recordFailure(err)
-		}
-	case d.sender.GetStatus(d.getNow()).Accepted:
-		timeMs, err := d.sender.Write(d.getNow(), qualities, values)
-		d.recordFailure(err)
-		d.row.Times[0], clockErrorMs = timeMs, timeMs-d.getTrueTimeMs()
-	default:
-		return
-	}
-	d.truth.Record(&d.row, clockErrorMs)
-	d.writtenRows = append(d.writtenRows, writtenRow{d.rowAt.Milliseconds(), d.row.Times[0]})
 }

@@ -3,6 +3,8 @@ package deterministic
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	"twinsync.example/twinsync/internal/lab/check"
@@ -37,19 +39,36 @@ func (s *simulation) checkDeviceHistory(ctx context.Context, site *twin.Site, de
 	if err != nil {
 		return err
 	}
-	query := history.Query{Device: device.name, FromMs: epochMs, ToMs: s.getTrueTimeMs() + time.Minute.Milliseconds()}
+	// A clock that was behind, and an estimate, can place a row before the run.
+	query := history.Query{
+		Device: device.name, FromMs: epochMs - time.Hour.Milliseconds(), ToMs: s.getTrueTimeMs() + time.Minute.Milliseconds(),
+	}
 	var samples [][]check.Sample
 	for _, channel := range device.schema.Channels {
-		query.Channels, samples = append(query.Channels, channel.Name), append(samples, make([]check.Sample, 0, len(device.writtenRows)))
+		query.Channels = append(query.Channels, channel.Name)
+		samples = append(samples, make([]check.Sample, 0, len(device.writtenRows)))
 	}
+	estimatedCount := 0
 	err = site.ReadHistory(ctx, query, func(page history.Page) error {
 		for _, sample := range page.Samples {
-			samples[page.Channel] = append(samples[page.Channel], check.Sample{AsOfMs: sample.TimeMs, Value: sample.Value, Bound: sample.Bound, Quality: sample.Quality})
+			if sample.IsTimeEstimated {
+				estimatedCount++
+				continue
+			}
+			samples[page.Channel] = append(samples[page.Channel], check.Sample{
+				AsOfMs: sample.TimeMs, Value: sample.Value, Bound: sample.Bound, Quality: sample.Quality,
+			})
 		}
 		return nil
 	})
 	if err != nil {
 		return err
+	}
+	// A lost disk can take such rows, or the measurement of other rows' clock.
+	expectedCount := device.writer.estimatedSampleCount
+	if estimatedCount != expectedCount && !slices.ContainsFunc(s.Scenario.Events, destroysDeviceDisk) {
+		return fmt.Errorf("history holds %d samples of %s with estimated times, expected %d",
+			estimatedCount, device.name, expectedCount)
 	}
 	for channel := range samples {
 		s.checker.CheckHistory(check.Stream{Device: deviceIndex, Channel: channel}, written, samples[channel])

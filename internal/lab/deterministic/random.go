@@ -53,7 +53,14 @@ func newRandomScenario(random *rand.Rand, devices []workload.Device) workload.Sc
 		DuplicatePercent: choose(random, 0.0, 5),
 		ReorderPercent:   choose(random, 0.0, 10),
 	}}
-	isReplicaClockWrong := false
+	scenario.SourceSkewS = choose[workload.Seconds](random, 0, 0, 0.2, 0.45, 1.2, 1.99)
+	if random.IntN(4) == 0 {
+		scenario.Events = newShoreClockEvents(random)
+	}
+	isReplicaClockWrong := len(scenario.Events) > 0
+	if random.IntN(4) == 0 {
+		scenario.Events = append(scenario.Events, newDeviceClockEvents(random)...)
+	}
 	for range 1 + random.IntN(10) {
 		event := newRandomEvent(random, devices)
 		// Cluster time tolerates one wrong replica clock.
@@ -68,7 +75,11 @@ func newRandomScenario(random *rand.Rand, devices []workload.Device) workload.Sc
 	if random.IntN(4) == 0 {
 		scenario.Events = append(scenario.Events, newQuorumEvents(random)...)
 	}
-	for range choose(random, 0, 0, 0, 1, 1, 2) {
+	rollbackCount := choose(random, 0, 0, 0, 1, 1, 2)
+	if slices.ContainsFunc(scenario.Events, stepsAllReplicaClocks) {
+		rollbackCount = 0 // P4 holds across a rollback only if cluster time does not restart behind.
+	}
+	for range rollbackCount {
 		scenario.Events = append(scenario.Events, newRollbackEvent(random))
 	}
 	avoidForeignDisks(scenario.Events)
@@ -89,13 +100,16 @@ func newRollbackEvent(random *rand.Rand) workload.Event {
 
 // avoidForeignDisks turns a replica's rollback to before a restore into a wipe. That disk would belong to
 // another deployment, and the replica would rightly stay apart until an operator wipes it.
+// A recovery can return to the deployment from before a restore, and so has the same effect.
 func avoidForeignDisks(events []workload.Event) {
+	hasRestore := slices.ContainsFunc(events, func(e workload.Event) bool { return e.Action == workload.ActionRestore })
 	for index := range events {
 		event := &events[index]
 		isCrossed := func(other workload.Event) bool {
-			return other.Action == workload.ActionRestore && event.AtS-event.AgeS <= other.AtS && other.AtS <= event.AtS
+			return other.StartsEpoch() && event.AtS-event.AgeS <= other.AtS && other.AtS <= event.AtS
 		}
-		if event.Action == workload.ActionRollback && event.TargetsReplica() && slices.ContainsFunc(events, isCrossed) {
+		if event.Action == workload.ActionRollback && event.TargetsReplica() && hasRestore &&
+			slices.ContainsFunc(events, isCrossed) {
 			event.Action = workload.ActionWipe
 		}
 	}

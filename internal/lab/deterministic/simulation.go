@@ -151,6 +151,9 @@ func (s *simulation) runWorkload(ctx context.Context) (Result, error) {
 	if !s.SkipHistory {
 		err = s.runUntil(ctx, "save every reading", max(minDrainTimeout, duration), s.isDrained)
 		result.DrainTime = s.now - s.start - duration
+		if err == nil && s.Stress {
+			err = s.runUntil(ctx, "make each device's last row live", startupTimeout, s.areLastRowsLive)
+		}
 		err = cmp.Or(err, s.waitForBarriers(ctx))
 	}
 	site := s.findNewestSite()
@@ -249,6 +252,10 @@ func (s *simulation) isDrained() bool {
 	return s.timers.isEmpty() &&
 		!slices.ContainsFunc(s.devices, (*deviceProcess).hasUnsavedRows) &&
 		!slices.ContainsFunc(s.replicas, func(r *replicaProcess) bool { return r.isServing() && !r.getStatus().Ready })
+}
+
+func (s *simulation) areLastRowsLive() bool {
+	return !slices.ContainsFunc(s.devices, func(d *deviceProcess) bool { return !d.isLastRowLive() })
 }
 
 // waitForBarriers returns once each serving replica has passed a read barrier, as a history request must.

@@ -223,7 +223,7 @@ func (h *host) writeDueRows(now, wakeTime time.Time) (time.Time, error) {
 			continue
 		}
 		if timeMs := h.schedule.StartMs + hosted.row.Times[0]; timeMs <= now.UnixMilli() {
-			if !hosted.writeRow(timeMs) {
+			if !hosted.writeRow(timeMs + h.workload.Scenario.SourceSkewS.Duration().Milliseconds()) {
 				continue
 			}
 			if err := hosted.readRow(); err != nil {

@@ -30,6 +30,8 @@ type Reader struct {
 	// nextMs is the workload time of next, or of the last row at the end.
 	nextMs     int64
 	isRecorded bool
+	// skewMs is how far a row's timestamp is ahead of its write.
+	skewMs int64
 }
 
 // OpenReader returns a Reader that is positioned at the device's first row.
@@ -38,7 +40,7 @@ func OpenReader(w *workload.Workload, deviceIndex int) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	reader := &Reader{source: source}
+	reader := &Reader{source: source, skewMs: w.Scenario.SourceSkewS.Duration().Milliseconds()}
 	return reader, reader.advance()
 }
 
@@ -63,7 +65,7 @@ func (r *Reader) advance() error {
 func (r *Reader) record(truth *check.Truth, offsetMs int64) {
 	if !r.isRecorded {
 		r.next.Times[0], r.isRecorded = r.nextMs+offsetMs, true
-		truth.Record(&r.next, 0)
+		truth.Record(&r.next, r.skewMs)
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/lab/linkemu"
 )
 
@@ -62,6 +63,8 @@ type Scenario struct {
 	DurationS Seconds            `json:"duration_s"`
 	Link      linkemu.Conditions `json:"link"`
 	Readers   Readers            `json:"readers"`
+	// SourceSkewS is how far the timestamps of all rows are ahead of the time at which they are written.
+	SourceSkewS Seconds `json:"source_skew_s,omitempty"`
 	// Events is ordered by AtS.
 	Events []Event `json:"events"`
 }
@@ -197,6 +200,7 @@ func (s *Scenario) validate(devices []Device) error {
 	}
 	err := cmp.Or(
 		checkRange("duration_s", s.DurationS, 0, maxSeconds),
+		checkRange("source_skew_s", s.SourceSkewS, 0, Seconds(clock.MaxSkew.Seconds())),
 		checkRange("readers.subscribers", s.Readers.Subscribers, 0, 10_000),
 		checkRange("readers.point_reads_per_s", s.Readers.PointReadsPerS, 0, 1e6),
 		checkRange("readers.zipf_s", s.Readers.ZipfS, 0, 10),

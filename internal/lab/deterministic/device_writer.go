@@ -1,0 +1,136 @@
+package deterministic
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"twinsync.example/twinsync/internal/edge/session"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/twin"
+)
+
+// maxTimestampErrorMs is how far from true time Write may stamp a row while cluster time is right.
+// The first measurement of cluster time can have a round trip of several seconds.
+const maxTimestampErrorMs = 4000
+
+// writerState is what the program that writes to a device knows of its rows' timestamps.
+type writerState struct {
+	// provisionalRows holds this start's rows from before its first mapping, whose final timestamps
+	// are not known yet. provisionalOffsetMs is their timestamp minus the monotonic time.
+	provisionalRows     []provisionalRow
+	provisionalOffsetMs int64
+	// estimatedSampleCount counts the samples of the starts that ended without a mapping.
+	estimatedSampleCount int
+	// lastAcceptedMs is the timestamp of this start's last row, if that was written without a warning.
+	lastAcceptedMs int64
+}
+
+type provisionalRow struct {
+	row         schema.Block
+	rowAt       time.Duration
+	writtenAtMs int64
+}
+
+// getTimestampError returns the error of the caller's clock. With repeatsTimestamps, that clock also
+// steps back, steps forward and stops, once in every 8 seconds.
+func (d *deviceProcess) getTimestampError() time.Duration {
+	skew := d.Scenario.SourceSkewS.Duration()
+	if !d.repeatsTimestamps {
+		return skew
+	}
+	switch d.rowAt / time.Second % 8 {
+	case 2:
+		return skew - 2*time.Second
+	case 4:
+		return skew + 3*time.Second
+	case 6:
+		return skew - d.rowAt%time.Second
+	default:
+		return skew
+	}
+}
+
+// writeRow writes d.row.
+func (d *deviceProcess) writeRow() {
+	qualities, values := d.row.Row(0)
+	var err error
+	if d.usesOwnClock {
+		d.row.Times[0], err = d.sender.Write(d.getNow(), qualities, values)
+	} else {
+		d.row.Times[0] = getTimeMs(d.start + d.rowAt + d.getTimestampError())
+		err = d.sender.WriteAt(d.getNow(), d.getWallMs(), d.row.Times[0], qualities, values)
+	}
+	isRefused := errors.Is(err, session.ErrTimestampBackward) || errors.Is(err, session.ErrTimestampFuture)
+	if !isRefused || !d.repeatsTimestamps && !d.mayClusterTimeLag() {
+		d.recordFailure(err)
+	}
+	d.writer.lastAcceptedMs = 0
+	if err == nil && d.sender.IsMapped() && slices.Max(qualities) != schema.Absent {
+		d.writer.lastAcceptedMs = d.row.Times[0]
+	}
+	switch {
+	case !d.usesOwnClock && !d.mayClusterTimeLag():
+		// The row was sampled no later than its timestamp, and no later than the write.
+		d.recordRow(&d.row, d.rowAt, min(d.row.Times[0], d.getTrueTimeMs()))
+	case !d.usesOwnClock || d.sender.IsMapped():
+		// Against cluster time that is behind, a late row with a right timestamp looks punctual.
+		d.recordRow(&d.row, d.rowAt, d.getTrueTimeMs())
+	default:
+		row := d.row
+		row.Times = slices.Clone(row.Times)
+		row.Qualities, row.Values = slices.Clone(qualities), slices.Clone(values)
+		d.writer.provisionalRows = append(d.writer.provisionalRows, provisionalRow{row, d.rowAt, d.getTrueTimeMs()})
+		d.writer.provisionalOffsetMs = d.sender.GetTimeMs(0)
+	}
+}
+
+func (d *deviceProcess) recordRow(row *schema.Block, rowAt time.Duration, sampledAtMs int64) {
+	errorMs := row.Times[0] - sampledAtMs
+	if d.usesOwnClock && max(errorMs, -errorMs) > maxTimestampErrorMs && !d.mayClusterTimeLag() {
+		d.recordFailure(fmt.Errorf("a row's timestamp is %d ms from true time", errorMs))
+	}
+	d.truth.Record(row, errorMs)
+	d.writtenRows = append(d.writtenRows, writtenRow{rowAt.Milliseconds(), row.Times[0]})
+}
+
+// recordMappedRows records the provisional rows, once the device has corrected their timestamps.
+func (d *deviceProcess) recordMappedRows() {
+	if !d.sender.IsMapped() {
+		return
+	}
+	for _, provisional := range d.writer.provisionalRows {
+		provisional.row.Times[0] += d.sender.GetTimeMs(0) - d.writer.provisionalOffsetMs
+		d.recordRow(&provisional.row, provisional.rowAt, provisional.writtenAtMs)
+	}
+	d.writer.provisionalRows = nil
+}
+
+// endStart counts the provisional rows, which history must hold with estimated times.
+func (w *writerState) endStart() {
+	for _, provisional := range w.provisionalRows {
+		for _, quality := range provisional.row.Qualities {
+			if quality != schema.Absent {
+				w.estimatedSampleCount++
+			}
+		}
+	}
+	w.provisionalRows, w.lastAcceptedMs = nil, 0
+}
+
+// isLastRowLive reports whether the last row is live, if it was written without a warning.
+func (d *deviceProcess) isLastRowLive() (isLive bool) {
+	site := d.findNewestSite()
+	// A timestamp that was accepted in one era can be future in the next.
+	if d.writer.lastAcceptedMs == 0 || !d.isScheduled() || site == nil || d.mayClusterTimeLag() {
+		return true
+	}
+	site.View(func(view *twin.View) {
+		device, isKnown := view.FindDevice(d.name)
+		for channel := 0; isKnown && channel < len(d.schema.Channels); channel++ {
+			isLive = isLive || view.GetValue(device, channel).AsOfMs >= d.writer.lastAcceptedMs
+		}
+	})
+	return isLive
+}
