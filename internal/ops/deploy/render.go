@@ -59,11 +59,12 @@ func (r *renderer) render(plan *Plan) error {
 	tokens := r.issueTokens(plan)
 	for _, twin := range plan.Twins {
 		err := r.addConfig(twin.Name, &config.Twin{
-			Credential:    credentialName,
-			DataDirectory: dataName,
-			Topology:      r.next.Topology,
-			Tokens:        tokens,
-			Revoked:       r.next.Revoked,
+			Credential:     credentialName,
+			DataDirectory:  dataName,
+			Topology:       r.next.Topology,
+			RemovedDevices: r.next.RemovedDevices,
+			Tokens:         tokens,
+			Revoked:        r.next.Revoked,
 			Listen: config.Listen{
 				API: twin.getListenAddress(0), Link: twin.getListenAddress(1), Peer: twin.getListenAddress(2),
 			},
@@ -162,7 +163,9 @@ func (r *renderer) updateTopology(plan *Plan) {
 		siteNames = append(siteNames, site.Name)
 	}
 	topology.Sites = PlaceReplicas(siteNames, plan.listActiveTwins(), r.previous.Topology.Sites)
-	if !reflect.DeepEqual(topology, r.previous.Topology) {
+	r.next.RemovedDevices = r.listRemovedDevices(plan)
+	hasSameDevices := maps.EqualFunc(r.next.RemovedDevices, r.previous.RemovedDevices, slices.Equal)
+	if !reflect.DeepEqual(topology, r.previous.Topology) || !hasSameDevices {
 		topology.Generation++
 	}
 	r.next.Topology = topology

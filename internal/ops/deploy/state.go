@@ -21,6 +21,8 @@ type state struct {
 	// Credentials maps a node's directory to its current credential.
 	Credentials map[string]issuedCredential `yaml:"credentials"`
 	Revoked     []string                    `yaml:"revoked"`
+	// RemovedDevices is config.Twin.RemovedDevices.
+	RemovedDevices map[string][]string `yaml:"removed_devices,omitempty"`
 	// TokenHashes maps a token's name to the hash of its secret.
 	TokenHashes map[string]string `yaml:"token_hashes"`
 }
