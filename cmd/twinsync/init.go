@@ -2,11 +2,9 @@ package main
 
 import (
 	"fmt"
-	"io"
 	"net"
 	"path/filepath"
 	"strconv"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -55,9 +53,11 @@ func newInitCommand() *cobra.Command {
 	flags.StringSliceVar(&twinHosts, "twins", nil, "hosts of the shore nodes, at least three, as HOST or HOST:PORT")
 	flags.StringSliceVar(&gatewayHosts, "gateways", nil, "hosts of the gateway and its standby, as HOST or HOST:PORT")
 	flags.StringSliceVar(&group.Names, "devices", nil, "names of the devices")
-	flags.StringVar(&group.Source.URL, "source", "", "URL of the readings, in which {device} is the device's name (default: standard input)")
+	flags.StringVar(&group.Source.URL, "source", "",
+		"URL of the readings, in which {device} is the device's name (default: standard input)")
 	flags.IntVar(&site.LinkKbps, "link-kbps", 4000, "the most that the site may send")
-	flags.StringVar(&emulatorHost, "emulate-link", "", "for a trial: send site traffic through 'twinsync link' on this host")
+	flags.StringVar(&emulatorHost, "emulate-link", "",
+		"for a trial: send site traffic through 'twinsync link' on this host")
 	for _, name := range []string{"site", "channels", "twins", "gateways", "devices"} {
 		cobra.CheckErr(command.MarkFlagRequired(name))
 	}
@@ -71,54 +71,16 @@ func routeThroughEmulator(plan *deploy.Plan, host string) *linkemu.Config {
 		return nil
 	}
 	controlPort := plan.Twins[0].Port + emulatorPortOffset
-	emulator := &linkemu.Config{Link: linkemu.DefaultConditions(), ControlAddress: fmt.Sprint("127.0.0.1:", controlPort)}
+	emulator := &linkemu.Config{
+		Link: linkemu.DefaultConditions(), ControlAddress: fmt.Sprint("127.0.0.1:", controlPort),
+	}
 	emulator.Link.RateKbps = float64(plan.Sites[0].LinkKbps)
 	for index := range plan.Twins {
 		twin := &plan.Twins[index]
 		twin.LinkAddress = net.JoinHostPort(host, strconv.Itoa(controlPort+1+index))
-		emulator.Routes = append(emulator.Routes, linkemu.Route{Listen: twin.LinkAddress, Target: twin.GetNode().LinkAddress})
+		emulator.Routes = append(emulator.Routes, linkemu.Route{
+			Listen: twin.LinkAddress, Target: twin.GetNode().LinkAddress,
+		})
 	}
 	return emulator
-}
-
-func newApplyCommand() *cobra.Command {
-	var directory string
-	var replaced []string
-	command := &cobra.Command{
-		Use:   "apply",
-		Short: "Update a deployment's files after a change of its plan.yaml or a channel list",
-		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			result, err := deploy.Apply(directory, replaced)
-			if err != nil {
-				return err
-			}
-			printDeployResult(command.OutOrStdout(), directory, result)
-			return nil
-		},
-	}
-	addDeploymentFlag(command, &directory)
-	command.Flags().StringSliceVar(&replaced, "revoke", nil, "revoke and reissue these secrets: TWIN, SITE/GATEWAY, SITE/DEVICE or NAME.token")
-	return command
-}
-
-func addDeploymentFlag(command *cobra.Command, directory *string) {
-	command.Flags().StringVar(directory, "dir", "deployment", "the deployment directory")
-}
-
-func printDeployResult(output io.Writer, directory string, result deploy.Result) {
-	for _, warning := range result.Warnings {
-		fmt.Fprintln(output, "Warning:", warning)
-	}
-	if len(result.Revoked) > 0 {
-		fmt.Fprintln(output, "Revoked:", strings.Join(result.Revoked, ", "))
-	}
-	if len(result.Changed) == 0 {
-		fmt.Fprintln(output, "No node's files changed.")
-		return
-	}
-	fmt.Fprintln(output, "Copy each of these to its machine, then start or reload the node:")
-	for _, path := range result.Changed {
-		fmt.Fprintln(output, " ", filepath.Join(directory, path))
-	}
 }

@@ -201,7 +201,7 @@ func exportHistory(r *reader, query client.Query, path, format string) error {
 	return nil
 }
 
-func isTerminal(output io.Writer) bool {
-	file, isFile := output.(*os.File)
+func isTerminal(stream any) bool {
+	file, isFile := stream.(*os.File)
 	return isFile && term.IsTerminal(int(file.Fd()))
 }

@@ -63,7 +63,8 @@ func TestReadCommands(t *testing.T) {
 		{"get fenmark/wtg1", `three segments`},
 		{
 			"status",
-			`(?s)1 devices, 6 streams.*twin-1 .*ready.*twin-2 .*NOT READY: no quorum.*gw1 .*7 of 9 kbps.*3 timestamps refused.*low lanes +1 widened.*# http`,
+			`(?s)1 devices, 6 streams.*twin-1 .*ready.*twin-2 .*NOT READY: no quorum` +
+				`.*gw1 .*7 of 9 kbps.*3 timestamps refused.*low lanes +1 widened.*# http`,
 		},
 		{"announcements", `fenmark +widen +low +level 0 -> 1 +overload +wtg1 +temperature 0.1 -> 0.2\n$`},
 		{"announcements --json", `"changes":\[\{"channel":"temperature","oldBound":0.1,"newBound":0.2\}\]`},

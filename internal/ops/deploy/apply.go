@@ -57,7 +57,8 @@ func Create(directory string, plan *Plan, channelLists map[string]string) (Resul
 		for index := range site.Devices {
 			group := &site.Devices[index]
 			source := channelLists[group.Channels]
-			if renderer.files[group.Channels], err = os.ReadFile(source); err != nil {
+			renderer.files[group.Channels], err = os.ReadFile(source)
+			if err != nil {
 				return Result{}, fmt.Errorf("read channel list: %w", err)
 			}
 			group.Channels = source
@@ -97,7 +98,7 @@ func Prepare(directory string, replaced []string) (*Change, error) {
 	return newRenderer(authority, previous, replaced).prepare(directory, &plan)
 }
 
-// Apply is Prepare and Write.
+// Apply is Prepare and Write, for a caller that needs no confirmation.
 func Apply(directory string, replaced []string) (Result, error) {
 	change, err := Prepare(directory, replaced)
 	if err != nil {

@@ -1,0 +1,101 @@
+package main
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"twinsync.example/twinsync/internal/ops/deploy"
+)
+
+func newApplyCommand() *cobra.Command {
+	var directory string
+	var replaced []string
+	var isDryRun, isConfirmed bool
+	command := &cobra.Command{
+		Use:   "apply",
+		Short: "Update a deployment's files after a change of its plan.yaml or a channel list",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			change, err := deploy.Prepare(directory, replaced)
+			if err != nil {
+				return err
+			}
+			output := command.OutOrStdout()
+			printList(output, "These effects cannot be undone once the nodes have the new files:", change.Irreversible)
+			if isDryRun {
+				printWarnings(output, change.Result)
+				printList(output, "These secrets would be revoked:", change.Revoked)
+				printList(output, "These would change:", joinPaths(directory, change.Changed))
+				fmt.Fprintln(output, "The plan is valid. This was a dry run, so nothing was written.")
+				return nil
+			}
+			if len(change.Irreversible) > 0 && !isConfirmed && !askForConfirmation(command) {
+				return errors.New("nothing was written; correct the plan, or confirm these effects with --yes")
+			}
+			if err := change.Write(); err != nil {
+				return err
+			}
+			printDeployResult(output, directory, change.Result)
+			return nil
+		},
+	}
+	addDeploymentFlag(command, &directory)
+	flags := command.Flags()
+	flags.StringSliceVar(&replaced, "revoke", nil,
+		"revoke and reissue these secrets: TWIN, SITE/GATEWAY, SITE/DEVICE or NAME.token")
+	flags.BoolVar(&isDryRun, "dry-run", false, "validate the plan and print its effects, but write nothing")
+	flags.BoolVar(&isConfirmed, "yes", false, "confirm a change that deletes data or revokes a secret")
+	return command
+}
+
+// askForConfirmation reports whether a user at a terminal types "yes".
+func askForConfirmation(command *cobra.Command) bool {
+	if !isTerminal(command.InOrStdin()) {
+		return false
+	}
+	fmt.Fprint(command.ErrOrStderr(), `Type "yes" to continue: `)
+	answer, _ := bufio.NewReader(command.InOrStdin()).ReadString('\n') // A failed read is not "yes".
+	return strings.TrimSpace(answer) == "yes"
+}
+
+func addDeploymentFlag(command *cobra.Command, directory *string) {
+	command.Flags().StringVar(directory, "dir", "deployment", "the deployment directory")
+}
+
+func printWarnings(output io.Writer, result deploy.Result) {
+	for _, warning := range result.Warnings {
+		fmt.Fprintln(output, "Warning:", warning)
+	}
+}
+
+func printDeployResult(output io.Writer, directory string, result deploy.Result) {
+	printWarnings(output, result)
+	if len(result.Revoked) > 0 {
+		fmt.Fprintln(output, "Revoked:", strings.Join(result.Revoked, ", "))
+	}
+	if len(result.Changed) == 0 {
+		fmt.Fprintln(output, "No node's files changed.")
+	}
+	printList(output, "Copy each of these to its machine, then start or reload the node:",
+		joinPaths(directory, result.Changed))
+}
+
+// printList prints nothing for an empty list.
+func printList(output io.Writer, title string, items []string) {
+	if len(items) > 0 {
+		fmt.Fprintf(output, "%s\n  %s\n", title, strings.Join(items, "\n  "))
+	}
+}
+
+func joinPaths(directory string, names []string) (paths []string) {
+	for _, name := range names {
+		paths = append(paths, filepath.Join(directory, name))
+	}
+	return paths
+}
