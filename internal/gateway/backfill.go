@@ -31,7 +31,7 @@ type backfillAccount struct {
 
 // grantBackfill fills the window with grants to the devices that have backfill, in turn.
 func (c *Core) grantBackfill(now time.Duration) {
-	if c.allocator.isDegraded() {
+	if c.allocation.IsDegraded {
 		return
 	}
 	c.sender.SetMaxBackfillRate(c.getBackfillSampleRate() * c.backfillMeter.getSampleSize())

@@ -11,6 +11,10 @@ import (
 const (
 	// minBackfillChannelCount lets a small site backfill at a rate that one core still carries easily.
 	minBackfillChannelCount = 20_000
+	// minRowRate is the rows per second that every lane counts with at least.
+	minRowRate = 10
+	// priorSampleSize is the bytes per sample that are assumed before the first frame.
+	priorSampleSize = 0.1
 	// backfillMeterBytes is how much recent backfill the size of a sample is averaged over.
 	backfillMeterBytes = 64 << 10
 )
@@ -19,10 +23,10 @@ const (
 // devices and shore follows samples, not bytes, and the link sees neither a device host's delay
 // nor a subscriber's; see journal/backfill.md. A lane that has stopped still has rows to backfill.
 func (c *Core) getBackfillSampleRate() float64 {
-	minRowRate, liveRate := 1/priorRowPeriod.Seconds(), 0.0
+	liveRate := 0.0
 	for _, d := range c.devices {
 		for priority := range d.lanes {
-			liveRate += d.lanes[priority].channelCount * max(d.lanes[priority].rowRate, minRowRate)
+			liveRate += d.lanes[priority].channelCount * max(d.lanes[priority].Report.RowRate, minRowRate)
 		}
 	}
 	return cmp.Or(c.options.BackfillSpeed, config.DefaultBackfillSpeed) * max(liveRate, minBackfillChannelCount*minRowRate)

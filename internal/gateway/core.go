@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"twinsync.example/twinsync/internal/gateway/allocator"
 	"twinsync.example/twinsync/internal/link"
 	"twinsync.example/twinsync/internal/link/send"
 	"twinsync.example/twinsync/internal/protocol"
@@ -21,7 +22,8 @@ import (
 const TickInterval = link.PollInterval
 
 const (
-	allocationInterval = 100 * time.Millisecond
+	// allocationInterval is half of a row period at 10 Hz, so that a step of demand is answered within two rows.
+	allocationInterval = 50 * time.Millisecond
 	statusInterval     = time.Second
 	// incumbentTimeout is how long a silent connection keeps its name from another incarnation.
 	incumbentTimeout = 10 * time.Second
@@ -57,7 +59,11 @@ type Core struct {
 	output    Output
 	sender    *send.Sender
 	linkLog   linkLog
-	allocator allocator
+	allocator *allocator.Allocator
+	// allocation is the result for allocatorInput, which is kept for its storage.
+	allocatorInput allocator.Input
+	allocation     allocator.Result
+	requester      requester
 
 	// connections includes the standby connections. devices holds the others, in order of activation.
 	connections  map[ConnectionID]*device
@@ -67,25 +73,25 @@ type Core struct {
 	allocationTime, statusTime, backfillTime time.Duration
 	statusCounters                           send.Counters
 	status                                   protocol.GatewayStatus
-	// liveRate is what live lanes took in the last statusInterval, in bytes per second.
-	liveRate         float64
-	claimantsRefused uint64
-	backfillCursor   int
-	backfillMeter    backfillMeter
-	isLinkUp         bool
-	buffer           []byte
+	claimantsRefused                         uint64
+	backfillCursor                           int
+	backfillMeter                            backfillMeter
+	isLinkUp                                 bool
+	buffer                                   []byte
 }
 
 // NewCore returns a Core without connections.
 func NewCore(options CoreOptions, output Output) *Core {
-	return &Core{
+	c := &Core{
 		options:      options,
 		output:       output,
 		sender:       send.NewSender(options.SenderOptions),
-		allocator:    newAllocator(options.LagLimits, options.BatchRows),
+		allocator:    allocator.New(options.LagLimits, options.BatchRows),
 		connections:  map[ConnectionID]*device{},
 		deviceByName: map[string]*device{},
 	}
+	c.allocation = c.allocator.GetInitialResult()
+	return c
 }
 
 // Connect adds a connection from the device whose certificate has name. It is a standby until its Hello.
@@ -102,6 +108,9 @@ func (c *Core) Disconnect(id ConnectionID) {
 	delete(c.connections, id)
 	if d.isActive {
 		d.closeSegments()
+		for priority := range d.lanes {
+			d.lanes[priority].setState(laneInactive)
+		}
 		delete(c.deviceByName, d.name)
 		c.devices = slices.DeleteFunc(c.devices, func(other *device) bool { return other == d })
 	}
@@ -148,8 +157,8 @@ func (c *Core) activate(now time.Duration, d *device, hello *lan.Hello) error {
 		c.closeConnection(incumbent, errors.New("a newer connection has taken this device's name"))
 	}
 	d.isActive, d.incarnation = true, hello.Incarnation
-	for priority := range d.lanes {
-		d.lanes[priority] = newLane(now, hello.ChannelCounts[priority], hello.TopLevels[priority])
+	for priority := range schema.Priority(schema.PriorityCount) {
+		d.lanes[priority] = newLane(&c.requester, priority, hello)
 	}
 	c.devices, c.deviceByName[d.name] = append(c.devices, d), d
 	d.heartbeatDue = now + time.Duration(len(c.devices))*TickInterval%lan.HeartbeatInterval
@@ -195,49 +204,17 @@ func (c *Core) Tick(now time.Duration) {
 	if now-c.statusTime >= statusInterval {
 		c.status = c.measureStatus(now)
 		c.sender.SendStatus(c.status)
-		status := &c.status
-		c.options.Logger.Debug("link status", "capacity_kbps", status.CapacityKbps, "send_kbps", status.SendKbps,
-			"live_kbps", status.LiveKbps,
-			"demand_kbps", convertToKbps(c.allocator.demand), "backlog_bytes", status.BacklogBytes,
-			"loss_rate", c.sender.GetLossRate(),
-			"tier", c.allocator.tierIndex, "widened_lanes", c.allocator.widenedCounts,
-			"shed_lanes", c.allocator.shedCounts)
+		c.logAllocation()
 	}
 	c.sender.Poll(now, c.output.SendReplica)
+	if c.isLinkUp {
+		c.requestFrames(now)
+	}
 	c.linkLog.update(c.options.Logger, c.sender)
 	for _, d := range c.devices {
 		if d.needsHeartbeat(now) {
 			d.sendHeartbeat(now)
 		}
-	}
-}
-
-func (c *Core) reallocate(now time.Duration) {
-	input := allocatorInput{
-		capacity: c.sender.GetCapacity(), lossRate: c.sender.GetLossRate(), isFaded: c.sender.IsFaded(),
-	}
-	input.isDraining = c.sender.IsDraining(now)
-	input.repairTime = c.sender.GetRepairTime()
-	input.liveRate = c.liveRate
-	input.wait = max(c.sender.GetWait(now, link.Normal), c.sender.GetWait(now, link.Low))
-	// Control is served after High, so it delays only the other lanes.
-	input.backlog[schema.Normal] = float64(c.sender.GetBacklog(now, link.Control))
-	for priority := range input.lanes {
-		input.backlog[priority] += float64(c.sender.GetBacklog(now, linkClasses[priority]))
-		input.lanes[priority] = make([]*lane, 0, len(c.devices))
-		for _, d := range c.devices {
-			if item := &d.lanes[priority]; item.channelCount > 0 {
-				input.lanes[priority] = append(input.lanes[priority], item)
-			}
-		}
-	}
-	c.allocator.allocate(now, &input)
-	c.sender.SetPolicy(c.allocator.current.policy)
-	if c.status.LeasesAllowed && !c.allocator.allowsLeases {
-		// Shore revokes the leases on this report, which therefore must precede any widened frame.
-		c.status.DeviceCount, c.status.LeasesAllowed = uint64(len(c.devices)), false
-		c.status.CapacityKbps = convertToKbps(input.capacity)
-		c.sender.SendStatus(c.status)
 	}
 }
 
@@ -248,15 +225,15 @@ func (c *Core) measureStatus(now time.Duration) protocol.GatewayStatus {
 	optional := float64(counters.Optional - c.statusCounters.Optional)
 	c.statusTime = now
 	c.statusCounters = counters
-	c.liveRate = (total - optional) / seconds
 	status := protocol.GatewayStatus{
 		Name:             c.options.Name,
 		DeviceCount:      uint64(len(c.devices)),
 		CapacityKbps:     convertToKbps(c.sender.GetCapacity()),
 		SendKbps:         convertToKbps(total / seconds),
-		LiveKbps:         convertToKbps(c.liveRate),
+		LiveKbps:         convertToKbps((total - optional) / seconds),
 		ClaimantsRefused: c.claimantsRefused,
-		LeasesAllowed:    c.allocator.allowsLeases,
+		LeasesAllowed:    c.allocation.AllowsLeases,
+		BacklogBytes:     uint64(c.allocation.Backlog),
 	}
 	for _, class := range linkClasses[:schema.PriorityCount] {
 		status.BacklogBytes += uint64(c.sender.GetBacklog(now, class))

@@ -2,13 +2,11 @@ package gateway
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
 	"twinsync.example/twinsync/internal/lab/linkemu"
 	"twinsync.example/twinsync/internal/link"
-	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/protocol/lan"
 	"twinsync.example/twinsync/internal/schema"
 )
@@ -35,32 +33,32 @@ func TestP5CollapseOfTheRateWidensAtOnce(t *testing.T) {
 	s.expectLag(schema.High, 1, 2*time.Second)
 }
 
-func TestP5LanesShedInASurgeAreNotShedTwiceAndReturnSoon(t *testing.T) {
+func TestP5SurgeIsAnsweredOnceAndUndoneSoon(t *testing.T) {
 	t.Parallel()
 	s := newTestSite(t, makeConditions(650), 1, 600)
-	s.sampleBits = 9
-	s.run(3 * time.Second)
-	for range 200 {
-		_, before := s.countDegraded()
-		s.run(testRowPeriod)
-		if _, shed := s.countDegraded(); shed[schema.Low] == 0 || shed[schema.Normal] > before[schema.Normal] || shed[schema.High] > 0 {
-			t.Fatalf("at %v the shed counts went from %v to %v under constant demand", s.now, before, shed)
-		}
+	s.sampleBits = 7
+	s.run(10 * time.Second)
+	s.resetMeasurements()
+	s.run(20 * time.Second)
+	if widened, shed := s.countDegraded(); widened[schema.Low] != 600 || shed != [3]int{} || s.changeCount > 60 {
+		t.Errorf("%v lanes are widened and %v shed, and %d allocations changed under constant demand",
+			widened, shed, s.changeCount)
 	}
+	s.expectLag(schema.High, 0.999, 2*time.Second)
+	s.expectLag(schema.Low, 0.99, 10*time.Second)
 	s.sampleBits = 0.6
 	if elapsed := s.runUntil(time.Minute, func() bool { return !s.isDegraded() }); elapsed > 8*time.Second {
 		t.Errorf("nominal bounds returned after %v, expected at most 8 s, which leaves 2 s for a frame to arrive", elapsed)
 	}
 }
 
-func TestGatewayKeepsTheLevelOfADeviceThatItTakesOver(t *testing.T) {
-	s := newTestSite(t, makeConditions(4000), 1, 1)
-	s.run(TickInterval)
-	d := s.addDevice(s.cores[0], "wtg1", 1)
-	s.cores[0].HandleMessage(s.now, d.id, &lan.Frame{Class: lan.ClassLow, Segment: 99, Sequence: 7, Level: 3, Resent: true, Payload: []byte{1, 2, 3}})
-	s.run(TickInterval)
-	if level := d.heartbeat.Allocations[schema.Low].Level; level != 3 {
-		t.Errorf("level = %d, expected the 3 of the resent frame", level)
+func TestGatewayKeepsTheStepOfADeviceThatItTakesOverUntilThereIsRoom(t *testing.T) {
+	s := newTestSite(t, makeConditions(4000), 1, 1, 0)
+	expected := lan.Step{Level: 3, Decimated: true}
+	s.devices[0].heartbeat.Allocations[schema.Low].Step = expected
+	s.killFirstGateway()
+	if step := s.devices[0].heartbeat.Allocations[schema.Low].Step; step != expected {
+		t.Errorf("step = %+v, expected the device's %+v", step, expected)
 	}
 	s.run(time.Second)
 	s.expectNominal()
@@ -71,8 +69,9 @@ func TestFullPacketsDoNotShortenTheHighInterval(t *testing.T) {
 	s := newTestSite(t, makeConditions(383), 1, 600)
 	s.sampleBits = 6
 	for range 45 {
-		if s.run(time.Second); s.cores[0].allocator.current.intervals[schema.High] != 800*time.Millisecond {
-			t.Fatalf("at %v the interval is %v, expected 800 ms", s.now, s.cores[0].allocator.current.intervals[schema.High])
+		s.run(time.Second)
+		if interval := s.cores[0].allocation.Schedules[schema.High].Interval; interval < 800*time.Millisecond {
+			t.Fatalf("at %v the interval is %v, expected at least 800 ms", s.now, interval)
 		}
 	}
 }
@@ -103,16 +102,21 @@ func TestP2StandbyTakesOverAtTheFadedRate(t *testing.T) {
 	}
 }
 
-func TestFastGrowthWidensBeforeABacklogBuilds(t *testing.T) {
+func TestBacklogStaysAtTheDevices(t *testing.T) {
 	t.Parallel()
-	s := newTestSite(t, makeConditions(700), 1, 600)
-	s.expectNominal()
-	for !s.isDegraded() {
-		s.sampleBits *= 1.04
-		s.run(testRowPeriod)
+	s := newTestSite(t, linkemu.Conditions{RateKbps: 700, DelayMs: 300}, 1, 600)
+	s.sampleBits = 1.6
+	core, hasBacklog := s.cores[0], false
+	for range 1000 {
+		s.run(TickInterval)
+		hasBacklog = hasBacklog || core.allocation.Backlog > 20_000
+		queued := core.measureQueues(s.now)
+		if size := queued[schema.Normal] + queued[schema.Low]; size > 4*link.MaxPacketSize {
+			t.Fatalf("at %v the gateway holds %v bytes of Normal and Low, expected at most 4 packets", s.now, size)
+		}
 	}
-	if wait := s.cores[0].sender.GetWait(s.now, link.Normal); wait > 550*time.Millisecond {
-		t.Errorf("frames at nominal bounds had queued for %v at the first widening, expected at most 550 ms", wait)
+	if !hasBacklog {
+		t.Error("the devices never had a backlog")
 	}
 }
 
@@ -137,22 +141,6 @@ func TestShoreLearnsOfTheEndOfLeasesWithoutWaitingForTheNextStatus(t *testing.T)
 	statuses := s.shore.Demux.TakeStatuses()
 	if last := statuses[len(statuses)-2:]; !last[0].LeasesAllowed || last[1].LeasesAllowed {
 		t.Errorf("the last statuses are %+v, expected LeasesAllowed to turn false", last)
-	}
-}
-
-func TestEmptyKeyframeOvertakesTheBacklogOfItsClass(t *testing.T) {
-	s := newTestSite(t, linkemu.Conditions{RateKbps: 100, DelayMs: 300}, 1, 2)
-	var delivered []uint32
-	s.shore.Deliver = func(message protocol.Message) { delivered = append(delivered, message.Segment.Number) }
-	s.cores[0].HandleMessage(s.now, 0, &lan.Frame{Class: lan.ClassLow, Segment: 98, RowCount: 1, Payload: make([]byte, 50_000)})
-	s.run(testRowPeriod)
-	s.cores[0].HandleMessage(s.now, 1, &lan.Frame{Class: lan.ClassLow, Segment: 99, Payload: []byte{1}})
-	s.run(time.Second)
-	if !slices.Contains(delivered, 99) || slices.Contains(delivered, 98) {
-		t.Errorf("segments %v were delivered, expected 99 and not yet 98", delivered)
-	}
-	if s.run(10 * time.Second); !slices.Contains(delivered, 98) {
-		t.Error("the overtaken frame of segment 98 was not delivered")
 	}
 }
 

@@ -63,6 +63,10 @@ func (d *device) handleMessage(now time.Duration, message lan.Message) error {
 			d.segments[index].flow.Close()
 			d.segments = slices.Delete(d.segments, index, index+1)
 		}
+	case *lan.Report:
+		for priority := range d.lanes {
+			d.lanes[priority].handleReport(now, &message.Lanes[priority])
+		}
 	case *lan.Status:
 		d.status = *message
 	default:
@@ -92,11 +96,7 @@ func (d *device) handleFrame(now time.Duration, frame *lan.Frame) error {
 		return fmt.Errorf("segment %d: %w", frame.Segment, err)
 	}
 	if frame.Class < schema.PriorityCount {
-		d.lanes[frame.Class].recordFrame(now, frame)
-		// An empty keyframe announces a shedding, and the announcement of High waits for it.
-		if frame.Sequence == 0 && frame.RowCount == 0 {
-			item.flow.Expedite()
-		}
+		d.lanes[frame.Class].handleFrame(now)
 	} else if frame.Class == lan.ClassBackfill {
 		d.backfill.usedBytes += uint64(len(frame.Payload))
 		if item.channelCount == 0 {
@@ -150,9 +150,9 @@ func (d *device) send(message lan.Message) {
 
 // needsHeartbeat reports whether the interval is over or the device's instructions have changed.
 func (d *device) needsHeartbeat(now time.Duration) bool {
-	last, intervals := &d.heartbeat, &d.core.allocator.current.intervals
+	last := &d.heartbeat
 	for priority := range d.lanes {
-		if sent := &last.Allocations[priority]; d.lanes[priority].decision != sent.Decision || d.lanes[priority].level != sent.Level || intervals[priority] != sent.FrameInterval {
+		if d.lanes[priority].needsHeartbeat(d.core.allocation.Schedules[priority], &last.Allocations[priority]) {
 			return true
 		}
 	}
@@ -166,13 +166,13 @@ func (d *device) sendHeartbeat(now time.Duration) {
 	*message = lan.Heartbeat{
 		ClusterTimeLowerMs: lowerMs, UncertaintyMs: uint32(clusterTime.Upper.Milliseconds() - lowerMs), Era: era,
 		LinkUp:        core.isLinkUp,
-		LeasesAllowed: core.allocator.allowsLeases, BackfillCredit: d.backfill.credit, Saved: message.Saved[:0],
+		LeasesAllowed: core.allocation.AllowsLeases, BackfillCredit: d.backfill.credit, Saved: message.Saved[:0],
 	}
 	for priority := range d.lanes {
-		item := &d.lanes[priority]
-		message.Allocations[priority] = lan.Allocation{
-			Level: item.level, Shed: item.isShed, Reason: item.reason, Decision: item.decision,
-			FrameInterval: core.allocator.current.intervals[priority],
+		message.Allocations[priority] = d.lanes[priority].takeAllocation(core.allocation.Schedules[priority])
+		if message.Allocations[priority].RequestedSpan > 0 {
+			// Requests are spread out too. The extra quarter lets one that comes every interval replace the heartbeat.
+			d.heartbeatDue = now + lan.HeartbeatInterval*5/4
 		}
 	}
 	for index := range d.segments {

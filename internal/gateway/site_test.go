@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"log/slog"
-	"math"
 	"slices"
 	"testing"
 	"time"
@@ -18,14 +17,9 @@ import (
 )
 
 const (
-	testRowPeriod     = 100 * time.Millisecond
 	backfillSegment   = 100
 	backfillFrameSize = 3000
-	// testLevelFactor deliberately differs from the allocator's model.
-	testLevelFactor = 0.7
 )
-
-var testHello = lan.Hello{ChannelCounts: [3]uint32{12, 46, 22}, TopLevels: [3]uint8{2, 4, 4}}
 
 // testSite runs Cores between model devices and a simulated link and shore, in virtual time.
 type testSite struct {
@@ -38,36 +32,12 @@ type testSite struct {
 	byName     map[string]*testDevice
 	// sampleBits is the cost of a sample at nominal bounds.
 	sampleBits float64
-	getRowSize func(d *testDevice, priority int, level uint8, at time.Duration) float64
 	// backfillRowCount is the rows in each backfill frame, which holds the high lane.
 	backfillRowCount uint32
 	backfillBytes    int
 	// lags holds each lane's lag every testRowPeriod; changeCount counts changes of allocations.
 	lags        [schema.PriorityCount][]time.Duration
 	changeCount int
-}
-
-// testDevice sends frames of the size that a codec would, which start with their newest row's time.
-type testDevice struct {
-	core       *Core
-	id         ConnectionID
-	name       string
-	gain       float64
-	heartbeat  lan.Heartbeat
-	lanes      [schema.PriorityCount]testLane
-	refusal    string
-	hasPending bool
-	// backfillSent counts bytes, and backfillSequence frames.
-	backfillSent, backfillSequence uint64
-}
-
-type testLane struct {
-	segment   uint32
-	sequence  uint64
-	rowCount  int
-	carry     float64
-	shoreTime time.Duration
-	unsaved   []lan.Frame
 }
 
 type testOutput struct {
@@ -89,17 +59,11 @@ func (o testOutput) SendDevice(id ConnectionID, data []byte) {
 	switch d := o.site.devices[id]; message := message.(type) {
 	case *lan.Heartbeat:
 		for priority, allocation := range message.Allocations {
-			if old := d.heartbeat.Allocations[priority]; old.Level != allocation.Level || old.Shed != allocation.Shed {
+			if d.heartbeat.Allocations[priority].Step != allocation.Step {
 				o.site.changeCount++
 			}
 		}
-		for _, saved := range message.Saved {
-			item := &d.lanes[(saved.Segment-1)%schema.PriorityCount]
-			item.unsaved = slices.DeleteFunc(item.unsaved, func(frame lan.Frame) bool {
-				return frame.Segment == saved.Segment && frame.Sequence < saved.NextSequence
-			})
-		}
-		d.heartbeat = *message
+		d.handleHeartbeat(message)
 	case *lan.Refuse:
 		d.refusal = message.Reason
 	}
@@ -108,9 +72,6 @@ func (o testOutput) SendDevice(id ConnectionID, data []byte) {
 // newTestSite starts one gateway per element of deviceCounts, and lets it settle.
 func newTestSite(t testing.TB, conditions linkemu.Conditions, seed uint64, deviceCounts ...int) *testSite {
 	s := &testSite{t: t, conditions: conditions, sampleBits: 1, byName: map[string]*testDevice{}}
-	s.getRowSize = func(d *testDevice, priority int, level uint8, _ time.Duration) float64 {
-		return float64(testHello.ChannelCounts[priority]) * s.sampleBits / 8 * d.gain * math.Pow(testLevelFactor, float64(level))
-	}
 	s.shore = linksim.NewShore(conditions, seed, s.deliver)
 	for index, count := range deviceCounts {
 		options := send.SenderOptions{RateKbps: int(conditions.RateKbps), LagLimits: schema.DefaultLagLimits(), Seed: [32]byte{byte(index)}}
@@ -151,10 +112,14 @@ func (s *testSite) killFirstGateway() {
 		killed.Disconnect(d.id)
 		d.core = s.cores[0]
 		d.core.Connect(d.id, d.name)
-		d.core.HandleMessage(s.now, d.id, &lan.Hello{Incarnation: 1, ChannelCounts: testHello.ChannelCounts, TopLevels: testHello.TopLevels})
+		hello := testHello
+		hello.Incarnation = 1
+		for priority, allocation := range d.heartbeat.Allocations {
+			hello.Steps[priority] = allocation.Step
+		}
+		d.core.HandleMessage(s.now, d.id, &hello)
 		for _, item := range d.lanes {
 			for _, frame := range item.unsaved {
-				frame.Resent = true
 				d.core.HandleMessage(s.now, d.id, &frame)
 			}
 		}
@@ -193,8 +158,14 @@ func (s *testSite) run(duration time.Duration) {
 		if err := s.shore.Step(s.now); err != nil {
 			s.t.Fatal(err)
 		}
-		for index := int(s.now/TickInterval) % phaseCount; index < len(s.devices); index += phaseCount {
-			s.sampleDevice(s.devices[index])
+		for index, d := range s.devices {
+			isRowDue := index%phaseCount == int(s.now/TickInterval)%phaseCount
+			if isRowDue {
+				s.sampleDevice(d)
+			}
+			if d.sendFrames(s.now) || isRowDue {
+				d.sendReport(s.now)
+			}
 		}
 		for _, core := range s.cores {
 			core.Tick(s.now)
@@ -207,40 +178,13 @@ func (s *testSite) sampleDevice(d *testDevice) {
 		if !d.heartbeat.Allocations[priority].Shed {
 			s.lags[priority] = append(s.lags[priority], s.now-d.lanes[priority].shoreTime)
 		}
-		s.sampleLane(d, priority)
 	}
+	d.writeRow(s.now, s.sampleBits)
 	for d.hasPending && d.backfillSent < d.heartbeat.BackfillCredit {
 		frame := lan.Frame{Class: lan.ClassBackfill, Segment: backfillSegment, Sequence: d.backfillSequence, RowCount: s.backfillRowCount, Payload: make([]byte, backfillFrameSize)}
 		d.core.HandleMessage(s.now, d.id, &frame)
 		d.backfillSent, d.backfillSequence = d.backfillSent+uint64(len(frame.Payload)), d.backfillSequence+1
 	}
-}
-
-func (s *testSite) sampleLane(d *testDevice, priority int) {
-	item, allocation := &d.lanes[priority], d.heartbeat.Allocations[priority]
-	if !d.heartbeat.LinkUp && item.sequence > 0 {
-		d.core.HandleMessage(s.now, d.id, &lan.Close{Segment: item.segment})
-		item.segment, item.sequence, item.unsaved = item.segment+schema.PriorityCount, 0, nil
-	}
-	if !d.heartbeat.LinkUp || allocation.Shed {
-		item.rowCount = 0
-		return
-	}
-	item.rowCount++
-	period := max(int(allocation.FrameInterval/testRowPeriod), 1)
-	if item.sequence > 0 && item.rowCount < period && (int(s.now/testRowPeriod)+int(d.id)*period/len(s.devices))%period != 0 {
-		return
-	}
-	for age := range item.rowCount {
-		item.carry += s.getRowSize(d, priority, allocation.Level, s.now-time.Duration(age)*testRowPeriod)
-	}
-	payload := make([]byte, frameOverhead+int(item.carry))
-	binary.LittleEndian.PutUint16(payload, uint16(s.now/TickInterval))
-	item.unsaved = append(item.unsaved, lan.Frame{
-		Class: lan.Class(priority), Segment: item.segment, Sequence: item.sequence, Level: allocation.Level, RowCount: uint32(item.rowCount), Payload: payload,
-	})
-	d.core.HandleMessage(s.now, d.id, &item.unsaved[len(item.unsaved)-1])
-	item.sequence, item.rowCount, item.carry = item.sequence+1, 0, math.Mod(item.carry, 1)
 }
 
 // getLag returns a quantile of the lag of the lanes that were not shed.
@@ -264,7 +208,7 @@ func (s *testSite) expectLag(priority schema.Priority, quantile float64, limit t
 func (s *testSite) countDegraded() (widened, shed [schema.PriorityCount]int) {
 	for _, d := range s.devices {
 		for priority, allocation := range d.heartbeat.Allocations {
-			if allocation.Level > testHello.TopLevels[priority] {
+			if allocation.Level > testTopLevels[priority] {
 				s.t.Fatalf("level %d exceeds the lane's top level", allocation.Level)
 			}
 			if widened[priority] += min(int(allocation.Level), 1); allocation.Shed {

@@ -2,6 +2,7 @@ package session
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -11,6 +12,9 @@ import (
 	"twinsync.example/twinsync/internal/protocol/lan"
 	"twinsync.example/twinsync/internal/schema"
 )
+
+// wholeBuffer is a span that covers every buffered row.
+const wholeBuffer = time.Duration(math.MaxInt64 / 2)
 
 // lane holds the sending state of one priority. Every row that is pending in the spool is
 // either in inFlight or waiting for backfill, so no failure path can forget a row.
@@ -27,18 +31,20 @@ type lane struct {
 	// isLive means that new rows enter buffer. Otherwise they only update latest.
 	isLive bool
 	latest []latestSample
-	buffer schema.Block
-	// bufferRows holds the spool rows of buffer; bufferLeadMs is the ClockErrorMs that they need.
-	bufferRows   rangeset.Range
-	bufferLeadMs int64
-	// bufferIsPartial means that some sample of bufferRows is not in buffer.
-	bufferIsPartial bool
+	buffer rowBuffer
+	// requestedSpan is that of the gateway's unanswered request, or 0.
+	requestedSpan time.Duration
+	// sentAt is when the newest row in a live frame was written, and sentValues holds each channel's last sample in one.
+	sentAt     time.Duration
+	sentValues []schema.QualifiedValue
+	// sourceDelay is the age of the last row when it was written.
+	sourceDelay time.Duration
+	cost        costEstimator
 	// claimedEnd is the index after the last row that has a sample in this lane.
 	claimedEnd uint64
 	// The latest samples with an index below sentEnd are in live frames, and those below savedEnd
 	// in saved ones. Backfill does not count, since it makes no value live.
 	sentEnd, savedEnd uint64
-	schedule          schedule
 	clockError        clockError
 
 	// live is nil until the first frame, and after its segment was closed.
@@ -61,30 +67,32 @@ type latestSample struct {
 	isCallerTime bool
 }
 
-func newLane(priority schema.Priority, channels schema.Lane, endIndex uint64) lane {
-	l := lane{Lane: channels, priority: priority, latest: make([]latestSample, len(channels.Channels)), claimedEnd: endIndex}
+func newLane(now time.Duration, priority schema.Priority, channels schema.Lane, endIndex uint64) lane {
+	width := len(channels.Channels)
+	l := lane{
+		Lane: channels, priority: priority, claimedEnd: endIndex, cost: newCostEstimator(now, channels.Channels),
+		latest: make([]latestSample, width), sentValues: make([]schema.QualifiedValue, width),
+	}
 	for index := range l.Channels {
 		for channel := &l.Channels[index]; channel.BoundAt(l.topLevel) < channel.MaxBound; {
 			l.topLevel++
 		}
 	}
-	l.schedule.due = Never
-	l.clearBuffer()
+	l.buffer.clear(width)
 	return l
 }
 
-func (l *lane) clearBuffer() {
-	l.buffer.Reset(len(l.Channels))
-	l.bufferRows, l.bufferLeadMs, l.bufferIsPartial = rangeset.Range{}, 0, false
-	l.schedule.releaseSlot()
+// getStep returns the allocated step, limited to what the channel list allows.
+func (l *lane) getStep() lan.Step {
+	step := l.allocation.Step
+	step.Level, step.Decimated = min(step.Level, l.topLevel), step.Decimated && l.AllowsDecimation()
+	return step
 }
-
-func (l *lane) isBufferFull() bool { return len(l.buffer.Times) >= codec.GetRowLimit(len(l.Channels)) }
 
 // suspend leaves the buffered rows and all further rows to backfill, until resume.
 func (l *lane) suspend() {
-	l.inFlight.Remove(l.bufferRows)
-	l.clearBuffer()
+	l.inFlight.Remove(l.buffer.spoolRows)
+	l.buffer.clear(len(l.Channels))
 	l.isLive = false
 }
 
@@ -98,52 +106,88 @@ func (s *Sender) resume(now time.Duration, l *lane) {
 		}
 	}
 	slices.SortStableFunc(channels, func(a, b int) int { return cmp.Compare(l.latest[a].timeMs, l.latest[b].timeMs) })
+	buffer := &l.buffer
 	for _, channel := range channels {
 		sample := &l.latest[channel]
-		if count := len(l.buffer.Times); count == 0 || l.buffer.Times[count-1] != sample.timeMs {
-			if l.isBufferFull() {
-				s.flush(now, l)
-			}
-			l.buffer.AppendRow(sample.timeMs)
+		if count := buffer.getRowCount(); count == 0 || buffer.Times[count-1] != sample.timeMs {
+			buffer.AppendRow(sample.timeMs)
+			buffer.describeRow(rowInfo{writtenAt: now})
 		}
-		qualities, values := l.buffer.Row(len(l.buffer.Times) - 1)
-		qualities[channel], values[channel], l.bufferLeadMs = sample.quality, sample.value, max(l.bufferLeadMs, sample.leadMs)
+		last := buffer.getRowCount() - 1
+		qualities, values := buffer.Row(last)
+		qualities[channel], values[channel] = sample.quality, sample.value
+		buffer.infos[last].leadMs = max(buffer.infos[last].leadMs, sample.leadMs)
 	}
-	l.isLive = true
-	if len(channels) > 0 && (l.priority == schema.High || l.isBufferFull()) {
-		s.flush(now, l)
-	} else if len(channels) > 0 {
-		l.schedule.assignSlot(now, s.getGrid())
+	// The lane is due at once, but not overdue.
+	l.isLive, l.sentAt = true, now-l.allocation.MaxInterval
+	s.isReportDue = true
+}
+
+// handleFirstUnsentRow keeps the time in which a lane had nothing to send from counting as a wait.
+func (s *Sender) handleFirstUnsentRow(now time.Duration, l *lane) {
+	l.sentAt = max(l.sentAt, now-l.allocation.MaxInterval)
+	if l.live == nil {
+		l.sentAt, s.isReportDue = now, true
 	}
 }
 
-// flush encodes the buffer, which may be empty, with the allocation now in force and sends it.
-func (s *Sender) flush(now time.Duration, l *lane) {
+// flush answers a request: it encodes the rows that were written within span after the last sent one, with the
+// step now in force, and sends them. It sends a frame even if there is no row.
+func (s *Sender) flush(now time.Duration, l *lane, span time.Duration) {
+	step, rowCount := l.getStep(), l.buffer.countRowsUntil(l.sentAt+span)
+	covered, previousSentAt := l.buffer.activity, l.sentAt
+	if step.Decimated {
+		l.decimate()
+		rowCount = l.buffer.getRowCount()
+	} else {
+		covered = l.buffer.getPrefix(rowCount).activity
+	}
+	isKeyframe, size := l.live == nil, 0
+	for isFirst := true; isFirst || rowCount > 0; isFirst = false {
+		frameRowCount := min(rowCount, codec.GetRowLimit(len(l.Channels)))
+		size += s.sendLiveFrame(now, l, step, frameRowCount) - frameOverhead
+		rowCount -= frameRowCount
+	}
+	if !isKeyframe && covered.sampleCount > 0 {
+		l.cost.calibrate(covered, l.sentAt-previousSentAt, step, float64(size))
+	}
+	l.requestedSpan = 0
+	s.isReportDue = s.isReportDue || l.allocation.WaitsForRequest
+}
+
+// sendLiveFrame sends the first rowCount buffered rows, and returns the size of their frame.
+func (s *Sender) sendLiveFrame(now time.Duration, l *lane, step lan.Step, rowCount int) int {
 	if l.live == nil {
 		header := protocol.SegmentHeader{Priority: l.priority, Series: s.spool.GetSeries(), Era: s.timeline.era}
 		l.live = s.openSegment(lan.Class(l.priority), header, l.Channels)
 		s.counters.KeyframeCount++
 	}
 	parameters := schema.Parameters{
-		Level: min(l.allocation.Level, l.topLevel), Shed: l.allocation.Shed, Overrides: l.overrides,
+		Level: step.Level, Decimated: step.Decimated, Shed: step.Shed, Overrides: l.overrides,
 		Reason: l.sent.Reason, Decision: l.sent.Decision, ClockErrorMs: l.sent.ClockErrorMs,
 	}
-	if parameters.Level != l.sent.Level || parameters.Shed != l.sent.Shed {
+	if step != (lan.Step{Level: l.sent.Level, Decimated: l.sent.Decimated, Shed: l.sent.Shed}) {
 		parameters.Reason, parameters.Decision = l.allocation.Reason, l.allocation.Decision
 	}
-	if len(l.buffer.Times) > 0 {
-		parameters.ClockErrorMs = l.clockError.getUpperBound(now, l.bufferLeadMs)
+	rows := l.buffer.getPrefix(rowCount)
+	if rowCount > 0 {
+		parameters.ClockErrorMs = l.clockError.getUpperBound(now, rows.leadMs)
 	}
 	correctionCount := l.live.encoder.CorrectionCount()
-	frame := s.encodeFrame(l.live, &l.buffer, nil, parameters)
+	frame := s.encodeFrame(l.live, &rows.Block, nil, parameters)
 	s.counters.CorrectionCount += l.live.encoder.CorrectionCount() - correctionCount
-	if l.isLive {
+	l.recordSentValues(&rows.Block)
+	l.buffer.removePrefix(&rows)
+
+	l.sent, l.sentAt = parameters, max(l.sentAt, rows.writtenAt)
+	l.sentEnd = max(l.sentEnd, rows.endIndex)
+	if l.isLive && l.buffer.getRowCount() == 0 {
 		l.sentEnd = l.claimedEnd
 	}
-	frame.rows, frame.isNominal, frame.sentEnd = l.bufferRows, parameters.Level == 0 && !l.bufferIsPartial, l.sentEnd
+	frame.rows, frame.sentEnd = rows.spoolRows, l.sentEnd
+	frame.isNominal = step.Level == 0 && !step.Decimated && rows.isComplete
 	s.sendFrame(now, l.live, frame)
-	l.sent = parameters
-	l.clearBuffer()
+	return len(frame.Payload)
 }
 
 // updateLane brings a lane in line with the link's state and its allocation.
@@ -153,7 +197,7 @@ func (s *Sender) updateLane(now time.Duration, l *lane) {
 		s.abandonLive(l)
 	}
 	if !s.isReady {
-		if l.isLive && (now-s.readyUntil >= holdTime || l.isBufferFull()) {
+		if l.isLive && (now-s.readyUntil >= holdTime || l.buffer.isFull()) {
 			l.suspend()
 		}
 		return
@@ -163,23 +207,26 @@ func (s *Sender) updateLane(now time.Duration, l *lane) {
 	} else if !l.allocation.Shed && !l.isLive {
 		s.resume(now, l)
 	}
-	if l.priority == schema.High && l.isSheddingUnannounced() && !s.announceLowerLanes(now) {
+	if l.priority == schema.High && l.isSheddingUnannounced() && !s.areLowerLanesAnnounced() {
 		return
 	}
-	if now >= l.schedule.due || l.isBufferFull() || l.needsAnnouncement() {
-		s.flush(now, l)
+	// Shore must learn of a resumption or the end of decimation although the lane has no new row.
+	hasNews := l.buffer.getRowCount() > 0 || !l.allocation.Shed && (l.sent.Shed || l.sent.Decimated && !l.allocation.Decimated)
+	switch {
+	case l.buffer.isFull() || l.needsAnnouncement() || hasNews && !l.allocation.WaitsForRequest:
+		s.flush(now, l, wholeBuffer)
+	case hasNews && l.requestedSpan > 0:
+		s.flush(now, l, l.requestedSpan)
 	}
 }
 
-// needsAnnouncement reports whether shore has to learn of a change without waiting for a slot.
+// needsAnnouncement reports whether shore has to learn of a change without waiting for a request.
 func (l *lane) needsAnnouncement() bool {
 	if l.allocation.Shed {
 		return l.live == nil || !l.sent.Shed
 	}
-	if l.schedule.due != Never && l.live == nil {
-		return false
-	}
-	return !equalOverrides(l.overrides, l.sent.Overrides) || l.sent.Shed && l.schedule.due == Never
+	isKeyframeWaiting := l.live == nil && l.buffer.getRowCount() > 0
+	return !isKeyframeWaiting && !equalOverrides(l.overrides, l.sent.Overrides)
 }
 
 // abandonLive gives up a lane's live segment. The lane resumes with a keyframe.

@@ -77,7 +77,7 @@ func (s *Sender) encodeFrame(g *segment, rows *schema.Block, tags []protocol.Row
 		s.scratch = protocol.AppendRowTags(s.scratch, tags)
 	}
 	s.scratch = g.encoder.Encode(s.scratch, rows, parameters)
-	return unsavedFrame{Frame: lan.Frame{Level: parameters.Level, RowCount: uint32(len(rows.Times)), Payload: slices.Clone(s.scratch)}}
+	return unsavedFrame{Frame: lan.Frame{RowCount: uint32(len(rows.Times)), Payload: slices.Clone(s.scratch)}}
 }
 
 // sendFrame numbers frame, keeps it until it is saved, and sends it.
@@ -91,7 +91,6 @@ func (s *Sender) sendFrame(now time.Duration, g *segment, frame unsavedFrame) {
 // resendUnsaved continues a segment on a new connection.
 func (s *Sender) resendUnsaved(g *segment) {
 	for index := range g.unsaved {
-		g.unsaved[index].Resent = true
 		s.send(&g.unsaved[index].Frame)
 	}
 }

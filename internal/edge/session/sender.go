@@ -8,8 +8,10 @@
 package session
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"twinsync.example/twinsync/internal/edge/spool"
@@ -32,6 +34,9 @@ const (
 	keepTime = 10 * time.Second
 )
 
+// Never is the deadline of a Sender that has nothing to do until its next input.
+const Never = time.Duration(math.MaxInt64)
+
 // ErrRefused means that a gateway or shore does not accept this device.
 var ErrRefused = errors.New("device is refused")
 
@@ -49,7 +54,6 @@ type Options struct {
 type Sender struct {
 	name        string
 	incarnation uint64
-	phase       uint64
 	spool       *spool.Spool
 	// firstIndex is the spool index of this start's first row.
 	firstIndex        uint64
@@ -75,6 +79,7 @@ type Sender struct {
 	counters        Counters
 	backgroundError error
 	output, scratch []byte
+	report          lan.Report
 }
 
 // connection is the state that ends with a gateway connection.
@@ -85,6 +90,7 @@ type connection struct {
 	backfillCredit, backfillSent uint64
 	reported                     lan.Status
 	reportedAt                   time.Duration
+	reporter
 }
 
 // New returns a disconnected Sender. wallMs is the wall clock.
@@ -94,7 +100,6 @@ func New(options Options, now time.Duration, wallMs int64) *Sender {
 	s := &Sender{
 		name:         options.Name,
 		incarnation:  options.Incarnation,
-		phase:        getPhase(options.Name),
 		spool:        options.Spool,
 		firstIndex:   options.Spool.EndIndex(),
 		timeline:     newTimeline(now, wallMs),
@@ -103,7 +108,7 @@ func New(options Options, now time.Duration, wallMs int64) *Sender {
 		writeTimesMs: make([]int64, width),
 	}
 	for priority := range s.lanes {
-		s.lanes[priority] = newLane(schema.Priority(priority), current.Lanes[priority], s.firstIndex)
+		s.lanes[priority] = newLane(now, schema.Priority(priority), current.Lanes[priority], s.firstIndex)
 	}
 	return s
 }
@@ -141,7 +146,9 @@ func (s *Sender) Connect(now time.Duration) {
 	hello := lan.Hello{Incarnation: s.incarnation}
 	for priority := range s.lanes {
 		l := &s.lanes[priority]
-		hello.ChannelCounts[priority], hello.TopLevels[priority] = uint32(len(l.Channels)), l.topLevel
+		hello.ChannelCounts[priority], hello.AllowsDecimation[priority] = uint32(len(l.Channels)),
+			isDecimationAnnounced && l.AllowsDecimation()
+		hello.Steps[priority], l.requestedSpan = l.allocation.Step, 0
 		// Backfill needs the new gateway's credit, so its unsaved frames are not sent again.
 		if g := l.backfill.segment; g != nil && len(g.unsaved) > 0 {
 			s.closeSegment(l, &l.backfill.segment)
@@ -191,6 +198,7 @@ func (s *Sender) Handle(now time.Duration, wallMs int64, message lan.Message) (e
 	s.updateReadiness(now)
 	s.updateControl(now)
 	s.updateLanes(now)
+	s.reportCosts(now, lan.IdleReportInterval-2*lan.HeartbeatInterval)
 	s.reportStatus(now)
 	return nil
 }
@@ -214,10 +222,11 @@ func (s *Sender) handleHeartbeat(now time.Duration, wallMs int64, heartbeat *lan
 	// High has already skipped rows, so its shedding is announced before any lane resumes.
 	isAllocationFixed := s.lanes[schema.High].isSheddingUnannounced()
 	for priority, allocation := range heartbeat.Allocations {
+		l := &s.lanes[priority]
 		if !isAllocationFixed {
-			s.lanes[priority].allocation = allocation
+			l.allocation = allocation
 		}
-		s.lanes[priority].schedule.setInterval(now, allocation.FrameInterval, s.getGrid())
+		l.requestedSpan = cmp.Or(allocation.RequestedSpan, l.requestedSpan)
 	}
 	if len(s.control.directive.Controls) > 0 {
 		s.updateOverrides(now)
@@ -264,8 +273,6 @@ func (s *Sender) closeAllSegments() {
 	}
 }
 
-func (s *Sender) getGrid() grid { return grid{phase: s.phase, offsetMs: s.timeline.offsetMs} }
-
 func (s *Sender) updateReadiness(now time.Duration) {
 	if s.isReady {
 		s.readyUntil = min(now, s.heartbeatAt+silenceLimit)
@@ -292,14 +299,7 @@ func (s *Sender) Poll(now time.Duration) {
 // NextDeadline returns when Poll has work to do, or Never. Timeouts that need
 // no precision are checked at each heartbeat and write.
 func (s *Sender) NextDeadline() time.Duration {
-	if !s.isReady {
-		return Never
-	}
-	deadline := Never
-	for priority := range s.lanes {
-		deadline = min(deadline, s.lanes[priority].schedule.due)
-	}
-	return deadline
+	return Never
 }
 
 // InjectDivergence corrupts the predictor state of the most important lane that has a live

@@ -51,7 +51,8 @@ func injectRandomFault(h *harness) {
 		h.heartbeat.LinkUp = true
 	default:
 		h.heartbeat.Allocations[h.random.IntN(schema.PriorityCount)] = lan.Allocation{
-			Level: uint8(h.random.IntN(3)), Shed: h.random.IntN(4) == 0, FrameInterval: time.Duration(h.random.IntN(40)) * 100 * time.Millisecond,
+			Step:            lan.Step{Level: uint8(h.random.IntN(3)), Decimated: h.random.IntN(4) == 0, Shed: h.random.IntN(4) == 0},
+			WaitsForRequest: h.random.IntN(4) > 0, RequestedSpan: time.Duration(h.random.IntN(4)) * 100 * time.Millisecond,
 		}
 	}
 }
@@ -100,7 +101,7 @@ func TestDivergenceCostsOneKeyframe(t *testing.T) {
 
 func TestP5SheddingAndWideningTravelInFrames(t *testing.T) {
 	h := newLiveHarness(t)
-	h.setAllocations(lan.Allocation{Level: 3, Reason: schema.ReasonOverload, Decision: 8})
+	h.setAllocations(lan.Allocation{Step: lan.Step{Level: 3}, Reason: schema.ReasonOverload, Decision: 8})
 	h.heartbeat.Allocations[schema.Low].Shed, h.hasCredit = true, false
 	h.run(time.Second)
 	if high := h.getLastFrame(schema.High); high.Level != 2 || high.Decision != 8 || high.Reason != schema.ReasonOverload {
@@ -179,7 +180,7 @@ func TestRejectedControlSegmentStartsANewIncarnation(t *testing.T) {
 
 func TestOverridesApplyAtOnceAndLeasesExpire(t *testing.T) {
 	h := newLiveHarness(t)
-	h.setAllocations(lan.Allocation{FrameInterval: 4 * time.Second})
+	h.setAllocations(lan.Allocation{WaitsForRequest: true})
 	h.heartbeat.LeasesAllowed = true
 	h.run(100 * time.Millisecond)
 	outdated := h.shore.NewDirective(protocol.Directive{})

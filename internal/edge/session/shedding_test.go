@@ -12,7 +12,7 @@ func TestP5HighIsAnnouncedAsShedOnlyAfterTheLowerLanes(t *testing.T) {
 	// The shorter shedding ends before any announcement is saved.
 	for _, duration := range []time.Duration{lan.HeartbeatInterval, 3 * time.Second} {
 		h := newLiveHarness(t)
-		h.setAllocations(lan.Allocation{Shed: true, Reason: schema.ReasonOverload, Decision: 1})
+		h.setAllocations(lan.Allocation{Step: lan.Step{Shed: true}, Reason: schema.ReasonOverload, Decision: 1})
 		h.sentFrames = nil
 		h.run(duration)
 		h.setAllocations(lan.Allocation{Reason: schema.ReasonRecovery, Decision: 2})
@@ -24,13 +24,13 @@ func TestP5HighIsAnnouncedAsShedOnlyAfterTheLowerLanes(t *testing.T) {
 			}
 		}
 		for _, class := range []lan.Class{lan.ClassNormal, lan.ClassLow} {
-			if lower, found := announcements[class]; !found || lower.Sequence != 0 || announcements[lan.ClassHigh].at < lower.at+2*oneWayDelay {
-				t.Errorf("shed for %v: announcements %+v, expected a keyframe of class %d a round trip before High's", duration, announcements, class)
+			if lower, found := announcements[class]; !found || announcements[lan.ClassHigh].at < lower.at+2*oneWayDelay {
+				t.Errorf("shed for %v: announcements %+v, expected that of class %d a round trip before High's", duration, announcements, class)
 			}
 		}
 		h.expectLagBelow("speed", time.Second)
 		h.expectLagBelow("power", time.Second)
-		h.expectKeyframeCount(5)
+		h.expectKeyframeCount(3)
 		h.expectComplete()
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"twinsync.example/twinsync/internal/protocol/lan"
 	"twinsync.example/twinsync/internal/schema"
 )
 
@@ -123,7 +124,7 @@ func TestRightTimestampsStayFreshThroughWallClockSteps(t *testing.T) {
 
 func TestBackwardAndFutureTimestampsReachHistoryOnly(t *testing.T) {
 	h := newLiveHarness(t)
-	h.heartbeat.Allocations[schema.High].FrameInterval = time.Second
+	h.heartbeat.Allocations[schema.High] = lan.Allocation{WaitsForRequest: true, RequestedSpan: time.Second}
 	for offsetMs, expected := range map[int64]error{-1050: ErrTimestampBackward, -tenYearsMs: ErrTimestampBackward, 5050: ErrTimestampFuture, tenYearsMs: ErrTimestampFuture} {
 		timeMs, value := h.getTrueMs()+offsetMs, schema.FloatValue(99)
 		if err := h.sender.WriteAt(h.now, h.getWallMs(), timeMs, []schema.Quality{schema.Good, 0, 0, 0}, []schema.Value{value, 0, 0, 0}); !errors.Is(err, expected) {

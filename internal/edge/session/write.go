@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/base/rangeset"
+	"twinsync.example/twinsync/internal/protocol/lan"
 	"twinsync.example/twinsync/internal/schema"
 )
 
@@ -105,6 +106,7 @@ func (s *Sender) acceptRow(now time.Duration, isCallerTime bool) error {
 		isRefused = s.addToLane(now, &s.lanes[priority], sample, isFuture) || isRefused
 	}
 	s.updateLanes(now)
+	s.reportCosts(now, reportInterval)
 	if !isRefused {
 		return err
 	}
@@ -141,6 +143,7 @@ func (s *Sender) markRefused(isFuture bool) {
 func (s *Sender) addToLane(now time.Duration, l *lane, sample latestSample, isFuture bool) (isRefused bool) {
 	var qualities []schema.Quality
 	var values []schema.Value
+	var row activity
 	isSampled := false
 	for laneIndex, channel := range l.Indexes {
 		if sample.quality, sample.value = s.row.Qualities[channel], s.row.Values[channel]; sample.quality == schema.Absent {
@@ -153,6 +156,7 @@ func (s *Sender) addToLane(now time.Duration, l *lane, sample latestSample, isFu
 			continue
 		}
 		l.latest[laneIndex] = sample
+		l.cost.measureSample(&row, laneIndex, sample.quality, sample.value)
 		if l.isLive {
 			if qualities == nil {
 				qualities, values = l.buffer.AppendRow(sample.timeMs)
@@ -165,24 +169,21 @@ func (s *Sender) addToLane(now time.Duration, l *lane, sample latestSample, isFu
 	}
 	// A buffer's rows are one range, so it also covers a refused row between two live ones.
 	claimed := rangeset.Range{Start: l.claimedEnd, End: sample.index + 1}
-	if l.claimedEnd = claimed.End; qualities != nil || l.bufferRows.Count() > 0 {
-		l.claimRows(claimed, isRefused)
+	l.claimedEnd = claimed.End
+	if qualities != nil || l.buffer.spoolRows.Count() > 0 {
+		l.buffer.claimRows(claimed, isRefused)
+		l.inFlight.Add(claimed)
+	}
+	if qualities != nil && l.buffer.getRowCount() == 0 {
+		s.handleFirstUnsentRow(now, l)
 	}
 	if qualities != nil {
-		l.bufferLeadMs = max(l.bufferLeadMs, sample.leadMs)
-		l.schedule.observeRow(sample.timeMs)
-		l.schedule.assignSlot(now, s.getGrid())
-		if s.isReady && l.schedule.isLastRowOfSlot(now) {
-			s.flush(now, l)
-		}
+		l.buffer.describeRow(rowInfo{writtenAt: now, leadMs: sample.leadMs, endIndex: claimed.End, activity: row})
+	}
+	if row.sampleCount > 0 {
+		l.cost.addRow(now, row)
+		delayMs := max(s.timeline.getTimeMs(now)-sample.timeMs, 0)
+		l.sourceDelay = time.Duration(min(delayMs, lan.MaxDuration.Milliseconds())) * time.Millisecond
 	}
 	return isRefused
-}
-
-func (l *lane) claimRows(claimed rangeset.Range, isPartial bool) {
-	if l.bufferRows.Count() == 0 {
-		l.bufferRows.Start = claimed.Start
-	}
-	l.bufferRows.End, l.bufferIsPartial = claimed.End, l.bufferIsPartial || isPartial
-	l.inFlight.Add(claimed)
 }

@@ -10,24 +10,28 @@ import (
 	"twinsync.example/twinsync/internal/schema"
 )
 
-// HeartbeatInterval is the longest time between a gateway's heartbeats on an active connection.
-// Heartbeats are the largest part of a gateway's CPU time.
+// HeartbeatInterval is the time between a gateway's heartbeats on an active connection. One that carries a
+// request postpones the next by up to a quarter more. Heartbeats are the largest part of a gateway's CPU time.
 const HeartbeatInterval = 200 * time.Millisecond
 
-// MaxFrameInterval limits Allocation.FrameInterval.
-const MaxFrameInterval = time.Minute
+// MaxDuration limits the durations in messages.
+const MaxDuration = time.Hour
 
 // Allocation is the gateway's decision for one lane of one device.
 type Allocation struct {
-	Level uint8
-	Shed  bool
-	// Reason and Decision identify the decision that last changed Level or Shed. The device copies
+	// Step applies to every row that is not yet encoded.
+	Step
+	// Reason and Decision identify the decision that last changed Step. The device copies
 	// them into its frames, where each change costs bytes.
 	Reason   schema.Reason
 	Decision uint16
-	// FrameInterval, in whole milliseconds, is the longest that a row waits for its frame. At or
-	// below the sample period each row is sent at once.
-	FrameInterval time.Duration
+	// MaxInterval is the longest time that the gateway plans between two requests.
+	MaxInterval time.Duration
+	// WaitsForRequest is false while the link has room to send each row at once.
+	WaitsForRequest bool
+	// RequestedSpan, unless it is 0, requests one frame: of the rows that were written within that time after
+	// the last sent one, or of all rows if Decimated. A lane without rows answers when it has one.
+	RequestedSpan time.Duration
 }
 
 // Saved reports that a segment's frames below NextSequence are saved.
@@ -37,8 +41,8 @@ type Saved struct {
 }
 
 // Heartbeat carries the gateway's whole state for one device, except Saved, which lists only
-// the segments that advanced. The gateway sends one in answer to Hello, one at least every
-// HeartbeatInterval, and one at once when an allocation changes.
+// the segments that advanced. The gateway sends one in answer to Hello, one every
+// HeartbeatInterval, and one at once for a request.
 type Heartbeat struct {
 	// ClusterTimeLowerMs is a lower bound of cluster time when the heartbeat was sent, or 0 while
 	// the gateway has none. Cluster time was at most UncertaintyMs later.
@@ -61,9 +65,10 @@ func (m *Heartbeat) appendBody(dst []byte) []byte {
 	dst = binary.LittleEndian.AppendUint32(dst, uint32(m.Era))
 	dst = wire.AppendBool(wire.AppendBool(dst, m.LinkUp), m.LeasesAllowed)
 	for _, allocation := range m.Allocations {
-		dst = append(wire.AppendBool(append(dst, allocation.Level), allocation.Shed), byte(allocation.Reason))
+		dst = append(allocation.append(dst), byte(allocation.Reason))
 		dst = binary.AppendUvarint(dst, uint64(allocation.Decision))
-		dst = binary.AppendUvarint(dst, uint64(allocation.FrameInterval.Milliseconds()))
+		dst = wire.AppendBool(appendDuration(dst, allocation.MaxInterval), allocation.WaitsForRequest)
+		dst = appendDuration(dst, allocation.RequestedSpan)
 	}
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, m.BackfillCredit), uint64(len(m.Saved)))
 	for _, saved := range m.Saved {
@@ -78,10 +83,12 @@ func (m *Heartbeat) readBody(reader *wire.Reader) {
 	m.LinkUp, m.LeasesAllowed = reader.ReadBool(), reader.ReadBool()
 	for lane := range m.Allocations {
 		m.Allocations[lane] = Allocation{
-			Level: uint8(reader.ReadUvarintMax(schema.MaxLevel)), Shed: reader.ReadBool(),
-			Reason:        schema.Reason(reader.ReadUvarintMax(uint64(schema.ReasonCount - 1))),
-			Decision:      uint16(reader.ReadUvarintMax(math.MaxUint16)),
-			FrameInterval: time.Duration(reader.ReadUvarintMax(uint64(MaxFrameInterval/time.Millisecond))) * time.Millisecond,
+			Step:            readStep(reader),
+			Reason:          schema.Reason(reader.ReadUvarintMax(uint64(schema.ReasonCount - 1))),
+			Decision:        uint16(reader.ReadUvarintMax(math.MaxUint16)),
+			MaxInterval:     readDuration(reader),
+			WaitsForRequest: reader.ReadBool(),
+			RequestedSpan:   readDuration(reader),
 		}
 	}
 	m.BackfillCredit, m.Saved = reader.ReadUvarint(), m.Saved[:0]

@@ -1,5 +1,5 @@
 // Package lan defines the messages between a device and a gateway, and their framing on a TLS
-// connection. docs/device.md has the byte layouts.
+// connection. docs/format/lan.md has the byte layouts.
 package lan
 
 import (
@@ -33,9 +33,10 @@ const (
 	kindReject
 	kindDirective
 	kindRefuse
+	kindReport
 )
 
-// Message is *Hello, *Frame, *Close or *Status from a device, and *Heartbeat, *Reject,
+// Message is *Hello, *Frame, *Report, *Close or *Status from a device, and *Heartbeat, *Reject,
 // *Directive or *Refuse from a gateway.
 type Message interface {
 	appendBody(dst []byte) []byte
@@ -54,6 +55,7 @@ func Append(dst []byte, message Message) []byte {
 type Decoder struct {
 	frame     Frame
 	heartbeat Heartbeat
+	report    Report
 }
 
 // Decode parses the first message of data and returns the bytes that follow it.
@@ -74,6 +76,9 @@ func (d *Decoder) parseBody(body []byte) (Message, error) {
 	case kindFrame:
 		d.frame.readBody(reader)
 		message = &d.frame
+	case kindReport:
+		d.report.readBody(reader)
+		message = &d.report
 	case kindHeartbeat:
 		d.heartbeat.readBody(reader)
 		message = &d.heartbeat

@@ -15,14 +15,25 @@ import (
 
 func listMessages() []Message {
 	return []Message{
-		&Hello{Incarnation: 1 << 63, ChannelCounts: [3]uint32{12, 0, 300}, TopLevels: [3]uint8{2, 0, 7}},
-		&Frame{Class: ClassBackfill, Segment: 70000, Sequence: 1 << 40, Level: 3, RowCount: 5, Resent: true, Payload: bytes.Repeat([]byte{7}, 5000)},
+		&Hello{
+			Incarnation: 1 << 63, ChannelCounts: [3]uint32{12, 0, 300},
+			AllowsDecimation: [3]bool{true, false, true},
+			Steps:            [3]Step{{Level: 2, Decimated: true}, 2: {Level: 7, Shed: true}},
+		},
+		&Report{Lanes: [3]LaneReport{{IsEmpty: true}, 2: {
+			KeyframeSize: 70, Age: 9 * time.Second, SourceDelay: time.Second, RowRate: 0.25, FrameOverhead: 3, DecimatedSize: 20.5,
+			TopLevel: 1, Levels: [8]LevelCost{{Rate: 100, Backlog: 900}, {Rate: 60.5, Backlog: 500}},
+		}}},
+		&Frame{Class: ClassBackfill, Segment: 70000, Sequence: 1 << 40, RowCount: 5, Payload: bytes.Repeat([]byte{7}, 5000)},
 		&Close{Segment: 9},
 		&Status{BackfillPending: 1, SpoolLost: 2, TimestampsRefused: 3},
 		&Heartbeat{
 			ClusterTimeLowerMs: 1_800_000_000_000, UncertaintyMs: 620, LinkUp: true, BackfillCredit: 4000,
-			Allocations: [3]Allocation{2: {Level: 4, Shed: true, Reason: schema.ReasonOverload, Decision: 65535, FrameInterval: 4 * time.Second}},
-			Saved:       []Saved{{Segment: 1, NextSequence: 300}},
+			Allocations: [3]Allocation{2: {
+				Step: Step{Level: 4, Shed: true}, Reason: schema.ReasonOverload, Decision: 65535,
+				MaxInterval: 9 * time.Second, WaitsForRequest: true, RequestedSpan: 4 * time.Second,
+			}},
+			Saved: []Saved{{Segment: 1, NextSequence: 300}},
 		},
 		&Reject{Segment: 4},
 		&Directive{Payload: []byte{1, 2}},

@@ -28,14 +28,17 @@ type Hello struct {
 	Incarnation uint64
 	// ChannelCounts holds the number of channels of each lane. An empty lane sends no frames.
 	ChannelCounts [schema.PriorityCount]uint32
-	// TopLevels holds each lane's lowest bound level at which all its channels are at max_bound.
-	TopLevels [schema.PriorityCount]uint8
+	// AllowsDecimation follows the channel list.
+	AllowsDecimation [schema.PriorityCount]bool
+	// Steps holds what the previous gateway decided, which knew the link's capacity.
+	Steps [schema.PriorityCount]Step
 }
 
 func (m *Hello) appendBody(dst []byte) []byte {
 	dst = wire.AppendUint64(append(dst, kindHello, Version), m.Incarnation)
 	for lane, count := range m.ChannelCounts {
-		dst = append(binary.AppendUvarint(dst, uint64(count)), m.TopLevels[lane])
+		dst = wire.AppendBool(binary.AppendUvarint(dst, uint64(count)), m.AllowsDecimation[lane])
+		dst = m.Steps[lane].append(dst)
 	}
 	return dst
 }
@@ -45,7 +48,7 @@ func (m *Hello) readBody(reader *wire.Reader) {
 	m.Incarnation = reader.ReadUint64()
 	for lane := range m.ChannelCounts {
 		m.ChannelCounts[lane] = uint32(reader.ReadUvarintMax(schema.MaxChannelCount))
-		m.TopLevels[lane] = uint8(reader.ReadUvarintMax(schema.MaxLevel))
+		m.AllowsDecimation[lane], m.Steps[lane] = reader.ReadBool(), readStep(reader)
 	}
 }
 
@@ -55,26 +58,21 @@ type Frame struct {
 	Class    Class
 	Segment  uint32
 	Sequence uint64
-	// Level is the bound level at which a live frame was encoded.
-	Level uint8
 	// RowCount is the number of rows in a live or backfill frame.
 	RowCount uint32
-	// Resent means that the frame was sent on an earlier connection, so it is not new demand.
-	Resent  bool
-	Payload []byte
+	Payload  []byte
 }
 
 func (m *Frame) appendBody(dst []byte) []byte {
 	dst = binary.AppendUvarint(append(dst, kindFrame, byte(m.Class)), uint64(m.Segment))
-	dst = binary.AppendUvarint(append(binary.AppendUvarint(dst, m.Sequence), m.Level), uint64(m.RowCount))
-	return append(wire.AppendBool(dst, m.Resent), m.Payload...)
+	dst = binary.AppendUvarint(binary.AppendUvarint(dst, m.Sequence), uint64(m.RowCount))
+	return append(dst, m.Payload...)
 }
 
 func (m *Frame) readBody(reader *wire.Reader) {
 	*m = Frame{
 		Class: Class(reader.ReadUvarintMax(uint64(ClassCount - 1))), Segment: reader.ReadUvarint32(),
-		Sequence: reader.ReadUvarint(), Level: uint8(reader.ReadUvarintMax(schema.MaxLevel)),
-		RowCount: reader.ReadUvarint32(), Resent: reader.ReadBool(), Payload: reader.ReadRest(),
+		Sequence: reader.ReadUvarint(), RowCount: reader.ReadUvarint32(), Payload: reader.ReadRest(),
 	}
 }
 

@@ -1,0 +1,155 @@
+package session
+
+import (
+	"math"
+	"time"
+
+	"twinsync.example/twinsync/internal/protocol/lan"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// A sample whose prediction error is deviation times its bound takes levelGain*log2(1+deviation) bytes. The
+// deviation is a cheap predictor's, times a gain that real frames calibrate. journal/overload-cost-estimate.md
+// has the errors of this model.
+const (
+	frameOverhead = 3
+	// levelGain is the most that a level saves, in bytes per sample: nearly one bit.
+	levelGain = 0.9 / 8
+	// rateMemory is the time constant of the reported rates. A step of demand shows in them within two rows at 10 Hz.
+	rateMemory = 300 * time.Millisecond
+	// calibrationMemory is the span of frames that replaces the calibration. Shorter ones are too coarse by themselves.
+	calibrationMemory = 2 * time.Second
+	// The codec is rarely worse than the cheap predictor, so cost beyond maxGain is taken for one that no bound
+	// changes, such as that of timestamps and exact channels. minGain keeps a quiet lane able to show a surge.
+	minGain, maxGain = 1.0 / 32, 2
+	// maxDeviation keeps the estimate finite after an overflow.
+	maxDeviation = 1 << 32
+)
+
+// activity describes the samples of some rows.
+type activity struct {
+	sampleCount float64
+	// logSum is the sum of log2(1+deviation) at nominal bounds.
+	logSum float64
+}
+
+func (a activity) add(other activity, weight float64) activity {
+	return activity{a.sampleCount + weight*other.sampleCount, a.logSum + weight*other.logSum}
+}
+
+// getDeviation returns the deviation of a typical sample.
+func (a activity) getDeviation() float64 {
+	return math.Exp2(max(a.logSum, 0)/max(a.sampleCount, 1e-9)) - 1
+}
+
+// channelTrend is the state of the cheap predictor.
+type channelTrend struct {
+	// inverseBound is 0 for an exact channel.
+	inverseBound, value, difference float64
+}
+
+// costEstimator predicts the size of a lane's frames without encoding them.
+type costEstimator struct {
+	trends []channelTrend
+	// recent, rowCount and seconds are sums over the rows up to writtenAt, which decay with rateMemory.
+	recent            activity
+	rowCount, seconds float64
+	writtenAt         time.Duration
+	// fixedSize is in bytes per sample.
+	gain, fixedSize float64
+	// decimatedGain is the ratio of a decimated frame's real size to the model's.
+	decimatedGain float64
+}
+
+func newCostEstimator(now time.Duration, channels []schema.Channel) costEstimator {
+	e := costEstimator{trends: make([]channelTrend, len(channels)), writtenAt: now, gain: 1, decimatedGain: 1}
+	for index, channel := range channels {
+		e.trends[index].value = math.NaN()
+		if channel.Bound > 0 {
+			e.trends[index].inverseBound = 1 / channel.Bound
+		}
+	}
+	return e
+}
+
+// measureSample adds a sample to row. Its deviation is the lesser of those from the last value and the last trend.
+func (e *costEstimator) measureSample(row *activity, column int, quality schema.Quality, value schema.Value) {
+	row.sampleCount++
+	trend := &e.trends[column]
+	if quality != schema.Good || trend.inverseBound == 0 {
+		return
+	}
+	difference := value.Float() - trend.value
+	deviation := min(math.Abs(difference), math.Abs(difference-trend.difference)) * trend.inverseBound
+	trend.value, trend.difference = value.Float(), difference
+	// NaN, as for the first two samples, fails the comparison.
+	if deviation > 0 {
+		row.logSum += approximateLog2(1 + min(deviation, maxDeviation))
+	}
+}
+
+// approximateLog2 interpolates linearly between powers of two, for a number of at least 1.
+func approximateLog2(number float64) float64 {
+	const mantissaBits = 52
+	return float64(int64(math.Float64bits(number)-math.Float64bits(1))) / (1 << mantissaBits)
+}
+
+func (e *costEstimator) addRow(now time.Duration, row activity) {
+	elapsed := (now - e.writtenAt).Seconds()
+	decay := math.Exp(-elapsed / rateMemory.Seconds())
+	e.recent, e.writtenAt = row.add(e.recent, decay), now
+	e.rowCount, e.seconds = 1+decay*e.rowCount, elapsed+decay*e.seconds
+}
+
+// getSampleSize returns the bytes per sample at level for the cheap predictor's deviation.
+func (e *costEstimator) getSampleSize(deviation float64, level uint8) float64 {
+	return e.fixedSize + levelGain*math.Log2(1+math.Ldexp(e.gain*deviation, -int(level)))
+}
+
+// getRecentSeconds returns the time that the recent sums cover. It grows once the rows have stopped, and is long
+// enough that a lane's first rows, which may come in a burst, are no high rate.
+func (e *costEstimator) getRecentSeconds(now time.Duration) float64 {
+	return max(e.seconds, (now - e.writtenAt).Seconds(), rateMemory.Seconds())
+}
+
+// predictDecimatedSize returns the uncalibrated bytes that replace the samples of rows. The error of a prediction
+// grows with the number of samples that it skips.
+func (e *costEstimator) predictDecimatedSize(rows activity, level uint8) float64 {
+	channelCount := min(float64(len(e.trends)), rows.sampleCount)
+	if channelCount == 0 {
+		return 0
+	}
+	return 1 + channelCount*e.getSampleSize(rows.getDeviation()*rows.sampleCount/channelCount, level)
+}
+
+// calibrate takes the size of the frames that carried rows, which were written within span.
+func (e *costEstimator) calibrate(rows activity, span time.Duration, step lan.Step, size float64) {
+	weight := min(span.Seconds()/calibrationMemory.Seconds(), 1)
+	if step.Decimated {
+		e.decimatedGain += weight * (max(size, 0)/e.predictDecimatedSize(rows, step.Level) - e.decimatedGain)
+		return
+	}
+	deviation := rows.getDeviation()
+	predicted := e.getSampleSize(deviation, step.Level)
+	sampleSize := max(predicted+weight*(size/rows.sampleCount-predicted), 0)
+	if deviation > 0 {
+		gain := math.Ldexp(math.Exp2(sampleSize/levelGain)-1, int(step.Level)) / deviation
+		e.gain = min(max(gain, minGain), maxGain)
+	}
+	e.fixedSize = max(e.fixedSize+sampleSize-e.getSampleSize(deviation, step.Level), 0)
+}
+
+// estimate fills in the costs of a lane whose unsent rows have the activity unsent.
+func (e *costEstimator) estimate(report *lan.LaneReport, now, maxInterval time.Duration, unsent activity) {
+	seconds := e.getRecentSeconds(now)
+	recentDeviation, unsentDeviation := e.recent.getDeviation(), unsent.getDeviation()
+	for level := range report.TopLevel + 1 {
+		report.Levels[level] = lan.LevelCost{
+			Rate:    e.getSampleSize(recentDeviation, level) * e.recent.sampleCount / seconds,
+			Backlog: e.getSampleSize(unsentDeviation, level) * unsent.sampleCount,
+		}
+	}
+	report.RowRate, report.FrameOverhead = e.rowCount/seconds, frameOverhead
+	intervalRows := activity{}.add(e.recent, maxInterval.Seconds()/seconds)
+	report.DecimatedSize = e.decimatedGain * e.predictDecimatedSize(intervalRows, report.TopLevel)
+}

@@ -1,0 +1,60 @@
+package session
+
+import (
+	"time"
+
+	"twinsync.example/twinsync/internal/protocol/lan"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+const (
+	// reportInterval is the time after which a write reports although no frame leaves. It is slightly longer than
+	// the shortest interval of requested frames, whose reports then suffice.
+	reportInterval = 250 * time.Millisecond
+	// surgeRatio is the rise of a device's demand that is reported at once.
+	surgeRatio = 1.5
+	// A keyframe takes about segmentOverhead bytes for the segment's identity and header, and keyframeSampleSize
+	// for each value that it cannot predict.
+	segmentOverhead, keyframeSampleSize = 32, 2
+)
+
+// reporter decides when a connection's next lan.Report is due.
+type reporter struct {
+	hasReported, isReportDue bool
+	reportAt                 time.Duration
+	// reportedBits is what getRecentBits returned at reportAt.
+	reportedBits float64
+}
+
+// getRecentBits returns a measure of the device's demand that is cheap enough for every row.
+func (s *Sender) getRecentBits() (total float64) {
+	for priority := range s.lanes {
+		total += s.lanes[priority].cost.recent.logSum
+	}
+	return total
+}
+
+// reportCosts sends a report if one is due, or if the last one is older than interval.
+func (s *Sender) reportCosts(now, interval time.Duration) {
+	recentBits := s.getRecentBits()
+	// The added byte keeps the noise of a nearly idle device from counting as a surge.
+	isSurge := recentBits > surgeRatio*s.reportedBits+8
+	isDue := !s.hasReported || s.isReportDue || isSurge || now-s.reportAt >= interval
+	if !s.isReady || !isDue {
+		return
+	}
+	s.reporter = reporter{hasReported: true, reportAt: now, reportedBits: recentBits}
+	for priority := range schema.Priority(schema.PriorityCount) {
+		l, report := &s.lanes[priority], &s.report.Lanes[priority]
+		*report = lan.LaneReport{Age: now - l.sentAt, SourceDelay: l.sourceDelay, TopLevel: l.topLevel}
+		if l.live == nil {
+			report.IsEmpty = l.isLive && l.buffer.getRowCount() == 0
+			report.KeyframeSize = segmentOverhead + keyframeSampleSize*float64(len(l.Channels))
+		}
+		if !l.isLive {
+			report.Age = l.allocation.MaxInterval
+		}
+		l.cost.estimate(report, now, l.allocation.MaxInterval, l.buffer.activity)
+	}
+	s.send(&s.report)
+}

@@ -1,0 +1,92 @@
+package gateway
+
+import (
+	"time"
+
+	"twinsync.example/twinsync/internal/gateway/allocator"
+	"twinsync.example/twinsync/internal/link"
+	"twinsync.example/twinsync/internal/link/send"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+const (
+	// The link's queue is kept at minQueuedPacketCount packets, or at what it sends in responseTime if that is more.
+	// Less would leave the link idle or its packets part empty, and more would encode rows earlier than necessary.
+	minQueuedPacketCount = 2
+	responseTime         = 3 * TickInterval
+)
+
+// getPayloadRate returns the bytes per second that frames can get. It is positive.
+func (c *Core) getPayloadRate() float64 { return max(c.sender.GetPayloadRate(), 1) }
+
+// requestFrames keeps the link's queue filled.
+func (c *Core) requestFrames(now time.Duration) {
+	rate := c.getPayloadRate()
+	queueLimit := max(minQueuedPacketCount*float64(c.sender.GetPacketSize()), rate*responseTime.Seconds())
+	c.requester.update(now, &c.allocation.Schedules, rate)
+	c.requester.fillQueue(now, &c.allocation.Schedules, c.measureQueues(now), queueLimit)
+}
+
+// measureQueues returns the bytes of each priority that wait for the link.
+func (c *Core) measureQueues(now time.Duration) (queued [schema.PriorityCount]float64) {
+	for priority := range queued {
+		queued[priority] = float64(c.sender.GetBacklog(now, linkClasses[priority]))
+	}
+	// Control is served after High, so it delays only the other lanes.
+	queued[schema.Normal] += float64(c.sender.GetBacklog(now, link.Control))
+	return queued
+}
+
+// reallocate runs the allocator on the lanes that have reported, and applies its result.
+func (c *Core) reallocate(now time.Duration) {
+	input := &c.allocatorInput
+	*input = allocator.Input{
+		Rate: c.getPayloadRate(), ChunkOverhead: send.ChunkOverhead, IsFaded: c.sender.IsFaded(),
+		TransitTime: c.sender.GetTransitTime(), RepairTime: c.sender.GetRepairTime(),
+		Queued: c.measureQueues(now), Lanes: input.Lanes,
+	}
+	for priority := range input.Lanes {
+		input.Lanes[priority] = input.Lanes[priority][:0]
+		for _, d := range c.devices {
+			if item := &d.lanes[priority]; item.state != laneInactive {
+				input.Lanes[priority] = append(input.Lanes[priority], &item.Lane)
+			}
+		}
+		if c.allocation.Schedules[priority].Interval > 0 {
+			input.Waits[priority] = c.requester.queues[priority].getWait(now)
+		}
+	}
+	c.allocation = c.allocator.Allocate(now, input)
+	for _, d := range c.devices {
+		for priority := range d.lanes {
+			d.lanes[priority].followAllocation()
+		}
+	}
+	c.sender.SetPolicy(send.Policy{CopyCount: c.allocation.CopyCount, BatchDelay: c.allocation.BatchDelay})
+	if c.status.LeasesAllowed && !c.allocation.AllowsLeases {
+		// Shore revokes the leases on this report, which therefore must precede any widened frame.
+		c.status.DeviceCount, c.status.LeasesAllowed = uint64(len(c.devices)), false
+		c.status.CapacityKbps = convertToKbps(c.sender.GetCapacity())
+		c.sender.SendStatus(c.status)
+	}
+}
+
+// logAllocation writes the state of the link and the number of degraded lanes by priority.
+func (c *Core) logAllocation() {
+	var widened, decimated, shed [schema.PriorityCount]int
+	for priority, lanes := range c.allocatorInput.Lanes {
+		for _, item := range lanes {
+			widened[priority] += min(int(item.Level), 1)
+			if item.Shed {
+				shed[priority]++
+			} else if item.Decimated {
+				decimated[priority]++
+			}
+		}
+	}
+	c.options.Logger.Debug("link status",
+		"capacity_kbps", c.status.CapacityKbps, "send_kbps", c.status.SendKbps, "live_kbps", c.status.LiveKbps,
+		"demand_kbps", convertToKbps(c.allocation.Demand), "backlog_bytes", c.status.BacklogBytes,
+		"loss_rate", c.sender.GetLossRate(), "high_interval", c.allocation.Schedules[schema.High].Interval,
+		"waits", c.allocatorInput.Waits, "widened_lanes", widened, "decimated_lanes", decimated, "shed_lanes", shed)
+}

@@ -1,0 +1,152 @@
+// Package allocator divides a link among lanes. From the devices' reports, the capacity and the lag
+// limits it chooses how often frames are requested, and which lanes are widened, decimated or shed.
+// It has no I/O and no clock. docs/overload.md describes the behavior, and
+// journal/overload-allocator.md the measurements.
+package allocator
+
+import (
+	"slices"
+	"time"
+
+	"twinsync.example/twinsync/internal/protocol/lan"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// A load is demand divided by what the link carries in the same time.
+const (
+	// margin is the hysteresis. Lanes are degraded above a load of 1 and restored below 1-margin, in both
+	// cases up to targetLoad. It exceeds the noise of a site's reports, about 3%, on both sides.
+	margin     = 0.1
+	targetLoad = 1 - margin/2
+	// intervalRange is the ratio of a lag limit to the shortest frame interval that a shortage may force.
+	// Shorter frames lose more to their overhead than they gain in time.
+	intervalRange = 4
+)
+
+// Lane is one lane of one device. The caller sets the first three groups of fields, and may set Step
+// before the lane's first allocation.
+type Lane struct {
+	AllowsDecimation bool
+	// Report arrived at ReportTime.
+	Report     lan.LaneReport
+	ReportTime time.Duration
+	// SentTime is when the newest row in a frame was written.
+	SentTime time.Duration
+
+	// Step was last changed for Reason, by the allocation with the number Decision.
+	lan.Step
+	Reason   schema.Reason
+	Decision uint16
+	// turnStart is when Shed last changed.
+	turnStart time.Duration
+}
+
+// Input is the state of the link and the lanes. Sizes are in bytes, and include ChunkOverhead.
+type Input struct {
+	// Rate is the bytes per second that frames can get.
+	Rate float64
+	// ChunkOverhead is what the link adds to each frame.
+	ChunkOverhead float64
+	IsFaded       bool
+	// TransitTime is the time from a request until its frame is saved. RepairTime includes the repair of a loss.
+	TransitTime, RepairTime time.Duration
+	// Queued holds the encoded frames that wait for the link, lost ones included.
+	Queued [schema.PriorityCount]float64
+	// Waits holds the greatest age of a lane whose frame has not been requested.
+	Waits [schema.PriorityCount]time.Duration
+	Lanes [schema.PriorityCount][]*Lane
+}
+
+// Schedule says how to request the frames of one priority.
+type Schedule struct {
+	// Interval is the time between a lane's frames while the link has room. At 0 each row is sent at once.
+	Interval time.Duration
+	// MaxInterval is the longest time between frames that keeps the lag limit.
+	MaxInterval time.Duration
+	// Span limits a frame to the oldest rows that were written within it.
+	Span time.Duration
+}
+
+// Result holds the decisions that concern the whole site.
+type Result struct {
+	Schedules [schema.PriorityCount]Schedule
+	// CopyCount is the optional redundancy of High that fits, and BatchDelay how long it may wait for a packet to fill.
+	CopyCount    int
+	BatchDelay   time.Duration
+	AllowsLeases bool
+	// IsDegraded means that a lane is widened, decimated or shed.
+	IsDegraded bool
+	// Demand is in bytes per second. Backlog is the bytes of the unsent rows that are older than Interval.
+	Demand, Backlog float64
+}
+
+// Allocator holds the hysteresis state. Everything else follows from the Input.
+type Allocator struct {
+	limits schema.LagLimits
+	// stageCount is the number of stages in use. All but the last of them apply to every lane.
+	stageCount int
+	// tierIndex is an index into tiers, from firstTier on.
+	tierIndex, firstTier int
+	// leaseTime is when leases may be granted again.
+	leaseTime time.Duration
+	decision  uint16
+	changes   []change
+}
+
+// New returns an Allocator. With batchRows it never has High send each row at once.
+func New(limits schema.LagLimits, batchRows bool) *Allocator {
+	a := &Allocator{limits: limits}
+	if batchRows {
+		a.firstTier = slices.IndexFunc(tiers, func(item tier) bool { return item.highShare > 0 })
+	}
+	a.tierIndex = a.firstTier
+	return a
+}
+
+// GetInitialResult returns the schedules that hold until the link has been measured.
+func (a *Allocator) GetInitialResult() Result { return a.Allocate(0, &Input{Rate: 1}) }
+
+// Allocate updates the Step of each lane in input.
+func (a *Allocator) Allocate(now time.Duration, input *Input) Result {
+	p := newPlan(now, a, input)
+	p.completeStages()
+	if !p.degrade() {
+		p.restore()
+	}
+	p.rotateShedLanes()
+	if p.hasChanged {
+		a.decision++
+	}
+	return p.buildResult()
+}
+
+func (p *plan) buildResult() Result {
+	result := Result{Demand: p.getRateLoad() * p.input.Rate}
+	for _, lanes := range p.input.Lanes {
+		result.IsDegraded = result.IsDegraded || slices.ContainsFunc(lanes, func(l *Lane) bool { return l.Step != lan.Step{} })
+	}
+	chosen := p.chooseTier(result.IsDegraded)
+	result.CopyCount, result.BatchDelay = chosen.copyCount, chosen.batchDelay
+	// Leases raise demand, so they must not return as soon as their own end has made room.
+	if chosen.copyCount == 0 {
+		p.leaseTime = p.now + slices.Max(p.limits[:])
+	}
+	result.AllowsLeases = p.now >= p.leaseTime
+	span := p.chooseSpan()
+	for priority := range schema.Priority(schema.PriorityCount) {
+		interval := p.getInterval(chosen, priority)
+		result.Schedules[priority] = Schedule{
+			Interval: convertSeconds(interval), MaxInterval: convertSeconds(p.maxIntervals[priority]), Span: p.limitSpan(priority, span),
+		}
+		for _, lane := range p.input.Lanes[priority] {
+			if cost := p.getLevelCost(lane, lane.Level); !lane.Decimated && !lane.Shed {
+				result.Backlog += max(cost.Backlog-cost.Rate*interval, 0)
+			}
+		}
+	}
+	return result
+}
+
+func convertSeconds(seconds float64) time.Duration {
+	return time.Duration(seconds * float64(time.Second)).Round(time.Millisecond)
+}

@@ -1,0 +1,58 @@
+package allocator
+
+import (
+	"time"
+
+	"twinsync.example/twinsync/internal/protocol/lan"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// deadlineBucketCount resolves deadlines to half of the shortest frame.
+const deadlineBucketCount = 2 * intervalRange
+
+// deadlineBucket sums the next frames of the lanes with similar deadlines.
+type deadlineBucket struct {
+	// fixedSize is in bytes, and sizePerSecond in bytes per second of the span.
+	fixedSize, sizePerSecond float64
+}
+
+// chooseSpan returns the seconds of rows that the next frame of every lane of Normal and Low can hold, so that all
+// meet their deadlines. Long frames are cheaper, but send rows that could wait ahead of other lanes' rows that cannot.
+func (p *plan) chooseSpan() float64 {
+	longest := max(p.maxIntervals[schema.Normal], p.maxIntervals[schema.Low])
+	bucketLength := longest / deadlineBucketCount
+	var buckets [deadlineBucketCount]deadlineBucket
+	for priority := schema.Normal; priority <= schema.Low; priority++ {
+		for _, lane := range p.input.Lanes[priority] {
+			age := (p.now - lane.SentTime).Seconds()
+			if lane.Shed || age <= 0 || p.isSilent(lane) {
+				continue
+			}
+			index := int(max(p.maxIntervals[priority]-age, 0) / bucketLength)
+			bucket := &buckets[min(index, deadlineBucketCount-1)]
+			bucket.fixedSize += lane.Report.KeyframeSize + p.getOverheadRate(lane, age)*age
+			if lane.Decimated {
+				bucket.fixedSize += lane.Report.DecimatedSize
+			} else {
+				bucket.sizePerSecond += p.getLevelCost(lane, lane.Level).Backlog / age
+			}
+		}
+	}
+	span, due := longest, deadlineBucket{fixedSize: p.input.Queued[schema.Normal] + p.input.Queued[schema.Low]}
+	for index, bucket := range buckets {
+		due = deadlineBucket{due.fixedSize + bucket.fixedSize, due.sizePerSecond + bucket.sizePerSecond}
+		available := (p.input.Rate - p.demands[schema.High].rate) * float64(index+1) * bucketLength
+		if due.sizePerSecond > 0 {
+			span = min(span, (available-due.fixedSize)/due.sizePerSecond)
+		}
+	}
+	return span
+}
+
+// limitSpan converts the result of chooseSpan for one priority.
+func (p *plan) limitSpan(priority schema.Priority, span float64) time.Duration {
+	if priority == schema.High || span >= p.maxIntervals[priority] {
+		return lan.MaxDuration
+	}
+	return convertSeconds(max(span, p.maxIntervals[priority]/intervalRange))
+}

@@ -1,0 +1,63 @@
+package allocator
+
+import (
+	"time"
+
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// tier is a trade of latency for bytes that leaves every bound and every lag limit intact.
+type tier struct {
+	// highShare and otherShare are the frame intervals as shares of the lag limits.
+	highShare, otherShare float64
+	copyCount             int
+	batchDelay            time.Duration
+}
+
+// tiers runs from the lowest latency to the fewest bytes. In the last one Normal and Low stop short of their
+// longest interval, whose rest is their buffer for a peak. A full link then lengthens their frames by itself.
+var tiers = []tier{
+	{0, 0.05, 2, 0},
+	{0, 0.2, 1, 0},
+	{0.1, 0.2, 1, 20 * time.Millisecond},
+	{0.2, 0.4, 0, 30 * time.Millisecond},
+	{1, 0.4, 0, 30 * time.Millisecond},
+}
+
+func (p *plan) getInterval(item tier, priority schema.Priority) float64 {
+	share := item.otherShare
+	if priority == schema.High {
+		share = item.highShare
+	}
+	return min(share*p.limits[priority].Seconds(), p.maxIntervals[priority])
+}
+
+// getTierLoad returns the sustained load plus that of the tier's extra frames and copies.
+func (p *plan) getTierLoad(item tier) float64 {
+	var extraRates [schema.PriorityCount]float64
+	for priority := range schema.Priority(schema.PriorityCount) {
+		interval := p.getInterval(item, priority)
+		for _, lane := range p.input.Lanes[priority] {
+			extraRates[priority] += p.getOverheadRate(lane, interval) - p.getOverheadRate(lane, p.maxIntervals[priority])
+		}
+	}
+	copyRate := (p.demands[schema.High].rate + extraRates[schema.High]) * float64(item.copyCount)
+	extraRate := extraRates[schema.High] + extraRates[schema.Normal] + extraRates[schema.Low] + copyRate
+	return p.getSustainedLoad() + extraRate/p.input.Rate
+}
+
+// chooseTier selects the lowest latency that leaves the margin free.
+func (p *plan) chooseTier(isDegraded bool) tier {
+	last := len(tiers) - 1
+	switch {
+	case isDegraded:
+		p.tierIndex = last
+	case p.tierIndex > p.firstTier && p.getTierLoad(tiers[p.tierIndex-1]) < 1-2*margin:
+		p.tierIndex--
+	default:
+		for p.tierIndex < last && p.getTierLoad(tiers[p.tierIndex]) > 1-margin {
+			p.tierIndex++
+		}
+	}
+	return tiers[p.tierIndex]
+}

@@ -1,0 +1,127 @@
+package gateway
+
+import (
+	"container/heap"
+	"math"
+	"time"
+
+	"twinsync.example/twinsync/internal/gateway/allocator"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// encodesOnTimer requests each frame when its interval is over, whatever the link holds. It is the alternative
+// that journal/overload-late-encoding.md measures.
+const encodesOnTimer = false
+
+type schedules = [schema.PriorityCount]allocator.Schedule
+
+// requester asks devices for frames in deadline order, just before the link has room for them.
+type requester struct {
+	queues [schema.PriorityCount]laneQueue
+	// pendingBytes estimates the frames that are requested and have not arrived. It also drains at the link's
+	// rate, because a lane without rows answers late or never.
+	pendingBytes [schema.PriorityCount]float64
+	updateTime   time.Duration
+}
+
+// update accounts for the time since its last call, in which the link has carried rate bytes per second.
+func (r *requester) update(now time.Duration, schedules *schedules, rate float64) {
+	elapsed := (now - r.updateTime).Seconds()
+	r.updateTime = now
+	for priority := range r.queues {
+		r.queues[priority].addCredit(elapsed, schedules[priority].Interval)
+		r.pendingBytes[priority] = max(r.pendingBytes[priority]-rate*elapsed, 0)
+	}
+}
+
+// fillQueue requests frames until they and the queued bytes reach queueLimit.
+func (r *requester) fillQueue(
+	now time.Duration, schedules *schedules, queued [schema.PriorityCount]float64, queueLimit float64,
+) {
+	room := queueLimit
+	if encodesOnTimer {
+		room = math.Inf(1)
+	}
+	// The link serves High first, so the others' frames take no room from it.
+	for _, priorities := range [][]schema.Priority{{schema.High}, {schema.Normal, schema.Low}} {
+		for _, priority := range priorities {
+			room -= queued[priority] + r.pendingBytes[priority]
+		}
+		for room > 0 {
+			next := r.findEarliestDeadline(now, schedules, priorities)
+			if next == nil {
+				break
+			}
+			next.request(now, schedules[next.priority].Span)
+			r.queues[next.priority].credit--
+			r.pendingBytes[next.priority] += next.requestedBytes
+			room -= next.requestedBytes
+		}
+	}
+}
+
+// findEarliestDeadline returns the most urgent lane of priorities that may be requested now, or nil.
+func (r *requester) findEarliestDeadline(now time.Duration, schedules *schedules, priorities []schema.Priority) *lane {
+	var earliest *lane
+	getDeadline := func(l *lane) time.Duration { return l.SentTime + schedules[l.priority].MaxInterval }
+	for _, priority := range priorities {
+		queue, interval := &r.queues[priority], schedules[priority].Interval
+		if interval == 0 || queue.getWait(now) < interval && queue.credit < 1 || len(queue.lanes) == 0 {
+			continue
+		}
+		if first := queue.lanes[0]; earliest == nil || getDeadline(first) < getDeadline(earliest) {
+			earliest = first
+		}
+	}
+	return earliest
+}
+
+// laneQueue holds the lanes of one priority that are in laneWaiting, as a heap with the oldest first.
+type laneQueue struct {
+	lanes []*lane
+	// credit counts the requests that an even pace would have made, less those that were made. It lets lanes go
+	// early that would otherwise all be due at once, as after a start or a change of the interval.
+	credit float64
+}
+
+func (q *laneQueue) addCredit(elapsed float64, interval time.Duration) {
+	if interval == 0 {
+		q.credit = 0
+		return
+	}
+	// Lanes whose rows are written at the same instants are due in groups, and the debt of one group must be kept.
+	laneCount := float64(len(q.lanes))
+	q.credit = max(min(q.credit, 1), -laneCount/4) + laneCount*elapsed/interval.Seconds()
+}
+
+// getWait returns the age of the oldest lane, or 0.
+func (q *laneQueue) getWait(now time.Duration) time.Duration {
+	if len(q.lanes) == 0 {
+		return 0
+	}
+	return now - q.lanes[0].SentTime
+}
+
+var _ heap.Interface = (*laneQueue)(nil)
+
+func (q *laneQueue) Len() int { return len(q.lanes) }
+
+func (q *laneQueue) Less(i, j int) bool { return q.lanes[i].SentTime < q.lanes[j].SentTime }
+
+func (q *laneQueue) Swap(i, j int) {
+	q.lanes[i], q.lanes[j] = q.lanes[j], q.lanes[i]
+	q.lanes[i].queueIndex, q.lanes[j].queueIndex = i, j
+}
+
+func (q *laneQueue) Push(item any) {
+	added := item.(*lane)
+	added.queueIndex = len(q.lanes)
+	q.lanes = append(q.lanes, added)
+}
+
+func (q *laneQueue) Pop() any {
+	last := len(q.lanes) - 1
+	removed := q.lanes[last]
+	q.lanes[last], q.lanes = nil, q.lanes[:last]
+	return removed
+}
