@@ -83,17 +83,24 @@ func (r *Reader) migrateRollups(ctx context.Context, writer *Writer) error {
 func (r *Reader) findUnweightedEnd(beforeMs int64) (int64, error) {
 	endMs := r.state.HorizonMs
 	for _, stream := range r.state.Streams {
+		if stream.Live.isUnweighted && stream.Live.lastMs < beforeMs {
+			endMs = max(endMs, GetRollupStart(stream.Live.lastMs)+rollupMs)
+		}
+		if endMs >= beforeMs {
+			break
+		}
 		prefix := r.archive.newKey(tableRollups, r.state.Name, stream.Channel.Name)
 		keys := keyRange{lower: appendKeyTime(prefix, endMs), upper: appendKeyTime(prefix, beforeMs), descending: true}
-		err := iterate(r.openIterator, keys, func(key []byte, _ *wire.Reader) error {
-			if key[len(keys.lower)] != rollupUnweightedLive {
+		err := iterate(r.openIterator, keys, func(key []byte, value *wire.Reader) error {
+			kind := key[len(keys.lower)]
+			if kind != rollupUnweightedLive && (kind != rollupLive || !ReadSummary(value).isUnweighted) {
 				return nil
 			}
 			endMs = readKeyTime(key[len(prefix):]) + rollupMs
 			return errStopIteration
 		})
-		if err != nil || endMs >= beforeMs {
-			return endMs, err
+		if err != nil {
+			return 0, err
 		}
 	}
 	return endMs, nil

@@ -22,7 +22,7 @@ type Summary struct {
 	// last has the good samples at lastMs, each with weight 1.
 	last        weightedValues
 	schemaIndex uint8
-	// isUnweighted means that some samples came from a version 1 summary, so that only the counts
+	// isUnweighted means that s was read from a version 1 summary, so that only the counts
 	// and the times are valid, and the rollup must be rebuilt.
 	isUnweighted bool
 }
@@ -31,7 +31,7 @@ func (s *Summary) getCount() uint64 { return s.goodCount + s.badCount }
 
 // CanAdd reports whether a sample with definition, in the window that starts at startMs, belongs in s.
 func (s *Summary) CanAdd(startMs int64, definition *Definition) bool {
-	return s.lastMs >= startMs && s.schemaIndex == definition.schemaIndex || s.getCount() == 0
+	return s.lastMs >= startMs && s.schemaIndex == definition.schemaIndex && !s.isUnweighted || s.getCount() == 0
 }
 
 // Add includes sample, which is not before any earlier one. Samples with one time share their hold equally.

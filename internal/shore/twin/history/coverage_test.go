@@ -1,0 +1,151 @@
+package history
+
+import (
+	"context"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"pgregory.net/rapid"
+
+	"twinsync.example/twinsync/internal/codec"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/store"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+// liveStream is one exact channel whose samples all became live. A sample's value is its time.
+type liveStream struct {
+	archive *Archive
+	state   DeviceState
+}
+
+func newLiveStream(t rapid.TB, interval time.Duration, timesMs []int64, nowMs int64) *liveStream {
+	db := expect.Must(pebble.Open("store",
+		&pebble.Options{FS: vfs.NewMem(), Logger: silentLogger{pebble.DefaultLogger}}))
+	t.(interface{ Cleanup(func()) }).Cleanup(func() { closeOrFail(t, db) })
+	channels := expect.Must(schema.New([]schema.Channel{{Name: "x", Interval: interval}}))
+	archive := NewArchive(store.Store{DB: db, Prefix: []byte{1}}, NewLimiter(1))
+	writer, definition := archive.NewWriter(), NewDefinition(&channels.Channels[0], 0)
+	stream, rows := Stream{Channel: &channels.Channels[0]}, schema.Block{Width: 1}
+	for _, timeMs := range timesMs {
+		qualities, values := rows.AppendRow(timeMs)
+		qualities[0], values[0] = schema.Good, schema.FloatValue(float64(timeMs))
+		if !stream.Live.CanAdd(GetRollupStart(timeMs), &definition) {
+			writer.WriteRollup("a", "x", &stream.Live)
+		}
+		stream.Live.Add(Sample{TimeMs: timeMs, Value: values[0], Quality: schema.Good}, &definition)
+		stream.AsOfMs = timeMs
+	}
+	span := NewSpan(SpanID{}, 1, channels, schema.High)
+	writer.AppendFrame(&span, codec.NewEncoder(channels.Channels, 1).Encode(nil, &rows, schema.Parameters{}),
+		rows.Times)
+	if err := writer.Commit(); err != nil {
+		t.Fatal(err)
+	}
+	return &liveStream{archive, DeviceState{
+		Name: "a", TimeMs: nowMs, HorizonMs: -100 * rollupMs,
+		Schemas: []*schema.Schema{channels}, OpenSpans: []Span{span}, Streams: []Stream{stream},
+	}}
+}
+
+type silentLogger struct{ pebble.Logger }
+
+func (silentLogger) Infof(string, ...any) {}
+
+func (s *liveStream) addPending(firstMs, lastMs int64) {
+	s.state.Pending = append(s.state.Pending, PendingRange{
+		Schema: s.state.Schemas[0], FirstMs: firstMs, LastMs: lastMs,
+	})
+}
+
+func (s *liveStream) read(t rapid.TB, fromMs, toMs int64, length time.Duration) (gaps []Gap, windows []Window) {
+	reader := expect.Must(s.archive.NewReader(s.state))
+	defer closeOrFail(t, reader)
+	err := reader.ReadSamples(context.Background(), fromMs, toMs, func(page Page) error {
+		gaps = append(gaps, page.Gaps...)
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return gaps, expect.Must(reader.ReadWindows(context.Background(), fromMs, toMs, length))[0].Windows
+}
+
+func TestPendingRowLowersCompletenessHoweverShort(t *testing.T) {
+	s := newLiveStream(t, 0, []int64{0, 100, 300, 400}, rollupMs)
+	s.addPending(200, 200)
+	gaps, windows := s.read(t, 0, 400, 400*time.Millisecond)
+	expect.Equal(t, "gaps", gaps, []Gap{{FromMs: 200, ToMs: 300, Reason: GapPending}})
+	expect.Equal(t, "completeness", windows[0].Completeness, 0.75)
+	_, windows = s.read(t, 0, 1, RollupLength)
+	expect.Equal(t, "completeness of the rollup", windows[0].Completeness, 550.0/float64(rollupMs))
+	s.state.Pending = nil
+	_, windows = s.read(t, 0, 1, RollupLength)
+	expect.Equal(t, "completeness without the range", windows[0].Completeness, 650.0/float64(rollupMs))
+}
+
+// TestWindowsAgreeWithGapsInAnyRange derives each window from the gaps of the whole history, for
+// both ways to compute windows. Times are whole steps, so a step is the reference's unit.
+func TestWindowsAgreeWithGapsInAnyRange(t *testing.T) {
+	const stepMs, stepCount = 20_000, 180
+	drawTime := rapid.Map(rapid.Int64Range(0, stepCount-1), func(step int64) int64 { return step * stepMs })
+	rapid.Check(t, func(t *rapid.T) {
+		intervalMs := stepMs * rapid.SampledFrom([]int64{1, 2, 9, 30, 70}).Draw(t, "interval")
+		timesMs := slices.Compact(slices.Sorted(slices.Values(rapid.SliceOfN(drawTime, 1, 60).Draw(t, "times"))))
+		s := newLiveStream(t, time.Duration(intervalMs)*time.Millisecond, timesMs, stepCount*stepMs)
+		var holeStartsMs []int64
+		for range rapid.IntRange(0, 4).Draw(t, "holeCount") {
+			firstMs := drawTime.Draw(t, "holeStart")
+			lastMs := firstMs + stepMs*rapid.Int64Range(0, 40).Draw(t, "holeLength")
+			if index, found := slices.BinarySearch(timesMs, firstMs); found ||
+				index < len(timesMs) && timesMs[index] <= lastMs {
+				continue
+			}
+			holeStartsMs = append(holeStartsMs, firstMs)
+			if rapid.Bool().Draw(t, "isPending") {
+				s.addPending(firstMs, lastMs)
+				continue
+			}
+			writer := s.archive.NewWriter()
+			writer.WriteLostRange("a", firstMs, min(lastMs, s.state.TimeMs-1))
+			if err := writer.Commit(); err != nil {
+				t.Fatal(err)
+			}
+		}
+		allGaps, _ := s.read(t, 0, s.state.TimeMs, time.Hour)
+		isGap := func(gaps []Gap, timeMs int64) bool {
+			return slices.ContainsFunc(gaps, func(gap Gap) bool { return gap.FromMs <= timeMs && timeMs < gap.ToMs })
+		}
+		for _, startMs := range holeStartsMs {
+			if !isGap(allGaps, startMs) {
+				t.Fatalf("the hole at %d ms is in none of the gaps %v", startMs, allGaps)
+			}
+		}
+		length := rapid.SampledFrom([]time.Duration{time.Minute, RollupLength, 2 * RollupLength}).Draw(t, "length")
+		fromMs := floorTime(drawTime.Draw(t, "from"), length.Milliseconds())
+		gaps, windows := s.read(t, fromMs, fromMs+length.Milliseconds(), length)
+		var coveredMs, sum, weight float64
+		for timeMs := fromMs; timeMs < windows[0].ToMs; timeMs += stepMs {
+			if isGap(gaps, timeMs) != isGap(allGaps, timeMs) {
+				t.Fatalf("the gaps %v of a window differ from all gaps %v at %d ms", gaps, allGaps, timeMs)
+			}
+			if isGap(allGaps, timeMs) {
+				continue
+			}
+			coveredMs += stepMs
+			if count, _ := slices.BinarySearch(timesMs, timeMs+1); timeMs-timesMs[count-1] < intervalMs {
+				sum, weight = sum+float64(timesMs[count-1]), weight+1
+			}
+		}
+		window, completeness := windows[0], coveredMs/float64(length.Milliseconds())
+		if window.Completeness != completeness || (window.MeanStatus == MeanLinear) != (weight > 0) ||
+			weight > 0 && math.Abs(window.Mean.Value-sum/weight) > 1e-6 {
+			t.Fatalf("window is %+v, expected completeness %v and mean %v from the gaps %v", window, completeness,
+				sum/weight, allGaps)
+		}
+	})
+}
