@@ -60,9 +60,11 @@ func newEvalCommand() *cobra.Command {
 	flags.Var(duration.NewFlag(&options.WidenAt, 0), "widen-at",
 		"time until which the max_bound figures use the nominal bounds; peaks start there")
 	flags.BoolVar(&options.SkipBaselines, "no-baselines", false, "measure the codec only")
-	flags.StringVar(&training.traceDirectory, "training-trace", "", "train the site's model on this trace directory first")
+	flags.StringVar(&training.traceDirectory, "training-trace", "",
+		"train the site's model on this trace directory first")
 	flags.Uint64Var(&training.seed, "training-seed", 0, "train the site's model on the workload with this seed first")
-	flags.Float64Var(&training.effort, "training-effort", 1, fmt.Sprintf("scale the training's time, up to %d", train.MaxEffort))
+	flags.Float64Var(&training.effort, "training-effort", 1,
+		fmt.Sprintf("scale the training's time, up to %d", train.MaxEffort))
 	flags.BoolVar(&isJSON, "json", false, "print JSON")
 	return command
 }

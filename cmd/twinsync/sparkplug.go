@@ -15,24 +15,31 @@ func newSparkplugCommand() *cobra.Command {
 		Use:   "sparkplug --broker URL [PATTERN...]",
 		Short: "Publish twins to an MQTT broker as Sparkplug B, for SCADA hosts",
 	}, func(r *reader) (err error) {
-		if options.Broker, err = broker.Load(); err != nil {
+		options.Broker, err = broker.Load()
+		if err != nil {
 			return err
 		}
-		options.Client, options.Patterns, options.Logger = r.client, r.getPatterns(), slog.Default()
+		options.Client = r.client
+		options.Patterns = r.getPatterns()
+		options.Logger = slog.Default()
 		return r.ignoreInterrupt(sparkplug.Run(r.ctx, options))
 	})
 	flags := command.Flags()
 	flags.StringVar(&broker.URL, "broker", "", "mqtts://HOST[:PORT], or mqtt://HOST[:PORT] without TLS")
 	flags.StringVar(&broker.Username, "broker-username", "", "user name at the broker")
 	flags.StringVar(&broker.PasswordFile, "broker-password-file", "", "file with the password at the broker")
-	flags.StringVar(&broker.CAFile, "broker-ca", "", "PEM file with the broker's certificate authority (default: the system's)")
+	flags.StringVar(&broker.CAFile, "broker-ca", "",
+		"PEM file with the broker's certificate authority (default: the system's)")
 	flags.StringVar(&broker.CertificateFile, "broker-cert", "", "PEM file with a client certificate")
-	flags.StringVar(&broker.KeyFile, "broker-key", "", "PEM file with the client certificate's key (default: the certificate's file)")
+	flags.StringVar(&broker.KeyFile, "broker-key", "",
+		"PEM file with the client certificate's key (default: the certificate's file)")
 	flags.IntVar(&broker.MaxPacketSize, "broker-max-packet-size", 0,
 		"the broker's packet size limit in bytes; an MQTT 5 broker states its own")
 	flags.StringVar(&options.Group, "group", "twinsync", "Sparkplug group ID")
-	flags.StringVar(&options.PrimaryHost, "primary-host", "", "ID of the host application that must be online for anything to be published")
-	flags.BoolVar(&options.NewestOnly, "newest-only", false, "publish only the newest sample of each frame, for a host that cannot take every sample")
+	flags.StringVar(&options.PrimaryHost, "primary-host", "",
+		"ID of the host application that must be online for anything to be published")
+	flags.BoolVar(&options.NewestOnly, "newest-only", false,
+		"publish only the newest sample of each frame, for a host that cannot take every sample")
 	cobra.CheckErr(flags.MarkHidden("json"))
 	cobra.CheckErr(command.MarkFlagRequired("broker"))
 	return command

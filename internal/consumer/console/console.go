@@ -53,7 +53,8 @@ func (p *Printer) printText(cells ...string) {
 
 // printRow prints message in JSON mode, and otherwise cells.
 func (p *Printer) printRow(message proto.Message, cells ...string) {
-	if p.printText(cells...); !p.isJSON {
+	p.printText(cells...)
+	if !p.isJSON {
 		return
 	}
 	text, err := protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(message)
@@ -153,7 +154,8 @@ func NewProgressBar(terminal io.Writer) func(share float64, recordCount int64) {
 			return
 		}
 		share, drawnAt = min(max(share, 0), 1), time.Now()
-		fmt.Fprintf(terminal, "\r[%-*s] %3.0f%%  %d records", width, strings.Repeat("#", int(share*width)), math.Floor(share*100), recordCount)
+		fmt.Fprintf(terminal, "\r[%-*s] %3.0f%%  %d records", width, strings.Repeat("#", int(share*width)),
+			math.Floor(share*100), recordCount)
 		if share == 1 {
 			fmt.Fprintln(terminal)
 		}

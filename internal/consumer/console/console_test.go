@@ -28,7 +28,8 @@ func TestPrintedIntervalContainsTheGivenOne(t *testing.T) {
 func TestParseTime(t *testing.T) {
 	now := time.Date(2027, 1, 7, 12, 0, 0, 0, time.UTC)
 	for _, text := range []string{
-		"90m", "-1h30m", "0.0625d", "now-90m", "2027-01-07T10:30:00Z", "2027-01-07 11:30+01:00", "2027-01-07t10:30:00,000z",
+		"90m", "-1h30m", "0.0625d", "now-90m", "2027-01-07T10:30:00Z", "2027-01-07 11:30+01:00",
+		"2027-01-07t10:30:00,000z",
 		"2027-01-07T11:30:00+0100", "2027-01-07 11:30:00 +01",
 	} {
 		parsed, err := ParseTime(text, now)
@@ -48,5 +49,6 @@ func TestProgressBarEndsItsLineWhenComplete(t *testing.T) {
 	report := NewProgressBar(&output)
 	report(0.5, 10)
 	report(1, 20)
-	expect.Equal(t, "output", output.String(), "\r[###############               ]  50%  10 records\r[##############################] 100%  20 records\n")
+	expect.Equal(t, "output", output.String(), "\r[###############               ]  50%  10 "+
+		"records\r[##############################] 100%  20 records\n")
 }

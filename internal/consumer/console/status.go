@@ -58,7 +58,8 @@ func collectStatuses(
 			c, err := client.New(client.Options{
 				URLs: []string{url}, Token: options.Token, TLSConfig: options.TLSConfig, Timeout: statusTimeout,
 			})
-			if failures[index] = err; err == nil {
+			failures[index] = err
+			if err == nil {
 				defer c.Close()
 				replies[index], failures[index] = c.GetStatus(ctx, site)
 			}

@@ -136,6 +136,7 @@ func TestFloodsOfOneTokenStayUnderTheMemoryCapAndStarveNoOther(t *testing.T) {
 		newStalledStream("Subscribe", `{"streams": ["fenmark/wtg00*/*"]}`, 1000),
 		{"GetHistory", "application/json", history + `, "pageSize": 200000}`, 100, true},
 		newStalledStream("StreamHistory", history+"}", 100),
+		{"GetWindows", "application/json", history + `, "length": "60s"}`, 50, true},
 	}
 	// Each flood runs alone, and then all run together.
 	for _, group := range append(slices.Collect(slices.Chunk(floods, 1)), floods) {

@@ -36,7 +36,9 @@ const (
 	TimestampsSource = "source"
 )
 
-var defaultPorts = map[string]string{SchemeOPCUA: "4840", SchemeModbus: "502", SchemeMQTT: "1883", SchemeMQTTTLS: "8883"}
+var defaultPorts = map[string]string{
+	SchemeOPCUA: "4840", SchemeModbus: "502", SchemeMQTT: "1883", SchemeMQTTTLS: "8883",
+}
 
 // Source selects where `twinsync device` gets its readings. The address column of the channel
 // list locates each channel in the source.
@@ -83,7 +85,8 @@ func (s *Source) ParseURL() (*url.URL, error) {
 	case strings.Contains(s.URL, "@") && (err != nil || parsed.User != nil):
 		return nil, errors.New("source.url must not hold credentials; use source.username and source.password_file")
 	case err != nil || defaultPorts[parsed.Scheme] == "" || parsed.Hostname() == "":
-		return nil, fmt.Errorf("source.url is %q; expected opc.tcp://, modbus://, mqtt:// or mqtts:// and a host", s.URL)
+		return nil, fmt.Errorf("source.url is %q; expected opc.tcp://, modbus://, mqtt:// or mqtts:// and a host",
+			s.URL)
 	}
 	parsed.Host = net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), defaultPorts[parsed.Scheme]))
 	return parsed, nil
@@ -108,7 +111,8 @@ func (s *Source) Complete(directory string) error {
 			return fmt.Errorf("source.security is %q; expected sign-and-encrypt, sign or none", s.Security)
 		}
 	case SchemeMQTT, SchemeMQTTTLS:
-		if s.Topic = cmp.Or(s.Topic, strings.TrimPrefix(parsed.Path, "/")); s.Topic == "" {
+		s.Topic = cmp.Or(s.Topic, strings.TrimPrefix(parsed.Path, "/"))
+		if s.Topic == "" {
 			return errors.New("source.topic, or a topic as the path of source.url, is required for MQTT")
 		}
 	}

@@ -111,7 +111,8 @@ func (c *Twin) Complete(directory string) error {
 	if c.APICertificate != "" {
 		problems = append(problems, ResolvePath("api_certificate", &c.APICertificate, directory))
 	}
-	if c.Retention = cmp.Or(c.Retention, DefaultRetention); c.Retention < 0 {
+	c.Retention = cmp.Or(c.Retention, DefaultRetention)
+	if c.Retention < 0 {
 		problems = append(problems, fmt.Errorf("retention %v is negative", c.Retention))
 	}
 	c.APIMemoryMiB = cmp.Or(c.APIMemoryMiB, DefaultAPIMemoryMiB)

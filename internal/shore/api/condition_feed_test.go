@@ -80,7 +80,8 @@ func TestClientAcceptsAGapOnlyIfNoReplicaHoldsItsCursor(t *testing.T) {
 					return nil
 				}
 				for _, event := range update.Events {
-					if events = append(events, event.Truth.String()); event.Truth == client.False {
+					events = append(events, event.Truth.String())
+					if event.Truth == client.False {
 						return errFinished
 					}
 				}

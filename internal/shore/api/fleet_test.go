@@ -59,7 +59,8 @@ func TestAnyNodeAnswersForAnySite(t *testing.T) {
 			page, err := stub.GetHistory(ctx, request)
 			expect.NoError(t, err)
 			series = append(series, page.Series[0].Stream)
-			if request.PageToken = page.NextPageToken; request.PageToken == "" {
+			request.PageToken = page.NextPageToken
+			if request.PageToken == "" {
 				break
 			}
 		}

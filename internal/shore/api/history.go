@@ -99,8 +99,6 @@ func (s *Server) StreamHistory(
 		})
 }
 
-const maxWindowCount = 250_000
-
 // GetWindows implements TwinService.
 func (s *Server) GetWindows(ctx context.Context, request *apiv1.GetWindowsRequest) (*apiv1.GetWindowsResponse, error) {
 	targets, err := s.findTargets(ctx, request.Streams)
@@ -120,15 +118,6 @@ func (s *Server) GetWindows(ctx context.Context, request *apiv1.GetWindowsReques
 			span, err := local.queries.PrepareQuery(ctx, request.From, request.To)
 			if err != nil {
 				return nil, err
-			}
-			// ReadWindows refuses more than maxWindowCount windows, so those need no memory.
-			streamCount := max(t.CountStreams(local.Twin), 1)
-			if windowCount := (span.ToMs-span.FromMs)/length.Milliseconds() +
-				1; windowCount <= maxWindowCount/streamCount {
-				byteCount := windowCount * streamCount * bytesPerWindow
-				if err := getCaller(ctx).admission.ReserveReply(ctx, t.Site, byteCount); err != nil {
-					return nil, err
-				}
 			}
 			series, err := local.queries.ReadWindows(ctx, t, span, length)
 			return &apiv1.GetWindowsResponse{Series: series}, query.ConvertError(err)

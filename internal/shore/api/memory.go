@@ -27,7 +27,6 @@ const (
 	bytesPerValue        = 1024
 	bytesPerPackedValue  = 128
 	bytesPerSample       = 512
-	bytesPerWindow       = 1280
 	bytesPerAnnouncement = 4096
 	// bytesPerWatchedStream covers the state of a WatchCondition.
 	bytesPerWatchedStream = 32

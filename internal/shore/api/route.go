@@ -41,7 +41,8 @@ func (s *Server) findTargets(ctx context.Context, texts []string) ([]*selection.
 				targets = slices.Insert(targets, index, &selection.Target{Site: placement.Site})
 			}
 			t := targets[index]
-			if t.Patterns = append(t.Patterns, p); len(matches) == 1 {
+			t.Patterns = append(t.Patterns, p)
+			if len(matches) == 1 {
 				t.Required = append(t.Required, p)
 			}
 		}

@@ -210,7 +210,8 @@ func (n *Node) SetMode(site string, mode Mode) {
 	n.cluster.mutex.Lock()
 	defer n.cluster.mutex.Unlock()
 	r := n.replicas[site]
-	if r.mode = mode; mode == Healthy {
+	r.mode = mode
+	if mode == Healthy {
 		r.catchUp()
 	}
 }

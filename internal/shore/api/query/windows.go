@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/internal/shore/api/admission"
 	"twinsync.example/twinsync/internal/shore/api/apierror"
 	"twinsync.example/twinsync/internal/shore/api/convert"
 	"twinsync.example/twinsync/internal/shore/api/selection"
@@ -22,6 +23,8 @@ const (
 	DefaultWindowLength = 10 * time.Minute
 	// maxWindowCount limits the windows of one site's reply.
 	maxWindowCount = 250_000
+	// bytesPerWindow is the memory that a window is charged, with its message and its encoding.
+	bytesPerWindow = 1280
 )
 
 // ReadWindows returns the windows of t's streams within span.
@@ -36,10 +39,14 @@ func (s *Site) ReadWindows(
 	for _, device := range devices {
 		streamCount += int64(len(device.channels))
 	}
-	if count := (span.ToMs-span.FromMs)/length.Milliseconds() + 1; count > maxWindowCount/max(streamCount, 1) {
+	count := (span.ToMs-span.FromMs)/length.Milliseconds() + 1
+	if count > maxWindowCount/max(streamCount, 1) {
 		return nil, apierror.New(connect.CodeInvalidArgument, "%d windows of %v for each of %d streams exceed the "+
 			"limit of %d; shorten the range or lengthen the windows",
 			count, length, streamCount, maxWindowCount)
+	}
+	if err := admission.GetRequest(ctx).ReserveReply(ctx, s.Name, count*streamCount*bytesPerWindow); err != nil {
+		return nil, err
 	}
 	seriesByDevice := make([][]*apiv1.WindowSeries, len(devices))
 	group, ctx := errgroup.WithContext(ctx)

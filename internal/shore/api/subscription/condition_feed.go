@@ -264,7 +264,8 @@ func (f *conditionFeed) encodeState() (state []byte) {
 		}
 		state = binary.AppendUvarint(state, uint64(id))
 		for _, stream := range device.streams {
-			if state = append(state, byte(stream.verdict)); stream.verdict != live.VerdictStale {
+			state = append(state, byte(stream.verdict))
+			if stream.verdict != live.VerdictStale {
 				state, previousMs = binary.AppendVarint(state, stream.deadlineMs-previousMs), stream.deadlineMs
 			}
 		}
@@ -296,8 +297,9 @@ func (f *conditionFeed) resume(previous *cursor) bool {
 		watched := f.watchDevice(device)
 		for position := 0; watched != nil && position < len(watched.streams); position++ {
 			stream := &watched.streams[position]
-			if stream.verdict = live.Verdict(
-				reader.ReadUvarintMax(uint64(live.VerdictFalse))); stream.verdict != live.VerdictStale {
+			stream.verdict = live.Verdict(
+				reader.ReadUvarintMax(uint64(live.VerdictFalse)))
+			if stream.verdict != live.VerdictStale {
 				previousMs += reader.ReadVarint()
 				stream.deadlineMs = previousMs
 			}
