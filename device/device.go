@@ -206,13 +206,13 @@ func (d *Device) poll() {
 }
 
 // WaitUntilSaved waits until shore has saved, at nominal bounds, everything that was written
-// before the call, in earlier runs too. If readings are lost meanwhile, it returns the cause:
-// ErrSpoolFull, ErrSpoolWrite or ErrSpoolDamaged.
+// before the call, in earlier runs too, and until each channel's newest sample of this run is its
+// live value. If readings are lost meanwhile, it returns the cause: ErrSpoolFull, ErrSpoolWrite or ErrSpoolDamaged.
 func (d *Device) WaitUntilSaved(ctx context.Context) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	endIndex, lostCount := d.spool.EndIndex(), d.spool.GetLostRowCount()
-	for d.spool.GetFirstPending() < endIndex {
+	for d.spool.GetFirstPending() < endIndex || d.sender.HasPendingLiveValue(endIndex) {
 		if d.isClosed {
 			return ErrClosed
 		}

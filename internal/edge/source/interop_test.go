@@ -127,7 +127,7 @@ func TestModbusWithPymodbus(t *testing.T) {
 	start := func() { server = peertest.StartServer(t, port, "bin/python", "testdata/modbus_server.py", port) }
 	start()
 	settings := config.Source{URL: "modbus://127.0.0.1:" + port, UnitID: new(uint8(7)), Timeout: time.Second}
-	r, _ := startSource(t, Options{Settings: settings}, `,address,data_type,word_order,scale,offset,type
+	r, _ := startSource(t, Options{Settings: settings}, `,address,data_type,word_order,scale,offset,type,fault_values
 		speed,1,1,high,40001,float32
 		swapped,1,1,low,holding:2,float32,CDAB
 		scaled,1,1,low,holding:4,int16,,0.5,100
@@ -137,11 +137,20 @@ func TestModbusWithPymodbus(t *testing.T) {
 		bit,0,0,low,holding:13.3
 		beyond,1,1,low,holding:14,int16
 		huge,1,1,low,input:0,float64
+		sentinel,1,1,low,input:100,int16,,,,,0x8000
+		tenth,0,0,low,input:101,int16,,0.1
+		before,0,0,low,input:102,int16
+		failure,0,0,low,input:103,int16
+		between,0,0,low,input:104,uint32
+		unreachable,0,0,low,input:106,int16
+		after,0,0,low,input:107,int16
 		coil,0,0,low,coil:1
 		contact,0,0,low,10001`)
 	for name, expected := range map[string]string{
 		"speed": "12.5", "swapped": "-0.15625", "scaled": "-7.5", "counter": "18446744073709551614", "negative": "-100000",
 		"broken": "sensor_fault", "bit": "1", "beyond": "no_data", "huge": "1e+300", "coil": "1", "contact": "1",
+		"sentinel": "sensor_fault", "tenth": "0.1", "before": "2", "failure": "sensor_fault", "between": "262149",
+		"unreachable": "no_data", "after": "7",
 	} {
 		r.waitForValue(t, name, expected)
 	}

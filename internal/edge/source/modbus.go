@@ -162,9 +162,9 @@ func (p *modbusPoller) poll(ctx context.Context) error {
 		return cmp.Or(cmp.Compare(min(a.state, suspect), min(b.state, suspect)), a.sentAt.Compare(b.sentAt))
 	})
 	p.requests = nil
-	for ; len(queue) > 0 && ctx.Err() == nil; queue = queue[1:] {
+	for ; len(queue) > 0; queue = queue[1:] {
 		request := queue[0]
-		if request.state != healthy && p.writer.sink.Now().Before(p.retryAt) {
+		if ctx.Err() != nil || request.state != healthy && p.writer.sink.Now().Before(p.retryAt) {
 			p.requests = append(p.requests, request)
 			continue
 		}

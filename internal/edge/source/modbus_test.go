@@ -1,13 +1,20 @@
 package source
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/simonvetter/modbus"
 
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/schema/record"
+	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
 func parsePoints(t *testing.T, rows string) []modbusPoint {
@@ -39,5 +46,90 @@ func TestRequestsSpanNoGapAndSplitNoValue(t *testing.T) {
 	}
 	if expected := []string{"coil0 2", "input0 2", "holding0 124", "holding124 126", "holding127 128"}; !slices.Equal(actual, expected) {
 		t.Errorf("requests = %q, expected %q", actual, expected)
+	}
+}
+
+// modbusFixture polls 80 adjacent registers every 100 ms in virtual time. A request takes 10 ms, and an
+// exception from a gateway 1 s.
+type modbusFixture struct {
+	*Recorder
+	// getException returns the response to a request, or nil. requestCount counts the requests.
+	getException func(request *modbusRequest) error
+	requestCount int
+	poller       *modbusPoller
+}
+
+func newModbusFixture(t *testing.T) *modbusFixture {
+	channels := ",address,data_type"
+	for index := range 80 {
+		channels += fmt.Sprintf("\nc%d,0,0,low,holding:%[1]d,int16", index)
+	}
+	s, r := newSource(t, Options{Settings: config.Source{URL: "modbus://127.0.0.1"}}, channels)
+	f := &modbusFixture{Recorder: r}
+	f.poller = &modbusPoller{
+		writer: newRowWriter(s, r), interval: 100 * time.Millisecond,
+		requests: planRequests(s.adapter.(*modbusAdapter).points, healthy),
+		read: func(request *modbusRequest) ([]uint16, error) {
+			f.requestCount++
+			err := f.getException(request)
+			time.Sleep(10 * time.Millisecond)
+			if errors.Is(err, modbus.ErrGWTargetFailedToRespond) {
+				time.Sleep(time.Second)
+			}
+			return make([]uint16, request.end-request.start), err
+		},
+	}
+	return f
+}
+
+// run answers with exception to every request that includes address, or to all if it is negative.
+// It returns the number of samples that the first channel has gained.
+func (f *modbusFixture) run(t *testing.T, length time.Duration, exception error, address int) int {
+	f.requestCount = 0
+	f.getException = func(request *modbusRequest) error {
+		if address < 0 || request.start <= address && address < request.end {
+			return exception
+		}
+		return nil
+	}
+	sampleCount := len(f.getSamples("c0"))
+	ctx, cancel := context.WithTimeout(t.Context(), length)
+	defer cancel()
+	expect.NoError(t, f.poller.run(ctx))
+	return len(f.getSamples("c0")) - sampleCount
+}
+
+func TestRequestsAreMergedAgainAfterExceptions(t *testing.T) {
+	for _, exception := range []error{modbus.ErrIllegalFunction, modbus.ErrIllegalDataAddress, modbus.ErrServerDeviceBusy} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newModbusFixture(t)
+			f.run(t, 20*time.Second, exception, -1)
+			f.run(t, 2*time.Second, nil, -1)
+			sampleCount := f.run(t, 950*time.Millisecond, nil, -1)
+			if sampleCount != 10 || f.requestCount != 10 || f.getLatest("c79").text != "0" {
+				t.Errorf("after %v: %d samples from %d requests, expected 10 from 10", exception, sampleCount, f.requestCount)
+			}
+		})
+	}
+}
+
+func TestExceptionOfOneAddressSparesItsNeighbours(t *testing.T) {
+	for exception, expected := range map[error]string{
+		modbus.ErrGWTargetFailedToRespond: "no_data", modbus.ErrServerDeviceFailure: "sensor_fault",
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newModbusFixture(t)
+			f.run(t, time.Minute, exception, 40)
+			if sampleCount := f.run(t, time.Minute, exception, 40); sampleCount < 450 {
+				t.Errorf("%v: a neighbour has %d of 600 samples", exception, sampleCount)
+			}
+			expect.Equal(t, "the address's quality", f.getLatest("c40").text, expected)
+			for _, name := range []string{"c39", "c41"} {
+				samples := f.getSamples(name)
+				if len(samples) < 450 || slices.ContainsFunc(samples, func(s sample) bool { return s.text != "0" }) {
+					t.Errorf("%v: %s has the samples %v", exception, name, samples)
+				}
+			}
+		})
 	}
 }

@@ -167,3 +167,32 @@ func TestInputThatStartsOverLeavesOneSamplePerReading(t *testing.T) {
 		addRow(1000)
 	}
 }
+
+func TestEachRunEndsWithItsRowAsTheLiveValue(t *testing.T) {
+	t.Parallel()
+	site := startSite(t, "")
+	for run := range 4 {
+		row := fmt.Sprintf("rotor_speed,gearbox_oil_temperature,yaw_brake_state\n%d,%[1]d,%[1]d\n", 10*run)
+		_, result := site.startNode(strings.NewReader(row))
+		expect.NoError(t, <-result)
+		for _, channel := range []string{"rotor_speed", "gearbox_oil_temperature", "yaw_brake_state"} {
+			value := expect.Must(site.reader.GetValues(t.Context(), "plant/wtg1/"+channel))[0]
+			if value.Quality != client.Good || math.Abs(value.GetFloat()-float64(10*run)) > value.Bound {
+				t.Errorf("after run %d, %s is %v with the quality %v", run, channel, value.GetFloat(), value.Quality)
+			}
+		}
+	}
+}
+
+func TestExactChannelWithoutTypeBecomesAFloatAndStaysOne(t *testing.T) {
+	t.Parallel()
+	site := startSite(t, "")
+	for _, input := range []string{"yaw_brake_state\n1\n2.5\n", "yaw_brake_state\n3\n"} {
+		_, result := site.startNode(strings.NewReader(input))
+		expect.NoError(t, <-result)
+		value := expect.Must(site.reader.GetValues(t.Context(), "plant/wtg1/yaw_brake_state"))[0]
+		if value.Kind != client.Float || !strings.HasSuffix(input, fmt.Sprintln(value.GetFloat())) {
+			t.Errorf("after %q the value is %v of the kind %v", input, value.GetFloat(), value.Kind)
+		}
+	}
+}

@@ -183,7 +183,7 @@ func (d *Decoder) assignOtherColumns(h *header, columnByChannel map[int]int) {
 	for position := range h.bindings {
 		b := &h.bindings[position]
 		b.quality, b.scope = h.tag.quality, shared
-		own := append(ownColumns[b.channel], h.listRepeatedColumns(b.field)...)
+		own := slices.Concat(ownColumns[b.channel], h.listRepeatedColumns(b.field))
 		if len(own) > 0 {
 			b.scope = &scope{fields: own, parent: shared, key: h.fields[b.field].name}
 			b.quality = cmp.Or(findTagFields(h.fields, own).quality+1, b.quality+1) - 1

@@ -3,11 +3,26 @@
 import sys
 
 from pymodbus.client.mixin import ModbusClientMixin
+from pymodbus.constants import ExcCodes
 from pymodbus.datastore import ModbusDeviceContext, ModbusSequentialDataBlock, ModbusServerContext
 from pymodbus.server import StartTcpServer
 
 DataType = ModbusClientMixin.DATATYPE
 encode_value = ModbusClientMixin.convert_to_registers
+
+
+# The input registers 100 to 109 hold 0x8000 and then 1 to 9, and these of them give an exception.
+EXCEPTIONS: dict[int, ExcCodes] = {103: ExcCodes.DEVICE_FAILURE, 106: ExcCodes.GATEWAY_NO_RESPONSE}
+
+
+class FaultyDeviceContext(ModbusDeviceContext):
+    """A device that answers a request with an exception if it includes an address in EXCEPTIONS."""
+
+    def getValues(self, func_code: int, address: int, count: int = 1) -> list[int] | list[bool] | ExcCodes:
+        for faulty_address, exception in EXCEPTIONS.items():
+            if address <= faulty_address < address + count:
+                return exception
+        return super().getValues(func_code, address, count)
 
 
 def create_block(values: list[int]) -> ModbusSequentialDataBlock:
@@ -25,9 +40,9 @@ def main() -> None:
         *encode_value(float("nan"), DataType.FLOAT32),
         0b1000,
     ]
-    device = ModbusDeviceContext(
+    device = FaultyDeviceContext(
         hr=create_block(holding_registers),
-        ir=create_block(encode_value(1e300, DataType.FLOAT64)),
+        ir=create_block(encode_value(1e300, DataType.FLOAT64) + [0] * 96 + [0x8000, *range(1, 10)]),
         co=create_block([0, 1] + [0] * 14),
         di=create_block([1] + [0] * 15),
     )

@@ -1,0 +1,153 @@
+//go:build interop
+
+package source
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/base/mqtt"
+	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/testutil/expect"
+	"twinsync.example/twinsync/internal/testutil/peertest"
+)
+
+func startOpenBroker(t *testing.T, settings string) (port string, server *peertest.Server) {
+	port = peertest.ReservePort(t)
+	text := fmt.Sprintf("user root\nallow_anonymous true\nlog_type error\nlistener %s 127.0.0.1\n%s", port, settings)
+	return port, peertest.StartServer(t, port, "sbin/mosquitto", "-c", peertest.WriteFile(t, text))
+}
+
+func publishMessage(t *testing.T, port, topic, payload string, flags ...string) {
+	t.Helper()
+	flags = append(flags, "-h", "127.0.0.1", "-p", port, "-q", "1", "-t", topic, "-m", payload)
+	expect.NoError(t, peertest.NewCommand(t, "bin/mosquitto_pub", flags...).Run())
+}
+
+func startMQTTSource(t *testing.T, port string, settings config.Source, channels string) *Recorder {
+	settings.URL, settings.Topic = "mqtt://127.0.0.1:"+port, "plant/#"
+	r, _ := startSource(t, Options{Settings: settings}, channels)
+	r.waitForLog(t, "connected to the source", 1)
+	return r
+}
+
+func TestMQTTBurstIsStampedOnArrival(t *testing.T) {
+	t.Parallel()
+	port, _ := startOpenBroker(t, "max_queued_messages 0")
+	const topicCount, roundCount = 120, 40
+	channels := ",topic"
+	for index := range topicCount {
+		channels += fmt.Sprintf("\nc%d,0,0,low,plant/%[1]d", index)
+	}
+	r := startMQTTSource(t, port, config.Source{}, channels)
+	publisher := expect.Must((&mqtt.Broker{Address: "127.0.0.1:" + port}).Connect(t.Context(), mqtt.Options{
+		KeepAlive: time.Minute, PingInterval: time.Second, Timeout: expect.Timeout, Filters: []string{"none"}, MaxMessageSize: 99,
+	}))
+	defer publisher.Close()
+	for round := range roundCount {
+		for index := range topicCount {
+			publisher.Publish(fmt.Sprint("plant/", index), []byte(strconv.Itoa(round)))
+		}
+	}
+	publisher.Flush()
+	sentMs, name := time.Now().UnixMilli(), fmt.Sprint("c", topicCount-1)
+	r.waitForValue(t, name, strconv.Itoa(roundCount-1))
+	// One millisecond for each message would be 4.8 s.
+	if samples := r.getSamples(name); len(samples) != roundCount || samples[roundCount-1].timeMs > sentMs+2000 {
+		t.Errorf("the samples that were sent by %d are %v", sentMs, samples)
+	}
+}
+
+func TestMQTTMessageThatWasDelayedNeedsATimestamp(t *testing.T) {
+	t.Parallel()
+	brokerPort, _ := startOpenBroker(t, "")
+	// The bridge holds the messages of its own clients back while it is stopped.
+	port, server := startOpenBroker(t, "connection up\naddress 127.0.0.1:"+brokerPort+"\ntopic plant/# in 0\n")
+	r := startMQTTSource(t, port, config.Source{}, "\na,0,0,low\nb,0,0,low")
+	r.WaitUntil(t, "the bridge", func() bool {
+		publishMessage(t, brokerPort, "plant/data", `{"a": 1}`)
+		return r.getLatest("a").text == "1"
+	})
+	expect.NoError(t, server.Signal(syscall.SIGSTOP))
+	publishMessage(t, brokerPort, "plant/data", `{"a": 2}`)
+	publishMessage(t, brokerPort, "plant/data", `{"b": 2, "time": 1799323200}`)
+	time.Sleep(2 * maxMessageDelay)
+	expect.NoError(t, server.Signal(syscall.SIGCONT))
+	r.waitForValue(t, "b", "2")
+	expect.Equal(t, "a", r.getLatest("a").text, "1")
+}
+
+func TestMQTTRetainedMessageFromABridgeIsNoFreshReading(t *testing.T) {
+	t.Parallel()
+	remotePort, _ := startOpenBroker(t, "")
+	port, _ := startOpenBroker(t, "")
+	const channels = ",topic\na,0,0,low,plant/a\nb,0,0,low,plant/b"
+	checked := startMQTTSource(t, port, config.Source{}, channels)
+	live := startMQTTSource(t, port, config.Source{Retained: config.RetainedLive}, channels)
+	publishMessage(t, remotePort, "plant/a", "7", "-r")
+	startOpenBroker(t, fmt.Sprintf("connection in\naddress 127.0.0.1:%s\ntopic plant/# in 0\n"+
+		"connection out\naddress 127.0.0.1:%s\ntopic plant/# out 0\n", remotePort, port))
+	live.waitForValue(t, "a", "7")
+	checked.waitForLog(t, "source.retained", 1)
+	checked.checkSamples(t, "a")
+
+	// A publisher that retains every message is current from its second one on.
+	count := 0
+	checked.WaitUntil(t, "a retained message that follows another", func() bool {
+		count++
+		publishMessage(t, port, "plant/b", strconv.Itoa(count), "-r")
+		return checked.getLatest("b").text != ""
+	})
+}
+
+// startVersion311Proxy refuses MQTT 5 as section 3.1.2.2 of MQTT 3.1.1 demands, and forwards all else.
+func startVersion311Proxy(t *testing.T, brokerPort string) string {
+	listener := expect.Must(net.Listen("tcp", "127.0.0.1:0"))
+	t.Cleanup(func() { _ = listener.Close() })
+	serve := func(client net.Conn) {
+		defer func() { _ = client.Close() }()
+		const levelIndex = 8
+		start := make([]byte, levelIndex+1)
+		if _, err := io.ReadFull(client, start); err != nil || start[levelIndex] != 4 {
+			_, _ = client.Write([]byte{0x20, 2, 0, 1})
+			return
+		}
+		if broker, err := net.Dial("tcp", "127.0.0.1:"+brokerPort); err == nil {
+			defer func() { _ = broker.Close() }()
+			go func() { _, _ = io.Copy(client, broker) }()
+			_, _ = io.Copy(broker, io.MultiReader(strings.NewReader(string(start)), client))
+		}
+	}
+	go func() {
+		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
+			go serve(client)
+		}
+	}()
+	return strconv.Itoa(listener.Addr().(*net.TCPAddr).Port)
+}
+
+func TestMQTT311BrokerAndBarePayloads(t *testing.T) {
+	t.Parallel()
+	port, _ := startOpenBroker(t, "")
+	publishMessage(t, port, "plant/old", "9", "-r")
+	r := startMQTTSource(t, startVersion311Proxy(t, port), config.Source{}, ",topic\na,0,0,low,plant/a\nold,0,0,low,plant/old")
+	r.waitForLog(t, "mqtt_version=3.1.1", 1)
+	for _, step := range [][2]string{{"12.5", "12.5"}, {"nan", "sensor_fault"}, {"ON", "1"}, {"offline", "sensor_fault"}} {
+		publishMessage(t, port, "plant/a", step[0])
+		r.waitForValue(t, "a", step[1])
+	}
+	r.checkSamples(t, "old")
+
+	command := peertest.NewCommand(t, "bin/mosquitto_pub", "-h", "127.0.0.1", "-p", port, "-t", "plant/a", "-s")
+	command.Stdin = strings.NewReader(strings.Repeat("1", 2*maxMessageSize))
+	expect.NoError(t, command.Run())
+	r.waitForLog(t, "more than 1 MiB", 1)
+	publishMessage(t, port, "plant/a", "3")
+	r.waitForValue(t, "a", "3")
+}

@@ -1,0 +1,127 @@
+//go:build interop
+
+package source
+
+import (
+	"fmt"
+	"log/slog"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/testutil/expect"
+	"twinsync.example/twinsync/internal/testutil/peertest"
+)
+
+// startFaultyOPCUAServer runs testdata/opcua_server.js with at most 50 monitored items in a call.
+func startFaultyOPCUAServer(t *testing.T, commands ...string) (Options, func(command string)) {
+	t.Parallel()
+	port := peertest.ReservePort(t)
+	server := peertest.StartServer(t, port, "node", "testdata/opcua_server.js", port, t.TempDir(), "50")
+	runCommand := func(command string) { fmt.Fprintln(server.Input, command) }
+	runCommand(strings.Join(commands, "\n"))
+	return Options{Settings: config.Source{URL: "opc.tcp://127.0.0.1:" + port, Security: config.SecurityNone}}, runCommand
+}
+
+func TestOPCUAKeepsToTheItemLimitInOneSession(t *testing.T) {
+	var commands []string
+	var channels string
+	for index := range 120 {
+		commands = append(commands, fmt.Sprintf(`{"name": "c%d", "value": %[1]d.5}`, index))
+		channels += fmt.Sprintf("\nc%d,0,0,low", index)
+	}
+	options, _ := startFaultyOPCUAServer(t, commands...)
+	r, _ := startSource(t, options, channels)
+	for index := range 120 {
+		r.waitForValue(t, fmt.Sprint("c", index), fmt.Sprint(index, ".5"))
+	}
+	expect.Equal(t, "the number of sessions", strings.Count(r.GetLog(), "connected to the source"), 1)
+}
+
+func TestOPCUAValueIsStoredWhenTheServerExposedItWhateverTheSourceClockShows(t *testing.T) {
+	options, _ := startFaultyOPCUAServer(t,
+		`{"name": "behind", "clockErrorMs": -30000}`, `{"name": "ahead", "clockErrorMs": 30000}`)
+	r, _ := startSource(t, options, ",type\nbehind,0,0,low,float\nahead,0,0,low,float")
+	for _, name := range []string{"behind", "ahead"} {
+		r.WaitUntil(t, "30 samples", func() bool { return len(r.getSamples(name)) > 30 })
+		for _, s := range r.getSamples(name) {
+			// The value is the time at which the server got it. The clock offset is rounded down.
+			if exposedMs, _ := strconv.ParseFloat(s.text, 64); s.timeMs < int64(exposedMs)-3 {
+				t.Errorf("%s has a sample at %d of a value that the server exposed from %.0f on", name, s.timeMs, exposedMs)
+			}
+		}
+		expect.Must(strconv.ParseFloat(r.getLatest(name).text, 64))
+	}
+	r.waitForLog(t, "source.timestamps", 1)
+
+	options.Settings.Timestamps = config.TimestampsSource
+	r, _ = startSource(t, options, ",type\nbehind,0,0,low,float")
+	r.WaitUntil(t, "3 samples", func() bool { return len(r.getSamples("behind")) > 3 })
+	latest := r.getLatest("behind")
+	expect.Equal(t, "the value", latest.text, fmt.Sprint(float64(latest.timeMs+30_000)))
+}
+
+func TestOPCUASuspendedServerConfirmsNothing(t *testing.T) {
+	options, runCommand := startFaultyOPCUAServer(t, `{"name": "a", "value": 1}`)
+	r, _ := startSource(t, options, "\na,1,1,low")
+	r.waitForValue(t, "a", "1")
+	runCommand(`{"state": "Suspended"}`)
+	r.waitForLog(t, "ServerStateSuspended", 1)
+	sampleCount := len(r.getSamples("a"))
+	time.Sleep(time.Second)
+	resumeMs := time.Now().UnixMilli()
+	runCommand(`{"state": "Running"}`)
+	r.WaitUntil(t, "a sample after the suspension", func() bool { return len(r.getSamples("a")) > sampleCount })
+	if first := r.getSamples("a")[sampleCount]; first.timeMs < resumeMs {
+		t.Errorf("the sample %v lies in the suspension, which ended at %d", first, resumeMs)
+	}
+}
+
+func TestOPCUARevisedSamplingIntervalKeepsAConstantFresh(t *testing.T) {
+	options, _ := startFaultyOPCUAServer(t, `{"name": "a", "value": 1, "minSamplingMs": 5000}`)
+	r, _ := startSource(t, options, "\na,1,1,high")
+	r.WaitUntil(t, "a confirmation", func() bool { return len(r.getSamples("a")) > 1 && r.getLatest("a").text == "1" })
+	channel := r.getChannel(0)
+	r.WaitUntil(t, "a fresh confirmation", func() bool {
+		age := time.Since(time.UnixMilli(r.getLatest("a").timeMs))
+		return age > 5*time.Second && age < channel.StaleAfter(schema.DefaultLagLimits())
+	})
+}
+
+func TestOPCUARecoversALateNamespaceAndARecreatedNode(t *testing.T) {
+	options, runCommand := startFaultyOPCUAServer(t, `{"name": "a", "value": 1}`)
+	r, _ := startSource(t, options, ",address\na,1,1,low\nlate,1,1,low,nsu=urn:plc;s=late")
+	r.waitForValue(t, "a", "1")
+	r.waitForValue(t, "late", "no_data")
+	runCommand(`{"name": "a", "delete": true}`)
+	r.waitForValue(t, "a", "no_data")
+	runCommand(`{"name": "a", "value": 2}`)
+	runCommand(`{"name": "late", "namespace": "urn:plc", "value": 3}`)
+	r.waitForValue(t, "a", "2")
+	r.waitForValue(t, "late", "3")
+}
+
+func TestBrowsedChannelListReadsTheServer(t *testing.T) {
+	options, _ := startFaultyOPCUAServer(t,
+		`{"name": "label", "type": "String", "value": "x"}`,
+		`{"name": "Oil/Temp", "namespace": "urn:a;b", "value": 61.5, "unit": "degree_celsius"}`,
+		`{"name": "brake", "namespace": "urn:a;b", "type": "Boolean", "value": true}`)
+	r, _ := startSource(t, options, ",address\nbrake,0,0,low,nsu=urn:a%3Bb;s=brake")
+	r.waitForValue(t, "brake", "1")
+	settings := config.Device{
+		Credential: "none", DataDirectory: t.TempDir(), Gateways: []string{"127.0.0.1:1"}, Source: options.Settings,
+		Channels: peertest.WriteFile(t, ""),
+	}
+	var list strings.Builder
+	configPath := peertest.WriteFile(t, string(expect.Must(config.Encode(settings))))
+	expect.NoError(t, Browse(t.Context(), configPath, "", &list, slog.New(slog.DiscardHandler)))
+	expect.Equal(t, "the channel list", list.String(), "channel,unit,bound,max_bound,priority,type,address\n"+
+		"Turbine.Oil_Temp,°C,0,0,normal,float,nsu=urn:a%3Bb;s=Oil/Temp\n"+
+		"Turbine.brake,,0,0,normal,int,nsu=urn:a%3Bb;s=brake\n")
+
+	r, _ = startSource(t, options, ",unused\n"+list.String())
+	r.waitForValue(t, "Turbine.Oil_Temp", "61.5")
+}
