@@ -92,6 +92,10 @@ came back with the *first* one's number and no data. The healthy replicas discar
 supersedes another only if its holder has data, and a recovery ranks by the operator's wall clock where that
 is above the counter.
 
+Another 1,500 seeds found two faults in how a device supplies its latest samples again. If it had started a new
+series meanwhile, the live copy had another identity than the backfilled one, and history held the reading twice.
+And a narrowing that came with such an old sample was announced as effective before values that had been wide.
+
 The real-process test found that a device's first epoch counted the rows of a truncated file as lost twice.
 
 ## Result

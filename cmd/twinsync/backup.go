@@ -56,7 +56,8 @@ func newRestoreCommand() *cobra.Command {
 		Long: `Load a backup into a new cluster's shore node before it first starts.
 
 A site is restored on the node that the topology lists as its first replica. The other
-replicas start with empty data directories and copy it.`,
+replicas start with empty data directories and copy it. Running devices then send again
+what the backup lacks, as far as their spools hold it.`,
 		Args: cobra.ExactArgs(1),
 	}
 	return withTwinConfig(command, func(arguments []string, settings config.Twin, credential *pki.Credential) error {
@@ -87,7 +88,8 @@ func newRecoverCommand() *cobra.Command {
 		Long: `Rebuild a site that has lost two replicas from the one that is left.
 
 Stop the surviving node, run this on it, and start it again. The other replicas discard
-what they have and copy it. Data that was saved only on the lost replicas is lost.
+what they have and copy it. Running devices then send again what only the lost replicas
+held, as far as their spools hold it.
 
 One lost replica needs no command: start its node with an empty data directory, or
 replace its machine in the topology.`,

@@ -26,11 +26,12 @@ func (s *Sender) updateMapping(now time.Duration, wallMs int64, heartbeat *lan.H
 			s.writeTimesMs[channel] += change.stepMs
 		}
 	}
-	// After a step back, or a future sample that was taken for a live one, timestamps can repeat.
 	hasFutureSample := s.remapLatestSamples(change)
 	if hasFutureSample || !change.isFirst && change.stepMs < 0 {
 		s.closeAllSegments()
-		s.reportError(s.spool.StartSeries())
+	}
+	if hasFutureSample {
+		s.startSeries()
 	}
 	if change.isNewEra {
 		// Shore knows no age from another era, so each channel's latest sample is sent again.
@@ -38,6 +39,18 @@ func (s *Sender) updateMapping(now time.Duration, wallMs int64, heartbeat *lan.H
 			l := &s.lanes[priority]
 			s.abandonLive(l)
 			l.sentEnd, l.savedEnd = 0, 0
+		}
+	}
+}
+
+// startSeries follows the discard of a latest sample, after which untagged timestamps can repeat. The
+// other latest samples keep only their times: sent live in the new series, each would be a second
+// reading beside its backfilled copy.
+func (s *Sender) startSeries() {
+	s.reportError(s.spool.StartSeries())
+	for priority := range s.lanes {
+		for channel, sample := range s.lanes[priority].latest {
+			s.lanes[priority].latest[channel] = latestSample{timeMs: sample.timeMs}
 		}
 	}
 }

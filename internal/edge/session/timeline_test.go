@@ -3,11 +3,13 @@ package session
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"twinsync.example/twinsync/internal/protocol/lan"
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
 var wallLeadsMs = []int64{0, 200, -200, 5000, -5000, tenYearsMs, -tenYearsMs}
@@ -147,4 +149,25 @@ func TestWritesInOneMillisecondGetDistinctTimestamps(t *testing.T) {
 		h.writeSignal()
 	}
 	h.expectComplete()
+}
+
+// History identifies a reading by its series, so a live copy under another series would be a second reading.
+func TestSampleIsSentOnlyUnderTheSeriesThatItWasWrittenIn(t *testing.T) {
+	h := newHarness(t, 1)
+	h.write = nil
+	writtenMs, values := h.getTrueMs(), make([]schema.Value, len(testChannels))
+	h.check(h.sender.WriteAt(h.now, h.getWallMs(), writtenMs, []schema.Quality{0, schema.Good, 0, 0}, values))
+	// The first mapping shows this row to be future, which starts a new series.
+	h.check(h.sender.WriteAt(h.now, h.getWallMs(), writtenMs+60_000, []schema.Quality{schema.Good, 0, 0, 0}, values))
+	series := h.sender.spool.GetSeries()
+	h.connect()
+	h.run(10 * time.Second)
+	copyCount := 0
+	for _, frame := range h.shore.Frames {
+		if slices.Contains(frame.Times, writtenMs) {
+			copyCount++
+			expect.Equal(t, "series", frame.Series, series)
+		}
+	}
+	expect.Equal(t, "whether the sample was sent", copyCount > 0, true)
 }

@@ -7,6 +7,7 @@ import (
 
 	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/lab/check"
+	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/twin"
 )
@@ -45,8 +46,9 @@ type subscriber struct {
 	replicaIndex int
 	index        uint64
 	switchAt     time.Duration
-	// seenRollbackCount is rollbackCount as of index.
+	// seenRollbackCount is rollbackCount as of index. epoch is the one that it started, or 0.
 	seenRollbackCount int
+	epoch             protocol.Epoch
 }
 
 func (u *subscriber) step() {
@@ -63,10 +65,14 @@ func (u *subscriber) step() {
 	if u.seenRollbackCount != u.rollbackCount {
 		if replica.getStatus().Ready {
 			u.seenRollbackCount, u.index = u.rollbackCount, 0
+			u.epoch = machine.Twin.GetEpoch()
 			u.client.ResetAnnouncements()
 			machine.Twin.View(u.readSnapshot)
 		}
 		return
+	}
+	if u.epoch != 0 && machine.Twin.GetEpoch() != u.epoch {
+		return // A replica with a disk of an earlier epoch has no quorum, so it would not answer.
 	}
 	batches, _, isRetained := machine.Twin.ReadBatches(u.index)
 	if !isRetained {

@@ -32,7 +32,8 @@ func TestRandomFaults(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			if result.HistoryValuesChecked == 0 {
+			// A rollback of the site and a wipe of every device can destroy both copies of every reading.
+			if result.HistoryValuesChecked == 0 && result.ReadingsDestroyed == 0 {
 				t.Error("history is empty")
 			}
 		})

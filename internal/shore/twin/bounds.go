@@ -61,8 +61,8 @@ func listChanges(channels *schema.Schema, priority schema.Priority, before, afte
 }
 
 // announceParameters adopts the parameters of update, and returns an announcement for each
-// difference. l.newestMs must include the update's rows.
-func (l *lane) announceParameters(update *LaneUpdate, nowMs int64) []Announcement {
+// difference. l.newestMs must include the update's rows, and previousNewestMs must not.
+func (l *lane) announceParameters(update *LaneUpdate, previousNewestMs, nowMs int64) []Announcement {
 	parameters := &update.Parameters
 	hasSameLeases := slices.EqualFunc(l.overrides, parameters.Overrides, func(a, b schema.Override) bool {
 		return a.Channel == b.Channel && a.LeaseBound == b.LeaseBound
@@ -80,6 +80,10 @@ func (l *lane) announceParameters(update *LaneUpdate, nowMs int64) []Announcemen
 		announcer.addDecision(Resume, l.Level, nil)
 	}
 	announcer.changeLeases()
+	if parameters.Level < l.Level {
+		// A sample that is supplied again can be older than values that had the wider bound.
+		announcer.effectiveMs = max(announcer.effectiveMs, previousNewestMs+1)
+	}
 	announcer.changeLevel()
 	if !l.Shed && parameters.Shed {
 		announcer.effectiveMs = afterRowsMs

@@ -71,3 +71,17 @@ func TestFirstEpochWithoutARollbackKeepsLiveValues(t *testing.T) {
 	expect.Equal(t, "quality", f.getValue("a", "speed").Quality, schema.Good)
 	f.runLive(live, 1000)
 }
+
+func TestNarrowingWithARestatedSampleTakesEffectAfterTheWideValues(t *testing.T) {
+	f := newFixture(t, Options{})
+	device := f.addDevice("a")
+	live := device.startSegment(schema.High, false)
+	live.parameters.Level = 2
+	f.runLive(live, 1000)
+	lastMs := f.getValue("a", "speed").AsOfMs
+	f.applyInput(Input{Epoch: secondEpoch, IsRollback: true})
+	device.incarnation++
+	f.register(device)
+	f.save(device.startSegment(schema.High, false).encodeTimes(lastMs))
+	expect.Equal(t, "effective time", f.getLastBatch().Announcements[0].EffectiveMs, lastMs+1)
+}

@@ -20,6 +20,7 @@ func (w *worker) applyLiveRows(device *deviceState, source *segment, parameters 
 	if needsBounds {
 		live.Bounds = takeSlice(&w.arena.bounds, len(rows.Bounds))
 	}
+	previousNewestMs := target.newestMs
 	for row, timeMs := range rows.Times {
 		qualities, values := rows.Row(row)
 		if clock.IsFuture(timeMs, w.site.timeMs) {
@@ -44,7 +45,7 @@ func (w *worker) applyLiveRows(device *deviceState, source *segment, parameters 
 			}
 		}
 	}
-	result.announcements = target.announceParameters(&result.update, w.site.timeMs)
+	result.announcements = target.announceParameters(&result.update, previousNewestMs, w.site.timeMs)
 	target.isChanged = true
 }
 
