@@ -137,12 +137,13 @@ func (s *shore) applyPlan() {
 func (s *shore) startTwin(name string) { s.startNode("twin", name, nil) }
 
 // startNode runs subcommand with the configuration in the node's directory.
-func (s *shore) startNode(subcommand, name string, input io.Reader) {
+func (s *shore) startNode(subcommand, name string, input io.Reader, environment ...string) {
 	s.logPaths = append(s.logPaths, s.getPath(name, "log"))
 	log, err := os.OpenFile(s.getPath(name, "log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	s.requireSuccess(err)
 	command := newCommand(s.t, subcommand, "--config", s.getPath(name, "config.yaml"))
 	command.Stdin, command.Stderr = input, log
+	command.Env = append(command.Env, environment...)
 	s.requireSuccess(errors.Join(command.Start(), log.Close()))
 	s.processes[name] = command
 }

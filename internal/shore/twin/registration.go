@@ -95,32 +95,32 @@ func (s *Site) applyControl(device *deviceState, index int) {
 }
 
 // registerClaim answers a registration, on behalf of the message at index.
-func (s *Site) registerClaim(device *deviceState, claimant claim, index int) {
-	if device.waiting != nil && device.waiting.incarnation == claimant.incarnation {
+func (s *Site) registerClaim(device *deviceState, request claim, index int) {
+	if device.waiting != nil && device.waiting.incarnation == request.incarnation {
 		device.waiting = nil
 	}
-	if s.refuseOtherEpoch(device, &claimant) {
+	if s.refuseOtherEpoch(device, &request) {
 		return
 	}
-	channels := s.schemas[claimant.SchemaHash]
+	channels := s.schemas[request.SchemaHash]
 	switch {
-	case !codec.IsVersionSupported(int(claimant.CodecVersion)):
-		s.refuseIncarnation(device, claimant.incarnation,
-			fmt.Sprintf("codec version %d is not supported: the twin decodes version %d", claimant.CodecVersion,
+	case !codec.IsVersionSupported(int(request.CodecVersion)):
+		s.refuseIncarnation(device, request.incarnation,
+			fmt.Sprintf("codec version %d is not supported: the twin decodes version %d", request.CodecVersion,
 				codec.Version))
-	case !device.isClaimable(claimant, s.trafficMs):
-		if device.refusedIncarnation != claimant.incarnation {
-			device.refusedIncarnation = claimant.incarnation
-			s.counters.RefusedClaimants++
+	case !device.mayRegister(request, s.trafficMs):
+		if device.refusedIncarnation != request.incarnation {
+			device.refusedIncarnation = request.incarnation
+			s.counters.NameConflicts++
 		}
-		s.refuseIncarnation(device, claimant.incarnation, describeNameConflict(device.name))
-	case len(device.schemas) >= maxSchemaCount && device.findSchema(claimant.SchemaHash) == nil:
-		s.refuseIncarnation(device, claimant.incarnation,
+		s.refuseIncarnation(device, request.incarnation, describeNameConflict(device.name))
+	case len(device.schemas) >= maxSchemaCount && device.findSchema(request.SchemaHash) == nil:
+		s.refuseIncarnation(device, request.incarnation,
 			fmt.Sprintf("device %q has reached the limit of %d channel lists", device.name, maxSchemaCount))
 	case channels == nil:
-		s.requestSchema(device, claimant)
+		s.requestSchema(device, request)
 	default:
-		s.acceptClaim(device, claimant, channels, index)
+		s.acceptClaim(device, request, channels, index)
 	}
 }
 
@@ -128,12 +128,12 @@ func describeNameConflict(name string) string {
 	return fmt.Sprintf("another running device has the name %q", name)
 }
 
-// isClaimable reports whether claimant is the owner, is its restart, or may replace it because
+// mayRegister reports whether request is the owner, is its restart, or may replace it because
 // it has been silent for longer than any of its streams stays fresh.
-func (d *deviceState) isClaimable(claimant claim, trafficMs int64) bool {
-	isLater := claimant.BootCount > d.owner.BootCount || d.owner.incarnation == noIncarnation
-	if d.info == nil || d.isOwner(claimant.incarnation) ||
-		claimant.InstallationID == d.owner.InstallationID && isLater {
+func (d *deviceState) mayRegister(request claim, trafficMs int64) bool {
+	isLater := request.BootCount > d.owner.BootCount || d.owner.incarnation == noIncarnation
+	if d.info == nil || d.isOwner(request.incarnation) ||
+		request.InstallationID == d.owner.InstallationID && isLater {
 		return true
 	}
 	timeout := maxClaimTimeout
@@ -145,11 +145,11 @@ func (d *deviceState) isClaimable(claimant claim, trafficMs int64) bool {
 	return trafficMs-d.heardMs >= timeout.Milliseconds()
 }
 
-func (s *Site) acceptClaim(device *deviceState, claimant claim, channels *schema.Schema, index int) {
+func (s *Site) acceptClaim(device *deviceState, request claim, channels *schema.Schema, index int) {
 	s.workers[0].applyQueue(device)
-	if !device.isOwner(claimant.incarnation) {
+	if !device.isOwner(request.incarnation) {
 		device.former = slices.DeleteFunc(device.former, func(old claim) bool {
-			return old.incarnation == claimant.incarnation
+			return old.incarnation == request.incarnation
 		})
 		if device.owner.incarnation != noIncarnation {
 			device.former = append(device.former[max(len(device.former)+1-maxFormerCount, 0):], device.owner)
@@ -159,7 +159,7 @@ func (s *Site) acceptClaim(device *deviceState, claimant claim, channels *schema
 		}
 		device.warnedMs = s.trafficMs
 	}
-	device.owner, device.heardMs = claimant, s.trafficMs
+	device.owner, device.heardMs = request, s.trafficMs
 	device.addSchema(channels)
 	if device.info == nil || device.info.Schema != channels {
 		info := &Device{ID: s.nextDeviceID, Name: device.name, Schema: channels}
@@ -177,21 +177,21 @@ func (s *Site) acceptClaim(device *deviceState, claimant claim, channels *schema
 	s.sendControls(device)
 }
 
-// requestSchema makes claimant wait for its schema. Only one device at a time uploads it.
-func (s *Site) requestSchema(device *deviceState, claimant claim) {
+// requestSchema makes request wait for its schema. Only one device at a time uploads it.
+func (s *Site) requestSchema(device *deviceState, request claim) {
 	if device.waiting != nil {
 		s.refuseIncarnation(device, device.waiting.incarnation, describeNameConflict(device.name))
 	}
 	device.waiting = nil
 	device.isAsked = !slices.ContainsFunc(s.devices, func(other *deviceState) bool {
-		return other.isAsked && other.isWaitingFor(claimant.SchemaHash)
+		return other.isAsked && other.isWaitingFor(request.SchemaHash)
 	})
-	device.waiting, device.askedMs = &claimant, s.uptimeMs
+	device.waiting, device.askedMs = &request, s.uptimeMs
 	directive := protocol.Directive{Admission: protocol.Waiting}
 	if device.isAsked {
 		directive.Admission = protocol.SendSchema
 	}
-	s.sendDirective(device, claimant.incarnation, directive)
+	s.sendDirective(device, request.incarnation, directive)
 }
 
 func (d *deviceState) isWaitingFor(hash schema.Hash) bool {

@@ -59,27 +59,27 @@ func TestRestartReplacesIncarnationAtOnce(t *testing.T) {
 	f.expectCompleteHistory(startMs, startMs+1200, 0.02)
 }
 
-func TestSecondClaimantIsRefusedWhileOwnerIsHeard(t *testing.T) {
+func TestSecondDeviceWithOneNameIsRefusedWhileOwnerIsHeard(t *testing.T) {
 	f := newFixture(t, Options{})
 	owner := f.addDevice("a")
 	segment := owner.startSegment(schema.High, false)
-	claimant := owner.restart(t, newTestChannels())
-	claimant.register.InstallationID++
+	duplicate := owner.restart(t, newTestChannels())
+	duplicate.register.InstallationID++
 	for range 10 {
 		f.runLive(segment, 1000)
-		expect.Equal(t, "admission", f.register(claimant).Admission, protocol.Refused)
+		expect.Equal(t, "admission", f.register(duplicate).Admission, protocol.Refused)
 	}
 	f.advance(hourMs)
-	expect.Equal(t, "admission right after a link outage", f.register(claimant).Admission, protocol.Refused)
-	expect.Equal(t, "rejected frames", len(f.apply(claimant.startSegment(schema.High, true).encodeTimes(startMs)).Rejected), 1)
+	expect.Equal(t, "admission right after a link outage", f.register(duplicate).Admission, protocol.Refused)
+	expect.Equal(t, "rejected frames", len(f.apply(duplicate.startSegment(schema.High, true).encodeTimes(startMs)).Rejected), 1)
 	status := f.site.GetStatus()
-	expect.Equal(t, "refused claimants", status.RefusedClaimants, 1)
+	expect.Equal(t, "name conflicts", status.NameConflicts, 1)
 	expect.Equal(t, "refusals", status.Refusals, []Refusal{{Device: "a", Reason: describeNameConflict("a"), TimeMs: f.nowMs}})
 
 	f.nowMs += 1000
-	f.register(claimant)
+	f.register(duplicate)
 	f.nowMs += 1000
-	expect.Equal(t, "admission after the owner's silence", f.register(claimant).Admission, protocol.Accepted)
+	expect.Equal(t, "admission after the owner's silence", f.register(duplicate).Admission, protocol.Accepted)
 
 	var output Output
 	for range warningIntervalMs / 1000 {

@@ -26,8 +26,8 @@ type Counters struct {
 	// only: those not after their stream's as-of time or in a replaced segment, and those after
 	// cluster time.
 	LateReadings, FutureReadings uint64
-	// RefusedClaimants counts incarnations that were refused because their name was in use.
-	RefusedClaimants uint64
+	// NameConflicts counts incarnations that were refused because their name was in use.
+	NameConflicts uint64
 	// MalformedMessages counts control messages and commands that could not be parsed.
 	MalformedMessages uint64
 	Announcements     uint64
@@ -84,7 +84,7 @@ func (c *Counters) listFields() [14]*uint64 {
 	return [...]*uint64{
 		&c.Readings, &c.Corrections, &c.BackfillReadings, &c.Frames, &c.FrameBytes, &c.Keyframes, &c.DuplicateFrames,
 		&c.RejectedFrames,
-		&c.Divergences, &c.LateReadings, &c.FutureReadings, &c.RefusedClaimants, &c.MalformedMessages, &c.Announcements,
+		&c.Divergences, &c.LateReadings, &c.FutureReadings, &c.NameConflicts, &c.MalformedMessages, &c.Announcements,
 	}
 }
 

@@ -28,7 +28,7 @@ func (s *Site) GetStatus() *apiv1.SiteStatus {
 			ExpiredReadings:   status.ExpiredReadings,
 			LateReadings:      status.LateReadings,
 			FutureReadings:    status.FutureReadings,
-			RefusedClaimants:  status.RefusedClaimants,
+			RefusedClaimants:  status.NameConflicts,
 			MalformedMessages: status.MalformedMessages,
 			Announcements:     status.Announcements,
 		},
