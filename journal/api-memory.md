@@ -44,17 +44,18 @@ test below checks their sum, not each of them.
 
 One twin of the simulated 600-turbine demo runs under an `RLIMIT_DATA` of 2 GB, on a shared 32-core machine. One token
 floods it for 8 s per row. Another token reads one turbine and then the whole site as JSON five times a second, and none of
-its reads failed. The peak is the process's so far, from one run; it was 107 MB before the floods.
+its reads failed. The peak is the process's so far, in two runs; it was 109 and 122 MB before the floods.
 
 | Flood | Peak resident memory, MB | The other token's slowest pair of reads, ms |
 | --- | --- | --- |
-| 2,000 stalled packed subscriptions of all streams | 516 | 160 |
-| 200 clients with requests of 180 kB | 831 | 702 |
-| 200 stalled reads of all values | 831 | 228 |
-| 1,000 stalled unpacked subscriptions of 7,920 streams | 831 | 251 |
-| 100 stalled history pages of 200,000 samples | 831 | 65 |
-| 100 stalled history streams | 877 | 112 |
-| All together | 961 | 528 |
+| 2,000 stalled packed subscriptions of all streams | 529, 676 | 160, 367 |
+| 200 clients with requests of 180 kB | 851, 915 | 702, 623 |
+| 200 stalled reads of all values | 851, 932 | 228, 108 |
+| 1,000 stalled unpacked subscriptions of 7,920 streams | 851, 932 | 251, 229 |
+| 100 stalled history pages of 200,000 samples | 851, 932 | 65, 61 |
+| 100 stalled history streams | 898, 932 | 112, 115 |
+| 50 stalled reads of windows of all streams (second run only) | 1,098 | 81 |
+| All together | 984, 1,137 | 528, 442 |
 
 The release without a budget exits during the first row.
 

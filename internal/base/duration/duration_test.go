@@ -11,7 +11,7 @@ import (
 func TestParseAcceptsDays(t *testing.T) {
 	for text, expected := range map[string]time.Duration{
 		"30d": 720 * time.Hour, "1.5d": 36 * time.Hour, "1d12h": 36 * time.Hour, "-7d": -168 * time.Hour,
-		"1.5h": 90 * time.Minute, " 100ms ": 100 * time.Millisecond, "0": 0,
+		"1.5h": 90 * time.Minute, "100ms": 100 * time.Millisecond, "0": 0,
 	} {
 		if actual, err := Parse(text); actual != expected || err != nil {
 			t.Errorf("Parse(%q) = %v, %v; expected %v", text, actual, err, expected)

@@ -28,10 +28,11 @@ func (r *renderer) listSiteLosses() (effects []string) {
 	for _, site := range r.previous.Topology.Sites {
 		if _, isKept := next.FindSite(site.Name); !isKept {
 			effect := fmt.Sprintf("site %s is removed, and its history becomes unreadable", site.Name)
-			for _, other := range next.Sites {
-				if strings.EqualFold(other.Name, site.Name) {
-					effect += fmt.Sprintf("; %s differs in letter case, so it is a new, empty site", other.Name)
-				}
+			index := slices.IndexFunc(next.Sites, func(other config.Site) bool {
+				return strings.EqualFold(other.Name, site.Name)
+			})
+			if index >= 0 {
+				effect += fmt.Sprintf("; %s differs in letter case, so it is a new, empty site", next.Sites[index].Name)
 			}
 			effects = append(effects, effect)
 			continue
