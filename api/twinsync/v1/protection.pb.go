@@ -697,6 +697,7 @@ type GuardRequest struct {
 	Streams   []string `protobuf:"bytes,1,rep,name=streams,proto3" json:"streams,omitempty"`
 	Threshold *float64 `protobuf:"fixed64,2,opt,name=threshold,proto3,oneof" json:"threshold,omitempty"`
 	// A request that is repeated with the same id takes effect once. Optional.
+	// The same token cannot use the id for other arguments within 10 minutes.
 	RequestId     string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1041,6 +1042,7 @@ type RequestLeaseRequest struct {
 	Bound    float64              `protobuf:"fixed64,2,opt,name=bound,proto3" json:"bound,omitempty"`
 	Duration *durationpb.Duration `protobuf:"bytes,3,opt,name=duration,proto3" json:"duration,omitempty"`
 	// A request that is repeated with the same id takes effect once. Optional.
+	// The same token cannot use the id for other arguments within 10 minutes.
 	RequestId     string `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1152,6 +1154,7 @@ type ReleaseLeaseRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// A request that is repeated with the same id takes effect once. Optional.
+	// The same token cannot use the id for other arguments within 10 minutes.
 	RequestId     string `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

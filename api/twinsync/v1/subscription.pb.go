@@ -519,7 +519,7 @@ type SubscribeResponse struct {
 	Layouts       []*Layout              `protobuf:"bytes,2,rep,name=layouts,proto3" json:"layouts,omitempty"`
 	Devices       []*Device              `protobuf:"bytes,3,rep,name=devices,proto3" json:"devices,omitempty"`
 	Announcements []*Announcement        `protobuf:"bytes,4,rep,name=announcements,proto3" json:"announcements,omitempty"`
-	// Samples in the packed row format of docs/api.md.
+	// Samples in the packed row format of docs/format/api.md.
 	Rows          []byte   `protobuf:"bytes,5,opt,name=rows,proto3" json:"rows,omitempty"`
 	Values        []*Value `protobuf:"bytes,6,rep,name=values,proto3" json:"values,omitempty"`
 	unknownFields protoimpl.UnknownFields
