@@ -29,10 +29,10 @@ func (e Epoch) String() string {
 type Checkpoint struct {
 	// InstallationID names the spool. It is not in the Control message: the twin has it from Register.
 	InstallationID uint64
-	// Series is the spool's series when the checkpoint was taken. A later series can use an index
+	// TimestampScope is the spool's scope when the checkpoint was taken. A later scope can use an index
 	// again, if a power loss took its row.
-	Series   uint32
-	EndIndex uint64
+	TimestampScope uint32
+	EndIndex       uint64
 	// TimeMs is at or before the time of the row at EndIndex, or 0 if it is unknown.
 	TimeMs int64
 }
@@ -43,12 +43,12 @@ func (c *Checkpoint) Append(dst []byte) []byte {
 }
 
 func (c *Checkpoint) appendPosition(dst []byte) []byte {
-	dst = binary.LittleEndian.AppendUint32(dst, c.Series)
+	dst = binary.LittleEndian.AppendUint32(dst, c.TimestampScope)
 	return binary.AppendVarint(binary.AppendUvarint(dst, c.EndIndex), c.TimeMs)
 }
 
 func readCheckpointPosition(reader *wire.Reader) Checkpoint {
-	return Checkpoint{Series: reader.ReadUint32(), EndIndex: reader.ReadUvarint(), TimeMs: reader.ReadVarint()}
+	return Checkpoint{TimestampScope: reader.ReadUint32(), EndIndex: reader.ReadUvarint(), TimeMs: reader.ReadVarint()}
 }
 
 // AppendFields appends all fields. The enclosing format supplies the version.

@@ -13,7 +13,7 @@ import (
 
 var testDirective = Directive{Revision: 9, Admission: Refused, Reason: "name in use", Controls: []ChannelControl{
 	{Channel: 3, Guards: []float64{-1, 13.2}}, {Channel: 300, LeaseBound: 0.005, LeaseExpiryMs: 1 << 41},
-}, Epoch: 1 << 63, Checkpoint: Checkpoint{InstallationID: 7, Series: 1 << 31, EndIndex: 300, TimeMs: 1 << 41}}
+}, Epoch: 1 << 63, Checkpoint: Checkpoint{InstallationID: 7, TimestampScope: 1 << 31, EndIndex: 300, TimeMs: 1 << 41}}
 
 func listTestControls(t testing.TB) []Control {
 	uploaded, err := schema.New([]schema.Channel{{Name: "rotor_speed", Bound: 0.02, MaxBound: 0.08}})
@@ -22,7 +22,7 @@ func listTestControls(t testing.TB) []Control {
 	}
 	return []Control{
 		&Register{CodecVersion: 1, InstallationID: 1 << 63, BootCount: 200, SchemaHash: uploaded.Hash, Epoch: 5},
-		&Checkpoint{Series: 3, EndIndex: 1 << 40, TimeMs: 1 << 41},
+		&Checkpoint{TimestampScope: 3, EndIndex: 1 << 40, TimeMs: 1 << 41},
 		&SchemaUpload{Schema: uploaded}, &LostRange{FromMs: -5, ToMs: 1 << 41},
 	}
 }
@@ -33,16 +33,22 @@ func TestMessagesSurviveEncoding(t *testing.T) {
 			t.Errorf("%T: parsed = %+v, err = %v", control, parsed, err)
 		}
 	}
-	if parsed, err := ParseDirective(testDirective.Append(nil)); err != nil || !reflect.DeepEqual(parsed, testDirective) {
+	if parsed, err := ParseDirective(testDirective.Append(nil)); err != nil ||
+		!reflect.DeepEqual(parsed, testDirective) {
 		t.Errorf("directive: parsed = %+v, err = %v", parsed, err)
 	}
-	for _, header := range []SegmentHeader{{Priority: schema.Low}, {Priority: schema.Normal, Backfill: true, SchemaHash: schema.Hash{1, 2}},
-		{Priority: schema.Low, Series: 1 << 31}, {Backfill: true, SchemaHash: schema.Hash{3}, Series: 1}} {
-		if parsed, frame, err := ParseSegmentHeader(append(header.Append(nil), 42)); err != nil || parsed != header || !bytes.Equal(frame, []byte{42}) {
+	for _, header := range []SegmentHeader{{Priority: schema.Low},
+		{Priority: schema.Normal, Backfill: true, SchemaHash: schema.Hash{1, 2}},
+		{Priority: schema.Low, TimestampScope: 1 << 31},
+		{Backfill: true, SchemaHash: schema.Hash{3}, TimestampScope: 1}} {
+		if parsed, frame, err := ParseSegmentHeader(append(header.Append(nil), 42)); err != nil || parsed != header ||
+			!bytes.Equal(frame, []byte{42}) {
 			t.Errorf("header: parsed = %+v, frame = %v, err = %v", parsed, frame, err)
 		}
 	}
-	status := GatewayStatus{Name: "gateway-1", DeviceCount: 600, CapacityKbps: 4000, ClaimantsRefused: 2, LeasesAllowed: true}
+	status := GatewayStatus{
+		Name: "gateway-1", DeviceCount: 600, CapacityKbps: 4000, ClaimantsRefused: 2, LeasesAllowed: true,
+	}
 	if parsed := ReadGatewayStatus(wire.NewReader(status.Append(nil))); parsed != status {
 		t.Errorf("status: parsed = %+v", parsed)
 	}

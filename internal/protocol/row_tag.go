@@ -8,7 +8,7 @@ import (
 )
 
 // RowTag marks a row of a backfill frame whose timestamp the device refused or estimated, so that
-// another reading of its series can have the same one.
+// another reading of its scope can have the same one.
 type RowTag struct {
 	// Row is the row's index in the frame.
 	Row uint64

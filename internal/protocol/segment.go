@@ -64,9 +64,9 @@ type SegmentHeader struct {
 	// SchemaHash is sent for backfill only, whose readings can predate a change of the channel
 	// list. A live segment uses the schema that its incarnation registered.
 	SchemaHash schema.Hash
-	// Series names the run of the device that wrote the readings. Within a series, no two untagged
+	// TimestampScope identifies a set of rows from one run of the device. Within it, no two untagged
 	// readings of a channel have one timestamp. No device sends 0, but a stored segment can have it.
-	Series uint32
+	TimestampScope uint32
 	// Era is that of the cluster time to which a live segment's ClockErrorMs refers.
 	Era clock.Era
 }
@@ -74,12 +74,12 @@ type SegmentHeader struct {
 // The first byte of a header is the priority plus any of these.
 const (
 	backfillOffset = schema.PriorityCount
-	seriesOffset   = 2 * schema.PriorityCount
+	scopeOffset    = 2 * schema.PriorityCount
 	eraOffset      = 4 * schema.PriorityCount
 )
 
 // HasRowTags reports whether each frame of the segment follows a list of RowTag.
-func (h SegmentHeader) HasRowTags() bool { return h.Backfill && h.Series != 0 }
+func (h SegmentHeader) HasRowTags() bool { return h.Backfill && h.TimestampScope != 0 }
 
 // Append appends the header to dst.
 func (h SegmentHeader) Append(dst []byte) []byte {
@@ -89,9 +89,9 @@ func (h SegmentHeader) Append(dst []byte) []byte {
 		dst[class] += backfillOffset
 		dst = append(dst, h.SchemaHash[:]...)
 	}
-	if h.Series != 0 {
-		dst[class] += seriesOffset
-		dst = binary.LittleEndian.AppendUint32(dst, h.Series)
+	if h.TimestampScope != 0 {
+		dst[class] += scopeOffset
+		dst = binary.LittleEndian.AppendUint32(dst, h.TimestampScope)
 	}
 	if h.Era != 0 {
 		dst[class] += eraOffset
@@ -104,12 +104,14 @@ func (h SegmentHeader) Append(dst []byte) []byte {
 func ParseSegmentHeader(payload []byte) (SegmentHeader, []byte, error) {
 	reader := wire.NewReader(payload)
 	class := reader.ReadUvarintMax(2*eraOffset - 1)
-	header := SegmentHeader{Priority: schema.Priority(class % schema.PriorityCount), Backfill: class%seriesOffset >= backfillOffset}
+	header := SegmentHeader{
+		Priority: schema.Priority(class % schema.PriorityCount), Backfill: class%scopeOffset >= backfillOffset,
+	}
 	if header.Backfill {
 		header.SchemaHash = schema.ReadHash(reader)
 	}
-	if class%eraOffset >= seriesOffset {
-		header.Series = reader.ReadUint32()
+	if class%eraOffset >= scopeOffset {
+		header.TimestampScope = reader.ReadUint32()
 	}
 	if class >= eraOffset {
 		header.Era = clock.Era(reader.ReadUint32())

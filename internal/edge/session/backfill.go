@@ -23,9 +23,9 @@ const (
 // backfill sends a lane's pending rows that are not in flight, oldest first.
 type backfill struct {
 	segment *segment
-	// schema and series are those of segment, which may be of an earlier start.
+	// schema and scope are those of segment, which may be of an earlier start.
 	schema *schema.Schema
-	series uint32
+	scope  uint32
 	reader *spool.Reader
 	block  schema.Block
 	// rowLimit adapts, so that a frame has about backfillFrameSize bytes.
@@ -70,15 +70,15 @@ func (s *Sender) SendBackfill(now time.Duration) {
 // sendBackfillFrame sends a prefix of requested at nominal bounds.
 func (s *Sender) sendBackfillFrame(now time.Duration, l *lane, requested rangeset.Range) error {
 	b := &l.backfill
-	rowSchema, series := s.spool.GetSchemaAt(requested.Start), s.spool.GetSeriesAt(requested.Start)
-	if b.schema != rowSchema || b.series != series {
+	rowSchema, scope := s.spool.GetSchemaAt(requested.Start), s.spool.GetTimestampScopeAt(requested.Start)
+	if b.schema != rowSchema || b.scope != scope {
 		// One segment is open per lane, so the last one has to be saved before its header changes.
 		if b.segment != nil && len(b.segment.unsaved) > 0 {
 			b.retryAt = now + lan.HeartbeatInterval
 			return nil
 		}
 		s.closeSegment(l, &b.segment)
-		*b = backfill{schema: rowSchema, series: series, reader: s.spool.NewReader(l.priority)}
+		*b = backfill{schema: rowSchema, scope: scope, reader: s.spool.NewReader(l.priority)}
 	}
 	channels := b.schema.Lanes[l.priority].Channels
 	// A read can return one row more than its limit.
@@ -97,7 +97,7 @@ func (s *Sender) sendBackfillFrame(now time.Duration, l *lane, requested rangese
 	}
 	if b.segment == nil {
 		header := protocol.SegmentHeader{
-			Priority: l.priority, Backfill: true, SchemaHash: b.schema.Hash, Series: b.series,
+			Priority: l.priority, Backfill: true, SchemaHash: b.schema.Hash, TimestampScope: b.scope,
 		}
 		b.segment = s.openSegment(lan.ClassBackfill, header, channels)
 	}

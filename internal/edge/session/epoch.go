@@ -45,7 +45,7 @@ func (s *Sender) sendCheckpoint(now time.Duration) {
 	}
 	c.checkpointAt = now + minCheckpointInterval
 	checkpoint := s.spool.GetCheckpoint()
-	if checkpoint.Series != c.checkpoint.Series || checkpoint.TimeMs != c.checkpoint.TimeMs {
+	if checkpoint.TimestampScope != c.checkpoint.TimestampScope || checkpoint.TimeMs != c.checkpoint.TimeMs {
 		c.checkpoint = checkpoint
 		s.sendControl(now, &checkpoint)
 	}

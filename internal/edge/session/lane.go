@@ -34,7 +34,8 @@ type lane struct {
 	buffer rowBuffer
 	// requestedSpan is that of the gateway's unanswered request, or 0.
 	requestedSpan time.Duration
-	// sentAt is when the newest row in a live frame was written, and sentValues holds each channel's last sample in one.
+	// sentAt is when the newest row in a live frame was written, and sentValues holds each channel's last sample in
+	// one.
 	sentAt     time.Duration
 	sentValues []schema.QualifiedValue
 	// sourceDelay is the age of the last row when it was written.
@@ -158,7 +159,9 @@ func (s *Sender) flush(now time.Duration, l *lane, span time.Duration) {
 // sendLiveFrame sends the first rowCount buffered rows, and returns the size of their frame.
 func (s *Sender) sendLiveFrame(now time.Duration, l *lane, step lan.Step, rowCount int) int {
 	if l.live == nil {
-		header := protocol.SegmentHeader{Priority: l.priority, Series: s.spool.GetSeries(), Era: s.timeline.era}
+		header := protocol.SegmentHeader{
+			Priority: l.priority, TimestampScope: s.spool.GetTimestampScope(), Era: s.timeline.era,
+		}
 		l.live = s.openSegment(lan.Class(l.priority), header, l.Channels)
 		s.counters.KeyframeCount++
 	}
@@ -211,7 +214,8 @@ func (s *Sender) updateLane(now time.Duration, l *lane) {
 		return
 	}
 	// Shore must learn of a resumption or the end of decimation although the lane has no new row.
-	hasNews := l.buffer.getRowCount() > 0 || !l.allocation.Shed && (l.sent.Shed || l.sent.Decimated && !l.allocation.Decimated)
+	hasNews := l.buffer.getRowCount() > 0 ||
+		!l.allocation.Shed && (l.sent.Shed || l.sent.Decimated && !l.allocation.Decimated)
 	switch {
 	case l.buffer.isFull() || l.needsAnnouncement() || hasNews && !l.allocation.WaitsForRequest:
 		s.flush(now, l, wholeBuffer)

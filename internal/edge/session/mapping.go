@@ -31,7 +31,7 @@ func (s *Sender) updateMapping(now time.Duration, wallMs int64, heartbeat *lan.H
 		s.closeAllSegments()
 	}
 	if hasFutureSample {
-		s.startSeries()
+		s.startTimestampScope()
 	}
 	if change.isNewEra {
 		// Shore knows no age from another era, so each channel's latest sample is sent again.
@@ -43,11 +43,11 @@ func (s *Sender) updateMapping(now time.Duration, wallMs int64, heartbeat *lan.H
 	}
 }
 
-// startSeries follows the discard of a latest sample, after which untagged timestamps can repeat. The
-// other latest samples keep only their times: sent live in the new series, each would be a second
+// startTimestampScope follows the discard of a latest sample, after which untagged timestamps can repeat. The
+// other latest samples keep only their times: sent live in the new scope, each would be a second
 // reading beside its backfilled copy.
-func (s *Sender) startSeries() {
-	s.reportError(s.spool.StartSeries())
+func (s *Sender) startTimestampScope() {
+	s.reportError(s.spool.StartTimestampScope())
 	for priority := range s.lanes {
 		for channel, sample := range s.lanes[priority].latest {
 			s.lanes[priority].latest[channel] = latestSample{timeMs: sample.timeMs}

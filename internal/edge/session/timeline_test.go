@@ -22,7 +22,8 @@ func (h *harness) expectHonestAges(sampledMs map[int64]int64) (changeCount int) 
 	for _, frame := range h.shore.Frames {
 		for _, timeMs := range frame.Times {
 			if !frame.Backfill && timeMs-int64(frame.ClockErrorMs) > sampledMs[timeMs] {
-				h.t.Fatalf("row %d with ClockErrorMs %d was sampled at %d", timeMs, frame.ClockErrorMs, sampledMs[timeMs])
+				h.t.Fatalf("row %d with ClockErrorMs %d was sampled at %d", timeMs, frame.ClockErrorMs,
+					sampledMs[timeMs])
 			}
 		}
 		if frame.Priority == schema.High && !frame.Backfill && frame.ClockErrorMs != last {
@@ -35,7 +36,9 @@ func (h *harness) expectHonestAges(sampledMs map[int64]int64) (changeCount int) 
 func TestWriteIgnoresWallClockSteps(t *testing.T) {
 	for _, leadMs := range wallLeadsMs {
 		t.Run(fmt.Sprint(leadMs), func(t *testing.T) {
-			h, sampledMs, lastMs := newHarness(t, 1), map[int64]int64{}, int64(0)
+			h := newHarness(t, 1)
+			sampledMs := map[int64]int64{}
+			lastMs := int64(0)
 			h.write = func(qualities []schema.Quality, values []schema.Value) (int64, error) {
 				timeMs, err := h.writeOnTimeline(qualities, values)
 				if timeMs <= lastMs || getMagnitude(timeMs-h.getTrueMs()) > 200 {
@@ -119,7 +122,8 @@ func TestRightTimestampsStayFreshThroughWallClockSteps(t *testing.T) {
 	for _, h.wallLeadMs = range wallLeadsMs {
 		h.run(3 * time.Second)
 		if h.expectLagBelow("speed", time.Second); h.getLastFrame(schema.High).ClockErrorMs > 400 {
-			t.Errorf("ClockErrorMs is %d with the wall clock %d ms ahead", h.getLastFrame(schema.High).ClockErrorMs, h.wallLeadMs)
+			t.Errorf("ClockErrorMs is %d with the wall clock %d ms ahead", h.getLastFrame(schema.High).ClockErrorMs,
+				h.wallLeadMs)
 		}
 	}
 }
@@ -127,9 +131,13 @@ func TestRightTimestampsStayFreshThroughWallClockSteps(t *testing.T) {
 func TestBackwardAndFutureTimestampsReachHistoryOnly(t *testing.T) {
 	h := newLiveHarness(t)
 	h.heartbeat.Allocations[schema.High] = lan.Allocation{WaitsForRequest: true, RequestedSpan: time.Second}
-	for offsetMs, expected := range map[int64]error{-1050: ErrTimestampBackward, -tenYearsMs: ErrTimestampBackward, 5050: ErrTimestampFuture, tenYearsMs: ErrTimestampFuture} {
+	for offsetMs, expected := range map[int64]error{
+		-1050: ErrTimestampBackward, -tenYearsMs: ErrTimestampBackward, 5050: ErrTimestampFuture,
+		tenYearsMs: ErrTimestampFuture,
+	} {
 		timeMs, value := h.getTrueMs()+offsetMs, schema.FloatValue(99)
-		if err := h.sender.WriteAt(h.now, h.getWallMs(), timeMs, []schema.Quality{schema.Good, 0, 0, 0}, []schema.Value{value, 0, 0, 0}); !errors.Is(err, expected) {
+		if err := h.sender.WriteAt(h.now, h.getWallMs(), timeMs, []schema.Quality{schema.Good, 0, 0, 0},
+			[]schema.Value{value, 0, 0, 0}); !errors.Is(err, expected) {
 			t.Errorf("WriteAt(%+d ms) = %v, expected %v", offsetMs, err, expected)
 		}
 		h.readings = append(h.readings, reading{testChannels[0], timeMs, value})
@@ -151,22 +159,22 @@ func TestWritesInOneMillisecondGetDistinctTimestamps(t *testing.T) {
 	h.expectComplete()
 }
 
-// History identifies a reading by its series, so a live copy under another series would be a second reading.
-func TestSampleIsSentOnlyUnderTheSeriesThatItWasWrittenIn(t *testing.T) {
+// History identifies a reading by its scope, so a live copy under another scope would be a second reading.
+func TestSampleIsSentOnlyUnderTheScopeThatItWasWrittenIn(t *testing.T) {
 	h := newHarness(t, 1)
 	h.write = nil
 	writtenMs, values := h.getTrueMs(), make([]schema.Value, len(testChannels))
 	h.check(h.sender.WriteAt(h.now, h.getWallMs(), writtenMs, []schema.Quality{0, schema.Good, 0, 0}, values))
-	// The first mapping shows this row to be future, which starts a new series.
+	// The first mapping shows this row to be future, which starts a new scope.
 	h.check(h.sender.WriteAt(h.now, h.getWallMs(), writtenMs+60_000, []schema.Quality{schema.Good, 0, 0, 0}, values))
-	series := h.sender.spool.GetSeries()
+	scope := h.sender.spool.GetTimestampScope()
 	h.connect()
 	h.run(10 * time.Second)
 	copyCount := 0
 	for _, frame := range h.shore.Frames {
 		if slices.Contains(frame.Times, writtenMs) {
 			copyCount++
-			expect.Equal(t, "series", frame.Series, series)
+			expect.Equal(t, "scope", frame.TimestampScope, scope)
 		}
 	}
 	expect.Equal(t, "whether the sample was sent", copyCount > 0, true)

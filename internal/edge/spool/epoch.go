@@ -33,7 +33,8 @@ func (s *Spool) GetCheckpoint() protocol.Checkpoint {
 		return s.checkpoint
 	}
 	s.checkpoint = protocol.Checkpoint{
-		InstallationID: s.identity.InstallationID, Series: s.GetSeries(), EndIndex: endIndex, TimeMs: s.getStartTime(f),
+		InstallationID: s.identity.InstallationID, TimestampScope: s.GetTimestampScope(), EndIndex: endIndex,
+		TimeMs: s.getStartTime(f),
 	}
 	return s.checkpoint
 }
@@ -74,14 +75,14 @@ func (s *Spool) StartEpoch(epoch protocol.Epoch, held protocol.Checkpoint, nowMs
 }
 
 // findHeldEnd returns the index below which a checkpoint of this installation covers the present rows.
-// A power loss, or a rollback of the disk, can have taken the last rows of its series, and a later
-// series has then used their indexes again.
+// A power loss, or a rollback of the disk, can have taken the last rows of its scope, and a later
+// scope has then used their indexes again.
 func (s *Spool) findHeldEnd(held protocol.Checkpoint) uint64 {
-	seriesEnd := s.files[0].rows.Start
+	scopeEnd := s.files[0].rows.Start
 	for _, f := range s.files {
-		if f.series == held.Series {
-			seriesEnd = f.rows.End
+		if f.scope == held.TimestampScope {
+			scopeEnd = f.rows.End
 		}
 	}
-	return min(held.EndIndex, seriesEnd)
+	return min(held.EndIndex, scopeEnd)
 }

@@ -47,7 +47,7 @@ func TestNewEpochGetsTheRowsAfterItsCheckpoint(t *testing.T) {
 
 	s = openSpool(t, directory, smallOptions)
 	expect.Equal(t, "epoch", s.GetEpoch(), secondEpoch)
-	expect.Equal(t, "series", s.GetSeriesAt(300), held.Series)
+	expect.Equal(t, "scope", s.GetTimestampScopeAt(300), held.TimestampScope)
 	expectRefill(t, s, 300, 900)
 	expect.Equal(t, "lost row count", s.GetLostRowCount(), 0)
 }

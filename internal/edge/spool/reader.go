@@ -45,8 +45,8 @@ func (s *Spool) GetSchemaAt(index uint64) *schema.Schema {
 	return s.schema
 }
 
-// GetSeriesAt returns the series of the rows that Read returns from index on.
-func (s *Spool) GetSeriesAt(index uint64) uint32 { return s.findFile(index).series }
+// GetTimestampScopeAt returns the scope of the rows that Read returns from index on.
+func (s *Spool) GetTimestampScopeAt(index uint64) uint32 { return s.findFile(index).scope }
 
 // GetTags returns the tags of the last Read's block. They are valid until the next Read.
 func (r *Reader) GetTags() []protocol.RowTag { return r.tags }

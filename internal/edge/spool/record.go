@@ -59,7 +59,7 @@ type Identity struct {
 // header is the first record of a file.
 type header struct {
 	Identity
-	series uint32
+	scope uint32
 	// createdAt is the spool's uptime when the file was created.
 	createdAt time.Duration
 	// previousTimeMs is the time of the row before the file's first, or 0.
@@ -69,7 +69,7 @@ type header struct {
 
 func (h *header) append(dst []byte) []byte {
 	start := len(dst)
-	dst = binary.LittleEndian.AppendUint32(append(beginRecord(dst, kindHeader), formatVersion), h.series)
+	dst = binary.LittleEndian.AppendUint32(append(beginRecord(dst, kindHeader), formatVersion), h.scope)
 	dst = wire.AppendUint64(dst, h.InstallationID)
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, h.BootCount), uint64(h.createdAt))
 	return finishRecord(append(binary.AppendVarint(dst, h.previousTimeMs), h.encodedSchema...), start)
@@ -83,7 +83,7 @@ func parseHeader(body []byte) (header, error) {
 		reader.ExpectVersion("spool", formatVersion)
 	}
 	parsed := header{
-		series:         reader.ReadUint32(),
+		scope:          reader.ReadUint32(),
 		Identity:       Identity{InstallationID: reader.ReadUint64(), BootCount: reader.ReadUvarint()},
 		createdAt:      readUptime(reader),
 		previousTimeMs: reader.ReadVarint(),
@@ -181,7 +181,7 @@ type Row struct {
 	Provisional bool
 	Qualities   []schema.Quality
 	Values      []schema.Value
-	// Refused lists, ascending, the channels whose sample may share TimeMs with another of the series.
+	// Refused lists, ascending, the channels whose sample may share TimeMs with another of the scope.
 	Refused []int
 }
 

@@ -36,7 +36,7 @@ func Open(directory Directory, current *schema.Schema, options Options, now time
 	s.uptimeOffset = s.uptime - now
 	s.run.firstIndex, s.run.startUptime = s.endIndex, s.uptime
 	// A full disk must not keep live readings from flowing: Append reports it.
-	err := s.StartSeries()
+	err := s.StartTimestampScope()
 	if s.writer == nil {
 		return nil, fmt.Errorf("open spool: %w", err)
 	}
@@ -94,8 +94,8 @@ func (s *Spool) loadFiles(sizes map[string]int64) error {
 			name != fmt.Sprintf(fileNameFormat, f.number, f.rows.Start, hash) || f.rows.Start > maxRowIndex {
 			continue
 		}
-		// If the header is damaged, a series of its own can repeat a reading in history, but not hide one.
-		f.series = uint32(f.number) + 1
+		// If the header is damaged, a scope of its own can repeat a reading in history, but not hide one.
+		f.scope = uint32(f.number) + 1
 		if err := s.loadHeader(f, hash, schemas); err != nil {
 			return fmt.Errorf("%s: %w", name, err)
 		}
@@ -126,7 +126,7 @@ func (s *Spool) loadHeader(f *file, hash string, schemas map[string]*schema.Sche
 		return err
 	}
 	s.identity = parsed.Identity
-	f.series = parsed.series
+	f.scope = parsed.scope
 	f.createdAt = parsed.createdAt
 	f.previousTimeMs = parsed.previousTimeMs
 	if schemas[hash] == nil {

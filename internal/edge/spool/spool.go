@@ -56,7 +56,7 @@ type Options struct {
 	// SavedMaxBytes is the size above which saved rows are evicted. The default is MaxBytes.
 	SavedMaxBytes int64
 	// InstallationID is a random number, drawn at each start. The spool adopts it if its directory is
-	// new, and derives this start's series from it.
+	// new, and derives this start's scope from it.
 	InstallationID uint64
 	// SkipRepeats keeps the digests that RemoveRepeats needs.
 	SkipRepeats bool
@@ -71,7 +71,7 @@ type file struct {
 	size int64
 	// schema is nil if every header that describes it is damaged.
 	schema *schema.Schema
-	series uint32
+	scope  uint32
 	// createdAt and sealedAt are uptimes. All of the file's rows were appended between them.
 	createdAt, sealedAt time.Duration
 	// previousTimeMs and lastTimeMs are the times of rows Start-1 and End-1, or 0 if unknown.
@@ -88,8 +88,8 @@ type Spool struct {
 	options   Options
 	schema    *schema.Schema
 	identity  Identity
-	// series and previousTimeMs are those of the next file.
-	series         uint32
+	// scope and previousTimeMs are those of the next file.
+	scope          uint32
 	previousTimeMs int64
 	progress
 	// run describes the rows since Open.
@@ -133,15 +133,15 @@ func (s *Spool) Schema() *schema.Schema { return s.schema }
 // Identity returns the directory's installation ID and the number of this start.
 func (s *Spool) Identity() Identity { return s.identity }
 
-// GetSeries returns the protocol.SegmentHeader.Series of appended rows.
-func (s *Spool) GetSeries() uint32 { return s.getActiveFile().series }
+// GetTimestampScope returns the protocol.SegmentHeader.TimestampScope of appended rows.
+func (s *Spool) GetTimestampScope() uint32 { return s.getActiveFile().scope }
 
-// StartSeries gives later rows a new series, because they may repeat the timestamps of earlier ones.
-func (s *Spool) StartSeries() error {
-	// The series must differ even after a rollback of the disk, so it has a random input.
+// StartTimestampScope gives later rows a new scope, because they may repeat the timestamps of earlier ones.
+func (s *Spool) StartTimestampScope() error {
+	// The scope must differ even after a rollback of the disk, so it has a random input.
 	seed := wire.AppendUint64(wire.AppendUint64(wire.AppendUint64(nil, s.options.InstallationID), s.identity.BootCount),
-		uint64(s.series))
-	s.series = max(crc32.Checksum(seed, checksumTable), 1)
+		uint64(s.scope))
+	s.scope = max(crc32.Checksum(seed, checksumTable), 1)
 	return s.createFile()
 }
 
@@ -237,7 +237,7 @@ func (s *Spool) writeProgress() error {
 // createFile starts a new active file, which describes the spool without any older file.
 func (s *Spool) createFile() error {
 	next := &file{
-		rows: rangeset.Range{Start: s.endIndex, End: s.endIndex}, schema: s.schema, series: s.series,
+		rows: rangeset.Range{Start: s.endIndex, End: s.endIndex}, schema: s.schema, scope: s.scope,
 		createdAt: s.uptime, previousTimeMs: s.previousTimeMs, lastTimeMs: s.previousTimeMs,
 	}
 	if len(s.files) > 0 {
@@ -259,7 +259,7 @@ func (s *Spool) createFile() error {
 	s.files, s.writer = append(s.files, next), writer
 	s.hasCreatedFile = true
 	first := header{
-		Identity: s.identity, series: s.series, createdAt: s.uptime, previousTimeMs: next.previousTimeMs,
+		Identity: s.identity, scope: s.scope, createdAt: s.uptime, previousTimeMs: next.previousTimeMs,
 		encodedSchema: s.schema.Append(nil),
 	}
 	s.buffer = s.appendProgress(first.append(s.buffer[:0]))

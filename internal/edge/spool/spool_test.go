@@ -304,7 +304,7 @@ func TestRefusedSamplesGetATaggedRowThatSurvivesARestart(t *testing.T) {
 				Refused: refused,
 			}))
 	}
-	series := s.GetSeries()
+	scope := s.GetTimestampScope()
 	expect.NoError(t, s.Close(0))
 	s = expect.Must(spool.Open(directory, channels, smallOptions, 0))
 	var block schema.Block
@@ -312,7 +312,9 @@ func TestRefusedSamplesGetATaggedRowThatSurvivesARestart(t *testing.T) {
 	expect.Must(reader.Read(s.GetPending(schema.High)[0], 10, &block))
 	expect.Equal(t, "values", block.Values, []schema.Value{1, 2, 1, 0, 0, 2, 1, 2})
 	expect.Equal(t, "tags", reader.GetTags(), []protocol.RowTag{{Row: 2, Index: 1}, {Row: 3, Index: 2}})
-	expect.Equal(t, "which rows have the first series", []bool{s.GetSeriesAt(0) == series, s.GetSeries() == series},
+	expect.Equal(t, "which rows have the first scope", []bool{
+		s.GetTimestampScopeAt(0) == scope, s.GetTimestampScope() == scope,
+	},
 		[]bool{true, false})
 }
 

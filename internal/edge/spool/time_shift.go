@@ -24,7 +24,9 @@ type timeShift struct {
 }
 
 func newTimeShift(endIndex uint64, shiftMs int64, isEstimate bool) timeShift {
-	return timeShift{endIndex: endIndex, shiftMs: shiftMs, fromMs: math.MinInt64, toMs: math.MaxInt64, isEstimate: isEstimate}
+	return timeShift{
+		endIndex: endIndex, shiftMs: shiftMs, fromMs: math.MinInt64, toMs: math.MaxInt64, isEstimate: isEstimate,
+	}
 }
 
 // resolveRowTime returns the time of row after any correction, and whether it is only an estimate.
@@ -73,21 +75,21 @@ func (s *Spool) ShiftProvisionalTimes(now time.Duration, nowMs, shiftMs int64) e
 }
 
 // estimateEarlierShifts returns a shift for each earlier run without one, oldest first. Such a run
-// is one series. This run began at startMs, and its clock needed ownShiftMs.
+// is one scope. This run began at startMs, and its clock needed ownShiftMs.
 func (s *Spool) estimateEarlierShifts(startMs, ownShiftMs int64) (estimates []timeShift) {
 	var shiftedEnd uint64
 	if len(s.shifts) > 0 {
 		shiftedEnd = s.shifts[len(s.shifts)-1].endIndex
 	}
-	var series uint32
+	var scope uint32
 	for _, f := range slices.Backward(s.files) {
 		if f.rows.Count() == 0 || f.rows.End <= shiftedEnd || f.rows.Start >= s.run.firstIndex {
 			continue
 		}
-		if f.series != series {
+		if f.scope != scope {
 			shiftMs := estimateShift(f.lastTimeMs, startMs, ownShiftMs)
 			estimates = append(estimates, newTimeShift(f.rows.End, shiftMs, true))
-			series, startMs = f.series, f.lastTimeMs+shiftMs
+			scope, startMs = f.scope, f.lastTimeMs+shiftMs
 		}
 		startMs -= max(f.sealedAt-max(f.createdAt, 0), 0).Milliseconds()
 	}

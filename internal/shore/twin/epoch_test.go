@@ -17,7 +17,7 @@ func TestNothingOfADeviceCrossesARollback(t *testing.T) {
 	live := device.startSegment(schema.High, false)
 	f.runLive(live, 5000)
 	lastMs := f.getValue("a", "speed").AsOfMs
-	checkpoint := protocol.Checkpoint{InstallationID: 7, Series: 3, EndIndex: 40, TimeMs: startMs + 3900}
+	checkpoint := protocol.Checkpoint{InstallationID: 7, TimestampScope: 3, EndIndex: 40, TimeMs: startMs + 3900}
 	f.save(device.encodeControl(&checkpoint))
 
 	f.applyInput(Input{Epoch: secondEpoch, IsRollback: true})
@@ -27,7 +27,7 @@ func TestNothingOfADeviceCrossesARollback(t *testing.T) {
 	keyframe := device.startSegment(schema.High, false).encodeTimes(f.nowMs)
 	expect.Equal(t, "rejected frames of the old incarnation",
 		len(f.apply(live.encodeTimes(f.nowMs), keyframe).Rejected), 2)
-	f.save(device.encodeControl(&protocol.Checkpoint{Series: 3, EndIndex: 90, TimeMs: f.nowMs}))
+	f.save(device.encodeControl(&protocol.Checkpoint{TimestampScope: 3, EndIndex: 90, TimeMs: f.nowMs}))
 	device.register.Epoch = firstEpoch
 	directive := f.register(device)
 	expect.Equal(t, "directive", directive, protocol.Directive{

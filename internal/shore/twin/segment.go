@@ -162,7 +162,7 @@ func (w *worker) startSegment(
 		span:        history.NewSpan(spanID, identity, channels, header.Priority),
 		decoder:     device.newDecoder(channels, header.Priority, identity),
 	}
-	if started.span.IsBackfill, started.span.Series = header.Backfill, header.Series; !header.Backfill {
+	if started.span.IsBackfill, started.span.TimestampScope = header.Backfill, header.TimestampScope; !header.Backfill {
 		w.counters.Keyframes++
 	}
 	if device.isLive(started) {

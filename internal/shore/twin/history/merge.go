@@ -9,7 +9,7 @@ import (
 )
 
 // maxUnidentifiedCount limits the samples that are kept with one identity. Only data without a
-// series has more than one.
+// scope has more than one.
 const maxUnidentifiedCount = 16
 
 // position orders the samples of a stream. The untagged samples of a time share rank 0. Each

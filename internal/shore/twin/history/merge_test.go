@@ -10,11 +10,11 @@ import (
 )
 
 func TestP3MergeKeepsOneSamplePerReading(t *testing.T) {
-	live := func(value, bound float64, series uint32) Sample {
-		return Sample{TimeMs: 1, Value: schema.FloatValue(value), Bound: bound, Quality: schema.Good, origin: series}
+	live := func(value, bound float64, scope uint32) Sample {
+		return Sample{TimeMs: 1, Value: schema.FloatValue(value), Bound: bound, Quality: schema.Good, origin: scope}
 	}
-	backfill := func(value, bound float64, series uint32) Sample {
-		sample := live(value, bound, series)
+	backfill := func(value, bound float64, scope uint32) Sample {
+		sample := live(value, bound, scope)
 		sample.source = sourceBackfill
 		return sample
 	}
@@ -39,7 +39,7 @@ func TestP3MergeKeepsOneSamplePerReading(t *testing.T) {
 			[]Sample{live(5, 1, 7), tagged(5, 7), tagged(6, 8), tagged(6, 8)},
 			[]Sample{result(5, 1), result(5, 1), result(6, 1)},
 		},
-		"disjoint without a series": {
+		"disjoint without a scope": {
 			[]Sample{live(5, 4, 0), backfill(11, 1, 0)}, []Sample{result(5, 4), result(11, 1)},
 		},
 	} {

@@ -182,7 +182,7 @@ func (s *selection) collectRows(rows *schema.Block, tags []protocol.RowTag, star
 		if timeMs > end.timeMs && !s.span.isUnordered {
 			return false
 		}
-		sample := Sample{TimeMs: timeMs, origin: s.span.Series}
+		sample := Sample{TimeMs: timeMs, origin: s.span.TimestampScope}
 		if s.span.IsBackfill {
 			sample.source = sourceBackfill
 		}

@@ -59,14 +59,14 @@ func TestScanMergesAnySpans(t *testing.T) {
 			level, rows := rapid.Uint8Range(0, 3).Draw(t, "level"), schema.Block{Width: 2}
 			span := NewSpan(SpanID{Message: index}, index, channels, schema.High)
 			span.IsBackfill = rapid.Bool().Draw(t, "isBackfill")
-			span.Series = 10 * rapid.Uint32Range(0, 2).Draw(t, "series")
-			hasTags := span.IsBackfill && span.Series != 0
+			span.TimestampScope = 10 * rapid.Uint32Range(0, 2).Draw(t, "scope")
+			hasTags := span.IsBackfill && span.TimestampScope != 0
 			var tags []protocol.RowTag
 			for row, timeMs := range rapid.SliceOfN(rapid.Int64Range(0, 100), 0, 40).Draw(t, "times") {
-				stream, written := rapid.IntRange(0, 1).Draw(t, "stream"), reading{timeMs, span.Series}
+				stream, written := rapid.IntRange(0, 1).Draw(t, "stream"), reading{timeMs, span.TimestampScope}
 				if tag := rapid.Uint32Range(0, 3).Draw(t, "tag"); hasTags && tag > 0 {
 					tags = append(tags, protocol.RowTag{Row: uint64(row), Index: uint64(tag)})
-					written.origin = span.Series + tag
+					written.origin = span.TimestampScope + tag
 				}
 				qualities, values := rows.AppendRow(timeMs)
 				qualities[stream] = schema.Good

@@ -81,8 +81,8 @@ type Span struct {
 	Priority schema.Priority
 	// IsBackfill means that no client saw the span's samples as live values.
 	IsBackfill bool
-	// Series is that of the segment's header.
-	Series uint32
+	// TimestampScope is that of the segment's header.
+	TimestampScope uint32
 	// identity is the segment's checksum seed.
 	identity      uint64
 	hasCheckpoint bool
@@ -122,7 +122,7 @@ func findColumn(channels *schema.Schema, priority schema.Priority, name string) 
 
 // SplitPayload returns the row tags and the codec's frame in a payload of the span's segment.
 func (s *Span) SplitPayload(payload []byte) ([]protocol.RowTag, []byte, error) {
-	if !(protocol.SegmentHeader{Backfill: s.IsBackfill, Series: s.Series}).HasRowTags() {
+	if !(protocol.SegmentHeader{Backfill: s.IsBackfill, TimestampScope: s.TimestampScope}).HasRowTags() {
 		return nil, payload, nil
 	}
 	return protocol.ParseRowTags(payload)
@@ -164,7 +164,7 @@ func (s *Span) Append(dst []byte) []byte {
 // The bits of a span's flags byte.
 const (
 	flagBackfill = 1 << iota
-	flagSeries
+	flagTimestampScope
 )
 
 func (s *Span) appendSource(dst []byte) []byte {
@@ -172,10 +172,10 @@ func (s *Span) appendSource(dst []byte) []byte {
 	if s.IsBackfill {
 		flags = flagBackfill
 	}
-	if s.Series == 0 {
+	if s.TimestampScope == 0 {
 		return append(dst, flags)
 	}
-	return binary.LittleEndian.AppendUint32(append(dst, flags|flagSeries), s.Series)
+	return binary.LittleEndian.AppendUint32(append(dst, flags|flagTimestampScope), s.TimestampScope)
 }
 
 // ReadSpan reads what Append wrote. schemas must hold the span's schema.
@@ -183,10 +183,10 @@ func ReadSpan(reader *wire.Reader, schemas []*schema.Schema) Span {
 	span := Span{id: readSpanID(reader)}
 	hash := schema.ReadHash(reader)
 	span.Priority = schema.Priority(reader.ReadUvarintMax(schema.PriorityCount - 1))
-	flags := reader.ReadUvarintMax(flagBackfill | flagSeries)
+	flags := reader.ReadUvarintMax(flagBackfill | flagTimestampScope)
 	span.IsBackfill = flags&flagBackfill != 0
-	if flags&flagSeries != 0 {
-		span.Series = reader.ReadUint32()
+	if flags&flagTimestampScope != 0 {
+		span.TimestampScope = reader.ReadUint32()
 	}
 	span.identity = reader.ReadUint64()
 	span.hasCheckpoint, span.isUnordered = reader.ReadBool(), reader.ReadBool()
@@ -243,7 +243,7 @@ func (w *Writer) CloseSpan(device string, span *Span, uptimeMs int64) {
 // frames of previous.
 func (w *Writer) ContinueSpan(id SpanID, previous *Span, decoder *codec.Decoder) Span {
 	span := NewSpan(id, previous.identity, previous.Schema, previous.Priority)
-	span.IsBackfill, span.Series = previous.IsBackfill, previous.Series
+	span.IsBackfill, span.TimestampScope = previous.IsBackfill, previous.TimestampScope
 	span.hasCheckpoint = true
 	w.writeCheckpoint(id, previous, decoder.AppendState(nil))
 	return span

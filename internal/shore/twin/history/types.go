@@ -23,7 +23,7 @@ type Sample struct {
 	IsTimeEstimated bool
 	// schemaIndex selects the sample's element of Reader.definitions.
 	schemaIndex uint8
-	// The rest is set only while a scan merges the sample. origin is the segment's series, plus the
+	// The rest is set only while a scan merges the sample. origin is the segment's scope, plus the
 	// spool index of a row that is tagged.
 	source sampleSource
 	origin uint32
