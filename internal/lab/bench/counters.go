@@ -35,6 +35,7 @@ func (r *run) sampleStatus(ctx context.Context) error {
 }
 
 func (r *run) addStatusSample(status *apiv1.SiteStatus) {
+	r.checker.ObserveKeyframes(time.Now().UnixMilli(), status.GetCounters().GetKeyframes())
 	r.statusSamples = append(r.statusSamples, statusSample{time.Since(r.cluster.StartTime), status.GetReplica().GetTerm(), status.GetCounters()})
 }
 

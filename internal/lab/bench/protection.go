@@ -132,7 +132,7 @@ func (p *protection) observeLiveSample(stream check.Stream, sample *check.Sample
 	if p.channels[stream.Device] != stream.Channel {
 		return
 	}
-	p.condition.ObserveLiveSample(stream, sample.AsOfMs)
+	p.condition.ObserveLiveSample(stream, sample)
 	if stream == p.streams[0] && sample.Quality == schema.Good && sample.Bound == p.table.getChannel(stream).Bound/leaseDivisor {
 		p.leasedCount.Add(1)
 	}

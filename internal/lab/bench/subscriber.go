@@ -117,9 +117,16 @@ func (s *subscriber) observeAnnouncement(announcement *apiv1.Announcement) {
 		return
 	}
 	effectiveMs := announcement.GetEffectiveTime().AsTime().UnixMilli()
-	s.observer.ObserveAnnouncement(check.Announcement{
+	converted := check.Announcement{
 		Device: deviceIndex, Priority: priorities[announcement.GetPriority()], Level: uint8(announcement.GetNewLevel()), EffectiveMs: effectiveMs,
-	})
+	}
+	s.observer.ObserveAnnouncement(converted)
+	switch announcement.GetKind() {
+	case apiv1.AnnouncementKind_ANNOUNCEMENT_KIND_SHED:
+		s.observer.ObserveShedding(converted, true)
+	case apiv1.AnnouncementKind_ANNOUNCEMENT_KIND_RESUME:
+		s.observer.ObserveShedding(converted, false)
+	}
 	for _, change := range announcement.GetChanges() {
 		stream := s.table.streams[s.table.formatStream(announcement.GetDevice(), change.GetChannel())]
 		if announcement.GetKind() == apiv1.AnnouncementKind_ANNOUNCEMENT_KIND_LEASE_START {

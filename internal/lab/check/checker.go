@@ -21,6 +21,8 @@ type Sample struct {
 	Value   schema.Value
 	Bound   float64
 	Quality schema.Quality
+	// IsDecimated is the flag of a live value from a decimated lane.
+	IsDecimated bool
 }
 
 // Options configure a Checker.
@@ -55,6 +57,7 @@ type Checker struct {
 	// written holds, per device, the counts of its Truth, or of the one that history was compared with.
 	written []readingCounts
 	log     announcementLog
+	skips   skipLog
 	history HistoryCounts
 }
 
@@ -77,6 +80,7 @@ func New(devices []*Truth, options Options) *Checker {
 	for _, device := range devices {
 		c.written = append(c.written, device.counts)
 	}
+	c.skips.findings = map[skipKey]*skipFinding{}
 	c.log = announcementLog{entries: map[laneID]changes[uint8]{}, uses: map[levelUse]uint8{}}
 	return c
 }

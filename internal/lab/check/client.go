@@ -48,6 +48,10 @@ type Client struct {
 	held     []heldValue
 	// levels holds the bound levels that this client was told, by laneID.
 	levels []changes[uint8]
+	modes  []laneModes
+	// hasJustSkipped means that the last value skipped readings after beforeSkip, which it replaced.
+	hasJustSkipped bool
+	beforeSkip     heldValue
 	// leases holds the tighter bounds that this client was told, and leaseCounts their number by device.
 	leases      map[Stream]changes[float64]
 	leaseCounts []int
@@ -87,6 +91,7 @@ func (c *Checker) addClient(name string, followed []int) *Client {
 		checker: c, name: name, followed: followed, cursor: rowCursor{device: -1},
 		held:         slices.Repeat([]heldValue{{asOfMs: never}}, c.streamCount),
 		levels:       make([]changes[uint8], len(c.lanes)),
+		modes:        make([]laneModes, len(c.lanes)),
 		leases:       map[Stream]changes[float64]{},
 		leaseCounts:  make([]int, len(c.devices)),
 		oldestAsOfMs: make([]atomic.Int64, len(c.devices)),
@@ -116,6 +121,7 @@ func (c *Client) ObserveAnnouncement(announcement Announcement) {
 // ResetAnnouncements forgets what was announced. A snapshot restates what still holds.
 func (c *Client) ResetAnnouncements() {
 	clear(c.levels)
+	clear(c.modes)
 	clear(c.leases)
 	clear(c.leaseCounts)
 }
@@ -130,8 +136,12 @@ func (c *Client) ObserveLease(stream Stream, bound float64, effectiveMs int64) {
 // ObserveUpdate checks a value that arrived in a subscription (P1, P4 and P5). Its bound must have
 // been announced earlier in that subscription. Call SampleLag before each batch of updates.
 func (c *Client) ObserveUpdate(stream Stream, sample Sample) {
+	c.hasJustSkipped = false
 	if c.observe(stream, &sample) || c.leaseCounts[stream.Device] > 0 {
 		c.checkAnnounced(stream, sample)
+	}
+	if c.hasJustSkipped || sample.IsDecimated {
+		c.checkDecimation(stream, &sample)
 	}
 }
 

@@ -9,17 +9,18 @@ import (
 // Verdict is the result of a condition for one stream.
 type Verdict uint8
 
-// Straddling, Stale and BadQuality are the three causes of an undetermined result.
+// Straddling, Stale, BadQuality and Decimated are the causes of an undetermined result.
 const (
 	True Verdict = iota
 	False
 	Straddling
 	Stale
 	BadQuality
+	Decimated
 )
 
 func (v Verdict) String() string {
-	return [...]string{"true", "false", "straddling", "stale", "bad quality"}[v]
+	return [...]string{"true", "false", "straddling", "stale", "bad quality", "decimated"}[v]
 }
 
 // timedVerdict is a verdict for the sample at asOfMs.
@@ -28,11 +29,17 @@ type timedVerdict struct {
 	verdict Verdict
 }
 
+type liveVerdict struct {
+	timedVerdict
+	isDecimated bool
+}
+
 type conditionStream struct {
 	// samples holds the reading's own verdict for each live sample, and events what a watcher was told.
-	samples, events []timedVerdict
-	guardedFromMs   int64
-	isGuarded       bool
+	samples       []liveVerdict
+	events        []timedVerdict
+	guardedFromMs int64
+	isGuarded     bool
 }
 
 // Condition checks the results of the condition "value > threshold" on Float streams.
@@ -76,7 +83,7 @@ func (c *Condition) evaluateReading(stream Stream, asOfMs int64) Verdict {
 
 // contradicts reports whether a result v is wrong for a reading whose own verdict is actual.
 func (v Verdict) contradicts(actual Verdict) bool {
-	return v != Stale && v != actual && (v != Straddling || actual == BadQuality)
+	return v != Stale && v != Decimated && v != actual && (v != Straddling || actual == BadQuality)
 }
 
 // MarkGuarded states that the threshold is a guard of stream for samples from fromMs on.
@@ -88,13 +95,29 @@ func (c *Condition) MarkGuarded(stream Stream, fromMs int64) {
 	}
 }
 
-// ObserveLiveSample notes that a subscriber received the stream's sample at asOfMs, so that a
-// watcher's events must account for it.
-func (c *Condition) ObserveLiveSample(stream Stream, asOfMs int64) {
+// listGuards returns the thresholds that guard stream for all samples from fromMs on.
+func (c *Checker) listGuards(stream Stream, fromMs int64) (thresholds []float64) {
+	c.mutex.Lock()
+	conditions := c.conditions
+	c.mutex.Unlock()
+	for _, condition := range conditions {
+		condition.mutex.Lock()
+		if state := condition.streams[stream]; state != nil && state.isGuarded && state.guardedFromMs <= fromMs {
+			thresholds = append(thresholds, condition.threshold)
+		}
+		condition.mutex.Unlock()
+	}
+	return thresholds
+}
+
+// ObserveLiveSample notes that a subscriber received the stream's sample, so that a watcher's
+// events must account for it.
+func (c *Condition) ObserveLiveSample(stream Stream, sample *Sample) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	state := c.streams[stream]
-	state.samples = append(state.samples, timedVerdict{asOfMs, c.evaluateReading(stream, asOfMs)})
+	verdict := timedVerdict{sample.AsOfMs, c.evaluateReading(stream, sample.AsOfMs)}
+	state.samples = append(state.samples, liveVerdict{verdict, sample.IsDecimated})
 }
 
 // CheckResult checks the verdict for the stream's sample at asOfMs.
@@ -146,7 +169,9 @@ func (c *Condition) verifyEvents() {
 			for ; len(events) > 0 && events[0].asOfMs <= sample.asOfMs; events = events[1:] {
 				inForce = events[0].verdict
 			}
-			if inForce.contradicts(sample.verdict) {
+			// Without a guard, decimation can skip an excursion, so no verdict is certain.
+			isUnfounded := sample.isDecimated && !state.isGuarded && (inForce == True || inForce == False)
+			if isUnfounded || inForce.contradicts(sample.verdict) {
 				c.checker.reportViolation(&c.checker.violations.ConditionViolations, "%s > %v was %v as of %d, but the watcher's last event was %v",
 					c.checker.formatStream(stream), c.threshold, sample.verdict, sample.asOfMs, inForce)
 			}

@@ -34,6 +34,7 @@ func (c *Client) countLiveReading(channel int, held *heldValue) {
 		c.liveCounts[priority]++
 	}
 	if held.asOfMs != cursor.previousMs && cursor.hasReadingAfter(channel, held.asOfMs) {
+		c.beforeSkip, c.hasJustSkipped = *held, true
 		held.hasSkipped, held.skipIndex = true, int32(c.sampleIndex)
 	} else if held.skipIndex != int32(c.sampleIndex) {
 		held.hasSkipped = false

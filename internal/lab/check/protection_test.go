@@ -51,7 +51,7 @@ func TestConditionEvents(t *testing.T) {
 			checker := newChecker(newTruth("a", 0))
 			condition := checker.AddCondition([]Stream{speed}, 50)
 			for index := range rowCount {
-				condition.ObserveLiveSample(speed, getTimeMs(index))
+				condition.ObserveLiveSample(speed, &Sample{AsOfMs: getTimeMs(index)})
 			}
 			for index, event := range test.events {
 				condition.ObserveEvent(speed, getTimeMs(event.rowIndex), event.verdict, index == 0)

@@ -22,6 +22,10 @@ type Violations struct {
 	AsOfRegressions      int64 `json:"as_of_regressions"`
 	UnannouncedWidenings int64 `json:"unannounced_widenings"`
 	MaxBoundViolations   int64 `json:"max_bound_violations"`
+	// UnannouncedDecimations counts values that skipped readings without the decimation flag, or had the
+	// flag without an announcement. HiddenEvents counts values that skipped an event.
+	UnannouncedDecimations int64 `json:"unannounced_decimations"`
+	HiddenEvents           int64 `json:"hidden_events"`
 	// ConditionViolations counts wrong verdicts and missed or repeated events, GuardViolations
 	// undetermined verdicts at a guard threshold, and AggregateViolations wrong statistics.
 	ConditionViolations int64 `json:"condition_violations"`
@@ -95,6 +99,7 @@ func (r *Report) Err() error {
 // Report returns the findings so far. No client may be in use during the call.
 func (c *Checker) Report() Report {
 	c.verifyAnnouncements()
+	c.verifySkips()
 	for _, condition := range c.conditions {
 		condition.verifyEvents()
 	}

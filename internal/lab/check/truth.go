@@ -87,6 +87,8 @@ func (list *intervals) add(fromMs, toMs int64) {
 type Truth struct {
 	Name     string
 	Channels []schema.Channel
+	// HasIrregularTimes means that some timestamps go backward or repeat, so their rows are not live.
+	HasIrregularTimes bool
 
 	counts            readingCounts
 	window            atomic.Pointer[window]

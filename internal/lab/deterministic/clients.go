@@ -91,7 +91,10 @@ func (u *subscriber) readSnapshot(view *twin.View) {
 	for _, device := range view.Devices() {
 		deviceIndex := u.deviceIndexes[device.Name]
 		for priority := range schema.Priority(schema.PriorityCount) {
-			u.client.ObserveAnnouncement(check.Announcement{Device: deviceIndex, Priority: priority, Level: view.GetLane(device, priority).Level})
+			lane := view.GetLane(device, priority)
+			announcement := check.Announcement{Device: deviceIndex, Priority: priority, Level: lane.Level}
+			u.client.ObserveAnnouncement(announcement)
+			u.client.ObserveShedding(announcement, lane.Shed)
 		}
 		for channel := range device.Schema.Channels {
 			u.client.ObserveValue(check.Stream{Device: deviceIndex, Channel: channel}, getSample(view.GetValue(device, channel)))
@@ -102,7 +105,12 @@ func (u *subscriber) readSnapshot(view *twin.View) {
 func (u *subscriber) readBatch(batch *twin.Batch) {
 	u.index, u.switchAt = batch.Index, u.now+clientTimeout
 	for _, announcement := range batch.Announcements {
-		u.client.ObserveAnnouncement(u.convertAnnouncement(announcement))
+		converted := u.convertAnnouncement(announcement)
+		u.client.ObserveAnnouncement(converted)
+		switch announcement.Kind {
+		case twin.Shed, twin.Resume:
+			u.client.ObserveShedding(converted, announcement.Kind == twin.Shed)
+		}
 	}
 	for _, update := range batch.Updates {
 		deviceIndex, rows := u.deviceIndexes[update.Device.Name], &update.Rows

@@ -139,6 +139,7 @@ func (s *simulation) runWorkload(ctx context.Context) (Result, error) {
 	duration := s.Scenario.DurationS.Duration()
 	s.createClients(duration)
 	s.scheduleEvents()
+	truth.MarkInterruptions(s.checker, &s.Scenario, getTimeMs(s.start))
 	if err := s.runUntil(ctx, "finish", never, func() bool { return s.now >= s.start+duration }); err != nil {
 		return Result{}, err
 	}
@@ -212,7 +213,9 @@ func (s *simulation) step() {
 		}
 		if s.now%time.Second == 0 {
 			if site := s.findNewestSite(); site != nil {
-				s.outage.ObserveBackfill(s.now-s.start, site.GetStatus().BackfillReadings)
+				status := site.GetStatus()
+				s.outage.ObserveBackfill(s.now-s.start, status.BackfillReadings)
+				s.checker.ObserveKeyframes(s.getTrueTimeMs(), status.Keyframes)
 			}
 		}
 	}

@@ -36,6 +36,12 @@ func newExactSensor(name, unit string, priority schema.Priority, kind schema.Kin
 	return sensor{Channel: schema.Channel{Name: name, Unit: unit, Priority: priority, Kind: kind, Interval: tickMs * time.Millisecond}, measure: measure}
 }
 
+func newCounter(name, unit string, measure func(*turbine) float64) sensor {
+	counter := newExactSensor(name, unit, schema.Low, schema.Uint, measure)
+	counter.IsCounter = true
+	return counter
+}
+
 // The values of turbine_state and alarm_code.
 const (
 	stateParked      = 1
@@ -219,8 +225,8 @@ func listStatusSensors() []sensor {
 		newExactSensor("turbine_state", "", schema.High, schema.Int, (*turbine).getState),
 		newExactSensor("alarm_code", "", schema.High, schema.Int, (*turbine).getAlarmCode),
 		newExactSensor("yaw_state", "", schema.Low, schema.Int, func(t *turbine) float64 { return float64(t.yawDirection) }),
-		newExactSensor("energy_counter", "kWh", schema.Low, schema.Uint, func(t *turbine) float64 { return t.energy }),
-		newExactSensor("revolution_counter", "", schema.Low, schema.Uint, func(t *turbine) float64 { return float64(t.revolutionCount) }),
+		newCounter("energy_counter", "kWh", func(t *turbine) float64 { return t.energy }),
+		newCounter("revolution_counter", "", func(t *turbine) float64 { return float64(t.revolutionCount) }),
 	}
 }
 

@@ -1,0 +1,75 @@
+package check
+
+import "testing"
+
+func TestDecimationHidesNoEvent(t *testing.T) {
+	for name, test := range map[string]struct {
+		isAnnounced, isShed bool
+		rows                [2]int
+		isFlagged           bool
+		guard               float64
+		keyframeRow         int
+		expectedCounts      Violations
+	}{
+		"announced and flagged": {isAnnounced: true, rows: [2]int{40, 48}, isFlagged: true},
+		"not announced": {
+			rows: [2]int{40, 48}, isFlagged: true, expectedCounts: Violations{UnannouncedDecimations: 1},
+		},
+		"not flagged": {
+			isAnnounced: true, rows: [2]int{40, 48},
+			expectedCounts: Violations{UnannouncedDecimations: 1},
+		},
+		"after a keyframe": {rows: [2]int{40, 48}, keyframeRow: 50},
+		"after shedding":   {isShed: true, rows: [2]int{40, 48}},
+		"skips a sensor fault": {
+			isAnnounced: true, rows: [2]int{faultRow - 2, faultRow + 3}, isFlagged: true,
+			expectedCounts: Violations{HiddenEvents: 1},
+		},
+		"skips a guard crossing": {
+			isAnnounced: true, rows: [2]int{40, 48}, isFlagged: true, guard: 44.5,
+			expectedCounts: Violations{HiddenEvents: 1},
+		},
+		"sends a guard crossing": {
+			isAnnounced: true, rows: [2]int{40, 48}, isFlagged: true, guard: 47.5,
+		},
+	} {
+		checker := newChecker(newTruth("a", 0))
+		subscriber := checker.AddSubscriber("subscriber")
+		if test.guard != 0 {
+			checker.AddCondition([]Stream{speed}, test.guard).MarkGuarded(speed, startMs)
+		}
+		subscriber.ObserveDecimation(Announcement{}, test.isAnnounced)
+		subscriber.ObserveShedding(Announcement{EffectiveMs: getTimeMs(41)}, test.isShed)
+		subscriber.ObserveShedding(Announcement{EffectiveMs: getTimeMs(48)}, false)
+		for index, row := range test.rows {
+			sample := newSample(row, float64(row), 0.5)
+			sample.IsDecimated = test.isFlagged && index == 1
+			subscriber.SampleLag(getTimeMs(row))
+			subscriber.ObserveUpdate(speed, sample)
+		}
+		for row := range rowCount {
+			var keyframeCount uint64
+			if test.keyframeRow > 0 && row >= test.keyframeRow {
+				keyframeCount = 1
+			}
+			checker.ObserveKeyframes(getTimeMs(row), keyframeCount)
+		}
+		if report := checker.Report(); report.Violations != test.expectedCounts {
+			t.Errorf("%s: %+v, expected %+v", name, report.Violations, test.expectedCounts)
+		}
+	}
+}
+
+func TestWatchedConditionOnDecimatedLaneNeedsGuard(t *testing.T) {
+	for verdict, expectedCount := range map[Verdict]int64{False: 1, Decimated: 0} {
+		checker := newChecker(newTruth("a", 0))
+		condition := checker.AddCondition([]Stream{speed}, 1000)
+		sample := newSample(40, 40, 0.5)
+		sample.IsDecimated = true
+		condition.ObserveEvent(speed, sample.AsOfMs, verdict, false)
+		condition.ObserveLiveSample(speed, &sample)
+		if count := checker.Report().ConditionViolations; count != expectedCount {
+			t.Errorf("verdict %v: %d violations, expected %d", verdict, count, expectedCount)
+		}
+	}
+}
