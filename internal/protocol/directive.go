@@ -8,12 +8,12 @@ import (
 	"twinsync.example/twinsync/internal/schema"
 )
 
-// Admission is the twin's answer to a Register.
-type Admission uint8
+// RegistrationStatus is the twin's answer to a Register.
+type RegistrationStatus uint8
 
 const (
 	// Accepted allows live segments.
-	Accepted Admission = iota
+	Accepted RegistrationStatus = iota
 	// SendSchema asks for a SchemaUpload. Another Directive follows it.
 	SendSchema
 	// Waiting means that another device was asked for the same schema. Another Directive follows.
@@ -38,9 +38,9 @@ type ChannelControl struct {
 // Directive is the twin's complete instruction to one incarnation, so only the newest matters.
 type Directive struct {
 	// Revision rises with each Directive to an incarnation; two gateways can reorder them.
-	Revision  uint64
-	Admission Admission
-	Reason    string
+	Revision uint64
+	Status   RegistrationStatus
+	Reason   string
 	// Epoch is the twin's. Revision has no meaning in another.
 	Epoch Epoch
 	// Checkpoint is what the twin holds of the device's spool. It is set with OtherEpoch, and from a
@@ -52,7 +52,7 @@ type Directive struct {
 // Append appends the versioned encoding that ParseDirective reads.
 func (d *Directive) Append(dst []byte) []byte {
 	dst = binary.AppendUvarint(append(dst, Version), d.Revision)
-	dst = wire.AppendString(append(dst, byte(d.Admission)), d.Reason)
+	dst = wire.AppendString(append(dst, byte(d.Status)), d.Reason)
 	dst = wire.AppendUint64(dst, uint64(d.Epoch))
 	hasCheckpoint := d.Checkpoint != Checkpoint{}
 	if dst = wire.AppendBool(dst, hasCheckpoint); hasCheckpoint {
@@ -76,7 +76,7 @@ func ParseDirective(payload []byte) (Directive, error) {
 	reader := wire.NewReader(payload)
 	reader.ExpectVersion("twin protocol", Version)
 	directive := Directive{
-		Revision: reader.ReadUvarint(), Admission: Admission(reader.ReadUvarintMax(uint64(OtherEpoch))),
+		Revision: reader.ReadUvarint(), Status: RegistrationStatus(reader.ReadUvarintMax(uint64(OtherEpoch))),
 		Reason: reader.ReadString(), Epoch: Epoch(reader.ReadUint64()),
 	}
 	if reader.ReadBool() {

@@ -11,7 +11,7 @@ import (
 	"twinsync.example/twinsync/internal/schema"
 )
 
-var testDirective = Directive{Revision: 9, Admission: Refused, Reason: "name in use", Controls: []ChannelControl{
+var testDirective = Directive{Revision: 9, Status: Refused, Reason: "name in use", Controls: []ChannelControl{
 	{Channel: 3, Guards: []float64{-1, 13.2}}, {Channel: 300, LeaseBound: 0.005, LeaseExpiryMs: 1 << 41},
 }, Epoch: 1 << 63, Checkpoint: Checkpoint{InstallationID: 7, TimestampScope: 1 << 31, EndIndex: 300, TimeMs: 1 << 41}}
 

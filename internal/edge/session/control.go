@@ -45,7 +45,7 @@ func newControl() control {
 }
 
 func (c *control) isAccepted() bool {
-	return c.hasDirective && c.directive.Admission == protocol.Accepted
+	return c.hasDirective && c.directive.Status == protocol.Accepted
 }
 
 func (c *control) isUploading() bool { return c.segment.getSavedCount() < c.uploadEnd }
@@ -107,7 +107,7 @@ func (s *Sender) handleDirective(now time.Duration, payload []byte) error {
 	}
 	c.directive, c.hasDirective = directive, true
 	c.retryAt = now + unansweredRetryDelay
-	switch directive.Admission {
+	switch directive.Status {
 	case protocol.Accepted:
 		s.refusal = ""
 	case protocol.SendSchema:

@@ -104,14 +104,14 @@ func (s *Site) refuseOtherEpoch(device *deviceState, registration *claim) bool {
 		s.workers[0].resetDevice(device)
 		s.markTouched(device)
 	}
-	s.sendDirective(device, registration.incarnation, protocol.Directive{Admission: protocol.OtherEpoch})
+	s.sendDirective(device, registration.incarnation, protocol.Directive{Status: protocol.OtherEpoch})
 	return true
 }
 
 // describeEpoch completes a directive to the device.
 func (s *Site) describeEpoch(device *deviceState, directive *protocol.Directive) {
 	directive.Epoch = s.epoch
-	if device.refill.isInherited || directive.Admission == protocol.OtherEpoch {
+	if device.refill.isInherited || directive.Status == protocol.OtherEpoch {
 		directive.Checkpoint = device.refill.checkpoint
 	}
 }

@@ -31,14 +31,14 @@ func TestNothingOfADeviceCrossesARollback(t *testing.T) {
 	device.register.Epoch = firstEpoch
 	directive := f.register(device)
 	expect.Equal(t, "directive", directive, protocol.Directive{
-		Revision: directive.Revision, Admission: protocol.OtherEpoch, Epoch: secondEpoch, Checkpoint: checkpoint,
+		Revision: directive.Revision, Status: protocol.OtherEpoch, Epoch: secondEpoch, Checkpoint: checkpoint,
 	})
 
 	duplicate := newTestDevice(t, "a", newTestChannels())
 	duplicate.incarnation, duplicate.register.InstallationID = 50, 8
-	expect.Equal(t, "admission of another installation", f.register(duplicate).Admission, protocol.Refused)
+	expect.Equal(t, "status of another installation", f.register(duplicate).Status, protocol.Refused)
 	device.incarnation, device.register.Epoch = 2, secondEpoch
-	expect.Equal(t, "admission", f.register(device).Admission, protocol.Accepted)
+	expect.Equal(t, "status", f.register(device).Status, protocol.Accepted)
 	live = device.startSegment(schema.High, false)
 	f.save(live.encodeTimes(lastMs - tickMs))
 	expect.Equal(t, "quality after an older sample", f.getValue("a", "speed").Quality, schema.Absent)

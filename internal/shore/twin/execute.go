@@ -122,7 +122,7 @@ func (s *Site) findChannel(stream Stream) *schema.Channel {
 
 // sendControls accepts the device's owner, with all of its guards and leases.
 func (s *Site) sendControls(device *deviceState) {
-	directive := protocol.Directive{Admission: protocol.Accepted}
+	directive := protocol.Directive{Status: protocol.Accepted}
 	leases := device.findTightestLeases()
 	for index := range device.info.Schema.Channels {
 		channel := &device.info.Schema.Channels[index]

@@ -73,7 +73,10 @@ type fixture struct {
 }
 
 func newFixture(t testing.TB, options Options) *fixture {
-	f := &fixture{t: t, store: openStore(t, pebble.Options{FS: vfs.NewMem()}), options: options, nowMs: startMs, isAlwaysParallel: true}
+	f := &fixture{
+		t: t, store: openStore(t, pebble.Options{FS: vfs.NewMem()}), options: options, nowMs: startMs,
+		isAlwaysParallel: true,
+	}
 	f.site = New("site", f.store, options)
 	return f
 }
@@ -138,7 +141,9 @@ func (f *fixture) getValue(deviceName, channel string) (value Value) {
 	return value
 }
 
-func (f *fixture) readHistory(deviceName, channel string, fromMs, toMs int64) (samples []history.Sample, gaps []history.Gap) {
+func (f *fixture) readHistory(
+	deviceName, channel string, fromMs, toMs int64,
+) (samples []history.Sample, gaps []history.Gap) {
 	f.t.Helper()
 	query := history.Query{Device: deviceName, Channels: []string{channel}, FromMs: fromMs, ToMs: toMs}
 	expect.NoError(f.t, f.site.ReadHistory(f.t.Context(), query, func(page history.Page) error {
@@ -188,7 +193,9 @@ func (d *testDevice) restart(t testing.TB, channels []schema.Channel) *testDevic
 }
 
 func (d *testDevice) encodeControl(control protocol.Control) protocol.Message {
-	return protocol.Message{Segment: protocol.SegmentID{Device: d.name, Incarnation: d.incarnation}, Payload: control.Append(nil)}
+	return protocol.Message{
+		Segment: protocol.SegmentID{Device: d.name, Incarnation: d.incarnation}, Payload: control.Append(nil),
+	}
 }
 
 func parseDirective(t testing.TB, reply protocol.Reply) protocol.Directive {
@@ -202,8 +209,9 @@ func parseDirective(t testing.TB, reply protocol.Reply) protocol.Directive {
 func (f *fixture) register(device *testDevice) protocol.Directive {
 	f.t.Helper()
 	directive := parseDirective(f.t, f.apply(device.encodeControl(&device.register)).Replies[0])
-	if directive.Admission == protocol.SendSchema {
-		directive = parseDirective(f.t, f.apply(device.encodeControl(&protocol.SchemaUpload{Schema: device.schema})).Replies[0])
+	if directive.Status == protocol.SendSchema {
+		directive = parseDirective(f.t,
+			f.apply(device.encodeControl(&protocol.SchemaUpload{Schema: device.schema})).Replies[0])
 	}
 	return directive
 }
@@ -211,7 +219,7 @@ func (f *fixture) register(device *testDevice) protocol.Directive {
 func (f *fixture) addDevice(name string) *testDevice {
 	f.t.Helper()
 	device := newTestDevice(f.t, name, newTestChannels())
-	expect.Equal(f.t, "admission", f.register(device).Admission, protocol.Accepted)
+	expect.Equal(f.t, "status", f.register(device).Status, protocol.Accepted)
 	return device
 }
 
@@ -227,7 +235,8 @@ type testSegment struct {
 
 func (d *testDevice) startSegment(priority schema.Priority, isBackfill bool) *testSegment {
 	d.segmentCount++
-	id, channels := protocol.SegmentID{Device: d.name, Incarnation: d.incarnation, Number: d.segmentCount}, d.schema.Lanes[priority].Channels
+	id := protocol.SegmentID{Device: d.name, Incarnation: d.incarnation, Number: d.segmentCount}
+	channels := d.schema.Lanes[priority].Channels
 	header := protocol.SegmentHeader{Priority: priority, Backfill: isBackfill, SchemaHash: d.schema.Hash}
 	return &testSegment{id: id, header: header, channels: channels, encoder: codec.NewEncoder(channels, id.Hash())}
 }
@@ -238,7 +247,9 @@ func (s *testSegment) encodeRows(rows *schema.Block) protocol.Message {
 		payload = s.header.Append(nil)
 	}
 	s.sequence++
-	return protocol.Message{Segment: s.id, Sequence: s.sequence - 1, Payload: s.encoder.Encode(payload, rows, s.parameters)}
+	return protocol.Message{
+		Segment: s.id, Sequence: s.sequence - 1, Payload: s.encoder.Encode(payload, rows, s.parameters),
+	}
 }
 
 // encodeTimes returns a frame with the true readings at timesMs.

@@ -57,7 +57,7 @@ func (s *Site) routeMessage(index int) {
 		// The incarnation was taken for dead. A refusal makes it register again.
 		device.warnedMs = s.trafficMs
 		s.sendDirective(device, incarnation, protocol.Directive{
-			Admission: protocol.Refused, Reason: describeNameConflict(name),
+			Status: protocol.Refused, Reason: describeNameConflict(name),
 		})
 	}
 	device.queue = append(device.queue, index)
@@ -187,9 +187,9 @@ func (s *Site) requestSchema(device *deviceState, request claim) {
 		return other.isAsked && other.isWaitingFor(request.SchemaHash)
 	})
 	device.waiting, device.askedMs = &request, s.uptimeMs
-	directive := protocol.Directive{Admission: protocol.Waiting}
+	directive := protocol.Directive{Status: protocol.Waiting}
 	if device.isAsked {
-		directive.Admission = protocol.SendSchema
+		directive.Status = protocol.SendSchema
 	}
 	s.sendDirective(device, request.incarnation, directive)
 }
@@ -222,7 +222,7 @@ func (s *Site) repeatSchemaRequests() {
 	for _, hash := range hashes {
 		if device := candidates[hash]; !isPending[hash] {
 			device.isAsked, device.askedMs = true, s.uptimeMs
-			s.sendDirective(device, device.waiting.incarnation, protocol.Directive{Admission: protocol.SendSchema})
+			s.sendDirective(device, device.waiting.incarnation, protocol.Directive{Status: protocol.SendSchema})
 		}
 	}
 }
@@ -241,7 +241,7 @@ func (s *Site) applySchemaUpload(sender *deviceState, channels *schema.Schema, i
 
 func (s *Site) refuseIncarnation(device *deviceState, incarnation uint64, reason string) {
 	device.refusal = Refusal{Device: device.name, Reason: reason, TimeMs: s.timeMs}
-	s.sendDirective(device, incarnation, protocol.Directive{Admission: protocol.Refused, Reason: reason})
+	s.sendDirective(device, incarnation, protocol.Directive{Status: protocol.Refused, Reason: reason})
 }
 
 func (s *Site) sendDirective(device *deviceState, incarnation uint64, directive protocol.Directive) {

@@ -9,13 +9,13 @@ import (
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
-// listAdmissions returns the admission of each reply, by device name.
-func listAdmissions(t *testing.T, output Output) map[string]protocol.Admission {
-	admissions := map[string]protocol.Admission{}
+// listStatuses returns the status of each reply, by device name.
+func listStatuses(t *testing.T, output Output) map[string]protocol.RegistrationStatus {
+	statuses := map[string]protocol.RegistrationStatus{}
 	for _, reply := range output.Replies {
-		admissions[reply.Device] = parseDirective(t, reply).Admission
+		statuses[reply.Device] = parseDirective(t, reply).Status
 	}
-	return admissions
+	return statuses
 }
 
 func TestOneDeviceAtATimeUploadsASchema(t *testing.T) {
@@ -26,9 +26,10 @@ func TestOneDeviceAtATimeUploadsASchema(t *testing.T) {
 		device := newTestDevice(t, name, newTestChannels())
 		devices, registrations = append(devices, device), append(registrations, device.encodeControl(&device.register))
 	}
-	expect.Equal(t, "admissions", listAdmissions(t, f.apply(registrations...)),
-		map[string]protocol.Admission{"a": protocol.SendSchema, "b": protocol.Waiting, "c": protocol.Waiting})
-	expect.Equal(t, "rejected frames before admission", len(f.apply(devices[0].startSegment(schema.High, false).encodeTimes(startMs)).Rejected), 1)
+	expect.Equal(t, "statuses", listStatuses(t, f.apply(registrations...)),
+		map[string]protocol.RegistrationStatus{"a": protocol.SendSchema, "b": protocol.Waiting, "c": protocol.Waiting})
+	expect.Equal(t, "rejected frames before status",
+		len(f.apply(devices[0].startSegment(schema.High, false).encodeTimes(startMs)).Rejected), 1)
 
 	// Device a stays silent, and no other message arrives either.
 	var output Output
@@ -36,9 +37,11 @@ func TestOneDeviceAtATimeUploadsASchema(t *testing.T) {
 		f.nowMs += 1000
 		output = f.apply()
 	}
-	expect.Equal(t, "admissions after the timeout", listAdmissions(t, output), map[string]protocol.Admission{"b": protocol.SendSchema})
-	expect.Equal(t, "admissions after the upload", listAdmissions(t, f.apply(devices[1].encodeControl(&protocol.SchemaUpload{Schema: devices[1].schema}))),
-		map[string]protocol.Admission{"a": protocol.Accepted, "b": protocol.Accepted, "c": protocol.Accepted})
+	expect.Equal(t, "statuses after the timeout", listStatuses(t, output),
+		map[string]protocol.RegistrationStatus{"b": protocol.SendSchema})
+	expect.Equal(t, "statuses after the upload",
+		listStatuses(t, f.apply(devices[1].encodeControl(&protocol.SchemaUpload{Schema: devices[1].schema}))),
+		map[string]protocol.RegistrationStatus{"a": protocol.Accepted, "b": protocol.Accepted, "c": protocol.Accepted})
 	expect.Equal(t, "new devices", len(f.getLastBatch().Devices), 3)
 }
 
@@ -48,14 +51,14 @@ func TestRestartReplacesIncarnationAtOnce(t *testing.T) {
 	oldSegment := old.startSegment(schema.High, false)
 	f.runLive(oldSegment, 1000)
 	restarted := old.restart(t, newTestChannels())
-	expect.Equal(t, "admission", f.register(restarted).Admission, protocol.Accepted)
+	expect.Equal(t, "status", f.register(restarted).Status, protocol.Accepted)
 	expect.Equal(t, "new devices", f.getLastBatch().Devices, nil)
 
 	f.nowMs += 1000
 	f.save(oldSegment.encodeTimes(startMs+1000), old.startSegment(schema.High, false).encodeTimes(startMs+1100))
 	f.save(restarted.startSegment(schema.High, false).encodeTimes(startMs + 800))
 	expect.Equal(t, "as-of", f.getValue("a", "speed").AsOfMs, startMs+900)
-	expect.Equal(t, "admission of a late Register", f.register(old).Admission, protocol.Refused)
+	expect.Equal(t, "status of a late Register", f.register(old).Status, protocol.Refused)
 	f.expectCompleteHistory(startMs, startMs+1200, 0.02)
 }
 
@@ -67,19 +70,22 @@ func TestSecondDeviceWithOneNameIsRefusedWhileOwnerIsHeard(t *testing.T) {
 	duplicate.register.InstallationID++
 	for range 10 {
 		f.runLive(segment, 1000)
-		expect.Equal(t, "admission", f.register(duplicate).Admission, protocol.Refused)
+		expect.Equal(t, "status", f.register(duplicate).Status, protocol.Refused)
 	}
 	f.advance(hourMs)
-	expect.Equal(t, "admission right after a link outage", f.register(duplicate).Admission, protocol.Refused)
-	expect.Equal(t, "rejected frames", len(f.apply(duplicate.startSegment(schema.High, true).encodeTimes(startMs)).Rejected), 1)
+	expect.Equal(t, "status right after a link outage", f.register(duplicate).Status, protocol.Refused)
+	expect.Equal(t, "rejected frames",
+		len(f.apply(duplicate.startSegment(schema.High, true).encodeTimes(startMs)).Rejected), 1)
 	status := f.site.GetStatus()
 	expect.Equal(t, "name conflicts", status.NameConflicts, 1)
-	expect.Equal(t, "refusals", status.Refusals, []Refusal{{Device: "a", Reason: describeNameConflict("a"), TimeMs: f.nowMs}})
+	expect.Equal(t, "refusals", status.Refusals, []Refusal{
+		{Device: "a", Reason: describeNameConflict("a"), TimeMs: f.nowMs},
+	})
 
 	f.nowMs += 1000
 	f.register(duplicate)
 	f.nowMs += 1000
-	expect.Equal(t, "admission after the owner's silence", f.register(duplicate).Admission, protocol.Accepted)
+	expect.Equal(t, "status after the owner's silence", f.register(duplicate).Status, protocol.Accepted)
 
 	var output Output
 	for range warningIntervalMs / 1000 {
@@ -87,7 +93,7 @@ func TestSecondDeviceWithOneNameIsRefusedWhileOwnerIsHeard(t *testing.T) {
 		output = f.apply(segment.encodeTimes(f.nowMs))
 	}
 	expect.Equal(t, "incarnation that is told", output.Replies[0].Incarnation, owner.incarnation)
-	expect.Equal(t, "its admission", parseDirective(t, output.Replies[0]).Admission, protocol.Refused)
+	expect.Equal(t, "its status", parseDirective(t, output.Replies[0]).Status, protocol.Refused)
 	expect.Equal(t, "as-of", f.getValue("a", "speed").AsOfMs, startMs+9900)
 }
 
@@ -97,8 +103,10 @@ func TestVersionMismatchIsRefused(t *testing.T) {
 	device.register.CodecVersion++
 	newProtocol := device.encodeControl(&device.register)
 	newProtocol.Payload[0]++
-	for _, directive := range []protocol.Directive{f.register(device), parseDirective(t, f.apply(newProtocol).Replies[0])} {
-		if directive.Admission != protocol.Refused || !strings.Contains(directive.Reason, "version") {
+	for _, directive := range []protocol.Directive{
+		f.register(device), parseDirective(t, f.apply(newProtocol).Replies[0]),
+	} {
+		if directive.Status != protocol.Refused || !strings.Contains(directive.Reason, "version") {
 			t.Errorf("directive is %+v, expected a refusal that names the version", directive)
 		}
 	}
@@ -119,13 +127,20 @@ func TestP4AsOfSurvivesChangedChannelList(t *testing.T) {
 	batch := f.getLastBatch()
 	expect.Equal(t, "device ID", batch.Devices[0].ID, 1)
 	expect.Equal(t, "announcements", batch.Announcements, []Announcement{{
-		Sequence: 1, TimeMs: f.nowMs, EffectiveMs: startMs + 901, Kind: Reconfigure, Device: batch.Devices[0], Priority: schema.Low,
-		Changes: []BoundChange{{Channel: 0, Old: 0.02, New: 0.04}},
+		Sequence:    1,
+		TimeMs:      f.nowMs,
+		EffectiveMs: startMs + 901,
+		Kind:        Reconfigure,
+		Device:      batch.Devices[0],
+		Priority:    schema.Low,
+		Changes:     []BoundChange{{Channel: 0, Old: 0.02, New: 0.04}},
 	}})
 	expect.Equal(t, "value of a moved channel", f.getValue("a", "speed"), before)
-	expect.Equal(t, "value with a new unit", f.getValue("a", "power"), Value{AsOfMs: before.AsOfMs, Quality: schema.NoData})
+	expect.Equal(t, "value with a new unit", f.getValue("a", "power"),
+		Value{AsOfMs: before.AsOfMs, Quality: schema.NoData})
 	f.site.View(func(view *View) {
-		expect.Equal(t, "values through the replaced Device", [2]Value{view.GetValue(oldInfo, 0), view.GetValue(oldInfo, 3)}, [2]Value{before, {}})
+		expect.Equal(t, "values through the replaced Device",
+			[2]Value{view.GetValue(oldInfo, 0), view.GetValue(oldInfo, 3)}, [2]Value{before, {}})
 	})
 	f.runLive(second.startSegment(schema.Low, false), 1000)
 	f.expectCompleteHistory(startMs, startMs+2000, 0.04)

@@ -162,9 +162,9 @@ func (s *Shore) applyControl(incarnation uint64, payload []byte) (lan.Message, e
 	}
 	var directive protocol.Directive
 	if s.Refusal != "" {
-		directive.Admission, directive.Reason = protocol.Refused, s.Refusal
+		directive.Status, directive.Reason = protocol.Refused, s.Refusal
 	} else if s.Schemas[s.registered[incarnation]] == nil {
-		directive.Admission = protocol.SendSchema
+		directive.Status = protocol.SendSchema
 	}
 	return s.NewDirective(directive), err
 }
