@@ -40,8 +40,8 @@ type State struct {
 	ErrorMs int64
 }
 
-// Reading is the time information in a message.
-type Reading struct {
+// Stamp is the time information in a message.
+type Stamp struct {
 	// Monotonic is the sender's monotonic time, and Echo a lower bound of the receiver's at that moment.
 	Monotonic, Echo time.Duration
 	WallMs          int64
@@ -52,7 +52,7 @@ type Reading struct {
 
 // peerClock holds a peer's latest reading.
 type peerClock struct {
-	Reading
+	Stamp
 	// monotonic bounds the peer's monotonic clock from below. It rests on the fastest message so
 	// far, so a delayed message does not make a wall clock look slow.
 	monotonic clock.Interval
@@ -98,9 +98,13 @@ type stepState struct {
 // New returns a clock that is not synchronized yet. random must differ for each start of each node.
 func New(state State, random uint32, now time.Duration, wallMs int64) *Clock {
 	return &Clock{
-		state: state, ownEra: clock.Era(max(random, 1)), wallOffsetMs: wallMs - now.Milliseconds(),
-		peers: map[string]peerClock{}, lastTick: now,
-		start: startState{stableSince: now}, step: stepState{delay: stepDelay},
+		state:        state,
+		ownEra:       clock.Era(max(random, 1)),
+		wallOffsetMs: wallMs - now.Milliseconds(),
+		peers:        map[string]peerClock{},
+		lastTick:     now,
+		start:        startState{stableSince: now},
+		step:         stepState{delay: stepDelay},
 	}
 }
 
@@ -133,8 +137,8 @@ func (c *Clock) GetState(now time.Duration) State {
 }
 
 // GetReading returns what to put in a message to the peer called name.
-func (c *Clock) GetReading(now time.Duration, name string) Reading {
-	reading := Reading{Monotonic: now, WallMs: now.Milliseconds() + c.wallOffsetMs, Era: c.era}
+func (c *Clock) GetReading(now time.Duration, name string) Stamp {
+	reading := Stamp{Monotonic: now, WallMs: now.Milliseconds() + c.wallOffsetMs, Era: c.era}
 	if peer, found := c.peers[name]; found {
 		reading.Echo = peer.monotonic.Extrapolate(now).Lower
 	}
@@ -145,7 +149,7 @@ func (c *Clock) GetReading(now time.Duration, name string) Reading {
 }
 
 // Observe takes the reading in a message from the peer called name.
-func (c *Clock) Observe(now time.Duration, name string, reading Reading) {
+func (c *Clock) Observe(now time.Duration, name string, reading Stamp) {
 	received := clock.Interval{At: now, Lower: reading.Monotonic, Upper: reading.Monotonic}
 	switch previous, found := c.peers[name]; {
 	case !found:

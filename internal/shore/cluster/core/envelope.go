@@ -37,7 +37,7 @@ type header struct {
 	// challenge is the sender's nonce for the receiver, and echo the receiver's for the sender.
 	challenge, echo uint64
 	generation      uint64
-	reading         clustertime.Reading
+	reading         clustertime.Stamp
 }
 
 type item struct {
@@ -70,7 +70,7 @@ func parseEnvelope(data []byte) (header, []item, error) {
 	h := header{
 		bootID: reader.ReadUint64(), challenge: reader.ReadUint64(), echo: reader.ReadUint64(),
 		generation: reader.ReadUvarint(),
-		reading: clustertime.Reading{
+		reading: clustertime.Stamp{
 			Monotonic: time.Duration(reader.ReadVarint()), Echo: time.Duration(reader.ReadVarint()),
 			WallMs: reader.ReadVarint(), Time: time.Duration(reader.ReadVarint()), Era: clock.Era(reader.ReadUint32()),
 		},
