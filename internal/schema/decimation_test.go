@@ -12,10 +12,12 @@ func TestIsEvent(t *testing.T) {
 		guards            []float64
 		expected          bool
 	}{
-		"first sample":         {bounded, QualifiedValue{}, good(0), nil, true},
-		"bounded change":       {bounded, good(1), good(100), nil, false},
-		"fault":                {bounded, good(0), QualifiedValue{Quality: SensorFault}, nil, true},
-		"lasting fault":        {bounded, QualifiedValue{Quality: NoData}, QualifiedValue{Quality: NoData}, guards, false},
+		"first sample":   {bounded, QualifiedValue{}, good(0), nil, true},
+		"bounded change": {bounded, good(1), good(100), nil, false},
+		"fault":          {bounded, good(0), QualifiedValue{Quality: SensorFault}, nil, true},
+		"lasting fault": {
+			bounded, QualifiedValue{Quality: NoData}, QualifiedValue{Quality: NoData}, guards, false,
+		},
 		"status code":          {Channel{Kind: Int}, QualifiedValue{Good, 1}, QualifiedValue{Good, 2}, nil, true},
 		"constant status code": {Channel{Kind: Int}, QualifiedValue{Good, 1}, QualifiedValue{Good, 1}, nil, false},
 		"exact float":          {Channel{MaxBound: 1}, good(1), good(1.5), nil, true},

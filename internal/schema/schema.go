@@ -97,14 +97,18 @@ func Parse(data []byte) (*Schema, error) {
 	reader := wire.NewReader(data)
 	version := reader.ReadUint8()
 	if reader.Err() == nil && version != basicVersion && version != extendedVersion {
-		return nil, fmt.Errorf("parse schema: format version %d is not %d or %d", version, basicVersion, extendedVersion)
+		return nil, fmt.Errorf("parse schema: format version %d is not %d or %d", version, basicVersion,
+			extendedVersion)
 	}
 	channels := make([]Channel, reader.ReadUvarintMax(MaxChannelCount))
 	for index := range channels {
 		channels[index] = Channel{
-			Name: reader.ReadString(), Unit: reader.ReadString(),
-			Bound: reader.ReadFloat64(), MaxBound: reader.ReadFloat64(),
-			Priority: Priority(reader.ReadUint8()), Kind: Kind(reader.ReadUint8()),
+			Name:     reader.ReadString(),
+			Unit:     reader.ReadString(),
+			Bound:    reader.ReadFloat64(),
+			MaxBound: reader.ReadFloat64(),
+			Priority: Priority(reader.ReadUint8()),
+			Kind:     Kind(reader.ReadUint8()),
 			Interval: time.Duration(reader.ReadVarint()),
 		}
 		if version == extendedVersion {

@@ -20,7 +20,8 @@ func TestSchemaGroupsLanesAndSurvivesEncoding(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if !reflect.DeepEqual(original.Lanes[High].Indexes, []int{1, 2}) || !reflect.DeepEqual(original.LaneIndexes, []int{0, 0, 1}) {
+	if !reflect.DeepEqual(original.Lanes[High].Indexes, []int{1, 2}) ||
+		!reflect.DeepEqual(original.LaneIndexes, []int{0, 0, 1}) {
 		t.Errorf("high lane = %v, lane indexes = %v", original.Lanes[High].Indexes, original.LaneIndexes)
 	}
 	if parsed, err := Parse(original.Append(nil)); err != nil || !reflect.DeepEqual(parsed, original) {
@@ -41,8 +42,15 @@ func TestPeriodSurvivesEncodingAndLeavesOtherHashesUnchanged(t *testing.T) {
 
 func TestPeriodDefaultsTo360ForDegrees(t *testing.T) {
 	for channel, expected := range map[Channel]float64{
-		{Unit: "deg"}: 360, {Unit: "Degrees"}: 360, {Unit: "°"}: 360, {Unit: "°C"}: 0, {Unit: "degC"}: 0, {Unit: "deg/s"}: 0,
-		{Unit: "deg", Period: NotPeriodic}: 0, {Unit: "deg", Period: 120}: 120, {Unit: "h", Period: 24}: 24,
+		{Unit: "deg"}:                      360,
+		{Unit: "Degrees"}:                  360,
+		{Unit: "°"}:                        360,
+		{Unit: "°C"}:                       0,
+		{Unit: "degC"}:                     0,
+		{Unit: "deg/s"}:                    0,
+		{Unit: "deg", Period: NotPeriodic}: 0,
+		{Unit: "deg", Period: 120}:         120,
+		{Unit: "h", Period: 24}:            24,
 	} {
 		if period := channel.GetPeriod(); period != expected {
 			t.Errorf("%+v: period = %v; expected %v", channel, period, expected)
@@ -60,7 +68,8 @@ func TestNewNamesTheInvalidField(t *testing.T) {
 		"period -2":       {Name: "a", Period: -2},
 		"listed twice":    {Name: "alarm"},
 	} {
-		if _, err := New(append([]Channel{channel}, testChannels...)); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := New(append([]Channel{channel}, testChannels...)); err == nil ||
+			!strings.Contains(err.Error(), expected) {
 			t.Errorf("err = %v; expected %q", err, expected)
 		}
 	}
@@ -76,7 +85,8 @@ func TestP5BoundDoublesUpToMaxBound(t *testing.T) {
 
 func TestP2SlowChannelIsJudgedAgainstItsInterval(t *testing.T) {
 	limits := DefaultLagLimits()
-	if slow, fast := testChannels[0].StaleAfter(limits), testChannels[1].StaleAfter(limits); slow != 65*time.Second || fast != 2*time.Second {
+	if slow, fast := testChannels[0].StaleAfter(limits), testChannels[1].StaleAfter(limits); slow != 65*time.Second ||
+		fast != 2*time.Second {
 		t.Errorf("slow = %v, fast = %v", slow, fast)
 	}
 }

@@ -65,19 +65,30 @@ func appendAnnouncement(dst []byte, a Announcement) []byte {
 	dst = appendCause(dst, cause{a.Sequence, a.TimeMs, a.EffectiveMs, a.Reason, a.Decision})
 	dst = appendDevice(append(dst, byte(a.Kind), byte(a.Priority), a.OldLevel, a.NewLevel), a.Device)
 	return appendList(dst, a.Changes, func(dst []byte, change BoundChange) []byte {
-		return wire.AppendFloat64(wire.AppendFloat64(binary.AppendUvarint(dst, uint64(change.Channel)), change.Old), change.New)
+		return wire.AppendFloat64(wire.AppendFloat64(binary.AppendUvarint(dst, uint64(change.Channel)), change.Old),
+			change.New)
 	})
 }
 
 func readAnnouncement(reader *wire.Reader, schemas map[schema.Hash]*schema.Schema) Announcement {
 	origin := readCause(reader)
 	a := Announcement{
-		Sequence: origin.sequence, TimeMs: origin.timeMs, EffectiveMs: origin.effectiveMs, Reason: origin.reason, Decision: origin.decision,
-		Kind: AnnouncementKind(reader.ReadUvarintMax(uint64(Reconfigure))), Priority: schema.Priority(reader.ReadUvarintMax(schema.PriorityCount - 1)),
-		OldLevel: reader.ReadUint8(), NewLevel: reader.ReadUint8(), Device: readDevice(reader, schemas),
+		Sequence:    origin.sequence,
+		TimeMs:      origin.timeMs,
+		EffectiveMs: origin.effectiveMs,
+		Reason:      origin.reason,
+		Decision:    origin.decision,
+		Kind:        AnnouncementKind(reader.ReadUvarintMax(uint64(Reconfigure))),
+		Priority:    schema.Priority(reader.ReadUvarintMax(schema.PriorityCount - 1)),
+		OldLevel:    reader.ReadUint8(),
+		NewLevel:    reader.ReadUint8(),
+		Device:      readDevice(reader, schemas),
 	}
 	a.Changes = readList(reader, func(reader *wire.Reader) BoundChange {
-		return BoundChange{Channel: int(reader.ReadUvarintMax(uint64(len(a.Device.Schema.Channels) - 1))), Old: reader.ReadFloat64(), New: reader.ReadFloat64()}
+		return BoundChange{
+			Channel: int(reader.ReadUvarintMax(uint64(len(a.Device.Schema.Channels) - 1))), Old: reader.ReadFloat64(),
+			New: reader.ReadFloat64(),
+		}
 	})
 	return a
 }

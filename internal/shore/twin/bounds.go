@@ -53,7 +53,9 @@ func (b *laneBounds) getBound(channels *schema.Schema, index int) float64 {
 // listChanges returns the bounds of a lane that differ between before and after.
 func listChanges(channels *schema.Schema, priority schema.Priority, before, after *laneBounds) (changes []BoundChange) {
 	for _, index := range channels.Lanes[priority].Indexes {
-		if change := (BoundChange{index, before.getBound(channels, index), after.getBound(channels, index)}); change.Old != change.New {
+		if change := (BoundChange{
+			index, before.getBound(channels, index), after.getBound(channels, index),
+		}); change.Old != change.New {
 			changes = append(changes, change)
 		}
 	}
@@ -112,7 +114,9 @@ func (a *announcer) add(kind AnnouncementKind, changes []BoundChange) *Announcem
 // addDecision adds an announcement that the gateway's decision caused.
 func (a *announcer) addDecision(kind AnnouncementKind, oldLevel uint8, changes []BoundChange) {
 	added := a.add(kind, changes)
-	added.OldLevel, added.Reason, added.Decision = oldLevel, a.update.Parameters.Reason, a.update.Parameters.Decision
+	added.OldLevel = oldLevel
+	added.Reason = a.update.Parameters.Reason
+	added.Decision = a.update.Parameters.Decision
 }
 
 func (a *announcer) changeLeases() {
@@ -154,7 +158,9 @@ func (d *deviceState) announceSchema(info *Device, nowMs int64) (announcements [
 	}
 	for priority := range schema.Priority(schema.PriorityCount) {
 		level, newestMs := d.lanes[priority].Level, int64(0)
-		announcement := Announcement{Kind: Reconfigure, Device: info, Priority: priority, OldLevel: level, NewLevel: level}
+		announcement := Announcement{
+			Kind: Reconfigure, Device: info, Priority: priority, OldLevel: level, NewLevel: level,
+		}
 		for _, index := range info.Schema.Lanes[priority].Indexes {
 			channel := &info.Schema.Channels[index]
 			oldIndex, found := d.info.Schema.FindChannel(channel.Name)
@@ -162,7 +168,9 @@ func (d *deviceState) announceSchema(info *Device, nowMs int64) (announcements [
 				continue
 			}
 			oldLane, column := d.locateStream(oldIndex)
-			if change := (BoundChange{index, oldLane.getBound(d.info.Schema, oldIndex), channel.BoundAt(level)}); change.Old != change.New {
+			if change := (BoundChange{
+				index, oldLane.getBound(d.info.Schema, oldIndex), channel.BoundAt(level),
+			}); change.Old != change.New {
 				announcement.Changes = append(announcement.Changes, change)
 				newestMs = max(newestMs, oldLane.values[column].AsOfMs)
 			}
@@ -176,7 +184,10 @@ func (d *deviceState) announceSchema(info *Device, nowMs int64) (announcements [
 }
 
 func (b *laneBounds) recordCause(announcement *Announcement) {
-	latest := cause{announcement.Sequence, announcement.TimeMs, announcement.EffectiveMs, announcement.Reason, announcement.Decision}
+	latest := cause{
+		announcement.Sequence, announcement.TimeMs, announcement.EffectiveMs, announcement.Reason,
+		announcement.Decision,
+	}
 	switch announcement.Kind {
 	case Widen, Narrow:
 		b.causes[aspectLevel] = latest
@@ -189,12 +200,23 @@ func (b *laneBounds) recordCause(announcement *Announcement) {
 }
 
 // appendActiveAnnouncements appends the announcements that lead from a nominal lane to the present one.
-func (b *laneBounds) appendActiveAnnouncements(dst []Announcement, device *Device, priority schema.Priority) []Announcement {
+func (b *laneBounds) appendActiveAnnouncements(
+	dst []Announcement, device *Device, priority schema.Priority,
+) []Announcement {
 	add := func(kind AnnouncementKind, aspect int, oldLevel uint8, changes []BoundChange) {
 		origin := b.causes[aspect]
 		dst = append(dst, Announcement{
-			Sequence: origin.sequence, TimeMs: origin.timeMs, EffectiveMs: origin.effectiveMs, Kind: kind, Device: device, Priority: priority,
-			OldLevel: oldLevel, NewLevel: b.Level, Reason: origin.reason, Decision: origin.decision, Changes: changes,
+			Sequence:    origin.sequence,
+			TimeMs:      origin.timeMs,
+			EffectiveMs: origin.effectiveMs,
+			Kind:        kind,
+			Device:      device,
+			Priority:    priority,
+			OldLevel:    oldLevel,
+			NewLevel:    b.Level,
+			Reason:      origin.reason,
+			Decision:    origin.decision,
+			Changes:     changes,
 		})
 	}
 	widened := laneBounds{LaneStatus: b.LaneStatus}

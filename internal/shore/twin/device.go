@@ -14,18 +14,18 @@ type deviceState struct {
 	name string
 	// info is nil, and owner has no meaning, until an incarnation is accepted.
 	info  *Device
-	owner claim
+	owner registration
 	// former holds the incarnations that were replaced last, whose late frames enter history.
-	former []claim
-	// waiting is a registration whose schema is unknown. If isAsked, it was told to upload the
-	// schema at uptime askedMs.
-	waiting *claim
-	isAsked bool
-	askedMs int64
-	// heardMs is the traffic time of the owner's last message, and warnedMs that at which a
+	former []registration
+	// waiting is a registration whose schema is unknown. If isSchemaRequested, it was told to upload the
+	// schema at uptime schemaRequestMs.
+	waiting           *registration
+	isSchemaRequested bool
+	schemaRequestMs   int64
+	// lastMessageMs is the traffic time of the owner's last message, and lastRefusalMs that at which a
 	// former incarnation was last replaced or told so.
-	heardMs, warnedMs int64
-	refill            refillState
+	lastMessageMs, lastRefusalMs int64
+	refill                       refillState
 	// revision is that of the last Directive to any incarnation.
 	revision           uint64
 	refusal            Refusal
@@ -161,8 +161,8 @@ func (d *deviceState) isOwner(incarnation uint64) bool {
 	return incarnation != noIncarnation && d.owner.incarnation == incarnation
 }
 
-// findClaim returns the claim of the owner or of a former incarnation, or nil.
-func (d *deviceState) findClaim(incarnation uint64) *claim {
+// findRegistration returns the registration of the owner or of a former incarnation, or nil.
+func (d *deviceState) findRegistration(incarnation uint64) *registration {
 	if d.isOwner(incarnation) {
 		return &d.owner
 	}

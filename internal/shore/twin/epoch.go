@@ -46,7 +46,7 @@ func (s *Site) startEpoch(input *Input) {
 
 // resetDevice forgets the device's incarnations and live values.
 func (w *worker) resetDevice(device *deviceState) {
-	device.waiting, device.isAsked = nil, false
+	device.waiting, device.isSchemaRequested = nil, false
 	if device.info == nil {
 		return
 	}
@@ -54,7 +54,7 @@ func (w *worker) resetDevice(device *deviceState) {
 		w.removeSegment(device, target)
 	}
 	// The owner's installation keeps its precedence over another device with the name.
-	device.owner.incarnation, device.heardMs = noIncarnation, w.site.trafficMs
+	device.owner.incarnation, device.lastMessageMs = noIncarnation, w.site.trafficMs
 	device.former = nil
 	device.refill.isInherited = true
 	if device.refill.checkpoint == (protocol.Checkpoint{}) {
@@ -95,16 +95,16 @@ func (l *lane) clearValues() {
 }
 
 // refuseOtherEpoch answers a registration that names another epoch, and reports whether it did.
-func (s *Site) refuseOtherEpoch(device *deviceState, registration *claim) bool {
-	if registration.Epoch == 0 || registration.Epoch == s.epoch {
+func (s *Site) refuseOtherEpoch(device *deviceState, candidate *registration) bool {
+	if candidate.Epoch == 0 || candidate.Epoch == s.epoch {
 		return false
 	}
-	if device.isOwner(registration.incarnation) {
+	if device.isOwner(candidate.incarnation) {
 		// It registered without an epoch, and has learned one from another cluster since.
 		s.workers[0].resetDevice(device)
 		s.markTouched(device)
 	}
-	s.sendDirective(device, registration.incarnation, protocol.Directive{Status: protocol.OtherEpoch})
+	s.sendDirective(device, candidate.incarnation, protocol.Directive{Status: protocol.OtherEpoch})
 	return true
 }
 

@@ -55,7 +55,8 @@ func (f *farm) recordLog(duration time.Duration) []Input {
 
 func (f *farm) newFleet() (sites []*Site) {
 	for index := range fleetSiteCount {
-		sites = append(sites, New("site", store.Store{DB: f.store.DB, Prefix: fmt.Appendf(nil, "site%d/", index)}, f.options))
+		sites = append(sites,
+			New("site", store.Store{DB: f.store.DB, Prefix: fmt.Appendf(nil, "site%d/", index)}, f.options))
 	}
 	return sites
 }

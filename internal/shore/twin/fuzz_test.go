@@ -14,7 +14,10 @@ import (
 // FuzzApply passes arbitrary bytes as a control message, a frame and a command.
 func FuzzApply(f *testing.F) {
 	device := newTestDevice(f, "a", newTestChannels())
-	command := Command{RequestID: "r", IssuedMs: startMs, Operation: RequestLease, Streams: []Stream{speedStream}, Bound: 0.01, Duration: time.Minute}
+	command := Command{
+		RequestID: "r", IssuedMs: startMs, Operation: RequestLease, Streams: []Stream{speedStream}, Bound: 0.01,
+		Duration: time.Minute,
+	}
 	f.Add(command.Append(nil))
 	f.Add(device.register.Append(nil))
 	f.Add((&protocol.LostRange{FromMs: math.MinInt64, ToMs: math.MaxInt64}).Append(nil))
@@ -25,7 +28,9 @@ func FuzzApply(f *testing.F) {
 		site.reportCapacity(true)
 		input := Input{Commands: [][]byte{data}}
 		for number := range uint32(2) {
-			input.Messages = append(input.Messages, protocol.Message{Segment: protocol.SegmentID{Device: "a", Incarnation: 1, Number: 1 - number}, Payload: data})
+			input.Messages = append(input.Messages, protocol.Message{
+				Segment: protocol.SegmentID{Device: "a", Incarnation: 1, Number: 1 - number}, Payload: data,
+			})
 		}
 		site.applyInput(input)
 		site.readHistory("a", "speed", math.MinInt64, math.MaxInt64)
@@ -40,7 +45,9 @@ func FuzzRestore(f *testing.F) {
 	source := newFixture(f, Options{})
 	source.runLive(source.addDevice("a").startSegment(schema.High, false), 1000)
 	source.reportCapacity(true)
-	source.execute(&Command{Operation: RequestLease, Streams: []Stream{speedStream}, Bound: 0.01, Duration: time.Minute})
+	source.execute(&Command{
+		Operation: RequestLease, Streams: []Stream{speedStream}, Bound: 0.01, Duration: time.Minute,
+	})
 	snapshot := source.takeSnapshot()
 	for length := 0; length < len(snapshot); length += 97 {
 		f.Add(snapshot[:length])

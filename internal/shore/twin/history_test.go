@@ -112,7 +112,7 @@ func (f *fixture) expectWindowsMatchHistory(length time.Duration) {
 		minimum, maximum := math.Inf(1), math.Inf(-1)
 		for _, sample := range samples {
 			reading := getReading(&newTestChannels()[0], sample.TimeMs).Float()
-			sum = sum + reading
+			sum += reading
 			minimum = min(minimum, reading)
 			maximum = max(maximum, reading)
 			maxBound = max(maxBound, sample.Bound)

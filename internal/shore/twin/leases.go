@@ -87,7 +87,8 @@ func (s *Site) checkSpareCapacity() Result {
 			continue
 		}
 		if !gateway.LeasesAllowed {
-			return newFailure(Exhausted, "the link has no spare capacity: gateway %q sends %d of %d kbps live", gateway.Name, gateway.LiveKbps, gateway.CapacityKbps)
+			return newFailure(Exhausted, "the link has no spare capacity: gateway %q sends %d of %d kbps live",
+				gateway.Name, gateway.LiveKbps, gateway.CapacityKbps)
 		}
 		result = Result{}
 	}
@@ -97,7 +98,8 @@ func (s *Site) checkSpareCapacity() Result {
 func (s *Site) grantLease(command *Command) Result {
 	for _, stream := range command.Streams {
 		if nominalBound := s.findChannel(stream).Bound; command.Bound >= nominalBound {
-			return newFailure(Invalid, "lease bound %v must be below the nominal bound %v of stream %s", command.Bound, nominalBound, s.formatStream(stream))
+			return newFailure(Invalid, "lease bound %v must be below the nominal bound %v of stream %s", command.Bound,
+				nominalBound, s.formatStream(stream))
 		}
 	}
 	if s.findLease(command.RequestID) != nil {
@@ -113,7 +115,10 @@ func (s *Site) grantLease(command *Command) Result {
 		}
 		s.leases = slices.Delete(s.leases, ended, ended+1)
 	}
-	lease := &Lease{ID: command.RequestID, Streams: command.Streams, Bound: command.Bound, ExpiryMs: s.timeMs + command.Duration.Milliseconds()}
+	lease := &Lease{
+		ID: command.RequestID, Streams: command.Streams, Bound: command.Bound,
+		ExpiryMs: s.timeMs + command.Duration.Milliseconds(),
+	}
 	s.addLease(lease)
 	s.notifyDevices(lease.Streams)
 	return Result{ExpiryMs: lease.ExpiryMs}
@@ -173,7 +178,8 @@ func (d *deviceState) findTightestLeases() map[string]*Lease {
 	tightest := map[string]*Lease{}
 	for _, share := range d.leases {
 		best := tightest[share.channel]
-		if best == nil || share.lease.Bound < best.Bound || share.lease.Bound == best.Bound && share.lease.ExpiryMs > best.ExpiryMs {
+		if best == nil || share.lease.Bound < best.Bound ||
+			share.lease.Bound == best.Bound && share.lease.ExpiryMs > best.ExpiryMs {
 			tightest[share.channel] = share.lease
 		}
 	}

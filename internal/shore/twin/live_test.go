@@ -23,8 +23,11 @@ func TestP1ValueIsWithinItsBound(t *testing.T) {
 	f.runLive(segment, 1000)
 
 	value := f.getValue("a", "speed")
-	expect.Equal(t, "value", value, Value{Value: value.Value, Bound: 0.02, AsOfMs: startMs + 900, OriginMs: startMs + 860, Quality: schema.Good})
-	if deviation := math.Abs(value.Value.Float() - getReading(&segment.channels[0], value.AsOfMs).Float()); deviation > value.Bound {
+	expect.Equal(t, "value", value, Value{
+		Value: value.Value, Bound: 0.02, AsOfMs: startMs + 900, OriginMs: startMs + 860, Quality: schema.Good,
+	})
+	if deviation := math.Abs(
+		value.Value.Float() - getReading(&segment.channels[0], value.AsOfMs).Float()); deviation > value.Bound {
 		t.Errorf("deviation %v exceeds bound %v", deviation, value.Bound)
 	}
 	expect.Equal(t, "counter", f.getValue("a", "counter").Value, getReading(&segment.channels[2], value.AsOfMs))
@@ -46,11 +49,14 @@ func TestP4OnlyLaterSamplesBecomeLive(t *testing.T) {
 
 	const futureMs = startMs + 10*365*24*hourMs
 	f.save(segment.encodeTimes(startMs+400, futureMs, startMs+300))
-	expect.Equal(t, "speed", f.getValue("a", "speed"), Value{Bound: 0.02, AsOfMs: startMs + 500, OriginMs: startMs + 500, Quality: schema.SensorFault})
+	expect.Equal(t, "speed", f.getValue("a", "speed"), Value{
+		Bound: 0.02, AsOfMs: startMs + 500, OriginMs: startMs + 500, Quality: schema.SensorFault,
+	})
 	expect.Equal(t, "as-of of power", f.getValue("a", "power").AsOfMs, startMs+400)
 	published := f.getLastBatch().Updates[0].Rows
 	expect.Equal(t, "published times", published.Times, []int64{startMs + 400})
-	expect.Equal(t, "published qualities", published.Qualities, []schema.Quality{schema.Absent, schema.Good, schema.Good})
+	expect.Equal(t, "published qualities", published.Qualities,
+		[]schema.Quality{schema.Absent, schema.Good, schema.Good})
 	status := f.site.GetStatus()
 	expect.Equal(t, "late and future readings", [2]uint64{status.LateReadings, status.FutureReadings}, [2]uint64{4, 3})
 
@@ -67,7 +73,8 @@ func TestDuplicateIsDroppedAndGapEndsSegment(t *testing.T) {
 	frames := device.startSegment(schema.High, false).encodeRange(startMs, startMs+25_000)
 	f.save(frames[0], frames[1], frames[0], frames[1])
 	expect.Equal(t, "updates", len(f.getLastBatch().Updates), 2)
-	expect.Equal(t, "rejected at a gap", f.apply(frames[3], frames[2], frames[4]).Rejected, []protocol.Message{frames[3], frames[2], frames[4]})
+	expect.Equal(t, "rejected at a gap", f.apply(frames[3], frames[2], frames[4]).Rejected,
+		[]protocol.Message{frames[3], frames[2], frames[4]})
 	expect.Equal(t, "as-of", f.getValue("a", "speed").AsOfMs, startMs+9900)
 
 	// A second gateway delivers the ended segment from its start.
@@ -75,7 +82,9 @@ func TestDuplicateIsDroppedAndGapEndsSegment(t *testing.T) {
 	expect.Equal(t, "as-of after an ended segment returns", f.getValue("a", "speed").AsOfMs, startMs+9900)
 	f.expectCompleteHistory(startMs, startMs+15_000, 0.02)
 	status := f.site.GetStatus()
-	expect.Equal(t, "duplicates, rejections and divergences", [3]uint64{status.DuplicateFrames, status.RejectedFrames, status.Divergences}, [3]uint64{2, 3, 0})
+	expect.Equal(t, "duplicates, rejections and divergences", [3]uint64{
+		status.DuplicateFrames, status.RejectedFrames, status.Divergences,
+	}, [3]uint64{2, 3, 0})
 }
 
 func TestReplacedSegmentEntersHistoryOnly(t *testing.T) {
@@ -103,7 +112,8 @@ func TestIdleSegmentsExpireButLiveOnesStay(t *testing.T) {
 	expect.Equal(t, "local repairs", f.site.GetStatus().LocalRepairs, 0)
 
 	f.advance(24 * hourMs)
-	expect.Equal(t, "rejected frames of a forgotten segment", len(f.apply(backfill.encodeTimes(startMs-400)).Rejected), 1)
+	expect.Equal(t, "rejected frames of a forgotten segment", len(f.apply(backfill.encodeTimes(startMs-400)).Rejected),
+		1)
 	f.save(live.encodeTimes(f.nowMs))
 	expect.Equal(t, "as-of after an outage", f.getValue("a", "speed").AsOfMs, f.nowMs)
 	f.expectCompleteHistory(startMs-300, startMs+100, 0.02)

@@ -17,16 +17,16 @@ const (
 	maxFormerCount = 4
 	// schemaTimeoutMs is the uptime after which another device is asked for a schema.
 	schemaTimeoutMs = 5000
-	// schemaRetryMs is how long after the last message requests are repeated; then the link is down.
+	// Schema requests stop schemaRetryMs after the site's last message, because the link is then down.
 	schemaRetryMs = 60_000
-	// warningIntervalMs is the traffic time between refusals to a replaced incarnation that still sends.
-	warningIntervalMs = 2000
-	// maxClaimTimeout is the silence after which any incarnation can be replaced.
-	maxClaimTimeout = time.Minute
+	// refusalIntervalMs is the traffic time between refusals to a replaced incarnation that still sends.
+	refusalIntervalMs = 2000
+	// maxOwnerTimeout is the silence after which any incarnation can be replaced.
+	maxOwnerTimeout = time.Minute
 )
 
-// claim is an incarnation's registration.
-type claim struct {
+// registration is a Register message with its sender.
+type registration struct {
 	protocol.Register
 	incarnation uint64
 }
@@ -46,16 +46,16 @@ func (s *Site) routeMessage(index int) {
 		s.addDevice(device)
 	}
 	if device.isOwner(incarnation) {
-		device.heardMs = s.trafficMs
+		device.lastMessageMs = s.trafficMs
 	}
 	if isControl {
 		s.applyControl(device, index)
 		return
 	}
-	if !device.isOwner(incarnation) && s.trafficMs-device.warnedMs >= warningIntervalMs &&
-		device.findClaim(incarnation) != nil {
-		// The incarnation was taken for dead. A refusal makes it register again.
-		device.warnedMs = s.trafficMs
+	if !device.isOwner(incarnation) && s.trafficMs-device.lastRefusalMs >= refusalIntervalMs &&
+		device.findRegistration(incarnation) != nil {
+		// The incarnation was replaced after a timeout but still sends. A refusal makes it register again.
+		device.lastRefusalMs = s.trafficMs
 		s.sendDirective(device, incarnation, protocol.Directive{
 			Status: protocol.Refused, Reason: describeNameConflict(name),
 		})
@@ -78,7 +78,7 @@ func (s *Site) applyControl(device *deviceState, index int) {
 	control, err := protocol.ParseControl(message.Payload)
 	switch control := control.(type) {
 	case *protocol.Register:
-		s.registerClaim(device, claim{Register: *control, incarnation: message.Segment.Incarnation}, index)
+		s.answerRegistration(device, registration{Register: *control, incarnation: message.Segment.Incarnation}, index)
 	case *protocol.SchemaUpload:
 		s.applySchemaUpload(device, control.Schema, index)
 	case *protocol.LostRange:
@@ -94,8 +94,8 @@ func (s *Site) applyControl(device *deviceState, index int) {
 	}
 }
 
-// registerClaim answers a registration, on behalf of the message at index.
-func (s *Site) registerClaim(device *deviceState, request claim, index int) {
+// answerRegistration answers a registration, on behalf of the message at index.
+func (s *Site) answerRegistration(device *deviceState, request registration, index int) {
 	if device.waiting != nil && device.waiting.incarnation == request.incarnation {
 		device.waiting = nil
 	}
@@ -120,7 +120,7 @@ func (s *Site) registerClaim(device *deviceState, request claim, index int) {
 	case channels == nil:
 		s.requestSchema(device, request)
 	default:
-		s.acceptClaim(device, request, channels, index)
+		s.acceptRegistration(device, request, channels, index)
 	}
 }
 
@@ -130,25 +130,25 @@ func describeNameConflict(name string) string {
 
 // mayRegister reports whether request is the owner, is its restart, or may replace it because
 // it has been silent for longer than any of its streams stays fresh.
-func (d *deviceState) mayRegister(request claim, trafficMs int64) bool {
+func (d *deviceState) mayRegister(request registration, trafficMs int64) bool {
 	isLater := request.BootCount > d.owner.BootCount || d.owner.incarnation == noIncarnation
 	if d.info == nil || d.isOwner(request.incarnation) ||
 		request.InstallationID == d.owner.InstallationID && isLater {
 		return true
 	}
-	timeout := maxClaimTimeout
+	timeout := maxOwnerTimeout
 	for _, channel := range d.info.Schema.Channels {
 		if !d.lanes[channel.Priority].Shed {
 			timeout = min(timeout, channel.StaleAfter(schema.DefaultLagLimits())+time.Second)
 		}
 	}
-	return trafficMs-d.heardMs >= timeout.Milliseconds()
+	return trafficMs-d.lastMessageMs >= timeout.Milliseconds()
 }
 
-func (s *Site) acceptClaim(device *deviceState, request claim, channels *schema.Schema, index int) {
+func (s *Site) acceptRegistration(device *deviceState, request registration, channels *schema.Schema, index int) {
 	s.workers[0].applyQueue(device)
 	if !device.isOwner(request.incarnation) {
-		device.former = slices.DeleteFunc(device.former, func(old claim) bool {
+		device.former = slices.DeleteFunc(device.former, func(old registration) bool {
 			return old.incarnation == request.incarnation
 		})
 		if device.owner.incarnation != noIncarnation {
@@ -157,9 +157,9 @@ func (s *Site) acceptClaim(device *deviceState, request claim, channels *schema.
 		for priority := range device.lanes {
 			device.lanes[priority].minSegment = 0
 		}
-		device.warnedMs = s.trafficMs
+		device.lastRefusalMs = s.trafficMs
 	}
-	device.owner, device.heardMs = request, s.trafficMs
+	device.owner, device.lastMessageMs = request, s.trafficMs
 	device.addSchema(channels)
 	if device.info == nil || device.info.Schema != channels {
 		info := &Device{ID: s.nextDeviceID, Name: device.name, Schema: channels}
@@ -178,17 +178,17 @@ func (s *Site) acceptClaim(device *deviceState, request claim, channels *schema.
 }
 
 // requestSchema makes request wait for its schema. Only one device at a time uploads it.
-func (s *Site) requestSchema(device *deviceState, request claim) {
+func (s *Site) requestSchema(device *deviceState, request registration) {
 	if device.waiting != nil {
 		s.refuseIncarnation(device, device.waiting.incarnation, describeNameConflict(device.name))
 	}
 	device.waiting = nil
-	device.isAsked = !slices.ContainsFunc(s.devices, func(other *deviceState) bool {
-		return other.isAsked && other.isWaitingFor(request.SchemaHash)
+	device.isSchemaRequested = !slices.ContainsFunc(s.devices, func(other *deviceState) bool {
+		return other.isSchemaRequested && other.isWaitingFor(request.SchemaHash)
 	})
-	device.waiting, device.askedMs = &request, s.uptimeMs
+	device.waiting, device.schemaRequestMs = &request, s.uptimeMs
 	directive := protocol.Directive{Status: protocol.Waiting}
-	if device.isAsked {
+	if device.isSchemaRequested {
 		directive.Status = protocol.SendSchema
 	}
 	s.sendDirective(device, request.incarnation, directive)
@@ -207,21 +207,21 @@ func (s *Site) repeatSchemaRequests() {
 			continue
 		}
 		hash := device.waiting.SchemaHash
-		if device.isAsked && s.uptimeMs-device.askedMs >= schemaTimeoutMs &&
-			device.askedMs < s.lastTrafficUptimeMs+schemaRetryMs {
-			device.isAsked, device.askedMs = false, s.uptimeMs
+		if device.isSchemaRequested && s.uptimeMs-device.schemaRequestMs >= schemaTimeoutMs &&
+			device.schemaRequestMs < s.lastTrafficUptimeMs+schemaRetryMs {
+			device.isSchemaRequested, device.schemaRequestMs = false, s.uptimeMs
 		}
-		isPending[hash] = isPending[hash] || device.isAsked
+		isPending[hash] = isPending[hash] || device.isSchemaRequested
 		if candidates[hash] == nil {
 			hashes = append(hashes, hash)
 		}
-		if candidates[hash] == nil || device.askedMs < candidates[hash].askedMs {
+		if candidates[hash] == nil || device.schemaRequestMs < candidates[hash].schemaRequestMs {
 			candidates[hash] = device
 		}
 	}
 	for _, hash := range hashes {
 		if device := candidates[hash]; !isPending[hash] {
-			device.isAsked, device.askedMs = true, s.uptimeMs
+			device.isSchemaRequested, device.schemaRequestMs = true, s.uptimeMs
 			s.sendDirective(device, device.waiting.incarnation, protocol.Directive{Status: protocol.SendSchema})
 		}
 	}
@@ -234,7 +234,7 @@ func (s *Site) applySchemaUpload(sender *deviceState, channels *schema.Schema, i
 	s.schemas[channels.Hash] = channels
 	for _, device := range s.devices {
 		if device.isWaitingFor(channels.Hash) {
-			s.registerClaim(device, *device.waiting, index)
+			s.answerRegistration(device, *device.waiting, index)
 		}
 	}
 }

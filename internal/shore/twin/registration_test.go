@@ -88,7 +88,7 @@ func TestSecondDeviceWithOneNameIsRefusedWhileOwnerIsHeard(t *testing.T) {
 	expect.Equal(t, "status after the owner's silence", f.register(duplicate).Status, protocol.Accepted)
 
 	var output Output
-	for range warningIntervalMs / 1000 {
+	for range refusalIntervalMs / 1000 {
 		f.nowMs += 1000
 		output = f.apply(segment.encodeTimes(f.nowMs))
 	}

@@ -34,7 +34,9 @@ func TestReplicaDivergenceIsRepairedLocally(t *testing.T) {
 		f.restoreSnapshot(f.takeSnapshot())
 		f.runLive(segment, 1000)
 		status := f.site.GetStatus()
-		expect.Equal(t, "repairs, divergences and keyframes", [3]uint64{status.LocalRepairs, status.Divergences, status.Keyframes}, [3]uint64{1, 0, 1})
+		expect.Equal(t, "repairs, divergences and keyframes", [3]uint64{
+			status.LocalRepairs, status.Divergences, status.Keyframes,
+		}, [3]uint64{1, 0, 1})
 	}
 	f.expectCompleteHistory(startMs, f.nowMs, 0.02)
 
@@ -70,7 +72,9 @@ func TestRepairWithDamagedStoreIsAnError(t *testing.T) {
 	f.runLive(segment, 1000)
 	expect.NoError(t, f.store.DB.DeleteRange(f.store.Prefix, store.GetPrefixEnd(f.store.Prefix), pebble.NoSync))
 	expect.NoError(t, f.site.InjectDivergence("a"))
-	if _, err := f.site.Apply(Input{Index: f.index + 1, TimeMs: f.nowMs, Messages: []protocol.Message{segment.encodeTimes(f.nowMs)}}); err == nil {
+	if _, err := f.site.Apply(Input{
+		Index: f.index + 1, TimeMs: f.nowMs, Messages: []protocol.Message{segment.encodeTimes(f.nowMs)},
+	}); err == nil {
 		t.Error("Apply succeeded, expected an error")
 	}
 }

@@ -64,7 +64,8 @@ func (b *Batch) estimateSize() int {
 		size += cap(rows.Values)*sampleSize + (cap(rows.Times)+cap(rows.Bounds))*8
 	}
 	for index := range b.Announcements {
-		size += int(unsafe.Sizeof(Announcement{})) + cap(b.Announcements[index].Changes)*int(unsafe.Sizeof(BoundChange{}))
+		size += int(unsafe.Sizeof(Announcement{})) +
+			cap(b.Announcements[index].Changes)*int(unsafe.Sizeof(BoundChange{}))
 	}
 	for index := range b.Restated {
 		size += int(unsafe.Sizeof(LaneValues{})) + cap(b.Restated[index].Values)*int(unsafe.Sizeof(Value{}))

@@ -140,7 +140,7 @@ func (d *deviceState) isLive(candidate *segment) bool {
 func (w *worker) startSegment(
 	device *deviceState, message *protocol.Message, spanID history.SpanID,
 ) (*segment, []byte) {
-	sender := device.findClaim(message.Segment.Incarnation)
+	sender := device.findRegistration(message.Segment.Incarnation)
 	header, keyframe, err := protocol.ParseSegmentHeader(message.Payload)
 	if message.Sequence != 0 || sender == nil || err != nil {
 		return nil, nil

@@ -79,16 +79,18 @@ func (s *segment) finishCapture() {
 // appendState appends the device's snapshot record, up to the number of its segments.
 func (d *deviceState) appendState(dst []byte) []byte {
 	dst = appendList(wire.AppendString(dst, d.name), d.schemas, appendSchemaHash)
-	dst = appendTimes(wire.AppendString(dst, d.refusal.Reason), d.refusal.TimeMs, d.askedMs, d.heardMs, d.warnedMs)
-	dst = wire.AppendBool(wire.AppendUint64(binary.AppendUvarint(dst, d.revision), d.refusedIncarnation), d.isAsked)
+	dst = appendTimes(wire.AppendString(dst, d.refusal.Reason), d.refusal.TimeMs, d.schemaRequestMs, d.lastMessageMs,
+		d.lastRefusalMs)
+	dst = wire.AppendBool(wire.AppendUint64(binary.AppendUvarint(dst, d.revision), d.refusedIncarnation),
+		d.isSchemaRequested)
 	dst = d.refill.appendState(dst)
 	if dst = wire.AppendBool(dst, d.waiting != nil); d.waiting != nil {
-		dst = appendClaim(dst, *d.waiting)
+		dst = appendRegistration(dst, *d.waiting)
 	}
 	if dst = wire.AppendBool(dst, d.info != nil); d.info == nil {
 		return dst
 	}
-	dst = appendList(appendClaim(appendDevice(dst, d.info), d.owner), d.former, appendClaim)
+	dst = appendList(appendRegistration(appendDevice(dst, d.info), d.owner), d.former, appendRegistration)
 	for priority := range d.lanes {
 		dst = d.lanes[priority].appendState(dst)
 	}
@@ -105,22 +107,22 @@ func (s *state) readDeviceState(reader *wire.Reader, version uint8) {
 	s.addDevice(d)
 	d.schemas = readList(reader, func(reader *wire.Reader) *schema.Schema { return readSchemaHash(reader, s.schemas) })
 	d.refusal = Refusal{Device: d.name, Reason: reader.ReadString()}
-	readTimes(reader, &d.refusal.TimeMs, &d.askedMs, &d.heardMs, &d.warnedMs)
+	readTimes(reader, &d.refusal.TimeMs, &d.schemaRequestMs, &d.lastMessageMs, &d.lastRefusalMs)
 	d.revision = reader.ReadUvarint()
 	d.refusedIncarnation = reader.ReadUint64()
-	d.isAsked = reader.ReadBool()
+	d.isSchemaRequested = reader.ReadBool()
 	if version != versionWithoutEpoch {
 		d.refill = readRefillState(reader)
 	}
 	if reader.ReadBool() {
-		d.waiting = new(readClaim(reader))
+		d.waiting = new(readRegistration(reader))
 	}
 	if !reader.ReadBool() {
 		return
 	}
 	d.info = readDevice(reader, s.schemas)
-	d.owner = readClaim(reader)
-	d.former = readList(reader, readClaim)
+	d.owner = readRegistration(reader)
+	d.former = readList(reader, readRegistration)
 	if d.info.ID >= s.nextDeviceID || d.info.Name != d.name {
 		reader.Fail(fmt.Errorf("device %q has the wrong ID %d or name %q", d.name, d.info.ID, d.info.Name))
 	}
@@ -141,16 +143,16 @@ func (s *state) readDeviceState(reader *wire.Reader, version uint8) {
 	d.segments = readList(reader, func(reader *wire.Reader) *segment { return readSegment(reader, d.schemas) })
 }
 
-// appendClaim leaves out Epoch, which is checked before a claim is stored.
-func appendClaim(dst []byte, c claim) []byte {
+// appendRegistration leaves out Epoch, which is checked before a registration is stored.
+func appendRegistration(dst []byte, c registration) []byte {
 	dst = wire.AppendUint64(append(dst, c.CodecVersion), c.InstallationID)
 	return wire.AppendUint64(append(binary.AppendUvarint(dst, c.BootCount), c.SchemaHash[:]...), c.incarnation)
 }
 
-func readClaim(reader *wire.Reader) claim {
+func readRegistration(reader *wire.Reader) registration {
 	register := protocol.Register{CodecVersion: reader.ReadUint8(), InstallationID: reader.ReadUint64()}
 	register.BootCount, register.SchemaHash = reader.ReadUvarint(), schema.ReadHash(reader)
-	return claim{Register: register, incarnation: reader.ReadUint64()}
+	return registration{Register: register, incarnation: reader.ReadUint64()}
 }
 
 func (l *lane) appendState(dst []byte) []byte {

@@ -39,7 +39,8 @@ func TestSnapshotIsUnaffectedByLaterEntries(t *testing.T) {
 			if isConcurrent {
 				change(f, device, segment)
 			}
-			if expect.NoError(t, <-result); !bytes.Equal(actual.Bytes(), expected) {
+			expect.NoError(t, <-result)
+			if !bytes.Equal(actual.Bytes(), expected) {
 				t.Errorf("%s changed a captured snapshot (concurrent: %v)", name, isConcurrent)
 			}
 		}

@@ -29,7 +29,7 @@ type Sample struct {
 	origin uint32
 }
 
-// sampleSource holds flags in one byte, so that a Sample takes 32 bytes.
+// sampleSource holds the flags that decide how a Sample is merged.
 type sampleSource uint8
 
 const (
