@@ -30,8 +30,8 @@ type Ack struct {
 	Identity Identity
 	// AcceptsShortHeader means that the Receiver knows the Sender's complete identity.
 	AcceptsShortHeader bool
-	// IsForgotten means that the Demux has dropped the state that the Sender's identity names.
-	IsForgotten bool
+	// IsSessionDropped means that the Demux has dropped the state that the Sender's identity names.
+	IsSessionDropped bool
 
 	// Received holds recent packet numbers. The highest arrived at ReceiveTime on the replica's
 	// monotonic clock, AckDelay before the ack was sent.
@@ -54,7 +54,7 @@ type Ack struct {
 const flagHasEra = 1 << 7
 
 func (a *Ack) listFlags() []*bool {
-	return []*bool{&a.Replica.Ready, &a.Replica.Leader, &a.AcceptsShortHeader, &a.IsForgotten}
+	return []*bool{&a.Replica.Ready, &a.Replica.Leader, &a.AcceptsShortHeader, &a.IsSessionDropped}
 }
 
 func (a *Ack) listDurations() []*time.Duration {

@@ -27,6 +27,8 @@ type timeline struct {
 	mapped  bool
 	era     clock.Era
 	cluster clock.Interval
+	// jumpedAt is when a heartbeat last raised cluster by more than clock.Tolerance.
+	jumpedAt time.Duration
 	// callerOffsetMs is that of the caller's last timestamp. callerWallOffsetMs is the wall clock as
 	// the caller may have read it: a step of the wall clock counts only if the timestamps followed it.
 	callerOffsetMs, callerWallOffsetMs int64
@@ -72,12 +74,13 @@ func (t *timeline) observeHeartbeat(now time.Duration, wallMs int64, heartbeat *
 		return mappingChange{}
 	}
 	change := mappingChange{isFirst: !t.mapped, isNewEra: t.mapped && heartbeat.Era != t.era}
-	received := clock.NewInterval(now, heartbeat.ClusterTimeLowerMs, time.Duration(heartbeat.UncertaintyMs)*time.Millisecond)
-	if change.isFirst || change.isNewEra {
-		t.mapped, t.era = true, heartbeat.Era
-		t.cluster = received
+	t.measureClusterTime(now, heartbeat)
+	// Heartbeats that waited in the socket while this process was paused arrive together, oldest
+	// first. The first mapping dates the provisional rows for good, so it waits for the end of them.
+	if change.isFirst && now-t.jumpedAt < clock.Tolerance {
+		return mappingChange{}
 	}
-	t.cluster = t.cluster.CompensateDelay(received)
+	t.mapped = true
 
 	// A wall clock within the interval is more precise than the midpoint of a link's round trip.
 	timeMs, targetMs := t.getTimeMs(now), t.cluster.GetMidpointMs()
@@ -94,6 +97,18 @@ func (t *timeline) observeHeartbeat(now time.Duration, wallMs int64, heartbeat *
 		t.offsetMs += int64(cmp.Compare(targetMs, timeMs))
 	}
 	return change
+}
+
+func (t *timeline) measureClusterTime(now time.Duration, heartbeat *lan.Heartbeat) {
+	uncertainty := time.Duration(heartbeat.UncertaintyMs) * time.Millisecond
+	received := clock.NewInterval(now, heartbeat.ClusterTimeLowerMs, uncertainty)
+	if heartbeat.Era != t.era {
+		t.era, t.cluster = heartbeat.Era, clock.Interval{}
+	}
+	if received.Lower-t.cluster.Extrapolate(now).Lower > clock.Tolerance {
+		t.jumpedAt = now
+	}
+	t.cluster = t.cluster.CompensateDelay(received)
 }
 
 // observeCaller notes a timestamp that the caller supplied.

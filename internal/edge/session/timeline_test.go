@@ -78,7 +78,7 @@ func TestReadingsBeforeTheFirstMappingAreCorrected(t *testing.T) {
 			provisionalMs := h.sender.timeline.offsetMs
 			h.hasCredit = false
 			h.connect()
-			h.run(5 * stepDuration)
+			h.run(lan.HeartbeatInterval + 5*stepDuration) // until the second heartbeat
 			shiftMs := h.sender.timeline.offsetMs - provisionalMs
 			if getMagnitude(shiftMs+leadMs) > 50 {
 				t.Fatalf("a wall clock that leads by %d ms was shifted by %d ms", leadMs, shiftMs)
@@ -92,6 +92,20 @@ func TestReadingsBeforeTheFirstMappingAreCorrected(t *testing.T) {
 			h.connect()
 			h.expectComplete()
 		}
+	}
+}
+
+func TestHeartbeatsThatWaitedDuringAPauseDoNotDateProvisionalRows(t *testing.T) {
+	const trueStartMs, pause = 1_800_000_000_000, 6 * time.Second
+	line := newTimeline(0, trueStartMs+45_000)
+	var change mappingChange
+	for sentAt := time.Duration(0); !change.isFirst; sentAt += lan.HeartbeatInterval {
+		now := max(sentAt, pause)
+		heartbeat := lan.Heartbeat{ClusterTimeLowerMs: trueStartMs + sentAt.Milliseconds() - 300, UncertaintyMs: 600}
+		change = line.observeHeartbeat(now, trueStartMs+45_000+now.Milliseconds(), &heartbeat)
+	}
+	if getMagnitude(change.stepMs+45_000) > toleranceMs {
+		t.Errorf("a wall clock that leads by 45 s was shifted by %d ms", change.stepMs)
 	}
 }
 

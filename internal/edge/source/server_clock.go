@@ -1,13 +1,14 @@
 package source
 
-import "math"
+import (
+	"math"
+	"time"
 
-const (
-	// maxTransitMs is the largest offset that is taken for transit time and not for a wrong clock.
-	maxTransitMs = 100
-	// maxDrift is the largest relative rate difference of the two clocks that is tracked smoothly.
-	maxDrift = 200e-6
+	"twinsync.example/twinsync/internal/base/clock"
 )
+
+// maxTransitMs is the largest offset that is taken for transit time and not for a wrong clock.
+const maxTransitMs = 100
 
 // serverClock measures what to add to a server's time to get a local one. A response is stamped
 // between the sending of its request and its arrival, which limits the offset on both sides. Delay
@@ -24,7 +25,8 @@ type serverClock struct {
 // right, so that its timestamps stay as they are.
 func (c *serverClock) updateOffset(sentMs, serverMs, arrivedMs int64) int64 {
 	const roundingMs = 2
-	c.offsetMs = min(c.offsetMs+maxDrift*float64(arrivedMs-c.updatedMs), float64(arrivedMs-serverMs))
+	drift := clock.GetDriftMargin(time.Duration(arrivedMs-c.updatedMs) * time.Millisecond)
+	c.offsetMs = min(c.offsetMs+1000*drift.Seconds(), float64(arrivedMs-serverMs))
 	if c.updatedMs == 0 || c.offsetMs < float64(sentMs-serverMs-roundingMs) {
 		// The first response, or the server's clock has stepped back. This response may be delayed too.
 		c.offsetMs = float64(min(arrivedMs, sentMs+c.maxHoldMs+maxTransitMs) - serverMs)

@@ -6,6 +6,7 @@ package check
 import (
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -148,7 +149,8 @@ func formatValue(channel *schema.Channel, quality schema.Quality, value schema.V
 func (c *Checker) matchReading(observer string, stream Stream, sample *Sample, rows []row, fallback *reading) (reading, bool) {
 	channel := c.getChannel(stream)
 	var written reading
-	for index := range rows {
+	// Of several matching readings with one timestamp, the sample can be the one that was taken last.
+	for index := range slices.Backward(rows) {
 		if rows[index].qualities[stream.Channel] == schema.Absent {
 			continue
 		}

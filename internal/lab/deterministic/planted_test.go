@@ -12,19 +12,38 @@ import (
 	"testing"
 )
 
+var plantedBugs = map[string]struct{ file, correct, planted string }{
+	"acknowledge before fsync": {
+		"shore/cluster/storage/disk.go", "w.batch.Commit(pebble.Sync)", "w.batch.Commit(pebble.NoSync)",
+	},
+	"skip the sequence check": {"shore/twin/segment.go", "message.Sequence != target.nextSequence", "false"},
+	"read without the barrier": {
+		"shore/cluster/core/barrier.go", "b.waiting = append(b.waiting, &barrier{",
+		"callback(nil); _ = append(b.waiting, &barrier{",
+	},
+	"leave refused rows untagged": {"edge/session/write.go", "s.markRefused(isFuture)", ""},
+	"keep sessions across epochs": {"shore/machine.go", "m.Demux.DropSessions()", ""},
+	"refill nothing":              {"edge/spool/epoch.go", "s.pending[lane].Add(s.refilledRows)", "_ = lane"},
+	"keep values across epochs":   {"shore/twin/epoch.go", "device.lanes[priority].clearValues()", "_ = priority"},
+	"vote after rollback":         {"shore/cluster/core/replica.go", "r.recovery.becomeAwaitingAnswers()", ""},
+	"keep ages across eras":       {"shore/twin/age.go", "device.clearOrigins()", ""},
+	"keep the mapping across eras": {
+		"edge/session/timeline.go", "t.era, t.cluster = heartbeat.Era, clock.Interval{}", "t.era = heartbeat.Era",
+	},
+	"add the stored clock error": {
+		"shore/cluster/clustertime/clock.go", "time.Duration(candidatesMs[0])",
+		"time.Duration(candidatesMs[0]+c.state.ErrorMs)",
+	},
+	"refuse skew only on shore": {
+		"shore/twin/live.go", "clock.IsFuture(timeMs, w.site.timeMs)", "timeMs > w.site.timeMs+100",
+	},
+	"leave estimated times unmarked": {"edge/spool/time_shift.go", ", s.shifts[index].isEstimate", ", false"},
+}
+
 // TestSimulationFindsPlantedBugs builds the simulation with one line of production code replaced,
 // and requires that a seed fails.
 func TestSimulationFindsPlantedBugs(t *testing.T) {
-	for name, bug := range map[string]struct{ file, correct, planted string }{
-		"acknowledge before fsync":    {"shore/cluster/storage/disk.go", "w.batch.Commit(pebble.Sync)", "w.batch.Commit(pebble.NoSync)"},
-		"skip the sequence check":     {"shore/twin/segment.go", "message.Sequence != target.nextSequence", "false"},
-		"read without the barrier":    {"shore/cluster/core/barrier.go", "b.waiting = append(b.waiting, &barrier{", "callback(nil); _ = append(b.waiting, &barrier{"},
-		"leave refused rows untagged": {"edge/session/write.go", "s.markRefused(isFuture)", ""},
-		"keep sessions across epochs": {"shore/machine.go", "m.Demux.DropSessions()", ""},
-		"refill nothing":              {"edge/spool/epoch.go", "s.pending[lane].Add(s.refilledRows)", "_ = lane"},
-		"keep values across epochs":   {"shore/twin/epoch.go", "device.lanes[priority].clearValues()", "_ = priority"},
-		"vote after rollback":         {"shore/cluster/core/replica.go", "r.recovery.becomeAwaitingAnswers()", ""},
-	} {
+	for name, bug := range plantedBugs {
 		t.Run(name, func(t *testing.T) {
 			overlay := writeOverlay(t, filepath.Join("..", "..", bug.file), bug.correct, bug.planted)
 			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-run", "TestRandomFaults", "-failfast", "-seeds", "200", ".").CombinedOutput()

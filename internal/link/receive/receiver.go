@@ -186,7 +186,7 @@ func (r *Receiver) buildAck(now time.Duration, view *demuxView, state link.Repli
 		Replica:            state,
 		Identity:           session.identity,
 		AcceptsShortHeader: r.identity.SessionID != 0,
-		IsForgotten:        view.hasDropped(r.identity),
+		IsSessionDropped:   view.hasDropped(r.identity),
 		Committed:          session.applied,
 		Received:           r.received,
 		ReceiveTime:        r.receiveTime,

@@ -63,7 +63,7 @@ type path struct {
 	replica            link.ReplicaState
 	readyTime          time.Duration
 	acceptsShortHeader bool
-	suspectUntil       time.Duration
+	backoffUntil       time.Duration
 
 	// obsoleteDownloadIDs holds, by kind, a download that the replica still sends, or 0. The next request
 	// to end them is due at downloadEndTime.
@@ -139,7 +139,7 @@ func (p *path) isHealthy(now time.Duration) bool {
 // dies, and the leader does not.
 func (p *path) getRank(now time.Duration) (rank int) {
 	for _, isWorse := range [...]bool{
-		!p.isConnected, p.isSilent(now), !p.replica.Ready, now < p.suspectUntil, p.replica.Leader,
+		!p.isConnected, p.isSilent(now), !p.replica.Ready, now < p.backoffUntil, p.replica.Leader,
 	} {
 		if rank *= 2; isWorse {
 			rank++

@@ -11,8 +11,8 @@ const (
 	maxCommitBackoff = 2
 	// handoverTimeout replaces commitTimeout if the holder has failed and another replica has not.
 	handoverTimeout = 200 * time.Millisecond
-	// suspicionPeriod is how long a replica that did not commit a block is avoided.
-	suspicionPeriod = 2 * time.Second
+	// replicaBackoff is how long a replica that did not commit a block is avoided.
+	replicaBackoff = 2 * time.Second
 	// urgentMargin, beyond a round trip, is how long an urgent block waits for an acknowledgement. It
 	// covers one ackInterval, jitter and the sending of a packet, but no lost acknowledgement.
 	urgentMargin = link.AckInterval + 60*time.Millisecond
@@ -62,7 +62,7 @@ func (r *repairState) recordTransmission(now time.Duration, copyLimit int) {
 	if r.holder != nil {
 		// A slice is not committed while another is missing, which is no fault of its holder.
 		if !r.isSlice {
-			r.holder.suspectUntil = now + suspicionPeriod
+			r.holder.backoffUntil = now + replicaBackoff
 		}
 		r.holder = nil
 		r.timeoutCount++

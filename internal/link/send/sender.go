@@ -152,7 +152,7 @@ func (s *Sender) HandleDatagram(now time.Duration, pathIndex int, datagram []byt
 		source.acceptsShortHeader = false
 		return nil
 	}
-	if message.IsForgotten {
+	if message.IsSessionDropped {
 		return s.restartSession(nil)
 	}
 	if sample, isNew := source.applyAck(now, message); isNew {
