@@ -32,8 +32,8 @@ func FloatValue(number float64) Value { return Value(math.Float64bits(number)) }
 // Float interprets v as the value of a Float channel.
 func (v Value) Float() float64 { return math.Float64frombits(uint64(v)) }
 
-// Block is a row-major table of samples: channel c of row r has index r*Width+c.
-type Block struct {
+// RowTable is a row-major table of samples: channel c of row r has index r*Width+c.
+type RowTable struct {
 	Width int
 	// Times holds one Unix time in milliseconds per row. Rows need not be ordered by time,
 	// because a slow channel's reading can arrive after a later reading of another channel.
@@ -41,29 +41,34 @@ type Block struct {
 	Qualities []Quality
 	// Values is zero where the quality is not Good. A Good Float value is finite.
 	Values []Value
-	// Bounds is empty in a block of readings. In a decoded block it holds each sample's bound.
+	// Bounds is empty in a table of readings. In a decoded table it holds each sample's bound.
 	Bounds []float64
 }
 
 // Reset removes all rows and keeps the allocated storage.
-func (b *Block) Reset(width int) {
-	*b = Block{Width: width, Times: b.Times[:0], Qualities: b.Qualities[:0], Values: b.Values[:0], Bounds: b.Bounds[:0]}
+func (t *RowTable) Reset(width int) {
+	*t = RowTable{
+		Width: width, Times: t.Times[:0], Qualities: t.Qualities[:0], Values: t.Values[:0], Bounds: t.Bounds[:0],
+	}
 }
 
 // AppendRow adds a row of Absent samples and returns its slices for the caller to fill.
 // It does not extend Bounds.
-func (b *Block) AppendRow(timeMs int64) ([]Quality, []Value) {
-	start, end := len(b.Values), len(b.Values)+b.Width
-	b.Times = append(b.Times, timeMs)
-	b.Qualities = slices.Grow(b.Qualities, b.Width)[:end]
-	b.Values = slices.Grow(b.Values, b.Width)[:end]
-	clear(b.Qualities[start:])
-	clear(b.Values[start:])
-	return b.Qualities[start:], b.Values[start:]
+func (t *RowTable) AppendRow(timeMs int64) ([]Quality, []Value) {
+	start, end := len(t.Values), len(t.Values)+t.Width
+	t.Times = append(t.Times, timeMs)
+	t.Qualities = slices.Grow(t.Qualities, t.Width)[:end]
+	t.Values = slices.Grow(t.Values, t.Width)[:end]
+	clear(t.Qualities[start:])
+	clear(t.Values[start:])
+	return t.Qualities[start:], t.Values[start:]
 }
 
 // Row returns the samples of the row at index.
-func (b *Block) Row(index int) ([]Quality, []Value) {
-	start, end := index*b.Width, (index+1)*b.Width
-	return b.Qualities[start:end], b.Values[start:end]
+func (t *RowTable) Row(index int) ([]Quality, []Value) {
+	start, end := index*t.Width, (index+1)*t.Width
+	return t.Qualities[start:end], t.Values[start:end]
 }
+
+// Block is the former name of RowTable.
+type Block = RowTable

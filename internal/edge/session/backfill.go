@@ -27,7 +27,7 @@ type backfill struct {
 	schema *schema.Schema
 	scope  uint32
 	reader *spool.Reader
-	block  schema.Block
+	block  schema.RowTable
 	// rowLimit adapts, so that a frame has about backfillFrameSize bytes.
 	rowLimit        int
 	usedAt, retryAt time.Duration

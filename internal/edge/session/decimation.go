@@ -34,7 +34,7 @@ func (l *lane) decimate() {
 }
 
 // recordSentValues notes each channel's last sample in rows.
-func (l *lane) recordSentValues(rows *schema.Block) {
+func (l *lane) recordSentValues(rows *schema.RowTable) {
 	for column := range l.sentValues {
 		for index := len(rows.Values) - rows.Width + column; index >= 0; index -= rows.Width {
 			if rows.Qualities[index] != schema.Absent {

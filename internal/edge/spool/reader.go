@@ -55,7 +55,7 @@ func (r *Reader) GetTags() []protocol.RowTag { return r.tags }
 // which is not empty. It stops at the end of a file and at rowLimit rows. Rows without a sample
 // in the lane are left out. Rows that are missing or damaged are reported as lost. Refused
 // samples get a row of their own, with a tag, so the block can exceed rowLimit by one row.
-func (r *Reader) Read(requested rangeset.Range, rowLimit int, block *schema.Block) (rangeset.Range, error) {
+func (r *Reader) Read(requested rangeset.Range, rowLimit int, block *schema.RowTable) (rangeset.Range, error) {
 	f := r.spool.findFile(requested.Start)
 	r.tags = r.tags[:0]
 	block.Reset(len(r.spool.GetSchemaAt(requested.Start).Lanes[r.lane].Channels))
@@ -114,7 +114,7 @@ func (r *Reader) consumeNext() {
 	}
 }
 
-func (r *Reader) appendNext(rowSchema *schema.Schema, block *schema.Block) {
+func (r *Reader) appendNext(rowSchema *schema.Schema, block *schema.RowTable) {
 	r.consumeNext()
 	_, isEstimate := r.spool.resolveRowTime(&r.next)
 	addTag := func() {
@@ -130,7 +130,7 @@ func (r *Reader) appendNext(rowSchema *schema.Schema, block *schema.Block) {
 }
 
 // appendSamples adds a row with the refused samples of next or the others, and reports whether it did.
-func (r *Reader) appendSamples(rowSchema *schema.Schema, isRefused bool, block *schema.Block) bool {
+func (r *Reader) appendSamples(rowSchema *schema.Schema, isRefused bool, block *schema.RowTable) bool {
 	rowCount := len(block.Times)
 	qualities, values := block.AppendRow(r.consumedTimeMs)
 	sampled, err := r.next.decodeLane(rowSchema, r.lane, isRefused, qualities, values)

@@ -66,7 +66,7 @@ func appendRows(s *spool.Spool, from, to int) (result error) {
 func drainLane(t testing.TB, s *spool.Spool, lane schema.Priority) map[int]int64 {
 	t.Helper()
 	times, reader := map[int]int64{}, s.NewReader(lane)
-	var block schema.Block
+	var block schema.RowTable
 	for len(s.GetPending(lane)) > 0 {
 		rows, err := reader.Read(s.GetPending(lane)[0], 17, &block)
 		if err != nil || rows.Count() == 0 {
@@ -307,7 +307,7 @@ func TestRefusedSamplesGetATaggedRowThatSurvivesARestart(t *testing.T) {
 	scope := s.GetTimestampScope()
 	expect.NoError(t, s.Close(0))
 	s = expect.Must(spool.Open(directory, channels, smallOptions, 0))
-	var block schema.Block
+	var block schema.RowTable
 	reader := s.NewReader(schema.High)
 	expect.Must(reader.Read(s.GetPending(schema.High)[0], 10, &block))
 	expect.Equal(t, "values", block.Values, []schema.Value{1, 2, 1, 0, 0, 2, 1, 2})

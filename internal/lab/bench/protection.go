@@ -69,8 +69,11 @@ func newProtection(r *run) (*protection, error) {
 		return nil, errors.New("the protection load needs a channel with a bound above 0 on the first device")
 	}
 	p := &protection{
-		run: r, pattern: r.table.formatStream("*", channels[selected].Name), observer: r.checker.AddReader("protection job"),
-		conditionLatency: newLatencyRecorder(), aggregateLatency: newLatencyRecorder(),
+		run:              r,
+		pattern:          r.table.formatStream("*", channels[selected].Name),
+		observer:         r.checker.AddReader("protection job"),
+		conditionLatency: newLatencyRecorder(),
+		aggregateLatency: newLatencyRecorder(),
 	}
 	for _, device := range r.table.devices {
 		stream, exists := r.table.streams[r.table.formatStream(device.Name, channels[selected].Name)]
@@ -94,7 +97,7 @@ func findMedian(w *workload.Workload, channel int) (float64, error) {
 		return 0, err
 	}
 	readings := []float64{0}
-	var row schema.Block
+	var row schema.RowTable
 	for err = source.Next(&row); err == nil; err = source.Next(&row) {
 		readings = append(readings, row.Values[channel].Float())
 	}
@@ -133,13 +136,16 @@ func (p *protection) observeLiveSample(stream check.Stream, sample *check.Sample
 		return
 	}
 	p.condition.ObserveLiveSample(stream, sample)
-	if stream == p.streams[0] && sample.Quality == schema.Good && sample.Bound == p.table.getChannel(stream).Bound/leaseDivisor {
+	if stream == p.streams[0] && sample.Quality == schema.Good &&
+		sample.Bound == p.table.getChannel(stream).Bound/leaseDivisor {
 		p.leasedCount.Add(1)
 	}
 }
 
 // parseResult returns false for a result that the checker has no truth for.
-func (p *protection) parseResult(result *client.ConditionResult) (stream check.Stream, asOfMs int64, verdict check.Verdict, isKnown bool) {
+func (p *protection) parseResult(
+	result *client.ConditionResult,
+) (stream check.Stream, asOfMs int64, verdict check.Verdict, isKnown bool) {
 	stream, isKnown = p.table.streams[result.Stream]
 	switch {
 	case result.Truth == apiv1.Truth_TRUTH_TRUE:
@@ -214,13 +220,15 @@ func (p *protection) addGuards(ctx context.Context) {
 		return err
 	})
 	p.retryOnReplicas(ctx, func(ctx context.Context, replica int) error {
-		response, err := p.cluster.Replicas[replica].ListGuards(ctx, &apiv1.ListGuardsRequest{Streams: []string{p.pattern}})
+		response, err := p.cluster.Replicas[replica].ListGuards(ctx,
+			&apiv1.ListGuardsRequest{Streams: []string{p.pattern}})
 		if err != nil {
 			return err
 		}
 		p.guardedCount = 0
 		for _, guard := range response.GetGuards() {
-			if stream, isKnown := p.table.streams[guard.GetStream()]; isKnown && guard.GetApplied() && guard.GetThreshold() == p.threshold {
+			if stream, isKnown := p.table.streams[guard.GetStream()]; isKnown && guard.GetApplied() &&
+				guard.GetThreshold() == p.threshold {
 				p.condition.MarkGuarded(stream, time.Now().UnixMilli())
 				p.guardedCount++
 			}
@@ -245,6 +253,9 @@ func (p *protection) requestLease(ctx context.Context) {
 }
 
 func (p *protection) addResults(result *Result) {
-	result.Requests["condition"], result.Requests["aggregate"] = p.conditionLatency.summarize(), p.aggregateLatency.summarize()
-	result.Protection = &ProtectionCounts{p.formatCondition(), p.eventCount.Load(), p.guardedCount, p.leasedCount.Load()}
+	result.Requests["condition"] = p.conditionLatency.summarize()
+	result.Requests["aggregate"] = p.aggregateLatency.summarize()
+	result.Protection = &ProtectionCounts{
+		p.formatCondition(), p.eventCount.Load(), p.guardedCount, p.leasedCount.Load(),
+	}
 }

@@ -34,7 +34,7 @@ func getTimeMs(rowIndex int) int64 { return startMs + int64(rowIndex)*100 }
 // temperature in the first row.
 func newTruth(name string, clockErrorMs int64) *Truth {
 	truth := NewTruth(name, testChannels)
-	block := schema.Block{Width: len(testChannels)}
+	block := schema.RowTable{Width: len(testChannels)}
 	for index := range rowCount {
 		qualities, values := block.AppendRow(getTimeMs(index))
 		qualities[0], values[0] = schema.Good, schema.FloatValue(float64(index))
@@ -84,10 +84,12 @@ func TestP1ValueIsWithinBound(t *testing.T) {
 		sample  Sample
 		isWrong bool
 	}{
-		"at the bound":            {speed, newSample(3, 3.5, 0.5), false},
-		"one ulp past the bound":  {speed, newSample(3, math.Nextafter(3.5, 4), 0.5), true},
-		"NaN value":               {speed, newSample(3, math.NaN(), 0.5), true},
-		"time never written":      {speed, Sample{getTimeMs(3) + 1, schema.FloatValue(3), 0.5, schema.Good, false}, true},
+		"at the bound":           {speed, newSample(3, 3.5, 0.5), false},
+		"one ulp past the bound": {speed, newSample(3, math.Nextafter(3.5, 4), 0.5), true},
+		"NaN value":              {speed, newSample(3, math.NaN(), 0.5), true},
+		"time never written": {
+			speed, Sample{getTimeMs(3) + 1, schema.FloatValue(3), 0.5, schema.Good, false}, true,
+		},
 		"channel not sampled":     {temperature, newSample(3, 60, 1), true},
 		"number for sensor fault": {speed, newSample(faultRow, 0, 0.5), true},
 		"sensor fault":            {speed, Sample{AsOfMs: getTimeMs(faultRow), Quality: schema.SensorFault}, false},
@@ -112,7 +114,7 @@ func TestP1AcceptsLateRowOfSlowChannel(t *testing.T) {
 	checker := newChecker(truth)
 	reader := checker.AddReader("reader")
 	reader.ObserveValue(speed, newSample(3, 3, 0.5))
-	block := schema.Block{Width: len(testChannels)}
+	block := schema.RowTable{Width: len(testChannels)}
 	qualities, values := block.AppendRow(getTimeMs(3))
 	qualities[2], values[2] = schema.Good, schema.FloatValue(70)
 	truth.Record(&block, 0)
@@ -127,12 +129,14 @@ func TestP2AgeAndStaleFlag(t *testing.T) {
 		isStale                        bool
 		expected                       Violations
 	}{
-		"fresh":                    {speed, 0, 400, 400, false, Violations{}},
-		"age too low":              {speed, 0, 400, 399, false, Violations{UnderestimatedAges: 1}},
-		"flagged":                  {speed, 0, 2001, 2001, true, Violations{}},
-		"not flagged":              {speed, 0, 2001, 2001, false, Violations{UnflaggedStale: 1}},
-		"slow channel":             {temperature, 0, 61_000, 61_000, false, Violations{}},
-		"timestamp ahead by 5 sec": {speed, 5000, 5400, 400, false, Violations{UnderestimatedAges: 1, UnflaggedStale: 1}},
+		"fresh":        {speed, 0, 400, 400, false, Violations{}},
+		"age too low":  {speed, 0, 400, 399, false, Violations{UnderestimatedAges: 1}},
+		"flagged":      {speed, 0, 2001, 2001, true, Violations{}},
+		"not flagged":  {speed, 0, 2001, 2001, false, Violations{UnflaggedStale: 1}},
+		"slow channel": {temperature, 0, 61_000, 61_000, false, Violations{}},
+		"timestamp ahead by 5 sec": {
+			speed, 5000, 5400, 400, false, Violations{UnderestimatedAges: 1, UnflaggedStale: 1},
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			checker := newChecker(newTruth("a", test.clockErrorMs))
@@ -176,9 +180,15 @@ func TestP3HistoryIsComplete(t *testing.T) {
 		"saved and missing":   {true, false, dropLast, Violations{ReadingsMissing: 1, SavedReadingsLost: 1}},
 		"destroyed unsaved":   {false, true, dropLast, Violations{}},
 		"destroyed but saved": {true, true, dropLast, Violations{ReadingsMissing: 1, SavedReadingsLost: 1}},
-		"widened":             {false, false, func(s []Sample) []Sample { s[1].Bound = 1; return s }, Violations{ReadingsWidened: 1}},
-		"wrong":               {false, false, func(s []Sample) []Sample { s[1].Value = 0; return s }, Violations{BoundViolations: 1}},
-		"duplicated":          {false, false, func(s []Sample) []Sample { return append(s, s[rowCount-1]) }, Violations{BoundViolations: 1}},
+		"widened": {
+			false, false, func(s []Sample) []Sample { s[1].Bound = 1; return s }, Violations{ReadingsWidened: 1},
+		},
+		"wrong": {
+			false, false, func(s []Sample) []Sample { s[1].Value = 0; return s }, Violations{BoundViolations: 1},
+		},
+		"duplicated": {
+			false, false, func(s []Sample) []Sample { return append(s, s[rowCount-1]) }, Violations{BoundViolations: 1},
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			truth := newTruth("a", 0)
@@ -209,8 +219,11 @@ func TestP3HistoryHoldsEachReadingOfOneTimestamp(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			truth := NewTruth("a", []schema.Channel{{Name: "speed", Bound: 0.5, MaxBound: 0.5}})
-			truth.Record(&schema.Block{
-				Width: 1, Times: []int64{first.AsOfMs, second.AsOfMs}, Qualities: []schema.Quality{schema.Good, schema.Good}, Values: []schema.Value{first.Value, second.Value},
+			truth.Record(&schema.RowTable{
+				Width:     1,
+				Times:     []int64{first.AsOfMs, second.AsOfMs},
+				Qualities: []schema.Quality{schema.Good, schema.Good},
+				Values:    []schema.Value{first.Value, second.Value},
 			}, 0)
 			checker := newChecker(truth)
 			checker.CheckHistory(Stream{}, truth, test.samples)
@@ -230,7 +243,9 @@ func TestOutageSeparatesTheBaselineFromBackfill(t *testing.T) {
 		}
 		report.Timeline = append(report.Timeline, sample)
 	}
-	expected := Outage{HighFreshAfterMs: 1500, BackfillMs: 3500, Before: HighLag{410, 710}, DuringBackfill: HighLag{520, 820}}
+	expected := Outage{
+		HighFreshAfterMs: 1500, BackfillMs: 3500, Before: HighLag{410, 710}, DuringBackfill: HighLag{520, 820},
+	}
 	if actual := report.MeasureOutage(4000, 5500, 9000); *actual != expected {
 		t.Errorf("outage = %+v, expected %+v", *actual, expected)
 	}
@@ -298,7 +313,8 @@ func TestLagCountsStallAndFindsWorstDevice(t *testing.T) {
 	report := checker.Report()
 	high := report.Priorities.High
 	// One of two devices is stale for the last 4 of 10 s; the other is widened from 1.3 s on.
-	if math.Abs(high.FreshFraction-0.8) > 0.01 || math.Abs(high.NominalFraction-0.565) > 0.01 || math.Abs(high.FreshNominalFraction-0.365) > 0.01 {
+	if math.Abs(high.FreshFraction-0.8) > 0.01 || math.Abs(high.NominalFraction-0.565) > 0.01 ||
+		math.Abs(high.FreshNominalFraction-0.365) > 0.01 {
 		t.Errorf("high = %+v, expected fractions 0.8 fresh, 0.565 nominal and 0.365 both", high)
 	}
 	if high.LagMsMax < 5900 || high.LagMsMax > 6000 || high.LagMsP50 > 400 || report.WorstDevice.Name != "stalled" {
@@ -327,9 +343,11 @@ func BenchmarkSubscribers(b *testing.B) {
 	const deviceCount, channelCount, subscriberCount = 600, 80, 20
 	channels := make([]schema.Channel, channelCount)
 	for index := range channels {
-		channels[index] = schema.Channel{Bound: 1, MaxBound: 1, Priority: schema.Priority(index * schema.PriorityCount / channelCount)}
+		channels[index] = schema.Channel{
+			Bound: 1, MaxBound: 1, Priority: schema.Priority(index * schema.PriorityCount / channelCount),
+		}
 	}
-	block := schema.Block{Width: channelCount}
+	block := schema.RowTable{Width: channelCount}
 	for index := range rowCount {
 		qualities, _ := block.AppendRow(getTimeMs(index))
 		copy(qualities, slices.Repeat([]schema.Quality{schema.Good}, channelCount))

@@ -101,7 +101,7 @@ func TestWindowLeavesOutFaults(t *testing.T) {
 
 func TestWindowMeanIsWeightedByTimeAndUnwrapped(t *testing.T) {
 	truth := NewTruth("a", []schema.Channel{{Name: "direction", Unit: "deg", Interval: time.Minute}})
-	rows := schema.Block{Width: 1}
+	rows := schema.RowTable{Width: 1}
 	for index, direction := range []float64{350, 10} {
 		qualities, values := rows.AppendRow(startMs + int64(index)*15_000)
 		qualities[0], values[0] = schema.Good, schema.FloatValue(direction)

@@ -110,7 +110,7 @@ func NewTruth(name string, channels []schema.Channel) *Truth {
 
 // Record copies the rows of block, whose columns are t.Channels. clockErrorMs is the amount by
 // which their timestamps are ahead of the clients' clock; it is 0 for a device with a correct clock.
-func (t *Truth) Record(block *schema.Block, clockErrorMs int64) {
+func (t *Truth) Record(block *schema.RowTable, clockErrorMs int64) {
 	next := *t.window.Load()
 	for index, timeMs := range block.Times {
 		qualities, values := block.Row(index)
@@ -159,7 +159,9 @@ func (t *Truth) MarkInDoubt(timeMs int64) { t.inDoubt.add(timeMs, timeMs) }
 // CopyMarks returns a Truth with the marks of t and no rows, in which to record them again.
 func (t *Truth) CopyMarks() *Truth {
 	empty := NewTruth(t.Name, t.Channels)
-	empty.saved, empty.optional, empty.inDoubt = t.saved, t.optional, t.inDoubt
+	empty.saved = t.saved
+	empty.optional = t.optional
+	empty.inDoubt = t.inDoubt
 	return empty
 }
 
@@ -194,10 +196,12 @@ func (t *Truth) listReadings(channel int, fromMs, toMs int64) iter.Seq[reading] 
 	return func(yield func(reading) bool) {
 		window := t.window.Load()
 		visit := func(written reading) bool {
-			return written.quality == schema.Absent || written.timeMs < fromMs || written.timeMs > toMs || yield(written)
+			return written.quality == schema.Absent || written.timeMs < fromMs || written.timeMs > toMs ||
+				yield(written)
 		}
 		more := visit(window.released[channel])
-		for index := window.findIndex(fromMs); more && index < len(window.rows) && window.rows[index].timeMs <= toMs; index++ {
+		for index := window.findIndex(fromMs); more && index < len(window.rows) &&
+			window.rows[index].timeMs <= toMs; index++ {
 			more = visit(window.rows[index].getReading(channel))
 		}
 	}

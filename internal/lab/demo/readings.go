@@ -28,7 +28,7 @@ type readingsReply struct {
 // deviceCursor is a source whose rows before row have been consumed.
 type deviceCursor struct {
 	source workload.Source
-	row    schema.Block
+	row    schema.RowTable
 	// consumedMs is the time before which no row can be returned any more.
 	consumedMs int64
 }
@@ -75,8 +75,12 @@ func (s *readingSource) read(query url.Values, now time.Time) (*readingsReply, e
 
 func (s *readingSource) findStream(name string) (deviceIndex, channelIndex int, err error) {
 	deviceName, channelName, _ := strings.Cut(strings.TrimPrefix(name, localcluster.DefaultSite+"/"), "/")
-	if deviceIndex = slices.IndexFunc(s.workload.Devices, func(d workload.Device) bool { return d.Name == deviceName }); deviceIndex >= 0 {
-		channelIndex = slices.IndexFunc(s.workload.Devices[deviceIndex].Channels, func(c schema.Channel) bool { return c.Name == channelName })
+	if deviceIndex = slices.IndexFunc(s.workload.Devices, func(d workload.Device) bool {
+		return d.Name == deviceName
+	}); deviceIndex >= 0 {
+		channelIndex = slices.IndexFunc(s.workload.Devices[deviceIndex].Channels, func(c schema.Channel) bool {
+			return c.Name == channelName
+		})
 	}
 	if deviceIndex < 0 || channelIndex < 0 {
 		return 0, 0, fmt.Errorf("stream %q is not in the demo", name)
@@ -84,7 +88,9 @@ func (s *readingSource) findStream(name string) (deviceIndex, channelIndex int, 
 	return deviceIndex, channelIndex, nil
 }
 
-func (s *readingSource) appendReadings(reply *readingsReply, deviceIndex, channelIndex int, fromMs, toMs int64) (err error) {
+func (s *readingSource) appendReadings(
+	reply *readingsReply, deviceIndex, channelIndex int, fromMs, toMs int64,
+) (err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	cursor := s.cursors[deviceIndex]

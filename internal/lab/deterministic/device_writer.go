@@ -28,7 +28,7 @@ type writerState struct {
 }
 
 type provisionalRow struct {
-	row         schema.Block
+	row         schema.RowTable
 	rowAt       time.Duration
 	writtenAtMs int64
 }
@@ -86,7 +86,7 @@ func (d *deviceProcess) writeRow() {
 	}
 }
 
-func (d *deviceProcess) recordRow(row *schema.Block, rowAt time.Duration, sampledAtMs int64) {
+func (d *deviceProcess) recordRow(row *schema.RowTable, rowAt time.Duration, sampledAtMs int64) {
 	errorMs := row.Times[0] - sampledAtMs
 	if d.usesOwnClock && max(errorMs, -errorMs) > maxTimestampErrorMs && !d.mayClusterTimeLag() {
 		d.recordFailure(fmt.Errorf("a row's timestamp is %d ms from true time", errorMs))

@@ -50,7 +50,8 @@ const savedSpoolBytes = 8 << 20
 func (c *Config) Complete(directory string) error {
 	return errors.Join(
 		config.ResolvePath("credential_dir", &c.CredentialDirectory, directory),
-		config.ResolvePath("data_dir", &c.DataDirectory, directory), config.ResolvePath("run_dir", &c.RunDirectory, directory))
+		config.ResolvePath("data_dir", &c.DataDirectory, directory),
+		config.ResolvePath("run_dir", &c.RunDirectory, directory))
 }
 
 // hostedDevice is a device and the row that it writes next.
@@ -58,7 +59,7 @@ type hostedDevice struct {
 	*device.Device
 	name    string
 	source  workload.Source
-	row     schema.Block
+	row     schema.RowTable
 	session *Session
 	// hasWarned limits the log to the first of consecutive write problems.
 	hasWarned bool
@@ -80,7 +81,10 @@ type host struct {
 // exist are skipped; rows that were due while it was paused are written late. After the last row
 // the devices keep running, so that their spools drain.
 func Run(ctx context.Context, settings Config) (err error) {
-	h := &host{config: settings, devices: make([]hostedDevice, len(settings.Devices)), sessions: make([]Session, len(settings.Devices))}
+	h := &host{
+		config: settings, devices: make([]hostedDevice, len(settings.Devices)),
+		sessions: make([]Session, len(settings.Devices)),
+	}
 	if h.workload, err = workload.Open(settings.Workload); err != nil {
 		return err
 	}
@@ -111,10 +115,13 @@ func (h *host) openDevice(index int) (err error) {
 	h.sessions[index] = Session{DeviceIndex: int64(deviceIndex)}
 	hosted.name, hosted.session = h.workload.Devices[deviceIndex].Name, &h.sessions[index]
 	hosted.Device, err = device.Open(device.Config{
-		CredentialFile: filepath.Join(h.config.CredentialDirectory, hosted.name+".pem"),
-		DataDirectory:  filepath.Join(h.config.DataDirectory, hosted.name),
-		Gateways:       h.config.Gateways, Channels: h.workload.Devices[deviceIndex].Channels,
-		SyncInterval: h.config.SyncInterval, WallClock: h.wall.NowMs, SpoolSavedMaxBytes: savedSpoolBytes,
+		CredentialFile:     filepath.Join(h.config.CredentialDirectory, hosted.name+".pem"),
+		DataDirectory:      filepath.Join(h.config.DataDirectory, hosted.name),
+		Gateways:           h.config.Gateways,
+		Channels:           h.workload.Devices[deviceIndex].Channels,
+		SyncInterval:       h.config.SyncInterval,
+		WallClock:          h.wall.NowMs,
+		SpoolSavedMaxBytes: savedSpoolBytes,
 	})
 	if err != nil {
 		return fmt.Errorf("open device %s: %w", hosted.name, err)

@@ -47,11 +47,14 @@ type edgeDevice struct {
 	firstAlias uint64
 	encoder    *eval.SparkplugEncoder
 	// row is the next row to add, and is empty after the last.
-	row schema.Block
+	row schema.RowTable
 }
 
 func (e *edgeNode) addDevice(w *workload.Workload, index int) (err error) {
-	d := &edgeDevice{name: w.Devices[index].Name, phase: e.interval * time.Duration(index) / time.Duration(len(w.Devices)), firstAlias: e.aliasCount + 1}
+	d := &edgeDevice{
+		name: w.Devices[index].Name, phase: e.interval * time.Duration(index) / time.Duration(len(w.Devices)),
+		firstAlias: e.aliasCount + 1,
+	}
 	for position, channel := range w.Devices[index].Channels {
 		if (channel.Priority == schema.High) == e.isHigh {
 			d.channels, d.indexes = append(d.channels, channel), append(d.indexes, position)
@@ -67,17 +70,21 @@ func (e *edgeNode) addDevice(w *workload.Workload, index int) (err error) {
 
 func (e *edgeNode) publishBirths() error {
 	nowMs := time.Now().UnixMilli()
-	err := e.publish(payload.Append(nil, nowMs, sparkplug.AppendNodeBirthMetrics(nil, 0, nowMs), 0), sparkplug.NodeBirth, e.name)
+	err := e.publish(payload.Append(nil, nowMs, sparkplug.AppendNodeBirthMetrics(nil, 0, nowMs), 0),
+		sparkplug.NodeBirth, e.name)
 	for _, d := range e.devices {
 		var metrics []byte
 		for index, channel := range d.channels {
-			metric := payload.Metric{Name: channel.Name, Alias: d.firstAlias + uint64(index), TimestampMs: nowMs, IsNull: true}
+			metric := payload.Metric{
+				Name: channel.Name, Alias: d.firstAlias + uint64(index), TimestampMs: nowMs, IsNull: true,
+			}
 			if metric.Type = payload.Int64; channel.Kind == schema.Float {
 				metric.Type = payload.Float
 			}
 			metrics = metric.Append(metrics)
 		}
-		err = cmp.Or(err, e.publish(payload.Append(nil, nowMs, metrics, int(e.sequence)), sparkplug.DeviceBirth, e.name, d.name))
+		err = cmp.Or(err,
+			e.publish(payload.Append(nil, nowMs, metrics, int(e.sequence)), sparkplug.DeviceBirth, e.name, d.name))
 	}
 	return err
 }
@@ -98,17 +105,20 @@ func (e *edgeNode) run(start time.Time) error {
 
 // publishData reports the rows up to untilMs. The payload's timestamp is that of the last of them.
 func (e *edgeNode) publishData(d *edgeDevice, startMs, untilMs int64) error {
-	qualities, values, lastMs := make([]schema.Quality, len(d.indexes)), make([]schema.Value, len(d.indexes)), int64(0)
+	qualities := make([]schema.Quality, len(d.indexes))
+	values := make([]schema.Value, len(d.indexes))
+	lastMs := int64(0)
 	for len(d.row.Times) > 0 && d.row.Times[0] <= untilMs {
 		for column, index := range d.indexes {
-			if qualities[column], values[column] = d.row.Qualities[index], d.row.Values[index]; qualities[column] != schema.Absent {
+			if qualities[column], values[column] = d.row.Qualities[index],
+				d.row.Values[index]; qualities[column] != schema.Absent {
 				e.readingCount++
 			}
 		}
 		lastMs = startMs + d.row.Times[0]
 		d.encoder.AddRow(lastMs, qualities, values)
 		if err := d.source.Next(&d.row); errors.Is(err, io.EOF) {
-			d.row = schema.Block{}
+			d.row = schema.RowTable{}
 		} else if err != nil {
 			return err
 		}
@@ -132,7 +142,9 @@ func (e *edgeNode) publish(data []byte, messageType string, names ...string) (er
 	}
 	// One write for the packet gives the fewest TCP segments.
 	var buffer bytes.Buffer
-	packet := packets.Publish{Topic: sparkplug.FormatTopic(groupID, messageType, names...), Payload: data, Properties: &packets.Properties{}}
+	packet := packets.Publish{
+		Topic: sparkplug.FormatTopic(groupID, messageType, names...), Payload: data, Properties: &packets.Properties{},
+	}
 	if _, err = packet.WriteTo(&buffer); err == nil {
 		_, err = buffer.WriteTo(e.socket)
 	}

@@ -26,7 +26,7 @@ type Run struct {
 type Reader struct {
 	source workload.Source
 	// next is the row that has been read but not consumed. It has no rows at the end.
-	next schema.Block
+	next schema.RowTable
 	// nextMs is the workload time of next, or of the last row at the end.
 	nextMs     int64
 	isRecorded bool

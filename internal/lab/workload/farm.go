@@ -44,7 +44,7 @@ func (f *farm) newSource(deviceIndex int, endMs int64) *turbineSource {
 	}
 }
 
-func (s *turbineSource) Next(row *schema.Block) error {
+func (s *turbineSource) Next(row *schema.RowTable) error {
 	if s.timeMs >= s.endMs {
 		return io.EOF
 	}

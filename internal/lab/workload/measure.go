@@ -28,7 +28,8 @@ type HoldFigures struct {
 }
 
 func (f HoldFigures) String() string {
-	return fmt.Sprintf("hold predictions broken: %.1f%% mean, %.1f%% peak; demand at 8 bytes per update: %.2f Mbps mean, %.2f Mbps peak",
+	return fmt.Sprintf("hold predictions broken: %.1f%% mean, %.1f%% peak; demand at 8 bytes per update: %.2f Mbps "+
+		"mean, %.2f Mbps peak",
 		100*f.BreakShare, 100*f.PeakBreakShare, f.DemandMbps, f.PeakDemandMbps)
 }
 
@@ -70,7 +71,7 @@ func (w *Workload) countHoldBreaks(deviceIndex int, counts []holdCount) error {
 	}
 	channels := w.Devices[deviceIndex].Channels
 	heldQualities, heldValues := make([]schema.Quality, len(channels)), make([]schema.Value, len(channels))
-	var row schema.Block
+	var row schema.RowTable
 	for {
 		if err := source.Next(&row); errors.Is(err, io.EOF) || err == nil && row.Times[0]/1000 >= int64(len(counts)) {
 			return nil

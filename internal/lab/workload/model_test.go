@@ -22,14 +22,14 @@ func openWorkload(t testing.TB, options Options) *Workload {
 }
 
 // readRows returns every row of a device from fromMs on.
-func readRows(t testing.TB, w *Workload, deviceIndex int, fromMs int64) *schema.Block {
+func readRows(t testing.TB, w *Workload, deviceIndex int, fromMs int64) *schema.RowTable {
 	t.Helper()
 	source, err := w.OpenSource(deviceIndex)
 	if err == nil {
 		err = source.SkipTo(fromMs)
 	}
-	rows := &schema.Block{Width: len(w.Devices[deviceIndex].Channels)}
-	for row := new(schema.Block); err == nil; {
+	rows := &schema.RowTable{Width: len(w.Devices[deviceIndex].Channels)}
+	for row := new(schema.RowTable); err == nil; {
 		if err = source.Next(row); err == nil {
 			qualities, values := rows.AppendRow(row.Times[0])
 			copy(qualities, row.Qualities)
@@ -62,7 +62,8 @@ func checkSkipTo(t *testing.T, w *Workload, deviceIndex int, fromMs int64) {
 }
 
 func TestWorkloadsMatchTheirCalibration(t *testing.T) {
-	if normal := measureHold(t, openWorkload(t, Options{Name: "normal", Seed: 7}), 100); normal.BreakShare < 0.15 || normal.PeakBreakShare > 0.20 {
+	if normal := measureHold(t, openWorkload(t, Options{Name: "normal", Seed: 7}), 100); normal.BreakShare < 0.15 ||
+		normal.PeakBreakShare > 0.20 {
 		t.Errorf("normal: %v; expected 15%% to 20%%", normal)
 	}
 	storm := measureHold(t, openWorkload(t, Options{Name: "storm", Seed: 7}), 100)
@@ -77,7 +78,8 @@ func TestTurbineHasEightyChannelsOfWhichFewAreHigh(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if highCount := len(list.Lanes[schema.High].Channels); w.Devices[599].Name != "wtg0600" || len(list.Channels) != 80 || highCount < 8 || highCount > 16 {
+	if highCount := len(list.Lanes[schema.High].Channels); w.Devices[599].Name != "wtg0600" ||
+		len(list.Channels) != 80 || highCount < 8 || highCount > 16 {
 		t.Errorf("%s has %d channels, %d of them high", w.Devices[599].Name, len(list.Channels), highCount)
 	}
 }
@@ -102,12 +104,16 @@ func TestRestartedTurbineContinuesItsReadings(t *testing.T) {
 
 func TestTurbinesStayPhysicalThroughRecurringStorms(t *testing.T) {
 	w := openWorkload(t, Options{Name: "storm", Duration: 10 * time.Minute})
-	speedIndex, stateIndex, parkedCount := findSensor("rotor_speed"), findSensor("turbine_state"), 0
+	speedIndex := findSensor("rotor_speed")
+	stateIndex := findSensor("turbine_state")
+	parkedCount := 0
 	for deviceIndex := range 34 {
 		rows := readRows(t, w, deviceIndex, 0)
 		for index, value := range rows.Values {
-			if channel := index % rows.Width; sensors[channel].Kind == schema.Float && !(math.Abs(value.Float()) < 1e6) || channel == speedIndex && value.Float() > 16 {
-				t.Fatalf("device %d: %s = %v at %d ms", deviceIndex, sensors[channel].Name, value.Float(), rows.Times[index/rows.Width])
+			if channel := index % rows.Width; sensors[channel].Kind == schema.Float &&
+				!(math.Abs(value.Float()) < 1e6) || channel == speedIndex && value.Float() > 16 {
+				t.Fatalf("device %d: %s = %v at %d ms", deviceIndex, sensors[channel].Name, value.Float(),
+					rows.Times[index/rows.Width])
 			}
 		}
 		period := int(defaultStormShape.getLength() + calmLength)
@@ -116,7 +122,8 @@ func TestTurbinesStayPhysicalThroughRecurringStorms(t *testing.T) {
 		if fair[stateIndex] == stateParked {
 			parkedCount++
 		} else if fair[speedIndex].Float() > 11 || peak[speedIndex].Float() < 11 {
-			t.Errorf("device %d: %v rpm before the fourth storm and %v in it", deviceIndex, fair[speedIndex].Float(), peak[speedIndex].Float())
+			t.Errorf("device %d: %v rpm before the fourth storm and %v in it", deviceIndex, fair[speedIndex].Float(),
+				peak[speedIndex].Float())
 		}
 	}
 	if parkedCount != 1 {
@@ -129,7 +136,8 @@ func TestTriggeredStormEqualsTheScheduledOne(t *testing.T) {
 	if err := triggered.TriggerStorm(stormStart * time.Second); err != nil {
 		t.Fatal(err)
 	}
-	if !slices.Equal(readRows(t, triggered, 5, 0).Values, readRows(t, openWorkload(t, Options{Name: "storm"}), 5, 0).Values) {
+	if !slices.Equal(readRows(t, triggered, 5, 0).Values,
+		readRows(t, openWorkload(t, Options{Name: "storm"}), 5, 0).Values) {
 		t.Error("the readings differ")
 	}
 }
@@ -141,7 +149,8 @@ func TestNoiseSigmaMatchesAConstantChannel(t *testing.T) {
 		_, values := rows.Row(index)
 		sumOfSquares += math.Pow(values[channelIndex].Float()-11, 2)
 	}
-	if actual, expected := math.Sqrt(sumOfSquares/float64(len(rows.Times))), w.GetNoiseSigmas(3)[channelIndex]; math.Abs(actual/expected-1) > 0.1 {
+	if actual, expected := math.Sqrt(sumOfSquares/float64(len(rows.Times))),
+		w.GetNoiseSigmas(3)[channelIndex]; math.Abs(actual/expected-1) > 0.1 {
 		t.Errorf("noise = %v, expected %v", actual, expected)
 	}
 }
@@ -162,7 +171,7 @@ func TestBadInputsHoldEveryQualityAndARollover(t *testing.T) {
 
 func BenchmarkTurbineSource(b *testing.B) {
 	source, _ := openWorkload(b, Options{Name: "storm", Endless: true}).OpenSource(0)
-	var row schema.Block
+	var row schema.RowTable
 	b.Run("Next", func(b *testing.B) {
 		for b.Loop() {
 			_ = source.Next(&row)

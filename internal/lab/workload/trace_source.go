@@ -48,7 +48,7 @@ func (t *trace) newSource(deviceIndex, deviceCount int, endMs int64) (Source, er
 	return s, err
 }
 
-func (s *traceSource) Next(row *schema.Block) error {
+func (s *traceSource) Next(row *schema.RowTable) error {
 	cells, timeMs, err := s.readStep(s.step)
 	if err != nil {
 		return err
@@ -67,7 +67,9 @@ func (s *traceSource) Next(row *schema.Block) error {
 		if cell[0] == 0 || cell[0] == noDataTag {
 			continue
 		}
-		number := table.Number{Kind: schema.Kind(cell[0] - 1), Value: schema.Value(binary.LittleEndian.Uint64(cell[1:]))}
+		number := table.Number{
+			Kind: schema.Kind(cell[0] - 1), Value: schema.Value(binary.LittleEndian.Uint64(cell[1:])),
+		}
 		if channel.Bound > 0 {
 			number = table.Number{Kind: schema.Float, Value: schema.FloatValue(number.Float() * s.gain)}
 		}

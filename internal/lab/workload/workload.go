@@ -49,7 +49,7 @@ type Device struct {
 type Source interface {
 	// Next resets row to one row, whose time is in milliseconds from the start of the run.
 	// It returns io.EOF at the end.
-	Next(row *schema.Block) error
+	Next(row *schema.RowTable) error
 	// SkipTo discards the rows before timeMs. The later rows are the same as without the call.
 	SkipTo(timeMs int64) error
 }

@@ -26,10 +26,10 @@ func recordTurbine(b *testing.B, cluster *apitest.Cluster, duration time.Duratio
 	channels, err := schema.New(storm.Devices[0].Channels)
 	expect.NoError(b, err)
 	device := cluster.AddDevice(site, "wtg1", channels.Channels...)
-	var reading schema.Block
+	var reading schema.RowTable
 	for range duration / time.Second {
 		var input twin.Input
-		var lanes [schema.PriorityCount]schema.Block
+		var lanes [schema.PriorityCount]schema.RowTable
 		for startMs, offset := cluster.NowMs(), time.Duration(0); offset < time.Second; offset += apitest.Interval {
 			expect.NoError(b, source.Next(&reading))
 			for priority, lane := range channels.Lanes {

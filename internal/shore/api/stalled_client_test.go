@@ -73,7 +73,7 @@ const counterRowCount = 50_000
 func writeCounters(c *apitest.Cluster) *timestamppb.Timestamp {
 	device := c.AddDevice(site, "wtg1", schema.Channel{Name: "x", Kind: schema.Uint},
 		schema.Channel{Name: "y", Kind: schema.Uint})
-	startMs, rows := c.NowMs(), schema.Block{Width: 2}
+	startMs, rows := c.NowMs(), schema.RowTable{Width: 2}
 	c.Advance(time.Minute)
 	for row := range int64(counterRowCount) {
 		qualities, values := rows.AppendRow(startMs + row)

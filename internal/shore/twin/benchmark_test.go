@@ -55,8 +55,8 @@ func (f *farm) startSegments() {
 
 // encodeFrames returns the next rowCount rows of every lane, and advances cluster time.
 func (f *farm) encodeFrames(rowCount int) (messages []protocol.Message) {
-	var reading schema.Block
-	var lanes [schema.PriorityCount]schema.Block
+	var reading schema.RowTable
+	var lanes [schema.PriorityCount]schema.RowTable
 	for index, device := range f.devices {
 		for priority := range lanes {
 			lanes[priority].Reset(len(device.schema.Lanes[priority].Channels))
@@ -100,7 +100,7 @@ func BenchmarkApply(b *testing.B) {
 				}
 			}
 			var codecTime time.Duration
-			var rows schema.Block
+			var rows schema.RowTable
 			for b.Loop() {
 				b.StopTimer()
 				messages := f.encodeFrames(test.rowCount)

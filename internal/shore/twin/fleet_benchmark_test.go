@@ -24,8 +24,9 @@ var frameRowCounts = [schema.PriorityCount]int{1, 5, 5}
 
 // recordLog runs the farm for duration with staggered frames, and returns the entries.
 func (f *farm) recordLog(duration time.Duration) []Input {
-	var reading schema.Block
-	lanes, tickCount := make([][schema.PriorityCount]schema.Block, len(f.devices)), int(duration.Milliseconds()/tickMs)
+	var reading schema.RowTable
+	lanes := make([][schema.PriorityCount]schema.RowTable, len(f.devices))
+	tickCount := int(duration.Milliseconds() / tickMs)
 	for tick := range tickCount {
 		var messages []protocol.Message
 		for index, device := range f.devices {

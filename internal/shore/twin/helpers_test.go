@@ -241,7 +241,7 @@ func (d *testDevice) startSegment(priority schema.Priority, isBackfill bool) *te
 	return &testSegment{id: id, header: header, channels: channels, encoder: codec.NewEncoder(channels, id.Hash())}
 }
 
-func (s *testSegment) encodeRows(rows *schema.Block) protocol.Message {
+func (s *testSegment) encodeRows(rows *schema.RowTable) protocol.Message {
 	var payload []byte
 	if s.sequence == 0 {
 		payload = s.header.Append(nil)
@@ -254,7 +254,7 @@ func (s *testSegment) encodeRows(rows *schema.Block) protocol.Message {
 
 // encodeTimes returns a frame with the true readings at timesMs.
 func (s *testSegment) encodeTimes(timesMs ...int64) protocol.Message {
-	rows := schema.Block{Width: len(s.channels)}
+	rows := schema.RowTable{Width: len(s.channels)}
 	for _, timeMs := range timesMs {
 		qualities, values := rows.AppendRow(timeMs)
 		for column := range s.channels {

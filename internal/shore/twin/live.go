@@ -13,7 +13,7 @@ func (w *worker) applyLiveRows(device *deviceState, source *segment, parameters 
 	target := &device.lanes[priority]
 	result.update = LaneUpdate{
 		Device: device.info, Priority: priority, Parameters: parameters,
-		Rows: w.arena.allocateBlock(rows.Width, len(rows.Times)),
+		Rows: w.arena.allocateRows(rows.Width, len(rows.Times)),
 	}
 	live := &result.update.Rows
 	needsBounds := hasOtherBound(rows, device.info.Schema.Lanes[priority].Channels, &parameters)
@@ -50,7 +50,7 @@ func (w *worker) applyLiveRows(device *deviceState, source *segment, parameters 
 }
 
 // hasOtherBound reports whether a sample of rows has another bound than its channel's at the frame's level.
-func hasOtherBound(rows *schema.Block, channels []schema.Channel, parameters *schema.Parameters) bool {
+func hasOtherBound(rows *schema.RowTable, channels []schema.Channel, parameters *schema.Parameters) bool {
 	// At MaxLevel, an exact channel stays exact even if it has a max_bound.
 	if len(parameters.Overrides) == 0 && parameters.Level < schema.MaxLevel {
 		return false
@@ -142,10 +142,10 @@ type arena struct {
 	bounds    []float64
 }
 
-// allocateBlock returns an empty Block with room for rowCount rows without bounds.
-func (a *arena) allocateBlock(width, rowCount int) schema.Block {
+// allocateRows returns an empty RowTable with room for rowCount rows without bounds.
+func (a *arena) allocateRows(width, rowCount int) schema.RowTable {
 	sampleCount := width * rowCount
-	return schema.Block{
+	return schema.RowTable{
 		Width: width, Times: takeSlice(&a.times, rowCount), Qualities: takeSlice(&a.qualities, sampleCount),
 		Values: takeSlice(&a.values, sampleCount),
 	}

@@ -41,7 +41,7 @@ func TestP4OnlyLaterSamplesBecomeLive(t *testing.T) {
 	f := newFixture(t, Options{})
 	segment := f.addDevice("a").startSegment(schema.High, false)
 	f.nowMs += 1000
-	rows := schema.Block{Width: 3}
+	rows := schema.RowTable{Width: 3}
 	qualities, _ := rows.AppendRow(startMs + 500)
 	qualities[0] = schema.SensorFault
 	f.save(segment.encodeRows(&rows))
@@ -158,7 +158,9 @@ func TestRingHoldsRecentBatches(t *testing.T) {
 func TestRingIsBoundedInBytes(t *testing.T) {
 	var batches ring
 	batches.reset(0)
-	updates := []LaneUpdate{{Rows: schema.Block{Values: make([]schema.Value, 1<<20), Bounds: make([]float64, 1<<20)}}}
+	updates := []LaneUpdate{
+		{Rows: schema.RowTable{Values: make([]schema.Value, 1<<20), Bounds: make([]float64, 1<<20)}},
+	}
 	for index := range uint64(20) {
 		batches.push(&Batch{Index: index + 1, Updates: updates})
 	}

@@ -88,7 +88,7 @@ type LaneUpdate struct {
 	// Rows holds every sample that became live, so each column ascends in time. A sample that
 	// did not is Absent. A frame that only changes Parameters has no rows. Rows.Bounds is empty
 	// if every sample has its channel's bound at Parameters.Level; see GetBound.
-	Rows       schema.Block
+	Rows       schema.RowTable
 	Parameters schema.Parameters
 }
 

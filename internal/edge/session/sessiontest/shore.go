@@ -188,7 +188,7 @@ func (s *Shore) applyFrame(id protocol.SegmentID, target *segment, payload []byt
 		// A payload whose tags do not parse leaves no frame, which does not decode.
 		_, payload, _ = protocol.ParseRowTags(payload)
 	}
-	var rows schema.Block
+	var rows schema.RowTable
 	parameters, err := target.decoder.Decode(payload, &rows)
 	if err != nil {
 		return false

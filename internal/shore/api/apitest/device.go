@@ -82,7 +82,7 @@ func (d *Device) Write(readings Readings) int64 {
 // EncodeRow returns a frame for each lane that has one of readings.
 func (d *Device) EncodeRow(timeMs int64, readings Readings) (messages []protocol.Message) {
 	for priority, lane := range d.schema.Lanes {
-		rows, isSampled := schema.Block{Width: len(lane.Channels)}, false
+		rows, isSampled := schema.RowTable{Width: len(lane.Channels)}, false
 		qualities, values := rows.AppendRow(timeMs)
 		for column, channel := range lane.Channels {
 			if reading, found := readings[channel.Name]; found {
@@ -111,12 +111,12 @@ func convertReading(reading any) schema.Value {
 // SetParameters commits a frame without rows that changes a lane's parameters.
 func (d *Device) SetParameters(priority schema.Priority, parameters schema.Parameters) {
 	d.Parameters[priority] = parameters
-	rows := schema.Block{Width: len(d.schema.Lanes[priority].Channels)}
+	rows := schema.RowTable{Width: len(d.schema.Lanes[priority].Channels)}
 	d.cluster.Commit(d.site, twin.Input{Messages: []protocol.Message{d.EncodeFrame(priority, &rows)}})
 }
 
 // EncodeFrame returns the next frame of a lane.
-func (d *Device) EncodeFrame(priority schema.Priority, rows *schema.Block) protocol.Message {
+func (d *Device) EncodeFrame(priority schema.Priority, rows *schema.RowTable) protocol.Message {
 	message := protocol.Message{Segment: d.getSegment(uint32(priority) + 1), Sequence: d.sequences[priority]}
 	d.sequences[priority]++
 	if message.Sequence == 0 {

@@ -30,7 +30,7 @@ func newLiveStream(t rapid.TB, interval time.Duration, timesMs []int64, nowMs in
 	channels := expect.Must(schema.New([]schema.Channel{{Name: "x", Interval: interval}}))
 	archive := NewArchive(store.Store{DB: db, Prefix: []byte{1}}, NewLimiter(1))
 	writer, definition := archive.NewWriter(), NewDefinition(&channels.Channels[0], 0)
-	stream, rows := Stream{Channel: &channels.Channels[0]}, schema.Block{Width: 1}
+	stream, rows := Stream{Channel: &channels.Channels[0]}, schema.RowTable{Width: 1}
 	for _, timeMs := range timesMs {
 		qualities, values := rows.AppendRow(timeMs)
 		qualities[0], values[0] = schema.Good, schema.FloatValue(float64(timeMs))

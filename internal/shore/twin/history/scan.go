@@ -164,7 +164,7 @@ func (s *scan) decodeSelection(selected *selection) error {
 		}
 		decoder, err := replay.seekStart(selected.span, stepCount)
 		if err == nil {
-			err = replay.decodeSpan(selected.span, decoder, func(rows *schema.Block, tags []protocol.RowTag) bool {
+			err = replay.decodeSpan(selected.span, decoder, func(rows *schema.RowTable, tags []protocol.RowTag) bool {
 				return selected.collectRows(rows, tags, s.start, s.end)
 			})
 		}
@@ -176,7 +176,7 @@ func (s *scan) decodeSelection(selected *selection) error {
 
 // collectRows adds the samples of rows from start, inclusive, to end, exclusive, and reports whether
 // later rows can be in that range.
-func (s *selection) collectRows(rows *schema.Block, tags []protocol.RowTag, start, end position) bool {
+func (s *selection) collectRows(rows *schema.RowTable, tags []protocol.RowTag, start, end position) bool {
 	channels := s.span.GetChannels()
 	for row, timeMs := range rows.Times {
 		if timeMs > end.timeMs && !s.span.isUnordered {

@@ -56,7 +56,7 @@ func TestScanMergesAnySpans(t *testing.T) {
 		// expected maps each stream's readings to their tightest bound. A reading's value is its origin.
 		expected := []map[reading]float64{{}, {}}
 		for index := range rapid.Uint64Range(0, 8).Draw(t, "spanCount") {
-			level, rows := rapid.Uint8Range(0, 3).Draw(t, "level"), schema.Block{Width: 2}
+			level, rows := rapid.Uint8Range(0, 3).Draw(t, "level"), schema.RowTable{Width: 2}
 			span := NewSpan(SpanID{Message: index}, index, channels, schema.High)
 			span.IsBackfill = rapid.Bool().Draw(t, "isBackfill")
 			span.TimestampScope = 10 * rapid.Uint32Range(0, 2).Draw(t, "scope")
