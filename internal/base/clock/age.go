@@ -19,8 +19,8 @@ func GetAge(nowMs, originMs int64) time.Duration {
 
 // GetDeadlineMs returns the first cluster time at which GetAge reaches age.
 func GetDeadlineMs(originMs int64, age time.Duration) int64 {
-	agePerMs := time.Millisecond + GetDriftMargin(time.Millisecond)
-	return originMs + int64((RoundAge(age)-time.Millisecond)/agePerMs) + 1
+	step := time.Millisecond + GetDriftMargin(time.Millisecond)
+	return originMs + int64((RoundAge(age)-time.Millisecond)/step) + 1
 }
 
 // RoundAge rounds age up to a millisecond, so that it remains an upper bound. Staleness follows the

@@ -55,7 +55,8 @@ func (c *checker) newMachine(h *host, site string, store store.Store) core.State
 	}
 	machine.OnApply = func(entry core.Entry, state clustertest.State) {
 		record := c.getRecord(site)
-		if expected, found := record.states[state.Index]; expected != state && (found || state.Index < record.latest.Index) {
+		if expected, found := record.states[state.Index]; expected != state &&
+			(found || state.Index < record.latest.Index) {
 			c.s.fail("%s applied %+v to site %s; an earlier apply gave %+v", h.name, state, site, expected)
 		}
 		if state.Index > record.latest.Index {
@@ -92,12 +93,14 @@ func (c *checker) runClient() {
 func (c *checker) read(h *host, site string, callback func(error)) {
 	expected, driver := c.getRecord(site).latest, h.driver
 	driver.Barrier(c.s.getLocalTime(h), site, func(err error) {
-		if callback(err); err != nil {
+		callback(err)
+		if err != nil {
 			return
 		}
 		c.barrierCount++
 		if state := getMachine(h, site).GetState(); state.Index < expected.Index {
-			c.s.fail("%s read entry %d of site %s after entry %d was applied", h.name, state.Index, site, expected.Index)
+			c.s.fail("%s read entry %d of site %s after entry %d was applied", h.name, state.Index, site,
+				expected.Index)
 		}
 		c.checkTime(h, expected.TimeMs)
 	})
@@ -110,7 +113,8 @@ func (c *checker) checkTime(h *host, appliedTimeMs int64) {
 		return // the node has been paused or cut off since the barrier began
 	}
 	if timeMs < appliedTimeMs || timeMs < c.latestTimeMs-maxTimeSpreadMs || max(errorMs, -errorMs) > maxTimeErrorMs {
-		c.s.fail("cluster time on %s is %d ms, %d ms from true time, after %d ms was handed out", h.name, timeMs, errorMs, c.latestTimeMs)
+		c.s.fail("cluster time on %s is %d ms, %d ms from true time, after %d ms was handed out", h.name, timeMs,
+			errorMs, c.latestTimeMs)
 	}
 	c.latestTimeMs = max(c.latestTimeMs, timeMs)
 }

@@ -35,7 +35,8 @@ func TestSiteMovesToNewNodesAndOldReplicasAreDeleted(t *testing.T) {
 	s.start(s.hosts[:3]...)
 	s.waitForConvergence()
 	s.run(time.Second)
-	newTopology.Generation, newTopology.Sites = 2, []config.Site{clustertest.NewSite(site, 3, 4, 5), clustertest.NewSite("south", 0, 3, 4)}
+	newTopology.Generation = 2
+	newTopology.Sites = []config.Site{clustertest.NewSite(site, 3, 4, 5), clustertest.NewSite("south", 0, 3, 4)}
 	s.topology = newTopology
 	for _, h := range s.hosts[3:] {
 		h.topology = newTopology

@@ -99,7 +99,8 @@ func (f *faultInjector) loseDisk(h *host, wipe bool) {
 
 func (f *faultInjector) moveReplica(h *host) {
 	index := f.random.IntN(len(f.topology.Sites))
-	if replicas := slices.Clone(f.topology.Sites[index].Replicas); h.driver != nil && !slices.Contains(replicas, h.name) {
+	if replicas := slices.Clone(f.topology.Sites[index].Replicas); h.driver != nil &&
+		!slices.Contains(replicas, h.name) {
 		replicas[f.random.IntN(len(replicas))] = h.name
 		f.changeTopology(h, func(topology *config.Topology) { topology.Sites[index].Replicas = replicas })
 	}

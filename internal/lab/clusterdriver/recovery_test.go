@@ -62,7 +62,8 @@ func TestRolledBackReplicaRejoinsWithoutSnapshot(t *testing.T) {
 	second.fs = oldDisk
 	s.start(second)
 	s.checker.checkConvergence()
-	if status := s.getStatus(second, site); status.RejoinCount != 1 || status.InstalledSnapshotCount != 0 || slices.Equal(status.Members, oldMembers) {
+	if status := s.getStatus(second, site); status.RejoinCount != 1 || status.InstalledSnapshotCount != 0 ||
+		slices.Equal(status.Members, oldMembers) {
 		s.fail("expected one rejoin under a new member ID, from the log")
 	}
 }
@@ -113,11 +114,17 @@ func TestReplicaWithoutItsSnapshotFileCopiesAPeer(t *testing.T) {
 func TestLogOutlastsASlowTransferAndInstall(t *testing.T) {
 	s, wiped, _, _ := startSite(t, 1)
 	s.kill(wiped)
-	wiped.fs, wiped.jobLatencies = vfs.NewCrashableMem(), map[core.JobKind]time.Duration{core.JobTransfer: 2 * time.Second, core.JobApply: 6 * time.Second}
+	wiped.fs = vfs.NewCrashableMem()
+	wiped.jobLatencies = map[core.JobKind]time.Duration{
+		core.JobTransfer: 2 * time.Second, core.JobApply: 6 * time.Second,
+	}
 	s.start(wiped)
-	s.runUntil("a snapshot was installed", time.Minute, func() bool { return s.getStatus(wiped, site).InstalledSnapshotCount > 0 })
+	s.runUntil("a snapshot was installed", time.Minute, func() bool {
+		return s.getStatus(wiped, site).InstalledSnapshotCount > 0
+	})
 	wiped.jobLatencies = nil
-	if s.checker.checkConvergence(); s.getStatus(wiped, site).InstalledSnapshotCount != 1 {
+	s.checker.checkConvergence()
+	if s.getStatus(wiped, site).InstalledSnapshotCount != 1 {
 		s.fail("%s needed a second snapshot", wiped.name)
 	}
 }

@@ -29,7 +29,9 @@ func (s *simulation) commit(h *host) time.Duration {
 	s.test.Helper()
 	command := fmt.Sprint("command at ", s.now)
 	h.driver.Propose(s.getLocalTime(h), site, []byte(command))
-	return s.runUntil(command+" was applied", 10*time.Second, func() bool { return slices.Contains(s.checker.getRecord(site).commands, command) })
+	return s.runUntil(command+" was applied", 10*time.Second, func() bool {
+		return slices.Contains(s.checker.getRecord(site).commands, command)
+	})
 }
 
 // requireUnavailable checks that a read on h fails within half a second, and that h says why.
@@ -46,7 +48,8 @@ func (s *simulation) requireUnavailable(h *host, reason string) {
 func requireCommitTimes(test *testing.T, durations []time.Duration, limit time.Duration) {
 	test.Helper()
 	slices.Sort(durations)
-	test.Logf("simulated time to the next commit: median %v, maximum %v", durations[len(durations)/2], slices.Max(durations))
+	test.Logf("simulated time to the next commit: median %v, maximum %v", durations[len(durations)/2],
+		slices.Max(durations))
 	if slices.Max(durations) > limit {
 		test.Errorf("the maximum exceeds %v", limit)
 	}
@@ -80,7 +83,9 @@ func TestFailoverTime(t *testing.T) {
 
 func TestSlowApplyAndSnapshotDelayNoCommitOrElection(t *testing.T) {
 	s, leader, second, _ := startSite(t, 1)
-	leader.jobLatencies = map[core.JobKind]time.Duration{core.JobApply: 3 * time.Second, core.JobSnapshot: 3 * time.Second}
+	leader.jobLatencies = map[core.JobKind]time.Duration{
+		core.JobApply: 3 * time.Second, core.JobSnapshot: 3 * time.Second,
+	}
 	term := s.getStatus(second, site).Term
 	for range 100 {
 		if duration := s.commit(second); duration > 50*time.Millisecond || s.getStatus(second, site).Term != term {

@@ -64,11 +64,15 @@ type simulation struct {
 }
 
 func newSimulation(test *testing.T, seed uint64, nodeCount int, sites ...config.Site) *simulation {
-	s := &simulation{test: test, seed: seed, random: rand.New(rand.NewPCG(seed, 0)), receivedBytes: map[string]int{}, blocked: map[[2]*host]bool{}, hasWorkload: true}
+	s := &simulation{
+		test: test, seed: seed, random: rand.New(rand.NewPCG(seed, 0)), receivedBytes: map[string]int{},
+		blocked: map[[2]*host]bool{}, hasWorkload: true,
+	}
 	s.checker = newChecker(s)
 	s.topology = clustertest.NewTopology(slices.Repeat([]string{"127.0.0.1:1"}, nodeCount), sites...)
 	for index := range nodeCount {
-		s.hosts = append(s.hosts, &host{name: clustertest.GetNodeName(index), fs: vfs.NewCrashableMem(), topology: s.topology})
+		s.hosts = append(s.hosts,
+			&host{name: clustertest.GetNodeName(index), fs: vfs.NewCrashableMem(), topology: s.topology})
 	}
 	test.Cleanup(func() {
 		for _, h := range s.hosts {
@@ -118,19 +122,25 @@ func (s *simulation) start(hosts ...*host) {
 		}}
 		options.Options = core.Options{
 			Name: h.name, Topology: h.topology, SnapshotInterval: 2 * time.Second, RetainedEntryCount: 100,
-			NewStateMachine: func(site string, store store.Store) core.StateMachine { return s.checker.newMachine(h, site, store) },
+			NewStateMachine: func(site string, store store.Store) core.StateMachine {
+				return s.checker.newMachine(h, site, store)
+			},
 		}
 		if *showLog {
-			options.Logger = slog.New(slog.NewTextHandler(s.test.Output(), &slog.HandlerOptions{ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
-				if attribute.Key == slog.TimeKey {
-					return slog.Duration(h.name, s.now)
-				}
-				return attribute
-			}}))
+			options.Logger = slog.New(slog.NewTextHandler(s.test.Output(),
+				&slog.HandlerOptions{ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
+					if attribute.Key == slog.TimeKey {
+						return slog.Duration(h.name, s.now)
+					}
+					return attribute
+				}}))
 		}
-		h.bootedAt, h.nextTick, h.paused = s.now, s.now, false
+		h.bootedAt = s.now
+		h.nextTick = s.now
+		h.paused = false
 		var err error
-		if h.driver, err = Open(options, 0, s.getWallMs(h)); err != nil {
+		h.driver, err = Open(options, 0, s.getWallMs(h))
+		if err != nil {
 			s.fail("open %s: %v", h.name, err)
 		}
 	}
@@ -171,7 +181,8 @@ func (s *simulation) send(from *host, message core.Message) {
 	s.receivedBytes[message.To] += len(message.Data)
 	to := s.findHost(message.To)
 	s.sentCount++
-	for isSent := s.random.Float64() >= s.lossRate && !s.blocked[[2]*host{from, to}]; isSent; isSent = s.random.Float64() < s.lossRate {
+	for isSent := s.random.Float64() >= s.lossRate &&
+		!s.blocked[[2]*host{from, to}]; isSent; isSent = s.random.Float64() < s.lossRate {
 		delay := time.Duration(s.random.Int64N(int64(maxDelay)))
 		if s.random.Float64() < s.lossRate/4 {
 			delay = time.Duration(s.random.Int64N(int64(2 * time.Second)))
@@ -227,7 +238,8 @@ func (s *simulation) runUntil(description string, timeout time.Duration, isDone 
 	s.test.Helper()
 	startedAt := s.now
 	for !isDone() {
-		if s.step(); s.now-startedAt > timeout {
+		s.step()
+		if s.now-startedAt > timeout {
 			s.fail("%v passed before %s", timeout, description)
 		}
 	}
@@ -240,7 +252,9 @@ func (s *simulation) isSettled() bool {
 		for _, name := range site.Replicas {
 			status := s.getStatus(s.findHost(name), site.Name)
 			if !status.Ready || len(status.Members) != len(site.Replicas) ||
-				slices.ContainsFunc(status.Members, func(m core.Member) bool { return m.Learner || !slices.Contains(site.Replicas, m.Node) }) {
+				slices.ContainsFunc(status.Members, func(m core.Member) bool {
+					return m.Learner || !slices.Contains(site.Replicas, m.Node)
+				}) {
 				return false
 			}
 		}
@@ -250,7 +264,9 @@ func (s *simulation) isSettled() bool {
 
 func (s *simulation) waitForConvergence() {
 	s.test.Helper()
-	s.runUntil("every site had three ready voters", time.Minute, func() bool { return s.now%(10*time.Millisecond) == 0 && s.isSettled() })
+	s.runUntil("every site had three ready voters", time.Minute, func() bool {
+		return s.now%(10*time.Millisecond) == 0 && s.isSettled()
+	})
 }
 
 func (s *simulation) findLeader(site string) *host {
@@ -264,7 +280,9 @@ func (s *simulation) findLeader(site string) *host {
 
 // changeTopology gives the next generation to one running node, which has to spread it.
 func (s *simulation) changeTopology(h *host, change func(*config.Topology)) {
-	s.topology.Generation, s.topology.Nodes, s.topology.Sites = s.topology.Generation+1, slices.Clone(s.topology.Nodes), slices.Clone(s.topology.Sites)
+	s.topology.Generation++
+	s.topology.Nodes = slices.Clone(s.topology.Nodes)
+	s.topology.Sites = slices.Clone(s.topology.Sites)
 	change(&s.topology)
 	s.log("topology %v on %s", s.topology.Sites, h.name)
 	h.topology = s.topology

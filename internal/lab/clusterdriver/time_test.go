@@ -21,7 +21,8 @@ func TestOneWrongClockNeverMovesClusterTime(t *testing.T) {
 					s.run(7 * time.Second)
 					s.kill(s.hosts[(wrongIndex+1)%3])
 					count := s.checker.barrierCount
-					if s.run(7 * time.Second); s.checker.barrierCount == count {
+					s.run(7 * time.Second)
+					if s.checker.barrierCount == count {
 						s.fail("no read passed with one replica down")
 					}
 					s.crash(s.hosts...)
@@ -55,7 +56,8 @@ func TestNewClusterFollowsALastingMajorityForwardButNeverBack(t *testing.T) {
 	s.checker.expectedTimeOffsetMs -= 20_000 + 270
 	s.start(s.hosts...)
 	count := s.checker.barrierCount
-	if s.run(2 * time.Second); s.checker.barrierCount == count {
+	s.run(2 * time.Second)
+	if s.checker.barrierCount == count {
 		s.fail("no read passed after the restart")
 	}
 }

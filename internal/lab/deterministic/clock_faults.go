@@ -30,7 +30,10 @@ func newShoreClockEvents(random *rand.Rand) []workload.Event {
 	offsetS := choose[workload.Seconds](random, 1, 5, 60, tenYearsS)
 	events := []workload.Event{
 		{AtS: cutAt, Action: workload.ActionKill, Target: workload.TargetAllReplicas, ForS: &downS},
-		{AtS: stepAt, Action: workload.ActionClockStep, Target: workload.TargetAllReplicas, OffsetS: -offsetS, ForS: &stepS},
+		{
+			AtS: stepAt, Action: workload.ActionClockStep, Target: workload.TargetAllReplicas, OffsetS: -offsetS,
+			ForS: &stepS,
+		},
 	}
 	if random.IntN(2) == 0 {
 		oneRightClock := events[1]
@@ -54,6 +57,9 @@ func newDeviceClockEvents(random *rand.Rand) []workload.Event {
 		{AtS: start, Action: workload.ActionKill, Target: workload.TargetGateway, ForS: &downS},
 		{AtS: start, Action: workload.ActionKill, Target: devices, ForS: &downS},
 		{AtS: stepAt, Action: workload.ActionClockStep, Target: devices, OffsetS: offsetS, ForS: new(2 * cutS)},
-		{AtS: start + 3, Action: choose(random, workload.ActionKill, workload.ActionRollback), Target: devices, ForS: &downS},
+		{
+			AtS: start + 3, Action: choose(random, workload.ActionKill, workload.ActionRollback), Target: devices,
+			ForS: &downS,
+		},
 	}
 }

@@ -41,7 +41,8 @@ func (s *simulation) checkDeviceHistory(ctx context.Context, site *twin.Site, de
 	}
 	// A clock that was behind, and an estimate, can place a row before the run.
 	query := history.Query{
-		Device: device.name, FromMs: epochMs - time.Hour.Milliseconds(), ToMs: s.getTrueTimeMs() + time.Minute.Milliseconds(),
+		Device: device.name, FromMs: epochMs - time.Hour.Milliseconds(),
+		ToMs: s.getTrueTimeMs() + time.Minute.Milliseconds(),
 	}
 	var samples [][]check.Sample
 	for _, channel := range device.schema.Channels {
@@ -81,7 +82,9 @@ func (s *simulation) rebuildTruth(deviceIndex int) (*check.Truth, error) {
 	device := s.devices[deviceIndex]
 	var runs []truth.Run
 	for _, written := range device.writtenRows {
-		runs = append(runs, truth.Run{FirstMs: written.workloadMs, RowCount: 1, OffsetMs: written.timeMs - written.workloadMs})
+		runs = append(runs, truth.Run{
+			FirstMs: written.workloadMs, RowCount: 1, OffsetMs: written.timeMs - written.workloadMs,
+		})
 	}
 	rebuilt := device.truth.CopyMarks()
 	return rebuilt, truth.Rebuild(rebuilt, s.Workload, deviceIndex, runs)

@@ -46,7 +46,8 @@ func TestSimulationFindsPlantedBugs(t *testing.T) {
 	for name, bug := range plantedBugs {
 		t.Run(name, func(t *testing.T) {
 			overlay := writeOverlay(t, filepath.Join("..", "..", bug.file), bug.correct, bug.planted)
-			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-run", "TestRandomFaults", "-failfast", "-seeds", "200", ".").CombinedOutput()
+			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-run", "TestRandomFaults",
+				"-failfast", "-seeds", "200", ".").CombinedOutput()
 			failures := regexp.MustCompile(`seed \d+: .*`).FindAll(output, -1)
 			if len(failures) == 0 {
 				t.Fatalf("no seed failed:\n%s", output)
@@ -67,7 +68,9 @@ func writeOverlay(t *testing.T, file, correct, planted string) string {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for path, content := range map[string]string{replacement: strings.Replace(string(source), correct, planted, 1), overlay: string(description)} {
+	for path, content := range map[string]string{
+		replacement: strings.Replace(string(source), correct, planted, 1), overlay: string(description),
+	} {
 		if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
 			t.Fatal(err)
 		}

@@ -41,10 +41,10 @@ func (s *site) restartTwins(downtime time.Duration, offsets ...time.Duration) (s
 	return func(offset time.Duration) { stepClock(io.MultiWriter(inputs...), offset) }
 }
 
-func (s *site) waitForValue(stream string) (value *client.Value) {
+func (s *site) waitForSpeed() (value *client.Value) {
 	s.t.Helper()
 	waitUntil(s.t, func() error {
-		values, err := s.client.GetValues(s.t.Context(), stream)
+		values, err := s.client.GetValues(s.t.Context(), speedStream)
 		if err == nil {
 			value = &values[0]
 		}
@@ -55,7 +55,9 @@ func (s *site) waitForValue(stream string) (value *client.Value) {
 
 func TestP2ValueFromBeforeAStartWithSlowClocksIsStale(t *testing.T) {
 	t.Parallel()
-	for _, offsets := range [][]time.Duration{{-time.Minute, -time.Minute, 0}, {-time.Minute, -time.Minute, -time.Minute}} {
+	for _, offsets := range [][]time.Duration{
+		{-time.Minute, -time.Minute, 0}, {-time.Minute, -time.Minute, -time.Minute},
+	} {
 		s := newSite(t, deploy.DeviceGroup{})
 		p := s.startProducer(deviceNode, "speed")
 		p.startStream(0)
@@ -65,8 +67,9 @@ func TestP2ValueFromBeforeAStartWithSlowClocksIsStale(t *testing.T) {
 		stepClocks := s.restartTwins(5*time.Second, offsets...)
 		for end := time.Now().Add(2 * time.Second); time.Now().Before(end); time.Sleep(20 * time.Millisecond) {
 			askedAt := time.Now()
-			if value := s.waitForValue(speedStream); !value.IsStale() || value.GetAge() < askedAt.Sub(value.AsOf) {
-				t.Fatalf("with clock offsets %v, a value from %v ago is {%v}", offsets, askedAt.Sub(value.AsOf), value.GetProto())
+			if value := s.waitForSpeed(); !value.IsStale() || value.GetAge() < askedAt.Sub(value.AsOf) {
+				t.Fatalf("with clock offsets %v, a value from %v ago is {%v}", offsets, askedAt.Sub(value.AsOf),
+					value.GetProto())
 			}
 		}
 		if offsets[2] != 0 {
@@ -96,9 +99,11 @@ func (s *site) openDevice(offset time.Duration) *device.Device {
 	var settings config.Device
 	s.requireSuccess(config.Load(s.getPath(deviceNode, "config.yaml"), &settings))
 	opened, err := device.Open(device.Config{
-		CredentialFile: settings.Credential, DataDirectory: settings.DataDirectory, Gateways: settings.Gateways,
-		Channels:  []device.Channel{{Name: "speed", Unit: "rpm", Bound: 0.5, MaxBound: 2, Priority: device.High}},
-		WallClock: func() int64 { return time.Now().Add(offset).UnixMilli() },
+		CredentialFile: settings.Credential,
+		DataDirectory:  settings.DataDirectory,
+		Gateways:       settings.Gateways,
+		Channels:       []device.Channel{{Name: "speed", Unit: "rpm", Bound: 0.5, MaxBound: 2, Priority: device.High}},
+		WallClock:      func() int64 { return time.Now().Add(offset).UnixMilli() },
 	})
 	s.requireSuccess(err)
 	s.t.Cleanup(func() { _ = opened.Close() })
@@ -114,7 +119,7 @@ func TestSourceClockUpToTwoSecondsAheadIsLive(t *testing.T) {
 		writtenAt := time.Now()
 		p.writeRow(writtenAt.Add(skew), 1)
 		waitUntil(t, func() error {
-			if value := s.waitForValue(speedStream); value.AsOf.UnixMilli() != writtenAt.Add(skew).UnixMilli() {
+			if value := s.waitForSpeed(); value.AsOf.UnixMilli() != writtenAt.Add(skew).UnixMilli() {
 				return errors.New("the row is not live")
 			}
 			return nil
@@ -129,7 +134,7 @@ func TestSourceClockUpToTwoSecondsAheadIsLive(t *testing.T) {
 		}))
 		time.Sleep(100 * time.Millisecond)
 		minAge := time.Since(liveAt)
-		if age := s.waitForValue(speedStream).GetAge(); age < minAge || sampleCount != len(p.readings) {
+		if age := s.waitForSpeed().GetAge(); age < minAge || sampleCount != len(p.readings) {
 			t.Errorf("with a skew of %v, the age is %v after %v, and the default range has %d of %d samples",
 				skew, age, minAge, sampleCount, len(p.readings))
 		}
@@ -154,7 +159,7 @@ func TestFutureRowsFromBeforeTheFirstHeartbeatAreReported(t *testing.T) {
 		t.Errorf("the next write returned %v, expected a report of 7 future rows", err)
 	}
 	s.requireSuccess(writeRow(0))
-	s.waitForValue(speedStream)
+	s.waitForSpeed()
 }
 
 func TestRowsOfARunThatNeverReachedShoreHaveEstimatedTimes(t *testing.T) {

@@ -53,12 +53,14 @@ func (g *Group) writeBackup(ctx context.Context, writer io.Writer) (err error) {
 			close(done)
 		})
 	})
-	if <-done; err != nil {
+	<-done
+	if err != nil {
 		return err
 	}
 	for last := false; !last && err == nil; {
 		var chunk []byte
-		if chunk, last, err = export.ReadChunk(); err == nil {
+		chunk, last, err = export.ReadChunk()
+		if err == nil {
 			err = writeRecord(writer, recordChunk, chunk)
 		}
 	}

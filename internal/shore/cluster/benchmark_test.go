@@ -56,7 +56,8 @@ func BenchmarkBarrier(b *testing.B) {
 		b.Run(fmt.Sprint(siteCount, "-sites"), func(b *testing.B) {
 			sites := []config.Site{clustertest.NewSite(testSite, 0, 1, 2)}
 			for index := 1; index < siteCount; index++ {
-				sites = append(sites, clustertest.NewSite(fmt.Sprint("site-", index), index%3, (index+1)%3, (index+2)%3))
+				sites = append(sites,
+					clustertest.NewSite(fmt.Sprint("site-", index), index%3, (index+1)%3, (index+2)%3))
 			}
 			c := newTestCluster(b, 3, sites...)
 			c.start(0, 1, 2)
@@ -85,7 +86,8 @@ func BenchmarkFailover(b *testing.B) {
 			for b.Loop() {
 				leader := c.waitForLeader()
 				startedAt := time.Now()
-				if c.nodes[leader].SetIsolated(true); fault == "kill" {
+				c.nodes[leader].SetIsolated(true)
+				if fault == "kill" {
 					c.nodes[leader].transport.Close()
 				}
 				c.commit((leader+1)%3, fmt.Sprint(len(latencies), "-"), 1)
@@ -107,7 +109,9 @@ func BenchmarkRejoin(b *testing.B) {
 	for count := range uint64(commandCount) {
 		_, _ = rand.Read(command)
 		c.nodes[leader].Group(testSite).Propose(command)
-		waitUntil(b, "the command is applied", func() bool { return c.getMachine(leader).GetState().CommandCount > count })
+		waitUntil(b, "the command is applied", func() bool {
+			return c.getMachine(leader).GetState().CommandCount > count
+		})
 	}
 	b.SetBytes(commandBytes * commandCount)
 	for wiped := (leader + 1) % 3; b.Loop(); {

@@ -56,7 +56,8 @@ func (n *Node) replaceDamagedDisk(options storage.Options) (*storage.Disk, error
 	n.options.Logger.Error("the database is damaged, so the node starts empty and copies its peers; "+
 		"delete the old one once every site is ready", "old_database", path)
 	select {
-	case <-n.diskErr: // the damage that the failed Open has reported
+	case cause := <-n.diskErr:
+		n.options.Logger.Debug("the failed Open has reported the damage", "error", cause.Error())
 	default:
 	}
 	return storage.Open(options)
@@ -79,7 +80,8 @@ func (n *Node) stopDisk(err error) {
 func (n *Node) checkFreeSpace() error {
 	// The directory may not exist yet, and a file system in memory has no usage.
 	if usage, err := n.options.FS.GetDiskUsage(n.options.DataDirectory); err == nil && usage.AvailBytes < minFreeBytes {
-		return fmt.Errorf("the disk of %s is full: %d MiB are free and the node needs %d; free some space and restart the node",
+		return fmt.Errorf(
+			"the disk of %s is full: %d MiB are free and the node needs %d; free some space and restart the node",
 			n.options.DataDirectory, usage.AvailBytes>>20, minFreeBytes>>20)
 	}
 	return nil

@@ -36,7 +36,9 @@ func newTestCluster(test testing.TB, nodeCount int, sites ...config.Site) *testC
 		defer func() { expect.NoError(test, listener.Close()) }()
 		addresses = append(addresses, listener.Addr().String())
 	}
-	c, issuer, directory := &testCluster{test: test, nodes: make([]*Node, nodeCount)}, pkitest.NewIssuer(test), test.TempDir()
+	c := &testCluster{test: test, nodes: make([]*Node, nodeCount)}
+	issuer := pkitest.NewIssuer(test)
+	directory := test.TempDir()
 	for index := range nodeCount {
 		name := clustertest.GetNodeName(index)
 		logger := slog.New(slog.DiscardHandler)
@@ -44,8 +46,10 @@ func newTestCluster(test testing.TB, nodeCount int, sites ...config.Site) *testC
 			logger = slog.New(slog.NewTextHandler(test.Output(), nil)).With("self", name)
 		}
 		c.options = append(c.options, Options{
-			DataDirectory: filepath.Join(directory, name), Topology: clustertest.NewTopology(addresses, sites...),
-			Credential: issuer.Issue(pki.RoleTwin, "", name), Logger: logger,
+			DataDirectory:   filepath.Join(directory, name),
+			Topology:        clustertest.NewTopology(addresses, sites...),
+			Credential:      issuer.Issue(pki.RoleTwin, "", name),
+			Logger:          logger,
 			NewStateMachine: func(_ string, store store.Store) StateMachine { return clustertest.NewMachine(store) },
 		})
 	}
@@ -123,7 +127,9 @@ func (c *testCluster) commit(index int, prefix string, count int) []string {
 // requireCommands checks that a read behind one barrier on a node sees every expected command.
 func (c *testCluster) requireCommands(index int, expected []string) {
 	c.test.Helper()
-	waitUntil(c.test, "a barrier passes", func() bool { return c.nodes[index].Group(testSite).Barrier(c.test.Context()) == nil })
+	waitUntil(c.test, "a barrier passes", func() bool {
+		return c.nodes[index].Group(testSite).Barrier(c.test.Context()) == nil
+	})
 	applied, err := c.getMachine(index).ReadCommands()
 	expect.NoError(c.test, err)
 	for _, command := range expected {

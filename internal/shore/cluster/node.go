@@ -94,11 +94,16 @@ func Open(options Options) (*Node, error) {
 
 func (n *Node) start(address string) (err error) {
 	options := core.Options{
-		Name: n.options.Name, Topology: n.options.Topology, Logger: n.options.Logger, NewStateMachine: n.options.NewStateMachine,
-		SnapshotInterval: n.options.SnapshotInterval, RetainedEntryCount: n.options.RetainedEntryCount,
+		Name:               n.options.Name,
+		Topology:           n.options.Topology,
+		Logger:             n.options.Logger,
+		NewStateMachine:    n.options.NewStateMachine,
+		SnapshotInterval:   n.options.SnapshotInterval,
+		RetainedEntryCount: n.options.RetainedEntryCount,
 	}
 	_, _ = rand.Read(options.Seed[:]) // never fails
-	if n.core, err = core.New(options, n.disk, clock.Now(), n.options.Clock.NowMs()); err != nil {
+	n.core, err = core.New(options, n.disk, clock.Now(), n.options.Clock.NowMs())
+	if err != nil {
 		return err
 	}
 	listener, err := net.Listen("tcp", address)
@@ -106,9 +111,13 @@ func (n *Node) start(address string) (err error) {
 		return fmt.Errorf("listen for peers: %w", err)
 	}
 	n.transport = transport.New(transport.Options{
-		Credential: n.options.Credential, Listener: listener, Logger: n.options.Logger, MaxMessageBytes: core.MaxMessageBytes,
-		Receive: n.receive, ServeStream: n.serveBackup,
-		Disconnect: func(name string) { n.run(func(now time.Duration) { n.core.LoseConnection(now, name) }) },
+		Credential:      n.options.Credential,
+		Listener:        listener,
+		Logger:          n.options.Logger,
+		MaxMessageBytes: core.MaxMessageBytes,
+		Receive:         n.receive,
+		ServeStream:     n.serveBackup,
+		Disconnect:      func(name string) { n.run(func(now time.Duration) { n.core.LoseConnection(now, name) }) },
 	})
 	n.run(func(time.Duration) { n.followTopology() })
 	n.transport.Serve()
@@ -185,7 +194,9 @@ func (n *Node) followTopology() {
 			n.transport.SetPeer(node.Name, node.PeerAddress)
 		}
 	}
-	maps.DeleteFunc(n.groups, func(site string, group *Group) bool { return n.core.GetStateMachine(site) != group.machine })
+	maps.DeleteFunc(n.groups, func(site string, group *Group) bool {
+		return n.core.GetStateMachine(site) != group.machine
+	})
 	for _, site := range n.core.GetSites() {
 		if n.groups[site] == nil {
 			n.groups[site] = &Group{node: n, site: site, machine: n.core.GetStateMachine(site)}

@@ -20,12 +20,14 @@ import (
 // changeDisk opens the data directory of a stopped node and commits what change does to it.
 func changeDisk(directory string, change func(*storage.Disk) error) error {
 	disk, err := storage.Open(storage.Options{
-		FS: vfs.Default, Directory: directory, MemoryBytes: memtableBytes, Logger: slog.Default(), OnFatal: func(err error) { panic(err) },
+		FS: vfs.Default, Directory: directory, MemoryBytes: memtableBytes, Logger: slog.Default(),
+		OnFatal: func(err error) { panic(err) },
 	})
 	if err != nil {
 		return err
 	}
-	if err = change(disk); err == nil {
+	err = change(disk)
+	if err == nil {
 		err = disk.Seal(disk.Clock).Commit()
 	}
 	return errors.Join(err, disk.Close())
@@ -47,7 +49,9 @@ func ForceRecovery(directory, site string) error {
 // RestoreBackup loads a backup into the data directory of the stopped node called name, and
 // returns the sites that it restored and skipped. It restores a site only on its first replica in
 // topology, so that no site gets two sources, and never over existing data.
-func RestoreBackup(directory, name string, topology config.Topology, backup io.Reader) (restored, skipped []string, err error) {
+func RestoreBackup(
+	directory, name string, topology config.Topology, backup io.Reader,
+) (restored, skipped []string, err error) {
 	err = changeDisk(directory, func(disk *storage.Disk) error {
 		imports, err := stageBackup(disk, backup)
 		if err != nil {
@@ -63,7 +67,9 @@ func RestoreBackup(directory, name string, topology config.Topology, backup io.R
 			return true
 		})
 		if len(imports) == 0 {
-			return fmt.Errorf("the backup holds the sites %q, and the topology lists %s as the first replica of none of them", skipped, name)
+			return fmt.Errorf(
+				"the backup holds the sites %q, and the topology lists %s as the first replica of none of them",
+				skipped, name)
 		}
 		return installBackup(disk, name, imports)
 	})
@@ -78,7 +84,8 @@ func stageBackup(disk *storage.Disk, backup io.Reader) ([]*storage.Import, error
 		if complete {
 			imports = append(imports, disk.BeginImport())
 		}
-		if complete, err = imports[len(imports)-1].WriteChunk(chunk); err != nil {
+		complete, err = imports[len(imports)-1].WriteChunk(chunk)
+		if err != nil {
 			return fmt.Errorf("load the backup: %w", err)
 		}
 		return nil
@@ -92,7 +99,8 @@ func stageBackup(disk *storage.Disk, backup io.Reader) ([]*storage.Import, error
 func installBackup(disk *storage.Disk, name string, imports []*storage.Import) error {
 	for _, staged := range imports {
 		if log := disk.FindLog(staged.Site); log != nil && log.Snapshot.Index > 0 {
-			return fmt.Errorf("the data directory already holds site %q; restore into a new cluster's empty directory", staged.Site)
+			return fmt.Errorf("the data directory already holds site %q; restore into a new cluster's empty directory",
+				staged.Site)
 		}
 	}
 	for _, staged := range imports {

@@ -31,11 +31,13 @@ func TestBackupRestoresIntoNewCluster(t *testing.T) {
 	old.start(0, 1, 2)
 	expected := old.commit(old.waitForLeader(), strings.Repeat("history", 10_000), 25)
 	var backup bytes.Buffer
-	expect.NoError(t, FetchBackup(t.Context(), old.options[1].Credential, old.options[1].Topology.Nodes[1].PeerAddress, &backup))
+	expect.NoError(t,
+		FetchBackup(t.Context(), old.options[1].Credential, old.options[1].Topology.Nodes[1].PeerAddress, &backup))
 
 	c := newTestCluster(t, 3)
 	restore := func(index int, data []byte) error {
-		_, _, err := RestoreBackup(c.options[index].DataDirectory, clustertest.GetNodeName(index), c.options[index].Topology, bytes.NewReader(data))
+		_, _, err := RestoreBackup(c.options[index].DataDirectory, clustertest.GetNodeName(index),
+			c.options[index].Topology, bytes.NewReader(data))
 		return err
 	}
 	corrupt := slices.Clone(backup.Bytes())

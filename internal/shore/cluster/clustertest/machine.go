@@ -75,16 +75,20 @@ func (m *Machine) ReadCommands() ([]string, error) {
 func (m *Machine) Apply(entry core.Entry) error {
 	state := m.GetState()
 	if entry.Index <= state.Index || entry.TimeMs < state.TimeMs {
-		return fmt.Errorf("entry %d at %d ms follows entry %d at %d ms", entry.Index, entry.TimeMs, state.Index, state.TimeMs)
+		return fmt.Errorf("entry %d at %d ms follows entry %d at %d ms", entry.Index, entry.TimeMs, state.Index,
+			state.TimeMs)
 	}
 	state.Index, state.TimeMs = entry.Index, entry.TimeMs
-	state.Checksum = crc32.Update(state.Checksum, crc32.IEEETable, binary.AppendVarint(binary.AppendUvarint(nil, entry.Index), entry.TimeMs))
+	state.Checksum = crc32.Update(state.Checksum, crc32.IEEETable,
+		binary.AppendVarint(binary.AppendUvarint(nil, entry.Index), entry.TimeMs))
 	var err error
 	for _, command := range entry.Commands {
 		err = errors.Join(err, m.store.DB.Set(m.getKey(state.CommandCount), command, pebble.NoSync))
-		state.CommandCount, state.Checksum = state.CommandCount+1, crc32.Update(state.Checksum, crc32.IEEETable, command)
+		state.CommandCount++
+		state.Checksum = crc32.Update(state.Checksum, crc32.IEEETable, command)
 	}
-	if m.setState(state); m.OnApply != nil {
+	m.setState(state)
+	if m.OnApply != nil {
 		m.OnApply(entry, state)
 	}
 	return err
@@ -120,7 +124,9 @@ func NewSite(name string, nodeIndexes ...int) config.Site {
 func NewTopology(peerAddresses []string, sites ...config.Site) config.Topology {
 	topology := config.Topology{Generation: 1, Sites: sites}
 	for index, address := range peerAddresses {
-		topology.Nodes = append(topology.Nodes, config.Node{Name: GetNodeName(index), PeerAddress: address, LinkAddress: address, APIAddress: address})
+		topology.Nodes = append(topology.Nodes, config.Node{
+			Name: GetNodeName(index), PeerAddress: address, LinkAddress: address, APIAddress: address,
+		})
 	}
 	return topology
 }

@@ -36,7 +36,8 @@ func FuzzEnvelope(f *testing.F) {
 		items  []item
 	}
 	example := envelope{header{bootID: 1, challenge: 2, echo: 3, generation: 4}, []item{
-		{kind: itemReports, payload: []byte{1}}, {kind: itemRaft, site: "north", lineage: storage.Lineage{Origin: 5, Generation: 6}, payload: []byte{2}},
+		{kind: itemReports, payload: []byte{1}},
+		{kind: itemRaft, site: "north", lineage: storage.Lineage{Origin: 5, Generation: 6}, payload: []byte{2}},
 	}}
 	fuzzFormat(f, example, func(e envelope, dst []byte) []byte {
 		dst = e.header.appendTo(dst)
@@ -52,7 +53,12 @@ func FuzzEnvelope(f *testing.F) {
 
 func FuzzReports(f *testing.F) {
 	membership := storage.Membership{Index: 7, Voters: []uint64{1, 2}, Learners: []uint64{3}, Outgoing: []uint64{4}}
-	example := []report{{site: "north", memberID: 1, flags: flagReady, term: 2, last: storage.Position{Term: 2, Index: 9}, membership: membership}}
+	example := []report{
+		{
+			site: "north", memberID: 1, flags: flagReady, term: 2, last: storage.Position{Term: 2, Index: 9},
+			membership: membership,
+		},
+	}
 	fuzzFormat(f, example, func(reports []report, dst []byte) []byte {
 		for _, r := range reports {
 			dst = r.appendTo(dst)
@@ -62,23 +68,35 @@ func FuzzReports(f *testing.F) {
 }
 
 func FuzzEntryData(f *testing.F) {
-	fuzzFormat(f, entryData{timeMs: 5, marks: []mark{{1, 2}}, commands: [][]byte{{1}, {2, 3}}}, entryData.appendTo, parseEntryData)
+	fuzzFormat(f, entryData{
+		timeMs: 5, marks: []mark{{1, 2}}, commands: [][]byte{{1}, {2, 3}},
+	}, entryData.appendTo, parseEntryData)
 }
 
 func FuzzForward(f *testing.F) {
-	fuzzFormat(f, forward{origin: 1, baseSequence: 2, firstSequence: 3, commands: [][]byte{{4}}}, forward.appendTo, parseForward)
+	fuzzFormat(f, forward{
+		origin: 1, baseSequence: 2, firstSequence: 3, commands: [][]byte{{4}},
+	}, forward.appendTo, parseForward)
 }
 
 func FuzzTransferMessage(f *testing.F) {
-	fuzzFormat(f, transferMessage{transferID: 1, from: 2, to: 3, term: 4, sequence: 5, data: []byte{6}}, transferMessage.appendTo, parseTransferMessage)
+	fuzzFormat(f, transferMessage{
+		transferID: 1, from: 2, to: 3, term: 4, sequence: 5, data: []byte{6},
+	}, transferMessage.appendTo, parseTransferMessage)
 }
 
 func FuzzTopology(f *testing.F) {
-	example := topology.Topology{Generation: 3, Sites: []topology.Site{{Name: "north", Replicas: []string{"a", "b", "c"}}}}
-	for _, name := range example.Sites[0].Replicas {
-		example.Nodes = append(example.Nodes, topology.Node{Name: name, PeerAddress: "127.0.0.1:1", LinkAddress: "127.0.0.1:2", APIAddress: "127.0.0.1:3"})
+	example := topology.Topology{
+		Generation: 3, Sites: []topology.Site{{Name: "north", Replicas: []string{"a", "b", "c"}}},
 	}
-	fuzzFormat(f, example, func(topology topology.Topology, dst []byte) []byte { return appendTopology(dst, topology) }, parseTopology)
+	for _, name := range example.Sites[0].Replicas {
+		example.Nodes = append(example.Nodes, topology.Node{
+			Name: name, PeerAddress: "127.0.0.1:1", LinkAddress: "127.0.0.1:2", APIAddress: "127.0.0.1:3",
+		})
+	}
+	fuzzFormat(f, example, func(topology topology.Topology, dst []byte) []byte {
+		return appendTopology(dst, topology)
+	}, parseTopology)
 }
 
 func TestMalformedRaftMessagesAreRefused(t *testing.T) {
@@ -89,7 +107,9 @@ func TestMalformedRaftMessagesAreRefused(t *testing.T) {
 		"no term":           {Type: raftpb.MsgHeartbeat.Enum()},
 		"short context":     {Type: raftpb.MsgHeartbeatResp.Enum(), Term: new(uint64(1)), Context: []byte{1}},
 		"read without data": {Type: raftpb.MsgReadIndex.Enum()},
-		"gap in entries":    {Type: raftpb.MsgApp.Enum(), Term: new(uint64(1)), Entries: []*raftpb.Entry{{Index: new(uint64(5))}}},
+		"gap in entries": {
+			Type: raftpb.MsgApp.Enum(), Term: new(uint64(1)), Entries: []*raftpb.Entry{{Index: new(uint64(5))}},
+		},
 	} {
 		payload, _ := proto.Marshal(m)
 		if _, err := parseRaftMessage(payload); err == nil {

@@ -40,9 +40,12 @@ func New(options Options, disk *storage.Disk, now time.Duration, wallMs int64) (
 	options.SnapshotInterval = cmp.Or(options.SnapshotInterval, defaultSnapshotInterval)
 	options.RetainedEntryCount = cmp.Or(options.RetainedEntryCount, defaultRetainedEntryCount)
 	n := &Node{
-		options: options, disk: disk, now: now, lastTick: now,
-		random: rand.New(rand.NewChaCha8(options.Seed)),
-		writer: logWriter{queue: jobQueue{kind: JobLogWrite, name: "write the log"}},
+		options:  options,
+		disk:     disk,
+		now:      now,
+		lastTick: now,
+		random:   rand.New(rand.NewChaCha8(options.Seed)),
+		writer:   logWriter{queue: jobQueue{kind: JobLogWrite, name: "write the log"}},
 	}
 	n.bootID = n.random.Uint64()
 	n.clock = clustertime.New(disk.Clock, uint32(n.bootID), now, wallMs)

@@ -52,9 +52,13 @@ func parseReports(payload []byte) ([]report, error) {
 	var reports []report
 	for reader.Len() > 0 {
 		reports = append(reports, report{
-			site: reader.ReadString(), lineage: storage.ReadLineage(reader), memberID: reader.ReadUint64(),
-			flags: reportFlags(reader.ReadUint8()), term: reader.ReadUvarint(),
-			last: storage.ReadPosition(reader), membership: storage.ReadMembership(reader),
+			site:       reader.ReadString(),
+			lineage:    storage.ReadLineage(reader),
+			memberID:   reader.ReadUint64(),
+			flags:      reportFlags(reader.ReadUint8()),
+			term:       reader.ReadUvarint(),
+			last:       storage.ReadPosition(reader),
+			membership: storage.ReadMembership(reader),
 		})
 	}
 	return reports, reader.Err()

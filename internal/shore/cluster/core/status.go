@@ -16,9 +16,16 @@ func (n *Node) GetStatus(now time.Duration, site string) Status {
 		return Status{Site: site, Reason: err.Error()}
 	}
 	status := Status{
-		Site: site, Role: r.getRole(), IsLeader: r.raft.isLeader(), Era: n.clock.GetEra(),
-		Term: r.raft.term, CommitIndex: r.log.Commit, AppliedIndex: r.applier.index,
-		SnapshotIndex: r.log.Snapshot.Index, Members: r.membership.listMembers(), Counters: r.counters,
+		Site:          site,
+		Role:          r.getRole(),
+		IsLeader:      r.raft.isLeader(),
+		Era:           n.clock.GetEra(),
+		Term:          r.raft.term,
+		CommitIndex:   r.log.Commit,
+		AppliedIndex:  r.applier.index,
+		SnapshotIndex: r.log.Snapshot.Index,
+		Members:       r.membership.listMembers(),
+		Counters:      r.counters,
 	}
 	if r.raft.hasLeader() {
 		status.Leader = n.getNodeName(r.raft.leader)
@@ -92,7 +99,8 @@ func (e statusExplainer) explainUnready() string {
 			"empty the data directory that is wrong", foreign)
 	case r.recovery.state == awaitingAnswers:
 		return fmt.Sprintf("restarted, and cannot verify its disk until %s answers; "+
-			"if that machine is lost, replace it in the topology", strings.Join(r.recovery.listMissingAnswers(), " and "))
+			"if that machine is lost, replace it in the topology",
+			strings.Join(r.recovery.listMissingAnswers(), " and "))
 	case r.receiver.isActive() || r.appender.state == installingSnapshot:
 		return "receiving a snapshot with the site's history"
 	case r.recovery.state == catchingUp:

@@ -25,7 +25,8 @@ func reportDamage(options Options, cause error) error {
 		options.Directory, ErrDamaged, cause)
 	options.Logger.Error("the database is damaged", "data_dir", options.Directory, "error", cause.Error())
 	// The marker needs no sync: without it, the next read of the damaged data reports it again.
-	file, markErr := options.FS.Create(options.FS.PathJoin(options.Directory, damageMarkerName), vfs.WriteCategoryUnspecified)
+	file, markErr := options.FS.Create(options.FS.PathJoin(options.Directory, damageMarkerName),
+		vfs.WriteCategoryUnspecified)
 	if markErr == nil {
 		_, markErr = fmt.Fprintln(file, cause)
 		markErr = errors.Join(markErr, file.Close())

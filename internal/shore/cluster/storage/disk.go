@@ -178,7 +178,8 @@ func (d *Disk) load() error {
 	}
 	err = scanPrefix(d.db, []byte{keyMetadata}, nil, func(site, value []byte) (bool, error) {
 		metadata, err := parseMetadata(value)
-		d.logs = append(d.logs, &Log{Metadata: metadata, Site: string(site), disk: d, durableIndex: metadata.Last.Index})
+		d.logs = append(d.logs,
+			&Log{Metadata: metadata, Site: string(site), disk: d, durableIndex: metadata.Last.Index})
 		return true, err
 	})
 	if err != nil {
@@ -189,13 +190,16 @@ func (d *Disk) load() error {
 
 // scanPrefix visits the keys from prefix+start, without prefix, until visit returns false.
 func scanPrefix(db *pebble.DB, prefix, start []byte, visit func(key, value []byte) (bool, error)) error {
-	iterator, err := db.NewIter(&pebble.IterOptions{LowerBound: slices.Concat(prefix, start), UpperBound: store.GetPrefixEnd(prefix)})
+	iterator, err := db.NewIter(&pebble.IterOptions{
+		LowerBound: slices.Concat(prefix, start), UpperBound: store.GetPrefixEnd(prefix),
+	})
 	if err != nil {
 		return err
 	}
 	for more := iterator.First(); more; more = more && err == nil && iterator.Next() {
 		var value []byte
-		if value, err = iterator.ValueAndErr(); err == nil {
+		value, err = iterator.ValueAndErr()
+		if err == nil {
 			more, err = visit(iterator.Key()[len(prefix):], value)
 		}
 	}
@@ -273,7 +277,8 @@ func (d *Disk) Seal(clock clustertime.State) Write {
 			write.logs = append(write.logs, log)
 		}
 	}
-	d.set([]byte{keyClock}, binary.AppendVarint(binary.AppendVarint([]byte{formatVersion}, clock.FloorMs), clock.ErrorMs))
+	d.set([]byte{keyClock},
+		binary.AppendVarint(binary.AppendVarint([]byte{formatVersion}, clock.FloorMs), clock.ErrorMs))
 	d.batch = d.db.NewBatch()
 	return write
 }

@@ -55,7 +55,8 @@ func (i *Import) WriteChunk(chunk []byte) (complete bool, err error) {
 	if number != i.count || kind > chunkEnd || kind != i.kind+1 && !repeats {
 		reader.Fail(fmt.Errorf("number %d of kind %d is out of order", number, kind))
 	}
-	if err = reader.Err(); err == nil {
+	err = reader.Err()
+	if err == nil {
 		i.kind = kind
 		err = errors.Join(i.writeBody(reader), reader.Finish())
 	}
@@ -78,7 +79,8 @@ func (i *Import) writeBody(reader *wire.Reader) (err error) {
 			err = i.writePair(slices.Concat(prefix, reader.ReadBytes()), reader.ReadBytes())
 		}
 	case chunkEnd:
-		if err = i.closeFiles(); err == nil {
+		err = i.closeFiles()
+		if err == nil {
 			err = i.disk.VerifyState(i.Snapshot.FileID)
 		}
 	}
@@ -103,7 +105,8 @@ func (i *Import) writePair(key, value []byte) error {
 
 func (i *Import) closeTable() error {
 	table := i.table
-	if i.table = nil; table == nil {
+	i.table = nil
+	if table == nil {
 		return nil
 	}
 	return table.Close()
@@ -111,7 +114,8 @@ func (i *Import) closeTable() error {
 
 func (i *Import) closeFiles() error {
 	state := i.state
-	if i.state = nil; state == nil {
+	i.state = nil
+	if state == nil {
 		return i.closeTable()
 	}
 	return errors.Join(i.closeTable(), i.disk.finishFile(state))

@@ -70,15 +70,25 @@ func (l *Log) Append(entries []*raftpb.Entry) {
 			l.LastChangeIndex = entry.GetIndex()
 		}
 	}
-	l.cache, l.cachedBytes, l.changed = append(l.cache, entries...), l.cachedBytes+getSize(entries...), true
+	l.cache = append(l.cache, entries...)
+	l.cachedBytes += getSize(entries...)
+	l.changed = true
 }
 
 // Reset discards every entry and continues the log after snapshot.
 func (l *Log) Reset(snapshot Snapshot) {
 	l.disk.deletePrefix(getSitePrefix(keyLog, l.Site))
-	l.Snapshot, l.Truncated, l.Last = snapshot, snapshot.Position, snapshot.Position
-	l.CurrentTerm, l.Commit, l.LastChangeIndex = max(l.CurrentTerm, snapshot.Term), snapshot.Index, 0
-	l.cache, l.cachedBytes, l.durableIndex, l.sealedIndex, l.changed = nil, 0, 0, 0, true
+	l.Snapshot = snapshot
+	l.Truncated = snapshot.Position
+	l.Last = snapshot.Position
+	l.CurrentTerm = max(l.CurrentTerm, snapshot.Term)
+	l.Commit = snapshot.Index
+	l.LastChangeIndex = 0
+	l.cache = nil
+	l.cachedBytes = 0
+	l.durableIndex = 0
+	l.sealedIndex = 0
+	l.changed = true
 }
 
 // Truncate discards the entries up to index, which must not exceed Snapshot.Index.
@@ -147,7 +157,8 @@ func (l *Log) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 	var size uint64
 	next, start := low, l.getCacheStart()
 	add := func(entry *raftpb.Entry) bool {
-		if size += uint64(getSize(entry)); size > maxSize && len(entries) > 0 {
+		size += uint64(getSize(entry))
+		if size > maxSize && len(entries) > 0 {
 			high = next
 		} else {
 			entries, next = append(entries, entry), next+1
@@ -155,11 +166,15 @@ func (l *Log) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 		return next < high
 	}
 	if low < start {
-		err := scanPrefix(l.disk.db, getSitePrefix(keyLog, l.Site), binary.BigEndian.AppendUint64(nil, low), func(key, value []byte) (bool, error) {
-			reader := wire.NewReader(slices.Clone(value))
-			entry := &raftpb.Entry{Index: new(next), Type: raftpb.EntryType(reader.ReadUint8()).Enum(), Term: new(reader.ReadUvarint()), Data: reader.ReadRest()}
-			return binary.BigEndian.Uint64(key) == next && add(entry) && next < start, reader.Err()
-		})
+		err := scanPrefix(l.disk.db, getSitePrefix(keyLog, l.Site), binary.BigEndian.AppendUint64(nil, low),
+			func(key, value []byte) (bool, error) {
+				reader := wire.NewReader(slices.Clone(value))
+				entry := &raftpb.Entry{
+					Index: new(next), Type: raftpb.EntryType(reader.ReadUint8()).Enum(),
+					Term: new(reader.ReadUvarint()), Data: reader.ReadRest(),
+				}
+				return binary.BigEndian.Uint64(key) == next && add(entry) && next < start, reader.Err()
+			})
 		if err != nil {
 			return nil, fmt.Errorf("read log entry %d of site %s: %w", next, l.Site, err)
 		}

@@ -113,7 +113,11 @@ type Snapshot struct {
 
 // GetRaftSnapshot converts the snapshot for Raft, which never sees the state itself.
 func (s Snapshot) GetRaftSnapshot() *raftpb.Snapshot {
-	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(s.Index), Term: new(s.Term), ConfState: s.Membership.GetConfState()}}
+	return &raftpb.Snapshot{
+		Metadata: &raftpb.SnapshotMetadata{
+			Index: new(s.Index), Term: new(s.Term), ConfState: s.Membership.GetConfState(),
+		},
+	}
 }
 
 func (s Snapshot) appendTo(dst []byte) []byte {
@@ -121,7 +125,10 @@ func (s Snapshot) appendTo(dst []byte) []byte {
 }
 
 func readSnapshot(reader *wire.Reader) Snapshot {
-	return Snapshot{Position: ReadPosition(reader), TimeMs: reader.ReadVarint(), Membership: ReadMembership(reader), FileID: reader.ReadUvarint()}
+	return Snapshot{
+		Position: ReadPosition(reader), TimeMs: reader.ReadVarint(), Membership: ReadMembership(reader),
+		FileID: reader.ReadUvarint(),
+	}
 }
 
 // Metadata is everything that a replica stores besides entries and state.
@@ -152,9 +159,16 @@ func parseMetadata(data []byte) (Metadata, error) {
 	reader := wire.NewReader(data)
 	reader.ExpectVersion("replica metadata", formatVersion)
 	m := Metadata{
-		MemberID: reader.ReadUint64(), Lineage: ReadLineage(reader),
-		CurrentTerm: reader.ReadUvarint(), Vote: reader.ReadUvarint(), Commit: reader.ReadUvarint(), LastChangeIndex: reader.ReadUvarint(),
-		Truncated: ReadPosition(reader), Last: ReadPosition(reader), Snapshot: readSnapshot(reader), WasDiscarded: reader.ReadBool(),
+		MemberID:        reader.ReadUint64(),
+		Lineage:         ReadLineage(reader),
+		CurrentTerm:     reader.ReadUvarint(),
+		Vote:            reader.ReadUvarint(),
+		Commit:          reader.ReadUvarint(),
+		LastChangeIndex: reader.ReadUvarint(),
+		Truncated:       ReadPosition(reader),
+		Last:            ReadPosition(reader),
+		Snapshot:        readSnapshot(reader),
+		WasDiscarded:    reader.ReadBool(),
 	}
 	return m, reader.Finish()
 }

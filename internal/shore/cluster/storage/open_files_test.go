@@ -47,7 +47,8 @@ func writeTables(test testing.TB, disk *Disk, tableCount, valueCount int) {
 	for table := range tableCount {
 		for index := range uint32(valueCount) {
 			_, _ = random.Read(value) // cannot fail
-			expect.NoError(test, disk.db.Set(binary.BigEndian.AppendUint32(getTablePrefix(table), index), value, pebble.NoSync))
+			expect.NoError(test,
+				disk.db.Set(binary.BigEndian.AppendUint32(getTablePrefix(table), index), value, pebble.NoSync))
 		}
 	}
 	expect.NoError(test, disk.db.Flush())
@@ -86,7 +87,10 @@ func TestOpenFileCountIsIndependentOfTableCount(t *testing.T) {
 // BenchmarkManyTables uses 900 tables of 1 MB, all of which Pebble's default limit would keep open.
 func BenchmarkManyTables(b *testing.B) {
 	const tableCount, valueCount = 900, 250
-	disk, err := Open(Options{FS: vfs.Default, Directory: b.TempDir(), MemoryBytes: 16 << 20, Logger: slog.New(slog.DiscardHandler), OnFatal: func(err error) { panic(err) }})
+	disk, err := Open(Options{
+		FS: vfs.Default, Directory: b.TempDir(), MemoryBytes: 16 << 20, Logger: slog.New(slog.DiscardHandler),
+		OnFatal: func(err error) { panic(err) },
+	})
 	expect.NoError(b, err)
 	b.Cleanup(func() { expect.NoError(b, disk.Close()) })
 	writeTables(b, disk, tableCount, valueCount)

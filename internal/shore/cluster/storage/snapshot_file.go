@@ -91,7 +91,8 @@ func (d *Disk) WriteState(writeState func(io.Writer) error) (uint64, error) {
 	}
 	buffer, checksum := copyingWriter{bufio.NewWriterSize(file, fileBufferBytes)}, crc32.New(castagnoli)
 	output := io.MultiWriter(checksum, buffer)
-	if _, err = output.Write([]byte{formatVersion}); err == nil {
+	_, err = output.Write([]byte{formatVersion})
+	if err == nil {
 		err = writeState(output)
 	}
 	_, _ = buffer.Write(binary.LittleEndian.AppendUint32(nil, checksum.Sum32())) // Flush returns the error
@@ -110,7 +111,8 @@ func (d *Disk) ReadState(fileID uint64, readState func(io.Reader) error) error {
 	if err == nil {
 		err = readState(bufio.NewReaderSize(state, fileBufferBytes))
 	}
-	if err = errors.Join(err, file.Close()); err != nil {
+	err = errors.Join(err, file.Close())
+	if err != nil {
 		return fmt.Errorf("snapshot file %s: %w", d.getPath(fileID), err)
 	}
 	return nil
@@ -133,7 +135,9 @@ func verifyState(file vfs.File) (io.Reader, error) {
 	if size < 1 {
 		return nil, fmt.Errorf("%w: it is truncated", ErrDamaged)
 	}
-	checksum, version, trailer := crc32.New(castagnoli), make([]byte, 1), make([]byte, crc32.Size)
+	checksum := crc32.New(castagnoli)
+	version := make([]byte, 1)
+	trailer := make([]byte, crc32.Size)
 	_, copyErr := io.Copy(checksum, io.NewSectionReader(file, 0, size))
 	_, versionErr := file.ReadAt(version, 0)
 	_, trailerErr := io.ReadFull(io.NewSectionReader(file, size, crc32.Size), trailer)

@@ -24,7 +24,10 @@ import (
 
 func openTestDisk(test testing.TB, fs vfs.FS) *Disk {
 	test.Helper()
-	disk, err := Open(Options{FS: fs, Directory: "/a/data", MemoryBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler), OnFatal: func(err error) { panic(err) }})
+	disk, err := Open(Options{
+		FS: fs, Directory: "/a/data", MemoryBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler),
+		OnFatal: func(err error) { panic(err) },
+	})
 	expect.NoError(test, err)
 	test.Cleanup(func() { expect.NoError(test, disk.Close()) })
 	return disk
@@ -61,8 +64,10 @@ func TestLogMatchesModelAndSurvivesPowerLoss(t *testing.T) {
 			start := len(model)
 			for range 1 + random.IntN(5) {
 				model = append(model, &raftpb.Entry{
-					Index: new(log.Truncated.Index + 1 + uint64(len(model))), Term: new(step), Type: raftpb.EntryNormal.Enum(),
-					Data: bytes.Repeat([]byte{byte(step)}, 1+random.IntN(400_000)),
+					Index: new(log.Truncated.Index + 1 + uint64(len(model))),
+					Term:  new(step),
+					Type:  raftpb.EntryNormal.Enum(),
+					Data:  bytes.Repeat([]byte{byte(step)}, 1+random.IntN(400_000)),
 				})
 			}
 			log.Append(model[start:])
@@ -82,7 +87,8 @@ func TestLogMatchesModelAndSurvivesPowerLoss(t *testing.T) {
 		requireEntries(t, log, model, []uint64{0, 500_000, math.MaxUint64}[step%3])
 	}
 	reopened := openTestDisk(t, fs.CrashClone(vfs.CrashCloneCfg{}))
-	if requireEntries(t, reopened.FindLog("north"), durable, math.MaxUint64); reopened.Clock.FloorMs != 7 {
+	requireEntries(t, reopened.FindLog("north"), durable, math.MaxUint64)
+	if reopened.Clock.FloorMs != 7 {
 		t.Errorf("the stored clock is %+v", reopened.Clock)
 	}
 }
@@ -134,7 +140,10 @@ func exportChunks(test testing.TB, pairs map[string]string, state []byte) [][]by
 }
 
 func readExport(test testing.TB, export *Export, state []byte) (chunks [][]byte) {
-	expect.NoError(test, export.Attach(Snapshot{Position: Position{Term: 2, Index: 9}, FileID: writeTestState(test, export.disk, state)}))
+	expect.NoError(test,
+		export.Attach(Snapshot{
+			Position: Position{Term: 2, Index: 9}, FileID: writeTestState(test, export.disk, state),
+		}))
 	for last := false; !last; {
 		chunk, isLast, err := export.ReadChunk()
 		expect.NoError(test, err)
@@ -169,12 +178,15 @@ func TestExportIsCompleteAfterAnInstall(t *testing.T) {
 
 func TestImportReplacesOneStoreAtomically(t *testing.T) {
 	large := strings.Repeat("x", chunkBytes)
-	for name, pairs := range map[string]map[string]string{"empty": {}, "several chunks": {"": "a", "b": large, "c": large, "\xff": ""}} {
+	for name, pairs := range map[string]map[string]string{
+		"empty": {}, "several chunks": {"": "a", "b": large, "c": large, "\xff": ""},
+	} {
 		t.Run(name, func(t *testing.T) {
 			fs, old := vfs.NewCrashableMem(), map[string]string{"old": "value"}
 			disk := openTestDisk(t, fs)
 			for _, site := range []string{"north", "north2"} {
-				expect.NoError(t, disk.db.Set(disk.GetStore(site).NewKey([]byte("old")...), []byte("value"), pebble.Sync))
+				expect.NoError(t,
+					disk.db.Set(disk.GetStore(site).NewKey([]byte("old")...), []byte("value"), pebble.Sync))
 			}
 			staged, chunks := disk.BeginImport(), exportChunks(t, pairs, []byte(large+large))
 			for index, chunk := range chunks {
@@ -191,7 +203,8 @@ func TestImportReplacesOneStoreAtomically(t *testing.T) {
 			}
 			expect.NoError(t, staged.Install())
 			after := openTestDisk(t, fs.CrashClone(vfs.CrashCloneCfg{}))
-			if !reflect.DeepEqual(readStore(t, after, "north"), pairs) || !reflect.DeepEqual(readStore(t, after, "north2"), old) {
+			if !reflect.DeepEqual(readStore(t, after, "north"), pairs) ||
+				!reflect.DeepEqual(readStore(t, after, "north2"), old) {
 				t.Error("after Install and a power loss, a store is wrong")
 			}
 			expect.NoError(t, disk.ReadState(staged.Snapshot.FileID, func(reader io.Reader) error {
@@ -233,8 +246,11 @@ func FuzzImport(f *testing.F) {
 
 func FuzzMetadata(f *testing.F) {
 	example := Metadata{
-		MemberID: 1, Lineage: Lineage{2, 3}, CurrentTerm: 4, Vote: 5, Commit: 6, Truncated: Position{1, 2}, Last: Position{4, 9}, LastChangeIndex: 7,
-		Snapshot: Snapshot{Position: Position{3, 5}, TimeMs: 8, Membership: Membership{Index: 2, Voters: []uint64{1}}, FileID: 9},
+		MemberID: 1, Lineage: Lineage{2, 3}, CurrentTerm: 4, Vote: 5, Commit: 6, Truncated: Position{1, 2},
+		Last: Position{4, 9}, LastChangeIndex: 7,
+		Snapshot: Snapshot{
+			Position: Position{3, 5}, TimeMs: 8, Membership: Membership{Index: 2, Voters: []uint64{1}}, FileID: 9,
+		},
 	}
 	if parsed, err := parseMetadata(example.encode()); err != nil || !reflect.DeepEqual(parsed, example) {
 		f.Fatalf("parsed %+v, %v", parsed, err)

@@ -97,7 +97,8 @@ func (t *Transport) maintainChannel(ctx context.Context, p *peer, c *channel) {
 		connection, err := dial(ctx, t.options.Credential, p.name, p.address, purposeMessages)
 		if err == nil {
 			startedAt := time.Now()
-			if err = c.sendMessages(ctx, connection, t.options.Credential); time.Since(startedAt) > maxRedialDelay {
+			err = c.sendMessages(ctx, connection, t.options.Credential)
+			if time.Since(startedAt) > maxRedialDelay {
 				delay, lastError = minRedialDelay, ""
 			}
 			if isPrimary {
@@ -106,7 +107,8 @@ func (t *Transport) maintainChannel(ctx context.Context, p *peer, c *channel) {
 		}
 		// One line per outage, and another if the peer is up but the handshake fails.
 		var networkErr *net.OpError
-		if isPrimary && ctx.Err() == nil && (lastError == "" || !errors.As(err, &networkErr) && err.Error() != lastError) {
+		if isPrimary && ctx.Err() == nil &&
+			(lastError == "" || !errors.As(err, &networkErr) && err.Error() != lastError) {
 			lastError = err.Error()
 			t.options.Logger.Info("no connection to peer", "node", p.name, "address", p.address, "error", err)
 		}

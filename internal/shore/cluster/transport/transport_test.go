@@ -27,9 +27,12 @@ func startTestNode(test *testing.T, credential *pki.Credential) *testNode {
 	if err != nil {
 		test.Fatal(err)
 	}
-	n := &testNode{address: listener.Addr().String(), received: make(chan string, 1<<16), disconnected: make(chan string, 1<<10)}
+	n := &testNode{
+		address: listener.Addr().String(), received: make(chan string, 1<<16), disconnected: make(chan string, 1<<10),
+	}
 	n.Transport = New(Options{
-		Credential: credential, Listener: listener, Logger: slog.New(slog.DiscardHandler), MaxMessageBytes: testMessageBytes,
+		Credential: credential, Listener: listener, Logger: slog.New(slog.DiscardHandler),
+		MaxMessageBytes: testMessageBytes,
 		Receive: func(from string, data []byte) error {
 			n.received <- from + ":" + string(data)
 			return nil
@@ -75,7 +78,8 @@ func TestConnectionCarriesMessagesUntilItMustEnd(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			a, b := startTestNode(t, issuer.Issue(pki.RoleTwin, "", "a")), startTestNode(t, issuer.Issue(pki.RoleTwin, "", "b"))
+			a := startTestNode(t, issuer.Issue(pki.RoleTwin, "", "a"))
+			b := startTestNode(t, issuer.Issue(pki.RoleTwin, "", "b"))
 			a.SetPeer("b", b.address)
 			if message := a.sendUntil(t, []byte("hello"), true, b.received); message != "a:hello" {
 				t.Errorf("received %q", message)
@@ -103,7 +107,8 @@ func TestOnlyTwinsOfTheDeploymentAreServed(t *testing.T) {
 		"other authority":   {pkitest.NewIssuer(t).Issue(pki.RoleTwin, "", "a"), "b", ""},
 	} {
 		var data []byte
-		if connection, err := OpenStream(t.Context(), testCase.credential, testCase.serverName, server.address); err == nil {
+		if connection, err := OpenStream(t.Context(), testCase.credential, testCase.serverName,
+			server.address); err == nil {
 			data, _ = io.ReadAll(connection)
 			_ = connection.Close()
 		}
@@ -119,7 +124,9 @@ func FuzzReadFrame(f *testing.F) {
 	f.Fuzz(func(t *testing.T, input []byte) {
 		data, err := ReadFrame(bytes.NewReader(input), testMessageBytes)
 		var output bytes.Buffer
-		if err == nil && (WriteFrame(&output, data) != nil || len(data) > testMessageBytes || !bytes.HasPrefix(input, output.Bytes())) {
+		if err == nil &&
+			(WriteFrame(&output, data) != nil || len(data) > testMessageBytes ||
+				!bytes.HasPrefix(input, output.Bytes())) {
 			t.Errorf("read %x from %x", data, input)
 		}
 	})
