@@ -111,9 +111,14 @@ func (b *Broker) Connect(ctx context.Context, options Options) (*Client, error) 
 
 func startClient(ctx context.Context, socket net.Conn, version protocol, b *Broker, options Options) (*Client, error) {
 	c := &Client{
-		Version: version.getVersion(), options: options, protocol: version, socket: socket,
-		input: bufio.NewReader(socket), maxPacketSize: cmp.Or(b.MaxPacketSize, maxProtocolPacketSize),
-		pings: make(chan time.Time, 1), minRoundTrip: options.Timeout,
+		Version:       version.getVersion(),
+		options:       options,
+		protocol:      version,
+		socket:        socket,
+		input:         bufio.NewReader(socket),
+		maxPacketSize: cmp.Or(b.MaxPacketSize, maxProtocolPacketSize),
+		pings:         make(chan time.Time, 1),
+		minRoundTrip:  options.Timeout,
 	}
 	// The connection outlives ctx until Close, so that the caller can publish a last message.
 	c.Context, c.fail = context.WithCancelCause(context.WithoutCancel(ctx))

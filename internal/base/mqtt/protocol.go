@@ -54,11 +54,17 @@ func (version5) getVersion() string { return "5" }
 
 func (version5) writeConnect(output io.Writer, broker *Broker, options *Options) error {
 	connect := &packets5.Connect{
-		ProtocolName: "MQTT", ProtocolVersion: 5, CleanStart: true, ClientID: options.ClientID,
-		KeepAlive: uint16(options.KeepAlive.Seconds()),
-		Username:  broker.Username, UsernameFlag: broker.Username != "",
-		Password: []byte(broker.Password), PasswordFlag: broker.Password != "",
-		Properties: &packets5.Properties{ReceiveMaximum: new(uint16(queueLength))}, WillProperties: &packets5.Properties{},
+		ProtocolName:    "MQTT",
+		ProtocolVersion: 5,
+		CleanStart:      true,
+		ClientID:        options.ClientID,
+		KeepAlive:       uint16(options.KeepAlive.Seconds()),
+		Username:        broker.Username,
+		UsernameFlag:    broker.Username != "",
+		Password:        []byte(broker.Password),
+		PasswordFlag:    broker.Password != "",
+		Properties:      &packets5.Properties{ReceiveMaximum: new(uint16(queueLength))},
+		WillProperties:  &packets5.Properties{},
 	}
 	if will := options.Will; will != nil {
 		connect.WillFlag, connect.WillQOS = true, 1
@@ -122,11 +128,16 @@ func (version311) getVersion() string { return "3.1.1" }
 
 func (version311) writeConnect(output io.Writer, broker *Broker, options *Options) error {
 	connect := &packets3.ConnectPacket{
-		FixedHeader:  packets3.FixedHeader{MessageType: packets3.Connect},
-		ProtocolName: "MQTT", ProtocolVersion: 4, CleanSession: true, ClientIdentifier: options.ClientID,
-		Keepalive: uint16(options.KeepAlive.Seconds()),
-		Username:  broker.Username, UsernameFlag: broker.Username != "",
-		Password: []byte(broker.Password), PasswordFlag: broker.Password != "" && broker.Username != "",
+		FixedHeader:      packets3.FixedHeader{MessageType: packets3.Connect},
+		ProtocolName:     "MQTT",
+		ProtocolVersion:  4,
+		CleanSession:     true,
+		ClientIdentifier: options.ClientID,
+		Keepalive:        uint16(options.KeepAlive.Seconds()),
+		Username:         broker.Username,
+		UsernameFlag:     broker.Username != "",
+		Password:         []byte(broker.Password),
+		PasswordFlag:     broker.Password != "" && broker.Username != "",
 	}
 	if will := options.Will; will != nil {
 		connect.WillFlag, connect.WillQos = true, 1
@@ -138,8 +149,9 @@ func (version311) writeConnect(output io.Writer, broker *Broker, options *Option
 func (version311) writeSubscribe(output io.Writer, options *Options) error {
 	return (&packets3.SubscribePacket{
 		FixedHeader: packets3.FixedHeader{MessageType: packets3.Subscribe, Qos: 1},
-		MessageID:   subscribePacketID, Topics: options.Filters,
-		Qoss: bytes.Repeat([]byte{options.QoS}, len(options.Filters)),
+		MessageID:   subscribePacketID,
+		Topics:      options.Filters,
+		Qoss:        bytes.Repeat([]byte{options.QoS}, len(options.Filters)),
 	}).Write(output)
 }
 

@@ -79,7 +79,8 @@ func (h *testHost) receive(topic string, data []byte) {
 	h.require(slices.IsSortedFunc(message.Metrics, compareTimes), "a message's metrics are in chronological order")
 	switch messageType {
 	case NodeDeath:
-		h.require(message.Sequence == payload.NoSequence && message.Metrics[0].Name == "bdSeq", "NDEATH has bdSeq and no seq")
+		h.require(message.Sequence == payload.NoSequence && message.Metrics[0].Name == "bdSeq",
+			"NDEATH has bdSeq and no seq")
 		if message.Metrics[0].Bits == h.birthSequence {
 			h.isOnline = false
 			h.markStale("")
@@ -88,9 +89,12 @@ func (h *testHost) receive(topic string, data []byte) {
 	case NodeBirth:
 		bdSeq, rebirth := message.Metrics[0], message.Metrics[1]
 		h.require(bdSeq.Name == "bdSeq" && bdSeq.Type == payload.Int64, "NBIRTH has bdSeq as an Int64")
-		h.require(rebirth.Name == "Node Control/Rebirth" && rebirth.Alias == 0 && rebirth.Value == payload.Value{Type: payload.Boolean}, "NBIRTH has Rebirth: false")
+		h.require(rebirth.Name == "Node Control/Rebirth" && rebirth.Alias == 0 &&
+			rebirth.Value == payload.Value{Type: payload.Boolean}, "NBIRTH has Rebirth: false")
 		h.require(!h.isOnline || bdSeq.Bits == h.birthSequence, "a rebirth keeps bdSeq")
-		h.isOnline, h.birthSequence, h.sequence = true, bdSeq.Bits, 0
+		h.isOnline = true
+		h.birthSequence = bdSeq.Bits
+		h.sequence = 0
 		clear(h.aliases)
 		clear(h.definedAliases)
 		h.defineMetrics("", message.Metrics[2:])
@@ -116,7 +120,8 @@ func (h *testHost) markStale(device string) {
 
 func (h *testHost) defineMetrics(device string, metrics []payload.Metric) {
 	for _, m := range metrics {
-		h.require(m.Name != "" && !m.OmitType && m.Alias != 0 && !h.definedAliases[m.Alias], "a birth has names, types and new aliases")
+		h.require(m.Name != "" && !m.OmitType && m.Alias != 0 && !h.definedAliases[m.Alias],
+			"a birth has names, types and new aliases")
 		h.definedAliases[m.Alias] = true
 		born := &tag{device: device, name: m.Name, quality: qualityGood}
 		born.setValue(m)
@@ -130,7 +135,8 @@ func (h *testHost) updateMetrics(device string, metrics []payload.Metric) {
 		if !h.require(held != nil && held.device == device && m.Name == "", "data has only aliases of a born device") {
 			continue
 		}
-		h.require(m.TimestampMs >= held.value.TimestampMs && m.Type == held.value.Type, "a metric keeps its type, and its time ascends")
+		h.require(m.TimestampMs >= held.value.TimestampMs && m.Type == held.value.Type,
+			"a metric keeps its type, and its time ascends")
 		kept := *held
 		kept.setValue(m)
 		held.quality, held.bound = qualityGood, held.nominalBound
@@ -163,7 +169,9 @@ func formatValue(m *payload.Metric) string {
 	if m.IsNull {
 		return "null"
 	}
-	return schema.Value(m.Bits).Format(map[payload.DataType]schema.Kind{payload.Int64: schema.Int, payload.UInt64: schema.Uint}[m.Type])
+	return schema.Value(m.Bits).Format(map[payload.DataType]schema.Kind{
+		payload.Int64: schema.Int, payload.UInt64: schema.Uint,
+	}[m.Type])
 }
 
 func (h *testHost) withLock(call func()) {
@@ -193,7 +201,8 @@ func (h *testHost) waitForTag(name, expected string) (result tag) {
 		if held := h.tags[name]; held != nil {
 			result = *held
 		}
-		return strings.HasSuffix(fmt.Sprintf(" %s ±%v %d", formatValue(&result.value), result.bound, result.quality), " "+expected)
+		return strings.HasSuffix(fmt.Sprintf(" %s ±%v %d", formatValue(&result.value), result.bound, result.quality),
+			" "+expected)
 	})
 	return result
 }

@@ -21,12 +21,16 @@ import (
 	"twinsync.example/twinsync/internal/base/mqtt"
 	"twinsync.example/twinsync/internal/consumer/sparkplug/payload"
 	"twinsync.example/twinsync/internal/shore/api/apitest"
+	"twinsync.example/twinsync/internal/shore/twin"
 	"twinsync.example/twinsync/internal/testutil/expect"
 	"twinsync.example/twinsync/internal/testutil/peertest"
 )
 
 func loadBroker(t testing.TB, m *peertest.Mosquitto) mqtt.Broker {
-	settings := BrokerSettings{URL: "mqtts://127.0.0.1:" + m.Port, Username: m.Username, PasswordFile: m.PasswordPath, CAFile: m.CertificatePath}
+	settings := BrokerSettings{
+		URL: "mqtts://127.0.0.1:" + m.Port, Username: m.Username, PasswordFile: m.PasswordPath,
+		CAFile: m.CertificatePath,
+	}
 	broker, err := settings.Load()
 	expect.NoError(t, err)
 	return broker
@@ -48,11 +52,15 @@ func subscribeToGroup(t testing.TB, broker mqtt.Broker, receive func(topic strin
 		Conn: packets.NewThreadSafeConn(socket), OnPublishReceived: []func(paho.PublishReceived) (bool, error){handle},
 	})
 	_, err = connected.Connect(t.Context(), &paho.Connect{
-		CleanStart: true, Username: broker.Username, UsernameFlag: true, Password: []byte(broker.Password), PasswordFlag: true,
+		CleanStart: true, Username: broker.Username, UsernameFlag: true, Password: []byte(broker.Password),
+		PasswordFlag: true,
 	})
 	expect.NoError(t, err)
 	t.Cleanup(func() { _ = connected.Disconnect(&paho.Disconnect{}) })
-	_, err = connected.Subscribe(t.Context(), &paho.Subscribe{Subscriptions: []paho.SubscribeOptions{{Topic: "spBv1.0/twinsync/#", QoS: 1, RetainAsPublished: true}}})
+	_, err = connected.Subscribe(t.Context(),
+		&paho.Subscribe{
+			Subscriptions: []paho.SubscribeOptions{{Topic: "spBv1.0/twinsync/#", QoS: 1, RetainAsPublished: true}},
+		})
 	expect.NoError(t, err)
 	return connected
 }
@@ -90,8 +98,12 @@ func (f *brokerFixture) startBroker(t *testing.T) {
 
 func (f *brokerFixture) startPublisher(primaryHost string) (stop func()) {
 	options := Options{
-		Client: f.cluster.NewClient(apitest.ReadToken), Patterns: []string{"*/*/*"}, Broker: loadBroker(f.t, f.mosquitto),
-		Group: "twinsync", PrimaryHost: primaryHost, Logger: slog.New(slog.NewTextHandler(f.t.Output(), nil)),
+		Client:      f.cluster.NewClient(apitest.ReadToken),
+		Patterns:    []string{"*/*/*"},
+		Broker:      loadBroker(f.t, f.mosquitto),
+		Group:       "twinsync",
+		PrimaryHost: primaryHost,
+		Logger:      slog.New(slog.NewTextHandler(f.t.Output(), nil)),
 	}
 	ctx, cancel := context.WithCancel(f.t.Context())
 	var running sync.WaitGroup
@@ -119,7 +131,9 @@ func TestLifeCycleWithMosquittoAndIndependentDecoder(t *testing.T) {
 	stop := f.startPublisher("")
 	f.waitForTag(counterTag, "1 ±0 192")
 	f.device.Parameters[0].Level = 1
-	f.device.Write(apitest.Readings{"speed": 12.3, "power": math.NaN(), "counter": uint64(math.MaxUint64), "code": int64(-5), "exact": 0.1})
+	f.device.Write(apitest.Readings{
+		"speed": 12.3, "power": math.NaN(), "counter": uint64(math.MaxUint64), "code": int64(-5), "exact": 0.1,
+	})
 	f.waitForTag(counterTag, "18446744073709551615 ±0 192")
 
 	f.publish("spBv1.0/twinsync/NCMD/fenmark", []byte("\xff not a payload"), false)
@@ -167,7 +181,30 @@ func formatTypedValue(m payload.Metric) string {
 	case payload.String:
 		return "String:" + m.Text
 	}
-	return map[payload.DataType]string{payload.Int64: "Int64:", payload.UInt64: "UInt64:", payload.Double: "Double:"}[m.Type] + formatValue(&m)
+	return map[payload.DataType]string{
+		payload.Int64: "Int64:", payload.UInt64: "UInt64:", payload.Double: "Double:",
+	}[m.Type] + formatValue(&m)
+}
+
+func TestBrokersMaximumPacketSizeIsKept(t *testing.T) {
+	t.Parallel()
+	f := &brokerFixture{mosquitto: peertest.ConfigureMosquitto(t), cluster: apitest.New(t)}
+	settings := append(expect.Must(os.ReadFile(f.mosquitto.ConfigPath)), "max_packet_size 1000\n"...)
+	expect.NoError(t, os.WriteFile(f.mosquitto.ConfigPath, settings, 0o600))
+	device := f.cluster.AddDevice(apitest.Site, "wtg1", listSlowChannels()...)
+	device.Write(apitest.Readings{"code": int64(0)})
+	f.startBroker(t)
+	f.startPublisher("")
+	f.waitForTag("wtg1/code", "0 ±0 192")
+	f.cluster.Advance(time.Second)
+	var input twin.Input
+	for index := range int64(300) {
+		row := device.EncodeRow(f.cluster.NowMs()-500+index, apitest.Readings{"code": index + 1})
+		input.Messages = append(input.Messages, row...)
+	}
+	f.cluster.Commit(apitest.Site, input)
+	f.waitForTag("wtg1/code", "300 ±0 192")
+	f.waitUntil("no rebirth", func() bool { return f.messageCounts[NodeBirth] == 1 && f.messageCounts[DeviceData] > 1 })
 }
 
 func TestPrimaryHostControlsBirths(t *testing.T) {

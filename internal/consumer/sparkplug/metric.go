@@ -19,7 +19,9 @@ const (
 	qualityStale = 500
 )
 
-var dataTypes = [...]payload.DataType{client.Float: payload.Double, client.Int: payload.Int64, client.Uint: payload.UInt64}
+var dataTypes = [...]payload.DataType{
+	client.Float: payload.Double, client.Int: payload.Int64, client.Uint: payload.UInt64,
+}
 
 // metric is one stream as a Sparkplug metric.
 type metric struct {
@@ -65,10 +67,13 @@ func (m *metric) getState() state {
 func (m *metric) appendBirth(dst []byte, channel *client.Channel) []byte {
 	m.published = m.getState()
 	properties := []payload.Property{
-		newQualityProperty(m.published.quality), newBoundProperty("Bound", m.published.bound), newBoundProperty("NominalBound", channel.Bound),
+		newQualityProperty(m.published.quality), newBoundProperty("Bound", m.published.bound),
+		newBoundProperty("NominalBound", channel.Bound),
 	}
 	if channel.Unit != "" {
-		properties = append(properties, payload.Property{Key: "engUnit", Value: payload.Value{Type: payload.String, Text: channel.Unit}})
+		properties = append(properties, payload.Property{
+			Key: "engUnit", Value: payload.Value{Type: payload.String, Text: channel.Unit},
+		})
 	}
 	return m.appendPublished(dst, channel.Name, properties)
 }
@@ -94,8 +99,12 @@ func (m *metric) appendChange(dst []byte) []byte {
 // appendPublished always states the data type: without it, sparkplug-payload decodes a value as null.
 func (m *metric) appendPublished(dst []byte, name string, properties []payload.Property) []byte {
 	encoded := payload.Metric{
-		Name: name, Alias: m.alias, TimestampMs: getTimestampMs(m.value.AsOf), IsNull: m.published.isNull, Properties: properties,
-		Value: payload.Value{Type: dataTypes[m.value.Kind], Bits: uint64(m.published.number)},
+		Name:        name,
+		Alias:       m.alias,
+		TimestampMs: getTimestampMs(m.value.AsOf),
+		IsNull:      m.published.isNull,
+		Properties:  properties,
+		Value:       payload.Value{Type: dataTypes[m.value.Kind], Bits: uint64(m.published.number)},
 	}
 	return encoded.Append(dst)
 }

@@ -165,7 +165,10 @@ func (n *edgeNode) refresh() {
 func (n *edgeNode) appendHeartbeat(dst []byte, name string) []byte {
 	n.heartbeatAt = time.Now()
 	nowMs := n.heartbeatAt.UnixMilli()
-	heartbeat := payload.Metric{Name: name, Alias: heartbeatAlias, TimestampMs: nowMs, Value: payload.Value{Type: payload.Int64, Bits: uint64(nowMs)}}
+	heartbeat := payload.Metric{
+		Name: name, Alias: heartbeatAlias, TimestampMs: nowMs,
+		Value: payload.Value{Type: payload.Int64, Bits: uint64(nowMs)},
+	}
 	return heartbeat.Append(dst)
 }
 
@@ -260,7 +263,9 @@ func (n *edgeNode) send(topic string, metrics []byte) {
 }
 
 func appendBirthSequence(dst []byte, birthSequence uint8, nowMs int64) []byte {
-	bdSeq := payload.Metric{Name: "bdSeq", TimestampMs: nowMs, Value: payload.Value{Type: payload.Int64, Bits: uint64(birthSequence)}}
+	bdSeq := payload.Metric{
+		Name: "bdSeq", TimestampMs: nowMs, Value: payload.Value{Type: payload.Int64, Bits: uint64(birthSequence)},
+	}
 	return bdSeq.Append(dst)
 }
 
@@ -278,5 +283,8 @@ func encodeNodeDeath(birthSequence uint8) []byte {
 // isRebirthRequest decodes an NCMD payload.
 func isRebirthRequest(command []byte) (bool, error) {
 	decoded, err := payload.Decode(command)
-	return err == nil && slices.ContainsFunc(decoded.Metrics, func(m payload.Metric) bool { return m.Name == rebirthName && m.Bits != 0 }), err
+	return err == nil &&
+		slices.ContainsFunc(decoded.Metrics, func(m payload.Metric) bool {
+			return m.Name == rebirthName && m.Bits != 0
+		}), err
 }

@@ -70,12 +70,15 @@ func TestMetricsCarryValueAsOfBoundAndQuality(t *testing.T) {
 	device := f.addDevice("wtg1", listSlowChannels())
 	f.waitForTag("wtg1/speed", "null ±0.02 500")
 
-	asOfMs := device.Write(apitest.Readings{"speed": 12.345, "counter": uint64(math.MaxUint64), "code": int64(math.MinInt64), "exact": 0.1})
+	asOfMs := device.Write(apitest.Readings{
+		"speed": 12.345, "counter": uint64(math.MaxUint64), "code": int64(math.MinInt64), "exact": 0.1,
+	})
 	f.waitForTag("wtg1/counter", "18446744073709551615 ±0 192")
 	f.waitForTag("wtg1/code", "-9223372036854775808 ±0 192")
 	f.waitForTag("wtg1/exact", "0.1 ±0 192")
 	speed := f.waitForTag("wtg1/speed", "±0.02 192")
-	if math.Abs(math.Float64frombits(speed.value.Bits)-12.345) > speed.bound || speed.value.TimestampMs != asOfMs || speed.unit != "rpm" {
+	if math.Abs(math.Float64frombits(speed.value.Bits)-12.345) > speed.bound || speed.value.TimestampMs != asOfMs ||
+		speed.unit != "rpm" {
 		t.Errorf("speed is %+v, expected 12.345 rpm at %d", speed, asOfMs)
 	}
 
@@ -100,7 +103,8 @@ func TestEveryChangeIsPublishedUnlessNewestOnly(t *testing.T) {
 			f.cluster.Advance(time.Second)
 			var input twin.Input
 			for index, code := range []int64{1, 2, 2, 3, 4} {
-				input.Messages = append(input.Messages, device.EncodeRow(f.cluster.NowMs()-500+int64(100*index), apitest.Readings{"code": code})...)
+				input.Messages = append(input.Messages,
+					device.EncodeRow(f.cluster.NowMs()-500+int64(100*index), apitest.Readings{"code": code})...)
 			}
 			f.cluster.Commit(apitest.Site, input)
 			f.waitForTag("wtg1/code", "4 ±0 192")
@@ -183,12 +187,15 @@ func TestMessagesFitThePacketSizeAndAnOversizedDeviceIsLeftOut(t *testing.T) {
 	f.cluster.Advance(time.Second)
 	var input twin.Input
 	for index := range int64(200) {
-		row := device.EncodeRow(f.cluster.NowMs()-500+index, apitest.Readings{"code": index + 2, "counter": uint64(index + 2)})
+		row := device.EncodeRow(f.cluster.NowMs()-500+index,
+			apitest.Readings{"code": index + 2, "counter": uint64(index + 2)})
 		input.Messages = append(input.Messages, row...)
 	}
 	f.cluster.Commit(apitest.Site, input)
 	f.waitUntil("400 changes", func() bool { return changeCount == 400 })
-	f.waitUntil("one birth of each kind", func() bool { return f.messageCounts[NodeBirth]+f.messageCounts[DeviceBirth] == 2 })
+	f.waitUntil("one birth of each kind", func() bool {
+		return f.messageCounts[NodeBirth]+f.messageCounts[DeviceBirth] == 2
+	})
 }
 
 func TestHeartbeatContinuesWithoutData(t *testing.T) {
@@ -211,7 +218,8 @@ func TestPrimaryHostIgnoresEarlierSessions(t *testing.T) {
 	var host primaryHost
 	var states []bool
 	for _, message := range []string{
-		`{"online":true,"timestamp":5}`, `{"online":false,"timestamp":4}`, `OFFLINE`, `{"online":false}`, `{"online":false,"timestamp":5}`,
+		`{"online":true,"timestamp":5}`, `{"online":false,"timestamp":4}`, `OFFLINE`, `{"online":false}`,
+		`{"online":false,"timestamp":5}`,
 	} {
 		if err := host.applyState([]byte(message)); (err == nil) != strings.Contains(message, "timestamp") {
 			t.Errorf("%s: error is %v", message, err)
@@ -232,11 +240,14 @@ func TestBadSettingsAreRefused(t *testing.T) {
 		"client certificate": {URL: "mqtts://127.0.0.1", KeyFile: "missing"},
 		"password":           {URL: "mqtts://127.0.0.1", PasswordFile: "missing"},
 	} {
-		if _, err := settings.Load(); err == nil || !strings.Contains(err.Error(), expected) || strings.Contains(err.Error(), "secret") {
+		if _, err := settings.Load(); err == nil || !strings.Contains(err.Error(), expected) ||
+			strings.Contains(err.Error(), "secret") {
 			t.Errorf("error is %v, expected %q", err, expected)
 		}
 	}
-	for expected, options := range map[string]Options{"group ID": {Group: "a/b"}, "primary host ID": {Group: "a", PrimaryHost: "#"}} {
+	for expected, options := range map[string]Options{
+		"group ID": {Group: "a/b"}, "primary host ID": {Group: "a", PrimaryHost: "#"},
+	} {
 		if err := Run(context.Background(), options); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected %q", err, expected)
 		}

@@ -115,10 +115,14 @@ func (p *sitePublisher) getTopic(messageType string) string {
 func (p *sitePublisher) connect(ctx context.Context) (*mqtt.Client, error) {
 	options := mqtt.Options{
 		// With a constant ID the broker ends an earlier connection, and publishes its will, before this one starts.
-		ClientID:  p.options.Group + ":" + escapeID(p.node.site),
-		KeepAlive: keepAlive, PingInterval: keepAlive / 4, Timeout: connectTimeout,
-		Will:    &mqtt.Message{Topic: p.getTopic(NodeDeath), Payload: encodeNodeDeath(p.connectCount)},
-		Filters: []string{p.getTopic(NodeCommand)}, QoS: 1, MaxMessageSize: maxCommandSize,
+		ClientID:       p.options.Group + ":" + escapeID(p.node.site),
+		KeepAlive:      keepAlive,
+		PingInterval:   keepAlive / 4,
+		Timeout:        connectTimeout,
+		Will:           &mqtt.Message{Topic: p.getTopic(NodeDeath), Payload: encodeNodeDeath(p.connectCount)},
+		Filters:        []string{p.getTopic(NodeCommand)},
+		QoS:            1,
+		MaxMessageSize: maxCommandSize,
 	}
 	if p.options.PrimaryHost != "" {
 		options.Filters = append(options.Filters, Namespace+"/STATE/"+p.options.PrimaryHost)

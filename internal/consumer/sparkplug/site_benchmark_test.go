@@ -93,7 +93,8 @@ func BenchmarkSite(b *testing.B) {
 		b.Fatalf("go build: %v: %s", err, output)
 	}
 	demoDirectory := filepath.Join(directory, "demo")
-	startProgram(b, binary, "demo", "--data-dir", demoDirectory, "--workload", *siteWorkload, "--devices", fmt.Sprint(*siteDeviceCount))
+	startProgram(b, binary, "demo", "--data-dir", demoDirectory, "--workload", *siteWorkload, "--devices",
+		fmt.Sprint(*siteDeviceCount))
 	var start time.Time
 	newTestHost(b).waitUntil("the demo", func() bool {
 		run, err := runfile.Read(demoDirectory)
@@ -107,8 +108,10 @@ func BenchmarkSite(b *testing.B) {
 			m := peertest.ConfigureMosquitto(b)
 			m.Start(b)
 			measureSite(b, m, start.UnixMilli(), func() func() *os.ProcessState {
-				return startProgram(b, binary, "sparkplug", option, "--data-dir", demoDirectory, "--broker", "mqtts://127.0.0.1:"+m.Port,
-					"--broker-ca", m.CertificatePath, "--broker-username", m.Username, "--broker-password-file", m.PasswordPath)
+				return startProgram(b, binary, "sparkplug", option, "--data-dir", demoDirectory, "--broker",
+					"mqtts://127.0.0.1:"+m.Port,
+					"--broker-ca", m.CertificatePath, "--broker-username", m.Username, "--broker-password-file",
+					m.PasswordPath)
 			})
 		})
 	}
@@ -131,7 +134,9 @@ func measureSite(b *testing.B, m *peertest.Mosquitto, startMs int64, startPublis
 		}
 		if !g.value.IsNull {
 			row, number := d.getRow(b, g.value.TimestampMs-startMs), schema.Value(g.value.Bits)
-			host.require(row != nil && (number == row.Values[channel] || math.Abs(number.Float()-row.Values[channel].Float()) <= g.bound && g.bound > 0),
+			host.require(row != nil &&
+				(number == row.Values[channel] ||
+					math.Abs(number.Float()-row.Values[channel].Float()) <= g.bound && g.bound > 0),
 				"a value is within its bound of the reading at its timestamp")
 		}
 	}
@@ -145,7 +150,8 @@ func measureSite(b *testing.B, m *peertest.Mosquitto, startMs int64, startPublis
 
 	host.withLock(func() { metricCount, staleCount, byteCount = 0, 0, 0 })
 	lags := hdrhistogram.New(1, time.Hour.Milliseconds(), 3)
-	for now, end := time.Now(), time.Now().Add(*siteDuration); now.Before(end); now = now.Add(check.SampleIntervalMs * time.Millisecond) {
+	for now, end := time.Now(),
+		time.Now().Add(*siteDuration); now.Before(end); now = now.Add(check.SampleIntervalMs * time.Millisecond) {
 		time.Sleep(time.Until(now))
 		host.withLock(func() {
 			for _, d := range devices {

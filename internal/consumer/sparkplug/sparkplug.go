@@ -76,14 +76,16 @@ type BrokerSettings struct {
 // Load validates the settings and reads their files.
 func (s *BrokerSettings) Load() (mqtt.Broker, error) {
 	if strings.Contains(s.URL, "@") {
-		return mqtt.Broker{}, errors.New("the broker's URL must not hold credentials; use a user name and a password file")
+		return mqtt.Broker{},
+			errors.New("the broker's URL must not hold credentials; use a user name and a password file")
 	}
 	if s.MaxPacketSize < 0 {
 		return mqtt.Broker{}, fmt.Errorf("the broker's packet size limit %d is negative", s.MaxPacketSize)
 	}
 	parsed, err := url.Parse(s.URL)
 	if err != nil || parsed.Hostname() == "" || (parsed.Scheme != "mqtt" && parsed.Scheme != "mqtts") {
-		return mqtt.Broker{}, fmt.Errorf("the broker's URL is %q; expected mqtts://HOST[:PORT] or mqtt://HOST[:PORT]", s.URL)
+		return mqtt.Broker{}, fmt.Errorf("the broker's URL is %q; expected mqtts://HOST[:PORT] or mqtt://HOST[:PORT]",
+			s.URL)
 	}
 	broker, defaultPort := mqtt.Broker{Username: s.Username, MaxPacketSize: s.MaxPacketSize}, "1883"
 	if parsed.Scheme == "mqtts" {
@@ -92,7 +94,8 @@ func (s *BrokerSettings) Load() (mqtt.Broker, error) {
 			return mqtt.Broker{}, err
 		}
 	} else if s.CAFile+s.CertificateFile+s.KeyFile != "" {
-		return mqtt.Broker{}, fmt.Errorf("the broker's URL %q has no TLS, but a certificate is configured; use mqtts://", s.URL)
+		return mqtt.Broker{},
+			fmt.Errorf("the broker's URL %q has no TLS, but a certificate is configured; use mqtts://", s.URL)
 	}
 	broker.Address = net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), defaultPort))
 	if s.PasswordFile != "" {

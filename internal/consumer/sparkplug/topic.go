@@ -24,7 +24,8 @@ const (
 
 // isReserved reports whether a topic level must not contain character.
 func isReserved(character rune) bool {
-	return strings.ContainsRune("+#/", character) || unicode.IsControl(character) || unicode.Is(unicode.Noncharacter_Code_Point, character)
+	return strings.ContainsRune("+#/", character) || unicode.IsControl(character) ||
+		unicode.Is(unicode.Noncharacter_Code_Point, character)
 }
 
 // escapeID percent-encodes the reserved characters and "%", so distinct names give distinct IDs.

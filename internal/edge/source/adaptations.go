@@ -52,7 +52,8 @@ func (s *Source) loadAdaptations(directory string) error {
 		if saved.Address != channel.Address {
 			continue
 		}
-		if kind := slices.Index(table.KindNames, saved.Type); kind >= 0 && !channel.HasType && channel.Kind == schema.Int {
+		if kind := slices.Index(table.KindNames, saved.Type); kind >= 0 && !channel.HasType &&
+			channel.Kind == schema.Int {
 			channel.Kind = schema.Kind(kind)
 		}
 		channel.Interval = max(channel.Interval, time.Duration(saved.IntervalMs)*time.Millisecond)

@@ -19,7 +19,9 @@ import (
 
 func (r *Recorder) waitForLog(t *testing.T, text string, count int) {
 	t.Helper()
-	r.WaitUntil(t, fmt.Sprintf("%d log entries with %q", count, text), func() bool { return strings.Count(r.GetLog(), text) >= count })
+	r.WaitUntil(t, fmt.Sprintf("%d log entries with %q", count, text), func() bool {
+		return strings.Count(r.GetLog(), text) >= count
+	})
 }
 
 // checkOutage stops the server with stop, checks that the source reports it and writes no sample
@@ -50,7 +52,10 @@ func signalServer(t *testing.T, server *peertest.Server, signal os.Signal) func(
 
 func StartOPCUAServer(t *testing.T, port, pkiDirectory string, arguments ...string) *peertest.Server {
 	t.Helper()
-	return peertest.StartServer(t, port, "node", append([]string{"../../../examples/opcua-server/server.js", "--port", port, "--pki", pkiDirectory}, arguments...)...)
+	return peertest.StartServer(t, port, "node",
+		append([]string{
+			"../../../examples/opcua-server/server.js", "--port", port, "--pki", pkiDirectory,
+		}, arguments...)...)
 }
 
 func TestOPCUAWithNodeOPCUA(t *testing.T) {
@@ -61,18 +66,29 @@ func TestOPCUAWithNodeOPCUA(t *testing.T) {
 		{"name": "counter", "type": "UInt64", "value": [4294967295, 4294967294]}
 		{"name": "flag", "type": "Boolean", "value": true}
 		{"name": "label", "type": "String", "value": "text"}`+"\n")
-	options := Options{Settings: config.Source{URL: "opc.tcp://127.0.0.1:" + port, Timeout: 2 * time.Second}, DataDirectory: t.TempDir()}
-	r, _ := startSource(t, options, ",address,type\ngearbox_oil_temperature,1,1,low\nprobe,1,1,high,ns=1;s=probe\ncounter,0,0,low,,uint\n"+
-		"flag,0,0,low\nlabel,0,0,low\nmissing,1,1,low\nserver_state,0,0,low,nsu=http://opcfoundation.org/UA/;i=2259")
+	options := Options{
+		Settings:      config.Source{URL: "opc.tcp://127.0.0.1:" + port, Timeout: 2 * time.Second},
+		DataDirectory: t.TempDir(),
+	}
+	r, _ := startSource(t, options,
+		",address,type\ngearbox_oil_temperature,1,1,low\nprobe,1,1,high,ns=1;s=probe\ncounter,0,0,low,,uint\n"+
+			"flag,0,0,low\nlabel,0,0,low\nmissing,1,1,low\n"+
+			"server_state,0,0,low,nsu=http://opcfoundation.org/UA/;i=2259")
 	for name, expected := range map[string]string{
-		"probe": "1.5", "counter": "18446744073709551614", "flag": "1", "label": "sensor_fault", "missing": "no_data", "server_state": "0",
+		"probe": "1.5", "counter": "18446744073709551614", "flag": "1", "label": "sensor_fault", "missing": "no_data",
+		"server_state": "0",
 	} {
 		r.waitForValue(t, name, expected)
 	}
 	laterMs := time.Now().UnixMilli() + 1000
-	r.WaitUntil(t, "the confirmation of a constant value", func() bool { return r.getLatest("gearbox_oil_temperature").timeMs > laterMs })
+	r.WaitUntil(t, "the confirmation of a constant value", func() bool {
+		return r.getLatest("gearbox_oil_temperature").timeMs > laterMs
+	})
 
-	for _, step := range [][2]string{{"BadSensorFailure", "sensor_fault"}, {"BadNoCommunication", "no_data"}, {"UncertainLastUsableValue", "sensor_fault"}, {"GoodClamped", "7.25"}} {
+	for _, step := range [][2]string{
+		{"BadSensorFailure", "sensor_fault"}, {"BadNoCommunication", "no_data"},
+		{"UncertainLastUsableValue", "sensor_fault"}, {"GoodClamped", "7.25"},
+	} {
 		sourceMs := time.Now().UnixMilli() - 20
 		fmt.Fprintf(server.Input, `{"name": "probe", "value": 7.25, "status": %q, "time": %d}`+"\n", step[0], sourceMs)
 		r.waitForValue(t, "probe", step[1])
@@ -89,9 +105,14 @@ func TestOPCUAWithNodeOPCUA(t *testing.T) {
 
 	fmt.Fprintln(server.Input, `{"name": "missing", "value": 3}`)
 	r.waitForValue(t, "missing", "3")
-	r.checkOutage(t, "gearbox_oil_temperature", signalServer(t, server, syscall.SIGSTOP), signalServer(t, server, syscall.SIGCONT))
-	r.checkOutage(t, "gearbox_oil_temperature", server.Kill, func() { server = StartOPCUAServer(t, port, pkiDirectory) })
-	if !slices.IsSortedFunc(r.getSamples("gearbox_oil_temperature"), func(a, b sample) int { return cmp.Compare(a.timeMs, b.timeMs) }) {
+	r.checkOutage(t, "gearbox_oil_temperature", signalServer(t, server, syscall.SIGSTOP),
+		signalServer(t, server, syscall.SIGCONT))
+	r.checkOutage(t, "gearbox_oil_temperature", server.Kill, func() {
+		server = StartOPCUAServer(t, port, pkiDirectory)
+	})
+	if !slices.IsSortedFunc(r.getSamples("gearbox_oil_temperature"), func(a, b sample) int {
+		return cmp.Compare(a.timeMs, b.timeMs)
+	}) {
 		t.Error("the times of a channel went backward")
 	}
 
@@ -144,13 +165,29 @@ func TestModbusWithPymodbus(t *testing.T) {
 		between,0,0,low,input:104,uint32
 		unreachable,0,0,low,input:106,int16
 		after,0,0,low,input:107,int16
+		vendor,0,0,low,input:108,int16
 		coil,0,0,low,coil:1
 		contact,0,0,low,10001`)
 	for name, expected := range map[string]string{
-		"speed": "12.5", "swapped": "-0.15625", "scaled": "-7.5", "counter": "18446744073709551614", "negative": "-100000",
-		"broken": "sensor_fault", "bit": "1", "beyond": "no_data", "huge": "1e+300", "coil": "1", "contact": "1",
-		"sentinel": "sensor_fault", "tenth": "0.1", "before": "2", "failure": "sensor_fault", "between": "262149",
-		"unreachable": "no_data", "after": "7",
+		"speed":       "12.5",
+		"swapped":     "-0.15625",
+		"scaled":      "-7.5",
+		"counter":     "18446744073709551614",
+		"negative":    "-100000",
+		"broken":      "sensor_fault",
+		"bit":         "1",
+		"beyond":      "no_data",
+		"huge":        "1e+300",
+		"coil":        "1",
+		"contact":     "1",
+		"sentinel":    "sensor_fault",
+		"tenth":       "0.1",
+		"before":      "2",
+		"failure":     "sensor_fault",
+		"between":     "262149",
+		"unreachable": "no_data",
+		"after":       "7",
+		"vendor":      "sensor_fault",
 	} {
 		r.waitForValue(t, name, expected)
 	}
@@ -164,8 +201,10 @@ func TestMQTTWithMosquitto(t *testing.T) {
 	broker := mosquitto.Start(t)
 	publish := func(topic, payload string, flags ...string) {
 		t.Helper()
-		flags = append(flags, "-h", "127.0.0.1", "-p", mosquitto.Port, "--cafile", mosquitto.CertificatePath, "-u", mosquitto.Username, "-P", mosquitto.Password)
-		if output, err := peertest.NewCommand(t, "bin/mosquitto_pub", append(flags, "-q", "1", "-t", topic, "-m", payload)...).CombinedOutput(); err != nil {
+		flags = append(flags, "-h", "127.0.0.1", "-p", mosquitto.Port, "--cafile", mosquitto.CertificatePath, "-u",
+			mosquitto.Username, "-P", mosquitto.Password)
+		if output, err := peertest.NewCommand(t, "bin/mosquitto_pub",
+			append(flags, "-q", "1", "-t", topic, "-m", payload)...).CombinedOutput(); err != nil {
 			t.Fatalf("mosquitto_pub: %v: %s", err, output)
 		}
 	}
@@ -173,7 +212,10 @@ func TestMQTTWithMosquitto(t *testing.T) {
 	publish("plant/dated", `{"time": 1799323200, "rotor": {"speed": 11}}`, "-r")
 
 	const channels = ",address,topic\nspeed,1,1,high,rotor.speed\nstate,0,0,low,,plant/state"
-	settings := config.Source{URL: "mqtts://127.0.0.1:" + mosquitto.Port, Topic: "plant/#", Username: mosquitto.Username, PasswordFile: mosquitto.PasswordPath, ServerCertificate: mosquitto.CertificatePath}
+	settings := config.Source{
+		URL: "mqtts://127.0.0.1:" + mosquitto.Port, Topic: "plant/#", Username: mosquitto.Username,
+		PasswordFile: mosquitto.PasswordPath, ServerCertificate: mosquitto.CertificatePath,
+	}
 	r, _ := startSource(t, Options{Settings: settings}, channels)
 	r.waitForValue(t, "speed", "11")
 	publish("plant/data", "not JSON")

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/simonvetter/modbus"
@@ -225,7 +226,8 @@ func (p *modbusPoller) send(request *modbusRequest) ([]modbusRequest, error) {
 	}
 	p.retryAt = p.retryAt.Add(failureTime * failureTimeDivisor)
 	if half := len(request.points) / 2; dependsOnAddress && half > 0 {
-		return slices.Concat(planRequests(request.points[:half], suspect), planRequests(request.points[half:], suspect)), nil
+		return slices.Concat(planRequests(request.points[:half], suspect),
+			planRequests(request.points[half:], suspect)), nil
 	}
 	request.state = failed
 	if quality == schema.Absent {
@@ -247,7 +249,9 @@ func classifyException(err error) (quality schema.Quality, dependsOnAddress, isE
 	case isAny(modbus.ErrIllegalDataAddress, modbus.ErrIllegalDataValue,
 		modbus.ErrGWPathUnavailable, modbus.ErrGWTargetFailedToRespond):
 		return schema.NoData, true, true
-	case isAny(modbus.ErrServerDeviceFailure, modbus.ErrMemoryParityError):
+	// The library has no sentinel for the codes that vendors add.
+	case isAny(modbus.ErrServerDeviceFailure, modbus.ErrMemoryParityError),
+		strings.HasPrefix(err.Error(), "unknown exception code"):
 		return schema.SensorFault, true, true
 	case isAny(modbus.ErrIllegalFunction):
 		return schema.NoData, false, true

@@ -30,7 +30,8 @@ const (
 var (
 	modbusTableNames = []string{"coil", "discrete", "input", "holding"}
 	modiconPrefixes  = []string{"0", "1", "3", "4"}
-	modbusAddress    = regexp.MustCompile(`^(?:(coil|discrete|input|holding):(\d{1,5})|([0134])(\d{4,5}))(?:[.,](\d{1,2}))?$`)
+	modbusAddress    = regexp.MustCompile(
+		`^(?:(coil|discrete|input|holding):(\d{1,5})|([0134])(\d{4,5}))(?:[.,](\d{1,2}))?$`)
 )
 
 // modbusType describes a data type that spans registerCount registers.
@@ -52,9 +53,21 @@ var modbusTypes = map[string]modbusType{
 
 // modbusTypeAliases holds the names in register maps that have one width. "int" and "long" do not.
 var modbusTypeAliases = map[string]string{
-	"s16": "int16", "u16": "uint16", "word": "uint16", "s32": "int32", "dint": "int32", "u32": "uint32",
-	"udint": "uint32", "dword": "uint32", "s64": "int64", "u64": "uint64",
-	"f32": "float32", "real": "float32", "f64": "float64", "lreal": "float64", "double": "float64",
+	"s16":    "int16",
+	"u16":    "uint16",
+	"word":   "uint16",
+	"s32":    "int32",
+	"dint":   "int32",
+	"u32":    "uint32",
+	"udint":  "uint32",
+	"dword":  "uint32",
+	"s64":    "int64",
+	"u64":    "uint64",
+	"f32":    "float32",
+	"real":   "float32",
+	"f64":    "float64",
+	"lreal":  "float64",
+	"double": "float64",
 }
 
 // wordOrder says how a value differs from the big-endian order ABCD.
@@ -111,7 +124,9 @@ func parseModbusPoint(row *table.ChannelRow, defaultOrder string) (modbusPoint, 
 func (p *modbusPoint) parseAddress(text string) (int, error) {
 	match := modbusAddress.FindStringSubmatch(strings.ToLower(strings.ReplaceAll(text, " ", "")))
 	if match == nil {
-		return 0, fmt.Errorf("%q is not holding:N, input:N, coil:N or discrete:N with N from 0, or a reference such as 40001", text)
+		return 0,
+			fmt.Errorf("%q is not holding:N, input:N, coil:N or discrete:N with N from 0, or a reference such as 40001",
+				text)
 	}
 	p.address, _ = strconv.Atoi(match[2] + match[4]) // The pattern admits digits only.
 	p.table = modbusTable(max(slices.Index(modbusTableNames, match[1]), slices.Index(modiconPrefixes, match[3])))
@@ -121,7 +136,8 @@ func (p *modbusPoint) parseAddress(text string) (int, error) {
 	bit, err := strconv.Atoi(match[5])
 	switch hasBit := err == nil; {
 	case p.address < 0 || p.address > math.MaxUint16:
-		return 0, fmt.Errorf("%q is outside the addresses 0 to 65535; the first holding register is holding:0 or 40001", text)
+		return 0, fmt.Errorf("%q is outside the addresses 0 to 65535; the first holding register is holding:0 or 40001",
+			text)
 	case hasBit && match[3] != "":
 		// A spreadsheet would save bit 10 of 40001 as the number 40001.1.
 		return 0, fmt.Errorf("%q selects a bit, which needs the form holding:N.BIT", text)

@@ -19,7 +19,8 @@ import (
 
 func parsePoints(t *testing.T, rows string) []modbusPoint {
 	t.Helper()
-	s, _ := newSource(t, Options{Settings: config.Source{URL: "modbus://127.0.0.1"}}, ",address,data_type,word_order\n"+rows)
+	s, _ := newSource(t, Options{Settings: config.Source{URL: "modbus://127.0.0.1"}},
+		",address,data_type,word_order\n"+rows)
 	return s.adapter.(*modbusAdapter).points
 }
 
@@ -28,7 +29,8 @@ func TestEveryWordOrderGivesTheSameValue(t *testing.T) {
 		"ABCD": {0x0102, 0x0304, 0x0506, 0x0708}, "cdab": {0x0708, 0x0506, 0x0304, 0x0102},
 		"BADC": {0x0201, 0x0403, 0x0605, 0x0807}, "DCBA": {0x0807, 0x0605, 0x0403, 0x0201},
 	} {
-		if actual := parsePoints(t, "a,0,0,low,holding:0,uint64,"+order)[0].decode(registers, &record.Channel{}).Number; actual.Value != 0x0102030405060708 {
+		if actual := parsePoints(t, "a,0,0,low,holding:0,uint64,"+order)[0].decode(registers,
+			&record.Channel{}).Number; actual.Value != 0x0102030405060708 {
 			t.Errorf("%s: value = %#x", order, uint64(actual.Value))
 		}
 	}
@@ -39,12 +41,16 @@ func TestRequestsSpanNoGapAndSplitNoValue(t *testing.T) {
 	for index := range 63 {
 		fmt.Fprintf(&rows, "f%d,1,1,low,holding:%d,float32\n", index, 2*index)
 	}
-	rows.WriteString("gap,1,1,low,400128,int16\nbit,0,0,low,holding:127.2\nin,1,1,low,30001,int32\nc0,0,0,low,00001\nc1,0,0,low,coil:1")
+	rows.WriteString(
+		"gap,1,1,low,400128,int16\nbit,0,0,low,holding:127.2\n" +
+			"in,1,1,low,30001,int32\nc0,0,0,low,00001\nc1,0,0,low,coil:1")
 	var actual []string
 	for _, request := range planRequests(parsePoints(t, rows.String()), healthy) {
 		actual = append(actual, fmt.Sprint(modbusTableNames[request.table], request.start, request.end))
 	}
-	if expected := []string{"coil0 2", "input0 2", "holding0 124", "holding124 126", "holding127 128"}; !slices.Equal(actual, expected) {
+	if expected := []string{
+		"coil0 2", "input0 2", "holding0 124", "holding124 126", "holding127 128",
+	}; !slices.Equal(actual, expected) {
 		t.Errorf("requests = %q, expected %q", actual, expected)
 	}
 }
@@ -100,14 +106,17 @@ func (f *modbusFixture) run(t *testing.T, length time.Duration, exception error,
 }
 
 func TestRequestsAreMergedAgainAfterExceptions(t *testing.T) {
-	for _, exception := range []error{modbus.ErrIllegalFunction, modbus.ErrIllegalDataAddress, modbus.ErrServerDeviceBusy} {
+	for _, exception := range []error{
+		modbus.ErrIllegalFunction, modbus.ErrIllegalDataAddress, modbus.ErrServerDeviceBusy,
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newModbusFixture(t)
 			f.run(t, 20*time.Second, exception, -1)
 			f.run(t, 2*time.Second, nil, -1)
 			sampleCount := f.run(t, 950*time.Millisecond, nil, -1)
 			if sampleCount != 10 || f.requestCount != 10 || f.getLatest("c79").text != "0" {
-				t.Errorf("after %v: %d samples from %d requests, expected 10 from 10", exception, sampleCount, f.requestCount)
+				t.Errorf("after %v: %d samples from %d requests, expected 10 from 10", exception, sampleCount,
+					f.requestCount)
 			}
 		})
 	}

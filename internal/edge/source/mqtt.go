@@ -51,9 +51,11 @@ func newMQTTAdapter(s *Source, options Options, address *url.URL) (*mqttAdapter,
 		return nil, err
 	}
 	a := &mqttAdapter{
-		settings: options.Settings, decoders: map[string]*record.Decoder{},
+		settings: options.Settings,
+		decoders: map[string]*record.Decoder{},
 		broker:   mqtt.Broker{Address: address.Host, Username: options.Settings.Username, Password: password},
-		retained: map[string]retainedMessage{}, seed: maphash.MakeSeed(),
+		retained: map[string]retainedMessage{},
+		seed:     maphash.MakeSeed(),
 	}
 	selections := map[string][]int{}
 	for index := range options.Channels {
@@ -81,9 +83,12 @@ func newMQTTAdapter(s *Source, options Options, address *url.URL) (*mqttAdapter,
 // time of arrival, and look fresh.
 func (a *mqttAdapter) runSession(ctx context.Context, writer *rowWriter) error {
 	options := mqtt.Options{
-		ClientID:  "twinsync" + rand.Text()[:15], // A broker need not accept more than 23 characters.
-		KeepAlive: mqttKeepAlive, PingInterval: mqttPingInterval, Timeout: a.settings.Timeout,
-		Filters: []string{a.settings.Topic}, MaxMessageSize: maxMessageSize,
+		ClientID:        "twinsync" + rand.Text()[:15], // A broker need not accept more than 23 characters.
+		KeepAlive:       mqttKeepAlive,
+		PingInterval:    mqttPingInterval,
+		Timeout:         a.settings.Timeout,
+		Filters:         []string{a.settings.Topic},
+		MaxMessageSize:  maxMessageSize,
 		KeepsRetainFlag: a.settings.Retained != config.RetainedLive,
 	}
 	// With QoS 1 a message can wait behind the broker's window of unacknowledged ones, which no ping measures.
@@ -146,11 +151,13 @@ func (a *mqttAdapter) decodeMessage(message mqtt.Message, version string, writer
 		case !slices.ContainsFunc(r.Samples, hasArrivalTime):
 			continue
 		case message.Delay > maxMessageDelay:
-			writer.warn(delayWarning, "skipping messages without a timestamp that were delayed on their way from the broker",
+			writer.warn(delayWarning,
+				"skipping messages without a timestamp that were delayed on their way from the broker",
 				nil, "topic", message.Topic, "max_delay", message.Delay.String())
 		case mayBeOld:
-			writer.warn(retainedWarning, "skipping a retained message without a timestamp, because its age is unknown; "+
-				"set source.retained to live if no bridge forwards this topic", nil, "topic", message.Topic)
+			writer.warn(retainedWarning,
+				"skipping a retained message without a timestamp, because its age is unknown; "+
+					"set source.retained to live if no bridge forwards this topic", nil, "topic", message.Topic)
 		default:
 			continue
 		}

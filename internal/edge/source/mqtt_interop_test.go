@@ -47,7 +47,8 @@ func TestMQTTBurstIsStampedOnArrival(t *testing.T) {
 	}
 	r := startMQTTSource(t, port, config.Source{}, channels)
 	publisher := expect.Must((&mqtt.Broker{Address: "127.0.0.1:" + port}).Connect(t.Context(), mqtt.Options{
-		KeepAlive: time.Minute, PingInterval: time.Second, Timeout: expect.Timeout, Filters: []string{"none"}, MaxMessageSize: 99,
+		KeepAlive: time.Minute, PingInterval: time.Second, Timeout: expect.Timeout, Filters: []string{"none"},
+		MaxMessageSize: 99,
 	}))
 	defer publisher.Close()
 	for round := range roundCount {
@@ -136,9 +137,12 @@ func TestMQTT311BrokerAndBarePayloads(t *testing.T) {
 	t.Parallel()
 	port, _ := startOpenBroker(t, "")
 	publishMessage(t, port, "plant/old", "9", "-r")
-	r := startMQTTSource(t, startVersion311Proxy(t, port), config.Source{}, ",topic\na,0,0,low,plant/a\nold,0,0,low,plant/old")
+	r := startMQTTSource(t, startVersion311Proxy(t, port), config.Source{},
+		",topic\na,0,0,low,plant/a\nold,0,0,low,plant/old")
 	r.waitForLog(t, "mqtt_version=3.1.1", 1)
-	for _, step := range [][2]string{{"12.5", "12.5"}, {"nan", "sensor_fault"}, {"ON", "1"}, {"offline", "sensor_fault"}} {
+	for _, step := range [][2]string{
+		{"12.5", "12.5"}, {"nan", "sensor_fault"}, {"ON", "1"}, {"offline", "sensor_fault"},
+	} {
 		publishMessage(t, port, "plant/a", step[0])
 		r.waitForValue(t, "a", step[1])
 	}

@@ -39,7 +39,9 @@ func TestOPCUAValuesReachTheTwinWithinTheirBounds(t *testing.T) {
 		t.Errorf("%d samples are not within their bound of the speed at their as-of time", len(otherTimes))
 	}
 	t.Logf("%d samples repeat an earlier speed", len(otherTimes))
-	site.waitForTwin("gearbox_oil_temperature", func(v *client.Value) bool { return math.Abs(v.GetFloat()-61.4) <= v.Bound && v.GetAge() < time.Second })
+	site.waitForTwin("gearbox_oil_temperature", func(v *client.Value) bool {
+		return math.Abs(v.GetFloat()-61.4) <= v.Bound && v.GetAge() < time.Second
+	})
 	server.Kill()
 	site.waitForTwin("rotor_speed", (*client.Value).IsStale)
 }
@@ -52,14 +54,20 @@ func TestRetainedMessageLeavesOneSample(t *testing.T) {
 	site := startSite(t, "mqtt://127.0.0.1:"+port+"/data")
 	publish := func(speed int, flags ...string) {
 		payload := fmt.Sprintf(`{"time": %d, "rotor_speed": %v}`, start.UnixMilli()+int64(speed), float64(speed)*1.013)
-		expect.NoError(t, peertest.NewCommand(t, "bin/mosquitto_pub", append(flags, "-h", "127.0.0.1", "-p", port, "-q", "1", "-t", "data", "-m", payload)...).Run())
+		expect.NoError(t,
+			peertest.NewCommand(t, "bin/mosquitto_pub",
+				append(flags, "-h", "127.0.0.1", "-p", port, "-q", "1", "-t", "data", "-m", payload)...).Run())
 	}
 	var expected []int
 	publishNext := func(connectionCount int, flags ...string) {
-		site.WaitUntil(t, "a connection", func() bool { return strings.Count(site.GetLog(), "connected to the source") == connectionCount })
+		site.WaitUntil(t, "a connection", func() bool {
+			return strings.Count(site.GetLog(), "connected to the source") == connectionCount
+		})
 		expected = append(expected, len(expected)+1)
 		publish(len(expected), flags...)
-		site.waitForTwin("rotor_speed", func(v *client.Value) bool { return int(math.Round(v.GetFloat())) == len(expected) })
+		site.waitForTwin("rotor_speed", func(v *client.Value) bool {
+			return int(math.Round(v.GetFloat())) == len(expected)
+		})
 	}
 	node, result := site.startNode(strings.NewReader(""))
 	publishNext(1)

@@ -50,10 +50,16 @@ func reserveAddress() string {
 
 func startSite(t *testing.T, sourceURL string) *testSite {
 	directory := filepath.Join(t.TempDir(), "deployment")
-	group := deploy.DeviceGroup{Names: []string{"wtg1"}, Channels: "channels.csv", Source: config.Source{URL: sourceURL}}
+	group := deploy.DeviceGroup{
+		Names: []string{"wtg1"}, Channels: "channels.csv", Source: config.Source{URL: sourceURL},
+	}
 	twinAddresses := []string{reserveAddress(), reserveAddress(), reserveAddress()}
-	plan := deploy.NewPlan(deploy.Site{Name: "plant", LinkKbps: 4000, Devices: []deploy.DeviceGroup{group}}, twinAddresses, []string{reserveAddress()})
-	_, err := deploy.Create(directory, plan, map[string]string{group.Channels: "../../../examples/opcua-server/channels.csv"})
+	plan := deploy.NewPlan(deploy.Site{
+		Name: "plant", LinkKbps: 4000, Devices: []deploy.DeviceGroup{group},
+	}, twinAddresses, []string{reserveAddress()})
+	_, err := deploy.Create(directory, plan, map[string]string{
+		group.Channels: "../../../examples/opcua-server/channels.csv",
+	})
 	expect.NoError(t, err)
 	site := &testSite{Recorder: &source.Recorder{}, t: t, deviceDirectory: filepath.Join(directory, "plant", "wtg1")}
 	logger := slog.New(slog.NewTextHandler(site, nil))
@@ -74,14 +80,17 @@ func startSite(t *testing.T, sourceURL string) *testSite {
 
 	token, err := os.ReadFile(filepath.Join(directory, "read.token"))
 	expect.NoError(t, err)
-	site.reader, err = client.New(client.Options{URLs: []string{"http://" + twinAddresses[0]}, Token: strings.TrimSpace(string(token))})
+	site.reader, err = client.New(client.Options{
+		URLs: []string{"http://" + twinAddresses[0]}, Token: strings.TrimSpace(string(token)),
+	})
 	expect.NoError(t, err)
 	return site
 }
 
 // startNode returns the device's node and a channel that receives the result of its Run.
 func (s *testSite) startNode(input io.Reader) (*source.Node, <-chan error) {
-	node := source.NewNode(filepath.Join(s.deviceDirectory, "config.yaml"), input, slog.New(slog.NewTextHandler(s, nil)))
+	node := source.NewNode(filepath.Join(s.deviceDirectory, "config.yaml"), input,
+		slog.New(slog.NewTextHandler(s, nil)))
 	ctx, cancel := context.WithTimeout(s.t.Context(), time.Minute)
 	result := make(chan error, 1)
 	go func() {
@@ -110,7 +119,9 @@ func TestNodeReloadsItsChannelsAndSavesAllInput(t *testing.T) {
 	reader, writer := io.Pipe()
 	node, result := site.startNode(reader)
 	fmt.Fprintln(writer, `{"rotor_speed": 12, "added": 1}`)
-	site.waitForTwin("rotor_speed", func(v *client.Value) bool { return v.GetFloat() >= 12-v.Bound && v.GetFloat() <= 12+v.Bound })
+	site.waitForTwin("rotor_speed", func(v *client.Value) bool {
+		return v.GetFloat() >= 12-v.Bound && v.GetFloat() <= 12+v.Bound
+	})
 
 	channelsPath := filepath.Join(site.deviceDirectory, "channels.csv")
 	expect.NoError(t, os.WriteFile(channelsPath, []byte("channel,bound,max_bound,priority\nadded,0,0,urgent\n"), 0o600))
@@ -150,7 +161,9 @@ func TestInputThatStartsOverLeavesOneSamplePerReading(t *testing.T) {
 	input, expected := "time,rotor_speed\n", []int(nil)
 	addRow := func(row int) {
 		speed := len(expected)
-		input, expected = input+fmt.Sprintf("%d,%v\n", start.UnixMilli()+100*int64(row), float64(speed)+math.Sin(float64(speed*speed))/3), append(expected, speed)
+		input = input +
+			fmt.Sprintf("%d,%v\n", start.UnixMilli()+100*int64(row), float64(speed)+math.Sin(float64(speed*speed))/3)
+		expected = append(expected, speed)
 	}
 	for row := range 2000 {
 		addRow(row)

@@ -56,7 +56,9 @@ func newOPCUAAdapter(s *Source, options Options, address *url.URL) (*opcuaAdapte
 		return nil, err
 	}
 	a := &opcuaAdapter{
-		settings: options.Settings, url: address.String(), password: password,
+		settings:    options.Settings,
+		url:         address.String(),
+		password:    password,
 		directory:   filepath.Join(options.DataDirectory, "opcua"),
 		maxHoldTime: max(3*options.Settings.Interval, time.Second),
 	}
@@ -73,7 +75,7 @@ func newOPCUAAdapter(s *Source, options Options, address *url.URL) (*opcuaAdapte
 	return a, nil
 }
 
-// The text form of a node ID percent-encodes these characters of a namespace URI (OPC 10000-6, 5.1.12).
+// The text form of a node ID percent-encodes these characters of a namespace URI.
 var (
 	uriEscaper   = strings.NewReplacer("%", "%25", ";", "%3B")
 	uriUnescaper = strings.NewReplacer("%25", "%", "%3B", ";", "%3b", ";")
@@ -127,7 +129,8 @@ func (a *opcuaAdapter) connect(ctx context.Context, logger *slog.Logger) (*opcua
 		err = client.Connect(ctx)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("open a session (check the user, and that the server trusts %s): %w", filepath.Join(a.directory, clientCertificateFile), err)
+		return nil, fmt.Errorf("open a session (check the user, and that the server trusts %s): %w",
+			filepath.Join(a.directory, clientCertificateFile), err)
 	}
 	return client, nil
 }
@@ -193,12 +196,15 @@ func readAttributes(
 		return nil, err
 	}
 	if len(response.Results) != len(attributes) || slices.Contains(response.Results, nil) {
-		return nil, fmt.Errorf("the server returned %d results for %d attributes", len(response.Results), len(attributes))
+		return nil, fmt.Errorf("the server returned %d results for %d attributes", len(response.Results),
+			len(attributes))
 	}
 	return response.Results, nil
 }
 
-func sendRequest[Response ua.Response](ctx context.Context, client *opcua.Client, request ua.Request) (Response, error) {
+func sendRequest[Response ua.Response](
+	ctx context.Context, client *opcua.Client, request ua.Request,
+) (Response, error) {
 	var result Response
 	err := client.Send(ctx, request, newResponseHandler(&result))
 	return result, err

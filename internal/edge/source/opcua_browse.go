@@ -29,10 +29,21 @@ const (
 
 // builtInKinds holds the numeric data types of namespace 0, the abstract ones too.
 var builtInKinds = map[uint32]schema.Kind{
-	id.Boolean: schema.Int, id.SByte: schema.Int, id.Byte: schema.Int, id.Int16: schema.Int, id.UInt16: schema.Int,
-	id.Int32: schema.Int, id.UInt32: schema.Int, id.Int64: schema.Int, id.Integer: schema.Int,
-	id.Enumeration: schema.Int, id.UInt64: schema.Uint, id.UInteger: schema.Uint,
-	id.Float: schema.Float, id.Double: schema.Float, id.Number: schema.Float,
+	id.Boolean:     schema.Int,
+	id.SByte:       schema.Int,
+	id.Byte:        schema.Int,
+	id.Int16:       schema.Int,
+	id.UInt16:      schema.Int,
+	id.Int32:       schema.Int,
+	id.UInt32:      schema.Int,
+	id.Int64:       schema.Int,
+	id.Integer:     schema.Int,
+	id.Enumeration: schema.Int,
+	id.UInt64:      schema.Uint,
+	id.UInteger:    schema.Uint,
+	id.Float:       schema.Float,
+	id.Double:      schema.Float,
+	id.Number:      schema.Float,
 }
 
 // browsedNode is a node and the browse names that lead to it.
@@ -113,13 +124,15 @@ func (b *browser) listRows(ctx context.Context, root *ua.NodeID) ([][]string, er
 		}
 		for _, reference := range references {
 			child, name := reference.NodeID.NodeID, reference.BrowseName.Name
-			isProperty := reference.ReferenceTypeID.Namespace() == 0 && reference.ReferenceTypeID.IntID() == id.HasProperty
+			isProperty := reference.ReferenceTypeID.Namespace() == 0 &&
+				reference.ReferenceTypeID.IntID() == id.HasProperty
 			switch {
 			case isProperty && name == "EngineeringUnits":
 				unit = b.readUnit(ctx, child)
 			case isProperty, child.Namespace() == 0, reference.NodeID.ServerIndex != 0, isVisited[child.String()]:
 			case len(isVisited) == maxBrowsedNodeCount:
-				return nil, fmt.Errorf("the server has more than %d nodes; browse below one of them", maxBrowsedNodeCount)
+				return nil, fmt.Errorf("the server has more than %d nodes; browse below one of them",
+					maxBrowsedNodeCount)
 			default:
 				isVisited[child.String()] = true
 				isVariable := reference.NodeClass == ua.NodeClassVariable

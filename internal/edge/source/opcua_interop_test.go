@@ -23,7 +23,9 @@ func startFaultyOPCUAServer(t *testing.T, commands ...string) (Options, func(com
 	server := peertest.StartServer(t, port, "node", "testdata/opcua_server.js", port, t.TempDir(), "50")
 	runCommand := func(command string) { fmt.Fprintln(server.Input, command) }
 	runCommand(strings.Join(commands, "\n"))
-	return Options{Settings: config.Source{URL: "opc.tcp://127.0.0.1:" + port, Security: config.SecurityNone}}, runCommand
+	return Options{
+		Settings: config.Source{URL: "opc.tcp://127.0.0.1:" + port, Security: config.SecurityNone},
+	}, runCommand
 }
 
 func TestOPCUAKeepsToTheItemLimitInOneSession(t *testing.T) {
@@ -50,7 +52,8 @@ func TestOPCUAValueIsStoredWhenTheServerExposedItWhateverTheSourceClockShows(t *
 		for _, s := range r.getSamples(name) {
 			// The value is the time at which the server got it. The clock offset is rounded down.
 			if exposedMs, _ := strconv.ParseFloat(s.text, 64); s.timeMs < int64(exposedMs)-3 {
-				t.Errorf("%s has a sample at %d of a value that the server exposed from %.0f on", name, s.timeMs, exposedMs)
+				t.Errorf("%s has a sample at %d of a value that the server exposed from %.0f on", name, s.timeMs,
+					exposedMs)
 			}
 		}
 		expect.Must(strconv.ParseFloat(r.getLatest(name).text, 64))

@@ -67,7 +67,9 @@ func convertMilliseconds(milliseconds float64) time.Duration {
 
 func newSubscriptionState(created *ua.CreateSubscriptionResponse, writer *rowWriter) *subscriptionState {
 	s := &subscriptionState{
-		writer: writer, items: make([]monitoredItem, len(writer.channels)), nextSequence: 1,
+		writer:             writer,
+		items:              make([]monitoredItem, len(writer.channels)),
+		nextSequence:       1,
 		publishingInterval: convertMilliseconds(created.RevisedPublishingInterval),
 		keepAliveCount:     int(created.RevisedMaxKeepAliveCount),
 	}
@@ -90,10 +92,14 @@ func getConfirmationInterval(samplingInterval, publishingInterval time.Duration,
 func (s *subscriptionState) startItem(channelIndex int, startMs int64, result *ua.MonitoredItemCreateResult) {
 	samplingInterval, item := convertMilliseconds(result.RevisedSamplingInterval), &s.items[channelIndex]
 	*item = monitoredItem{
-		state: monitored, id: result.MonitoredItemID, writtenMs: max(item.writtenMs, startMs-1), reportedMs: startMs - 1,
-		marginMs: (samplingInterval + s.publishingInterval).Milliseconds(),
+		state:      monitored,
+		id:         result.MonitoredItemID,
+		writtenMs:  max(item.writtenMs, startMs-1),
+		reportedMs: startMs - 1,
+		marginMs:   (samplingInterval + s.publishingInterval).Milliseconds(),
 	}
-	if interval := getConfirmationInterval(samplingInterval, s.publishingInterval, s.keepAliveCount); interval >= time.Second {
+	if interval := getConfirmationInterval(samplingInterval, s.publishingInterval,
+		s.keepAliveCount); interval >= time.Second {
 		s.writer.raiseInterval(channelIndex, interval)
 	}
 }
@@ -168,7 +174,9 @@ func (s *subscriptionState) applyChange(channelIndex int, value *ua.DataValue, a
 // A change that is published now happened after reportedMs. A timestamp outside that range comes from
 // another clock than the server's (OPC 10000-4, section 7.11.3), and would date the value to a time at
 // which the server exposed another one.
-func (s *subscriptionState) findChangeTime(channelIndex int, value, newest *ua.DataValue, offsetMs, publishMs int64) int64 {
+func (s *subscriptionState) findChangeTime(
+	channelIndex int, value, newest *ua.DataValue, offsetMs, publishMs int64,
+) int64 {
 	const roundingMs = 2
 	item, timeMs := &s.items[channelIndex], publishMs
 	isPlausible := func(timeMs int64) bool { return timeMs > item.reportedMs && timeMs <= publishMs+roundingMs }
@@ -183,7 +191,8 @@ func (s *subscriptionState) findChangeTime(channelIndex int, value, newest *ua.D
 	default:
 		s.writer.warn(clockWarning, "a source timestamp disagrees with the server's clock, which is used instead; "+
 			"if the server passes on old values, set source.timestamps to source", nil,
-			"channel", s.writer.channels[channelIndex].Name, "skew", convertMilliseconds(float64(sourceMs-publishMs)).String())
+			"channel", s.writer.channels[channelIndex].Name, "skew",
+			convertMilliseconds(float64(sourceMs-publishMs)).String())
 		newestMs := cmp.Or(newest.SourceTimestamp, timestamp).UnixMilli()
 		if !isPlausible(newestMs + item.sourceOffsetMs) {
 			item.sourceOffsetMs = publishMs - newestMs
@@ -199,12 +208,15 @@ func (s *subscriptionState) findChangeTime(channelIndex int, value, newest *ua.D
 
 // listNotifications fails on a gap in the sequence, after which no value could be confirmed.
 // A keep-alive has no data and carries the next sequence number.
-func (s *subscriptionState) listNotifications(message *ua.NotificationMessage) ([]*ua.MonitoredItemNotification, error) {
+func (s *subscriptionState) listNotifications(
+	message *ua.NotificationMessage,
+) ([]*ua.MonitoredItemNotification, error) {
 	if message == nil {
 		return nil, errors.New("the server sent a response without a notification message")
 	}
 	if message.SequenceNumber != s.nextSequence {
-		return nil, fmt.Errorf("the server sent notification message %d, expected %d", message.SequenceNumber, s.nextSequence)
+		return nil, fmt.Errorf("the server sent notification message %d, expected %d", message.SequenceNumber,
+			s.nextSequence)
 	}
 	if len(message.NotificationData) > 0 {
 		s.nextSequence = max(1, s.nextSequence+1) // The sequence wraps to 1.
@@ -228,7 +240,8 @@ func (s *subscriptionState) writeReadings(readings []timedReading) error {
 	slices.SortStableFunc(readings, func(a, b timedReading) int { return cmp.Compare(a.timeMs, b.timeMs) })
 	for position, r := range readings {
 		s.writer.readings[r.channelIndex] = r.Reading
-		if rest := readings[position+1:]; len(rest) > 0 && rest[0].timeMs == r.timeMs && rest[0].channelIndex != r.channelIndex {
+		if rest := readings[position+1:]; len(rest) > 0 && rest[0].timeMs == r.timeMs &&
+			rest[0].channelIndex != r.channelIndex {
 			continue
 		}
 		if err := s.writer.writeRow(r.timeMs, s.trustsSourceTime); err != nil {

@@ -56,16 +56,22 @@ func selectEndpoint(endpoints []*ua.EndpointDescription, security string) (*ua.E
 			return endpoints[index], nil
 		}
 	}
-	return nil, fmt.Errorf("the server has no endpoint for source.security %s with one of the policies %v", security, policies)
+	return nil, fmt.Errorf("the server has no endpoint for source.security %s with one of the policies %v", security,
+		policies)
 }
 
 // listSecurityOptions authenticates the server and returns the options for a session with endpoint.
-func (a *opcuaAdapter) listSecurityOptions(endpoint *ua.EndpointDescription, logger *slog.Logger) ([]opcua.Option, error) {
+func (a *opcuaAdapter) listSecurityOptions(
+	endpoint *ua.EndpointDescription, logger *slog.Logger,
+) ([]opcua.Option, error) {
 	tokenType, options := ua.UserTokenTypeAnonymous, []opcua.Option{opcua.AuthAnonymous()}
 	if a.settings.Username != "" {
-		tokenType, options = ua.UserTokenTypeUserName, []opcua.Option{opcua.AuthUsername(a.settings.Username, a.password)}
+		tokenType = ua.UserTokenTypeUserName
+		options = []opcua.Option{opcua.AuthUsername(a.settings.Username, a.password)}
 	}
-	if !slices.ContainsFunc(endpoint.UserIdentityTokens, func(p *ua.UserTokenPolicy) bool { return p != nil && p.TokenType == tokenType }) {
+	if !slices.ContainsFunc(endpoint.UserIdentityTokens, func(p *ua.UserTokenPolicy) bool {
+		return p != nil && p.TokenType == tokenType
+	}) {
 		return nil, fmt.Errorf("the server does not accept %v; check source.username", tokenType)
 	}
 	options = append(options, opcua.SecurityFromEndpoint(endpoint, tokenType))
@@ -75,7 +81,8 @@ func (a *opcuaAdapter) listSecurityOptions(endpoint *ua.EndpointDescription, log
 	if err := a.verifyServer(endpoint.ServerCertificate, logger); err != nil {
 		return nil, err
 	}
-	certificatePath, keyPath := filepath.Join(a.directory, clientCertificateFile), filepath.Join(a.directory, clientKeyFile)
+	certificatePath := filepath.Join(a.directory, clientCertificateFile)
+	keyPath := filepath.Join(a.directory, clientKeyFile)
 	if _, err := os.Stat(certificatePath); errors.Is(err, fs.ErrNotExist) {
 		if err := createClientCertificate(certificatePath, keyPath); err != nil {
 			return nil, fmt.Errorf("create the OPC UA client certificate: %w", err)
@@ -106,7 +113,9 @@ func (a *opcuaAdapter) verifyServer(chain []byte, logger *slog.Logger) error {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	if !bytes.Equal(trusted, offered) {
-		return fmt.Errorf("the server's certificate (SHA-256 %s) is not the one in %s; if it was renewed, replace that file", fingerprint, path)
+		return fmt.Errorf(
+			"the server's certificate (SHA-256 %s) is not the one in %s; if it was renewed, replace that file",
+			fingerprint, path)
 	}
 	return nil
 }
@@ -147,7 +156,8 @@ func createClientCertificate(certificatePath, keyPath string) error {
 		return err
 	}
 	// The certificate is written last, because its presence means that both files are complete.
-	if err := atomicfile.Write(keyPath, pem.EncodeToMemory(&pem.Block{Type: "RSA PRIVATE KEY", Bytes: x509.MarshalPKCS1PrivateKey(key)})); err != nil {
+	if err := atomicfile.Write(keyPath,
+		pem.EncodeToMemory(&pem.Block{Type: "RSA PRIVATE KEY", Bytes: x509.MarshalPKCS1PrivateKey(key)})); err != nil {
 		return err
 	}
 	return atomicfile.Write(certificatePath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}))

@@ -35,7 +35,8 @@ type opcuaSubscription struct {
 
 // runSubscription returns when the session fails or the server stops running.
 func (a *opcuaAdapter) runSubscription(ctx context.Context, client *opcua.Client, writer *rowWriter) error {
-	limit, _, err := readServerInteger(ctx, client, id.Server_ServerCapabilities_OperationLimits_MaxMonitoredItemsPerCall)
+	limit, _, err := readServerInteger(ctx, client,
+		id.Server_ServerCapabilities_OperationLimits_MaxMonitoredItemsPerCall)
 	if err != nil {
 		return err
 	}
@@ -178,7 +179,8 @@ func (s *opcuaSubscription) createItems(ctx context.Context, batch []*ua.Monitor
 		if result.StatusCode&severityMask == ua.StatusGood {
 			s.state.startItem(index, startMs, result)
 		} else {
-			s.state.refuseItem(index, fmt.Errorf("monitor %v: %w", batch[position].ItemToMonitor.NodeID, result.StatusCode))
+			s.state.refuseItem(index,
+				fmt.Errorf("monitor %v: %w", batch[position].ItemToMonitor.NodeID, result.StatusCode))
 		}
 	}
 	return nil

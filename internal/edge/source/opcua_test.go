@@ -21,7 +21,9 @@ type scriptedServer struct {
 
 func newScriptedServer(t *testing.T, clockErrorMs int64) *scriptedServer {
 	s, r := newSource(t, Options{Settings: config.Source{URL: "opc.tcp://127.0.0.1"}}, "\na,1,1,low")
-	state := newSubscriptionState(&ua.CreateSubscriptionResponse{RevisedPublishingInterval: 100, RevisedMaxKeepAliveCount: 10}, newRowWriter(s, r))
+	state := newSubscriptionState(&ua.CreateSubscriptionResponse{
+		RevisedPublishingInterval: 100, RevisedMaxKeepAliveCount: 10,
+	}, newRowWriter(s, r))
 	state.startItem(0, noonMs, &ua.MonitoredItemCreateResult{RevisedSamplingInterval: 100})
 	r.fixedNow = time.UnixMilli(noonMs)
 	return &scriptedServer{r, t, state, clockErrorMs}
@@ -32,13 +34,20 @@ func (s *scriptedServer) publish(sentMs, receivedMs int64, hasMore bool, changes
 	s.t.Helper()
 	requestMs := s.fixedNow.UnixMilli()
 	s.fixedNow = time.UnixMilli(noonMs + receivedMs)
-	message := &ua.NotificationMessage{SequenceNumber: s.state.nextSequence, PublishTime: time.UnixMilli(noonMs + sentMs + s.clockErrorMs)}
+	message := &ua.NotificationMessage{
+		SequenceNumber: s.state.nextSequence, PublishTime: time.UnixMilli(noonMs + sentMs + s.clockErrorMs),
+	}
 	for _, change := range changes {
-		value := &ua.DataValue{Value: ua.MustVariant(change[1]), SourceTimestamp: time.UnixMilli(noonMs + change[0] + s.clockErrorMs)}
+		value := &ua.DataValue{
+			Value: ua.MustVariant(change[1]), SourceTimestamp: time.UnixMilli(noonMs + change[0] + s.clockErrorMs),
+		}
 		notification := &ua.DataChangeNotification{MonitoredItems: []*ua.MonitoredItemNotification{{Value: value}}}
 		message.NotificationData = append(message.NotificationData, ua.NewExtensionObject(notification))
 	}
-	if err := s.state.handlePublish(requestMs, noonMs+receivedMs, &ua.PublishResponse{ResponseHeader: &ua.ResponseHeader{}, NotificationMessage: message, MoreNotifications: hasMore}); err != nil {
+	if err := s.state.handlePublish(requestMs, noonMs+receivedMs,
+		&ua.PublishResponse{
+			ResponseHeader: &ua.ResponseHeader{}, NotificationMessage: message, MoreNotifications: hasMore,
+		}); err != nil {
 		s.t.Fatal(err)
 	}
 }
@@ -52,7 +61,8 @@ func TestKeepAlivesConfirmAValueWhateverTheServerClockShows(t *testing.T) {
 		s.publish(500, 500, false)
 		s.publish(600, 600, false, [2]int64{420, 2}, [2]int64{530, 3})
 		s.publish(900, 900, false)
-		s.checkSamples(t, "a", sample{noonMs, "1"}, sample{noonMs + 300, "1"}, sample{noonMs + 420, "2"}, sample{noonMs + 530, "3"}, sample{noonMs + 700, "3"})
+		s.checkSamples(t, "a", sample{noonMs, "1"}, sample{noonMs + 300, "1"}, sample{noonMs + 420, "2"},
+			sample{noonMs + 530, "3"}, sample{noonMs + 700, "3"})
 	}
 }
 
@@ -64,7 +74,8 @@ func TestDelayedResponseIsNotTakenForAClockStep(t *testing.T) {
 	s.publish(60_100, 60_100, true, [2]int64{60_050, 3})
 	s.clockErrorMs = 60_000
 	s.publish(60_200, 60_200, true, [2]int64{60_150, 4})
-	s.checkSamples(t, "a", sample{noonMs + 10, "1"}, sample{noonMs + 150, "2"}, sample{noonMs + 60_050, "3"}, sample{noonMs + 60_150, "4"})
+	s.checkSamples(t, "a", sample{noonMs + 10, "1"}, sample{noonMs + 150, "2"}, sample{noonMs + 60_050, "3"},
+		sample{noonMs + 60_150, "4"})
 }
 
 func TestSourceTimestampsAreKeptInOrderAndOutOfTheFuture(t *testing.T) {
@@ -72,14 +83,17 @@ func TestSourceTimestampsAreKeptInOrderAndOutOfTheFuture(t *testing.T) {
 	s.publish(1000, 1002, true, [2]int64{10, 1})
 	s.publish(1000, 1003, false)
 	s.publish(1100, 1102, true, [2]int64{700, 2}, [2]int64{9000, 3})
-	s.checkSamples(t, "a", sample{noonMs + 10, "1"}, sample{noonMs + 800, "1"}, sample{noonMs + 801, "2"}, sample{noonMs + 1100, "3"})
+	s.checkSamples(t, "a", sample{noonMs + 10, "1"}, sample{noonMs + 800, "1"}, sample{noonMs + 801, "2"},
+		sample{noonMs + 1100, "3"})
 }
 
 func TestLostNotificationEndsTheSession(t *testing.T) {
 	s := newScriptedServer(t, 0)
 	s.publish(100, 100, false, [2]int64{10, 1})
-	err := s.state.handlePublish(noonMs, noonMs, &ua.PublishResponse{NotificationMessage: &ua.NotificationMessage{SequenceNumber: 3, PublishTime: time.Now()}})
-	if s.checkSamples(t, "a", sample{noonMs + 10, "1"}); err == nil || !strings.Contains(err.Error(), "message 3, expected 2") {
+	err := s.state.handlePublish(noonMs, noonMs,
+		&ua.PublishResponse{NotificationMessage: &ua.NotificationMessage{SequenceNumber: 3, PublishTime: time.Now()}})
+	if s.checkSamples(t, "a", sample{noonMs + 10, "1"}); err == nil ||
+		!strings.Contains(err.Error(), "message 3, expected 2") {
 		t.Errorf("error = %v", err)
 	}
 }

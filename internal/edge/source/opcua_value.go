@@ -46,7 +46,8 @@ func convertDataValue(value *ua.DataValue, channel *record.Channel) record.Readi
 	case scalar.CanFloat():
 		return record.NewReading(table.NewFloat(scalar.Float()))
 	case scalar.Kind() == reflect.Bool || scalar.Kind() == reflect.String:
-		reading, err := channel.ParseText(strings.TrimSpace(fmt.Sprint(scalar)), &table.NumberFormat{PrefersPoint: true})
+		reading, err := channel.ParseText(strings.TrimSpace(fmt.Sprint(scalar)),
+			&table.NumberFormat{PrefersPoint: true})
 		if err != nil {
 			return record.NewFault(fmt.Errorf("the text %.40q has two readings as a number", scalar))
 		}

@@ -110,7 +110,9 @@ func (r *Report) addRow(w *rowWriter, timeMs int64, isPeerTime bool) {
 		if quality == schema.Absent {
 			continue
 		}
-		c, reading, kind := &r.Channels[index], w.readings[index], w.channels[index].Kind
+		c := &r.Channels[index]
+		reading := w.readings[index]
+		kind := w.channels[index].Kind
 		c.Quality, c.Type = quality.String(), table.KindNames[kind]
 		c.Time = time.UnixMilli(timeMs).UTC()
 		c.Raw, c.Value = "", ""

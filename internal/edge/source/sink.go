@@ -1,11 +1,15 @@
 package source
 
 import (
+	"context"
 	"time"
 
 	"twinsync.example/twinsync/device"
 	"twinsync.example/twinsync/internal/schema"
 )
+
+// restartSaveTimeout limits the wait for shore before the device restarts with other channels.
+const restartSaveTimeout = 15 * time.Second
 
 // deviceSink is a Sink whose clock is monotonic and starts at the device's own time. Times on it
 // therefore reach the twin unchanged, unless the device has to correct its clock.
@@ -44,6 +48,14 @@ func (s *deviceSink) WriteMeasuredRow(timeMs int64, qualities []schema.Quality, 
 func (s *deviceSink) SetChannels(channels []schema.Channel) error {
 	if err := s.setup.source.saveAdaptations(s.setup.device.DataDirectory, s.setup.listed); err != nil {
 		return err
+	}
+	// A closed device leaves its rows to backfill, and a file need not repeat a channel to make it live.
+	if !s.setup.source.reconnects {
+		ctx, cancel := context.WithTimeout(context.Background(), restartSaveTimeout)
+		defer cancel()
+		if err := s.WaitUntilSaved(ctx); err != nil && ctx.Err() == nil {
+			return err
+		}
 	}
 	if err := s.Close(); err != nil {
 		return err

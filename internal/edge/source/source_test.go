@@ -10,10 +10,12 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/schema/record"
 	"twinsync.example/twinsync/internal/schema/table"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
@@ -175,7 +177,9 @@ func TestEveryInputFormGivesTheSameSamples(t *testing.T) {
 		"CSV": "time,speed,count,oil.0\n1799323200,12.5,18446744073709551615,100\n1799323200.25,NaN,,\n",
 		"spreadsheet": "\ufeffExport\r\n\r\nNote;Count;Oil.0;SPEED;Timestamp\r\n" +
 			"ok;18446744073709551615;100;12,5;2027-01-07 13:00:00+01:00\r\n;;;;\r\nbad;;;#N/A;2027-01-07T12:00:00,250Z",
-		"JSON Lines": "\n" + `{"time": "2027-01-07T12:00:00Z", "speed": 12.5, "Speed": 0, "count": 18446744073709551615, "oil": [100], "id": "x"}` +
+		"JSON Lines": "\n" +
+			`{"time": "2027-01-07T12:00:00Z", "speed": 12.5, "Speed": 0, ` +
+			`"count": 18446744073709551615, "oil": [100], "id": "x"}` +
 			"\n\n" + `{"timestamp": 1799323200250000000, "speed": "NaN"}`,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -191,18 +195,21 @@ func TestEveryInputFormGivesTheSameSamples(t *testing.T) {
 }
 
 func TestBadLineIsSkippedAndNamed(t *testing.T) {
+	deepJSON := `{"a":` + strings.Repeat("[", 40) + strings.Repeat("]", 40) + "}"
 	const goodJSON = "\n" + `{"time": 1799323200000, "speed": 1}`
 	for text, expected := range map[string]string{
-		"time,speed\n0.1,5\n1799323200,1":                                            `line 2, field \"time\": 0.1 is not a Unix time`,
-		"time,speed\n1799323199\n1799323200,1":                                       "line 2: the row has 1 cells",
-		`{"speed": 5` + goodJSON:                                                     "line 1: parse JSON",
-		`{"speed": 5, "time": "noon"}` + goodJSON:                                    "is not a date and time",
-		`{"oil.0": 5, "oil": [6]}` + goodJSON:                                        "different values for one time",
-		`{"a":` + strings.Repeat("[", 40) + strings.Repeat("]", 40) + "}" + goodJSON: "nested deeper",
+		"time,speed\n0.1,5\n1799323200,1":         `line 2, field \"time\": 0.1 is not a Unix time`,
+		"time,speed\n1799323199\n1799323200,1":    "line 2: the row has 1 cells",
+		`{"speed": 5` + goodJSON:                  "line 1: parse JSON",
+		`{"speed": 5, "time": "noon"}` + goodJSON: "is not a date and time",
+		`{"oil.0": 5, "oil": [6]}` + goodJSON:     "different values for one time",
+		deepJSON + goodJSON:                       "nested deeper",
 	} {
 		r, input, _ := readInput(t, text)
-		if r.checkSamples(t, "speed", sample{noonMs, "1"}); input.GetSkippedCount() != 1 || !strings.Contains(r.GetLog(), expected) {
-			t.Errorf("%q: skipped %d lines and logged %s; expected %s", text, input.GetSkippedCount(), r.GetLog(), expected)
+		if r.checkSamples(t, "speed", sample{noonMs, "1"}); input.GetSkippedCount() != 1 ||
+			!strings.Contains(r.GetLog(), expected) {
+			t.Errorf("%q: skipped %d lines and logged %s; expected %s", text, input.GetSkippedCount(), r.GetLog(),
+				expected)
 		}
 	}
 }
@@ -211,7 +218,7 @@ func TestAmbiguousInputEndsBeforeAWrongSample(t *testing.T) {
 	for text, expected := range map[string]string{
 		"speed;oil.0\n2.064;9\n3.089;9\n":    `line 2, field "speed": "2.064" is 2064 or 2.064; set decimal_mark`,
 		"speed,oil.0\n\"2,064\",9\n":         `line 2, field "speed": "2,064" is 2064 or 2.064`,
-		"time;speed\n07/01/2027 13:00;9,5\n": `field "time": the date "07/01/2027" is 7 January or 1 July; set date_order`,
+		"time;speed\n07/01/2027 13:00;9,5\n": `"07/01/2027" is 7 January or 1 July; set date_order`,
 	} {
 		r, _, err := readInput(t, text)
 		if r.checkSamples(t, "speed"); !strings.Contains(err.Error(), expected) {
@@ -221,7 +228,8 @@ func TestAmbiguousInputEndsBeforeAWrongSample(t *testing.T) {
 }
 
 func TestNodeIDWithANamespaceURIMayHoldASemicolon(t *testing.T) {
-	newSource(t, Options{Settings: config.Source{URL: "opc.tcp://127.0.0.1"}}, ",address\nspeed,1,1,high,nsu=urn:plc;s=Rotor;Speed")
+	newSource(t, Options{Settings: config.Source{URL: "opc.tcp://127.0.0.1"}},
+		",address\nspeed,1,1,high,nsu=urn:plc;s=Rotor;Speed")
 }
 
 func TestMisspelledColumnIsLogged(t *testing.T) {
@@ -251,7 +259,7 @@ func TestLinesWithoutTimestampsGetIncreasingTimes(t *testing.T) {
 
 func TestNewChannelListContinuesTheInput(t *testing.T) {
 	reader, writer := io.Pipe()
-	defer func() { _ = writer.Close() }()
+	t.Cleanup(func() { _ = writer.Close() }) // It runs after the sources have stopped.
 	options := Options{Input: NewInput(reader)}
 	before, stop := startSource(t, options, "\na,1,1,low")
 	fmt.Fprint(writer, "time,a,b\n1799323200,1,2\n")
@@ -301,5 +309,35 @@ func FuzzInput(f *testing.F) {
 				t.Fatalf("wrote %v", s)
 			}
 		}
+	})
+}
+
+func TestLivePipeIsNotHeldForLong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reader, writer := io.Pipe()
+		defer func() { _ = writer.Close() }()
+		s, r := newSource(t, Options{Input: NewInput(reader)}, "\na,1,1,low")
+		go fmt.Fprint(writer, "time;a\n1799323200;1.250\n")
+		if err := s.Run(t.Context(), r); !strings.Contains(err.Error(), "set decimal_mark") {
+			t.Errorf("Run = %v, expected it to name the setting", err)
+		}
+		r.checkSamples(t, "a")
+	})
+}
+
+func TestBurstOfOneChannelKeepsEverySampleAndDoesNotFallBehind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, r := newSource(t, Options{}, "\na,0,0,low")
+		start := time.Now()
+		var records []record.Record
+		for index := range int64(1000) {
+			samples := []record.Sample{{Reading: record.NewReading(table.NewInt(index))}}
+			records = append(records, record.Record{Samples: samples, Arrival: start})
+		}
+		expect.NoError(t, newRowWriter(s, r).writeRecords(records...))
+		samples := r.getSamples("a")
+		expect.Equal(t, "the sample count", len(samples), 1000)
+		lastMs := start.UnixMilli() + maxArrivalLeadMs
+		expect.Equal(t, "the last samples", samples[998:], []sample{{lastMs, "998"}, {lastMs + 1, "999"}})
 	})
 }

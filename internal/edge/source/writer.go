@@ -55,8 +55,12 @@ type warningState struct {
 func newRowWriter(s *Source, sink Sink) *rowWriter {
 	count := len(s.channels)
 	return &rowWriter{
-		Source: s, sink: sink, readings: make([]record.Reading, count), warnings: map[int]warningState{},
-		qualities: make([]schema.Quality, count), values: make([]schema.Value, count),
+		Source:         s,
+		sink:           sink,
+		readings:       make([]record.Reading, count),
+		warnings:       map[int]warningState{},
+		qualities:      make([]schema.Quality, count),
+		values:         make([]schema.Value, count),
 		arrivalTimesMs: make([]int64, count),
 	}
 }

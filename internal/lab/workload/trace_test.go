@@ -16,7 +16,8 @@ import (
 
 const (
 	exampleTrace  = "../../../examples/trace"
-	traceChannels = "channel,unit,bound,max_bound,priority\nspeed,rpm,0.02,0.08,high\nstate,,0,0,low\ncount,,0,0,low\nratio,,0,0,low\n"
+	traceChannels = "channel,unit,bound,max_bound,priority\nspeed,rpm,0.02,0.08,high\n" +
+		"state,,0,0,low\ncount,,0,0,low\nratio,,0,0,low\n"
 )
 
 // writeTrace creates a trace from pairs of path and content. It has traceChannels by default.
@@ -46,7 +47,8 @@ func formatRows(t *testing.T, w *Workload, deviceIndex int) string {
 			if qualities[index] != schema.Good {
 				fmt.Fprint(&text, " ", qualities[index])
 			} else {
-				fmt.Fprint(&text, " ", []any{values[index].Float(), int64(values[index]), uint64(values[index])}[channel.Kind])
+				fmt.Fprint(&text, " ",
+					[]any{values[index].Float(), int64(values[index]), uint64(values[index])}[channel.Kind])
 			}
 		}
 	}
@@ -55,19 +57,23 @@ func formatRows(t *testing.T, w *Workload, deviceIndex int) string {
 
 func TestTraceKeepsEveryKindOfCell(t *testing.T) {
 	directory := writeTrace(t,
-		"devices/a.csv", "time,ratio,Speed,state,count,notes\n0.0,1,12.081,-1,18446744073709551615,x\n0.1,,NaN,2.0,0\n0.2,2,-Inf,,9007199254740993,\n",
+		"devices/a.csv",
+		"time,ratio,Speed,state,count,notes\n0.0,1,12.081,-1,18446744073709551615,x\n"+
+			"0.1,,NaN,2.0,0\n0.2,2,-Inf,,9007199254740993,\n",
 		"devices/b.csv", "time;ratio\n1,5;0,25\n", "devices/~$a.csv", "lock file")
 	cacheDirectory := t.TempDir()
 	for range 2 {
 		w := openWorkload(t, Options{TraceDirectory: directory, CacheDirectory: cacheDirectory})
 		for index, expected := range []string{
-			"0 12.081 -1 18446744073709551615 1|100 sensor_fault 2 0 absent|200 sensor_fault absent 9007199254740993 2", "1500 0.25",
+			"0 12.081 -1 18446744073709551615 1|100 sensor_fault 2 0 absent|200 sensor_fault absent 9007199254740993 2",
+			"1500 0.25",
 		} {
 			if actual := formatRows(t, w, index); actual != expected {
 				t.Errorf("device %d = %q, expected %q", index, actual, expected)
 			}
 		}
-		if channels := w.Devices[0].Channels; channels[0].Interval != 100*time.Millisecond || channels[3].Interval != 200*time.Millisecond {
+		if channels := w.Devices[0].Channels; channels[0].Interval != 100*time.Millisecond ||
+			channels[3].Interval != 200*time.Millisecond {
 			t.Errorf("channels = %v, expected intervals of 100 ms and 200 ms", channels)
 		}
 	}
@@ -78,7 +84,8 @@ func TestTraceKeepsEveryKindOfCell(t *testing.T) {
 
 func TestDatesCountFromTheEarliestRowOfAnyFile(t *testing.T) {
 	w := openWorkload(t, Options{TraceDirectory: writeTrace(t,
-		"devices/a.csv", "Export\n\nTimestamp;state\n2027-01-07 13:00:01,5+01:00;1\n", "devices/b.csv", "time,state\n2027-01-07T12:00:00Z,2\n")})
+		"devices/a.csv", "Export\n\nTimestamp;state\n2027-01-07 13:00:01,5+01:00;1\n", "devices/b.csv",
+		"time,state\n2027-01-07T12:00:00Z,2\n")})
 	if a, b := formatRows(t, w, 0), formatRows(t, w, 1); a != "1500 1" || b != "0 2" {
 		t.Errorf("rows = %q and %q", a, b)
 	}
@@ -87,13 +94,20 @@ func TestDatesCountFromTheEarliestRowOfAnyFile(t *testing.T) {
 func TestExportsGiveTheirReadings(t *testing.T) {
 	for _, test := range []struct{ text, format, expected string }{
 		{"Output of a test run\n\nTime\tspeed\n(s)\t(rpm)\n0.0\t7.5E+00\n0.1\t7.6E+00\n", "", "0 7.5|100 7.6"},
-		{"# Export\n#\n# Date and time,Speed (rpm)\n2027-01-07 12:10:00,8.25\n2027-01-07 12:00:00,7.5", "", "0 7.5|600000 8.25"},
-		{"time,speed\n46394.00000000,7\n46394.00694444,NA\n", "time_format: spreadsheet", "0 7|600000 no_data"},
+		{
+			"# Export\n#\n# Date and time,Speed (rpm)\n2027-01-07 12:10:00,8.25\n2027-01-07 12:00:00,7.5", "",
+			"0 7.5|600000 8.25",
+		},
+		{"time,speed\n46394.00000000,7\n46394.00694444,NA\n", "", "0 7|600000 no_data"},
 		{"time,speed\n600.5,7\n601,Bad\n", "", "500 7|1000 sensor_fault"},
-		{"Tag;Time [ms];Value\nstate;0;1\nstate;500;2\nspeed;500;1.250\n", "decimal_mark: comma", "0 absent 1|500 1250 2"},
+		{
+			"Tag;Time [ms];Value\nstate;0;1\nstate;500;2\nspeed;500;1.250\n", "decimal_mark: comma",
+			"0 absent 1|500 1250 2",
+		},
 	} {
 		files := []string{"devices/a.csv", test.text, formatName, cmp.Or(test.format, "{}")}
-		if actual := formatRows(t, openWorkload(t, Options{TraceDirectory: writeTrace(t, files...)}), 0); actual != test.expected {
+		if actual := formatRows(t, openWorkload(t, Options{TraceDirectory: writeTrace(t, files...)}),
+			0); actual != test.expected {
 			t.Errorf("%q = %q, expected %q", test.text, actual, test.expected)
 		}
 	}
@@ -113,12 +127,15 @@ func TestRunStartsAtTheFirstRowUnlessTheScenarioCoversTheTimeBefore(t *testing.T
 func TestExtraDevicesReplayReflectedAtOtherOffsetsAndGains(t *testing.T) {
 	w := openWorkload(t, Options{DeviceCount: 2, Duration: 9 * time.Second,
 		TraceDirectory: writeTrace(t, "devices/a.csv", "time,speed,state\n0,10,1\n1,10,2\n3,10,3\n4,10,4\n")})
-	if actual, expected := formatRows(t, w, 0), "0 10 1|1000 10 2|3000 10 3|4000 10 4|5000 10 3|7000 10 2|8000 10 1"; actual != expected {
+	if actual, expected := formatRows(t, w, 0),
+		"0 10 1|1000 10 2|3000 10 3|4000 10 4|5000 10 3|7000 10 2|8000 10 1"; actual != expected {
 		t.Errorf("the original = %q, expected %q", actual, expected)
 	}
 	speed := readRows(t, w, 1, 0).Values[0].Float()
-	expected := strings.ReplaceAll("0 S 3|1000 S 4|2000 S 3|4000 S 2|5000 S 1|6000 S 2|8000 S 3", "S", fmt.Sprint(speed))
-	if actual := formatRows(t, w, 1); actual != expected || speed == 10 || math.Abs(speed-10) > 1 || w.Devices[1].Name != "a-2" {
+	expected := strings.ReplaceAll("0 S 3|1000 S 4|2000 S 3|4000 S 2|5000 S 1|6000 S 2|8000 S 3", "S",
+		fmt.Sprint(speed))
+	if actual := formatRows(t, w, 1); actual != expected || speed == 10 || math.Abs(speed-10) > 1 ||
+		w.Devices[1].Name != "a-2" {
 		t.Errorf("the copy %s = %q, expected %q with a gain", w.Devices[1].Name, actual, expected)
 	}
 }
@@ -145,12 +162,21 @@ func TestIntervalIgnoresOutagesAndCoversJitter(t *testing.T) {
 func TestBadTracesNameTheCause(t *testing.T) {
 	const device, scenario = "devices/a.csv", "scenario.json"
 	for _, test := range [][3]string{
-		{device, "time,speed\n0,1\n0,2", `a.csv, lines 2 and 3: the channel "speed" has two values for one millisecond`},
+		{
+			device, "time,speed\n0,1\n0,2",
+			`a.csv, lines 2 and 3: the channel "speed" has two values for one millisecond`,
+		},
 		{device, "time,speed\n0,1\nnoon,2", `a.csv, line 3, field "time": "noon" is not a date`},
-		{device, "time,speed\n46394.00694444,1", "set time_format to spreadsheet or seconds (settings go in the trace's format.yaml)"},
+		{
+			device, "time,speed\n46394.5,1",
+			"set time_format to spreadsheet or seconds (settings go in the trace's format.yaml)",
+		},
 		{formatName, "timezone: Mars", `timezone: "Mars" is not a time zone`},
 		{device, "time,speed\n01/02/2027 10:00,1", "set date_order"},
-		{device, "time,state\n0,-1\n1,18446744073709551615", `line 3, field "state": 18446744073709551615 does not fit`},
+		{
+			device, "time,state\n0,-1\n1,18446744073709551615",
+			`line 3, field "state": 18446744073709551615 does not fit`,
+		},
 		{"devices/b.csv", "time,speed\n1799323200,1", "device a has seconds from the start and device b has dates"},
 		{device, "time,sped\n0,1", "names no channel"},
 		{device, "time,speed,speed\n0,1,1", `the channel "speed" twice`},
@@ -172,13 +198,18 @@ func TestBadTracesNameTheCause(t *testing.T) {
 }
 
 func TestOverlappingLinkEventsEndIndependently(t *testing.T) {
-	w := openWorkload(t, Options{TraceDirectory: writeTrace(t, "devices/a.csv", "time,speed\n0,1", "scenario.json", "\ufeff"+`{"events": [
+	w := openWorkload(t,
+		Options{TraceDirectory: writeTrace(t, "devices/a.csv", "time,speed\n0,1", "scenario.json",
+			"\ufeff"+`{"events": [
 		{"at_s": 2, "action": "set_link", "link": {"loss_percent": 5}},
 		{"at_s": 1, "action": "set_link", "link": {"rate_kbps": 800}, "for_s": 2},
 		{"at_s": 2, "action": "link_down", "direction": "down", "for_s": 2}]}`)})
-	for second, expected := range []string{"4000 1 false false", "800 1 false false", "800 5 false true", "4000 5 false true", "4000 5 false false"} {
+	for second, expected := range []string{
+		"4000 1 false false", "800 1 false false", "800 5 false true", "4000 5 false true", "4000 5 false false",
+	} {
 		link := w.Scenario.GetLinkAt(time.Duration(second) * time.Second)
-		if actual := fmt.Sprint(link.RateKbps, link.LossPercent, link.UplinkDown, link.DownlinkDown); actual != expected {
+		if actual := fmt.Sprint(link.RateKbps, link.LossPercent, link.UplinkDown,
+			link.DownlinkDown); actual != expected {
 			t.Errorf("at %d s the link is %q, expected %q", second, actual, expected)
 		}
 	}
@@ -192,7 +223,10 @@ func TestPercentageSelectsEvenlySpacedDevices(t *testing.T) {
 }
 
 func FuzzScenario(f *testing.F) {
-	f.Add([]byte(`{"link": {"rate_kbps": 9}, "events": [{"at_s": 1, "action": "set_link", "link": {"delay_ms": 2}, "for_s": 3}]}`))
+	f.Add(
+		[]byte(
+			`{"link": {"rate_kbps": 9}, 
+		"events": [{"at_s": 1, "action": "set_link", "link": {"delay_ms": 2}, "for_s": 3}]}`))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		scenario := newDefaultScenario()
 		if decodeJSON(data, &scenario) != nil || scenario.validate([]Device{{Name: "a"}}) != nil {
@@ -209,7 +243,9 @@ func FuzzScenario(f *testing.F) {
 func FuzzTrace(f *testing.F) {
 	f.Add("time,speed,state\n0,1.5,1\n0.5,NaN,\n")
 	f.Fuzz(func(t *testing.T, text string) {
-		w, err := Open(Options{TraceDirectory: writeTrace(t, "devices/a.csv", text), DeviceCount: 3, Duration: time.Second})
+		w, err := Open(Options{
+			TraceDirectory: writeTrace(t, "devices/a.csv", text), DeviceCount: 3, Duration: time.Second,
+		})
 		if err != nil {
 			return
 		}

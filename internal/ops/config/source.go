@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"net/url"
 	"slices"
@@ -70,9 +71,13 @@ type Source struct {
 	WordOrder string `yaml:"word_order,omitempty"`
 }
 
-// ForDevice returns s with name in place of each "{device}" in URL and Topic.
+// ForDevice returns s with name in place of each "{device}" in URL, Topic and the values of Filter.
 func (s Source) ForDevice(name string) Source {
 	s.URL, s.Topic = strings.ReplaceAll(s.URL, "{device}", name), strings.ReplaceAll(s.Topic, "{device}", name)
+	s.Filter = maps.Clone(s.Filter)
+	for field, value := range s.Filter {
+		s.Filter[field] = strings.ReplaceAll(value, "{device}", name)
+	}
 	return s
 }
 

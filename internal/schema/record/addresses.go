@@ -34,6 +34,8 @@ type addressIndex struct {
 	// exact is keyed by address, and loose by table.NormalizeName. loose has noMatch for a key that
 	// several channels share.
 	exact, loose map[string]match
+	// isUnselected holds the addresses of the other channels, which another Decoder reads.
+	isUnselected map[string]bool
 }
 
 func newAddressIndex(channels []Channel, selection []int, matchesNames bool) (*addressIndex, error) {
@@ -50,6 +52,12 @@ func newAddressIndex(channels []Channel, selection []int, matchesNames bool) (*a
 			found = noMatch
 		}
 		x.loose[key] = found
+	}
+	x.isUnselected = map[string]bool{}
+	for _, channel := range channels {
+		if _, isSelected := x.exact[channel.Address]; !isSelected {
+			x.isUnselected[channel.Address] = true
+		}
 	}
 	for _, index := range selection {
 		key := table.NormalizeName(channels[index].Name)

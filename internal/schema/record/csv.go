@@ -32,8 +32,8 @@ type header struct {
 	unbound []int
 	// unused goes to the first row of values; see rawRecord.
 	unused []unusedField
-	// timeColumn is the first column with the name of a time, or -1.
-	timeColumn int
+	// timeColumn and machineColumn are the first columns with the name of a time and of a machine, or -1.
+	timeColumn, machineColumn int
 	// timeUnit is what a row of units states for timeColumn, or 0.
 	timeUnit time.Duration
 	// hasData and hasTime mean that a row has had values, and a time.
@@ -100,7 +100,7 @@ func (d *Decoder) isHeader(cells []string, separator rune, current *header) bool
 	case separator == ' ':
 		// Any sentence is a row of words.
 		first := d.describeName(cleanColumnName(cells[0], 0))
-		return hasChannel && (first.timeRank > notTime || first.calendarPart == 0)
+		return hasChannel && (first.timeRank > notTime || first.calendarPart == yearPart)
 	case hasID && hasValue && !hasNumber, hasChannel && hasTimeName:
 		return true
 	case hasChannel:
@@ -116,7 +116,7 @@ func (d *Decoder) isTimeValue(cell string) bool {
 
 // newHeader assigns the columns to channels.
 func (d *Decoder) newHeader(columns []string) (*header, error) {
-	h := &header{timeColumn: -1}
+	h := &header{timeColumn: -1, machineColumn: -1}
 	var bindings []binding
 	for index, column := range columns {
 		name, found := column, d.addresses.findChannel(column)
@@ -145,7 +145,12 @@ func (d *Decoder) newHeader(columns []string) (*header, error) {
 			return nil, fmt.Errorf("the column %q is not UTF-8; %s", f.name, encodingAdvice)
 		}
 		isTagField := h.isLong() && (index == h.tag.id || index == h.tag.value)
-		isOwnColumn := slices.ContainsFunc(h.bindings, func(b binding) bool { return b.field == index || b.quality == index })
+		if h.machineColumn < 0 && !isTagField && machineColumn.MatchString(table.NormalizeName(f.name)) {
+			h.machineColumn = index
+		}
+		isOwnColumn := slices.ContainsFunc(h.bindings, func(b binding) bool {
+			return b.field == index || b.quality == index
+		})
 		if !isTagField && !isOwnColumn && index != h.tag.quality && !d.isTimeName(f.name) && f.name != "" {
 			h.unused = append(h.unused, unusedField{index, fmt.Sprintf("column %.80q", f.name)})
 		}

@@ -65,6 +65,8 @@ type Decoder struct {
 	numbers   table.NumberFormat
 	times     timeFormat
 	qualities qualityFormat
+	// machine is the first value in a column that names a machine.
+	machine string
 	// channelByID holds the tags that channels with an array index in their address have been tied to.
 	channelByID map[string]int
 }
@@ -179,7 +181,9 @@ func (d *Decoder) reportUnused(r *rawRecord) {
 // countDecisions returns how many of the input's conventions are known. It never decreases.
 func (d *Decoder) countDecisions() int {
 	count := 0
-	for _, isDecided := range []bool{d.numbers.IsDecided(), d.times.dates.IsDecided(), d.qualities.isOPCDA} {
+	for _, isDecided := range []bool{
+		d.numbers.IsDecided(), d.times.dates.IsDecided(), d.times.numberKind.isDecided(), d.qualities.isOPCDA,
+	} {
 		if isDecided {
 			count++
 		}

@@ -120,6 +120,8 @@ func (b *jsonBinder) visit(node any, position jsonPosition) error {
 	case map[string]any:
 		return b.visitObject(node, position, false)
 	case []any:
+		// An element can be the time of the others, as in [1799323200000, 7.5].
+		position.scope = &scope{parent: position.scope, key: position.alias}
 		for index, element := range node {
 			inner := position.enter(strconv.Itoa(index))
 			var err error
@@ -134,7 +136,11 @@ func (b *jsonBinder) visit(node any, position jsonPosition) error {
 			}
 		}
 	default:
-		b.bindField(b.addField(node, position.path, ""), position, position.alias)
+		index := b.addField(node, position.path, "")
+		if !b.bindField(index, position, position.alias) {
+			position.scope.fields = append(position.scope.fields, index)
+			b.markUnused(index, position.alias)
+		}
 	}
 	return nil
 }
@@ -170,7 +176,8 @@ func (b *jsonBinder) visitObject(object map[string]any, position jsonPosition, i
 		default:
 			index := b.addField(object[key], joinPath(position.path, key), key)
 			scalars, scalarKeys = append(scalars, index), append(scalarKeys, key)
-			if b.addresses.findChannel(b.record.fields[index].name).channel < 0 || b.record.fields[index].info.valueRank >= 0 {
+			if b.addresses.findChannel(b.record.fields[index].name).channel < 0 ||
+				b.record.fields[index].info.valueRank >= 0 {
 				unaddressed = append(unaddressed, index)
 			}
 		}
@@ -205,7 +212,8 @@ func (b *jsonBinder) visitObject(object map[string]any, position jsonPosition, i
 		}
 		if !isBound && index == tag.value {
 			b.markUnused(index, cmp.Or(position.alias, key))
-		} else if !isBound && !isTagField && (b.record.fields[index].info.timeRank == notTime || !resemblesTime(b.record.texts[index])) {
+		} else if !isBound && !isTagField &&
+			(b.record.fields[index].info.timeRank == notTime || !resemblesTime(b.record.texts[index])) {
 			b.markUnused(index, inner.alias)
 		}
 	}
@@ -222,7 +230,7 @@ func (b *jsonBinder) visitObject(object map[string]any, position jsonPosition, i
 }
 
 func (b *jsonBinder) markUnused(index int, name string) {
-	if b.ignore != nil {
+	if b.ignore != nil && !b.addresses.isUnselected[name] {
 		b.record.unused = append(b.record.unused, unusedField{index, fmt.Sprintf("field %.80q", name)})
 	}
 }
@@ -262,7 +270,8 @@ func (b *jsonBinder) findElementChannel(byIndex match, position jsonPosition) ma
 			address = id
 		}
 		b.positionErr = &SettingError{fmt.Sprintf("the address %q of the channel %q selects by index from tags that "+
-			"have IDs; use the tag's ID as the address, which for this element is %q", channel.Address, channel.Name, address)}
+			"have IDs; use the tag's ID as the address, which for this element is %q", channel.Address, channel.Name,
+			address)}
 		return noMatch
 	}
 	b.channelByID[position.alias] = byIndex.channel

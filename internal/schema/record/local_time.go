@@ -21,9 +21,8 @@ type timeFormat struct {
 	dates table.DateFormat
 	// location is Format.Timezone, and statedLocation what a title row says. Either can be nil.
 	location, statedLocation *time.Location
-	// isElapsed means that the input's times are seconds from its start.
-	isElapsed bool
-	sequences map[string]sequence
+	numberKind               numberKind
+	sequences                map[string]sequence
 }
 
 // sequence is the end of a series of times. step is the last difference that was not 0.
@@ -68,8 +67,10 @@ func (f *timeFormat) convertTimestamp(
 	case second < first:
 		return Time{UnixTime, instants[1].UnixMilli()}, nil
 	}
-	return Time{}, fmt.Errorf("%s occurs twice in the time zone %v, and the preceding rows do not show which is meant; "+
-		"write the offset, or set timezone to a fixed one such as +01:00", timestamp.Wall.Format(time.DateTime), location)
+	return Time{},
+		fmt.Errorf("%s occurs twice in the time zone %v, and the preceding rows do not show which is meant; "+
+			"write the offset, or set timezone to a fixed one such as +01:00", timestamp.Wall.Format(time.DateTime),
+			location)
 }
 
 // getDistance returns how far instant is from the sequence's expected time, or maxGap if it cannot

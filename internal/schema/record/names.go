@@ -66,7 +66,15 @@ const (
 	// recordQualityCount is the number of qualityNames that also apply to a record with several channels,
 	// where q can be reactive power and status a machine's state.
 	recordQualityCount = 2
-	millisecondPart    = 6
+)
+
+// These are indexes into calendarPatterns.
+const (
+	yearPart        = 0
+	monthPart       = 1
+	hourPart        = 3
+	minutePart      = 4
+	millisecondPart = 6
 )
 
 // nameInfo is what a column's or JSON key's name suggests about its content.
@@ -118,7 +126,9 @@ func (d *Decoder) describeName(name string) *nameInfo {
 		return slices.Index(names, key)
 	}
 	info := &nameInfo{
-		isDate: strings.Contains(key, "dat"), location: findZone(name), timeUnit: parseTimeUnit(name),
+		isDate:       strings.Contains(key, "dat"),
+		location:     findZone(name),
+		timeUnit:     parseTimeUnit(name),
 		calendarPart: slices.IndexFunc(calendarPatterns[:], func(p *regexp.Regexp) bool { return p.MatchString(key) }),
 		idRank:       findRole(d.format.IDField, idNames),
 		valueRank:    findRole(d.format.ValueField, valueNames),

@@ -73,11 +73,14 @@ func TestScenarios(t *testing.T) {
 			}
 			for _, argument := range data.CmdArgs {
 				value := strings.Join(argument.Vals, ",")
-				if argument.Key == "arrival" {
+				switch argument.Key {
+				case "arrival":
 					arrival = expect.Must(time.Parse(time.RFC3339, value))
 					continue
-				} else if argument.Key == "good_quality" {
+				case "good_quality":
 					value = "[" + value + "]"
+				case "filter":
+					value = "{" + strings.Join(argument.Vals, ": ") + "}"
 				}
 				expect.NoError(t, yaml.Load([]byte(argument.Key+": "+value), &options.Format, yaml.WithKnownFields()))
 			}
@@ -138,7 +141,9 @@ func FuzzStream(f *testing.F) {
 }
 
 func BenchmarkWideTable(b *testing.B) {
-	list, header, row := "channel,bound,max_bound,priority\n", "time", "2027-01-07 12:00:00.1"
+	list := "channel,bound,max_bound,priority\n"
+	header := "time"
+	row := "2027-01-07 12:00:00.1"
 	for index := range 80 {
 		list += fmt.Sprintf("c%d,1,1,low\n", index)
 		header, row = fmt.Sprint(header, ",c", index), fmt.Sprint(row, ",", index, ".081")

@@ -22,9 +22,11 @@ const (
 )
 
 // jsonStart tells JSON from a title such as "[Data]".
-var jsonStart = regexp.MustCompile(`^\s*(\{|\[\s*($|[\[{]))`)
+var jsonStart = regexp.MustCompile(`^\s*(\{\s*($|["}])|\[\s*($|[\[{]))`)
 
-// Stream reads one input line by line: JSON documents if it starts with one, and otherwise a table.
+var jsonComment = regexp.MustCompile("^(#|//|```)")
+
+// Stream reads one input line by line: JSON documents or a table, either of them after any title.
 //
 // A record with two readings is held, with all that follow it, until another record decides the reading.
 // Nothing that is undecided is emitted.
@@ -34,8 +36,8 @@ type Stream struct {
 	emit    func(Record) error
 
 	lineNumber int
-	// isJSON is valid once hasText is set.
-	hasText, isJSON bool
+	// isJSON means that a JSON document has come before any header.
+	isJSON bool
 	// document holds the lines from documentLine on, while a JSON document has openBracketCount > 0.
 	document                       strings.Builder
 	documentLine, openBracketCount int
@@ -128,8 +130,8 @@ func (s *Stream) pushMessage(payload []byte, arrival time.Time) error {
 // emitted as Record.Err instead.
 func (s *Stream) Push(line string, arrival time.Time) error {
 	s.lineNumber++
-	if !s.hasText && strings.TrimSpace(line) != "" {
-		s.hasText, s.isJSON = true, jsonStart.MatchString(line)
+	if !s.isJSON && s.header == nil {
+		s.isJSON = jsonStart.MatchString(line)
 	}
 	if s.heldErr != nil {
 		s.heldSize += len(line)
@@ -155,7 +157,7 @@ func (s *Stream) Finish() error {
 		return s.newError(line, err)
 	case s.openBracketCount > 0:
 		return s.newError(s.documentLine, errors.New("a bracket is not closed"))
-	case s.hasText && !s.isJSON && s.header == nil, s.hasRecord && !s.hasMatch:
+	case s.titleCount > 0 && !s.isJSON && s.header == nil, s.hasRecord && !s.hasMatch:
 		return s.newNoChannelError()
 	}
 	return nil
@@ -166,6 +168,9 @@ func (s *Stream) newNoChannelError() error {
 		s.name, s.decoder.addresses.listAddresses())
 	if s.header == nil && !s.isJSON {
 		message += fmt.Sprintf(" in a header row, but the input starts with %.200q", s.firstTitles)
+	}
+	if filter := s.decoder.format.Filter; len(filter) > 0 {
+		message += fmt.Sprint(" in a record that matches the filter ", filter)
 	}
 	if s.hasNonUnicode {
 		message += "; the text is not UTF-8: " + encodingAdvice
@@ -192,7 +197,7 @@ func (s *Stream) skipRecord(line int, err error) error {
 
 // pushJSONLine joins the lines of an indented document. A line that is cut off elsewhere is skipped alone.
 func (s *Stream) pushJSONLine(line string, arrival time.Time) error {
-	if line == "" {
+	if line == "" || jsonComment.MatchString(line) {
 		return nil
 	}
 	if s.openBracketCount == 0 {
@@ -211,7 +216,7 @@ func (s *Stream) pushJSONLine(line string, arrival time.Time) error {
 		line = s.document.String()
 		s.document.Reset()
 	}
-	r, err := s.decoder.bindJSON(line)
+	r, err := s.decoder.bindJSON(strings.TrimSuffix(line, ","))
 	if err != nil {
 		return s.skipRecord(s.documentLine, err)
 	}
@@ -269,7 +274,14 @@ func (s *Stream) startHeader() (err error) {
 func (s *Stream) pushRecord(r *rawRecord, line int, arrival time.Time) error {
 	r.line, r.arrival = line, arrival
 	s.hasRecord = true
-	if len(r.bindings) == 0 {
+	isSelected, err := s.decoder.isSelected(r)
+	if isSelected && len(r.bindings) > 0 {
+		err = s.decoder.checkMachine(r)
+	}
+	if err != nil {
+		return s.newError(line, err)
+	}
+	if !isSelected || len(r.bindings) == 0 {
 		s.decoder.reportUnused(r)
 		return nil
 	}

@@ -135,7 +135,7 @@ func (c *ChannelRow) checkEncoding() error {
 		return nil
 	}
 	return c.NewError(c.list.columns[index], errors.New("the text is not UTF-8; for Excel's default CSV, "+
-		"set channels_encoding (in a trace's format.yaml, encoding) to windows-1252"))
+		"set channels_encoding to windows-1252 (for init, --channels-encoding; in a trace's format.yaml, encoding)"))
 }
 
 func isChannelHeader(cells []string, _ rune) bool {
@@ -209,7 +209,8 @@ func (l *channelList) indexColumns() error {
 		}
 		for index, name := range names {
 			if spelling.resemblance != nil && spelling.resemblance.MatchString(name) && name[0] != '#' {
-				return fmt.Errorf(`the column %q is unknown; rename it to %s if it means that, or put "#" before its name`,
+				return fmt.Errorf(
+					`the column %q is unknown; rename it to %s if it means that, or put "#" before its name`,
 					l.columns[index], spelling.name)
 			}
 		}

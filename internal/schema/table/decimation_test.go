@@ -7,7 +7,8 @@ import (
 
 func TestCounterAndDecimateColumns(t *testing.T) {
 	const header = "channel,bound,max_bound,priority,Counter,Decimate\n"
-	rows, err := ParseChannelRows(strings.NewReader(header+"a,0,0,low,TRUE,\nb,1,2,high,,No\nc,1,2,low,0,yes\n"), "list")
+	rows, err := ParseChannelRows(strings.NewReader(header+"a,0,0,low,TRUE,\nb,1,2,high,,No\nc,1,2,low,0,yes\n"),
+		"list")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -46,6 +46,8 @@ type Format struct {
 	QualityField string `yaml:"quality_field,omitempty"`
 	// GoodQuality lists the values of the quality field that mean good. All others are sensor faults.
 	GoodQuality []string `yaml:"good_quality,omitempty,flow"`
+	// Filter selects the records that have these values, by field name.
+	Filter map[string]string `yaml:"filter,omitempty,flow"`
 }
 
 // Validate reports each invalid setting, with prefix before its name.

@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
+	"unicode"
+
+	"golang.org/x/text/width"
 )
 
 // ErrContradiction is wrapped by the errors after which no earlier decision about an input is certain.
@@ -12,8 +15,9 @@ var ErrContradiction = errors.New("the input contradicts itself")
 
 var (
 	// groupedNumber captures the thousands separator and the decimal mark, if there is one.
-	groupedNumber = regexp.MustCompile(`^[-+]?[1-9]\d{0,2}(?:([.,'’ \x{a0}\x{202f}])\d{3})+(?:([.,])\d+)?$`)
-	typography    = strings.NewReplacer("−", "-", "∞", "Inf")
+	groupedNumber      = regexp.MustCompile(`^[-+]?[1-9]\d{0,2}(?:([.,'’ \x{a0}\x{202f}])\d{3})+(?:([.,])\d+)?$`)
+	accountingNegative = regexp.MustCompile(`^\((\d[\d.,]*)\)$|^(\d[\d.,]*)-$`)
+	typography         = strings.NewReplacer("−", "-", "∞", "Inf")
 )
 
 // NumberFormat learns the decimal mark of one input from the numbers that have only one reading.
@@ -38,8 +42,11 @@ func (f *NumberFormat) IsDecided() bool { return f.decimalMark != 0 }
 // *AmbiguityError for 1,250 while the decimal mark is unknown.
 func (f *NumberFormat) Parse(original string) (Number, error) {
 	text := original
-	if strings.ContainsAny(text, "−∞") {
-		text = typography.Replace(text)
+	if strings.ContainsFunc(text, func(character rune) bool { return character > unicode.MaxASCII }) {
+		text = typography.Replace(width.Fold.String(text))
+	}
+	if strings.HasSuffix(text, ")") || strings.HasSuffix(text, "-") {
+		text = accountingNegative.ReplaceAllString(text, "-$1$2")
 	}
 	text, mark, err := f.removeGrouping(text)
 	if err != nil {

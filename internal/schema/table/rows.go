@@ -78,6 +78,7 @@ type Splitter struct {
 // Push takes the line with the given number. An error other than ErrRowTooLong concerns Row.Line only.
 func (s *Splitter) Push(line string, lineNumber int) (Row, error) {
 	hasOddQuoteCount := strings.Count(line, `"`)%2 == 1
+	opensCell := func(separator rune) bool { return hasOddQuoteCount && hasOpeningQuote(line, separator) }
 	if s.openRow.Len() > 0 {
 		s.openRow.WriteString("\n" + line)
 		if s.openRow.Len() > MaxRowSize {
@@ -88,10 +89,9 @@ func (s *Splitter) Push(line string, lineNumber int) (Row, error) {
 		}
 		line, lineNumber = s.openRow.String(), s.openLine
 		s.openRow.Reset()
-	} else if hasOddQuoteCount && s.Columns != nil && s.hasQuotedCell(line) {
-		s.openRow.WriteString(line)
-		s.openLine = lineNumber
-		return Row{}, nil
+		hasOddQuoteCount = false
+	} else if s.Columns != nil && opensCell(s.Separator) {
+		return s.startOpenRow(line, lineNumber), nil
 	}
 	if strings.Trim(line, separators+`"`) == "" {
 		return Row{}, nil
@@ -111,6 +111,9 @@ func (s *Splitter) Push(line string, lineNumber int) (Row, error) {
 		if len(cells) == 0 || cellCount == 1 && separator != noSeparator || !s.IsHeader(cells, separator) {
 			continue
 		}
+		if opensCell(separator) {
+			return s.startOpenRow(line, lineNumber), nil
+		}
 		if len(cells) > maxColumnCount {
 			return row, fmt.Errorf("the header has more than %d columns", maxColumnCount)
 		}
@@ -118,6 +121,12 @@ func (s *Splitter) Push(line string, lineNumber int) (Row, error) {
 		return Row{Kind: HeaderRow, Line: lineNumber, Cells: cells, CellCount: cellCount}, nil
 	}
 	return row, nil
+}
+
+func (s *Splitter) startOpenRow(line string, lineNumber int) Row {
+	s.openRow.WriteString(line)
+	s.openLine = lineNumber
+	return Row{Kind: NoRow}
 }
 
 // Finish reports a quoted cell that the input has left open.
@@ -137,9 +146,9 @@ func (s *Splitter) CheckWidth(row *Row, allowsShortRow bool) error {
 	return nil
 }
 
-// hasQuotedCell tells an opening quotation mark from one inside a cell, as in `5" pipe`.
-func (s *Splitter) hasQuotedCell(line string) bool {
-	return slices.ContainsFunc(strings.Split(line, string(s.Separator)), func(cell string) bool {
+// hasOpeningQuote tells an opening quotation mark from one inside a cell, as in `5" pipe`.
+func hasOpeningQuote(line string, separator rune) bool {
+	return slices.ContainsFunc(strings.Split(line, string(separator)), func(cell string) bool {
 		return strings.HasPrefix(strings.TrimSpace(cell), `"`) && strings.Count(cell, `"`)%2 == 1
 	})
 }

@@ -23,7 +23,8 @@ func TestSpreadsheetFormsGiveTheSameChannels(t *testing.T) {
 		{Name: "oil", Unit: "°C", Bound: 1.5, MaxBound: 2400, Priority: schema.Normal},
 		{Name: "state", Priority: schema.Low, Kind: schema.Int},
 	}
-	utf16, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(strings.ReplaceAll(cleanChannels, ",", "\t"))
+	utf16, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(
+		strings.ReplaceAll(cleanChannels, ",", "\t"))
 	for name, text := range map[string]string{
 		"clean":           cleanChannels,
 		"byte order mark": "\ufeff" + cleanChannels,
@@ -50,7 +51,8 @@ func TestOptionalColumns(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if a, b := rows[0], rows[1]; a.Kind != schema.Uint || a.Interval != 500*time.Millisecond || a.GetField("word_order") != "CDAB" ||
+	if a, b := rows[0],
+		rows[1]; a.Kind != schema.Uint || a.Interval != 500*time.Millisecond || a.GetField("word_order") != "CDAB" ||
 		b.Kind != schema.Float || b.Interval != 10*time.Minute {
 		t.Fatalf("rows = %+v", rows)
 	}
@@ -76,7 +78,8 @@ func TestErrorsNameFileLineAndField(t *testing.T) {
 		{channelHeader, "has no rows"},
 		{"", "found no header row"},
 	} {
-		if _, err := ParseChannelRows(strings.NewReader(test.text), "list.csv"); err == nil || !strings.Contains(err.Error(), test.expected) {
+		if _, err := ParseChannelRows(strings.NewReader(test.text), "list.csv"); err == nil ||
+			!strings.Contains(err.Error(), test.expected) {
 			t.Errorf("%.80q: error = %v, expected %q", test.text, err, test.expected)
 		}
 	}
@@ -125,7 +128,8 @@ func TestExactChannelsRefuseRounding(t *testing.T) {
 		{NewInt(-1), schema.Uint, false}, {NewUint(1 << 63), schema.Int, false}, {NewUint(1 << 63), schema.Uint, true},
 		{NewInt(1<<53 + 1), schema.Float, false}, {NewInt(7), schema.Float, true},
 	} {
-		if quality, _, err := test.number.ConvertTo(test.kind, 0); (err == nil) != test.fits || (quality == schema.Good) != test.fits {
+		if quality, _, err := test.number.ConvertTo(test.kind, 0); (err == nil) != test.fits ||
+			(quality == schema.Good) != test.fits {
 			t.Errorf("%v as %s = %v, %v", test.number, KindNames[test.kind], quality, err)
 		}
 	}
@@ -141,11 +145,14 @@ func TestWindows1252NeedsItsSetting(t *testing.T) {
 
 func TestOtherColumnNamesAreReadOrListed(t *testing.T) {
 	rows, err := ParseChannelRows(strings.NewReader(
-		"Name,bound,max_bound,priority,Scale factor,NodeId,Notes,Empty,#Gain setting\na,1,1,low,0.1,i=5,x,,2"), "list.csv")
+		"Name,bound,max_bound,priority,Scale factor,NodeId,Notes,Empty,#Gain setting\na,1,1,low,0.1,i=5,x,,2"),
+		"list.csv")
 	if err != nil {
 		t.Fatal(err)
 	}
-	actual := append([]string{rows[0].Name, rows[0].GetField("scale"), rows[0].GetField("address")}, ListIgnoredColumns(rows)...)
+	actual := append([]string{
+		rows[0].Name, rows[0].GetField("scale"), rows[0].GetField("address"),
+	}, ListIgnoredColumns(rows)...)
 	if expected := []string{"a", "0.1", "i=5", "Notes"}; !slices.Equal(actual, expected) {
 		t.Errorf("the name, scale, address and ignored columns are %q, expected %q", actual, expected)
 	}
@@ -154,20 +161,28 @@ func TestOtherColumnNamesAreReadOrListed(t *testing.T) {
 func TestTimestampSpellings(t *testing.T) {
 	for expected, texts := range map[string][]string{
 		"2026-12-28T13:00:00.25Z": {
-			"2026-12-28T13:00:00.250Z", "2026-12-28 13:00:00,25", "2026-12-28t14:00:00.25+01:00", "28.12.2026 13:00:00:250",
-			"2026-12-28 14:00:00.25 +0100", "2026/12/28 1:00:00.25 PM", "28.12.2026 13:00:00.250 UTC", "20261228T130000.25Z",
-			"2026-12-28 14:00:00.25 +0100 CET", "2026-12-28T14:00:00.25+01:00[Europe/Berlin]", "2026-12-28-13.00.00.250000",
+			"2026-12-28T13:00:00.250Z", "2026-12-28 13:00:00,25", "2026-12-28t14:00:00.25+01:00",
+			"28.12.2026 13:00:00:250",
+			"2026-12-28 14:00:00.25 +0100", "2026/12/28 1:00:00.25 PM", "28.12.2026 13:00:00.250 UTC",
+			"20261228T130000.25Z",
+			"2026-12-28 14:00:00.25 +0100 CET", "2026-12-28T14:00:00.25+01:00[Europe/Berlin]",
+			"2026-12-28-13.00.00.250000",
 		},
 		"2026-12-28T09:00:00Z": {
 			"28/12/2026 09:00", "12/28/2026 9:00:00 AM", "12/28/26 9:00", "28-12-2026 09:00:00", "28.12.26 09:00",
-			"28-Dec-2026 09:00:00", "28-Dec-26 09:00", "Dec 28, 2026 9:00 a.m.", "Monday, December 28th, 2026 at 9:00 AM",
-			"Mon Dec 28 09:00:00 2026", "Mon Dec 28 10:00:00 CET 2026", "Mon, 28 Dec 2026 09:00:00 GMT", "28DEC2026:09:00:00",
-			"Mon Dec 28 2026 10:00:00 GMT+0100 (Central European Standard Time)", "28. Dez. 2026, 09:00", "20261228090000",
+			"28-Dec-2026 09:00:00", "28-Dec-26 09:00", "Dec 28, 2026 9:00 a.m.",
+			"Monday, December 28th, 2026 at 9:00 AM",
+			"Mon Dec 28 09:00:00 2026", "Mon Dec 28 10:00:00 CET 2026", "Mon, 28 Dec 2026 09:00:00 GMT",
+			"28DEC2026:09:00:00",
+			"Mon Dec 28 2026 10:00:00 GMT+0100 (Central European Standard Time)", "28. Dez. 2026, 09:00",
+			"20261228090000",
 			"202612280900", "20261228 09:00", "2026-12-28_09-00-00", "28.12.2026 09.00", "09:00:00 28/12/2026",
 			"2026-12-28T04:00-05", "2026-12-28 10:00 UTC+1", "2026.12.28 09:00", "2026-Dec-28 09:00",
 		},
 		"2026-12-28T00:00:00Z": {"2026-12-28", "2026-12-27 24:00:00", "12/28/2026 12:00:00 AM", "20261228"},
-		"error":                {"01/07/2027 13:00", "26-12-28 09:00", "31/02/2027", "2026-12-28 25:00", "2026-12-28 09:00 IST", "noon", ""},
+		"error": {
+			"01/07/2027 13:00", "26-12-28 09:00", "31/02/2027", "2026-12-28 25:00", "2026-12-28 09:00 IST", "noon", "",
+		},
 	} {
 		for _, text := range texts {
 			var dates DateFormat

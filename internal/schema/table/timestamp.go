@@ -21,9 +21,10 @@ var (
 	// clockPattern captures hour, minute, second, fraction, milliseconds after a colon, A or P, and the zone.
 	clockPattern = regexp.MustCompile(`(?:^|[T _,:-])(\d\d?):(\d\d)(?::(\d\d)(?:[.,](\d+)|[: ](\d{3})\b)?)?` +
 		`\s*(?:([AP])\.?M\b\.?)?\s*(?:((?:UTC|GMT)?\s?[-+]\d\d?(?::?\d\d)?)(?:\s?[\[(].*|\s[A-Z]+)?$|([A-Z]{1,4})\b)?`)
-	// compactPattern is ISO 8601's basic format, and dottedClock a time of day such as 09.30.00 or 09-30-00.
+	// compactPattern is ISO 8601's basic format. dottedClock and compactClock are a date and then 09.30.00 or 093000.
 	compactPattern = regexp.MustCompile(`^((?:19|20)\d\d)(\d\d)(\d\d)(?:[T _-]?(\d\d):?(\d\d):?(\d\d)?)?(\D.*)?$`)
-	dottedClock    = regexp.MustCompile(`^(\S{8,}?[T _-])(\d\d?)[.h-](\d\d)(?:[.-](\d\d))?`)
+	dottedClock    = regexp.MustCompile(`^(\S{8,}?[T _-])(\d\d)[.-](\d\d)(?:[.-](\d\d))?`)
+	compactClock   = regexp.MustCompile(`^(\S{8,} )(\d\d)(\d\d)(\d\d)?$`)
 	dateToken      = regexp.MustCompile(`\d+|\pL+`)
 	offsetPattern  = regexp.MustCompile(`^(?:UTC|GMT)?\s?([-+])(\d\d?)(?::?([0-5]\d))?$`)
 
@@ -82,7 +83,8 @@ func (f *DateFormat) Parse(text string) (Timestamp, error) {
 		date = strings.TrimSpace(date[:span[0]] + " " + date[span[1]:])
 	}
 	day := time.Unix(0, 0).UTC()
-	if result.HasDate = date != "" || !result.HasClock; result.HasDate && isValid {
+	result.HasDate = date != "" || !result.HasClock
+	if result.HasDate && isValid {
 		var err error
 		if day, err = f.parseDate(date); err != nil {
 			return result, err
@@ -107,8 +109,10 @@ func expandSeparators(text string) string {
 	if strings.Contains(text, ":") {
 		return text
 	}
-	if match := dottedClock.FindStringSubmatch(text); match != nil {
-		return match[1] + match[2] + ":" + match[3] + ":" + cmp.Or(match[4], "00") + text[len(match[0]):]
+	for _, pattern := range []*regexp.Regexp{dottedClock, compactClock} {
+		if match := pattern.FindStringSubmatch(text); match != nil {
+			return match[1] + match[2] + ":" + match[3] + ":" + cmp.Or(match[4], "00") + text[len(match[0]):]
+		}
 	}
 	return text
 }
@@ -179,7 +183,8 @@ func (f *DateFormat) selectOrder(text string, numbers []string) (time.Time, erro
 	case asMonthFirst.IsZero():
 		order = dayFirst
 	case order != dayFirst && order != monthFirst:
-		return time.Time{}, newDateAmbiguity(text, "is "+asDayFirst.Format("2 January or ")+asMonthFirst.Format("2 January"))
+		return time.Time{}, newDateAmbiguity(text,
+			"is "+asDayFirst.Format("2 January or ")+asMonthFirst.Format("2 January"))
 	}
 	switch {
 	case f.order == "":
@@ -206,7 +211,8 @@ func newDate(numbers []string, order string) time.Time {
 	if len(year) == 2 {
 		layout = "06-1-2"
 	}
-	date, _ := time.Parse(layout, year+"-"+numbers[strings.IndexByte(order, 'm')]+"-"+numbers[strings.IndexByte(order, 'd')])
+	date, _ := time.Parse(layout,
+		year+"-"+numbers[strings.IndexByte(order, 'm')]+"-"+numbers[strings.IndexByte(order, 'd')])
 	return date
 }
 

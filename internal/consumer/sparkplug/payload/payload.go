@@ -129,7 +129,8 @@ func (v *Value) append(dst []byte, firstField protowire.Number) []byte {
 	case Int32:
 		return appendVarint(dst, firstField+intOffset, uint64(uint32(v.Bits)))
 	case Float:
-		return protowire.AppendFixed32(protowire.AppendTag(dst, firstField+floatOffset, protowire.Fixed32Type), uint32(v.Bits))
+		return protowire.AppendFixed32(protowire.AppendTag(dst, firstField+floatOffset, protowire.Fixed32Type),
+			uint32(v.Bits))
 	case Double:
 		return protowire.AppendFixed64(protowire.AppendTag(dst, firstField+doubleOffset, protowire.Fixed64Type), v.Bits)
 	case Boolean:

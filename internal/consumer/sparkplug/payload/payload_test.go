@@ -11,9 +11,11 @@ import (
 
 func listMetrics() []Metric {
 	return []Metric{
-		{Name: "speed", Alias: 300, TimestampMs: 5, Value: Value{Type: Double, Bits: math.Float64bits(-1.5)}, Properties: []Property{
-			{"Quality", Value{Type: Int32, Bits: 500}}, {"engUnit", Value{Type: String, Text: strings.Repeat("°C", 200)}},
-		}},
+		{Name: "speed", Alias: 300, TimestampMs: 5, Value: Value{Type: Double, Bits: math.Float64bits(-1.5)},
+			Properties: []Property{
+				{"Quality", Value{Type: Int32, Bits: 500}},
+				{"engUnit", Value{Type: String, Text: strings.Repeat("°C", 200)}},
+			}},
 		{Alias: 1, Value: Value{Type: UInt64, Bits: math.MaxUint64}},
 		{Alias: 2, Value: Value{Type: Float}, IsNull: true},
 		{Name: "switch", Value: Value{Type: Boolean, Bits: 1}},
@@ -28,7 +30,9 @@ func encodeMetrics(metrics []Metric) (encoded []byte) {
 }
 
 func TestAppendMatchesKnownBytes(t *testing.T) {
-	metric := Metric{Alias: 1, TimestampMs: 1, Value: Value{Type: Float, Bits: uint64(math.Float32bits(1.5))}, OmitType: true}
+	metric := Metric{
+		Alias: 1, TimestampMs: 1, Value: Value{Type: Float, Bits: uint64(math.Float32bits(1.5))}, OmitType: true,
+	}
 	actual := hex.EncodeToString(Append(nil, 2, metric.Append(nil), 3))
 	if expected := "0802" + "1209" + "1001" + "1801" + "650000c03f" + "1803"; actual != expected {
 		t.Errorf("payload is %s, expected %s", actual, expected)
@@ -53,8 +57,11 @@ func TestDecodeRefusesBadInput(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	keyOnly := appendBytes(nil, payloadMetrics, appendBytes(nil, metricProperties, appendString(nil, propertySetKeys, "key")))
-	for expected, data := range map[string][]byte{"exceeds": oversized, "malformed": encodeMetrics(listMetrics())[:9], "unequal": keyOnly} {
+	keyOnly := appendBytes(nil, payloadMetrics,
+		appendBytes(nil, metricProperties, appendString(nil, propertySetKeys, "key")))
+	for expected, data := range map[string][]byte{
+		"exceeds": oversized, "malformed": encodeMetrics(listMetrics())[:9], "unequal": keyOnly,
+	} {
 		if _, err := Decode(data); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected %q", err, expected)
 		}
@@ -68,7 +75,8 @@ func FuzzDecode(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if second, err := Decode(encodeMetrics(first.Metrics)); err != nil || len(second.Metrics) != len(first.Metrics) {
+		if second, err := Decode(encodeMetrics(first.Metrics)); err != nil ||
+			len(second.Metrics) != len(first.Metrics) {
 			t.Errorf("%d metrics became %d, error %v", len(first.Metrics), len(second.Metrics), err)
 		}
 	})

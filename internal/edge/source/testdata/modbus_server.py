@@ -12,7 +12,11 @@ encode_value = ModbusClientMixin.convert_to_registers
 
 
 # The input registers 100 to 109 hold 0x8000 and then 1 to 9, and these of them give an exception.
-EXCEPTIONS: dict[int, ExcCodes] = {103: ExcCodes.DEVICE_FAILURE, 106: ExcCodes.GATEWAY_NO_RESPONSE}
+EXCEPTIONS: dict[int, ExcCodes] = {
+    103: ExcCodes.DEVICE_FAILURE,
+    106: ExcCodes.GATEWAY_NO_RESPONSE,
+    108: ExcCodes.NEGATIVE_ACKNOWLEDGE,
+}
 
 
 class FaultyDeviceContext(ModbusDeviceContext):

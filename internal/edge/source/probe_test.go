@@ -1,0 +1,38 @@
+package source
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+func TestProbeShowsWhatIsReadIgnoredAndMissingAndStoresNothing(t *testing.T) {
+	directory := t.TempDir()
+	for name, text := range map[string]string{
+		"config.yaml": "credential: none\ndata_dir: data\ngateways: ['127.0.0.1:1']\nchannels: channels.csv\n" +
+			"channels_encoding: windows-1252\nsource: {timezone: Europe/Berlin, date_order: dmy}\n",
+		"channels.csv": "channel,unit,bound,max_bound,priority,address,Scale factor,Notes\n" +
+			"oil,\xb0C,0,0,low,Oil temp,0.1,gearbox\nwind,m/s,1,1,high\n",
+	} {
+		expect.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte(text), 0o600))
+	}
+	input := strings.NewReader("Date/Time,Oil temp,Wnd\n07/01/2027 13:00,250,7\n07/01/2027 13:10,253,8\n")
+	report, err := Probe(t.Context(), filepath.Join(directory, "config.yaml"), input, slog.New(slog.DiscardHandler))
+	var output strings.Builder
+	expect.NoError(t, err, report.Print(&output))
+	expected := regexp.MustCompile(
+		`(?m)^oil +Oil temp +253 +25.3 +°C +float +good +2027-01-07T12:10:00.000Z +\S+s +every 10m0s +2/2 +-
+wind +wind +- +- +m/s +float +not_found .*
+Ignored: column "Notes" of the channel list
+Ignored: column "Wnd"$`)
+	if !expected.MatchString(output.String()) {
+		t.Errorf("the report is\n%s", &output)
+	}
+	expect.Equal(t, "the verdict", report.Check().Error(), "1 of 2 channels had no good value")
+	expect.Equal(t, "the number of files", len(expect.Must(os.ReadDir(directory))), 2)
+}

@@ -1,0 +1,187 @@
+package record
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"twinsync.example/twinsync/internal/schema/table"
+)
+
+// selectTimeFields returns those of candidates that together hold the time, or none.
+func (d *Decoder) selectTimeFields(r *rawRecord, candidates []int) ([]int, error) {
+	if d.format.TimeField != "" {
+		return findNamedFields(r.fields, candidates, d.format.TimeField), nil
+	}
+	var named []int
+	for _, index := range candidates {
+		if d.isTimeField(r, index) {
+			named = append(named, index)
+		}
+	}
+	if parts := findCalendarFields(r.fields, candidates, yearPart); len(parts) >= hourPart && len(named) == 0 {
+		return parts, nil
+	}
+	// A table starts with its time, whatever the columns are called.
+	for index := 0; r.header != nil && index < 2 && slices.Contains(candidates, index); index++ {
+		text := r.texts[index]
+		isTime := resemblesTime(text) && (index == 0 || !isNumeric(text)) ||
+			index == 0 && strings.ContainsAny(text, ".,") && resemblesSpreadsheetTime(text)
+		if isTime && !slices.Contains(named, index) {
+			named = append(named, index)
+		}
+	}
+	if len(named) == 0 {
+		return nil, nil
+	}
+	selected, err := d.selectAmongTimes(r, named)
+	if err != nil {
+		return nil, err
+	}
+	return completeTime(r, selected, candidates), nil
+}
+
+// isTimeField reports whether the name of the field at index, and for a vague name its text too, denote a time.
+func (d *Decoder) isTimeField(r *rawRecord, index int) bool {
+	// A count of seconds since any epoch that is in use has at least this many digits.
+	const minEpochDigitCount = 9
+	switch text, rank := r.texts[index], r.fields[index].info.timeRank; {
+	case rank == notTime:
+		return false
+	case rank == plainTime, rank > possibleTime && r.header != nil:
+		return true
+	case isNumeric(text):
+		whole, _, _ := strings.Cut(text, ".")
+		return d.isTrace || len(whole) >= minEpochDigitCount || resemblesTime(text)
+	default:
+		return resemblesTime(text)
+	}
+}
+
+// findNamedFields resolves Format.TimeField. The name of a JSON field is its path or its last key.
+func findNamedFields(fields []field, candidates []int, setting string) []int {
+	findField := func(name string) int {
+		name = table.NormalizeName(name)
+		position := slices.IndexFunc(candidates, func(index int) bool {
+			path := table.NormalizeName(fields[index].name)
+			return path == name || strings.HasSuffix(path, "."+name)
+		})
+		if position < 0 {
+			return -1
+		}
+		return candidates[position]
+	}
+	if index := findField(setting); index >= 0 {
+		return []int{index}
+	}
+	var indexes []int
+	for name := range strings.SplitSeq(setting, "+") {
+		indexes = append(indexes, findField(name))
+	}
+	if slices.Contains(indexes, -1) {
+		return nil
+	}
+	return indexes
+}
+
+// findCalendarFields returns the fields for firstPart and the following parts, as far as they exist.
+func findCalendarFields(fields []field, candidates []int, firstPart int) []int {
+	var parts []int
+	for part := firstPart; part < len(calendarPatterns); part++ {
+		position := slices.IndexFunc(candidates, func(index int) bool {
+			// MM is the month before the day, and the minute after the hour.
+			isMM := strings.EqualFold(fields[index].name, "mm") && (part == monthPart || part == minutePart)
+			return (fields[index].info.calendarPart == part || isMM) && !slices.Contains(parts, index)
+		})
+		if position < 0 {
+			break
+		}
+		parts = append(parts, candidates[position])
+	}
+	return parts
+}
+
+// selectAmongTimes returns the best of the fields at indexes, or a date and a time of day.
+func (d *Decoder) selectAmongTimes(r *rawRecord, indexes []int) ([]int, error) {
+	if len(indexes) == 1 {
+		return indexes, nil
+	}
+	getPreference := func(index int) timeRank {
+		info := r.fields[index].info
+		if info.location != nil && info.timeRank > possibleTime {
+			return plainTime + 1 // A time with a stated zone has one reading.
+		}
+		return info.timeRank
+	}
+	slices.SortStableFunc(indexes, func(a, b int) int { return cmp.Compare(getPreference(b), getPreference(a)) })
+	shapes := make([]timeShape, len(indexes))
+	for position, index := range indexes {
+		shapes[position] = getTimeShape(r.texts[index])
+	}
+	whole, date := slices.Index(shapes, wholeShape), slices.Index(shapes, dateShape)
+	switch clock := slices.Index(shapes, clockShape); {
+	case whole == 0 && shapes[1] == wholeShape && getPreference(indexes[0]) == notTime:
+		return nil, &SettingError{fmt.Sprintf("either %q or %q may be the record's time; set time_field",
+			r.fields[indexes[0]].name, r.fields[indexes[1]].name)}
+	case whole == 0, d.isTrace && date < 0 && isNumeric(r.texts[indexes[0]]) && !r.fields[indexes[0]].info.isDate:
+		return indexes[:1], nil
+	case date >= 0 && clock >= 0:
+		return []int{indexes[date], indexes[clock]}, nil
+	case whole > 0 && getPreference(indexes[whole]) > notTime:
+		return []int{indexes[whole]}, nil
+	case getPreference(indexes[1]) < plainTime:
+		return indexes[:1], nil
+	case date == 1:
+		return []int{indexes[1], indexes[0]}, nil
+	}
+	// The second field has a spelling that is no time by itself. Leaving it out would move the record to midnight.
+	return indexes[:2], nil
+}
+
+// completeTime adds, from candidates, the time of day to a lone date, and a field of milliseconds.
+func completeTime(r *rawRecord, selected, candidates []int) []int {
+	selected = slices.Clip(selected)
+	if len(selected) == 1 && !strings.Contains(r.texts[selected[0]], ":") &&
+		getTimeShape(r.texts[selected[0]]) == dateShape {
+		position := slices.IndexFunc(candidates, func(index int) bool {
+			return getTimeShape(r.texts[index]) == clockShape
+		})
+		if position >= 0 {
+			selected = append(selected, candidates[position])
+		} else {
+			selected = append(selected, findCalendarFields(r.fields, candidates, hourPart)...)
+		}
+	}
+	next := slices.Max(selected) + 1
+	if slices.Contains(candidates, next) && r.fields[next].info.calendarPart == millisecondPart {
+		selected = append(selected, next)
+	}
+	return selected
+}
+
+// timeShape says which half of a timestamp a text holds.
+type timeShape uint8
+
+const (
+	otherShape timeShape = iota
+	dateShape
+	clockShape
+	wholeShape
+)
+
+func getTimeShape(text string) timeShape {
+	if _, isUnixTime := parseUnixTime(text); isUnixTime {
+		return wholeShape
+	}
+	var dates table.DateFormat
+	switch timestamp, err := dates.Parse(text); {
+	case err != nil && !isAmbiguous(err):
+		return otherShape
+	case !timestamp.HasClock:
+		return dateShape
+	case !timestamp.HasDate:
+		return clockShape
+	}
+	return wholeShape
+}
