@@ -41,7 +41,9 @@ type Device struct {
 	isClosed bool
 	spool    *spool.Spool
 	sender   *session.Sender
-	gateways gatewaySet
+	gateways *session.GatewaySelector
+	// gatewayRefusal describes a gateway's refusal of the device's certificate.
+	gatewayRefusal string
 	// timer calls poll at timerDeadline.
 	timer         *time.Timer
 	timerDeadline time.Duration
@@ -84,6 +86,7 @@ func Open(config Config) (*Device, error) {
 	d.sender = session.New(session.Options{
 		Name: credential.Node, Incarnation: rand.Uint64(), Spool: d.spool,
 	}, clock.Now(), d.wallClock())
+	d.gateways = session.NewGatewaySelector(d.sender, clock.Now())
 	d.timer = time.AfterFunc(session.Never, d.poll)
 	ctx, stop := context.WithCancel(context.Background())
 	d.stop = stop
@@ -168,7 +171,7 @@ func (d *Device) write(writeRow func(now time.Duration) error) error {
 }
 
 func (d *Device) getRefusal() error {
-	if refusal := cmp.Or(d.sender.GetRefusal(), d.gateways.refusal); refusal != "" {
+	if refusal := cmp.Or(d.sender.GetRefusal(), d.gatewayRefusal); refusal != "" {
 		return fmt.Errorf("%w by %s", ErrRefused, refusal)
 	}
 	return nil
@@ -185,13 +188,11 @@ func (d *Device) setWarning(err error) {
 // flush sends the sender's output in one socket write and schedules its next work. The mutex is held.
 func (d *Device) flush(now time.Duration) {
 	d.setWarning(errors.Join(d.sender.TakeError(), d.spool.TakeLossError()))
-	if output := d.sender.TakeOutput(); len(output) > 0 {
-		d.gateways.active.send(output)
-	}
+	d.gateways.Flush()
 	if d.sender.HasBackfill(now) {
 		d.requestBackfill()
 	}
-	if deadline := min(d.sender.NextDeadline(), d.gateways.getDeadline()); deadline != d.timerDeadline {
+	if deadline := d.gateways.GetDeadline(); deadline != d.timerDeadline {
 		d.timerDeadline = deadline
 		d.timer.Reset(deadline - now)
 	}
@@ -200,7 +201,7 @@ func (d *Device) flush(now time.Duration) {
 func (d *Device) poll() {
 	d.update(func(now time.Duration) {
 		d.timerDeadline = session.Never
-		d.selectGateway(now)
+		d.gateways.Poll(now)
 		d.sender.Poll(now)
 	})
 }

@@ -32,7 +32,7 @@ type Status struct {
 	Readings, Corrections uint64
 	// Keyframes counts live segments, and Rejections the segments that shore could not decode.
 	Keyframes, Rejections uint64
-	// GatewaySwitches counts the times that the device left a gateway because it was silent.
+	// GatewaySwitches counts the times that the device left a gateway that was silent or did not reach shore.
 	GatewaySwitches uint64
 	SpoolBytes      int64
 }
@@ -46,7 +46,7 @@ func (d *Device) Status() Status {
 		Connected:         s.Connected,
 		LinkUp:            s.LinkUp,
 		Accepted:          s.Accepted,
-		Refusal:           cmp.Or(s.Refusal, d.gateways.refusal),
+		Refusal:           cmp.Or(s.Refusal, d.gatewayRefusal),
 		RowsWritten:       s.RowsWritten,
 		RowsSaved:         s.RowsSaved,
 		BackfillPending:   s.BackfillPending,
@@ -56,12 +56,12 @@ func (d *Device) Status() Status {
 		Corrections:       s.CorrectionCount,
 		Keyframes:         s.KeyframeCount,
 		Rejections:        s.RejectionCount,
-		GatewaySwitches:   d.gateways.switchCount,
+		GatewaySwitches:   d.gateways.GetSwitchCount(),
 		SpoolBytes:        s.SizeBytes,
 		Epoch:             d.spool.GetEpoch().String(),
 	}
-	if d.gateways.active != nil {
-		status.Gateway = d.gateways.active.address
+	if active, isConnected := d.gateways.GetActive().(*connection); isConnected {
+		status.Gateway = active.address
 	}
 	return status
 }

@@ -33,7 +33,12 @@ func newGatewayCommand() *cobra.Command {
 				return err
 			}
 			slog.Info("gateway started", "site", credential.Site, "name", credential.Node, "address", node.GetAddress())
-			reloadUntilDone(supervise.Watch(command.Context(), func(supervise.Fault) {}), func() error {
+			supervised := supervise.Watch(command.Context(), func(fault supervise.Fault) {
+				if fault.Action == supervise.Isolate {
+					node.SetIsolated(fault.Enabled)
+				}
+			})
+			reloadUntilDone(supervised, func() error {
 				var changed config.Gateway
 				if err := config.Load(configPath, &changed); err != nil {
 					return err

@@ -136,6 +136,10 @@ func (c *Core) HandleMessage(now time.Duration, id ConnectionID, message lan.Mes
 	if d == nil {
 		return
 	}
+	if _, isQuery := message.(*lan.LinkQuery); isQuery {
+		d.send(&lan.LinkAnswer{LinkUp: c.isLinkUp})
+		return
+	}
 	d.heardTime = now
 	var err error
 	if hello, isHello := message.(*lan.Hello); isHello && !d.isActive {

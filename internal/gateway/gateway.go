@@ -42,6 +42,7 @@ type Gateway struct {
 	// configured holds the replicas of the configuration, and placement shore's newest list, if any.
 	configured []config.Endpoint
 	placement  *dtls.Placement
+	isIsolated bool
 }
 
 // Start listens for devices and connects to the replicas in the background.
@@ -50,9 +51,14 @@ func Start(options Options) (*Gateway, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listen for devices: %w", err)
 	}
-	g := &Gateway{credential: options.Credential, logger: options.Logger, listener: listener, connections: map[ConnectionID]*connection{}}
+	g := &Gateway{
+		credential: options.Credential, logger: options.Logger, listener: listener,
+		connections: map[ConnectionID]*connection{},
+	}
 	g.ctx, g.cancel = context.WithCancel(context.Background())
-	senderOptions := send.SenderOptions{RateKbps: options.Config.LinkKbps, LagLimits: options.Config.LagLimits.Resolve()}
+	senderOptions := send.SenderOptions{
+		RateKbps: options.Config.LinkKbps, LagLimits: options.Config.LagLimits.Resolve(),
+	}
 	rand.Read(senderOptions.Seed[:])
 	g.core = NewCore(CoreOptions{
 		Name: options.Credential.Node, SenderOptions: senderOptions, Logger: options.Logger,
@@ -87,6 +93,13 @@ func (g *Gateway) Reload(settings config.Gateway) {
 	}
 }
 
+// SetIsolated drops all datagrams to and from shore, and prevents handshakes, for fault tests.
+func (g *Gateway) SetIsolated(isIsolated bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.isIsolated = isIsolated
+}
+
 // Close ends all connections and waits for the Gateway's goroutines.
 func (g *Gateway) Close() error {
 	g.cancel()
@@ -118,5 +131,7 @@ func (o *socketOutput) SendDevice(id ConnectionID, data []byte) { o.connections[
 func (o *socketOutput) CloseDevice(id ConnectionID) { o.connections[id].close() }
 
 func (o *socketOutput) SendReplica(index int, packet []byte) {
-	o.replicas[index].connection.Send(packet)
+	if !o.isIsolated {
+		o.replicas[index].connection.Send(packet)
+	}
 }

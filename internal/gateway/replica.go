@@ -37,7 +37,9 @@ func (g *Gateway) listReplicas() []config.Endpoint {
 	}
 	endpoints := slices.Clone(g.placement.Replicas)
 	for index, endpoint := range endpoints {
-		if position := slices.IndexFunc(g.configured, func(other config.Endpoint) bool { return other.Name == endpoint.Name }); position >= 0 {
+		if position := slices.IndexFunc(g.configured, func(other config.Endpoint) bool {
+			return other.Name == endpoint.Name
+		}); position >= 0 {
 			endpoints[index] = g.configured[position]
 		}
 	}
@@ -48,7 +50,9 @@ func (g *Gateway) listReplicas() []config.Endpoint {
 // falls silent, since its successor may not be ready yet. The caller holds the lock.
 func (g *Gateway) startSessions(endpoints []config.Endpoint) {
 	for _, endpoint := range endpoints {
-		index := slices.IndexFunc(g.replicas, func(session *replicaSession) bool { return session != nil && session.endpoint.Name == endpoint.Name })
+		index := slices.IndexFunc(g.replicas, func(session *replicaSession) bool {
+			return session != nil && session.endpoint.Name == endpoint.Name
+		})
 		if index >= 0 && g.replicas[index].endpoint == endpoint {
 			continue
 		}
@@ -95,7 +99,7 @@ func (s *replicaSession) setConnection(connection *dtls.Connection) {
 func (s *replicaSession) needsDial() bool {
 	s.gateway.mutex.Lock()
 	defer s.gateway.mutex.Unlock()
-	return s.connection == nil || s.gateway.core.IsReplicaSilent(clock.Now(), s.index)
+	return !s.gateway.isIsolated && (s.connection == nil || s.gateway.core.IsReplicaSilent(clock.Now(), s.index))
 }
 
 func (s *replicaSession) maintain(ctx context.Context) {
@@ -154,7 +158,7 @@ func (s *replicaSession) readAcks(ctx context.Context, connection *dtls.Connecti
 	connection.Serve(g.logger, func(datagram []byte) error {
 		g.mutex.Lock()
 		defer g.mutex.Unlock()
-		if s.connection != connection {
+		if s.connection != connection || g.isIsolated {
 			return nil
 		}
 		return s.handleDatagram(datagram)

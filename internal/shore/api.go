@@ -60,7 +60,7 @@ func (n *Node) startAPI(settings config.Twin) error {
 	}
 	n.api = api.New(api.Options{
 		Backend:     n,
-		IsConnected: n.hasGatewaySessions,
+		IsConnected: func() bool { return n.hasGatewaySessions() && len(n.link.ListStalledGateways()) == 0 },
 		Tokens:      settings.Tokens,
 		LagLimits:   settings.LagLimits.Resolve(),
 		MemoryBytes: settings.APIMemoryMiB << 20,

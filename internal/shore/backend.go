@@ -30,7 +30,8 @@ type directory struct {
 func newDirectory(nodeName string, topology config.Topology, groups []*cluster.Group) *directory {
 	result := &directory{topology: topology, groups: map[string]*cluster.Group{}}
 	for _, group := range groups {
-		if site, _ := topology.FindSite(group.Site()); slices.Contains(site.Replicas, nodeName) || group.Status().Ready {
+		if site, _ := topology.FindSite(group.Site()); slices.Contains(site.Replicas, nodeName) ||
+			group.Status().Ready {
 			result.groups[group.Site()] = group
 		}
 	}
@@ -54,7 +55,7 @@ func (n *Node) ListSites() []api.Placement { return n.directory.Load().placement
 // GetReplica implements server.Backend.
 func (n *Node) GetReplica(site string) (api.Replica, bool) {
 	group, found := n.directory.Load().groups[site]
-	return apiReplica{Group: group, nodeName: n.credential.Node}, found
+	return apiReplica{Group: group, node: n}, found
 }
 
 func (n *Node) findLinkSite(site string) (dtls.Site, bool) {
@@ -65,7 +66,7 @@ func (n *Node) findLinkSite(site string) (dtls.Site, bool) {
 // apiReplica adapts a group to server.Replica.
 type apiReplica struct {
 	*cluster.Group
-	nodeName string
+	node *Node
 }
 
 func (r apiReplica) GetTwin() *twin.Site { return getMachine(r.Group).Twin }
@@ -86,8 +87,19 @@ func (r apiReplica) Propose(command []byte) error {
 func (r apiReplica) GetStatus() *apiv1.ReplicaStatus {
 	status := r.Status()
 	result := &apiv1.ReplicaStatus{
-		Node: r.nodeName, Role: status.Role, Leader: status.Leader, Ready: status.Ready, Reason: status.Reason,
-		Term: status.Term, CommitIndex: status.CommitIndex, AppliedIndex: status.AppliedIndex,
+		Node:         r.node.credential.Node,
+		Role:         status.Role,
+		Leader:       status.Leader,
+		Ready:        status.Ready,
+		Reason:       status.Reason,
+		Term:         status.Term,
+		CommitIndex:  status.CommitIndex,
+		AppliedIndex: status.AppliedIndex,
+	}
+	for _, gateway := range r.node.link.ListStalledGateways() {
+		if gateway.Site == r.Site() {
+			result.StalledGateways = append(result.StalledGateways, gateway.Node)
+		}
 	}
 	for _, member := range status.Members {
 		result.Members = append(result.Members, &apiv1.Member{Node: member.Node, Learner: member.Learner})

@@ -7,13 +7,14 @@
 package twinsyncv1
 
 import (
+	reflect "reflect"
+	sync "sync"
+	unsafe "unsafe"
+
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
-	reflect "reflect"
-	sync "sync"
-	unsafe "unsafe"
 )
 
 const (
@@ -218,14 +219,16 @@ type ReplicaStatus struct {
 	// The leader's node, or empty if none is known.
 	Leader string `protobuf:"bytes,3,opt,name=leader,proto3" json:"leader,omitempty"`
 	// Whether the replica serves reads, and if not, why.
-	Ready         bool      `protobuf:"varint,4,opt,name=ready,proto3" json:"ready,omitempty"`
-	Reason        string    `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
-	Term          uint64    `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
-	CommitIndex   uint64    `protobuf:"varint,7,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
-	AppliedIndex  uint64    `protobuf:"varint,8,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	Members       []*Member `protobuf:"bytes,9,rep,name=members,proto3" json:"members,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Ready        bool      `protobuf:"varint,4,opt,name=ready,proto3" json:"ready,omitempty"`
+	Reason       string    `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	Term         uint64    `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
+	CommitIndex  uint64    `protobuf:"varint,7,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	AppliedIndex uint64    `protobuf:"varint,8,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	Members      []*Member `protobuf:"bytes,9,rep,name=members,proto3" json:"members,omitempty"`
+	// The gateways that reach this node and have had nothing saved for 10 s, although replicas answer them.
+	StalledGateways []string `protobuf:"bytes,10,rep,name=stalled_gateways,json=stalledGateways,proto3" json:"stalled_gateways,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -317,6 +320,13 @@ func (x *ReplicaStatus) GetAppliedIndex() uint64 {
 func (x *ReplicaStatus) GetMembers() []*Member {
 	if x != nil {
 		return x.Members
+	}
+	return nil
+}
+
+func (x *ReplicaStatus) GetStalledGateways() []string {
+	if x != nil {
+		return x.StalledGateways
 	}
 	return nil
 }
@@ -1197,7 +1207,7 @@ const file_twinsync_v1_status_proto_rawDesc = "" +
 	"\x05sites\x18\x01 \x03(\v2\x11.twinsync.v1.SiteR\x05sites\"6\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
-	"\alearner\x18\x02 \x01(\bR\alearner\"\x88\x02\n" +
+	"\alearner\x18\x02 \x01(\bR\alearner\"\xb3\x02\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
@@ -1207,7 +1217,9 @@ const file_twinsync_v1_status_proto_rawDesc = "" +
 	"\x04term\x18\x06 \x01(\x04R\x04term\x12!\n" +
 	"\fcommit_index\x18\a \x01(\x04R\vcommitIndex\x12#\n" +
 	"\rapplied_index\x18\b \x01(\x04R\fappliedIndex\x12-\n" +
-	"\amembers\x18\t \x03(\v2\x13.twinsync.v1.MemberR\amembers\"\xe2\x04\n" +
+	"\amembers\x18\t \x03(\v2\x13.twinsync.v1.MemberR\amembers\x12)\n" +
+	"\x10stalled_gateways\x18\n" +
+	" \x03(\tR\x0fstalledGateways\"\xe2\x04\n" +
 	"\bCounters\x12\x1a\n" +
 	"\breadings\x18\x01 \x01(\x04R\breadings\x12 \n" +
 	"\vcorrections\x18\x02 \x01(\x04R\vcorrections\x12+\n" +

@@ -92,6 +92,9 @@ func (p *Printer) printSite(replicas map[string]*apiv1.SiteStatus) (isReady bool
 		if !replica.GetReady() {
 			state = "NOT READY: " + replica.GetReason()
 		}
+		if stalled := replica.GetStalledGateways(); len(stalled) > 0 {
+			state += "; LINK STALLED: nothing is saved from " + strings.Join(stalled, ", ")
+		}
 		isReady = isReady || replica.GetReady()
 		p.printRow(replicas[node], "  replica "+node,
 			fmt.Sprintf("%s, term %d, applied %d, %s", replica.GetRole(), replica.GetTerm(), replica.GetAppliedIndex(),

@@ -107,12 +107,16 @@ func (h *harness) start(channels []schema.Channel) {
 	h.check(err)
 	opened, err := spool.Open(spooltest.NewDirectory(h.fs, ""), current, h.options, h.now)
 	h.check(err)
-	h.sender, h.connection, h.uplink = New(Options{Name: h.shore.Name, Incarnation: h.random.Uint64(), Spool: opened}, h.now, h.getWallMs()), nil, nil
+	h.sender = New(Options{Name: h.shore.Name, Incarnation: h.random.Uint64(), Spool: opened}, h.now, h.getWallMs())
+	h.connection = nil
+	h.uplink = nil
 }
 
 // connect starts a new connection. What the last one had not delivered is lost.
 func (h *harness) connect() {
-	h.connection, h.uplink, h.heartbeat.BackfillCredit = h.shore.Accept(), nil, 0
+	h.connection = h.shore.Accept()
+	h.uplink = nil
+	h.heartbeat.BackfillCredit = 0
 	h.sender.Connect(h.now)
 	h.collectOutput()
 }
@@ -130,7 +134,8 @@ func (h *harness) writeSignal() {
 	qualities, values := make([]schema.Quality, len(channels)), make([]schema.Value, len(channels))
 	for index, channel := range channels {
 		if channel.Interval == 0 || h.now%channel.Interval == 0 {
-			qualities[index], values[index] = schema.Good, schema.FloatValue(channel.Bound*(40*math.Sin(h.now.Seconds())+h.random.NormFloat64()))
+			qualities[index] = schema.Good
+			values[index] = schema.FloatValue(channel.Bound * (40*math.Sin(h.now.Seconds()) + h.random.NormFloat64()))
 			if channel.Kind == schema.Int {
 				values[index] = schema.Value(h.random.IntN(3))
 			}
@@ -195,7 +200,7 @@ func (h *harness) run(duration time.Duration) {
 		if h.connection != nil {
 			h.runGateway()
 		}
-		for h.sender.NextDeadline() <= h.now || h.sender.HasBackfill(h.now) {
+		for h.sender.HasBackfill(h.now) {
 			h.sender.Poll(h.now)
 			h.sender.SendBackfill(h.now)
 			h.collectOutput()
@@ -214,7 +219,9 @@ func (h *harness) setAllocations(allocation lan.Allocation) {
 // nominal bound, unless shore was told that it is lost.
 func (h *harness) expectComplete() {
 	h.t.Helper()
-	h.write, h.hasCredit, h.heartbeat.LinkUp = nil, true, true
+	h.write = nil
+	h.hasCredit = true
+	h.heartbeat.LinkUp = true
 	h.setAllocations(lan.Allocation{})
 	h.run(30 * time.Second)
 	if status := h.sender.GetStatus(h.now); status.RowsSaved != status.RowsWritten || status.BackfillPending != 0 {
@@ -222,7 +229,9 @@ func (h *harness) expectComplete() {
 	}
 	for _, expected := range h.readings {
 		actual, found := h.shore.History[expected.channel.Name][expected.timeMs]
-		isRight := actual.Value == expected.value || expected.channel.Kind == schema.Float && math.Abs(actual.Value.Float()-expected.value.Float()) <= actual.Bound
+		isRight := actual.Value == expected.value ||
+			expected.channel.Kind == schema.Float &&
+				math.Abs(actual.Value.Float()-expected.value.Float()) <= actual.Bound
 		if (!found || !isRight || actual.Bound > expected.channel.Bound) && !h.isReportedLost(expected.timeMs) {
 			h.t.Fatalf("history has %+v for %+v", actual, expected)
 		}

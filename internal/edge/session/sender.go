@@ -2,9 +2,9 @@
 // keeps frames until they are saved, and backfills from the spool whatever live frames did not
 // save at nominal bounds.
 //
-// A Sender starts no goroutine, reads no clock and uses no socket. After any call, its owner
-// sends TakeOutput to the gateway, calls Poll at NextDeadline, and calls SendBackfill while
-// HasBackfill. now is the monotonic time.
+// A Sender starts no goroutine, reads no clock and uses no socket. A GatewaySelector connects it
+// and sends its output, and their owner calls SendBackfill while HasBackfill.
+// now is the monotonic time.
 package session
 
 import (
@@ -21,8 +21,6 @@ import (
 )
 
 const (
-	// HeartbeatTimeout is the silence after which the owner should try another gateway.
-	HeartbeatTimeout = 500 * time.Millisecond
 	// silenceLimit is the silence after which no more frames are encoded for a gateway.
 	silenceLimit = 2 * time.Second
 	// holdTime is how long rows stay buffered while they cannot be sent, so that a change of
@@ -294,12 +292,6 @@ func (s *Sender) updateLanes(now time.Duration) {
 func (s *Sender) Poll(now time.Duration) {
 	s.updateReadiness(now)
 	s.updateLanes(now)
-}
-
-// NextDeadline returns when Poll has work to do, or Never. Timeouts that need
-// no precision are checked at each heartbeat and write.
-func (s *Sender) NextDeadline() time.Duration {
-	return Never
 }
 
 // InjectDivergence corrupts the predictor state of the most important lane that has a live

@@ -51,8 +51,11 @@ func injectRandomFault(h *harness) {
 		h.heartbeat.LinkUp = true
 	default:
 		h.heartbeat.Allocations[h.random.IntN(schema.PriorityCount)] = lan.Allocation{
-			Step:            lan.Step{Level: uint8(h.random.IntN(3)), Decimated: h.random.IntN(4) == 0, Shed: h.random.IntN(4) == 0},
-			WaitsForRequest: h.random.IntN(4) > 0, RequestedSpan: time.Duration(h.random.IntN(4)) * 100 * time.Millisecond,
+			Step: lan.Step{
+				Level: uint8(h.random.IntN(3)), Decimated: h.random.IntN(4) == 0, Shed: h.random.IntN(4) == 0,
+			},
+			WaitsForRequest: h.random.IntN(4) > 0,
+			RequestedSpan:   time.Duration(h.random.IntN(4)) * 100 * time.Millisecond,
 		}
 	}
 }
@@ -61,7 +64,7 @@ func TestGatewaySwitchContinuesSegmentsWithoutAGap(t *testing.T) {
 	h := newLiveHarness(t)
 	first := len(h.shore.Frames)
 	h.connection = nil
-	h.run(HeartbeatTimeout)
+	h.run(minHeartbeatTimeout)
 	h.sender.Disconnect(h.now)
 	h.run(500 * time.Millisecond)
 	h.connect()
@@ -74,7 +77,9 @@ func TestGatewaySwitchContinuesSegmentsWithoutAGap(t *testing.T) {
 }
 
 func TestOutageResumesWithTheLatestSamples(t *testing.T) {
-	for outage, expectedKeyframeCount := range map[time.Duration]uint64{6 * time.Second: 3, 11 * time.Second: 5, 10*time.Minute + time.Second: 5} {
+	for outage, expectedKeyframeCount := range map[time.Duration]uint64{
+		6 * time.Second: 3, 11 * time.Second: 5, 10*time.Minute + time.Second: 5,
+	} {
 		h := newLiveHarness(t)
 		h.heartbeat.LinkUp = false
 		h.run(outage)
@@ -104,7 +109,8 @@ func TestP5SheddingAndWideningTravelInFrames(t *testing.T) {
 	h.setAllocations(lan.Allocation{Step: lan.Step{Level: 3}, Reason: schema.ReasonOverload, Decision: 8})
 	h.heartbeat.Allocations[schema.Low].Shed, h.hasCredit = true, false
 	h.run(time.Second)
-	if high := h.getLastFrame(schema.High); high.Level != 2 || high.Decision != 8 || high.Reason != schema.ReasonOverload {
+	if high := h.getLastFrame(schema.High); high.Level != 2 || high.Decision != 8 ||
+		high.Reason != schema.ReasonOverload {
 		t.Errorf("high frame %+v, expected its top level 2 and decision 8", high)
 	}
 	if low := h.getLastFrame(schema.Low); !low.Shed || len(low.Times) != 0 {
@@ -132,8 +138,10 @@ func TestBackfillKeepsOneSegmentAndStaysWithinCredit(t *testing.T) {
 		h.heartbeat.BackfillCredit += 1000
 		h.run(time.Minute)
 	}
-	if sent := h.connection.BackfillBytes; sent < 3000 || sent > 3000+2*backfillFrameSize || h.sender.lastSegmentNumber != segmentNumber+1 {
-		t.Errorf("%d bytes in %d segments, expected 3000 plus at most a frame, in one", sent, h.sender.lastSegmentNumber-segmentNumber)
+	if sent := h.connection.BackfillBytes; sent < 3000 || sent > 3000+2*backfillFrameSize ||
+		h.sender.lastSegmentNumber != segmentNumber+1 {
+		t.Errorf("%d bytes in %d segments, expected 3000 plus at most a frame, in one", sent,
+			h.sender.lastSegmentNumber-segmentNumber)
 	}
 	h.expectComplete()
 }
@@ -146,7 +154,8 @@ func TestFullSpoolIsReportedWhileLiveDataFlows(t *testing.T) {
 	h.connect()
 	h.run(5 * time.Minute)
 	h.expectLagBelow("speed", 750*time.Millisecond)
-	if h.expectComplete(); len(h.shore.Lost) == 0 || h.connection.Status.SpoolLost == 0 || h.isReportedLost(epochMs+250_000) {
+	if h.expectComplete(); len(h.shore.Lost) == 0 || h.connection.Status.SpoolLost == 0 ||
+		h.isReportedLost(epochMs+250_000) {
 		t.Errorf("lost ranges %v, status %+v; expected the oldest rows only", h.shore.Lost, h.connection.Status)
 	}
 }
@@ -156,7 +165,8 @@ func TestRefusedDeviceSendsNoFrameAndRetries(t *testing.T) {
 	h.shore.Refusal = "name is in use"
 	h.connect()
 	h.run(5 * time.Second)
-	if status := h.sender.GetStatus(h.now); !strings.Contains(status.Refusal, "name is in use") || len(h.shore.Frames) != 0 {
+	if status := h.sender.GetStatus(h.now); !strings.Contains(status.Refusal, "name is in use") ||
+		len(h.shore.Frames) != 0 {
 		t.Fatalf("status %+v and %d frames, expected a refusal and none", status, len(h.shore.Frames))
 	}
 	h.shore.Refusal = ""
@@ -193,7 +203,10 @@ func TestOverridesApplyAtOnceAndLeasesExpire(t *testing.T) {
 		isAllowed  bool
 		duration   time.Duration
 		leaseBound float64
-	}{{true, 650 * time.Millisecond, 0.01}, {false, time.Second, 0}, {true, time.Second, 0.01}, {true, 4 * time.Second, 0}} {
+	}{
+		{true, 650 * time.Millisecond, 0.01}, {false, time.Second, 0}, {true, time.Second, 0.01},
+		{true, 4 * time.Second, 0},
+	} {
 		h.heartbeat.LeasesAllowed = step.isAllowed
 		h.run(step.duration)
 		expected := []schema.Override{{LeaseBound: step.leaseBound, Guards: []float64{1, 2}}}
@@ -209,7 +222,8 @@ func TestNonFiniteValuesAreSensorFaults(t *testing.T) {
 	var actual []schema.Quality
 	for _, value := range []float64{5, math.NaN(), math.Inf(1), 5} {
 		h.run(100 * time.Millisecond)
-		_, err := h.writeAtTrueTime([]schema.Quality{schema.Good, 0, 0, 0}, []schema.Value{schema.FloatValue(value), 0, 0, 0})
+		_, err := h.writeAtTrueTime([]schema.Quality{schema.Good, 0, 0, 0},
+			[]schema.Value{schema.FloatValue(value), 0, 0, 0})
 		h.check(err)
 		h.collectOutput()
 		h.run(time.Second)
@@ -218,22 +232,34 @@ func TestNonFiniteValuesAreSensorFaults(t *testing.T) {
 	if !slices.Equal(actual, []schema.Quality{schema.Good, schema.SensorFault, schema.SensorFault, schema.Good}) {
 		t.Errorf("qualities are %v", actual)
 	}
-	if _, err := h.writeAtTrueTime([]schema.Quality{9, 0, 0, 0}, make([]schema.Value, 4)); !errors.Is(err, ErrInvalidRow) {
+	if _, err := h.writeAtTrueTime([]schema.Quality{9, 0, 0, 0},
+		make([]schema.Value, 4)); !errors.Is(err, ErrInvalidRow) {
 		t.Errorf("write of quality 9 = %v, expected ErrInvalidRow", err)
 	}
 }
 
 // FuzzHandle gives a live sender arbitrary messages. It must not panic.
 func FuzzHandle(f *testing.F) {
-	f.Add(lan.Append(nil, &lan.Heartbeat{ClusterTimeLowerMs: 1 << 49, LinkUp: true, BackfillCredit: 1, Saved: []lan.Saved{{Segment: 1, NextSequence: 1 << 60}}}))
+	f.Add(lan.Append(nil,
+		&lan.Heartbeat{
+			ClusterTimeLowerMs: 1 << 49, LinkUp: true, BackfillCredit: 1,
+			Saved: []lan.Saved{{Segment: 1, NextSequence: 1 << 60}},
+		}))
 	f.Add(lan.Append(nil, &lan.Reject{Segment: 2}))
-	f.Add(lan.Append(nil, &lan.Directive{Payload: (&protocol.Directive{Revision: 99, Controls: []protocol.ChannelControl{{Guards: []float64{1}, LeaseBound: 1e-320}}}).Append(nil)}))
+	f.Add(lan.Append(nil,
+		&lan.Directive{
+			Payload: (&protocol.Directive{
+				Revision: 99, Controls: []protocol.ChannelControl{{Guards: []float64{1}, LeaseBound: 1e-320}},
+			}).Append(nil),
+		}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		h := newLiveHarness(t)
-		for message, rest, err := new(lan.Decoder).Decode(data); err == nil; message, rest, err = new(lan.Decoder).Decode(rest) {
+		for message, rest, err := new(lan.Decoder).Decode(
+			data); err == nil; message, rest, err = new(lan.Decoder).Decode(rest) {
 			_ = h.sender.Handle(h.now, h.getWallMs(), message)
 			h.now += stepDuration
-			if _, err := h.writeOnTimeline([]schema.Quality{1, 1, 1, 1}, make([]schema.Value, 4)); errors.Is(err, ErrInvalidRow) {
+			if _, err := h.writeOnTimeline([]schema.Quality{1, 1, 1, 1}, make([]schema.Value, 4)); errors.Is(err,
+				ErrInvalidRow) {
 				t.Fatal(err)
 			}
 			h.sender.Poll(h.now)
@@ -247,7 +273,10 @@ func BenchmarkWriteAt(b *testing.B) {
 	channels := make([]schema.Channel, 80)
 	qualities, values := make([]schema.Quality, len(channels)), make([]schema.Value, len(channels))
 	for index := range channels {
-		channels[index], qualities[index] = schema.Channel{Name: fmt.Sprint(index), Bound: 1, MaxBound: 1, Priority: schema.Priority(index % 3)}, schema.Good
+		channels[index] = schema.Channel{
+			Name: fmt.Sprint(index), Bound: 1, MaxBound: 1, Priority: schema.Priority(index % 3),
+		}
+		qualities[index] = schema.Good
 	}
 	h := newHarness(b, 1)
 	h.start(channels)

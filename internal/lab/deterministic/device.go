@@ -17,11 +17,7 @@ import (
 	"twinsync.example/twinsync/internal/schema"
 )
 
-const (
-	spoolSyncInterval = time.Second
-	// refusalDelay is the wait before a refused device connects again.
-	refusalDelay = time.Second
-)
+const spoolSyncInterval = time.Second
 
 // deviceProcess is a device and the program that writes to it. Killing it keeps unsynced writes.
 type deviceProcess struct {
@@ -43,15 +39,15 @@ type deviceProcess struct {
 	// failure is the device's first error. Devices run in parallel, so they cannot use require.
 	failure error
 
-	disk         *spoolDirectory
-	spool        *spool.Spool
-	sender       *session.Sender
-	connection   *connection
-	gatewayIndex int
-	// switchAt is when the device tries the other gateway, and pollAt the sender's deadline.
-	switchAt, pollAt time.Duration
-	decoder          lan.Decoder
-	syncTicker       ticker
+	disk     *spoolDirectory
+	spool    *spool.Spool
+	sender   *session.Sender
+	selector *session.GatewaySelector
+	dialers  [gatewayCount]dialer
+	// pollAt is when the device has work without any input.
+	pollAt     time.Duration
+	decoder    lan.Decoder
+	syncTicker ticker
 }
 
 func (s *simulation) createDevices() {
@@ -113,8 +109,7 @@ func (d *deviceProcess) boot() {
 	d.sender = session.New(session.Options{
 		Name: d.name, Incarnation: d.random.Uint64(), Spool: d.spool,
 	}, d.getNow(), d.getWallMs())
-	d.gatewayIndex = -1
-	d.switchAt = 0
+	d.selector = session.NewGatewaySelector(d.sender, d.getNow())
 	d.firstRowIndex = len(d.writtenRows)
 	for d.start+d.rowAt < d.now {
 		d.readRow()
@@ -127,7 +122,7 @@ func (d *deviceProcess) kill() {
 	}
 	d.markSaved()
 	d.writer.endStart()
-	d.disconnect()
+	d.closeConnections()
 	d.isRunning = false
 }
 
@@ -191,26 +186,17 @@ func (s *simulation) stepDevices() {
 	}
 	s.runParallel(len(s.dueDevices), func(index int) { s.dueDevices[index].writeAndPoll() })
 	for _, d := range s.dueDevices {
-		if output := d.sender.TakeOutput(); d.connection != nil {
-			d.connection.send(output)
-		}
+		d.selector.Flush()
 		d.require(d.failure)
 	}
 }
 
 // handleConnection reads the gateway's messages, and reports whether the device runs in this step.
 func (d *deviceProcess) handleConnection() bool {
-	c := d.connection
-	hasInput := c != nil && (len(c.received) > 0 || c.isClosed)
-	if !hasInput && d.now < min(d.switchAt, d.pollAt, d.start+d.rowAt) {
+	if !d.serveConnections() && d.now < min(d.pollAt, d.start+d.rowAt) {
 		return false
 	}
-	if hasInput {
-		d.receive(c)
-	}
-	if d.now >= d.switchAt {
-		d.switchGateway()
-	}
+	d.selector.Poll(d.getNow())
 	return true
 }
 
@@ -221,45 +207,11 @@ func (d *deviceProcess) writeAndPoll() {
 	}
 	d.sender.Poll(d.getNow())
 	d.sender.SendBackfill(d.getNow())
-	if d.pollAt = d.startedAt + min(d.sender.NextDeadline(), never); d.sender.HasBackfill(d.getNow()) {
+	d.pollAt = d.startedAt + min(d.selector.GetDeadline(), never)
+	if d.sender.HasBackfill(d.getNow()) {
 		d.pollAt = d.now
 	}
 	if d.syncTicker.isDue(d.now, spoolSyncInterval) {
 		d.recordFailure(errors.Join(d.sender.TakeError(), d.spool.PrepareSync(d.getNow()).Run()))
-	}
-}
-
-func (d *deviceProcess) receive(c *connection) {
-	d.switchAt = d.now + session.HeartbeatTimeout
-	d.require(decodeMessages(&d.decoder, c.received, func(message lan.Message) {
-		if d.connection != nil && d.sender.Handle(d.getNow(), d.getWallMs(), message) != nil {
-			d.disconnect()
-			d.gatewayIndex, d.switchAt = d.gatewayIndex-1, d.now+refusalDelay
-		}
-		d.recordMappedRows()
-	}))
-	if c.received = c.received[:0]; c.isClosed && d.connection != nil {
-		d.switchAt = d.now
-	}
-}
-
-func (d *deviceProcess) disconnect() {
-	if d.connection != nil {
-		d.connection.close()
-		d.connection = nil
-		d.sender.Disconnect(d.getNow())
-	}
-}
-
-func (d *deviceProcess) switchGateway() {
-	d.disconnect()
-	d.switchAt = d.now + session.HeartbeatTimeout
-	for range d.gateways {
-		d.gatewayIndex = (d.gatewayIndex + 1) % len(d.gateways)
-		if gateway := d.gateways[d.gatewayIndex]; gateway.isRunning {
-			d.connection = gateway.accept(d.name)
-			d.sender.Connect(d.getNow())
-			return
-		}
 	}
 }

@@ -72,7 +72,13 @@ func (s faultSite) FindLeader() string {
 }
 
 func (s faultSite) FindActiveGateway() string {
-	return slices.MaxFunc(s.gateways, func(a, b *gatewayProcess) int { return len(a.connections) - len(b.connections) }).name
+	counts := map[*gatewayProcess]int{}
+	for _, d := range s.devices {
+		if c := d.getActiveConnection(); c != nil {
+			counts[c.gateway]++
+		}
+	}
+	return slices.MaxFunc(s.gateways, func(a, b *gatewayProcess) int { return counts[a] - counts[b] }).name
 }
 
 func (s faultSite) UpdateLink() error {

@@ -77,7 +77,9 @@ func (g *gatewayProcess) kill() {
 	for id := range g.connections {
 		g.CloseDevice(id)
 	}
-	g.isRunning, g.paths, g.inbox = false, nil, queue[func()]{}
+	g.isRunning = false
+	g.paths = nil
+	g.inbox = queue[func()]{}
 }
 
 func (g *gatewayProcess) ChangeFaults(change func(*faults.State)) error {
@@ -104,7 +106,7 @@ func (g *gatewayProcess) step() {
 // maintainPath dials a replica that has no session or is silent. The old session serves until then.
 func (g *gatewayProcess) maintainPath(index int) {
 	path, replica := &g.paths[index], g.replicas[index]
-	isReachable := replica.isScheduled() && !g.conditions.UplinkDown && !g.conditions.DownlinkDown
+	isReachable := replica.isScheduled() && !g.isIsolated() && !g.conditions.UplinkDown && !g.conditions.DownlinkDown
 	switch {
 	case !isReachable || (path.session != nil && !g.core.IsReplicaSilent(g.getNow(), index)):
 		path.handshakeEnd = 0
@@ -112,14 +114,18 @@ func (g *gatewayProcess) maintainPath(index int) {
 		path.handshakeEnd = g.now + handshakeFlightCount*time.Duration(g.conditions.DelayMs*float64(time.Millisecond))
 	case g.now >= path.handshakeEnd:
 		path.session, path.handshakeEnd = &gatewayConnection{gateway: g, replicaIndex: index}, 0
-		replica.sessions = append(slices.DeleteFunc(replica.sessions, func(old *gatewayConnection) bool { return old.gateway == g }), path.session)
+		replica.sessions = append(slices.DeleteFunc(replica.sessions, func(old *gatewayConnection) bool {
+			return old.gateway == g
+		}), path.session)
 		g.core.SetReplicaConnected(index, true)
 	}
 }
 
 // SendReplica implements gateway.Output.
 func (g *gatewayProcess) SendReplica(index int, packet []byte) {
-	g.uplink.Send(g.now, linkemu.Packet{Payload: padRecord(packet), Destination: g.paths[index].session})
+	if !g.isIsolated() {
+		g.uplink.Send(g.now, linkemu.Packet{Payload: padRecord(packet), Destination: g.paths[index].session})
+	}
 }
 
 // SendDevice implements gateway.Output.
@@ -134,40 +140,6 @@ func (g *gatewayProcess) CloseDevice(id gateway.ConnectionID) {
 	if connection := g.connections[id]; connection != nil {
 		connection.isClosed = true
 		delete(g.connections, id)
-	}
-}
-
-// connection is a LAN connection, from the device's side.
-type connection struct {
-	gateway  *gatewayProcess
-	id       gateway.ConnectionID
-	received []byte
-	isClosed bool
-}
-
-// accept succeeds for a paused gateway too, since devices keep a standby connection to it.
-func (g *gatewayProcess) accept(deviceName string) *connection {
-	g.lastConnectionID++
-	c := &connection{gateway: g, id: g.lastConnectionID}
-	g.connections[c.id] = c
-	g.inbox.add(g.now, func() { g.core.Connect(c.id, deviceName) })
-	return c
-}
-
-func (c *connection) send(data []byte) {
-	if c.isClosed || len(data) == 0 {
-		return
-	}
-	g, data := c.gateway, slices.Clone(data)
-	g.inbox.add(g.now, func() {
-		g.require(decodeMessages(&g.decoder, data, func(message lan.Message) { g.core.HandleMessage(g.getNow(), c.id, message) }))
-	})
-}
-
-func (c *connection) close() {
-	if g := c.gateway; !c.isClosed {
-		g.CloseDevice(c.id)
-		g.inbox.add(g.now, func() { g.core.Disconnect(c.id) })
 	}
 }
 
@@ -193,7 +165,7 @@ func (s *simulation) deliverDatagrams() {
 	}
 	for packet, found := s.downlink.Receive(s.now); found; packet, found = s.downlink.Receive(s.now) {
 		session, datagram := packet.Destination.(*gatewayConnection), unpadRecord(packet.Payload)
-		if g := session.gateway; g.isRunning && g.paths[session.replicaIndex].session == session {
+		if g := session.gateway; g.isRunning && !g.isIsolated() && g.paths[session.replicaIndex].session == session {
 			g.inbox.add(s.now, func() { g.require(g.core.HandleDatagram(g.getNow(), session.replicaIndex, datagram)) })
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"twinsync.example/twinsync/internal/lab/linkemu"
 	"twinsync.example/twinsync/internal/lab/workload"
+	"twinsync.example/twinsync/internal/schema"
 )
 
 const (
@@ -52,6 +53,7 @@ func newRandomScenario(random *rand.Rand, devices []workload.Device) workload.Sc
 		LossBurst:        choose(random, 1.0, 4),
 		DuplicatePercent: choose(random, 0.0, 5),
 		ReorderPercent:   choose(random, 0.0, 10),
+		MTUBytes:         choose(random, 0, 0, 1420, 576),
 	}}
 	scenario.SourceSkewS = choose[workload.Seconds](random, 0, 0, 0.2, 0.45, 1.2, 1.99)
 	if random.IntN(4) == 0 {
@@ -145,7 +147,8 @@ func newRandomEvent(random *rand.Rand, devices []workload.Device) workload.Event
 	device := choose(random, "device:"+choose(random, devices...).Name, "devices:100")
 	event.Action = choose(random, workload.ActionKill, workload.ActionKill, workload.ActionPause, workload.ActionPause,
 		workload.ActionWipe, workload.ActionRollback, workload.ActionIsolate, workload.ActionClockStep,
-		workload.ActionDiverge, workload.ActionLinkDown, workload.ActionSetLink)
+		workload.ActionDiverge, workload.ActionLinkDown, workload.ActionSetLink, workload.ActionSetLink,
+		workload.ActionGuards)
 	switch event.Action {
 	case workload.ActionKill, workload.ActionPause:
 		event.Target = choose(random, replica, replica, workload.TargetAllReplicas, workload.TargetGateway, device)
@@ -153,7 +156,9 @@ func newRandomEvent(random *rand.Rand, devices []workload.Device) workload.Event
 		event.Target = choose(random, replica, replica, device)
 		event.AgeS = event.AtS * workload.Seconds(random.Float64())
 	case workload.ActionIsolate:
-		event.Target = replica
+		event.Target = choose(random, replica, workload.TargetGateway)
+	case workload.ActionGuards:
+		event.GuardCount = choose(random, 1, schema.MaxGuardCount)
 	case workload.ActionClockStep:
 		event.Target = choose(random, workload.TargetActiveReplica, device)
 		event.OffsetS = choose[workload.Seconds](random, -tenYearsS, -5, -0.5, 0.5, 5, tenYearsS)
@@ -162,6 +167,10 @@ func newRandomEvent(random *rand.Rand, devices []workload.Device) workload.Event
 	case workload.ActionSetLink:
 		event.Link = fmt.Appendf(nil, `{"rate_kbps": %d, "loss_percent": %d}`, choose(random, 20, 40, 80),
 			choose(random, 0, 5, 20))
+		if random.IntN(2) == 0 {
+			event.Link = fmt.Appendf(nil, `{"mtu_bytes": %d, "jitter_ms": %d}`, 576+random.IntN(924),
+				choose(random, 0, 300))
+		}
 	}
 	return event
 }

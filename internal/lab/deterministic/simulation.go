@@ -71,6 +71,8 @@ type Result struct {
 	Status twin.Status `json:"-"`
 	// DrainTime is the time from the last reading until all were saved and every stream was served.
 	DrainTime time.Duration `json:"-"`
+	// GuardTime is the longest time from a guards event until the devices had applied it.
+	GuardTime time.Duration `json:"-"`
 	// Outage describes the last link outage, if the site recovered from it while the devices wrote.
 	Outage *check.Outage `json:"outage,omitempty"`
 }
@@ -102,13 +104,16 @@ type simulation struct {
 	checker    *check.Checker
 	subscriber *subscriber
 	reader     *reader
+	guards     guardClient
 }
 
 // Run simulates options.Scenario. The error reports a node's failure or a lack of progress;
 // Result.Err reports broken promises.
 func Run(ctx context.Context, options Options) (result Result, err error) {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	s := &simulation{Options: options, start: never, random: rand.New(rand.NewPCG(options.Seed, 0)), deviceIndexes: map[string]int{}}
+	s := &simulation{
+		Options: options, start: never, random: rand.New(rand.NewPCG(options.Seed, 0)), deviceIndexes: map[string]int{},
+	}
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("panic at %v: %v\n%s", s.now-s.start, cause, debug.Stack())
@@ -146,8 +151,10 @@ func (s *simulation) runWorkload(ctx context.Context) (Result, error) {
 	s.subscriber.client.SampleLag(s.getTrueTimeMs())
 	firstInterval := int(s.start / linkemu.IntervalLength)
 	result := Result{
-		StartMs: getTimeMs(s.start), Uplink: s.uplink.GetCounters(s.now, firstInterval), Downlink: s.downlink.GetCounters(s.now, firstInterval),
+		StartMs: getTimeMs(s.start), Uplink: s.uplink.GetCounters(s.now, firstInterval),
+		Downlink: s.downlink.GetCounters(s.now, firstInterval),
 	}
+	result.GuardTime = s.guards.maxApplyTime
 	var err error
 	if !s.SkipHistory {
 		err = s.runUntil(ctx, "save every reading", max(minDrainTimeout, duration), s.isDrained)
@@ -169,7 +176,9 @@ func (s *simulation) runWorkload(ctx context.Context) (Result, error) {
 	result.Outage = s.outage.Measure(&result.Report, &s.Scenario, result.StartMs)
 	// The checksum would hide a fault in ordering or in a replica's repair behind a new keyframe.
 	if result.Status.Divergences > s.divergenceCount {
-		err = errors.Join(err, fmt.Errorf("%d segments diverged, but only %d were corrupted on devices", result.Status.Divergences, s.divergenceCount))
+		err = errors.Join(err,
+			fmt.Errorf("%d segments diverged, but only %d were corrupted on devices", result.Status.Divergences,
+				s.divergenceCount))
 	}
 	return result, err
 }
@@ -207,6 +216,7 @@ func (s *simulation) step() {
 	if s.checker != nil {
 		s.subscriber.step()
 		s.reader.step()
+		s.stepGuards()
 		// The release assumes that a later timestamp supersedes a reading, which Stress breaks.
 		if !s.Stress && s.now%releaseInterval == 0 {
 			truth.Release(s.checker, &s.Scenario, getTimeMs(s.start), s.now-s.start)
@@ -247,7 +257,9 @@ func (s *simulation) drawDuration(limit time.Duration) time.Duration {
 }
 
 func (s *simulation) areDevicesAccepted() bool {
-	return !slices.ContainsFunc(s.devices, func(d *deviceProcess) bool { return !d.sender.GetStatus(d.getNow()).Accepted })
+	return !slices.ContainsFunc(s.devices, func(d *deviceProcess) bool {
+		return !d.sender.GetStatus(d.getNow()).Accepted
+	})
 }
 
 // isDrained reports whether every fault has ended and the processes that still run have recovered.
@@ -267,7 +279,9 @@ func (s *simulation) waitForBarriers(ctx context.Context) error {
 	return s.runUntil(ctx, "pass a read barrier", startupTimeout, func() bool {
 		for _, r := range slices.Clone(pending) {
 			r.driver.Barrier(r.getNow(), siteName, func(err error) {
-				pending = slices.DeleteFunc(pending, func(other *replicaProcess) bool { return err == nil && other == r })
+				pending = slices.DeleteFunc(pending, func(other *replicaProcess) bool {
+					return err == nil && other == r
+				})
 			})
 		}
 		return len(pending) == 0

@@ -66,6 +66,8 @@ type Site interface {
 	CopyShore(action string) (DiskCopy, error)
 	// UpdateLink sets the link to the scenario's conditions at the present time.
 	UpdateLink() error
+	// ChangeGuards adds thresholds to every stream, or removes them.
+	ChangeGuards(thresholds []float64, isSet bool) error
 	// RunOnNodes calls action for each of nodes, as simultaneously as the site allows.
 	RunOnNodes(nodes []Node, action func(Node) error) error
 	// RecordEvent is called once event has taken effect on targets.
@@ -120,9 +122,12 @@ func (p *playback) copyShore() (err error) {
 }
 
 func (p *playback) start() (err error) {
-	if p.event.ChangesLink() {
+	switch {
+	case p.event.ChangesLink():
 		err = p.site.UpdateLink()
-	} else {
+	case p.event.Action == workload.ActionGuards:
+		err = p.site.ChangeGuards(p.event.ListThresholds(), true)
+	default:
 		p.targets = p.selectTargets()
 		err = p.site.RunOnNodes(p.targets, p.injectFault)
 	}
@@ -156,6 +161,9 @@ func (p *playback) injectFault(target Node) error {
 func (p *playback) end() error {
 	if p.event.ChangesLink() {
 		return p.site.UpdateLink()
+	}
+	if p.event.Action == workload.ActionGuards {
+		return p.site.ChangeGuards(p.event.ListThresholds(), false)
 	}
 	return p.site.RunOnNodes(p.targets, func(target Node) error {
 		return target.ChangeFaults(func(state *State) { state.Add(&p.event, -1) })

@@ -2,11 +2,14 @@ package localcluster
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
+	"twinsync.example/twinsync/client"
 	"twinsync.example/twinsync/internal/lab/faults"
 	"twinsync.example/twinsync/internal/lab/workload"
+	"twinsync.example/twinsync/internal/shore/twin"
 )
 
 // faultSite is the cluster as a faults.Site, for one event that ends early with ctx.
@@ -42,6 +45,33 @@ func (s faultSite) UpdateLink() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.Link.SetConditions(s.ctx, s.scenario.GetLinkAt(time.Since(s.StartTime)+time.Millisecond))
+}
+
+// ChangeGuards sends one command for each threshold and each group of devices that fits a command.
+func (s faultSite) ChangeGuards(thresholds []float64, isSet bool) error {
+	connection, err := client.New(client.Options{URLs: s.APIURLs, Token: s.Token, TLSConfig: s.TLSConfig})
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	change := connection.RemoveGuard
+	if isSet {
+		change = connection.AddGuard
+	}
+	var patterns []string
+	maxChannelCount := 1
+	for _, device := range s.Workload.Devices {
+		patterns = append(patterns, s.Site+"/"+device.Name+"/*")
+		maxChannelCount = max(maxChannelCount, len(device.Channels))
+	}
+	for _, threshold := range thresholds {
+		for group := range slices.Chunk(patterns, twin.MaxCommandStreamCount/maxChannelCount) {
+			if _, err := change(s.ctx, threshold, group...); err != nil {
+				return fmt.Errorf("change the guards at %v: %w", threshold, err)
+			}
+		}
+	}
+	return nil
 }
 
 func (faultSite) RunOnNodes(nodes []faults.Node, action func(faults.Node) error) error {

@@ -20,6 +20,8 @@ var randomFaults = []Event{
 	{Action: ActionClockStep, Target: TargetActiveReplica, OffsetS: 86400},
 	{Action: ActionKill, Target: TargetGateway},
 	{Action: ActionPause, Target: TargetGateway},
+	{Action: ActionIsolate, Target: TargetGateway},
+	{Action: ActionSetLink, Link: json.RawMessage(`{"mtu_bytes":1280}`)},
 	{Action: ActionKill, Target: "devices:2"},
 	{Action: ActionPause, Target: "devices:2"},
 	{Action: ActionDiverge, Target: "devices:2"},
@@ -35,7 +37,9 @@ var randomFaults = []Event{
 func DrawFaults(seed uint64, interval, duration time.Duration) []Event {
 	random := rand.New(rand.NewPCG(seed, 0))
 	drawSeconds := func(low, high float64) Seconds {
-		return Seconds(time.Duration((low + (high-low)*random.Float64()) * float64(interval)).Round(100 * time.Millisecond).Seconds())
+		return Seconds(
+			time.Duration((low + (high-low)*random.Float64()) * float64(interval)).Round(
+				100 * time.Millisecond).Seconds())
 	}
 	var events []Event
 	for start := interval; start+interval <= duration; start += interval {

@@ -15,6 +15,7 @@ import (
 
 	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/lab/linkemu"
+	"twinsync.example/twinsync/internal/schema"
 )
 
 // The actions of an Event.
@@ -33,6 +34,8 @@ const (
 	// a recovery from the third, which lacks the newest entries. Both use Event.AgeS.
 	ActionRestore = "restore"
 	ActionRecover = "recover"
+	// ActionGuards adds Event.GuardCount guards to every stream in one burst.
+	ActionGuards = "guards"
 )
 
 // The targets that have no argument. The others are "device:NAME" and "devices:PERCENT".
@@ -90,6 +93,8 @@ type Event struct {
 	Direction string `json:"direction,omitempty"`
 	// AgeS is the age of the state that rollback, restore or recover returns to.
 	AgeS Seconds `json:"age_s,omitempty"`
+	// GuardCount is the number of thresholds per stream, for guards.
+	GuardCount int `json:"guard_count,omitempty"`
 	// OffsetS is the step of clock_step.
 	OffsetS Seconds `json:"offset_s,omitempty"`
 }
@@ -104,6 +109,14 @@ func (e *Event) GetEnd() (time.Duration, bool) {
 
 // ChangesLink reports whether the event acts on the link, and so has no target.
 func (e *Event) ChangesLink() bool { return e.Action == ActionSetLink || e.Action == ActionLinkDown }
+
+// ListThresholds returns the thresholds of a guards event: 100, -100, 200 and so on.
+func (e *Event) ListThresholds() (thresholds []float64) {
+	for index := range e.GuardCount {
+		thresholds = append(thresholds, float64(100*(index/2+1)*(1-2*(index%2))))
+	}
+	return thresholds
+}
 
 // StartsEpoch reports whether the event rolls the whole site back.
 func (e *Event) StartsEpoch() bool { return e.Action == ActionRestore || e.Action == ActionRecover }
@@ -170,7 +183,9 @@ func (s *Scenario) FindLastOutage(at time.Duration) (from, to time.Duration, exi
 }
 
 func newDefaultScenario() Scenario {
-	return Scenario{Link: linkemu.DefaultConditions(), Readers: Readers{Subscribers: 20, PointReadsPerS: 2000, ZipfS: 1.1}}
+	return Scenario{
+		Link: linkemu.DefaultConditions(), Readers: Readers{Subscribers: 20, PointReadsPerS: 2000, ZipfS: 1.1},
+	}
 }
 
 // decodeJSON decodes one object over the defaults in target and refuses unknown fields.
@@ -240,13 +255,17 @@ func (e *Event) validate(devices []Device) error {
 		return nil
 	case ActionKill, ActionPause, ActionWipe, ActionRollback, ActionIsolate, ActionClockStep, ActionDiverge:
 		return e.validateFault(devices)
+	case ActionGuards:
+		return checkRange("guard_count", e.GuardCount, 1, schema.MaxGuardCount)
 	case ActionRestore, ActionRecover:
 		if e.Target != TargetAllReplicas || e.AgeS == 0 || e.AgeS > e.AtS || e.ForS == nil {
-			return fmt.Errorf("%s needs the target %s, for_s, and an age_s of at most at_s", e.Action, TargetAllReplicas)
+			return fmt.Errorf("%s needs the target %s, for_s, and an age_s of at most at_s", e.Action,
+				TargetAllReplicas)
 		}
 		return nil
 	}
-	return fmt.Errorf("action %q is not set_link, link_down, kill, pause, wipe, rollback, isolate, clock_step, diverge, restore or recover", e.Action)
+	return fmt.Errorf("action %q is not set_link, link_down, kill, pause, wipe, rollback, isolate, clock_step, "+
+		"diverge, guards, restore or recover", e.Action)
 }
 
 func (e *Event) validateFault(devices []Device) error {
@@ -254,9 +273,10 @@ func (e *Event) validateFault(devices []Device) error {
 	switch {
 	case !isReplica && e.Target != TargetGateway && len(e.SelectDevices(devices)) == 0:
 		return fmt.Errorf("target %q is not replica:active, replica:standby, replica:all, gateway, "+
-			"device:NAME with a device of this run, or devices:PERCENT with a percentage above 0 and up to 100", e.Target)
-	case e.Action == ActionIsolate && !isReplica:
-		return fmt.Errorf("isolate needs a replica as its target, not %q", e.Target)
+			"device:NAME with a device of this run, or devices:PERCENT with a percentage above 0 and up to 100",
+			e.Target)
+	case e.Action == ActionIsolate && !isReplica && e.Target != TargetGateway:
+		return fmt.Errorf("isolate needs a replica or the gateway as its target, not %q", e.Target)
 	case e.Action == ActionDiverge && e.Target == TargetGateway:
 		return errors.New("diverge needs a replica or device as its target, because a gateway has no predictors")
 	case e.Action == ActionRollback && e.AgeS == 0:

@@ -187,7 +187,7 @@ func TestBadTracesNameTheCause(t *testing.T) {
 		{scenario, `{"events": [{"action": "explode"}]}`, `events[0]: action "explode"`},
 		{scenario, `{"events": [{"action": "kill", "target": "device:b"}]}`, `target "device:b"`},
 		{scenario, `{"events": [{"action": "kill", "target": "gateway", "for_s": -1}]}`, "for_s is -1"},
-		{scenario, `{"events": [{"action": "isolate", "target": "gateway"}]}`, "isolate needs a replica"},
+		{scenario, `{"events": [{"action": "isolate", "target": "devices:50"}]}`, "isolate needs a replica"},
 		{scenario, `{"events": [{"action": "set_link", "link": {"rate": 1}}]}`, `unknown field "rate"`},
 	} {
 		_, err := Open(Options{TraceDirectory: writeTrace(t, device, "time,speed\n0,1", test[0], test[1])})

@@ -34,10 +34,12 @@ const (
 	kindDirective
 	kindRefuse
 	kindReport
+	kindLinkQuery
+	kindLinkAnswer
 )
 
-// Message is *Hello, *Frame, *Report, *Close or *Status from a device, and *Heartbeat, *Reject,
-// *Directive or *Refuse from a gateway.
+// Message is *Hello, *Frame, *Report, *Close, *Status or *LinkQuery from a device, and *Heartbeat, *Reject,
+// *Directive, *LinkAnswer or *Refuse from a gateway.
 type Message interface {
 	appendBody(dst []byte) []byte
 }
@@ -106,6 +108,10 @@ func parseRareBody(kind uint8, body []byte) (Message, error) {
 		message = &Directive{}
 	case kindRefuse:
 		message = &Refuse{}
+	case kindLinkQuery:
+		message = &LinkQuery{}
+	case kindLinkAnswer:
+		message = &LinkAnswer{}
 	default:
 		return nil, fmt.Errorf("parse LAN message: kind %d is unknown", kind)
 	}

@@ -13,7 +13,8 @@ import (
 	"twinsync.example/twinsync/internal/shore/api/apierror"
 )
 
-// isReady reports whether every replica on this node can serve a read now, and its gateways are connected.
+// isReady reports whether every replica on this node can serve a read now, and its gateways are connected
+// and not stalled.
 func (s *Server) isReady(ctx context.Context) bool {
 	var group errgroup.Group
 	for _, local := range s.listLocalSites() {
@@ -25,8 +26,8 @@ func (s *Server) isReady(ctx context.Context) bool {
 // serveReadiness needs no token, so it names no site.
 func (s *Server) serveReadiness(w http.ResponseWriter, r *http.Request) {
 	if !s.isReady(r.Context()) {
-		http.Error(w, "a replica on this node has no quorum, is catching up or waits for a gateway to reconnect; see "+
-			"twinsync status", http.StatusServiceUnavailable)
+		http.Error(w, "a replica on this node has no quorum, is catching up, waits for a gateway to reconnect "+
+			"or has a stalled link; see twinsync status", http.StatusServiceUnavailable)
 		return
 	}
 	fmt.Fprintln(w, "ok")

@@ -1,0 +1,217 @@
+package session
+
+import (
+	"slices"
+	"time"
+
+	"twinsync.example/twinsync/internal/protocol/lan"
+)
+
+const (
+	// The heartbeat timeout grows to twice the longest recent silence, up to maxHeartbeatTimeout, and halves
+	// every timeoutHalfLife, down to minHeartbeatTimeout. A gateway that is short of CPU then keeps its
+	// devices, whose switching would add handshakes and resent frames to the load. The timeout starts at its
+	// maximum, because a site that starts is at its busiest.
+	minHeartbeatTimeout = 5 * lan.HeartbeatInterval / 2
+	maxHeartbeatTimeout = 6 * lan.HeartbeatInterval
+	timeoutHalfLife     = 10 * time.Second
+	// lateTimerLimit is the delay of Poll from which this machine counts as short of CPU.
+	lateTimerLimit = 30 * time.Millisecond
+	// linkSwitchDelay is how long a standby must reach shore while the active gateway does not. It exceeds
+	// the difference between the times at which two gateways notice an outage of both.
+	linkSwitchDelay = 2 * lan.HeartbeatInterval
+	// RefusalDelay follows a refusal or a protocol error.
+	RefusalDelay = time.Second
+	// redialDelay precedes a dial while the device has no gateway. standbyDialDelay precedes the dial of
+	// a standby, to keep its handshake away from a start or a switch. Both are means.
+	redialDelay      = 150 * time.Millisecond
+	standbyDialDelay = 2500 * time.Millisecond
+)
+
+// GatewayConnection is an established connection to a gateway. Its methods must not block or call the
+// GatewaySelector.
+type GatewayConnection interface {
+	// Send writes framed messages, which are valid during the call.
+	Send(data []byte)
+	// Abandon closes a connection that the GatewaySelector has already forgotten.
+	Abandon(reason string)
+	// HasInputAfter reports whether bytes are waiting, or were read after time and are not yet handled.
+	HasInputAfter(time time.Duration) bool
+}
+
+// standby is a connection that has sent no Hello.
+type standby struct {
+	connection GatewayConnection
+	// isLinkUp means that all of its answers from linkUpAt on, in this outage of the active gateway, were positive.
+	isLinkUp bool
+	linkUpAt time.Duration
+}
+
+// GatewaySelector connects a Sender to a gateway that is alive and reaches shore. Its owner dials every
+// gateway, and after any call of it or of the Sender calls Flush, and Poll at GetDeadline.
+type GatewaySelector struct {
+	sender *Sender
+	// standbys is ordered by age. active is nil while there is no gateway.
+	standbys []standby
+	active   GatewayConnection
+	// heardAt is the last sign of life on active. activateAt is the earliest next activation.
+	heardAt, activateAt time.Duration
+	// timeout was last changed at timeoutSetAt.
+	timeout, timeoutSetAt time.Duration
+	// isActiveCutOff means that the last heartbeat said that the link is down. The standbys are then asked
+	// about theirs, next at queryAt.
+	isActiveCutOff bool
+	queryAt        time.Duration
+	switchCount    uint64
+}
+
+// NewGatewaySelector returns a selector without connections.
+func NewGatewaySelector(sender *Sender, now time.Duration) *GatewaySelector {
+	return &GatewaySelector{sender: sender, timeout: maxHeartbeatTimeout, timeoutSetAt: now}
+}
+
+// GetActive returns the connection in use, or nil.
+func (g *GatewaySelector) GetActive() GatewayConnection { return g.active }
+
+// GetSwitchCount returns how often a gateway was abandoned for a standby.
+func (g *GatewaySelector) GetSwitchCount() uint64 { return g.switchCount }
+
+// GetDialDelay returns how long after its last failure a gateway is dialed. It shortens when the device
+// loses its gateway, so ask again while waiting. random is uniform in [0, 1) and fixed for one dial.
+func (g *GatewaySelector) GetDialDelay(now time.Duration, random float64) time.Duration {
+	delay := redialDelay
+	if g.IsServed(now) {
+		delay = standbyDialDelay
+	}
+	return time.Duration((0.5 + random) * float64(delay))
+}
+
+// IsServed reports whether the active gateway is alive and has not said that its link is down.
+func (g *GatewaySelector) IsServed(now time.Duration) bool {
+	return g.active != nil && now-g.heardAt < g.timeout && !g.isActiveCutOff
+}
+
+// AddConnection offers a new connection.
+func (g *GatewaySelector) AddConnection(now time.Duration, connection GatewayConnection) {
+	g.standbys = append(g.standbys, standby{connection: connection})
+	g.Poll(now)
+}
+
+// RemoveConnection forgets a connection that has ended.
+func (g *GatewaySelector) RemoveConnection(now time.Duration, connection GatewayConnection) {
+	g.standbys = slices.DeleteFunc(g.standbys, func(s standby) bool { return s.connection == connection })
+	if g.active == connection {
+		g.active = nil
+		g.sender.Disconnect(now)
+	}
+	g.Poll(now)
+}
+
+// HandleMessage takes a message from any connection. After an error the owner closes and removes it.
+func (g *GatewaySelector) HandleMessage(
+	now time.Duration, wallMs int64, connection GatewayConnection, message lan.Message,
+) error {
+	if answer, isAnswer := message.(*lan.LinkAnswer); isAnswer {
+		g.handleLinkAnswer(now, connection, answer.LinkUp)
+		return nil
+	}
+	if connection != g.active {
+		return nil
+	}
+	g.recordHeard(now)
+	if heartbeat, isHeartbeat := message.(*lan.Heartbeat); isHeartbeat {
+		g.handleLinkState(now, heartbeat.LinkUp)
+	}
+	err := g.sender.Handle(now, wallMs, message)
+	if err != nil {
+		g.activateAt = now + RefusalDelay
+	}
+	return err
+}
+
+func (g *GatewaySelector) handleLinkState(now time.Duration, isLinkUp bool) {
+	g.isActiveCutOff = !isLinkUp
+	for index := range g.standbys {
+		switch s := &g.standbys[index]; {
+		case isLinkUp:
+			s.isLinkUp = false
+		case now >= g.queryAt:
+			s.connection.Send(lan.Append(nil, &lan.LinkQuery{}))
+		}
+	}
+	if !isLinkUp && now >= g.queryAt {
+		// Heartbeats may come a little early, and each should bring a query.
+		g.queryAt = now + lan.HeartbeatInterval/2
+	}
+}
+
+func (g *GatewaySelector) handleLinkAnswer(now time.Duration, connection GatewayConnection, isLinkUp bool) {
+	index := slices.IndexFunc(g.standbys, func(s standby) bool { return s.connection == connection })
+	if index < 0 || g.active == nil || !g.isActiveCutOff {
+		return
+	}
+	switch s := &g.standbys[index]; {
+	case !isLinkUp || !s.isLinkUp:
+		s.isLinkUp, s.linkUpAt = isLinkUp, now
+	case now-s.linkUpAt >= linkSwitchDelay:
+		g.activateStandby(now, index, "it does not reach shore, and the standby does")
+	}
+}
+
+// recordHeard adapts the timeout to the silence that has ended.
+func (g *GatewaySelector) recordHeard(now time.Duration) {
+	if timeout := min(2*(now-g.heardAt), maxHeartbeatTimeout); timeout >= g.timeout {
+		g.timeout, g.timeoutSetAt = timeout, now
+	} else if now-g.timeoutSetAt >= timeoutHalfLife {
+		g.timeout, g.timeoutSetAt = max(g.timeout/2, minHeartbeatTimeout), now
+	}
+	g.heardAt = max(g.heardAt, now)
+}
+
+// GetDeadline returns when Poll has a decision to make, or Never.
+func (g *GatewaySelector) GetDeadline() time.Duration {
+	switch {
+	case len(g.standbys) == 0:
+		return Never
+	case g.active == nil:
+		return g.activateAt
+	}
+	return g.heardAt + g.timeout
+}
+
+// Poll activates a standby if there is no active gateway, or if that is silent.
+func (g *GatewaySelector) Poll(now time.Duration) {
+	deadline := g.GetDeadline()
+	switch {
+	case now < deadline:
+	case g.active == nil:
+		g.activateStandby(now, 0, "")
+	case g.active.HasInputAfter(g.heardAt):
+		// The silence was this process's own: it was paused or not scheduled.
+		g.recordHeard(now)
+	case now-deadline > lateTimerLimit && g.timeout < maxHeartbeatTimeout:
+		g.timeout, g.timeoutSetAt = min(2*(now-g.heardAt), maxHeartbeatTimeout), now
+	default:
+		g.recordHeard(now)
+		g.activateStandby(now, 0, "it is silent")
+	}
+}
+
+// activateStandby abandons the active gateway, if there is one, for reason.
+func (g *GatewaySelector) activateStandby(now time.Duration, index int, reason string) {
+	if g.active != nil {
+		g.active.Abandon(reason)
+		g.switchCount++
+	}
+	g.active, g.heardAt = g.standbys[index].connection, now
+	g.standbys = slices.Delete(g.standbys, index, index+1)
+	g.handleLinkState(now, true)
+	g.sender.Connect(now)
+}
+
+// Flush sends the Sender's output to the active gateway in one write.
+func (g *GatewaySelector) Flush() {
+	if output := g.sender.TakeOutput(); len(output) > 0 {
+		g.active.Send(output)
+	}
+}
