@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"twinsync.example/twinsync/internal/codec"
 	"twinsync.example/twinsync/internal/protocol/lan"
 	"twinsync.example/twinsync/internal/schema"
 )
@@ -12,13 +13,14 @@ import (
 // deviation is a cheap predictor's, times a gain that real frames calibrate. journal/overload-cost-estimate.md
 // has the errors of this model.
 const (
-	frameOverhead = 3
 	// levelGain is the most that a level saves, in bytes per sample: nearly one bit.
 	levelGain = 0.9 / 8
+	// eventSize is the bytes that an event adds to a decimated frame: its time, its channel and its value.
+	eventSize = 3
 	// rateMemory is the time constant of the reported rates. A step of demand shows in them within two rows at 10 Hz.
 	rateMemory = 300 * time.Millisecond
 	// calibrationMemory is the span of frames that replaces the calibration. Shorter ones are too coarse by themselves.
-	calibrationMemory = 2 * time.Second
+	calibrationMemory = time.Second
 	// The codec is rarely worse than the cheap predictor, so cost beyond maxGain is taken for one that no bound
 	// changes, such as that of timestamps and exact channels. minGain keeps a quiet lane able to show a surge.
 	minGain, maxGain = 1.0 / 32, 2
@@ -31,10 +33,16 @@ type activity struct {
 	sampleCount float64
 	// logSum is the sum of log2(1+deviation) at nominal bounds.
 	logSum float64
+	// eventCount counts the samples that decimation keeps, apart from guard crossings.
+	eventCount float64
 }
 
 func (a activity) add(other activity, weight float64) activity {
-	return activity{a.sampleCount + weight*other.sampleCount, a.logSum + weight*other.logSum}
+	return activity{
+		sampleCount: a.sampleCount + weight*other.sampleCount,
+		logSum:      a.logSum + weight*other.logSum,
+		eventCount:  a.eventCount + weight*other.eventCount,
+	}
 }
 
 // getDeviation returns the deviation of a typical sample.
@@ -119,7 +127,7 @@ func (e *costEstimator) predictDecimatedSize(rows activity, level uint8) float64
 	if channelCount == 0 {
 		return 0
 	}
-	return 1 + channelCount*e.getSampleSize(rows.getDeviation()*rows.sampleCount/channelCount, level)
+	return 1 + eventSize*rows.eventCount + channelCount*e.getSampleSize(rows.getDeviation()*rows.sampleCount/channelCount, level)
 }
 
 // calibrate takes the size of the frames that carried rows, which were written within span.
@@ -149,7 +157,7 @@ func (e *costEstimator) estimate(report *lan.LaneReport, now, maxInterval time.D
 			Backlog: e.getSampleSize(unsentDeviation, level) * unsent.sampleCount,
 		}
 	}
-	report.RowRate, report.FrameOverhead = e.rowCount/seconds, frameOverhead
+	report.RowRate, report.FrameOverhead = e.rowCount/seconds, codec.FrameOverhead
 	intervalRows := activity{}.add(e.recent, maxInterval.Seconds()/seconds)
 	report.DecimatedSize = e.decimatedGain * e.predictDecimatedSize(intervalRows, report.TopLevel)
 }

@@ -50,6 +50,8 @@ type lane struct {
 
 	// live is nil until the first frame, and after its segment was closed.
 	live *segment
+	// hasSentRow means that a frame of live has had a row.
+	hasSentRow bool
 	// sent holds the parameters of the last live frame.
 	sent schema.Parameters
 
@@ -66,6 +68,10 @@ type latestSample struct {
 	leadMs       int64
 	quality      schema.Quality
 	isCallerTime bool
+}
+
+func (l *latestSample) getValue() schema.QualifiedValue {
+	return schema.QualifiedValue{Quality: l.quality, Value: l.value}
 }
 
 func newLane(now time.Duration, priority schema.Priority, channels schema.Lane, endIndex uint64) lane {
@@ -127,7 +133,7 @@ func (s *Sender) resume(now time.Duration, l *lane) {
 // handleFirstUnsentRow keeps the time in which a lane had nothing to send from counting as a wait.
 func (s *Sender) handleFirstUnsentRow(now time.Duration, l *lane) {
 	l.sentAt = max(l.sentAt, now-l.allocation.MaxInterval)
-	if l.live == nil {
+	if !l.hasSentRow {
 		l.sentAt, s.isReportDue = now, true
 	}
 }
@@ -143,13 +149,13 @@ func (s *Sender) flush(now time.Duration, l *lane, span time.Duration) {
 	} else {
 		covered = l.buffer.getPrefix(rowCount).activity
 	}
-	isKeyframe, size := l.live == nil, 0
+	hadSentRow, size := l.hasSentRow, 0
 	for isFirst := true; isFirst || rowCount > 0; isFirst = false {
 		frameRowCount := min(rowCount, codec.GetRowLimit(len(l.Channels)))
-		size += s.sendLiveFrame(now, l, step, frameRowCount) - frameOverhead
+		size += s.sendLiveFrame(now, l, step, frameRowCount) - codec.FrameOverhead
 		rowCount -= frameRowCount
 	}
-	if !isKeyframe && covered.sampleCount > 0 {
+	if hadSentRow && covered.sampleCount > 0 {
 		l.cost.calibrate(covered, l.sentAt-previousSentAt, step, float64(size))
 	}
 	l.requestedSpan = 0
@@ -174,12 +180,13 @@ func (s *Sender) sendLiveFrame(now time.Duration, l *lane, step lan.Step, rowCou
 	}
 	rows := l.buffer.getPrefix(rowCount)
 	if rowCount > 0 {
+		l.hasSentRow = true
 		parameters.ClockErrorMs = l.clockError.getUpperBound(now, rows.leadMs)
 	}
+	l.recordSentValues(&rows.Block)
 	correctionCount := l.live.encoder.CorrectionCount()
 	frame := s.encodeFrame(l.live, &rows.Block, nil, parameters)
 	s.counters.CorrectionCount += l.live.encoder.CorrectionCount() - correctionCount
-	l.recordSentValues(&rows.Block)
 	l.buffer.removePrefix(&rows)
 
 	l.sent, l.sentAt = parameters, max(l.sentAt, rows.writtenAt)
@@ -229,13 +236,16 @@ func (l *lane) needsAnnouncement() bool {
 	if l.allocation.Shed {
 		return l.live == nil || !l.sent.Shed
 	}
-	isKeyframeWaiting := l.live == nil && l.buffer.getRowCount() > 0
-	return !isKeyframeWaiting && !equalOverrides(l.overrides, l.sent.Overrides)
+	// A lane that is ready before its first row starts its segment, which that row then need not wait for.
+	if l.live == nil {
+		return l.buffer.getRowCount() == 0
+	}
+	return !equalOverrides(l.overrides, l.sent.Overrides)
 }
 
 // abandonLive gives up a lane's live segment. The lane resumes with a keyframe.
 func (s *Sender) abandonLive(l *lane) {
 	l.suspend()
 	s.closeSegment(l, &l.live)
-	l.sentEnd = l.savedEnd
+	l.sentEnd, l.hasSentRow = l.savedEnd, false
 }

@@ -47,9 +47,12 @@ func (s *Sender) reportCosts(now, interval time.Duration) {
 	for priority := range schema.Priority(schema.PriorityCount) {
 		l, report := &s.lanes[priority], &s.report.Lanes[priority]
 		*report = lan.LaneReport{Age: now - l.sentAt, SourceDelay: l.sourceDelay, TopLevel: l.topLevel}
+		if !l.hasSentRow {
+			report.IsEmpty = l.isLive && l.buffer.getRowCount() == 0 && !l.sent.Shed && !l.sent.Decimated
+			report.KeyframeSize = keyframeSampleSize * float64(len(l.Channels))
+		}
 		if l.live == nil {
-			report.IsEmpty = l.isLive && l.buffer.getRowCount() == 0
-			report.KeyframeSize = segmentOverhead + keyframeSampleSize*float64(len(l.Channels))
+			report.KeyframeSize += segmentOverhead
 		}
 		if !l.isLive {
 			report.Age = l.allocation.MaxInterval

@@ -76,7 +76,12 @@ func (s *Sender) encodeFrame(g *segment, rows *schema.Block, tags []protocol.Row
 	if g.header.HasRowTags() {
 		s.scratch = protocol.AppendRowTags(s.scratch, tags)
 	}
-	s.scratch = g.encoder.Encode(s.scratch, rows, parameters)
+	// Tags name rows by their position.
+	merged := *rows
+	if len(tags) == 0 {
+		codec.MergeRows(&merged)
+	}
+	s.scratch = g.encoder.Encode(s.scratch, &merged, parameters)
 	return unsavedFrame{Frame: lan.Frame{RowCount: uint32(len(rows.Times)), Payload: slices.Clone(s.scratch)}}
 }
 

@@ -155,6 +155,10 @@ func (s *Sender) addToLane(now time.Duration, l *lane, sample latestSample, isFu
 			isRefused = true
 			continue
 		}
+		if previous := l.latest[laneIndex].getValue(); previous.Quality != schema.Absent &&
+			l.Channels[laneIndex].IsEvent(previous, sample.getValue(), nil) {
+			row.eventCount++
+		}
 		l.latest[laneIndex] = sample
 		l.cost.measureSample(&row, laneIndex, sample.quality, sample.value)
 		if l.isLive {
