@@ -35,6 +35,9 @@ const (
 	AnnouncementKind_ANNOUNCEMENT_KIND_LEASE_END   AnnouncementKind = 6
 	// A new channel list changed the bounds.
 	AnnouncementKind_ANNOUNCEMENT_KIND_RECONFIGURE AnnouncementKind = 7
+	// The lane sends only each channel's newest sample and its events live; see Value.decimated.
+	AnnouncementKind_ANNOUNCEMENT_KIND_DECIMATION_START AnnouncementKind = 8
+	AnnouncementKind_ANNOUNCEMENT_KIND_DECIMATION_END   AnnouncementKind = 9
 )
 
 // Enum value maps for AnnouncementKind.
@@ -48,16 +51,20 @@ var (
 		5: "ANNOUNCEMENT_KIND_LEASE_START",
 		6: "ANNOUNCEMENT_KIND_LEASE_END",
 		7: "ANNOUNCEMENT_KIND_RECONFIGURE",
+		8: "ANNOUNCEMENT_KIND_DECIMATION_START",
+		9: "ANNOUNCEMENT_KIND_DECIMATION_END",
 	}
 	AnnouncementKind_value = map[string]int32{
-		"ANNOUNCEMENT_KIND_UNSPECIFIED": 0,
-		"ANNOUNCEMENT_KIND_WIDEN":       1,
-		"ANNOUNCEMENT_KIND_NARROW":      2,
-		"ANNOUNCEMENT_KIND_SHED":        3,
-		"ANNOUNCEMENT_KIND_RESUME":      4,
-		"ANNOUNCEMENT_KIND_LEASE_START": 5,
-		"ANNOUNCEMENT_KIND_LEASE_END":   6,
-		"ANNOUNCEMENT_KIND_RECONFIGURE": 7,
+		"ANNOUNCEMENT_KIND_UNSPECIFIED":      0,
+		"ANNOUNCEMENT_KIND_WIDEN":            1,
+		"ANNOUNCEMENT_KIND_NARROW":           2,
+		"ANNOUNCEMENT_KIND_SHED":             3,
+		"ANNOUNCEMENT_KIND_RESUME":           4,
+		"ANNOUNCEMENT_KIND_LEASE_START":      5,
+		"ANNOUNCEMENT_KIND_LEASE_END":        6,
+		"ANNOUNCEMENT_KIND_RECONFIGURE":      7,
+		"ANNOUNCEMENT_KIND_DECIMATION_START": 8,
+		"ANNOUNCEMENT_KIND_DECIMATION_END":   9,
 	}
 )
 
@@ -732,7 +739,7 @@ const file_twinsync_v1_announcement_proto_rawDesc = "" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\"\x91\x01\n" +
 	"\x15ListDecisionsResponse\x123\n" +
 	"\tdecisions\x18\x01 \x03(\v2\x15.twinsync.v1.DecisionR\tdecisions\x12C\n" +
-	"\x11unavailable_sites\x18\x02 \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSites*\x91\x02\n" +
+	"\x11unavailable_sites\x18\x02 \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSites*\xdf\x02\n" +
 	"\x10AnnouncementKind\x12!\n" +
 	"\x1dANNOUNCEMENT_KIND_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17ANNOUNCEMENT_KIND_WIDEN\x10\x01\x12\x1c\n" +
@@ -741,7 +748,9 @@ const file_twinsync_v1_announcement_proto_rawDesc = "" +
 	"\x18ANNOUNCEMENT_KIND_RESUME\x10\x04\x12!\n" +
 	"\x1dANNOUNCEMENT_KIND_LEASE_START\x10\x05\x12\x1f\n" +
 	"\x1bANNOUNCEMENT_KIND_LEASE_END\x10\x06\x12!\n" +
-	"\x1dANNOUNCEMENT_KIND_RECONFIGURE\x10\a*d\n" +
+	"\x1dANNOUNCEMENT_KIND_RECONFIGURE\x10\a\x12&\n" +
+	"\"ANNOUNCEMENT_KIND_DECIMATION_START\x10\b\x12$\n" +
+	" ANNOUNCEMENT_KIND_DECIMATION_END\x10\t*d\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fREASON_OVERLOAD\x10\x01\x12\x18\n" +

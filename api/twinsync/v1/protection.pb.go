@@ -89,6 +89,9 @@ const (
 	Cause_CAUSE_BAD_QUALITY Cause = 3
 	// The channel has left its device's channel list, or the device has left the plan.
 	Cause_CAUSE_REMOVED Cause = 4
+	// Only in WatchCondition: the lane is decimated and the threshold is no applied guard, so a reading
+	// that crosses it can be skipped.
+	Cause_CAUSE_DECIMATED Cause = 5
 )
 
 // Enum value maps for Cause.
@@ -99,6 +102,7 @@ var (
 		2: "CAUSE_STALE",
 		3: "CAUSE_BAD_QUALITY",
 		4: "CAUSE_REMOVED",
+		5: "CAUSE_DECIMATED",
 	}
 	Cause_value = map[string]int32{
 		"CAUSE_UNSPECIFIED": 0,
@@ -106,6 +110,7 @@ var (
 		"CAUSE_STALE":       2,
 		"CAUSE_BAD_QUALITY": 3,
 		"CAUSE_REMOVED":     4,
+		"CAUSE_DECIMATED":   5,
 	}
 )
 
@@ -536,8 +541,10 @@ type GetAggregateResponse struct {
 	// The members' period, or 0 if they are not circular.
 	Period float64 `protobuf:"fixed64,15,opt,name=period,proto3" json:"period,omitempty"`
 	// With a period and a mean: the ends of the shortest arc that holds all values. arc_start <= arc_end.
-	ArcStart      float64 `protobuf:"fixed64,16,opt,name=arc_start,json=arcStart,proto3" json:"arc_start,omitempty"`
-	ArcEnd        float64 `protobuf:"fixed64,17,opt,name=arc_end,json=arcEnd,proto3" json:"arc_end,omitempty"`
+	ArcStart float64 `protobuf:"fixed64,16,opt,name=arc_start,json=arcStart,proto3" json:"arc_start,omitempty"`
+	ArcEnd   float64 `protobuf:"fixed64,17,opt,name=arc_end,json=arcEnd,proto3" json:"arc_end,omitempty"`
+	// True if the lane of any member in the statistics is decimated.
+	Decimated     bool `protobuf:"varint,18,opt,name=decimated,proto3" json:"decimated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -691,6 +698,13 @@ func (x *GetAggregateResponse) GetArcEnd() float64 {
 	return 0
 }
 
+func (x *GetAggregateResponse) GetDecimated() bool {
+	if x != nil {
+		return x.Decimated
+	}
+	return false
+}
+
 type GuardRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The patterns must select one site. They are resolved once, when the request arrives.
@@ -803,7 +817,7 @@ type Guard struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Stream    string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
 	Threshold float64                `protobuf:"fixed64,2,opt,name=threshold,proto3" json:"threshold,omitempty"`
-	// The stream's newest frame was encoded with the threshold, or the channel is exact.
+	// The stream's newest frame was encoded with the threshold, or the channel is exact and no counter.
 	Applied       bool `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1359,7 +1373,7 @@ const file_twinsync_v1_protection_proto_rawDesc = "" +
 	"\bprogress\x18\x01 \x01(\v2\x15.twinsync.v1.ProgressR\bprogress\x124\n" +
 	"\x06events\x18\x02 \x03(\v2\x1c.twinsync.v1.ConditionResultR\x06events\"/\n" +
 	"\x13GetAggregateRequest\x12\x18\n" +
-	"\astreams\x18\x01 \x03(\tR\astreams\"\xd6\x05\n" +
+	"\astreams\x18\x01 \x03(\tR\astreams\"\xf4\x05\n" +
 	"\x14GetAggregateResponse\x12'\n" +
 	"\x03sum\x18\x01 \x01(\v2\x15.twinsync.v1.EstimateR\x03sum\x12)\n" +
 	"\x04mean\x18\x02 \x01(\v2\x15.twinsync.v1.EstimateR\x04mean\x12/\n" +
@@ -1381,7 +1395,8 @@ const file_twinsync_v1_protection_proto_rawDesc = "" +
 	"meanStatus\x12\x16\n" +
 	"\x06period\x18\x0f \x01(\x01R\x06period\x12\x1b\n" +
 	"\tarc_start\x18\x10 \x01(\x01R\barcStart\x12\x17\n" +
-	"\aarc_end\x18\x11 \x01(\x01R\x06arcEnd\"x\n" +
+	"\aarc_end\x18\x11 \x01(\x01R\x06arcEnd\x12\x1c\n" +
+	"\tdecimated\x18\x12 \x01(\bR\tdecimated\"x\n" +
 	"\fGuardRequest\x12\x18\n" +
 	"\astreams\x18\x01 \x03(\tR\astreams\x12!\n" +
 	"\tthreshold\x18\x02 \x01(\x01H\x00R\tthreshold\x88\x01\x01\x12\x1d\n" +
@@ -1429,13 +1444,14 @@ const file_twinsync_v1_protection_proto_rawDesc = "" +
 	"\n" +
 	"TRUTH_TRUE\x10\x01\x12\x0f\n" +
 	"\vTRUTH_FALSE\x10\x02\x12\x16\n" +
-	"\x12TRUTH_UNDETERMINED\x10\x03*m\n" +
+	"\x12TRUTH_UNDETERMINED\x10\x03*\x82\x01\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eCAUSE_STRADDLE\x10\x01\x12\x0f\n" +
 	"\vCAUSE_STALE\x10\x02\x12\x15\n" +
 	"\x11CAUSE_BAD_QUALITY\x10\x03\x12\x11\n" +
-	"\rCAUSE_REMOVED\x10\x04*\x8d\x01\n" +
+	"\rCAUSE_REMOVED\x10\x04\x12\x13\n" +
+	"\x0fCAUSE_DECIMATED\x10\x05*\x8d\x01\n" +
 	"\n" +
 	"LeaseState\x12\x1b\n" +
 	"\x17LEASE_STATE_UNSPECIFIED\x10\x00\x12\x16\n" +

@@ -207,7 +207,10 @@ type Value struct {
 	Priority   Priority             `protobuf:"varint,11,opt,name=priority,proto3,enum=twinsync.v1.Priority" json:"priority,omitempty"`
 	StaleAfter *durationpb.Duration `protobuf:"bytes,12,opt,name=stale_after,json=staleAfter,proto3" json:"stale_after,omitempty"`
 	// The stream's lane sends no live readings, because the link is overloaded.
-	Shed          bool `protobuf:"varint,13,opt,name=shed,proto3" json:"shed,omitempty"`
+	Shed bool `protobuf:"varint,13,opt,name=shed,proto3" json:"shed,omitempty"`
+	// The stream's lane leaves readings to backfill, because the link is overloaded. It still sends the newest
+	// one, and each that changes the quality, crosses a guard or changes an exact channel that is no counter.
+	Decimated     bool `protobuf:"varint,14,opt,name=decimated,proto3" json:"decimated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -340,6 +343,13 @@ func (x *Value) GetStaleAfter() *durationpb.Duration {
 func (x *Value) GetShed() bool {
 	if x != nil {
 		return x.Shed
+	}
+	return false
+}
+
+func (x *Value) GetDecimated() bool {
+	if x != nil {
+		return x.Decimated
 	}
 	return false
 }
@@ -568,7 +578,7 @@ var File_twinsync_v1_value_proto protoreflect.FileDescriptor
 
 const file_twinsync_v1_value_proto_rawDesc = "" +
 	"\n" +
-	"\x17twinsync/v1/value.proto\x12\vtwinsync.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xd6\x03\n" +
+	"\x17twinsync/v1/value.proto\x12\vtwinsync.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xf4\x03\n" +
 	"\x05Value\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x05value\x18\x02 \x01(\x01H\x00R\x05value\x12\x1d\n" +
@@ -584,7 +594,8 @@ const file_twinsync_v1_value_proto_rawDesc = "" +
 	"\bpriority\x18\v \x01(\x0e2\x15.twinsync.v1.PriorityR\bpriority\x12:\n" +
 	"\vstale_after\x18\f \x01(\v2\x19.google.protobuf.DurationR\n" +
 	"staleAfter\x12\x12\n" +
-	"\x04shed\x18\r \x01(\bR\x04shedB\b\n" +
+	"\x04shed\x18\r \x01(\bR\x04shed\x12\x1c\n" +
+	"\tdecimated\x18\x0e \x01(\bR\tdecimatedB\b\n" +
 	"\x06number\"6\n" +
 	"\bEstimate\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\x01R\x05value\x12\x14\n" +
