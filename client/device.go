@@ -53,6 +53,9 @@ type Sample struct {
 // Len returns the number of samples.
 func (r *Row) Len() int { return r.row.Dense.Len() + len(r.row.Samples) }
 
+// IsDecimated reports whether readings before the row's samples can be missing; see Value.Decimated.
+func (r *Row) IsDecimated() bool { return r.row.Decimated }
+
 // At returns the sample at index, which is below Len.
 func (r *Row) At(index int) Sample {
 	if r.row.Dense != nil {
@@ -65,9 +68,11 @@ func (r *Row) At(index int) Sample {
 // GetValue returns the sample at index with its name, age and staleness. It allocates; At does not.
 func (r *Row) GetValue(index int) Value {
 	sample := r.At(index)
-	return r.Device.newValue(sample.Channel, heldSample{
+	value := r.Device.newValue(sample.Channel, heldSample{
 		sample.Number, sample.Bound, r.AsOfMs, r.row.OriginMs, sample.Quality,
 	}, clock.Now())
+	value.Decimated = r.row.Decimated
+	return value
 }
 
 // heldSample is the newest sample of one stream.
@@ -86,8 +91,8 @@ type laneState struct {
 	header  packed.Header
 	samples []heldSample
 	// newestMs is the highest as-of time in the lane.
-	newestMs int64
-	isShed   bool
+	newestMs            int64
+	isShed, isDecimated bool
 }
 
 // newDevice returns a device that continues the streams of previous, which may be nil.
@@ -109,6 +114,7 @@ func newDevice(site *siteState, name string, layout *layout, previous *Device) *
 	device.Index = previous.Index
 	for priority := range device.lanes {
 		device.lanes[priority].isShed = previous.lanes[priority].isShed
+		device.lanes[priority].isDecimated = previous.lanes[priority].isDecimated
 	}
 	for index, channel := range device.Channels {
 		old, found := previous.layout.FindChannel(channel.Name)
@@ -158,6 +164,7 @@ func (d *Device) newValue(index int, sample heldSample, now time.Duration) Value
 		Quality:      sample.quality,
 		Priority:     channel.Priority,
 		Shed:         d.lanes[channel.Priority].isShed,
+		Decimated:    d.lanes[channel.Priority].isDecimated,
 		age:          clock.GetAge(d.site.clusterMs, sample.originMs),
 		measuredAt:   d.site.createdAt,
 		staleAfter:   d.layout.staleAfter[index],
@@ -206,7 +213,7 @@ func (l *laneState) applyRow(row *packed.Row) error {
 	if (row.Dense != nil && row.Dense.Len() != len(l.channels)) || slices.ContainsFunc(row.Samples, isOutsideLane) {
 		return fmt.Errorf("a row does not fit the %d channels of the %v lane", len(l.channels), row.Priority)
 	}
-	l.isShed = row.Shed
+	l.isShed, l.isDecimated = row.Shed, row.Decimated
 	if row.Dense != nil && row.AsOfMs >= l.newestMs {
 		l.dense = append(l.dense[:0], row.Dense...)
 		l.header = row.Header

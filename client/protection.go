@@ -36,6 +36,7 @@ const (
 	Stale      = apiv1.Cause_CAUSE_STALE
 	BadQuality = apiv1.Cause_CAUSE_BAD_QUALITY
 	Removed    = apiv1.Cause_CAUSE_REMOVED
+	Decimated  = apiv1.Cause_CAUSE_DECIMATED
 )
 
 // ConditionResult is a condition's result for one stream, at Value.AsOf.
@@ -56,6 +57,7 @@ func convertValue(message *apiv1.Value, measuredAt time.Duration) Value {
 		NominalBound: message.GetNominalBound(),
 		Priority:     Priority(message.GetPriority() - 1),
 		Shed:         message.GetShed(),
+		Decimated:    message.GetDecimated(),
 		isStale:      message.GetStale(),
 		age:          message.GetAge().AsDuration(),
 		measuredAt:   measuredAt,
@@ -124,7 +126,8 @@ type ConditionUpdate struct {
 
 // WatchCondition evaluates a condition for every sample until ctx ends, handle fails or a node
 // refuses the request. It calls handle for one update at a time. Across a failover no event is
-// lost or repeated, unless ConditionUpdate.Missed says so.
+// lost or repeated, unless ConditionUpdate.Missed says so. While a lane is decimated, its results are
+// undetermined unless the threshold is an applied guard; see AddGuard.
 func (c *Client) WatchCondition(ctx context.Context, text string, handle func(*ConditionUpdate) error) error {
 	parsed, err := condition.Parse(text)
 	if err != nil {

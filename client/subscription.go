@@ -29,7 +29,7 @@ type Update struct {
 	// Index is the site's log position after the update. It has no meaning in another epoch.
 	Index uint64
 	// Snapshot means that Rows holds every stream's current value, and that Announcements
-	// restates every lane that is widened or shed.
+	// restates every lane that is widened, decimated or shed.
 	Snapshot bool
 	// Missed is set on a snapshot that replaces samples which no node held any longer.
 	Missed *apiv1.Missed

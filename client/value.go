@@ -57,6 +57,10 @@ type Value struct {
 	Priority Priority
 	// Shed means that the stream's lane sends no live readings, because the link is overloaded.
 	Shed bool
+	// Decimated means that the stream's lane leaves readings to backfill, because the link is overloaded.
+	// It still sends the newest one, and each that changes the quality, crosses a guard threshold or
+	// changes an exact channel that is no counter.
+	Decimated bool
 
 	// isStale holds the causes of staleness other than age.
 	isStale bool
@@ -108,6 +112,7 @@ func (v *Value) GetProto() *apiv1.Value {
 		Priority:     apiv1.Priority(v.Priority) + 1,
 		StaleAfter:   durationpb.New(v.staleAfter),
 		Shed:         v.Shed,
+		Decimated:    v.Decimated,
 	}
 	if v.Quality != Absent {
 		message.AsOf = timestamppb.New(v.AsOf)

@@ -20,14 +20,26 @@ func (c *Channel) IsEvent(previous, current QualifiedValue, guards []float64) bo
 	if previous == current {
 		return false
 	}
-	if previous.Quality != current.Quality || c.Bound == 0 && !c.IsCounter {
+	if previous.Quality != current.Quality || c.isEveryChangeAnEvent() {
 		return true
 	}
-	before, after := previous.Value.Float(), current.Value.Float()
+	before, after := previous.Value.ToFloat(c.Kind), current.Value.ToFloat(c.Kind)
 	for _, threshold := range guards {
-		if (before < threshold) != (after < threshold) || (before > threshold) != (after > threshold) {
+		// Several integers beyond 2^53 convert to the threshold, so a change among them can cross it too.
+		if min(before, after) <= threshold && threshold <= max(before, after) {
 			return true
 		}
 	}
 	return false
 }
+
+func (c *Channel) isEveryChangeAnEvent() bool { return c.Bound == 0 && !c.IsCounter }
+
+// SendsCrossings reports whether decimation, with the thresholds in guards, sends every sample that
+// compares differently with threshold than the one before.
+func (c *Channel) SendsCrossings(threshold float64, guards []float64) bool {
+	return c.isEveryChangeAnEvent() || slices.Contains(guards, threshold)
+}
+
+// NeedsGuards reports whether a bound or decimation can hide the crossing of a threshold that is no guard.
+func (c *Channel) NeedsGuards() bool { return c.MaxBound > 0 || c.IsCounter }

@@ -154,6 +154,8 @@ func (p *protection) parseResult(
 		verdict = check.False
 	case result.Cause == apiv1.Cause_CAUSE_STRADDLE:
 		verdict = check.Straddling
+	case result.Cause == apiv1.Cause_CAUSE_DECIMATED:
+		verdict = check.Decimated
 	case result.Cause == apiv1.Cause_CAUSE_BAD_QUALITY && result.Value.Quality != schema.Absent:
 		verdict = check.BadQuality
 	default:

@@ -126,6 +126,10 @@ func (s *subscriber) observeAnnouncement(announcement *apiv1.Announcement) {
 		s.observer.ObserveShedding(converted, true)
 	case apiv1.AnnouncementKind_ANNOUNCEMENT_KIND_RESUME:
 		s.observer.ObserveShedding(converted, false)
+	case apiv1.AnnouncementKind_ANNOUNCEMENT_KIND_DECIMATION_START:
+		s.observer.ObserveDecimation(converted, true)
+	case apiv1.AnnouncementKind_ANNOUNCEMENT_KIND_DECIMATION_END:
+		s.observer.ObserveDecimation(converted, false)
 	}
 	for _, change := range announcement.GetChanges() {
 		stream := s.table.streams[s.table.formatStream(announcement.GetDevice(), change.GetChannel())]
@@ -145,7 +149,10 @@ func (s *subscriber) observeRow(row *client.Row, isSnapshot bool) {
 	for index := range row.Len() {
 		received := row.At(index)
 		stream := streams[received.Channel]
-		sample := check.Sample{AsOfMs: row.AsOfMs, Value: received.Number, Bound: received.Bound, Quality: received.Quality}
+		sample := check.Sample{
+			AsOfMs: row.AsOfMs, Value: received.Number, Bound: received.Bound, Quality: received.Quality,
+			IsDecimated: row.IsDecimated(),
+		}
 		if isSnapshot {
 			s.observer.ObserveValue(stream, sample)
 		} else {

@@ -95,6 +95,7 @@ func (u *subscriber) readSnapshot(view *twin.View) {
 			announcement := check.Announcement{Device: deviceIndex, Priority: priority, Level: lane.Level}
 			u.client.ObserveAnnouncement(announcement)
 			u.client.ObserveShedding(announcement, lane.Shed)
+			u.client.ObserveDecimation(announcement, lane.Decimated)
 		}
 		for channel := range device.Schema.Channels {
 			u.client.ObserveValue(check.Stream{Device: deviceIndex, Channel: channel}, getSample(view.GetValue(device, channel)))
@@ -110,6 +111,8 @@ func (u *subscriber) readBatch(batch *twin.Batch) {
 		switch announcement.Kind {
 		case twin.Shed, twin.Resume:
 			u.client.ObserveShedding(converted, announcement.Kind == twin.Shed)
+		case twin.DecimationStart, twin.DecimationEnd:
+			u.client.ObserveDecimation(converted, announcement.Kind == twin.DecimationStart)
 		}
 	}
 	for _, update := range batch.Updates {
@@ -117,7 +120,10 @@ func (u *subscriber) readBatch(batch *twin.Batch) {
 		for row, timeMs := range rows.Times {
 			for column, channel := range update.Device.Schema.Lanes[update.Priority].Indexes {
 				if cell := row*rows.Width + column; rows.Qualities[cell] != schema.Absent {
-					sample := check.Sample{AsOfMs: timeMs, Value: rows.Values[cell], Bound: update.GetBound(row, column), Quality: rows.Qualities[cell]}
+					sample := check.Sample{
+						AsOfMs: timeMs, Value: rows.Values[cell], Bound: update.GetBound(row, column),
+						Quality: rows.Qualities[cell], IsDecimated: update.Parameters.Decimated,
+					}
 					u.client.ObserveUpdate(check.Stream{Device: deviceIndex, Channel: channel}, sample)
 				}
 			}

@@ -15,10 +15,11 @@ const (
 	version = 1
 
 	// The flags byte holds the priority in bits 0-1 and the level in bits 2-4.
-	priorityMask = 3
-	levelShift   = 2
-	shedFlag     = 1 << 5
-	denseFlag    = 1 << 6
+	priorityMask  = 3
+	levelShift    = 2
+	shedFlag      = 1 << 5
+	denseFlag     = 1 << 6
+	decimatedFlag = 1 << 7
 
 	valueSize = 8
 )
@@ -29,9 +30,9 @@ type Header struct {
 	Priority schema.Priority
 	// Level gives the bounds of a dense row; see schema.Channel.BoundAt.
 	Level uint8
-	// Shed is the lane's state after the row.
-	Shed   bool
-	AsOfMs int64
+	// Shed and Decimated are the lane's state after the row.
+	Shed, Decimated bool
+	AsOfMs          int64
 	// OriginMs is a lower bound of the cluster time at which the row was sampled.
 	OriginMs int64
 }
@@ -73,6 +74,9 @@ func appendHeader(dst []byte, header *Header, flags byte, count int) []byte {
 	if header.Shed {
 		flags |= shedFlag
 	}
+	if header.Decimated {
+		flags |= decimatedFlag
+	}
 	dst = append(binary.AppendUvarint(dst, uint64(header.DeviceID)),
 		flags|byte(header.Priority)|header.Level<<levelShift)
 	dst = binary.AppendVarint(wire.AppendUint64(dst, uint64(header.AsOfMs)), header.AsOfMs-header.OriginMs)
@@ -88,7 +92,7 @@ func AppendDense(dst []byte, header *Header, values []schema.Value, columns []in
 	return dst
 }
 
-// AppendSparse appends a row with any samples. Without samples it carries only Header.Shed.
+// AppendSparse appends a row with any samples. Without samples it carries only the lane's state.
 func AppendSparse(dst []byte, header *Header, samples []Sample) []byte {
 	dst = appendHeader(dst, header, 0, len(samples))
 	for _, sample := range samples {
@@ -127,6 +131,7 @@ func (d *Decoder) readRow(reader *wire.Reader, row *Row) {
 	row.Priority = schema.Priority(flags & priorityMask)
 	row.Level = flags >> levelShift & schema.MaxLevel
 	row.Shed = flags&shedFlag != 0
+	row.Decimated = flags&decimatedFlag != 0
 	row.AsOfMs = int64(reader.ReadUint64())
 	row.OriginMs = row.AsOfMs - reader.ReadVarint()
 	count := int(reader.ReadUvarintMax(schema.MaxChannelCount))

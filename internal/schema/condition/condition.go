@@ -71,6 +71,9 @@ func Parse(text string) (*Condition, error) {
 	return &Condition{Pattern: streams, accepted: operators[parts[2]], threshold: threshold, exactThreshold: exact}, nil
 }
 
+// GetThreshold returns the threshold as a guard would state it.
+func (c *Condition) GetThreshold() float64 { return c.threshold }
+
 // Evaluate reports whether the comparison can hold, and whether it can fail, for a reading within
 // bound of value. The codec keeps each reading, and no guard threshold, between value-bound and
 // value+bound as rounded to float64, so those are the ends that are compared.

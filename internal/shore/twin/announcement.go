@@ -27,10 +27,17 @@ const (
 	LeaseEnd
 	// Reconfigure reports bounds that a new channel list changed.
 	Reconfigure
+	// DecimationStart reports that the lane leaves samples to backfill; see schema.Parameters.Decimated.
+	DecimationStart
+	// DecimationEnd ends DecimationStart.
+	DecimationEnd
 )
 
 func (k AnnouncementKind) String() string {
-	return [...]string{"widen", "narrow", "shed", "resume", "lease_start", "lease_end", "reconfigure"}[k]
+	return [...]string{
+		"widen", "narrow", "shed", "resume", "lease_start", "lease_end", "reconfigure", "decimation_start",
+		"decimation_end",
+	}[k]
 }
 
 // BoundChange is the change of one channel's bound.
@@ -47,7 +54,8 @@ type Announcement struct {
 	// TimeMs is the cluster time at which the announcement was saved.
 	TimeMs int64
 	// EffectiveMs is the as-of time from which the change applies: that of the oldest live row of
-	// the frame that made it, or else the time after the lane's newest as-of time.
+	// the frame that made it, or else the time after the lane's newest as-of time. DecimationStart
+	// also covers the samples that the frame skipped before that row.
 	EffectiveMs int64
 	Kind        AnnouncementKind
 	Device      *Device
@@ -57,7 +65,7 @@ type Announcement struct {
 	// Reason and Decision identify the gateway's decision. They are zero for leases and Reconfigure.
 	Reason   schema.Reason
 	Decision uint16
-	// Changes lists every channel whose bound changed. It is empty for Shed and Resume.
+	// Changes lists every channel whose bound changed. It is empty for shedding and decimation.
 	Changes []BoundChange
 }
 
@@ -78,7 +86,7 @@ func readAnnouncement(reader *wire.Reader, schemas map[schema.Hash]*schema.Schem
 		EffectiveMs: origin.effectiveMs,
 		Reason:      origin.reason,
 		Decision:    origin.decision,
-		Kind:        AnnouncementKind(reader.ReadUvarintMax(uint64(Reconfigure))),
+		Kind:        AnnouncementKind(reader.ReadUvarintMax(uint64(DecimationEnd))),
 		Priority:    schema.Priority(reader.ReadUvarintMax(schema.PriorityCount - 1)),
 		OldLevel:    reader.ReadUint8(),
 		NewLevel:    reader.ReadUint8(),

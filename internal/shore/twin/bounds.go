@@ -12,6 +12,7 @@ const (
 	aspectLevel = iota
 	aspectLease
 	aspectShed
+	aspectDecimation
 	aspectCount
 )
 
@@ -32,13 +33,28 @@ type laneBounds struct {
 
 // findOverride returns the override of the lane's channel at column, or an empty one.
 func (b *laneBounds) findOverride(column int) schema.Override {
-	index, found := slices.BinarySearchFunc(b.overrides, column, func(override schema.Override, column int) int {
+	return findOverride(b.overrides, column)
+}
+
+func findOverride(overrides []schema.Override, column int) schema.Override {
+	index, found := slices.BinarySearchFunc(overrides, column, func(override schema.Override, column int) int {
 		return cmp.Compare(override.Channel, column)
 	})
 	if !found {
 		return schema.Override{}
 	}
-	return b.overrides[index]
+	return overrides[index]
+}
+
+// needsRestatement reports whether parameters can change what a watched condition makes of the lane's
+// present values; see Batch.Restated.
+func (b *laneBounds) needsRestatement(parameters *schema.Parameters) bool {
+	if b.Shed && !parameters.Shed || b.Decimated != parameters.Decimated {
+		return true
+	}
+	return b.Decimated && !slices.EqualFunc(b.overrides, parameters.Overrides, func(a, b schema.Override) bool {
+		return a.Channel == b.Channel && slices.Equal(a.Guards, b.Guards)
+	})
 }
 
 // getBound returns the bound of the channel at index in channels, which belongs to the lane.
@@ -69,7 +85,7 @@ func (l *lane) announceParameters(update *LaneUpdate, previousNewestMs, nowMs in
 	hasSameLeases := slices.EqualFunc(l.overrides, parameters.Overrides, func(a, b schema.Override) bool {
 		return a.Channel == b.Channel && a.LeaseBound == b.LeaseBound
 	})
-	if hasSameLeases && l.Level == parameters.Level && l.Shed == parameters.Shed {
+	if hasSameLeases && l.LaneStatus == getLaneStatus(parameters) {
 		l.overrides = parameters.Overrides
 		return nil
 	}
@@ -82,6 +98,9 @@ func (l *lane) announceParameters(update *LaneUpdate, previousNewestMs, nowMs in
 		announcer.addDecision(Resume, l.Level, nil)
 	}
 	announcer.changeLeases()
+	if parameters.Decimated != l.Decimated {
+		announcer.changeDecimation(previousNewestMs)
+	}
 	if parameters.Level < l.Level {
 		// A sample that is supplied again can be older than values that had the wider bound.
 		announcer.effectiveMs = max(announcer.effectiveMs, previousNewestMs+1)
@@ -135,6 +154,21 @@ func (a *announcer) changeLeases() {
 			a.add(kind, changes)
 		}
 	}
+}
+
+// changeDecimation announces the start or the end of decimation. previousNewestMs is the lane's newest as-of
+// time before the update, or 0.
+func (a *announcer) changeDecimation(previousNewestMs int64) {
+	a.bounds.Decimated = a.update.Parameters.Decimated
+	kind, effectiveMs := DecimationEnd, max(a.effectiveMs, previousNewestMs+1)
+	if a.bounds.Decimated {
+		kind, effectiveMs = DecimationStart, a.effectiveMs
+		if previousNewestMs != 0 && !a.bounds.Shed {
+			effectiveMs = min(effectiveMs, previousNewestMs+1)
+		}
+	}
+	a.addDecision(kind, a.bounds.Level, nil)
+	a.announcements[len(a.announcements)-1].EffectiveMs = effectiveMs
 }
 
 // changeLevel announces a new level even if no bound changes, so that levels have no holes.
@@ -195,6 +229,8 @@ func (b *laneBounds) recordCause(announcement *Announcement) {
 		b.causes[aspectLease] = latest
 	case Shed, Resume:
 		b.causes[aspectShed] = latest
+	case DecimationStart, DecimationEnd:
+		b.causes[aspectDecimation] = latest
 	case Reconfigure:
 	}
 }
@@ -227,6 +263,9 @@ func (b *laneBounds) appendActiveAnnouncements(
 		if changes := listChanges(device.Schema, priority, &widened, b); len(changes) > 0 {
 			add(LeaseStart, aspectLease, b.Level, changes)
 		}
+	}
+	if b.Decimated {
+		add(DecimationStart, aspectDecimation, b.Level, nil)
 	}
 	if b.Shed {
 		add(Shed, aspectShed, b.Level, nil)

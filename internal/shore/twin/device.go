@@ -101,11 +101,12 @@ func (d *deviceState) locateStream(index int) (*lane, int) {
 }
 
 func (d *deviceState) copyLaneValues(priority schema.Priority) LaneValues {
-	values := slices.Clone(d.lanes[priority].values)
+	source := &d.lanes[priority]
+	values := slices.Clone(source.values)
 	for column := range values {
-		values[column].Shed = d.lanes[priority].Shed
+		values[column].Shed, values[column].Decimated = source.Shed, source.Decimated
 	}
-	return LaneValues{Device: d.info, Priority: priority, Values: values}
+	return LaneValues{Device: d.info, Priority: priority, Values: values, overrides: source.overrides}
 }
 
 // replaceSchema switches to the channel list of info. Streams keep their state by name.

@@ -130,7 +130,7 @@ func (s *Site) sendControls(device *deviceState) {
 		if lease := leases[channel.Name]; lease != nil {
 			control.LeaseBound, control.LeaseExpiryMs = lease.Bound, lease.ExpiryMs
 		}
-		if channel.MaxBound > 0 && (len(control.Guards) > 0 || control.LeaseBound > 0) {
+		if channel.NeedsGuards() && len(control.Guards) > 0 || channel.MaxBound > 0 && control.LeaseBound > 0 {
 			directive.Controls = append(directive.Controls, control)
 		}
 	}

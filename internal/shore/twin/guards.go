@@ -12,7 +12,7 @@ type Guard struct {
 	Stream
 	Threshold float64
 	// Applied means that the device encoded its newest live frame with the threshold, or that
-	// the channel is exact and needs no guard.
+	// the channel needs no guard.
 	Applied bool
 }
 
@@ -73,5 +73,6 @@ func (d *deviceState) isGuardApplied(channel string, threshold float64) bool {
 		return false
 	}
 	source, column := d.locateStream(index)
-	return d.info.Schema.Channels[index].MaxBound == 0 || slices.Contains(source.findOverride(column).Guards, threshold)
+	return !d.info.Schema.Channels[index].NeedsGuards() ||
+		slices.Contains(source.findOverride(column).Guards, threshold)
 }

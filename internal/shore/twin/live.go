@@ -45,6 +45,7 @@ func (w *worker) applyLiveRows(device *deviceState, source *segment, parameters 
 			}
 		}
 	}
+	result.isRestated = target.needsRestatement(&parameters)
 	result.announcements = target.announceParameters(&result.update, previousNewestMs, w.site.timeMs)
 	target.isChanged = true
 }

@@ -126,6 +126,8 @@ type outcome struct {
 	announcements []Announcement
 	// update has no Device unless the message was a live frame.
 	update LaneUpdate
+	// isRestated means that the lane of update belongs in Batch.Restated.
+	isRestated bool
 }
 
 // New returns the empty state of the site called name, whose history is in siteStore.
@@ -273,10 +275,10 @@ func (s *Site) gatherBatch() *Batch {
 			announcement.Sequence, announcement.TimeMs = s.counters.Announcements, s.timeMs
 			s.deviceByName[announcement.Device.Name].lanes[announcement.Priority].recordCause(&announcement)
 			batch.Announcements = append(batch.Announcements, announcement)
-			if announcement.Kind == Resume {
-				batch.Restated = append(batch.Restated,
-					s.deviceByName[announcement.Device.Name].copyLaneValues(announcement.Priority))
-			}
+		}
+		if result.isRestated {
+			batch.Restated = append(batch.Restated,
+				s.deviceByName[result.update.Device.Name].copyLaneValues(result.update.Priority))
 		}
 		if result.update.Device != nil {
 			batch.Updates = append(batch.Updates, result.update)

@@ -161,6 +161,7 @@ func (l *lane) appendState(dst []byte) []byte {
 		return appendFloats(wire.AppendFloat64(binary.AppendUvarint(dst, uint64(override.Channel)),
 			override.LeaseBound), override.Guards)
 	})
+	dst = wire.AppendBool(dst, l.Decimated)
 	for _, origin := range l.causes {
 		dst = appendCause(dst, origin)
 	}
@@ -182,8 +183,12 @@ func (l *lane) readState(reader *wire.Reader, version uint8) {
 			Guards: readFloats(reader),
 		}
 	})
-	for aspect := range l.causes {
-		l.causes[aspect] = readCause(reader)
+	causes := l.causes[:aspectDecimation]
+	if version != versionWithoutEpoch {
+		l.Decimated, causes = reader.ReadBool(), l.causes[:]
+	}
+	for aspect := range causes {
+		causes[aspect] = readCause(reader)
 	}
 	for column := range l.values {
 		l.values[column], l.summaries[column] = readValue(reader), readSummary(reader, version)

@@ -51,8 +51,8 @@ type Status struct {
 	// ExpiredReadings counts the samples that this process saved with a time beyond retention.
 	ExpiredReadings          uint64
 	DeviceCount, StreamCount int
-	// WidenedLanes and ShedLanes count lanes by priority.
-	WidenedLanes, ShedLanes [schema.PriorityCount]int
+	// WidenedLanes, DecimatedLanes and ShedLanes count lanes by priority.
+	WidenedLanes, DecimatedLanes, ShedLanes [schema.PriorityCount]int
 	// DecoderCount is the number of segments with a decoder in memory.
 	DecoderCount int
 	// HorizonMs is the time before which history is beyond retention, or 0 if none is.
@@ -73,8 +73,12 @@ type Refusal struct {
 
 // LaneStatus is the state that a lane's newest live frame announced.
 type LaneStatus struct {
-	Level uint8
-	Shed  bool
+	Level           uint8
+	Decimated, Shed bool
+}
+
+func getLaneStatus(parameters *schema.Parameters) LaneStatus {
+	return LaneStatus{Level: parameters.Level, Decimated: parameters.Decimated, Shed: parameters.Shed}
 }
 
 // refusalDurationMs is how long Status reports a Refusal.
@@ -128,6 +132,9 @@ func (s *Status) addDevice(device *deviceState) {
 	for priority := range device.lanes {
 		if device.lanes[priority].Level > 0 {
 			s.WidenedLanes[priority]++
+		}
+		if device.lanes[priority].Decimated {
+			s.DecimatedLanes[priority]++
 		}
 		if device.lanes[priority].Shed {
 			s.ShedLanes[priority]++

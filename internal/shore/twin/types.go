@@ -58,6 +58,8 @@ type Value struct {
 	Quality  schema.Quality
 	// Shed means that the lane sends no live readings at present, so the value is stale.
 	Shed bool
+	// Decimated means that the lane leaves samples to backfill at present.
+	Decimated bool
 }
 
 // Batch holds what one log entry changed. It is immutable and identical on all replicas.
@@ -69,8 +71,9 @@ type Batch struct {
 	Devices, Replaced []*Device
 	Announcements     []Announcement
 	Updates           []LaneUpdate
-	// Restated holds, as of the entry's end, the lanes whose earlier values can be fresh without a new
-	// sample: those that stopped shedding, and those of Devices.
+	// Restated holds, as of the entry's end, the lanes whose earlier values change their meaning without a
+	// new sample: those that stopped shedding, started or ended decimation, or changed their guards while
+	// decimated, and those of Devices.
 	Restated []LaneValues
 }
 
@@ -79,7 +82,12 @@ type LaneValues struct {
 	Device   *Device
 	Priority schema.Priority
 	Values   []Value
+
+	overrides []schema.Override
 }
+
+// GetGuards returns the applied guard thresholds of Values[column].
+func (v *LaneValues) GetGuards(column int) []float64 { return findOverride(v.overrides, column).Guards }
 
 // LaneUpdate holds one live frame. Column c of Rows is Device.Schema.Lanes[Priority].Channels[c].
 type LaneUpdate struct {
@@ -98,6 +106,11 @@ func (u *LaneUpdate) GetBound(row, column int) float64 {
 		return u.Device.Schema.Lanes[u.Priority].Channels[column].BoundAt(u.Parameters.Level)
 	}
 	return u.Rows.Bounds[row*u.Rows.Width+column]
+}
+
+// GetGuards returns the guard thresholds with which a column of Rows was encoded.
+func (u *LaneUpdate) GetGuards(column int) []float64 {
+	return findOverride(u.Parameters.Overrides, column).Guards
 }
 
 // GetOriginMs returns Value.OriginMs for a row of the update with time asOfMs, in a Batch with

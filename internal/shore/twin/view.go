@@ -76,8 +76,19 @@ func (v *View) GetValue(device *Device, channelIndex int) Value {
 	}
 	priority := channels.Channels[channelIndex].Priority
 	value := published.values[priority][channels.LaneIndexes[channelIndex]]
-	value.Shed = published.bounds[priority].Shed
+	value.Shed, value.Decimated = published.bounds[priority].Shed, published.bounds[priority].Decimated
 	return value
+}
+
+// GetGuards returns the applied guard thresholds of the channel at channelIndex in device.Schema. It
+// returns none if device was replaced.
+func (v *View) GetGuards(device *Device, channelIndex int) []float64 {
+	published := v.byName[device.Name]
+	if published == nil || published.info.ID != device.ID {
+		return nil
+	}
+	priority := device.Schema.Channels[channelIndex].Priority
+	return published.bounds[priority].findOverride(device.Schema.LaneIndexes[channelIndex]).Guards
 }
 
 // GetLane returns the state of one of device's lanes.
@@ -89,8 +100,8 @@ func (v *View) GetLane(device *Device, priority schema.Priority) LaneStatus {
 }
 
 // ListStandingAnnouncements returns what is in force for device, for a subscriber that joins
-// now: per lane, one Widen from the nominal bounds, one LeaseStart and one Shed, where they
-// apply. Each has the Sequence, times and reason of the last announcement of its aspect.
+// now: per lane, one Widen from the nominal bounds, one LeaseStart, one DecimationStart and one Shed,
+// where they apply. Each has the Sequence, times and reason of the last announcement of its aspect.
 func (v *View) ListStandingAnnouncements(device *Device) (announcements []Announcement) {
 	if published := v.byName[device.Name]; published != nil {
 		for priority := range schema.Priority(schema.PriorityCount) {

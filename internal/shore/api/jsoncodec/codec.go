@@ -113,7 +113,8 @@ func appendValue(dst []byte, value *apiv1.Value) []byte {
 	dst = appendString(append(dst, `,"unit":`...), value.Unit)
 	dst = append(append(append(dst, `,"priority":"`...), apiv1.Priority_name[int32(value.Priority)]...), '"')
 	dst = appendDuration(append(dst, `,"staleAfter":`...), value.StaleAfter)
-	return append(strconv.AppendBool(append(dst, `,"shed":`...), value.Shed), '}')
+	dst = strconv.AppendBool(append(dst, `,"shed":`...), value.Shed)
+	return append(strconv.AppendBool(append(dst, `,"decimated":`...), value.Decimated), '}')
 }
 
 // appendFloat appends the shortest text that parses to the same finite number.

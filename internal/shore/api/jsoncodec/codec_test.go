@@ -42,8 +42,9 @@ func TestValuesEncodeAsProtojsonDoes(t *testing.T) {
 							"value")),
 						Bound:  rapid.Float64Range(0, 1e300).Draw(t, "bound"),
 						AsOfMs: timeMs.Draw(t, "as-of"), OriginMs: timeMs.Draw(t, "origin"),
-						Quality: schema.Quality(rapid.IntRange(0, 3).Draw(t, "quality")),
-						Shed:    rapid.Bool().Draw(t, "shed"),
+						Quality:   schema.Quality(rapid.IntRange(0, 3).Draw(t, "quality")),
+						Shed:      rapid.Bool().Draw(t, "shed"),
+						Decimated: rapid.Bool().Draw(t, "decimated"),
 					}}))
 		}
 		expectProtojson(t, response)

@@ -107,6 +107,7 @@ func GetAggregate(s *Site, t *selection.Target) (*apiv1.GetAggregateResponse, er
 			a.response.BadMembers = append(a.response.BadMembers, s.GetStreamName(&value))
 			continue
 		}
+		a.response.Decimated = a.response.Decimated || value.Decimated
 		reading := getInterval(&value)
 		a.add(1, reading, reading, reading)
 		if period := a.response.Period; period != 0 {
@@ -144,6 +145,7 @@ func (a *aggregator) merge(part *apiv1.GetAggregateResponse) error {
 	if part.MemberCount == 0 {
 		return nil
 	}
+	r.Decimated = r.Decimated || part.Decimated
 	a.add(part.MemberCount, parseEstimate(part.Sum), parseEstimate(part.Minimum), parseEstimate(part.Maximum))
 	if part.Period != 0 {
 		a.circular.addPart(part)

@@ -15,7 +15,8 @@ const (
 	verdictBadQuality
 	verdictStraddle
 	verdictTrue
-	VerdictFalse
+	verdictFalse
+	VerdictDecimated
 )
 
 // NewResult returns the message for the verdict v on stream. value may be nil.
@@ -28,9 +29,11 @@ func (v Verdict) NewResult(stream string, value *apiv1.Value) *apiv1.ConditionRe
 		result.Cause = apiv1.Cause_CAUSE_BAD_QUALITY
 	case verdictStraddle:
 		result.Cause = apiv1.Cause_CAUSE_STRADDLE
+	case VerdictDecimated:
+		result.Cause = apiv1.Cause_CAUSE_DECIMATED
 	case verdictTrue:
 		result.Truth = apiv1.Truth_TRUTH_TRUE
-	case VerdictFalse:
+	case verdictFalse:
 		result.Truth = apiv1.Truth_TRUTH_FALSE
 	}
 	return result
@@ -41,6 +44,17 @@ func NewRemovedResult(stream string) *apiv1.ConditionResult {
 	return &apiv1.ConditionResult{
 		Stream: stream, Truth: apiv1.Truth_TRUTH_UNDETERMINED, Cause: apiv1.Cause_CAUSE_REMOVED,
 	}
+}
+
+// EvaluateWatchedValue is EvaluateValue for a result that stands for every reading until the next one.
+// guards holds the applied guard thresholds of the stream.
+func (s *Site) EvaluateWatchedValue(c *condition.Condition, value *StreamValue, guards []float64, nowMs int64) Verdict {
+	verdict := s.EvaluateValue(c, value, nowMs)
+	if value.Decimated && verdict != VerdictStale && verdict != verdictBadQuality &&
+		!value.Channel.SendsCrossings(c.GetThreshold(), guards) {
+		return VerdictDecimated
+	}
+	return verdict
 }
 
 // EvaluateValue evaluates c for value at cluster time nowMs.
@@ -55,7 +69,7 @@ func (s *Site) EvaluateValue(c *condition.Condition, value *StreamValue, nowMs i
 	case !canFail:
 		return verdictTrue
 	case !canHold:
-		return VerdictFalse
+		return verdictFalse
 	}
 	return verdictStraddle
 }

@@ -83,7 +83,10 @@ func appendSnapshotRows(dst []byte, m selection.Member, values []twin.Value) []b
 			return cmp.Or(cmp.Compare(first.AsOfMs, second.AsOfMs), cmp.Compare(first.OriginMs, second.OriginMs))
 		}
 		slices.SortStableFunc(samples, compareTimes)
-		header := packed.Header{DeviceID: m.ID, Priority: schema.Priority(priority), Shed: values[positions[0]].Shed}
+		header := packed.Header{
+			DeviceID: m.ID, Priority: schema.Priority(priority), Shed: values[positions[0]].Shed,
+			Decimated: values[positions[0]].Decimated,
+		}
 		if len(samples) == 0 {
 			dst = packed.AppendSparse(dst, &header, nil)
 		}

@@ -38,8 +38,16 @@ type Snapshot struct {
 	FormerStreams []string
 	// Announcements holds those in force for the members. Only a subscription reads them.
 	Announcements []twin.Announcement
+	// Guards holds, for a subscription, the applied guard thresholds of the decimated values that have any.
+	Guards map[GuardKey][]float64
 	// NowMs is an upper bound of cluster time, read after the values.
 	NowMs int64
+}
+
+// GuardKey is a device's ID and an index into its channel list.
+type GuardKey struct {
+	DeviceID uint32
+	Channel  int
 }
 
 // StreamValue is a sample with its stream.
@@ -50,8 +58,11 @@ type StreamValue struct {
 }
 
 // CopySnapshot reads the replica as it is, which without a barrier can be out of date.
-func (s *Site) CopySnapshot(t *selection.Target, includeAnnouncements bool) (*Snapshot, error) {
+func (s *Site) CopySnapshot(t *selection.Target, isForSubscription bool) (*Snapshot, error) {
 	result := &Snapshot{}
+	if isForSubscription {
+		result.Guards = map[GuardKey][]float64{}
+	}
 	err := s.viewMembers(t, func(view *twin.View, found selected) {
 		result.Position, result.Members = GetPosition(view), found.members
 		for _, stream := range found.former {
@@ -63,7 +74,8 @@ func (s *Site) CopySnapshot(t *selection.Target, includeAnnouncements bool) (*Sn
 			for _, channel := range m.Channels {
 				result.Values = append(result.Values, view.GetValue(m.Device, channel))
 			}
-			if includeAnnouncements {
+			if isForSubscription {
+				result.copyGuards(view, m)
 				result.Announcements = append(result.Announcements, view.ListStandingAnnouncements(m.Device)...)
 			}
 		}
@@ -72,6 +84,18 @@ func (s *Site) CopySnapshot(t *selection.Target, includeAnnouncements bool) (*Sn
 		result.NowMs, err = s.GetNowMs()
 	}
 	return result, err
+}
+
+// copyGuards adds the guards of m, whose values are the last in s.Values.
+func (s *Snapshot) copyGuards(view *twin.View, m selection.Member) {
+	for position, value := range s.Values[len(s.Values)-len(m.Channels):] {
+		if !value.Decimated {
+			continue
+		}
+		if guards := view.GetGuards(m.Device, m.Channels[position]); len(guards) > 0 {
+			s.Guards[GuardKey{m.ID, m.Channels[position]}] = guards
+		}
+	}
 }
 
 // IterateMembers yields each member's index with its values.
@@ -147,6 +171,7 @@ func (b *ValueBuilder) Build(value *StreamValue) *apiv1.Value {
 		Priority:     convert.Priority(channel.Priority),
 		StaleAfter:   lane.staleAfter,
 		Shed:         value.Shed,
+		Decimated:    value.Decimated,
 	}}
 	message := &cell.message
 	if value.Quality == schema.Absent {

@@ -94,7 +94,8 @@ func (f *conditionFeed) addSnapshot(state *live.Snapshot) error {
 		for position := range values {
 			value := device.newEmptyValue(position)
 			value.Value = values[position]
-			f.evaluateSample(&device.streams[position], &value, state.TimeMs)
+			guards := state.Guards[live.GuardKey{DeviceID: device.ID, Channel: device.Channels[position]}]
+			f.evaluateSample(&device.streams[position], &value, guards, state.TimeMs)
 			f.events = append(f.events, conditionEvent{verdict: device.streams[position].verdict, value: value})
 		}
 	}
@@ -105,10 +106,13 @@ func (f *conditionFeed) addSnapshot(state *live.Snapshot) error {
 }
 
 // evaluateSample updates stream and reports whether its verdict changed.
-func (f *conditionFeed) evaluateSample(stream *watchedStream, value *live.StreamValue, timeMs int64) bool {
+func (f *conditionFeed) evaluateSample(
+	stream *watchedStream, value *live.StreamValue, guards []float64, timeMs int64,
+) bool {
 	staleAfter, previous := value.Channel.StaleAfter(f.site.LagLimits), stream.verdict
 	*stream = watchedStream{
-		f.site.EvaluateValue(f.condition, value, timeMs), clock.GetDeadlineMs(value.OriginMs, staleAfter),
+		f.site.EvaluateWatchedValue(f.condition, value, guards, timeMs),
+		clock.GetDeadlineMs(value.OriginMs, staleAfter),
 	}
 	if stream.verdict != live.VerdictStale {
 		f.earliestMs = min(f.earliestMs, stream.deadlineMs)
@@ -209,8 +213,8 @@ func (f *conditionFeed) replaceDevice(device *twin.Device) {
 	}
 }
 
-func (f *conditionFeed) addSample(stream *watchedStream, value *live.StreamValue, timeMs int64) {
-	if f.evaluateSample(stream, value, timeMs) {
+func (f *conditionFeed) addSample(stream *watchedStream, value *live.StreamValue, guards []float64, timeMs int64) {
+	if f.evaluateSample(stream, value, guards, timeMs) {
 		f.events = append(f.events, conditionEvent{verdict: stream.verdict, value: *value})
 	}
 }
@@ -218,8 +222,9 @@ func (f *conditionFeed) addSample(stream *watchedStream, value *live.StreamValue
 func (f *conditionFeed) addLaneValues(device *watchedDevice, lane twin.LaneValues, timeMs int64) {
 	for index, position := range device.Positions[lane.Priority] {
 		value := device.newEmptyValue(position)
-		value.Value = lane.Values[device.Columns[lane.Priority][index]]
-		f.addSample(&device.streams[position], &value, timeMs)
+		column := device.Columns[lane.Priority][index]
+		value.Value = lane.Values[column]
+		f.addSample(&device.streams[position], &value, lane.GetGuards(column), timeMs)
 	}
 }
 
@@ -227,7 +232,8 @@ func (f *conditionFeed) addUpdate(device *watchedDevice, batch *twin.Batch, upda
 	for position, value := range iterateSamples(batch, update, device.Projection) {
 		// The last samples before shedding still count, so that no excursion is missed.
 		value.Shed = false
-		f.addSample(&device.streams[position], &value, batch.TimeMs)
+		guards := update.GetGuards(device.Schema.LaneIndexes[device.Channels[position]])
+		f.addSample(&device.streams[position], &value, guards, batch.TimeMs)
 	}
 	if update.Parameters.Shed {
 		for _, position := range device.Positions[update.Priority] {
@@ -298,7 +304,7 @@ func (f *conditionFeed) resume(previous *cursor) bool {
 		for position := 0; watched != nil && position < len(watched.streams); position++ {
 			stream := &watched.streams[position]
 			stream.verdict = live.Verdict(
-				reader.ReadUvarintMax(uint64(live.VerdictFalse)))
+				reader.ReadUvarintMax(uint64(live.VerdictDecimated)))
 			if stream.verdict != live.VerdictStale {
 				previousMs += reader.ReadVarint()
 				stream.deadlineMs = previousMs

@@ -87,7 +87,7 @@ func (e *rowEncoder) appendUpdates(dst []byte, batch *twin.Batch) []byte {
 func (e *rowEncoder) appendUpdate(dst []byte, batch *twin.Batch, update *twin.LaneUpdate, columns []int) []byte {
 	header := packed.Header{
 		DeviceID: update.Device.ID, Priority: update.Priority, Level: update.Parameters.Level,
-		Shed: update.Parameters.Shed,
+		Shed: update.Parameters.Shed, Decimated: update.Parameters.Decimated,
 	}
 	channels, block := update.Device.Schema.Lanes[update.Priority].Channels, &update.Rows
 	if len(block.Times) == 0 {
@@ -129,7 +129,8 @@ func iterateSamples(
 				cell := row*block.Width + column
 				value := twin.Value{
 					Value: block.Values[cell], Bound: update.GetBound(row, column), Quality: block.Qualities[cell],
-					AsOfMs: asOfMs, OriginMs: update.GetOriginMs(asOfMs, batch.TimeMs), Shed: update.Parameters.Shed,
+					AsOfMs: asOfMs, OriginMs: update.GetOriginMs(asOfMs, batch.TimeMs),
+					Shed: update.Parameters.Shed, Decimated: update.Parameters.Decimated,
 				}
 				if value.Quality != schema.Absent &&
 					!yield(p.Positions[update.Priority][index], live.StreamValue{
