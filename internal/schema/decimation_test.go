@@ -18,15 +18,19 @@ func TestIsEvent(t *testing.T) {
 		"lasting fault": {
 			bounded, QualifiedValue{Quality: NoData}, QualifiedValue{Quality: NoData}, guards, false,
 		},
-		"status code":          {Channel{Kind: Int}, QualifiedValue{Good, 1}, QualifiedValue{Good, 2}, nil, true},
-		"constant status code": {Channel{Kind: Int}, QualifiedValue{Good, 1}, QualifiedValue{Good, 1}, nil, false},
-		"exact float":          {Channel{MaxBound: 1}, good(1), good(1.5), nil, true},
-		"counter":              {counter, QualifiedValue{Good, 1}, QualifiedValue{Good, 2}, nil, false},
-		"counter's fault":      {counter, QualifiedValue{Good, 1}, QualifiedValue{Quality: NoData}, nil, true},
-		"between guards":       {bounded, good(6), good(9), guards, false},
-		"across a guard":       {bounded, good(9.9), good(10.1), guards, true},
-		"up to a guard":        {bounded, good(4), good(5), guards, true},
-		"down to a guard":      {bounded, good(6), good(5), guards, true},
+		"status code":            {Channel{Kind: Int}, QualifiedValue{Good, 1}, QualifiedValue{Good, 2}, nil, true},
+		"constant status code":   {Channel{Kind: Int}, QualifiedValue{Good, 1}, QualifiedValue{Good, 1}, nil, false},
+		"exact float":            {Channel{MaxBound: 1}, good(1), good(1.5), nil, true},
+		"counter":                {counter, QualifiedValue{Good, 1}, QualifiedValue{Good, 2}, nil, false},
+		"counter's fault":        {counter, QualifiedValue{Good, 1}, QualifiedValue{Quality: NoData}, nil, true},
+		"counter across a guard": {counter, QualifiedValue{Good, 4}, QualifiedValue{Good, 6}, guards, true},
+		"counter beyond 2^53": {
+			counter, QualifiedValue{Good, 1 << 60}, QualifiedValue{Good, 1<<60 + 1}, []float64{1 << 60}, true,
+		},
+		"between guards":  {bounded, good(6), good(9), guards, false},
+		"across a guard":  {bounded, good(9.9), good(10.1), guards, true},
+		"up to a guard":   {bounded, good(4), good(5), guards, true},
+		"down to a guard": {bounded, good(6), good(5), guards, true},
 	} {
 		if isEvent := item.channel.IsEvent(item.previous, item.current, item.guards); isEvent != item.expected {
 			t.Errorf("%s: IsEvent = %v, expected %v", name, isEvent, item.expected)

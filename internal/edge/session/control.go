@@ -129,7 +129,7 @@ func (s *Sender) updateOverrides(now time.Duration) {
 	var overrides [schema.PriorityCount][]schema.Override
 	current := s.spool.Schema()
 	for _, request := range s.control.directive.Controls {
-		if request.Channel >= len(current.Channels) || current.Channels[request.Channel].Kind != schema.Float {
+		if request.Channel >= len(current.Channels) {
 			continue
 		}
 		priority := current.Channels[request.Channel].Priority
@@ -137,6 +137,7 @@ func (s *Sender) updateOverrides(now time.Duration) {
 			Channel: current.LaneIndexes[request.Channel], Guards: sanitizeGuards(request.Guards),
 		}
 		if s.leasesAllowed && s.lanes[priority].allocation.Level == 0 &&
+			current.Channels[request.Channel].Kind == schema.Float &&
 			s.timeline.getLowerMs(now) < request.LeaseExpiryMs &&
 			request.LeaseBound > 0 && request.LeaseBound <= math.MaxFloat64 {
 			override.LeaseBound = request.LeaseBound

@@ -165,12 +165,18 @@ func (c *Condition) verifyEvents() {
 	for _, stream := range c.order {
 		state := c.streams[stream]
 		events, inForce := state.events, Stale
+		// lastDecimatedMs is the time of the sample whose verdict the end of decimation restated.
+		lastDecimatedMs := int64(never)
 		for _, sample := range state.samples {
 			for ; len(events) > 0 && events[0].asOfMs <= sample.asOfMs; events = events[1:] {
+				if inForce == Decimated {
+					lastDecimatedMs = events[0].asOfMs
+				}
 				inForce = events[0].verdict
 			}
 			// Without a guard, decimation can skip an excursion, so no verdict is certain.
-			isUnfounded := sample.isDecimated && !state.isGuarded && (inForce == True || inForce == False)
+			isUnfounded := sample.isDecimated && sample.asOfMs != lastDecimatedMs && !state.isGuarded &&
+				(inForce == True || inForce == False)
 			if isUnfounded || inForce.contradicts(sample.verdict) {
 				c.checker.reportViolation(&c.checker.violations.ConditionViolations, "%s > %v was %v as of %d, but the watcher's last event was %v",
 					c.checker.formatStream(stream), c.threshold, sample.verdict, sample.asOfMs, inForce)

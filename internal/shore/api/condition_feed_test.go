@@ -115,8 +115,12 @@ func TestWatchStateEqualsASnapshotAfterEveryEntry(t *testing.T) {
 		case action == 0:
 			device.Restart(channelLists[random.IntN(len(channelLists))], encodeRow()...)
 		case action < 4:
-			device.SetParameters([]schema.Priority{schema.High, schema.Low}[random.IntN(2)],
-				schema.Parameters{Shed: action == 1})
+			priority := []schema.Priority{schema.High, schema.Low}[random.IntN(2)]
+			parameters := schema.Parameters{Shed: action == 1, Decimated: random.IntN(2) == 0}
+			if random.IntN(2) == 0 {
+				parameters.Overrides = []schema.Override{{Guards: []float64{13.2}}}
+			}
+			device.SetParameters(priority, parameters)
 		default:
 			c.Commit(site, twin.Input{Messages: encodeRow()})
 		}
