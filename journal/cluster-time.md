@@ -46,6 +46,52 @@ Five minutes only delayed the damage. A time server that is wrong for longer sti
 The slew was a second path, which I had missed at first: an hour of wrong clocks moved cluster time 1.44 s
 at 400 ppm, with no step, and that takes an hour to undo. It now stops while the median is over 2 s ahead.
 
+## The downtime of all nodes is unknown
+
+Nothing that shore holds measures how long all nodes were down. On real processes, a start after 5 s with two clocks 60 s
+behind served a value that was 5.1 s old with an age of 0.14 s, and no new value became live. The stored lead, which was
+meant to help there, had its own failure: clocks that were 60 s behind for 8 s before a power loss, and right after it,
+left cluster time 60 s ahead for good.
+
+| Option | Verdict |
+| --- | --- |
+| Trust the wall clocks and the stored lead | The failures above. |
+| Take the downtime from a gateway, whose monotonic clock has kept running | Not built. One site's gateway could move the time of all sites, and a gateway that restarted too knows nothing. |
+| Call everything stale that is older than the start plus a few seconds | Not built. It is sound only while the gateway's and the device's timeouts stay below that constant, and a device's old mapping would still be ahead of the new cluster time. |
+| Give each start from the wall clocks a random *era*, and compare times only within one (chosen) | The era travels with every statement of cluster time: entries, acknowledgements, heartbeats and the header of a live segment. |
+
+At a new era the twin clears all origins and rejects the segments of the old one. My first plan left those segments open as
+history-only, but a segment whose era was briefly not the log's would then have frozen its lane without a word; a rejection
+repairs itself. The device sends each channel's latest sample again, so a slow channel need not wait for its next one.
+
+The price is one keyframe per lane at each start of all nodes. It does not show at 600 simulated turbines on 4 Mbps
+(`simulate --workload replica-faults --duration 60s`, seeds 1 to 3, before and after the change alone):
+
+| | Longest `high` lag | `high` fresh fraction |
+| --- | --- | --- |
+| Without eras | 5.18, 5.28, 5.28 s | 0.9435, 0.9435, 0.9435 |
+| With eras | 5.47, 5.38, 5.38 s | 0.9428, 0.9446, 0.9446 |
+
+Eras make a wrong start safe, but right timestamps are future ones until cluster time catches up. Two rules shorten that:
+
+- A wall clock that is over 2 s behind the stored time is wrong, so the next later clock decides. With two slow clocks,
+  new values were live within 0.2 s of the next write. The rule is off if no wall clock agreed with the stored time,
+  because two right clocks would then lose to one that is ten years ahead.
+- If all clocks are behind the stored time, cluster time is known to be behind, and steps after 3 s instead of 5 minutes.
+  New values were live 3.3 s after the repair.
+
+## One interval
+
+The node, the gateway and the device each bounded a remote clock in their own way, with three drift bounds. They share
+`clock.Interval`, which has two operations: `Intersect` for a round trip, whose bounds both hold, and `CompensateDelay` for
+a one-way message, whose upper bound does not. Intersection replaced the gateway's special case for a paused replica. It
+also keeps the upper bound at the fastest uplink so far, which is why the device and the twin can share one limit for
+future timestamps: no frame arrives much earlier than that bound.
+
 ## Limits
 
-A majority of clocks that is in the future when all nodes start, or in the 30 minutes after, moves cluster time for good; it returns only by slewing at 400 ppm. The stored lead exists so that a restart then does not make it run slow. The simulation's monotonic clocks do not drift.
+A majority of clocks that is in the future when all nodes start, or in the 30 minutes after, moves cluster time for good; it
+returns only by slewing at 400 ppm. Two clocks that are behind by less than the downtime are not refuted, and their repair
+takes effect after 5 minutes. If a restore starts with such clocks, `Write` steps back to times that the lost cluster had
+already served: the simulation saw as-of move back by 0.6 s, and does not draw that combination. Its monotonic clocks do not
+drift.

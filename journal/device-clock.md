@@ -26,10 +26,45 @@ flagged stale until the clock is corrected. `TestDelayedReadingsFromAWrongWallCl
 
 ## Details
 
-- The lower bound of cluster time is the maximum over heartbeats, decayed by 700 ppm. Using the latest
+- The lower bound of cluster time is the maximum over heartbeats, decayed by the drift bound. Using the latest
   heartbeat would let one that waited in a paused process's socket make right timestamps look future.
 - `ClockErrorMs` rises at once with 24 ms of headroom, and falls only after 30 s or by over 300 ms. With
   20 ms of heartbeat jitter and a right clock it is set once in three minutes.
 - A public `Device.Now()` was added for sources that convert a server's relative times (53dbb4e) and
   removed again (51e7559): a value read before the first mapping and used after it is wrong by the whole
   correction. `WriteRowSampled` takes a monotonic instant instead.
+
+## Ordinary skew
+
+The device refused a timestamp 250 ms past its upper bound, and the twin one 100 ms past the entry's time. Between the two
+limits every write returned nil and nothing became live. Both use `clock.MaxSkew`, 2 s. The device refuses only what is
+certainly further ahead, so on a 300 ms link up to 2.3 s passes; by the time of its arrival that is within the twin's limit.
+Judging by the device's best estimate instead would have refused a source 1.9 s ahead whenever the estimate was 0.1 s low.
+With `source_skew_s` at 0 and 1.9, `bench` on the example trace measured a median lag of 420 and 419 ms.
+
+Before the first mapping the device cannot judge. Its wall clock could, but a device without a real-time clock would then warn
+about every right timestamp. It counts those rows by their offset, and reports them once it can judge.
+
+## Runs that never reach shore
+
+A run's provisional rows took the shift that the next run measured, which put rows from a right clock 45 s early. No measurement
+of such a run exists, so every rule is a guess and has to say so.
+
+| Where the mark goes | Verdict |
+| --- | --- |
+| A kind of gap | A gap means no samples, and would lower completeness. |
+| The segment header and the stored span | A run that mixes `Write` and `WriteAt` would need a segment per row. |
+| One bit of the row tag (chosen) | Exact per row, about 2 bytes for these rows alone, and no new stored format. |
+
+The guess is the run's own clock or the next run's shift, whichever gives the shorter downtime that is possible. Always keeping
+the run's own clock would leave a device with a factory date outside the retention.
+
+## Heartbeats that waited
+
+I assumed that a delayed heartbeat is harmless, because it only lowers a lower bound. It also lowers the upper bound, which
+decides steps back. Once the simulation started devices without cluster time, a paused device shifted its provisional rows by
+-6.7 s (1 of 400 seeds). After I had fixed that for the first mapping alone, one stepped back by 5.5 s at a new era (1 of 1,200).
+Any new mapping waits until a heartbeat, at least 50 ms later, no longer raises it. That costs one heartbeat interval.
+
+Most other failures of the new faults were the checker's. Of several equal readings with one timestamp it took the first as the
+live one, and it marks saved rows by ranges of time, which a timeline that steps back repeats.

@@ -25,8 +25,8 @@ const (
 	// allocationInterval is half of a row period at 10 Hz, so that a step of demand is answered within two rows.
 	allocationInterval = 50 * time.Millisecond
 	statusInterval     = time.Second
-	// incumbentTimeout is how long a silent connection keeps its name from another incarnation.
-	incumbentTimeout = 10 * time.Second
+	// nameHoldTimeout is how long a silent connection keeps its name from another incarnation.
+	nameHoldTimeout = 10 * time.Second
 )
 
 // ConnectionID names a device connection. The caller chooses it and does not use it again.
@@ -73,7 +73,7 @@ type Core struct {
 	allocationTime, statusTime, backfillTime time.Duration
 	statusCounters                           send.Counters
 	status                                   protocol.GatewayStatus
-	claimantsRefused                         uint64
+	nameConflictCount                        uint64
 	backfillCursor                           int
 	backfillMeter                            backfillMeter
 	isLinkUp                                 bool
@@ -153,12 +153,12 @@ func (c *Core) HandleMessage(now time.Duration, id ConnectionID, message lan.Mes
 }
 
 func (c *Core) activate(now time.Duration, d *device, hello *lan.Hello) error {
-	if incumbent := c.deviceByName[d.name]; incumbent != nil {
-		if incumbent.incarnation != hello.Incarnation && now-incumbent.heardTime < incumbentTimeout {
-			c.claimantsRefused++
+	if existing := c.deviceByName[d.name]; existing != nil {
+		if existing.incarnation != hello.Incarnation && now-existing.heardTime < nameHoldTimeout {
+			c.nameConflictCount++
 			return fmt.Errorf("another device named %q is connected to gateway %q", d.name, c.options.Name)
 		}
-		c.closeConnection(incumbent, errors.New("a newer connection has taken this device's name"))
+		c.closeConnection(existing, errors.New("a newer connection has taken this device's name"))
 	}
 	d.isActive, d.incarnation = true, hello.Incarnation
 	for priority := range schema.Priority(schema.PriorityCount) {
@@ -235,7 +235,7 @@ func (c *Core) measureStatus(now time.Duration) protocol.GatewayStatus {
 		CapacityKbps:     convertToKbps(c.sender.GetCapacity()),
 		SendKbps:         convertToKbps(total / seconds),
 		LiveKbps:         convertToKbps((total - optional) / seconds),
-		ClaimantsRefused: c.claimantsRefused,
+		ClaimantsRefused: c.nameConflictCount,
 		LeasesAllowed:    c.allocation.AllowsLeases,
 		BacklogBytes:     uint64(c.allocation.Backlog),
 	}

@@ -194,16 +194,16 @@ func TestBackfillSpeedLimitsSamplesWhateverTheirSize(t *testing.T) {
 	}
 }
 
-func TestSecondClaimantIsRefusedAndReported(t *testing.T) {
+func TestSecondDeviceWithOneNameIsRefusedAndReported(t *testing.T) {
 	s := newTestSite(t, makeConditions(4000), 1, 1)
-	incumbent, claimant := s.devices[0], s.addDevice(s.cores[0], "wtg0", 2)
+	existing, duplicate := s.devices[0], s.addDevice(s.cores[0], "wtg0", 2)
 	s.run(2 * time.Second)
 	statuses := s.shore.Demux.TakeStatuses()
-	if incumbent.refusal != "" || !strings.Contains(claimant.refusal, "another device") || statuses[len(statuses)-1].ClaimantsRefused != 1 {
-		t.Errorf("refusals are %q and %q, and the status is %+v", incumbent.refusal, claimant.refusal, statuses[len(statuses)-1])
+	if existing.refusal != "" || !strings.Contains(duplicate.refusal, "another device") || statuses[len(statuses)-1].ClaimantsRefused != 1 {
+		t.Errorf("refusals are %q and %q, and the status is %+v", existing.refusal, duplicate.refusal, statuses[len(statuses)-1])
 	}
-	if again := s.addDevice(s.cores[0], "wtg0", 1); again.refusal != "" || incumbent.refusal == "" {
-		t.Errorf("a reconnection gave refusals %q and %q, expected it to replace the old connection", again.refusal, incumbent.refusal)
+	if again := s.addDevice(s.cores[0], "wtg0", 1); again.refusal != "" || existing.refusal == "" {
+		t.Errorf("a reconnection gave refusals %q and %q, expected it to replace the old connection", again.refusal, existing.refusal)
 	}
 }
 

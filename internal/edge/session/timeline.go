@@ -27,14 +27,22 @@ type timeline struct {
 	mapped  bool
 	era     clock.Era
 	cluster clock.Interval
-	// jumpedAt is when a heartbeat last raised cluster by more than clock.Tolerance.
-	jumpedAt time.Duration
+	// heard is what the latest heartbeats say. It becomes the mapping of a new era once it has settled.
+	heard heardTime
 	// callerOffsetMs is that of the caller's last timestamp. callerWallOffsetMs is the wall clock as
 	// the caller may have read it: a step of the wall clock counts only if the timestamps followed it.
 	callerOffsetMs, callerWallOffsetMs int64
 	// unmappedRowCounts counts the caller's rows before the first mapping by their offset, rounded
 	// down to a multiple of toleranceMs.
 	unmappedRowCounts map[int64]uint64
+}
+
+// heardTime bounds cluster time of era. jumpedAt is when a heartbeat last raised it by more than
+// clock.Tolerance.
+type heardTime struct {
+	era      clock.Era
+	interval clock.Interval
+	jumpedAt time.Duration
 }
 
 // mappingChange is the effect of a heartbeat on a timeline.
@@ -74,13 +82,14 @@ func (t *timeline) observeHeartbeat(now time.Duration, wallMs int64, heartbeat *
 		return mappingChange{}
 	}
 	change := mappingChange{isFirst: !t.mapped, isNewEra: t.mapped && heartbeat.Era != t.era}
-	t.measureClusterTime(now, heartbeat)
+	t.heard.observe(now, heartbeat)
 	// Heartbeats that waited in the socket while this process was paused arrive together, oldest
-	// first. The first mapping dates the provisional rows for good, so it waits for the end of them.
-	if change.isFirst && now-t.jumpedAt < clock.Tolerance {
+	// first. A new mapping can step the timeline back, so it waits for the end of them.
+	if (change.isFirst || change.isNewEra) && now-t.heard.jumpedAt < clock.Tolerance {
 		return mappingChange{}
 	}
 	t.mapped = true
+	t.era, t.cluster = t.heard.era, t.heard.interval
 
 	// A wall clock within the interval is more precise than the midpoint of a link's round trip.
 	timeMs, targetMs := t.getTimeMs(now), t.cluster.GetMidpointMs()
@@ -99,16 +108,16 @@ func (t *timeline) observeHeartbeat(now time.Duration, wallMs int64, heartbeat *
 	return change
 }
 
-func (t *timeline) measureClusterTime(now time.Duration, heartbeat *lan.Heartbeat) {
+func (h *heardTime) observe(now time.Duration, heartbeat *lan.Heartbeat) {
 	uncertainty := time.Duration(heartbeat.UncertaintyMs) * time.Millisecond
 	received := clock.NewInterval(now, heartbeat.ClusterTimeLowerMs, uncertainty)
-	if heartbeat.Era != t.era {
-		t.era, t.cluster = heartbeat.Era, clock.Interval{}
+	if heartbeat.Era != h.era {
+		h.era, h.interval = heartbeat.Era, clock.Interval{}
 	}
-	if received.Lower-t.cluster.Extrapolate(now).Lower > clock.Tolerance {
-		t.jumpedAt = now
+	if received.Lower-h.interval.Extrapolate(now).Lower > clock.Tolerance {
+		h.jumpedAt = now
 	}
-	t.cluster = t.cluster.CompensateDelay(received)
+	h.interval = h.interval.CompensateDelay(received)
 }
 
 // observeCaller notes a timestamp that the caller supplied.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/protocol/lan"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/testutil/expect"
@@ -106,6 +107,26 @@ func TestHeartbeatsThatWaitedDuringAPauseDoNotDateProvisionalRows(t *testing.T) 
 	}
 	if getMagnitude(change.stepMs+45_000) > toleranceMs {
 		t.Errorf("a wall clock that leads by 45 s was shifted by %d ms", change.stepMs)
+	}
+}
+
+func TestHeartbeatOfANewEraThatWaitedDoesNotStepTheTimeline(t *testing.T) {
+	const trueStartMs = 1_800_000_000_000
+	line := newTimeline(0, trueStartMs)
+	observe := func(now, sentAt time.Duration, era clock.Era) mappingChange {
+		heartbeat := lan.Heartbeat{
+			ClusterTimeLowerMs: trueStartMs + sentAt.Milliseconds() - 300, UncertaintyMs: 600, Era: era,
+		}
+		return line.observeHeartbeat(now, trueStartMs+now.Milliseconds(), &heartbeat)
+	}
+	observe(0, 0, 1)
+	observe(time.Second, time.Second, 1)
+	changes := []mappingChange{
+		observe(9*time.Second, 2*time.Second, 2), observe(10*time.Second, 10*time.Second, 2),
+		observe(11*time.Second, 11*time.Second, 2),
+	}
+	if expected := []mappingChange{{}, {}, {isNewEra: true}}; !slices.Equal(changes, expected) {
+		t.Errorf("the changes are %+v, expected %+v", changes, expected)
 	}
 }
 

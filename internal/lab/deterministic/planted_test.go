@@ -28,7 +28,7 @@ var plantedBugs = map[string]struct{ file, correct, planted string }{
 	"vote after rollback":         {"shore/cluster/core/replica.go", "r.recovery.becomeAwaitingAnswers()", ""},
 	"keep ages across eras":       {"shore/twin/age.go", "device.clearOrigins()", ""},
 	"keep the mapping across eras": {
-		"edge/session/timeline.go", "t.era, t.cluster = heartbeat.Era, clock.Interval{}", "t.era = heartbeat.Era",
+		"edge/session/timeline.go", "h.era, h.interval = heartbeat.Era, clock.Interval{}", "h.era = heartbeat.Era",
 	},
 	"add the stored clock error": {
 		"shore/cluster/clustertime/clock.go", "time.Duration(candidatesMs[0])",
