@@ -2,6 +2,7 @@ package codec
 
 import (
 	"math"
+	"slices"
 
 	"twinsync.example/twinsync/internal/codec/internal/adaptive"
 	"twinsync.example/twinsync/internal/codec/internal/entropy"
@@ -13,7 +14,14 @@ import (
 const (
 	// A lane changes its kind of predictor once the other one has saved switchBits, plus switchBitsPerChannel for
 	// each bounded channel. Savings of the one in use count up to maxAdvantageRatio times as much.
-	switchBits, switchBitsPerChannel, maxAdvantageRatio = 64, 4, 2
+	switchBits, switchBitsPerChannel, maxAdvantageRatio = 24, 1, 1.5
+	// modelBonus keeps a model that is about as good in use, so that it is ready for a storm.
+	modelBonus = 0.02
+	// maxCostRise is the ratio of an expert's cost to the recent mean from which all others are tried.
+	maxCostRise = 1.15
+	// The adaptive predictor codes a segment's first warmUpScanCount scans at the nominal bounds, unless the
+	// model would save more than maxWarmUpBits per sample and maxWarmUpExcess per channel.
+	warmUpScanCount, maxWarmUpBits, maxWarmUpExcess = 300, 0.6, 16
 	// expertSwitchBits is the cost of naming another expert.
 	expertSwitchBits = 8
 )
@@ -32,6 +40,11 @@ type chooser struct {
 	// probe is the state that the model would have with the expert at probeIndex. It is nil if a model is in use.
 	probe      *trained.State
 	probeIndex int
+	// rank is the position of the last expert among its candidates.
+	rank, trialCount int
+	// warmUpExcess is the number of bits by which the recent warm-up has cost more than maxWarmUpBits per sample.
+	warmUpExcess float32
+	meanScanBits     float32
 	// advantage is the number of bits that the model has recently saved, or would have.
 	advantage float32
 }
@@ -108,6 +121,15 @@ func (h *chooser) listExperts(dst []int, p *schema.Parameters, hasReference bool
 	return dst
 }
 
+// mayRefer reports whether the model has a use for the high lane, and is not clearly worse than none.
+func (h *chooser) mayRefer(l *lane) bool {
+	return h.model != nil && len(h.part.ReferenceCenters) > 0 && !l.parameters.current.Decimated && h.advantage > -getSwitchThreshold(l)
+}
+
+func getSwitchThreshold(l *lane) float32 {
+	return float32(switchBits + switchBitsPerChannel*len(l.bounds.Columns))
+}
+
 // selectPredictor returns the predictor for w.frame, and sets the frame's jumps and plan.
 func (h *chooser) selectPredictor(l *lane, w *workspace) selection {
 	var buffer [trained.MaxExpertCount]int
@@ -120,27 +142,55 @@ func (h *chooser) selectPredictor(l *lane, w *workspace) selection {
 		return h.selectAdaptive(l)
 	}
 	s := &l.predictors
-	isFirst := l.scans.GetScanCount() == uint64(w.frame.ScanCount)
-	threshold := float32(switchBits + switchBitsPerChannel*len(l.bounds.Columns))
-	if !s.selection.isTrained && !isFirst && h.advantage <= threshold {
-		h.runProbe(l, w, candidates)
-		return selection{}
+	start, current, adaptiveLane := h.probe, h.probeIndex, h.shadow
+	if s.selection.isTrained {
+		start, current = s.state, s.selection.expertIndex
+	} else {
+		adaptiveLane = s.adaptive.Copy()
 	}
-	current := -1
-	if s.selection.isTrained && s.selection.hash == h.model.hash {
-		current = s.selection.expertIndex
+	if start == nil || s.selection.isTrained && s.selection.hash != h.model.hash {
+		current = -1
 	}
-	if !s.selection.isTrained {
-		h.probe, h.shadow = nil, s.adaptive.Fork()
+	index, modelBits, state := h.tryExperts(l, w, start, current, candidates)
+	adaptiveBits := h.countAdaptiveBits(l, w, adaptiveLane)
+	threshold := getSwitchThreshold(l)
+	limit := float32(maxAdvantageRatio * threshold)
+	if l.parameters.current.Decimated != s.isDecimated {
+		h.advantage = 0
 	}
-	index, bitCount, _ := h.tryExperts(l, w, s.state, s.selection.isTrained, current, candidates)
-	h.shadow.SetDecimated(l.parameters.current.Decimated)
-	saving := w.trial.countBits(func(c *entropy.Coder) { h.shadow.Code(c, &w.frame.Samples) }) - bitCount
-	h.advantage = min(h.advantage+saving, maxAdvantageRatio*threshold)
-	if h.advantage < -threshold || isFirst && saving < switchBits {
+	h.advantage = min(max(h.advantage+float32(adaptiveBits*(1+modelBonus))-modelBits, -limit), limit)
+	isWarmingUp := !s.selection.isTrained && h.warmUp(l, &w.frame, adaptiveBits-modelBits)
+	switch {
+	case s.selection.isTrained && h.advantage < -threshold:
 		return h.selectAdaptive(l)
+	case !s.selection.isTrained && (isWarmingUp || h.advantage <= threshold):
+		if h.probe == nil {
+			h.probe = trained.NewState(h.part.ChannelCount)
+		}
+		h.probe.CopyFrom(state)
+		h.probeIndex = index
+		return selection{}
+	case !s.selection.isTrained:
+		// The plan was made for the probe's state, but the model starts from the adaptive predictor's.
+		h.tryExperts(l, w, nil, -1, []int{index})
+		h.probe, h.shadow = nil, s.adaptive.Fork()
+		h.countAdaptiveBits(l, w, h.shadow)
 	}
 	return selection{isTrained: true, hash: h.model.hash, expertIndex: index}
+}
+
+// warmUp reports whether the adaptive predictor should go on with f although the model would save
+// savedBits. It learns only while it codes, and must be ready for weather that the model has never seen.
+func (h *chooser) warmUp(l *lane, f *trained.Frame, savedBits float32) bool {
+	p := &l.parameters.current
+	h.warmUpExcess = max(h.warmUpExcess+savedBits-float32(maxWarmUpBits*float32(len(f.Readings))), 0)
+	return l.scans.GetScanCount() <= warmUpScanCount && p.Level == 0 && !p.Decimated &&
+		h.warmUpExcess < float32(maxWarmUpExcess*len(l.bounds.Columns))
+}
+
+func (h *chooser) countAdaptiveBits(l *lane, w *workspace, predictor *adaptive.Lane) float32 {
+	predictor.SetDecimated(l.parameters.current.Decimated)
+	return w.trial.countBits(func(c *entropy.Coder) { predictor.Code(c, &w.frame.Samples) })
 }
 
 func (h *chooser) selectAdaptive(l *lane) selection {
@@ -151,36 +201,14 @@ func (h *chooser) selectAdaptive(l *lane) selection {
 	return selection{}
 }
 
-// runProbe codes the frame with the model while the adaptive predictor is in use. recordCost completes the comparison.
-func (h *chooser) runProbe(l *lane, w *workspace, candidates []int) {
-	current := h.probeIndex
-	if h.probe == nil {
-		current = -1
-	}
-	index, bitCount, state := h.tryExperts(l, w, h.probe, h.probe != nil, current, candidates)
-	if h.probe == nil {
-		h.probe = trained.NewState(h.part.ChannelCount)
-	}
-	h.probe.CopyFrom(state)
-	h.probeIndex = index
-	h.advantage -= bitCount
-}
-
-// recordCost takes the length of the samples that the selected predictor has coded.
-func (h *chooser) recordCost(l *lane, bitCount float32) {
-	if h.probe != nil {
-		threshold := float32(switchBits + switchBitsPerChannel*len(l.bounds.Columns))
-		h.advantage = max(h.advantage+bitCount, -maxAdvantageRatio*threshold)
-	}
-}
-
 // tryExperts returns the candidate that codes w.frame in the fewest bits, those bits, and its state
-// afterwards. It starts from start, whose expert is at current or -1, if hasStart is set, and
-// otherwise from the adaptive predictor's estimates.
+// afterwards. It starts from start, whose expert is at current or -1, or if that is nil
+// from the adaptive predictor's estimates.
 func (h *chooser) tryExperts(
-	l *lane, w *workspace, start *trained.State, hasStart bool, current int, candidates []int,
+	l *lane, w *workspace, start *trained.State, current int, candidates []int,
 ) (best int, bestBits float32, state *trained.State) {
 	f, isNewRate := &w.frame, l.parameters.current.Decimated != l.predictors.isDecimated
+	hasStart := start != nil
 	if !hasStart {
 		start = trained.NewState(h.part.ChannelCount)
 	}
@@ -198,16 +226,25 @@ func (h *chooser) tryExperts(
 		bitCount := w.trial.countBits(func(c *entropy.Coder) { state.Code(c, h.part, expert, f) })
 		return bitCount + float32(expertSwitchBits*numeric.ToInt(index != current))
 	}
-	best, bestBits = candidates[0], math.MaxFloat32
-	last := best
-	for _, index := range candidates {
-		if len(candidates) == 1 {
-			break
+	best, bestBits = candidates[min(h.rank, len(candidates)-1)], 0
+	first, last := best, best
+	if len(candidates) > 1 {
+		bestBits = tryExpert(first, 1)
+		// Other experts are tried when the cost rises, and otherwise in turn.
+		scanBits := bestBits / float32(f.ScanCount)
+		triesAll := !hasStart || h.pathCount >= len(candidates) || scanBits > float32(h.meanScanBits*maxCostRise)
+		h.trialCount++
+		for rank, index := range candidates {
+			if index == first || !triesAll && rank != h.trialCount%len(candidates) {
+				continue
+			}
+			if bitCount := tryExpert(index, 1); bitCount < bestBits {
+				best, bestBits = index, bitCount
+			}
+			last = index
 		}
-		if bitCount := tryExpert(index, 1); bitCount < bestBits {
-			best, bestBits = index, bitCount
-		}
-		last = index
+		h.rank = slices.Index(candidates, best)
+		h.meanScanBits += float32((bestBits/float32(f.ScanCount) - h.meanScanBits) * 0.25)
 	}
 	if len(candidates) == 1 || best != last || h.part.Experts[best].Overlap > 0 {
 		bestBits = tryExpert(best, h.pathCount)

@@ -51,6 +51,9 @@ func MergeRows(rows *schema.Block) { scan.MergeRows(rows) }
 type Encoder struct {
 	lane
 	chooser chooser
+	// frameEnds holds the number of complete scans after each of the last of frameCount frames that are not confirmed.
+	frameEnds                      []uint64
+	frameCount, confirmedScanCount uint64
 }
 
 // NewEncoder returns an Encoder whose first frame is a keyframe. identity seeds the checksum.
@@ -82,7 +85,8 @@ func (e *Encoder) Encode(dst []byte, rows *schema.Block, p schema.Parameters) []
 	}
 	e.scans.Group(&w.table, rows, e.channels)
 	e.coder.StartEncoding(dst)
-	e.codeFrame(w, p, &e.chooser)
+	e.codeFrame(w, p, &e.chooser, nil)
+	e.recordFrameEnd()
 	if err := e.coder.Err(); err != nil {
 		panic(fmt.Sprintf("codec: encode frame: %v", err))
 	}
@@ -171,10 +175,14 @@ func (d *Decoder) decodeBody(body []byte, out *schema.Block) (schema.Parameters,
 		}
 		body = body[1:]
 	}
+	body, attachment, err := splitAttachment(body)
+	if err != nil {
+		return schema.Parameters{}, err
+	}
 	w := workspaces.Get().(*workspace)
 	defer workspaces.Put(w)
 	d.coder.StartDecoding(body)
-	d.codeFrame(w, schema.Parameters{}, nil)
+	d.codeFrame(w, schema.Parameters{}, nil, attachment)
 	d.coder.FinishDecoding()
 	if err := d.coder.Err(); err != nil {
 		return schema.Parameters{}, err

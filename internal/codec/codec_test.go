@@ -33,6 +33,8 @@ func TestSingleChannelCosts(t *testing.T) {
 		{"noise beside a guard", newFloatChannel(1), []float64{0.5}, func(int) schema.Value { return float(noise.GetNoise() / 10) }, 0.6},
 		{"counter with rollover", schema.Channel{Kind: schema.Uint}, nil, func(row int) schema.Value { return schema.Value(row*1000 - 2_000_000) }, 0.55},
 		{"counter of seconds", schema.Channel{Kind: schema.Int}, nil, func(row int) schema.Value { return schema.Value(1<<60 + int64(row/10)) }, 0.55},
+		{"exact float32", schema.Channel{}, nil, func(int) schema.Value { return float(float64(float32(1000 + noise.GetNoise()))) }, 18},
+		{"exact noisy decimal", schema.Channel{}, nil, func(int) schema.Value { return float(math.Round(noise.GetNoise()*100) / 100) }, 10.3},
 		{"exact decimal", schema.Channel{}, nil, func(row int) schema.Value { return float(float64(row) / 100) }, 0.6},
 	} {
 		t.Run(test.name, func(t *testing.T) {

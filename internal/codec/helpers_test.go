@@ -32,6 +32,9 @@ type segment struct {
 	frames   [][]byte
 	// isRestoring replaces the decoder with a restored one after every frame.
 	isRestoring bool
+	// high is the segment that frames may refer to, and stored holds the frames as history would.
+	high   *segment
+	stored [][]byte
 }
 
 func newSegment(channels ...schema.Channel) *segment {
@@ -45,6 +48,10 @@ func newFloatChannel(bound float64) schema.Channel {
 // sendFrame returns the frame's length in bits.
 func (s *segment) sendFrame(t failer, rows *schema.Block, p schema.Parameters) int {
 	t.Helper()
+	if s.high != nil {
+		s.encoder.SetReference(s.high.encoder)
+		s.decoder.SetReference(s.high.decoder)
+	}
 	frame := s.encoder.Encode([]byte{0xff}, rows, p)
 	if frame[0] != 0xff {
 		t.Fatalf("Encode changed the existing content of dst")
@@ -54,6 +61,7 @@ func (s *segment) sendFrame(t failer, rows *schema.Block, p schema.Parameters) i
 	if err != nil {
 		t.Fatalf("frame %d: %v", len(s.frames)-1, err)
 	}
+	s.stored = append(s.stored, s.decoder.MakeSelfContained(frame[1:]))
 	if !reflect.DeepEqual(actual, p) {
 		t.Fatalf("parameters are %+v, expected %+v", actual, p)
 	}
@@ -195,7 +203,7 @@ func findDifference(a, b reflect.Value) string {
 	case reflect.Struct:
 		for index := range a.NumField() {
 			name := a.Type().Field(index).Name
-			if slices.Contains([]string{"coder", "history", "model", "resolve", "channels"}, name) &&
+			if slices.Contains([]string{"coder", "history", "model", "resolve", "channels", "attachment", "sourceEnd"}, name) &&
 				a.Type().Name()+"."+name != "Predictor.channels" {
 				continue
 			}

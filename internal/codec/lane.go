@@ -35,6 +35,7 @@ type lane struct {
 	parameters parameterModel
 	scans      scan.Model
 	exactModel exact.Model
+	reference  referenceModel
 	predictors predictorSet
 }
 
@@ -43,8 +44,11 @@ type workspace struct {
 	table scan.Table
 	// readings and values hold the bounded channels' columns of table.
 	readings, values []float64
-	frame            trained.Frame
-	trial            trialSpace
+	// reference holds the levels of the high lane from its scan referenceStart on.
+	reference      []int32
+	referenceStart uint64
+	frame          trained.Frame
+	trial          trialSpace
 }
 
 var workspaces = sync.Pool{New: func() any { return new(workspace) }}
@@ -81,7 +85,7 @@ func (l *lane) corrupt(checksumError entropy.Checksum) {
 }
 
 // codeFrame reads w.table and p when encoding. When decoding it fills w.table, and chooser is nil.
-func (l *lane) codeFrame(w *workspace, p schema.Parameters, chooser *chooser) {
+func (l *lane) codeFrame(w *workspace, p schema.Parameters, chooser *chooser, attachment []byte) {
 	c, table := &l.coder, &w.table
 	l.prefetchState()
 	if l.unauditedCount >= AuditRowCount {
@@ -89,16 +93,22 @@ func (l *lane) codeFrame(w *workspace, p schema.Parameters, chooser *chooser) {
 		l.checksum.Add(entropy.HashState(l.visitState))
 	}
 	l.hasKeyframe = true
+	l.reference.attachment = l.reference.attachment[:0]
 	l.codeParameters(p)
+	l.codeRingStart(chooser)
 	l.scans.Code(c, table, GetRowLimit(len(l.channels)), l.parameters.current.Decimated)
 	l.codeExactSamples(table)
 	if len(l.bounds.Columns) > 0 {
 		w.readings = numeric.Resize(w.readings, len(table.Times)*len(l.bounds.Columns))
 		w.values = numeric.Resize(w.values, len(w.readings))
 		l.bounds.LoadReadings(w.readings, &table.Block)
-		l.codeBoundedSamples(w, chooser)
+		l.codeBoundedSamples(w, chooser, attachment)
 		l.codeIntervals(w)
 	}
+	if l.reference.ring != nil && c.Err() == nil {
+		l.recordReference(table)
+	}
+	l.reference.source = nil
 	l.unauditedCount += int64(len(table.Times))
 	l.hashTable(table)
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // MaxModelSize limits a model's encoding.
-const MaxModelSize = 8 << 20
+const MaxModelSize = trained.MaxModelSize
 
 // ErrModelUnknown means that a frame names a model that its decoder cannot get.
 var ErrModelUnknown = errors.New("model is unknown")
@@ -35,9 +35,6 @@ type Model struct {
 
 // ParseModel decodes and validates the result of train.Train. It keeps no reference to data.
 func ParseModel(data []byte) (*Model, error) {
-	if len(data) > MaxModelSize {
-		return nil, fmt.Errorf("parse model: its %d bytes exceed the limit of %d", len(data), MaxModelSize)
-	}
 	model := &Model{hash: HashModel(data)}
 	if err := model.parameters.Parse(data); err != nil {
 		return nil, fmt.Errorf("parse model: %w", err)
@@ -62,6 +59,11 @@ func (m *Model) findLane(l *lane) *trained.Lane {
 	return nil
 }
 
+// refersToHigh reports whether m, which may be nil, has an expert that takes the high lane as an input.
+func (m *Model) refersToHigh() bool {
+	return m != nil && len(m.parameters.Lanes[schema.Normal].ReferenceCenters)+len(m.parameters.Lanes[schema.Low].ReferenceCenters) > 0
+}
+
 // ModelResolver returns the model with hash, or an error that wraps ErrModelUnknown if there is none.
 type ModelResolver func(hash ModelHash) (*Model, error)
 
@@ -83,7 +85,7 @@ func (e *Encoder) SetModel(model *Model) { e.chooser.setModel(model, model.findL
 
 const (
 	// DefaultPathCount is the look-ahead of a new Encoder.
-	DefaultPathCount = 16
+	DefaultPathCount = 32
 	maxPathCount     = 64
 )
 

@@ -34,9 +34,11 @@ type predictorSet struct {
 	model   *Model
 	resolve ModelResolver
 
-	hasNewSelection, isTrained, hasNewModel entropy.BitModel
-	expertIndex                             [trained.MaxExpertCount]entropy.BitModel
-	adaptive                                adaptive.Lane
+	isTrained, hasNewModel entropy.BitModel
+	// These two are indexed by whether the scans have no reference.
+	hasNewSelection [2]entropy.BitModel
+	expertIndex     [2][trained.MaxExpertCount]entropy.BitModel
+	adaptive        adaptive.Lane
 }
 
 func (s *predictorSet) prefetchState() {
@@ -60,7 +62,7 @@ func (s *predictorSet) moveEstimate(index int, unit float64) {
 }
 
 // codeBoundedSamples fills w.values. A scan that the frame continues stays with the predictor that started it.
-func (l *lane) codeBoundedSamples(w *workspace, chooser *chooser) {
+func (l *lane) codeBoundedSamples(w *workspace, chooser *chooser, attachment []byte) {
 	f, width := &w.frame, len(l.bounds.Columns)
 	continuedCount := numeric.ToInt(w.table.IsContinued)
 	setScans := func(start, end int) {
@@ -68,7 +70,7 @@ func (l *lane) codeBoundedSamples(w *workspace, chooser *chooser) {
 			ScanCount: end - start, IsContinued: start < continuedCount, Quantizers: l.bounds.Quantizers,
 			Readings: w.readings[start*width : end*width], Values: w.values[start*width : end*width],
 		}
-		f.Jumps, f.Plan, f.Reference = f.Jumps[:0], f.Plan[:0], f.Reference[:0]
+		f.Jumps, f.Plan, f.Reference = f.Jumps[:0], f.Plan[:0], nil
 	}
 	if w.table.IsContinued && l.coder.Err() == nil {
 		setScans(0, 1)
@@ -77,30 +79,53 @@ func (l *lane) codeBoundedSamples(w *workspace, chooser *chooser) {
 		}
 		l.codeSamples(f)
 	}
-	if len(w.table.Times) <= continuedCount || l.coder.Err() != nil {
+	if l.coder.Err() != nil {
 		return
 	}
-	setScans(continuedCount, len(w.table.Times))
-	if chooser == nil {
-		l.codeSelection(selection{}, nil)
+	// The scans that refer to the high lane and the later ones each have their own predictor.
+	referencedEnd := continuedCount + l.codeReference(w, w.table.Times[continuedCount:], chooser)
+	for part, scans := range [2][2]int{{continuedCount, referencedEnd}, {referencedEnd, len(w.table.Times)}} {
+		if scans[0] == scans[1] || l.coder.Err() != nil {
+			continue
+		}
+		setScans(scans[0], scans[1])
+		switch {
+		case chooser != nil && part == 0:
+			l.loadReference(w, nil)
+			fallthrough
+		case chooser != nil:
+			l.codeSelection(chooser.selectPredictor(l, w), chooser.model, part)
+		default:
+			l.codeSelection(selection{}, nil, part)
+			if part == 0 && l.needsReference() {
+				l.loadReference(w, attachment)
+			}
+		}
 		l.codeSamples(f)
-		return
 	}
-	l.codeSelection(chooser.selectPredictor(l, w), chooser.model)
-	start := l.coder.GetBitCount()
-	l.codeSamples(f)
-	chooser.recordCost(l, l.coder.GetBitCount()-start)
+}
+
+func (l *lane) needsReference() bool {
+	if !l.predictors.selection.isTrained {
+		return false
+	}
+	_, expert := l.getExpert()
+	return expert != nil && expert.HasReference()
 }
 
 func (l *lane) codeSamples(f *trained.Frame) {
 	s := &l.predictors
 	if !s.selection.isTrained {
 		l.correctionCount += uint64(s.adaptive.Code(&l.coder, &f.Samples))
-	} else if part, expert := l.getExpert(); expert != nil {
-		if expert.HasReference() && !f.IsContinued {
-			l.coder.Fail(errors.New("no reference"))
-			return
-		}
+		return
+	}
+	part, expert := l.getExpert()
+	switch {
+	case expert == nil:
+	case expert.HasReference() && !f.IsContinued &&
+		len(f.Reference) != (f.ScanCount+2*trained.ReferenceMargin)*len(part.ReferenceCenters):
+		l.coder.Fail(errors.New("the frame has no reference that fits its expert"))
+	default:
 		l.correctionCount += uint64(s.state.Code(&l.coder, part, expert, f))
 	}
 }
@@ -130,16 +155,16 @@ func (l *lane) getExpert() (*trained.Lane, *trained.Expert) {
 }
 
 // codeSelection codes the predictor of the frame's new scans, and continues it from the previous one's estimates.
-func (l *lane) codeSelection(next selection, model *Model) {
+func (l *lane) codeSelection(next selection, model *Model, context int) {
 	c, s := &l.coder, &l.predictors
 	previous := s.selection
-	if c.CodeFlag(&s.hasNewSelection, next.isTrained != previous.isTrained || next.isTrained && next != previous) {
+	if c.CodeFlag(&s.hasNewSelection[context], next.isTrained != previous.isTrained || next.isTrained && next != previous) {
 		s.selection.isTrained = c.CodeFlag(&s.isTrained, next.isTrained)
 		if s.selection.isTrained {
 			if c.CodeFlag(&s.hasNewModel, next.hash != previous.hash) {
 				s.selection.hash = ModelHash(c.CodeRawBits(uint64(next.hash), 64))
 			}
-			s.selection.expertIndex = c.CodeSymbol(s.expertIndex[:], next.expertIndex)
+			s.selection.expertIndex = c.CodeSymbol(s.expertIndex[context][:], next.expertIndex)
 			s.model = cmp.Or(model, s.model)
 		}
 	}
@@ -194,7 +219,7 @@ func resumeAdaptive(to *adaptive.Lane, from *trained.State, quantizers []residua
 }
 
 func (s *predictorSet) visitState(v *entropy.StateVisitor, channelCount int) {
-	entropy.VisitSigned(v, &s.hasNewSelection, &s.isTrained, &s.hasNewModel)
+	entropy.VisitSigned(v, &s.hasNewSelection[0], &s.hasNewSelection[1], &s.isTrained, &s.hasNewModel)
 	v.VisitBool(&s.isDecimated)
 	s.adaptive.VisitState(v)
 	if channelCount == 0 || channelCount > trained.MaxChannelCount ||
@@ -204,6 +229,7 @@ func (s *predictorSet) visitState(v *entropy.StateVisitor, channelCount int) {
 	v.VisitBool(&s.selection.isTrained)
 	entropy.VisitUnsigned(v, &s.selection.hash, math.MaxUint64)
 	entropy.VisitUnsigned(v, &s.selection.expertIndex, trained.MaxExpertCount-1)
-	v.VisitModels(s.expertIndex[:])
+	v.VisitModels(s.expertIndex[0][:])
+	v.VisitModels(s.expertIndex[1][:])
 	s.state.VisitState(v)
 }

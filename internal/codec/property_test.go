@@ -142,14 +142,16 @@ func FuzzEncode(f *testing.F) {
 	})
 }
 
-// FuzzDecode decodes any frame against any state. It seals the state with a valid CRC, so that the
-// fuzzer reaches the parser.
-func FuzzDecode(f *testing.F) {
-	s := sendMixedSegment(f, 1, 50)
+func FuzzDecode(f *testing.F) { fuzzDecoder(f, sendMixedSegment(f, 1, 50), func(*Decoder) {}) }
+
+// fuzzDecoder decodes any frame against any state. It seals the state with a valid CRC, so that the
+// fuzzer reaches the parser, and ignores the frame's checksum.
+func fuzzDecoder(f *testing.F, s *segment, prepare func(*Decoder)) {
 	decoder := NewDecoder(s.channels, testIdentity)
-	for index, frame := range s.frames {
+	prepare(decoder)
+	for index, frame := range s.stored {
 		if state := decoder.AppendState(nil); index%7 == 0 {
-			f.Add(state[:len(state)-crc32.Size], frame)
+			f.Add(state[:len(state)-crc32.Size], frame[:len(frame)-ChecksumSize])
 		}
 		if _, err := decoder.Decode(frame, &s.decoded); err != nil {
 			f.Fatal(err)
@@ -161,7 +163,8 @@ func FuzzDecode(f *testing.F) {
 			return
 		}
 		var out schema.Block
-		if _, err = decoder.Decode(frame, &out); err != nil && len(out.Times) > 0 {
+		prepare(decoder)
+		if _, _, err = decoder.DecodeBody(frame, &out); err != nil && len(out.Times) > 0 {
 			t.Fatalf("%d rows are visible after the error %v", len(out.Times), err)
 		}
 		for index, value := range out.Values {

@@ -61,5 +61,6 @@ func (l *lane) visitState(v *entropy.StateVisitor) {
 	}
 	l.scans.VisitState(v)
 	l.exactModel.VisitState(v, l.exactChannels)
+	l.reference.visitState(v, len(l.bounds.Columns))
 	l.predictors.visitState(v, len(l.bounds.Columns))
 }

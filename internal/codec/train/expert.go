@@ -1,9 +1,11 @@
 package train
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"math/rand/v2"
+	"slices"
 
 	"twinsync.example/twinsync/internal/codec/internal/entropy"
 	"twinsync.example/twinsync/internal/codec/internal/numeric"
@@ -52,7 +54,7 @@ func newExpertTrainer(l *laneTrainer, r *regime, dynamics *trained.Dynamics, lev
 		lane:   l, regime: r, random: rand.New(rand.NewPCG(uint64(len(m.Experts)), 2)),
 	}
 	if level > 0 && !r.isDecimated && (!l.isHigh() || trained.Env("HIGHOVERLAP", 0) > 0) {
-		t.Overlap = trained.Env("OVERLAP", 0.25)
+		t.Overlap = trained.Env("OVERLAP", 0.375)
 	}
 	// At first, a correction changes only its own channel's newest value.
 	t.Gains = make([]float32, m.ChannelCount*m.GetFilterLength())
@@ -72,6 +74,7 @@ func (t *expertTrainer) train(ctx context.Context) error {
 	m := t.lane.model
 	t.state = trained.NewState(m.ChannelCount)
 	t.truth, t.scratch = make([]float32, m.GetFilterLength()), make([]float32, m.GetFilterLength())
+	t.orderChannels()
 	t.errorSums, t.energies = make([]float32, len(t.Gains)), make([]float32, m.ChannelCount)
 	t.network = newNetworkTrainer(m, t.Expert, t.random)
 	// More than a few passes over the same rows would only learn their noise.
@@ -79,7 +82,7 @@ func (t *expertTrainer) train(ctx context.Context) error {
 	for _, w := range t.regime.windows {
 		available += w.end - w.start
 	}
-	scanCount := min(float64(trained.Env("SCANS", 24_000))*t.lane.effort*max(1, 32/float64(m.Width)), float64(available)*float64(trained.Env("PASSES", 4)))
+	scanCount := min(float64(trained.Env("SCANS", 10_000))*t.lane.effort*max(1, 32/float64(m.Width)), float64(available)*float64(trained.Env("PASSES", 4)))
 	roundCount := int(max(8, scanCount/8192))
 	batchScanCount := int(scanCount) / (roundCount * 4)
 	for round := range roundCount {
@@ -100,6 +103,44 @@ func (t *expertTrainer) train(ctx context.Context) error {
 	}
 	*t = expertTrainer{Expert: t.Expert}
 	return nil
+}
+
+// orderChannels always takes next the channel that the earlier ones leave least certain, in steps.
+// A finely quantized channel then makes a coarse one that it determines free, instead of paying for both.
+func (t *expertTrainer) orderChannels() {
+	m, windows := t.lane.model, t.regime.windows
+	covariance, innovations := make([]float32, m.ChannelCount*m.Width), make([]float32, m.Width)
+	var scanCount float32
+	for index := 0; index < len(windows); index += 1 + len(windows)/64 {
+		for scan := windows[index].start; scan < windows[index].end; scan += 2 {
+			t.lane.setInnovations(innovations, t.scratch, t.Dynamics, windows[index].series, scan)
+			for channel, step := range t.Steps {
+				innovations[channel] /= step
+			}
+			for channel := range t.Steps {
+				numeric.AddScaled(m.GetRow(covariance, channel), innovations, innovations[channel])
+			}
+			scanCount++
+		}
+	}
+	var rest []uint8
+	for channel := range m.ChannelCount {
+		rest = append(rest, uint8(channel))
+	}
+	for len(rest) > 0 {
+		next := slices.MaxFunc(rest, func(a, b uint8) int {
+			return cmp.Compare(m.GetRow(covariance, int(a))[a], m.GetRow(covariance, int(b))[b])
+		})
+		if trained.Env("ORDER", 1) == 0 {
+			next = rest[0]
+		}
+		t.Order, rest = append(t.Order, next), slices.DeleteFunc(rest, func(channel uint8) bool { return channel == next })
+		pivot := m.GetRow(covariance, int(next))
+		for _, channel := range rest {
+			// A quantizer's error has the variance 1/12.
+			numeric.SubtractScaled(m.GetRow(covariance, int(channel)), pivot, pivot[channel]/(pivot[next]+scanCount/12))
+		}
+	}
 }
 
 // takeEpisode returns consecutive windows of the regime.
@@ -152,7 +193,7 @@ func (t *expertTrainer) codeEpisode() int {
 			t.lane.setInnovations(m.GetRow(t.innovations, row), t.scratch, t.Dynamics, t.series, t.firstScan+row)
 		}
 		t.state.FindJumps(f)
-		t.planner.Plan(t.state, m, t.Expert, f, int(trained.Env("TM", 8)))
+		t.planner.Plan(t.state, m, t.Expert, f, int(trained.Env("TM", 4)))
 		t.coder.StartEncoding(t.data[:0])
 		t.state.Code(&t.coder, m, t.Expert, f)
 		t.data = t.coder.FinishEncoding()
@@ -189,10 +230,10 @@ func (t *expertTrainer) ObserveRow(scan int, inputs []float32) {
 }
 
 // ObserveSample implements trained.Observer. The best gain leaves the filter's errors uncorrelated with the innovation.
-func (t *expertTrainer) ObserveSample(channel int, coded int64, filterError, innovation, expectedMagnitude float32) {
+func (t *expertTrainer) ObserveSample(channel int, coded int64, innovation, expectedMagnitude float32) {
 	step := t.Steps[channel]
 	magnitude := float32(numeric.GetMagnitude(coded))
-	t.network.addSample(channel, sampleRecord{true, filterError / step, innovation / step, magnitude})
+	t.network.addSample(channel, sampleRecord{true, innovation / step, magnitude})
 	if innovation == 0 {
 		return
 	}

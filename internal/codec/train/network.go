@@ -6,22 +6,18 @@ import (
 	"slices"
 
 	"twinsync.example/twinsync/internal/codec/internal/numeric"
-	"twinsync.example/twinsync/internal/codec/internal/residual"
 	"twinsync.example/twinsync/internal/codec/internal/trained"
 )
 
 const (
 	// batchSize is the number of rows in one step of Adam.
 	batchSize = 32
-	// minMeanMagnitude is the mean residual, in steps, from which a channel's prediction is corrected.
-	// Below it, the symbols say too little for the filter to stay stable with the correction.
-	minMeanMagnitude = 0.15
 )
 
 // sampleRecord holds what the closed loop saw of one sample, in steps.
 type sampleRecord struct {
-	isGood                             bool
-	filterError, innovation, magnitude float32
+	isGood                bool
+	innovation, magnitude float32
 }
 
 // networkTrainer fits an expert's network to recorded rows by gradient descent on their code length.
@@ -46,12 +42,8 @@ type networkTrainer struct {
 func newNetworkTrainer(m *trained.Lane, expert *trained.Expert, random *rand.Rand) networkTrainer {
 	n, inputCount := &expert.Network, m.GetNetworkInputCount(expert)
 	n.HiddenCount = int(trained.Env("H", 16))
-	if m.Width <= 16 && expert.Overlap == 0 {
-		n.HiddenCount = int(trained.Env("HH", 64))
-	}
 	n.Offsets, n.Scales = make([]float32, inputCount), make([]float32, inputCount)
 	n.Parameters = make([]float32, (inputCount+1+m.ChannelCount*trained.ChannelRowCount)*n.HiddenCount)
-	n.CorrectsMean = make([]bool, m.ChannelCount)
 	allocate := func(count int) []float32 { return make([]float32, count) }
 	t := networkTrainer{
 		Network: n, layout: m.Layout, expert: expert, random: random,
@@ -103,9 +95,6 @@ func (t *networkTrainer) initialize(rowCount int) {
 	deviation := float64(trained.Env("INIT", 0.5)) / math.Sqrt(float64(len(t.Scales)))
 	for index := range len(t.Scales) * t.HiddenCount {
 		t.Parameters[index] = float32(deviation * t.random.NormFloat64())
-	}
-	for channel, magnitude := range t.expert.Magnitudes {
-		t.CorrectsMean[channel] = t.expert.Overlap == 0 && magnitude > minMeanMagnitude && trained.Env("MEAN", 1) > 0
 	}
 }
 
@@ -161,9 +150,9 @@ func (t *networkTrainer) addGradients(slot, row int) {
 	}
 	// hidden moves on only after a sample that changes it.
 	start := 0
-	t.StartRow(t.hiddens[:width], t.scales, inputs)
-	for channel := range count - 1 {
-		if samples[channel].innovation != 0 {
+	t.StartRow(t.hiddens[:width], t.scales, inputs, count)
+	for _, index := range t.expert.Order[:count-1] {
+		if channel := int(index); samples[channel].innovation != 0 {
 			copy(t.hiddens[start+width:], t.hiddens[start:][:width])
 			start += width
 			t.AddSample(t.hiddens[start:][:width], channel, getSampleInputs(channel))
@@ -171,8 +160,9 @@ func (t *networkTrainer) addGradients(slot, row int) {
 	}
 	gradient := t.batchGradients[slot*width:][:width]
 	t.rectify(t.hiddens[start:][:width])
-	for channel := count - 1; channel >= 0; channel-- {
-		if channel < count-1 && samples[channel].innovation != 0 {
+	for position, index := range slices.Backward(t.expert.Order) {
+		channel := int(index)
+		if position < count-1 && samples[channel].innovation != 0 {
 			t.flushOutputGradient(gradient)
 			for row, input := range getSampleInputs(channel) {
 				numeric.AddScaled(t.GetChannelRow(t.gradients, channel, trained.InnovationRow+row), gradient, input)
@@ -204,26 +194,13 @@ func (t *networkTrainer) flushOutputGradient(gradient []float32) {
 }
 
 func (t *networkTrainer) addOutputGradients(channel int, sample sampleRecord, inputs []float32) {
-	addOutput := func(row int, gradient float32) {
-		numeric.AddScaled(t.GetChannelRow(t.gradients, channel, row), t.rectified, gradient)
-		numeric.AddScaled(t.outputGradient, t.GetChannelRow(t.Parameters, channel, row), gradient)
-	}
 	direct := t.GetChannelRow(t.gradients, channel, trained.DirectRow)
 	logMagnitude := min(max(t.scales[channel]+t.PredictScale(t.rectified, channel), -14), 14)
 	expected, magnitude := numeric.GetExp2(logMagnitude), sample.magnitude
-	if t.CorrectsMean[channel] {
-		// The likelihood is Student's t, as in the coder, widened by the quantizer's cell.
-		predictionError := sample.filterError - t.PredictMean(t.rectified, channel)
-		magnitude = float32(math.Round(float64(numeric.GetAbsolute(predictionError))))
-		distribution, multiplier := residual.GetDistribution(residual.ToClass(logMagnitude))
-		scale := distribution.ErrorScale * multiplier
-		gradient := predictionError / (0.7*scale*scale + 0.1*predictionError*predictionError + trained.Tune.CellVariance)
-		addOutput(trained.MeanRow, gradient)
-		direct[trained.MeanBiasIndex] += gradient
-	}
 	gradient := (magnitude - expected) / (0.7*expected + 1.2)
 	gradient = min(gradient, 4)
-	addOutput(trained.ScaleRow, gradient)
+	numeric.AddScaled(t.GetChannelRow(t.gradients, channel, trained.ScaleRow), t.rectified, gradient)
+	numeric.AddScaled(t.outputGradient, t.GetChannelRow(t.Parameters, channel, trained.ScaleRow), gradient)
 	direct[trained.ScaleBiasIndex] += gradient
 	for row := range trained.ActivityRowCount {
 		direct[row] += gradient * inputs[row*t.layout.Width+channel]
@@ -243,7 +220,7 @@ func (t *networkTrainer) takeStep(rate float32) {
 		t.gradients[index] = mean / float32(math.Sqrt(float64(variance*correction+minVariance)))
 	}
 	numeric.SubtractScaled(t.Parameters, t.Parameters, decay)
-	for channel := range t.CorrectsMean {
+	for channel := range t.layout.ChannelCount {
 		direct := t.GetChannelRow(t.Parameters, channel, trained.DirectRow)
 		numeric.AddScaled(direct, direct, decay/(1-decay))
 		// The direct weights are few and start far from their best values.

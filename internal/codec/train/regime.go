@@ -19,23 +19,35 @@ type regime struct {
 	dynamics []*trained.Dynamics
 }
 
-// fitRegimes sets l.regimes.
+func (r *regime) getActivity() (mean float64) {
+	for _, w := range r.windows {
+		mean += w.activity / float64(len(r.windows))
+	}
+	return mean
+}
+
+// fitRegimes sets l.regimes, in the order of their activity.
 func (l *laneTrainer) fitRegimes(ctx context.Context, high *laneTrainer) error {
 	if len(l.series) == 0 {
 		return nil
 	}
 	l.addReferences(high)
-	windows := l.listWindows(l.series, windowScanCount, l.model.ChangeRowCount)
+	const length = windowScanCount
+	maxRegimeCount := int(trained.Env("K", 2))
+	if l.isHigh() {
+		maxRegimeCount = int(trained.Env("KH", 8))
+	}
+	windows := l.listWindows(l.series, length, l.model.ChangeRowCount)
 	if len(windows) == 0 {
 		*l.model = trained.Lane{}
 		return nil
 	}
-	windows = selectWindows(windows, GetScanBudget(l.effort)/windowScanCount)
+	windows = selectWindows(windows, GetScanBudget(l.effort)/length)
 	usesLevel := l.listUsefulLevels(windows)
 	// A regime needs many more scans than its fit has inputs.
-	regimeCount := min(max(len(windows)*windowScanCount/(int(trained.Env("PER", 30))*l.model.GetInputCount()), 1), int(trained.Env("K", 3)))
+	regimeCount := min(max(len(windows)*length/(int(trained.Env("PER", 20))*l.model.GetInputCount()), 1), maxRegimeCount)
 	l.regimes = splitByActivity(windows, regimeCount)
-	for iteration := range int(trained.Env("EM", 2)) {
+	for iteration := range int(trained.Env("EM", 4)) {
 		if iteration > 0 && len(l.regimes) == 1 {
 			break
 		} else if iteration > 0 {
@@ -47,9 +59,10 @@ func (l *laneTrainer) fitRegimes(ctx context.Context, high *laneTrainer) error {
 			}
 		}
 	}
+	slices.SortFunc(l.regimes, func(a, b *regime) int { return cmp.Compare(a.getActivity(), b.getActivity()) })
 	decimated := &regime{isDecimated: true}
-	decimated.windows = l.listWindows(l.listDecimatedSeries(GetScanBudget(l.effort)/8), decimatedWindowScanCount, decimatedLagCount)
-	if l.topLevel == 0 && false || len(decimated.windows) < minScanCount/decimatedWindowScanCount {
+	decimated.windows = l.listWindows(l.listDecimatedSeries(GetScanBudget(l.effort)/8), shortWindowScanCount, decimatedLagCount)
+	if l.topLevel == 0 && false || len(decimated.windows) < minScanCount/shortWindowScanCount {
 		return nil
 	}
 	l.regimes = append(l.regimes, decimated)
@@ -65,7 +78,7 @@ func selectWindows(windows []window, count int) []window {
 	var selected []window
 	for index, w := range windows {
 		// Neighbours stay together, so that closed-loop training has long episodes.
-		if w.activity > byActivity[count/2].activity || index/8*(count/2)%(len(windows)-count/2) < count/2 {
+		if w.activity > byActivity[count/2].activity || index/16*(count/2)%(len(windows)-count/2) < count/2 {
 			selected = append(selected, w)
 		}
 	}
@@ -77,15 +90,16 @@ func selectWindows(windows []window, count int) []window {
 func (l *laneTrainer) listUsefulLevels(windows []window) []bool {
 	usesLevel, width := make([]bool, l.model.ChannelCount), l.model.Width
 	for channel := range usesLevel {
-		var movement, jumps, drift float64
+		var movement, jumps, drift, scanCount float64
 		for _, w := range windows {
 			for cell := w.start*width + channel; cell < w.end*width; cell += width {
 				movement += math.Abs(float64(w.changes[cell]))
 				jumps += math.Abs(float64(w.levels[cell] - w.levels[cell-width] - w.changes[cell]))
+				scanCount++
 				drift += float64(w.changes[cell])
 			}
 		}
-		usesLevel[channel] = movement > 0.02*float64(len(windows)*windowScanCount) && jumps+math.Abs(drift) < movement/2
+		usesLevel[channel] = movement > 0.02*scanCount && jumps+math.Abs(drift) < movement/2
 	}
 	return usesLevel
 }
@@ -138,7 +152,7 @@ func assignWindows(windows []window, count int, getDistance func(window, int) fl
 		r := regimes[findNearest(w, count, getDistance)]
 		r.windows = append(r.windows, w)
 	}
-	return slices.DeleteFunc(regimes, func(r *regime) bool { return len(r.windows) <= len(windows)/(8*count) })
+	return slices.DeleteFunc(regimes, func(r *regime) bool { return len(r.windows) <= len(windows)/(int(trained.Env("DROP", 8))*count) })
 }
 
 // reassignWindows gives each window to the regime whose dynamics predict it best.
@@ -148,14 +162,14 @@ func (l *laneTrainer) reassignWindows(windows []window) {
 	sums := make([]float64, l.model.ChannelCount)
 	l.regimes = assignWindows(windows, len(previous), func(w window, index int) (bitCount float64) {
 		clear(sums)
-		for scan := w.start; scan < w.end; scan += 2 {
+		for scan := w.start; scan < w.end; scan += 1 + (w.end-w.start)/32 {
 			l.setInnovations(errors, filter, previous[index].dynamics[0], w.series, scan)
 			for channel := range sums {
 				sums[channel] += math.Abs(float64(errors[channel]))
 			}
 		}
 		for _, sum := range sums {
-			bitCount += math.Log2(sum + 0.1*float64(w.end-w.start))
+			bitCount += math.Log2(sum + 0.2*float64((w.end-w.start)/(1+(w.end-w.start)/32)))
 		}
 		return bitCount
 	})

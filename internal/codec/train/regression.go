@@ -105,7 +105,7 @@ func (n *normalEquations) factorize(inputCount int, scanCount float64) []float64
 	for row := range inputCount {
 		current, products := factor[row*n.columnCount:][:row+1], n.products[row*n.columnCount:]
 		variance := max(products[row]-products[0]*products[0]/totalWeight, 0)
-		ridge := totalWeight*float64(trained.Env("NOISE", 0.001)+trained.Env("RIDGE2", 20)/float32(scanCount)) + variance*float64(trained.Env("RIDGE", 0.1))/scanCount + products[row]*1e-7
+		ridge := totalWeight*float64(trained.Env("NOISE", 0.003)+trained.Env("RIDGE2", 20)/float32(scanCount)) + variance*float64(trained.Env("RIDGE", 0.1))/scanCount + products[row]*1e-7
 		for column := range current {
 			sum := products[column]
 			for index, number := range factor[column*n.columnCount:][:column] {

@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"twinsync.example/twinsync/internal/codec"
 	"twinsync.example/twinsync/internal/codec/internal/numeric"
 	"twinsync.example/twinsync/internal/codec/internal/residual"
 	"twinsync.example/twinsync/internal/codec/internal/scan"
@@ -17,9 +16,8 @@ import (
 const (
 	// minScanCount is the least number of scans of a lane with a model.
 	minScanCount = 256
-	// windowScanCount is the length of the pieces that are assigned to regimes, and decimatedWindowScanCount
-	// that in a decimated series.
-	windowScanCount, decimatedWindowScanCount = 64, 16
+	// A window is the piece of a series that is assigned to a regime. It is short where frames have few scans.
+	windowScanCount, shortWindowScanCount = 64, 16
 )
 
 // series holds the consecutive scans of one lane in one run.
@@ -45,7 +43,7 @@ type window struct {
 // loadRuns sets l.series and the model's centers, unless the lane has no use for a model.
 func (l *laneTrainer) loadRuns(ctx context.Context, runs []Run) error {
 	count := len(l.bounds.Columns)
-	if count == 0 || count > trained.MaxChannelCount {
+	if count == 0 || count > trained.MaxChannelCount || trained.Env("ONLY", 0) == 9 && !l.isHigh() {
 		return nil
 	}
 	var all []*series
@@ -56,7 +54,7 @@ func (l *laneTrainer) loadRuns(ctx context.Context, runs []Run) error {
 			return err
 		}
 		rows := runs[index][l.channels[0].Priority]
-		codec.MergeRows(&rows)
+		scan.MergeRows(&rows)
 		scans := scan.NewModel(len(l.channels))
 		scans.Group(&table, &rows, l.channels)
 		s := &series{times: slices.Clone(table.Times), readings: make([]float64, len(table.Times)*count)}
@@ -142,17 +140,19 @@ func removeJumps(changes []float64) {
 
 // addReferences sets the reference of each series whose scans match those of high one to one.
 func (l *laneTrainer) addReferences(high *laneTrainer) {
-	if l == high || len(high.series) == 0 || trained.Env("REF", 0) == 0 {
+	if l == high || len(high.series) == 0 || trained.Env("REF", 1) == 0 {
 		return
 	}
+	alignedCounts := map[*series]int{}
 	count, matchCount := high.model.ChannelCount, 0
 	for index, s := range l.series {
 		other := high.series[index]
-		first, isMatch := trained.AlignScans(s.times, other.times)
-		if !isMatch {
+		first, alignedCount := trained.AlignScans(s.times, other.times)
+		if 2*alignedCount <= len(s.times) {
 			continue
 		}
 		matchCount++
+		alignedCounts[s] = alignedCount
 		levels := make([]int32, count)
 		for scan := -trained.ReferenceMargin; scan < len(s.times)+trained.ReferenceMargin; scan++ {
 			for channel, reading := range other.readings[min(max(first+scan, 0), len(other.times)-1)*count:][:count] {
@@ -167,6 +167,9 @@ func (l *laneTrainer) addReferences(high *laneTrainer) {
 		return
 	}
 	l.series = slices.DeleteFunc(l.series, func(s *series) bool { return len(s.reference) == 0 })
+	for _, s := range l.series {
+		s.times = s.times[:alignedCounts[s]]
+	}
 	for channel, center := range high.model.Centers {
 		level := trained.ToReferenceLevel(center, high.bounds.Quantizers[channel].Unit)
 		l.model.ReferenceCenters = append(l.model.ReferenceCenters, float64(level))

@@ -15,7 +15,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"twinsync.example/twinsync/internal/codec"
 	"twinsync.example/twinsync/internal/codec/internal/field"
 	"twinsync.example/twinsync/internal/codec/internal/trained"
 	"twinsync.example/twinsync/internal/schema"
@@ -88,7 +87,7 @@ func Train(ctx context.Context, channels *schema.Schema, runs []Run, options Opt
 		return nil, err
 	}
 	data := model.Append(nil)
-	if _, err := codec.ParseModel(data); err != nil {
+	if err := new(trained.Model).Parse(data); err != nil {
 		return nil, fmt.Errorf("training gave no valid model: %w", err)
 	}
 	return data, nil

@@ -147,6 +147,9 @@ func (s *Sender) flush(now time.Duration, l *lane, span time.Duration) {
 		l.decimate()
 		rowCount = l.buffer.getRowCount()
 	} else {
+		if span != wholeBuffer {
+			rowCount = s.countReferencedRows(l, rowCount)
+		}
 		covered = l.buffer.getPrefix(rowCount).activity
 	}
 	hadSentRow, size := l.hasSentRow, 0
@@ -184,6 +187,7 @@ func (s *Sender) sendLiveFrame(now time.Duration, l *lane, step lan.Step, rowCou
 		parameters.ClockErrorMs = l.clockError.getUpperBound(now, rows.leadMs)
 	}
 	l.recordSentValues(&rows.Block)
+	l.live.encoder.SetReference(s.getReference(l))
 	correctionCount := l.live.encoder.CorrectionCount()
 	frame := s.encodeFrame(l.live, &rows.Block, nil, parameters)
 	s.counters.CorrectionCount += l.live.encoder.CorrectionCount() - correctionCount

@@ -102,6 +102,7 @@ func (s *Sender) resendUnsaved(g *segment) {
 
 // confirmFrames handles the report that a lane's segment is saved below nextSequence.
 func (s *Sender) confirmFrames(l *lane, g *segment, nextSequence uint64) {
+	g.encoder.ConfirmFrames(nextSequence)
 	g.releaseFrames(nextSequence, func(frame *unsavedFrame) {
 		l.inFlight.Remove(frame.rows)
 		l.savedEnd = max(l.savedEnd, frame.sentEnd)

@@ -91,7 +91,8 @@ func (w *worker) applyMessage(device *deviceState, index int) bool {
 				fmt.Errorf("rebuild the decoder of device %q, segment %d: %w", device.name, target.number, err))
 		}
 		// A second gateway can deliver a rejected live segment again, which is no new divergence.
-		if target.span.IsBackfill || device.isLive(target) {
+		// Nor is a frame that has outlasted the high segment that it refers to.
+		if (target.span.IsBackfill || device.isLive(target)) && !errors.Is(err, codec.ErrReferenceUnavailable) {
 			w.counters.Divergences++
 		}
 		w.removeSegment(device, target)
@@ -101,7 +102,7 @@ func (w *worker) applyMessage(device *deviceState, index int) bool {
 	target.activeMs = w.site.uptimeMs
 	w.counters.Frames++
 	w.counters.FrameBytes += uint64(len(frame))
-	w.writer.AppendFrame(&target.span, frame, w.rows.Times)
+	w.writer.AppendFrame(&target.span, target.decoder.MakeSelfContained(frame), w.rows.Times)
 	w.countExpiredReadings(device)
 	if device.isLive(target) {
 		w.applyLiveRows(device, target, parameters, &w.site.entry.outcomes[index])
@@ -128,6 +129,21 @@ func (d *deviceState) findSegment(id protocol.SegmentID) *segment {
 		}
 	}
 	return nil
+}
+
+// findReference returns the segment that the frames of target may refer to, and its decoder: the
+// newest one of the same incarnation's high lane. Both are nil if there is none.
+func (d *deviceState) findReference(target *segment) (high *segment, decoder *codec.Decoder) {
+	if target.span.IsBackfill || target.span.Priority == schema.High {
+		return nil, nil
+	}
+	for _, other := range d.segments {
+		if other.span.Priority == schema.High && !other.span.IsBackfill && other.incarnation == target.incarnation &&
+			other.decoder != nil && (high == nil || other.number > high.number) {
+			high, decoder = other, other.decoder
+		}
+	}
+	return high, decoder
 }
 
 // isLive reports whether the frames of candidate update live values.
@@ -202,16 +218,24 @@ func (w *worker) decodeFrame(
 	if err != nil {
 		return schema.Parameters{}, errors.Join(history.ErrFrameInvalid, err)
 	}
+	high, reference := device.findReference(target)
 	if target.decoder != nil && target.span.IsFull() {
 		w.closeSpan(device, &target.span)
 		target.span = w.writer.ContinueSpan(spanID, &target.span, target.decoder)
 	}
 	if target.decoder != nil {
-		if parameters, err := w.decodeAndCount(target, frame); err == nil {
+		if parameters, err := w.decodeAndCount(target, frame, reference); err == nil {
 			return parameters, nil
 		}
 	}
-	decoder, err := w.writer.Rebuild(&target.span, frame)
+	// This replica's copy of the reference can be what has diverged.
+	if high != nil && target.decoder != nil {
+		reference, err = w.writer.Rebuild(&high.span, nil, nil)
+		if err != nil {
+			return schema.Parameters{}, err
+		}
+	}
+	decoder, err := w.writer.Rebuild(&target.span, frame, reference)
 	if err != nil {
 		return schema.Parameters{}, err
 	}
@@ -221,11 +245,12 @@ func (w *worker) decodeFrame(
 		w.localRepairs++
 	}
 	target.decoder = decoder
-	return w.decodeAndCount(target, frame)
+	return w.decodeAndCount(target, frame, reference)
 }
 
-func (w *worker) decodeAndCount(target *segment, frame []byte) (schema.Parameters, error) {
+func (w *worker) decodeAndCount(target *segment, frame []byte, reference *codec.Decoder) (schema.Parameters, error) {
 	target.finishCapture()
+	target.decoder.SetReference(reference)
 	correctionCount := target.decoder.CorrectionCount()
 	parameters, err := target.decoder.Decode(frame, &w.rows)
 	if err == nil && !target.span.IsBackfill {

@@ -129,8 +129,8 @@ func (l *Lane) Code(c *entropy.Coder, samples *residual.Samples) (correctionCoun
 	return correctionCount
 }
 
-// Fork returns an encoder's copy of l, which takes over the choice of inputs until Join.
-func (l *Lane) Fork() *Lane {
+// Copy returns a copy of l that keeps its inputs.
+func (l *Lane) Copy() *Lane {
 	fork, state := new(Lane), new(entropy.StateVisitor)
 	quantizers := make([]residual.Quantizer, len(l.isSkipped))
 	for index := range quantizers {
@@ -139,6 +139,12 @@ func (l *Lane) Fork() *Lane {
 	fork.Allocate(quantizers)
 	l.VisitState(state)
 	fork.VisitState(&entropy.StateVisitor{Reader: wire.NewReader(state.Data)})
+	return fork
+}
+
+// Fork returns a copy of an encoder's l, which takes over the choice of inputs until Join.
+func (l *Lane) Fork() *Lane {
+	fork := l.Copy()
 	fork.fullRate.selector = l.fullRate.selector
 	if l.decimated != nil {
 		fork.decimated.selector = l.decimated.selector

@@ -14,6 +14,8 @@ import (
 const (
 	// lengthFractionBits is the precision of a channel's mean lengths.
 	lengthFractionBits = 4
+	// runRadius is the difference between two run lengths up to which each has its own probability.
+	runRadius = 2
 	// reviewCount is the number of changes after which an encoder looks for a shorter format.
 	reviewCount = 16
 )
@@ -29,8 +31,8 @@ type Channel struct {
 	IsFloat     bool
 	format      format
 	isNegative  bool
-	// hasChanged is indexed by whether runLength is below, at or above previousRunLength.
-	hasChanged                          [3]entropy.BitModel
+	// hasChanged is indexed by the difference between runLength and previousRunLength.
+	hasChanged                          [2*runRadius + 1]entropy.BitModel
 	isRepeated, isReverted, changesSign entropy.BitModel
 
 	// In an encoder, excludedFormats holds those that missed one of the last changeCount values.
@@ -50,8 +52,7 @@ type Model struct {
 // Code returns the decoded value, and whether it differs from the channel's previous one.
 func (m *Model) Code(c *entropy.Coder, channel *Channel, value schema.Value) (schema.Value, bool) {
 	previous := channel.getValue()
-	context := numeric.ToInt(channel.runLength >= channel.previousRunLength) +
-		numeric.ToInt(channel.runLength > channel.previousRunLength)
+	context := min(max(int(channel.runLength)-int(channel.previousRunLength), -runRadius), runRadius) + runRadius
 	if !c.CodeFlag(&channel.hasChanged[context], value != previous) {
 		channel.runLength = min(channel.runLength, math.MaxUint16-1) + 1
 		return previous, false
@@ -62,6 +63,10 @@ func (m *Model) Code(c *entropy.Coder, channel *Channel, value schema.Value) (sc
 		number = m.codeFormat(c, channel, previous, value)
 	}
 	channel.number += m.codeChange(c, channel, number-channel.number)
+	if channel.IsFloat && (channel.format >= float32Format || channel.number == 0) {
+		changesSign := c.CodeFlag(&channel.changesSign, math.Signbit(value.Float()) != channel.isNegative)
+		channel.isNegative = channel.isNegative != changesSign
+	}
 	value = channel.getValue()
 	if channel.IsFloat && !numeric.IsFinite(value.Float()) {
 		c.Fail(field.ErrNotFinite)
@@ -89,7 +94,7 @@ func (channel *Channel) selectFormat(value schema.Value) format {
 	return candidates.getShortest(value)
 }
 
-// codeFormat codes the format and the sign of value, and returns its number.
+// codeFormat codes the format of value, and returns its number.
 func (m *Model) codeFormat(c *entropy.Coder, channel *Channel, previous, value schema.Value) int64 {
 	f := channel.format
 	if !c.IsDecoding {
@@ -99,10 +104,6 @@ func (m *Model) codeFormat(c *entropy.Coder, channel *Channel, previous, value s
 		channel.format = format(c.CodeRawBits(uint64(f), formatBits))
 		channel.number, _ = channel.format.toNumber(previous)
 		channel.isNegative = math.Signbit(previous.Float())
-	}
-	if channel.format >= float32Format {
-		changesSign := c.CodeFlag(&channel.changesSign, math.Signbit(value.Float()) != channel.isNegative)
-		channel.isNegative = channel.isNegative != changesSign
 	}
 	number, _ := channel.format.toNumber(value)
 	return number

@@ -36,7 +36,7 @@ func (f format) toNumber(value schema.Value) (number int64, isExact bool) {
 	return number, f.toValue(number, math.Signbit(value.Float())) == value
 }
 
-// toValue ignores isNegative in a decimal format.
+// toValue takes isNegative only for a number without a sign: one in a binary format, or 0.
 func (f format) toValue(number int64, isNegative bool) schema.Value {
 	sign := schema.Value(numeric.ToInt(isNegative)) << 63
 	switch f {
@@ -44,6 +44,9 @@ func (f format) toValue(number int64, isNegative bool) schema.Value {
 		return schema.Value(number) | sign
 	case float32Format:
 		return schema.FloatValue(float64(math.Float32frombits(uint32(number)))) | sign
+	}
+	if number == 0 {
+		return sign
 	}
 	return schema.FloatValue(float64(number) / math.Pow10(int(f)))
 }
@@ -79,7 +82,7 @@ type NumberModel struct{ digits entropy.IntegerModel }
 // Code codes any value, NaN included.
 func (m *NumberModel) Code(c *entropy.Coder, value float64) float64 {
 	f := float64Format
-	if !c.IsDecoding {
+	if !c.IsDecoding && math.Float64bits(value) != 1<<63 {
 		f = format(bits.TrailingZeros16(uint16(filterFormats(1<<float32Format-1, schema.FloatValue(value))) | 1<<f))
 	}
 	f = format(c.CodeRawBits(uint64(f), formatBits))

@@ -91,6 +91,8 @@ type Expert struct {
 	// Overlap moves every value but the prediction this many steps towards it. Cells then overlap,
 	// and an encoder that looks ahead has a choice.
 	Overlap float32
+	// Order holds the channels in the order in which a scan codes them.
+	Order []uint8
 	// Steps holds each channel's step at Level, in units, and Magnitudes its mean residual, in steps.
 	Steps, Magnitudes []float32
 	// Gains holds, for each channel, what an innovation of one unit adds to the filter.
@@ -168,6 +170,15 @@ func (l *Lane) visitExpert(v *entropy.StateVisitor, e *Expert) {
 	entropy.VisitUnsigned(v, &e.Level, schema.MaxLevel)
 	v.VisitBool(&e.IsDecimated)
 	v.VisitNumbers(&e.Overlap)
+	if v.Reader != nil {
+		e.Order = make([]uint8, l.ChannelCount)
+	}
+	for position := range e.Order {
+		entropy.VisitUnsigned(v, &e.Order[position], uint8(l.ChannelCount-1))
+		if v.Reader != nil && slices.Contains(e.Order[:position], e.Order[position]) {
+			v.Reader.Fail(errors.New("an expert's order repeats a channel"))
+		}
+	}
 	visitNumbers(v, &e.Steps, l.ChannelCount)
 	visitNumbers(v, &e.Magnitudes, l.ChannelCount)
 	if v.Reader != nil && !(e.Overlap >= 0 && e.Overlap <= 0.5 && slices.Min(e.Steps) >= 1 && slices.Min(e.Magnitudes) >= 0) {
@@ -217,6 +228,9 @@ func visitWeights(v *entropy.StateVisitor, weights *[]float32, rowCount, width i
 	}
 }
 
+// MaxModelSize limits a model's encoding.
+const MaxModelSize = 8 << 20
+
 // modelVersion is the first byte of a model's encoding.
 const modelVersion = 1
 
@@ -237,6 +251,9 @@ func (m *Model) Append(dst []byte) []byte {
 
 // Parse reads what Append wrote into a zero Model.
 func (m *Model) Parse(data []byte) error {
+	if len(data) > MaxModelSize {
+		return fmt.Errorf("its %d bytes exceed the limit of %d", len(data), MaxModelSize)
+	}
 	reader := wire.NewReader(data)
 	reader.ExpectVersion("model", modelVersion)
 	m.SchemaHash = schema.ReadHash(reader)

@@ -16,9 +16,8 @@ const (
 	maxInput = 6
 )
 
-// Network predicts the magnitude of each residual, and corrects the filter's prediction where that
-// has much to gain. It has one hidden layer of rectified units, to which every coded sample of the
-// row adds, so later channels see earlier ones.
+// Network predicts the magnitude of each residual. It has one hidden layer of rectified units, to
+// which every correction of the scan adds, so later channels see earlier ones.
 type Network struct {
 	HiddenCount int
 	// An input is normalized by subtracting its offset and multiplying by its scale.
@@ -26,8 +25,6 @@ type Network struct {
 	// Parameters holds rows of HiddenCount weights: one per input, the hidden biases, and
 	// ChannelRowCount for each channel.
 	Parameters []float32
-	// CorrectsMean says for each channel whether its mean output is used.
-	CorrectsMean []bool
 }
 
 // A channel's rows in Network.Parameters.
@@ -35,15 +32,13 @@ const (
 	// InnovationRow and MagnitudeRow are added to the hidden layer; see GetSampleInputs.
 	InnovationRow = iota
 	MagnitudeRow
-	// MeanRow gives the correction, and ScaleRow the log2 of the expected magnitude in steps.
-	MeanRow
+	// ScaleRow gives the log2 of the expected magnitude in steps.
 	ScaleRow
-	// DirectRow starts with the weights from the channel's own activities to its scale, then the
-	// biases of the scale and the mean.
+	// DirectRow starts with the weights from the channel's own activities to its scale, then its bias.
 	DirectRow
 	ChannelRowCount
 
-	ScaleBiasIndex, MeanBiasIndex = ActivityRowCount, ActivityRowCount + 1
+	ScaleBiasIndex = ActivityRowCount
 )
 
 // GetNetworkInputCount returns the number of inputs of the network of e.
@@ -67,10 +62,10 @@ func (n *Network) Normalize(inputs []float32) {
 }
 
 // StartRow sets hidden, and the part of each channel's scale that does not come from it, from normalized inputs.
-func (n *Network) StartRow(hidden, scales, inputs []float32) {
+func (n *Network) StartRow(hidden, scales, inputs []float32, channelCount int) {
 	copy(hidden, n.Parameters[len(inputs)*n.HiddenCount:][:n.HiddenCount])
 	numeric.Accumulate(hidden, n.Parameters, inputs)
-	for channel := range n.CorrectsMean {
+	for channel := range channelCount {
 		direct := n.GetChannelRow(n.Parameters, channel, DirectRow)
 		scale := direct[ScaleBiasIndex]
 		for row := range ActivityRowCount {
@@ -78,15 +73,6 @@ func (n *Network) StartRow(hidden, scales, inputs []float32) {
 		}
 		scales[channel] = scale
 	}
-}
-
-// PredictMean returns the correction of a channel's prediction, in the expert's steps.
-func (n *Network) PredictMean(hidden []float32, channel int) float32 {
-	if !n.CorrectsMean[channel] {
-		return 0
-	}
-	return numeric.DotRectified(hidden, n.GetChannelRow(n.Parameters, channel, MeanRow)) +
-		n.GetChannelRow(n.Parameters, channel, DirectRow)[MeanBiasIndex]
 }
 
 // PredictScale returns the hidden layer's part of a channel's scale.
@@ -120,10 +106,4 @@ func (n *Network) visit(v *entropy.StateVisitor, channelCount, inputCount int) {
 	visitNumbers(v, &n.Offsets, inputCount)
 	visitNumbers(v, &n.Scales, inputCount)
 	visitWeights(v, &n.Parameters, inputCount+1+channelCount*ChannelRowCount, n.HiddenCount, networkLevelCount)
-	if v.Reader != nil {
-		n.CorrectsMean = make([]bool, channelCount)
-	}
-	for channel := range n.CorrectsMean {
-		v.VisitBool(&n.CorrectsMean[channel])
-	}
 }

@@ -52,19 +52,20 @@ func (l *Lane) setReferenceActivities(activities, inputs []float32) {
 	}
 }
 
-// AlignScans returns the index in referenceTimes of the scan that is nearest to the first of times,
-// and whether the last of times is then nearest to its own reference scan too. Both ascend.
-func AlignScans(times, referenceTimes []int64) (first int, isMatch bool) {
-	if len(times) == 0 || len(referenceTimes) == 0 {
-		return 0, false
+// AlignScans returns the index in referenceTimes of the scan that is nearest to the first of times, and
+// the number of consecutive scans from there on that are less than an interval from their partners.
+func AlignScans(times, referenceTimes []int64) (first, count int) {
+	if len(times) < 2 || len(referenceTimes) == 0 {
+		return 0, 0
 	}
-	findNearest := func(timeMs int64) int {
-		index, _ := slices.BinarySearch(referenceTimes, timeMs)
-		if index == len(referenceTimes) || index > 0 && timeMs-referenceTimes[index-1] <= referenceTimes[index]-timeMs {
-			return index - 1
-		}
-		return index
+	first, _ = slices.BinarySearch(referenceTimes, times[0])
+	if first == len(referenceTimes) || first > 0 && times[0]-referenceTimes[first-1] <= referenceTimes[first]-times[0] {
+		first--
 	}
-	first = findNearest(times[0])
-	return first, findNearest(times[len(times)-1]) == min(first+len(times), len(referenceTimes))-1
+	tolerance := numeric.GetMagnitude(times[len(times)-1]-times[0]) / uint64(len(times)-1) * 3 / 4
+	for count < min(len(times), len(referenceTimes)-first) &&
+		numeric.GetMagnitude(times[count]-referenceTimes[first+count]) <= tolerance {
+		count++
+	}
+	return first, count
 }

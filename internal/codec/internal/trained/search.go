@@ -89,8 +89,8 @@ func (p *Planner) Plan(s *State, l *Lane, e *Expert, f *Frame, pathCount int) {
 	p.prepare(s, f)
 	for scan := range f.ScanCount {
 		p.startScan(scan, f.ScanCount)
-		for channel := range l.ChannelCount {
-			if p.presence[scan*l.Width+channel] != 0 {
+		for _, index := range e.Order {
+			if channel := int(index); p.presence[scan*l.Width+channel] != 0 {
 				p.extendPaths(scan*l.ChannelCount+channel, channel, f.Quantizers[channel].StepInUnits, pathCount)
 			}
 		}

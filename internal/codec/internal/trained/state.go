@@ -38,9 +38,8 @@ type Frame struct {
 type Observer interface {
 	// ObserveRow precedes the samples of scan. inputs holds the network's, before normalization.
 	ObserveRow(scan int, inputs []float32)
-	// ObserveSample follows the update of the filter. filterError is the reading's distance from
-	// the filter's prediction, and innovation what the filter took it for, both in units.
-	ObserveSample(channel int, coded int64, filterError, innovation, expectedMagnitude float32)
+	// ObserveSample follows the update of the filter. innovation is in units.
+	ObserveSample(channel int, coded int64, innovation, expectedMagnitude float32)
 }
 
 // State is what both ends know about a lane while an expert codes it.
@@ -152,8 +151,8 @@ func (s *State) Resume(channel int, estimate float64, deviation, magnitude float
 // scans changes too, the past says nothing about them, nor about the next changes.
 func (s *State) SetExpert(e *Expert, isNewRate bool) {
 	s.residuals = e.Residuals
-	clear(s.scaleBiases)
 	if isNewRate {
+		clear(s.scaleBiases)
 		clear(s.Filter[ChangeRow*s.Width:])
 		for row := range ActivityRowCount {
 			copy(s.GetRow(s.activities, row), e.Magnitudes)
@@ -255,12 +254,12 @@ func (s *State) Code(c *entropy.Coder, l *Lane, e *Expert, f *Frame) (correction
 		}
 		if !f.IsContinued {
 			e.Network.Normalize(w.networkInputs)
-			e.Network.StartRow(s.hidden[:e.Network.HiddenCount], s.scales, w.networkInputs)
+			e.Network.StartRow(s.hidden[:e.Network.HiddenCount], s.scales, w.networkInputs, s.ChannelCount)
 		}
 		first := scan * s.ChannelCount
-		for channel, reading := range f.Readings[first:][:s.ChannelCount] {
-			if !math.IsNaN(reading) {
-				correctionCount += numeric.ToInt(s.codeSample(c, e, f, first+channel, channel))
+		for _, channel := range e.Order {
+			if cell := first + int(channel); !math.IsNaN(f.Readings[cell]) {
+				correctionCount += numeric.ToInt(s.codeSample(c, e, f, cell, int(channel)))
 			}
 		}
 	}
@@ -296,11 +295,7 @@ func (e *Expert) quantize(q *residual.Quantizer, prediction, reading float64, pl
 // codeSample codes the sample at cell of f, and reports whether it needed a correction.
 func (s *State) codeSample(c *entropy.Coder, e *Expert, f *Frame, cell, channel int) bool {
 	quantizer, hidden := &f.Quantizers[channel], s.hidden[:e.Network.HiddenCount]
-	offset, mean := s.Filter[channel], float32(e.Network.PredictMean(hidden, channel)*e.Steps[channel])
-	if !(numeric.GetAbsolute(mean) <= residual.MaxChange) {
-		mean = 0
-	}
-	prediction := s.bases[channel] + float64(float64(offset+mean)*quantizer.Unit)
+	prediction := s.bases[channel] + float64(float64(s.Filter[channel])*quantizer.Unit)
 	class := residual.ToClass(s.scales[channel] + s.scaleBiases[channel] + e.Network.PredictScale(hidden, channel))
 	var actual int64
 	if !c.IsDecoding {
@@ -328,20 +323,17 @@ func (s *State) codeSample(c *entropy.Coder, e *Expert, f *Frame, cell, channel 
 	distribution, multiplier := residual.GetDistribution(class)
 	magnitude, expected := float32(int32(numeric.GetMagnitude(coded))), float32(distribution.Magnitude*multiplier)
 	s.learnMagnitude(channel, magnitude, expected, class)
-	innovation := mean
-	if coded != 0 && e.Overlap == 0 {
-		innovation += float32(distribution.GetCentroid(coded) * quantizer.StepInUnits)
-	} else if coded != 0 {
-		innovation += float32(float32(e.getSteps(coded)) * quantizer.StepInUnits)
-	}
-	if innovation != 0 {
-		numeric.AddScaled(s.Filter, e.Gains[channel*len(s.Filter):], innovation)
-		inputs := GetSampleInputs(innovation/quantizer.StepInUnits, magnitude, e.Magnitudes[channel])
-		e.Network.AddSample(hidden, channel, inputs)
+	var steps float32
+	if coded != 0 {
+		steps = float32(e.getSteps(coded))
+		if e.Overlap == 0 {
+			steps = distribution.GetCentroid(coded)
+		}
+		numeric.AddScaled(s.Filter, e.Gains[channel*len(s.Filter):], float32(steps*quantizer.StepInUnits))
+		e.Network.AddSample(hidden, channel, GetSampleInputs(steps, magnitude, e.Magnitudes[channel]))
 	}
 	if f.Observer != nil {
-		filterError := float32((f.Readings[cell]-s.bases[channel])/quantizer.Unit) - offset
-		f.Observer.ObserveSample(channel, coded, filterError, innovation, expected)
+		f.Observer.ObserveSample(channel, coded, steps*quantizer.StepInUnits, expected)
 	}
 	return coded != 0
 }

@@ -101,10 +101,10 @@ func (r *replayer) decodeSpan(
 
 // Rebuild returns a decoder that has decoded all frames of span and accepts the frame next. It
 // steps back to earlier checkpoints while that gives a different state, and replaces the span's
-// checkpoint if it was bad.
+// checkpoint if it was bad. next may be nil, and may refer to reference.
 //
 // The error is ErrFrameInvalid if only next fails. Every replica then has the same result.
-func (w *Writer) Rebuild(span *Span, next []byte) (*codec.Decoder, error) {
+func (w *Writer) Rebuild(span *Span, next []byte, reference *codec.Decoder) (*codec.Decoder, error) {
 	if err := w.Commit(); err != nil {
 		return nil, err
 	}
@@ -119,7 +119,7 @@ func (w *Writer) Rebuild(span *Span, next []byte) (*codec.Decoder, error) {
 				break
 			}
 			lastStart = start
-			decoder, err = replay.verifySpan(span, decoder, next)
+			decoder, err = replay.verifySpan(span, decoder, next, reference)
 		}
 		switch {
 		case err == nil && stepCount > 0:
@@ -136,14 +136,18 @@ func (w *Writer) Rebuild(span *Span, next []byte) (*codec.Decoder, error) {
 }
 
 // verifySpan returns decoder at the end of span, if a copy of it decodes next.
-func (r *replayer) verifySpan(span *Span, decoder *codec.Decoder, next []byte) (*codec.Decoder, error) {
+func (r *replayer) verifySpan(span *Span, decoder *codec.Decoder, next []byte, reference *codec.Decoder) (*codec.Decoder, error) {
 	if err := r.decodeSpan(span, decoder, nil); err != nil {
 		return nil, err
+	}
+	if next == nil {
+		return decoder, nil
 	}
 	trial, err := codec.RestoreDecoder(span.GetChannels(), decoder.AppendState(nil))
 	if err != nil {
 		return nil, fmt.Errorf("%w: state after span %v: %w", errCorrupt, span.id, err)
 	}
+	trial.SetReference(reference)
 	if _, err := trial.Decode(next, &r.rows); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrFrameInvalid, err)
 	}

@@ -1,0 +1,232 @@
+package codec
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"twinsync.example/twinsync/internal/codec/internal/signal"
+	"twinsync.example/twinsync/internal/codec/train"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+func TestTrainedModelSavesBits(t *testing.T) {
+	data, err := trainTestModel(2, siteSignal{gain: 1}, siteSignal{gain: 12})
+	model := parseTestModel(t, data, err)
+	if model.GetSchemaHash() != testSchema.Hash || model.GetHash() != HashModel(data) {
+		t.Errorf("the model has the schema %v and the hash %v", model.GetSchemaHash(), model.GetHash())
+	}
+	measure := func(model *Model, hasReference bool, pathCount int) [2]float64 {
+		s := newSite(model, 3)
+		s.lanes[schema.Normal].encoder.SetPathCount(pathCount)
+		if !hasReference {
+			s.lanes[schema.Normal].high = nil
+		}
+		s.measure(t, 7, schema.Parameters{})
+		return s.measure(t, 20, schema.Parameters{Level: 4})
+	}
+	cold, alone := measure(nil, true, DefaultPathCount), measure(model, false, DefaultPathCount)
+	referring, greedy := measure(model, true, DefaultPathCount), measure(model, true, 1)
+	checkCost(t, "high", referring[schema.High], 0.99*cold[schema.High])
+	checkCost(t, "normal without a reference", alone[schema.Normal], 0.95*cold[schema.Normal])
+	checkCost(t, "normal with a reference", referring[schema.Normal], 0.75*alone[schema.Normal])
+	checkCost(t, "look-ahead", referring[schema.Normal], 0.97*greedy[schema.Normal])
+}
+
+func TestBadModelCostsLittleMoreThanNone(t *testing.T) {
+	for name, history := range map[string]siteSignal{"foreign": {gain: 12, isForeign: true}, "calm": {gain: 0.3}} {
+		data, err := trainTestModel(4, history)
+		for _, level := range []uint8{0, 4} {
+			var bits [2][2]float64
+			for index, model := range []*Model{nil, parseTestModel(t, data, err)} {
+				s := newSite(model, 5)
+				s.gain = 0.3
+				s.measure(t, 10, schema.Parameters{})
+				s.gain = 12
+				bits[index] = s.measure(t, 20, schema.Parameters{Level: level})
+			}
+			for priority := range 2 {
+				checkCost(t, fmt.Sprintf("%s model, level %d, lane %d", name, level, priority), bits[1][priority], 1.05*bits[0][priority])
+			}
+		}
+	}
+}
+
+func TestModelIsReplacedAndWithdrawnWithinASegment(t *testing.T) {
+	first := loadGoldenModel(t)
+	data, err := trainTestModel(6, siteSignal{gain: 12})
+	second := parseTestModel(t, data, err)
+	s := newSite(nil, 7)
+	s.lanes[schema.Normal].isRestoring = true
+	for _, model := range []*Model{nil, first, second, nil, first} {
+		s.setModels(model, first, second)
+		s.measure(t, 6, schema.Parameters{Level: 4})
+		hash, isUsed := s.lanes[schema.Normal].decoder.GetModelHash()
+		if isUsed != (model != nil) || isUsed && hash != model.GetHash() {
+			t.Fatalf("the lane uses model %v (%v), expected another", hash, isUsed)
+		}
+	}
+}
+
+// replayStored decodes the segment's stored frames with nothing but the models.
+func (s *segment) replayStored(t failer, models ...*Model) {
+	t.Helper()
+	decoder := NewDecoder(s.channels, testIdentity)
+	decoder.SetModelResolver(resolveAmong(models...))
+	if err := decodeFrames(decoder, s.stored...); err != nil {
+		t.Fatalf("stored frames: %v", err)
+	}
+	if !bytes.Equal(decoder.AppendState(nil), s.decoder.AppendState(nil)) {
+		t.Fatalf("the stored frames lead to another state")
+	}
+}
+
+func TestStoredFramesDecodeWithoutTheHighLane(t *testing.T) {
+	model := loadGoldenModel(t)
+	normal := sendMixedSite(t, model, 8, true).lanes[schema.Normal]
+	normal.replayStored(t, model)
+	for name, test := range map[string]struct {
+		model    *Model
+		frames   [][]byte
+		expected error
+	}{
+		"live frames without high": {model, normal.frames, ErrReferenceUnavailable},
+		"unknown model":            {nil, normal.stored, ErrModelUnknown},
+	} {
+		decoder := NewDecoder(normal.channels, testIdentity)
+		decoder.SetModelResolver(resolveAmong(test.model))
+		if err := decodeFrames(decoder, test.frames...); !errors.Is(err, test.expected) {
+			t.Errorf("%s: error is %v, expected %v", name, err, test.expected)
+		}
+	}
+}
+
+func TestFrameRefersOnlyToConfirmedScans(t *testing.T) {
+	s := newSite(loadGoldenModel(t), 9)
+	s.measure(t, 5, schema.Parameters{Level: 4})
+	high, normal, run := s.lanes[schema.High], s.lanes[schema.Normal], s.generate(48)
+	high.encoder.Encode(nil, &run[schema.High], schema.Parameters{}) // The decoder does not get this frame.
+	normal.sendFrame(t, &run[schema.Normal], schema.Parameters{Level: 4})
+}
+
+func TestFrameThatOutlastsItsReferenceIsRefused(t *testing.T) {
+	s := newSite(loadGoldenModel(t), 10)
+	s.measure(t, 5, schema.Parameters{Level: 4})
+	high, normal, run := s.lanes[schema.High], s.lanes[schema.Normal], s.generate(48)
+	high.sendFrame(t, &run[schema.High], schema.Parameters{})
+	high.encoder.ConfirmFrames(uint64(len(high.frames)))
+	normal.encoder.SetReference(high.encoder)
+	frame := normal.encoder.Encode(nil, &run[schema.Normal], schema.Parameters{Level: 4})
+	later := s.generate(referenceScanCount)
+	high.sendFrame(t, &later[schema.High], schema.Parameters{})
+	normal.decoder.SetReference(high.decoder)
+	if err := decodeFrames(normal.decoder, frame); !errors.Is(err, ErrReferenceUnavailable) {
+		t.Fatalf("error is %v, expected %v", err, ErrReferenceUnavailable)
+	}
+}
+
+func TestEveryTrainedSampleKeepsItsGuarantees(t *testing.T) {
+	model := loadGoldenModel(t)
+	rapid.Check(t, func(t *rapid.T) {
+		seed := rapid.Uint64().Draw(t, "seed")
+		s, noise := newSite(model, seed), signal.NewNoise(^seed)
+		s.lanes[schema.Normal].isRestoring = rapid.Bool().Draw(t, "is restoring")
+		s.lanes[schema.Normal].encoder.SetPathCount(rapid.IntRange(1, 64).Draw(t, "path count"))
+		var p schema.Parameters
+		var held [2]schema.Block
+		for range rapid.IntRange(1, 8).Draw(t, "frame count") {
+			if rapid.Bool().Draw(t, "has new parameters") {
+				p = drawParameters(t, s.lanes[schema.Normal].channels)
+			}
+			outlierPeriod := rapid.SampledFrom([]uint64{3, 100, 10000, 10000}).Draw(t, "outlier period")
+			isStaggered := rapid.Bool().Draw(t, "is staggered")
+			s.send(t, p, func(rows *schema.Block) {
+				for cell, value := range rows.Values {
+					rows.Values[cell] = generateReading(noise, value.Float(), nil, outlierPeriod)
+					if noise.Uint64()%outlierPeriod == 0 {
+						rows.Qualities[cell], rows.Values[cell] = schema.Quality(noise.Uint64()%4), 0
+					}
+				}
+				if isStaggered {
+					staggerRows(rows, &held[rows.Width/7], int(noise.Uint64()%3), func(_, column int) int64 { return int64(column * 5 % 7) })
+				}
+			})
+		}
+		s.lanes[schema.Normal].replayStored(t, model)
+	})
+}
+
+func TestTrainingRefusesUnusableInput(t *testing.T) {
+	s := siteSignal{gain: 1, noise: signal.NewNoise(1)}
+	canceled, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err := train.Train(t.Context(), testSchema, []train.Run{s.generate(100)}, train.Options{})
+	if !errors.Is(err, train.ErrTooFewRows) {
+		t.Errorf("100 rows: error is %v, expected %v", err, train.ErrTooFewRows)
+	}
+	if _, err := train.Train(canceled, testSchema, []train.Run{s.generate(1000)}, train.Options{}); !errors.Is(err, context.Canceled) {
+		t.Errorf("error is %v, expected %v", err, context.Canceled)
+	}
+	run := s.generate(1000)
+	run[schema.Low] = run[schema.High]
+	run[schema.High] = run[schema.Normal]
+	if _, err := train.Train(t.Context(), testSchema, []train.Run{run}, train.Options{}); err == nil {
+		t.Error("the rows of another lane were accepted")
+	}
+}
+
+func TestTrainingSurvivesExtremeHistory(t *testing.T) {
+	for _, outlierPeriod := range []uint64{1, 20, 500} {
+		s := siteSignal{gain: 12, noise: signal.NewNoise(outlierPeriod)}
+		runs := []train.Run{s.generate(1500), {}}
+		for _, rows := range runs[0] {
+			for cell, value := range rows.Values {
+				rows.Values[cell] = generateReading(s.noise, value.Float(), nil, outlierPeriod)
+				if cell%rows.Width == 1 && outlierPeriod == 20 || s.noise.Uint64()%outlierPeriod == 1 {
+					rows.Qualities[cell], rows.Values[cell] = schema.Absent, 0
+				}
+			}
+		}
+		data, err := train.Train(t.Context(), testSchema, runs, train.Options{Effort: 0.05})
+		newSite(parseTestModel(t, data, err), 1).measure(t, 5, schema.Parameters{Level: 4})
+	}
+}
+
+// FuzzParseModel also codes with every model that parses.
+func FuzzParseModel(f *testing.F) {
+	data, err := readGoldenModel()
+	if err != nil {
+		f.Fatal(err)
+	}
+	f.Add(uint32(0), data[:40])
+	f.Add(uint32(3000), []byte{0xff, 0xff, 0x7f, 0x49})
+	// The input overwrites a part of a valid model, which is too long to mutate as a whole.
+	f.Fuzz(func(t *testing.T, position uint32, patch []byte) {
+		if _, err := ParseModel(patch); err == nil && len(patch) < len(schema.Hash{}) {
+			t.Fatalf("%x is a model", patch)
+		}
+		patched := slices.Clone(data)
+		copy(patched[position%uint32(len(data)):], patch)
+		if model, err := ParseModel(patched); err == nil {
+			s := newSite(model, 1)
+			for _, p := range []schema.Parameters{{}, {Level: 4}, {Level: 4}, {Level: 4, Decimated: true}} {
+				s.send(t, p, nil)
+			}
+		}
+	})
+}
+
+// FuzzDecodeTrained decodes any frame against any state of a lane with a model and a reference.
+func FuzzDecodeTrained(f *testing.F) {
+	model := loadGoldenModel(f)
+	s := sendMixedSite(f, model, 1, false)
+	fuzzDecoder(f, s.lanes[schema.Normal], func(decoder *Decoder) {
+		decoder.SetModelResolver(resolveAmong(model))
+		decoder.SetReference(s.lanes[schema.High].decoder)
+	})
+}

@@ -1,0 +1,299 @@
+package codec
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/codec/internal/entropy"
+	"twinsync.example/twinsync/internal/codec/internal/numeric"
+	"twinsync.example/twinsync/internal/codec/internal/scan"
+	"twinsync.example/twinsync/internal/codec/internal/trained"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// A trained expert of a normal or low lane can take the device's high lane as an input. A frame
+// refers only to scans of high that shore has confirmed, so it never waits for another frame. Shore
+// stores it with a copy of those scans, so history reads one lane without the other.
+
+const (
+	// referenceScanCount is the number of its last scans that a high lane keeps for the others. A frame
+	// uses at most the newest maxReferenceAge of them, which leaves the rest for its time in transit.
+	referenceScanCount, maxReferenceAge = 384, 192
+	// minReferencedScanCount is the least number of scans for which a reference pays.
+	minReferencedScanCount = 8
+	// attachmentTrailerSize is the length of an attachment's size and of the zero byte that marks it.
+	attachmentTrailerSize = 4
+)
+
+// ErrReferenceUnavailable means that a frame refers to scans of the high lane that its decoder cannot get.
+var ErrReferenceUnavailable = errors.New("the frame refers to scans of a high segment that are gone")
+
+// referenceRing holds the last scans of a high lane, in reference levels. Scan i of the segment is in
+// row i modulo referenceScanCount.
+type referenceRing struct {
+	levels []int32
+	width  int
+	// start is the first scan that the ring has received, and end the one after the last.
+	start, end uint64
+	// times exists in an encoder only.
+	times []int64
+}
+
+func newReferenceRing(width int) *referenceRing {
+	return &referenceRing{levels: make([]int32, referenceScanCount*width), width: width}
+}
+
+func (r *referenceRing) getRow(scan uint64) []int32 {
+	return r.levels[int(scan%referenceScanCount)*r.width:][:r.width]
+}
+
+func (r *referenceRing) getOldest() uint64 { return max(r.start, r.end-min(r.end, referenceScanCount)) }
+
+// referenceModel is a lane's state as a reference, or as a lane that refers to one.
+type referenceModel struct {
+	// ring is nil until the encoder of a high lane has a model that refers to it.
+	ring *referenceRing
+	// tag names the last high segment that a frame referred to, and offset is the index there of this lane's scan 0.
+	tag    uint32
+	offset int64
+
+	startsRing, hasReference, hasNewTag entropy.BitModel
+	offsetChange, unreferencedCount     entropy.FineIntegerModel
+
+	// The rest is not shared. source is the high lane for the next frame, whose first sourceEnd scans
+	// are usable. attachment holds the levels that the last frame took from it.
+	source     *lane
+	sourceEnd  uint64
+	attachment []byte
+}
+
+// SetReference lets the next frame of e refer to high, the encoder of the device's live high segment, which may be nil.
+func (e *Encoder) SetReference(high *Encoder) {
+	e.reference.source = nil
+	if high != nil {
+		e.reference.source, e.reference.sourceEnd = &high.lane, high.confirmedScanCount
+	}
+}
+
+// GetReferenceEnd returns the time before which rows of e can refer to high, and whether its model would do so.
+func (e *Encoder) GetReferenceEnd(high *Encoder) (timeMs int64, isUseful bool) {
+	ring := high.reference.ring
+	if ring == nil || !e.predictors.selection.isTrained || !e.chooser.mayRefer(&e.lane) ||
+		high.confirmedScanCount < ring.getOldest()+trained.ReferenceMargin {
+		return 0, false
+	}
+	return ring.times[(high.confirmedScanCount-trained.ReferenceMargin)%referenceScanCount], true
+}
+
+// ConfirmFrames tells the encoder of a high segment that shore has saved its first frameCount frames.
+func (e *Encoder) ConfirmFrames(frameCount uint64) {
+	firstFrame := e.frameCount - uint64(len(e.frameEnds))
+	if frameCount > firstFrame && frameCount <= e.frameCount {
+		e.confirmedScanCount = e.frameEnds[frameCount-firstFrame-1]
+		e.frameEnds = slices.Delete(e.frameEnds, 0, int(frameCount-firstFrame))
+	}
+}
+
+// recordFrameEnd follows each frame. Its last scan does not count, because the next frame can still add to it.
+func (e *Encoder) recordFrameEnd() {
+	e.frameCount++
+	if e.reference.ring != nil {
+		e.frameEnds = append(e.frameEnds[max(len(e.frameEnds)-referenceScanCount, 0):], max(e.scans.GetScanCount(), 1)-1)
+	}
+}
+
+// SetReference gives the next frame of d the decoder of the device's live high segment, which may be nil.
+func (d *Decoder) SetReference(high *Decoder) {
+	d.reference.source = nil
+	if high != nil && high.frozen == nil && high.err == nil {
+		d.reference.source, d.reference.sourceEnd = &high.lane, high.scans.GetScanCount()
+	}
+}
+
+// MakeSelfContained returns frame, which d has just decoded, in a form that decodes without a reference.
+func (d *Decoder) MakeSelfContained(frame []byte) []byte {
+	attachment := d.reference.attachment
+	if len(attachment) == 0 {
+		return frame
+	}
+	end := len(frame) - ChecksumSize
+	trailer := binary.LittleEndian.AppendUint32(nil, uint32(len(attachment)))
+	return slices.Concat(frame[:end], attachment, trailer, frame[end:])
+}
+
+// splitAttachment undoes MakeSelfContained for a frame's body. No body that an Encoder writes ends with a zero byte.
+func splitAttachment(stored []byte) (body, attachment []byte, err error) {
+	if len(stored) == 0 || stored[len(stored)-1] != 0 {
+		return stored, nil, nil
+	}
+	end := len(stored) - attachmentTrailerSize
+	if end < 0 {
+		return nil, nil, wire.ErrTruncated
+	}
+	size := int(binary.LittleEndian.Uint32(stored[end:]))
+	if size == 0 || size > end {
+		return nil, nil, fmt.Errorf("attachment size %d is outside 1 to %d", size, end)
+	}
+	return stored[:end-size], stored[end-size : end], nil
+}
+
+// codeRingStart precedes the scans of a high lane's frame.
+func (l *lane) codeRingStart(chooser *chooser) {
+	m, width := &l.reference, len(l.bounds.Columns)
+	if m.ring != nil || width == 0 || width > trained.MaxChannelCount || l.channels[0].Priority != schema.High {
+		return
+	}
+	if l.coder.CodeFlag(&m.startsRing, chooser != nil && chooser.model.refersToHigh()) {
+		m.ring = newReferenceRing(width)
+		m.ring.start, m.ring.end = l.scans.GetScanCount(), l.scans.GetScanCount()
+		if chooser != nil {
+			m.ring.times = make([]int64, referenceScanCount)
+		}
+	}
+}
+
+// recordReference adds the decoded scans of table to the ring. A sample without a number repeats the previous one.
+func (l *lane) recordReference(table *scan.Table) {
+	ring := l.reference.ring
+	for index, timeMs := range table.Times {
+		if index > 0 || !table.IsContinued {
+			copy(ring.getRow(ring.end), ring.getRow(ring.end+referenceScanCount-1))
+			if ring.times != nil {
+				ring.times[ring.end%referenceScanCount] = timeMs
+			}
+			ring.end++
+		}
+		levels := ring.getRow(ring.end + referenceScanCount - 1)
+		qualities, values := table.Row(index)
+		for channel, column := range l.bounds.Columns {
+			if qualities[column] == schema.Good {
+				levels[channel] = trained.ToReferenceLevel(values[column].Float(), l.bounds.Quantizers[channel].Unit)
+			}
+		}
+	}
+}
+
+// findReference returns how many of an encoder's scans at times have confirmed scans of the source,
+// one to one and with their margins, and the first of those.
+func (m *referenceModel) findReference(times []int64, width int) (count int, first uint64) {
+	if m.source == nil || m.source.reference.ring == nil || m.source.reference.ring.width != width {
+		return 0, 0
+	}
+	ring := m.source.reference.ring
+	oldest := max(ring.start, ring.end-min(ring.end, maxReferenceAge))
+	var buffer [maxReferenceAge]int64
+	sourceTimes := buffer[:0]
+	for scan := oldest; scan < m.sourceEnd; scan++ {
+		sourceTimes = append(sourceTimes, ring.times[scan%referenceScanCount])
+	}
+	start, count := trained.AlignScans(times, sourceTimes)
+	count = min(count, len(sourceTimes)-start-trained.ReferenceMargin)
+	if count < minReferencedScanCount || start < trained.ReferenceMargin {
+		return 0, 0
+	}
+	return count, oldest + uint64(start)
+}
+
+// codeReference codes how many of the frame's new scans, at times, may refer to the high lane, and
+// sets w.referenceStart.
+func (l *lane) codeReference(w *workspace, times []int64, chooser *chooser) int {
+	c, m := &l.coder, &l.reference
+	if l.channels[0].Priority == schema.High || len(times) < minReferencedScanCount {
+		return 0
+	}
+	count, first, tag := 0, uint64(0), uint32(0)
+	if chooser != nil && chooser.mayRefer(l) {
+		count, first = m.findReference(times, len(chooser.part.ReferenceCenters))
+	}
+	if !c.CodeFlag(&m.hasReference, count > 0) {
+		return 0
+	}
+	if m.source != nil {
+		tag = uint32(m.source.identity)
+	}
+	if c.CodeFlag(&m.hasNewTag, tag != m.tag) {
+		m.tag = uint32(c.CodeRawBits(uint64(tag), 32))
+	}
+	ownFirst := int64(l.scans.GetScanCount()) - int64(len(times))
+	m.offset += c.CodeFineInteger(&m.offsetChange, int64(first)-ownFirst-m.offset)
+	unreferencedCount := c.CodeFineInteger(&m.unreferencedCount, int64(len(times)-count))
+	count = len(times) - int(c.CheckLimit("unreferenced scan count", unreferencedCount, int64(len(times)-1)))
+	w.referenceStart = uint64(ownFirst + m.offset - trained.ReferenceMargin)
+	return count
+}
+
+// loadReference sets the reference of w.frame. A decoder takes it from attachment, or else makes one.
+func (l *lane) loadReference(w *workspace, attachment []byte) {
+	m, coder := &l.reference, &w.trial.coder
+	rowCount := w.frame.ScanCount + 2*trained.ReferenceMargin
+	switch {
+	case len(attachment) > 0:
+		coder.StartDecoding(attachment[1:])
+		w.reference = numeric.Resize(w.reference, rowCount*int(attachment[0]))
+		codeLevels(coder, w.reference, int(attachment[0]))
+	case !m.loadLevels(w, w.referenceStart, rowCount):
+		l.coder.Fail(ErrReferenceUnavailable)
+		return
+	case l.coder.IsDecoding:
+		width := len(w.reference) / rowCount
+		coder.StartEncoding(append(m.attachment, byte(width)))
+		codeLevels(coder, w.reference, width)
+		m.attachment = coder.FinishEncoding()
+	}
+	w.frame.Reference = w.reference
+}
+
+// loadLevels copies rowCount scans of the source from start on to w.reference, if it has them.
+func (m *referenceModel) loadLevels(w *workspace, start uint64, rowCount int) bool {
+	if m.source == nil || m.source.reference.ring == nil || uint32(m.source.identity) != m.tag {
+		return false
+	}
+	ring := m.source.reference.ring
+	if start < ring.getOldest() || start > m.sourceEnd || start+uint64(rowCount) > m.sourceEnd {
+		return false
+	}
+	w.reference = w.reference[:0]
+	for scan := range uint64(rowCount) {
+		w.reference = append(w.reference, ring.getRow(start+scan)...)
+	}
+	return true
+}
+
+// codeLevels codes rows of width levels, each as a difference from the row before.
+func codeLevels(c *entropy.Coder, levels []int32, width int) {
+	for channel := range width {
+		var model entropy.IntegerModel
+		var previous int64
+		for cell := channel; cell < len(levels); cell += width {
+			previous = c.CodeChange(&model, previous, int64(levels[cell]))
+			levels[cell] = int32(previous)
+		}
+	}
+}
+
+func (m *referenceModel) visitState(v *entropy.StateVisitor, width int) {
+	entropy.VisitSigned(v, &m.startsRing, &m.hasReference, &m.hasNewTag)
+	entropy.VisitUnsigned(v, &m.tag, math.MaxUint32)
+	entropy.VisitSigned(v, &m.offset)
+	v.VisitFineIntegerModels(&m.offsetChange, &m.unreferencedCount)
+	if width > trained.MaxChannelCount || !visitPresence(v, &m.ring, func() *referenceRing { return newReferenceRing(width) }) {
+		return
+	}
+	entropy.VisitUnsigned(v, &m.ring.start, math.MaxUint64)
+	entropy.VisitUnsigned(v, &m.ring.end, math.MaxUint64)
+	for cell := range m.ring.levels {
+		var previous int32
+		if cell >= width {
+			previous = m.ring.levels[cell-width]
+		}
+		change := m.ring.levels[cell] - previous
+		entropy.VisitSigned(v, &change)
+		if v.Reader != nil {
+			m.ring.levels[cell] = previous + change
+		}
+	}
+}
