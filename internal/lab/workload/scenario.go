@@ -199,6 +199,9 @@ func decodeJSON(data []byte, target any) error {
 	if syntaxError, ok := errors.AsType[*json.SyntaxError](err); ok {
 		return fmt.Errorf("line %d: %w", 1+bytes.Count(data[:syntaxError.Offset], []byte("\n")), err)
 	}
+	if typeError, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+		return fmt.Errorf("%q cannot be this JSON %s", typeError.Field, typeError.Value)
+	}
 	if err != nil {
 		return fmt.Errorf("parse JSON: %w", err)
 	}

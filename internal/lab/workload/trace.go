@@ -53,7 +53,8 @@ func openTrace(options Options) (*Workload, error) {
 	}
 	if w.Scenario.DurationS == 0 {
 		for _, recording := range t.Recordings[:min(deviceCount, len(t.Recordings))] {
-			w.Scenario.DurationS = max(w.Scenario.DurationS, Seconds(recording.LastMs+recording.getRowIntervalMs()-t.OriginMs)/1000)
+			w.Scenario.DurationS = max(w.Scenario.DurationS,
+				Seconds(recording.LastMs+recording.getRowIntervalMs()-t.OriginMs)/1000)
 		}
 	}
 	return w, nil
@@ -67,7 +68,8 @@ func listTraceFiles(directory string) (channelsPath string, devicePaths []string
 	}
 	for _, entry := range entries {
 		// Office programs and macOS leave hidden companions of the files that they open or copy.
-		if name := entry.Name(); strings.EqualFold(filepath.Ext(name), ".csv") && name[0] != '.' && !strings.HasPrefix(name, "~$") {
+		if name := entry.Name(); strings.EqualFold(filepath.Ext(name), ".csv") && name[0] != '.' &&
+			!strings.HasPrefix(name, "~$") {
 			devicePaths = append(devicePaths, filepath.Join(devicesDirectory, name))
 		}
 	}
@@ -183,8 +185,11 @@ func (t *traceIndex) setOrigin() error {
 	if t.IsElapsed && t.OriginMs > 0 {
 		t.OriginMs -= t.OriginMs % 1000
 	}
-	if index := slices.IndexFunc(t.Recordings, func(r recording) bool { return r.timeKind != earliest.timeKind }); index >= 0 {
-		return fmt.Errorf("device %s has seconds from the start and device %s has dates or Unix times; use one kind of time",
+	if index := slices.IndexFunc(t.Recordings, func(r recording) bool {
+		return r.timeKind != earliest.timeKind
+	}); index >= 0 {
+		return fmt.Errorf(
+			"device %s has seconds from the start and device %s has dates or Unix times; use one kind of time",
 			earliest.Name, t.Recordings[index].Name)
 	}
 	return nil

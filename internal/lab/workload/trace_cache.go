@@ -90,7 +90,8 @@ func writeTraceCache(
 	if err != nil {
 		return traceIndex{}, err
 	}
-	err = errors.Join(json.NewEncoder(converter.output).Encode(index), binary.Write(converter.output, binary.LittleEndian, converter.offset))
+	err = errors.Join(json.NewEncoder(converter.output).Encode(index),
+		binary.Write(converter.output, binary.LittleEndian, converter.offset))
 	return index, errors.Join(err, converter.output.Flush())
 }
 

@@ -108,7 +108,9 @@ func (c *traceConverter) convertFile(input io.Reader, path string) (recording, e
 		for _, sample := range r.Samples {
 			result.timeKind = cmp.Or(result.timeKind, sample.Time.Kind)
 			if result.timeKind != sample.Time.Kind {
-				return &table.RowError{File: path, Line: r.Line, Err: errors.New("the file mixes dates and elapsed seconds")}
+				return &table.RowError{
+					File: path, Line: r.Line, Err: errors.New("the file mixes dates and elapsed seconds"),
+				}
 			}
 			if sample.Problem != nil && !hasWarned[sample.Channel] {
 				hasWarned[sample.Channel] = true

@@ -159,74 +159,112 @@ func (b *jsonBinder) addField(scalar any, path, key string) int {
 	return len(b.record.fields) - 1
 }
 
-// visitObject gives the object a scope, so that its own time and quality apply to its values.
-func (b *jsonBinder) visitObject(object map[string]any, position jsonPosition, isElement bool) error {
-	var scalars, unaddressed []int
-	var scalarKeys, nestedKeys []string
-	for _, key := range slices.Sorted(maps.Keys(object)) {
+// jsonObject is an object's members, split into scalars and the rest.
+type jsonObject struct {
+	// scalars holds the fields of scalarKeys.
+	scalars                []int
+	scalarKeys, nestedKeys []string
+	tag                    tagFields
+}
+
+func (b *jsonBinder) addObject(members map[string]any, position jsonPosition) jsonObject {
+	var o jsonObject
+	var unaddressed []int
+	hasNestedValue := false
+	for _, key := range slices.Sorted(maps.Keys(members)) {
+		member, info := members[key], b.describeName(key)
 		// OPC UA's JSON encoding writes a status as {"Code": 2147483648, "Symbol": "Bad"}.
-		if status, isObject := object[key].(map[string]any); isObject && b.describeName(key).qualityRank >= 0 {
+		if status, isObject := member.(map[string]any); isObject && info.qualityRank >= 0 {
 			if code, isNumber := status["Code"].(json.Number); isNumber {
-				object[key] = code
+				member = code
 			}
 		}
-		switch object[key].(type) {
+		switch member.(type) {
 		case map[string]any, []any:
-			nestedKeys = append(nestedKeys, key)
+			o.nestedKeys, hasNestedValue = append(o.nestedKeys, key), hasNestedValue || info.valueRank >= 0
 		default:
-			index := b.addField(object[key], joinPath(position.path, key), key)
-			scalars, scalarKeys = append(scalars, index), append(scalarKeys, key)
-			if b.addresses.findChannel(b.record.fields[index].name).channel < 0 ||
-				b.record.fields[index].info.valueRank >= 0 {
+			path := joinPath(position.path, key)
+			index := b.addField(member, path, key)
+			o.scalars, o.scalarKeys = append(o.scalars, index), append(o.scalarKeys, key)
+			if info.valueRank >= 0 || b.addresses.findChannel(path).channel < 0 {
 				unaddressed = append(unaddressed, index)
 			}
 		}
 	}
-	tag, objectAlias := findTagFields(b.record.fields, unaddressed), position.alias
-	if tag.id >= 0 && (isElement || tag.value >= 0) {
-		position.alias = b.record.texts[tag.id]
+	o.tag = findTagFields(b.record.fields, unaddressed, true)
+	if o.tag.value >= 0 || hasNestedValue {
+		return o
+	}
+	address := position.alias
+	if o.tag.id >= 0 {
+		address = b.record.texts[o.tag.id]
+	}
+	if o.tag.quality < 0 || b.addresses.findChannel(address).channel < 0 {
+		o.tag = findTagFields(b.record.fields, unaddressed, false)
+		return o
+	}
+	// A tag of bad quality can lack its value.
+	o.tag.value = b.addField(nil, joinPath(position.path, valueNames[0]), valueNames[0])
+	o.scalars, o.scalarKeys = append(o.scalars, o.tag.value), append(o.scalarKeys, valueNames[0])
+	return o
+}
+
+// visitObject gives the object a scope, so that its own time and quality apply to its values.
+func (b *jsonBinder) visitObject(members map[string]any, position jsonPosition, isElement bool) error {
+	o, objectAlias := b.addObject(members, position), position.alias
+	hasValue := o.tag.value >= 0 ||
+		slices.ContainsFunc(o.nestedKeys, func(key string) bool { return b.describeName(key).valueRank >= 0 })
+	if o.tag.id >= 0 && (isElement || hasValue) {
+		position.alias = b.record.texts[o.tag.id]
 		if isElement {
 			position.elementID = position.alias
 		}
+	} else {
+		o.tag.id = -1
 	}
 	position.scope = &scope{parent: position.scope, key: position.alias}
-	if tag.quality >= 0 {
-		position.quality = tag.quality
+	if o.tag.quality >= 0 {
+		position.quality = o.tag.quality
 	}
-	for offset, index := range scalars {
-		key, inner := scalarKeys[offset], position.enter(scalarKeys[offset])
-		aliases := []string{inner.alias, joinPath(objectAlias, key)}
-		if index == tag.value {
-			aliases = append([]string{position.alias, objectAlias}, aliases...)
-		}
-		isBound := b.bindField(index, inner, aliases...)
-		if !isBound && index == tag.value && position.depth == 0 && tag.id < 0 && b.takesBareValue {
-			isBound = b.bindField(index, inner, b.addresses.channels[b.addresses.selection[0]].Address)
-		}
-		isTagField := index == tag.value || index == tag.quality || index == tag.id && position.alias != objectAlias
-		if !isTagField && (!isBound || b.isSurelyTime(key)) {
-			position.scope.fields = append(position.scope.fields, index)
-			if !position.isInArray && tag.value < 0 {
-				b.outermost.fields = append(b.outermost.fields, index)
-			}
-		}
-		if !isBound && index == tag.value {
-			b.markUnused(index, cmp.Or(position.alias, key))
-		} else if !isBound && !isTagField &&
-			(b.record.fields[index].info.timeRank == notTime || !resemblesTime(b.record.texts[index])) {
-			b.markUnused(index, inner.alias)
-		}
+	for offset, index := range o.scalars {
+		b.bindMember(index, o.scalarKeys[offset], o.tag, position, objectAlias)
 	}
-	for _, key := range nestedKeys {
+	for _, key := range o.nestedKeys {
 		inner := position.enter(key)
-		if b.describeName(key).valueRank >= 0 && position.elementID != "" {
+		if o.tag.id >= 0 && b.describeName(key).valueRank >= 0 {
 			inner.alias = position.alias // {"id": ..., "value": {"value": ..., "time": ...}}
 		}
-		if err := b.visit(object[key], inner); err != nil {
+		if err := b.visit(members[key], inner); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// bindMember assigns a scalar of the object at position. objectAlias is the object's alias without its ID.
+func (b *jsonBinder) bindMember(index int, key string, tag tagFields, position jsonPosition, objectAlias string) {
+	inner := position.enter(key)
+	aliases := []string{inner.alias, joinPath(objectAlias, key)}
+	if index == tag.value {
+		aliases = append([]string{position.alias, objectAlias}, aliases...)
+		if position.depth == 0 && tag.id < 0 && b.takesBareValue {
+			aliases = append(aliases, b.addresses.channels[b.addresses.selection[0]].Address)
+		}
+	}
+	isBound := b.bindField(index, inner, aliases...)
+	switch {
+	case index == tag.value && !isBound:
+		b.markUnused(index, cmp.Or(position.alias, key))
+	case index == tag.value || index == tag.quality || index == tag.id || isBound && !b.isSurelyTime(key):
+	default:
+		position.scope.fields = append(position.scope.fields, index)
+		if !position.isInArray && tag.value < 0 {
+			b.outermost.fields = append(b.outermost.fields, index)
+		}
+		if !isBound && (b.record.fields[index].info.timeRank == notTime || !resemblesTime(b.record.texts[index])) {
+			b.markUnused(index, inner.alias)
+		}
+	}
 }
 
 func (b *jsonBinder) markUnused(index int, name string) {

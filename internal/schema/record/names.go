@@ -62,7 +62,7 @@ var (
 
 const (
 	timeWord   = `((date|datum)(and|und)?)?(time|timestamp|zeit|uhrzeit|zeitstempel|date|datum|timeofday|tijd|tid)`
-	timeSuffix = `(local|iso|unix|epoch|ms|us|ns|s|secs?|seconds|min|h|(utc|gmt)\d*)?\d?$`
+	timeSuffix = `(local|iso|unix|epoch|ms|us|ns|s|secs?|seconds|min|h|(utc|gmt)\d*)?\d*$`
 	// recordQualityCount is the number of qualityNames that also apply to a record with several channels,
 	// where q can be reactive power and status a machine's state.
 	recordQualityCount = 2
@@ -117,7 +117,7 @@ func (d *Decoder) describeName(name string) *nameInfo {
 	if info := d.names[name]; info != nil {
 		return info
 	}
-	bare, _ := splitUnit(name)
+	bare, unit := splitUnit(name)
 	key := nameFiller.ReplaceAllString(strings.ToLower(bare), "")
 	findRole := func(setting string, names []string) int {
 		if setting != "" {
@@ -138,6 +138,10 @@ func (d *Decoder) describeName(name string) *nameInfo {
 		if timePatterns[rank].MatchString(key) {
 			info.timeRank = rank
 		}
+	}
+	// A name such as "Time (CET)" leaves open whether summer time applies, so the setting comes first.
+	if info.timeRank > notTime && info.location == nil && d.format.Timezone == "" {
+		info.location, _ = table.ParseTimezone(unit)
 	}
 	if len(d.names) >= maxCachedNameCount {
 		clear(d.names)
@@ -160,14 +164,15 @@ func findRole(fields []field, indexes []int, rankCount int, getRank func(*nameIn
 // tagFields holds the indexes of the fields that describe one tag, or -1.
 type tagFields struct{ id, value, quality int }
 
-// findTagFields looks among indexes. Without a value field, only a name such as "quality" is a quality.
-func findTagFields(fields []field, indexes []int) tagFields {
+// findTagFields looks among indexes. Unless isTag or a value field shows that they describe one tag, only a
+// name such as "quality" is a quality.
+func findTagFields(fields []field, indexes []int, isTag bool) tagFields {
 	tag := tagFields{
 		id:    findRole(fields, indexes, len(idNames), func(info *nameInfo) int { return info.idRank }),
 		value: findRole(fields, indexes, len(valueNames), func(info *nameInfo) int { return info.valueRank }),
 	}
 	rankCount := len(qualityNames)
-	if tag.value < 0 {
+	if tag.value < 0 && !isTag {
 		rankCount = recordQualityCount
 	}
 	tag.quality = findRole(fields, indexes, rankCount, func(info *nameInfo) int { return info.qualityRank })

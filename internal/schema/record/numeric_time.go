@@ -21,13 +21,12 @@ const (
 	minTellingDecimalCount = 8
 )
 
-// numberKind is what an input has shown about times that are numbers, but no Unix times.
+// numberKind is what an input has shown about times that are numbers, but no Unix times. It starts at 0.
 type numberKind uint8
 
 const (
-	unknownNumbers numberKind = iota
 	// undecidableNumbers have had a long fraction that is no whole second of a day. A later one could be so by chance.
-	undecidableNumbers
+	undecidableNumbers numberKind = iota + 1
 	elapsedNumbers
 	spreadsheetNumbers
 )

@@ -155,3 +155,16 @@ func BenchmarkWideTable(b *testing.B) {
 		expect.NoError(b, stream.Push(row, time.Time{}))
 	}
 }
+
+func BenchmarkWideJSON(b *testing.B) {
+	list, document := "channel,bound,max_bound,priority\n", `{"time": "2027-01-07T12:00:00.1Z"`
+	for index := range 80 {
+		list += fmt.Sprintf("c%d,1,1,low\n", index)
+		document += fmt.Sprintf(`, "c%d": %[1]d.081`, index)
+	}
+	decoder := expect.Must(NewDecoder(Options{Channels: parseChannels(b, list)}))
+	stream := NewStream(decoder, "input", func(r Record) error { return r.Err })
+	for b.Loop() {
+		expect.NoError(b, stream.Push(document+"}", time.Time{}))
+	}
+}

@@ -59,7 +59,7 @@ func (f *Format) Validate(prefix string) error {
 				fmt.Errorf("%s%s is %q; expected one of %s", prefix, name, value, strings.Join(choices, ", ")))
 		}
 	}
-	checkChoice("decimal_mark", f.DecimalMark, "point", "comma", ".", ",")
+	checkChoice("decimal_mark", f.DecimalMark, "point", "comma")
 	checkChoice("date_order", strings.ToLower(f.DateOrder), dayFirst, monthFirst, yearFirst)
 	checkChoice("time_format", f.TimeFormat, TimeArrival, TimeSeconds, TimeSpreadsheet)
 	if _, err := newTextDecoder(f.Encoding); err != nil {

@@ -32,7 +32,7 @@ type NumberFormat struct {
 
 // NewNumberFormat returns a NumberFormat for a valid Format.DecimalMark.
 func NewNumberFormat(decimalMark string) NumberFormat {
-	return NumberFormat{decimalMark: map[string]byte{"point": '.', ".": '.', "comma": ',', ",": ','}[decimalMark]}
+	return NumberFormat{decimalMark: map[string]byte{"point": '.', "comma": ','}[decimalMark]}
 }
 
 // IsDecided reports whether the decimal mark is known.

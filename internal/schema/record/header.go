@@ -1,7 +1,6 @@
 package record
 
 import (
-	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -12,14 +11,8 @@ import (
 	"twinsync.example/twinsync/internal/schema/table"
 )
 
-var (
-	// tagColumn is a column that describes the tag in its prefix, such as "wind Quality".
-	tagColumn = regexp.MustCompile(`(?i)^(.+?)[ ._/-]+(value|valuey|quality|time|timestamp)$`)
-	// summaryLabel starts a row of statistics, or the first line of a logger's file.
-	summaryLabel = regexp.MustCompile(
-		`(?i)^(#( |$)|TOA5$|((sub|grand )?totals?|sum|summe|gesamt|average|avg|mean|min(imum)?|max(imum)?|count)\b)`)
-	statedZone = regexp.MustCompile(`(?i)time ?zone\W+([\w/+:-]+)`)
-)
+// tagColumn is a column that describes the tag in its prefix, such as "wind Quality".
+var tagColumn = regexp.MustCompile(`(?i)^(.+?)[ ._/-]+(value|valuey|quality|time|timestamp)$`)
 
 // header is the layout of the rows below one header row. A wide table has a column for each channel.
 // A long table has a row for each sample, with the tag in a column.
@@ -183,23 +176,27 @@ func (d *Decoder) assignOtherColumns(h *header, columnByChannel map[int]int) {
 			h.timeColumn = index
 		}
 	}
-	h.tag = findTagFields(h.fields, h.unbound)
-	shared := &scope{fields: h.unbound}
+	h.tag = findTagFields(h.fields, h.unbound, false)
+	shared, repeated := &scope{fields: h.unbound}, h.findRepeatedColumns()
 	for position := range h.bindings {
 		b := &h.bindings[position]
 		b.quality, b.scope = h.tag.quality, shared
-		own := slices.Concat(ownColumns[b.channel], h.listRepeatedColumns(b.field))
+		own := slices.Concat(ownColumns[b.channel], repeated.listOwnColumns(b.field, h.bindings[0].field))
 		if len(own) > 0 {
 			b.scope = &scope{fields: own, parent: shared, key: h.fields[b.field].name}
-			b.quality = cmp.Or(findTagFields(h.fields, own).quality+1, b.quality+1) - 1
+			if quality := findTagFields(h.fields, own, false).quality; quality >= 0 {
+				b.quality = quality
+			}
 		}
 	}
 }
 
-// listRepeatedColumns returns the time before column and the quality after it, if the header has a time
-// or a quality for each tag, as in "Time, wind, Time, power".
-func (h *header) listRepeatedColumns(column int) []int {
-	var times, qualities, own []int
+// repeatedColumns holds the columns of a header that has a time or a quality for each tag, as in
+// "Time, wind, Time, power". A slice is empty unless its columns repeat a name.
+type repeatedColumns struct{ times, qualities []int }
+
+func (h *header) findRepeatedColumns() repeatedColumns {
+	var times, qualities []int
 	for _, index := range h.unbound {
 		switch info := h.fields[index].info; {
 		case info.timeRank == plainTime:
@@ -208,91 +205,39 @@ func (h *header) listRepeatedColumns(column int) []int {
 			qualities = append(qualities, index)
 		}
 	}
-	if len(times) > 1 && times[0] < h.bindings[0].field && times[len(times)-1] > h.bindings[0].field ||
-		len(times) > 1 && times[len(times)-1]-times[0] >= len(times) && times[len(times)-1] < column {
-		end, _ := slices.BinarySearch(times, column)
-		start := end - 1
-		for start > 0 && times[start-1] == times[start]-1 {
-			start--
+	keepIfRepeated := func(indexes []int) []int {
+		isSeen := map[string]bool{}
+		for _, index := range indexes {
+			// pandas numbers a repeated name as "Time.1".
+			name := strings.TrimRight(table.NormalizeName(h.fields[index].name), ".0123456789")
+			if isSeen[name] {
+				return indexes
+			}
+			isSeen[name] = true
 		}
-		own = slices.Clone(times[start:end])
+		return nil
 	}
-	if len(qualities) > 1 && slices.Contains(qualities, column+1) {
+	return repeatedColumns{keepIfRepeated(times), keepIfRepeated(qualities)}
+}
+
+// listOwnColumns returns the adjacent time columns that belong to column, and the quality after it. Times
+// precede their values if the header has one before firstValueColumn, and follow them otherwise.
+func (c repeatedColumns) listOwnColumns(column, firstValueColumn int) []int {
+	var own []int
+	position, _ := slices.BinarySearch(c.times, column)
+	step := 1
+	if len(c.times) > 0 && c.times[0] < firstValueColumn {
+		position, step = position-1, -1
+	}
+	for ; position >= 0 && position < len(c.times); position += step {
+		if len(own) > 0 && c.times[position] != own[len(own)-1]+step {
+			break
+		}
+		own = append(own, c.times[position])
+	}
+	slices.Sort(own)
+	if _, found := slices.BinarySearch(c.qualities, column+1); found {
 		own = append(own, column+1)
 	}
 	return own
-}
-
-// observeTitle takes the time zone from a line such as "# Time zone: UTC".
-func (d *Decoder) observeTitle(line string) {
-	if match := statedZone.FindStringSubmatch(line); match != nil {
-		location, _ := table.ParseTimezone(match[1])
-		d.times.statedLocation = cmp.Or(location, d.times.statedLocation)
-	}
-}
-
-// isAnnotation reports whether a row below the header holds units, a comment or statistics.
-func (d *Decoder) isAnnotation(h *header, cells []string) bool {
-	getCell := func(index int) string {
-		if index < 0 || index >= len(cells) {
-			return ""
-		}
-		return cells[index]
-	}
-	timeCell := getCell(h.timeColumn)
-	if isNumeric(timeCell) || resemblesTime(timeCell) && !strings.HasPrefix(timeCell, "#") {
-		return false
-	}
-	startsWithValue := len(h.bindings) > 0 && h.bindings[0].field == 0 || h.isLong() && h.tag.id == 0
-	if !startsWithValue && summaryLabel.MatchString(cells[0]) {
-		return true
-	}
-	hasNumber, hasText := false, false
-	for _, b := range append(slices.Clip(h.bindings), binding{match: noMatch, field: h.tag.value}) {
-		if cell := getCell(b.field); cell != "" && (b.channel >= 0 || h.isLong()) {
-			isValue := isNumeric(cell)
-			if b.channel >= 0 && !isValue {
-				reading, _ := d.addresses.channels[b.channel].ParseText(cell, &table.NumberFormat{})
-				isValue = reading.Problem == nil && cell != "-"
-			}
-			hasNumber, hasText = hasNumber || isValue, hasText || !isValue
-		}
-	}
-	if h.timeColumn >= 0 {
-		// A unit can be a number, as 1 is for a ratio.
-		return !hasNumber || hasText && !h.hasData
-	}
-	// Without a time, text below the first values is a fault and not a unit.
-	return !hasNumber && (!h.hasData || !hasText) && !slices.ContainsFunc(cells, d.isTimeValue)
-}
-
-// observeAnnotation takes the unit or zone of the time from a row of units.
-func (d *Decoder) observeAnnotation(h *header, cells []string) {
-	d.observeTitle(strings.Join(cells, " "))
-	if h.timeColumn >= 0 && h.timeColumn < len(cells) && !h.hasData {
-		h.timeUnit = cmp.Or(h.timeUnit, parseTimeUnit(cells[h.timeColumn]))
-		d.times.statedLocation = cmp.Or(findZone(cells[h.timeColumn]), d.times.statedLocation)
-	}
-}
-
-// bindRow returns a row of values as a record. It has no bindings if it holds no channel.
-func (d *Decoder) bindRow(h *header, cells []string) *rawRecord {
-	cells = append(cells, make([]string, len(h.fields)-len(cells))...)
-	r := &rawRecord{fields: h.fields, texts: cells, bindings: h.bindings, header: h, unused: h.unused}
-	h.hasData, h.unused = true, nil
-	if !h.isLong() {
-		return r
-	}
-	id := r.texts[h.tag.id]
-	found := d.addresses.findChannel(id)
-	if found.channel < 0 {
-		d.reportIgnored(fmt.Sprintf("tag %.80q", id))
-		return r
-	}
-	others := slices.DeleteFunc(slices.Clone(h.unbound), func(index int) bool {
-		return index == h.tag.id || index == h.tag.value
-	})
-	tagScope := &scope{fields: others, key: d.addresses.channels[found.channel].Name}
-	r.bindings = []binding{{match: found, field: h.tag.value, quality: h.tag.quality, scope: tagScope}}
-	return r
 }

@@ -1,0 +1,92 @@
+package record
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"twinsync.example/twinsync/internal/schema/table"
+)
+
+var (
+	// summaryLabel starts a row of statistics, or the first line of a logger's file.
+	summaryLabel = regexp.MustCompile(
+		`(?i)^(#( |$)|TOA5$|((sub|grand )?totals?|sum|summe|gesamt|average|avg|mean|min(imum)?|max(imum)?|count)\b)`)
+	statedZone = regexp.MustCompile(`(?i)time ?zone[\s:=,;"]+((?:UTC|GMT)?\s?[-+][\d:]+|[\w/]+)`)
+)
+
+// observeTitle takes the time zone from a line such as "# Time zone: UTC".
+func (d *Decoder) observeTitle(line string) {
+	if match := statedZone.FindStringSubmatch(line); match != nil {
+		location, _ := table.ParseTimezone(match[1])
+		d.times.statedLocation = cmp.Or(location, d.times.statedLocation)
+	}
+}
+
+// isAnnotation reports whether a row below the header holds units, a comment or statistics.
+func (d *Decoder) isAnnotation(h *header, cells []string) bool {
+	getCell := func(index int) string {
+		if index < 0 || index >= len(cells) {
+			return ""
+		}
+		return cells[index]
+	}
+	timeCell := getCell(h.timeColumn)
+	if isNumeric(timeCell) || resemblesTime(timeCell) && !strings.HasPrefix(timeCell, "#") {
+		return false
+	}
+	startsWithValue := len(h.bindings) > 0 && h.bindings[0].field == 0 || h.isLong() && h.tag.id == 0
+	if !startsWithValue && summaryLabel.MatchString(cells[0]) {
+		return true
+	}
+	hasNumber, hasText := false, false
+	for _, b := range append(slices.Clip(h.bindings), binding{match: noMatch, field: h.tag.value}) {
+		if cell := getCell(b.field); cell != "" && (b.channel >= 0 || h.isLong()) {
+			isValue := isNumeric(cell)
+			if b.channel >= 0 && !isValue {
+				reading, _ := d.addresses.channels[b.channel].ParseText(cell, &table.NumberFormat{})
+				isValue = reading.Problem == nil && cell != "-"
+			}
+			hasNumber, hasText = hasNumber || isValue, hasText || !isValue
+		}
+	}
+	if h.timeColumn >= 0 {
+		// A unit can be a number, as 1 is for a ratio.
+		return !hasNumber || hasText && !h.hasData
+	}
+	// Without a time, text below the first values is a fault and not a unit.
+	return !hasNumber && (!h.hasData || !hasText) && !slices.ContainsFunc(cells, d.isTimeValue)
+}
+
+// observeAnnotation takes the unit or zone of the time from a row of units.
+func (d *Decoder) observeAnnotation(h *header, cells []string) {
+	d.observeTitle(strings.Join(cells, " "))
+	if h.timeColumn >= 0 && h.timeColumn < len(cells) && !h.hasData {
+		h.timeUnit = cmp.Or(h.timeUnit, parseTimeUnit(cells[h.timeColumn]))
+		d.times.statedLocation = cmp.Or(findZone(cells[h.timeColumn]), d.times.statedLocation)
+	}
+}
+
+// bindRow returns a row of values as a record. It has no bindings if it holds no channel.
+func (d *Decoder) bindRow(h *header, cells []string) *rawRecord {
+	cells = append(cells, make([]string, len(h.fields)-len(cells))...)
+	r := &rawRecord{fields: h.fields, texts: cells, bindings: h.bindings, header: h, unused: h.unused}
+	h.hasData, h.unused = true, nil
+	if !h.isLong() {
+		return r
+	}
+	id := r.texts[h.tag.id]
+	found := d.addresses.findChannel(id)
+	if found.channel < 0 {
+		d.reportIgnored(fmt.Sprintf("tag %.80q", id))
+		return r
+	}
+	others := slices.DeleteFunc(slices.Clone(h.unbound), func(index int) bool {
+		return index == h.tag.id || index == h.tag.value
+	})
+	tagScope := &scope{fields: others, key: d.addresses.channels[found.channel].Name}
+	r.bindings = []binding{{match: found, field: h.tag.value, quality: h.tag.quality, scope: tagScope}}
+	return r
+}
