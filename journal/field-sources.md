@@ -71,3 +71,6 @@ misread or crashed. One ordinary form was refused, a device file with an extra r
 a warning. `1.234` is the hard case. The reader learns the file's decimal mark from its cells and refuses a
 contradiction, naming both cells, instead of guessing per cell. A guess would be wrong by a factor of 1000 without
 any sign of it.
+
+[input-reader.md](input-reader.md) and [source-faults.md](source-faults.md) record what replaced this reader, and the
+faults that further peers showed.
