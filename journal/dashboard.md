@@ -65,6 +65,21 @@ With all three replicas paused, everything was stale after 1,741, 1,832, 1,672, 
 "Partly stale" exists because shedding would otherwise mark all 600 turbines stale while every `high`
 value is live.
 
+## Order of announcements
+
+Merging equal decisions within 10 s was wrong: it merged across a different decision, so the newest row said ×2 for
+turbines at ×16. Not merging at all is unreadable, as above. The rule is therefore per lane: an announcement joins a group
+only if no newer group has its lane. The twin's groups and the page's rows both follow it.
+
+Both had passing tests when a run against a real demo (60 turbines, 80 kbps, storm, rain fade and a link cut) compared each
+lane's first row with its newest announcement, every second. 27 of 9,994 comparisons failed, because the API handler
+between the two sorted the groups again, by their first time. Without that, none of 9,976 failed.
+
+## Numbers that do not fit
+
+The first fix for cut numbers let text wrap anywhere. A screenshot then showed 1234568127.99 on two lines, which misleads as
+much. Columns, cards and axes grow instead, and the test also fails on a line break inside a number.
+
 ## Rounding
 
 Rounding the value and the bound separately can exclude the reading: 12.3456 ± 0.02 contains 12.3256, and

@@ -49,3 +49,5 @@ Until the background task has caught up with a farm-wide backfill, the first rea
 decodes it: about 2.7 ms per device for 4 minutes of a `high` lane, from the first row above. Answering
 from the live summaries alone would be fast and within its bounds, but counts would then differ
 between replicas and from `GetHistory`.
+
+How samples are weighted, and how lost ranges enter a rollup, is in [window-means.md](window-means.md).

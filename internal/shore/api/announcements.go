@@ -61,8 +61,9 @@ func (s *Server) ListDecisions(
 		},
 	}.gather(ctx, s, targets)
 	decisions := concatenate(responses, (*apiv1.ListDecisionsResponse).GetDecisions)
+	// Each site's decisions are already in this order, which keeps that of each lane.
 	slices.SortStableFunc(decisions, func(a, b *apiv1.Decision) int {
-		return b.GetFirst().GetTime().AsTime().Compare(a.GetFirst().GetTime().AsTime())
+		return b.GetLastTime().AsTime().Compare(a.GetLastTime().AsTime())
 	})
 	return &apiv1.ListDecisionsResponse{Decisions: decisions, UnavailableSites: unavailable}, err
 }

@@ -23,8 +23,10 @@ func (h *hole) interrupts(lastMs, nextMs, gapThresholdMs int64) bool {
 
 // WriteLostRange records that the device's spool dropped readings from fromMs to toMs, inclusive.
 func (w *Writer) WriteLostRange(device string, fromMs, toMs int64) {
-	key := appendKeyTime(appendKeyTime(w.archive.newKey(tableLostRanges, device), toMs), fromMs)
-	w.setValue(key, timeRange{minMs: fromMs, maxMs: toMs}.append(nil))
+	value := timeRange{minMs: fromMs, maxMs: toMs}.append(nil)
+	for _, table := range []byte{tableLostRanges, tableRebuildQueue} {
+		w.setValue(appendKeyTime(appendKeyTime(w.archive.newKey(table, device), toMs), fromMs), value)
+	}
 }
 
 // listHoles returns, for each stream, the holes that overlap a range, ordered by start.
