@@ -52,15 +52,15 @@ type siteDevice struct {
 	priority []schema.Priority
 	source   workload.Source
 	// rows holds the newest readings by their time from the start.
-	rows         map[int64]*schema.Block
+	rows         map[int64]*schema.RowTable
 	generatedMs  int64
 	newestHighMs int64
 }
 
-func (d *siteDevice) getRow(b *testing.B, timeMs int64) *schema.Block {
+func (d *siteDevice) getRow(b *testing.B, timeMs int64) *schema.RowTable {
 	const retentionMs = 30_000
 	for d.generatedMs < timeMs {
-		row := new(schema.Block)
+		row := new(schema.RowTable)
 		expect.NoError(b, d.source.Next(row))
 		d.generatedMs, d.rows[row.Times[0]] = row.Times[0], row
 		delete(d.rows, d.generatedMs-retentionMs)
@@ -73,7 +73,7 @@ func openSiteDevices(b *testing.B) map[string]*siteDevice {
 	expect.NoError(b, err)
 	devices := map[string]*siteDevice{}
 	for index, description := range w.Devices {
-		d := &siteDevice{channels: map[string]int{}, rows: map[int64]*schema.Block{}, generatedMs: -1}
+		d := &siteDevice{channels: map[string]int{}, rows: map[int64]*schema.RowTable{}, generatedMs: -1}
 		for position, channel := range description.Channels {
 			d.channels[channel.Name], d.priority = position, append(d.priority, channel.Priority)
 		}

@@ -23,7 +23,7 @@ type rowInfo struct {
 
 // rowBuffer holds a lane's rows until the gateway requests them.
 type rowBuffer struct {
-	schema.Block
+	schema.RowTable
 	infos []rowInfo
 	// spoolRows covers the rows, and any between them that did not become live.
 	spoolRows rangeset.Range
@@ -39,7 +39,7 @@ func (b *rowBuffer) isFull() bool { return len(b.Values) >= maxBufferedSampleCou
 
 func (b *rowBuffer) clear(width int) {
 	b.Reset(width)
-	*b = rowBuffer{Block: b.Block, infos: b.infos[:0]}
+	*b = rowBuffer{RowTable: b.RowTable, infos: b.infos[:0]}
 }
 
 // claimRows extends spoolRows. isIncomplete means that the buffer lacks a sample of the last row of claimed.
@@ -59,7 +59,8 @@ func (b *rowBuffer) describeRow(info rowInfo) {
 	b.activity = b.activity.add(info.activity, 1)
 }
 
-// countRowsUntil returns the number of leading rows that were written by the time end, and at least 1 if there is a row.
+// countRowsUntil returns the number of leading rows that were written by the time end, and at least 1 if there is a
+// row.
 func (b *rowBuffer) countRowsUntil(end time.Duration) int {
 	count := min(1, len(b.infos))
 	for count < len(b.infos) && b.infos[count].writtenAt <= end {
@@ -68,11 +69,11 @@ func (b *rowBuffer) countRowsUntil(end time.Duration) int {
 	return count
 }
 
-// prefix is the leading rows of a rowBuffer. Its Block is valid until they are removed.
+// prefix is the leading rows of a rowBuffer. Its RowTable is valid until they are removed.
 type prefix struct {
-	schema.Block
+	schema.RowTable
 	spoolRows rangeset.Range
-	// isComplete means that Block has every sample of spoolRows.
+	// isComplete means that RowTable has every sample of spoolRows.
 	isComplete bool
 	// rowInfo holds the sum of the rows' activity, and the maximum of each other field.
 	rowInfo
@@ -81,8 +82,9 @@ type prefix struct {
 func (b *rowBuffer) getPrefix(rowCount int) prefix {
 	sampleCount := rowCount * b.Width
 	result := prefix{
-		Block: schema.Block{
-			Width: b.Width, Times: b.Times[:rowCount], Qualities: b.Qualities[:sampleCount], Values: b.Values[:sampleCount],
+		RowTable: schema.RowTable{
+			Width: b.Width, Times: b.Times[:rowCount], Qualities: b.Qualities[:sampleCount],
+			Values: b.Values[:sampleCount],
 		},
 		spoolRows: b.spoolRows, isComplete: b.incompleteEnd <= b.spoolRows.Start,
 	}

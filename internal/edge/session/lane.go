@@ -186,10 +186,10 @@ func (s *Sender) sendLiveFrame(now time.Duration, l *lane, step lan.Step, rowCou
 		l.hasSentRow = true
 		parameters.ClockErrorMs = l.clockError.getUpperBound(now, rows.leadMs)
 	}
-	l.recordSentValues(&rows.Block)
+	l.recordSentValues(&rows.RowTable)
 	l.live.encoder.SetReference(s.getReference(l))
 	correctionCount := l.live.encoder.CorrectionCount()
-	frame := s.encodeFrame(l.live, &rows.Block, nil, parameters)
+	frame := s.encodeFrame(l.live, &rows.RowTable, nil, parameters)
 	s.counters.CorrectionCount += l.live.encoder.CorrectionCount() - correctionCount
 	l.buffer.removePrefix(&rows)
 

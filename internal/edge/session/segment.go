@@ -47,7 +47,8 @@ func (g *segment) getSavedCount() uint64 { return g.nextSequence - uint64(len(g.
 
 func (g *segment) isOverLimit(now time.Duration) bool {
 	return g != nil && len(g.unsaved) > 0 &&
-		(now-g.unsaved[0].sentAt >= maxUnsavedAge || g.unsavedBytes > maxUnsavedBytes || len(g.unsaved) > maxUnsavedFrameCount)
+		(now-g.unsaved[0].sentAt >= maxUnsavedAge || g.unsavedBytes > maxUnsavedBytes ||
+			len(g.unsaved) > maxUnsavedFrameCount)
 }
 
 // releaseFrames forgets the frames below nextSequence and passes each to release.
@@ -68,7 +69,9 @@ func (s *Sender) openSegment(class lan.Class, header protocol.SegmentHeader, cha
 }
 
 // encodeFrame returns the segment's next frame.
-func (s *Sender) encodeFrame(g *segment, rows *schema.Block, tags []protocol.RowTag, parameters schema.Parameters) unsavedFrame {
+func (s *Sender) encodeFrame(
+	g *segment, rows *schema.RowTable, tags []protocol.RowTag, parameters schema.Parameters,
+) unsavedFrame {
 	s.scratch = s.scratch[:0]
 	if g.nextSequence == 0 {
 		s.scratch = g.header.Append(s.scratch)
@@ -87,7 +90,10 @@ func (s *Sender) encodeFrame(g *segment, rows *schema.Block, tags []protocol.Row
 
 // sendFrame numbers frame, keeps it until it is saved, and sends it.
 func (s *Sender) sendFrame(now time.Duration, g *segment, frame unsavedFrame) {
-	frame.Class, frame.Segment, frame.Sequence, frame.sentAt = g.class, g.number, g.nextSequence, now
+	frame.Class = g.class
+	frame.Segment = g.number
+	frame.Sequence = g.nextSequence
+	frame.sentAt = now
 	g.nextSequence++
 	g.unsaved, g.unsavedBytes = append(g.unsaved, frame), g.unsavedBytes+len(frame.Payload)
 	s.send(&g.unsaved[len(g.unsaved)-1].Frame)

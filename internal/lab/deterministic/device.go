@@ -30,7 +30,7 @@ type deviceProcess struct {
 	repeatsTimestamps bool
 	source            workload.Source
 	// row is the next row to write, at rowAt after the workload's start.
-	row   schema.Block
+	row   schema.RowTable
 	rowAt time.Duration
 	// writtenRows holds the rows of all starts; this start's begin at firstRowIndex.
 	writtenRows   []writtenRow

@@ -41,7 +41,7 @@ type segment struct {
 type worker struct {
 	site   *Site
 	writer *history.Writer
-	rows   schema.Block
+	rows   schema.RowTable
 	arena  arena
 	buffer []byte
 	// The rest accumulates until finishEntry.

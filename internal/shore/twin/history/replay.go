@@ -25,7 +25,7 @@ var ErrFrameInvalid = errors.New("frame does not decode against the stored frame
 type replayer struct {
 	archive *Archive
 	source  iteratorSource
-	rows    schema.Block
+	rows    schema.RowTable
 }
 
 // readCheckpoint returns the span before span, and the decoder state between the two.
@@ -67,7 +67,7 @@ func (r *replayer) seekStart(span *Span, stepCount int) (*codec.Decoder, error) 
 // decodeSpan passes the frames of span to decoder, and their rows to visit unless that is nil.
 // It stops decoding when visit returns false.
 func (r *replayer) decodeSpan(
-	span *Span, decoder *codec.Decoder, visit func(*schema.Block, []protocol.RowTag) bool,
+	span *Span, decoder *codec.Decoder, visit func(*schema.RowTable, []protocol.RowTag) bool,
 ) error {
 	needsMore := true
 	decodeFrames := func(frames *wire.Reader) error {
@@ -136,7 +136,9 @@ func (w *Writer) Rebuild(span *Span, next []byte, reference *codec.Decoder) (*co
 }
 
 // verifySpan returns decoder at the end of span, if a copy of it decodes next.
-func (r *replayer) verifySpan(span *Span, decoder *codec.Decoder, next []byte, reference *codec.Decoder) (*codec.Decoder, error) {
+func (r *replayer) verifySpan(
+	span *Span, decoder *codec.Decoder, next []byte, reference *codec.Decoder,
+) (*codec.Decoder, error) {
 	if err := r.decodeSpan(span, decoder, nil); err != nil {
 		return nil, err
 	}
