@@ -161,7 +161,8 @@ func TestInputThatStartsOverLeavesOneSamplePerReading(t *testing.T) {
 	input, expected := "time,rotor_speed\n", []int(nil)
 	addRow := func(row int) {
 		speed := len(expected)
-		input += fmt.Sprintf("%d,%v\n", start.UnixMilli()+100*int64(row), float64(speed)+math.Sin(float64(speed*speed))/3)
+		value := float64(speed) + math.Sin(float64(speed*speed))/3
+		input += fmt.Sprintf("%d,%v\n", start.UnixMilli()+100*int64(row), value)
 		expected = append(expected, speed)
 	}
 	for row := range 2000 {

@@ -180,8 +180,9 @@ func sortCells(cells []traceCell, path, channelName string) ([]traceCell, error)
 	})
 	for index := 1; index < len(cells); index++ {
 		if cells[index].timeMs == cells[index-1].timeMs {
-			return nil, fmt.Errorf("%s, lines %d and %d: the channel %q has two values for one millisecond",
-				path, cells[index-1].line, cells[index].line, channelName)
+			return nil, fmt.Errorf("%s, lines %d and %d: the channel %q has two values for one millisecond; "+
+				"if the times are local ones, set timezone in %s",
+				path, cells[index-1].line, cells[index].line, channelName, formatName)
 		}
 	}
 	return cells, nil

@@ -22,7 +22,7 @@ type Result struct {
 	Changed []string
 	// Revoked holds the nodes and tokens whose secrets are revoked.
 	Revoked []string
-	// Warnings names what the plan's files hold in vain.
+	// Warnings names the ignored columns of the channel lists.
 	Warnings []string
 	// Irreversible describes each effect that deletes data, or revokes a secret that was not named.
 	Irreversible []string

@@ -172,3 +172,21 @@ func TestPlaceReplicasBalancesLeaders(t *testing.T) {
 		}
 	}
 }
+
+func TestReaderSettingsReachTheDeviceAndAreValidated(t *testing.T) {
+	directory, err := createDeployment(t, "channel,bound,max_bound,priority,Notes\nwind,1,1,high,mast\n")
+	expect.NoError(t, err)
+	planPath := filepath.Join(directory, PlanName)
+	editFile(t, planPath, "url: opc.tcp://{device}:4840", `{date_order: dmy, filter: {Turbine: "{device}"}}`)
+	result, err := Apply(directory, nil)
+	var device config.Device
+	expect.NoError(t, err, config.Load(filepath.Join(directory, "fenmark/wtg1/config.yaml"), &device))
+	expect.Equal(t, "the settings", device.Source.DateOrder+" "+device.Source.Filter["Turbine"], "dmy wtg1")
+	if len(result.Warnings) != 1 || !strings.Contains(result.Warnings[0], `ignoring the columns ["Notes"]`) {
+		t.Errorf("the warnings are %q, expected one that names the column", result.Warnings)
+	}
+	editFile(t, planPath, "dmy", "german")
+	if _, err := Apply(directory, nil); err == nil || !strings.Contains(err.Error(), `source.date_order is "german"`) {
+		t.Errorf("the error is %v, expected it to name the setting", err)
+	}
+}

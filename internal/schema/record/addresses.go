@@ -87,11 +87,11 @@ func (x *addressIndex) findChannel(name string) match {
 	return noMatch
 }
 
-var unitSpellings = strings.NewReplacer("°", "deg", "º", "deg", " ", "", "1/min", "rpm", "RPM", "rpm", "Deg", "deg")
+var unitAliases = strings.NewReplacer("°", "deg", "º", "deg", " ", "", "1/min", "rpm", "RPM", "rpm", "Deg", "deg")
 
 // isSameUnit keeps letter case, which distinguishes mW from MW. A channel without a unit accepts any.
 func isSameUnit(channelUnit, unit string) bool {
-	return channelUnit == "" || unitSpellings.Replace(channelUnit) == unitSpellings.Replace(unit)
+	return channelUnit == "" || unitAliases.Replace(channelUnit) == unitAliases.Replace(unit)
 }
 
 // listAddresses returns the first few addresses, for a message.

@@ -63,8 +63,8 @@ func (d *Decoder) isTimeName(name string) bool {
 	return slices.Contains(names, table.NormalizeName(name)) || strings.EqualFold(d.format.TimeField, name)
 }
 
-// isSurelyTime reports whether a field is the time even if it is also a channel, which "scan_time" is not.
-func (d *Decoder) isSurelyTime(name string) bool {
+// isExplicitTime reports whether a field is the time even if it is also a channel, which "scan_time" is not.
+func (d *Decoder) isExplicitTime(name string) bool {
 	return d.isTimeName(name) && (d.format.TimeField != "" || d.describeName(name).timeRank == plainTime)
 }
 
@@ -168,7 +168,7 @@ func (d *Decoder) assignOtherColumns(h *header, columnByChannel map[int]int) {
 				continue
 			}
 		}
-		isTime := d.isTimeName(f.name) && (!isBound[index] || d.isSurelyTime(f.name))
+		isTime := d.isTimeName(f.name) && (!isBound[index] || d.isExplicitTime(f.name))
 		if !isBound[index] || isTime {
 			h.unbound = append(h.unbound, index)
 		}

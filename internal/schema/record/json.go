@@ -255,7 +255,7 @@ func (b *jsonBinder) bindMember(index int, key string, tag tagFields, position j
 	switch {
 	case index == tag.value && !isBound:
 		b.markUnused(index, cmp.Or(position.alias, key))
-	case index == tag.value || index == tag.quality || index == tag.id || isBound && !b.isSurelyTime(key):
+	case index == tag.value || index == tag.quality || index == tag.id || isBound && !b.isExplicitTime(key):
 	default:
 		position.scope.fields = append(position.scope.fields, index)
 		if !position.isInArray && tag.value < 0 {

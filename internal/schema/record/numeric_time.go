@@ -16,9 +16,9 @@ const (
 	maxSpreadsheetDay  = 73051
 	unixSpreadsheetDay = 25569
 	secondsPerDay      = 86400
-	// minTellingDecimalCount decimals of a number of seconds fit a whole second of a day by chance in
+	// minDecisiveDecimalCount decimals of a number of seconds fit a whole second of a day by chance in
 	// fewer than one of 1000 inputs.
-	minTellingDecimalCount = 8
+	minDecisiveDecimalCount = 8
 )
 
 // numberKind is what an input has shown about times that are numbers, but no Unix times. It starts at 0.
@@ -61,7 +61,7 @@ func (k *numberKind) observeNumber(number float64, text string, info *nameInfo) 
 	case k.isDecided():
 	case info.isDate:
 		*k = spreadsheetNumbers
-	case *k == undecidableNumbers || isWholeMillisecond || countDecimals(text) < minTellingDecimalCount:
+	case *k == undecidableNumbers || isWholeMillisecond || countDecimals(text) < minDecisiveDecimalCount:
 	case isWholeSecond:
 		*k = spreadsheetNumbers
 	default:

@@ -14,10 +14,10 @@ import (
 	"twinsync.example/twinsync/internal/schema"
 )
 
-// columnSpellings lists the columns that tag lists have under other names. A column that matches
+// columnAliases lists the columns that tag lists have under other names. A column that matches
 // alias is read as the column called name. One that matches only resemblance is refused, because
 // ignoring it would probably give wrong values. Neither applies if the list has the column itself.
-var columnSpellings = []struct {
+var columnAliases = []struct {
 	name               string
 	alias, resemblance *regexp.Regexp
 }{
@@ -199,19 +199,19 @@ func (l *channelList) indexColumns() error {
 		}
 		l.indexByName[names[index]] = index
 	}
-	for _, spelling := range columnSpellings {
-		if _, exists := l.indexByName[NormalizeName(spelling.name)]; exists {
+	for _, known := range columnAliases {
+		if _, exists := l.indexByName[NormalizeName(known.name)]; exists {
 			continue
 		}
-		if index := slices.IndexFunc(names, spelling.alias.MatchString); index >= 0 {
-			l.indexByName[NormalizeName(spelling.name)] = index
+		if index := slices.IndexFunc(names, known.alias.MatchString); index >= 0 {
+			l.indexByName[NormalizeName(known.name)] = index
 			continue
 		}
 		for index, name := range names {
-			if spelling.resemblance != nil && spelling.resemblance.MatchString(name) && name[0] != '#' {
+			if known.resemblance != nil && known.resemblance.MatchString(name) && name[0] != '#' {
 				return fmt.Errorf(
 					`the column %q is unknown; rename it to %s if it means that, or put "#" before its name`,
-					l.columns[index], spelling.name)
+					l.columns[index], known.name)
 			}
 		}
 	}
