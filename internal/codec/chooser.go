@@ -16,7 +16,7 @@ const (
 	// each bounded channel. Savings of the one in use count up to maxAdvantageRatio times as much.
 	switchBits, switchBitsPerChannel, maxAdvantageRatio = 24, 1, 1.5
 	// modelBonus keeps a model that is about as good in use, so that it is ready for a storm.
-	modelBonus = 0.02
+	modelBonus = 0.01
 	// maxCostRise is the ratio of an expert's cost to the recent mean from which all others are tried.
 	maxCostRise = 1.15
 	// The adaptive predictor codes a segment's first warmUpScanCount scans at the nominal bounds, unless the
@@ -44,7 +44,7 @@ type chooser struct {
 	rank, trialCount int
 	// warmUpExcess is the number of bits by which the recent warm-up has cost more than maxWarmUpBits per sample.
 	warmUpExcess float32
-	meanScanBits     float32
+	meanScanBits float32
 	// advantage is the number of bits that the model has recently saved, or would have.
 	advantage float32
 }
@@ -110,7 +110,8 @@ func (h *chooser) listExperts(dst []int, p *schema.Parameters, hasReference bool
 		}
 		// An expert of a wider level is a little farther, and one that ignores the reference too.
 		difference := int(expert.Level) - int(p.Level)
-		distance := 4*max(difference, -difference) + 2*numeric.ToInt(difference > 0) + numeric.ToInt(!expert.HasReference())
+		distance := 4*max(difference, -difference) + 2*numeric.ToInt(difference > 0) +
+			numeric.ToInt(!expert.HasReference())
 		if distance < bestDistance {
 			dst, bestDistance = dst[:0], distance
 		}
@@ -123,7 +124,8 @@ func (h *chooser) listExperts(dst []int, p *schema.Parameters, hasReference bool
 
 // mayRefer reports whether the model has a use for the high lane, and is not clearly worse than none.
 func (h *chooser) mayRefer(l *lane) bool {
-	return h.model != nil && len(h.part.ReferenceCenters) > 0 && !l.parameters.current.Decimated && h.advantage > -getSwitchThreshold(l)
+	return h.model != nil && len(h.part.ReferenceCenters) > 0 && !l.parameters.current.Decimated &&
+		h.advantage > -getSwitchThreshold(l)
 }
 
 func getSwitchThreshold(l *lane) float32 {
@@ -142,7 +144,9 @@ func (h *chooser) selectPredictor(l *lane, w *workspace) selection {
 		return h.selectAdaptive(l)
 	}
 	s := &l.predictors
-	start, current, adaptiveLane := h.probe, h.probeIndex, h.shadow
+	start := h.probe
+	current := h.probeIndex
+	adaptiveLane := h.shadow
 	if s.selection.isTrained {
 		start, current = s.state, s.selection.expertIndex
 	} else {
@@ -155,15 +159,17 @@ func (h *chooser) selectPredictor(l *lane, w *workspace) selection {
 	adaptiveBits := h.countAdaptiveBits(l, w, adaptiveLane)
 	threshold := getSwitchThreshold(l)
 	limit := float32(maxAdvantageRatio * threshold)
+	// The first frame that uses a model pays for its hash.
+	entryBits := float32(modelHashBits * numeric.ToInt(s.selection.hash != h.model.hash))
 	if l.parameters.current.Decimated != s.isDecimated {
 		h.advantage = 0
 	}
-	h.advantage = min(max(h.advantage+float32(adaptiveBits*(1+modelBonus))-modelBits, -limit), limit)
+	h.advantage = min(max(h.advantage+float32(adaptiveBits*(1+modelBonus))-modelBits, -limit), limit+entryBits)
 	isWarmingUp := !s.selection.isTrained && h.warmUp(l, &w.frame, adaptiveBits-modelBits)
 	switch {
 	case s.selection.isTrained && h.advantage < -threshold:
 		return h.selectAdaptive(l)
-	case !s.selection.isTrained && (isWarmingUp || h.advantage <= threshold):
+	case !s.selection.isTrained && (isWarmingUp || h.advantage <= threshold+entryBits):
 		if h.probe == nil {
 			h.probe = trained.NewState(h.part.ChannelCount)
 		}

@@ -45,7 +45,7 @@ func GetRowLimit(channelCount int) int { return min(MaxRowCount, MaxSampleCount/
 
 // MergeRows sorts rows by time and joins those with one time, unless that would change the order of
 // some channel's samples. Samples that were written one by one then cost as little as whole rows.
-func MergeRows(rows *schema.Block) { scan.MergeRows(rows) }
+func MergeRows(rows *schema.RowTable) { scan.MergeRows(rows) }
 
 // Encoder encodes one segment of one lane.
 type Encoder struct {
@@ -74,8 +74,9 @@ func NewHoldEncoder(channels []schema.Channel, identity uint64) *Encoder {
 
 // Encode appends one frame to dst. A Good Float sample that is not finite becomes a SensorFault.
 // It panics if rows does not fit the lane and GetRowLimit, or a field of p exceeds its limit.
-func (e *Encoder) Encode(dst []byte, rows *schema.Block, p schema.Parameters) []byte {
-	if rowCount := len(rows.Times); rowCount > 0 && rows.Width != len(e.channels) || rowCount > GetRowLimit(rows.Width) {
+func (e *Encoder) Encode(dst []byte, rows *schema.RowTable, p schema.Parameters) []byte {
+	if rowCount := len(rows.Times); rowCount > 0 && rows.Width != len(e.channels) ||
+		rowCount > GetRowLimit(rows.Width) {
 		panic(fmt.Sprintf("codec: %d rows of width %d do not fit %d channels", rowCount, rows.Width, len(e.channels)))
 	}
 	w := workspaces.Get().(*workspace)
@@ -128,7 +129,7 @@ func (d *Decoder) StartSegment(identity uint64) { d.startSegment(identity) }
 // Decode resets out and fills it, Bounds included, from the segment's next frame. A sample's bound
 // is that of the level or the lease, or narrower next to a guard threshold. After an error out is
 // empty and every later call fails.
-func (d *Decoder) Decode(frame []byte, out *schema.Block) (schema.Parameters, error) {
+func (d *Decoder) Decode(frame []byte, out *schema.RowTable) (schema.Parameters, error) {
 	if d.frozen == nil && !d.hasKeyframe && len(frame) > 0 && frame[0] == v1.Version {
 		d.frozen, d.lane = v1.NewDecoder(d.channels, d.identity), lane{channels: d.channels}
 	}
@@ -152,7 +153,7 @@ func (d *Decoder) Decode(frame []byte, out *schema.Block) (schema.Parameters, er
 // DecodeBody is Decode for a frame of this Version without its checksum, which it returns. The body
 // and that checksum, little-endian, are the frame. Most wrong bodies decode without an error, so the
 // caller must verify the checksum before it uses out, and discard the Decoder if that fails.
-func (d *Decoder) DecodeBody(body []byte, out *schema.Block) (schema.Parameters, uint16, error) {
+func (d *Decoder) DecodeBody(body []byte, out *schema.RowTable) (schema.Parameters, uint16, error) {
 	out.Reset(len(d.channels))
 	var p schema.Parameters
 	if d.frozen != nil {
@@ -165,7 +166,7 @@ func (d *Decoder) DecodeBody(body []byte, out *schema.Block) (schema.Parameters,
 	return p, d.checksum.GetDigest(), err
 }
 
-func (d *Decoder) decodeBody(body []byte, out *schema.Block) (schema.Parameters, error) {
+func (d *Decoder) decodeBody(body []byte, out *schema.RowTable) (schema.Parameters, error) {
 	if !d.hasKeyframe {
 		if len(body) == 0 {
 			return schema.Parameters{}, wire.ErrTruncated
@@ -190,7 +191,7 @@ func (d *Decoder) decodeBody(body []byte, out *schema.Block) (schema.Parameters,
 	return d.parameters.current, w.table.Expand(out, GetRowLimit(len(d.channels)))
 }
 
-func (d *Decoder) finishFrame(p schema.Parameters, out *schema.Block) (schema.Parameters, error) {
+func (d *Decoder) finishFrame(p schema.Parameters, out *schema.RowTable) (schema.Parameters, error) {
 	if d.err != nil {
 		out.Reset(len(d.channels))
 		return schema.Parameters{}, fmt.Errorf("decode frame: %w", d.err)

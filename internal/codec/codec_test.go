@@ -25,16 +25,40 @@ func TestSingleChannelCosts(t *testing.T) {
 	}{
 		{"constant", newFloatChannel(0.1), nil, func(int) schema.Value { return float(5) }, 0.55},
 		{"constant 1e308", newFloatChannel(0.1), nil, func(int) schema.Value { return float(1e308) }, 0.6},
-		{"drift of 1% of the bound", newFloatChannel(1), nil, func(row int) schema.Value { return float(float64(row) / 100) }, 0.7},
+		{
+			"drift of 1% of the bound", newFloatChannel(1), nil,
+			func(row int) schema.Value { return float(float64(row) / 100) }, 0.7,
+		},
 		{"steep ramp", newFloatChannel(1), nil, func(row int) schema.Value { return float(float64(row) * 37.3) }, 0.6},
-		{"step and spike", newFloatChannel(1), nil, func(row int) schema.Value { return float(float64(row/3000*500 + numeric.ToInt(row == 1000)*9000)) }, 0.7},
-		{"ties between decimal cells", newFloatChannel(0.05), nil, func(int) schema.Value { return float(float64(noise.Uint64()%4) * 0.05) }, 2.6},
+		{
+			"step and spike", newFloatChannel(1), nil,
+			func(row int) schema.Value { return float(float64(row/3000*500 + numeric.ToInt(row == 1000)*9000)) }, 0.7,
+		},
+		{
+			"ties between decimal cells", newFloatChannel(0.05), nil,
+			func(int) schema.Value { return float(float64(noise.Uint64()%4) * 0.05) }, 2.6,
+		},
 		{"constant at a guard", newFloatChannel(1), []float64{0}, func(int) schema.Value { return 0 }, 0.6},
-		{"noise beside a guard", newFloatChannel(1), []float64{0.5}, func(int) schema.Value { return float(noise.GetNoise() / 10) }, 0.6},
-		{"counter with rollover", schema.Channel{Kind: schema.Uint}, nil, func(row int) schema.Value { return schema.Value(row*1000 - 2_000_000) }, 0.55},
-		{"counter of seconds", schema.Channel{Kind: schema.Int}, nil, func(row int) schema.Value { return schema.Value(1<<60 + int64(row/10)) }, 0.55},
-		{"exact float32", schema.Channel{}, nil, func(int) schema.Value { return float(float64(float32(1000 + noise.GetNoise()))) }, 18},
-		{"exact noisy decimal", schema.Channel{}, nil, func(int) schema.Value { return float(math.Round(noise.GetNoise()*100) / 100) }, 10.3},
+		{
+			"noise beside a guard", newFloatChannel(1), []float64{0.5},
+			func(int) schema.Value { return float(noise.GetNoise() / 10) }, 0.6,
+		},
+		{
+			"counter with rollover", schema.Channel{Kind: schema.Uint}, nil,
+			func(row int) schema.Value { return schema.Value(row*1000 - 2_000_000) }, 0.55,
+		},
+		{
+			"counter of seconds", schema.Channel{Kind: schema.Int}, nil,
+			func(row int) schema.Value { return schema.Value(1<<60 + int64(row/10)) }, 0.55,
+		},
+		{
+			"exact float32", schema.Channel{}, nil,
+			func(int) schema.Value { return float(float64(float32(1000 + noise.GetNoise()))) }, 18,
+		},
+		{
+			"exact noisy decimal", schema.Channel{}, nil,
+			func(int) schema.Value { return float(math.Round(noise.GetNoise()*100) / 100) }, 10.3,
+		},
 		{"exact decimal", schema.Channel{}, nil, func(row int) schema.Value { return float(float64(row) / 100) }, 0.6},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -88,7 +112,7 @@ func TestRelatedChannelIsPredictedAndRecoversFromFaults(t *testing.T) {
 
 // decodeFrames returns the first error.
 func decodeFrames(decoder *Decoder, frames ...[]byte) error {
-	var out schema.Block
+	var out schema.RowTable
 	for _, frame := range frames {
 		if _, err := decoder.Decode(frame, &out); err != nil {
 			return err
@@ -112,9 +136,10 @@ func TestFrameIsRefusedAgainstTheWrongState(t *testing.T) {
 		"lost frame":       decodeFrames(NewDecoder(s.channels, testIdentity), s.frames[0], s.frames[2]),
 		"duplicated frame": decodeFrames(NewDecoder(s.channels, testIdentity), s.frames[0], s.frames[1], s.frames[1]),
 		"empty frame":      decodeFrames(NewDecoder(s.channels, testIdentity), nil),
-		"trailing bytes":   decodeFrames(NewDecoder(s.channels, testIdentity), slices.Concat(s.frames[0], []byte{0, 0})),
-		"divergence":       decodeFrames(diverged, s.frames[10]),
-		"after an error":   decodeFrames(diverged, s.frames[11]),
+		"trailing bytes": decodeFrames(NewDecoder(s.channels, testIdentity),
+			slices.Concat(s.frames[0], []byte{0, 0})),
+		"divergence":     decodeFrames(diverged, s.frames[10]),
+		"after an error": decodeFrames(diverged, s.frames[11]),
 	} {
 		if err == nil {
 			t.Errorf("%s: the frame was accepted", name)
@@ -127,17 +152,20 @@ func TestCorruptPredictorAloneNeverYieldsOtherValues(t *testing.T) {
 	s := sendMixedSegment(t, 7, 60)
 	for first := 1; first < 40; first++ {
 		intact, corrupt := NewDecoder(s.channels, testIdentity), NewDecoder(s.channels, testIdentity)
-		if err := errors.Join(decodeFrames(intact, s.frames[:first]...), decodeFrames(corrupt, s.frames[:first]...)); err != nil {
+		if err := errors.Join(decodeFrames(intact, s.frames[:first]...),
+			decodeFrames(corrupt, s.frames[:first]...)); err != nil {
 			t.Fatal(err)
 		}
 		corrupt.predictors.moveEstimate(first%4, corrupt.bounds.Quantizers[first%4].Unit)
-		var expected, actual schema.Block
+		var expected, actual schema.RowTable
 		for index, frame := range s.frames[first:] {
 			if _, err := corrupt.Decode(frame, &actual); err != nil {
 				break
 			}
 			if _, err := intact.Decode(frame, &expected); err != nil || !slices.Equal(actual.Values, expected.Values) {
-				t.Fatalf("frame %d was accepted with other values after a corruption before frame %d (intact decoder: %v)", first+index, first, err)
+				t.Fatalf(
+					"frame %d was accepted with other values after a corruption before frame %d (intact decoder: %v)",
+					first+index, first, err)
 			}
 		}
 	}
@@ -147,7 +175,7 @@ func TestDivergedEncoderFailsEvenAnEmptyFrame(t *testing.T) {
 	s := sendMixedSegment(t, 5, 5)
 	p := s.encoder.parameters.current
 	s.encoder.InjectDivergence()
-	if err := decodeFrames(s.decoder, s.encoder.Encode(nil, &schema.Block{}, p)); !errors.Is(err, ErrChecksum) {
+	if err := decodeFrames(s.decoder, s.encoder.Encode(nil, &schema.RowTable{}, p)); !errors.Is(err, ErrChecksum) {
 		t.Fatalf("error is %v, expected %v", err, ErrChecksum)
 	}
 }
@@ -192,7 +220,7 @@ func TestRandomFramesAreRefused(t *testing.T) {
 // The model of a rare symbol affects no value until that symbol occurs, which can take days.
 func TestCorruptionThatAffectsNoValueIsFoundWithinTheAuditInterval(t *testing.T) {
 	s := newSegment(newFloatChannel(1))
-	var rows schema.Block
+	var rows schema.RowTable
 	for index := range int64(AuditRowCount + 2) {
 		if index == 1 {
 			s.decoder.predictors.hasNewModel++
@@ -201,7 +229,8 @@ func TestCorruptionThatAffectsNoValueIsFoundWithinTheAuditInterval(t *testing.T)
 		rows.Reset(1)
 		qualities, _ := rows.AppendRow(100 * index)
 		qualities[0] = schema.Good
-		if _, err := s.decoder.Decode(s.encoder.Encode(nil, &rows, schema.Parameters{}), &s.decoded); errors.Is(err, ErrChecksum) && index > 0 {
+		if _, err := s.decoder.Decode(s.encoder.Encode(nil, &rows, schema.Parameters{}),
+			&s.decoded); errors.Is(err, ErrChecksum) && index > 0 {
 			return
 		} else if err != nil {
 			t.Fatal(err)
@@ -215,7 +244,8 @@ func TestInjectedDivergencesOnBothEndsDoNotCancelOut(t *testing.T) {
 	s.restoreDecoder(t)
 	s.encoder.InjectDivergence()
 	s.decoder.InjectDivergence()
-	if err := decodeFrames(s.decoder, s.encoder.Encode(nil, &schema.Block{}, s.encoder.parameters.current)); !errors.Is(err, ErrChecksum) {
+	if err := decodeFrames(s.decoder,
+		s.encoder.Encode(nil, &schema.RowTable{}, s.encoder.parameters.current)); !errors.Is(err, ErrChecksum) {
 		t.Fatalf("error is %v, expected %v", err, ErrChecksum)
 	}
 }

@@ -28,7 +28,7 @@ type segment struct {
 	channels []schema.Channel
 	encoder  *Encoder
 	decoder  *Decoder
-	decoded  schema.Block
+	decoded  schema.RowTable
 	frames   [][]byte
 	// isRestoring replaces the decoder with a restored one after every frame.
 	isRestoring bool
@@ -38,7 +38,9 @@ type segment struct {
 }
 
 func newSegment(channels ...schema.Channel) *segment {
-	return &segment{channels: channels, encoder: NewEncoder(channels, testIdentity), decoder: NewDecoder(channels, testIdentity)}
+	return &segment{
+		channels: channels, encoder: NewEncoder(channels, testIdentity), decoder: NewDecoder(channels, testIdentity),
+	}
 }
 
 func newFloatChannel(bound float64) schema.Channel {
@@ -46,7 +48,7 @@ func newFloatChannel(bound float64) schema.Channel {
 }
 
 // sendFrame returns the frame's length in bits.
-func (s *segment) sendFrame(t failer, rows *schema.Block, p schema.Parameters) int {
+func (s *segment) sendFrame(t failer, rows *schema.RowTable, p schema.Parameters) int {
 	t.Helper()
 	if s.high != nil {
 		s.encoder.SetReference(s.high.encoder)
@@ -99,7 +101,7 @@ func (s *segment) restoreDecoder(t failer) {
 	s.decoder = restored
 }
 
-func (s *segment) checkSample(t failer, rows *schema.Block, p schema.Parameters, index int) {
+func (s *segment) checkSample(t failer, rows *schema.RowTable, p schema.Parameters, index int) {
 	t.Helper()
 	channel := s.channels[index%rows.Width]
 	quality, reading := rows.Qualities[index], rows.Values[index].Float()
@@ -131,7 +133,8 @@ func (s *segment) checkSample(t failer, rows *schema.Block, p schema.Parameters,
 		for _, threshold := range override.Guards {
 			for _, end := range []float64{value - bound, value + bound} {
 				if end > threshold != (reading > threshold) || end < threshold != (reading < threshold) {
-					t.Fatalf("sample %d is %v ± %v: guard %v is not decided as for %v", index, value, bound, threshold, reading)
+					t.Fatalf("sample %d is %v ± %v: guard %v is not decided as for %v", index, value, bound, threshold,
+						reading)
 				}
 			}
 		}
@@ -139,9 +142,12 @@ func (s *segment) checkSample(t failer, rows *schema.Block, p schema.Parameters,
 }
 
 // sendRows sends rowCount rows at 10 Hz in frames of 50, and returns the bits per row.
-func (s *segment) sendRows(t *testing.T, rowCount int, p schema.Parameters, fillRow func(row int, qualities []schema.Quality, values []schema.Value)) float64 {
+func (s *segment) sendRows(
+	t *testing.T, rowCount int, p schema.Parameters,
+	fillRow func(row int, qualities []schema.Quality, values []schema.Value),
+) float64 {
 	t.Helper()
-	var rows schema.Block
+	var rows schema.RowTable
 	bitCount := 0
 	for start := 0; start < rowCount; start += 50 {
 		rows.Reset(len(s.channels))
@@ -164,7 +170,7 @@ func sendMixedSegment(t failer, seed uint64, frameCount int) *segment {
 		newFloatChannel(0.01), schema.Channel{Kind: schema.Uint}, schema.Channel{})
 	noise := signal.NewNoise(seed)
 	var oscillator signal.Resonator
-	var rows schema.Block
+	var rows schema.RowTable
 	row, walk := 0, 0.0
 	for frame := range frameCount {
 		rows.Reset(len(s.channels))
@@ -173,7 +179,10 @@ func sendMixedSegment(t failer, seed uint64, frameCount int) *segment {
 			qualities, values := rows.AppendRow(1_800_000_000_000 + int64(row*100+row/97))
 			wave := oscillator.Advance(noise.GetNoise())
 			walk += noise.GetNoise()
-			numbers := []float64{wave, wave + walk, walk + noise.GetNoise(), float64(row * 7 % 360), 1e308 * float64(row/200%2), 0, float64(row/30) / 10}
+			numbers := []float64{
+				wave, wave + walk, walk + noise.GetNoise(), float64(row * 7 % 360), 1e308 * float64(row/200%2), 0,
+				float64(row/30) / 10,
+			}
 			for index, number := range numbers {
 				qualities[index], values[index] = schema.Good, schema.FloatValue(number)
 			}
@@ -182,7 +191,9 @@ func sendMixedSegment(t failer, seed uint64, frameCount int) *segment {
 				qualities[row%7], values[row%7] = schema.Quality(row%4), 0
 			}
 		}
-		p := schema.Parameters{Level: uint8(frame / 40 % 3), Decision: uint16(frame / 40), ClockErrorMs: uint32(300 + frame/25)}
+		p := schema.Parameters{
+			Level: uint8(frame / 40 % 3), Decision: uint16(frame / 40), ClockErrorMs: uint32(300 + frame/25),
+		}
 		if frame%50 > 30 {
 			p.Overrides = []schema.Override{{Channel: 0, Guards: []float64{-3, 0}}, {Channel: 2, LeaseBound: 0.125}}
 		}
@@ -203,7 +214,9 @@ func findDifference(a, b reflect.Value) string {
 	case reflect.Struct:
 		for index := range a.NumField() {
 			name := a.Type().Field(index).Name
-			if slices.Contains([]string{"coder", "history", "model", "resolve", "channels", "attachment", "sourceEnd"}, name) &&
+			if slices.Contains([]string{
+				"coder", "history", "model", "resolve", "channels", "attachment", "sourceEnd",
+			}, name) &&
 				a.Type().Name()+"."+name != "Predictor.channels" {
 				continue
 			}

@@ -60,9 +60,13 @@ func (l *lane) allocate(channels []schema.Channel) {
 	l.exactChannels = make([]exact.Channel, 0, len(channels)-len(l.bounds.Columns))
 	for column := range channels {
 		if channel := &channels[column]; !field.IsBounded(channel) {
-			l.exactChannels = append(l.exactChannels, exact.Channel{Column: uint16(column), IsFloat: channel.Kind == schema.Float})
+			l.exactChannels = append(l.exactChannels, exact.Channel{
+				Column: uint16(column), IsFloat: channel.Kind == schema.Float,
+			})
 		}
 	}
+	entropy.InitializeRare(&l.parameters.hasNewAllocation, &l.parameters.overrides.HasChanges, &l.reference.startsRing,
+		&l.reference.hasReference, &l.predictors.hasNewSelection[0], &l.predictors.hasNewSelection[1])
 	l.predictors.adaptive.Allocate(l.bounds.Quantizers)
 }
 
@@ -101,7 +105,7 @@ func (l *lane) codeFrame(w *workspace, p schema.Parameters, chooser *chooser, at
 	if len(l.bounds.Columns) > 0 {
 		w.readings = numeric.Resize(w.readings, len(table.Times)*len(l.bounds.Columns))
 		w.values = numeric.Resize(w.values, len(w.readings))
-		l.bounds.LoadReadings(w.readings, &table.Block)
+		l.bounds.LoadReadings(w.readings, &table.RowTable)
 		l.codeBoundedSamples(w, chooser, attachment)
 		l.codeIntervals(w)
 	}

@@ -19,6 +19,8 @@ var ErrModelUnknown = errors.New("model is unknown")
 // ModelHash names a model: the first eight bytes of the SHA-256 of its encoding. It is never 0.
 type ModelHash uint64
 
+const modelHashBits = 64
+
 func (h ModelHash) String() string { return fmt.Sprintf("%016x", uint64(h)) }
 
 // HashModel returns the hash of the model that data encodes.
@@ -61,7 +63,8 @@ func (m *Model) findLane(l *lane) *trained.Lane {
 
 // refersToHigh reports whether m, which may be nil, has an expert that takes the high lane as an input.
 func (m *Model) refersToHigh() bool {
-	return m != nil && len(m.parameters.Lanes[schema.Normal].ReferenceCenters)+len(m.parameters.Lanes[schema.Low].ReferenceCenters) > 0
+	return m != nil &&
+		len(m.parameters.Lanes[schema.Normal].ReferenceCenters)+len(m.parameters.Lanes[schema.Low].ReferenceCenters) > 0
 }
 
 // ModelResolver returns the model with hash, or an error that wraps ErrModelUnknown if there is none.

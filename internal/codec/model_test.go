@@ -41,17 +41,22 @@ func TestTrainedModelSavesBits(t *testing.T) {
 func TestBadModelCostsLittleMoreThanNone(t *testing.T) {
 	for name, history := range map[string]siteSignal{"foreign": {gain: 12, isForeign: true}, "calm": {gain: 0.3}} {
 		data, err := trainTestModel(4, history)
+		model := parseTestModel(t, data, err)
 		for _, level := range []uint8{0, 4} {
 			var bits [2][2]float64
-			for index, model := range []*Model{nil, parseTestModel(t, data, err)} {
-				s := newSite(model, 5)
+			// Which inputs the adaptive predictor happens to choose moves one device's cost by about 2%.
+			for run := range 12 {
+				s := newSite([]*Model{nil, model}[run%2], uint64(5+run/2))
 				s.gain = 0.3
 				s.measure(t, 10, schema.Parameters{})
 				s.gain = 12
-				bits[index] = s.measure(t, 20, schema.Parameters{Level: level})
+				for priority, count := range s.measure(t, 20, schema.Parameters{Level: level}) {
+					bits[run%2][priority] += count / 6
+				}
 			}
 			for priority := range 2 {
-				checkCost(t, fmt.Sprintf("%s model, level %d, lane %d", name, level, priority), bits[1][priority], 1.05*bits[0][priority])
+				checkCost(t, fmt.Sprintf("%s model, level %d, lane %d", name, level, priority), bits[1][priority],
+					1.05*bits[0][priority])
 			}
 		}
 	}
@@ -109,7 +114,9 @@ func TestStoredFramesDecodeWithoutTheHighLane(t *testing.T) {
 func TestFrameRefersOnlyToConfirmedScans(t *testing.T) {
 	s := newSite(loadGoldenModel(t), 9)
 	s.measure(t, 5, schema.Parameters{Level: 4})
-	high, normal, run := s.lanes[schema.High], s.lanes[schema.Normal], s.generate(48)
+	high := s.lanes[schema.High]
+	normal := s.lanes[schema.Normal]
+	run := s.generate(48)
 	high.encoder.Encode(nil, &run[schema.High], schema.Parameters{}) // The decoder does not get this frame.
 	normal.sendFrame(t, &run[schema.Normal], schema.Parameters{Level: 4})
 }
@@ -117,7 +124,9 @@ func TestFrameRefersOnlyToConfirmedScans(t *testing.T) {
 func TestFrameThatOutlastsItsReferenceIsRefused(t *testing.T) {
 	s := newSite(loadGoldenModel(t), 10)
 	s.measure(t, 5, schema.Parameters{Level: 4})
-	high, normal, run := s.lanes[schema.High], s.lanes[schema.Normal], s.generate(48)
+	high := s.lanes[schema.High]
+	normal := s.lanes[schema.Normal]
+	run := s.generate(48)
 	high.sendFrame(t, &run[schema.High], schema.Parameters{})
 	high.encoder.ConfirmFrames(uint64(len(high.frames)))
 	normal.encoder.SetReference(high.encoder)
@@ -138,14 +147,14 @@ func TestEveryTrainedSampleKeepsItsGuarantees(t *testing.T) {
 		s.lanes[schema.Normal].isRestoring = rapid.Bool().Draw(t, "is restoring")
 		s.lanes[schema.Normal].encoder.SetPathCount(rapid.IntRange(1, 64).Draw(t, "path count"))
 		var p schema.Parameters
-		var held [2]schema.Block
+		var held [2]schema.RowTable
 		for range rapid.IntRange(1, 8).Draw(t, "frame count") {
 			if rapid.Bool().Draw(t, "has new parameters") {
 				p = drawParameters(t, s.lanes[schema.Normal].channels)
 			}
 			outlierPeriod := rapid.SampledFrom([]uint64{3, 100, 10000, 10000}).Draw(t, "outlier period")
 			isStaggered := rapid.Bool().Draw(t, "is staggered")
-			s.send(t, p, func(rows *schema.Block) {
+			s.send(t, p, func(rows *schema.RowTable) {
 				for cell, value := range rows.Values {
 					rows.Values[cell] = generateReading(noise, value.Float(), nil, outlierPeriod)
 					if noise.Uint64()%outlierPeriod == 0 {
@@ -153,7 +162,9 @@ func TestEveryTrainedSampleKeepsItsGuarantees(t *testing.T) {
 					}
 				}
 				if isStaggered {
-					staggerRows(rows, &held[rows.Width/7], int(noise.Uint64()%3), func(_, column int) int64 { return int64(column * 5 % 7) })
+					staggerRows(rows, &held[rows.Width/7], int(noise.Uint64()%3), func(_, column int) int64 {
+						return int64(column * 5 % 7)
+					})
 				}
 			})
 		}
@@ -169,7 +180,8 @@ func TestTrainingRefusesUnusableInput(t *testing.T) {
 	if !errors.Is(err, train.ErrTooFewRows) {
 		t.Errorf("100 rows: error is %v, expected %v", err, train.ErrTooFewRows)
 	}
-	if _, err := train.Train(canceled, testSchema, []train.Run{s.generate(1000)}, train.Options{}); !errors.Is(err, context.Canceled) {
+	if _, err := train.Train(canceled, testSchema, []train.Run{s.generate(1000)},
+		train.Options{}); !errors.Is(err, context.Canceled) {
 		t.Errorf("error is %v, expected %v", err, context.Canceled)
 	}
 	run := s.generate(1000)

@@ -52,13 +52,15 @@ func (l *lane) codeParameters(p schema.Parameters) {
 		current.Level = uint8(codeLimited(c, "level", int64(p.Level), schema.MaxLevel, levelBits))
 		current.Decimated = c.CodeRawBit(p.Decimated)
 		current.Shed = c.CodeRawBit(p.Shed)
-		current.Reason = schema.Reason(codeLimited(c, "reason", int64(p.Reason), int64(schema.ReasonCount-1), reasonBits))
+		current.Reason = schema.Reason(codeLimited(c, "reason", int64(p.Reason), int64(schema.ReasonCount-1),
+			reasonBits))
 		current.Decision += uint16(c.CodeInteger(&model.decision, int64(int16(p.Decision-current.Decision))))
 	}
 	current.ClockErrorMs = uint32(c.CodeChange(&model.clockError, int64(current.ClockErrorMs), int64(p.ClockErrorMs)))
 	l.checksum.Add(uint64(current.ClockErrorMs)<<32 | uint64(current.Decision)<<16 | uint64(current.Reason)<<8 |
 		uint64(numeric.ToInt(current.Shed)<<7|numeric.ToInt(current.Decimated)<<6) | uint64(current.Level))
-	hasNewOverrides := model.overrides.Code(c, &l.checksum, &current.Overrides, p.Overrides, len(l.channels), l.codeOverride)
+	hasNewOverrides := model.overrides.Code(c, &l.checksum, &current.Overrides, p.Overrides, len(l.channels),
+		l.codeOverride)
 	if hasNewAllocation || hasNewOverrides {
 		l.bounds.Apply(l.channels, current)
 	}

@@ -23,9 +23,10 @@ func checkCost(t *testing.T, phase string, bits, maxBits float64) {
 }
 
 func TestWrappingAngleIsPredicted(t *testing.T) {
-	bits := newUniformSegment(1).sendRows(t, 5000, schema.Parameters{}, func(row int, _ []schema.Quality, values []schema.Value) {
-		values[0] = schema.FloatValue(math.Mod(7.26*float64(row), 360))
-	})
+	bits := newUniformSegment(1).sendRows(t, 5000, schema.Parameters{},
+		func(row int, _ []schema.Quality, values []schema.Value) {
+			values[0] = schema.FloatValue(math.Mod(7.26*float64(row), 360))
+		})
 	checkCost(t, "one wrap in 50 rows", bits, 0.9)
 }
 
@@ -59,7 +60,8 @@ func TestWeightsOutlastALevelChange(t *testing.T) {
 	s.sendRows(t, 1000, schema.Parameters{}, fillRow)
 	learned := s.sendRows(t, 1000, schema.Parameters{}, fillRow)
 	gain *= 2
-	checkCost(t, "twice the signal at twice the bound", s.sendRows(t, 100, schema.Parameters{Level: 1}, fillRow), learned+0.8)
+	checkCost(t, "twice the signal at twice the bound", s.sendRows(t, 100, schema.Parameters{Level: 1}, fillRow),
+		learned+0.8)
 }
 
 func TestIdleChannelReturnsToHoldAndRestarts(t *testing.T) {

@@ -70,7 +70,9 @@ func (l *lane) codeBoundedSamples(w *workspace, chooser *chooser, attachment []b
 			ScanCount: end - start, IsContinued: start < continuedCount, Quantizers: l.bounds.Quantizers,
 			Readings: w.readings[start*width : end*width], Values: w.values[start*width : end*width],
 		}
-		f.Jumps, f.Plan, f.Reference = f.Jumps[:0], f.Plan[:0], nil
+		f.Jumps = f.Jumps[:0]
+		f.Plan = f.Plan[:0]
+		f.Reference = nil
 	}
 	if w.table.IsContinued && l.coder.Err() == nil {
 		setScans(0, 1)
@@ -158,11 +160,12 @@ func (l *lane) getExpert() (*trained.Lane, *trained.Expert) {
 func (l *lane) codeSelection(next selection, model *Model, context int) {
 	c, s := &l.coder, &l.predictors
 	previous := s.selection
-	if c.CodeFlag(&s.hasNewSelection[context], next.isTrained != previous.isTrained || next.isTrained && next != previous) {
+	if c.CodeFlag(&s.hasNewSelection[context],
+		next.isTrained != previous.isTrained || next.isTrained && next != previous) {
 		s.selection.isTrained = c.CodeFlag(&s.isTrained, next.isTrained)
 		if s.selection.isTrained {
 			if c.CodeFlag(&s.hasNewModel, next.hash != previous.hash) {
-				s.selection.hash = ModelHash(c.CodeRawBits(uint64(next.hash), 64))
+				s.selection.hash = ModelHash(c.CodeRawBits(uint64(next.hash), modelHashBits))
 			}
 			s.selection.expertIndex = c.CodeSymbol(s.expertIndex[context][:], next.expertIndex)
 			s.model = cmp.Or(model, s.model)

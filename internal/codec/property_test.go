@@ -25,7 +25,9 @@ func drawChannel(t *rapid.T) schema.Channel {
 	if kind := rapid.IntRange(0, 9).Draw(t, "kind"); kind > 6 {
 		return schema.Channel{Kind: schema.Kind(kind - 7)}
 	}
-	return newFloatChannel(rapid.SampledFrom([]float64{0.05, 0.1, 1, 1e-3, 1e-18, 1e-310, 5e-324, 1e300, math.MaxFloat64}).Draw(t, "bound"))
+	return newFloatChannel(rapid.SampledFrom([]float64{
+		0.05, 0.1, 1, 1e-3, 1e-18, 1e-310, 5e-324, 1e300, math.MaxFloat64,
+	}).Draw(t, "bound"))
 }
 
 func drawParameters(t *rapid.T, channels []schema.Channel) schema.Parameters {
@@ -39,9 +41,13 @@ func drawParameters(t *rapid.T, channels []schema.Channel) schema.Parameters {
 	}
 	for index, channel := range channels {
 		if rapid.Bool().Draw(t, "has override") {
-			override := schema.Override{Channel: index, LeaseBound: channel.Bound * rapid.SampledFrom([]float64{0, 0.3, 1e-9, 1}).Draw(t, "lease")}
+			override := schema.Override{
+				Channel:    index,
+				LeaseBound: channel.Bound * rapid.SampledFrom([]float64{0, 0.3, 1e-9, 1}).Draw(t, "lease"),
+			}
 			threshold := rapid.OneOf(rapid.SampledFrom(extremeNumbers), rapid.Float64Range(-2, 2))
-			override.Guards = slices.Sorted(slices.Values(rapid.SliceOfN(threshold, 0, schema.MaxGuardCount).Draw(t, "guards")))
+			override.Guards = slices.Sorted(slices.Values(rapid.SliceOfN(threshold, 0, schema.MaxGuardCount).Draw(t,
+				"guards")))
 			p.Overrides = append(p.Overrides, override)
 		}
 	}
@@ -74,7 +80,7 @@ func TestEverySampleKeepsItsGuarantees(t *testing.T) {
 		noise := signal.NewNoise(rapid.Uint64().Draw(t, "seed"))
 		outlierPeriod := rapid.SampledFrom([]uint64{1, 5, 100, 10000}).Draw(t, "outlier period")
 		var p schema.Parameters
-		var rows schema.Block
+		var rows schema.RowTable
 		var oscillator signal.Resonator
 		var timeMs int64
 		for range rapid.IntRange(1, 30).Draw(t, "frame count") {
@@ -95,7 +101,8 @@ func TestEverySampleKeepsItsGuarantees(t *testing.T) {
 						qualities[index] = schema.Quality(noise.Uint64() % 4)
 					}
 					if qualities[index] == schema.Good {
-						values[index] = generateReading(noise, wave+gain*noise.GetNoise()/4, override.Guards, outlierPeriod)
+						values[index] = generateReading(noise, wave+gain*noise.GetNoise()/4, override.Guards,
+							outlierPeriod)
 					}
 				}
 			}
@@ -132,7 +139,7 @@ func FuzzEncode(f *testing.F) {
 		}
 		s := newSegment(newFloatChannel(bound))
 		s.isRestoring = true
-		rows := schema.Block{Width: 1}
+		rows := schema.RowTable{Width: 1}
 		for ; len(data) >= 8 && len(rows.Times) < MaxRowCount; data = data[8:] {
 			qualities, values := rows.AppendRow(int64(data[0]))
 			qualities[0], values[0] = schema.Good, schema.Value(binary.LittleEndian.Uint64(data))
@@ -158,11 +165,13 @@ func fuzzDecoder(f *testing.F, s *segment, prepare func(*Decoder)) {
 		}
 	}
 	f.Fuzz(func(t *testing.T, state, frame []byte) {
-		decoder, err := RestoreDecoder(s.channels, binary.LittleEndian.AppendUint32(slices.Clone(state), crc32.Checksum(state, crc32.MakeTable(crc32.Castagnoli))))
+		decoder, err := RestoreDecoder(s.channels,
+			binary.LittleEndian.AppendUint32(slices.Clone(state),
+				crc32.Checksum(state, crc32.MakeTable(crc32.Castagnoli))))
 		if err != nil {
 			return
 		}
-		var out schema.Block
+		var out schema.RowTable
 		prepare(decoder)
 		if _, _, err = decoder.DecodeBody(frame, &out); err != nil && len(out.Times) > 0 {
 			t.Fatalf("%d rows are visible after the error %v", len(out.Times), err)

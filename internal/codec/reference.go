@@ -57,8 +57,9 @@ func (r *referenceRing) getOldest() uint64 { return max(r.start, r.end-min(r.end
 type referenceModel struct {
 	// ring is nil until the encoder of a high lane has a model that refers to it.
 	ring *referenceRing
-	// tag names the last high segment that a frame referred to, and offset is the index there of this lane's scan 0.
-	tag    uint32
+	// tag is a part of the identity of the last high segment that a frame referred to. offset is the
+	// index there of this lane's scan 0.
+	tag    uint16
 	offset int64
 
 	startsRing, hasReference, hasNewTag entropy.BitModel
@@ -79,14 +80,22 @@ func (e *Encoder) SetReference(high *Encoder) {
 	}
 }
 
-// GetReferenceEnd returns the time before which rows of e can refer to high, and whether its model would do so.
-func (e *Encoder) GetReferenceEnd(high *Encoder) (timeMs int64, isUseful bool) {
+// CountRowsToSend returns how many of the rows at times the next frame of e should hold. The newest are
+// cheaper in a later frame, once they can refer to confirmed scans of high. At least half are sent.
+func (e *Encoder) CountRowsToSend(high *Encoder, times []int64) int {
 	ring := high.reference.ring
 	if ring == nil || !e.predictors.selection.isTrained || !e.chooser.mayRefer(&e.lane) ||
 		high.confirmedScanCount < ring.getOldest()+trained.ReferenceMargin {
-		return 0, false
+		return len(times)
 	}
-	return ring.times[(high.confirmedScanCount-trained.ReferenceMargin)%referenceScanCount], true
+	endMs, count := ring.times[(high.confirmedScanCount-trained.ReferenceMargin)%referenceScanCount], len(times)
+	for count > 0 && times[count-1] >= endMs {
+		count--
+	}
+	if 2*count < len(times) {
+		return len(times)
+	}
+	return count
 }
 
 // ConfirmFrames tells the encoder of a high segment that shore has saved its first frameCount frames.
@@ -102,7 +111,8 @@ func (e *Encoder) ConfirmFrames(frameCount uint64) {
 func (e *Encoder) recordFrameEnd() {
 	e.frameCount++
 	if e.reference.ring != nil {
-		e.frameEnds = append(e.frameEnds[max(len(e.frameEnds)-referenceScanCount, 0):], max(e.scans.GetScanCount(), 1)-1)
+		e.frameEnds = append(e.frameEnds[max(len(e.frameEnds)-referenceScanCount, 0):],
+			max(e.scans.GetScanCount(), 1)-1)
 	}
 }
 
@@ -205,7 +215,9 @@ func (l *lane) codeReference(w *workspace, times []int64, chooser *chooser) int 
 	if l.channels[0].Priority == schema.High || len(times) < minReferencedScanCount {
 		return 0
 	}
-	count, first, tag := 0, uint64(0), uint32(0)
+	count := 0
+	first := uint64(0)
+	tag := uint16(0)
 	if chooser != nil && chooser.mayRefer(l) {
 		count, first = m.findReference(times, len(chooser.part.ReferenceCenters))
 	}
@@ -213,10 +225,10 @@ func (l *lane) codeReference(w *workspace, times []int64, chooser *chooser) int 
 		return 0
 	}
 	if m.source != nil {
-		tag = uint32(m.source.identity)
+		tag = uint16(m.source.identity)
 	}
 	if c.CodeFlag(&m.hasNewTag, tag != m.tag) {
-		m.tag = uint32(c.CodeRawBits(uint64(tag), 32))
+		m.tag = uint16(c.CodeRawBits(uint64(tag), 16))
 	}
 	ownFirst := int64(l.scans.GetScanCount()) - int64(len(times))
 	m.offset += c.CodeFineInteger(&m.offsetChange, int64(first)-ownFirst-m.offset)
@@ -249,7 +261,7 @@ func (l *lane) loadReference(w *workspace, attachment []byte) {
 
 // loadLevels copies rowCount scans of the source from start on to w.reference, if it has them.
 func (m *referenceModel) loadLevels(w *workspace, start uint64, rowCount int) bool {
-	if m.source == nil || m.source.reference.ring == nil || uint32(m.source.identity) != m.tag {
+	if m.source == nil || m.source.reference.ring == nil || uint16(m.source.identity) != m.tag {
 		return false
 	}
 	ring := m.source.reference.ring
@@ -277,10 +289,11 @@ func codeLevels(c *entropy.Coder, levels []int32, width int) {
 
 func (m *referenceModel) visitState(v *entropy.StateVisitor, width int) {
 	entropy.VisitSigned(v, &m.startsRing, &m.hasReference, &m.hasNewTag)
-	entropy.VisitUnsigned(v, &m.tag, math.MaxUint32)
+	entropy.VisitUnsigned(v, &m.tag, math.MaxUint16)
 	entropy.VisitSigned(v, &m.offset)
 	v.VisitFineIntegerModels(&m.offsetChange, &m.unreferencedCount)
-	if width > trained.MaxChannelCount || !visitPresence(v, &m.ring, func() *referenceRing { return newReferenceRing(width) }) {
+	if width > trained.MaxChannelCount ||
+		!visitPresence(v, &m.ring, func() *referenceRing { return newReferenceRing(width) }) {
 		return
 	}
 	entropy.VisitUnsigned(v, &m.ring.start, math.MaxUint64)

@@ -13,7 +13,7 @@ import (
 
 // staggerRows gives each sample of rows its own time, by adding getOffset. It starts with the rows in
 // held, and leaves the last heldCount rows there, so that frames cut scans.
-func staggerRows(rows, held *schema.Block, heldCount int, getOffset func(row, column int) int64) {
+func staggerRows(rows, held *schema.RowTable, heldCount int, getOffset func(row, column int) int64) {
 	all := *held
 	all.Width = rows.Width
 	for cell, quality := range rows.Qualities {
@@ -25,9 +25,12 @@ func staggerRows(rows, held *schema.Block, heldCount int, getOffset func(row, co
 	MergeRows(&all)
 	end := max(len(all.Times)-heldCount, 0)
 	cell := end * all.Width
-	*rows = schema.Block{Width: all.Width, Times: all.Times[:end], Qualities: all.Qualities[:cell], Values: all.Values[:cell]}
-	*held = schema.Block{
-		Times: slices.Clone(all.Times[end:]), Qualities: slices.Clone(all.Qualities[cell:]), Values: slices.Clone(all.Values[cell:]),
+	*rows = schema.RowTable{
+		Width: all.Width, Times: all.Times[:end], Qualities: all.Qualities[:cell], Values: all.Values[:cell],
+	}
+	*held = schema.RowTable{
+		Times: slices.Clone(all.Times[end:]), Qualities: slices.Clone(all.Qualities[cell:]),
+		Values: slices.Clone(all.Values[cell:]),
 	}
 }
 
@@ -36,17 +39,20 @@ func measureTimestamps(t *testing.T, heldCount int, getOffset func(row, column i
 	const channelCount, scanCount, frameCount = 24, 20, 100
 	s, noise := newUniformSegment(channelCount), signal.NewNoise(1)
 	var oscillators [channelCount]signal.Resonator
-	var held schema.Block
+	var held schema.RowTable
 	bitCount := 0
 	for frame := range frameCount {
-		rows := schema.Block{Width: channelCount}
+		rows := schema.RowTable{Width: channelCount}
 		for row := range scanCount {
 			qualities, values := rows.AppendRow(int64(100 * (frame*scanCount + row)))
 			for column := range values {
-				qualities[column], values[column] = schema.Good, schema.FloatValue(oscillators[column].Advance(noise.GetNoise()/8))
+				qualities[column] = schema.Good
+				values[column] = schema.FloatValue(oscillators[column].Advance(noise.GetNoise() / 8))
 			}
 		}
-		staggerRows(&rows, &held, heldCount, func(row, column int) int64 { return getOffset(frame*scanCount+row, column) })
+		staggerRows(&rows, &held, heldCount, func(row, column int) int64 {
+			return getOffset(frame*scanCount+row, column)
+		})
 		s.isRestoring = frame%10 == 0
 		bitCount += s.sendFrame(t, &rows, schema.Parameters{})
 	}
@@ -88,7 +94,7 @@ func TestRowsAreMergedOnlyIfNoChannelChangesItsOrder(t *testing.T) {
 		{[]int64{30, 10, 20}, []int64{0, 1, 0}, []int64{30, 10, 20}},
 		{[]int64{10, 10}, []int64{0, 0}, []int64{10, 10}},
 	} {
-		rows := schema.Block{Width: 3}
+		rows := schema.RowTable{Width: 3}
 		for row, timeMs := range test.times {
 			qualities, values := rows.AppendRow(timeMs)
 			qualities[test.columns[row]], values[test.columns[row]] = schema.Good, schema.FloatValue(float64(timeMs))
@@ -96,10 +102,12 @@ func TestRowsAreMergedOnlyIfNoChannelChangesItsOrder(t *testing.T) {
 		MergeRows(&rows)
 		sampleCount := 0
 		for cell, quality := range rows.Qualities {
-			sampleCount += numeric.ToInt(quality == schema.Good && rows.Values[cell].Float() == float64(rows.Times[cell/3]))
+			sampleCount += numeric.ToInt(quality == schema.Good &&
+				rows.Values[cell].Float() == float64(rows.Times[cell/3]))
 		}
 		if !slices.Equal(rows.Times, test.expected) || sampleCount != len(test.times) {
-			t.Errorf("times %v became %v with %d samples, expected %v", test.times, rows.Times, sampleCount, test.expected)
+			t.Errorf("times %v became %v with %d samples, expected %v", test.times, rows.Times, sampleCount,
+				test.expected)
 		}
 		newUniformSegment(3).sendFrame(t, &rows, schema.Parameters{})
 	}
@@ -121,7 +129,7 @@ func TestBodyDecodesToItsChecksum(t *testing.T) {
 	decoder := NewDecoder(s.channels, testIdentity)
 	for index, frame := range s.frames {
 		end := len(frame) - ChecksumSize
-		_, checksum, err := decoder.DecodeBody(frame[:end], new(schema.Block))
+		_, checksum, err := decoder.DecodeBody(frame[:end], new(schema.RowTable))
 		if expected := binary.LittleEndian.Uint16(frame[end:]); err != nil || checksum != expected {
 			t.Fatalf("frame %d has the checksum %#x (%v), expected %#x", index, checksum, err, expected)
 		}
@@ -136,8 +144,9 @@ func TestChangedGuardsCostLessThanTheirBytes(t *testing.T) {
 		for channel := range channelCount {
 			p.Overrides = append(p.Overrides, schema.Override{Channel: channel, Guards: getGuards(channel)})
 		}
-		return float64(s.sendFrame(t, &schema.Block{}, p)) / channelCount
+		return float64(s.sendFrame(t, &schema.RowTable{}, p)) / channelCount
 	}
 	checkCost(t, "the same on every channel", send(func(int) []float64 { return []float64{-1.5, 0.1, 2, 1e9 / 7} }), 8)
-	checkCost(t, "one more", send(func(channel int) []float64 { return []float64{-1.5, 0.1, 2, float64(channel) + 2.25, 1e9 / 7} }), 32)
+	checkCost(t, "one more",
+		send(func(channel int) []float64 { return []float64{-1.5, 0.1, 2, float64(channel) + 2.25, 1e9 / 7} }), 32)
 }

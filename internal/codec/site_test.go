@@ -18,7 +18,9 @@ var testSchema = func() *schema.Schema {
 		channel.Name, channel.Priority = fmt.Sprint("channel", index), schema.Priority(numeric.ToInt(index >= 3))
 		channels = append(channels, channel)
 	}
-	result, err := schema.New(append(channels, schema.Channel{Name: "counter", Kind: schema.Uint, Priority: schema.Normal}))
+	result, err := schema.New(append(channels, schema.Channel{
+		Name: "counter", Kind: schema.Uint, Priority: schema.Normal,
+	}))
 	if err != nil {
 		panic(err)
 	}
@@ -91,7 +93,7 @@ type site struct {
 	siteSignal
 	lanes [2]*segment
 	// pending holds the rows of normal that are not sent yet.
-	pending schema.Block
+	pending schema.RowTable
 }
 
 func newSite(model *Model, seed uint64) *site {
@@ -124,7 +126,7 @@ func (s *site) setModels(models ...*Model) {
 }
 
 // send sends 48 rows of high in frames of 8, and then normal's with p. change may alter each frame's rows.
-func (s *site) send(t failer, p schema.Parameters, change func(*schema.Block)) (bitCounts [2]int) {
+func (s *site) send(t failer, p schema.Parameters, change func(*schema.RowTable)) (bitCounts [2]int) {
 	t.Helper()
 	high, pending := s.lanes[schema.High], &s.pending
 	pending.Reset(7)
@@ -172,7 +174,7 @@ func sendMixedSite(t failer, model *Model, seed uint64, isRestoring bool) *site 
 		if frame%10 == 4 {
 			p.Overrides = []schema.Override{{Channel: 0, Guards: []float64{-3, 0}}, {Channel: 2, LeaseBound: 0.125}}
 		}
-		s.send(t, p, func(rows *schema.Block) {
+		s.send(t, p, func(rows *schema.RowTable) {
 			if cell := int(noise.Uint64() % 600); cell < len(rows.Values) {
 				rows.Qualities[cell], rows.Values[cell] = schema.Quality(cell%4), 0
 			}

@@ -69,6 +69,3 @@ func (t *RowTable) Row(index int) ([]Quality, []Value) {
 	start, end := index*t.Width, (index+1)*t.Width
 	return t.Qualities[start:end], t.Values[start:end]
 }
-
-// Block is the former name of RowTable.
-type Block = RowTable

@@ -18,6 +18,13 @@ const (
 	maxEpisodeScanCount = 256
 	// gainPriorCount is the number of innovations of one step that a gain's previous value is worth.
 	gainPriorCount = 4
+	// The gains remember memoryGrowth of the batches so far.
+	memoryGrowth = 0.4
+	// sampleBudget is the number of samples that an expert codes at an effort of 1. More than maxPassCount
+	// passes over the same rows would only learn their noise.
+	sampleBudget, maxPassCount = 480_000, 4
+	// overlap is that of a widened expert, and pathCount its look-ahead during training.
+	overlap, pathCount = 0.375, 4
 )
 
 // expertTrainer trains one expert in closed loop.
@@ -50,11 +57,13 @@ type expertTrainer struct {
 func newExpertTrainer(l *laneTrainer, r *regime, dynamics *trained.Dynamics, level uint8) *expertTrainer {
 	m := l.model
 	t := &expertTrainer{
-		Expert: &trained.Expert{Dynamics: dynamics, Level: level, IsDecimated: r.isDecimated, Residuals: residual.NewModel()},
-		lane:   l, regime: r, random: rand.New(rand.NewPCG(uint64(len(m.Experts)), 2)),
+		Expert: &trained.Expert{
+			Dynamics: dynamics, Level: level, IsDecimated: r.isDecimated, Residuals: residual.NewModel(),
+		},
+		lane: l, regime: r, random: rand.New(rand.NewPCG(uint64(len(m.Experts)), 2)),
 	}
-	if level > 0 && !r.isDecimated && (!l.isHigh() || trained.Env("HIGHOVERLAP", 0) > 0) {
-		t.Overlap = trained.Env("OVERLAP", 0.375)
+	if level > 0 && !r.isDecimated && !l.isHigh() {
+		t.Overlap = overlap
 	}
 	// At first, a correction changes only its own channel's newest value.
 	t.Gains = make([]float32, m.ChannelCount*m.GetFilterLength())
@@ -77,12 +86,11 @@ func (t *expertTrainer) train(ctx context.Context) error {
 	t.orderChannels()
 	t.errorSums, t.energies = make([]float32, len(t.Gains)), make([]float32, m.ChannelCount)
 	t.network = newNetworkTrainer(m, t.Expert, t.random)
-	// More than a few passes over the same rows would only learn their noise.
 	available := 0
 	for _, w := range t.regime.windows {
 		available += w.end - w.start
 	}
-	scanCount := min(float64(trained.Env("SCANS", 10_000))*t.lane.effort*max(1, 32/float64(m.Width)), float64(available)*float64(trained.Env("PASSES", 4)))
+	scanCount := min(sampleBudget*t.lane.effort/float64(max(m.Width, 24)), float64(available*maxPassCount))
 	roundCount := int(max(8, scanCount/8192))
 	batchScanCount := int(scanCount) / (roundCount * 4)
 	for round := range roundCount {
@@ -97,7 +105,7 @@ func (t *expertTrainer) train(ctx context.Context) error {
 			for count := 0; count <= batchScanCount; {
 				count += t.codeEpisode()
 			}
-			t.updateGains(1 - float32(1/(1+float64(trained.Env("FORGET", 0.4))*float64(4*round+batch))))
+			t.updateGains(1 - float32(1/(1+memoryGrowth*float64(4*round+batch))))
 		}
 		t.network.fit(round == 0, progress)
 	}
@@ -131,10 +139,8 @@ func (t *expertTrainer) orderChannels() {
 		next := slices.MaxFunc(rest, func(a, b uint8) int {
 			return cmp.Compare(m.GetRow(covariance, int(a))[a], m.GetRow(covariance, int(b))[b])
 		})
-		if trained.Env("ORDER", 1) == 0 {
-			next = rest[0]
-		}
-		t.Order, rest = append(t.Order, next), slices.DeleteFunc(rest, func(channel uint8) bool { return channel == next })
+		t.Order = append(t.Order, next)
+		rest = slices.DeleteFunc(rest, func(channel uint8) bool { return channel == next })
 		pivot := m.GetRow(covariance, int(next))
 		for _, channel := range rest {
 			// A quantizer's error has the variance 1/12.
@@ -155,7 +161,9 @@ func (t *expertTrainer) takeEpisode() window {
 				t.episodes = append(t.episodes, w)
 			}
 		}
-		t.random.Shuffle(len(t.episodes), func(a, b int) { t.episodes[a], t.episodes[b] = t.episodes[b], t.episodes[a] })
+		t.random.Shuffle(len(t.episodes), func(a, b int) {
+			t.episodes[a], t.episodes[b] = t.episodes[b], t.episodes[a]
+		})
 	}
 	episode := t.episodes[0]
 	t.episodes = t.episodes[1:]
@@ -193,7 +201,7 @@ func (t *expertTrainer) codeEpisode() int {
 			t.lane.setInnovations(m.GetRow(t.innovations, row), t.scratch, t.Dynamics, t.series, t.firstScan+row)
 		}
 		t.state.FindJumps(f)
-		t.planner.Plan(t.state, m, t.Expert, f, int(trained.Env("TM", 4)))
+		t.planner.Plan(t.state, m, t.Expert, f, pathCount)
 		t.coder.StartEncoding(t.data[:0])
 		t.state.Code(&t.coder, m, t.Expert, f)
 		t.data = t.coder.FinishEncoding()
@@ -207,7 +215,7 @@ func (t *expertTrainer) ObserveRow(scan int, inputs []float32) {
 	m := t.lane.model
 	t.lane.setFilter(t.truth, t.series, t.firstScan+scan)
 	copy(t.truth[m.GetInputCount():], t.innovations[(scan+1)*m.Width:])
-	if t.Overlap == 0 || trained.Tune.NoDrive {
+	if t.Overlap == 0 {
 		clear(t.truth[m.GetInputCount():])
 	}
 	for channel, reading := range t.frame.Readings[scan*m.ChannelCount:][:m.ChannelCount] {
@@ -220,7 +228,8 @@ func (t *expertTrainer) ObserveRow(scan int, inputs []float32) {
 	// The filter's older rows hold what it has made of jumps and gaps, which no correction should be blamed for.
 	for index, number := range t.state.Filter[:m.GetInputCount()] {
 		if channel := index % m.Width; index >= m.Width && channel < m.ChannelCount {
-			limit := 4 * (t.Steps[channel]*(1+t.Magnitudes[channel]) + numeric.GetAbsolute(t.truth[channel]-t.state.Filter[channel]))
+			limit := 4 * (t.Steps[channel]*(1+t.Magnitudes[channel]) +
+				numeric.GetAbsolute(t.truth[channel]-t.state.Filter[channel]))
 			if numeric.GetAbsolute(t.truth[index]-number) > limit {
 				t.truth[index] = number
 			}

@@ -11,7 +11,11 @@ import (
 
 const (
 	// batchSize is the number of rows in one step of Adam.
-	batchSize = 32
+	batchSize   = 32
+	hiddenCount = 16
+	// Each record is used epochCount times. The rate falls from learningRate to a twentieth of it.
+	epochCount                = 2
+	learningRate, weightDecay = 0.003, 0.1
 )
 
 // sampleRecord holds what the closed loop saw of one sample, in steps.
@@ -41,16 +45,26 @@ type networkTrainer struct {
 
 func newNetworkTrainer(m *trained.Lane, expert *trained.Expert, random *rand.Rand) networkTrainer {
 	n, inputCount := &expert.Network, m.GetNetworkInputCount(expert)
-	n.HiddenCount = int(trained.Env("H", 16))
+	n.HiddenCount = hiddenCount
 	n.Offsets, n.Scales = make([]float32, inputCount), make([]float32, inputCount)
 	n.Parameters = make([]float32, (inputCount+1+m.ChannelCount*trained.ChannelRowCount)*n.HiddenCount)
 	allocate := func(count int) []float32 { return make([]float32, count) }
 	t := networkTrainer{
-		Network: n, layout: m.Layout, expert: expert, random: random,
-		gradients: allocate(len(n.Parameters)), means: allocate(len(n.Parameters)), variances: allocate(len(n.Parameters)),
-		batchInputs: allocate(batchSize * inputCount), batchGradients: allocate(batchSize * n.HiddenCount),
-		hiddens: allocate((m.ChannelCount + 1) * n.HiddenCount), scales: allocate(m.Width), row: allocate(inputCount),
-		outputGradient: allocate(n.HiddenCount), rectified: allocate(n.HiddenCount), mask: allocate(n.HiddenCount),
+		Network:        n,
+		layout:         m.Layout,
+		expert:         expert,
+		random:         random,
+		gradients:      allocate(len(n.Parameters)),
+		means:          allocate(len(n.Parameters)),
+		variances:      allocate(len(n.Parameters)),
+		batchInputs:    allocate(batchSize * inputCount),
+		batchGradients: allocate(batchSize * n.HiddenCount),
+		hiddens:        allocate((m.ChannelCount + 1) * n.HiddenCount),
+		scales:         allocate(m.Width),
+		row:            allocate(inputCount),
+		outputGradient: allocate(n.HiddenCount),
+		rectified:      allocate(n.HiddenCount),
+		mask:           allocate(n.HiddenCount),
 	}
 	t.setDirectWeights()
 	return t
@@ -92,7 +106,7 @@ func (t *networkTrainer) initialize(rowCount int) {
 		t.Offsets[input], t.Scales[input] = float32(min(max(mean, -1e6), 1e6)), float32(1/math.Sqrt(variance+1))
 	}
 	t.setDirectWeights()
-	deviation := float64(trained.Env("INIT", 0.5)) / math.Sqrt(float64(len(t.Scales)))
+	deviation := 0.5 / math.Sqrt(float64(len(t.Scales)))
 	for index := range len(t.Scales) * t.HiddenCount {
 		t.Parameters[index] = float32(deviation * t.random.NormFloat64())
 	}
@@ -121,8 +135,8 @@ func (t *networkTrainer) fit(isFirst bool, progress float64) {
 	for row := range slices.Chunk(t.inputs, len(t.Scales)) {
 		t.Normalize(row)
 	}
-	rate := float64(trained.Env("LR", 0.003)) * (1.05 - progress)
-	for range int(trained.Env("EPOCHS", 2)) {
+	rate := learningRate * (1.05 - progress)
+	for range epochCount {
 		for batch := range slices.Chunk(t.random.Perm(rowCount), batchSize) {
 			clear(t.batchGradients)
 			for slot, row := range batch {
@@ -138,7 +152,8 @@ func (t *networkTrainer) fit(isFirst bool, progress float64) {
 	t.discardRecords()
 }
 
-// addGradients adds the gradient of a row's log-likelihood, except for the input weights, whose factors go into the batch at slot.
+// addGradients adds the gradient of a row's log-likelihood, except for the input weights, whose factors go into the
+// batch at slot.
 func (t *networkTrainer) addGradients(slot, row int) {
 	count, width := t.layout.ChannelCount, t.HiddenCount
 	inputs, samples := t.inputs[row*len(t.Scales):][:len(t.Scales)], t.samples[row*count:][:count]
@@ -146,7 +161,8 @@ func (t *networkTrainer) addGradients(slot, row int) {
 		t.batchInputs[input*batchSize+slot] = number
 	}
 	getSampleInputs := func(channel int) [2]float32 {
-		return trained.GetSampleInputs(samples[channel].innovation, samples[channel].magnitude, t.expert.Magnitudes[channel])
+		return trained.GetSampleInputs(samples[channel].innovation, samples[channel].magnitude,
+			t.expert.Magnitudes[channel])
 	}
 	// hidden moves on only after a sample that changes it.
 	start := 0
@@ -197,8 +213,8 @@ func (t *networkTrainer) addOutputGradients(channel int, sample sampleRecord, in
 	direct := t.GetChannelRow(t.gradients, channel, trained.DirectRow)
 	logMagnitude := min(max(t.scales[channel]+t.PredictScale(t.rectified, channel), -14), 14)
 	expected, magnitude := numeric.GetExp2(logMagnitude), sample.magnitude
-	gradient := (magnitude - expected) / (0.7*expected + 1.2)
-	gradient = min(gradient, 4)
+	// This is near the gradient of a Poisson likelihood for rare corrections, and of a Laplace one for large residuals.
+	gradient := min((magnitude-expected)/(0.7*expected+1.2), 4)
 	numeric.AddScaled(t.GetChannelRow(t.gradients, channel, trained.ScaleRow), t.rectified, gradient)
 	numeric.AddScaled(t.outputGradient, t.GetChannelRow(t.Parameters, channel, trained.ScaleRow), gradient)
 	direct[trained.ScaleBiasIndex] += gradient
@@ -212,7 +228,7 @@ func (t *networkTrainer) takeStep(rate float32) {
 	const meanRate, varianceRate, minVariance = 0.1, 0.005, 1e-3
 	t.stepCount++
 	correction := 1 / float32(1-math.Pow(1-varianceRate, float64(t.stepCount)))
-	decay := rate * trained.Tune.WeightDecay
+	decay := rate * weightDecay
 	for index, gradient := range t.gradients {
 		mean := t.means[index] + (gradient-t.means[index])*meanRate
 		variance := t.variances[index] + (gradient*gradient-t.variances[index])*varianceRate

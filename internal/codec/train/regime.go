@@ -10,6 +10,13 @@ import (
 	"twinsync.example/twinsync/internal/codec/internal/trained"
 )
 
+const (
+	// minScansPerInput is the amount of data that a regime needs.
+	minScansPerInput = 20
+	// iterationCount is the number of times that regimes are fitted, with a reassignment of the windows in between.
+	iterationCount = 4
+)
+
 // regime is a kind of weather: windows that one vector autoregression describes.
 type regime struct {
 	// windows is in the order of the series.
@@ -27,30 +34,29 @@ func (r *regime) getActivity() (mean float64) {
 }
 
 // fitRegimes sets l.regimes, in the order of their activity.
-func (l *laneTrainer) fitRegimes(ctx context.Context, high *laneTrainer) error {
+func (l *laneTrainer) fitRegimes(ctx context.Context) error {
 	if len(l.series) == 0 {
 		return nil
 	}
-	l.addReferences(high)
-	const length = windowScanCount
-	maxRegimeCount := int(trained.Env("K", 2))
-	if l.isHigh() {
-		maxRegimeCount = int(trained.Env("KH", 8))
-	}
-	windows := l.listWindows(l.series, length, l.model.ChangeRowCount)
+	windows := l.listWindows(l.series, windowScanCount, l.model.ChangeRowCount)
 	if len(windows) == 0 {
 		*l.model = trained.Lane{}
 		return nil
 	}
-	windows = selectWindows(windows, GetScanBudget(l.effort)/length)
+	windows = selectWindows(windows, GetScanBudget(l.effort)/windowScanCount)
 	usesLevel := l.listUsefulLevels(windows)
-	// A regime needs many more scans than its fit has inputs.
-	regimeCount := min(max(len(windows)*length/(int(trained.Env("PER", 20))*l.model.GetInputCount()), 1), maxRegimeCount)
-	l.regimes = splitByActivity(windows, regimeCount)
-	for iteration := range int(trained.Env("EM", 4)) {
+	// High lanes are not widened, so they gain most from regimes, and a narrow one's are small.
+	maxRegimeCount := 2
+	if l.isHigh() {
+		maxRegimeCount = min(max(trained.MaxChannelCount/l.model.Width, 2), 8)
+	}
+	regimeCount := len(windows) * windowScanCount / (minScansPerInput * l.model.GetInputCount())
+	l.regimes = splitByActivity(windows, min(max(regimeCount, 1), maxRegimeCount))
+	for iteration := range iterationCount {
 		if iteration > 0 && len(l.regimes) == 1 {
 			break
-		} else if iteration > 0 {
+		}
+		if iteration > 0 {
 			l.reassignWindows(windows)
 		}
 		for _, r := range l.regimes {
@@ -61,8 +67,9 @@ func (l *laneTrainer) fitRegimes(ctx context.Context, high *laneTrainer) error {
 	}
 	slices.SortFunc(l.regimes, func(a, b *regime) int { return cmp.Compare(a.getActivity(), b.getActivity()) })
 	decimated := &regime{isDecimated: true}
-	decimated.windows = l.listWindows(l.listDecimatedSeries(GetScanBudget(l.effort)/8), shortWindowScanCount, decimatedLagCount)
-	if l.topLevel == 0 && false || len(decimated.windows) < minScanCount/shortWindowScanCount {
+	decimated.windows = l.listWindows(l.listDecimatedSeries(GetScanBudget(l.effort)/8), shortWindowScanCount,
+		decimatedLagCount)
+	if len(decimated.windows) < minScanCount/shortWindowScanCount {
 		return nil
 	}
 	l.regimes = append(l.regimes, decimated)
@@ -74,7 +81,9 @@ func selectWindows(windows []window, count int) []window {
 	if len(windows) <= count {
 		return windows
 	}
-	byActivity := slices.SortedFunc(slices.Values(windows), func(a, b window) int { return cmp.Compare(b.activity, a.activity) })
+	byActivity := slices.SortedFunc(slices.Values(windows), func(a, b window) int {
+		return cmp.Compare(b.activity, a.activity)
+	})
 	var selected []window
 	for index, w := range windows {
 		// Neighbours stay together, so that closed-loop training has long episodes.
@@ -152,24 +161,26 @@ func assignWindows(windows []window, count int, getDistance func(window, int) fl
 		r := regimes[findNearest(w, count, getDistance)]
 		r.windows = append(r.windows, w)
 	}
-	return slices.DeleteFunc(regimes, func(r *regime) bool { return len(r.windows) <= len(windows)/(int(trained.Env("DROP", 8))*count) })
+	return slices.DeleteFunc(regimes, func(r *regime) bool { return len(r.windows) <= len(windows)/(8*count) })
 }
 
 // reassignWindows gives each window to the regime whose dynamics predict it best.
 func (l *laneTrainer) reassignWindows(windows []window) {
+	// Errors below minError units cost no bits.
+	const stride, minError = 3, 0.2
 	previous := l.regimes
 	filter, errors := make([]float32, l.model.GetFilterLength()), make([]float32, l.model.Width)
 	sums := make([]float64, l.model.ChannelCount)
 	l.regimes = assignWindows(windows, len(previous), func(w window, index int) (bitCount float64) {
 		clear(sums)
-		for scan := w.start; scan < w.end; scan += 1 + (w.end-w.start)/32 {
+		for scan := w.start; scan < w.end; scan += stride {
 			l.setInnovations(errors, filter, previous[index].dynamics[0], w.series, scan)
 			for channel := range sums {
 				sums[channel] += math.Abs(float64(errors[channel]))
 			}
 		}
 		for _, sum := range sums {
-			bitCount += math.Log2(sum + 0.2*float64((w.end-w.start)/(1+(w.end-w.start)/32)))
+			bitCount += math.Log2(sum + minError*float64(w.end-w.start)/stride)
 		}
 		return bitCount
 	})

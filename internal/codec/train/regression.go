@@ -13,6 +13,10 @@ import (
 // little, because the intervals vary.
 const decimatedLagCount = 2
 
+// The ridge gives each input a noise of minNoise squared units, priorScanCount scans' worth of one unit,
+// priorShare of one scan's variance, and the relative roundingError of the sums.
+const minNoise, priorScanCount, priorShare, roundingError = 0.003, 20, 0.1, 1e-7
+
 // normalEquations holds the weighted sums of products between a regression's columns: a constant, the
 // inputs from the filter, those from the reference lane, and the changes that they predict.
 type normalEquations struct {
@@ -105,7 +109,8 @@ func (n *normalEquations) factorize(inputCount int, scanCount float64) []float64
 	for row := range inputCount {
 		current, products := factor[row*n.columnCount:][:row+1], n.products[row*n.columnCount:]
 		variance := max(products[row]-products[0]*products[0]/totalWeight, 0)
-		ridge := totalWeight*float64(trained.Env("NOISE", 0.003)+trained.Env("RIDGE2", 20)/float32(scanCount)) + variance*float64(trained.Env("RIDGE", 0.1))/scanCount + products[row]*1e-7
+		ridge := totalWeight*(minNoise+priorScanCount/scanCount) + variance*priorShare/scanCount +
+			products[row]*roundingError
 		for column := range current {
 			sum := products[column]
 			for index, number := range factor[column*n.columnCount:][:column] {

@@ -43,7 +43,7 @@ type window struct {
 // loadRuns sets l.series and the model's centers, unless the lane has no use for a model.
 func (l *laneTrainer) loadRuns(ctx context.Context, runs []Run) error {
 	count := len(l.bounds.Columns)
-	if count == 0 || count > trained.MaxChannelCount || trained.Env("ONLY", 0) == 9 && !l.isHigh() {
+	if count == 0 || count > trained.MaxChannelCount {
 		return nil
 	}
 	var all []*series
@@ -53,12 +53,9 @@ func (l *laneTrainer) loadRuns(ctx context.Context, runs []Run) error {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		rows := runs[index][l.channels[0].Priority]
-		scan.MergeRows(&rows)
-		scans := scan.NewModel(len(l.channels))
-		scans.Group(&table, &rows, l.channels)
+		groupScans(&table, runs[index][l.channels[0].Priority], l.channels)
 		s := &series{times: slices.Clone(table.Times), readings: make([]float64, len(table.Times)*count)}
-		l.bounds.LoadReadings(s.readings, &table.Block)
+		l.bounds.LoadReadings(s.readings, &table.RowTable)
 		all, scanCount = append(all, s), scanCount+max(len(s.times)-windowScanCount/2, 0)
 	}
 	if scanCount < minScanCount {
@@ -140,7 +137,7 @@ func removeJumps(changes []float64) {
 
 // addReferences sets the reference of each series whose scans match those of high one to one.
 func (l *laneTrainer) addReferences(high *laneTrainer) {
-	if l == high || len(high.series) == 0 || trained.Env("REF", 1) == 0 {
+	if l == high || len(l.series) == 0 || len(high.series) == 0 {
 		return
 	}
 	alignedCounts := map[*series]int{}
@@ -186,7 +183,8 @@ func (l *laneTrainer) listDecimatedSeries(scanCount int) (all []*series) {
 			s, dueMs := new(series), int64(math.MinInt64)
 			for scan := random.IntN(64); scan < len(source.times); scan++ {
 				if timeMs := source.times[scan]; timeMs >= dueMs {
-					s.times, s.readings = append(s.times, timeMs), append(s.readings, source.readings[scan*count:][:count]...)
+					s.times = append(s.times, timeMs)
+					s.readings = append(s.readings, source.readings[scan*count:][:count]...)
 					dueMs = timeMs + limit*int64(35+random.IntN(40))/100
 				}
 			}

@@ -16,13 +16,34 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"twinsync.example/twinsync/internal/codec/internal/field"
+	"twinsync.example/twinsync/internal/codec/internal/scan"
 	"twinsync.example/twinsync/internal/codec/internal/trained"
 	"twinsync.example/twinsync/internal/schema"
 )
 
 // Run holds one device's rows of one time interval: for each lane, the decoded rows in time order,
 // at the nominal bounds.
-type Run [schema.PriorityCount]schema.Block
+type Run [schema.PriorityCount]schema.RowTable
+
+// Compact replaces the rows of each scan with one row. That changes no result, and saves most of the
+// memory where each channel has its own timestamp.
+func (r *Run) Compact(channels *schema.Schema) {
+	for priority, lane := range channels.Lanes {
+		var table scan.Table
+		groupScans(&table, r[priority], lane.Channels)
+		cellCount := len(table.Times) * table.Width
+		r[priority] = schema.RowTable{
+			Width: table.Width, Times: slices.Clone(table.Times),
+			Qualities: slices.Clone(table.Qualities[:cellCount]), Values: slices.Clone(table.Values[:cellCount]),
+		}
+	}
+}
+
+func groupScans(table *scan.Table, rows schema.RowTable, channels []schema.Channel) {
+	scan.MergeRows(&rows)
+	scans := scan.NewModel(len(channels))
+	scans.Group(table, &rows, channels)
+}
 
 // MaxEffort takes about five minutes of one core for 80 channels.
 const MaxEffort = 16
@@ -42,7 +63,7 @@ func limitEffort(effort float64) float64 { return min(max(cmp.Or(effort, 1), 0.0
 
 // GetScanBudget returns the number of scans per lane beyond which Train uses no more data.
 func GetScanBudget(effort float64) int {
-	return int(float64(trained.Env("BUDGET", 100_000)) * math.Sqrt(limitEffort(effort)))
+	return int(100_000 * math.Sqrt(limitEffort(effort)))
 }
 
 // Train returns the encoding of a model for channels, which codec.ParseModel reads. It only reads runs.
@@ -53,7 +74,8 @@ func Train(ctx context.Context, channels *schema.Schema, runs []Run, options Opt
 			width := len(channels.Lanes[priority].Channels)
 			if count := len(rows.Times) * width; count > 0 &&
 				(rows.Width != width || len(rows.Values) != count || len(rows.Qualities) != count) {
-				return nil, fmt.Errorf("run %d: the %v rows do not have %d channels", index, schema.Priority(priority), width)
+				return nil, fmt.Errorf("run %d: the %v rows do not have %d channels", index, schema.Priority(priority),
+					width)
 			}
 		}
 	}
@@ -69,7 +91,8 @@ func Train(ctx context.Context, channels *schema.Schema, runs []Run, options Opt
 	}
 	tasks = nil
 	for _, lane := range lanes {
-		tasks = append(tasks, func() error { return lane.fitRegimes(ctx, lanes[schema.High]) })
+		lane.addReferences(lanes[schema.High])
+		tasks = append(tasks, func() error { return lane.fitRegimes(ctx) })
 	}
 	if err := runTasks(tasks, options.WorkerCount); err != nil {
 		return nil, err
@@ -118,7 +141,8 @@ type laneTrainer struct {
 func newLaneTrainer(model *trained.Lane, channels []schema.Channel, effort float64) *laneTrainer {
 	l := &laneTrainer{model: model, channels: channels, bounds: field.NewBounds(channels), effort: effort}
 	for _, column := range l.bounds.Columns {
-		for channel := &channels[column]; channel.BoundAt(l.topLevel) < channel.MaxBound && l.topLevel < schema.MaxLevel; {
+		for channel := &channels[column]; channel.BoundAt(l.topLevel) < channel.MaxBound &&
+			l.topLevel < schema.MaxLevel; {
 			l.topLevel++
 		}
 	}
@@ -139,9 +163,6 @@ func (l *laneTrainer) listExperts() (experts []*expertTrainer) {
 				levels = []uint8{0, l.topLevel / 2, l.topLevel}
 			}
 			for _, level := range slices.Compact(levels) {
-				if only := trained.Env("ONLY", -1); only >= 0 && (r.isDecimated || l.isHigh() && level != 0 || !l.isHigh() && float32(level) != only) {
-					continue
-				}
 				expert := newExpertTrainer(l, r, dynamics, level)
 				l.model.Experts, experts = append(l.model.Experts, expert.Expert), append(experts, expert)
 			}

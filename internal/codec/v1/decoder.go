@@ -69,7 +69,7 @@ func (d *Decoder) CorrectionCount() uint64 { return d.correctionCount }
 
 // Decode fills the empty block out from the segment's next frame. The caller has checked that a
 // keyframe starts with Version. After an error the Decoder is unusable.
-func (d *Decoder) Decode(frame []byte, out *schema.Block) (schema.Parameters, error) {
+func (d *Decoder) Decode(frame []byte, out *schema.RowTable) (schema.Parameters, error) {
 	if d.unauditedRows >= auditRowCount {
 		d.unauditedRows = 0
 		d.checksum.Add(entropy.HashState(d.visitState))
@@ -132,7 +132,7 @@ func (d *Decoder) applyParameters() {
 	d.predictor.SetQuantizers(d.bounds.Quantizers)
 }
 
-func (d *Decoder) decodeRow(group *adaptive.Group, out *schema.Block) {
+func (d *Decoder) decodeRow(group *adaptive.Group, out *schema.RowTable) {
 	c := &d.coder
 	timeMs := d.times.decodeTime(c)
 	d.checksum.Add(uint64(timeMs))

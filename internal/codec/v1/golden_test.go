@@ -34,7 +34,7 @@ func TestStoredSegmentsDecodeAcrossCheckpoints(t *testing.T) {
 		for index, line := range strings.Fields(frames) {
 			frame, err := hex.DecodeString(line)
 			if err == nil {
-				_, err = decoder.Decode(frame, new(schema.Block))
+				_, err = decoder.Decode(frame, new(schema.RowTable))
 			}
 			if err == nil && index%3 == 0 {
 				decoder, err = codec.RestoreDecoder(channels, decoder.AppendState(nil))

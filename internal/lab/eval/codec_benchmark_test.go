@@ -15,7 +15,8 @@ import (
 )
 
 var (
-	benchmarkTrace    = flag.String("trace", "", "trace directory that BenchmarkSite replays instead of the built-in workloads")
+	benchmarkTrace = flag.String("trace", "",
+		"trace directory that BenchmarkSite replays instead of the built-in workloads")
 	benchmarkDuration = flag.Duration("duration", 120*time.Second, "length of the workload in BenchmarkSite")
 )
 
@@ -45,7 +46,7 @@ type benchmarkDevice struct {
 }
 
 // readRows returns the number of samples read, which is 0 at the end.
-func (d *benchmarkDevice) readRows(b *testing.B, row *schema.Block, rowCount int) (sampleCount int) {
+func (d *benchmarkDevice) readRows(b *testing.B, row *schema.RowTable, rowCount int) (sampleCount int) {
 	for _, lane := range d.lanes {
 		lane.rows.Reset(lane.rows.Width)
 	}
@@ -101,7 +102,7 @@ func benchmarkSite(b *testing.B, options workload.Options, rowCount int) {
 		}
 		return time.Since(start)
 	}
-	var block schema.Block
+	var block schema.RowTable
 	var encodeTime, decodeTime time.Duration
 	var sampleCount, streamCount, stateBytes int
 	for previousCount := -1; sampleCount != previousCount; {
@@ -109,7 +110,9 @@ func benchmarkSite(b *testing.B, options workload.Options, rowCount int) {
 		for index := range devices {
 			sampleCount += devices[index].readRows(b, &block, rowCount)
 		}
-		encodeTime += timeLanes(func(lane *laneRun) { lane.frame = lane.encoder.Encode(lane.frame[:0], &lane.rows, schema.Parameters{}) })
+		encodeTime += timeLanes(func(lane *laneRun) {
+			lane.frame = lane.encoder.Encode(lane.frame[:0], &lane.rows, schema.Parameters{})
+		})
 		decodeTime += timeLanes(func(lane *laneRun) {
 			if _, err := lane.decoder.Decode(lane.frame, &block); err != nil {
 				b.Fatal(err)

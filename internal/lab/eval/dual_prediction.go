@@ -40,7 +40,9 @@ func (s *textbookStream) addSample(channel *schema.Channel, quality schema.Quali
 	if channel.Bound == 0 {
 		return hasNewQuality || leavesDeadband
 	}
-	updates := [3]bool{leavesDeadband, s.advanceLinear(value.Float(), channel.Bound), s.advanceLMS(value.Float(), channel.Bound)}
+	updates := [3]bool{
+		leavesDeadband, s.advanceLinear(value.Float(), channel.Bound), s.advanceLMS(value.Float(), channel.Bound),
+	}
 	best := slices.Index(s.updateCounts[:], slices.Min(s.updateCounts[:]))
 	for predictor, isUpdated := range updates {
 		if isUpdated {
@@ -95,7 +97,7 @@ func newDualPredictionRun(channels []schema.Channel, payload *meter) *dualPredic
 	return &dualPredictionRun{channels: channels, streams: make([]textbookStream, len(channels)), payload: payload}
 }
 
-func (r *dualPredictionRun) addRow(row *schema.Block) error {
+func (r *dualPredictionRun) addRow(row *schema.RowTable) error {
 	var bitCount int64
 	for index, quality := range row.Qualities {
 		if quality != schema.Absent && r.streams[index].addSample(&r.channels[index], quality, row.Values[index]) {

@@ -18,6 +18,7 @@ import (
 // The names of the baselines.
 const (
 	DeltaZstd           = "delta_zstd"
+	DeltaZstdLargeFlush = "delta_zstd_large_flush"
 	DualPrediction      = "dual_prediction"
 	HoldRangeCoded      = "hold_range_coded"
 	Sparkplug           = "sparkplug"
@@ -47,15 +48,20 @@ type Options struct {
 type totals struct {
 	readingCounts                   [schema.PriorityCount]int64
 	violationCount, correctionCount int64
+	frameCount                      int64
 	lastMs                          int64
 	nominal, widest                 [schema.PriorityCount]meter
-	baselines                       map[string]*meter
+	// besideNominalHigh is widest with high at its nominal bounds. It is measured only where a model can refer to high.
+	besideNominalHigh [schema.PriorityCount]meter
+	baselines         map[string]*meter
 }
 
 func newTotals(options Options) *totals {
 	result := &totals{baselines: map[string]*meter{}}
 	if !options.SkipBaselines {
-		for _, name := range []string{DeltaZstd, DualPrediction, HoldRangeCoded, Sparkplug, SparkplugCompressed} {
+		for _, name := range []string{
+			DeltaZstd, DeltaZstdLargeFlush, DualPrediction, HoldRangeCoded, Sparkplug, SparkplugCompressed,
+		} {
 			result.baselines[name] = &meter{}
 		}
 	}
@@ -65,10 +71,12 @@ func newTotals(options Options) *totals {
 func (t *totals) merge(other *totals) {
 	t.violationCount += other.violationCount
 	t.correctionCount += other.correctionCount
+	t.frameCount += other.frameCount
 	t.lastMs = max(t.lastMs, other.lastMs)
 	for priority := range t.nominal {
 		t.readingCounts[priority] += other.readingCounts[priority]
 		t.nominal[priority].merge(&other.nominal[priority])
+		t.besideNominalHigh[priority].merge(&other.besideNominalHigh[priority])
 		t.widest[priority].merge(&other.widest[priority])
 	}
 	for name, baseline := range other.baselines {
@@ -99,7 +107,11 @@ func Run(ctx context.Context, w *workload.Workload, options Options) (*Report, e
 		})
 	}
 	if !options.SkipBaselines {
-		start(func(result *totals) error { return measureDeltaZstd(ctx, w, result.baselines[DeltaZstd]) })
+		for name, minReadingCount := range map[string]int{DeltaZstd: 0, DeltaZstdLargeFlush: largeFlushReadingCount} {
+			start(func(result *totals) error {
+				return measureDeltaZstd(ctx, w, options.FrameIntervals, minReadingCount, result.baselines[name])
+			})
+		}
 	}
 	for index, device := range w.Devices {
 		start(func(result *totals) error {
@@ -118,7 +130,7 @@ func Run(ctx context.Context, w *workload.Workload, options Options) (*Report, e
 // rowConsumer is one method of sending a device's readings.
 type rowConsumer interface {
 	// addRow takes a block with one row of all the device's channels.
-	addRow(row *schema.Block) error
+	addRow(row *schema.RowTable) error
 	// flush sends the buffered rows.
 	flush() error
 }
@@ -138,7 +150,7 @@ type readingCounter struct {
 	result   *totals
 }
 
-func (c *readingCounter) addRow(row *schema.Block) error {
+func (c *readingCounter) addRow(row *schema.RowTable) error {
 	c.result.lastMs = row.Times[0]
 	for channel, quality := range row.Qualities {
 		if quality != schema.Absent {
@@ -153,29 +165,43 @@ func (*readingCounter) flush() error { return nil }
 func listConsumers(deviceSchema *schema.Schema, identity uint64, options Options, result *totals) []rowConsumer {
 	var consumers []rowConsumer
 	model := options.Models[deviceSchema.Hash]
-	resolve := func(codec.ModelHash) (*codec.Model, error) { return model, nil }
-	for priority, lane := range deviceSchema.Lanes {
-		interval := options.FrameIntervals[priority]
-		nominal := newLaneRun(lane, identity, codec.NewEncoder, interval, &result.nominal[priority], &result.violationCount)
-		nominal.correctionCount = &result.correctionCount
-		widest := newLaneRun(lane, identity, codec.NewEncoder, interval, &result.widest[priority], &result.violationCount)
-		widest.widenMs = epochMs + options.WidenAt.Milliseconds()
-		nominal.encoder.SetModel(model)
-		widest.encoder.SetModel(model)
-		nominal.decoder.SetModelResolver(resolve)
-		widest.decoder.SetModelResolver(resolve)
-		consumers = append(consumers, nominal, widest)
-		if !options.SkipBaselines {
-			consumers = append(consumers,
-				newLaneRun(lane, identity, codec.NewHoldEncoder, interval, result.baselines[HoldRangeCoded], &result.violationCount))
+	addLane := func(priority int, payload *meter, isWidened bool, high *laneRun) *laneRun {
+		lane, interval := deviceSchema.Lanes[priority], options.FrameIntervals[priority]
+		run := newLaneRun(lane, identity, codec.NewEncoder, interval, payload, &result.violationCount)
+		if isWidened {
+			run.widenMs = epochMs + options.WidenAt.Milliseconds()
 		}
+		run.setModel(model, high)
+		consumers = append(consumers, run)
+		return run
+	}
+	var nominalHigh, widestHigh *laneRun
+	for priority, lane := range deviceSchema.Lanes {
+		nominal := addLane(priority, &result.nominal[priority], false, nominalHigh)
+		nominal.correctionCount, nominal.frameCount = &result.correctionCount, &result.frameCount
+		widest := addLane(priority, &result.widest[priority], true, widestHigh)
+		if priority == int(schema.High) {
+			nominalHigh, widestHigh = nominal, widest
+		} else if len(options.Models) > 0 {
+			addLane(priority, &result.besideNominalHigh[priority], true, nominalHigh)
+		}
+		if options.SkipBaselines {
+			continue
+		}
+		interval := options.FrameIntervals[priority]
+		consumers = append(consumers,
+			newLaneRun(lane, identity, codec.NewHoldEncoder, interval, result.baselines[HoldRangeCoded],
+				&result.violationCount),
+			&sparkplugRun{
+				encoder:    NewSparkplugEncoder(deviceSchema.Channels, 1),
+				indexes:    lane.Indexes,
+				intervalMs: interval.Milliseconds(),
+				plain:      result.baselines[Sparkplug],
+				compressed: result.baselines[SparkplugCompressed],
+			})
 	}
 	if options.SkipBaselines {
 		return consumers
 	}
-	return append(consumers, newDualPredictionRun(deviceSchema.Channels, result.baselines[DualPrediction]),
-		&sparkplugRun{
-			encoder: NewSparkplugEncoder(deviceSchema.Channels, 1), intervalMs: options.FrameIntervals[schema.High].Milliseconds(),
-			plain: result.baselines[Sparkplug], compressed: result.baselines[SparkplugCompressed],
-		})
+	return append(consumers, newDualPredictionRun(deviceSchema.Channels, result.baselines[DualPrediction]))
 }

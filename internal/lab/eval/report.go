@@ -8,6 +8,7 @@ import (
 	"slices"
 	"text/tabwriter"
 
+	"twinsync.example/twinsync/internal/codec"
 	"twinsync.example/twinsync/internal/schema"
 )
 
@@ -77,9 +78,11 @@ func (p period) getRate(readingCount int64, meters ...meter) Rate {
 		sustainedBits = max(sustainedBits, bitCount)
 	}
 	return Rate{
-		BitsPerReading: float64(totalBits) / float64(max(readingCount, 1)), MeanKbps: float64(totalBits) / float64(1000*p.secondCount),
-		PeakKbps: float64(peakBits) / 1000, PeakSecond: peakSecond,
-		SustainedKbps: float64(sustainedBits) / float64(1000*min(sustainedSecondCount, p.secondCount)),
+		BitsPerReading: float64(totalBits) / float64(max(readingCount, 1)),
+		MeanKbps:       float64(totalBits) / float64(1000*p.secondCount),
+		PeakKbps:       float64(peakBits) / 1000,
+		PeakSecond:     peakSecond,
+		SustainedKbps:  float64(sustainedBits) / float64(1000*min(sustainedSecondCount, p.secondCount)),
 	}
 }
 
@@ -96,6 +99,9 @@ type Report struct {
 	DurationS             int64   `json:"duration_s"`
 	PayloadBitsPerReading float64 `json:"payload_bits_per_reading"`
 	BoundViolations       int64   `json:"bound_violations"`
+	// ChecksumBitsPerReading is the part of PayloadBitsPerReading that is the frames' own checksums.
+	ChecksumBitsPerReading float64 `json:"checksum_bits_per_reading"`
+	IsTrained              bool    `json:"trained"`
 	// SuppressedShare is the share of readings that needed no correction at the nominal bounds.
 	SuppressedShare float64 `json:"suppressed_share"`
 	// LaneRates covers all lanes.
@@ -128,7 +134,13 @@ func newReport(total *totals, deviceCount int, options Options) (*Report, error)
 	}
 	getSiteRate := func(meters ...meter) Rate { return run.getRate(report.ReadingCount, meters...) }
 	report.LaneRates = LaneRates{getSiteRate(total.nominal[:]...), getSiteRate(total.widest[:]...)}
-	report.HighNominal = getSiteRate(total.nominal[schema.High], total.widest[schema.Normal], total.widest[schema.Low])
+	widened := total.widest
+	if len(options.Models) > 0 {
+		widened = total.besideNominalHigh
+	}
+	report.HighNominal = getSiteRate(total.nominal[schema.High], widened[schema.Normal], widened[schema.Low])
+	report.IsTrained = len(options.Models) > 0
+	report.ChecksumBitsPerReading = float64(8*codec.ChecksumSize*total.frameCount) / float64(report.ReadingCount)
 	report.PayloadBitsPerReading = report.Nominal.BitsPerReading
 	report.SuppressedShare = 1 - float64(total.correctionCount)/float64(report.ReadingCount)
 	for name, baseline := range total.baselines {
@@ -141,11 +153,13 @@ func newReport(total *totals, deviceCount int, options Options) (*Report, error)
 // WriteText writes the report as a table.
 func (r *Report) WriteText(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "%d devices, %d s, %d readings, %.1f%% suppressed, %d bound violations\n\n",
-		r.DeviceCount, r.DurationS, r.ReadingCount, 100*r.SuppressedShare, r.BoundViolations)
+	fmt.Fprintf(table, "%d devices, %d s, %d readings, %.1f%% suppressed, %d bound violations, %s\n\n",
+		r.DeviceCount, r.DurationS, r.ReadingCount, 100*r.SuppressedShare, r.BoundViolations,
+		map[bool]string{false: "cold", true: "trained"}[r.IsTrained])
 	fmt.Fprintln(table, "payload\tbits/reading\tmean kbps\tpeak 10 s kbps\tpeak 1 s kbps\tpeak at")
 	writeRow := func(name string, rate Rate) {
-		fmt.Fprintf(table, "%s\t%.3f\t%.1f\t%.1f\t%.1f\t%d s\n", name, rate.BitsPerReading, rate.MeanKbps, rate.SustainedKbps, rate.PeakKbps, rate.PeakSecond)
+		fmt.Fprintf(table, "%s\t%.3f\t%.1f\t%.1f\t%.1f\t%d s\n", name, rate.BitsPerReading, rate.MeanKbps,
+			rate.SustainedKbps, rate.PeakKbps, rate.PeakSecond)
 	}
 	writeRow("nominal bounds", r.Nominal)
 	for priority := range schema.Priority(schema.PriorityCount) {

@@ -22,18 +22,23 @@ type SparkplugEncoder struct {
 // consecutive aliases from firstAlias, which is positive.
 func NewSparkplugEncoder(channels []schema.Channel, firstAlias uint64) *SparkplugEncoder {
 	return &SparkplugEncoder{
-		channels: channels, firstAlias: firstAlias, qualities: make([]schema.Quality, len(channels)), held: make([]schema.Value, len(channels)),
+		channels: channels, firstAlias: firstAlias, qualities: make([]schema.Quality, len(channels)),
+		held: make([]schema.Value, len(channels)),
 	}
 }
 
 // AddRow adds a metric to the next payload for each sample that changes quality or leaves the deadband.
 func (e *SparkplugEncoder) AddRow(unixMs int64, qualities []schema.Quality, values []schema.Value) {
 	for index, quality := range qualities {
-		if quality == schema.Absent || quality == e.qualities[index] && !isOutsideDeadband(&e.channels[index], e.held[index], values[index]) {
+		if quality == schema.Absent ||
+			quality == e.qualities[index] && !isOutsideDeadband(&e.channels[index], e.held[index], values[index]) {
 			continue
 		}
 		e.qualities[index], e.held[index] = quality, values[index]
-		metric := payload.Metric{Alias: e.firstAlias + uint64(index), TimestampMs: unixMs, Value: e.roundValue(index), OmitType: true, IsNull: quality != schema.Good}
+		metric := payload.Metric{
+			Alias: e.firstAlias + uint64(index), TimestampMs: unixMs, Value: e.roundValue(index), OmitType: true,
+			IsNull: quality != schema.Good,
+		}
 		e.metrics = metric.Append(e.metrics)
 	}
 }
@@ -64,14 +69,24 @@ func (e *SparkplugEncoder) TakePayload(unixMs int64, sequence uint8) []byte {
 
 // sparkplugRun publishes one payload per interval. MQTT topics and headers cost nothing.
 type sparkplugRun struct {
-	encoder                     *SparkplugEncoder
+	encoder *SparkplugEncoder
+	// indexes holds the lane's channels, and qualities a row in which all others are Absent.
+	indexes                     []int
+	qualities                   []schema.Quality
 	compressor                  payload.Compressor
 	sequence                    uint8
 	intervalMs, firstMs, lastMs int64
 	plain, compressed           *meter
 }
 
-func (r *sparkplugRun) addRow(row *schema.Block) error {
+func (r *sparkplugRun) addRow(row *schema.RowTable) error {
+	if !hasSample(row, r.indexes) {
+		return nil
+	}
+	r.qualities = append(r.qualities[:0], make([]schema.Quality, row.Width)...)
+	for _, index := range r.indexes {
+		r.qualities[index] = row.Qualities[index]
+	}
 	if row.Times[0]-r.firstMs >= r.intervalMs {
 		if err := r.flush(); err != nil {
 			return err
@@ -79,7 +94,7 @@ func (r *sparkplugRun) addRow(row *schema.Block) error {
 		r.firstMs = row.Times[0]
 	}
 	r.lastMs = row.Times[0]
-	r.encoder.AddRow(epochMs+r.lastMs, row.Qualities, row.Values)
+	r.encoder.AddRow(epochMs+r.lastMs, r.qualities, row.Values)
 	return nil
 }
 

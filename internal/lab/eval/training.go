@@ -25,7 +25,8 @@ func OpenTrainingWorkload(options workload.Options, traceDirectory string, seed 
 	case seed != nil && options.TraceDirectory != "":
 		return nil, errors.New("a training seed needs a simulated workload; give a training trace for a trace")
 	case seed != nil && *seed == options.Seed:
-		return nil, fmt.Errorf("the training seed %d is the seed of the run, so the model would know its readings", *seed)
+		return nil, fmt.Errorf("the training seed %d is the seed of the run, so the model would know its readings",
+			*seed)
 	case seed != nil:
 		history.Name, history.Seed = options.Name, *seed
 	case traceDirectory == "":
@@ -69,19 +70,7 @@ func recordRuns(
 	if err != nil {
 		return nil, err
 	}
-	// A channel's samples count scans, also where each has its own row.
-	scanCount := 1
-	for _, rows := range first {
-		for column := range rows.Width {
-			count := 0
-			for cell := column; cell < len(rows.Qualities); cell += rows.Width {
-				if rows.Qualities[cell] != schema.Absent {
-					count++
-				}
-			}
-			scanCount = max(scanCount, count)
-		}
-	}
+	scanCount := max(len(first[schema.High].Times), len(first[schema.Normal].Times), len(first[schema.Low].Times), 1)
 	runs := make([]train.Run, min(len(deviceIndexes), 1+train.GetScanBudget(options.Effort)*3/2/scanCount))
 	runs[0] = first
 	group, ctx := errgroup.WithContext(ctx)
@@ -105,6 +94,7 @@ func recordRun(ctx context.Context, w *workload.Workload, channels *schema.Schem
 		consumers = append(consumers, consumer)
 	}
 	err := playDevice(ctx, w, deviceIndex, consumers)
+	run.Compact(channels)
 	return run, err
 }
 
@@ -114,7 +104,7 @@ func playDevice(ctx context.Context, w *workload.Workload, deviceIndex int, cons
 	if err != nil {
 		return err
 	}
-	var row schema.Block
+	var row schema.RowTable
 	for ctx.Err() == nil {
 		if err := source.Next(&row); errors.Is(err, io.EOF) {
 			break

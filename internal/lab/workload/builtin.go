@@ -18,9 +18,10 @@ var scenarioFiles embed.FS
 // builtIn is a file in scenarios/: a scenario and the settings of the turbine model.
 type builtIn struct {
 	Scenario
-	Storm      bool       `json:"storm"`
-	StormShape stormShape `json:"storm_shape"`
-	BadInputs  bool       `json:"bad_inputs"`
+	Storm      bool          `json:"storm"`
+	StormShape stormShape    `json:"storm_shape"`
+	BadInputs  bool          `json:"bad_inputs"`
+	Timestamps timestampKind `json:"timestamps"`
 	// SurgeBounds is the size of a surge that lasts as long as the first event.
 	SurgeBounds float64 `json:"surge_bounds"`
 
@@ -63,6 +64,7 @@ func openBuiltIn(options Options) (*Workload, error) {
 		return nil, err
 	}
 	w := &Workload{Scenario: definition.Scenario, farm: &farm{seed: options.Seed, badInputs: definition.BadInputs}}
+	w.farm.timestamps = definition.Timestamps
 	deviceCount := cmp.Or(options.DeviceCount, definition.deviceCount)
 	w.Devices = w.farm.listDevices(deviceCount, options.BoundScale, definition.priorities)
 	if err := w.Scenario.validate(w.Devices); err != nil {

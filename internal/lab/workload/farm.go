@@ -14,6 +14,8 @@ type farm struct {
 	weather   weather
 	badInputs bool
 	surge     surge
+	// timestamps is empty if all samples of a tick have its time.
+	timestamps timestampKind
 }
 
 // surge adds noise with a deviation of boundCount bounds to every float channel of every turbine at

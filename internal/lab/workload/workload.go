@@ -109,6 +109,9 @@ func (w *Workload) OpenSource(deviceIndex int) (Source, error) {
 	if w.trace != nil {
 		return w.trace.newSource(deviceIndex, len(w.Devices), w.endMs)
 	}
+	if w.farm.timestamps != "" {
+		return &stampedSource{turbineSource: w.farm.newSource(deviceIndex, w.endMs)}, nil
+	}
 	return w.farm.newSource(deviceIndex, w.endMs), nil
 }
 

@@ -124,7 +124,8 @@ func (f *filter) prepareUpdate(sample *filterSample, innovation, errorScale, inf
 	} else {
 		f.errorScale += float32((errorScale - f.errorScale) * errorScaleRate)
 	}
-	sample.filter, sample.observation = f, observation{innovation, float32(errorScale * errorScale), information, growth}
+	sample.filter = f
+	sample.observation = observation{innovation, float32(errorScale * errorScale), information, growth}
 }
 
 // updateFilters takes one step of recursive least squares for each samples[i] with bit i set in
@@ -140,7 +141,8 @@ func updateFilters(samples []filterSample, mask uint32) {
 		}
 		variance += s.leverage
 		if s.leverage >= 0 && s.squaredGain < float32(variance*maxGain) {
-			s.weightFactor, s.gainFactor = s.predictionError/variance, float32(math.Sqrt(float64(s.information/variance)))
+			s.weightFactor = s.predictionError / variance
+			s.gainFactor = float32(math.Sqrt(float64(s.information / variance)))
 		} else {
 			mask &^= bit
 			s.filter.resetCovariance()
@@ -164,7 +166,12 @@ func (f *filter) limitCovariance() {
 		variance, prior := f.getVariance(index), getPriorVariance(index)
 		*variance = float32(*variance * (1 + 1.0/(1<<16)))
 		if *variance > float32(1.5*prior) {
-			samples := []filterSample{{filter: f, observation: observation{-f.numbers[index], float32(prior**variance) / (*variance - prior), 1, 1}}}
+			samples := []filterSample{
+				{
+					filter:      f,
+					observation: observation{-f.numbers[index], float32(prior**variance) / (*variance - prior), 1, 1},
+				},
+			}
 			samples[0].inputs[index] = 1
 			updateFilters(samples, 1)
 		} else if !(*variance > 0) {
@@ -183,7 +190,9 @@ func (p *Predictor) replayFilter(past history, index int) {
 		past.advance()
 		if change := past.getNumber(newInput(changeSeries, index, 0)); change != 0 {
 			predictBase(samples, p.channels[index:][:1], &past, index)
-			samples[0].observation = observation{change - f.predict(&past, &samples[0]), float32(errorScale * errorScale), 1, 1}
+			samples[0].observation = observation{
+				change - f.predict(&past, &samples[0]), float32(errorScale * errorScale), 1, 1,
+			}
 			updateFilters(samples, 1)
 		}
 	}

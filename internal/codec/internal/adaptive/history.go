@@ -139,9 +139,12 @@ func (h *history) getNumber(of input) float32 {
 
 // record fills a channel's numbers in the current row.
 func (h *history) record(channel int, change, innovation float32) {
-	changes, deviations, innovations := &h.series[changeSeries], &h.series[deviationSeries], &h.series[innovationSeries]
+	changes := &h.series[changeSeries]
+	deviations := &h.series[deviationSeries]
+	innovations := &h.series[innovationSeries]
 	changes.numbers[int(changes.start)+channel] = change
-	deviations.numbers[int(deviations.start)+channel] = getNextDeviation(deviations.numbers[h.baseStarts[0]+channel], change)
+	deviations.numbers[int(deviations.start)+channel] = getNextDeviation(deviations.numbers[h.baseStarts[0]+channel],
+		change)
 	innovations.numbers[int(innovations.start)+channel] = innovation
 }
 

@@ -120,7 +120,9 @@ func (p *Predictor) codePredictor(c *entropy.Coder, index int, change *predictor
 			extraInputs, weights = append(extraInputs, extra), append(weights, f.numbers[baseInputCount+slot])
 		}
 	}
-	added := slices.DeleteFunc(change.extraInputs, func(extra input) bool { return slices.Contains(f.extraInputs, extra) })
+	added := slices.DeleteFunc(change.extraInputs, func(extra input) bool {
+		return slices.Contains(f.extraInputs, extra)
+	})
 	for len(extraInputs) < maxExtraCount && c.CodeFlag(&model.hasInput, len(added) > 0) {
 		var extra input
 		if !c.IsDecoding {
@@ -151,5 +153,6 @@ func (p *Predictor) codeInput(c *entropy.Coder, index int, extra input) input {
 
 // isValid reports whether the history holds the input when the channel at index is coded.
 func (i input) isValid(index, channelCount int) bool {
-	return int(i.channel) < channelCount && i.series < seriesCount && getFirstLag(int(i.channel), index) <= int(i.lag) && int(i.lag) <= maxLags[i.series]
+	return int(i.channel) < channelCount && i.series < seriesCount &&
+		getFirstLag(int(i.channel), index) <= int(i.lag) && int(i.lag) <= maxLags[i.series]
 }

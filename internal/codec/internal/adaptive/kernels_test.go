@@ -13,7 +13,9 @@ import (
 
 func checkSameBits(t *testing.T, name string, actual, expected []float32) {
 	t.Helper()
-	if !slices.EqualFunc(actual, expected, func(a, b float32) bool { return math.Float32bits(a) == math.Float32bits(b) }) {
+	if !slices.EqualFunc(actual, expected, func(a, b float32) bool {
+		return math.Float32bits(a) == math.Float32bits(b)
+	}) {
 		t.Fatalf("%s gives %v, but its generic version %v", name, actual, expected)
 	}
 }
@@ -27,7 +29,9 @@ func newTestFilter(inputCount int) *filter {
 
 func TestBasePredictionMatchesTheGenericOne(t *testing.T) {
 	const channelCount, first = 11, 3
-	noise, h, channels := signal.NewNoise(4), newHistory(first+channelCount), make([]boundedChannel, channelCount)
+	noise := signal.NewNoise(4)
+	h := newHistory(first + channelCount)
+	channels := make([]boundedChannel, channelCount)
 	for range 2 * replayRowCount {
 		h.advance()
 		for _, series := range h.series {
@@ -40,14 +44,18 @@ func TestBasePredictionMatchesTheGenericOne(t *testing.T) {
 		predictBase(actual, channels, &h, first)
 		predictBaseGeneric(expected, channels, &h, first)
 		for index := range actual {
-			checkSameBits(t, "predictBase", append(actual[index].inputs[:], actual[index].baseChange), append(expected[index].inputs[:], expected[index].baseChange))
+			checkSameBits(t, "predictBase", append(actual[index].inputs[:], actual[index].baseChange),
+				append(expected[index].inputs[:], expected[index].baseChange))
 		}
 	}
 }
 
-// There is a filter of each size. The inputs range from zeros and subnormal products to ones that make the covariance indefinite.
+// There is a filter of each size. The inputs range from zeros and subnormal products to ones that make the covariance
+// indefinite.
 func TestFilterUpdateMatchesTheGenericOne(t *testing.T) {
-	noise, samples, refusalCount := signal.NewNoise(2), make([]filterSample, maxExtraCount+1), 0
+	noise := signal.NewNoise(2)
+	samples := make([]filterSample, maxExtraCount+1)
+	refusalCount := 0
 	for index := range samples {
 		samples[index].filter = newTestFilter(baseInputCount + index)
 	}
@@ -61,7 +69,9 @@ func TestFilterUpdateMatchesTheGenericOne(t *testing.T) {
 		}
 		expected := slices.Clone(samples)
 		for index := range expected {
-			expected[index].filter = &filter{numbers: slices.Clone(samples[index].filter.numbers), extraInputs: samples[index].filter.extraInputs}
+			expected[index].filter = &filter{
+				numbers: slices.Clone(samples[index].filter.numbers), extraInputs: samples[index].filter.extraInputs,
+			}
 		}
 		updateFilters(samples, mask)
 		computeGainsGeneric(expected, mask)
@@ -69,7 +79,8 @@ func TestFilterUpdateMatchesTheGenericOne(t *testing.T) {
 			s, e := &samples[index], &expected[index]
 			// A NaN's bits differ between CPUs, but any NaN refuses the update.
 			if cmp.Compare(s.leverage, e.leverage) != 0 || cmp.Compare(s.squaredGain, e.squaredGain) != 0 {
-				t.Fatalf("step %d: leverage and squaredGain are %v and %v, expected %v and %v", step, s.leverage, s.squaredGain, e.leverage, e.squaredGain)
+				t.Fatalf("step %d: leverage and squaredGain are %v and %v, expected %v and %v", step, s.leverage,
+					s.squaredGain, e.leverage, e.squaredGain)
 			}
 			if e.weightFactor, e.gainFactor = s.weightFactor, s.gainFactor; s.gainFactor != -1 {
 				applyGainsGeneric(expected, 1<<index)
@@ -100,7 +111,8 @@ func TestFilterLearnsTheWeightsOfEveryInput(t *testing.T) {
 			samples := []filterSample{{inputs: inputs, filter: f, observation: observation{growth: 1}}}
 			computeGains(samples, 1)
 			variance := samples[0].leverage + 0.1
-			samples[0].weightFactor, samples[0].gainFactor = predictionError/variance, float32(math.Sqrt(float64(1/variance)))
+			samples[0].weightFactor = predictionError / variance
+			samples[0].gainFactor = float32(math.Sqrt(float64(1 / variance)))
 			applyGains(samples, 1)
 		}
 		for index, weight := range expected {
@@ -113,7 +125,10 @@ func TestFilterLearnsTheWeightsOfEveryInput(t *testing.T) {
 
 func TestRewoundHistoryRepeatsThePastRows(t *testing.T) {
 	h, noise := newHistory(2), signal.NewNoise(5)
-	inputs := []input{newInput(changeSeries, 1, maxLag), newInput(deviationSeries, 0, 0), newInput(deviationSeries, 1, 1), newInput(innovationSeries, 0, 3)}
+	inputs := []input{
+		newInput(changeSeries, 1, maxLag), newInput(deviationSeries, 0, 0), newInput(deviationSeries, 1, 1),
+		newInput(innovationSeries, 0, 3),
+	}
 	var expected []float32
 	for range 100 {
 		h.advance()

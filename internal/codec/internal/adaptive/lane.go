@@ -3,8 +3,6 @@ package adaptive
 import (
 	"fmt"
 	"math"
-	"os"
-	"strconv"
 
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/codec/internal/entropy"
@@ -14,14 +12,7 @@ import (
 
 // decimatedWeight is the first weight of the deviation in a decimated lane. A channel that oscillates
 // is closer to its recent mean than to its value of seconds ago.
-var decimatedWeight = envf("DW", -0.3)
-
-func envf(name string, value float32) float32 {
-	if number, err := strconv.ParseFloat(os.Getenv("T_"+name), 32); err == nil {
-		return float32(number)
-	}
-	return value
-}
+const decimatedWeight = -0.3
 
 // Lane codes whole frames. It has a second Predictor for decimated frames, whose scans are seconds
 // apart, so that what it has learned at the full rate outlasts them.

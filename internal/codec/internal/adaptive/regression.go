@@ -25,11 +25,14 @@ type regression struct {
 }
 
 func (r *regression) clearCandidates() {
-	r.candidates, r.starts, r.costs = r.candidates[:0], r.starts[:0], r.costs[:0]
+	r.candidates = r.candidates[:0]
+	r.starts = r.starts[:0]
+	r.costs = r.costs[:0]
 }
 
 func (r *regression) addCandidate(candidate input, cost float32) {
-	r.candidates, r.starts, r.costs = append(r.candidates, candidate), append(r.starts, r.getStart(candidate)), append(r.costs, cost)
+	r.candidates, r.starts, r.costs = append(r.candidates, candidate), append(r.starts, r.getStart(candidate)),
+		append(r.costs, cost)
 }
 
 func (r *regression) addLags(series, channel, firstLag, lastLag int, cost float32) {
@@ -50,7 +53,8 @@ func (r *regression) correlateCandidates(series []float32) {
 // start begins with no chosen input. ridge is added to every candidate's variance.
 func (r *regression) start(target input, ridge float32) {
 	r.correlateCandidates(r.getSeries(target))
-	r.variances, r.squares = numeric.Resize(r.variances, len(r.candidates)), numeric.Resize(r.squares, len(r.candidates))
+	r.variances = numeric.Resize(r.variances, len(r.candidates))
+	r.squares = numeric.Resize(r.squares, len(r.candidates))
 	for slot, candidate := range r.candidates {
 		// The relative term keeps rounding errors from looking like information.
 		r.variances[slot] = float32(r.getEnergy(candidate)*(1+1.0/(1<<15))) + ridge
@@ -59,7 +63,9 @@ func (r *regression) start(target input, ridge float32) {
 }
 
 func (r *regression) choose(slot int) {
-	count, end, pivot := len(r.candidates), len(r.factors), r.variances[slot]
+	count := len(r.candidates)
+	end := len(r.factors)
+	pivot := r.variances[slot]
 	r.costs[slot] = math.MaxFloat32
 	if !(pivot > 0) {
 		return
@@ -84,7 +90,8 @@ func (r *regression) choose(slot int) {
 func (r *regression) findBest(sampleCount, noise float32) (best int, bestExcess float32) {
 	total := r.unexplained + noise
 	for slot, variance := range r.variances {
-		if explained := float32(r.covariances[slot]*r.covariances[slot]) / variance; explained > 0 && explained <= r.unexplained {
+		if explained := float32(r.covariances[slot]*r.covariances[slot]) / variance; explained > 0 &&
+			explained <= r.unexplained {
 			// A sample saves -ln(1-share)/2 nats, which is about share/(2-share).
 			saving := float32(float32(sampleCount*math.Log2E) * (explained / (float32(2*total) - explained)))
 			if excess := saving - r.costs[slot]; excess > bestExcess {

@@ -80,7 +80,9 @@ type scaleMixer struct {
 
 func newScaleMixer(channelCount int) scaleMixer {
 	sampleCount := float32(4*channelCount + 16)
-	return scaleMixer{weights: scaleFeatures{0.3, 0.45, 0.5}, surpriseDecay: 1 - 1/sampleCount, surpriseGain: 4 / sampleCount}
+	return scaleMixer{
+		weights: scaleFeatures{0.3, 0.45, 0.5}, surpriseDecay: 1 - 1/sampleCount, surpriseGain: 4 / sampleCount,
+	}
 }
 
 func (m *scaleMixer) predictClass(s *scale) (int, scaleFeatures) {
@@ -88,8 +90,13 @@ func (m *scaleMixer) predictClass(s *scale) (int, scaleFeatures) {
 		return 0, scaleFeatures{}
 	}
 	medium := numeric.GetLog2(s.medium + averageFloor)
-	x, w := scaleFeatures{numeric.GetLog2(s.fast+float32(s.medium*fastFloorShare)+fastFloor) - medium, numeric.GetLog2(s.slow+averageFloor) - medium, m.surprise}, &m.weights
-	return residual.ToClass((medium + m.bias + float32(w.lane*x.lane)) + (float32(w.fast*x.fast) + float32(w.slow*x.slow))), x
+	x := scaleFeatures{
+		numeric.GetLog2(s.fast+float32(s.medium*fastFloorShare)+fastFloor) - medium,
+		numeric.GetLog2(s.slow+averageFloor) - medium, m.surprise,
+	}
+	w := &m.weights
+	return residual.ToClass((medium + m.bias + float32(w.lane*x.lane)) +
+		(float32(w.fast*x.fast) + float32(w.slow*x.slow))), x
 }
 
 func (m *scaleMixer) update(x scaleFeatures, gradient float32) {

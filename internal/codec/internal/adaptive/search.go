@@ -68,7 +68,8 @@ func (s *inputSearch) prepare(from *recording, rowCount int) {
 	s.screenedStarts, s.screenedWeights = s.screenedStarts[:0], s.screenedWeights[:0]
 	for slot := range s.channelCount*screenedLagCount + numeric.VectorLength {
 		innovation := newInput(innovationSeries, slot/screenedLagCount%s.channelCount, slot%screenedLagCount)
-		s.screenedStarts, s.screenedWeights = append(s.screenedStarts, s.getStart(innovation)), append(s.screenedWeights, 1/s.getEnergy(innovation))
+		s.screenedStarts, s.screenedWeights = append(s.screenedStarts, s.getStart(innovation)),
+			append(s.screenedWeights, 1/s.getEnergy(innovation))
 	}
 }
 
@@ -106,7 +107,8 @@ func (s *inputSearch) selectPredictor(channel *boundedChannel, index int) predic
 func (s *inputSearch) addInputs(extraInputs []input, channel *boundedChannel) (_ []input, saving float32) {
 	rowCount := float32(s.rowCount)
 	// Where most samples are suppressed, a smaller error saves less than at a high rate.
-	sampleCount := float32(float32(rowCount*s.savingShare) * min(1, float32(2*channel.scale.getDistribution().Information)))
+	sampleCount := float32(float32(rowCount*s.savingShare) * min(1,
+		float32(2*channel.scale.getDistribution().Information)))
 	noise := float32(float32(rowCount*noiseEnergy) * float32(channel.StepInUnits*channel.StepInUnits))
 	for limit := min(len(extraInputs)+maxAddedCount, maxExtraCount); len(extraInputs) < limit; {
 		slot, excess := s.findBest(sampleCount, noise)
@@ -152,7 +154,8 @@ func (s *inputSearch) screenChannels(f *filter, index int) {
 	s.relations = s.relations[:0]
 	for offset := range count {
 		var explained float32
-		for _, part := range s.covariances[offset*screenedLagCount:][getFirstLag(first+offset, index):screenedLagCount] {
+		for _, part := range s.covariances[offset*screenedLagCount:][getFirstLag(first+offset,
+			index):screenedLagCount] {
 			explained += part
 		}
 		if explained > float32(minRelationScore*errorVariance) {

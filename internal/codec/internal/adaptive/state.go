@@ -73,7 +73,8 @@ func (f *filter) visitState(v *entropy.StateVisitor) {
 	v.VisitSparseNumbers(f.numbers[:f.getInputCount()])
 	for index := range f.getInputCount() {
 		for start := 0; start <= index; start += numeric.VectorLength {
-			v.VisitSparseNumbers(f.numbers[f.getCovarianceIndex(index, start):][:min(index+1-start, numeric.VectorLength)])
+			v.VisitSparseNumbers(f.numbers[f.getCovarianceIndex(index, start):][:min(index+1-start,
+				numeric.VectorLength)])
 		}
 		for column := index &^ (numeric.VectorLength - 1); column < index && v.Reader != nil; column++ {
 			f.numbers[f.getCovarianceIndex(column, index)] = f.numbers[f.getCovarianceIndex(index, column)]

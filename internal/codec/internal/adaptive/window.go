@@ -44,7 +44,9 @@ var smallFloatValues = func() (values [256]float32) {
 }()
 
 func newRecordedSample(change, innovation, estimateError float32) recordedSample {
-	return recordedSample{uint16((math.Float32bits(change) + 1<<15) >> 16), newSmallFloat(innovation), newSmallFloat(estimateError)}
+	return recordedSample{
+		uint16((math.Float32bits(change) + 1<<15) >> 16), newSmallFloat(innovation), newSmallFloat(estimateError),
+	}
 }
 
 func (s recordedSample) expand() (change, innovation, target float32) {
@@ -65,7 +67,10 @@ type recording struct {
 
 func newRecording(channelCount int) recording {
 	samples := make([]recordedSample, recordedRowCount*channelCount)
-	return recording{samples: samples, logScales: make([]float32, recordedRowCount), channelCount: channelCount, current: samples[:channelCount]}
+	return recording{
+		samples: samples, logScales: make([]float32, recordedRowCount), channelCount: channelCount,
+		current: samples[:channelCount],
+	}
 }
 
 // getPosition returns the ring position of the row that precedes current by age rows.
@@ -102,7 +107,10 @@ func (w *window) load(from *recording, rowCount int) {
 	clear(w.energies)
 	for channel := range w.channelCount {
 		getNumbers := func(series int) []float32 { return w.data[(series*w.channelCount+channel)*length:][:length] }
-		changes, deviations, innovations, targets := getNumbers(changeSeries), getNumbers(deviationSeries), getNumbers(innovationSeries), getNumbers(targetSeries)
+		changes := getNumbers(changeSeries)
+		deviations := getNumbers(deviationSeries)
+		innovations := getNumbers(innovationSeries)
+		targets := getNumbers(targetSeries)
 		var deviation float32
 		index := from.getPosition(length)*w.channelCount + channel
 		for row := range length {

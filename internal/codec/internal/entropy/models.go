@@ -113,3 +113,10 @@ func (c *Coder) codeLength(model *IntegerModel, magnitude uint64) int {
 	}
 	return length
 }
+
+// InitializeRare makes models expect false. A flag that is never set then costs almost nothing to learn.
+func InitializeRare(models ...*BitModel) {
+	for _, model := range models {
+		*model = NewBitModel(1.0/64, 2)
+	}
+}

@@ -82,7 +82,7 @@ func (b *Bounds) CodeInterval(c *entropy.Coder, index int, value, reading float6
 }
 
 // LoadReadings fills readings from the bounded columns of scans, as residual.Samples describes.
-func (b *Bounds) LoadReadings(readings []float64, scans *schema.Block) {
+func (b *Bounds) LoadReadings(readings []float64, scans *schema.RowTable) {
 	for scan := range scans.Times {
 		qualities, values := scans.Row(scan)
 		row := readings[scan*len(b.Columns):][:len(b.Columns)]

@@ -55,7 +55,8 @@ func FindOverride(overrides []schema.Override, channel int) (schema.Override, bo
 
 // AreOverridesEqual compares every bit.
 func AreOverridesEqual(a, b schema.Override) bool {
-	return a.Channel == b.Channel && AreBitsEqual(a.LeaseBound, b.LeaseBound) && slices.EqualFunc(a.Guards, b.Guards, AreBitsEqual)
+	return a.Channel == b.Channel && AreBitsEqual(a.LeaseBound, b.LeaseBound) &&
+		slices.EqualFunc(a.Guards, b.Guards, AreBitsEqual)
 }
 
 // AreBitsEqual tells 0 from -0.

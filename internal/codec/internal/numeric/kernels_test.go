@@ -10,7 +10,9 @@ import (
 
 func checkSameBits(t *testing.T, name string, actual, expected []float32) {
 	t.Helper()
-	if !slices.EqualFunc(actual, expected, func(a, b float32) bool { return math.Float32bits(a) == math.Float32bits(b) }) {
+	if !slices.EqualFunc(actual, expected, func(a, b float32) bool {
+		return math.Float32bits(a) == math.Float32bits(b)
+	}) {
 		t.Fatalf("%s gives %v, but its generic version %v", name, actual, expected)
 	}
 }

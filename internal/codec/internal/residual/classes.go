@@ -66,7 +66,9 @@ func integrateCells(scale, rounding float64) (cells [64]cell, mean float64) {
 }
 
 // computeDistributions fits the scale of each class's distribution to its mean magnitude.
-func computeDistributions() (table [distributionCount]Distribution, models [distributionCount][digitModelCount]entropy.BitModel) {
+func computeDistributions() (
+	table [distributionCount]Distribution, models [distributionCount][digitModelCount]entropy.BitModel,
+) {
 	scale := 0.1
 	for row := range table {
 		magnitude := math.Float32frombits(math.Float32bits(MinMagnitude) + uint32(2*row+1)<<20)

@@ -49,10 +49,12 @@ type rateModel struct {
 
 // NewModel returns the Model of a segment's start.
 func NewModel(channelCount int) Model {
-	return Model{
+	m := Model{
 		patterns: field.NewSamplingPatterns(channelCount), offsets: make([]offset, channelCount),
 		current: make([]schema.Quality, channelCount),
 	}
+	entropy.InitializeRare(&m.isContinued[0], &m.isCut, &m.hasMisses[0], &m.hasDeviations)
+	return m
 }
 
 // HasScan reports whether the segment has a scan.

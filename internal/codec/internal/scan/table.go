@@ -17,7 +17,7 @@ const maxSpanMs = 1 << 30
 
 // Table holds one frame with a row per scan. Times holds the scans' reference times.
 type Table struct {
-	schema.Block
+	schema.RowTable
 	// SampleTimes holds the time of each sample that is not Absent.
 	SampleTimes []int64
 	// IsContinued means that the first scan is the rest of the previous frame's last one.
@@ -48,7 +48,7 @@ func hasSample(qualities []schema.Quality) bool {
 
 // Group fills t with rows, which follow those that m has coded. A Good Float sample that is not
 // finite becomes a SensorFault.
-func (m *Model) Group(t *Table, rows *schema.Block, channels []schema.Channel) {
+func (m *Model) Group(t *Table, rows *schema.RowTable, channels []schema.Channel) {
 	t.resize(len(channels), len(rows.Times))
 	t.IsContinued = false
 	scanCount := 0
@@ -70,14 +70,15 @@ func (m *Model) Group(t *Table, rows *schema.Block, channels []schema.Channel) {
 	t.Times = t.Times[:scanCount]
 }
 
-func (t *Table) addRow(scan int, rows *schema.Block, row int, channels []schema.Channel) {
+func (t *Table) addRow(scan int, rows *schema.RowTable, row int, channels []schema.Channel) {
 	qualities, values := rows.Row(row)
 	for column, quality := range qualities {
 		if quality == schema.Absent {
 			continue
 		}
 		cell := scan*t.Width + column
-		if quality == schema.Good && !numeric.IsFinite(values[column].Float()) && channels[column].Kind == schema.Float {
+		if quality == schema.Good && !numeric.IsFinite(values[column].Float()) &&
+			channels[column].Kind == schema.Float {
 			quality = schema.SensorFault
 		}
 		t.Qualities[cell], t.SampleTimes[cell] = quality, rows.Times[row]
@@ -89,7 +90,7 @@ func (t *Table) addRow(scan int, rows *schema.Block, row int, channels []schema.
 
 // findEnd returns the index after the last row from start on that belongs to a scan which has the
 // samples earlier, taken from firstMs to previousMs.
-func (t *Table) findEnd(rows *schema.Block, start int, earlier []schema.Quality, firstMs, previousMs int64) int {
+func (t *Table) findEnd(rows *schema.RowTable, start int, earlier []schema.Quality, firstMs, previousMs int64) int {
 	if !hasSample(earlier) {
 		return start
 	}
@@ -110,12 +111,13 @@ func (t *Table) findEnd(rows *schema.Block, start int, earlier []schema.Quality,
 			if quality == schema.Absent {
 				continue
 			}
-			if !t.isSampled[column] && earlier[column] == schema.Absent {
+			switch {
+			case !t.isSampled[column] && earlier[column] == schema.Absent:
 				t.isSampled[column] = true
-			} else if 2*largestGapMs > timeMs-firstMs {
+			case 2*largestGapMs > timeMs-firstMs:
 				// The source pauses between its scans, so the rows after the pause start the next one.
 				return gapEnd
-			} else {
+			default:
 				return row
 			}
 		}
@@ -125,11 +127,15 @@ func (t *Table) findEnd(rows *schema.Block, start int, earlier []schema.Quality,
 }
 
 // Expand appends the rows that Group made t from to the empty block out. It fails if there are more than rowLimit.
-func (t *Table) Expand(out *schema.Block, rowLimit int) error {
+func (t *Table) Expand(out *schema.RowTable, rowLimit int) error {
 	for scan, timeMs := range t.Times {
 		first := scan * t.Width
 		t.sortSamples(first)
-		if len(t.order) == 0 || t.order[len(t.order)-1]>>columnBits == 0 {
+		rowCount := t.countRows()
+		if len(out.Times)+rowCount > rowLimit {
+			return fmt.Errorf("the frame has more than %d rows", rowLimit)
+		}
+		if rowCount == 1 {
 			if len(t.order) > 0 {
 				timeMs = t.SampleTimes[first+int(t.order[0])]
 			}
@@ -144,9 +150,6 @@ func (t *Table) Expand(out *schema.Block, rowLimit int) error {
 		for position, key := range t.order {
 			column := int(key & (1<<columnBits - 1))
 			if position == 0 || key>>columnBits != t.order[position-1]>>columnBits {
-				if len(out.Times) >= rowLimit {
-					return fmt.Errorf("the frame has more than %d rows", rowLimit)
-				}
 				qualities, values = out.AppendRow(t.SampleTimes[first+column])
 				out.Bounds = append(out.Bounds, t.Bounds[first:][:t.Width]...)
 			}
@@ -157,6 +160,15 @@ func (t *Table) Expand(out *schema.Block, rowLimit int) error {
 }
 
 const columnBits = 16
+
+// countRows returns the number of distinct times in order, and at least 1.
+func (t *Table) countRows() int {
+	count := 1
+	for position := 1; position < len(t.order); position++ {
+		count += numeric.ToInt(t.order[position]>>columnBits != t.order[position-1]>>columnBits)
+	}
+	return count
+}
 
 // sortSamples sets order to the samples of the scan that starts at the cell first: the time since
 // the scan's earliest sample, followed by columnBits for the column.
@@ -179,16 +191,16 @@ func (t *Table) sortSamples(first int) {
 }
 
 // MergeRows sorts rows by time and joins those with one time, unless that would change the order
-// of some channel's samples. It reports whether the times ascend afterwards.
-func MergeRows(rows *schema.Block) bool {
+// of some channel's samples.
+func MergeRows(rows *schema.RowTable) {
 	isAscending := true
 	for row := 1; row < len(rows.Times) && isAscending; row++ {
 		isAscending = rows.Times[row] > rows.Times[row-1]
 	}
 	if isAscending || !areChannelsAscending(rows) {
-		return isAscending
+		return
 	}
-	merged := schema.Block{Width: rows.Width}
+	merged := schema.RowTable{Width: rows.Width}
 	for _, timeMs := range slices.Compact(slices.Sorted(slices.Values(rows.Times))) {
 		merged.AppendRow(timeMs)
 	}
@@ -203,10 +215,9 @@ func MergeRows(rows *schema.Block) bool {
 		}
 	}
 	*rows = merged
-	return true
 }
 
-func areChannelsAscending(rows *schema.Block) bool {
+func areChannelsAscending(rows *schema.RowTable) bool {
 	previousMs := slices.Repeat([]int64{math.MinInt64}, rows.Width)
 	for row, timeMs := range rows.Times {
 		qualities, _ := rows.Row(row)

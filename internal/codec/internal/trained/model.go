@@ -26,6 +26,8 @@ const (
 	MaxHiddenCount  = 64
 	expertIndexBits = 6
 
+	// changeInputCount is the number of past changes that a filter aims for.
+	changeInputCount = 160
 	// DeviationDecay makes a deviation remember about 20 rows.
 	DeviationDecay = 0.95
 	// DriveRowCount is the number of later rows whose innovations a correction can anticipate.
@@ -53,7 +55,7 @@ type Layout struct {
 // NewLayout gives a narrow lane more rows of changes, since it has fewer other inputs.
 func NewLayout(channelCount int) Layout {
 	width := numeric.RoundUpToVector(channelCount)
-	return Layout{channelCount, width, min(max(Tune.ChangeBudget/max(width, 1), 3), 12)}
+	return Layout{channelCount, width, min(max(changeInputCount/max(width, 1), 3), 12)}
 }
 
 // GetInputCount returns the length of the part of a filter that Dynamics reads.
@@ -159,7 +161,8 @@ func (l *Lane) visitDynamics(v *entropy.StateVisitor, d *Dynamics) {
 	visitNumbers(v, &d.Biases, l.Width)
 	visitWeights(v, &d.Weights, l.GetInputCount(), l.Width, dynamicsLevelCount)
 	if hasReference {
-		visitWeights(v, &d.ReferenceWeights, GetReferenceInputCount(len(l.ReferenceCenters)), l.Width, dynamicsLevelCount)
+		visitWeights(v, &d.ReferenceWeights, GetReferenceInputCount(len(l.ReferenceCenters)), l.Width,
+			dynamicsLevelCount)
 	}
 }
 
@@ -181,7 +184,8 @@ func (l *Lane) visitExpert(v *entropy.StateVisitor, e *Expert) {
 	}
 	visitNumbers(v, &e.Steps, l.ChannelCount)
 	visitNumbers(v, &e.Magnitudes, l.ChannelCount)
-	if v.Reader != nil && !(e.Overlap >= 0 && e.Overlap <= 0.5 && slices.Min(e.Steps) >= 1 && slices.Min(e.Magnitudes) >= 0) {
+	if v.Reader != nil &&
+		!(e.Overlap >= 0 && e.Overlap <= 0.5 && slices.Min(e.Steps) >= 1 && slices.Min(e.Magnitudes) >= 0) {
 		v.Reader.Fail(errors.New("an expert's overlap, step or magnitude is out of range"))
 	}
 	visitWeights(v, &e.Gains, l.ChannelCount*l.GetFilterLength()/l.Width, l.Width, gainLevelCount)

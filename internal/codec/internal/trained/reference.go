@@ -17,7 +17,8 @@ const (
 
 // ToReferenceLevel converts a decoded value of a channel with unit.
 func ToReferenceLevel(value, unit float64) int32 {
-	return int32(math.RoundToEven(min(max(float64(value/unit*referenceLevelsPerUnit), -maxReferenceLevel), maxReferenceLevel)))
+	return int32(math.RoundToEven(min(max(float64(value/unit*referenceLevelsPerUnit), -maxReferenceLevel),
+		maxReferenceLevel)))
 }
 
 // GetReferenceInputCount returns the number of inputs that a reference lane gives to Dynamics: each
@@ -30,7 +31,8 @@ func GetReferenceInputCount(channelCount int) int {
 func (l *Lane) SetReferenceInputs(inputs []float32, levels []int32) {
 	count := len(l.ReferenceCenters)
 	for channel, center := range l.ReferenceCenters {
-		inputs[channel] = float32(min(max(float64(levels[ReferenceMargin*count+channel])-center, -MaxWeight), MaxWeight))
+		inputs[channel] = float32(min(max(float64(levels[ReferenceMargin*count+channel])-center, -MaxWeight),
+			MaxWeight))
 	}
 	changes := inputs[count:][:2*ReferenceMargin*count]
 	for index := range changes {

@@ -22,7 +22,7 @@ type Planner struct {
 	expert *Expert
 	// windowLength is the length of a path's forecast errors.
 	windowLength int
-	// These have a row per scan and Horizon more. targets holds the readings' distances from the
+	// These have a row per scan and horizon more. targets holds the readings' distances from the
 	// estimates before the frame, without jumps, in the expert's steps; presence is 1 where there is
 	// a reading; and drives holds the part of each change that is the same on every path.
 	targets, presence, drives []float32
@@ -37,7 +37,7 @@ type Planner struct {
 
 // path is one sequence of residuals.
 type path struct {
-	// numbers holds the forecast errors of Horizon rows, in the expert's steps, then the filter at the last of them.
+	// numbers holds the forecast errors of horizon rows, in the expert's steps, then the filter at the last of them.
 	numbers    []float32
 	bits, loss float32
 	// last is the index of the path's last correction, or -1.
@@ -49,8 +49,18 @@ type path struct {
 // correction is a residual that is not 0.
 type correction struct{ previous, cell, coded int32 }
 
-// cellRadius is slightly less than half a step, because a plan's arithmetic rounds differently.
-const cellRadius = 0.499
+const (
+	// cellRadius is slightly less than half a step, because a plan's arithmetic rounds differently.
+	cellRadius = 0.499
+	// The loss covers horizon rows. The first has lossWeight bits per squared step, and each later one
+	// lossDecay times as many. It is linear beyond huberThreshold steps.
+	horizon                               = 6
+	lossWeight, lossDecay, huberThreshold = 1.6, 0.7, 0.75
+	// scoreMargin is the number of bits by which a path may be worse than the best.
+	scoreMargin = 10
+	// recentShare weights a channel's recent residuals against the expert's mean in the cost of a correction.
+	recentShare = 0.3
+)
 
 // ResetResponses makes an expert whose gains have changed usable again.
 func (e *Expert) ResetResponses() { e.responsesOnce = sync.Once{} }
@@ -62,7 +72,7 @@ func (e *Expert) getResponses(l Layout) []float32 {
 		change := make([]float32, l.Width)
 		for gains := range slices.Chunk(e.Gains, l.GetFilterLength()) {
 			filter := slices.Clone(gains)
-			for row := range Tune.Horizon {
+			for row := range horizon {
 				if row > 0 {
 					clear(change)
 					l.advance(filter, e.Dynamics, change)
@@ -123,9 +133,9 @@ func (p *Planner) takeBuffer() (buffer []float32) {
 // prepare computes what the paths share, and the first path up to the last row before its first window is complete.
 func (p *Planner) prepare(s *State, f *Frame) {
 	l, e := p.lane, p.expert
-	p.windowLength = Tune.Horizon * l.Width
+	p.windowLength = horizon * l.Width
 	p.weights, p.decays = numeric.Resize(p.weights, p.windowLength), p.decays[:0]
-	for weight := Tune.Lambda; len(p.decays) < p.windowLength; weight = float32(weight * Tune.Decay) {
+	for weight := float32(lossWeight); len(p.decays) < p.windowLength; weight = float32(weight * lossDecay) {
 		for range l.Width {
 			p.decays = append(p.decays, weight)
 		}
@@ -136,14 +146,14 @@ func (p *Planner) prepare(s *State, f *Frame) {
 		if previous := s.steps[channel]; previous > 0 {
 			recent = float32(recent * (previous / f.Quantizers[channel].StepInUnits))
 		}
-		magnitude := float32(recent*Tune.RateMix) + float32(e.Magnitudes[channel]*(1-Tune.RateMix))
+		magnitude := float32(recent*recentShare) + float32(e.Magnitudes[channel]*(1-recentShare))
 		p.costs[channel], p.inverseSteps[channel] = numeric.GetLog2(1+1/(magnitude+activityFloor)), 1/step
 	}
 	p.prepareRows(s, f)
 	first := path{numbers: p.takeBuffer(), last: -1}
 	clear(first.numbers[:p.windowLength+l.Width])
 	copy(first.numbers[p.windowLength+l.Width:], s.Filter[l.Width:])
-	for scan := range Tune.Horizon - 1 {
+	for scan := range horizon - 1 {
 		p.advanceWindow(first.numbers, scan, f.ScanCount)
 	}
 	p.paths, p.corrections = append(p.paths[:0], first), p.corrections[:0]
@@ -152,7 +162,7 @@ func (p *Planner) prepare(s *State, f *Frame) {
 // prepareRows fills targets, presence and drives.
 func (p *Planner) prepareRows(s *State, f *Frame) {
 	l := p.lane
-	length := (f.ScanCount + Tune.Horizon) * l.Width
+	length := (f.ScanCount + horizon) * l.Width
 	p.targets, p.presence = resizeAndClear(p.targets, length), resizeAndClear(p.presence, length)
 	p.drives, p.levels = p.drives[:0], resizeAndClear(p.levels, 2*l.Width)
 	var bases [MaxChannelCount]float64
@@ -177,7 +187,8 @@ func (p *Planner) prepareRows(s *State, f *Frame) {
 			hasNewBases = true
 		}
 		for channel, reading := range f.Readings[scan*l.ChannelCount:][:l.ChannelCount] {
-			if target := (reading - bases[channel]) / f.Quantizers[channel].Unit; math.Abs(target) <= residual.MaxChange {
+			if target := (reading - bases[channel]) / f.Quantizers[channel].Unit; math.Abs(
+				target) <= residual.MaxChange {
 				p.targets[scan*l.Width+channel] = float32(float32(target) * p.inverseSteps[channel])
 				p.presence[scan*l.Width+channel] = 1
 			}
@@ -204,8 +215,8 @@ func (p *Planner) startScan(scan, scanCount int) {
 	numeric.Multiply(p.weights, p.decays, p.presence[scan*p.lane.Width:])
 	for index := range p.paths {
 		path := &p.paths[index]
-		p.advanceWindow(path.numbers, scan+Tune.Horizon-1, scanCount)
-		path.loss = numeric.SumHuber(path.numbers, path.numbers, p.weights, 0, Tune.Threshold)
+		p.advanceWindow(path.numbers, scan+horizon-1, scanCount)
+		path.loss = numeric.SumHuber(path.numbers, path.numbers, p.weights, 0, huberThreshold)
 	}
 }
 
@@ -237,7 +248,7 @@ func (p *Planner) extendPaths(cell, channel int, step float32, pathCount int) {
 			parent.coded = int32(numeric.ApplySign(uint64(count), steps < 0))
 			parent.bits += 1 + float32(float32(count)*p.costs[channel])
 			innovation := float32(float32(e.getSteps(int64(parent.coded))) * step)
-			parent.loss = numeric.SumHuber(parent.numbers, response, p.weights, innovation, Tune.Threshold)
+			parent.loss = numeric.SumHuber(parent.numbers, response, p.weights, innovation, huberThreshold)
 			p.addCandidate(parent, pathCount)
 		}
 	}
@@ -255,9 +266,9 @@ func (p *Planner) addCandidate(candidate path, pathCount int) {
 	p.candidates = p.candidates[:min(len(p.candidates), pathCount)]
 }
 
-// commitCandidates makes the candidates within Margin of the best one the paths.
+// commitCandidates makes the candidates within scoreMargin of the best one the paths.
 func (p *Planner) commitCandidates(cell int, response []float32, step float32) {
-	limit := p.candidates[0].bits + p.candidates[0].loss + Tune.Margin
+	limit := p.candidates[0].bits + p.candidates[0].loss + scoreMargin
 	for last := len(p.candidates) - 1; last > 0 && !(p.candidates[last].bits+p.candidates[last].loss <= limit); last-- {
 		p.candidates = p.candidates[:last]
 	}

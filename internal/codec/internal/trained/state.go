@@ -14,7 +14,8 @@ const (
 	// maxInnovationSteps is the residual from which a sample restarts its channel instead of entering the filter.
 	maxInnovationSteps = 1 << 12
 	activityFloor      = 1.0 / 512
-	maxScaleBias       = 4
+	// A scale bias learns at scaleBiasRate, up to maxScaleBias octaves.
+	scaleBiasRate, maxScaleBias = 0.005, 4
 )
 
 // activityRates holds the rate of each average of a channel's residuals.
@@ -111,7 +112,8 @@ func (s *State) moveBase(channel int, distance float64) {
 	}
 }
 
-// GetChange returns, in units, the channel's change lag scans before the last scan, or 0 if the filter has forgotten it.
+// GetChange returns, in units, the channel's change lag scans before the last scan, or 0 if the filter has forgotten
+// it.
 func (s *State) GetChange(channel, lag int) float32 {
 	if lag >= s.ChangeRowCount {
 		return 0
@@ -339,7 +341,7 @@ func (s *State) codeSample(c *entropy.Coder, e *Expert, f *Frame, cell, channel 
 }
 
 func (s *State) learnMagnitude(channel int, magnitude, expected float32, class int) {
-	bias := s.scaleBiases[channel] + float32(residual.GetGradient(magnitude, expected)*Tune.BiasRate)
+	bias := s.scaleBiases[channel] + float32(residual.GetGradient(magnitude, expected)*scaleBiasRate)
 	if (class > 0 || magnitude > 0) && numeric.GetAbsolute(bias) < maxScaleBias {
 		s.scaleBiases[channel] = bias
 	}
