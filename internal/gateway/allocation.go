@@ -9,22 +9,26 @@ import (
 	"twinsync.example/twinsync/internal/schema"
 )
 
-const (
-	// The link's queue is kept at minQueuedPacketCount packets, or at what it sends in responseTime if that is more.
-	// Less would leave the link idle or its packets part empty, and more would encode rows earlier than necessary.
-	minQueuedPacketCount = 2
-	responseTime         = 3 * TickInterval
-)
+// responseTime is the time from a request until its frame can be in a packet: one tick to arrive, one to be sent.
+const responseTime = 2 * TickInterval
 
 // getPayloadRate returns the bytes per second that frames can get. It is positive.
 func (c *Core) getPayloadRate() float64 { return max(c.sender.GetPayloadRate(), 1) }
 
-// requestFrames keeps the link's queue filled.
+// getQueueLimit returns the bytes that should wait for the link. Less would leave it idle or its packets part
+// empty, and more would encode rows earlier than necessary.
+func (c *Core) getQueueLimit() float64 {
+	return float64(c.sender.GetPacketSize()) + c.getPayloadRate()*responseTime.Seconds()
+}
+
+// requestFrames keeps the link's queue filled. The link serves High first, so the others take no room from it.
 func (c *Core) requestFrames(now time.Duration) {
-	rate := c.getPayloadRate()
-	queueLimit := max(minQueuedPacketCount*float64(c.sender.GetPacketSize()), rate*responseTime.Seconds())
-	c.requester.update(now, &c.allocation.Schedules, rate)
-	c.requester.fillQueue(now, &c.allocation.Schedules, c.measureQueues(now), queueLimit)
+	r, schedules, queued := &c.requester, &c.allocation.Schedules, c.measureQueues(now)
+	r.update(now, schedules, c.getPayloadRate())
+	// High gets one more packet, because the others' repairs go first unless it still has one after each packet.
+	packetSize := float64(c.sender.GetPacketSize())
+	room := r.requestFrames(now, schedules, c.getQueueLimit()+packetSize-queued[schema.High], schema.High) - packetSize
+	r.requestFrames(now, schedules, room-queued[schema.Normal]-queued[schema.Low], schema.Normal, schema.Low)
 }
 
 // measureQueues returns the bytes of each priority that wait for the link.
@@ -39,16 +43,17 @@ func (c *Core) measureQueues(now time.Duration) (queued [schema.PriorityCount]fl
 
 // reallocate runs the allocator on the lanes that have reported, and applies its result.
 func (c *Core) reallocate(now time.Duration) {
+	queueTime := time.Duration(c.getQueueLimit() / c.sender.GetCapacity() * float64(time.Second))
 	input := &c.allocatorInput
 	*input = allocator.Input{
 		Rate: c.getPayloadRate(), ChunkOverhead: send.ChunkOverhead, IsFaded: c.sender.IsFaded(),
-		TransitTime: c.sender.GetTransitTime(), RepairTime: c.sender.GetRepairTime(),
+		TransitTime: c.sender.GetTransitTime() + queueTime, RepairTime: c.sender.GetRepairTime(),
 		Queued: c.measureQueues(now), Lanes: input.Lanes,
 	}
 	for priority := range input.Lanes {
 		input.Lanes[priority] = input.Lanes[priority][:0]
 		for _, d := range c.devices {
-			if item := &d.lanes[priority]; item.state != laneInactive {
+			if item := &d.lanes[priority]; item.isAllocated() {
 				input.Lanes[priority] = append(input.Lanes[priority], &item.Lane)
 			}
 		}

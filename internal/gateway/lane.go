@@ -13,8 +13,12 @@ import (
 type laneState uint8
 
 const (
-	// laneInactive has no channels, has not reported a row yet, or is disconnected.
+	// laneInactive has no channels, has not reported yet, or is disconnected.
 	laneInactive laneState = iota
+	// laneEmpty has had no row for its segment, and laneStarting waits for the allocation after its first. Neither
+	// may send, or a site that starts would encode all its first rows at once, long before the link has room.
+	laneEmpty
+	laneStarting
 	// laneWaiting is in its priority's laneQueue.
 	laneWaiting
 	// laneRequested sends a frame as soon as it has a row.
@@ -53,7 +57,7 @@ func (l *lane) setState(state laneState) {
 		heap.Remove(queue, l.queueIndex)
 	case laneRequested:
 		*pendingBytes = max(*pendingBytes-l.requestedBytes, 0)
-	case laneInactive, laneShed:
+	case laneInactive, laneEmpty, laneStarting, laneShed:
 	}
 	l.state = state
 	if state == laneWaiting {
@@ -71,13 +75,23 @@ func (l *lane) setSentTime(sentTime time.Duration) {
 func (l *lane) handleReport(now time.Duration, report *lan.LaneReport) {
 	l.Report, l.ReportTime = *report, now
 	l.setSentTime(now - report.Age)
-	// An open request would make a site that starts encode all keyframes at once, long before the link has room.
-	if report.IsEmpty || l.channelCount == 0 {
-		l.setState(laneInactive)
-	} else if l.state == laneInactive {
-		l.setState(laneWaiting)
+	switch {
+	case l.channelCount == 0:
+	case report.IsEmpty:
+		l.setState(laneEmpty)
+	case l.state == laneEmpty:
+		l.setState(laneStarting)
+	case l.state == laneInactive:
+		l.setState(laneStarting)
 		l.followAllocation()
 	}
+}
+
+// isAllocated reports whether the allocator takes the lane into account.
+func (l *lane) isAllocated() bool { return l.state != laneInactive && l.state != laneEmpty }
+
+func (l *lane) waitsForRequest(schedule allocator.Schedule) bool {
+	return schedule.Interval > 0 || l.state == laneEmpty || l.state == laneStarting
 }
 
 // handleFrame assumes that the frame has the newest row. Otherwise a report follows it.
@@ -88,13 +102,13 @@ func (l *lane) handleFrame(now time.Duration) {
 	}
 }
 
-// followAllocation starts or ends laneShed.
+// followAllocation ends laneStarting, and starts or ends laneShed.
 func (l *lane) followAllocation() {
 	switch {
-	case l.state == laneInactive || l.Shed == (l.state == laneShed):
+	case !l.isAllocated():
 	case l.Shed:
 		l.setState(laneShed)
-	default:
+	case l.state == laneShed || l.state == laneStarting:
 		l.setState(laneWaiting)
 	}
 }
@@ -114,7 +128,7 @@ func (l *lane) request(now, span time.Duration) {
 func (l *lane) takeAllocation(schedule allocator.Schedule) lan.Allocation {
 	allocation := lan.Allocation{
 		Step: l.Step, Reason: l.Reason, Decision: l.Decision,
-		MaxInterval: schedule.MaxInterval, WaitsForRequest: schedule.Interval > 0, RequestedSpan: l.requestedSpan,
+		MaxInterval: schedule.MaxInterval, WaitsForRequest: l.waitsForRequest(schedule), RequestedSpan: l.requestedSpan,
 	}
 	l.requestedSpan = 0
 	return allocation
@@ -123,7 +137,7 @@ func (l *lane) takeAllocation(schedule allocator.Schedule) lan.Allocation {
 // needsHeartbeat reports whether the allocation cannot wait for the next periodic heartbeat. A waiting lane learns
 // its step from its next request.
 func (l *lane) needsHeartbeat(schedule allocator.Schedule, sent *lan.Allocation) bool {
-	waitsForRequest := schedule.Interval > 0
+	waitsForRequest := l.waitsForRequest(schedule)
 	if l.requestedSpan > 0 || l.Shed != sent.Shed || waitsForRequest != sent.WaitsForRequest {
 		return true
 	}

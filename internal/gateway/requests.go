@@ -34,30 +34,25 @@ func (r *requester) update(now time.Duration, schedules *schedules, rate float64
 	}
 }
 
-// fillQueue requests frames until they and the queued bytes reach queueLimit.
-func (r *requester) fillQueue(
-	now time.Duration, schedules *schedules, queued [schema.PriorityCount]float64, queueLimit float64,
-) {
-	room := queueLimit
+// requestFrames requests lanes of priorities until their pending frames fill room bytes, and returns what is left.
+func (r *requester) requestFrames(now time.Duration, schedules *schedules, room float64, priorities ...schema.Priority) float64 {
 	if encodesOnTimer {
 		room = math.Inf(1)
 	}
-	// The link serves High first, so the others' frames take no room from it.
-	for _, priorities := range [][]schema.Priority{{schema.High}, {schema.Normal, schema.Low}} {
-		for _, priority := range priorities {
-			room -= queued[priority] + r.pendingBytes[priority]
-		}
-		for room > 0 {
-			next := r.findEarliestDeadline(now, schedules, priorities)
-			if next == nil {
-				break
-			}
-			next.request(now, schedules[next.priority].Span)
-			r.queues[next.priority].credit--
-			r.pendingBytes[next.priority] += next.requestedBytes
-			room -= next.requestedBytes
-		}
+	for _, priority := range priorities {
+		room -= r.pendingBytes[priority]
 	}
+	for room > 0 {
+		next := r.findEarliestDeadline(now, schedules, priorities)
+		if next == nil {
+			break
+		}
+		next.request(now, schedules[next.priority].Span)
+		r.queues[next.priority].credit--
+		r.pendingBytes[next.priority] += next.requestedBytes
+		room -= next.requestedBytes
+	}
+	return room
 }
 
 // findEarliestDeadline returns the most urgent lane of priorities that may be requested now, or nil.

@@ -2,8 +2,8 @@ package session
 
 import "twinsync.example/twinsync/internal/schema"
 
-// isDecimationAnnounced is false for as long as shore does not tell its clients of decimation.
-const isDecimationAnnounced = false
+// isDecimationAnnounced means that shore tells its clients of decimation.
+const isDecimationAnnounced = true
 
 // decimate removes from the buffer every sample that is neither its channel's newest nor an event.
 func (l *lane) decimate() {

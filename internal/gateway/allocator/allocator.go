@@ -110,7 +110,8 @@ func (a *Allocator) GetInitialResult() Result { return a.Allocate(0, &Input{Rate
 func (a *Allocator) Allocate(now time.Duration, input *Input) Result {
 	p := newPlan(now, a, input)
 	p.completeStages()
-	if !p.degrade() {
+	// Short frames mean that the next deadlines are tight, whatever the load.
+	if !p.degrade() && p.chooseSpan() >= p.getLongestInterval() {
 		p.restore()
 	}
 	p.rotateShedLanes()

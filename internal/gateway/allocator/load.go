@@ -1,6 +1,7 @@
 package allocator
 
 import (
+	"math"
 	"time"
 
 	"twinsync.example/twinsync/internal/protocol/lan"
@@ -14,17 +15,20 @@ const reportTimeout = 2 * lan.IdleReportInterval
 type demand struct {
 	// rate is in bytes per second. splittableRate is the part that shorter frames can carry as well.
 	rate, splittableRate float64
-	// pastRate replaces splittableRate in rate by the mean over the unsent rows.
-	pastRate float64
-	// backlog is the bytes that have accrued since the lanes' last frames.
-	backlog float64
+	// backlog is the bytes that have accrued since the lanes' last frames, without keyframeSize.
+	backlog, keyframeSize float64
+	// dueSizes holds the lanes' shortest next frames by the bucket of their deadline. High's count only once late.
+	dueSizes [deadlineBucketCount]float64
 }
 
-func (d *demand) add(other demand, sign float64) {
+func (d *demand) add(other *demand, sign float64) {
 	d.rate += sign * other.rate
 	d.splittableRate += sign * other.splittableRate
-	d.pastRate += sign * other.pastRate
 	d.backlog += sign * other.backlog
+	d.keyframeSize += sign * other.keyframeSize
+	for index, size := range other.dueSizes {
+		d.dueSizes[index] += sign * size
+	}
 }
 
 // plan is one allocation in progress. Its times are in seconds, except now.
@@ -51,8 +55,11 @@ func newPlan(now time.Duration, allocator *Allocator, input *Input) *plan {
 		remaining := limit - totalDelay/time.Duration(max(len(lanes), 1))
 		p.maxIntervals[priority] = max(remaining-input.RepairTime, limit/intervalRange).Seconds()
 		p.deadlines[priority] = max((remaining - input.TransitTime).Seconds(), p.maxIntervals[priority])
+	}
+	for priority, lanes := range input.Lanes {
 		for _, lane := range lanes {
-			p.demands[priority].add(p.getDemand(schema.Priority(priority), lane, lane.Step), 1)
+			current := p.getDemand(schema.Priority(priority), lane, lane.Step)
+			p.demands[priority].add(&current, 1)
 		}
 	}
 	return p
@@ -72,7 +79,13 @@ func (p *plan) getLevelCost(lane *Lane, level uint8) lan.LevelCost {
 
 // getOverheadRate returns the bytes per second of a lane's frames that do not depend on their rows.
 func (p *plan) getOverheadRate(lane *Lane, interval float64) float64 {
-	return (lane.Report.FrameOverhead + p.input.ChunkOverhead) * min(lane.Report.RowRate, 1/interval)
+	return (lane.Report.FrameOverhead + p.input.ChunkOverhead) * getFrameRate(lane, interval)
+}
+
+// getFrameRate returns a lane's frames per second. A frame holds the whole rows that fit the interval, at least one.
+func getFrameRate(lane *Lane, interval float64) float64 {
+	const tolerance = 0.1 // of a row, for the error of RowRate
+	return lane.Report.RowRate / max(math.Floor(lane.Report.RowRate*interval+tolerance), 1)
 }
 
 func (p *plan) getDemand(priority schema.Priority, lane *Lane, step lan.Step) demand {
@@ -83,26 +96,22 @@ func (p *plan) getDemand(priority schema.Priority, lane *Lane, step lan.Step) de
 	frameRate := p.getOverheadRate(lane, interval)
 	var rows lan.LevelCost
 	if step.Decimated {
-		frameRate += lane.Report.DecimatedSize / interval
+		frameRate += lane.Report.DecimatedSize * getFrameRate(lane, interval)
 	} else {
 		rows = p.getLevelCost(lane, step.Level)
 	}
 	age := (p.now - lane.SentTime).Seconds()
-	return demand{
+	result := demand{
 		rate: frameRate + rows.Rate, splittableRate: rows.Rate,
-		pastRate: frameRate + rows.Backlog/max(age, interval/intervalRange),
+		keyframeSize: lane.Report.KeyframeSize,
 		// A late frame has the same overhead as a punctual one, and a decimated one the same size.
-		backlog: frameRate*min(age, interval) + rows.Backlog + lane.Report.KeyframeSize,
+		backlog: frameRate*min(age, interval) + rows.Backlog,
 	}
-}
-
-// getPastLoad returns the load at which the unsent rows were written.
-func (p *plan) getPastLoad() float64 {
-	var total float64
-	for _, item := range p.demands {
-		total += max(item.rate, item.pastRate)
+	if priority != schema.High || age > (interval+p.deadlines[priority])/2 {
+		shortestRows := rows.Backlog * min(interval/intervalRange/max(age, time.Millisecond.Seconds()), 1)
+		result.dueSizes[p.getBucket(priority, age)] = result.keyframeSize + frameRate*interval + shortestRows
 	}
-	return total / p.input.Rate
+	return result
 }
 
 // getRateLoad returns the load without the backlog.
@@ -110,43 +119,71 @@ func (p *plan) getRateLoad() float64 {
 	return (p.demands[schema.High].rate + p.demands[schema.Normal].rate + p.demands[schema.Low].rate) / p.input.Rate
 }
 
-// getDueBytes returns the bytes that the link must send within seconds for the lanes of priority, in frames that
-// cover spanShare of the longest interval. A frame is due when its first row is one interval old, and so
-// takes along the rows of half a span, on average, that are not due yet.
-func (p *plan) getDueBytes(priority schema.Priority, seconds, spanShare float64) float64 {
+// getDueBytes returns the bytes that the link must send within seconds for the lanes of priority. A frame is due when
+// its first row is one interval old, and takes along the rows of half its span, on average, that are not due yet.
+func (p *plan) getDueBytes(priority schema.Priority, seconds float64) float64 {
 	total, interval := &p.demands[priority], p.maxIntervals[priority]
-	due := total.backlog + total.rate*(seconds-interval/2) - total.splittableRate*interval*(1-spanShare)/2
+	due := total.backlog + total.keyframeSize + total.rate*(seconds-interval/2)
+	if priority != schema.High {
+		due -= total.splittableRate * (interval - interval/intervalRange) / 2
+	}
 	return p.input.Queued[priority] + max(due, 0)
 }
 
-// getDeadlineLoad returns the load until the deadline of the rows of priority that are written horizon seconds
-// from now, if the present rates last. Above 1 those rows are late. High is served first, and the other
-// two by deadline.
-func (p *plan) getDeadlineLoad(priority schema.Priority, horizon, spanShare float64) float64 {
-	seconds := p.maxIntervals[priority] + horizon
-	due := p.getDueBytes(schema.High, seconds, 1)
-	if priority != schema.High {
-		due += p.getDueBytes(schema.Normal, seconds, spanShare) + p.getDueBytes(schema.Low, seconds, spanShare)
-	}
-	return due / (p.input.Rate * seconds)
+// getHighLoad returns High's load if its rate lasts for a lag limit. Over a shorter time the burst of a repair would
+// count as an overload. High is served first, so the other lanes do not matter.
+func (p *plan) getHighLoad() float64 {
+	seconds := p.maxIntervals[schema.High] + p.limits[schema.High].Seconds()
+	return p.getDueBytes(schema.High, seconds) / (p.input.Rate * seconds)
 }
 
-// getWorstLoad returns the highest deadline load of any priority, with a horizon of horizonShare times its lag
-// limit. High always has the whole limit, because the burst of a repair is not worth its precision.
-func (p *plan) getWorstLoad(horizonShare, spanShare float64) float64 {
-	load := p.getDeadlineLoad(schema.High, p.limits[schema.High].Seconds(), 1)
-	for priority := schema.Normal; priority <= schema.Low; priority++ {
-		load = max(load, p.getDeadlineLoad(priority, horizonShare*p.limits[priority].Seconds(), spanShare))
+// getBacklogLoad is at most 1 if Normal and Low, in the shortest frames, can meet the deadlines of all their unsent
+// rows, and of those that they add at their present rates during one such frame.
+func (p *plan) getBacklogLoad() (load float64) {
+	for _, interval := range p.maxIntervals[schema.Normal:] {
+		seconds := interval + interval/intervalRange
+		due := p.getDueBytes(schema.High, seconds) + p.getDueBytes(schema.Normal, seconds) + p.getDueBytes(schema.Low, seconds)
+		load = max(load, due/(p.input.Rate*seconds))
 	}
 	return load
 }
 
-// getBufferedLoad is at most 1 while the unsent rows can still meet their deadlines.
-func (p *plan) getBufferedLoad() float64 { return p.getWorstLoad(0, 1.0/intervalRange) }
+// getDrainRate returns the bytes per second that send what total holds beyond its usual backlog, within the time
+// of a shortest frame. The usual backlog is that of one interval for High, and of a third for the others.
+func (p *plan) getDrainRate(priority schema.Priority, total demand) float64 {
+	usual := total.rate * p.maxIntervals[priority]
+	if priority != schema.High {
+		usual /= 3
+	}
+	return (total.keyframeSize + max(total.backlog-usual, 0)) / (p.getLongestInterval() / intervalRange)
+}
 
-// getSustainedLoad is at most 1 if the present steps could last, and the backlog drains within a lag limit.
+func (p *plan) getLongestInterval() float64 {
+	return max(p.maxIntervals[schema.Normal], p.maxIntervals[schema.Low])
+}
+
+// getNextFrameLoad is at most 1 if every lane's next frame can be sent before the lane is stale. The other loads take
+// the deadlines for evenly spread, which they are not after a start or a stall.
+func (p *plan) getNextFrameLoad() float64 {
+	var due, rate float64
+	seconds := p.deadlines[schema.Normal] - p.maxIntervals[schema.Normal]
+	for index := range deadlineBucketCount {
+		for _, total := range &p.demands {
+			due += total.dueSizes[index]
+		}
+		seconds += p.getBucketLength()
+		rate = max(rate, due/seconds)
+	}
+	return (p.demands[schema.High].rate + rate) / p.input.Rate
+}
+
+// getSustainedLoad is at most 1 if the present steps could last, and free the buffer for the next peak.
 func (p *plan) getSustainedLoad() float64 {
-	return max(p.getRateLoad(), p.getBufferedLoad(), p.getWorstLoad(1, 1))
+	var drainRate float64
+	for priority, total := range p.demands {
+		drainRate += p.getDrainRate(schema.Priority(priority), total) + p.input.Queued[priority]/p.getLongestInterval()
+	}
+	return max(p.getRateLoad()+drainRate/p.input.Rate, p.getHighLoad(), p.getBacklogLoad(), p.getNextFrameLoad())
 }
 
 // isOverdue reports whether a lane of a priority up to last has waited so long that it is about to become stale.

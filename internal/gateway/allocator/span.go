@@ -10,6 +10,13 @@ import (
 // deadlineBucketCount resolves deadlines to half of the shortest frame.
 const deadlineBucketCount = 2 * intervalRange
 
+func (p *plan) getBucketLength() float64 { return p.getLongestInterval() / deadlineBucketCount }
+
+// getBucket returns the bucket of the time that is left of the longest interval for a lane of age seconds.
+func (p *plan) getBucket(priority schema.Priority, age float64) int {
+	return min(int(max(p.maxIntervals[priority]-age, 0)/p.getBucketLength()), deadlineBucketCount-1)
+}
+
 // deadlineBucket sums the next frames of the lanes with similar deadlines.
 type deadlineBucket struct {
 	// fixedSize is in bytes, and sizePerSecond in bytes per second of the span.
@@ -19,8 +26,7 @@ type deadlineBucket struct {
 // chooseSpan returns the seconds of rows that the next frame of every lane of Normal and Low can hold, so that all
 // meet their deadlines. Long frames are cheaper, but send rows that could wait ahead of other lanes' rows that cannot.
 func (p *plan) chooseSpan() float64 {
-	longest := max(p.maxIntervals[schema.Normal], p.maxIntervals[schema.Low])
-	bucketLength := longest / deadlineBucketCount
+	longest := p.getLongestInterval()
 	var buckets [deadlineBucketCount]deadlineBucket
 	for priority := schema.Normal; priority <= schema.Low; priority++ {
 		for _, lane := range p.input.Lanes[priority] {
@@ -28,8 +34,7 @@ func (p *plan) chooseSpan() float64 {
 			if lane.Shed || age <= 0 || p.isSilent(lane) {
 				continue
 			}
-			index := int(max(p.maxIntervals[priority]-age, 0) / bucketLength)
-			bucket := &buckets[min(index, deadlineBucketCount-1)]
+			bucket := &buckets[p.getBucket(priority, age)]
 			bucket.fixedSize += lane.Report.KeyframeSize + p.getOverheadRate(lane, age)*age
 			if lane.Decimated {
 				bucket.fixedSize += lane.Report.DecimatedSize
@@ -41,7 +46,10 @@ func (p *plan) chooseSpan() float64 {
 	span, due := longest, deadlineBucket{fixedSize: p.input.Queued[schema.Normal] + p.input.Queued[schema.Low]}
 	for index, bucket := range buckets {
 		due = deadlineBucket{due.fixedSize + bucket.fixedSize, due.sizePerSecond + bucket.sizePerSecond}
-		available := (p.input.Rate - p.demands[schema.High].rate) * float64(index+1) * bucketLength
+		available := (p.input.Rate - p.demands[schema.High].rate) * float64(index+1) * p.getBucketLength()
+		if available < due.fixedSize {
+			return 0
+		}
 		if due.sizePerSecond > 0 {
 			span = min(span, (available-due.fixedSize)/due.sizePerSecond)
 		}

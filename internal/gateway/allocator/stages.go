@@ -38,16 +38,17 @@ var stages = []stage{
 	{shed, schema.High, (*plan).isStale},
 }
 
-// isDeadlineAtRisk looks half a lag limit ahead, because the bytes spent on nominal bounds meanwhile would be
+// isDeadlineAtRisk looks one short frame ahead, because the bytes spent on nominal bounds meanwhile would be
 // missing if the peak goes on to need the whole buffer at max_bound.
-func (p *plan) isDeadlineAtRisk(schema.Priority) bool {
-	return max(p.getBufferedLoad(), p.getWorstLoad(0.3, 1.0/intervalRange)) > 1
+func (p *plan) isDeadlineAtRisk(priority schema.Priority) bool {
+	return p.getBacklogLoad() > 1 || p.isDeadlineMissed(priority)
 }
 
 func (p *plan) isUnsustainable(schema.Priority) bool { return p.getSustainedLoad() > 1 }
 
 func (p *plan) isDeadlineMissed(schema.Priority) bool {
-	return p.getBufferedLoad() > 1+margin || p.getBufferedLoad() > 1 && p.isOverdue(schema.Low)
+	load := max(p.getHighLoad(), p.getNextFrameLoad())
+	return load > 1+margin || max(load, p.getRateLoad()) > 1 && p.isOverdue(schema.Low)
 }
 
 // isStale ignores the backlog, which after a fade consists of encoded frames that shedding does not remove.
@@ -102,8 +103,10 @@ func (p *plan) getNextStep(item stage, lane *Lane, step lan.Step) lan.Step {
 	case widen:
 		step.Level = min(step.Level+1, max(lane.Report.TopLevel, step.Level))
 	case decimate:
-		// A lane with a single row per frame has nothing to skip.
-		step.Decimated = step.Decimated || lane.AllowsDecimation && lane.Report.RowRate*p.maxIntervals[item.priority] > 1
+		// A lane with a single row per frame has nothing to skip, and events or a quiet signal can leave no saving.
+		interval := p.maxIntervals[item.priority]
+		isSaving := lane.Report.RowRate*interval > 1 && lane.Report.DecimatedSize < p.getLevelCost(lane, step.Level).Rate*interval
+		step.Decimated = step.Decimated || lane.AllowsDecimation && isSaving
 	case shed:
 		step.Shed = true
 	}
@@ -120,7 +123,7 @@ func (p *plan) listRestorations(item stage) []change {
 				break
 			}
 			restored := p.getDemand(item.priority, lane, previous)
-			weight := max(restored.rate, restored.pastRate)
+			weight := restored.rate + p.getDrainRate(item.priority, restored)
 			if item.action == shed {
 				weight /= p.getTurnLength(lane)
 			}
@@ -145,8 +148,9 @@ func getPreviousStep(item stage, step lan.Step) lan.Step {
 
 // replaceDemand accounts for a lane's move between two steps.
 func (p *plan) replaceDemand(priority schema.Priority, lane *Lane, from, to lan.Step) {
-	p.demands[priority].add(p.getDemand(priority, lane, from), -1)
-	p.demands[priority].add(p.getDemand(priority, lane, to), 1)
+	before, after := p.getDemand(priority, lane, from), p.getDemand(priority, lane, to)
+	p.demands[priority].add(&before, -1)
+	p.demands[priority].add(&after, 1)
 }
 
 func (p *plan) applyChange(priority schema.Priority, item change, reason schema.Reason) {
@@ -203,7 +207,7 @@ func (p *plan) restore() {
 	threshold := 1 - margin
 	for index, item := range slices.Backward(stages) {
 		for _, next := range p.listRestorations(item) {
-			if p.getRestorationLoad(item) > threshold || !p.hasRoom(item, next) {
+			if p.getLoad(item) > threshold || !p.hasRoom(item, next) {
 				return
 			}
 			p.applyChange(item.priority, next, schema.ReasonRecovery)
@@ -213,13 +217,10 @@ func (p *plan) restore() {
 	}
 }
 
-// getRestorationLoad keeps the last rows of a peak from being narrowed, which would prolong it.
-func (p *plan) getRestorationLoad(item stage) float64 { return max(p.getLoad(item), p.getPastLoad()) }
-
 func (p *plan) hasRoom(item stage, next change) bool {
 	before := p.demands[item.priority]
 	p.replaceDemand(item.priority, next.lane, next.lane.Step, next.step)
-	load := p.getRestorationLoad(item)
+	load := p.getLoad(item)
 	p.demands[item.priority] = before
 	return load <= targetLoad
 }

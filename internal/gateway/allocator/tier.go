@@ -14,14 +14,14 @@ type tier struct {
 	batchDelay            time.Duration
 }
 
-// tiers runs from the lowest latency to the fewest bytes. In the last one Normal and Low stop short of their
-// longest interval, whose rest is their buffer for a peak. A full link then lengthens their frames by itself.
+// tiers runs from the lowest latency to the fewest bytes. Normal and Low never plan for their longest interval,
+// because an idle link would use up their buffer for a peak. A full link lengthens their frames by itself.
 var tiers = []tier{
 	{0, 0.05, 2, 0},
 	{0, 0.2, 1, 0},
 	{0.1, 0.2, 1, 20 * time.Millisecond},
-	{0.2, 0.4, 0, 30 * time.Millisecond},
-	{1, 0.4, 0, 30 * time.Millisecond},
+	{0.2, 0.2, 0, 30 * time.Millisecond},
+	{1, 0.2, 0, 30 * time.Millisecond},
 }
 
 func (p *plan) getInterval(item tier, priority schema.Priority) float64 {
