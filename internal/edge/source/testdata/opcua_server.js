@@ -18,6 +18,7 @@ const { OPCUACertificateManager, OPCUAServer, ServerState, StatusCodes, standard
  * @property {number} [minSamplingMs]
  * @property {boolean} [delete] Deletes the variable.
  * @property {number} [clockErrorMs] Makes the variable hold the true time, stamped by a clock with this error.
+ * @property {number} [scanOffsetMs] Makes the variable a noisy wave that is stamped this late in each scan of 100 ms.
  */
 
 /**
@@ -50,7 +51,20 @@ function runCommand(server, folder, command) {
           ...options, engineeringUnits: standardUnits[command.unit], engineeringUnitsRange: { low: 0, high: 100 },
         });
   const variable = /** @type {import("node-opcua").UAVariable} */ (namespace.findNode(nodeId) ?? createVariable());
-  const { clockErrorMs } = command;
+  const { clockErrorMs, scanOffsetMs } = command;
+  if (scanOffsetMs !== undefined) {
+    let previousScan = 0;
+    setInterval(() => {
+      const scan = Math.floor((Date.now() - scanOffsetMs - 4) / 100);
+      if (scan !== previousScan) {
+        previousScan = scan;
+        const value = 30 * Math.sin(scan / (3 + scanOffsetMs / 10)) + 2 * Math.random();
+        const jitterMs = Math.floor(Math.abs(Math.sin(scan) * 1e4)) % 4;
+        variable.setValueFromSource({ dataType, value }, StatusCodes.Good, new Date(100 * scan + scanOffsetMs + jitterMs));
+      }
+    }, 5);
+    return;
+  }
   if (clockErrorMs === undefined) {
     variable.setValueFromSource({ dataType, value: command.value });
     return;
