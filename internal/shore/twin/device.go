@@ -72,6 +72,7 @@ type lane struct {
 	values      []Value
 	summaries   []history.Summary
 	definitions []history.Definition
+	backlog     history.Backlog
 	// spareDecoder is nil unless the channel list is new and has had no segment in this lane.
 	spareDecoder spareDecoder
 	// isChanged means that the View does not have the lane's present state.

@@ -216,9 +216,12 @@ func (f *fixture) register(device *testDevice) protocol.Directive {
 	return directive
 }
 
-func (f *fixture) addDevice(name string) *testDevice {
+func (f *fixture) addDevice(name string, channels ...schema.Channel) *testDevice {
 	f.t.Helper()
-	device := newTestDevice(f.t, name, newTestChannels())
+	if len(channels) == 0 {
+		channels = newTestChannels()
+	}
+	device := newTestDevice(f.t, name, channels)
 	expect.Equal(f.t, "status", f.register(device).Status, protocol.Accepted)
 	return device
 }

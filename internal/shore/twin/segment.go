@@ -104,6 +104,7 @@ func (w *worker) applyMessage(device *deviceState, index int) bool {
 	w.counters.FrameBytes += uint64(len(frame))
 	w.writer.AppendFrame(&target.span, target.decoder.MakeSelfContained(frame), w.rows.Times)
 	w.countExpiredReadings(device)
+	w.updateBacklog(device, target, frame, &parameters)
 	if device.isLive(target) {
 		w.applyLiveRows(device, target, parameters, &w.site.entry.outcomes[index])
 	} else {
@@ -287,8 +288,12 @@ func (w *worker) removeSegment(device *deviceState, target *segment) {
 	device.segments = slices.DeleteFunc(device.segments, func(other *segment) bool { return other == target })
 }
 
-// expireSegments releases the decoders of the device's idle segments, and later forgets the segments.
+// expireSegments releases the decoders of the device's idle segments, and later forgets the segments. It also
+// forgets the skipped samples that are beyond retention.
 func (w *worker) expireSegments(device *deviceState) {
+	for priority := range device.lanes {
+		device.lanes[priority].backlog.Expire(w.site.retention.horizonMs)
+	}
 	for _, target := range slices.Backward(device.segments) {
 		switch idleMs := w.site.uptimeMs - target.activeMs; {
 		case idleMs < decoderTimeoutMs || device.isLive(target):

@@ -92,7 +92,7 @@ func (d *deviceState) appendState(dst []byte) []byte {
 	}
 	dst = appendList(appendRegistration(appendDevice(dst, d.info), d.owner), d.former, appendRegistration)
 	for priority := range d.lanes {
-		dst = d.lanes[priority].appendState(dst)
+		dst = d.lanes[priority].backlog.Append(d.lanes[priority].appendState(dst))
 	}
 	dst = appendMap(dst, d.retired, func(dst []byte, stream streamState) []byte {
 		return wire.AppendString(append(stream.summary.Append(appendValue(dst, &stream.value)), byte(stream.kind)),
@@ -132,6 +132,9 @@ func (s *state) readDeviceState(reader *wire.Reader, version uint8) {
 	d.allocateLanes()
 	for priority := range d.lanes {
 		d.lanes[priority].readState(reader, version)
+		if version != versionWithoutEpoch {
+			d.lanes[priority].backlog = history.ReadBacklog(reader, d.schemas, schema.Priority(priority))
+		}
 	}
 	readMap(reader, d.retired, func(reader *wire.Reader) streamState {
 		return streamState{

@@ -10,6 +10,20 @@ import (
 type hole struct {
 	timeRange
 	reason GapReason
+	// isSkipped means that decimation left the hole, so samples can be missing between any two inside it.
+	// frameMs is then its PendingRange.FrameMs.
+	isSkipped bool
+	frameMs   int64
+}
+
+// getStartMs returns when readings can first be missing between consecutive samples at lastMs and nextMs. A frame has
+// each channel's last sample, so what a slow channel skipped is within one frame of nextMs.
+func (h *hole) getStartMs(lastMs, nextMs, intervalMs int64) int64 {
+	startMs := max(h.minMs, lastMs+1)
+	if h.frameMs > 0 && intervalMs > h.frameMs {
+		return max(startMs, min(nextMs, h.maxMs+1)-h.frameMs)
+	}
+	return startMs
 }
 
 // interrupts reports whether h takes readings from between consecutive samples at lastMs and nextMs.
@@ -18,7 +32,7 @@ func (h *hole) interrupts(lastMs, nextMs, gapThresholdMs int64) bool {
 	if !h.overlaps(lastMs+1, nextMs) || nextMs-lastMs <= 1 {
 		return false
 	}
-	return h.reason == GapPending || h.minMs > lastMs && (h.maxMs < nextMs || nextMs-lastMs > gapThresholdMs)
+	return h.isSkipped || h.minMs > lastMs && (h.maxMs < nextMs || nextMs-lastMs > gapThresholdMs)
 }
 
 // WriteLostRange records that the device's spool dropped readings from fromMs to toMs, inclusive.
@@ -35,27 +49,34 @@ func (r *Reader) listHoles(fromMs, toMs int64) ([][]hole, error) {
 	keys := getRangeFrom(r.archive.newKey(tableLostRanges, r.state.Name), fromMs)
 	err := iterate(r.openIterator, keys, func(_ []byte, value *wire.Reader) error {
 		if stored := readTimeRange(value); stored.overlaps(fromMs, toMs) {
-			lost = append(lost, hole{stored.limit(), GapLost})
+			lost = append(lost, hole{timeRange: stored.limit(), reason: GapLost})
 		}
 		return nil
 	})
-	compare := func(a, b hole) int { return compareStarts(a.timeRange, b.timeRange) }
-	slices.SortStableFunc(lost, compare)
 	holes := make([][]hole, len(r.state.Streams))
-	for stream := range holes {
-		holes[stream] = slices.Clip(lost)
-		for _, pending := range r.state.Pending {
-			rows := timeRange{minMs: pending.FirstMs, maxMs: pending.LastMs}
-			_, isInLane := findColumn(pending.Schema, pending.Priority, r.state.Streams[stream].Channel.Name)
-			if isInLane && rows.overlaps(fromMs, toMs) {
-				holes[stream] = append(holes[stream], hole{rows.limit(), GapPending})
-			}
-		}
-		if len(holes[stream]) > len(lost) {
-			slices.SortStableFunc(holes[stream], compare)
-		}
+	for stream := 0; stream < len(holes) && err == nil; stream++ {
+		holes[stream], err = r.appendSkips(slices.Clip(lost), &r.state.Streams[stream], fromMs, toMs)
+		slices.SortStableFunc(holes[stream], func(a, b hole) int { return compareStarts(a.timeRange, b.timeRange) })
 	}
 	return holes, err
+}
+
+// appendSkips appends the holes that decimation has left in stream and that overlap a range.
+func (r *Reader) appendSkips(dst []hole, stream *Stream, fromMs, toMs int64) ([]hole, error) {
+	add := func(rows timeRange, reason GapReason, frameMs int64) {
+		if rows.overlaps(fromMs, toMs) {
+			dst = append(dst, hole{timeRange: rows.limit(), reason: reason, isSkipped: true, frameMs: frameMs})
+		}
+	}
+	for _, pending := range stream.Pending {
+		add(timeRange{minMs: pending.FirstMs, maxMs: pending.LastMs}, GapPending, pending.FrameMs)
+	}
+	keys := getRangeFrom(r.archive.newKey(tableLostSkips, r.state.Name, stream.Channel.Name), fromMs)
+	err := iterate(r.openIterator, keys, func(_ []byte, value *wire.Reader) error {
+		add(readTimeRange(value), GapLost, value.ReadVarint())
+		return nil
+	})
+	return dst, err
 }
 
 // coverage follows one stream's samples in time, and decides how long each holds and where gaps
@@ -100,7 +121,7 @@ func (c *coverage) measure(nextMs int64) stretch {
 	c.active = slices.DeleteFunc(c.active, func(passed hole) bool { return passed.maxMs <= c.lastMs })
 	for index := range c.active {
 		if missing := &c.active[index]; missing.interrupts(c.lastMs, nextMs, c.definition.gapThresholdMs) {
-			result.gapStartMs = min(result.gapStartMs, max(missing.minMs, c.lastMs+1))
+			result.gapStartMs = min(result.gapStartMs, missing.getStartMs(c.lastMs, nextMs, c.definition.intervalMs))
 			result.holdEndMs = min(result.holdEndMs, result.gapStartMs)
 			result.isInterrupted = true
 		}

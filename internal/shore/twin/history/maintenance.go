@@ -124,7 +124,8 @@ func (r *Reader) DeleteExpired(closedBeforeMs int64) error {
 	})
 	prefixes := [][]byte{r.archive.newKey(tableLostRanges, r.state.Name), r.archive.newKey(tableAnnouncements)}
 	for _, stream := range r.state.Streams {
-		prefixes = append(prefixes, r.archive.newKey(tableRollups, r.state.Name, stream.Channel.Name))
+		prefixes = append(prefixes, r.archive.newKey(tableRollups, r.state.Name, stream.Channel.Name),
+			r.archive.newKey(tableLostSkips, r.state.Name, stream.Channel.Name))
 	}
 	for _, prefix := range prefixes {
 		expired := getRangeBefore(prefix, r.state.HorizonMs)

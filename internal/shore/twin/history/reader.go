@@ -63,7 +63,8 @@ type Stream struct {
 	Channel *schema.Channel
 	AsOfMs  int64
 	// Live summarizes the live samples after the last stored rollup.
-	Live Summary
+	Live    Summary
+	Pending []PendingRange
 }
 
 // DeviceState is the part of one device's history that is in the state machine, not in the Store.
@@ -78,15 +79,14 @@ type DeviceState struct {
 	Schemas   []*schema.Schema
 	OpenSpans []Span
 	Streams   []Stream
-	Pending   []PendingRange
 }
 
-// PendingRange holds the times of the first and the last of consecutive rows that a lane skipped and
-// has yet to backfill. No sample holds across it, however short it is.
+// PendingRange holds the first and the last time at which a channel can have skipped samples that it has yet
+// to backfill. No sample holds across it, however short it is.
 type PendingRange struct {
-	Schema          *schema.Schema
-	Priority        schema.Priority
 	FirstMs, LastMs int64
+	// FrameMs is the longest time that one of its frames covers, or 0 if that is unknown.
+	FrameMs int64
 }
 
 // Reader reads the selected streams of one device as of one log entry.

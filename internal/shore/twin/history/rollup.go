@@ -165,8 +165,19 @@ func (e *extent) markStale(target *rollupRange) {
 		}
 	}
 	for _, missing := range e.holes[target.stream] {
-		if missing.overlaps(target.fromMs, target.getEndMs()) {
-			target.markStale(missing.timeRange, missing.append([]byte{mergeVersion, byte(missing.reason)}))
+		// A pending range changes with every frame. Only its part in a window identifies it there, so that
+		// the other windows stay valid.
+		endMs := min(missing.maxMs+1, target.getEndMs())
+		for startMs := GetRollupStart(max(missing.minMs, target.fromMs)); startMs < endMs; startMs += rollupMs {
+			part := timeRange{minMs: max(missing.minMs, startMs), maxMs: min(missing.maxMs, startMs+rollupMs-1)}
+			identity := wire.AppendBool([]byte{mergeVersion, byte(missing.reason)}, missing.isSkipped)
+			// Whether a lost range interrupts two samples depends on ends outside the window too.
+			if missing.isSkipped {
+				identity = part.append(identity)
+			} else {
+				identity = missing.append(identity)
+			}
+			target.markStale(part, identity)
 		}
 	}
 }

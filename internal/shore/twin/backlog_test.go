@@ -1,0 +1,156 @@
+package twin
+
+import (
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/twin/history"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+// decimatedFrameMs is below the gap threshold of the test channels, so only the backlog reveals the skipped rows.
+const decimatedFrameMs = 2 * tickMs
+
+// runDecimated saves the last row of every frameMs for durationMs. runLive can continue from it.
+func (f *fixture) runDecimated(segment *testSegment, frameMs, durationMs int64) {
+	f.t.Helper()
+	segment.parameters.Decimated = true
+	for endMs := f.nowMs + durationMs; f.nowMs < endMs; {
+		f.nowMs += frameMs
+		f.save(segment.encodeTimes(f.nowMs - tickMs))
+	}
+	segment.parameters.Decimated = false
+}
+
+func (f *fixture) readWindow(channel string, fromMs int64, length time.Duration) history.Window {
+	f.t.Helper()
+	query := history.Query{Device: "a", Channels: []string{channel}, FromMs: fromMs, ToMs: fromMs + 1}
+	return expect.Must(f.site.ReadWindows(f.t.Context(), query, length))[0].Windows[0]
+}
+
+// measureGaps returns the length of the gaps of a/speed by reason.
+func (f *fixture) measureGaps(fromMs, toMs int64) map[history.GapReason]int64 {
+	f.t.Helper()
+	lengthsMs := map[history.GapReason]int64{}
+	_, gaps := f.readHistory("a", "speed", fromMs, toMs)
+	for _, gap := range gaps {
+		lengthsMs[gap.Reason] += gap.ToMs - gap.FromMs
+	}
+	return lengthsMs
+}
+
+func TestSkippedRowsArePendingUntilBackfillBringsThem(t *testing.T) {
+	f := newFixture(t, Options{})
+	device := f.addDevice("a")
+	live := device.startSegment(schema.High, false)
+	f.runLive(live, 1000)
+	f.runDecimated(live, decimatedFrameMs, 2000)
+	f.runLive(live, 597_000)
+	backfill := device.startSegment(schema.High, true)
+	for backfilledMs := int64(0); backfilledMs <= 2000; backfilledMs += 1000 {
+		f.restoreSnapshot(f.takeSnapshot())
+		// Each of the live samples that bound the skipped rows holds for 1 ms.
+		pendingMs := (2000 - backfilledMs) / decimatedFrameMs * (decimatedFrameMs - 1)
+		expect.Equal(t, "pending milliseconds", f.measureGaps(startMs, f.nowMs)[history.GapPending], pendingMs)
+		for _, length := range []time.Duration{time.Minute, history.RollupLength} {
+			lengthMs := length.Milliseconds()
+			expect.Equal(t, "completeness of "+length.String(), f.readWindow("speed", startMs, length).Completeness,
+				float64(lengthMs-pendingMs)/float64(lengthMs))
+		}
+		f.expectCompleteHistory(startMs, startMs+900+backfilledMs, 0.02)
+		f.save(backfill.encodeRange(startMs+1000+backfilledMs, startMs+min(2000+backfilledMs, 3000))...)
+	}
+	f.expectCompleteHistory(startMs, f.nowMs, 0.02)
+	expect.Equal(t, "empty backlog", f.site.deviceByName["a"].lanes[schema.High].backlog.IsEmpty(), true)
+}
+
+func TestMeanHoldsNoSampleAcrossSkippedRows(t *testing.T) {
+	f := newFixture(t, Options{})
+	live := f.addDevice("a", schema.Channel{Name: "speed"}).startSegment(schema.High, false)
+	saveReading := func(timeMs int64, number float64) {
+		rows := schema.RowTable{Width: 1}
+		qualities, values := rows.AppendRow(timeMs)
+		qualities[0], values[0] = schema.Good, schema.FloatValue(number)
+		f.nowMs = timeMs
+		f.save(live.encodeRows(&rows))
+	}
+	saveReading(startMs, 1000)
+	live.parameters.Decimated = true
+	saveReading(startMs+501, 0)
+	live.parameters.Decimated = false
+	saveReading(startMs+1000, 0)
+	window := f.readWindow("speed", startMs, time.Second)
+	expect.Equal(t, "completeness", window.Completeness, 0.5)
+	expect.Equal(t, "mean", window.Mean.Value, 2.0)
+}
+
+func TestSlowChannelIsPendingOnlyInTheFrameOfItsSample(t *testing.T) {
+	f := newFixture(t, Options{})
+	live := f.addDevice("a", schema.Channel{Name: "speed"}, schema.Channel{Name: "slow", Interval: time.Minute}).
+		startSegment(schema.High, false)
+	f.save(live.encodeTimes(startMs))
+	live.parameters.Decimated = true
+	for f.nowMs < startMs+59_000 {
+		f.nowMs += 1000
+		rows := schema.RowTable{Width: 2}
+		qualities, _ := rows.AppendRow(f.nowMs)
+		qualities[0] = schema.Good
+		f.save(live.encodeRows(&rows))
+	}
+	f.nowMs += 1000
+	f.save(live.encodeTimes(f.nowMs))
+	_, gaps := f.readHistory("a", "slow", startMs, f.nowMs)
+	expect.Equal(t, "gaps", gaps, []history.Gap{{FromMs: f.nowMs - 1000, ToMs: f.nowMs, Reason: history.GapPending}})
+}
+
+func TestBacklogStaysBoundedAndHidesNoSkippedRow(t *testing.T) {
+	f := newFixture(t, Options{})
+	device := f.addDevice("a")
+	live := device.startSegment(schema.High, false)
+	backlog := &f.site.deviceByName["a"].lanes[schema.High].backlog
+	var startsMs []int64
+	for index := range int64(200) {
+		f.runLive(live, 1000+index%7*tickMs)
+		startsMs = append(startsMs, f.nowMs)
+		f.runDecimated(live, decimatedFrameMs, 1000)
+		if size := len(backlog.Append(nil)); size > 1500 {
+			t.Fatalf("the backlog has %d bytes after %d runs", size, index+1)
+		}
+	}
+	backfill := device.startSegment(schema.High, true)
+	for _, fromMs := range startsMs {
+		expect.Equal(t, "pending milliseconds", f.measureGaps(fromMs, fromMs+900)[history.GapPending], int64(896))
+		f.save(backfill.encodeRange(fromMs, fromMs+1000)...)
+	}
+	f.expectCompleteHistory(startMs, f.nowMs, 0.02)
+}
+
+func TestSampleThatWasBackfilledBeforeItBecameLiveIsNotPending(t *testing.T) {
+	f := newFixture(t, Options{})
+	device := f.addDevice("a")
+	live := device.startSegment(schema.High, false)
+	f.runLive(live, 1000)
+	f.nowMs += 1000
+	f.save(device.startSegment(schema.High, true).encodeRange(f.nowMs-1000, f.nowMs)...)
+	f.restoreSnapshot(f.takeSnapshot())
+	live.parameters.Decimated = true
+	f.save(live.encodeTimes(f.nowMs - tickMs))
+	f.expectCompleteHistory(startMs, f.nowMs, 0.02)
+}
+
+func TestRefusedTimestampClearsNothing(t *testing.T) {
+	f := newFixture(t, Options{})
+	device := f.addDevice("a")
+	live := device.startSegment(schema.High, false)
+	f.runLive(live, 1000)
+	f.runDecimated(live, decimatedFrameMs, 2000)
+	backfill := device.startSegment(schema.High, true)
+	message := backfill.encodeTimes(startMs + 2900)
+	frame := message.Payload[len(backfill.header.Append(nil)):]
+	backfill.header.TimestampScope = 1
+	message.Payload = append(protocol.AppendRowTags(backfill.header.Append(nil), []protocol.RowTag{{}}), frame...)
+	f.save(message)
+	expect.Equal(t, "pending milliseconds", f.measureGaps(startMs, f.nowMs)[history.GapPending], int64(1990))
+}

@@ -1,0 +1,286 @@
+package history
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+
+	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+const tableLostSkips = 'k'
+
+// maxRunCount limits the runs of a Backlog, and so its size to 256 bytes per channel.
+const maxRunCount = 16
+
+// Backlog holds the times in which one lane's decimated frames can have skipped samples that backfill has not
+// brought yet. It relies on the device backfilling every row of such a frame, oldest first; see
+// journal/pending-history.md. The zero value is empty.
+type Backlog struct {
+	// runs is in order of creation.
+	runs []decimatedRun
+	// backfilledMs holds the time of each channel's newest backfilled sample under backfillSchema.
+	backfillSchema *schema.Schema
+	backfilledMs   []int64
+}
+
+// decimatedRun covers consecutive decimated frames of one segment.
+type decimatedRun struct {
+	schema *schema.Schema
+	// segment is the identity of the segment while its next frame can extend the run, and otherwise 0.
+	segment uint64
+	// newestMs is the time of the lane's newest row, and frameMs the most by which one frame advanced it.
+	newestMs, frameMs int64
+	// columns is indexed like the lane's channels.
+	columns []skipRange
+}
+
+// skipRange lies between two samples of a channel, at afterMs and lastMs. It is empty once afterMs reaches
+// lastMs. lastMs is 0 until the channel has a sample.
+type skipRange struct{ afterMs, lastMs int64 }
+
+func (r skipRange) isOpen() bool { return r.afterMs < r.lastMs }
+
+// LiveFrame is a frame of a live segment.
+type LiveFrame struct {
+	Span       *Span
+	Rows       *schema.RowTable
+	Parameters *schema.Parameters
+	// GetAsOfMs returns the time of a column's newest sample before the frame, or 0 if it is unknown.
+	GetAsOfMs func(column int) int64
+	// IsFuture selects the rows that the device will not backfill in order of time.
+	IsFuture func(timeMs int64) bool
+}
+
+// IsEmpty reports whether no sample is pending.
+func (b *Backlog) IsEmpty() bool { return len(b.runs) == 0 }
+
+// AddLiveFrame records what frame can have skipped.
+func (b *Backlog) AddLiveFrame(frame LiveFrame) {
+	span := frame.Span
+	index := slices.IndexFunc(b.runs, func(run decimatedRun) bool { return run.segment == span.identity })
+	if frame.Parameters.Decimated {
+		if index < 0 {
+			index, b.runs = len(b.runs), append(b.runs, newDecimatedRun(frame))
+		}
+		var backfilledMs []int64
+		if b.backfillSchema == span.Schema {
+			backfilledMs = b.backfilledMs
+		}
+		b.runs[index].extend(frame, backfilledMs)
+	}
+	// The rows of a shed lane can be backfilled before those of its last frame, so they start another run.
+	if index >= 0 && (!frame.Parameters.Decimated || frame.Parameters.Shed) {
+		b.runs[index].segment = 0
+	}
+	b.removeFinishedRuns()
+	if len(b.runs) > maxRunCount {
+		b.mergeClosestRuns()
+	}
+}
+
+func newDecimatedRun(frame LiveFrame) decimatedRun {
+	run := decimatedRun{
+		schema: frame.Span.Schema, segment: frame.Span.identity, columns: make([]skipRange, frame.Rows.Width),
+	}
+	for column := range run.columns {
+		asOfMs := frame.GetAsOfMs(column)
+		run.columns[column], run.newestMs = skipRange{asOfMs, asOfMs}, max(run.newestMs, asOfMs)
+	}
+	return run
+}
+
+// extend includes the samples of frame. backfilledMs may be nil.
+func (r *decimatedRun) extend(frame LiveFrame, backfilledMs []int64) {
+	previousMs := r.newestMs
+	for row, timeMs := range frame.Rows.Times {
+		if frame.IsFuture(timeMs) {
+			continue
+		}
+		r.newestMs = max(r.newestMs, timeMs)
+		qualities, _ := frame.Rows.Row(row)
+		for column, quality := range qualities {
+			skipped := &r.columns[column]
+			if quality == schema.Absent || timeMs <= skipped.lastMs {
+				continue
+			}
+			if skipped.lastMs == 0 {
+				// A channel's first sample is an event, so none before it was skipped.
+				skipped.afterMs = timeMs
+			}
+			if !skipped.isOpen() && backfilledMs != nil {
+				// A lane resumes with samples that backfill can have brought already.
+				skipped.afterMs = max(skipped.afterMs, backfilledMs[column])
+			}
+			skipped.lastMs = timeMs
+		}
+	}
+	r.frameMs = max(r.frameMs, r.newestMs-previousMs)
+}
+
+// AddBackfillFrame clears the times up to each sample of rows. A row with one of tags, or for which isFuture
+// holds, has a timestamp that is out of order and proves nothing.
+func (b *Backlog) AddBackfillFrame(
+	span *Span, rows *schema.RowTable, tags []protocol.RowTag, isFuture func(timeMs int64) bool,
+) {
+	if b.backfillSchema != span.Schema {
+		b.backfillSchema, b.backfilledMs = span.Schema, make([]int64, rows.Width)
+	}
+	for row, timeMs := range rows.Times {
+		if len(tags) > 0 && tags[0].Row == uint64(row) {
+			tags = tags[1:]
+			continue
+		}
+		if isFuture(timeMs) {
+			continue
+		}
+		qualities, _ := rows.Row(row)
+		for column, quality := range qualities {
+			if quality != schema.Absent {
+				b.backfilledMs[column] = max(b.backfilledMs[column], timeMs)
+			}
+		}
+		for index := range b.runs {
+			if run := &b.runs[index]; run.schema == span.Schema && timeMs <= run.newestMs {
+				run.clearThrough(timeMs, qualities)
+			}
+		}
+	}
+	b.removeFinishedRuns()
+}
+
+func (r *decimatedRun) clearThrough(timeMs int64, qualities []schema.Quality) {
+	for column, quality := range qualities {
+		if skipped := &r.columns[column]; quality != schema.Absent && timeMs <= skipped.lastMs {
+			skipped.afterMs = max(skipped.afterMs, timeMs)
+		}
+	}
+}
+
+func (b *Backlog) removeFinishedRuns() {
+	b.runs = slices.DeleteFunc(b.runs, func(run decimatedRun) bool {
+		return !slices.ContainsFunc(run.columns, skipRange.isOpen)
+	})
+}
+
+// mergeClosestRuns joins the two neighbouring runs of one channel list that are closest in time. The time
+// between them is then pending too, until backfill reaches the later one.
+func (b *Backlog) mergeClosestRuns() {
+	closest, closestMs := 0, int64(math.MaxInt64)
+	for index := 1; index < len(b.runs); index++ {
+		earlier, later := &b.runs[index-1], &b.runs[index]
+		distanceMs := int64(math.MinInt64)
+		for _, skipped := range later.columns {
+			distanceMs = max(distanceMs, skipped.afterMs-earlier.newestMs)
+		}
+		if earlier.schema == later.schema && distanceMs < closestMs {
+			closest, closestMs = index, distanceMs
+		}
+	}
+	if closest == 0 {
+		return
+	}
+	earlier, later := &b.runs[closest-1], &b.runs[closest]
+	for column, first := range earlier.columns {
+		if second := &later.columns[column]; first.isOpen() && second.isOpen() {
+			*second = skipRange{min(first.afterMs, second.afterMs), max(first.lastMs, second.lastMs)}
+		} else if first.isOpen() {
+			*second = first
+		}
+	}
+	later.newestMs, later.frameMs = max(earlier.newestMs, later.newestMs), max(earlier.frameMs, later.frameMs)
+	b.runs = slices.Delete(b.runs, closest-1, closest)
+}
+
+// Expire forgets the runs that end before horizonMs.
+func (b *Backlog) Expire(horizonMs int64) {
+	b.runs = slices.DeleteFunc(b.runs, func(run decimatedRun) bool { return run.newestMs < horizonMs })
+}
+
+// AppendPending appends the pending ranges of the channel called name. priority is that of the Backlog's lane.
+func (b *Backlog) AppendPending(dst []PendingRange, priority schema.Priority, name string) []PendingRange {
+	for _, run := range b.runs {
+		if column, found := findColumn(run.schema, priority, name); found {
+			if skipped := run.columns[column]; skipped.lastMs-skipped.afterMs > 1 {
+				dst = append(dst, PendingRange{skipped.afterMs + 1, skipped.lastMs - 1, run.frameMs})
+			}
+		}
+	}
+	return dst
+}
+
+// WriteLostSkips moves to the Store what is pending in the runs that overlap a lost range, up to its end. The
+// spool drops its oldest rows first, so backfill never brings those samples.
+func (w *Writer) WriteLostSkips(device string, priority schema.Priority, backlog *Backlog, fromMs, toMs int64) {
+	for _, run := range backlog.runs {
+		for column := range run.columns {
+			skipped := &run.columns[column]
+			if !skipped.isOpen() || fromMs > skipped.lastMs || toMs <= skipped.afterMs {
+				continue
+			}
+			lost := timeRange{minMs: skipped.afterMs + 1, maxMs: min(skipped.lastMs-1, toMs)}
+			key := w.archive.newKey(tableLostSkips, device, run.schema.Lanes[priority].Channels[column].Name)
+			w.setValue(appendKeyTime(appendKeyTime(key, lost.maxMs), lost.minMs),
+				binary.AppendVarint(lost.append(nil), run.frameMs))
+			skipped.afterMs = min(skipped.lastMs, toMs)
+		}
+	}
+	backlog.removeFinishedRuns()
+}
+
+// Append appends the encoding that ReadBacklog reads.
+func (b *Backlog) Append(dst []byte) []byte {
+	if dst = wire.AppendBool(dst, b.backfillSchema != nil); b.backfillSchema != nil {
+		dst = append(dst, b.backfillSchema.Hash[:]...)
+		previousMs := int64(0)
+		for _, timeMs := range b.backfilledMs {
+			dst, previousMs = binary.AppendVarint(dst, timeMs-previousMs), timeMs
+		}
+	}
+	dst = binary.AppendUvarint(dst, uint64(len(b.runs)))
+	for _, run := range b.runs {
+		dst = wire.AppendUint64(append(dst, run.schema.Hash[:]...), run.segment)
+		dst = binary.AppendVarint(binary.AppendVarint(dst, run.newestMs), run.frameMs)
+		for _, skipped := range run.columns {
+			dst = binary.AppendVarint(binary.AppendVarint(dst, run.newestMs-skipped.afterMs), run.newestMs-skipped.lastMs)
+		}
+	}
+	return dst
+}
+
+// ReadBacklog reads the Backlog of the lane with priority. schemas must hold its channel lists.
+func ReadBacklog(reader *wire.Reader, schemas []*schema.Schema, priority schema.Priority) (b Backlog) {
+	readSchema := func() (channels *schema.Schema, width int) {
+		hash := schema.ReadHash(reader)
+		index := slices.IndexFunc(schemas, func(candidate *schema.Schema) bool { return candidate.Hash == hash })
+		if index < 0 {
+			reader.Fail(fmt.Errorf("schema %x of a backlog is unknown", hash))
+			return nil, 0
+		}
+		return schemas[index], len(schemas[index].Lanes[priority].Channels)
+	}
+	if reader.ReadBool() {
+		channels, width := readSchema()
+		b.backfillSchema, b.backfilledMs = channels, make([]int64, width)
+		timeMs := int64(0)
+		for column := range width {
+			timeMs += reader.ReadVarint()
+			b.backfilledMs[column] = timeMs
+		}
+	}
+	for count := reader.ReadCount(); count > 0 && reader.Err() == nil; count-- {
+		channels, width := readSchema()
+		run := decimatedRun{
+			schema: channels, segment: reader.ReadUint64(), newestMs: reader.ReadVarint(), frameMs: reader.ReadVarint(),
+		}
+		for range width {
+			run.columns = append(run.columns,
+				skipRange{run.newestMs - reader.ReadVarint(), run.newestMs - reader.ReadVarint()})
+		}
+		b.runs = append(b.runs, run)
+	}
+	return b
+}
