@@ -38,6 +38,24 @@ func runReadCommand(ctx context.Context, output io.Writer, arguments ...string) 
 	return root.ExecuteContext(ctx)
 }
 
+func TestReadCommandsShowDecimation(t *testing.T) {
+	_, device := startReadCluster(t)
+	device.Parameters[schema.Low] = schema.Parameters{Decimated: true, Reason: schema.ReasonOverload}
+	device.Write(apitest.Readings{"temperature": 60.0})
+	for command, expected := range map[string]string{
+		"get fenmark/wtg1/temperature":       `, decimated\n`,
+		"aggregate fenmark/wtg1/temperature": `decimated +some members`,
+		"status":                             `low lanes +0 widened, 1 decimated, 0 shed`,
+		"announcements":                      `decimation_start +low +level 0 +overload +wtg1`,
+	} {
+		var output strings.Builder
+		expect.NoError(t, runReadCommand(t.Context(), &output, strings.Fields(command)...))
+		if !regexp.MustCompile(expected).MatchString(output.String()) {
+			t.Errorf("%s printed %q, expected a match of %q", command, output.String(), expected)
+		}
+	}
+}
+
 func TestReadCommands(t *testing.T) {
 	c, device := startReadCluster(t)
 	device.Parameters[schema.Low] = schema.Parameters{Level: 1, Reason: schema.ReasonOverload, Decision: 1}

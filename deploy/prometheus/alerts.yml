@@ -52,6 +52,14 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} high lanes of {{ $labels.site }} are above their nominal bounds."}
+      # Watched conditions without a guard are undetermined on these lanes.
+      - alert: TwinsyncHighLanesDecimated
+        expr: >
+          min by (site) (twinsync_decimated_lanes{priority="high"} and on (instance, site) twinsync_replica_ready == 1)
+          > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} high lanes of {{ $labels.site }} are decimated."}
       # A gateway that has stopped reporting keeps its last figures.
       - alert: TwinsyncBackfillNotDraining
         expr: max by (site) (twinsync_gateway_backfill_pending_rows and twinsync_gateway_report_age_seconds < 60) > 0

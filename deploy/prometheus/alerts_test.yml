@@ -50,6 +50,8 @@ tests:
         values: '0x60'
       - series: 'twinsync_widened_lanes{site="s", instance="a", priority="high"}'
         values: '5x60'
+      - series: 'twinsync_decimated_lanes{site="s", instance="a", priority="high"}'
+        values: '5x60'
       - series: 'twinsync_widened_lanes{site="s", instance="b", priority="high"}'
         values: '0x60'
       - series: 'twinsync_last_loss_age_seconds{site="s", instance="b"}'
@@ -63,6 +65,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="TwinsyncRedundancyLost", severity="warning"}', value: 1}
           - {labels: '{alertname="TwinsyncLanesShed", severity="warning"}', value: 1}
+          - {labels: '{alertname="TwinsyncHighLanesDecimated", severity="warning"}', value: 1}
           - {labels: '{alertname="TwinsyncHighLanesWidened", severity="warning"}', value: 1}
 
   - name: the link is cut

@@ -42,7 +42,8 @@ func superviseSpeed(ctx context.Context, streams string, limit float64) error {
 	}
 	defer twins.Close()
 
-	// With a guard, no fresh value's bound straddles the limit, even while it is widened.
+	// With a guard, no fresh value's bound straddles the limit, even while it is widened, and a
+	// decimated lane sends every crossing. Until a device has applied it, such a lane gives CAUSE_DECIMATED.
 	if _, err := twins.AddGuard(ctx, limit, streams); err != nil {
 		return err
 	}

@@ -131,7 +131,8 @@ def print_action(event: Message, is_initial: bool) -> None:
 
 def supervise_speed(streams: str, limit: float) -> None:
     cluster, site, was_current = Cluster(), streams.split("/")[0], True
-    # With a guard, no fresh value's bound straddles the limit, even while it is widened.
+    # With a guard, no fresh value's bound straddles the limit, even while it is widened, and a
+    # decimated lane sends every crossing. Until a device has applied it, such a lane gives CAUSE_DECIMATED.
     cluster.run_command("AddGuard", {"streams": [streams], "threshold": limit})
     for message, is_current in cluster.watch_condition(f"{streams} > {limit!r}"):
         if is_current != was_current:

@@ -13,6 +13,7 @@ import (
 
 	"twinsync.example/twinsync/internal/lab/localcluster"
 	"twinsync.example/twinsync/internal/lab/workload"
+	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/api/apitest"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
@@ -69,29 +70,45 @@ func TestExamplesMissNoExcursionAcrossFailures(t *testing.T) {
 		c := apitest.New(t)
 		device := c.AddDevice(apitest.Site, "wtg1")
 		start(c.ListURLs(), apitest.ControlToken, "--streams", "fenmark/*/exact", "--limit", "13.2")
-		expectEvent := func(expected string) {
-			t.Helper()
-			line := readLine()
-			// A failover on a busy machine can also report an outage.
-			for strings.HasSuffix(line, "LINE fenmark") && line != expected {
-				line = readLine()
-			}
-			expect.Equal(t, "line", line, expected)
-		}
-		expectEvent("UNKNOWN fenmark/wtg1/exact CAUSE_STALE")
+		expectEvent(t, readLine, "UNKNOWN fenmark/wtg1/exact CAUSE_STALE")
 		c.Nodes[0].SetMode(apitest.Site, apitest.Frozen)
 		c.Nodes[1].Stop()
 		for _, speed := range []float64{13, 13.25, 13} {
 			device.Write(apitest.Readings{"exact": speed})
 		}
-		expectEvent("CLEAR fenmark/wtg1/exact")
-		expectEvent("CURTAIL fenmark/wtg1/exact 13.250 ± 0.000")
-		expectEvent("CLEAR fenmark/wtg1/exact")
+		expectEvent(t, readLine, "CLEAR fenmark/wtg1/exact")
+		expectEvent(t, readLine, "CURTAIL fenmark/wtg1/exact 13.250 ± 0.000")
+		expectEvent(t, readLine, "CLEAR fenmark/wtg1/exact")
 		c.Nodes[2].SetMode(apitest.Site, apitest.Isolated)
-		expectEvent("OFFLINE fenmark")
+		expectEvent(t, readLine, "OFFLINE fenmark")
 		c.Nodes[0].SetMode(apitest.Site, apitest.Healthy)
-		expectEvent("ONLINE fenmark")
+		expectEvent(t, readLine, "ONLINE fenmark")
 	})
+}
+
+func TestExamplesTrustADecimatedLaneOnlyWithTheirGuard(t *testing.T) {
+	runExamples(t, func(t *testing.T, start func([]string, string, ...string), readLine func() string) {
+		c := apitest.New(t)
+		device := c.AddDevice(apitest.Site, "wtg1",
+			schema.Channel{Name: "speed", Bound: 0.1, MaxBound: 0.1, Interval: time.Hour})
+		device.Parameters[schema.High].Decimated = true
+		device.Write(apitest.Readings{"speed": 12.0})
+		start(c.ListURLs(), apitest.ControlToken, "--streams", "fenmark/*/speed", "--limit", "13.2")
+		expectEvent(t, readLine, "UNKNOWN fenmark/wtg1/speed CAUSE_DECIMATED")
+		device.SetParameters(schema.High,
+			schema.Parameters{Decimated: true, Overrides: []schema.Override{{Guards: []float64{13.2}}}})
+		expectEvent(t, readLine, "CLEAR fenmark/wtg1/speed")
+	})
+}
+
+func expectEvent(t *testing.T, readLine func() string, expected string) {
+	t.Helper()
+	line := readLine()
+	// A failover or a busy machine can also report an outage.
+	for strings.HasSuffix(line, "LINE fenmark") && line != expected {
+		line = readLine()
+	}
+	expect.Equal(t, "line", line, expected)
 }
 
 func TestExamplesAgainstADemo(t *testing.T) {

@@ -7,14 +7,13 @@
 package twinsyncv1
 
 import (
-	reflect "reflect"
-	sync "sync"
-	unsafe "unsafe"
-
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
+	reflect "reflect"
+	sync "sync"
+	unsafe "unsafe"
 )
 
 const (
@@ -704,6 +703,7 @@ type LaneCounts struct {
 	Priority      Priority               `protobuf:"varint,1,opt,name=priority,proto3,enum=twinsync.v1.Priority" json:"priority,omitempty"`
 	Widened       uint32                 `protobuf:"varint,2,opt,name=widened,proto3" json:"widened,omitempty"`
 	Shed          uint32                 `protobuf:"varint,3,opt,name=shed,proto3" json:"shed,omitempty"`
+	Decimated     uint32                 `protobuf:"varint,4,opt,name=decimated,proto3" json:"decimated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -755,6 +755,13 @@ func (x *LaneCounts) GetWidened() uint32 {
 func (x *LaneCounts) GetShed() uint32 {
 	if x != nil {
 		return x.Shed
+	}
+	return 0
+}
+
+func (x *LaneCounts) GetDecimated() uint32 {
+	if x != nil {
+		return x.Decimated
 	}
 	return 0
 }
@@ -999,9 +1006,11 @@ type DeviceOverview struct {
 	// The time from this reply until the first of its streams is stale, unless newer samples arrive.
 	FreshFor *durationpb.Duration `protobuf:"bytes,8,opt,name=fresh_for,json=freshFor,proto3" json:"fresh_for,omitempty"`
 	// The same for its high streams; absent if it has none.
-	HighFreshFor  *durationpb.Duration `protobuf:"bytes,9,opt,name=high_fresh_for,json=highFreshFor,proto3" json:"high_fresh_for,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HighFreshFor *durationpb.Duration `protobuf:"bytes,9,opt,name=high_fresh_for,json=highFreshFor,proto3" json:"high_fresh_for,omitempty"`
+	// The streams of decimated lanes. Each is also in one of the counts above.
+	DecimatedCount uint32 `protobuf:"varint,10,opt,name=decimated_count,json=decimatedCount,proto3" json:"decimated_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DeviceOverview) Reset() {
@@ -1095,6 +1104,13 @@ func (x *DeviceOverview) GetHighFreshFor() *durationpb.Duration {
 		return x.HighFreshFor
 	}
 	return nil
+}
+
+func (x *DeviceOverview) GetDecimatedCount() uint32 {
+	if x != nil {
+		return x.DecimatedCount
+	}
+	return 0
 }
 
 type GetOverviewRequest struct {
@@ -1257,12 +1273,13 @@ const file_twinsync_v1_status_proto_rawDesc = "" +
 	"\aRefusal\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\tR\x06device\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12.\n" +
-	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"m\n" +
+	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\x8b\x01\n" +
 	"\n" +
 	"LaneCounts\x121\n" +
 	"\bpriority\x18\x01 \x01(\x0e2\x15.twinsync.v1.PriorityR\bpriority\x12\x18\n" +
 	"\awidened\x18\x02 \x01(\rR\awidened\x12\x12\n" +
-	"\x04shed\x18\x03 \x01(\rR\x04shed\"\xed\x03\n" +
+	"\x04shed\x18\x03 \x01(\rR\x04shed\x12\x1c\n" +
+	"\tdecimated\x18\x04 \x01(\rR\tdecimated\"\xed\x03\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x124\n" +
@@ -1281,7 +1298,7 @@ const file_twinsync_v1_status_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\tR\x04site\"\x87\x01\n" +
 	"\x11GetStatusResponse\x12-\n" +
 	"\x05sites\x18\x01 \x03(\v2\x17.twinsync.v1.SiteStatusR\x05sites\x12C\n" +
-	"\x11unavailable_sites\x18\x02 \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSites\"\xef\x02\n" +
+	"\x11unavailable_sites\x18\x02 \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSites\"\x98\x03\n" +
 	"\x0eDeviceOverview\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x16\n" +
 	"\x06device\x18\x02 \x01(\tR\x06device\x12\x1f\n" +
@@ -1293,7 +1310,9 @@ const file_twinsync_v1_status_proto_rawDesc = "" +
 	"staleCount\x124\n" +
 	"\bhigh_lag\x18\a \x01(\v2\x19.google.protobuf.DurationR\ahighLag\x126\n" +
 	"\tfresh_for\x18\b \x01(\v2\x19.google.protobuf.DurationR\bfreshFor\x12?\n" +
-	"\x0ehigh_fresh_for\x18\t \x01(\v2\x19.google.protobuf.DurationR\fhighFreshFor\"(\n" +
+	"\x0ehigh_fresh_for\x18\t \x01(\v2\x19.google.protobuf.DurationR\fhighFreshFor\x12'\n" +
+	"\x0fdecimated_count\x18\n" +
+	" \x01(\rR\x0edecimatedCount\"(\n" +
 	"\x12GetOverviewRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\"\x91\x01\n" +
 	"\x13GetOverviewResponse\x125\n" +

@@ -43,6 +43,9 @@ func (p *Printer) PrintAggregate(aggregate *apiv1.GetAggregateResponse) {
 	p.printText("members", fmt.Sprint(aggregate.MemberCount))
 	p.printText("oldest",
 		fmt.Sprintf("%s (age %s)", formatTime(aggregate.OldestAsOf), formatDuration(aggregate.MaxAge)))
+	if aggregate.Decimated {
+		p.printText("decimated", "some members leave readings to backfill")
+	}
 	if len(aggregate.StaleMembers) > 0 {
 		p.printText("STALE", formatNames(aggregate.StaleMembers))
 	}

@@ -114,7 +114,7 @@ func (p *Printer) printSite(replicas map[string]*apiv1.SiteStatus) (isReady bool
 	}
 	for _, lanes := range newest.Lanes {
 		p.printText("  "+formatEnum(lanes.Priority, "PRIORITY_")+" lanes",
-			fmt.Sprintf("%d widened, %d shed", lanes.Widened, lanes.Shed))
+			fmt.Sprintf("%d widened, %d decimated, %d shed", lanes.Widened, lanes.Decimated, lanes.Shed))
 	}
 	counters := newest.Counters
 	p.printText("  readings", fmt.Sprintf("%d live, %d corrections, %d backfilled, %d late, %d in the future",

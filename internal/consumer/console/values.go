@@ -31,6 +31,8 @@ func formatState(value *apiv1.Value) string {
 	}
 	if value.GetShed() {
 		states = append(states, "shed")
+	} else if value.GetDecimated() {
+		states = append(states, "decimated")
 	}
 	if value.GetQuality() != apiv1.Quality_QUALITY_GOOD {
 		states = append(states, formatEnum(value.GetQuality(), "QUALITY_"))

@@ -40,6 +40,7 @@ type tag struct {
 	value               payload.Metric
 	quality             uint64
 	bound, nominalBound float64
+	isDecimated         bool
 }
 
 func newTestHost(t testing.TB) *testHost {
@@ -140,8 +141,10 @@ func (h *testHost) updateMetrics(device string, metrics []payload.Metric) {
 		kept := *held
 		kept.setValue(m)
 		held.quality, held.bound = qualityGood, held.nominalBound
+		held.isDecimated = false
 		held.setValue(m)
-		h.require(kept.quality == held.quality && kept.bound == held.bound, "a missing property may be kept or reset")
+		h.require(kept.quality == held.quality && kept.bound == held.bound && kept.isDecimated == held.isDecimated,
+			"a missing property may be kept or reset")
 		if h.visit != nil && device != "" {
 			h.visit(held)
 		}
@@ -158,6 +161,8 @@ func (g *tag) setValue(m payload.Metric) {
 			g.bound = math.Float64frombits(property.Bits)
 		case "NominalBound":
 			g.nominalBound = math.Float64frombits(property.Bits)
+		case "Decimated":
+			g.isDecimated = property.Bits == 1
 		case "engUnit":
 			g.unit = property.Text
 		}

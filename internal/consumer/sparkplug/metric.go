@@ -35,10 +35,11 @@ type metric struct {
 
 // state holds everything whose change must be published.
 type state struct {
-	number  client.Number
-	isNull  bool
-	bound   float64
-	quality uint64
+	number      client.Number
+	isNull      bool
+	bound       float64
+	quality     uint64
+	isDecimated bool
 }
 
 // setValue replaces the sample, unless value is older, and evaluates its staleness.
@@ -50,7 +51,10 @@ func (m *metric) setValue(value *client.Value) {
 }
 
 func (m *metric) getState() state {
-	current := state{isNull: m.value.Quality != client.Good, bound: m.value.NominalBound, quality: qualityGood}
+	current := state{
+		isNull: m.value.Quality != client.Good, bound: m.value.NominalBound, quality: qualityGood,
+		isDecimated: m.value.Decimated,
+	}
 	switch {
 	case m.value.Quality == client.SensorFault || m.value.Quality == client.NoData:
 		current.quality = qualityBad
@@ -68,7 +72,7 @@ func (m *metric) appendBirth(dst []byte, channel *client.Channel) []byte {
 	m.published = m.getState()
 	properties := []payload.Property{
 		newQualityProperty(m.published.quality), newBoundProperty("Bound", m.published.bound),
-		newBoundProperty("NominalBound", channel.Bound),
+		newBoundProperty("NominalBound", channel.Bound), newDecimatedProperty(m.published.isDecimated),
 	}
 	if channel.Unit != "" {
 		properties = append(properties, payload.Property{
@@ -86,12 +90,15 @@ func (m *metric) appendChange(dst []byte) []byte {
 		return dst
 	}
 	m.published = current
-	properties := make([]payload.Property, 0, 2)
+	properties := make([]payload.Property, 0, 3)
 	if current.quality != qualityGood || previous.quality != qualityGood {
 		properties = append(properties, newQualityProperty(current.quality))
 	}
 	if current.bound != m.value.NominalBound || previous.bound != m.value.NominalBound {
 		properties = append(properties, newBoundProperty("Bound", current.bound))
+	}
+	if current.isDecimated || previous.isDecimated {
+		properties = append(properties, newDecimatedProperty(current.isDecimated))
 	}
 	return m.appendPublished(dst, "", properties)
 }
@@ -114,6 +121,14 @@ func getTimestampMs(asOf time.Time) int64 { return max(asOf.UnixMilli(), 0) }
 
 func newQualityProperty(quality uint64) payload.Property {
 	return payload.Property{Key: "Quality", Value: payload.Value{Type: payload.Int32, Bits: quality}}
+}
+
+func newDecimatedProperty(isDecimated bool) payload.Property {
+	property := payload.Property{Key: "Decimated", Value: payload.Value{Type: payload.Boolean}}
+	if isDecimated {
+		property.Bits = 1
+	}
+	return property
 }
 
 func newBoundProperty(key string, bound float64) payload.Property {

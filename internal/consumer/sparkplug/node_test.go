@@ -93,6 +93,19 @@ func TestMetricsCarryValueAsOfBoundAndQuality(t *testing.T) {
 	}
 }
 
+func TestMetricsOfADecimatedLaneSaySo(t *testing.T) {
+	f := startFixture(t, false)
+	device := f.addDevice("wtg1", listSlowChannels())
+	for index, isDecimated := range []bool{true, true, false} {
+		device.Parameters[schema.High].Decimated = isDecimated
+		device.Write(apitest.Readings{"counter": uint64(2 + index)})
+		counter := f.waitForTag("wtg1/counter", string(rune('2'+index))+" ±0 192")
+		expect.Equal(t, "the Decimated property", counter.isDecimated, isDecimated)
+	}
+	device.SetParameters(schema.High, schema.Parameters{Decimated: true})
+	f.waitUntil("the property without a new sample", func() bool { return f.tags["wtg1/counter"].isDecimated })
+}
+
 func TestEveryChangeIsPublishedUnlessNewestOnly(t *testing.T) {
 	for name, expected := range map[string][]string{"default": {"2", "3", "4"}, "newest only": {"4"}} {
 		t.Run(name, func(t *testing.T) {

@@ -34,6 +34,7 @@ type DeviceSummary struct {
 	freshFor [schema.PriorityCount]time.Duration
 	// highOriginMs is the origin of the newest high sample, or math.MinInt64.
 	highOriginMs, nowMs int64
+	decimatedCount      uint32
 }
 
 // SummarizeDevices reads one device per view. A summary needs no consistent cut of the site, and
@@ -78,6 +79,9 @@ func (s *Site) summarizeValues(device *twin.Device, values []twin.Value, nowMs i
 		default:
 			counts.Fresh++
 		}
+		if value.Decimated {
+			summary.decimatedCount++
+		}
 		if value.Channel.Priority == schema.High && value.Quality != schema.Absent {
 			summary.highOriginMs = max(summary.highOriginMs, value.OriginMs)
 		}
@@ -95,13 +99,14 @@ func GetOverview(s *Site, _ *selection.Target) (*apiv1.GetOverviewResponse, erro
 			total.Add(counts)
 		}
 		overview := &apiv1.DeviceOverview{
-			Site:         s.Name,
-			Device:       summary.name,
-			FreshCount:   total.Fresh,
-			WidenedCount: total.Widened,
-			BadCount:     total.Bad,
-			StaleCount:   total.Stale,
-			FreshFor:     durationpb.New(slices.Min(summary.freshFor[:])),
+			Site:           s.Name,
+			Device:         summary.name,
+			FreshCount:     total.Fresh,
+			WidenedCount:   total.Widened,
+			BadCount:       total.Bad,
+			StaleCount:     total.Stale,
+			DecimatedCount: summary.decimatedCount,
+			FreshFor:       durationpb.New(slices.Min(summary.freshFor[:])),
 		}
 		if freshFor := summary.freshFor[schema.High]; freshFor < maxDuration {
 			overview.HighFreshFor = durationpb.New(freshFor)

@@ -39,7 +39,7 @@ func (s *Site) GetStatus() *apiv1.SiteStatus {
 	for priority := range schema.Priority(schema.PriorityCount) {
 		message.Lanes = append(message.Lanes, &apiv1.LaneCounts{
 			Priority: convert.Priority(priority), Widened: uint32(status.WidenedLanes[priority]),
-			Shed: uint32(status.ShedLanes[priority]),
+			Decimated: uint32(status.DecimatedLanes[priority]), Shed: uint32(status.ShedLanes[priority]),
 		})
 	}
 	for _, gateway := range status.Gateways {

@@ -87,6 +87,7 @@ func (e emitter) emitStatus(status *apiv1.SiteStatus) {
 	for priority, lanes := range status.Lanes {
 		e := e.withLabel("priority", schema.Priority(priority).String())
 		e.emitGauge("widened_lanes", "Lanes above their nominal bounds.", float64(lanes.Widened))
+		e.emitGauge("decimated_lanes", "Lanes that leave readings to backfill.", float64(lanes.Decimated))
 		e.emitGauge("shed_lanes", "Lanes that send no live readings.", float64(lanes.Shed))
 	}
 }

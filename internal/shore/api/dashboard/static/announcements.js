@@ -96,6 +96,8 @@ function describeChange({ kind, priority, newLevel }) {
   const descriptions = {
     widen: ["widened", `Widened ${lane} bounds to ${bounds}`],
     narrow: [levelState, `Narrowed ${lane} bounds to ${bounds}`],
+    "decimation start": ["decimated", `Decimated ${lane} channels`],
+    "decimation end": [levelState, `Ended decimation of ${lane} channels`],
     shed: ["stale", `Shed ${lane} channels`],
     resume: [levelState, `Resumed ${lane} channels at ${bounds}`],
     "lease start": ["fresh", `Lease started on ${lane} channels`],

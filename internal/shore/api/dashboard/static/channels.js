@@ -54,7 +54,11 @@ function getValueState(value, ageMs, isExpired) {
   if (value.quality !== "QUALITY_GOOD") {
     return { state: "fault", label: value.quality === "QUALITY_SENSOR_FAULT" ? "Sensor fault" : "No data" };
   }
-  return value.bound > value.nominalBound ? { state: "widened", label: "Widened" } : { state: "fresh", label: "Fresh" };
+  const isWidened = value.bound > value.nominalBound;
+  if (value.decimated) {
+    return { state: "decimated", label: isWidened ? "Widened, decimated" : "Decimated" };
+  }
+  return isWidened ? { state: "widened", label: "Widened" } : { state: "fresh", label: "Fresh" };
 }
 
 /**

@@ -62,7 +62,7 @@ export function setAttribute(element, name, value) {
 
 /**
  * The style sheet gives each state a shape as well as a colour.
- * @typedef {"fresh" | "widened" | "fault" | "partial" | "stale"} State
+ * @typedef {"fresh" | "widened" | "decimated" | "fault" | "partial" | "stale"} State
  */
 
 /**

@@ -23,6 +23,7 @@ const MAX_LABELLED_COUNT = 72;
 const STATE_NAMES = {
   fresh: "Fresh",
   widened: "Widened",
+  decimated: "Decimated",
   fault: "Sensor fault",
   partial: "Partly stale",
   stale: "Stale",
@@ -40,7 +41,10 @@ export function getDeviceState(device, { elapsedMs, isExpired }) {
   if (elapsedMs >= parseDuration(device.freshFor)) {
     return "partial";
   }
-  return device.badCount > 0 ? "fault" : device.widenedCount > 0 ? "widened" : "fresh";
+  if (device.badCount > 0) {
+    return "fault";
+  }
+  return device.decimatedCount > 0 ? "decimated" : device.widenedCount > 0 ? "widened" : "fresh";
 }
 
 /**

@@ -10,16 +10,16 @@
  *
  * @typedef {Reading & {time: string}} Sample
  * @typedef {Reading & {stream: string, nominalBound: number, asOf?: string, age?: string, stale: boolean,
- *   unit: string, priority: string, staleAfter: string, shed: boolean}} Value
+ *   unit: string, priority: string, staleAfter: string, shed: boolean, decimated: boolean}} Value
  * @typedef {{value: number | string, bound: number | string}} Estimate An infinity is text.
  * @typedef {{sum?: Estimate, unit: string, memberCount: number, maxAge?: string, freshFor?: string,
  *   badMembers: string[]}} Aggregate
- * @typedef {{device: string, widenedCount: number, badCount: number,
+ * @typedef {{device: string, widenedCount: number, decimatedCount: number, badCount: number,
  *   highLag?: string, freshFor: string, highFreshFor?: string}} DeviceOverview
  * @typedef {{name: string, age: string, deviceCount: string, capacityKbps: string, sendKbps: string,
  *   liveKbps: string, backfillPending: string, spoolLost: string}} Gateway
  * @typedef {{replica: {node: string, role: string, ready: boolean, reason: string}, time?: string,
- *   lanes: {priority: string, shed: number}[], gateways: Gateway[]}} SiteStatus
+ *   lanes: {priority: string, decimated: number, shed: number}[], gateways: Gateway[]}} SiteStatus
  * @typedef {{from: string, to: string, reason: string}} Gap
  * @typedef {{unit: string, samples: Sample[], gaps: Gap[]}} SampleSeries
  * @typedef {{from: string, to: string, mean?: Estimate, minimum?: Estimate, maximum?: Estimate,

@@ -24,14 +24,14 @@ const DAY_MS = 86_400_000;
 
 /**
  * @param {Span[]} spans In ascending order.
- * @returns {Span[]} The spans, with those joined that touch and have one label.
+ * @returns {Span[]} The spans, with those joined that have one label and at most one sample between them.
  */
 function joinSpans(spans) {
   /** @type {Span[]} */
   const joined = [];
   for (const span of spans) {
     const previous = joined.at(-1);
-    if (previous?.label === span.label && previous.toMs >= span.fromMs) {
+    if (previous?.label === span.label && previous.toMs + 1 >= span.fromMs) {
       previous.toMs = Math.max(previous.toMs, span.toMs);
     } else {
       joined.push({ ...span });

@@ -3,8 +3,8 @@
 import { formatCount, formatReading, formatTime } from "./format.js";
 import { describeEnum } from "./messages.js";
 
-/** @import {HistoryWindow} from "./messages.js" */
-/** @import {Series} from "./series.js" */
+/** @import {HistoryWindow, Reading} from "./messages.js" */
+/** @import {Point, Series} from "./series.js" */
 
 /** A mean is shown no finer than this share of its window's range. An exact channel's would have 15 digits. */
 const MEAN_RESOLUTION = 1e-3;
@@ -52,6 +52,18 @@ function describeWindow({ mean, minimum = mean, maximum = mean, meanStatus }, is
 }
 
 /**
+ * @param {Point} point A point with a reading.
+ * @param {string} unit
+ * @returns {string}
+ */
+function describeSample(point, unit) {
+  const reading = /** @type {Reading} */ (point.reading);
+  const { value, bound } = formatReading(reading);
+  const text = point.value === null ? describeEnum(reading.quality) : `${value} ${bound} ${unit}`;
+  return `${formatTime(point.timeMs)}  ${text}`;
+}
+
+/**
  * @param {Series} series
  * @param {number} timeMs
  * @param {string} unit
@@ -64,10 +76,13 @@ export function describePoint({ points, gaps, isInteger }, timeMs, unit) {
     const text = describeWindow(point.window, isInteger, unit).trim();
     return `${formatTime(Date.parse(point.window.from))}  ${text}${gap ? `, ${gap.label}` : ""}`;
   }
+  // Pending gaps leave each sample of a decimated lane a single millisecond, which no pointer can hit.
+  const before = gap?.label === "pending" && points.find(({ timeMs, reading }) => reading && timeMs === gap.fromMs - 1);
+  if (before) {
+    return `${describeSample(before, unit)}, then pending`;
+  }
   if (!point?.reading || gap) {
     return `${formatTime(timeMs)}  ${gap?.label ?? "no data"}`;
   }
-  const { value, bound } = formatReading(point.reading);
-  const text = point.value === null ? describeEnum(point.reading.quality) : `${value} ${bound} ${unit}`;
-  return `${formatTime(point.timeMs)}  ${text}`;
+  return describeSample(point, unit);
 }

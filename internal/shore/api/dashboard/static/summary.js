@@ -62,12 +62,15 @@ export class LinkView {
       ({ age }) => parseDuration(age) < newestAgeMs + GATEWAY_REPORT_LIFETIME_MS,
     );
     const gateways = reporting.filter(({ deviceCount }) => deviceCount !== "0");
-    const shedLanes = status.lanes
-      .filter(({ shed }) => shed > 0)
-      .map(({ shed, priority }) => `${shed} ${describeEnum(priority)}`);
+    /** @type {(field: "decimated" | "shed") => string[]} */
+    const listLanes = (field) =>
+      status.lanes.filter((lanes) => lanes[field] > 0).map((lanes) => `${lanes[field]} ${describeEnum(lanes.priority)}`);
+    const [shedLanes, decimatedLanes] = [listLanes("shed"), listLanes("decimated")];
     this.#renderUse(sumField(gateways, "sendKbps"), sumField(gateways, "capacityKbps"));
     if (shedLanes.length > 0) {
       setBadge(getElement("link-state"), "partial", `Shed lanes: ${shedLanes.join(", ")}`);
+    } else if (decimatedLanes.length > 0) {
+      setBadge(getElement("link-state"), "decimated", `Decimated lanes: ${decimatedLanes.join(", ")}`);
     } else {
       setBadge(getElement("link-state"), "fresh", `${sumField(gateways, "liveKbps")} kbps live data`);
     }

@@ -34,9 +34,11 @@ test("a reply's age counts from its request, so a late reply is already expired"
 });
 
 test("a turbine turns stale between two replies", () => {
-  const device = { device: "a", widenedCount: 1, badCount: 0, freshFor: "0.300s", highFreshFor: "1.200s" };
+  const counts = { widenedCount: 1, decimatedCount: 0, badCount: 0 };
+  const device = { device: "a", ...counts, freshFor: "0.300s", highFreshFor: "1.200s" };
   const states = [299, 300, 1200].map((elapsedMs) => getDeviceState(device, { elapsedMs, isExpired: false }));
   assert.deepEqual(states, ["widened", "partial", "stale"]);
+  assert.equal(getDeviceState({ ...device, decimatedCount: 1 }, { elapsedMs: 0, isExpired: false }), "decimated");
   assert.equal(getDeviceState({ ...device, badCount: 1 }, { elapsedMs: 0, isExpired: false }), "fault");
   assert.equal(getDeviceState({ ...device, highFreshFor: undefined }, { elapsedMs: 300, isExpired: false }), "stale");
   assert.equal(getDeviceState(device, { elapsedMs: 0, isExpired: true }), "stale");
