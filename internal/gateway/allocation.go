@@ -67,7 +67,10 @@ func (c *Core) reallocate(now time.Duration) {
 			d.lanes[priority].followAllocation()
 		}
 	}
-	c.sender.SetPolicy(send.Policy{CopyCount: c.allocation.CopyCount, BatchDelay: c.allocation.BatchDelay})
+	c.sender.SetPolicy(send.Policy{
+		CopyCount: c.allocation.CopyCount, BatchDelay: c.allocation.BatchDelay,
+		FrameInterval: c.allocation.Schedules[schema.High].Interval,
+	})
 	if c.status.LeasesAllowed && !c.allocation.AllowsLeases {
 		// Shore revokes the leases on this report, which therefore must precede any widened frame.
 		c.status.DeviceCount, c.status.LeasesAllowed = uint64(len(c.devices)), false

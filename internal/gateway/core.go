@@ -183,7 +183,7 @@ func (c *Core) IsReplicaSilent(now time.Duration, index int) bool {
 // HandleDatagram takes a datagram from a connected replica. The error describes a malformed one.
 func (c *Core) HandleDatagram(now time.Duration, index int, datagram []byte) error {
 	err := c.sender.HandleDatagram(now, index, datagram)
-	if !errors.Is(err, send.ErrForgotten) {
+	if !errors.Is(err, send.ErrSessionDropped) {
 		return err
 	}
 	c.options.Logger.Warn("starting a new link session; devices will reconnect", "reason", err)

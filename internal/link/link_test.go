@@ -67,7 +67,7 @@ func (f *fixture) SetReplicaConnected(index int, isConnected bool) {
 
 func (f *fixture) HandleDatagram(now time.Duration, index int, datagram []byte) error {
 	err := f.sender.HandleDatagram(now, index, datagram)
-	if errors.Is(err, send.ErrForgotten) {
+	if errors.Is(err, send.ErrSessionDropped) {
 		f.forgottenCount++
 		return nil
 	}

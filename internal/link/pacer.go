@@ -25,6 +25,3 @@ func (p *Pacer) CanSend() bool { return p.tokens > 0 }
 
 // Charge takes the tokens for size bytes.
 func (p *Pacer) Charge(size int) { p.tokens = max(p.tokens-float64(size), -maxDebt) }
-
-// GetTokens returns the balance in bytes, which is negative while the Pacer is overdrawn.
-func (p *Pacer) GetTokens() float64 { return p.tokens }

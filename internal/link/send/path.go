@@ -37,9 +37,9 @@ type sentPacket struct {
 	lossTime time.Duration
 	size     int
 	// sentTotal counts the bytes sent on all paths, up to and including this packet.
-	sentTotal  int64
-	state      packetState
-	isMTUProbe bool
+	sentTotal             int64
+	state                 packetState
+	isPrimary, isMTUProbe bool
 	// blocks is nil once the packet is no longer in flight.
 	blocks []*sentBlock
 }
@@ -51,8 +51,7 @@ type path struct {
 	nextNumber  uint64
 	// sendTime is that of the last packet, and emptySendTime that of the last empty one.
 	sendTime, emptySendTime time.Duration
-	// mtu is the Sender's, which learns the fate of every packet.
-	mtu *mtuDiscovery
+	*measurements
 	// packets holds consecutive numbers up to nextNumber. Those from ackedEnd on are unanswered.
 	packets  []sentPacket
 	ackedEnd uint64
@@ -70,8 +69,13 @@ type path struct {
 	obsoleteDownloadIDs [link.DownloadKindCount]uint64
 	downloadEndTime     time.Duration
 
-	roundTrip, reorderWindow                time.Duration
-	minRoundTrip, minOneWay, minReturnDelay capacity.WindowedMinimum
+	// connectionCount tells the clocks of the replica's processes apart.
+	connectionCount int
+	// lastLoss is the last packet that was declared lost.
+	lastLoss sentPacket
+
+	roundTrip, reorderWindow  time.Duration
+	minOneWay, minReturnDelay capacity.WindowedMinimum
 }
 
 // reset starts a new connection or incarnation. Packet numbers continue.
@@ -81,16 +85,24 @@ func (p *path) reset(isConnected bool) {
 		p.reportFate(0, &p.packets[index], fateUnknown)
 	}
 	*p = path{
-		index: p.index, mtu: p.mtu, isConnected: isConnected, nextNumber: p.nextNumber, ackedEnd: p.nextNumber,
-		sendTime: -idleProbeInterval, roundTrip: initialRoundTrip,
+		index:           p.index,
+		measurements:    p.measurements,
+		isConnected:     isConnected,
+		nextNumber:      p.nextNumber,
+		ackedEnd:        p.nextNumber,
+		sendTime:        -idleProbeInterval,
+		roundTrip:       initialRoundTrip,
+		connectionCount: p.connectionCount + 1,
 	}
 }
 
 // release ends the packet's flight. holder is the path that received it, or nil.
 func (s *sentPacket) release(holder *path, now time.Duration) {
 	for _, sent := range s.blocks {
-		if sent.inFlightCount--; holder != nil {
-			sent.holder, sent.holdTime = holder, now
+		if holder != nil {
+			sent.recordArrival(now, holder)
+		} else {
+			sent.recordLoss()
 		}
 	}
 	s.blocks = nil
@@ -124,11 +136,14 @@ func (p *path) recordPacket(packet sentPacket) {
 	p.nextNumber++
 }
 
+// getMaxRoundTrip returns the longest round trip that jitter explains.
+func (p *path) getMaxRoundTrip() time.Duration { return p.roundTrip + 3*p.roundTripDeviation }
+
 // isSilent reports whether an acknowledgement is overdue. A growing queue delays packets, but
 // they keep arriving, so it does not make a path silent.
 func (p *path) isSilent(now time.Duration) bool {
-	return p.ackedEnd < p.nextNumber && now-p.unansweredTime > p.roundTrip+silenceMargin &&
-		now-p.progressTime > silenceMargin
+	return p.ackedEnd < p.nextNumber && now-p.unansweredTime > p.getMaxRoundTrip()+silenceMargin &&
+		now-p.progressTime > silenceMargin+3*p.roundTripDeviation
 }
 
 func (p *path) isHealthy(now time.Duration) bool {
@@ -141,7 +156,8 @@ func (p *path) getRank(now time.Duration) (rank int) {
 	for _, isWorse := range [...]bool{
 		!p.isConnected, p.isSilent(now), !p.replica.Ready, now < p.backoffUntil, p.replica.Leader,
 	} {
-		if rank *= 2; isWorse {
+		rank *= 2
+		if isWorse {
 			rank++
 		}
 	}
@@ -157,11 +173,11 @@ func (p *path) isBetterThan(now time.Duration, primary *path) bool {
 		(!isElectionPossible || p.readyTime > primary.readyTime+2*link.AckInterval)
 }
 
-// applyAck updates the packets' states. It returns a sample if message acknowledges a new highest packet.
-func (p *path) applyAck(now time.Duration, message *link.Ack) (capacity.Sample, bool) {
+// applyAck updates the packets' states. It returns the highest acknowledged packet if that is a new one.
+func (p *path) applyAck(now time.Duration, message *link.Ack) (newest sentPacket, isNew bool) {
 	end := message.Received.GetEnd()
 	if end < p.ackedEnd && end > 0 || end > p.nextNumber {
-		return capacity.Sample{}, false
+		return sentPacket{}, false
 	}
 	p.replica, p.acceptsShortHeader = message.Replica, message.AcceptsShortHeader
 	if p.replica.Ready {
@@ -169,47 +185,80 @@ func (p *path) applyAck(now time.Duration, message *link.Ack) (capacity.Sample, 
 	}
 	position := len(p.packets) - int(min(p.nextNumber-end, uint64(len(p.packets)))) - 1
 	if position < 0 {
-		return capacity.Sample{}, false
+		return sentPacket{}, false
 	}
-	newest := p.packets[position]
-	sample := capacity.Sample{SendTime: newest.sendTime, SentTotal: newest.sentTotal}
+	newest = p.packets[position]
 	for index := range position + 1 {
-		p.resolvePacket(now, &p.packets[index], message.Received, &sample)
+		p.resolvePacket(now, &p.packets[index], message.Received, newest.sendTime)
 	}
 	if end == p.ackedEnd {
-		return capacity.Sample{}, false
+		return sentPacket{}, false
 	}
 	p.ackedEnd, p.progressTime = end, now
 	if position+1 < len(p.packets) {
 		p.unansweredTime = p.packets[position+1].sendTime
 	}
-	p.roundTrip = max(now-newest.sendTime-message.AckDelay, 0)
-	// The one-way delay ignores the downlink, and the round trip survives a jump of the replica's clock.
-	sample.QueueDelay = min(p.minRoundTrip.GetExcess(now, p.roundTrip),
-		p.minOneWay.GetExcess(now, message.ReceiveTime-newest.sendTime))
-	return sample, true
+	p.recordRoundTrip(now, max(now-newest.sendTime-message.AckDelay, 0), newest)
+	p.minOneWay.GetExcess(now, message.ReceiveTime-newest.sendTime-p.estimator.GetSendingTime(newest.size))
+	return newest, true
 }
 
-func (p *path) resolvePacket(now time.Duration, packet *sentPacket, set rangeset.Set, sample *capacity.Sample) {
+func (p *path) recordRoundTrip(now, roundTrip time.Duration, packet sentPacket) {
+	// Only a decrease counts, twice: a growing queue must not postpone the timeouts that it makes urgent.
+	if p.roundTrip != initialRoundTrip {
+		decrease := min(max(p.roundTrip-roundTrip, 0), p.roundTripDeviation*2+silenceMargin/4)
+		p.roundTripDeviation += (2*decrease - p.roundTripDeviation) / 16
+	}
+	p.roundTrip = roundTrip
+	if packet.isPrimary {
+		p.baseRoundTrip.Record(now, max(roundTrip-p.estimator.GetSendingTime(packet.size), 0), baseRoundTripWindow)
+	}
+}
+
+func (p *path) newSample(newest sentPacket, message *link.Ack) capacity.Sample {
+	return capacity.Sample{
+		SendTime: newest.sendTime, Size: newest.size, SentTotal: newest.sentTotal,
+		Clock: p.connectionCount<<8 | p.index, ArrivalTime: message.ReceiveTime, MinDelay: p.minOneWay.GetValue(),
+	}
+}
+
+// resolvePacket updates a packet that is not newer than the newest received one.
+func (p *path) resolvePacket(now time.Duration, packet *sentPacket, set rangeset.Set, newestSendTime time.Duration) {
 	switch {
 	case packet.state == received:
 	case set.Contains(packet.number):
 		if packet.state == lost {
 			p.reorderWindow = min(p.reorderWindow+reorderStep, maxReorderWindow)
-		}
-		if packet.state == inFlight {
-			sample.ReceivedBytes += packet.size
+		} else {
+			p.estimator.AddPacket(capacity.Packet{
+				SendTime: packet.sendTime, Size: packet.size, IsPrimary: packet.isPrimary,
+			})
 		}
 		p.reportFate(now, packet, fateReceived)
 		packet.state = received
 		packet.release(p, now)
 	case packet.state == inFlight || packet.state == timedOut:
-		if packet.state == inFlight && !packet.isMTUProbe {
-			sample.LostBytes += packet.size
-		}
 		p.reportFate(now, packet, fateLost)
-		packet.state, packet.lossTime = overtaken, now+p.reorderWindow-(sample.SendTime-packet.sendTime)
+		packet.state, packet.lossTime = overtaken, now+p.reorderWindow-(newestSendTime-packet.sendTime)
+		if now >= packet.lossTime {
+			p.declareLost(now, packet)
+		}
 	}
+}
+
+func (p *path) declareLost(now time.Duration, packet *sentPacket) {
+	packet.state, p.reorderWindow = lost, p.reorderWindow-p.reorderWindow/32
+	packet.release(nil, now)
+	// A probe that exceeds the MTU says nothing about the link's loss (RFC 8899, section 3).
+	if packet.isMTUProbe {
+		return
+	}
+	report := capacity.Packet{SendTime: packet.sendTime, Size: packet.size, IsLost: true, IsPrimary: packet.isPrimary}
+	if p.lastLoss.state == lost && p.lastLoss.number+1 == packet.number {
+		report.RunTime = max(packet.sendTime-p.lastLoss.sendTime, time.Nanosecond)
+	}
+	p.lastLoss = *packet
+	p.estimator.AddPacket(report)
 }
 
 // detectLosses releases the blocks of packets whose acknowledgement is no longer expected.
@@ -218,10 +267,10 @@ func (p *path) detectLosses(now time.Duration) {
 	for index := range p.packets {
 		switch packet := &p.packets[index]; {
 		case packet.state == overtaken && now >= packet.lossTime:
-			packet.state, p.reorderWindow = lost, p.reorderWindow-p.reorderWindow/32
-			packet.release(nil, now)
+			p.declareLost(now, packet)
 		case packet.state == inFlight &&
-			(isSilent && now-packet.sendTime > p.roundTrip+silenceMargin || now-packet.sendTime > packetRetention):
+			(isSilent && now-packet.sendTime > p.getMaxRoundTrip()+silenceMargin ||
+				now-packet.sendTime > packetRetention):
 			p.reportFate(now, packet, fateUnknown)
 			packet.state = timedOut
 			packet.release(nil, now)

@@ -200,7 +200,7 @@ func (q *classQueue) sliceBlock(index, maxBytes int) {
 			Class: q.class, Number: sent.number, BlockSize: whole.BlockSize, Offset: offset, Data: data,
 		}
 		part := &sentBlock{number: sent.number, data: slice.Append(nil), slice: slice, whole: cmp.Or(sent.whole, sent)}
-		part.isUrgent, part.isSlice = sent.isUrgent, true
+		part.repairState = repairState{isUrgent: sent.isUrgent, isSlice: true, deadline: sent.deadline}
 		parts = append(parts, part)
 		offset += len(data)
 	}

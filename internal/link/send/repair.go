@@ -7,64 +7,98 @@ import (
 )
 
 const (
-	// The commit timeout doubles with each attempt, up to maxCommitBackoff times.
+	// link.CommitTimeout doubles with each attempt, up to maxCommitBackoff times.
 	maxCommitBackoff = 2
-	// handoverTimeout replaces commitTimeout if the holder has failed and another replica has not.
-	handoverTimeout = 200 * time.Millisecond
-	// replicaBackoff is how long a replica that did not commit a block is avoided.
+	// handoverTimeout replaces link.CommitTimeout if the holder has failed and another replica has not.
+	// In that time an acknowledgement would have reported a commit from before the failure.
+	handoverTimeout = 2 * link.AckInterval
+	// replicaBackoff is how long a replica that did not commit a block ranks behind the others.
 	replicaBackoff = 2 * time.Second
 	// urgentMargin, beyond a round trip, is how long an urgent block waits for an acknowledgement. It
-	// covers one ackInterval, jitter and the sending of a packet, but no lost acknowledgement.
-	urgentMargin = link.AckInterval + 60*time.Millisecond
-	// repairOverhead is what batching, the wait for an acknowledgement and the commit add to a repair.
-	repairOverhead = link.AckInterval + 70*time.Millisecond
+	// covers one link.AckInterval and the timers of both ends, but no lost acknowledgement.
+	urgentMargin = link.AckInterval + 6*link.PollInterval
+)
+
+// repairPhase says what an uncommitted block is waiting for.
+type repairPhase uint8
+
+const (
+	// phaseLost means that no packet with the block is in flight, and no replica is known to hold it.
+	phaseLost repairPhase = iota
+	// phaseInFlight waits for an acknowledgement of a packet.
+	phaseInFlight
+	// phaseHeld waits for holder to commit it.
+	phaseHeld
 )
 
 // repairState decides when an uncommitted block is sent again.
 type repairState struct {
+	phase repairPhase
 	// isUrgent marks a Control or High block, which cannot wait for proof of its loss.
-	isUrgent bool
-	isSlice  bool
+	isUrgent, isSlice bool
+	// deadline is when a High block must be saved.
+	deadline time.Duration
 	// sendTime is that of the first transmission or the latest retransmission.
 	sendTime time.Duration
 	// inFlightCount counts the packets with the block that are neither received nor lost.
 	inFlightCount int
-	// copyCount of the copyLimit copies of that transmission are sent.
-	copyCount, copyLimit int
-	hasSpareCopy         bool
-	// holder is the path that last reported the block received, at holdTime. It is nil after a
-	// retransmission.
+	// copyCount of the copyLimit copies of that transmission are sent. The first reservedCopyCount
+	// precede new data.
+	copyCount, copyLimit, reservedCopyCount int
+	// holder last reported the block received, at holdTime. It is set in phaseHeld.
 	holder       *path
 	holdTime     time.Duration
 	timeoutCount int
 }
 
-// needsRetransmission reports whether every transmission was lost or has failed to commit, or,
-// for an urgent block, has gone unacknowledged for too long.
-func (r *repairState) needsRetransmission(now time.Duration, primary *path) bool {
-	if r.inFlightCount > 0 {
-		return r.isUrgent && r.holder == nil && now-r.sendTime > primary.roundTrip+urgentMargin
-	}
-	if r.holder == nil {
-		return true
-	}
-	if !r.holder.isHealthy(now) && primary.isHealthy(now) {
-		return now-r.holdTime > handoverTimeout
-	}
-	return now-r.holdTime > link.CommitTimeout<<min(r.timeoutCount, maxCommitBackoff)
-}
-
-// recordTransmission starts a transmission that copyLimit copies follow.
-func (r *repairState) recordTransmission(now time.Duration, copyLimit int) {
-	r.sendTime = now
-	r.copyCount = 0
-	r.copyLimit = copyLimit
-	if r.holder != nil {
+// recordTransmission starts a first transmission or a retransmission.
+func (r *repairState) recordTransmission(now time.Duration) {
+	if r.phase == phaseHeld {
 		// A slice is not committed while another is missing, which is no fault of its holder.
 		if !r.isSlice {
 			r.holder.backoffUntil = now + replicaBackoff
 		}
-		r.holder = nil
 		r.timeoutCount++
 	}
+	r.phase, r.holder = phaseInFlight, nil
+	r.sendTime, r.copyCount = now, 0
+}
+
+// recordPacket counts a packet with the block or a copy of it.
+func (r *repairState) recordPacket() {
+	r.inFlightCount++
+	if r.phase == phaseLost {
+		r.phase = phaseInFlight
+	}
+}
+
+// recordArrival takes the acknowledgement of a packet with the block.
+func (r *repairState) recordArrival(now time.Duration, holder *path) {
+	r.inFlightCount--
+	r.phase = phaseHeld
+	r.holder, r.holdTime = holder, now
+}
+
+// recordLoss takes the loss of a packet with the block.
+func (r *repairState) recordLoss() {
+	r.inFlightCount--
+	if r.phase == phaseInFlight && r.inFlightCount == 0 {
+		r.phase = phaseLost
+	}
+}
+
+// needsRetransmission reports whether every transmission was lost or has failed to commit, or,
+// for an urgent block, has gone unacknowledged for too long.
+func (r *repairState) needsRetransmission(now time.Duration, primary *path) bool {
+	switch {
+	case r.phase == phaseLost:
+		return true
+	case r.phase == phaseInFlight:
+		return r.isUrgent && now-r.sendTime > primary.getMaxRoundTrip()+urgentMargin
+	case r.inFlightCount > 0:
+		return false
+	case !r.holder.isHealthy(now) && primary.isHealthy(now):
+		return now-r.holdTime > handoverTimeout
+	}
+	return now-r.holdTime > link.CommitTimeout<<min(r.timeoutCount, maxCommitBackoff)
 }

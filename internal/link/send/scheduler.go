@@ -33,7 +33,7 @@ func (b *packetBuilder) getFreeBytes() int { return b.maxSize - len(b.data) }
 
 func (b *packetBuilder) addBlock(sent *sentBlock) {
 	b.data, b.blocks = append(b.data, sent.data...), append(b.blocks, sent)
-	sent.inFlightCount++
+	sent.recordPacket()
 }
 
 // Poll sends what is due and what the pacer allows. Call it every PollInterval.
@@ -53,6 +53,8 @@ func (s *Sender) Poll(now time.Duration, transmit Transmit) {
 	s.backfill.update(now, s.GetCapacity(), s.IsUp(now) && s.session.queues[link.Backfill].canFormBlock())
 	if s.isStandby || !s.IsUp(now) {
 		s.estimator.Suspend(now)
+	} else {
+		s.estimator.Poll(now)
 	}
 	s.updateStall(now)
 	if s.primary != nil {
@@ -60,7 +62,6 @@ func (s *Sender) Poll(now time.Duration, transmit Transmit) {
 		s.sendMTUProbe(now, transmit)
 	}
 	if s.IsUp(now) {
-		s.estimator.StartProbeIfDue(now)
 		for s.pacer.CanSend() && s.primary.isConnected {
 			packet := s.buildPacket(now)
 			if packet == nil {
@@ -127,24 +128,22 @@ func (s *Sender) sendPacket(now time.Duration, packet *packetBuilder, transmit T
 	s.pacer.Charge(size)
 	s.counters.Total += int64(size)
 	packet.path.recordPacket(sentPacket{
-		sendTime: now, size: size, sentTotal: s.counters.Total, blocks: packet.blocks, isMTUProbe: packet.isMTUProbe,
+		sendTime: now, size: size, sentTotal: s.counters.Total, blocks: packet.blocks,
+		isPrimary: packet.path == s.primary, isMTUProbe: packet.isMTUProbe,
 	})
 	transmit(packet.path.index, packet.data)
 }
 
 // buildPacket returns the most important packet that is due, or nil: repairs, copies, High, Control,
-// the other live classes, spare copies, backfill, and then the padding of a capacity probe. Copies
+// the other live classes, unreserved copies, backfill, and then the padding of a capacity probe. Copies
 // precede High because on a slow link High is always due.
 func (s *Sender) buildPacket(now time.Duration) *packetBuilder {
 	packet := s.startPacket(s.primary)
 	s.addRetransmissions(now, packet)
-	isProbing := s.estimator.IsProbing(now)
+	isProbing := s.estimator.NeedsPadding(now)
 	if len(packet.blocks) == 0 {
-		if copies := s.buildCopies(now); copies != nil {
+		if copies := s.buildCopies(now, !s.isDue(now, link.Low)); copies != nil {
 			return copies
-		}
-		if !s.isDue(now, link.Low) && s.addSpareCopies(now, packet) {
-			return packet
 		}
 		if !isProbing && !s.isDue(now, link.Backfill) {
 			return nil
@@ -155,14 +154,13 @@ func (s *Sender) buildPacket(now time.Duration) *packetBuilder {
 			s.addNewBlock(now, packet, class)
 		}
 	}
-	if len(packet.blocks) > 0 {
-		return packet
-	}
-	if !isProbing {
+	if isProbing {
+		// Packets of one size have the same sending time, whatever the link's rate has become.
+		s.counters.Optional += int64(packet.getFreeBytes())
+		packet.data = link.AppendPadding(packet.data, packet.maxSize)
+	} else if len(packet.blocks) == 0 {
 		return nil
 	}
-	s.counters.Optional += int64(packet.getFreeBytes())
-	packet.data = link.AppendPadding(packet.data, packet.maxSize)
 	return packet
 }
 
@@ -181,7 +179,8 @@ func (s *Sender) isDue(now time.Duration, last link.Class) bool {
 		if queue.class <= link.High {
 			delay = s.policy.BatchDelay
 		}
-		if size += queue.queuedBytes; size >= s.mtu.confirmedSize-blockOverhead || queue.getWait(now) >= delay {
+		size += queue.queuedBytes
+		if size >= s.mtu.confirmedSize-blockOverhead || queue.getWait(now) >= delay {
 			return true
 		}
 	}
@@ -200,11 +199,16 @@ func (s *Sender) orderClasses(now time.Duration) [link.ClassCount]link.Class {
 }
 
 func (s *Sender) addNewBlock(now time.Duration, packet *packetBuilder, class link.Class) {
+	queueTime := now - s.GetWait(now, class)
 	sent := s.session.queues[class].formBlock(packet.getFreeBytes())
 	if sent == nil {
 		return
 	}
-	sent.recordTransmission(now, s.policy.CopyCount)
+	sent.recordTransmission(now)
+	if class == link.High {
+		sent.deadline = s.getHighDeadline(queueTime)
+		s.planCopies(now, sent, false)
+	}
 	packet.addBlock(sent)
 	if class == link.Backfill {
 		s.counters.Optional += int64(len(sent.data))
@@ -235,7 +239,10 @@ func (s *Sender) addRetransmissions(now time.Duration, packet *packetBuilder) {
 			if len(sent.data) > packet.getFreeBytes() {
 				return
 			}
-			sent.recordTransmission(now, s.getRepairCopyCount())
+			sent.recordTransmission(now)
+			if queue.class == link.High {
+				s.planCopies(now, sent, true)
+			}
 			packet.addBlock(sent)
 			s.counters.Retransmitted += int64(len(sent.data))
 		}

@@ -22,13 +22,11 @@ const (
 	outageTimeout = 1500 * time.Millisecond
 	// redialDelay lets a path without traffic lose a probe or two.
 	redialDelay = 2 * idleProbeInterval
-	// baseRoundTripWindow outlasts a storm, in which every round trip includes a full packet's sending.
-	baseRoundTripWindow = 5 * time.Minute
 )
 
-// ErrForgotten means that shore has dropped the Sender's state. The Sender has started a new
+// ErrSessionDropped means that shore has dropped the Sender's state. The Sender has started a new
 // incarnation and every Flow is void: devices must send their unsaved payloads again.
-var ErrForgotten = errors.New("shore no longer holds this gateway's session")
+var ErrSessionDropped = errors.New("shore no longer holds this gateway's session")
 
 // SenderOptions configures a Sender.
 type SenderOptions struct {
@@ -41,10 +39,13 @@ type SenderOptions struct {
 
 // Policy says how a Sender spends spare capacity on latency.
 type Policy struct {
-	// CopyCount is the number of copies of each High block that go to other replicas.
+	// CopyCount is the number of copies of each High block that the link has room for. Further ones that
+	// the deadline needs are sent if it is idle.
 	CopyCount int
 	// BatchDelay is how long a High message may wait for a packet to fill.
 	BatchDelay time.Duration
+	// FrameInterval is the time between the High messages of a flow, which its lag limit must cover too.
+	FrameInterval time.Duration
 }
 
 // Sender is a gateway's end of the link.
@@ -61,14 +62,11 @@ type Sender struct {
 	progressTime time.Duration
 	// silenceEnd is a round trip after the primary path was last silent.
 	silenceEnd time.Duration
-	// baseRoundTrip is the least of any path within baseRoundTripWindow.
-	baseRoundTrip capacity.WindowedMinimum
 
-	estimator capacity.Estimator
-	pacer     link.Pacer
-	mtu       mtuDiscovery
-	backfill  backfillLimiter
-	counters  Counters
+	measurements
+	pacer    link.Pacer
+	backfill backfillLimiter
+	counters Counters
 
 	deviceCount, otherDeviceCount, otherCapacityKbps uint64
 	// isStandby suspends the estimator, because this gateway sends too little to measure the link.
@@ -99,8 +97,9 @@ type Counters struct {
 // NewSender returns a Sender without paths.
 func NewSender(options SenderOptions) *Sender {
 	s := &Sender{options: options, random: rand.New(rand.NewChaCha8(options.Seed)), progressTime: -outageTimeout}
-	s.estimator = capacity.NewEstimator(float64(options.RateKbps) * bytesPerKilobit * utilization)
-	s.session, s.backfill.maxRate = newSenderSession(s.random.Uint64()), s.estimator.Ceiling
+	ceiling := float64(options.RateKbps) * bytesPerKilobit * utilization
+	s.estimator = capacity.NewEstimator(ceiling)
+	s.session, s.backfill.maxRate = newSenderSession(s.random.Uint64()), ceiling
 	s.downloadRate.share = initialDownloadShare
 	s.mtu = newMTUDiscovery()
 	for kind := range link.DownloadKindCount {
@@ -113,7 +112,7 @@ func NewSender(options SenderOptions) *Sender {
 // with a new Receiver, or has none any more.
 func (s *Sender) SetPathConnected(index int, isConnected bool) {
 	for len(s.paths) <= index {
-		s.paths = append(s.paths, &path{index: len(s.paths), mtu: &s.mtu})
+		s.paths = append(s.paths, &path{index: len(s.paths), measurements: &s.measurements})
 	}
 	s.paths[index].reset(isConnected)
 	s.stopDownloads(s.paths[index])
@@ -155,8 +154,7 @@ func (s *Sender) HandleDatagram(now time.Duration, pathIndex int, datagram []byt
 	if message.IsSessionDropped {
 		return s.restartSession(nil)
 	}
-	if sample, isNew := source.applyAck(now, message); isNew {
-		s.baseRoundTrip.Record(now, source.roundTrip, baseRoundTripWindow)
+	if newest, isNew := source.applyAck(now, message); isNew {
 		s.downloadRate.recordAck(now, source.minReturnDelay.GetExcess(now, now-message.ReceiveTime-message.AckDelay))
 		s.clusterClock.observeAck(now, message.Replica, source.roundTrip)
 		if message.Replica.Ready {
@@ -165,7 +163,9 @@ func (s *Sender) HandleDatagram(now time.Duration, pathIndex int, datagram []byt
 		if source == s.primary {
 			s.backfill.observeDelay(now, message.ApplyDelay, s.GetCapacity())
 		}
-		s.estimator.AddSample(now, sample, s.counters.Total)
+		if newest.isPrimary && !newest.isMTUProbe {
+			s.estimator.AddSample(now, source.newSample(newest, message), s.counters.Total)
+		}
 	}
 	if s.session.identity.SessionID == 0 {
 		s.session.identity = message.Identity
@@ -186,7 +186,7 @@ func (s *Sender) restartSession(cause error) error {
 		item.reset(item.isConnected)
 		s.stopDownloads(item)
 	}
-	return errors.Join(ErrForgotten, cause)
+	return errors.Join(ErrSessionDropped, cause)
 }
 
 // IsUp reports whether a replica that can commit is receiving packets.
@@ -200,59 +200,11 @@ func (s *Sender) NeedsRedial(now time.Duration, index int) bool {
 	return s.paths[index].isSilent(now - redialDelay)
 }
 
-// GetCapacity returns this gateway's share of the link's estimated capacity, in bytes per second.
-func (s *Sender) GetCapacity() float64 { return s.estimator.Capacity * s.estimator.Share }
-
 // GetBackfillRate returns the most that backfill may take at present, in bytes per second.
 func (s *Sender) GetBackfillRate() float64 { return s.backfill.getRate(s.GetCapacity()) }
 
 // SetMaxBackfillRate limits GetBackfillRate.
 func (s *Sender) SetMaxBackfillRate(rate float64) { s.backfill.maxRate = rate }
-
-// IsFaded reports whether the estimated capacity is below the configured rate.
-func (s *Sender) IsFaded() bool { return s.estimator.Capacity < s.estimator.Ceiling }
-
-// IsDraining reports whether sending is paused until the link's queue is empty.
-func (s *Sender) IsDraining(now time.Duration) bool { return now < s.estimator.ResumeTime }
-
-// GetLossRate returns the share of packets that the link loses when it is not saturated.
-func (s *Sender) GetLossRate() float64 { return s.estimator.LossRate }
-
-// GetRepairTime returns the time from Flow.Write until a High payload that is lost once is saved.
-// A fade adds the queue of a probe, and heavy loss the last copy of the retransmission.
-func (s *Sender) GetRepairTime() time.Duration {
-	delay := s.baseRoundTrip.GetValue()*3/2 + 3*s.estimator.GetPacketTime() + repairOverhead
-	if s.IsFaded() {
-		delay += capacity.ProbeDuration / 2
-	}
-	if s.isLossHeavy() {
-		delay += copyDelays[len(copyDelays)-1]
-	}
-	return delay
-}
-
-// GetTransitTime returns the time from the sending of a block until a replica has it, without loss.
-func (s *Sender) GetTransitTime() time.Duration {
-	return s.baseRoundTrip.GetValue()/2 + s.estimator.GetPacketTime()
-}
-
-// GetPayloadRate returns the part of GetCapacity that is left for chunks in full packets, after headers,
-// empty packets, reports and the retransmissions that the measured loss needs.
-func (s *Sender) GetPayloadRate() float64 {
-	const controlRate = 200
-	size := float64(s.mtu.confirmedSize)
-	efficiency := (size - 3 - 2*blockOverhead) / (size + link.PacketOverhead)
-	return max(s.GetCapacity()*efficiency*(1-s.GetLossRate())-controlRate, 0)
-}
-
-// GetSendBudget returns how many more bytes the pacer can send within horizon, beyond those that wait.
-func (s *Sender) GetSendBudget(now, horizon time.Duration) int {
-	budget := int(s.pacer.GetTokens() + s.estimator.GetPacingRate(now)*horizon.Seconds())
-	for class := range link.Backfill {
-		budget -= s.GetBacklog(now, class)
-	}
-	return max(budget, 0)
-}
 
 // GetBacklog returns the bytes of class that wait for their first transmission or a retransmission.
 func (s *Sender) GetBacklog(now time.Duration, class link.Class) int {

@@ -16,10 +16,11 @@ func (s *Sender) SetDeviceCount(count int) {
 		otherCount -= min(uint64(max(count-s.session.countBoundDevices(), 0)), otherCount)
 	}
 	share := float64(count) / float64(max(s.deviceCount+otherCount, 1))
-	s.estimator.Share, s.isStandby = max(share, minShare), count == 0
+	s.estimator.SetShare(max(share, minShare))
+	s.isStandby = count == 0
 	if share < maxStandbyShare && s.otherCapacityKbps > 0 {
 		// The report is rounded, which must not make the configured rate look like a fade.
-		s.estimator.SetCapacity(float64(s.otherCapacityKbps+1) * bytesPerKilobit / (1 - share))
+		s.estimator.AdoptCapacity(float64(s.otherCapacityKbps+1) * bytesPerKilobit / (1 - share))
 		s.isStandby = true
 	}
 }

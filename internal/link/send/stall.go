@@ -2,8 +2,6 @@ package send
 
 import (
 	"time"
-
-	"twinsync.example/twinsync/internal/link"
 )
 
 // StallTimeout is how long a link that is up may save no report, of which there is one a second, before it
@@ -23,11 +21,3 @@ func (s *Sender) updateStall(now time.Duration) {
 
 // IsStalled reports whether the link has been up for StallTimeout without saving a report.
 func (s *Sender) IsStalled() bool { return s.isStalled }
-
-// GetPacketSize returns the bytes that a packet holds within the path MTU as known so far.
-func (s *Sender) GetPacketSize() int { return s.mtu.confirmedSize }
-
-// GetMTU returns the largest IP packet that is known to arrive, and whether the search for a larger one has ended.
-func (s *Sender) GetMTU() (size int, isFinal bool) {
-	return s.mtu.confirmedSize + link.PacketOverhead, s.mtu.state == mtuSearchComplete
-}

@@ -1,0 +1,55 @@
+package capacity
+
+import (
+	"time"
+
+	"twinsync.example/twinsync/internal/link"
+)
+
+// maxVerifyTime ends a test that has too few packets, since there are no probes meanwhile.
+const maxVerifyTime = 10 * time.Second
+
+func (e *Estimator) becomeVerifying(now time.Duration) {
+	e.state, e.stateTime = Verifying, now
+	evidence := window{first: e.lossWatch.start, last: e.history.getLast(), total: span{counts: e.lossWatch.counts}}
+	e.finding, e.verifiedCounts = finding{window: evidence, rate: e.GetCapacity(), rateError: maxMargin}, packetCounts{}
+	e.measureLossyRate()
+}
+
+// measureLossyRate sets the rate for Verifying. The first half of the evidence may precede the rise of the loss.
+func (e *Estimator) measureLossyRate() {
+	w := &e.finding.window
+	points := e.history.points[e.history.findPoint(convertSeconds((w.first.sendTime+w.last.sendTime)/2)):]
+	if len(points) < 2 {
+		return
+	}
+	if total := measureSpan(points, w.first.loss); total.arrivalTime > 0 {
+		e.finding.rate = max(total.crossedBytes/total.arrivalTime, minRate*e.share)
+	}
+}
+
+// updateVerifying compares the runs of loss at the lower rate with those of as many packets before.
+func (e *Estimator) updateVerifying(now, sendTime time.Duration) {
+	if sendTime <= e.stateTime {
+		e.measureLossyRate()
+	}
+	if sendTime <= e.stateTime+link.AckInterval {
+		return
+	}
+	e.verifiedCounts.add(e.history.getLast().counts)
+	before, after := e.finding.window.total.counts, e.verifiedCounts
+	// The test takes twice the packets that showed the rise, because they were picked for their losses.
+	randomRuns := e.finding.window.first.loss.runRate * float64(before.packetCount)
+	switch {
+	case float64(after.runCount) > 2*(randomRuns+(float64(before.runCount)-randomRuns)/4):
+		before.add(after)
+		e.loss.replace(before)
+	case after.packetCount >= 2*before.packetCount:
+		e.rate, e.rateError = max(min(e.finding.rate/e.share, e.rate), minRate), e.finding.rateError
+		e.loss = e.finding.window.first.loss
+	case now-e.stateTime < maxVerifyTime:
+		return
+	}
+	e.lossWatch = lossWatch{}
+	e.becomeSteady(now, e.stateTime)
+}

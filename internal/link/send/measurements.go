@@ -1,0 +1,78 @@
+package send
+
+import (
+	"time"
+
+	"twinsync.example/twinsync/internal/link"
+	"twinsync.example/twinsync/internal/link/capacity"
+)
+
+// measurements holds what all paths learn about the link that they share.
+type measurements struct {
+	estimator *capacity.Estimator
+	mtu       mtuDiscovery
+	// baseRoundTrip is the least of the primary path within baseRoundTripWindow, without the packet's own sending time.
+	baseRoundTrip capacity.WindowedMinimum
+	// roundTripDeviation is the mean difference between consecutive round trips of a path.
+	roundTripDeviation time.Duration
+}
+
+// baseRoundTripWindow outlasts the queue of a fade or a probe.
+const baseRoundTripWindow = 3 * time.Second
+
+// commitTime is what the commit and the timers of both ends add to the way of a payload.
+const commitTime = 7 * link.PollInterval
+
+// GetCapacity returns this gateway's share of the link's estimated capacity, in bytes per second.
+func (s *Sender) GetCapacity() float64 { return s.estimator.GetCapacity() }
+
+// IsFaded reports whether the estimated capacity is below the configured rate.
+func (s *Sender) IsFaded() bool { return s.estimator.IsFaded() }
+
+// GetLossRate returns the share of packets that the link loses when it is not saturated.
+func (s *Sender) GetLossRate() float64 { return s.estimator.GetLoss().Rate }
+
+// GetPacketSize returns the bytes that a packet holds within the path MTU as known so far.
+func (s *Sender) GetPacketSize() int { return s.mtu.confirmedSize }
+
+// GetMTU returns the largest IP packet that is known to arrive, and whether the search for a larger one has ended.
+func (s *Sender) GetMTU() (size int, isFinal bool) {
+	return s.mtu.confirmedSize + link.PacketOverhead, s.mtu.state == mtuSearchComplete
+}
+
+// getOneWayTime returns the delay of a full packet in one direction. The mean of a uniform jitter is 1.7
+// standard deviations above its minimum.
+func (s *Sender) getOneWayTime() time.Duration {
+	return s.baseRoundTrip.GetValue()/2 + s.estimator.GetSendingTime(s.mtu.confirmedSize) +
+		17*s.estimator.GetJitter()/10
+}
+
+// GetTransitTime returns the time from the sending of a block until it is committed, without loss.
+func (s *Sender) GetTransitTime() time.Duration {
+	return s.getOneWayTime() + s.estimator.GetProbeDelay() + commitTime
+}
+
+// getRepairRoundTime returns the time from a lost transmission to the next: the rest of the burst, the
+// way of the next packet, and the acknowledgement that shows the gap.
+func (s *Sender) getRepairRoundTime() time.Duration {
+	return s.estimator.GetLoss().BurstTime + 2*s.getOneWayTime() + link.AckInterval
+}
+
+// GetRepairTime returns the time from the sending of a High block that is lost until it is committed. If
+// two transmissions are too few for the measured loss, that includes the further copies of the second.
+func (s *Sender) GetRepairTime() time.Duration {
+	repairTime := s.getRepairRoundTime() + s.GetTransitTime()
+	if copyCount := s.divideAttempts(1) - 1; copyCount > 1 {
+		repairTime += time.Duration(copyCount-1) * s.getCopySpacing(copyCount)
+	}
+	return repairTime
+}
+
+// GetPayloadRate returns the part of GetCapacity that is left for chunks in full packets, after headers,
+// empty packets, reports and the retransmissions that the measured loss needs.
+func (s *Sender) GetPayloadRate() float64 {
+	const controlRate = 200
+	size := float64(s.mtu.confirmedSize)
+	efficiency := (size - 3 - 2*blockOverhead) / (size + link.PacketOverhead)
+	return max(s.GetCapacity()*efficiency*(1-s.GetLossRate())-controlRate, 0)
+}

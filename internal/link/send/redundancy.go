@@ -1,0 +1,115 @@
+package send
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"twinsync.example/twinsync/internal/link"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+const (
+	// MaxCopyCount limits Policy.CopyCount: one copy for each other replica.
+	MaxCopyCount = 2
+	// maxMissProbability is the chance that a High block may miss its deadline by random loss. It is under
+	// a third of the 0.1% of the time for which High may be stale.
+	maxMissProbability = 3e-4
+	// minAttemptCount covers the failure of a replica on a link that loses nothing.
+	minAttemptCount = 2
+	// maxAttemptCount limits the transmissions of a block in one round, which suffices up to 13% loss.
+	maxAttemptCount = 4
+	// minCopySpacing lets the original commit first, so that its copy is not logged.
+	minCopySpacing = 50 * time.Millisecond
+	// maxCopyPrecedence is the wait of new High messages from which they precede copies. After an overflow
+	// the copies of many repairs would otherwise starve them.
+	maxCopyPrecedence = 150 * time.Millisecond
+)
+
+// getCopyCount is the rule for redundancy. It returns the copies that a High block needs now, if it must
+// arrive within slack: the measured loss gives the transmissions that it needs in all, and they are
+// divided among the rounds of repair that still fit.
+func (s *Sender) getCopyCount(slack time.Duration) int {
+	roundCount := 1 + max(slack-s.GetTransitTime(), 0)/s.getRepairRoundTime()
+	return s.divideAttempts(int(roundCount)) - 1
+}
+
+// divideAttempts returns the transmissions in each of roundCount rounds.
+func (s *Sender) divideAttempts(roundCount int) int {
+	attemptCount := max(math.Log(maxMissProbability)/math.Log(s.GetLossRate()), minAttemptCount)
+	return int(min(math.Ceil(attemptCount/float64(roundCount)), maxAttemptCount))
+}
+
+// planCopies sets the copies of a High block's transmission at now.
+func (s *Sender) planCopies(now time.Duration, sent *sentBlock, isRepair bool) {
+	sent.copyLimit = s.getCopyCount(sent.deadline - now)
+	sent.reservedCopyCount = sent.copyLimit
+	if !isRepair {
+		// Repairs are few, but the copies of all first transmissions take a share that the caller decides.
+		sent.reservedCopyCount = s.policy.CopyCount
+		sent.copyLimit = max(sent.copyLimit, s.policy.CopyCount)
+	}
+}
+
+// getHighDeadline returns when a High message that was written at queueTime must be saved.
+func (s *Sender) getHighDeadline(queueTime time.Duration) time.Duration {
+	return queueTime + s.options.LagLimits[schema.High] - s.policy.FrameInterval
+}
+
+// getCopySpacing returns the time between a transmission and each of its copyCount copies. It exceeds most
+// bursts of loss, as long as the last copy leaves within half a round trip.
+func (s *Sender) getCopySpacing(copyCount int) time.Duration {
+	spacing := min(3*s.estimator.GetLoss().BurstTime, s.baseRoundTrip.GetValue()/time.Duration(2*copyCount))
+	return max(spacing, minCopySpacing)
+}
+
+// needsCopy reports whether the block's next copy is due. One that is a round trip late is dropped.
+func (s *Sender) needsCopy(now time.Duration, sent *sentBlock, isLinkIdle bool) bool {
+	if sent.copyCount >= sent.copyLimit || sent.copyCount >= sent.reservedCopyCount && !isLinkIdle {
+		return false
+	}
+	age := now - sent.sendTime
+	return age >= time.Duration(sent.copyCount+1)*s.getCopySpacing(sent.copyLimit) &&
+		age < max(s.baseRoundTrip.GetValue(), maxAttemptCount*minCopySpacing)
+}
+
+// chooseCopyPath returns the path of a block's copy number index. Each copy goes to another
+// replica while there is one, so that no death and single loss together remove them all.
+func (s *Sender) chooseCopyPath(now time.Duration, index int) *path {
+	others := slices.DeleteFunc(slices.Clone(s.paths), func(item *path) bool {
+		return item == s.primary || !item.isConnected || item.isSilent(now)
+	})
+	if index >= len(others) {
+		return s.primary
+	}
+	slices.SortStableFunc(others, func(a, b *path) int { return a.getRank(now) - b.getRank(now) })
+	return others[index]
+}
+
+// buildCopies returns a packet of High blocks whose next copy is due, or nil. Copies beyond the reserved
+// ones are sent only if isLinkIdle.
+func (s *Sender) buildCopies(now time.Duration, isLinkIdle bool) *packetBuilder {
+	blocks := s.session.queues[link.High].blocks
+	first := slices.IndexFunc(blocks, func(sent *sentBlock) bool { return s.needsCopy(now, sent, isLinkIdle) })
+	if first < 0 || s.GetWait(now, link.High) >= maxCopyPrecedence {
+		return nil
+	}
+	index := blocks[first].copyCount
+	packet := s.startPacket(s.chooseCopyPath(now, index))
+	if len(blocks[first].data) > packet.getFreeBytes() {
+		// The MTU has shrunk or the path needs a long header. The block's retransmission is sliced instead.
+		blocks[first].copyCount++
+		return nil
+	}
+	for _, sent := range blocks[first:] {
+		// Taking copies a little early halves the number of packets.
+		isDue := sent == blocks[first] ||
+			sent.copyCount == index && s.needsCopy(now+link.PollInterval, sent, isLinkIdle)
+		if isDue && len(sent.data) <= packet.getFreeBytes() {
+			sent.copyCount++
+			packet.addBlock(sent)
+		}
+	}
+	s.counters.Optional += int64(len(packet.data) + link.PacketOverhead)
+	return packet
+}
