@@ -82,7 +82,8 @@ func TestStandbyContinuesTheSegments(t *testing.T) {
 				expect.NoError(t, d.Write(device.Int("energy", int64(count))))
 				return status.Gateway == site.listAddresses()[1-failed] && status.Connected
 			})
-			if expectSaved(t, site, d, count+1); d.Status().Keyframes != 2 {
+			expectSaved(t, site, d, count+1)
+			if d.Status().Keyframes != 2 {
 				t.Errorf("status %+v, expected one keyframe for each of two lanes", d.Status())
 			}
 		})

@@ -32,7 +32,8 @@ func Stream(path string, mode os.FileMode, write func(io.Writer) error) error {
 		return err
 	}
 	defer func() { _ = directory.Close() }()
-	file, err := os.OpenFile(filepath.Join(directory.Name(), "."+filepath.Base(path)+"-"+rand.Text()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	file, err := os.OpenFile(filepath.Join(directory.Name(), "."+filepath.Base(path)+"-"+rand.Text()),
+		os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
 	if err != nil {
 		return err
 	}

@@ -22,17 +22,23 @@ func expectContains(t *rapid.T, name string, result Interval, exact *big.Rat) {
 }
 
 func TestResultsContainTheExactResult(t *testing.T) {
-	finite := rapid.OneOf(rapid.Float64Range(-100, 100), rapid.Float64Range(-math.MaxFloat64, math.MaxFloat64), rapid.SampledFrom([]float64{0, 5e-324, math.MaxFloat64}))
+	finite := rapid.OneOf(rapid.Float64Range(-100, 100), rapid.Float64Range(-math.MaxFloat64, math.MaxFloat64),
+		rapid.SampledFrom([]float64{0, 5e-324, math.MaxFloat64}))
 	rapid.Check(t, func(t *rapid.T) {
 		count, sign := rapid.Uint32Range(1, 8).Draw(t, "count"), rapid.SampledFrom([]float64{-1, 1}).Draw(t, "sign")
 		var sum, minimum, maximum Interval
-		exactSum, exactMinimum, exactMaximum := new(big.Rat), new(big.Rat), new(big.Rat)
+		exactSum := new(big.Rat)
+		exactMinimum := new(big.Rat)
+		exactMaximum := new(big.Rat)
 		for range count {
 			value, bound := finite.Draw(t, "value"), math.Abs(finite.Draw(t, "bound"))
 			// Every reading is at the same end of its interval: the worst case.
 			operand, reading := New(value, bound), new(big.Rat).Add(toRational(value), toRational(sign*bound))
-			sum, minimum, maximum = sum.Add(operand), minimum.Min(operand), maximum.Max(operand)
-			if exactSum.Add(exactSum, reading); reading.Cmp(exactMinimum) < 0 {
+			sum = sum.Add(operand)
+			minimum = minimum.Min(operand)
+			maximum = maximum.Max(operand)
+			exactSum.Add(exactSum, reading)
+			if reading.Cmp(exactMinimum) < 0 {
 				exactMinimum = reading
 			} else if reading.Cmp(exactMaximum) > 0 {
 				exactMaximum = reading

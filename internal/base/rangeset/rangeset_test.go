@@ -40,7 +40,8 @@ func TestRangesMatchABitSet(t *testing.T) {
 				t.Fatalf("%v.Contains(%d) != %v", set, index, model[index])
 			}
 			if model[index] && !excludedModel[index] {
-				if expectedCount++; expectedCount == 1 {
+				expectedCount++
+				if expectedCount == 1 {
 					expectedFirst = Range{index, index}
 				}
 				if expectedFirst.End == index {
@@ -48,8 +49,10 @@ func TestRangesMatchABitSet(t *testing.T) {
 				}
 			}
 		}
-		if first, _ := set.FindFirstOutside(excluded); first != expectedFirst || set.CountOutside(excluded) != expectedCount {
-			t.Fatalf("%v outside %v: first %v, count %d; expected %v, %d", set, excluded, first, set.CountOutside(excluded), expectedFirst, expectedCount)
+		if first, _ := set.FindFirstOutside(excluded); first != expectedFirst ||
+			set.CountOutside(excluded) != expectedCount {
+			t.Fatalf("%v outside %v: first %v, count %d; expected %v, %d", set, excluded, first,
+				set.CountOutside(excluded), expectedFirst, expectedCount)
 		}
 		set.LimitLength(2)
 		for index := range uint64(modelSize) {

@@ -12,7 +12,10 @@ func TestReaderReadsWhatWasAppendedAndRefusesEveryPrefix(t *testing.T) {
 	data := AppendFloat64(AppendString(AppendBool(binary.AppendVarint(nil, math.MinInt64), true), "rotor"), 0.02)
 	read := func(data []byte) (bool, error) {
 		reader := NewReader(data)
-		number, flag, text, float := reader.ReadVarint(), reader.ReadBool(), reader.ReadString(), reader.ReadFloat64()
+		number := reader.ReadVarint()
+		flag := reader.ReadBool()
+		text := reader.ReadString()
+		float := reader.ReadFloat64()
 		return number == math.MinInt64 && flag && text == "rotor" && float == 0.02, reader.Finish()
 	}
 	if equal, err := read(data); !equal || err != nil {
@@ -38,7 +41,8 @@ func TestReadCountRefusesMoreElementsThanBytes(t *testing.T) {
 func TestExpectVersionNamesBothVersions(t *testing.T) {
 	reader := NewReader([]byte{7})
 	reader.ExpectVersion("spool", 1)
-	if err := reader.Err(); err == nil || !strings.Contains(err.Error(), "spool version 7") || !strings.Contains(err.Error(), "version 1") {
+	if err := reader.Err(); err == nil || !strings.Contains(err.Error(), "spool version 7") ||
+		!strings.Contains(err.Error(), "version 1") {
 		t.Errorf("err = %v", err)
 	}
 }

@@ -126,7 +126,8 @@ func measureSite(b *testing.B, m *peertest.Mosquitto, startMs int64, startPublis
 	host.visit = func(g *tag) {
 		d := devices[g.device]
 		channel := d.channels[g.name]
-		if metricCount++; g.quality == qualityStale {
+		metricCount++
+		if g.quality == qualityStale {
 			staleCount++
 		}
 		if d.priority[channel] == schema.High {
@@ -148,7 +149,10 @@ func measureSite(b *testing.B, m *peertest.Mosquitto, startMs int64, startPublis
 	host.waitForMessages(DeviceBirth, len(devices))
 	time.Sleep(warmUpDuration)
 
-	host.withLock(func() { metricCount, staleCount, byteCount = 0, 0, 0 })
+	host.withLock(func() {
+		metricCount, staleCount = 0, 0
+		byteCount = 0
+	})
 	lags := hdrhistogram.New(1, time.Hour.Milliseconds(), 3)
 	for now, end := time.Now(),
 		time.Now().Add(*siteDuration); now.Before(end); now = now.Add(check.SampleIntervalMs * time.Millisecond) {

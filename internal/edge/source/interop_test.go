@@ -136,7 +136,8 @@ func TestOPCUASecurityModesAndUsers(t *testing.T) {
 	}
 	settings.PasswordFile = peertest.WriteFile(t, "mistyped")
 	r, _ := startSource(t, Options{Settings: settings, DataDirectory: t.TempDir()}, "\nyaw_brake_state,0,0,low")
-	if r.waitForLog(t, "check the user", 1); strings.Contains(r.GetLog(), "mistyped") {
+	r.waitForLog(t, "check the user", 1)
+	if strings.Contains(r.GetLog(), "mistyped") {
 		t.Error("the log holds the password")
 	}
 }

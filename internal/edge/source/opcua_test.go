@@ -92,7 +92,8 @@ func TestLostNotificationEndsTheSession(t *testing.T) {
 	s.publish(100, 100, false, [2]int64{10, 1})
 	err := s.state.handlePublish(noonMs, noonMs,
 		&ua.PublishResponse{NotificationMessage: &ua.NotificationMessage{SequenceNumber: 3, PublishTime: time.Now()}})
-	if s.checkSamples(t, "a", sample{noonMs + 10, "1"}); err == nil ||
+	s.checkSamples(t, "a", sample{noonMs + 10, "1"})
+	if err == nil ||
 		!strings.Contains(err.Error(), "message 3, expected 2") {
 		t.Errorf("error = %v", err)
 	}

@@ -206,7 +206,8 @@ func TestBadLineIsSkippedAndNamed(t *testing.T) {
 		deepJSON + goodJSON:                       "nested deeper",
 	} {
 		r, input, _ := readInput(t, text)
-		if r.checkSamples(t, "speed", sample{noonMs, "1"}); input.GetSkippedCount() != 1 ||
+		r.checkSamples(t, "speed", sample{noonMs, "1"})
+		if input.GetSkippedCount() != 1 ||
 			!strings.Contains(r.GetLog(), expected) {
 			t.Errorf("%q: skipped %d lines and logged %s; expected %s", text, input.GetSkippedCount(), r.GetLog(),
 				expected)
@@ -221,7 +222,8 @@ func TestAmbiguousInputEndsBeforeAWrongSample(t *testing.T) {
 		"time;speed\n07/01/2027 13:00;9,5\n": `"07/01/2027" is 7 January or 1 July; set date_order`,
 	} {
 		r, _, err := readInput(t, text)
-		if r.checkSamples(t, "speed"); !strings.Contains(err.Error(), expected) {
+		r.checkSamples(t, "speed")
+		if !strings.Contains(err.Error(), expected) {
 			t.Errorf("%q: Run = %v, expected %s", text, err, expected)
 		}
 	}

@@ -234,7 +234,8 @@ func parseRow(body []byte) (storedRow, error) {
 	reader := wire.NewReader(body)
 	parsed := storedRow{index: reader.ReadUvarintMax(maxRowIndex), timeMs: reader.ReadVarint()}
 	flags := reader.ReadUvarintMax(flagProvisional | flagRefused)
-	if parsed.provisional = flags&flagProvisional != 0; flags&flagRefused != 0 {
+	parsed.provisional = flags&flagProvisional != 0
+	if flags&flagRefused != 0 {
 		parsed.refused = reader.ReadBytes()
 	}
 	parsed.samples = reader.ReadRest()

@@ -229,7 +229,8 @@ func TestRetentionCountsRunningTimeAcrossRestarts(t *testing.T) {
 		t.Fatalf("sync after 73 hours = %v, expected ErrFull", err)
 	}
 	times := drainLane(t, s, schema.High)
-	if expectRows(t, times, 10, 20, 1); len(times) != 10 {
+	expectRows(t, times, 10, 20, 1)
+	if len(times) != 10 {
 		t.Errorf("%d rows are left, expected 10", len(times))
 	}
 }

@@ -68,9 +68,11 @@ type run struct {
 
 // Run returns an error only if it could not finish. Result.Err reports broken promises.
 func Run(ctx context.Context, options Options) (result *Result, err error) {
-	if options.SubscriberCount < 0 || options.SubscriberCount > maxSubscriberCount || !(options.PointReadsPerS >= 0 && options.PointReadsPerS <= maxPointReadsPerS) {
-		return nil, fmt.Errorf("%d subscribers and %v point reads a second were requested; expected 0 to %d and 0 to %d",
-			options.SubscriberCount, options.PointReadsPerS, maxSubscriberCount, maxPointReadsPerS)
+	if options.SubscriberCount < 0 || options.SubscriberCount > maxSubscriberCount ||
+		!(options.PointReadsPerS >= 0 && options.PointReadsPerS <= maxPointReadsPerS) {
+		return nil,
+			fmt.Errorf("%d subscribers and %v point reads a second were requested; expected 0 to %d and 0 to %d",
+				options.SubscriberCount, options.PointReadsPerS, maxSubscriberCount, maxPointReadsPerS)
 	}
 	fmt.Fprintln(options.Progress, "Starting the cluster.")
 	cluster, ctx, err := localcluster.Start(ctx, options.Options)
@@ -79,8 +81,13 @@ func Run(ctx context.Context, options Options) (result *Result, err error) {
 	}
 	defer func() { err = errors.Join(err, cluster.Close()) }()
 	r := &run{
-		options: options, cluster: cluster, startMs: cluster.StartTime.UnixMilli(), duration: cluster.Workload.Scenario.DurationS.Duration(),
-		table: newStreamTable(cluster.Site, cluster.Workload.Devices), pointLatency: newLatencyRecorder(), plainLatency: newLatencyRecorder(),
+		options:      options,
+		cluster:      cluster,
+		startMs:      cluster.StartTime.UnixMilli(),
+		duration:     cluster.Workload.Scenario.DurationS.Duration(),
+		table:        newStreamTable(cluster.Site, cluster.Workload.Devices),
+		pointLatency: newLatencyRecorder(),
+		plainLatency: newLatencyRecorder(),
 	}
 	if r.truth, err = newLiveTruth(cluster.Workload, r.startMs); err != nil {
 		return nil, err
@@ -136,7 +143,8 @@ func (r *run) startLoad(ctx context.Context, group *errgroup.Group) {
 		workerCount = math.Ceil(readers.PointReadsPerS / remoteReadsPerWorker)
 	}
 	for index := range int(workerCount) {
-		interval := time.Duration(min(workerCount/readers.PointReadsPerS*float64(time.Second), float64(r.duration+time.Hour)))
+		interval := time.Duration(min(workerCount/readers.PointReadsPerS*float64(time.Second),
+			float64(r.duration+time.Hour)))
 		group.Go(func() error { return r.runPointReader(ctx, index, interval, popularity) })
 	}
 	group.Go(func() error { return r.runPlainReader(ctx) })
@@ -243,7 +251,9 @@ func (r *run) verify(ctx context.Context) error {
 	if err := r.compareHistory(ctx); err != nil {
 		return err
 	}
-	result.Devices, result.DurationS, result.LinkKbps = len(r.table.devices), r.duration.Seconds(), scenario.Link.RateKbps
+	result.Devices = len(r.table.devices)
+	result.DurationS = r.duration.Seconds()
+	result.LinkKbps = scenario.Link.RateKbps
 	result.Report, result.SubscriberGaps = r.checker.Report(), r.missedCount.Load()
 	result.Readings = result.HistoryValuesChecked + result.ReadingsMissing + result.ReadingsDestroyed
 	result.addLinkUse(&link)
@@ -263,7 +273,9 @@ func (r *run) verify(ctx context.Context) error {
 		}
 		result.linkRates = append(result.linkRates, point{at.Seconds(), conditions.RateKbps})
 	}
-	result.Requests = map[string]Latency{"point_read": r.pointLatency.summarize(), "plain_http": r.plainLatency.summarize()}
+	result.Requests = map[string]Latency{
+		"point_read": r.pointLatency.summarize(), "plain_http": r.plainLatency.summarize(),
+	}
 	if r.protection != nil {
 		r.protection.addResults(result)
 	}

@@ -17,13 +17,17 @@ import (
 )
 
 func newRecord(action, target string, atS, forS workload.Seconds) localcluster.EventRecord {
-	return localcluster.EventRecord{Event: workload.Event{Action: action, Target: target, AtS: atS, ForS: &forS}, AppliedAt: atS.Duration()}
+	return localcluster.EventRecord{
+		Event: workload.Event{Action: action, Target: target, AtS: atS, ForS: &forS}, AppliedAt: atS.Duration(),
+	}
 }
 
 // newReport returns the report of a link that needs 200 kbps with decimation, 500 with widening and
 // 1,300 without.
 func newReport(kbps int) check.Report {
-	good := check.PriorityReport{FreshFraction: 1, NominalFraction: 1, FreshCompleteFraction: 1, FreshNominalCompleteFraction: 1}
+	good := check.PriorityReport{
+		FreshFraction: 1, NominalFraction: 1, FreshCompleteFraction: 1, FreshNominalCompleteFraction: 1,
+	}
 	report := check.Report{Priorities: check.Priorities{High: good, Normal: good, Low: good}}
 	if kbps < 1300 {
 		report.Priorities.Low.NominalFraction = 0.9999
@@ -68,7 +72,8 @@ func TestSearchFails(t *testing.T) {
 		"promises broken": {Violations: check.Violations{BoundViolations: 1}},
 	} {
 		search := newSearch(4, func(int) check.Report { return report })
-		if _, err := search.findRates(t.Context(), []int{4000}, check.ServiceMinimum); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := search.findRates(t.Context(), []int{4000}, check.ServiceMinimum); err == nil ||
+			!strings.Contains(err.Error(), expected) {
 			t.Errorf("error = %v, expected %q", err, expected)
 		}
 	}
@@ -88,7 +93,8 @@ func newOutageResult() *Result {
 		}
 		result.Timeline = append(result.Timeline, sample)
 	}
-	result.Phases = listPhases([]localcluster.EventRecord{newRecord(workload.ActionKill, "device:<a&b>", 10, 10)}, 30*time.Second)
+	result.Phases = listPhases([]localcluster.EventRecord{newRecord(workload.ActionKill, "device:<a&b>", 10, 10)},
+		30*time.Second)
 	measurePhases(result.Phases, result.Timeline, []timeRange{{11 * time.Second, 22 * time.Second}})
 	return result
 }
@@ -96,7 +102,8 @@ func newOutageResult() *Result {
 func TestPhasesMeasureRecovery(t *testing.T) {
 	var actual []string
 	for _, phase := range newOutageResult().Phases {
-		actual = append(actual, formatMs(phase.HighFreshAfterMs), formatMs(phase.WidenedAfterMs), formatMs(phase.NominalAfterMs), formatMs(phase.ReplicasReadyAfterMs))
+		actual = append(actual, formatMs(phase.HighFreshAfterMs), formatMs(phase.WidenedAfterMs),
+			formatMs(phase.NominalAfterMs), formatMs(phase.ReplicasReadyAfterMs))
 	}
 	if actual, expected := strings.Join(actual, " "), "0 - 0 0 - - 0 - 1534 5026 - 2019"; actual != expected {
 		t.Errorf("high fresh, widened, nominal and ready times = %s, expected %s", actual, expected)
@@ -107,7 +114,8 @@ func TestPlotKeepsNamesAsText(t *testing.T) {
 	var image struct {
 		Texts []string `xml:"text"`
 	}
-	if err := xml.Unmarshal(newOutageResult().RenderPlot(), &image); err != nil || image.Texts[0] != "kill device:<a&b>" {
+	if err := xml.Unmarshal(newOutageResult().RenderPlot(), &image); err != nil ||
+		image.Texts[0] != "kill device:<a&b>" {
 		t.Errorf("texts = %q, error = %v; expected the event's name first", image.Texts, err)
 	}
 }
@@ -121,10 +129,13 @@ func TestFailoverKeyframes(t *testing.T) {
 		{62, 4, 66},  // An outage ends during an election.
 		{100, 5, 67}, // A script kills the leader, which costs 1.
 	} {
-		samples = append(samples, statusSample{time.Duration(sample.seconds) * time.Second, sample.term, &apiv1.Counters{Keyframes: sample.keyframes}})
+		samples = append(samples, statusSample{
+			time.Duration(sample.seconds) * time.Second, sample.term, &apiv1.Counters{Keyframes: sample.keyframes},
+		})
 	}
 	records := []localcluster.EventRecord{
-		newRecord(workload.ActionKill, workload.TargetActiveReplica, 20, 5), newRecord(workload.ActionLinkDown, "", 50, 10),
+		newRecord(workload.ActionKill, workload.TargetActiveReplica, 20, 5),
+		newRecord(workload.ActionLinkDown, "", 50, 10),
 	}
 	if count := countFailoverKeyframes(samples, records, 30); count != 3 {
 		t.Errorf("count = %d, expected 3", count)
@@ -150,8 +161,10 @@ func TestRebuildTruthFollowsSessions(t *testing.T) {
 		}
 		checker := check.New([]*check.Truth{truth}, check.Options{})
 		checker.CheckHistory(check.Stream{}, truth, nil)
-		if report := checker.Report(); report.SavedReadingsLost != 15 || report.ReadingsMissing != test.missingCount || report.ReadingsDestroyed != test.destroyedCount {
-			t.Errorf("%s: an empty history gives %+v and %+v, expected 15 lost and %+v", name, report.Violations, report.HistoryCounts, test)
+		if report := checker.Report(); report.SavedReadingsLost != 15 || report.ReadingsMissing != test.missingCount ||
+			report.ReadingsDestroyed != test.destroyedCount {
+			t.Errorf("%s: an empty history gives %+v and %+v, expected 15 lost and %+v", name, report.Violations,
+				report.HistoryCounts, test)
 		}
 	}
 }

@@ -36,7 +36,9 @@ func (r *run) sampleStatus(ctx context.Context) error {
 
 func (r *run) addStatusSample(status *apiv1.SiteStatus) {
 	r.checker.ObserveKeyframes(time.Now().UnixMilli(), status.GetCounters().GetKeyframes())
-	r.statusSamples = append(r.statusSamples, statusSample{time.Since(r.cluster.StartTime), status.GetReplica().GetTerm(), status.GetCounters()})
+	r.statusSamples = append(r.statusSamples, statusSample{
+		time.Since(r.cluster.StartTime), status.GetReplica().GetTerm(), status.GetCounters(),
+	})
 }
 
 // monitorReplicas extends r.unreadyRanges from each failed check to the next one.
@@ -44,7 +46,9 @@ func (r *run) monitorReplicas(ctx context.Context) error {
 	return repeatUntilDone(ctx, monitorInterval, func() error {
 		from := time.Since(r.cluster.StartTime)
 		if r.cluster.CheckReplicas(ctx) != nil && ctx.Err() == nil {
-			r.unreadyRanges = append(r.unreadyRanges, timeRange{from, time.Since(r.cluster.StartTime) + monitorInterval})
+			r.unreadyRanges = append(r.unreadyRanges, timeRange{
+				from, time.Since(r.cluster.StartTime) + monitorInterval,
+			})
 		}
 		return nil
 	})
@@ -59,13 +63,16 @@ func containsTime(ranges []timeRange, at time.Duration) bool {
 // countFailoverKeyframes counts the keyframes that arrived during and shortly after a fault of
 // one replica or gateway, or a change of term. It leaves out each lane's first keyframe, and the
 // times at which another event restarts segments by design: an outage or a device's fault.
-func countFailoverKeyframes(samples []statusSample, records []localcluster.EventRecord, laneCount uint64) (count uint64) {
+func countFailoverKeyframes(
+	samples []statusSample, records []localcluster.EventRecord, laneCount uint64,
+) (count uint64) {
 	var failovers, restarts []timeRange
 	for _, record := range records {
 		end, _ := record.GetEnd()
 		during := timeRange{record.AtS.Duration(), max(end, record.AppliedAt) + settleTime}
 		switch {
-		case record.Action == workload.ActionLinkDown || record.Target == workload.TargetAllReplicas || strings.HasPrefix(record.Target, "device"):
+		case record.Action == workload.ActionLinkDown || record.Target == workload.TargetAllReplicas ||
+			strings.HasPrefix(record.Target, "device"):
 			restarts = append(restarts, during)
 		case record.Action != workload.ActionSetLink:
 			failovers = append(failovers, during)
@@ -88,7 +95,9 @@ func countFailoverKeyframes(samples []statusSample, records []localcluster.Event
 func countLanes(devices []workload.Device) (count uint64) {
 	for _, device := range devices {
 		for priority := range schema.Priority(schema.PriorityCount) {
-			if slices.ContainsFunc(device.Channels, func(channel schema.Channel) bool { return channel.Priority == priority }) {
+			if slices.ContainsFunc(device.Channels, func(channel schema.Channel) bool {
+				return channel.Priority == priority
+			}) {
 				count++
 			}
 		}
@@ -100,7 +109,8 @@ func countLanes(devices []workload.Device) (count uint64) {
 func (r *run) addCounters(ctx context.Context, result *Result) {
 	first, last := r.statusSamples[0], r.statusSamples[len(r.statusSamples)-1]
 	getIncrease := func(get func(*apiv1.Counters) uint64) uint64 { return get(last.counters) - get(first.counters) }
-	result.FailoverKeyframes = countFailoverKeyframes(r.statusSamples, r.cluster.ListEvents(), countLanes(r.table.devices))
+	result.FailoverKeyframes = countFailoverKeyframes(r.statusSamples, r.cluster.ListEvents(),
+		countLanes(r.table.devices))
 	result.Keyframes = getIncrease((*apiv1.Counters).GetKeyframes)
 	result.Divergences = getIncrease((*apiv1.Counters).GetDivergences)
 	result.BackfillReadings = getIncrease((*apiv1.Counters).GetBackfillReadings)

@@ -36,7 +36,8 @@ func (r *run) drain(ctx context.Context) error {
 		err := localcluster.WaitUntil(ctx, drainTimeout, func() error {
 			count, err := r.cluster.CountDevices(func(session devicehost.Session) bool { return session.IsDrained })
 			if err == nil && count < len(r.table.devices) {
-				err = fmt.Errorf("%d of %d devices still hold unsaved readings", len(r.table.devices)-count, len(r.table.devices))
+				err = fmt.Errorf("%d of %d devices still hold unsaved readings", len(r.table.devices)-count,
+					len(r.table.devices))
 			}
 			return err
 		})
@@ -128,7 +129,8 @@ func (r *run) readHistory(ctx context.Context, replica, deviceIndex int) ([][]ch
 	columns := make([][]check.Sample, len(device.Channels))
 	for err == nil && responses.Receive() {
 		for _, chunk := range responses.Msg().GetChunks() {
-			if stream, isKnown := r.table.streams[r.table.formatStream(device.Name, chunk.GetChannel())]; isKnown && err == nil {
+			if stream, isKnown := r.table.streams[r.table.formatStream(device.Name, chunk.GetChannel())]; isKnown &&
+				err == nil {
 				columns[stream.Channel], err = appendChunk(columns[stream.Channel], chunk)
 			}
 		}
@@ -138,7 +140,8 @@ func (r *run) readHistory(ctx context.Context, replica, deviceIndex int) ([][]ch
 
 func appendChunk(samples []check.Sample, chunk *apiv1.Chunk) ([]check.Sample, error) {
 	count, bounds := len(chunk.GetTimeDeltas()), chunk.GetBounds()
-	if len(chunk.GetQualities()) != count || len(chunk.GetValues()) != count || len(bounds) != count && len(bounds) != 1 {
+	if len(chunk.GetQualities()) != count || len(chunk.GetValues()) != count ||
+		len(bounds) != count && len(bounds) != 1 {
 		return nil, fmt.Errorf("the columns of channel %s differ in length", chunk.GetChannel())
 	}
 	timeMs := int64(0)
@@ -168,12 +171,15 @@ func (r *run) readAnnouncements(ctx context.Context) error {
 		for _, announcement := range page.GetAnnouncements() {
 			if device, isKnown := r.table.deviceIndexes[announcement.GetDevice()]; isKnown {
 				r.checker.LogAnnouncement(check.Announcement{
-					Device: device, Priority: priorities[announcement.GetPriority()], Level: uint8(announcement.GetNewLevel()),
+					Device:      device,
+					Priority:    priorities[announcement.GetPriority()],
+					Level:       uint8(announcement.GetNewLevel()),
 					EffectiveMs: announcement.GetEffectiveTime().AsTime().UnixMilli(),
 				})
 			}
 		}
-		if request.PageToken = page.GetNextPageToken(); request.GetPageToken() == "" {
+		request.PageToken = page.GetNextPageToken()
+		if request.GetPageToken() == "" {
 			return nil
 		}
 	}

@@ -90,11 +90,13 @@ func FindLinkRates(ctx context.Context, options Options) (rates *LinkRates, err 
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, f.workload.Close()) }()
-	if !slices.ContainsFunc(f.workload.Scenario.Events, func(event workload.Event) bool { return event.TargetsReplica() }) {
+	targetsReplica := func(event workload.Event) bool { return event.TargetsReplica() }
+	if !slices.ContainsFunc(f.workload.Scenario.Events, targetsReplica) {
 		f.options.KillCount = max(1, options.KillCount)
 	}
 	fmt.Fprintln(options.Progress, "Measuring the codec and the baselines.")
-	if f.rates.Codec, err = eval.Run(ctx, f.workload, eval.Options{FrameIntervals: eval.DefaultFrameIntervals()}); err != nil {
+	if f.rates.Codec, err = eval.Run(ctx, f.workload,
+		eval.Options{FrameIntervals: eval.DefaultFrameIntervals()}); err != nil {
 		return nil, err
 	}
 	simulated, err := f.search(ctx)
@@ -131,7 +133,9 @@ func (f *linkFinder) search(ctx context.Context) ([]int, error) {
 	fittingCount := budget / (1 + f.rates.Codec.ReadingCount*probeBytesPerReading)
 	parallelism := int(max(1, min(int64(runtime.GOMAXPROCS(0)), maxProbeParallelism, fittingCount)))
 	highNominalKbps := f.rates.Codec.HighNominal.PeakKbps
-	for _, payloadKbps := range []float64{survivalShare * highNominalKbps, highNominalKbps, f.rates.Codec.Nominal.PeakKbps} {
+	for _, payloadKbps := range []float64{
+		survivalShare * highNominalKbps, highNominalKbps, f.rates.Codec.Nominal.PeakKbps,
+	} {
 		lowKbps, highKbps := max(minSearchKbps, int(0.7*payloadKbps)), max(2*minSearchKbps, int(1.3*payloadKbps))
 		firstRates = append(firstRates, listRates(lowKbps, highKbps, max(1, parallelism/len(searchedServices)))...)
 	}
@@ -155,7 +159,8 @@ func (f *linkFinder) simulate(ctx context.Context, kbps int) (check.Report, erro
 	options := f.options.Options
 	options.LinkKbps = float64(kbps)
 	result, err := deterministic.Run(ctx, deterministic.Options{
-		Workload: f.workload, Scenario: options.AdjustScenario(f.workload), Seed: options.Workload.Seed, SkipHistory: true,
+		Workload: f.workload, Scenario: options.AdjustScenario(f.workload), Seed: options.Workload.Seed,
+		SkipHistory: true,
 	})
 	if errors.Is(err, deterministic.ErrNoProgress) {
 		// The link cannot even carry the registrations. The zero report meets no criterion.
@@ -218,8 +223,10 @@ func (p Probe) String() string {
 	case p.MeetsSurvival:
 		verdict = "sufficient for a current view"
 	}
-	return fmt.Sprintf("%d kbps, %s: %s (high fresh and nominal %.3f%%, normal fresh %.2f%%, low fresh %.2f%%)", p.LinkKbps, kind, verdict,
-		100*p.Priorities.High.FreshNominalFraction, 100*p.Priorities.Normal.FreshFraction, 100*p.Priorities.Low.FreshFraction)
+	return fmt.Sprintf("%d kbps, %s: %s (high fresh and nominal %.3f%%, normal fresh %.2f%%, low fresh %.2f%%)",
+		p.LinkKbps, kind, verdict,
+		100*p.Priorities.High.FreshNominalFraction, 100*p.Priorities.Normal.FreshFraction,
+		100*p.Priorities.Low.FreshFraction)
 }
 
 // WriteText prints the rates, the codec's report and the run at the minimum rate.

@@ -73,7 +73,9 @@ func (p *Phase) measure(samples []check.LagSample, startMs int64, isUnready func
 	isHighStale := func(sample check.LagSample) bool { return isStale(sample.Priorities[schema.High]) }
 	isAnyStale := func(sample check.LagSample) bool { return slices.ContainsFunc(sample.Priorities[:], isStale) }
 	isAnyWidened := func(sample check.LagSample) bool {
-		return slices.ContainsFunc(sample.Priorities[:], func(counts check.LagCounts) bool { return counts.NominalCount < counts.StreamCount })
+		return slices.ContainsFunc(sample.Priorities[:], func(counts check.LagCounts) bool {
+			return counts.NominalCount < counts.StreamCount
+		})
 	}
 	findRecovery := func(isDegraded func(check.LagSample) bool) *int64 {
 		for index, sample := range slices.Backward(samples) {
@@ -87,7 +89,9 @@ func (p *Phase) measure(samples []check.LagSample, startMs int64, isUnready func
 		}
 		return new(int64(0))
 	}
-	p.HighFreshAfterMs, p.AllFreshAfterMs, p.NominalAfterMs = findRecovery(isHighStale), findRecovery(isAnyStale), findRecovery(isAnyWidened)
+	p.HighFreshAfterMs = findRecovery(isHighStale)
+	p.AllFreshAfterMs = findRecovery(isAnyStale)
+	p.NominalAfterMs = findRecovery(isAnyWidened)
 	p.ReplicasReadyAfterMs = findRecovery(isUnready)
 	if index := slices.IndexFunc(samples, isAnyWidened); index >= 0 {
 		p.WidenedAfterMs = new(samples[index].TimeMs - startMs)

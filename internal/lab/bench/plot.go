@@ -38,20 +38,28 @@ type panel struct {
 func (r *Result) RenderPlot() []byte {
 	panels := []panel{
 		{"Link, kbps", []series{
-			{"uplink", getRatePoints(r.uplinkBytes)}, {"link rate", r.linkRates}, {"downlink", getRatePoints(r.downlinkBytes)},
+			{"uplink", getRatePoints(r.uplinkBytes)}, {"link rate", r.linkRates},
+			{"downlink", getRatePoints(r.downlinkBytes)},
 		}},
-		r.newLagPanel("Streams widened, %", func(c *check.LagCounts) float64 { return 100 - 100*c.GetFraction(c.NominalCount) }),
-		r.newLagPanel("Streams stale, %", func(c *check.LagCounts) float64 { return 100 - 100*c.GetFraction(c.FreshCount) }),
+		r.newLagPanel("Streams widened, %", func(c *check.LagCounts) float64 {
+			return 100 - 100*c.GetFraction(c.NominalCount)
+		}),
+		r.newLagPanel("Streams stale, %", func(c *check.LagCounts) float64 {
+			return 100 - 100*c.GetFraction(c.FreshCount)
+		}),
 		r.newLagPanel("Worst lag, s", func(c *check.LagCounts) float64 { return float64(c.MaxLagMs) / 1000 }),
 	}
 	image := &plot{duration: r.DurationS}
 	height := panelGap + len(panels)*(panelHeight+panelGap)
-	image.printf(`<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %d %d" font-family="sans-serif" font-size="12">`, plotWidth, height)
+	image.printf(`<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %d %d" font-family="sans-serif" font-size="12">`,
+		plotWidth, height)
 	image.printf(`<rect width="100%%" height="100%%" fill="white"/>`)
 	for index, phase := range r.Phases[1:] {
 		x := image.getX(phase.AtS)
-		image.printf(`<path d="M%.1f %dV%d" stroke="#999"><title>%s</title></path>`, x, panelGap, height-panelGap, html.EscapeString(phase.Event))
-		image.printf(`<text x="%.1f" y="%d" font-size="10" text-anchor="middle">%s</text>`, x, height-20+index%2*12, html.EscapeString(phase.Event))
+		image.printf(`<path d="M%.1f %dV%d" stroke="#999"><title>%s</title></path>`, x, panelGap, height-panelGap,
+			html.EscapeString(phase.Event))
+		image.printf(`<text x="%.1f" y="%d" font-size="10" text-anchor="middle">%s</text>`, x, height-20+index%2*12,
+			html.EscapeString(phase.Event))
 	}
 	for index, panel := range panels {
 		image.drawPanel(panel, float64(panelGap+index*(panelHeight+panelGap)))
@@ -65,7 +73,9 @@ func getRatePoints(intervals []int64) (points []point) {
 	const groupSize = 5
 	seconds := linkemu.IntervalLength.Seconds()
 	for first := 0; first+groupSize <= len(intervals); first += groupSize {
-		points = append(points, point{(float64(first) + groupSize/2.0) * seconds, getKbps(intervals[first : first+groupSize])})
+		points = append(points, point{
+			(float64(first) + groupSize/2.0) * seconds, getKbps(intervals[first : first+groupSize]),
+		})
 	}
 	return points
 }
@@ -75,7 +85,9 @@ func (r *Result) newLagPanel(title string, getValue func(*check.LagCounts) float
 	for priority := range schema.Priority(schema.PriorityCount) {
 		line := series{name: priority.String()}
 		for index := range r.Timeline {
-			line.points = append(line.points, point{float64(index*check.SampleIntervalMs) / 1000, getValue(&r.Timeline[index].Priorities[priority])})
+			line.points = append(line.points, point{
+				float64(index*check.SampleIntervalMs) / 1000, getValue(&r.Timeline[index].Priorities[priority]),
+			})
 		}
 		result.series = append(result.series, line)
 	}
@@ -121,11 +133,13 @@ func (p *plot) drawPanel(content panel, top float64) {
 			plotLeft, getY(value), plotWidth-plotRight, plotLeft-6, getY(value)+4, value)
 	}
 	for seconds := 0.0; seconds <= p.duration; seconds += getTickStep(p.duration, 12) {
-		p.printf(`<text x="%.1f" y="%.0f" text-anchor="middle">%.6g s</text>`, p.getX(seconds), top+panelHeight+15, seconds)
+		p.printf(`<text x="%.1f" y="%.0f" text-anchor="middle">%.6g s</text>`, p.getX(seconds), top+panelHeight+15,
+			seconds)
 	}
 	for index, line := range content.series {
 		x := plotWidth - plotRight - 100*(len(content.series)-index)
-		p.printf(`<path d="M%d %.0fh24" stroke-width="2" %s/><text x="%d" y="%.0f">%s</text>`, x, top-14, lineStyles[index], x+28, top-10, line.name)
+		p.printf(`<path d="M%d %.0fh24" stroke-width="2" %s/><text x="%d" y="%.0f">%s</text>`, x, top-14,
+			lineStyles[index], x+28, top-10, line.name)
 		fmt.Fprintf(p, `<polyline fill="none" stroke-width="1.3" %s points="`, lineStyles[index])
 		for _, point := range line.points {
 			fmt.Fprintf(p, "%.1f,%.1f ", p.getX(point.seconds), getY(point.value))

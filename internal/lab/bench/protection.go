@@ -77,7 +77,8 @@ func newProtection(r *run) (*protection, error) {
 	}
 	for _, device := range r.table.devices {
 		stream, exists := r.table.streams[r.table.formatStream(device.Name, channels[selected].Name)]
-		if p.channels = append(p.channels, -1); exists {
+		p.channels = append(p.channels, -1)
+		if exists {
 			p.streams, p.channels[stream.Device] = append(p.streams, stream), stream.Channel
 		}
 	}
@@ -205,7 +206,8 @@ func (p *protection) retryOnReplicas(ctx context.Context, request func(context.C
 	for attempt := 0; p.cluster.SleepUntil(ctx, time.Since(p.cluster.StartTime)+queryInterval); attempt++ {
 		requestCtx, cancel := context.WithTimeout(ctx, 4*readTimeout)
 		err := request(requestCtx, attempt%len(p.cluster.Replicas))
-		if cancel(); err == nil {
+		cancel()
+		if err == nil {
 			return
 		}
 	}

@@ -161,11 +161,17 @@ func repeatUntilDone(ctx context.Context, interval time.Duration, action func() 
 }
 
 // runPointReader reads single streams with skewed popularity.
-func (r *run) runPointReader(ctx context.Context, workerIndex int, interval time.Duration, popularity *zipfTable) error {
-	reader := &pointReader{r, r.checker.AddReader(fmt.Sprint("point reader ", workerIndex)), r.getValues, r.pointLatency, workerIndex}
+func (r *run) runPointReader(
+	ctx context.Context, workerIndex int, interval time.Duration, popularity *zipfTable,
+) error {
+	reader := &pointReader{
+		r, r.checker.AddReader(fmt.Sprint("point reader ", workerIndex)), r.getValues, r.pointLatency, workerIndex,
+	}
 	random := rand.New(rand.NewPCG(r.options.Workload.Seed, uint64(workerIndex)))
 	time.Sleep(time.Duration(random.Int64N(int64(min(interval, readTimeout)))))
-	return repeatUntilDone(ctx, interval, func() error { return reader.readOnce(ctx, r.table.names[popularity.drawIndex(random)]) })
+	return repeatUntilDone(ctx, interval, func() error {
+		return reader.readOnce(ctx, r.table.names[popularity.drawIndex(random)])
+	})
 }
 
 // runPlainReader reads one device from each replica in turn, twice around, and then the next

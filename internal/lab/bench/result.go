@@ -90,7 +90,8 @@ func sumBytes(intervals []int64) (total int64) {
 }
 
 func getKbps(intervals []int64) float64 {
-	return 8 * float64(sumBytes(intervals)) / float64(int64(max(1, len(intervals)))*linkemu.IntervalLength.Milliseconds())
+	return 8 * float64(sumBytes(intervals)) / float64(int64(max(1,
+		len(intervals)))*linkemu.IntervalLength.Milliseconds())
 }
 
 // addLinkUse sets the rates over the run, and the bits per reading over the run and the drain.
@@ -110,34 +111,44 @@ func (r *Result) WriteText(output io.Writer) error {
 	printf := func(format string, arguments ...any) { fmt.Fprintf(table, format+"\n", arguments...) }
 	printf("%d devices wrote %d readings in %v s on %v kbps.", r.Devices, r.Readings, r.DurationS, r.LinkKbps)
 	printf("Checked %d live values and %d history values.", r.ValuesChecked, r.HistoryValuesChecked)
-	printf("Uplink %.0f kbps mean, %.0f peak; downlink %.1f kbps; %.2f wire and %.2f payload bits per reading; %.1f%% suppressed.",
-		r.UplinkKbpsMean, r.UplinkKbpsPeak, r.DownlinkKbpsMean, r.WireBitsPerReading, r.PayloadBitsPerReading, 100*r.SuppressedFraction)
-	printf("%d keyframes, %d of them for failover; %d elections; %d divergences; %d local repairs; %d level changes, %d oscillations; drained in %.1f s.",
-		r.Keyframes, r.FailoverKeyframes, r.Elections, r.Divergences, r.LocalRepairs, r.LevelChanges, r.Oscillations, r.DrainS)
+	printf("Uplink %.0f kbps mean, %.0f peak; downlink %.1f kbps; %.2f wire and %.2f payload bits per reading; "+
+		"%.1f%% suppressed.",
+		r.UplinkKbpsMean, r.UplinkKbpsPeak, r.DownlinkKbpsMean, r.WireBitsPerReading, r.PayloadBitsPerReading,
+		100*r.SuppressedFraction)
+	printf("%d keyframes, %d of them for failover; %d elections; %d divergences; %d local repairs; %d level changes, "+
+		"%d oscillations; drained in %.1f s.",
+		r.Keyframes, r.FailoverKeyframes, r.Elections, r.Divergences, r.LocalRepairs, r.LevelChanges, r.Oscillations,
+		r.DrainS)
 
 	if counts := r.Protection; counts != nil {
-		printf("Condition %s: %d events, %d guards applied, %d leased values.", counts.Condition, counts.ConditionEvents, counts.GuardsApplied, counts.LeasedValues)
+		printf("Condition %s: %d events, %d guards applied, %d leased values.", counts.Condition,
+			counts.ConditionEvents, counts.GuardsApplied, counts.LeasedValues)
 	}
 
 	printf("\nlag, ms\tp50\tp99\tp99.9\tmax\tfresh\tnominal\tlive")
 	printLag := func(name string, lag check.PriorityReport) {
-		printf("%s\t%d\t%d\t%d\t%d\t%.3f%%\t%.3f%%\t%.3f%%", name, lag.LagMsP50, lag.LagMsP99, lag.LagMsP999, lag.LagMsMax,
+		printf("%s\t%d\t%d\t%d\t%d\t%.3f%%\t%.3f%%\t%.3f%%", name, lag.LagMsP50, lag.LagMsP99, lag.LagMsP999,
+			lag.LagMsMax,
 			100*lag.FreshFraction, 100*lag.NominalFraction, 100*lag.LiveFraction)
 	}
 	printLag("high", r.Priorities.High)
 	printLag("normal", r.Priorities.Normal)
 	printLag("low", r.Priorities.Low)
-	printf("worst: %s\t\t%d\t%d\t%d", r.WorstDevice.Name, r.WorstDevice.LagMsP99, r.WorstDevice.LagMsP999, r.WorstDevice.LagMsMax)
+	printf("worst: %s\t\t%d\t%d\t%d", r.WorstDevice.Name, r.WorstDevice.LagMsP99, r.WorstDevice.LagMsP999,
+		r.WorstDevice.LagMsMax)
 
 	printf("\nat, s\tmax high lag\thigh fresh\tall fresh\twidened\tnominal\treplicas\tevent (times in ms after it)")
 	for _, phase := range r.Phases {
-		printf("%v\t%d\t%s\t%s\t%s\t%s\t%s\t%s", phase.AtS, phase.HighLagMsMax, formatMs(phase.HighFreshAfterMs), formatMs(phase.AllFreshAfterMs),
-			formatMs(phase.WidenedAfterMs), formatMs(phase.NominalAfterMs), formatMs(phase.ReplicasReadyAfterMs), phase.Event)
+		printf("%v\t%d\t%s\t%s\t%s\t%s\t%s\t%s", phase.AtS, phase.HighLagMsMax, formatMs(phase.HighFreshAfterMs),
+			formatMs(phase.AllFreshAfterMs),
+			formatMs(phase.WidenedAfterMs), formatMs(phase.NominalAfterMs), formatMs(phase.ReplicasReadyAfterMs),
+			phase.Event)
 	}
 	printf("\nrequest\tanswered\tfailed\tp50, ms\tp99, ms\tmax, ms")
 	for _, name := range slices.Sorted(maps.Keys(r.Requests)) {
 		latency := r.Requests[name]
-		printf("%s\t%d\t%d\t%.2f\t%.2f\t%.1f", name, latency.Answered, latency.Failed, latency.MsP50, latency.MsP99, latency.MsMax)
+		printf("%s\t%d\t%d\t%.2f\t%.2f\t%.1f", name, latency.Answered, latency.Failed, latency.MsP50, latency.MsP99,
+			latency.MsMax)
 	}
 	printf("\nrole\tprocesses\tcores\tpeak MB")
 	for _, role := range slices.Sorted(maps.Keys(r.Resources)) {

@@ -20,12 +20,15 @@ type streamTable struct {
 }
 
 func newStreamTable(site string, devices []workload.Device) *streamTable {
-	table := &streamTable{site: site, devices: devices, streams: map[string]check.Stream{}, deviceIndexes: map[string]int{}}
+	table := &streamTable{
+		site: site, devices: devices, streams: map[string]check.Stream{}, deviceIndexes: map[string]int{},
+	}
 	for deviceIndex, device := range devices {
 		table.deviceIndexes[device.Name] = deviceIndex
 		for channelIndex, channel := range device.Channels {
 			name := table.formatStream(device.Name, channel.Name)
-			table.names, table.streams[name] = append(table.names, name), check.Stream{Device: deviceIndex, Channel: channelIndex}
+			table.names = append(table.names, name)
+			table.streams[name] = check.Stream{Device: deviceIndex, Channel: channelIndex}
 		}
 	}
 	return table
@@ -62,7 +65,9 @@ func parseValue(channel *schema.Channel, value *apiv1.Value) (sample check.Sampl
 	if value.GetAsOf() == nil {
 		return sample, nil
 	}
-	sample = check.Sample{AsOfMs: value.GetAsOf().AsTime().UnixMilli(), Bound: value.GetBound(), Quality: qualities[value.GetQuality()]}
+	sample = check.Sample{
+		AsOfMs: value.GetAsOf().AsTime().UnixMilli(), Bound: value.GetBound(), Quality: qualities[value.GetQuality()],
+	}
 	number, isFloat := value.GetNumber().(*apiv1.Value_Value)
 	switch {
 	case sample.Quality == schema.Absent || (sample.Quality == schema.Good) != (value.GetNumber() != nil):

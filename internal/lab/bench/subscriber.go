@@ -19,7 +19,9 @@ const ageCheckInterval = 100 * time.Millisecond
 func (r *run) newClient(index int) (*client.Client, error) {
 	urls := r.cluster.APIURLs
 	first := index % len(urls)
-	return client.New(client.Options{URLs: slices.Concat(urls[first:], urls[:first]), Token: r.cluster.Token, TLSConfig: r.cluster.TLSConfig})
+	return client.New(client.Options{
+		URLs: slices.Concat(urls[first:], urls[:first]), Token: r.cluster.Token, TLSConfig: r.cluster.TLSConfig,
+	})
 }
 
 // subscriber follows every stream of some devices through the Go client and checks every sample.
@@ -59,7 +61,10 @@ func (r *run) runSubscriber(ctx context.Context, index int) error {
 		return err
 	}
 	defer connection.Close()
-	s := &subscriber{run: r, index: index, deviceIndexes: deviceIndexes, subscription: connection.NewSubscription(patterns...), observer: observer}
+	s := &subscriber{
+		run: r, index: index, deviceIndexes: deviceIndexes, subscription: connection.NewSubscription(patterns...),
+		observer: observer,
+	}
 	ageErr := make(chan error, 1)
 	ageCtx, stopAgeChecks := context.WithCancel(ctx)
 	go func() { ageErr <- s.checkAges(ageCtx) }()
@@ -78,7 +83,8 @@ func (r *run) findStreams(device *client.Device) []check.Stream {
 	streams := make([]check.Stream, len(device.Channels))
 	for index, channel := range device.Channels {
 		var isKnown bool
-		if streams[index], isKnown = r.table.streams[r.table.formatStream(device.Name, channel.Name)]; !isKnown {
+		streams[index], isKnown = r.table.streams[r.table.formatStream(device.Name, channel.Name)]
+		if !isKnown {
 			return nil
 		}
 	}
@@ -118,7 +124,8 @@ func (s *subscriber) observeAnnouncement(announcement *apiv1.Announcement) {
 	}
 	effectiveMs := announcement.GetEffectiveTime().AsTime().UnixMilli()
 	converted := check.Announcement{
-		Device: deviceIndex, Priority: priorities[announcement.GetPriority()], Level: uint8(announcement.GetNewLevel()), EffectiveMs: effectiveMs,
+		Device: deviceIndex, Priority: priorities[announcement.GetPriority()], Level: uint8(announcement.GetNewLevel()),
+		EffectiveMs: effectiveMs,
 	}
 	s.observer.ObserveAnnouncement(converted)
 	switch announcement.GetKind() {
@@ -182,7 +189,9 @@ func (s *subscriber) checkAges(ctx context.Context) error {
 			if err := s.truth.catchUp(now); err != nil {
 				return err
 			}
-			observer.ObserveValue(stream, check.Sample{AsOfMs: value.AsOf.UnixMilli(), Value: value.Number, Bound: value.Bound, Quality: value.Quality})
+			observer.ObserveValue(stream, check.Sample{
+				AsOfMs: value.AsOf.UnixMilli(), Value: value.Number, Bound: value.Bound, Quality: value.Quality,
+			})
 			observer.CheckAge(stream, value.GetAge().Milliseconds(), value.IsStale(), now.UnixMilli())
 		}
 		return nil

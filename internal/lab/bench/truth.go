@@ -42,7 +42,9 @@ func newLiveTruth(w *workload.Workload, startMs int64) (*liveTruth, error) {
 		live.truths = append(live.truths, check.NewTruth(device.Name, device.Channels))
 		live.readers = append(live.readers, reader)
 	}
-	live.checker = check.New(live.truths, check.Options{StartMs: startMs, EndMs: startMs + w.Scenario.DurationS.Duration().Milliseconds()})
+	live.checker = check.New(live.truths, check.Options{
+		StartMs: startMs, EndMs: startMs + w.Scenario.DurationS.Duration().Milliseconds(),
+	})
 	return live, nil
 }
 

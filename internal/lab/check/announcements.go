@@ -76,8 +76,10 @@ func (c *Checker) verifyAnnouncements() {
 	for _, use := range uses {
 		announced := c.log.entries[use.lane].getValueAt(use.asOfMs)
 		if level := c.log.uses[use]; level > announced {
-			c.reportViolation(&c.violations.UnannouncedWidenings, "P5: the %v lane of %s had bound level %d as of %d, but the log announces level %d",
-				schema.Priority(use.lane%schema.PriorityCount), c.devices[use.lane/schema.PriorityCount].Name, level, use.asOfMs, announced)
+			c.reportViolation(&c.violations.UnannouncedWidenings,
+				"P5: the %v lane of %s had bound level %d as of %d, but the log announces level %d",
+				schema.Priority(use.lane%schema.PriorityCount), c.devices[use.lane/schema.PriorityCount].Name, level,
+				use.asOfMs, announced)
 		}
 	}
 	clear(c.log.uses)
@@ -97,7 +99,8 @@ func (l *announcementLog) countChanges() (changeCount, oscillationCount int) {
 			if entry.value > level && entry.effectiveMs < narrowedMs+OscillationWindowMs {
 				oscillationCount++
 			}
-			if narrowedMs = never; entry.value < level {
+			narrowedMs = never
+			if entry.value < level {
 				narrowedMs = entry.effectiveMs
 			}
 			level = entry.value

@@ -110,7 +110,8 @@ const maxExamplesPerKind = 5
 func (c *Checker) reportViolation(counter *int64, format string, arguments ...any) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if *counter++; *counter <= maxExamplesPerKind {
+	*counter++
+	if *counter <= maxExamplesPerKind {
 		c.examples = append(c.examples, fmt.Sprintf(format, arguments...))
 	}
 }
@@ -146,7 +147,9 @@ func formatValue(channel *schema.Channel, quality schema.Quality, value schema.V
 
 // matchReading returns the reading of rows, or else fallback, that sample describes. If there is
 // none it reports a P1 violation for observer and returns false. rows have the time of sample.
-func (c *Checker) matchReading(observer string, stream Stream, sample *Sample, rows []row, fallback *reading) (reading, bool) {
+func (c *Checker) matchReading(
+	observer string, stream Stream, sample *Sample, rows []row, fallback *reading,
+) (reading, bool) {
 	channel := c.getChannel(stream)
 	var written reading
 	// Of several matching readings with one timestamp, the sample can be the one that was taken last.
@@ -154,17 +157,20 @@ func (c *Checker) matchReading(observer string, stream Stream, sample *Sample, r
 		if rows[index].qualities[stream.Channel] == schema.Absent {
 			continue
 		}
-		if written = rows[index].getReading(stream.Channel); sample.describes(channel.Kind, written.quality, written.value) {
+		written = rows[index].getReading(stream.Channel)
+		if sample.describes(channel.Kind, written.quality, written.value) {
 			return written, true
 		}
 	}
 	if fallback.quality != schema.Absent && fallback.timeMs == sample.AsOfMs {
-		if written = *fallback; sample.describes(channel.Kind, written.quality, written.value) {
+		written = *fallback
+		if sample.describes(channel.Kind, written.quality, written.value) {
 			return written, true
 		}
 	}
 	c.reportViolation(&c.violations.BoundViolations, "P1: %s received %s = %s ± %v as of %d, but the reading was %s",
-		observer, c.formatStream(stream), formatValue(channel, sample.Quality, sample.Value), sample.Bound, sample.AsOfMs,
+		observer, c.formatStream(stream), formatValue(channel, sample.Quality, sample.Value), sample.Bound,
+		sample.AsOfMs,
 		formatValue(channel, written.quality, written.value))
 	return written, false
 }

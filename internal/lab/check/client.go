@@ -88,7 +88,10 @@ func (c *Checker) AddPartialSubscriber(name string, deviceIndexes []int) *Client
 
 func (c *Checker) addClient(name string, followed []int) *Client {
 	client := &Client{
-		checker: c, name: name, followed: followed, cursor: rowCursor{device: -1},
+		checker:      c,
+		name:         name,
+		followed:     followed,
+		cursor:       rowCursor{device: -1},
 		held:         slices.Repeat([]heldValue{{asOfMs: never}}, c.streamCount),
 		levels:       make([]changes[uint8], len(c.lanes)),
 		modes:        make([]laneModes, len(c.lanes)),
@@ -152,7 +155,8 @@ func (c *Client) checkAnnounced(stream Stream, sample Sample) {
 		announced = min(announced, cmp.Or(c.leases[stream].getValueAt(sample.AsOfMs), announced))
 	}
 	if sample.Bound > announced {
-		c.checker.reportViolation(&c.checker.violations.UnannouncedWidenings, "P5: %s received %s with bound %v as of %d, but the announced bound was %v",
+		c.checker.reportViolation(&c.checker.violations.UnannouncedWidenings,
+			"P5: %s received %s with bound %v as of %d, but the announced bound was %v",
 			c.name, c.checker.formatStream(stream), sample.Bound, sample.AsOfMs, announced)
 	}
 }
@@ -195,7 +199,8 @@ func (c *Client) observe(stream Stream, sample *Sample) bool {
 	}
 	c.valueCount++
 	held.sampledAtMs, held.isWidened = cursor.sampledAtMs, sample.Bound > channel.Bound
-	if cursor.qualities == nil || !sample.describes(channel.Kind, cursor.qualities[stream.Channel], cursor.values[stream.Channel]) {
+	if cursor.qualities == nil ||
+		!sample.describes(channel.Kind, cursor.qualities[stream.Channel], cursor.values[stream.Channel]) {
 		held.sampledAtMs = c.searchTruth(stream, *sample)
 	}
 	return sample.Bound != channel.Bound && c.checker.checkMaxBound(c.name, stream, *sample) && held.isWidened
@@ -225,7 +230,8 @@ func (c *Client) reportRegression(stream Stream, asOfMs, heldAsOfMs int64) {
 // searchTruth checks sample against every reading with its time, and returns when it was taken.
 func (c *Client) searchTruth(stream Stream, sample Sample) (sampledAtMs int64) {
 	window := c.checker.devices[stream.Device].window.Load()
-	if written, isMatched := c.checker.matchReading(c.name, stream, &sample, window.findRows(sample.AsOfMs), &window.released[stream.Channel]); isMatched {
+	if written, isMatched := c.checker.matchReading(c.name, stream, &sample, window.findRows(sample.AsOfMs),
+		&window.released[stream.Channel]); isMatched {
 		return written.sampledAtMs
 	}
 	return sample.AsOfMs
@@ -249,7 +255,8 @@ func (c *Client) CheckAge(stream Stream, ageMs int64, isStale bool, askedAtMs in
 	held := &c.held[checker.firstStreams[stream.Device]+stream.Channel]
 	if held.asOfMs == never || held.isWithdrawn {
 		if !isStale {
-			checker.reportViolation(&checker.violations.UnflaggedStale, "P2: %s received %s without a value and without the stale flag",
+			checker.reportViolation(&checker.violations.UnflaggedStale,
+				"P2: %s received %s without a value and without the stale flag",
 				c.name, checker.formatStream(stream))
 		}
 		return
@@ -259,11 +266,13 @@ func (c *Client) CheckAge(stream Stream, ageMs int64, isStale bool, askedAtMs in
 		c.ageCounts[channel.Priority].addStream(ageMs, !isStale, held)
 	}
 	if ageMs < trueAgeMs {
-		checker.reportViolation(&checker.violations.UnderestimatedAges, "P1: %s received %s as of %d with age %d ms, but it was at least %d ms old",
+		checker.reportViolation(&checker.violations.UnderestimatedAges,
+			"P1: %s received %s as of %d with age %d ms, but it was at least %d ms old",
 			c.name, checker.formatStream(stream), held.asOfMs, ageMs, trueAgeMs)
 	}
 	if limit := channel.StaleAfter(checker.options.LagLimits); !isStale && trueAgeMs > limit.Milliseconds() {
-		checker.reportViolation(&checker.violations.UnflaggedStale, "P2: %s received %s as of %d without the stale flag, but it was at least %d ms old (limit %v)",
+		checker.reportViolation(&checker.violations.UnflaggedStale,
+			"P2: %s received %s as of %d without the stale flag, but it was at least %d ms old (limit %v)",
 			c.name, checker.formatStream(stream), held.asOfMs, trueAgeMs, limit)
 	}
 }

@@ -124,7 +124,8 @@ func (c *Condition) ObserveLiveSample(stream Stream, sample *Sample) {
 func (c *Condition) CheckResult(stream Stream, asOfMs int64, verdict Verdict) {
 	checker := c.checker
 	if actual := c.evaluateReading(stream, asOfMs); verdict.contradicts(actual) {
-		checker.reportViolation(&checker.violations.ConditionViolations, "%s > %v was %v as of %d, but the reading makes it %v",
+		checker.reportViolation(&checker.violations.ConditionViolations,
+			"%s > %v was %v as of %d, but the reading makes it %v",
 			checker.formatStream(stream), c.threshold, verdict, asOfMs, actual)
 	}
 	c.mutex.Lock()
@@ -146,7 +147,8 @@ func (c *Condition) ObserveEvent(stream Stream, asOfMs int64, verdict Verdict, i
 	if count := len(state.events); count > 0 {
 		last = state.events[count-1]
 		if !isSnapshot && (verdict == last.verdict || verdict != Stale && asOfMs < last.asOfMs) {
-			c.checker.reportViolation(&c.checker.violations.ConditionViolations, "a watcher of %s received %v as of %d after %v as of %d",
+			c.checker.reportViolation(&c.checker.violations.ConditionViolations,
+				"a watcher of %s received %v as of %d after %v as of %d",
 				c.checker.formatStream(stream), verdict, asOfMs, last.verdict, last.asOfMs)
 		}
 	}
@@ -178,7 +180,8 @@ func (c *Condition) verifyEvents() {
 			isUnfounded := sample.isDecimated && sample.asOfMs != lastDecimatedMs && !state.isGuarded &&
 				(inForce == True || inForce == False)
 			if isUnfounded || inForce.contradicts(sample.verdict) {
-				c.checker.reportViolation(&c.checker.violations.ConditionViolations, "%s > %v was %v as of %d, but the watcher's last event was %v",
+				c.checker.reportViolation(&c.checker.violations.ConditionViolations,
+					"%s > %v was %v as of %d, but the watcher's last event was %v",
 					c.checker.formatStream(stream), c.threshold, sample.verdict, sample.asOfMs, inForce)
 			}
 		}

@@ -45,7 +45,8 @@ func (r *Report) GetService() Service {
 	high := &r.Priorities.High
 	normal, low := &r.Priorities.Normal, &r.Priorities.Low
 	switch {
-	case r.Err() != nil, high.FreshFraction < highFraction, min(normal.FreshFraction, low.FreshFraction) < otherFraction:
+	case r.Err() != nil, high.FreshFraction < highFraction,
+		min(normal.FreshFraction, low.FreshFraction) < otherFraction:
 		return ServiceNone
 	case high.FreshNominalCompleteFraction < highFraction:
 		return ServiceSurvival

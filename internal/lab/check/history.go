@@ -55,8 +55,10 @@ func (c *Checker) checkTimestamp(stream Stream, truth *Truth, rows []row, sample
 		if _, isMatched := c.matchReading("history", stream, sample, rows, &reading{}); !isMatched {
 			wrongCount++
 		}
-		if c.checkMaxBound("history", stream, *sample) && sample.Bound > channel.Bound && !truth.optional.contains(sample.AsOfMs) {
-			c.reportViolation(&c.violations.ReadingsWidened, "history holds %s as of %d with bound %v, not the nominal bound",
+		if c.checkMaxBound("history", stream, *sample) && sample.Bound > channel.Bound &&
+			!truth.optional.contains(sample.AsOfMs) {
+			c.reportViolation(&c.violations.ReadingsWidened,
+				"history holds %s as of %d with bound %v, not the nominal bound",
 				c.formatStream(stream), sample.AsOfMs, sample.Bound)
 		}
 	}
@@ -67,11 +69,14 @@ func (c *Checker) checkTimestamp(stream Stream, truth *Truth, rows []row, sample
 			continue
 		}
 		readingCount++
-		if slices.ContainsFunc(samples, func(sample Sample) bool { return sample.describes(channel.Kind, written.quality, written.value) }) {
+		if slices.ContainsFunc(samples, func(sample Sample) bool {
+			return sample.describes(channel.Kind, written.quality, written.value)
+		}) {
 			continue
 		}
 		// A wrong sample has been reported instead of its reading.
-		if wrongCount--; wrongCount < 0 && c.checkMissing(stream, truth, written.timeMs) {
+		wrongCount--
+		if wrongCount < 0 && c.checkMissing(stream, truth, written.timeMs) {
 			destroyedCount++
 		}
 	}
@@ -91,7 +96,8 @@ func (c *Checker) checkMissing(stream Stream, truth *Truth, timeMs int64) bool {
 	}
 	name := lazyStreamName{c, stream}
 	if isSaved {
-		c.reportViolation(&c.violations.SavedReadingsLost, "P3: history lacks %s as of %d, which was reported saved", name, timeMs)
+		c.reportViolation(&c.violations.SavedReadingsLost, "P3: history lacks %s as of %d, which was reported saved",
+			name, timeMs)
 	}
 	c.reportViolation(&c.violations.ReadingsMissing, "history lacks %s as of %d", name, timeMs)
 	return false

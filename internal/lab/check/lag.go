@@ -132,7 +132,9 @@ func (c *Client) takeSample(timeMs int64) {
 
 // sampleLane records the lag of each stream of a lane that has been sampled by the time of sample.
 // Until its first value arrives, a stream's lag counts from its first reading.
-func (c *Client) sampleLane(deviceIndex int, priority schema.Priority, sample *LagSample) (counts LagCounts, newestAsOfMs int64) {
+func (c *Client) sampleLane(
+	deviceIndex int, priority schema.Priority, sample *LagSample,
+) (counts LagCounts, newestAsOfMs int64) {
 	checker, timeMs := c.checker, sample.TimeMs
 	device, histogram := checker.devices[deviceIndex], c.lagHistograms[priority]
 	held := c.held[checker.firstStreams[deviceIndex]:]
@@ -150,7 +152,8 @@ func (c *Client) sampleLane(deviceIndex int, priority schema.Priority, sample *L
 	for _, channel := range checker.lanes[getLaneID(deviceIndex, priority)] {
 		value := held[channel]
 		if value.asOfMs == never {
-			if value.sampledAtMs = firstSampledAtMs[channel]; value.sampledAtMs == never || value.sampledAtMs > timeMs {
+			value.sampledAtMs = firstSampledAtMs[channel]
+			if value.sampledAtMs == never || value.sampledAtMs > timeMs {
 				continue
 			}
 		}

@@ -43,8 +43,10 @@ func (r *Report) MeasureOutage(startMs, endMs, backfillEndMs int64) *Outage {
 	}
 	freshMs, firstMs := afterReturn[freshIndex].TimeMs, r.Timeline[0].TimeMs
 	return &Outage{
-		HighFreshAfterMs: freshMs - endMs, BackfillMs: backfillEndMs - endMs,
-		Before:         summarizeHighLag(r.Timeline[findIndex(firstMs+min(warmUpMs, (startMs-firstMs)/2)):findIndex(startMs)]),
+		HighFreshAfterMs: freshMs - endMs,
+		BackfillMs:       backfillEndMs - endMs,
+		Before: summarizeHighLag(r.Timeline[findIndex(firstMs+
+			min(warmUpMs, (startMs-firstMs)/2)):findIndex(startMs)]),
 		DuringBackfill: summarizeHighLag(r.Timeline[findIndex(freshMs):findIndex(max(freshMs, backfillEndMs))]),
 	}
 }
@@ -61,7 +63,8 @@ func summarizeHighLag(samples []LagSample) (lag HighLag) {
 	}
 	remaining := streamCount - streamCount/100
 	for bucket, count := range counts[:lagBucketCount-1] {
-		if remaining -= count; remaining <= 0 {
+		remaining -= count
+		if remaining <= 0 {
 			lag.P99Ms = int64(bucket) * lagBucketMs
 			return lag
 		}

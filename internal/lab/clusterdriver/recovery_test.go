@@ -36,7 +36,8 @@ func TestP3RolledBackReplicaAdoptsTheHighestTerm(t *testing.T) {
 	s.blocked[[2]*host{second, former}], s.blocked[[2]*host{third, former}] = true, true
 	s.commit(second)
 	s.crash(second, third)
-	third.fs, former.paused, s.blocked[[2]*host{third, former}] = oldDisk, false, false
+	third.fs, former.paused = oldDisk, false
+	s.blocked[[2]*host{third, former}] = false
 	s.start(second, third)
 	s.run(3 * time.Second)
 	clear(s.blocked)

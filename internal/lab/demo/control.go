@@ -78,7 +78,8 @@ func requireToken(token string, next http.Handler) http.Handler {
 		case r.Method == http.MethodOptions:
 			w.WriteHeader(http.StatusNoContent)
 		case subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+token)) != 1:
-			writeReply(w, nil, http.StatusUnauthorized, errors.New("the Authorization header must hold the demo's bearer token"))
+			writeReply(w, nil, http.StatusUnauthorized,
+				errors.New("the Authorization header must hold the demo's bearer token"))
 		default:
 			next.ServeHTTP(w, r)
 		}
@@ -107,7 +108,8 @@ func (c *control) startAction(ctx context.Context, name string) (actionReply, in
 	duration := stormLength
 	switch {
 	case !isFault && name != stormAction:
-		return actionReply{}, http.StatusNotFound, fmt.Errorf("action %q is not storm, rain_fade, link_cut or leader_kill", name)
+		return actionReply{}, http.StatusNotFound,
+			fmt.Errorf("action %q is not storm, rain_fade, link_cut or leader_kill", name)
 	case c.isStopped || time.Now().Before(c.busyUntil[name]):
 		return actionReply{}, http.StatusConflict, fmt.Errorf("action %s is still in progress", name)
 	case isFault:

@@ -15,10 +15,13 @@ import (
 
 func TestControlNeedsToken(t *testing.T) {
 	handler := requireToken("secret", http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
-	for header, expected := range map[string]int{"": http.StatusUnauthorized, "Bearer other": http.StatusUnauthorized, "Bearer secret": http.StatusOK} {
+	for header, expected := range map[string]int{
+		"": http.StatusUnauthorized, "Bearer other": http.StatusUnauthorized, "Bearer secret": http.StatusOK,
+	} {
 		request, response := httptest.NewRequest(http.MethodPost, "/actions/storm", nil), httptest.NewRecorder()
 		request.Header.Set("Authorization", header)
-		if handler.ServeHTTP(response, request); response.Code != expected {
+		handler.ServeHTTP(response, request)
+		if response.Code != expected {
 			t.Errorf("header %q gives status %d, expected %d", header, response.Code, expected)
 		}
 	}
@@ -32,7 +35,8 @@ func TestReadingsContinueAndEndAtPresent(t *testing.T) {
 	const startMs = 1_000_000
 	source, stream := newReadingSource(w, time.UnixMilli(startMs)), "fenmark/wtg0002/"+w.Devices[1].Channels[0].Name
 	read := func(fromMs, nowMs int64) []any {
-		reply, err := source.read(url.Values{"stream": {stream}, "from_ms": {fmt.Sprint(fromMs)}}, time.UnixMilli(nowMs))
+		reply, err := source.read(url.Values{"stream": {stream}, "from_ms": {fmt.Sprint(fromMs)}},
+			time.UnixMilli(nowMs))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -42,7 +46,9 @@ func TestReadingsContinueAndEndAtPresent(t *testing.T) {
 	if whole := read(startMs, startMs+1999); len(whole) != 20 || !reflect.DeepEqual(parts, whole) {
 		t.Errorf("two reads give %v and one read %v, expected the same 20 readings", parts, whole)
 	}
-	for _, query := range []url.Values{{"stream": {"fenmark/wtg0003/x"}, "from_ms": {"0"}}, {"stream": {stream}, "from_ms": {"soon"}}} {
+	for _, query := range []url.Values{
+		{"stream": {"fenmark/wtg0003/x"}, "from_ms": {"0"}}, {"stream": {stream}, "from_ms": {"soon"}},
+	} {
 		if _, err := source.read(query, time.UnixMilli(startMs)); err == nil {
 			t.Errorf("query %v was accepted", query)
 		}

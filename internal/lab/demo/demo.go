@@ -76,8 +76,10 @@ func printIntroduction(cluster *localcluster.Cluster, output io.Writer) error {
 	fmt.Fprintf(output, "  Processes  %s\n", filepath.Join(cluster.DataDirectory, runfile.Name))
 	stream := localcluster.DefaultSite + "/" + w.Devices[0].Name + "/" + w.Devices[0].Channels[0].Name
 	fmt.Fprintf(output, "  Read       twinsync get %s\n\n", quoteForShell(stream))
-	fmt.Fprintf(output, "  curl -H 'Authorization: Bearer %s' -H 'Content-Type: application/json' \\\n    -d %s %s%s\n\n",
-		cluster.Token, quoteForShell(fmt.Sprintf(`{"streams": [%q]}`, stream)), cluster.APIURLs[0], twinsyncv1connect.TwinServiceGetValuesProcedure)
+	fmt.Fprintf(output,
+		"  curl -H 'Authorization: Bearer %s' -H 'Content-Type: application/json' \\\n    -d %s %s%s\n\n",
+		cluster.Token, quoteForShell(fmt.Sprintf(`{"streams": [%q]}`, stream)), cluster.APIURLs[0],
+		twinsyncv1connect.TwinServiceGetValuesProcedure)
 	figures, err := w.MeasureHold(min(len(w.Devices), sampledDeviceCount))
 	if err == nil {
 		fmt.Fprintf(output, "%v\nPress Ctrl-C to stop.\n\n", figures)

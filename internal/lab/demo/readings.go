@@ -75,9 +75,10 @@ func (s *readingSource) read(query url.Values, now time.Time) (*readingsReply, e
 
 func (s *readingSource) findStream(name string) (deviceIndex, channelIndex int, err error) {
 	deviceName, channelName, _ := strings.Cut(strings.TrimPrefix(name, localcluster.DefaultSite+"/"), "/")
-	if deviceIndex = slices.IndexFunc(s.workload.Devices, func(d workload.Device) bool {
+	deviceIndex = slices.IndexFunc(s.workload.Devices, func(d workload.Device) bool {
 		return d.Name == deviceName
-	}); deviceIndex >= 0 {
+	})
+	if deviceIndex >= 0 {
 		channelIndex = slices.IndexFunc(s.workload.Devices[deviceIndex].Channels, func(c schema.Channel) bool {
 			return c.Name == channelName
 		})

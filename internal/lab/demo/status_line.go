@@ -38,13 +38,16 @@ func showStatus(ctx context.Context, cluster *localcluster.Cluster, output io.Wr
 	line.describeLink(ctx)
 	eventCount := 0
 	for cluster.SleepUntil(ctx, time.Since(cluster.StartTime).Truncate(statusInterval)+statusInterval) {
-		text := fmt.Sprintf("%4.0f s  %s  %s", time.Since(cluster.StartTime).Seconds(), line.describeLink(ctx), line.describeTwins(ctx))
+		text := fmt.Sprintf("%4.0f s  %s  %s", time.Since(cluster.StartTime).Seconds(), line.describeLink(ctx),
+			line.describeTwins(ctx))
 		if ctx.Err() != nil {
 			break
 		}
 		prefix, suffix := "", "\n"
 		if width := getTerminalWidth(output); width > 0 {
-			prefix, suffix, text = "\r\x1b[K", "", text[:min(len(text), width-1)]
+			prefix = "\r\x1b[K"
+			suffix = ""
+			text = text[:min(len(text), width-1)]
 		}
 		for _, record := range cluster.ListEvents()[eventCount:] {
 			fmt.Fprintf(output, "%s%4.0f s  %v\n", prefix, record.AtS, record)
@@ -90,7 +93,9 @@ func (s *statusLine) describeTwins(ctx context.Context) string {
 		}
 		if err == nil && overview == nil {
 			if response, err := replica.GetOverview(replicaCtx, &apiv1.GetOverviewRequest{}); err == nil {
-				status, overview, lag = replicaStatus, response, s.describeLag(replicaCtx, index)
+				status = replicaStatus
+				overview = response
+				lag = s.describeLag(replicaCtx, index)
 			}
 		}
 		cancel()
@@ -104,8 +109,11 @@ func (s *statusLine) describeTwins(ctx context.Context) string {
 // describeLag compares as-of times with this machine's clock. The twins' ages are upper bounds,
 // which exceed the lag by the uncertainty of the clock mapping.
 func (s *statusLine) describeLag(ctx context.Context, replica int) string {
-	channel := slices.MinFunc(s.cluster.Workload.Devices[0].Channels, func(a, b schema.Channel) int { return cmp.Compare(a.Priority, b.Priority) })
-	response, _ := s.cluster.Replicas[replica].GetValues(ctx, &apiv1.GetValuesRequest{Streams: []string{localcluster.DefaultSite + "/*/" + channel.Name}})
+	channel := slices.MinFunc(s.cluster.Workload.Devices[0].Channels, func(a, b schema.Channel) int {
+		return cmp.Compare(a.Priority, b.Priority)
+	})
+	response, _ := s.cluster.Replicas[replica].GetValues(ctx,
+		&apiv1.GetValuesRequest{Streams: []string{localcluster.DefaultSite + "/*/" + channel.Name}})
 	var lags []int64
 	for _, value := range response.GetValues() {
 		if value.GetAsOf() != nil {
@@ -119,7 +127,9 @@ func (s *statusLine) describeLag(ctx context.Context, replica int) string {
 	return fmt.Sprintf("%v lag %d ms (max %d)", channel.Priority, lags[len(lags)/2], lags[len(lags)-1])
 }
 
-func (s *statusLine) listFigures(status *apiv1.SiteStatus, overview *apiv1.GetOverviewResponse, readyCount int) []string {
+func (s *statusLine) listFigures(
+	status *apiv1.SiteStatus, overview *apiv1.GetOverviewResponse, readyCount int,
+) []string {
 	var widenedCount, staleCount uint32
 	for _, device := range overview.GetDevices() {
 		widenedCount, staleCount = widenedCount+device.GetWidenedCount(), staleCount+device.GetStaleCount()
@@ -127,11 +137,15 @@ func (s *statusLine) listFigures(status *apiv1.SiteStatus, overview *apiv1.GetOv
 	var figures []string
 	counters := status.GetCounters()
 	if counters.GetReadings() > s.counters.GetReadings() {
-		share := float64(counters.GetCorrections()-s.counters.GetCorrections()) / float64(counters.GetReadings()-s.counters.GetReadings())
+		share := float64(
+			counters.GetCorrections()-s.counters.GetCorrections()) / float64(
+			counters.GetReadings()-s.counters.GetReadings())
 		figures = append(figures, fmt.Sprintf("suppressed %.1f%%", 100*(1-share)))
 		s.counters = counters
 	}
-	figures = append(figures, fmt.Sprintf("widened %d  stale %d  replicas %d/%d", widenedCount, staleCount, readyCount, len(s.cluster.Replicas)))
+	figures = append(figures,
+		fmt.Sprintf("widened %d  stale %d  replicas %d/%d", widenedCount, staleCount, readyCount,
+			len(s.cluster.Replicas)))
 	var pendingCount uint64
 	for _, gateway := range status.GetGateways() {
 		pendingCount += gateway.GetBackfillPending()

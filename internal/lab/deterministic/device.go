@@ -61,7 +61,8 @@ func (s *simulation) createDevices() {
 		var schemaErr, sourceErr error
 		d.schema, schemaErr = schema.New(device.Channels)
 		d.source, sourceErr = s.Workload.OpenSource(index)
-		if d.require(errors.Join(schemaErr, sourceErr)); s.err != nil {
+		d.require(errors.Join(schemaErr, sourceErr))
+		if s.err != nil {
 			return
 		}
 		d.readRow()
@@ -85,7 +86,8 @@ func (d *deviceProcess) readRow() {
 		d.rowAt = never
 		return
 	}
-	if d.rowAt = time.Duration(d.row.Times[0]) * time.Millisecond; d.rowAt >= d.Scenario.DurationS.Duration() {
+	d.rowAt = time.Duration(d.row.Times[0]) * time.Millisecond
+	if d.rowAt >= d.Scenario.DurationS.Duration() {
 		d.rowAt = never
 	}
 }

@@ -104,7 +104,8 @@ func (q *queue[T]) takeDue(now time.Duration) iter.Seq[T] {
 	return func(yield func(T) bool) {
 		for len(q.entries) > 0 && q.entries[0].dueAt <= now {
 			item := q.entries[0].item
-			if q.entries = q.entries[1:]; !yield(item) {
+			q.entries = q.entries[1:]
+			if !yield(item) {
 				return
 			}
 		}

@@ -46,7 +46,8 @@ func TestSeedReproducesItsRunAtAnyParallelism(t *testing.T) {
 		first, firstErr := RunRandom(t.Context(), Options{Seed: seed})
 		second, secondErr := RunRandom(t.Context(), Options{Seed: seed, Parallelism: 4})
 		if firstErr != nil || secondErr != nil || !reflect.DeepEqual(first, second) {
-			t.Errorf("seed %d: runs differ or fail: %v, %v\n%+v\n%+v", seed, firstErr, secondErr, first.Status, second.Status)
+			t.Errorf("seed %d: runs differ or fail: %v, %v\n%+v\n%+v", seed, firstErr, secondErr, first.Status,
+				second.Status)
 		}
 		if reflect.DeepEqual(first.Uplink, previous.Uplink) {
 			t.Errorf("seed %d sent the same traffic as the previous seed", seed)

@@ -228,7 +228,8 @@ func (r *replicaProcess) handleDatagram(connection *gatewayConnection, packet []
 		return
 	}
 	command, err := connection.receiver.HandleDatagram(r.getNow(), packet, machine.Demux)
-	if r.require(err); command != nil {
+	r.require(err)
+	if command != nil {
 		r.driver.Propose(r.getNow(), siteName, shore.WrapLinkCommand(command))
 	}
 }

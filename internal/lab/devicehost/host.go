@@ -254,7 +254,8 @@ func (d *hostedDevice) writeRow(timeMs int64) bool {
 	if err != nil && !d.hasWarned {
 		slog.Warn("a write reported a problem", "device", d.name, "error", err)
 	}
-	if d.hasWarned = err != nil; err != nil && !device.IsWarning(err) {
+	d.hasWarned = err != nil
+	if err != nil && !device.IsWarning(err) {
 		return false
 	}
 	d.session.WrittenCount++
@@ -263,7 +264,8 @@ func (d *hostedDevice) writeRow(timeMs int64) bool {
 
 func (d *hostedDevice) readRow() error {
 	err := d.source.Next(&d.row)
-	if d.session.IsFinished = errors.Is(err, io.EOF); err != nil && !d.session.IsFinished {
+	d.session.IsFinished = errors.Is(err, io.EOF)
+	if err != nil && !d.session.IsFinished {
 		return fmt.Errorf("read the next row of %s: %w", d.name, err)
 	}
 	return nil

@@ -68,7 +68,8 @@ func ReadSessions(runDirectory string, deviceCount int) ([][]Session, error) {
 		}
 		for _, session := range sessions {
 			if session.DeviceIndex < 0 || session.DeviceIndex >= int64(deviceCount) {
-				return nil, fmt.Errorf("%s: device index %d is not below the device count %d", path, session.DeviceIndex, deviceCount)
+				return nil, fmt.Errorf("%s: device index %d is not below the device count %d", path,
+					session.DeviceIndex, deviceCount)
 			}
 			devices[session.DeviceIndex] = append(devices[session.DeviceIndex], session)
 		}

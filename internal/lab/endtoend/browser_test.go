@@ -92,7 +92,8 @@ func evaluate[Result any](p *page, expression string) Result {
 // readTexts returns the visible text of each match of selector, with its white space normalized.
 func (p *page) readTexts(selector string) ([]string, error) {
 	texts, err := chromedp.Run(p.ctx, chromedp.Evaluate[[]string](
-		fmt.Sprintf(`[...document.querySelectorAll(%q)].filter(e => e.checkVisibility()).map(e => e.innerText)`, selector)))
+		fmt.Sprintf(`[...document.querySelectorAll(%q)].filter(e => e.checkVisibility()).map(e => e.innerText)`,
+			selector)))
 	for index, text := range texts {
 		texts[index] = strings.Join(strings.Fields(text), " ")
 	}

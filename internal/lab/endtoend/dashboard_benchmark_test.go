@@ -15,7 +15,8 @@ import (
 
 // waitForFarmPaint resolves to the time from navigation to the first frame that shows the turbines.
 const waitForFarmPaint = `new Promise((resolve) => {
-	const check = () => requestAnimationFrame(document.querySelector(".tile") ? () => resolve(performance.now()) : check);
+	const check = () =>
+		requestAnimationFrame(document.querySelector(".tile") ? () => resolve(performance.now()) : check);
 	check();
 })`
 
@@ -29,9 +30,11 @@ func BenchmarkDashboardsInStorm(b *testing.B) {
 			startStorm(browser, b, run)
 			var paintsMs, farmPaintsMs []float64
 			for index := range pageCount {
-				p := openPage(browser, b, fmt.Sprintf("%s&device=wtg%04d", getDashboardURL(run, index%len(run.API)), 1+index*30))
+				p := openPage(browser, b,
+					fmt.Sprintf("%s&device=wtg%04d", getDashboardURL(run, index%len(run.API)), 1+index*30))
 				farmPaintsMs = append(farmPaintsMs, evaluate[float64](p, waitForFarmPaint))
-				paintsMs = append(paintsMs, evaluate[float64](p, `performance.getEntriesByName("first-contentful-paint")[0].startTime`))
+				paintsMs = append(paintsMs,
+					evaluate[float64](p, `performance.getEntriesByName("first-contentful-paint")[0].startTime`))
 			}
 			time.Sleep(time.Until(start.Add(20 * time.Second)))
 			reportQuantiles(b, "lag", sampleHighLags(b, run, 25*time.Second), 50, 99, 100)
@@ -73,7 +76,8 @@ func sampleHighLags(b *testing.B, run *runfile.Run, duration time.Duration) (lag
 }
 
 func reportQuantiles(b *testing.B, name string, valuesMs []float64, percents ...int) {
-	if slices.Sort(valuesMs); len(valuesMs) > 0 {
+	slices.Sort(valuesMs)
+	if len(valuesMs) > 0 {
 		for _, percent := range percents {
 			b.ReportMetric(valuesMs[(len(valuesMs)-1)*percent/100], fmt.Sprintf("%s-p%d-ms", name, percent))
 		}

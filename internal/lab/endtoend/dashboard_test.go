@@ -37,15 +37,19 @@ func startTraceDemo(t *testing.T) *runfile.Run {
 	trace := writeTrace(t, `{"link": {"delay_ms": 20}}`)
 	channelsPath := filepath.Join(trace, "channels.csv")
 	channels, err := os.ReadFile(channelsPath)
-	if err := errors.Join(err, os.WriteFile(channelsPath, []byte(strings.Replace(string(channels), "degC", hostileUnit, 1)), 0o600),
-		os.Rename(filepath.Join(trace, "devices", "c.csv"), filepath.Join(trace, "devices", hostileName+".csv"))); err != nil {
+	if err := errors.Join(err,
+		os.WriteFile(channelsPath, []byte(strings.Replace(string(channels), "degC", hostileUnit, 1)), 0o600),
+		os.Rename(filepath.Join(trace, "devices", "c.csv"),
+			filepath.Join(trace, "devices", hostileName+".csv"))); err != nil {
 		t.Fatal(err)
 	}
 	return startDemoUntilCleanup(t, "--trace", trace)
 }
 
 func listTwins(run *runfile.Run) []runfile.Process {
-	return slices.DeleteFunc(slices.Clone(run.Processes), func(p runfile.Process) bool { return p.Role != localcluster.RoleTwin })
+	return slices.DeleteFunc(slices.Clone(run.Processes), func(p runfile.Process) bool {
+		return p.Role != localcluster.RoleTwin
+	})
 }
 
 func sendSignal(t *testing.T, signal syscall.Signal, processes ...runfile.Process) {
@@ -60,7 +64,9 @@ func sendSignal(t *testing.T, signal syscall.Signal, processes ...runfile.Proces
 // checkSpeed compares the interval that is shown for device a with the reading at its as-of time.
 func checkSpeed(p *page, run *runfile.Run) {
 	p.t.Helper()
-	text := evaluate[string](p, `(({cells}) => cells[1].innerText + " " + cells[2].innerText + " " + cells[4].title)(document.querySelector("#channels tr"))`)
+	text := evaluate[string](p,
+		`(({cells}) => cells[1].innerText + " " + cells[2].innerText + " " + cells[4].title)`+
+			`(document.querySelector("#channels tr"))`)
 	var value, bound float64
 	var asOfText string
 	_, scanErr := fmt.Sscanf(text, "%f ± %f As of %s", &value, &bound, &asOfText)
@@ -82,7 +88,9 @@ func addSite(t *testing.T, run *runfile.Run, name string) {
 			t.Fatal(err)
 		}
 		settings.Topology.Generation++
-		settings.Topology.Sites = append(settings.Topology.Sites, config.Site{Name: name, Replicas: settings.Topology.Sites[0].Replicas})
+		settings.Topology.Sites = append(settings.Topology.Sites, config.Site{
+			Name: name, Replicas: settings.Topology.Sites[0].Replicas,
+		})
 		if err := config.Save(path, &settings); err != nil {
 			t.Fatal(err)
 		}
@@ -128,7 +136,8 @@ func TestDashboardShowsTheFarm(t *testing.T) {
 		p.waitForText("#device-count", "3 turbines")
 		p.typeText("#device-search", "onerror\r")
 		p.click("#channels tr:last-child")
-		p.waitForText("#device-name, #chart-title, #chart-unit", regexp.QuoteMeta(hostileName+" / oil|"+hostileUnit+"|"+hostileName))
+		p.waitForText("#device-name, #chart-title, #chart-unit",
+			regexp.QuoteMeta(hostileName+" / oil|"+hostileUnit+"|"+hostileName))
 		p.runActions(chromedp.Reload())
 		p.waitForText("#device-name", regexp.QuoteMeta(hostileName))
 		p.waitForText("#legend-truth", `True reading: all .*`)
@@ -228,9 +237,11 @@ const countLinePixels = `(async () => {
 	const [{Plots}, {convertSamples}] = await Promise.all([import("./static/plot.js"), import("./static/series.js")]);
 	document.getElementById("dashboard").hidden = false;
 	const times = [...Array(101).keys()].map((second) => second * 1000), toTime = (ms) => new Date(ms).toISOString();
-	const samples = times.filter((ms) => ms < 30000 || ms > 80000).map((ms) => ({time: toTime(ms), value: 5, bound: 1, quality: "QUALITY_GOOD"}));
+	const samples = times.filter((ms) => ms < 30000 || ms > 80000)
+		.map((ms) => ({time: toTime(ms), value: 5, bound: 1, quality: "QUALITY_GOOD"}));
 	const series = convertSamples(samples, [{from: toTime(30000), to: toTime(81000), reason: "GAP_REASON_NO_DATA"}]);
-	new Plots(() => {}).draw({...series, truth: times.map((timeMs) => ({timeMs, value: 5.5})), toMs: 100000, windowMs: 0}, 0, 100000, []);
+	new Plots(() => {}).draw(
+		{...series, truth: times.map((timeMs) => ({timeMs, value: 5.5})), toMs: 100000, windowMs: 0}, 0, 100000, []);
 	await new Promise((resolve) => requestAnimationFrame(() => requestAnimationFrame(resolve)));
 	const canvas = document.querySelector("#value-plot canvas");
 	return [0.2, 0.7].map((share) => {
@@ -242,7 +253,9 @@ const countLinePixels = `(async () => {
 func TestDashboardDrawsNothingAcrossGaps(t *testing.T) {
 	server := httptest.NewServer(dashboard.NewHandler(""))
 	defer server.Close()
-	if counts := evaluate[[2]int](openPage(startBrowser(t), t, server.URL), countLinePixels); counts[0] < 20 || counts[1] > 0 {
-		t.Errorf("%d pixels of line and band at the samples and %d in the gap, expected at least 20 and 0", counts[0], counts[1])
+	if counts := evaluate[[2]int](openPage(startBrowser(t), t, server.URL), countLinePixels); counts[0] < 20 ||
+		counts[1] > 0 {
+		t.Errorf("%d pixels of line and band at the samples and %d in the gap, expected at least 20 and 0", counts[0],
+			counts[1])
 	}
 }

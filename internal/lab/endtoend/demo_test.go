@@ -43,7 +43,8 @@ func startDemo(t testing.TB, dataDirectory string, arguments ...string) (demo *e
 // returns an error until the value is from after minimumAsOf.
 func readSpeed(t *testing.T, run *runfile.Run, url string, minimumAsOf time.Time) error {
 	t.Helper()
-	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, url+"/twinsync.v1.TwinService/GetValues", strings.NewReader(`{"streams": ["fenmark/a/speed"]}`))
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, url+"/twinsync.v1.TwinService/GetValues",
+		strings.NewReader(`{"streams": ["fenmark/a/speed"]}`))
 	if err != nil {
 		return err
 	}
@@ -59,12 +60,14 @@ func readSpeed(t *testing.T, run *runfile.Run, url string, minimumAsOf time.Time
 			AsOf         time.Time
 		}
 	}
-	if err = errors.Join(err, response.Body.Close(), json.Unmarshal(body, &reply)); err != nil || len(reply.Values) != 1 || !reply.Values[0].AsOf.After(minimumAsOf) {
+	if err = errors.Join(err, response.Body.Close(), json.Unmarshal(body, &reply)); err != nil ||
+		len(reply.Values) != 1 || !reply.Values[0].AsOf.After(minimumAsOf) {
 		return errors.Join(err, fmt.Errorf("reply = %s, expected a value from after %v", body, minimumAsOf))
 	}
 	startTime, err := time.Parse(time.RFC3339, run.StartTime)
 	value, elapsed := reply.Values[0], reply.Values[0].AsOf.Sub(startTime)
-	if reading := getSpeed(0, int(elapsed/(100*time.Millisecond))); elapsed%(100*time.Millisecond) != 0 || math.Abs(value.Value-reading) > value.Bound {
+	if reading := getSpeed(0, int(elapsed/(100*time.Millisecond))); elapsed%(100*time.Millisecond) != 0 ||
+		math.Abs(value.Value-reading) > value.Bound {
 		t.Fatalf("reply = %s, but the reading %v after start_time is %v", body, elapsed, reading)
 	}
 	return err

@@ -163,8 +163,9 @@ func TestFullSpoolLeavesExactlyALostGap(t *testing.T) {
 	var samples []client.HistorySample
 	var gaps []*apiv1.Gap
 	waitUntil(t, func() error {
-		if samples, gaps = s.readHistory(s.client,
-			speedStream); samples[0].TimeMs > s.start.Add(500*time.Second).UnixMilli() {
+		samples, gaps = s.readHistory(s.client,
+			speedStream)
+		if samples[0].TimeMs > s.start.Add(500*time.Second).UnixMilli() {
 			return fmt.Errorf("the first sample is %+v, expected one from the outage", samples[0])
 		}
 		return nil

@@ -57,7 +57,8 @@ func TestP3ReplicaWhoseWritesFailExitsAndRejoins(t *testing.T) {
 		s.waitUntilPlaced()
 		// The limit leaves the node's log enough room for the reason.
 		s.requireSuccess(os.Truncate(s.getPath(twin.Name, "log"), 0))
-		s.requireSuccess(unix.Prlimit(s.processes[twin.Name].Process.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: 4096, Max: 4096}, nil))
+		s.requireSuccess(unix.Prlimit(s.processes[twin.Name].Process.Pid, unix.RLIMIT_FSIZE,
+			&unix.Rlimit{Cur: 4096, Max: 4096}, nil))
 		s.expectFailure(twin.Name, "file too large")
 		s.waitUntilFresh(speedStream, "the exit")
 		s.restartTwin(twin)
@@ -113,9 +114,11 @@ func TestRecoverFromTwoLostDisks(t *testing.T) {
 	missing := listMissing(samples, readings)
 	for _, written := range missing {
 		if written.timeMs <= held[0].AsOf.UnixMilli() || written.timeMs > lossTime.UnixMilli() {
-			t.Fatalf("history lacks %+v, but only the lost disks held readings from %v to %v", written, held[0].AsOf, lossTime)
+			t.Fatalf("history lacks %+v, but only the lost disks held readings from %v to %v", written, held[0].AsOf,
+				lossTime)
 		}
 	}
 	t.Logf("%d of %d readings were only on the lost disks", len(missing), len(readings))
-	s.expectHistory(speedStream, slices.DeleteFunc(readings, func(written reading) bool { return slices.Contains(missing, written) }))
+	s.expectHistory(speedStream,
+		slices.DeleteFunc(readings, func(written reading) bool { return slices.Contains(missing, written) }))
 }

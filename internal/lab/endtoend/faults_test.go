@@ -24,7 +24,8 @@ func TestBuiltInWorkloads(t *testing.T) {
 	for _, name := range workload.ListNames() {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			result := runBench(t, "--workload", name, "--devices", "20", "--duration", "24s", "--protection", "--point-reads-per-s", "100", "--subscribers", "3")
+			result := runBench(t, "--workload", name, "--devices", "20", "--duration", "24s", "--protection",
+				"--point-reads-per-s", "100", "--subscribers", "3")
 			if hasEffect, exists := effects[name]; exists && !hasEffect(result) {
 				t.Errorf("the scenario's faults had no effect: %+v", result)
 			}
@@ -35,10 +36,12 @@ func TestBuiltInWorkloads(t *testing.T) {
 // TestOverload needs its own rate, because a small farm does not fill the built-in scenarios' links.
 func TestOverload(t *testing.T) {
 	t.Parallel()
-	result := runBench(t, "--workload", "storm-failover", "--devices", "60", "--duration", "30s", "--link-kbps", "45", "--protection",
+	result := runBench(t, "--workload", "storm-failover", "--devices", "60", "--duration", "30s", "--link-kbps", "45",
+		"--protection",
 		"--point-reads-per-s", "100", "--subscribers", "3")
 	if result.LevelChanges == 0 || result.BackfillReadings == 0 {
-		t.Errorf("%d level changes and %d backfilled readings, expected some of each", result.LevelChanges, result.BackfillReadings)
+		t.Errorf("%d level changes and %d backfilled readings, expected some of each", result.LevelChanges,
+			result.BackfillReadings)
 	}
 }
 
@@ -59,10 +62,13 @@ func TestEveryActionOnEveryTarget(t *testing.T) {
 			const spacingSeconds = 5
 			events := `{"at_s": 1, "action": "set_link", "link": {"loss_percent": 5}}`
 			for index, action := range actions {
-				events += fmt.Sprintf(`, {"at_s": %d, "action": %q, "target": %q, "for_s": 2, "age_s": 1.5, "offset_s": 3600}`, 2+index*spacingSeconds, action, target)
+				events += fmt.Sprintf(
+					`, {"at_s": %d, "action": %q, "target": %q, "for_s": 2, "age_s": 1.5, "offset_s": 3600}`,
+					2+index*spacingSeconds, action, target)
 			}
 			result := runBench(t, "--protection", "--devices-per-process", "1", "--trace", writeTrace(t, fmt.Sprintf(
-				`{"duration_s": %d, "readers": {"subscribers": 3, "point_reads_per_s": 100}, "events": [%s]}`, 2+len(actions)*spacingSeconds, events)))
+				`{"duration_s": %d, "readers": {"subscribers": 3, "point_reads_per_s": 100}, "events": [%s]}`,
+				2+len(actions)*spacingSeconds, events)))
 			if expected := 2 + 2*len(actions); len(result.Phases) != expected {
 				t.Errorf("phases = %+v, expected %d", result.Phases, expected)
 			}

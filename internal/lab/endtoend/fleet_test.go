@@ -34,9 +34,12 @@ func TestFleetChangesOnline(t *testing.T) {
 	startBench := func(site deploy.Site, seed int) {
 		benches.Go(func() {
 			t.Run("site "+site.Name, func(t *testing.T) {
-				result := runBench(t, "--deployment", s.directory, "--site", site.Name, "--any-node", "--workload", "storm", "--seed", fmt.Sprint(seed),
-					"--devices", fmt.Sprint(fleetDeviceCount), "--duration", "100s", "--subscribers", "3", "--devices-per-subscriber", "3", "--point-reads-per-s", "50")
-				t.Logf("high lag: %+v; %d gaps, %d keyframes, %+v", result.Priorities.High, result.SubscriberGaps, result.Keyframes, result.Requests)
+				result := runBench(t, "--deployment", s.directory, "--site", site.Name, "--any-node", "--workload",
+					"storm", "--seed", fmt.Sprint(seed),
+					"--devices", fmt.Sprint(fleetDeviceCount), "--duration", "100s", "--subscribers", "3",
+					"--devices-per-subscriber", "3", "--point-reads-per-s", "50")
+				t.Logf("high lag: %+v; %d gaps, %d keyframes, %+v", result.Priorities.High, result.SubscriberGaps,
+					result.Keyframes, result.Requests)
 			})
 		})
 	}
@@ -84,8 +87,10 @@ func (s *shore) waitForValues() {
 		connection := s.newClient(twin)
 		s.requireSuccess(localcluster.WaitUntil(s.t.Context(), time.Minute, func() error {
 			aggregate, err := connection.GetAggregate(s.t.Context(), fleetPattern)
-			if expected := fleetDeviceCount * len(s.plan.Sites); err == nil && int(aggregate.GetMemberCount()) != expected {
-				err = fmt.Errorf("the aggregate at %s has %d members, expected %d", twin.Name, aggregate.GetMemberCount(), expected)
+			if expected := fleetDeviceCount * len(s.plan.Sites); err == nil &&
+				int(aggregate.GetMemberCount()) != expected {
+				err = fmt.Errorf("the aggregate at %s has %d members, expected %d", twin.Name,
+					aggregate.GetMemberCount(), expected)
 			}
 			return err
 		}))
@@ -131,14 +136,17 @@ func (s *shore) compareFinalValues(subscription *client.Subscription) {
 		var sum, bound float64
 		for _, value := range values {
 			sum, bound = sum+value.Number.Float(), bound+value.Bound
-			if held, _ := subscription.FindValue(value.Stream); !held.AsOf.Equal(value.AsOf) || held.Number != value.Number {
+			if held, _ := subscription.FindValue(value.Stream); !held.AsOf.Equal(value.AsOf) ||
+				held.Number != value.Number {
 				s.t.Errorf("%s returned %+v, but the subscription holds %+v", twin.Name, value, held)
 			}
 		}
 		const roundingTolerance = 1e-6
 		if actual := aggregate.GetSum(); len(values) != fleetDeviceCount*len(s.plan.Sites) ||
-			math.Abs(actual.GetValue()-sum) > roundingTolerance || math.Abs(actual.GetBound()-bound) > roundingTolerance {
-			s.t.Errorf("the sum at %s is {%v}, expected %v ± %v from %d values", twin.Name, actual, sum, bound, len(values))
+			math.Abs(actual.GetValue()-sum) > roundingTolerance ||
+			math.Abs(actual.GetBound()-bound) > roundingTolerance {
+			s.t.Errorf("the sum at %s is {%v}, expected %v ± %v from %d values", twin.Name, actual, sum, bound,
+				len(values))
 		}
 	}
 }

@@ -24,7 +24,8 @@ func TestMain(m *testing.M) {
 	}
 	defer func() { _ = os.RemoveAll(directory) }()
 	executable = filepath.Join(directory, "twinsync")
-	if output, err := exec.Command("go", "build", "-o", executable, "twinsync.example/twinsync/cmd/twinsync").CombinedOutput(); err != nil {
+	if output, err := exec.Command("go", "build", "-o", executable,
+		"twinsync.example/twinsync/cmd/twinsync").CombinedOutput(); err != nil {
 		panic(fmt.Sprintf("build twinsync: %v\n%s", err, output))
 	}
 	m.Run()
@@ -44,13 +45,15 @@ func writeTrace(t *testing.T, scenario string) string {
 	t.Helper()
 	files := map[string]string{
 		"scenario.json": scenario,
-		"channels.csv":  "channel,unit,bound,max_bound,priority\nspeed,rpm,0.02,0.08,high\nstate,,0,0,normal\noil,degC,0.1,1.6,low\n",
+		"channels.csv": "channel,unit,bound,max_bound,priority\n" +
+			"speed,rpm,0.02,0.08,high\nstate,,0,0,normal\noil,degC,0.1,1.6,low\n",
 	}
 	for deviceIndex, name := range []string{"a", "b", "c"} {
 		var text strings.Builder
 		text.WriteString("time,speed,state,oil\n")
 		for row := range 1200 {
-			fmt.Fprintf(&text, "%.1f,%v,%d,%s\n", float64(row)/10, getSpeed(deviceIndex, row), row/7, []string{"61.4", "", "NaN", "", "70"}[row%5])
+			fmt.Fprintf(&text, "%.1f,%v,%d,%s\n", float64(row)/10, getSpeed(deviceIndex, row), row/7,
+				[]string{"61.4", "", "NaN", "", "70"}[row%5])
 		}
 		files[filepath.Join("devices", name+".csv")] = text.String()
 	}

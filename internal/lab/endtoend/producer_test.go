@@ -44,7 +44,8 @@ func (s *site) startProducer(node string, channels ...string) *producer {
 
 func (p *producer) writeRow(timestamp time.Time, value float64) {
 	p.readings = append(p.readings, reading{timestamp.UnixMilli(), value})
-	if _, err := fmt.Fprintf(p.input, "%d%s\n", timestamp.UnixMilli(), strings.Repeat(fmt.Sprint(",", value), p.channelCount)); err != nil {
+	if _, err := fmt.Fprintf(p.input, "%d%s\n", timestamp.UnixMilli(),
+		strings.Repeat(fmt.Sprint(",", value), p.channelCount)); err != nil {
 		p.t.Errorf("write to %s: %v", p.node, err)
 	}
 }

@@ -117,7 +117,9 @@ func isFree(socket io.Closer, err error) bool { return err == nil && socket.Clos
 
 // planSite lists a gateway only because a plan needs one; bench brings its own.
 func (s *shore) planSite(name string) {
-	s.plan.Sites = append(s.plan.Sites, deploy.Site{Name: name, LinkKbps: 4000, Gateways: []deploy.Machine{{Name: "gateway-1", Host: "127.0.0.1"}}})
+	s.plan.Sites = append(s.plan.Sites, deploy.Site{
+		Name: name, LinkKbps: 4000, Gateways: []deploy.Machine{{Name: "gateway-1", Host: "127.0.0.1"}},
+	})
 }
 
 // applyPlan reloads the running twins and starts the others. It reloads no gateway.
@@ -172,7 +174,8 @@ func (s *shore) newClient(twins ...deploy.Twin) *client.Client {
 func (s *shore) waitUntilReady(twin deploy.Twin) {
 	s.t.Helper()
 	s.requireSuccess(localcluster.WaitUntil(s.t.Context(), time.Minute, func() error {
-		request, err := http.NewRequestWithContext(s.t.Context(), http.MethodGet, twin.GetNode().GetAPIURL()+"/readyz", nil)
+		request, err := http.NewRequestWithContext(s.t.Context(), http.MethodGet, twin.GetNode().GetAPIURL()+"/readyz",
+			nil)
 		s.requireSuccess(err)
 		response, err := http.DefaultClient.Do(request)
 		if err != nil {
@@ -207,9 +210,11 @@ func (s *shore) waitUntilPlaced() {
 						voters = append(voters, member.GetNode())
 					}
 				}
-				if !replica.GetReady() || len(voters) != config.ReplicaCount || len(replica.GetMembers()) != config.ReplicaCount ||
+				if !replica.GetReady() || len(voters) != config.ReplicaCount ||
+					len(replica.GetMembers()) != config.ReplicaCount ||
 					(replica.GetNode() == twin.Name) != slices.Contains(site.Replicas, twin.Name) {
-					return fmt.Errorf("%s reports {%v} for site %s, expected the replicas %s", twin.Name, replica, site.Name, strings.Join(site.Replicas, ", "))
+					return fmt.Errorf("%s reports {%v} for site %s, expected the replicas %s", twin.Name, replica,
+						site.Name, strings.Join(site.Replicas, ", "))
 				}
 				return nil
 			}))

@@ -71,7 +71,8 @@ func (s *site) runCommand(arguments ...string) string {
 		urls = append(urls, twin.GetNode().GetAPIURL())
 	}
 	command := newCommand(s.t, arguments...)
-	command.Env = append(command.Env, "TWINSYNC_API="+strings.Join(urls, ","), "TWINSYNC_TOKEN_FILE="+s.getPath("admin.token"))
+	command.Env = append(command.Env, "TWINSYNC_API="+strings.Join(urls, ","),
+		"TWINSYNC_TOKEN_FILE="+s.getPath("admin.token"))
 	output, _ := command.CombinedOutput() // `status` fails while a site is down, and its output says so.
 	return string(output)
 }
@@ -104,7 +105,8 @@ func (s *site) waitUntilFresh(stream, event string) client.Value {
 	waitUntil(s.t, func() (err error) {
 		ctx, cancel := context.WithTimeout(s.t.Context(), time.Second)
 		defer cancel()
-		if values, err = s.client.GetValues(ctx, stream); err == nil && (values[0].IsStale() || values[0].AsOf.Before(start)) {
+		if values, err = s.client.GetValues(ctx, stream); err == nil &&
+			(values[0].IsStale() || values[0].AsOf.Before(start)) {
 			err = fmt.Errorf("%s is {%v}, expected a fresh value from after %v", stream, values[0].GetProto(), start)
 		}
 		return err
@@ -122,7 +124,9 @@ func (s *shore) waitForExit(node string) error {
 	return command.Wait()
 }
 
-func (s *site) readHistory(connection *client.Client, stream string) (samples []client.HistorySample, gaps []*apiv1.Gap) {
+func (s *site) readHistory(
+	connection *client.Client, stream string,
+) (samples []client.HistorySample, gaps []*apiv1.Gap) {
 	s.t.Helper()
 	query := client.Query{Patterns: []string{stream}, From: s.start, To: time.Now().Add(time.Hour)}
 	s.requireSuccess(connection.ReadHistory(s.t.Context(), query, func(series *client.Series) error {
@@ -139,7 +143,8 @@ func (s *site) expectHistory(stream string, readings []reading) {
 		s.waitUntilReady(twin)
 		samples, _ := s.readHistory(s.newClient(twin), stream)
 		if missing := listMissing(samples, readings); len(missing) > 0 || len(samples) != len(readings) {
-			s.t.Fatalf("%s holds %d samples of %s for %d readings, and lacks %v", twin.Name, len(samples), stream, len(readings), missing)
+			s.t.Fatalf("%s holds %d samples of %s for %d readings, and lacks %v", twin.Name, len(samples), stream,
+				len(readings), missing)
 		}
 	}
 }

@@ -36,7 +36,9 @@ func TestSubscriberThatStopsReadingIsToldWhatItMissed(t *testing.T) {
 	defer func() { expect.NoError(t, errors.Join(demo.Process.Signal(os.Interrupt), demo.Wait())) }()
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	stub := twinsyncv1connect.NewTwinServiceClient(&http.Client{Transport: &http.Transport{DialContext: dialWithSmallBuffer}}, run.API[0],
+	stub := twinsyncv1connect.NewTwinServiceClient(&http.Client{
+		Transport: &http.Transport{DialContext: dialWithSmallBuffer},
+	}, run.API[0],
 		connect.WithAcceptCompression("gzip", nil, nil))
 	callContext, call := connect.NewClientContext(ctx)
 	call.RequestHeader().Set("Authorization", "Bearer "+run.Token)
@@ -63,11 +65,13 @@ func TestSubscriberThatStopsReadingIsToldWhatItMissed(t *testing.T) {
 	for index := uint64(0); stalled.Receive(); {
 		progress := stalled.Msg().GetProgress()
 		if missed := progress.GetMissed(); missed != nil {
-			expect.Equal(t, "the missed range", []uint64{missed.GetAfterIndex(), missed.GetThroughIndex()}, []uint64{index, progress.GetIndex()})
+			expect.Equal(t, "the missed range", []uint64{missed.GetAfterIndex(), missed.GetThroughIndex()},
+				[]uint64{index, progress.GetIndex()})
 			expect.Equal(t, "values in the snapshot", len(stalled.Msg().GetValues()), 20*80)
 			return
 		}
-		if index = progress.GetIndex(); progress.GetEntryTimeMs() > end.UnixMilli() {
+		index = progress.GetIndex()
+		if progress.GetEntryTimeMs() > end.UnixMilli() {
 			t.Fatalf("the node held all messages of a stall of %v", stallTime)
 		}
 	}

@@ -139,7 +139,8 @@ func (s *upgradedSite) expectHistory(expected []storedSample, to time.Time, prog
 // checkSpeed returns an error unless history holds each of device a's speeds before to.
 func (s *upgradedSite) checkSpeed(to time.Time) error {
 	samples, err := s.readHistory(executable, "fenmark/a/speed", to)
-	if expectedCount := int(to.Sub(s.startTime) / (100 * time.Millisecond)); err != nil || len(samples) != expectedCount {
+	if expectedCount := int(to.Sub(s.startTime) / (100 * time.Millisecond)); err != nil ||
+		len(samples) != expectedCount {
 		return errors.Join(err, fmt.Errorf("history has %d rows, expected %d", len(samples), expectedCount))
 	}
 	for row, sample := range samples {

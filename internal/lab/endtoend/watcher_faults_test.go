@@ -34,16 +34,21 @@ type watchMessage struct {
 
 // recordWatch watches condition until ctx ends. It resumes on the next of urls after each failure,
 // and after streamDuration.
-func recordWatch(ctx context.Context, urls []string, streamDuration time.Duration, condition string) (messages []watchMessage) {
+func recordWatch(
+	ctx context.Context, urls []string, streamDuration time.Duration, condition string,
+) (messages []watchMessage) {
 	transport, request := failover.NewTransport(nil), &apiv1.WatchConditionRequest{Condition: condition}
 	defer transport.CloseIdleConnections()
 	for attempt := 0; clock.Sleep(ctx, 10*time.Millisecond); attempt++ {
 		streamContext, cancel := context.WithCancel(ctx)
 		timer := time.AfterFunc(streamDuration, cancel)
-		stream, err := twinsyncv1connect.NewTwinServiceClient(transport, urls[attempt%len(urls)]).WatchCondition(streamContext, request)
+		stream, err := twinsyncv1connect.NewTwinServiceClient(transport,
+			urls[attempt%len(urls)]).WatchCondition(streamContext, request)
 		for err == nil && stream.Receive() {
 			progress := stream.Msg().Progress
-			message := watchMessage{Index: progress.Index, Cursor: progress.Cursor, IsSnapshot: progress.Snapshot, Missed: progress.Missed}
+			message := watchMessage{
+				Index: progress.Index, Cursor: progress.Cursor, IsSnapshot: progress.Snapshot, Missed: progress.Missed,
+			}
 			for _, event := range stream.Msg().Events {
 				message.Events = append(message.Events, fmt.Sprintln(event.Stream, event.Truth, event.Cause,
 					event.Value.GetAsOf().AsTime().UnixMilli(), event.Value.GetValue(), event.Value.GetBound()))
@@ -66,9 +71,11 @@ func checkGaps(t *testing.T, name string, messages []watchMessage, pauseTime tim
 			eventCount += len(message.Events)
 			continue
 		}
-		t.Logf("%s missed the entries after %d through %d, %v", name, previous.Index, message.Index, missed.GetTo().AsTime().Sub(missed.GetFrom().AsTime()))
+		t.Logf("%s missed the entries after %d through %d, %v", name, previous.Index, message.Index,
+			missed.GetTo().AsTime().Sub(missed.GetFrom().AsTime()))
 		if missed.GetAfterIndex() != previous.Index || missed.GetThroughIndex() != message.Index {
-			t.Errorf("%s got a snapshot at index %d after index %d with missed {%v}", name, message.Index, previous.Index, missed)
+			t.Errorf("%s got a snapshot at index %d after index %d with missed {%v}", name, message.Index,
+				previous.Index, missed)
 		}
 		if missed.GetFrom().AsTime().Before(pauseTime) && missed.GetTo().AsTime().After(pauseTime) {
 			t.Errorf("%s missed {%v}, although no replica lost anything in the pause", name, missed)
@@ -86,13 +93,16 @@ func compareWatches(t *testing.T, name string, first, second []watchMessage) (co
 	takeThrough := func(index uint64, messages *[]watchMessage, events *[]string) (cursor []byte) {
 		for ; len(*messages) > 0 && (*messages)[0].Index == index; *messages = (*messages)[1:] {
 			message := (*messages)[0]
-			cursor, *events, hasSnapshot = message.Cursor, append(*events, message.Events...), hasSnapshot || message.IsSnapshot
+			cursor = message.Cursor
+			*events = append(*events, message.Events...)
+			hasSnapshot = hasSnapshot || message.IsSnapshot
 		}
 		return cursor
 	}
 	for len(first) > 0 && len(second) > 0 {
 		index := min(first[0].Index, second[0].Index)
-		firstCursor, secondCursor := takeThrough(index, &first, &firstEvents), takeThrough(index, &second, &secondEvents)
+		firstCursor := takeThrough(index, &first, &firstEvents)
+		secondCursor := takeThrough(index, &second, &secondEvents)
 		if firstCursor == nil || secondCursor == nil {
 			continue
 		}
@@ -100,11 +110,14 @@ func compareWatches(t *testing.T, name string, first, second []watchMessage) (co
 			t.Errorf("%s: the cursors at index %d differ", name, index)
 		}
 		if !hasSnapshot {
-			if comparedCount += len(firstEvents); !slices.Equal(firstEvents, secondEvents) {
+			comparedCount += len(firstEvents)
+			if !slices.Equal(firstEvents, secondEvents) {
 				t.Errorf("%s: the events through index %d are %q and %q", name, index, firstEvents, secondEvents)
 			}
 		}
-		firstEvents, secondEvents, hasSnapshot = nil, nil, false
+		firstEvents = nil
+		secondEvents = nil
+		hasSnapshot = false
 	}
 	return comparedCount
 }
@@ -124,7 +137,8 @@ func TestWatchersAgreeOutsideAnnouncedGaps(t *testing.T) {
 		{"at_s": 61, "action": "kill", "target": "replica:all", "for_s": 11},
 		{"at_s": 80, "action": "isolate", "target": "replica:active", "for_s": 12}]}`))
 	defer func() { expect.NoError(t, errors.Join(demo.Process.Signal(os.Interrupt), demo.Wait())) }()
-	ctx, cancel := context.WithTimeout(failover.WithHeader(t.Context(), http.Header{"Authorization": {"Bearer " + run.Token}}), duration)
+	ctx, cancel := context.WithTimeout(failover.WithHeader(t.Context(),
+		http.Header{"Authorization": {"Bearer " + run.Token}}), duration)
 	defer cancel()
 	conditions := []string{"fenmark/*/speed > 4", "fenmark/*/oil > 65"}
 	rotating, fixed := make([][]watchMessage, len(conditions)), make([][3][]watchMessage, len(conditions))

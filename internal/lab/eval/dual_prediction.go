@@ -61,7 +61,8 @@ func (s *textbookStream) advanceLinear(reading, bound float64) bool {
 	if math.Abs(s.linearOrigin+s.slope*s.linearAge-reading) <= bound {
 		return false
 	}
-	s.linearOrigin, s.slope, s.linearAge = reading, (reading-s.linearOrigin)/s.linearAge, 0
+	s.slope = (reading - s.linearOrigin) / s.linearAge
+	s.linearOrigin, s.linearAge = reading, 0
 	return true
 }
 

@@ -129,7 +129,8 @@ func TestSparkplugReportsByException(t *testing.T) {
 		"0802"+"1209"+"1001"+"1801"+"650000c03f"+"1801"; actual != expected {
 		t.Errorf("payload is %s, expected %s", actual, expected)
 	}
-	if addReading(3, 2.5); encoder.TakePayload(3, 2) != nil {
+	addReading(3, 2.5)
+	if encoder.TakePayload(3, 2) != nil {
 		t.Error("a reading inside the deadband was reported")
 	}
 }

@@ -66,7 +66,8 @@ func (p period) getRate(readingCount int64, meters ...meter) Rate {
 	var totalBits, peakBits, peakSecond, sustainedBits int64
 	for _, second := range slices.Sorted(maps.Keys(sum.bitsBySecond)) {
 		bitCount := sum.bitsBySecond[second]
-		if totalBits += bitCount; second < p.firstPeakSecond {
+		totalBits += bitCount
+		if second < p.firstPeakSecond {
 			continue
 		}
 		if bitCount > peakBits {

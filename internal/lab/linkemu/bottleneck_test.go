@@ -38,7 +38,9 @@ func sendEvenly(b *Bottleneck, count int, spacing time.Duration) (arrivals []arr
 
 func TestArrivalIsTransmissionTimePlusDelay(t *testing.T) {
 	actual := sendEvenly(NewBottleneck(Uplink, Conditions{RateKbps: 4000, DelayMs: 300}, 1), 2, 0)
-	if expected := []arrival{{0, 302 * time.Millisecond}, {1, 304 * time.Millisecond}}; !slices.Equal(actual, expected) {
+	if expected := []arrival{
+		{0, 302 * time.Millisecond}, {1, 304 * time.Millisecond},
+	}; !slices.Equal(actual, expected) {
 		t.Fatalf("arrivals = %v, expected %v", actual, expected)
 	}
 }
@@ -55,7 +57,8 @@ func TestOverloadIsLimitedByRateAndQueue(t *testing.T) {
 		}
 	}
 	counters := b.GetCounters(11*time.Second, 0)
-	if counters.OfferedBytes != 10_000_000 || counters.TransmittedBytes != 5_049_000 || counters.OverflowPackets != 4951 {
+	if counters.OfferedBytes != 10_000_000 || counters.TransmittedBytes != 5_049_000 ||
+		counters.OverflowPackets != 4951 {
 		t.Errorf("counters = %+v", b.GetCounters(11*time.Second, NoIntervals))
 	}
 	if peak := counters.GetPeakKbps(time.Second); peak != 8000 || len(counters.Intervals) != 110 {
@@ -65,8 +68,12 @@ func TestOverloadIsLimitedByRateAndQueue(t *testing.T) {
 
 func TestLossHasTheConfiguredRateAndBurstLength(t *testing.T) {
 	const count = 300_000
-	for _, test := range []struct{ percent, burst, expectedBurst float64 }{{1, 1, 1.01}, {20, 1, 1.25}, {5, 4, 4}, {80, 2, 4}} {
-		arrivals := sendEvenly(NewBottleneck(Uplink, Conditions{RateKbps: 4000, LossPercent: test.percent, LossBurst: test.burst}, 1), count, 2*time.Millisecond)
+	for _, test := range []struct{ percent, burst, expectedBurst float64 }{
+		{1, 1, 1.01}, {20, 1, 1.25}, {5, 4, 4}, {80, 2, 4},
+	} {
+		arrivals := sendEvenly(NewBottleneck(Uplink, Conditions{
+			RateKbps: 4000, LossPercent: test.percent, LossBurst: test.burst,
+		}, 1), count, 2*time.Millisecond)
 		burstCount := 0
 		for index := 1; index < len(arrivals); index++ {
 			if arrivals[index].sequence > arrivals[index-1].sequence+1 {
@@ -104,7 +111,8 @@ func TestRateChangeAppliesToQueuedPackets(t *testing.T) {
 		b.Send(0, Packet{make([]byte, payloadSize), sequence})
 	}
 	b.SetConditions(time.Millisecond, Conditions{RateKbps: 400})
-	if actual, expected := drainUntil(b, time.Hour), []arrival{{0, 11 * time.Millisecond}, {1, 31 * time.Millisecond}}; !slices.Equal(actual, expected) {
+	if actual, expected := drainUntil(b, time.Hour),
+		[]arrival{{0, 11 * time.Millisecond}, {1, 31 * time.Millisecond}}; !slices.Equal(actual, expected) {
 		t.Fatalf("arrivals = %v, expected %v", actual, expected)
 	}
 }
@@ -130,12 +138,15 @@ func TestIntervalHistoryIsBounded(t *testing.T) {
 	counters := b.GetCounters(100*time.Hour+IntervalLength, 0)
 	last := len(counters.Intervals) - 1
 	if last >= maxIntervalCount || counters.FirstInterval+last != 3_600_000 || counters.Intervals[last] != HeaderSize {
-		t.Fatalf("%d intervals from number %d end with %d bytes", last+1, counters.FirstInterval, counters.Intervals[last])
+		t.Fatalf("%d intervals from number %d end with %d bytes", last+1, counters.FirstInterval,
+			counters.Intervals[last])
 	}
 }
 
 func TestMergeNamesTheInvalidField(t *testing.T) {
-	for change, expected := range map[string]string{`{"rate_kbps": 0}`: "rate_kbps", `{"rate": 1}`: `"rate"`, `{"loss_percent": "1"}`: "loss_percent"} {
+	for change, expected := range map[string]string{
+		`{"rate_kbps": 0}`: "rate_kbps", `{"rate": 1}`: `"rate"`, `{"loss_percent": "1"}`: "loss_percent",
+	} {
 		if _, err := DefaultConditions().Merge([]byte(change)); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("Merge(%s) = %v, expected an error about %s", change, err, expected)
 		}

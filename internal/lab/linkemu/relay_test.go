@@ -54,7 +54,8 @@ func TestRelayCountsAllRoutesAndServesClientsThatRedial(t *testing.T) {
 		exchangeDatagram(t, relay.GetListenAddress(index%2), strconv.Itoa(1000+index))
 	}
 	status, err := Client{relay.GetControlAddress()}.GetStatus(t.Context(), 0)
-	if expected := int64(clientCount * (4 + HeaderSize)); err != nil || status.Uplink.DeliveredBytes != expected || status.Downlink.OfferedBytes != expected {
+	if expected := int64(clientCount * (4 + HeaderSize)); err != nil || status.Uplink.DeliveredBytes != expected ||
+		status.Downlink.OfferedBytes != expected {
 		t.Fatalf("status = %+v, %v; expected %d bytes each way", status, err, expected)
 	}
 }
@@ -67,16 +68,21 @@ func TestControlChangesOnlyTheNamedConditions(t *testing.T) {
 		t.Fatalf("conditions = %+v, %v; expected %+v", status.Link, err, expected)
 	}
 	start := time.Now()
-	if exchangeDatagram(t, relay.GetListenAddress(0), "x"); time.Since(start) < 100*time.Millisecond {
+	exchangeDatagram(t, relay.GetListenAddress(0), "x")
+	if time.Since(start) < 100*time.Millisecond {
 		t.Errorf("the round trip took %v, less than twice the delay", time.Since(start))
 	}
-	if err := client.SetConditions(t.Context(), Conditions{}); err == nil || !strings.Contains(err.Error(), "rate_kbps") {
+	if err := client.SetConditions(t.Context(), Conditions{}); err == nil ||
+		!strings.Contains(err.Error(), "rate_kbps") {
 		t.Errorf("a rate of 0 gave %v", err)
 	}
 }
 
 func TestControlRefusesToListenOffLoopback(t *testing.T) {
-	config := Config{Routes: []Route{{"127.0.0.1:0", startEchoRelay(t, DefaultConditions()).GetListenAddress(0)}}, ControlAddress: ":0", Link: DefaultConditions()}
+	config := Config{
+		Routes:         []Route{{"127.0.0.1:0", startEchoRelay(t, DefaultConditions()).GetListenAddress(0)}},
+		ControlAddress: ":0", Link: DefaultConditions(),
+	}
 	if _, err := StartRelay(config, slog.Default()); err == nil || !strings.Contains(err.Error(), "loopback") {
 		t.Fatalf("StartRelay = %v", err)
 	}

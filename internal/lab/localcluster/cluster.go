@@ -86,7 +86,8 @@ func Start(ctx context.Context, options Options) (*Cluster, context.Context, err
 
 func (c *Cluster) prepare() (err error) {
 	options := &c.options
-	if options.DevicesPerProcess = cmp.Or(options.DevicesPerProcess, DefaultDevicesPerProcess); options.DevicesPerProcess < 0 {
+	options.DevicesPerProcess = cmp.Or(options.DevicesPerProcess, DefaultDevicesPerProcess)
+	if options.DevicesPerProcess < 0 {
 		return fmt.Errorf("the number of devices per process is %d; expected at least 1", options.DevicesPerProcess)
 	}
 	if err := options.ValidateFaults(); err != nil {
@@ -138,7 +139,8 @@ func (c *Cluster) openDataDirectory() (err error) {
 	c.lockFile = lockFile
 	_, err = os.Stat(c.getPath(runDirectory))
 	c.HasEarlierRun = err == nil
-	return errors.Join(os.RemoveAll(c.getPath(runfile.Name)), os.RemoveAll(c.getPath(runDirectory)), os.Mkdir(c.getPath(runDirectory), 0o700))
+	return errors.Join(os.RemoveAll(c.getPath(runfile.Name)), os.RemoveAll(c.getPath(runDirectory)),
+		os.Mkdir(c.getPath(runDirectory), 0o700))
 }
 
 func (c *Cluster) launch(ctx context.Context) error {
@@ -164,7 +166,9 @@ func (c *Cluster) launch(ctx context.Context) error {
 func (c *Cluster) writeRunFile() error {
 	// A trace row's as-of time is start_time plus its time column, also if the run skips the trace's empty start.
 	startTime := c.StartTime.Add(-c.Workload.TraceOffset)
-	run := runfile.Run{StartTime: startTime.UTC().Format(runfile.TimeLayout), Site: c.Site, Token: c.Token, API: c.APIURLs}
+	run := runfile.Run{
+		StartTime: startTime.UTC().Format(runfile.TimeLayout), Site: c.Site, Token: c.Token, API: c.APIURLs,
+	}
 	for _, node := range c.nodes {
 		run.Processes = append(run.Processes, node.describe())
 	}

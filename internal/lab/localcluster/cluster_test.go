@@ -14,11 +14,16 @@ import (
 )
 
 func TestPartitionSeparatesTargetedDevices(t *testing.T) {
-	w := &workload.Workload{Scenario: workload.Scenario{Events: []workload.Event{{Target: "device:c"}, {Target: "devices:50"}, {Target: "gateway"}}}}
+	w := &workload.Workload{
+		Scenario: workload.Scenario{
+			Events: []workload.Event{{Target: "device:c"}, {Target: "devices:50"}, {Target: "gateway"}},
+		},
+	}
 	for name := range strings.SplitSeq("abcdefgh", "") {
 		w.Devices = append(w.Devices, workload.Device{Name: name})
 	}
-	if actual, expected := partitionDevices(w, 3), [][]int{{0, 4, 6}, {1, 3, 5}, {2}, {7}}; !reflect.DeepEqual(actual, expected) {
+	if actual, expected := partitionDevices(w, 3),
+		[][]int{{0, 4, 6}, {1, 3, 5}, {2}, {7}}; !reflect.DeepEqual(actual, expected) {
 		t.Errorf("partition = %v, expected %v", actual, expected)
 	}
 }
@@ -27,7 +32,8 @@ func TestReservedPortIsFreeOnlyForItsNode(t *testing.T) {
 	var first, second portSet
 	address, other := first.reserve("tcp", firstRandomPort), second.reserve("tcp", firstRandomPort)
 	if first.err != nil || second.err != nil || address == other {
-		t.Fatalf("addresses = %q and %q, errors = %v and %v; expected two addresses", address, other, first.err, second.err)
+		t.Fatalf("addresses = %q and %q, errors = %v and %v; expected two addresses", address, other, first.err,
+			second.err)
 	}
 	listener, err := bindAddress("tcp", address)
 	if err != nil {
@@ -45,7 +51,8 @@ func startShellNode(t *testing.T, script string) (*node, <-chan error) {
 	t.Helper()
 	directory, crashes := t.TempDir(), make(chan error, 1)
 	n := &node{
-		name: "shell", command: []string{"/bin/sh", "-c", `cd "$0" && ` + script, directory}, dataDirectory: directory, logPath: filepath.Join(t.TempDir(), "log"),
+		name: "shell", command: []string{"/bin/sh", "-c", `cd "$0" && ` + script, directory}, dataDirectory: directory,
+		logPath: filepath.Join(t.TempDir(), "log"),
 		onChange: func(crash error) {
 			if crash != nil {
 				crashes <- crash
@@ -78,7 +85,8 @@ func TestOverlappingFaultsCompose(t *testing.T) {
 	}
 	applyFault(t, n, kill, -1)
 	err := WaitUntil(t.Context(), time.Minute, func() error {
-		if text, err := os.ReadFile(filepath.Join(n.dataDirectory, "faults")); err != nil || !strings.Contains(string(text), `"offset_s":5`) {
+		if text, err := os.ReadFile(filepath.Join(n.dataDirectory, "faults")); err != nil ||
+			!strings.Contains(string(text), `"offset_s":5`) {
 			return os.ErrNotExist
 		}
 		return nil
@@ -96,7 +104,8 @@ func TestOnlyOwnFailureIsCrash(t *testing.T) {
 	n, crashes := startShellNode(t, "exec cat")
 	running := n.getCurrent()
 	n.sendSignal(syscall.SIGKILL)
-	if <-running.exited; len(crashes) > 0 {
+	<-running.exited
+	if len(crashes) > 0 {
 		t.Errorf("a signal from outside was reported as %v", <-crashes)
 	}
 }

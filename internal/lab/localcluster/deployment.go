@@ -107,9 +107,13 @@ func (c *Cluster) getConfigPath(name string) string { return c.getPath(configDir
 // stores nothing, so that faults and scripts can treat all nodes alike.
 func (d *deployment) addNode(name, role, subcommand string, file any) *node {
 	added := &node{
-		name: name, role: role, command: []string{d.options.Executable, subcommand, "--config", d.getConfigPath(name)},
-		dataDirectory: d.getPath(name), logPath: d.getPath(logsDirectory, name+".log"), onChange: d.handleChange,
-		deviceNames: []string{d.Workload.Devices[0].Name},
+		name:          name,
+		role:          role,
+		command:       []string{d.options.Executable, subcommand, "--config", d.getConfigPath(name)},
+		dataDirectory: d.getPath(name),
+		logPath:       d.getPath(logsDirectory, name+".log"),
+		onChange:      d.handleChange,
+		deviceNames:   []string{d.Workload.Devices[0].Name},
 	}
 	d.nodes = append(d.nodes, added)
 	d.errs = append(d.errs, config.Save(d.getConfigPath(name), file), os.MkdirAll(added.dataDirectory, 0o700))
@@ -135,8 +139,11 @@ func (d *deployment) addTwins() (_ []config.Node, err error) {
 	token, d.Token = config.NewToken("demo", config.RoleAdmin, nil)
 	for _, twin := range topology.Nodes {
 		d.addNode(twin.Name, RoleTwin, "twin", config.Twin{
-			Credential: d.issueCredential(pki.Name{Role: pki.RoleTwin, Node: twin.Name}), DataDirectory: d.getPath(twin.Name),
-			Topology: topology, Tokens: []config.Token{token}, DemoURL: d.options.ControlURL,
+			Credential:    d.issueCredential(pki.Name{Role: pki.RoleTwin, Node: twin.Name}),
+			DataDirectory: d.getPath(twin.Name),
+			Topology:      topology,
+			Tokens:        []config.Token{token},
+			DemoURL:       d.options.ControlURL,
 		})
 	}
 	return topology.Nodes, nil
@@ -164,8 +171,9 @@ func (d *deployment) addGateways() {
 		d.addNode(name, RoleGateway, "gateway", config.Gateway{
 			Credential: d.issueCredential(pki.Name{Role: pki.RoleGateway, Site: d.Site, Node: name}),
 			Listen:     address,
-			Replicas:   d.replicas, LinkKbps: getHighestKbps(&d.Workload.Scenario),
-			BatchRows: len(d.Workload.Devices) > maxDevicesPerCore*runtime.NumCPU(),
+			Replicas:   d.replicas,
+			LinkKbps:   getHighestKbps(&d.Workload.Scenario),
+			BatchRows:  len(d.Workload.Devices) > maxDevicesPerCore*runtime.NumCPU(),
 		})
 	}
 }
@@ -191,8 +199,13 @@ func (d *deployment) addDeviceHosts() {
 	for index, deviceIndexes := range partitionDevices(d.Workload, d.options.DevicesPerProcess) {
 		name := fmt.Sprintf("devices-%d", index+1)
 		host := d.addNode(name, RoleDevice, devicehost.CommandName, devicehost.Config{
-			Workload: d.options.Workload, Devices: deviceIndexes, Gateways: d.gatewayAddresses, SyncInterval: syncInterval,
-			CredentialDirectory: d.getCredentialDirectory(pki.RoleDevice), DataDirectory: d.getPath(name), RunDirectory: d.getPath(runDirectory),
+			Workload:            d.options.Workload,
+			Devices:             deviceIndexes,
+			Gateways:            d.gatewayAddresses,
+			SyncInterval:        syncInterval,
+			CredentialDirectory: d.getCredentialDirectory(pki.RoleDevice),
+			DataDirectory:       d.getPath(name),
+			RunDirectory:        d.getPath(runDirectory),
 		})
 		host.deviceIndexes, host.deviceNames = deviceIndexes, nil
 		for _, deviceIndex := range deviceIndexes {

@@ -23,7 +23,9 @@ func (n *node) CopyDisk() (faults.DiskCopy, error) {
 		err = os.CopyFS(directory, os.DirFS(n.dataDirectory))
 	}
 	return faults.DiskCopy{
-		Restore: func() error { return errors.Join(os.RemoveAll(n.dataDirectory), os.Rename(directory, n.dataDirectory)) },
+		Restore: func() error {
+			return errors.Join(os.RemoveAll(n.dataDirectory), os.Rename(directory, n.dataDirectory))
+		},
 		Discard: func() error { return os.RemoveAll(directory) },
 	}, errors.Join(err, n.ChangeFaults(func(state *faults.State) { state.PauseCount-- }))
 }

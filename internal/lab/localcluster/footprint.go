@@ -35,8 +35,12 @@ func (c *Cluster) ListFootprints() []Footprint {
 			continue // A fault has just ended the process.
 		}
 		footprints = append(footprints, Footprint{
-			AtS: int(time.Since(c.StartTime).Seconds()), Name: node.name, PID: pid, MemoryMB: float64(stat.ResidentMemory()) / 1e6,
-			FileDescriptors: descriptorCount, DiskMB: float64(sumFileSizes(node.dataDirectory)) / 1e6,
+			AtS:             int(time.Since(c.StartTime).Seconds()),
+			Name:            node.name,
+			PID:             pid,
+			MemoryMB:        float64(stat.ResidentMemory()) / 1e6,
+			FileDescriptors: descriptorCount,
+			DiskMB:          float64(sumFileSizes(node.dataDirectory)) / 1e6,
 		})
 	}
 	return footprints

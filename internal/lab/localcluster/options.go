@@ -69,10 +69,13 @@ func (o *Options) AdjustScenario(w *workload.Workload) workload.Scenario {
 	at := cmp.Or(workload.Seconds(w.StormPeak.Seconds()), scenario.DurationS/2)
 	for index := 0; index < o.KillCount && at < scenario.DurationS; index, at = index+1, at+killSpacingSeconds {
 		target := [...]string{workload.TargetActiveReplica, workload.TargetStandbyReplica}[index%2]
-		scenario.Events = append(scenario.Events, workload.Event{AtS: at, Action: workload.ActionKill, Target: target, ForS: new(workload.Seconds(killSeconds))})
+		scenario.Events = append(scenario.Events, workload.Event{
+			AtS: at, Action: workload.ActionKill, Target: target, ForS: new(workload.Seconds(killSeconds)),
+		})
 	}
 	if o.FaultInterval > 0 {
-		scenario.Events = append(scenario.Events, workload.DrawFaults(o.Workload.Seed, o.FaultInterval, scenario.DurationS.Duration())...)
+		scenario.Events = append(scenario.Events,
+			workload.DrawFaults(o.Workload.Seed, o.FaultInterval, scenario.DurationS.Duration())...)
 	}
 	slices.SortStableFunc(scenario.Events, func(a, b workload.Event) int { return cmp.Compare(a.AtS, b.AtS) })
 	return scenario

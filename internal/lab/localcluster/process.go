@@ -100,7 +100,9 @@ func (n *node) start() error {
 	}
 	command := exec.Command(n.command[0], n.command[1:]...)
 	command.Env = append(os.Environ(), supervise.Environment+"=1")
-	command.Stdout, command.Stderr, command.SysProcAttr = log, log, newProcessAttributes()
+	command.Stdout = log
+	command.Stderr = log
+	command.SysProcAttr = newProcessAttributes()
 	input, err := command.StdinPipe()
 	if err == nil {
 		err = command.Start()
@@ -127,7 +129,8 @@ func (n *node) waitForExit(command *exec.Cmd, started *incarnation) {
 	isCrash := err != nil && !started.isEnding && command.ProcessState.Exited()
 	n.mutex.Unlock()
 	if isCrash {
-		n.onChange(fmt.Errorf("%s failed: %w; its log %s ends with:\n%s", n.name, err, n.logPath, readLogTail(n.logPath)))
+		n.onChange(fmt.Errorf("%s failed: %w; its log %s ends with:\n%s", n.name, err, n.logPath,
+			readLogTail(n.logPath)))
 	} else {
 		n.onChange(nil)
 	}
@@ -202,7 +205,8 @@ func (n *node) describe() runfile.Process {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	return runfile.Process{
-		Name: n.name, Role: n.role, PID: n.lastPID, Running: n.current != nil, Command: n.command, DataDirectory: n.dataDirectory,
+		Name: n.name, Role: n.role, PID: n.lastPID, Running: n.current != nil, Command: n.command,
+		DataDirectory: n.dataDirectory,
 	}
 }
 

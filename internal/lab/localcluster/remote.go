@@ -16,7 +16,9 @@ import (
 func (d *deployment) findTwins() ([]config.Node, error) {
 	directory := d.options.Deployment
 	if slices.ContainsFunc(d.scenario.Events, func(event workload.Event) bool { return event.TargetsReplica() }) {
-		return nil, fmt.Errorf("the scenario has a fault of a replica, but the twins of %s are not this command's processes", directory)
+		return nil,
+			fmt.Errorf("the scenario has a fault of a replica, but the twins of %s are not this command's processes",
+				directory)
 	}
 	authority, topology, err := deploy.Load(directory)
 	if err != nil {
@@ -36,7 +38,11 @@ func (d *deployment) findTwins() ([]config.Node, error) {
 			d.APIURLs = append(d.APIURLs, twin.GetAPIURL())
 		}
 	}
-	options, err := client.Discovery{URLs: d.APIURLs, TokenFile: filepath.Join(directory, "admin.token"), CAFile: filepath.Join(directory, "ca.pem")}.FindOptions()
-	d.authority, d.Token, d.TLSConfig = authority, options.Token, options.TLSConfig
+	options, err := client.Discovery{
+		URLs: d.APIURLs, TokenFile: filepath.Join(directory, "admin.token"), CAFile: filepath.Join(directory, "ca.pem"),
+	}.FindOptions()
+	d.authority = authority
+	d.Token = options.Token
+	d.TLSConfig = options.TLSConfig
 	return hosts, err
 }

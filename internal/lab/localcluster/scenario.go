@@ -89,7 +89,8 @@ func (c *Cluster) Heal(ctx context.Context, conditions linkemu.Conditions) error
 	}
 	return runOnNodes(c.listNodes(RoleGateway), func(n *node) error {
 		var file config.Gateway
-		if err := config.Load(c.getConfigPath(n.name), &file); err != nil || float64(file.LinkKbps) >= conditions.RateKbps {
+		if err := config.Load(c.getConfigPath(n.name), &file); err != nil ||
+			float64(file.LinkKbps) >= conditions.RateKbps {
 			return err
 		}
 		file.LinkKbps = int(math.Ceil(conditions.RateKbps))

@@ -38,10 +38,15 @@ func (t tokenTransport) RoundTrip(request *http.Request) (*http.Response, error)
 
 func (c *Cluster) connectReplicas() {
 	const connectionsPerReplica = 1024
-	c.HTTP = &http.Client{Transport: tokenTransport{&http.Transport{MaxIdleConnsPerHost: connectionsPerReplica, TLSClientConfig: c.TLSConfig}, c.Token}}
+	c.HTTP = &http.Client{
+		Transport: tokenTransport{
+			&http.Transport{MaxIdleConnsPerHost: connectionsPerReplica, TLSClientConfig: c.TLSConfig}, c.Token,
+		},
+	}
 	for _, url := range c.APIURLs {
 		// Compression would only cost CPU on loopback.
-		c.Replicas = append(c.Replicas, twinsyncv1connect.NewTwinServiceClient(c.HTTP, url, connect.WithAcceptCompression("gzip", nil, nil)))
+		c.Replicas = append(c.Replicas,
+			twinsyncv1connect.NewTwinServiceClient(c.HTTP, url, connect.WithAcceptCompression("gzip", nil, nil)))
 	}
 }
 
@@ -90,7 +95,8 @@ func (c *Cluster) GetStatus(ctx context.Context) (*apiv1.SiteStatus, error) {
 func (c *Cluster) findLeader(ctx context.Context) (leader string) {
 	_ = WaitUntil(ctx, statusTimeout, func() error {
 		status, err := c.GetStatus(ctx)
-		if leader = status.GetReplica().GetLeader(); err == nil && leader == "" {
+		leader = status.GetReplica().GetLeader()
+		if err == nil && leader == "" {
 			err = errors.New("no leader")
 		}
 		return err

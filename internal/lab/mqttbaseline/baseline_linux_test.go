@@ -23,20 +23,23 @@ import (
 )
 
 var (
-	workloadName      = flag.String("workload", "normal", "built-in workload; its events are ignored")
-	deviceCount       = flag.Int("devices", 6, "number of devices")
-	duration          = flag.Duration("duration", 3*time.Second, "length of the run")
-	seed              = flag.Uint64("seed", 1, "seed of the farm and the link")
-	linkKbps          = flag.Float64("link-kbps", 4000, "rate of the link")
-	lossPercent       = flag.Float64("loss-percent", 1, "packet loss in each direction")
-	highConnections   = flag.Int("high-connections", 100, "TCP connections for the high channels")
-	otherConnections  = flag.Int("other-connections", 4, "TCP connections for the other channels")
-	highInterval      = flag.Duration("high-interval", 500*time.Millisecond, "time between a device's messages with high channels")
-	otherInterval     = flag.Duration("other-interval", 4*time.Second, "time between a device's messages with other channels")
+	workloadName     = flag.String("workload", "normal", "built-in workload; its events are ignored")
+	deviceCount      = flag.Int("devices", 6, "number of devices")
+	duration         = flag.Duration("duration", 3*time.Second, "length of the run")
+	seed             = flag.Uint64("seed", 1, "seed of the farm and the link")
+	linkKbps         = flag.Float64("link-kbps", 4000, "rate of the link")
+	lossPercent      = flag.Float64("loss-percent", 1, "packet loss in each direction")
+	highConnections  = flag.Int("high-connections", 100, "TCP connections for the high channels")
+	otherConnections = flag.Int("other-connections", 4, "TCP connections for the other channels")
+	highInterval     = flag.Duration("high-interval", 500*time.Millisecond,
+		"time between a device's messages with high channels")
+	otherInterval = flag.Duration("other-interval", 4*time.Second,
+		"time between a device's messages with other channels")
 	isCompressed      = flag.Bool("compress", false, "compress each payload with DEFLATE")
 	congestionControl = flag.String("congestion-control", "cubic", "the kernel's TCP congestion control")
-	drainTimeout      = flag.Duration("drain-timeout", 20*time.Second, "time after the run in which queued messages may arrive")
-	allowsBacklog     = flag.Bool("allow-backlog", false, "pass even if messages are still queued after -drain-timeout")
+	drainTimeout      = flag.Duration("drain-timeout", 20*time.Second,
+		"time after the run in which queued messages may arrive")
+	allowsBacklog = flag.Bool("allow-backlog", false, "pass even if messages are still queued after -drain-timeout")
 )
 
 const (
@@ -55,7 +58,8 @@ func requireSuccess(t *testing.T, err error) {
 func startBroker(t *testing.T, shore *namespace) *host {
 	socketPath := filepath.Join(t.TempDir(), "socket")
 	command := peertest.NewCommand(t, "sbin/mosquitto", "-c", peertest.WriteFile(t, fmt.Sprintf(
-		"user root\nallow_anonymous true\nlog_type error\nmax_queued_messages 0\nlistener %d %s\nlistener 0 %s\n", brokerPort, shoreAddress, socketPath)))
+		"user root\nallow_anonymous true\nlog_type error\nmax_queued_messages 0\nlistener %d %s\nlistener 0 %s\n",
+		brokerPort, shoreAddress, socketPath)))
 	command.Stderr = os.Stderr
 	requireSuccess(t, shore.run(command.Start))
 	t.Cleanup(func() { _ = command.Wait() })
@@ -64,7 +68,10 @@ func startBroker(t *testing.T, shore *namespace) *host {
 	var err error
 	h.waitUntil(setupTimeout, func() bool { socket, err = net.Dial("unix", socketPath); return err == nil })
 	requireSuccess(t, err)
-	config := paho.ClientConfig{Conn: packets.NewThreadSafeConn(socket), OnPublishReceived: []func(paho.PublishReceived) (bool, error){h.receive}}
+	config := paho.ClientConfig{
+		Conn:              packets.NewThreadSafeConn(socket),
+		OnPublishReceived: []func(paho.PublishReceived) (bool, error){h.receive},
+	}
 	client := paho.NewClient(config)
 	_, err = client.Connect(t.Context(), &paho.Connect{CleanStart: true})
 	requireSuccess(t, err)
@@ -100,16 +107,20 @@ func (e *edgeNode) startSession(t *testing.T, site *namespace) error {
 }
 
 func TestSparkplugOverTheLink(t *testing.T) {
-	w, err := workload.Open(workload.Options{Name: *workloadName, DeviceCount: *deviceCount, Duration: *duration, Seed: *seed})
+	w, err := workload.Open(workload.Options{
+		Name: *workloadName, DeviceCount: *deviceCount, Duration: *duration, Seed: *seed,
+	})
 	requireSuccess(t, err)
 	site, shore := newNamespace(t, siteAddress, shoreAddress), newNamespace(t, shoreAddress, siteAddress)
 	conditions := linkemu.DefaultConditions()
 	conditions.RateKbps, conditions.LossPercent = *linkKbps, *lossPercent
 	requireSuccess(t, conditions.Validate())
-	uplink, downlink := startPath(t, linkemu.Uplink, conditions, site, shore), startPath(t, linkemu.Downlink, conditions, shore, site)
+	uplink := startPath(t, linkemu.Uplink, conditions, site, shore)
+	downlink := startPath(t, linkemu.Downlink, conditions, shore, site)
 	h := startBroker(t, shore)
 
-	nodes := append(listEdgeNodes(t, w, highPrefix, *highConnections, *highInterval), listEdgeNodes(t, w, otherPrefix, *otherConnections, *otherInterval)...)
+	nodes := append(listEdgeNodes(t, w, highPrefix, *highConnections, *highInterval),
+		listEdgeNodes(t, w, otherPrefix, *otherConnections, *otherInterval)...)
 	var publishers errgroup.Group
 	for _, node := range nodes {
 		publishers.Go(func() error { return node.startSession(t, site) })
@@ -127,15 +138,20 @@ func TestSparkplugOverTheLink(t *testing.T) {
 	t.Logf("lag of high channels: %v", lags[highPrefix])
 	t.Logf("lag of other channels: %v", lags[otherPrefix])
 	up, down := uplink.getCounters(start), downlink.getCounters(start)
-	t.Logf("offered during the run, from the IP header: uplink mean %.0f kbps, peak %.0f kbps over 10 s and %.0f kbps over 1 s; downlink mean %.0f kbps",
-		getBitCount(up)/duration.Seconds()/1000, up.GetPeakKbps(10*time.Second), up.GetPeakKbps(time.Second), getBitCount(down)/duration.Seconds()/1000)
-	t.Logf("uplink packets: %d offered, %d lost, %d overflowed the queue", up.OfferedPackets, up.LostPackets, up.OverflowPackets)
+	t.Logf("offered during the run, from the IP header: uplink mean %.0f kbps, peak %.0f kbps over 10 s and %.0f "+
+		"kbps over 1 s; downlink mean %.0f kbps",
+		getBitCount(up)/duration.Seconds()/1000, up.GetPeakKbps(10*time.Second), up.GetPeakKbps(time.Second),
+		getBitCount(down)/duration.Seconds()/1000)
+	t.Logf("uplink packets: %d offered, %d lost, %d overflowed the queue", up.OfferedPackets, up.LostPackets,
+		up.OverflowPackets)
 
 	sent, isComplete := drainNodes(t, h, nodes, &publishers)
 	if isComplete {
 		getRate := func(bitCount float64) float64 { return bitCount / float64(sent.readingCount) }
-		t.Logf("%d readings, %.1f%% reported; bits per reading: payload %.2f, uplink %.2f, downlink %.2f", sent.readingCount,
-			getRate(100*float64(h.metricCount)), getRate(8*float64(sent.payloadSize)), getRate(getBitCount(uplink.getCounters(start))), getRate(getBitCount(downlink.getCounters(start))))
+		t.Logf("%d readings, %.1f%% reported; bits per reading: payload %.2f, uplink %.2f, downlink %.2f",
+			sent.readingCount,
+			getRate(100*float64(h.metricCount)), getRate(8*float64(sent.payloadSize)),
+			getRate(getBitCount(uplink.getCounters(start))), getRate(getBitCount(downlink.getCounters(start))))
 	} else if !*allowsBacklog {
 		t.Errorf("messages are still queued %v after the run", *drainTimeout)
 	}
@@ -145,7 +161,9 @@ func TestSparkplugOverTheLink(t *testing.T) {
 }
 
 // drainNodes waits until the host has every message or -drain-timeout passes, and returns the nodes' totals.
-func drainNodes(t *testing.T, h *host, nodes []*edgeNode, publishers *errgroup.Group) (total edgeNode, isComplete bool) {
+func drainNodes(
+	t *testing.T, h *host, nodes []*edgeNode, publishers *errgroup.Group,
+) (total edgeNode, isComplete bool) {
 	deadline := time.Now().Add(*drainTimeout)
 	for _, node := range nodes {
 		requireSuccess(t, node.socket.SetWriteDeadline(deadline))

@@ -78,7 +78,8 @@ func (e *edgeNode) publishBirths() error {
 			metric := payload.Metric{
 				Name: channel.Name, Alias: d.firstAlias + uint64(index), TimestampMs: nowMs, IsNull: true,
 			}
-			if metric.Type = payload.Int64; channel.Kind == schema.Float {
+			metric.Type = payload.Int64
+			if channel.Kind == schema.Float {
 				metric.Type = payload.Float
 			}
 			metrics = metric.Append(metrics)
@@ -110,8 +111,9 @@ func (e *edgeNode) publishData(d *edgeDevice, startMs, untilMs int64) error {
 	lastMs := int64(0)
 	for len(d.row.Times) > 0 && d.row.Times[0] <= untilMs {
 		for column, index := range d.indexes {
-			if qualities[column], values[column] = d.row.Qualities[index],
-				d.row.Values[index]; qualities[column] != schema.Absent {
+			qualities[column], values[column] = d.row.Qualities[index],
+				d.row.Values[index]
+			if qualities[column] != schema.Absent {
 				e.readingCount++
 			}
 		}
@@ -137,7 +139,8 @@ func (e *edgeNode) publish(data []byte, messageType string, names ...string) (er
 			return err
 		}
 	}
-	if e.sequence++; messageType == sparkplug.DeviceData {
+	e.sequence++
+	if messageType == sparkplug.DeviceData {
 		e.payloadSize += int64(len(data))
 	}
 	// One write for the packet gives the fewest TCP segments.

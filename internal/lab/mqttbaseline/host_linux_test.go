@@ -96,5 +96,6 @@ func (h *host) measureLag(start, end time.Time, interval time.Duration) map[stri
 
 func (l *lagHistogram) String() string {
 	return fmt.Sprintf("p50 %d ms, p99 %d ms, max %d ms, %.1f%% under %v",
-		l.ValueAtQuantile(50), l.ValueAtQuantile(99), l.Max(), 100*float64(l.freshCount)/float64(l.TotalCount()), l.limit)
+		l.ValueAtQuantile(50), l.ValueAtQuantile(99), l.Max(), 100*float64(l.freshCount)/float64(l.TotalCount()),
+		l.limit)
 }

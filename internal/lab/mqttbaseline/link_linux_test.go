@@ -53,7 +53,8 @@ func newNamespace(t *testing.T, address, peerAddress string) *namespace {
 			"link set "+deviceName+" txqueuelen 10000 up\n"+
 				"address add "+address+"/32 dev "+deviceName+" scope global\n"+
 				"route add "+peerAddress+" dev "+deviceName+" congctl "+*congestionControl+"\n")
-		return errors.Join(os.WriteFile("/proc/sys/net/ipv4/conf/"+deviceName+"/route_localnet", []byte("1"), 0), command.Run())
+		return errors.Join(os.WriteFile("/proc/sys/net/ipv4/conf/"+deviceName+"/route_localnet", []byte("1"), 0),
+			command.Run())
 	}))
 	return n
 }
@@ -76,7 +77,8 @@ func (n *namespace) dial(address netip.AddrPort) (net.Conn, error) {
 	}
 	file := os.NewFile(uintptr(descriptor), "socket")
 	defer func() { _ = file.Close() }()
-	if err := unix.Connect(descriptor, &unix.SockaddrInet4{Addr: address.Addr().As4(), Port: int(address.Port())}); err != nil {
+	if err := unix.Connect(descriptor,
+		&unix.SockaddrInet4{Addr: address.Addr().As4(), Port: int(address.Port())}); err != nil {
 		return nil, err
 	}
 	return net.FileConn(file)

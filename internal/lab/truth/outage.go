@@ -23,7 +23,8 @@ func Release(checker *check.Checker, scenario *workload.Scenario, startMs int64,
 	checker.ReleaseTruth(releaseMargin.Milliseconds())
 	// Subscribers keep their values through an outage, and a lane resumes with its latest samples.
 	if from, to, exists := scenario.FindLastOutage(at); exists && at < to {
-		checker.ReleaseSuperseded(startMs+(from+keptOutageTime).Milliseconds(), startMs+(at-releaseMargin).Milliseconds())
+		checker.ReleaseSuperseded(startMs+(from+keptOutageTime).Milliseconds(),
+			startMs+(at-releaseMargin).Milliseconds())
 	}
 }
 
@@ -36,7 +37,8 @@ func MarkInterruptions(checker *check.Checker, scenario *workload.Scenario, star
 			end = scenario.DurationS.Duration()
 		}
 		if event.Action != workload.ActionSetLink {
-			checker.MarkInterruption(startMs+event.AtS.Duration().Milliseconds(), startMs+(end+recoveryTime).Milliseconds())
+			checker.MarkInterruption(startMs+event.AtS.Duration().Milliseconds(),
+				startMs+(end+recoveryTime).Milliseconds())
 		}
 	}
 }

@@ -51,7 +51,10 @@ var badInputs = []badInput{
 		}
 	}},
 	// A drift of 1% of the bound per sample, a lasting step and a one-sample spike.
-	{findSensor("nacelle_temperature"), func(tick int64, s *sample) { s.value = schema.FloatValue(20 + 0.01*s.bound*float64(tick)) }},
+	{
+		findSensor("nacelle_temperature"),
+		func(tick int64, s *sample) { s.value = schema.FloatValue(20 + 0.01*s.bound*float64(tick)) },
+	},
 	{findSensor("shaft_torque"), func(tick int64, s *sample) { s.addBounds(float64(500 * (tick / 100 % 2))) }},
 	{findSensor("active_power"), func(tick int64, s *sample) {
 		if tick%70 == 35 {

@@ -42,7 +42,9 @@ func ListNames() []string {
 }
 
 func loadBuiltIn(name string, options Options) (builtIn, error) {
-	definition := builtIn{Scenario: newDefaultScenario(), StormShape: defaultStormShape, deviceCount: DefaultDeviceCount}
+	definition := builtIn{
+		Scenario: newDefaultScenario(), StormShape: defaultStormShape, deviceCount: DefaultDeviceCount,
+	}
 	if name == drawnName {
 		definition.draw(options.Seed, options.DeviceCount)
 		return definition, nil

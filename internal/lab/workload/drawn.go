@@ -58,7 +58,8 @@ func (b *builtIn) draw(seed uint64, deviceCount int) {
 		b.Events = append(b.Events, g.drawLinkChange(b.DurationS, "rate_kbps", fadedKbps))
 	}
 	if g.IntN(4) == 0 {
-		b.Events = append(b.Events, g.drawLinkChange(b.DurationS, "delay_ms", b.Link.DelayMs+g.drawOption(50, 150, 300)))
+		b.Events = append(b.Events,
+			g.drawLinkChange(b.DurationS, "delay_ms", b.Link.DelayMs+g.drawOption(50, 150, 300)))
 	}
 }
 

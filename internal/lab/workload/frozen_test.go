@@ -12,7 +12,9 @@ import (
 // Every published figure was measured on these readings, so the model must not change. Targets on
 // which Go fuses multiplications and additions can round a reading differently, hence the build tag.
 func TestNormalAndStormAreFrozen(t *testing.T) {
-	for name, expected := range map[string]string{"normal": "541f5a7a3f3c1c1ecbb5273fae9b6054", "storm": "12f1c1a966fcbdfeaf753b0de1a80338"} {
+	for name, expected := range map[string]string{
+		"normal": "541f5a7a3f3c1c1ecbb5273fae9b6054", "storm": "12f1c1a966fcbdfeaf753b0de1a80338",
+	} {
 		w := openWorkload(t, Options{Name: name, Seed: 1})
 		hash := sha256.New()
 		for _, channel := range w.Devices[0].Channels {

@@ -11,7 +11,8 @@ func TestDrawnFaultsAreValidReproducibleAndDisjoint(t *testing.T) {
 	if len(events) != 359 {
 		t.Fatalf("event count = %d, expected 359", len(events))
 	}
-	if !reflect.DeepEqual(events, DrawFaults(1, 10*time.Second, time.Hour)) || reflect.DeepEqual(events, DrawFaults(2, 10*time.Second, time.Hour)) {
+	if !reflect.DeepEqual(events, DrawFaults(1, 10*time.Second, time.Hour)) ||
+		reflect.DeepEqual(events, DrawFaults(2, 10*time.Second, time.Hour)) {
 		t.Error("expected equal events for equal seeds only")
 	}
 	var previousEnd time.Duration

@@ -20,9 +20,14 @@ type sensor struct {
 }
 
 // newSensor returns a Float channel whose noise is noiseRatio times its bound.
-func newSensor(name, unit string, priority schema.Priority, bound, noiseRatio float64, measure func(*turbine) float64) sensor {
+func newSensor(
+	name, unit string, priority schema.Priority, bound, noiseRatio float64, measure func(*turbine) float64,
+) sensor {
 	s := sensor{noise: noiseRatio * bound, stepsPerUnit: 1, measure: measure}
-	s.Channel = schema.Channel{Name: name, Unit: unit, Bound: bound, MaxBound: 16 * bound, Priority: priority, Interval: tickMs * time.Millisecond}
+	s.Channel = schema.Channel{
+		Name: name, Unit: unit, Bound: bound, MaxBound: 16 * bound, Priority: priority,
+		Interval: tickMs * time.Millisecond,
+	}
 	if priority == schema.High {
 		s.MaxBound = 4 * bound
 	}
@@ -32,8 +37,14 @@ func newSensor(name, unit string, priority schema.Priority, bound, noiseRatio fl
 	return s
 }
 
-func newExactSensor(name, unit string, priority schema.Priority, kind schema.Kind, measure func(*turbine) float64) sensor {
-	return sensor{Channel: schema.Channel{Name: name, Unit: unit, Priority: priority, Kind: kind, Interval: tickMs * time.Millisecond}, measure: measure}
+func newExactSensor(
+	name, unit string, priority schema.Priority, kind schema.Kind, measure func(*turbine) float64,
+) sensor {
+	return sensor{
+		Channel: schema.Channel{
+			Name: name, Unit: unit, Priority: priority, Kind: kind, Interval: tickMs * time.Millisecond,
+		}, measure: measure,
+	}
 }
 
 func newCounter(name, unit string, measure func(*turbine) float64) sensor {
@@ -70,40 +81,76 @@ func listWindSensors() []sensor {
 	const prevailingDirection = 240
 	return []sensor{
 		newSensor("wind_speed", "m/s", schema.High, 0.2, 0.2, func(t *turbine) float64 { return t.wind.hubSpeed }),
-		newSensor("wind_speed_backup", "m/s", schema.Normal, 0.2, 0.25, func(t *turbine) float64 { return t.wind.backupSpeed }),
-		newSensor("wind_speed_vertical", "m/s", schema.Low, 0.2, 0.2, func(t *turbine) float64 { return t.wind.verticalSpeed }),
-		newSensor("wind_direction", "deg", schema.Normal, 1, 0.2, func(t *turbine) float64 { return prevailingDirection + t.wind.direction }),
-		newSensor("yaw_error", "deg", schema.Normal, 1, 0.2, func(t *turbine) float64 { return t.wind.direction - t.yawPosition }),
-		newSensor("yaw_position", "deg", schema.Normal, 0.2, 0.1, func(t *turbine) float64 { return prevailingDirection + t.yawPosition }),
-		newSensor("wave_elevation", "m", schema.Low, 0.05, 0.2, func(t *turbine) float64 { return t.wave.position + t.ripple.position }),
+		newSensor("wind_speed_backup", "m/s", schema.Normal, 0.2, 0.25, func(t *turbine) float64 {
+			return t.wind.backupSpeed
+		}),
+		newSensor("wind_speed_vertical", "m/s", schema.Low, 0.2, 0.2, func(t *turbine) float64 {
+			return t.wind.verticalSpeed
+		}),
+		newSensor("wind_direction", "deg", schema.Normal, 1, 0.2, func(t *turbine) float64 {
+			return prevailingDirection + t.wind.direction
+		}),
+		newSensor("yaw_error", "deg", schema.Normal, 1, 0.2, func(t *turbine) float64 {
+			return t.wind.direction - t.yawPosition
+		}),
+		newSensor("yaw_position", "deg", schema.Normal, 0.2, 0.1, func(t *turbine) float64 {
+			return prevailingDirection + t.yawPosition
+		}),
+		newSensor("wave_elevation", "m", schema.Low, 0.05, 0.2, func(t *turbine) float64 {
+			return t.wave.position + t.ripple.position
+		}),
 	}
 }
 
 func listDrivetrainSensors() []sensor {
 	return []sensor{
-		newSensor("rotor_speed", "rpm", schema.High, 0.02, 0.2, func(t *turbine) float64 { return t.rotorSpeed * rpmPerRadianRate }),
-		newSensor("generator_speed", "rpm", schema.High, 1, 0.2, func(t *turbine) float64 { return t.getGeneratorSpeed() * rpmPerRadianRate }),
-		newSensor("generator_torque", "kNm", schema.High, 0.1, 0.2, func(t *turbine) float64 { return t.generatorTorque / gearRatio }),
+		newSensor("rotor_speed", "rpm", schema.High, 0.02, 0.2, func(t *turbine) float64 {
+			return t.rotorSpeed * rpmPerRadianRate
+		}),
+		newSensor("generator_speed", "rpm", schema.High, 1, 0.2, func(t *turbine) float64 {
+			return t.getGeneratorSpeed() * rpmPerRadianRate
+		}),
+		newSensor("generator_torque", "kNm", schema.High, 0.1, 0.2, func(t *turbine) float64 {
+			return t.generatorTorque / gearRatio
+		}),
 		newSensor("active_power", "kW", schema.High, 10, 0.2, func(t *turbine) float64 { return t.power }),
-		newSensor("rotor_azimuth", "deg", schema.Normal, 1, 0.1, func(t *turbine) float64 { return t.azimuth * degreesPerRadian }),
+		newSensor("rotor_azimuth", "deg", schema.Normal, 1, 0.1, func(t *turbine) float64 {
+			return t.azimuth * degreesPerRadian
+		}),
 		newSensor("rotor_thrust", "kN", schema.Normal, 5, 0.25, func(t *turbine) float64 { return t.thrust }),
-		newSensor("shaft_torque", "kNm", schema.Normal, 20, 0.25, func(t *turbine) float64 { return t.drivetrain.position }),
-		newSensor("shaft_bending_y", "kNm", schema.Normal, 50, 0.25, func(t *turbine) float64 { return t.shaftBendingY }),
-		newSensor("shaft_bending_z", "kNm", schema.Normal, 50, 0.25, func(t *turbine) float64 { return t.shaftBendingZ }),
+		newSensor("shaft_torque", "kNm", schema.Normal, 20, 0.25, func(t *turbine) float64 {
+			return t.drivetrain.position
+		}),
+		newSensor("shaft_bending_y", "kNm", schema.Normal, 50, 0.25, func(t *turbine) float64 {
+			return t.shaftBendingY
+		}),
+		newSensor("shaft_bending_z", "kNm", schema.Normal, 50, 0.25, func(t *turbine) float64 {
+			return t.shaftBendingZ
+		}),
 	}
 }
 
 func listBladeSensors(index int) []sensor {
 	name := func(quantity string) string { return fmt.Sprintf("blade%d_%s", index+1, quantity) }
 	return []sensor{
-		newSensor(name("pitch_angle"), "deg", schema.High, 0.05, 0.1, func(t *turbine) float64 { return t.blades[index].pitch * degreesPerRadian }),
-		newSensor(name("pitch_rate"), "deg/s", schema.Normal, 0.05, 0.2, func(t *turbine) float64 { return t.blades[index].pitchRate * degreesPerRadian }),
+		newSensor(name("pitch_angle"), "deg", schema.High, 0.05, 0.1, func(t *turbine) float64 {
+			return t.blades[index].pitch * degreesPerRadian
+		}),
+		newSensor(name("pitch_rate"), "deg/s", schema.Normal, 0.05, 0.2, func(t *turbine) float64 {
+			return t.blades[index].pitchRate * degreesPerRadian
+		}),
 		newSensor(name("pitch_motor_current"), "A", schema.Low, 0.5, 0.25, func(t *turbine) float64 {
 			return 300*t.blades[index].pitchRate - 0.25*t.blades[index].torsion.position
 		}),
-		newSensor(name("flap_moment"), "kNm", schema.Normal, 50, 0.25, func(t *turbine) float64 { return t.blades[index].flap.position }),
-		newSensor(name("edge_moment"), "kNm", schema.Normal, 50, 0.25, func(t *turbine) float64 { return t.blades[index].edge.position }),
-		newSensor(name("torsion_moment"), "kNm", schema.Normal, 2, 0.25, func(t *turbine) float64 { return t.blades[index].torsion.position }),
+		newSensor(name("flap_moment"), "kNm", schema.Normal, 50, 0.25, func(t *turbine) float64 {
+			return t.blades[index].flap.position
+		}),
+		newSensor(name("edge_moment"), "kNm", schema.Normal, 50, 0.25, func(t *turbine) float64 {
+			return t.blades[index].edge.position
+		}),
+		newSensor(name("torsion_moment"), "kNm", schema.Normal, 2, 0.25, func(t *turbine) float64 {
+			return t.blades[index].torsion.position
+		}),
 		newSensor(name("tip_acceleration"), "m/s2", schema.Normal, 0.5, 0.3, func(t *turbine) float64 {
 			return t.blades[index].flap.acceleration/2000 + t.blades[index].torsion.acceleration/1500
 		}),
@@ -120,12 +167,18 @@ func listTowerSensors() []sensor {
 		newSensor("tower_acceleration_side_side", "m/s2", schema.High, 0.02, 0.3, func(t *turbine) float64 {
 			return t.sideSide.acceleration/first + t.sideSideSecond.acceleration/second
 		}),
-		newSensor("nacelle_acceleration_vertical", "m/s2", schema.Normal, 0.02, 0.3, func(t *turbine) float64 { return t.nodding.acceleration / 2e5 }),
-		newSensor("tower_top_tilt_moment", "kNm", schema.Normal, 100, 0.25, func(t *turbine) float64 { return t.nodding.position }),
+		newSensor("nacelle_acceleration_vertical", "m/s2", schema.Normal, 0.02, 0.3, func(t *turbine) float64 {
+			return t.nodding.acceleration / 2e5
+		}),
+		newSensor("tower_top_tilt_moment", "kNm", schema.Normal, 100, 0.25, func(t *turbine) float64 {
+			return t.nodding.position
+		}),
 		newSensor("tower_top_roll_moment", "kNm", schema.Normal, 20, 0.25, func(t *turbine) float64 {
 			return t.drivetrain.position + 5*t.sideSideSecond.position
 		}),
-		newSensor("tower_top_yaw_moment", "kNm", schema.Normal, 100, 0.25, func(t *turbine) float64 { return t.towerTorsion.position }),
+		newSensor("tower_top_yaw_moment", "kNm", schema.Normal, 100, 0.25, func(t *turbine) float64 {
+			return t.towerTorsion.position
+		}),
 		newSensor("tower_mid_moment_fore_aft", "kNm", schema.Normal, 200, 0.25, func(t *turbine) float64 {
 			return 45*(t.foreAft.position+t.foreAftSecond.position) + t.nodding.position
 		}),
@@ -171,14 +224,18 @@ func listGridSensors() []sensor {
 		newSensor("generator_current", "A", schema.Normal, 10, 0.25, func(t *turbine) float64 {
 			return math.Sqrt(t.generatorTorque*t.generatorTorque + 6e5*t.rotorSpeed*t.rotorSpeed)
 		}),
-		newSensor("grid_frequency", "Hz", schema.Normal, 0.005, 0.2, func(t *turbine) float64 { return 50 + 0.02*t.frequencyOffset.value }),
+		newSensor("grid_frequency", "Hz", schema.Normal, 0.005, 0.2, func(t *turbine) float64 {
+			return 50 + 0.02*t.frequencyOffset.value
+		}),
 		newSensor("dc_link_voltage", "V", schema.Normal, 1, 0.25, func(t *turbine) float64 {
 			return 1100 + 0.01*t.drivetrain.velocity + 1.5*t.wind.sigma*t.gridFlicker.value
 		}),
 	}
 	for phase := range 3 {
 		list = append(list,
-			newSensor(fmt.Sprintf("grid_voltage_l%d", phase+1), "V", schema.Normal, 0.5, 0.2, func(t *turbine) float64 { return t.getPhaseVoltage(phase) }),
+			newSensor(fmt.Sprintf("grid_voltage_l%d", phase+1), "V", schema.Normal, 0.5, 0.2, func(t *turbine) float64 {
+				return t.getPhaseVoltage(phase)
+			}),
 			newSensor(fmt.Sprintf("grid_current_l%d", phase+1), "A", schema.Normal, 10, 0.2, func(t *turbine) float64 {
 				reactive := t.getReactivePower()
 				return 1000 * math.Sqrt(t.power*t.power+reactive*reactive) / (sqrt3 * t.getPhaseVoltage(phase))
@@ -202,11 +259,14 @@ func listConditionSensors() []sensor {
 		idle, fast, slow float64
 	}{
 		{"ambient", 0, 0, 0}, {"nacelle", 10, 0, 12}, {"main_bearing", 18, 0, 20}, {"gearbox_oil", 35, 2, 25},
-		{"gearbox_bearing", 38, 14, 22}, {"generator_winding", 30, 30, 50}, {"converter", 20, 25, 10}, {"transformer", 30, 3, 45},
+		{"gearbox_bearing", 38, 14, 22}, {"generator_winding", 30, 30, 50}, {"converter", 20, 25, 10},
+		{"transformer", 30, 3, 45},
 	} {
-		list = append(list, newSensor(part.name+"_temperature", "degC", schema.Low, 0.2, 0.15, func(t *turbine) float64 {
-			return t.ambientTemperature + part.idle*(1+0.05*t.temperatureOffset) + part.fast*t.fastHeat + part.slow*t.slowHeat
-		}))
+		list = append(list,
+			newSensor(part.name+"_temperature", "degC", schema.Low, 0.2, 0.15, func(t *turbine) float64 {
+				return t.ambientTemperature + part.idle*(1+0.05*t.temperatureOffset) + part.fast*t.fastHeat +
+					part.slow*t.slowHeat
+			}))
 	}
 	return append(list,
 		newSensor("gearbox_oil_pressure", "bar", schema.Low, 0.02, 0.25, func(t *turbine) float64 {
@@ -224,7 +284,9 @@ func listStatusSensors() []sensor {
 	return []sensor{
 		newExactSensor("turbine_state", "", schema.High, schema.Int, (*turbine).getState),
 		newExactSensor("alarm_code", "", schema.High, schema.Int, (*turbine).getAlarmCode),
-		newExactSensor("yaw_state", "", schema.Low, schema.Int, func(t *turbine) float64 { return float64(t.yawDirection) }),
+		newExactSensor("yaw_state", "", schema.Low, schema.Int, func(t *turbine) float64 {
+			return float64(t.yawDirection)
+		}),
 		newCounter("energy_counter", "kWh", func(t *turbine) float64 { return t.energy }),
 		newCounter("revolution_counter", "", func(t *turbine) float64 { return float64(t.revolutionCount) }),
 	}

@@ -250,7 +250,8 @@ func (e *intervalEstimator) addSample(timeMs int64) {
 func (e *intervalEstimator) estimateInterval() time.Duration {
 	remaining := e.sampleCount / 2
 	for _, group := range e.groups {
-		if remaining -= group.count; remaining <= 0 {
+		remaining -= group.count
+		if remaining <= 0 {
 			return time.Duration(min(group.longestMs, maxSeconds*1000)) * time.Millisecond
 		}
 	}

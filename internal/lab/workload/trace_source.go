@@ -92,7 +92,8 @@ func (s *traceSource) SkipTo(timeMs int64) error {
 		if isEarlier {
 			s.step += stride
 		}
-		if growing = growing && isEarlier; growing {
+		growing = growing && isEarlier
+		if growing {
 			stride *= 2
 		} else {
 			stride /= 2

@@ -90,16 +90,27 @@ func newTurbine(seed uint64, deviceIndex int) *turbine {
 	_, position := math.Modf(float64(deviceIndex) * (math.Sqrt2 - 1))
 	vary := func(value float64) float64 { return value * (0.95 + 0.1*random.Float64()) }
 	t := &turbine{
-		random: random, gridRandom: gridRandom, position: position, parked: group < parkedShare,
-		noiseFactor: 0.7 + 0.6*random.Float64(), azimuth: 2 * math.Pi * random.Float64(),
-		drivetrain: newResonator(vary(1.7), 0.02),
-		foreAft:    newResonator(vary(0.32), 0.06), sideSide: newResonator(vary(0.31), 0.04),
-		foreAftSecond: newResonator(vary(2.1), 0.04), sideSideSecond: newResonator(vary(2.0), 0.04),
-		towerTorsion: newResonator(vary(1.4), 0.1), nodding: newResonator(vary(1.2), 0.1),
-		wave: newResonator(vary(0.13), 0.15), ripple: newResonator(vary(0.45), 0.3),
-		gridFlicker: newGaussMarkov(0.5, gridRandom), frequencyOffset: newGaussMarkov(20, gridRandom),
-		ambientTemperature: 11, temperatureOffset: random.NormFloat64(),
-		energy: 4e7 * random.Float64(), revolutionCount: random.Uint64N(2e7),
+		random:             random,
+		gridRandom:         gridRandom,
+		position:           position,
+		parked:             group < parkedShare,
+		noiseFactor:        0.7 + 0.6*random.Float64(),
+		azimuth:            2 * math.Pi * random.Float64(),
+		drivetrain:         newResonator(vary(1.7), 0.02),
+		foreAft:            newResonator(vary(0.32), 0.06),
+		sideSide:           newResonator(vary(0.31), 0.04),
+		foreAftSecond:      newResonator(vary(2.1), 0.04),
+		sideSideSecond:     newResonator(vary(2.0), 0.04),
+		towerTorsion:       newResonator(vary(1.4), 0.1),
+		nodding:            newResonator(vary(1.2), 0.1),
+		wave:               newResonator(vary(0.13), 0.15),
+		ripple:             newResonator(vary(0.45), 0.3),
+		gridFlicker:        newGaussMarkov(0.5, gridRandom),
+		frequencyOffset:    newGaussMarkov(20, gridRandom),
+		ambientTemperature: 11,
+		temperatureOffset:  random.NormFloat64(),
+		energy:             4e7 * random.Float64(),
+		revolutionCount:    random.Uint64N(2e7),
 	}
 	turbulenceFactor := 0.7 + 0.6*random.Float64()
 	if group > 1-wornShare {
@@ -107,7 +118,10 @@ func newTurbine(seed uint64, deviceIndex int) *turbine {
 	}
 	t.wind = newWind(random, turbulenceFactor)
 	for index := range bladeCount {
-		t.blades[index] = blade{flap: newResonator(vary(0.68), 0.3), edge: newResonator(vary(1.08), 0.04), torsion: newResonator(vary(2.2), 0.15)}
+		t.blades[index] = blade{
+			flap: newResonator(vary(0.68), 0.3), edge: newResonator(vary(1.08), 0.04),
+			torsion: newResonator(vary(2.2), 0.15),
+		}
 		t.phaseFlicker[index] = newGaussMarkov(0.3, random)
 	}
 	for index := range t.roughness {
@@ -162,7 +176,9 @@ func (t *turbine) advance(intensity float64) {
 
 func (t *turbine) advanceRotor(buffeting float64) {
 	collectivePitch := t.controlPitch()
-	t.thrust, t.tiltMoment, t.yawMoment = 0, 0, 0
+	t.thrust = 0
+	t.tiltMoment = 0
+	t.yawMoment = 0
 	aerodynamicTorque := 0.0
 	sine, cosine := math.Sincos(t.azimuth)
 	bladeSine, bladeCosine := sine, cosine
@@ -188,7 +204,8 @@ func (t *turbine) advanceRotor(buffeting float64) {
 	t.drivetrain.advance(0.12*aerodynamicTorque + 0.88*t.generatorTorque + buffeting*t.random.NormFloat64())
 	t.rotorSpeed = max(0, t.rotorSpeed+(aerodynamicTorque-t.generatorTorque)*(tickSeconds/rotorInertia))
 	t.power = efficiency * t.generatorTorque * t.getGeneratorSpeed() / gearRatio
-	if t.azimuth += t.rotorSpeed * tickSeconds; t.azimuth >= 2*math.Pi {
+	t.azimuth += t.rotorSpeed * tickSeconds
+	if t.azimuth >= 2*math.Pi {
 		t.azimuth -= 2 * math.Pi
 		t.revolutionCount++
 	}

@@ -107,7 +107,8 @@ func TestNumbersAreReadOrRefusedAsAmbiguous(t *testing.T) {
 		var results []string
 		for cell := range strings.SplitSeq(test.cells, "|") {
 			number, err := format.Parse(cell)
-			if results = append(results, number.String()); err != nil {
+			results = append(results, number.String())
+			if err != nil {
 				results = []string{err.Error()}
 				break
 			}

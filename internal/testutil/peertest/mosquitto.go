@@ -35,17 +35,23 @@ func ConfigureMosquitto(t testing.TB) *Mosquitto {
 		t.Fatal(err)
 	}
 	m := &Mosquitto{
-		Port: ReservePort(t), Username: "scada", Password: "secret",
-		CertificatePath: WriteFile(t, string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}))),
-		KeyPath:         WriteFile(t, string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}))),
+		Port:     ReservePort(t),
+		Username: "scada",
+		Password: "secret",
+		CertificatePath: WriteFile(t,
+			string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}))),
+		KeyPath: WriteFile(t, string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}))),
 	}
 	usersPath := WriteFile(t, "")
-	if output, err := NewCommand(t, "bin/mosquitto_passwd", "-b", usersPath, m.Username, m.Password).CombinedOutput(); err != nil {
+	if output, err := NewCommand(t, "bin/mosquitto_passwd", "-b", usersPath, m.Username,
+		m.Password).CombinedOutput(); err != nil {
 		t.Fatalf("mosquitto_passwd: %v: %s", err, output)
 	}
 	m.PasswordPath = WriteFile(t, m.Password+"\n")
 	// Without "user", a broker that root starts changes to a user who cannot read the files.
-	m.ConfigPath = WriteFile(t, fmt.Sprintf("user root\npassword_file %s\nlistener %s 127.0.0.1\ncertfile %s\nkeyfile %s\n", usersPath, m.Port, m.CertificatePath, m.KeyPath))
+	m.ConfigPath = WriteFile(t,
+		fmt.Sprintf("user root\npassword_file %s\nlistener %s 127.0.0.1\ncertfile %s\nkeyfile %s\n", usersPath, m.Port,
+			m.CertificatePath, m.KeyPath))
 	return m
 }
 
