@@ -22,7 +22,7 @@ func listGoldenChannels() (channels []schema.Channel) {
 
 // The files hold frames that version 1 encoded, one per line, and the digest of the final state.
 // The frames' checksums pin the decoded values.
-func TestStoredSegmentsDecodeAcrossCheckpoints(t *testing.T) {
+func TestGoldenSegmentsDecodeAcrossCheckpoints(t *testing.T) {
 	for _, path := range []string{"testdata/segment.golden", "testdata/released.golden"} {
 		golden, err := os.ReadFile(path)
 		if err != nil {

@@ -10,8 +10,10 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/codec"
+	"twinsync.example/twinsync/internal/codec/train"
 	"twinsync.example/twinsync/internal/lab/workload"
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
 var (
@@ -32,7 +34,26 @@ func BenchmarkSite(b *testing.B) {
 			b.Run(fmt.Sprintf("%s/rows=%d", source.Name, rowCount), func(b *testing.B) {
 				source.DeviceCount, source.Duration = workload.DefaultDeviceCount, *benchmarkDuration
 				for b.Loop() {
-					benchmarkSite(b, source, rowCount)
+					benchmarkSite(b, source, rowCount, nil, 0)
+				}
+			})
+		}
+	}
+}
+
+// BenchmarkTrainedSite is BenchmarkSite for the storm with a model. Lanes other than high have level.
+func BenchmarkTrainedSite(b *testing.B) {
+	history, err := workload.Open(workload.Options{Name: "storm", Seed: 21})
+	expect.NoError(b, err)
+	encodings, err := TrainModels(b.Context(), history, train.Options{WorkerCount: runtime.GOMAXPROCS(0)})
+	expect.NoError(b, err)
+	source := workload.Options{Name: "storm", DeviceCount: workload.DefaultDeviceCount, Duration: *benchmarkDuration}
+	for _, data := range encodings {
+		model := expect.Must(codec.ParseModel(data))
+		for _, test := range []struct{ rowCount, level int }{{1, 0}, {5, 0}, {40, 0}, {40, schema.MaxLevel}} {
+			b.Run(fmt.Sprintf("rows=%d/level=%d", test.rowCount, test.level), func(b *testing.B) {
+				for b.Loop() {
+					benchmarkSite(b, source, test.rowCount, model, uint8(test.level))
 				}
 			})
 		}
@@ -91,8 +112,14 @@ func getHeapBytes() float64 {
 	return float64(stats.HeapAlloc)
 }
 
-func benchmarkSite(b *testing.B, options workload.Options, rowCount int) {
+func benchmarkSite(b *testing.B, options workload.Options, rowCount int, model *codec.Model, level uint8) {
 	devices := openBenchmarkDevices(b, options)
+	for _, device := range devices {
+		device.lanes[schema.High].setModel(model, nil)
+		for _, lane := range device.lanes[schema.Normal:] {
+			lane.setModel(model, device.lanes[schema.High])
+		}
+	}
 	timeLanes := func(visit func(*laneRun)) time.Duration {
 		start := time.Now()
 		for index := range devices {
@@ -111,9 +138,19 @@ func benchmarkSite(b *testing.B, options workload.Options, rowCount int) {
 			sampleCount += devices[index].readRows(b, &block, rowCount)
 		}
 		encodeTime += timeLanes(func(lane *laneRun) {
-			lane.frame = lane.encoder.Encode(lane.frame[:0], &lane.rows, schema.Parameters{})
+			var p schema.Parameters
+			if lane.high != nil {
+				lane.encoder.SetReference(lane.high.encoder)
+				p.Level = level
+			}
+			lane.frame = lane.encoder.Encode(lane.frame[:0], &lane.rows, p)
+			lane.confirmedCount++
+			lane.encoder.ConfirmFrames(lane.confirmedCount)
 		})
 		decodeTime += timeLanes(func(lane *laneRun) {
+			if lane.high != nil {
+				lane.decoder.SetReference(lane.high.decoder)
+			}
 			if _, err := lane.decoder.Decode(lane.frame, &block); err != nil {
 				b.Fatal(err)
 			}
