@@ -67,6 +67,9 @@ type Config struct {
 	// deliver old rows again. It is off because it takes up to SpoolMaxBytes/64 more of the disk, and takes
 	// equal rows on both sides of a clock step for one; see journal/repeated-timestamps.md.
 	SkipRepeats bool
+	// LookAheadPathCount, from 1 to 64, is how many sequences of corrections a widened lane compares when
+	// it uses a trained model. Fewer than the default take less CPU and more bits; see docs/models.md.
+	LookAheadPathCount int
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 	// WallClock returns Unix milliseconds. It replaces the system's wall clock in fault tests.
@@ -94,6 +97,9 @@ func (c *Config) validate() (*schema.Schema, error) {
 	}
 	if c.SyncInterval < 0 {
 		problems = append(problems, fmt.Errorf("SyncInterval %v is negative", c.SyncInterval))
+	}
+	if c.LookAheadPathCount < 0 {
+		problems = append(problems, fmt.Errorf("LookAheadPathCount %d is negative", c.LookAheadPathCount))
 	}
 	for _, address := range c.Gateways {
 		problems = append(problems, config.ValidateAddress("an entry of Gateways", address))

@@ -17,8 +17,10 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/edge/modelcache"
 	"twinsync.example/twinsync/internal/edge/session"
 	"twinsync.example/twinsync/internal/edge/spool"
+	"twinsync.example/twinsync/internal/modelpool"
 	"twinsync.example/twinsync/internal/ops/pki"
 	"twinsync.example/twinsync/internal/schema"
 )
@@ -26,11 +28,15 @@ import (
 // savedPollInterval is how often WaitUntilSaved checks.
 const savedPollInterval = 20 * time.Millisecond
 
+// sharedModels gives the devices of a process one copy of each model.
+var sharedModels modelpool.Pool
+
 // Device is an open device. Its methods are safe for concurrent use.
 type Device struct {
 	logger    *slog.Logger
 	wallClock func() int64
 	directory *spool.DiskDirectory
+	models    *modelcache.Cache
 	// stop ends the background goroutines, which workers counts.
 	stop    context.CancelFunc
 	workers sync.WaitGroup
@@ -83,8 +89,10 @@ func Open(config Config) (*Device, error) {
 	if err := d.openSpool(config, channels); err != nil {
 		return nil, fmt.Errorf("open device %s: %w", credential.Node, err)
 	}
+	d.models = modelcache.New(config.DataDirectory, &sharedModels, d.logger)
 	d.sender = session.New(session.Options{
-		Name: credential.Node, Incarnation: rand.Uint64(), Spool: d.spool,
+		Name: credential.Node, Incarnation: rand.Uint64(), Spool: d.spool, Models: d.models,
+		PathCount: config.LookAheadPathCount,
 	}, clock.Now(), d.wallClock())
 	d.gateways = session.NewGatewaySelector(d.sender, clock.Now())
 	d.timer = time.AfterFunc(session.Never, d.poll)
@@ -251,6 +259,7 @@ func (d *Device) Close() error {
 	d.mutex.Unlock()
 	d.stop()
 	d.workers.Wait()
+	d.models.Wait()
 
 	d.syncMutex.Lock()
 	defer d.syncMutex.Unlock()

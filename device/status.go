@@ -20,6 +20,8 @@ type Status struct {
 	// Epoch is the site's epoch as the device last learned it, or empty. When it changes, rows that
 	// counted as saved can be pending again.
 	Epoch string
+	// Model names the site's trained model once the device has it, and is empty before.
+	Model string
 	// The first RowsSaved of RowsWritten are saved at nominal bounds, or are among RowsLost.
 	RowsWritten, RowsSaved uint64
 	// BackfillPending counts the rows, of earlier runs too, that backfill has yet to save.
@@ -59,6 +61,9 @@ func (d *Device) Status() Status {
 		GatewaySwitches:   d.gateways.GetSwitchCount(),
 		SpoolBytes:        s.SizeBytes,
 		Epoch:             d.spool.GetEpoch().String(),
+	}
+	if s.Model != 0 {
+		status.Model = s.Model.String()
 	}
 	if active, isConnected := d.gateways.GetActive().(*connection); isConnected {
 		status.Gateway = active.address

@@ -64,6 +64,7 @@ type Core struct {
 	allocatorInput allocator.Input
 	allocation     allocator.Result
 	requester      requester
+	models         []*cachedModel
 
 	// connections includes the standby connections. devices holds the others, in order of activation.
 	connections  map[ConnectionID]*device
@@ -214,6 +215,7 @@ func (c *Core) Tick(now time.Duration) {
 	if c.isLinkUp {
 		c.requestFrames(now)
 	}
+	c.serveModels(now)
 	c.linkLog.update(c.options.Logger, c.sender)
 	for _, d := range c.devices {
 		if d.needsHeartbeat(now) {

@@ -35,6 +35,8 @@ type device struct {
 	lanes    [schema.PriorityCount]lane
 	status   lan.Status
 	backfill backfillAccount
+	// modelRequest has no Hash unless it waits for an answer.
+	modelRequest lan.ModelRequest
 
 	// heartbeatDue keeps its phase through extra heartbeats, so that the devices stay spread out.
 	heardTime, heartbeatDue time.Duration
@@ -67,6 +69,8 @@ func (d *device) handleMessage(now time.Duration, message lan.Message) error {
 		for priority := range d.lanes {
 			d.lanes[priority].handleReport(now, &message.Lanes[priority])
 		}
+	case *lan.ModelRequest:
+		d.modelRequest = *message
 	case *lan.Status:
 		d.status = *message
 	default:

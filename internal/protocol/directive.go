@@ -46,14 +46,16 @@ type Directive struct {
 	// Checkpoint is what the twin holds of the device's spool. It is set with OtherEpoch, and from a
 	// rollback until the device's next Checkpoint.
 	Checkpoint Checkpoint
-	Controls   []ChannelControl
+	// ModelHash names the codec model of the registered schema that is saved in Epoch, or is 0.
+	ModelHash uint64
+	Controls  []ChannelControl
 }
 
 // Append appends the versioned encoding that ParseDirective reads.
 func (d *Directive) Append(dst []byte) []byte {
 	dst = binary.AppendUvarint(append(dst, Version), d.Revision)
 	dst = wire.AppendString(append(dst, byte(d.Status)), d.Reason)
-	dst = wire.AppendUint64(dst, uint64(d.Epoch))
+	dst = binary.AppendUvarint(wire.AppendUint64(dst, uint64(d.Epoch)), d.ModelHash)
 	hasCheckpoint := d.Checkpoint != Checkpoint{}
 	if dst = wire.AppendBool(dst, hasCheckpoint); hasCheckpoint {
 		dst = d.Checkpoint.AppendFields(dst)
@@ -77,7 +79,7 @@ func ParseDirective(payload []byte) (Directive, error) {
 	reader.ExpectVersion("twin protocol", Version)
 	directive := Directive{
 		Revision: reader.ReadUvarint(), Status: RegistrationStatus(reader.ReadUvarintMax(uint64(OtherEpoch))),
-		Reason: reader.ReadString(), Epoch: Epoch(reader.ReadUint64()),
+		Reason: reader.ReadString(), Epoch: Epoch(reader.ReadUint64()), ModelHash: reader.ReadUvarint(),
 	}
 	if reader.ReadBool() {
 		directive.Checkpoint = ReadCheckpoint(reader)

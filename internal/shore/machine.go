@@ -22,6 +22,7 @@ const (
 	kindLink = iota + 1
 	kindTwin
 	kindRemoval
+	kindModel
 )
 
 const snapshotVersion = 1
@@ -51,9 +52,11 @@ type Machine struct {
 
 // NewMachine returns the state machine of a site without data.
 func NewMachine(site string, storage store.Store, options twin.Options, logger *slog.Logger) *Machine {
-	return &Machine{
+	m := &Machine{
 		Demux: receive.NewDemux(), Twin: twin.New(site, storage, options), logger: logger.With("site", site),
 	}
+	m.Demux.SetObjectSource(m.findModel)
+	return m
 }
 
 // Apply implements cluster.StateMachine.
@@ -81,6 +84,8 @@ func (m *Machine) Apply(entry cluster.Entry) error {
 			}
 		case kindTwin:
 			input.Commands = append(input.Commands, reader.ReadRest())
+		case kindModel:
+			input.ModelCommands = append(input.ModelCommands, reader.ReadRest())
 		case kindRemoval:
 			input.Removals = append(input.Removals, reader.ReadRest())
 		default:

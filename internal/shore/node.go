@@ -58,6 +58,10 @@ func Start(settings config.Twin, logger *slog.Logger) (*Node, error) {
 		return nil, err
 	}
 	credential.SetRevoked(settings.Revoked)
+	initialModels, err := readInitialModels(settings.InitialModels)
+	if err != nil {
+		return nil, err
+	}
 	n := &Node{credential: credential, logger: logger, startedAt: clock.Now()}
 	twinOptions := twin.Options{Retention: settings.Retention, Limiter: history.NewLimiter(runtime.GOMAXPROCS(0) / 2)}
 	n.Cluster, err = cluster.Open(cluster.Options{
@@ -79,6 +83,7 @@ func Start(settings config.Twin, logger *slog.Logger) (*Node, error) {
 	n.setRemovedDevices(settings)
 	n.workers.Go(func() { n.followGroups(ctx) })
 	n.workers.Go(func() { n.proposeRemovals(ctx) })
+	n.workers.Go(func() { n.importModels(ctx, initialModels) })
 	return n, nil
 }
 

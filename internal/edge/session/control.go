@@ -38,6 +38,7 @@ type control struct {
 	// checkpoint is the last one that was sent. The spool is checked again at checkpointAt.
 	checkpoint   protocol.Checkpoint
 	checkpointAt time.Duration
+	modelState
 }
 
 func newControl() control {

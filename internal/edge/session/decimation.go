@@ -2,9 +2,6 @@ package session
 
 import "twinsync.example/twinsync/internal/schema"
 
-// isDecimationAnnounced means that shore tells its clients of decimation.
-const isDecimationAnnounced = true
-
 // decimate removes from the buffer every sample that is neither its channel's newest nor an event.
 func (l *lane) decimate() {
 	buffer, overrides := &l.buffer, l.overrides

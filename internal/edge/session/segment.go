@@ -72,6 +72,7 @@ func (s *Sender) openSegment(class lan.Class, header protocol.SegmentHeader, cha
 func (s *Sender) encodeFrame(
 	g *segment, rows *schema.RowTable, tags []protocol.RowTag, parameters schema.Parameters,
 ) unsavedFrame {
+	s.offerModel(g)
 	s.scratch = s.scratch[:0]
 	if g.nextSequence == 0 {
 		s.scratch = g.header.Append(s.scratch)

@@ -14,6 +14,7 @@ import (
 	"math"
 	"time"
 
+	"twinsync.example/twinsync/internal/codec"
 	"twinsync.example/twinsync/internal/edge/spool"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/protocol/lan"
@@ -46,6 +47,10 @@ type Options struct {
 	Incarnation uint64
 	// Spool supplies the schema and stores the rows. The owner syncs and closes it.
 	Spool *spool.Spool
+	// Models may be nil, and the Sender then uses no model.
+	Models ModelCache
+	// PathCount is that of codec.Encoder.SetPathCount, or 0 for the default.
+	PathCount int
 }
 
 // Sender is one device's end of the protocol. It is not safe for concurrent use.
@@ -53,6 +58,8 @@ type Sender struct {
 	name        string
 	incarnation uint64
 	spool       *spool.Spool
+	models      ModelCache
+	pathCount   int
 	// firstIndex is the spool index of this start's first row.
 	firstIndex        uint64
 	timeline          timeline
@@ -88,6 +95,8 @@ type connection struct {
 	backfillCredit, backfillSent uint64
 	reported                     lan.Status
 	reportedAt                   time.Duration
+	// modelRequest has no Hash unless it waits for an answer.
+	modelRequest lan.ModelRequest
 	reporter
 }
 
@@ -99,6 +108,8 @@ func New(options Options, now time.Duration, wallMs int64) *Sender {
 		name:         options.Name,
 		incarnation:  options.Incarnation,
 		spool:        options.Spool,
+		models:       options.Models,
+		pathCount:    cmp.Or(options.PathCount, codec.DefaultPathCount),
 		firstIndex:   options.Spool.EndIndex(),
 		timeline:     newTimeline(now, wallMs),
 		control:      newControl(),
@@ -145,7 +156,7 @@ func (s *Sender) Connect(now time.Duration) {
 	for priority := range s.lanes {
 		l := &s.lanes[priority]
 		hello.ChannelCounts[priority], hello.AllowsDecimation[priority] = uint32(len(l.Channels)),
-			isDecimationAnnounced && l.AllowsDecimation()
+			l.AllowsDecimation()
 		hello.Steps[priority], l.requestedSpan = l.allocation.Step, 0
 		// Backfill needs the new gateway's credit, so its unsaved frames are not sent again.
 		if g := l.backfill.segment; g != nil && len(g.unsaved) > 0 {
@@ -181,6 +192,8 @@ func (s *Sender) Handle(now time.Duration, wallMs int64, message lan.Message) (e
 		s.handleHeartbeat(now, wallMs, message)
 	case *lan.Directive:
 		err = s.handleDirective(now, message.Payload)
+	case *lan.ModelPart:
+		s.handleModelPart(now, message)
 	case *lan.Reject:
 		err = s.handleReject(now, message.Segment)
 	case *lan.Refuse:
@@ -195,6 +208,7 @@ func (s *Sender) Handle(now time.Duration, wallMs int64, message lan.Message) (e
 	}
 	s.updateReadiness(now)
 	s.updateControl(now)
+	s.updateModel(now)
 	s.updateLanes(now)
 	s.reportCosts(now, lan.IdleReportInterval-2*lan.HeartbeatInterval)
 	s.reportStatus(now)
@@ -259,6 +273,7 @@ func (s *Sender) handleReject(now time.Duration, number uint32) error {
 	default:
 		s.rejectBackfill(now, l)
 	}
+	s.dropReplacedModel()
 	s.counters.RejectionCount++
 	return nil
 }

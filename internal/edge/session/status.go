@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/base/rangeset"
+	"twinsync.example/twinsync/internal/codec"
 	"twinsync.example/twinsync/internal/edge/spool"
 	"twinsync.example/twinsync/internal/protocol/lan"
 )
@@ -36,6 +37,8 @@ type Status struct {
 	RowsWritten, RowsSaved uint64
 	// BackfillPending counts the rows, of earlier starts too, that backfill has yet to save.
 	BackfillPending uint64
+	// Model names the model that the lanes may use, or is 0.
+	Model codec.ModelHash
 }
 
 // GetStatus returns the current state.
@@ -44,6 +47,9 @@ func (s *Sender) GetStatus(now time.Duration) Status {
 		Counters: s.counters, Usage: s.spool.GetUsage(), Connected: s.hasHeartbeat && now-s.heartbeatAt < silenceLimit,
 		Accepted: s.control.isAccepted() && s.timeline.mapped, Refusal: s.refusal,
 		RowsWritten: s.spool.EndIndex() - s.firstIndex,
+	}
+	if model := s.control.model; model != nil {
+		status.Model = model.GetHash()
 	}
 	_, status.BackfillPending = s.countBackfillRows()
 	status.LinkUp, status.RowsSaved = status.Connected && s.isLinkUp, status.RowsWritten

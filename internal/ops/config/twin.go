@@ -41,6 +41,8 @@ type Twin struct {
 	LagLimits      LagLimits     `yaml:"lag_limits,omitempty"`
 	// APIMemoryMiB is the memory budget of all API requests.
 	APIMemoryMiB int64 `yaml:"api_memory_mib,omitempty"`
+	// InitialModels holds files with codec models. A site uses each for its channel list until it has trained its own.
+	InitialModels []string `yaml:"initial_models,omitempty"`
 	// DemoURL is the demo's control endpoint. It enables the dashboard's demo controls.
 	DemoURL string `yaml:"demo_url,omitempty"`
 }
@@ -110,6 +112,9 @@ func (c *Twin) Complete(directory string) error {
 	}
 	if c.APICertificate != "" {
 		problems = append(problems, ResolvePath("api_certificate", &c.APICertificate, directory))
+	}
+	for index := range c.InitialModels {
+		problems = append(problems, ResolvePath("initial_models", &c.InitialModels[index], directory))
 	}
 	c.Retention = cmp.Or(c.Retention, DefaultRetention)
 	if c.Retention < 0 {

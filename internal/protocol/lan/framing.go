@@ -36,10 +36,12 @@ const (
 	kindReport
 	kindLinkQuery
 	kindLinkAnswer
+	kindModelRequest
+	kindModelPart
 )
 
-// Message is *Hello, *Frame, *Report, *Close, *Status or *LinkQuery from a device, and *Heartbeat, *Reject,
-// *Directive, *LinkAnswer or *Refuse from a gateway.
+// Message is *Hello, *Frame, *Report, *Close, *Status, *LinkQuery or *ModelRequest from a device, and
+// *Heartbeat, *Reject, *Directive, *LinkAnswer, *ModelPart or *Refuse from a gateway.
 type Message interface {
 	appendBody(dst []byte) []byte
 }
@@ -108,6 +110,10 @@ func parseRareBody(kind uint8, body []byte) (Message, error) {
 		message = &Directive{}
 	case kindRefuse:
 		message = &Refuse{}
+	case kindModelRequest:
+		message = &ModelRequest{}
+	case kindModelPart:
+		message = &ModelPart{}
 	case kindLinkQuery:
 		message = &LinkQuery{}
 	case kindLinkAnswer:

@@ -248,6 +248,9 @@ func (s *Site) sendDirective(device *deviceState, incarnation uint64, directive 
 	device.revision++
 	directive.Revision = device.revision
 	s.describeEpoch(device, &directive)
+	if directive.Status == protocol.Accepted {
+		directive.ModelHash = uint64(s.models.getCurrentHash(device.info.Schema.Hash))
+	}
 	s.entry.output.Replies = append(s.entry.output.Replies, protocol.Reply{
 		Device: device.name, Incarnation: incarnation, Payload: directive.Append(nil),
 	})

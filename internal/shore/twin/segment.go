@@ -33,6 +33,8 @@ type segment struct {
 	// the next frame rebuilds the decoder from it.
 	span    history.Span
 	decoder *codec.Decoder
+	// models holds the hashes of the models that span needs.
+	models []codec.ModelHash
 	// getCapturedState is set from a snapshot until the decoder next changes; see captureDecoder.
 	getCapturedState func() []byte
 }
@@ -47,6 +49,7 @@ type worker struct {
 	// The rest accumulates until finishEntry.
 	counters     Counters
 	localRepairs uint64
+	modelUses    []modelUse
 	err          error
 }
 
@@ -54,6 +57,7 @@ type worker struct {
 func (w *worker) finishEntry() error {
 	w.site.counters.add(&w.counters)
 	w.site.localRepairs += w.localRepairs
+	w.commitModelUses()
 	err := errors.Join(w.err, w.writer.Commit())
 	w.counters = Counters{}
 	w.localRepairs = 0
@@ -221,8 +225,8 @@ func (w *worker) decodeFrame(
 	}
 	high, reference := device.findReference(target)
 	if target.decoder != nil && target.span.IsFull() {
-		w.closeSpan(device, &target.span)
-		target.span = w.writer.ContinueSpan(spanID, &target.span, target.decoder)
+		w.closeSpan(device, target)
+		w.continueSpan(target, spanID, target.decoder)
 	}
 	if target.decoder != nil {
 		if parameters, err := w.decodeAndCount(target, frame, reference); err == nil {
@@ -241,7 +245,7 @@ func (w *worker) decodeFrame(
 		return schema.Parameters{}, err
 	}
 	if target.decoder == nil {
-		target.span = w.writer.ContinueSpan(spanID, &target.span, decoder)
+		w.continueSpan(target, spanID, decoder)
 	} else {
 		w.localRepairs++
 	}
@@ -252,17 +256,23 @@ func (w *worker) decodeFrame(
 func (w *worker) decodeAndCount(target *segment, frame []byte, reference *codec.Decoder) (schema.Parameters, error) {
 	target.finishCapture()
 	target.decoder.SetReference(reference)
+	target.decoder.SetModelResolver(w.writer.ResolveModel)
 	correctionCount := target.decoder.CorrectionCount()
 	parameters, err := target.decoder.Decode(frame, &w.rows)
+	if err == nil {
+		err = w.recordModel(target)
+	}
 	if err == nil && !target.span.IsBackfill {
 		w.counters.Corrections += target.decoder.CorrectionCount() - correctionCount
 	}
 	return parameters, err
 }
 
-// closeSpan ends span. If it made the open rollup window stale, the lane's live summaries are
+// closeSpan ends the segment's span. If it made the open rollup window stale, the lane's live summaries are
 // stored too. Later live samples then start new ones, and leave the rebuilt part valid.
-func (w *worker) closeSpan(device *deviceState, span *history.Span) {
+func (w *worker) closeSpan(device *deviceState, target *segment) {
+	span := &target.span
+	w.recordModelUses(target)
 	w.writer.CloseSpan(device.name, span, w.site.uptimeMs)
 	channels, summaries := device.info.Schema.Lanes[span.Priority].Channels, device.lanes[span.Priority].summaries
 	for column := range summaries {
@@ -274,7 +284,7 @@ func (w *worker) closeSpan(device *deviceState, span *history.Span) {
 
 func (w *worker) releaseDecoder(device *deviceState, target *segment) {
 	if target.decoder != nil {
-		w.closeSpan(device, &target.span)
+		w.closeSpan(device, target)
 		target.decoder, target.getCapturedState = nil, nil
 	}
 }

@@ -72,6 +72,7 @@ type state struct {
 	results      resultLog
 	retention    retentionClock
 	removal      Removal
+	models       modelState
 }
 
 func newState() state {
@@ -141,7 +142,9 @@ func New(name string, siteStore store.Store, options Options) *Site {
 		archive: history.NewArchive(siteStore, options.Limiter), workerBytes: defaultWorkerBytes, state: newState(),
 	}
 	for range parallelism {
-		site.workers = append(site.workers, &worker{site: site, writer: site.archive.NewWriter()})
+		writer := site.archive.NewWriter()
+		writer.ResolveModel = site.resolveModel
+		site.workers = append(site.workers, &worker{site: site, writer: writer})
 	}
 	site.resetView()
 	return site
@@ -175,6 +178,9 @@ func (s *Site) Apply(input Input) (Output, error) {
 	}
 	for _, removal := range input.Removals {
 		s.applyRemoval(removal)
+	}
+	for _, command := range input.ModelCommands {
+		s.applyModelCommand(command)
 	}
 	batch := s.gatherBatch()
 	s.hideRemovedDevices(batch)
@@ -211,6 +217,7 @@ func (s *Site) startEntry(input Input) {
 	s.repeatSchemaRequests()
 	s.results.expire(s.timeMs)
 	s.retention.advance(s.uptimeMs, s.timeMs, s.retentionMs)
+	s.expireModels()
 }
 
 // resetEntry keeps the entry's storage but no reference to its data.

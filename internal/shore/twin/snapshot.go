@@ -103,7 +103,7 @@ func (s *Site) Restore(source io.Reader) error {
 func (s *state) appendHeader(dst []byte) []byte {
 	dst = wire.AppendUint64(append(dst, snapshotVersion), uint64(s.epoch))
 	dst = appendTimes(binary.LittleEndian.AppendUint32(dst, uint32(s.era)), s.lastLossMs)
-	dst = binary.AppendUvarint(s.removal.Append(dst), s.index)
+	dst = binary.AppendUvarint(s.models.appendState(s.removal.Append(dst)), s.index)
 	dst = appendTimes(dst, s.timeMs, s.uptimeMs, s.trafficMs, s.lastTrafficUptimeMs, s.retention.horizonMs)
 	dst = appendList(dst, s.retention.marks, func(dst []byte, mark retentionMark) []byte {
 		return appendTimes(dst, mark.uptimeMs, mark.timeMs)
@@ -125,6 +125,7 @@ func (s *state) readHeader(reader *wire.Reader) (version uint8, deviceCount int)
 		s.era = clock.Era(reader.ReadUint32())
 		readTimes(reader, &s.lastLossMs)
 		s.removal = readRemoval(reader)
+		s.models.readState(reader)
 	case versionWithoutEpoch:
 	default:
 		reader.Fail(fmt.Errorf("twin snapshot version %d is not supported: this build reads versions %d to %d",

@@ -143,7 +143,9 @@ func (s *state) readDeviceState(reader *wire.Reader, version uint8) {
 	})
 	d.info.FormerChannels = slices.Sorted(maps.Keys(d.retired))
 	readMap(reader, d.guards, readFloats)
-	d.segments = readList(reader, func(reader *wire.Reader) *segment { return readSegment(reader, d.schemas) })
+	d.segments = readList(reader, func(reader *wire.Reader) *segment {
+		return readSegment(reader, d.schemas, version)
+	})
 }
 
 // appendRegistration leaves out Epoch, which is checked before a registration is stored.
@@ -213,13 +215,17 @@ func readValue(reader *wire.Reader) Value {
 // appendState appends the fields before the decoder's state.
 func (s *segment) appendState(dst []byte) []byte {
 	dst = binary.AppendUvarint(wire.AppendUint64(dst, s.incarnation), uint64(s.number))
-	return s.span.Append(appendTimes(binary.AppendUvarint(dst, s.nextSequence), s.activeMs))
+	dst = s.span.Append(appendTimes(binary.AppendUvarint(dst, s.nextSequence), s.activeMs))
+	return appendList(dst, s.models, appendModelHash)
 }
 
-func readSegment(reader *wire.Reader, schemas []*schema.Schema) *segment {
+func readSegment(reader *wire.Reader, schemas []*schema.Schema, version uint8) *segment {
 	s := &segment{
 		incarnation: reader.ReadUint64(), number: reader.ReadUvarint32(),
 		nextSequence: reader.ReadUvarint(), activeMs: reader.ReadVarint(), span: history.ReadSpan(reader, schemas),
+	}
+	if version != versionWithoutEpoch {
+		s.models = readList(reader, readModelHash)
 	}
 	decoderState := reader.ReadRaw(int(min(reader.ReadUint64(), uint64(reader.Len())+1)))
 	if len(decoderState) > 0 {

@@ -23,6 +23,8 @@ type Input struct {
 	Commands [][]byte
 	// Removals holds encoded Removals.
 	Removals [][]byte
+	// ModelCommands holds parts of models and Trainings.
+	ModelCommands [][]byte
 	// Gateways holds the reports that arrived in this entry, not those of earlier entries.
 	Gateways []protocol.GatewayStatus
 }

@@ -9,6 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/codec"
+	"twinsync.example/twinsync/internal/modelpool"
 	"twinsync.example/twinsync/internal/shore/store"
 )
 
@@ -21,21 +23,23 @@ const (
 	tableFrames        = 'f'
 	tableLostRanges    = 'l'
 	tableMigration     = 'm'
+	tableModels        = 'p'
 	tableRebuildQueue  = 'q'
 	tableRollups       = 'r'
 	tableSpans         = 's'
 )
 
-// Archive is the history of one site. It holds no state but the Store, so it is safe for
-// concurrent use.
+// Archive is the history of one site. It holds no state but the Store and a cache of its models,
+// and is safe for concurrent use.
 type Archive struct {
 	store   store.Store
 	limiter *Limiter
+	models  *modelpool.Pool
 }
 
 // NewArchive returns the Archive in siteStore. Its reads share limiter.
 func NewArchive(siteStore store.Store, limiter *Limiter) *Archive {
-	return &Archive{store: siteStore, limiter: limiter}
+	return &Archive{store: siteStore, limiter: limiter, models: new(modelpool.Pool)}
 }
 
 // newKey returns the key prefix of names in table. Appending to it never modifies it.
@@ -121,6 +125,9 @@ func iterate(source iteratorSource, keys keyRange, visit func(key []byte, value 
 // after a restart rewrites the same values. Nothing is synced: the log covers a write until a
 // snapshot has synced the Store.
 type Writer struct {
+	// ResolveModel gives Rebuild the models of the frame that is not stored yet.
+	ResolveModel codec.ModelResolver
+
 	archive *Archive
 	batch   *pebble.Batch
 	err     error

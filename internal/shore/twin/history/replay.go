@@ -26,6 +26,8 @@ type replayer struct {
 	archive *Archive
 	source  iteratorSource
 	rows    schema.RowTable
+	// resolveNextModel serves the frame next of verifySpan.
+	resolveNextModel codec.ModelResolver
 }
 
 // readCheckpoint returns the span before span, and the decoder state between the two.
@@ -69,6 +71,7 @@ func (r *replayer) seekStart(span *Span, stepCount int) (*codec.Decoder, error) 
 func (r *replayer) decodeSpan(
 	span *Span, decoder *codec.Decoder, visit func(*schema.RowTable, []protocol.RowTag) bool,
 ) error {
+	decoder.SetModelResolver(r.resolveStoredModel)
 	needsMore := true
 	decodeFrames := func(frames *wire.Reader) error {
 		for frames.Len() > 0 && needsMore {
@@ -77,7 +80,7 @@ func (r *replayer) decodeSpan(
 				_, err = decoder.Decode(frame, &r.rows)
 			}
 			if err != nil {
-				return fmt.Errorf("%w: frame of span %v: %w", errCorrupt, span.id, err)
+				return classifyDecodeError(errCorrupt, fmt.Errorf("frame of span %v: %w", span.id, err))
 			}
 			needsMore = visit == nil || visit(&r.rows, tags)
 		}
@@ -108,7 +111,7 @@ func (w *Writer) Rebuild(span *Span, next []byte, reference *codec.Decoder) (*co
 	if err := w.Commit(); err != nil {
 		return nil, err
 	}
-	replay := replayer{archive: w.archive, source: w.archive.store.DB.NewIter}
+	replay := replayer{archive: w.archive, source: w.archive.store.DB.NewIter, resolveNextModel: w.ResolveModel}
 	var lastStart []byte
 	var result error
 	for stepCount := range maxStepCount + 1 {
@@ -150,8 +153,9 @@ func (r *replayer) verifySpan(
 		return nil, fmt.Errorf("%w: state after span %v: %w", errCorrupt, span.id, err)
 	}
 	trial.SetReference(reference)
+	trial.SetModelResolver(r.resolveNextModel)
 	if _, err := trial.Decode(next, &r.rows); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrFrameInvalid, err)
+		return nil, classifyDecodeError(ErrFrameInvalid, err)
 	}
 	return decoder, nil
 }
