@@ -23,6 +23,69 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// TrainingState is what shore's trainer does for one channel list.
+type TrainingState int32
+
+const (
+	// The trainer has not reported yet.
+	TrainingState_TRAINING_STATE_UNSPECIFIED TrainingState = 0
+	// The channel list has too little history.
+	TrainingState_TRAINING_STATE_WAITING TrainingState = 1
+	TrainingState_TRAINING_STATE_RUNNING TrainingState = 2
+	// History has nothing new for the present model.
+	TrainingState_TRAINING_STATE_IDLE TrainingState = 3
+	// The last attempt failed. Another follows.
+	TrainingState_TRAINING_STATE_FAILED   TrainingState = 4
+	TrainingState_TRAINING_STATE_DISABLED TrainingState = 5
+)
+
+// Enum value maps for TrainingState.
+var (
+	TrainingState_name = map[int32]string{
+		0: "TRAINING_STATE_UNSPECIFIED",
+		1: "TRAINING_STATE_WAITING",
+		2: "TRAINING_STATE_RUNNING",
+		3: "TRAINING_STATE_IDLE",
+		4: "TRAINING_STATE_FAILED",
+		5: "TRAINING_STATE_DISABLED",
+	}
+	TrainingState_value = map[string]int32{
+		"TRAINING_STATE_UNSPECIFIED": 0,
+		"TRAINING_STATE_WAITING":     1,
+		"TRAINING_STATE_RUNNING":     2,
+		"TRAINING_STATE_IDLE":        3,
+		"TRAINING_STATE_FAILED":      4,
+		"TRAINING_STATE_DISABLED":    5,
+	}
+)
+
+func (x TrainingState) Enum() *TrainingState {
+	p := new(TrainingState)
+	*p = x
+	return p
+}
+
+func (x TrainingState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (TrainingState) Descriptor() protoreflect.EnumDescriptor {
+	return file_twinsync_v1_status_proto_enumTypes[0].Descriptor()
+}
+
+func (TrainingState) Type() protoreflect.EnumType {
+	return &file_twinsync_v1_status_proto_enumTypes[0]
+}
+
+func (x TrainingState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use TrainingState.Descriptor instead.
+func (TrainingState) EnumDescriptor() ([]byte, []int) {
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{0}
+}
+
 // Site names a site and the nodes that hold its replicas.
 type Site struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -766,6 +829,153 @@ func (x *LaneCounts) GetDecimated() uint32 {
 	return 0
 }
 
+// ModelStatus describes the trained codec model of one channel list.
+type ModelStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The hash of the channel list, its size, and the number of devices that have it, with the first of them.
+	ChannelList  string `protobuf:"bytes,1,opt,name=channel_list,json=channelList,proto3" json:"channel_list,omitempty"`
+	ChannelCount uint32 `protobuf:"varint,2,opt,name=channel_count,json=channelCount,proto3" json:"channel_count,omitempty"`
+	DeviceCount  uint32 `protobuf:"varint,3,opt,name=device_count,json=deviceCount,proto3" json:"device_count,omitempty"`
+	FirstDevice  string `protobuf:"bytes,4,opt,name=first_device,json=firstDevice,proto3" json:"first_device,omitempty"`
+	// The model's hash. It is empty, and age is absent, if the channel list has no model.
+	Model     string `protobuf:"bytes,5,opt,name=model,proto3" json:"model,omitempty"`
+	SizeBytes uint32 `protobuf:"varint,6,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	// The time since the model was saved.
+	Age *durationpb.Duration `protobuf:"bytes,7,opt,name=age,proto3" json:"age,omitempty"`
+	// Whether the model is from initial_models, and not from the site's history.
+	Imported bool `protobuf:"varint,8,opt,name=imported,proto3" json:"imported,omitempty"`
+	// The live lanes of the devices, and those whose last frame used the model.
+	LaneCount      uint32        `protobuf:"varint,9,opt,name=lane_count,json=laneCount,proto3" json:"lane_count,omitempty"`
+	ModelLaneCount uint32        `protobuf:"varint,10,opt,name=model_lane_count,json=modelLaneCount,proto3" json:"model_lane_count,omitempty"`
+	TrainingState  TrainingState `protobuf:"varint,11,opt,name=training_state,json=trainingState,proto3,enum=twinsync.v1.TrainingState" json:"training_state,omitempty"`
+	// The node that reported training_state, and its explanation.
+	TrainingNode   string `protobuf:"bytes,12,opt,name=training_node,json=trainingNode,proto3" json:"training_node,omitempty"`
+	TrainingReason string `protobuf:"bytes,13,opt,name=training_reason,json=trainingReason,proto3" json:"training_reason,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ModelStatus) Reset() {
+	*x = ModelStatus{}
+	mi := &file_twinsync_v1_status_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ModelStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ModelStatus) ProtoMessage() {}
+
+func (x *ModelStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsync_v1_status_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ModelStatus.ProtoReflect.Descriptor instead.
+func (*ModelStatus) Descriptor() ([]byte, []int) {
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ModelStatus) GetChannelList() string {
+	if x != nil {
+		return x.ChannelList
+	}
+	return ""
+}
+
+func (x *ModelStatus) GetChannelCount() uint32 {
+	if x != nil {
+		return x.ChannelCount
+	}
+	return 0
+}
+
+func (x *ModelStatus) GetDeviceCount() uint32 {
+	if x != nil {
+		return x.DeviceCount
+	}
+	return 0
+}
+
+func (x *ModelStatus) GetFirstDevice() string {
+	if x != nil {
+		return x.FirstDevice
+	}
+	return ""
+}
+
+func (x *ModelStatus) GetModel() string {
+	if x != nil {
+		return x.Model
+	}
+	return ""
+}
+
+func (x *ModelStatus) GetSizeBytes() uint32 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
+func (x *ModelStatus) GetAge() *durationpb.Duration {
+	if x != nil {
+		return x.Age
+	}
+	return nil
+}
+
+func (x *ModelStatus) GetImported() bool {
+	if x != nil {
+		return x.Imported
+	}
+	return false
+}
+
+func (x *ModelStatus) GetLaneCount() uint32 {
+	if x != nil {
+		return x.LaneCount
+	}
+	return 0
+}
+
+func (x *ModelStatus) GetModelLaneCount() uint32 {
+	if x != nil {
+		return x.ModelLaneCount
+	}
+	return 0
+}
+
+func (x *ModelStatus) GetTrainingState() TrainingState {
+	if x != nil {
+		return x.TrainingState
+	}
+	return TrainingState_TRAINING_STATE_UNSPECIFIED
+}
+
+func (x *ModelStatus) GetTrainingNode() string {
+	if x != nil {
+		return x.TrainingNode
+	}
+	return ""
+}
+
+func (x *ModelStatus) GetTrainingReason() string {
+	if x != nil {
+		return x.TrainingReason
+	}
+	return ""
+}
+
 // SiteStatus is one replica's state. It can be out of date unless replica.ready is set.
 type SiteStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -782,14 +992,15 @@ type SiteStatus struct {
 	// History before this time is beyond retention. Absent if none is.
 	HistoryHorizon *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=history_horizon,json=historyHorizon,proto3" json:"history_horizon,omitempty"`
 	// A random ID that a restore or a forced recovery changes. Later commands are lost with the old one.
-	Epoch         string `protobuf:"bytes,11,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch         string         `protobuf:"bytes,11,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Models        []*ModelStatus `protobuf:"bytes,12,rep,name=models,proto3" json:"models,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SiteStatus) Reset() {
 	*x = SiteStatus{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[9]
+	mi := &file_twinsync_v1_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +1012,7 @@ func (x *SiteStatus) String() string {
 func (*SiteStatus) ProtoMessage() {}
 
 func (x *SiteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[9]
+	mi := &file_twinsync_v1_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +1025,7 @@ func (x *SiteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteStatus.ProtoReflect.Descriptor instead.
 func (*SiteStatus) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{9}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SiteStatus) GetSite() string {
@@ -894,6 +1105,13 @@ func (x *SiteStatus) GetEpoch() string {
 	return ""
 }
 
+func (x *SiteStatus) GetModels() []*ModelStatus {
+	if x != nil {
+		return x.Models
+	}
+	return nil
+}
+
 type GetStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A site name, which may contain *. Empty selects every site.
@@ -904,7 +1122,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[10]
+	mi := &file_twinsync_v1_status_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +1134,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[10]
+	mi := &file_twinsync_v1_status_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +1147,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{10}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetStatusRequest) GetSite() string {
@@ -949,7 +1167,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[11]
+	mi := &file_twinsync_v1_status_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1179,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[11]
+	mi := &file_twinsync_v1_status_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1192,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{11}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetStatusResponse) GetSites() []*SiteStatus {
@@ -1015,7 +1233,7 @@ type DeviceOverview struct {
 
 func (x *DeviceOverview) Reset() {
 	*x = DeviceOverview{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[12]
+	mi := &file_twinsync_v1_status_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1027,7 +1245,7 @@ func (x *DeviceOverview) String() string {
 func (*DeviceOverview) ProtoMessage() {}
 
 func (x *DeviceOverview) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[12]
+	mi := &file_twinsync_v1_status_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1040,7 +1258,7 @@ func (x *DeviceOverview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceOverview.ProtoReflect.Descriptor instead.
 func (*DeviceOverview) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{12}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DeviceOverview) GetSite() string {
@@ -1123,7 +1341,7 @@ type GetOverviewRequest struct {
 
 func (x *GetOverviewRequest) Reset() {
 	*x = GetOverviewRequest{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[13]
+	mi := &file_twinsync_v1_status_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1135,7 +1353,7 @@ func (x *GetOverviewRequest) String() string {
 func (*GetOverviewRequest) ProtoMessage() {}
 
 func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[13]
+	mi := &file_twinsync_v1_status_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1148,7 +1366,7 @@ func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOverviewRequest.ProtoReflect.Descriptor instead.
 func (*GetOverviewRequest) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{13}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetOverviewRequest) GetSite() string {
@@ -1168,7 +1386,7 @@ type GetOverviewResponse struct {
 
 func (x *GetOverviewResponse) Reset() {
 	*x = GetOverviewResponse{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[14]
+	mi := &file_twinsync_v1_status_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1398,7 @@ func (x *GetOverviewResponse) String() string {
 func (*GetOverviewResponse) ProtoMessage() {}
 
 func (x *GetOverviewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[14]
+	mi := &file_twinsync_v1_status_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1193,7 +1411,7 @@ func (x *GetOverviewResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOverviewResponse.ProtoReflect.Descriptor instead.
 func (*GetOverviewResponse) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{14}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetOverviewResponse) GetDevices() []*DeviceOverview {
@@ -1279,7 +1497,24 @@ const file_twinsync_v1_status_proto_rawDesc = "" +
 	"\bpriority\x18\x01 \x01(\x0e2\x15.twinsync.v1.PriorityR\bpriority\x12\x18\n" +
 	"\awidened\x18\x02 \x01(\rR\awidened\x12\x12\n" +
 	"\x04shed\x18\x03 \x01(\rR\x04shed\x12\x1c\n" +
-	"\tdecimated\x18\x04 \x01(\rR\tdecimated\"\xed\x03\n" +
+	"\tdecimated\x18\x04 \x01(\rR\tdecimated\"\xf3\x03\n" +
+	"\vModelStatus\x12!\n" +
+	"\fchannel_list\x18\x01 \x01(\tR\vchannelList\x12#\n" +
+	"\rchannel_count\x18\x02 \x01(\rR\fchannelCount\x12!\n" +
+	"\fdevice_count\x18\x03 \x01(\rR\vdeviceCount\x12!\n" +
+	"\ffirst_device\x18\x04 \x01(\tR\vfirstDevice\x12\x14\n" +
+	"\x05model\x18\x05 \x01(\tR\x05model\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x06 \x01(\rR\tsizeBytes\x12+\n" +
+	"\x03age\x18\a \x01(\v2\x19.google.protobuf.DurationR\x03age\x12\x1a\n" +
+	"\bimported\x18\b \x01(\bR\bimported\x12\x1d\n" +
+	"\n" +
+	"lane_count\x18\t \x01(\rR\tlaneCount\x12(\n" +
+	"\x10model_lane_count\x18\n" +
+	" \x01(\rR\x0emodelLaneCount\x12A\n" +
+	"\x0etraining_state\x18\v \x01(\x0e2\x1a.twinsync.v1.TrainingStateR\rtrainingState\x12#\n" +
+	"\rtraining_node\x18\f \x01(\tR\ftrainingNode\x12'\n" +
+	"\x0ftraining_reason\x18\r \x01(\tR\x0etrainingReason\"\x9f\x04\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x124\n" +
@@ -1293,7 +1528,8 @@ const file_twinsync_v1_status_proto_rawDesc = "" +
 	"\brefusals\x18\t \x03(\v2\x14.twinsync.v1.RefusalR\brefusals\x12C\n" +
 	"\x0fhistory_horizon\x18\n" +
 	" \x01(\v2\x1a.google.protobuf.TimestampR\x0ehistoryHorizon\x12\x14\n" +
-	"\x05epoch\x18\v \x01(\tR\x05epoch\"&\n" +
+	"\x05epoch\x18\v \x01(\tR\x05epoch\x120\n" +
+	"\x06models\x18\f \x03(\v2\x18.twinsync.v1.ModelStatusR\x06models\"&\n" +
 	"\x10GetStatusRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\"\x87\x01\n" +
 	"\x11GetStatusResponse\x12-\n" +
@@ -1317,7 +1553,14 @@ const file_twinsync_v1_status_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\tR\x04site\"\x91\x01\n" +
 	"\x13GetOverviewResponse\x125\n" +
 	"\adevices\x18\x01 \x03(\v2\x1b.twinsync.v1.DeviceOverviewR\adevices\x12C\n" +
-	"\x11unavailable_sites\x18\x02 \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSitesB6Z4twinsync.example/twinsync/api/twinsync/v1;twinsyncv1b\x06proto3"
+	"\x11unavailable_sites\x18\x02 \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSites*\xb8\x01\n" +
+	"\rTrainingState\x12\x1e\n" +
+	"\x1aTRAINING_STATE_UNSPECIFIED\x10\x00\x12\x1a\n" +
+	"\x16TRAINING_STATE_WAITING\x10\x01\x12\x1a\n" +
+	"\x16TRAINING_STATE_RUNNING\x10\x02\x12\x17\n" +
+	"\x13TRAINING_STATE_IDLE\x10\x03\x12\x19\n" +
+	"\x15TRAINING_STATE_FAILED\x10\x04\x12\x1b\n" +
+	"\x17TRAINING_STATE_DISABLED\x10\x05B6Z4twinsync.example/twinsync/api/twinsync/v1;twinsyncv1b\x06proto3"
 
 var (
 	file_twinsync_v1_status_proto_rawDescOnce sync.Once
@@ -1331,53 +1574,59 @@ func file_twinsync_v1_status_proto_rawDescGZIP() []byte {
 	return file_twinsync_v1_status_proto_rawDescData
 }
 
-var file_twinsync_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_twinsync_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_twinsync_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_twinsync_v1_status_proto_goTypes = []any{
-	(*Site)(nil),                  // 0: twinsync.v1.Site
-	(*ListSitesRequest)(nil),      // 1: twinsync.v1.ListSitesRequest
-	(*ListSitesResponse)(nil),     // 2: twinsync.v1.ListSitesResponse
-	(*Member)(nil),                // 3: twinsync.v1.Member
-	(*ReplicaStatus)(nil),         // 4: twinsync.v1.ReplicaStatus
-	(*Counters)(nil),              // 5: twinsync.v1.Counters
-	(*Gateway)(nil),               // 6: twinsync.v1.Gateway
-	(*Refusal)(nil),               // 7: twinsync.v1.Refusal
-	(*LaneCounts)(nil),            // 8: twinsync.v1.LaneCounts
-	(*SiteStatus)(nil),            // 9: twinsync.v1.SiteStatus
-	(*GetStatusRequest)(nil),      // 10: twinsync.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),     // 11: twinsync.v1.GetStatusResponse
-	(*DeviceOverview)(nil),        // 12: twinsync.v1.DeviceOverview
-	(*GetOverviewRequest)(nil),    // 13: twinsync.v1.GetOverviewRequest
-	(*GetOverviewResponse)(nil),   // 14: twinsync.v1.GetOverviewResponse
-	(*durationpb.Duration)(nil),   // 15: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
-	(Priority)(0),                 // 17: twinsync.v1.Priority
-	(*SiteError)(nil),             // 18: twinsync.v1.SiteError
+	(TrainingState)(0),            // 0: twinsync.v1.TrainingState
+	(*Site)(nil),                  // 1: twinsync.v1.Site
+	(*ListSitesRequest)(nil),      // 2: twinsync.v1.ListSitesRequest
+	(*ListSitesResponse)(nil),     // 3: twinsync.v1.ListSitesResponse
+	(*Member)(nil),                // 4: twinsync.v1.Member
+	(*ReplicaStatus)(nil),         // 5: twinsync.v1.ReplicaStatus
+	(*Counters)(nil),              // 6: twinsync.v1.Counters
+	(*Gateway)(nil),               // 7: twinsync.v1.Gateway
+	(*Refusal)(nil),               // 8: twinsync.v1.Refusal
+	(*LaneCounts)(nil),            // 9: twinsync.v1.LaneCounts
+	(*ModelStatus)(nil),           // 10: twinsync.v1.ModelStatus
+	(*SiteStatus)(nil),            // 11: twinsync.v1.SiteStatus
+	(*GetStatusRequest)(nil),      // 12: twinsync.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),     // 13: twinsync.v1.GetStatusResponse
+	(*DeviceOverview)(nil),        // 14: twinsync.v1.DeviceOverview
+	(*GetOverviewRequest)(nil),    // 15: twinsync.v1.GetOverviewRequest
+	(*GetOverviewResponse)(nil),   // 16: twinsync.v1.GetOverviewResponse
+	(*durationpb.Duration)(nil),   // 17: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 18: google.protobuf.Timestamp
+	(Priority)(0),                 // 19: twinsync.v1.Priority
+	(*SiteError)(nil),             // 20: twinsync.v1.SiteError
 }
 var file_twinsync_v1_status_proto_depIdxs = []int32{
-	0,  // 0: twinsync.v1.ListSitesResponse.sites:type_name -> twinsync.v1.Site
-	3,  // 1: twinsync.v1.ReplicaStatus.members:type_name -> twinsync.v1.Member
-	15, // 2: twinsync.v1.Gateway.age:type_name -> google.protobuf.Duration
-	16, // 3: twinsync.v1.Refusal.time:type_name -> google.protobuf.Timestamp
-	17, // 4: twinsync.v1.LaneCounts.priority:type_name -> twinsync.v1.Priority
-	4,  // 5: twinsync.v1.SiteStatus.replica:type_name -> twinsync.v1.ReplicaStatus
-	16, // 6: twinsync.v1.SiteStatus.time:type_name -> google.protobuf.Timestamp
-	5,  // 7: twinsync.v1.SiteStatus.counters:type_name -> twinsync.v1.Counters
-	8,  // 8: twinsync.v1.SiteStatus.lanes:type_name -> twinsync.v1.LaneCounts
-	6,  // 9: twinsync.v1.SiteStatus.gateways:type_name -> twinsync.v1.Gateway
-	7,  // 10: twinsync.v1.SiteStatus.refusals:type_name -> twinsync.v1.Refusal
-	16, // 11: twinsync.v1.SiteStatus.history_horizon:type_name -> google.protobuf.Timestamp
-	9,  // 12: twinsync.v1.GetStatusResponse.sites:type_name -> twinsync.v1.SiteStatus
-	18, // 13: twinsync.v1.GetStatusResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	15, // 14: twinsync.v1.DeviceOverview.high_lag:type_name -> google.protobuf.Duration
-	15, // 15: twinsync.v1.DeviceOverview.fresh_for:type_name -> google.protobuf.Duration
-	15, // 16: twinsync.v1.DeviceOverview.high_fresh_for:type_name -> google.protobuf.Duration
-	12, // 17: twinsync.v1.GetOverviewResponse.devices:type_name -> twinsync.v1.DeviceOverview
-	18, // 18: twinsync.v1.GetOverviewResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	1,  // 0: twinsync.v1.ListSitesResponse.sites:type_name -> twinsync.v1.Site
+	4,  // 1: twinsync.v1.ReplicaStatus.members:type_name -> twinsync.v1.Member
+	17, // 2: twinsync.v1.Gateway.age:type_name -> google.protobuf.Duration
+	18, // 3: twinsync.v1.Refusal.time:type_name -> google.protobuf.Timestamp
+	19, // 4: twinsync.v1.LaneCounts.priority:type_name -> twinsync.v1.Priority
+	17, // 5: twinsync.v1.ModelStatus.age:type_name -> google.protobuf.Duration
+	0,  // 6: twinsync.v1.ModelStatus.training_state:type_name -> twinsync.v1.TrainingState
+	5,  // 7: twinsync.v1.SiteStatus.replica:type_name -> twinsync.v1.ReplicaStatus
+	18, // 8: twinsync.v1.SiteStatus.time:type_name -> google.protobuf.Timestamp
+	6,  // 9: twinsync.v1.SiteStatus.counters:type_name -> twinsync.v1.Counters
+	9,  // 10: twinsync.v1.SiteStatus.lanes:type_name -> twinsync.v1.LaneCounts
+	7,  // 11: twinsync.v1.SiteStatus.gateways:type_name -> twinsync.v1.Gateway
+	8,  // 12: twinsync.v1.SiteStatus.refusals:type_name -> twinsync.v1.Refusal
+	18, // 13: twinsync.v1.SiteStatus.history_horizon:type_name -> google.protobuf.Timestamp
+	10, // 14: twinsync.v1.SiteStatus.models:type_name -> twinsync.v1.ModelStatus
+	11, // 15: twinsync.v1.GetStatusResponse.sites:type_name -> twinsync.v1.SiteStatus
+	20, // 16: twinsync.v1.GetStatusResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	17, // 17: twinsync.v1.DeviceOverview.high_lag:type_name -> google.protobuf.Duration
+	17, // 18: twinsync.v1.DeviceOverview.fresh_for:type_name -> google.protobuf.Duration
+	17, // 19: twinsync.v1.DeviceOverview.high_fresh_for:type_name -> google.protobuf.Duration
+	14, // 20: twinsync.v1.GetOverviewResponse.devices:type_name -> twinsync.v1.DeviceOverview
+	20, // 21: twinsync.v1.GetOverviewResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_twinsync_v1_status_proto_init() }
@@ -1391,13 +1640,14 @@ func file_twinsync_v1_status_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsync_v1_status_proto_rawDesc), len(file_twinsync_v1_status_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   15,
+			NumEnums:      1,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_twinsync_v1_status_proto_goTypes,
 		DependencyIndexes: file_twinsync_v1_status_proto_depIdxs,
+		EnumInfos:         file_twinsync_v1_status_proto_enumTypes,
 		MessageInfos:      file_twinsync_v1_status_proto_msgTypes,
 	}.Build()
 	File_twinsync_v1_status_proto = out.File
