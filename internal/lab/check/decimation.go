@@ -88,6 +88,22 @@ func (c *Client) checkDecimation(stream Stream, sample *Sample) {
 	}
 }
 
+// GetSkip returns the time after which the last update that was observed skipped readings, if it did.
+func (c *Client) GetSkip() (afterMs int64, exists bool) {
+	return c.beforeSkip.asOfMs, c.hasJustSkipped && c.beforeSkip.asOfMs != never
+}
+
+// CheckSkippedHistory checks the readings of stream between the live samples at afterMs and at nextMs, which is
+// decimated. isReported tells whether history has a sample or a gap at a time.
+func (c *Checker) CheckSkippedHistory(stream Stream, afterMs, nextMs int64, isReported func(timeMs int64) bool) {
+	for skipped := range c.devices[stream.Device].listReadings(stream.Channel, afterMs+1, nextMs-1) {
+		if !isReported(skipped.timeMs) {
+			c.reportViolation(&c.violations.UnreportedSkips, "history of %s has neither a sample nor a gap at %d",
+				c.formatStream(stream), skipped.timeMs)
+		}
+	}
+}
+
 // wasShed reports whether the lane was shed at any time from fromMs on.
 func wasShed(modes changes[bool], fromMs int64) bool {
 	for _, mode := range slices.Backward(modes) {

@@ -26,6 +26,8 @@ type Violations struct {
 	// flag without an announcement. HiddenEvents counts values that skipped an event.
 	UnannouncedDecimations int64 `json:"unannounced_decimations"`
 	HiddenEvents           int64 `json:"hidden_events"`
+	// UnreportedSkips counts skipped readings that history had neither as a sample nor in a gap.
+	UnreportedSkips int64 `json:"unreported_skips"`
 	// ConditionViolations counts wrong verdicts and missed or repeated events, GuardViolations
 	// undetermined verdicts at a guard threshold, and AggregateViolations wrong statistics.
 	ConditionViolations int64 `json:"condition_violations"`

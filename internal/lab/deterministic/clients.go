@@ -46,6 +46,8 @@ type subscriber struct {
 	replicaIndex int
 	index        uint64
 	switchAt     time.Duration
+	// skipCount counts the decimated values that followed skipped readings.
+	skipCount int
 	// seenRollbackCount is rollbackCount as of index. epoch is the one that it started, or 0.
 	seenRollbackCount int
 	epoch             protocol.Epoch
@@ -79,7 +81,7 @@ func (u *subscriber) step() {
 		machine.Twin.View(u.readSnapshot)
 	}
 	for _, batch := range batches {
-		u.readBatch(batch)
+		u.readBatch(machine.Twin, batch)
 	}
 }
 
@@ -103,7 +105,7 @@ func (u *subscriber) readSnapshot(view *twin.View) {
 	}
 }
 
-func (u *subscriber) readBatch(batch *twin.Batch) {
+func (u *subscriber) readBatch(site *twin.Site, batch *twin.Batch) {
 	u.index, u.switchAt = batch.Index, u.now+clientTimeout
 	for _, announcement := range batch.Announcements {
 		converted := u.convertAnnouncement(announcement)
@@ -124,7 +126,11 @@ func (u *subscriber) readBatch(batch *twin.Batch) {
 						AsOfMs: timeMs, Value: rows.Values[cell], Bound: update.GetBound(row, column),
 						Quality: rows.Qualities[cell], IsDecimated: update.Parameters.Decimated,
 					}
-					u.client.ObserveUpdate(check.Stream{Device: deviceIndex, Channel: channel}, sample)
+					stream := check.Stream{Device: deviceIndex, Channel: channel}
+					u.client.ObserveUpdate(stream, sample)
+					if sample.IsDecimated {
+						u.checkSkip(site, stream, timeMs)
+					}
 				}
 			}
 		}

@@ -13,6 +13,9 @@ import (
 	"twinsync.example/twinsync/internal/shore/twin/history"
 )
 
+// skipCheckStride, times the device count, is the number of skips per history read. A read decodes a whole span.
+const skipCheckStride = 6
+
 // writtenRow identifies a row that a device wrote. Its source regenerates the samples.
 type writtenRow struct{ workloadMs, timeMs int64 }
 
@@ -49,8 +52,14 @@ func (s *simulation) checkDeviceHistory(ctx context.Context, site *twin.Site, de
 		query.Channels = append(query.Channels, channel.Name)
 		samples = append(samples, make([]check.Sample, 0, len(device.writtenRows)))
 	}
-	estimatedCount := 0
+	estimatedCount, hasLostDisk := 0, slices.ContainsFunc(s.Scenario.Events, destroysDeviceDisk)
 	err = site.ReadHistory(ctx, query, func(page history.Page) error {
+		for _, gap := range page.Gaps {
+			if gap.Reason == history.GapPending && !hasLostDisk {
+				return fmt.Errorf("history of %s/%s is pending from %d to %d, although the device has sent every row",
+					device.name, query.Channels[page.Channel], gap.FromMs, gap.ToMs)
+			}
+		}
 		for _, sample := range page.Samples {
 			if sample.IsTimeEstimated {
 				estimatedCount++
@@ -67,7 +76,7 @@ func (s *simulation) checkDeviceHistory(ctx context.Context, site *twin.Site, de
 	}
 	// A lost disk can take such rows, or the measurement of other rows' clock.
 	expectedCount := device.writer.estimatedSampleCount
-	if estimatedCount != expectedCount && !slices.ContainsFunc(s.Scenario.Events, destroysDeviceDisk) {
+	if estimatedCount != expectedCount && !hasLostDisk {
 		return fmt.Errorf("history holds %d samples of %s with estimated times, expected %d",
 			estimatedCount, device.name, expectedCount)
 	}
@@ -75,6 +84,33 @@ func (s *simulation) checkDeviceHistory(ctx context.Context, site *twin.Site, de
 		s.checker.CheckHistory(check.Stream{Device: deviceIndex, Channel: channel}, written, samples[channel])
 	}
 	return nil
+}
+
+// checkSkip reads, for some decimated values, the history since the stream's previous value.
+func (u *subscriber) checkSkip(site *twin.Site, stream check.Stream, timeMs int64) {
+	afterMs, hasSkipped := u.client.GetSkip()
+	if !hasSkipped {
+		return
+	}
+	u.skipCount++
+	if u.skipCount%(skipCheckStride*len(u.devices)+1) != 1 {
+		return
+	}
+	device := u.devices[stream.Device]
+	query := history.Query{
+		Device: device.name, Channels: []string{device.schema.Channels[stream.Channel].Name}, FromMs: afterMs, ToMs: timeMs,
+	}
+	var reported []history.Gap
+	u.replicas[u.replicaIndex].require(site.ReadHistory(context.Background(), query, func(page history.Page) error {
+		for _, sample := range page.Samples {
+			reported = append(reported, history.Gap{FromMs: sample.TimeMs, ToMs: sample.TimeMs + 1})
+		}
+		reported = append(reported, page.Gaps...)
+		return nil
+	}))
+	u.checker.CheckSkippedHistory(stream, afterMs, timeMs, func(timeMs int64) bool {
+		return slices.ContainsFunc(reported, func(gap history.Gap) bool { return gap.FromMs <= timeMs && timeMs < gap.ToMs })
+	})
 }
 
 // rebuildTruth returns all that a device wrote. Its live truth keeps only what clients can still receive.

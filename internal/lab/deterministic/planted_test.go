@@ -37,6 +37,13 @@ var plantedBugs = map[string]struct{ file, correct, planted string }{
 	"refuse skew only on shore": {
 		"shore/twin/live.go", "clock.IsFuture(timeMs, w.site.timeMs)", "timeMs > w.site.timeMs+100",
 	},
+	"decimate an event": {
+		"edge/session/decimation.go", "l.Channels[column].IsEvent(previous, current, guards)",
+		"l.Channels[column].IsEvent(previous, current, guards) && false",
+	},
+	"leave decimation unannounced":   {"shore/twin/bounds.go", "announcer.changeDecimation(previousNewestMs)", ""},
+	"never clear pending rows":       {"shore/twin/history/backlog.go", "run.clearThrough(timeMs, qualities)", ""},
+	"hide pending rows":              {"shore/twin/queries.go", "stream.Pending = device.listPending(name)", ""},
 	"leave estimated times unmarked": {"edge/spool/time_shift.go", ", s.shifts[index].isEstimate", ", false"},
 }
 
