@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
@@ -113,4 +114,27 @@ func TestFirstDecisionThatNamesALaneIsItsNewest(t *testing.T) {
 		rows = append(rows, fmt.Sprint(decision.First.NewLevel, decision.Devices))
 	}
 	expect.Equal(t, "decisions", rows, []string{"1 [b]", "4 [a]", "1 [a]"})
+}
+
+// A lane can be shed before its first value, and resume with a sample from before that frame.
+func TestAnnouncementsCoverARowThatIsOlderThanTheirFrame(t *testing.T) {
+	for _, isOneEntry := range []bool{false, true} {
+		f := newFixture(t, Options{})
+		live := f.addDevice("a").startSegment(schema.High, false)
+		live.parameters = schema.Parameters{Level: 1, Decimated: true}
+		messages := []protocol.Message{live.encodeTimes(), live.encodeTimes(startMs - 500)}
+		if !isOneEntry {
+			f.save(messages[0])
+			messages = messages[1:]
+		}
+		f.save(messages...)
+		effectiveMs := map[AnnouncementKind]int64{}
+		for _, announcement := range f.getLastBatch().Announcements {
+			effectiveMs[announcement.Kind] = announcement.EffectiveMs
+		}
+		expect.Equal(t, "effective times", effectiveMs,
+			map[AnnouncementKind]int64{Widen: startMs - 500, DecimationStart: startMs - 500})
+		f.save(live.encodeTimes(startMs - 400))
+		expect.Equal(t, "later announcements", len(f.getLastBatch().Announcements), 0)
+	}
 }

@@ -85,14 +85,15 @@ func (l *lane) announceParameters(update *LaneUpdate, previousNewestMs, nowMs in
 	hasSameLeases := slices.EqualFunc(l.overrides, parameters.Overrides, func(a, b schema.Override) bool {
 		return a.Channel == b.Channel && a.LeaseBound == b.LeaseBound
 	})
-	if hasSameLeases && l.LaneStatus == getLaneStatus(parameters) {
-		l.overrides = parameters.Overrides
-		return nil
-	}
 	afterRowsMs := cmp.Or(l.newestMs, nowMs) + 1
 	announcer := announcer{bounds: &l.laneBounds, update: update, effectiveMs: afterRowsMs}
 	if len(update.Rows.Times) > 0 {
 		announcer.effectiveMs = slices.Min(update.Rows.Times)
+		announcer.repeatForOlderRows(previousNewestMs)
+	}
+	if hasSameLeases && l.LaneStatus == getLaneStatus(parameters) {
+		l.overrides = parameters.Overrides
+		return announcer.announcements
 	}
 	if l.Shed && !parameters.Shed {
 		announcer.addDecision(Resume, l.Level, nil)
@@ -138,6 +139,20 @@ func (a *announcer) addDecision(kind AnnouncementKind, oldLevel uint8, changes [
 	added.Decision = a.update.Parameters.Decision
 }
 
+// repeatForOlderRows announces decimation again if the update has a row from before its effective time, which a
+// channel that lags or a frame without rows can cause. So it does with the widening of a lane without values.
+func (a *announcer) repeatForOlderRows(previousNewestMs int64) {
+	bounds, parameters := a.bounds, &a.update.Parameters
+	if bounds.Decimated && parameters.Decimated && a.effectiveMs < bounds.causes[aspectDecimation].effectiveMs {
+		a.addDecision(DecimationStart, bounds.Level, nil)
+		bounds.causes[aspectDecimation].effectiveMs = a.effectiveMs
+	}
+	if previousNewestMs == 0 && bounds.Level > 0 && parameters.Level == bounds.Level &&
+		a.effectiveMs < bounds.causes[aspectLevel].effectiveMs {
+		a.addDecision(Widen, 0, listChanges(a.update.Device.Schema, a.update.Priority, &laneBounds{}, bounds))
+	}
+}
+
 func (a *announcer) changeLeases() {
 	before := *a.bounds
 	a.bounds.overrides = a.update.Parameters.Overrides
@@ -169,6 +184,8 @@ func (a *announcer) changeDecimation(previousNewestMs int64) {
 	}
 	a.addDecision(kind, a.bounds.Level, nil)
 	a.announcements[len(a.announcements)-1].EffectiveMs = effectiveMs
+	// recordCause runs only after the entry, which can hold the lane's next frame too.
+	a.bounds.causes[aspectDecimation].effectiveMs = effectiveMs
 }
 
 // changeLevel announces a new level even if no bound changes, so that levels have no holes.
@@ -181,6 +198,7 @@ func (a *announcer) changeLevel() {
 	if a.bounds.Level < before.Level {
 		kind = Narrow
 	}
+	a.bounds.causes[aspectLevel].effectiveMs = a.effectiveMs
 	a.addDecision(kind, before.Level, listChanges(a.update.Device.Schema, a.update.Priority, &before, a.bounds))
 }
 
