@@ -154,3 +154,17 @@ func TestRefusedTimestampClearsNothing(t *testing.T) {
 	f.save(message)
 	expect.Equal(t, "pending milliseconds", f.measureGaps(startMs, f.nowMs)[history.GapPending], int64(1990))
 }
+
+func TestSkippedRowsThatTheSpoolDroppedStayMissing(t *testing.T) {
+	f := newFixture(t, Options{})
+	device := f.addDevice("a")
+	live := device.startSegment(schema.High, false)
+	f.runLive(live, 1000)
+	f.runDecimated(live, decimatedFrameMs, 2000)
+	f.save(device.encodeControl(&protocol.LostRange{FromMs: startMs + 1000, ToMs: startMs + 1900}))
+	expect.Equal(t, "gaps before backfill", f.measureGaps(startMs, f.nowMs),
+		map[history.GapReason]int64{history.GapLost: 995, history.GapPending: 995})
+	f.save(device.startSegment(schema.High, true).encodeRange(startMs+2000, f.nowMs)...)
+	expect.Equal(t, "gaps after backfill", f.measureGaps(startMs, f.nowMs),
+		map[history.GapReason]int64{history.GapLost: 995})
+}

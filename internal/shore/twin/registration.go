@@ -82,10 +82,7 @@ func (s *Site) applyControl(device *deviceState, index int) {
 	case *protocol.SchemaUpload:
 		s.applySchemaUpload(device, control.Schema, index)
 	case *protocol.LostRange:
-		if control.FromMs <= control.ToMs {
-			s.workers[0].writer.WriteLostRange(device.name, control.FromMs, control.ToMs)
-			s.lastLossMs = s.timeMs
-		}
+		s.applyLostRange(device, control)
 	case *protocol.Checkpoint:
 		s.applyCheckpoint(device, message.Segment.Incarnation, *control)
 	default:

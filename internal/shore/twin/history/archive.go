@@ -21,6 +21,7 @@ const formatVersion = 1
 const (
 	tableAnnouncements = 'a'
 	tableFrames        = 'f'
+	tableLostSkips     = 'k'
 	tableLostRanges    = 'l'
 	tableMigration     = 'm'
 	tableModels        = 'p'

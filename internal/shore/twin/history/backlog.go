@@ -11,8 +11,6 @@ import (
 	"twinsync.example/twinsync/internal/schema"
 )
 
-const tableLostSkips = 'k'
-
 // maxRunCount limits the runs of a Backlog, and so its size to 256 bytes per channel.
 const maxRunCount = 16
 
