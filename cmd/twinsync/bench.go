@@ -23,12 +23,19 @@ func newBenchCommand() *cobra.Command {
 	var options bench.Options
 	var asJSON, findsMinLink bool
 	var plotPath string
+	var training trainingFlags
 	command := &cobra.Command{
 		Use:   "bench",
 		Short: "Run the demo's cluster under reader load and faults, check every value, and report",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			options.Progress = command.ErrOrStderr()
+			if findsMinLink {
+				options.SelectSearchWorkload()
+			}
+			if options.Models, err = training.trainModels(command, options.Workload); err != nil {
+				return err
+			}
 			var result benchReport
 			if findsMinLink {
 				result, err = bench.FindLinkRates(command.Context(), options)
@@ -50,6 +57,7 @@ func newBenchCommand() *cobra.Command {
 		},
 	}
 	addClusterFlags(command, &options.Options)
+	addTrainingFlags(command, &training, 1)
 	flags := command.Flags()
 	flags.BoolVar(&asJSON, "json", false, "print the result as JSON")
 	flags.BoolVar(&findsMinLink, "find-min-link", false,
@@ -70,6 +78,8 @@ func newBenchCommand() *cobra.Command {
 		"read from all of the deployment's twins, and with patterns that span sites")
 	flags.TimeVar(&options.StartTime, "start-time", time.Time{}, []string{time.RFC3339},
 		"write the first rows at this RFC 3339 time (default: once ready)")
-	command.MarkFlagsMutuallyExclusive("deployment", "find-min-link")
+	for _, name := range []string{"find-min-link", "training-trace", "training-seed"} {
+		command.MarkFlagsMutuallyExclusive("deployment", name)
+	}
 	return command
 }

@@ -10,17 +10,25 @@ import (
 	"twinsync.example/twinsync/internal/ops/config"
 )
 
+// demoTrainingEffort takes half the time of an effort of 1, for about 1% more bits.
+const demoTrainingEffort = 0.25
+
 func newDemoCommand() *cobra.Command {
 	var options localcluster.Options
+	var training trainingFlags
 	command := &cobra.Command{
 		Use:   "demo",
 		Short: "Run a simulated wind farm, its link and its twins on this machine, until Ctrl-C",
 		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if options.Models, err = training.trainModels(command, options.Workload); err != nil {
+				return err
+			}
 			return demo.Run(command.Context(), options, command.OutOrStdout())
 		},
 	}
 	addClusterFlags(command, &options)
+	addTrainingFlags(command, &training, demoTrainingEffort)
 	return command
 }
 

@@ -19,6 +19,7 @@ func newSimulateCommand() *cobra.Command {
 		selection = workload.Options{Seed: 1}
 		options   = deterministic.Options{Parallelism: runtime.GOMAXPROCS(0)}
 		changes   localcluster.Options
+		training  trainingFlags
 		isVerbose bool
 	)
 	command := &cobra.Command{
@@ -27,6 +28,9 @@ func newSimulateCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if err := changes.ValidateFaults(); err != nil {
+				return err
+			}
+			if options.Models, err = training.trainModels(command, selection); err != nil {
 				return err
 			}
 			options.Workload, err = workload.Open(selection)
@@ -63,6 +67,7 @@ func newSimulateCommand() *cobra.Command {
 	addWorkloadFlags(command, &selection)
 	flags := command.Flags()
 	addScenarioFlags(command, &changes)
+	addTrainingFlags(command, &training, 1)
 	flags.BoolVar(&options.SkipHistory, "skip-history", false, "do not wait for backfill or compare history")
 	flags.BoolVar(&isVerbose, "verbose", false, "print the nodes' logs")
 	return command

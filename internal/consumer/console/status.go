@@ -116,6 +116,9 @@ func (p *Printer) printSite(replicas map[string]*apiv1.SiteStatus) (isReady bool
 		p.printText("  "+formatEnum(lanes.Priority, "PRIORITY_")+" lanes",
 			fmt.Sprintf("%d widened, %d decimated, %d shed", lanes.Widened, lanes.Decimated, lanes.Shed))
 	}
+	for _, model := range newest.Models {
+		p.printText("  model", describeModel(model))
+	}
 	counters := newest.Counters
 	p.printText("  readings", fmt.Sprintf("%d live, %d corrections, %d backfilled, %d late, %d in the future",
 		counters.GetReadings(), counters.GetCorrections(), counters.GetBackfillReadings(), counters.GetLateReadings(),
@@ -127,4 +130,21 @@ func (p *Printer) printSite(replicas map[string]*apiv1.SiteStatus) (isReady bool
 		p.printText("  refused "+refusal.Device, formatTime(refusal.Time)+" "+refusal.Reason)
 	}
 	return isReady
+}
+
+func describeModel(model *apiv1.ModelStatus) string {
+	text := fmt.Sprintf("%d devices with the %d channels of %s: ", model.DeviceCount, model.ChannelCount, model.FirstDevice)
+	if model.Model == "" {
+		text += "none"
+	} else {
+		text += fmt.Sprintf("%s, saved %s ago, used by %d of %d lanes", model.Model, formatDuration(model.Age),
+			model.ModelLaneCount, model.LaneCount)
+	}
+	if model.TrainingNode != "" {
+		text += fmt.Sprintf("; training %s on %s", formatEnum(model.TrainingState, "TRAINING_STATE_"), model.TrainingNode)
+	}
+	if model.TrainingReason != "" {
+		text += ": " + model.TrainingReason
+	}
+	return text
 }

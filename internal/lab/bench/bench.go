@@ -254,6 +254,7 @@ func (r *run) verify(ctx context.Context) error {
 	result.Devices = len(r.table.devices)
 	result.DurationS = r.duration.Seconds()
 	result.LinkKbps = scenario.Link.RateKbps
+	result.IsTrained = r.cluster.IsTrained
 	result.Report, result.SubscriberGaps = r.checker.Report(), r.missedCount.Load()
 	result.Readings = result.HistoryValuesChecked + result.ReadingsMissing + result.ReadingsDestroyed
 	result.addLinkUse(&link)

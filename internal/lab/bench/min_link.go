@@ -16,6 +16,7 @@ import (
 	"twinsync.example/twinsync/internal/lab/check"
 	"twinsync.example/twinsync/internal/lab/deterministic"
 	"twinsync.example/twinsync/internal/lab/eval"
+	"twinsync.example/twinsync/internal/lab/localcluster"
 	"twinsync.example/twinsync/internal/lab/workload"
 )
 
@@ -78,13 +79,18 @@ type linkFinder struct {
 	rates    LinkRates
 }
 
+// SelectSearchWorkload selects storm unless a workload or a trace is set.
+func (o *Options) SelectSearchWorkload() {
+	if o.Workload.Name == "" && o.Workload.TraceDirectory == "" {
+		o.Workload.Name = "storm"
+	}
+}
+
 // FindLinkRates searches for the survival, minimum and nominal link rates in virtual time, and
 // confirms each on real processes, raising it until it passes there. The workload defaults to storm.
 // Unless its scenario has a fault of a replica, the leader is killed at the peak.
 func FindLinkRates(ctx context.Context, options Options) (rates *LinkRates, err error) {
-	if options.Workload.Name == "" && options.Workload.TraceDirectory == "" {
-		options.Workload.Name = "storm"
-	}
+	options.SelectSearchWorkload()
 	f := &linkFinder{options: options}
 	if f.workload, err = workload.Open(options.Workload); err != nil {
 		return nil, err
@@ -95,8 +101,11 @@ func FindLinkRates(ctx context.Context, options Options) (rates *LinkRates, err 
 		f.options.KillCount = max(1, options.KillCount)
 	}
 	fmt.Fprintln(options.Progress, "Measuring the codec and the baselines.")
-	if f.rates.Codec, err = eval.Run(ctx, f.workload,
-		eval.Options{FrameIntervals: eval.DefaultFrameIntervals()}); err != nil {
+	evalOptions := eval.Options{FrameIntervals: eval.DefaultFrameIntervals()}
+	if evalOptions.Models, err = localcluster.ParseModels(options.Models); err != nil {
+		return nil, err
+	}
+	if f.rates.Codec, err = eval.Run(ctx, f.workload, evalOptions); err != nil {
 		return nil, err
 	}
 	simulated, err := f.search(ctx)
@@ -160,7 +169,7 @@ func (f *linkFinder) simulate(ctx context.Context, kbps int) (check.Report, erro
 	options.LinkKbps = float64(kbps)
 	result, err := deterministic.Run(ctx, deterministic.Options{
 		Workload: f.workload, Scenario: options.AdjustScenario(f.workload), Seed: options.Workload.Seed,
-		SkipHistory: true,
+		Models: options.Models, SkipHistory: true,
 	})
 	if errors.Is(err, deterministic.ErrNoProgress) {
 		// The link cannot even carry the registrations. The zero report meets no criterion.

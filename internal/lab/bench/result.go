@@ -21,6 +21,8 @@ type Result struct {
 	LinkKbps    float64 `json:"link_kbps"`
 	Subscribers int     `json:"subscribers"`
 	Readings    int64   `json:"readings"`
+	// IsTrained means that devices had a model at the start.
+	IsTrained bool `json:"trained"`
 	check.Report
 
 	WireBitsPerReading    float64 `json:"wire_bits_per_reading"`
@@ -109,7 +111,8 @@ func (r *Result) addLinkUse(status *linkemu.Status) {
 func (r *Result) WriteText(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	printf := func(format string, arguments ...any) { fmt.Fprintf(table, format+"\n", arguments...) }
-	printf("%d devices wrote %d readings in %v s on %v kbps.", r.Devices, r.Readings, r.DurationS, r.LinkKbps)
+	printf("%d devices wrote %d readings in %v s on %v kbps, %s.", r.Devices, r.Readings, r.DurationS, r.LinkKbps,
+		localcluster.DescribeStart(r.IsTrained))
 	printf("Checked %d live values and %d history values.", r.ValuesChecked, r.HistoryValuesChecked)
 	printf("Uplink %.0f kbps mean, %.0f peak; downlink %.1f kbps; %.2f wire and %.2f payload bits per reading; "+
 		"%.1f%% suppressed.",

@@ -70,8 +70,9 @@ func printIntroduction(cluster *localcluster.Cluster, output io.Writer) error {
 	for _, device := range w.Devices {
 		streamCount += len(device.Channels)
 	}
-	fmt.Fprintf(output, "\n%d devices, %d streams, over %v kbps with %v ms delay and %v%% loss.\n\n",
-		len(w.Devices), streamCount, link.RateKbps, link.DelayMs, link.LossPercent)
+	fmt.Fprintf(output, "\n%d devices, %d streams, over %v kbps with %v ms delay and %v%% loss, %s.\n\n",
+		len(w.Devices), streamCount, link.RateKbps, link.DelayMs, link.LossPercent,
+		localcluster.DescribeStart(cluster.IsTrained))
 	fmt.Fprintf(output, "  Dashboard  %s/#token=%s\n", cluster.APIURLs[0], cluster.Token)
 	fmt.Fprintf(output, "  Processes  %s\n", filepath.Join(cluster.DataDirectory, runfile.Name))
 	stream := localcluster.DefaultSite + "/" + w.Devices[0].Name + "/" + w.Devices[0].Channels[0].Name

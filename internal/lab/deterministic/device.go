@@ -40,6 +40,7 @@ type deviceProcess struct {
 	failure error
 
 	disk     *spoolDirectory
+	models   modelCache
 	spool    *spool.Spool
 	sender   *session.Sender
 	selector *session.GatewaySelector
@@ -66,7 +67,7 @@ func (s *simulation) createDevices() {
 			return
 		}
 		d.readRow()
-		d.disk = newSpoolDirectory()
+		d.disk, d.models = newSpoolDirectory(), s.newModelCache()
 		d.boot()
 		s.devices, s.deviceIndexes[d.name] = append(s.devices, d), index
 	}
@@ -109,7 +110,7 @@ func (d *deviceProcess) boot() {
 	}
 	d.markStarted()
 	d.sender = session.New(session.Options{
-		Name: d.name, Incarnation: d.random.Uint64(), Spool: d.spool,
+		Name: d.name, Incarnation: d.random.Uint64(), Spool: d.spool, Models: d.models,
 	}, d.getNow(), d.getWallMs())
 	d.selector = session.NewGatewaySelector(d.sender, d.getNow())
 	d.firstRowIndex = len(d.writtenRows)
@@ -159,7 +160,7 @@ func (d *deviceProcess) WipeDisk() error {
 
 // replaceDisk destroys the only copy of the rows that are not saved.
 func (d *deviceProcess) replaceDisk(disk *spoolDirectory) {
-	d.disk = disk
+	d.disk, d.models = disk, modelCache{}
 	d.truth.MarkOptional(0, d.getTrueTimeMs()+(time.Second+max(d.Scenario.SourceSkewS.Duration(), 0)).Milliseconds())
 }
 

@@ -40,6 +40,7 @@ type replicaProcess struct {
 	// sentBytes counts what the replica has sent its peers since trafficTicker last fired.
 	sentBytes     int
 	trafficTicker ticker
+	modelTicker   ticker
 }
 
 func (s *simulation) createReplicas() {
@@ -212,6 +213,7 @@ func (r *replicaProcess) tick() {
 	if machine == nil {
 		return
 	}
+	r.importModels(machine)
 	timeMs, isTimeValid := r.driver.NowMs(r.getNow())
 	state := shore.GetLinkState(r.getStatus(), timeMs, isTimeValid)
 	r.hasLostDisk = r.hasLostDisk && !state.Ready

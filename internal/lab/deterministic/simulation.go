@@ -22,6 +22,7 @@ import (
 	"twinsync.example/twinsync/internal/lab/linkemu"
 	"twinsync.example/twinsync/internal/lab/truth"
 	"twinsync.example/twinsync/internal/lab/workload"
+	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/twin"
 )
 
@@ -46,6 +47,10 @@ type Options struct {
 	Workload *workload.Workload
 	Scenario workload.Scenario
 	Seed     uint64
+	// Models holds the encoded model of each channel list that has one. The workload starts once the
+	// devices have them. ModelChanges follow during the workload.
+	Models       map[schema.Hash][]byte
+	ModelChanges []ModelChange
 	// SkipHistory ends the run with the readings, without backfill and the check of history.
 	SkipHistory bool
 	// Stress adds what only a simulation can vary, all drawn from Seed: disk latency, delay and loss
@@ -62,6 +67,8 @@ type Options struct {
 // Result describes a run. Times are virtual.
 type Result struct {
 	check.Report
+	// IsTrained means that devices had a model at the start.
+	IsTrained bool `json:"trained"`
 	// StartMs is the time of the workload's start in Report.Timeline.
 	StartMs int64 `json:"-"`
 	// Uplink and Downlink hold the Intervals of the workload's duration.
@@ -69,6 +76,8 @@ type Result struct {
 	Downlink linkemu.Counters `json:"-"`
 	// Status is the twin's at the end of the run.
 	Status twin.Status `json:"-"`
+	// Models is the twin's at the end of the workload.
+	Models []twin.ModelStatus `json:"-"`
 	// DrainTime is the time from the last reading until all were saved and every stream was served.
 	DrainTime time.Duration `json:"-"`
 	// GuardTime is the longest time from a guards event until the devices had applied it.
@@ -100,6 +109,8 @@ type simulation struct {
 	divergenceCount uint64
 	// rollbackCount counts the restores and the forced recoveries.
 	rollbackCount int
+	// uploads holds the replicas' initial models.
+	uploads []*twin.ModelUpload
 
 	checker    *check.Checker
 	subscriber *subscriber
@@ -123,11 +134,18 @@ func Run(ctx context.Context, options Options) (result Result, err error) {
 			replica.kill()
 		}
 	}()
+	s.setModels(s.Models)
 	s.createProcesses()
 	if err := s.runUntil(ctx, "register the devices", startupTimeout, s.areDevicesAccepted); err != nil {
 		return Result{}, err
 	}
-	return s.runWorkload(ctx)
+	isTrained, err := s.deliverModels(ctx)
+	if err != nil {
+		return Result{}, err
+	}
+	result, err = s.runWorkload(ctx)
+	result.IsTrained = isTrained
+	return result, err
 }
 
 func (s *simulation) createProcesses() {
@@ -144,6 +162,7 @@ func (s *simulation) runWorkload(ctx context.Context) (Result, error) {
 	duration := s.Scenario.DurationS.Duration()
 	s.createClients(duration)
 	s.scheduleEvents()
+	s.scheduleModelChanges()
 	truth.MarkInterruptions(s.checker, &s.Scenario, getTimeMs(s.start))
 	if err := s.runUntil(ctx, "finish", never, func() bool { return s.now >= s.start+duration }); err != nil {
 		return Result{}, err
@@ -153,6 +172,9 @@ func (s *simulation) runWorkload(ctx context.Context) (Result, error) {
 	result := Result{
 		StartMs: getTimeMs(s.start), Uplink: s.uplink.GetCounters(s.now, firstInterval),
 		Downlink: s.downlink.GetCounters(s.now, firstInterval),
+	}
+	if site := s.findNewestSite(); site != nil {
+		result.Models = site.ListModels()
 	}
 	result.GuardTime = s.guards.maxApplyTime
 	var err error

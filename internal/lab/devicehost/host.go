@@ -10,6 +10,7 @@ import (
 	"io"
 	"log/slog"
 	"path/filepath"
+	"strconv"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -39,6 +40,8 @@ type Config struct {
 	DataDirectory       string `yaml:"data_dir"`
 	// SyncInterval is device.Config.SyncInterval.
 	SyncInterval time.Duration `yaml:"sync_interval"`
+	// PathCount is device.Config.LookAheadPathCount.
+	PathCount int `yaml:"path_count,omitempty"`
 	// RunDirectory holds the schedule and the ledgers.
 	RunDirectory string `yaml:"run_dir"`
 }
@@ -122,6 +125,7 @@ func (h *host) openDevice(index int) (err error) {
 		SyncInterval:       h.config.SyncInterval,
 		WallClock:          h.wall.NowMs,
 		SpoolSavedMaxBytes: savedSpoolBytes,
+		LookAheadPathCount: h.config.PathCount,
 	})
 	if err != nil {
 		return fmt.Errorf("open device %s: %w", hosted.name, err)
@@ -186,6 +190,7 @@ func (h *host) poll(now time.Time) error {
 	for index := range h.devices {
 		status, session := h.devices[index].Status(), &h.sessions[index]
 		session.SavedCount, session.IsAccepted = int64(status.RowsSaved), status.Accepted
+		session.ModelHash, _ = strconv.ParseUint(status.Model, 16, 64) // It is 0 for an empty Model.
 		session.IsDrained = session.IsFinished && status.RowsSaved == status.RowsWritten && status.BackfillPending == 0
 	}
 	schedule, err := readSchedule(h.config.RunDirectory)

@@ -14,6 +14,8 @@ type Session struct {
 	// The device took the first WrittenCount rows of its source from workload time FirstMs on, and
 	// reported the first SavedCount of them saved. Unless IsFinished, it may have taken one more.
 	FirstMs, WrittenCount, SavedCount int64
+	// ModelHash names the model that the device has, or is 0.
+	ModelHash uint64
 	// IsAccepted means that the twin has accepted the device, IsStarted that FirstMs is set, and
 	// IsFinished that the source has ended. IsDrained means, in addition, that the device holds
 	// nothing unsaved from this session or an earlier one.

@@ -38,6 +38,8 @@ type Cluster struct {
 	StartTime time.Time
 	// InitialStatus is the site's status before any device has written a row.
 	InitialStatus *apiv1.SiteStatus
+	// IsTrained means that devices had a model at StartTime.
+	IsTrained bool
 	// HasEarlierRun means that the twins may hold values from before StartTime.
 	HasEarlierRun bool
 	// APIURLs holds the twins' base URLs, and Token their administrator token.

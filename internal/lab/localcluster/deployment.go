@@ -137,12 +137,14 @@ func (d *deployment) addTwins() (_ []config.Node, err error) {
 	}
 	var token config.Token
 	token, d.Token = config.NewToken("demo", config.RoleAdmin, nil)
+	modelPaths := d.writeModels()
 	for _, twin := range topology.Nodes {
 		d.addNode(twin.Name, RoleTwin, "twin", config.Twin{
 			Credential:    d.issueCredential(pki.Name{Role: pki.RoleTwin, Node: twin.Name}),
 			DataDirectory: d.getPath(twin.Name),
 			Topology:      topology,
 			Tokens:        []config.Token{token},
+			InitialModels: modelPaths,
 			DemoURL:       d.options.ControlURL,
 		})
 	}
@@ -202,6 +204,7 @@ func (d *deployment) addDeviceHosts() {
 			Workload:            d.options.Workload,
 			Devices:             deviceIndexes,
 			Gateways:            d.gatewayAddresses,
+			PathCount:           d.getPathCount(),
 			SyncInterval:        syncInterval,
 			CredentialDirectory: d.getCredentialDirectory(pki.RoleDevice),
 			DataDirectory:       d.getPath(name),

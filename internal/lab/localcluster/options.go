@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/lab/workload"
+	"twinsync.example/twinsync/internal/schema"
 )
 
 // DefaultDevicesPerProcess keeps the demo's per-process overhead small.
@@ -27,6 +28,8 @@ type Options struct {
 	DataDirectory     string
 	Workload          workload.Options
 	DevicesPerProcess int
+	// Models holds the encoded model of each channel list that has one. Start waits until the devices have them.
+	Models map[schema.Hash][]byte
 	// DeviceSyncInterval replaces the interval that deviceSyncsPerSecond gives, unless it is 0.
 	DeviceSyncInterval time.Duration
 	// LinkKbps replaces the scenario's initial rate unless it is 0.

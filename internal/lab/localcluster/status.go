@@ -172,14 +172,15 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 	if err := runOnNodes(c.nodes[firstHost:], (*node).start); err != nil {
 		return err
 	}
-	return WaitUntil(ctx, readyTimeout, func() error {
+	err := WaitUntil(ctx, readyTimeout, func() error {
 		count, err := c.CountDevices(func(session devicehost.Session) bool { return session.IsAccepted })
 		if err == nil && count < len(c.Workload.Devices) {
 			err = fmt.Errorf("%d of %d devices are registered", count, len(c.Workload.Devices))
 		}
-		if err == nil {
-			c.InitialStatus, err = c.GetStatus(ctx)
-		}
 		return err
 	})
+	if err != nil {
+		return err
+	}
+	return c.waitForModels(ctx)
 }

@@ -33,6 +33,7 @@ func (s *Site) GetStatus() *apiv1.SiteStatus {
 			Announcements:     status.Announcements,
 		},
 	}
+	message.Models = convertModels(s.Twin.ListModels(), status.TimeMs)
 	if status.HorizonMs > 0 {
 		message.HistoryHorizon = convert.Time(status.HorizonMs)
 	}

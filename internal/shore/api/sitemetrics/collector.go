@@ -32,6 +32,9 @@ func (c Collector) Collect(output chan<- prometheus.Metric) {
 		for _, gateway := range status.Gateways {
 			e.withLabel("gateway", gateway.Name).emitGateway(gateway)
 		}
+		for _, model := range status.Models {
+			e.withLabel("channel_list", model.ChannelList).emitModel(model)
+		}
 		if summaries, err := local.SummarizeDevices(); err == nil {
 			e.emitStreams(summaries)
 		}
@@ -121,6 +124,15 @@ func (e emitter) emitGateway(gateway *apiv1.Gateway) {
 		float64(gateway.TimestampsRefused))
 	e.emitGauge("gateway_claimants_refused", "Connections refused because their name was in use.",
 		float64(gateway.ClaimantsRefused))
+}
+
+func (e emitter) emitModel(model *apiv1.ModelStatus) {
+	if model.Age != nil {
+		e.emitGauge("model_age_seconds", "Time since the channel list's model was saved.", model.Age.AsDuration().Seconds())
+	}
+	e.emitGauge("model_live_lanes", "Live lanes with the channel list.", float64(model.LaneCount))
+	e.emitGauge("model_used_lanes", "Live lanes whose last frame used the model.", float64(model.ModelLaneCount))
+	e.emitGauge("model_training_state", "The number of the channel list's TrainingState.", float64(model.TrainingState))
 }
 
 func (e emitter) emitStreams(summaries []live.DeviceSummary) {

@@ -1,0 +1,105 @@
+package localcluster
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"runtime"
+	"slices"
+
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/internal/codec"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// With more than maxLookAheadDevicesPerCore devices per core, the devices look ahead on reducedPathCount paths.
+// Real devices have a CPU each; here the default look-ahead would make a storm fall behind real time.
+const (
+	maxLookAheadDevicesPerCore = 100
+	reducedPathCount           = 2
+)
+
+// getPathCount returns device.Config.LookAheadPathCount.
+func (c *Cluster) getPathCount() int {
+	if len(c.Workload.Devices) > maxLookAheadDevicesPerCore*runtime.NumCPU() {
+		return reducedPathCount
+	}
+	return 0
+}
+
+// writeModels returns the twins' initial_models.
+func (d *deployment) writeModels() (paths []string) {
+	for _, data := range d.options.Models {
+		path := d.getPath(runDirectory, codec.HashModel(data).String()+".model")
+		paths, d.errs = append(paths, path), append(d.errs, os.WriteFile(path, data, 0o600))
+	}
+	slices.Sort(paths)
+	return paths
+}
+
+// waitForModels returns once the site has saved Options.Models, and every device has the model of its channel
+// list. That can also be one from an earlier run in the data directory. It sets InitialStatus and IsTrained.
+func (c *Cluster) waitForModels(ctx context.Context) error {
+	schemaHashes := make([]schema.Hash, len(c.Workload.Devices))
+	for index, device := range c.Workload.Devices {
+		channels, err := schema.New(device.Channels)
+		if err != nil {
+			return err
+		}
+		schemaHashes[index] = channels.Hash
+	}
+	return WaitUntil(ctx, readyTimeout+c.scenario.GetDeliveryTimeout(c.options.Models), func() (err error) {
+		if c.InitialStatus, err = c.GetStatus(ctx); err != nil {
+			return err
+		}
+		return c.checkModels(schemaHashes)
+	})
+}
+
+// checkModels takes the hash of each device's channel list.
+func (c *Cluster) checkModels(schemaHashes []schema.Hash) error {
+	saved, expected := map[string]*apiv1.ModelStatus{}, map[schema.Hash]string{}
+	for _, model := range c.InitialStatus.GetModels() {
+		saved[model.GetChannelList()] = model
+	}
+	for schemaHash, data := range c.options.Models {
+		expected[schemaHash] = codec.HashModel(data).String()
+	}
+	devices, err := c.ReadSessions()
+	for index, sessions := range devices {
+		model, hash := saved[fmt.Sprintf("%x", schemaHashes[index])], expected[schemaHashes[index]]
+		isReplaceable := model.GetModel() == "" || model.GetImported()
+		if hash != "" && isReplaceable && model.GetModel() != hash {
+			return fmt.Errorf("the site has not saved model %s", hash)
+		}
+		if model.GetModel() == "" {
+			continue
+		}
+		if len(sessions) == 0 || codec.ModelHash(sessions[len(sessions)-1].ModelHash).String() != model.GetModel() {
+			return fmt.Errorf("device %s does not have model %s", c.Workload.Devices[index].Name, model.GetModel())
+		}
+		c.IsTrained = true
+	}
+	return err
+}
+
+// DescribeStart returns the word for Cluster.IsTrained in a report.
+func DescribeStart(isTrained bool) string {
+	if isTrained {
+		return "trained"
+	}
+	return "cold"
+}
+
+// ParseModels parses Options.Models.
+func ParseModels(encodings map[schema.Hash][]byte) (map[schema.Hash]*codec.Model, error) {
+	models := map[schema.Hash]*codec.Model{}
+	for hash, data := range encodings {
+		model, err := codec.ParseModel(data)
+		if err != nil {
+			return nil, err
+		}
+		models[hash] = model
+	}
+	return models, nil
+}
