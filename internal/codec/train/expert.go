@@ -23,6 +23,9 @@ const (
 	// sampleBudget is the number of samples that an expert codes at an effort of 1. More than maxPassCount
 	// passes over the same rows would only learn their noise.
 	sampleBudget, maxPassCount = 480_000, 4
+	// An episode is unstable if its residuals exceed those of the hold predictor, each at least minHoldSteps,
+	// by maxResidualRatio. The gains then shrink by unstableShare.
+	minHoldSteps, maxResidualRatio, unstableShare = 0.2, 2, 0.05
 	// overlap is that of a widened expert, and pathCount its look-ahead during training.
 	overlap, pathCount = 0.375, 4
 )
@@ -65,17 +68,27 @@ func newExpertTrainer(l *laneTrainer, r *regime, dynamics *trained.Dynamics, lev
 	if level > 0 && !r.isDecimated && !l.isHigh() {
 		t.Overlap = overlap
 	}
-	// At first, a correction changes only its own channel's newest value.
 	t.Gains = make([]float32, m.ChannelCount*m.GetFilterLength())
 	for channel, column := range l.bounds.Columns {
 		quantizer := l.bounds.Quantizers[channel].WithBound(l.channels[column].BoundAt(level))
 		t.quantizers, t.Steps = append(t.quantizers, quantizer), append(t.Steps, max(quantizer.StepInUnits, 1))
 		t.Magnitudes = append(t.Magnitudes, 0.1)
+	}
+	t.shrinkGains(1)
+	return t
+}
+
+// shrinkGains moves the gains by share towards those with which a correction changes only its own
+// channel's newest value. The quantizer then bounds every error, so the loop is stable.
+func (t *expertTrainer) shrinkGains(share float32) {
+	m := t.lane.model
+	numeric.SubtractScaled(t.Gains, t.Gains, share)
+	for channel := range m.ChannelCount {
 		for row := range trained.ChangeRow + 1 {
-			t.Gains[channel*m.GetFilterLength()+row*m.Width+channel] = 1
+			t.Gains[channel*m.GetFilterLength()+row*m.Width+channel] += share
 		}
 	}
-	return t
+	t.ResetResponses()
 }
 
 // train alternates between coding, during which the gains adapt, and fitting the network to what was coded.
@@ -103,11 +116,11 @@ func (t *expertTrainer) train(ctx context.Context) error {
 				t.network.discardRecords()
 			}
 			for count := 0; count <= batchScanCount; {
-				count += t.codeEpisode()
+				count += t.learnEpisode()
 			}
 			t.updateGains(1 - float32(1/(1+memoryGrowth*float64(4*round+batch))))
 		}
-		t.network.fit(round == 0, progress)
+		t.network.fit(progress)
 	}
 	*t = expertTrainer{Expert: t.Expert}
 	return nil
@@ -170,9 +183,36 @@ func (t *expertTrainer) takeEpisode() window {
 	return episode
 }
 
-// codeEpisode codes one episode in frames as long as a busy link's, and returns its number of scans.
-func (t *expertTrainer) codeEpisode() int {
+// learnEpisode codes one episode, and returns its number of scans. Gains that suit rare corrections can
+// be unstable when all channels need them at once. The errors of such an episode would ruin the gains.
+func (t *expertTrainer) learnEpisode() int {
 	m, episode := t.lane.model, t.takeEpisode()
+	errorSums, energies := slices.Clone(t.errorSums), slices.Clone(t.energies)
+	inputCount, sampleCount := len(t.network.inputs), len(t.network.samples)
+	t.codeEpisode(episode)
+	// Holding each value would need residuals of about holdSteps.
+	var steps, holdSteps float32
+	for _, sample := range t.network.samples[sampleCount:] {
+		steps += sample.magnitude
+	}
+	for scan := episode.start; scan < episode.end; scan++ {
+		for channel, step := range t.Steps {
+			holdSteps += numeric.GetAbsolute(episode.changes[scan*m.Width+channel])/step + minHoldSteps
+		}
+	}
+	if steps <= maxResidualRatio*holdSteps {
+		t.Residuals = t.state.GetResiduals()
+	} else {
+		t.errorSums, t.energies = errorSums, energies
+		t.network.inputs, t.network.samples = t.network.inputs[:inputCount], t.network.samples[:sampleCount]
+		t.shrinkGains(unstableShare)
+	}
+	return episode.end - episode.start
+}
+
+// codeEpisode codes episode in frames as long as a busy link's.
+func (t *expertTrainer) codeEpisode(episode window) {
+	m := t.lane.model
 	t.series = episode.series
 	for channel, quantizer := range t.quantizers {
 		last := (episode.start-1)*m.Width + channel
@@ -206,8 +246,6 @@ func (t *expertTrainer) codeEpisode() int {
 		t.state.Code(&t.coder, m, t.Expert, f)
 		t.data = t.coder.FinishEncoding()
 	}
-	t.Residuals = t.state.GetResiduals()
-	return episode.end - episode.start
 }
 
 // ObserveRow implements trained.Observer.

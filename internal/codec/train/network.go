@@ -124,9 +124,12 @@ func (t *networkTrainer) measureMagnitudes(rate float32) {
 }
 
 // fit learns from the records and discards them. progress runs from 0 to 1 over an expert's training.
-func (t *networkTrainer) fit(isFirst bool, progress float64) {
+func (t *networkTrainer) fit(progress float64) {
 	rowCount := len(t.inputs) / len(t.Scales)
-	if isFirst {
+	if rowCount == 0 {
+		return
+	}
+	if t.stepCount == 0 {
 		t.measureMagnitudes(1)
 		t.initialize(rowCount)
 	} else {

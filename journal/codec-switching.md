@@ -1,0 +1,39 @@
+# Choosing between the model and the adaptive predictor
+
+## The problem
+
+A model is far worse than none outside its experience, and the usual case is exactly that: a site trains in fair weather and then meets its
+first storm. It must cost at most 5% more than no model. Figures are as in [codec-trained-model.md](codec-trained-model.md).
+
+## Measuring both
+
+Only the predictor in use runs on shore. The device also runs the other one, with its own state, into a buffer that it discards, and
+switches when the difference has passed 24 bits plus one per channel. Running both on shore would have doubled the decoding time, and an
+adaptive predictor that is fed the model's values says little about its own cost in a widened lane.
+
+My first version compared after sending, while the adaptive predictor was in use. With frames of 6 s that switched a frame late, which was the
+whole peak: `low` cost 47 kbps, as without a model, instead of 29. The device now codes the frame with a copy of the adaptive predictor first.
+
+The choice among experts is as sensitive. Trying only the neighbours in activity cost `high` 147 kbps instead of 135, and two others in turn 151,
+because the front's saturated regime is needed at once. All experts are tried, or with little look-ahead, whenever the cost rises by 15%.
+
+## A model that has seen only fair weather
+
+| | high | wide | Sum against no model |
+| --- | --- | --- | --- |
+| No model | 178 | 203 | |
+| Switching alone | 183 | 251 | +14% |
+| The adaptive predictor codes the first 150 scans | 184 | 229 | +8% |
+| **The first 300** | 180 | 218 | +4.6% |
+
+The switch itself came in time. But the model had won in fair weather, so the adaptive predictor had never run, and met the front with nothing
+learned. Sending the device's own weights at the switch would take about 5 kbit per lane at the worst moment. So the adaptive predictor keeps a
+segment's first 300 nominal scans, unless the model saves more than 0.6 bits per sample. When it returns later, it chooses its inputs at once
+from the rows that the device has seen.
+
+I first repeated that warm-up periodically, judged by the discarded copy's cost. The real predictor was colder than the copy, so the lane
+flapped, and the spar trace's `normal` lane went from 75 to 82 bits per row. It happens only at a segment's start.
+
+The limit is not a guarantee. One device's cost varies by about 2% with the inputs that it happens to choose, and a lane that has used a model for
+days returns to what it learned in its first 30 s. In the first 10 s of decimation the same model costs 6% more than none, and nothing later.
+A pump lane of 2 bits per row paid 8% for naming a model that gained nothing, so the first switch must also earn the hash's 64 bits.
