@@ -90,3 +90,10 @@ func runBench(t *testing.T, arguments ...string) *bench.Result {
 	}
 	return &result
 }
+
+// deepFadeScenario makes the gateway decimate the high lanes of deepFadeDeviceCount devices of writeTrace.
+const (
+	deepFadeScenario = `{"duration_s": 50, "link": {"rate_kbps": 1000, "delay_ms": 50},
+		"events": [{"at_s": 5, "action": "set_link", "link": {"rate_kbps": 28}, "for_s": 35}]}`
+	deepFadeDeviceCount = "200"
+)
