@@ -32,15 +32,40 @@ func RunRandom(ctx context.Context, options Options) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	options.Workload = farm
-	options.Scenario = newRandomScenario(random, farm.Devices)
+	options.Workload, options.Scenario = farm, newRandomScenario(random, farm.Devices)
+	return runStressed(ctx, options)
+}
+
+// RunRandomFade is RunRandom with tight bounds and a fade, which make the gateway decimate lanes for most of the run.
+func RunRandomFade(ctx context.Context, options Options) (Result, error) {
+	random := rand.New(rand.NewPCG(options.Seed, 2))
+	farm, err := workload.Open(workload.Options{
+		Name: choose(random, "storm", "bad-inputs", "storm-offsets"), DeviceCount: 8, Seed: options.Seed,
+		BoundScale: 0.001, Duration: randomDuration,
+	})
+	if err != nil {
+		return Result{}, err
+	}
+	options.Workload, options.Scenario = farm, newRandomScenario(random, farm.Devices)
+	fade := workload.Event{
+		AtS: 1, Action: workload.ActionSetLink, ForS: new(workload.Seconds(0.9 * randomDuration.Seconds())),
+		Link: fmt.Appendf(nil, `{"rate_kbps": %d}`, choose(random, 20, 30, 50)),
+	}
+	index, _ := slices.BinarySearchFunc(options.Scenario.Events, fade, compareStarts)
+	options.Scenario.Events = slices.Insert(options.Scenario.Events, index, fade)
+	return runStressed(ctx, options)
+}
+
+func runStressed(ctx context.Context, options Options) (Result, error) {
 	options.Stress = true
 	result, err := Run(ctx, options)
-	if err = errors.Join(err, result.Err(), farm.Close()); err != nil {
-		return result, fmt.Errorf("seed %d: %w", seed, err)
+	if err = errors.Join(err, result.Err(), options.Workload.Close()); err != nil {
+		return result, fmt.Errorf("seed %d: %w", options.Seed, err)
 	}
 	return result, nil
 }
+
+func compareStarts(a, b workload.Event) int { return cmp.Compare(a.AtS, b.AtS) }
 
 func choose[T any](random *rand.Rand, options ...T) T { return options[random.IntN(len(options))] }
 
@@ -85,7 +110,7 @@ func newRandomScenario(random *rand.Rand, devices []workload.Device) workload.Sc
 		scenario.Events = append(scenario.Events, newRollbackEvent(random))
 	}
 	avoidForeignDisks(scenario.Events)
-	slices.SortStableFunc(scenario.Events, func(a, b workload.Event) int { return cmp.Compare(a.AtS, b.AtS) })
+	slices.SortStableFunc(scenario.Events, compareStarts)
 	return scenario
 }
 

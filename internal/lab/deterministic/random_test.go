@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"reflect"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -36,6 +37,28 @@ func TestRandomFaults(t *testing.T) {
 			if result.HistoryValuesChecked == 0 && result.ReadingsDestroyed == 0 {
 				t.Error("history is empty")
 			}
+		})
+	}
+}
+
+func TestRandomFaultsUnderDecimation(t *testing.T) {
+	var skipCount atomic.Int64
+	fadeSeedCount := (*seedCount + 3) / 4
+	t.Cleanup(func() {
+		if fadeSeedCount > 1 && skipCount.Load() == 0 {
+			t.Error("no seed skipped a reading, expected decimation")
+		}
+	})
+	for offset := range fadeSeedCount {
+		seed := *firstSeed + offset
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			result, err := RunRandomFade(t.Context(), Options{Seed: seed})
+			if err != nil {
+				t.Fatal(err)
+			}
+			t.Logf("%d skips; high had %.2f of its readings live", result.SkipCount, result.Priorities.High.LiveFraction)
+			skipCount.Add(int64(result.SkipCount))
 		})
 	}
 }
