@@ -61,7 +61,8 @@ func (f *gapFinder) addGap(gap Gap) {
 }
 
 // ReadSamples calls visit with the samples and gaps of a range. It decodes each span once for
-// all streams, and gives each at least one Page. No gap extends past cluster time.
+// all streams, and gives each at least one Page. No gap extends past cluster time, or past the
+// stream's live value if that is later.
 func (r *Reader) ReadSamples(ctx context.Context, fromMs, toMs int64, visit func(Page) error) error {
 	fromMs, toMs, err := checkRange(fromMs, toMs)
 	if err != nil {
@@ -76,8 +77,8 @@ func (r *Reader) ReadSamples(ctx context.Context, fromMs, toMs int64, visit func
 	for stream := range finders {
 		finder := &finders[stream]
 		*finder = gapFinder{
-			fromMs: startMs, toMs: min(toMs, r.state.TimeMs), definitions: r.definitions[stream],
-			coverage: e.newCoverage(stream),
+			fromMs: startMs, toMs: min(toMs, max(r.state.TimeMs, r.state.Streams[stream].AsOfMs)),
+			definitions: r.definitions[stream], coverage: e.newCoverage(stream),
 		}
 		if fromMs < startMs {
 			finder.gaps = []Gap{{FromMs: fromMs, ToMs: startMs, Reason: GapBeyondRetention}}
