@@ -30,9 +30,11 @@ type skipFinding struct {
 // skipLog holds findings until Report. After an interruption or a keyframe a lane resumes with its
 // newest samples, which is no violation, and a subscriber can see neither.
 type skipLog struct {
-	findings                     map[skipKey]*skipFinding
-	keyframeCount                uint64
-	lastPollMs                   int64
+	findings      map[skipKey]*skipFinding
+	keyframeCount uint64
+	lastPollMs    int64
+	// checkedCount counts the readings that CheckSkippedHistory has seen.
+	checkedCount                 int64
 	keyframeTimes, interruptions intervals
 }
 
@@ -97,6 +99,9 @@ func (c *Client) GetSkip() (afterMs int64, exists bool) {
 // decimated. isReported tells whether history has a sample or a gap at a time.
 func (c *Checker) CheckSkippedHistory(stream Stream, afterMs, nextMs int64, isReported func(timeMs int64) bool) {
 	for skipped := range c.devices[stream.Device].listReadings(stream.Channel, afterMs+1, nextMs-1) {
+		c.mutex.Lock()
+		c.skips.checkedCount++
+		c.mutex.Unlock()
 		if !isReported(skipped.timeMs) {
 			c.reportViolation(&c.violations.UnreportedSkips, "history of %s has neither a sample nor a gap at %d",
 				c.formatStream(stream), skipped.timeMs)

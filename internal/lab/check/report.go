@@ -74,6 +74,8 @@ type DeviceReport struct {
 type Report struct {
 	// ValuesChecked counts the live values that clients received.
 	ValuesChecked int64 `json:"values_checked"`
+	// SkipsChecked counts the skipped readings that were looked up in history before their backfill.
+	SkipsChecked int64 `json:"skips_checked"`
 	Violations
 	HistoryCounts
 	Priorities Priorities `json:"priorities"`
@@ -109,6 +111,7 @@ func (c *Checker) Report() Report {
 		Violations: c.violations, HistoryCounts: c.history, Examples: c.examples, Timeline: c.timeline,
 		Priorities: Priorities{c.summarizePriority(schema.High), c.summarizePriority(schema.Normal), c.summarizePriority(schema.Low)},
 	}
+	report.SkipsChecked = c.skips.checkedCount
 	report.LevelChanges, report.Oscillations = c.log.countChanges()
 	for _, client := range c.clients {
 		report.ValuesChecked += client.valueCount

@@ -91,9 +91,15 @@ func runBench(t *testing.T, arguments ...string) *bench.Result {
 	return &result
 }
 
-// deepFadeScenario makes the gateway decimate the high lanes of deepFadeDeviceCount devices of writeTrace.
+// deepFadeScenario makes the gateway decimate the high lanes of deepFadeDeviceCount devices of writeTrace. It falls
+// in steps, so that it passes the narrow range of rates between widening and shedding.
 const (
 	deepFadeScenario = `{"duration_s": 50, "link": {"rate_kbps": 1000, "delay_ms": 50},
-		"events": [{"at_s": 5, "action": "set_link", "link": {"rate_kbps": 28}, "for_s": 35}]}`
+		"events": [
+			{"at_s": 5, "action": "set_link", "link": {"rate_kbps": 48}},
+			{"at_s": 15, "action": "set_link", "link": {"rate_kbps": 40}},
+			{"at_s": 25, "action": "set_link", "link": {"rate_kbps": 34}},
+			{"at_s": 35, "action": "set_link", "link": {"rate_kbps": 26}},
+			{"at_s": 45, "action": "set_link", "link": {"rate_kbps": 1000}}]}`
 	deepFadeDeviceCount = "200"
 )

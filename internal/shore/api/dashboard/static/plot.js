@@ -167,12 +167,9 @@ export class Plots {
       }
       return width;
     };
-    const edge = { stroke: COLORS.line, width: isValuePlot ? 0 : 1, points: { show: false } };
-    const line = {
-      stroke: COLORS.line,
-      width: 1.5,
-      points: { show: false, filter: findIsolatedPoints, size: 4, fill: COLORS.line },
-    };
+    const markers = { show: false, filter: findIsolatedPoints, size: 4, fill: COLORS.line };
+    const edge = { stroke: COLORS.line, width: isValuePlot ? 0 : 1, points: isValuePlot ? { show: false } : markers };
+    const line = { stroke: COLORS.line, width: 1.5, points: markers };
     const truth = { stroke: COLORS.truth, width: 1, dash: isValuePlot ? [2, 3] : [], points: { show: false } };
     /** @type {uPlot.Options} */
     const options = {

@@ -1,0 +1,70 @@
+# Decimation on shore: flags, watched conditions and pending history
+
+## The problem
+
+A decimated lane sends one sample in eight to sixty. Each is right, but three things that shore derived from a
+complete sequence become wrong: a watched condition can miss an excursion, a time-weighted mean holds a sample across
+readings that it never saw, and a window reports full completeness. The gap threshold does not help: it is 350 ms at
+10 Hz and 2 s for a `high` channel without an interval, and a decimated `high` frame covers less than 2 s.
+
+The frame carries one flag. It does not say which rows were skipped, and the link has no room for that.
+
+## The flag belongs to the lane
+
+| Option | Result |
+| --- | --- |
+| A value is flagged if its own frame was decimated | A 10-minute channel would stay undetermined for 10 minutes after the overload, and each value would have to keep its guards. |
+| **A value is flagged while its lane is decimated** | The same rule as for shedding. A watch needs the lane's values again when the flag or its guards change, which `Batch.Restated` already did for a resumption. |
+
+Packed rows use their last free bit, which the previous release's client masks out.
+
+Guards of exact channels were never sent to devices, since such a channel cannot straddle. But decimation skips a
+counter's changes, so its guard was reported as applied and did nothing. The device also compared an integer's bits as a
+float. Guards now reach counters.
+
+## What is pending
+
+These were compared by reasoning; only the last was built.
+
+| Option | Why not |
+| --- | --- |
+| The device lists the skipped rows | It costs bits when there are none. |
+| One range per decimated frame | 4,500 ranges per `high` lane and hour, in every snapshot. |
+| One range per lane and run | Wrong for tags with their own timestamps, whose skipped samples lie before the lane's newest time. |
+| Trust the declared interval: nothing is skipped below 1.5 intervals | A source that reports by exception declares its heartbeat, and its bursts would count as complete. |
+| **One range per channel and run** | 16 bytes per channel and run, and at most 16 runs per lane. |
+
+Everything between two decimated samples counts as pending, so completeness is too low rather than too high: near 0
+instead of 1/60. A channel whose interval exceeds the longest frame is pending only for one frame before each sample,
+since every frame has each channel's last sample.
+
+Backfill repeats all rows of a decimated frame, oldest first, so one time per channel marks how far a range is cleared.
+Three things break that order, and each has a rule and a test:
+
+- A refused timestamp can lie anywhere. Tagged rows clear nothing.
+- A lane resumes with samples that backfill can have brought already, which would never clear. The backlog keeps each
+  channel's newest backfilled time.
+- A full spool drops rows, and backfill then passes them. The lost part moves to the store first, and stays a gap.
+
+A rebuilt rollup's fingerprint had the whole hole in it. A pending range grows with every frame, which would have
+rebuilt every window of a storm on every read, so only the part inside the window counts.
+
+## What the checker found
+
+All data is simulated.
+
+- `storm`, 60 turbines on 20 kbps: 46 values were flagged without an announcement. A lane was shed before its first
+  value, by a frame without rows, whose effective time is cluster time; it resumed with an older sample. With
+  `storm-random-times` there were 22. The start is now repeated for such a row. Widening had the same fault for a lane
+  without values.
+- A wrong guess: that the random fault scenarios would exercise decimation. A planted bug that never clears a pending
+  range survived 200 seeds, because 3 to 5 turbines fit those links. `TestRandomFaultsUnderDecimation` adds tight bounds
+  and a fade.
+- That test failed on 7 of its first 60 seeds, with skipped readings in no gap. Gaps ended at cluster time, and a source
+  clock may lead by 2 s. They now extend to the live value, and 100 seeds pass.
+
+## Left open
+
+Rows that a wiped device or a power loss destroyed are never reported as lost, so their range stays `PENDING` until
+retention ends. A checkpoint could settle it, but its time is that of one row, and a lagging tag would then be marked lost
+for good although its rows arrive.
