@@ -196,6 +196,9 @@ func (d *Device) setWarning(err error) {
 // flush sends the sender's output in one socket write and schedules its next work. The mutex is held.
 func (d *Device) flush(now time.Duration) {
 	d.setWarning(errors.Join(d.sender.TakeError(), d.spool.TakeLossError()))
+	if err := d.sender.TakeRetentionWarning(now); err != nil {
+		d.warning = errors.Join(d.warning, err)
+	}
 	d.gateways.Flush()
 	if d.sender.HasBackfill(now) {
 		d.requestBackfill()
@@ -265,5 +268,8 @@ func (d *Device) Close() error {
 	defer d.syncMutex.Unlock()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	if errors.Is(d.warning, ErrBeyondRetention) {
+		d.logger.Warn("no write has returned this warning", "error", d.warning)
+	}
 	return errors.Join(d.spool.Close(clock.Now()), d.directory.Close())
 }

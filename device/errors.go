@@ -24,6 +24,9 @@ var (
 	// ErrTimestampFuture means that the timestamp is ahead of shore's clock. The samples reach
 	// history and do not become live values.
 	ErrTimestampFuture = session.ErrTimestampFuture
+	// ErrBeyondRetention means that a timestamp is older than the site's retention. Shore acknowledges
+	// the samples, but does not keep them. It can concern a write from before shore was reached.
+	ErrBeyondRetention = session.ErrBeyondRetention
 	// ErrRepeated means that Config.SkipRepeats left out samples that the device has already taken.
 	ErrRepeated = session.ErrRepeated
 	// ErrSpoolFull means that the oldest unsaved readings were dropped to stay within the spool's

@@ -101,9 +101,18 @@ func newWatchCommand() *cobra.Command {
 }
 
 func newStatusCommand() *cobra.Command {
-	return attachReader(&cobra.Command{
-		Use: "status [SITE]", Short: "Print the state of replicas, gateways and lanes", Args: cobra.MaximumNArgs(1),
-	}, func(r *reader) error { return r.printer.PrintStatus(r.ctx, r.options, strings.Join(r.arguments, "")) })
+	command := &cobra.Command{
+		Use: "status [SITE]", Short: "Print the state of replicas, gateways, devices and lanes",
+		Args: cobra.MaximumNArgs(1),
+	}
+	listsDevices := command.Flags().Bool("devices", false, "print the health of every device instead")
+	return attachReader(command, func(r *reader) error {
+		site := strings.Join(r.arguments, "")
+		if *listsDevices {
+			return r.printer.PrintDeviceHealth(r.ctx, r.options, site)
+		}
+		return r.printer.PrintStatus(r.ctx, r.options, site)
+	})
 }
 
 // rangeFlags holds the text of --from and --to.

@@ -103,3 +103,73 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} keeps refusing API requests for lack of memory."}
+      # Without a reporting gateway, TwinsyncLinkDown is the one alert for the site.
+      - alert: TwinsyncDeviceDisconnected
+        expr: >
+          max by (site, device) (twinsync_device_connected and on (instance, site) twinsync_replica_ready == 1) == 0
+          and on (site) max by (site) (twinsync_gateway_reporting and on (instance, site) twinsync_replica_ready == 1) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }}/{{ $labels.device }} is in the plan, but is not connected."
+      - alert: TwinsyncDeviceSourceError
+        expr: >
+          min by (site, device) (twinsync_device_source_error
+            and on (instance, site) twinsync_replica_ready == 1) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }}/{{ $labels.device }} cannot read its source; see 'twinsync status'."
+      - alert: TwinsyncDeviceChannelsWithoutData
+        expr: >
+          min by (site, device) (twinsync_device_channels_without_data
+            and on (instance, site) twinsync_replica_ready == 1) > 0
+          unless on (site, device) twinsync_device_source_error == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} channels of {{ $labels.site }}/{{ $labels.device }} have no data."
+      - alert: TwinsyncDeviceClockSkew
+        expr: >
+          min by (site, device) (abs(twinsync_device_clock_skew_seconds)
+            and on (instance, site) twinsync_replica_ready == 1) > 2
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.site }}/{{ $labels.device }} is {{ $value }} s off."
+      - alert: TwinsyncDeviceSpoolFilling
+        expr: >
+          min by (site, device) (twinsync_device_spool_fill_ratio
+            and on (instance, site) twinsync_replica_ready == 1) >= 0.5
+        labels: {severity: critical}
+        annotations:
+          summary: "The spool of {{ $labels.site }}/{{ $labels.device }} is {{ $value | humanizePercentage }} full."
+      - alert: TwinsyncDeviceRowsLost
+        expr: >
+          max by (site, device) (twinsync_device_lost_rows)
+            > max by (site, device) (max_over_time(twinsync_device_lost_rows[1h] offset 15m))
+        labels: {severity: warning}
+        annotations:
+          summary: "The spool of {{ $labels.site }}/{{ $labels.device }} has lost rows."
+      - alert: TwinsyncDeviceVersionsDiffer
+        expr: >
+          count by (site) (count by (site, version) (twinsync_device_info{version!=""}
+            and on (instance, site) twinsync_replica_ready == 1)) > 1
+        for: 1d
+        labels: {severity: info}
+        annotations:
+          summary: "The devices of {{ $labels.site }} run {{ $value }} versions."
+      - alert: TwinsyncGatewayDown
+        expr: >
+          max by (site, gateway) (twinsync_gateway_reporting and on (instance, site) twinsync_replica_ready == 1) == 0
+          and on (site) max by (site) (twinsync_gateway_reporting and on (instance, site) twinsync_replica_ready == 1) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Gateway {{ $labels.site }}/{{ $labels.gateway }} does not report, so the site has no standby."
+      - alert: TwinsyncAPICertificateExpiring
+        expr: >
+          twinsync_api_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The API certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."

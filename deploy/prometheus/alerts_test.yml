@@ -249,3 +249,104 @@ tests:
         eval_time: 50m
         exp_samples:
           - {labels: '{alertname="TwinsyncAPIMemoryExhausted", severity="warning"}', value: 1}
+
+  - name: each device problem names its device
+    interval: 1m
+    input_series:
+      - series: 'up{job="twinsync", instance="a"}'
+        values: '1x1500'
+      - series: 'twinsync_replica_ready{site="s", instance="a"}'
+        values: '1x1500'
+      - series: 'twinsync_replica_ready{site="s", instance="b"}'
+        values: '1x1500'
+      - series: 'twinsync_replica_ready{site="s", instance="c"}'
+        values: '1x1500'
+      - series: 'twinsync_gateway_reporting{site="s", instance="a", gateway="g1"}'
+        values: '1x60'
+      - series: 'twinsync_device_connected{site="s", instance="a", device="d0"}'
+        values: '1x60'
+      - series: 'twinsync_device_connected{site="s", instance="a", device="d1"}'
+        values: '1x19 0x40'
+      - series: 'twinsync_device_source_error{site="s", instance="a", device="d2"}'
+        values: '0x19 1x40'
+      - series: 'twinsync_device_channels_without_data{site="s", instance="a", device="d2"}'
+        values: '0x19 80x40'
+      - series: 'twinsync_device_channels_without_data{site="s", instance="a", device="d3"}'
+        values: '0x19 2x40'
+      - series: 'twinsync_device_clock_skew_seconds{site="s", instance="a", device="d4"}'
+        values: '1x19 -30x40'
+      - series: 'twinsync_device_spool_fill_ratio{site="s", instance="a", device="d5"}'
+        values: '0.4x19 0.5x40'
+      - series: 'twinsync_device_lost_rows{site="s", instance="a", device="d6"}'
+        values: '7x19 9x40'
+      - series: 'twinsync_device_lost_rows{site="s", instance="a", device="d0"}'
+        values: '7x60'
+    promql_expr_test:
+      - expr: count by (alertname, device, gateway) (ALERTS{alertstate="firing"})
+        eval_time: 19m
+        exp_samples: []
+      - expr: count by (alertname, device, gateway) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="TwinsyncDeviceDisconnected", device="d1"}', value: 1}
+          - {labels: '{alertname="TwinsyncDeviceSourceError", device="d2"}', value: 1}
+          - {labels: '{alertname="TwinsyncDeviceChannelsWithoutData", device="d3"}', value: 1}
+          - {labels: '{alertname="TwinsyncDeviceClockSkew", device="d4"}', value: 1}
+          - {labels: '{alertname="TwinsyncDeviceSpoolFilling", device="d5"}', value: 1}
+          - {labels: '{alertname="TwinsyncDeviceRowsLost", device="d6"}', value: 1}
+
+  - name: the standby gateway stops, and then the link, which raises no alert per node
+    interval: 1m
+    input_series:
+      - series: 'up{job="twinsync", instance="a"}'
+        values: '1x1500'
+      - series: 'twinsync_replica_ready{site="s", instance="a"}'
+        values: '1x1500'
+      - series: 'twinsync_replica_ready{site="s", instance="b"}'
+        values: '1x1500'
+      - series: 'twinsync_replica_ready{site="s", instance="c"}'
+        values: '1x1500'
+      - series: 'twinsync_gateway_reporting{site="s", instance="a", gateway="g1"}'
+        values: '1x19 0x40'
+      - series: 'twinsync_gateway_reporting{site="s", instance="a", gateway="g2"}'
+        values: '1x4 0x55'
+      - series: 'twinsync_device_connected{site="s", instance="a", device="d1"}'
+        values: '1x19 0x40'
+    promql_expr_test:
+      - expr: count by (alertname, device, gateway) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples: []
+      - expr: count by (alertname, device, gateway) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="TwinsyncGatewayDown", gateway="g2"}', value: 1}
+      - expr: count by (alertname, device, gateway) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: []
+
+  - name: an upgrade misses a device, and the API certificate nears its expiry
+    interval: 1m
+    input_series:
+      - series: 'up{job="twinsync", instance="a"}'
+        values: '1x1500'
+      - series: 'twinsync_replica_ready{site="s", instance="a"}'
+        values: '1x1500'
+      - series: 'twinsync_replica_ready{site="s", instance="b"}'
+        values: '1x1500'
+      - series: 'twinsync_replica_ready{site="s", instance="c"}'
+        values: '1x1500'
+      - series: 'twinsync_device_info{site="s", instance="a", device="d1", version="v1"}'
+        values: '1x1500'
+      - series: 'twinsync_device_info{site="s", instance="a", device="d2", version="v2"}'
+        values: '1x1500'
+      - series: 'twinsync_api_certificate_expiry_timestamp_seconds{instance="a"}'
+        values: '1213200x1500'
+    promql_expr_test:
+      - expr: count by (alertname, device, gateway) (ALERTS{alertstate="firing"})
+        eval_time: 50m
+        exp_samples: []
+      - expr: count by (alertname, device, gateway) (ALERTS{alertstate="firing"})
+        eval_time: 1450m
+        exp_samples:
+          - {labels: '{alertname="TwinsyncDeviceVersionsDiffer"}', value: 1}
+          - {labels: '{alertname="TwinsyncAPICertificateExpiring"}', value: 1}

@@ -74,6 +74,7 @@ type Core struct {
 	allocationTime, statusTime, backfillTime time.Duration
 	statusCounters                           send.Counters
 	status                                   protocol.GatewayStatus
+	health                                   healthReporter
 	nameConflictCount                        uint64
 	backfillCursor                           int
 	backfillMeter                            backfillMeter
@@ -188,6 +189,7 @@ func (c *Core) HandleDatagram(now time.Duration, index int, datagram []byte) err
 		return err
 	}
 	c.options.Logger.Warn("starting a new link session; devices will reconnect", "reason", err)
+	c.health = healthReporter{}
 	for _, d := range slices.Clone(c.devices) {
 		c.closeConnection(d, err)
 	}
@@ -208,6 +210,7 @@ func (c *Core) Tick(now time.Duration) {
 	}
 	if now-c.statusTime >= statusInterval {
 		c.status = c.measureStatus(now)
+		c.status.HealthChanges = c.takeHealthChanges(now)
 		c.sender.SendStatus(c.status)
 		c.logAllocation()
 	}

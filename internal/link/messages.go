@@ -76,6 +76,9 @@ func (r Report) Append(dst []byte) []byte {
 	}
 	if r.Status != nil {
 		dst = r.Status.Append(dst)
+		for _, change := range r.Status.HealthChanges {
+			dst = change.Append(dst)
+		}
 	}
 	return dst
 }
@@ -88,6 +91,9 @@ func ReadReport(reader *wire.Reader) Report {
 	}
 	if reader.Len() > 0 {
 		status := protocol.ReadGatewayStatus(reader)
+		for reader.Len() > 0 && reader.Err() == nil {
+			status.HealthChanges = append(status.HealthChanges, protocol.ReadHealthChange(reader))
+		}
 		r.Status = &status
 	}
 	return r

@@ -48,7 +48,9 @@ type Directive struct {
 	Checkpoint Checkpoint
 	// ModelHash names the codec model of the registered schema that is saved in Epoch, or is 0.
 	ModelHash uint64
-	Controls  []ChannelControl
+	// RetentionMs is the site's retention, or 0 if the twin does not know it yet.
+	RetentionMs int64
+	Controls    []ChannelControl
 }
 
 // Append appends the versioned encoding that ParseDirective reads.
@@ -56,6 +58,7 @@ func (d *Directive) Append(dst []byte) []byte {
 	dst = binary.AppendUvarint(append(dst, Version), d.Revision)
 	dst = wire.AppendString(append(dst, byte(d.Status)), d.Reason)
 	dst = binary.AppendUvarint(wire.AppendUint64(dst, uint64(d.Epoch)), d.ModelHash)
+	dst = binary.AppendVarint(dst, d.RetentionMs)
 	hasCheckpoint := d.Checkpoint != Checkpoint{}
 	if dst = wire.AppendBool(dst, hasCheckpoint); hasCheckpoint {
 		dst = d.Checkpoint.AppendFields(dst)
@@ -80,6 +83,7 @@ func ParseDirective(payload []byte) (Directive, error) {
 	directive := Directive{
 		Revision: reader.ReadUvarint(), Status: RegistrationStatus(reader.ReadUvarintMax(uint64(OtherEpoch))),
 		Reason: reader.ReadString(), Epoch: Epoch(reader.ReadUint64()), ModelHash: reader.ReadUvarint(),
+		RetentionMs: reader.ReadVarint(),
 	}
 	if reader.ReadBool() {
 		directive.Checkpoint = ReadCheckpoint(reader)

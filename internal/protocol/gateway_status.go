@@ -22,6 +22,8 @@ type GatewayStatus struct {
 	ClaimantsRefused uint64
 	// LeasesAllowed means that the link has spare capacity for precision leases.
 	LeasesAllowed bool
+	// HealthChanges is news, not state, so Append leaves it to the enclosing report.
+	HealthChanges []HealthChange
 }
 
 func (s *GatewayStatus) listCounters() []*uint64 {

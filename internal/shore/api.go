@@ -37,6 +37,7 @@ func (n *Node) loadAPICredential(path string) (*apiCredential, error) {
 // setAPICredential applies to new connections. Open ones continue.
 func (n *Node) setAPICredential(credential *apiCredential) {
 	n.apiCertificate.Store(&credential.certificate)
+	n.api.SetCertificateExpiry(credential.certificate.Leaf.NotAfter)
 	n.api.SetForwardTLS(&tls.Config{RootCAs: credential.roots})
 }
 
@@ -67,6 +68,7 @@ func (n *Node) startAPI(settings config.Twin) error {
 		Fallback:    dashboard.NewHandler(settings.DemoURL),
 		Logger:      n.logger,
 	})
+	n.api.SetPlannedNodes(settings.Planned)
 	n.setAPICredential(credential)
 	n.workers.Go(func() {
 		if err := n.api.Serve(listener, tlsConfig); err != nil {

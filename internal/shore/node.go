@@ -159,8 +159,8 @@ func completeListen(settings *config.Twin, nodeName string) {
 	settings.Listen.Peer = cmp.Or(settings.Listen.Peer, self.PeerAddress)
 }
 
-// Reload applies the topology, tokens, revocations, removed devices and API certificate of settings, or
-// after an error none of them. It logs any other change, which takes a restart.
+// Reload applies the topology, tokens, revocations, planned and removed devices and API certificate of
+// settings, or after an error none of them. It logs any other change, which takes a restart.
 func (n *Node) Reload(settings config.Twin) error {
 	credential, err := n.loadAPICredential(settings.APICertificate)
 	if err != nil {
@@ -172,10 +172,11 @@ func (n *Node) Reload(settings config.Twin) error {
 	n.credential.SetRevoked(settings.Revoked)
 	n.setRemovedDevices(settings)
 	n.api.SetTokens(settings.Tokens)
+	n.api.SetPlannedNodes(settings.Planned)
 	n.setAPICredential(credential)
 	completeListen(&settings, n.credential.Node)
 	config.WarnOfRestart(n.logger, n.settings, settings, n.credential, settings.Credential,
-		"topology", "tokens", "revoked", "removed_devices", "api_certificate")
+		"topology", "tokens", "revoked", "planned", "removed_devices", "api_certificate")
 	return nil
 }
 

@@ -11,14 +11,17 @@ import (
 // removalInterval is the time until a removal that was lost, or that a restore undid, is proposed again.
 const removalInterval = 500 * time.Millisecond
 
-// removedDevices holds the names of each site's removed devices, as of one topology generation.
+// removedDevices holds the names of each site's removed devices and the retention, as of one topology generation.
 type removedDevices struct {
 	generation uint64
 	bySite     map[string][]string
+	retention  time.Duration
 }
 
 func (n *Node) setRemovedDevices(settings config.Twin) {
-	n.removed.Store(&removedDevices{generation: settings.Topology.Generation, bySite: settings.RemovedDevices})
+	n.removed.Store(&removedDevices{
+		generation: settings.Topology.Generation, bySite: settings.RemovedDevices, retention: settings.Retention,
+	})
 }
 
 // proposeRemovals brings the removed devices of the node's configuration into each site's log.
@@ -31,7 +34,10 @@ func (n *Node) proposeRemovals(ctx context.Context) {
 		}
 		removed := n.removed.Load()
 		for site, group := range n.directory.Load().groups {
-			removal := twin.Removal{Generation: removed.generation, Devices: removed.bySite[site]}
+			removal := twin.Removal{
+				Generation: removed.generation, Devices: removed.bySite[site],
+				RetentionMs: removed.retention.Milliseconds(),
+			}
 			if group.Status().Ready && getMachine(group).Twin.GetRemovalGeneration() < removal.Generation {
 				group.Propose(removal.Append([]byte{kindRemoval}))
 			}

@@ -24,7 +24,7 @@ var File_twinsync_v1_service_proto protoreflect.FileDescriptor
 
 const file_twinsync_v1_service_proto_rawDesc = "" +
 	"\n" +
-	"\x19twinsync/v1/service.proto\x12\vtwinsync.v1\x1a\x1etwinsync/v1/announcement.proto\x1a\x19twinsync/v1/history.proto\x1a\x1ctwinsync/v1/protection.proto\x1a\x18twinsync/v1/status.proto\x1a\x1etwinsync/v1/subscription.proto\x1a\x17twinsync/v1/value.proto2\xfc\f\n" +
+	"\x19twinsync/v1/service.proto\x12\vtwinsync.v1\x1a\x1etwinsync/v1/announcement.proto\x1a\x18twinsync/v1/health.proto\x1a\x19twinsync/v1/history.proto\x1a\x1ctwinsync/v1/protection.proto\x1a\x18twinsync/v1/status.proto\x1a\x1etwinsync/v1/subscription.proto\x1a\x17twinsync/v1/value.proto2\xd7\r\n" +
 	"\vTwinService\x12J\n" +
 	"\tGetValues\x12\x1d.twinsync.v1.GetValuesRequest\x1a\x1e.twinsync.v1.GetValuesResponse\x12N\n" +
 	"\vGetSnapshot\x12\x1d.twinsync.v1.GetValuesRequest\x1a .twinsync.v1.GetSnapshotResponse\x12L\n" +
@@ -49,7 +49,8 @@ const file_twinsync_v1_service_proto_rawDesc = "" +
 	"ListLeases\x12\x1e.twinsync.v1.ListLeasesRequest\x1a\x1f.twinsync.v1.ListLeasesResponse\x12J\n" +
 	"\tListSites\x12\x1d.twinsync.v1.ListSitesRequest\x1a\x1e.twinsync.v1.ListSitesResponse\x12J\n" +
 	"\tGetStatus\x12\x1d.twinsync.v1.GetStatusRequest\x1a\x1e.twinsync.v1.GetStatusResponse\x12P\n" +
-	"\vGetOverview\x12\x1f.twinsync.v1.GetOverviewRequest\x1a .twinsync.v1.GetOverviewResponseB6Z4twinsync.example/twinsync/api/twinsync/v1;twinsyncv1b\x06proto3"
+	"\vGetOverview\x12\x1f.twinsync.v1.GetOverviewRequest\x1a .twinsync.v1.GetOverviewResponse\x12Y\n" +
+	"\x0eGetFleetHealth\x12\".twinsync.v1.GetFleetHealthRequest\x1a#.twinsync.v1.GetFleetHealthResponseB6Z4twinsync.example/twinsync/api/twinsync/v1;twinsyncv1b\x06proto3"
 
 var file_twinsync_v1_service_proto_goTypes = []any{
 	(*GetValuesRequest)(nil),          // 0: twinsync.v1.GetValuesRequest
@@ -70,25 +71,27 @@ var file_twinsync_v1_service_proto_goTypes = []any{
 	(*ListSitesRequest)(nil),          // 15: twinsync.v1.ListSitesRequest
 	(*GetStatusRequest)(nil),          // 16: twinsync.v1.GetStatusRequest
 	(*GetOverviewRequest)(nil),        // 17: twinsync.v1.GetOverviewRequest
-	(*GetValuesResponse)(nil),         // 18: twinsync.v1.GetValuesResponse
-	(*GetSnapshotResponse)(nil),       // 19: twinsync.v1.GetSnapshotResponse
-	(*SubscribeResponse)(nil),         // 20: twinsync.v1.SubscribeResponse
-	(*GetHistoryResponse)(nil),        // 21: twinsync.v1.GetHistoryResponse
-	(*StreamHistoryResponse)(nil),     // 22: twinsync.v1.StreamHistoryResponse
-	(*GetWindowsResponse)(nil),        // 23: twinsync.v1.GetWindowsResponse
-	(*ListAnnouncementsResponse)(nil), // 24: twinsync.v1.ListAnnouncementsResponse
-	(*ListDecisionsResponse)(nil),     // 25: twinsync.v1.ListDecisionsResponse
-	(*EvaluateConditionResponse)(nil), // 26: twinsync.v1.EvaluateConditionResponse
-	(*WatchConditionResponse)(nil),    // 27: twinsync.v1.WatchConditionResponse
-	(*GetAggregateResponse)(nil),      // 28: twinsync.v1.GetAggregateResponse
-	(*GuardResponse)(nil),             // 29: twinsync.v1.GuardResponse
-	(*ListGuardsResponse)(nil),        // 30: twinsync.v1.ListGuardsResponse
-	(*RequestLeaseResponse)(nil),      // 31: twinsync.v1.RequestLeaseResponse
-	(*ReleaseLeaseResponse)(nil),      // 32: twinsync.v1.ReleaseLeaseResponse
-	(*ListLeasesResponse)(nil),        // 33: twinsync.v1.ListLeasesResponse
-	(*ListSitesResponse)(nil),         // 34: twinsync.v1.ListSitesResponse
-	(*GetStatusResponse)(nil),         // 35: twinsync.v1.GetStatusResponse
-	(*GetOverviewResponse)(nil),       // 36: twinsync.v1.GetOverviewResponse
+	(*GetFleetHealthRequest)(nil),     // 18: twinsync.v1.GetFleetHealthRequest
+	(*GetValuesResponse)(nil),         // 19: twinsync.v1.GetValuesResponse
+	(*GetSnapshotResponse)(nil),       // 20: twinsync.v1.GetSnapshotResponse
+	(*SubscribeResponse)(nil),         // 21: twinsync.v1.SubscribeResponse
+	(*GetHistoryResponse)(nil),        // 22: twinsync.v1.GetHistoryResponse
+	(*StreamHistoryResponse)(nil),     // 23: twinsync.v1.StreamHistoryResponse
+	(*GetWindowsResponse)(nil),        // 24: twinsync.v1.GetWindowsResponse
+	(*ListAnnouncementsResponse)(nil), // 25: twinsync.v1.ListAnnouncementsResponse
+	(*ListDecisionsResponse)(nil),     // 26: twinsync.v1.ListDecisionsResponse
+	(*EvaluateConditionResponse)(nil), // 27: twinsync.v1.EvaluateConditionResponse
+	(*WatchConditionResponse)(nil),    // 28: twinsync.v1.WatchConditionResponse
+	(*GetAggregateResponse)(nil),      // 29: twinsync.v1.GetAggregateResponse
+	(*GuardResponse)(nil),             // 30: twinsync.v1.GuardResponse
+	(*ListGuardsResponse)(nil),        // 31: twinsync.v1.ListGuardsResponse
+	(*RequestLeaseResponse)(nil),      // 32: twinsync.v1.RequestLeaseResponse
+	(*ReleaseLeaseResponse)(nil),      // 33: twinsync.v1.ReleaseLeaseResponse
+	(*ListLeasesResponse)(nil),        // 34: twinsync.v1.ListLeasesResponse
+	(*ListSitesResponse)(nil),         // 35: twinsync.v1.ListSitesResponse
+	(*GetStatusResponse)(nil),         // 36: twinsync.v1.GetStatusResponse
+	(*GetOverviewResponse)(nil),       // 37: twinsync.v1.GetOverviewResponse
+	(*GetFleetHealthResponse)(nil),    // 38: twinsync.v1.GetFleetHealthResponse
 }
 var file_twinsync_v1_service_proto_depIdxs = []int32{
 	0,  // 0: twinsync.v1.TwinService.GetValues:input_type -> twinsync.v1.GetValuesRequest
@@ -111,28 +114,30 @@ var file_twinsync_v1_service_proto_depIdxs = []int32{
 	15, // 17: twinsync.v1.TwinService.ListSites:input_type -> twinsync.v1.ListSitesRequest
 	16, // 18: twinsync.v1.TwinService.GetStatus:input_type -> twinsync.v1.GetStatusRequest
 	17, // 19: twinsync.v1.TwinService.GetOverview:input_type -> twinsync.v1.GetOverviewRequest
-	18, // 20: twinsync.v1.TwinService.GetValues:output_type -> twinsync.v1.GetValuesResponse
-	19, // 21: twinsync.v1.TwinService.GetSnapshot:output_type -> twinsync.v1.GetSnapshotResponse
-	20, // 22: twinsync.v1.TwinService.Subscribe:output_type -> twinsync.v1.SubscribeResponse
-	21, // 23: twinsync.v1.TwinService.GetHistory:output_type -> twinsync.v1.GetHistoryResponse
-	22, // 24: twinsync.v1.TwinService.StreamHistory:output_type -> twinsync.v1.StreamHistoryResponse
-	23, // 25: twinsync.v1.TwinService.GetWindows:output_type -> twinsync.v1.GetWindowsResponse
-	24, // 26: twinsync.v1.TwinService.ListAnnouncements:output_type -> twinsync.v1.ListAnnouncementsResponse
-	25, // 27: twinsync.v1.TwinService.ListDecisions:output_type -> twinsync.v1.ListDecisionsResponse
-	26, // 28: twinsync.v1.TwinService.EvaluateCondition:output_type -> twinsync.v1.EvaluateConditionResponse
-	27, // 29: twinsync.v1.TwinService.WatchCondition:output_type -> twinsync.v1.WatchConditionResponse
-	28, // 30: twinsync.v1.TwinService.GetAggregate:output_type -> twinsync.v1.GetAggregateResponse
-	29, // 31: twinsync.v1.TwinService.AddGuard:output_type -> twinsync.v1.GuardResponse
-	29, // 32: twinsync.v1.TwinService.RemoveGuard:output_type -> twinsync.v1.GuardResponse
-	30, // 33: twinsync.v1.TwinService.ListGuards:output_type -> twinsync.v1.ListGuardsResponse
-	31, // 34: twinsync.v1.TwinService.RequestLease:output_type -> twinsync.v1.RequestLeaseResponse
-	32, // 35: twinsync.v1.TwinService.ReleaseLease:output_type -> twinsync.v1.ReleaseLeaseResponse
-	33, // 36: twinsync.v1.TwinService.ListLeases:output_type -> twinsync.v1.ListLeasesResponse
-	34, // 37: twinsync.v1.TwinService.ListSites:output_type -> twinsync.v1.ListSitesResponse
-	35, // 38: twinsync.v1.TwinService.GetStatus:output_type -> twinsync.v1.GetStatusResponse
-	36, // 39: twinsync.v1.TwinService.GetOverview:output_type -> twinsync.v1.GetOverviewResponse
-	20, // [20:40] is the sub-list for method output_type
-	0,  // [0:20] is the sub-list for method input_type
+	18, // 20: twinsync.v1.TwinService.GetFleetHealth:input_type -> twinsync.v1.GetFleetHealthRequest
+	19, // 21: twinsync.v1.TwinService.GetValues:output_type -> twinsync.v1.GetValuesResponse
+	20, // 22: twinsync.v1.TwinService.GetSnapshot:output_type -> twinsync.v1.GetSnapshotResponse
+	21, // 23: twinsync.v1.TwinService.Subscribe:output_type -> twinsync.v1.SubscribeResponse
+	22, // 24: twinsync.v1.TwinService.GetHistory:output_type -> twinsync.v1.GetHistoryResponse
+	23, // 25: twinsync.v1.TwinService.StreamHistory:output_type -> twinsync.v1.StreamHistoryResponse
+	24, // 26: twinsync.v1.TwinService.GetWindows:output_type -> twinsync.v1.GetWindowsResponse
+	25, // 27: twinsync.v1.TwinService.ListAnnouncements:output_type -> twinsync.v1.ListAnnouncementsResponse
+	26, // 28: twinsync.v1.TwinService.ListDecisions:output_type -> twinsync.v1.ListDecisionsResponse
+	27, // 29: twinsync.v1.TwinService.EvaluateCondition:output_type -> twinsync.v1.EvaluateConditionResponse
+	28, // 30: twinsync.v1.TwinService.WatchCondition:output_type -> twinsync.v1.WatchConditionResponse
+	29, // 31: twinsync.v1.TwinService.GetAggregate:output_type -> twinsync.v1.GetAggregateResponse
+	30, // 32: twinsync.v1.TwinService.AddGuard:output_type -> twinsync.v1.GuardResponse
+	30, // 33: twinsync.v1.TwinService.RemoveGuard:output_type -> twinsync.v1.GuardResponse
+	31, // 34: twinsync.v1.TwinService.ListGuards:output_type -> twinsync.v1.ListGuardsResponse
+	32, // 35: twinsync.v1.TwinService.RequestLease:output_type -> twinsync.v1.RequestLeaseResponse
+	33, // 36: twinsync.v1.TwinService.ReleaseLease:output_type -> twinsync.v1.ReleaseLeaseResponse
+	34, // 37: twinsync.v1.TwinService.ListLeases:output_type -> twinsync.v1.ListLeasesResponse
+	35, // 38: twinsync.v1.TwinService.ListSites:output_type -> twinsync.v1.ListSitesResponse
+	36, // 39: twinsync.v1.TwinService.GetStatus:output_type -> twinsync.v1.GetStatusResponse
+	37, // 40: twinsync.v1.TwinService.GetOverview:output_type -> twinsync.v1.GetOverviewResponse
+	38, // 41: twinsync.v1.TwinService.GetFleetHealth:output_type -> twinsync.v1.GetFleetHealthResponse
+	21, // [21:42] is the sub-list for method output_type
+	0,  // [0:21] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -144,6 +149,7 @@ func file_twinsync_v1_service_proto_init() {
 		return
 	}
 	file_twinsync_v1_announcement_proto_init()
+	file_twinsync_v1_health_proto_init()
 	file_twinsync_v1_history_proto_init()
 	file_twinsync_v1_protection_proto_init()
 	file_twinsync_v1_status_proto_init()

@@ -29,6 +29,8 @@ func (p *Printer) PrintStatus(ctx context.Context, options client.Options, site 
 	for _, name := range slices.Sorted(maps.Keys(replicasBySite)) {
 		if !p.printSite(replicasBySite[name]) {
 			unready = append(unready, name)
+		} else if !p.isJSON {
+			p.printHealthSummary(ctx, options, name)
 		}
 	}
 	for _, err := range failures {

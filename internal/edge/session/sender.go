@@ -82,6 +82,7 @@ type Sender struct {
 	unreportedFutureCount uint64
 
 	counters        Counters
+	health          healthState
 	backgroundError error
 	output, scratch []byte
 	report          lan.Report
@@ -113,6 +114,7 @@ func New(options Options, now time.Duration, wallMs int64) *Sender {
 		firstIndex:   options.Spool.EndIndex(),
 		timeline:     newTimeline(now, wallMs),
 		control:      newControl(),
+		health:       newHealthState(now),
 		row:          spool.Row{Qualities: make([]schema.Quality, width), Values: make([]schema.Value, width)},
 		writeTimesMs: make([]int64, width),
 	}
@@ -211,6 +213,7 @@ func (s *Sender) Handle(now time.Duration, wallMs int64, message lan.Message) (e
 	s.updateModel(now)
 	s.updateLanes(now)
 	s.reportCosts(now, lan.IdleReportInterval-2*lan.HeartbeatInterval)
+	s.measureHealth(now, wallMs)
 	s.reportStatus(now)
 	return nil
 }

@@ -70,6 +70,7 @@ func (s *Sender) GetRefusal() string { return s.refusal }
 // reportStatus tells the gateway of changed counters. The need for backfill credit is urgent.
 func (s *Sender) reportStatus(now time.Duration) {
 	status := lan.Status{SpoolLost: s.spool.GetLostRowCount(), TimestampsRefused: s.counters.RefusedTimestampCount}
+	status.Health = s.health.Health
 	if s.control.isAccepted() {
 		status.BackfillPending, _ = s.countBackfillRows()
 	}

@@ -55,6 +55,7 @@ func (s *Sender) WriteAt(now time.Duration, wallMs, timeMs int64, qualities []sc
 		return err
 	}
 	s.timeline.observeCaller(now, wallMs, timeMs)
+	s.health.noteCallerTime(timeMs)
 	s.row.TimeMs, s.row.Provisional = timeMs, false
 	if !s.spool.RemoveRepeats(&s.row) {
 		return s.addUnreportedFutureRows(s.acceptRow(now, true))

@@ -200,4 +200,6 @@ func (discardSink) WriteRow(int64, []schema.Quality, []schema.Value) error { ret
 
 func (discardSink) StartSession() {}
 
+func (discardSink) SetSourceError(error) {}
+
 func (discardSink) SetChannels([]schema.Channel) error { return nil }

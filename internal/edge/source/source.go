@@ -36,6 +36,8 @@ type Sink interface {
 	WriteRow(timeMs int64, qualities []schema.Quality, values []schema.Value) error
 	// StartSession precedes each connection attempt.
 	StartSession()
+	// SetSourceError receives why a session has ended, and nil with the first row of a later one.
+	SetSourceError(err error)
 	// SetChannels precedes the first row for which the peer has changed a channel's type or interval.
 	SetChannels(channels []schema.Channel) error
 }
@@ -163,6 +165,7 @@ func (s *Source) Run(ctx context.Context, sink Sink) error {
 		default:
 			writer.warn(connectWarning, "cannot connect to the source; retrying", err)
 		}
+		writer.setSourceError(err)
 		if writer.isConnected && time.Since(startedAt) >= minStableSession {
 			delay = minRetryDelay
 		}

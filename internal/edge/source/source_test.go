@@ -45,6 +45,8 @@ func (r *Recorder) Now() time.Time {
 
 func (r *Recorder) StartSession() {}
 
+func (r *Recorder) SetSourceError(error) {}
+
 func (r *Recorder) SetChannels(channels []schema.Channel) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

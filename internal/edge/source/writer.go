@@ -41,7 +41,9 @@ type rowWriter struct {
 	hasNewChannels bool
 	// isConnected is set once the current session has reached its peer.
 	isConnected bool
-	sinkError   error
+	// hasSourceError means that the sink holds the error of an earlier session.
+	hasSourceError bool
+	sinkError      error
 	// arrivalTimesMs holds each channel's last time that was derived from an arrival.
 	arrivalTimesMs []int64
 	warnings       map[int]warningState
@@ -68,6 +70,11 @@ func newRowWriter(s *Source, sink Sink) *rowWriter {
 func (w *rowWriter) reportConnected(attributes ...any) {
 	w.isConnected = true
 	w.logger.Info("connected to the source", attributes...)
+}
+
+func (w *rowWriter) setSourceError(err error) {
+	w.hasSourceError = err != nil
+	w.sink.SetSourceError(err)
 }
 
 // widenKind gives kind to an exact channel whose type the channel list leaves open. A Float stays one.
@@ -118,6 +125,9 @@ func (w *rowWriter) writeRow(timeMs int64, isPeerTime bool) error {
 	}
 	if slices.Max(w.qualities) == schema.Absent {
 		return nil
+	}
+	if w.hasSourceError {
+		w.setSourceError(nil)
 	}
 	if w.hasNewChannels {
 		w.hasNewChannels, w.sinkError = false, w.sink.SetChannels(w.ListChannels())

@@ -32,6 +32,8 @@ type Twin struct {
 	Tokens   []Token  `yaml:"tokens"`
 	// Revoked holds the serial numbers of revoked credentials.
 	Revoked []string `yaml:"revoked,omitempty"`
+	// Planned holds each site's gateways and devices, for fleet health.
+	Planned map[string]PlannedNodes `yaml:"planned,omitempty"`
 	// RemovedDevices holds, by site, the devices that have left the plan. They have history but no live
 	// values. A change takes effect only with a higher Topology.Generation.
 	RemovedDevices map[string][]string `yaml:"removed_devices,omitempty"`

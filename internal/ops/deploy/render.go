@@ -62,6 +62,7 @@ func (r *renderer) render(plan *Plan) error {
 			Credential:     credentialName,
 			DataDirectory:  dataName,
 			Topology:       r.next.Topology,
+			Planned:        listPlannedNodes(plan),
 			RemovedDevices: r.next.RemovedDevices,
 			Tokens:         tokens,
 			Revoked:        r.next.Revoked,
@@ -165,7 +166,8 @@ func (r *renderer) updateTopology(plan *Plan) {
 	topology.Sites = PlaceReplicas(siteNames, plan.listActiveTwins(), r.previous.Topology.Sites)
 	r.next.RemovedDevices = r.listRemovedDevices(plan)
 	hasSameDevices := maps.EqualFunc(r.next.RemovedDevices, r.previous.RemovedDevices, slices.Equal)
-	if !reflect.DeepEqual(topology, r.previous.Topology) || !hasSameDevices {
+	r.next.Retention = plan.Retention
+	if !reflect.DeepEqual(topology, r.previous.Topology) || !hasSameDevices || plan.Retention != r.previous.Retention {
 		topology.Generation++
 	}
 	r.next.Topology = topology

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/ops/pki"
@@ -23,6 +24,8 @@ type state struct {
 	Revoked     []string                    `yaml:"revoked"`
 	// RemovedDevices is config.Twin.RemovedDevices.
 	RemovedDevices map[string][]string `yaml:"removed_devices,omitempty"`
+	// Retention is the plan's. Devices learn of a change with the next topology generation.
+	Retention time.Duration `yaml:"retention,omitempty"`
 	// TokenHashes maps a token's name to the hash of its secret.
 	TokenHashes map[string]string `yaml:"token_hashes"`
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 )
 
@@ -89,20 +90,26 @@ func (m *Close) appendBody(dst []byte) []byte {
 
 func (m *Close) readBody(reader *wire.Reader) { m.Segment = reader.ReadUvarint32() }
 
-// Status reports the device's counters, in rows. It is sent after Hello and when one changes,
+// Status reports the device's counters, in rows, and its health. It is sent after Hello and when one changes,
 // at most once a second, and at once when BackfillPending leaves 0.
 type Status struct {
 	// BackfillPending is positive while the device has use for backfill credit.
 	BackfillPending   uint64
 	SpoolLost         uint64
 	TimestampsRefused uint64
+	// Health has no Version until the device has measured it.
+	Health protocol.Health
 }
 
 func (m *Status) appendBody(dst []byte) []byte {
 	dst = binary.AppendUvarint(append(dst, kindStatus), m.BackfillPending)
-	return binary.AppendUvarint(binary.AppendUvarint(dst, m.SpoolLost), m.TimestampsRefused)
+	dst = binary.AppendUvarint(binary.AppendUvarint(dst, m.SpoolLost), m.TimestampsRefused)
+	return m.Health.AppendFields(dst, protocol.AllHealthFields)
 }
 
 func (m *Status) readBody(reader *wire.Reader) {
-	*m = Status{BackfillPending: reader.ReadUvarint(), SpoolLost: reader.ReadUvarint(), TimestampsRefused: reader.ReadUvarint()}
+	*m = Status{
+		BackfillPending: reader.ReadUvarint(), SpoolLost: reader.ReadUvarint(), TimestampsRefused: reader.ReadUvarint(),
+	}
+	m.Health.ReadFields(reader, protocol.AllHealthFields)
 }

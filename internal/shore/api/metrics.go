@@ -13,11 +13,12 @@ import (
 	"twinsync.example/twinsync/internal/shore/api/sitemetrics"
 )
 
-// metrics holds the API's own instruments. No metric has a label per stream or device.
+// metrics holds the API's own instruments. No metric has a label per stream.
 type metrics struct {
 	registry                      *prometheus.Registry
 	requestDuration               *prometheus.HistogramVec
 	openStreams                   *prometheus.GaugeVec
+	certificateExpiry             prometheus.Gauge
 	refusedRequests, missedRanges prometheus.Counter
 }
 
@@ -25,7 +26,7 @@ func newMetrics(s *Server) *metrics {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
-		sitemetrics.Collector{ListSites: s.listLocalSites})
+		sitemetrics.Collector{ListSites: s.listLocalSites, GetHealth: s.getSiteHealth})
 	factory := promauto.With(prometheus.WrapRegistererWithPrefix(sitemetrics.Prefix+"api_", registry))
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "memory_reserved_bytes", Help: "Memory that requests hold."},
 		func() float64 { return float64(s.admission.GetReservedBytes()) })
@@ -39,6 +40,9 @@ func newMetrics(s *Server) *metrics {
 		}, []string{"method", "code"}),
 		openStreams: factory.NewGaugeVec(prometheus.GaugeOpts{Name: "open_streams", Help: "Open streaming calls."},
 			[]string{"method"}),
+		certificateExpiry: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "certificate_expiry_timestamp_seconds", Help: "When the API's certificate expires.",
+		}),
 		refusedRequests: factory.NewCounter(prometheus.CounterOpts{
 			Name: "refused_requests_total", Help: "Requests without a sufficient token.",
 		}),
@@ -46,6 +50,11 @@ func newMetrics(s *Server) *metrics {
 			Name: "missed_ranges_total", Help: "Snapshots sent to subscribers that fell behind.",
 		}),
 	}
+}
+
+// SetCertificateExpiry sets the time that the metrics report for the API's certificate.
+func (s *Server) SetCertificateExpiry(expiry time.Time) {
+	s.metrics.certificateExpiry.Set(float64(expiry.Unix()))
 }
 
 func (m *metrics) newInterceptor() connect.UnaryInterceptorFunc {

@@ -66,14 +66,15 @@ type Options struct {
 
 // Server is the API of one node. It implements http.Handler.
 type Server struct {
-	backend     Backend
-	isConnected func() bool
-	lagLimits   schema.LagLimits
-	logger      *slog.Logger
-	tokens      atomic.Pointer[[]config.Token]
-	mux         *http.ServeMux
-	http        *http.Server
-	metrics     *metrics
+	backend      Backend
+	isConnected  func() bool
+	lagLimits    schema.LagLimits
+	logger       *slog.Logger
+	tokens       atomic.Pointer[[]config.Token]
+	plannedNodes atomic.Pointer[map[string]config.PlannedNodes]
+	mux          *http.ServeMux
+	http         *http.Server
+	metrics      *metrics
 	// lifetime ends at Shutdown, and with it every stream.
 	lifetime    context.Context
 	endLifetime context.CancelFunc
@@ -105,6 +106,7 @@ func New(options Options) *Server {
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	s.metrics = newMetrics(s)
 	s.SetTokens(options.Tokens)
+	s.SetPlannedNodes(nil)
 	s.SetForwardTLS(nil)
 	s.addRoutes(options.Fallback)
 

@@ -40,10 +40,12 @@ type deviceState struct {
 	// guards maps a channel name to its ascending thresholds.
 	guards map[string][]float64
 	leases []leaseShare
+	health deviceHealth
 
 	// isRemoved means that the site's Removal names the device.
 	isRemoved bool
 	expired   expiredReadings
+	rate      rateMeter
 	// published is the View's copy of the lanes, or nil.
 	published *deviceView
 	// queue holds the indexes of the entry's frames that are not applied yet.

@@ -66,6 +66,8 @@ func (s *Site) ListLeases() []Lease {
 // applyGatewayReports stores reports, and revokes all leases if one shows no spare capacity for them.
 func (s *Site) applyGatewayReports(reports []protocol.GatewayStatus) {
 	for _, report := range reports {
+		s.applyHealthChanges(report.Name, report.HealthChanges)
+		report.HealthChanges = nil
 		s.gateways = slices.DeleteFunc(s.gateways, func(old Gateway) bool {
 			return old.Name == report.Name || s.timeMs-old.ReceivedMs > gatewayTimeoutMs
 		})

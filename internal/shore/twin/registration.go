@@ -45,6 +45,7 @@ func (s *Site) routeMessage(index int) {
 		device = newDeviceState(name)
 		s.addDevice(device)
 	}
+	device.noteMessage(s.timeMs, len(message.Payload))
 	if device.isOwner(incarnation) {
 		device.lastMessageMs = s.trafficMs
 	}
@@ -243,7 +244,7 @@ func (s *Site) refuseIncarnation(device *deviceState, incarnation uint64, reason
 
 func (s *Site) sendDirective(device *deviceState, incarnation uint64, directive protocol.Directive) {
 	device.revision++
-	directive.Revision = device.revision
+	directive.Revision, directive.RetentionMs = device.revision, s.removal.RetentionMs
 	s.describeEpoch(device, &directive)
 	if directive.Status == protocol.Accepted {
 		directive.ModelHash = uint64(s.models.getCurrentHash(device.info.Schema.Hash))

@@ -15,16 +15,21 @@ type Removal struct {
 	// Generation orders Removals, because the nodes' configurations change at different times.
 	Generation uint64
 	Devices    []string
+	// RetentionMs is that of the same plan, which devices are told. Options.Retention cannot serve, because
+	// a Directive must be the same on all replicas.
+	RetentionMs int64
 }
 
 // Append appends the encoding that Input.Removals holds.
 func (r *Removal) Append(dst []byte) []byte {
-	return appendList(binary.AppendUvarint(append(dst, removalVersion), r.Generation), r.Devices, wire.AppendString)
+	dst = appendList(binary.AppendUvarint(append(dst, removalVersion), r.Generation), r.Devices, wire.AppendString)
+	return appendTimes(dst, r.RetentionMs)
 }
 
 func readRemoval(reader *wire.Reader) Removal {
 	reader.ExpectVersion("removal", removalVersion)
 	removal := Removal{Generation: reader.ReadUvarint(), Devices: readList(reader, (*wire.Reader).ReadString)}
+	readTimes(reader, &removal.RetentionMs)
 	slices.Sort(removal.Devices)
 	return removal
 }
@@ -52,8 +57,12 @@ func (s *Site) applyRemoval(data []byte) {
 	if removal.Generation <= s.removal.Generation {
 		return
 	}
+	hasNewRetention := removal.RetentionMs != s.removal.RetentionMs
 	s.removal = removal
 	for _, device := range s.devices {
+		if hasNewRetention && device.owner.incarnation != noIncarnation {
+			s.sendControls(device)
+		}
 		if device.isRemoved != s.isRemoved(device.name) {
 			device.isRemoved = !device.isRemoved
 			s.entry.hasRemoval = true

@@ -83,7 +83,7 @@ func (d *deviceState) appendState(dst []byte) []byte {
 		d.lastRefusalMs)
 	dst = wire.AppendBool(wire.AppendUint64(binary.AppendUvarint(dst, d.revision), d.refusedIncarnation),
 		d.isSchemaRequested)
-	dst = d.refill.appendState(dst)
+	dst = d.health.appendState(d.refill.appendState(dst))
 	if dst = wire.AppendBool(dst, d.waiting != nil); d.waiting != nil {
 		dst = appendRegistration(dst, *d.waiting)
 	}
@@ -113,6 +113,7 @@ func (s *state) readDeviceState(reader *wire.Reader, version uint8) {
 	d.isSchemaRequested = reader.ReadBool()
 	if version != versionWithoutEpoch {
 		d.refill = readRefillState(reader)
+		d.health.readState(reader)
 	}
 	if reader.ReadBool() {
 		d.waiting = new(readRegistration(reader))

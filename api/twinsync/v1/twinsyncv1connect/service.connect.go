@@ -81,6 +81,9 @@ const (
 	TwinServiceGetStatusProcedure = "/twinsync.v1.TwinService/GetStatus"
 	// TwinServiceGetOverviewProcedure is the fully-qualified name of the TwinService's GetOverview RPC.
 	TwinServiceGetOverviewProcedure = "/twinsync.v1.TwinService/GetOverview"
+	// TwinServiceGetFleetHealthProcedure is the fully-qualified name of the TwinService's
+	// GetFleetHealth RPC.
+	TwinServiceGetFleetHealthProcedure = "/twinsync.v1.TwinService/GetFleetHealth"
 )
 
 // TwinServiceClient is a client for the twinsync.v1.TwinService service.
@@ -125,6 +128,8 @@ type TwinServiceClient interface {
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
 	// GetOverview returns each device's number of streams by state, and its lag.
 	GetOverview(context.Context, *v1.GetOverviewRequest) (*v1.GetOverviewResponse, error)
+	// GetFleetHealth returns the health of each planned or known device and gateway.
+	GetFleetHealth(context.Context, *v1.GetFleetHealthRequest) (*v1.GetFleetHealthResponse, error)
 }
 
 // NewTwinServiceClient constructs a client for the twinsync.v1.TwinService service. By default, it
@@ -258,6 +263,12 @@ func NewTwinServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(twinServiceMethods.ByName("GetOverview")),
 			connect.WithClientOptions(opts...),
 		),
+		getFleetHealth: connect.NewClient[v1.GetFleetHealthRequest, v1.GetFleetHealthResponse](
+			httpClient,
+			baseURL+TwinServiceGetFleetHealthProcedure,
+			connect.WithSchema(twinServiceMethods.ByName("GetFleetHealth")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -283,6 +294,7 @@ type twinServiceClient struct {
 	listSites         *connect.Client[v1.ListSitesRequest, v1.ListSitesResponse]
 	getStatus         *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
 	getOverview       *connect.Client[v1.GetOverviewRequest, v1.GetOverviewResponse]
+	getFleetHealth    *connect.Client[v1.GetFleetHealthRequest, v1.GetFleetHealthResponse]
 }
 
 // GetValues calls twinsync.v1.TwinService.GetValues.
@@ -453,6 +465,15 @@ func (c *twinServiceClient) GetOverview(ctx context.Context, req *v1.GetOverview
 	return nil, err
 }
 
+// GetFleetHealth calls twinsync.v1.TwinService.GetFleetHealth.
+func (c *twinServiceClient) GetFleetHealth(ctx context.Context, req *v1.GetFleetHealthRequest) (*v1.GetFleetHealthResponse, error) {
+	response, err := c.getFleetHealth.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // TwinServiceHandler is an implementation of the twinsync.v1.TwinService service.
 type TwinServiceHandler interface {
 	// GetValues returns the newest saved value of each stream. It is linearizable.
@@ -495,6 +516,8 @@ type TwinServiceHandler interface {
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
 	// GetOverview returns each device's number of streams by state, and its lag.
 	GetOverview(context.Context, *v1.GetOverviewRequest) (*v1.GetOverviewResponse, error)
+	// GetFleetHealth returns the health of each planned or known device and gateway.
+	GetFleetHealth(context.Context, *v1.GetFleetHealthRequest) (*v1.GetFleetHealthResponse, error)
 }
 
 // NewTwinServiceHandler builds an HTTP handler from the service implementation. It returns the path
@@ -624,6 +647,12 @@ func NewTwinServiceHandler(svc TwinServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(twinServiceMethods.ByName("GetOverview")),
 		connect.WithHandlerOptions(opts...),
 	)
+	twinServiceGetFleetHealthHandler := connect.NewUnaryHandlerSimple(
+		TwinServiceGetFleetHealthProcedure,
+		svc.GetFleetHealth,
+		connect.WithSchema(twinServiceMethods.ByName("GetFleetHealth")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/twinsync.v1.TwinService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case TwinServiceGetValuesProcedure:
@@ -666,6 +695,8 @@ func NewTwinServiceHandler(svc TwinServiceHandler, opts ...connect.HandlerOption
 			twinServiceGetStatusHandler.ServeHTTP(w, r)
 		case TwinServiceGetOverviewProcedure:
 			twinServiceGetOverviewHandler.ServeHTTP(w, r)
+		case TwinServiceGetFleetHealthProcedure:
+			twinServiceGetFleetHealthHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -753,4 +784,8 @@ func (UnimplementedTwinServiceHandler) GetStatus(context.Context, *v1.GetStatusR
 
 func (UnimplementedTwinServiceHandler) GetOverview(context.Context, *v1.GetOverviewRequest) (*v1.GetOverviewResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsync.v1.TwinService.GetOverview is not implemented"))
+}
+
+func (UnimplementedTwinServiceHandler) GetFleetHealth(context.Context, *v1.GetFleetHealthRequest) (*v1.GetFleetHealthResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsync.v1.TwinService.GetFleetHealth is not implemented"))
 }

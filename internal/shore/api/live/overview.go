@@ -35,6 +35,8 @@ type DeviceSummary struct {
 	// highOriginMs is the origin of the newest high sample, or math.MinInt64.
 	highOriginMs, nowMs int64
 	decimatedCount      uint32
+	schema              *schema.Schema
+	channelsWithoutData []string
 }
 
 // SummarizeDevices reads one device per view. A summary needs no consistent cut of the site, and
@@ -61,7 +63,7 @@ func (s *Site) SummarizeDevices() ([]DeviceSummary, error) {
 }
 
 func (s *Site) summarizeValues(device *twin.Device, values []twin.Value, nowMs int64) DeviceSummary {
-	summary := DeviceSummary{name: device.Name, highOriginMs: math.MinInt64, nowMs: nowMs}
+	summary := DeviceSummary{name: device.Name, schema: device.Schema, highOriginMs: math.MinInt64, nowMs: nowMs}
 	for priority := range summary.freshFor {
 		summary.freshFor[priority] = maxDuration
 	}
@@ -78,6 +80,9 @@ func (s *Site) summarizeValues(device *twin.Device, values []twin.Value, nowMs i
 			counts.Widened++
 		default:
 			counts.Fresh++
+		}
+		if s.isWithoutData(&value, nowMs) {
+			summary.channelsWithoutData = append(summary.channelsWithoutData, value.Channel.Name)
 		}
 		if value.Decimated {
 			summary.decimatedCount++

@@ -2,6 +2,7 @@
 package sitemetrics
 
 import (
+	"maps"
 	"math"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -18,6 +19,7 @@ const Prefix = "twinsync_"
 // Collector reports this node's replicas at each scrape, without a barrier.
 type Collector struct {
 	ListSites func() []*live.Site
+	GetHealth func(*live.Site) (*apiv1.GetFleetHealthResponse, error)
 }
 
 // Describe leaves the collector unchecked, because its sites change.
@@ -38,6 +40,9 @@ func (c Collector) Collect(output chan<- prometheus.Metric) {
 		if summaries, err := local.SummarizeDevices(); err == nil {
 			e.emitStreams(summaries)
 		}
+		if health, err := c.GetHealth(local); err == nil {
+			e.emitFleetHealth(health)
+		}
 	}
 }
 
@@ -48,7 +53,9 @@ type emitter struct {
 }
 
 func (e emitter) withLabel(name, value string) emitter {
-	return emitter{e.output, prometheus.Labels{"site": e.labels["site"], name: value}}
+	labels := maps.Clone(e.labels)
+	labels[name] = value
+	return emitter{e.output, labels}
 }
 
 func (e emitter) emit(kind prometheus.ValueType, name, help string, value float64) {

@@ -1,0 +1,83 @@
+package console
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+	"unicode"
+
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/client"
+	"twinsync.example/twinsync/internal/protocol/failover"
+)
+
+// maxProblemRowCount limits the devices that the summary of a site names.
+const maxProblemRowCount = 20
+
+// PrintDeviceHealth prints a row for each device of the sites that match site.
+func (p *Printer) PrintDeviceHealth(ctx context.Context, options client.Options, site string) error {
+	health, err := getFleetHealth(ctx, options, site)
+	p.printText("DEVICE", "STATE", "HEARD", "VERSION", "CHANNELS", "SKEW", "SPOOL", "PENDING", "LOST", "BIT/S",
+		"PROBLEMS")
+	for _, d := range health.GetDevices() {
+		p.printRow(d, d.Site+"/"+d.Device, formatEnum(d.State, "CONNECTION_STATE_"), formatDuration(d.LastHeard),
+			cmp.Or(removeControls(d.Version), "-"), fmt.Sprintf("%d %s", d.ChannelCount, d.ChannelList),
+			d.ClockSkew.AsDuration().String(), fmt.Sprintf("%d%%", d.SpoolFillPercent),
+			strconv.FormatUint(d.RowsPending, 10), strconv.FormatUint(d.RowsLost, 10),
+			strconv.FormatUint(d.BitsPerSecond, 10), formatProblems(d))
+	}
+	return err
+}
+
+func getFleetHealth(ctx context.Context, options client.Options, site string) (*apiv1.GetFleetHealthResponse, error) {
+	options.Timeout = statusTimeout
+	c, err := client.New(options)
+	if err != nil {
+		return nil, err
+	}
+	defer c.Close()
+	return c.GetFleetHealth(ctx, site)
+}
+
+// printHealthSummary prints the number of devices in each state, and the nodes that need attention.
+func (p *Printer) printHealthSummary(ctx context.Context, options client.Options, site string) {
+	health, err := getFleetHealth(ctx, options, site)
+	if err != nil {
+		p.printText("  devices", failover.GetMessage(err))
+		return
+	}
+	for _, gateway := range health.Gateways {
+		if !gateway.Reporting {
+			p.printText("  gateway "+gateway.Gateway, "NOT REPORTING")
+		}
+	}
+	counts := map[apiv1.ConnectionState]int{}
+	var unhealthy []*apiv1.DeviceHealth
+	for _, device := range health.Devices {
+		counts[device.State]++
+		if len(device.Problems) > 0 {
+			unhealthy = append(unhealthy, device)
+		}
+	}
+	p.printText("  devices", fmt.Sprintf("%d connected, %d disconnected, %d never connected; %d with problems",
+		counts[apiv1.ConnectionState_CONNECTION_STATE_CONNECTED],
+		counts[apiv1.ConnectionState_CONNECTION_STATE_DISCONNECTED],
+		counts[apiv1.ConnectionState_CONNECTION_STATE_PLANNED], len(unhealthy)))
+	for _, device := range unhealthy[:min(len(unhealthy), maxProblemRowCount)] {
+		p.printText("  device "+device.Device, formatProblems(device))
+	}
+	if len(unhealthy) > maxProblemRowCount {
+		p.printText("  more devices", "see 'twinsync status --devices'")
+	}
+}
+
+func formatProblems(device *apiv1.DeviceHealth) string {
+	return removeControls(strings.Join(device.Problems, "; "))
+}
+
+// removeControls keeps a device's text from breaking a row or commanding the terminal.
+func removeControls(text string) string {
+	return strings.Join(strings.FieldsFunc(text, unicode.IsControl), " ")
+}

@@ -1,0 +1,69 @@
+package session
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"twinsync.example/twinsync/internal/base/build"
+	"twinsync.example/twinsync/internal/base/duration"
+	"twinsync.example/twinsync/internal/protocol"
+)
+
+// ErrBeyondRetention is a warning of WriteAt.
+var ErrBeyondRetention = errors.New("timestamp is older than the site's retention: history does not keep the reading")
+
+// healthState holds the device's health as of measuredAt, and the oldest timestamp that was not yet compared with
+// the site's retention, or 0.
+type healthState struct {
+	protocol.Health
+	measuredAt        time.Duration
+	oldestUncheckedMs int64
+}
+
+func newHealthState(now time.Duration) healthState {
+	return healthState{
+		Health:     protocol.Health{Version: protocol.LimitHealthText(build.GetVersion())},
+		measuredAt: now - statusInterval,
+	}
+}
+
+// SetSourceError sets the text that tells shore why the device has no readings. Empty clears it.
+func (s *Sender) SetSourceError(text string) { s.health.SourceError = protocol.LimitHealthText(text) }
+
+// measureHealth updates s.health once per statusInterval. wallMs is the wall clock.
+func (s *Sender) measureHealth(now time.Duration, wallMs int64) {
+	h := &s.health
+	if now-h.measuredAt < statusInterval {
+		return
+	}
+	h.measuredAt, h.ClockSkewS = now, 0
+	h.SpoolFillPercent, h.RowsLost = s.spool.GetFillPercent(), s.spool.GetLostRowCount()
+	_, h.RowsPending = s.countBackfillRows()
+	if cluster := s.timeline.cluster.Extrapolate(now); s.timeline.mapped && !cluster.Contains(wallMs) {
+		skew := time.Duration(wallMs-cluster.GetMidpointMs()) * time.Millisecond
+		h.ClockSkewS = int64(skew.Round(time.Second) / time.Second)
+	}
+}
+
+// noteCallerTime notes a timestamp for TakeRetentionWarning.
+func (h *healthState) noteCallerTime(timeMs int64) {
+	if h.oldestUncheckedMs == 0 || timeMs < h.oldestUncheckedMs {
+		h.oldestUncheckedMs = timeMs
+	}
+}
+
+// TakeRetentionWarning returns an ErrBeyondRetention if a row that WriteAt took since the last call is older than
+// the site's retention. Rows from before shore has stated it are checked by the first call after that.
+func (s *Sender) TakeRetentionWarning(now time.Duration) error {
+	retentionMs, oldestMs := s.control.directive.RetentionMs, s.health.oldestUncheckedMs
+	if retentionMs == 0 || oldestMs == 0 || !s.timeline.mapped {
+		return nil
+	}
+	s.health.oldestUncheckedMs = 0
+	if oldestMs >= s.timeline.getLowerMs(now)-retentionMs {
+		return nil
+	}
+	return newRowWarning(oldestMs,
+		fmt.Errorf("%w (%s)", ErrBeyondRetention, duration.Format(time.Duration(retentionMs)*time.Millisecond)))
+}

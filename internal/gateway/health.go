@@ -1,0 +1,172 @@
+package gateway
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"twinsync.example/twinsync/internal/protocol"
+)
+
+const (
+	// healthBytesPerSecond is 0.8 kbps, which leaves a fifth of 1 kbps to repairs and framing.
+	healthBytesPerSecond = 100
+	// overloadCostFactor slows routine changes down while the link has no spare capacity.
+	overloadCostFactor = 4
+	// deviceSilenceTimeout is the silence after which a device with an open connection counts as disconnected.
+	deviceSilenceTimeout = 10 * time.Second
+
+	// A smaller difference from what shore was told is no change.
+	minSpoolFillStep   = 10
+	minRowsPendingStep = 1000
+	minClockSkewStepS  = 2
+	// lossSettleTime is how long RowsLost must be constant before its exact value is sent.
+	lossSettleTime = 10 * time.Second
+
+	urgentFields = protocol.FieldSourceError | protocol.FieldClockSkew | protocol.FieldSpoolFill |
+		protocol.FieldRowsLost
+)
+
+// healthReporter chooses the changes of the devices' health that go to shore, within healthBytesPerSecond for
+// all of them. It queues no change, so a value that changes again before its turn is sent once.
+// See journal/fleet-health.md.
+type healthReporter struct {
+	// isStarted means that shore was told to forget this gateway's earlier connections.
+	isStarted bool
+	entries   map[string]*healthEntry
+	// creditBytes is negative after a change that was larger than it.
+	creditBytes float64
+	creditTime  time.Duration
+}
+
+// healthEntry compares a device's health with what shore was told.
+type healthEntry struct {
+	name              string
+	current, reported protocol.Health
+	// isReported means that shore takes the device for connected.
+	isReported                          bool
+	observedTime, lossTime, changedTime time.Duration
+	// change is due since changedTime, if hasChange.
+	change    protocol.HealthChange
+	hasChange bool
+}
+
+// observe notes the health of a device that is connected at time now.
+func (r *healthReporter) observe(now time.Duration, name string, health *protocol.Health) {
+	entry := r.entries[name]
+	if entry == nil {
+		if r.entries == nil {
+			r.entries = map[string]*healthEntry{}
+		}
+		entry = &healthEntry{name: name}
+		r.entries[name] = entry
+	}
+	if health.RowsLost != entry.current.RowsLost {
+		entry.lossTime = now
+	}
+	entry.current, entry.observedTime = *health, now
+}
+
+// takeChanges returns the changes to send at time now: the urgent ones first, and otherwise the oldest. A
+// device that was not observed at now has disconnected.
+func (r *healthReporter) takeChanges(now time.Duration, hasSpareCapacity bool) (changes []protocol.HealthChange) {
+	if !r.isStarted {
+		r.isStarted, changes = true, []protocol.HealthChange{{}}
+	}
+	r.creditBytes = min(r.creditBytes+(now-r.creditTime).Seconds()*healthBytesPerSecond, healthBytesPerSecond)
+	r.creditTime = now
+	maps.DeleteFunc(r.entries, func(_ string, e *healthEntry) bool { return e.observedTime != now && !e.isReported })
+	var due []*healthEntry
+	for _, entry := range r.entries {
+		if entry.updateChange(now); entry.hasChange {
+			due = append(due, entry)
+		}
+	}
+	slices.SortFunc(due, func(a, b *healthEntry) int {
+		return cmp.Or(a.getRank()-b.getRank(), cmp.Compare(a.changedTime, b.changedTime), cmp.Compare(a.name, b.name))
+	})
+	for _, entry := range due {
+		if r.creditBytes <= 0 {
+			break
+		}
+		cost := len(entry.change.Append(nil))
+		if entry.getRank() > 0 && !hasSpareCapacity {
+			cost *= overloadCostFactor
+		}
+		r.creditBytes -= float64(cost)
+		changes = append(changes, entry.change)
+		entry.markReported()
+	}
+	return changes
+}
+
+// getRank returns 0 for an urgent change and 1 for a routine one.
+func (e *healthEntry) getRank() int {
+	if e.change.Fields == 0 || e.change.Fields&urgentFields != 0 {
+		return 0
+	}
+	return 1
+}
+
+func (e *healthEntry) updateChange(now time.Duration) {
+	if !e.hasChange {
+		e.changedTime = now
+	}
+	e.change, e.hasChange = protocol.HealthChange{Device: e.name}, true
+	if e.observedTime != now {
+		return
+	}
+	e.change.Fields = e.findChangedFields(now)
+	if !e.isReported {
+		e.change.Fields |= protocol.FieldConnection
+	}
+	e.change.Health, e.hasChange = e.current, e.change.Fields != 0
+}
+
+func (e *healthEntry) markReported() {
+	e.isReported, e.hasChange = e.change.Fields != 0, false
+	if e.isReported {
+		e.reported.Merge(&e.current, e.change.Fields)
+	} else {
+		e.reported = protocol.Health{}
+	}
+}
+
+func (e *healthEntry) findChangedFields(now time.Duration) (fields protocol.HealthFields) {
+	current, reported := &e.current, &e.reported
+	isLossSettled := now-e.lossTime >= lossSettleTime
+	for index, isChanged := range [...]bool{
+		current.Version != reported.Version,
+		current.SourceError != reported.SourceError,
+		differsByStep(current.ClockSkewS, reported.ClockSkewS, minClockSkewStepS),
+		differsByStep(current.SpoolFillPercent, reported.SpoolFillPercent, minSpoolFillStep),
+		differsByStep(current.RowsPending, reported.RowsPending,
+			max(min(current.RowsPending, reported.RowsPending), minRowsPendingStep)),
+		differsByStep(current.RowsLost, reported.RowsLost, max(reported.RowsLost, 1)) ||
+			isLossSettled && current.RowsLost != reported.RowsLost,
+	} {
+		if isChanged {
+			fields |= 1 << index
+		}
+	}
+	return fields
+}
+
+// differsByStep reports whether current is at least step away from reported, or has returned to 0.
+func differsByStep[T int64 | uint64](current, reported, step T) bool {
+	return max(current, reported)-min(current, reported) >= step || current == 0 && reported != 0
+}
+
+// takeHealthChanges returns the changes for the status at time now.
+func (c *Core) takeHealthChanges(now time.Duration) []protocol.HealthChange {
+	if !c.isLinkUp {
+		return nil
+	}
+	for _, d := range c.devices {
+		if now-d.heardTime < deviceSilenceTimeout && d.status.Health.Version != "" {
+			c.health.observe(now, d.name, &d.status.Health)
+		}
+	}
+	return c.health.takeChanges(now, c.allocation.AllowsLeases)
+}

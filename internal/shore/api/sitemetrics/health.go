@@ -1,0 +1,39 @@
+package sitemetrics
+
+import (
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+)
+
+func (e emitter) emitFleetHealth(health *apiv1.GetFleetHealthResponse) {
+	for _, gateway := range health.Gateways {
+		e.withLabel("gateway", gateway.Gateway).emitFlag("gateway_reporting",
+			"Whether a planned or known gateway has reported in the last 15 s.", gateway.Reporting)
+	}
+	for _, device := range health.Devices {
+		e.withLabel("device", device.Device).emitDevice(device)
+	}
+}
+
+func (e emitter) emitDevice(device *apiv1.DeviceHealth) {
+	e.emitFlag("device_connected", "Whether a planned or known device is connected.",
+		device.State == apiv1.ConnectionState_CONNECTION_STATE_CONNECTED)
+	if device.State == apiv1.ConnectionState_CONNECTION_STATE_PLANNED {
+		return
+	}
+	e.withLabel("version", device.Version).withLabel("channel_list", device.ChannelList).emitGauge("device_info",
+		"The device's version and the hash of its channel list.", 1)
+	if device.LastHeard != nil {
+		e.emitGauge("device_last_heard_age_seconds", "Time since shore saved a message of the device.",
+			device.LastHeard.AsDuration().Seconds())
+	}
+	e.emitFlag("device_source_error", "Whether the device cannot read its source.", device.SourceError != "")
+	e.emitGauge("device_channels_without_data", "Channels that the source does not deliver.",
+		float64(device.ChannelsWithoutDataCount))
+	e.emitGauge("device_clock_skew_seconds", "The device's wall clock minus cluster time.",
+		device.ClockSkew.AsDuration().Seconds())
+	e.emitGauge("device_spool_fill_ratio", "The share of the spool's size or retention that unsaved rows take.",
+		float64(device.SpoolFillPercent)/100)
+	e.emitGauge("device_pending_rows", "Rows that wait for backfill.", float64(device.RowsPending))
+	e.emitGauge("device_lost_rows", "Unsaved rows that the spool has lost.", float64(device.RowsLost))
+	e.emitGauge("device_payload_bytes_per_second", "The device's saved payload.", float64(device.BitsPerSecond)/8)
+}
