@@ -31,6 +31,7 @@ import (
 	"twinsync.example/twinsync/internal/shore/api/apierror"
 	"twinsync.example/twinsync/internal/shore/api/jsoncodec"
 	"twinsync.example/twinsync/internal/shore/api/live"
+	"twinsync.example/twinsync/internal/shore/api/prometheus"
 )
 
 // Limits on requests. docs/api.md lists them with those of the single methods.
@@ -138,6 +139,8 @@ func (s *Server) addRoutes(fallback http.Handler) {
 		connect.WithInterceptors(s.metrics.newInterceptor(), newRateLimiter(),
 			connect.UnaryInterceptorFunc(admitReplies)))
 	s.mux.Handle(path, allowAnyOrigin(s.RequireRole(config.RoleRead, acceptPlainJSON(handler))))
+
+	s.mux.Handle(prometheus.PathPrefix, s.RequireRole(config.RoleRead, prometheus.NewHandler(s)))
 
 	reflector := grpcreflect.NewStaticReflector(twinsyncv1connect.TwinServiceName, grpchealth.HealthV1ServiceName)
 	s.mux.Handle(grpcreflect.NewHandlerV1(reflector, options))
