@@ -63,6 +63,7 @@ func newLinkSetCommand(configPath *string) *cobra.Command {
 	conditions.Float64("duplicate-percent", 0, "packets delivered twice")
 	conditions.Float64("reorder-percent", 0, "packets that later ones can overtake")
 	conditions.Float64("queue-ms", 0, "queue capacity, as transmission time")
+	conditions.Int("mtu-bytes", 0, "largest IP packet that passes; 0 means no limit")
 	conditions.Bool("uplink-down", false, "drop all packets to the shore; --uplink-down=false ends it")
 	conditions.Bool("downlink-down", false, "drop all packets to the site; --downlink-down=false ends it")
 	command := &cobra.Command{
