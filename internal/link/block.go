@@ -3,6 +3,8 @@ package link
 import (
 	"encoding/binary"
 	"fmt"
+	"math/bits"
+	"slices"
 
 	"twinsync.example/twinsync/internal/base/wire"
 )
@@ -35,32 +37,98 @@ type Block struct {
 	Chunks []Chunk
 }
 
+// The parameters of the two numbers that a table has once.
+const (
+	countParameter = 4
+	baseParameter  = 3
+)
+
+// listHandleRuns divides the chunks into runs of consecutive handles. It returns each run's distance from
+// the previous handle, or from 0, and its length minus 1. A gateway asks its devices for frames in turn,
+// so runs are long.
+func listHandleRuns(chunks []Chunk) (gaps, runLengths []uint32) {
+	var previous uint32
+	for position, item := range chunks {
+		gap := uint32(item.Handle) - previous
+		if position > 0 && gap == 1 {
+			runLengths[len(runLengths)-1]++
+		} else {
+			gaps, runLengths = append(gaps, gap), append(runLengths, 0)
+		}
+		previous = uint32(item.Handle)
+	}
+	return gaps, runLengths
+}
+
+// lengthCode codes the payloads' lengths by their distance from base.
+type lengthCode struct {
+	// isCentered means that base is the median, and distances are zigzag-encoded. Otherwise it is the minimum.
+	isCentered bool
+	base       uint32
+	parameter  int
+}
+
+// chooseLengthCode returns the shorter code for the lengths of chunks, and their distances.
+func chooseLengthCode(chunks []Chunk) (lengthCode, []uint32) {
+	lengths := make([]uint32, len(chunks))
+	for position, item := range chunks {
+		lengths[position] = uint32(len(item.Payload))
+	}
+	sorted := slices.Sorted(slices.Values(lengths))
+	plain, centered := lengthCode{base: sorted[0]}, lengthCode{isCentered: true, base: sorted[len(sorted)/2]}
+	zigzags := make([]uint32, len(lengths))
+	for position, length := range lengths {
+		distance := int32(length - centered.base)
+		zigzags[position], lengths[position] = uint32(distance<<1^distance>>31), length-plain.base
+	}
+	var plainWidth, centeredWidth int
+	plain.parameter, plainWidth = chooseParameter(lengths)
+	centered.parameter, centeredWidth = chooseParameter(zigzags)
+	if centeredWidth < plainWidth {
+		return centered, zigzags
+	}
+	return plain, lengths
+}
+
+// readLength returns a length, which may be negative in a malformed table.
+func (c lengthCode) readLength(table *bitReader) int {
+	distance := int(table.readNumber(c.parameter, 2*MaxPacketSize))
+	if c.isCentered {
+		distance = distance>>1 ^ -(distance & 1)
+	}
+	return int(c.base) + distance
+}
+
 // Append appends the block to dst.
 func (b *Block) Append(dst []byte) []byte {
-	gaps, lengths := make([]uint32, len(b.Chunks)), make([]uint32, len(b.Chunks))
-	fragmentPosition := -1
-	var previous uint16
-	for position, item := range b.Chunks {
-		gaps[position] = uint32(item.Handle - previous)
-		lengths[position] = uint32(len(item.Payload))
-		previous = item.Handle
-		if item.IsFragment {
-			fragmentPosition = position
-		}
-	}
-	gapParameter, lengthParameter := chooseRiceParameter(gaps), chooseRiceParameter(lengths)
-	start := len(dst)
-	dst = append(dst, byte(b.Class)|byte(b.IndexWidth)<<widthShift, byte(gapParameter|lengthParameter<<4))
-	dst = binary.AppendUvarint(binary.AppendUvarint(dst, b.Number), uint64(len(b.Chunks)))
+	first := byte(b.Class) | byte(b.IndexWidth)<<widthShift
+	fragmentPosition := slices.IndexFunc(b.Chunks, func(item Chunk) bool { return item.IsFragment })
 	if fragmentPosition >= 0 {
-		dst[start] |= fragmentFlag
-		dst = binary.AppendUvarint(dst, uint64(fragmentPosition))
+		first |= fragmentFlag
 	}
-	table := bitWriter{data: dst}
+	table := bitWriter{data: binary.AppendUvarint(append(dst, first), b.Number)}
+	table.writeNumber(uint32(len(b.Chunks)), countParameter)
+	if len(b.Chunks) == 0 {
+		return table.finish()
+	}
+	if fragmentPosition >= 0 {
+		table.writeBits(uint32(fragmentPosition), bits.Len(uint(len(b.Chunks)-1)))
+	}
+	gaps, runLengths := listHandleRuns(b.Chunks)
+	gapParameter, _ := chooseParameter(gaps)
+	runParameter, _ := chooseParameter(runLengths)
+	table.writeBits(uint32(gapParameter|runParameter<<parameterWidth), 2*parameterWidth)
+	for run := range gaps {
+		table.writeNumber(gaps[run], gapParameter)
+		table.writeNumber(runLengths[run], runParameter)
+	}
+	code, distances := chooseLengthCode(b.Chunks)
+	table.writeFlag(code.isCentered)
+	table.writeBits(uint32(code.parameter), parameterWidth)
+	table.writeNumber(code.base, baseParameter)
 	for position, item := range b.Chunks {
-		table.writeRice(gaps[position], gapParameter)
 		table.writeBits(uint32(item.Index), b.IndexWidth)
-		table.writeRice(lengths[position], lengthParameter)
+		table.writeNumber(distances[position], code.parameter)
 	}
 	dst = table.finish()
 	for _, item := range b.Chunks {
@@ -71,29 +139,56 @@ func (b *Block) Append(dst []byte) []byte {
 
 // readBlock reads what Block.Append wrote after its first byte. The payloads alias the reader's input.
 func readBlock(first byte, reader *wire.Reader) Block {
-	parameters := reader.ReadUint8()
-	b := Block{
-		Class: Class(first & classMask), IndexWidth: int(first >> widthShift), Number: reader.ReadUvarintMax(MaxNumber),
+	b := newBlock(first, reader)
+	table := &bitReader{source: reader}
+	b.Chunks = make([]Chunk, table.readNumber(countParameter, MaxPacketSize))
+	if len(b.Chunks) == 0 {
+		return b
 	}
+	if first&fragmentFlag != 0 {
+		position := int(table.readBits(bits.Len(uint(len(b.Chunks) - 1))))
+		if position >= len(b.Chunks) {
+			reader.Fail(fmt.Errorf("fragment %d is not among the block's %d chunks", position, len(b.Chunks)))
+			return b
+		}
+		b.Chunks[position].IsFragment = true
+	}
+	readHandles(table, b.Chunks)
+	code := lengthCode{
+		isCentered: table.readBits(1) == 1, parameter: int(table.readBits(parameterWidth)),
+		base: table.readNumber(baseParameter, MaxPacketSize),
+	}
+	lengths := make([]int, len(b.Chunks))
+	for position := range b.Chunks {
+		b.Chunks[position].Index, lengths[position] = uint64(table.readBits(b.IndexWidth)), code.readLength(table)
+	}
+	for position, length := range lengths {
+		b.Chunks[position].Payload = reader.ReadRaw(length)
+	}
+	return b
+}
+
+// newBlock reads a block's number.
+func newBlock(first byte, reader *wire.Reader) Block {
+	b := Block{Class: Class(first & classMask), IndexWidth: int(first >> widthShift)}
 	if b.Class >= ClassCount {
 		reader.Fail(fmt.Errorf("block class %d is unknown", b.Class))
 	}
-	b.Chunks = make([]Chunk, reader.ReadUvarintMax(MaxPacketSize))
-	if first&fragmentFlag != 0 && len(b.Chunks) > 0 {
-		b.Chunks[reader.ReadUvarintMax(uint64(len(b.Chunks)-1))].IsFragment = true
-	}
-	table := bitReader{source: reader}
-	lengths := make([]uint32, len(b.Chunks))
-	var handle uint32
-	for position := range b.Chunks {
-		handle += table.readRice(int(parameters&0x0f), MaxFlowCount-1-handle)
-		b.Chunks[position].Handle, b.Chunks[position].Index = uint16(handle), uint64(table.readBits(b.IndexWidth))
-		lengths[position] = table.readRice(int(parameters>>4), MaxPacketSize)
-	}
-	for position, length := range lengths {
-		b.Chunks[position].Payload = reader.ReadRaw(int(length))
-	}
+	b.Number = reader.ReadUvarintMax(MaxNumber)
 	return b
+}
+
+func readHandles(table *bitReader, chunks []Chunk) {
+	gapParameter, runParameter := int(table.readBits(parameterWidth)), int(table.readBits(parameterWidth))
+	var handle uint32
+	for len(chunks) > 0 {
+		handle += table.readNumber(gapParameter, MaxFlowCount-1-handle)
+		runLength := table.readNumber(runParameter, min(uint32(len(chunks)-1), MaxFlowCount-1-handle))
+		for offset := range runLength + 1 {
+			chunks[offset].Handle = uint16(handle + offset)
+		}
+		handle, chunks = handle+runLength, chunks[runLength+1:]
+	}
 }
 
 // ExpandNumber returns the lowest number from lowest on whose low width bits are truncated.

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
 func TestBlockRoundTrip(t *testing.T) {
@@ -21,7 +23,8 @@ func TestBlockRoundTrip(t *testing.T) {
 		}
 		for range rapid.IntRange(0, 12).Draw(t, "count") {
 			b.Chunks = append(b.Chunks, Chunk{
-				Handle: rapid.Uint16().Draw(t, "handle"), Index: rapid.Uint64Max(1<<b.IndexWidth-1).Draw(t, "index"),
+				Handle:  rapid.OneOf(rapid.Uint16(), rapid.Uint16Max(8), rapid.Uint16Min(65530)).Draw(t, "handle"),
+				Index:   rapid.Uint64Max(1<<b.IndexWidth-1).Draw(t, "index"),
 				Payload: bytes.Repeat([]byte{7}, rapid.IntRange(0, 200).Draw(t, "length")),
 			})
 		}
@@ -36,12 +39,22 @@ func TestBlockRoundTrip(t *testing.T) {
 	})
 }
 
+func TestBlockOfTheFirstReleaseIsRead(t *testing.T) {
+	expected := Block{Class: High, Number: 300, IndexWidth: 2, Chunks: []Chunk{
+		{Handle: 3, Index: 1, Payload: []byte("ab")}, {Handle: 9, Index: 2, Payload: []byte("c")},
+	}}
+	body, err := ParseVersion1Blocks(expect.Must(hex.DecodeString("2102ac02026e69616263")))
+	if err != nil || len(body.Blocks) != 1 || !reflect.DeepEqual(body.Blocks[0].Block, expected) {
+		t.Errorf("ParseVersion1Blocks() = %+v, %v; expected %+v", body, err, expected)
+	}
+}
+
 func TestGoldenPacket(t *testing.T) {
 	b := Block{
 		Class: High, Number: 300, IndexWidth: 2,
 		Chunks: []Chunk{{Handle: 3, Index: 5, Payload: []byte("ab")}, {Handle: 9, Index: 2, Payload: []byte("c")}},
 	}
-	const expected = "0234122102ac02026e69616263"
+	const expected = "02341221ac0244b0045202616263"
 	if actual := hex.EncodeToString(b.Append(PacketHeader{Number: 0x1234}.Append(nil))); actual != expected {
 		t.Errorf("packet is %s, expected %s", actual, expected)
 	}

@@ -103,7 +103,9 @@ type Body struct {
 }
 
 // ParseBody parses data, which the result aliases.
-func ParseBody(data []byte) (Body, error) {
+func ParseBody(data []byte) (Body, error) { return parseBody(data, readBlock) }
+
+func parseBody(data []byte, readBlock func(first byte, reader *wire.Reader) Block) (Body, error) {
 	if len(data) > MaxCommandSize {
 		return Body{}, fmt.Errorf("%d bytes of blocks exceed the limit of %d", len(data), MaxCommandSize)
 	}

@@ -17,7 +17,8 @@ const (
 	commandVersion = 2
 	stateVersion   = 2
 	// outboxVersion is the version of both in the first release, in which a session had a byte stream
-	// in place of feeds, and each report began with an offset in it. Both are skipped: only a gateway
+	// in place of feeds, each report began with an offset in it, and blocks had another table. The stream and
+	// the offset are skipped: only a gateway
 	// of that release could continue such a session, and it is refused.
 	outboxVersion = 1
 )
@@ -94,7 +95,11 @@ func (d *Demux) Apply(dst []protocol.Message, timeMs int64, command []byte) ([]p
 	reader := wire.NewReader(command)
 	version := readStoredVersion(reader, "link command", commandVersion)
 	id := link.ReadIdentity(reader)
-	body, err := link.ParseBody(reader.ReadRest())
+	parse := link.ParseBody
+	if version == outboxVersion {
+		parse = link.ParseVersion1Blocks
+	}
+	body, err := parse(reader.ReadRest())
 	if err := cmp.Or(reader.Err(), err); err != nil {
 		return dst, fmt.Errorf("apply link command: %w", err)
 	}

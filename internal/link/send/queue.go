@@ -14,8 +14,8 @@ import (
 const (
 	// maxQueuedBytes limits the unsent messages of one class.
 	maxQueuedBytes = 64 << 20
-	// ChunkOverhead is the typical size of a chunk's entry in its block's table, rounded up.
-	ChunkOverhead = 2
+	// ChunkOverhead is the typical size of a chunk's entry in its block's table.
+	ChunkOverhead = 1
 	// blockOverhead is the typical size of a block's header.
 	blockOverhead = 8
 )
