@@ -32,8 +32,15 @@ func (s *Sender) IsFaded() bool { return s.estimator.IsFaded() }
 // GetLossRate returns the share of packets that the link loses when it is not saturated.
 func (s *Sender) GetLossRate() float64 { return s.estimator.GetLoss().Rate }
 
-// GetPacketSize returns the bytes that a packet holds within the path MTU as known so far.
-func (s *Sender) GetPacketSize() int { return s.mtu.confirmedSize }
+// maxPacketTime limits a new packet on a slow link. A repair takes the time of three packets, which shortens
+// High's frame interval. Below 220 kbps the extra frames would cost more than the extra headers do.
+const maxPacketTime = 55 * time.Millisecond
+
+// GetPacketSize returns the bytes up to which new blocks fill a packet.
+func (s *Sender) GetPacketSize() int {
+	size := link.MaxMTU * maxPacketTime.Seconds() / s.estimator.GetSendingTime(link.MaxMTU).Seconds()
+	return min(max(int(size)-link.PacketOverhead, link.BasePacketSize), s.mtu.confirmedSize)
+}
 
 // GetMTU returns the largest IP packet that is known to arrive, and whether the search for a larger one has ended.
 func (s *Sender) GetMTU() (size int, isFinal bool) {
@@ -43,7 +50,7 @@ func (s *Sender) GetMTU() (size int, isFinal bool) {
 // getOneWayTime returns the delay of a full packet in one direction. The mean of a uniform jitter is 1.7
 // standard deviations above its minimum.
 func (s *Sender) getOneWayTime() time.Duration {
-	return s.baseRoundTrip.GetValue()/2 + s.estimator.GetSendingTime(s.mtu.confirmedSize) +
+	return s.baseRoundTrip.GetValue()/2 + s.estimator.GetSendingTime(s.GetPacketSize()+link.PacketOverhead) +
 		17*s.estimator.GetJitter()/10
 }
 
@@ -72,7 +79,7 @@ func (s *Sender) GetRepairTime() time.Duration {
 // empty packets, reports and the retransmissions that the measured loss needs.
 func (s *Sender) GetPayloadRate() float64 {
 	const controlRate = 200
-	size := float64(s.mtu.confirmedSize)
+	size := float64(s.GetPacketSize())
 	efficiency := (size - 3 - 2*blockOverhead) / (size + link.PacketOverhead)
 	return max(s.GetCapacity()*efficiency*(1-s.GetLossRate())-controlRate, 0)
 }

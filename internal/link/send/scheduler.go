@@ -156,8 +156,8 @@ func (s *Sender) buildPacket(now time.Duration) *packetBuilder {
 	}
 	if isProbing {
 		// Packets of one size have the same sending time, whatever the link's rate has become.
-		s.counters.Optional += int64(packet.getFreeBytes())
-		packet.data = link.AppendPadding(packet.data, packet.maxSize)
+		s.counters.Optional += int64(max(s.GetPacketSize()-len(packet.data), 0))
+		packet.data = link.AppendPadding(packet.data, s.GetPacketSize())
 	} else if len(packet.blocks) == 0 {
 		return nil
 	}
@@ -180,7 +180,7 @@ func (s *Sender) isDue(now time.Duration, last link.Class) bool {
 			delay = s.policy.BatchDelay
 		}
 		size += queue.queuedBytes
-		if size >= s.mtu.confirmedSize-blockOverhead || queue.getWait(now) >= delay {
+		if size >= s.GetPacketSize()-blockOverhead || queue.getWait(now) >= delay {
 			return true
 		}
 	}
@@ -200,7 +200,7 @@ func (s *Sender) orderClasses(now time.Duration) [link.ClassCount]link.Class {
 
 func (s *Sender) addNewBlock(now time.Duration, packet *packetBuilder, class link.Class) {
 	queueTime := now - s.GetWait(now, class)
-	sent := s.session.queues[class].formBlock(packet.getFreeBytes())
+	sent := s.session.queues[class].formBlock(s.GetPacketSize() - len(packet.data))
 	if sent == nil {
 		return
 	}
@@ -222,7 +222,7 @@ func (s *Sender) addRetransmissions(now time.Duration, packet *packetBuilder) {
 	backlog := 0
 	for _, queue := range s.session.queues {
 		// High ranks with Control, and Low with Normal.
-		if backlog >= s.mtu.confirmedSize-blockOverhead &&
+		if backlog >= s.GetPacketSize()-blockOverhead &&
 			(queue.class == link.Normal || queue.class == link.Backfill) {
 			return
 		}
