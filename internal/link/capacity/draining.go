@@ -40,7 +40,7 @@ func (e *Estimator) updateDraining(now, sendTime time.Duration, queueDelay float
 	}
 	emptyTime := sendTime + convertSeconds(queueDelay+(float64(sentTotal)-last.sentTotal)/(e.rate*e.share))
 	// If no further point arrives, the rest was dropped.
-	nextPointTime := now + 2*max(link.AckInterval, e.GetSendingTime(link.MaxMTU))
+	nextPointTime := now + 2*max(link.AckInterval, e.GetSendingTime(e.packetSize))
 	e.resumeTime = min(emptyTime, max(nextPointTime, e.stateTime+convertSeconds(queueDelay)))
 }
 

@@ -56,7 +56,7 @@ const (
 	minMargin, maxMargin = 0.015, 0.1
 	// rateDrift is the assumed standard deviation of the link's rate from one probe to the next.
 	rateDrift = 0.01
-	// minRate, in bytes per second, is a full packet in each of the parts of a window of 1.5 s.
+	// minRate, in bytes per second, keeps acknowledgements coming: it is seven packets of link.BaseMTU.
 	minRate = 4000
 	// probePause follows a saturation, so that the backlog that it caused has a repair's time to clear.
 	probePause = 1500 * time.Millisecond
@@ -66,6 +66,8 @@ const (
 type Estimator struct {
 	// ceiling is the configured rate, and share this gateway's part of the link.
 	ceiling, share float64
+	// packetSize is that of a full packet, from the IP header inward.
+	packetSize int
 	// rate is the measured rate of the bottleneck, or infinite while the link carries the ceiling.
 	// rateError is its relative standard deviation.
 	rate, rateError float64
@@ -95,7 +97,7 @@ type Estimator struct {
 
 // NewEstimator returns an Estimator that assumes the configured rate, ceiling.
 func NewEstimator(ceiling float64) *Estimator {
-	return &Estimator{ceiling: ceiling, share: 1, rate: math.Inf(1), loss: newLoss()}
+	return &Estimator{ceiling: ceiling, share: 1, packetSize: link.MaxMTU, rate: math.Inf(1), loss: newLoss()}
 }
 
 // GetState returns the state.
@@ -127,12 +129,15 @@ func (e *Estimator) GetProbeDelay() time.Duration {
 	if !e.IsFaded() {
 		return 0
 	}
-	duration, gain := getProbeShape(e.history.noise, e.GetSendingTime(link.MaxMTU))
+	duration, gain := getProbeShape(e.history.noise, e.GetSendingTime(e.packetSize))
 	return convertSeconds(duration.Seconds() * (gain - 1))
 }
 
 // SetShare sets this gateway's part of the link, above 0 and up to 1.
 func (e *Estimator) SetShare(share float64) { e.share = share }
+
+// SetPacketSize sets the size of a full packet, from the IP header inward.
+func (e *Estimator) SetPacketSize(size int) { e.packetSize = size }
 
 // AdoptCapacity takes another gateway's estimate for the whole link.
 func (e *Estimator) AdoptCapacity(capacity float64) {

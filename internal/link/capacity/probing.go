@@ -85,7 +85,7 @@ func convertSeconds(seconds float64) time.Duration {
 }
 
 func (e *Estimator) becomeProbing(now time.Duration) {
-	duration, minGain := getProbeShape(e.history.noise, e.GetSendingTime(link.MaxMTU))
+	duration, minGain := getProbeShape(e.history.noise, e.GetSendingTime(e.packetSize))
 	capacity, gain := e.getLinkCapacity(), max(e.probe.gain, minGain)
 	e.state = Probing
 	e.probe = probe{

@@ -49,6 +49,7 @@ func (s *Sender) Poll(now time.Duration, transmit Transmit) {
 		s.silenceEnd = now + s.primary.roundTrip
 	}
 	s.choosePrimary(now)
+	s.estimator.SetPacketSize(s.GetPacketSize() + link.PacketOverhead)
 	s.pacer.Refill(now, s.estimator.GetPacingRate(now))
 	s.backfill.update(now, s.GetCapacity(), s.IsUp(now) && s.session.queues[link.Backfill].canFormBlock())
 	if s.isStandby || !s.IsUp(now) {
