@@ -60,9 +60,9 @@ func (s *Sender) GetTransitTime() time.Duration {
 }
 
 // getRepairRoundTime returns the time from a lost transmission to the next: the rest of the burst, the
-// way of the next packet, and the acknowledgement, which a gap makes due at once.
+// way of the next packet, and the acknowledgement that shows the gap.
 func (s *Sender) getRepairRoundTime() time.Duration {
-	return s.estimator.GetLoss().BurstTime + 2*s.getOneWayTime() + 2*link.PollInterval
+	return s.estimator.GetLoss().BurstTime + 2*s.getOneWayTime() + link.AckInterval
 }
 
 // GetRepairTime returns the time from the sending of a High block that is lost until it is committed. If
