@@ -37,14 +37,15 @@ func getProbeShape(noise float64, packetTime time.Duration) (time.Duration, floa
 type probeResult struct {
 	// shortfall is the share by which the rate of arrival was below that of sending.
 	shortfall float64
-	// hasChanceLoss means that one packet more than expected was lost, which may be an overflow or not.
+	// hasChanceLoss means that there was one run of loss more than expected, which may be an overflow or not.
 	hasChanceLoss bool
 	// rate passed the bottleneck, in bytes per second, with a standard deviation of rateError times itself.
 	rate, rateError float64
 }
 
-// evaluateProbe fits lines to the arrival times and the delays of points, over the bytes sent.
-func evaluateProbe(points []point, noise float64) (result probeResult, isValid bool) {
+// evaluateProbe fits lines to the arrival times and the delays of points, over the bytes sent. excessShare
+// is the part of them that exceeded the capacity.
+func evaluateProbe(points []point, noise, excessShare float64) (result probeResult, isValid bool) {
 	if len(points) < minProbeSamples {
 		return probeResult{}, false
 	}
@@ -64,20 +65,18 @@ func evaluateProbe(points []point, noise float64) (result probeResult, isValid b
 	result.rate = squareSum / arrivalSum
 	result.rateError = (noise + timeResolution/2) * math.Sqrt(squareSum) / arrivalSum
 	counts, loss := sumCounts(points), points[0].loss
-	crossedShare := loss.getCrossedShare(counts)
-	if crossedShare < 1 {
+	// An overflow drops the excess over the capacity in many runs. Fewer than half as many are random.
+	excessRuns := float64(counts.runCount) - loss.runRate*float64(counts.packetCount)
+	crossedShare := 1.0
+	if excessRuns >= excessShare*float64(counts.packetCount)/2 {
+		crossedShare = loss.getCrossedShare(counts)
 		result.rateError = math.Hypot(result.rateError,
 			math.Sqrt(float64(counts.lostCount))/float64(counts.packetCount))
-		result.hasChanceLoss = float64(counts.lostCount-1) <= loss.Rate*float64(counts.packetCount)
+		result.hasChanceLoss = excessRuns <= 1
 	}
 	result.rate *= crossedShare
 	result.shortfall = 1 - crossedShare*(1-max(delaySum, 0)/arrivalSum)
 	return result, arrivalSum > 0
-}
-
-// hasCarried reports whether the link took most of the step from capacity to probeRate.
-func (r probeResult) hasCarried(probeRate, capacity float64) bool {
-	return r.shortfall < max(1-capacity/probeRate, minProbeGain-1)/3
 }
 
 func convertSeconds(seconds float64) time.Duration {
@@ -106,13 +105,14 @@ func (e *Estimator) finishProbe(now time.Duration) {
 	finished := e.probe
 	points := e.history.points[e.history.findPoint(finished.start):e.history.findPoint(finished.end)]
 	e.state, e.probe = Steady, probe{start: now + probePause}
-	result, isValid := evaluateProbe(points, e.history.noise)
+	excessShare := max(1-e.getLinkCapacity()/finished.rate, 1-1/minProbeGain)
+	result, isValid := evaluateProbe(points, e.history.noise, excessShare)
 	if !isValid {
 		e.probe = probe{start: now, gain: finished.gain}
 		return
 	}
 	result.rate /= e.share
-	hasCarried := result.hasCarried(finished.rate, e.getLinkCapacity())
+	hasCarried := result.shortfall < excessShare/3
 	switch {
 	case !hasCarried && result.hasChanceLoss && !finished.isRepetition:
 		e.probe = probe{start: now, gain: finished.gain, isRepetition: true}
