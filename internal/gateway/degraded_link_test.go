@@ -23,12 +23,20 @@ func TestP2SecondLossDoesNotMakeHighStaleOnAFullLink(t *testing.T) {
 
 func TestP5CollapseOfTheRateWidensAtOnce(t *testing.T) {
 	t.Parallel()
-	s := newTestSite(t, makeConditions(4000), 1, 600)
-	s.setLink(func(conditions *linkemu.Conditions) { conditions.RateKbps = 260 })
-	// No sign of the collapse can reach the gateway within the round trip of 600 ms.
-	if elapsed := s.runUntil(5*time.Second, s.isDegraded); elapsed > 1100*time.Millisecond {
-		t.Errorf("the first lane was widened after %v, expected at most 500 ms after the round trip", elapsed)
+	collapse := func(sampleBits float64, hasReacted func(*testSite) bool) *testSite {
+		s := newTestSite(t, makeConditions(4000), 1, 600)
+		s.sampleBits = sampleBits
+		s.setLink(func(conditions *linkemu.Conditions) { conditions.RateKbps = 260 })
+		// No sign of the collapse can reach the gateway within the round trip of 600 ms.
+		if elapsed := s.runUntil(5*time.Second, func() bool { return hasReacted(s) }); elapsed > 1100*time.Millisecond {
+			t.Errorf("%v bits: the gateway reacted after %v, expected at most 500 ms after the round trip",
+				sampleBits, elapsed)
+		}
+		return s
 	}
+	collapse(1.5, (*testSite).isDegraded)
+	// At 1 bit per sample the lag limits absorb the first backlog, so only the estimate must fall at once.
+	s := collapse(1, func(s *testSite) bool { return convertToKbps(s.cores[0].sender.GetCapacity()) <= 260 })
 	s.run(10 * time.Second)
 	s.expectLag(schema.High, 1, 2*time.Second)
 }
@@ -48,7 +56,8 @@ func TestP5SurgeIsAnsweredOnceAndUndoneSoon(t *testing.T) {
 	s.expectLag(schema.Low, 0.99, 10*time.Second)
 	s.sampleBits = 0.6
 	if elapsed := s.runUntil(time.Minute, func() bool { return !s.isDegraded() }); elapsed > 8*time.Second {
-		t.Errorf("nominal bounds returned after %v, expected at most 8 s, which leaves 2 s for a frame to arrive", elapsed)
+		t.Errorf("nominal bounds returned after %v, expected at most 8 s, which leaves 2 s for a frame to arrive",
+			elapsed)
 	}
 }
 
@@ -78,7 +87,9 @@ func TestFullPacketsDoNotShortenTheHighInterval(t *testing.T) {
 
 func TestP2StandbyTakesOverAtTheFadedRate(t *testing.T) {
 	t.Parallel()
-	for rateKbps, maxLag := range map[float64]time.Duration{4000: 700 * time.Millisecond, 400: 2 * time.Second, 150: 3 * time.Second} {
+	for rateKbps, maxLag := range map[float64]time.Duration{
+		4000: 700 * time.Millisecond, 400: 2 * time.Second, 150: 3 * time.Second,
+	} {
 		// The offsets cover the period of the standby's empty packets.
 		for offset := time.Duration(0); offset < time.Second; offset += 300 * time.Millisecond {
 			t.Run(fmt.Sprint(rateKbps, "kbps/", offset), func(t *testing.T) {
@@ -92,8 +103,10 @@ func TestP2StandbyTakesOverAtTheFadedRate(t *testing.T) {
 				for range 100 {
 					s.run(testRowPeriod)
 					_, shed := s.countDegraded()
-					if kbps := float64(convertToKbps(s.cores[0].sender.GetCapacity())); kbps < 0.8*rateKbps || kbps > 1.2*rateKbps || shed[schema.High] > 0 {
-						t.Fatalf("at %v the capacity is %v kbps and %d High lanes are shed, expected about %v and 0", s.now, kbps, shed[schema.High], rateKbps)
+					if kbps := float64(convertToKbps(s.cores[0].sender.GetCapacity())); kbps < 0.8*rateKbps ||
+						kbps > 1.2*rateKbps || shed[schema.High] > 0 {
+						t.Fatalf("at %v the capacity is %v kbps and %d High lanes are shed, expected about %v and 0",
+							s.now, kbps, shed[schema.High], rateKbps)
 					}
 				}
 				s.expectLag(schema.High, 1, maxLag)
