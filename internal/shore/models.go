@@ -11,15 +11,12 @@ import (
 	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/codec"
 	"twinsync.example/twinsync/internal/shore/cluster"
+	"twinsync.example/twinsync/internal/shore/training"
 	"twinsync.example/twinsync/internal/shore/twin"
 )
 
-const (
-	// ModelPartInterval is the time between the proposals of a model's parts.
-	ModelPartInterval = 50 * time.Millisecond
-	// importInterval is the time until a leader notices a channel list that lacks its initial model.
-	importInterval = 500 * time.Millisecond
-)
+// importInterval is the time until a leader notices a channel list that lacks its initial model.
+const importInterval = 500 * time.Millisecond
 
 // findModel is the receive.ObjectSource of a site. An object's name is a model's hash. A gateway
 // repeats its request, so a failed read only delays the download.
@@ -32,23 +29,16 @@ func (m *Machine) findModel(name string) ([]byte, bool) {
 	return data, err == nil
 }
 
-// GetUploadCommand returns the log command with the next part of upload, or nil once that is saved.
-// The leader proposes it every ModelPartInterval.
-func (m *Machine) GetUploadCommand(upload *twin.ModelUpload) []byte {
-	if command, isNeeded := m.Twin.AppendNextModelPart([]byte{kindModel}, upload); isNeeded {
-		return command
-	}
-	return nil
-}
-
-// GetImportCommand is GetUploadCommand for the first of uploads that the site should import.
+// GetImportCommand returns the log command with the next part of the first of uploads that the site should
+// import, or nil. The leader proposes it every training.ProposalInterval.
 func (m *Machine) GetImportCommand(uploads []*twin.ModelUpload) []byte {
-	if len(uploads) == 0 {
-		return nil
-	}
 	for _, model := range m.Twin.ListModels() {
-		if index := slices.IndexFunc(uploads, model.NeedsImport); index >= 0 {
-			return m.GetUploadCommand(uploads[index])
+		index := slices.IndexFunc(uploads, model.NeedsImport)
+		if index < 0 {
+			continue
+		}
+		if command, isNeeded := m.Twin.AppendNextModelPart([]byte{kindModel}, uploads[index]); isNeeded {
+			return command
 		}
 	}
 	return nil
@@ -65,7 +55,8 @@ func readInitialModels(paths []string) (uploads []*twin.ModelUpload, err error) 
 		if err != nil {
 			return nil, fmt.Errorf("initial_models: %s: %w", path, err)
 		}
-		if slices.ContainsFunc(uploads, func(other *twin.ModelUpload) bool { return other.SchemaHash == upload.SchemaHash }) {
+		hasSameSchema := func(other *twin.ModelUpload) bool { return other.SchemaHash == upload.SchemaHash }
+		if slices.ContainsFunc(uploads, hasSameSchema) {
 			return nil, fmt.Errorf("initial_models: %s is for the same channel list as an earlier file", path)
 		}
 		uploads = append(uploads, upload)
@@ -88,7 +79,7 @@ func (n *Node) importModels(ctx context.Context, uploads []*twin.ModelUpload) {
 			}
 			if command := getMachine(group).GetImportCommand(uploads); command != nil {
 				group.Propose(command)
-				interval = ModelPartInterval
+				interval = training.ProposalInterval
 			}
 		}
 	}

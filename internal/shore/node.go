@@ -84,6 +84,7 @@ func Start(settings config.Twin, logger *slog.Logger) (*Node, error) {
 	n.workers.Go(func() { n.followGroups(ctx) })
 	n.workers.Go(func() { n.proposeRemovals(ctx) })
 	n.workers.Go(func() { n.importModels(ctx, initialModels) })
+	n.workers.Go(func() { n.trainModels(ctx, settings.Training) })
 	return n, nil
 }
 

@@ -11,6 +11,7 @@ import (
 	"twinsync.example/twinsync/internal/modelpool"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore"
+	"twinsync.example/twinsync/internal/shore/training"
 	"twinsync.example/twinsync/internal/shore/twin"
 )
 
@@ -77,7 +78,7 @@ func (s *simulation) scheduleModelChanges() {
 
 // importModels proposes the next part of a model that the site lacks.
 func (r *replicaProcess) importModels(machine *shore.Machine) {
-	if len(r.uploads) == 0 || !r.modelTicker.isDue(r.now, shore.ModelPartInterval) {
+	if len(r.uploads) == 0 || !r.modelTicker.isDue(r.now, training.ProposalInterval) {
 		return
 	}
 	if status := r.getStatus(); !status.IsLeader || !status.Ready {

@@ -42,7 +42,14 @@ type site struct {
 
 func newSite(t *testing.T, group deploy.DeviceGroup) *site {
 	t.Helper()
-	s := &site{shore: planShore(t), start: time.Now().Add(-time.Hour).Truncate(time.Second)}
+	return startSite(planShore(t), group)
+}
+
+// startSite adds the site to planned, and starts its twins and its gateway.
+func startSite(planned *shore, group deploy.DeviceGroup) *site {
+	t := planned.t
+	t.Helper()
+	s := &site{shore: planned, start: time.Now().Add(-time.Hour).Truncate(time.Second)}
 	group.Names, group.Channels = []string{filepath.Base(deviceNode)}, "channels.csv"
 	channelsPath := filepath.Join(t.TempDir(), group.Channels)
 	s.requireSuccess(os.WriteFile(channelsPath, []byte(channelList), 0o600))

@@ -42,8 +42,9 @@ type Twin struct {
 	Retention      time.Duration `yaml:"retention,omitempty"`
 	LagLimits      LagLimits     `yaml:"lag_limits,omitempty"`
 	// APIMemoryMiB is the memory budget of all API requests.
-	APIMemoryMiB int64 `yaml:"api_memory_mib,omitempty"`
-	// InitialModels holds files with codec models. A site uses each for its channel list until it has trained its own.
+	APIMemoryMiB int64    `yaml:"api_memory_mib,omitempty"`
+	Training     Training `yaml:"training,omitempty"`
+	// InitialModels holds files with codec models, each for a channel list that has none from its own history.
 	InitialModels []string `yaml:"initial_models,omitempty"`
 	// DemoURL is the demo's control endpoint. It enables the dashboard's demo controls.
 	DemoURL string `yaml:"demo_url,omitempty"`
@@ -110,7 +111,7 @@ func (t *Token) Validate() error {
 func (c *Twin) Complete(directory string) error {
 	problems := []error{
 		ResolvePath("credential", &c.Credential, directory), ResolvePath("data_dir", &c.DataDirectory, directory),
-		c.Topology.Validate(), c.LagLimits.validate(),
+		c.Topology.Validate(), c.LagLimits.validate(), c.Training.complete(),
 	}
 	if c.APICertificate != "" {
 		problems = append(problems, ResolvePath("api_certificate", &c.APICertificate, directory))

@@ -33,6 +33,7 @@ type Plan struct {
 	Tokens    []Token          `yaml:"tokens"`
 	Retention time.Duration    `yaml:"retention,omitempty"`
 	LagLimits config.LagLimits `yaml:"lag_limits,omitempty"`
+	Training  config.Training  `yaml:"training,omitempty"`
 	// APIMemoryMiB applies to each twin.
 	APIMemoryMiB int64 `yaml:"api_memory_mib,omitempty"`
 }

@@ -73,6 +73,7 @@ func (r *renderer) render(plan *Plan) error {
 			Retention:      plan.Retention,
 			APIMemoryMiB:   plan.APIMemoryMiB,
 			LagLimits:      plan.LagLimits,
+			Training:       plan.Training,
 		})
 		if err != nil {
 			return err

@@ -24,9 +24,9 @@ const (
 type ModelOrigin struct {
 	// IsImported means that the model came from a file. The other fields are then 0.
 	IsImported bool
-	// HistoryRowCount and PeakBytesPerRow are those of the history.Survey from which it was trained.
+	// HistoryRowCount and PeakBytesPerSecond are those of the history from which it was trained.
 	HistoryRowCount uint64
-	PeakBytesPerRow float64
+	PeakBytesPerSecond float64
 }
 
 // ModelUpload is a model on its way into the log.
@@ -82,12 +82,12 @@ func readModelPart(reader *wire.Reader) modelPart {
 
 func appendModelOrigin(dst []byte, origin ModelOrigin) []byte {
 	dst = binary.AppendUvarint(wire.AppendBool(dst, origin.IsImported), origin.HistoryRowCount)
-	return wire.AppendFloat64(dst, origin.PeakBytesPerRow)
+	return wire.AppendFloat64(dst, origin.PeakBytesPerSecond)
 }
 
 func readModelOrigin(reader *wire.Reader) ModelOrigin {
 	return ModelOrigin{
-		IsImported: reader.ReadBool(), HistoryRowCount: reader.ReadUvarint(), PeakBytesPerRow: reader.ReadFloat64(),
+		IsImported: reader.ReadBool(), HistoryRowCount: reader.ReadUvarint(), PeakBytesPerSecond: reader.ReadFloat64(),
 	}
 }
 
