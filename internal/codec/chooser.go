@@ -22,6 +22,10 @@ const (
 	// The adaptive predictor codes a segment's first warmUpScanCount scans at the nominal bounds, unless the
 	// model would save more than maxWarmUpBits per sample and maxWarmUpExcess per channel.
 	warmUpScanCount, maxWarmUpBits, maxWarmUpExcess = 300, 0.6, 16
+	// Frames with fewer than minComparedScanCount scans that follow within minComparedIntervalMs are
+	// compared only for comparedScanCount of every comparisonPeriod scans, which count samplingWeight times.
+	minComparedScanCount, minComparedIntervalMs         = 4, 450
+	comparedScanCount, comparisonPeriod, samplingWeight = 4, 48, 4
 	// expertSwitchBits is the cost of naming another expert.
 	expertSwitchBits = 8
 )
@@ -45,15 +49,20 @@ type chooser struct {
 	// warmUpExcess is the number of bits by which the recent warm-up has cost more than maxWarmUpBits per sample.
 	warmUpExcess float32
 	meanScanBits float32
+	// The last frame ended at previousMs. isSampling means that only some such frames are compared, and
+	// isPaused that it was not.
+	isSampling, isPaused bool
+	previousMs           int64
 	// advantage is the number of bits that the model has recently saved, or would have.
 	advantage float32
 }
 
 // trialSpace is the temporary storage of a chooser.
 type trialSpace struct {
-	coder   entropy.Coder
-	data    []byte
-	planner trained.Planner
+	coder    entropy.Coder
+	data     []byte
+	planner  trained.Planner
+	adaptive adaptive.Lane
 	// states holds one State for each number of channels.
 	states map[int]*trained.State
 }
@@ -93,7 +102,9 @@ func (h *chooser) setModel(model *Model, part *trained.Lane) {
 func (h *chooser) continueScan(l *lane, w *workspace) {
 	f := &w.frame
 	if h.shadow != nil {
-		w.trial.countBits(func(c *entropy.Coder) { h.shadow.Code(c, &f.Samples) })
+		if !h.isPaused {
+			w.trial.countBits(func(c *entropy.Coder) { h.shadow.Code(c, &f.Samples) })
+		}
 		l.predictors.state.FindJumps(f)
 	} else if h.probe != nil {
 		h.probe.FindJumps(f)
@@ -144,13 +155,17 @@ func (h *chooser) selectPredictor(l *lane, w *workspace) selection {
 		return h.selectAdaptive(l)
 	}
 	s := &l.predictors
+	if h.pause(l, w, candidates) {
+		return s.selection
+	}
 	start := h.probe
 	current := h.probeIndex
 	adaptiveLane := h.shadow
 	if s.selection.isTrained {
 		start, current = s.state, s.selection.expertIndex
 	} else {
-		adaptiveLane = s.adaptive.Copy()
+		adaptiveLane = &w.trial.adaptive
+		adaptiveLane.CopyFrom(&s.adaptive)
 	}
 	if start == nil || s.selection.isTrained && s.selection.hash != h.model.hash {
 		current = -1
@@ -164,7 +179,11 @@ func (h *chooser) selectPredictor(l *lane, w *workspace) selection {
 	if l.parameters.current.Decimated != s.isDecimated {
 		h.advantage = 0
 	}
-	h.advantage = min(max(h.advantage+float32(adaptiveBits*(1+modelBonus))-modelBits, -limit), limit+entryBits)
+	saving := float32(adaptiveBits*(1+modelBonus)) - modelBits
+	if h.isSampling {
+		saving = float32(saving * samplingWeight)
+	}
+	h.advantage = min(max(h.advantage+saving, -limit), limit+entryBits)
 	isWarmingUp := !s.selection.isTrained && h.warmUp(l, &w.frame, adaptiveBits-modelBits)
 	switch {
 	case s.selection.isTrained && h.advantage < -threshold:
@@ -183,6 +202,32 @@ func (h *chooser) selectPredictor(l *lane, w *workspace) selection {
 		h.countAdaptiveBits(l, w, h.shadow)
 	}
 	return selection{isTrained: true, hash: h.model.hash, expertIndex: index}
+}
+
+// pause reports whether w.frame keeps the predictor in use without a comparison, and prepares it for that.
+// A lane that sends each scan at once has spare capacity, and comparing all its frames would take ten
+// times as long as coding them.
+func (h *chooser) pause(l *lane, w *workspace, candidates []int) bool {
+	s, f, p := &l.predictors, &w.frame, &l.parameters.current
+	timeMs := w.table.Times[len(w.table.Times)-1]
+	isFrequent := f.ScanCount < minComparedScanCount && uint64(timeMs-h.previousMs) < minComparedIntervalMs
+	isValid := !s.selection.isTrained ||
+		s.selection.hash == h.model.hash && slices.Contains(candidates, s.selection.expertIndex) &&
+			!s.state.ExceedsTraining(h.part.Experts[s.selection.expertIndex])
+	// The identity spreads the comparisons of a site's lanes.
+	isDue := (l.scans.GetScanCount()+l.identity)%comparisonPeriod < comparedScanCount
+	wasPaused := h.isPaused
+	h.previousMs, h.isSampling = timeMs, isFrequent && isValid && p.Level == 0 && !p.Decimated
+	h.isPaused = h.isSampling && !isDue
+	switch {
+	case h.isPaused && s.selection.isTrained:
+		s.state.FindJumps(f)
+	case h.isPaused:
+		h.probe = nil
+	case wasPaused && h.shadow != nil:
+		resumeAdaptive(h.shadow, s.state, l.bounds.Quantizers, s.isDecimated)
+	}
+	return h.isPaused
 }
 
 // warmUp reports whether the adaptive predictor should go on with f although the model would save
@@ -230,7 +275,7 @@ func (h *chooser) tryExperts(
 		state.FindJumps(f)
 		w.trial.planner.Plan(state, h.part, expert, f, pathCount)
 		bitCount := w.trial.countBits(func(c *entropy.Coder) { state.Code(c, h.part, expert, f) })
-		return bitCount + float32(expertSwitchBits*numeric.ToInt(index != current))
+		return bitCount + float32(expertSwitchBits*numeric.ToInt(current >= 0 && index != current))
 	}
 	best, bestBits = candidates[min(h.rank, len(candidates)-1)], 0
 	first, last := best, best

@@ -10,6 +10,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"twinsync.example/twinsync/internal/codec/internal/numeric"
 	"twinsync.example/twinsync/internal/codec/internal/signal"
 	"twinsync.example/twinsync/internal/codec/train"
 	"twinsync.example/twinsync/internal/schema"
@@ -241,4 +242,20 @@ func FuzzDecodeTrained(f *testing.F) {
 		decoder.SetModelResolver(resolveAmong(model))
 		decoder.SetReference(s.lanes[schema.High].decoder)
 	})
+}
+
+func TestLaneThatSendsEachRowAtOnceLeavesAModelThatStopsFitting(t *testing.T) {
+	s := newSite(loadGoldenModel(t), 11)
+	s.measure(t, 10, schema.Parameters{})
+	normal := s.lanes[schema.Normal]
+	for _, isForeign := range []bool{false, true} {
+		s.isForeign = isForeign
+		for range []int{60, 300}[numeric.ToInt(isForeign)] {
+			run := s.generate(1)
+			normal.sendFrame(t, &run[schema.Normal], schema.Parameters{})
+		}
+		if _, isUsed := normal.decoder.GetModelHash(); isUsed == isForeign {
+			t.Errorf("the model is in use: %v; the signal is foreign: %v", isUsed, isForeign)
+		}
+	}
 }

@@ -169,6 +169,13 @@ func TestModelOfOtherTurbinesLowersTheStormsPeak(t *testing.T) {
 	}
 	trained, err := Run(t.Context(), w, options)
 	expect.NoError(t, err)
+	// Frames of one row are compared only now and then, which must still find the model.
+	options.FrameIntervals = FrameIntervals{time.Millisecond, time.Millisecond, time.Millisecond}
+	trainedRows := expect.Must(Run(t.Context(), w, options)).Nominal
+	options.Models = nil
+	if coldRows := expect.Must(Run(t.Context(), w, options)).Nominal; trainedRows.MeanKbps > 0.95*coldRows.MeanKbps {
+		t.Errorf("frames of one row: trained %+v, cold %+v", trainedRows, coldRows)
+	}
 	if trained.BoundViolations > 0 || trained.HighNominal.SustainedKbps > 0.75*cold.HighNominal.SustainedKbps {
 		t.Errorf("trained: %+v with %d violations; cold: %+v", trained.HighNominal, trained.BoundViolations,
 			cold.HighNominal)

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 
-	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/codec/internal/entropy"
 	"twinsync.example/twinsync/internal/codec/internal/numeric"
 	"twinsync.example/twinsync/internal/codec/internal/residual"
@@ -120,22 +119,38 @@ func (l *Lane) Code(c *entropy.Coder, samples *residual.Samples) (correctionCoun
 	return correctionCount
 }
 
-// Copy returns a copy of l that keeps its inputs.
-func (l *Lane) Copy() *Lane {
-	fork, state := new(Lane), new(entropy.StateVisitor)
-	quantizers := make([]residual.Quantizer, len(l.isSkipped))
-	for index := range quantizers {
-		quantizers[index] = l.fullRate.channels[index].Quantizer
+// CopyFrom makes l a copy of other that keeps its inputs. It reuses the storage of l.
+func (l *Lane) CopyFrom(other *Lane) {
+	l.fullRate.copyFrom(&other.fullRate)
+	l.isDecimated, l.isSkipped = other.isDecimated, append(l.isSkipped[:0], other.isSkipped...)
+	l.decimated = nil
+	if other.decimated != nil {
+		l.decimated = new(Predictor)
+		l.decimated.copyFrom(other.decimated)
 	}
-	fork.Allocate(quantizers)
-	l.VisitState(state)
-	fork.VisitState(&entropy.StateVisitor{Reader: wire.NewReader(state.Data)})
-	return fork
+}
+
+func (p *Predictor) copyFrom(other *Predictor) {
+	channels, series := append(p.channels[:0], other.channels...), p.history.series
+	numbers := append(p.filterNumbers[:0], other.filterNumbers...)
+	inputs := append(p.filterInputs[:0], other.filterInputs...)
+	*p = *other
+	p.channels, p.selector = channels, nil
+	p.filterNumbers, p.filterInputs = numbers, inputs
+	for index := range series {
+		p.history.series[index].numbers = append(series[index].numbers[:0], other.history.series[index].numbers...)
+	}
+	for index := range channels {
+		f := &channels[index].filter
+		f.numbers, numbers = numbers[:len(f.numbers)], numbers[len(f.numbers):]
+		f.extraInputs, inputs = inputs[:len(f.extraInputs)], inputs[len(f.extraInputs):]
+	}
 }
 
 // Fork returns a copy of an encoder's l, which takes over the choice of inputs until Join.
 func (l *Lane) Fork() *Lane {
-	fork := l.Copy()
+	fork := new(Lane)
+	fork.CopyFrom(l)
 	fork.fullRate.selector = l.fullRate.selector
 	if l.decimated != nil {
 		fork.decimated.selector = l.decimated.selector
@@ -143,7 +158,7 @@ func (l *Lane) Fork() *Lane {
 	return fork
 }
 
-// Join makes l choose inputs again, at once, from the rows that fork has seen.
+// Join makes l choose inputs again, at once, from the rows that its fork has seen.
 func (l *Lane) Join() {
 	if selector := l.fullRate.selector; selector != nil && selector.rowCount >= firstReviewAge {
 		selector.nextReview = selector.rowCount + changeInterval

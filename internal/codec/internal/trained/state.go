@@ -365,3 +365,13 @@ func (s *State) VisitState(v *entropy.StateVisitor) {
 
 // GetResiduals returns the probabilities as the state has adapted them.
 func (s *State) GetResiduals() residual.Model { return s.residuals }
+
+// ExceedsTraining reports whether the recent residuals are much larger than those that e was trained on.
+func (s *State) ExceedsTraining(e *Expert) bool {
+	const maxRatio = 2
+	var recent, trained float32
+	for channel, magnitude := range e.Magnitudes {
+		recent, trained = recent+s.GetMagnitude(channel), trained+magnitude+activityFloor
+	}
+	return recent > float32(maxRatio*trained)
+}
