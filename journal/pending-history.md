@@ -62,6 +62,8 @@ All data is simulated.
   and a fade.
 - That test failed on 7 of its first 60 seeds, with skipped readings in no gap. Gaps ended at cluster time, and a source
   clock may lead by 2 s. They now extend to the live value, and 100 seeds pass.
+- A planted bug that skips events survived those fault runs too: the checker excuses a skip near any fault or keyframe.
+  `TestDecimationHidesNoEvent` has a fade and no fault, and finds it.
 
 ## Left open
 

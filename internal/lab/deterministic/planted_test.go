@@ -53,8 +53,8 @@ func TestSimulationFindsPlantedBugs(t *testing.T) {
 	for name, bug := range plantedBugs {
 		t.Run(name, func(t *testing.T) {
 			overlay := writeOverlay(t, filepath.Join("..", "..", bug.file), bug.correct, bug.planted)
-			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-run", "TestRandomFaults",
-				"-failfast", "-seeds", "200", ".").CombinedOutput()
+			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay,
+				"-run", "TestRandomFaults|TestDecimationHidesNoEvent", "-failfast", "-seeds", "200", ".").CombinedOutput()
 			failures := regexp.MustCompile(`seed \d+: .*`).FindAll(output, -1)
 			if len(failures) == 0 {
 				t.Fatalf("no seed failed:\n%s", output)

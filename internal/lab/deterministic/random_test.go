@@ -62,6 +62,22 @@ func TestRandomFaultsUnderDecimation(t *testing.T) {
 	}
 }
 
+// The checker excuses a skipped event near a fault or a keyframe, so only a run without faults shows every one.
+func TestDecimationHidesNoEvent(t *testing.T) {
+	t.Parallel()
+	farm := expect.Must(workload.Open(workload.Options{
+		Name: "bad-inputs", DeviceCount: 8, Seed: *firstSeed, BoundScale: 0.001, Duration: randomDuration,
+	}))
+	scenario := workload.Scenario{DurationS: 30, Link: linkemu.DefaultConditions(), Events: []workload.Event{
+		{AtS: 1, Action: workload.ActionSetLink, Link: []byte(`{"rate_kbps": 40}`), ForS: new(workload.Seconds(28))},
+	}}
+	result, err := runStressed(t.Context(), Options{Seed: *firstSeed, Workload: farm, Scenario: scenario})
+	expect.NoError(t, err)
+	if result.SkipsChecked == 0 {
+		t.Error("no reading was skipped, expected decimation")
+	}
+}
+
 func TestSeedReproducesItsRunAtAnyParallelism(t *testing.T) {
 	var previous Result
 	for seed := range uint64(3) {
