@@ -13,12 +13,12 @@ import (
 // decimatedFrameMs is below the gap threshold of the test channels, so only the backlog reveals the skipped rows.
 const decimatedFrameMs = 2 * tickMs
 
-// runDecimated saves the last row of every frameMs for durationMs. runLive can continue from it.
-func (f *fixture) runDecimated(segment *testSegment, frameMs, durationMs int64) {
+// runDecimated saves the last row of every decimatedFrameMs for durationMs. runLive can continue from it.
+func (f *fixture) runDecimated(segment *testSegment, durationMs int64) {
 	f.t.Helper()
 	segment.parameters.Decimated = true
 	for endMs := f.nowMs + durationMs; f.nowMs < endMs; {
-		f.nowMs += frameMs
+		f.nowMs += decimatedFrameMs
 		f.save(segment.encodeTimes(f.nowMs - tickMs))
 	}
 	segment.parameters.Decimated = false
@@ -46,7 +46,7 @@ func TestSkippedRowsArePendingUntilBackfillBringsThem(t *testing.T) {
 	device := f.addDevice("a")
 	live := device.startSegment(schema.High, false)
 	f.runLive(live, 1000)
-	f.runDecimated(live, decimatedFrameMs, 2000)
+	f.runDecimated(live, 2000)
 	f.runLive(live, 597_000)
 	backfill := device.startSegment(schema.High, true)
 	for backfilledMs := int64(0); backfilledMs <= 2000; backfilledMs += 1000 {
@@ -114,7 +114,7 @@ func TestBacklogStaysBoundedAndHidesNoSkippedRow(t *testing.T) {
 	for index := range int64(200) {
 		f.runLive(live, 1000+index%7*tickMs)
 		startsMs = append(startsMs, f.nowMs)
-		f.runDecimated(live, decimatedFrameMs, 1000)
+		f.runDecimated(live, 1000)
 		if size := len(backlog.Append(nil)); size > 1500 {
 			t.Fatalf("the backlog has %d bytes after %d runs", size, index+1)
 		}
@@ -145,7 +145,7 @@ func TestRefusedTimestampClearsNothing(t *testing.T) {
 	device := f.addDevice("a")
 	live := device.startSegment(schema.High, false)
 	f.runLive(live, 1000)
-	f.runDecimated(live, decimatedFrameMs, 2000)
+	f.runDecimated(live, 2000)
 	backfill := device.startSegment(schema.High, true)
 	message := backfill.encodeTimes(startMs + 2900)
 	frame := message.Payload[len(backfill.header.Append(nil)):]
@@ -160,7 +160,7 @@ func TestSkippedRowsThatTheSpoolDroppedStayMissing(t *testing.T) {
 	device := f.addDevice("a")
 	live := device.startSegment(schema.High, false)
 	f.runLive(live, 1000)
-	f.runDecimated(live, decimatedFrameMs, 2000)
+	f.runDecimated(live, 2000)
 	f.save(device.encodeControl(&protocol.LostRange{FromMs: startMs + 1000, ToMs: startMs + 1900}))
 	expect.Equal(t, "gaps before backfill", f.measureGaps(startMs, f.nowMs),
 		map[history.GapReason]int64{history.GapLost: 995, history.GapPending: 995})
