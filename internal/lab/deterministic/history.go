@@ -98,7 +98,8 @@ func (u *subscriber) checkSkip(site *twin.Site, stream check.Stream, timeMs int6
 	}
 	device := u.devices[stream.Device]
 	query := history.Query{
-		Device: device.name, Channels: []string{device.schema.Channels[stream.Channel].Name}, FromMs: afterMs, ToMs: timeMs,
+		Device: device.name, Channels: []string{device.schema.Channels[stream.Channel].Name},
+		FromMs: afterMs, ToMs: timeMs,
 	}
 	var reported []history.Gap
 	u.replicas[u.replicaIndex].require(site.ReadHistory(context.Background(), query, func(page history.Page) error {
@@ -109,7 +110,9 @@ func (u *subscriber) checkSkip(site *twin.Site, stream check.Stream, timeMs int6
 		return nil
 	}))
 	u.checker.CheckSkippedHistory(stream, afterMs, timeMs, func(timeMs int64) bool {
-		return slices.ContainsFunc(reported, func(gap history.Gap) bool { return gap.FromMs <= timeMs && timeMs < gap.ToMs })
+		return slices.ContainsFunc(reported, func(gap history.Gap) bool {
+			return gap.FromMs <= timeMs && timeMs < gap.ToMs
+		})
 	})
 }
 

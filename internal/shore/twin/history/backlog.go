@@ -243,7 +243,8 @@ func (b *Backlog) Append(dst []byte) []byte {
 		dst = wire.AppendUint64(append(dst, run.schema.Hash[:]...), run.segment)
 		dst = binary.AppendVarint(binary.AppendVarint(dst, run.newestMs), run.frameMs)
 		for _, skipped := range run.columns {
-			dst = binary.AppendVarint(binary.AppendVarint(dst, run.newestMs-skipped.afterMs), run.newestMs-skipped.lastMs)
+			dst = binary.AppendVarint(dst, run.newestMs-skipped.afterMs)
+			dst = binary.AppendVarint(dst, run.newestMs-skipped.lastMs)
 		}
 	}
 	return dst
