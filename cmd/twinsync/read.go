@@ -176,7 +176,8 @@ func newHistoryCommand() *cobra.Command {
 	})
 	span.addTo(command, "10m")
 	command.Flags().StringVarP(&path, "output", "o", "", "file to write (default standard output)")
-	command.Flags().StringVar(&format, "format", "", "csv, jsonl or parquet (default: by the file's extension, or csv)")
+	command.Flags().StringVar(&format, "format", "",
+		"csv, wide-csv, jsonl or parquet (default: by the file's extension, or csv)")
 	command.Flags().Var(duration.NewFlag(&window, 0), "window",
 		"print the mean, minimum and maximum of windows of this length")
 	command.MarkFlagsMutuallyExclusive("window", "output")
@@ -199,6 +200,12 @@ func exportHistory(r *reader, query client.Query, path, format string) error {
 		bar = r.command.ErrOrStderr()
 	}
 	write := func(output io.Writer) error {
+		// Excel reads a CSV file as UTF-8 only if it starts with a byte order mark.
+		if path != "" && strings.HasSuffix(strings.ToLower(format), "csv") {
+			if _, err := io.WriteString(output, "\ufeff"); err != nil {
+				return err
+			}
+		}
 		return export.Write(r.ctx, r.client, query, format, output, console.NewProgressBar(bar))
 	}
 	if path == "" {

@@ -56,6 +56,17 @@ func TestReadCommandsShowDecimation(t *testing.T) {
 	}
 }
 
+func TestCSVFileHasAByteOrderMarkForExcel(t *testing.T) {
+	_, device := startReadCluster(t)
+	device.Write(apitest.Readings{"temperature": 60.0})
+	path := filepath.Join(t.TempDir(), "export.csv")
+	expect.NoError(t, runReadCommand(t.Context(), io.Discard, "history", "*/*/temperature", "--output", path))
+	text, err := os.ReadFile(path)
+	if err != nil || !strings.HasPrefix(string(text), "\ufeffstream,") || !strings.Contains(string(text), "°C") {
+		t.Errorf("the file is %q, %v; expected a byte order mark and °C", text, err)
+	}
+}
+
 func TestReadCommands(t *testing.T) {
 	c, device := startReadCluster(t)
 	device.Parameters[schema.Low] = schema.Parameters{Level: 1, Reason: schema.ReasonOverload, Decision: 1}
@@ -89,7 +100,7 @@ func TestReadCommands(t *testing.T) {
 		{"history fenmark/wtg1/code", `gap_no_data.*\nfenmark/wtg1/code,.*Z,-3,0,,good,\n`},
 		{"history fenmark/wtg1/code --window 1h", `wtg1/code .*Z +-3 +-3 +-3 +1 +0`},
 		{"history fenmark/wtg1/code --from yesterday", `time "yesterday" must`},
-		{"history fenmark/wtg1/code --format xlsx", `not csv, jsonl or parquet`},
+		{"history fenmark/wtg1/code --format xlsx", `not csv, wide-csv, jsonl or parquet`},
 		{"history fenmark/wtg1/code -o " + path, `^$`},
 		{"condition temperature<70", `^fenmark/wtg1/temperature +true `},
 		{"condition speed<70", `undetermined \(stale\)`},

@@ -1,5 +1,5 @@
 // Package export writes history as CSV, JSON Lines or Parquet, in bounded memory.
-// Each format has one record per sample and one per gap; docs/cli.md lists the columns.
+// Each format but wide-csv has one record per sample and one per gap; docs/cli.md lists the columns.
 package export
 
 import (
@@ -39,10 +39,10 @@ type encoder interface {
 }
 
 var encoders = map[string]func(io.Writer) encoder{
-	"csv": newCSVEncoder, "jsonl": newJSONEncoder, "parquet": newParquetEncoder,
+	"csv": newCSVEncoder, "wide-csv": newWideEncoder, "jsonl": newJSONEncoder, "parquet": newParquetEncoder,
 }
 
-// Write reads query and writes it to output as "csv", "jsonl" or "parquet". It calls report with
+// Write reads query and writes it to output in format, a key of encoders. It calls report with
 // the share that is complete, which is 1 only in the last call, and the number of records so far.
 func Write(
 	ctx context.Context, c *client.Client, query client.Query, format string, output io.Writer,
@@ -50,7 +50,7 @@ func Write(
 ) error {
 	newEncoder, found := encoders[strings.ToLower(format)]
 	if !found {
-		return fmt.Errorf("format %q is not csv, jsonl or parquet", format)
+		return fmt.Errorf("format %q is not csv, wide-csv, jsonl or parquet", format)
 	}
 	target, recordCount := newEncoder(output), int64(0)
 	err := c.ReadHistory(ctx, query, func(series *client.Series) error {

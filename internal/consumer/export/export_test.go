@@ -53,6 +53,15 @@ fenmark/wtg1/i,T,-5,0,,good,
 fenmark/wtg1/u,T,18446744073709551615,0,,good,`))
 }
 
+func TestWideCSV(t *testing.T) {
+	expect.Equal(t, "lines", listLines(exportExample(t, "wide-csv").String()), listLines(`
+time,"fenmark/wtg1/a,""b"" [=1+1]","fenmark/wtg1/a,""b"" bound [=1+1]",`+
+		`fenmark/wtg1/i,fenmark/wtg1/i bound,fenmark/wtg1/u,fenmark/wtg1/u bound
+T,0,0,-5,0,18446744073709551615,0
+T,gap_no_data,,,,,
+T,sensor_fault,,,,,`))
+}
+
 func TestJSONLines(t *testing.T) {
 	expect.Equal(t, "lines", listLines(exportExample(t, "jsonl").String()), listLines(`
 {"stream":"fenmark/wtg1/a,\"b\"","time":"T","value":0,"bound":0,"unit":"=1+1","quality":"good"}

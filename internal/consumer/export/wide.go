@@ -1,0 +1,91 @@
+package export
+
+import (
+	"cmp"
+	"encoding/csv"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+
+	"twinsync.example/twinsync/client"
+)
+
+const (
+	// maxWideStreamCount fills the 16,384 columns of a spreadsheet, at two per stream.
+	maxWideStreamCount = 8191
+	// maxWideRecordCount limits the memory of a wide table, which is complete before its first row
+	// can be written, to about 500 MB.
+	maxWideRecordCount = 5_000_000
+)
+
+// wideCell is one stream's part of a row.
+type wideCell struct {
+	timeMs       int64
+	column       int
+	value, bound string
+}
+
+// wideEncoder writes CSV with a row per time, and a value and a bound column per stream and unit.
+type wideEncoder struct {
+	output  io.Writer
+	header  []string
+	columns map[[2]string]int
+	cells   []wideCell
+}
+
+func newWideEncoder(output io.Writer) encoder {
+	return &wideEncoder{output: output, header: []string{"time"}, columns: map[[2]string]int{}}
+}
+
+func (e *wideEncoder) encode(r *record) error {
+	key := [2]string{r.stream, r.unit}
+	if e.columns[key] == 0 {
+		e.columns[key] = len(e.header)
+		unit := ""
+		if r.unit != "" {
+			unit = " [" + r.unit + "]"
+		}
+		e.header = append(e.header, escapeFormula(r.stream+unit), escapeFormula(r.stream+" bound"+unit))
+	}
+	if len(e.columns) > maxWideStreamCount || len(e.cells) == maxWideRecordCount {
+		return fmt.Errorf("wide-csv takes at most %d streams and %d samples; select less, or use csv",
+			maxWideStreamCount, maxWideRecordCount)
+	}
+	cell := wideCell{timeMs: r.TimeMs, column: e.columns[key], value: r.label}
+	if r.Quality == client.Good {
+		cell.value, cell.bound = r.Number.Format(r.kind), strconv.FormatFloat(r.Bound, 'g', -1, 64)
+	}
+	if r.Quality == client.Good && r.IsTimeEstimated {
+		cell.bound += " time_estimated"
+	}
+	e.cells = append(e.cells, cell)
+	return nil
+}
+
+func (e *wideEncoder) close() error {
+	slices.SortStableFunc(e.cells, func(a, b wideCell) int { return cmp.Compare(a.timeMs, b.timeMs) })
+	writer := csv.NewWriter(e.output)
+	// An error of Write is sticky, and Error reports it.
+	_ = writer.Write(e.header)
+	for cells := e.cells; len(cells) > 0; {
+		var rows [][]string
+		timeMs := cells[0].timeMs
+		// A stream with several readings of one time takes a row for each.
+		for ; len(cells) > 0 && cells[0].timeMs == timeMs; cells = cells[1:] {
+			cell := &cells[0]
+			index := slices.IndexFunc(rows, func(row []string) bool { return row[cell.column] == "" })
+			if index < 0 {
+				index = len(rows)
+				rows = append(rows, make([]string, len(e.header)))
+				rows[index][0] = formatTime(timeMs)
+			}
+			rows[index][cell.column], rows[index][cell.column+1] = cell.value, cell.bound
+		}
+		for _, row := range rows {
+			_ = writer.Write(row)
+		}
+	}
+	writer.Flush()
+	return writer.Error()
+}
