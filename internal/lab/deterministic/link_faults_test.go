@@ -62,3 +62,15 @@ func TestHighIsFreshSoonAfterTheMTUShrinks(t *testing.T) {
 		workload.Event{AtS: 5, Action: workload.ActionSetLink, Link: json.RawMessage(`{"mtu_bytes": 576}`)})
 	expectHighLag(t, result, 4*time.Second)
 }
+
+func TestJitterAndADelayStepDegradeNothing(t *testing.T) {
+	t.Parallel()
+	result := runEvents(t, 30,
+		workload.Event{AtS: 5, Action: workload.ActionSetLink, Link: json.RawMessage(`{"jitter_ms": 300}`)},
+		workload.Event{
+			AtS: 20, Action: workload.ActionSetLink, Link: json.RawMessage(`{"jitter_ms": 0, "delay_ms": 600}`),
+		},
+	)
+	expectHighLag(t, result, 2*time.Second)
+	expect.Equal(t, "announcements", result.Status.Announcements, 0)
+}
