@@ -65,11 +65,17 @@ func newSocketFixture(t *testing.T) *socketFixture {
 	var err error
 	logger := slog.New(slog.DiscardHandler)
 	f.relay, err = linkemu.StartRelay(linkemu.Config{
-		Routes: []linkemu.Route{{Listen: "127.0.0.1:0", Target: f.listener.GetAddress()}}, Link: linkemu.Conditions{RateKbps: 4000, DelayMs: 5},
+		Routes: []linkemu.Route{{Listen: "127.0.0.1:0", Target: f.listener.GetAddress()}},
+		Link:   linkemu.Conditions{RateKbps: 4000, DelayMs: 5},
 	}, logger)
 	f.check(err)
-	f.settings = config.Gateway{Listen: "127.0.0.1:0", LinkKbps: 4000, Replicas: []config.Endpoint{{Name: "twin-1", Address: f.relay.GetListenAddress(0)}}}
-	f.gateway, err = Start(Options{Config: f.settings, Credential: f.issuer.Issue(pki.RoleGateway, "fenmark", "gateway-1"), Logger: logger})
+	f.settings = config.Gateway{
+		Listen: "127.0.0.1:0", LinkKbps: 4000,
+		Replicas: []config.Endpoint{{Name: "twin-1", Address: f.relay.GetListenAddress(0)}},
+	}
+	f.gateway, err = Start(Options{
+		Config: f.settings, Credential: f.issuer.Issue(pki.RoleGateway, "fenmark", "gateway-1"), Logger: logger,
+	})
 	f.check(err)
 	t.Cleanup(func() {
 		f.check(f.gateway.Close())
@@ -88,7 +94,9 @@ func (f *socketFixture) check(err error) {
 
 func (f *socketFixture) listen(name, address string) *dtls.Listener {
 	listener, err := dtls.Listen(dtls.ListenerOptions{
-		Address: address, Credential: f.issuer.Issue(pki.RoleTwin, "", name), Logger: slog.New(slog.DiscardHandler),
+		Address:     address,
+		Credential:  f.issuer.Issue(pki.RoleTwin, "", name),
+		Logger:      slog.New(slog.DiscardHandler),
 		FindSite:    func(name string) (dtls.Site, bool) { return f.site, name == "fenmark" },
 		GetTopology: func() config.Topology { return *f.topology.Load() },
 	})
@@ -120,13 +128,22 @@ func readUntil[M lan.Message](f *socketFixture, reader *lan.Reader, accept func(
 
 func (f *socketFixture) expectSaved(stream *tls.Conn, reader *lan.Reader, sequence uint64) {
 	f.t.Helper()
-	_, err := stream.Write(lan.Append(nil, &lan.Frame{Class: lan.ClassControl, Sequence: sequence, Payload: make([]byte, 50_000)}))
+	_, err := stream.Write(lan.Append(nil,
+		&lan.Frame{Class: lan.ClassControl, Sequence: sequence, Payload: make([]byte, 50_000)}))
 	f.check(err)
-	if name := string(readUntil[*lan.Directive](f, reader, nil).Payload); name != "wtg1" {
-		f.t.Errorf("the frame was delivered as device %q, expected the certificate's name", name)
-	}
-	readUntil(f, reader, func(message *lan.Heartbeat) bool {
-		return len(message.Saved) == 1 && message.Saved[0].NextSequence == sequence+1
+	// The directive and the report that the frame is saved do not wait for each other.
+	var hasDirective, isSaved bool
+	readUntil(f, reader, func(message lan.Message) bool {
+		switch message := message.(type) {
+		case *lan.Directive:
+			hasDirective = true
+			if name := string(message.Payload); name != "wtg1" {
+				f.t.Errorf("the frame was delivered as device %q, expected the certificate's name", name)
+			}
+		case *lan.Heartbeat:
+			isSaved = isSaved || len(message.Saved) == 1 && message.Saved[0].NextSequence == sequence+1
+		}
+		return hasDirective && isSaved
 	})
 }
 
@@ -203,7 +220,8 @@ func TestDialChecksTheReplicaName(t *testing.T) {
 	f := newSocketFixture(t)
 	ctx, cancel := context.WithTimeout(t.Context(), socketTimeout)
 	defer cancel()
-	_, err := dtls.Dial(ctx, config.Endpoint{Name: "twin-2", Address: f.listener.GetAddress()}, f.issuer.Issue(pki.RoleGateway, "fenmark", "gateway-2"))
+	_, err := dtls.Dial(ctx, config.Endpoint{Name: "twin-2", Address: f.listener.GetAddress()},
+		f.issuer.Issue(pki.RoleGateway, "fenmark", "gateway-2"))
 	if err == nil || !strings.Contains(err.Error(), "twin-2") {
 		t.Errorf("Dial() = %v, expected an error that names twin-2", err)
 	}

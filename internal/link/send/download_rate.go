@@ -19,13 +19,16 @@ const (
 	downloadMeasureTime = 3 * link.AckInterval
 	// downloadMeasureBytes makes one part more or less an error of under a quarter.
 	downloadMeasureBytes = 5 * link.BaseMTU
+	// limitedRateStep changes a rate that has saturated the downlink. One step too many for a second
+	// builds a queue of maxDownlinkQueueDelay.
+	limitedRateStep = 1.05
 	// maxDownlinkQueueDelay is what downloads may add to the delay of an acknowledgement.
 	maxDownlinkQueueDelay = link.AckInterval / 2
 )
 
 // downloadRate chooses the rate of downloads. Only the uplink's capacity is known, and the downlink may be
-// slower. So the rate doubles until it is maxDownloadShare of the uplink or the downlink saturates, and
-// starts again once the downloads are idle.
+// slower. So the rate doubles until it is maxDownloadShare of the uplink or the downlink saturates. Then it
+// follows the queue in small steps, and starts again once the downloads are idle.
 type downloadRate struct {
 	// share is the rate's part of the uplink's capacity. isLimited means that it has saturated the downlink.
 	share     float64
@@ -63,15 +66,21 @@ func (r *downloadRate) update(now, roundTrip time.Duration, capacity float64) fl
 	if elapsed >= downloadMeasureTime && elapsed.Seconds()*r.getRate(capacity) >= downloadMeasureBytes {
 		receivedShare := float64(r.receivedBytes) / elapsed.Seconds() / capacity
 		next := downloadRate{share: r.share, isLimited: r.isLimited, startTime: now + roundTrip}
+		hasQueue := r.ackCount > 0 && r.delayedAckCount == r.ackCount
 		switch {
 		case !r.hasPart:
 			next.share = min(max(initialDownloadShare, minDownlinkRate*maxDownloadShare/capacity), maxDownloadShare)
 			next.isLimited = false
-		case r.ackCount > 0 && r.delayedAckCount == r.ackCount && receivedShare > 0 && receivedShare < r.share*3/4:
-			// Jitter delays acknowledgements too, but it leaves the rate of arrival as it is.
-			next.share, next.isLimited = receivedShare*maxDownloadShare, true
+		case hasQueue && receivedShare < r.share*3/4 && !r.isLimited:
+			// Jitter delays acknowledgements too, but it leaves the rate of arrival as it is. The downlink
+			// carried the rate of two steps before, so less than that is a pause of either end.
+			next.share, next.isLimited = max(receivedShare, r.share/4)*maxDownloadShare, true
 		case !r.isLimited:
 			next.share = min(2*r.share, maxDownloadShare)
+		case hasQueue:
+			next.share = r.share / limitedRateStep
+		case r.delayedAckCount == 0:
+			next.share = min(r.share*limitedRateStep, maxDownloadShare)
 		}
 		*r = next
 	}
