@@ -49,6 +49,7 @@ func newRootCommand() *cobra.Command {
 		newEvalCommand(),
 		newGatewayCommand(),
 		newGetCommand(),
+		newAlarmCommand(),
 		newGuardCommand(),
 		newHistoryCommand(),
 		newInitCommand(),

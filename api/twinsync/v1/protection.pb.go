@@ -818,7 +818,9 @@ type Guard struct {
 	Stream    string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
 	Threshold float64                `protobuf:"fixed64,2,opt,name=threshold,proto3" json:"threshold,omitempty"`
 	// The stream's newest frame was encoded with the threshold, or the channel is exact and no counter.
-	Applied       bool `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"`
+	Applied bool `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"`
+	// The alarm rules that own the guard. RemoveGuard cannot take it away from them.
+	Rules         []string `protobuf:"bytes,4,rep,name=rules,proto3" json:"rules,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -872,6 +874,13 @@ func (x *Guard) GetApplied() bool {
 		return x.Applied
 	}
 	return false
+}
+
+func (x *Guard) GetRules() []string {
+	if x != nil {
+		return x.Rules
+	}
+	return nil
 }
 
 type ListGuardsRequest struct {
@@ -1405,11 +1414,12 @@ const file_twinsync_v1_protection_proto_rawDesc = "" +
 	"\n" +
 	"_threshold\"2\n" +
 	"\rGuardResponse\x12!\n" +
-	"\fstream_count\x18\x01 \x01(\rR\vstreamCount\"W\n" +
+	"\fstream_count\x18\x01 \x01(\rR\vstreamCount\"m\n" +
 	"\x05Guard\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x1c\n" +
 	"\tthreshold\x18\x02 \x01(\x01R\tthreshold\x12\x18\n" +
-	"\aapplied\x18\x03 \x01(\bR\aapplied\"-\n" +
+	"\aapplied\x18\x03 \x01(\bR\aapplied\x12\x14\n" +
+	"\x05rules\x18\x04 \x03(\tR\x05rules\"-\n" +
 	"\x11ListGuardsRequest\x12\x18\n" +
 	"\astreams\x18\x01 \x03(\tR\astreams\"\x85\x01\n" +
 	"\x12ListGuardsResponse\x12*\n" +

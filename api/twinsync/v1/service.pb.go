@@ -24,7 +24,7 @@ var File_twinsync_v1_service_proto protoreflect.FileDescriptor
 
 const file_twinsync_v1_service_proto_rawDesc = "" +
 	"\n" +
-	"\x19twinsync/v1/service.proto\x12\vtwinsync.v1\x1a\x1etwinsync/v1/announcement.proto\x1a\x18twinsync/v1/health.proto\x1a\x19twinsync/v1/history.proto\x1a\x1ctwinsync/v1/protection.proto\x1a\x18twinsync/v1/status.proto\x1a\x1etwinsync/v1/subscription.proto\x1a\x17twinsync/v1/value.proto2\xd7\r\n" +
+	"\x19twinsync/v1/service.proto\x12\vtwinsync.v1\x1a\x17twinsync/v1/alarm.proto\x1a\x1etwinsync/v1/announcement.proto\x1a\x18twinsync/v1/health.proto\x1a\x19twinsync/v1/history.proto\x1a\x1ctwinsync/v1/protection.proto\x1a\x18twinsync/v1/status.proto\x1a\x1etwinsync/v1/subscription.proto\x1a\x17twinsync/v1/value.proto2\xc1\x12\n" +
 	"\vTwinService\x12J\n" +
 	"\tGetValues\x12\x1d.twinsync.v1.GetValuesRequest\x1a\x1e.twinsync.v1.GetValuesResponse\x12N\n" +
 	"\vGetSnapshot\x12\x1d.twinsync.v1.GetValuesRequest\x1a .twinsync.v1.GetSnapshotResponse\x12L\n" +
@@ -46,7 +46,15 @@ const file_twinsync_v1_service_proto_rawDesc = "" +
 	"\fRequestLease\x12 .twinsync.v1.RequestLeaseRequest\x1a!.twinsync.v1.RequestLeaseResponse\x12S\n" +
 	"\fReleaseLease\x12 .twinsync.v1.ReleaseLeaseRequest\x1a!.twinsync.v1.ReleaseLeaseResponse\x12M\n" +
 	"\n" +
-	"ListLeases\x12\x1e.twinsync.v1.ListLeasesRequest\x1a\x1f.twinsync.v1.ListLeasesResponse\x12J\n" +
+	"ListLeases\x12\x1e.twinsync.v1.ListLeasesRequest\x1a\x1f.twinsync.v1.ListLeasesResponse\x12V\n" +
+	"\rSetAlarmRules\x12!.twinsync.v1.SetAlarmRulesRequest\x1a\".twinsync.v1.SetAlarmRulesResponse\x12_\n" +
+	"\x10RemoveAlarmRules\x12$.twinsync.v1.RemoveAlarmRulesRequest\x1a%.twinsync.v1.RemoveAlarmRulesResponse\x12Y\n" +
+	"\x0eListAlarmRules\x12\".twinsync.v1.ListAlarmRulesRequest\x1a#.twinsync.v1.ListAlarmRulesResponse\x12M\n" +
+	"\n" +
+	"ListAlarms\x12\x1e.twinsync.v1.ListAlarmsRequest\x1a\x1f.twinsync.v1.ListAlarmsResponse\x12R\n" +
+	"\vWatchAlarms\x12\x1f.twinsync.v1.WatchAlarmsRequest\x1a .twinsync.v1.WatchAlarmsResponse0\x01\x12S\n" +
+	"\fUpdateAlarms\x12 .twinsync.v1.UpdateAlarmsRequest\x1a!.twinsync.v1.UpdateAlarmsResponse\x12\\\n" +
+	"\x0fListAlarmEvents\x12#.twinsync.v1.ListAlarmEventsRequest\x1a$.twinsync.v1.ListAlarmEventsResponse\x12J\n" +
 	"\tListSites\x12\x1d.twinsync.v1.ListSitesRequest\x1a\x1e.twinsync.v1.ListSitesResponse\x12J\n" +
 	"\tGetStatus\x12\x1d.twinsync.v1.GetStatusRequest\x1a\x1e.twinsync.v1.GetStatusResponse\x12P\n" +
 	"\vGetOverview\x12\x1f.twinsync.v1.GetOverviewRequest\x1a .twinsync.v1.GetOverviewResponse\x12Y\n" +
@@ -68,30 +76,44 @@ var file_twinsync_v1_service_proto_goTypes = []any{
 	(*RequestLeaseRequest)(nil),       // 12: twinsync.v1.RequestLeaseRequest
 	(*ReleaseLeaseRequest)(nil),       // 13: twinsync.v1.ReleaseLeaseRequest
 	(*ListLeasesRequest)(nil),         // 14: twinsync.v1.ListLeasesRequest
-	(*ListSitesRequest)(nil),          // 15: twinsync.v1.ListSitesRequest
-	(*GetStatusRequest)(nil),          // 16: twinsync.v1.GetStatusRequest
-	(*GetOverviewRequest)(nil),        // 17: twinsync.v1.GetOverviewRequest
-	(*GetFleetHealthRequest)(nil),     // 18: twinsync.v1.GetFleetHealthRequest
-	(*GetValuesResponse)(nil),         // 19: twinsync.v1.GetValuesResponse
-	(*GetSnapshotResponse)(nil),       // 20: twinsync.v1.GetSnapshotResponse
-	(*SubscribeResponse)(nil),         // 21: twinsync.v1.SubscribeResponse
-	(*GetHistoryResponse)(nil),        // 22: twinsync.v1.GetHistoryResponse
-	(*StreamHistoryResponse)(nil),     // 23: twinsync.v1.StreamHistoryResponse
-	(*GetWindowsResponse)(nil),        // 24: twinsync.v1.GetWindowsResponse
-	(*ListAnnouncementsResponse)(nil), // 25: twinsync.v1.ListAnnouncementsResponse
-	(*ListDecisionsResponse)(nil),     // 26: twinsync.v1.ListDecisionsResponse
-	(*EvaluateConditionResponse)(nil), // 27: twinsync.v1.EvaluateConditionResponse
-	(*WatchConditionResponse)(nil),    // 28: twinsync.v1.WatchConditionResponse
-	(*GetAggregateResponse)(nil),      // 29: twinsync.v1.GetAggregateResponse
-	(*GuardResponse)(nil),             // 30: twinsync.v1.GuardResponse
-	(*ListGuardsResponse)(nil),        // 31: twinsync.v1.ListGuardsResponse
-	(*RequestLeaseResponse)(nil),      // 32: twinsync.v1.RequestLeaseResponse
-	(*ReleaseLeaseResponse)(nil),      // 33: twinsync.v1.ReleaseLeaseResponse
-	(*ListLeasesResponse)(nil),        // 34: twinsync.v1.ListLeasesResponse
-	(*ListSitesResponse)(nil),         // 35: twinsync.v1.ListSitesResponse
-	(*GetStatusResponse)(nil),         // 36: twinsync.v1.GetStatusResponse
-	(*GetOverviewResponse)(nil),       // 37: twinsync.v1.GetOverviewResponse
-	(*GetFleetHealthResponse)(nil),    // 38: twinsync.v1.GetFleetHealthResponse
+	(*SetAlarmRulesRequest)(nil),      // 15: twinsync.v1.SetAlarmRulesRequest
+	(*RemoveAlarmRulesRequest)(nil),   // 16: twinsync.v1.RemoveAlarmRulesRequest
+	(*ListAlarmRulesRequest)(nil),     // 17: twinsync.v1.ListAlarmRulesRequest
+	(*ListAlarmsRequest)(nil),         // 18: twinsync.v1.ListAlarmsRequest
+	(*WatchAlarmsRequest)(nil),        // 19: twinsync.v1.WatchAlarmsRequest
+	(*UpdateAlarmsRequest)(nil),       // 20: twinsync.v1.UpdateAlarmsRequest
+	(*ListAlarmEventsRequest)(nil),    // 21: twinsync.v1.ListAlarmEventsRequest
+	(*ListSitesRequest)(nil),          // 22: twinsync.v1.ListSitesRequest
+	(*GetStatusRequest)(nil),          // 23: twinsync.v1.GetStatusRequest
+	(*GetOverviewRequest)(nil),        // 24: twinsync.v1.GetOverviewRequest
+	(*GetFleetHealthRequest)(nil),     // 25: twinsync.v1.GetFleetHealthRequest
+	(*GetValuesResponse)(nil),         // 26: twinsync.v1.GetValuesResponse
+	(*GetSnapshotResponse)(nil),       // 27: twinsync.v1.GetSnapshotResponse
+	(*SubscribeResponse)(nil),         // 28: twinsync.v1.SubscribeResponse
+	(*GetHistoryResponse)(nil),        // 29: twinsync.v1.GetHistoryResponse
+	(*StreamHistoryResponse)(nil),     // 30: twinsync.v1.StreamHistoryResponse
+	(*GetWindowsResponse)(nil),        // 31: twinsync.v1.GetWindowsResponse
+	(*ListAnnouncementsResponse)(nil), // 32: twinsync.v1.ListAnnouncementsResponse
+	(*ListDecisionsResponse)(nil),     // 33: twinsync.v1.ListDecisionsResponse
+	(*EvaluateConditionResponse)(nil), // 34: twinsync.v1.EvaluateConditionResponse
+	(*WatchConditionResponse)(nil),    // 35: twinsync.v1.WatchConditionResponse
+	(*GetAggregateResponse)(nil),      // 36: twinsync.v1.GetAggregateResponse
+	(*GuardResponse)(nil),             // 37: twinsync.v1.GuardResponse
+	(*ListGuardsResponse)(nil),        // 38: twinsync.v1.ListGuardsResponse
+	(*RequestLeaseResponse)(nil),      // 39: twinsync.v1.RequestLeaseResponse
+	(*ReleaseLeaseResponse)(nil),      // 40: twinsync.v1.ReleaseLeaseResponse
+	(*ListLeasesResponse)(nil),        // 41: twinsync.v1.ListLeasesResponse
+	(*SetAlarmRulesResponse)(nil),     // 42: twinsync.v1.SetAlarmRulesResponse
+	(*RemoveAlarmRulesResponse)(nil),  // 43: twinsync.v1.RemoveAlarmRulesResponse
+	(*ListAlarmRulesResponse)(nil),    // 44: twinsync.v1.ListAlarmRulesResponse
+	(*ListAlarmsResponse)(nil),        // 45: twinsync.v1.ListAlarmsResponse
+	(*WatchAlarmsResponse)(nil),       // 46: twinsync.v1.WatchAlarmsResponse
+	(*UpdateAlarmsResponse)(nil),      // 47: twinsync.v1.UpdateAlarmsResponse
+	(*ListAlarmEventsResponse)(nil),   // 48: twinsync.v1.ListAlarmEventsResponse
+	(*ListSitesResponse)(nil),         // 49: twinsync.v1.ListSitesResponse
+	(*GetStatusResponse)(nil),         // 50: twinsync.v1.GetStatusResponse
+	(*GetOverviewResponse)(nil),       // 51: twinsync.v1.GetOverviewResponse
+	(*GetFleetHealthResponse)(nil),    // 52: twinsync.v1.GetFleetHealthResponse
 }
 var file_twinsync_v1_service_proto_depIdxs = []int32{
 	0,  // 0: twinsync.v1.TwinService.GetValues:input_type -> twinsync.v1.GetValuesRequest
@@ -111,33 +133,47 @@ var file_twinsync_v1_service_proto_depIdxs = []int32{
 	12, // 14: twinsync.v1.TwinService.RequestLease:input_type -> twinsync.v1.RequestLeaseRequest
 	13, // 15: twinsync.v1.TwinService.ReleaseLease:input_type -> twinsync.v1.ReleaseLeaseRequest
 	14, // 16: twinsync.v1.TwinService.ListLeases:input_type -> twinsync.v1.ListLeasesRequest
-	15, // 17: twinsync.v1.TwinService.ListSites:input_type -> twinsync.v1.ListSitesRequest
-	16, // 18: twinsync.v1.TwinService.GetStatus:input_type -> twinsync.v1.GetStatusRequest
-	17, // 19: twinsync.v1.TwinService.GetOverview:input_type -> twinsync.v1.GetOverviewRequest
-	18, // 20: twinsync.v1.TwinService.GetFleetHealth:input_type -> twinsync.v1.GetFleetHealthRequest
-	19, // 21: twinsync.v1.TwinService.GetValues:output_type -> twinsync.v1.GetValuesResponse
-	20, // 22: twinsync.v1.TwinService.GetSnapshot:output_type -> twinsync.v1.GetSnapshotResponse
-	21, // 23: twinsync.v1.TwinService.Subscribe:output_type -> twinsync.v1.SubscribeResponse
-	22, // 24: twinsync.v1.TwinService.GetHistory:output_type -> twinsync.v1.GetHistoryResponse
-	23, // 25: twinsync.v1.TwinService.StreamHistory:output_type -> twinsync.v1.StreamHistoryResponse
-	24, // 26: twinsync.v1.TwinService.GetWindows:output_type -> twinsync.v1.GetWindowsResponse
-	25, // 27: twinsync.v1.TwinService.ListAnnouncements:output_type -> twinsync.v1.ListAnnouncementsResponse
-	26, // 28: twinsync.v1.TwinService.ListDecisions:output_type -> twinsync.v1.ListDecisionsResponse
-	27, // 29: twinsync.v1.TwinService.EvaluateCondition:output_type -> twinsync.v1.EvaluateConditionResponse
-	28, // 30: twinsync.v1.TwinService.WatchCondition:output_type -> twinsync.v1.WatchConditionResponse
-	29, // 31: twinsync.v1.TwinService.GetAggregate:output_type -> twinsync.v1.GetAggregateResponse
-	30, // 32: twinsync.v1.TwinService.AddGuard:output_type -> twinsync.v1.GuardResponse
-	30, // 33: twinsync.v1.TwinService.RemoveGuard:output_type -> twinsync.v1.GuardResponse
-	31, // 34: twinsync.v1.TwinService.ListGuards:output_type -> twinsync.v1.ListGuardsResponse
-	32, // 35: twinsync.v1.TwinService.RequestLease:output_type -> twinsync.v1.RequestLeaseResponse
-	33, // 36: twinsync.v1.TwinService.ReleaseLease:output_type -> twinsync.v1.ReleaseLeaseResponse
-	34, // 37: twinsync.v1.TwinService.ListLeases:output_type -> twinsync.v1.ListLeasesResponse
-	35, // 38: twinsync.v1.TwinService.ListSites:output_type -> twinsync.v1.ListSitesResponse
-	36, // 39: twinsync.v1.TwinService.GetStatus:output_type -> twinsync.v1.GetStatusResponse
-	37, // 40: twinsync.v1.TwinService.GetOverview:output_type -> twinsync.v1.GetOverviewResponse
-	38, // 41: twinsync.v1.TwinService.GetFleetHealth:output_type -> twinsync.v1.GetFleetHealthResponse
-	21, // [21:42] is the sub-list for method output_type
-	0,  // [0:21] is the sub-list for method input_type
+	15, // 17: twinsync.v1.TwinService.SetAlarmRules:input_type -> twinsync.v1.SetAlarmRulesRequest
+	16, // 18: twinsync.v1.TwinService.RemoveAlarmRules:input_type -> twinsync.v1.RemoveAlarmRulesRequest
+	17, // 19: twinsync.v1.TwinService.ListAlarmRules:input_type -> twinsync.v1.ListAlarmRulesRequest
+	18, // 20: twinsync.v1.TwinService.ListAlarms:input_type -> twinsync.v1.ListAlarmsRequest
+	19, // 21: twinsync.v1.TwinService.WatchAlarms:input_type -> twinsync.v1.WatchAlarmsRequest
+	20, // 22: twinsync.v1.TwinService.UpdateAlarms:input_type -> twinsync.v1.UpdateAlarmsRequest
+	21, // 23: twinsync.v1.TwinService.ListAlarmEvents:input_type -> twinsync.v1.ListAlarmEventsRequest
+	22, // 24: twinsync.v1.TwinService.ListSites:input_type -> twinsync.v1.ListSitesRequest
+	23, // 25: twinsync.v1.TwinService.GetStatus:input_type -> twinsync.v1.GetStatusRequest
+	24, // 26: twinsync.v1.TwinService.GetOverview:input_type -> twinsync.v1.GetOverviewRequest
+	25, // 27: twinsync.v1.TwinService.GetFleetHealth:input_type -> twinsync.v1.GetFleetHealthRequest
+	26, // 28: twinsync.v1.TwinService.GetValues:output_type -> twinsync.v1.GetValuesResponse
+	27, // 29: twinsync.v1.TwinService.GetSnapshot:output_type -> twinsync.v1.GetSnapshotResponse
+	28, // 30: twinsync.v1.TwinService.Subscribe:output_type -> twinsync.v1.SubscribeResponse
+	29, // 31: twinsync.v1.TwinService.GetHistory:output_type -> twinsync.v1.GetHistoryResponse
+	30, // 32: twinsync.v1.TwinService.StreamHistory:output_type -> twinsync.v1.StreamHistoryResponse
+	31, // 33: twinsync.v1.TwinService.GetWindows:output_type -> twinsync.v1.GetWindowsResponse
+	32, // 34: twinsync.v1.TwinService.ListAnnouncements:output_type -> twinsync.v1.ListAnnouncementsResponse
+	33, // 35: twinsync.v1.TwinService.ListDecisions:output_type -> twinsync.v1.ListDecisionsResponse
+	34, // 36: twinsync.v1.TwinService.EvaluateCondition:output_type -> twinsync.v1.EvaluateConditionResponse
+	35, // 37: twinsync.v1.TwinService.WatchCondition:output_type -> twinsync.v1.WatchConditionResponse
+	36, // 38: twinsync.v1.TwinService.GetAggregate:output_type -> twinsync.v1.GetAggregateResponse
+	37, // 39: twinsync.v1.TwinService.AddGuard:output_type -> twinsync.v1.GuardResponse
+	37, // 40: twinsync.v1.TwinService.RemoveGuard:output_type -> twinsync.v1.GuardResponse
+	38, // 41: twinsync.v1.TwinService.ListGuards:output_type -> twinsync.v1.ListGuardsResponse
+	39, // 42: twinsync.v1.TwinService.RequestLease:output_type -> twinsync.v1.RequestLeaseResponse
+	40, // 43: twinsync.v1.TwinService.ReleaseLease:output_type -> twinsync.v1.ReleaseLeaseResponse
+	41, // 44: twinsync.v1.TwinService.ListLeases:output_type -> twinsync.v1.ListLeasesResponse
+	42, // 45: twinsync.v1.TwinService.SetAlarmRules:output_type -> twinsync.v1.SetAlarmRulesResponse
+	43, // 46: twinsync.v1.TwinService.RemoveAlarmRules:output_type -> twinsync.v1.RemoveAlarmRulesResponse
+	44, // 47: twinsync.v1.TwinService.ListAlarmRules:output_type -> twinsync.v1.ListAlarmRulesResponse
+	45, // 48: twinsync.v1.TwinService.ListAlarms:output_type -> twinsync.v1.ListAlarmsResponse
+	46, // 49: twinsync.v1.TwinService.WatchAlarms:output_type -> twinsync.v1.WatchAlarmsResponse
+	47, // 50: twinsync.v1.TwinService.UpdateAlarms:output_type -> twinsync.v1.UpdateAlarmsResponse
+	48, // 51: twinsync.v1.TwinService.ListAlarmEvents:output_type -> twinsync.v1.ListAlarmEventsResponse
+	49, // 52: twinsync.v1.TwinService.ListSites:output_type -> twinsync.v1.ListSitesResponse
+	50, // 53: twinsync.v1.TwinService.GetStatus:output_type -> twinsync.v1.GetStatusResponse
+	51, // 54: twinsync.v1.TwinService.GetOverview:output_type -> twinsync.v1.GetOverviewResponse
+	52, // 55: twinsync.v1.TwinService.GetFleetHealth:output_type -> twinsync.v1.GetFleetHealthResponse
+	28, // [28:56] is the sub-list for method output_type
+	0,  // [0:28] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -148,6 +184,7 @@ func file_twinsync_v1_service_proto_init() {
 	if File_twinsync_v1_service_proto != nil {
 		return
 	}
+	file_twinsync_v1_alarm_proto_init()
 	file_twinsync_v1_announcement_proto_init()
 	file_twinsync_v1_health_proto_init()
 	file_twinsync_v1_history_proto_init()

@@ -2,6 +2,7 @@ package console
 
 import (
 	"fmt"
+	"strings"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/client"
@@ -63,14 +64,14 @@ func (p *Printer) PrintGuardChange(streamCount int) {
 // PrintGuards prints a table of guards.
 func (p *Printer) PrintGuards(guards []*apiv1.Guard) {
 	if len(guards) > 0 {
-		p.printText("STREAM", "THRESHOLD", "STATE")
+		p.printText("STREAM", "THRESHOLD", "STATE", "ALARM RULES")
 	}
 	for _, guard := range guards {
 		state := "pending"
 		if guard.Applied {
 			state = "applied"
 		}
-		p.printRow(guard, guard.Stream, formatNumber(guard.Threshold), state)
+		p.printRow(guard, guard.Stream, formatNumber(guard.Threshold), state, strings.Join(guard.Rules, ", "))
 	}
 }
 

@@ -3,6 +3,7 @@ package condition
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"math/big"
@@ -16,6 +17,9 @@ import (
 
 // maxLength limits the text of a condition.
 const maxLength = 1024
+
+// maxExactInteger limits the integers that a float64 holds exactly.
+const maxExactInteger = 1 << 53
 
 // sides is a set of positions relative to the threshold.
 type sides uint8
@@ -74,16 +78,43 @@ func Parse(text string) (*Condition, error) {
 // GetThreshold returns the threshold as a guard would state it.
 func (c *Condition) GetThreshold() float64 { return c.threshold }
 
+// ApplyDeadband returns the condition that also holds up to deadband short of the threshold.
+func (c *Condition) ApplyDeadband(deadband float64) (*Condition, error) {
+	if deadband == 0 {
+		return c, nil
+	}
+	if (c.accepted&above == 0) == (c.accepted&below == 0) {
+		return nil, errors.New("a deadband needs one of > >= < <=")
+	}
+	offset := deadband
+	if c.accepted&above != 0 {
+		offset = -deadband
+	}
+	// With 15 digits, 13.2 less 0.1 is 13.1, as the user means it.
+	threshold, err := strconv.ParseFloat(strconv.FormatFloat(c.threshold+offset, 'g', 15, 64), 64)
+	if err != nil || !(deadband > 0) || math.IsInf(threshold, 0) || (threshold-c.threshold)*offset < 0 {
+		return nil, fmt.Errorf("deadband %v must be a finite number of at least 0, within 15 digits of threshold %v",
+			deadband, c.threshold)
+	}
+	widened := *c
+	widened.threshold, widened.exactThreshold = threshold, big.NewFloat(threshold)
+	return &widened, nil
+}
+
 // Evaluate reports whether the comparison can hold, and whether it can fail, for a reading within
 // bound of value. The codec keeps each reading, and no guard threshold, between value-bound and
 // value+bound as rounded to float64, so those are the ends that are compared.
 func (c *Condition) Evaluate(kind schema.Kind, value schema.Value, bound float64) (canHold, canFail bool) {
 	var low, high int
-	switch kind {
-	case schema.Int:
+	switch {
+	case kind == schema.Int && -maxExactInteger < int64(value) && int64(value) < maxExactInteger,
+		kind == schema.Uint && uint64(value) < maxExactInteger:
+		low = cmp.Compare(float64(int64(value)), c.threshold)
+		high = low
+	case kind == schema.Int:
 		low = new(big.Float).SetInt64(int64(value)).Cmp(c.exactThreshold)
 		high = low
-	case schema.Uint:
+	case kind == schema.Uint:
 		low = new(big.Float).SetUint64(uint64(value)).Cmp(c.exactThreshold)
 		high = low
 	default:

@@ -57,6 +57,9 @@ func (c commandCall[Request, Response]) run(ctx context.Context, s *Server) (*Re
 	command := c.command
 	command.Issuer, command.RequestID = getCaller(ctx).token.Name, *c.requestID
 	arguments := fmt.Sprint(command.Operation, command.Threshold, command.Bound, command.Duration)
+	if command.Operation == twin.ChangeAlarms {
+		arguments = string(command.Alarm.Append(nil))
+	}
 	command.RequestHash = subscription.HashRequest(append([]string{arguments, command.LeaseID}, c.patterns...)...)
 	return siteCall[Request, Response]{
 		request: c.request, method: c.method, kind: controlCall,
@@ -77,6 +80,8 @@ func (s *Server) logCommand(ctx context.Context, site string, patterns []string,
 	logger := s.logger.With("method", call.Spec().Procedure, "token", command.Issuer, "address", call.Peer().Addr,
 		"site", site, "request_id", command.RequestID)
 	switch command.Operation {
+	case twin.ChangeAlarms:
+		logger = logger.With("streams", patterns, "comment", command.Alarm.Comment)
 	case twin.ReleaseLease:
 		logger = logger.With("lease_id", command.LeaseID)
 	case twin.RequestLease:
@@ -97,6 +102,8 @@ func (s *localSite) execute(ctx context.Context, t *selection.Target, command *t
 	err := s.WaitForQuorum(ctx)
 	switch {
 	case err != nil || command.Operation == twin.ReleaseLease:
+	case command.Operation == twin.ChangeAlarms:
+		command.Alarm.LagLimits = s.LagLimits
 	case command.Operation == twin.RemoveGuard:
 		command.Streams, err = s.ListGuardedStreams(t)
 	default:
@@ -187,7 +194,7 @@ func listGuards(_ context.Context, s *localSite, t *selection.Target) (*apiv1.Li
 		}) {
 			response.Guards = append(response.Guards, &apiv1.Guard{
 				Stream: pattern.JoinStream(s.Name, guard.Device, guard.Channel), Threshold: guard.Threshold,
-				Applied: guard.Applied,
+				Applied: guard.Applied, Rules: guard.Rules,
 			})
 		}
 	}

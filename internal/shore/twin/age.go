@@ -24,6 +24,7 @@ func (s *Site) startEra(era clock.Era) {
 		return
 	}
 	s.era, s.entry.isNewEra = era, true
+	s.alarms.InvalidateValues(s.timeMs)
 	for _, device := range s.devices {
 		if device.info == nil {
 			continue

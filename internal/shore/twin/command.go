@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/shore/twin/alarm"
 )
 
 // A command of versionWithoutIssuer can be in the log of a data directory.
@@ -31,6 +32,8 @@ const (
 	RequestLease
 	// ReleaseLease ends the lease with LeaseID.
 	ReleaseLease
+	// ChangeAlarms executes Alarm.
+	ChangeAlarms
 )
 
 // Stream names one channel of one of the site's devices.
@@ -54,6 +57,7 @@ type Command struct {
 	Bound     float64
 	Duration  time.Duration
 	LeaseID   string
+	Alarm     alarm.Command
 }
 
 // Outcome classifies a Result.
@@ -77,7 +81,8 @@ type Result struct {
 	Message string
 	// ExpiryMs is the cluster time at which a granted lease ends.
 	ExpiryMs int64
-	// RequestHash and StreamCount are those of the command that was executed.
+	// RequestHash and StreamCount are those of the command that was executed. For ChangeAlarms, StreamCount is
+	// the count that alarm.Engine.Execute returns.
 	RequestHash uint64
 	StreamCount uint32
 }
@@ -89,11 +94,11 @@ func (c *Command) Validate() error {
 		return fmt.Errorf("request ID must have 1 to %d bytes, not %d", MaxRequestIDLength, len(c.RequestID))
 	case c.IssuedMs <= 0:
 		return fmt.Errorf("issue time %d ms must be the present cluster time", c.IssuedMs)
-	case c.Operation > ReleaseLease:
+	case c.Operation > ChangeAlarms:
 		return fmt.Errorf("operation %d is unknown", c.Operation)
 	case len(c.LeaseID) > MaxRequestIDLength:
 		return fmt.Errorf("lease ID must have at most %d bytes, not %d", MaxRequestIDLength, len(c.LeaseID))
-	case c.Operation != ReleaseLease && (len(c.Streams) == 0 || len(c.Streams) > MaxCommandStreamCount):
+	case c.Operation < ReleaseLease && (len(c.Streams) == 0 || len(c.Streams) > MaxCommandStreamCount):
 		return fmt.Errorf("a command must name 1 to %d streams, not %d", MaxCommandStreamCount, len(c.Streams))
 	case math.IsNaN(c.Threshold) || math.IsInf(c.Threshold, 0):
 		return fmt.Errorf("threshold %v must be a finite number", c.Threshold)
@@ -111,7 +116,11 @@ func (c *Command) Append(dst []byte) []byte {
 	dst = appendList(binary.AppendVarint(dst, c.IssuedMs), c.Streams, appendStream)
 	dst = wire.AppendFloat64(wire.AppendFloat64(dst, c.Threshold), c.Bound)
 	dst = wire.AppendString(binary.AppendVarint(dst, int64(c.Duration)), c.LeaseID)
-	return wire.AppendUint64(wire.AppendString(dst, c.Issuer), c.RequestHash)
+	dst = wire.AppendUint64(wire.AppendString(dst, c.Issuer), c.RequestHash)
+	if c.Operation == ChangeAlarms {
+		return c.Alarm.Append(dst)
+	}
+	return dst
 }
 
 func parseCommand(data []byte) (Command, error) {
@@ -133,6 +142,9 @@ func parseCommand(data []byte) (Command, error) {
 	}
 	if version != versionWithoutIssuer {
 		command.Issuer, command.RequestHash = reader.ReadString(), reader.ReadUint64()
+	}
+	if command.Operation == ChangeAlarms {
+		command.Alarm = alarm.ReadCommand(reader)
 	}
 	return command, reader.Finish()
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/twin/alarm"
 	"twinsync.example/twinsync/internal/shore/twin/history"
 )
 
@@ -37,8 +38,10 @@ type deviceState struct {
 	lanes    [schema.PriorityCount]lane
 	// retired holds the channels that left the channel list, so that as-of survives their return.
 	retired map[string]streamState
-	// guards maps a channel name to its ascending thresholds.
+	// guards maps a channel name to the ascending thresholds that commands have added.
 	guards map[string][]float64
+	// alarms is nil unless an alarm rule selects the device.
+	alarms *alarm.Device
 	leases []leaseShare
 	health deviceHealth
 

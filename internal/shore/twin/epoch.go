@@ -35,6 +35,8 @@ func (s *Site) startEpoch(input *Input) {
 		return
 	}
 	s.gateways, s.removal.Generation = nil, 0
+	s.alarms.ResetPlanGeneration()
+	s.alarms.InvalidateValues(s.timeMs)
 	for _, device := range s.devices {
 		s.workers[0].resetDevice(device)
 		s.markTouched(device)

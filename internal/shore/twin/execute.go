@@ -81,7 +81,10 @@ func (s *Site) applyCommand(data []byte) {
 	isTimely := command.IssuedMs >= s.timeMs-commandWindowMs && command.IssuedMs <= s.timeMs+commandWindowMs
 	if !isDuplicate && isTimely && len(s.results.records) < maxResultCount {
 		result := s.executeCommand(&command)
-		result.RequestHash, result.StreamCount = command.RequestHash, uint32(len(command.Streams))
+		result.RequestHash = command.RequestHash
+		if command.Operation != ChangeAlarms {
+			result.StreamCount = uint32(len(command.Streams))
+		}
 		s.results.add(resultRecord{key: command.getResultKey(), timeMs: s.timeMs}, result)
 	}
 }
@@ -89,6 +92,9 @@ func (s *Site) applyCommand(data []byte) {
 func (s *Site) executeCommand(command *Command) Result {
 	if err := command.Validate(); err != nil {
 		return newFailure(Invalid, "%v", err)
+	}
+	if command.Operation == ChangeAlarms {
+		return s.executeAlarmCommand(&command.Alarm)
 	}
 	if command.Operation == ReleaseLease {
 		return s.releaseLease(command.LeaseID)
@@ -126,7 +132,7 @@ func (s *Site) sendControls(device *deviceState) {
 	leases := device.findTightestLeases()
 	for index := range device.info.Schema.Channels {
 		channel := &device.info.Schema.Channels[index]
-		control := protocol.ChannelControl{Channel: index, Guards: device.guards[channel.Name]}
+		control := protocol.ChannelControl{Channel: index, Guards: device.listSentGuards(channel.Name)}
 		if lease := leases[channel.Name]; lease != nil {
 			control.LeaseBound, control.LeaseExpiryMs = lease.Bound, lease.ExpiryMs
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/twin/alarm"
 )
 
 // Guard is one guard threshold of one stream.
@@ -14,12 +15,19 @@ type Guard struct {
 	// Applied means that the device encoded its newest live frame with the threshold, or that
 	// the channel needs no guard.
 	Applied bool
+	// Rules names the alarm rules that own the guard.
+	Rules []string
 }
 
 // changeGuards adds threshold to the guards of streams, or removes it.
 func (s *Site) changeGuards(streams []Stream, threshold float64, isSet bool) Result {
 	for _, stream := range streams {
-		thresholds := s.deviceByName[stream.Device].guards[stream.Channel]
+		device := s.deviceByName[stream.Device]
+		thresholds, rules := device.listThresholds(stream.Channel), device.listGuardRules(stream.Channel, threshold)
+		if !isSet && len(rules) > 0 && !slices.Contains(device.guards[stream.Channel], threshold) {
+			return newFailure(Invalid, "guard %v of stream %s belongs to alarm rule %q, and ends with that rule",
+				threshold, s.formatStream(stream), rules[0])
+		}
 		if isSet && len(thresholds) >= schema.MaxGuardCount && !slices.Contains(thresholds, threshold) {
 			return newFailure(Exhausted, "stream %s has the limit of %d guard thresholds", s.formatStream(stream),
 				schema.MaxGuardCount)
@@ -56,15 +64,44 @@ func (s *Site) ListGuards() (guards []Guard) {
 		if device.isRemoved {
 			continue
 		}
-		for _, channel := range slices.Sorted(maps.Keys(device.guards)) {
-			for _, threshold := range device.guards[channel] {
+		channels := slices.Collect(maps.Keys(device.guards))
+		for index := 0; device.alarms != nil && index < len(device.info.Schema.Channels); index++ {
+			channels = append(channels, device.info.Schema.Channels[index].Name)
+		}
+		slices.Sort(channels)
+		for _, channel := range slices.Compact(channels) {
+			for _, threshold := range slices.Sorted(slices.Values(device.listThresholds(channel))) {
 				guards = append(guards, Guard{
 					Stream{name, channel}, threshold, device.isGuardApplied(channel, threshold),
+					device.listGuardRules(channel, threshold),
 				})
 			}
 		}
 	}
 	return guards
+}
+
+// listThresholds returns the channel's guards from commands, and then those of its alarm rules.
+func (d *deviceState) listThresholds(channel string) []float64 {
+	return alarm.MergeGuards(d.alarms.ListGuards(channel), d.guards[channel])
+}
+
+// listSentGuards returns the ascending thresholds for the device. Only planned rules, and rules on a device
+// that came later, can exceed the limit.
+func (d *deviceState) listSentGuards(channel string) []float64 {
+	thresholds := d.listThresholds(channel)
+	thresholds = thresholds[:min(len(thresholds), schema.MaxGuardCount)]
+	slices.Sort(thresholds)
+	return thresholds
+}
+
+func (d *deviceState) listGuardRules(channel string, threshold float64) (rules []string) {
+	for _, guard := range d.alarms.ListGuards(channel) {
+		if guard.Threshold == threshold {
+			rules = append(rules, guard.Rule)
+		}
+	}
+	return rules
 }
 
 func (d *deviceState) isGuardApplied(channel string, threshold float64) bool {

@@ -25,7 +25,7 @@ type ModelOrigin struct {
 	// IsImported means that the model came from a file. The other fields are then 0.
 	IsImported bool
 	// HistoryRowCount and PeakBytesPerSecond are those of the history from which it was trained.
-	HistoryRowCount uint64
+	HistoryRowCount    uint64
 	PeakBytesPerSecond float64
 }
 

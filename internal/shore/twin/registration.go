@@ -168,6 +168,7 @@ func (s *Site) acceptRegistration(device *deviceState, request registration, cha
 			s.entry.replacedDevices = append(s.entry.replacedDevices, device.info)
 		}
 		device.replaceSchema(info)
+		s.bindAlarms(device, false)
 		s.entry.addSpareDecoders(device)
 		s.entry.newDevices = append(s.entry.newDevices, info)
 		s.markTouched(device)

@@ -66,6 +66,7 @@ func (s *Site) applyRemoval(data []byte) {
 		if device.isRemoved != s.isRemoved(device.name) {
 			device.isRemoved = !device.isRemoved
 			s.entry.hasRemoval = true
+			s.bindAlarms(device, true)
 		}
 	}
 }

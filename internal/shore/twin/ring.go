@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"unsafe"
+
+	"twinsync.example/twinsync/internal/shore/twin/alarm"
 )
 
 // The ring keeps a Batch until either limit is exceeded. 480,000 readings a second take about
@@ -59,6 +61,7 @@ func (r *ring) push(batch *Batch) {
 func (b *Batch) estimateSize() int {
 	const sampleSize = 1 + 8 // A quality and a value.
 	size := int(unsafe.Sizeof(*b)) + cap(b.Updates)*int(unsafe.Sizeof(LaneUpdate{}))
+	size += cap(b.AlarmEvents) * int(unsafe.Sizeof(alarm.Event{}))
 	for index := range b.Updates {
 		rows := &b.Updates[index].Rows
 		size += cap(rows.Values)*sampleSize + (cap(rows.Times)+cap(rows.Bounds))*8

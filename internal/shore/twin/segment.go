@@ -114,6 +114,9 @@ func (w *worker) applyMessage(device *deviceState, index int) bool {
 	} else {
 		w.applyHistoricRows(target)
 	}
+	if device.alarms != nil {
+		w.evaluateAlarms(device, target, parameters)
+	}
 	return true
 }
 

@@ -18,6 +18,7 @@ import (
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/store"
+	"twinsync.example/twinsync/internal/shore/twin/alarm"
 	"twinsync.example/twinsync/internal/shore/twin/history"
 )
 
@@ -73,12 +74,13 @@ type state struct {
 	retention    retentionClock
 	removal      Removal
 	models       modelState
+	alarms       *alarm.Engine
 }
 
 func newState() state {
 	return state{
 		schemas: map[schema.Hash]*schema.Schema{}, deviceByName: map[string]*deviceState{},
-		results: resultLog{byKey: map[resultKey]Result{}},
+		results: resultLog{byKey: map[resultKey]Result{}}, alarms: alarm.NewEngine(),
 	}
 }
 
@@ -171,6 +173,7 @@ func (s *Site) Apply(input Input) (Output, error) {
 		return Output{}, s.err
 	}
 	s.applyQueues()
+	s.advanceAlarms()
 	s.applyGatewayReports(input.Gateways)
 	s.expireLeases()
 	for _, command := range input.Commands {
@@ -269,7 +272,7 @@ func (s *Site) runParallel(taskCount, workerCount int, task func(w *worker, inde
 func (s *Site) gatherBatch() *Batch {
 	batch := &Batch{
 		Index: s.index, TimeMs: s.timeMs, Devices: s.entry.newDevices, Replaced: s.entry.replacedDevices,
-		Updates: make([]LaneUpdate, 0, len(s.entry.outcomes)),
+		Updates: make([]LaneUpdate, 0, len(s.entry.outcomes)), AlarmEvents: s.saveAlarmEvents(),
 	}
 	for index := range s.entry.outcomes {
 		result := &s.entry.outcomes[index]

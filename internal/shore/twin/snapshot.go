@@ -32,7 +32,7 @@ func (s *Site) Snapshot() (func(io.Writer) error, error) {
 		return nil, s.err
 	}
 	header := s.appendHeader(nil)
-	controls := s.appendControls(nil)
+	controls := s.alarms.AppendState(s.appendControls(nil))
 	devices := make([]deviceCapture, len(s.devices))
 	s.runParallel(len(s.devices), len(s.workers), func(w *worker, index int) {
 		devices[index] = w.captureDevice(s.devices[index])
@@ -198,4 +198,7 @@ func (s *state) readControls(reader *wire.Reader, version uint8) {
 		}
 		s.results.add(record, result)
 	})
+	if version != versionWithoutEpoch {
+		s.readAlarms(reader)
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/twin/alarm"
 )
 
 // Input is one committed log entry, after the link has reassembled its datagrams.
@@ -77,6 +78,8 @@ type Batch struct {
 	// new sample: those that stopped shedding, started or ended decimation, or changed their guards while
 	// decimated, and those of Devices.
 	Restated []LaneValues
+	// AlarmEvents holds the entry's part of the alarm journal.
+	AlarmEvents []alarm.Event
 }
 
 // LaneValues holds the live value of each of Device.Schema.Lanes[Priority].Channels.

@@ -75,6 +75,25 @@ const (
 	TwinServiceReleaseLeaseProcedure = "/twinsync.v1.TwinService/ReleaseLease"
 	// TwinServiceListLeasesProcedure is the fully-qualified name of the TwinService's ListLeases RPC.
 	TwinServiceListLeasesProcedure = "/twinsync.v1.TwinService/ListLeases"
+	// TwinServiceSetAlarmRulesProcedure is the fully-qualified name of the TwinService's SetAlarmRules
+	// RPC.
+	TwinServiceSetAlarmRulesProcedure = "/twinsync.v1.TwinService/SetAlarmRules"
+	// TwinServiceRemoveAlarmRulesProcedure is the fully-qualified name of the TwinService's
+	// RemoveAlarmRules RPC.
+	TwinServiceRemoveAlarmRulesProcedure = "/twinsync.v1.TwinService/RemoveAlarmRules"
+	// TwinServiceListAlarmRulesProcedure is the fully-qualified name of the TwinService's
+	// ListAlarmRules RPC.
+	TwinServiceListAlarmRulesProcedure = "/twinsync.v1.TwinService/ListAlarmRules"
+	// TwinServiceListAlarmsProcedure is the fully-qualified name of the TwinService's ListAlarms RPC.
+	TwinServiceListAlarmsProcedure = "/twinsync.v1.TwinService/ListAlarms"
+	// TwinServiceWatchAlarmsProcedure is the fully-qualified name of the TwinService's WatchAlarms RPC.
+	TwinServiceWatchAlarmsProcedure = "/twinsync.v1.TwinService/WatchAlarms"
+	// TwinServiceUpdateAlarmsProcedure is the fully-qualified name of the TwinService's UpdateAlarms
+	// RPC.
+	TwinServiceUpdateAlarmsProcedure = "/twinsync.v1.TwinService/UpdateAlarms"
+	// TwinServiceListAlarmEventsProcedure is the fully-qualified name of the TwinService's
+	// ListAlarmEvents RPC.
+	TwinServiceListAlarmEventsProcedure = "/twinsync.v1.TwinService/ListAlarmEvents"
 	// TwinServiceListSitesProcedure is the fully-qualified name of the TwinService's ListSites RPC.
 	TwinServiceListSitesProcedure = "/twinsync.v1.TwinService/ListSites"
 	// TwinServiceGetStatusProcedure is the fully-qualified name of the TwinService's GetStatus RPC.
@@ -122,6 +141,20 @@ type TwinServiceClient interface {
 	ReleaseLease(context.Context, *v1.ReleaseLeaseRequest) (*v1.ReleaseLeaseResponse, error)
 	// ListLeases returns the active leases and those that ended recently.
 	ListLeases(context.Context, *v1.ListLeasesRequest) (*v1.ListLeasesResponse, error)
+	// SetAlarmRules adds or replaces alarm rules. It needs the control role.
+	SetAlarmRules(context.Context, *v1.SetAlarmRulesRequest) (*v1.SetAlarmRulesResponse, error)
+	// RemoveAlarmRules removes rules with their alarms and guards. It needs the control role.
+	RemoveAlarmRules(context.Context, *v1.RemoveAlarmRulesRequest) (*v1.RemoveAlarmRulesResponse, error)
+	// ListAlarmRules returns the alarm rules.
+	ListAlarmRules(context.Context, *v1.ListAlarmRulesRequest) (*v1.ListAlarmRulesResponse, error)
+	// ListAlarms returns the alarms that are not normal.
+	ListAlarms(context.Context, *v1.ListAlarmsRequest) (*v1.ListAlarmsResponse, error)
+	// WatchAlarms sends those alarms and then every event of the alarm journal, in order.
+	WatchAlarms(context.Context, *v1.WatchAlarmsRequest) (*connect.ServerStreamForClient[v1.WatchAlarmsResponse], error)
+	// UpdateAlarms acknowledges, shelves or suppresses alarms. It needs the control role.
+	UpdateAlarms(context.Context, *v1.UpdateAlarmsRequest) (*v1.UpdateAlarmsResponse, error)
+	// ListAlarmEvents returns one page of a site's alarm journal.
+	ListAlarmEvents(context.Context, *v1.ListAlarmEventsRequest) (*v1.ListAlarmEventsResponse, error)
 	// ListSites returns the sites that the token may read. It needs no quorum.
 	ListSites(context.Context, *v1.ListSitesRequest) (*v1.ListSitesResponse, error)
 	// GetStatus returns one replica's state and counters for each site. It needs no quorum.
@@ -245,6 +278,48 @@ func NewTwinServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(twinServiceMethods.ByName("ListLeases")),
 			connect.WithClientOptions(opts...),
 		),
+		setAlarmRules: connect.NewClient[v1.SetAlarmRulesRequest, v1.SetAlarmRulesResponse](
+			httpClient,
+			baseURL+TwinServiceSetAlarmRulesProcedure,
+			connect.WithSchema(twinServiceMethods.ByName("SetAlarmRules")),
+			connect.WithClientOptions(opts...),
+		),
+		removeAlarmRules: connect.NewClient[v1.RemoveAlarmRulesRequest, v1.RemoveAlarmRulesResponse](
+			httpClient,
+			baseURL+TwinServiceRemoveAlarmRulesProcedure,
+			connect.WithSchema(twinServiceMethods.ByName("RemoveAlarmRules")),
+			connect.WithClientOptions(opts...),
+		),
+		listAlarmRules: connect.NewClient[v1.ListAlarmRulesRequest, v1.ListAlarmRulesResponse](
+			httpClient,
+			baseURL+TwinServiceListAlarmRulesProcedure,
+			connect.WithSchema(twinServiceMethods.ByName("ListAlarmRules")),
+			connect.WithClientOptions(opts...),
+		),
+		listAlarms: connect.NewClient[v1.ListAlarmsRequest, v1.ListAlarmsResponse](
+			httpClient,
+			baseURL+TwinServiceListAlarmsProcedure,
+			connect.WithSchema(twinServiceMethods.ByName("ListAlarms")),
+			connect.WithClientOptions(opts...),
+		),
+		watchAlarms: connect.NewClient[v1.WatchAlarmsRequest, v1.WatchAlarmsResponse](
+			httpClient,
+			baseURL+TwinServiceWatchAlarmsProcedure,
+			connect.WithSchema(twinServiceMethods.ByName("WatchAlarms")),
+			connect.WithClientOptions(opts...),
+		),
+		updateAlarms: connect.NewClient[v1.UpdateAlarmsRequest, v1.UpdateAlarmsResponse](
+			httpClient,
+			baseURL+TwinServiceUpdateAlarmsProcedure,
+			connect.WithSchema(twinServiceMethods.ByName("UpdateAlarms")),
+			connect.WithClientOptions(opts...),
+		),
+		listAlarmEvents: connect.NewClient[v1.ListAlarmEventsRequest, v1.ListAlarmEventsResponse](
+			httpClient,
+			baseURL+TwinServiceListAlarmEventsProcedure,
+			connect.WithSchema(twinServiceMethods.ByName("ListAlarmEvents")),
+			connect.WithClientOptions(opts...),
+		),
 		listSites: connect.NewClient[v1.ListSitesRequest, v1.ListSitesResponse](
 			httpClient,
 			baseURL+TwinServiceListSitesProcedure,
@@ -291,6 +366,13 @@ type twinServiceClient struct {
 	requestLease      *connect.Client[v1.RequestLeaseRequest, v1.RequestLeaseResponse]
 	releaseLease      *connect.Client[v1.ReleaseLeaseRequest, v1.ReleaseLeaseResponse]
 	listLeases        *connect.Client[v1.ListLeasesRequest, v1.ListLeasesResponse]
+	setAlarmRules     *connect.Client[v1.SetAlarmRulesRequest, v1.SetAlarmRulesResponse]
+	removeAlarmRules  *connect.Client[v1.RemoveAlarmRulesRequest, v1.RemoveAlarmRulesResponse]
+	listAlarmRules    *connect.Client[v1.ListAlarmRulesRequest, v1.ListAlarmRulesResponse]
+	listAlarms        *connect.Client[v1.ListAlarmsRequest, v1.ListAlarmsResponse]
+	watchAlarms       *connect.Client[v1.WatchAlarmsRequest, v1.WatchAlarmsResponse]
+	updateAlarms      *connect.Client[v1.UpdateAlarmsRequest, v1.UpdateAlarmsResponse]
+	listAlarmEvents   *connect.Client[v1.ListAlarmEventsRequest, v1.ListAlarmEventsResponse]
 	listSites         *connect.Client[v1.ListSitesRequest, v1.ListSitesResponse]
 	getStatus         *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
 	getOverview       *connect.Client[v1.GetOverviewRequest, v1.GetOverviewResponse]
@@ -438,6 +520,65 @@ func (c *twinServiceClient) ListLeases(ctx context.Context, req *v1.ListLeasesRe
 	return nil, err
 }
 
+// SetAlarmRules calls twinsync.v1.TwinService.SetAlarmRules.
+func (c *twinServiceClient) SetAlarmRules(ctx context.Context, req *v1.SetAlarmRulesRequest) (*v1.SetAlarmRulesResponse, error) {
+	response, err := c.setAlarmRules.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// RemoveAlarmRules calls twinsync.v1.TwinService.RemoveAlarmRules.
+func (c *twinServiceClient) RemoveAlarmRules(ctx context.Context, req *v1.RemoveAlarmRulesRequest) (*v1.RemoveAlarmRulesResponse, error) {
+	response, err := c.removeAlarmRules.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListAlarmRules calls twinsync.v1.TwinService.ListAlarmRules.
+func (c *twinServiceClient) ListAlarmRules(ctx context.Context, req *v1.ListAlarmRulesRequest) (*v1.ListAlarmRulesResponse, error) {
+	response, err := c.listAlarmRules.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListAlarms calls twinsync.v1.TwinService.ListAlarms.
+func (c *twinServiceClient) ListAlarms(ctx context.Context, req *v1.ListAlarmsRequest) (*v1.ListAlarmsResponse, error) {
+	response, err := c.listAlarms.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// WatchAlarms calls twinsync.v1.TwinService.WatchAlarms.
+func (c *twinServiceClient) WatchAlarms(ctx context.Context, req *v1.WatchAlarmsRequest) (*connect.ServerStreamForClient[v1.WatchAlarmsResponse], error) {
+	return c.watchAlarms.CallServerStream(ctx, connect.NewRequest(req))
+}
+
+// UpdateAlarms calls twinsync.v1.TwinService.UpdateAlarms.
+func (c *twinServiceClient) UpdateAlarms(ctx context.Context, req *v1.UpdateAlarmsRequest) (*v1.UpdateAlarmsResponse, error) {
+	response, err := c.updateAlarms.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListAlarmEvents calls twinsync.v1.TwinService.ListAlarmEvents.
+func (c *twinServiceClient) ListAlarmEvents(ctx context.Context, req *v1.ListAlarmEventsRequest) (*v1.ListAlarmEventsResponse, error) {
+	response, err := c.listAlarmEvents.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListSites calls twinsync.v1.TwinService.ListSites.
 func (c *twinServiceClient) ListSites(ctx context.Context, req *v1.ListSitesRequest) (*v1.ListSitesResponse, error) {
 	response, err := c.listSites.CallUnary(ctx, connect.NewRequest(req))
@@ -510,6 +651,20 @@ type TwinServiceHandler interface {
 	ReleaseLease(context.Context, *v1.ReleaseLeaseRequest) (*v1.ReleaseLeaseResponse, error)
 	// ListLeases returns the active leases and those that ended recently.
 	ListLeases(context.Context, *v1.ListLeasesRequest) (*v1.ListLeasesResponse, error)
+	// SetAlarmRules adds or replaces alarm rules. It needs the control role.
+	SetAlarmRules(context.Context, *v1.SetAlarmRulesRequest) (*v1.SetAlarmRulesResponse, error)
+	// RemoveAlarmRules removes rules with their alarms and guards. It needs the control role.
+	RemoveAlarmRules(context.Context, *v1.RemoveAlarmRulesRequest) (*v1.RemoveAlarmRulesResponse, error)
+	// ListAlarmRules returns the alarm rules.
+	ListAlarmRules(context.Context, *v1.ListAlarmRulesRequest) (*v1.ListAlarmRulesResponse, error)
+	// ListAlarms returns the alarms that are not normal.
+	ListAlarms(context.Context, *v1.ListAlarmsRequest) (*v1.ListAlarmsResponse, error)
+	// WatchAlarms sends those alarms and then every event of the alarm journal, in order.
+	WatchAlarms(context.Context, *v1.WatchAlarmsRequest, *connect.ServerStream[v1.WatchAlarmsResponse]) error
+	// UpdateAlarms acknowledges, shelves or suppresses alarms. It needs the control role.
+	UpdateAlarms(context.Context, *v1.UpdateAlarmsRequest) (*v1.UpdateAlarmsResponse, error)
+	// ListAlarmEvents returns one page of a site's alarm journal.
+	ListAlarmEvents(context.Context, *v1.ListAlarmEventsRequest) (*v1.ListAlarmEventsResponse, error)
 	// ListSites returns the sites that the token may read. It needs no quorum.
 	ListSites(context.Context, *v1.ListSitesRequest) (*v1.ListSitesResponse, error)
 	// GetStatus returns one replica's state and counters for each site. It needs no quorum.
@@ -629,6 +784,48 @@ func NewTwinServiceHandler(svc TwinServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(twinServiceMethods.ByName("ListLeases")),
 		connect.WithHandlerOptions(opts...),
 	)
+	twinServiceSetAlarmRulesHandler := connect.NewUnaryHandlerSimple(
+		TwinServiceSetAlarmRulesProcedure,
+		svc.SetAlarmRules,
+		connect.WithSchema(twinServiceMethods.ByName("SetAlarmRules")),
+		connect.WithHandlerOptions(opts...),
+	)
+	twinServiceRemoveAlarmRulesHandler := connect.NewUnaryHandlerSimple(
+		TwinServiceRemoveAlarmRulesProcedure,
+		svc.RemoveAlarmRules,
+		connect.WithSchema(twinServiceMethods.ByName("RemoveAlarmRules")),
+		connect.WithHandlerOptions(opts...),
+	)
+	twinServiceListAlarmRulesHandler := connect.NewUnaryHandlerSimple(
+		TwinServiceListAlarmRulesProcedure,
+		svc.ListAlarmRules,
+		connect.WithSchema(twinServiceMethods.ByName("ListAlarmRules")),
+		connect.WithHandlerOptions(opts...),
+	)
+	twinServiceListAlarmsHandler := connect.NewUnaryHandlerSimple(
+		TwinServiceListAlarmsProcedure,
+		svc.ListAlarms,
+		connect.WithSchema(twinServiceMethods.ByName("ListAlarms")),
+		connect.WithHandlerOptions(opts...),
+	)
+	twinServiceWatchAlarmsHandler := connect.NewServerStreamHandlerSimple(
+		TwinServiceWatchAlarmsProcedure,
+		svc.WatchAlarms,
+		connect.WithSchema(twinServiceMethods.ByName("WatchAlarms")),
+		connect.WithHandlerOptions(opts...),
+	)
+	twinServiceUpdateAlarmsHandler := connect.NewUnaryHandlerSimple(
+		TwinServiceUpdateAlarmsProcedure,
+		svc.UpdateAlarms,
+		connect.WithSchema(twinServiceMethods.ByName("UpdateAlarms")),
+		connect.WithHandlerOptions(opts...),
+	)
+	twinServiceListAlarmEventsHandler := connect.NewUnaryHandlerSimple(
+		TwinServiceListAlarmEventsProcedure,
+		svc.ListAlarmEvents,
+		connect.WithSchema(twinServiceMethods.ByName("ListAlarmEvents")),
+		connect.WithHandlerOptions(opts...),
+	)
 	twinServiceListSitesHandler := connect.NewUnaryHandlerSimple(
 		TwinServiceListSitesProcedure,
 		svc.ListSites,
@@ -689,6 +886,20 @@ func NewTwinServiceHandler(svc TwinServiceHandler, opts ...connect.HandlerOption
 			twinServiceReleaseLeaseHandler.ServeHTTP(w, r)
 		case TwinServiceListLeasesProcedure:
 			twinServiceListLeasesHandler.ServeHTTP(w, r)
+		case TwinServiceSetAlarmRulesProcedure:
+			twinServiceSetAlarmRulesHandler.ServeHTTP(w, r)
+		case TwinServiceRemoveAlarmRulesProcedure:
+			twinServiceRemoveAlarmRulesHandler.ServeHTTP(w, r)
+		case TwinServiceListAlarmRulesProcedure:
+			twinServiceListAlarmRulesHandler.ServeHTTP(w, r)
+		case TwinServiceListAlarmsProcedure:
+			twinServiceListAlarmsHandler.ServeHTTP(w, r)
+		case TwinServiceWatchAlarmsProcedure:
+			twinServiceWatchAlarmsHandler.ServeHTTP(w, r)
+		case TwinServiceUpdateAlarmsProcedure:
+			twinServiceUpdateAlarmsHandler.ServeHTTP(w, r)
+		case TwinServiceListAlarmEventsProcedure:
+			twinServiceListAlarmEventsHandler.ServeHTTP(w, r)
 		case TwinServiceListSitesProcedure:
 			twinServiceListSitesHandler.ServeHTTP(w, r)
 		case TwinServiceGetStatusProcedure:
@@ -772,6 +983,34 @@ func (UnimplementedTwinServiceHandler) ReleaseLease(context.Context, *v1.Release
 
 func (UnimplementedTwinServiceHandler) ListLeases(context.Context, *v1.ListLeasesRequest) (*v1.ListLeasesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsync.v1.TwinService.ListLeases is not implemented"))
+}
+
+func (UnimplementedTwinServiceHandler) SetAlarmRules(context.Context, *v1.SetAlarmRulesRequest) (*v1.SetAlarmRulesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsync.v1.TwinService.SetAlarmRules is not implemented"))
+}
+
+func (UnimplementedTwinServiceHandler) RemoveAlarmRules(context.Context, *v1.RemoveAlarmRulesRequest) (*v1.RemoveAlarmRulesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsync.v1.TwinService.RemoveAlarmRules is not implemented"))
+}
+
+func (UnimplementedTwinServiceHandler) ListAlarmRules(context.Context, *v1.ListAlarmRulesRequest) (*v1.ListAlarmRulesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsync.v1.TwinService.ListAlarmRules is not implemented"))
+}
+
+func (UnimplementedTwinServiceHandler) ListAlarms(context.Context, *v1.ListAlarmsRequest) (*v1.ListAlarmsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsync.v1.TwinService.ListAlarms is not implemented"))
+}
+
+func (UnimplementedTwinServiceHandler) WatchAlarms(context.Context, *v1.WatchAlarmsRequest, *connect.ServerStream[v1.WatchAlarmsResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("twinsync.v1.TwinService.WatchAlarms is not implemented"))
+}
+
+func (UnimplementedTwinServiceHandler) UpdateAlarms(context.Context, *v1.UpdateAlarmsRequest) (*v1.UpdateAlarmsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsync.v1.TwinService.UpdateAlarms is not implemented"))
+}
+
+func (UnimplementedTwinServiceHandler) ListAlarmEvents(context.Context, *v1.ListAlarmEventsRequest) (*v1.ListAlarmEventsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsync.v1.TwinService.ListAlarmEvents is not implemented"))
 }
 
 func (UnimplementedTwinServiceHandler) ListSites(context.Context, *v1.ListSitesRequest) (*v1.ListSitesResponse, error) {

@@ -1,0 +1,125 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/internal/protocol/failover"
+	"twinsync.example/twinsync/internal/schema/pattern"
+)
+
+// SetAlarmRules adds or replaces rules of one site, and returns the sum of their present stream counts.
+// comment goes to the journal.
+func (c *Client) SetAlarmRules(ctx context.Context, comment string, rules ...*apiv1.AlarmRule) (int, error) {
+	var selections []string
+	for _, rule := range rules {
+		selections = append(selections, strings.TrimSpace(rule.GetCondition()))
+	}
+	response, err := call(ctx, c, failover.Stub.SetAlarmRules,
+		&apiv1.SetAlarmRulesRequest{Rules: rules, Comment: comment, RequestId: rand.Text()}, selections...)
+	return int(response.GetStreamCount()), err
+}
+
+// RemoveAlarmRules removes rules with their alarms and guards. site can be empty if there is only one.
+func (c *Client) RemoveAlarmRules(ctx context.Context, site, comment string, names ...string) error {
+	_, err := call(ctx, c, failover.Stub.RemoveAlarmRules,
+		&apiv1.RemoveAlarmRulesRequest{Site: site, Names: names, Comment: comment, RequestId: rand.Text()}, site)
+	return err
+}
+
+// ListAlarmRules returns the rules of the sites that match site; "" matches all.
+func (c *Client) ListAlarmRules(ctx context.Context, site string) ([]*apiv1.AlarmRule, error) {
+	response, err := call(ctx, c, failover.Stub.ListAlarmRules, &apiv1.ListAlarmRulesRequest{Site: site}, site)
+	return response.GetRules(), checkComplete(response, err)
+}
+
+// ListAlarms returns the alarms that are not normal, the most urgent first.
+func (c *Client) ListAlarms(ctx context.Context, request *apiv1.ListAlarmsRequest) (*apiv1.ListAlarmsResponse, error) {
+	response, err := call(ctx, c, failover.Stub.ListAlarms, request, request.GetStreams()...)
+	return response, checkComplete(response, err)
+}
+
+// UpdateAlarms acknowledges, shelves or suppresses alarms, and returns the number that changed.
+func (c *Client) UpdateAlarms(ctx context.Context, request *apiv1.UpdateAlarmsRequest) (int, error) {
+	if request.GetRequestId() == "" {
+		request = proto.CloneOf(request)
+		request.RequestId = rand.Text()
+	}
+	response, err := call(ctx, c, failover.Stub.UpdateAlarms, request, request.GetStreams()...)
+	return int(response.GetAlarmCount()), err
+}
+
+// ReadAlarmEvents calls handle with each page of one site's journal, oldest first.
+func (c *Client) ReadAlarmEvents(
+	ctx context.Context, request *apiv1.ListAlarmEventsRequest, handle func([]*apiv1.AlarmEvent) error,
+) error {
+	for {
+		response, err := callWithDelay(ctx, c, failover.QueryTimeout, failover.Stub.ListAlarmEvents, request,
+			request.GetStreams()...)
+		if err != nil {
+			return err
+		}
+		if err := handle(response.GetEvents()); err != nil || response.GetNextAfterSequence() == 0 {
+			return err
+		}
+		// A hedged call can still be reading the previous request.
+		request = proto.CloneOf(request)
+		request.AfterSequence = response.GetNextAfterSequence()
+	}
+}
+
+// AlarmUpdate is the next part of one site's WatchAlarms.
+type AlarmUpdate struct {
+	Site string
+	// Unavailable, if not nil, says why no node serves the site. Its alarms are unknown until the next update.
+	Unavailable error
+	// Snapshot means that Alarms holds every alarm that is not normal, and replaces what the caller holds.
+	Snapshot bool
+	Alarms   []*apiv1.Alarm
+	// Missed is set on a snapshot that replaces events. ReadAlarmEvents returns them, after the previous
+	// update's Sequence, unless EpochChanged says that the site was restored or recovered.
+	Missed       *apiv1.Missed
+	EpochChanged bool
+	// Events holds the journal's new events, in order. A heartbeat has none.
+	Events []*apiv1.AlarmEvent
+	// Sequence is that of the site's last event that the update accounts for.
+	Sequence uint64
+}
+
+// WatchAlarms follows the alarms of the streams, or of all streams if there is no pattern, until ctx ends,
+// handle fails or a node refuses the request. It calls handle for one update at a time. Across a failover no
+// event is lost or repeated, unless AlarmUpdate.Missed says so.
+func (c *Client) WatchAlarms(ctx context.Context, handle func(*AlarmUpdate) error, patterns ...string) error {
+	if len(patterns) == 0 {
+		patterns = []string{"*/*/*"}
+	}
+	parsed, err := pattern.ParseList(patterns)
+	if err != nil {
+		return err
+	}
+	deliver := serializeHandler(&sync.Mutex{}, handle)
+	return c.runPerSite(ctx, parsed, func(ctx context.Context, r route) error {
+		f := follower[apiv1.WatchAlarmsRequest, apiv1.WatchAlarmsResponse]{
+			method: failover.Stub.WatchAlarms, getProgress: (*apiv1.WatchAlarmsResponse).GetProgress,
+			newRequest: func(cursors [][]byte) *apiv1.WatchAlarmsRequest {
+				return &apiv1.WatchAlarmsRequest{Streams: patterns, Cursors: cursors}
+			},
+			handle: func(message *apiv1.WatchAlarmsResponse, _ time.Duration) error {
+				progress := message.GetProgress()
+				return deliver(&AlarmUpdate{
+					Site: r.site, Snapshot: progress.GetSnapshot(), Alarms: message.GetAlarms(),
+					Missed: progress.GetMissed(), EpochChanged: progress.GetEpochChanged(),
+					Events: message.GetEvents(), Sequence: message.GetSequence(),
+				})
+			},
+			handleOutage: func(err error) error { return deliver(&AlarmUpdate{Site: r.site, Unavailable: err}) },
+		}
+		return f.run(ctx, r.pool)
+	})
+}

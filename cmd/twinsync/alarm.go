@@ -1,0 +1,144 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/internal/base/duration"
+	"twinsync.example/twinsync/internal/schema/alarmrule"
+)
+
+const commentUsage = "text for the alarm journal"
+
+func newAlarmCommand() *cobra.Command {
+	rule := &cobra.Command{Use: "rule", Short: "Manage alarm rules"}
+	rule.AddCommand(newRuleSetCommand(), newRuleRemoveCommand(), attachReader(&cobra.Command{
+		Use: "list [SITE]", Short: "Print the rules and their stream counts", Args: cobra.MaximumNArgs(1),
+	}, func(r *reader) error {
+		rules, err := r.client.ListAlarmRules(r.ctx, strings.Join(r.arguments, ""))
+		r.printer.PrintAlarmRules(rules)
+		return err
+	}))
+	command := &cobra.Command{Use: "alarm", Short: "List, watch, acknowledge and define alarms"}
+	command.AddCommand(
+		rule, newAlarmListCommand(), newAlarmJournalCommand(),
+		attachReader(&cobra.Command{
+			Use: "watch [PATTERN...]", Short: "Print the alarms and then every event, until interrupted",
+		}, func(r *reader) error {
+			return r.ignoreInterrupt(r.client.WatchAlarms(r.ctx, r.printer.PrintAlarmUpdate, r.arguments...))
+		}),
+		newAlarmActionCommand("acknowledge", "Acknowledge alarms", apiv1.AlarmAction_ALARM_ACTION_ACKNOWLEDGE),
+		newAlarmActionCommand("shelve", "Silence alarms for a time", apiv1.AlarmAction_ALARM_ACTION_SHELVE),
+		newAlarmActionCommand("unshelve", "End shelving early", apiv1.AlarmAction_ALARM_ACTION_UNSHELVE),
+		newAlarmActionCommand("suppress", "Silence alarms without a limit", apiv1.AlarmAction_ALARM_ACTION_SUPPRESS),
+		newAlarmActionCommand("unsuppress", "End suppression", apiv1.AlarmAction_ALARM_ACTION_UNSUPPRESS),
+	)
+	return command
+}
+
+func newRuleSetCommand() *cobra.Command {
+	var rule alarmrule.Rule
+	var comment string
+	command := attachReader(&cobra.Command{
+		Use: "set NAME CONDITION", Short: "Add a rule, or replace the one with that name", Args: cobra.ExactArgs(2),
+		Example: "  twinsync alarm rule set overspeed 'fenmark/*/rotor_speed > 13.2' --severity high --deadband 0.5",
+	}, func(r *reader) error {
+		streamCount, err := r.client.SetAlarmRules(r.ctx, comment, &apiv1.AlarmRule{
+			Name: r.arguments[0], Condition: r.arguments[1], Severity: apiv1.Severity(rule.Severity),
+			OnDelay: durationpb.New(rule.OnDelay), OffDelay: durationpb.New(rule.OffDelay), Deadband: rule.Deadband,
+			Message: rule.Message,
+		})
+		if err != nil {
+			return err
+		}
+		if streamCount == 0 {
+			r.command.PrintErrln("warning: the condition selects no stream at present; check its spelling")
+		}
+		r.printer.PrintReply(&apiv1.SetAlarmRulesResponse{StreamCount: uint32(streamCount)},
+			fmt.Sprintf("Saved for %d stream(s), and for those that are added later.", streamCount))
+		return nil
+	})
+	flags := command.Flags()
+	flags.TextVar(&rule.Severity, "severity", alarmrule.Medium, "low, medium, high or critical")
+	flags.Var(duration.NewFlag(&rule.OnDelay, 0), "on-delay", "how long the condition must hold")
+	flags.Var(duration.NewFlag(&rule.OffDelay, 0), "off-delay", "how long the reading must be clear")
+	flags.Float64Var(&rule.Deadband, "deadband", 0, "how far back from the threshold a reading is clear")
+	flags.StringVar(&rule.Message, "message", "", "text for the operator")
+	flags.StringVar(&comment, "comment", "", commentUsage)
+	return command
+}
+
+func newRuleRemoveCommand() *cobra.Command {
+	var site, comment string
+	command := attachReader(&cobra.Command{
+		Use: "remove NAME...", Short: "Remove rules with their alarms and guards", Args: cobra.MinimumNArgs(1),
+	}, func(r *reader) error { return r.client.RemoveAlarmRules(r.ctx, site, comment, r.arguments...) })
+	command.Flags().StringVar(&site, "site", "", "the rules' site, if there are several")
+	command.Flags().StringVar(&comment, "comment", "", commentUsage)
+	return command
+}
+
+func newAlarmListCommand() *cobra.Command {
+	request := &apiv1.ListAlarmsRequest{}
+	command := attachReader(&cobra.Command{
+		Use: "list [PATTERN...]", Short: "Print the alarms that are not normal, the most urgent first",
+	}, func(r *reader) error {
+		request.Streams = r.arguments
+		response, err := r.client.ListAlarms(r.ctx, request)
+		r.printer.PrintAlarms(response.GetAlarms(), int(response.GetTotalCount()))
+		return err
+	})
+	command.Flags().BoolVar(&request.All, "all", false, "also print normal alarms, and every stale one")
+	command.Flags().Uint32Var(&request.Limit, "limit", 0, "the most alarms per site (default 1000)")
+	return command
+}
+
+func newAlarmJournalCommand() *cobra.Command {
+	request := &apiv1.ListAlarmEventsRequest{}
+	var period time.Duration
+	command := attachReader(&cobra.Command{
+		Use: "journal [PATTERN...]", Short: "Print one site's transitions and acknowledgements, oldest first",
+	}, func(r *reader) error {
+		request.Streams = r.arguments
+		if r.command.Flags().Changed("since") || !r.command.Flags().Changed("after") {
+			request.From = timestamppb.New(time.Now().Add(-period))
+		}
+		return r.client.ReadAlarmEvents(r.ctx, request, r.printer.PrintAlarmEvents)
+	})
+	command.Flags().Var(duration.NewFlag(&period, 24*time.Hour), "since", "how far back to start")
+	command.Flags().Uint64Var(&request.AfterSequence, "after", 0, "start after the event with this sequence instead")
+	return command
+}
+
+func newAlarmActionCommand(name, summary string, action apiv1.AlarmAction) *cobra.Command {
+	request := &apiv1.UpdateAlarmsRequest{Action: action}
+	var shelvingDuration time.Duration
+	command := attachReader(&cobra.Command{
+		Use: name + " PATTERN...", Short: summary, Args: cobra.MinimumNArgs(1),
+	}, func(r *reader) error {
+		request.Streams, request.Duration = r.arguments, durationpb.New(shelvingDuration)
+		alarmCount, err := r.client.UpdateAlarms(r.ctx, request)
+		if err == nil {
+			r.printer.PrintReply(&apiv1.UpdateAlarmsResponse{AlarmCount: uint32(alarmCount)},
+				fmt.Sprintf("Changed %d alarm(s).", alarmCount))
+		}
+		return err
+	})
+	flags := command.Flags()
+	flags.StringVar(&request.Rule, "rule", "", "only the alarms of this rule")
+	flags.StringVar(&request.Comment, "comment", "", commentUsage)
+	switch action {
+	case apiv1.AlarmAction_ALARM_ACTION_ACKNOWLEDGE:
+		command.Aliases = []string{"ack"}
+		flags.Uint64Var(&request.ThroughSequence, "through", 0, "only alarms raised up to the event with this sequence")
+	case apiv1.AlarmAction_ALARM_ACTION_SHELVE:
+		flags.Var(duration.NewFlag(&shelvingDuration, time.Hour), "duration", "how long the alarms stay shelved")
+	}
+	return command
+}

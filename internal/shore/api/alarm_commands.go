@@ -1,0 +1,100 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/internal/protocol/failover"
+	"twinsync.example/twinsync/internal/schema/alarmrule"
+	"twinsync.example/twinsync/internal/shore/api/apierror"
+	"twinsync.example/twinsync/internal/shore/twin"
+	"twinsync.example/twinsync/internal/shore/twin/alarm"
+)
+
+func newAlarmCommand(ctx context.Context, command alarm.Command, comment string) twin.Command {
+	command.Author = alarm.Author{Token: getCaller(ctx).token.Name, Comment: comment}
+	return twin.Command{Operation: twin.ChangeAlarms, Alarm: command}
+}
+
+// SetAlarmRules implements TwinService.
+func (s *Server) SetAlarmRules(
+	ctx context.Context, request *apiv1.SetAlarmRulesRequest,
+) (*apiv1.SetAlarmRulesResponse, error) {
+	if len(request.Rules) == 0 {
+		return nil, apierror.New(connect.CodeInvalidArgument, "rules is empty; expected at least one rule")
+	}
+	command := alarm.Command{Action: alarm.SetRules}
+	for _, rule := range request.Rules {
+		if _, isKnown := apiv1.Severity_name[int32(rule.Severity)]; !isKnown {
+			return nil, apierror.New(connect.CodeInvalidArgument, "severity %d is unknown", rule.Severity)
+		}
+		command.Rules = append(command.Rules, alarmrule.Rule{
+			Name: rule.Name, Condition: rule.Condition, Severity: alarmrule.Severity(rule.Severity),
+			OnDelay: rule.OnDelay.AsDuration(), OffDelay: rule.OffDelay.AsDuration(), Deadband: rule.Deadband,
+			Message: rule.Message,
+		})
+	}
+	compiled, err := alarmrule.CompileList(command.Rules)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	var sitePatterns []string
+	for _, rule := range compiled {
+		sitePatterns = append(sitePatterns, string(rule.Set.Pattern.Site)+"/*/*")
+	}
+	slices.Sort(sitePatterns)
+	return commandCall[apiv1.SetAlarmRulesRequest, apiv1.SetAlarmRulesResponse]{
+		request: request, method: failover.Stub.SetAlarmRules, requestID: &request.RequestId,
+		patterns: slices.Compact(sitePatterns), command: newAlarmCommand(ctx, command, request.Comment),
+		newResponse: func(_ *localSite, result twin.Result) (*apiv1.SetAlarmRulesResponse, error) {
+			return &apiv1.SetAlarmRulesResponse{StreamCount: result.StreamCount}, nil
+		},
+	}.run(ctx, s)
+}
+
+// RemoveAlarmRules implements TwinService.
+func (s *Server) RemoveAlarmRules(
+	ctx context.Context, request *apiv1.RemoveAlarmRulesRequest,
+) (*apiv1.RemoveAlarmRulesResponse, error) {
+	if len(request.Names) == 0 {
+		return nil, apierror.New(connect.CodeInvalidArgument, "names is empty; expected at least one rule's name")
+	}
+	return commandCall[apiv1.RemoveAlarmRulesRequest, apiv1.RemoveAlarmRulesResponse]{
+		request: request, method: failover.Stub.RemoveAlarmRules, requestID: &request.RequestId,
+		patterns: []string{cmp.Or(request.Site, "*") + "/*/*"},
+		command: newAlarmCommand(ctx, alarm.Command{Action: alarm.RemoveRules, RuleNames: request.Names},
+			request.Comment),
+		newResponse: func(*localSite, twin.Result) (*apiv1.RemoveAlarmRulesResponse, error) {
+			return &apiv1.RemoveAlarmRulesResponse{}, nil
+		},
+	}.run(ctx, s)
+}
+
+// UpdateAlarms implements TwinService.
+func (s *Server) UpdateAlarms(
+	ctx context.Context, request *apiv1.UpdateAlarmsRequest,
+) (*apiv1.UpdateAlarmsResponse, error) {
+	if request.Action < apiv1.AlarmAction_ALARM_ACTION_ACKNOWLEDGE ||
+		request.Action > apiv1.AlarmAction_ALARM_ACTION_UNSUPPRESS {
+		return nil, apierror.New(connect.CodeInvalidArgument,
+			"action is %v; expected one such as ALARM_ACTION_ACKNOWLEDGE", request.Action)
+	}
+	command := alarm.Command{
+		Action: alarm.Action(request.Action - 1), Streams: request.Streams, Duration: request.Duration.AsDuration(),
+		ThroughSequence: request.ThroughSequence,
+	}
+	if request.Rule != "" {
+		command.RuleNames = []string{request.Rule}
+	}
+	return commandCall[apiv1.UpdateAlarmsRequest, apiv1.UpdateAlarmsResponse]{
+		request: request, method: failover.Stub.UpdateAlarms, requestID: &request.RequestId, patterns: request.Streams,
+		command: newAlarmCommand(ctx, command, request.Comment),
+		newResponse: func(_ *localSite, result twin.Result) (*apiv1.UpdateAlarmsResponse, error) {
+			return &apiv1.UpdateAlarmsResponse{AlarmCount: result.StreamCount}, nil
+		},
+	}.run(ctx, s)
+}

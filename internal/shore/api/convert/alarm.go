@@ -1,0 +1,64 @@
+package convert
+
+import (
+	"cmp"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/internal/schema/pattern"
+	"twinsync.example/twinsync/internal/shore/twin/alarm"
+)
+
+var alarmCauses = [...]apiv1.Cause{
+	alarm.CauseStraddle: apiv1.Cause_CAUSE_STRADDLE, alarm.CauseStale: apiv1.Cause_CAUSE_STALE,
+	alarm.CauseBadQuality: apiv1.Cause_CAUSE_BAD_QUALITY, alarm.CauseDecimated: apiv1.Cause_CAUSE_DECIMATED,
+}
+
+// Alarm converts an alarm of site.
+func Alarm(site string, a *alarm.Alarm) *apiv1.Alarm {
+	message := &apiv1.Alarm{
+		Rule: a.Rule, Stream: pattern.JoinStream(site, cmp.Or(a.Device, "*"), cmp.Or(a.Channel, "*")),
+		Severity: apiv1.Severity(a.Severity), Condition: a.Condition, Message: a.Message, Unit: a.Unit,
+		State: apiv1.AlarmState(a.GetState()) + 1, Active: a.IsActive, Unacknowledged: a.IsUnacknowledged,
+		Cause: alarmCauses[a.Cause],
+	}
+	if a.ShelvedUntilMs != 0 {
+		message.ShelvedUntil = Time(a.ShelvedUntilMs)
+	}
+	if a.Raise.Sequence != 0 {
+		message.RaiseSequence, message.RaiseTime = a.Raise.Sequence, Time(a.Raise.TimeMs)
+		message.Late = a.Raise.IsLate
+	}
+	if a.Raise.Sequence != 0 && a.Channel != "" {
+		message.Value, message.Bound = new(a.Raise.Value), a.Raise.Bound
+	}
+	return message
+}
+
+// Alarms converts alarms of site.
+func Alarms(site string, alarms []alarm.Alarm) []*apiv1.Alarm {
+	messages := make([]*apiv1.Alarm, len(alarms))
+	for index := range alarms {
+		messages[index] = Alarm(site, &alarms[index])
+	}
+	return messages
+}
+
+// AlarmEvent converts an event of site.
+func AlarmEvent(site string, event *alarm.Event) *apiv1.AlarmEvent {
+	return &apiv1.AlarmEvent{
+		Sequence: event.Sequence, Time: Time(event.TimeMs), EffectiveTime: Time(event.EffectiveMs),
+		Kind: apiv1.AlarmEventKind(event.Kind) + 1, Alarm: Alarm(site, &event.Alarm), Token: event.Token,
+		Comment: event.Comment,
+	}
+}
+
+// AlarmRule converts a rule of site.
+func AlarmRule(site string, rule *alarm.RuleStatus) *apiv1.AlarmRule {
+	return &apiv1.AlarmRule{
+		Name: rule.Name, Condition: rule.Condition, Severity: apiv1.Severity(rule.Severity),
+		OnDelay: durationpb.New(rule.OnDelay), OffDelay: durationpb.New(rule.OffDelay), Deadband: rule.Deadband,
+		Message: rule.Message, Site: site, Planned: rule.IsPlanned, StreamCount: uint32(rule.StreamCount),
+	}
+}

@@ -1,0 +1,265 @@
+package alarm
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/schema/alarmrule"
+	"twinsync.example/twinsync/internal/schema/pattern"
+)
+
+// Limits on a site's rules. Each rule with a wildcard in its device segment is compared with every device.
+const (
+	maxRuleCount         = 100_000
+	maxWildcardRuleCount = 2000
+	maxPointCount        = 500_000
+	maxShelvingDuration  = 30 * 24 * time.Hour
+)
+
+// Errors that Execute wraps. Any other one means that an argument is wrong.
+var (
+	ErrNotFound = errors.New("not found")
+	ErrLimit    = errors.New("limit reached")
+)
+
+// Action selects what a Command does.
+type Action uint8
+
+// The actions up to Unsuppress apply to the alarms of Streams.
+const (
+	Acknowledge Action = iota
+	Shelve
+	Unshelve
+	Suppress
+	Unsuppress
+	// SetRules adds Rules, or replaces those with their names.
+	SetRules
+	// RemoveRules removes the rules called RuleNames.
+	RemoveRules
+	// SetPlan replaces all planned rules by Rules, unless a plan of at least Generation is in force.
+	SetPlan
+)
+
+// Command changes rules or alarms.
+type Command struct {
+	Action Action
+	Author
+	Streams []string
+	// RuleNames, if not empty, restricts an action on alarms to those rules.
+	RuleNames []string
+	// Duration is that of Shelve.
+	Duration time.Duration
+	// ThroughSequence, if not 0, restricts Acknowledge to alarms that were raised up to that event.
+	ThroughSequence uint64
+	Rules           []alarmrule.Rule
+	// LagLimits accompanies Rules, and then applies to all rules.
+	LagLimits  schema.LagLimits
+	Generation uint64
+}
+
+// Execute applies all of command or, with an error, nothing. It returns the number of alarms that an action
+// has changed, or the number of streams of the rules that it has set.
+func (e *Engine) Execute(host Host, command *Command, nowMs int64) (count int, err error) {
+	if err := alarmrule.ValidateText("comment", command.Comment); err != nil {
+		return 0, err
+	}
+	for _, name := range command.RuleNames {
+		isBuiltIn := command.Action != RemoveRules && (name == alarmrule.LinkName || name == alarmrule.DeviceName)
+		if e.rules.byName[name] == nil && !isBuiltIn {
+			return 0, fmt.Errorf("alarm rule %.300q: %w", name, ErrNotFound)
+		}
+	}
+	switch {
+	case command.Action <= Unsuppress:
+		return e.updateAlarms(command, nowMs)
+	case command.Action == SetPlan && command.Generation <= e.planGeneration:
+		return 0, nil
+	}
+	return e.changeRules(host, command, nowMs)
+}
+
+func (e *Engine) updateAlarms(command *Command, nowMs int64) (changedCount int, err error) {
+	patterns, err := pattern.ParseList(command.Streams)
+	if err != nil {
+		return 0, err
+	}
+	if command.Action == Shelve && (command.Duration < time.Second || command.Duration > maxShelvingDuration) {
+		return 0, fmt.Errorf("shelving duration %v must be from 1s to %v", command.Duration, maxShelvingDuration)
+	}
+	selection, selectedCount := Selection(patterns), 0
+	isSilencing := command.Action == Shelve || command.Action == Suppress
+	for r, p := range e.iteratePoints(selection) {
+		isNamed := slices.Contains(command.RuleNames, p.rule.Name)
+		if !isNamed && len(command.RuleNames) > 0 ||
+			p.channel == nil && (!selection.coversAll(r.deviceName) || isSilencing && !isNamed) {
+			continue
+		}
+		selectedCount++
+		if p.applyAction(r, command, nowMs) {
+			changedCount++
+		}
+	}
+	if selectedCount == 0 {
+		return 0, fmt.Errorf("an alarm on the streams %.300q: %w", command.Streams, ErrNotFound)
+	}
+	for _, d := range e.devices {
+		e.CollectEvents(d)
+	}
+	return changedCount, nil
+}
+
+// applyAction reports whether command has changed the alarm.
+func (p *point) applyAction(r *recorder, command *Command, nowMs int64) bool {
+	status := p.status
+	switch command.Action {
+	case Acknowledge:
+		// A raise of this log entry has no sequence yet, and nobody has seen it.
+		isSeen := status.Raise.Sequence != 0 &&
+			(command.ThroughSequence == 0 || status.Raise.Sequence <= command.ThroughSequence)
+		status.IsUnacknowledged = status.IsUnacknowledged && !isSeen
+	case Shelve:
+		status.ShelvedUntilMs = nowMs + command.Duration.Milliseconds()
+	case Unshelve:
+		status.ShelvedUntilMs = 0
+	default:
+		status.IsSuppressed = command.Action == Suppress
+	}
+	if status == p.status {
+		return false
+	}
+	if command.Action != Acknowledge {
+		status.IsUnacknowledged = status.IsActive && !status.IsSilenced()
+	}
+	p.status = status
+	r.record(p, EventAcknowledged+EventKind(command.Action), nowMs, command.Author)
+	return true
+}
+
+func (e *Engine) changeRules(host Host, command *Command, nowMs int64) (streamCount int, err error) {
+	byName, err := e.buildRules(command, nowMs)
+	if err != nil {
+		return 0, err
+	}
+	rules, devices := newRuleSet(byName), host.ListDevices()
+	// A plan has no caller to refuse. A threshold beyond the limit of guards makes its alarm undetermined.
+	if command.Action == SetRules {
+		if err := checkLimits(host, &rules, devices); err != nil {
+			return 0, err
+		}
+	}
+	e.recordRuleChanges(byName, command.Author, nowMs)
+	e.rules = rules
+	if command.Action != RemoveRules {
+		e.lagLimits = command.LagLimits
+	}
+	if command.Action == SetPlan {
+		e.planGeneration = command.Generation
+	}
+	for _, info := range devices {
+		e.BindDevice(host, info, nowMs)
+	}
+	streamCounts := e.countStreams()
+	for _, definition := range command.Rules {
+		streamCount += streamCounts[byName[definition.Name]]
+	}
+	return streamCount, nil
+}
+
+// buildRules returns the rules after command. One that does not change keeps its address.
+func (e *Engine) buildRules(command *Command, nowMs int64) (map[string]*rule, error) {
+	compiled, err := alarmrule.CompileList(command.Rules)
+	if err != nil {
+		return nil, err
+	}
+	byName, isPlan := maps.Clone(e.rules.byName), command.Action == SetPlan
+	if isPlan {
+		maps.DeleteFunc(byName, func(_ string, r *rule) bool { return r.isPlanned })
+	}
+	names := slices.Clone(command.RuleNames)
+	for _, definition := range compiled {
+		names = append(names, definition.Name)
+	}
+	for _, name := range names {
+		if old := byName[name]; old != nil && old.isPlanned {
+			return nil, fmt.Errorf("alarm rule %q belongs to the plan; change it there", name)
+		}
+		delete(byName, name)
+	}
+	for _, definition := range compiled {
+		r := &rule{Compiled: definition, isPlanned: isPlan, createdMs: nowMs}
+		if old := e.rules.byName[r.Name]; old != nil && old.Rule == r.Rule && old.isPlanned == isPlan {
+			r = old
+		} else if old != nil {
+			r.createdMs = old.createdMs
+		}
+		byName[r.Name] = r
+	}
+	return byName, nil
+}
+
+func checkLimits(host Host, rules *ruleSet, devices []DeviceInfo) error {
+	if len(rules.byName) > maxRuleCount || len(rules.wildcards) > maxWildcardRuleCount {
+		return fmt.Errorf("%w: a site has at most %d alarm rules, %d of them with a device wildcard", ErrLimit,
+			maxRuleCount, maxWildcardRuleCount)
+	}
+	pointCount := 0
+	for _, info := range devices {
+		matches := rules.listMatches(info.Name, info.Schema)
+		if pointCount += len(matches); pointCount > maxPointCount {
+			return fmt.Errorf("%w: a site's rules define at most %d alarms", ErrLimit, maxPointCount)
+		}
+		var guards []Guard
+		for index, m := range matches {
+			guards = m.rule.appendGuards(guards)
+			if index+1 < len(matches) && matches[index+1].channel == m.channel {
+				continue
+			}
+			channel := &info.Schema.Channels[m.channel]
+			if channel.NeedsGuards() &&
+				len(MergeGuards(guards, host.ListManualGuards(info.Name, channel.Name))) > schema.MaxGuardCount {
+				return fmt.Errorf("%w: channel %q of device %q would have more than %d guard thresholds", ErrLimit,
+					channel.Name, info.Name, schema.MaxGuardCount)
+			}
+			guards = guards[:0]
+		}
+	}
+	return nil
+}
+
+// MergeGuards returns the distinct thresholds of a stream: manual, and then those of its rules.
+func MergeGuards(guards []Guard, manual []float64) []float64 {
+	thresholds := slices.Clone(manual)
+	for _, guard := range guards {
+		if !slices.Contains(thresholds, guard.Threshold) {
+			thresholds = append(thresholds, guard.Threshold)
+		}
+	}
+	return thresholds
+}
+
+func (e *Engine) recordRuleChanges(byName map[string]*rule, author Author, nowMs int64) {
+	recordDifference := func(kind EventKind, rules map[string]*rule, isChanged func(*rule) bool) {
+		var names []string
+		for name, r := range rules {
+			if isChanged(r) {
+				names = append(names, name)
+			}
+		}
+		slices.Sort(names)
+		for _, name := range names {
+			e.record(&point{rule: rules[name]}, kind, nowMs, author)
+		}
+	}
+	recordDifference(EventRuleRemoved, e.rules.byName, func(r *rule) bool { return byName[r.Name] == nil })
+	recordDifference(EventRuleSet, byName, func(r *rule) bool { return e.rules.byName[r.Name] != r })
+}
+
+// GetPlanGeneration returns the Generation of the plan that is in force.
+func (e *Engine) GetPlanGeneration() uint64 { return e.planGeneration }
+
+// ResetPlanGeneration lets any plan replace the present one. It is for a rollback.
+func (e *Engine) ResetPlanGeneration() { e.planGeneration = 0 }

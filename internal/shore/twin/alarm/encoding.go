@@ -1,0 +1,260 @@
+package alarm
+
+import (
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/schema/alarmrule"
+)
+
+// formatVersion starts a Command, an Event and an Engine's state; see docs/format/alarms.md.
+const formatVersion = 1
+
+// coder writes fields to data, or reads them from reader if that is set, so each layout is stated once.
+type coder struct {
+	data   []byte
+	reader *wire.Reader
+}
+
+func (c *coder) hasFailed() bool { return c.reader != nil && c.reader.Err() != nil }
+
+func (c *coder) codeVersion(format string) {
+	if c.reader != nil {
+		c.reader.ExpectVersion(format, formatVersion)
+	} else {
+		c.data = append(c.data, formatVersion)
+	}
+}
+
+func codeFields[T any](c *coder, read func(*wire.Reader) T, write func([]byte, T) []byte, fields []*T) {
+	for _, field := range fields {
+		if c.reader != nil {
+			*field = read(c.reader)
+		} else {
+			c.data = write(c.data, *field)
+		}
+	}
+}
+
+func (c *coder) codeStrings(fields ...*string) {
+	codeFields(c, (*wire.Reader).ReadString, wire.AppendString, fields)
+}
+
+func (c *coder) codeBools(fields ...*bool) {
+	codeFields(c, (*wire.Reader).ReadBool, wire.AppendBool, fields)
+}
+
+func (c *coder) codeFloats(fields ...*float64) {
+	codeFields(c, (*wire.Reader).ReadFloat64, wire.AppendFloat64, fields)
+}
+
+func (c *coder) codeVarints(fields ...*int64) {
+	codeFields(c, (*wire.Reader).ReadVarint, binary.AppendVarint, fields)
+}
+
+func (c *coder) codeUvarints(fields ...*uint64) {
+	codeFields(c, (*wire.Reader).ReadUvarint, binary.AppendUvarint, fields)
+}
+
+func (c *coder) codeDurations(fields ...*time.Duration) {
+	for _, field := range fields {
+		c.codeVarints((*int64)(field))
+	}
+}
+
+func codeEnum[T ~uint8](c *coder, field *T, limit T) {
+	if c.reader != nil {
+		*field = T(c.reader.ReadUvarintMax(uint64(limit)))
+	} else {
+		c.data = binary.AppendUvarint(c.data, uint64(*field))
+	}
+}
+
+func codeList[T any](c *coder, items *[]T, codeItem func(*T)) {
+	if c.reader == nil {
+		c.data = binary.AppendUvarint(c.data, uint64(len(*items)))
+		for index := range *items {
+			codeItem(&(*items)[index])
+		}
+		return
+	}
+	for count := c.reader.ReadCount(); count > 0 && !c.hasFailed(); count-- {
+		var item T
+		codeItem(&item)
+		*items = append(*items, item)
+	}
+}
+
+func (c *coder) codeRule(r *alarmrule.Rule) {
+	c.codeStrings(&r.Name, &r.Condition, &r.Message)
+	codeEnum(c, &r.Severity, alarmrule.Critical)
+	c.codeDurations(&r.OnDelay, &r.OffDelay)
+	c.codeFloats(&r.Deadband)
+}
+
+func (c *coder) codeLagLimits(limits *schema.LagLimits) {
+	for index := range limits {
+		c.codeDurations(&limits[index])
+	}
+}
+
+func (c *coder) codeCommand(command *Command) {
+	c.codeVersion("alarm command")
+	codeEnum(c, &command.Action, SetPlan)
+	c.codeStrings(&command.Token, &command.Comment)
+	codeList(c, &command.Streams, func(text *string) { c.codeStrings(text) })
+	codeList(c, &command.RuleNames, func(name *string) { c.codeStrings(name) })
+	c.codeDurations(&command.Duration)
+	c.codeUvarints(&command.ThroughSequence, &command.Generation)
+	codeList(c, &command.Rules, c.codeRule)
+	c.codeLagLimits(&command.LagLimits)
+}
+
+// Append appends the encoding that ReadCommand reads.
+func (command *Command) Append(dst []byte) []byte {
+	c := coder{data: dst}
+	c.codeCommand(command)
+	return c.data
+}
+
+// ReadCommand reads a Command.
+func ReadCommand(reader *wire.Reader) (command Command) {
+	(&coder{reader: reader}).codeCommand(&command)
+	return command
+}
+
+func (c *coder) codeStatus(status *Status) {
+	c.codeBools(&status.IsActive, &status.IsUnacknowledged, &status.IsSuppressed)
+	codeEnum(c, &status.Cause, CauseDecimated)
+	c.codeVarints(&status.ShelvedUntilMs)
+	if c.codeUvarints(&status.Raise.Sequence); status.Raise.Sequence != 0 {
+		c.codeVarints(&status.Raise.TimeMs)
+		c.codeBools(&status.Raise.IsLate)
+		c.codeFloats(&status.Raise.Value, &status.Raise.Bound)
+	}
+}
+
+func (c *coder) codeEvent(event *Event) {
+	c.codeVersion("alarm event")
+	c.codeUvarints(&event.Sequence)
+	c.codeVarints(&event.TimeMs, &event.EffectiveMs)
+	codeEnum(c, &event.Kind, EventRuleRemoved)
+	alarm := &event.Alarm
+	c.codeStrings(&event.Token, &event.Comment, &alarm.Rule, &alarm.Device, &alarm.Channel, &alarm.Condition,
+		&alarm.Message, &alarm.Unit)
+	codeEnum(c, &alarm.Severity, alarmrule.Critical)
+	c.codeStatus(&alarm.Status)
+}
+
+// Append appends the encoding that ReadEvent reads.
+func (event *Event) Append(dst []byte) []byte {
+	c := coder{data: dst}
+	c.codeEvent(event)
+	return c.data
+}
+
+// ReadEvent reads an Event.
+func ReadEvent(reader *wire.Reader) (event Event) {
+	(&coder{reader: reader}).codeEvent(&event)
+	return event
+}
+
+func (c *coder) codeDetector(d *detector) {
+	if c.codeBools(&d.isActive, &d.isTiming); d.isTiming {
+		c.codeVarints(&d.sinceMs)
+		c.codeFloats(&d.value, &d.bound)
+	}
+}
+
+func (c *coder) codeGap(g *gap) {
+	c.codeVarints(&g.cursorMs, &g.endMs, &g.sequelEndMs)
+	codeEnum(c, &g.sequel, sequelRaised)
+	c.codeDetector(&g.detector)
+	if c.codeBools(&g.followsAlarm, &g.isMerged, &g.isOwed); g.isOwed {
+		c.codeVarints(&g.owed.timeMs)
+		c.codeFloats(&g.owed.value, &g.owed.bound)
+	}
+}
+
+func (c *coder) codePoint(p *point) {
+	c.codeDetector(&p.live)
+	c.codeVarints(&p.lastMs, &p.stepMs, &p.staleAtMs)
+	c.codeBools(&p.isContinuous, &p.wasActive)
+	codeEnum(c, &p.sampleCause, CauseDecimated)
+	c.codeStatus(&p.status)
+	codeList(c, &p.gaps, c.codeGap)
+}
+
+func (c *coder) codeDevice(d *Device) {
+	c.codeVarints(&d.heardMs, &d.lastSilentMs)
+	c.codeStatus(&d.silence.status)
+	for _, p := range d.points {
+		c.codePoint(p)
+	}
+}
+
+func (c *coder) codeHeader(e *Engine) {
+	c.codeVersion("alarm state")
+	c.codeUvarints(&e.sequence, &e.planGeneration)
+	c.codeVarints(&e.lastLinkDownMs, &e.nextCheckMs)
+	c.codeLagLimits(&e.lagLimits)
+	c.codeStatus(&e.link.status)
+}
+
+// AppendState appends the Engine's state between two log entries.
+func (e *Engine) AppendState(dst []byte) []byte {
+	c := &coder{data: dst}
+	c.codeHeader(e)
+	names := slices.Sorted(maps.Keys(e.rules.byName))
+	codeList(c, &names, func(name *string) {
+		r := e.rules.byName[*name]
+		c.codeRule(&r.Rule)
+		c.codeBools(&r.isPlanned)
+		c.codeVarints(&r.createdMs)
+	})
+	codeList(c, &e.devices, func(d **Device) {
+		c.codeStrings(&(*d).deviceName)
+		c.codeDevice(*d)
+	})
+	return c.data
+}
+
+// ReadEngine reads what AppendState wrote. findSchema returns a device's channel list at that time, or nil.
+func ReadEngine(reader *wire.Reader, findSchema func(device string) *schema.Schema) *Engine {
+	c, e := &coder{reader: reader}, NewEngine()
+	c.codeHeader(e)
+	byName := map[string]*rule{}
+	for count := reader.ReadCount(); count > 0 && !c.hasFailed(); count-- {
+		var definition alarmrule.Rule
+		c.codeRule(&definition)
+		compiled, err := definition.Compile()
+		if err != nil {
+			reader.Fail(err)
+			return e
+		}
+		byName[definition.Name] = &rule{Compiled: compiled, isPlanned: reader.ReadBool(), createdMs: reader.ReadVarint()}
+	}
+	e.rules = newRuleSet(byName)
+	for count := reader.ReadCount(); count > 0 && !c.hasFailed(); count-- {
+		d := &Device{recorder: recorder{deviceName: reader.ReadString()}, silence: &point{rule: deviceRule}}
+		if d.schema = findSchema(d.deviceName); d.schema == nil {
+			reader.Fail(fmt.Errorf("alarms name the unknown device %q", d.deviceName))
+			return e
+		}
+		var points []*point
+		for _, m := range e.rules.listMatches(d.deviceName, d.schema) {
+			points = append(points, &point{
+				rule: m.rule, channel: &d.schema.Channels[m.channel], column: d.schema.LaneIndexes[m.channel],
+			})
+		}
+		d.setPoints(points, e.lagLimits)
+		c.codeDevice(d)
+		e.devices = append(e.devices, d)
+	}
+	return e
+}

@@ -1,0 +1,107 @@
+package alarm
+
+import "twinsync.example/twinsync/internal/schema/alarmrule"
+
+// Missing data is reported once, at the widest scope that explains it: the link, a device or a stream. The
+// narrower scopes wait longer, so that the wider one is known first. All times are cluster time.
+const (
+	checkIntervalMs = 250
+	linkDelayMs     = 3000
+	narrowDelayMs   = 6000
+	// recoveryMs is the time that devices and lanes get to resume after a wider alarm has cleared.
+	recoveryMs = 30_000
+)
+
+var (
+	linkRule = &rule{Compiled: &alarmrule.Compiled{Rule: alarmrule.Rule{
+		Name: alarmrule.LinkName, Severity: alarmrule.Critical,
+		Message: "Most devices send no readings, so their alarms are undetermined",
+	}}}
+	deviceRule = &rule{Compiled: &alarmrule.Compiled{Rule: alarmrule.Rule{
+		Name: alarmrule.DeviceName, Severity: alarmrule.High,
+		Message: "The device sends no readings, so its alarms are undetermined",
+	}}}
+)
+
+// Advance applies what cluster time nowMs makes due: staleness, silence and the end of shelving.
+func (e *Engine) Advance(nowMs int64) {
+	if nowMs < e.nextCheckMs {
+		return
+	}
+	e.nextCheckMs = nowMs + checkIntervalMs
+	silentCount, overdueCount := 0, 0
+	for _, d := range e.devices {
+		if silenceMs := d.getSilenceMs(nowMs); silenceMs >= 0 {
+			silentCount++
+			if silenceMs >= linkDelayMs {
+				overdueCount++
+			}
+		}
+	}
+	// The link alarm clears only once most devices are heard again.
+	isLinkDown := 2*overdueCount > len(e.devices) || e.link.status.IsActive && 2*silentCount > len(e.devices)
+	e.link.setActive(&e.recorder, isLinkDown, nowMs)
+	e.link.expireShelving(&e.recorder, nowMs)
+	if isLinkDown {
+		e.lastLinkDownMs = nowMs
+	}
+	// After a jump of cluster time, the delays of all scopes end together, and the link's is checked first.
+	isLinkStable := nowMs-e.lastLinkDownMs >= recoveryMs
+	for _, d := range e.devices {
+		d.checkSilence(nowMs, isLinkStable)
+		d.checkPoints(nowMs, isLinkStable)
+		e.CollectEvents(d)
+	}
+}
+
+// getSilenceMs returns for how long the device has been silent. It is negative if the device is not.
+func (d *Device) getSilenceMs(nowMs int64) int64 { return nowMs - d.heardMs - d.silentAfterMs }
+
+func (d *Device) checkSilence(nowMs int64, isLinkStable bool) {
+	silenceMs := d.getSilenceMs(nowMs)
+	if silenceMs >= linkDelayMs {
+		d.lastSilentMs = nowMs
+	}
+	isSilent := silenceMs >= narrowDelayMs && isLinkStable || silenceMs >= 0 && d.silence.status.IsActive
+	d.silence.setActive(&d.recorder, isSilent, nowMs)
+	d.silence.expireShelving(&d.recorder, nowMs)
+}
+
+// checkPoints records that a stream is stale: at once if its alarm is shown to operators, and otherwise only
+// if that lasts and no wider alarm explains it.
+func (d *Device) checkPoints(nowMs int64, isLinkStable bool) {
+	isUnexplained := isLinkStable && nowMs-d.lastSilentMs >= recoveryMs && d.getSilenceMs(nowMs) < 0
+	for _, p := range d.points {
+		p.expireShelving(&d.recorder, nowMs)
+		if nowMs < p.staleAtMs {
+			continue
+		}
+		isShown := p.status.IsActive || p.status.IsUnacknowledged
+		if isShown || isUnexplained && nowMs-p.staleAtMs >= narrowDelayMs {
+			p.setCause(&d.recorder, CauseStale, nowMs)
+		}
+	}
+}
+
+// setActive raises or clears a built-in alarm.
+func (p *point) setActive(r *recorder, isActive bool, nowMs int64) {
+	if isActive != p.status.IsActive {
+		p.applyTransition(r, transition{isActive: isActive, timeMs: nowMs}, false)
+	}
+}
+
+func (p *point) expireShelving(r *recorder, nowMs int64) {
+	if p.status.ShelvedUntilMs != 0 && nowMs >= p.status.ShelvedUntilMs {
+		p.applyAction(r, &Command{Action: Unshelve}, nowMs)
+	}
+}
+
+// InvalidateValues makes every stream stale and its next sample the end of a gap. It is for a new epoch or era.
+func (e *Engine) InvalidateValues(nowMs int64) {
+	e.nextCheckMs = 0
+	for _, d := range e.devices {
+		for _, p := range d.points {
+			p.isContinuous, p.staleAtMs = false, min(p.staleAtMs, nowMs)
+		}
+	}
+}

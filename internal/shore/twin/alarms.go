@@ -1,0 +1,163 @@
+package twin
+
+import (
+	"cmp"
+	"errors"
+	"sort"
+
+	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/twin/alarm"
+)
+
+// alarmHost implements alarm.Host.
+type alarmHost struct {
+	site *Site
+	// sendsControls is false if the caller sends the device its guards anyway.
+	sendsControls bool
+}
+
+func (h alarmHost) ListDevices() (devices []alarm.DeviceInfo) {
+	for _, device := range h.site.devices {
+		if info := device.describeForAlarms(); info.Schema != nil {
+			devices = append(devices, info)
+		}
+	}
+	return devices
+}
+
+func (h alarmHost) GetLiveValue(device string, channelIndex int) (alarm.Sample, int64) {
+	source, column := h.site.deviceByName[device].locateStream(channelIndex)
+	value := &source.values[column]
+	return alarm.Sample{
+		TimeMs: value.AsOfMs, Value: value.Value, Bound: value.Bound, Quality: value.Quality,
+	}, value.OriginMs
+}
+
+func (h alarmHost) ListManualGuards(device, channel string) []float64 {
+	return h.site.deviceByName[device].guards[channel]
+}
+
+func (h alarmHost) SetAlarms(name string, alarms *alarm.Device) {
+	device := h.site.deviceByName[name]
+	device.alarms = alarms
+	if h.sendsControls && device.owner.incarnation != noIncarnation {
+		h.site.sendControls(device)
+	}
+}
+
+// describeForAlarms has no Schema unless the device is in service.
+func (d *deviceState) describeForAlarms() alarm.DeviceInfo {
+	if d.info == nil || d.isRemoved {
+		return alarm.DeviceInfo{Name: d.name}
+	}
+	return alarm.DeviceInfo{Name: d.name, Schema: d.info.Schema}
+}
+
+// bindAlarms follows a change of the device's channel list, or of its place in the plan.
+func (s *Site) bindAlarms(device *deviceState, sendsControls bool) {
+	s.alarms.BindDevice(alarmHost{s, sendsControls}, device.describeForAlarms(), s.timeMs)
+}
+
+// evaluateAlarms passes w.rows, the newest frame of source, to the device's alarms.
+func (w *worker) evaluateAlarms(device *deviceState, source *segment, parameters schema.Parameters) {
+	frame := alarm.Frame{
+		Schema: source.span.Schema, Priority: source.span.Priority, Rows: &w.rows, Parameters: &parameters,
+		IsKeyframe: source.nextSequence == 1, TimeMs: w.site.timeMs,
+	}
+	if device.isLive(source) {
+		device.alarms.AddLiveFrame(frame)
+	} else {
+		device.alarms.AddHistoricFrame(frame)
+	}
+}
+
+// advanceAlarms follows the entry's frames.
+func (s *Site) advanceAlarms() {
+	if s.alarms.IsIdle() {
+		return
+	}
+	for _, device := range s.entry.touched {
+		s.alarms.CollectEvents(device.alarms)
+	}
+	s.alarms.Advance(s.timeMs)
+}
+
+// saveAlarmEvents writes the entry's events to the journal.
+func (s *Site) saveAlarmEvents() []alarm.Event {
+	events, w := s.alarms.TakeEvents(s.timeMs), s.workers[0]
+	for index := range events {
+		w.buffer = events[index].Append(w.buffer[:0])
+		w.writer.WriteAlarmEvent(events[index].Sequence, w.buffer)
+	}
+	return events
+}
+
+func (s *Site) executeAlarmCommand(command *alarm.Command) Result {
+	count, err := s.alarms.Execute(alarmHost{site: s, sendsControls: true}, command, s.timeMs)
+	switch {
+	case errors.Is(err, alarm.ErrNotFound):
+		return newFailure(NotFound, "%v", err)
+	case errors.Is(err, alarm.ErrLimit):
+		return newFailure(Exhausted, "%v", err)
+	case err != nil:
+		return newFailure(Invalid, "%v", err)
+	}
+	return Result{StreamCount: uint32(count)}
+}
+
+// readAlarms reads a snapshot's alarms. It follows the devices.
+func (s *state) readAlarms(reader *wire.Reader) {
+	s.alarms = alarm.ReadEngine(reader, func(name string) *schema.Schema {
+		if device := s.deviceByName[name]; device != nil {
+			return device.describeForAlarms().Schema
+		}
+		return nil
+	})
+	for _, device := range s.devices {
+		device.alarms = s.alarms.GetDevice(device.name)
+	}
+}
+
+// ListAlarms returns what alarm.Engine.ListAlarms does, and the sequence of the journal's newest event.
+func (s *Site) ListAlarms(selection alarm.Selection, includesAll bool) (alarms []alarm.Alarm, sequence uint64) {
+	s.stateMutex.Lock()
+	defer s.stateMutex.Unlock()
+	return s.alarms.ListAlarms(selection, includesAll, s.timeMs), s.alarms.GetSequence()
+}
+
+// ListAlarmRules returns the rules, ordered by name.
+func (s *Site) ListAlarmRules() []alarm.RuleStatus {
+	s.stateMutex.Lock()
+	defer s.stateMutex.Unlock()
+	return s.alarms.ListRules()
+}
+
+// GetAlarmProgress returns the sequence of the journal's newest event, and the generation of the planned rules.
+func (s *Site) GetAlarmProgress() (sequence, planGeneration uint64) {
+	s.stateMutex.Lock()
+	defer s.stateMutex.Unlock()
+	return s.alarms.GetSequence(), s.alarms.GetPlanGeneration()
+}
+
+// ReadAlarmEvents calls visit with the events after afterSequence that were saved from cluster time fromMs on,
+// in order, until it returns false.
+func (s *Site) ReadAlarmEvents(afterSequence uint64, fromMs int64, visit func(*alarm.Event) bool) (err error) {
+	last, _ := s.GetAlarmProgress()
+	first := min(afterSequence, last) + 1
+	// Times ascend with sequences.
+	first += uint64(sort.Search(int(last+1-first), func(offset int) (isInRange bool) {
+		err = cmp.Or(err, s.archive.ReadAlarmEvents(first+uint64(offset), last, func(reader *wire.Reader) bool {
+			isInRange = alarm.ReadEvent(reader).TimeMs >= fromMs
+			return false
+		}))
+		return isInRange
+	}))
+	if err != nil {
+		return err
+	}
+	return s.archive.ReadAlarmEvents(first, last, func(reader *wire.Reader) bool {
+		event := alarm.ReadEvent(reader)
+		return reader.Err() == nil && visit(&event)
+	})
+}
