@@ -78,6 +78,8 @@ type Result struct {
 	Status twin.Status `json:"-"`
 	// Models is the twin's at the end of the workload.
 	Models []twin.ModelStatus `json:"-"`
+	// ModelLaneSeconds counts the lanes that used their model, once a second during the workload.
+	ModelLaneSeconds int `json:"model_lane_seconds"`
 	// DrainTime is the time from the last reading until all were saved and every stream was served.
 	DrainTime time.Duration `json:"-"`
 	// GuardTime is the longest time from a guards event until the devices had applied it.
@@ -110,7 +112,8 @@ type simulation struct {
 	// rollbackCount counts the restores and the forced recoveries.
 	rollbackCount int
 	// uploads holds the replicas' initial models.
-	uploads []*twin.ModelUpload
+	uploads          []*twin.ModelUpload
+	modelLaneSeconds int
 
 	checker    *check.Checker
 	subscriber *subscriber
@@ -176,6 +179,7 @@ func (s *simulation) runWorkload(ctx context.Context) (Result, error) {
 	if site := s.findNewestSite(); site != nil {
 		result.Models = site.ListModels()
 	}
+	result.ModelLaneSeconds = s.modelLaneSeconds
 	result.GuardTime = s.guards.maxApplyTime
 	var err error
 	if !s.SkipHistory {
@@ -248,6 +252,9 @@ func (s *simulation) step() {
 				status := site.GetStatus()
 				s.outage.ObserveBackfill(s.now-s.start, status.BackfillReadings)
 				s.checker.ObserveKeyframes(s.getTrueTimeMs(), status.Keyframes)
+				for _, model := range site.ListModels() {
+					s.modelLaneSeconds += model.ModelLaneCount
+				}
 			}
 		}
 	}
