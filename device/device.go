@@ -17,10 +17,10 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/codec/modelpool"
 	"twinsync.example/twinsync/internal/edge/modelcache"
 	"twinsync.example/twinsync/internal/edge/session"
 	"twinsync.example/twinsync/internal/edge/spool"
-	"twinsync.example/twinsync/internal/modelpool"
 	"twinsync.example/twinsync/internal/ops/pki"
 	"twinsync.example/twinsync/internal/schema"
 )

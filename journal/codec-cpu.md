@@ -70,3 +70,20 @@ differ between CPUs, enters the state.
 
 An idle channel takes 25 ns, not 10 to 20; it goes through the same function as any other. Encoding the storm
 takes more than 200 ns.
+
+## Version 2
+
+The decoder's common case had a second implementation in 386 lines of assembly. It saved under a tenth of a twin's CPU, and every change to the
+format had to be made twice, so it was deleted in 8d7dae3. The vector kernels stay, with four more for the trained predictor.
+
+`BenchmarkSite` and `BenchmarkTrainedSite`, 600 devices in a storm of 40 or 60 s, one run each at load averages of 35 to 50, in ns per reading:
+
+| Rows per frame | Adaptive: encode / decode | Trained: encode / decode |
+| --- | --- | --- |
+| 1 | 600 / 357 | 612 / 319 |
+| 5 | 356 / 178 | 1,125 / 179 |
+| 40 | 341 / 147 | 1,045 / 149 |
+| 40, with `normal` and `low` at `max_bound` | | 2,360 / 134 |
+
+A decoder takes 1,330 bytes per stream, and 1,570 with a model. The worst encoder is 0.2% of a core for one turbine. A model's weights are shared by
+all devices and stay in the cache, which is why it decodes no slower than the adaptive predictor, whose covariances do not.

@@ -130,3 +130,6 @@ lane that was never widened are the same. No other threshold of the search gaine
 Learning. A lane that has lived through a few storms needs about 15% fewer bits than in its first (0.92
 against 1.10 bits per reading in one `normal`-priority lane). The 600 turbines each learn the same structure;
 a keyframe that starts from a saved predictor of the same schema would recover part of that.
+
+[codec-trained-model.md](codec-trained-model.md) takes that up. It also refutes two conclusions above: a model of the fleet gets below the
+prototype that had the true past, and overlapping cells pay once the encoder looks ahead.

@@ -37,3 +37,13 @@ flapped, and the spar trace's `normal` lane went from 75 to 82 bits per row. It 
 The limit is not a guarantee. One device's cost varies by about 2% with the inputs that it happens to choose, and a lane that has used a model for
 days returns to what it learned in its first 30 s. In the first 10 s of decimation the same model costs 6% more than none, and nothing later.
 A pump lane of 2 bits per row paid 8% for naming a model that gained nothing, so the first switch must also earn the hash's 64 bits.
+
+## The cost of comparing
+
+With spare capacity a lane sends each row at once, and comparing each of those frames took 3,250 ns per reading: 1.6 cores for the demo's 600
+turbines. Two fifths of that was copying the adaptive predictor through its serialized state, which a plain copy replaced. Such lanes also compare
+only 4 of every 48 scans, which together gave 610 ns, the same as without a model.
+
+Sampling failed twice before it worked. Savings were too small to pass the threshold, so they count four times. And the discarded adaptive predictor
+learned twelve times more slowly, so a lane never left a model that had stopped fitting. Sampling therefore ends while the residuals are twice those
+of the expert's training.

@@ -1,14 +1,12 @@
 package codec
 
 import (
-	"math"
 	"slices"
 
 	"twinsync.example/twinsync/internal/codec/internal/adaptive"
 	"twinsync.example/twinsync/internal/codec/internal/entropy"
 	"twinsync.example/twinsync/internal/codec/internal/numeric"
 	"twinsync.example/twinsync/internal/codec/internal/trained"
-	"twinsync.example/twinsync/internal/schema"
 )
 
 const (
@@ -57,37 +55,6 @@ type chooser struct {
 	advantage float32
 }
 
-// trialSpace is the temporary storage of a chooser.
-type trialSpace struct {
-	coder    entropy.Coder
-	data     []byte
-	planner  trained.Planner
-	adaptive adaptive.Lane
-	// states holds one State for each number of channels.
-	states map[int]*trained.State
-}
-
-// countBits returns the length of what code writes.
-func (t *trialSpace) countBits(code func(*entropy.Coder)) float32 {
-	t.coder.StartEncoding(t.data[:0])
-	code(&t.coder)
-	bitCount := t.coder.GetBitCount()
-	t.data = t.coder.FinishEncoding()
-	return bitCount
-}
-
-func (t *trialSpace) copyState(from *trained.State) *trained.State {
-	if t.states == nil {
-		t.states = map[int]*trained.State{}
-	}
-	if t.states[from.ChannelCount] == nil {
-		t.states[from.ChannelCount] = trained.NewState(from.ChannelCount)
-	}
-	state := t.states[from.ChannelCount]
-	state.CopyFrom(from)
-	return state
-}
-
 func (h *chooser) setModel(model *Model, part *trained.Lane) {
 	if part == nil {
 		model = nil
@@ -110,27 +77,6 @@ func (h *chooser) continueScan(l *lane, w *workspace) {
 		h.probe.FindJumps(f)
 		w.trial.countBits(func(c *entropy.Coder) { h.probe.Code(c, h.part, h.part.Experts[h.probeIndex], f) })
 	}
-}
-
-// listExperts returns the indexes of the experts for the frame's rate and the nearest level.
-func (h *chooser) listExperts(dst []int, p *schema.Parameters, hasReference bool) []int {
-	bestDistance := math.MaxInt
-	for index, expert := range h.part.Experts {
-		if expert.IsDecimated != p.Decimated || expert.HasReference() && !hasReference {
-			continue
-		}
-		// An expert of a wider level is a little farther, and one that ignores the reference too.
-		difference := int(expert.Level) - int(p.Level)
-		distance := 4*max(difference, -difference) + 2*numeric.ToInt(difference > 0) +
-			numeric.ToInt(!expert.HasReference())
-		if distance < bestDistance {
-			dst, bestDistance = dst[:0], distance
-		}
-		if distance == bestDistance {
-			dst = append(dst, index)
-		}
-	}
-	return dst
 }
 
 // mayRefer reports whether the model has a use for the high lane, and is not clearly worse than none.
@@ -172,23 +118,12 @@ func (h *chooser) selectPredictor(l *lane, w *workspace) selection {
 	}
 	index, modelBits, state := h.tryExperts(l, w, start, current, candidates)
 	adaptiveBits := h.countAdaptiveBits(l, w, adaptiveLane)
-	threshold := getSwitchThreshold(l)
-	limit := float32(maxAdvantageRatio * threshold)
-	// The first frame that uses a model pays for its hash.
-	entryBits := float32(modelHashBits * numeric.ToInt(s.selection.hash != h.model.hash))
-	if l.parameters.current.Decimated != s.isDecimated {
-		h.advantage = 0
-	}
-	saving := float32(adaptiveBits*(1+modelBonus)) - modelBits
-	if h.isSampling {
-		saving = float32(saving * samplingWeight)
-	}
-	h.advantage = min(max(h.advantage+saving, -limit), limit+entryBits)
+	leaveBits, enterBits := h.addSaving(l, float32(adaptiveBits*(1+modelBonus))-modelBits)
 	isWarmingUp := !s.selection.isTrained && h.warmUp(l, &w.frame, adaptiveBits-modelBits)
 	switch {
-	case s.selection.isTrained && h.advantage < -threshold:
+	case s.selection.isTrained && h.advantage < leaveBits:
 		return h.selectAdaptive(l)
-	case !s.selection.isTrained && (isWarmingUp || h.advantage <= threshold+entryBits):
+	case !s.selection.isTrained && (isWarmingUp || h.advantage <= enterBits):
 		if h.probe == nil {
 			h.probe = trained.NewState(h.part.ChannelCount)
 		}
@@ -202,6 +137,22 @@ func (h *chooser) selectPredictor(l *lane, w *workspace) selection {
 		h.countAdaptiveBits(l, w, h.shadow)
 	}
 	return selection{isTrained: true, hash: h.model.hash, expertIndex: index}
+}
+
+// addSaving adds to h.advantage, and returns its values at which the lane leaves and enters the model.
+func (h *chooser) addSaving(l *lane, savedBits float32) (leaveBits, enterBits float32) {
+	threshold := getSwitchThreshold(l)
+	limit := float32(maxAdvantageRatio * threshold)
+	// The first frame that uses a model pays for its hash.
+	hashBits := float32(modelHashBits * numeric.ToInt(l.predictors.selection.hash != h.model.hash))
+	if l.parameters.current.Decimated != l.predictors.isDecimated {
+		h.advantage = 0
+	}
+	if h.isSampling {
+		savedBits = float32(savedBits * samplingWeight)
+	}
+	h.advantage = min(max(h.advantage+savedBits, -limit), limit+hashBits)
+	return -threshold, threshold + hashBits
 }
 
 // pause reports whether w.frame keeps the predictor in use without a comparison, and prepares it for that.
@@ -250,55 +201,4 @@ func (h *chooser) selectAdaptive(l *lane) selection {
 		l.predictors.adaptive.Join()
 	}
 	return selection{}
-}
-
-// tryExperts returns the candidate that codes w.frame in the fewest bits, those bits, and its state
-// afterwards. It starts from start, whose expert is at current or -1, or if that is nil
-// from the adaptive predictor's estimates.
-func (h *chooser) tryExperts(
-	l *lane, w *workspace, start *trained.State, current int, candidates []int,
-) (best int, bestBits float32, state *trained.State) {
-	f, isNewRate := &w.frame, l.parameters.current.Decimated != l.predictors.isDecimated
-	hasStart := start != nil
-	if !hasStart {
-		start = trained.NewState(h.part.ChannelCount)
-	}
-	tryExpert := func(index, pathCount int) float32 {
-		expert := h.part.Experts[index]
-		if !hasStart {
-			resumeTrained(start, l.predictors.adaptive.GetActive(), h.part, expert)
-		}
-		state = w.trial.copyState(start)
-		if index != current || isNewRate {
-			state.SetExpert(expert, isNewRate)
-		}
-		state.FindJumps(f)
-		w.trial.planner.Plan(state, h.part, expert, f, pathCount)
-		bitCount := w.trial.countBits(func(c *entropy.Coder) { state.Code(c, h.part, expert, f) })
-		return bitCount + float32(expertSwitchBits*numeric.ToInt(current >= 0 && index != current))
-	}
-	best, bestBits = candidates[min(h.rank, len(candidates)-1)], 0
-	first, last := best, best
-	if len(candidates) > 1 {
-		bestBits = tryExpert(first, 1)
-		// Other experts are tried when the cost rises, and otherwise in turn.
-		scanBits := bestBits / float32(f.ScanCount)
-		triesAll := !hasStart || h.pathCount >= len(candidates) || scanBits > float32(h.meanScanBits*maxCostRise)
-		h.trialCount++
-		for rank, index := range candidates {
-			if index == first || !triesAll && rank != h.trialCount%len(candidates) {
-				continue
-			}
-			if bitCount := tryExpert(index, 1); bitCount < bestBits {
-				best, bestBits = index, bitCount
-			}
-			last = index
-		}
-		h.rank = slices.Index(candidates, best)
-		h.meanScanBits += float32((bestBits/float32(f.ScanCount) - h.meanScanBits) * 0.25)
-	}
-	if len(candidates) == 1 || best != last || h.part.Experts[best].Overlap > 0 {
-		bestBits = tryExpert(best, h.pathCount)
-	}
-	return best, bestBits, state
 }

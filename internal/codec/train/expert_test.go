@@ -19,7 +19,8 @@ func TestTrainingRecoversFromUnstableGains(t *testing.T) {
 	for row := range 8000 {
 		qualities, values := run[schema.High].AppendRow(int64(100 * row))
 		for column := range values {
-			qualities[column], values[column] = schema.Good, schema.FloatValue(oscillators[column].Advance(noise.GetNoise()))
+			qualities[column] = schema.Good
+			values[column] = schema.FloatValue(oscillators[column].Advance(noise.GetNoise()))
 		}
 	}
 	train := func(disturbance float64) (meanMagnitude float32) {

@@ -10,7 +10,7 @@ import (
 
 	"twinsync.example/twinsync/internal/base/atomicfile"
 	"twinsync.example/twinsync/internal/codec"
-	"twinsync.example/twinsync/internal/modelpool"
+	"twinsync.example/twinsync/internal/codec/modelpool"
 )
 
 // FileName is the cache's file in the device's data directory.

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"twinsync.example/twinsync/internal/codec"
-	"twinsync.example/twinsync/internal/modelpool"
+	"twinsync.example/twinsync/internal/codec/modelpool"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/testutil/expect"
 	"twinsync.example/twinsync/internal/testutil/modeltest"

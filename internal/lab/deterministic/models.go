@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/codec"
-	"twinsync.example/twinsync/internal/modelpool"
+	"twinsync.example/twinsync/internal/codec/modelpool"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore"
 	"twinsync.example/twinsync/internal/shore/training"

@@ -130,18 +130,20 @@ func (l *Lane) CopyFrom(other *Lane) {
 	}
 }
 
+func copyInto[T any](storage, source []T) []T { return append(storage[:0], source...) }
+
 func (p *Predictor) copyFrom(other *Predictor) {
-	channels, series := append(p.channels[:0], other.channels...), p.history.series
-	numbers := append(p.filterNumbers[:0], other.filterNumbers...)
-	inputs := append(p.filterInputs[:0], other.filterInputs...)
+	storage := *p
 	*p = *other
-	p.channels, p.selector = channels, nil
-	p.filterNumbers, p.filterInputs = numbers, inputs
-	for index := range series {
-		p.history.series[index].numbers = append(series[index].numbers[:0], other.history.series[index].numbers...)
+	p.channels, p.selector = copyInto(storage.channels, other.channels), nil
+	p.filterNumbers = copyInto(storage.filterNumbers, other.filterNumbers)
+	p.filterInputs = copyInto(storage.filterInputs, other.filterInputs)
+	for index, series := range other.history.series {
+		p.history.series[index].numbers = copyInto(storage.history.series[index].numbers, series.numbers)
 	}
-	for index := range channels {
-		f := &channels[index].filter
+	numbers, inputs := p.filterNumbers, p.filterInputs
+	for index := range p.channels {
+		f := &p.channels[index].filter
 		f.numbers, numbers = numbers[:len(f.numbers)], numbers[len(f.numbers):]
 		f.extraInputs, inputs = inputs[:len(f.extraInputs)], inputs[len(f.extraInputs):]
 	}

@@ -10,7 +10,7 @@ import (
 
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/codec"
-	"twinsync.example/twinsync/internal/modelpool"
+	"twinsync.example/twinsync/internal/codec/modelpool"
 	"twinsync.example/twinsync/internal/shore/store"
 )
 
