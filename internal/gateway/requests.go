@@ -2,16 +2,11 @@ package gateway
 
 import (
 	"container/heap"
-	"math"
 	"time"
 
 	"twinsync.example/twinsync/internal/gateway/allocator"
 	"twinsync.example/twinsync/internal/schema"
 )
-
-// encodesOnTimer requests each frame when its interval is over, whatever the link holds. It is the alternative
-// that journal/overload-late-encoding.md measures.
-const encodesOnTimer = false
 
 type schedules = [schema.PriorityCount]allocator.Schedule
 
@@ -36,9 +31,6 @@ func (r *requester) update(now time.Duration, schedules *schedules, rate float64
 
 // requestFrames requests lanes of priorities until their pending frames fill room bytes, and returns what is left.
 func (r *requester) requestFrames(now time.Duration, schedules *schedules, room float64, priorities ...schema.Priority) float64 {
-	if encodesOnTimer {
-		room = math.Inf(1)
-	}
 	for _, priority := range priorities {
 		room -= r.pendingBytes[priority]
 	}
