@@ -32,6 +32,8 @@ type lane struct {
 	requester    *requester
 	priority     schema.Priority
 	channelCount float64
+	// serial is the order of creation.
+	serial uint64
 
 	state laneState
 	// queueIndex is valid in laneWaiting, and requestedBytes, the expected size of the frame, in laneRequested.
@@ -42,11 +44,13 @@ type lane struct {
 }
 
 func newLane(requester *requester, priority schema.Priority, hello *lan.Hello) lane {
+	requester.laneCount++
 	return lane{
 		Lane: allocator.Lane{
 			AllowsDecimation: hello.AllowsDecimation[priority], Step: hello.Steps[priority], Reason: schema.ReasonOverload,
 		},
-		requester: requester, priority: priority, channelCount: float64(hello.ChannelCounts[priority]),
+		requester: requester, serial: requester.laneCount,
+		priority: priority, channelCount: float64(hello.ChannelCounts[priority]),
 	}
 }
 

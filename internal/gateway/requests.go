@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"container/heap"
 	"time"
 
@@ -17,6 +18,8 @@ type requester struct {
 	// rate, because a lane without rows answers late or never.
 	pendingBytes [schema.PriorityCount]float64
 	updateTime   time.Duration
+	// laneCount counts the lanes that were ever created.
+	laneCount uint64
 }
 
 // update accounts for the time since its last call, in which the link has carried rate bytes per second.
@@ -39,7 +42,9 @@ func (r *requester) requestFrames(now time.Duration, schedules *schedules, room 
 		if next == nil {
 			break
 		}
-		next.request(now, schedules[next.priority].Span)
+		// A late lane's frame is longer by its lateness, or it would be stale on arrival.
+		schedule := &schedules[next.priority]
+		next.request(now, schedule.Span+max(now-next.SentTime-schedule.MaxInterval, 0))
 		r.queues[next.priority].credit--
 		r.pendingBytes[next.priority] += next.requestedBytes
 		room -= next.requestedBytes
@@ -51,12 +56,16 @@ func (r *requester) requestFrames(now time.Duration, schedules *schedules, room 
 func (r *requester) findEarliestDeadline(now time.Duration, schedules *schedules, priorities []schema.Priority) *lane {
 	var earliest *lane
 	getDeadline := func(l *lane) time.Duration { return l.SentTime + schedules[l.priority].MaxInterval }
+	// Among equal deadlines the longer queue goes first, so that neither priority bears all of a delay.
+	compare := func(a, b *lane) int {
+		return cmp.Or(cmp.Compare(getDeadline(a), getDeadline(b)), r.queues[b.priority].Len()-r.queues[a.priority].Len())
+	}
 	for _, priority := range priorities {
 		queue, interval := &r.queues[priority], schedules[priority].Interval
 		if interval == 0 || queue.getWait(now) < interval && queue.credit < 1 || len(queue.lanes) == 0 {
 			continue
 		}
-		if first := queue.lanes[0]; earliest == nil || getDeadline(first) < getDeadline(earliest) {
+		if first := queue.lanes[0]; earliest == nil || compare(first, earliest) < 0 {
 			earliest = first
 		}
 	}
@@ -93,7 +102,11 @@ var _ heap.Interface = (*laneQueue)(nil)
 
 func (q *laneQueue) Len() int { return len(q.lanes) }
 
-func (q *laneQueue) Less(i, j int) bool { return q.lanes[i].SentTime < q.lanes[j].SentTime }
+// Less breaks ties in a fixed order, so that a block holds neighboring handles, which cost fewer bits.
+func (q *laneQueue) Less(i, j int) bool {
+	a, b := q.lanes[i], q.lanes[j]
+	return a.SentTime < b.SentTime || a.SentTime == b.SentTime && a.serial < b.serial
+}
 
 func (q *laneQueue) Swap(i, j int) {
 	q.lanes[i], q.lanes[j] = q.lanes[j], q.lanes[i]

@@ -63,14 +63,18 @@ type costEstimator struct {
 	recent            activity
 	rowCount, seconds float64
 	writtenAt         time.Duration
+	gains             [schema.MaxLevel + 1]float64
 	// fixedSize is in bytes per sample.
-	gain, fixedSize float64
+	fixedSize float64
 	// decimatedGain is the ratio of a decimated frame's real size to the model's.
 	decimatedGain float64
 }
 
 func newCostEstimator(now time.Duration, channels []schema.Channel) costEstimator {
-	e := costEstimator{trends: make([]channelTrend, len(channels)), writtenAt: now, gain: 1, decimatedGain: 1}
+	e := costEstimator{trends: make([]channelTrend, len(channels)), writtenAt: now, decimatedGain: 1}
+	for level := range e.gains {
+		e.gains[level] = 1
+	}
 	for index, channel := range channels {
 		e.trends[index].value = math.NaN()
 		if channel.Bound > 0 {
@@ -111,7 +115,7 @@ func (e *costEstimator) addRow(now time.Duration, row activity) {
 
 // getSampleSize returns the bytes per sample at level for the cheap predictor's deviation.
 func (e *costEstimator) getSampleSize(deviation float64, level uint8) float64 {
-	return e.fixedSize + levelGain*math.Log2(1+math.Ldexp(e.gain*deviation, -int(level)))
+	return e.fixedSize + levelGain*math.Log2(1+math.Ldexp(e.gains[level]*deviation, -int(level)))
 }
 
 // getRecentSeconds returns the time that the recent sums cover. It grows once the rows have stopped, and is long
@@ -127,7 +131,8 @@ func (e *costEstimator) predictDecimatedSize(rows activity, level uint8) float64
 	if channelCount == 0 {
 		return 0
 	}
-	return 1 + eventSize*rows.eventCount + channelCount*e.getSampleSize(rows.getDeviation()*rows.sampleCount/channelCount, level)
+	deviation := rows.getDeviation() * rows.sampleCount / channelCount
+	return 1 + eventSize*rows.eventCount + channelCount*e.getSampleSize(deviation, level)
 }
 
 // calibrate takes the size of the frames that carried rows, which were written within span.
@@ -142,9 +147,18 @@ func (e *costEstimator) calibrate(rows activity, span time.Duration, step lan.St
 	sampleSize := max(predicted+weight*(size/rows.sampleCount-predicted), 0)
 	if deviation > 0 {
 		gain := math.Ldexp(math.Exp2(sampleSize/levelGain)-1, int(step.Level)) / deviation
-		e.gain = min(max(gain, minGain), maxGain)
+		e.setGain(step.Level, min(max(gain, minGain), maxGain))
 	}
 	e.fixedSize = max(e.fixedSize+sampleSize-e.getSampleSize(deviation, step.Level), 0)
+}
+
+// setGain takes the gain that frames at level have shown. It holds for the wider levels too. A narrower one
+// magnifies its error, so each level of distance halves its weight.
+func (e *costEstimator) setGain(level uint8, gain float64) {
+	for other, previous := range e.gains {
+		weight := math.Ldexp(1, min(other-int(level), 0))
+		e.gains[other] = previous * math.Pow(gain/previous, weight)
+	}
 }
 
 // estimate fills in the costs of a lane whose unsent rows have the activity unsent.

@@ -47,6 +47,7 @@ type Input struct {
 	Rate float64
 	// ChunkOverhead is what the link adds to each frame.
 	ChunkOverhead float64
+	LossRate      float64
 	IsFaded       bool
 	// TransitTime is the time from a request until its frame is saved. RepairTime includes the repair of a loss.
 	TransitTime, RepairTime time.Duration
@@ -70,7 +71,7 @@ type Schedule struct {
 // Result holds the decisions that concern the whole site.
 type Result struct {
 	Schedules [schema.PriorityCount]Schedule
-	// CopyCount is the optional redundancy of High that fits, and BatchDelay how long it may wait for a packet to fill.
+	// CopyCount is the redundancy of High that fits, and BatchDelay how long it may wait for a packet to fill.
 	CopyCount    int
 	BatchDelay   time.Duration
 	AllowsLeases bool
@@ -87,10 +88,10 @@ type Allocator struct {
 	stageCount int
 	// tierIndex is an index into tiers, from firstTier on.
 	tierIndex, firstTier int
-	// leaseTime is when leases may be granted again.
-	leaseTime time.Duration
-	decision  uint16
-	changes   []change
+	// leaseTime is when leases may be granted again, and copyEndTime when High stops needing a copy.
+	leaseTime, copyEndTime time.Duration
+	decision               uint16
+	changes                []change
 }
 
 // New returns an Allocator. With batchRows it never has High send each row at once.
@@ -122,15 +123,15 @@ func (a *Allocator) Allocate(now time.Duration, input *Input) Result {
 }
 
 func (p *plan) buildResult() Result {
-	result := Result{Demand: p.getRateLoad() * p.input.Rate}
+	result := Result{Demand: p.getRateLoad() * p.rate}
 	for _, lanes := range p.input.Lanes {
 		result.IsDegraded = result.IsDegraded || slices.ContainsFunc(lanes, func(l *Lane) bool { return l.Step != lan.Step{} })
 	}
 	chosen := p.chooseTier(result.IsDegraded)
-	result.CopyCount, result.BatchDelay = chosen.copyCount, chosen.batchDelay
+	result.CopyCount, result.BatchDelay = max(chosen.copyCount, p.getReservedCopyCount()), chosen.batchDelay
 	// Leases raise demand, so they must not return as soon as their own end has made room.
 	if chosen.copyCount == 0 {
-		p.leaseTime = p.now + slices.Max(p.limits[:])
+		p.leaseTime = p.now + p.getLongestLimit()
 	}
 	result.AllowsLeases = p.now >= p.leaseTime
 	span := p.chooseSpan()

@@ -40,8 +40,10 @@ type plan struct {
 	// lane becomes stale even without a loss.
 	maxIntervals, deadlines [schema.PriorityCount]float64
 	// demands holds the sum over each priority's lanes at their present steps.
-	demands    [schema.PriorityCount]demand
-	hasChanged bool
+	demands [schema.PriorityCount]demand
+	// rate is what the link carries of new frames, and copyRate of High's copies, in bytes per second.
+	rate, copyRate float64
+	hasChanged     bool
 }
 
 func newPlan(now time.Duration, allocator *Allocator, input *Input) *plan {
@@ -62,6 +64,8 @@ func newPlan(now time.Duration, allocator *Allocator, input *Input) *plan {
 			p.demands[priority].add(&current, 1)
 		}
 	}
+	p.copyRate = p.reserveCopies()
+	p.rate = input.Rate - p.copyRate
 	return p
 }
 
@@ -116,7 +120,7 @@ func (p *plan) getDemand(priority schema.Priority, lane *Lane, step lan.Step) de
 
 // getRateLoad returns the load without the backlog.
 func (p *plan) getRateLoad() float64 {
-	return (p.demands[schema.High].rate + p.demands[schema.Normal].rate + p.demands[schema.Low].rate) / p.input.Rate
+	return (p.demands[schema.High].rate + p.demands[schema.Normal].rate + p.demands[schema.Low].rate) / p.rate
 }
 
 // getDueBytes returns the bytes that the link must send within seconds for the lanes of priority. A frame is due when
@@ -134,7 +138,7 @@ func (p *plan) getDueBytes(priority schema.Priority, seconds float64) float64 {
 // count as an overload. High is served first, so the other lanes do not matter.
 func (p *plan) getHighLoad() float64 {
 	seconds := p.maxIntervals[schema.High] + p.limits[schema.High].Seconds()
-	return p.getDueBytes(schema.High, seconds) / (p.input.Rate * seconds)
+	return p.getDueBytes(schema.High, seconds) / (p.rate * seconds)
 }
 
 // getBacklogLoad is at most 1 if Normal and Low, in the shortest frames, can meet the deadlines of all their unsent
@@ -143,7 +147,7 @@ func (p *plan) getBacklogLoad() (load float64) {
 	for _, interval := range p.maxIntervals[schema.Normal:] {
 		seconds := interval + interval/intervalRange
 		due := p.getDueBytes(schema.High, seconds) + p.getDueBytes(schema.Normal, seconds) + p.getDueBytes(schema.Low, seconds)
-		load = max(load, due/(p.input.Rate*seconds))
+		load = max(load, due/(p.rate*seconds))
 	}
 	return load
 }
@@ -174,7 +178,7 @@ func (p *plan) getNextFrameLoad() float64 {
 		seconds += p.getBucketLength()
 		rate = max(rate, due/seconds)
 	}
-	return (p.demands[schema.High].rate + rate) / p.input.Rate
+	return (p.demands[schema.High].rate + rate) / p.rate
 }
 
 // getSustainedLoad is at most 1 if the present steps could last, and free the buffer for the next peak.
@@ -183,7 +187,7 @@ func (p *plan) getSustainedLoad() float64 {
 	for priority, total := range p.demands {
 		drainRate += p.getDrainRate(schema.Priority(priority), total) + p.input.Queued[priority]/p.getLongestInterval()
 	}
-	return max(p.getRateLoad()+drainRate/p.input.Rate, p.getHighLoad(), p.getBacklogLoad(), p.getNextFrameLoad())
+	return max(p.getRateLoad()+drainRate/p.rate, p.getHighLoad(), p.getBacklogLoad(), p.getNextFrameLoad())
 }
 
 // isOverdue reports whether a lane of a priority up to last has waited so long that it is about to become stale.

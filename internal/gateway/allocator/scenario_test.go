@@ -19,7 +19,7 @@ import (
 // TestScenarios runs the files in testdata. Rates are in bytes per second, and each level halves a lane's.
 //
 //	reset [batch-rows]
-//	link [rate=N] [repair=D] [transit=D] [queued=(HIGH,NORMAL,LOW)] [faded=BOOL]
+//	link [rate=N] [loss=N] [repair=D] [transit=D] [queued=(HIGH,NORMAL,LOW)] [faded=BOOL]
 //	add priority=P count=N rate=N [lane settings]
 //	set priority=P [index=N] [lane settings]
 //	allocate [after=D]
@@ -76,6 +76,7 @@ func (s *scenario) setLink(t *testing.T, data *datadriven.TestData) {
 	data.MaybeScanArgs(t, "rate", &s.input.Rate)
 	data.MaybeScanArgs(t, "repair", &s.input.RepairTime)
 	data.MaybeScanArgs(t, "transit", &s.input.TransitTime)
+	data.MaybeScanArgs(t, "loss", &s.input.LossRate)
 	data.MaybeScanArgs(t, "faded", &s.input.IsFaded)
 	data.MaybeScanArgs(t, "queued", &s.input.Queued[0], &s.input.Queued[1], &s.input.Queued[2])
 }

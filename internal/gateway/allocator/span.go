@@ -46,7 +46,7 @@ func (p *plan) chooseSpan() float64 {
 	span, due := longest, deadlineBucket{fixedSize: p.input.Queued[schema.Normal] + p.input.Queued[schema.Low]}
 	for index, bucket := range buckets {
 		due = deadlineBucket{due.fixedSize + bucket.fixedSize, due.sizePerSecond + bucket.sizePerSecond}
-		available := (p.input.Rate - p.demands[schema.High].rate) * float64(index+1) * p.getBucketLength()
+		available := (p.rate - p.demands[schema.High].rate) * float64(index+1) * p.getBucketLength()
 		if available < due.fixedSize {
 			return 0
 		}

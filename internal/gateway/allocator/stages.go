@@ -38,14 +38,16 @@ var stages = []stage{
 	{shed, schema.High, (*plan).isStale},
 }
 
-// isDeadlineAtRisk looks one short frame ahead, because the bytes spent on nominal bounds meanwhile would be
-// missing if the peak goes on to need the whole buffer at max_bound.
+// isDeadlineAtRisk looks ahead, because the bytes spent on nominal bounds meanwhile would be missing if the peak goes on
+// to need the whole buffer at max_bound. No buffer outlasts a fade, and at a load of 2 it fills within one lag limit.
 func (p *plan) isDeadlineAtRisk(priority schema.Priority) bool {
-	return p.getBacklogLoad() > 1 || p.isDeadlineMissed(priority)
+	return p.input.IsFaded || p.getRateLoad() > 2 || p.getBacklogLoad() > 1 || p.isDeadlineMissed(priority)
 }
 
 func (p *plan) isUnsustainable(schema.Priority) bool { return p.getSustainedLoad() > 1 }
 
+// isDeadlineMissed goes by the next frames only. A prediction over the whole lag limit would decimate too early,
+// because the reports overestimate a storm's cost for seconds after the predictors have learned it.
 func (p *plan) isDeadlineMissed(schema.Priority) bool {
 	load := max(p.getHighLoad(), p.getNextFrameLoad())
 	return load > 1+margin || max(load, p.getRateLoad()) > 1 && p.isOverdue(schema.Low)
@@ -179,13 +181,14 @@ func (p *plan) completeStages() {
 	}
 }
 
+func (p *plan) getCurrentStage() stage { return stages[max(p.stageCount-1, 0)] }
+
 // degrade goes on through the stages until the load is at targetLoad, and reports whether the link was too small.
 func (p *plan) degrade() bool {
-	first := max(p.stageCount-1, 0)
-	if p.getLoad(stages[first]) <= 1 {
+	if p.getLoad(p.getCurrentStage()) <= 1 {
 		return false
 	}
-	for index := first; index < len(stages); index++ {
+	for index := max(p.stageCount-1, 0); index < len(stages); index++ {
 		item := stages[index]
 		if index >= p.stageCount && !item.isNeeded(p, item.priority) {
 			break
@@ -225,26 +228,25 @@ func (p *plan) hasRoom(item stage, next change) bool {
 	return load <= targetLoad
 }
 
-// getRotationPeriod returns the shortest turn. It is the longest lag limit, so that a turn holds a whole frame interval.
-func (p *plan) getRotationPeriod() time.Duration { return slices.Max(p.limits[:]) }
+func (p *plan) getLongestLimit() time.Duration { return slices.Max(p.limits[:]) }
 
 // getTurnLength returns the seconds for which a lane has been shed, or live. It is never 0.
 func (p *plan) getTurnLength(lane *Lane) float64 {
 	return (p.now - lane.turnStart + time.Millisecond).Seconds()
 }
 
-// rotateShedLanes exchanges shed lanes for live ones of the same priority when both have had their turn. A lane
-// that displaces several stays shed as much longer.
+// rotateShedLanes exchanges shed lanes for live ones of the same priority when both have had their turn of the
+// longest lag limit. A lane that displaces several stays shed as much longer.
 func (p *plan) rotateShedLanes() {
 	if p.stageCount == 0 || stages[p.stageCount-1].action != shed {
 		return
 	}
-	item, period := stages[p.stageCount-1], p.getRotationPeriod().Seconds()
+	item, period := stages[p.stageCount-1], p.getLongestLimit().Seconds()
 	live := slices.DeleteFunc(slices.Clone(p.listDegradations(item)), func(next change) bool {
 		return p.getTurnLength(next.lane) < period
 	})
 	for _, resumption := range p.listRestorations(item) {
-		excess := p.getRate(item.priority, resumption.lane, resumption.step) - max(1-p.getRateLoad(), 0)*p.input.Rate
+		excess := p.getRate(item.priority, resumption.lane, resumption.step) - max(1-p.getRateLoad(), 0)*p.rate
 		// At least one lane is shed in exchange, or rotation would use up the margin.
 		count := 0
 		for ; count < len(live) && (count == 0 || excess > 0); count++ {

@@ -41,9 +41,10 @@ func (p *plan) getTierLoad(item tier) float64 {
 			extraRates[priority] += p.getOverheadRate(lane, interval) - p.getOverheadRate(lane, p.maxIntervals[priority])
 		}
 	}
-	copyRate := (p.demands[schema.High].rate + extraRates[schema.High]) * float64(item.copyCount)
+	copyCount := float64(max(item.copyCount, p.getReservedCopyCount()))
+	copyRate := max((p.demands[schema.High].rate+extraRates[schema.High])*copyCount-p.copyRate, 0)
 	extraRate := extraRates[schema.High] + extraRates[schema.Normal] + extraRates[schema.Low] + copyRate
-	return p.getSustainedLoad() + extraRate/p.input.Rate
+	return p.getSustainedLoad() + extraRate/p.rate
 }
 
 // chooseTier selects the lowest latency that leaves the margin free.
