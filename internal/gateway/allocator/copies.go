@@ -12,7 +12,7 @@ const maxMissProbability = 0.001
 // stale. High's freshness outranks the others' bounds, so it may take all that they leave at max_bound.
 func (p *plan) reserveCopies() float64 {
 	missProbability := p.input.LossRate
-	if p.maxIntervals[schema.High] > (p.limits[schema.High] / intervalRange).Seconds() {
+	if limit := p.limits[schema.High]; limit-p.input.RepairTime >= limit/intervalRange {
 		missProbability *= p.input.LossRate // The repair is in time unless it is lost too.
 	}
 	if missProbability > maxMissProbability {

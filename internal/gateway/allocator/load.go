@@ -11,6 +11,9 @@ import (
 // reportTimeout is the age from which a report counts as no demand, because its device has stopped.
 const reportTimeout = 2 * lan.IdleReportInterval
 
+// typicalLossRate is assumed on a link that has shown less, because its next loss may still come.
+const typicalLossRate = 0.01
+
 // demand is what lanes of one priority need with frames of the longest interval. It is additive.
 type demand struct {
 	// rate is in bytes per second. splittableRate is the part that shorter frames can carry as well.
@@ -55,7 +58,7 @@ func newPlan(now time.Duration, allocator *Allocator, input *Input) *plan {
 			totalDelay += min(lane.Report.SourceDelay, limit)
 		}
 		remaining := limit - totalDelay/time.Duration(max(len(lanes), 1))
-		p.maxIntervals[priority] = max(remaining-input.RepairTime, limit/intervalRange).Seconds()
+		p.maxIntervals[priority] = input.getMaxInterval(limit, remaining)
 		p.deadlines[priority] = max((remaining - input.TransitTime).Seconds(), p.maxIntervals[priority])
 	}
 	for priority, lanes := range input.Lanes {
@@ -70,6 +73,19 @@ func newPlan(now time.Duration, allocator *Allocator, input *Input) *plan {
 }
 
 func (p *plan) isSilent(lane *Lane) bool { return p.now-lane.ReportTime >= reportTimeout }
+
+// getMaxInterval returns the seconds between frames for a lag limit of which remaining is left when a row is written.
+func (i *Input) getMaxInterval(limit, remaining time.Duration) float64 {
+	shortest := (limit / intervalRange).Seconds()
+	// A repair may be late by as much as makes the lane stale for half of the time that High may be.
+	repairable := (remaining - i.RepairTime).Seconds() / (1 - maxMissProbability/2/max(i.LossRate, typicalLossRate))
+	if repairable >= shortest {
+		return repairable
+	}
+	// Once no interval leaves time for a repair, a loss is stale for as long with any. The longest is then the cheapest.
+	longest := max((remaining-i.TransitTime).Seconds()-shortest/2, shortest)
+	return longest + (shortest-longest)*max(repairable, 0)/shortest
+}
 
 // getLevelCost returns the lane's report for level, with the rows that it has written since.
 func (p *plan) getLevelCost(lane *Lane, level uint8) lan.LevelCost {
