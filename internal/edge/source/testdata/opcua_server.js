@@ -33,7 +33,9 @@ function runCommand(server, folder, command) {
     return;
   }
   const { addressSpace } = folder;
-  const namespace = command.namespace ? addressSpace.registerNamespace(command.namespace) : addressSpace.getOwnNamespace();
+  const namespace = /** @type {import("node-opcua").Namespace} */ (
+    command.namespace ? addressSpace.registerNamespace(command.namespace) : addressSpace.getOwnNamespace()
+  );
   const nodeId = `ns=${namespace.index};s=${command.name}`;
   if (command.delete) {
     namespace.deleteNode(/** @type {import("node-opcua").BaseNode} */ (namespace.findNode(nodeId)));
