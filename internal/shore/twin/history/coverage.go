@@ -6,6 +6,9 @@ import (
 	"twinsync.example/twinsync/internal/base/wire"
 )
 
+// maxUndeclaredIntervalMs is the longest interval at which a channel need not declare one.
+const maxUndeclaredIntervalMs = 1000
+
 // hole is a range in which readings are known to be missing, for GapLost or GapPending.
 type hole struct {
 	timeRange
@@ -27,12 +30,23 @@ func (h *hole) getStartMs(lastMs, nextMs, intervalMs int64) int64 {
 }
 
 // interrupts reports whether h takes readings from between consecutive samples at lastMs and nextMs.
-// A lost range is reported for a whole device, so a sample inside it shows that its lane was saved.
-func (h *hole) interrupts(lastMs, nextMs, gapThresholdMs int64) bool {
-	if !h.overlaps(lastMs+1, nextMs) || nextMs-lastMs <= 1 {
+// A lost range is reported for a whole device, and after a restore starts before the first missing row. It can
+// therefore hold samples, and a distance between them counts only if it is too long for the channel.
+func (h *hole) interrupts(lastMs, nextMs int64, definition *Definition) bool {
+	distanceMs, endsBetween := nextMs-lastMs, h.maxMs < nextMs
+	switch {
+	case !h.overlaps(lastMs+1, nextMs) || distanceMs <= 1:
 		return false
+	case h.isSkipped || h.minMs > lastMs && endsBetween:
+		return true
+	case distanceMs > definition.gapThresholdMs:
+		// That is a gap in any case, and only a hole that starts after lastMs moves its start.
+		return h.minMs > lastMs
+	case definition.intervalMs > 0:
+		return distanceMs > definition.intervalMs*3/2
 	}
-	return h.isSkipped || h.minMs > lastMs && (h.maxMs < nextMs || nextMs-lastMs > gapThresholdMs)
+	// The range's last row is lost, and a channel without an interval can have had a sample in it.
+	return endsBetween || distanceMs > maxUndeclaredIntervalMs+sampleJitterMs
 }
 
 // WriteLostRange records that the device's spool dropped readings from fromMs to toMs, inclusive.
@@ -120,7 +134,7 @@ func (c *coverage) measure(nextMs int64) stretch {
 	}
 	c.active = slices.DeleteFunc(c.active, func(passed hole) bool { return passed.maxMs <= c.lastMs })
 	for index := range c.active {
-		if missing := &c.active[index]; missing.interrupts(c.lastMs, nextMs, c.definition.gapThresholdMs) {
+		if missing := &c.active[index]; missing.interrupts(c.lastMs, nextMs, &c.definition.Definition) {
 			result.gapStartMs = min(result.gapStartMs, missing.getStartMs(c.lastMs, nextMs, c.definition.intervalMs))
 			result.holdEndMs = min(result.holdEndMs, result.gapStartMs)
 			result.isInterrupted = true

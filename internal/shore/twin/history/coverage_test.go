@@ -87,6 +87,30 @@ func TestPendingRowLowersCompletenessHoweverShort(t *testing.T) {
 	expect.Equal(t, "completeness without the range", windows[0].Completeness, 650.0/float64(rollupMs))
 }
 
+func TestShortHoleInAWideLostRangeIsAGap(t *testing.T) {
+	for _, test := range []struct {
+		name     string
+		interval time.Duration
+		timesMs  []int64
+		expected []Gap
+	}{
+		{"at the end", 0, []int64{2600, 2700, 2800, 3100}, []Gap{{FromMs: 2801, ToMs: 3100, Reason: GapLost}}},
+		{"inside", 0, []int64{1000, 1100, 2900, 3000}, []Gap{{FromMs: 1101, ToMs: 2900, Reason: GapLost}}},
+		{"one sample", 100 * time.Millisecond, []int64{0, 100, 300}, []Gap{{FromMs: 101, ToMs: 300, Reason: GapLost}}},
+		{"saved lane", 0, []int64{0, 1000, 2000, 3000, 4000}, nil},
+		{"saved slow lane", 2 * time.Second, []int64{0, 2000, 4000}, nil},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			s := newLiveStream(t, test.interval, test.timesMs, rollupMs)
+			writer := s.archive.NewWriter()
+			writer.WriteLostRange("a", 0, 3000)
+			expect.NoError(t, writer.Commit())
+			gaps, _ := s.read(t, test.timesMs[0], slices.Max(test.timesMs), time.Second)
+			expect.Equal(t, "gaps", gaps, test.expected)
+		})
+	}
+}
+
 // TestWindowsAgreeWithGapsInAnyRange derives each window from the gaps of the whole history, for
 // both ways to compute windows. Times are whole steps, so a step is the reference's unit.
 func TestWindowsAgreeWithGapsInAnyRange(t *testing.T) {
