@@ -92,6 +92,4 @@ future timestamps: no frame arrives much earlier than that bound.
 
 A majority of clocks that is in the future when all nodes start, or in the 30 minutes after, moves cluster time for good; it
 returns only by slewing at 400 ppm. Two clocks that are behind by less than the downtime are not refuted, and their repair
-takes effect after 5 minutes. If a restore starts with such clocks, `Write` steps back to times that the lost cluster had
-already served: the simulation saw as-of move back by 0.6 s, and does not draw that combination. Its monotonic clocks do not
-drift.
+takes effect after 5 minutes. The simulation's monotonic clocks do not drift.

@@ -80,6 +80,25 @@ would starve other programs, so saved files also go while less than a tenth of t
 free, and at once when a write finds the disk full. The demo's 600 devices share one disk and would write 14 GB
 an hour, so they set `SpoolSavedMaxBytes`.
 
+## As-of times that the new epoch has never seen
+
+Clearing the live values keeps P4 only if the next sample is no older than the last one served. On separate machines,
+a restore of a 20 s old backup onto twins whose clocks were 60 s behind moved as-of back by 13 s, in 26,035 values.
+Cluster time restarted at the backup's time, and `Write` followed it. A source that repeats old rows after a device's
+restart does the same with right clocks.
+
+| Option | Verdict |
+| --- | --- |
+| Raise cluster time to the devices' timelines | One device could move the time of all sites, and it does nothing for the source's timestamps. |
+| The newest *acknowledged* timestamp | Too low: clients see a value before the device hears of it. |
+| A floor in `Register`, applied by the twin | The device can learn of the new era, and discard its samples, after it has registered. |
+| A floor per channel in the spool | Exact, but in every progress record, and to be mapped across channel lists. |
+| One floor per device, applied by the device (chosen) | The smaller of what was sent live before this epoch, and what was sent before the device last lost its latest samples. |
+
+The second term keeps a running device's slow channels: their latest samples are older than the floor of the first term,
+and are still the newest that anyone has seen. The spool stores the bound 2 s ahead, so that a steady stream needs no extra
+write and a power loss does not lower it. The price is that a sample from the 2 s after a crash is not live in a later epoch.
+
 ## What the simulation found
 
 About half of the seeds have one or two rollbacks of the whole site among their other faults. Of 200 seeds,

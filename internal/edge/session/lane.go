@@ -108,7 +108,7 @@ func (l *lane) suspend() {
 func (s *Sender) resume(now time.Duration, l *lane) {
 	var channels []int
 	for channel, sample := range l.latest {
-		if sample.quality != schema.Absent && sample.index >= l.sentEnd {
+		if sample.quality != schema.Absent && sample.index >= l.sentEnd && sample.timeMs > s.getAsOfFloorMs() {
 			channels = append(channels, channel)
 		}
 	}
@@ -184,6 +184,7 @@ func (s *Sender) sendLiveFrame(now time.Duration, l *lane, step lan.Step, rowCou
 	rows := l.buffer.getPrefix(rowCount)
 	if rowCount > 0 {
 		l.hasSentRow = true
+		s.reportError(s.spool.RecordLiveTime(slices.Max(rows.Times)))
 		parameters.ClockErrorMs = l.clockError.getUpperBound(now, rows.leadMs)
 	}
 	l.recordSentValues(&rows.RowTable)

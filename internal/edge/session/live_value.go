@@ -8,7 +8,8 @@ func (s *Sender) HasPendingLiveValue(endIndex uint64) bool {
 	for priority := range s.lanes {
 		l := &s.lanes[priority]
 		for _, sample := range l.latest {
-			if sample.quality != schema.Absent && sample.index >= l.savedEnd && sample.index < endIndex {
+			if sample.quality != schema.Absent && sample.index >= l.savedEnd && sample.index < endIndex &&
+				sample.timeMs > s.getAsOfFloorMs() {
 				return true
 			}
 		}

@@ -31,6 +31,7 @@ func (s *Sender) updateMapping(now time.Duration, wallMs int64, heartbeat *lan.H
 		s.closeAllSegments()
 	}
 	if hasFutureSample {
+		s.discardedLiveMs = s.spool.GetNewestLiveMs()
 		s.startTimestampScope()
 	}
 	if change.isNewEra {

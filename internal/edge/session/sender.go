@@ -80,6 +80,9 @@ type Sender struct {
 	writeTimesMs []int64
 	// unreportedFutureCount counts the rows from before the first mapping that the writer has yet to hear of.
 	unreportedFutureCount uint64
+	// discardedLiveMs is an upper bound of the timestamps that were sent live, and that can be later than their
+	// channel's latest sample: those of earlier runs, and those that a new mapping showed to be future.
+	discardedLiveMs int64
 
 	counters        Counters
 	health          healthState
@@ -118,6 +121,7 @@ func New(options Options, now time.Duration, wallMs int64) *Sender {
 		row:          spool.Row{Qualities: make([]schema.Quality, width), Values: make([]schema.Value, width)},
 		writeTimesMs: make([]int64, width),
 	}
+	s.discardedLiveMs = s.spool.GetNewestLiveMs()
 	for priority := range s.lanes {
 		s.lanes[priority] = newLane(now, schema.Priority(priority), current.Lanes[priority], s.firstIndex)
 	}

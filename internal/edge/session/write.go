@@ -161,6 +161,10 @@ func (s *Sender) addToLane(now time.Duration, l *lane, sample latestSample, isFu
 			row.eventCount++
 		}
 		l.latest[laneIndex] = sample
+		if !s.row.Provisional && sample.timeMs <= s.getAsOfFloorMs() {
+			isRefused = true
+			continue
+		}
 		l.cost.measureSample(&row, laneIndex, sample.quality, sample.value)
 		if l.isLive {
 			if qualities == nil {

@@ -44,6 +44,7 @@ func (s *Spool) GetCheckpoint() protocol.Checkpoint {
 func (s *Spool) StartEpoch(epoch protocol.Epoch, held protocol.Checkpoint, nowMs int64) error {
 	oldest, hasSavedRows := s.files[0], s.epoch != 0
 	s.epoch, s.checkpoint = epoch, protocol.Checkpoint{}
+	s.earlierEpochsLiveMs = s.newestLiveMs
 	if !hasSavedRows && held == (protocol.Checkpoint{}) {
 		return s.writeProgress()
 	}

@@ -1,6 +1,7 @@
 package spool_test
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -120,4 +121,22 @@ func TestFirstEpochCountsNoLossTwice(t *testing.T) {
 	expect.NoError(t, s.StartEpoch(firstEpoch, protocol.Checkpoint{}, 0))
 	readCount := len(drainLane(t, s, schema.High))
 	expect.Equal(t, "lost row count", s.GetLostRowCount(), uint64(100-readCount))
+}
+
+func TestRowsThatWereEvictedBeforeARefillAreNotDamagedAfterARestart(t *testing.T) {
+	directory := spooltest.NewDirectory(vfs.NewMem(), "")
+	s := openInFirstEpoch(t, directory)
+	expect.NoError(t, appendRows(s, 0, 100))
+	for number := 100; number < 9000; number++ {
+		expect.NoError(t, appendRows(s, number, number+1))
+		for lane := range schema.Priority(schema.PriorityCount) {
+			s.MarkSaved(lane, rangeset.Range{Start: 100, End: s.EndIndex()})
+		}
+	}
+	expect.NoError(t, s.StartEpoch(secondEpoch, protocol.Checkpoint{}, 0), s.Close(0))
+	s = openSpool(t, directory, smallOptions)
+	drainLane(t, s, schema.High)
+	if err := s.GetLossCause(); !errors.Is(err, spool.ErrFull) {
+		t.Errorf("the cause of the loss is %v, expected ErrFull", err)
+	}
 }

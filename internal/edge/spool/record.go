@@ -114,6 +114,10 @@ type progress struct {
 	lostRowCount uint64
 	// originMs is the time of the first row that was ever appended, or 0.
 	originMs int64
+	// refilledRows holds the rows that StartEpoch made pending. It explains a missing row.
+	refilledRows rangeset.Range
+	// liveLimitMs is an upper bound of the timestamps in live frames, and earlierEpochsLiveMs of those before epoch.
+	liveLimitMs, earlierEpochsLiveMs int64
 }
 
 func (p *progress) appendProgress(dst []byte) []byte {
@@ -140,6 +144,8 @@ func (p *progress) appendProgress(dst []byte) []byte {
 	}
 	dst = binary.AppendUvarint(wire.AppendUint64(dst, uint64(p.epoch)), p.lostRowCount)
 	dst = binary.AppendUvarint(binary.AppendVarint(dst, p.originMs), estimateMask)
+	dst = binary.AppendUvarint(binary.AppendUvarint(dst, p.refilledRows.Start), p.refilledRows.End)
+	dst = binary.AppendVarint(binary.AppendVarint(dst, p.liveLimitMs), p.earlierEpochsLiveMs)
 	return finishRecord(dst, start)
 }
 
@@ -169,6 +175,8 @@ func parseProgress(body []byte) (progress, error) {
 		for index := range parsed.shifts {
 			parsed.shifts[index].isEstimate = estimateMask>>index&1 != 0
 		}
+		parsed.refilledRows = rangeset.Range{Start: reader.ReadUvarint(), End: reader.ReadUvarint()}
+		parsed.liveLimitMs, parsed.earlierEpochsLiveMs = reader.ReadVarint(), reader.ReadVarint()
 	}
 	return parsed, reader.Finish()
 }

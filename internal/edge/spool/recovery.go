@@ -33,6 +33,7 @@ func Open(directory Directory, current *schema.Schema, options Options, now time
 		return nil, fmt.Errorf("open spool: %w", err)
 	}
 	s.identity.BootCount++
+	s.newestLiveMs = s.liveLimitMs
 	s.uptimeOffset = s.uptime - now
 	s.run.firstIndex, s.run.startUptime = s.endIndex, s.uptime
 	// A full disk must not keep live readings from flowing: Append reports it.

@@ -115,10 +115,10 @@ type Spool struct {
 	progressChanged, hasCreatedFile bool
 	// checkpoint is the last result of GetCheckpoint.
 	checkpoint protocol.Checkpoint
-	// unwrittenRows holds the rows that the disk refused, and refilledRows those that StartEpoch made
-	// pending. They explain a missing row.
+	// newestLiveMs is liveLimitMs without this run's margin. storedLiveLimitMs is liveLimitMs in the last record.
+	newestLiveMs, storedLiveLimitMs int64
+	// unwrittenRows holds the rows that the disk refused. It explains a missing row.
 	unwrittenRows  rangeset.Set
-	refilledRows   rangeset.Range
 	lossCause      error
 	hasUntakenLoss bool
 	damagedBytes   int64
@@ -230,7 +230,7 @@ func (s *Spool) writeBuffer() error {
 }
 
 func (s *Spool) writeProgress() error {
-	s.buffer = s.appendProgress(s.buffer[:0])
+	s.buffer, s.storedLiveLimitMs = s.appendProgress(s.buffer[:0]), s.liveLimitMs
 	return s.writeBuffer()
 }
 

@@ -182,6 +182,8 @@ func removeFile(directory Directory, name string) error {
 
 // Close syncs and closes the spool. No SyncJob may be running.
 func (s *Spool) Close(now time.Duration) error {
+	s.progressChanged = s.progressChanged || s.liveLimitMs != s.newestLiveMs
+	s.liveLimitMs = s.newestLiveMs
 	job := s.PrepareSync(now)
 	job.isLast = true
 	return errors.Join(job.Run(), s.writer.Close())

@@ -15,6 +15,9 @@ import (
 // The first measurement of cluster time can have a round trip of several seconds.
 const maxTimestampErrorMs = 4000
 
+// maxFloorWait is how long after its start a device may keep right timestamps from being live.
+const maxFloorWait = 3 * time.Second
+
 // writerState is what the program that writes to a device knows of its rows' timestamps.
 type writerState struct {
 	// provisionalRows holds this start's rows from before its first mapping, whose final timestamps
@@ -63,7 +66,10 @@ func (d *deviceProcess) writeRow() {
 		err = d.sender.WriteAt(d.getNow(), d.getWallMs(), d.row.Times[0], qualities, values)
 	}
 	isRefused := errors.Is(err, session.ErrTimestampBackward) || errors.Is(err, session.ErrTimestampFuture)
-	if !isRefused || !d.repeatsTimestamps && !d.mayClusterTimeLag() {
+	// After a crash, a new epoch gets no live sample within a margin of the last one from before.
+	isBelowFloor := errors.Is(err, session.ErrTimestampBackward) && d.hasRollback() && d.firstRowIndex > 0 &&
+		d.getNow() < maxFloorWait
+	if !isRefused || !d.repeatsTimestamps && !d.mayClusterTimeLag() && !isBelowFloor {
 		d.recordFailure(err)
 	}
 	d.writer.lastAcceptedMs = 0

@@ -103,8 +103,9 @@ func newRandomScenario(random *rand.Rand, devices []workload.Device) workload.Sc
 		scenario.Events = append(scenario.Events, newQuorumEvents(random)...)
 	}
 	rollbackCount := choose(random, 0, 0, 0, 1, 1, 2)
-	if slices.ContainsFunc(scenario.Events, stepsAllReplicaClocks) {
-		rollbackCount = 0 // P4 holds across a rollback only if cluster time does not restart behind.
+	if slices.ContainsFunc(scenario.Events, stepsAllReplicaClocks) &&
+		slices.ContainsFunc(scenario.Events, destroysDeviceDisk) {
+		rollbackCount = 0 // No disk would be left that knows the as-of times which the timeline repeats.
 	}
 	for range rollbackCount {
 		scenario.Events = append(scenario.Events, newRollbackEvent(random))

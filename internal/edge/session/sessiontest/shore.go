@@ -33,6 +33,8 @@ type Shore struct {
 	Name string
 	// Refusal, if not empty, refuses every registration.
 	Refusal string
+	// Epoch is that of every directive.
+	Epoch protocol.Epoch
 	// Live and History are indexed by channel name; History then by time.
 	Live    map[string]Sample
 	History map[string]map[int64]Sample
@@ -143,7 +145,7 @@ func (c *Connection) handleFrame(frame *lan.Frame) (reply lan.Message, err error
 // NewDirective returns directive with the next revision.
 func (s *Shore) NewDirective(directive protocol.Directive) lan.Message {
 	s.revision++
-	directive.Revision = s.revision
+	directive.Revision, directive.Epoch = s.revision, s.Epoch
 	return &lan.Directive{Payload: directive.Append(nil)}
 }
 
