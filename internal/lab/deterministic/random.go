@@ -25,10 +25,11 @@ const (
 func RunRandom(ctx context.Context, options Options) (Result, error) {
 	seed := options.Seed
 	random := rand.New(rand.NewPCG(seed, 1))
-	farm, err := workload.Open(workload.Options{
+	selection := workload.Options{
 		Name: choose(random, "storm", "bad-inputs"), DeviceCount: 3 + random.IntN(3), Seed: seed,
 		BoundScale: choose(random, 1, 1, 0.01), Duration: randomDuration,
-	})
+	}
+	farm, err := openWithModels(&options, selection, modelLeadTime)
 	if err != nil {
 		return Result{}, err
 	}
@@ -39,10 +40,10 @@ func RunRandom(ctx context.Context, options Options) (Result, error) {
 // RunRandomFade is RunRandom with tight bounds and a fade, which make the gateway decimate lanes for most of the run.
 func RunRandomFade(ctx context.Context, options Options) (Result, error) {
 	random := rand.New(rand.NewPCG(options.Seed, 2))
-	farm, err := workload.Open(workload.Options{
+	farm, err := openWithModels(&options, workload.Options{
 		Name: choose(random, "storm", "bad-inputs", "storm-offsets"), DeviceCount: 8, Seed: options.Seed,
 		BoundScale: 0.001, Duration: randomDuration,
-	})
+	}, 0)
 	if err != nil {
 		return Result{}, err
 	}
@@ -58,6 +59,7 @@ func RunRandomFade(ctx context.Context, options Options) (Result, error) {
 
 func runStressed(ctx context.Context, options Options) (Result, error) {
 	options.Stress = true
+	delayFaults(&options)
 	result, err := Run(ctx, options)
 	if err = errors.Join(err, result.Err(), options.Workload.Close()); err != nil {
 		return result, fmt.Errorf("seed %d: %w", options.Seed, err)
