@@ -105,3 +105,16 @@ The model has 0.87 MB. Weights are rounded to 14 bits in the autoregression and 
 
 On the recordings, trained on the first halves, the tower's `normal` lane falls from 28.0 to 24.9 bits per row nominal and from 7.5 to
 4.1 wide. The pump gains nothing. The barge's first halves are steady and its second ones a shutdown, so its model is never used.
+
+## On seeds that were not used for tuning
+
+`eval --workload storm --devices 100 --widen-at 44s --high-interval 800ms --normal-interval 6s --low-interval 6s`, with seeds 302 to 304
+and training seeds 22 to 24. Rates are the busiest 10 s, scaled to 600 turbines, and include 15 kbps of checksums.
+
+| | `high` nominal, the others at `max_bound` | All nominal | Bits per reading |
+| --- | --- | --- | --- |
+| Cold | 395, 395, 391 | 1,226, 1,228, 1,228 | 1.177, 1.173, 1.171 |
+| Trained | 213, 214, 212 | 900, 899, 899 | 0.923, 0.918, 0.919 |
+
+Without a model, version 2 needs what version 1 did. The spar trace was used for tuning; its second halves need 1.568 bits cold and 1.288
+with a model of the first ones.

@@ -240,10 +240,11 @@ func (p *Planner) extendPaths(cell, channel int, step float32, pathCount int) {
 		steps := float32(parent.numbers[channel] * ratio)
 		magnitude := numeric.GetAbsolute(steps)
 		// A sample that the filter will not see needs no plan.
-		if magnitude <= cellRadius || !(magnitude < maxInnovationSteps) {
+		isCorrectable := magnitude >= 1-cellRadius-e.Overlap && magnitude < maxInnovationSteps
+		if magnitude <= cellRadius || !isCorrectable {
 			p.addCandidate(parent, pathCount)
 		}
-		if magnitude >= 1-cellRadius-e.Overlap-0.0001 && magnitude < maxInnovationSteps {
+		if isCorrectable {
 			count := max(int32(magnitude+e.Overlap+0.5), 1)
 			parent.coded = int32(numeric.ApplySign(uint64(count), steps < 0))
 			parent.bits += 1 + float32(float32(count)*p.costs[channel])
