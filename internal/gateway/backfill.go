@@ -35,7 +35,8 @@ func (c *Core) grantBackfill(now time.Duration) {
 		return
 	}
 	c.sender.SetMaxBackfillRate(c.getBackfillSampleRate() * c.backfillMeter.getSampleSize())
-	maxBytes := backfillQuantum + int(c.sender.GetBackfillRate()*backfillWindow.Seconds()) - c.sender.GetBacklog(now, link.Backfill)
+	maxBytes := backfillQuantum + int(c.sender.GetBackfillRate()*backfillWindow.Seconds()) - c.sender.GetBacklog(now,
+		link.Backfill)
 	for _, d := range c.devices {
 		if account := &d.backfill; account.credit > account.usedBytes && now-account.grantTime < grantTimeout {
 			maxBytes -= int(account.credit - account.usedBytes)
@@ -77,7 +78,8 @@ func getSpreadingStride(count int) int {
 func (c *Core) grantInTurn(now time.Duration, stride, maxBytes int, spacing time.Duration) int {
 	for offset := 0; offset < len(c.devices) && maxBytes > 0; offset++ {
 		d := c.devices[(c.backfillCursor+offset*stride)%len(c.devices)]
-		if account := &d.backfill; d.status.BackfillPending > 0 && account.credit <= account.usedBytes && now-account.grantTime >= spacing {
+		if account := &d.backfill; d.status.BackfillPending > 0 && account.credit <= account.usedBytes &&
+			now-account.grantTime >= spacing {
 			account.credit, account.grantTime = account.usedBytes+backfillQuantum, now
 			maxBytes -= backfillQuantum
 		}

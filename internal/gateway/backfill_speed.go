@@ -29,7 +29,8 @@ func (c *Core) getBackfillSampleRate() float64 {
 			liveRate += d.lanes[priority].channelCount * max(d.lanes[priority].Report.RowRate, minRowRate)
 		}
 	}
-	return cmp.Or(c.options.BackfillSpeed, config.DefaultBackfillSpeed) * max(liveRate, minBackfillChannelCount*minRowRate)
+	return cmp.Or(c.options.BackfillSpeed,
+		config.DefaultBackfillSpeed) * max(liveRate, minBackfillChannelCount*minRowRate)
 }
 
 // backfillMeter holds decaying sums over the site's backfill frames.

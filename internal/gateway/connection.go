@@ -54,7 +54,8 @@ func (g *Gateway) acceptDevices() {
 				<-slots
 			})
 		default:
-			g.logger.Warn("refusing a device connection", "address", socket.RemoteAddr(), "connection_limit", maxConnectionCount)
+			g.logger.Warn("refusing a device connection", "address", socket.RemoteAddr(),
+				"connection_limit", maxConnectionCount)
 			_ = socket.Close()
 		}
 	}
@@ -67,7 +68,8 @@ func (g *Gateway) serveDevice(socket *lan.Socket, tlsConfig *tls.Config) {
 	defer context.AfterFunc(g.ctx, func() { _ = socket.Close() })()
 	ctx, cancel := context.WithTimeout(g.ctx, handshakeTimeout)
 	err := stream.HandshakeContext(ctx)
-	if cancel(); err != nil {
+	cancel()
+	if err != nil {
 		g.logger.Warn("device handshake failed", "address", stream.RemoteAddr(), "error", err)
 		return
 	}
@@ -106,7 +108,8 @@ func (g *Gateway) readMessages(id ConnectionID, item *connection) error {
 func (g *Gateway) removeConnection(id ConnectionID, cause error) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if _, isNetworkError := errors.AsType[net.Error](cause); isNetworkError || errors.Is(cause, io.EOF) || errors.Is(cause, io.ErrUnexpectedEOF) {
+	if _, isNetworkError := errors.AsType[net.Error](cause); isNetworkError || errors.Is(cause, io.EOF) ||
+		errors.Is(cause, io.ErrUnexpectedEOF) {
 		g.core.Disconnect(id)
 	} else {
 		g.core.Refuse(id, cause)

@@ -75,7 +75,9 @@ func TestShortPeakUsesTheLagLimitInsteadOfWidening(t *testing.T) {
 func TestP2GatewayFollowsAnUnannouncedFade(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(4) {
-		s := newTestSite(t, linkemu.Conditions{RateKbps: 4000, DelayMs: 300, JitterMs: 20, LossPercent: 5, LossBurst: 4}, seed, 600, 0)
+		s := newTestSite(t, linkemu.Conditions{
+			RateKbps: 4000, DelayMs: 300, JitterMs: 20, LossPercent: 5, LossBurst: 4,
+		}, seed, 600, 0)
 		s.sampleBits = 2
 		for _, rate := range []float64{1500, 800, 400} {
 			s.setLink(func(conditions *linkemu.Conditions) { conditions.RateKbps = rate })
@@ -108,12 +110,15 @@ func TestSlowlyGrowingQueueIsNotLearnedAsNormal(t *testing.T) {
 
 func TestRandomLossAndLongerDelayAreNoFade(t *testing.T) {
 	t.Parallel()
-	s := newTestSite(t, linkemu.Conditions{RateKbps: 4000, DelayMs: 300, LossPercent: 20, DuplicatePercent: 2, ReorderPercent: 5}, 1, 600)
+	s := newTestSite(t, linkemu.Conditions{
+		RateKbps: 4000, DelayMs: 300, LossPercent: 20, DuplicatePercent: 2, ReorderPercent: 5,
+	}, 1, 600)
 	s.run(20 * time.Second)
 	s.setLink(func(conditions *linkemu.Conditions) { conditions.DelayMs = 450 })
 	s.run(10 * time.Second)
 	if s.cores[0].sender.IsFaded() || s.changeCount > 0 {
-		t.Errorf("the estimate is %d kbps and %d allocations changed", convertToKbps(s.cores[0].sender.GetCapacity()), s.changeCount)
+		t.Errorf("the estimate is %d kbps and %d allocations changed", convertToKbps(s.cores[0].sender.GetCapacity()),
+			s.changeCount)
 	}
 }
 
@@ -128,7 +133,9 @@ func TestP2HighIsFreshSoonAfterAnOutage(t *testing.T) {
 		if s.devices[0].heartbeat.LinkUp {
 			t.Errorf("%v: devices are told that the link is up", down)
 		}
-		s.setLink(func(conditions *linkemu.Conditions) { conditions.UplinkDown, conditions.DownlinkDown = false, false })
+		s.setLink(func(conditions *linkemu.Conditions) {
+			conditions.UplinkDown, conditions.DownlinkDown = false, false
+		})
 		s.run(3 * time.Second)
 		s.resetMeasurements()
 		s.run(3 * time.Second)
@@ -148,7 +155,8 @@ func TestBackfillTakesSpareCapacityOnly(t *testing.T) {
 		t.Errorf("backfill ran at %d kbps, expected four times the live payload", kbps)
 	}
 	if counters := s.shore.Uplink.GetCounters(s.now, 0); counters.OverflowPackets > 0 || counters.QueuedBytes > 20_000 {
-		t.Errorf("two gateways overran the link: %d packets dropped, %d bytes queued", counters.OverflowPackets, counters.QueuedBytes)
+		t.Errorf("two gateways overran the link: %d packets dropped, %d bytes queued", counters.OverflowPackets,
+			counters.QueuedBytes)
 	}
 }
 
@@ -187,7 +195,8 @@ func TestBackfillSpeedLimitsSamplesWhateverTheirSize(t *testing.T) {
 		s.run(10 * time.Second)
 		s.backfillBytes = 0
 		s.run(20 * time.Second)
-		rate := float64(s.backfillBytes) / backfillFrameSize * float64(item.rowCount*testHello.ChannelCounts[schema.High]) / 20
+		rate := float64(s.backfillBytes) / backfillFrameSize * float64(
+			item.rowCount*testHello.ChannelCounts[schema.High]) / 20
 		if math.Abs(rate/item.expected-1) > 0.08 {
 			t.Errorf("%+v: backfill ran at %.0f samples a second", item, rate)
 		}
@@ -199,11 +208,14 @@ func TestSecondDeviceWithOneNameIsRefusedAndReported(t *testing.T) {
 	existing, duplicate := s.devices[0], s.addDevice(s.cores[0], "wtg0", 2)
 	s.run(2 * time.Second)
 	statuses := s.shore.Demux.TakeStatuses()
-	if existing.refusal != "" || !strings.Contains(duplicate.refusal, "another device") || statuses[len(statuses)-1].ClaimantsRefused != 1 {
-		t.Errorf("refusals are %q and %q, and the status is %+v", existing.refusal, duplicate.refusal, statuses[len(statuses)-1])
+	if existing.refusal != "" || !strings.Contains(duplicate.refusal, "another device") ||
+		statuses[len(statuses)-1].ClaimantsRefused != 1 {
+		t.Errorf("refusals are %q and %q, and the status is %+v", existing.refusal, duplicate.refusal,
+			statuses[len(statuses)-1])
 	}
 	if again := s.addDevice(s.cores[0], "wtg0", 1); again.refusal != "" || existing.refusal == "" {
-		t.Errorf("a reconnection gave refusals %q and %q, expected it to replace the old connection", again.refusal, existing.refusal)
+		t.Errorf("a reconnection gave refusals %q and %q, expected it to replace the old connection", again.refusal,
+			existing.refusal)
 	}
 }
 
@@ -214,7 +226,8 @@ func TestProtocolViolationsAreRefusedWithTheirCause(t *testing.T) {
 		"is not expected":   &lan.Hello{},
 	} {
 		s := newTestSite(t, makeConditions(4000), 1, 1)
-		if s.cores[0].HandleMessage(s.now, 0, message); !strings.Contains(s.devices[0].refusal, cause) {
+		s.cores[0].HandleMessage(s.now, 0, message)
+		if !strings.Contains(s.devices[0].refusal, cause) {
 			t.Errorf("%+v was refused with %q, expected %q", message, s.devices[0].refusal, cause)
 		}
 	}

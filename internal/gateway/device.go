@@ -124,7 +124,9 @@ func (d *device) openSegment(now time.Duration, frame *lan.Frame) error {
 	if err != nil {
 		return err
 	}
-	d.segments = append(d.segments, segment{number: frame.Segment, class: frame.Class, flow: flow, reportedSequence: frame.Sequence})
+	d.segments = append(d.segments, segment{
+		number: frame.Segment, class: frame.Class, flow: flow, reportedSequence: frame.Sequence,
+	})
 	return nil
 }
 
@@ -168,9 +170,13 @@ func (d *device) sendHeartbeat(now time.Duration) {
 	clusterTime, era := core.sender.GetClusterTime(now)
 	lowerMs := clusterTime.Lower.Milliseconds()
 	*message = lan.Heartbeat{
-		ClusterTimeLowerMs: lowerMs, UncertaintyMs: uint32(clusterTime.Upper.Milliseconds() - lowerMs), Era: era,
-		LinkUp:        core.isLinkUp,
-		LeasesAllowed: core.allocation.AllowsLeases, BackfillCredit: d.backfill.credit, Saved: message.Saved[:0],
+		ClusterTimeLowerMs: lowerMs,
+		UncertaintyMs:      uint32(clusterTime.Upper.Milliseconds() - lowerMs),
+		Era:                era,
+		LinkUp:             core.isLinkUp,
+		LeasesAllowed:      core.allocation.AllowsLeases,
+		BackfillCredit:     d.backfill.credit,
+		Saved:              message.Saved[:0],
 	}
 	for priority := range d.lanes {
 		message.Allocations[priority] = d.lanes[priority].takeAllocation(core.allocation.Schedules[priority])

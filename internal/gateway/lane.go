@@ -47,7 +47,8 @@ func newLane(requester *requester, priority schema.Priority, hello *lan.Hello) l
 	requester.laneCount++
 	return lane{
 		Lane: allocator.Lane{
-			AllowsDecimation: hello.AllowsDecimation[priority], Step: hello.Steps[priority], Reason: schema.ReasonOverload,
+			AllowsDecimation: hello.AllowsDecimation[priority], Step: hello.Steps[priority],
+			Reason: schema.ReasonOverload,
 		},
 		requester: requester, serial: requester.laneCount,
 		priority: priority, channelCount: float64(hello.ChannelCounts[priority]),

@@ -105,7 +105,8 @@ func (d *testDevice) sendFrame(now time.Duration, priority int) {
 	item, allocation := &d.lanes[priority], d.heartbeat.Allocations[priority]
 	end, size := item.sentTime+cmp.Or(item.requestedSpan, lan.MaxDuration), 0.0
 	rowCount := 0
-	for ; rowCount < len(item.rows) && (rowCount == 0 || allocation.Decimated || item.rows[rowCount].time <= end); rowCount++ {
+	for ; rowCount < len(item.rows) &&
+		(rowCount == 0 || allocation.Decimated || item.rows[rowCount].time <= end); rowCount++ {
 		size += item.rows[rowCount].size
 	}
 	item.sentTime, item.requestedSpan = item.rows[rowCount-1].time, 0
@@ -118,7 +119,8 @@ func (d *testDevice) sendFrame(now time.Duration, priority int) {
 	payload := make([]byte, testFrameOverhead+int(item.carry))
 	binary.LittleEndian.PutUint16(payload, uint16(item.sentTime/TickInterval))
 	item.unsaved = append(item.unsaved, lan.Frame{
-		Class: lan.Class(priority), Segment: item.segment, Sequence: item.sequence, RowCount: uint32(rowCount), Payload: payload,
+		Class: lan.Class(priority), Segment: item.segment, Sequence: item.sequence, RowCount: uint32(rowCount),
+		Payload: payload,
 	})
 	item.sequence, item.carry = item.sequence+1, math.Mod(item.carry, 1)
 	d.core.HandleMessage(now, d.id, &item.unsaved[len(item.unsaved)-1])

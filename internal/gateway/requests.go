@@ -33,7 +33,9 @@ func (r *requester) update(now time.Duration, schedules *schedules, rate float64
 }
 
 // requestFrames requests lanes of priorities until their pending frames fill room bytes, and returns what is left.
-func (r *requester) requestFrames(now time.Duration, schedules *schedules, room float64, priorities ...schema.Priority) float64 {
+func (r *requester) requestFrames(
+	now time.Duration, schedules *schedules, room float64, priorities ...schema.Priority,
+) float64 {
 	for _, priority := range priorities {
 		room -= r.pendingBytes[priority]
 	}
@@ -58,7 +60,8 @@ func (r *requester) findEarliestDeadline(now time.Duration, schedules *schedules
 	getDeadline := func(l *lane) time.Duration { return l.SentTime + schedules[l.priority].MaxInterval }
 	// Among equal deadlines the longer queue goes first, so that neither priority bears all of a delay.
 	compare := func(a, b *lane) int {
-		return cmp.Or(cmp.Compare(getDeadline(a), getDeadline(b)), r.queues[b.priority].Len()-r.queues[a.priority].Len())
+		return cmp.Or(cmp.Compare(getDeadline(a), getDeadline(b)),
+			r.queues[b.priority].Len()-r.queues[a.priority].Len())
 	}
 	for _, priority := range priorities {
 		queue, interval := &r.queues[priority], schedules[priority].Interval

@@ -74,8 +74,12 @@ func newTestSite(t testing.TB, conditions linkemu.Conditions, seed uint64, devic
 	s := &testSite{t: t, conditions: conditions, sampleBits: 1, byName: map[string]*testDevice{}}
 	s.shore = linksim.NewShore(conditions, seed, s.deliver)
 	for index, count := range deviceCounts {
-		options := send.SenderOptions{RateKbps: int(conditions.RateKbps), LagLimits: schema.DefaultLagLimits(), Seed: [32]byte{byte(index)}}
-		core := NewCore(CoreOptions{Name: fmt.Sprint("gateway", index), SenderOptions: options, Logger: slog.New(slog.DiscardHandler)}, testOutput{s, index})
+		options := send.SenderOptions{
+			RateKbps: int(conditions.RateKbps), LagLimits: schema.DefaultLagLimits(), Seed: [32]byte{byte(index)},
+		}
+		core := NewCore(CoreOptions{
+			Name: fmt.Sprint("gateway", index), SenderOptions: options, Logger: slog.New(slog.DiscardHandler),
+		}, testOutput{s, index})
 		s.cores = append(s.cores, core)
 		s.shore.AddGateway(core)
 		for range count {
@@ -88,7 +92,9 @@ func newTestSite(t testing.TB, conditions linkemu.Conditions, seed uint64, devic
 }
 
 func (s *testSite) addDevice(core *Core, name string, incarnation uint64) *testDevice {
-	d := &testDevice{core: core, id: ConnectionID(len(s.devices)), name: name, gain: 0.5 + float64(len(s.devices)%11)/10}
+	d := &testDevice{
+		core: core, id: ConnectionID(len(s.devices)), name: name, gain: 0.5 + float64(len(s.devices)%11)/10,
+	}
 	for priority := range d.lanes {
 		d.lanes[priority].segment = uint32(priority + 1)
 	}
@@ -123,7 +129,8 @@ func (s *testSite) killFirstGateway() {
 				d.core.HandleMessage(s.now, d.id, &frame)
 			}
 		}
-		d.core.HandleMessage(s.now, d.id, &lan.Frame{Class: lan.ClassControl, Sequence: 1, Payload: new(protocol.Register).Append(nil)})
+		d.core.HandleMessage(s.now, d.id,
+			&lan.Frame{Class: lan.ClassControl, Sequence: 1, Payload: new(protocol.Register).Append(nil)})
 	}
 }
 
@@ -181,7 +188,10 @@ func (s *testSite) sampleDevice(d *testDevice) {
 	}
 	d.writeRow(s.now, s.sampleBits)
 	for d.hasPending && d.backfillSent < d.heartbeat.BackfillCredit {
-		frame := lan.Frame{Class: lan.ClassBackfill, Segment: backfillSegment, Sequence: d.backfillSequence, RowCount: s.backfillRowCount, Payload: make([]byte, backfillFrameSize)}
+		frame := lan.Frame{
+			Class: lan.ClassBackfill, Segment: backfillSegment, Sequence: d.backfillSequence,
+			RowCount: s.backfillRowCount, Payload: make([]byte, backfillFrameSize),
+		}
 		d.core.HandleMessage(s.now, d.id, &frame)
 		d.backfillSent, d.backfillSequence = d.backfillSent+uint64(len(frame.Payload)), d.backfillSequence+1
 	}
@@ -211,7 +221,8 @@ func (s *testSite) countDegraded() (widened, shed [schema.PriorityCount]int) {
 			if allocation.Level > testTopLevels[priority] {
 				s.t.Fatalf("level %d exceeds the lane's top level", allocation.Level)
 			}
-			if widened[priority] += min(int(allocation.Level), 1); allocation.Shed {
+			widened[priority] += min(int(allocation.Level), 1)
+			if allocation.Shed {
 				shed[priority]++
 			}
 		}

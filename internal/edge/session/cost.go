@@ -21,6 +21,9 @@ const (
 	rateMemory = 300 * time.Millisecond
 	// calibrationMemory is the span of frames that replaces the calibration. Shorter ones are too coarse by themselves.
 	calibrationMemory = time.Second
+	// fixedSizeMemory is how long a fixed size holds without a frame, and its time constant afterwards. Only a frame
+	// can show that such a cost has ended, so a lane that was shed or decimated for it must be tried again.
+	fixedSizeMemory = 30 * time.Second
 	// The codec is rarely worse than the cheap predictor, so cost beyond maxGain is taken for one that no bound
 	// changes, such as that of timestamps and exact channels. minGain keeps a quiet lane able to show a surge.
 	minGain, maxGain = 1.0 / 32, 2
@@ -65,7 +68,8 @@ type costEstimator struct {
 	writtenAt         time.Duration
 	gains             [schema.MaxLevel + 1]float64
 	// fixedSize is in bytes per sample.
-	fixedSize float64
+	fixedSize    float64
+	calibratedAt time.Duration
 	// decimatedGain is the ratio of a decimated frame's real size to the model's.
 	decimatedGain float64
 }
@@ -110,6 +114,9 @@ func (e *costEstimator) addRow(now time.Duration, row activity) {
 	elapsed := (now - e.writtenAt).Seconds()
 	decay := math.Exp(-elapsed / rateMemory.Seconds())
 	e.recent, e.writtenAt = row.add(e.recent, decay), now
+	if now-e.calibratedAt > fixedSizeMemory {
+		e.fixedSize *= math.Exp(-elapsed / fixedSizeMemory.Seconds())
+	}
 	e.rowCount, e.seconds = 1+decay*e.rowCount, elapsed+decay*e.seconds
 }
 
@@ -142,6 +149,7 @@ func (e *costEstimator) calibrate(rows activity, span time.Duration, step lan.St
 		e.decimatedGain += weight * (max(size, 0)/e.predictDecimatedSize(rows, step.Level) - e.decimatedGain)
 		return
 	}
+	e.calibratedAt = e.writtenAt
 	deviation := rows.getDeviation()
 	predicted := e.getSampleSize(deviation, step.Level)
 	sampleSize := max(predicted+weight*(size/rows.sampleCount-predicted), 0)

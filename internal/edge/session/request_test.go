@@ -75,7 +75,8 @@ func TestInvariant10DecimationSendsEventsAndNewestSamples(t *testing.T) {
 	h := newRequestHarness(t)
 	h.write = nil
 	h.deliver(h.shore.NewDirective(protocol.Directive{
-		Epoch: h.sender.control.directive.Epoch, Controls: []protocol.ChannelControl{{Channel: 1, Guards: []float64{50}}},
+		Epoch:    h.sender.control.directive.Epoch,
+		Controls: []protocol.ChannelControl{{Channel: 1, Guards: []float64{50}}},
 	}))
 	write := func(power float64, alarm schema.Value) int64 {
 		h.run(100 * time.Millisecond)
@@ -94,7 +95,8 @@ func TestInvariant10DecimationSendsEventsAndNewestSamples(t *testing.T) {
 	}
 	// The first sample of the second frame is an event only by comparison with the first frame.
 	for _, samples := range [][]sample{{
-		{20, 0, false, false}, {50.1, 0, true, false}, {60, 7, false, true}, {49.9, 0, true, true}, {30, 0, false, false},
+		{20, 0, false, false}, {50.1, 0, true, false}, {60, 7, false, true}, {49.9, 0, true, true},
+		{30, 0, false, false},
 		{math.NaN(), 0, true, false}, {math.NaN(), 0, false, false}, {31, 0, true, false}, {32, 0, true, true},
 	}, {
 		{51, 3, true, true}, {52, 3, false, false}, {53, 3, true, true},
@@ -180,5 +182,32 @@ func TestReportPredictsTheNextFrameAtAnyLevel(t *testing.T) {
 		if math.Abs(predicted.Backlog/size-1) > tolerance || math.Abs(4*predicted.Rate/size-1) > tolerance {
 			t.Errorf("level %d: the frame of 4 s has %v bytes, expected about the reported %+v", level, size, predicted)
 		}
+	}
+}
+
+func TestShedLaneStopsReportingACostThatHasEnded(t *testing.T) {
+	h := newHarness(t, 1)
+	h.start([]schema.Channel{{Name: "code", Kind: schema.Int}})
+	isNoisy := true
+	h.write = func(qualities []schema.Quality, values []schema.Value) (int64, error) {
+		values[0] = 0
+		if isNoisy {
+			values[0] = schema.Value(h.random.Uint64())
+		}
+		return h.writeAtTrueTime(qualities, values)
+	}
+	h.setAllocations(lan.Allocation{MaxInterval: time.Second})
+	h.connect()
+	h.run(10 * time.Second)
+	getRate := func() float64 { return h.sender.report.Lanes[schema.High].Levels[0].Rate }
+	if rate := getRate(); rate < 70 || rate > 110 {
+		t.Errorf("10 random 64-bit values a second are reported as %v bytes a second", rate)
+	}
+	h.hasCredit, h.heartbeat.Allocations[schema.High].Shed = false, true
+	h.run(time.Second)
+	isNoisy = false
+	h.run(3 * time.Minute)
+	if rate := getRate(); rate > 2 {
+		t.Errorf("a constant is reported as %v bytes a second", rate)
 	}
 }

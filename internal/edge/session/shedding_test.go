@@ -24,8 +24,10 @@ func TestP5HighIsAnnouncedAsShedOnlyAfterTheLowerLanes(t *testing.T) {
 			}
 		}
 		for _, class := range []lan.Class{lan.ClassNormal, lan.ClassLow} {
-			if lower, found := announcements[class]; !found || announcements[lan.ClassHigh].at < lower.at+2*oneWayDelay {
-				t.Errorf("shed for %v: announcements %+v, expected that of class %d a round trip before High's", duration, announcements, class)
+			if lower, found := announcements[class]; !found ||
+				announcements[lan.ClassHigh].at < lower.at+2*oneWayDelay {
+				t.Errorf("shed for %v: announcements %+v, expected that of class %d a round trip before High's",
+					duration, announcements, class)
 			}
 		}
 		h.expectLagBelow("speed", time.Second)

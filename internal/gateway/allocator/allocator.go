@@ -15,7 +15,7 @@ import (
 // A load is demand divided by what the link carries in the same time.
 const (
 	// margin is the hysteresis. Lanes are degraded above a load of 1 and restored below 1-margin, in both
-	// cases up to targetLoad. It exceeds the noise of a site's reports, about 3%, on both sides.
+	// cases up to targetLoad. Half of it must exceed the noise of a site's reports.
 	margin     = 0.1
 	targetLoad = 1 - margin/2
 	// intervalRange is the ratio of a lag limit to the shortest frame interval that a shortage may force.
@@ -23,7 +23,7 @@ const (
 	intervalRange = 4
 )
 
-// Lane is one lane of one device. The caller sets the first three groups of fields, and may set Step
+// Lane is one lane of one device. The caller sets the fields up to SentTime, and may set Step and Reason
 // before the lane's first allocation.
 type Lane struct {
 	AllowsDecimation bool
@@ -125,7 +125,8 @@ func (a *Allocator) Allocate(now time.Duration, input *Input) Result {
 func (p *plan) buildResult() Result {
 	result := Result{Demand: p.getRateLoad() * p.rate}
 	for _, lanes := range p.input.Lanes {
-		result.IsDegraded = result.IsDegraded || slices.ContainsFunc(lanes, func(l *Lane) bool { return l.Step != lan.Step{} })
+		result.IsDegraded = result.IsDegraded ||
+			slices.ContainsFunc(lanes, func(l *Lane) bool { return l.Step != lan.Step{} })
 	}
 	chosen := p.chooseTier(result.IsDegraded)
 	result.CopyCount, result.BatchDelay = max(chosen.copyCount, p.getReservedCopyCount()), chosen.batchDelay
@@ -138,7 +139,8 @@ func (p *plan) buildResult() Result {
 	for priority := range schema.Priority(schema.PriorityCount) {
 		interval := p.getInterval(chosen, priority)
 		result.Schedules[priority] = Schedule{
-			Interval: convertSeconds(interval), MaxInterval: convertSeconds(p.maxIntervals[priority]), Span: p.limitSpan(priority, span),
+			Interval: convertSeconds(interval), MaxInterval: convertSeconds(p.maxIntervals[priority]),
+			Span: p.limitSpan(priority, span),
 		}
 		for _, lane := range p.input.Lanes[priority] {
 			if cost := p.getLevelCost(lane, lane.Level); !lane.Decimated && !lane.Shed {

@@ -82,7 +82,8 @@ func (i *Input) getMaxInterval(limit, remaining time.Duration) float64 {
 	if repairable >= shortest {
 		return repairable
 	}
-	// Once no interval leaves time for a repair, a loss is stale for as long with any. The longest is then the cheapest.
+	// Once no interval leaves time for a repair, a loss is stale for as long with any. The longest is then the
+	// cheapest.
 	longest := max((remaining-i.TransitTime).Seconds()-shortest/2, shortest)
 	return longest + (shortest-longest)*max(repairable, 0)/shortest
 }
@@ -122,8 +123,9 @@ func (p *plan) getDemand(priority schema.Priority, lane *Lane, step lan.Step) de
 	}
 	age := (p.now - lane.SentTime).Seconds()
 	result := demand{
-		rate: frameRate + rows.Rate, splittableRate: rows.Rate,
-		keyframeSize: lane.Report.KeyframeSize,
+		rate:           frameRate + rows.Rate,
+		splittableRate: rows.Rate,
+		keyframeSize:   lane.Report.KeyframeSize,
 		// A late frame has the same overhead as a punctual one, and a decimated one the same size.
 		backlog: frameRate*min(age, interval) + rows.Backlog,
 	}
@@ -162,7 +164,8 @@ func (p *plan) getHighLoad() float64 {
 func (p *plan) getBacklogLoad() (load float64) {
 	for _, interval := range p.maxIntervals[schema.Normal:] {
 		seconds := interval + interval/intervalRange
-		due := p.getDueBytes(schema.High, seconds) + p.getDueBytes(schema.Normal, seconds) + p.getDueBytes(schema.Low, seconds)
+		due := p.getDueBytes(schema.High, seconds) + p.getDueBytes(schema.Normal, seconds) +
+			p.getDueBytes(schema.Low, seconds)
 		load = max(load, due/(p.rate*seconds))
 	}
 	return load

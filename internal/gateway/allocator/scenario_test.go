@@ -68,7 +68,9 @@ type scenario struct {
 func newScenario(batchRows bool) *scenario {
 	return &scenario{
 		now: time.Minute, allocator: New(schema.DefaultLagLimits(), batchRows),
-		input: Input{Rate: 10_000, ChunkOverhead: 2, TransitTime: 400 * time.Millisecond, RepairTime: 1200 * time.Millisecond},
+		input: Input{
+			Rate: 10_000, ChunkOverhead: 2, TransitTime: 400 * time.Millisecond, RepairTime: 1200 * time.Millisecond,
+		},
 	}
 }
 
@@ -109,7 +111,9 @@ func (s *scenario) setLanes(t *testing.T, data *datadriven.TestData) {
 		data.MaybeScanArgs(t, "silent", &lane.isSilent)
 		var step string
 		if data.MaybeScanArgs(t, "step", &step) {
-			lane.Step = lan.Step{Level: step[0] - '0', Decimated: strings.Contains(step, "D"), Shed: strings.Contains(step, "S")}
+			lane.Step = lan.Step{
+				Level: step[0] - '0', Decimated: strings.Contains(step, "D"), Shed: strings.Contains(step, "S"),
+			}
 		}
 	}
 }

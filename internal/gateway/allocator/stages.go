@@ -38,8 +38,9 @@ var stages = []stage{
 	{shed, schema.High, (*plan).isStale},
 }
 
-// isDeadlineAtRisk looks ahead, because the bytes spent on nominal bounds meanwhile would be missing if the peak goes on
-// to need the whole buffer at max_bound. No buffer outlasts a fade, and at a load of 2 it fills within one lag limit.
+// isDeadlineAtRisk looks ahead, because the bytes spent on nominal bounds meanwhile would be missing if the peak goes
+// on to need the whole buffer at max_bound. No buffer outlasts a fade, and at a load of 2 it fills within one lag
+// limit.
 func (p *plan) isDeadlineAtRisk(priority schema.Priority) bool {
 	return p.input.IsFaded || p.getRateLoad() > 2 || p.getBacklogLoad() > 1 || p.isDeadlineMissed(priority)
 }
@@ -107,7 +108,8 @@ func (p *plan) getNextStep(item stage, lane *Lane, step lan.Step) lan.Step {
 	case decimate:
 		// A lane with a single row per frame has nothing to skip, and events or a quiet signal can leave no saving.
 		interval := p.maxIntervals[item.priority]
-		isSaving := lane.Report.RowRate*interval > 1 && lane.Report.DecimatedSize < p.getLevelCost(lane, step.Level).Rate*interval
+		isSaving := lane.Report.RowRate*interval > 1 &&
+			lane.Report.DecimatedSize < p.getLevelCost(lane, step.Level).Rate*interval
 		step.Decimated = step.Decimated || lane.AllowsDecimation && isSaving
 	case shed:
 		step.Shed = true
@@ -210,6 +212,10 @@ func (p *plan) restore() {
 	threshold := 1 - margin
 	for index, item := range slices.Backward(stages) {
 		for _, next := range p.listRestorations(item) {
+			// A lane that alone exceeds the link must not keep all others degraded.
+			if p.getRate(item.priority, next.lane, next.step) > p.rate*targetLoad {
+				continue
+			}
 			if p.getLoad(item) > threshold || !p.hasRoom(item, next) {
 				return
 			}

@@ -38,7 +38,8 @@ func (p *plan) getTierLoad(item tier) float64 {
 	for priority := range schema.Priority(schema.PriorityCount) {
 		interval := p.getInterval(item, priority)
 		for _, lane := range p.input.Lanes[priority] {
-			extraRates[priority] += p.getOverheadRate(lane, interval) - p.getOverheadRate(lane, p.maxIntervals[priority])
+			extraRates[priority] += p.getOverheadRate(lane,
+				interval) - p.getOverheadRate(lane, p.maxIntervals[priority])
 		}
 	}
 	copyCount := float64(max(item.copyCount, p.getReservedCopyCount()))

@@ -16,15 +16,25 @@ import (
 func listMessages() []Message {
 	return []Message{
 		&Hello{
-			Incarnation: 1 << 63, ChannelCounts: [3]uint32{12, 0, 300},
+			Incarnation:      1 << 63,
+			ChannelCounts:    [3]uint32{12, 0, 300},
 			AllowsDecimation: [3]bool{true, false, true},
 			Steps:            [3]Step{{Level: 2, Decimated: true}, 2: {Level: 7, Shed: true}},
 		},
 		&Report{Lanes: [3]LaneReport{{IsEmpty: true}, 2: {
-			KeyframeSize: 70, Age: 9 * time.Second, SourceDelay: time.Second, RowRate: 0.25, FrameOverhead: 3, DecimatedSize: 20.5,
-			TopLevel: 1, Levels: [8]LevelCost{{Rate: 100, Backlog: 900}, {Rate: 60.5, Backlog: 500}},
+			KeyframeSize:  70,
+			Age:           9 * time.Second,
+			SourceDelay:   time.Second,
+			RowRate:       0.25,
+			FrameOverhead: 3,
+			DecimatedSize: 20.5,
+			TopLevel:      1,
+			Levels:        [8]LevelCost{{Rate: 100, Backlog: 900}, {Rate: 60.5, Backlog: 500}},
 		}}},
-		&Frame{Class: ClassBackfill, Segment: 70000, Sequence: 1 << 40, RowCount: 5, Payload: bytes.Repeat([]byte{7}, 5000)},
+		&Frame{
+			Class: ClassBackfill, Segment: 70000, Sequence: 1 << 40, RowCount: 5,
+			Payload: bytes.Repeat([]byte{7}, 5000),
+		},
 		&Close{Segment: 9},
 		&Status{BackfillPending: 1, SpoolLost: 2, TimestampsRefused: 3},
 		&Heartbeat{

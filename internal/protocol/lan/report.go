@@ -29,7 +29,9 @@ func (s Step) append(dst []byte) []byte {
 }
 
 func readStep(reader *wire.Reader) Step {
-	return Step{Level: uint8(reader.ReadUvarintMax(schema.MaxLevel)), Decimated: reader.ReadBool(), Shed: reader.ReadBool()}
+	return Step{
+		Level: uint8(reader.ReadUvarintMax(schema.MaxLevel)), Decimated: reader.ReadBool(), Shed: reader.ReadBool(),
+	}
 }
 
 // LevelCost estimates a lane's payload at one bound level, without FrameOverhead.
@@ -82,10 +84,14 @@ func (m *Report) readBody(reader *wire.Reader) {
 	for index := range m.Lanes {
 		lane := &m.Lanes[index]
 		*lane = LaneReport{
-			IsEmpty: reader.ReadBool(), KeyframeSize: readQuantity(reader),
-			Age: readDuration(reader), SourceDelay: readDuration(reader), RowRate: readQuantity(reader),
-			FrameOverhead: readQuantity(reader), DecimatedSize: readQuantity(reader),
-			TopLevel: uint8(reader.ReadUvarintMax(schema.MaxLevel)),
+			IsEmpty:       reader.ReadBool(),
+			KeyframeSize:  readQuantity(reader),
+			Age:           readDuration(reader),
+			SourceDelay:   readDuration(reader),
+			RowRate:       readQuantity(reader),
+			FrameOverhead: readQuantity(reader),
+			DecimatedSize: readQuantity(reader),
+			TopLevel:      uint8(reader.ReadUvarintMax(schema.MaxLevel)),
 		}
 		for level := range lane.TopLevel + 1 {
 			lane.Levels[level] = LevelCost{Rate: readQuantity(reader), Backlog: readQuantity(reader)}

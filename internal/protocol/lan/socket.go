@@ -40,7 +40,8 @@ func NewSocket(connection *net.TCPConn, maxBacklogBytes int) *Socket {
 // monitor thread, whose polling costs more than the call (journal/device-runtime.md).
 func transfer(call, descriptor uintptr, buffer []byte) (int, syscall.Errno) {
 	for {
-		count, _, errno := syscall.RawSyscall(call, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)))
+		count, _, errno := syscall.RawSyscall(call, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(buffer))),
+			uintptr(len(buffer)))
 		if errno == 0 {
 			return int(count), 0
 		} else if errno != syscall.EINTR {
@@ -96,7 +97,8 @@ func (s *Socket) Write(data []byte) (int, error) {
 	if written == len(data) {
 		return written, nil
 	}
-	if s.backlog = append(s.backlog, data[written:]...); len(s.backlog) > s.maxBacklogBytes {
+	s.backlog = append(s.backlog, data[written:]...)
+	if len(s.backlog) > s.maxBacklogBytes {
 		return 0, fmt.Errorf("peer has not read %d bytes", len(s.backlog))
 	}
 	if !s.isDraining {
@@ -130,7 +132,8 @@ func (s *Socket) drain() {
 func (s *Socket) CloseAfterBacklog(timeout time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isClosing = true; s.isDraining {
+	s.isClosing = true
+	if s.isDraining {
 		time.AfterFunc(timeout, func() { _ = s.Close() })
 	} else {
 		_ = s.Close()
