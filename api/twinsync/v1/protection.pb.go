@@ -544,7 +544,9 @@ type GetAggregateResponse struct {
 	ArcStart float64 `protobuf:"fixed64,16,opt,name=arc_start,json=arcStart,proto3" json:"arc_start,omitempty"`
 	ArcEnd   float64 `protobuf:"fixed64,17,opt,name=arc_end,json=arcEnd,proto3" json:"arc_end,omitempty"`
 	// True if the lane of any member in the statistics is decimated.
-	Decimated     bool `protobuf:"varint,18,opt,name=decimated,proto3" json:"decimated,omitempty"`
+	Decimated bool `protobuf:"varint,18,opt,name=decimated,proto3" json:"decimated,omitempty"`
+	// The members in the statistics whose bound is wider than nominal.
+	WidenedCount  uint32 `protobuf:"varint,19,opt,name=widened_count,json=widenedCount,proto3" json:"widened_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -703,6 +705,13 @@ func (x *GetAggregateResponse) GetDecimated() bool {
 		return x.Decimated
 	}
 	return false
+}
+
+func (x *GetAggregateResponse) GetWidenedCount() uint32 {
+	if x != nil {
+		return x.WidenedCount
+	}
+	return 0
 }
 
 type GuardRequest struct {
@@ -1382,7 +1391,7 @@ const file_twinsync_v1_protection_proto_rawDesc = "" +
 	"\bprogress\x18\x01 \x01(\v2\x15.twinsync.v1.ProgressR\bprogress\x124\n" +
 	"\x06events\x18\x02 \x03(\v2\x1c.twinsync.v1.ConditionResultR\x06events\"/\n" +
 	"\x13GetAggregateRequest\x12\x18\n" +
-	"\astreams\x18\x01 \x03(\tR\astreams\"\xf4\x05\n" +
+	"\astreams\x18\x01 \x03(\tR\astreams\"\x99\x06\n" +
 	"\x14GetAggregateResponse\x12'\n" +
 	"\x03sum\x18\x01 \x01(\v2\x15.twinsync.v1.EstimateR\x03sum\x12)\n" +
 	"\x04mean\x18\x02 \x01(\v2\x15.twinsync.v1.EstimateR\x04mean\x12/\n" +
@@ -1405,7 +1414,8 @@ const file_twinsync_v1_protection_proto_rawDesc = "" +
 	"\x06period\x18\x0f \x01(\x01R\x06period\x12\x1b\n" +
 	"\tarc_start\x18\x10 \x01(\x01R\barcStart\x12\x17\n" +
 	"\aarc_end\x18\x11 \x01(\x01R\x06arcEnd\x12\x1c\n" +
-	"\tdecimated\x18\x12 \x01(\bR\tdecimated\"x\n" +
+	"\tdecimated\x18\x12 \x01(\bR\tdecimated\x12#\n" +
+	"\rwidened_count\x18\x13 \x01(\rR\fwidenedCount\"x\n" +
 	"\fGuardRequest\x12\x18\n" +
 	"\astreams\x18\x01 \x03(\tR\astreams\x12!\n" +
 	"\tthreshold\x18\x02 \x01(\x01H\x00R\tthreshold\x88\x01\x01\x12\x1d\n" +

@@ -1227,8 +1227,10 @@ type DeviceOverview struct {
 	HighFreshFor *durationpb.Duration `protobuf:"bytes,9,opt,name=high_fresh_for,json=highFreshFor,proto3" json:"high_fresh_for,omitempty"`
 	// The streams of decimated lanes. Each is also in one of the counts above.
 	DecimatedCount uint32 `protobuf:"varint,10,opt,name=decimated_count,json=decimatedCount,proto3" json:"decimated_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The greatest age of its high streams, or of all if it has none. Absent if one of them has no sample.
+	MaxAge        *durationpb.Duration `protobuf:"bytes,11,opt,name=max_age,json=maxAge,proto3" json:"max_age,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeviceOverview) Reset() {
@@ -1329,6 +1331,13 @@ func (x *DeviceOverview) GetDecimatedCount() uint32 {
 		return x.DecimatedCount
 	}
 	return 0
+}
+
+func (x *DeviceOverview) GetMaxAge() *durationpb.Duration {
+	if x != nil {
+		return x.MaxAge
+	}
+	return nil
 }
 
 type GetOverviewRequest struct {
@@ -1534,7 +1543,7 @@ const file_twinsync_v1_status_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\tR\x04site\"\x87\x01\n" +
 	"\x11GetStatusResponse\x12-\n" +
 	"\x05sites\x18\x01 \x03(\v2\x17.twinsync.v1.SiteStatusR\x05sites\x12C\n" +
-	"\x11unavailable_sites\x18\x02 \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSites\"\x98\x03\n" +
+	"\x11unavailable_sites\x18\x02 \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSites\"\xcc\x03\n" +
 	"\x0eDeviceOverview\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x16\n" +
 	"\x06device\x18\x02 \x01(\tR\x06device\x12\x1f\n" +
@@ -1548,7 +1557,8 @@ const file_twinsync_v1_status_proto_rawDesc = "" +
 	"\tfresh_for\x18\b \x01(\v2\x19.google.protobuf.DurationR\bfreshFor\x12?\n" +
 	"\x0ehigh_fresh_for\x18\t \x01(\v2\x19.google.protobuf.DurationR\fhighFreshFor\x12'\n" +
 	"\x0fdecimated_count\x18\n" +
-	" \x01(\rR\x0edecimatedCount\"(\n" +
+	" \x01(\rR\x0edecimatedCount\x122\n" +
+	"\amax_age\x18\v \x01(\v2\x19.google.protobuf.DurationR\x06maxAge\"(\n" +
 	"\x12GetOverviewRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\"\x91\x01\n" +
 	"\x13GetOverviewResponse\x125\n" +
@@ -1620,13 +1630,14 @@ var file_twinsync_v1_status_proto_depIdxs = []int32{
 	17, // 17: twinsync.v1.DeviceOverview.high_lag:type_name -> google.protobuf.Duration
 	17, // 18: twinsync.v1.DeviceOverview.fresh_for:type_name -> google.protobuf.Duration
 	17, // 19: twinsync.v1.DeviceOverview.high_fresh_for:type_name -> google.protobuf.Duration
-	14, // 20: twinsync.v1.GetOverviewResponse.devices:type_name -> twinsync.v1.DeviceOverview
-	20, // 21: twinsync.v1.GetOverviewResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	17, // 20: twinsync.v1.DeviceOverview.max_age:type_name -> google.protobuf.Duration
+	14, // 21: twinsync.v1.GetOverviewResponse.devices:type_name -> twinsync.v1.DeviceOverview
+	20, // 22: twinsync.v1.GetOverviewResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_twinsync_v1_status_proto_init() }

@@ -18,7 +18,7 @@ import (
 
 const (
 	stormAction = "storm"
-	// stormLength is how long a front takes to pass, during which another is refused.
+	// stormLength is how long a front takes to pass, during which no other starts.
 	stormLength = 50 * time.Second
 )
 
@@ -100,7 +100,7 @@ type actionReply struct {
 	DurationS float64 `json:"duration_s"`
 }
 
-// startAction returns an HTTP status with its error.
+// startAction returns the remaining time of an action that is in progress, and an HTTP status with its error.
 func (c *control) startAction(ctx context.Context, name string) (actionReply, int, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -110,8 +110,10 @@ func (c *control) startAction(ctx context.Context, name string) (actionReply, in
 	case !isFault && name != stormAction:
 		return actionReply{}, http.StatusNotFound,
 			fmt.Errorf("action %q is not storm, rain_fade, link_cut or leader_kill", name)
-	case c.isStopped || time.Now().Before(c.busyUntil[name]):
-		return actionReply{}, http.StatusConflict, fmt.Errorf("action %s is still in progress", name)
+	case c.isStopped:
+		return actionReply{}, http.StatusConflict, errors.New("the demo is stopping")
+	case time.Now().Before(c.busyUntil[name]):
+		return actionReply{time.Until(c.busyUntil[name]).Seconds()}, http.StatusOK, nil
 	case isFault:
 		duration = event.ForS.Duration()
 		c.actions.Go(func() {

@@ -213,16 +213,25 @@ func TestDashboardMovesBetweenReplicasAndTurnsStaleWithoutThem(t *testing.T) {
 
 func TestDashboardFollowsTheDemoActions(t *testing.T) {
 	run := startDemoUntilCleanup(t, "--devices", "12", "--link-kbps", "20")
-	p := openPage(startBrowser(t), t, getDashboardURL(run, 0))
+	browser := startBrowser(t)
+	p := openPage(browser, t, getDashboardURL(run, 0))
 	p.waitForText("#power-bound", `± [\d.]+ MW`)
 
 	p.click("[name=storm]")
 	p.waitForText("#announcements summary", `.*Widened \w+ bounds to .* decisions? \d+ turbines.*`)
 	p.click("#announcements details:last-child summary")
 	p.waitForText("#announcements details[open] div", `wtg00.* On wtg00\d\d: \w+ ± .*`)
+	device := evaluate[string](p, `document.querySelector("#announcements details[open] button").innerText`)
+	p.click("#announcements details[open] button")
+	p.waitForText("#log-state, #announcements details:first-child summary", device+`: by the time .* in force`)
 
 	p.click("[name=link_cut]")
-	p.waitForText("#connection, #states li:last-child, #link-state", `Live from .*\|12 Stale\|Stale.*`)
+	p.waitForText("#connection, #states li:last-child, #link-state", `Link down for .*\|12 Stale\|Stale.*`)
+	p.waitForText("#alarm, #farm small", `The link to this site is down.*(\|\d+s){12}`)
+	// Another operator presses the same button.
+	other := openPage(browser, t, getDashboardURL(run, 1))
+	other.click("[name=storm]")
+	other.waitForText("#demo-error, [name=storm]", `(\|)?Storm \d+ s`)
 	p.waitForText("#backfill-state", `\d+% of peak sent`)
 
 	p.click("[name=leader_kill]")

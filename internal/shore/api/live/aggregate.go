@@ -108,6 +108,9 @@ func GetAggregate(s *Site, t *selection.Target) (*apiv1.GetAggregateResponse, er
 			continue
 		}
 		a.response.Decimated = a.response.Decimated || value.Decimated
+		if value.Bound > value.Channel.Bound {
+			a.response.WidenedCount++
+		}
 		reading := getInterval(&value)
 		a.add(1, reading, reading, reading)
 		if period := a.response.Period; period != 0 {
@@ -146,6 +149,7 @@ func (a *aggregator) merge(part *apiv1.GetAggregateResponse) error {
 		return nil
 	}
 	r.Decimated = r.Decimated || part.Decimated
+	r.WidenedCount += part.WidenedCount
 	a.add(part.MemberCount, parseEstimate(part.Sum), parseEstimate(part.Minimum), parseEstimate(part.Maximum))
 	if part.Period != 0 {
 		a.circular.addPart(part)

@@ -34,6 +34,8 @@ type DeviceSummary struct {
 	freshFor [schema.PriorityCount]time.Duration
 	// highOriginMs is the origin of the newest high sample, or math.MinInt64.
 	highOriginMs, nowMs int64
+	// oldestOriginMs is the origin of DeviceOverview.max_age, or math.MinInt64.
+	oldestOriginMs      int64
 	decimatedCount      uint32
 	schema              *schema.Schema
 	channelsWithoutData []string
@@ -67,6 +69,7 @@ func (s *Site) summarizeValues(device *twin.Device, values []twin.Value, nowMs i
 	for priority := range summary.freshFor {
 		summary.freshFor[priority] = maxDuration
 	}
+	summary.oldestOriginMs = findOldestOrigin(device.Schema, values)
 	for index := range values {
 		value := StreamValue{values[index], device, &device.Schema.Channels[index]}
 		freshDuration := s.getFreshDuration(&value, nowMs)
@@ -94,6 +97,21 @@ func (s *Site) summarizeValues(device *twin.Device, values []twin.Value, nowMs i
 	return summary
 }
 
+// findOldestOrigin returns DeviceSummary.oldestOriginMs.
+func findOldestOrigin(channels *schema.Schema, values []twin.Value) int64 {
+	oldestMs, hasHigh := int64(math.MaxInt64), len(channels.Lanes[schema.High].Channels) > 0
+	for index, value := range values {
+		if hasHigh && channels.Channels[index].Priority != schema.High {
+			continue
+		}
+		if value.Quality == schema.Absent {
+			return math.MinInt64
+		}
+		oldestMs = min(oldestMs, value.OriginMs)
+	}
+	return oldestMs
+}
+
 // GetOverview returns the part of the reply that s holds.
 func GetOverview(s *Site, _ *selection.Target) (*apiv1.GetOverviewResponse, error) {
 	summaries, err := s.SummarizeDevices()
@@ -118,6 +136,9 @@ func GetOverview(s *Site, _ *selection.Target) (*apiv1.GetOverviewResponse, erro
 		}
 		if summary.highOriginMs > math.MinInt64 {
 			overview.HighLag = convert.Age(summary.nowMs, summary.highOriginMs)
+		}
+		if summary.oldestOriginMs > math.MinInt64 {
+			overview.MaxAge = convert.Age(summary.nowMs, summary.oldestOriginMs)
 		}
 		response.Devices = append(response.Devices, overview)
 	}

@@ -2,7 +2,7 @@ import { KeyedChildren, createElement, getElement, setBadge, setText } from "./d
 import { formatCount, formatTime } from "./format.js";
 import { describeEnum } from "./messages.js";
 import { Poller } from "./poller.js";
-import { setParameter } from "./route.js";
+import { getParameter, selectDevice, setParameter } from "./route.js";
 
 /** @import {NodePool} from "./api.js" */
 /** @import {State} from "./dom.js" */
@@ -23,6 +23,7 @@ import { setParameter } from "./route.js";
 const LOG_INTERVAL_MS = 1000;
 const MAX_DECISION_COUNT = 300;
 const MAX_ENTRY_COUNT = 200;
+const DEVICE_PAGE_SIZE = 50;
 /** In a storm a gateway decides several times a second, so equal decisions within this time share a row. */
 const ENTRY_SPAN_MS = 10_000;
 const MAX_LEVEL = 7;
@@ -114,7 +115,7 @@ function createDetails({ first, devices }) {
   const changes = first.changes.map(({ channel, oldBound, newBound }) => `${channel} ± ${oldBound} → ± ${newBound}`);
   const buttons = [...devices].sort().map((device) => {
     const button = createElement("button", "link", device);
-    button.onclick = () => setParameter("device", device);
+    button.onclick = () => selectDevice(device);
     return button;
   });
   return [
@@ -123,7 +124,54 @@ function createDetails({ first, devices }) {
   ];
 }
 
-/** Shows the announcement log by gateway decision, not by turbine. */
+/**
+ * @param {Entry[]} entries
+ * @param {string[]} names
+ * @returns {Entry[]} The part of entries that concerns the named turbines.
+ */
+function restrictEntries(entries, names) {
+  return entries
+    .map((entry) => ({ ...entry, devices: new Set(names.filter((name) => entry.devices.has(name))) }))
+    .filter(({ devices }) => devices.size > 0);
+}
+
+/**
+ * @param {Announcement} announcement
+ * @returns {string} What it sets. A later announcement with the same subject ends it.
+ */
+function getSubject({ kind, priority }) {
+  return `${priority} ${/DECIMATION|LEASE/.exec(kind)?.[0] ?? "LEVEL"}`;
+}
+
+/**
+ * Follows one turbine's own announcements, newest first. They are read only from the site's last known
+ * one on, because the twin scans the whole site's log for them.
+ * @param {NodePool} pool
+ * @param {string} pattern
+ * @param {() => Decision | undefined} getNewest
+ * @returns {Poller<Entry[]>}
+ */
+function followDevice(pool, pattern, getNewest) {
+  /** @type {Log} */
+  let log = { entries: [] };
+  return new Poller(async () => {
+    const newest = getNewest();
+    const request = { streams: [pattern], from: log.newest?.lastTime, newestFirst: true, pageSize: DEVICE_PAGE_SIZE };
+    const { announcements, nextPageToken } = await pool.call("ListAnnouncements", request);
+    const added = announcements.map((first) => ({
+      id: `${first.effectiveTime} ${first.sequence}`,
+      change: "",
+      first,
+      decisions: new Set([first.decision]),
+      devices: new Set([first.device]),
+    }));
+    const kept = nextPageToken ? [] : log.entries.filter(({ id }) => !added.some((entry) => entry.id === id));
+    log = { entries: [...added, ...kept].slice(0, MAX_ENTRY_COUNT), newest };
+    return log.entries;
+  }, LOG_INTERVAL_MS);
+}
+
+/** Shows the selected turbine's announcements, or the site's by gateway decision. */
 export class AnnouncementLog {
   #rows = new KeyedChildren(getElement("announcements"), () => {
     const summary = createElement(
@@ -134,38 +182,74 @@ export class AnnouncementLog {
     return createElement("details", "", summary, createElement("div"));
   });
 
+  /** @type {Log} */
+  #log = { entries: [] };
+  /** @type {{device: string, entries: Poller<Entry[]>} | undefined} */
+  #selected;
+  #pool;
+  #site;
+  #entries;
+
   /**
    * @param {NodePool} pool
    * @param {string} site
    */
   constructor(pool, site) {
-    /** @type {Log} */
-    let log = { entries: [] };
-    this.entries = new Poller(async () => {
-      const request = { site, from: log.newest?.lastTime, limit: MAX_DECISION_COUNT };
+    this.#pool = pool;
+    this.#site = site;
+    this.#entries = new Poller(async () => {
+      const request = { site, from: this.#log.newest?.lastTime, limit: MAX_DECISION_COUNT };
       const { decisions } = await pool.call("ListDecisions", request);
       // A full reply may not reach back to the entries, and the log must have no unmarked hole.
-      log = mergeDecisions(decisions.length < MAX_DECISION_COUNT ? log : { entries: [] }, decisions);
-      return log.entries;
+      this.#log = mergeDecisions(decisions.length < MAX_DECISION_COUNT ? this.#log : { entries: [] }, decisions);
+      return this.#log.entries;
     }, LOG_INTERVAL_MS);
+    getElement("log-scope").onclick = () => setParameter("log", getParameter("log") ? "" : "all");
   }
 
   /** @returns {void} */
-  render() {
-    const { reply: entries = [], isExpired } = this.entries;
-    setText(
-      getElement("log-state"),
-      isExpired ? "Not up to date" : entries.length === 0 ? "None" : "By the time they took effect",
-    );
+  stop() {
+    this.#entries.stop();
+    this.#selected?.entries.stop();
+  }
+
+  /**
+   * @param {string[] | undefined} filteredDevices The turbines that the farm's filter selects, unless it selects all.
+   * @returns {void}
+   */
+  render(filteredDevices) {
+    const device = getParameter("log") ? undefined : getParameter("device");
+    if (device !== this.#selected?.device) {
+      this.#selected?.entries.stop();
+      const follow = () => followDevice(this.#pool, `${this.#site}/${device}/*`, () => this.#log.newest);
+      this.#selected = device === undefined ? undefined : { device, entries: follow() };
+    }
+    const { reply = [], isExpired } = this.#selected?.entries ?? this.#entries;
+    const entries = device || !filteredDevices ? reply : restrictEntries(reply, filteredDevices);
+    const scope = device ?? (filteredDevices ? formatCount(filteredDevices.length, "turbine") : "All turbines");
+    const state = isExpired ? "not up to date" : entries.length === 0 ? "none" : "by the time they took effect";
+    setText(getElement("log-state"), `${scope}: ${state}`);
+    getElement("log-scope").hidden = !getParameter("device");
+    setText(getElement("log-scope"), device ? "Show all" : "Show selected");
+    this.#renderRows(entries);
+  }
+
+  /**
+   * @param {Entry[]} entries
+   * @returns {void}
+   */
+  #renderRows(entries) {
+    const subjects = entries.map(({ first }) => getSubject(first));
     this.#rows.update(entries.map(({ id }) => id)).forEach((row, index) => {
       const { first, decisions, devices } = entries[index];
       const [summary, details] = row.children;
-      const [time, change, reason, decisionCount, deviceCount] = summary.children;
+      const [time, change, reason, decisionCount, extent] = summary.children;
       setText(time, formatTime(getEffectiveMs({ first })).slice("2027-".length));
       setBadge(change, ...describeChange(first));
       setText(reason, describeEnum(first.reason).replace("unspecified", ""));
-      setText(decisionCount, formatCount(decisions.size, "decision"));
-      setText(deviceCount, formatCount(devices.size, "turbine"));
+      setText(decisionCount, this.#selected ? "" : formatCount(decisions.size, "decision"));
+      const status = subjects.indexOf(subjects[index]) === index ? "in force" : "ended";
+      setText(extent, this.#selected ? status : formatCount(devices.size, "turbine"));
       if (row.open && details.querySelectorAll("button").length !== devices.size) {
         details.replaceChildren(...createDetails(entries[index]));
       }

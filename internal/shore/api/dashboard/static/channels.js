@@ -1,19 +1,10 @@
 import { describeError } from "./api.js";
 import { getElapsedMs, getNowMs } from "./clock.js";
-import {
-  KeyedChildren,
-  createElement,
-  getElement,
-  getTypedElement,
-  matchesSearch,
-  setAttribute,
-  setBadge,
-  setText,
-} from "./dom.js";
-import { formatAge, formatCount, formatReading } from "./format.js";
+import { KeyedChildren, createElement, filterItems, getElement, setAttribute, setBadge, setText } from "./dom.js";
+import { formatAge, formatMatchCount, formatReading } from "./format.js";
 import { describeEnum, parseDuration } from "./messages.js";
 import { Poller } from "./poller.js";
-import { setParameter } from "./route.js";
+import { getParameter, setParameter } from "./route.js";
 
 /** @import {NodePool} from "./api.js" */
 /** @import {State} from "./dom.js" */
@@ -47,7 +38,7 @@ export function mergeValues(previous, values, sentMs) {
  * @param {boolean} isExpired
  * @returns {{state: State, label: string}}
  */
-function getValueState(value, ageMs, isExpired) {
+export function getValueState(value, ageMs, isExpired) {
   if (isExpired || value.stale || ageMs >= parseDuration(value.staleAfter)) {
     return { state: "stale", label: value.shed ? "Stale, shed" : "Stale" };
   }
@@ -78,7 +69,6 @@ function createRow(channel) {
 /** Shows one turbine's channels. */
 export class ChannelTable {
   #rows = new KeyedChildren(getElement("channels"), createRow);
-  #search = getTypedElement("channel-search", HTMLInputElement);
 
   /**
    * @param {NodePool} pool
@@ -113,14 +103,14 @@ export class ChannelTable {
         ...getValueState(value, ageMs, isExpired),
       };
     });
-    const matches = entries.filter(({ channel, value, priority, label }) =>
-      matchesSearch(`${channel} ${value.unit} ${priority} ${label}`, this.#search),
-    );
-    const matchPrefix = matches.length < entries.length ? `${matches.length} of ` : "";
+    const matches = filterItems(entries, getParameter("search") ?? "", ({ channel, value, priority, label }) => ({
+      text: `${channel} ${value.unit} ${priority} ${label}`,
+      tags: [value.unit, priority],
+    }));
     setText(getElement("device-name"), this.device);
     setText(
       getElement("channel-count"),
-      reply ? matchPrefix + formatCount(entries.length, "channel") : error ? describeError(error) : "",
+      reply ? formatMatchCount(matches.length, entries.length, "channel") : error ? describeError(error) : "",
     );
     this.#rows.update(matches.map(({ channel }) => channel)).forEach((row, index) => {
       const { channel, value, ageMs, priority, state, label } = matches[index];

@@ -3,11 +3,13 @@ import { getNowMs } from "./clock.js";
 import { getElement, setText } from "./dom.js";
 
 const DEMO_TIMEOUT_MS = 5000;
+const ERROR_LIFETIME_MS = 5000;
 
 /** The demo's control endpoint: fault injection and the simulated sensors' true readings. */
 export class Demo {
   /** @type {Map<HTMLButtonElement, number>} When the action of each button ends. */
   #endByButton = new Map();
+  #errorEndMs = 0;
   #url;
   #token;
 
@@ -35,9 +37,10 @@ export class Demo {
         signal: AbortSignal.timeout(DEMO_TIMEOUT_MS),
       });
       this.#endByButton.set(button, getNowMs() + reply.duration_s * 1000);
-      setText(getElement("demo-error"), "");
+      this.#errorEndMs = 0;
     } catch (error) {
       setText(getElement("demo-error"), describeError(error));
+      this.#errorEndMs = getNowMs() + ERROR_LIFETIME_MS;
     }
   }
 
@@ -58,6 +61,9 @@ export class Demo {
 
   /** @returns {void} */
   render() {
+    if (getNowMs() > this.#errorEndMs) {
+      setText(getElement("demo-error"), "");
+    }
     for (const [button, endMs] of this.#endByButton) {
       const remainingS = Math.ceil((endMs - getNowMs()) / 1000);
       button.disabled = remainingS > 0;

@@ -117,13 +117,50 @@ export class KeyedChildren {
 }
 
 /**
- * @param {string} text
- * @param {HTMLInputElement} search
- * @returns {boolean} Whether text contains every word of the search, in any letter case.
+ * Returns the items that match every word of search, in any letter case. A word that equals a tag of some item
+ * selects by that tag alone, so "A" finds a unit and not every name with that letter.
+ * @template Item
+ * @param {Item[]} items
+ * @param {string} search
+ * @param {(item: Item) => {text: string, tags?: string[]}} describe
+ * @returns {Item[]}
  */
-export function matchesSearch(text, search) {
-  return search.value
-    .toLowerCase()
-    .split(" ")
-    .every((word) => text.toLowerCase().includes(word));
+export function filterItems(items, search, describe) {
+  let matches = items;
+  for (const word of search.toLowerCase().split(" ").filter(Boolean)) {
+    /** @type {(item: Item) => boolean} */
+    const hasTag = (item) => describe(item).tags?.some((tag) => tag.toLowerCase() === word) ?? false;
+    /** @type {(item: Item) => boolean} */
+    const hasText = (item) => describe(item).text.toLowerCase().includes(word);
+    matches = matches.filter(items.some(hasTag) ? hasTag : hasText);
+  }
+  return matches;
+}
+
+/** The options of a select element or a datalist. */
+export class OptionList {
+  #element;
+  #options;
+
+  /**
+   * @param {string} id
+   * @param {string} [emptyLabel] The label of the option with the empty value.
+   */
+  constructor(id, emptyLabel = "") {
+    this.#element = getElement(id);
+    this.#options = new KeyedChildren(this.#element, (value) => new Option(value || emptyLabel, value));
+  }
+
+  /**
+   * @param {string[]} values
+   * @param {string} [selected] It is added if values lacks it.
+   * @returns {void}
+   */
+  update(values, selected) {
+    this.#options.update([...new Set(selected === undefined ? values : [...values, selected])]);
+    // Assigning an unchanged value would move the highlight of an open list.
+    if (this.#element instanceof HTMLSelectElement && selected !== undefined && this.#element.value !== selected) {
+      this.#element.value = selected;
+    }
+  }
 }

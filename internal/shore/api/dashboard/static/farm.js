@@ -1,24 +1,27 @@
 import {
   KeyedChildren,
   createElement,
+  filterItems,
   getElement,
   getTypedElement,
-  matchesSearch,
   setAttribute,
   setBadge,
   setText,
 } from "./dom.js";
-import { formatAge, formatCount } from "./format.js";
+import { formatAge, formatMatchCount, formatShortAge } from "./format.js";
 import { parseDuration } from "./messages.js";
-import { setParameter } from "./route.js";
+import { selectDevice } from "./route.js";
 
+/** @import {TileColour} from "./colouring.js" */
 /** @import {State} from "./dom.js" */
 /** @import {DeviceOverview, Replies} from "./messages.js" */
 /** @import {Poller} from "./poller.js" */
-/** @typedef {{device: DeviceOverview, state: State}} Turbine */
+/** @typedef {{device: DeviceOverview, state: State, ageMs: number}} Turbine */
 
 /** Up to this many tiles are large enough to show their names. */
 const MAX_LABELLED_COUNT = 72;
+/** On a screen this narrow the pointer is a finger, so all tiles are large. */
+const NARROW_SCREEN_QUERY = "(max-width: 1279px)";
 /** @type {Record<State, string>} */
 const STATE_NAMES = {
   fresh: "Fresh",
@@ -52,8 +55,8 @@ export function getDeviceState(device, { elapsedMs, isExpired }) {
  * @returns {HTMLButtonElement}
  */
 function createTile(name) {
-  const tile = createElement("button", "tile", createElement("span", "", name));
-  tile.onclick = () => setParameter("device", name);
+  const tile = createElement("button", "tile", createElement("span", "", name), createElement("small"));
+  tile.onclick = () => selectDevice(name);
   return tile;
 }
 
@@ -92,9 +95,9 @@ export class FarmView {
 
   /** @returns {Turbine[]} */
   #listMatches() {
-    return this.#turbines.filter(({ device, state }) =>
-      matchesSearch(`${device.device} ${STATE_NAMES[state]}`, this.#search),
-    );
+    return filterItems(this.#turbines, this.#search.value, ({ device, state }) => ({
+      text: `${device.device} ${STATE_NAMES[state]}`,
+    }));
   }
 
   /**
@@ -105,19 +108,21 @@ export class FarmView {
     const names = this.#listMatches().map(({ device }) => device.device);
     const name = names.find((name) => name.toLowerCase() === this.#search.value.trim().toLowerCase()) ?? names[0];
     if (name !== undefined) {
-      setParameter("device", name);
+      selectDevice(name);
     }
   }
 
   /**
    * @param {Poller<Replies["GetOverview"]>} overview
    * @param {string | undefined} selectedName
-   * @returns {void}
+   * @param {Map<string, TileColour> | undefined} colours By turbine, if the farm is coloured by a channel.
+   * @returns {string[] | undefined} The turbines that the filter selects, unless it selects all.
    */
-  render({ reply, elapsedMs, isExpired }, selectedName) {
+  render({ reply, elapsedMs, isExpired }, selectedName, colours) {
     const turbines = (reply?.devices ?? []).map((device) => ({
       device,
       state: getDeviceState(device, { elapsedMs, isExpired }),
+      ageMs: device.maxAge ? parseDuration(device.maxAge) + elapsedMs : Infinity,
     }));
     const states = /** @type {State[]} */ (Object.keys(STATE_NAMES));
     this.#counters.update(states).forEach((counter, index) => {
@@ -128,28 +133,35 @@ export class FarmView {
     });
     this.#turbines = turbines;
     const matches = this.#listMatches();
-    const matchPrefix = matches.length < turbines.length ? `${matches.length} of ` : "";
-    setText(getElement("device-count"), reply ? matchPrefix + formatCount(turbines.length, "turbine") : "");
-    this.#renderTiles(matches, selectedName);
+    setText(getElement("device-count"), reply ? formatMatchCount(matches.length, turbines.length, "turbine") : "");
+    this.#renderTiles(matches, selectedName, colours);
     this.#renderLag(
       turbines.map(({ device }) => device),
       elapsedMs,
     );
+    return matches.length < turbines.length ? matches.map(({ device }) => device.device) : undefined;
   }
 
   /**
    * @param {Turbine[]} turbines
    * @param {string | undefined} selectedName
+   * @param {Map<string, TileColour> | undefined} colours
    * @returns {void}
    */
-  #renderTiles(turbines, selectedName) {
+  #renderTiles(turbines, selectedName, colours) {
     const names = turbines.map(({ device }) => device.device);
     const focusIndex = Math.max(names.indexOf(selectedName ?? ""), 0);
-    getElement("farm").classList.toggle("labelled", names.length <= MAX_LABELLED_COUNT);
+    const isLabelled = names.length <= MAX_LABELLED_COUNT || matchMedia(NARROW_SCREEN_QUERY).matches;
+    getElement("farm").classList.toggle("labelled", isLabelled);
     this.#tiles.update(names).forEach((tile, index) => {
-      const { state } = turbines[index];
+      const { state, ageMs } = turbines[index];
+      const colour = colours?.get(names[index]);
+      const detail = state === "stale" ? `${formatAge(ageMs)} old` : colour?.text;
       setAttribute(tile, "data-state", state);
-      setAttribute(tile, "title", `${names[index]}: ${STATE_NAMES[state]}`);
+      setAttribute(tile, "title", `${names[index]}: ${STATE_NAMES[state]}${detail ? `, ${detail}` : ""}`);
+      setText(tile.children[1], state === "stale" ? formatShortAge(ageMs) : "");
+      tile.classList.toggle("coloured", colour !== undefined && state !== "stale");
+      tile.style.setProperty("--share", colour ? `${Math.round(100 * colour.share)}%` : "");
       setAttribute(tile, "aria-current", String(names[index] === selectedName));
       setAttribute(tile, "tabindex", index === focusIndex ? "0" : "-1");
     });

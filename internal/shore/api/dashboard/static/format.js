@@ -103,6 +103,53 @@ export function formatTime(timeMs) {
 }
 
 /**
+ * @param {number} timeMs
+ * @returns {string} As formatTime, with one to three decimals of the second.
+ */
+export function formatSampleTime(timeMs) {
+  return new Date(timeMs)
+    .toISOString()
+    .replace("T", " ")
+    .replace(/0{0,2}Z$/, "");
+}
+
+/**
+ * @param {string} text A time of day, or a date and a time, in UTC.
+ * @param {number} dayMs A time on the day to which a time of day belongs.
+ * @returns {number} NaN if text is neither.
+ */
+export function parseTime(text, dayMs) {
+  const pattern = /^(?:(\d{4}-\d\d-\d\d)[ T]+)?(\d\d?):(\d\d)(:\d\d(?:\.\d+)?)? ?(?:Z|UTC)?$/i;
+  const [, date = formatTime(dayMs).slice(0, 10), hour = "", minute, second = ""] = pattern.exec(text.trim()) ?? [];
+  const timeMs = minute ? Date.parse(`${date}T${hour.padStart(2, "0")}:${minute}${second}Z`) : NaN;
+  // Date.parse turns 30 February into a day of March.
+  return timeMs >= 0 && formatTime(timeMs).startsWith(date) ? timeMs : NaN;
+}
+
+/**
+ * @param {number} ageMs
+ * @returns {string} At most three characters, for a tile.
+ */
+export function formatShortAge(ageMs) {
+  for (const [unit, unitMs] of Object.entries({ s: 1000, m: 60_000, h: 3_600_000, d: 86_400_000 })) {
+    if (ageMs <= 99 * unitMs) {
+      return `${Math.ceil(ageMs / unitMs)}${unit}`;
+    }
+  }
+  return "?";
+}
+
+/**
+ * @param {number} matchCount
+ * @param {number} count
+ * @param {string} noun Singular.
+ * @returns {string}
+ */
+export function formatMatchCount(matchCount, count, noun) {
+  return (matchCount < count ? `${matchCount} of ` : "") + formatCount(count, noun);
+}
+
+/**
  * @param {number} count
  * @param {string} noun Singular.
  * @returns {string}

@@ -1,10 +1,14 @@
 import { NodePool, describeError, hasCode } from "./api.js";
 import { Chart } from "./chart.js";
 import { Demo } from "./demo.js";
-import { KeyedChildren, getElement, getTypedElement, setBadge, setText } from "./dom.js";
+import { KeyedChildren, getElement, getTypedElement, setAttribute, setBadge, setText } from "./dom.js";
 import { Poller, pollerEvents } from "./poller.js";
-import { getParameter, setParameter } from "./route.js";
+import { bindInput, getParameter, setParameter } from "./route.js";
 import { SiteView } from "./site.js";
+import { TimeRange } from "./time_range.js";
+import { Trend } from "./trend.js";
+
+/** @import {HistoryViews} from "./site.js" */
 
 const TOKEN_KEY = "twinsync-token";
 const RENDER_INTERVAL_MS = 200;
@@ -21,51 +25,98 @@ function selectReachableUrls(urls) {
   return reachable.length > 0 ? reachable : [location.origin];
 }
 
-/** The page after sign-in: the selection of a site, and the render loop. */
+/**
+ * Shows the panels whose data-view is the selected view.
+ * @returns {string} Its name.
+ */
+function renderViews() {
+  const buttons = [...getElement("views").querySelectorAll("button")];
+  const selected = buttons.find(({ value }) => value === getParameter("view")) ?? buttons[0];
+  for (const button of buttons) {
+    setAttribute(button, "aria-pressed", String(button === selected));
+    button.onclick = () => setParameter("view", button.value);
+  }
+  for (const panel of getElement("panels").querySelectorAll("section[data-view]")) {
+    panel.toggleAttribute("hidden", panel.getAttribute("data-view") !== selected.value);
+  }
+  return selected.value;
+}
+
+/** The page from sign-in to sign-out: the selection of a site, and the render loop. */
 class Dashboard {
   #siteSelect = getTypedElement("site", HTMLSelectElement);
   #siteOptions = new KeyedChildren(this.#siteSelect, (name) => new Option(name, name));
-  #chart = new Chart();
+  #listeners = new AbortController();
   /** @type {SiteView | undefined} */
   #view;
   #pool;
   #demo;
+  #historyViews;
+  #onSignOut;
   #sites;
+  #renderTimer;
 
   /**
-   * @param {string} token
+   * @param {NodePool} pool
    * @param {string} demoUrl
+   * @param {HistoryViews} historyViews
+   * @param {(reason: string) => void} onSignOut
    */
-  constructor(token, demoUrl) {
-    this.#pool = new NodePool([location.origin], token);
-    this.#demo = demoUrl === "" ? undefined : new Demo(demoUrl, token);
-    this.#sites = new Poller(() => this.#pool.call("ListSites", {}), SITES_INTERVAL_MS);
+  constructor(pool, demoUrl, historyViews, onSignOut) {
+    this.#pool = pool;
+    this.#historyViews = historyViews;
+    this.#onSignOut = onSignOut;
+    this.#demo = demoUrl === "" ? undefined : new Demo(demoUrl, pool.token);
+    this.#sites = new Poller(() => pool.call("ListSites", {}), SITES_INTERVAL_MS);
     this.#siteSelect.onchange = () => {
       setParameter("site", this.#siteSelect.value);
-      setParameter("device", "");
+      setParameter("device");
+      setParameter("trend");
     };
+    getElement("sign-out").onclick = () => this.#signOut("");
     // Rendering follows the clock, not replies, so that values turn stale when none arrive.
-    setInterval(() => this.#render(), RENDER_INTERVAL_MS);
-    pollerEvents.addEventListener("firstreply", () => this.#render());
+    this.#renderTimer = setInterval(() => this.#render(), RENDER_INTERVAL_MS);
+    const { signal } = this.#listeners;
+    pollerEvents.addEventListener("firstreply", () => this.#render(), { signal });
     for (const type of ["visibilitychange", "click", "keyup"]) {
-      document.addEventListener(type, () => this.#render());
+      document.addEventListener(type, () => this.#render(), { signal });
     }
+    this.#render();
+  }
+
+  /**
+   * It loads no page, because the node that served this one may be down.
+   * @param {string} reason
+   * @returns {void}
+   */
+  #signOut(reason) {
+    clearInterval(this.#renderTimer);
+    this.#listeners.abort();
+    this.#sites.stop();
+    this.#closeView();
+    this.#onSignOut(reason);
+  }
+
+  /** @returns {void} */
+  #closeView() {
+    this.#view?.stop();
+    this.#view = undefined;
+    this.#historyViews.chart.render(undefined, "");
+    this.#historyViews.trend.render(undefined);
+    getElement("panels").hidden = true;
   }
 
   /** @returns {void} */
   #render() {
     const { reply, error } = this.#sites;
     if (hasCode(error, "unauthenticated")) {
-      this.#sites.error = undefined;
-      return signOut(describeError(error));
+      return this.#signOut(describeError(error));
     }
     const site = getParameter("site") ?? this.#view?.site ?? reply?.sites[0]?.name;
     const placement = reply?.sites.find(({ name }) => name === site);
     this.#siteOptions.update(reply?.sites.map(({ name }) => name) ?? []);
     if (!reply || !placement) {
-      this.#view?.stop();
-      this.#view = undefined;
-      getElement("panels").hidden = Boolean(reply || error);
+      this.#closeView();
       getElement("alarm").hidden = !reply && !error;
       if (this.#siteSelect.selectedIndex >= 0) {
         this.#siteSelect.selectedIndex = -1;
@@ -84,46 +135,60 @@ class Dashboard {
       this.#siteSelect.value = placement.name;
     }
     this.#view.replicas.setUrls(urls);
-    this.#view.render(this.#chart, this.#demo);
+    this.#view.render(renderViews(), this.#historyViews, this.#demo);
     this.#demo?.render();
   }
 }
 
 /**
- * @param {string} reason
- * @returns {void}
+ * @param {string} reason Why the previous token ended, or empty.
+ * @returns {Promise<string>}
  */
-function signOut(reason) {
-  sessionStorage.removeItem(TOKEN_KEY);
-  history.replaceState({ reason }, "");
-  getElement("dashboard").hidden = true;
-  location.reload();
-}
-
-/** @returns {Promise<string>} */
-function promptForToken() {
+function promptForToken(reason) {
   const input = getTypedElement("token", HTMLInputElement);
   const form = getElement("sign-in");
   form.hidden = false;
-  setText(getElement("sign-in-error"), history.state?.reason ?? "");
+  setText(getElement("sign-in-error"), reason);
   input.focus();
   return new Promise((resolve) => {
     form.onsubmit = (event) => {
       event.preventDefault();
       form.hidden = true;
       resolve(input.value.trim());
+      input.value = "";
     };
   });
 }
 
 // Opening a URL with another token changes only the fragment, which does not load the page again.
 addEventListener("hashchange", () => getParameter("token") && location.reload());
-const token = getParameter("token") ?? sessionStorage.getItem(TOKEN_KEY) ?? (await promptForToken());
-sessionStorage.setItem(TOKEN_KEY, token);
+let token = getParameter("token") ?? sessionStorage.getItem(TOKEN_KEY);
 // The token must not remain in the address bar or in a bookmark.
-setParameter("token", "");
-getElement("dashboard").hidden = false;
-getElement("sign-out").onclick = () => signOut("");
+setParameter("token");
 /** @type {{demoUrl: string}} */
 const settings = await (await fetch("settings.json")).json();
-new Dashboard(token, settings.demoUrl);
+token ??= await promptForToken("");
+for (const [id, name] of /** @type {const} */ ([
+  ["device-search", "filter"],
+  ["channel-search", "search"],
+  ["health-search", "health"],
+])) {
+  bindInput(getTypedElement(id, HTMLInputElement), name);
+}
+for (const name of /** @type {const} */ (["power", "colour"])) {
+  const select = getTypedElement(`${name}-channel`, HTMLSelectElement);
+  select.oninput = () => setParameter(name, select.value);
+}
+const range = new TimeRange();
+const historyViews = { range, chart: new Chart(range), trend: new Trend(range) };
+for (let urls = [location.origin]; ; ) {
+  const pool = new NodePool(urls, token);
+  sessionStorage.setItem(TOKEN_KEY, token);
+  getElement("dashboard").hidden = false;
+  /** @type {string} */
+  const reason = await new Promise((resolve) => new Dashboard(pool, settings.demoUrl, historyViews, resolve));
+  sessionStorage.removeItem(TOKEN_KEY);
+  getElement("dashboard").hidden = true;
+  urls = pool.urls;
+  token = await promptForToken(reason);
+}

@@ -13,9 +13,12 @@
  *   unit: string, priority: string, staleAfter: string, shed: boolean, decimated: boolean}} Value
  * @typedef {{value: number | string, bound: number | string}} Estimate An infinity is text.
  * @typedef {{sum?: Estimate, unit: string, memberCount: number, maxAge?: string, freshFor?: string,
- *   badMembers: string[]}} Aggregate
+ *   badMembers: string[], widenedCount: number, decimated: boolean}} Aggregate
  * @typedef {{device: string, widenedCount: number, decimatedCount: number, badCount: number,
- *   highLag?: string, freshFor: string, highFreshFor?: string}} DeviceOverview
+ *   highLag?: string, maxAge?: string, freshFor: string, highFreshFor?: string}} DeviceOverview
+ * @typedef {{device: string, state: string, problems: string[], lastHeard?: string, channelList: string,
+ *   channelCount: number, bitsPerSecond: string, version: string, clockSkew?: string, spoolFillPercent: number,
+ *   rowsPending: string, rowsLost: string}} DeviceHealth
  * @typedef {{name: string, age: string, deviceCount: string, capacityKbps: string, sendKbps: string,
  *   liveKbps: string, backfillPending: string, spoolLost: string}} Gateway
  * @typedef {{replica: {node: string, role: string, ready: boolean, reason: string}, time?: string,
@@ -25,7 +28,7 @@
  * @typedef {{from: string, to: string, mean?: Estimate, minimum?: Estimate, maximum?: Estimate,
  *   meanStatus: string, badCount: string, completeness: number}} HistoryWindow
  * @typedef {{unit: string, kind: string, windows: HistoryWindow[]}} WindowSeries
- * @typedef {{effectiveTime: string, kind: string, device: string, priority: string, newLevel: number,
+ * @typedef {{sequence: string, effectiveTime: string, kind: string, device: string, priority: string, newLevel: number,
  *   reason: string, decision: number,
  *   changes: {channel: string, oldBound: number, newBound: number}[]}} Announcement
  * @typedef {{first: Announcement, lastTime: string, lastSequence: string, devices: string[]}} Decision
@@ -39,6 +42,8 @@
  * @property {Aggregate} GetAggregate
  * @property {{series: SampleSeries[], nextPageToken: string}} GetHistory
  * @property {{series: WindowSeries[]}} GetWindows
+ * @property {{devices: DeviceHealth[], gateways: {gateway: string, reporting: boolean}[]}} GetFleetHealth
+ * @property {{announcements: Announcement[], nextPageToken: string}} ListAnnouncements
  * @property {{decisions: Decision[]}} ListDecisions
  */
 
@@ -64,7 +69,7 @@ export function toTimestamp(timeMs) {
  */
 export function describeEnum(name) {
   return name
-    .replace(/^(ANNOUNCEMENT_KIND|GAP_REASON|PRIORITY|QUALITY|REASON)_/, "")
+    .replace(/^(ANNOUNCEMENT_KIND|CONNECTION_STATE|GAP_REASON|PRIORITY|QUALITY|REASON)_/, "")
     .replaceAll("_", " ")
     .toLowerCase();
 }

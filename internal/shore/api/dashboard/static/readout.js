@@ -1,9 +1,9 @@
 // The texts beside the chart: the value under the cursor, and the comparison with the true readings.
 
-import { formatCount, formatReading, formatTime } from "./format.js";
+import { formatCount, formatReading, formatSampleTime, formatTime } from "./format.js";
 import { describeEnum } from "./messages.js";
 
-/** @import {HistoryWindow, Reading} from "./messages.js" */
+/** @import {Estimate, HistoryWindow, Reading} from "./messages.js" */
 /** @import {Point, Series} from "./series.js" */
 
 /** A mean is shown no finer than this share of its window's range. An exact channel's would have 15 digits. */
@@ -27,28 +27,47 @@ export function describeTruth({ points, truth }) {
 }
 
 /**
+ * @param {Series | undefined} series
+ * @returns {string} What the line and the band show.
+ */
+export function describeBand(series) {
+  const statistics = series?.isInteger ? "Range" : "Mean and range";
+  return series?.windowMs ? `${statistics} per ${formatCount(series.windowMs / 1000, "second")}` : "Value ± bound";
+}
+
+/**
+ * @param {Estimate} estimate
+ * @param {number} [minBound]
+ * @returns {string}
+ */
+function describeEstimate(estimate, minBound = 0) {
+  const { value, bound } = formatReading({
+    value: Number(estimate.value),
+    bound: Math.max(Number(estimate.bound), minBound),
+    quality: "QUALITY_GOOD",
+  });
+  return bound === "exact" ? value : `${value} ${bound}`;
+}
+
+/**
  * @param {HistoryWindow} window
  * @param {boolean} isInteger
  * @param {string} unit
  * @returns {string}
  */
-function describeWindow({ mean, minimum = mean, maximum = mean, meanStatus }, isInteger, unit) {
-  if (!mean || !minimum || !maximum) {
-    return "no mean: the values fit in no half circle";
+function describeWindow({ mean, minimum, maximum, meanStatus }, isInteger, unit) {
+  const extremes = minimum && maximum ? `, min ${describeEstimate(minimum)}, max ${describeEstimate(maximum)}` : "";
+  if (!mean) {
+    return `no mean: the values fit in no half circle${extremes} ${unit}`;
   }
-  const [low, high] = [Number(minimum.value), Number(maximum.value)];
-  if (isInteger && Number(maximum.bound) === 0) {
+  const [low, high] = [Number((minimum ?? mean).value), Number((maximum ?? mean).value)];
+  if (isInteger && Number((maximum ?? mean).bound) === 0) {
     return `${low === high ? low : `${low} to ${high}`} ${unit}`;
   }
   const isCircular = meanStatus === "MEAN_STATUS_CIRCULAR";
   const range = Math.max(high, Number(mean.value)) - Math.min(low, Number(mean.value));
   const minBound = range * MEAN_RESOLUTION * (isCircular ? MEAN_RESOLUTION : 1);
-  const { value, bound } = formatReading({
-    value: Number(mean.value),
-    bound: Math.max(Number(mean.bound), minBound),
-    quality: "QUALITY_GOOD",
-  });
-  return `${isCircular ? "circular " : ""}mean ${value} ${bound} ${unit}`;
+  return `${isCircular ? "circular " : ""}mean ${describeEstimate(mean, minBound)}${extremes} ${unit}`;
 }
 
 /**
@@ -60,7 +79,7 @@ function describeSample(point, unit) {
   const reading = /** @type {Reading} */ (point.reading);
   const { value, bound } = formatReading(reading);
   const text = point.value === null ? describeEnum(reading.quality) : `${value} ${bound} ${unit}`;
-  return `${formatTime(point.timeMs)}  ${text}`;
+  return `${formatSampleTime(point.timeMs)}  ${text}`;
 }
 
 /**

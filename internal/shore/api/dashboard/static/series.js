@@ -1,11 +1,11 @@
 // Loads the chart's data: every sample of a short range, or window statistics of a long one.
 
 import { getElapsedMs, getNowMs } from "./clock.js";
-import { describeEnum, toTimestamp } from "./messages.js";
+import { describeEnum, parseDuration, toTimestamp } from "./messages.js";
 
 /** @import {NodePool} from "./api.js" */
 /** @import {Demo} from "./demo.js" */
-/** @import {Estimate, Gap, HistoryWindow, Reading, Sample, SampleSeries, WindowSeries} from "./messages.js" */
+/** @import {Estimate, Gap, HistoryWindow, Reading, Sample, SampleSeries, Value, WindowSeries} from "./messages.js" */
 
 /**
  * @typedef {object} Point
@@ -36,6 +36,8 @@ const MAX_DECODED_RANGE_MS = 120 * MINUTE_MS;
 /** Backfill fills gaps and narrows bounds, so the whole range is read again this often. */
 const SAMPLE_RELOAD_MS = 5000;
 const WINDOW_RELOAD_MS = 30_000;
+/** The next sample leaves no gap within this many of the channel's intervals, which staleAfter exceeds. */
+const MAX_SAMPLE_SPACING = 1.5;
 const OTHER_UNIT_LABEL = "other unit";
 
 /**
@@ -140,6 +142,18 @@ export function convertWindows(allSeries, unit) {
   return result;
 }
 
+/**
+ * @param {Point[]} points
+ * @param {number} fromMs
+ * @param {number} toMs
+ * @returns {Point[]} The points in the range and the nearest one on each side, to which the line leads.
+ */
+export function trimPoints(points, fromMs, toMs) {
+  const start = points.findLastIndex(({ timeMs }) => timeMs <= fromMs);
+  const end = points.findIndex(({ timeMs }) => timeMs >= toMs);
+  return points.slice(Math.max(start, 0), end < 0 ? undefined : end + 1);
+}
+
 /** Follows one stream over a range of one length, whose end only advances. */
 export class SeriesLoader {
   /** @type {Series | undefined} */
@@ -149,11 +163,11 @@ export class SeriesLoader {
   /**
    * @param {NodePool} pool
    * @param {Demo | undefined} demo
-   * @param {string} stream
-   * @param {string} unit The stream's present unit.
+   * @param {Value} value Any recent value of the stream.
    * @param {number} lengthMs
    */
-  constructor(pool, demo, stream, unit, lengthMs) {
+  constructor(pool, demo, { stream, unit, staleAfter }, lengthMs) {
+    this.marginMs = Math.ceil(MAX_SAMPLE_SPACING * parseDuration(staleAfter));
     this.unit = unit;
     this.pool = pool;
     this.demo = demo;
@@ -162,23 +176,22 @@ export class SeriesLoader {
   }
 
   /**
-   * @param {number} endMs
+   * @param {{toMs: number, nowMs: number}} range
    * @returns {Promise<Series>}
    */
-  async load(endMs) {
-    const toMs = Math.round(endMs);
+  async load(range) {
+    const toMs = Math.round(range.toMs);
     const fromMs = toMs - this.lengthMs;
     const hasSamples = this.lengthMs <= MAX_SAMPLE_RANGE_MS;
+    // A range between two samples of a slow channel has its line only from the samples around it.
+    const margins = { fromMs: fromMs - this.marginMs, toMs: Math.min(toMs + this.marginMs, Math.round(range.nowMs)) };
     if (!this.#series || getElapsedMs(this.#reloadedMs) > (hasSamples ? SAMPLE_RELOAD_MS : WINDOW_RELOAD_MS)) {
-      this.#series = hasSamples ? await this.#loadSamples(fromMs, toMs, fromMs) : await this.#loadWindows(fromMs, toMs);
+      this.#series = await (hasSamples ? this.#loadSamples(fromMs, toMs, margins) : this.#loadWindows(fromMs, toMs));
       this.#reloadedMs = getNowMs();
     } else if (hasSamples && toMs > this.#series.toMs) {
       // Starting at the newest sample lets the twin decide whether a gap follows it.
-      this.#series = await this.#loadSamples(
-        fromMs,
-        toMs,
-        this.#series.points.findLast(({ reading }) => reading)?.timeMs ?? fromMs,
-      );
+      const tailMs = this.#series.points.findLast(({ reading }) => reading)?.timeMs ?? margins.fromMs;
+      this.#series = await this.#loadSamples(fromMs, toMs, { ...margins, fromMs: tailMs });
     }
     return this.#series;
   }
@@ -186,12 +199,13 @@ export class SeriesLoader {
   /**
    * @param {number} fromMs
    * @param {number} toMs
-   * @param {number} tailMs The points before this time are kept, not requested.
+   * @param {{fromMs: number, toMs: number}} requested The points before it are kept.
    * @returns {Promise<Series>}
    */
-  async #loadSamples(fromMs, toMs, tailMs) {
+  async #loadSamples(fromMs, toMs, { fromMs: tailMs, toMs: endMs }) {
     const pages = [];
-    const request = { streams: [this.stream], from: toTimestamp(tailMs), to: toTimestamp(toMs), pageToken: "" };
+    const to = toTimestamp(Math.max(endMs, toMs));
+    const request = { streams: [this.stream], from: toTimestamp(tailMs), to, pageToken: "" };
     do {
       const reply = await this.pool.call("GetHistory", request);
       pages.push(...reply.series);
@@ -203,7 +217,7 @@ export class SeriesLoader {
     const newTruth = await this.demo
       ?.getReadings(this.stream, (truth.at(-1)?.timeMs ?? fromMs - 1) + 1, toMs)
       .catch(() => []);
-    const allPoints = [...points.filter(({ timeMs }) => timeMs >= fromMs && timeMs < tailMs), ...tail.points];
+    const allPoints = trimPoints([...points.filter(({ timeMs }) => timeMs < tailMs), ...tail.points], fromMs, toMs);
     return {
       points: allPoints,
       isInteger: allPoints.some(({ reading }) => reading?.intValue !== undefined),

@@ -1,30 +1,46 @@
 import { AnnouncementLog } from "./announcements.js";
 import { describeError } from "./api.js";
 import { ChannelTable } from "./channels.js";
-import { getElement, setBadge, setText } from "./dom.js";
+import { Colouring } from "./colouring.js";
+import { OptionList, getElement, setBadge, setText } from "./dom.js";
 import { FarmView } from "./farm.js";
 import { formatAge, formatTime } from "./format.js";
+import { HealthTable } from "./health.js";
 import { Poller } from "./poller.js";
 import { ReplicaMonitor } from "./replicas.js";
 import { getParameter } from "./route.js";
-import { LinkView, renderPower } from "./summary.js";
+import { LinkView, findPowerChannel, getLinkSilenceMs, renderPower } from "./summary.js";
+import { addToTrend } from "./trend.js";
 
 /** @import {NodePool} from "./api.js" */
 /** @import {Chart} from "./chart.js" */
 /** @import {Demo} from "./demo.js" */
+/** @import {Aggregate, Value} from "./messages.js" */
+/** @import {TimeRange} from "./time_range.js" */
+/** @import {Trend} from "./trend.js" */
+/** @typedef {{range: TimeRange, chart: Chart, trend: Trend}} HistoryViews They outlive a SiteView. */
 
 const OVERVIEW_INTERVAL_MS = 500;
-const DEFAULT_POWER_CHANNEL = "active_power";
 
 /** Polls one site and renders all of its panels. */
 export class SiteView {
   #farm = new FarmView();
   #link = new LinkView();
+  #powerOptions = new OptionList("power-channel");
+  #colourOptions = new OptionList("colour-channel", "state");
+  #deviceOptions = new OptionList("device-names");
+  #channelOptions = new OptionList("channel-names");
   /** @type {ChannelTable | undefined} */
   #channels;
+  /** @type {Colouring | undefined} */
+  #colouring;
+  /** @type {{channel: string, sum: Poller<Aggregate>} | undefined} */
+  #power;
+  /** @type {string | undefined} The first power channel that a selected turbine had. */
+  #defaultPowerChannel;
   #pool;
   #overview;
-  #power;
+  #health;
   #log;
 
   /**
@@ -40,12 +56,7 @@ export class SiteView {
       OVERVIEW_INTERVAL_MS,
       ({ devices }) => devices.flatMap(({ freshFor, highFreshFor }) => [freshFor, highFreshFor]),
     );
-    const getPowerPattern = () => `${site}/*/${getParameter("power") ?? DEFAULT_POWER_CHANNEL}`;
-    this.#power = new Poller(
-      () => pool.call("GetAggregate", { streams: [getPowerPattern()] }),
-      OVERVIEW_INTERVAL_MS,
-      ({ freshFor }) => [freshFor],
-    );
+    this.#health = new HealthTable(pool, site);
     this.#log = new AnnouncementLog(pool, site);
     this.#selectDevice(undefined);
   }
@@ -53,9 +64,8 @@ export class SiteView {
   /** @returns {void} */
   stop() {
     this.replicas.setUrls([]);
-    for (const poller of [this.#overview, this.#power, this.#log.entries, this.#channels?.values]) {
-      poller?.stop();
-    }
+    const pollers = [this.#power?.sum, this.#colouring?.values, this.#channels?.values, this.#health.health];
+    [this.#overview, this.#log, ...pollers].forEach((poller) => poller?.stop());
   }
 
   /**
@@ -71,55 +81,91 @@ export class SiteView {
   }
 
   /**
-   * @param {Chart} chart
+   * @param {string} view The name of the visible view.
+   * @param {HistoryViews} historyViews
    * @param {Demo | undefined} demo
    * @returns {void}
    */
-  render(chart, demo) {
-    const device = getParameter("device") ?? this.#overview.reply?.devices[0]?.device;
+  render(view, { range, chart, trend }, demo) {
+    const deviceNames = this.#overview.reply?.devices.map(({ device }) => device) ?? [];
+    const device = getParameter("device") ?? deviceNames[0];
     if (device !== this.#channels?.device) {
       this.#selectDevice(device);
     }
-    const values = this.#channels?.values.reply ?? new Map();
+    const values = new Map([...(this.#channels?.values.reply ?? [])].map(([name, { value }]) => [name, value]));
     const channel = getParameter("channel") ?? [...values.keys()][0];
     const newest = this.replicas.getNewestStatus();
-    this.#renderConnection();
+    this.#renderConnection(getLinkSilenceMs(newest));
     setText(getElement("clock"), newest ? `${formatTime(newest.clusterTimeMs)} UTC` : "");
     this.replicas.render();
-    this.#farm.render(this.#overview, device);
-    renderPower(this.#power);
+    this.#log.render(this.#farm.render(this.#overview, device, this.#renderColouring(values, view)));
+    this.#renderPower(values);
     this.#link.render(newest);
     this.#channels?.render(channel);
-    this.#log.render();
-    const value = values.get(channel)?.value;
-    const source = value &&
-      newest && {
-        pool: this.#pool,
-        demo,
-        stream: value.stream,
-        unit: value.unit,
-        nowMs: newest.clusterTimeMs,
-      };
-    chart.render(source, values.size > 0 && !value ? `${device} has no channel "${channel}"` : "");
+    this.#health.render(view === "health");
+
+    range.render(newest?.clusterTimeMs ?? 0, getElement(view === "trend" ? "trend-toolbar" : "chart-toolbar"));
+    const value = newest && view === "farm" ? values.get(channel) : undefined;
+    const problem = values.size > 0 && !values.has(channel) ? `${device} has no channel "${channel}"` : "";
+    chart.render(value && { pool: this.#pool, demo, value }, problem);
+    getElement("chart-add").onclick = () => addToTrend(value ? [`${device}/${channel}`] : []);
+    trend.render(newest && view === "trend" ? { pool: this.#pool, site: this.site } : undefined);
+    this.#deviceOptions.update(view === "trend" ? deviceNames : []);
+    this.#channelOptions.update(view === "trend" ? [...values.keys()] : []);
   }
 
-  /** @returns {void} */
-  #renderConnection() {
+  /**
+   * @param {Map<string, Value>} values The selected turbine's, by channel.
+   * @param {string} view
+   * @returns {ReturnType<Colouring["render"]> | undefined}
+   */
+  #renderColouring(values, view) {
+    const channel = view === "farm" ? getParameter("colour") : undefined;
+    if (channel !== this.#colouring?.channel) {
+      this.#colouring?.values.stop();
+      this.#colouring = channel === undefined ? undefined : new Colouring(this.#pool, this.site, channel);
+    }
+    this.#colourOptions.update(["", ...values.keys()], channel ?? "");
+    getElement("colour-scale").hidden = channel === undefined;
+    return this.#colouring?.render();
+  }
+
+  /**
+   * @param {Map<string, Value>} values The selected turbine's, by channel.
+   * @returns {void}
+   */
+  #renderPower(values) {
+    this.#defaultPowerChannel ??= findPowerChannel([...values.values()]);
+    const channel = getParameter("power") ?? this.#defaultPowerChannel;
+    if (channel !== this.#power?.channel) {
+      const load = () => this.#pool.call("GetAggregate", { streams: [`${this.site}/*/${channel}`] });
+      const startPoller = () => new Poller(load, OVERVIEW_INTERVAL_MS, ({ freshFor }) => [freshFor]);
+      this.#power?.sum.stop();
+      this.#power = channel === undefined ? undefined : { channel, sum: startPoller() };
+    }
+    this.#powerOptions.update([...values.keys()], channel ?? "");
+    renderPower(this.#power?.sum);
+  }
+
+  /**
+   * @param {number | undefined} linkSilenceMs Undefined unless the link is down.
+   * @returns {void}
+   */
+  #renderConnection(linkSilenceMs) {
     const { reply, error, isExpired, elapsedMs } = this.#overview;
-    const badge = getElement("connection");
-    getElement("alarm").hidden = !isExpired;
+    const [badge, banner] = [getElement("connection"), getElement("alarm")];
+    banner.hidden = !isExpired && linkSilenceMs === undefined;
     if (isExpired) {
       setBadge(badge, "stale", `No data for ${formatAge(elapsedMs)}`);
-      setText(
-        getElement("alarm"),
-        `All values are stale: no replica serves this site (${describeError(error)}). Retrying.`,
-      );
+      setText(banner, `All values are stale: no replica serves this site (${describeError(error)}). Retrying.`);
+    } else if (linkSilenceMs !== undefined) {
+      setBadge(badge, "stale", `Link down for ${formatAge(linkSilenceMs)}`);
+      // A screen reader repeats the banner at each change, so it has no age.
+      setText(banner, "The link to this site is down: no gateway reports. Turbines keep their readings meanwhile.");
+    } else if (reply) {
+      setBadge(badge, "fresh", `Live from ${this.replicas.getNodeName(this.#pool.currentUrl)}`);
     } else {
-      setBadge(
-        badge,
-        reply ? "fresh" : "stale",
-        reply ? `Live from ${this.replicas.getNodeName(this.#pool.currentUrl)}` : "Connecting",
-      );
+      setBadge(badge, "stale", "Connecting");
     }
   }
 }

@@ -5,7 +5,7 @@ import { getElement, getTypedElement, setAttribute, setBadge, setText } from "./
 import { formatAge, formatCount, formatInterval } from "./format.js";
 import { describeEnum, parseDuration } from "./messages.js";
 
-/** @import {Aggregate, Gateway} from "./messages.js" */
+/** @import {Aggregate, Gateway, Value} from "./messages.js" */
 /** @import {Poller} from "./poller.js" */
 /** @import {ReplicaMonitor} from "./replicas.js" */
 
@@ -13,15 +13,27 @@ import { describeEnum, parseDuration } from "./messages.js";
 const GATEWAY_REPORT_LIFETIME_MS = 4000;
 
 /**
- * @param {Poller<Aggregate>} power
+ * @param {Value[]} values One turbine's.
+ * @returns {string | undefined} The channel that "Farm power" sums unless the user chooses one.
+ */
+export function findPowerChannel(values) {
+  const match =
+    values.find(({ stream }) => stream.endsWith("/active_power")) ?? values.find(({ unit }) => /^[kM]?W$/.test(unit));
+  return match?.stream.split("/")[2];
+}
+
+/**
+ * @param {Poller<Aggregate> | undefined} power Undefined if there is no power channel.
  * @returns {void}
  */
-export function renderPower({ reply, error, elapsedMs, isExpired }) {
+export function renderPower(power) {
+  const { reply, error, elapsedMs = 0, isExpired } = power ?? {};
   const badge = getElement("power-state");
   if (!reply?.sum) {
     setText(getElement("power"), "—");
     setText(getElement("power-bound"), "");
-    setBadge(badge, "stale", error && !hasCode(error, "unavailable") ? describeError(error) : "No value");
+    const problem = error && !hasCode(error, "unavailable") ? describeError(error) : "No value";
+    setBadge(badge, "stale", power && !hasCode(error, "not_found") ? problem : "Choose a channel");
     return;
   }
   const [unit, shift] = reply.unit === "kW" ? ["MW", -3] : [reply.unit, 0];
@@ -33,9 +45,25 @@ export function renderPower({ reply, error, elapsedMs, isExpired }) {
   setAttribute(badge, "title", `The sum of ${members} turbines, ${age}`);
   if (isExpired || elapsedMs >= parseDuration(reply.freshFor ?? "0s")) {
     setBadge(badge, "stale", reply.badMembers.length > 0 ? `Stale · ${members}, ${age}` : `Stale · ${age}`);
+  } else if (reply.badMembers.length > 0) {
+    setBadge(badge, "fault", `${members}, ${age}`);
+  } else if (reply.decimated) {
+    setBadge(badge, "decimated", `Decimated · ${members}, ${age}`);
+  } else if (reply.widenedCount > 0) {
+    setBadge(badge, "widened", `${reply.widenedCount} widened · ${members}, ${age}`);
   } else {
-    setBadge(badge, reply.badMembers.length > 0 ? "fault" : "fresh", `${members}, ${age}`);
+    setBadge(badge, "fresh", `${members}, ${age}`);
   }
+}
+
+/**
+ * @param {ReturnType<ReplicaMonitor["getNewestStatus"]>} newest
+ * @returns {number | undefined} How long no gateway has reported, if a current status shows the link to be down.
+ */
+export function getLinkSilenceMs(newest) {
+  const agesMs = newest?.status.gateways.map(({ age }) => parseDuration(age)) ?? [];
+  const silenceMs = Math.min(...agesMs) + (newest?.elapsedMs ?? 0);
+  return agesMs.length > 0 && !newest?.isExpired && silenceMs > GATEWAY_REPORT_LIFETIME_MS ? silenceMs : undefined;
 }
 
 /** Shows the gateways' reports. */

@@ -60,7 +60,7 @@ test("an older value neither replaces a newer one nor renews its age", () => {
  * @returns {Decision}
  */
 function createDecision(sequence, newLevel, devices) {
-  const change = { kind: "widen", priority: "low", newLevel, reason: "overload", changes: [] };
+  const change = { kind: "widen", priority: "low", newLevel, reason: "overload", changes: [], sequence: "" };
   return {
     first: { ...change, effectiveTime: toTimestamp(sequence * 1000), device: devices[0], decision: sequence },
     lastTime: toTimestamp(sequence * 1000 + 5000),
@@ -154,5 +154,8 @@ test("a window of integer states shows their range, and a mean has no more digit
     assert.equal(series.points[0].value, kind === "KIND_INT" ? null : 36.4);
     return describePoint({ ...series, truth: [], toMs: 1000, windowMs: 1000 }, 500, "");
   });
-  assert.deepEqual(readouts, ["1970-01-01 00:00:00  0 to 520", "1970-01-01 00:00:00  mean 36.40 ± 0.53"]);
+  assert.deepEqual(readouts, [
+    "1970-01-01 00:00:00  0 to 520",
+    "1970-01-01 00:00:00  mean 36.40 ± 0.53, min 0, max 520",
+  ]);
 });

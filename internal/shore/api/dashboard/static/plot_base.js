@@ -1,0 +1,237 @@
+// What the chart's and the trend's uPlot instances have in common: axes, gaps, markers and zooming.
+
+/** @import {Span} from "./series.js" */
+
+export const COLORS = {
+  text: "#93a1b1",
+  grid: "#222c38",
+  line: "#6cb6ff",
+  band: "#6cb6ff4d",
+  truth: "#ffffff",
+  gap: "#93a1b140",
+};
+const FONT = "11px system-ui, sans-serif";
+const AXIS = { stroke: COLORS.text, font: FONT, grid: { stroke: COLORS.grid, width: 1 }, ticks: { show: false } };
+const HATCH_SPACING_PX = 8;
+/** A mode of uPlot.join. Without it, a line would cross a gap in which the other table has points. */
+const EXPAND_NULLS = 2;
+export const MIN_AXIS_WIDTH_PX = 64;
+const AXIS_PADDING_PX = 12;
+/** A shorter drag is a click during which the pointer moved. */
+const MIN_DRAG_PX = 8;
+const DAY_MS = 86_400_000;
+
+/**
+ * @param {Span[]} spans In ascending order.
+ * @returns {Span[]} The spans, with those joined that have one label and at most one sample between them.
+ */
+export function joinSpans(spans) {
+  /** @type {Span[]} */
+  const joined = [];
+  for (const span of spans) {
+    const previous = joined.at(-1);
+    if (previous?.label === span.label && previous.toMs + 1 >= span.fromMs) {
+      previous.toMs = Math.max(previous.toMs, span.toMs);
+    } else {
+      joined.push({ ...span });
+    }
+  }
+  return joined;
+}
+
+/**
+ * @param {uPlot} plot
+ * @param {Span} span
+ * @param {boolean} hasLabel
+ * @returns {void}
+ */
+function drawGap(plot, { fromMs, toMs, label }, hasLabel) {
+  const { ctx: context, bbox: box } = plot;
+  const left = Math.max(plot.valToPos(fromMs, "x", true), box.left);
+  const width = Math.min(plot.valToPos(toMs, "x", true), box.left + box.width) - left;
+  if (!(width > 0)) {
+    return;
+  }
+  const area = new Path2D();
+  const hatching = new Path2D();
+  area.rect(left, box.top, Math.max(width, 1), box.height);
+  for (let x = left - box.height; x < left + width; x += HATCH_SPACING_PX * devicePixelRatio) {
+    hatching.moveTo(x, box.top + box.height);
+    hatching.lineTo(x + box.height, box.top);
+  }
+  context.save();
+  context.clip(area);
+  Object.assign(context, {
+    strokeStyle: COLORS.gap,
+    fillStyle: COLORS.truth,
+    lineWidth: 1,
+    textAlign: "center",
+    textBaseline: "top",
+  });
+  context.setLineDash([]);
+  context.stroke(hatching);
+  if (hasLabel && context.measureText(label).width < width) {
+    context.fillText(label, left + width / 2, box.top + 4 * devicePixelRatio);
+  }
+  context.restore();
+}
+
+/**
+ * A sample between two gaps has no line, so it needs a marker.
+ * @param {uPlot} plot
+ * @param {number} seriesIndex
+ * @returns {number[]}
+ */
+function findIsolatedPoints(plot, seriesIndex) {
+  const values = plot.data[seriesIndex];
+  const indexes = [...values.keys()].filter((index) => values[index] !== undefined);
+  /** @type {(position: number) => boolean} */
+  const hasValue = (position) => typeof values[indexes[position]] === "number";
+  return indexes.filter((_, position) => hasValue(position) && !hasValue(position - 1) && !hasValue(position + 1));
+}
+
+/**
+ * @param {uPlot} _plot
+ * @param {number[]} timesMs
+ * @returns {string[]}
+ */
+function formatTicks(_plot, timesMs) {
+  const hasDate = timesMs[timesMs.length - 1] - timesMs[0] > DAY_MS;
+  return timesMs.map((timeMs) =>
+    new Date(timeMs)
+      .toISOString()
+      .slice(hasDate ? 5 : 11, hasDate ? 16 : 19)
+      .replace("T", " "),
+  );
+}
+
+/**
+ * @param {number} tick
+ * @returns {string} The tick without the error of its binary fraction.
+ */
+function formatValueTick(tick) {
+  return String(Number(tick.toPrecision(15)));
+}
+
+/**
+ * @param {uPlot} plot
+ * @param {string[] | null} labels
+ * @returns {number} The width in CSS pixels of an axis that shows every digit of labels.
+ */
+export function measureAxis({ ctx: context }, labels) {
+  context.save();
+  context.font = FONT;
+  const widths = (labels ?? []).map((label) => context.measureText(label).width + AXIS_PADDING_PX);
+  context.restore();
+  return Math.ceil(Math.max(MIN_AXIS_WIDTH_PX, ...widths));
+}
+
+/**
+ * The series hold only what the range needs, but that includes a point on each side, which uPlot would ignore.
+ * @param {uPlot} plot
+ * @returns {uPlot.Range.MinMax}
+ */
+function getValueRange({ data }) {
+  let [min, max] = [Infinity, -Infinity];
+  for (const column of data.slice(1)) {
+    for (const value of column) {
+      min = Math.min(min, value ?? min);
+      max = Math.max(max, value ?? max);
+    }
+  }
+  return min <= max ? uPlot.rangeNum(min, max, 0.1, true) : [null, null];
+}
+
+/**
+ * @param {string} color
+ * @returns {uPlot.Series.Points}
+ */
+export function createMarkers(color) {
+  return { show: false, filter: findIsolatedPoints, size: 4, fill: color };
+}
+
+/**
+ * @param {() => boolean | undefined} isInteger
+ * @returns {uPlot.Series.PathBuilder} Steps for integers, and otherwise straight lines.
+ */
+export function createPaths(isInteger) {
+  const [linear, stepped] = [uPlot.paths.linear?.(), uPlot.paths.stepped?.({ align: 1 })];
+  return (...parameters) => (isInteger() ? stepped : linear)?.(...parameters) ?? null;
+}
+
+/**
+ * @param {uPlot.AlignedData[]} tables
+ * @returns {uPlot.AlignedData}
+ */
+export function joinTables(tables) {
+  const modes = tables.map((columns) => columns.map(() => EXPAND_NULLS));
+  return uPlot.join(tables, modes);
+}
+
+/**
+ * @param {uPlot[]} plots
+ * @returns {number | undefined} The time under the mouse pointer.
+ */
+export function findCursorMs(plots) {
+  const plot = plots.find(({ cursor }) => (cursor.left ?? -1) >= 0);
+  return plot?.posToVal(plot.cursor.left ?? 0, "x");
+}
+
+/**
+ * @typedef {object} PlotOptions
+ * @property {uPlot.Series[]} series
+ * @property {uPlot.Band[]} bands
+ * @property {boolean} hasTimeAxis
+ * @property {boolean} hasGapLabels
+ * @property {string} group The plots of a group share their cursor.
+ * @property {(plot: uPlot, labels: string[] | null) => number} getAxisWidth
+ * @property {() => Span[]} listGaps
+ * @property {(fromMs: number, toMs: number) => void} selectRange Receives a range that the user drags.
+ */
+
+/**
+ * @param {HTMLElement} container The plot keeps its size.
+ * @param {PlotOptions} options
+ * @returns {uPlot}
+ */
+export function createPlot(container, options) {
+  const { series, bands, hasTimeAxis, hasGapLabels, group, getAxisWidth, listGaps, selectRange } = options;
+  const getSize = () => ({ width: container.clientWidth, height: container.clientHeight });
+  const observer = new ResizeObserver(() => plot.setSize(getSize()));
+  const applySelection = () => {
+    const { left, width } = plot.select;
+    plot.setSelect({ left: 0, top: 0, width: 0, height: 0 }, false);
+    if (width >= MIN_DRAG_PX) {
+      selectRange(plot.posToVal(left, "x"), plot.posToVal(left + width, "x"));
+    }
+  };
+  /** @type {uPlot.Options} */
+  const plotOptions = {
+    ...getSize(),
+    ms: 1,
+    tzDate: (timeMs) => uPlot.tzDate(new Date(timeMs), "Etc/UTC"),
+    padding: [8, 24, hasTimeAxis ? 0 : 8, 0],
+    legend: { show: false },
+    cursor: {
+      y: false,
+      points: { show: false },
+      drag: { setScale: false },
+      sync: { key: group, filters: { pub: (type) => type === "mousemove" } },
+    },
+    scales: { x: { auto: false }, y: { range: getValueRange } },
+    axes: [
+      { ...AXIS, size: hasTimeAxis ? 26 : 0, space: 90, values: hasTimeAxis ? formatTicks : () => [] },
+      { ...AXIS, size: getAxisWidth, space: 22, values: (_, ticks) => ticks.map(formatValueTick) },
+    ],
+    series: [{}, ...series],
+    bands,
+    hooks: {
+      drawAxes: [(drawn) => listGaps().forEach((gap) => drawGap(drawn, gap, hasGapLabels))],
+      setSelect: [applySelection],
+      destroy: [() => observer.disconnect()],
+    },
+  };
+  const plot = new uPlot(plotOptions, [[], ...series.map(() => [])], container);
+  observer.observe(container);
+  return plot;
+}

@@ -1,0 +1,123 @@
+// Draws the trend's streams with uPlot: one plot per unit, with a common time axis and cursor.
+
+import { createElement, getElement } from "./dom.js";
+import {
+  createMarkers,
+  createPaths,
+  createPlot,
+  findCursorMs,
+  joinSpans,
+  joinTables,
+  measureAxis,
+} from "./plot_base.js";
+
+/** @import {Series} from "./series.js" */
+/** @typedef {{name: string, unit: string, color: string, series: Series}} Trace */
+
+const BAND_OPACITY = "38";
+/** A trace has an upper edge, a lower edge and a line. */
+const SERIES_PER_TRACE = 3;
+
+/**
+ * @param {Trace} trace
+ * @returns {uPlot.AlignedData}
+ */
+function createTable({ series: { points } }) {
+  const columns = /** @type {const} */ (["high", "low", "value"]).map((field) => points.map((point) => point[field]));
+  return [points.map(({ timeMs }) => timeMs), ...columns];
+}
+
+/** The plots of the trend. */
+export class TrendPlots {
+  /** Identifies the traces that #plotByUnit was created for. */
+  #key = "";
+  /** @type {Trace[]} */
+  #traces = [];
+  /** @type {Map<string, uPlot>} */
+  #plotByUnit = new Map();
+  /** The widest that an axis of these plots has needed. All get it, so that their times line up. */
+  #axisWidth = 0;
+  #selectRange;
+
+  /** @param {(fromMs: number, toMs: number) => void} selectRange Receives a range that the user drags. */
+  constructor(selectRange) {
+    this.#selectRange = selectRange;
+  }
+
+  /**
+   * @param {string} unit
+   * @returns {Trace[]}
+   */
+  #listTraces(unit) {
+    return this.#traces.filter((trace) => trace.unit === unit);
+  }
+
+  /**
+   * @param {uPlot} plot
+   * @param {string[] | null} labels
+   * @returns {number}
+   */
+  #growAxis(plot, labels) {
+    const width = measureAxis(plot, labels);
+    if (width > this.#axisWidth) {
+      this.#axisWidth = width;
+      queueMicrotask(() => this.#plotByUnit.forEach((other) => other.redraw(false, true)));
+    }
+    return this.#axisWidth;
+  }
+
+  /**
+   * @param {string} unit
+   * @returns {uPlot}
+   */
+  #createPlot(unit) {
+    const container = createElement("div", "plot");
+    getElement("trend-plots").append(createElement("span", "legend", unit || "No unit"), container);
+    const traces = this.#listTraces(unit);
+    return createPlot(container, {
+      series: traces.flatMap(({ color }, index) => {
+        const paths = createPaths(() => this.#listTraces(unit)[index]?.series.isInteger);
+        const edge = { stroke: color, width: 0, points: { show: false }, paths };
+        return [edge, edge, { stroke: color, width: 1.5, points: createMarkers(color), paths }];
+      }),
+      bands: traces.map(({ color }, index) => ({
+        series: [SERIES_PER_TRACE * index + 1, SERIES_PER_TRACE * index + 2],
+        fill: color + BAND_OPACITY,
+      })),
+      hasTimeAxis: true,
+      // The labels of several streams would overlap. The cursor's readout names each one's gap.
+      hasGapLabels: traces.length === 1,
+      group: "trend",
+      getAxisWidth: (plot, labels) => this.#growAxis(plot, labels),
+      listGaps: () => this.#listTraces(unit).flatMap(({ series }) => joinSpans(series.gaps)),
+      selectRange: this.#selectRange,
+    });
+  }
+
+  /**
+   * @param {Trace[]} traces
+   * @param {number} fromMs
+   * @param {number} toMs
+   * @returns {number | undefined} The time under the mouse pointer.
+   */
+  draw(traces, fromMs, toMs) {
+    const key = JSON.stringify(traces.map(({ name, unit, color }) => [name, unit, color]));
+    const isChanged = key !== this.#key || traces.some(({ series }, index) => series !== this.#traces[index].series);
+    this.#traces = traces;
+    if (key !== this.#key) {
+      this.#key = key;
+      this.#axisWidth = 0;
+      this.#plotByUnit.forEach((plot) => plot.destroy());
+      getElement("trend-plots").replaceChildren();
+      const units = new Set(traces.map(({ unit }) => unit));
+      this.#plotByUnit = new Map([...units].map((unit) => [unit, this.#createPlot(unit)]));
+    }
+    for (const [unit, plot] of this.#plotByUnit) {
+      if (isChanged) {
+        plot.setData(joinTables(this.#listTraces(unit).map(createTable)), false);
+      }
+      plot.setScale("x", { min: fromMs, max: toMs });
+    }
+    return findCursorMs([...this.#plotByUnit.values()]);
+  }
+}
