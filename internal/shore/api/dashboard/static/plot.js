@@ -9,10 +9,10 @@ import {
   createPaths,
   createPlot,
   findCursorMs,
-  joinSpans,
   joinTables,
   measureAxis,
 } from "./plot_base.js";
+import { joinSpans } from "./series.js";
 
 /** @import {Series, Span} from "./series.js" */
 

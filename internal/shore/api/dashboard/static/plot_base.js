@@ -22,24 +22,6 @@ const MIN_DRAG_PX = 8;
 const DAY_MS = 86_400_000;
 
 /**
- * @param {Span[]} spans In ascending order.
- * @returns {Span[]} The spans, with those joined that have one label and at most one sample between them.
- */
-export function joinSpans(spans) {
-  /** @type {Span[]} */
-  const joined = [];
-  for (const span of spans) {
-    const previous = joined.at(-1);
-    if (previous?.label === span.label && previous.toMs + 1 >= span.fromMs) {
-      previous.toMs = Math.max(previous.toMs, span.toMs);
-    } else {
-      joined.push({ ...span });
-    }
-  }
-  return joined;
-}
-
-/**
  * @param {uPlot} plot
  * @param {Span} span
  * @param {boolean} hasLabel

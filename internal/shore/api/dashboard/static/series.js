@@ -39,6 +39,9 @@ const WINDOW_RELOAD_MS = 30_000;
 /** The next sample leaves no gap within this many of the channel's intervals, which staleAfter exceeds. */
 const MAX_SAMPLE_SPACING = 1.5;
 const OTHER_UNIT_LABEL = "other unit";
+const NO_DATA_LABEL = "no data";
+/** Each takes a request. */
+const MAX_EXPLAINED_GAP_COUNT = 8;
 
 /**
  * @param {number} timeMs
@@ -46,6 +49,24 @@ const OTHER_UNIT_LABEL = "other unit";
  */
 function createBreak(timeMs) {
   return { timeMs, value: null, low: null, high: null };
+}
+
+/**
+ * @param {Span[]} spans In ascending order.
+ * @returns {Span[]} The spans, with those joined that have one label and at most one sample between them.
+ */
+export function joinSpans(spans) {
+  /** @type {Span[]} */
+  const joined = [];
+  for (const span of spans) {
+    const previous = joined.at(-1);
+    if (previous?.label === span.label && previous.toMs + 1 >= span.fromMs) {
+      previous.toMs = Math.max(previous.toMs, span.toMs);
+    } else {
+      joined.push({ ...span });
+    }
+  }
+  return joined;
 }
 
 /**
@@ -129,7 +150,7 @@ export function convertWindows(allSeries, unit) {
     if (!window || !band) {
       const hasOtherUnit = allSeries.some(({ windows }) => getBand(windows[index]));
       result.points.push(createBreak(fromMs));
-      result.gaps.push({ fromMs, toMs, label: hasOtherUnit ? OTHER_UNIT_LABEL : "no data" });
+      result.gaps.push({ fromMs, toMs, label: hasOtherUnit ? OTHER_UNIT_LABEL : NO_DATA_LABEL });
       return;
     }
     const mean = window.mean ? Number(window.mean.value) : null;
@@ -243,6 +264,30 @@ export class SeriesLoader {
       length: `${windowMs / 1000}s`,
     };
     const { series } = await this.pool.call("GetWindows", request);
-    return { ...convertWindows(series, this.unit), truth: [], toMs, windowMs };
+    const converted = convertWindows(series, this.unit);
+    return { ...converted, gaps: await this.#explainGaps(converted.gaps), truth: [], toMs, windowMs };
+  }
+
+  /**
+   * A window does not say why it is empty. History does, and has no samples to return for such a range.
+   * @param {Span[]} gaps
+   * @returns {Promise<Span[]>} gaps, with history's reasons in the longest ones without data.
+   */
+  async #explainGaps(gaps) {
+    const joined = joinSpans(gaps);
+    const longest = joined
+      .filter(({ label }) => label === NO_DATA_LABEL)
+      .sort((a, b) => b.toMs - b.fromMs - (a.toMs - a.fromMs))
+      .slice(0, MAX_EXPLAINED_GAP_COUNT);
+    const parts = joined.map(async (gap) => {
+      if (!longest.includes(gap)) {
+        return [gap];
+      }
+      const range = { from: toTimestamp(gap.fromMs), to: toTimestamp(gap.toMs) };
+      const { series } = await this.pool.call("GetHistory", { streams: [this.stream], ...range, pageSize: 1000 });
+      const explained = convertSampleSeries(series, this.unit).gaps;
+      return explained.length > 0 ? explained : [gap];
+    });
+    return (await Promise.all(parts)).flat();
   }
 }

@@ -1,15 +1,8 @@
 // Draws the trend's streams with uPlot: one plot per unit, with a common time axis and cursor.
 
 import { createElement, getElement } from "./dom.js";
-import {
-  createMarkers,
-  createPaths,
-  createPlot,
-  findCursorMs,
-  joinSpans,
-  joinTables,
-  measureAxis,
-} from "./plot_base.js";
+import { createMarkers, createPaths, createPlot, findCursorMs, joinTables, measureAxis } from "./plot_base.js";
+import { joinSpans } from "./series.js";
 
 /** @import {Series} from "./series.js" */
 /** @typedef {{name: string, unit: string, color: string, series: Series}} Trace */
