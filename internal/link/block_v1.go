@@ -38,7 +38,8 @@ func (r *bitReader) readRice(parameter int, limit uint32) uint32 {
 	for value <= limit && r.readBits(1) == 1 {
 		value += 1 << parameter
 	}
-	if value += r.readBits(parameter); value > limit {
+	value += r.readBits(parameter)
+	if value > limit {
 		r.source.Fail(fmt.Errorf("coded value %d exceeds the limit %d", value, limit))
 		return 0
 	}

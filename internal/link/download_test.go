@@ -181,3 +181,18 @@ func TestStallIsReportedWithoutTheLog(t *testing.T) {
 		expect.Equal(t, "shore's verdict", f.shore.IsStalled(f.now, 0), isStalled)
 	}
 }
+
+func TestLateDirectiveDoesNotReachTheNextFlowOfItsHandle(t *testing.T) {
+	f := newFixture(t, linkemu.Conditions{RateKbps: 400, DelayMs: 300}, 1)
+	streams := f.openControlStreams(2)
+	// The large directive delays the batch until the first flow's handle has been used again.
+	f.sendDirective(streams[0], []byte("for the closed flow"))
+	f.sendDirective(streams[1], f.drawBytes(200_000))
+	f.run(time.Second)
+	streams[0].flow.Close()
+	f.open = f.open[1:]
+	f.run(3 * time.Second)
+	f.openStream(link.Control)
+	f.run(20 * time.Second)
+	f.expectSaved()
+}

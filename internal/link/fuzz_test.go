@@ -29,7 +29,8 @@ func runExchange(t testing.TB) exchange {
 	e.sender.SetPathConnected(0, true)
 	segment := protocol.SegmentID{Device: "wtg1", Incarnation: 5}
 	flow, err := e.sender.OpenFlow(0, link.Control, segment, 0, ignoringHandler{})
-	if err = cmp.Or(err, flow.Write(0, []byte("payload"))); err != nil {
+	err = cmp.Or(err, flow.Write(0, []byte("payload")))
+	if err != nil {
 		t.Fatal(err)
 	}
 	e.sender.SendStatus(protocol.GatewayStatus{Name: "gateway-1"})

@@ -54,7 +54,8 @@ func (r *Relay) serveStatus(response http.ResponseWriter, request *http.Request)
 	firstInterval := NoIntervals
 	if text := request.URL.Query().Get("first_interval"); text != "" {
 		var err error
-		if firstInterval, err = strconv.Atoi(text); err != nil {
+		firstInterval, err = strconv.Atoi(text)
+		if err != nil {
 			http.Error(response, fmt.Sprintf("first_interval %q is not an integer", text), http.StatusBadRequest)
 			return
 		}

@@ -136,7 +136,8 @@ func (c *Connection) runWriter() {
 		select {
 		case datagram := <-c.sendQueue:
 			_, _ = c.session.Write(datagram)
-			if c.recordCount++; c.recordCount%recordsPerKey == 0 {
+			c.recordCount++
+			if c.recordCount%recordsPerKey == 0 {
 				go c.updateKey()
 			}
 		case <-c.closed:

@@ -146,7 +146,8 @@ func (l *Listener) acceptGateways() {
 			ctx, cancel := context.WithTimeout(l.ctx, handshakeTimeout)
 			connection, err := establish(ctx, session.(*dtls.Conn))
 			cancel()
-			if <-slots; err == nil {
+			<-slots
+			if err == nil {
 				l.serveGateway(connection)
 			} else if l.ctx.Err() == nil {
 				l.options.Logger.Warn("gateway handshake failed", "error", err)
@@ -189,7 +190,8 @@ func (l *Listener) addSession(session *shoreSession) {
 	count := 1
 	for _, other := range slices.Backward(l.sessions) {
 		if other.connection.Peer.Name == session.connection.Peer.Name {
-			if count++; count > maxSessionsPerGateway {
+			count++
+			if count > maxSessionsPerGateway {
 				other.connection.Close()
 			}
 		}

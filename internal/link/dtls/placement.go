@@ -36,7 +36,8 @@ func findPlacement(topology config.Topology, siteName string) (Placement, bool) 
 }
 
 func (p Placement) append(dst []byte) []byte {
-	dst = binary.AppendUvarint(binary.AppendUvarint(append(dst, placementMarker), p.Generation), uint64(len(p.Replicas)))
+	dst = binary.AppendUvarint(binary.AppendUvarint(append(dst, placementMarker), p.Generation),
+		uint64(len(p.Replicas)))
 	for _, replica := range p.Replicas {
 		dst = wire.AppendString(wire.AppendString(dst, replica.Name), replica.Address)
 	}
@@ -51,7 +52,9 @@ func ParsePlacement(datagram []byte) (*Placement, error) {
 	}
 	placement := &Placement{Generation: reader.ReadUvarint()}
 	for range reader.ReadUvarintMax(maxPlacementSize) {
-		placement.Replicas = append(placement.Replicas, config.Endpoint{Name: reader.ReadString(), Address: reader.ReadString()})
+		placement.Replicas = append(placement.Replicas, config.Endpoint{
+			Name: reader.ReadString(), Address: reader.ReadString(),
+		})
 	}
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("parse placement: %w", err)

@@ -61,7 +61,8 @@ func (l *backfillLimiter) getRate(capacity float64) float64 { return min(l.share
 func (l *backfillLimiter) observeDelay(now, delay time.Duration, capacity float64) {
 	isDelayed := l.minDelay.GetExcess(now, delay) > applyDelayLimit
 	if isDelayed && l.wasDelayed {
-		if l.growTime = now; now-l.backoffTime >= backfillStep {
+		l.growTime = now
+		if now-l.backoffTime >= backfillStep {
 			l.share = max(l.getRate(capacity)/capacity*backfillBackoff, minBackfillShare)
 			l.hasBackedOff = true
 			l.backoffTime = now

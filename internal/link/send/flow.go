@@ -67,8 +67,8 @@ func (f *Flow) enqueue(now time.Duration, payload []byte) {
 	}
 }
 
-// Expedite moves the flow's unsent messages to the front of their queue, whose wait they inherit.
-func (f *Flow) Expedite() {
+// expedite moves the flow's unsent messages to the front of their queue, whose wait they inherit.
+func (f *Flow) expedite() {
 	messages, count := f.queue.messages, 0
 	for index, message := range messages {
 		if message.flow == f {
@@ -105,7 +105,8 @@ func (f *Flow) advance() {
 		return
 	}
 	for len(f.unsaved) > 0 && f.unsaved[0].block.isCommitted {
-		if f.unsavedBytes -= f.unsaved[0].size; !f.unsaved[0].isFragment && !f.isStopped {
+		f.unsavedBytes -= f.unsaved[0].size
+		if !f.unsaved[0].isFragment && !f.isStopped {
 			f.savedCount++
 		}
 		f.unsaved = f.unsaved[1:]

@@ -125,7 +125,8 @@ func (q *classQueue) selectChunks(budget int) []link.Chunk {
 	var chunks []link.Chunk
 	for _, message := range q.messages {
 		item := link.Chunk{Handle: message.flow.handle, Payload: message.payload}
-		if budget -= ChunkOverhead; len(item.Payload) > budget {
+		budget -= ChunkOverhead
+		if len(item.Payload) > budget {
 			if budget >= link.MinFragmentSize {
 				item.Payload, item.IsFragment = item.Payload[:budget], true
 				chunks = append(chunks, item)
@@ -166,7 +167,8 @@ func (q *classQueue) addBlock(chunks []link.Chunk, data []byte) *sentBlock {
 		flow := q.flows[item.Handle]
 		sent.flows[position] = flow
 		flow.unsaved = append(flow.unsaved, sentChunk{sent, len(item.Payload), item.IsFragment})
-		if q.queuedBytes -= len(item.Payload); item.IsFragment {
+		q.queuedBytes -= len(item.Payload)
+		if item.IsFragment {
 			q.messages[0].payload = q.messages[0].payload[len(item.Payload):]
 		} else {
 			q.messages[0] = queuedMessage{}

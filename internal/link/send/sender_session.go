@@ -78,7 +78,7 @@ func (s *senderSession) queueReport(now time.Duration) {
 	}
 	s.reportFlow.enqueue(now, message.Append(nil))
 	// A status must not wait behind the registrations of a takeover.
-	s.reportFlow.Expedite()
+	s.reportFlow.expedite()
 	s.unsavedCloses = append(s.unsavedCloses, message.Closed)
 	s.reportTime, s.status = now, nil
 }
