@@ -121,3 +121,69 @@ of 400. That is not fixed.
 On real processes at 370 kbps, 2 of 8 short starts lowered the estimate, to 306 and 346 kbps, and so widened `normal` and `low`. A full packet and the pacer's burst take 52 ms there,
 which is already the threshold while the typical delay is still 0. A late DTLS handshake, which is not paced, probably supplied the growth. The typical delay now starts at one packet's sending time.
 `storm-failover` at 370 kbps failed its one run before that, and passed both after.
+
+## A state machine
+
+The estimator above took any growing delay for a fade. With 300 ms of jitter on a link with room to spare it widened thousands of lanes, and
+behind a queue of under 60 ms it saw no fade at all. Its rules had each been added for one benchmark.
+
+`BenchmarkTrials` in `internal/link` draws links of 100 to 4,000 kbps, a load, and one kind of disturbance, and runs the real sender under a
+source that follows the estimate. Seeds 1 to 120 were used for tuning. The table has seeds 1,001 to 1,200, old / new; the new column includes
+the rule for copies and the smaller overhead.
+
+    go test ./internal/link -run xxx -bench Trials -benchtime 1x -trial-seed 1001 -trial-count 200
+
+| Disturbance | Links with a false fade, % | `high` stale, % of the time | Goodput, % | Detection p50, s |
+| --- | --- | --- | --- | --- |
+| None | 0 / 0 | 0.000 / 0.001 | 97.2 / 97.0 | |
+| Jitter of 50 to 300 ms | 41 / 1 | 0.07 / 0.01 | 91.5 / 96.9 | |
+| A delay step | 5.5 / 0.5 | 0.09 / 0.03 | 96.2 / 95.9 | |
+| Loss of 3 to 20% | 0 / 0 | 0.02 / 0.04 | 94.6 / 93.6 | |
+| Loss bursts | 0 / 0 | 0.07 / 0.06 | 95.4 / 95.3 | |
+| Two fades | | 1.17 / 1.17 | 88.7 / 86.2 | 1.06 / 1.04 |
+| with a queue of 20 to 200 ms | | 19.1 / 1.23 | 81.8 / 84.5 | never / 1.28 |
+| with a queue of 0.8 to 3 s | | 3.35 / 2.58 | 87.1 / 83.3 | 1.10 / 1.03 |
+| with jitter | | 1.86 / 2.56 | 81.2 / 85.4 | 1.13 / 1.56 |
+| with loss bursts | | 1.51 / 1.42 | 86.0 / 83.1 | 1.11 / 1.07 |
+| with a delay step | | 2.16 / 2.20 | 86.3 / 83.5 | 1.27 / 1.27 |
+
+Two things got worse. A fade under heavy jitter is found 0.4 s later, which is the price of not finding one where there is none. And recovery
+takes about 6 s instead of 5, because a probe adds an eighth instead of a quarter; that is most of the lost goodput. In return the estimate
+sits 1.5% below the link instead of 4%. The number of constants did not fall: 19 against 18, though each now states its derivation.
+
+The whole system, with the same allocator on both sides:
+
+| | Old | New |
+| --- | --- | --- |
+| 200 turbines on 1,000 kbps with 300 ms of jitter, 3 seeds: announcements | 232 to 3,087 | 0 |
+| The same: `high` fresh; worst lag | 96.2 to 99.9%; 3.1 s | 100%; 0.79 s |
+| `drawn` with 150 turbines, seeds 201 to 240: `high` fresh | 97.4% | 98.7% |
+| The same: `high` nominal and complete; others fresh | 96.2%; 98.4% | 97.4%; 99.1% |
+
+The best of those draws gained 24 points of `high` freshness, and the worst lost 3.
+
+### The idea
+
+A saturated link delivers at one constant rate, period after period. A delay step or a loss burst touches at most two of four consecutive
+periods, and jitter rarely gives four that agree. Windows of 0.4 to 16 s are tested at every acknowledgement, so a queue that grows by 1%
+is found without a baseline that could learn it. Loss without a visible queue is ambiguous in principle, so it is tested by experiment.
+
+### What failed
+
+| Attempt | Symptom | Fix, and its gain by itself |
+| --- | --- | --- |
+| A probe passes if its delay's slope is within one standard error | Half of the good probes failed: recovery took 9.5 s | Judge against the probe's own excess, with packets of one size: 6.6 s. |
+| The rate of the whole window | Its first part precedes the fade: 771 kbps on a link of 712 | Leave that part out; with no thin samples, detection p90 went from 3.3 to 1.3 s. |
+| Growth against the jitter measured so far | Jitter that has just begun is not in that measure: 5% false fades | Also against the scatter within the window: 0 of 120. A ratio of 8 cost fades under jitter 0.4 points more than 6. |
+| Rising loss judged in a window | Probes cleared the window, the overflow was learned as random loss, and the estimate ran up to the ceiling | A cumulative sum across probes, and probes that count their loss: stale 6.2% became 1.9% behind shallow queues. |
+| Verify at the rate measured since the loss began | That included time before the fade, so the loss went on and was taken for random | Measure the second half and the packets in flight, and stay 10% below: 2.5% became 1.5%. |
+| Refine a fade's rate by each new finding | The least of many noisy values: 94 kbps on a link of 182 | Move it only as far as received and sent bytes prove. |
+| Pause for at most the last queue seen plus 200 ms | A deep queue kept 1.2 s standing | Extend the pause while delayed packets keep arriving. |
+| Any loss fails a probe | One burst cost 2.6 s of recovery | Count runs against those that an overflow would cause. |
+| Probes every 2 s instead of 2.6; a looser pass mark; a stricter lower bound while draining | No gain | Dropped. |
+
+### What remains
+
+With 600 ms each way no retransmission fits the 2 s limit, and copies of first transmissions get only spare capacity. On real processes,
+`backup-link` with 300 turbines kept the estimate at 123 to 126 of 128 kbps, after 2 s at 155, but `high` was fresh for only 98.1% of the run. For a
+decimated lane, sending every block twice at a longer interval would by calculation be both cheaper and fresher. The allocator would have to choose that.

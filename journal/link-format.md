@@ -69,3 +69,44 @@ The starting design allowed 500 ms for `high`. With a loss reported at once, a r
 In the storm the minimum link rate is 443 kbps at 500 ms, 425 at 800 ms and 422 at 900 ms. At 1,000 ms it is 418 for two seeds
 and 460 for the third, which fails on lag. We chose 800 ms: it is the last step at which one repair stays clearly under 2 s. Its cost is that
 a repaired lane can be flagged stale for a moment, because age is overestimated by the link's delay.
+
+## The overhead at 128 kbps
+
+With late encoding, a storm of 600 simulated turbines, 20 s of recorded packets:
+
+| Part, kbps | At 128 kbps | At 300 kbps |
+| --- | --- | --- |
+| Block tables and headers | 13.5 | 14.7 |
+| IP, UDP, DTLS and packet headers | 4.9 | 11.5 |
+| Retransmissions and their copies | 3.0 | 1.8 |
+| Empty packets, and the standby | 2.5 | 2.5 |
+
+The table took 9.9 bits for a `high` frame of 8.6 bytes, against an entropy of 6.8. Two thirds of the handle gaps were 1, but a
+block's first handle is a large gap, which spoiled the Rice parameter for all. Runs of handles, a code with a logarithmic tail, and
+lengths relative to their median give 7.2 bits: 9.6 and 11.3 kbps in all.
+
+The larger cost was not bytes. A decimated lane costs the inverse of its frame interval, and that is the lag limit less one repair,
+which holds three packet times: 280 ms at 128 kbps. Packets of at most 55 ms double the headers and still win. By calculation the
+limit is neutral near 200 kbps and gains a sixth of `high`'s cost at 110.
+
+`storm` with one kill, seed 1. Each row adds to the one above.
+
+| | Fresh at 115 kbps: `high`, `normal`, `low` | `high` nominal and complete at 250 kbps |
+| --- | --- | --- |
+| Before | 99.90, 95.8, 86.4% | 96.9% |
+| The new table | 99.97, 96.5, 89.7% | 97.8% |
+| Packets of at most 55 ms | 99.96, 97.9, 91.7% | 97.9% |
+| No acknowledgement interval in the repair time | 99.93, 98.2, 93.6% | 98.0% |
+
+The last row was added in 9658d33 and removed in 20352a3. It let a single loss pass 2 s in a takeover test, and spent most of the 0.1%
+that `high` may be stale. Below 100 kbps the packet limit matters most: on five drawn links of 42 to 60 kbps, `high` was fresh
+for 79 to 97% of the time with full packets, and for 93 to 100% with the table and the limit.
+
+Not built:
+
+- **Fewer empty packets:** 0.9 kbps at most, and half of it would let the standby believe its link down after one loss.
+- **Bindings by reference to the control flow:** a third of a takeover's bytes, but `high` would then wait for control.
+- **One checksum per block:** 2 bytes for each of about 950 frames a second, so 15 kbps. The twin decodes a frame and applies it
+  in one step, in parallel by device. A shared checksum needs all frames of a block decoded before any is applied, with several
+  blocks per device in one log entry and lanes that refer to `high`. Reed-Solomon syndromes in place of a sum (8 bytes a block) would
+  locate one wrong frame and fill in for two that cannot be decoded, without a round trip for the individual checksums.

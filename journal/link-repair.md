@@ -87,3 +87,19 @@ The 800 ms interval was right for one link only: at 260 kbps, or with a longer d
 measured round trip and packet time. My first version took the round trip from the 10 s minimum that the queue estimate uses. In a storm all
 packets are full, so that minimum rose by a packet's sending time and the interval fell to 700 ms at the peak. The search for the
 minimum link rate gave 401 kbps instead of 383. The model had not shown it, because I had compared rates too far from the cliff.
+
+## One rule for copies
+
+Copies had three mechanisms and nine constants: a count from the allocator, more for retransmissions above 2.5% loss, and spare ones.
+The rule that replaced them asks how many transmissions the measured loss needs for a miss in under 3 of 10,000 blocks, and divides them
+among the rounds of repair that fit the deadline. The allocator's count only says how many copies of a first transmission precede new data.
+[link-capacity.md](link-capacity.md#a-state-machine) has the comparison on drawn links.
+
+| Variant | Result |
+| --- | --- |
+| No copies once the deadline has passed | A step to 3-20% loss left `high` stale for 0.25% of the time against 0.12%, and fades gained 0.05%. Dropped. |
+| The repair time of one retransmission, also under burst loss | The allocator chose 730 ms frames at 5% loss in bursts of 4, and `high` was stale for 1.33% (24 seeds, 400 kbps). With the burst and the further copies in it: 595 ms and 1.04%. The earlier code had 500 ms and 1.17%. |
+| 3.5 standard deviations of jitter on each of three trips | Shortened the interval on a link without jitter. The mean is enough. |
+
+Parity was reconsidered by calculation for slow links. At 10 packets a second a group of 3 adds 300 ms and a third to `high`, and would
+save 30% of it by a longer interval: no gain.
