@@ -159,7 +159,8 @@ func (h *chooser) addSaving(l *lane, savedBits float32) (leaveBits, enterBits fl
 // A lane that sends each scan at once has spare capacity, and comparing all its frames would take ten
 // times as long as coding them.
 func (h *chooser) pause(l *lane, w *workspace, candidates []int) bool {
-	s, f, p := &l.predictors, &w.frame, &l.parameters.current
+	s, f := &l.predictors, &w.frame
+	p := &l.parameters.current
 	timeMs := w.table.Times[len(w.table.Times)-1]
 	isFrequent := f.ScanCount < minComparedScanCount && uint64(timeMs-h.previousMs) < minComparedIntervalMs
 	isValid := !s.selection.isTrained ||

@@ -90,14 +90,16 @@ func TestEverySampleKeepsItsGuarantees(t *testing.T) {
 			gain := rapid.SampledFrom([]float64{1, 1, 1, 0, 0.02, 1e5}).Draw(t, "gain")
 			rows.Reset(len(s.channels))
 			for range rapid.IntRange(0, 100).Draw(t, "row count") {
-				if timeMs += 100; noise.Uint64()%outlierPeriod == 0 {
+				timeMs += 100
+				if noise.Uint64()%outlierPeriod == 0 {
 					timeMs += int64(noise.Uint64()) >> (noise.Uint64() % 64)
 				}
 				qualities, values := rows.AppendRow(timeMs)
 				wave := gain * oscillator.Advance(noise.GetNoise())
 				for index := range qualities {
 					override, _ := field.FindOverride(p.Overrides, index)
-					if qualities[index] = schema.Good; noise.Uint64()%outlierPeriod == 0 {
+					qualities[index] = schema.Good
+					if noise.Uint64()%outlierPeriod == 0 {
 						qualities[index] = schema.Quality(noise.Uint64() % 4)
 					}
 					if qualities[index] == schema.Good {

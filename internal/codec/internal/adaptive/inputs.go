@@ -48,7 +48,8 @@ func (p *Predictor) allocateFilters() {
 		numbers = append(append(numbers, kept...), make([]float32, f.getNumberCount()-len(kept))...)
 		extraCount += len(f.extraInputs)
 	}
-	if *buffer = numbers; len(numbers) > cap(p.filterNumbers) {
+	*buffer = numbers
+	if len(numbers) > cap(p.filterNumbers) {
 		p.filterNumbers = nil // append then rounds the size up only to the allocator's next class
 	}
 	p.filterNumbers, p.filterInputs = append(p.filterNumbers[:0], numbers...), make([]input, extraCount)

@@ -82,7 +82,8 @@ func TestFilterUpdateMatchesTheGenericOne(t *testing.T) {
 				t.Fatalf("step %d: leverage and squaredGain are %v and %v, expected %v and %v", step, s.leverage,
 					s.squaredGain, e.leverage, e.squaredGain)
 			}
-			if e.weightFactor, e.gainFactor = s.weightFactor, s.gainFactor; s.gainFactor != -1 {
+			e.weightFactor, e.gainFactor = s.weightFactor, s.gainFactor
+			if s.gainFactor != -1 {
 				applyGainsGeneric(expected, 1<<index)
 			} else if mask>>index&1 != 0 {
 				e.filter.resetCovariance()

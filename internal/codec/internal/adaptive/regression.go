@@ -31,8 +31,8 @@ func (r *regression) clearCandidates() {
 }
 
 func (r *regression) addCandidate(candidate input, cost float32) {
-	r.candidates, r.starts, r.costs = append(r.candidates, candidate), append(r.starts, r.getStart(candidate)),
-		append(r.costs, cost)
+	r.candidates, r.starts = append(r.candidates, candidate), append(r.starts, r.getStart(candidate))
+	r.costs = append(r.costs, cost)
 }
 
 func (r *regression) addLags(series, channel, firstLag, lastLag int, cost float32) {
@@ -59,7 +59,8 @@ func (r *regression) start(target input, ridge float32) {
 		// The relative term keeps rounding errors from looking like information.
 		r.variances[slot] = float32(r.getEnergy(candidate)*(1+1.0/(1<<15))) + ridge
 	}
-	r.factors, r.pivots, r.unexplained = r.factors[:0], r.pivots[:0], r.getEnergy(target)
+	r.factors, r.pivots = r.factors[:0], r.pivots[:0]
+	r.unexplained = r.getEnergy(target)
 }
 
 func (r *regression) choose(slot int) {

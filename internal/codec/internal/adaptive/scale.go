@@ -73,15 +73,15 @@ type scaleFeatures struct{ fast, slow, lane float32 }
 type scaleMixer struct {
 	weights scaleFeatures
 	bias    float32
-	// surprise is positive when the lane's residuals of the last four rows were larger than predicted.
-	surprise                    float32
-	surpriseDecay, surpriseGain float32
+	// laneExcess is positive when the lane's residuals of the last four rows were larger than predicted.
+	laneExcess              float32
+	excessDecay, excessGain float32
 }
 
 func newScaleMixer(channelCount int) scaleMixer {
 	sampleCount := float32(4*channelCount + 16)
 	return scaleMixer{
-		weights: scaleFeatures{0.3, 0.45, 0.5}, surpriseDecay: 1 - 1/sampleCount, surpriseGain: 4 / sampleCount,
+		weights: scaleFeatures{0.3, 0.45, 0.5}, excessDecay: 1 - 1/sampleCount, excessGain: 4 / sampleCount,
 	}
 }
 
@@ -92,7 +92,7 @@ func (m *scaleMixer) predictClass(s *scale) (int, scaleFeatures) {
 	medium := numeric.GetLog2(s.medium + averageFloor)
 	x := scaleFeatures{
 		numeric.GetLog2(s.fast+float32(s.medium*fastFloorShare)+fastFloor) - medium,
-		numeric.GetLog2(s.slow+averageFloor) - medium, m.surprise,
+		numeric.GetLog2(s.slow+averageFloor) - medium, m.laneExcess,
 	}
 	w := &m.weights
 	return residual.ToClass((medium + m.bias + float32(w.lane*x.lane)) +
@@ -105,5 +105,5 @@ func (m *scaleMixer) update(x scaleFeatures, gradient float32) {
 	w.slow += float32(step * x.slow)
 	w.lane += float32(step * x.lane)
 	m.bias += step
-	m.surprise = float32(m.surprise*m.surpriseDecay) + float32(gradient*m.surpriseGain)
+	m.laneExcess = float32(m.laneExcess*m.excessDecay) + float32(gradient*m.excessGain)
 }

@@ -13,7 +13,7 @@ func (p *Predictor) VisitState(v *entropy.StateVisitor, guardedValues []float64)
 	p.predictors.visitState(v)
 	p.residuals.VisitState(v)
 	w := &p.mixer.weights
-	v.VisitNumbers(&w.fast, &w.slow, &w.lane, &p.mixer.bias, &p.mixer.surprise)
+	v.VisitNumbers(&w.fast, &w.slow, &w.lane, &p.mixer.bias, &p.mixer.laneExcess)
 	for index := range p.channels {
 		v.VisitFloat64(&p.channels[index].estimate)
 		if guardedValues != nil {
