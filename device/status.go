@@ -26,6 +26,8 @@ type Status struct {
 	RowsWritten, RowsSaved uint64
 	// BackfillPending counts the rows, of earlier runs too, that backfill has yet to save.
 	BackfillPending uint64
+	// Interruptions counts the times that a lane left rows to backfill because shore was unreachable.
+	Interruptions uint64
 	// RowsLost counts the unsaved rows that a full or damaged spool has lost, in earlier runs too.
 	RowsLost uint64
 	// TimestampsRefused counts rows with a backward or future timestamp.
@@ -57,6 +59,7 @@ func (d *Device) Status() Status {
 		Readings:          s.ReadingCount,
 		Corrections:       s.CorrectionCount,
 		Keyframes:         s.KeyframeCount,
+		Interruptions:     s.InterruptionCount,
 		Rejections:        s.RejectionCount,
 		GatewaySwitches:   d.gateways.GetSwitchCount(),
 		SpoolBytes:        s.SizeBytes,

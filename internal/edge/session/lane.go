@@ -214,6 +214,7 @@ func (s *Sender) updateLane(now time.Duration, l *lane) {
 	if !s.isReady {
 		if l.isLive && (now-s.readyUntil >= holdTime || l.buffer.isFull()) {
 			l.suspend()
+			s.counters.InterruptionCount++
 		}
 		return
 	}

@@ -18,6 +18,8 @@ type Counters struct {
 	ReadingCount, CorrectionCount uint64
 	// KeyframeCount counts live segments, and RejectionCount the segments that shore rejected.
 	KeyframeCount, RejectionCount uint64
+	// InterruptionCount counts the times that a lane left rows to backfill because shore was unreachable.
+	InterruptionCount uint64
 	// RefusedTimestampCount counts rows with a backward or future timestamp.
 	RefusedTimestampCount uint64
 }

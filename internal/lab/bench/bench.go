@@ -93,7 +93,6 @@ func Run(ctx context.Context, options Options) (result *Result, err error) {
 		return nil, err
 	}
 	r.checker = r.truth.checker
-	truth.MarkInterruptions(r.checker, &cluster.Workload.Scenario, r.startMs)
 	for _, stage := range []func(context.Context) error{r.runUnderLoad, r.verify} {
 		if err := stage(ctx); err != nil || ctx.Err() != nil {
 			return nil, cmp.Or(context.Cause(ctx), err)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/internal/lab/check"
 	"twinsync.example/twinsync/internal/lab/localcluster"
 	"twinsync.example/twinsync/internal/lab/workload"
 	"twinsync.example/twinsync/internal/schema"
@@ -28,14 +29,24 @@ type statusSample struct {
 // sampleStatus appends to r.statusSamples, if a replica answers.
 func (r *run) sampleStatus(ctx context.Context) error {
 	status, err := r.cluster.GetStatus(ctx)
-	if err == nil {
-		r.addStatusSample(status)
+	if err != nil {
+		return err
 	}
-	return err
+	r.addStatusSample(status)
+	devices, err := r.cluster.ReadSessions()
+	if err != nil {
+		return err
+	}
+	var interruptionCount uint64
+	for _, session := range slices.Concat(devices...) {
+		interruptionCount += session.InterruptionCount
+	}
+	r.checker.ObserveRestarts(time.Now().UnixMilli(),
+		check.RestartCounts{Keyframes: status.GetCounters().GetKeyframes(), Interruptions: interruptionCount})
+	return nil
 }
 
 func (r *run) addStatusSample(status *apiv1.SiteStatus) {
-	r.checker.ObserveKeyframes(time.Now().UnixMilli(), status.GetCounters().GetKeyframes())
 	r.statusSamples = append(r.statusSamples, statusSample{
 		time.Since(r.cluster.StartTime), status.GetReplica().GetTerm(), status.GetCounters(),
 	})

@@ -9,8 +9,8 @@ import (
 	"twinsync.example/twinsync/internal/schema"
 )
 
-// keyframeSlackMs covers the period at which a run polls the twin's count of keyframes.
-const keyframeSlackMs = 2000
+// restartSlackMs covers the delay with which a run learns of a restart.
+const restartSlackMs = 3000
 
 // laneModes is what a subscription was told about a lane, apart from its bound level.
 type laneModes struct{ isDecimated, isShed changes[bool] }
@@ -31,30 +31,26 @@ type skipFinding struct {
 // newest samples, which is no violation, and a subscriber can see neither.
 type skipLog struct {
 	findings      map[skipKey]*skipFinding
-	keyframeCount uint64
+	restartCounts RestartCounts
 	lastPollMs    int64
+	restartTimes  intervals
 	// checkedCount counts the readings that CheckSkippedHistory has seen.
-	checkedCount                 int64
-	keyframeTimes, interruptions intervals
+	checkedCount int64
 }
 
-// ObserveKeyframes notes the twin's count of keyframes at nowMs. Call it at least once a second
-// while a replica answers.
-func (c *Checker) ObserveKeyframes(nowMs int64, keyframeCount uint64) {
+// RestartCounts holds the twin's count of keyframes, and the devices' count of the times that a
+// lane could not reach shore or refused a timestamp, as it does while cluster time is behind.
+type RestartCounts struct{ Keyframes, Interruptions uint64 }
+
+// ObserveRestarts notes the counts at nowMs. Call it at least once a second while a replica answers.
+func (c *Checker) ObserveRestarts(nowMs int64, counts RestartCounts) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	log := &c.skips
-	if keyframeCount != log.keyframeCount {
-		log.keyframeTimes.add(log.lastPollMs, nowMs)
+	if counts != log.restartCounts {
+		log.restartTimes.add(log.lastPollMs, nowMs)
 	}
-	log.keyframeCount, log.lastPollMs = keyframeCount, nowMs
-}
-
-// MarkInterruption states that a fault may have cut devices off from shore from fromMs to toMs.
-func (c *Checker) MarkInterruption(fromMs, toMs int64) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.skips.interruptions.add(fromMs, toMs)
+	log.restartCounts, log.lastPollMs = counts, nowMs
 }
 
 // ObserveShedding records that announcement starts or ends the shedding of its lane.
@@ -79,7 +75,8 @@ func (c *Client) checkDecimation(stream Stream, sample *Sample) {
 			"%s received %s as of %d as decimated, which was not announced",
 			c.name, checker.formatStream(stream), sample.AsOfMs)
 	}
-	if !c.hasJustSkipped || previous.asOfMs == never || checker.devices[stream.Device].HasIrregularTimes ||
+	if !c.hasJustSkipped || previous.asOfMs == never ||
+		checker.devices[stream.Device].window.Load().isUnordered ||
 		wasShed(modes.isShed, previous.asOfMs) {
 		return
 	}
@@ -165,14 +162,14 @@ func (c *Client) recordSkip(stream Stream, previous *heldValue, isHiddenEvent bo
 // verifySkips reports the findings that no keyframe or interruption explains.
 func (c *Checker) verifySkips() {
 	log := &c.skips
-	// Keyframes after the last poll are unknown.
-	restarts := slices.Concat(log.keyframeTimes, log.interruptions, intervals{{log.lastPollMs, c.options.EndMs}})
+	// Restarts after the last poll are unknown.
+	restarts := slices.Concat(log.restartTimes, intervals{{log.lastPollMs, c.options.EndMs}})
 	keys := slices.SortedFunc(maps.Keys(log.findings), func(a, b skipKey) int {
 		return cmp.Or(cmp.Compare(a.toSecond, b.toSecond), cmp.Compare(log.findings[a].example, log.findings[b].example))
 	})
 	for _, key := range keys {
 		explains := func(restart interval) bool {
-			return restart.fromMs <= 1000*key.toSecond+keyframeSlackMs && restart.toMs >= 1000*key.fromSecond
+			return restart.fromMs <= 1000*key.toSecond+restartSlackMs && restart.toMs >= 1000*key.fromSecond
 		}
 		if slices.ContainsFunc(restarts, explains) {
 			continue

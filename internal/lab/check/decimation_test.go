@@ -52,7 +52,7 @@ func TestDecimationHidesNoEvent(t *testing.T) {
 			if test.keyframeRow > 0 && row >= test.keyframeRow {
 				keyframeCount = 1
 			}
-			checker.ObserveKeyframes(getTimeMs(row), keyframeCount)
+			checker.ObserveRestarts(getTimeMs(row), RestartCounts{Keyframes: keyframeCount})
 		}
 		if report := checker.Report(); report.Violations != test.expectedCounts {
 			t.Errorf("%s: %+v, expected %+v", name, report.Violations, test.expectedCounts)

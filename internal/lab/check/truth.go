@@ -44,6 +44,8 @@ type window struct {
 	released []reading
 	// firstSampledAtMs holds, per channel, when its first reading was taken, or never.
 	firstSampledAtMs []int64
+	// isUnordered means that a timestamp has gone backward, so rows was not written in its order.
+	isUnordered bool
 }
 
 // findRows returns the rows whose time is timeMs.
@@ -87,8 +89,6 @@ func (list *intervals) add(fromMs, toMs int64) {
 type Truth struct {
 	Name     string
 	Channels []schema.Channel
-	// HasIrregularTimes means that some timestamps go backward or repeat, so their rows are not live.
-	HasIrregularTimes bool
 
 	counts            readingCounts
 	window            atomic.Pointer[window]
@@ -119,6 +119,7 @@ func (t *Truth) Record(block *schema.RowTable, clockErrorMs int64) {
 			next.rows = append(next.rows, added)
 		} else {
 			next.rows = slices.Insert(slices.Clip(next.rows), next.findIndex(timeMs+1), added)
+			next.isUnordered = true
 		}
 		next.recordFirstSamples(&added)
 		t.counts.addRow(&added, t.Channels)

@@ -58,7 +58,6 @@ func (s *simulation) createDevices() {
 		}
 		d.usesOwnClock = s.Stress && s.random.IntN(2) == 0
 		d.repeatsTimestamps = s.Stress && index == 0 && !slices.ContainsFunc(s.Scenario.Events, destroysDeviceDisk)
-		d.truth.HasIrregularTimes = d.repeatsTimestamps
 		var schemaErr, sourceErr error
 		d.schema, schemaErr = schema.New(device.Channels)
 		d.source, sourceErr = s.Workload.OpenSource(index)

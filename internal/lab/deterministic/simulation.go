@@ -166,7 +166,6 @@ func (s *simulation) runWorkload(ctx context.Context) (Result, error) {
 	s.createClients(duration)
 	s.scheduleEvents()
 	s.scheduleModelChanges()
-	truth.MarkInterruptions(s.checker, &s.Scenario, getTimeMs(s.start))
 	if err := s.runUntil(ctx, "finish", never, func() bool { return s.now >= s.start+duration }); err != nil {
 		return Result{}, err
 	}
@@ -251,13 +250,25 @@ func (s *simulation) step() {
 			if site := s.findNewestSite(); site != nil {
 				status := site.GetStatus()
 				s.outage.ObserveBackfill(s.now-s.start, status.BackfillReadings)
-				s.checker.ObserveKeyframes(s.getTrueTimeMs(), status.Keyframes)
+				s.checker.ObserveRestarts(s.getTrueTimeMs(),
+					check.RestartCounts{Keyframes: status.Keyframes, Interruptions: s.countInterruptions()})
 				for _, model := range site.ListModels() {
 					s.modelLaneSeconds += model.ModelLaneCount
 				}
 			}
 		}
 	}
+}
+
+func (s *simulation) countInterruptions() (count uint64) {
+	for _, device := range s.devices {
+		status := device.sender.GetStatus(device.getNow())
+		count += status.InterruptionCount
+		if !device.repeatsTimestamps {
+			count += status.RefusedTimestampCount
+		}
+	}
+	return count
 }
 
 // runParallel calls run with each index below count, on up to Parallelism goroutines.

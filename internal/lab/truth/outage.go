@@ -13,8 +13,6 @@ const (
 	// keptOutageTime is the start of an outage whose readings all stay in memory. It exceeds the
 	// age of any frame that a device or gateway still holds after an outage.
 	keptOutageTime = 2 * time.Minute
-	// recoveryTime covers the election and the handshakes, repeated under loss, that follow a fault.
-	recoveryTime = 15 * time.Second
 )
 
 // Release frees the readings that no client can receive any more, at workload time at of a run that
@@ -25,21 +23,6 @@ func Release(checker *check.Checker, scenario *workload.Scenario, startMs int64,
 	if from, to, exists := scenario.FindLastOutage(at); exists && at < to {
 		checker.ReleaseSuperseded(startMs+(from+keptOutageTime).Milliseconds(),
 			startMs+(at-releaseMargin).Milliseconds())
-	}
-}
-
-// MarkInterruptions tells checker of the scenario's faults. A change of the link's conditions is none,
-// so overload alone never excuses a skipped reading.
-func MarkInterruptions(checker *check.Checker, scenario *workload.Scenario, startMs int64) {
-	for _, event := range scenario.Events {
-		end, hasEnd := event.GetEnd()
-		if !hasEnd {
-			end = scenario.DurationS.Duration()
-		}
-		if event.Action != workload.ActionSetLink {
-			checker.MarkInterruption(startMs+event.AtS.Duration().Milliseconds(),
-				startMs+(end+recoveryTime).Milliseconds())
-		}
 	}
 }
 
