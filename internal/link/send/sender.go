@@ -121,8 +121,14 @@ func (s *Sender) SetPathConnected(index int, isConnected bool) {
 // SetPolicy replaces the policy.
 func (s *Sender) SetPolicy(policy Policy) { s.policy = policy }
 
-// SendStatus has status delivered to shore, unless a newer one replaces it first.
-func (s *Sender) SendStatus(status protocol.GatewayStatus) { s.session.status = &status }
+// SendStatus has status delivered to shore, unless a newer one replaces it first. Its HealthChanges are
+// delivered in either case.
+func (s *Sender) SendStatus(status protocol.GatewayStatus) {
+	if replaced := s.session.status; replaced != nil {
+		status.HealthChanges = append(replaced.HealthChanges, status.HealthChanges...)
+	}
+	s.session.status = &status
+}
 
 // OpenFlow starts a flow whose first payload has number sequence in segment.
 func (s *Sender) OpenFlow(
