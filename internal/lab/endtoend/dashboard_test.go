@@ -127,6 +127,16 @@ func TestDashboardShowsTheFarm(t *testing.T) {
 		p.waitForText("#legend-band", "Mean and range per 10 seconds")
 		p.click(`#ranges [value="86400000"]`)
 		p.waitForText("#legend-band", "Mean and range per 600 seconds")
+		p.typeText("#colour-channel", "speed")
+		p.waitForText("#colour-scale", `\S+ ± \S+ rpm \S+ ± \S+ rpm`)
+		waitUntil(t, func() error {
+			const listShares = `[...document.querySelectorAll(".coloured")].map((e) => e.style.getPropertyValue("--share"))`
+			if shares := evaluate[[]string](p, listShares); !slices.Contains(shares, "0%") ||
+				!slices.Contains(shares, "100%") {
+				return fmt.Errorf("the tiles have the colours %v, expected both ends of the scale", shares)
+			}
+			return nil
+		})
 		p.typeText("#channel-search", "RPM")
 		p.waitForText("#channels button", "speed")
 	})

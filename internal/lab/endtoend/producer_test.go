@@ -1,4 +1,4 @@
-//go:build faults
+//go:build faults || browser
 
 package endtoend_test
 

@@ -22,7 +22,8 @@ const LOOPBACK_HOSTS = ["localhost", "127.0.0.1", "[::1]"];
  */
 function selectReachableUrls(urls) {
   const reachable = urls.filter((url) => url.startsWith("https:") || LOOPBACK_HOSTS.includes(location.hostname));
-  return reachable.length > 0 ? reachable : [location.origin];
+  // Equal origins must compare equal, whatever the letter case of a host in the plan.
+  return reachable.length > 0 ? reachable.map((url) => new URL(url).origin) : [location.origin];
 }
 
 /**
