@@ -135,7 +135,8 @@ func (p *Printer) printSite(replicas map[string]*apiv1.SiteStatus) (isReady bool
 }
 
 func describeModel(model *apiv1.ModelStatus) string {
-	text := fmt.Sprintf("%d devices with the %d channels of %s: ", model.DeviceCount, model.ChannelCount, model.FirstDevice)
+	text := fmt.Sprintf("%d devices with the %d channels of %s: ",
+		model.DeviceCount, model.ChannelCount, model.FirstDevice)
 	if model.Model == "" {
 		text += "none"
 	} else {
@@ -143,7 +144,8 @@ func describeModel(model *apiv1.ModelStatus) string {
 			model.ModelLaneCount, model.LaneCount)
 	}
 	if model.TrainingNode != "" {
-		text += fmt.Sprintf("; training %s on %s", formatEnum(model.TrainingState, "TRAINING_STATE_"), model.TrainingNode)
+		text += fmt.Sprintf("; training %s on %s",
+			formatEnum(model.TrainingState, "TRAINING_STATE_"), model.TrainingNode)
 	}
 	if model.TrainingReason != "" {
 		text += ": " + model.TrainingReason

@@ -49,7 +49,8 @@ func TestTrainedSiteSendsFewerBytesThroughAFailover(t *testing.T) {
 	expectModelInUse(t, trained, options.Models)
 	expect.Equal(t, "keyframes", trained.Status.Keyframes, cold.Status.Keyframes)
 	if trained.Status.FrameBytes >= cold.Status.FrameBytes {
-		t.Errorf("frames took %d bytes with the model and %d without", trained.Status.FrameBytes, cold.Status.FrameBytes)
+		t.Errorf("frames took %d bytes with the model and %d without",
+			trained.Status.FrameBytes, cold.Status.FrameBytes)
 	}
 }
 

@@ -28,9 +28,8 @@ type smallModelKey struct {
 var smallModels sync.Map
 
 func getSmallModel(key smallModelKey) (map[schema.Hash][]byte, error) {
-	type getter = func() (map[schema.Hash][]byte, error)
-	get, _ := smallModels.LoadOrStore(key, getter(sync.OnceValues(key.trainModel)))
-	return get.(getter)()
+	get, _ := smallModels.LoadOrStore(key, sync.OnceValues(key.trainModel))
+	return get.(func() (map[schema.Hash][]byte, error))()
 }
 
 // trainModel uses the true readings, which is cheaper than history and does no harm to a test of safety.

@@ -70,7 +70,8 @@ func (f *fixture) saveRows(duration time.Duration, amplitude float64, level uint
 					qualities, values = rows.AppendRow(f.nowMs + f.offsetMs)
 				}
 				step := float64(f.nowMs-startMs) / 100
-				qualities[column], values[column] = schema.Good, schema.FloatValue(amplitude*math.Sin(step*step+float64(column)))
+				reading := amplitude * math.Sin(step*step+float64(column))
+				qualities[column], values[column] = schema.Good, schema.FloatValue(reading)
 			}
 		}
 		var payload []byte
@@ -87,7 +88,8 @@ func (f *fixture) saveRows(duration time.Duration, amplitude float64, level uint
 func (f *fixture) pollNewTrainer(options Options) twin.ModelStatus {
 	options.Node, options.Logger = "twin-1", slog.New(slog.DiscardHandler)
 	options.MinHistory, options.Effort = 10*time.Minute, 0.01
-	New(f.site, func(command []byte) { f.apply(twin.Input{ModelCommands: [][]byte{command}}) }, options).Poll(f.t.Context())
+	propose := func(command []byte) { f.apply(twin.Input{ModelCommands: [][]byte{command}}) }
+	New(f.site, propose, options).Poll(f.t.Context())
 	return f.site.ListModels()[0]
 }
 
@@ -104,11 +106,11 @@ func TestTrainerWaitsForHistoryAndRetrainsAfterAStorm(t *testing.T) {
 	f := newFixture(t)
 	f.saveRows(9*time.Minute, 0.1, 0)
 	status := f.pollNewTrainer(Options{})
-	expect.Equal(t, "early state", []any{status.Training.State, status.Hash}, []any{twin.TrainingWaiting, codec.ModelHash(0)})
+	expect.Equal(t, "is waiting", status.Training.State == twin.TrainingWaiting && status.Hash == 0, true)
 
 	f.saveRows(11*time.Minute, 0.1, 0)
 	status = f.pollNewTrainer(Options{IsDisabled: true})
-	expect.Equal(t, "disabled", []any{status.Training.State, status.Hash}, []any{twin.TrainingDisabled, codec.ModelHash(0)})
+	expect.Equal(t, "is disabled", status.Training.State == twin.TrainingDisabled && status.Hash == 0, true)
 	first := f.pollNewTrainer(Options{})
 	expect.Equal(t, "is trained", first.Training.State == twin.TrainingIdle && first.Hash != 0, true)
 

@@ -76,7 +76,8 @@ type modelPart struct {
 func readModelPart(reader *wire.Reader) modelPart {
 	return modelPart{
 		hash: codec.ModelHash(reader.ReadUint64()), size: int(reader.ReadUvarintMax(codec.MaxModelSize)),
-		offset: int(reader.ReadUvarintMax(codec.MaxModelSize)), origin: readModelOrigin(reader), data: reader.ReadRest(),
+		offset: int(reader.ReadUvarintMax(codec.MaxModelSize)), origin: readModelOrigin(reader),
+		data: reader.ReadRest(),
 	}
 }
 

@@ -143,7 +143,8 @@ func (s *Site) saveModel(hash codec.ModelHash, data []byte, origin ModelOrigin) 
 	}
 	s.models.records = append(s.models.records, saved)
 	for _, device := range s.devices {
-		if device.info != nil && device.info.Schema.Hash == saved.schemaHash && device.owner.incarnation != noIncarnation {
+		if device.info != nil && device.info.Schema.Hash == saved.schemaHash &&
+			device.owner.incarnation != noIncarnation {
 			s.sendControls(device)
 		}
 	}

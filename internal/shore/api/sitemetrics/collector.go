@@ -135,7 +135,8 @@ func (e emitter) emitGateway(gateway *apiv1.Gateway) {
 
 func (e emitter) emitModel(model *apiv1.ModelStatus) {
 	if model.Age != nil {
-		e.emitGauge("model_age_seconds", "Time since the channel list's model was saved.", model.Age.AsDuration().Seconds())
+		e.emitGauge("model_age_seconds", "Time since the channel list's model was saved.",
+			model.Age.AsDuration().Seconds())
 	}
 	e.emitGauge("model_live_lanes", "Live lanes with the channel list.", float64(model.LaneCount))
 	e.emitGauge("model_used_lanes", "Live lanes whose last frame used the model.", float64(model.ModelLaneCount))
