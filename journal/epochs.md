@@ -117,6 +117,13 @@ And a narrowing that came with such an old sample was announced as effective bef
 
 The real-process test found that a device's first epoch counted the rows of a truncated file as lost twice.
 
+One seed of 3,400 more had four divergences after a recovery from an isolated leader. Its log ended in an entry that it had
+appended after its successor was elected. The gateway had truncated that block's chunk indexes against the successor's
+acknowledgements, so they aliased when the recovery committed it: frames were decoded against the wrong state, with only the
+checksum in the way. A recovery therefore discards a former leader's unconfirmed entries. Two simpler rules were wrong.
+Discarding a follower's would lose acknowledged entries, because it learns of a commit later. Cutting at the stored commit index
+would discard entries whose history is in the store, because that index is written lazily; hence the unsynced applied index.
+
 ## Result
 
 `bench --workload disaster --devices 150` restores a 35 s old backup and later recovers from a replica that is

@@ -109,3 +109,22 @@ func TestLaterRecoveryOutranksAnIndependentEarlierOne(t *testing.T) {
 		expect.NoError(t, err, result.Err(), farm.Close())
 	}
 }
+
+// An isolated leader still appends blocks, whose truncated chunk indexes rely on its successor's acknowledgements.
+// Run fails on the divergences that follow if a recovery from its disk commits them.
+func TestRecoveryDiscardsADeposedLeadersUnconfirmedEntries(t *testing.T) {
+	for seed := range uint64(24) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			farm := expect.Must(workload.Open(workload.Options{Name: "storm", DeviceCount: 3, Duration: 6 * time.Second}))
+			link := linkemu.Conditions{RateKbps: 4000, DelayMs: 5, DuplicatePercent: 5, LossPercent: 20, LossBurst: 4}
+			isolatedS, downS := workload.Seconds(1), workload.Seconds(0.5)
+			scenario := workload.Scenario{DurationS: 6, Link: link, Events: []workload.Event{
+				{AtS: 2, Action: workload.ActionIsolate, Target: workload.TargetActiveReplica, ForS: &isolatedS},
+				{AtS: 4, Action: workload.ActionRecover, Target: workload.TargetAllReplicas, AgeS: 1.65, ForS: &downS},
+			}}
+			result, err := Run(t.Context(), Options{Workload: farm, Scenario: scenario, Seed: seed})
+			expect.NoError(t, err, result.Err(), farm.Close())
+		})
+	}
+}

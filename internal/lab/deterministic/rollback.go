@@ -70,8 +70,7 @@ func (s *simulation) forceRecovery(fs *vfs.MemFS) error {
 		if log == nil || log.Snapshot.Index == 0 {
 			return errors.New("a ready replica has no data on its disk")
 		}
-		core.ForceRecovery(log, s.getTrueTimeMs(), s.random.Uint32())
-		return nil
+		return core.ForceRecovery(log, s.getTrueTimeMs(), s.random.Uint32())
 	})
 }
 

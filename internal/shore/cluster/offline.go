@@ -41,8 +41,7 @@ func ForceRecovery(directory, site string) error {
 		if log == nil || log.Snapshot.Index == 0 {
 			return fmt.Errorf("%s holds no data of site %q", directory, site)
 		}
-		core.ForceRecovery(log, time.Now().UnixMilli(), rand.Uint32())
-		return nil
+		return core.ForceRecovery(log, time.Now().UnixMilli(), rand.Uint32())
 	})
 }
 

@@ -46,8 +46,8 @@ func (a *applier) dispatchEntries(m *raftpb.Message) {
 		}
 		a.dispatched.Position = storage.Position{Term: entry.GetTerm(), Index: entry.GetIndex()}
 	}
-	respond := r.raft.newResponder(m)
-	a.submitUpdate(a.dispatched, func() error { return a.applyEntries(entries) }, func() {
+	respond, log := r.raft.newResponder(m), r.log
+	a.submitUpdate(a.dispatched, func() error { return a.applyEntries(log, entries) }, func() {
 		if len(entries) > 0 {
 			a.era = entries[len(entries)-1].Era
 		}
@@ -69,8 +69,11 @@ func (a *applier) appendEntry(entries []Entry, entry *raftpb.Entry) ([]Entry, er
 }
 
 // applyEntries runs in a job.
-func (a *applier) applyEntries(entries []Entry) error {
+func (a *applier) applyEntries(log *storage.Log, entries []Entry) error {
 	for _, entry := range entries {
+		if err := log.MarkApplied(entry.Index); err != nil {
+			return err
+		}
 		if err := a.machine.Apply(entry); err != nil {
 			return fmt.Errorf("entry %d: %w", entry.Index, err)
 		}

@@ -136,11 +136,19 @@ func AdoptBackup(log *storage.Log, name string, snapshot storage.Snapshot, rando
 // ForceRecovery makes the stopped replica that owns log the only voter of a new lineage, which
 // the other replicas then copy. Whatever they committed without this replica is lost. wallMs lets
 // this recovery outrank an earlier one on another node, which log does not know of.
-func ForceRecovery(log *storage.Log, wallMs int64, random uint32) {
+func ForceRecovery(log *storage.Log, wallMs int64, random uint32) error {
+	// A deposed leader appends commands that rely on what its successor has acknowledged, which this log
+	// lacks. A follower's entries are on a quorum, and can have been acknowledged before it learned so.
+	if isFollower := log.Last.Term == log.CurrentTerm && log.Vote != log.MemberID; !isFollower {
+		if err := log.DiscardUnconfirmed(); err != nil {
+			return err
+		}
+	}
 	const maxRankS = 1<<32 - 1<<16
 	rank := max(log.Lineage.Generation>>32+1, uint64(min(max(wallMs/1000, 0), maxRankS)))
 	log.Lineage.Generation = rank<<32 | uint64(random)
 	log.Commit = log.Last.Index
 	log.Snapshot.Membership = storage.Membership{Index: log.Last.Index, Voters: []uint64{log.MemberID}}
 	log.MarkChanged()
+	return nil
 }

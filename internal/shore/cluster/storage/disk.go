@@ -29,6 +29,7 @@ const maxOpenFiles = 74
 
 // The first byte of each key.
 const (
+	keyApplied  = 'a'
 	keyClock    = 'c'
 	keyLog      = 'l'
 	keyMetadata = 'm'
@@ -178,9 +179,9 @@ func (d *Disk) load() error {
 	}
 	err = scanPrefix(d.db, []byte{keyMetadata}, nil, func(site, value []byte) (bool, error) {
 		metadata, err := parseMetadata(value)
-		d.logs = append(d.logs,
-			&Log{Metadata: metadata, Site: string(site), disk: d, durableIndex: metadata.Last.Index})
-		return true, err
+		log := &Log{Metadata: metadata, Site: string(site), disk: d, durableIndex: metadata.Last.Index}
+		d.logs = append(d.logs, log)
+		return true, errors.Join(err, log.loadMarkedIndex())
 	})
 	if err != nil {
 		return err
@@ -234,6 +235,7 @@ func (d *Disk) DeleteLog(log *Log) {
 	d.logs = slices.DeleteFunc(d.logs, func(other *Log) bool { return other == log })
 	d.deletePrefix(getSitePrefix(keyLog, log.Site))
 	d.deletePrefix(getSitePrefix(keyStore, log.Site))
+	d.deletePrefix(getSitePrefix(keyApplied, log.Site))
 	_ = d.batch.Delete(getMetadataKey(log.Site), nil) // a batch without an index cannot fail
 }
 

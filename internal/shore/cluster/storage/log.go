@@ -33,6 +33,8 @@ type Log struct {
 	// the write in flight.
 	durableIndex, sealedIndex uint64
 	changed                   bool
+	// markedIndex is that of the highest MarkApplied so far, which can exceed the stored commit index.
+	markedIndex uint64
 }
 
 // MarkChanged includes Metadata in the disk's next write.
