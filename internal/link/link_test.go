@@ -40,14 +40,14 @@ func (s *stream) HandleDirective(payload []byte) {
 
 // fixture checks at every step that delivery is exact and in order, and that it precedes "saved".
 type fixture struct {
-	t              *testing.T
-	now            time.Duration
-	random         *rand.Rand
-	sender         *send.Sender
-	shore          *linksim.Shore
-	streams        map[protocol.SegmentID]*stream
-	open           []*stream
-	forgottenCount int
+	t            *testing.T
+	now          time.Duration
+	random       *rand.Rand
+	sender       *send.Sender
+	shore        *linksim.Shore
+	streams      map[protocol.SegmentID]*stream
+	open         []*stream
+	restartCount int
 }
 
 func newFixture(t *testing.T, conditions linkemu.Conditions, seed uint64) *fixture {
@@ -68,7 +68,7 @@ func (f *fixture) SetReplicaConnected(index int, isConnected bool) {
 func (f *fixture) HandleDatagram(now time.Duration, index int, datagram []byte) error {
 	err := f.sender.HandleDatagram(now, index, datagram)
 	if errors.Is(err, send.ErrSessionDropped) {
-		f.forgottenCount++
+		f.restartCount++
 		return nil
 	}
 	return err
@@ -95,7 +95,8 @@ func (f *fixture) openStream(class link.Class) *stream {
 	if err != nil {
 		f.t.Fatal(err)
 	}
-	s.flow, f.streams[s.id], f.open = flow, s, append(f.open, s)
+	s.flow, f.streams[s.id] = flow, s
+	f.open = append(f.open, s)
 	return s
 }
 
@@ -228,7 +229,7 @@ func TestLargestPayloadAndLargeDirectiveArrive(t *testing.T) {
 	f.expectSaved()
 }
 
-func TestForgottenSenderStartsAgain(t *testing.T) {
+func TestSenderStartsAgainAfterItsSessionIsDropped(t *testing.T) {
 	f := newFixture(t, linkemu.DefaultConditions(), 1)
 	old := f.openStream(link.High)
 	f.write(old, 10)
@@ -236,8 +237,8 @@ func TestForgottenSenderStartsAgain(t *testing.T) {
 	f.shore.Demux = receive.NewDemux()
 	f.write(old, 10)
 	f.run(3 * time.Second)
-	if f.forgottenCount != 1 || old.flow.GetFirstUnsaved() != 1 {
-		t.Fatalf("the Sender restarted %d times and saved %d payloads; expected 1 and 1", f.forgottenCount,
+	if f.restartCount != 1 || old.flow.GetFirstUnsaved() != 1 {
+		t.Fatalf("the Sender restarted %d times and saved %d payloads; expected 1 and 1", f.restartCount,
 			old.flow.GetFirstUnsaved())
 	}
 	f.open = nil

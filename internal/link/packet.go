@@ -26,7 +26,7 @@ const (
 
 // Identity names the state that a Demux keeps for one Sender.
 type Identity struct {
-	// Incarnation is drawn at random, and again whenever the Demux has forgotten the Sender.
+	// Incarnation is drawn at random, and again whenever the Demux has dropped the session.
 	Incarnation uint64
 	// SessionID is the cluster time at which the Demux created the state, or 0 until the Sender
 	// has learned it. It keeps old blocks out of state that was dropped and created again.

@@ -10,6 +10,9 @@ import (
 // The backfill rate is a share of the capacity.
 const (
 	minBackfillShare = 0.1
+	// minBackfillRate, in bytes per second, is that share of 4 Mbps. Shore can always apply it, so on a
+	// slower link its delay is no reason to leave capacity unused.
+	minBackfillRate = 50_000
 	// The share grows by backfillGrowth per backfillStep until shore first falls behind, and by
 	// backfillIncrement afterwards. backfillStep exceeds the round trip.
 	backfillStep      = 700 * time.Millisecond
@@ -55,7 +58,9 @@ func (l *backfillLimiter) update(now time.Duration, capacity float64, isBusy boo
 	l.Refill(now, l.getRate(capacity))
 }
 
-func (l *backfillLimiter) getRate(capacity float64) float64 { return min(l.share*capacity, l.maxRate) }
+func (l *backfillLimiter) getRate(capacity float64) float64 {
+	return min(max(l.share*capacity, minBackfillRate), capacity, l.maxRate)
+}
 
 // observeDelay takes the primary replica's apply delay.
 func (l *backfillLimiter) observeDelay(now, delay time.Duration, capacity float64) {

@@ -17,6 +17,9 @@ const (
 	// utilization leaves part of the configured rate to the standby gateway and to handshakes.
 	utilization     = 0.99
 	bytesPerKilobit = 1000 / 8
+	// standbyRate, in bytes per second, is what a standby sends: an empty packet to each replica, and a
+	// status. Below 180 kbps it exceeds what utilization leaves.
+	standbyRate = 4 * (link.PacketOverhead + 3)
 	// outageTimeout is how long no ready replica may acknowledge a new packet before the link is
 	// down. It exceeds an election, and the detection of a dead replica plus a round trip.
 	outageTimeout = 1500 * time.Millisecond
@@ -97,7 +100,8 @@ type Counters struct {
 // NewSender returns a Sender without paths.
 func NewSender(options SenderOptions) *Sender {
 	s := &Sender{options: options, random: rand.New(rand.NewChaCha8(options.Seed)), progressTime: -outageTimeout}
-	ceiling := float64(options.RateKbps) * bytesPerKilobit * utilization
+	rate := float64(options.RateKbps) * bytesPerKilobit
+	ceiling := max(min(rate*utilization, rate-standbyRate), rate/2)
 	s.estimator = capacity.NewEstimator(ceiling)
 	s.session, s.backfill.maxRate = newSenderSession(s.random.Uint64()), ceiling
 	s.downloadRate.share = initialDownloadShare
