@@ -212,8 +212,8 @@ func (p *plan) restore() {
 	threshold := 1 - margin
 	for index, item := range slices.Backward(stages) {
 		for _, next := range p.listRestorations(item) {
-			// A lane that alone exceeds the link must not keep all others degraded.
-			if p.getRate(item.priority, next.lane, next.step) > p.rate*targetLoad {
+			// A lane that cannot get a turn must not keep all others degraded. It keeps its cheapest step meanwhile.
+			if next.lane.Shed && (item.action != shed || !p.canTakeTurn(item.priority, next)) {
 				continue
 			}
 			if p.getLoad(item) > threshold || !p.hasRoom(item, next) {
@@ -224,6 +224,15 @@ func (p *plan) restore() {
 		}
 		p.stageCount = min(p.stageCount, index)
 	}
+}
+
+// canTakeTurn reports whether a shed lane would fit if it were the only live one of its priority and the lower ones.
+func (p *plan) canTakeTurn(priority schema.Priority, resumption change) bool {
+	rate := p.getRate(priority, resumption.lane, resumption.step)
+	for _, total := range p.demands[:priority] {
+		rate += total.rate
+	}
+	return rate <= p.rate
 }
 
 func (p *plan) hasRoom(item stage, next change) bool {
