@@ -1,5 +1,99 @@
 # The allocator: when to widen
 
+The first part describes the present allocator. The second, from [The problem](#the-problem) on, is the history of the one that it
+replaced, which guessed demand from old frames. All figures are from simulated turbines in virtual time, and `storm` is seed 1 with
+one kill of the leader. [overload-late-encoding.md](overload-late-encoding.md) has the roofline and the requests.
+
+# Part 1: stages and one margin
+
+## Starting a stage and sizing it are different questions
+
+"The first step at which every deadline is met" keeps the buffer full at every step: at some middle level the backlog grows to the
+lag limit, and when the peak arrives no time is left to hold `max_bound`. So a *kind* of degradation starts only when the deadlines
+demand it, and once started it is sized so that the backlog drains. The lag limit is thus a buffer twice: before the first widening,
+which sets the nominal rate, and before the first decimation, which sets the minimum rate.
+
+| Constant | Value | From |
+| --- | --- | --- |
+| `margin` | 0.1 | Chosen once and never tuned. Degrade above 1, restore below 0.9, both up to 0.95 |
+| `intervalRange` | 4 | The shortest frame, the look-ahead and the time to drain; derived in overload-late-encoding.md |
+| Usual backlog | a third of the interval | Between the 2 s frames of an idle link and the half interval of a full one |
+| Immediate widening | a load of 2 | The buffer then fills within one lag limit |
+| `maxMissProbability` | 0.1% | The staleness that `high` is allowed |
+| `typicalLossRate` | 1% | The link's specification |
+| A turn, and the holds of leases and copies | the longest lag limit | |
+| `reportTimeout` | two report intervals | |
+| `tiers` | 5 rows | The old table's 9, as shares of the lag limits |
+
+## When to widen first
+
+| Look-ahead of the backlog test | `storm` at 1,100 kbps |
+| --- | --- |
+| A whole lag limit | widened, at a wait of 5 s |
+| Half | widened |
+| 0.4 and 0.2 | nominal |
+| **A quarter**, with 2 s frames on an idle link | nominal, and at 1,070 too |
+
+With a quarter, `surge` reached subscribers widened after 0.74 s. Widening at once above a load of 2 made that 0.55 s, of which about
+0.33 s is the link and up to 0.1 s the checker's sampling. A faster rate estimate (200 ms for 300) changed nothing.
+
+## When to decimate
+
+| Test | Result |
+| --- | --- |
+| The backlog cannot meet its deadlines | Decimated at 365 kbps with the oldest lane 5.7 s old. `high` is two thirds of that load, so 3% of error in it is 10% of the buffer |
+| The same, by a margin of 10% or 20% | Still decimated at 362: for seconds after the onset the reports are up to 25% too high |
+| Only when a lane is late | `normal` fresh for 90% at 255 kbps: the lanes were all due together, and it took seconds to serve them |
+| **The next frames, by their real deadlines** | Passes at 360; `low` fresh for 99.8% at 255 |
+
+My first loads treated the backlog as a fluid with evenly spread deadlines. After a start, a stall or a run of short frames the lanes are
+all the same age, and the fluid said 0.85 while they were 13 s old. The deadlines are since counted in eight buckets, both for this test
+and for the span of a frame. The spans alone, from fluid to buckets, took `normal` at 1,100 kbps from 99.0% fresh to 100%.
+
+Shedding needs a real late lane of that priority or a higher one. Without that condition one allocation went through all nine stages on
+a transient estimate, and shed `high` at 128 kbps although a longer interval would have kept it fresh.
+
+## `high`'s interval
+
+It is the lag limit less one repair. At 1% loss a repair may be late by 5% of the interval for 0.05% of staleness, which keeps eight
+rows per frame when the link's estimate of a repair is a little over 1.2 s. Requests are made just after the last whole row.
+
+Where a repair takes longer than the limit, as with 600 ms each way, a loss is stale for `interval + repair - limit`, so the stale
+*share* does not fall with a shorter interval. The old floor of 500 ms then only doubled the cost of decimated frames.
+
+On 12 lossy draws of 100 turbines, reserving one copy raised `high` from 98.09% to 98.51% fresh, and two draws from no service to the
+minimum. It cost `normal` 4 points of nominal time. I did not let the copy decimate or shed the others: on `backup-link` that would,
+by calculation, make all of them stale to take `high` from 99% to 99.9%.
+
+## Oscillation
+
+Lanes that are widened within 5 s of a narrowing number 500 to 1,200 in `storm` near the minimum rate, where the old allocator had
+none. They follow the storm, when a frame at `max_bound` has a few bytes and says little about nominal bounds.
+
+| Attempt | Oscillations at 128 / 140 / 355 to 360 kbps |
+| --- | --- |
+| One calibration for all levels | 3,216 / 2,868 / 1,131 |
+| Restoring only after 1.25 s of room (dropped: larger steps, and `low` staler at 128) | 2,151 / 3,005 / 1,428 |
+| A calibration per level | 1,197 / 1,575 / 1,177 |
+
+That is not solved. Narrowing one level per measured frame would be the next attempt.
+
+## Found by the text scenarios
+
+Restoration stopped at the first lane without room, so one lane larger than the link kept the whole farm degraded. My first fix skipped it,
+and then restored its level while it was shed, after which it could never fit again. Of 126 single-operator mutations of the package, six
+survived the first scenarios, and three more scenarios were added for them.
+
+## What limits the rest
+
+| Case | Limit |
+| --- | --- |
+| Survival below about 140 kbps | A one-row `high` frame every 0.6 to 0.7 s leaves the others too little at the peak, and a start takes 11 s of the link |
+| `high` nominal below about 265 kbps | `high` alone takes 230 of the 236 kbps that 255 leave, for the seconds in which its predictors learn |
+| The first widened value after a drop from 4,000 to 260 kbps | The decision follows within 1 s, but the repairs of what the link's queue dropped take 2 to 3 s more |
+
+# Part 2: the previous allocator
+
 ## The problem
 
 The two main numbers pull in opposite directions. The nominal link rate is lowest if widening comes as late as possible, with the

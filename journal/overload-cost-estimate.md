@@ -44,3 +44,10 @@ undecimated ones. A lane is since decimated only if that saves bytes.
 
 Not built: a site-wide correction by the ratio of real to estimated frames, which the gateway sees within a tick. It would remove
 most of the lag in the table. By calculation it is worth 2 to 3% of the minimum link rate.
+
+## One gain per level
+
+A frame at `max_bound` in calm weather has a few bytes, and solving the model for its gain multiplies the error by 16 at nominal bounds.
+Restored lanes cost from 0.4 to 2 times their estimate. Each level has its own gain since: a frame sets that of its level and the wider
+ones, and a narrower one's with half the weight per level. That halved the oscillations at 128 and 140 kbps and raised `low` at 140 from
+98.99% to 99.56% fresh. The fixed size decays after 30 s without a frame, or a lane that was shed for a burst would never be tried again.

@@ -7,7 +7,7 @@ draws above 1000 were not used. "Fresh" is the share of stream-seconds under the
 
 Frames were encoded on a timer and then queued at the gateway for up to 5.6 s, where nothing could change them. Every decision
 therefore had to be made seconds early, from frames that were up to 4 s old, and 39 constants made up for that
-([overload-allocator.md](overload-allocator.md), first part). On 128 kbps `storm` kept `normal` fresh for 58% of the time and `low` for
+([overload-allocator.md](overload-allocator.md), part 2). On 128 kbps `storm` kept `normal` fresh for 58% of the time and `low` for
 51%, with lags of 57 s.
 
 ## Roofline at 128 kbps
@@ -49,7 +49,7 @@ buffer gained: the square root of 2 x 48 kbit x 12 s / 200 kbps is 2.4 s.
 ## Against a timer
 
 The alternative has the same reports, stages and decimation, but requests each frame when its interval is over (4 s for the others),
-whatever the link holds. Its waits include the link's queue. It is `encodesOnTimer` in 25ae9c8 and 35babff, and was removed in REMOVED.
+whatever the link holds. Its waits include the link's queue. It is `encodesOnTimer` in 25ae9c8 and 35babff, and was removed in 9917567.
 
 | 24 draws (21 to 44), 100 turbines | `high` fresh | `normal` fresh | `low` fresh | `normal` fresh and complete | Announcements |
 | --- | --- | --- | --- | --- | --- |
@@ -57,10 +57,17 @@ whatever the link holds. Its waits include the link's queue. It is `encodesOnTim
 | Timer | 98.17 | 99.21 | 99.35 | 98.2 | 19,899 |
 | **Late** | 97.92 | 99.72 | 99.70 | 99.1 | 19,432 |
 
-TIMERSTORM
+| `storm`, 600 turbines | Timer | Late |
+| --- | --- | --- |
+| 140 kbps: `high`, `normal`, `low` fresh | 99.99, 99.54, 99.55 | 99.92, 99.90, 99.46 |
+| 265 kbps: `normal` fresh; oscillations | 99.95; 2,172 | 99.65; 74 |
+| 360 kbps: service; `normal` lag, p99 | minimum; 9.2 s | minimum; 8.9 s |
+| Announcements in these three runs | 31,043 | 30,786 |
 
-Most of the gain over the old design comes from the reports and from decimation. Late encoding then more than halves what is still
-stale in the other lanes. `high`'s figure in these draws is set by loss and fades; single draws differ by up to 7 points in either
+Most of the gain over the old design comes from the reports and from decimation. On `storm` the two variants reach the same service at
+every rate that I tried, which I had not expected: with good reports the timer's queue is also sized correctly. They differ when the
+link changes, because a queue of frames cannot be widened afterwards. Over the draws late encoding more than halves what is still
+stale in the other lanes, and it needs no timers or phases on the devices, so it was kept. `high`'s figure in these draws is set by loss and fades; single draws differ by up to 7 points in either
 direction, so the difference between the last two rows is noise.
 
 ## What went wrong

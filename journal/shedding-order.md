@@ -24,3 +24,8 @@ discount its bytes also caused more shedding: 473 lanes instead of 155 at 70 kbp
 
 We chose freshness over a prompt announcement, since a value is flagged stale by its age anyway. The order holds per device. For the whole site it
 would need all 600 devices' keyframes first, 36 kB. Only delaying `high`'s announcement, with no keyframes, was not built: it would wait for the whole backlog.
+
+## With late encoding
+
+The lower lanes have no backlog of frames any more, so their announcements are ordinary empty frames in their own segments, and `high`'s
+waits until those are saved. The keyframes and the link's reordering for them were removed.

@@ -75,12 +75,18 @@ func TestGatewayKeepsTheStepOfADeviceThatItTakesOverUntilThereIsRoom(t *testing.
 
 func TestFullPacketsDoNotShortenTheHighInterval(t *testing.T) {
 	t.Parallel()
-	s := newTestSite(t, makeConditions(383), 1, 600)
-	s.sampleBits = 6
-	for range 45 {
-		s.run(time.Second)
-		if interval := s.cores[0].allocation.Schedules[schema.High].Interval; interval < 800*time.Millisecond {
-			t.Fatalf("at %v the interval is %v, expected at least 800 ms", s.now, interval)
+	// From a measured loss of 1.73% on, the link plans a further copy of each repair, which does shorten it.
+	const maxLossRate = 0.017
+	for _, lossPercent := range []float64{0, 1} {
+		s := newTestSite(t, linkemu.Conditions{RateKbps: 383, DelayMs: 300, LossPercent: lossPercent}, 1, 600)
+		s.sampleBits = 6
+		for range 45 {
+			s.run(time.Second)
+			core := s.cores[0]
+			interval := core.allocation.Schedules[schema.High].Interval
+			if interval < 800*time.Millisecond && core.sender.GetLossRate() < maxLossRate {
+				t.Fatalf("%v%% loss: at %v the interval is %v, expected at least 800 ms", lossPercent, s.now, interval)
+			}
 		}
 	}
 }

@@ -138,6 +138,9 @@ func (p *plan) buildResult() Result {
 	span := p.chooseSpan()
 	for priority := range schema.Priority(schema.PriorityCount) {
 		interval := p.getInterval(chosen, priority)
+		if priority == schema.High {
+			interval = p.roundToRows(interval)
+		}
 		result.Schedules[priority] = Schedule{
 			Interval: convertSeconds(interval), MaxInterval: convertSeconds(p.maxIntervals[priority]),
 			Span: p.limitSpan(priority, span),

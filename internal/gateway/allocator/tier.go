@@ -1,6 +1,7 @@
 package allocator
 
 import (
+	"math"
 	"time"
 
 	"twinsync.example/twinsync/internal/schema"
@@ -30,6 +31,20 @@ func (p *plan) getInterval(item tier, priority schema.Priority) float64 {
 		share = item.highShare
 	}
 	return min(share*p.limits[priority].Seconds(), p.maxIntervals[priority])
+}
+
+// roundToRows shortens High's interval to just after its last whole row. Waiting longer adds lag and no row.
+func (p *plan) roundToRows(interval float64) float64 {
+	const jitterShare = 0.125 // of a row's period
+	var rowRate float64
+	for _, lane := range p.input.Lanes[schema.High] {
+		rowRate += lane.Report.RowRate / float64(len(p.input.Lanes[schema.High]))
+	}
+	rowCount := math.Floor(rowRate * interval)
+	if rowCount < 1 {
+		return interval
+	}
+	return min(interval, (rowCount+jitterShare)/rowRate)
 }
 
 // getTierLoad returns the sustained load plus that of the tier's extra frames and copies.
