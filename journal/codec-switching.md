@@ -38,6 +38,17 @@ The limit is not a guarantee. One device's cost varies by about 2% with the inpu
 days returns to what it learned in its first 30 s. In the first 10 s of decimation the same model costs 6% more than none, and nothing later.
 A pump lane of 2 bits per row paid 8% for naming a model that gained nothing, so the first switch must also earn the hash's 64 bits.
 
+The unit test first limited each lane of one seed to 5%. That seed reached 5.9%, and the test was changed to the mean of six. A review measured
+the test's synthetic device on 30 seeds, with a fair-weather model and the `normal` lane widened in the front:
+
+| Fair weather before the front | `normal` lane: mean, worst, seeds over 5% | Both lanes: mean, worst, seeds over 5% |
+| --- | --- | --- |
+| 10 frames | +2.8%, +7.6%, 6 | +0.9%, +2.8%, 0 |
+| 40 frames | +9.1%, +13.3%, 28 | +3.2%, +7.0%, 3 |
+
+One lane of one seed is too noisy to test, but the mean alone limited no device, and the short lead-in hid the usual case. The tests now also limit
+every device's total, and the site's total after the longer lead-in. The 5% holds for a site's payload, and not for its widened lanes alone.
+
 ## The cost of comparing
 
 With spare capacity a lane sends each row at once, and comparing each of those frames took 3,250 ns per reading: 1.6 cores for the demo's 600

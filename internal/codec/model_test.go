@@ -39,28 +39,52 @@ func TestTrainedModelSavesBits(t *testing.T) {
 	checkCost(t, "look-ahead", referring[schema.Normal], 0.97*greedy[schema.Normal])
 }
 
+// measureFront returns each lane's cost in a front that follows calmFrameCount frames of fair weather.
+func measureFront(t *testing.T, model *Model, seed uint64, calmFrameCount int, level uint8) [2]float64 {
+	t.Helper()
+	s := newSite(model, seed)
+	s.gain = 0.3
+	s.measure(t, calmFrameCount, schema.Parameters{})
+	s.gain = 12
+	return s.measure(t, 20, schema.Parameters{Level: level})
+}
+
+// Which inputs the adaptive predictor happens to choose moves one lane's cost by about 2%. The limit therefore
+// applies to every device's total, and to each priority's total over the devices.
 func TestBadModelCostsLittleMoreThanNone(t *testing.T) {
 	for name, history := range map[string]siteSignal{"foreign": {gain: 12, isForeign: true}, "calm": {gain: 0.3}} {
 		data, err := trainTestModel(4, history)
 		model := parseTestModel(t, data, err)
 		for _, level := range []uint8{0, 4} {
-			var bits [2][2]float64
-			// Which inputs the adaptive predictor happens to choose moves one device's cost by about 2%.
-			for run := range 12 {
-				s := newSite([]*Model{nil, model}[run%2], uint64(5+run/2))
-				s.gain = 0.3
-				s.measure(t, 10, schema.Parameters{})
-				s.gain = 12
-				for priority, count := range s.measure(t, 20, schema.Parameters{Level: level}) {
-					bits[run%2][priority] += count / 6
+			label := fmt.Sprintf("%s model, level %d", name, level)
+			var totalWithout, totalWith [2]float64
+			for seed := uint64(5); seed <= 10; seed++ {
+				without, with := measureFront(t, nil, seed, 10, level), measureFront(t, model, seed, 10, level)
+				checkCost(t, fmt.Sprintf("%s, seed %d", label, seed), with[0]+with[1], 1.05*(without[0]+without[1]))
+				for priority := range 2 {
+					totalWithout[priority] += without[priority]
+					totalWith[priority] += with[priority]
 				}
 			}
 			for priority := range 2 {
-				checkCost(t, fmt.Sprintf("%s model, level %d, lane %d", name, level, priority), bits[1][priority],
-					1.05*bits[0][priority])
+				checkCost(t, fmt.Sprintf("%s, lane %d", label, priority), totalWith[priority],
+					1.05*totalWithout[priority])
 			}
 		}
 	}
+}
+
+// The limit holds for the site's total. The widened lanes alone exceed it; see journal/codec-switching.md.
+func TestFairWeatherModelCostsLittleMoreThanNoneAfterLongUse(t *testing.T) {
+	data, err := trainTestModel(4, siteSignal{gain: 0.3})
+	model := parseTestModel(t, data, err)
+	var totalWithout, totalWith float64
+	for seed := uint64(5); seed <= 16; seed++ {
+		without, with := measureFront(t, nil, seed, 40, 4), measureFront(t, model, seed, 40, 4)
+		totalWithout += without[0] + without[1]
+		totalWith += with[0] + with[1]
+	}
+	checkCost(t, "all lanes of 12 devices", totalWith, 1.05*totalWithout)
 }
 
 func TestModelIsReplacedAndWithdrawnWithinASegment(t *testing.T) {
