@@ -23,7 +23,8 @@ func (c *Core) getQueueLimit() float64 {
 
 // requestFrames keeps the link's queue filled. The link serves High first, so the others take no room from it.
 func (c *Core) requestFrames(now time.Duration) {
-	r, schedules, queued := &c.requester, &c.allocation.Schedules, c.measureQueues(now)
+	r, schedules := &c.requester, &c.allocation.Schedules
+	queued := c.measureQueues(now)
 	r.update(now, schedules, c.getPayloadRate())
 	// High gets one more packet, because the others' repairs go first unless it still has one after each packet.
 	packetSize := float64(c.sender.GetPacketSize())

@@ -91,6 +91,20 @@ func TestFullPacketsDoNotShortenTheHighInterval(t *testing.T) {
 	}
 }
 
+func TestP2StandbyProbesLeaveNoQueueOnASlowLink(t *testing.T) {
+	t.Parallel()
+	s := newTestSite(t, linkemu.Conditions{RateKbps: 20, DelayMs: 300}, 1, 40, 0)
+	s.sampleBits = 3
+	s.run(20 * time.Second)
+	before := s.shore.Uplink.GetCounters(s.now, 0).OverflowPackets
+	s.resetMeasurements()
+	s.run(2 * time.Minute)
+	if count := s.shore.Uplink.GetCounters(s.now, 0).OverflowPackets - before; count > 0 {
+		t.Errorf("the link's queue dropped %d packets", count)
+	}
+	s.expectLag(schema.High, 1, 2*time.Second)
+}
+
 func TestP2StandbyTakesOverAtTheFadedRate(t *testing.T) {
 	t.Parallel()
 	for rateKbps, maxLag := range map[float64]time.Duration{
@@ -146,7 +160,8 @@ func TestFastGrowthFromALightLoadToAShortPeakWidensNothing(t *testing.T) {
 		s.sampleBits *= 1.04
 		s.run(testRowPeriod)
 	}
-	if s.run(3 * time.Second); s.changeCount > 0 {
+	s.run(3 * time.Second)
+	if s.changeCount > 0 {
 		t.Errorf("%d allocations changed, expected none because the backlog fits the lag limits", s.changeCount)
 	}
 }
@@ -170,7 +185,8 @@ func TestConnectingDevicesAreNoGrowth(t *testing.T) {
 	for index := range 600 {
 		s.addDevice(s.cores[0], fmt.Sprint("wtg", index), 1)
 	}
-	if s.run(15 * time.Second); s.changeCount > 0 {
+	s.run(15 * time.Second)
+	if s.changeCount > 0 {
 		t.Errorf("%d allocations changed, expected none because the demand fits", s.changeCount)
 	}
 }

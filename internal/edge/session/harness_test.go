@@ -175,7 +175,8 @@ func (h *harness) runGateway() {
 		h.check(err)
 		h.uplink = h.uplink[1:]
 		reply, err := h.connection.Handle(message)
-		if h.check(err); reply != nil {
+		h.check(err)
+		if reply != nil {
 			h.deliver(reply)
 		}
 	}

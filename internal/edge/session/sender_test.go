@@ -71,7 +71,8 @@ func TestGatewaySwitchContinuesSegmentsWithoutAGap(t *testing.T) {
 	h.run(time.Second)
 	h.expectLagBelow("speed", 750*time.Millisecond)
 	h.expectComplete()
-	if h.expectKeyframeCount(3); h.countBackfillRows(first) != 0 {
+	h.expectKeyframeCount(3)
+	if h.countBackfillRows(first) != 0 {
 		t.Errorf("%d rows were backfilled, expected none", h.countBackfillRows(first))
 	}
 }
@@ -154,7 +155,8 @@ func TestFullSpoolIsReportedWhileLiveDataFlows(t *testing.T) {
 	h.connect()
 	h.run(5 * time.Minute)
 	h.expectLagBelow("speed", 750*time.Millisecond)
-	if h.expectComplete(); len(h.shore.Lost) == 0 || h.connection.Status.SpoolLost == 0 ||
+	h.expectComplete()
+	if len(h.shore.Lost) == 0 || h.connection.Status.SpoolLost == 0 ||
 		h.isReportedLost(epochMs+250_000) {
 		t.Errorf("lost ranges %v, status %+v; expected the oldest rows only", h.shore.Lost, h.connection.Status)
 	}
@@ -171,7 +173,8 @@ func TestRefusedDeviceSendsNoFrameAndRetries(t *testing.T) {
 	}
 	h.shore.Refusal = ""
 	h.run(3500 * time.Millisecond)
-	if h.expectLagBelow("speed", 750*time.Millisecond); h.sender.GetRefusal() != "" {
+	h.expectLagBelow("speed", 750*time.Millisecond)
+	if h.sender.GetRefusal() != "" {
 		t.Errorf("refusal %q is left", h.sender.GetRefusal())
 	}
 	h.expectComplete()
@@ -295,7 +298,8 @@ func BenchmarkWriteAt(b *testing.B) {
 		if err = errors.Join(err, h.sender.Handle(h.now, h.getWallMs(), &heartbeat)); h.now%time.Second == 0 {
 			err = errors.Join(err, h.sender.spool.PrepareSync(h.now).Run())
 		}
-		if h.sender.TakeOutput(); err != nil {
+		h.sender.TakeOutput()
+		if err != nil {
 			b.Fatal(err)
 		}
 	}

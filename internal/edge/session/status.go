@@ -46,8 +46,11 @@ type Status struct {
 // GetStatus returns the current state.
 func (s *Sender) GetStatus(now time.Duration) Status {
 	status := Status{
-		Counters: s.counters, Usage: s.spool.GetUsage(), Connected: s.hasHeartbeat && now-s.heartbeatAt < silenceLimit,
-		Accepted: s.control.isAccepted() && s.timeline.mapped, Refusal: s.refusal,
+		Counters:    s.counters,
+		Usage:       s.spool.GetUsage(),
+		Connected:   s.hasHeartbeat && now-s.heartbeatAt < silenceLimit,
+		Accepted:    s.control.isAccepted() && s.timeline.mapped,
+		Refusal:     s.refusal,
 		RowsWritten: s.spool.EndIndex() - s.firstIndex,
 	}
 	if model := s.control.model; model != nil {
@@ -56,7 +59,8 @@ func (s *Sender) GetStatus(now time.Duration) Status {
 	_, status.BackfillPending = s.countBackfillRows()
 	status.LinkUp, status.RowsSaved = status.Connected && s.isLinkUp, status.RowsWritten
 	for priority := range s.lanes {
-		if rows, found := s.spool.GetPending(s.lanes[priority].priority).FindFirstOutside(rangeset.Set{{End: s.firstIndex}}); found {
+		if rows, found := s.spool.GetPending(s.lanes[priority].priority).FindFirstOutside(
+			rangeset.Set{{End: s.firstIndex}}); found {
 			status.RowsSaved = min(status.RowsSaved, rows.Start-s.firstIndex)
 		}
 	}
@@ -76,7 +80,8 @@ func (s *Sender) reportStatus(now time.Duration) {
 	if s.control.isAccepted() {
 		status.BackfillPending, _ = s.countBackfillRows()
 	}
-	if status != s.reported && (now-s.reportedAt >= statusInterval || s.reported.BackfillPending == 0 && status.BackfillPending > 0) {
+	if status != s.reported &&
+		(now-s.reportedAt >= statusInterval || s.reported.BackfillPending == 0 && status.BackfillPending > 0) {
 		s.reported, s.reportedAt = status, now
 		s.send(&s.reported)
 	}

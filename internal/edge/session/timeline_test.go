@@ -156,7 +156,8 @@ func TestRightTimestampsStayFreshThroughWallClockSteps(t *testing.T) {
 	h := newLiveHarness(t)
 	for _, h.wallLeadMs = range wallLeadsMs {
 		h.run(3 * time.Second)
-		if h.expectLagBelow("speed", time.Second); h.getLastFrame(schema.High).ClockErrorMs > 400 {
+		h.expectLagBelow("speed", time.Second)
+		if h.getLastFrame(schema.High).ClockErrorMs > 400 {
 			t.Errorf("ClockErrorMs is %d with the wall clock %d ms ahead", h.getLastFrame(schema.High).ClockErrorMs,
 				h.wallLeadMs)
 		}
@@ -179,7 +180,8 @@ func TestBackwardAndFutureTimestampsReachHistoryOnly(t *testing.T) {
 		h.run(2300 * time.Millisecond)
 		h.expectLagBelow("speed", 2*time.Second)
 	}
-	if h.expectComplete(); h.connection.Status.TimestampsRefused != 4 {
+	h.expectComplete()
+	if h.connection.Status.TimestampsRefused != 4 {
 		t.Errorf("status %+v, expected 4 refused timestamps", h.connection.Status)
 	}
 }

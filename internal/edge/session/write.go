@@ -18,9 +18,11 @@ const MaxTimeMs = 253402300799999
 // Errors of Write and WriteAt. Only ErrInvalidRow means that the row was not taken.
 var (
 	ErrInvalidRow        = errors.New("invalid row")
-	ErrTimestampBackward = errors.New("timestamp is not later than the channel's previous one: the reading goes to history only")
-	ErrTimestampFuture   = errors.New("timestamp is more than 2 s ahead of cluster time: the reading goes to history only")
-	ErrRepeated          = errors.New("skipped samples that were already written before a restart or reconnection")
+	ErrTimestampBackward = errors.New(
+		"timestamp is not later than the channel's previous one: the reading goes to history only")
+	ErrTimestampFuture = errors.New(
+		"timestamp is more than 2 s ahead of cluster time: the reading goes to history only")
+	ErrRepeated = errors.New("skipped samples that were already written before a restart or reconnection")
 )
 
 // Write takes a row in schema order that was sampled now, and returns its timestamp. Before the
@@ -47,7 +49,9 @@ func (s *Sender) Write(now time.Duration, qualities []schema.Quality, values []s
 }
 
 // WriteAt takes a row in schema order with the caller's timestamp. wallMs is the wall clock.
-func (s *Sender) WriteAt(now time.Duration, wallMs, timeMs int64, qualities []schema.Quality, values []schema.Value) error {
+func (s *Sender) WriteAt(
+	now time.Duration, wallMs, timeMs int64, qualities []schema.Quality, values []schema.Value,
+) error {
 	if timeMs <= 0 || timeMs > MaxTimeMs {
 		return fmt.Errorf("%w: timestamp %d ms is not between the years 1970 and 9999", ErrInvalidRow, timeMs)
 	}
@@ -75,14 +79,16 @@ func newRowWarning(timeMs int64, cause error) error {
 func (s *Sender) loadRow(qualities []schema.Quality, values []schema.Value) error {
 	channels := s.spool.Schema().Channels
 	if len(qualities) != len(channels) || len(values) != len(channels) {
-		return fmt.Errorf("%w: %d qualities and %d values for %d channels", ErrInvalidRow, len(qualities), len(values), len(channels))
+		return fmt.Errorf("%w: %d qualities and %d values for %d channels", ErrInvalidRow, len(qualities), len(values),
+			len(channels))
 	}
 	for channel, quality := range qualities {
 		value := values[channel]
 		if quality > schema.NoData {
 			return fmt.Errorf("%w: quality %d of channel %q is unknown", ErrInvalidRow, quality, channels[channel].Name)
 		}
-		if quality == schema.Good && !(math.Abs(value.Float()) <= math.MaxFloat64) && channels[channel].Kind == schema.Float {
+		if quality == schema.Good && !(math.Abs(value.Float()) <= math.MaxFloat64) &&
+			channels[channel].Kind == schema.Float {
 			quality = schema.SensorFault
 		}
 		if quality != schema.Good {
@@ -147,7 +153,8 @@ func (s *Sender) addToLane(now time.Duration, l *lane, sample latestSample, isFu
 	var row activity
 	isSampled := false
 	for laneIndex, channel := range l.Indexes {
-		if sample.quality, sample.value = s.row.Qualities[channel], s.row.Values[channel]; sample.quality == schema.Absent {
+		sample.quality, sample.value = s.row.Qualities[channel], s.row.Values[channel]
+		if sample.quality == schema.Absent {
 			continue
 		}
 		isSampled = true

@@ -36,7 +36,8 @@ func TestSocketKeepsOrderWithoutBlockingOnAPeerThatDoesNotRead(t *testing.T) {
 	}
 	s.CloseAfterBacklog(time.Minute)
 	actual, err := io.ReadAll(peer)
-	if check(err); !bytes.Equal(actual, expected) {
+	check(err)
+	if !bytes.Equal(actual, expected) {
 		t.Error("the peer read other bytes than were written")
 	}
 }
