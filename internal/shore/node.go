@@ -41,6 +41,7 @@ type Node struct {
 	logger     *slog.Logger
 	startedAt  time.Duration
 	removed    atomic.Pointer[removedDevices]
+	alarmPlan  atomic.Pointer[alarmPlan]
 	directory  atomic.Pointer[directory]
 	link       *dtls.Listener
 	api        *api.Server
@@ -81,6 +82,7 @@ func Start(settings config.Twin, logger *slog.Logger) (*Node, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	n.stop = stop
 	n.setRemovedDevices(settings)
+	n.setAlarmPlan(settings)
 	n.workers.Go(func() { n.followGroups(ctx) })
 	n.workers.Go(func() { n.proposeRemovals(ctx) })
 	n.workers.Go(func() { n.importModels(ctx, initialModels) })
@@ -131,6 +133,7 @@ func (n *Node) followGroups(ctx context.Context) {
 
 func (n *Node) startMaintenance(ctx context.Context, group *cluster.Group) context.CancelFunc {
 	ctx, cancel := context.WithCancel(ctx)
+	n.startAlarms(ctx, group)
 	n.workers.Go(func() { getMachine(group).Twin.RunMaintenance(ctx, n.logger) })
 	return cancel
 }
@@ -160,8 +163,8 @@ func completeListen(settings *config.Twin, nodeName string) {
 	settings.Listen.Peer = cmp.Or(settings.Listen.Peer, self.PeerAddress)
 }
 
-// Reload applies the topology, tokens, revocations, planned and removed devices and API certificate of
-// settings, or after an error none of them. It logs any other change, which takes a restart.
+// Reload applies the topology, tokens, revocations, planned and removed devices, alarm rules and API
+// certificate of settings, or after an error none of them. It logs any other change, which takes a restart.
 func (n *Node) Reload(settings config.Twin) error {
 	credential, err := n.loadAPICredential(settings.APICertificate)
 	if err != nil {
@@ -172,12 +175,13 @@ func (n *Node) Reload(settings config.Twin) error {
 	}
 	n.credential.SetRevoked(settings.Revoked)
 	n.setRemovedDevices(settings)
+	n.setAlarmPlan(settings)
 	n.api.SetTokens(settings.Tokens)
 	n.api.SetPlannedNodes(settings.Planned)
 	n.setAPICredential(credential)
 	completeListen(&settings, n.credential.Node)
 	config.WarnOfRestart(n.logger, n.settings, settings, n.credential, settings.Credential,
-		"topology", "tokens", "revoked", "planned", "removed_devices", "api_certificate")
+		"topology", "tokens", "revoked", "planned", "removed_devices", "alarm_rules", "api_certificate")
 	return nil
 }
 

@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"twinsync.example/twinsync/internal/schema/alarmrule"
 )
 
 // DefaultRetention is how long a twin keeps history by default.
@@ -37,6 +39,10 @@ type Twin struct {
 	// RemovedDevices holds, by site, the devices that have left the plan. They have history but no live
 	// values. A change takes effect only with a higher Topology.Generation.
 	RemovedDevices map[string][]string `yaml:"removed_devices,omitempty"`
+	// AlarmRules holds each site's planned rules. A change takes effect only with a higher Topology.Generation.
+	AlarmRules map[string][]alarmrule.Rule `yaml:"alarm_rules,omitempty"`
+	// Alertmanagers holds the base URLs that each get every alarm.
+	Alertmanagers []string `yaml:"alertmanagers,omitempty"`
 	// APICertificate is a PEM file with a certificate chain and key that replace Credential's on the API.
 	APICertificate string        `yaml:"api_certificate,omitempty"`
 	Retention      time.Duration `yaml:"retention,omitempty"`
@@ -127,6 +133,10 @@ func (c *Twin) Complete(directory string) error {
 	if c.APIMemoryMiB < minAPIMemoryMiB || c.APIMemoryMiB > maxAPIMemoryMiB {
 		problems = append(problems,
 			fmt.Errorf("api_memory_mib is %d; expected %d to %d", c.APIMemoryMiB, minAPIMemoryMiB, maxAPIMemoryMiB))
+	}
+	problems = append(problems, ValidateAlertmanagers(c.Alertmanagers))
+	for site, rules := range c.AlarmRules {
+		problems = append(problems, ValidateAlarmRules(site, rules))
 	}
 	for _, token := range c.Tokens {
 		problems = append(problems, token.Validate())

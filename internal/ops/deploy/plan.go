@@ -15,6 +15,7 @@ import (
 	"twinsync.example/twinsync/internal/edge/spool"
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/schema/alarmrule"
 )
 
 // PlanName is the plan's file name in a deployment directory.
@@ -34,6 +35,8 @@ type Plan struct {
 	Retention time.Duration    `yaml:"retention,omitempty"`
 	LagLimits config.LagLimits `yaml:"lag_limits,omitempty"`
 	Training  config.Training  `yaml:"training,omitempty"`
+	// Alertmanagers is config.Twin's field.
+	Alertmanagers []string `yaml:"alertmanagers,omitempty"`
 	// APIMemoryMiB applies to each twin.
 	APIMemoryMiB int64 `yaml:"api_memory_mib,omitempty"`
 }
@@ -78,12 +81,13 @@ func (t Twin) GetNode() config.Node {
 
 // Site is a group of devices behind one link.
 type Site struct {
-	Name          string        `yaml:"name"`
-	LinkKbps      int           `yaml:"link_kbps"`
-	BatchRows     bool          `yaml:"batch_rows,omitempty"`
-	BackfillSpeed float64       `yaml:"backfill_speed,omitempty"`
-	Gateways      []Machine     `yaml:"gateways"`
-	Devices       []DeviceGroup `yaml:"devices"`
+	Name          string           `yaml:"name"`
+	LinkKbps      int              `yaml:"link_kbps"`
+	BatchRows     bool             `yaml:"batch_rows,omitempty"`
+	BackfillSpeed float64          `yaml:"backfill_speed,omitempty"`
+	Gateways      []Machine        `yaml:"gateways"`
+	Devices       []DeviceGroup    `yaml:"devices"`
+	Alarms        []alarmrule.Rule `yaml:"alarms,omitempty"`
 }
 
 // DeviceGroup lists devices that share a channel list.
@@ -168,7 +172,7 @@ func (p *Plan) Complete(directory string) error {
 			}
 		}
 	}
-	return errors.Join(append(problems, p.checkTwinPorts())...)
+	return errors.Join(append(problems, p.checkTwinPorts(), config.ValidateAlertmanagers(p.Alertmanagers))...)
 }
 
 // checkTwinPorts fails if two twins would listen on one TCP port of one host.
@@ -188,7 +192,7 @@ func (p *Plan) checkTwinPorts() error {
 }
 
 func (s *Site) complete(directory string) error {
-	var problems []error
+	problems := []error{config.ValidateAlarmRules(s.Name, s.Alarms)}
 	names := nameSet{}
 	if count := len(s.Gateways); count < 1 || count > 2 {
 		problems = append(problems, fmt.Errorf("gateways has %d nodes; expected 1 or 2", count))

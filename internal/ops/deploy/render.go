@@ -14,6 +14,7 @@ import (
 	"twinsync.example/twinsync/internal/edge/source"
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/ops/pki"
+	"twinsync.example/twinsync/internal/schema/alarmrule"
 	"twinsync.example/twinsync/internal/schema/table"
 )
 
@@ -64,6 +65,8 @@ func (r *renderer) render(plan *Plan) error {
 			Topology:       r.next.Topology,
 			Planned:        listPlannedNodes(plan),
 			RemovedDevices: r.next.RemovedDevices,
+			AlarmRules:     r.next.AlarmRules,
+			Alertmanagers:  plan.Alertmanagers,
 			Tokens:         tokens,
 			Revoked:        r.next.Revoked,
 			Listen: config.Listen{
@@ -161,14 +164,20 @@ func (r *renderer) updateTopology(plan *Plan) {
 		topology.Nodes = append(topology.Nodes, twin.GetNode())
 	}
 	var siteNames []string
+	r.next.AlarmRules = map[string][]alarmrule.Rule{}
 	for _, site := range plan.Sites {
 		siteNames = append(siteNames, site.Name)
+		if len(site.Alarms) > 0 {
+			r.next.AlarmRules[site.Name] = site.Alarms
+		}
 	}
 	topology.Sites = PlaceReplicas(siteNames, plan.listActiveTwins(), r.previous.Topology.Sites)
 	r.next.RemovedDevices = r.listRemovedDevices(plan)
 	hasSameDevices := maps.EqualFunc(r.next.RemovedDevices, r.previous.RemovedDevices, slices.Equal)
+	hasSameRules := maps.EqualFunc(r.next.AlarmRules, r.previous.AlarmRules, slices.Equal)
 	r.next.Retention = plan.Retention
-	if !reflect.DeepEqual(topology, r.previous.Topology) || !hasSameDevices || plan.Retention != r.previous.Retention {
+	if !reflect.DeepEqual(topology, r.previous.Topology) || !hasSameDevices || !hasSameRules ||
+		plan.Retention != r.previous.Retention {
 		topology.Generation++
 	}
 	r.next.Topology = topology

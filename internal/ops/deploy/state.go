@@ -8,6 +8,7 @@ import (
 
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/ops/pki"
+	"twinsync.example/twinsync/internal/schema/alarmrule"
 )
 
 const (
@@ -24,6 +25,8 @@ type state struct {
 	Revoked     []string                    `yaml:"revoked"`
 	// RemovedDevices is config.Twin.RemovedDevices.
 	RemovedDevices map[string][]string `yaml:"removed_devices,omitempty"`
+	// AlarmRules is config.Twin.AlarmRules.
+	AlarmRules map[string][]alarmrule.Rule `yaml:"alarm_rules,omitempty"`
 	// Retention is the plan's. Devices learn of a change with the next topology generation.
 	Retention time.Duration `yaml:"retention,omitempty"`
 	// TokenHashes maps a token's name to the hash of its secret.

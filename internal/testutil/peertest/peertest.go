@@ -27,11 +27,11 @@ func GetDirectory(t testing.TB) string {
 }
 
 // NewCommand returns a command for "node", which then finds the installed npm packages, or for a
-// program of the conda environment such as "bin/python" or "sbin/mosquitto".
+// program of the conda environment such as "bin/python" or "sbin/mosquitto", or for an absolute path.
 func NewCommand(t testing.TB, program string, arguments ...string) *exec.Cmd {
 	t.Helper()
 	directory := GetDirectory(t)
-	if program != "node" {
+	if program != "node" && !filepath.IsAbs(program) {
 		program = filepath.Join(directory, "conda", program)
 	}
 	command := exec.CommandContext(t.Context(), program, arguments...)

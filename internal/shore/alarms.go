@@ -1,0 +1,85 @@
+package shore
+
+import (
+	"context"
+	"crypto/rand"
+	"net/url"
+	"time"
+
+	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/schema/alarmrule"
+	"twinsync.example/twinsync/internal/shore/alertmanager"
+	"twinsync.example/twinsync/internal/shore/cluster"
+	"twinsync.example/twinsync/internal/shore/twin"
+	"twinsync.example/twinsync/internal/shore/twin/alarm"
+)
+
+// planAuthor is the token name in the journal for a change of planned rules.
+const planAuthor = "(plan)"
+
+// alarmPlan holds each site's planned rules, as of one topology generation.
+type alarmPlan struct {
+	generation uint64
+	bySite     map[string][]alarmrule.Rule
+}
+
+func (n *Node) setAlarmPlan(settings config.Twin) {
+	n.alarmPlan.Store(&alarmPlan{generation: settings.Topology.Generation, bySite: settings.AlarmRules})
+}
+
+// startAlarms proposes the planned rules of a replica's site and posts its alarms, until ctx ends.
+func (n *Node) startAlarms(ctx context.Context, group *cluster.Group) {
+	n.workers.Go(func() {
+		for ticks := time.Tick(removalInterval); ; {
+			select {
+			case <-ticks:
+				n.proposeAlarmPlan(group)
+			case <-ctx.Done():
+				return
+			}
+		}
+	})
+	for _, text := range n.settings.Alertmanagers {
+		// Loading the configuration has checked the URL.
+		baseURL, _ := url.Parse(text)
+		notifier := alertmanager.NewNotifier(group.Site(), alarmSource{group}, baseURL, n.logger)
+		n.workers.Go(func() { notifier.Run(ctx) })
+	}
+}
+
+func (n *Node) proposeAlarmPlan(group *cluster.Group) {
+	plan := n.alarmPlan.Load()
+	nowMs, isTimeValid := group.NowMs()
+	if _, generation := getMachine(group).Twin.GetAlarmProgress(); generation >= plan.generation ||
+		!isTimeValid || !group.Status().Ready {
+		return
+	}
+	command := twin.Command{
+		RequestID: rand.Text(), IssuedMs: nowMs, Operation: twin.ChangeAlarms,
+		Alarm: alarm.Command{
+			Action: alarm.SetPlan, Author: alarm.Author{Token: planAuthor}, Generation: plan.generation,
+			Rules: plan.bySite[group.Site()], LagLimits: n.settings.LagLimits.Resolve(),
+		},
+	}
+	group.Propose(WrapTwinCommand(command.Append(nil)))
+}
+
+// alarmSource adapts a group to alertmanager.Source.
+type alarmSource struct {
+	group *cluster.Group
+}
+
+func (s alarmSource) IsLeader() bool {
+	status := s.group.Status()
+	return status.IsLeader && status.Ready
+}
+
+func (s alarmSource) GetSequence() uint64 {
+	sequence, _ := getMachine(s.group).Twin.GetAlarmProgress()
+	return sequence
+}
+
+func (s alarmSource) ListAlarms() []alarm.Alarm {
+	alarms, _ := getMachine(s.group).Twin.ListAlarms(alarm.SelectAll(), false)
+	return alarms
+}
