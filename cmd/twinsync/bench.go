@@ -67,6 +67,7 @@ func newBenchCommand() *cobra.Command {
 		"the number of subscribers to every stream (default: the scenario's)")
 	flags.Float64Var(&options.PointReadsPerS, "point-reads-per-s", 0,
 		"the rate of point reads (default: the scenario's)")
+	flags.BoolVar(&options.Alarms, "alarms", false, "put an alarm rule on every stream, and check its alarms")
 	flags.BoolVar(&options.Protection, "protection", false,
 		"also run and check conditions, guards, a lease and aggregates")
 	flags.IntVar(&options.DevicesPerSubscriber, "devices-per-subscriber", 0,

@@ -101,7 +101,7 @@ func (s *Sender) sendBackfillFrame(now time.Duration, l *lane, requested rangese
 		}
 		b.segment = s.openSegment(lan.ClassBackfill, header, channels)
 	}
-	frame := s.encodeFrame(b.segment, &b.block, b.reader.GetTags(), schema.Parameters{})
+	frame := s.encodeFrame(b.segment, &b.block, b.reader.GetTags(), s.getBackfillParameters(l))
 	frame.rows, frame.isNominal = rows, true
 	l.inFlight.Add(rows)
 	s.sendFrame(now, b.segment, frame)
@@ -111,6 +111,18 @@ func (s *Sender) sendBackfillFrame(now time.Duration, l *lane, requested rangese
 		b.rowLimit = max(1, min(fittingRowCount, 2*b.rowLimit, maxRowLimit))
 	}
 	return nil
+}
+
+// getBackfillParameters keeps the lane's guards, so that a late alarm is as certain as a live one. Their channel
+// indexes have no meaning in an earlier channel list.
+func (s *Sender) getBackfillParameters(l *lane) (parameters schema.Parameters) {
+	for _, override := range l.overrides {
+		if len(override.Guards) > 0 && l.backfill.schema.Hash == s.spool.Schema().Hash {
+			override.LeaseBound = 0
+			parameters.Overrides = append(parameters.Overrides, override)
+		}
+	}
+	return parameters
 }
 
 // expireBackfill closes a backfill segment that is stuck or idle.

@@ -34,6 +34,8 @@ type Options struct {
 	// Protection adds conditions, guards, a lease and aggregates to the load. The guards and the
 	// lease cost link bytes.
 	Protection bool
+	// Alarms puts an alarm rule on every stream. Protection alone puts one on a few channels.
+	Alarms bool
 	// SubscriberCount and PointReadsPerS replace the scenario's values unless they are 0.
 	SubscriberCount int
 	PointReadsPerS  float64
@@ -53,6 +55,7 @@ type run struct {
 	truth      *liveTruth
 	checker    *check.Checker
 	protection *protection
+	alarms     *alarmLoad
 
 	pointLatency, plainLatency *latencyRecorder
 	statusSamples              []statusSample
@@ -114,6 +117,12 @@ func (r *run) runUnderLoad(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	if r.options.Protection || r.options.Alarms {
+		r.alarms, err = newAlarmLoad(r)
+		if err != nil {
+			return err
+		}
+	}
 	group, groupCtx := errgroup.WithContext(ctx)
 	loadCtx, stopLoad := context.WithCancel(groupCtx)
 	r.startLoad(loadCtx, group)
@@ -152,6 +161,9 @@ func (r *run) startLoad(ctx context.Context, group *errgroup.Group) {
 	})
 	if r.protection != nil {
 		r.protection.start(ctx, group)
+	}
+	if r.alarms != nil {
+		r.alarms.start(ctx, group)
 	}
 }
 
@@ -247,6 +259,11 @@ func (r *run) verify(ctx context.Context) error {
 		return err
 	}
 	result, scenario := &r.result, &r.cluster.Workload.Scenario
+	if r.alarms != nil {
+		if err := r.alarms.verify(ctx); err != nil {
+			return err
+		}
+	}
 	if err := r.compareHistory(ctx); err != nil {
 		return err
 	}
@@ -278,6 +295,9 @@ func (r *run) verify(ctx context.Context) error {
 	}
 	if r.protection != nil {
 		r.protection.addResults(result)
+	}
+	if r.alarms != nil {
+		result.Requests["alarm_event"] = r.alarms.latency.summarize()
 	}
 	return nil
 }

@@ -54,6 +54,7 @@ type Checker struct {
 	examples   []string
 	clients    []*Client
 	conditions []*Condition
+	alarms     map[Stream][]AlarmJournal
 	timeline   []LagSample
 	// written holds, per device, the counts of its Truth, or of the one that history was compared with.
 	written []readingCounts
@@ -81,6 +82,7 @@ func New(devices []*Truth, options Options) *Checker {
 	for _, device := range devices {
 		c.written = append(c.written, device.counts)
 	}
+	c.alarms = map[Stream][]AlarmJournal{}
 	c.skips.findings = map[skipKey]*skipFinding{}
 	c.log = announcementLog{entries: map[laneID]changes[uint8]{}, uses: map[levelUse]uint8{}}
 	return c

@@ -12,6 +12,8 @@ type HistoryCounts struct {
 	HistoryValuesChecked int64 `json:"history_values_checked"`
 	// ReadingsDestroyed counts optional readings that history lacks; see Truth.MarkOptional.
 	ReadingsDestroyed int64 `json:"readings_destroyed"`
+	// ExcursionsChecked counts the excursions of the readings that had to have an alarm.
+	ExcursionsChecked int64 `json:"excursions_checked"`
 }
 
 // CheckHistory compares a stream's whole history, in time order, with every reading in truth
@@ -38,8 +40,12 @@ func (c *Checker) CheckHistory(stream Stream, truth *Truth, samples []Sample) {
 		counts.ReadingsDestroyed += c.checkTimestamp(stream, truth, rows[:rowCount], samples[:sampleCount])
 		rows, samples = rows[rowCount:], samples[sampleCount:]
 	}
+	for _, journal := range c.alarms[stream] {
+		counts.ExcursionsChecked += c.checkAlarms(stream, truth, &journal)
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.history.ExcursionsChecked += counts.ExcursionsChecked
 	c.written[stream.Device] = truth.counts
 	c.history.HistoryValuesChecked += counts.HistoryValuesChecked
 	c.history.ReadingsDestroyed += counts.ReadingsDestroyed

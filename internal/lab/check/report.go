@@ -33,6 +33,8 @@ type Violations struct {
 	ConditionViolations int64 `json:"condition_violations"`
 	GuardViolations     int64 `json:"guard_violations"`
 	AggregateViolations int64 `json:"aggregate_violations"`
+	// AlarmViolations counts false, repeated and missing alarms.
+	AlarmViolations int64 `json:"alarm_violations"`
 }
 
 // PriorityReport describes the lag of one priority's streams. Each fraction is a share of

@@ -44,6 +44,8 @@ var plantedBugs = map[string]struct{ file, correct, planted string }{
 	"leave decimation unannounced":   {"shore/twin/bounds.go", "announcer.changeDecimation(previousNewestMs)", ""},
 	"never clear pending rows":       {"shore/twin/history/backlog.go", "run.clearThrough(timeMs, qualities)", ""},
 	"hide pending rows":              {"shore/twin/queries.go", "stream.Pending = device.listPending(name)", ""},
+	"ignore backfill in alarms":      {"shore/twin/alarms.go", "device.alarms.AddHistoricFrame(frame)", ""},
+	"raise a live alarm again":       {"shore/twin/alarm/gap.go", "if g.sequel == sequelEnded {", "if g.sequel >= sequelEnded {"},
 	"leave estimated times unmarked": {"edge/spool/time_shift.go", ", s.shifts[index].isEstimate", ", false"},
 }
 
@@ -54,7 +56,8 @@ func TestSimulationFindsPlantedBugs(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			overlay := writeOverlay(t, filepath.Join("..", "..", bug.file), bug.correct, bug.planted)
 			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay,
-				"-run", "TestRandomFaults|TestDecimationHidesNoEvent", "-failfast", "-seeds", "200", ".").CombinedOutput()
+				"-run", "TestRandomFaults|TestDecimationHidesNoEvent|TestAlarmsUnderRandomFaults",
+				"-failfast", "-seeds", "200", ".").CombinedOutput()
 			failures := regexp.MustCompile(`seed \d+: .*`).FindAll(output, -1)
 			if len(failures) == 0 {
 				t.Fatalf("no seed failed:\n%s", output)

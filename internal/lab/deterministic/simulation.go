@@ -51,6 +51,8 @@ type Options struct {
 	// devices have them. ModelChanges follow during the workload.
 	Models       map[schema.Hash][]byte
 	ModelChanges []ModelChange
+	// AlarmQuantile, unless it is 0, puts an alarm rule on every stream, at that quantile of its readings.
+	AlarmQuantile float64
 	// SkipHistory ends the run with the readings, without backfill and the check of history.
 	SkipHistory bool
 	// Stress adds what only a simulation can vary, all drawn from Seed: disk latency, delay and loss
@@ -84,6 +86,7 @@ type Result struct {
 	DrainTime time.Duration `json:"-"`
 	// GuardTime is the longest time from a guards event until the devices had applied it.
 	GuardTime time.Duration `json:"-"`
+	Alarms    AlarmCounts   `json:"-"`
 	// Outage describes the last link outage, if the site recovered from it while the devices wrote.
 	Outage *check.Outage `json:"outage,omitempty"`
 }
@@ -119,6 +122,7 @@ type simulation struct {
 	subscriber *subscriber
 	reader     *reader
 	guards     guardClient
+	alarmRules []truth.AlarmRule
 }
 
 // Run simulates options.Scenario. The error reports a node's failure or a lack of progress;
@@ -140,6 +144,9 @@ func Run(ctx context.Context, options Options) (result Result, err error) {
 	s.setModels(s.Models)
 	s.createProcesses()
 	if err := s.runUntil(ctx, "register the devices", startupTimeout, s.areDevicesAccepted); err != nil {
+		return Result{}, err
+	}
+	if err := s.setAlarmRules(ctx); err != nil {
 		return Result{}, err
 	}
 	isTrained, err := s.deliverModels(ctx)
@@ -192,6 +199,9 @@ func (s *simulation) runWorkload(ctx context.Context) (Result, error) {
 	site := s.findNewestSite()
 	if site == nil {
 		return result, errors.Join(err, errors.New("no replica is running at the end"))
+	}
+	if err == nil && s.alarmRules != nil {
+		result.Alarms, err = s.logAlarms(site)
 	}
 	if err == nil && !s.SkipHistory {
 		err = s.checkHistory(ctx, site)

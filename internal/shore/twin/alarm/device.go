@@ -28,7 +28,8 @@ func (d *Device) AddLiveFrame(frame Frame) {
 		d.heardMs = frame.TimeMs
 	}
 	for _, p := range d.lanes[frame.Priority] {
-		context := liveContext{nowMs: frame.TimeMs, isUnguarded: parameters.Decimated && !p.isGuarded(parameters)}
+		context := liveContext{nowMs: frame.TimeMs, isDecimated: parameters.Decimated}
+		context.isUnguarded = parameters.Decimated && !p.isGuarded(parameters)
 		p.isContinuous = p.isContinuous && !frame.IsKeyframe
 		for row, timeMs := range rows.Times {
 			if sample := getSample(rows, row, p.column); isValid(&sample, frame.TimeMs) {
@@ -56,9 +57,11 @@ func (d *Device) AddHistoricFrame(frame Frame) {
 		if !found || frame.Parameters.Decimated {
 			continue
 		}
+		previousMs := int64(0)
 		for row := range frame.Rows.Times {
 			if sample := getSample(frame.Rows, row, column); isValid(&sample, frame.TimeMs) {
-				p.addHistoricSample(&d.recorder, &sample)
+				p.addHistoricSample(&d.recorder, &sample, previousMs)
+				previousMs = sample.TimeMs
 			}
 		}
 	}

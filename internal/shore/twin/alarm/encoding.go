@@ -175,7 +175,7 @@ func (c *coder) codeGap(g *gap) {
 	c.codeVarints(&g.cursorMs, &g.endMs, &g.sequelEndMs)
 	codeEnum(c, &g.sequel, sequelRaised)
 	c.codeDetector(&g.detector)
-	if c.codeBools(&g.followsAlarm, &g.isMerged, &g.isOwed); g.isOwed {
+	if c.codeBools(&g.followsAlarm, &g.isOwed); g.isOwed {
 		c.codeVarints(&g.owed.timeMs)
 		c.codeFloats(&g.owed.value, &g.owed.bound)
 	}

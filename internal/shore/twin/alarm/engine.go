@@ -3,7 +3,6 @@ package alarm
 import (
 	"cmp"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 
@@ -211,10 +210,7 @@ func (e *Engine) replacePoints(host Host, d *Device, matches []match, nowMs int6
 
 // start evaluates the stream's live value for a new point, if that value is fresh.
 func (p *point) start(r *recorder, sample *Sample, context liveContext) {
-	p.lastMs, p.stepMs = p.rule.createdMs, math.MaxInt64
-	if intervalMs := p.channel.Interval.Milliseconds(); intervalMs > 0 {
-		p.stepMs = intervalMs
-	}
+	p.lastMs, p.stepMs = p.rule.createdMs, p.channel.Interval.Milliseconds()
 	// The stream's first frame is not overdue until the channel's value would be stale.
 	p.staleAtMs, p.sampleCause = context.nowMs+p.staleAfterMs, CauseStale
 	if sample.Quality != schema.Absent && context.nowMs < context.originMs+p.staleAfterMs {

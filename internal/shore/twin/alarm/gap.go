@@ -19,6 +19,8 @@ const (
 	sequelUnknown sequel = iota
 	// sequelTiming means that the live on delay has been running since the gap's end.
 	sequelTiming
+	// sequelChained means that that delay continues in the next gap's detector.
+	sequelChained
 	// sequelEnded means that the excursion ends at sequelEndMs, without an alarm.
 	sequelEnded
 	// sequelRaised means that the excursion has its alarm.
@@ -38,70 +40,104 @@ type gap struct {
 	sequelEndMs int64
 	// followsAlarm means that the alarm was active at some time between the previous gap and cursorMs.
 	followsAlarm bool
-	// isMerged means that the gap includes ranges that were seen, which backfill can skip.
-	isMerged bool
 }
 
 func (p *point) hasOpenGap() bool { return len(p.gaps) > 0 && p.gaps[len(p.gaps)-1].endMs == openEndMs }
 
 // openGap starts a gap after the newest live sample.
-func (p *point) openGap(r *recorder) {
+func (p *point) openGap() {
 	if last := len(p.gaps) - 1; last >= 0 && p.gaps[last].sequel == sequelTiming {
-		p.gaps[last].sequel, p.gaps[last].sequelEndMs = sequelEnded, p.lastMs+1
-		p.settleGap(r, last)
+		p.gaps[last].sequel = sequelChained
 	}
 	p.gaps = append(p.gaps, gap{cursorMs: p.lastMs, endMs: openEndMs, detector: p.live, followsAlarm: p.wasActive})
 	p.wasActive = p.live.isActive
-	p.limitGaps()
 }
 
 // closeGap ends the open gap, or a new one, at the live sample with time endMs.
-func (p *point) closeGap(r *recorder, endMs int64) {
+func (p *point) closeGap(endMs int64) {
 	if !p.hasOpenGap() {
-		p.openGap(r)
+		p.openGap()
 	}
 	p.gaps[len(p.gaps)-1].endMs = endMs
+	p.limitGaps()
+}
+
+// getSequel returns the sequel of a gap whose following samples have just made d return changes. ifTiming is
+// the result while the on delay runs.
+func getSequel(d *detector, changes []transition, ifTiming sequel) sequel {
+	switch {
+	case len(changes) > 0 && changes[0].isActive || d.isActive && !d.isTiming:
+		return sequelRaised
+	case !d.isActive && d.isTiming:
+		return ifTiming
+	}
+	return sequelEnded
 }
 
 // updateSequel follows the live sample at timeMs. isFirst means that it has closed the newest gap.
-func (p *point) updateSequel(r *recorder, isFirst, hasRaised bool, timeMs int64) {
+func (p *point) updateSequel(r *recorder, isFirst bool, changes []transition, timeMs int64) {
 	last := len(p.gaps) - 1
-	g := &p.gaps[last]
-	switch {
-	case !isFirst && g.sequel != sequelTiming:
-		return
-	case hasRaised || p.live.isActive && !p.live.isTiming:
-		g.sequel = sequelRaised
-	case !p.live.isActive && p.live.isTiming:
-		g.sequel = sequelTiming
-	default:
-		g.sequel, g.sequelEndMs = sequelEnded, timeMs
+	if g := &p.gaps[last]; isFirst || g.sequel == sequelTiming {
+		g.sequel, g.sequelEndMs = getSequel(&p.live, changes, sequelTiming), timeMs
+		p.settleGap(r, last)
 	}
-	p.settleGap(r, last)
 }
 
-// addHistoricSample evaluates a sample that is not the live value, if it lies within a gap.
-func (p *point) addHistoricSample(r *recorder, sample *Sample) {
+// addHistoricSample evaluates a sample that is not the live value, if it lies within a gap. previousMs is the
+// time of the stream's previous sample in the same frame, so that none lies between the two, or else 0.
+func (p *point) addHistoricSample(r *recorder, sample *Sample, previousMs int64) {
 	if sample.TimeMs > p.lastMs && !p.hasOpenGap() {
-		p.openGap(r)
+		p.openGap()
+		defer p.limitGaps()
+	}
+	if index := slices.IndexFunc(p.gaps, func(g gap) bool {
+		return g.cursorMs == previousMs && previousMs < g.endMs && g.endMs <= sample.TimeMs
+	}); index >= 0 && previousMs != 0 {
+		p.gaps[index].cursorMs = p.gaps[index].endMs
+		p.settleGap(r, index)
 	}
 	index := slices.IndexFunc(p.gaps, func(g gap) bool { return sample.TimeMs < g.endMs })
 	if index < 0 || sample.TimeMs <= p.gaps[index].cursorMs {
 		return
 	}
 	g := &p.gaps[index]
-	skipped, distanceMs := *g, sample.TimeMs-g.cursorMs
-	// Live frames can still be in flight before the first sample of an open gap.
-	isStrict := g.isMerged || g.cursorMs == p.lastMs
-	hasSkipped := distanceMs > p.staleAfterMs || isStrict && !p.isAdjacent(distanceMs)
-	if hasSkipped {
-		g.detector.isTiming, g.followsAlarm = false, g.detector.isActive
-	} else {
-		p.stepMs = min(p.stepMs, distanceMs)
+	distanceMs := sample.TimeMs - g.cursorMs
+	switch {
+	case previousMs == g.cursorMs && distanceMs <= p.staleAfterMs:
+		p.updateStep(distanceMs)
+	case previousMs == g.cursorMs:
+		g.detector.isTiming = false
+	case !p.isAdjacent(distanceMs):
+		p.splitGap(index, sample.TimeMs)
+		defer p.limitGaps()
+		index++
+		g = &p.gaps[index]
 	}
 	g.cursorMs = sample.TimeMs
 	var buffer [2]transition
 	changes, _ := g.detector.addSample(buffer[:0], p.rule.Compiled, p.channel.Kind, sample)
+	p.applyHistoricTransitions(r, g, changes)
+	if index > 0 && p.gaps[index-1].sequel == sequelChained {
+		previous := &p.gaps[index-1]
+		previous.sequel, previous.sequelEndMs = getSequel(&g.detector, changes, sequelChained), sample.TimeMs
+		p.settleGap(r, index)
+		index--
+	}
+	p.settleGap(r, index)
+}
+
+// splitGap inserts, before gaps[index], its range up to timeMs, which backfill has skipped and can still bring.
+// An owed alarm stays with the rest.
+func (p *point) splitGap(index int, timeMs int64) {
+	rest := &p.gaps[index]
+	skipped := *rest
+	skipped.endMs, skipped.sequel = timeMs, sequelChained
+	skipped.isOwed = false
+	rest.detector.isTiming, rest.followsAlarm = false, rest.detector.isActive
+	p.gaps = slices.Insert(p.gaps, index, skipped)
+}
+
+func (p *point) applyHistoricTransitions(r *recorder, g *gap, changes []transition) {
 	for _, change := range changes {
 		if change.isActive {
 			g.isOwed, g.owed = true, change
@@ -110,18 +146,6 @@ func (p *point) addHistoricSample(r *recorder, sample *Sample) {
 			p.raiseOwed(r, g)
 		}
 	}
-	if hasSkipped {
-		// The skipped range can still arrive. An owed alarm stays with the rest of the gap.
-		skipped.endMs, skipped.isOwed = sample.TimeMs, false
-		skipped.sequel, skipped.sequelEndMs = sequelEnded, sample.TimeMs
-		if g.detector.isActive {
-			skipped.sequel = sequelRaised
-		}
-		p.gaps = slices.Insert(p.gaps, index, skipped)
-		index++
-	}
-	p.settleGap(r, index)
-	p.limitGaps()
 }
 
 func (p *point) raiseOwed(r *recorder, g *gap) {
@@ -131,37 +155,83 @@ func (p *point) raiseOwed(r *recorder, g *gap) {
 	}
 }
 
-// settleGap raises the owed alarm of gaps[index] once the samples after the gap cannot raise it too, and
-// removes the gap if no sample is missing.
+// settleGap raises the owed alarm of gaps[index] once the samples after the gap cannot raise it too. If no sample
+// is missing, it passes an unfinished excursion on to those samples, and removes the gap.
 func (p *point) settleGap(r *recorder, index int) {
-	g := &p.gaps[index]
-	if g.sequel == sequelEnded {
-		p.raiseOwed(r, g)
+	if index >= len(p.gaps) {
+		return
 	}
+	if p.gaps[index].sequel == sequelEnded {
+		p.raiseOwed(r, &p.gaps[index])
+	}
+	g := p.gaps[index]
 	if g.sequel == sequelUnknown || g.cursorMs < g.endMs && !p.isAdjacent(g.endMs-g.cursorMs) {
 		return
 	}
-	isTiming := g.detector.isTiming && !g.detector.isActive
-	switch {
-	case g.sequel == sequelTiming && g.isOwed:
-		// The live detector takes the excursion over, with its true start.
-		p.live.sinceMs = g.owed.timeMs - p.rule.OnDelay.Milliseconds()
-	case g.sequel == sequelTiming && isTiming:
+	isPending := g.isOwed || g.detector.isTiming && !g.detector.isActive
+	if g.isOwed {
+		g.detector.sinceMs = g.owed.timeMs - p.rule.OnDelay.Milliseconds()
+	}
+	p.removeGap(index)
+	hasRaised := isPending && p.continueExcursion(r, &g, index)
+	if !isPending && g.detector.isActive && g.sequel == sequelChained {
+		p.gaps[index].detector = detector{isActive: true}
+	}
+	if index > 0 && p.gaps[index-1].sequel == sequelChained {
+		previous := &p.gaps[index-1]
+		previous.sequel, previous.sequelEndMs = g.sequel, g.sequelEndMs
+		if hasRaised {
+			previous.sequel = sequelRaised
+		}
+	}
+	if g.sequel == sequelChained {
+		p.settleGap(r, index)
+	}
+	if index > 0 && p.gaps[index-1].sequel == sequelEnded {
+		p.raiseOwed(r, &p.gaps[index-1])
+	}
+}
+
+// continueExcursion joins the on delay of the finished gap g with its sequel, and reports whether it elapses.
+// nextIndex is that of the gap after g.
+func (p *point) continueExcursion(r *recorder, g *gap, nextIndex int) bool {
+	var changes []transition
+	switch g.sequel {
+	case sequelTiming:
 		p.live.sinceMs = g.detector.sinceMs
-	case g.sequel == sequelEnded && isTiming:
-		for _, change := range g.detector.advance(nil, p.rule.Compiled, g.sequelEndMs) {
-			g.followsAlarm = true
+		changes = p.live.advance(nil, p.rule.Compiled, p.lastMs+1)
+		for _, change := range changes {
+			p.applyTransition(r, change, true)
+		}
+	case sequelChained:
+		next := &p.gaps[nextIndex]
+		next.detector.sinceMs = g.detector.sinceMs
+		changes = next.detector.advance(nil, p.rule.Compiled, next.cursorMs+1)
+		p.applyHistoricTransitions(r, next, changes)
+	case sequelEnded:
+		changes = g.detector.advance(nil, p.rule.Compiled, g.sequelEndMs)
+		for _, change := range changes {
 			p.raise(r, change, true)
 		}
 	}
-	p.removeGap(index)
+	if len(changes) > 0 {
+		p.markAlarmBefore(nextIndex)
+	}
+	return len(changes) > 0
+}
+
+// markAlarmBefore records an alarm between gaps[index], which need not exist yet, and the gap before it.
+func (p *point) markAlarmBefore(index int) {
+	if index < len(p.gaps) {
+		p.gaps[index].followsAlarm = true
+	} else {
+		p.wasActive = true
+	}
 }
 
 func (p *point) removeGap(index int) {
-	if index+1 < len(p.gaps) {
-		p.gaps[index+1].followsAlarm = p.gaps[index+1].followsAlarm || p.gaps[index].followsAlarm
-	} else {
-		p.wasActive = p.wasActive || p.gaps[index].followsAlarm
+	if p.gaps[index].followsAlarm {
+		p.markAlarmBefore(index + 1)
 	}
 	if p.gaps = slices.Delete(p.gaps, index, index+1); len(p.gaps) == 0 {
 		p.gaps = nil
@@ -174,13 +244,13 @@ func (p *point) limitGaps() {
 	if len(p.gaps) <= maxGapCount {
 		return
 	}
-	index := slices.IndexFunc(p.gaps[1:], func(g gap) bool { return !g.followsAlarm })
+	index := slices.IndexFunc(p.gaps[1:], func(g gap) bool { return !g.followsAlarm && !g.isOwed })
 	if index < 0 {
 		p.removeGap(0)
 		return
 	}
 	earlier, later := &p.gaps[index], &p.gaps[index+1]
-	earlier.endMs, earlier.isMerged = later.endMs, true
+	earlier.endMs = later.endMs
 	earlier.sequel, earlier.sequelEndMs = later.sequel, later.sequelEndMs
 	p.removeGap(index + 1)
 }

@@ -1,8 +1,6 @@
 package alarm
 
 import (
-	"math"
-
 	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/schema"
 )
@@ -18,7 +16,7 @@ type point struct {
 	live detector
 	// lastMs is the time of the newest sample that live has seen, and before the first one the rule's creation.
 	lastMs int64
-	// stepMs is the least distance between two samples so far.
+	// stepMs follows the median distance between two samples. It is 0 while that is unknown.
 	stepMs int64
 	// staleAtMs is the cluster time from which the newest sample is stale.
 	staleAtMs int64
@@ -95,7 +93,7 @@ type liveContext struct {
 	// nowMs is cluster time. The sample was taken no earlier than cluster time originMs.
 	nowMs, originMs int64
 	// isUnguarded means that the lane is decimated without the rule's guards.
-	isUnguarded bool
+	isDecimated, isUnguarded bool
 }
 
 // addLiveSample evaluates a sample that has become the stream's live value.
@@ -104,13 +102,13 @@ func (p *point) addLiveSample(r *recorder, sample *Sample, context liveContext) 
 	isStale := context.nowMs >= p.staleAtMs
 	switch {
 	case p.isOvertaken(sample.TimeMs, isStale):
-		p.addHistoricSample(r, sample)
+		p.addHistoricSample(r, sample, 0)
 	case p.sampleCause == CauseStale && sample.TimeMs <= p.lastMs:
 		// The first sample is from before the rule's creation.
 		p.lastMs, p.isContinuous = sample.TimeMs, true
 		fallthrough
 	case sample.TimeMs > p.lastMs:
-		p.evaluateLiveSample(r, sample, context.isUnguarded, isStale)
+		p.evaluateLiveSample(r, sample, context, isStale)
 	}
 	if p.status.Cause != p.sampleCause && p.sampleCause != CauseStale && (!isStale || p.status.Cause != CauseStale) {
 		p.setCause(r, p.sampleCause, sample.TimeMs)
@@ -127,15 +125,17 @@ func (p *point) isOvertaken(timeMs int64, isStale bool) bool {
 	return leadMs > 0 && (isStale || leadMs <= p.staleAfterMs)
 }
 
-func (p *point) evaluateLiveSample(r *recorder, sample *Sample, isUnguarded, isStale bool) {
+func (p *point) evaluateLiveSample(r *recorder, sample *Sample, context liveContext, isStale bool) {
 	distanceMs := sample.TimeMs - p.lastMs
 	isAfterGap := p.hasOpenGap() || distanceMs > p.staleAfterMs ||
-		(!p.isContinuous || isUnguarded) && !p.isAdjacent(distanceMs)
+		(!p.isContinuous || context.isUnguarded) && !p.isAdjacent(distanceMs) ||
+		!context.isDecimated && p.isStall(distanceMs)
+	if p.isContinuous && !context.isDecimated && p.sampleCause != CauseStale {
+		p.updateStep(distanceMs)
+	}
 	if isAfterGap {
-		p.closeGap(r, sample.TimeMs)
+		p.closeGap(sample.TimeMs)
 		p.live.isTiming = false
-	} else if p.sampleCause != CauseStale {
-		p.stepMs = min(p.stepMs, distanceMs)
 	}
 	var buffer [2]transition
 	changes, cause := p.live.addSample(buffer[:0], p.rule.Compiled, p.channel.Kind, sample)
@@ -144,7 +144,7 @@ func (p *point) evaluateLiveSample(r *recorder, sample *Sample, isUnguarded, isS
 		p.applyTransition(r, change, isStale)
 	}
 	p.sampleCause, p.isContinuous = cause, cause != CauseStraddle
-	if isUnguarded && cause != CauseBadQuality {
+	if context.isUnguarded && cause != CauseBadQuality {
 		p.sampleCause = CauseDecimated
 	}
 	// A straddling sample stays within the next gap, because backfill can bring it with a tighter bound.
@@ -152,13 +152,31 @@ func (p *point) evaluateLiveSample(r *recorder, sample *Sample, isUnguarded, isS
 		p.lastMs = sample.TimeMs
 	}
 	if len(p.gaps) > 0 {
-		p.updateSequel(r, isAfterGap, len(changes) > 0 && changes[0].isActive, sample.TimeMs)
+		p.updateSequel(r, isAfterGap, changes, sample.TimeMs)
 	}
 }
 
 // isAdjacent reports whether no sample fits between two that are distanceMs apart.
 func (p *point) isAdjacent(distanceMs int64) bool {
-	return p.stepMs != math.MaxInt64 && distanceMs <= p.stepMs+p.stepMs/2
+	// A burst of samples shortens stepMs for a while.
+	stepMs := max(p.stepMs, min(p.channel.Interval.Milliseconds(), minStallMs))
+	return distanceMs <= stepMs+stepMs/2
+}
+
+// minStallMs is less than the time for which a device queues rows before it leaves them to backfill.
+const minStallMs = 800
+
+// isStall reports whether distanceMs, within a segment, is more than the jitter of the channel's samples.
+func (p *point) isStall(distanceMs int64) bool {
+	return distanceMs > minStallMs && distanceMs > 3*p.stepMs && distanceMs > 2*p.channel.Interval.Milliseconds()
+}
+
+func (p *point) updateStep(distanceMs int64) {
+	if p.stepMs == 0 {
+		p.stepMs = distanceMs
+	}
+	limitMs := 1 + p.stepMs/16
+	p.stepMs += max(min(distanceMs-p.stepMs, limitMs), -limitMs)
 }
 
 // setLagLimits derives staleAfterMs, with the margin by which ages are overestimated.

@@ -1,0 +1,163 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/client"
+	"twinsync.example/twinsync/internal/lab/check"
+	"twinsync.example/twinsync/internal/lab/localcluster"
+	"twinsync.example/twinsync/internal/lab/truth"
+	"twinsync.example/twinsync/internal/lab/workload"
+)
+
+// protectionRuleCount is the number of channels that get a rule from Options.Protection alone.
+const protectionRuleCount = 3
+
+// alarmLoad sets alarm rules, watches their events and gives the journal to the checker.
+type alarmLoad struct {
+	*run
+	rules  []truth.AlarmRule
+	client *client.Client
+	// guardedFromMs is when every device was found to apply the rules' guards.
+	guardedFromMs int64
+	watched       []*apiv1.AlarmEvent
+	// latency is from an event's log entry being proposed until the watcher has it.
+	latency *latencyRecorder
+}
+
+// newAlarmLoad puts thresholds where the readings cross them often, or with a rule on every stream, seldom.
+func newAlarmLoad(r *run) (*alarmLoad, error) {
+	quantile := 0.7
+	if r.options.Alarms {
+		quantile = 1
+	}
+	rules, err := truth.ListAlarmRules(r.cluster.Workload, r.table.site, fmt.Sprint("bench-", r.startMs, "-"), quantile)
+	if err != nil {
+		return nil, err
+	}
+	if !r.options.Alarms {
+		rules = rules[:min(len(rules), protectionRuleCount)]
+	}
+	a := &alarmLoad{run: r, rules: rules, guardedFromMs: math.MaxInt64, latency: newLatencyRecorder()}
+	a.client, err = r.newClient(0)
+	return a, err
+}
+
+func (a *alarmLoad) start(ctx context.Context, group *errgroup.Group) {
+	group.Go(func() error { return a.watchEvents(ctx) })
+	group.Go(func() error {
+		a.setRules(ctx)
+		return nil
+	})
+}
+
+func (a *alarmLoad) setRules(ctx context.Context) {
+	var rules []*apiv1.AlarmRule
+	for _, rule := range a.rules {
+		rules = append(rules, &apiv1.AlarmRule{
+			Name: rule.Name, Condition: rule.Condition, Deadband: rule.Deadband,
+			OnDelay: durationpb.New(rule.OnDelay), OffDelay: durationpb.New(rule.OffDelay),
+		})
+	}
+	for isSet := false; a.cluster.SleepUntil(ctx, time.Since(a.cluster.StartTime)+time.Second); {
+		if !isSet {
+			_, err := a.client.SetAlarmRules(ctx, "", rules...)
+			isSet = err == nil
+			continue
+		}
+		// A device gets all of its guards in one directive, so those of the first rule stand for the others.
+		guards, err := a.client.ListGuards(ctx, a.table.formatStream("*", a.rules[0].Channel))
+		if err == nil && !slices.ContainsFunc(guards, func(guard *apiv1.Guard) bool { return !guard.GetApplied() }) {
+			a.guardedFromMs = time.Now().UnixMilli()
+			return
+		}
+	}
+}
+
+func (a *alarmLoad) watchEvents(ctx context.Context) error {
+	var sequence uint64
+	err := a.client.WatchAlarms(ctx, func(update *client.AlarmUpdate) error {
+		if update.Snapshot {
+			sequence = update.Sequence
+		}
+		for _, event := range update.Events {
+			a.latency.record(event.GetTime().AsTime(), nil)
+			if sequence++; event.GetSequence() != sequence {
+				return fmt.Errorf("received event %d; expected %d", event.GetSequence(), sequence)
+			}
+		}
+		a.watched = append(a.watched, update.Events...)
+		return nil
+	}, a.table.formatStream("*", "*"))
+	if ctx.Err() != nil {
+		return nil
+	}
+	return fmt.Errorf("watch alarms: %w", err)
+}
+
+// verify gives the run's journal to the checker, and removes the rules.
+func (a *alarmLoad) verify(ctx context.Context) error {
+	defer a.client.Close()
+	// A restore can undo the rules and the journal, so only the simulation checks alarms across one.
+	if slices.ContainsFunc(a.cluster.Workload.Scenario.Events, func(e workload.Event) bool { return e.StartsEpoch() }) {
+		return nil
+	}
+	var journal []*apiv1.AlarmEvent
+	request := &apiv1.ListAlarmEventsRequest{Streams: []string{a.table.formatStream("*", "*")}, PageSize: 10_000}
+	err := localcluster.WaitUntil(ctx, retryTimeout, func() error {
+		journal = nil
+		return a.client.ReadAlarmEvents(ctx, request, func(events []*apiv1.AlarmEvent) error {
+			journal = append(journal, events...)
+			return nil
+		})
+	})
+	if err != nil {
+		return fmt.Errorf("read the alarm journal: %w", err)
+	}
+	for _, event := range a.watched {
+		if index := int(event.GetSequence()) - 1; index >= len(journal) || !proto.Equal(event, journal[index]) {
+			return fmt.Errorf("the alarm journal lacks the watched event %v", event)
+		}
+	}
+	a.logTransitions(journal)
+	if a.guardedFromMs == math.MaxInt64 {
+		return nil
+	}
+	var names []string
+	for _, rule := range a.rules {
+		names = append(names, rule.Name)
+	}
+	return a.client.RemoveAlarmRules(ctx, a.table.site, "", names...)
+}
+
+func (a *alarmLoad) logTransitions(journal []*apiv1.AlarmEvent) {
+	type pointKey struct{ rule, stream string }
+	transitions := map[pointKey][]check.AlarmTransition{}
+	for _, event := range journal {
+		key, timeMs := pointKey{event.Alarm.Rule, event.Alarm.Stream}, event.GetEffectiveTime().AsTime().UnixMilli()
+		isRaised := event.Kind == apiv1.AlarmEventKind_ALARM_EVENT_KIND_RAISED
+		if isRaised || event.Kind == apiv1.AlarmEventKind_ALARM_EVENT_KIND_CLEARED {
+			transitions[key] = append(transitions[key],
+				check.AlarmTransition{TimeMs: timeMs, IsRaised: isRaised, IsActive: event.Alarm.Active})
+		}
+	}
+	for _, device := range a.table.devices {
+		for _, rule := range a.rules {
+			name := a.table.formatStream(device.Name, rule.Channel)
+			if stream, exists := a.table.streams[name]; exists && !a.cluster.HasEarlierRun {
+				a.checker.LogAlarms(stream, check.AlarmJournal{
+					Rule: rule.Checked, GuardedFromMs: a.guardedFromMs, Transitions: transitions[pointKey{rule.Name, name}],
+				})
+			}
+		}
+	}
+}

@@ -1,0 +1,37 @@
+package check
+
+import (
+	"testing"
+
+	"twinsync.example/twinsync/internal/schema"
+)
+
+func TestCheckerFindsFalseRepeatedAndMissingAlarms(t *testing.T) {
+	truth := NewTruth("a", []schema.Channel{{Name: "speed"}})
+	rows := schema.RowTable{Width: 1}
+	for index, number := range []float64{0, 11, 0, 11, 11, 11, 9.5, 0} {
+		qualities, values := rows.AppendRow(int64(index) * 100)
+		qualities[0], values[0] = schema.Good, schema.FloatValue(number)
+	}
+	truth.Record(&rows, 0)
+	raised, cleared := AlarmTransition{450, true, true}, AlarmTransition{TimeMs: 700}
+	for name, test := range map[string]struct {
+		transitions    []AlarmTransition
+		violationCount int64
+	}{
+		"correct":             {[]AlarmTransition{raised, cleared}, 0},
+		"late":                {[]AlarmTransition{{450, true, false}}, 0},
+		"missing":             {nil, 1},
+		"within the on delay": {[]AlarmTransition{{100, true, false}, raised, cleared}, 1},
+		"within the deadband": {[]AlarmTransition{raised, {TimeMs: 600}}, 1},
+		"repeated":            {[]AlarmTransition{raised, cleared, {500, true, false}}, 1},
+	} {
+		checker := New([]*Truth{truth}, Options{})
+		checker.checkAlarms(Stream{}, truth, &AlarmJournal{
+			Rule: AlarmRule{Threshold: 10, ClearThreshold: 9, OnDelayMs: 150}, Transitions: test.transitions,
+		})
+		if checker.violations.AlarmViolations != test.violationCount {
+			t.Errorf("%s: found %q; expected %d violations", name, checker.examples, test.violationCount)
+		}
+	}
+}

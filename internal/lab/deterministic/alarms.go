@@ -1,0 +1,124 @@
+package deterministic
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+
+	"twinsync.example/twinsync/internal/lab/check"
+	"twinsync.example/twinsync/internal/lab/truth"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore"
+	"twinsync.example/twinsync/internal/shore/twin"
+	"twinsync.example/twinsync/internal/shore/twin/alarm"
+)
+
+// AlarmCounts describes the alarm journal at the end of a run.
+type AlarmCounts struct {
+	// Raised and Late count the alarms of rules. Link and Device count the built-in ones.
+	Raised, Late, Link, Device int
+	Undetermined               int
+}
+
+// setAlarmRules returns once every replica has a rule on each stream.
+func (s *simulation) setAlarmRules(ctx context.Context) (err error) {
+	if s.AlarmQuantile == 0 {
+		return nil
+	}
+	s.alarmRules, err = truth.ListAlarmRules(s.Workload, siteName, "rule-", s.AlarmQuantile)
+	if err != nil {
+		return err
+	}
+	command := twin.Command{
+		RequestID: "alarm rules", Operation: twin.ChangeAlarms,
+		Alarm: alarm.Command{Action: alarm.SetRules, LagLimits: schema.DefaultLagLimits()},
+	}
+	for _, rule := range s.alarmRules {
+		command.Alarm.Rules = append(command.Alarm.Rules, rule.Rule)
+	}
+	var readyAt int64
+	return s.runUntil(ctx, "set the alarm rules", startupTimeout, func() bool {
+		index := slices.IndexFunc(s.replicas, func(r *replicaProcess) bool {
+			return len(r.getMachine().Twin.ListAlarmRules()) == 0
+		})
+		if index < 0 {
+			return s.getTrueTimeMs() >= readyAt
+		}
+		// A guard is applied only with a frame, so the start waits for as long as a lossy link can delay it.
+		replica := s.replicas[index]
+		command.IssuedMs, readyAt = s.getTrueTimeMs(), s.getTrueTimeMs()+guardDeliveryMs
+		replica.driver.Propose(replica.getNow(), siteName, shore.WrapTwinCommand(command.Append(nil)))
+		return false
+	})
+}
+
+const guardDeliveryMs = 30_000
+
+// logAlarms gives the checker the journal, which every serving replica must share.
+func (s *simulation) logAlarms(site *twin.Site) (counts AlarmCounts, err error) {
+	events, err := readAlarmJournal(site)
+	if err != nil {
+		return counts, err
+	}
+	for _, replica := range s.replicas {
+		if !replica.isServing() {
+			continue
+		}
+		own, err := readAlarmJournal(replica.getMachine().Twin)
+		if count := min(len(own), len(events)); err != nil || !slices.Equal(own[:count], events[:count]) {
+			return counts, fmt.Errorf("the alarm journal of %s differs or is unreadable: %w", replica.name, err)
+		}
+	}
+	type pointKey struct{ rule, device string }
+	transitions := map[pointKey][]check.AlarmTransition{}
+	for index := range events {
+		event := &events[index]
+		counts.add(event)
+		if key := (pointKey{event.Alarm.Rule, event.Alarm.Device}); event.Kind <= alarm.EventCleared {
+			transitions[key] = append(transitions[key], check.AlarmTransition{
+				TimeMs: event.EffectiveMs, IsRaised: event.Kind == alarm.EventRaised, IsActive: event.Alarm.IsActive,
+			})
+		}
+	}
+	for deviceIndex, device := range s.devices {
+		for _, rule := range s.alarmRules {
+			// Readings whose times repeat, go backward or are estimates have no order for a delay to measure.
+			if channel, found := device.schema.FindChannel(rule.Channel); found && !device.repeatsTimestamps &&
+				device.writer.estimatedSampleCount == 0 {
+				s.checker.LogAlarms(check.Stream{Device: deviceIndex, Channel: channel}, check.AlarmJournal{
+					Rule: rule.Checked, Transitions: transitions[pointKey{rule.Name, device.name}],
+				})
+			}
+		}
+	}
+	return counts, nil
+}
+
+func (c *AlarmCounts) add(event *alarm.Event) {
+	switch {
+	case event.Kind == alarm.EventUndetermined:
+		c.Undetermined++
+	case event.Kind != alarm.EventRaised:
+	case event.Alarm.Device == "":
+		c.Link++
+	case event.Alarm.Channel == "":
+		c.Device++
+	case event.Alarm.Raise.IsLate:
+		c.Late++
+	default:
+		c.Raised++
+	}
+}
+
+func readAlarmJournal(site *twin.Site) (events []alarm.Event, err error) {
+	expectedCount, _ := site.GetAlarmProgress()
+	err = site.ReadAlarmEvents(0, math.MinInt64, func(event *alarm.Event) bool {
+		events = append(events, *event)
+		return true
+	})
+	if err == nil && uint64(len(events)) != expectedCount {
+		err = fmt.Errorf("the alarm journal has %d events, expected %d", len(events), expectedCount)
+	}
+	return events, err
+}

@@ -1,0 +1,67 @@
+package truth
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"time"
+
+	"twinsync.example/twinsync/internal/lab/check"
+	"twinsync.example/twinsync/internal/lab/workload"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/schema/alarmrule"
+)
+
+// thresholdGrid makes thresholds and deadbands exact in binary and in 15 decimal digits.
+const thresholdGrid = 1.0 / 256
+
+// AlarmRule is a rule on one channel of every device, as the site takes it and as the checker does.
+type AlarmRule struct {
+	alarmrule.Rule
+	Channel string
+	Checked check.AlarmRule
+}
+
+// ListAlarmRules returns one rule for each channel of the first device, at a quantile of its readings. The
+// rules differ in their delays and deadbands. Their names start with prefix.
+func ListAlarmRules(w *workload.Workload, site, prefix string, quantile float64) ([]AlarmRule, error) {
+	source, err := w.OpenSource(0)
+	if err != nil {
+		return nil, err
+	}
+	channels := w.Devices[0].Channels
+	readings := make([][]float64, len(channels))
+	var row schema.RowTable
+	for err = source.Next(&row); err == nil; err = source.Next(&row) {
+		for index, value := range row.Values {
+			number := value.Float()
+			if channels[index].Kind != schema.Float {
+				number = float64(int64(value))
+			}
+			if row.Qualities[index] == schema.Good && math.Abs(number) < 1e6 {
+				readings[index] = append(readings[index], number)
+			}
+		}
+	}
+	if !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	var rules []AlarmRule
+	for index, channel := range channels {
+		numbers := slices.Sorted(slices.Values(append(readings[index], 0)))
+		threshold := math.Round(numbers[int(quantile*float64(len(numbers)-1))]/thresholdGrid) * thresholdGrid
+		rule := alarmrule.Rule{
+			Name: fmt.Sprint(prefix, index), Condition: fmt.Sprintf("%s/*/%s > %v", site, channel.Name, threshold),
+			OnDelay:  []time.Duration{0, 250 * time.Millisecond, 2 * time.Second}[index%3],
+			OffDelay: []time.Duration{0, 0, 0, 300 * time.Millisecond}[index%4],
+			Deadband: math.Ceil(min(channel.Bound, 1e3)*float64(index%5)/thresholdGrid) * thresholdGrid,
+		}
+		rules = append(rules, AlarmRule{rule, channel.Name, check.AlarmRule{
+			Threshold: threshold, ClearThreshold: threshold - rule.Deadband,
+			OnDelayMs: rule.OnDelay.Milliseconds(), OffDelayMs: rule.OffDelay.Milliseconds(),
+		}})
+	}
+	return rules, nil
+}
