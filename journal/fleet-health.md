@@ -32,6 +32,7 @@ because a storm changes the pending rows of every widened device all the time.
 | No change | 0 | `TestHealthStaysWithinItsRateAndConverges` |
 | Every device has a new error each second | 0.70 to 0.81 kbps | the same |
 | Pending rows rise everywhere under overload | At most 0.21 kbps | `TestUrgentHealthPassesRoutineChangesUnderOverload` |
+| A storm on 128 kbps | 0.23 kbps on average, and 0.45 in the first 10 s | `twinsync simulate --workload storm --devices 600 --link-kbps 128 --skip-history`, with a temporary print of each report's size |
 
 The price is delay when many devices change: after a gateway takes over, the 600 versions take two to nine minutes.
 Frames show a device as connected meanwhile.

@@ -19,7 +19,7 @@ const (
 
 	// A smaller difference from what shore was told is no change.
 	minSpoolFillStep   = 10
-	minRowsPendingStep = 1000
+	minRowsPendingStep = 100
 	minClockSkewStepS  = 2
 	// lossSettleTime is how long RowsLost must be constant before its exact value is sent.
 	lossSettleTime = 10 * time.Second
@@ -44,8 +44,10 @@ type healthReporter struct {
 type healthEntry struct {
 	name              string
 	current, reported protocol.Health
-	// isReported means that shore takes the device for connected.
-	isReported                          bool
+	connection        ConnectionID
+	// isReported means that shore takes the device for connected, and isNew that it was told nothing of this
+	// connection. Another gateway may have reported the device in between.
+	isReported, isNew                   bool
 	observedTime, lossTime, changedTime time.Duration
 	// change is due since changedTime, if hasChange.
 	change    protocol.HealthChange
@@ -53,14 +55,17 @@ type healthEntry struct {
 }
 
 // observe notes the health of a device that is connected at time now.
-func (r *healthReporter) observe(now time.Duration, name string, health *protocol.Health) {
+func (r *healthReporter) observe(now time.Duration, name string, id ConnectionID, health *protocol.Health) {
 	entry := r.entries[name]
 	if entry == nil {
 		if r.entries == nil {
 			r.entries = map[string]*healthEntry{}
 		}
-		entry = &healthEntry{name: name}
+		entry = &healthEntry{name: name, isNew: true}
 		r.entries[name] = entry
+	}
+	if id != entry.connection {
+		entry.connection, entry.isNew = id, true
 	}
 	if health.RowsLost != entry.current.RowsLost {
 		entry.lossTime = now
@@ -117,20 +122,17 @@ func (e *healthEntry) updateChange(now time.Duration) {
 	if e.observedTime != now {
 		return
 	}
-	e.change.Fields = e.findChangedFields(now)
-	if !e.isReported {
-		e.change.Fields |= protocol.FieldConnection
+	if e.isNew {
+		e.change.Fields, e.reported = protocol.FieldConnection, protocol.Health{}
 	}
+	e.change.Fields |= e.findChangedFields(now)
 	e.change.Health, e.hasChange = e.current, e.change.Fields != 0
 }
 
 func (e *healthEntry) markReported() {
 	e.isReported, e.hasChange = e.change.Fields != 0, false
-	if e.isReported {
-		e.reported.Merge(&e.current, e.change.Fields)
-	} else {
-		e.reported = protocol.Health{}
-	}
+	e.isNew = !e.isReported
+	e.reported.Merge(&e.current, e.change.Fields)
 }
 
 func (e *healthEntry) findChangedFields(now time.Duration) (fields protocol.HealthFields) {
@@ -165,7 +167,7 @@ func (c *Core) takeHealthChanges(now time.Duration) []protocol.HealthChange {
 	}
 	for _, d := range c.devices {
 		if now-d.heardTime < deviceSilenceTimeout && d.status.Health.Version != "" {
-			c.health.observe(now, d.name, &d.status.Health)
+			c.health.observe(now, d.name, d.id, &d.status.Health)
 		}
 	}
 	return c.health.takeChanges(now, c.allocation.AllowsLeases)

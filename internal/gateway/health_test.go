@@ -13,6 +13,7 @@ import (
 type healthFixture struct {
 	reporter       healthReporter
 	now            time.Duration
+	connection     ConnectionID
 	devices, shore map[string]*protocol.Health
 }
 
@@ -33,7 +34,7 @@ func (f *healthFixture) run(seconds int, hasSpareCapacity bool, update func(*pro
 			if update != nil {
 				update(health)
 			}
-			f.reporter.observe(f.now, name, health)
+			f.reporter.observe(f.now, name, f.connection, health)
 		}
 		for _, change := range f.reporter.takeChanges(f.now, hasSpareCapacity) {
 			sent = change.Append(sent)
@@ -76,4 +77,14 @@ func TestUrgentHealthPassesRoutineChangesUnderOverload(t *testing.T) {
 	f.run(3, false, nil)
 	expect.Equal(t, "source error", f.shore["wtg0599"].SourceError, "connection refused")
 	expect.Equal(t, "disconnected device", f.shore["wtg0000"] == nil, true)
+}
+
+func TestHealthIsSentAgainAfterAReconnection(t *testing.T) {
+	f := newHealthFixture(1)
+	f.run(2, true, nil)
+	// The device visits another gateway between two reports.
+	clear(f.shore)
+	f.connection++
+	f.run(1, true, nil)
+	expect.Equal(t, "shore's state", f.shore, f.devices)
 }

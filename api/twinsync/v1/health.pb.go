@@ -95,7 +95,7 @@ type DeviceHealth struct {
 	ChannelsWithoutDataCount uint32 `protobuf:"varint,8,opt,name=channels_without_data_count,json=channelsWithoutDataCount,proto3" json:"channels_without_data_count,omitempty"`
 	// The first 20 of them.
 	ChannelsWithoutData []string `protobuf:"bytes,9,rep,name=channels_without_data,json=channelsWithoutData,proto3" json:"channels_without_data,omitempty"`
-	// The device's saved payload, backfill included, over the last complete 10 s.
+	// The device's payload that reached shore, backfill included, over the last complete 10 s.
 	BitsPerSecond uint64 `protobuf:"varint,10,opt,name=bits_per_second,json=bitsPerSecond,proto3" json:"bits_per_second,omitempty"`
 	// The build of the device's program. Empty until its first report.
 	Version string `protobuf:"bytes,11,opt,name=version,proto3" json:"version,omitempty"`
@@ -105,7 +105,7 @@ type DeviceHealth struct {
 	ClockSkew *durationpb.Duration `protobuf:"bytes,13,opt,name=clock_skew,json=clockSkew,proto3" json:"clock_skew,omitempty"`
 	// How much of the spool's size or retention its unsaved rows take, to within 10 points.
 	SpoolFillPercent uint32 `protobuf:"varint,14,opt,name=spool_fill_percent,json=spoolFillPercent,proto3" json:"spool_fill_percent,omitempty"`
-	// Rows that wait for backfill, to within a factor of 2 or 1,000 rows.
+	// Rows that wait for backfill, to within a factor of 2 or 100 rows.
 	RowsPending uint64 `protobuf:"varint,15,opt,name=rows_pending,json=rowsPending,proto3" json:"rows_pending,omitempty"`
 	// Unsaved rows that the spool has lost since it was created, to within a factor of 2 while it loses more.
 	RowsLost      uint64 `protobuf:"varint,16,opt,name=rows_lost,json=rowsLost,proto3" json:"rows_lost,omitempty"`
