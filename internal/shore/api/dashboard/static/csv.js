@@ -2,7 +2,7 @@
 
 import { describeEnum, toTimestamp } from "./messages.js";
 
-/** @import {Trace} from "./trend_plots.js" */
+/** @import {Trace} from "./series.js" */
 
 const SAMPLE_COLUMNS = ["value", "bound", "quality"];
 const WINDOW_COLUMNS = ["mean", "mean_bound", "minimum", "minimum_bound", "maximum", "maximum_bound", "completeness"];

@@ -25,6 +25,8 @@ import { describeEnum, parseDuration, toTimestamp } from "./messages.js";
  * @property {number} toMs The end of the range that was requested.
  * @property {number} windowMs 0 if the points are samples.
  * @property {boolean} isInteger Integers are states or counts, so no value between two of them is shown.
+ *
+ * @typedef {{name: string, unit: string, color: string, series: Series}} Trace One stream of the trend.
  */
 
 const MINUTE_MS = 60_000;

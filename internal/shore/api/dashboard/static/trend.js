@@ -9,9 +9,8 @@ import { SeriesLoader } from "./series.js";
 import { TrendPlots } from "./trend_plots.js";
 
 /** @import {NodePool} from "./api.js" */
-/** @import {Series} from "./series.js" */
+/** @import {Series, Trace} from "./series.js" */
 /** @import {TimeRange} from "./time_range.js" */
-/** @import {Trace} from "./trend_plots.js" */
 /** @typedef {{pool: NodePool, site: string}} Source */
 
 const TREND_INTERVAL_MS = 1000;

@@ -4,8 +4,7 @@ import { createElement, getElement } from "./dom.js";
 import { createMarkers, createPaths, createPlot, findCursorMs, joinTables, measureAxis } from "./plot_base.js";
 import { joinSpans } from "./series.js";
 
-/** @import {Series} from "./series.js" */
-/** @typedef {{name: string, unit: string, color: string, series: Series}} Trace */
+/** @import {Trace} from "./series.js" */
 
 const BAND_OPACITY = "38";
 /** A trace has an upper edge, a lower edge and a line. */
