@@ -47,7 +47,7 @@ one start time for all that is at least 15 s away:
       --start-time "$start" --data-dir /dev/shm/site --subscribers 21 --devices-per-subscriber 25 \
       --point-reads-per-s $((6828 / n)) --json
 
-[bench.md](../docs/bench.md#loading-a-deployment) describes the flags. Empty the twins' data directories between runs.
+[bench.md](../docs/bench.md) describes the flags. Empty the twins' data directories between runs.
 
 ## Isolation between sites
 
@@ -120,3 +120,14 @@ fsync, and the log writer was in one 41% of the time.
 - Transparent huge pages set to `always` saved no CPU and doubled the lag at a cold start.
 - History took 2.9 bits per reading in `BenchmarkRecordDevice`, which gives the 15 GB a day.
 - On 30 nodes, only the reports between nodes grow with the fleet, to 290 small messages a second per node.
+
+## Limits of a large fleet
+
+By calculation, these limits come first at 100 sites, in this order.
+
+| Limit | Why | Remedy |
+| --- | --- | --- |
+| Point reads at a random node | Nine in ten are forwarded. | Read from the nodes that `ListSites` names, as the Go client does. |
+| One full feed | 48 million samples a second are 3.6 Gbps. | Subscribe per site. |
+| Replacing a node | 4.5 TB take 6 hours at 200 MB/s, in which its sites tolerate no second failure. | Use a shorter `retention`, faster disks, or more nodes. |
+| Reads of all sites | Each waits for the slowest site, and must fit in the API's memory. | Subscribe instead of polling. |

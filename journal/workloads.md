@@ -82,3 +82,8 @@ computes departures from arrival times, and timers only deliver. On loopback, wi
 
 Jitter keeps packet order, as one radio hop does. Reordering is a separate setting, so that a test can tell which of
 the two broke something.
+
+## The resulting model
+
+Turbulent wind drives the rotor and its control, which drive the structure, the grid currents and the temperatures.
+Sensor noise is 0.1 to 0.3 of the bound; 2% of the turbines have five times that, and 3% are parked.
