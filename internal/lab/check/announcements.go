@@ -68,6 +68,17 @@ func (c *Checker) requireAnnouncement(stream Stream, sample *Sample) {
 	c.log.uses[use] = max(c.log.uses[use], level)
 }
 
+// VerifyUses checks the widened values that were read so far against a log that a rollback will shorten.
+// readLog calls LogAnnouncement, and runs only if there are such values. No client may run meanwhile.
+func (c *Checker) VerifyUses(readLog func()) {
+	if len(c.log.uses) == 0 {
+		return
+	}
+	readLog()
+	c.verifyAnnouncements()
+	clear(c.log.entries)
+}
+
 // verifyAnnouncements checks every noted use of a widened bound against the log (P5).
 func (c *Checker) verifyAnnouncements() {
 	uses := slices.SortedFunc(maps.Keys(c.log.uses), func(a, b levelUse) int {

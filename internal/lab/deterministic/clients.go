@@ -70,6 +70,7 @@ func (u *subscriber) step() {
 			u.epoch = machine.Twin.GetEpoch()
 			u.client.ResetAnnouncements()
 			machine.Twin.View(u.readSnapshot)
+			u.verifyBeforeRollback(machine.Twin)
 		}
 		return
 	}
@@ -79,6 +80,7 @@ func (u *subscriber) step() {
 	batches, _, isRetained := machine.Twin.ReadBatches(u.index)
 	if !isRetained {
 		machine.Twin.View(u.readSnapshot)
+		u.verifyBeforeRollback(machine.Twin)
 	}
 	for _, batch := range batches {
 		u.readBatch(machine.Twin, batch)
@@ -191,6 +193,7 @@ func (r *reader) readDevice(replica *replicaProcess, deviceIndex int, askedAtMs 
 			r.client.CheckAge(stream, age.Milliseconds(), isStale, askedAtMs)
 		}
 	})
+	r.verifyBeforeRollback(replica.getMachine().Twin)
 }
 
 // findNewestSite returns the twin that has applied the most, or nil.

@@ -130,16 +130,9 @@ func (d *deviceProcess) kill() {
 
 // markSaved records which rows the device has been told are saved.
 func (d *deviceProcess) markSaved() {
-	if d.hasRollback() && slices.ContainsFunc(d.Scenario.Events, destroysDeviceDisk) {
-		return // Together they can destroy both copies of a saved row.
-	}
-	if d.mayClusterTimeLag() && slices.ContainsFunc(d.Scenario.Events, destroysDeviceDisk) {
-		return // Write then repeats timestamps, so a range of times can hold destroyed rows too.
-	}
-	if saved := d.writtenRows[d.firstRowIndex:][:d.sender.GetStatus(d.getNow()).RowsSaved]; len(saved) > 0 {
-		for priority := range schema.Priority(schema.PriorityCount) {
-			d.truth.MarkSaved(priority, saved[0].timeMs, saved[len(saved)-1].timeMs)
-		}
+	for index := range d.sender.GetStatus(d.getNow()).RowsSaved {
+		row := &d.writtenRows[d.firstRowIndex+int(index)]
+		row.isSaved, row.savedEpoch = true, d.spool.GetEpoch()
 	}
 }
 

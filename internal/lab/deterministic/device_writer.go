@@ -98,7 +98,7 @@ func (d *deviceProcess) recordRow(row *schema.RowTable, rowAt time.Duration, sam
 		d.recordFailure(fmt.Errorf("a row's timestamp is %d ms from true time", errorMs))
 	}
 	d.truth.Record(row, errorMs)
-	d.writtenRows = append(d.writtenRows, writtenRow{rowAt.Milliseconds(), row.Times[0]})
+	d.writtenRows = append(d.writtenRows, writtenRow{workloadMs: rowAt.Milliseconds(), timeMs: row.Times[0]})
 }
 
 // recordMappedRows records the provisional rows, once the device has corrected their timestamps.

@@ -9,6 +9,8 @@ import (
 
 	"twinsync.example/twinsync/internal/lab/check"
 	"twinsync.example/twinsync/internal/lab/truth"
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/twin"
 	"twinsync.example/twinsync/internal/shore/twin/history"
 )
@@ -17,7 +19,12 @@ import (
 const skipCheckStride = 6
 
 // writtenRow identifies a row that a device wrote. Its source regenerates the samples.
-type writtenRow struct{ workloadMs, timeMs int64 }
+type writtenRow struct {
+	workloadMs, timeMs int64
+	// isSaved means that the device was told so in savedEpoch.
+	isSaved    bool
+	savedEpoch protocol.Epoch
+}
 
 // checkHistory compares all history with what the devices wrote. It reads the replicas round-robin, so
 // that one that rejoined without its history is found; newest replaces one that does not serve.
@@ -38,6 +45,7 @@ func (s *simulation) checkDeviceHistory(ctx context.Context, site *twin.Site, de
 	if device.isRunning {
 		device.markSaved()
 	}
+	device.requireSavedRows(site.GetEpoch())
 	written, err := s.rebuildTruth(deviceIndex)
 	if err != nil {
 		return err
@@ -84,6 +92,30 @@ func (s *simulation) checkDeviceHistory(ctx context.Context, site *twin.Site, de
 		s.checker.CheckHistory(check.Stream{Device: deviceIndex, Channel: channel}, written, samples[channel])
 	}
 	return nil
+}
+
+// requireSavedRows marks the rows that history must hold even if the device's disk was destroyed: those saved in
+// the final epoch. Marks are times, so they leave out a timestamp that an unsaved row has too.
+func (d *deviceProcess) requireSavedRows(epoch protocol.Epoch) {
+	isUnsaved := map[int64]bool{}
+	var timesMs []int64
+	for _, row := range d.writtenRows {
+		timesMs = append(timesMs, row.timeMs)
+		if !row.isSaved || row.savedEpoch != epoch {
+			isUnsaved[row.timeMs] = true
+		}
+	}
+	slices.Sort(timesMs)
+	firstIndex := 0
+	for index, timeMs := range timesMs {
+		if isUnsaved[timeMs] {
+			firstIndex = index + 1
+			continue
+		}
+		for priority := range schema.Priority(schema.PriorityCount) {
+			d.truth.MarkSaved(priority, timesMs[firstIndex], timeMs)
+		}
+	}
 }
 
 // checkSkip reads, for some decimated values, the history since the stream's previous value.

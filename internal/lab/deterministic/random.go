@@ -61,6 +61,13 @@ func runStressed(ctx context.Context, options Options) (Result, error) {
 	options.Stress = true
 	delayFaults(&options)
 	result, err := Run(ctx, options)
+	// Only a rollback of the site together with the devices' disks can destroy both copies of every reading.
+	events := options.Scenario.Events
+	mayBeEmpty := result.ReadingsDestroyed > 0 && slices.ContainsFunc(events, destroysDeviceDisk) &&
+		slices.ContainsFunc(events, func(event workload.Event) bool { return event.StartsEpoch() })
+	if err == nil && result.HistoryValuesChecked == 0 && !mayBeEmpty {
+		err = errors.New("history is empty")
+	}
 	if err = errors.Join(err, result.Err(), options.Workload.Close()); err != nil {
 		return result, fmt.Errorf("seed %d: %w", options.Seed, err)
 	}

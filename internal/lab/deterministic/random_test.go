@@ -29,13 +29,8 @@ func TestRandomFaults(t *testing.T) {
 			if *seedCount == 1 {
 				logger = slog.New(slog.NewTextHandler(t.Output(), nil))
 			}
-			result, err := RunRandom(t.Context(), Options{Seed: seed, Logger: logger})
-			if err != nil {
+			if _, err := RunRandom(t.Context(), Options{Seed: seed, Logger: logger}); err != nil {
 				t.Fatal(err)
-			}
-			// A rollback of the site and a wipe of every device can destroy both copies of every reading.
-			if result.HistoryValuesChecked == 0 && result.ReadingsDestroyed == 0 {
-				t.Error("history is empty")
 			}
 		})
 	}

@@ -11,6 +11,7 @@ import (
 	"twinsync.example/twinsync/internal/lab/workload"
 	"twinsync.example/twinsync/internal/shore/cluster/core"
 	"twinsync.example/twinsync/internal/shore/cluster/storage"
+	"twinsync.example/twinsync/internal/shore/twin"
 )
 
 // CopyShore copies a replica that is ready. If there is none, or its backup is not complete by the
@@ -93,6 +94,17 @@ func (s *simulation) restoreBackup(fs *vfs.MemFS, chunks [][]byte) error {
 // hasRollback reports whether the scenario restores or recovers the site.
 func (s *simulation) hasRollback() bool {
 	return slices.ContainsFunc(s.Scenario.Events, func(event workload.Event) bool { return event.StartsEpoch() })
+}
+
+// verifyBeforeRollback checks the bounds that site has just served against its own announcements, if the
+// final log can lack them.
+func (s *simulation) verifyBeforeRollback(site *twin.Site) {
+	if slices.ContainsFunc(s.Scenario.Events, func(event workload.Event) bool {
+		end, _ := event.GetEnd()
+		return event.StartsEpoch() && s.now <= s.start+end
+	}) {
+		s.checker.VerifyUses(func() { s.recordError(s.logAnnouncements(site)) })
+	}
 }
 
 // isInSiteEpoch reports whether the device has learned the epoch of the site's newest state.
