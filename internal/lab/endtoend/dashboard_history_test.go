@@ -42,7 +42,9 @@ func writeLongHistory(t *testing.T) longHistory {
 		{Name: "coolant_flow", Unit: "l/min", Priority: schema.High, Interval: historyInterval},
 		{Name: "current", Unit: "A", Priority: schema.Low, Interval: historyInterval},
 	}
-	devices := []*apitest.Device{c.AddDevice(apitest.Site, "a", channels...), c.AddDevice(apitest.Site, "b", channels...)}
+	devices := []*apitest.Device{
+		c.AddDevice(apitest.Site, "a", channels...), c.AddDevice(apitest.Site, "b", channels...),
+	}
 	h := longHistory{start: time.UnixMilli(c.NowMs()).UTC().Truncate(time.Second)}
 	h.end = h.start.Add(config.DefaultRetention + day)
 	h.lossStart = h.end.Add(-4 * day)
@@ -177,8 +179,9 @@ func TestDashboardShowsLongHistory(t *testing.T) {
 		p.click("#trend-export")
 		lines := strings.Fields(evaluate[string](p, "exported"))
 		expect.Equal(t, "line count", len(lines), 1+4*4)
+		firstTime := h.end.Add(-2 * time.Minute).Format("2006-01-02T15:04:05.000Z")
 		expect.Equal(t, "first lines", lines[:2], []string{"stream,unit,time,end,value,bound,quality,gap",
-			`"a/coolant_flow","l/min",` + h.end.Add(-2*time.Minute).Format("2006-01-02T15:04:05.000Z") + ",,10,0,good,"})
+			`"a/coolant_flow","l/min",` + firstTime + ",,10,0,good,"})
 		p.typeText("#trend-devices", "x\r")
 		p.waitForText("#trend-problem", ".*"+regexp.QuoteMeta(`"bx"`)+".*")
 	})
@@ -187,7 +190,8 @@ func TestDashboardShowsLongHistory(t *testing.T) {
 		for _, size := range [][2]int64{{390, 844}, {1024, 768}} {
 			p := openPage(browser, t, h.url)
 			p.runActions(chromedp.EmulateViewport(size[0], size[1]))
-			p.waitForText("#farm span, #channels tr:first-child", `a\|b\|coolant_flow 10 exact l/min \S+ (s|min) high .*`)
+			p.waitForText("#farm span, #channels tr:first-child",
+				`a\|b\|coolant_flow 10 exact l/min \S+ (s|min) high .*`)
 			expect.Equal(t, "cut numbers", strings.Join(evaluate[[]string](p, listCutNumbers), "|"), "")
 			expect.Equal(t, "tile height", evaluate[int](p, `document.querySelector(".tile").offsetHeight`), 44)
 		}

@@ -130,7 +130,8 @@ func TestDashboardShowsTheFarm(t *testing.T) {
 		p.typeText("#colour-channel", "speed")
 		p.waitForText("#colour-scale", `\S+ ± \S+ rpm \S+ ± \S+ rpm`)
 		waitUntil(t, func() error {
-			const listShares = `[...document.querySelectorAll(".coloured")].map((e) => e.style.getPropertyValue("--share"))`
+			const listShares = `[...document.querySelectorAll(".coloured")]
+				.map((e) => e.style.getPropertyValue("--share"))`
 			if shares := evaluate[[]string](p, listShares); !slices.Contains(shares, "0%") ||
 				!slices.Contains(shares, "100%") {
 				return fmt.Errorf("the tiles have the colours %v, expected both ends of the scale", shares)
