@@ -1,6 +1,6 @@
 # Independent audit
 
-The auditor is a model that wrote none of the audited code. It listed the customer's promises and those of
+The auditor is a model that wrote none of the audited code. It listed the five guarantees and the other promises of
 `docs/`, and checked them with its own writer and readers, without `internal/lab/check`. All data is simulated.
 
 ## Method

@@ -3,7 +3,7 @@
 ## The problem
 
 Every figure of the project is measured on `normal` and `storm`, so they had to be fixed before the codec was
-tuned, and calibrated on something that no codec influences. The customer gave three numbers: 15-20% of hold
+tuned, and calibrated on something that no codec influences. The requirements gave three numbers: 15-20% of hold
 predictions break normally, about 70% in a storm, and the storm needs about 20 Mbps at 8 bytes per update. The
 model also has to produce 480,000 readings a second beside the whole system on two cores, and a restarted device
 has to continue with the readings that the checker expects.
@@ -34,7 +34,7 @@ noise at 0.1-0.3 of the bound. They were not changed afterwards. Seed 1, 200 tur
 | σ = 3.0 m/s | 17.5% | 71.3%, 21.9 Mbps |
 | σ = 2.8 m/s (turbulence intensity 13% at 22 m/s); frozen | 17.5% | 70.7%, 21.7 Mbps |
 
-Seeds 0 to 3 with 600 turbines give 17.5-17.6% and 70.5-70.8%. The customer's 70% and 20 Mbps cannot both be exact:
+Seeds 0 to 3 with 600 turbines give 17.5-17.6% and 70.5-70.8%. The required 70% and 20 Mbps cannot both be exact:
 70% of 480,000 readings at 64 bits is 21.5 Mbps, and 20 Mbps is 65%. We kept the harder one.
 
 - The first draft's damper added torque in phase with the shaft's twist rate, which excites the mode: values reached
@@ -67,7 +67,7 @@ trace in each process's resident size and limit traces on 32-bit ARM.
 A run can outlast a file. Wrapping around would put a step into every channel, so files play forward and backward.
 A reversal is still a kink, and backward play is not causal physics, so `eval` on a trace's own devices is the fair
 codec figure. As a check of the reader: it finds 75.4% of hold predictions broken on `nrel5mw-spar-turbulent`, where
-the design study found 75%.
+an earlier, separate analysis found 75%.
 
 ## The link emulator
 

@@ -65,7 +65,7 @@ func (c *Client) ObserveDecimation(announcement Announcement, isDecimated bool) 
 	modes.isDecimated = append(modes.isDecimated, change[bool]{announcement.EffectiveMs, isDecimated})
 }
 
-// checkDecimation checks invariant 10 for an update that is flagged as decimated, or that skipped
+// checkDecimation checks the guarantees of decimation for an update that is flagged as decimated, or that skipped
 // the readings after c.beforeSkip.
 func (c *Client) checkDecimation(stream Stream, sample *Sample) {
 	checker, previous := c.checker, &c.beforeSkip
