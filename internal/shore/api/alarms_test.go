@@ -47,7 +47,10 @@ func TestAlarmEventsReachWatcherAndJournalOnceAcrossFailover(t *testing.T) {
 			return nil
 		})
 	}()
-	defer func() { cancel(); <-done }()
+	defer func() {
+		cancel()
+		t.Log("the watch ended with", <-done)
+	}()
 	for update := <-updates; !update.Snapshot; {
 		update = <-updates
 	}

@@ -173,6 +173,7 @@ for (const [id, name] of /** @type {const} */ ([
   ["device-search", "filter"],
   ["channel-search", "search"],
   ["health-search", "health"],
+  ["alarm-search", "alarms"],
 ])) {
   bindInput(getTypedElement(id, HTMLInputElement), name);
 }

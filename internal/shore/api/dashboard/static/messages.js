@@ -45,6 +45,8 @@
  * @property {{devices: DeviceHealth[], gateways: {gateway: string, reporting: boolean}[]}} GetFleetHealth
  * @property {{announcements: Announcement[], nextPageToken: string}} ListAnnouncements
  * @property {{decisions: Decision[]}} ListDecisions
+ * @property {{alarms: import("./alarms.js").Alarm[], totalCount: number}} ListAlarms
+ * @property {{alarmCount: number}} UpdateAlarms
  */
 
 /**
@@ -69,7 +71,7 @@ export function toTimestamp(timeMs) {
  */
 export function describeEnum(name) {
   return name
-    .replace(/^(ANNOUNCEMENT_KIND|CONNECTION_STATE|GAP_REASON|PRIORITY|QUALITY|REASON)_/, "")
+    .replace(/^(ALARM_STATE|ANNOUNCEMENT_KIND|CAUSE|CONNECTION_STATE|GAP_REASON|PRIORITY|QUALITY|REASON|SEVERITY)_/, "")
     .replaceAll("_", " ")
     .toLowerCase();
 }

@@ -2,7 +2,7 @@
 
 /**
  * @typedef {"token" | "site" | "view" | "device" | "channel" | "power" | "colour" | "range" | "end" | "trend"
- *   | "log" | "filter" | "search" | "health"} Parameter
+ *   | "log" | "filter" | "search" | "health" | "alarms"} Parameter
  */
 
 /**

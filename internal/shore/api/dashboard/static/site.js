@@ -1,3 +1,4 @@
+import { AlarmList } from "./alarms.js";
 import { AnnouncementLog } from "./announcements.js";
 import { describeError } from "./api.js";
 import { ChannelTable } from "./channels.js";
@@ -41,6 +42,7 @@ export class SiteView {
   #pool;
   #overview;
   #health;
+  #alarms;
   #log;
 
   /**
@@ -57,6 +59,7 @@ export class SiteView {
       ({ devices }) => devices.flatMap(({ freshFor, highFreshFor }) => [freshFor, highFreshFor]),
     );
     this.#health = new HealthTable(pool, site);
+    this.#alarms = new AlarmList(pool, site);
     this.#log = new AnnouncementLog(pool, site);
     this.#selectDevice(undefined);
   }
@@ -65,7 +68,7 @@ export class SiteView {
   stop() {
     this.replicas.setUrls([]);
     const pollers = [this.#power?.sum, this.#colouring?.values, this.#channels?.values, this.#health.health];
-    [this.#overview, this.#log, ...pollers].forEach((poller) => poller?.stop());
+    [this.#overview, this.#log, this.#alarms.alarms, ...pollers].forEach((poller) => poller?.stop());
   }
 
   /**
@@ -103,6 +106,7 @@ export class SiteView {
     this.#link.render(newest);
     this.#channels?.render(channel);
     this.#health.render(view === "health");
+    this.#alarms.render(view === "alarms");
 
     range.render(newest?.clusterTimeMs ?? 0, getElement(view === "trend" ? "trend-toolbar" : "chart-toolbar"));
     const value = newest && view === "farm" ? values.get(channel) : undefined;

@@ -1,0 +1,47 @@
+package alarm
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/schema/alarmrule"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+// BenchmarkSiteSecond evaluates one second of 600 devices with 80 channels at 10 Hz, and a rule on each stream.
+func BenchmarkSiteSecond(b *testing.B) {
+	const deviceCount, channelCount, rowCount = 600, 80, 5
+	channels := make([]schema.Channel, channelCount)
+	for index := range channels {
+		channels[index] = schema.Channel{Name: fmt.Sprint("c", index), Interval: 100 * time.Millisecond}
+	}
+	s := &scenario{engine: NewEngine(), schema: expect.Must(schema.New(channels)), nowMs: startMs}
+	for index := range deviceCount {
+		s.devices = append(s.devices, DeviceInfo{fmt.Sprint("d", index), s.schema})
+	}
+	expect.Must(s.engine.Execute(s, &Command{
+		Action: SetRules, Rules: []alarmrule.Rule{{Name: "all", Condition: "* > 1"}}, LagLimits: schema.DefaultLagLimits(),
+	}, s.nowMs))
+	rows := schema.RowTable{Width: channelCount, Bounds: make([]float64, rowCount*channelCount)}
+	for range rowCount {
+		qualities, _ := rows.AppendRow(0)
+		for column := range qualities {
+			qualities[column] = schema.Good
+		}
+	}
+	for b.Loop() {
+		for range 10 / rowCount {
+			for row := range rows.Times {
+				s.nowMs += 100
+				rows.Times[row] = s.nowMs
+				s.engine.Advance(s.nowMs)
+			}
+			for _, d := range s.engine.devices {
+				d.AddLiveFrame(Frame{Schema: s.schema, Rows: &rows, Parameters: &schema.Parameters{}, TimeMs: s.nowMs})
+			}
+		}
+	}
+	expect.Equal(b, "event count", len(s.engine.TakeEvents(s.nowMs)), 1)
+}

@@ -1,0 +1,162 @@
+package alarm
+
+import (
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/datadriven"
+
+	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/schema/alarmrule"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+// startMs is the time that a scenario calls 0. Its other times are whole seconds.
+const startMs = 1_800_000_000_000
+
+// scenario is a Host whose devices have the channels temp and flow, with one sample a second.
+type scenario struct {
+	engine  *Engine
+	schema  *schema.Schema
+	devices []DeviceInfo
+	nowMs   int64
+	output  strings.Builder
+}
+
+func (s *scenario) ListDevices() []DeviceInfo                 { return s.devices }
+func (s *scenario) GetLiveValue(string, int) (Sample, int64)  { return Sample{}, 0 }
+func (s *scenario) ListManualGuards(string, string) []float64 { return nil }
+func (s *scenario) SetAlarms(string, *Device)                 {}
+
+// TestScenarios runs these commands, and prints the events. The Engine is restored from its state after each.
+//
+//	devices NAME...
+//	rule NAME [on=S] [off=S] [deadband=N], with the condition as input
+//	live|backfill DEVICE... at=S [keyframe] [decimated], with temp's readings as input; x is a fault, - no sample
+//	wait until=S
+//	acknowledge|shelve|unshelve|suppress|unsuppress PATTERN [for=S] [through=SEQUENCE]
+func TestScenarios(t *testing.T) {
+	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
+		s := &scenario{engine: NewEngine(), nowMs: startMs, schema: expect.Must(schema.New([]schema.Channel{
+			{Name: "temp", Bound: 0.1, MaxBound: 1, Interval: time.Second},
+			{Name: "flow", Bound: 0.1, MaxBound: 1, Interval: time.Second},
+		}))}
+		datadriven.RunTest(t, path, func(t *testing.T, data *datadriven.TestData) string {
+			s.output.Reset()
+			if err := s.runCommand(data); err != nil {
+				fmt.Fprintln(&s.output, "error:", err)
+			}
+			s.finishEntry()
+			reader := wire.NewReader(s.engine.AppendState(nil))
+			s.engine = ReadEngine(reader, func(string) *schema.Schema { return s.schema })
+			expect.NoError(t, reader.Finish())
+			return s.output.String()
+		})
+	})
+}
+
+var scenarioActions = map[string]Action{
+	"acknowledge": Acknowledge, "shelve": Shelve, "unshelve": Unshelve, "suppress": Suppress, "unsuppress": Unsuppress,
+	"rule": SetRules,
+}
+
+func (s *scenario) runCommand(data *datadriven.TestData) error {
+	var names []string
+	numbers := map[string]float64{}
+	for _, argument := range data.CmdArgs {
+		if len(argument.Vals) > 0 {
+			numbers[argument.Key] = expect.Must(strconv.ParseFloat(argument.Vals[0], 64))
+		} else if argument.Key != "keyframe" && argument.Key != "decimated" {
+			names = append(names, argument.Key)
+		}
+	}
+	getDuration := func(key string) time.Duration { return time.Duration(numbers[key] * float64(time.Second)) }
+	switch data.Cmd {
+	case "devices":
+		for _, name := range names {
+			s.devices = append(s.devices, DeviceInfo{name, s.schema})
+			s.engine.BindDevice(s, DeviceInfo{name, s.schema}, s.nowMs)
+		}
+	case "wait":
+		s.waitUntil(startMs + getDuration("until").Milliseconds())
+	case "live", "backfill":
+		s.addReadings(data, names, startMs+getDuration("at").Milliseconds())
+	default:
+		command := Command{
+			Action: scenarioActions[data.Cmd], Author: Author{Token: "anna"}, Streams: names,
+			Duration: getDuration("for"), ThroughSequence: uint64(numbers["through"]),
+			LagLimits: schema.DefaultLagLimits(),
+		}
+		if command.Action == SetRules {
+			command.Rules = []alarmrule.Rule{{
+				Name: names[0], Condition: data.Input, OnDelay: getDuration("on"), OffDelay: getDuration("off"),
+				Deadband: numbers["deadband"],
+			}}
+		}
+		_, err := s.engine.Execute(s, &command, s.nowMs)
+		return err
+	}
+	return nil
+}
+
+func (s *scenario) waitUntil(timeMs int64) {
+	for s.nowMs < timeMs {
+		s.finishEntry()
+		s.nowMs += checkIntervalMs
+	}
+}
+
+// addReadings sends backfill as one frame, and each live row as a frame at its own time.
+func (s *scenario) addReadings(data *datadriven.TestData, devices []string, timeMs int64) {
+	frame := Frame{
+		Schema: s.schema, Rows: &schema.RowTable{Width: 2}, IsKeyframe: data.HasArg("keyframe"),
+		Parameters: &schema.Parameters{Decimated: data.HasArg("decimated")}, TimeMs: s.nowMs,
+	}
+	for index, text := range strings.Fields(data.Input) {
+		qualities, values := frame.Rows.AppendRow(timeMs + int64(index)*1000)
+		frame.Rows.Bounds = append(frame.Rows.Bounds, 0.1, 0.1)
+		qualities[0], qualities[1] = schema.Good, schema.Good
+		switch text {
+		case "x":
+			qualities[0], values[0] = schema.SensorFault, schema.FloatValue(math.NaN())
+		case "-":
+			qualities[0] = schema.Absent
+		default:
+			values[0] = schema.FloatValue(expect.Must(strconv.ParseFloat(text, 64)))
+		}
+		if data.Cmd == "live" {
+			s.waitUntil(frame.Rows.Times[0])
+			frame.TimeMs = s.nowMs
+			s.addFrame(devices, frame, (*Device).AddLiveFrame)
+			frame.Rows, frame.IsKeyframe = &schema.RowTable{Width: 2}, false
+		}
+	}
+	if data.Cmd == "backfill" {
+		s.addFrame(devices, frame, (*Device).AddHistoricFrame)
+	}
+}
+
+func (s *scenario) addFrame(devices []string, frame Frame, add func(*Device, Frame)) {
+	for _, name := range devices {
+		add(s.engine.GetDevice(name), frame)
+		s.engine.CollectEvents(s.engine.GetDevice(name))
+	}
+}
+
+func (s *scenario) finishEntry() {
+	s.engine.Advance(s.nowMs)
+	for _, event := range s.engine.TakeEvents(s.nowMs) {
+		alarm := &event.Alarm
+		line := fmt.Sprintf("%d at %v: %v %s %s/%s -> %v %v", event.Sequence, float64(event.EffectiveMs-startMs)/1000,
+			event.Kind, alarm.Rule, alarm.Device, alarm.Channel, alarm.GetState(), alarm.Cause)
+		if event.Kind == EventRaised && alarm.Raise.IsLate {
+			line += " late"
+		}
+		fmt.Fprintln(&s.output, strings.Join(strings.Fields(line+" "+event.Token), " "))
+	}
+}
