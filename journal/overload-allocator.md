@@ -84,11 +84,18 @@ Restoration stopped at the first lane without room, so one lane larger than the 
 and then restored its level while it was shed, after which it could never fit again. Of 126 single-operator mutations of the package, six
 survived the first scenarios, and three more scenarios were added for them.
 
+## Draws that were not used for tuning
+
+| Draws 101 to 130, 100 turbines | No service | `high`, `normal`, `low` fresh | `high` nominal | Nominal service |
+| --- | --- | --- | --- | --- |
+| The last release | 13 | 98.78, 97.34, 95.86 | 93.6 | 7 |
+| This allocator, with the new link and codec | 9 | 99.46, 99.69, 99.68 | 99.4 | 12 |
+
 ## What limits the rest
 
 | Case | Limit |
 | --- | --- |
-| Survival below about 140 kbps | A one-row `high` frame every 0.6 to 0.7 s leaves the others too little at the peak, and a start takes 11 s of the link |
+| Survival below about 135 kbps | A one-row `high` frame every 0.6 to 0.7 s leaves the others too little at the peak, and a start takes 11 s of the link |
 | `high` nominal below about 265 kbps | `high` alone takes 230 of the 236 kbps that 255 leave, for the seconds in which its predictors learn |
 | The first widened value after a drop from 4,000 to 260 kbps | The decision follows within 1 s, but the repairs of what the link's queue dropped take 2 to 3 s more |
 

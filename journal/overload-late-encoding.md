@@ -80,6 +80,7 @@ direction, so the difference between the last two rows is noise.
 | The link was idle for 9% of the time | My first fix scaled the others' queue by their share, to 300 bytes, which the link held back to fill a packet | The same |
 | `high` late for longer after a fade (p98 2.2 s against under 2.0) | With one packet of `high` queued, the others' repairs went first | `high` may queue one more packet |
 | The link was 40% idle at a storm's onset, and the buffer was missing at the peak | The last tier lengthened the others' interval to 4 s ahead of need | They stay at 2 s, and only a full link lengthens them. The nominal rate fell from 1,100 to 1,070 kbps |
+| 3,000 turbines on real processes and a busy machine: `low` 30 s late on a link that was 80% idle, `high` p99 2.3 s | The gateway's ticks came late, and each asked for 20 ms of frames. Virtual time had never shown that | The queue follows the measured tick, rows that pile up end the short intervals whatever the load, and reports without a frame are half as frequent |
 | `low` stale after a start, `normal` never | Equal deadlines went to `normal`, and a late lane's short frame was stale on arrival | Ties alternate, and a late lane's span grows by its lateness |
 
 ## Tried and dropped: measuring the throughput

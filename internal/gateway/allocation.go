@@ -9,16 +9,13 @@ import (
 	"twinsync.example/twinsync/internal/schema"
 )
 
-// responseTime is the time from a request until its frame can be in a packet: one tick to arrive, one to be sent.
-const responseTime = 2 * TickInterval
-
 // getPayloadRate returns the bytes per second that frames can get. It is positive.
 func (c *Core) getPayloadRate() float64 { return max(c.sender.GetPayloadRate(), 1) }
 
 // getQueueLimit returns the bytes that should wait for the link. Less would leave it idle or its packets part
 // empty, and more would encode rows earlier than necessary.
 func (c *Core) getQueueLimit() float64 {
-	return float64(c.sender.GetPacketSize()) + c.getPayloadRate()*responseTime.Seconds()
+	return float64(c.sender.GetPacketSize()) + c.getPayloadRate()*c.requester.getResponseTime().Seconds()
 }
 
 // requestFrames keeps the link's queue filled. The link serves High first, so the others take no room from it.

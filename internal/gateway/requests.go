@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/gateway/allocator"
+	"twinsync.example/twinsync/internal/protocol/lan"
 	"twinsync.example/twinsync/internal/schema"
 )
 
@@ -18,6 +19,8 @@ type requester struct {
 	// rate, because a lane without rows answers late or never.
 	pendingBytes [schema.PriorityCount]float64
 	updateTime   time.Duration
+	// tickTime is the decaying maximum of the time between updates, which a gateway that is short of CPU lengthens.
+	tickTime time.Duration
 	// laneCount counts the lanes that were ever created.
 	laneCount uint64
 }
@@ -25,12 +28,17 @@ type requester struct {
 // update accounts for the time since its last call, in which the link has carried rate bytes per second.
 func (r *requester) update(now time.Duration, schedules *schedules, rate float64) {
 	elapsed := (now - r.updateTime).Seconds()
+	r.tickTime = max(min(now-r.updateTime, lan.HeartbeatInterval), r.tickTime-r.tickTime/8)
 	r.updateTime = now
 	for priority := range r.queues {
 		r.queues[priority].addCredit(elapsed, schedules[priority].Interval)
 		r.pendingBytes[priority] = max(r.pendingBytes[priority]-rate*elapsed, 0)
 	}
 }
+
+// getResponseTime returns the time from a request until its frame can be in a packet: one tick to arrive, one to be
+// sent.
+func (r *requester) getResponseTime() time.Duration { return 2 * max(r.tickTime, TickInterval) }
 
 // requestFrames requests lanes of priorities until their pending frames fill room bytes, and returns what is left.
 func (r *requester) requestFrames(

@@ -30,6 +30,8 @@ type testSite struct {
 	cores      []*Core
 	devices    []*testDevice
 	byName     map[string]*testDevice
+	// tickInterval, unless it is 0, models a gateway that is short of CPU.
+	tickInterval time.Duration
 	// sampleBits is the cost of a sample at nominal bounds.
 	sampleBits float64
 	// backfillRowCount is the rows in each backfill frame, which holds the high lane.
@@ -175,7 +177,9 @@ func (s *testSite) run(duration time.Duration) {
 			}
 		}
 		for _, core := range s.cores {
-			core.Tick(s.now)
+			if s.now%max(s.tickInterval, TickInterval) == 0 {
+				core.Tick(s.now)
+			}
 		}
 	}
 }

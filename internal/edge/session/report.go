@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// reportInterval is the time after which a write reports although no frame leaves. It is slightly longer than
-	// the shortest interval of requested frames, whose reports then suffice.
-	reportInterval = 250 * time.Millisecond
+	// reportInterval is the time after which a write reports although no frame leaves. It gives one report between
+	// two frames of High on a full link. Each costs the gateway a read.
+	reportInterval = 450 * time.Millisecond
 	// surgeRatio is the rise of a device's demand that is reported at once.
 	surgeRatio = 1.5
 	// A keyframe takes about segmentOverhead bytes for the segment's identity and header, and keyframeSampleSize

@@ -14,6 +14,10 @@ const reportTimeout = 2 * lan.IdleReportInterval
 // typicalLossRate is assumed on a link that has shown less, because its next loss may still come.
 const typicalLossRate = 0.01
 
+// usualBacklogShare is the mean age of Normal and Low lanes, as a share of their longest interval, beyond which they
+// use their buffer. Whole frames at that interval would give a half.
+const usualBacklogShare = 1.0 / 3
+
 // demand is what lanes of one priority need with frames of the longest interval. It is additive.
 type demand struct {
 	// rate is in bytes per second. splittableRate is the part that shorter frames can carry as well.
@@ -172,11 +176,11 @@ func (p *plan) getBacklogLoad() (load float64) {
 }
 
 // getDrainRate returns the bytes per second that send what total holds beyond its usual backlog, within the time
-// of a shortest frame. The usual backlog is that of one interval for High, and of a third for the others.
+// of a shortest frame. The usual backlog is that of one interval for High, and of usualBacklogShare for the others.
 func (p *plan) getDrainRate(priority schema.Priority, total demand) float64 {
 	usual := total.rate * p.maxIntervals[priority]
 	if priority != schema.High {
-		usual /= 3
+		usual *= usualBacklogShare
 	}
 	return (total.keyframeSize + max(total.backlog-usual, 0)) / (p.getLongestInterval() / intervalRange)
 }

@@ -63,11 +63,23 @@ func (p *plan) getTierLoad(item tier) float64 {
 	return p.getSustainedLoad() + extraRate/p.rate
 }
 
+// isBufferInUse reports whether rows have piled up, whatever the load. A gateway that is short of CPU sends less than
+// the link could carry, and fewer frames relieve it too.
+func (p *plan) isBufferInUse() bool {
+	for priority := schema.Normal; priority <= schema.Low; priority++ {
+		total, interval := &p.demands[priority], p.maxIntervals[priority]
+		if p.input.Waits[priority].Seconds() > interval/2 && total.backlog > total.rate*interval*usualBacklogShare {
+			return true
+		}
+	}
+	return false
+}
+
 // chooseTier selects the lowest latency that leaves the margin free.
 func (p *plan) chooseTier(isDegraded bool) tier {
 	last := len(tiers) - 1
 	switch {
-	case isDegraded:
+	case isDegraded || p.isBufferInUse():
 		p.tierIndex = last
 	case p.tierIndex > p.firstTier && p.getTierLoad(tiers[p.tierIndex-1]) < 1-2*margin:
 		p.tierIndex--
