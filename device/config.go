@@ -106,7 +106,8 @@ func (c *Config) validate() (*schema.Schema, error) {
 	}
 	channels := make([]Channel, len(c.Channels))
 	for index, channel := range c.Channels {
-		if channels[index] = channel; channel.MaxBound == 0 {
+		channels[index] = channel
+		if channel.MaxBound == 0 {
 			channels[index].MaxBound = channel.Bound
 		}
 	}

@@ -235,14 +235,14 @@ func (c *Core) measureStatus(now time.Duration) protocol.GatewayStatus {
 	c.statusTime = now
 	c.statusCounters = counters
 	status := protocol.GatewayStatus{
-		Name:             c.options.Name,
-		DeviceCount:      uint64(len(c.devices)),
-		CapacityKbps:     convertToKbps(c.sender.GetCapacity()),
-		SendKbps:         convertToKbps(total / seconds),
-		LiveKbps:         convertToKbps((total - optional) / seconds),
-		ClaimantsRefused: c.nameConflictCount,
-		LeasesAllowed:    c.allocation.AllowsLeases,
-		BacklogBytes:     uint64(c.allocation.Backlog),
+		Name:          c.options.Name,
+		DeviceCount:   uint64(len(c.devices)),
+		CapacityKbps:  convertToKbps(c.sender.GetCapacity()),
+		SendKbps:      convertToKbps(total / seconds),
+		LiveKbps:      convertToKbps((total - optional) / seconds),
+		NameConflicts: c.nameConflictCount,
+		LeasesAllowed: c.allocation.AllowsLeases,
+		BacklogBytes:  uint64(c.allocation.Backlog),
 	}
 	for _, class := range linkClasses[:schema.PriorityCount] {
 		status.BacklogBytes += uint64(c.sender.GetBacklog(now, class))

@@ -209,7 +209,7 @@ func TestSecondDeviceWithOneNameIsRefusedAndReported(t *testing.T) {
 	s.run(2 * time.Second)
 	statuses := s.shore.Demux.TakeStatuses()
 	if existing.refusal != "" || !strings.Contains(duplicate.refusal, "another device") ||
-		statuses[len(statuses)-1].ClaimantsRefused != 1 {
+		statuses[len(statuses)-1].NameConflicts != 1 {
 		t.Errorf("refusals are %q and %q, and the status is %+v", existing.refusal, duplicate.refusal,
 			statuses[len(statuses)-1])
 	}

@@ -60,7 +60,8 @@ func (d *Directive) Append(dst []byte) []byte {
 	dst = binary.AppendUvarint(wire.AppendUint64(dst, uint64(d.Epoch)), d.ModelHash)
 	dst = binary.AppendVarint(dst, d.RetentionMs)
 	hasCheckpoint := d.Checkpoint != Checkpoint{}
-	if dst = wire.AppendBool(dst, hasCheckpoint); hasCheckpoint {
+	dst = wire.AppendBool(dst, hasCheckpoint)
+	if hasCheckpoint {
 		dst = d.Checkpoint.AppendFields(dst)
 	}
 	dst = binary.AppendUvarint(dst, uint64(len(d.Controls)))
@@ -69,7 +70,8 @@ func (d *Directive) Append(dst []byte) []byte {
 		for _, threshold := range control.Guards {
 			dst = wire.AppendFloat64(dst, threshold)
 		}
-		if dst = wire.AppendBool(dst, control.LeaseBound > 0); control.LeaseBound > 0 {
+		dst = wire.AppendBool(dst, control.LeaseBound > 0)
+		if control.LeaseBound > 0 {
 			dst = binary.AppendVarint(wire.AppendFloat64(dst, control.LeaseBound), control.LeaseExpiryMs)
 		}
 	}
@@ -81,8 +83,11 @@ func ParseDirective(payload []byte) (Directive, error) {
 	reader := wire.NewReader(payload)
 	reader.ExpectVersion("twin protocol", Version)
 	directive := Directive{
-		Revision: reader.ReadUvarint(), Status: RegistrationStatus(reader.ReadUvarintMax(uint64(OtherEpoch))),
-		Reason: reader.ReadString(), Epoch: Epoch(reader.ReadUint64()), ModelHash: reader.ReadUvarint(),
+		Revision:    reader.ReadUvarint(),
+		Status:      RegistrationStatus(reader.ReadUvarintMax(uint64(OtherEpoch))),
+		Reason:      reader.ReadString(),
+		Epoch:       Epoch(reader.ReadUint64()),
+		ModelHash:   reader.ReadUvarint(),
 		RetentionMs: reader.ReadVarint(),
 	}
 	if reader.ReadBool() {

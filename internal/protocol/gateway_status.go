@@ -18,8 +18,8 @@ type GatewayStatus struct {
 	BacklogBytes uint64
 	// BackfillPending, SpoolLost and TimestampsRefused are sums over its devices, in rows.
 	BackfillPending, SpoolLost, TimestampsRefused uint64
-	// ClaimantsRefused counts connections refused because their name was already connected.
-	ClaimantsRefused uint64
+	// NameConflicts counts connections refused because their name was already connected.
+	NameConflicts uint64
 	// LeasesAllowed means that the link has spare capacity for precision leases.
 	LeasesAllowed bool
 	// HealthChanges is news, not state, so Append leaves it to the enclosing report.
@@ -29,7 +29,7 @@ type GatewayStatus struct {
 func (s *GatewayStatus) listCounters() []*uint64 {
 	return []*uint64{
 		&s.DeviceCount, &s.CapacityKbps, &s.SendKbps, &s.LiveKbps, &s.BacklogBytes,
-		&s.BackfillPending, &s.SpoolLost, &s.TimestampsRefused, &s.ClaimantsRefused,
+		&s.BackfillPending, &s.SpoolLost, &s.TimestampsRefused, &s.NameConflicts,
 	}
 }
 

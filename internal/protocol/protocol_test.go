@@ -47,7 +47,7 @@ func TestMessagesSurviveEncoding(t *testing.T) {
 		}
 	}
 	status := GatewayStatus{
-		Name: "gateway-1", DeviceCount: 600, CapacityKbps: 4000, ClaimantsRefused: 2, LeasesAllowed: true,
+		Name: "gateway-1", DeviceCount: 600, CapacityKbps: 4000, NameConflicts: 2, LeasesAllowed: true,
 	}
 	if parsed := ReadGatewayStatus(wire.NewReader(status.Append(nil))); !reflect.DeepEqual(parsed, status) {
 		t.Errorf("status: parsed = %+v", parsed)

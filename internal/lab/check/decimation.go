@@ -165,7 +165,8 @@ func (c *Checker) verifySkips() {
 	// Restarts after the last poll are unknown.
 	restarts := slices.Concat(log.restartTimes, intervals{{log.lastPollMs, c.options.EndMs}})
 	keys := slices.SortedFunc(maps.Keys(log.findings), func(a, b skipKey) int {
-		return cmp.Or(cmp.Compare(a.toSecond, b.toSecond), cmp.Compare(log.findings[a].example, log.findings[b].example))
+		return cmp.Or(cmp.Compare(a.toSecond, b.toSecond),
+			cmp.Compare(log.findings[a].example, log.findings[b].example))
 	})
 	for _, key := range keys {
 		explains := func(restart interval) bool {

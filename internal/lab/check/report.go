@@ -111,7 +111,9 @@ func (c *Checker) Report() Report {
 	}
 	report := Report{
 		Violations: c.violations, HistoryCounts: c.history, Examples: c.examples, Timeline: c.timeline,
-		Priorities: Priorities{c.summarizePriority(schema.High), c.summarizePriority(schema.Normal), c.summarizePriority(schema.Low)},
+		Priorities: Priorities{
+			c.summarizePriority(schema.High), c.summarizePriority(schema.Normal), c.summarizePriority(schema.Low),
+		},
 	}
 	report.SkipsChecked = c.skips.checkedCount
 	report.LevelChanges, report.Oscillations = c.log.countChanges()
@@ -121,7 +123,9 @@ func (c *Checker) Report() Report {
 	for index := range c.deviceLags {
 		histogram := c.deviceLags[index].histogram
 		if lagMs := histogram.ValueAtQuantile(99); lagMs > report.WorstDevice.LagMsP99 {
-			report.WorstDevice = DeviceReport{c.devices[index].Name, lagMs, histogram.ValueAtQuantile(99.9), histogram.Max()}
+			report.WorstDevice = DeviceReport{
+				c.devices[index].Name, lagMs, histogram.ValueAtQuantile(99.9), histogram.Max(),
+			}
 		}
 	}
 	report.Service = report.GetService()

@@ -72,7 +72,8 @@ func (f *firefox) call(name string, parameters map[string]any) any {
 	request := expect.Must(json.Marshal([]any{0, f.commandID, "WebDriver:" + name, parameters}))
 	expect.Must(fmt.Fprintf(f.connection, "%d:%s", len(request), request))
 	var reply [4]any
-	if f.readMessage(&reply); reply[2] != nil {
+	f.readMessage(&reply)
+	if reply[2] != nil {
 		f.t.Fatalf("%s %v: %v", name, parameters, reply[2])
 	}
 	result, _ := reply[3].(map[string]any)

@@ -79,7 +79,8 @@ func (s *site) waitForModel(goal string, isExpected func(*apiv1.ModelStatus) boo
 		if err != nil {
 			return err
 		}
-		if status = sites[0]; len(status.Models) != 1 || !isExpected(status.Models[0]) {
+		status = sites[0]
+		if len(status.Models) != 1 || !isExpected(status.Models[0]) {
 			return fmt.Errorf("the models are %v, expected %s", status.Models, goal)
 		}
 		return nil

@@ -36,13 +36,16 @@ func readRun(
 	for index := range channels.Channels {
 		query.Channels = append(query.Channels, channels.Channels[index].Name)
 	}
-	samples, sampleCount, endMs := make([][]sample, len(channels.Channels)), 0, toMs
+	samples := make([][]sample, len(channels.Channels))
+	sampleCount := 0
+	endMs := toMs
 	err = site.ReadHistorySerially(ctx, query, func(page history.Page) error {
 		endMs = min(endMs, findNominalEnd(&page, &channels.Channels[page.Channel], toMs))
 		for _, read := range page.Samples {
 			samples[page.Channel] = append(samples[page.Channel], sample{read.TimeMs, read.Value, read.Quality})
 		}
-		if sampleCount += len(page.Samples); sampleCount > maxReadSampleCount {
+		sampleCount += len(page.Samples)
+		if sampleCount > maxReadSampleCount {
 			return errTooDense
 		}
 		return nil

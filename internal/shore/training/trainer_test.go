@@ -141,7 +141,9 @@ func TestSelectionPrefersExpensiveRowsAndSkipsWidenedOnes(t *testing.T) {
 		f.saveRows(20*time.Minute, 100, 0)
 		widenedMs := f.nowMs
 		f.saveRows(20*time.Minute, 100, 2)
-		scanCount, stormCount, longestCount := 0, 0, 0
+		scanCount := 0
+		stormCount := 0
+		longestCount := 0
 		for _, table := range f.selectRuns(10_000) {
 			scanCount, longestCount = scanCount+len(table.Times), max(longestCount, len(table.Times))
 			for _, timeMs := range table.Times {

@@ -55,7 +55,7 @@ func (s *Site) GetStatus() *apiv1.SiteStatus {
 			BackfillPending:   gateway.BackfillPending,
 			SpoolLost:         gateway.SpoolLost,
 			TimestampsRefused: gateway.TimestampsRefused,
-			ClaimantsRefused:  gateway.ClaimantsRefused,
+			ClaimantsRefused:  gateway.NameConflicts,
 			LeasesAllowed:     gateway.LeasesAllowed,
 		})
 	}
