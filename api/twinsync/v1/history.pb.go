@@ -779,12 +779,15 @@ type Window struct {
 	// Weights each good sample by how long it holds in the window: until the next sample, for at most
 	// the channel's interval, and never across a gap. That includes one from before the window.
 	Mean *Estimate `protobuf:"bytes,5,opt,name=mean,proto3" json:"mean,omitempty"`
-	// The extremes of the window's own good samples. Absent if good_count is 0.
+	// The extremes of the good samples that hold in the window, including one from before it. Absent
+	// if mean_status is MEAN_STATUS_NO_VALUE.
 	Minimum *Estimate `protobuf:"bytes,6,opt,name=minimum,proto3" json:"minimum,omitempty"`
 	Maximum *Estimate `protobuf:"bytes,7,opt,name=maximum,proto3" json:"maximum,omitempty"`
 	// The share of the window that has passed and is not in a gap, from 0 to 1.
-	Completeness  float64    `protobuf:"fixed64,8,opt,name=completeness,proto3" json:"completeness,omitempty"`
-	MeanStatus    MeanStatus `protobuf:"varint,9,opt,name=mean_status,json=meanStatus,proto3,enum=twinsync.v1.MeanStatus" json:"mean_status,omitempty"`
+	Completeness float64    `protobuf:"fixed64,8,opt,name=completeness,proto3" json:"completeness,omitempty"`
+	MeanStatus   MeanStatus `protobuf:"varint,9,opt,name=mean_status,json=meanStatus,proto3,enum=twinsync.v1.MeanStatus" json:"mean_status,omitempty"`
+	// Present, and true, only if a sample in the window, or one that holds in it, has Sample.time_estimated.
+	TimeEstimated *bool `protobuf:"varint,10,opt,name=time_estimated,json=timeEstimated,proto3,oneof" json:"time_estimated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -880,6 +883,13 @@ func (x *Window) GetMeanStatus() MeanStatus {
 		return x.MeanStatus
 	}
 	return MeanStatus_MEAN_STATUS_UNSPECIFIED
+}
+
+func (x *Window) GetTimeEstimated() bool {
+	if x != nil && x.TimeEstimated != nil {
+		return *x.TimeEstimated
+	}
+	return false
 }
 
 // WindowSeries holds the windows of one stream. A stream whose unit, kind or period changed in the
@@ -1134,7 +1144,7 @@ const file_twinsync_v1_history_proto_rawDesc = "" +
 	"\x15StreamHistoryResponse\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\tR\x06device\x12*\n" +
 	"\x06chunks\x18\x02 \x03(\v2\x12.twinsync.v1.ChunkR\x06chunks\x12\x1a\n" +
-	"\bprogress\x18\x03 \x01(\x01R\bprogress\"\x8b\x03\n" +
+	"\bprogress\x18\x03 \x01(\x01R\bprogress\"\xca\x03\n" +
 	"\x06Window\x12.\n" +
 	"\x04from\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12*\n" +
 	"\x02to\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\x12\x1d\n" +
@@ -1146,7 +1156,10 @@ const file_twinsync_v1_history_proto_rawDesc = "" +
 	"\amaximum\x18\a \x01(\v2\x15.twinsync.v1.EstimateR\amaximum\x12\"\n" +
 	"\fcompleteness\x18\b \x01(\x01R\fcompleteness\x128\n" +
 	"\vmean_status\x18\t \x01(\x0e2\x17.twinsync.v1.MeanStatusR\n" +
-	"meanStatus\"\xa8\x01\n" +
+	"meanStatus\x12*\n" +
+	"\x0etime_estimated\x18\n" +
+	" \x01(\bH\x00R\rtimeEstimated\x88\x01\x01B\x11\n" +
+	"\x0f_time_estimated\"\xa8\x01\n" +
 	"\fWindowSeries\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x12\n" +
 	"\x04unit\x18\x02 \x01(\tR\x04unit\x12-\n" +
@@ -1257,6 +1270,7 @@ func file_twinsync_v1_history_proto_init() {
 		(*Sample_Value)(nil),
 		(*Sample_IntValue)(nil),
 	}
+	file_twinsync_v1_history_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
