@@ -65,8 +65,10 @@ All data is simulated.
 - A planted bug that skips events survived those fault runs too: the checker excuses a skip near any fault or keyframe.
   `TestDecimationHidesNoEvent` has a fade and no fault, and finds it.
 
-## Left open
+## Rows that no spool has
 
-Rows that a wiped device or a power loss destroyed are never reported as lost, so their range stays `PENDING` until
-retention ends. A checkpoint could settle it, but its time is that of one row, and a lagging tag would then be marked lost
-for good although its rows arrive.
+Rows that a wipe or a power loss destroyed are never reported as lost, so their range stayed `PENDING` until retention
+ended. Moving it to the store as lost at a checkpoint was rejected: a checkpoint's time is that of one row, so a lagging tag
+would be lost for good although its rows arrive, and so would the rows of a replaced device that returns. Instead the run
+stays in the backlog, and a read calls it lost if it is of a former incarnation and the checkpoint has passed it. Backfill
+can still clear it. A lagging lane of a restarted device can read as lost until then.

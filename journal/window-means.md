@@ -38,10 +38,18 @@ test's: time 0 was the retention horizon, where the missing predecessor of a sam
 - **Holding a channel without an interval for its previous spacing.** Regular samples would get equal weights, but a
   summary's first sample would depend on the summary before, which backfill changes. The constant 250 ms makes a live
   rollup and a rebuilt one equal. It overweights the last 10 Hz sample before each gap by 150 ms.
-- **Including the sample that holds from before a window in its minimum and maximum.** The mean would always lie between
-  them, but every 10 Hz window's extremes would change for existing clients. They stay those of the window's own samples.
 - **Decoding a whole gap threshold around every read.** The first release stopped at 60 s, which was the cause of the 0.50.
   A daily counter would decode 72 hours of its lane, so the neighbours of slow channels come from rollups.
+
+## A wrong decision: extremes of the window's own samples
+
+The extremes first left out the sample that holds from before a window, so that they would not change for existing
+clients. On real processes a 10-minute channel then gave a mean of 9.83 ± 0.5 with a minimum of 10, and a 60 s channel
+91.7 with a minimum of 100. The Prometheus API derives a point's bound from the extremes, so that bound did not cover the
+held reading. All three statistics now cover the same samples. A window that starts with a sample is unchanged.
+
+Windows also took samples with estimated times without saying so. A summary has two more flags for that: for any
+sample, and for the last one, which alone can hold into the next window.
 
 ## Cost
 

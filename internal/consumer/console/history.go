@@ -101,7 +101,11 @@ func (p *Printer) PrintWindows(allSeries []*apiv1.WindowSeries) {
 			continue
 		}
 		for _, window := range series.Windows {
-			p.printText(series.Stream, formatTime(window.From),
+			from := formatTime(window.From)
+			if window.GetTimeEstimated() {
+				from += " (estimated times)"
+			}
+			p.printText(series.Stream, from,
 				formatMean(window.Mean, window.MeanStatus, ""),
 				formatOptionalEstimate(window.Minimum), formatOptionalEstimate(window.Maximum), series.Unit,
 				fmt.Sprint(window.GoodCount), fmt.Sprint(window.BadCount),

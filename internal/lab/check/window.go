@@ -9,14 +9,13 @@ import (
 // defaultIntervalMs is how long a reading holds before a gap if its channel declares no interval.
 const defaultIntervalMs = 250
 
-// CheckWindow checks the statistics of a window of history: the extremes of its good readings, and
-// their mean by time. truth describes the window's device.
+// CheckWindow checks the statistics of a window of history: the extremes of the good readings that
+// hold in it, and their mean by time. truth describes the window's device.
 func (c *Checker) CheckWindow(window Member, truth *Truth, statistics Statistics) {
 	subject := "a window of " + c.formatStream(window.Stream)
-	var actual exactStatistics
-	truth.addReadings(&actual, window, toRational)
-	if c.checkExtremes(subject, &actual, &actual, statistics) && statistics.Mean != nil {
-		mean := truth.computeMean(window, statistics.newUnwrapper(c.getChannel(window.Stream)))
+	if actual, _ := truth.summarizeHolds(window, toRational); c.checkExtremes(subject, actual, actual, statistics) &&
+		statistics.Mean != nil {
+		_, mean := truth.summarizeHolds(window, statistics.newUnwrapper(c.getChannel(window.Stream)))
 		c.checkEstimate(subject, "mean", statistics.Mean, mean, mean)
 	}
 }
@@ -33,8 +32,12 @@ func getHoldMs(channel *schema.Channel, distanceMs int64) int64 {
 	return distanceMs
 }
 
-// computeMean weights each good reading by how long it holds in window. Readings with one time share that.
-func (t *Truth) computeMean(window Member, unwrap func(float64) *big.Rat) *big.Rat {
+// summarizeHolds returns the extremes of the good readings that hold in window, and their mean, which weights each
+// by how long it holds there. Readings with one time share that. mean is nil if none holds.
+func (t *Truth) summarizeHolds(
+	window Member, unwrap func(float64) *big.Rat,
+) (extremes *exactStatistics, mean *big.Rat) {
+	extremes = &exactStatistics{}
 	channel := &t.Channels[window.Channel]
 	marginMs := channel.StaleAfter(schema.DefaultLagLimits()).Milliseconds()
 	var sum, weight big.Rat
@@ -43,6 +46,8 @@ func (t *Truth) computeMean(window Member, unwrap func(float64) *big.Rat) *big.R
 	endGroup := func(nextMs int64) {
 		holdMs := min(groupMs+getHoldMs(channel, nextMs-groupMs), window.ToMs+1) - max(groupMs, window.FromMs)
 		if group.count > 0 && holdMs > 0 {
+			extremes.add(group.minimum)
+			extremes.add(group.maximum)
 			weight.Add(&weight, big.NewRat(holdMs, 1))
 			sum.Add(&sum, new(big.Rat).Mul(group.getMean(), big.NewRat(holdMs, 1)))
 		}
@@ -57,5 +62,8 @@ func (t *Truth) computeMean(window Member, unwrap func(float64) *big.Rat) *big.R
 		}
 	}
 	endGroup(window.ToMs + 2*marginMs + 1)
-	return sum.Quo(&sum, &weight)
+	if extremes.count == 0 {
+		return extremes, nil
+	}
+	return extremes, sum.Quo(&sum, &weight)
 }

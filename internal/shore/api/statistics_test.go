@@ -148,6 +148,21 @@ func TestMeanIsWeightedByTime(t *testing.T) {
 	expectEstimate(t, l.readWindows(0, 1, 10*time.Minute)[0].Windows[0].Mean, 4020.0/7, 0.501)
 }
 
+func TestExtremesIncludeTheSampleThatHoldsFromBeforeTheWindow(t *testing.T) {
+	l := newTimeline(t, schema.Channel{Bound: 0.5, MaxBound: 0.5, Interval: time.Hour})
+	l.write(0, readings{"x": 9000.0})
+	l.write(9*minuteMs, readings{"x": 4000.0})
+	l.write(10*minuteMs+30_000, readings{"x": 100.0})
+	l.advanceTo(40 * minuteMs)
+	for _, length := range windowLengths {
+		windows := l.readWindows(10*minuteMs, 30*minuteMs, length)[0].Windows
+		expectEstimate(t, windows[0].Minimum, 100, 0.5)
+		expectEstimate(t, windows[0].Maximum, 4000, 0.5)
+		expectEstimate(t, windows[1].Minimum, 100, 0.5)
+		expectEstimate(t, windows[1].Maximum, 100, 0.5)
+	}
+}
+
 func TestMeanOfDirectionsIsCircular(t *testing.T) {
 	const linear, circular = apiv1.MeanStatus_MEAN_STATUS_LINEAR, apiv1.MeanStatus_MEAN_STATUS_CIRCULAR
 	for name, test := range map[string]struct {

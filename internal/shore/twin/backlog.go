@@ -52,7 +52,7 @@ func (s *Site) applyLostRange(device *deviceState, lost *protocol.LostRange) {
 // listPending returns the pending ranges of the channel called name, in any of the device's channel lists.
 func (d *deviceState) listPending(name string) (pending []history.PendingRange) {
 	for priority := range schema.Priority(schema.PriorityCount) {
-		pending = d.lanes[priority].backlog.AppendPending(pending, priority, name)
+		pending = d.lanes[priority].backlog.AppendPending(pending, priority, name, d.refill.checkpoint.TimeMs)
 	}
 	return pending
 }

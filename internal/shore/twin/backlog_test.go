@@ -168,3 +168,26 @@ func TestSkippedRowsThatTheSpoolDroppedStayMissing(t *testing.T) {
 	expect.Equal(t, "gaps after backfill", f.measureGaps(startMs, f.nowMs),
 		map[history.GapReason]int64{history.GapLost: 995})
 }
+
+func TestSkippedRowsOfAWipedSpoolAreLostUntilTheyArrive(t *testing.T) {
+	f := newFixture(t, Options{})
+	device := f.addDevice("a")
+	live := device.startSegment(schema.High, false)
+	f.runLive(live, 1000)
+	f.runDecimated(live, 2000)
+	endMs := f.nowMs
+	expectGaps := func(checkpointMs int64, expected history.GapReason) {
+		t.Helper()
+		f.save(device.encodeControl(&protocol.Checkpoint{TimeMs: checkpointMs}))
+		f.restoreSnapshot(f.takeSnapshot())
+		expect.Equal(t, "gaps", f.measureGaps(startMs, endMs), map[history.GapReason]int64{expected: 1990})
+	}
+	// The timestamps of another lane can be ahead, so a checkpoint of the same incarnation proves nothing.
+	expectGaps(endMs+1, history.GapPending)
+	device = device.restart(t, newTestChannels())
+	f.register(device)
+	expectGaps(startMs, history.GapPending)
+	expectGaps(endMs+1, history.GapLost)
+	f.save(device.startSegment(schema.High, true).encodeRange(startMs+1000, endMs)...)
+	f.expectCompleteHistory(startMs, endMs, 0.02)
+}

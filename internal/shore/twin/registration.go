@@ -154,6 +154,7 @@ func (s *Site) acceptRegistration(device *deviceState, request registration, cha
 		}
 		for priority := range device.lanes {
 			device.lanes[priority].minSegment = 0
+			device.lanes[priority].backlog.MarkInherited()
 		}
 		device.lastRefusalMs = s.trafficMs
 	}

@@ -61,15 +61,12 @@ func (r *read) addMean(key seriesKey, window *apiv1.Window, live *apiv1.Value) {
 	if asOfMs := live.GetAsOf().AsTime().UnixMilli(); asOfMs >= fromMs && asOfMs < toMs {
 		toMs = asOfMs
 	}
-	if coveredMs < toMs-fromMs || window.BadCount > 0 || window.Mean == nil && window.GoodCount == 0 {
+	if coveredMs < toMs-fromMs || window.BadCount > 0 || window.Minimum == nil {
 		return
 	}
 	// Directions that fit in no half circle have no mean, but any of them is within the bound below.
 	center := cmp.Or(window.Mean, window.Minimum)
-	bound := center.Bound
-	if window.GoodCount > 0 {
-		bound = max(getDistance(center.Value, window.Minimum), getDistance(center.Value, window.Maximum))
-	}
+	bound := max(getDistance(center.Value, window.Minimum), getDistance(center.Value, window.Maximum))
 	r.points.add(key, point{fromMs, center.Value, bound})
 	r.points.add(key, newMarker(toMs))
 }

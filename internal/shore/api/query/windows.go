@@ -101,7 +101,10 @@ func convertWindows(windows []history.Window) []*apiv1.Window {
 		if window.MeanStatus == history.MeanLinear || window.MeanStatus == history.MeanCircular {
 			cell.window.Mean = &cell.estimates[0]
 		}
-		if window.GoodCount > 0 {
+		if window.IsTimeEstimated {
+			cell.window.TimeEstimated = new(true)
+		}
+		if window.MeanStatus != history.MeanNoValue {
 			cell.window.Minimum, cell.window.Maximum = &cell.estimates[1], &cell.estimates[2]
 		}
 		messages[index], previousTo = &cell.window, cell.window.To

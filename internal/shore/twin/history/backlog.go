@@ -34,6 +34,8 @@ type decimatedRun struct {
 	newestMs, frameMs int64
 	// columns is indexed like the lane's channels.
 	columns []skipRange
+	// isInherited means that another incarnation of the device has registered since, whose spool may lack the rows.
+	isInherited bool
 }
 
 // skipRange lies between two samples of a channel, at afterMs and lastMs. It is empty once afterMs reaches
@@ -198,12 +200,24 @@ func (b *Backlog) Expire(horizonMs int64) {
 	b.runs = slices.DeleteFunc(b.runs, func(run decimatedRun) bool { return run.newestMs < horizonMs })
 }
 
-// AppendPending appends the pending ranges of the channel called name. priority is that of the Backlog's lane.
-func (b *Backlog) AppendPending(dst []PendingRange, priority schema.Priority, name string) []PendingRange {
+// MarkInherited records that another incarnation of the device has registered.
+func (b *Backlog) MarkInherited() {
+	for index := range b.runs {
+		b.runs[index].isInherited = true
+	}
+}
+
+// AppendPending appends the pending ranges of the channel called name. priority is that of the Backlog's lane, and
+// checkpointMs the time of the device's checkpoint. An inherited run that the checkpoint has passed is in no spool.
+// It stays in the Backlog, so that backfill still clears it if the former spool returns.
+func (b *Backlog) AppendPending(
+	dst []PendingRange, priority schema.Priority, name string, checkpointMs int64,
+) []PendingRange {
 	for _, run := range b.runs {
+		isLost := run.isInherited && run.newestMs < checkpointMs
 		if column, found := findColumn(run.schema, priority, name); found {
 			if skipped := run.columns[column]; skipped.lastMs-skipped.afterMs > 1 {
-				dst = append(dst, PendingRange{skipped.afterMs + 1, skipped.lastMs - 1, run.frameMs})
+				dst = append(dst, PendingRange{skipped.afterMs + 1, skipped.lastMs - 1, run.frameMs, isLost})
 			}
 		}
 	}
@@ -242,6 +256,7 @@ func (b *Backlog) Append(dst []byte) []byte {
 	for _, run := range b.runs {
 		dst = wire.AppendUint64(append(dst, run.schema.Hash[:]...), run.segment)
 		dst = binary.AppendVarint(binary.AppendVarint(dst, run.newestMs), run.frameMs)
+		dst = wire.AppendBool(dst, run.isInherited)
 		for _, skipped := range run.columns {
 			dst = binary.AppendVarint(dst, run.newestMs-skipped.afterMs)
 			dst = binary.AppendVarint(dst, run.newestMs-skipped.lastMs)
@@ -274,6 +289,7 @@ func ReadBacklog(reader *wire.Reader, schemas []*schema.Schema, priority schema.
 		channels, width := readSchema()
 		run := decimatedRun{
 			schema: channels, segment: reader.ReadUint64(), newestMs: reader.ReadVarint(), frameMs: reader.ReadVarint(),
+			isInherited: reader.ReadBool(),
 		}
 		for range width {
 			run.columns = append(run.columns,

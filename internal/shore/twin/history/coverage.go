@@ -83,7 +83,11 @@ func (r *Reader) appendSkips(dst []hole, stream *Stream, fromMs, toMs int64) ([]
 		}
 	}
 	for _, pending := range stream.Pending {
-		add(timeRange{minMs: pending.FirstMs, maxMs: pending.LastMs}, GapPending, pending.FrameMs)
+		reason := GapPending
+		if pending.IsLost {
+			reason = GapLost
+		}
+		add(timeRange{minMs: pending.FirstMs, maxMs: pending.LastMs}, reason, pending.FrameMs)
 	}
 	keys := getRangeFrom(r.archive.newKey(tableLostSkips, r.state.Name, stream.Channel.Name), fromMs)
 	err := iterate(r.openIterator, keys, func(_ []byte, value *wire.Reader) error {

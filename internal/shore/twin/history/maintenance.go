@@ -83,7 +83,7 @@ func (r *Reader) migrateRollups(ctx context.Context, writer *Writer) error {
 func (r *Reader) findUnweightedEnd(beforeMs int64) (int64, error) {
 	endMs := r.state.HorizonMs
 	for _, stream := range r.state.Streams {
-		if stream.Live.isUnweighted && stream.Live.lastMs < beforeMs {
+		if stream.Live.isUnweighted() && stream.Live.lastMs < beforeMs {
 			endMs = max(endMs, GetRollupStart(stream.Live.lastMs)+rollupMs)
 		}
 		if endMs >= beforeMs {
@@ -93,7 +93,7 @@ func (r *Reader) findUnweightedEnd(beforeMs int64) (int64, error) {
 		keys := keyRange{lower: appendKeyTime(prefix, endMs), upper: appendKeyTime(prefix, beforeMs), descending: true}
 		err := iterate(r.openIterator, keys, func(key []byte, value *wire.Reader) error {
 			kind := key[len(keys.lower)]
-			if kind != rollupUnweightedLive && (kind != rollupLive || !ReadSummary(value).isUnweighted) {
+			if kind != rollupUnweightedLive && (kind != rollupLive || !new(ReadSummary(value)).isUnweighted()) {
 				return nil
 			}
 			endMs = readKeyTime(key[len(prefix):]) + rollupMs

@@ -87,6 +87,8 @@ type PendingRange struct {
 	FirstMs, LastMs int64
 	// FrameMs is the longest time that one of its frames covers, or 0 if that is unknown.
 	FrameMs int64
+	// IsLost means that the device has nothing left to send for the range.
+	IsLost bool
 }
 
 // Reader reads the selected streams of one device as of one log entry.

@@ -73,7 +73,7 @@ func (r *rollup) markStale(endMs int64, fingerprint uint64) {
 
 // addLive includes the window's next live summary.
 func (r *rollup) addLive(summary *Summary) {
-	if !summary.isUnweighted && (!r.isStale || summary.firstMs >= r.splitMs) {
+	if !summary.isUnweighted() && (!r.isStale || summary.firstMs >= r.splitMs) {
 		r.tail = append(r.tail, *summary)
 		return
 	}

@@ -22,16 +22,26 @@ type Summary struct {
 	// last has the good samples at lastMs, each with weight 1.
 	last        weightedValues
 	schemaIndex uint8
-	// isUnweighted means that s was read from a version 1 summary, so that only the counts
-	// and the times are valid, and the rollup must be rebuilt.
-	isUnweighted bool
+	flags       uint8
 }
+
+// The bits of Summary.flags.
+const (
+	// summaryIsUnweighted marks a version 1 summary, of which only the counts and the times are valid,
+	// so that the rollup must be rebuilt.
+	summaryIsUnweighted = 1 << iota
+	// The other two mean that any sample, and a sample at lastMs, has IsTimeEstimated.
+	summaryHasEstimatedTime
+	summaryEndsWithEstimatedTime
+)
+
+func (s *Summary) isUnweighted() bool { return s.flags&summaryIsUnweighted != 0 }
 
 func (s *Summary) getCount() uint64 { return s.goodCount + s.badCount }
 
 // CanAdd reports whether a sample with definition, in the window that starts at startMs, belongs in s.
 func (s *Summary) CanAdd(startMs int64, definition *Definition) bool {
-	return s.lastMs >= startMs && s.schemaIndex == definition.schemaIndex && !s.isUnweighted || s.getCount() == 0
+	return s.lastMs >= startMs && s.schemaIndex == definition.schemaIndex && !s.isUnweighted() || s.getCount() == 0
 }
 
 // Add includes sample, which is not before any earlier one. Samples with one time share their hold equally.
@@ -43,6 +53,10 @@ func (s *Summary) Add(sample Sample, definition *Definition) {
 		s.gapMs += gapMs
 		s.held.add(&s.last, float64(holdMs), definition.period)
 		s.last = weightedValues{}
+		s.flags &^= summaryEndsWithEstimatedTime
+	}
+	if sample.IsTimeEstimated {
+		s.flags |= summaryHasEstimatedTime | summaryEndsWithEstimatedTime
 	}
 	s.lastMs = sample.TimeMs
 	if sample.Quality != schema.Good {
@@ -77,7 +91,7 @@ func convertInteger(value schema.Value, kind schema.Kind) (number, bound float64
 func (s *Summary) Append(dst []byte) []byte {
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, s.goodCount), s.badCount)
 	dst = binary.AppendVarint(binary.AppendVarint(binary.AppendVarint(dst, s.firstMs), s.lastMs), s.gapMs)
-	dst = wire.AppendBool(append(wire.AppendFloat64(dst, s.maxBound), s.schemaIndex), s.isUnweighted)
+	dst = append(wire.AppendFloat64(dst, s.maxBound), s.schemaIndex, s.flags)
 	return s.last.append(s.held.append(dst))
 }
 
@@ -94,7 +108,7 @@ func ReadSummary(reader *wire.Reader) Summary {
 	summary := readSummaryStart(reader)
 	summary.maxBound = reader.ReadFloat64()
 	summary.schemaIndex = reader.ReadUint8()
-	summary.isUnweighted = reader.ReadBool()
+	summary.flags = reader.ReadUint8()
 	summary.held.read(reader)
 	summary.last.read(reader)
 	return summary
@@ -106,7 +120,9 @@ func ReadUnweightedSummary(reader *wire.Reader) Summary {
 	const statisticsSize = 5 * 8
 	summary := readSummaryStart(reader)
 	reader.ReadRaw(statisticsSize)
-	summary.isUnweighted = summary.getCount() > 0
+	if summary.getCount() > 0 {
+		summary.flags = summaryIsUnweighted
+	}
 	return summary
 }
 

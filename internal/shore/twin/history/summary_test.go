@@ -36,7 +36,7 @@ func TestMeanBoundIsRigorous(t *testing.T) {
 			if index == len(values)-1 || rapid.Bool().Draw(t, "endsSummary") {
 				stored := ReadSummary(wire.NewReader(summary.Append(nil)))
 				totals.addSamples(&stored, 0)
-				totals.addHold(&stored, &stored.last, float64(holdMs), 0)
+				totals.addHold(&stored, float64(holdMs), 0)
 				summary = Summary{}
 			}
 		}

@@ -101,7 +101,7 @@ type Window struct {
 	FromMs, ToMs int64
 	// GoodCount counts the window's samples with a number and BadCount all others.
 	GoodCount, BadCount uint64
-	// Minimum and Maximum cover the window's good samples. They are zero if GoodCount is 0.
+	// Minimum and Maximum cover the same samples as Mean. They are zero with MeanNoValue.
 	Minimum, Maximum Estimate
 	// Mean weights each good sample by how long it holds in the window, so it includes one from
 	// before FromMs that still holds.
@@ -109,6 +109,8 @@ type Window struct {
 	MeanStatus MeanStatus
 	// Completeness is the share of the window, from 0 to 1, that has passed and is not in a gap.
 	Completeness float64
+	// IsTimeEstimated means that a sample in the window, or one that holds in it, has that flag.
+	IsTimeEstimated bool
 }
 
 // WindowSeries holds the windows of those samples of a channel that have one unit, kind and period.

@@ -101,38 +101,34 @@ type windowGrid struct {
 
 // windowTotals accumulates one Window.
 type windowTotals struct {
-	goodCount, badCount        uint64
-	minimum, maximum, maxBound float64
-	coveredMs                  int64
+	goodCount, badCount uint64
+	coveredMs           int64
 	// held includes what holds from before the window. valueCount is at least the number of its
-	// samples, and isInexact means that one of them may have a bound.
-	held       weightedValues
-	valueCount uint64
-	isInexact  bool
+	// samples, and maxBound at least the bound of each.
+	held            weightedValues
+	valueCount      uint64
+	maxBound        float64
+	isTimeEstimated bool
 }
 
 // addSamples includes summary, except for the hold of its last samples.
 func (t *windowTotals) addSamples(summary *Summary, period float64) {
-	if summary.goodCount > 0 {
-		values := summary.held
-		values.add(&summary.last, 1, period)
-		if t.goodCount == 0 {
-			t.minimum, t.maximum = values.minimum, values.maximum
-		}
-		t.minimum, t.maximum = min(t.minimum, values.minimum), max(t.maximum, values.maximum)
-		t.maxBound = max(t.maxBound, summary.maxBound)
-	}
 	t.goodCount += summary.goodCount
 	t.badCount += summary.badCount
 	t.coveredMs += summary.lastMs - summary.firstMs - summary.gapMs
-	t.addHold(summary, &summary.held, summary.held.weight, period)
+	t.held.add(&summary.held, summary.held.weight, period)
+	t.valueCount += summary.goodCount
+	t.maxBound = max(t.maxBound, summary.maxBound)
+	t.isTimeEstimated = t.isTimeEstimated || summary.flags&summaryHasEstimatedTime != 0
 }
 
-// addHold includes values, which are part of summary, for holdMs.
-func (t *windowTotals) addHold(summary *Summary, values *weightedValues, holdMs, period float64) {
-	t.held.add(values, holdMs, period)
+// addHold includes the last samples of summary for holdMs.
+func (t *windowTotals) addHold(summary *Summary, holdMs, period float64) {
+	t.held.add(&summary.last, holdMs, period)
 	t.valueCount += summary.goodCount
-	t.isInexact = t.isInexact || summary.maxBound > 0
+	// Both terms cover the last samples. summary.maxBound alone can be that of a sample before the window.
+	t.maxBound = max(t.maxBound, min(summary.maxBound, summary.last.boundSum/sumScale+underflowError))
+	t.isTimeEstimated = t.isTimeEstimated || summary.flags&summaryEndsWithEstimatedTime != 0
 }
 
 func (t *windowTotals) getWindow(fromMs, lengthMs int64, period float64) Window {
@@ -142,11 +138,12 @@ func (t *windowTotals) getWindow(fromMs, lengthMs int64, period float64) Window 
 		GoodCount: t.goodCount,
 		BadCount:  t.badCount,
 		// No reading is further than maxBound from its value, so neither is an extreme.
-		Minimum:      Estimate{t.minimum, t.maxBound},
-		Maximum:      Estimate{t.maximum, t.maxBound},
-		Completeness: float64(t.coveredMs) / float64(lengthMs),
+		Minimum:         Estimate{t.held.minimum, t.maxBound},
+		Maximum:         Estimate{t.held.maximum, t.maxBound},
+		Completeness:    float64(t.coveredMs) / float64(lengthMs),
+		IsTimeEstimated: t.isTimeEstimated,
 	}
-	window.Mean, window.MeanStatus = t.held.getMean(t.valueCount, !t.isInexact, period)
+	window.Mean, window.MeanStatus = t.held.getMean(t.valueCount, t.maxBound == 0, period)
 	return window
 }
 
@@ -233,7 +230,7 @@ func (b *windowBuilder) addStretch(measured stretch) {
 	// A sample holds for at least 1 ms, even if one with another definition has the same time.
 	b.visitOverlaps(definition, startMs, max(measured.holdEndMs, startMs+1),
 		func(window *windowTotals, overlapMs int64) {
-			window.addHold(&b.previous, &b.previous.last, float64(overlapMs), definition.period)
+			window.addHold(&b.previous, float64(overlapMs), definition.period)
 		})
 }
 
