@@ -11,8 +11,8 @@ func TestDecimationKeepsEveryPromise(t *testing.T) {
 	result := runBench(t, "--trace", writeTrace(t, deepFadeScenario), "--devices", deepFadeDeviceCount, "--protection",
 		"--point-reads-per-s", "100", "--subscribers", "2")
 	high := result.Priorities.High
-	if high.FreshCompleteFraction > high.FreshFraction-0.02 || result.BackfillReadings == 0 {
-		t.Errorf("high is %+v with %d backfilled readings, expected it fresh but decimated for 2%% of the time",
+	if high.FreshCompleteFraction > high.FreshFraction-0.1 || result.BackfillReadings == 0 {
+		t.Errorf("high is %+v with %d backfilled readings, expected it fresh but decimated for 10%% of the time",
 			high, result.BackfillReadings)
 	}
 	if result.Protection.GuardsApplied == 0 || result.Protection.ConditionEvents == 0 {

@@ -97,9 +97,11 @@ const (
 	deepFadeScenario = `{"duration_s": 50, "link": {"rate_kbps": 1000, "delay_ms": 50},
 		"events": [
 			{"at_s": 5, "action": "set_link", "link": {"rate_kbps": 48}},
-			{"at_s": 15, "action": "set_link", "link": {"rate_kbps": 40}},
-			{"at_s": 25, "action": "set_link", "link": {"rate_kbps": 34}},
-			{"at_s": 35, "action": "set_link", "link": {"rate_kbps": 26}},
+			{"at_s": 10, "action": "set_link", "link": {"rate_kbps": 40}},
+			{"at_s": 15, "action": "set_link", "link": {"rate_kbps": 34}},
+			{"at_s": 20, "action": "set_link", "link": {"rate_kbps": 30}},
+			{"at_s": 25, "action": "set_link", "link": {"rate_kbps": 26}},
+			{"at_s": 35, "action": "set_link", "link": {"rate_kbps": 22}},
 			{"at_s": 45, "action": "set_link", "link": {"rate_kbps": 1000}}]}`
 	deepFadeDeviceCount = "200"
 )
