@@ -34,13 +34,14 @@ type alarmLoad struct {
 	latency *latencyRecorder
 }
 
-// newAlarmLoad puts thresholds where the readings cross them often, or with a rule on every stream, seldom.
+// newAlarmLoad puts thresholds where the readings cross them often. With a rule on every stream, about one
+// stream in 50 crosses its own.
 func newAlarmLoad(r *run) (*alarmLoad, error) {
-	quantile := 0.7
+	level := truth.AlarmLevel{Quantile: 0.7, DeviceCount: 1}
 	if r.options.Alarms {
-		quantile = 1
+		level = truth.AlarmLevel{Quantile: 1, DeviceCount: 50}
 	}
-	rules, err := truth.ListAlarmRules(r.cluster.Workload, r.table.site, fmt.Sprint("bench-", r.startMs, "-"), quantile)
+	rules, err := truth.ListAlarmRules(r.cluster.Workload, r.table.site, fmt.Sprint("bench-", r.startMs, "-"), level)
 	if err != nil {
 		return nil, err
 	}

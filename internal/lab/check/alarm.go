@@ -85,7 +85,8 @@ func isAbove(reading alarmReading) bool { return reading.isAbove }
 func isClear(reading alarmReading) bool { return reading.isClear }
 
 // listExcursions returns each time from the start of an on delay that elapses to the end of the next off delay.
-func listExcursions(readings []alarmReading, rule AlarmRule) (excursions []interval) {
+// With stopsAtHoles, no delay elapses across a hole.
+func listExcursions(readings []alarmReading, rule AlarmRule, stopsAtHoles bool) (excursions []interval) {
 	isActive := false
 	for _, reading := range readings {
 		test, delayMs := isAbove, rule.OnDelayMs
@@ -95,7 +96,7 @@ func listExcursions(readings []alarmReading, rule AlarmRule) (excursions []inter
 		endMs := reading.timeMs + delayMs
 		if !test(reading) || endMs > readings[len(readings)-1].timeMs ||
 			!holdsThroughout(readings, reading.timeMs, endMs, func(held alarmReading) bool {
-				return test(held) && (!held.isBeforeHole || held.timeMs == endMs)
+				return test(held) && (!stopsAtHoles || !held.isBeforeHole || held.timeMs == endMs)
 			}) {
 			continue
 		}
@@ -148,7 +149,14 @@ func (c *Checker) checkAlarms(stream Stream, truth *Truth, journal *AlarmJournal
 				name, fromMs, toMs, rule)
 		}
 	}
-	for _, excursion := range listExcursions(readings, rule) {
+	longerExcursions := listExcursions(readings, rule, false)
+	for _, excursion := range listExcursions(readings, rule, true) {
+		// The site can also hold a reading across a short hole, and then raise the same excursion earlier.
+		for _, longer := range longerExcursions {
+			if longer.fromMs < excursion.fromMs && excursion.fromMs < longer.toMs {
+				excursion.fromMs = longer.fromMs
+			}
+		}
 		if excursion.fromMs < journal.GuardedFromMs || isUncertain(excursion.fromMs, excursion.toMs) {
 			continue
 		}

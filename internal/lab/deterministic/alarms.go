@@ -14,6 +14,9 @@ import (
 	"twinsync.example/twinsync/internal/shore/twin/alarm"
 )
 
+// guardDeliveryMs is longer than a lossy link takes to deliver the rules' guards.
+const guardDeliveryMs = 30_000
+
 // AlarmCounts describes the alarm journal at the end of a run.
 type AlarmCounts struct {
 	// Raised and Late count the alarms of rules. Link and Device count the built-in ones.
@@ -26,7 +29,8 @@ func (s *simulation) setAlarmRules(ctx context.Context) (err error) {
 	if s.AlarmQuantile == 0 {
 		return nil
 	}
-	s.alarmRules, err = truth.ListAlarmRules(s.Workload, siteName, "rule-", s.AlarmQuantile)
+	s.alarmRules, err = truth.ListAlarmRules(s.Workload, siteName, "rule-",
+		truth.AlarmLevel{Quantile: s.AlarmQuantile, DeviceCount: 1})
 	if err != nil {
 		return err
 	}
@@ -45,15 +49,12 @@ func (s *simulation) setAlarmRules(ctx context.Context) (err error) {
 		if index < 0 {
 			return s.getTrueTimeMs() >= readyAt
 		}
-		// A guard is applied only with a frame, so the start waits for as long as a lossy link can delay it.
 		replica := s.replicas[index]
 		command.IssuedMs, readyAt = s.getTrueTimeMs(), s.getTrueTimeMs()+guardDeliveryMs
 		replica.driver.Propose(replica.getNow(), siteName, shore.WrapTwinCommand(command.Append(nil)))
 		return false
 	})
 }
-
-const guardDeliveryMs = 30_000
 
 // logAlarms gives the checker the journal, which every serving replica must share.
 func (s *simulation) logAlarms(site *twin.Site) (counts AlarmCounts, err error) {

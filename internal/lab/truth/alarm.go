@@ -24,14 +24,19 @@ type AlarmRule struct {
 	Checked check.AlarmRule
 }
 
-// ListAlarmRules returns one rule for each channel of the first device, at a quantile of its readings. The
-// rules differ in their delays and deadbands. Their names start with prefix.
-func ListAlarmRules(w *workload.Workload, site, prefix string, quantile float64) ([]AlarmRule, error) {
-	source, err := w.OpenSource(0)
+// AlarmLevel places each channel's threshold at the highest Quantile among the first DeviceCount devices.
+type AlarmLevel struct {
+	Quantile    float64
+	DeviceCount int
+}
+
+// findQuantiles returns a quantile of each of a device's channels, by name.
+func findQuantiles(w *workload.Workload, deviceIndex int, quantile float64) (map[string]float64, error) {
+	source, err := w.OpenSource(deviceIndex)
 	if err != nil {
 		return nil, err
 	}
-	channels := w.Devices[0].Channels
+	channels := w.Devices[deviceIndex].Channels
 	readings := make([][]float64, len(channels))
 	var row schema.RowTable
 	for err = source.Next(&row); err == nil; err = source.Next(&row) {
@@ -48,10 +53,33 @@ func ListAlarmRules(w *workload.Workload, site, prefix string, quantile float64)
 	if !errors.Is(err, io.EOF) {
 		return nil, err
 	}
+	quantiles := map[string]float64{}
+	for index, numbers := range readings {
+		if slices.Sort(numbers); len(numbers) > 0 {
+			quantiles[channels[index].Name] = numbers[int(quantile*float64(len(numbers)-1))]
+		}
+	}
+	return quantiles, nil
+}
+
+// ListAlarmRules returns one rule for each channel of the first device. The rules differ in their delays and
+// deadbands. Their names start with prefix.
+func ListAlarmRules(w *workload.Workload, site, prefix string, level AlarmLevel) ([]AlarmRule, error) {
+	thresholds := map[string]float64{}
+	for deviceIndex := range min(level.DeviceCount, len(w.Devices)) {
+		quantiles, err := findQuantiles(w, deviceIndex, level.Quantile)
+		if err != nil {
+			return nil, err
+		}
+		for name, number := range quantiles {
+			if highest, found := thresholds[name]; !found || number > highest {
+				thresholds[name] = number
+			}
+		}
+	}
 	var rules []AlarmRule
-	for index, channel := range channels {
-		numbers := slices.Sorted(slices.Values(append(readings[index], 0)))
-		threshold := math.Round(numbers[int(quantile*float64(len(numbers)-1))]/thresholdGrid) * thresholdGrid
+	for index, channel := range w.Devices[0].Channels {
+		threshold := math.Round(thresholds[channel.Name]/thresholdGrid) * thresholdGrid
 		rule := alarmrule.Rule{
 			Name: fmt.Sprint(prefix, index), Condition: fmt.Sprintf("%s/*/%s > %v", site, channel.Name, threshold),
 			OnDelay:  []time.Duration{0, 250 * time.Millisecond, 2 * time.Second}[index%3],
