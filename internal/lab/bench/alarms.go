@@ -156,7 +156,8 @@ func (a *alarmLoad) logTransitions(journal []*apiv1.AlarmEvent) {
 			name := a.table.formatStream(device.Name, rule.Channel)
 			if stream, exists := a.table.streams[name]; exists && !a.cluster.HasEarlierRun {
 				a.checker.LogAlarms(stream, check.AlarmJournal{
-					Rule: rule.Checked, GuardedFromMs: a.guardedFromMs, Transitions: transitions[pointKey{rule.Name, name}],
+					Rule: rule.Checked, GuardedFromMs: a.guardedFromMs,
+					Transitions: transitions[pointKey{rule.Name, name}],
 				})
 			}
 		}

@@ -162,7 +162,8 @@ func (c *Checker) checkAlarms(stream Stream, truth *Truth, journal *AlarmJournal
 		}
 		excursionCount++
 		if !reported.overlaps(excursion) {
-			c.reportViolation(&c.violations.AlarmViolations, "the excursion of %s from %d to %d raised no alarm under %+v",
+			c.reportViolation(&c.violations.AlarmViolations,
+				"the excursion of %s from %d to %d raised no alarm under %+v",
 				name, excursion.fromMs, excursion.toMs, rule)
 		}
 	}

@@ -20,7 +20,8 @@ func TestAlarmsUnderRandomFaults(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 3))
 			farm := expect.Must(workload.Open(workload.Options{
-				Name: "storm", DeviceCount: 4, Seed: seed, BoundScale: []float64{1, 0.01}[seed%2], Duration: randomDuration,
+				Name: "storm", DeviceCount: 4, Seed: seed, BoundScale: []float64{1, 0.01}[seed%2],
+				Duration: randomDuration,
 			}))
 			scenario := newRandomScenario(random, farm.Devices)
 			if seed%2 == 1 {

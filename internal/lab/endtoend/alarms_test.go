@@ -57,7 +57,8 @@ func TestPlannedRuleReportsAnExcursionDuringAnOutageOnce(t *testing.T) {
 	waitUntil(t, func() error {
 		mutex.Lock()
 		defer mutex.Unlock()
-		return findText(posted.String(), `"raised":"`+excursionTime.UTC().Truncate(time.Millisecond).Format(time.RFC3339Nano))
+		raised := excursionTime.UTC().Truncate(time.Millisecond).Format(time.RFC3339Nano)
+		return findText(posted.String(), `"raised":"`+raised)
 	})
 	waitForOutput("Changed 1 alarm", "alarm", "ack", speedStream, "--comment", "inspected")
 
@@ -70,7 +71,7 @@ func TestPlannedRuleReportsAnExcursionDuringAnOutageOnce(t *testing.T) {
 	journal := s.runCommand("alarm", "journal", "--json")
 	expect.Equal(t, "raises in\n"+journal,
 		strings.Count(journal, `"kind":"ALARM_EVENT_KIND_RAISED","alarm":{"rule":"overspeed"`), 1)
-	t.Log("\n" + s.runCommand("alarm", "journal") + s.runCommand("alarm", "rule", "list") + s.runCommand("alarm", "list"))
+	waitForOutput("overspeed  speed > 900  high", "alarm", "rule", "list")
 
 	s.plan.Sites[0].Alarms = nil
 	s.applyPlan()

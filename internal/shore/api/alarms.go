@@ -88,8 +88,9 @@ func (s *Server) WatchAlarms(
 		return err
 	}
 	r := relay[apiv1.WatchAlarmsRequest, apiv1.WatchAlarmsResponse]{
-		server: s, patterns: patterns, requestHash: subscription.HashRequest(append([]string{"alarms"}, patterns...)...),
-		method: failover.Stub.WatchAlarms, getProgress: (*apiv1.WatchAlarmsResponse).GetProgress,
+		server: s, patterns: patterns,
+		requestHash: subscription.HashRequest(append([]string{"alarms"}, patterns...)...),
+		method:      failover.Stub.WatchAlarms, getProgress: (*apiv1.WatchAlarmsResponse).GetProgress,
 		snapshotBytesPerStream: bytesPerPackedValue,
 		newFeed: func(local *localSite, t *selection.Target) subscription.Feed[apiv1.WatchAlarmsResponse] {
 			return subscription.NewAlarmFeed(local.subscriptions, t)

@@ -22,7 +22,8 @@ func BenchmarkSiteSecond(b *testing.B) {
 		s.devices = append(s.devices, DeviceInfo{fmt.Sprint("d", index), s.schema})
 	}
 	expect.Must(s.engine.Execute(s, &Command{
-		Action: SetRules, Rules: []alarmrule.Rule{{Name: "all", Condition: "* > 1"}}, LagLimits: schema.DefaultLagLimits(),
+		Action: SetRules, Rules: []alarmrule.Rule{{Name: "all", Condition: "* > 1"}},
+		LagLimits: schema.DefaultLagLimits(),
 	}, s.nowMs))
 	rows := schema.RowTable{Width: channelCount, Bounds: make([]float64, rowCount*channelCount)}
 	for range rowCount {

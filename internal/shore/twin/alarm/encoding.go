@@ -237,7 +237,9 @@ func ReadEngine(reader *wire.Reader, findSchema func(device string) *schema.Sche
 			reader.Fail(err)
 			return e
 		}
-		byName[definition.Name] = &rule{Compiled: compiled, isPlanned: reader.ReadBool(), createdMs: reader.ReadVarint()}
+		byName[definition.Name] = &rule{
+			Compiled: compiled, isPlanned: reader.ReadBool(), createdMs: reader.ReadVarint(),
+		}
 	}
 	e.rules = newRuleSet(byName)
 	for count := reader.ReadCount(); count > 0 && !c.hasFailed(); count-- {
