@@ -30,8 +30,9 @@ type alarmLoad struct {
 	// guardedFromMs is when every device was found to apply the rules' guards.
 	guardedFromMs int64
 	watched       []*apiv1.AlarmEvent
-	// latency is from an event's log entry being proposed until the watcher has it.
-	latency *latencyRecorder
+	// latency is from an event's log entry being proposed until the watcher has it. ruleLatency takes the events
+	// of the entry that sets the rules instead, which creates every alarm at once.
+	latency, ruleLatency *latencyRecorder
 }
 
 // newAlarmLoad puts thresholds where the readings cross them often. With a rule on every stream, about one
@@ -48,7 +49,8 @@ func newAlarmLoad(r *run) (*alarmLoad, error) {
 	if !r.options.Alarms {
 		rules = rules[:min(len(rules), protectionRuleCount)]
 	}
-	a := &alarmLoad{run: r, rules: rules, guardedFromMs: math.MaxInt64, latency: newLatencyRecorder()}
+	a := &alarmLoad{run: r, rules: rules, guardedFromMs: math.MaxInt64}
+	a.latency, a.ruleLatency = newLatencyRecorder(), newLatencyRecorder()
 	a.client, err = r.newClient(0)
 	return a, err
 }
@@ -86,12 +88,17 @@ func (a *alarmLoad) setRules(ctx context.Context) {
 
 func (a *alarmLoad) watchEvents(ctx context.Context) error {
 	var sequence uint64
+	var ruleTime time.Time
 	err := a.client.WatchAlarms(ctx, func(update *client.AlarmUpdate) error {
 		if update.Snapshot {
 			sequence = update.Sequence
 		}
 		for _, event := range update.Events {
-			a.latency.record(event.GetTime().AsTime(), nil)
+			savedAt, recorder := event.GetTime().AsTime(), a.latency
+			if event.Kind == apiv1.AlarmEventKind_ALARM_EVENT_KIND_RULE_SET || savedAt.Equal(ruleTime) {
+				ruleTime, recorder = savedAt, a.ruleLatency
+			}
+			recorder.record(savedAt, nil)
 			if sequence++; event.GetSequence() != sequence {
 				return fmt.Errorf("received event %d; expected %d", event.GetSequence(), sequence)
 			}

@@ -298,6 +298,7 @@ func (r *run) verify(ctx context.Context) error {
 	}
 	if r.alarms != nil {
 		result.Requests["alarm_event"] = r.alarms.latency.summarize()
+		result.Requests["alarm_rules"] = r.alarms.ruleLatency.summarize()
 	}
 	return nil
 }
