@@ -39,14 +39,14 @@ func (h *hole) interrupts(lastMs, nextMs int64, definition *Definition) bool {
 		return false
 	case h.isSkipped || h.minMs > lastMs && endsBetween:
 		return true
+	case definition.intervalMs == 0:
+		// The range's last row is lost, and the channel can have had a sample in it.
+		return endsBetween || distanceMs > maxUndeclaredIntervalMs+sampleJitterMs
 	case distanceMs > definition.gapThresholdMs:
 		// That is a gap in any case, and only a hole that starts after lastMs moves its start.
 		return h.minMs > lastMs
-	case definition.intervalMs > 0:
-		return distanceMs > definition.intervalMs*3/2
 	}
-	// The range's last row is lost, and a channel without an interval can have had a sample in it.
-	return endsBetween || distanceMs > maxUndeclaredIntervalMs+sampleJitterMs
+	return distanceMs > definition.intervalMs*3/2
 }
 
 // WriteLostRange records that the device's spool dropped readings from fromMs to toMs, inclusive.

@@ -96,6 +96,7 @@ func TestShortHoleInAWideLostRangeIsAGap(t *testing.T) {
 	}{
 		{"at the end", 0, []int64{2600, 2700, 2800, 3100}, []Gap{{FromMs: 2801, ToMs: 3100, Reason: GapLost}}},
 		{"inside", 0, []int64{1000, 1100, 2900, 3000}, []Gap{{FromMs: 1101, ToMs: 2900, Reason: GapLost}}},
+		{"long", 0, []int64{0, 100, 2900, 3000}, []Gap{{FromMs: 101, ToMs: 2900, Reason: GapLost}}},
 		{"one sample", 100 * time.Millisecond, []int64{0, 100, 300}, []Gap{{FromMs: 101, ToMs: 300, Reason: GapLost}}},
 		{"saved lane", 0, []int64{0, 1000, 2000, 3000, 4000}, nil},
 		{"saved slow lane", 2 * time.Second, []int64{0, 2000, 4000}, nil},
