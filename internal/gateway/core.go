@@ -191,7 +191,9 @@ func (c *Core) HandleDatagram(now time.Duration, index int, datagram []byte) err
 	c.options.Logger.Warn("starting a new link session; devices will reconnect", "reason", err)
 	c.health = healthReporter{}
 	for _, d := range slices.Clone(c.devices) {
-		c.closeConnection(d, err)
+		// The device is not at fault, and a Refuse would make its writes return ErrRefused.
+		c.Disconnect(d.id)
+		c.output.CloseDevice(d.id)
 	}
 	return nil
 }

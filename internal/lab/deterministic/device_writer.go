@@ -4,9 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"twinsync.example/twinsync/internal/edge/session"
+	"twinsync.example/twinsync/internal/link/send"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/twin"
 )
@@ -71,6 +73,9 @@ func (d *deviceProcess) writeRow() {
 		d.getNow() < maxFloorWait
 	if !isRefused || !d.repeatsTimestamps && !d.mayClusterTimeLag() && !isBelowFloor {
 		d.recordFailure(err)
+	}
+	if d.Stress && strings.HasSuffix(d.sender.GetStatus(d.getNow()).Refusal, send.ErrSessionDropped.Error()) {
+		d.recordFailure(errors.New("writes return ErrRefused because the gateway started a new link session"))
 	}
 	d.writer.lastAcceptedMs = 0
 	if err == nil && d.sender.IsMapped() && slices.Max(qualities) != schema.Absent {
