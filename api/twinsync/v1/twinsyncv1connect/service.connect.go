@@ -46,6 +46,9 @@ const (
 	TwinServiceStreamHistoryProcedure = "/twinsync.v1.TwinService/StreamHistory"
 	// TwinServiceGetWindowsProcedure is the fully-qualified name of the TwinService's GetWindows RPC.
 	TwinServiceGetWindowsProcedure = "/twinsync.v1.TwinService/GetWindows"
+	// TwinServiceGetChannelCostsProcedure is the fully-qualified name of the TwinService's
+	// GetChannelCosts RPC.
+	TwinServiceGetChannelCostsProcedure = "/twinsync.v1.TwinService/GetChannelCosts"
 	// TwinServiceListAnnouncementsProcedure is the fully-qualified name of the TwinService's
 	// ListAnnouncements RPC.
 	TwinServiceListAnnouncementsProcedure = "/twinsync.v1.TwinService/ListAnnouncements"
@@ -119,6 +122,8 @@ type TwinServiceClient interface {
 	StreamHistory(context.Context, *v1.StreamHistoryRequest) (*connect.ServerStreamForClient[v1.StreamHistoryResponse], error)
 	// GetWindows returns the bounded mean, minimum and maximum of fixed windows of history.
 	GetWindows(context.Context, *v1.GetWindowsRequest) (*v1.GetWindowsResponse, error)
+	// Measures which channels cost the most, and what doubling their bounds would save.
+	GetChannelCosts(context.Context, *v1.GetChannelCostsRequest) (*v1.GetChannelCostsResponse, error)
 	// ListAnnouncements returns one page of the log of bound changes, one entry per lane.
 	ListAnnouncements(context.Context, *v1.ListAnnouncementsRequest) (*v1.ListAnnouncementsResponse, error)
 	// ListDecisions returns the newest part of that log, grouped by gateway decision.
@@ -210,6 +215,12 @@ func NewTwinServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+TwinServiceGetWindowsProcedure,
 			connect.WithSchema(twinServiceMethods.ByName("GetWindows")),
+			connect.WithClientOptions(opts...),
+		),
+		getChannelCosts: connect.NewClient[v1.GetChannelCostsRequest, v1.GetChannelCostsResponse](
+			httpClient,
+			baseURL+TwinServiceGetChannelCostsProcedure,
+			connect.WithSchema(twinServiceMethods.ByName("GetChannelCosts")),
 			connect.WithClientOptions(opts...),
 		),
 		listAnnouncements: connect.NewClient[v1.ListAnnouncementsRequest, v1.ListAnnouncementsResponse](
@@ -355,6 +366,7 @@ type twinServiceClient struct {
 	getHistory        *connect.Client[v1.GetHistoryRequest, v1.GetHistoryResponse]
 	streamHistory     *connect.Client[v1.StreamHistoryRequest, v1.StreamHistoryResponse]
 	getWindows        *connect.Client[v1.GetWindowsRequest, v1.GetWindowsResponse]
+	getChannelCosts   *connect.Client[v1.GetChannelCostsRequest, v1.GetChannelCostsResponse]
 	listAnnouncements *connect.Client[v1.ListAnnouncementsRequest, v1.ListAnnouncementsResponse]
 	listDecisions     *connect.Client[v1.ListDecisionsRequest, v1.ListDecisionsResponse]
 	evaluateCondition *connect.Client[v1.EvaluateConditionRequest, v1.EvaluateConditionResponse]
@@ -419,6 +431,15 @@ func (c *twinServiceClient) StreamHistory(ctx context.Context, req *v1.StreamHis
 // GetWindows calls twinsync.v1.TwinService.GetWindows.
 func (c *twinServiceClient) GetWindows(ctx context.Context, req *v1.GetWindowsRequest) (*v1.GetWindowsResponse, error) {
 	response, err := c.getWindows.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetChannelCosts calls twinsync.v1.TwinService.GetChannelCosts.
+func (c *twinServiceClient) GetChannelCosts(ctx context.Context, req *v1.GetChannelCostsRequest) (*v1.GetChannelCostsResponse, error) {
+	response, err := c.getChannelCosts.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -629,6 +650,8 @@ type TwinServiceHandler interface {
 	StreamHistory(context.Context, *v1.StreamHistoryRequest, *connect.ServerStream[v1.StreamHistoryResponse]) error
 	// GetWindows returns the bounded mean, minimum and maximum of fixed windows of history.
 	GetWindows(context.Context, *v1.GetWindowsRequest) (*v1.GetWindowsResponse, error)
+	// Measures which channels cost the most, and what doubling their bounds would save.
+	GetChannelCosts(context.Context, *v1.GetChannelCostsRequest) (*v1.GetChannelCostsResponse, error)
 	// ListAnnouncements returns one page of the log of bound changes, one entry per lane.
 	ListAnnouncements(context.Context, *v1.ListAnnouncementsRequest) (*v1.ListAnnouncementsResponse, error)
 	// ListDecisions returns the newest part of that log, grouped by gateway decision.
@@ -716,6 +739,12 @@ func NewTwinServiceHandler(svc TwinServiceHandler, opts ...connect.HandlerOption
 		TwinServiceGetWindowsProcedure,
 		svc.GetWindows,
 		connect.WithSchema(twinServiceMethods.ByName("GetWindows")),
+		connect.WithHandlerOptions(opts...),
+	)
+	twinServiceGetChannelCostsHandler := connect.NewUnaryHandlerSimple(
+		TwinServiceGetChannelCostsProcedure,
+		svc.GetChannelCosts,
+		connect.WithSchema(twinServiceMethods.ByName("GetChannelCosts")),
 		connect.WithHandlerOptions(opts...),
 	)
 	twinServiceListAnnouncementsHandler := connect.NewUnaryHandlerSimple(
@@ -864,6 +893,8 @@ func NewTwinServiceHandler(svc TwinServiceHandler, opts ...connect.HandlerOption
 			twinServiceStreamHistoryHandler.ServeHTTP(w, r)
 		case TwinServiceGetWindowsProcedure:
 			twinServiceGetWindowsHandler.ServeHTTP(w, r)
+		case TwinServiceGetChannelCostsProcedure:
+			twinServiceGetChannelCostsHandler.ServeHTTP(w, r)
 		case TwinServiceListAnnouncementsProcedure:
 			twinServiceListAnnouncementsHandler.ServeHTTP(w, r)
 		case TwinServiceListDecisionsProcedure:
@@ -939,6 +970,10 @@ func (UnimplementedTwinServiceHandler) StreamHistory(context.Context, *v1.Stream
 
 func (UnimplementedTwinServiceHandler) GetWindows(context.Context, *v1.GetWindowsRequest) (*v1.GetWindowsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsync.v1.TwinService.GetWindows is not implemented"))
+}
+
+func (UnimplementedTwinServiceHandler) GetChannelCosts(context.Context, *v1.GetChannelCostsRequest) (*v1.GetChannelCostsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsync.v1.TwinService.GetChannelCosts is not implemented"))
 }
 
 func (UnimplementedTwinServiceHandler) ListAnnouncements(context.Context, *v1.ListAnnouncementsRequest) (*v1.ListAnnouncementsResponse, error) {
