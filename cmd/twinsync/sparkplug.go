@@ -40,6 +40,8 @@ func newSparkplugCommand() *cobra.Command {
 		"ID of the host application that must be online for anything to be published")
 	flags.BoolVar(&options.NewestOnly, "newest-only", false,
 		"publish only the newest sample of each frame, for a host that cannot take every sample")
+	flags.IntVar(&options.BackfillRate, "backfill-rate", sparkplug.DefaultBackfillRate,
+		"historical samples per second and site that fill the gaps of live data; 0 sends none")
 	cobra.CheckErr(flags.MarkHidden("json"))
 	cobra.CheckErr(command.MarkFlagRequired("broker"))
 	return command

@@ -33,6 +33,8 @@ type testHost struct {
 	definedAliases map[uint64]bool
 	// maxPayloadSize is the broker's limit, or 0.
 	maxPayloadSize int
+	// historical holds the metrics with is_historical, in order of arrival.
+	historical []tag
 }
 
 type tag struct {
@@ -134,6 +136,12 @@ func (h *testHost) updateMetrics(device string, metrics []payload.Metric) {
 	for _, m := range metrics {
 		held := h.aliases[m.Alias]
 		if !h.require(held != nil && held.device == device && m.Name == "", "data has only aliases of a born device") {
+			continue
+		}
+		if m.IsHistorical {
+			sample := tag{device: device, name: held.name}
+			sample.setValue(m)
+			h.historical = append(h.historical, sample)
 			continue
 		}
 		h.require(m.TimestampMs >= held.value.TimestampMs && m.Type == held.value.Type,

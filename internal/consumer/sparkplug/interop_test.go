@@ -98,12 +98,13 @@ func (f *brokerFixture) startBroker(t *testing.T) {
 
 func (f *brokerFixture) startPublisher(primaryHost string) (stop func()) {
 	options := Options{
-		Client:      f.cluster.NewClient(apitest.ReadToken),
-		Patterns:    []string{"*/*/*"},
-		Broker:      loadBroker(f.t, f.mosquitto),
-		Group:       "twinsync",
-		PrimaryHost: primaryHost,
-		Logger:      slog.New(slog.NewTextHandler(f.t.Output(), nil)),
+		Client:       f.cluster.NewClient(apitest.ReadToken),
+		Patterns:     []string{"*/*/*"},
+		Broker:       loadBroker(f.t, f.mosquitto),
+		Group:        "twinsync",
+		PrimaryHost:  primaryHost,
+		BackfillRate: DefaultBackfillRate,
+		Logger:       slog.New(slog.NewTextHandler(f.t.Output(), nil)),
 	}
 	ctx, cancel := context.WithCancel(f.t.Context())
 	var running sync.WaitGroup
@@ -161,6 +162,9 @@ func compareWithSparkplugPayload(t *testing.T, payloads [][]byte) {
 			fmt.Fprintf(&expected, "%s %d %d %s", m.Name, m.Alias, m.TimestampMs, formatTypedValue(m))
 			for _, property := range m.Properties {
 				fmt.Fprintf(&expected, " %s=%s", property.Key, formatTypedValue(payload.Metric{Value: property.Value}))
+			}
+			if m.IsHistorical {
+				fmt.Fprint(&expected, " historical")
 			}
 			fmt.Fprintln(&expected)
 		}
@@ -245,4 +249,22 @@ func TestPublisherOutlivesBrokerFaults(t *testing.T) {
 	expect.NoError(t, f.server.Signal(syscall.SIGCONT))
 	f.waitForMessages(NodeBirth, 2)
 	f.waitForTag(counterTag, "3 ±0 192")
+}
+
+func TestBackfillWithMosquittoAndIndependentDecoder(t *testing.T) {
+	t.Parallel()
+	f := &brokerFixture{mosquitto: peertest.ConfigureMosquitto(t), cluster: apitest.New(t)}
+	settings := append(expect.Must(os.ReadFile(f.mosquitto.ConfigPath)), "max_packet_size 1000\n"...)
+	expect.NoError(t, os.WriteFile(f.mosquitto.ConfigPath, settings, 0o600))
+	device := f.cluster.AddDevice(apitest.Site, "wtg1", listSlowChannels()...)
+	f.startBroker(t)
+	stop := f.startPublisher("")
+	originMs := writeAroundGap(f.testHost, f.cluster, device)
+	commitCodes(f.cluster, device, originMs, 10, 799)
+	f.expectHistoricalCodes(originMs, 10, 799)
+	f.waitForTag("wtg1/code", "809 ±0 192")
+	stop()
+	f.waitForMessages(NodeDeath, 2)
+	expect.Equal(t, "the number of NBIRTH messages", f.messageCounts[NodeBirth], 1)
+	compareWithSparkplugPayload(t, f.payloads)
 }

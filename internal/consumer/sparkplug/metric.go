@@ -31,6 +31,7 @@ type metric struct {
 	isStale bool
 	// published is what the host holds while the device is born.
 	published state
+	coverage
 }
 
 // state holds everything whose change must be published.

@@ -37,7 +37,9 @@ type edgeNode struct {
 	group, site  string
 	subscription *client.Subscription
 	isNewestOnly bool
-	logger       *slog.Logger
+	// hasBackfill means that a backfiller publishes the ranges that the metrics record as missed.
+	hasBackfill bool
+	logger      *slog.Logger
 	// devices is indexed by client.Device.Index.
 	devices []*device
 	// aliasCount counts the aliases after heartbeatAlias. None is reused, so none changes its meaning.
@@ -74,8 +76,9 @@ type device struct {
 	dataTopic string
 	metrics   []metric
 	// pending holds the metrics of the next message.
-	pending metricList
-	state   deviceState
+	pending     metricList
+	state       deviceState
+	hasBackfill bool
 }
 
 // applyUpdate publishes the samples of update that change a metric.
@@ -85,6 +88,13 @@ func (n *edgeNode) applyUpdate(update *client.Update) {
 	}
 	if n.isNewestOnly {
 		return
+	}
+	if update.Missed != nil {
+		for _, d := range n.devices {
+			for channel := range d.metrics {
+				d.metrics[channel].isIncomplete = true
+			}
+		}
 	}
 	for index := range update.Rows {
 		row := &update.Rows[index]
@@ -113,17 +123,32 @@ func (n *edgeNode) setDevice(source *client.Device) {
 	}
 	d := &device{
 		source: source, dataTopic: FormatTopic(n.group, DeviceData, n.site, source.Name),
-		metrics: make([]metric, len(source.Channels)),
+		metrics: make([]metric, len(source.Channels)), hasBackfill: n.hasBackfill,
 	}
 	if previous != nil {
 		n.publishDeviceDeath(previous)
 		d.state = replaced
+		d.inheritCoverage(previous)
 	}
 	for channel := range d.metrics {
 		d.metrics[channel].value = n.subscription.GetValue(source, channel)
 	}
 	n.assignAliases(d)
 	n.devices[source.Index] = d
+}
+
+// inheritCoverage keeps the missed ranges of the channels that previous has too.
+func (d *device) inheritCoverage(previous *device) {
+	indexByName := map[string]int{}
+	for index, channel := range previous.source.Channels {
+		indexByName[channel.Name] = index
+	}
+	for index, channel := range d.source.Channels {
+		if previousIndex, found := indexByName[channel.Name]; found {
+			d.metrics[index].coverage = previous.metrics[previousIndex].coverage
+			d.metrics[index].isIncomplete = true
+		}
+	}
 }
 
 func (n *edgeNode) assignAliases(d *device) {
@@ -136,7 +161,11 @@ func (n *edgeNode) assignAliases(d *device) {
 func (d *device) setValue(channel int, value *client.Value) {
 	m := &d.metrics[channel]
 	m.setValue(value)
+	if d.hasBackfill {
+		m.addSample(&m.value, &d.source.Channels[channel])
+	}
 	if d.state == born {
+		m.markDelivered()
 		d.pending.add(getTimestampMs(m.value.AsOf), m.appendChange(d.pending.data))
 	}
 }
@@ -235,7 +264,10 @@ func (n *edgeNode) publishDeviceBirth(d *device) {
 		return
 	}
 	d.state = born
-	n.sendPending(d, topic)
+	for channel := range d.metrics {
+		d.metrics[channel].markDelivered()
+	}
+	n.sendMetrics(&d.pending, topic)
 }
 
 func (n *edgeNode) publishDeviceDeath(d *device) {
@@ -247,13 +279,13 @@ func (n *edgeNode) publishDeviceDeath(d *device) {
 
 func (n *edgeNode) publishData(d *device) {
 	if len(d.pending.entries) > 0 {
-		n.sendPending(d, d.dataTopic)
+		n.sendMetrics(&d.pending, d.dataTopic)
 	}
 }
 
-func (n *edgeNode) sendPending(d *device, topic string) {
+func (n *edgeNode) sendMetrics(list *metricList, topic string) {
 	maxSize := n.broker.GetMaxPayloadSize(topic) - maxEnvelopeSize
-	n.metricBuffer = d.pending.drain(n.metricBuffer, maxSize, func(metrics []byte) { n.send(topic, metrics) })
+	n.metricBuffer = list.drain(n.metricBuffer, maxSize, func(metrics []byte) { n.send(topic, metrics) })
 }
 
 func (n *edgeNode) send(topic string, metrics []byte) {

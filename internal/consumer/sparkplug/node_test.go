@@ -40,6 +40,7 @@ func startFixture(t *testing.T, isNewestOnly bool) *fixture {
 	node := &f.publisher.node
 	subscription := f.cluster.NewClient(apitest.ReadToken).NewSubscription("*/*/*")
 	*node = edgeNode{group: "group", site: apitest.Site, subscription: subscription, isNewestOnly: isNewestOnly}
+	node.hasBackfill = !isNewestOnly
 	node.logger = slog.New(slog.NewTextHandler(t.Output(), nil))
 	node.startSession(0, f.testHost)
 	var running sync.WaitGroup

@@ -33,7 +33,9 @@ type Options struct {
 	// sample. It is off by default because the host then misses short excursions and state changes.
 	// journal/sparkplug-publisher.md has its gain.
 	NewestOnly bool
-	Logger     *slog.Logger
+	// BackfillRate limits each site's historical samples per second. With 0 or NewestOnly there are none.
+	BackfillRate int
+	Logger       *slog.Logger
 }
 
 // Run publishes until ctx ends or the API refuses the subscription. It reconnects to both sides by itself.
@@ -43,6 +45,9 @@ func Run(ctx context.Context, options Options) error {
 	}
 	if err := validateID("primary host ID", options.PrimaryHost); err != nil && options.PrimaryHost != "" {
 		return err
+	}
+	if options.BackfillRate < 0 {
+		return fmt.Errorf("the backfill rate %d is negative", options.BackfillRate)
 	}
 	var running sync.WaitGroup
 	defer running.Wait()
@@ -54,10 +59,13 @@ func Run(ctx context.Context, options Options) error {
 		if !exists {
 			site = &sitePublisher{options: &options, node: edgeNode{
 				group: options.Group, site: update.Site, subscription: subscription, isNewestOnly: options.NewestOnly,
-				logger: options.Logger.With("site", update.Site),
+				logger: options.Logger.With("site", update.Site), hasBackfill: options.BackfillRate > 0 && !options.NewestOnly,
 			}}
 			sites[update.Site] = site
 			defer running.Go(func() { site.run(ctx) })
+			if site.node.hasBackfill {
+				defer running.Go(func() { newBackfiller(site, options.Client, options.BackfillRate).run(ctx) })
+			}
 		}
 		site.applyUpdate(update)
 		return nil

@@ -76,6 +76,8 @@ func (m *Metric) setField(f field) (err error) {
 		m.TimestampMs = int64(f.bits)
 	case metricDataType:
 		m.Type, m.OmitType = DataType(f.bits), false
+	case metricIsHistorical:
+		m.IsHistorical = f.bits != 0
 	case metricIsNull:
 		m.IsNull = f.bits != 0
 	case metricProperties:

@@ -13,13 +13,14 @@ const (
 	payloadUUID      protowire.Number = 4
 	payloadBody      protowire.Number = 5
 
-	metricName       protowire.Number = 1
-	metricAlias      protowire.Number = 2
-	metricTimestamp  protowire.Number = 3
-	metricDataType   protowire.Number = 4
-	metricIsNull     protowire.Number = 7
-	metricProperties protowire.Number = 9
-	metricFirstValue protowire.Number = 10
+	metricName         protowire.Number = 1
+	metricAlias        protowire.Number = 2
+	metricTimestamp    protowire.Number = 3
+	metricDataType     protowire.Number = 4
+	metricIsHistorical protowire.Number = 5
+	metricIsNull       protowire.Number = 7
+	metricProperties   protowire.Number = 9
+	metricFirstValue   protowire.Number = 10
 
 	propertySetKeys   protowire.Number = 1
 	propertySetValues protowire.Number = 2
@@ -72,9 +73,11 @@ type Metric struct {
 	TimestampMs int64
 	Value
 	// OmitType leaves Type out of the encoding; a host then takes it from the birth message.
-	OmitType   bool
-	IsNull     bool
-	Properties []Property
+	OmitType bool
+	IsNull   bool
+	// IsHistorical tells a host to store the value without making it the current one.
+	IsHistorical bool
+	Properties   []Property
 }
 
 // NoSequence is the sequence number of a payload without one.
@@ -102,6 +105,9 @@ func (m *Metric) Append(dst []byte) []byte {
 	fields = appendVarint(fields, metricTimestamp, uint64(m.TimestampMs))
 	if !m.OmitType {
 		fields = appendVarint(fields, metricDataType, uint64(m.Type))
+	}
+	if m.IsHistorical {
+		fields = appendVarint(fields, metricIsHistorical, 1)
 	}
 	if len(m.Properties) > 0 {
 		fields = appendProperties(fields, m.Properties)

@@ -13,6 +13,9 @@ for (const line of fs.readFileSync(0, "utf8").trim().split("\n")) {
     const properties = Object.entries(metric.properties ?? {}).map(([key, { type, value }]) => ` ${key}=${type}:${value}`);
     // The package returns a negative Int64 as unsigned, also one that it encoded itself.
     const value = metric.type === "Int64" && metric.value !== null ? BigInt.asIntN(64, BigInt(`${metric.value}`)) : metric.value;
+    if (metric.isHistorical) {
+      properties.push(" historical");
+    }
     console.log(`${metric.name ?? ""} ${metric.alias ?? 0} ${metric.timestamp} ${metric.type}:${value}${properties.join("")}`);
   }
 }

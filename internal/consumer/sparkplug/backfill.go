@@ -1,0 +1,182 @@
+package sparkplug
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"twinsync.example/twinsync/client"
+	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/consumer/sparkplug/payload"
+)
+
+// DefaultBackfillRate is a fifth of a full site's live samples.
+const DefaultBackfillRate = 100_000
+
+const (
+	backfillPollInterval  = 500 * time.Millisecond
+	maxBackfillRetryDelay = 30 * time.Second
+	// noDataTimeout is how long a connected device must report no backlog before a no_data gap is final.
+	// History cannot tell a channel that was not sampled from one whose backfill has yet to arrive.
+	noDataTimeout = 10 * time.Minute
+	// pendingRowTolerance is the accuracy of DeviceHealth.RowsPending.
+	pendingRowTolerance = 1000
+	// backfillBatchSize limits the samples that are published while live data waits for the mutex.
+	backfillBatchSize = 500
+	// backfillIdleFactor times the duration of a batch passes before the next, so a slow broker slows backfill.
+	backfillIdleFactor = 9
+)
+
+// backfillState is one device's schedule.
+type backfillState struct {
+	// idleSince is when the device was first seen connected without a backlog, or zero while it is not.
+	idleSince, retryAt time.Time
+	retryDelay         time.Duration
+}
+
+// backfiller publishes the samples that live messages left out, from history.
+type backfiller struct {
+	publisher *sitePublisher
+	client    *client.Client
+	// rate limits the samples that are read, and so those that are published, per second.
+	rate          int
+	noDataTimeout time.Duration
+	states        map[string]*backfillState
+}
+
+func newBackfiller(publisher *sitePublisher, c *client.Client, rate int) *backfiller {
+	return &backfiller{
+		publisher: publisher, client: c, rate: rate, noDataTimeout: noDataTimeout, states: map[string]*backfillState{},
+	}
+}
+
+// run polls until ctx ends. It logs a repeated error once.
+func (b *backfiller) run(ctx context.Context) {
+	for previous := ""; ctx.Err() == nil; {
+		hasProgress, err := b.publishRound(ctx)
+		if err != nil && ctx.Err() == nil && err.Error() != previous {
+			previous = err.Error()
+			b.publisher.node.logger.Warn("cannot read history for backfill; retrying", "error", err)
+		}
+		if !hasProgress {
+			clock.Sleep(ctx, backfillPollInterval)
+		}
+	}
+}
+
+// listDevices returns the born devices that have a missed range.
+func (b *backfiller) listDevices() (devices []*device) {
+	b.publisher.mutex.Lock()
+	defer b.publisher.mutex.Unlock()
+	for _, d := range b.publisher.node.devices {
+		if d.state == born && slices.ContainsFunc(d.metrics, func(m metric) bool { return len(m.missed) > 0 }) {
+			devices = append(devices, d)
+		} else {
+			delete(b.states, d.source.Name)
+		}
+	}
+	return devices
+}
+
+// publishRound publishes at most one window of each device.
+func (b *backfiller) publishRound(ctx context.Context) (hasProgress bool, firstErr error) {
+	devices := b.listDevices()
+	if len(devices) == 0 {
+		return false, nil
+	}
+	health, err := b.client.GetFleetHealth(ctx, b.publisher.node.site)
+	if err != nil {
+		return false, err
+	}
+	hasBacklog := map[string]bool{}
+	for _, d := range health.GetDevices() {
+		hasBacklog[d.GetDevice()] = d.GetRowsPending() > pendingRowTolerance
+	}
+	for _, d := range devices {
+		state := cmp.Or(b.states[d.source.Name], &backfillState{})
+		b.states[d.source.Name] = state
+		if hasBacklog[d.source.Name] {
+			*state = backfillState{}
+			continue
+		}
+		state.idleSince = cmp.Or(state.idleSince, time.Now())
+		if time.Now().Before(state.retryAt) || ctx.Err() != nil {
+			continue
+		}
+		isComplete, err := b.publishWindow(ctx, d, state)
+		firstErr = cmp.Or(firstErr, err)
+		if isComplete {
+			hasProgress, state.retryDelay = true, 0
+		} else {
+			state.retryDelay = min(2*state.retryDelay+backfillPollInterval, maxBackfillRetryDelay)
+			state.retryAt = time.Now().Add(state.retryDelay)
+		}
+	}
+	return hasProgress, firstErr
+}
+
+// publishWindow publishes the oldest missed samples of d, unless some of them have yet to reach shore.
+func (b *backfiller) publishWindow(ctx context.Context, d *device, state *backfillState) (isComplete bool, err error) {
+	var w *window
+	b.publisher.updateNode(func() { w = newWindow(d) })
+	if err := b.client.ReadHistory(ctx, w.query, w.addSeries); err != nil {
+		return false, err
+	}
+	b.waitForRate(ctx, w.readCount-len(w.samples), 0)
+	isNoDataFinal := min(time.Since(state.idleSince), time.Since(w.query.To)) >= b.noDataTimeout
+	if w.hasPendingGap || w.lacksData() && !isNoDataFinal {
+		b.waitForRate(ctx, len(w.samples), 0)
+		return false, nil
+	}
+	slices.SortStableFunc(w.samples, func(a, b missedSample) int { return cmp.Compare(a.TimeMs, b.TimeMs) })
+	for samples, isBorn := w.samples, true; isBorn && ctx.Err() == nil; {
+		count := min(backfillBatchSize, len(samples))
+		for count < len(samples) && samples[count].TimeMs == samples[count-1].TimeMs {
+			count++
+		}
+		lastMs := w.query.To.UnixMilli() - 1
+		if count < len(samples) {
+			lastMs = samples[count-1].TimeMs
+		}
+		startedAt := time.Now()
+		b.publisher.updateNode(func() { isBorn = b.publisher.node.publishHistorical(d, w, samples[:count], lastMs) })
+		b.waitForRate(ctx, count, backfillIdleFactor*time.Since(startedAt))
+		if samples = samples[count:]; len(samples) == 0 {
+			return isBorn, nil
+		}
+	}
+	return false, nil
+}
+
+func (b *backfiller) waitForRate(ctx context.Context, sampleCount int, minimum time.Duration) {
+	clock.Sleep(ctx, max(time.Duration(sampleCount)*time.Second/time.Duration(b.rate), minimum))
+}
+
+// publishHistorical sends samples, which complete w up to lastMs, and reports true, unless d is not born.
+func (n *edgeNode) publishHistorical(d *device, w *window, samples []missedSample, lastMs int64) bool {
+	if d.state != born {
+		return false
+	}
+	var list metricList
+	for _, sample := range samples {
+		channel := &d.source.Channels[sample.channel]
+		encoded := payload.Metric{
+			Alias: d.metrics[sample.channel].alias, TimestampMs: sample.TimeMs, IsHistorical: true,
+			Value: payload.Value{Type: dataTypes[channel.Kind], Bits: uint64(sample.Number)},
+		}
+		// Both properties are stated, because a host could take a missing one from the live value.
+		quality, bound := uint64(qualityGood), sample.Bound
+		if sample.Quality != client.Good {
+			quality, bound = qualityBad, channel.Bound
+			encoded.IsNull = true
+		}
+		encoded.Properties = []payload.Property{newQualityProperty(quality), newBoundProperty("Bound", bound)}
+		list.add(sample.TimeMs, encoded.Append(list.data))
+	}
+	n.sendMetrics(&list, d.dataTopic)
+	for _, part := range w.parts {
+		d.metrics[part.channel].removeMissed(min(lastMs, part.missed[len(part.missed)-1].beforeMs-1))
+	}
+	return true
+}

@@ -1,0 +1,127 @@
+package sparkplug
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/api/apitest"
+	"twinsync.example/twinsync/internal/shore/twin"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+// commitCodes commits one row for each index from first to last, with the index as its code.
+func commitCodes(cluster *apitest.Cluster, device *apitest.Device, originMs, first, last int64) {
+	var input twin.Input
+	for index := first; index <= last; index++ {
+		input.Messages = append(input.Messages, device.EncodeRow(originMs+100*index, apitest.Readings{"code": index})...)
+	}
+	cluster.Commit(apitest.Site, input)
+}
+
+// expectHistoricalCodes waits for the samples from first to last, and fails if the host has any others.
+func (h *testHost) expectHistoricalCodes(originMs, first, last int64) {
+	h.t.Helper()
+	h.waitUntil("the historical samples", func() bool { return len(h.historical) > int(last-first) })
+	time.Sleep(3 * backfillPollInterval)
+	var actual, expected string
+	h.withLock(func() {
+		for _, sample := range h.historical {
+			actual += fmt.Sprintln(sample.name, sample.value.TimestampMs-originMs, sample.value.Bits, sample.quality)
+		}
+		h.historical = nil
+	})
+	for index := first; index <= last; index++ {
+		expected += fmt.Sprintln("code", 100*index, index, qualityGood)
+	}
+	expect.Equal(h.t, "the historical samples", actual, expected)
+}
+
+func (f *fixture) startBackfiller(t *testing.T, timeout time.Duration) {
+	b := newBackfiller(&f.publisher, f.cluster.NewClient(apitest.ReadToken), DefaultBackfillRate)
+	b.noDataTimeout = timeout
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() { b.run(t.Context()) })
+}
+
+// writeAroundGap delivers the codes 0 to 9 and 800 to 809 live, and returns the time of code 0.
+func writeAroundGap(h *testHost, cluster *apitest.Cluster, device *apitest.Device) (originMs int64) {
+	originMs = cluster.NowMs()
+	cluster.Advance(time.Second)
+	commitCodes(cluster, device, originMs, 0, 0)
+	h.waitForTag("wtg1/code", "0 ±0 192")
+	commitCodes(cluster, device, originMs, 1, 9)
+	h.waitForTag("wtg1/code", "9 ±0 192")
+	cluster.RunIdle(81 * time.Second)
+	commitCodes(cluster, device, originMs, 800, 800)
+	h.waitForTag("wtg1/code", "800 ±0 192")
+	commitCodes(cluster, device, originMs, 801, 809)
+	h.waitForTag("wtg1/code", "809 ±0 192")
+	return originMs
+}
+
+func TestOutageIsBackfilledOnceAndInOrder(t *testing.T) {
+	f := startFixture(t, false)
+	f.withLock(func() { f.maxPayloadSize = 1000 })
+	f.startBackfiller(t, noDataTimeout)
+	device := f.cluster.AddDevice(apitest.Site, "wtg1", listSlowChannels()...)
+	originMs := writeAroundGap(f.testHost, f.cluster, device)
+
+	// The first window ends with code 609. History shows no gap where the last three samples are missing.
+	commitCodes(f.cluster, device, originMs, 10, 796)
+	f.expectHistoricalCodes(originMs, 10, 609)
+	commitCodes(f.cluster, device, originMs, 797, 799)
+	f.expectHistoricalCodes(originMs, 610, 799)
+	f.waitForTag("wtg1/code", "809 ±0 192")
+}
+
+func TestRangeWithoutDataEndsAfterTimeout(t *testing.T) {
+	f := startFixture(t, false)
+	device := f.cluster.AddDevice(apitest.Site, "wtg1", listSlowChannels()...)
+	originMs := writeAroundGap(f.testHost, f.cluster, device)
+	commitCodes(f.cluster, device, originMs, 700, 710)
+	f.startBackfiller(t, -time.Hour) // Cluster time is ahead of this process's clock.
+	f.expectHistoricalCodes(originMs, 700, 710)
+}
+
+func TestDecimatedSamplesAreBackfilled(t *testing.T) {
+	f := startFixture(t, false)
+	f.startBackfiller(t, noDataTimeout)
+	device := f.cluster.AddDevice(apitest.Site, "wtg1", listSlowChannels()...)
+	originMs := f.cluster.NowMs()
+	f.cluster.Advance(5 * time.Second)
+	commitCodes(f.cluster, device, originMs, 0, 0)
+	f.waitForTag("wtg1/code", "0 ±0 192")
+	for priority := range device.Parameters {
+		device.Parameters[priority] = schema.Parameters{Decimated: true}
+	}
+	commitCodes(f.cluster, device, originMs, 10, 10)
+	f.waitForTag("wtg1/code", "10 ±0 192")
+	device.Parameters = [schema.PriorityCount]schema.Parameters{}
+	commitCodes(f.cluster, device, originMs, 1, 9)
+	f.expectHistoricalCodes(originMs, 1, 9)
+}
+
+func TestSamplesDuringDisconnectionAreBackfilled(t *testing.T) {
+	f := startFixture(t, false)
+	f.startBackfiller(t, noDataTimeout)
+	device := f.cluster.AddDevice(apitest.Site, "wtg1", listSlowChannels()...)
+	originMs, node := f.cluster.NowMs(), &f.publisher.node
+	f.cluster.Advance(5 * time.Second)
+	commitCodes(f.cluster, device, originMs, 0, 0)
+	f.waitForTag("wtg1/code", "0 ±0 192")
+	f.publisher.updateNode(func() { node.devices[0].state = oversized })
+	commitCodes(f.cluster, device, originMs, 1, 20)
+	for hasArrived := false; !hasArrived; time.Sleep(time.Millisecond) {
+		f.publisher.updateNode(func() {
+			for _, m := range node.devices[0].metrics {
+				hasArrived = hasArrived || m.seenMs == originMs+2000
+			}
+		})
+	}
+	f.publisher.updateNode(node.publishBirths)
+	f.expectHistoricalCodes(originMs, 1, 19)
+}
