@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/api/apitest"
 	"twinsync.example/twinsync/internal/shore/twin"
@@ -90,18 +91,23 @@ func TestRangeWithoutDataEndsAfterTimeout(t *testing.T) {
 func TestDecimatedSamplesAreBackfilled(t *testing.T) {
 	f := startFixture(t, false)
 	f.startBackfiller(t, noDataTimeout)
-	device := f.cluster.AddDevice(apitest.Site, "wtg1", listSlowChannels()...)
+	device := f.cluster.AddDevice(apitest.Site, "wtg1",
+		schema.Channel{Name: "code", Kind: schema.Int, Interval: time.Hour, IsCounter: true})
 	originMs := f.cluster.NowMs()
 	f.cluster.Advance(5 * time.Second)
 	commitCodes(f.cluster, device, originMs, 0, 0)
 	f.waitForTag("wtg1/code", "0 ±0 192")
-	for priority := range device.Parameters {
-		device.Parameters[priority] = schema.Parameters{Decimated: true}
-	}
+	device.Parameters[schema.High].Decimated = true
 	commitCodes(f.cluster, device, originMs, 10, 10)
 	f.waitForTag("wtg1/code", "10 ±0 192")
-	device.Parameters = [schema.PriorityCount]schema.Parameters{}
-	commitCodes(f.cluster, device, originMs, 1, 9)
+	time.Sleep(2 * backfillPollInterval) // The first query finds a pending gap.
+	rows := schema.RowTable{Width: 1}
+	for index := int64(1); index <= 10; index++ {
+		qualities, values := rows.AppendRow(originMs + 100*index)
+		qualities[0], values[0] = schema.Good, schema.Value(index)
+	}
+	f.cluster.Commit(apitest.Site,
+		twin.Input{Messages: []protocol.Message{device.EncodeBackfill(10, schema.High, &rows)}})
 	f.expectHistoricalCodes(originMs, 1, 9)
 }
 
