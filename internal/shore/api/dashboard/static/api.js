@@ -3,7 +3,7 @@
 /** A call also goes to the next node after hedgeMs without a reply, and fails after timeoutMs. */
 const LIVE_LIMITS = { hedgeMs: 400, timeoutMs: 3000 };
 const QUERY_LIMITS = { hedgeMs: 3000, timeoutMs: 30_000 };
-const QUERY_METHODS = ["GetHistory", "GetWindows", "ListAnnouncements", "ListDecisions"];
+const QUERY_METHODS = ["GetHistory", "GetWindows", "ListAnnouncements", "ListDecisions", "GetChannelCosts"];
 
 /** An error that a server returned. */
 export class ApiError extends Error {

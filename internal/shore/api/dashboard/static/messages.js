@@ -34,11 +34,14 @@
  * @typedef {{first: Announcement, lastTime: string, lastSequence: string, devices: string[]}} Decision
  * @typedef {{name: string, urls: string[]}} Placement
  *
+ * @typedef {{channel: string, unit: string, bound: number, bitsPerSecond: number, share: number,
+ *   doublingSaving: number}} ChannelCost
  * @typedef {object} Replies The reply of each method.
  * @property {{sites: Placement[]}} ListSites
  * @property {{sites: SiteStatus[]}} GetStatus
  * @property {{devices: DeviceOverview[]}} GetOverview
  * @property {{values: Value[]}} GetValues
+ * @property {{channels: ChannelCost[], deviceCount: number}} GetChannelCosts
  * @property {Aggregate} GetAggregate
  * @property {{series: SampleSeries[], nextPageToken: string}} GetHistory
  * @property {{series: WindowSeries[]}} GetWindows

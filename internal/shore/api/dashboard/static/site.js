@@ -4,6 +4,7 @@ import { describeError } from "./api.js";
 import { ChannelTable } from "./channels.js";
 import { Colouring } from "./colouring.js";
 import { OptionList, getElement, setBadge, setText } from "./dom.js";
+import { CostTable } from "./costs.js";
 import { FarmView } from "./farm.js";
 import { formatAge, formatTime } from "./format.js";
 import { HealthTable } from "./health.js";
@@ -43,6 +44,7 @@ export class SiteView {
   #overview;
   #health;
   #alarms;
+  #costs;
   #log;
 
   /**
@@ -60,6 +62,7 @@ export class SiteView {
     );
     this.#health = new HealthTable(pool, site);
     this.#alarms = new AlarmList(pool, site);
+    this.#costs = new CostTable(pool, site);
     this.#log = new AnnouncementLog(pool, site);
     this.#selectDevice(undefined);
   }
@@ -67,6 +70,7 @@ export class SiteView {
   /** @returns {void} */
   stop() {
     this.replicas.setUrls([]);
+    this.#costs.stop();
     const pollers = [this.#power?.sum, this.#colouring?.values, this.#channels?.values, this.#health.health];
     [this.#overview, this.#log, this.#alarms.alarms, ...pollers].forEach((poller) => poller?.stop());
   }
@@ -107,6 +111,7 @@ export class SiteView {
     this.#channels?.render(channel);
     this.#health.render(view === "health");
     this.#alarms.render(view === "alarms");
+    this.#costs.render(view === "costs", newest?.clusterTimeMs);
 
     range.render(newest?.clusterTimeMs ?? 0, getElement(view === "trend" ? "trend-toolbar" : "chart-toolbar"));
     const value = newest && view === "farm" ? values.get(channel) : undefined;
