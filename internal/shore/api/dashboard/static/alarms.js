@@ -150,7 +150,7 @@ export class AlarmList {
    */
   #renderRow(row, alarm) {
     const [, device, channel] = alarm.stream.split("/");
-    const { value, bound } = formatReading(alarm);
+    const { value, bound } = formatReading({ value: alarm.value, bound: alarm.bound, quality: "QUALITY_GOOD" });
     const cells = [
       describeEnum(alarm.severity),
       alarm.rule,
