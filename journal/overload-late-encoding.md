@@ -89,3 +89,13 @@ When the link's estimate was too high, repairs took two thirds of it, the alloca
 31). I measured the bytes that new frames really got while lanes waited for room, and scaled the rate by that. With the link's new
 estimator it gained nothing on the 24 draws (`normal` fresh 99.76 against 99.72, `low` 99.56 against 99.70) and raised the
 oscillations from 1,337 to 2,244, so it was not committed.
+
+## What it costs
+
+A request is a round trip through the gateway's one lock, which a timer does not need. With CPU to spare that does not show: in two
+alternating pairs of real 600-turbine storms on 4 Mbps, `high`'s p99 was 455 and 475 ms against 471 and 511, and the gateways took 0.60 and
+0.56 cores against 0.56 and 0.42.
+
+On a starved machine it does. With 3,000 turbines and a load of 60 on 32 cores, `high` was fresh for 57% of the time, against 94 and
+99% for the last release. At a load of 32 it was fresh throughout. Ticks come late, and the pacer makes up for only 30 ms of each. A
+frame and its report have since shared one acquisition of the lock. Writing to the devices outside the lock would be the next step.

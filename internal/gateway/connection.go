@@ -100,7 +100,17 @@ func (g *Gateway) readMessages(id ConnectionID, item *connection) error {
 		}
 		g.mutex.Lock()
 		g.core.HandleMessage(clock.Now(), id, message)
+		// A frame and its report take the lock once, because every wait for it also delays the next tick.
+		for err == nil && reader.IsNextBuffered() {
+			message, err = reader.Read()
+			if err == nil {
+				g.core.HandleMessage(clock.Now(), id, message)
+			}
+		}
 		g.mutex.Unlock()
+		if err != nil {
+			return err
+		}
 	}
 }
 
