@@ -72,3 +72,16 @@ is left out with an error, and the rest of the site continues.
 `WaitUntilSaved` waited for the spool, and backfill could save a row before its lane's live frame was due. With one row
 per run, `normal` and `low` had no live value after three of four runs of the test. It also waits until each channel's
 latest sample is in a saved live frame.
+
+## A second reading against the protocols
+
+A Modbus address that never answers ended every session at the same request, so the requests behind it were never sent.
+The session must still end, because the library reads a frame in two steps and a timeout can fall between them. The
+requests therefore outlive the session, and one that times out is halved as after an exception. Retries are delayed only
+while other requests succeed: otherwise a server that was down for a minute would stay unread for four timeouts more.
+Each retry of a dead address still holds the other channels for one `timeout`.
+
+OPC UA's `Good_NoData` has a good severity and no value, and is `no_data`. These were read and left: a Good value with a
+limit bit or `Good_LocalOverride` is what the source reports, and stays good. `SemanticsChanged` is ignored, so a server
+that changes a node's unit while it runs is not noticed. Reading the MQTT client (retain flags, packet size, keep-alive)
+and the Sparkplug publisher (`seq`, `bdSeq`, STATE, rebirth, qualities) found no wrong or falsely fresh value.

@@ -37,7 +37,7 @@ const (
 	healthy requestState = iota
 	// suspect is one half of a request that failed.
 	suspect
-	// failed has got an exception that halving cannot isolate further.
+	// failed has got an exception or a timeout that halving cannot isolate further.
 	failed
 )
 
@@ -55,6 +55,8 @@ type modbusAdapter struct {
 	settings config.Source
 	address  string
 	points   []modbusPoint
+	// poller outlives a session, so that it can isolate an address whose timeout ends each one.
+	poller *modbusPoller
 }
 
 func newModbusAdapter(s *Source, options Options, address *url.URL) (*modbusAdapter, error) {
@@ -73,6 +75,7 @@ func newModbusAdapter(s *Source, options Options, address *url.URL) (*modbusAdap
 			channel.Kind = schema.Float
 		}
 	}
+	a.poller = &modbusPoller{interval: a.settings.Interval, requests: planRequests(a.points, healthy)}
 	s.canRepeat = false
 	s.setMinInterval(a.settings.Interval)
 	return a, nil
@@ -113,14 +116,12 @@ func (a *modbusAdapter) runSession(ctx context.Context, writer *rowWriter) error
 		return err
 	}
 	defer func() { _ = client.Close() }()
-	poller := &modbusPoller{
-		writer: writer, interval: a.settings.Interval, requests: planRequests(a.points, healthy),
-		read: func(request *modbusRequest) ([]uint16, error) { return readRegisters(client, request) },
-	}
-	return poller.run(ctx)
+	a.poller.writer = writer
+	a.poller.read = func(request *modbusRequest) ([]uint16, error) { return readRegisters(client, request) }
+	return a.poller.run(ctx)
 }
 
-// modbusPoller holds the requests of one connection. It halves a request that gets an exception, so that
+// modbusPoller holds the requests for one server. It halves a request that gets an exception or times out, so that
 // one wrong address does not affect its neighbours, and merges the halves when they succeed again.
 type modbusPoller struct {
 	writer   *rowWriter
@@ -170,12 +171,13 @@ func (p *modbusPoller) poll(ctx context.Context) error {
 			continue
 		}
 		halves, err := p.send(&request)
-		if err != nil {
-			return fmt.Errorf("read %s:%d: %w", modbusTableNames[request.table], request.start, err)
-		}
 		queue = append(queue, halves...)
 		if halves == nil {
 			p.requests = append(p.requests, request)
+		}
+		if err != nil {
+			p.requests = append(p.requests, queue[1:]...)
+			return fmt.Errorf("read %s:%d: %w", modbusTableNames[request.table], request.start, err)
 		}
 	}
 	return nil
@@ -215,19 +217,16 @@ func (p *modbusPoller) send(request *modbusRequest) ([]modbusRequest, error) {
 		}
 		return nil, nil
 	}
+	if errors.Is(err, modbus.ErrRequestTimedOut) {
+		return p.handleTimeout(request), err
+	}
 	quality, dependsOnAddress, isException := classifyException(err)
 	if !isException {
 		return nil, err
 	}
-	// Exceptions that together take less than an interval do not delay the next retry.
-	failureTime := p.writer.sink.Now().Sub(request.sentAt)
-	if earliest := request.sentAt.Add(-p.interval * (failureTimeDivisor - 1)); p.retryAt.Before(earliest) {
-		p.retryAt = earliest
-	}
-	p.retryAt = p.retryAt.Add(failureTime * failureTimeDivisor)
-	if half := len(request.points) / 2; dependsOnAddress && half > 0 {
-		return slices.Concat(planRequests(request.points[:half], suspect),
-			planRequests(request.points[half:], suspect)), nil
+	p.delayRetries(request)
+	if dependsOnAddress && len(request.points) > 1 {
+		return request.split(), nil
 	}
 	request.state = failed
 	if quality == schema.Absent {
@@ -237,6 +236,36 @@ func (p *modbusPoller) send(request *modbusRequest) ([]modbusRequest, error) {
 		p.writer.readings[point.channelIndex] = record.Reading{Quality: quality, Problem: err}
 	}
 	return nil, nil
+}
+
+// handleTimeout returns the halves that replace request, or nil. The session must end, because the
+// library may have consumed part of a response. Retries wait only after a repeated failure and while
+// other requests succeed, so that they do not prolong an outage of the whole server.
+func (p *modbusPoller) handleTimeout(request *modbusRequest) []modbusRequest {
+	isHealthy := func(other modbusRequest) bool { return other.state == healthy }
+	if request.state != healthy && slices.ContainsFunc(p.requests, isHealthy) {
+		p.delayRetries(request)
+	}
+	if len(request.points) > 1 {
+		return request.split()
+	}
+	request.state = failed
+	return nil
+}
+
+// delayRetries accounts for the time that request has taken to fail. Failures that together take less
+// than an interval do not delay the next retry.
+func (p *modbusPoller) delayRetries(request *modbusRequest) {
+	failureTime := p.writer.sink.Now().Sub(request.sentAt)
+	if earliest := request.sentAt.Add(-p.interval * (failureTimeDivisor - 1)); p.retryAt.Before(earliest) {
+		p.retryAt = earliest
+	}
+	p.retryAt = p.retryAt.Add(failureTime * failureTimeDivisor)
+}
+
+func (r *modbusRequest) split() []modbusRequest {
+	half := len(r.points) / 2
+	return slices.Concat(planRequests(r.points[:half], suspect), planRequests(r.points[half:], suspect))
 }
 
 // classifyException returns the quality that an exception response gives the requested points; see

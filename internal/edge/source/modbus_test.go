@@ -55,8 +55,8 @@ func TestRequestsSpanNoGapAndSplitNoValue(t *testing.T) {
 	}
 }
 
-// modbusFixture polls 80 adjacent registers every 100 ms in virtual time. A request takes 10 ms, and an
-// exception from a gateway 1 s.
+// modbusFixture polls 80 adjacent registers every 100 ms in virtual time. A request takes 10 ms, and a
+// timeout or an exception from a gateway 1 s.
 type modbusFixture struct {
 	*Recorder
 	// getException returns the response to a request, or nil. requestCount counts the requests.
@@ -79,7 +79,7 @@ func newModbusFixture(t *testing.T) *modbusFixture {
 			f.requestCount++
 			err := f.getException(request)
 			time.Sleep(10 * time.Millisecond)
-			if errors.Is(err, modbus.ErrGWTargetFailedToRespond) {
+			if errors.Is(err, modbus.ErrGWTargetFailedToRespond) || errors.Is(err, modbus.ErrRequestTimedOut) {
 				time.Sleep(time.Second)
 			}
 			return make([]uint16, request.end-request.start), err
@@ -101,7 +101,12 @@ func (f *modbusFixture) run(t *testing.T, length time.Duration, exception error,
 	sampleCount := len(f.getSamples("c0"))
 	ctx, cancel := context.WithTimeout(t.Context(), length)
 	defer cancel()
-	expect.NoError(t, f.poller.run(ctx))
+	for ctx.Err() == nil {
+		// A timeout ends the session, and the next one uses the same poller.
+		if err := f.poller.run(ctx); !errors.Is(err, modbus.ErrRequestTimedOut) {
+			expect.NoError(t, err)
+		}
+	}
 	return len(f.getSamples("c0")) - sampleCount
 }
 
@@ -141,4 +146,29 @@ func TestExceptionOfOneAddressSparesItsNeighbours(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestTimeoutOfOneAddressSparesItsNeighbours(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newModbusFixture(t)
+		f.run(t, time.Minute, modbus.ErrRequestTimedOut, 40)
+		if sampleCount := f.run(t, time.Minute, modbus.ErrRequestTimedOut, 40); sampleCount < 450 {
+			t.Errorf("a neighbour has %d of 600 samples", sampleCount)
+		}
+		expect.Equal(t, "the address's sample count", len(f.getSamples("c40")), 0)
+		expect.Equal(t, "the next address's value", f.getLatest("c41").text, "0")
+	})
+}
+
+func TestEveryChannelReturnsAtOnceAfterTheServerTimedOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newModbusFixture(t)
+		f.run(t, time.Minute, modbus.ErrRequestTimedOut, -1)
+		f.run(t, time.Second, nil, -1)
+		for index := range 80 {
+			if len(f.getSamples(fmt.Sprint("c", index))) == 0 {
+				t.Errorf("channel %d has no sample", index)
+			}
+		}
+	})
 }

@@ -24,7 +24,7 @@ const (
 var noDataCodes = []ua.StatusCode{
 	ua.StatusBadNoData, ua.StatusBadWaitingForInitialData, ua.StatusBadNoCommunication, ua.StatusBadNotConnected,
 	ua.StatusBadCommunicationError, ua.StatusBadOutOfService, ua.StatusBadNodeIDUnknown, ua.StatusBadNotReadable,
-	ua.StatusBadUserAccessDenied, ua.StatusBadNodeIDInvalid,
+	ua.StatusBadUserAccessDenied, ua.StatusBadNodeIDInvalid, ua.StatusGoodNoData,
 	ua.StatusUncertainNoCommunicationLastUsableValue, ua.StatusUncertainInitialValue,
 }
 
