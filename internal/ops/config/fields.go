@@ -21,12 +21,34 @@ import (
 func decode(text []byte, file any) error {
 	var document yaml.Node
 	if err := yaml.Load(text, &document); err != nil {
-		return err
+		return describeSyntaxError(text, err)
 	}
 	if err := checkNode(&document, reflect.TypeOf(file), ""); err != nil {
 		return err
 	}
 	return document.Load(file)
+}
+
+// describeSyntaxError gives the line and the usual causes. It does not quote the line, which can hold a secret.
+func describeSyntaxError(text []byte, err error) error {
+	cause, isLoadError := errors.AsType[*yaml.LoadError](err)
+	if !isLoadError {
+		return err
+	}
+	if cause.Stage == yaml.ReaderStage {
+		return fmt.Errorf("the file is not UTF-8 text (%s); save it as UTF-8", cause.Message)
+	}
+	position := fmt.Sprint("line ", cause.Mark.Line)
+	if start := cause.ContextMark.Line; start > 0 && start < cause.Mark.Line {
+		position = fmt.Sprintf("lines %d to %d", start, cause.Mark.Line)
+	}
+	advice := "check the indentation, the space after each colon, and that quotes and brackets are closed; " +
+		`put a value that contains ": " or a backslash, or starts with a symbol, in single quotes`
+	if lines := strings.Split(string(text), "\n"); cause.Mark.Line > 0 && cause.Mark.Line <= len(lines) &&
+		strings.HasPrefix(strings.TrimLeft(lines[cause.Mark.Line-1], " "), "\t") {
+		advice = "indent with spaces, not tabs"
+	}
+	return fmt.Errorf("%s: invalid YAML (%s); %s", position, cause.Message, advice)
 }
 
 var unmarshalerType = reflect.TypeFor[yaml.Unmarshaler]()

@@ -41,3 +41,17 @@ func TestDurationsTakeDays(t *testing.T) {
 		t.Errorf("the configuration is %+v, with the error %v", twin, err)
 	}
 }
+
+func TestSyntaxErrorsNameTheLineAndTheRemedy(t *testing.T) {
+	for text, expected := range map[string][2]string{
+		"source:\n\turl: x\n":      {"line 2: invalid YAML", "not tabs"},
+		"a: 1\nb: \"C:\\data\"\n":  {"line 2: invalid YAML", "single quotes"},
+		"a: [1, 2\nb: 3\n":         {"lines 1 to 2: invalid YAML", "brackets are closed"},
+		"a: 1\n# 20 \xb0C\nb: 2\n": {"the file is not UTF-8", "save it as UTF-8"},
+	} {
+		err := decode([]byte(text), &map[string]any{})
+		if err == nil || !strings.HasPrefix(err.Error(), expected[0]) || !strings.Contains(err.Error(), expected[1]) {
+			t.Errorf("%q gives %v, expected %q", text, err, expected)
+		}
+	}
+}
