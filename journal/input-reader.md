@@ -80,3 +80,33 @@ cause, and each difference follows from a change that the tool makes on purpose.
 and 140 µs as JSON, which at 10 Hz is 0.14% of a core. `eval` of a trace with 1.4 million readings took 1.70 s against
 1.53 s, in one run each. A trace's file is held in memory while it is converted, at 24 bytes a sample, so that it can
 be ordered by tag or newest first.
+
+## A second reading: what the reader ignored
+
+72 small inputs, written by a model from its knowledge of logger, historian and gateway formats, are in
+`record/testdata/exports.txt`. None is a real export. Plain layouts, separators and numbers were read correctly. Nearly
+all wrong values had one cause: a field that changes the meaning of a value was named as ignored, and the value stored.
+
+| Kind | Example | Was stored as |
+| --- | --- | --- |
+| A flag | `"Good": false`, `Questionable`, `is_null`, `wind_status` of `Bad` | Good |
+| A quality that is an object or a JSON sibling | `"q": {"validity": "invalid"}`, `wind_quality` | Good |
+| A unit | MW in a row of units or a tag, for a channel in kW | 1000 times too small |
+| A zone | A `tz` field, `UTC offset: +01:00`, a Windows zone in a title | The machine's zone |
+| A machine in JSON | Lines of `T1` and `T2` | One turbine's |
+| A time in another object of an array's element | `[{"header": {"ts": ...}, "data": ...}]` | The time of arrival |
+| A rounded time | `1.79932E+12` | 53 minutes early |
+
+Flags, units, zones and machines are qualifiers, which are found through the scopes that find a time. The separate
+machine column of tables went. A JSON document had one shared scope for times in other objects; each array element has
+one too. Qualifiers skip shared scopes, or `gps.valid` would fault the wind.
+
+Units are compared only within a short list of families. Refusing every difference would refuse `m/sec` for `m/s`, and
+converting would hide a wrong channel list.
+
+The first binder of JSON siblings took `event_time` as the time of a member `event` that was no channel, which left the
+record with its time of arrival. The sibling must be a channel, and the field stays a candidate for the others.
+
+Left as it is: `"1.500"` between commas is 1.5 until a later `"7,5"` stops the input. Holding every quoted number with
+three decimals would refuse the exports that quote all cells. R's row names without a header cell, .NET ticks, a day of
+the year, SenML's base time and Fortran's `D` exponent are refused or faults.

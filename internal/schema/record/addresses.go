@@ -87,7 +87,8 @@ func (x *addressIndex) findChannel(name string) match {
 	return noMatch
 }
 
-var unitAliases = strings.NewReplacer("°", "deg", "º", "deg", " ", "", "1/min", "rpm", "RPM", "rpm", "Deg", "deg")
+var unitAliases = strings.NewReplacer("°", "deg", "º", "deg", " ", "", "1/min", "rpm", "RPM", "rpm", "Deg", "deg",
+	"mbar", "hPa", "knots", "kn", "VAr", "var", "VAR", "var")
 
 // isSameUnit keeps letter case, which distinguishes mW from MW. A channel without a unit accepts any.
 func isSameUnit(channelUnit, unit string) bool {

@@ -65,8 +65,8 @@ type Decoder struct {
 	numbers   table.NumberFormat
 	times     timeFormat
 	qualities qualityFormat
-	// machine is the first value in a column that names a machine.
-	machine string
+	// machineByChannel holds the first machine that a field has named for each channel's values.
+	machineByChannel map[int]string
 	// channelByID holds the tags that channels with an array index in their address have been tied to.
 	channelByID map[string]int
 }
@@ -85,8 +85,9 @@ func NewDecoder(options Options) (*Decoder, error) {
 	d := &Decoder{
 		format: options.Format, isTrace: options.IsTrace, names: map[string]*nameInfo{},
 		ignore: options.Ignore, isIgnored: map[string]bool{}, channelByID: map[string]int{},
-		numbers:   table.NewNumberFormat(options.Format.DecimalMark),
-		qualities: qualityFormat{goodValues: options.Format.GoodQuality},
+		machineByChannel: map[int]string{},
+		numbers:          table.NewNumberFormat(options.Format.DecimalMark),
+		qualities:        qualityFormat{goodValues: options.Format.GoodQuality},
 		times: timeFormat{
 			dates: table.NewDateFormat(options.Format.DateOrder), location: location, sequences: map[string]sequence{},
 		},
@@ -127,6 +128,8 @@ type scope struct {
 	parent *scope
 	// key identifies the sequence of times that the scope's time continues.
 	key string
+	// isShared means that fields come from several JSON objects; see jsonPosition.shared.
+	isShared bool
 }
 
 // rawRecord is a record whose fields have been assigned, but not parsed.
@@ -138,7 +141,7 @@ type rawRecord struct {
 	header  *header
 	line    int
 	arrival time.Time
-	// unused holds the fields to report as ignored. parseTimeFields removes those that it reads.
+	// unused holds the fields to report as ignored. markUsed removes those that are read.
 	unused []unusedField
 }
 
@@ -218,6 +221,7 @@ func (d *Decoder) parseFields(r *rawRecord) ([]Sample, map[*scope]Time, error) {
 	}
 	var current Time
 	var currentScope *scope
+	var qualifiers []int
 	for _, b := range r.bindings {
 		reading, err := d.parseReading(r, b)
 		if reading.Quality == schema.Absent && err == nil {
@@ -225,10 +229,13 @@ func (d *Decoder) parseFields(r *rawRecord) ([]Sample, map[*scope]Time, error) {
 		}
 		if b.scope != currentScope {
 			var timeErr error
-			currentScope = b.scope
+			currentScope, qualifiers = b.scope, r.listQualifiers(b.scope)
 			current, timeErr = d.findTime(r, b.scope)
 			times[b.scope] = current
 			noteError(timeErr)
+		}
+		if err == nil && reading.Quality == schema.Good {
+			reading, err = d.applyQualifiers(r, b, qualifiers, reading)
 		}
 		noteError(err)
 		samples = append(samples, Sample{Channel: b.channel, Reading: reading, Time: current})

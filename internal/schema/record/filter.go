@@ -2,18 +2,14 @@ package record
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
 	"twinsync.example/twinsync/internal/schema/table"
 )
 
-// machineColumn is the name of a column that says which machine a row belongs to.
-var machineColumn = regexp.MustCompile(
-	`^((wind)?turbine|wtg|wec|wea|anlage|device|asset|machine|station|logger)(name|id|no|nr|number)?$`)
-
-// isSelected reports whether r has the values that Format.Filter asks for.
+// isSelected reports whether r has the values that Format.Filter asks for. A JSON document can hold the
+// records of several machines, so it loses the bindings of the others.
 func (d *Decoder) isSelected(r *rawRecord) (bool, error) {
 	for name, expected := range d.format.Filter {
 		index := slices.IndexFunc(r.fields, func(f field) bool {
@@ -22,25 +18,38 @@ func (d *Decoder) isSelected(r *rawRecord) (bool, error) {
 		if index < 0 && r.header != nil {
 			return false, &SettingError{fmt.Sprintf("the header has no column %q, which filter names", name)}
 		}
-		if index < 0 || !strings.EqualFold(r.texts[index], expected) {
+		if index >= 0 && !strings.EqualFold(r.texts[index], expected) {
 			return false, nil
+		} else if index < 0 {
+			r.bindings = slices.DeleteFunc(r.bindings, func(b binding) bool {
+				inner := findNamedFields(r.fields, b.scope.listEnclosingFields(), name)
+				return len(inner) == 0 || !strings.EqualFold(r.texts[inner[0]], expected)
+			})
 		}
 	}
 	return true, nil
 }
 
-// checkMachine refuses a table with the rows of several machines, which would all become one device's.
+// checkMachine refuses an input that gives one channel the values of several machines.
 func (d *Decoder) checkMachine(r *rawRecord) error {
-	if r.header == nil || r.header.machineColumn < 0 || r.texts[r.header.machineColumn] == "" {
-		return nil
+	index := -1
+	for position, b := range r.bindings {
+		if position == 0 || b.scope != r.bindings[position-1].scope {
+			index = r.findField(r.listQualifiers(b.scope), machineQualifier)
+		}
+		if index < 0 {
+			continue
+		}
+		machine, name := r.texts[index], r.fields[index].name
+		if r.header == nil {
+			name = name[strings.LastIndex(name, ".")+1:]
+		}
+		if first, exists := d.machineByChannel[b.channel]; !exists {
+			d.machineByChannel[b.channel] = strings.Clone(machine)
+		} else if !strings.EqualFold(machine, first) {
+			return fmt.Errorf("the input has rows of both %.40q and %.40q; set filter to {%s: NAME}",
+				first, machine, name)
+		}
 	}
-	machine := r.texts[r.header.machineColumn]
-	if d.machine == "" {
-		d.machine = strings.Clone(machine)
-	}
-	if strings.EqualFold(machine, d.machine) {
-		return nil
-	}
-	name := r.fields[r.header.machineColumn].name
-	return fmt.Errorf("the table has rows of both %.40q and %.40q; set filter to {%s: NAME}", d.machine, machine, name)
+	return nil
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // tagColumn is a column that describes the tag in its prefix, such as "wind Quality".
-var tagColumn = regexp.MustCompile(`(?i)^(.+?)[ ._/-]+(value|valuey|quality|time|timestamp)$`)
+var tagColumn = regexp.MustCompile(`(?i)^(.+?)[ ._/-]+(value|valuey|quality|status|time|timestamp)$`)
 
 // header is the layout of the rows below one header row. A wide table has a column for each channel.
 // A long table has a row for each sample, with the tag in a column.
@@ -25,8 +25,8 @@ type header struct {
 	unbound []int
 	// unused goes to the first row of values; see rawRecord.
 	unused []unusedField
-	// timeColumn and machineColumn are the first columns with the name of a time and of a machine, or -1.
-	timeColumn, machineColumn int
+	// timeColumn is the first column with the name of a time, or -1.
+	timeColumn int
 	// timeUnit is what a row of units states for timeColumn, or 0.
 	timeUnit time.Duration
 	// hasData and hasTime mean that a row has had values, and a time.
@@ -109,7 +109,7 @@ func (d *Decoder) isTimeValue(cell string) bool {
 
 // newHeader assigns the columns to channels.
 func (d *Decoder) newHeader(columns []string) (*header, error) {
-	h := &header{timeColumn: -1, machineColumn: -1}
+	h := &header{timeColumn: -1}
 	var bindings []binding
 	for index, column := range columns {
 		name, found := column, d.addresses.findChannel(column)
@@ -138,9 +138,6 @@ func (d *Decoder) newHeader(columns []string) (*header, error) {
 			return nil, fmt.Errorf("the column %q is not UTF-8; %s", f.name, encodingAdvice)
 		}
 		isTagField := h.isLong() && (index == h.tag.id || index == h.tag.value)
-		if h.machineColumn < 0 && !isTagField && machineColumn.MatchString(table.NormalizeName(f.name)) {
-			h.machineColumn = index
-		}
 		isOwnColumn := slices.ContainsFunc(h.bindings, func(b binding) bool {
 			return b.field == index || b.quality == index
 		})

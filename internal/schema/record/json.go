@@ -64,10 +64,12 @@ type jsonPosition struct {
 	path, alias string
 	// elementID is the ID of the enclosing array element, whose index is no stable address.
 	elementID string
-	isInArray bool
 	depth     int
 	scope     *scope
-	quality   int
+	// shared holds the fields of all objects of the enclosing array element or document, any of which can
+	// be the time, as "header.timestamp" can.
+	shared  *scope
+	quality int
 }
 
 func joinPath(prefix, key string) string {
@@ -87,8 +89,6 @@ func (p jsonPosition) enter(key string) jsonPosition {
 type jsonBinder struct {
 	*Decoder
 	record rawRecord
-	// outermost holds the fields outside arrays that can be the time, as "header.timestamp" can.
-	outermost scope
 	// positionErr reports an address that selects an array element by index although it has an ID.
 	positionErr error
 }
@@ -100,7 +100,8 @@ func (d *Decoder) bindJSON(document string) (*rawRecord, error) {
 		return nil, err
 	}
 	b := &jsonBinder{Decoder: d}
-	if err := b.visit(root, jsonPosition{scope: &b.outermost, quality: -1}); err != nil {
+	shared := &scope{isShared: true}
+	if err := b.visit(root, jsonPosition{scope: shared, shared: shared, quality: -1}); err != nil {
 		return nil, err
 	}
 	b.record.bindings = keepClosestMatches(b.record.bindings)
@@ -125,8 +126,9 @@ func (b *jsonBinder) visit(node any, position jsonPosition) error {
 		for index, element := range node {
 			inner := position.enter(strconv.Itoa(index))
 			var err error
-			if object, isObject := element.(map[string]any); isObject && inner.depth <= maxJSONDepth {
-				inner.alias, inner.isInArray = position.alias, true
+			if object, isObject := convertPair(element).(map[string]any); isObject && inner.depth <= maxJSONDepth {
+				inner.alias, inner.shared = position.alias, &scope{parent: position.scope, isShared: true}
+				inner.scope = inner.shared
 				err = b.visitObject(object, inner, true)
 			} else {
 				err = b.visit(element, inner)
@@ -173,12 +175,6 @@ func (b *jsonBinder) addObject(members map[string]any, position jsonPosition) js
 	hasNestedValue := false
 	for _, key := range slices.Sorted(maps.Keys(members)) {
 		member, info := members[key], b.describeName(key)
-		// OPC UA's JSON encoding writes a status as {"Code": 2147483648, "Symbol": "Bad"}.
-		if status, isObject := member.(map[string]any); isObject && info.qualityRank >= 0 {
-			if code, isNumber := status["Code"].(json.Number); isNumber {
-				member = code
-			}
-		}
 		switch member.(type) {
 		case map[string]any, []any:
 			o.nestedKeys, hasNestedValue = append(o.nestedKeys, key), hasNestedValue || info.valueRank >= 0
@@ -211,6 +207,8 @@ func (b *jsonBinder) addObject(members map[string]any, position jsonPosition) js
 
 // visitObject gives the object a scope, so that its own time and quality apply to its values.
 func (b *jsonBinder) visitObject(members map[string]any, position jsonPosition, isElement bool) error {
+	b.flattenQualities(members)
+	rows := b.extractRows(members)
 	o, objectAlias := b.addObject(members, position), position.alias
 	hasValue := o.tag.value >= 0 ||
 		slices.ContainsFunc(o.nestedKeys, func(key string) bool { return b.describeName(key).valueRank >= 0 })
@@ -226,19 +224,62 @@ func (b *jsonBinder) visitObject(members map[string]any, position jsonPosition, 
 	if o.tag.quality >= 0 {
 		position.quality = o.tag.quality
 	}
-	for offset, index := range o.scalars {
-		b.bindMember(index, o.scalarKeys[offset], o.tag, position, objectAlias)
+	b.bindScalars(o, position, objectAlias)
+	if len(rows) > 0 {
+		if err := b.visit(rows, position); err != nil {
+			return err
+		}
 	}
 	for _, key := range o.nestedKeys {
 		inner := position.enter(key)
 		if o.tag.id >= 0 && b.describeName(key).valueRank >= 0 {
 			inner.alias = position.alias // {"id": ..., "value": {"value": ..., "time": ...}}
 		}
+		sharedCount := len(position.shared.fields)
 		if err := b.visit(members[key], inner); err != nil {
 			return err
 		}
+		if b.describeName(key).timeRank > notTime { // {"timestamp": {"seconds": ...}}
+			position.scope.fields = append(position.scope.fields, position.shared.fields[sharedCount:]...)
+		}
 	}
 	return nil
+}
+
+// bindScalars assigns the scalars of the object at position. A member such as "wind_quality" that is no
+// channel describes its sibling "wind", as it does in a table.
+func (b *jsonBinder) bindScalars(o jsonObject, position jsonPosition, objectAlias string) {
+	isChannel := func(key string) bool {
+		return slices.ContainsFunc([]string{position.path, position.alias, objectAlias}, func(prefix string) bool {
+			return b.addresses.findChannel(joinPath(prefix, key)).channel >= 0
+		})
+	}
+	ownFields := map[string][]int{}
+	var describing []int
+	for offset, index := range o.scalars {
+		parts, text := b.record.fields[index].info.tagParts, b.record.texts[index]
+		if parts == nil || !isChannel(parts[1]) || isChannel(o.scalarKeys[offset]) {
+			continue
+		}
+		// "run_time" can be a duration. The copy leaves the member a candidate for the other values' time.
+		if b.describeName(parts[2]).qualityRank >= 0 || resemblesTime(text) {
+			own := b.addField(text, b.record.fields[index].name, parts[2])
+			ownFields[parts[1]], describing = append(ownFields[parts[1]], own), append(describing, index)
+		}
+	}
+	for offset, index := range o.scalars {
+		key, inner := o.scalarKeys[offset], position
+		if own := ownFields[key]; len(own) > 0 {
+			inner.scope = &scope{fields: own, parent: position.scope, key: joinPath(position.alias, key)}
+			if quality := findTagFields(b.record.fields, own, false).quality; quality >= 0 {
+				inner.quality = quality
+			}
+		}
+		b.bindMember(index, key, o.tag, inner, objectAlias)
+	}
+	if len(describing) > 0 {
+		b.record.markUsed(describing...)
+	}
 }
 
 // bindMember assigns a scalar of the object at position. objectAlias is the object's alias without its ID.
@@ -258,8 +299,8 @@ func (b *jsonBinder) bindMember(index int, key string, tag tagFields, position j
 	case index == tag.value || index == tag.quality || index == tag.id || isBound && !b.isExplicitTime(key):
 	default:
 		position.scope.fields = append(position.scope.fields, index)
-		if !position.isInArray && tag.value < 0 {
-			b.outermost.fields = append(b.outermost.fields, index)
+		if tag.value < 0 {
+			position.shared.fields = append(position.shared.fields, index)
 		}
 		if !isBound && (b.record.fields[index].info.timeRank == notTime || !resemblesTime(b.record.texts[index])) {
 			b.markUnused(index, inner.alias)

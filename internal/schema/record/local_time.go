@@ -1,7 +1,9 @@
 package record
 
 import (
+	"cmp"
 	"fmt"
+	"strings"
 	"time"
 
 	"twinsync.example/twinsync/internal/schema/table"
@@ -21,8 +23,11 @@ type timeFormat struct {
 	dates table.DateFormat
 	// location is Format.Timezone, and statedLocation what a title row says. Either can be nil.
 	location, statedLocation *time.Location
-	numberKind               numberKind
-	sequences                map[string]sequence
+	// unknownZone is a title's zone that could not be parsed. fieldZone and fieldLocation cache a field's.
+	unknownZone, fieldZone string
+	fieldLocation          *time.Location
+	numberKind             numberKind
+	sequences              map[string]sequence
 }
 
 // sequence is the end of a series of times. step is the last difference that was not 0.
@@ -43,6 +48,35 @@ func (f *timeFormat) recordTime(key string, t Time) {
 	if exists || len(f.sequences) < maxCachedNameCount {
 		f.sequences[key] = next
 	}
+}
+
+// loadZone returns the zone that a field names, or nil if there is no such zone.
+func (f *timeFormat) loadZone(name string) *time.Location {
+	if f.fieldZone != name {
+		f.fieldZone = strings.Clone(name)
+		f.fieldLocation, _ = table.ParseTimezone(f.fieldZone)
+	}
+	return f.fieldLocation
+}
+
+// findLocation returns the time zone of a timestamp in s. named is the zone in the time field's name, or nil.
+// A zone that the input states is never replaced by the default.
+func (d *Decoder) findLocation(r *rawRecord, s *scope, named *time.Location, hasZone bool) (*time.Location, error) {
+	f, unknownZone := &d.times, d.times.unknownZone
+	if index := r.findField(r.listQualifiers(s), zoneQualifier); index >= 0 && named == nil {
+		r.markUsed(index)
+		named, unknownZone = f.loadZone(r.texts[index]), r.texts[index]
+	}
+	switch location := cmp.Or(named, f.location, f.statedLocation); {
+	case location != nil:
+		return location, nil
+	case unknownZone != "" && !hasZone:
+		return nil, &SettingError{fmt.Sprintf("the input's time zone %.40q does not say which offset applies; "+
+			"set timezone, such as Europe/Berlin or +01:00", unknownZone)}
+	case d.isTrace:
+		return time.UTC, nil
+	}
+	return time.Local, nil
 }
 
 // convertTimestamp applies location. For the hour that is repeated in autumn, it takes the pass that is

@@ -61,8 +61,9 @@ var (
 )
 
 const (
-	timeWord   = `((date|datum)(and|und)?)?(time|timestamp|zeit|uhrzeit|zeitstempel|date|datum|timeofday|tijd|tid)`
-	timeSuffix = `(local|iso|unix|epoch|ms|us|ns|s|secs?|seconds|min|h|(utc|gmt)\d*)?\d*$`
+	timeWord = `((date|datum)(and|und)?)?(time|timestamp|zeit|uhrzeit|zeitstempel|date|datum|timeofday|tijd|tid|` +
+		`yyyymmdd(hhmm(ss)?)?)`
+	timeSuffix = `(local|iso|unix|epoch|ms|us|ns|s|secs?|(in)?seconds|min|h|(utc|gmt)\d*)?\d*$`
 	// recordQualityCount is the number of qualityNames that also apply to a record with several channels,
 	// where q can be reactive power and status a machine's state.
 	recordQualityCount = 2
@@ -79,12 +80,15 @@ const (
 
 // nameInfo is what a column's or JSON key's name suggests about its content.
 type nameInfo struct {
-	timeRank timeRank
+	timeRank  timeRank
+	qualifier qualifier
 	// isDate means that a time's name mentions a date, so that a number cannot be elapsed seconds.
 	isDate bool
 	// location and timeUnit are what a time's name states, as in "Time (UTC)" or "t [ms]", or zero.
 	location *time.Location
 	timeUnit time.Duration
+	// tagParts is the match of tagColumn, or nil.
+	tagParts []string
 	// These are indexes into calendarPatterns, idNames, valueNames and qualityNames, or -1.
 	calendarPart, idRank, valueRank, qualityRank int
 }
@@ -126,6 +130,8 @@ func (d *Decoder) describeName(name string) *nameInfo {
 		return slices.Index(names, key)
 	}
 	info := &nameInfo{
+		qualifier:    findQualifier(key),
+		tagParts:     tagColumn.FindStringSubmatch(strings.Clone(name)),
 		isDate:       strings.Contains(key, "dat"),
 		location:     findZone(name),
 		timeUnit:     parseTimeUnit(name),

@@ -17,10 +17,13 @@ const (
 	minUncertainOPCUA = 0x4000_0000
 )
 
+const staleSparkplug = 500
+
 var (
 	goodQuality = regexp.MustCompile(`(?i)^(good.*|gut|ok|true|valid)$`)
 	badQuality  = regexp.MustCompile(
-		`(?i)^(bad.*|uncertain.*|error.*|fault.*|fail.*|false|invalid|questionable|suspect|stale|schlecht)$`)
+		`(?i)^(bad.*|uncertain.*|(config.*)?error.*|fault.*|fail.*|.*failure|false|invalid|questionable|suspect|stale|` +
+			`schlecht|not.?connected|out.?of.?service|last.?(known|usable).*|(good.?)?no.?data)$`)
 )
 
 // qualityFormat reads quality fields. Their numbers have no common meaning: 0 is bad in OPC DA and
@@ -39,11 +42,12 @@ func (f *qualityFormat) parse(text, name string) (Reading, error) {
 	switch {
 	case len(f.goodValues) > 0:
 		isGood = slices.ContainsFunc(f.goodValues, func(value string) bool { return strings.EqualFold(value, text) })
-	case text == "" || goodQuality.MatchString(text):
+	case text == "" || goodQuality.MatchString(text) && !badQuality.MatchString(text):
 		isGood = true
 	case isCode && code >= minGoodOPCDA && code <= maxGoodOPCDA:
 		isGood, f.isOPCDA = true, true
-	case badQuality.MatchString(text), isCode && (f.isOPCDA || code >= minUncertainOPCUA || code < 0):
+	case badQuality.MatchString(text), isCode && (f.isOPCDA || code >= minUncertainOPCUA || code < 0),
+		isCode && code == staleSparkplug:
 	case isCode && code == 0 && strings.HasSuffix(table.NormalizeName(name), "statuscode"):
 		isGood = true
 	default:

@@ -79,7 +79,7 @@ func (s *Stream) Resume(decoder *Decoder, emit func(Record) error) error {
 		decoder.times.dates = previous.times.dates
 	}
 	decoder.times.statedLocation, decoder.times.sequences = previous.times.statedLocation, previous.times.sequences
-	decoder.qualities.isOPCDA = previous.qualities.isOPCDA
+	decoder.qualities.isOPCDA, decoder.times.unknownZone = previous.qualities.isOPCDA, previous.times.unknownZone
 	if s.heldErr != nil || s.header == nil {
 		return s.heldErr
 	}
@@ -238,9 +238,14 @@ func (s *Stream) pushTableLine(line string, arrival time.Time) error {
 	case len(row.Cells) == 0:
 		return nil
 	case s.decoder.isAnnotation(s.header, row.Cells):
-		s.decoder.observeAnnotation(s.header, row.Cells)
+		if err := s.decoder.observeAnnotation(s.header, row.Cells); err != nil {
+			return s.newError(row.Line, err)
+		}
 		s.decoder.reportIgnored(fmt.Sprintf("row %.80q", strings.Join(row.Cells, string(s.splitter.Separator))))
 		return nil
+	}
+	if s.splitter.Separator == ' ' {
+		s.header.joinTimeCells(&row)
 	}
 	if err := s.splitter.CheckWidth(&row, s.decoder.isTrace); err != nil {
 		return s.skipRecord(row.Line, err)

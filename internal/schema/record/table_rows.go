@@ -14,13 +14,18 @@ var (
 	// summaryLabel starts a row of statistics, or the first line of a logger's file.
 	summaryLabel = regexp.MustCompile(
 		`(?i)^(#( |$)|TOA5$|((sub|grand )?totals?|sum|summe|gesamt|average|avg|mean|min(imum)?|max(imum)?|count)\b)`)
-	statedZone = regexp.MustCompile(`(?i)time ?zone[\s:=,;"]+((?:UTC|GMT)?\s?[-+][\d:]+|[\w/]+)`)
+	statedZone = regexp.MustCompile(
+		`(?i)(?:time ?zone|zeitzone|(?:UTC|GMT)[ _]offset)(\s*[:=,;\t]|\s)[\s:=,;"]*` +
+			`((?:UTC|GMT)?\s?[-+][\d:]+|\([^)]*\)|[\w/]+)`)
 )
 
 // observeTitle takes the time zone from a line such as "# Time zone: UTC".
 func (d *Decoder) observeTitle(line string) {
 	if match := statedZone.FindStringSubmatch(line); match != nil {
-		location, _ := table.ParseTimezone(match[1])
+		location, err := table.ParseTimezone(match[2])
+		if err != nil && match[1] != " " && !strings.EqualFold(match[2], "local") {
+			d.times.unknownZone = strings.Clone(match[2])
+		}
 		d.times.statedLocation = cmp.Or(location, d.times.statedLocation)
 	}
 }
@@ -60,12 +65,28 @@ func (d *Decoder) isAnnotation(h *header, cells []string) bool {
 	return !hasNumber && (!h.hasData || !hasText) && !slices.ContainsFunc(cells, d.isTimeValue)
 }
 
-// observeAnnotation takes the unit or zone of the time from a row of units.
-func (d *Decoder) observeAnnotation(h *header, cells []string) {
+// observeAnnotation takes the unit or zone of the time from a row of units, and checks the channels' units.
+func (d *Decoder) observeAnnotation(h *header, cells []string) error {
 	d.observeTitle(strings.Join(cells, " "))
 	if h.timeColumn >= 0 && h.timeColumn < len(cells) && !h.hasData {
 		h.timeUnit = cmp.Or(h.timeUnit, parseTimeUnit(cells[h.timeColumn]))
 		d.times.statedLocation = cmp.Or(findZone(cells[h.timeColumn]), d.times.statedLocation)
+	}
+	for _, b := range h.bindings {
+		if b.field < len(cells) && !h.hasData {
+			if err := d.addresses.channels[b.channel].checkUnit(cells[b.field]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// joinTimeCells undoes the split of a timestamp at its space, in a table whose separator is a space.
+func (h *header) joinTimeCells(row *table.Row) {
+	if column := h.timeColumn; column >= 0 && len(row.Cells) == len(h.fields)+1 &&
+		getTimeShape(row.Cells[column]) == dateShape && getTimeShape(row.Cells[column+1]) == clockShape {
+		row.Cells = slices.Replace(row.Cells, column, column+2, row.Cells[column]+" "+row.Cells[column+1])
 	}
 }
 

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"math"
 	"regexp"
-	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -45,6 +45,9 @@ var (
 		`^\d\d?[-/]\d\d?[-/]\d\d\b|^\d\d?[-/. ]*\pL{3,}[-/., ]*\d\d|^\pL{3,}\.? \d\d?,? (19|20)\d\d|` +
 		`(^|[ ,T])\d\d?:\d\d(:\d\d([.,]\d+)?)?( ?[AaPp][Mm])?($|[ Z+-])|^(19|20)\d\d[01]\d[0-3]\d[T _-]\d{4}|^/Date\(`)
 	compactTime = regexp.MustCompile(`^(19|20)\d\d(0[1-9]|1[0-2])[0-3]\d([0-2]\d[0-5]\d([0-5]\d)?)?$`)
+	// roundedTime is how a spreadsheet saves a long number: with six digits, which for a Unix time is 3 hours.
+	roundedTime = regexp.MustCompile(`^\d([.,]\d{1,5})?E\+\d+$`)
+	zoneName    = regexp.MustCompile(`^[A-Z][a-z]+/[A-Z]`)
 	dotNetTime  = regexp.MustCompile(`^/Date\((\d+)([-+]\d{4})?\)/$`)
 
 	errNoTime = errors.New("found no field that holds the time; set time_field")
@@ -90,7 +93,7 @@ func (d *Decoder) findTime(r *rawRecord, s *scope) (Time, error) {
 			return Time{}, err
 		}
 		if len(indexes) > 0 {
-			return d.parseTimeFields(r, indexes, s.key)
+			return d.parseTimeFields(r, indexes, s)
 		}
 	}
 	if d.format.TimeField != "" {
@@ -118,13 +121,19 @@ type SettingError struct{ message string }
 
 func (e *SettingError) Error() string { return e.message }
 
-// parseTimeFields converts the result of selectTimeFields. key identifies the sequence of times.
-func (d *Decoder) parseTimeFields(r *rawRecord, indexes []int, key string) (Time, error) {
+// parseTimeFields converts the result of selectTimeFields. It is the time of the values in s.
+func (d *Decoder) parseTimeFields(r *rawRecord, indexes []int, s *scope) (Time, error) {
 	if r.header != nil {
 		r.header.hasTime = true
 	}
-	r.unused = slices.DeleteFunc(r.unused, func(f unusedField) bool { return slices.Contains(indexes, f.index) })
+	r.markUsed(indexes...)
 	var extraMs int64
+	// The keys of {"seconds": ..., "nanos": ...} are sorted, so the fraction precedes its seconds.
+	if index := indexes[0] - 1; index >= 0 && r.fields[index].info.qualifier == nanosecondQualifier {
+		nanoseconds, _ := strconv.Atoi(r.texts[index])
+		extraMs = int64(nanoseconds / 1e6)
+		r.markUsed(index)
+	}
 	if last := indexes[len(indexes)-1]; len(indexes) > 1 && r.fields[last].info.calendarPart == millisecondPart {
 		number, err := table.ParsePlainNumber(cmp.Or(r.texts[last], "0"))
 		if err != nil {
@@ -141,14 +150,17 @@ func (d *Decoder) parseTimeFields(r *rawRecord, indexes []int, key string) (Time
 		}
 	}
 	text := joinTimeParts(parts, len(parts) > 1 && r.fields[indexes[1]].info.calendarPart == hourPart)
+	if name := text[strings.LastIndex(text, " ")+1:]; zoneName.MatchString(name) {
+		if stated := d.times.loadZone(name); stated != nil {
+			text, location = strings.TrimSuffix(text, " "+name), stated
+		}
+	}
 	result, timestamp, err := d.parseTime(text, r, r.fields[indexes[0]].info)
 	if timestamp != nil {
-		defaultLocation := time.Local
-		if d.isTrace {
-			defaultLocation = time.UTC
+		if location, err = d.findLocation(r, s, location, timestamp.Zone != ""); err != nil {
+			return Time{}, err
 		}
-		location = cmp.Or(location, d.times.location, d.times.statedLocation, defaultLocation)
-		result, err = d.times.convertTimestamp(timestamp, location, key, r.arrival)
+		result, err = d.times.convertTimestamp(timestamp, location, s.key, r.arrival)
 	}
 	if result.Kind == UnixTime && result.Ms <= 0 && err == nil {
 		err = fmt.Errorf("%q is not after 1970", text)
@@ -179,6 +191,8 @@ func joinTimeParts(parts []string, hasHour bool) string {
 func (d *Decoder) parseTime(text string, r *rawRecord, info *nameInfo) (Time, *table.Timestamp, error) {
 	timeMs, isUnixTime := parseUnixTime(text)
 	switch {
+	case isUnixTime && roundedTime.MatchString(text):
+		return Time{}, nil, fmt.Errorf("%s is a Unix time that was rounded; save the column with all its digits", text)
 	case isUnixTime && d.format.TimeFormat == table.TimeAuto:
 		return Time{UnixTime, timeMs}, nil, nil
 	case isNumeric(text) && (!compactTime.MatchString(text) || d.times.numberKind == elapsedNumbers):

@@ -28,6 +28,9 @@ var (
 	dateToken      = regexp.MustCompile(`\d+|\pL+`)
 	offsetPattern  = regexp.MustCompile(`^(?:UTC|GMT)?\s?([-+])(\d\d?)(?::?([0-5]\d))?$`)
 
+	// meridiemSpacer ends the milliseconds of 12:00:10:000PM at a word boundary.
+	meridiemSpacer = strings.NewReplacer("AM", " AM", "PM", " PM")
+
 	// monthPrefixes holds the English names, and those of other languages around the North Sea.
 	monthPrefixes = [12][]string{
 		{"JAN", "JÄN"}, {"FEB", "FÉV"}, {"MAR", "MÄR", "MRZ", "MRT", "MAA"}, {"APR", "AVR"},
@@ -35,7 +38,8 @@ var (
 		{"NOV"}, {"DEC", "DEZ", "DÉC", "DES"},
 	}
 	// fillerWord is a weekday, an ordinal's suffix, or a word between date and time.
-	fillerWord = regexp.MustCompile(`^((MON|TUE|WED|THU|FRI|SAT|SUN)[A-Z]*|MO|DI|MI|DO|FR|SA|SO|ST|ND|RD|TH|AT|T)$`)
+	fillerWord = regexp.MustCompile(
+		`^((MON|TUE|WED|THU|FRI|SAT|SUN)[A-Z]*|MO|DI|MI|DO|FR|SA|SO|ST|ND|RD|TH|AT|T)$|^(DT|年|月|日)$`)
 	// zoneHours holds the abbreviations that have one meaning worldwide.
 	zoneHours = map[string]int{
 		"Z": 0, "UTC": 0, "GMT": 0, "WET": 0, "WEST": 1, "CET": 1, "CEST": 2, "MEZ": 1, "MESZ": 2, "EET": 2, "EEST": 3,
@@ -70,7 +74,8 @@ func (f *DateFormat) Parse(text string) (Timestamp, error) {
 	if instant, err := time.Parse(time.RFC3339, text); err == nil {
 		return Timestamp{Wall: instant.UTC(), HasDate: true, HasClock: true, Zone: "Z"}, nil
 	}
-	date, result := expandSeparators(strings.ToUpper(strings.Join(strings.Fields(text), " "))), Timestamp{}
+	date := meridiemSpacer.Replace(strings.ToUpper(strings.Join(strings.Fields(text), " ")))
+	date, result := expandSeparators(date), Timestamp{}
 	var clock time.Duration
 	isValid := true
 	if span := clockPattern.FindStringSubmatchIndex(date); span != nil {

@@ -1,0 +1,100 @@
+package record
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// qualityKeys name the member that holds a structured quality's code, the surest first.
+var qualityKeys = []string{"code", "value", "validity", "symbol", "name"}
+
+// findMember returns the member of node whose key is name in any letter case, or nil.
+func findMember(node any, name string) any {
+	members, _ := node.(map[string]any)
+	for key, member := range members {
+		if strings.EqualFold(key, name) {
+			return member
+		}
+	}
+	return nil
+}
+
+// flattenQualities replaces a quality that is an object by its code. OPC UA writes {"Code": 2147483648},
+// IEC 61850 {"validity": "invalid"}, and Sparkplug a typed value among the metric's properties.
+func (b *jsonBinder) flattenQualities(members map[string]any) {
+	isTag := false
+	for key := range members {
+		isTag = isTag || b.describeName(key).valueRank >= 0
+	}
+	if quality := findMember(members["properties"], "quality"); isTag && quality != nil && members["quality"] == nil {
+		members["quality"] = quality
+		maps.DeleteFunc(members["properties"].(map[string]any), func(key string, _ any) bool {
+			return strings.EqualFold(key, "quality")
+		})
+	}
+	for key, member := range members {
+		status, isObject := member.(map[string]any)
+		if _, hasCode := status["Code"].(json.Number); !isObject || b.describeName(key).qualityRank < 0 ||
+			!isTag && !hasCode {
+			continue
+		}
+		for _, name := range qualityKeys {
+			if code := findMember(status, name); code != nil && isScalar(code) {
+				members[key] = code
+				break
+			}
+		}
+	}
+}
+
+func isScalar(node any) bool {
+	switch node.(type) {
+	case map[string]any, []any:
+		return false
+	}
+	return true
+}
+
+// convertPair returns the element [time, value] of a series as an object, and any other element unchanged.
+func convertPair(element any) any {
+	pair, _ := element.([]any)
+	if len(pair) != 2 || !isScalar(pair[0]) || !isScalar(pair[1]) || !resemblesTime(fmt.Sprint(pair[0])) {
+		return element
+	}
+	return map[string]any{"time": pair[0], "value": pair[1]}
+}
+
+// extractRows removes an array of times from members, with every array of the same length, and returns
+// them as one object for each time.
+func (b *jsonBinder) extractRows(members map[string]any) []any {
+	rowCount := 0
+	for key, member := range members {
+		if column, _ := member.([]any); len(column) > 0 && isScalar(column[0]) &&
+			b.describeName(strings.TrimSuffix(key, "s")).timeRank > notTime && resemblesTime(fmt.Sprint(column[0])) {
+			rowCount = max(rowCount, len(column))
+		}
+	}
+	rows := make([]any, rowCount)
+	for index := range rows {
+		rows[index] = map[string]any{}
+	}
+	for key, member := range members {
+		column, _ := member.([]any)
+		if rowCount == 0 || len(column) != rowCount || !slices.ContainsFunc(column, isScalar) {
+			continue
+		}
+		delete(members, key)
+		if singular := strings.TrimSuffix(key, "s"); b.describeName(singular).timeRank == plainTime {
+			key = singular
+		} else if strings.EqualFold(key, "qualities") {
+			key = "quality"
+		}
+		for index, cell := range column {
+			rows[index].(map[string]any)[key] = cell
+		}
+	}
+	return rows
+}

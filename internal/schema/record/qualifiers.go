@@ -1,0 +1,140 @@
+package record
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/schema/table"
+)
+
+// qualifier is the role of a field that changes the meaning of the values in its scope.
+type qualifier uint8
+
+const (
+	noQualifier qualifier = iota
+	// validFlag is false, and invalidFlag true, for a value that must not be used.
+	validFlag
+	invalidFlag
+	// statusText can be a machine's state, so it counts only if it is a quality of OPC.
+	statusText
+	unitQualifier
+	zoneQualifier
+	machineQualifier
+	nanosecondQualifier
+)
+
+var (
+	// qualifierPatterns apply to the same form of a name as timePatterns.
+	qualifierPatterns = [...]*regexp.Regexp{
+		validFlag:     regexp.MustCompile(`^(is)?(good|valid)$`),
+		invalidFlag:   regexp.MustCompile(`^(is)?(questionable|invalid|null|stale)$`),
+		statusText:    regexp.MustCompile(`^status$`),
+		unitQualifier: regexp.MustCompile(`^((eng|engineering)?units?|unitsabbreviation|uom|eu|u|einheit)$`),
+		zoneQualifier: regexp.MustCompile(`^(timezone|tz|tzcd|zeitzone|(utc|gmt|tz)offset)$`),
+		machineQualifier: regexp.MustCompile(
+			`^((wind)?turbine|wtg|wec|wea|anlage|device|asset|machine|station|logger)(name|id|no|nr|number)?$`),
+		nanosecondQualifier: regexp.MustCompile(`^(offsetin)?(nanos|nanosec|nanoseconds|nsecs?)$`),
+	}
+	badStatus = regexp.MustCompile(`(?i)^(bad|uncertain|invalid)`)
+
+	// unitFamilies holds units of one quantity that differ in size, spelled as by unitAliases.
+	unitFamilies = []string{
+		" W kW MW GW ", " Wh kWh MWh GWh ", " var kvar Mvar ", " VA kVA MVA ", " mV V kV ", " mA A kA ",
+		" Pa hPa kPa MPa bar psi ", " m/s km/h mph kn ft/s ", " degC degF K ", " rpm rad/s ", " deg rad ",
+		" Nm kNm MNm ", " N kN MN ", " mm cm m ft ", " ms s min h ",
+	}
+)
+
+func findQualifier(key string) qualifier {
+	return qualifier(max(0, slices.IndexFunc(qualifierPatterns[:], func(pattern *regexp.Regexp) bool {
+		return pattern != nil && pattern.MatchString(key)
+	})))
+}
+
+// listEnclosingFields returns the fields of s and of the scopes that enclose it, the innermost first. It
+// leaves out shared scopes, which also hold the fields of unrelated objects.
+func (s *scope) listEnclosingFields() []int {
+	var indexes []int
+	for ; s != nil; s = s.parent {
+		if !s.isShared {
+			indexes = append(indexes, s.fields...)
+		}
+	}
+	return indexes
+}
+
+// listQualifiers returns those enclosing fields of s that are qualifiers and not empty.
+func (r *rawRecord) listQualifiers(s *scope) []int {
+	return slices.DeleteFunc(s.listEnclosingFields(), func(index int) bool {
+		return r.fields[index].info.qualifier == noQualifier || r.texts[index] == ""
+	})
+}
+
+// findField returns the first of indexes that has role, or -1.
+func (r *rawRecord) findField(indexes []int, role qualifier) int {
+	for _, index := range indexes {
+		if r.fields[index].info.qualifier == role {
+			return index
+		}
+	}
+	return -1
+}
+
+// applyQualifiers returns reading, or a sensor fault if one of the fields at indexes marks it as invalid.
+func (d *Decoder) applyQualifiers(r *rawRecord, b binding, indexes []int, reading Reading) (Reading, error) {
+	for _, index := range indexes {
+		role, text := r.fields[index].info.qualifier, r.texts[index]
+		var isInvalid bool
+		switch role {
+		case validFlag, invalidFlag:
+			flag, isFlag := commonWords[strings.ToLower(text)]
+			if text == "0" || text == "1" {
+				flag, isFlag = NewReading(table.NewInt(int64(text[0]-'0'))), true
+			}
+			isInvalid = isFlag && flag.Quality == schema.Good && (flag.Number.Float() == 0) == (role == validFlag)
+		case statusText:
+			if isInvalid = badStatus.MatchString(text); !isInvalid {
+				continue
+			}
+		case unitQualifier:
+			// Only a tag has one unit. A record with several channels cannot say whose it is.
+			if r.fields[b.field].info.valueRank < 0 {
+				continue
+			}
+			if err := d.addresses.channels[b.channel].checkUnit(text); err != nil {
+				return Reading{}, r.newError(index, err)
+			}
+		default:
+			continue
+		}
+		r.markUsed(index)
+		if isInvalid && d.format.QualityField == "" {
+			reading = NewFault(fmt.Errorf("the source reports %.40q in the field %.80q", text, r.fields[index].name))
+		}
+	}
+	return reading, nil
+}
+
+func (r *rawRecord) markUsed(indexes ...int) {
+	r.unused = slices.DeleteFunc(r.unused, func(f unusedField) bool { return slices.Contains(indexes, f.index) })
+}
+
+// checkUnit refuses a unit that is known to differ in size from the channel's, unless scale or offset
+// converts it. An unknown unit may be another spelling of the same one.
+func (c *Channel) checkUnit(unit string) error {
+	unit = strings.Trim(unit, "[]()")
+	if c.scale != 1 || c.offset != 0 || isSameUnit(c.Unit, unit) {
+		return nil
+	}
+	for _, family := range unitFamilies {
+		if strings.Contains(family, " "+unitAliases.Replace(unit)+" ") &&
+			strings.Contains(family, " "+unitAliases.Replace(c.Unit)+" ") {
+			return &SettingError{fmt.Sprintf("the input has the unit %q, but the channel %q has %q; "+
+				"set the channel's scale, or change its unit", unit, c.Name, c.Unit)}
+		}
+	}
+	return nil
+}
