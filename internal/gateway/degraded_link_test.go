@@ -23,22 +23,24 @@ func TestP2SecondLossDoesNotMakeHighStaleOnAFullLink(t *testing.T) {
 
 func TestP5CollapseOfTheRateWidensAtOnce(t *testing.T) {
 	t.Parallel()
-	collapse := func(sampleBits float64, hasReacted func(*testSite) bool) *testSite {
-		s := newTestSite(t, makeConditions(4000), 1, 600)
-		s.sampleBits = sampleBits
-		s.setLink(func(conditions *linkemu.Conditions) { conditions.RateKbps = 260 })
-		// No sign of the collapse can reach the gateway within the round trip of 600 ms.
-		if elapsed := s.runUntil(5*time.Second, func() bool { return hasReacted(s) }); elapsed > 1100*time.Millisecond {
-			t.Errorf("%v bits: the gateway reacted after %v, expected at most 500 ms after the round trip",
-				sampleBits, elapsed)
-		}
-		return s
+	for _, sampleBits := range []float64{1, 1.5} {
+		t.Run(fmt.Sprint(sampleBits, "bits"), func(t *testing.T) {
+			t.Parallel()
+			s := newTestSite(t, makeConditions(4000), 1, 600)
+			s.sampleBits = sampleBits
+			s.setLink(func(conditions *linkemu.Conditions) { conditions.RateKbps = 260 })
+			// No sign of the collapse can reach the gateway within the round trip of 600 ms.
+			if elapsed := s.runUntil(5*time.Second, s.isDegraded); elapsed > 1100*time.Millisecond {
+				t.Errorf("the first lane was widened after %v, expected at most 500 ms after the round trip", elapsed)
+			}
+			// At 1.5 bits the first estimate is above the link's rate for another 200 ms.
+			if kbps := convertToKbps(s.cores[0].sender.GetCapacity()); sampleBits == 1 && kbps > 260 {
+				t.Errorf("the capacity is %v kbps at the first widening, expected at most 260", kbps)
+			}
+			s.run(10 * time.Second)
+			s.expectLag(schema.High, 1, 2*time.Second)
+		})
 	}
-	collapse(1.5, (*testSite).isDegraded)
-	// At 1 bit per sample the lag limits absorb the first backlog, so only the estimate must fall at once.
-	s := collapse(1, func(s *testSite) bool { return convertToKbps(s.cores[0].sender.GetCapacity()) <= 260 })
-	s.run(10 * time.Second)
-	s.expectLag(schema.High, 1, 2*time.Second)
 }
 
 func TestP5SurgeIsAnsweredOnceAndUndoneSoon(t *testing.T) {
