@@ -25,7 +25,8 @@ var (
 	// history and do not become live values.
 	ErrTimestampFuture = session.ErrTimestampFuture
 	// ErrBeyondRetention means that a timestamp is older than the site's retention. Shore acknowledges
-	// the samples, but does not keep them. It can concern a write from before shore was reached.
+	// the samples, but keeps them only until the site has been up for that long. It can concern a write
+	// from before shore was reached.
 	ErrBeyondRetention = session.ErrBeyondRetention
 	// ErrRepeated means that Config.SkipRepeats left out samples that the device has already taken.
 	ErrRepeated = session.ErrRepeated
