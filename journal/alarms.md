@@ -1,0 +1,76 @@
+# Alarms
+
+## Problem
+
+A reading of 97 °C during a link cut reached history, and nobody was told. A watched condition evaluates only live samples,
+lives in one subscriber, and records nothing. All data below is simulated.
+
+## Where to evaluate
+
+A job on the API would need its own durable state and leader election to record each transition once. The replicated state
+machine has both, so alarms are part of it: events are a function of the log, and their store keys are their sequences, so
+applying an entry again rewrites the same values. The lag limits travel with the rules, because replicas' settings can
+differ. A device without a rule costs one nil check per frame.
+
+With a rule on all 48,000 streams, one second of readings takes 17 to 19 ms of one core (`BenchmarkSiteSecond`), spread over
+the decoding workers.
+
+## Late alarms: remember gaps, not alarms
+
+Backfill repeats rows: widened and decimated ones, the row with which a lane resumes, and a whole refill after a restore.
+The first design, dropped on paper, kept the intervals of raised alarms and compared each backfilled excursion with them. That
+list grows with every alarm, and has to guess whether two intervals touch. Instead each stream keeps the ranges that no live
+sample covered, each with a cursor and a detector. A sample outside them is ignored, so a repetition cannot raise anything.
+
+An excursion that reaches a gap's end may have been raised live after it, so its alarm is *owed* until that is known. A stream
+keeps 16 gaps. Two without an alarm between them merge without loss. If there is an alarm between every two, the oldest is
+dropped, and a late alarm in it is missed.
+
+The hand-written cases were not enough. The checker, on random faults with a rule on every stream, found these:
+
+| Version | Failing seeds | Cause |
+| --- | --- | --- |
+| First | 8 of 20 | An on delay that a gap passed to the live detector waited for another sample. Backfill that arrived out of order was taken as continuous. |
+| Gaps split where backfill skips, and pass a delay on | At least 14 of 40 (the output was cut) | A wrong guess: that a segment has no hole unless it is shed. After 1 s without a link, a lane resumes in the same segment without a flag. Also, the least distance between samples is no measure of adjacency: one burst made it 1 ms. |
+| Holes inferred from a running median of the distance | 3 of 100 | A hole of exactly 1 s; a burst that shortened the median |
+| Holes from 0.8 s; the declared interval as a floor | 1 of 167 | The checker: it restarted a delay at a hole in the readings, across which the site rightly held the value |
+| Final | 0 of 167 | |
+
+The checker demands no alarm whose delay spans a hole in the readings, and leaves out devices whose timestamps repeat or are
+estimates. Two planted bugs (ignoring backfill, and raising a live alarm again) each fail 3 of 3 seeds.
+
+Inferring holes is the weak part. One shorter than three sample intervals, or one within a decimated lane that is shorter than
+the lag limit, is taken as no hole. A flag in the frame that resumes a lane would make it exact.
+
+Backfill is encoded with the lane's guards. Without them, an excursion of less than twice the bound could stay undecided.
+
+## One alarm for a link failure
+
+Recording each stream as it turns stale would write 48,000 events per cut, and as many after it. Staleness is therefore reported
+at the widest scope that explains it, and narrower scopes wait: 3 s for the link, 6 s for a device or stream, and 30 s after a
+recovery, because devices and lanes resume at different times. Only an alarm that operators already see turns undetermined at once.
+
+## Notification
+
+Alerts follow from the alarms' state, not from the journal, so the notifier needs no durable position. To keep a short or late
+excursion from being lost, an alert fires until it is acknowledged.
+
+## Latency and link cost
+
+`twinsync bench --workload normal --devices 600 --alarms`, alternating with runs without the flag, on 32 cores with a load average of
+32 to 48 from other work. That load is the largest effect in the table. Latency runs from an entry's proposal, which precedes its
+commit, to the watcher.
+
+| Thresholds, seed, duration | Events | Latency p50, p99 (ms) | `high` lag p99 (ms) | The same without rules |
+| --- | --- | --- | --- | --- |
+| One device's maximum, 41, 40 s | 136,723 | 7, 105 | 476 | 457 |
+| The same, 42 | 113,187 | 28, 456 | 1,421 | 486 |
+| Maximum of 50 devices, 41, 30 s | 2,230 | 82, 199 | 543 | 695 |
+| The same, 42 | 5,317 | 19, 146 | 759 | not run |
+| The same, 41, without the entry that sets the rules | 1,421 | 50, 324 | 879 | 584 |
+| The same, 42, 40 s, from 8 s after the rules | 1,618 | 5, 21 | 473 | 486 |
+
+The first thresholds gave about 3,000 events a second, which no control room has, so the benchmark uses the second. Transitions
+met 50 ms only in the last run, which leaves out the seconds after the rules are set. Setting 48,000 alarms at once holds the state
+machine for 50 to 200 ms. It also adds 120 to 150 kbps to the mean of a 30 to 40 s run. That matches 8 bytes per guard sent once,
+about 1 kB per device, which every keyframe then repeats. Naming a directive's guards by its revision would remove that cost.
