@@ -8,8 +8,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"twinsync.example/twinsync/internal/base/duration"
+	"twinsync.example/twinsync/internal/codec/cost"
 	"twinsync.example/twinsync/internal/lab/eval"
 	"twinsync.example/twinsync/internal/lab/localcluster"
+	"twinsync.example/twinsync/internal/lab/suggest"
 	"twinsync.example/twinsync/internal/lab/workload"
 	"twinsync.example/twinsync/internal/schema"
 )
@@ -18,12 +20,15 @@ func newEvalCommand() *cobra.Command {
 	var selection workload.Options
 	var isJSON bool
 	var training trainingFlags
+	var suggestion suggestFlags
 	options := eval.Options{FrameIntervals: eval.DefaultFrameIntervals()}
 	command := &cobra.Command{
-		Use:   "eval",
+		Use:   "eval [--suggest RECORDING...]",
 		Short: "Measure the codec and its alternatives on a trace or a workload, to size a link",
-		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
+		RunE: func(command *cobra.Command, paths []string) error {
+			if suggestion.isRequested {
+				return suggestion.run(command, paths, selection)
+			}
 			encodings, err := training.trainModels(command, selection)
 			if err != nil {
 				return err
@@ -36,13 +41,21 @@ func newEvalCommand() *cobra.Command {
 				return err
 			}
 			report, err := eval.Run(command.Context(), w, options)
+			var costs []cost.Channel
+			if err == nil {
+				costs, err = suggest.MeasureCosts(command.Context(), w)
+			}
 			if err = errors.Join(err, w.Close()); err != nil {
 				return err
 			}
 			if isJSON {
-				err = json.NewEncoder(command.OutOrStdout()).Encode(report)
+				err = json.NewEncoder(command.OutOrStdout()).Encode(struct {
+					*eval.Report
+					Channels []cost.Channel `json:"channels"`
+				}{report, costs})
 			} else {
-				err = report.WriteText(command.OutOrStdout())
+				err = errors.Join(report.WriteText(command.OutOrStdout()),
+					suggest.WriteCosts(command.OutOrStdout(), costs))
 			}
 			if report.BoundViolations > 0 {
 				return fmt.Errorf("%d decoded values violate their bound", report.BoundViolations)
@@ -62,5 +75,6 @@ func newEvalCommand() *cobra.Command {
 	flags.BoolVar(&options.SkipBaselines, "no-baselines", false, "measure the codec only")
 	addTrainingFlags(command, &training, 1)
 	flags.BoolVar(&isJSON, "json", false, "print JSON")
+	addSuggestFlags(command, &suggestion)
 	return command
 }

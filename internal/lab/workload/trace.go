@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"twinsync.example/twinsync/internal/ops/config"
@@ -61,22 +60,8 @@ func openTrace(options Options) (*Workload, error) {
 }
 
 func listTraceFiles(directory string) (channelsPath string, devicePaths []string, err error) {
-	devicesDirectory := filepath.Join(directory, "devices")
-	entries, err := os.ReadDir(devicesDirectory)
-	if err != nil {
-		return "", nil, fmt.Errorf("a trace directory holds channels.csv and devices/NAME.csv: %w", err)
-	}
-	for _, entry := range entries {
-		// Office programs and macOS leave hidden companions of the files that they open or copy.
-		if name := entry.Name(); strings.EqualFold(filepath.Ext(name), ".csv") && name[0] != '.' &&
-			!strings.HasPrefix(name, "~$") {
-			devicePaths = append(devicePaths, filepath.Join(devicesDirectory, name))
-		}
-	}
-	if len(devicePaths) == 0 {
-		return "", nil, fmt.Errorf("%s holds no .csv file", devicesDirectory)
-	}
-	return filepath.Join(directory, "channels.csv"), devicePaths, nil
+	devicePaths, err = ListCSVFiles(filepath.Join(directory, "devices"))
+	return filepath.Join(directory, "channels.csv"), devicePaths, err
 }
 
 // formatName is the optional file with the settings for a trace's text.

@@ -122,7 +122,7 @@ func (c *traceConverter) convertFile(input io.Reader, path string) (recording, e
 		return r.Err
 	}).ReadAll(input, time.Time{})
 	if err != nil {
-		return result, withFormatAdvice(err)
+		return result, AddFormatAdvice(err)
 	}
 	for index := range columns {
 		if columns[index], err = sortCells(columns[index], path, c.channels[index].Name); err != nil {
@@ -141,9 +141,9 @@ func (c *traceConverter) convertFile(input io.Reader, path string) (recording, e
 	return result, err
 }
 
-// withFormatAdvice tells where a trace's settings go, if err asks for one.
-func withFormatAdvice(err error) error {
-	if strings.Contains(err.Error(), " set ") {
+// AddFormatAdvice tells where a trace's settings go, if err, which may be nil, asks for one.
+func AddFormatAdvice(err error) error {
+	if err != nil && strings.Contains(err.Error(), " set ") {
 		return fmt.Errorf("%w (settings go in the trace's %s)", err, formatName)
 	}
 	return err
