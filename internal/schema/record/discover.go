@@ -118,7 +118,7 @@ func (d *discovery) addHeader(columns []string) {
 			})
 		switch {
 		case isAttribute, d.isTime(column, index), index == tag.quality:
-		case machineColumn.MatchString(table.NormalizeName(column)):
+		case fields[index].info.qualifier == machineQualifier:
 		case parts != nil && slices.Contains(valueNames, table.NormalizeName(parts[2])) && parts[2] != "value":
 			d.addTag(parts[1])
 		default:
