@@ -68,6 +68,7 @@ commit, to the watcher.
 | Maximum of 50 devices, 41, 30 s | 2,230 | 82, 199 | 543 | 695 |
 | The same, 42 | 5,317 | 19, 146 | 759 | not run |
 | The same, 41, without the entry that sets the rules | 1,421 | 50, 324 | 879 | 584 |
+| The same, 43, without that entry | 2,356 | 5, 56 | 476 | 459 |
 | The same, 42, 40 s, from 8 s after the rules | 1,618 | 5, 21 | 473 | 486 |
 
 The first thresholds gave about 3,000 events a second, which no control room has, so the benchmark uses the second. Transitions
