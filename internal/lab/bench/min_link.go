@@ -32,7 +32,7 @@ const (
 	maxConfirmAttempts = 5
 	// With fewer than fullLoadCoreCount cores, a confirmation runs a tenth of the default readers,
 	// because their CPU use, not the link, would decide it.
-	fullLoadCoreCount                         = 6
+	fullLoadCoreCount                         = 16
 	lightSubscriberCount, lightPointReadsPerS = 2, 200
 )
 
