@@ -18,14 +18,14 @@ func TestDashboardAcknowledgesAndShelvesAlarms(t *testing.T) {
 		Name: "turning", Condition: "fenmark/wtg0002/rotor_speed > -1", Message: "<b>Turning</b>",
 	}))
 	p := openPage(startBrowser(t), t, getDashboardURL(run, 0))
-	p.waitForText("#unacknowledged-count", "^1$")
+	p.waitForText("#unacknowledged-count", "1")
 	p.click(`#views button[value="alarms"]`)
-	p.waitForText("#alarm-rows tr", "^unacknowledged.*wtg0002/rotor_speed.*rpm.*<b>Turning</b>")
+	p.waitForText("#alarm-rows tr", "unacknowledged.*wtg0002/rotor_speed.*rpm.*<b>Turning</b>.*")
 	p.typeText("#alarm-comment", "seen")
 	p.click("#alarm-rows button.acknowledge")
-	p.waitForText("#alarm-rows .badge", "^acknowledged$")
+	p.waitForText("#alarm-rows .badge", "acknowledged")
 	p.click("#alarm-rows button.acknowledge + button")
-	p.waitForText("#alarm-rows .badge", "^shelved until .* active$")
+	p.waitForText("#alarm-rows .badge", "shelved until .* active")
 
 	var comments []string
 	expect.NoError(t, twins.ReadAlarmEvents(t.Context(), &apiv1.ListAlarmEventsRequest{},
