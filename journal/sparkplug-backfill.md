@@ -22,8 +22,8 @@ A `pending` gap always waits. A `no_data` gap is ambiguous: the channel was not 
 is final after the device has been born without a backlog for 10 minutes.
 
 History alone is not enough, because it shows no gap shorter than 2 to 5 s, or than a slow channel's interval. A query
-just before the last backfill frame would close the range without its last samples. So the distance from the range's
-last sample to its end is also compared with the measured sample interval. `TestOutageIsBackfilledOnceAndInOrder`
+just before the last backfill frame would close the range without its last samples. So every distance
+between samples in the range, and that to its end, is also compared with the measured sample interval. `TestOutageIsBackfilledOnceAndInOrder`
 withholds the last three samples.
 
 A window of 60 s is published whole or not at all, which keeps the order without a cursor per gap. The cost is that one

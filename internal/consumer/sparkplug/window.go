@@ -83,6 +83,7 @@ func (w *window) addSeries(series *client.Series) error {
 		if index < 0 {
 			continue
 		}
+		w.hasNoDataGap = w.hasNoDataGap || sample.TimeMs-part.lastMs[index] > part.maxStepMs
 		part.lastMs[index] = sample.TimeMs
 		// The metric's definition does not describe a sample with another unit or kind.
 		if series.Unit == channel.Unit && series.Kind == channel.Kind {
@@ -99,7 +100,7 @@ func (w *window) addSeries(series *client.Series) error {
 }
 
 // lacksData reports whether backfill can still add samples. History shows no gap of less than a few
-// seconds, so the end of each range is also compared with the channel's sample interval.
+// seconds, so each distance within a range is also compared with the channel's sample interval.
 func (w *window) lacksData() bool {
 	for _, part := range w.parts {
 		for index, r := range part.missed {
