@@ -99,7 +99,8 @@ func (a *alarmLoad) watchEvents(ctx context.Context) error {
 				ruleTime, recorder = savedAt, a.ruleLatency
 			}
 			recorder.record(savedAt, nil)
-			if sequence++; event.GetSequence() != sequence {
+			sequence++
+			if event.GetSequence() != sequence {
 				return fmt.Errorf("received event %d; expected %d", event.GetSequence(), sequence)
 			}
 		}

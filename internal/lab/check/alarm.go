@@ -100,7 +100,8 @@ func listExcursions(readings []alarmReading, rule AlarmRule, stopsAtHoles bool) 
 			}) {
 			continue
 		}
-		if isActive = !isActive; isActive {
+		isActive = !isActive
+		if isActive {
 			excursions = append(excursions, interval{reading.timeMs, math.MaxInt64})
 		} else {
 			excursions[len(excursions)-1].toMs = endMs

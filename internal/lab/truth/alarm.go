@@ -55,7 +55,8 @@ func findQuantiles(w *workload.Workload, deviceIndex int, quantile float64) (map
 	}
 	quantiles := map[string]float64{}
 	for index, numbers := range readings {
-		if slices.Sort(numbers); len(numbers) > 0 {
+		slices.Sort(numbers)
+		if len(numbers) > 0 {
 			quantiles[channels[index].Name] = numbers[int(quantile*float64(len(numbers)-1))]
 		}
 	}

@@ -88,7 +88,8 @@ func (n *Notifier) Run(ctx context.Context) {
 		case err == nil && lastErr != nil:
 			n.logger.Info("posting alarms works again")
 		}
-		if lastErr, delay = err, pollInterval; err != nil {
+		lastErr, delay = err, pollInterval
+		if err != nil {
 			delay = retryDelay
 		}
 	}

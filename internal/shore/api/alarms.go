@@ -131,7 +131,8 @@ func (s *Server) ListAlarmEvents(
 				if event.TimeMs >= span.ToMs {
 					return false
 				}
-				if scanCount++; len(response.Events) == size || scanCount > maxAlarmScanCount {
+				scanCount++
+				if len(response.Events) == size || scanCount > maxAlarmScanCount {
 					response.NextAfterSequence = event.Sequence - 1
 					return false
 				}

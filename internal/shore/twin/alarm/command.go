@@ -209,7 +209,8 @@ func checkLimits(host Host, rules *ruleSet, devices []DeviceInfo) error {
 	pointCount := 0
 	for _, info := range devices {
 		matches := rules.listMatches(info.Name, info.Schema)
-		if pointCount += len(matches); pointCount > maxPointCount {
+		pointCount += len(matches)
+		if pointCount > maxPointCount {
 			return fmt.Errorf("%w: a site's rules define at most %d alarms", ErrLimit, maxPointCount)
 		}
 		var guards []Guard

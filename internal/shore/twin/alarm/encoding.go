@@ -132,7 +132,8 @@ func (c *coder) codeStatus(status *Status) {
 	c.codeBools(&status.IsActive, &status.IsUnacknowledged, &status.IsSuppressed)
 	codeEnum(c, &status.Cause, CauseDecimated)
 	c.codeVarints(&status.ShelvedUntilMs)
-	if c.codeUvarints(&status.Raise.Sequence); status.Raise.Sequence != 0 {
+	c.codeUvarints(&status.Raise.Sequence)
+	if status.Raise.Sequence != 0 {
 		c.codeVarints(&status.Raise.TimeMs)
 		c.codeBools(&status.Raise.IsLate)
 		c.codeFloats(&status.Raise.Value, &status.Raise.Bound)
@@ -165,7 +166,8 @@ func ReadEvent(reader *wire.Reader) (event Event) {
 }
 
 func (c *coder) codeDetector(d *detector) {
-	if c.codeBools(&d.isActive, &d.isTiming); d.isTiming {
+	c.codeBools(&d.isActive, &d.isTiming)
+	if d.isTiming {
 		c.codeVarints(&d.sinceMs)
 		c.codeFloats(&d.value, &d.bound)
 	}
@@ -175,7 +177,8 @@ func (c *coder) codeGap(g *gap) {
 	c.codeVarints(&g.cursorMs, &g.endMs, &g.sequelEndMs)
 	codeEnum(c, &g.sequel, sequelRaised)
 	c.codeDetector(&g.detector)
-	if c.codeBools(&g.followsAlarm, &g.isOwed); g.isOwed {
+	c.codeBools(&g.followsAlarm, &g.isOwed)
+	if g.isOwed {
 		c.codeVarints(&g.owed.timeMs)
 		c.codeFloats(&g.owed.value, &g.owed.bound)
 	}
@@ -244,7 +247,8 @@ func ReadEngine(reader *wire.Reader, findSchema func(device string) *schema.Sche
 	e.rules = newRuleSet(byName)
 	for count := reader.ReadCount(); count > 0 && !c.hasFailed(); count-- {
 		d := &Device{recorder: recorder{deviceName: reader.ReadString()}, silence: &point{rule: deviceRule}}
-		if d.schema = findSchema(d.deviceName); d.schema == nil {
+		d.schema = findSchema(d.deviceName)
+		if d.schema == nil {
 			reader.Fail(fmt.Errorf("alarms name the unknown device %q", d.deviceName))
 			return e
 		}

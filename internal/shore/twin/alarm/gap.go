@@ -233,7 +233,8 @@ func (p *point) removeGap(index int) {
 	if p.gaps[index].followsAlarm {
 		p.markAlarmBefore(index + 1)
 	}
-	if p.gaps = slices.Delete(p.gaps, index, index+1); len(p.gaps) == 0 {
+	p.gaps = slices.Delete(p.gaps, index, index+1)
+	if len(p.gaps) == 0 {
 		p.gaps = nil
 	}
 }
