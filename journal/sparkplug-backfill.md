@@ -34,3 +34,14 @@ silent channel delays its device's backfill.
 History is read outside the publisher's mutex. A batch of 500 samples holds it, and is followed by a pause of at least
 nine times the batch's duration, so a slow broker slows backfill first. A slow host behind a fast broker is invisible at
 QoS 0, which is why there is also a fixed rate.
+
+## On a running cluster
+
+A demo replayed a simulated trace as 12 devices, with a 10 s link cut and then 22 s at 16 kbps, through
+`twinsync sparkplug` and Mosquitto. Of 595,200 samples in history, the host lacked none. It got 151,106 as historical,
+none twice and none out of order.
+
+Two earlier runs had counted 1,644 and 368 as missing. Their comparison was by equality, but backfill tightens samples
+that were live at a widened bound, and those are not sent again: the last run had 791 such samples, all within the
+bound that the host held. The check for short holes inside a range was added in the same step, so the two causes were
+not measured apart.
