@@ -3,8 +3,8 @@ run:
   build-tags: [faults, interop, browser]
 linters:
   default: standard
-  enable: [bodyclose, copyloopvar, depguard, errorlint, gocritic, intrange, misspell, modernize, nolintlint, revive,
-    unconvert, unparam, usestdlibvars, wastedassign]
+  enable: [bodyclose, copyloopvar, depguard, errorlint, gocritic, intrange, lll, misspell, modernize, nolintlint,
+    revive, unconvert, unparam, usestdlibvars, wastedassign]
   settings:
     depguard:
       rules:
@@ -95,6 +95,9 @@ linters:
             - {pkg: net$, desc: a protocol core takes messages and time as arguments}
             - {pkg: os$, desc: a protocol core takes messages and time as arguments}
             - {pkg: twinsync.example/twinsync/internal/ops, desc: a protocol core takes messages and time as arguments}
+    lll:
+      line-length: 120
+      tab-width: 4
     misspell:
       ignore-rules: [mosquitto]
     errcheck:

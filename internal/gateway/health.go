@@ -84,7 +84,8 @@ func (r *healthReporter) takeChanges(now time.Duration, hasSpareCapacity bool) (
 	maps.DeleteFunc(r.entries, func(_ string, e *healthEntry) bool { return e.observedTime != now && !e.isReported })
 	var due []*healthEntry
 	for _, entry := range r.entries {
-		if entry.updateChange(now); entry.hasChange {
+		entry.updateChange(now)
+		if entry.hasChange {
 			due = append(due, entry)
 		}
 	}

@@ -51,7 +51,8 @@ func TestModelIsServedToOneDeviceAfterAnother(t *testing.T) {
 				core.HandleMessage(0, id, &lan.ModelRequest{Hash: uint64(hash), Offset: uint32(offset)})
 			}
 		}
-		if core.serveModels(0); tick == 2 {
+		core.serveModels(0)
+		if tick == 2 {
 			expect.Equal(t, "sizes after 3 ticks", []int{len(received[1]), len(received[2])}, []int{len(data), 0})
 		}
 	}

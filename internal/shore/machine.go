@@ -133,7 +133,8 @@ func (m *Machine) Restore(input io.Reader) error {
 		return fmt.Errorf("read site snapshot: %w", err)
 	}
 	reader := wire.NewReader(header[:])
-	if reader.ExpectVersion("site snapshot", snapshotVersion); reader.Err() != nil {
+	reader.ExpectVersion("site snapshot", snapshotVersion)
+	if reader.Err() != nil {
 		return reader.Err()
 	}
 	state, err := io.ReadAll(io.LimitReader(input, int64(binary.LittleEndian.Uint32(reader.ReadRest()))))

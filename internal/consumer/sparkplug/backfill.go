@@ -142,7 +142,8 @@ func (b *backfiller) publishWindow(ctx context.Context, d *device, state *backfi
 		startedAt := time.Now()
 		b.publisher.updateNode(func() { isBorn = b.publisher.node.publishHistorical(d, w, samples[:count], lastMs) })
 		b.waitForRate(ctx, count, backfillIdleFactor*time.Since(startedAt))
-		if samples = samples[count:]; len(samples) == 0 {
+		samples = samples[count:]
+		if len(samples) == 0 {
 			return isBorn, nil
 		}
 	}

@@ -17,7 +17,8 @@ import (
 func commitCodes(cluster *apitest.Cluster, device *apitest.Device, originMs, first, last int64) {
 	var input twin.Input
 	for index := first; index <= last; index++ {
-		input.Messages = append(input.Messages, device.EncodeRow(originMs+100*index, apitest.Readings{"code": index})...)
+		input.Messages = append(input.Messages,
+			device.EncodeRow(originMs+100*index, apitest.Readings{"code": index})...)
 	}
 	cluster.Commit(apitest.Site, input)
 }

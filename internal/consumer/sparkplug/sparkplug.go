@@ -58,8 +58,12 @@ func Run(ctx context.Context, options Options) error {
 		site, exists := sites[update.Site]
 		if !exists {
 			site = &sitePublisher{options: &options, node: edgeNode{
-				group: options.Group, site: update.Site, subscription: subscription, isNewestOnly: options.NewestOnly,
-				logger: options.Logger.With("site", update.Site), hasBackfill: options.BackfillRate > 0 && !options.NewestOnly,
+				group:        options.Group,
+				site:         update.Site,
+				subscription: subscription,
+				isNewestOnly: options.NewestOnly,
+				logger:       options.Logger.With("site", update.Site),
+				hasBackfill:  options.BackfillRate > 0 && !options.NewestOnly,
 			}}
 			sites[update.Site] = site
 			defer running.Go(func() { site.run(ctx) })

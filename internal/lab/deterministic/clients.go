@@ -102,7 +102,8 @@ func (u *subscriber) readSnapshot(view *twin.View) {
 			u.client.ObserveDecimation(announcement, lane.Decimated)
 		}
 		for channel := range device.Schema.Channels {
-			u.client.ObserveValue(check.Stream{Device: deviceIndex, Channel: channel}, getSample(view.GetValue(device, channel)))
+			u.client.ObserveValue(check.Stream{Device: deviceIndex, Channel: channel},
+				getSample(view.GetValue(device, channel)))
 		}
 	}
 }
@@ -155,7 +156,8 @@ func (r *reader) step() {
 	r.requestCount++
 	request, askedAtMs := r.requestCount, r.getTrueTimeMs()
 	replica := r.replicas[request%len(r.replicas)]
-	if r.nextAt = r.now + clientTimeout; !replica.isRunning {
+	r.nextAt = r.now + clientTimeout
+	if !replica.isRunning {
 		r.nextAt = r.now + readInterval
 		return
 	}
@@ -164,7 +166,8 @@ func (r *reader) step() {
 			if request != r.requestCount {
 				return
 			}
-			if r.nextAt = r.now + readInterval; err == nil {
+			r.nextAt = r.now + readInterval
+			if err == nil {
 				// Consecutive requests read one device on every replica, which exposes any that lags.
 				r.readDevice(replica, request/(2*len(r.replicas))%len(r.devices), askedAtMs)
 			}
@@ -199,7 +202,8 @@ func (r *reader) readDevice(replica *replicaProcess, deviceIndex int, askedAtMs 
 // findNewestSite returns the twin that has applied the most, or nil.
 func (s *simulation) findNewestSite() (newest *twin.Site) {
 	for _, replica := range s.replicas {
-		if machine := replica.getMachine(); machine != nil && (newest == nil || machine.Twin.GetStatus().Index > newest.GetStatus().Index) {
+		if machine := replica.getMachine(); machine != nil &&
+			(newest == nil || machine.Twin.GetStatus().Index > newest.GetStatus().Index) {
 			newest = machine.Twin
 		}
 	}
@@ -207,8 +211,9 @@ func (s *simulation) findNewestSite() (newest *twin.Site) {
 }
 
 func (s *simulation) logAnnouncements(site *twin.Site) error {
-	return site.ListAnnouncements(twin.AnnouncementQuery{ToMs: math.MaxInt64}, func(announcement twin.Announcement) bool {
-		s.checker.LogAnnouncement(s.convertAnnouncement(announcement))
-		return true
-	})
+	return site.ListAnnouncements(twin.AnnouncementQuery{ToMs: math.MaxInt64},
+		func(announcement twin.Announcement) bool {
+			s.checker.LogAnnouncement(s.convertAnnouncement(announcement))
+			return true
+		})
 }

@@ -48,7 +48,8 @@ func (s *simulation) setModels(models map[schema.Hash][]byte) {
 	s.uploads = nil
 	for _, data := range slices.SortedFunc(maps.Values(models), bytes.Compare) {
 		upload, err := twin.NewModelUpload(data, twin.ModelOrigin{IsImported: true})
-		if s.recordError(err); err == nil {
+		s.recordError(err)
+		if err == nil {
 			s.uploads = append(s.uploads, upload)
 		}
 	}

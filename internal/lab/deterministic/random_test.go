@@ -111,7 +111,9 @@ func TestRecoveryDiscardsADeposedLeadersUnconfirmedEntries(t *testing.T) {
 	for seed := range uint64(24) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			farm := expect.Must(workload.Open(workload.Options{Name: "storm", DeviceCount: 3, Duration: 6 * time.Second}))
+			farm := expect.Must(workload.Open(workload.Options{
+				Name: "storm", DeviceCount: 3, Duration: 6 * time.Second,
+			}))
 			link := linkemu.Conditions{RateKbps: 4000, DelayMs: 5, DuplicatePercent: 5, LossPercent: 20, LossBurst: 4}
 			isolatedS, downS := workload.Seconds(1), workload.Seconds(0.5)
 			scenario := workload.Scenario{DurationS: 6, Link: link, Events: []workload.Event{

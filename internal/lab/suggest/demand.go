@@ -76,7 +76,9 @@ func (l *recordedLane) addBits(channels []schema.Channel, frameMs int64, bitsByS
 	for _, index := range l.indexes {
 		laneChannels = append(laneChannels, channels[index])
 	}
-	encoder, times, width := codec.NewEncoder(laneChannels, 0), l.rows.Times, l.rows.Width
+	encoder := codec.NewEncoder(laneChannels, 0)
+	times := l.rows.Times
+	width := l.rows.Width
 	var frame []byte
 	for start, end := 0, 0; start < len(times); start = end {
 		for end < len(times) && times[end]-times[start] < frameMs && end-start < codec.GetRowLimit(width) {

@@ -96,7 +96,8 @@ func (d *Decoder) applyQualifiers(r *rawRecord, b binding, indexes []int, readin
 			}
 			isInvalid = isFlag && flag.Quality == schema.Good && (flag.Number.Float() == 0) == (role == validFlag)
 		case statusText:
-			if isInvalid = badStatus.MatchString(text); !isInvalid {
+			isInvalid = badStatus.MatchString(text)
+			if !isInvalid {
 				continue
 			}
 		case unitQualifier:

@@ -22,7 +22,8 @@ const staleSparkplug = 500
 var (
 	goodQuality = regexp.MustCompile(`(?i)^(good.*|gut|ok|true|valid)$`)
 	badQuality  = regexp.MustCompile(
-		`(?i)^(bad.*|uncertain.*|(config.*)?error.*|fault.*|fail.*|.*failure|false|invalid|questionable|suspect|stale|` +
+		`(?i)^(bad.*|uncertain.*|(config.*)?error.*|fault.*|fail.*|.*failure|false|invalid|questionable|suspect|` +
+			`stale|` +
 			`schlecht|not.?connected|out.?of.?service|last.?(known|usable).*|(good.?)?no.?data)$`)
 )
 

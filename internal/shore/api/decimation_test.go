@@ -83,7 +83,8 @@ func TestEveryReadOfADecimatedLaneSaysSo(t *testing.T) {
 
 func TestWatchOnADecimatedLaneNeedsAGuardForItsThreshold(t *testing.T) {
 	decimated := func(guards ...float64) (parameters schema.Parameters) {
-		if parameters.Decimated = true; len(guards) > 0 {
+		parameters.Decimated = true
+		if len(guards) > 0 {
 			parameters.Overrides = []schema.Override{{Guards: guards}}
 		}
 		return parameters

@@ -191,7 +191,8 @@ func (a *announcer) changeDecimation(previousNewestMs int64) {
 // changeLevel announces a new level even if no bound changes, so that levels have no holes.
 func (a *announcer) changeLevel() {
 	before := *a.bounds
-	if a.bounds.Level = a.update.Parameters.Level; a.bounds.Level == before.Level {
+	a.bounds.Level = a.update.Parameters.Level
+	if a.bounds.Level == before.Level {
 		return
 	}
 	kind := Widen

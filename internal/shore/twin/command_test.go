@@ -45,7 +45,9 @@ func TestGuardReachesEveryIncarnation(t *testing.T) {
 	expect.Equal(t, "result", result, Result{})
 	controls := []protocol.ChannelControl{{Channel: 0, Guards: []float64{13.2}}}
 	expect.Equal(t, "controls", parseDirective(t, output.Replies[0]).Controls, controls)
-	expect.Equal(t, "guards", f.site.ListGuards(), []Guard{{counterStream, 13.2, true, nil}, {speedStream, 13.2, false, nil}})
+	expect.Equal(t, "guards", f.site.ListGuards(), []Guard{
+		{counterStream, 13.2, true, nil}, {speedStream, 13.2, false, nil},
+	})
 
 	f.restoreSnapshot(f.takeSnapshot())
 	device = device.restart(t, newTestChannels())

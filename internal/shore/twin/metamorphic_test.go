@@ -90,7 +90,8 @@ func generateLog(t testing.TB, seed uint64) (log []Input) {
 				input.Commands = append(input.Commands, command.Append(nil))
 			}
 			frames := segment.encodeRange(nowMs-5000, nowMs)
-			if input.Messages = append(input.Messages, frames...); event == 10 {
+			input.Messages = append(input.Messages, frames...)
+			if event == 10 {
 				late = append(late, frames...)
 			}
 		}

@@ -78,7 +78,8 @@ func (w *worker) applyMessage(device *deviceState, index int) bool {
 	spanID := history.SpanID{Index: w.site.index, Message: uint64(index)}
 	frame, target := message.Payload, device.findSegment(message.Segment)
 	if target == nil {
-		if target, frame = w.startSegment(device, message, spanID); target == nil {
+		target, frame = w.startSegment(device, message, spanID)
+		if target == nil {
 			return false
 		}
 	}
@@ -186,7 +187,8 @@ func (w *worker) startSegment(
 		span:        history.NewSpan(spanID, identity, channels, header.Priority),
 		decoder:     device.newDecoder(channels, header.Priority, identity),
 	}
-	if started.span.IsBackfill, started.span.TimestampScope = header.Backfill, header.TimestampScope; !header.Backfill {
+	started.span.IsBackfill, started.span.TimestampScope = header.Backfill, header.TimestampScope
+	if !header.Backfill {
 		w.counters.Keyframes++
 	}
 	if device.isLive(started) {

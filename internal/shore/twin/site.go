@@ -169,7 +169,8 @@ func (s *Site) Apply(input Input) (Output, error) {
 		s.routeMessage(index)
 	}
 	// A worker that rebuilds a decoder sees only the Store and its own writes.
-	if s.err = s.workers[0].writer.Commit(); s.err != nil {
+	s.err = s.workers[0].writer.Commit()
+	if s.err != nil {
 		return Output{}, s.err
 	}
 	s.applyQueues()

@@ -84,10 +84,12 @@ func (d *deviceState) appendState(dst []byte) []byte {
 	dst = wire.AppendBool(wire.AppendUint64(binary.AppendUvarint(dst, d.revision), d.refusedIncarnation),
 		d.isSchemaRequested)
 	dst = d.health.appendState(d.refill.appendState(dst))
-	if dst = wire.AppendBool(dst, d.waiting != nil); d.waiting != nil {
+	dst = wire.AppendBool(dst, d.waiting != nil)
+	if d.waiting != nil {
 		dst = appendRegistration(dst, *d.waiting)
 	}
-	if dst = wire.AppendBool(dst, d.info != nil); d.info == nil {
+	dst = wire.AppendBool(dst, d.info != nil)
+	if d.info == nil {
 		return dst
 	}
 	dst = appendList(appendRegistration(appendDevice(dst, d.info), d.owner), d.former, appendRegistration)

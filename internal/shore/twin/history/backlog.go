@@ -245,7 +245,8 @@ func (w *Writer) WriteLostSkips(device string, priority schema.Priority, backlog
 
 // Append appends the encoding that ReadBacklog reads.
 func (b *Backlog) Append(dst []byte) []byte {
-	if dst = wire.AppendBool(dst, b.backfillSchema != nil); b.backfillSchema != nil {
+	dst = wire.AppendBool(dst, b.backfillSchema != nil)
+	if b.backfillSchema != nil {
 		dst = append(dst, b.backfillSchema.Hash[:]...)
 		previousMs := int64(0)
 		for _, timeMs := range b.backfilledMs {
