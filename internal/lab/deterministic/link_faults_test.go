@@ -74,3 +74,20 @@ func TestJitterAndADelayStepDegradeNothing(t *testing.T) {
 	expectHighLag(t, result, 2*time.Second)
 	expect.Equal(t, "announcements", result.Status.Announcements, 0)
 }
+
+// High precedes a Register on the link, and a new epoch rejects every frame until it has the Register.
+func TestRejectedKeyframesDoNotDelayTheRegistrationInAFade(t *testing.T) {
+	t.Parallel()
+	result := runEvents(t, 100,
+		workload.Event{
+			AtS: 0, Action: workload.ActionSetLink, Link: json.RawMessage(`{"rate_kbps": 40}`),
+			ForS: new(workload.Seconds(29)),
+		},
+		workload.Event{
+			AtS: 6, Action: workload.ActionRecover, Target: workload.TargetAllReplicas, AgeS: 2,
+			ForS: new(workload.Seconds(1)),
+		})
+	if count := result.Status.RejectedFrames; count > 500 {
+		t.Errorf("shore rejected %d frames of 100 devices, expected at most 500", count)
+	}
+}
