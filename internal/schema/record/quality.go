@@ -23,8 +23,7 @@ var (
 	goodQuality = regexp.MustCompile(`(?i)^(good.*|gut|ok|true|valid)$`)
 	badQuality  = regexp.MustCompile(
 		`(?i)^(bad.*|uncertain.*|(config.*)?error.*|fault.*|fail.*|.*failure|false|invalid|questionable|suspect|` +
-			`stale|` +
-			`schlecht|not.?connected|out.?of.?service|last.?(known|usable).*|(good.?)?no.?data)$`)
+			`stale|schlecht|not.?connected|out.?of.?service|last.?(known|usable).*|(good.?)?no.?data)$`)
 )
 
 // qualityFormat reads quality fields. Their numbers have no common meaning: 0 is bad in OPC DA and
