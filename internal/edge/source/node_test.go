@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -33,11 +34,17 @@ type testSite struct {
 	reader          *client.Client
 }
 
+// portOrder is random, for the sake of other processes, and portCount makes each draw distinct.
+var (
+	portOrder = rand.Perm(2000)
+	portCount atomic.Int64
+)
+
 // reserveAddress returns a loopback address whose port and the next two were free a moment ago.
 // It stays below the ephemeral ports, which any connection could take.
 func reserveAddress() string {
 	for {
-		port, isFree := 10_000+10*rand.N(2000), true
+		port, isFree := 10_000+10*portOrder[int(portCount.Add(1))%len(portOrder)], true
 		for offset := range 3 {
 			listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port+offset))
 			isFree = err == nil && listener.Close() == nil && isFree
