@@ -70,7 +70,8 @@ func TestStandbyContinuesTheSegments(t *testing.T) {
 			t.Parallel()
 			site := newSite(t)
 			d, count := openDevice(t, site.newConfig()), 0
-			waitUntil(t, d, func(status device.Status) bool { return status.Accepted })
+			// Both lanes open their segments before the failure, so any further keyframe is the failover's.
+			waitUntil(t, d, func(status device.Status) bool { return status.Accepted && status.Keyframes == 2 })
 			expect.NoError(t, d.Write(device.Uint("energy", 0)))
 			failed := 0
 			if d.Status().Gateway != site.listAddresses()[0] {

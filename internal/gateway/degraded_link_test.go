@@ -45,20 +45,48 @@ func TestP5CollapseOfTheRateWidensAtOnce(t *testing.T) {
 
 func TestP5SurgeIsAnsweredOnceAndUndoneSoon(t *testing.T) {
 	t.Parallel()
-	s := newTestSite(t, makeConditions(650), 1, 600)
-	s.sampleBits = 7
-	s.run(10 * time.Second)
-	s.resetMeasurements()
-	s.run(20 * time.Second)
-	if widened, shed := s.countDegraded(); widened[schema.Low] != 600 || shed != [3]int{} || s.changeCount > 60 {
-		t.Errorf("%v lanes are widened and %v shed, and %d allocations changed under constant demand",
-			widened, shed, s.changeCount)
+	// At 7 bits Normal and Low are decimated, and at 9 a part of High is widened too.
+	for _, sampleBits := range []float64{7, 9} {
+		t.Run(fmt.Sprint(sampleBits, "bits"), func(t *testing.T) {
+			t.Parallel()
+			s := newTestSite(t, makeConditions(650), 1, 600)
+			s.sampleBits = sampleBits
+			s.run(3 * time.Second)
+			s.changeCount = 0
+			s.run(27 * time.Second)
+			if widened, shed := s.countDegraded(); widened[schema.Low] != 600 || shed != [3]int{} || s.changeCount > 0 {
+				t.Errorf("%v lanes are widened and %v shed, and %d allocations changed under constant demand",
+					widened, shed, s.changeCount)
+			}
+			s.expectLag(schema.High, 0.999, 2*time.Second)
+			s.expectLag(schema.Low, 0.99, 10*time.Second)
+			s.expectRecoveryFromSurge()
+		})
 	}
-	s.expectLag(schema.High, 0.999, 2*time.Second)
-	s.expectLag(schema.Low, 0.99, 10*time.Second)
+}
+
+func TestP5LanesShedInASurgeAreNotShedTwiceAndReturnSoon(t *testing.T) {
+	t.Parallel()
+	s := newTestSite(t, makeConditions(650), 1, 600)
+	// Even decimated, Low and a third of Normal do not fit. They are shed before their lag limit has passed.
+	s.sampleBits = 26
+	s.run(10 * time.Second)
+	for range 200 {
+		_, before := s.countDegraded()
+		s.run(testRowPeriod)
+		_, shed := s.countDegraded()
+		if shed != before || shed[schema.Low] != 600 || shed[schema.Normal] == 0 || shed[schema.High] > 0 {
+			t.Fatalf("at %v the shed counts went from %v to %v under constant demand", s.now, before, shed)
+		}
+	}
+	s.expectRecoveryFromSurge()
+}
+
+func (s *testSite) expectRecoveryFromSurge() {
+	s.t.Helper()
 	s.sampleBits = 0.6
 	if elapsed := s.runUntil(time.Minute, func() bool { return !s.isDegraded() }); elapsed > 8*time.Second {
-		t.Errorf("nominal bounds returned after %v, expected at most 8 s, which leaves 2 s for a frame to arrive",
+		s.t.Errorf("nominal bounds returned after %v, expected at most 8 s, which leaves 2 s for a frame to arrive",
 			elapsed)
 	}
 }
@@ -77,17 +105,14 @@ func TestGatewayKeepsTheStepOfADeviceThatItTakesOverUntilThereIsRoom(t *testing.
 
 func TestFullPacketsDoNotShortenTheHighInterval(t *testing.T) {
 	t.Parallel()
-	// From a measured loss of 1.73% on, the link plans a further copy of each repair, which does shorten it.
-	const maxLossRate = 0.017
 	for _, lossPercent := range []float64{0, 1} {
 		s := newTestSite(t, linkemu.Conditions{RateKbps: 383, DelayMs: 300, LossPercent: lossPercent}, 1, 600)
 		s.sampleBits = 6
 		for range 45 {
 			s.run(time.Second)
-			core := s.cores[0]
-			interval := core.allocation.Schedules[schema.High].Interval
-			if interval < 800*time.Millisecond && core.sender.GetLossRate() < maxLossRate {
-				t.Fatalf("%v%% loss: at %v the interval is %v, expected at least 800 ms", lossPercent, s.now, interval)
+			interval := s.cores[0].allocation.Schedules[schema.High].Interval
+			if interval.Truncate(testRowPeriod) != 8*testRowPeriod {
+				t.Fatalf("%v%% loss: at %v the interval is %v, expected 8 rows", lossPercent, s.now, interval)
 			}
 		}
 	}
