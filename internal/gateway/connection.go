@@ -21,18 +21,14 @@ const (
 	handshakeTimeout = 30 * time.Second
 	// maxPendingBytes disconnects a device that has stopped reading.
 	maxPendingBytes = 2 << 20
-	// closeTimeout limits the last write to a connection that is being closed.
-	closeTimeout = time.Second
 	// acceptRetryDelay waits out a shortage of file descriptors.
 	acceptRetryDelay = 100 * time.Millisecond
 )
 
-// connection is an authenticated device connection. Writes never block, so a device that does not
-// read delays no other.
+// connection is an authenticated device connection.
 type connection struct {
-	socket *lan.Socket
-	stream *tls.Conn
-	peer   pki.Peer
+	outbox
+	peer pki.Peer
 }
 
 func (g *Gateway) acceptDevices() {
@@ -63,7 +59,7 @@ func (g *Gateway) acceptDevices() {
 
 func (g *Gateway) serveDevice(socket *lan.Socket, tlsConfig *tls.Config) {
 	stream := tls.Server(socket, tlsConfig)
-	item := &connection{socket: socket, stream: stream}
+	item := &connection{outbox: outbox{socket: socket, stream: stream}}
 	defer item.close()
 	defer context.AfterFunc(g.ctx, func() { _ = socket.Close() })()
 	ctx, cancel := context.WithTimeout(g.ctx, handshakeTimeout)
@@ -126,11 +122,3 @@ func (g *Gateway) removeConnection(id ConnectionID, cause error) {
 	}
 	delete(g.connections, id)
 }
-
-func (c *connection) send(data []byte) {
-	if _, err := c.stream.Write(data); err != nil {
-		_ = c.socket.Close() // The reader then removes the connection.
-	}
-}
-
-func (c *connection) close() { c.socket.CloseAfterBacklog(closeTimeout) }

@@ -23,8 +23,8 @@ type Options struct {
 	Logger     *slog.Logger
 }
 
-// Gateway runs a Core on sockets. Each connection's reader calls the Core under one lock, and one
-// timer drives everything else.
+// Gateway runs a Core on sockets. Each connection's reader calls the Core under one lock, one timer
+// drives everything else, and a few writers send the Core's messages outside the lock.
 type Gateway struct {
 	credential *pki.Credential
 	logger     *slog.Logger
@@ -32,6 +32,8 @@ type Gateway struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	workers    sync.WaitGroup
+	// flushQueue holds each outbox with unsent messages once.
+	flushQueue chan *outbox
 
 	mutex       sync.Mutex
 	core        *Core
@@ -53,7 +55,7 @@ func Start(options Options) (*Gateway, error) {
 	}
 	g := &Gateway{
 		credential: options.Credential, logger: options.Logger, listener: listener,
-		connections: map[ConnectionID]*connection{},
+		connections: map[ConnectionID]*connection{}, flushQueue: make(chan *outbox, maxConnectionCount),
 	}
 	g.ctx, g.cancel = context.WithCancel(context.Background())
 	senderOptions := send.SenderOptions{
@@ -67,6 +69,9 @@ func Start(options Options) (*Gateway, error) {
 	g.Reload(options.Config)
 	g.workers.Go(g.acceptDevices)
 	g.workers.Go(g.runTimer)
+	for range writerCount {
+		g.workers.Go(g.runWriter)
+	}
 	return g, nil
 }
 
@@ -126,9 +131,13 @@ func (g *Gateway) runTimer() {
 // socketOutput is a Gateway as its Core's Output. Its methods run under the Gateway's lock.
 type socketOutput Gateway
 
-func (o *socketOutput) SendDevice(id ConnectionID, data []byte) { o.connections[id].send(data) }
+func (o *socketOutput) SendDevice(id ConnectionID, data []byte) {
+	(*Gateway)(o).queueWrite(&o.connections[id].outbox, data, false)
+}
 
-func (o *socketOutput) CloseDevice(id ConnectionID) { o.connections[id].close() }
+func (o *socketOutput) CloseDevice(id ConnectionID) {
+	(*Gateway)(o).queueWrite(&o.connections[id].outbox, nil, true)
+}
 
 func (o *socketOutput) SendReplica(index int, packet []byte) {
 	if !o.isIsolated {
