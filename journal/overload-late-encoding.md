@@ -98,4 +98,5 @@ alternating pairs of real 600-turbine storms on 4 Mbps, `high`'s p99 was 455 and
 
 On a starved machine it does. With 3,000 turbines and a load of 60 on 32 cores, `high` was fresh for 57% of the time, against 94 and
 99% for the last release. At a load of 32 it was fresh throughout. Ticks come late, and the pacer makes up for only 30 ms of each. A
-frame and its report have since shared one acquisition of the lock. Writing to the devices outside the lock would be the next step.
+frame and its report have since shared one acquisition of the lock. The cause was the writes to the devices under that lock; see
+[gateway-runtime.md](gateway-runtime.md).
