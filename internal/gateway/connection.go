@@ -9,6 +9,7 @@ import (
 	"net"
 	"time"
 
+	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/ops/pki"
 	"twinsync.example/twinsync/internal/protocol/lan"
 )
@@ -88,17 +89,23 @@ func (g *Gateway) addConnection(item *connection) ConnectionID {
 
 func (g *Gateway) readMessages(id ConnectionID, item *connection) error {
 	reader := lan.NewReader(item.stream)
-	var framed []byte
 	for {
-		var err error
-		framed, err = reader.AppendNext(framed[:0])
+		message, err := reader.Read()
 		if err != nil {
 			return err
 		}
-		if g.inbox.add(id, framed) {
-			g.mutex.Lock()
-			g.deliverMessages()
-			g.mutex.Unlock()
+		g.mutex.Lock()
+		g.core.HandleMessage(clock.Now(), id, message)
+		// A frame and its report take the lock once, because every wait for it also delays the next tick.
+		for err == nil && reader.IsNextBuffered() {
+			message, err = reader.Read()
+			if err == nil {
+				g.core.HandleMessage(clock.Now(), id, message)
+			}
+		}
+		g.mutex.Unlock()
+		if err != nil {
+			return err
 		}
 	}
 }
@@ -107,7 +114,6 @@ func (g *Gateway) readMessages(id ConnectionID, item *connection) error {
 func (g *Gateway) removeConnection(id ConnectionID, cause error) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.deliverMessages()
 	if _, isNetworkError := errors.AsType[net.Error](cause); isNetworkError || errors.Is(cause, io.EOF) ||
 		errors.Is(cause, io.ErrUnexpectedEOF) {
 		g.core.Disconnect(id)

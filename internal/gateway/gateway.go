@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/link/dtls"
 	"twinsync.example/twinsync/internal/link/send"
 	"twinsync.example/twinsync/internal/ops/config"
@@ -22,8 +23,8 @@ type Options struct {
 	Logger     *slog.Logger
 }
 
-// Gateway runs a Core on sockets. A timer and the link's readers call the Core under one lock. The devices' sockets
-// are read into the inbox and written from their outboxes, outside that lock.
+// Gateway runs a Core on sockets. Each connection's reader calls the Core under one lock, one timer
+// drives everything else, and a few writers send the Core's messages outside the lock.
 type Gateway struct {
 	credential *pki.Credential
 	logger     *slog.Logger
@@ -33,7 +34,6 @@ type Gateway struct {
 	workers    sync.WaitGroup
 	// flushQueue holds each outbox with unsent messages once.
 	flushQueue chan *outbox
-	inbox      inbox
 
 	mutex       sync.Mutex
 	core        *Core
@@ -45,8 +45,6 @@ type Gateway struct {
 	configured []config.Endpoint
 	placement  *dtls.Placement
 	isIsolated bool
-	// delivered is kept for its storage.
-	delivered messageBatch
 }
 
 // Start listens for devices and connects to the replicas in the background.
@@ -124,7 +122,7 @@ func (g *Gateway) runTimer() {
 			return
 		case <-ticker.C:
 			g.mutex.Lock()
-			g.core.Tick(g.deliverMessages())
+			g.core.Tick(clock.Now())
 			g.mutex.Unlock()
 		}
 	}

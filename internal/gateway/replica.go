@@ -178,7 +178,7 @@ func (s *replicaSession) handleDatagram(datagram []byte) error {
 	case err != nil:
 		return err
 	case placement == nil:
-		return g.core.HandleDatagram(g.deliverMessages(), s.index, datagram)
+		return g.core.HandleDatagram(clock.Now(), s.index, datagram)
 	case g.placement == nil || placement.Generation >= g.placement.Generation:
 		g.placement = placement
 		g.startSessions(g.listReplicas())

@@ -152,26 +152,27 @@ func splitMessage(data []byte, atEOF bool) (int, []byte, error) {
 
 // Reader reads framed messages from a connection.
 type Reader struct {
-	scanner *bufio.Scanner
-	decoder Decoder
+	scanner        *bufio.Scanner
+	decoder        Decoder
+	isNextBuffered bool
 }
 
 // NewReader returns a Reader that buffers source.
 func NewReader(source io.Reader) *Reader {
 	scanner := bufio.NewScanner(source)
 	scanner.Buffer(make([]byte, initialBufferSize), lengthSize+maxBodySize)
-	scanner.Split(splitMessage)
-	return &Reader{scanner: scanner}
+	r := &Reader{scanner: scanner}
+	scanner.Split(func(data []byte, atEOF bool) (int, []byte, error) {
+		length, body, err := splitMessage(data, atEOF)
+		nextLength, _, _ := splitMessage(data[length:], false)
+		r.isNextBuffered = length > 0 && nextLength > 0
+		return length, body, err
+	})
+	return r
 }
 
-// AppendNext is like Read, but appends the framed message to dst without parsing it, for Decoder.Decode.
-func (r *Reader) AppendNext(dst []byte) ([]byte, error) {
-	if !r.scanner.Scan() {
-		return dst, cmp.Or(r.scanner.Err(), io.EOF)
-	}
-	body := r.scanner.Bytes()
-	return append(binary.LittleEndian.AppendUint32(dst, uint32(len(body))), body...), nil
-}
+// IsNextBuffered reports whether the next Read returns without reading from the source.
+func (r *Reader) IsNextBuffered() bool { return r.isNextBuffered }
 
 // Read returns the next message, which is valid until the next call, or io.EOF at the end of
 // the stream. After an error, a timeout included, the Reader is unusable.
