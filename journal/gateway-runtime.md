@@ -33,18 +33,28 @@ To starve the gateways on purpose, both were pinned to two cores with four busy 
 
 | Variant | `high` fresh, % | `high` p99, s | `low` fresh, % | Load |
 | --- | --- | --- | --- | --- |
-| The last release | 10.2, 10.2 | 12.0, 11.5 | 50, 50 | 45, 38 |
+| The last release | 10.2, 10.2, 12.4 | 12.0, 11.5, 12.7 | 50, 50, 52 | 45, 38, 115 |
 | Writes under the lock | 13.4, 18.8, 12.9 | 9.1, 15.6, 10.1 | 50, 55, 50 | 45, 66, 25 |
 | Outboxes | 98.5, 81.9, 30.0 | 2.1, 3.7, 15.3 | 88, 54, 60 | 43, 49, 69 |
 | Outboxes and inbox | 97.7, 87.7, 79.9 | 2.2, 2.9, 3.1 | 77, 63, 54 | 42, 30, 27 |
 
 The release fails here too: it also wrote under the lock. The outboxes are the gain. At similar loads the inbox cannot be told
-from them, and it costs a copy of each message and a rule about the order of times, so it was not kept.
+from them, and it costs a copy of each message and a rule about the order of times, so it was not kept. It is in 9565e3f, and was
+removed in 4e5ca59.
+
+Unpinned, for 30 s, one run each. Cores are those of both gateways.
+
+| Variant | `high` fresh, % | `high` p99, s | `low` fresh, % | Cores | Load |
+| --- | --- | --- | --- | --- | --- |
+| Writes under the lock | 99.997 | 1.3 | 100 | 1.70 | 17 |
+| Outboxes | 99.916 | 1.7 | 100 | 0.97 | 150 |
+| Outboxes and inbox | 99.825 | 1.8 | 99.9 | 0.94 | 119 |
 
 With the whole bench on eight cores, one pair gave `high` 99.999% fresh with outboxes against 99.805%, and a p99 of `low` of 4.8 s
 against 9.4 s, but at loads of 16 and 49.
 
 ## What is left
 
-The outboxes move the writes and remove few, so they save no CPU time. Fewer heartbeats would. `low` still goes stale on a starved
-gateway, and `high` does once the rest of the machine is saturated as well.
+The outboxes move the writes and remove few, so the lower CPU time above may be due to the load alone. It was not
+measured on an idle machine. `low` still goes stale on a starved
+gateway, and in one pinned run `high` did too.
