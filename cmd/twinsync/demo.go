@@ -57,7 +57,9 @@ func newSimulateDevicesCommand() *cobra.Command {
 			if err := config.Load(configPath, &settings); err != nil {
 				return err
 			}
-			useOneThread()
+			if !settings.UsesAllCores {
+				useOneThread()
+			}
 			return devicehost.Run(command.Context(), settings)
 		},
 	}

@@ -42,6 +42,8 @@ type Config struct {
 	SyncInterval time.Duration `yaml:"sync_interval"`
 	// PathCount is device.Config.LookAheadPathCount.
 	PathCount int `yaml:"path_count,omitempty"`
+	// UsesAllCores lifts the limit of one thread.
+	UsesAllCores bool `yaml:"uses_all_cores"`
 	// RunDirectory holds the schedule and the ledgers.
 	RunDirectory string `yaml:"run_dir"`
 }

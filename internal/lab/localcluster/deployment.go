@@ -205,6 +205,7 @@ func (d *deployment) addDeviceHosts() {
 			Devices:             deviceIndexes,
 			Gateways:            d.gatewayAddresses,
 			PathCount:           d.getPathCount(),
+			UsesAllCores:        d.usesFullLookAhead(),
 			SyncInterval:        syncInterval,
 			CredentialDirectory: d.getCredentialDirectory(pki.RoleDevice),
 			DataDirectory:       d.getPath(name),

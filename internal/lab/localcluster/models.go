@@ -27,6 +27,10 @@ func (c *Cluster) getPathCount() int {
 	return 0
 }
 
+// usesFullLookAhead reports whether a host's devices can need more than one core at a storm's peak.
+// On one thread their high frames would then wait for other devices' long frames, as no real device's do.
+func (c *Cluster) usesFullLookAhead() bool { return len(c.options.Models) > 0 && c.getPathCount() == 0 }
+
 // writeModels returns the twins' initial_models.
 func (d *deployment) writeModels() (paths []string) {
 	for _, data := range d.options.Models {
