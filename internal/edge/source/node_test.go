@@ -6,13 +6,10 @@ import (
 	"io"
 	"log/slog"
 	"math"
-	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -24,6 +21,7 @@ import (
 	"twinsync.example/twinsync/internal/ops/pki"
 	"twinsync.example/twinsync/internal/shore"
 	"twinsync.example/twinsync/internal/testutil/expect"
+	"twinsync.example/twinsync/internal/testutil/peertest"
 )
 
 // testSite is a deployment whose replicas and gateway run in the test's process. Its device is plant/wtg1.
@@ -34,32 +32,12 @@ type testSite struct {
 	reader          *client.Client
 }
 
-// portOrder is random, for the sake of other processes, and portCount makes each draw distinct.
-var (
-	portOrder = rand.Perm(2000)
-	portCount atomic.Int64
-)
-
-// reserveAddress returns a loopback address whose port and the next two were free a moment ago.
-// It stays below the ephemeral ports, which any connection could take.
-func reserveAddress() string {
-	for {
-		port, isFree := 10_000+10*portOrder[int(portCount.Add(1))%len(portOrder)], true
-		for offset := range 3 {
-			listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port+offset))
-			isFree = err == nil && listener.Close() == nil && isFree
-		}
-		if isFree {
-			return fmt.Sprintf("127.0.0.1:%d", port)
-		}
-	}
-}
-
 func startSite(t *testing.T, sourceURL string) *testSite {
 	directory := filepath.Join(t.TempDir(), "deployment")
 	group := deploy.DeviceGroup{
 		Names: []string{"wtg1"}, Channels: "channels.csv", Source: config.Source{URL: sourceURL},
 	}
+	reserveAddress := func() string { return "127.0.0.1:" + peertest.ReservePort(t) }
 	twinAddresses := []string{reserveAddress(), reserveAddress(), reserveAddress()}
 	plan := deploy.NewPlan(deploy.Site{
 		Name: "plant", LinkKbps: 4000, Devices: []deploy.DeviceGroup{group},

@@ -160,6 +160,8 @@ func readBehindUnreadReplies(t *testing.T, c *apitest.Cluster, patterns ...strin
 			strings.NewReader(`{"streams": ["fenmark/*/*"]}`))
 		expect.NoError(t, err)
 		request.Header.Set("Authorization", "Bearer "+apitest.ReadToken)
+		// The kernel has enlarged the buffer of a connection that was drained before, so it could take a whole reply.
+		request.Close = true
 		response, err := http.DefaultClient.Do(request) //nolint:bodyclose // It is closed below.
 		expect.NoError(t, err)
 		unread = append(unread, response.Body)
