@@ -282,6 +282,76 @@ The site plan ran once more on the same layout, after the change to when the gat
 159 million history samples, 999 widenings and 42 leases. It shed 300 `low`, 300 `normal` and one `high` lane, and resumed all; at 56d11d0 it shed only 141 `low` lanes.
 Maximum lag after the gateway's kill at 150 kbit/s was 2.7 s, against 2.0 s. One run of each does not show the cause. The other plans were not repeated at this commit.
 
+## The audit of epochs, clocks, directives and decimation
+
+A third model, which wrote none of the audited code, wrote a new writer on `device` and a recorder on `client` and plain HTTP.
+It then wrote the fixes below, so those had no independent review. All data is simulated.
+
+A site was eight virtual machines with an MTU of 1,500: three twins, two gateways, two hosts of 150 devices, and one for the readers
+and the link emulator (4 Mbps, 300 ms, 1% loss). A device had 40 channels at 10 Hz, and every tenth was 30 times noisier. A quarter used `Write`,
+and an eighth stamped 0.2 to 1.9 s ahead. A reading is a pure function of device, channel and time, so replies were checked as they arrived:
+a subscription to everything, 200 JSON reads a second over the three replicas, two watched conditions and an aggregate. The writer kept a ledger
+outside the data directory, and finally compared each replica's history, windows and alarm journal with it. In the later runs the site
+trained a new model every 12 s or more.
+
+| Plan | Faults |
+| --- | --- |
+| Restore | One backup restored twice, a recovery from a replica 15 s behind, an empty start, and a backup taken during a refill and restored during a link cut. Changed units, names and bounds. Every 25th spool held 30 s. |
+| Refill | An empty start, a restore and two recoveries, the last in a fade to 150 kbps, with two alarm rules on every device. |
+| Clocks | Power loss of all twins, and a start with two clocks 60 s behind; all clocks behind before a power loss; a device's power loss during a cut, and a start 45 s ahead; a restore with all clocks 60 s behind. |
+| Link | 76,800 guards in one burst, gateway kills, two leases on 6,900 streams, an MTU of 1,420, 1,000 and 576, and each gateway cut off from shore. |
+| Fade | Steps down to 70 kbps with burst loss, a killed twin and gateway, and 150 devices restarted with new channel lists. Spools of 30 s. |
+| Retention | A retention of 70 s, a cut of 85 s, and two wiped twins. |
+
+A run checked 17 to 28 million live values and about 28 million history samples, the latter on each of three replicas. No run had a value outside
+its bound, an underestimated age, an unannounced widening, a straddled guard, a wrong condition or aggregate, or a reading missing that a spool still held.
+
+| Finding | Fix |
+| --- | --- |
+| A restore onto slow clocks moved as-of back by 13 s, in 26,035 values. | e4a74ff; see [epochs](epochs.md). |
+| A recovery from a deposed leader decoded frames against the wrong state (one simulation seed). | a78418e; see the same. |
+| After a restore, a hole below the gap threshold inside a wide lost range had no gap, and longer gaps started 250 ms late: 13,494 samples. | 9218e74, de8766c |
+| After a recovery at 150 kbps, 253 of 300 devices stayed stale for 32 s, until the fade had ended. Their rejected keyframes of `high` kept their `Register` waiting. | 82b45cb. In eight simulated fades the longest lag fell from 17 to 37 s to 15 to 19 s, of which 3 s are downtime. |
+| After each restore, writes returned `ErrRefused` for about 5 s. | b9de02b |
+| Evicted rows were reported as a damaged spool after a restart during a refill. | e4a74ff |
+| `twinsync link set` had no flag for the MTU. | 9b466e1 |
+
+The restore, clocks and fade plans were repeated at 82b45cb, and the link plan at 9557aff. The clocks plan had the expected stale flags (below) and no other live violation;
+its comparison of history was cut short, and had passed at e4a74ff. The window rule failed in the restore and link repeats, because the extremes had been redefined to include the sample
+that holds from before the window. With that definition it passed in the fade plan. The refill plan passed at 82b45cb, with each of the
+excursions raised once. `high` was fresh 20 s after the recovery in the fade, and before the fade ended.
+
+What remains:
+
+- With all twin clocks behind at a restore, `Write` follows cluster time: history has 21 s of rows stamped 24 s early, and they are not marked. Keeping the
+  device's timeline would make them right, but no `Write` device would then be live after such a start. I left that choice as it is.
+- A device that starts with its wall clock 45 s ahead, and has right timestamps from elsewhere, is flagged stale; see [the device's clock](device-clock.md).
+- For a channel without an interval, a hole of up to 1.25 s in the middle of a lost range is no gap. Shore cannot tell it from sampling at 1 Hz.
+- A restored site is fresh about 7 s after its start, and a cut-off gateway costs a lag of 2.6 s.
+- One fade had `high` above 2 s for 17 s after 150 devices restarted at 150 kbps. Later fades did not show it. But in the last refill run,
+  82 devices had a `high` lag of up to 11 s just before the recovery, 10 s after one twin was killed at 150 kbps. I found the cause of neither.
+- The horizon moves in steps of 10 minutes, and the one retention run that crossed a step lost its emulator's machine. What had expired was a `beyond_retention` gap, and no
+  younger saved sample was missing. Deletion from disk, which waits an hour, was not audited, nor were several sites.
+
+| Change to a check | Verdict |
+| --- | --- |
+| An empty history passes if any reading was destroyed | Weaker. 086cd8b allows it only with both a rollback and a destroyed device disk. |
+| A rollback drops the announcement checks of earlier point reads | Weaker. In the simulation, 086cd8b checks each read against the log of the replica that served it. `bench` still drops them, and checks subscribers. |
+| No saved marks with a destroyed disk and a rollback or lagging cluster time | Weaker. 086cd8b requires every row that was saved in the final epoch. |
+| The last of several equal readings with one timestamp gives the age | Sound: that reading was written, and no client can tell the two apart. |
+| Skipped readings are excused within 3 s of a keyframe or a device's interruption | Sound in kind, and stricter than excusing every fault. It is coarse, since one device excuses all. The fade plan checked events without it. |
+| Time-weighted means and gap starts in the history, timestamp and upgrade tests | As strict: the expectations are still exact, and the upgrade test also refuses gaps. |
+
+Ten seeds had failed with clock steps at 61ad328, and later commits draw other scenarios for them. 1,500 fresh seeds passed at ac174be. Another 3,400 found the deposed
+leader, and a false warning in my first version of the as-of floor. At 82b45cb, 1,500 further seeds found failures that are **not explained yet**:
+
+| Test | Seeds | Failure |
+| --- | --- | --- |
+| `TestAlarmsUnderRandomFaults`, 500 seeds | 950047, 950050, 950165, 950189, 950233, 951044 | An excursion raised no alarm. |
+| The same, and `TestRandomFaults` | 951229, and 950232 | A subscriber missed readings that nothing flagged or excused. |
+
+All eight scenarios wipe or roll back a device's disk, and seven also restore or recover the site. The checker may expect readings that were destroyed, but I did not confirm that.
+
 ## The deployment guide
 
 Followed word for word on seven of the machines, from the example OPC UA server across the emulated link, it worked
