@@ -39,7 +39,7 @@ func (r *run) sampleStatus(ctx context.Context) error {
 	}
 	var interruptionCount uint64
 	for _, session := range slices.Concat(devices...) {
-		interruptionCount += session.InterruptionCount
+		interruptionCount += 1 + session.InterruptionCount
 	}
 	r.checker.ObserveRestarts(time.Now().UnixMilli(),
 		check.RestartCounts{Keyframes: status.GetCounters().GetKeyframes(), Interruptions: interruptionCount})

@@ -40,6 +40,7 @@ type skipLog struct {
 
 // RestartCounts holds the twin's count of keyframes, and the devices' count of the times that a
 // lane could not reach shore or refused a timestamp, as it does while cluster time is behind.
+// A start counts too, because a rollback can erase its keyframes from the twin's count.
 type RestartCounts struct{ Keyframes, Interruptions uint64 }
 
 // ObserveRestarts notes the counts at nowMs. Call it at least once a second while a replica answers.

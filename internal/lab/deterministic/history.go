@@ -50,9 +50,9 @@ func (s *simulation) checkDeviceHistory(ctx context.Context, site *twin.Site, de
 	if err != nil {
 		return err
 	}
-	// A clock that was behind, and an estimate, can place a row before the run.
+	// A clock that was behind, and an estimate, can place a row years before the run.
 	query := history.Query{
-		Device: device.name, FromMs: epochMs - time.Hour.Milliseconds(),
+		Device: device.name, FromMs: 1,
 		ToMs: s.getTrueTimeMs() + time.Minute.Milliseconds(),
 	}
 	var samples [][]check.Sample

@@ -24,7 +24,8 @@ type process struct {
 	isRunning bool
 	faults    faults.State
 	// startedAt is the origin of the monotonic clock, which therefore differs between processes.
-	startedAt time.Duration
+	startedAt  time.Duration
+	startCount uint64
 }
 
 func (p *process) GetName() string { return p.name }
@@ -41,7 +42,10 @@ func (p *process) getNow() time.Duration { return p.now - p.startedAt }
 
 func (p *process) getWallMs() int64 { return p.getTrueTimeMs() + p.faults.ClockOffset.Milliseconds() }
 
-func (p *process) markStarted() { p.isRunning, p.startedAt = true, p.now }
+func (p *process) markStarted() {
+	p.isRunning, p.startedAt = true, p.now
+	p.startCount++
+}
 
 // require ends the run if err is not nil.
 func (p *process) require(err error) {

@@ -273,7 +273,7 @@ func (s *simulation) step() {
 func (s *simulation) countInterruptions() (count uint64) {
 	for _, device := range s.devices {
 		status := device.sender.GetStatus(device.getNow())
-		count += status.InterruptionCount
+		count += device.startCount + status.InterruptionCount
 		if !device.repeatsTimestamps {
 			count += status.RefusedTimestampCount
 		}
