@@ -24,7 +24,9 @@ func TestBuiltInWorkloads(t *testing.T) {
 	for _, name := range workload.ListNames() {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			result := runBench(t, "--workload", name, "--devices", "20", "--duration", "24s", "--protection",
+			// The guards of link-faults leave a stream no room for those of the protection job and its alarm rule.
+			protection := fmt.Sprint("--protection=", name != "link-faults")
+			result := runBench(t, "--workload", name, "--devices", "20", "--duration", "24s", protection,
 				"--point-reads-per-s", "100", "--subscribers", "3")
 			if hasEffect, exists := effects[name]; exists && !hasEffect(result) {
 				t.Errorf("the scenario's faults had no effect: %+v", result)
