@@ -44,6 +44,18 @@ the lag limit, is taken as no hole. A flag in the frame that resumes a lane woul
 
 Backfill is encoded with the lane's guards. Without them, an excursion of less than twice the bound could stay undecided.
 
+### Six seeds with a disk fault
+
+Six seeds of a later search failed with "raised no alarm". All wipe or roll back a disk, which suggested one cause. There were two.
+
+- The product (950050, 950189): backfill brought a stream's last readings, and no live sample followed. The alarm stayed owed
+  to a gap that never closed. At the end of a frame, an open gap's owed alarm is now raised, late and active, and the live
+  detector continues it.
+- The checker (950047, 950165, 950233, 951044): the fault destroyed the clear readings between two excursions, so the site
+  received one excursion and raised one alarm. The checker now joins two excursions if history lacks the optional readings that
+  separate them. Restarting the detector after a hole was dropped on paper: the site cannot tell destroyed readings from ones
+  that backfill brings later or that were never taken, so it would raise one excursion twice.
+
 ## One alarm for a link failure
 
 Recording each stream as it turns stale would write 48,000 events per cut, and as many after it. Staleness is therefore reported

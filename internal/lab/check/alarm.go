@@ -67,6 +67,21 @@ func listAlarmReadings(truth *Truth, channel int, rule AlarmRule) (readings []al
 	return readings
 }
 
+// omitDestroyedReadings returns readings without the optional ones that history, which ascends in time, lacks.
+func omitDestroyedReadings(readings []alarmReading, truth *Truth, history []Sample) (received []alarmReading) {
+	for _, reading := range readings {
+		_, found := slices.BinarySearchFunc(history, reading.timeMs, func(sample Sample, timeMs int64) int {
+			return cmp.Compare(sample.AsOfMs, timeMs)
+		})
+		if found || !truth.optional.contains(reading.timeMs) {
+			received = append(received, reading)
+		} else if len(received) > 0 {
+			received[len(received)-1].isBeforeHole = true
+		}
+	}
+	return received
+}
+
 // holdsThroughout reports whether test holds for each reading in force from fromMs through toMs.
 func holdsThroughout(readings []alarmReading, fromMs, toMs int64, test func(alarmReading) bool) bool {
 	index := sort.Search(len(readings), func(index int) bool { return readings[index].timeMs > fromMs }) - 1
@@ -116,7 +131,9 @@ func (list intervals) overlaps(other interval) bool {
 
 // checkAlarms requires that the readings justify each transition, that no run of readings above the threshold
 // raises two alarms, and that each excursion raises one or meets an active one.
-func (c *Checker) checkAlarms(stream Stream, truth *Truth, journal *AlarmJournal) (excursionCount int64) {
+func (c *Checker) checkAlarms(
+	stream Stream, truth *Truth, history []Sample, journal *AlarmJournal,
+) (excursionCount int64) {
 	rule, name := journal.Rule, lazyStreamName{c, stream}
 	readings := listAlarmReadings(truth, stream.Channel, rule)
 	// The truth can differ from what the site received where a fault has destroyed or interrupted a write.
@@ -151,6 +168,7 @@ func (c *Checker) checkAlarms(stream Stream, truth *Truth, journal *AlarmJournal
 		}
 	}
 	longerExcursions := listExcursions(readings, rule, false)
+	receivedExcursions := listExcursions(omitDestroyedReadings(readings, truth, history), rule, true)
 	for _, excursion := range listExcursions(readings, rule, true) {
 		// The site can also hold a reading across a short hole, and then raise the same excursion earlier.
 		for _, longer := range longerExcursions {
@@ -162,6 +180,12 @@ func (c *Checker) checkAlarms(stream Stream, truth *Truth, journal *AlarmJournal
 			continue
 		}
 		excursionCount++
+		// If a fault destroyed the readings that ended the previous excursion, the site sees one, with one alarm.
+		for _, received := range receivedExcursions {
+			if received.fromMs < excursion.fromMs && excursion.fromMs < received.toMs {
+				excursion.fromMs = received.fromMs
+			}
+		}
 		if !reported.overlaps(excursion) {
 			c.reportViolation(&c.violations.AlarmViolations,
 				"the excursion of %s from %d to %d raised no alarm under %+v",

@@ -27,8 +27,37 @@ func TestCheckerFindsFalseRepeatedAndMissingAlarms(t *testing.T) {
 		"repeated":            {[]AlarmTransition{raised, cleared, {500, true, false}}, 1},
 	} {
 		checker := New([]*Truth{truth}, Options{})
-		checker.checkAlarms(Stream{}, truth, &AlarmJournal{
+		checker.checkAlarms(Stream{}, truth, nil, &AlarmJournal{
 			Rule: AlarmRule{Threshold: 10, ClearThreshold: 9, OnDelayMs: 150}, Transitions: test.transitions,
+		})
+		if checker.violations.AlarmViolations != test.violationCount {
+			t.Errorf("%s: found %q; expected %d violations", name, checker.examples, test.violationCount)
+		}
+	}
+}
+
+func TestOnlyDestroyedReadingsJoinTwoExcursions(t *testing.T) {
+	truth := NewTruth("a", []schema.Channel{{Name: "speed"}})
+	rows := schema.RowTable{Width: 1}
+	for index, number := range []float64{11, 0, 11, 0} {
+		qualities, values := rows.AppendRow(int64(index) * 100)
+		qualities[0], values[0] = schema.Good, schema.FloatValue(number)
+	}
+	truth.Record(&rows, 0)
+	truth.MarkOptional(0, 150)
+	firstAlarm := []AlarmTransition{{IsRaised: true}}
+	for name, test := range map[string]struct {
+		history        []Sample
+		transitions    []AlarmTransition
+		violationCount int64
+	}{
+		"clear reading destroyed":  {[]Sample{{AsOfMs: 0}}, firstAlarm, 0},
+		"clear reading in history": {[]Sample{{AsOfMs: 0}, {AsOfMs: 100}}, firstAlarm, 1},
+		"no alarm":                 {[]Sample{{AsOfMs: 0}}, nil, 1},
+	} {
+		checker := New([]*Truth{truth}, Options{})
+		checker.checkAlarms(Stream{}, truth, test.history, &AlarmJournal{
+			Rule: AlarmRule{Threshold: 10, ClearThreshold: 9}, Transitions: test.transitions,
 		})
 		if checker.violations.AlarmViolations != test.violationCount {
 			t.Errorf("%s: found %q; expected %d violations", name, checker.examples, test.violationCount)

@@ -21,6 +21,9 @@ type HistoryCounts struct {
 func (c *Checker) CheckHistory(stream Stream, truth *Truth, samples []Sample) {
 	rows := truth.window.Load().rows
 	var counts HistoryCounts
+	for _, journal := range c.alarms[stream] {
+		counts.ExcursionsChecked += c.checkAlarms(stream, truth, samples, &journal)
+	}
 	for len(rows) > 0 || len(samples) > 0 {
 		timeMs := int64(math.MaxInt64)
 		if len(rows) > 0 {
@@ -39,9 +42,6 @@ func (c *Checker) CheckHistory(stream Stream, truth *Truth, samples []Sample) {
 		counts.HistoryValuesChecked += int64(sampleCount)
 		counts.ReadingsDestroyed += c.checkTimestamp(stream, truth, rows[:rowCount], samples[:sampleCount])
 		rows, samples = rows[rowCount:], samples[sampleCount:]
-	}
-	for _, journal := range c.alarms[stream] {
-		counts.ExcursionsChecked += c.checkAlarms(stream, truth, &journal)
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

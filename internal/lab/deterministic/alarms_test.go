@@ -14,8 +14,13 @@ import (
 
 // Odd seeds have tight bounds on a slow link, so that lanes are decimated and shed.
 func TestAlarmsUnderRandomFaults(t *testing.T) {
+	// In 950047 a disk fault destroys the end of an excursion. In 950050 and 950189 only backfill brings a
+	// stream's last readings.
+	seeds := []uint64{950047, 950050, 950189}
 	for offset := range (*seedCount + 2) / 3 {
-		seed := *firstSeed + offset
+		seeds = append(seeds, *firstSeed+offset)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 3))

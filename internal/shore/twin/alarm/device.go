@@ -37,6 +37,7 @@ func (d *Device) AddLiveFrame(frame Frame) {
 				p.addLiveSample(&d.recorder, &sample, context)
 			}
 		}
+		p.activateOwed(&d.recorder)
 		if parameters.Shed {
 			p.isContinuous, p.staleAtMs = false, min(p.staleAtMs, frame.TimeMs)
 		}
@@ -64,6 +65,7 @@ func (d *Device) AddHistoricFrame(frame Frame) {
 				previousMs = sample.TimeMs
 			}
 		}
+		p.activateOwed(&d.recorder)
 	}
 }
 

@@ -155,6 +155,19 @@ func (p *point) raiseOwed(r *recorder, g *gap) {
 	}
 }
 
+// activateOwed raises the owed alarm of the open gap as an active one, because a live sample may never close
+// that gap. The live detector continues the excursion, so it does not raise it again.
+func (p *point) activateOwed(r *recorder) {
+	if !p.hasOpenGap() || p.live.isActive {
+		return
+	}
+	if g := &p.gaps[len(p.gaps)-1]; g.isOwed {
+		g.isOwed = false
+		p.live, p.wasActive = detector{isActive: true}, true
+		p.applyTransition(r, g.owed, true)
+	}
+}
+
 // settleGap raises the owed alarm of gaps[index] once the samples after the gap cannot raise it too. If no sample
 // is missing, it passes an unfinished excursion on to those samples, and removes the gap.
 func (p *point) settleGap(r *recorder, index int) {
