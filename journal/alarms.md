@@ -56,6 +56,11 @@ Six seeds of a later search failed with "raised no alarm". All wipe or roll back
   separate them. Restarting the detector after a hole was dropped on paper: the site cannot tell destroyed readings from ones
   that backfill brings later or that were never taken, so it would raise one excursion twice.
 
+Two more seeds fail, with and without these changes. In 950267, backfill skips a range and brings it later. `splitGap`
+moves the owed alarm past that range, so the alarm is lost if its excursion ends within it. Keeping the alarm with the skipped
+range, and starting the rest inactive, fixed that seed but made 960111 miss an alarm, so it was not kept. The cause of 960086 is
+not known.
+
 ## One alarm for a link failure
 
 Recording each stream as it turns stale would write 48,000 events per cut, and as many after it. Staleness is therefore reported
