@@ -136,6 +136,9 @@ func (e *Estimator) GetProbeDelay() time.Duration {
 // SetShare sets this gateway's part of the link, above 0 and up to 1.
 func (e *Estimator) SetShare(share float64) { e.share = share }
 
+// GetLinkRate returns the estimate for all gateways together, in bytes per second.
+func (e *Estimator) GetLinkRate() float64 { return min(e.rate, e.ceiling) }
+
 // SetPacketSize sets the size of a full packet, from the IP header inward.
 func (e *Estimator) SetPacketSize(size int) { e.packetSize = size }
 
