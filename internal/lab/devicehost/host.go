@@ -68,6 +68,8 @@ type hostedDevice struct {
 	session *Session
 	// hasWarned limits the log to the first of consecutive write problems.
 	hasWarned bool
+	// isRefusing means that the device did not take row.
+	isRefusing bool
 }
 
 type host struct {
@@ -232,27 +234,41 @@ func (h *host) startSessions(now time.Time) error {
 
 // writeDueRows returns when the next row is due, or wakeTime if that is earlier.
 func (h *host) writeDueRows(now, wakeTime time.Time) (time.Time, error) {
+	var group errgroup.Group
 	for index := range h.devices {
 		hosted := &h.devices[index]
-		if !hosted.session.IsStarted || hosted.session.IsFinished {
+		if !hosted.isWriting() || h.getDueMs(hosted) > now.UnixMilli() {
 			continue
 		}
-		if timeMs := h.schedule.StartMs + hosted.row.Times[0]; timeMs <= now.UnixMilli() {
-			if !hosted.writeRow(timeMs + h.workload.Scenario.SourceSkewS.Duration().Milliseconds()) {
-				continue
-			}
-			if err := hosted.readRow(); err != nil {
-				return wakeTime, err
-			}
-			if hosted.session.IsFinished {
-				continue
-			}
-		}
-		if dueTime := time.UnixMilli(h.schedule.StartMs + hosted.row.Times[0]); dueTime.Before(wakeTime) {
-			wakeTime = dueTime
+		if h.config.UsesAllCores {
+			// A write waits while its device encodes, and those waits must not add up over the devices.
+			group.Go(func() error { return h.writeNextRow(hosted) })
+		} else if err := h.writeNextRow(hosted); err != nil {
+			return wakeTime, err
 		}
 	}
-	return wakeTime, nil
+	err := group.Wait()
+	for index := range h.devices {
+		// A row that the device refused is offered again at the next wake-up.
+		if hosted := &h.devices[index]; hosted.isWriting() && !hosted.isRefusing {
+			if dueTime := time.UnixMilli(h.getDueMs(hosted)); dueTime.Before(wakeTime) {
+				wakeTime = dueTime
+			}
+		}
+	}
+	return wakeTime, err
+}
+
+func (d *hostedDevice) isWriting() bool { return d.session.IsStarted && !d.session.IsFinished }
+
+func (h *host) getDueMs(hosted *hostedDevice) int64 { return h.schedule.StartMs + hosted.row.Times[0] }
+
+func (h *host) writeNextRow(hosted *hostedDevice) error {
+	hosted.isRefusing = !hosted.writeRow(h.getDueMs(hosted) + h.workload.Scenario.SourceSkewS.Duration().Milliseconds())
+	if hosted.isRefusing {
+		return nil
+	}
+	return hosted.readRow()
 }
 
 // writeRow reports whether the device took the row. One that it refused is offered again.
