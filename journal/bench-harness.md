@@ -73,3 +73,42 @@ devices are grouped by the set of events that target them, and every fault hits 
 A port that is found free and released can be taken by a second cluster, or by an outgoing connection while
 its node is down. Ports therefore come from below the ephemeral range, and the cluster holds the same
 number in the other protocol (UDP for a TCP port) for the whole run, which other clusters test for.
+
+## Subscribers shared one lock
+
+With 3,000 turbines and 20 subscribers, `high` looked fresh for 5% of the time while half of the cores idled. Each subscriber
+sampled the lag of all 240,000 streams, ten times a second, under the checker's one mutex. Each now has its own histograms and
+merges one summary per sample. `bench` also warns when a subscriber spends more than 70% of a second checking. The run with
+3,000 turbines and 20 subscribers has not been repeated.
+
+## Skipped readings
+
+The minimum rate must not count a decimated lane, and the checker should not trust the product's flag for that. It therefore finds
+skipped readings from the true ones. A lane also skips rows after an outage, which is no violation and which a subscriber cannot see.
+
+| A skip is excused | Result |
+| --- | --- |
+| Near a keyframe | At least 15 of 100 seeds failed: after a short outage a lane resumes inside its segment. |
+| Also within 15 s of any fault of the scenario | The seeds passed, but a planted bug survived, and a starved machine, which makes its own outages, failed a correct run. |
+| **Near a keyframe, or an interruption, refused timestamp or start that a device counts** | Kept. Without the starts 4 of 10,010 seeds failed, where a rollback had erased the keyframes between two polls. |
+
+It remains coarse: one device's interruption excuses every device for those seconds.
+
+## Trained runs failed on real processes
+
+In virtual time 227 kbps sufficed, but real processes failed at 241 to 270 with `high` 3 to 7 s late.
+
+| Guess | Change | Runs that met the minimum |
+| --- | --- | --- |
+| 20 subscribers starve 8 cores | 2 subscribers | 1 of 1 at 255 kbps, but 0 of 6 at 241 and 250 |
+| A host's one thread is full at the storm's peak | All cores | 4 of 9 at 236 to 255; 0 of 4 on 32 cores |
+| The host's one writer waits for each device's encoder in turn | Parallel writes | 4 of 4 at 236 and 245, on 32 cores |
+
+The second guess was wrong about the time as well. A plot showed the stall at 13 to 16 s, long before the storm, when every
+lane is first widened and encodes ten seconds of rows with look-ahead. The uplink fell to 100 kbps because no rows were being
+written. Real devices have a CPU and a writer each. I should have looked at the plot first.
+
+## Real processes against virtual time
+
+Survival needs 11 to 23% more on real processes (cold: 158 against 128 to 135), where `normal` and `low` miss 99% by a point. I
+did not isolate the cause.

@@ -48,3 +48,21 @@ gives 6.6 / 10.5 s at 150 kbps, about as before.
   a stale moment later than 3 s.
 - At 400 kbps the resent frames now widen `normal` and `low` at once. In two of two seeds, most `low` lanes were widened a second time after the restoration.
 - From the false estimate of 32 kbps, `high` did not recover within the 23 s of the run. At that rate a probe holds about one packet.
+
+## A gateway with two devices
+
+One of about 100 runs on real processes, at 255 kbps, had two of 600 turbines stale from its start to its end. They came back
+when the gateways restarted. I first suspected the model's delivery, but the run had exactly six keyframes, three for each. The
+logs were gone, so the cause is inferred: in virtual time, two devices that restart onto the other gateway give the same picture.
+That gateway had the minimum share of 1%, or 2.6 kbps. Its keepalives to three replicas and its reports used all of it, and it
+saved nothing for 30 s.
+
+| Option | Verdict |
+| --- | --- |
+| The smaller gateway sends its devices to the other | A device that cannot reach the other would be dark even on a fast link. |
+| Raise the minimum share | An idle standby would cost every site that much. |
+| **Each gateway with devices gets 8 kbps, and the rest is split by count** | Costs 8 kbps only while the devices are split. |
+
+`TestP2DeviceAloneOnAGatewayStaysFreshOnASlowLink` has a lag of 13 s and rising without it, and under 3 s with it. The 8 kbps
+are three times what the starved gateway sent; I did not search for the least value. My first version divided by the
+estimator's rate, which is infinite until a fade, and so changed nothing.

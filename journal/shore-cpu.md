@@ -13,7 +13,7 @@ run was not repeated.
 One binary took 139 ns per reading on one vCPU and 225 on another at the same time, so runs on separate cores showed nothing.
 Two variants that *share* a vCPU share its speed: their CPU times from the profiles gave ratios that repeat to a few percent. For
 whole twins I ran one old and two new replicas as one site on the same three vCPUs, and rotated the old one.
-[docs/performance.md](../docs/performance.md#shore-roofline) has that table.
+[docs/performance.md](first-release-figures.md#shore-roofline) has that table.
 
 ## Applying a log entry
 
