@@ -78,8 +78,9 @@ number in the other protocol (UDP for a TCP port) for the whole run, which other
 
 With 3,000 turbines and 20 subscribers, `high` looked fresh for 5% of the time while half of the cores idled. Each subscriber
 sampled the lag of all 240,000 streams, ten times a second, under the checker's one mutex. Each now has its own histograms and
-merges one summary per sample. `bench` also warns when a subscriber spends more than 70% of a second checking. The run with
-3,000 turbines and 20 subscribers has not been repeated.
+merges one summary per sample. `bench` also warns when a subscriber spends more than 70% of a second checking. One run with
+3,000 turbines and 20 subscribers on 32 cores (`storm`, 60 s, seed 11) then had `high` fresh for 100.00% of the time, with a p99 of
+1.3 s. It still drew the warning, at 72%.
 
 ## Skipped readings
 
