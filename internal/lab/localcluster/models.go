@@ -27,8 +27,8 @@ func (c *Cluster) getPathCount() int {
 	return 0
 }
 
-// usesFullLookAhead reports whether a host's devices can need more than one core at a storm's peak.
-// On one thread their high frames would then wait for other devices' long frames, as no real device's do.
+// usesFullLookAhead reports whether a host's devices can need more than one core, as when all lanes are
+// first widened. On one thread, writes would then wait for other devices' encoders, as no real device's do.
 func (c *Cluster) usesFullLookAhead() bool { return len(c.options.Models) > 0 && c.getPathCount() == 0 }
 
 // writeModels returns the twins' initial_models.
