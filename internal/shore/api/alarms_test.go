@@ -51,8 +51,16 @@ func TestAlarmEventsReachWatcherAndJournalOnceAcrossFailover(t *testing.T) {
 		cancel()
 		t.Log("the watch ended with", <-done)
 	}()
-	for update := <-updates; !update.Snapshot; {
-		update = <-updates
+	for !expect.Receive(t, updates).Snapshot {
+		continue
+	}
+	var watched []*apiv1.AlarmEvent
+	waitForEvents := func(count int) {
+		for len(watched) < count {
+			update := expect.Receive(t, updates)
+			expect.Equal(t, "missed range", update.Missed, nil)
+			watched = append(watched, update.Events...)
+		}
 	}
 	expect.Equal(t, "stream count", expect.Must(twins.SetAlarmRules(ctx, "new", overspeedRule)), 0)
 	device := c.AddDevice(site, "a")
@@ -65,6 +73,8 @@ func TestAlarmEventsReachWatcherAndJournalOnceAcrossFailover(t *testing.T) {
 		RequestId: "1",
 	}
 	expect.Equal(t, "acknowledged", expect.Must(twins.UpdateAlarms(ctx, acknowledge)), 1)
+	// The other replicas can resume only a cursor that is later than their snapshots.
+	waitForEvents(3)
 	c.Nodes[0].Stop()
 	expect.Equal(t, "repeated reply", expect.Must(twins.UpdateAlarms(ctx, acknowledge)), 1)
 	for _, speed := range []float64{13.15, 13.0, math.NaN()} {
@@ -84,10 +94,7 @@ func TestAlarmEventsReachWatcherAndJournalOnceAcrossFailover(t *testing.T) {
 	expect.Equal(t, "journal from the raise", formatAlarmEvents(readJournal(t, twins, &apiv1.ListAlarmEventsRequest{
 		From: journal[1].Time, To: timestamppb.New(journal[3].Time.AsTime().Add(-time.Millisecond)),
 	})), expected[1:3])
-	var watched []*apiv1.AlarmEvent
-	for len(watched) < len(expected) {
-		watched = append(watched, (<-updates).Events...)
-	}
+	waitForEvents(len(expected))
 	expect.Equal(t, "watched events", formatAlarmEvents(watched), expected)
 }
 

@@ -85,14 +85,14 @@ func TestRemovedDeviceLeavesLiveViewsAndKeepsItsHistory(t *testing.T) {
 			return nil
 		})
 	}()
-	<-snapshots
+	expect.Receive(t, snapshots)
 	setRemoved := func(generation uint64, names ...string) {
 		removal := twin.Removal{Generation: generation, Devices: names}
 		c.Commit(site, twin.Input{Removals: [][]byte{removal.Append(nil)}})
 	}
 	setRemoved(2, "a")
 	setRemoved(1)
-	expect.Equal(t, "removed devices of the next snapshot", <-snapshots, 1)
+	expect.Equal(t, "removed devices of the next snapshot", expect.Receive(t, snapshots), 1)
 	expect.Equal(t, "subscribed devices", len(subscription.ListDevices()), 1)
 	// A gateway that has not reloaded still carries the device.
 	removed.Write(readings{"power": 3001.0})
@@ -113,7 +113,7 @@ func TestRemovedDeviceLeavesLiveViewsAndKeepsItsHistory(t *testing.T) {
 	expect.Equal(t, "device of each sample", devices, []string{"a", "a", "b"})
 
 	setRemoved(3)
-	<-snapshots
+	expect.Receive(t, snapshots)
 	value, _ := subscription.FindValue("fenmark/a/power")
 	expect.Equal(t, "value after the device's return", math.Abs(value.Number.Float()-3001) <= value.Bound, true)
 }

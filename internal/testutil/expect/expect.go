@@ -46,3 +46,15 @@ func WaitUntil(t testing.TB, isDone func() bool, describe func() string) {
 		}
 	}
 }
+
+// Receive returns the next value of channel, and asserts that it arrives within Timeout.
+func Receive[T any](t testing.TB, channel <-chan T) T {
+	t.Helper()
+	select {
+	case value := <-channel:
+		return value
+	case <-time.After(Timeout):
+		t.Fatalf("timeout after %v: the channel delivered no %v", Timeout, reflect.TypeFor[T]())
+		panic("unreachable")
+	}
+}
