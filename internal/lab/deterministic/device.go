@@ -22,6 +22,7 @@ const spoolSyncInterval = time.Second
 // deviceProcess is a device and the program that writes to it. Killing it keeps unsynced writes.
 type deviceProcess struct {
 	process
+	index  int
 	schema *schema.Schema
 	truth  *check.Truth
 	// usesOwnClock selects Write instead of WriteAt.
@@ -38,9 +39,11 @@ type deviceProcess struct {
 	writer        writerState
 	// failure is the device's first error. Devices run in parallel, so they cannot use require.
 	failure error
+	// deferred holds what the device's step does to other processes. It runs in device order after the step.
+	deferred []func()
 
 	disk     *spoolDirectory
-	models   modelCache
+	models   *modelCache
 	spool    *spool.Spool
 	sender   *session.Sender
 	selector *session.GatewaySelector
@@ -52,9 +55,11 @@ type deviceProcess struct {
 }
 
 func (s *simulation) createDevices() {
+	s.wakeTimes = make([]time.Duration, len(s.Workload.Devices))
 	for index, device := range s.Workload.Devices {
 		d := &deviceProcess{
-			process: process{simulation: s, name: device.Name}, truth: check.NewTruth(device.Name, device.Channels),
+			process: process{simulation: s, name: device.Name}, index: index,
+			truth: check.NewTruth(device.Name, device.Channels),
 		}
 		d.usesOwnClock = s.Stress && s.random.IntN(2) == 0
 		d.repeatsTimestamps = s.Stress && index == 0 && !slices.ContainsFunc(s.Scenario.Events, destroysDeviceDisk)
@@ -66,7 +71,7 @@ func (s *simulation) createDevices() {
 			return
 		}
 		d.readRow()
-		d.disk, d.models = newSpoolDirectory(), s.newModelCache()
+		d.disk, d.models = newSpoolDirectory(), d.newModelCache()
 		d.boot()
 		s.devices, s.deviceIndexes[d.name] = append(s.devices, d), index
 	}
@@ -108,6 +113,7 @@ func (d *deviceProcess) boot() {
 		return
 	}
 	d.markStarted()
+	d.wake()
 	d.sender = session.New(session.Options{
 		Name: d.name, Incarnation: d.random.Uint64(), Spool: d.spool, Models: d.models,
 	}, d.getNow(), d.getWallMs())
@@ -125,6 +131,7 @@ func (d *deviceProcess) kill() {
 	d.markSaved()
 	d.writer.endStart()
 	d.closeConnections()
+	d.runDeferred()
 	d.isRunning = false
 }
 
@@ -152,7 +159,7 @@ func (d *deviceProcess) WipeDisk() error {
 
 // replaceDisk destroys the only copy of the rows that are not saved.
 func (d *deviceProcess) replaceDisk(disk *spoolDirectory) {
-	d.disk, d.models = disk, modelCache{}
+	d.disk, d.models = disk, d.newPrivateModelCache()
 	d.truth.MarkOptional(0, d.getTrueTimeMs()+(time.Second+max(d.Scenario.SourceSkewS.Duration(), 0)).Milliseconds())
 }
 
@@ -174,25 +181,51 @@ func (d *deviceProcess) recordFailure(err error) { d.failure = cmp.Or(d.failure,
 // device order, and the rest in parallel.
 func (s *simulation) stepDevices() {
 	s.dueDevices = s.dueDevices[:0]
-	for _, d := range s.devices {
-		if d.isScheduled() && d.handleConnection() {
+	for index, wakeTime := range s.wakeTimes {
+		if wakeTime > s.now {
+			continue
+		}
+		if d := s.devices[index]; d.isScheduled() && (d.dialGateways() || s.now >= d.getWorkTime()) {
 			s.dueDevices = append(s.dueDevices, d)
 		}
 	}
-	s.runParallel(len(s.dueDevices), func(index int) { s.dueDevices[index].writeAndPoll() })
+	s.runParallel(len(s.dueDevices), func(index int) { s.dueDevices[index].step() })
 	for _, d := range s.dueDevices {
-		d.selector.Flush()
+		d.runDeferred()
 		d.require(d.failure)
 	}
 }
 
-// handleConnection reads the gateway's messages, and reports whether the device runs in this step.
-func (d *deviceProcess) handleConnection() bool {
-	if !d.serveConnections() && d.now < min(d.pollAt, d.start+d.rowAt) {
-		return false
+// wake makes the next stepDevices examine the device.
+func (d *deviceProcess) wake() { d.wakeTimes[d.index] = 0 }
+
+// getWorkTime returns when the device next has input, a deadline or a row.
+func (d *deviceProcess) getWorkTime() time.Duration {
+	if d.hasInput() {
+		return 0
 	}
+	return min(d.pollAt, d.start+d.rowAt)
+}
+
+func (d *deviceProcess) step() {
+	d.receiveMessages()
 	d.selector.Poll(d.getNow())
-	return true
+	d.writeAndPoll()
+	d.selector.Flush()
+	d.wakeTimes[d.index] = d.getWorkTime()
+	if d.isDialing() {
+		d.wake()
+	}
+}
+
+func (d *deviceProcess) deferAction(action func()) { d.deferred = append(d.deferred, action) }
+
+func (d *deviceProcess) runDeferred() {
+	for _, action := range d.deferred {
+		action()
+	}
+	clear(d.deferred)
+	d.deferred = d.deferred[:0]
 }
 
 func (d *deviceProcess) writeAndPoll() {

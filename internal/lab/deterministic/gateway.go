@@ -132,6 +132,7 @@ func (g *gatewayProcess) SendReplica(index int, packet []byte) {
 func (g *gatewayProcess) SendDevice(id gateway.ConnectionID, data []byte) {
 	if connection := g.connections[id]; connection != nil {
 		connection.received = append(connection.received, data...)
+		connection.device.wake()
 	}
 }
 
@@ -139,6 +140,7 @@ func (g *gatewayProcess) SendDevice(id gateway.ConnectionID, data []byte) {
 func (g *gatewayProcess) CloseDevice(id gateway.ConnectionID) {
 	if connection := g.connections[id]; connection != nil {
 		connection.isClosed = true
+		connection.device.wake()
 		delete(g.connections, id)
 	}
 }

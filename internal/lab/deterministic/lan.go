@@ -10,17 +10,18 @@ import (
 
 // connection is a LAN connection, from the device's side. It implements session.GatewayConnection.
 type connection struct {
+	device   *deviceProcess
 	gateway  *gatewayProcess
 	id       gateway.ConnectionID
 	received []byte
 	isClosed bool
 }
 
-func (g *gatewayProcess) accept(deviceName string) *connection {
+func (g *gatewayProcess) accept(d *deviceProcess) *connection {
 	g.lastConnectionID++
-	c := &connection{gateway: g, id: g.lastConnectionID}
+	c := &connection{device: d, gateway: g, id: g.lastConnectionID}
 	g.connections[c.id] = c
-	g.inbox.add(g.now, func() { g.core.Connect(c.id, deviceName) })
+	g.inbox.add(g.now, func() { g.core.Connect(c.id, d.name) })
 	return c
 }
 
@@ -29,11 +30,12 @@ func (c *connection) Send(data []byte) {
 		return
 	}
 	g, data := c.gateway, slices.Clone(data)
-	g.inbox.add(g.now, func() {
+	handle := func() {
 		g.require(decodeMessages(&g.decoder, data, func(message lan.Message) {
 			g.core.HandleMessage(g.getNow(), c.id, message)
 		}))
-	})
+	}
+	c.device.deferAction(func() { g.inbox.add(g.now, handle) })
 }
 
 func (c *connection) Abandon(string) { c.close() }
@@ -41,10 +43,15 @@ func (c *connection) Abandon(string) { c.close() }
 func (c *connection) HasInputAfter(time.Duration) bool { return len(c.received) > 0 }
 
 func (c *connection) close() {
-	if g := c.gateway; !c.isClosed {
+	if c.isClosed {
+		return
+	}
+	c.isClosed = true
+	c.device.deferAction(func() {
+		g := c.gateway
 		g.CloseDevice(c.id)
 		g.inbox.add(g.now, func() { g.core.Disconnect(c.id) })
-	}
+	})
 }
 
 // dialer keeps a device's connection to one gateway.
@@ -64,19 +71,32 @@ func (d *deviceProcess) getActiveConnection() *connection {
 	return c
 }
 
-// serveConnections dials the gateways in order and reads their messages. It reports whether the
-// device's selector was called.
-func (d *deviceProcess) serveConnections() (hasRun bool) {
+func (item dialer) hasInput() bool {
+	return item.connection != nil && (len(item.connection.received) > 0 || item.connection.isClosed)
+}
+
+func (d *deviceProcess) hasInput() bool { return slices.ContainsFunc(d.dialers[:], dialer.hasInput) }
+
+func (d *deviceProcess) isDialing() bool {
+	return slices.ContainsFunc(d.dialers[:], func(item dialer) bool { return item.connection == nil })
+}
+
+// dialGateways dials the gateways in order, and reports whether the device has a new connection.
+func (d *deviceProcess) dialGateways() (hasConnected bool) {
 	for index := range d.dialers {
-		switch item := &d.dialers[index]; {
-		case item.connection == nil:
-			hasRun = d.dialIfDue(item, d.gateways[index]) || hasRun
-		case len(item.connection.received) > 0 || item.connection.isClosed:
-			d.receive(item)
-			hasRun = true
+		if item := &d.dialers[index]; item.connection == nil && d.dialIfDue(item, d.gateways[index]) {
+			hasConnected = true
 		}
 	}
-	return hasRun
+	return hasConnected
+}
+
+func (d *deviceProcess) receiveMessages() {
+	for index := range d.dialers {
+		if d.dialers[index].hasInput() {
+			d.receive(&d.dialers[index])
+		}
+	}
 }
 
 // dialIfDue succeeds once the gateway runs, as a handshake does.
@@ -84,7 +104,7 @@ func (d *deviceProcess) dialIfDue(item *dialer, g *gatewayProcess) bool {
 	if !g.isScheduled() || item.failedAt > 0 && d.now-item.failedAt < d.selector.GetDialDelay(d.getNow(), item.jitter) {
 		return false
 	}
-	item.connection = g.accept(d.name)
+	item.connection = g.accept(d)
 	d.selector.AddConnection(d.getNow(), item.connection)
 	return true
 }
@@ -93,13 +113,14 @@ func (d *deviceProcess) receive(item *dialer) {
 	c, hasFailed := item.connection, false
 	received := c.received
 	c.received = c.received[:0]
-	d.require(decodeMessages(&d.decoder, received, func(message lan.Message) {
+	d.recordFailure(decodeMessages(&d.decoder, received, func(message lan.Message) {
 		hasFailed = hasFailed || d.selector.HandleMessage(d.getNow(), d.getWallMs(), c, message) != nil
 		d.recordMappedRows()
 	}))
 	if hasFailed || c.isClosed {
 		c.close()
-		*item = dialer{failedAt: d.now, jitter: d.random.Float64()}
+		*item = dialer{failedAt: d.now}
+		d.deferAction(func() { item.jitter = d.random.Float64() })
 		d.selector.RemoveConnection(d.getNow(), c)
 	}
 }

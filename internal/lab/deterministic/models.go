@@ -25,22 +25,37 @@ type ModelChange struct {
 var parsedModels modelpool.Pool
 
 // modelCache is the session.ModelCache of a disk.
-type modelCache map[codec.ModelHash]*codec.Model
-
-func (c modelCache) Find(hash codec.ModelHash) (*codec.Model, bool) { return c[hash], false }
-
-func (c modelCache) Add(hash codec.ModelHash, data []byte) {
-	if codec.HashModel(data) == hash {
-		c[hash], _ = parsedModels.Load(hash, func() ([]byte, error) { return data, nil })
-	}
+type modelCache struct {
+	device *deviceProcess
+	// models can belong to all devices, so it changes only between their steps.
+	models   map[codec.ModelHash]*codec.Model
+	isAdding bool
 }
 
-// newModelCache gives each device its own cache under Stress. Otherwise they share one, as in a device host.
-func (s *simulation) newModelCache() modelCache {
-	if s.Stress || len(s.devices) == 0 {
-		return modelCache{}
+func (c *modelCache) Find(hash codec.ModelHash) (model *codec.Model, isLoading bool) {
+	return c.models[hash], c.isAdding
+}
+
+func (c *modelCache) Add(hash codec.ModelHash, data []byte) {
+	c.isAdding = true
+	c.device.deferAction(func() {
+		c.isAdding = false
+		if codec.HashModel(data) == hash {
+			c.models[hash], _ = parsedModels.Load(hash, func() ([]byte, error) { return data, nil })
+		}
+	})
+}
+
+// newModelCache gives each device its own models under Stress. Otherwise they share them, as in a device host.
+func (d *deviceProcess) newModelCache() *modelCache {
+	if d.Stress || len(d.devices) == 0 {
+		return d.newPrivateModelCache()
 	}
-	return s.devices[0].models
+	return &modelCache{device: d, models: d.devices[0].models.models}
+}
+
+func (d *deviceProcess) newPrivateModelCache() *modelCache {
+	return &modelCache{device: d, models: map[codec.ModelHash]*codec.Model{}}
 }
 
 // setModels makes models the replicas' initial models.

@@ -108,6 +108,8 @@ type simulation struct {
 	conditions       linkemu.Conditions
 	outage           truth.OutageMeter
 	timers           queue[func()]
+	// wakeTimes holds, by device index, a time before which the device has no work.
+	wakeTimes []time.Duration
 	// dueDevices holds the devices that run in the current step.
 	dueDevices []*deviceProcess
 	// divergenceCount counts the predictors that were corrupted on devices.
@@ -169,6 +171,7 @@ func (s *simulation) createProcesses() {
 
 func (s *simulation) runWorkload(ctx context.Context) (Result, error) {
 	s.start = (s.now + 2*time.Second).Truncate(time.Second)
+	clear(s.wakeTimes)
 	duration := s.Scenario.DurationS.Duration()
 	s.createClients(duration)
 	s.scheduleEvents()
