@@ -24,6 +24,7 @@ import (
 	"twinsync.example/twinsync/internal/lab/linkemu"
 	"twinsync.example/twinsync/internal/lab/workload"
 	"twinsync.example/twinsync/internal/ops/runfile"
+	"twinsync.example/twinsync/internal/schema"
 )
 
 // DefaultSite is the name of the simulated site, unless Options.Site is set.
@@ -56,6 +57,8 @@ type Cluster struct {
 	lockFile *os.File
 	ports    portSet
 	nodes    []*node
+	// schemaHashes holds the hash of each device's channel list.
+	schemaHashes []schema.Hash
 	// fail ends the context that Start returned.
 	fail context.CancelCauseFunc
 
@@ -112,6 +115,13 @@ func (c *Cluster) prepare() (err error) {
 	}
 	if c.Workload, err = workload.Open(options.Workload); err != nil {
 		return err
+	}
+	for _, device := range c.Workload.Devices {
+		channels, err := schema.New(device.Channels)
+		if err != nil {
+			return err
+		}
+		c.schemaHashes = append(c.schemaHashes, channels.Hash)
 	}
 	c.scenario = options.AdjustScenario(c.Workload)
 	if err := c.scenario.Link.Validate(); err != nil {

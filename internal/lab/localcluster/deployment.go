@@ -49,12 +49,14 @@ type deployment struct {
 	// replicas holds each twin's address on the site's side of the link.
 	replicas         []config.Endpoint
 	gatewayAddresses []string
+	modelPaths       []string
 	errs             []error
 }
 
 // deploy reserves the addresses and defines every node. Nothing runs yet.
 func (c *Cluster) deploy() error {
 	d := &deployment{Cluster: c}
+	d.modelPaths = d.writeModels()
 	prepareTwins := d.addTwins
 	if c.options.Deployment != "" {
 		prepareTwins = d.findTwins
@@ -137,14 +139,13 @@ func (d *deployment) addTwins() (_ []config.Node, err error) {
 	}
 	var token config.Token
 	token, d.Token = config.NewToken("demo", config.RoleAdmin, nil)
-	modelPaths := d.writeModels()
 	for _, twin := range topology.Nodes {
 		d.addNode(twin.Name, RoleTwin, "twin", config.Twin{
 			Credential:    d.issueCredential(pki.Name{Role: pki.RoleTwin, Node: twin.Name}),
 			DataDirectory: d.getPath(twin.Name),
 			Topology:      topology,
 			Tokens:        []config.Token{token},
-			InitialModels: modelPaths,
+			InitialModels: d.modelPaths,
 			DemoURL:       d.options.ControlURL,
 		})
 	}
@@ -214,6 +215,7 @@ func (d *deployment) addDeviceHosts() {
 		host.deviceIndexes, host.deviceNames = deviceIndexes, nil
 		for _, deviceIndex := range deviceIndexes {
 			host.deviceNames = append(host.deviceNames, d.Workload.Devices[deviceIndex].Name)
+			d.errs = append(d.errs, d.cacheModel(deviceIndex, d.getPath(name)))
 		}
 	}
 }

@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/internal/codec"
+	"twinsync.example/twinsync/internal/edge/modelcache"
 	"twinsync.example/twinsync/internal/schema"
 )
 
@@ -31,37 +33,49 @@ func (c *Cluster) getPathCount() int {
 // first widened. On one thread, writes would then wait for other devices' encoders, as no real device's do.
 func (c *Cluster) usesFullLookAhead() bool { return len(c.options.Models) > 0 && c.getPathCount() == 0 }
 
+func (c *Cluster) getModelPath(data []byte) string {
+	return c.getPath(runDirectory, codec.HashModel(data).String()+".model")
+}
+
 // writeModels returns the twins' initial_models.
 func (d *deployment) writeModels() (paths []string) {
 	for _, data := range d.options.Models {
-		path := d.getPath(runDirectory, codec.HashModel(data).String()+".model")
+		path := d.getModelPath(data)
 		paths, d.errs = append(paths, path), append(d.errs, os.WriteFile(path, data, 0o600))
 	}
 	slices.Sort(paths)
 	return paths
 }
 
+// cacheModel gives a device the model that it would have downloaded before the run, which takes minutes on a slow
+// link. A model from an earlier run in the data directory stays.
+func (c *Cluster) cacheModel(deviceIndex int, hostDirectory string) error {
+	data := c.options.Models[c.schemaHashes[deviceIndex]]
+	if data == nil {
+		return nil
+	}
+	directory := filepath.Join(hostDirectory, c.Workload.Devices[deviceIndex].Name)
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	if err := os.Link(c.getModelPath(data), filepath.Join(directory, modelcache.FileName)); !os.IsExist(err) {
+		return err
+	}
+	return nil
+}
+
 // waitForModels returns once the site has saved Options.Models, and every device has the model of its channel
 // list. That can also be one from an earlier run in the data directory. It sets InitialStatus and IsTrained.
 func (c *Cluster) waitForModels(ctx context.Context) error {
-	schemaHashes := make([]schema.Hash, len(c.Workload.Devices))
-	for index, device := range c.Workload.Devices {
-		channels, err := schema.New(device.Channels)
-		if err != nil {
-			return err
-		}
-		schemaHashes[index] = channels.Hash
-	}
 	return WaitUntil(ctx, readyTimeout+c.scenario.GetDeliveryTimeout(c.options.Models), func() (err error) {
 		if c.InitialStatus, err = c.GetStatus(ctx); err != nil {
 			return err
 		}
-		return c.checkModels(schemaHashes)
+		return c.checkModels()
 	})
 }
 
-// checkModels takes the hash of each device's channel list.
-func (c *Cluster) checkModels(schemaHashes []schema.Hash) error {
+func (c *Cluster) checkModels() error {
 	saved, expected := map[string]*apiv1.ModelStatus{}, map[schema.Hash]string{}
 	for _, model := range c.InitialStatus.GetModels() {
 		saved[model.GetChannelList()] = model
@@ -71,7 +85,7 @@ func (c *Cluster) checkModels(schemaHashes []schema.Hash) error {
 	}
 	devices, err := c.ReadSessions()
 	for index, sessions := range devices {
-		model, hash := saved[fmt.Sprintf("%x", schemaHashes[index])], expected[schemaHashes[index]]
+		model, hash := saved[fmt.Sprintf("%x", c.schemaHashes[index])], expected[c.schemaHashes[index]]
 		isReplaceable := model.GetModel() == "" || model.GetImported()
 		if hash != "" && isReplaceable && model.GetModel() != hash {
 			return fmt.Errorf("the site has not saved model %s", hash)
