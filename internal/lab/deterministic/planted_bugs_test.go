@@ -1,0 +1,67 @@
+package deterministic
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// plantedBug replaces the text correct in file, which is relative to internal/, by planted.
+type plantedBug struct{ file, correct, planted string }
+
+var plantedBugs = map[string]plantedBug{
+	"acknowledge before fsync": {
+		"shore/cluster/storage/disk.go", "w.batch.Commit(pebble.Sync)", "w.batch.Commit(pebble.NoSync)",
+	},
+	"skip the sequence check": {"shore/twin/segment.go", "message.Sequence != target.nextSequence", "false"},
+	"read without the barrier": {
+		"shore/cluster/core/barrier.go", "b.waiting = append(b.waiting, &barrier{",
+		"callback(nil); _ = append(b.waiting, &barrier{",
+	},
+	"leave refused rows untagged": {"edge/session/write.go", "s.markRefused(isFuture)", ""},
+	"keep sessions across epochs": {"shore/machine.go", "m.Demux.DropSessions()", ""},
+	"refill nothing":              {"edge/spool/epoch.go", "s.pending[lane].Add(s.refilledRows)", "_ = lane"},
+	"keep values across epochs":   {"shore/twin/epoch.go", "device.lanes[priority].clearValues()", "_ = priority"},
+	"vote after rollback":         {"shore/cluster/core/replica.go", "r.recovery.becomeAwaitingAnswers()", ""},
+	"keep ages across eras":       {"shore/twin/age.go", "device.clearOrigins()", ""},
+	"keep the mapping across eras": {
+		"edge/session/timeline.go", "h.era, h.interval = heartbeat.Era, clock.Interval{}", "h.era = heartbeat.Era",
+	},
+	"add the stored clock error": {
+		"shore/cluster/clustertime/clock.go", "time.Duration(candidatesMs[0])",
+		"time.Duration(candidatesMs[0]+c.state.ErrorMs)",
+	},
+	"refuse skew only on shore": {
+		"shore/twin/live.go", "clock.IsFuture(timeMs, w.site.timeMs)", "timeMs > w.site.timeMs+100",
+	},
+	"decimate an event": {
+		"edge/session/decimation.go", "l.Channels[column].IsEvent(previous, current, guards)",
+		"l.Channels[column].IsEvent(previous, current, guards) && false",
+	},
+	"leave decimation unannounced": {"shore/twin/bounds.go", "announcer.changeDecimation(previousNewestMs)", ""},
+	"never clear pending rows":     {"shore/twin/history/backlog.go", "run.clearThrough(timeMs, qualities)", ""},
+	"hide pending rows":            {"shore/twin/queries.go", "stream.Pending = device.listPending(name)", ""},
+	"ignore backfill in alarms":    {"shore/twin/alarms.go", "device.alarms.AddHistoricFrame(frame)", ""},
+	"raise a live alarm again": {
+		"shore/twin/alarm/gap.go", "p.gaps[index].sequel == sequelEnded", "p.gaps[index].sequel >= sequelEnded",
+	},
+	"leave estimated times unmarked": {"edge/spool/time_shift.go", ", s.shifts[index].isEstimate", ", false"},
+}
+
+// readSource returns the path and the text of b.file, and asserts that b.correct occurs in it once.
+func (b plantedBug) readSource(t *testing.T) (path, source string) {
+	path = filepath.Join("..", "..", b.file)
+	data, err := os.ReadFile(path)
+	if count := strings.Count(string(data), b.correct); err != nil || count != 1 {
+		t.Fatalf("%s has %d occurrences of %q, expected 1 to replace by %q: %v", path, count, b.correct, b.planted, err)
+	}
+	return path, string(data)
+}
+
+// The search for the bugs takes minutes, so it has a build tag. This keeps the table current between its runs.
+func TestPlantedBugsMatchTheSource(t *testing.T) {
+	for name, bug := range plantedBugs {
+		t.Run(name, func(t *testing.T) { bug.readSource(t) })
+	}
+}
