@@ -132,6 +132,15 @@ func (c *Core) closeConnection(d *device, reason error) {
 	c.output.CloseDevice(d.id)
 }
 
+// answerLinkQuery reports no devices to one whose Hello could be refused, so that it stays where it is served.
+func (c *Core) answerLinkQuery(d *device) {
+	answer := lan.LinkAnswer{LinkUp: c.isLinkUp}
+	if c.deviceByName[d.name] == nil {
+		answer.DeviceCount = uint32(len(c.devices))
+	}
+	d.send(&answer)
+}
+
 // HandleMessage takes a message from a connection. It ignores one from a closed connection.
 func (c *Core) HandleMessage(now time.Duration, id ConnectionID, message lan.Message) {
 	d := c.connections[id]
@@ -139,7 +148,7 @@ func (c *Core) HandleMessage(now time.Duration, id ConnectionID, message lan.Mes
 		return
 	}
 	if _, isQuery := message.(*lan.LinkQuery); isQuery {
-		d.send(&lan.LinkAnswer{LinkUp: c.isLinkUp})
+		c.answerLinkQuery(d)
 		return
 	}
 	d.heardTime = now

@@ -20,6 +20,9 @@ const (
 	// linkSwitchDelay is how long a standby must reach shore while the active gateway does not. It exceeds
 	// the difference between the times at which two gateways notice an outage of both.
 	linkSwitchDelay = 2 * lan.HeartbeatInterval
+	// The standbys are queried at intervals that double within these limits, from each change of the connections.
+	// Heartbeats may come a little early, and at minQueryInterval each brings a query.
+	minQueryInterval, maxQueryInterval = lan.HeartbeatInterval / 2, 10 * time.Second
 	// RefusalDelay follows a refusal or a protocol error.
 	RefusalDelay = time.Second
 	// redialDelay precedes a dial while the device has no gateway. standbyDialDelay precedes the dial of
@@ -47,8 +50,10 @@ type standby struct {
 	linkUpAt time.Duration
 }
 
-// GatewaySelector connects a Sender to a gateway that is alive and reaches shore. Its owner dials every
-// gateway, and after any call of it or of the Sender calls Flush, and Poll at GetDeadline.
+// GatewaySelector connects a Sender to a gateway that is alive and reaches shore. Among those it prefers the one
+// with the most devices, because two gateways that share a link can neither measure it nor keep one order of
+// priorities. Its owner dials every gateway, and after any call of it or of the Sender calls Flush, and Poll at
+// GetDeadline.
 type GatewaySelector struct {
 	sender *Sender
 	// standbys is ordered by age. active is nil while there is no gateway.
@@ -58,11 +63,14 @@ type GatewaySelector struct {
 	heardAt, activateAt time.Duration
 	// timeout was last changed at timeoutSetAt.
 	timeout, timeoutSetAt time.Duration
-	// isActiveCutOff means that the last heartbeat said that the link is down. The standbys are then asked
-	// about theirs, next at queryAt.
-	isActiveCutOff bool
-	queryAt        time.Duration
-	switchCount    uint64
+	// isActiveCutOff and activeDeviceCount are from the last heartbeat, and zero before the first.
+	isActiveCutOff    bool
+	activeDeviceCount uint32
+	// The standbys were last queried at queriedAt, and the connections last changed at changedAt.
+	queriedAt, changedAt time.Duration
+	// mergeAt is the earliest move to a gateway with more devices, which must not undo a failover at once.
+	mergeAt     time.Duration
+	switchCount uint64
 }
 
 // NewGatewaySelector returns a selector without connections.
@@ -94,6 +102,7 @@ func (g *GatewaySelector) IsServed(now time.Duration) bool {
 // AddConnection offers a new connection.
 func (g *GatewaySelector) AddConnection(now time.Duration, connection GatewayConnection) {
 	g.standbys = append(g.standbys, standby{connection: connection})
+	g.changedAt = now
 	g.Poll(now)
 }
 
@@ -112,7 +121,7 @@ func (g *GatewaySelector) HandleMessage(
 	now time.Duration, wallMs int64, connection GatewayConnection, message lan.Message,
 ) error {
 	if answer, isAnswer := message.(*lan.LinkAnswer); isAnswer {
-		g.handleLinkAnswer(now, connection, answer.LinkUp)
+		g.handleLinkAnswer(now, connection, answer)
 		return nil
 	}
 	if connection != g.active {
@@ -120,7 +129,7 @@ func (g *GatewaySelector) HandleMessage(
 	}
 	g.recordHeard(now)
 	if heartbeat, isHeartbeat := message.(*lan.Heartbeat); isHeartbeat {
-		g.handleLinkState(now, heartbeat.LinkUp)
+		g.handleHeartbeat(now, heartbeat)
 	}
 	err := g.sender.Handle(now, wallMs, message)
 	if err != nil {
@@ -129,32 +138,46 @@ func (g *GatewaySelector) HandleMessage(
 	return err
 }
 
-func (g *GatewaySelector) handleLinkState(now time.Duration, isLinkUp bool) {
-	g.isActiveCutOff = !isLinkUp
-	for index := range g.standbys {
-		switch s := &g.standbys[index]; {
-		case isLinkUp:
-			s.isLinkUp = false
-		case now >= g.queryAt:
-			s.connection.Send(lan.Append(nil, &lan.LinkQuery{}))
+func (g *GatewaySelector) setLinkState(isLinkUp bool, deviceCount uint32) {
+	g.isActiveCutOff, g.activeDeviceCount = !isLinkUp, deviceCount
+	if isLinkUp {
+		for index := range g.standbys {
+			g.standbys[index].isLinkUp = false
 		}
-	}
-	if !isLinkUp && now >= g.queryAt {
-		// Heartbeats may come a little early, and each should bring a query.
-		g.queryAt = now + lan.HeartbeatInterval/2
 	}
 }
 
-func (g *GatewaySelector) handleLinkAnswer(now time.Duration, connection GatewayConnection, isLinkUp bool) {
-	index := slices.IndexFunc(g.standbys, func(s standby) bool { return s.connection == connection })
-	if index < 0 || g.active == nil || !g.isActiveCutOff {
+// handleHeartbeat queries the standbys if that is due, so that their answers are as recent as heartbeat.
+func (g *GatewaySelector) handleHeartbeat(now time.Duration, heartbeat *lan.Heartbeat) {
+	g.setLinkState(heartbeat.LinkUp, heartbeat.DeviceCount)
+	interval := minQueryInterval
+	if heartbeat.LinkUp {
+		interval = min(max(g.queriedAt-g.changedAt, minQueryInterval), maxQueryInterval)
+	}
+	if now-g.queriedAt < interval {
 		return
 	}
+	g.queriedAt = now
+	for _, s := range g.standbys {
+		s.connection.Send(lan.Append(nil, &lan.LinkQuery{}))
+	}
+}
+
+func (g *GatewaySelector) handleLinkAnswer(now time.Duration, connection GatewayConnection, answer *lan.LinkAnswer) {
+	index := slices.IndexFunc(g.standbys, func(s standby) bool { return s.connection == connection })
+	if index < 0 || g.active == nil {
+		return
+	}
+	// activeDeviceCount includes this device, so such a standby has more devices than would be left behind.
+	isLarger := g.activeDeviceCount > 0 && answer.DeviceCount >= g.activeDeviceCount
 	switch s := &g.standbys[index]; {
-	case !isLinkUp || !s.isLinkUp:
-		s.isLinkUp, s.linkUpAt = isLinkUp, now
+	case isLarger && answer.LinkUp != g.isActiveCutOff && now >= g.mergeAt:
+		g.activateStandby(now, index, "the standby serves more devices")
+	case !g.isActiveCutOff:
+	case !answer.LinkUp || !s.isLinkUp:
+		s.isLinkUp, s.linkUpAt = answer.LinkUp, now
 	case now-s.linkUpAt >= linkSwitchDelay:
-		g.activateStandby(now, index, "it does not reach shore, and the standby does")
+		g.failOver(now, index, "it does not reach shore, and the standby does")
 	}
 }
 
@@ -193,8 +216,14 @@ func (g *GatewaySelector) Poll(now time.Duration) {
 		g.timeout, g.timeoutSetAt = min(2*(now-g.heardAt), maxHeartbeatTimeout), now
 	default:
 		g.recordHeard(now)
-		g.activateStandby(now, 0, "it is silent")
+		g.failOver(now, 0, "it is silent")
 	}
+}
+
+// failOver leaves a gateway that has failed this device. If the others stay with it, the fault may be lasting.
+func (g *GatewaySelector) failOver(now time.Duration, index int, reason string) {
+	g.mergeAt = now + maxQueryInterval
+	g.activateStandby(now, index, reason)
 }
 
 // activateStandby abandons the active gateway, if there is one, for reason.
@@ -205,7 +234,8 @@ func (g *GatewaySelector) activateStandby(now time.Duration, index int, reason s
 	}
 	g.active, g.heardAt = g.standbys[index].connection, now
 	g.standbys = slices.Delete(g.standbys, index, index+1)
-	g.handleLinkState(now, true)
+	g.changedAt = now
+	g.setLinkState(true, 0)
 	g.sender.Connect(now)
 }
 

@@ -13,6 +13,7 @@ import (
 // fakeGateway sends heartbeats while it is active, and answers queries, unless it is paused.
 type fakeGateway struct {
 	isPaused, isLinkUp, hasInput bool
+	deviceCount                  uint32
 	queryCount                   int
 	abandonReason                string
 }
@@ -42,7 +43,7 @@ func newSelectorFixture(t *testing.T) *selectorFixture {
 	t.Cleanup(func() { _, _ = rows.Close(0), directory.Close() })
 	f := &selectorFixture{
 		GatewaySelector: NewGatewaySelector(New(Options{Name: "wtg1", Spool: rows}, 0, 1), 0),
-		first:           &fakeGateway{isLinkUp: true}, second: &fakeGateway{isLinkUp: true},
+		first:           &fakeGateway{isLinkUp: true, deviceCount: 300}, second: &fakeGateway{isLinkUp: true},
 	}
 	f.AddConnection(0, f.first)
 	f.AddConnection(0, f.second)
@@ -55,10 +56,12 @@ func (f *selectorFixture) run(duration time.Duration) {
 	for end := f.now + duration; f.now < end; f.now += step {
 		for _, g := range []*fakeGateway{f.first, f.second} {
 			if !g.isPaused && f.GetActive() == g && f.now%lan.HeartbeatInterval == 0 {
-				expect.Must(0, f.HandleMessage(f.now, 1, g, &lan.Heartbeat{LinkUp: g.isLinkUp}))
+				heartbeat := lan.Heartbeat{LinkUp: g.isLinkUp, DeviceCount: max(g.deviceCount, 1)}
+				expect.Must(0, f.HandleMessage(f.now, 1, g, &heartbeat))
 			}
 			for ; !g.isPaused && g.queryCount > 0; g.queryCount-- {
-				expect.Must(0, f.HandleMessage(f.now, 1, g, &lan.LinkAnswer{LinkUp: g.isLinkUp}))
+				answer := lan.LinkAnswer{LinkUp: g.isLinkUp, DeviceCount: g.deviceCount}
+				expect.Must(0, f.HandleMessage(f.now, 1, g, &answer))
 			}
 		}
 		f.Poll(f.now)
@@ -85,6 +88,18 @@ func TestGatewayChoice(t *testing.T) {
 			f.run(300 * time.Millisecond)
 			f.second.isLinkUp = false
 		}, false},
+		"the standby has fewer devices": {func(f *selectorFixture) {
+			f.second.deviceCount = 299
+			f.run(maxQueryInterval)
+		}, false},
+		"the standby has as many devices": {func(f *selectorFixture) {
+			f.second.deviceCount = 300
+			f.run(maxQueryInterval)
+		}, true},
+		"the standby has more devices and is cut off": {func(f *selectorFixture) {
+			f.second.deviceCount, f.second.isLinkUp = 500, false
+			f.run(maxQueryInterval)
+		}, false},
 		"only the standby returns from an outage": {func(f *selectorFixture) {
 			f.first.isLinkUp, f.second.isLinkUp = false, false
 			f.run(time.Hour)
@@ -99,4 +114,16 @@ func TestGatewayChoice(t *testing.T) {
 			expect.Equal(t, "the first is abandoned", f.first.abandonReason != "", test.expectsSwitch)
 		})
 	}
+}
+
+func TestFailoverIsNotUndoneAtOnce(t *testing.T) {
+	f := newSelectorFixture(t)
+	f.first.isPaused = true
+	f.run(time.Second)
+	f.first.isPaused = false
+	f.AddConnection(f.now, f.first)
+	f.run(maxQueryInterval - time.Second)
+	expect.Equal(t, "the second gateway is active", f.GetActive() == f.second, true)
+	f.run(maxQueryInterval)
+	expect.Equal(t, "the first gateway is active", f.GetActive() == f.first, true)
 }

@@ -52,7 +52,9 @@ type Heartbeat struct {
 	// LinkUp is false while nothing is being saved on shore.
 	LinkUp        bool
 	LeasesAllowed bool
-	Allocations   [schema.PriorityCount]Allocation
+	// DeviceCount counts the active connections, this one included.
+	DeviceCount uint32
+	Allocations [schema.PriorityCount]Allocation
 	// BackfillCredit is cumulative over the connection: the device sends a backfill frame only
 	// while the backfill payload bytes that it has sent on this connection are below it.
 	BackfillCredit uint64
@@ -64,6 +66,7 @@ func (m *Heartbeat) appendBody(dst []byte) []byte {
 	dst = binary.AppendUvarint(dst, uint64(m.UncertaintyMs))
 	dst = binary.LittleEndian.AppendUint32(dst, uint32(m.Era))
 	dst = wire.AppendBool(wire.AppendBool(dst, m.LinkUp), m.LeasesAllowed)
+	dst = binary.AppendUvarint(dst, uint64(m.DeviceCount))
 	for _, allocation := range m.Allocations {
 		dst = append(allocation.append(dst), byte(allocation.Reason))
 		dst = binary.AppendUvarint(dst, uint64(allocation.Decision))
@@ -81,6 +84,7 @@ func (m *Heartbeat) readBody(reader *wire.Reader) {
 	m.ClusterTimeLowerMs, m.UncertaintyMs = int64(reader.ReadUvarintMax(clock.MaxClusterTimeMs)), reader.ReadUvarint32()
 	m.Era = clock.Era(reader.ReadUint32())
 	m.LinkUp, m.LeasesAllowed = reader.ReadBool(), reader.ReadBool()
+	m.DeviceCount = reader.ReadUvarint32()
 	for lane := range m.Allocations {
 		m.Allocations[lane] = Allocation{
 			Step:            readStep(reader),

@@ -39,6 +39,7 @@ func listMessages() []Message {
 		&Status{BackfillPending: 1, SpoolLost: 2, TimestampsRefused: 3},
 		&Heartbeat{
 			ClusterTimeLowerMs: 1_800_000_000_000, UncertaintyMs: 620, LinkUp: true, BackfillCredit: 4000,
+			DeviceCount: 600,
 			Allocations: [3]Allocation{2: {
 				Step: Step{Level: 4, Shed: true}, Reason: schema.ReasonOverload, Decision: 65535,
 				MaxInterval: 9 * time.Second, WaitsForRequest: true, RequestedSpan: 4 * time.Second,

@@ -1,9 +1,13 @@
 package lan
 
-import "twinsync.example/twinsync/internal/base/wire"
+import (
+	"encoding/binary"
 
-// LinkQuery asks a gateway whether it reaches shore. It is the only message that a device sends on a
-// standby connection, while its active gateway does not reach shore.
+	"twinsync.example/twinsync/internal/base/wire"
+)
+
+// LinkQuery asks a gateway whether it reaches shore, and how many devices it serves. It is the only message
+// that a device sends on a standby connection.
 type LinkQuery struct{}
 
 func (*LinkQuery) appendBody(dst []byte) []byte { return append(dst, kindLinkQuery) }
@@ -13,10 +17,14 @@ func (*LinkQuery) readBody(*wire.Reader) {}
 // LinkAnswer answers a LinkQuery.
 type LinkAnswer struct {
 	LinkUp bool
+	// DeviceCount is that of a Heartbeat, or 0 if another connection holds the device's name at this gateway.
+	DeviceCount uint32
 }
 
 func (m *LinkAnswer) appendBody(dst []byte) []byte {
-	return wire.AppendBool(append(dst, kindLinkAnswer), m.LinkUp)
+	return binary.AppendUvarint(wire.AppendBool(append(dst, kindLinkAnswer), m.LinkUp), uint64(m.DeviceCount))
 }
 
-func (m *LinkAnswer) readBody(reader *wire.Reader) { m.LinkUp = reader.ReadBool() }
+func (m *LinkAnswer) readBody(reader *wire.Reader) {
+	m.LinkUp, m.DeviceCount = reader.ReadBool(), reader.ReadUvarint32()
+}
