@@ -49,6 +49,10 @@ func (d *Disk) createFile() (uint64, vfs.File, error) {
 	if err != nil {
 		return 0, nil, err
 	}
+	if file.Fd() == vfs.InvalidFd {
+		// A file in memory has no writeback, and each of its syncs copies all of it.
+		return fileID, file, nil
+	}
 	return fileID, vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writebackBytes}), nil
 }
 
