@@ -131,9 +131,14 @@ func (g *testGateway) serve(stream net.Conn) {
 	reader := lan.NewReader(stream)
 	for message, err := reader.Read(); err == nil; message, err = reader.Read() {
 		g.site.runLocked(func() {
-			if g.refusal != "" {
+			_, isQuery := message.(*lan.LinkQuery)
+			switch {
+			case g.refusal != "":
 				send(&lan.Refuse{Reason: g.refusal})
-			} else if !g.isPaused {
+			case g.isPaused:
+			case isQuery:
+				send(&lan.LinkAnswer{LinkUp: true})
+			default:
 				if reply := expect.Must(connection.Handle(message)); reply != nil {
 					send(reply)
 				}
