@@ -106,6 +106,8 @@ type Decoder struct {
 	// frozen replaces lane in a segment of version 1.
 	frozen *v1.Decoder
 	err    error
+	// isAudited is no part of the state.
+	isAudited bool
 }
 
 // NewDecoder returns a Decoder that expects the keyframe of the segment with this identity.
@@ -182,6 +184,7 @@ func (d *Decoder) decodeBody(body []byte, out *schema.RowTable) (schema.Paramete
 	}
 	w := workspaces.Get().(*workspace)
 	defer workspaces.Put(w)
+	d.isAudited = d.isAudited || d.unauditedCount >= AuditRowCount
 	d.coder.StartDecoding(body)
 	d.codeFrame(w, schema.Parameters{}, nil, attachment)
 	d.coder.FinishDecoding()
@@ -206,6 +209,9 @@ func (d *Decoder) CorrectionCount() uint64 {
 	}
 	return d.correctionCount
 }
+
+// IsAudited reports whether the checksum of a frame that d has decoded covered the whole state.
+func (d *Decoder) IsAudited() bool { return d.isAudited }
 
 // InjectDivergence corrupts the state of a segment of this Version, for fault tests. Real faults are
 // independent, so it differs from the Encoder's: one on each end must not cancel out.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"twinsync.example/twinsync/internal/gateway/allocator"
 	"twinsync.example/twinsync/internal/link"
 	"twinsync.example/twinsync/internal/link/send"
 	"twinsync.example/twinsync/internal/protocol"
@@ -15,6 +16,9 @@ import (
 
 // maxSegmentCount limits the open segments of one connection.
 const maxSegmentCount = 256
+
+// sharingBackoff keeps a device that diverges again and again from delaying the others, and shore, each time.
+const sharingBackoff = 10 * time.Minute
 
 // linkClasses maps a lan.Class, and so a schema.Priority, to its queue.
 var linkClasses = [lan.ClassCount]link.Class{
@@ -41,6 +45,8 @@ type device struct {
 	// heartbeatDue keeps its phase through extra heartbeats, so that the devices stay spread out.
 	heardTime, heartbeatDue time.Duration
 	heartbeat               lan.Heartbeat
+	// sharingStartTime is when the device's frames may share checksums again after a rejection.
+	sharingStartTime time.Duration
 }
 
 type segment struct {
@@ -96,7 +102,11 @@ func (d *device) handleFrame(now time.Duration, frame *lan.Frame) error {
 		return fmt.Errorf("segment %d: frame has sequence %d and class %d; expected %d and %d",
 			frame.Segment, frame.Sequence, frame.Class, expected, item.class)
 	}
-	if err := item.flow.Write(now, frame.Payload); err != nil {
+	write := item.flow.Write
+	if d.sharesChecksum(now, frame.Class) {
+		write = item.flow.WriteShared
+	}
+	if err := write(now, frame.Payload); err != nil {
 		return fmt.Errorf("segment %d: %w", frame.Segment, err)
 	}
 	if frame.Class < schema.PriorityCount {
@@ -109,6 +119,12 @@ func (d *device) handleFrame(now time.Duration, frame *lan.Frame) error {
 		d.core.backfillMeter.recordFrame(frame, item.channelCount)
 	}
 	return nil
+}
+
+// sharesChecksum reports whether a frame of class is worth the risk of waiting for other devices.
+func (d *device) sharesChecksum(now time.Duration, class lan.Class) bool {
+	return class < schema.PriorityCount && now >= d.sharingStartTime &&
+		d.core.allocation.Schedules[class].Interval >= allocator.MinSharingInterval
 }
 
 // openSegment binds a flow under the certificate's name, so a device cannot write as another.
@@ -139,6 +155,7 @@ func (d *device) closeSegments() {
 
 // HandleRejection implements send.FlowHandler. The flow discards frames until the device closes it.
 func (d *device) HandleRejection(flow *send.Flow) {
+	d.sharingStartTime = d.heardTime + sharingBackoff
 	for _, item := range d.segments {
 		if item.flow == flow {
 			d.send(&lan.Reject{Segment: item.number})

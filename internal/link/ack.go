@@ -3,6 +3,7 @@ package link
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"twinsync.example/twinsync/internal/base/clock"
@@ -48,10 +49,15 @@ type Ack struct {
 	// whose payloads are saved unless a rejection up to that serial says otherwise.
 	FeedSerials [FeedCount]uint64
 	Committed   [ClassCount]rangeset.Set
+	// Refused holds the blocks whose shared chunks could not be verified, until they are applied in their full form.
+	Refused [ClassCount]rangeset.Set
 }
 
-// flagHasEra is the highest bit of the flags byte. The bits of listFlags start at the lowest.
-const flagHasEra = 1 << 7
+// These are the highest bits of the flags byte. The bits of listFlags start at the lowest.
+const (
+	flagHasRefused = 1 << 6
+	flagHasEra     = 1 << 7
+)
 
 func (a *Ack) listFlags() []*bool {
 	return []*bool{&a.Replica.Ready, &a.Replica.Leader, &a.AcceptsShortHeader, &a.IsSessionDropped}
@@ -61,7 +67,7 @@ func (a *Ack) listDurations() []*time.Duration {
 	return []*time.Duration{&a.ReceiveTime, &a.AckDelay, &a.ApplyDelay}
 }
 
-// Encode returns the datagram. To fit BasePacketSize it leaves out the highest committed ranges, which
+// Encode returns the datagram. To fit BasePacketSize it leaves out the highest ranges of blocks, which
 // a later acknowledgement reports once the holes below them are repaired.
 func (a Ack) Encode() []byte {
 	for {
@@ -71,8 +77,10 @@ func (a Ack) Encode() []byte {
 		}
 		longest := &a.Committed[0]
 		for class := range a.Committed {
-			if len(a.Committed[class]) > len(*longest) {
-				longest = &a.Committed[class]
+			for _, set := range []*rangeset.Set{&a.Committed[class], &a.Refused[class]} {
+				if len(*set) > len(*longest) {
+					longest = set
+				}
 			}
 		}
 		if len(*longest) > 1 {
@@ -87,6 +95,9 @@ func (a *Ack) append(dst []byte) []byte {
 	var flags byte
 	if a.Replica.Era != 0 {
 		flags = flagHasEra
+	}
+	if slices.ContainsFunc(a.Refused[:], func(set rangeset.Set) bool { return len(set) > 0 }) {
+		flags |= flagHasRefused
 	}
 	for bit, flag := range a.listFlags() {
 		if *flag {
@@ -107,6 +118,11 @@ func (a *Ack) append(dst []byte) []byte {
 	}
 	for _, serial := range a.FeedSerials {
 		dst = binary.AppendUvarint(dst, serial)
+	}
+	if flags&flagHasRefused != 0 {
+		for _, set := range a.Refused {
+			dst = AppendRangeSet(dst, set)
+		}
 	}
 	return dst
 }
@@ -137,6 +153,11 @@ func ParseAck(data []byte) (*Ack, error) {
 	}
 	for kind := range a.FeedSerials {
 		a.FeedSerials[kind] = reader.ReadUvarintMax(MaxNumber)
+	}
+	if flags&flagHasRefused != 0 {
+		for class := range a.Refused {
+			a.Refused[class] = ReadRangeSet(reader)
+		}
 	}
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("parse acknowledgement: %w", err)

@@ -23,7 +23,9 @@ type Chunk struct {
 	Index uint64
 	// IsFragment means that the flow's next chunk continues the message.
 	IsFragment bool
-	Payload    []byte
+	// IsShared means that Payload is a frame without its checksum, and that Index is not sent; see Sharing.
+	IsShared bool
+	Payload  []byte
 }
 
 // Block is the unit of repair and of commitment. A chunk is in exactly one block and the Demux
@@ -35,6 +37,8 @@ type Block struct {
 	IndexWidth int
 	// Chunks is ordered by handle and holds at most one fragment.
 	Chunks []Chunk
+	// Sharing is nil unless a chunk is shared.
+	Sharing *Sharing
 }
 
 // The parameters of the two numbers that a table has once.
@@ -114,6 +118,7 @@ func (b *Block) Append(dst []byte) []byte {
 	if fragmentPosition >= 0 {
 		table.writeBits(uint32(fragmentPosition), bits.Len(uint(len(b.Chunks)-1)))
 	}
+	b.writeSharing(&table)
 	gaps, runLengths := listHandleRuns(b.Chunks)
 	gapParameter, _ := chooseParameter(gaps)
 	runParameter, _ := chooseParameter(runLengths)
@@ -127,7 +132,9 @@ func (b *Block) Append(dst []byte) []byte {
 	table.writeBits(uint32(code.parameter), parameterWidth)
 	table.writeNumber(code.base, baseParameter)
 	for position, item := range b.Chunks {
-		table.writeBits(uint32(item.Index), b.IndexWidth)
+		if !item.IsShared {
+			table.writeBits(uint32(item.Index), b.IndexWidth)
+		}
 		table.writeNumber(distances[position], code.parameter)
 	}
 	dst = table.finish()
@@ -153,6 +160,7 @@ func readBlock(first byte, reader *wire.Reader) Block {
 		}
 		b.Chunks[position].IsFragment = true
 	}
+	b.readSharing(table)
 	readHandles(table, b.Chunks)
 	code := lengthCode{
 		isCentered: table.readBits(1) == 1, parameter: int(table.readBits(parameterWidth)),
@@ -160,7 +168,10 @@ func readBlock(first byte, reader *wire.Reader) Block {
 	}
 	lengths := make([]int, len(b.Chunks))
 	for position := range b.Chunks {
-		b.Chunks[position].Index, lengths[position] = uint64(table.readBits(b.IndexWidth)), code.readLength(table)
+		if !b.Chunks[position].IsShared {
+			b.Chunks[position].Index = uint64(table.readBits(b.IndexWidth))
+		}
+		lengths[position] = code.readLength(table)
 	}
 	for position, length := range lengths {
 		b.Chunks[position].Payload = reader.ReadRaw(length)

@@ -32,6 +32,16 @@ func TestBlockRoundTrip(t *testing.T) {
 		if position := rapid.IntRange(-1, len(b.Chunks)-1).Draw(t, "fragment"); position >= 0 {
 			b.Chunks[position].IsFragment = true
 		}
+		for position := range b.Chunks {
+			if item := &b.Chunks[position]; !item.IsFragment && rapid.Bool().Draw(t, "is shared") {
+				item.IsShared, item.Index = true, 0
+				width := rapid.IntRange(0, MaxIndexSumWidth).Draw(t, "index sum width")
+				b.Sharing = &Sharing{
+					Checksum: rapid.Uint16().Draw(t, "checksum"),
+					IndexSum: rapid.Uint64Max(1<<width-1).Draw(t, "index sum"), IndexSumWidth: width,
+				}
+			}
+		}
 		if parsed, err := ParseBody(b.Append(nil)); err != nil || len(parsed.Blocks) != 1 ||
 			!reflect.DeepEqual(parsed.Blocks[0].Block, b) {
 			t.Fatalf("parseBlocks() = %+v, %v; expected %+v", parsed, err, b)
@@ -54,7 +64,7 @@ func TestGoldenPacket(t *testing.T) {
 		Class: High, Number: 300, IndexWidth: 2,
 		Chunks: []Chunk{{Handle: 3, Index: 5, Payload: []byte("ab")}, {Handle: 9, Index: 2, Payload: []byte("c")}},
 	}
-	const expected = "02341221ac0244b0045202616263"
+	const expected = "02341221ac02846009a404616263"
 	if actual := hex.EncodeToString(b.Append(PacketHeader{Number: 0x1234}.Append(nil))); actual != expected {
 		t.Errorf("packet is %s, expected %s", actual, expected)
 	}

@@ -43,6 +43,8 @@ const (
 	BasePacketSize = BaseMTU - PacketOverhead
 	// MaxPacketSize limits a packet.
 	MaxPacketSize = MaxMTU - PacketOverhead
+	// MaxBlockSize limits a block in slices. Repeated with a checksum and an index per chunk, it can exceed a packet.
+	MaxBlockSize = 5 * MaxPacketSize
 	// MinFragmentSize is the least that a chunk holds unless it ends its message.
 	MinFragmentSize = 256
 )

@@ -48,6 +48,8 @@ type fixture struct {
 	streams      map[protocol.SegmentID]*stream
 	open         []*stream
 	restartCount int
+	// These count the frames that verifyFrames has accepted, and its refusals.
+	sharedFrameCount, refusalCount int
 }
 
 func newFixture(t *testing.T, conditions linkemu.Conditions, seed uint64) *fixture {
@@ -57,6 +59,7 @@ func newFixture(t *testing.T, conditions linkemu.Conditions, seed uint64) *fixtu
 	})
 	f.sender.SetDeviceCount(1)
 	f.shore = linksim.NewShore(conditions, seed, f.deliver)
+	f.shore.VerifyFrames = f.verifyFrames
 	f.shore.AddGateway(f)
 	return f
 }
@@ -103,7 +106,7 @@ func (f *fixture) openStream(class link.Class) *stream {
 func (f *fixture) write(s *stream, size int) {
 	payload := f.drawBytes(size)
 	s.payloads = append(s.payloads, payload)
-	if err := s.flow.Write(f.now, payload); err != nil {
+	if err := s.flow.WriteShared(f.now, payload); err != nil {
 		f.t.Fatal(err)
 	}
 }
@@ -211,6 +214,9 @@ func TestP3PayloadsAreSavedInOrderThroughRandomFaults(t *testing.T) {
 		f.shore.SetConditions(f.now, conditions)
 		f.run(30 * time.Second)
 		f.expectSaved()
+		if f.sharedFrameCount == 0 {
+			t.Errorf("seed %d: no frame shared a checksum", seed)
+		}
 	}
 }
 

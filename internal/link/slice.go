@@ -9,8 +9,8 @@ import (
 // MaxSliceHeaderSize is the most that a Slice adds to its data.
 const MaxSliceHeaderSize = 2 + binary.MaxVarintLen64 + 3*2
 
-// Slice holds consecutive bytes of an encoded block. A block cannot be formed again, so one that no
-// longer fits the path's MTU is sent in slices, which the Receiver joins.
+// Slice holds consecutive bytes of an encoded block. A block cannot be formed again, so one that
+// exceeds the path's MTU is sent in slices, which the Receiver joins.
 type Slice struct {
 	Class  Class
 	Number uint64
@@ -29,7 +29,7 @@ func (s *Slice) Append(dst []byte) []byte {
 func readSlice(reader *wire.Reader) Slice {
 	s := Slice{
 		Class: Class(reader.ReadUvarintMax(uint64(ClassCount - 1))), Number: reader.ReadUvarintMax(MaxNumber),
-		BlockSize: int(reader.ReadUvarintMax(MaxPacketSize)),
+		BlockSize: int(reader.ReadUvarintMax(MaxBlockSize)),
 	}
 	s.Offset = int(reader.ReadUvarintMax(uint64(s.BlockSize)))
 	s.Data = reader.ReadRaw(int(reader.ReadUvarintMax(uint64(s.BlockSize - s.Offset))))

@@ -67,21 +67,18 @@ func (m *Machine) Apply(entry cluster.Entry) error {
 		Era:        entry.Era,
 		Epoch:      protocol.Epoch(entry.Epoch.ID),
 		IsRollback: entry.Epoch.IsRollback,
-		Messages:   m.messages[:0],
 	}
 	if input.IsRollback && input.Epoch != m.Twin.GetEpoch() {
 		m.logger.Warn("starting a new epoch; devices will send again what it lacks", "epoch", input.Epoch.String(),
 			"index", entry.Index)
 		m.Demux.DropSessions()
 	}
+	var linkCommands [][]byte
 	for _, command := range entry.Commands {
 		reader := wire.NewReader(command)
 		switch kind := reader.ReadUint8(); kind {
 		case kindLink:
-			var err error
-			if input.Messages, err = m.Demux.Apply(input.Messages, entry.TimeMs, reader.ReadRest()); err != nil {
-				m.logger.Warn("skipped malformed link data", "index", entry.Index, "error", err)
-			}
+			linkCommands = append(linkCommands, reader.ReadRest())
 		case kindTwin:
 			input.Commands = append(input.Commands, reader.ReadRest())
 		case kindModel:
@@ -93,7 +90,17 @@ func (m *Machine) Apply(entry cluster.Entry) error {
 			return fmt.Errorf("entry %d has a command of kind %d, which this build does not support", entry.Index, kind)
 		}
 	}
-	input.Gateways, m.messages = m.Demux.TakeStatuses(), input.Messages
+	input.ReadLink = func(verify protocol.FrameVerifier) ([]protocol.Message, []protocol.GatewayStatus) {
+		m.Demux.SetFrameVerifier(verify)
+		m.messages = m.messages[:0]
+		for _, command := range linkCommands {
+			var err error
+			if m.messages, err = m.Demux.Apply(m.messages, entry.TimeMs, command); err != nil {
+				m.logger.Warn("skipped malformed link data", "index", entry.Index, "error", err)
+			}
+		}
+		return m.messages, m.Demux.TakeStatuses()
+	}
 	output, err := m.Twin.Apply(input)
 	if err != nil {
 		return err

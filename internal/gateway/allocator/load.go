@@ -11,6 +11,10 @@ import (
 // reportTimeout is the age from which a report counts as no demand, because its device has stopped.
 const reportTimeout = 2 * lan.IdleReportInterval
 
+// MinSharingInterval is the shortest frame interval at which a block's frames share a checksum. With shorter ones the
+// link has room, and each loss would delay many blocks.
+const MinSharingInterval = 250 * time.Millisecond
+
 // typicalLossRate is assumed on a link that has shown less, because its next loss may still come.
 const typicalLossRate = 0.01
 
@@ -104,7 +108,11 @@ func (p *plan) getLevelCost(lane *Lane, level uint8) lan.LevelCost {
 
 // getOverheadRate returns the bytes per second of a lane's frames that do not depend on their rows.
 func (p *plan) getOverheadRate(lane *Lane, interval float64) float64 {
-	return (lane.Report.FrameOverhead + p.input.ChunkOverhead) * getFrameRate(lane, interval)
+	size := lane.Report.FrameOverhead + p.input.ChunkOverhead
+	if interval >= MinSharingInterval.Seconds() {
+		size = max(size-p.input.SharedSize, 0)
+	}
+	return size * getFrameRate(lane, interval)
 }
 
 // getFrameRate returns a lane's frames per second. A frame holds the whole rows that fit the interval, at least one.

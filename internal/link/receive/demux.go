@@ -56,6 +56,7 @@ type Demux struct {
 	refused    []link.Identity
 	view       atomic.Pointer[demuxView]
 	findObject ObjectSource
+	verify     protocol.FrameVerifier
 }
 
 // demuxView is the immutable state that Receivers acknowledge.
@@ -71,6 +72,7 @@ type sessionView struct {
 	deviceCount  uint64
 	capacityKbps uint64
 	applied      [link.ClassCount]rangeset.Set
+	refused      [link.ClassCount]rangeset.Set
 	feeds        [link.FeedCount]feed
 }
 
@@ -87,6 +89,9 @@ type ObjectSource func(name string) (object []byte, found bool)
 
 // SetObjectSource sets what gateways can download with send.Sender.FetchObject. Call it before any Receiver runs.
 func (d *Demux) SetObjectSource(source ObjectSource) { d.findObject = source }
+
+// SetFrameVerifier sets what Apply asks about a block's shared chunks. Without one, all such blocks are refused.
+func (d *Demux) SetFrameVerifier(verify protocol.FrameVerifier) { d.verify = verify }
 
 // Apply applies a command from Receiver.HandleDatagram at cluster time timeMs and appends the
 // messages that are now in order to dst. Their payloads may alias command. Applying a command
@@ -113,7 +118,7 @@ func (d *Demux) Apply(dst []protocol.Message, timeMs int64, command []byte) ([]p
 	session.heardMs, session.view = timeMs, nil
 	delivery := delivery{demux: d, session: session, version: version, messages: dst}
 	for _, item := range body.Blocks {
-		delivery.applyBlock(item.Block)
+		delivery.applyBlock(item)
 	}
 	return delivery.messages, delivery.err
 }

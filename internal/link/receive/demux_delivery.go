@@ -22,18 +22,29 @@ type delivery struct {
 	err error
 }
 
-func (d *delivery) applyBlock(b link.Block) {
+func (d *delivery) applyBlock(b link.EncodedBlock) {
 	applied := &d.session.applied[b.Class]
 	if first := applied.GetFirstMissing(); b.Number >= first+link.BlockWindow {
 		d.err = cmp.Or(d.err,
 			fmt.Errorf("block %d is more than %d after the first missing block %d", b.Number, link.BlockWindow, first))
 		return
 	}
-	if !applied.AddIndex(b.Number) {
+	_, isDeferred := d.session.findDeferredBlock(b.Class, b.Number)
+	switch {
+	case applied.Contains(b.Number):
+		return
+	case b.Sharing == nil:
+		d.applyChunks(b.Class, b.IndexWidth, b.Chunks...)
+	case isDeferred || d.session.refused[b.Class].Contains(b.Number) || !d.applySharedBlock(b):
 		return
 	}
-	for _, item := range b.Chunks {
-		id := link.FlowID{Class: b.Class, Handle: item.Handle}
+	d.session.markApplied(b.Class, b.Number)
+	d.retryDeferredBlocks(b.Class, b.Number)
+}
+
+func (d *delivery) applyChunks(class link.Class, indexWidth int, chunks ...link.Chunk) {
+	for _, item := range chunks {
+		id := link.FlowID{Class: class, Handle: item.Handle}
 		flow := d.session.flows[id]
 		if flow == nil {
 			flow = &demuxFlow{}
@@ -42,7 +53,7 @@ func (d *delivery) applyBlock(b link.Block) {
 		if flow.isRejected {
 			continue
 		}
-		item.Index = link.ExpandNumber(item.Index, b.IndexWidth, flow.nextIndex)
+		item.Index = link.ExpandNumber(item.Index, indexWidth, flow.nextIndex)
 		if err := d.applyChunk(id, flow, item); err != nil {
 			d.err = cmp.Or(d.err, fmt.Errorf("flow %d of class %d: %w", id.Handle, id.Class, err))
 			d.session.rejectFlow(id, flow)

@@ -21,8 +21,11 @@ type demuxSession struct {
 	serial  uint32
 	heardMs int64
 	applied [link.ClassCount]rangeset.Set
-	flows   map[link.FlowID]*demuxFlow
-	feeds   [link.FeedCount]feed
+	// refused and deferred hold the blocks with shared chunks that are not applied. deferred is ordered by number.
+	refused  [link.ClassCount]rangeset.Set
+	deferred [link.ClassCount][]link.EncodedBlock
+	flows    map[link.FlowID]*demuxFlow
+	feeds    [link.FeedCount]feed
 	// isBroken makes Publish drop a session whose reports were rejected. Its Sender then starts again.
 	isBroken bool
 	// capacityKbps is that of the Sender's last status, or 0 if it had no devices. Only acknowledgements
@@ -78,7 +81,7 @@ func (s *demuxSession) getView() *sessionView {
 			feeds: s.feeds,
 		}
 		for class, set := range s.applied {
-			s.view.applied[class] = slices.Clone(set)
+			s.view.applied[class], s.view.refused[class] = slices.Clone(set), slices.Clone(s.refused[class])
 		}
 	}
 	return s.view

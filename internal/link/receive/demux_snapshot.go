@@ -59,6 +59,12 @@ func (s *demuxSession) append(dst []byte) []byte {
 			dst = wire.AppendBytes(item.Flow.Append(binary.AppendUvarint(dst, item.Serial)), item.Payload)
 		}
 	}
+	for class, blocks := range s.deferred {
+		dst = binary.AppendUvarint(link.AppendRangeSet(dst, s.refused[class]), uint64(len(blocks)))
+		for _, b := range blocks {
+			dst = wire.AppendBytes(dst, b.Data)
+		}
+	}
 	return dst
 }
 
@@ -86,9 +92,18 @@ func readDemuxSession(reader *wire.Reader, version uint8) *demuxSession {
 			s.indexControlFlow(id.Handle, flow)
 		}
 	}
-	if version != outboxVersion {
-		for kind := range s.feeds {
-			s.readFeed(reader, kind)
+	if version == outboxVersion {
+		return s
+	}
+	for kind := range s.feeds {
+		s.readFeed(reader, kind)
+	}
+	for class := range s.refused {
+		s.refused[class] = link.ReadRangeSet(reader)
+		for range reader.ReadUvarintMax(maxDeferredBlockCount) {
+			if !s.deferBlock(reader.ReadBytes()) {
+				reader.Fail(fmt.Errorf("a deferred block of class %d is malformed", class))
+			}
 		}
 	}
 	return s

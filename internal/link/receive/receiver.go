@@ -86,7 +86,10 @@ func (r *Receiver) HandleDatagram(now time.Duration, packet []byte, demux *Demux
 			command = header.Identity.Append(append(make([]byte, 0, len(packet)+32), commandVersion))
 		}
 		command = append(command, item.Data...)
-		r.applyTimer.startIfIdle(now, item.Class, item.Number)
+		// A block with shared chunks can wait for the link, which is no delay of the replicas.
+		if item.Sharing == nil {
+			r.applyTimer.startIfIdle(now, item.Class, item.Number)
+		}
 	}
 	r.hasOriginal = r.hasOriginal || command != nil || len(body.Blocks) == 0
 	return command, nil
@@ -188,6 +191,7 @@ func (r *Receiver) buildAck(now time.Duration, view *demuxView, state link.Repli
 		AcceptsShortHeader: r.identity.SessionID != 0,
 		IsSessionDropped:   view.hasDropped(r.identity),
 		Committed:          session.applied,
+		Refused:            session.refused,
 		Received:           r.received,
 		ReceiveTime:        r.receiveTime,
 		AckDelay:           now - r.receiveTime,

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"twinsync.example/twinsync/internal/codec"
 	"twinsync.example/twinsync/internal/link"
 	"twinsync.example/twinsync/internal/protocol"
 )
@@ -28,6 +29,8 @@ type Flow struct {
 	// writtenCount and savedCount count messages, the binding included.
 	writtenCount, savedCount uint64
 	unsavedBytes             int
+	// queuedCount counts the messages that are not wholly in blocks. It has no meaning once isStopped.
+	queuedCount int
 	// unsaved holds the chunks that are in blocks, from the one with index savedIndex.
 	unsaved    []sentChunk
 	savedIndex uint64
@@ -45,7 +48,15 @@ type sentChunk struct {
 }
 
 // Write queues a copy of the segment's next payload. It fails if the flow holds too much unsaved data.
-func (f *Flow) Write(now time.Duration, payload []byte) error {
+func (f *Flow) Write(now time.Duration, payload []byte) error { return f.write(now, payload, false) }
+
+// WriteShared is Write for a codec frame whose checksum may be combined with those of its block. It can then wait
+// for the repair of another flow's previous frame.
+func (f *Flow) WriteShared(now time.Duration, frame []byte) error {
+	return f.write(now, frame, len(frame) >= codec.ChecksumSize && f.canShare())
+}
+
+func (f *Flow) write(now time.Duration, payload []byte, isShared bool) error {
 	switch {
 	case len(payload) > protocol.MaxPayloadSize:
 		return fmt.Errorf("payload of %d bytes exceeds the limit of %d", len(payload), protocol.MaxPayloadSize)
@@ -55,15 +66,20 @@ func (f *Flow) Write(now time.Duration, payload []byte) error {
 	case f.queue.queuedBytes > maxQueuedBytes:
 		return fmt.Errorf("the queue of class %d exceeds %d bytes", f.queue.class, maxQueuedBytes)
 	}
-	f.enqueue(now, bytes.Clone(payload))
+	f.enqueueMessage(queuedMessage{flow: f, payload: bytes.Clone(payload), queueTime: now, isShared: isShared})
 	return nil
 }
 
 func (f *Flow) enqueue(now time.Duration, payload []byte) {
+	f.enqueueMessage(queuedMessage{flow: f, payload: payload, queueTime: now})
+}
+
+func (f *Flow) enqueueMessage(message queuedMessage) {
 	f.writtenCount++
 	if !f.isStopped {
-		f.unsavedBytes += len(payload)
-		f.queue.pushMessage(queuedMessage{f, payload, now})
+		f.unsavedBytes += len(message.payload)
+		f.queuedCount++
+		f.queue.pushMessage(message)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/base/rangeset"
+	"twinsync.example/twinsync/internal/codec"
 	"twinsync.example/twinsync/internal/link"
 )
 
@@ -16,8 +17,10 @@ const (
 	maxQueuedBytes = 64 << 20
 	// ChunkOverhead is the typical size of a chunk's entry in its block's table.
 	ChunkOverhead = 1
+	// SharedSize is what a frame saves by sharing its checksum.
+	SharedSize = codec.ChecksumSize
 	// blockOverhead is the typical size of a block's header.
-	blockOverhead = 8
+	blockOverhead = 10
 )
 
 type queuedMessage struct {
@@ -25,6 +28,16 @@ type queuedMessage struct {
 	// payload is the part that is not yet in a block.
 	payload   []byte
 	queueTime time.Duration
+	// isShared means that the payload is a whole frame that is to be sent without its checksum.
+	isShared bool
+}
+
+// getSize returns what the message is expected to add to a block.
+func (m *queuedMessage) getSize() int {
+	if m.isShared {
+		return len(m.payload) - SharedSize + ChunkOverhead
+	}
+	return len(m.payload) + ChunkOverhead
 }
 
 // classQueue holds a Sender's flows, unsent messages and uncommitted blocks of one class.
@@ -36,7 +49,7 @@ type classQueue struct {
 	closedHandles, freeHandles []uint16
 
 	messages []queuedMessage
-	// queuedBytes includes ChunkOverhead per message.
+	// queuedBytes is the sum of the messages' getSize.
 	queuedBytes     int
 	hasStoppedFlows bool
 
@@ -50,6 +63,8 @@ type sentBlock struct {
 	number uint64
 	data   []byte
 	flows  []*Flow
+	// fullForm is the block with each frame's own checksum, while data has shared chunks.
+	fullForm *link.Block
 	// slice and whole are set for a slice, whose flows are those of whole.
 	slice *link.Slice
 	whole *sentBlock
@@ -73,7 +88,7 @@ func (q *classQueue) addFlow(handler FlowHandler) (*Flow, error) {
 
 func (q *classQueue) pushMessage(message queuedMessage) {
 	q.messages = append(q.messages, message)
-	q.queuedBytes += len(message.payload) + ChunkOverhead
+	q.queuedBytes += message.getSize()
 }
 
 func (q *classQueue) dropStoppedMessages() {
@@ -83,7 +98,7 @@ func (q *classQueue) dropStoppedMessages() {
 	q.hasStoppedFlows = false
 	q.messages = slices.DeleteFunc(q.messages, func(message queuedMessage) bool {
 		if message.flow.isStopped {
-			q.queuedBytes -= len(message.payload) + ChunkOverhead
+			q.queuedBytes -= message.getSize()
 		}
 		return message.flow.isStopped
 	})
@@ -112,11 +127,12 @@ func (q *classQueue) formBlock(maxBytes int) *sentBlock {
 		if len(chunks) == 0 {
 			return nil
 		}
-		data := q.encodeBlock(chunks)
-		if len(data) <= maxBytes {
-			return q.addBlock(chunks, data)
+		sent := q.encodeBlock(chunks)
+		if len(sent.data) <= maxBytes {
+			q.addBlock(sent, chunks)
+			return sent
 		}
-		budget -= len(data) - maxBytes
+		budget -= len(sent.data) - maxBytes
 	}
 }
 
@@ -125,15 +141,14 @@ func (q *classQueue) selectChunks(budget int) []link.Chunk {
 	var chunks []link.Chunk
 	for _, message := range q.messages {
 		item := link.Chunk{Handle: message.flow.handle, Payload: message.payload}
-		budget -= ChunkOverhead
-		if len(item.Payload) > budget {
-			if budget >= link.MinFragmentSize {
-				item.Payload, item.IsFragment = item.Payload[:budget], true
+		if message.getSize() > budget {
+			if size := budget - ChunkOverhead; size >= link.MinFragmentSize {
+				item.Payload, item.IsFragment = item.Payload[:size], true
 				chunks = append(chunks, item)
 			}
 			break
 		}
-		budget -= len(item.Payload)
+		budget, item.IsShared = budget-message.getSize(), message.isShared
 		chunks = append(chunks, item)
 	}
 	return chunks
@@ -141,7 +156,7 @@ func (q *classQueue) selectChunks(budget int) []link.Chunk {
 
 // encodeBlock numbers the chunks and encodes them with the narrowest index that is unambiguous:
 // the Demux has delivered at least each flow's chunks below savedIndex.
-func (q *classQueue) encodeBlock(chunks []link.Chunk) []byte {
+func (q *classQueue) encodeBlock(chunks []link.Chunk) *sentBlock {
 	b := link.Block{Class: q.class, Number: q.nextNumber, Chunks: slices.Clone(chunks)}
 	slices.SortStableFunc(b.Chunks, func(a, b link.Chunk) int { return cmp.Compare(a.Handle, b.Handle) })
 	for position := range b.Chunks {
@@ -157,27 +172,30 @@ func (q *classQueue) encodeBlock(chunks []link.Chunk) []byte {
 		panic(fmt.Sprintf("link: index width %d exceeds %d despite the limits of Flow.Write", b.IndexWidth,
 			link.MaxIndexWidth))
 	}
-	return b.Append(nil)
+	if shared, ok := q.shareChecksums(&b); ok {
+		return &sentBlock{number: b.Number, data: shared.Append(nil), fullForm: &b}
+	}
+	return &sentBlock{number: b.Number, data: b.Append(nil)}
 }
 
-func (q *classQueue) addBlock(chunks []link.Chunk, data []byte) *sentBlock {
-	sent := &sentBlock{number: q.nextNumber, data: data, flows: make([]*Flow, len(chunks))}
-	sent.isUrgent = q.class <= link.High
+func (q *classQueue) addBlock(sent *sentBlock, chunks []link.Chunk) {
+	sent.flows, sent.isUrgent = make([]*Flow, len(chunks)), q.class <= link.High
 	for position, item := range chunks {
 		flow := q.flows[item.Handle]
 		sent.flows[position] = flow
 		flow.unsaved = append(flow.unsaved, sentChunk{sent, len(item.Payload), item.IsFragment})
-		q.queuedBytes -= len(item.Payload)
+		message := &q.messages[0]
+		q.queuedBytes -= message.getSize()
 		if item.IsFragment {
-			q.messages[0].payload = q.messages[0].payload[len(item.Payload):]
+			message.payload, message.isShared = message.payload[len(item.Payload):], false
+			q.queuedBytes += message.getSize()
 		} else {
-			q.messages[0] = queuedMessage{}
-			q.messages, q.queuedBytes = q.messages[1:], q.queuedBytes-ChunkOverhead
+			flow.queuedCount--
+			*message, q.messages = queuedMessage{}, q.messages[1:]
 		}
 	}
 	q.blocks = append(q.blocks, sent)
 	q.nextNumber++
-	return sent
 }
 
 // emptyIfObsolete replaces a block whose flows have all stopped by an empty one with its number.
@@ -185,12 +203,14 @@ func (q *classQueue) addBlock(chunks []link.Chunk, data []byte) *sentBlock {
 func (q *classQueue) emptyIfObsolete(sent *sentBlock) {
 	if !slices.ContainsFunc(cmp.Or(sent.whole, sent).flows, func(flow *Flow) bool { return !flow.isStopped }) {
 		sent.data, sent.slice = (&link.Block{Class: q.class, Number: sent.number}).Append(nil), nil
+		sent.fullForm = nil
 	}
 }
 
 // sliceBlock replaces blocks[index], which exceeds maxBytes, by slices that do not. Each is repaired by itself.
 func (q *classQueue) sliceBlock(index, maxBytes int) {
 	sent := q.blocks[index]
+	sent.useFullForm()
 	whole := sent.slice
 	if whole == nil {
 		whole = &link.Slice{Class: q.class, Number: sent.number, BlockSize: len(sent.data), Data: sent.data}
@@ -228,4 +248,5 @@ func (b *sentBlock) markCommitted() {
 		flow.advance()
 	}
 	b.data, b.flows = nil, nil
+	b.fullForm = nil
 }

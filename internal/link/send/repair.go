@@ -29,6 +29,8 @@ const (
 	phaseInFlight
 	// phaseHeld waits for holder to commit it.
 	phaseHeld
+	// phaseRefused means that shore needs the block's full form, whatever becomes of the packets in flight.
+	phaseRefused
 )
 
 // repairState decides when an uncommitted block is sent again.
@@ -36,6 +38,8 @@ type repairState struct {
 	phase repairPhase
 	// isUrgent marks a Control or High block, which cannot wait for proof of its loss.
 	isUrgent, isSlice bool
+	// hasFailed means that the block was lost or refused.
+	hasFailed bool
 	// deadline is when a High block must be saved.
 	deadline time.Duration
 	// sendTime is that of the first transmission or the latest retransmission.
@@ -75,15 +79,23 @@ func (r *repairState) recordPacket() {
 // recordArrival takes the acknowledgement of a packet with the block.
 func (r *repairState) recordArrival(now time.Duration, holder *path) {
 	r.inFlightCount--
-	r.phase = phaseHeld
-	r.holder, r.holdTime = holder, now
+	if r.phase != phaseRefused {
+		r.phase = phaseHeld
+		r.holder, r.holdTime = holder, now
+	}
+}
+
+// recordRefusal takes the report that shore could not verify the block's shared chunks.
+func (r *repairState) recordRefusal() {
+	r.phase, r.holder = phaseRefused, nil
+	r.hasFailed = true
 }
 
 // recordLoss takes the loss of a packet with the block.
 func (r *repairState) recordLoss() {
 	r.inFlightCount--
 	if r.phase == phaseInFlight && r.inFlightCount == 0 {
-		r.phase = phaseLost
+		r.phase, r.hasFailed = phaseLost, true
 	}
 }
 
@@ -91,7 +103,7 @@ func (r *repairState) recordLoss() {
 // for an urgent block, has gone unacknowledged for too long.
 func (r *repairState) needsRetransmission(now time.Duration, primary *path) bool {
 	switch {
-	case r.phase == phaseLost:
+	case r.phase == phaseLost || r.phase == phaseRefused:
 		return true
 	case r.phase == phaseInFlight:
 		return r.isUrgent && now-r.sendTime > primary.getMaxRoundTrip()+urgentMargin

@@ -232,6 +232,10 @@ func (s *Sender) addRetransmissions(now time.Duration, packet *packetBuilder) {
 			if !sent.needsRetransmission(now, s.primary) {
 				continue
 			}
+			if sent.phase == phaseHeld {
+				// Shore may have deferred the block for a predecessor that was emptied.
+				sent.useFullForm()
+			}
 			queue.emptyIfObsolete(sent)
 			if len(packet.blocks) == 0 && len(sent.data) > packet.getFreeBytes() {
 				queue.sliceBlock(index, packet.getFreeBytes())

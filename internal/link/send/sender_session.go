@@ -91,6 +91,7 @@ func (s *senderSession) applyAck(message *link.Ack) {
 	pending := pendingCommit{rejectionSerial: message.FeedSerials[link.Rejections]}
 	for class, queue := range s.queues {
 		pending.blocks = queue.takeCommitted(pending.blocks, message.Committed[class])
+		queue.repeatRefused(message.Refused[class])
 	}
 	if len(pending.blocks) > 0 {
 		s.pendingCommits = append(s.pendingCommits, pending)

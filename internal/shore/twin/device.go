@@ -54,6 +54,8 @@ type deviceState struct {
 	// queue holds the indexes of the entry's frames that are not applied yet.
 	queue     []int
 	isTouched bool
+	// sharedGroup is the last Site.sharedGroupCount at which a frame of the device shared a checksum.
+	sharedGroup uint64
 	// deletedBeforeMs is the horizon at which this process last deleted the device's history.
 	deletedBeforeMs int64
 }

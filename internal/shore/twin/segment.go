@@ -37,6 +37,8 @@ type segment struct {
 	models []codec.ModelHash
 	// getCapturedState is set from a snapshot until the decoder next changes; see captureDecoder.
 	getCapturedState func() []byte
+	// verified is the next frame if decoder has decoded it ahead of its message, within one log entry.
+	verified *sharedFrame
 }
 
 // worker applies the frames of one device at a time.
@@ -224,6 +226,9 @@ func (w *worker) retireSegments(device *deviceState, started *segment) {
 func (w *worker) decodeFrame(
 	device *deviceState, target *segment, payload []byte, spanID history.SpanID,
 ) (schema.Parameters, error) {
+	if target.verified != nil {
+		return w.takeVerifiedFrame(device, target, spanID)
+	}
 	_, frame, err := target.span.SplitPayload(payload)
 	if err != nil {
 		return schema.Parameters{}, errors.Join(history.ErrFrameInvalid, err)

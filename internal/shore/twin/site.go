@@ -2,8 +2,8 @@
 // frames into live values, announcements and history. docs/storage.md describes its state.
 //
 // Apply has four stages. It routes messages to devices and handles control messages, in order.
-// It decodes in parallel by device. It gathers the results in message order, so that they do
-// not depend on the parallelism. Last, it publishes them to readers.
+// It decodes in parallel by device, and earlier if frames share a checksum. It gathers the results in message
+// order, so that they do not depend on the parallelism. Last, it publishes them to readers.
 package twin
 
 import (
@@ -98,8 +98,10 @@ type Site struct {
 	// err is the Store failure that left the state incomplete.
 	err          error
 	localRepairs uint64
-	workers      []*worker
-	entry        entry
+	// sharedGroupCount counts the groups of frames with a shared checksum that this process was asked to verify.
+	sharedGroupCount uint64
+	workers          []*worker
+	entry            entry
 
 	// viewMutex guards what live readers see. Apply holds it only to publish.
 	viewMutex sync.RWMutex
@@ -116,7 +118,7 @@ type entry struct {
 	hasRemoval bool
 	// outcomes has one element per message.
 	outcomes []outcome
-	// touched holds the devices with frames or a new channel list, and workBytes their cost.
+	// touched holds the devices with frames or a new channel list, and workBytes the cost of their queues.
 	touched                     []*deviceState
 	workBytes                   int
 	newDevices, replacedDevices []*Device
@@ -165,14 +167,10 @@ func (s *Site) Apply(input Input) (Output, error) {
 	}
 	s.startEntry(input)
 	defer s.resetEntry()
-	for index := range input.Messages {
-		s.routeMessage(index)
+	if input.ReadLink != nil {
+		input.Messages, input.Gateways = input.ReadLink(s.verifyFrames)
 	}
-	// A worker that rebuilds a decoder sees only the Store and its own writes.
-	s.err = s.workers[0].writer.Commit()
-	if s.err != nil {
-		return Output{}, s.err
-	}
+	s.routeMessages(input.Messages)
 	s.applyQueues()
 	s.advanceAlarms()
 	s.applyGatewayReports(input.Gateways)
@@ -202,16 +200,11 @@ func (s *Site) Apply(input Input) (Output, error) {
 // startEntry advances the clocks and does the work that they make due.
 func (s *Site) startEntry(input Input) {
 	s.entry.Input = input
-	s.entry.outcomes = append(s.entry.outcomes, make([]outcome, len(input.Messages))...)
 	previousUptimeMs := s.uptimeMs
 	s.uptimeMs += min(max(input.TimeMs-s.timeMs, 0), maxUptimeStepMs)
 	s.index, s.timeMs = input.Index, max(s.timeMs, input.TimeMs)
 	s.startEpoch(&input)
 	s.startEra(input.Era)
-	if len(input.Messages) > 0 {
-		s.trafficMs += min(s.uptimeMs-s.lastTrafficUptimeMs, maxTrafficStepMs)
-		s.lastTrafficUptimeMs = s.uptimeMs
-	}
 	if s.uptimeMs/sweepIntervalMs == previousUptimeMs/sweepIntervalMs {
 		return
 	}
@@ -222,6 +215,26 @@ func (s *Site) startEntry(input Input) {
 	s.results.expire(s.timeMs)
 	s.retention.advance(s.uptimeMs, s.timeMs, s.retentionMs)
 	s.expireModels()
+}
+
+// routeMessages routes those of messages, the entry's so far, that are not routed yet.
+func (s *Site) routeMessages(messages []protocol.Message) {
+	s.entry.Messages = messages
+	if len(messages) > 0 {
+		s.trafficMs += min(s.uptimeMs-s.lastTrafficUptimeMs, maxTrafficStepMs)
+		s.lastTrafficUptimeMs = s.uptimeMs
+	}
+	for index := len(s.entry.outcomes); index < len(messages); index++ {
+		s.entry.outcomes = append(s.entry.outcomes, outcome{})
+		s.routeMessage(index)
+	}
+}
+
+// commitWriters separates two stages: a worker that rebuilds a decoder sees only the Store and its own writes.
+func (s *Site) commitWriters() {
+	for _, w := range s.workers {
+		w.err = cmp.Or(w.err, w.writer.Commit())
+	}
 }
 
 // resetEntry keeps the entry's storage but no reference to its data.
@@ -242,7 +255,9 @@ func (s *Site) markTouched(device *deviceState) {
 
 // applyQueues applies the queued frames of all devices.
 func (s *Site) applyQueues() {
+	s.commitWriters()
 	touched, workBytes := s.entry.touched, s.entry.workBytes
+	s.entry.workBytes = 0
 	taskCount := min(len(touched), 1+tasksPerWorker*workBytes/s.workerBytes)
 	s.runParallel(taskCount, 1+workBytes/s.workerBytes, func(w *worker, index int) {
 		devices := touched[index*len(touched)/taskCount : (index+1)*len(touched)/taskCount]

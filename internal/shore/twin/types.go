@@ -28,6 +28,9 @@ type Input struct {
 	ModelCommands [][]byte
 	// Gateways holds the reports that arrived in this entry, not those of earlier entries.
 	Gateways []protocol.GatewayStatus
+	// ReadLink, unless it is nil, supplies Messages and Gateways during Apply. What the link delivers depends on
+	// whether frames that share a checksum pass verify, which only the Site can tell.
+	ReadLink func(verify protocol.FrameVerifier) ([]protocol.Message, []protocol.GatewayStatus)
 }
 
 // Output is what the link must send to the site. It is identical on all replicas.
