@@ -194,6 +194,9 @@ func sendMixedSegment(t failer, seed uint64, frameCount int) *segment {
 		p := schema.Parameters{
 			Level: uint8(frame / 40 % 3), Decision: uint16(frame / 40), ClockErrorMs: uint32(300 + frame/25),
 		}
+		if frame%17 == 0 {
+			p.Skip = schema.Skip(frame % 3)
+		}
 		if frame%50 > 30 {
 			p.Overrides = []schema.Override{{Channel: 0, Guards: []float64{-3, 0}}, {Channel: 2, LeaseBound: 0.125}}
 		}

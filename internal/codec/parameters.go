@@ -47,8 +47,15 @@ func (l *lane) codeParameters(p schema.Parameters) {
 	current := &model.current
 	hasNewAllocation := c.CodeFlag(&model.hasNewAllocation, p.Level != current.Level ||
 		p.Decimated != current.Decimated || p.Shed != current.Shed || p.Reason != current.Reason ||
-		p.Decision != current.Decision)
+		p.Decision != current.Decision || p.Skip != schema.SkipNone)
+	current.Skip = schema.SkipNone
 	if hasNewAllocation {
+		if c.CodeRawBit(p.Skip != schema.SkipNone) {
+			current.Skip = schema.SkipShedding
+			if c.CodeRawBit(p.Skip == schema.SkipInterruption) {
+				current.Skip = schema.SkipInterruption
+			}
+		}
 		current.Level = uint8(codeLimited(c, "level", int64(p.Level), schema.MaxLevel, levelBits))
 		current.Decimated = c.CodeRawBit(p.Decimated)
 		current.Shed = c.CodeRawBit(p.Shed)
@@ -58,6 +65,7 @@ func (l *lane) codeParameters(p schema.Parameters) {
 	}
 	current.ClockErrorMs = uint32(c.CodeChange(&model.clockError, int64(current.ClockErrorMs), int64(p.ClockErrorMs)))
 	l.checksum.Add(uint64(current.ClockErrorMs)<<32 | uint64(current.Decision)<<16 | uint64(current.Reason)<<8 |
+		uint64(current.Skip)<<4 |
 		uint64(numeric.ToInt(current.Shed)<<7|numeric.ToInt(current.Decimated)<<6) | uint64(current.Level))
 	hasNewOverrides := model.overrides.Code(c, &l.checksum, &current.Overrides, p.Overrides, len(l.channels),
 		l.codeOverride)

@@ -15,6 +15,18 @@ const (
 	ReasonCount
 )
 
+// Skip states why samples before those of a live frame can be missing, apart from decimation.
+type Skip uint8
+
+// If both causes apply, the greater one is stated.
+const (
+	SkipNone Skip = iota
+	// SkipShedding means that the lane was shed, which an earlier frame has stated.
+	SkipShedding
+	// SkipInterruption means that the device started, did not reach shore, gave up a segment or refused a timestamp.
+	SkipInterruption
+)
+
 // MaxGuardCount limits the guard thresholds of one channel.
 const MaxGuardCount = 8
 
@@ -37,6 +49,9 @@ type Parameters struct {
 	Decimated bool
 	// Shed means that the lane sends no live rows after this frame until a frame clears it.
 	Shed bool
+	// Skip holds for this frame alone. Unless it is SkipNone, any samples between a sample of the frame and its
+	// channel's previous live one are left to backfill, events included, and backfill repeats the frame's rows.
+	Skip Skip
 	// Reason and Decision identify the gateway decision that set Level, Decimated and Shed.
 	Reason   Reason
 	Decision uint16

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"math"
 	"time"
 
 	"twinsync.example/twinsync/internal/base/rangeset"
@@ -43,11 +44,28 @@ func (s *Sender) findBackfill(now time.Duration) (*lane, rangeset.Range) {
 		if g := l.backfill.segment; now < l.backfill.retryAt || g != nil && g.unsavedBytes > maxUnsavedBytes/2 {
 			continue
 		}
-		if rows, found := s.spool.GetPending(l.priority).FindFirstOutside(l.inFlight); found {
+		if rows, found := s.spool.GetPending(l.priority).FindFirstOutside(l.inFlight); found &&
+			rows.Start < l.getFirstUnsavedLiveIndex() {
 			return l, rows
 		}
 	}
 	return nil, rangeset.Range{}
+}
+
+// getFirstUnsavedLiveIndex returns the spool index of the oldest row in an unsaved live frame or in the buffer.
+// Backfill does not pass it, so shore may take a backfilled sample to follow all earlier ones of its channel.
+func (l *lane) getFirstUnsavedLiveIndex() uint64 {
+	if l.live != nil {
+		for index := range l.live.unsaved {
+			if rows := l.live.unsaved[index].rows; rows.Count() > 0 {
+				return rows.Start
+			}
+		}
+	}
+	if l.buffer.spoolRows.Count() > 0 {
+		return l.buffer.spoolRows.Start
+	}
+	return math.MaxUint64
 }
 
 // HasBackfill reports whether SendBackfill has work to do.

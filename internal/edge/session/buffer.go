@@ -19,6 +19,8 @@ type rowInfo struct {
 	// endIndex follows the row's index in the spool. It is 0 for the samples that a lane resumes with.
 	endIndex uint64
 	activity activity
+	// skip states why samples before those of the row are in no live frame.
+	skip schema.Skip
 }
 
 // rowBuffer holds a lane's rows until the gateway requests them.
@@ -92,6 +94,7 @@ func (b *rowBuffer) getPrefix(rowCount int) prefix {
 		result.rowInfo = rowInfo{
 			writtenAt: max(result.writtenAt, info.writtenAt), leadMs: max(result.leadMs, info.leadMs),
 			endIndex: max(result.endIndex, info.endIndex), activity: result.activity.add(info.activity, 1),
+			skip: max(result.skip, info.skip),
 		}
 	}
 	if rowCount < len(b.infos) {
@@ -112,11 +115,14 @@ func (b *rowBuffer) removePrefix(removed *prefix) {
 	b.spoolRows.Start, b.activity = removed.spoolRows.End, b.activity.add(removed.activity, -1)
 }
 
-// removeEmptyRows removes the rows whose samples are all Absent.
+// removeEmptyRows removes the rows whose samples are all Absent. A later row can hold the first sample after a
+// skip then, so all later rows state it.
 func (b *rowBuffer) removeEmptyRows() {
-	keptCount := 0
+	keptCount, skip := 0, schema.SkipNone
 	b.activity = activity{}
 	for row, info := range b.infos {
+		skip = max(skip, info.skip)
+		info.skip = skip
 		qualities, values := b.Row(row)
 		if slices.Max(qualities) == schema.Absent {
 			continue

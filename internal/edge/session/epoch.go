@@ -22,6 +22,7 @@ func (s *Sender) changeEpoch(now time.Duration, directive *protocol.Directive) e
 	for priority := range s.lanes {
 		// The new epoch has no live values, so each lane resumes with all of its latest samples.
 		s.lanes[priority].savedEnd = 0
+		s.lanes[priority].markUnsentSamples()
 	}
 	s.startIncarnation()
 	s.updateOverrides(now)

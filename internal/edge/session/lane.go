@@ -32,6 +32,10 @@ type lane struct {
 	isLive bool
 	latest []latestSample
 	buffer rowBuffer
+	// skip is what the samples that the lane resumes with will state.
+	skip schema.Skip
+	// hasUnsentSample marks the channels whose next live sample follows one that the lane cannot resume with.
+	hasUnsentSample []bool
 	// requestedSpan is that of the gateway's unanswered request, or 0.
 	requestedSpan time.Duration
 	// sentAt is when the newest row in a live frame was written, and sentValues holds each channel's last sample in
@@ -79,6 +83,7 @@ func newLane(now time.Duration, priority schema.Priority, channels schema.Lane, 
 	l := lane{
 		Lane: channels, priority: priority, claimedEnd: endIndex, cost: newCostEstimator(now, channels.Channels),
 		latest: make([]latestSample, width), sentValues: make([]schema.QualifiedValue, width),
+		skip: schema.SkipInterruption, hasUnsentSample: make([]bool, width),
 	}
 	for index := range l.Channels {
 		for channel := &l.Channels[index]; channel.BoundAt(l.topLevel) < channel.MaxBound; {
@@ -97,10 +102,18 @@ func (l *lane) getStep() lan.Step {
 }
 
 // suspend leaves the buffered rows and all further rows to backfill, until resume.
-func (l *lane) suspend() {
+func (l *lane) suspend(cause schema.Skip) {
+	l.skip = max(l.skip, cause, l.buffer.getPrefix(l.buffer.getRowCount()).skip)
 	l.inFlight.Remove(l.buffer.spoolRows)
 	l.buffer.clear(len(l.Channels))
 	l.isLive = false
+}
+
+// markUnsentSamples makes each channel's next live sample state a skip.
+func (l *lane) markUnsentSamples() {
+	for channel := range l.hasUnsentSample {
+		l.hasUnsentSample[channel] = true
+	}
 }
 
 // resume buffers each channel's latest sample, unless a live frame has it, so that a slow
@@ -108,8 +121,12 @@ func (l *lane) suspend() {
 func (s *Sender) resume(now time.Duration, l *lane) {
 	var channels []int
 	for channel, sample := range l.latest {
-		if sample.quality != schema.Absent && sample.index >= l.sentEnd && sample.timeMs > s.getAsOfFloorMs() {
+		switch {
+		case sample.quality == schema.Absent || sample.index < l.sentEnd:
+		case sample.timeMs > s.getAsOfFloorMs():
 			channels = append(channels, channel)
+		default:
+			l.hasUnsentSample[channel] = true
 		}
 	}
 	slices.SortStableFunc(channels, func(a, b int) int { return cmp.Compare(l.latest[a].timeMs, l.latest[b].timeMs) })
@@ -118,13 +135,14 @@ func (s *Sender) resume(now time.Duration, l *lane) {
 		sample := &l.latest[channel]
 		if count := buffer.getRowCount(); count == 0 || buffer.Times[count-1] != sample.timeMs {
 			buffer.AppendRow(sample.timeMs)
-			buffer.describeRow(rowInfo{writtenAt: now})
+			buffer.describeRow(rowInfo{writtenAt: now, skip: l.skip})
 		}
 		last := buffer.getRowCount() - 1
 		qualities, values := buffer.Row(last)
 		qualities[channel], values[channel] = sample.quality, sample.value
 		buffer.infos[last].leadMs = max(buffer.infos[last].leadMs, sample.leadMs)
 	}
+	l.skip = schema.SkipNone
 	// The lane is due at once, but not overdue.
 	l.isLive, l.sentAt = true, now-l.allocation.MaxInterval
 	s.isReportDue = true
@@ -182,6 +200,7 @@ func (s *Sender) sendLiveFrame(now time.Duration, l *lane, step lan.Step, rowCou
 		parameters.Reason, parameters.Decision = l.allocation.Reason, l.allocation.Decision
 	}
 	rows := l.buffer.getPrefix(rowCount)
+	parameters.Skip = rows.skip
 	if rowCount > 0 {
 		l.hasSentRow = true
 		s.reportError(s.spool.RecordLiveTime(slices.Max(rows.Times)))
@@ -200,7 +219,7 @@ func (s *Sender) sendLiveFrame(now time.Duration, l *lane, step lan.Step, rowCou
 		l.sentEnd = l.claimedEnd
 	}
 	frame.rows, frame.sentEnd = rows.spoolRows, l.sentEnd
-	frame.isNominal = step.Level == 0 && !step.Decimated && rows.isComplete
+	frame.isNominal = step.Level == 0 && !step.Decimated && rows.isComplete && rows.skip == schema.SkipNone
 	s.sendFrame(now, l.live, frame)
 	return len(frame.Payload)
 }
@@ -213,13 +232,13 @@ func (s *Sender) updateLane(now time.Duration, l *lane) {
 	}
 	if !s.isReady {
 		if l.isLive && (now-s.readyUntil >= holdTime || l.buffer.isFull()) {
-			l.suspend()
+			l.suspend(schema.SkipInterruption)
 			s.counters.InterruptionCount++
 		}
 		return
 	}
 	if l.allocation.Shed && l.isLive {
-		l.suspend()
+		l.suspend(schema.SkipShedding)
 	} else if !l.allocation.Shed && !l.isLive {
 		s.resume(now, l)
 	}
@@ -251,7 +270,7 @@ func (l *lane) needsAnnouncement() bool {
 
 // abandonLive gives up a lane's live segment. The lane resumes with a keyframe.
 func (s *Sender) abandonLive(l *lane) {
-	l.suspend()
+	l.suspend(schema.SkipInterruption)
 	s.closeSegment(l, &l.live)
 	l.sentEnd, l.hasSentRow = l.savedEnd, false
 }

@@ -50,6 +50,7 @@ func (s *Sender) updateMapping(now time.Duration, wallMs int64, heartbeat *lan.H
 func (s *Sender) startTimestampScope() {
 	s.reportError(s.spool.StartTimestampScope())
 	for priority := range s.lanes {
+		s.lanes[priority].markUnsentSamples()
 		for channel, sample := range s.lanes[priority].latest {
 			s.lanes[priority].latest[channel] = latestSample{timeMs: sample.timeMs}
 		}

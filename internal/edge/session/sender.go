@@ -124,6 +124,9 @@ func New(options Options, now time.Duration, wallMs int64) *Sender {
 	s.discardedLiveMs = s.spool.GetNewestLiveMs()
 	for priority := range s.lanes {
 		s.lanes[priority] = newLane(now, schema.Priority(priority), current.Lanes[priority], s.firstIndex)
+		if s.spool.Identity().BootCount > 1 {
+			s.lanes[priority].markUnsentSamples()
+		}
 	}
 	return s
 }

@@ -151,7 +151,7 @@ func (s *Sender) addToLane(now time.Duration, l *lane, sample latestSample, isFu
 	var qualities []schema.Quality
 	var values []schema.Value
 	var row activity
-	isSampled := false
+	isSampled, skip := false, schema.SkipNone
 	for laneIndex, channel := range l.Indexes {
 		sample.quality, sample.value = s.row.Qualities[channel], s.row.Values[channel]
 		if sample.quality == schema.Absent {
@@ -161,6 +161,7 @@ func (s *Sender) addToLane(now time.Duration, l *lane, sample latestSample, isFu
 		s.counters.ReadingCount++
 		if !l.latest[laneIndex].isSupersededAt(sample.timeMs, isFuture) {
 			isRefused = true
+			l.hasUnsentSample[laneIndex] = l.hasUnsentSample[laneIndex] || isFuture
 			continue
 		}
 		if previous := l.latest[laneIndex].getValue(); previous.Quality != schema.Absent &&
@@ -169,8 +170,11 @@ func (s *Sender) addToLane(now time.Duration, l *lane, sample latestSample, isFu
 		}
 		l.latest[laneIndex] = sample
 		if !s.row.Provisional && sample.timeMs <= s.getAsOfFloorMs() {
-			isRefused = true
+			isRefused, l.hasUnsentSample[laneIndex] = true, true
 			continue
+		}
+		if l.hasUnsentSample[laneIndex] {
+			l.hasUnsentSample[laneIndex], skip = false, schema.SkipInterruption
 		}
 		l.cost.measureSample(&row, laneIndex, sample.quality, sample.value)
 		if l.isLive {
@@ -183,6 +187,9 @@ func (s *Sender) addToLane(now time.Duration, l *lane, sample latestSample, isFu
 	if !isSampled {
 		return false
 	}
+	if !l.isLive {
+		l.skip = max(l.skip, skip)
+	}
 	// A buffer's rows are one range, so it also covers a refused row between two live ones.
 	claimed := rangeset.Range{Start: l.claimedEnd, End: sample.index + 1}
 	l.claimedEnd = claimed.End
@@ -194,7 +201,9 @@ func (s *Sender) addToLane(now time.Duration, l *lane, sample latestSample, isFu
 		s.handleFirstUnsentRow(now, l)
 	}
 	if qualities != nil {
-		l.buffer.describeRow(rowInfo{writtenAt: now, leadMs: sample.leadMs, endIndex: claimed.End, activity: row})
+		l.buffer.describeRow(rowInfo{
+			writtenAt: now, leadMs: sample.leadMs, endIndex: claimed.End, activity: row, skip: skip,
+		})
 	}
 	if row.sampleCount > 0 {
 		l.cost.addRow(now, row)

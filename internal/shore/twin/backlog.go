@@ -11,7 +11,8 @@ import (
 // include those rows yet.
 func (w *worker) updateBacklog(device *deviceState, source *segment, payload []byte, parameters *schema.Parameters) {
 	target := &device.lanes[source.span.Priority]
-	if !source.span.IsBackfill && !parameters.Decimated && target.backlog.IsEmpty() {
+	if !source.span.IsBackfill && !parameters.Decimated && parameters.Skip == schema.SkipNone &&
+		target.backlog.IsEmpty() {
 		return
 	}
 	isFuture := func(timeMs int64) bool { return clock.IsFuture(timeMs, w.site.timeMs) }
@@ -30,6 +31,7 @@ func (w *worker) updateBacklog(device *deviceState, source *segment, payload []b
 			return target.values[column].AsOfMs
 		},
 	})
+	w.writer.WriteLostSkips(device.name, source.span.Priority, &target.backlog)
 }
 
 // applyLostRange records that the device's spool has dropped readings.
@@ -45,7 +47,9 @@ func (s *Site) applyLostRange(device *deviceState, lost *protocol.LostRange) {
 		return
 	}
 	for priority := range schema.Priority(schema.PriorityCount) {
-		writer.WriteLostSkips(device.name, priority, &device.lanes[priority].backlog, lost.FromMs, lost.ToMs)
+		backlog := &device.lanes[priority].backlog
+		backlog.AddLostRange(lost.FromMs, lost.ToMs)
+		writer.WriteLostSkips(device.name, priority, backlog)
 	}
 }
 

@@ -165,8 +165,9 @@ func TestSkippedRowsThatTheSpoolDroppedStayMissing(t *testing.T) {
 	expect.Equal(t, "gaps before backfill", f.measureGaps(startMs, f.nowMs),
 		map[history.GapReason]int64{history.GapLost: 995, history.GapPending: 995})
 	f.save(device.startSegment(schema.High, true).encodeRange(startMs+2000, f.nowMs)...)
+	// Backfill has shown that no row precedes the first lost one.
 	expect.Equal(t, "gaps after backfill", f.measureGaps(startMs, f.nowMs),
-		map[history.GapReason]int64{history.GapLost: 995})
+		map[history.GapReason]int64{history.GapLost: 896})
 }
 
 func TestSkippedRowsOfAWipedSpoolAreLostUntilTheyArrive(t *testing.T) {
@@ -190,4 +191,64 @@ func TestSkippedRowsOfAWipedSpoolAreLostUntilTheyArrive(t *testing.T) {
 	expectGaps(endMs+1, history.GapLost)
 	f.save(device.startSegment(schema.High, true).encodeRange(startMs+1000, endMs)...)
 	f.expectCompleteHistory(startMs, endMs, 0.02)
+}
+
+// runAfterSkip leaves out the rows of skippedMs, and saves the next one in a frame that states the skip.
+func (f *fixture) runAfterSkip(segment *testSegment, skippedMs int64) {
+	f.t.Helper()
+	f.nowMs += skippedMs + tickMs
+	segment.parameters.Skip = schema.SkipInterruption
+	f.save(segment.encodeTimes(f.nowMs - tickMs))
+	segment.parameters.Skip = schema.SkipNone
+}
+
+func TestRowsOfAShortInterruptionArePending(t *testing.T) {
+	f := newFixture(t, Options{})
+	device := f.addDevice("a")
+	live := device.startSegment(schema.High, false)
+	f.runLive(live, 1000)
+	f.runAfterSkip(live, tickMs)
+	f.runLive(live, 1000)
+	expect.Equal(t, "gaps", f.measureGaps(startMs, f.nowMs), map[history.GapReason]int64{history.GapPending: 199})
+	f.save(device.startSegment(schema.High, true).encodeRange(startMs+1000, startMs+1200)...)
+	f.expectCompleteHistory(startMs, f.nowMs, 0.02)
+}
+
+func TestShortHoleInsideALostRangeIsAGapWithoutAnInterval(t *testing.T) {
+	for _, isLossReportedFirst := range []bool{false, true} {
+		f := newFixture(t, Options{})
+		device := f.addDevice("a", schema.Channel{Name: "speed"})
+		live := device.startSegment(schema.High, false)
+		reportLoss := func() {
+			f.save(device.encodeControl(&protocol.LostRange{FromMs: startMs, ToMs: startMs + 2000}))
+			f.restoreSnapshot(f.takeSnapshot())
+		}
+		f.runLive(live, 1000)
+		if isLossReportedFirst {
+			reportLoss()
+		}
+		f.runAfterSkip(live, tickMs)
+		f.runLive(live, 2000)
+		if !isLossReportedFirst {
+			reportLoss()
+		}
+		expect.Equal(t, "gaps", f.measureGaps(startMs, startMs+2000), map[history.GapReason]int64{history.GapLost: 199})
+		expect.Equal(t, "completeness", f.readWindow("speed", startMs, 2*time.Second).Completeness, 1801.0/2000)
+	}
+}
+
+func TestRowsBeforeALostRangeCountOnceTheyAreBackfilled(t *testing.T) {
+	f := newFixture(t, Options{})
+	device := f.addDevice("a")
+	live := device.startSegment(schema.High, false)
+	f.runLive(live, 1000)
+	f.runDecimated(live, 3000)
+	f.save(device.encodeControl(&protocol.LostRange{FromMs: startMs + 3000, ToMs: startMs + 3500}))
+	f.restoreSnapshot(f.takeSnapshot())
+	expect.Equal(t, "completeness before backfill", f.readWindow("speed", startMs+1000, time.Second).Completeness, 0.005)
+	backfill := device.startSegment(schema.High, true)
+	f.save(backfill.encodeRange(startMs+1000, startMs+3000)...)
+	f.save(backfill.encodeRange(startMs+3600, f.nowMs)...)
+	f.expectCompleteHistory(startMs, startMs+3000, 0.02)
+	expect.Equal(t, "empty backlog", f.site.deviceByName["a"].lanes[schema.High].backlog.IsEmpty(), true)
 }

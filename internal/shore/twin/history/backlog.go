@@ -14,19 +14,21 @@ import (
 // maxRunCount limits the runs of a Backlog, and so its size to 256 bytes per channel.
 const maxRunCount = 16
 
-// Backlog holds the times in which one lane's decimated frames can have skipped samples that backfill has not
-// brought yet. It relies on the device backfilling every row of such a frame, oldest first; see
-// journal/pending-history.md. The zero value is empty.
+// Backlog holds the times in which one lane's live frames can have skipped samples that backfill has not
+// brought yet. Such a frame is decimated or states a skip. It relies on the device backfilling every row of that
+// frame, oldest first; see journal/pending-history.md. The zero value is empty.
 type Backlog struct {
 	// runs is in order of creation.
-	runs []decimatedRun
+	runs []skipRun
 	// backfilledMs holds the time of each channel's newest backfilled sample under backfillSchema.
 	backfillSchema *schema.Schema
 	backfilledMs   []int64
+	// lost holds the device's newest lost ranges, whose report can precede the frame that skipped their rows.
+	lost []timeRange
 }
 
-// decimatedRun covers consecutive decimated frames of one segment.
-type decimatedRun struct {
+// skipRun covers consecutive frames of one segment, which are decimated unless the first one states a skip.
+type skipRun struct {
 	schema *schema.Schema
 	// segment is the identity of the segment while its next frame can extend the run, and otherwise 0.
 	segment uint64
@@ -36,6 +38,8 @@ type decimatedRun struct {
 	columns []skipRange
 	// isInherited means that another incarnation of the device has registered since, whose spool may lack the rows.
 	isInherited bool
+	// precedesLoss means that the run ends at a lost range, so backfill need not bring a sample at its end.
+	precedesLoss bool
 }
 
 // skipRange lies between two samples of a channel, at afterMs and lastMs. It is empty once afterMs reaches
@@ -58,32 +62,33 @@ type LiveFrame struct {
 // IsEmpty reports whether no sample is pending.
 func (b *Backlog) IsEmpty() bool { return len(b.runs) == 0 }
 
-// AddLiveFrame records what frame can have skipped.
+// AddLiveFrame records what frame can have skipped. Call Writer.WriteLostSkips next.
 func (b *Backlog) AddLiveFrame(frame LiveFrame) {
-	span := frame.Span
-	index := slices.IndexFunc(b.runs, func(run decimatedRun) bool { return run.segment == span.identity })
-	if frame.Parameters.Decimated {
+	span, parameters := frame.Span, frame.Parameters
+	index := slices.IndexFunc(b.runs, func(run skipRun) bool { return run.segment == span.identity })
+	followsSkip := parameters.Skip != schema.SkipNone
+	// A skip starts another run, so that its length is not the frameMs of the frames before it.
+	if index >= 0 && (followsSkip || !parameters.Decimated) {
+		b.runs[index].segment, index = 0, -1
+	}
+	if parameters.Decimated || followsSkip {
 		if index < 0 {
-			index, b.runs = len(b.runs), append(b.runs, newDecimatedRun(frame))
+			index, b.runs = len(b.runs), append(b.runs, newSkipRun(frame))
 		}
 		var backfilledMs []int64
 		if b.backfillSchema == span.Schema {
 			backfilledMs = b.backfilledMs
 		}
 		b.runs[index].extend(frame, backfilledMs)
+		if !parameters.Decimated {
+			b.runs[index].segment = 0
+		}
 	}
-	// The rows of a shed lane can be backfilled before those of its last frame, so they start another run.
-	if index >= 0 && (!frame.Parameters.Decimated || frame.Parameters.Shed) {
-		b.runs[index].segment = 0
-	}
-	b.removeFinishedRuns()
-	if len(b.runs) > maxRunCount {
-		b.mergeClosestRuns()
-	}
+	b.compactRuns()
 }
 
-func newDecimatedRun(frame LiveFrame) decimatedRun {
-	run := decimatedRun{
+func newSkipRun(frame LiveFrame) skipRun {
+	run := skipRun{
 		schema: frame.Span.Schema, segment: frame.Span.identity, columns: make([]skipRange, frame.Rows.Width),
 	}
 	for column := range run.columns {
@@ -94,7 +99,7 @@ func newDecimatedRun(frame LiveFrame) decimatedRun {
 }
 
 // extend includes the samples of frame. backfilledMs may be nil.
-func (r *decimatedRun) extend(frame LiveFrame, backfilledMs []int64) {
+func (r *skipRun) extend(frame LiveFrame, backfilledMs []int64) {
 	previousMs := r.newestMs
 	for row, timeMs := range frame.Rows.Times {
 		if frame.IsFuture(timeMs) {
@@ -144,26 +149,30 @@ func (b *Backlog) AddBackfillFrame(
 			}
 		}
 		for index := range b.runs {
-			if run := &b.runs[index]; run.schema == span.Schema && timeMs <= run.newestMs {
+			if run := &b.runs[index]; run.schema == span.Schema && (timeMs <= run.newestMs || run.precedesLoss) {
 				run.clearThrough(timeMs, qualities)
 			}
 		}
 	}
-	b.removeFinishedRuns()
+	b.compactRuns()
 }
 
-func (r *decimatedRun) clearThrough(timeMs int64, qualities []schema.Quality) {
+func (r *skipRun) clearThrough(timeMs int64, qualities []schema.Quality) {
 	for column, quality := range qualities {
-		if skipped := &r.columns[column]; quality != schema.Absent && timeMs <= skipped.lastMs {
-			skipped.afterMs = max(skipped.afterMs, timeMs)
+		if skipped := &r.columns[column]; quality != schema.Absent && (timeMs <= skipped.lastMs || r.precedesLoss) {
+			skipped.afterMs = max(skipped.afterMs, min(timeMs, skipped.lastMs))
 		}
 	}
 }
 
-func (b *Backlog) removeFinishedRuns() {
-	b.runs = slices.DeleteFunc(b.runs, func(run decimatedRun) bool {
+// compactRuns removes the finished runs, and joins others while there are more than maxRunCount.
+func (b *Backlog) compactRuns() {
+	b.runs = slices.DeleteFunc(b.runs, func(run skipRun) bool {
 		return !slices.ContainsFunc(run.columns, skipRange.isOpen)
 	})
+	for range len(b.runs) - maxRunCount {
+		b.mergeClosestRuns()
+	}
 }
 
 // mergeClosestRuns joins the two neighbouring runs of one channel list that are closest in time. The time
@@ -192,12 +201,13 @@ func (b *Backlog) mergeClosestRuns() {
 		}
 	}
 	later.newestMs, later.frameMs = max(earlier.newestMs, later.newestMs), max(earlier.frameMs, later.frameMs)
+	later.precedesLoss = later.precedesLoss || earlier.precedesLoss
 	b.runs = slices.Delete(b.runs, closest-1, closest)
 }
 
 // Expire forgets the runs that end before horizonMs.
 func (b *Backlog) Expire(horizonMs int64) {
-	b.runs = slices.DeleteFunc(b.runs, func(run decimatedRun) bool { return run.newestMs < horizonMs })
+	b.runs = slices.DeleteFunc(b.runs, func(run skipRun) bool { return run.newestMs < horizonMs })
 }
 
 // MarkInherited records that another incarnation of the device has registered.
@@ -214,7 +224,7 @@ func (b *Backlog) AppendPending(
 	dst []PendingRange, priority schema.Priority, name string, checkpointMs int64,
 ) []PendingRange {
 	for _, run := range b.runs {
-		isLost := run.isInherited && run.newestMs < checkpointMs
+		isLost := run.precedesLoss || run.isInherited && run.newestMs < checkpointMs
 		if column, found := findColumn(run.schema, priority, name); found {
 			if skipped := run.columns[column]; skipped.lastMs-skipped.afterMs > 1 {
 				dst = append(dst, PendingRange{skipped.afterMs + 1, skipped.lastMs - 1, run.frameMs, isLost})
@@ -222,25 +232,6 @@ func (b *Backlog) AppendPending(
 		}
 	}
 	return dst
-}
-
-// WriteLostSkips moves to the Store what is pending in the runs that overlap a lost range, up to its end. The
-// spool drops its oldest rows first, so backfill never brings those samples.
-func (w *Writer) WriteLostSkips(device string, priority schema.Priority, backlog *Backlog, fromMs, toMs int64) {
-	for _, run := range backlog.runs {
-		for column := range run.columns {
-			skipped := &run.columns[column]
-			if !skipped.isOpen() || fromMs > skipped.lastMs || toMs <= skipped.afterMs {
-				continue
-			}
-			lost := timeRange{minMs: skipped.afterMs + 1, maxMs: min(skipped.lastMs-1, toMs)}
-			key := w.archive.newKey(tableLostSkips, device, run.schema.Lanes[priority].Channels[column].Name)
-			w.setValue(appendKeyTime(appendKeyTime(key, lost.maxMs), lost.minMs),
-				binary.AppendVarint(lost.append(nil), run.frameMs))
-			skipped.afterMs = min(skipped.lastMs, toMs)
-		}
-	}
-	backlog.removeFinishedRuns()
 }
 
 // Append appends the encoding that ReadBacklog reads.
@@ -253,11 +244,15 @@ func (b *Backlog) Append(dst []byte) []byte {
 			dst, previousMs = binary.AppendVarint(dst, timeMs-previousMs), timeMs
 		}
 	}
+	dst = binary.AppendUvarint(dst, uint64(len(b.lost)))
+	for _, lost := range b.lost {
+		dst = lost.append(dst)
+	}
 	dst = binary.AppendUvarint(dst, uint64(len(b.runs)))
 	for _, run := range b.runs {
 		dst = wire.AppendUint64(append(dst, run.schema.Hash[:]...), run.segment)
 		dst = binary.AppendVarint(binary.AppendVarint(dst, run.newestMs), run.frameMs)
-		dst = wire.AppendBool(dst, run.isInherited)
+		dst = wire.AppendBool(wire.AppendBool(dst, run.isInherited), run.precedesLoss)
 		for _, skipped := range run.columns {
 			dst = binary.AppendVarint(dst, run.newestMs-skipped.afterMs)
 			dst = binary.AppendVarint(dst, run.newestMs-skipped.lastMs)
@@ -287,10 +282,13 @@ func ReadBacklog(reader *wire.Reader, schemas []*schema.Schema, priority schema.
 		}
 	}
 	for count := reader.ReadCount(); count > 0 && reader.Err() == nil; count-- {
+		b.lost = append(b.lost, readTimeRange(reader))
+	}
+	for count := reader.ReadCount(); count > 0 && reader.Err() == nil; count-- {
 		channels, width := readSchema()
-		run := decimatedRun{
+		run := skipRun{
 			schema: channels, segment: reader.ReadUint64(), newestMs: reader.ReadVarint(), frameMs: reader.ReadVarint(),
-			isInherited: reader.ReadBool(),
+			isInherited: reader.ReadBool(), precedesLoss: reader.ReadBool(),
 		}
 		for range width {
 			run.columns = append(run.columns,
