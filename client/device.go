@@ -56,6 +56,10 @@ func (r *Row) Len() int { return r.row.Dense.Len() + len(r.row.Samples) }
 // IsDecimated reports whether readings before the row's samples can be missing; see Value.Decimated.
 func (r *Row) IsDecimated() bool { return r.row.Decimated }
 
+// FollowsInterruption reports whether an outage, a restart or a refused timestamp can have kept readings before
+// the row's samples from the subscription. History gets them from the device's spool.
+func (r *Row) FollowsInterruption() bool { return r.row.FollowsInterruption }
+
 // At returns the sample at index, which is below Len.
 func (r *Row) At(index int) Sample {
 	if r.row.Dense != nil {

@@ -10,6 +10,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -67,6 +68,8 @@ type run struct {
 	checkerLoads []float64
 	missedCount  atomic.Int64
 	result       Result
+	// epochMutex is held for writing during a rollback, and for reading from a point read's request to its check.
+	epochMutex sync.RWMutex
 }
 
 // Run returns an error only if it could not finish. Result.Err reports broken promises.
@@ -92,7 +95,7 @@ func Run(ctx context.Context, options Options) (result *Result, err error) {
 		pointLatency: newLatencyRecorder(),
 		plainLatency: newLatencyRecorder(),
 	}
-	if r.truth, err = newLiveTruth(cluster.Workload, r.startMs); err != nil {
+	if r.truth, err = newLiveTruth(cluster.Workload, r.startMs, r.wasSpoolReplaced); err != nil {
 		return nil, err
 	}
 	r.checker = r.truth.checker
@@ -175,17 +178,8 @@ func (r *run) playScenario(ctx context.Context) error {
 	playCtx, cancel := context.WithDeadline(ctx, r.cluster.StartTime.Add(r.duration))
 	defer cancel()
 	group, playCtx := errgroup.WithContext(playCtx)
+	r.cluster.WrapRollback = func(rollBack func() error) error { return r.endEpoch(playCtx, rollBack) }
 	group.Go(func() error { return r.cluster.Play(playCtx) })
-	for _, event := range r.cluster.Workload.Scenario.Events {
-		if end, _ := event.GetEnd(); event.StartsEpoch() {
-			group.Go(func() error {
-				if r.cluster.SleepUntil(playCtx, end) {
-					r.checker.StartEpoch()
-				}
-				return nil
-			})
-		}
-	}
 	group.Go(func() error {
 		return repeatUntilDone(playCtx, monitorInterval, func() error {
 			_ = r.sampleStatus(playCtx) // No replica answers during some faults.
@@ -206,6 +200,21 @@ func (r *run) playScenario(ctx context.Context) error {
 		r.result.Resources[role] = Resources{usage.ProcessCount, cores, float64(usage.PeakMemoryBytes) / 1e6}
 	}
 	return cmp.Or(err, ctx.Err())
+}
+
+// endEpoch checks what clients have read against the announcements that rollBack will destroy, and calls it.
+func (r *run) endEpoch(ctx context.Context, rollBack func() error) error {
+	r.epochMutex.Lock()
+	defer r.epochMutex.Unlock()
+	replicas := make([]int, len(r.cluster.Replicas))
+	for index := range replicas {
+		replicas[index] = index
+	}
+	if err := r.checker.VerifyUses(func() error { return r.readAnnouncements(ctx, replicas) }); err != nil {
+		return err
+	}
+	defer r.checker.StartEpoch()
+	return rollBack()
 }
 
 // recoverCluster ends the faults and waits for backfill and for all replicas. The link returns to
@@ -255,7 +264,7 @@ func (r *run) verify(ctx context.Context) error {
 	if err == nil {
 		link, err = r.cluster.Link.GetStatus(ctx, int(r.cluster.StartTime.Sub(link.StartTime)/linkemu.IntervalLength))
 	}
-	if err = errors.Join(err, r.sampleStatus(ctx), r.readAnnouncements(ctx)); err != nil {
+	if err = errors.Join(err, r.sampleStatus(ctx), r.readAnnouncements(ctx, r.servingReplicas)); err != nil {
 		return err
 	}
 	result, scenario := &r.result, &r.cluster.Workload.Scenario

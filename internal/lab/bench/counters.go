@@ -7,7 +7,6 @@ import (
 	"time"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
-	"twinsync.example/twinsync/internal/lab/check"
 	"twinsync.example/twinsync/internal/lab/localcluster"
 	"twinsync.example/twinsync/internal/lab/workload"
 	"twinsync.example/twinsync/internal/schema"
@@ -33,16 +32,6 @@ func (r *run) sampleStatus(ctx context.Context) error {
 		return err
 	}
 	r.addStatusSample(status)
-	devices, err := r.cluster.ReadSessions()
-	if err != nil {
-		return err
-	}
-	var interruptionCount uint64
-	for _, session := range slices.Concat(devices...) {
-		interruptionCount += 1 + session.InterruptionCount
-	}
-	r.checker.ObserveRestarts(time.Now().UnixMilli(),
-		check.RestartCounts{Keyframes: status.GetCounters().GetKeyframes(), Interruptions: interruptionCount})
 	return nil
 }
 

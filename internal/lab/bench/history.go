@@ -54,17 +54,21 @@ func (r *run) drain(ctx context.Context) error {
 	}
 }
 
-// findDestroyedMs returns, per device, the last time at which an event replaced its disk, or -1.
-func (r *run) findDestroyedMs() []int64 {
-	destroyedMs := slices.Repeat([]int64{-1}, len(r.table.devices))
+// listSpoolReplacements returns the workload times, in milliseconds, at which an event replaced the device's disk.
+func (r *run) listSpoolReplacements(deviceIndex int) (timesMs []int64) {
 	for _, record := range r.cluster.ListEvents() {
-		if record.Action == workload.ActionWipe || record.Action == workload.ActionRollback {
-			for _, index := range record.SelectDevices(r.table.devices) {
-				destroyedMs[index] = max(destroyedMs[index], record.AppliedAt.Milliseconds())
-			}
+		if (record.Action == workload.ActionWipe || record.Action == workload.ActionRollback) &&
+			slices.Contains(record.SelectDevices(r.table.devices), deviceIndex) {
+			timesMs = append(timesMs, record.AppliedAt.Milliseconds())
 		}
 	}
-	return destroyedMs
+	return timesMs
+}
+
+func (r *run) wasSpoolReplaced(deviceIndex int, fromMs, toMs int64) bool {
+	return slices.ContainsFunc(r.listSpoolReplacements(deviceIndex), func(atMs int64) bool {
+		return fromMs <= r.startMs+atMs && r.startMs+atMs <= toMs
+	})
 }
 
 // compareHistory checks all of history against what the devices wrote.
@@ -74,14 +78,14 @@ func (r *run) compareHistory(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	destroyedMs := r.findDestroyedMs()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(min(runtime.GOMAXPROCS(0)+1, maxHistoryWorkers))
 	for index, device := range r.table.devices {
 		group.Go(func() error {
-			truth, err := rebuildTruth(r.cluster.Workload, index, r.startMs, sessions[index], destroyedMs[index])
+			destroyedMs := slices.Max(append(r.listSpoolReplacements(index), -1))
+			truth, err := rebuildTruth(r.cluster.Workload, index, r.startMs, sessions[index], destroyedMs)
 			if err == nil {
-				err = r.compareDevice(ctx, index, truth, destroyedMs[index] < 0 && len(sessions[index]) == 1)
+				err = r.compareDevice(ctx, index, truth, destroyedMs < 0 && len(sessions[index]) == 1)
 			}
 			if err != nil {
 				return fmt.Errorf("compare the history of %s: %w", device.Name, err)
@@ -155,14 +159,20 @@ func appendChunk(samples []check.Sample, chunk *apiv1.Chunk) ([]check.Sample, er
 	return samples, nil
 }
 
-// readAnnouncements gives the checker the run's part of the durable log.
-func (r *run) readAnnouncements(ctx context.Context) error {
-	const pageSize = 10_000
+// readAnnouncements gives the checker the run's part of the durable log, from any of replicas that answers.
+func (r *run) readAnnouncements(ctx context.Context, replicas []int) error {
+	const pageSize, pageTimeout = 10_000, 5 * time.Second
+	failureCount := 0
 	request := &apiv1.ListAnnouncementsRequest{Streams: []string{r.table.formatStream("*", "*")}, PageSize: pageSize}
 	for {
 		var page *apiv1.ListAnnouncementsResponse
 		err := localcluster.WaitUntil(ctx, retryTimeout, func() (err error) {
-			page, err = r.cluster.Replicas[r.servingReplicas[0]].ListAnnouncements(ctx, request)
+			pageCtx, cancel := context.WithTimeout(ctx, pageTimeout)
+			defer cancel()
+			page, err = r.cluster.Replicas[replicas[failureCount%len(replicas)]].ListAnnouncements(pageCtx, request)
+			if err != nil {
+				failureCount++
+			}
 			return err
 		})
 		if err != nil {

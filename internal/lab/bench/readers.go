@@ -113,6 +113,8 @@ type pointReader struct {
 
 // readOnce checks the reply. A replica that gives none is not an error.
 func (p *pointReader) readOnce(ctx context.Context, pattern string) error {
+	p.epochMutex.RLock()
+	defer p.epochMutex.RUnlock()
 	requestCtx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	p.requestCount++

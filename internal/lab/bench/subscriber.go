@@ -158,7 +158,7 @@ func (s *subscriber) observeRow(row *client.Row, isSnapshot bool) {
 		stream := streams[received.Channel]
 		sample := check.Sample{
 			AsOfMs: row.AsOfMs, Value: received.Number, Bound: received.Bound, Quality: received.Quality,
-			IsDecimated: row.IsDecimated(),
+			IsDecimated: row.IsDecimated(), FollowsInterruption: row.FollowsInterruption(),
 		}
 		if isSnapshot {
 			s.observer.ObserveValue(stream, sample)
@@ -189,7 +189,7 @@ func (s *subscriber) checkAges(ctx context.Context) error {
 			if err := s.truth.catchUp(now); err != nil {
 				return err
 			}
-			observer.ObserveValue(stream, check.Sample{
+			observer.ObserveHeldValue(stream, check.Sample{
 				AsOfMs: value.AsOf.UnixMilli(), Value: value.Number, Bound: value.Bound, Quality: value.Quality,
 			})
 			observer.CheckAge(stream, value.GetAge().Milliseconds(), value.IsStale(), now.UnixMilli())

@@ -32,7 +32,9 @@ type liveTruth struct {
 	scenario    *workload.Scenario
 }
 
-func newLiveTruth(w *workload.Workload, startMs int64) (*liveTruth, error) {
+func newLiveTruth(
+	w *workload.Workload, startMs int64, wasSpoolReplaced func(device int, fromMs, toMs int64) bool,
+) (*liveTruth, error) {
 	live := &liveTruth{startMs: startMs, scenario: &w.Scenario}
 	for index, device := range w.Devices {
 		reader, err := truth.OpenReader(w, index)
@@ -44,6 +46,7 @@ func newLiveTruth(w *workload.Workload, startMs int64) (*liveTruth, error) {
 	}
 	live.checker = check.New(live.truths, check.Options{
 		StartMs: startMs, EndMs: startMs + w.Scenario.DurationS.Duration().Milliseconds(),
+		WasSpoolReplaced: wasSpoolReplaced,
 	})
 	return live, nil
 }

@@ -69,31 +69,37 @@ func (c *Checker) requireAnnouncement(stream Stream, sample *Sample) {
 }
 
 // VerifyUses checks the widened values that were read so far against a log that a rollback will shorten.
-// readLog calls LogAnnouncement, and runs only if there are such values. No client may run meanwhile.
-func (c *Checker) VerifyUses(readLog func()) {
-	if len(c.log.uses) == 0 {
-		return
+// readLog calls LogAnnouncement, and runs only if there are such values.
+func (c *Checker) VerifyUses(readLog func() error) (err error) {
+	c.mutex.Lock()
+	uses := c.log.uses
+	c.log.uses = map[levelUse]uint8{}
+	c.mutex.Unlock()
+	if len(uses) == 0 {
+		return nil
 	}
-	readLog()
-	c.verifyAnnouncements()
+	if err = readLog(); err == nil {
+		c.verifyAnnouncements(uses)
+	}
 	clear(c.log.entries)
+	return err
 }
 
-// verifyAnnouncements checks every noted use of a widened bound against the log (P5).
-func (c *Checker) verifyAnnouncements() {
-	uses := slices.SortedFunc(maps.Keys(c.log.uses), func(a, b levelUse) int {
+// verifyAnnouncements checks every use of a widened bound in levels against the log (P5), and empties levels.
+func (c *Checker) verifyAnnouncements(levels map[levelUse]uint8) {
+	uses := slices.SortedFunc(maps.Keys(levels), func(a, b levelUse) int {
 		return cmp.Or(cmp.Compare(a.asOfMs, b.asOfMs), cmp.Compare(a.lane, b.lane))
 	})
 	for _, use := range uses {
 		announced := c.log.entries[use.lane].getValueAt(use.asOfMs)
-		if level := c.log.uses[use]; level > announced {
+		if level := levels[use]; level > announced {
 			c.reportViolation(&c.violations.UnannouncedWidenings,
 				"P5: the %v lane of %s had bound level %d as of %d, but the log announces level %d",
 				schema.Priority(use.lane%schema.PriorityCount), c.devices[use.lane/schema.PriorityCount].Name, level,
 				use.asOfMs, announced)
 		}
 	}
-	clear(c.log.uses)
+	clear(levels)
 }
 
 // OscillationWindowMs is the time after a narrowing within which a widening is an oscillation.

@@ -24,6 +24,8 @@ type Sample struct {
 	Quality schema.Quality
 	// IsDecimated is the flag of a live value from a decimated lane.
 	IsDecimated bool
+	// FollowsInterruption is the flag of a subscription's row before which the device skipped rows.
+	FollowsInterruption bool
 }
 
 // Options configure a Checker.
@@ -32,6 +34,9 @@ type Options struct {
 	LagLimits schema.LagLimits
 	// Subscribers sample their lag from StartMs until EndMs.
 	StartMs, EndMs int64
+	// WasSpoolReplaced, if it is set, reports whether a fault replaced the device's disk from fromMs to toMs. The
+	// device then cannot know that it skipped rows.
+	WasSpoolReplaced func(device int, fromMs, toMs int64) bool
 }
 
 // Checker collects the findings of all clients. It is safe for concurrent use.
@@ -48,6 +53,8 @@ type Checker struct {
 	deviceLags   []deviceLag
 	// epoch counts the calls of StartEpoch.
 	epoch atomic.Uint32
+	// checkedSkipCount counts the readings that CheckSkippedHistory has seen.
+	checkedSkipCount atomic.Int64
 
 	mutex      sync.Mutex
 	violations Violations
@@ -59,7 +66,6 @@ type Checker struct {
 	// written holds, per device, the counts of its Truth, or of the one that history was compared with.
 	written []readingCounts
 	log     announcementLog
-	skips   skipLog
 	history HistoryCounts
 }
 
@@ -67,6 +73,9 @@ type Checker struct {
 func New(devices []*Truth, options Options) *Checker {
 	if options.LagLimits == (schema.LagLimits{}) {
 		options.LagLimits = schema.DefaultLagLimits()
+	}
+	if options.WasSpoolReplaced == nil {
+		options.WasSpoolReplaced = func(int, int64, int64) bool { return false }
 	}
 	c := &Checker{options: options, devices: devices, lanes: make([][]int, len(devices)*schema.PriorityCount)}
 	for deviceIndex, device := range devices {
@@ -83,14 +92,14 @@ func New(devices []*Truth, options Options) *Checker {
 		c.written = append(c.written, device.counts)
 	}
 	c.alarms = map[Stream][]AlarmJournal{}
-	c.skips.findings = map[skipKey]*skipFinding{}
 	c.log = announcementLog{entries: map[laneID]changes[uint8]{}, uses: map[levelUse]uint8{}}
 	return c
 }
 
 // StartEpoch states that the site, while it answers no client, was restored or recovered. A stream may
 // then have no value until its device supplies one, whose as-of time must still not be earlier than any
-// that a client holds. The announcements of the old epoch can be missing from the log.
+// that a client holds. The announcements of the old epoch can be missing from the log, so call
+// VerifyUses before that epoch ends.
 func (c *Checker) StartEpoch() {
 	c.epoch.Add(1)
 	c.mutex.Lock()

@@ -55,7 +55,7 @@ func newChecker(devices ...*Truth) *Checker {
 }
 
 func newSample(rowIndex int, value, bound float64) Sample {
-	return Sample{getTimeMs(rowIndex), schema.FloatValue(value), bound, schema.Good, false}
+	return Sample{AsOfMs: getTimeMs(rowIndex), Value: schema.FloatValue(value), Bound: bound, Quality: schema.Good}
 }
 
 func newSpeedHistory() []Sample {
@@ -88,14 +88,14 @@ func TestP1ValueIsWithinBound(t *testing.T) {
 		"one ulp past the bound": {speed, newSample(3, math.Nextafter(3.5, 4), 0.5), true},
 		"NaN value":              {speed, newSample(3, math.NaN(), 0.5), true},
 		"time never written": {
-			speed, Sample{getTimeMs(3) + 1, schema.FloatValue(3), 0.5, schema.Good, false}, true,
+			speed, Sample{getTimeMs(3) + 1, schema.FloatValue(3), 0.5, schema.Good, false, false}, true,
 		},
 		"channel not sampled":     {temperature, newSample(3, 60, 1), true},
 		"number for sensor fault": {speed, newSample(faultRow, 0, 0.5), true},
 		"sensor fault":            {speed, Sample{AsOfMs: getTimeMs(faultRow), Quality: schema.SensorFault}, false},
 		"invented sensor fault":   {speed, Sample{AsOfMs: getTimeMs(3), Quality: schema.SensorFault}, true},
-		"exact counter":           {counter, Sample{startMs, counterStart, 0, schema.Good, false}, false},
-		"counter rounded":         {counter, Sample{startMs, counterStart - 1, 0, schema.Good, false}, true},
+		"exact counter":           {counter, Sample{startMs, counterStart, 0, schema.Good, false, false}, false},
+		"counter rounded":         {counter, Sample{startMs, counterStart - 1, 0, schema.Good, false, false}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			checker := newChecker(newTruth("a", 0))
@@ -272,7 +272,7 @@ func TestP5SubscriptionAnnouncesBeforeValue(t *testing.T) {
 	subscriber.ObserveUpdate(speed, newSample(2, 2, 2))
 	subscriber.ObserveAnnouncement(Announcement{0, schema.High, schema.MaxLevel, getTimeMs(3)})
 	subscriber.ObserveUpdate(speed, newSample(3, 3, 4))
-	subscriber.ObserveUpdate(counter, Sample{startMs, counterStart, 1, schema.Good, false})
+	subscriber.ObserveUpdate(counter, Sample{startMs, counterStart, 1, schema.Good, false, false})
 	expectViolations(t, checker, Violations{UnannouncedWidenings: 1, MaxBoundViolations: 2})
 }
 
@@ -327,7 +327,7 @@ func TestReleaseTruthKeepsHeldValues(t *testing.T) {
 	checker := newChecker(truth)
 	subscriber := checker.AddSubscriber("subscriber")
 	subscriber.ObserveUpdate(speed, newSample(50, 50, 0.5))
-	subscriber.ObserveUpdate(counter, Sample{getTimeMs(40), counterStart + 40, 0, schema.Good, false})
+	subscriber.ObserveUpdate(counter, Sample{getTimeMs(40), counterStart + 40, 0, schema.Good, false, false})
 	subscriber.ObserveUpdate(temperature, newSample(0, 60, 1))
 	subscriber.SampleLag(getTimeMs(60))
 	checker.ReleaseTruth(-1000)

@@ -170,6 +170,14 @@ func (c *Client) ObserveValue(stream Stream, sample Sample) {
 	}
 }
 
+// ObserveHeldValue is ObserveValue for a value that a subscription holds, and whose bound was checked on arrival.
+// After a rollback it can be of an epoch whose log is gone.
+func (c *Client) ObserveHeldValue(stream Stream, sample Sample) {
+	if c.observe(stream, &sample) && c.checker.epoch.Load() == 0 {
+		c.checker.requireAnnouncement(stream, &sample)
+	}
+}
+
 // observe checks P1 and P4, and reports whether the sample's bound needs an announcement.
 // It runs ten million times a second, so a correct value in the cursor's row takes no call.
 func (c *Client) observe(stream Stream, sample *Sample) bool {

@@ -8,7 +8,8 @@ func TestDecimationHidesNoEvent(t *testing.T) {
 		rows                [2]int
 		isFlagged           bool
 		guard               float64
-		keyframeRow         int
+		isInterrupted       bool
+		replacedRow         int
 		expectedCounts      Violations
 	}{
 		"announced and flagged": {isAnnounced: true, rows: [2]int{40, 48}, isFlagged: true},
@@ -19,8 +20,12 @@ func TestDecimationHidesNoEvent(t *testing.T) {
 			isAnnounced: true, rows: [2]int{40, 48},
 			expectedCounts: Violations{UnannouncedDecimations: 1},
 		},
-		"after a keyframe": {rows: [2]int{40, 48}, keyframeRow: 50},
-		"after shedding":   {isShed: true, rows: [2]int{40, 48}},
+		"after an interruption": {rows: [2]int{40, 48}, isInterrupted: true},
+		"after a wipe":          {rows: [2]int{40, 48}, replacedRow: 44},
+		"before a wipe": {
+			rows: [2]int{40, 48}, replacedRow: 49, expectedCounts: Violations{UnannouncedDecimations: 1},
+		},
+		"after shedding": {isShed: true, rows: [2]int{40, 48}},
 		"skips a sensor fault": {
 			isAnnounced: true, rows: [2]int{faultRow - 2, faultRow + 3}, isFlagged: true,
 			expectedCounts: Violations{HiddenEvents: 1},
@@ -34,6 +39,9 @@ func TestDecimationHidesNoEvent(t *testing.T) {
 		},
 	} {
 		checker := newChecker(newTruth("a", 0))
+		checker.options.WasSpoolReplaced = func(_ int, fromMs, toMs int64) bool {
+			return fromMs <= getTimeMs(test.replacedRow) && getTimeMs(test.replacedRow) <= toMs
+		}
 		subscriber := checker.AddSubscriber("subscriber")
 		if test.guard != 0 {
 			checker.AddCondition([]Stream{speed}, test.guard).MarkGuarded(speed, startMs)
@@ -44,15 +52,9 @@ func TestDecimationHidesNoEvent(t *testing.T) {
 		for index, row := range test.rows {
 			sample := newSample(row, float64(row), 0.5)
 			sample.IsDecimated = test.isFlagged && index == 1
+			sample.FollowsInterruption = test.isInterrupted && index == 1
 			subscriber.SampleLag(getTimeMs(row))
 			subscriber.ObserveUpdate(speed, sample)
-		}
-		for row := range rowCount {
-			var keyframeCount uint64
-			if test.keyframeRow > 0 && row >= test.keyframeRow {
-				keyframeCount = 1
-			}
-			checker.ObserveRestarts(getTimeMs(row), RestartCounts{Keyframes: keyframeCount})
 		}
 		if report := checker.Report(); report.Violations != test.expectedCounts {
 			t.Errorf("%s: %+v, expected %+v", name, report.Violations, test.expectedCounts)

@@ -12,6 +12,7 @@ func followSpeed(stride int) Report {
 	history := newSpeedHistory()
 	for index := 0; index < rowCount; index += stride {
 		subscriber.SampleLag(getTimeMs(index) + 300)
+		history[index].FollowsInterruption = stride > 1
 		subscriber.ObserveUpdate(speed, history[index])
 	}
 	subscriber.SampleLag(math.MaxInt64)

@@ -104,8 +104,7 @@ func (r *Report) Err() error {
 
 // Report returns the findings so far. No client may be in use during the call.
 func (c *Checker) Report() Report {
-	c.verifyAnnouncements()
-	c.verifySkips()
+	c.verifyAnnouncements(c.log.uses)
 	for _, condition := range c.conditions {
 		condition.verifyEvents()
 	}
@@ -115,7 +114,7 @@ func (c *Checker) Report() Report {
 			c.summarizePriority(schema.High), c.summarizePriority(schema.Normal), c.summarizePriority(schema.Low),
 		},
 	}
-	report.SkipsChecked = c.skips.checkedCount
+	report.SkipsChecked = c.checkedSkipCount.Load()
 	report.LevelChanges, report.Oscillations = c.log.countChanges()
 	for _, client := range c.clients {
 		report.ValuesChecked += client.valueCount

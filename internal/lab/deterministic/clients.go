@@ -3,6 +3,7 @@ package deterministic
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"twinsync.example/twinsync/internal/base/clock"
@@ -23,7 +24,14 @@ func (s *simulation) createClients(duration time.Duration) {
 	for _, device := range s.devices {
 		truths = append(truths, device.truth)
 	}
-	s.checker = check.New(truths, check.Options{StartMs: getTimeMs(s.start), EndMs: getTimeMs(s.start + duration)})
+	s.checker = check.New(truths, check.Options{
+		StartMs: getTimeMs(s.start), EndMs: getTimeMs(s.start + duration),
+		WasSpoolReplaced: func(device int, fromMs, toMs int64) bool {
+			return slices.ContainsFunc(s.devices[device].diskReplacedMs, func(atMs int64) bool {
+				return fromMs <= atMs && atMs <= toMs
+			})
+		},
+	})
 	s.subscriber = &subscriber{simulation: s, client: s.checker.AddSubscriber("subscriber")}
 	s.reader = &reader{simulation: s, client: s.checker.AddReader("reader")}
 }
@@ -46,7 +54,7 @@ type subscriber struct {
 	replicaIndex int
 	index        uint64
 	switchAt     time.Duration
-	// skipCount counts the decimated values that followed skipped readings.
+	// skipCount counts the values that followed skipped readings.
 	skipCount int
 	// seenRollbackCount is rollbackCount as of index. epoch is the one that it started, or 0.
 	seenRollbackCount int
@@ -128,10 +136,12 @@ func (u *subscriber) readBatch(site *twin.Site, batch *twin.Batch) {
 					sample := check.Sample{
 						AsOfMs: timeMs, Value: rows.Values[cell], Bound: update.GetBound(row, column),
 						Quality: rows.Qualities[cell], IsDecimated: update.Parameters.Decimated,
+						FollowsInterruption: update.Parameters.Skip == schema.SkipInterruption,
 					}
 					stream := check.Stream{Device: deviceIndex, Channel: channel}
 					u.client.ObserveUpdate(stream, sample)
-					if sample.IsDecimated {
+					// While cluster time is behind, Write gives rows timestamps between those of earlier rows.
+					if sample.IsDecimated || update.Parameters.Skip != schema.SkipNone && !u.mayClusterTimeLag() {
 						u.checkSkip(site, stream, timeMs)
 					}
 				}

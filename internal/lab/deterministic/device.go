@@ -29,7 +29,9 @@ type deviceProcess struct {
 	usesOwnClock bool
 	// repeatsTimestamps makes the caller of WriteAt give some rows the timestamps of others.
 	repeatsTimestamps bool
-	source            workload.Source
+	// diskReplacedMs holds the true times at which a fault replaced the disk.
+	diskReplacedMs []int64
+	source         workload.Source
 	// row is the next row to write, at rowAt after the workload's start.
 	row   schema.RowTable
 	rowAt time.Duration
@@ -159,6 +161,7 @@ func (d *deviceProcess) WipeDisk() error {
 
 // replaceDisk destroys the only copy of the rows that are not saved.
 func (d *deviceProcess) replaceDisk(disk *spoolDirectory) {
+	d.diskReplacedMs = append(d.diskReplacedMs, d.getTrueTimeMs())
 	d.disk, d.models = disk, d.newPrivateModelCache()
 	d.truth.MarkOptional(0, d.getTrueTimeMs()+(time.Second+max(d.Scenario.SourceSkewS.Duration(), 0)).Milliseconds())
 }

@@ -24,8 +24,7 @@ type process struct {
 	isRunning bool
 	faults    faults.State
 	// startedAt is the origin of the monotonic clock, which therefore differs between processes.
-	startedAt  time.Duration
-	startCount uint64
+	startedAt time.Duration
 }
 
 func (p *process) GetName() string { return p.name }
@@ -44,7 +43,6 @@ func (p *process) getWallMs() int64 { return p.getTrueTimeMs() + p.faults.ClockO
 
 func (p *process) markStarted() {
 	p.isRunning, p.startedAt = true, p.now
-	p.startCount++
 }
 
 // require ends the run if err is not nil.

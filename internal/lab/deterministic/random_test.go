@@ -57,7 +57,6 @@ func TestRandomFaultsUnderDecimation(t *testing.T) {
 	}
 }
 
-// The checker excuses a skipped event near a fault or a keyframe, so only a run without faults shows every one.
 func TestDecimationHidesNoEvent(t *testing.T) {
 	t.Parallel()
 	farm := expect.Must(workload.Open(workload.Options{

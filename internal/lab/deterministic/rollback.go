@@ -103,7 +103,7 @@ func (s *simulation) verifyBeforeRollback(site *twin.Site) {
 		end, _ := event.GetEnd()
 		return event.StartsEpoch() && s.now <= s.start+end
 	}) {
-		s.checker.VerifyUses(func() { s.recordError(s.logAnnouncements(site)) })
+		s.recordError(s.checker.VerifyUses(func() error { return s.logAnnouncements(site) }))
 	}
 }
 

@@ -261,27 +261,13 @@ func (s *simulation) step() {
 		}
 		if s.now%time.Second == 0 {
 			if site := s.findNewestSite(); site != nil {
-				status := site.GetStatus()
-				s.outage.ObserveBackfill(s.now-s.start, status.BackfillReadings)
-				s.checker.ObserveRestarts(s.getTrueTimeMs(),
-					check.RestartCounts{Keyframes: status.Keyframes, Interruptions: s.countInterruptions()})
+				s.outage.ObserveBackfill(s.now-s.start, site.GetStatus().BackfillReadings)
 				for _, model := range site.ListModels() {
 					s.modelLaneSeconds += model.ModelLaneCount
 				}
 			}
 		}
 	}
-}
-
-func (s *simulation) countInterruptions() (count uint64) {
-	for _, device := range s.devices {
-		status := device.sender.GetStatus(device.getNow())
-		count += device.startCount + status.InterruptionCount
-		if !device.repeatsTimestamps {
-			count += status.RefusedTimestampCount
-		}
-	}
-	return count
 }
 
 // runParallel calls run with each index below count, on up to Parallelism goroutines.

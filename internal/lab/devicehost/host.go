@@ -195,7 +195,6 @@ func (h *host) poll(now time.Time) error {
 		status, session := h.devices[index].Status(), &h.sessions[index]
 		session.SavedCount, session.IsAccepted = int64(status.RowsSaved), status.Accepted
 		session.ModelHash, _ = strconv.ParseUint(status.Model, 16, 64) // It is 0 for an empty Model.
-		session.InterruptionCount = status.Interruptions + status.TimestampsRefused
 		session.IsDrained = session.IsFinished && status.RowsSaved == status.RowsWritten && status.BackfillPending == 0
 	}
 	schedule, err := readSchedule(h.config.RunDirectory)

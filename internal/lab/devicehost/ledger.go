@@ -16,8 +16,6 @@ type Session struct {
 	FirstMs, WrittenCount, SavedCount int64
 	// ModelHash names the model that the device has, or is 0.
 	ModelHash uint64
-	// InterruptionCount is this session's part of check.RestartCounts.Interruptions.
-	InterruptionCount uint64
 	// IsAccepted means that the twin has accepted the device, IsStarted that FirstMs is set, and
 	// IsFinished that the source has ended. IsDrained means, in addition, that the device holds
 	// nothing unsaved from this session or an earlier one.

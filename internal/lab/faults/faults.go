@@ -78,6 +78,8 @@ type Site interface {
 type Step struct {
 	At  time.Duration
 	Run func() error
+	// StartsEpoch means that Run restores or recovers the site.
+	StartsEpoch bool
 }
 
 // playback is the state that the steps of one event share.
@@ -94,14 +96,14 @@ type playback struct {
 func ListSteps(site Site, event workload.Event) (steps []Step) {
 	p := &playback{site: site, event: event, copies: map[Node]DiskCopy{}}
 	if event.Action == workload.ActionRollback {
-		steps = append(steps, Step{(event.AtS - event.AgeS).Duration(), p.copyDisks})
+		steps = append(steps, Step{At: (event.AtS - event.AgeS).Duration(), Run: p.copyDisks})
 	}
 	if event.StartsEpoch() {
-		steps = append(steps, Step{(event.AtS - event.AgeS).Duration(), p.copyShore})
+		steps = append(steps, Step{At: (event.AtS - event.AgeS).Duration(), Run: p.copyShore})
 	}
-	steps = append(steps, Step{event.AtS.Duration(), p.start})
+	steps = append(steps, Step{At: event.AtS.Duration(), Run: p.start, StartsEpoch: event.StartsEpoch()})
 	if end, hasEnd := event.GetEnd(); hasEnd {
-		steps = append(steps, Step{end, p.end})
+		steps = append(steps, Step{At: end, Run: p.end})
 	}
 	return steps
 }

@@ -52,6 +52,8 @@ type Cluster struct {
 	HTTP     *http.Client
 	Replicas []twinsyncv1connect.TwinServiceClient
 	Link     linkemu.Client
+	// WrapRollback, if it is set, must call rollBack, which kills the twins and restores or recovers the site.
+	WrapRollback func(rollBack func() error) error
 
 	options  Options
 	lockFile *os.File

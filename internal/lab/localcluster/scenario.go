@@ -71,7 +71,11 @@ func (c *Cluster) playEvent(ctx context.Context, event workload.Event) error {
 		if !c.SleepUntil(ctx, step.At) {
 			return nil
 		}
-		if err := step.Run(); err != nil && ctx.Err() == nil {
+		run := step.Run
+		if step.StartsEpoch && c.WrapRollback != nil {
+			run = func() error { return c.WrapRollback(step.Run) }
+		}
+		if err := run(); err != nil && ctx.Err() == nil {
 			return fmt.Errorf("%s %s at %v s: %w", event.Action, event.Target, event.AtS, err)
 		}
 	}

@@ -22,6 +22,9 @@ const (
 	decimatedFlag = 1 << 7
 
 	valueSize = 8
+
+	// interruptionMarkMs is the as-of time of a row without samples that sets FollowsInterruption in the next row.
+	interruptionMarkMs = -1
 )
 
 // Header describes the samples of one lane that share one as-of time.
@@ -32,7 +35,9 @@ type Header struct {
 	Level uint8
 	// Shed and Decimated are the lane's state after the row.
 	Shed, Decimated bool
-	AsOfMs          int64
+	// FollowsInterruption means that the row's frame states schema.SkipInterruption.
+	FollowsInterruption bool
+	AsOfMs              int64
 	// OriginMs is a lower bound of the cluster time at which the row was sampled.
 	OriginMs int64
 }
@@ -71,6 +76,12 @@ const PrefixSize = 1
 func AppendPrefix(dst []byte) []byte { return append(dst, version) }
 
 func appendHeader(dst []byte, header *Header, flags byte, count int) []byte {
+	if header.FollowsInterruption {
+		mark := *header
+		mark.FollowsInterruption = false
+		mark.AsOfMs, mark.OriginMs = interruptionMarkMs, interruptionMarkMs
+		dst = appendHeader(dst, &mark, 0, 0)
+	}
 	if header.Shed {
 		flags |= shedFlag
 	}
@@ -117,7 +128,12 @@ func (d *Decoder) Decode(data []byte) ([]Row, error) {
 	}
 	for reader.Len() > 0 {
 		d.rows = append(d.rows, Row{})
-		d.readRow(reader, &d.rows[len(d.rows)-1])
+		row := &d.rows[len(d.rows)-1]
+		d.readRow(reader, row)
+		if row.AsOfMs == interruptionMarkMs {
+			*row = Row{Header: Header{FollowsInterruption: true}}
+			d.readRow(reader, row)
+		}
 	}
 	if err := reader.Err(); err != nil {
 		return nil, fmt.Errorf("parse packed rows: %w", err)

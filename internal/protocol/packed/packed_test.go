@@ -38,6 +38,19 @@ func TestLayoutMatchesTheDocumentation(t *testing.T) {
 	}
 }
 
+func TestInterruptionIsARowWithoutSamples(t *testing.T) {
+	header := Header{DeviceID: 1, Shed: true, FollowsInterruption: true, AsOfMs: 5, OriginMs: 5}
+	data := AppendDense(AppendPrefix(nil), &header, []schema.Value{3}, []int{0})
+	const expected = "01" + "01" + "20" + "ffffffffffffffff" + "00" + "00" +
+		"01" + "60" + "0500000000000000" + "00" + "01" + "0300000000000000"
+	if actual := hex.EncodeToString(data); actual != expected {
+		t.Errorf("encoding is %s, expected %s", actual, expected)
+	}
+	if rows, err := new(Decoder).Decode(data); err != nil || len(rows) != 1 || rows[0].Header != header {
+		t.Errorf("decoded rows are %+v, %v; expected one with %+v", rows, err, header)
+	}
+}
+
 func FuzzDecode(f *testing.F) {
 	data, _ := encodeExample()
 	f.Add(data)

@@ -24,9 +24,9 @@ func (f *fixture) runDecimated(segment *testSegment, durationMs int64) {
 	segment.parameters.Decimated = false
 }
 
-func (f *fixture) readWindow(channel string, fromMs int64, length time.Duration) history.Window {
+func (f *fixture) readWindow(fromMs int64, length time.Duration) history.Window {
 	f.t.Helper()
-	query := history.Query{Device: "a", Channels: []string{channel}, FromMs: fromMs, ToMs: fromMs + 1}
+	query := history.Query{Device: "a", Channels: []string{"speed"}, FromMs: fromMs, ToMs: fromMs + 1}
 	return expect.Must(f.site.ReadWindows(f.t.Context(), query, length))[0].Windows[0]
 }
 
@@ -56,7 +56,7 @@ func TestSkippedRowsArePendingUntilBackfillBringsThem(t *testing.T) {
 		expect.Equal(t, "pending milliseconds", f.measureGaps(startMs, f.nowMs)[history.GapPending], pendingMs)
 		for _, length := range []time.Duration{time.Minute, history.RollupLength} {
 			lengthMs := length.Milliseconds()
-			expect.Equal(t, "completeness of "+length.String(), f.readWindow("speed", startMs, length).Completeness,
+			expect.Equal(t, "completeness of "+length.String(), f.readWindow(startMs, length).Completeness,
 				float64(lengthMs-pendingMs)/float64(lengthMs))
 		}
 		f.expectCompleteHistory(startMs, startMs+900+backfilledMs, 0.02)
@@ -81,7 +81,7 @@ func TestMeanHoldsNoSampleAcrossSkippedRows(t *testing.T) {
 	saveReading(startMs+501, 0)
 	live.parameters.Decimated = false
 	saveReading(startMs+1000, 0)
-	window := f.readWindow("speed", startMs, time.Second)
+	window := f.readWindow(startMs, time.Second)
 	expect.Equal(t, "completeness", window.Completeness, 0.5)
 	expect.Equal(t, "mean", window.Mean.Value, 2.0)
 }
@@ -233,7 +233,7 @@ func TestShortHoleInsideALostRangeIsAGapWithoutAnInterval(t *testing.T) {
 			reportLoss()
 		}
 		expect.Equal(t, "gaps", f.measureGaps(startMs, startMs+2000), map[history.GapReason]int64{history.GapLost: 199})
-		expect.Equal(t, "completeness", f.readWindow("speed", startMs, 2*time.Second).Completeness, 1801.0/2000)
+		expect.Equal(t, "completeness", f.readWindow(startMs, 2*time.Second).Completeness, 1801.0/2000)
 	}
 }
 
@@ -245,7 +245,7 @@ func TestRowsBeforeALostRangeCountOnceTheyAreBackfilled(t *testing.T) {
 	f.runDecimated(live, 3000)
 	f.save(device.encodeControl(&protocol.LostRange{FromMs: startMs + 3000, ToMs: startMs + 3500}))
 	f.restoreSnapshot(f.takeSnapshot())
-	expect.Equal(t, "completeness before backfill", f.readWindow("speed", startMs+1000, time.Second).Completeness, 0.005)
+	expect.Equal(t, "completeness before backfill", f.readWindow(startMs+1000, time.Second).Completeness, 0.005)
 	backfill := device.startSegment(schema.High, true)
 	f.save(backfill.encodeRange(startMs+1000, startMs+3000)...)
 	f.save(backfill.encodeRange(startMs+3600, f.nowMs)...)

@@ -31,7 +31,7 @@ func TestWindowWithAnEstimatedTimeIsMarked(t *testing.T) {
 	for _, length := range []time.Duration{time.Minute, history.RollupLength, history.RollupLength} {
 		var marks []bool
 		for index := range int64(4) {
-			marks = append(marks, f.readWindow("speed", startMs+index*rollupMs, length).IsTimeEstimated)
+			marks = append(marks, f.readWindow(startMs+index*rollupMs, length).IsTimeEstimated)
 		}
 		expect.Equal(t, "marks of "+length.String(), marks, []bool{false, true, true, false})
 	}
