@@ -132,6 +132,14 @@ func TestP2StandbyProbesLeaveNoQueueOnASlowLink(t *testing.T) {
 	s.expectLag(schema.High, 1, 2*time.Second)
 }
 
+// A share in proportion to one device would not even carry its gateway's keepalives.
+func TestP2DeviceAloneOnAGatewayStaysFreshOnASlowLink(t *testing.T) {
+	t.Parallel()
+	s := newTestSite(t, makeConditions(128), 1, 99, 1)
+	s.run(25 * time.Second)
+	s.expectLag(schema.High, 1, 3*time.Second)
+}
+
 func TestP2StandbyTakesOverAtTheFadedRate(t *testing.T) {
 	t.Parallel()
 	for rateKbps, maxLag := range map[float64]time.Duration{

@@ -192,6 +192,7 @@ func (d *device) sendHeartbeat(now time.Duration) {
 		Era:                era,
 		LinkUp:             core.isLinkUp,
 		LeasesAllowed:      core.allocation.AllowsLeases,
+		DeviceCount:        uint32(len(core.devices)),
 		BackfillCredit:     d.backfill.credit,
 		Saved:              message.Saved[:0],
 	}
