@@ -15,7 +15,7 @@ differ. A device without a rule costs one nil check per frame.
 With a rule on all 48,000 streams, one second of readings takes 17 to 19 ms of one core (`BenchmarkSiteSecond`), spread over
 the decoding workers.
 
-## Late alarms: remember gaps, not alarms
+## Late alarms, first design: remember gaps, not alarms
 
 Backfill repeats rows: widened and decimated ones, the row with which a lane resumes, and a whole refill after a restore.
 The first design, dropped on paper, kept the intervals of raised alarms and compared each backfilled excursion with them. That
@@ -60,6 +60,38 @@ Two more seeds fail, with and without these changes. In 950267, backfill skips a
 moves the owed alarm past that range, so the alarm is lost if its excursion ends within it. Keeping the alarm with the skipped
 range, and starting the rest inactive, fixed that seed but made 960111 miss an alarm, so it was not kept. The cause of 960086 is
 not known.
+
+## Late alarms, second design: replay in order
+
+The first design had four known faults: those two seeds, a new excursion in a gap that was taken for the one before it, and the
+limit of 16 gaps. Each came from guessing what the protocol did not say: where holes are, and whether one is full. Its last
+version is in 35d1448.
+
+| Option | Result |
+| --- | --- |
+| Evaluate stored history once a range is complete | Dropped on paper. Replicas can differ in retention, so the journal could too, and `Apply` would decode each range twice. It also needs to be told when a range is complete. |
+| A timeline of known samples that accepts any order | Dropped on paper. It can insert a sample anywhere, but cannot know that none is missing between two, which a delay needs. |
+| **Make the order a property of the protocol, and replay** | Built |
+
+A device now backfills each lane strictly oldest first, flags the live frame after a skip, and repeats that frame in backfill. A
+backfilled sample therefore proves that nothing before it is missing. From a stream's first gap, a second detector follows the live
+one through the complete sequence, and raises each excursion that contains no live raise. When it catches up, its state replaces the
+live one, and it is freed. Nothing is inferred from timestamps.
+
+Backfill does not bring the live samples between two gaps, so each such range is kept as a summary of constant size: its first
+run, and the first run that lasts for its delay, after which all detectors agree. A range that backfill repeats anyway is dropped at
+the next gap, so shedding in rotation adds none. There is no limit on gaps. Order holds only within one spool and lane, so a replaced
+device, and a channel with a new priority, leave a replay of their own behind.
+
+`TestEveryInterleavingRaisesEachExcursionOnce` draws readings, delays, skipped, widened, decimated and delayed frames, repeated
+backfill and restores, and compares the journal with an evaluation of every millisecond. It passed 30,000 draws on its first run.
+
+The simulation then failed 2 of 63 seeds, both with a wiped disk. The replay held a reading across the destroyed ones, and so
+raised an alarm early that swallowed the true one. Restarting a delay at every gap of history was rejected: a source that stalls
+for 400 ms now and then would never complete a delay of a minute. A delay restarts only if the device has restarted too.
+
+The checker had accepted any excursion that met an active alarm, so an alarm that never cleared passed. Each excursion now needs its
+own raise, and the final state must be right.
 
 ## One alarm for a link failure
 

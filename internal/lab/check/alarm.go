@@ -43,8 +43,9 @@ func (c *Checker) LogAlarms(stream Stream, journal AlarmJournal) {
 type alarmReading struct {
 	timeMs           int64
 	isAbove, isClear bool
-	// isBeforeHole means that the next reading is overdue, which can restart a delay.
-	isBeforeHole bool
+	// isBeforeHole means that the next reading is overdue, which can restart a delay. isBeforeLoss means that a fault
+	// has destroyed it, which must.
+	isBeforeHole, isBeforeLoss bool
 }
 
 func listAlarmReadings(truth *Truth, channel int, rule AlarmRule) (readings []alarmReading) {
@@ -67,16 +68,16 @@ func listAlarmReadings(truth *Truth, channel int, rule AlarmRule) (readings []al
 	return readings
 }
 
-// omitDestroyedReadings returns readings without the optional ones that history, which ascends in time, lacks.
+// omitDestroyedReadings returns readings without the uncertain ones that history, which ascends in time, lacks.
 func omitDestroyedReadings(readings []alarmReading, truth *Truth, history []Sample) (received []alarmReading) {
 	for _, reading := range readings {
 		_, found := slices.BinarySearchFunc(history, reading.timeMs, func(sample Sample, timeMs int64) int {
 			return cmp.Compare(sample.AsOfMs, timeMs)
 		})
-		if found || !truth.optional.contains(reading.timeMs) {
+		if found || !truth.optional.contains(reading.timeMs) && !truth.inDoubt.contains(reading.timeMs) {
 			received = append(received, reading)
 		} else if len(received) > 0 {
-			received[len(received)-1].isBeforeHole = true
+			received[len(received)-1].isBeforeLoss = true
 		}
 	}
 	return received
@@ -99,19 +100,23 @@ func holdsThroughout(readings []alarmReading, fromMs, toMs int64, test func(alar
 func isAbove(reading alarmReading) bool { return reading.isAbove }
 func isClear(reading alarmReading) bool { return reading.isClear }
 
+// holeRule says which delays a hole in the readings restarts. The site may restart either one, or hold the reading.
+type holeRule struct{ stopsOnDelay, stopsOffDelay bool }
+
 // listExcursions returns each time from the start of an on delay that elapses to the end of the next off delay.
-// With stopsAtHoles, no delay elapses across a hole.
-func listExcursions(readings []alarmReading, rule AlarmRule, stopsAtHoles bool) (excursions []interval) {
+func listExcursions(readings []alarmReading, rule AlarmRule, holes holeRule) (excursions []interval) {
 	isActive := false
 	for _, reading := range readings {
 		test, delayMs := isAbove, rule.OnDelayMs
 		if isActive {
 			test, delayMs = isClear, rule.OffDelayMs
 		}
+		stopsAtHoles := holes.stopsOnDelay && !isActive || holes.stopsOffDelay && isActive
 		endMs := reading.timeMs + delayMs
 		if !test(reading) || endMs > readings[len(readings)-1].timeMs ||
 			!holdsThroughout(readings, reading.timeMs, endMs, func(held alarmReading) bool {
-				return test(held) && (!stopsAtHoles || !held.isBeforeHole || held.timeMs == endMs)
+				isBroken := held.isBeforeLoss || stopsAtHoles && held.isBeforeHole
+				return test(held) && (!isBroken || held.timeMs == endMs)
 			}) {
 			continue
 		}
@@ -129,68 +134,100 @@ func (list intervals) overlaps(other interval) bool {
 	return slices.ContainsFunc(list, func(i interval) bool { return i.fromMs <= other.toMs && other.fromMs <= i.toMs })
 }
 
+// alarmCheck compares one journal with one stream's readings.
+type alarmCheck struct {
+	*Checker
+	*AlarmJournal
+	name     lazyStreamName
+	truth    *Truth
+	readings []alarmReading
+}
+
+// isUncertain reports whether a fault can have destroyed or interrupted a write, so that the truth differs from what
+// the site has received.
+func (c *alarmCheck) isUncertain(times interval) bool {
+	return c.truth.optional.overlaps(times) || c.truth.inDoubt.overlaps(times)
+}
+
+func (c *alarmCheck) fail(format string, arguments ...any) {
+	c.reportViolation(&c.violations.AlarmViolations, "the alarm of %s under %+v: "+format,
+		append([]any{c.name, c.Rule}, arguments...)...)
+}
+
 // checkAlarms requires that the readings justify each transition, that no run of readings above the threshold
-// raises two alarms, and that each excursion raises one or meets an active one.
+// raises two alarms, that each excursion raises its own, and that the final state is right.
 func (c *Checker) checkAlarms(
 	stream Stream, truth *Truth, history []Sample, journal *AlarmJournal,
 ) (excursionCount int64) {
-	rule, name := journal.Rule, lazyStreamName{c, stream}
-	readings := listAlarmReadings(truth, stream.Channel, rule)
-	// The truth can differ from what the site received where a fault has destroyed or interrupted a write.
-	isUncertain := func(fromMs, toMs int64) bool {
-		return truth.optional.overlaps(interval{fromMs, toMs}) || truth.inDoubt.overlaps(interval{fromMs, toMs})
+	check := alarmCheck{
+		Checker: c, AlarmJournal: journal, name: lazyStreamName{c, stream}, truth: truth,
+		readings: listAlarmReadings(truth, stream.Channel, journal.Rule),
 	}
-	var reported intervals
-	activeIndex := -1
-	for _, event := range journal.Transitions {
-		test, fromMs := isClear, event.TimeMs-rule.OffDelayMs
-		if event.IsRaised {
-			test, fromMs = isAbove, event.TimeMs-rule.OnDelayMs
-			reported = append(reported, interval{event.TimeMs, event.TimeMs})
-		}
-		if !holdsThroughout(readings, fromMs, event.TimeMs, test) && !isUncertain(fromMs, event.TimeMs) {
-			c.reportViolation(&c.violations.AlarmViolations, "the readings of %s do not justify %+v under %+v", name,
-				event, rule)
-		}
-		if event.IsActive && activeIndex < 0 {
-			activeIndex = len(reported) - 1
-			reported[activeIndex].toMs = math.MaxInt64
-		} else if !event.IsActive && activeIndex >= 0 {
-			reported[activeIndex].toMs, activeIndex = event.TimeMs, -1
-		}
-	}
-	slices.SortFunc(reported, func(a, b interval) int { return cmp.Compare(a.fromMs, b.fromMs) })
-	for index := 1; index < len(reported); index++ {
-		if fromMs, toMs := reported[index-1].fromMs, reported[index].fromMs; !isUncertain(fromMs, toMs) &&
-			holdsThroughout(readings, fromMs, toMs, isAbove) {
-			c.reportViolation(&c.violations.AlarmViolations, "one excursion of %s raised alarms at %d and %d under %+v",
-				name, fromMs, toMs, rule)
-		}
-	}
-	longerExcursions := listExcursions(readings, rule, false)
-	receivedExcursions := listExcursions(omitDestroyedReadings(readings, truth, history), rule, true)
-	for _, excursion := range listExcursions(readings, rule, true) {
-		// The site can also hold a reading across a short hole, and then raise the same excursion earlier.
-		for _, longer := range longerExcursions {
-			if longer.fromMs < excursion.fromMs && excursion.fromMs < longer.toMs {
-				excursion.fromMs = longer.fromMs
+	check.checkTransitions()
+	widest := check.listWidestExcursions(history)
+	isActive := len(journal.Transitions) > 0 && journal.Transitions[len(journal.Transitions)-1].IsActive
+	for _, excursion := range listExcursions(check.readings, journal.Rule, holeRule{true, true}) {
+		fromMs := excursion.fromMs
+		for _, wider := range widest {
+			if wider.fromMs < excursion.fromMs && excursion.fromMs < wider.toMs {
+				fromMs = wider.fromMs
 			}
 		}
-		if excursion.fromMs < journal.GuardedFromMs || isUncertain(excursion.fromMs, excursion.toMs) {
+		if fromMs < journal.GuardedFromMs || check.isUncertain(excursion) {
 			continue
 		}
 		excursionCount++
-		// If a fault destroyed the readings that ended the previous excursion, the site sees one, with one alarm.
-		for _, received := range receivedExcursions {
-			if received.fromMs < excursion.fromMs && excursion.fromMs < received.toMs {
-				excursion.fromMs = received.fromMs
-			}
-		}
-		if !reported.overlaps(excursion) {
-			c.reportViolation(&c.violations.AlarmViolations,
-				"the excursion of %s from %d to %d raised no alarm under %+v",
-				name, excursion.fromMs, excursion.toMs, rule)
+		if !journal.hasRaise(fromMs, excursion) {
+			check.fail("the excursion from %d to %d raised none", excursion.fromMs, excursion.toMs)
+		} else if excursion.toMs == math.MaxInt64 && !isActive {
+			check.fail("it is not active, although the excursion from %d has not ended", excursion.fromMs)
 		}
 	}
+	if isActive && !widest.overlaps(interval{math.MaxInt64, math.MaxInt64}) {
+		check.fail("it is still active after the last excursion")
+	}
 	return excursionCount
+}
+
+func (c *alarmCheck) checkTransitions() {
+	var raisedMs []int64
+	for _, event := range c.Transitions {
+		test, fromMs := isClear, event.TimeMs-c.Rule.OffDelayMs
+		if event.IsRaised {
+			test, fromMs = isAbove, event.TimeMs-c.Rule.OnDelayMs
+			raisedMs = append(raisedMs, event.TimeMs)
+		}
+		if !holdsThroughout(c.readings, fromMs, event.TimeMs, test) && !c.isUncertain(interval{fromMs, event.TimeMs}) {
+			c.fail("the readings do not justify %+v", event)
+		}
+	}
+	slices.Sort(raisedMs)
+	for index := 1; index < len(raisedMs); index++ {
+		if fromMs, toMs := raisedMs[index-1], raisedMs[index]; !c.isUncertain(interval{fromMs, toMs}) &&
+			holdsThroughout(c.readings, fromMs, toMs, isAbove) {
+			c.fail("one excursion raised it at %d and at %d", fromMs, toMs)
+		}
+	}
+}
+
+// listWidestExcursions returns the excursions that start as early and end as late as the site can see them. It lacks
+// destroyed readings, can hold a reading across a hole or not, and need not see a clear reading without its guards.
+func (c *alarmCheck) listWidestExcursions(history []Sample) intervals {
+	received := omitDestroyedReadings(c.readings, c.truth, history)
+	for index := range received {
+		received[index].isClear = received[index].isClear && received[index].timeMs >= c.GuardedFromMs
+	}
+	return listExcursions(received, c.Rule, holeRule{stopsOffDelay: true})
+}
+
+// hasRaise reports whether an alarm was raised from fromMs to the end of excursion, and not cleared before its start.
+func (j *AlarmJournal) hasRaise(fromMs int64, excursion interval) bool {
+	for _, event := range j.Transitions {
+		if !event.IsRaised && event.TimeMs <= excursion.fromMs {
+			fromMs = max(fromMs, event.TimeMs)
+		}
+	}
+	return slices.ContainsFunc(j.Transitions, func(event AlarmTransition) bool {
+		return event.IsRaised && fromMs <= event.TimeMs && event.TimeMs <= excursion.toMs
+	})
 }

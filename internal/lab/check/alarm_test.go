@@ -24,6 +24,7 @@ func TestCheckerFindsFalseRepeatedAndMissingAlarms(t *testing.T) {
 		"missing":             {nil, 1},
 		"within the on delay": {[]AlarmTransition{{100, true, false}, raised, cleared}, 1},
 		"within the deadband": {[]AlarmTransition{raised, {TimeMs: 600}}, 1},
+		"never cleared":       {[]AlarmTransition{raised}, 1},
 		"repeated":            {[]AlarmTransition{raised, cleared, {500, true, false}}, 1},
 	} {
 		checker := New([]*Truth{truth}, Options{})
@@ -53,7 +54,13 @@ func TestOnlyDestroyedReadingsJoinTwoExcursions(t *testing.T) {
 	}{
 		"clear reading destroyed":  {[]Sample{{AsOfMs: 0}}, firstAlarm, 0},
 		"clear reading in history": {[]Sample{{AsOfMs: 0}, {AsOfMs: 100}}, firstAlarm, 1},
-		"no alarm":                 {[]Sample{{AsOfMs: 0}}, nil, 1},
+		"first alarm cleared": {
+			[]Sample{{AsOfMs: 0}}, []AlarmTransition{{0, true, true}, {TimeMs: 100}}, 1,
+		},
+		"first alarm stays active": {
+			[]Sample{{AsOfMs: 0}, {AsOfMs: 100}}, []AlarmTransition{{0, true, true}, {TimeMs: 300}}, 1,
+		},
+		"no alarm": {[]Sample{{AsOfMs: 0}}, nil, 1},
 	} {
 		checker := New([]*Truth{truth}, Options{})
 		checker.checkAlarms(Stream{}, truth, test.history, &AlarmJournal{

@@ -39,13 +39,11 @@ var plantedBugs = map[string]plantedBug{
 		"edge/session/decimation.go", "l.Channels[column].IsEvent(previous, current, guards)",
 		"l.Channels[column].IsEvent(previous, current, guards) && false",
 	},
-	"leave decimation unannounced": {"shore/twin/bounds.go", "announcer.changeDecimation(previousNewestMs)", ""},
-	"never clear pending rows":     {"shore/twin/history/backlog.go", "run.clearThrough(timeMs, qualities)", ""},
-	"hide pending rows":            {"shore/twin/queries.go", "stream.Pending = device.listPending(name)", ""},
-	"ignore backfill in alarms":    {"shore/twin/alarms.go", "device.alarms.AddHistoricFrame(frame)", ""},
-	"raise a live alarm again": {
-		"shore/twin/alarm/gap.go", "p.gaps[index].sequel == sequelEnded", "p.gaps[index].sequel >= sequelEnded",
-	},
+	"leave decimation unannounced":   {"shore/twin/bounds.go", "announcer.changeDecimation(previousNewestMs)", ""},
+	"never clear pending rows":       {"shore/twin/history/backlog.go", "run.clearThrough(timeMs, qualities)", ""},
+	"hide pending rows":              {"shore/twin/queries.go", "stream.Pending = device.listPending(name)", ""},
+	"ignore backfill in alarms":      {"shore/twin/alarms.go", "device.alarms.AddHistoricFrame(frame)", ""},
+	"raise a live alarm again":       {"shore/twin/alarm/replay.go", "if state.isActive {", "if false {"},
 	"leave estimated times unmarked": {"edge/spool/time_shift.go", ", s.shifts[index].isEstimate", ", false"},
 }
 

@@ -51,7 +51,7 @@ func (d *deviceState) describeForAlarms() alarm.DeviceInfo {
 	if d.info == nil || d.isRemoved {
 		return alarm.DeviceInfo{Name: d.name}
 	}
-	return alarm.DeviceInfo{Name: d.name, Schema: d.info.Schema}
+	return alarm.DeviceInfo{Name: d.name, Schema: d.info.Schema, InstallationID: d.owner.InstallationID}
 }
 
 // bindAlarms follows a change of the device's channel list, or of its place in the plan.
@@ -59,15 +59,18 @@ func (s *Site) bindAlarms(device *deviceState, sendsControls bool) {
 	s.alarms.BindDevice(alarmHost{s, sendsControls}, device.describeForAlarms(), s.timeMs)
 }
 
-// evaluateAlarms passes w.rows, the newest frame of source, to the device's alarms.
-func (w *worker) evaluateAlarms(device *deviceState, source *segment, parameters schema.Parameters) {
+// evaluateAlarms passes w.rows, the frame that payload has decoded to, to the device's alarms.
+func (w *worker) evaluateAlarms(device *deviceState, source *segment, payload []byte, parameters schema.Parameters) {
 	frame := alarm.Frame{
 		Schema: source.span.Schema, Priority: source.span.Priority, Rows: &w.rows, Parameters: &parameters,
-		IsKeyframe: source.nextSequence == 1, TimeMs: w.site.timeMs,
+		TimestampScope: source.span.TimestampScope, IsBackfill: source.span.IsBackfill, TimeMs: w.site.timeMs,
 	}
 	if device.isLive(source) {
 		device.alarms.AddLiveFrame(frame)
-	} else {
+	} else if sender := device.findRegistration(source.incarnation); sender != nil {
+		frame.InstallationID = sender.InstallationID
+		// decodeFrame has split the same payload without an error.
+		frame.Tags, _, _ = source.span.SplitPayload(payload)
 		device.alarms.AddHistoricFrame(frame)
 	}
 }

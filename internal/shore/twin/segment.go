@@ -118,7 +118,7 @@ func (w *worker) applyMessage(device *deviceState, index int) bool {
 		w.applyHistoricRows(target)
 	}
 	if device.alarms != nil {
-		w.evaluateAlarms(device, target, parameters)
+		w.evaluateAlarms(device, target, frame, parameters)
 	}
 	return true
 }

@@ -19,7 +19,7 @@ func BenchmarkSiteSecond(b *testing.B) {
 	}
 	s := &scenario{engine: NewEngine(), schema: expect.Must(schema.New(channels)), nowMs: startMs}
 	for index := range deviceCount {
-		s.devices = append(s.devices, DeviceInfo{fmt.Sprint("d", index), s.schema})
+		s.devices = append(s.devices, DeviceInfo{Name: fmt.Sprint("d", index), Schema: s.schema})
 	}
 	expect.Must(s.engine.Execute(s, &Command{
 		Action: SetRules, Rules: []alarmrule.Rule{{Name: "all", Condition: "* > 1"}},

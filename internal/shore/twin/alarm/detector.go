@@ -5,70 +5,45 @@ import (
 	"twinsync.example/twinsync/internal/schema/alarmrule"
 )
 
-// detector applies a rule's thresholds and delays to consecutive samples. A reading holds until the next
-// one, so the result does not depend on decimation, which sends every crossing of a guard.
-type detector struct {
-	isActive bool
-	// isTiming means that every sample from sinceMs on demands the opposite of isActive.
-	isTiming bool
-	sinceMs  int64
-	// value and bound are those of the newest sample that started or continued the on delay.
-	value, bound float64
-}
+// zone is the position of a sample relative to a rule's thresholds.
+type zone uint8
 
-// transition is a change of detector.isActive.
-type transition struct {
-	isActive     bool
+const (
+	// zoneNeutral stops any delay. The sample is in the deadband, straddles a threshold or is not good.
+	zoneNeutral zone = iota
+	// zoneClear counts toward the off delay, and zoneAlarm toward the on delay.
+	zoneClear
+	zoneAlarm
+)
+
+// reading is a Sample as one rule sees it.
+type reading struct {
 	timeMs       int64
 	value, bound float64
+	scope        uint32
+	zone         zone
+	// straddlesSet and straddlesHold refer to the conditions of alarmrule.Compiled.
+	isBad, straddlesSet, straddlesHold bool
 }
 
-// getDeadlineMs returns the end of the running delay.
-func (d *detector) getDeadlineMs(rule *alarmrule.Compiled) int64 {
-	if d.isActive {
-		return d.sinceMs + rule.OffDelay.Milliseconds()
+func classifySample(rule *alarmrule.Compiled, kind schema.Kind, sample *Sample) reading {
+	result := reading{timeMs: sample.TimeMs, scope: sample.scope, isBad: sample.Quality != schema.Good}
+	if result.isBad {
+		return result
 	}
-	return d.sinceMs + rule.OnDelay.Milliseconds()
-}
-
-// advance appends the transition of a delay that ends before timeMs.
-func (d *detector) advance(dst []transition, rule *alarmrule.Compiled, timeMs int64) []transition {
-	if !d.isTiming || d.getDeadlineMs(rule) >= timeMs {
-		return dst
+	canHold, canFail := rule.Hold.Evaluate(kind, sample.Value, sample.Bound)
+	if !canHold {
+		result.zone = zoneClear
+		return result
 	}
-	deadlineMs := d.getDeadlineMs(rule)
-	d.isActive, d.isTiming = !d.isActive, false
-	return append(dst, transition{d.isActive, deadlineMs, d.value, d.bound})
-}
-
-// addSample appends at most two transitions. The Cause says why sample decides nothing; that stops the delay.
-func (d *detector) addSample(
-	dst []transition, rule *alarmrule.Compiled, kind schema.Kind, sample *Sample,
-) ([]transition, Cause) {
-	dst = d.advance(dst, rule, sample.TimeMs)
-	if sample.Quality != schema.Good {
-		d.isTiming = false
-		return dst, CauseBadQuality
+	result.straddlesHold = canFail
+	canHold, canFail = rule.Set.Evaluate(kind, sample.Value, sample.Bound)
+	result.straddlesSet = canHold && canFail
+	if !canFail {
+		result.zone = zoneAlarm
+		result.value, result.bound = convertValue(kind, sample.Value), sample.Bound
 	}
-	threshold := rule.Set
-	if d.isActive {
-		threshold = rule.Hold
-	}
-	canHold, canFail := threshold.Evaluate(kind, sample.Value, sample.Bound)
-	switch {
-	case canHold && canFail:
-		d.isTiming = false
-		return dst, CauseStraddle
-	case canHold == d.isActive:
-		d.isTiming = false
-		return dst, CauseNone
-	case !d.isTiming:
-		d.isTiming, d.sinceMs = true, sample.TimeMs
-	}
-	if !d.isActive {
-		d.value, d.bound = convertValue(kind, sample.Value), sample.Bound
-	}
-	return d.advance(dst, rule, sample.TimeMs+1), CauseNone
+	return result
 }
 
 func convertValue(kind schema.Kind, value schema.Value) float64 {
@@ -79,4 +54,79 @@ func convertValue(kind schema.Kind, value schema.Value) float64 {
 		return float64(uint64(value))
 	}
 	return value.Float()
+}
+
+// getDelayMs returns the time for which readings must stay in z, which is not zoneNeutral, to decide the alarm.
+func getDelayMs(rule *alarmrule.Compiled, z zone) int64 {
+	if z == zoneClear {
+		return rule.OffDelay.Milliseconds()
+	}
+	return rule.OnDelay.Milliseconds()
+}
+
+// detector applies a rule's delays to consecutive readings. A reading holds until the next one, so the result
+// does not depend on decimation, which sends every crossing of a guard.
+type detector struct {
+	isActive bool
+	// isTiming means that every reading from sinceMs on demands the opposite of isActive.
+	isTiming bool
+	sinceMs  int64
+	// scope is that of the newest reading.
+	scope uint32
+	// value and bound are those of the newest reading that started or continued the on delay.
+	value, bound float64
+}
+
+// transition is a change of detector.isActive.
+type transition struct {
+	isActive     bool
+	timeMs       int64
+	value, bound float64
+}
+
+// getOpposingZone returns the zone that changes isActive.
+func (d *detector) getOpposingZone() zone {
+	if d.isActive {
+		return zoneClear
+	}
+	return zoneAlarm
+}
+
+// advance appends the transition of a delay that ends before timeMs.
+func (d *detector) advance(dst []transition, rule *alarmrule.Compiled, timeMs int64) []transition {
+	if !d.isTiming {
+		return dst
+	}
+	deadlineMs := d.sinceMs + getDelayMs(rule, d.getOpposingZone())
+	if deadlineMs >= timeMs {
+		return dst
+	}
+	d.isActive, d.isTiming = !d.isActive, false
+	return append(dst, transition{d.isActive, deadlineMs, d.value, d.bound})
+}
+
+// addReading appends at most two transitions.
+func (d *detector) addReading(dst []transition, rule *alarmrule.Compiled, next *reading) []transition {
+	dst = d.advance(dst, rule, next.timeMs)
+	d.scope = next.scope
+	if next.zone != d.getOpposingZone() {
+		d.isTiming = false
+		return dst
+	}
+	if !d.isTiming {
+		d.isTiming, d.sinceMs = true, next.timeMs
+	}
+	d.value, d.bound = next.value, next.bound
+	return d.advance(dst, rule, next.timeMs+1)
+}
+
+// getCause says why the newest reading does not decide the condition that applies to the detector.
+func (d *detector) getCause(newest *reading) Cause {
+	switch {
+	case newest.isBad:
+		return CauseBadQuality
+	case d.isActive && newest.straddlesHold || !d.isActive && newest.straddlesSet:
+		return CauseStraddle
+	}
+	return CauseNone
 }

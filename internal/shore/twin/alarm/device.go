@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 )
 
@@ -12,6 +13,8 @@ import (
 type Device struct {
 	recorder
 	schema *schema.Schema
+	// installationID identifies the spool of the device that owns the name.
+	installationID uint64
 	// points is ordered by channel index and rule name. lanes holds the same points by priority.
 	points []*point
 	lanes  [schema.PriorityCount][]*point
@@ -27,51 +30,90 @@ func (d *Device) AddLiveFrame(frame Frame) {
 	if len(rows.Times) > 0 {
 		d.heardMs = frame.TimeMs
 	}
+	context := liveContext{
+		nowMs: frame.TimeMs, isDecimated: parameters.Decimated,
+		isRepeated: parameters.Level > 0 || parameters.Decimated || parameters.Skip != schema.SkipNone,
+	}
 	for _, p := range d.lanes[frame.Priority] {
-		context := liveContext{nowMs: frame.TimeMs, isDecimated: parameters.Decimated}
 		context.isUnguarded = parameters.Decimated && !p.isGuarded(parameters)
-		p.isContinuous = p.isContinuous && !frame.IsKeyframe
+		// Within the frame, only samples with refused timestamps can be missing, and those are not evaluated.
+		context.followsSkip = parameters.Skip != schema.SkipNone
 		for row, timeMs := range rows.Times {
-			if sample := getSample(rows, row, p.column); isValid(&sample, frame.TimeMs) {
+			if sample := frame.getSample(row, p.column); isValid(&sample, frame.TimeMs) {
 				context.originMs = min(timeMs-int64(parameters.ClockErrorMs), frame.TimeMs)
-				p.addLiveSample(&d.recorder, &sample, context)
+				p.addLiveSample(&d.recorder, &sample, &context)
+				context.followsSkip = false
 			}
 		}
-		p.activateOwed(&d.recorder)
+		p.raiseUniqueAlarms(&d.recorder)
 		if parameters.Shed {
-			p.isContinuous, p.staleAtMs = false, min(p.staleAtMs, frame.TimeMs)
+			p.staleAtMs = min(p.staleAtMs, frame.TimeMs)
 		}
 	}
 }
 
-// AddHistoricFrame evaluates a frame of backfill, or of a live segment that was replaced.
+// AddHistoricFrame evaluates a frame of backfill, or of a live segment that was replaced. Backfill repeats the latter,
+// so it counts only if its source was replaced too.
 func (d *Device) AddHistoricFrame(frame Frame) {
+	if frame.Parameters.Decimated {
+		return
+	}
+	from := source{frame.InstallationID, frame.Priority}
 	for _, p := range d.points {
-		column, found := p.column, p.channel.Priority == frame.Priority
-		if frame.Schema != d.schema {
-			column = slices.IndexFunc(frame.Schema.Lanes[frame.Priority].Channels, func(other schema.Channel) bool {
-				return other.HasSameMeaning(p.channel)
-			})
-			found = column >= 0
-		}
-		// Backfill brings the rows of a decimated frame again, with those that it skipped.
-		if !found || frame.Parameters.Decimated {
+		isPresentSource := frame.IsBackfill && from == source{d.installationID, p.channel.Priority}
+		if !isPresentSource && len(p.formerSources) == 0 {
 			continue
 		}
-		previousMs := int64(0)
+		column := p.findColumn(d.schema, &frame)
+		if column < 0 {
+			continue
+		}
 		for row := range frame.Rows.Times {
-			if sample := getSample(frame.Rows, row, column); isValid(&sample, frame.TimeMs) {
-				p.addHistoricSample(&d.recorder, &sample, previousMs)
-				previousMs = sample.TimeMs
+			sample := frame.getSample(row, column)
+			if !isValid(&sample, frame.TimeMs) || frame.isRefused(row) {
+				continue
+			}
+			next := classifySample(p.rule.Compiled, p.channel.Kind, &sample)
+			if !p.addFormerReading(&d.recorder, from, &next) && isPresentSource {
+				p.addBackfillReading(&d.recorder, &next)
 			}
 		}
-		p.activateOwed(&d.recorder)
+		p.raiseUniqueAlarms(&d.recorder)
 	}
 }
 
-func getSample(rows *schema.RowTable, row, column int) Sample {
-	cell := row*rows.Width + column
-	return Sample{rows.Times[row], rows.Values[cell], rows.Bounds[cell], rows.Qualities[cell]}
+// findColumn returns the index of p's channel in frame, or -1. present is the device's present channel list.
+func (p *point) findColumn(present *schema.Schema, frame *Frame) int {
+	if frame.Schema == present && frame.Priority == p.channel.Priority {
+		return p.column
+	}
+	return slices.IndexFunc(frame.Schema.Lanes[frame.Priority].Channels, func(other schema.Channel) bool {
+		return other.HasSameMeaning(p.channel)
+	})
+}
+
+// isRefused reports whether the device has refused the timestamp of row, which is then out of order.
+func (f *Frame) isRefused(row int) bool {
+	index, found := slices.BinarySearchFunc(f.Tags, row, func(tag protocol.RowTag, row int) int {
+		return int(tag.Row) - row
+	})
+	return found && !f.Tags[index].IsTimeEstimated
+}
+
+// SetInstallation records which installation owns the device's name from cluster time nowMs on. d can be nil.
+func (d *Device) SetInstallation(installationID uint64, nowMs int64) {
+	if d == nil || d.installationID == installationID {
+		return
+	}
+	for _, p := range d.points {
+		p.retireSource(source{d.installationID, p.channel.Priority}, nowMs)
+	}
+	d.installationID = installationID
+}
+
+func (f *Frame) getSample(row, column int) Sample {
+	rows, cell := f.Rows, row*f.Rows.Width+column
+	return Sample{rows.Times[row], rows.Values[cell], rows.Bounds[cell], rows.Qualities[cell], f.TimestampScope}
 }
 
 func isValid(sample *Sample, nowMs int64) bool {

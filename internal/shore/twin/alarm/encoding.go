@@ -61,6 +61,10 @@ func (c *coder) codeUvarints(fields ...*uint64) {
 	codeFields(c, (*wire.Reader).ReadUvarint, binary.AppendUvarint, fields)
 }
 
+func (c *coder) codeScope(field *uint32) {
+	codeFields(c, (*wire.Reader).ReadUint32, binary.LittleEndian.AppendUint32, []*uint32{field})
+}
+
 func (c *coder) codeDurations(fields ...*time.Duration) {
 	for _, field := range fields {
 		c.codeVarints((*int64)(field))
@@ -166,6 +170,7 @@ func ReadEvent(reader *wire.Reader) (event Event) {
 }
 
 func (c *coder) codeDetector(d *detector) {
+	c.codeScope(&d.scope)
 	c.codeBools(&d.isActive, &d.isTiming)
 	if d.isTiming {
 		c.codeVarints(&d.sinceMs)
@@ -173,27 +178,62 @@ func (c *coder) codeDetector(d *detector) {
 	}
 }
 
-func (c *coder) codeGap(g *gap) {
-	c.codeVarints(&g.cursorMs, &g.endMs, &g.sequelEndMs)
-	codeEnum(c, &g.sequel, sequelRaised)
-	c.codeDetector(&g.detector)
-	c.codeBools(&g.followsAlarm, &g.isOwed)
-	if g.isOwed {
-		c.codeVarints(&g.owed.timeMs)
-		c.codeFloats(&g.owed.value, &g.owed.bound)
+func (c *coder) codeReading(r *reading) {
+	c.codeVarints(&r.timeMs)
+	c.codeScope(&r.scope)
+	codeEnum(c, &r.zone, zoneAlarm)
+	if r.zone == zoneAlarm {
+		c.codeFloats(&r.value, &r.bound)
 	}
+}
+
+func (c *coder) codeLiveRange(l *liveRange) {
+	c.codeVarints(&l.afterMs, &l.lastMs, &l.firstEndMs, &l.convergedMs)
+	c.codeReading(&l.first)
+	c.codeReading(&l.last)
+	c.codeDetector(&l.end)
+	c.codeBools(&l.isRepeated)
+}
+
+func (c *coder) codeReplay(r *replay) {
+	c.codeDetector(&r.detector)
+	c.codeVarints(&r.cursorMs, &r.clearedMs, &r.clearSinceMs)
+	c.codeBools(&r.isDeferred)
+	if r.isDeferred {
+		r.deferred.isActive = true
+		c.codeVarints(&r.deferred.timeMs)
+		c.codeFloats(&r.deferred.value, &r.deferred.bound)
+	}
+	codeList(c, &r.ranges, c.codeLiveRange)
+	codeList(c, &r.states, func(state *liveState) {
+		c.codeVarints(&state.timeMs)
+		c.codeBools(&state.isActive)
+	})
 }
 
 func (c *coder) codePoint(p *point) {
 	c.codeDetector(&p.live)
-	c.codeVarints(&p.lastMs, &p.stepMs, &p.staleAtMs)
-	c.codeBools(&p.isContinuous, &p.wasActive)
+	c.codeVarints(&p.lastMs, &p.staleAtMs)
 	codeEnum(c, &p.sampleCause, CauseDecimated)
 	c.codeStatus(&p.status)
-	codeList(c, &p.gaps, c.codeGap)
+	hasReplay := p.replay != nil
+	c.codeBools(&hasReplay)
+	if hasReplay {
+		if c.reader != nil {
+			p.replay = new(replay)
+		}
+		c.codeReplay(p.replay)
+	}
+	codeList(c, &p.formerSources, func(former *formerSource) {
+		c.codeUvarints(&former.installationID)
+		codeEnum(c, &former.priority, schema.Low)
+		c.codeVarints(&former.endMs)
+		c.codeReplay(&former.replay)
+	})
 }
 
 func (c *coder) codeDevice(d *Device) {
+	c.codeUvarints(&d.installationID)
 	c.codeVarints(&d.heardMs, &d.lastSilentMs)
 	c.codeStatus(&d.silence.status)
 	for _, p := range d.points {

@@ -121,8 +121,9 @@ type Host interface {
 
 // DeviceInfo is a device with its present channel list.
 type DeviceInfo struct {
-	Name   string
-	Schema *schema.Schema
+	Name           string
+	Schema         *schema.Schema
+	InstallationID uint64
 }
 
 func (e *Engine) findDevice(name string) (int, bool) {
@@ -151,7 +152,10 @@ func (e *Engine) BindDevice(host Host, info DeviceInfo, nowMs int64) {
 		return
 	}
 	if !found {
-		d := &Device{recorder: recorder{deviceName: info.Name}, silence: &point{rule: deviceRule}, heardMs: nowMs}
+		d := &Device{
+			recorder: recorder{deviceName: info.Name}, installationID: info.InstallationID,
+			silence: &point{rule: deviceRule}, heardMs: nowMs,
+		}
 		e.devices = slices.Insert(e.devices, index, d)
 	}
 	d := e.devices[index]
@@ -188,7 +192,12 @@ func (e *Engine) replacePoints(host Host, d *Device, matches []match, nowMs int6
 		p := unused[key]
 		if p != nil && p.channel.HasSameMeaning(channel) {
 			delete(unused, key)
-			p.live.isTiming = p.live.isTiming && p.rule == m.rule
+			if p.rule != m.rule {
+				p.forgetDelays()
+			}
+			if p.channel.Priority != channel.Priority {
+				p.retireSource(source{d.installationID, p.channel.Priority}, nowMs)
+			}
 		} else {
 			p, addedIndexes = &point{}, append(addedIndexes, index)
 		}
@@ -203,14 +212,14 @@ func (e *Engine) replacePoints(host Host, d *Device, matches []match, nowMs int6
 	for _, index := range addedIndexes {
 		sample, originMs := host.GetLiveValue(d.deviceName, matches[index].channel)
 		points[index].setLagLimits(e.lagLimits)
-		points[index].start(&d.recorder, &sample, liveContext{nowMs: nowMs, originMs: originMs})
+		points[index].start(&d.recorder, &sample, &liveContext{nowMs: nowMs, originMs: originMs})
 	}
 	return points
 }
 
 // start evaluates the stream's live value for a new point, if that value is fresh.
-func (p *point) start(r *recorder, sample *Sample, context liveContext) {
-	p.lastMs, p.stepMs = p.rule.createdMs, p.channel.Interval.Milliseconds()
+func (p *point) start(r *recorder, sample *Sample, context *liveContext) {
+	p.lastMs = p.rule.createdMs
 	// The stream's first frame is not overdue until the channel's value would be stale.
 	p.staleAtMs, p.sampleCause = context.nowMs+p.staleAfterMs, CauseStale
 	if sample.Quality != schema.Absent && context.nowMs < context.originMs+p.staleAfterMs {

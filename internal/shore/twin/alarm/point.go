@@ -16,21 +16,16 @@ type point struct {
 	live detector
 	// lastMs is the time of the newest sample that live has seen, and before the first one the rule's creation.
 	lastMs int64
-	// stepMs follows the median distance between two samples. It is 0 while that is unknown.
-	stepMs int64
 	// staleAtMs is the cluster time from which the newest sample is stale.
 	staleAtMs int64
-	// isContinuous means that the next live sample follows the one at lastMs without an unseen crossing.
-	isContinuous bool
-	// wasActive means that live has been active since the newest gap started.
-	wasActive bool
 	// sampleCause is that of the newest sample, whatever its age. It is CauseStale before the first sample.
 	sampleCause Cause
 
 	// status is what the journal says. Its Cause can lack CauseStale; see Device.checkPoints.
 	status Status
-	// gaps ascends in time, and its elements do not overlap.
-	gaps []gap
+	// replay is nil unless backfill has yet to bring a sample that live has missed.
+	replay        *replay
+	formerSources []formerSource
 }
 
 // recorder collects the events of one device, or of the site. They get their sequences in Engine.TakeEvents.
@@ -94,89 +89,64 @@ type liveContext struct {
 	nowMs, originMs int64
 	// isUnguarded means that the lane is decimated without the rule's guards.
 	isDecimated, isUnguarded bool
+	// followsSkip means that samples before this one can have been left to backfill, and isRepeated that backfill
+	// brings this one again.
+	followsSkip, isRepeated bool
 }
 
 // addLiveSample evaluates a sample that has become the stream's live value.
-func (p *point) addLiveSample(r *recorder, sample *Sample, context liveContext) {
+func (p *point) addLiveSample(r *recorder, sample *Sample, context *liveContext) {
 	p.staleAtMs = context.originMs + p.staleAfterMs
 	isStale := context.nowMs >= p.staleAtMs
-	switch {
-	case p.isOvertaken(sample.TimeMs, isStale):
-		p.addHistoricSample(r, sample, 0)
-	case p.sampleCause == CauseStale && sample.TimeMs <= p.lastMs:
-		// The first sample is from before the rule's creation.
-		p.lastMs, p.isContinuous = sample.TimeMs, true
-		fallthrough
-	case sample.TimeMs > p.lastMs:
-		p.evaluateLiveSample(r, sample, context, isStale)
+	if p.sampleCause == CauseStale && p.lastMs == p.rule.createdMs && p.replay == nil {
+		// The first sample counts even if it is from before the rule's creation.
+		p.lastMs = min(p.lastMs, sample.TimeMs-1)
 	}
-	if p.status.Cause != p.sampleCause && p.sampleCause != CauseStale && (!isStale || p.status.Cause != CauseStale) {
+	next := classifySample(p.rule.Compiled, p.channel.Kind, sample)
+	if next.timeMs > p.lastMs {
+		p.addLiveReading(r, &next, context, isStale)
+	}
+	p.sampleCause = p.live.getCause(&next)
+	if context.isUnguarded && !next.isBad {
+		p.sampleCause = CauseDecimated
+	}
+	if !isStale || p.status.Cause != CauseStale {
 		p.setCause(r, p.sampleCause, sample.TimeMs)
 	}
 }
 
-// isOvertaken reports whether backfill is already past the live sample at timeMs. A fresh sample far behind
-// backfill has a wrong timestamp instead, and still counts.
-func (p *point) isOvertaken(timeMs int64, isStale bool) bool {
-	if !p.hasOpenGap() {
-		return false
+func (p *point) addLiveReading(r *recorder, next *reading, context *liveContext, isLate bool) {
+	isOverdue := p.isOverdue(next, p.lastMs, p.live.scope)
+	isAfterGap := context.followsSkip || context.isUnguarded || context.isDecimated && isOverdue
+	// Backfill can decide a straddling sample, with a tighter bound or with the rule's guards.
+	isProvisional := context.isRepeated && (next.straddlesSet || next.straddlesHold)
+	isExact := !isAfterGap && !isProvisional
+	if !isExact && p.replay == nil {
+		p.replay = p.newReplay()
 	}
-	leadMs := p.gaps[len(p.gaps)-1].cursorMs - timeMs
-	return leadMs > 0 && (isStale || leadMs <= p.staleAfterMs)
-}
-
-func (p *point) evaluateLiveSample(r *recorder, sample *Sample, context liveContext, isStale bool) {
-	distanceMs := sample.TimeMs - p.lastMs
-	isAfterGap := p.hasOpenGap() || distanceMs > p.staleAfterMs ||
-		(!p.isContinuous || context.isUnguarded) && !p.isAdjacent(distanceMs) ||
-		!context.isDecimated && p.isStall(distanceMs)
-	if p.isContinuous && !context.isDecimated && p.sampleCause != CauseStale {
-		p.updateStep(distanceMs)
-	}
-	if isAfterGap {
-		p.closeGap(sample.TimeMs)
+	if isAfterGap || isOverdue {
 		p.live.isTiming = false
 	}
 	var buffer [2]transition
-	changes, cause := p.live.addSample(buffer[:0], p.rule.Compiled, p.channel.Kind, sample)
+	changes := p.live.addReading(buffer[:0], p.rule.Compiled, next)
 	for _, change := range changes {
-		p.wasActive = true
-		p.applyTransition(r, change, isStale)
+		p.applyTransition(r, change, isLate)
 	}
-	p.sampleCause, p.isContinuous = cause, cause != CauseStraddle
-	if context.isUnguarded && cause != CauseBadQuality {
-		p.sampleCause = CauseDecimated
+	if p.replay != nil {
+		p.replay.recordLiveStep(p, &liveStep{
+			reading: *next, previousMs: p.lastMs, changes: changes, isAfterBreak: isAfterGap || isOverdue,
+			isRepeated: context.isRepeated, isExact: isExact,
+		})
 	}
-	// A straddling sample stays within the next gap, because backfill can bring it with a tighter bound.
-	if cause != CauseStraddle || isAfterGap {
-		p.lastMs = sample.TimeMs
-	}
-	if len(p.gaps) > 0 {
-		p.updateSequel(r, isAfterGap, changes, sample.TimeMs)
-	}
+	p.lastMs = next.timeMs
 }
 
-// isAdjacent reports whether no sample fits between two that are distanceMs apart.
-func (p *point) isAdjacent(distanceMs int64) bool {
-	// A burst of samples shortens stepMs for a while.
-	stepMs := max(p.stepMs, min(p.channel.Interval.Milliseconds(), minStallMs))
-	return distanceMs <= stepMs+stepMs/2
-}
-
-// minStallMs is less than the time for which a device queues rows before it leaves them to backfill.
-const minStallMs = 800
-
-// isStall reports whether distanceMs, within a segment, is more than the jitter of the channel's samples.
-func (p *point) isStall(distanceMs int64) bool {
-	return distanceMs > minStallMs && distanceMs > 3*p.stepMs && distanceMs > 2*p.channel.Interval.Milliseconds()
-}
-
-func (p *point) updateStep(distanceMs int64) {
-	if p.stepMs == 0 {
-		p.stepMs = distanceMs
-	}
-	limitMs := 1 + p.stepMs/16
-	p.stepMs += max(min(distanceMs-p.stepMs, limitMs), -limitMs)
+// isOverdue reports whether the reading at previousMs, of previousScope, stops holding before next. It holds while it
+// is fresh. Across a restart of the device, which can destroy readings, it holds only if none is missing.
+func (p *point) isOverdue(next *reading, previousMs int64, previousScope uint32) bool {
+	distanceMs, intervalMs := next.timeMs-previousMs, p.channel.Interval.Milliseconds()
+	return distanceMs > p.staleAfterMs ||
+		next.scope != previousScope && intervalMs > 0 && distanceMs > intervalMs+intervalMs/2
 }
 
 // setLagLimits derives staleAfterMs, with the margin by which ages are overestimated.

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/datadriven"
 
 	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/alarmrule"
 	"twinsync.example/twinsync/internal/testutil/expect"
@@ -37,7 +38,9 @@ func (s *scenario) SetAlarms(string, *Device)                 {}
 //
 //	devices NAME...
 //	rule NAME [on=S] [off=S] [deadband=N], with the condition as input
-//	live|backfill DEVICE... at=S [keyframe] [decimated], with temp's readings as input; x is a fault, - no sample
+//	live|backfill DEVICE... at=S [skip] [decimated] [installation=N] [scope=N] [refused=ROW], with temp's
+//	    readings as input; x is a fault, and - no sample
+//	replace DEVICE installation=N
 //	wait until=S
 //	acknowledge|shelve|unshelve|suppress|unsuppress PATTERN [for=S] [through=SEQUENCE]
 func TestScenarios(t *testing.T) {
@@ -71,7 +74,7 @@ func (s *scenario) runCommand(data *datadriven.TestData) error {
 	for _, argument := range data.CmdArgs {
 		if len(argument.Vals) > 0 {
 			numbers[argument.Key] = expect.Must(strconv.ParseFloat(argument.Vals[0], 64))
-		} else if argument.Key != "keyframe" && argument.Key != "decimated" {
+		} else if argument.Key != "skip" && argument.Key != "decimated" {
 			names = append(names, argument.Key)
 		}
 	}
@@ -79,13 +82,15 @@ func (s *scenario) runCommand(data *datadriven.TestData) error {
 	switch data.Cmd {
 	case "devices":
 		for _, name := range names {
-			s.devices = append(s.devices, DeviceInfo{name, s.schema})
-			s.engine.BindDevice(s, DeviceInfo{name, s.schema}, s.nowMs)
+			s.devices = append(s.devices, DeviceInfo{Name: name, Schema: s.schema})
+			s.engine.BindDevice(s, DeviceInfo{Name: name, Schema: s.schema}, s.nowMs)
 		}
+	case "replace":
+		s.engine.GetDevice(names[0]).SetInstallation(uint64(numbers["installation"]), s.nowMs)
 	case "wait":
 		s.waitUntil(startMs + getDuration("until").Milliseconds())
 	case "live", "backfill":
-		s.addReadings(data, names, startMs+getDuration("at").Milliseconds())
+		s.addReadings(data, names, numbers)
 	default:
 		command := Command{
 			Action: scenarioActions[data.Cmd], Author: Author{Token: "anna"}, Streams: names,
@@ -112,10 +117,18 @@ func (s *scenario) waitUntil(timeMs int64) {
 }
 
 // addReadings sends backfill as one frame, and each live row as a frame at its own time.
-func (s *scenario) addReadings(data *datadriven.TestData, devices []string, timeMs int64) {
+func (s *scenario) addReadings(data *datadriven.TestData, devices []string, numbers map[string]float64) {
+	timeMs := startMs + int64(numbers["at"]*1000)
 	frame := Frame{
-		Schema: s.schema, Rows: &schema.RowTable{Width: 2}, IsKeyframe: data.HasArg("keyframe"),
+		Schema: s.schema, Rows: &schema.RowTable{Width: 2}, IsBackfill: data.Cmd == "backfill",
 		Parameters: &schema.Parameters{Decimated: data.HasArg("decimated")}, TimeMs: s.nowMs,
+		InstallationID: uint64(numbers["installation"]), TimestampScope: uint32(numbers["scope"]),
+	}
+	if row, found := numbers["refused"]; found {
+		frame.Tags = []protocol.RowTag{{Row: uint64(row)}}
+	}
+	if data.HasArg("skip") {
+		frame.Parameters.Skip = schema.SkipInterruption
 	}
 	for index, text := range strings.Fields(data.Input) {
 		qualities, values := frame.Rows.AppendRow(timeMs + int64(index)*1000)
@@ -133,7 +146,7 @@ func (s *scenario) addReadings(data *datadriven.TestData, devices []string, time
 			s.waitUntil(frame.Rows.Times[0])
 			frame.TimeMs = s.nowMs
 			s.addFrame(devices, frame, (*Device).AddLiveFrame)
-			frame.Rows, frame.IsKeyframe = &schema.RowTable{Width: 2}, false
+			frame.Rows, frame.Parameters.Skip = &schema.RowTable{Width: 2}, schema.SkipNone
 		}
 	}
 	if data.Cmd == "backfill" {

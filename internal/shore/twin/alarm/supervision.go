@@ -96,12 +96,12 @@ func (p *point) expireShelving(r *recorder, nowMs int64) {
 	}
 }
 
-// InvalidateValues makes every stream stale and its next sample the end of a gap. It is for a new epoch or era.
+// InvalidateValues makes every stream stale. It is for a new epoch or era.
 func (e *Engine) InvalidateValues(nowMs int64) {
 	e.nextCheckMs = 0
 	for _, d := range e.devices {
 		for _, p := range d.points {
-			p.isContinuous, p.staleAtMs = false, min(p.staleAtMs, nowMs)
+			p.staleAtMs = min(p.staleAtMs, nowMs)
 		}
 	}
 }

@@ -1,13 +1,14 @@
 // Package alarm is the deterministic alarm state machine of one site. It takes frames, commands and cluster
 // time as arguments, and returns the events of the journal. docs/alarms.md describes its behaviour.
 //
-// A point is one rule on one stream. Its live samples drive a detector. Each range of time that they do not
-// cover is a gap with a detector of its own, and only samples within a gap can raise a late alarm.
+// A point is one rule on one stream. Its live samples drive a detector. While backfill has yet to bring samples
+// that this detector has missed, a replay follows it in order and raises the late alarms.
 package alarm
 
 import (
 	"cmp"
 
+	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/alarmrule"
 )
@@ -165,8 +166,12 @@ type Frame struct {
 	Priority   schema.Priority
 	Rows       *schema.RowTable
 	Parameters *schema.Parameters
-	// IsKeyframe means that the frame starts a segment, so rows before it can be missing.
-	IsKeyframe bool
+	// TimestampScope changes with each start of the device.
+	TimestampScope uint32
+	// IsBackfill, InstallationID and Tags matter only in a historic frame.
+	IsBackfill     bool
+	InstallationID uint64
+	Tags           []protocol.RowTag
 	// TimeMs is the cluster time of the log entry.
 	TimeMs int64
 }
@@ -177,4 +182,6 @@ type Sample struct {
 	Value   schema.Value
 	Bound   float64
 	Quality schema.Quality
+	// scope is the TimestampScope of the frame.
+	scope uint32
 }

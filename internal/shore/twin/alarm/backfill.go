@@ -1,0 +1,113 @@
+package alarm
+
+import (
+	"slices"
+
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// maxFormerSourceCount limits the former sources of one point.
+const maxFormerSourceCount = 4
+
+// source is a queue of backfill. Samples are in order only within one.
+type source struct {
+	installationID uint64
+	priority       schema.Priority
+}
+
+// formerSource is a source that a stream had until cluster time endMs, when its device was replaced or its channel
+// got another priority. It can still deliver the samples from before then.
+type formerSource struct {
+	source
+	endMs int64
+	replay
+}
+
+func (p *point) newReplay() *replay { return &replay{detector: p.live, cursorMs: p.lastMs} }
+
+// retireSource leaves the samples that old has not delivered to a replay of their own.
+func (p *point) retireSource(old source, nowMs int64) {
+	if p.replay == nil {
+		p.replay = p.newReplay()
+	}
+	p.formerSources, p.replay = append(p.formerSources, formerSource{old, nowMs, *p.replay}), nil
+	p.formerSources = p.formerSources[max(len(p.formerSources)-maxFormerSourceCount, 0):]
+}
+
+// addFormerReading reports whether next belongs to a former source, and evaluates it if so.
+func (p *point) addFormerReading(r *recorder, from source, next *reading) bool {
+	index := slices.IndexFunc(p.formerSources, func(former formerSource) bool {
+		return former.source == from && next.timeMs < former.endMs
+	})
+	if index >= 0 {
+		p.formerSources[index].addBackfill(r, p, next)
+	}
+	return index >= 0
+}
+
+// addBackfillReading evaluates a reading from the stream's present source.
+func (p *point) addBackfillReading(r *recorder, next *reading) {
+	if p.replay != nil && next.timeMs <= p.lastMs {
+		p.replay.addBackfill(r, p, next)
+	}
+	if p.replay != nil && max(p.replay.cursorMs, next.timeMs) >= p.lastMs {
+		p.finishReplay(r)
+	}
+	if next.timeMs <= p.lastMs {
+		return
+	}
+	// Backfill has overtaken the live samples, and omits none, so it drives the live detector.
+	if p.isOverdue(next, p.lastMs, p.live.scope) {
+		p.live.isTiming = false
+	}
+	var buffer [2]transition
+	for _, change := range p.live.addReading(buffer[:0], p.rule.Compiled, next) {
+		p.applyTransition(r, change, true)
+	}
+	p.lastMs = next.timeMs
+}
+
+// finishReplay corrects the live detector, now that no sample through lastMs is missing.
+func (p *point) finishReplay(r *recorder) {
+	finished := p.replay
+	p.replay = nil
+	finished.passRanges(r, p, p.lastMs)
+	if finished.cursorMs < p.lastMs {
+		// The spool has lost the samples in between.
+		finished.detector.isTiming = false
+		finished.advance(r, p, p.lastMs)
+	}
+	switch exact := &finished.detector; {
+	case exact.isActive == p.live.isActive:
+		finished.raiseDeferred(r, p)
+	case !exact.isActive:
+		p.applyTransition(r, transition{timeMs: finished.clearedMs}, true)
+	case finished.isDeferred:
+		p.applyTransition(r, finished.deferred, true)
+	default:
+		// Only a change of the rule, or lost samples, can leave an excursion active after its late alarm.
+		return
+	}
+	p.live = finished.detector
+}
+
+// raiseUniqueAlarms follows a frame; see replay.raiseIfUnique.
+func (p *point) raiseUniqueAlarms(r *recorder) {
+	if p.replay != nil {
+		p.replay.raiseIfUnique(r, p, p.live.isActive)
+	}
+	for index := range p.formerSources {
+		p.formerSources[index].raiseIfUnique(r, p, true)
+	}
+}
+
+// forgetDelays follows a change of the rule.
+func (p *point) forgetDelays() {
+	p.live.isTiming = false
+	if p.replay != nil {
+		p.replay.forgetZones()
+	}
+	for index := range p.formerSources {
+		p.formerSources[index].forgetZones()
+	}
+}
