@@ -194,6 +194,7 @@ func sendMixedSegment(t failer, seed uint64, frameCount int) *segment {
 		p := schema.Parameters{
 			Level: uint8(frame / 40 % 3), Decision: uint16(frame / 40), ClockErrorMs: uint32(300 + frame/25),
 		}
+		p.IsTimeEstimated = frame/60%2 == 1
 		if frame%17 == 0 {
 			p.Skip = schema.Skip(frame % 3)
 		}

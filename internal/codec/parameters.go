@@ -47,7 +47,8 @@ func (l *lane) codeParameters(p schema.Parameters) {
 	current := &model.current
 	hasNewAllocation := c.CodeFlag(&model.hasNewAllocation, p.Level != current.Level ||
 		p.Decimated != current.Decimated || p.Shed != current.Shed || p.Reason != current.Reason ||
-		p.Decision != current.Decision || p.Skip != schema.SkipNone)
+		p.Decision != current.Decision || p.Skip != schema.SkipNone ||
+		p.IsTimeEstimated != current.IsTimeEstimated)
 	current.Skip = schema.SkipNone
 	if hasNewAllocation {
 		if c.CodeRawBit(p.Skip != schema.SkipNone) {
@@ -56,6 +57,7 @@ func (l *lane) codeParameters(p schema.Parameters) {
 				current.Skip = schema.SkipInterruption
 			}
 		}
+		current.IsTimeEstimated = c.CodeRawBit(p.IsTimeEstimated)
 		current.Level = uint8(codeLimited(c, "level", int64(p.Level), schema.MaxLevel, levelBits))
 		current.Decimated = c.CodeRawBit(p.Decimated)
 		current.Shed = c.CodeRawBit(p.Shed)
@@ -65,7 +67,7 @@ func (l *lane) codeParameters(p schema.Parameters) {
 	}
 	current.ClockErrorMs = uint32(c.CodeChange(&model.clockError, int64(current.ClockErrorMs), int64(p.ClockErrorMs)))
 	l.checksum.Add(uint64(current.ClockErrorMs)<<32 | uint64(current.Decision)<<16 | uint64(current.Reason)<<8 |
-		uint64(current.Skip)<<4 |
+		uint64(current.Skip)<<4 | uint64(numeric.ToInt(current.IsTimeEstimated))<<3 |
 		uint64(numeric.ToInt(current.Shed)<<7|numeric.ToInt(current.Decimated)<<6) | uint64(current.Level))
 	hasNewOverrides := model.overrides.Code(c, &l.checksum, &current.Overrides, p.Overrides, len(l.channels),
 		l.codeOverride)
@@ -132,6 +134,7 @@ func (m *parameterModel) visitState(v *entropy.StateVisitor, channelCount int) {
 	entropy.VisitUnsigned(v, &p.Level, schema.MaxLevel)
 	v.VisitBool(&p.Decimated)
 	v.VisitBool(&p.Shed)
+	v.VisitBool(&p.IsTimeEstimated)
 	entropy.VisitUnsigned(v, &p.Reason, schema.ReasonCount-1)
 	entropy.VisitUnsigned(v, &p.Decision, math.MaxUint16)
 	entropy.VisitUnsigned(v, &p.ClockErrorMs, math.MaxUint32)

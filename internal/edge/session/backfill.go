@@ -105,6 +105,8 @@ func (s *Sender) sendBackfillFrame(now time.Duration, l *lane, requested rangese
 		b.rowLimit = min(1+backfillFrameSize/max(len(channels), 1), maxRowLimit)
 	}
 	b.usedAt = now
+	parameters := s.getBackfillParameters(l)
+	requested, parameters.IsTimeEstimated = s.spool.CutAtDispute(requested)
 	rows, err := b.reader.Read(requested, b.rowLimit, &b.block)
 	if err != nil {
 		return err
@@ -119,7 +121,7 @@ func (s *Sender) sendBackfillFrame(now time.Duration, l *lane, requested rangese
 		}
 		b.segment = s.openSegment(lan.ClassBackfill, header, channels)
 	}
-	frame := s.encodeFrame(b.segment, &b.block, b.reader.GetTags(), s.getBackfillParameters(l))
+	frame := s.encodeFrame(b.segment, &b.block, b.reader.GetTags(), parameters)
 	frame.rows, frame.isNominal = rows, true
 	l.inFlight.Add(rows)
 	s.sendFrame(now, b.segment, frame)

@@ -20,7 +20,8 @@ type rowInfo struct {
 	endIndex uint64
 	activity activity
 	// skip states why samples before those of the row are in no live frame.
-	skip schema.Skip
+	skip            schema.Skip
+	isTimeEstimated bool
 }
 
 // rowBuffer holds a lane's rows until the gateway requests them.
@@ -71,6 +72,17 @@ func (b *rowBuffer) countRowsUntil(end time.Duration) int {
 	return count
 }
 
+// limitToOneFrame returns how many of the first rowCount rows have the first one's isTimeEstimated, which is a
+// parameter of their frame.
+func (b *rowBuffer) limitToOneFrame(rowCount int) int {
+	for count, info := range b.infos[:rowCount] {
+		if info.isTimeEstimated != b.infos[0].isTimeEstimated {
+			return count
+		}
+	}
+	return rowCount
+}
+
 // prefix is the leading rows of a rowBuffer. Its RowTable is valid until they are removed.
 type prefix struct {
 	schema.RowTable
@@ -94,7 +106,7 @@ func (b *rowBuffer) getPrefix(rowCount int) prefix {
 		result.rowInfo = rowInfo{
 			writtenAt: max(result.writtenAt, info.writtenAt), leadMs: max(result.leadMs, info.leadMs),
 			endIndex: max(result.endIndex, info.endIndex), activity: result.activity.add(info.activity, 1),
-			skip: max(result.skip, info.skip),
+			skip: max(result.skip, info.skip), isTimeEstimated: info.isTimeEstimated,
 		}
 	}
 	if rowCount < len(b.infos) {

@@ -61,6 +61,8 @@ type harness struct {
 	heartbeat  lan.Heartbeat
 	hasCredit  bool
 	wallLeadMs int64
+	// clusterLagMs is how far cluster time is behind true time.
+	clusterLagMs int64
 	// write takes each row of the generated signal. It is nil to pause the signal.
 	write    func(qualities []schema.Quality, values []schema.Value) (int64, error)
 	readings []reading
@@ -187,7 +189,7 @@ func (h *harness) runGateway() {
 		h.heartbeat.BackfillCredit = h.connection.BackfillBytes + 4000
 	}
 	heartbeat := h.heartbeat
-	heartbeat.ClusterTimeLowerMs = h.getTrueMs() - oneWayDelay.Milliseconds() - h.random.Int64N(20)
+	heartbeat.ClusterTimeLowerMs = h.getTrueMs() - h.clusterLagMs - oneWayDelay.Milliseconds() - h.random.Int64N(20)
 	heartbeat.Saved = h.connection.TakeSaved()
 	h.deliver(&heartbeat)
 }

@@ -135,7 +135,9 @@ func (s *Sender) resume(now time.Duration, l *lane) {
 		sample := &l.latest[channel]
 		if count := buffer.getRowCount(); count == 0 || buffer.Times[count-1] != sample.timeMs {
 			buffer.AppendRow(sample.timeMs)
-			buffer.describeRow(rowInfo{writtenAt: now, skip: l.skip})
+			buffer.describeRow(rowInfo{
+				writtenAt: now, skip: l.skip, isTimeEstimated: s.spool.GetDisputedRows().Contains(sample.index),
+			})
 		}
 		last := buffer.getRowCount() - 1
 		qualities, values := buffer.Row(last)
@@ -172,7 +174,7 @@ func (s *Sender) flush(now time.Duration, l *lane, span time.Duration) {
 	}
 	hadSentRow, size := l.hasSentRow, 0
 	for isFirst := true; isFirst || rowCount > 0; isFirst = false {
-		frameRowCount := min(rowCount, codec.GetRowLimit(len(l.Channels)))
+		frameRowCount := l.buffer.limitToOneFrame(min(rowCount, codec.GetRowLimit(len(l.Channels))))
 		size += s.sendLiveFrame(now, l, step, frameRowCount) - codec.FrameOverhead
 		rowCount -= frameRowCount
 	}
@@ -200,7 +202,7 @@ func (s *Sender) sendLiveFrame(now time.Duration, l *lane, step lan.Step, rowCou
 		parameters.Reason, parameters.Decision = l.allocation.Reason, l.allocation.Decision
 	}
 	rows := l.buffer.getPrefix(rowCount)
-	parameters.Skip = rows.skip
+	parameters.Skip, parameters.IsTimeEstimated = rows.skip, rows.isTimeEstimated
 	if rowCount > 0 {
 		l.hasSentRow = true
 		s.reportError(s.spool.RecordLiveTime(slices.Max(rows.Times)))

@@ -63,6 +63,7 @@ type Sender struct {
 	// firstIndex is the spool index of this start's first row.
 	firstIndex        uint64
 	timeline          timeline
+	dispute           timeDispute
 	control           control
 	lanes             [schema.PriorityCount]lane
 	lastSegmentNumber uint32

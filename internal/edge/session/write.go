@@ -102,6 +102,8 @@ func (s *Sender) loadRow(qualities []schema.Quality, values []schema.Value) erro
 // acceptRow spools s.row and gives it to the lanes. A spool error does not stop live data.
 func (s *Sender) acceptRow(now time.Duration, isCallerTime bool) error {
 	s.updateReadiness(now)
+	s.dispute.usesTimeline = s.dispute.usesTimeline || !isCallerTime
+	s.recordDispute()
 	isFuture, isRefused := s.timeline.isFuture(s.row.TimeMs, now), false
 	s.markRefused(isFuture)
 	index, err := s.spool.Append(now, &s.row)
@@ -203,6 +205,7 @@ func (s *Sender) addToLane(now time.Duration, l *lane, sample latestSample, isFu
 	if qualities != nil {
 		l.buffer.describeRow(rowInfo{
 			writtenAt: now, leadMs: sample.leadMs, endIndex: claimed.End, activity: row, skip: skip,
+			isTimeEstimated: s.spool.AreTimesDisputed(),
 		})
 	}
 	if row.sampleCount > 0 {

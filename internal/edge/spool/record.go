@@ -118,16 +118,15 @@ type progress struct {
 	refilledRows rangeset.Range
 	// liveLimitMs is an upper bound of the timestamps in live frames, and earlierEpochsLiveMs of those before epoch.
 	liveLimitMs, earlierEpochsLiveMs int64
+	// disputedRows ends at maxRowIndex while a dispute lasts; see SetTimesDisputed.
+	disputedRows rangeset.Set
 }
 
 func (p *progress) appendProgress(dst []byte) []byte {
 	start := len(dst)
 	dst = binary.AppendUvarint(binary.AppendUvarint(beginRecord(dst, kindProgress), p.endIndex), uint64(p.uptime))
 	for _, ranges := range p.pending {
-		dst = binary.AppendUvarint(dst, uint64(len(ranges)))
-		for _, r := range ranges {
-			dst = binary.AppendUvarint(binary.AppendUvarint(dst, r.Start), r.End)
-		}
+		dst = appendRanges(dst, ranges)
 	}
 	dst = binary.AppendUvarint(dst, uint64(len(p.shifts)))
 	var estimateMask uint64
@@ -146,18 +145,29 @@ func (p *progress) appendProgress(dst []byte) []byte {
 	dst = binary.AppendUvarint(binary.AppendVarint(dst, p.originMs), estimateMask)
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, p.refilledRows.Start), p.refilledRows.End)
 	dst = binary.AppendVarint(binary.AppendVarint(dst, p.liveLimitMs), p.earlierEpochsLiveMs)
-	return finishRecord(dst, start)
+	return finishRecord(appendRanges(dst, p.disputedRows), start)
+}
+
+func appendRanges(dst []byte, ranges rangeset.Set) []byte {
+	dst = binary.AppendUvarint(dst, uint64(len(ranges)))
+	for _, r := range ranges {
+		dst = binary.AppendUvarint(binary.AppendUvarint(dst, r.Start), r.End)
+	}
+	return dst
+}
+
+func readRanges(reader *wire.Reader, maxCount, maxEnd uint64) (ranges rangeset.Set) {
+	for range reader.ReadUvarintMax(maxCount) {
+		ranges.Add(rangeset.Range{Start: reader.ReadUvarint(), End: reader.ReadUvarintMax(maxEnd)})
+	}
+	return ranges
 }
 
 func parseProgress(body []byte) (progress, error) {
 	reader := wire.NewReader(body)
 	parsed := progress{endIndex: reader.ReadUvarintMax(maxRowIndex), uptime: readUptime(reader)}
 	for lane := range parsed.pending {
-		for range reader.ReadUvarintMax(maxPendingRangeCount) {
-			parsed.pending[lane].Add(rangeset.Range{
-				Start: reader.ReadUvarint(), End: reader.ReadUvarintMax(parsed.endIndex),
-			})
-		}
+		parsed.pending[lane] = readRanges(reader, maxPendingRangeCount, parsed.endIndex)
 	}
 	for range reader.ReadUvarintMax(maxListLength) {
 		parsed.shifts = append(parsed.shifts, timeShift{
@@ -177,6 +187,7 @@ func parseProgress(body []byte) (progress, error) {
 		}
 		parsed.refilledRows = rangeset.Range{Start: reader.ReadUvarint(), End: reader.ReadUvarint()}
 		parsed.liveLimitMs, parsed.earlierEpochsLiveMs = reader.ReadVarint(), reader.ReadVarint()
+		parsed.disputedRows = readRanges(reader, maxListLength, maxRowIndex)
 	}
 	return parsed, reader.Finish()
 }

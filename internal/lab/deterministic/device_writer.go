@@ -30,6 +30,8 @@ type writerState struct {
 	estimatedSampleCount int
 	// lastAcceptedMs is the timestamp of this start's last row, if that was written without a warning.
 	lastAcceptedMs int64
+	// hasKnownTrueTime means that a row of this start had a right timestamp, so that a wrong one must be marked.
+	hasKnownTrueTime bool
 }
 
 type provisionalRow struct {
@@ -99,11 +101,15 @@ func (d *deviceProcess) writeRow() {
 
 func (d *deviceProcess) recordRow(row *schema.RowTable, rowAt time.Duration, sampledAtMs int64) {
 	errorMs := row.Times[0] - sampledAtMs
-	if d.usesOwnClock && max(errorMs, -errorMs) > maxTimestampErrorMs && !d.mayClusterTimeLag() {
+	isWrong, isDisputed := max(errorMs, -errorMs) > maxTimestampErrorMs, d.sender.AreTimesDisputed()
+	d.writer.hasKnownTrueTime = d.writer.hasKnownTrueTime || max(errorMs, -errorMs) < 500
+	if d.usesOwnClock && isWrong && (!d.mayClusterTimeLag() || d.writer.hasKnownTrueTime && !isDisputed) {
 		d.recordFailure(fmt.Errorf("a row's timestamp is %d ms from true time", errorMs))
 	}
 	d.truth.Record(row, errorMs)
-	d.writtenRows = append(d.writtenRows, writtenRow{workloadMs: rowAt.Milliseconds(), timeMs: row.Times[0]})
+	d.writtenRows = append(d.writtenRows, writtenRow{
+		workloadMs: rowAt.Milliseconds(), timeMs: row.Times[0], isDisputed: isDisputed,
+	})
 }
 
 // recordMappedRows records the provisional rows, once the device has corrected their timestamps.
@@ -127,7 +133,7 @@ func (w *writerState) endStart() {
 			}
 		}
 	}
-	w.provisionalRows, w.lastAcceptedMs = nil, 0
+	*w = writerState{estimatedSampleCount: w.estimatedSampleCount}
 }
 
 // isLastRowLive reports whether the last row is live, if it was written without a warning.

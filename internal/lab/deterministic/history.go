@@ -24,6 +24,8 @@ type writtenRow struct {
 	// isSaved means that the device was told so in savedEpoch.
 	isSaved    bool
 	savedEpoch protocol.Epoch
+	// isDisputed means that the device stamped the row by a cluster time that it knew to be behind.
+	isDisputed bool
 }
 
 // checkHistory compares all history with what the devices wrote. It reads the replicas round-robin, so
@@ -61,6 +63,11 @@ func (s *simulation) checkDeviceHistory(ctx context.Context, site *twin.Site, de
 		samples = append(samples, make([]check.Sample, 0, len(device.writtenRows)))
 	}
 	estimatedCount, hasLostDisk := 0, slices.ContainsFunc(s.Scenario.Events, destroysDeviceDisk)
+	disputedTimes, knownTimes := map[int64]bool{}, map[int64]bool{}
+	for _, row := range device.writtenRows {
+		disputedTimes[row.timeMs] = disputedTimes[row.timeMs] || row.isDisputed
+		knownTimes[row.timeMs] = knownTimes[row.timeMs] || !row.isDisputed
+	}
 	err = site.ReadHistory(ctx, query, func(page history.Page) error {
 		for _, gap := range page.Gaps {
 			if gap.Reason == history.GapPending && !hasLostDisk {
@@ -69,7 +76,11 @@ func (s *simulation) checkDeviceHistory(ctx context.Context, site *twin.Site, de
 			}
 		}
 		for _, sample := range page.Samples {
-			if sample.IsTimeEstimated {
+			if !sample.IsTimeEstimated && disputedTimes[sample.TimeMs] && !knownTimes[sample.TimeMs] {
+				return fmt.Errorf("history of %s/%s does not mark the time %d as an estimate", device.name,
+					query.Channels[page.Channel], sample.TimeMs)
+			}
+			if sample.IsTimeEstimated && !disputedTimes[sample.TimeMs] {
 				estimatedCount++
 				continue
 			}

@@ -36,3 +36,19 @@ func TestWindowWithAnEstimatedTimeIsMarked(t *testing.T) {
 		expect.Equal(t, "marks of "+length.String(), marks, []bool{false, true, true, false})
 	}
 }
+
+func TestFrameWithEstimatedTimesMarksItsSamplesAndWindows(t *testing.T) {
+	f := newFixture(t, Options{})
+	live := f.addDevice("a").startSegment(schema.High, false)
+	for _, live.parameters.IsTimeEstimated = range []bool{false, true, false} {
+		f.runLive(live, history.RollupLength.Milliseconds())
+	}
+	samples, _ := f.readHistory("a", "speed", startMs, f.nowMs)
+	for _, sample := range samples {
+		expect.Equal(t, "mark", sample.IsTimeEstimated, (sample.TimeMs-startMs)/history.RollupLength.Milliseconds() == 1)
+	}
+	for index := range int64(2) {
+		window := f.readWindow(startMs+index*history.RollupLength.Milliseconds(), history.RollupLength)
+		expect.Equal(t, "mark of the rollup", window.IsTimeEstimated, index == 1)
+	}
+}

@@ -29,7 +29,7 @@ func (w *worker) applyLiveRows(device *deviceState, source *segment, parameters 
 			w.counters.FutureReadings += sampleCount
 			continue
 		}
-		liveCount, lateCount := w.applyLiveRow(device, priority, row, result.update.GetOriginMs(timeMs, w.site.timeMs))
+		liveCount, lateCount := w.applyLiveRow(device, &result.update, row)
 		w.counters.Readings += liveCount + lateCount
 		if lateCount > 0 {
 			w.counters.LateReadings += lateCount
@@ -68,13 +68,11 @@ func hasOtherBound(rows *schema.RowTable, channels []schema.Channel, parameters 
 }
 
 // applyLiveRow updates a lane from one row of w.rows, and makes the row's late samples Absent.
-func (w *worker) applyLiveRow(
-	device *deviceState, priority schema.Priority, row int, originMs int64,
-) (liveCount, lateCount uint64) {
-	target, channels := &device.lanes[priority], device.info.Schema.Lanes[priority].Channels
+func (w *worker) applyLiveRow(device *deviceState, update *LaneUpdate, row int) (liveCount, lateCount uint64) {
+	target, channels := &device.lanes[update.Priority], device.info.Schema.Lanes[update.Priority].Channels
 	timeMs, bounds := w.rows.Times[row], w.rows.Bounds[row*w.rows.Width:]
 	qualities, values := w.rows.Row(row)
-	rollupStartMs := history.GetRollupStart(timeMs)
+	rollupStartMs, originMs := history.GetRollupStart(timeMs), update.GetOriginMs(timeMs, w.site.timeMs)
 	for column, quality := range qualities {
 		if quality == schema.Absent {
 			continue
@@ -101,7 +99,10 @@ func (w *worker) applyLiveRow(
 		if !summary.CanAdd(rollupStartMs, &target.definitions[column]) {
 			w.writer.WriteRollup(device.name, channels[column].Name, summary)
 		}
-		sample := history.Sample{TimeMs: timeMs, Value: values[column], Bound: bounds[column], Quality: quality}
+		sample := history.Sample{
+			TimeMs: timeMs, Value: values[column], Bound: bounds[column], Quality: quality,
+			IsTimeEstimated: update.Parameters.IsTimeEstimated,
+		}
 		summary.Add(sample, &target.definitions[column])
 	}
 	return liveCount, lateCount

@@ -26,6 +26,8 @@ type Frame struct {
 	protocol.SegmentHeader
 	schema.Parameters
 	Times []int64
+	// FirstColumn holds each row's value of the lane's first channel.
+	FirstColumn []schema.Value
 }
 
 // Shore is the twin of one device. It is not safe for concurrent use.
@@ -195,7 +197,11 @@ func (s *Shore) applyFrame(id protocol.SegmentID, target *segment, payload []byt
 	if err != nil {
 		return false
 	}
-	s.Frames = append(s.Frames, Frame{target.header, parameters, rows.Times})
+	var firstColumn []schema.Value
+	for row := range rows.Times {
+		firstColumn = append(firstColumn, rows.Values[row*rows.Width])
+	}
+	s.Frames = append(s.Frames, Frame{target.header, parameters, rows.Times, firstColumn})
 	for index, quality := range rows.Qualities {
 		if quality != schema.Absent {
 			s.addSample(target.channels[index%rows.Width].Name, Sample{

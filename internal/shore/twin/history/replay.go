@@ -66,23 +66,29 @@ func (r *replayer) seekStart(span *Span, stepCount int) (*codec.Decoder, error) 
 	return decoder, nil
 }
 
+// decodedFrame is what a stored frame holds. isTimeEstimated applies to all of rows.
+type decodedFrame struct {
+	rows            *schema.RowTable
+	tags            []protocol.RowTag
+	isTimeEstimated bool
+}
+
 // decodeSpan passes the frames of span to decoder, and their rows to visit unless that is nil.
 // It stops decoding when visit returns false.
-func (r *replayer) decodeSpan(
-	span *Span, decoder *codec.Decoder, visit func(*schema.RowTable, []protocol.RowTag) bool,
-) error {
+func (r *replayer) decodeSpan(span *Span, decoder *codec.Decoder, visit func(decodedFrame) bool) error {
 	decoder.SetModelResolver(r.resolveStoredModel)
 	needsMore := true
 	decodeFrames := func(frames *wire.Reader) error {
 		for frames.Len() > 0 && needsMore {
 			tags, frame, err := span.SplitPayload(frames.ReadBytes())
+			var parameters schema.Parameters
 			if err == nil {
-				_, err = decoder.Decode(frame, &r.rows)
+				parameters, err = decoder.Decode(frame, &r.rows)
 			}
 			if err != nil {
 				return classifyDecodeError(errCorrupt, fmt.Errorf("frame of span %v: %w", span.id, err))
 			}
-			needsMore = visit == nil || visit(&r.rows, tags)
+			needsMore = visit == nil || visit(decodedFrame{&r.rows, tags, parameters.IsTimeEstimated})
 		}
 		return nil
 	}

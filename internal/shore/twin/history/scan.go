@@ -7,7 +7,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 )
 
@@ -164,8 +163,8 @@ func (s *scan) decodeSelection(selected *selection) error {
 		}
 		decoder, err := replay.seekStart(selected.span, stepCount)
 		if err == nil {
-			err = replay.decodeSpan(selected.span, decoder, func(rows *schema.RowTable, tags []protocol.RowTag) bool {
-				return selected.collectRows(rows, tags, s.start, s.end)
+			err = replay.decodeSpan(selected.span, decoder, func(frame decodedFrame) bool {
+				return selected.collectRows(frame, s.start, s.end)
 			})
 		}
 		if !errors.Is(err, errCorrupt) || stepCount == maxStepCount {
@@ -174,22 +173,23 @@ func (s *scan) decodeSelection(selected *selection) error {
 	}
 }
 
-// collectRows adds the samples of rows from start, inclusive, to end, exclusive, and reports whether
+// collectRows adds the samples of frame from start, inclusive, to end, exclusive, and reports whether
 // later rows can be in that range.
-func (s *selection) collectRows(rows *schema.RowTable, tags []protocol.RowTag, start, end position) bool {
+func (s *selection) collectRows(frame decodedFrame, start, end position) bool {
+	rows, tags := frame.rows, frame.tags
 	channels := s.span.GetChannels()
 	for row, timeMs := range rows.Times {
 		if timeMs > end.timeMs && !s.span.isUnordered {
 			return false
 		}
-		sample := Sample{TimeMs: timeMs, origin: s.span.TimestampScope}
+		sample := Sample{TimeMs: timeMs, origin: s.span.TimestampScope, IsTimeEstimated: frame.isTimeEstimated}
 		if s.span.IsBackfill {
 			sample.source = sourceBackfill
 		}
 		if len(tags) > 0 && tags[0].Row == uint64(row) {
 			sample.source |= sourceTagged
 			sample.origin += uint32(tags[0].Index)
-			sample.IsTimeEstimated = tags[0].IsTimeEstimated
+			sample.IsTimeEstimated = sample.IsTimeEstimated || tags[0].IsTimeEstimated
 			tags = tags[1:]
 		}
 		if at := sample.getPosition(); at.isBefore(start) || !at.isBefore(end) {

@@ -19,7 +19,8 @@ type Sample struct {
 	Quality schema.Quality
 	// Kind interprets Value. It can change within a stream, with the device's channel list.
 	Kind schema.Kind
-	// IsTimeEstimated means that the device lost power before it had measured the clock of TimeMs.
+	// IsTimeEstimated means that the device lost power before it had measured the clock of TimeMs, or took
+	// TimeMs from a cluster time that it knew to be behind.
 	IsTimeEstimated bool
 	// schemaIndex selects the sample's element of Reader.definitions.
 	schemaIndex uint8
