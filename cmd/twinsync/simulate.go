@@ -17,7 +17,7 @@ import (
 func newSimulateCommand() *cobra.Command {
 	var (
 		selection = workload.Options{Seed: 1}
-		options   = deterministic.Options{Parallelism: runtime.GOMAXPROCS(0)}
+		options   = deterministic.Options{Parallelism: runtime.GOMAXPROCS(0), StartsLikeBench: true}
 		changes   localcluster.Options
 		training  trainingFlags
 		isVerbose bool

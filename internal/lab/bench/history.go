@@ -15,6 +15,7 @@ import (
 	"twinsync.example/twinsync/internal/lab/check"
 	"twinsync.example/twinsync/internal/lab/devicehost"
 	"twinsync.example/twinsync/internal/lab/localcluster"
+	"twinsync.example/twinsync/internal/lab/truth"
 	"twinsync.example/twinsync/internal/lab/workload"
 	"twinsync.example/twinsync/internal/schema"
 )
@@ -163,6 +164,7 @@ func appendChunk(samples []check.Sample, chunk *apiv1.Chunk) ([]check.Sample, er
 func (r *run) readAnnouncements(ctx context.Context, replicas []int) error {
 	const pageSize, pageTimeout = 10_000, 5 * time.Second
 	failureCount := 0
+	surge := truth.NewSurgeMeter(&r.cluster.Workload.Scenario, r.startMs, r.cluster.Workload.SurgeStart)
 	request := &apiv1.ListAnnouncementsRequest{Streams: []string{r.table.formatStream("*", "*")}, PageSize: pageSize}
 	for {
 		var page *apiv1.ListAnnouncementsResponse
@@ -179,6 +181,8 @@ func (r *run) readAnnouncements(ctx context.Context, replicas []int) error {
 			return fmt.Errorf("read the announcement log: %w", err)
 		}
 		for _, announcement := range page.GetAnnouncements() {
+			surge.ObserveAnnouncement(announcement.GetTime().AsTime().UnixMilli(),
+				uint8(announcement.GetOldLevel()), uint8(announcement.GetNewLevel()))
 			if device, isKnown := r.table.deviceIndexes[announcement.GetDevice()]; isKnown {
 				r.checker.LogAnnouncement(check.Announcement{
 					Device:      device,
@@ -188,7 +192,7 @@ func (r *run) readAnnouncements(ctx context.Context, replicas []int) error {
 				})
 			}
 		}
-		request.PageToken = page.GetNextPageToken()
+		request.PageToken, r.result.SurgeResponseMs = page.GetNextPageToken(), surge.ResponseMs
 		if request.GetPageToken() == "" {
 			return nil
 		}

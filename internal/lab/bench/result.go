@@ -50,6 +50,8 @@ type Result struct {
 	Protection *ProtectionCounts    `json:"protection,omitempty"`
 	// Footprints holds one element per running process and footprintInterval.
 	Footprints []localcluster.Footprint `json:"footprints,omitempty"`
+	// SurgeResponseMs is truth.SurgeMeter.ResponseMs.
+	SurgeResponseMs *int64 `json:"surge_response_ms,omitempty"`
 	// CheckerBusyFraction is the highest share of a second that a subscriber spent checking values.
 	CheckerBusyFraction float64 `json:"checker_busy_fraction"`
 	// Warnings describes what makes a figure unreliable without failing the run.
@@ -146,6 +148,9 @@ func (r *Result) WriteText(output io.Writer) error {
 			formatMs(phase.AllFreshAfterMs),
 			formatMs(phase.WidenedAfterMs), formatMs(phase.NominalAfterMs), formatMs(phase.ReplicasReadyAfterMs),
 			phase.Event)
+	}
+	if r.SurgeResponseMs != nil {
+		printf("\nThe first widened frame was on the link %d ms after the step of demand.", *r.SurgeResponseMs)
 	}
 	printf("\nrequest\tanswered\tfailed\tp50, ms\tp99, ms\tmax, ms")
 	for _, name := range slices.Sorted(maps.Keys(r.Requests)) {

@@ -224,6 +224,7 @@ func (s *simulation) logAnnouncements(site *twin.Site) error {
 	return site.ListAnnouncements(twin.AnnouncementQuery{ToMs: math.MaxInt64},
 		func(announcement twin.Announcement) bool {
 			s.checker.LogAnnouncement(s.convertAnnouncement(announcement))
+			s.surge.ObserveAnnouncement(announcement.TimeMs, announcement.OldLevel, announcement.NewLevel)
 			return true
 		})
 }

@@ -53,6 +53,9 @@ type Options struct {
 	ModelChanges []ModelChange
 	// AlarmQuantile, unless it is 0, puts an alarm rule on every stream, at that quantile of its readings.
 	AlarmQuantile float64
+	// StartsLikeBench starts the workload after workload.StartDelay, as a measurement of a link rate must. Otherwise
+	// it starts at a whole second, 1 to 2 s after the registrations.
+	StartsLikeBench bool
 	// SkipHistory ends the run with the readings, without backfill and the check of history.
 	SkipHistory bool
 	// Stress adds what only a simulation can vary, all drawn from Seed: disk latency, delay and loss
@@ -89,6 +92,8 @@ type Result struct {
 	Alarms    AlarmCounts   `json:"-"`
 	// Outage describes the last link outage, if the site recovered from it while the devices wrote.
 	Outage *check.Outage `json:"outage,omitempty"`
+	// SurgeResponseMs is truth.SurgeMeter.ResponseMs.
+	SurgeResponseMs *int64 `json:"surge_response_ms,omitempty"`
 }
 
 // simulation owns virtual time and every process.
@@ -107,6 +112,7 @@ type simulation struct {
 	uplink, downlink *linkemu.Bottleneck
 	conditions       linkemu.Conditions
 	outage           truth.OutageMeter
+	surge            truth.SurgeMeter
 	timers           queue[func()]
 	// wakeTimes holds, by device index, a time before which the device has no work.
 	wakeTimes []time.Duration
@@ -171,6 +177,10 @@ func (s *simulation) createProcesses() {
 
 func (s *simulation) runWorkload(ctx context.Context) (Result, error) {
 	s.start = (s.now + 2*time.Second).Truncate(time.Second)
+	if s.StartsLikeBench {
+		s.start = (s.now + workload.StartDelay).Truncate(100 * time.Millisecond)
+	}
+	s.surge = truth.NewSurgeMeter(&s.Scenario, getTimeMs(s.start), s.Workload.SurgeStart)
 	clear(s.wakeTimes)
 	duration := s.Scenario.DurationS.Duration()
 	s.createClients(duration)
@@ -211,6 +221,7 @@ func (s *simulation) runWorkload(ctx context.Context) (Result, error) {
 	}
 	err = errors.Join(err, s.logAnnouncements(site))
 	result.Report, result.Status = s.checker.Report(), site.GetStatus()
+	result.SurgeResponseMs = s.surge.ResponseMs
 	result.Outage = s.outage.Measure(&result.Report, &s.Scenario, result.StartMs)
 	// The checksum would hide a fault in ordering or in a replica's repair behind a new keyframe.
 	if result.Status.Divergences > s.divergenceCount {

@@ -163,7 +163,8 @@ func (c *Cluster) launch(ctx context.Context) error {
 		return fmt.Errorf("start the cluster: %w", err)
 	}
 	// Every host reads the schedule within its poll interval, so all of them start on time.
-	c.StartTime = time.Now().Add(2 * devicehost.PollInterval).Truncate(100 * time.Millisecond)
+	c.StartTime = time.Now().Add(max(workload.StartDelay, 2*devicehost.PollInterval)).
+		Truncate(100 * time.Millisecond)
 	if requested := c.options.StartTime; !requested.IsZero() {
 		if requested.Before(c.StartTime) {
 			return fmt.Errorf("the site was ready %v after the start time %v", c.StartTime.Sub(requested), requested)

@@ -88,6 +88,7 @@ func openBuiltIn(options Options) (*Workload, error) {
 		event := &w.Scenario.Events[0]
 		end, _ := event.GetEnd()
 		w.farm.surge = surge{definition.SurgeBounds, event.AtS.Duration().Milliseconds(), end.Milliseconds()}
+		w.SurgeStart = event.AtS.Duration()
 	}
 	if definition.Storm {
 		w.farm.weather.shape, w.farm.weather.timeScale = definition.StormShape, float64(timeScale)

@@ -16,6 +16,9 @@ const (
 	// DefaultDeviceCount is the size of the simulated farm.
 	DefaultDeviceCount = 600
 	maxDeviceCount     = 100_000
+	// StartDelay is the time from the last device's registration to the first rows, in real and in virtual time. It
+	// decides the survival rate, because on a slow link the lanes' bindings are then still queued.
+	StartDelay = 500 * time.Millisecond
 )
 
 // Options selects a workload. Equal options give equal readings in every process.
@@ -61,6 +64,8 @@ type Workload struct {
 	Scenario Scenario
 	// StormPeak is the time at which the first front covers the farm, or 0 without a storm.
 	StormPeak time.Duration
+	// SurgeStart is the time of a step of demand, or 0 without one.
+	SurgeStart time.Duration
 	// TraceOffset is the value of a trace's time column at the start of the run, if that column holds seconds.
 	TraceOffset time.Duration
 
