@@ -75,6 +75,9 @@ func (r *Reader) migrateRollups(ctx context.Context, writer *Writer) error {
 	}
 	fromMs := toMs - maxRebuildWindowCount*rollupMs
 	writer.setValue(key, binary.AppendVarint(nil, fromMs))
+	if toMs <= r.state.HorizonMs {
+		return nil
+	}
 	return r.rebuildRange(ctx, fromMs, toMs)
 }
 
