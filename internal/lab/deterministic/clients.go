@@ -128,7 +128,7 @@ func (u *subscriber) readBatch(site *twin.Site, batch *twin.Batch) {
 			u.client.ObserveDecimation(converted, announcement.Kind == twin.DecimationStart)
 		}
 	}
-	for _, update := range batch.Updates {
+	for update := range batch.Updates.All() {
 		deviceIndex, rows := u.deviceIndexes[update.Device.Name], &update.Rows
 		for row, timeMs := range rows.Times {
 			for column, channel := range update.Device.Schema.Lanes[update.Priority].Indexes {

@@ -39,7 +39,7 @@ func TestP5WideningIsAnnouncedWithItsFirstValue(t *testing.T) {
 		TimeMs:      f.nowMs,
 		EffectiveMs: startMs + 1000,
 		Kind:        Widen,
-		Device:      batch.Updates[0].Device,
+		Device:      batch.Updates.Get(0).Device,
 		Priority:    schema.High,
 		NewLevel:    2,
 		Reason:      schema.ReasonOverload,

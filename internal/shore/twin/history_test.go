@@ -264,7 +264,7 @@ func TestRemovalSurvivesASnapshotAndHistoryStillExpires(t *testing.T) {
 	f.restoreSnapshot(f.takeSnapshot())
 	f.runLive(f.addDevice("b").startSegment(schema.High, false), 1000)
 	f.site.View(func(view *View) { expect.Equal(t, "live devices", len(view.Devices()), 0) })
-	expect.Equal(t, "updates", len(f.getLastBatch().Updates), 0)
+	expect.Equal(t, "updates", f.getLastBatch().Updates.Len(), 0)
 	expect.Equal(t, "maintained devices", f.site.listDeviceNames(), []string{"a", "b"})
 	// A backup can be restored into a new deployment, whose generations start again.
 	f.applyInput(Input{Epoch: secondEpoch, IsRollback: true})

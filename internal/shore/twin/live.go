@@ -18,7 +18,7 @@ func (w *worker) applyLiveRows(device *deviceState, source *segment, parameters 
 	live := &result.update.Rows
 	needsBounds := hasOtherBound(rows, device.info.Schema.Lanes[priority].Channels, &parameters)
 	if needsBounds {
-		live.Bounds = takeSlice(&w.arena.bounds, len(rows.Bounds))
+		live.Bounds = takeSlice(&w.arena.rows.Bounds, len(rows.Bounds))
 	}
 	previousNewestMs := target.newestMs
 	for row, timeMs := range rows.Times {
@@ -130,40 +130,4 @@ func markUnsummarized(span *history.Span, timeMs int64, qualities []schema.Quali
 		span.MarkUnsummarized(timeMs)
 	}
 	return sampleCount
-}
-
-// slabLength is the number of elements that an arena allocates at a time.
-const slabLength = 4096
-
-// arena hands out the storage of published rows. It never reuses any: the garbage collector
-// frees a slab when no Batch refers to it.
-type arena struct {
-	times     []int64
-	qualities []schema.Quality
-	values    []schema.Value
-	bounds    []float64
-}
-
-// allocateRows returns an empty RowTable with room for rowCount rows without bounds.
-func (a *arena) allocateRows(width, rowCount int) schema.RowTable {
-	sampleCount := width * rowCount
-	return schema.RowTable{
-		Width: width, Times: takeSlice(&a.times, rowCount), Qualities: takeSlice(&a.qualities, sampleCount),
-		Values: takeSlice(&a.values, sampleCount),
-	}
-}
-
-func takeSlice[T any](slab *[]T, capacity int) []T {
-	if capacity == 0 {
-		return nil
-	}
-	if capacity > len(*slab) {
-		if capacity > slabLength/4 {
-			return make([]T, 0, capacity)
-		}
-		*slab = make([]T, slabLength)
-	}
-	taken := (*slab)[:0:capacity]
-	*slab = (*slab)[capacity:]
-	return taken
 }

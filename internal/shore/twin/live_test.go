@@ -32,7 +32,7 @@ func TestP1ValueIsWithinItsBound(t *testing.T) {
 	}
 	expect.Equal(t, "counter", f.getValue("a", "counter").Value, getReading(&segment.channels[2], value.AsOfMs))
 	expect.Equal(t, "quality in another lane", f.getValue("a", "temperature").Quality, schema.Absent)
-	rows := f.getLastBatch().Updates[0].Rows
+	rows := f.getLastBatch().Updates.Get(0).Rows
 	expect.Equal(t, "last published value", rows.Values[9*rows.Width], value.Value)
 	expect.Equal(t, "readings", f.site.GetStatus().Readings, 30)
 }
@@ -53,7 +53,7 @@ func TestP4OnlyLaterSamplesBecomeLive(t *testing.T) {
 		Bound: 0.02, AsOfMs: startMs + 500, OriginMs: startMs + 500, Quality: schema.SensorFault,
 	})
 	expect.Equal(t, "as-of of power", f.getValue("a", "power").AsOfMs, startMs+400)
-	published := f.getLastBatch().Updates[0].Rows
+	published := f.getLastBatch().Updates.Get(0).Rows
 	expect.Equal(t, "published times", published.Times, []int64{startMs + 400})
 	expect.Equal(t, "published qualities", published.Qualities,
 		[]schema.Quality{schema.Absent, schema.Good, schema.Good})
@@ -72,7 +72,7 @@ func TestDuplicateIsDroppedAndGapEndsSegment(t *testing.T) {
 	f.nowMs += 60_000
 	frames := device.startSegment(schema.High, false).encodeRange(startMs, startMs+25_000)
 	f.save(frames[0], frames[1], frames[0], frames[1])
-	expect.Equal(t, "updates", len(f.getLastBatch().Updates), 2)
+	expect.Equal(t, "updates", f.getLastBatch().Updates.Len(), 2)
 	expect.Equal(t, "rejected at a gap", f.apply(frames[3], frames[2], frames[4]).Rejected,
 		[]protocol.Message{frames[3], frames[2], frames[4]})
 	expect.Equal(t, "as-of", f.getValue("a", "speed").AsOfMs, startMs+9900)
@@ -158,9 +158,7 @@ func TestRingHoldsRecentBatches(t *testing.T) {
 func TestRingIsBoundedInBytes(t *testing.T) {
 	var batches ring
 	batches.reset(0)
-	updates := []LaneUpdate{
-		{Rows: schema.RowTable{Values: make([]schema.Value, 1<<20), Bounds: make([]float64, 1<<20)}},
-	}
+	updates := Updates{rows: schema.RowTable{Values: make([]schema.Value, 1<<20), Bounds: make([]float64, 1<<20)}}
 	for index := range uint64(20) {
 		batches.push(&Batch{Index: index + 1, Updates: updates})
 	}

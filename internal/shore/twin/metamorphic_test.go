@@ -131,7 +131,7 @@ func (o *observation) record(output Output, batch *Batch) {
 	for _, announcement := range batch.Announcements {
 		o.announcements = append(o.announcements, string(appendAnnouncement(nil, announcement)))
 	}
-	for _, update := range batch.Updates {
+	for update := range batch.Updates.All() {
 		o.updates = append(o.updates, fmt.Sprint(update.Device.ID, update.Priority, update.Rows, update.Parameters))
 	}
 }

@@ -117,7 +117,7 @@ func TestP4AsOfSurvivesChangedChannelList(t *testing.T) {
 	first := f.addDevice("a")
 	f.runLive(first.startSegment(schema.High, false), 1000)
 	before := f.getValue("a", "speed")
-	oldInfo := f.getLastBatch().Updates[0].Device
+	oldInfo := f.getLastBatch().Updates.Get(0).Device
 
 	channels := newTestChannels()[:3]
 	channels[0].Priority, channels[0].Bound = schema.Low, 0.04

@@ -71,7 +71,7 @@ func (s *Site) applyRemoval(data []byte) {
 	}
 }
 
-// hideRemovedDevices deletes from batch what concerns a removed device.
+// hideRemovedDevices deletes from batch what concerns a removed device. Its Updates have none.
 func (s *Site) hideRemovedDevices(batch *Batch) {
 	if len(s.removal.Devices) == 0 {
 		return
@@ -81,6 +81,5 @@ func (s *Site) hideRemovedDevices(batch *Batch) {
 	batch.Announcements = slices.DeleteFunc(batch.Announcements, func(a Announcement) bool {
 		return isRemoved(a.Device)
 	})
-	batch.Updates = slices.DeleteFunc(batch.Updates, func(update LaneUpdate) bool { return isRemoved(update.Device) })
 	batch.Restated = slices.DeleteFunc(batch.Restated, func(lane LaneValues) bool { return isRemoved(lane.Device) })
 }

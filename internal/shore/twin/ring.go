@@ -59,13 +59,7 @@ func (r *ring) push(batch *Batch) {
 }
 
 func (b *Batch) estimateSize() int {
-	const sampleSize = 1 + 8 // A quality and a value.
-	size := int(unsafe.Sizeof(*b)) + cap(b.Updates)*int(unsafe.Sizeof(LaneUpdate{}))
-	size += cap(b.AlarmEvents) * int(unsafe.Sizeof(alarm.Event{}))
-	for index := range b.Updates {
-		rows := &b.Updates[index].Rows
-		size += cap(rows.Values)*sampleSize + (cap(rows.Times)+cap(rows.Bounds))*8
-	}
+	size := int(unsafe.Sizeof(*b)) + b.Updates.getSize() + cap(b.AlarmEvents)*int(unsafe.Sizeof(alarm.Event{}))
 	for index := range b.Announcements {
 		size += int(unsafe.Sizeof(Announcement{})) +
 			cap(b.Announcements[index].Changes)*int(unsafe.Sizeof(BoundChange{}))

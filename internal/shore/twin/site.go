@@ -242,6 +242,9 @@ func (s *Site) resetEntry() {
 	for _, device := range s.entry.touched {
 		device.isTouched = false
 	}
+	for _, w := range s.workers {
+		w.arena.reset()
+	}
 	clear(s.entry.outcomes)
 	s.entry = entry{outcomes: s.entry.outcomes[:0], touched: s.entry.touched[:0]}
 }
@@ -284,11 +287,24 @@ func (s *Site) runParallel(taskCount, workerCount int, task func(w *worker, inde
 	group.Wait()
 }
 
+// iterateUpdates yields the entry's live frames in message order, except those of removed devices.
+func (s *Site) iterateUpdates(yield func(*LaneUpdate) bool) {
+	for index := range s.entry.outcomes {
+		update := &s.entry.outcomes[index].update
+		if update.Device == nil || len(s.removal.Devices) > 0 && s.deviceByName[update.Device.Name].isRemoved {
+			continue
+		}
+		if !yield(update) {
+			return
+		}
+	}
+}
+
 // gatherBatch collects the outcomes in message order and stores the announcements.
 func (s *Site) gatherBatch() *Batch {
 	batch := &Batch{
 		Index: s.index, TimeMs: s.timeMs, Devices: s.entry.newDevices, Replaced: s.entry.replacedDevices,
-		Updates: make([]LaneUpdate, 0, len(s.entry.outcomes)), AlarmEvents: s.saveAlarmEvents(),
+		Updates: packUpdates(s.iterateUpdates), AlarmEvents: s.saveAlarmEvents(),
 	}
 	for index := range s.entry.outcomes {
 		result := &s.entry.outcomes[index]
@@ -305,9 +321,6 @@ func (s *Site) gatherBatch() *Batch {
 		if result.isRestated {
 			batch.Restated = append(batch.Restated,
 				s.deviceByName[result.update.Device.Name].copyLaneValues(result.update.Priority))
-		}
-		if result.update.Device != nil {
-			batch.Updates = append(batch.Updates, result.update)
 		}
 	}
 	for _, device := range batch.Devices {

@@ -76,7 +76,7 @@ type Batch struct {
 	// Devices holds new devices, and those that replace a Device with the same name, which is in Replaced.
 	Devices, Replaced []*Device
 	Announcements     []Announcement
-	Updates           []LaneUpdate
+	Updates           Updates
 	// Restated holds, as of the entry's end, the lanes whose earlier values change their meaning without a
 	// new sample: those that stopped shedding, started or ended decimation, or changed their guards while
 	// decimated, and those of Devices.

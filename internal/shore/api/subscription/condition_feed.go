@@ -144,11 +144,10 @@ func (f *conditionFeed) addBatch(batch *twin.Batch) {
 			f.replaceDevice(newDevices[0])
 		}
 	}
-	for index := range batch.Updates {
-		update := &batch.Updates[index]
+	for update := range batch.Updates.All() {
 		replaceThrough(update.Device.ID)
 		if device := f.findDevice(update.Device.ID); device != nil {
-			f.addUpdate(device, batch, update)
+			f.addUpdate(device, batch, &update)
 		}
 	}
 	replaceThrough(math.MaxUint32)

@@ -75,10 +75,11 @@ func (e *rowEncoder) appendBatch(dst []byte, batch *twin.Batch) []byte {
 }
 
 func (e *rowEncoder) appendUpdates(dst []byte, batch *twin.Batch) []byte {
-	for index := range batch.Updates {
-		update := &batch.Updates[index]
-		if columns := e.Project(update.Device).Columns[update.Priority]; len(columns) > 0 {
-			dst = e.appendUpdate(dst, batch, update, columns)
+	for index := range batch.Updates.Len() {
+		device, priority := batch.Updates.GetLane(index)
+		if columns := e.Project(device).Columns[priority]; len(columns) > 0 {
+			update := batch.Updates.Get(index)
+			dst = e.appendUpdate(dst, batch, &update, columns)
 		}
 	}
 	return dst

@@ -113,9 +113,8 @@ func (f *sampleFeed) addBatch(batch *twin.Batch) {
 		f.rows = f.encoder.appendBatch(f.rows, batch)
 		return
 	}
-	for index := range batch.Updates {
-		update := &batch.Updates[index]
-		for _, value := range iterateSamples(batch, update, f.encoder.Project(update.Device)) {
+	for update := range batch.Updates.All() {
+		for _, value := range iterateSamples(batch, &update, f.encoder.Project(update.Device)) {
 			f.values = append(f.values, value)
 		}
 	}
