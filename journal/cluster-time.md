@@ -80,6 +80,18 @@ Eras make a wrong start safe, but right timestamps are future ones until cluster
 - If all clocks are behind the stored time, cluster time is known to be behind, and steps after 3 s instead of 5 minutes.
   New values were live 3.3 s after the repair.
 
+## A step is an era too
+
+One seed of 1,500 new ones (201274) underestimated ages by 59 ms. Two nodes stepped after the clocks' repair while the
+third was paused. Then one was killed and one restarted, and the paused node took the step from a message that had waited
+100 ms in its socket. Devices had measured the stepped time, so cluster time had gone back by 100 ms within one era.
+
+| Option | Verdict |
+| --- | --- |
+| Adopt the upper bound of a delayed message | Not built. Cluster time would be ahead by up to the length of the pause, for good. |
+| Any jump of a node's time begins an era | Not built. A follower that returns from a long partition would cost a keyframe on every lane. |
+| The node that steps begins an era, and a node enters an era only by a recent round trip (chosen) | It is the rule for a start, applied to steps. It also covers a node that steps, tells a gateway and dies before any peer hears of it. |
+
 ## One interval
 
 The node, the gateway and the device each bounded a remote clock in their own way, with three drift bounds. They share

@@ -3,8 +3,8 @@ package clock
 import "time"
 
 // Era identifies one uninterrupted run of cluster time. Each start of all shore nodes begins a new
-// one, because nothing has measured how long they were down. Differences of cluster time are
-// durations only within an era. The zero value means that cluster time is unknown.
+// one, because nothing has measured how long they were down, and so does a step. Differences of cluster
+// time are durations only within an era. The zero value means that cluster time is unknown.
 type Era uint32
 
 // Interval bounds a remote clock: at the local monotonic time At, it read from Lower to Upper.

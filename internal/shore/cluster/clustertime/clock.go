@@ -29,6 +29,9 @@ const (
 	// stepPeriod is how long after a start from the wall clocks a step is allowed: their time service
 	// may not have run yet. Later, clocks that jump ahead together have a faulty time server.
 	stepPeriod = 30 * time.Minute
+	// A start draws an era below firstEraLimit. A step adds up to maxEraIncrement, so that nodes that step
+	// without hearing each other begin different eras.
+	firstEraLimit, maxEraIncrement = 1 << 31, 1 << 16
 )
 
 // State is what a node stores, so that cluster time does not decrease after every node has restarted.
@@ -99,7 +102,7 @@ type stepState struct {
 func New(state State, random uint32, now time.Duration, wallMs int64) *Clock {
 	return &Clock{
 		state:        state,
-		ownEra:       clock.Era(max(random, 1)),
+		ownEra:       clock.Era(max(random%firstEraLimit, 1)),
 		wallOffsetMs: wallMs - now.Milliseconds(),
 		peers:        map[string]peerClock{},
 		lastTick:     now,
@@ -157,9 +160,9 @@ func (c *Clock) Observe(now time.Duration, name string, reading Stamp) {
 	case reading.Monotonic >= previous.Monotonic:
 		c.peers[name] = peerClock{reading, previous.monotonic.CompensateDelay(received)}
 	}
-	// A node starts only from a recent reading: the peer may stop before a faster message corrects it.
+	// A node enters an era only by a recent reading: the peer may stop before a faster message corrects it.
 	isRecent := reading.Echo > 0 && now-reading.Echo <= clock.Tolerance
-	if reading.Era != 0 && (c.IsSynchronized() || isRecent) {
+	if reading.Era != 0 && (reading.Era <= c.era || isRecent) {
 		c.synchronize(now, reading.Time, reading.Era)
 	}
 }
@@ -291,6 +294,8 @@ func (c *Clock) trackLead(now, elapsed time.Duration, leadMs int64) (refusedStep
 	if now >= c.step.deadline {
 		return c.step.leadMs
 	}
+	// This node may stop before its peers hear of the step, and their time would then be behind within one era.
+	c.era += 1 + c.ownEra%maxEraIncrement
 	c.Advance(now, c.GetTimeMs(now)+c.step.leadMs)
 	return 0
 }

@@ -2,6 +2,7 @@ package clustertime
 
 import (
 	"fmt"
+	"maps"
 	"testing"
 	"time"
 )
@@ -171,5 +172,32 @@ func TestOnlyAStartOfAllNodesBeginsAnEra(t *testing.T) {
 		if era := clock.GetEra(); era == first || era != c.clocks[0].GetEra() {
 			t.Errorf("the era is %d, expected one new era after %d on all nodes", era, first)
 		}
+	}
+}
+
+// Ages are differences within an era, so a node must not claim the era of a step that it knows only in part.
+func TestNodeThatMissesAStepStaysInTheEraBeforeIt(t *testing.T) {
+	c := cluster{wallError: -time.Minute}
+	c.restart(0, 1, 2)
+	paused, oldEra := *c.clocks[0], c.clocks[0].GetEra()
+	paused.peers = maps.Clone(paused.peers)
+	c.wallError = 0
+	c.run(stepDelay + time.Second)
+	c.expectError(t, "the step", 0)
+	if newEra := c.clocks[1].GetEra(); newEra <= oldEra || newEra != c.clocks[2].GetEra() {
+		t.Fatalf("the eras after the step are %d and %d, expected one above %d", newEra, c.clocks[2].GetEra(), oldEra)
+	}
+
+	delayed := c.clocks[1].GetReading(c.now, "a")
+	c.run(time.Second)
+	paused.Observe(c.now, "b", delayed)
+	if paused.GetEra() != oldEra {
+		t.Fatalf("a message that is 1 s old moved the node to era %d, expected %d", paused.GetEra(), oldEra)
+	}
+	c.clocks[0] = &paused
+	c.run(tickInterval)
+	c.expectError(t, "a recent message", 0)
+	if paused.GetEra() != c.clocks[1].GetEra() {
+		t.Errorf("the era after a recent message is %d, expected %d", paused.GetEra(), c.clocks[1].GetEra())
 	}
 }
