@@ -10,8 +10,9 @@ type Arc struct {
 	Low, High float64
 }
 
-// FitsHalfCircle reports whether the arc is at most half a period long. Otherwise its values have no mean.
-func (a Arc) FitsHalfCircle(period float64) bool { return period == 0 || a.High-a.Low <= period/2 }
+// FitsHalfCircle reports whether the arc is shorter than half a period. Otherwise its values have no mean: two
+// opposite directions lie in either half circle.
+func (a Arc) FitsHalfCircle(period float64) bool { return period == 0 || a.High-a.Low < period/2 }
 
 func (a Arc) getCenter() float64 { return float64(a.Low/2) + float64(a.High/2) }
 
@@ -37,7 +38,7 @@ func (a *Arc) Include(other Arc, period float64) (shift float64) {
 
 // NeedsUnwrapping reports whether values from minimum to maximum span more than half a period.
 func NeedsUnwrapping(minimum, maximum, period float64) bool {
-	return !Arc{Low: minimum, High: maximum}.FitsHalfCircle(period)
+	return period != 0 && maximum-minimum > period/2
 }
 
 // GetWrapShift returns the multiple of period that moves mean into the convention of its values:

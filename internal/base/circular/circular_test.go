@@ -27,8 +27,20 @@ func TestArcIsTheShortestInAnyOrder(t *testing.T) {
 		for index := 1; index < len(directions); index++ {
 			length = min(length, 360-(directions[index]-directions[index-1]))
 		}
-		if arc.FitsHalfCircle(360) != (length <= 180) || length <= 180 && arc.High-arc.Low != float64(length) {
+		if arc.FitsHalfCircle(360) != (length < 180) || length < 180 && arc.High-arc.Low != float64(length) {
 			t.Fatalf("arc of %v is %v, expected the length %d", directions, arc, length)
 		}
 	})
+}
+
+func TestOppositeDirectionsFitNoHalfCircleInAnyOrder(t *testing.T) {
+	for _, directions := range [][]float64{{35, 215, 0}, {0, 35, 215}, {215, 0, 35}} {
+		arc := Arc{directions[0], directions[0]}
+		for _, direction := range directions[1:] {
+			arc.Include(Arc{direction, direction}, 360)
+		}
+		if arc.FitsHalfCircle(360) {
+			t.Errorf("the arc of %v is %v and fits a half circle, expected that it does not", directions, arc)
+		}
+	}
 }
