@@ -6,15 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
-	"net"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -23,6 +20,7 @@ import (
 	"twinsync.example/twinsync/internal/lab/localcluster"
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/ops/deploy"
+	"twinsync.example/twinsync/internal/testutil/peertest"
 )
 
 // shore runs the twins of a deployment directory as an operator does: edit the plan, apply, reload.
@@ -33,9 +31,6 @@ type shore struct {
 	processes map[string]*exec.Cmd
 	logPaths  []string
 }
-
-// firstTwinPort is the start of the ports that planTwin picks from.
-const firstTwinPort = 8000
 
 func newShore(t *testing.T, siteNames ...string) *shore {
 	s := planShore(t)
@@ -86,34 +81,10 @@ func (s *shore) getPath(elements ...string) string {
 	return filepath.Join(s.directory, filepath.Join(elements...))
 }
 
-// planTwin picks three free ports below those of localcluster, from a range that is the twin's own.
 func (s *shore) planTwin(name string) {
-	const portsPerTwin = 500
-	for {
-		port := firstTwinPort + portsPerTwin*len(s.plan.Twins) + rand.IntN(portsPerTwin-2)
-		twin := deploy.Twin{Machine: deploy.Machine{Name: name, Host: "127.0.0.1", Port: port}}
-		if node := twin.GetNode(); reservePorts(port, 3) && isFree(net.Listen("tcp", node.APIAddress)) &&
-			isFree(net.Listen("tcp", node.PeerAddress)) &&
-			isFree(net.ListenPacket("udp", node.LinkAddress)) {
-			s.plan.Twins = append(s.plan.Twins, twin)
-			return
-		}
-	}
+	machine := deploy.Machine{Name: name, Host: "127.0.0.1", Port: peertest.ReservePortNumber(s.t)}
+	s.plan.Twins = append(s.plan.Twins, deploy.Twin{Machine: machine})
 }
-
-// reservedPorts keeps parallel tests from picking a port that another has yet to bind, or binds again.
-var reservedPorts sync.Map
-
-func reservePorts(first, count int) bool {
-	for port := first; port < first+count; port++ {
-		if _, isTaken := reservedPorts.LoadOrStore(port, true); isTaken {
-			return false
-		}
-	}
-	return true
-}
-
-func isFree(socket io.Closer, err error) bool { return err == nil && socket.Close() == nil }
 
 // planSite lists a gateway only because a plan needs one; bench brings its own.
 func (s *shore) planSite(name string) {

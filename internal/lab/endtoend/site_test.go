@@ -7,8 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -21,6 +19,7 @@ import (
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/client"
 	"twinsync.example/twinsync/internal/ops/deploy"
+	"twinsync.example/twinsync/internal/testutil/peertest"
 )
 
 const (
@@ -54,21 +53,11 @@ func startSite(planned *shore, group deploy.DeviceGroup) *site {
 	channelsPath := filepath.Join(t.TempDir(), group.Channels)
 	s.requireSuccess(os.WriteFile(channelsPath, []byte(channelList), 0o600))
 	s.planSite(siteName)
-	s.plan.Sites[0].Devices, s.plan.Sites[0].Gateways[0].Port = []deploy.DeviceGroup{group}, findGatewayPort()
+	s.plan.Sites[0].Devices, s.plan.Sites[0].Gateways[0].Port = []deploy.DeviceGroup{group}, peertest.ReservePortNumber(t)
 	s.create(map[string]string{group.Channels: channelsPath})
 	s.startNode("gateway", gatewayNode, nil)
 	s.client = s.newClient(s.plan.Twins...)
 	return s
-}
-
-// findGatewayPort returns a free port below those of the twins.
-func findGatewayPort() int {
-	for {
-		port := firstTwinPort - 1 - rand.IntN(500)
-		if reservePorts(port, 1) && isFree(net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))) {
-			return port
-		}
-	}
 }
 
 // runCommand runs a reading command of the CLI as the administrator and returns all its output.

@@ -3,7 +3,6 @@ package cluster
 import (
 	"fmt"
 	"log/slog"
-	"net"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -14,6 +13,7 @@ import (
 	"twinsync.example/twinsync/internal/shore/cluster/clustertest"
 	"twinsync.example/twinsync/internal/shore/store"
 	"twinsync.example/twinsync/internal/testutil/expect"
+	"twinsync.example/twinsync/internal/testutil/peertest"
 )
 
 const testSite = "north"
@@ -31,10 +31,7 @@ func newTestCluster(test testing.TB, nodeCount int, sites ...config.Site) *testC
 	}
 	var addresses []string
 	for range nodeCount {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		expect.NoError(test, err)
-		defer func() { expect.NoError(test, listener.Close()) }()
-		addresses = append(addresses, listener.Addr().String())
+		addresses = append(addresses, "127.0.0.1:"+peertest.ReservePort(test))
 	}
 	c := &testCluster{test: test, nodes: make([]*Node, nodeCount)}
 	issuer := pkitest.NewIssuer(test)

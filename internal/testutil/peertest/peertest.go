@@ -5,13 +5,10 @@ package peertest
 import (
 	"cmp"
 	"io"
-	"math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strconv"
-	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -40,30 +37,6 @@ func NewCommand(t testing.TB, program string, arguments ...string) *exec.Cmd {
 	command := exec.CommandContext(t.Context(), program, arguments...)
 	command.Env = append(os.Environ(), "NODE_PATH="+filepath.Join(directory, "node_modules"))
 	return command
-}
-
-// portOrder is random, for the sake of other processes, and portCount makes each draw distinct.
-var (
-	portOrder = rand.Perm(2000)
-	portCount atomic.Int64
-)
-
-// ReservePort returns a loopback TCP port that was free a moment ago, as were the next two, which a
-// twin also uses. It stays below the ephemeral ports, which any connection could take.
-func ReservePort(t testing.TB) string {
-	t.Helper()
-	for range portOrder {
-		port, isFree := 10_000+10*portOrder[int(portCount.Add(1))%len(portOrder)], true
-		for offset := range 3 {
-			listener, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(port+offset))
-			isFree = err == nil && listener.Close() == nil && isFree
-		}
-		if isFree {
-			return strconv.Itoa(port)
-		}
-	}
-	t.Fatal("no port is free")
-	return ""
 }
 
 // Server is a running peer.

@@ -104,7 +104,8 @@ func NewFleet(t testing.TB, nodeCount int, hosts map[string][]int) *Cluster {
 		}
 		c.placements = append(c.placements, placement)
 	}
-	c.Advance(0)
+	// Windows are aligned to the epoch, so their edges would otherwise depend on when the test runs.
+	c.Advance(c.start.Truncate(time.Hour).Add(time.Hour).Sub(c.start))
 	return c
 }
 
