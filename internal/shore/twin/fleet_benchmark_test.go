@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 	"slices"
 	"testing"
 	"time"
@@ -110,4 +111,25 @@ func BenchmarkFleetApply(b *testing.B) {
 	}
 	readingCount := b.N * fleetSiteCount * f.site.GetStatus().StreamCount * int(duration.Milliseconds()/tickMs)
 	b.ReportMetric(float64(b.Elapsed())/float64(readingCount), "ns/reading")
+}
+
+// BenchmarkFleetCollection reports the CPU time of a garbage collection while the rings are full. A node
+// has two cores fewer for half of that time.
+func BenchmarkFleetCollection(b *testing.B) {
+	f := newFarm(b, 600, Options{Parallelism: 1})
+	f.run(20*time.Second, 50)
+	snapshot, sites := f.takeSnapshot(), f.newFleet()
+	for _, site := range sites {
+		expect.NoError(b, site.Restore(bytes.NewReader(snapshot)))
+	}
+	applyToFleet(b, sites, f.recordLog(ringDurationMs*time.Millisecond))
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	for b.Loop() {
+		runtime.GC()
+	}
+	samples := []metrics.Sample{{Name: "/gc/scan/heap:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	metrics.Read(samples)
+	b.ReportMetric(float64(samples[0].Value.Uint64())/1e6, "scanned-MB")
+	b.ReportMetric(float64(samples[1].Value.Uint64())/1e6, "live-MB")
+	runtime.KeepAlive(sites)
 }
