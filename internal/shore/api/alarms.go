@@ -78,7 +78,7 @@ func (s *Server) ListAlarms(ctx context.Context, request *apiv1.ListAlarmsReques
 	return response, err
 }
 
-// WatchAlarms implements TwinService. Its events are not coalesced.
+// WatchAlarms implements TwinService.
 func (s *Server) WatchAlarms(
 	ctx context.Context, request *apiv1.WatchAlarmsRequest, stream *connect.ServerStream[apiv1.WatchAlarmsResponse],
 ) error {

@@ -60,7 +60,7 @@ func (s *Server) EvaluateCondition(
 	return response, checkMatched(len(results), targets, unavailable)
 }
 
-// WatchCondition implements TwinService. Its events are not coalesced.
+// WatchCondition implements TwinService.
 func (s *Server) WatchCondition(
 	ctx context.Context, request *apiv1.WatchConditionRequest,
 	stream *connect.ServerStream[apiv1.WatchConditionResponse],

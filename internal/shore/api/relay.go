@@ -94,9 +94,8 @@ type relay[Request, Message any] struct {
 	server      *Server
 	patterns    []string
 	requestHash uint64
-	// newFeed serves a site from a local replica, with coalesceInterval.
-	newFeed          func(*localSite, *selection.Target) subscription.Feed[Message]
-	coalesceInterval time.Duration
+	// newFeed serves a site from a local replica.
+	newFeed func(*localSite, *selection.Target) subscription.Feed[Message]
 	// The memory per selected stream: of a snapshot until it is sent, and of the feed's state.
 	snapshotBytesPerStream, stateBytesPerStream int64
 	// method and newRequest forward a site to another node.
@@ -191,7 +190,7 @@ func (r *relay[Request, Message]) serveLocally(
 	c := getCaller(ctx)
 	defer c.admission.ReleaseReply(t.Site)
 	s := &subscription.Session[Message]{
-		Site: local.subscriptions, Target: t, Feed: r.newFeed(local, t), CoalesceInterval: r.coalesceInterval,
+		Site: local.subscriptions, Target: t, Feed: r.newFeed(local, t),
 		ReceivedAt: c.receivedAt, Send: send, RequestHash: r.requestHash,
 		AdmitSnapshot: func() error {
 			return c.admission.ReserveReply(ctx, t.Site, t.CountStreams(local.Twin)*r.snapshotBytesPerStream)

@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"strconv"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -12,9 +11,6 @@ import (
 	"twinsync.example/twinsync/internal/shore/api/selection"
 	"twinsync.example/twinsync/internal/shore/api/subscription"
 )
-
-// coalesceInterval trades lag for system calls; see journal/subscriptions.md.
-const coalesceInterval = 20 * time.Millisecond
 
 // Subscribe implements TwinService.
 func (s *Server) Subscribe(
@@ -28,7 +24,7 @@ func (s *Server) Subscribe(
 		server: s, patterns: request.Streams,
 		requestHash: subscription.HashRequest(append([]string{strconv.FormatBool(request.Packed)},
 			request.Streams...)...),
-		coalesceInterval: coalesceInterval, method: failover.Stub.Subscribe,
+		method:                 failover.Stub.Subscribe,
 		getProgress:            (*apiv1.SubscribeResponse).GetProgress,
 		snapshotBytesPerStream: bytesPerValue,
 		newFeed: func(local *localSite, t *selection.Target) subscription.Feed[apiv1.SubscribeResponse] {

@@ -35,8 +35,6 @@ type Session[Message any] struct {
 	Site   *Site
 	Target *selection.Target
 	Feed   Feed[Message]
-	// CoalesceInterval is the least time between two reads of the ring.
-	CoalesceInterval time.Duration
 	// ReceivedAt is the monotonic time at which the request arrived.
 	ReceivedAt time.Duration
 	// RequestHash binds the session's cursors to its request.
@@ -66,13 +64,11 @@ func (s *Session[Message]) Run(ctx context.Context, encodedCursor []byte) error 
 	}
 	confirmation := s.Site.getNextConfirmation()
 	for isConfirmed := false; ; {
-		readAt := clock.Now()
-		wake, err := s.sendChanges(isConfirmed && readAt-s.sentAt >= heartbeatInterval/2)
+		wake, err := s.sendChanges(isConfirmed && clock.Now()-s.sentAt >= heartbeatInterval/2)
 		if err != nil {
 			return err
 		}
 		if wake != nil {
-			time.Sleep(readAt + s.CoalesceInterval - clock.Now())
 			select {
 			case <-wake:
 			case <-confirmation.done:
