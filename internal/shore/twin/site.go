@@ -273,18 +273,21 @@ func (s *Site) applyQueues() {
 
 // runParallel calls task once for each index below taskCount, on at most workerCount workers.
 func (s *Site) runParallel(taskCount, workerCount int, task func(w *worker, index int)) {
+	// It waits for the tasks, not the goroutines: on a busy node, one can start long after the last task has ended.
+	var tasks sync.WaitGroup
+	tasks.Add(taskCount)
 	var nextIndex atomic.Int64
 	runTasks := func(w *worker) {
 		for index := int(nextIndex.Add(1)) - 1; index < taskCount; index = int(nextIndex.Add(1)) - 1 {
 			task(w, index)
+			tasks.Done()
 		}
 	}
-	var group sync.WaitGroup
 	for _, w := range s.workers[1:max(min(workerCount, taskCount, len(s.workers)), 1)] {
-		group.Go(func() { runTasks(w) })
+		go runTasks(w)
 	}
 	runTasks(s.workers[0])
-	group.Wait()
+	tasks.Wait()
 }
 
 // iterateUpdates yields the entry's live frames in message order, except those of removed devices.
