@@ -27,6 +27,10 @@ import (
 // drainTimeout bounds the handover of leaderships in Close.
 const drainTimeout = 2 * time.Second
 
+// maxTickDelay is the time without a tick after which any call on the node ticks. On a busy node, a Go timer
+// can be late for a whole garbage collection, and a leader makes entries only when it ticks.
+const maxTickDelay = core.TickInterval * 3 / 2
+
 var errClosed = errors.New("the node is shutting down")
 
 // Options configure a node.
@@ -70,6 +74,8 @@ type Node struct {
 	core    *core.Node
 	groups  map[string]*Group
 	stopped bool
+	// tickedAt is the monotonic time of the core's last tick.
+	tickedAt time.Duration
 }
 
 // Open starts a node. Its groups become ready in the background, once their peers have answered.
@@ -119,7 +125,10 @@ func (n *Node) start(address string) (err error) {
 		ServeStream:     n.serveBackup,
 		Disconnect:      func(name string) { n.run(func(now time.Duration) { n.core.LoseConnection(now, name) }) },
 	})
-	n.run(func(time.Duration) { n.followTopology() })
+	n.run(func(now time.Duration) {
+		n.tickedAt = now
+		n.followTopology()
+	})
 	n.transport.Serve()
 	n.workers.Go(n.runTicker)
 	n.workers.Go(n.watchFreeSpace)
@@ -130,7 +139,11 @@ func (n *Node) start(address string) (err error) {
 func (n *Node) run(call func(now time.Duration)) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	call(clock.Now())
+	now := clock.Now()
+	call(now)
+	if now-n.tickedAt > maxTickDelay {
+		n.tick(now)
+	}
 	output := n.core.Flush()
 	n.publishTime()
 	if n.core.Err() != nil && !n.stopped {
@@ -167,6 +180,12 @@ func (n *Node) receive(from string, data []byte) (err error) {
 	return err
 }
 
+// tick requires the mutex.
+func (n *Node) tick(now time.Duration) {
+	n.tickedAt = now
+	n.core.Tick(now, n.options.Clock.NowMs())
+}
+
 func (n *Node) runTicker() {
 	ticker := time.NewTicker(core.TickInterval)
 	defer ticker.Stop()
@@ -174,7 +193,7 @@ func (n *Node) runTicker() {
 		select {
 		case <-ticker.C:
 			n.run(func(now time.Duration) {
-				n.core.Tick(now, n.options.Clock.NowMs())
+				n.tick(now)
 				if count%10 == 0 {
 					n.followTopology()
 				}
