@@ -42,21 +42,25 @@ type routeCache struct {
 	refreshAt atomic.Int64
 }
 
-// listHosts returns the configured nodes that host site, or all of them if none is known to.
-func (c *Client) listHosts(site *apiv1.Site) []string {
-	var urls, others []string
+// splitURLs returns the configured nodes that host site, and the others.
+func (c *Client) splitURLs(site *apiv1.Site) (hosts, others []string) {
 	for _, url := range c.options.URLs {
 		if slices.Contains(site.GetUrls(), url) {
-			urls = append(urls, url)
+			hosts = append(hosts, url)
 		} else {
 			others = append(others, url)
 		}
 	}
-	if len(urls) < 2 {
-		// A single host would leave nothing to fail over to, so the others follow it.
-		urls = append(urls, others...)
+	return hosts, others
+}
+
+// listHosts returns the nodes for unary calls: those that host site, unless that leaves nothing to fail over to.
+func (c *Client) listHosts(site *apiv1.Site) []string {
+	hosts, others := c.splitURLs(site)
+	if len(hosts) < 2 {
+		return append(hosts, others...)
 	}
-	return urls
+	return hosts
 }
 
 // findPool returns the nodes for a unary call. selections holds the call's patterns, site or
@@ -131,7 +135,8 @@ func (c *Client) findRoutes(ctx context.Context, patterns []pattern.Pattern) ([]
 		if !slices.ContainsFunc(patterns, func(p pattern.Pattern) bool { return p.Site.Match(site.GetName()) }) {
 			continue
 		}
-		routes = append(routes, route{site.GetName(), failover.NewPool(c.transport, c.listHosts(site))})
+		// A stream can outlast all of the site's present hosts, and any node forwards it.
+		routes = append(routes, route{site.GetName(), failover.NewPool(c.transport, slices.Concat(c.splitURLs(site)))})
 	}
 	return routes, nil
 }

@@ -1,6 +1,8 @@
 package client_test
 
 import (
+	"context"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -61,4 +63,23 @@ func TestSingleSiteCallsGoToTheSitesOwnNodes(t *testing.T) {
 	values, err := reader.GetValues(ctx, "holm/wtg1/speed", "fenmark/wtg1/speed")
 	expect.NoError(t, err, getError(reader.GetValues(ctx, "holm/wtg1/speed")))
 	expect.Equal(t, "values of two sites", len(values), 2)
+}
+
+func TestSubscriptionTurnsToOtherNodesWhenItsSitesHostsAreUnreachable(t *testing.T) {
+	c := apitest.NewFleet(t, 4, map[string][]int{site: {0, 1, 2}})
+	c.AddDevice(site, "wtg1").Write(readings{"speed": 1.0})
+	// Of the client's nodes only the one without a replica runs, as after the replacement of the others.
+	reader := c.NewClient(apitest.ReadToken, c.Nodes[0].URL, c.Nodes[1].URL, c.Nodes[3].URL)
+	c.Nodes[0].Stop()
+	c.Nodes[1].Stop()
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	errReceived := errors.New("received a row")
+	err := reader.NewSubscription(site+"/*/*").Run(ctx, func(update *client.Update) error {
+		if len(update.Rows) > 0 {
+			return errReceived
+		}
+		return nil
+	})
+	expect.Equal(t, "whether a row arrived", errors.Is(err, errReceived), true)
 }
