@@ -8,7 +8,7 @@ import (
 	"twinsync.example/twinsync/internal/schema"
 )
 
-// Control is a payload of the control segment: *Register, *SchemaUpload, *LostRange or *Checkpoint.
+// Control is a payload of the control segment: *Register, *SchemaUpload, *LostRange, *Checkpoint or *Restart.
 type Control interface {
 	// Append appends the versioned encoding that ParseControl reads.
 	Append(dst []byte) []byte
@@ -19,6 +19,7 @@ const (
 	kindSchemaUpload
 	kindLostRange
 	kindCheckpoint
+	kindRestart
 )
 
 // Register claims the device's name for an incarnation. The twin answers with a Directive.
@@ -61,6 +62,15 @@ func (m *LostRange) Append(dst []byte) []byte {
 	return binary.AppendVarint(binary.AppendVarint(append(dst, Version, kindLostRange), m.FromMs), m.ToMs)
 }
 
+// Restart reports that a run began without proof that its spool has the previous run's last rows. FirstMs is the
+// time of its first row.
+type Restart struct{ FirstMs int64 }
+
+// Append implements Control.
+func (m *Restart) Append(dst []byte) []byte {
+	return binary.AppendVarint(append(dst, Version, kindRestart), m.FirstMs)
+}
+
 // ParseControl decodes a payload of the control segment.
 func ParseControl(payload []byte) (Control, error) {
 	reader := wire.NewReader(payload)
@@ -91,6 +101,8 @@ func ParseControl(payload []byte) (Control, error) {
 		message = &LostRange{FromMs: reader.ReadVarint(), ToMs: reader.ReadVarint()}
 	case kindCheckpoint:
 		message = new(readCheckpointPosition(reader))
+	case kindRestart:
+		message = &Restart{FirstMs: reader.ReadVarint()}
 	default:
 		reader.Fail(fmt.Errorf("kind %d is unknown", kind))
 	}

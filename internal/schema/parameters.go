@@ -50,7 +50,8 @@ type Parameters struct {
 	// Shed means that the lane sends no live rows after this frame until a frame clears it.
 	Shed bool
 	// Skip holds for this frame alone. Unless it is SkipNone, any samples between a sample of the frame and its
-	// channel's previous live one are left to backfill, events included, and backfill repeats the frame's rows.
+	// channel's previous live one are left to backfill, events included, and backfill repeats the frame's rows. In a
+	// backfill frame it means that rows before the frame are lost, and that their report can arrive later.
 	Skip Skip
 	// Reason and Decision identify the gateway decision that set Level, Decimated and Shed.
 	Reason   Reason

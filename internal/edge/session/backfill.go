@@ -32,6 +32,8 @@ type backfill struct {
 	// rowLimit adapts, so that a frame has about backfillFrameSize bytes.
 	rowLimit        int
 	usedAt, retryAt time.Duration
+	// lastTimeMs is the time of the last row of segment.
+	lastTimeMs int64
 }
 
 // findBackfill returns the most important lane that may send backfill now, and its next rows.
@@ -119,8 +121,13 @@ func (s *Sender) sendBackfillFrame(now time.Duration, l *lane, requested rangese
 		header := protocol.SegmentHeader{
 			Priority: l.priority, Backfill: true, SchemaHash: b.schema.Hash, TimestampScope: b.scope,
 		}
-		b.segment = s.openSegment(lan.ClassBackfill, header, channels)
+		b.segment, b.lastTimeMs = s.openSegment(lan.ClassBackfill, header, channels), 0
 	}
+	// The frame can overtake the report of the loss, and shore would take the rows before it to be complete.
+	if s.spool.HasUnreportedLoss(b.lastTimeMs, b.block.Times[0]) {
+		parameters.Skip = schema.SkipInterruption
+	}
+	b.lastTimeMs = b.block.Times[len(b.block.Times)-1]
 	frame := s.encodeFrame(b.segment, &b.block, b.reader.GetTags(), parameters)
 	frame.rows, frame.isNominal = rows, true
 	l.inFlight.Add(rows)

@@ -72,11 +72,10 @@ func (b *rowBuffer) countRowsUntil(end time.Duration) int {
 	return count
 }
 
-// limitToOneFrame returns how many of the first rowCount rows have the first one's isTimeEstimated, which is a
-// parameter of their frame.
+// limitToOneFrame returns how many of the first rowCount rows can share the parameters of a frame.
 func (b *rowBuffer) limitToOneFrame(rowCount int) int {
 	for count, info := range b.infos[:rowCount] {
-		if info.isTimeEstimated != b.infos[0].isTimeEstimated {
+		if info.isTimeEstimated != b.infos[0].isTimeEstimated || info.skip > b.infos[0].skip {
 			return count
 		}
 	}

@@ -41,6 +41,8 @@ type control struct {
 	// checkpoint is the last one that was sent. The spool is checked again at checkpointAt.
 	checkpoint   protocol.Checkpoint
 	checkpointAt time.Duration
+	// restartMs is the last of the spool's restart times that was sent.
+	restartMs int64
 	modelState
 }
 
@@ -83,6 +85,14 @@ func (s *Sender) updateControl(now time.Duration) {
 		return
 	}
 	s.sendCheckpoint(now)
+	// Each incarnation sends all of them, so none needs a confirmation and a restored twin gets them again.
+	timesMs := s.spool.ListRestartTimes()
+	for index := len(timesMs); index > 0 && timesMs[index-1] != c.restartMs; index-- {
+		s.sendControl(now, &protocol.Restart{FirstMs: timesMs[index-1]})
+	}
+	if len(timesMs) > 0 {
+		c.restartMs = timesMs[len(timesMs)-1]
+	}
 	if loss, found := s.spool.GetUnreportedLoss(); found && c.lossEnd == 0 {
 		s.sendControl(now, &protocol.LostRange{FromMs: loss.FromMs, ToMs: loss.ToMs})
 		c.loss, c.lossEnd = loss, c.segment.nextSequence

@@ -1,11 +1,16 @@
 package session
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/edge/spool/spooltest"
+	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/protocol/lan"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/testutil/expect"
@@ -124,4 +129,47 @@ func TestBackfillDoesNotPassAnUnsavedLiveRow(t *testing.T) {
 	sentBytes := h.sender.backfillSent
 	h.run(200 * time.Millisecond)
 	expect.Equal(t, "backfill bytes", h.sender.backfillSent, sentBytes)
+}
+
+func TestBackfillFrameStatesALossThatShoreHasNotSaved(t *testing.T) {
+	h := newLiveHarness(t)
+	h.heartbeat.LinkUp = false
+	h.run(5 * time.Second)
+	// The damage takes one row from among those that wait for backfill.
+	directory := spooltest.NewDirectory(h.fs, "")
+	for name, size := range expect.Must(directory.List()) {
+		if data := make([]byte, size); strings.HasSuffix(name, ".spool") {
+			expect.Must(directory.ReadAt(name, data, 0))
+			data[bytes.Index(data, wire.AppendUint64(nil, uint64(h.readings[len(h.readings)-60].value)))] ^= 1
+			h.check(directory.Overwrite(name, data, true))
+		}
+	}
+	lostMs := h.readings[len(h.readings)-60].timeMs
+	h.expectComplete()
+	expect.Equal(t, "lost ranges", h.shore.Lost, []protocol.LostRange{{FromMs: lostMs - 100, ToMs: lostMs + 99}})
+	for _, frame := range h.shore.Frames {
+		if frame.Backfill && frame.Priority == schema.High {
+			expect.Equal(t, "whether the frame states a skip", frame.Skip != schema.SkipNone,
+				frame.Times[0] == lostMs+100)
+			expect.Equal(t, "whether it spans the loss", frame.Times[0] < lostMs && slices.Max(frame.Times) > lostMs,
+				false)
+		}
+	}
+}
+
+func TestRestartIsReportedUnlessTheSpoolWasClosed(t *testing.T) {
+	h := newLiveHarness(t)
+	expected := []protocol.Restart{{FirstMs: epochMs + 100}}
+	for _, isClosed := range []bool{true, false, true} {
+		if isClosed {
+			h.check(h.sender.spool.Close(h.now))
+		} else {
+			expected = slices.Insert(expected, 0, protocol.Restart{FirstMs: h.getTrueMs() + 100})
+		}
+		h.shore.Restarts = nil
+		h.start(testChannels)
+		h.connect()
+		h.run(3 * time.Second)
+		expect.Equal(t, "restarts", h.shore.Restarts, expected)
+	}
 }

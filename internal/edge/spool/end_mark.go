@@ -29,6 +29,8 @@ type endMark struct {
 	lostRowCount         uint64
 	// hasFailedWrite means that the disk refused the last row or the last sync.
 	hasFailedWrite bool
+	// isClosed means that no row follows the mark, and no restart is unrecorded.
+	isClosed bool
 }
 
 func (s *Spool) newEndMark() endMark {
@@ -49,7 +51,8 @@ func (m *endMark) encode() []byte {
 	dst = wire.AppendUint64(binary.AppendUvarint(dst, m.BootCount), uint64(m.epoch))
 	dst = binary.AppendUvarint(m.checkpoint.AppendFields(dst), m.endIndex)
 	dst = binary.AppendVarint(binary.AppendVarint(dst, m.originMs), m.lastTimeMs)
-	dst = finishRecord(wire.AppendBool(binary.AppendUvarint(dst, m.lostRowCount), m.hasFailedWrite), 0)
+	dst = wire.AppendBool(binary.AppendUvarint(dst, m.lostRowCount), m.hasFailedWrite)
+	dst = finishRecord(wire.AppendBool(dst, m.isClosed), 0)
 	return append(dst, make([]byte, endMarkSize-len(dst))...)
 }
 
@@ -92,6 +95,7 @@ func readEndMark(directory Directory, size int64) (*endMark, error) {
 		lastTimeMs:     reader.ReadVarint(),
 		lostRowCount:   reader.ReadUvarint(),
 		hasFailedWrite: reader.ReadBool(),
+		isClosed:       reader.ReadBool(),
 	}
 	return mark, reader.Finish()
 }

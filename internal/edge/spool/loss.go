@@ -106,6 +106,13 @@ func (s *Spool) GetUnreportedLoss() (protocol.LostRange, bool) {
 	return s.lost[0], true
 }
 
+// HasUnreportedLoss reports whether a lost range that ConfirmLoss has not been called for lies between two times.
+func (s *Spool) HasUnreportedLoss(afterMs, beforeMs int64) bool {
+	return slices.ContainsFunc(s.lost, func(lost protocol.LostRange) bool {
+		return lost.ToMs > afterMs && lost.FromMs < beforeMs
+	})
+}
+
 // ConfirmLoss records that shore has saved lost. A range that has grown since stays unreported.
 func (s *Spool) ConfirmLoss(lost protocol.LostRange) {
 	s.lost = slices.DeleteFunc(s.lost, func(other protocol.LostRange) bool { return other == lost })

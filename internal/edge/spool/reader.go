@@ -51,10 +51,10 @@ func (s *Spool) GetTimestampScopeAt(index uint64) uint32 { return s.findFile(ind
 // GetTags returns the tags of the last Read's block. They are valid until the next Read.
 func (r *Reader) GetTags() []protocol.RowTag { return r.tags }
 
-// Read resets block to the lane's samples in a prefix of requested, and returns that prefix,
-// which is not empty. It stops at the end of a file and at rowLimit rows. Rows without a sample
-// in the lane are left out. Rows that are missing or damaged are reported as lost. Refused
-// samples get a row of their own, with a tag, so the block can exceed rowLimit by one row.
+// Read resets block to the lane's samples in a prefix of requested, and returns that prefix, which is not empty.
+// It stops at the end of a file and at rowLimit rows. Rows without a sample in the lane are left out. Rows that
+// are missing or damaged are reported as lost, and lie before all rows of block. Refused samples get a row of their
+// own, with a tag, so the block can exceed rowLimit by one row.
 func (r *Reader) Read(requested rangeset.Range, rowLimit int, block *schema.RowTable) (rangeset.Range, error) {
 	f := r.spool.findFile(requested.Start)
 	r.tags = r.tags[:0]
@@ -76,12 +76,14 @@ func (r *Reader) Read(requested rangeset.Range, rowLimit int, block *schema.RowT
 		switch {
 		case err != nil:
 			return rangeset.Range{}, fmt.Errorf("read spool file %s: %w", f.name, err)
+		case len(block.Times) > 0 && (!found || r.next.index > index):
+			end = index
 		case !found || f.schema == nil:
 			r.spool.recordMissingRows(rangeset.Range{Start: index, End: end}, r.consumedTimeMs, r.spool.getEndTime(f))
 			index = end
 		case r.next.index > index:
 			missing := rangeset.Range{Start: index, End: min(r.next.index, end)}
-			r.spool.recordMissingRows(missing, r.consumedTimeMs, r.spool.getRowTime(&r.next))
+			r.spool.recordMissingRows(missing, r.consumedTimeMs, r.spool.getRowTime(&r.next)-1)
 			index = missing.End
 		default:
 			r.appendNext(f.schema, block)

@@ -120,6 +120,8 @@ type progress struct {
 	liveLimitMs, earlierEpochsLiveMs int64
 	// disputedRows ends at maxRowIndex while a dispute lasts; see SetTimesDisputed.
 	disputedRows rangeset.Set
+	// restartTimesMs is the result of ListRestartTimes.
+	restartTimesMs []int64
 }
 
 func (p *progress) appendProgress(dst []byte) []byte {
@@ -145,7 +147,11 @@ func (p *progress) appendProgress(dst []byte) []byte {
 	dst = binary.AppendUvarint(binary.AppendVarint(dst, p.originMs), estimateMask)
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, p.refilledRows.Start), p.refilledRows.End)
 	dst = binary.AppendVarint(binary.AppendVarint(dst, p.liveLimitMs), p.earlierEpochsLiveMs)
-	return finishRecord(appendRanges(dst, p.disputedRows), start)
+	dst = binary.AppendUvarint(appendRanges(dst, p.disputedRows), uint64(len(p.restartTimesMs)))
+	for _, timeMs := range p.restartTimesMs {
+		dst = binary.AppendVarint(dst, timeMs)
+	}
+	return finishRecord(dst, start)
 }
 
 func appendRanges(dst []byte, ranges rangeset.Set) []byte {
@@ -188,6 +194,9 @@ func parseProgress(body []byte) (progress, error) {
 		parsed.refilledRows = rangeset.Range{Start: reader.ReadUvarint(), End: reader.ReadUvarint()}
 		parsed.liveLimitMs, parsed.earlierEpochsLiveMs = reader.ReadVarint(), reader.ReadVarint()
 		parsed.disputedRows = readRanges(reader, maxListLength, maxRowIndex)
+		for range reader.ReadUvarintMax(maxRestartCount) {
+			parsed.restartTimesMs = append(parsed.restartTimesMs, reader.ReadVarint())
+		}
 	}
 	return parsed, reader.Finish()
 }

@@ -81,6 +81,11 @@ func (s *Spool) load() error {
 	}
 	s.backlog.unsyncedNames = s.backlog.unsyncedNames[max(len(s.backlog.unsyncedNames)-maxUnsyncedFileCount, 0):]
 	s.applyEndMark(mark)
+	s.run.hasUnrecordedRestart = !mark.isClosed
+	if mark.isClosed {
+		mark.isClosed = false
+		_ = mark.store(s.directory, true) // Each sync reports a mark that cannot be written.
+	}
 	return nil
 }
 

@@ -97,6 +97,10 @@ type Spool struct {
 		firstIndex         uint64
 		startUptime        time.Duration
 		hasProvisionalRows bool
+		// firstTimeMs is the uncorrected time of the first row.
+		firstTimeMs int64
+		// hasUnrecordedRestart means that the previous run did not close the spool, and restartTimesMs lacks that.
+		hasUnrecordedRestart bool
 	}
 	// uptimeOffset is the uptime minus the process's monotonic time.
 	uptimeOffset time.Duration
@@ -183,6 +187,10 @@ func (s *Spool) Append(now time.Duration, row *Row) (uint64, error) {
 	active.firstTimeMs, s.originMs = cmp.Or(active.firstTimeMs, row.TimeMs), cmp.Or(s.originMs, row.TimeMs)
 	s.previousTimeMs = row.TimeMs
 	s.run.hasProvisionalRows = s.run.hasProvisionalRows || row.Provisional
+	s.run.firstTimeMs = cmp.Or(s.run.firstTimeMs, row.TimeMs)
+	if !s.run.hasProvisionalRows {
+		s.recordRestart(row.TimeMs)
+	}
 	for lane := range s.schema.Lanes {
 		if slices.ContainsFunc(s.schema.Lanes[lane].Indexes, func(channel int) bool {
 			return row.Qualities[channel] != schema.Absent

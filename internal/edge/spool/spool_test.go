@@ -186,7 +186,7 @@ func TestDamageCostsOnlyTheRecordsThatItTouches(t *testing.T) {
 	times := drainLane(t, s, schema.High)
 	lost, _ := s.GetUnreportedLoss()
 	if usage := s.GetUsage(); len(times) != 399 || usage.LostRowCount != 1 || usage.DamagedBytes == 0 ||
-		lost.ToMs-lost.FromMs != 200 {
+		lost.ToMs-lost.FromMs != 199 {
 		t.Fatalf("read %d rows, usage %+v, lost %+v; expected one lost row", len(times), usage, lost)
 	}
 	missing := int(lost.FromMs-startMs)/100 + 1

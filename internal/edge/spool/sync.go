@@ -185,6 +185,6 @@ func (s *Spool) Close(now time.Duration) error {
 	s.progressChanged = s.progressChanged || s.liveLimitMs != s.newestLiveMs
 	s.liveLimitMs = s.newestLiveMs
 	job := s.PrepareSync(now)
-	job.isLast = true
+	job.isLast, job.mark.isClosed = true, !s.run.hasUnrecordedRestart
 	return errors.Join(job.Run(), s.writer.Close())
 }

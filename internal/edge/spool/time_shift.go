@@ -60,6 +60,7 @@ func (s *Spool) ShiftProvisionalTimes(now time.Duration, nowMs, shiftMs int64) e
 	}
 	if s.run.hasProvisionalRows {
 		s.shiftFileTimes(shiftMs)
+		s.recordRestart(s.run.firstTimeMs + shiftMs)
 	}
 	s.shifts = slices.DeleteFunc(s.shifts, func(old timeShift) bool { return old.endIndex <= s.files[0].rows.Start })
 	var names []string

@@ -55,6 +55,8 @@ type Checker struct {
 	epoch atomic.Uint32
 	// checkedSkipCount counts the readings that CheckSkippedHistory has seen.
 	checkedSkipCount atomic.Int64
+	// interruptionCount is Report.InterruptedValues.
+	interruptionCount atomic.Int64
 
 	mutex      sync.Mutex
 	violations Violations

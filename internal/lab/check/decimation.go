@@ -32,8 +32,12 @@ func (c *Client) checkDecimation(stream Stream, sample *Sample) {
 			"%s received %s as of %d as decimated, which was not announced",
 			c.name, checker.formatStream(stream), sample.AsOfMs)
 	}
-	if !c.hasJustSkipped || previous.asOfMs == never || sample.FollowsInterruption ||
+	if !c.hasJustSkipped || previous.asOfMs == never ||
 		checker.devices[stream.Device].window.Load().isUnordered || wasShed(modes.isShed, previous.asOfMs) {
+		return
+	}
+	if sample.FollowsInterruption {
+		checker.interruptionCount.Add(1)
 		return
 	}
 	eventMs, hidesEvent := checker.findEvent(stream, previous.asOfMs, sample.AsOfMs)

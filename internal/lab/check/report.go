@@ -78,6 +78,8 @@ type Report struct {
 	ValuesChecked int64 `json:"values_checked"`
 	// SkipsChecked counts the skipped readings that were looked up in history before their backfill.
 	SkipsChecked int64 `json:"skips_checked"`
+	// InterruptedValues counts the values that followed skipped readings, and said that an interruption was why.
+	InterruptedValues int64 `json:"interrupted_values"`
 	Violations
 	HistoryCounts
 	Priorities Priorities `json:"priorities"`
@@ -114,7 +116,7 @@ func (c *Checker) Report() Report {
 			c.summarizePriority(schema.High), c.summarizePriority(schema.Normal), c.summarizePriority(schema.Low),
 		},
 	}
-	report.SkipsChecked = c.checkedSkipCount.Load()
+	report.SkipsChecked, report.InterruptedValues = c.checkedSkipCount.Load(), c.interruptionCount.Load()
 	report.LevelChanges, report.Oscillations = c.log.countChanges()
 	for _, client := range c.clients {
 		report.ValuesChecked += client.valueCount

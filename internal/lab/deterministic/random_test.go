@@ -67,6 +67,8 @@ func TestDecimationHidesNoEvent(t *testing.T) {
 	}}
 	result, err := runStressed(t.Context(), Options{Seed: *firstSeed, Workload: farm, Scenario: scenario})
 	expect.NoError(t, err)
+	// The checker accepts any skip that a frame attributes to an interruption, and this run has no cause for one.
+	expect.Equal(t, "values after an interruption", result.InterruptedValues, 0)
 	if result.SkipsChecked == 0 {
 		t.Error("no reading was skipped, expected decimation")
 	}

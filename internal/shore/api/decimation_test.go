@@ -81,6 +81,17 @@ func TestEveryReadOfADecimatedLaneSaysSo(t *testing.T) {
 	}
 }
 
+func TestWatchIsUndeterminedAcrossAnInterruptionHoweverShort(t *testing.T) {
+	c := apitest.New(t)
+	device := c.AddDevice(site, "a", schema.Channel{Name: "speed", Bound: 0.1, MaxBound: 0.1, Interval: time.Hour})
+	device.Write(readings{"speed": 12.0})
+	_, progress := watchCondition(t, c, 0)
+	device.Parameters[schema.High].Skip = schema.SkipInterruption
+	device.Write(readings{"speed": 12.0})
+	events, _ := watchCondition(t, c, 1, progress.Cursor)
+	expect.Equal(t, "events", events, []string{"a STALE", "a FALSE"})
+}
+
 func TestWatchOnADecimatedLaneNeedsAGuardForItsThreshold(t *testing.T) {
 	decimated := func(guards ...float64) (parameters schema.Parameters) {
 		parameters.Decimated = true

@@ -17,6 +17,9 @@ func (w *worker) updateBacklog(device *deviceState, source *segment, payload []b
 	}
 	isFuture := func(timeMs int64) bool { return clock.IsFuture(timeMs, w.site.timeMs) }
 	if source.span.IsBackfill {
+		if parameters.Skip != schema.SkipNone && len(w.rows.Times) > 0 && !isFuture(w.rows.Times[0]) {
+			w.writer.WriteSkipsBefore(device.name, source.span.Priority, &target.backlog, w.rows.Times[0])
+		}
 		// decodeFrame has split the same payload without an error.
 		tags, _, _ := source.span.SplitPayload(payload)
 		target.backlog.AddBackfillFrame(&source.span, &w.rows, tags, isFuture)

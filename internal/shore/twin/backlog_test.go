@@ -252,3 +252,36 @@ func TestRowsBeforeALostRangeCountOnceTheyAreBackfilled(t *testing.T) {
 	f.expectCompleteHistory(startMs, startMs+3000, 0.02)
 	expect.Equal(t, "empty backlog", f.site.deviceByName["a"].lanes[schema.High].backlog.IsEmpty(), true)
 }
+
+func TestBackfillThatPrecedesTheReportOfALossDoesNotClearIt(t *testing.T) {
+	f := newFixture(t, Options{})
+	device := f.addDevice("a", schema.Channel{Name: "speed"})
+	live := device.startSegment(schema.High, false)
+	f.runLive(live, 1000)
+	f.runDecimated(live, 3000)
+	backfill := device.startSegment(schema.High, true)
+	f.save(backfill.encodeRange(startMs+1000, startMs+2000)...)
+	backfill.parameters.Skip = schema.SkipInterruption
+	f.save(backfill.encodeTimes(startMs + 3000))
+	backfill.parameters.Skip = schema.SkipNone
+	f.save(backfill.encodeRange(startMs+3100, f.nowMs)...)
+	f.save(device.encodeControl(&protocol.LostRange{FromMs: startMs + 1900, ToMs: startMs + 2999}))
+	expect.Equal(t, "gaps", f.measureGaps(startMs, f.nowMs), map[history.GapReason]int64{history.GapLost: 1094})
+}
+
+func TestNoSampleHoldsAcrossAnUncleanRestart(t *testing.T) {
+	f := newFixture(t, Options{})
+	channels := []schema.Channel{{Name: "speed"}, {Name: "slow", Interval: time.Minute}}
+	device := f.addDevice("a", channels...)
+	f.runLive(device.startSegment(schema.High, false), 1000)
+	f.nowMs += 500
+	device = device.restart(t, channels)
+	f.register(device)
+	f.save(device.encodeControl(&protocol.Restart{FirstMs: f.nowMs}))
+	f.runLive(device.startSegment(schema.High, false), 1000)
+	_, gaps := f.readHistory("a", "speed", startMs, f.nowMs)
+	expect.Equal(t, "gaps", gaps, []history.Gap{{FromMs: startMs + 901, ToMs: startMs + 1500}})
+	expect.Equal(t, "completeness", f.readWindow(startMs, 2*time.Second).Completeness, 1401.0/2000)
+	_, gaps = f.readHistory("a", "slow", startMs, f.nowMs)
+	expect.Equal(t, "gaps of a channel that was not due", gaps, nil)
+}

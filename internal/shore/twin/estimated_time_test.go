@@ -45,7 +45,8 @@ func TestFrameWithEstimatedTimesMarksItsSamplesAndWindows(t *testing.T) {
 	}
 	samples, _ := f.readHistory("a", "speed", startMs, f.nowMs)
 	for _, sample := range samples {
-		expect.Equal(t, "mark", sample.IsTimeEstimated, (sample.TimeMs-startMs)/history.RollupLength.Milliseconds() == 1)
+		windowIndex := (sample.TimeMs - startMs) / history.RollupLength.Milliseconds()
+		expect.Equal(t, "mark", sample.IsTimeEstimated, windowIndex == 1)
 	}
 	for index := range int64(2) {
 		window := f.readWindow(startMs+index*history.RollupLength.Milliseconds(), history.RollupLength)

@@ -84,6 +84,11 @@ func (s *Site) applyControl(device *deviceState, index int) {
 		s.applySchemaUpload(device, control.Schema, index)
 	case *protocol.LostRange:
 		s.applyLostRange(device, control)
+	case *protocol.Restart:
+		// Nothing precedes a device's first incarnation.
+		if len(device.former) > 0 {
+			s.workers[0].writer.WriteRestart(device.name, control.FirstMs)
+		}
 	case *protocol.Checkpoint:
 		s.applyCheckpoint(device, message.Segment.Incarnation, *control)
 	default:

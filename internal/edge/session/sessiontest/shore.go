@@ -38,11 +38,12 @@ type Shore struct {
 	// Epoch is that of every directive.
 	Epoch protocol.Epoch
 	// Live and History are indexed by channel name; History then by time.
-	Live    map[string]Sample
-	History map[string]map[int64]Sample
-	Frames  []Frame
-	Lost    []protocol.LostRange
-	Schemas map[schema.Hash]*schema.Schema
+	Live     map[string]Sample
+	History  map[string]map[int64]Sample
+	Frames   []Frame
+	Lost     []protocol.LostRange
+	Restarts []protocol.Restart
+	Schemas  map[schema.Hash]*schema.Schema
 
 	registered map[uint64]schema.Hash
 	segments   map[protocol.SegmentID]*segment
@@ -159,6 +160,9 @@ func (s *Shore) applyControl(incarnation uint64, payload []byte) (lan.Message, e
 	case *protocol.SchemaUpload:
 		s.Schemas[control.Schema.Hash] = control.Schema
 	case *protocol.Checkpoint:
+		return nil, nil
+	case *protocol.Restart:
+		s.Restarts = append(s.Restarts, *control)
 		return nil, nil
 	case *protocol.LostRange:
 		s.Lost = append(s.Lost, *control)

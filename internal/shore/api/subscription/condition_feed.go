@@ -228,7 +228,16 @@ func (f *conditionFeed) addLaneValues(device *watchedDevice, lane twin.LaneValue
 }
 
 func (f *conditionFeed) addUpdate(device *watchedDevice, batch *twin.Batch, update *twin.LaneUpdate) {
+	// The readings that the frame follows are unknown, even if they were too few for the stream to become stale.
+	var isResumed []bool
+	if update.Parameters.Skip != schema.SkipNone {
+		isResumed = make([]bool, len(device.streams))
+	}
 	for position, value := range iterateSamples(batch, update, device.Projection) {
+		if isResumed != nil && !isResumed[position] {
+			isResumed[position] = true
+			f.markStale(device, position)
+		}
 		// The last samples before shedding still count, so that no excursion is missed.
 		value.Shed = false
 		guards := update.GetGuards(device.Schema.LaneIndexes[device.Channels[position]])

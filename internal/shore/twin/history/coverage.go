@@ -9,7 +9,8 @@ import (
 // maxUndeclaredIntervalMs is the longest interval at which a channel need not declare one.
 const maxUndeclaredIntervalMs = 1000
 
-// hole is a range in which readings are known to be missing, for GapLost or GapPending.
+// hole is a range in which readings are known to be missing, for GapLost or GapPending. With GapNoData it is
+// the last millisecond before a run of the device that cannot tell how many rows its predecessor wrote.
 type hole struct {
 	timeRange
 	reason GapReason
@@ -22,6 +23,9 @@ type hole struct {
 // getStartMs returns when readings can first be missing between consecutive samples at lastMs and nextMs. A frame has
 // each channel's last sample, so what a slow channel skipped is within one frame of nextMs.
 func (h *hole) getStartMs(lastMs, nextMs, intervalMs int64) int64 {
+	if h.reason == GapNoData {
+		return lastMs + max(intervalMs, 1)
+	}
 	startMs := max(h.minMs, lastMs+1)
 	if h.frameMs > 0 && intervalMs > h.frameMs {
 		return max(startMs, min(nextMs, h.maxMs+1)-h.frameMs)
@@ -37,6 +41,8 @@ func (h *hole) interrupts(lastMs, nextMs int64, definition *Definition) bool {
 	switch {
 	case !h.overlaps(lastMs+1, nextMs) || distanceMs <= 1:
 		return false
+	case h.reason == GapNoData:
+		return distanceMs > definition.intervalMs*3/2 && distanceMs <= definition.gapThresholdMs
 	case h.isSkipped || h.minMs > lastMs && endsBetween:
 		return true
 	case definition.intervalMs == 0:
@@ -51,10 +57,21 @@ func (h *hole) interrupts(lastMs, nextMs int64, definition *Definition) bool {
 
 // WriteLostRange records that the device's spool dropped readings from fromMs to toMs, inclusive.
 func (w *Writer) WriteLostRange(device string, fromMs, toMs int64) {
-	value := timeRange{minMs: fromMs, maxMs: toMs}.append(nil)
-	for _, table := range []byte{tableLostRanges, tableRebuildQueue} {
-		w.setValue(appendKeyTime(appendKeyTime(w.archive.newKey(table, device), toMs), fromMs), value)
+	w.writeHole(device, timeRange{minMs: fromMs, maxMs: toMs}, nil)
+}
+
+// WriteRestart records that rows of unknown number can be missing before firstMs.
+func (w *Writer) WriteRestart(device string, firstMs int64) {
+	w.writeHole(device, timeRange{minMs: firstMs - 1, maxMs: firstMs - 1}, []byte{1})
+}
+
+// writeHole stores rows, followed by suffix, and queues their rollups.
+func (w *Writer) writeHole(device string, rows timeRange, suffix []byte) {
+	getKey := func(table byte) []byte {
+		return appendKeyTime(appendKeyTime(w.archive.newKey(table, device), rows.maxMs), rows.minMs)
 	}
+	w.setValue(getKey(tableLostRanges), append(rows.append(nil), suffix...))
+	w.setValue(getKey(tableRebuildQueue), rows.append(nil))
 }
 
 // listHoles returns, for each stream, the holes that overlap a range, ordered by start.
@@ -62,8 +79,12 @@ func (r *Reader) listHoles(fromMs, toMs int64) ([][]hole, error) {
 	var lost []hole
 	keys := getRangeFrom(r.archive.newKey(tableLostRanges, r.state.Name), fromMs)
 	err := iterate(r.openIterator, keys, func(_ []byte, value *wire.Reader) error {
-		if stored := readTimeRange(value); stored.overlaps(fromMs, toMs) {
-			lost = append(lost, hole{timeRange: stored.limit(), reason: GapLost})
+		stored, reason := readTimeRange(value), GapLost
+		if value.Len() > 0 && value.ReadBool() {
+			reason = GapNoData
+		}
+		if stored.overlaps(fromMs, toMs) {
+			lost = append(lost, hole{timeRange: stored.limit(), reason: reason})
 		}
 		return nil
 	})
@@ -162,7 +183,7 @@ func (c *coverage) measureEnd(endMs int64) stretch {
 func (c *coverage) visitGaps(measured stretch, visit func(Gap)) {
 	startMs, reason := measured.gapStartMs, GapNoData
 	for _, missing := range c.active {
-		if missing.maxMs < startMs {
+		if missing.maxMs < startMs || missing.reason == GapNoData {
 			continue
 		}
 		if missing.minMs-startMs >= c.definition.gapThresholdMs {

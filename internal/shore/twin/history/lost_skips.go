@@ -24,13 +24,22 @@ func (b *Backlog) AddLostRange(fromMs, toMs int64) {
 // WriteLostSkips moves to the Store what is pending within the lost ranges, since backfill never brings it.
 func (w *Writer) WriteLostSkips(device string, priority schema.Priority, backlog *Backlog) {
 	for _, lost := range backlog.lost {
-		for index := len(backlog.runs) - 1; index >= 0; index-- {
-			if earlier, isSplit := w.splitRun(device, priority, &backlog.runs[index], lost); isSplit {
-				backlog.runs = slices.Insert(backlog.runs, index, earlier)
-			}
-		}
-		backlog.compactRuns()
+		w.splitRuns(device, priority, backlog, lost)
 	}
+}
+
+// WriteSkipsBefore moves to the Store all that is pending before beforeMs, which backfill has passed.
+func (w *Writer) WriteSkipsBefore(device string, priority schema.Priority, backlog *Backlog, beforeMs int64) {
+	w.splitRuns(device, priority, backlog, timeRange{minMs: 0, maxMs: beforeMs - 1})
+}
+
+func (w *Writer) splitRuns(device string, priority schema.Priority, backlog *Backlog, lost timeRange) {
+	for index := len(backlog.runs) - 1; index >= 0; index-- {
+		if earlier, isSplit := w.splitRun(device, priority, &backlog.runs[index], lost); isSplit {
+			backlog.runs = slices.Insert(backlog.runs, index, earlier)
+		}
+	}
+	backlog.compactRuns()
 }
 
 // splitRun writes the part of run that lies within lost, and leaves in run what follows it. It returns what
