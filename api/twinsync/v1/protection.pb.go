@@ -92,6 +92,8 @@ const (
 	// Only in WatchCondition: the lane is decimated and the threshold is no applied guard, so a reading
 	// that crosses it can be skipped.
 	Cause_CAUSE_DECIMATED Cause = 5
+	// The threshold is in another unit than the stream.
+	Cause_CAUSE_OTHER_UNIT Cause = 6
 )
 
 // Enum value maps for Cause.
@@ -103,6 +105,7 @@ var (
 		3: "CAUSE_BAD_QUALITY",
 		4: "CAUSE_REMOVED",
 		5: "CAUSE_DECIMATED",
+		6: "CAUSE_OTHER_UNIT",
 	}
 	Cause_value = map[string]int32{
 		"CAUSE_UNSPECIFIED": 0,
@@ -111,6 +114,7 @@ var (
 		"CAUSE_BAD_QUALITY": 3,
 		"CAUSE_REMOVED":     4,
 		"CAUSE_DECIMATED":   5,
+		"CAUSE_OTHER_UNIT":  6,
 	}
 )
 
@@ -270,7 +274,7 @@ func (x *ConditionResult) GetValue() *Value {
 
 type EvaluateConditionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A pattern, one of > >= < <= == != and a number, as in "fenmark/*/rotor_speed > 13.2".
+	// A pattern, one of > >= < <= == !=, a number and optionally its unit, as in "fenmark/*/rotor_speed > 13.2 rpm".
 	Condition     string `protobuf:"bytes,1,opt,name=condition,proto3" json:"condition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1464,14 +1468,15 @@ const file_twinsync_v1_protection_proto_rawDesc = "" +
 	"\n" +
 	"TRUTH_TRUE\x10\x01\x12\x0f\n" +
 	"\vTRUTH_FALSE\x10\x02\x12\x16\n" +
-	"\x12TRUTH_UNDETERMINED\x10\x03*\x82\x01\n" +
+	"\x12TRUTH_UNDETERMINED\x10\x03*\x98\x01\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eCAUSE_STRADDLE\x10\x01\x12\x0f\n" +
 	"\vCAUSE_STALE\x10\x02\x12\x15\n" +
 	"\x11CAUSE_BAD_QUALITY\x10\x03\x12\x11\n" +
 	"\rCAUSE_REMOVED\x10\x04\x12\x13\n" +
-	"\x0fCAUSE_DECIMATED\x10\x05*\x8d\x01\n" +
+	"\x0fCAUSE_DECIMATED\x10\x05\x12\x14\n" +
+	"\x10CAUSE_OTHER_UNIT\x10\x06*\x8d\x01\n" +
 	"\n" +
 	"LeaseState\x12\x1b\n" +
 	"\x17LEASE_STATE_UNSPECIFIED\x10\x00\x12\x16\n" +
