@@ -92,6 +92,8 @@ type Result struct {
 	Alarms    AlarmCounts   `json:"-"`
 	// Outage describes the last link outage, if the site recovered from it while the devices wrote.
 	Outage *check.Outage `json:"outage,omitempty"`
+	// HighLateStaleMs is the result of truth.MeasureLateStaleMs.
+	HighLateStaleMs int64 `json:"high_late_stale_ms"`
 	// SurgeResponseMs is truth.SurgeMeter.ResponseMs.
 	SurgeResponseMs *int64 `json:"surge_response_ms,omitempty"`
 }
@@ -222,6 +224,7 @@ func (s *simulation) runWorkload(ctx context.Context) (Result, error) {
 	err = errors.Join(err, s.logAnnouncements(site))
 	result.Report, result.Status = s.checker.Report(), site.GetStatus()
 	result.SurgeResponseMs = s.surge.ResponseMs
+	result.HighLateStaleMs = truth.MeasureLateStaleMs(&result.Report, &s.Scenario, result.StartMs)
 	result.Outage = s.outage.Measure(&result.Report, &s.Scenario, result.StartMs)
 	// The checksum would hide a fault in ordering or in a replica's repair behind a new keyframe.
 	if result.Status.Divergences > s.divergenceCount {
