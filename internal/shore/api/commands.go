@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -187,16 +186,12 @@ func listGuards(_ context.Context, s *localSite, t *selection.Target) (*apiv1.Li
 	if _, err := s.ListGuardedStreams(t); err != nil {
 		return nil, err
 	}
-	response, selector := &apiv1.ListGuardsResponse{}, selection.NewSelector(t.Patterns)
-	for _, guard := range s.Twin.ListGuards() {
-		if slices.ContainsFunc(selector.ListGlobs(guard.Device), func(glob pattern.Glob) bool {
-			return glob.Match(guard.Channel)
-		}) {
-			response.Guards = append(response.Guards, &apiv1.Guard{
-				Stream: pattern.JoinStream(s.Name, guard.Device, guard.Channel), Threshold: guard.Threshold,
-				Applied: guard.Applied, Rules: guard.Rules,
-			})
-		}
+	response := &apiv1.ListGuardsResponse{}
+	for _, guard := range s.Twin.ListGuards(t.Patterns...) {
+		response.Guards = append(response.Guards, &apiv1.Guard{
+			Stream: pattern.JoinStream(s.Name, guard.Device, guard.Channel), Threshold: guard.Threshold,
+			Applied: guard.Applied, Rules: guard.Rules,
+		})
 	}
 	return response, nil
 }

@@ -26,17 +26,22 @@ func (h alarmHost) ListDevices() (devices []alarm.DeviceInfo) {
 	return devices
 }
 
-func (h alarmHost) GetLiveValue(device string, channelIndex int) (alarm.Sample, int64) {
-	source, column := h.site.deviceByName[device].locateStream(channelIndex)
+func (h alarmHost) GetStreams(device string) alarm.Streams {
+	return alarmStreams{h.site.deviceByName[device]}
+}
+
+// alarmStreams implements alarm.Streams.
+type alarmStreams struct{ device *deviceState }
+
+func (s alarmStreams) GetLiveValue(channelIndex int) (alarm.Sample, int64) {
+	source, column := s.device.locateStream(channelIndex)
 	value := &source.values[column]
 	return alarm.Sample{
 		TimeMs: value.AsOfMs, Value: value.Value, Bound: value.Bound, Quality: value.Quality,
 	}, value.OriginMs
 }
 
-func (h alarmHost) ListManualGuards(device, channel string) []float64 {
-	return h.site.deviceByName[device].guards[channel]
-}
+func (s alarmStreams) ListManualGuards(channel string) []float64 { return s.device.guards[channel] }
 
 func (h alarmHost) SetAlarms(name string, alarms *alarm.Device) {
 	device := h.site.deviceByName[name]

@@ -130,9 +130,16 @@ func (s *Site) findChannel(stream Stream) *schema.Channel {
 func (s *Site) sendControls(device *deviceState) {
 	directive := protocol.Directive{Status: protocol.Accepted}
 	leases := device.findTightestLeases()
+	// The guards of all channels share buffer, unless it is too short.
+	var buffer []float64
+	if device.alarms != nil {
+		directive.Controls = make([]protocol.ChannelControl, 0, len(device.info.Schema.Channels))
+		buffer = make([]float64, 2*len(device.info.Schema.Channels))
+	}
 	for index := range device.info.Schema.Channels {
 		channel := &device.info.Schema.Channels[index]
-		control := protocol.ChannelControl{Channel: index, Guards: device.listSentGuards(channel.Name)}
+		control := protocol.ChannelControl{Channel: index, Guards: device.selectSentGuards(buffer, index)}
+		buffer = buffer[min(len(control.Guards), len(buffer)):]
 		if lease := leases[channel.Name]; lease != nil {
 			control.LeaseBound, control.LeaseExpiryMs = lease.Bound, lease.ExpiryMs
 		}

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"twinsync.example/twinsync/internal/schema"
-	"twinsync.example/twinsync/internal/shore/twin/alarm"
+	"twinsync.example/twinsync/internal/schema/pattern"
 )
 
 // Guard is one guard threshold of one stream.
@@ -55,53 +55,75 @@ func (s *Site) changeGuards(streams []Stream, threshold float64, isSet bool) Res
 }
 
 // ListGuards returns the guards of the View's devices, ordered by device, channel and threshold. It includes
-// those of channels that have left their device's channel list; they apply again if the channel returns.
-func (s *Site) ListGuards() (guards []Guard) {
+// those of channels that have left their device's channel list; they apply again if the channel returns. patterns, if
+// there are any, select the streams.
+func (s *Site) ListGuards(patterns ...pattern.Pattern) (guards []Guard) {
+	s.stateMutex.Lock()
+	names := slices.Sorted(maps.Keys(s.deviceByName))
+	s.stateMutex.Unlock()
+	for _, name := range names {
+		isSelected := func(channel string) bool {
+			return len(patterns) == 0 || slices.ContainsFunc(patterns, func(p pattern.Pattern) bool {
+				return p.Device.Match(name) && p.Channel.Match(channel)
+			})
+		}
+		// Rules on every stream give a site 100,000 guards, so Apply can run between two devices.
+		guards = append(guards, s.listDeviceGuards(name, isSelected)...)
+	}
+	return guards
+}
+
+func (s *Site) listDeviceGuards(name string, isSelected func(channel string) bool) (guards []Guard) {
 	s.stateMutex.Lock()
 	defer s.stateMutex.Unlock()
-	for _, name := range slices.Sorted(maps.Keys(s.deviceByName)) {
-		device := s.deviceByName[name]
-		if device.isRemoved {
-			continue
-		}
-		channels := slices.Collect(maps.Keys(device.guards))
-		for index := 0; device.alarms != nil && index < len(device.info.Schema.Channels); index++ {
-			channels = append(channels, device.info.Schema.Channels[index].Name)
-		}
-		slices.Sort(channels)
-		for _, channel := range slices.Compact(channels) {
-			for _, threshold := range slices.Sorted(slices.Values(device.listThresholds(channel))) {
-				guards = append(guards, Guard{
-					Stream{name, channel}, threshold, device.isGuardApplied(channel, threshold),
-					device.listGuardRules(channel, threshold),
-				})
-			}
+	device := s.deviceByName[name]
+	if device == nil || device.isRemoved {
+		return nil
+	}
+	channels := slices.Collect(maps.Keys(device.guards))
+	for index := 0; device.alarms != nil && index < len(device.info.Schema.Channels); index++ {
+		channels = append(channels, device.info.Schema.Channels[index].Name)
+	}
+	channels = slices.DeleteFunc(channels, func(channel string) bool { return !isSelected(channel) })
+	slices.Sort(channels)
+	for _, channel := range slices.Compact(channels) {
+		for _, threshold := range slices.Sorted(slices.Values(device.listThresholds(channel))) {
+			guards = append(guards, Guard{
+				Stream{name, channel}, threshold, device.isGuardApplied(channel, threshold),
+				device.listGuardRules(channel, threshold),
+			})
 		}
 	}
 	return guards
 }
 
-// listThresholds returns the channel's guards from commands, and then those of its alarm rules.
-func (d *deviceState) listThresholds(channel string) []float64 {
-	return alarm.MergeGuards(d.alarms.ListGuards(channel), d.guards[channel])
+// findChannelIndex returns the index of the channel called name in the device's channel list, or -1.
+func (d *deviceState) findChannelIndex(name string) int {
+	if d.info != nil {
+		if index, found := d.info.Schema.FindChannel(name); found {
+			return index
+		}
+	}
+	return -1
 }
 
-// listSentGuards returns the ascending thresholds for the device. Only planned rules, and rules on a device
-// that came later, can exceed the limit.
-func (d *deviceState) listSentGuards(channel string) []float64 {
-	thresholds := d.listThresholds(channel)
+// listThresholds returns the channel's guards from commands, and then those of its alarm rules.
+func (d *deviceState) listThresholds(channel string) []float64 {
+	return d.alarms.AppendThresholds(slices.Clone(d.guards[channel]), d.findChannelIndex(channel))
+}
+
+// selectSentGuards overwrites thresholds with a channel's ascending ones for the device. Only planned rules, and rules
+// on a device that came later, can exceed the limit.
+func (d *deviceState) selectSentGuards(thresholds []float64, channelIndex int) []float64 {
+	thresholds = append(thresholds[:0], d.guards[d.info.Schema.Channels[channelIndex].Name]...)
+	thresholds = d.alarms.AppendThresholds(thresholds, channelIndex)
 	thresholds = thresholds[:min(len(thresholds), schema.MaxGuardCount)]
 	slices.Sort(thresholds)
 	return thresholds
 }
 
-func (d *deviceState) listGuardRules(channel string, threshold float64) (rules []string) {
-	for _, guard := range d.alarms.ListGuards(channel) {
-		if guard.Threshold == threshold {
-			rules = append(rules, guard.Rule)
-		}
-	}
-	return rules
+func (d *deviceState) listGuardRules(channel string, threshold float64) []string {
+	return d.alarms.ListGuardRules(d.findChannelIndex(channel), threshold)
 }
 
 func (d *deviceState) isGuardApplied(channel string, threshold float64) bool {

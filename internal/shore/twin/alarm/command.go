@@ -207,39 +207,27 @@ func checkLimits(host Host, rules *ruleSet, devices []DeviceInfo) error {
 			maxRuleCount, maxWildcardRuleCount)
 	}
 	pointCount := 0
+	var thresholds []float64
 	for _, info := range devices {
 		matches := rules.listMatches(info.Name, info.Schema)
 		pointCount += len(matches)
 		if pointCount > maxPointCount {
 			return fmt.Errorf("%w: a site's rules define at most %d alarms", ErrLimit, maxPointCount)
 		}
-		var guards []Guard
+		streams := host.GetStreams(info.Name)
 		for index, m := range matches {
-			guards = m.rule.appendGuards(guards)
-			if index+1 < len(matches) && matches[index+1].channel == m.channel {
-				continue
-			}
 			channel := &info.Schema.Channels[m.channel]
-			if channel.NeedsGuards() &&
-				len(MergeGuards(guards, host.ListManualGuards(info.Name, channel.Name))) > schema.MaxGuardCount {
+			if index == 0 || matches[index-1].channel != m.channel {
+				thresholds = append(thresholds[:0], streams.ListManualGuards(channel.Name)...)
+			}
+			thresholds = m.rule.appendThresholds(thresholds[:min(len(thresholds), schema.MaxGuardCount+1)])
+			if len(thresholds) > schema.MaxGuardCount && channel.NeedsGuards() {
 				return fmt.Errorf("%w: channel %q of device %q would have more than %d guard thresholds", ErrLimit,
 					channel.Name, info.Name, schema.MaxGuardCount)
 			}
-			guards = guards[:0]
 		}
 	}
 	return nil
-}
-
-// MergeGuards returns the distinct thresholds of a stream: manual, and then those of its rules.
-func MergeGuards(guards []Guard, manual []float64) []float64 {
-	thresholds := slices.Clone(manual)
-	for _, guard := range guards {
-		if !slices.Contains(thresholds, guard.Threshold) {
-			thresholds = append(thresholds, guard.Threshold)
-		}
-	}
-	return thresholds
 }
 
 func (e *Engine) recordRuleChanges(byName map[string]*rule, author Author, nowMs int64) {

@@ -21,7 +21,9 @@ type reading struct {
 	timeMs       int64
 	value, bound float64
 	scope        uint32
-	zone         zone
+	// followsLoss means that the spool has lost rows before the reading.
+	followsLoss bool
+	zone        zone
 	// straddlesSet and straddlesHold refer to the conditions of alarmrule.Compiled.
 	isBad, straddlesSet, straddlesHold bool
 }

@@ -68,12 +68,14 @@ func (d *Device) AddHistoricFrame(frame Frame) {
 		if column < 0 {
 			continue
 		}
+		followsLoss := frame.Parameters.Skip != schema.SkipNone
 		for row := range frame.Rows.Times {
 			sample := frame.getSample(row, column)
 			if !isValid(&sample, frame.TimeMs) || frame.isRefused(row) {
 				continue
 			}
 			next := classifySample(p.rule.Compiled, p.channel.Kind, &sample)
+			next.followsLoss, followsLoss = followsLoss, false
 			if !p.addFormerReading(&d.recorder, from, &next) && isPresentSource {
 				p.addBackfillReading(&d.recorder, &next)
 			}
@@ -131,33 +133,57 @@ func (p *point) isGuarded(parameters *schema.Parameters) bool {
 		p.channel.SendsCrossings(p.rule.Hold.GetThreshold(), guards)
 }
 
-// Guard is a threshold that a rule needs on a channel.
-type Guard struct {
-	Threshold float64
-	Rule      string
-}
-
-// ListGuards returns the guards of the channel called name, ordered by rule. d can be nil.
-func (d *Device) ListGuards(name string) (guards []Guard) {
+// listChannelPoints returns the points of the channel at channelIndex. d can be nil.
+func (d *Device) listChannelPoints(channelIndex int) []*point {
 	if d == nil {
 		return nil
 	}
-	channelIndex, _ := d.schema.FindChannel(name)
-	index, _ := slices.BinarySearchFunc(d.points, channelIndex, func(p *point, channelIndex int) int {
-		return d.schema.Lanes[p.channel.Priority].Indexes[p.column] - channelIndex
+	start, _ := slices.BinarySearchFunc(d.points, channelIndex, func(p *point, channelIndex int) int {
+		return p.channelIndex - channelIndex
 	})
-	for ; index < len(d.points) && d.points[index].channel.Name == name; index++ {
-		guards = d.points[index].rule.appendGuards(guards)
+	end := start
+	for end < len(d.points) && d.points[end].channelIndex == channelIndex {
+		end++
 	}
-	return guards
+	return d.points[start:end]
+}
+
+// AppendThresholds adds the guards of a channel's rules to dst, unless it has them. d can be nil.
+func (d *Device) AppendThresholds(dst []float64, channelIndex int) []float64 {
+	for _, p := range d.listChannelPoints(channelIndex) {
+		dst = p.rule.appendThresholds(dst)
+	}
+	return dst
+}
+
+// ListGuardRules returns the names of the rules that need a guard at threshold on a channel. d can be nil.
+func (d *Device) ListGuardRules(channelIndex int, threshold float64) (names []string) {
+	for _, p := range d.listChannelPoints(channelIndex) {
+		if p.rule.Set.GetThreshold() == threshold || p.rule.Hold.GetThreshold() == threshold {
+			names = append(names, p.rule.Name)
+		}
+	}
+	return names
 }
 
 // setPoints adopts points, which belong to d.schema.
-func (d *Device) setPoints(points []*point, limits schema.LagLimits) {
-	d.points, d.lanes = points, [schema.PriorityCount][]*point{}
-	for _, p := range points {
+func (d *Device) setPoints(points []*point) {
+	d.points = points
+	byPriority := make([]*point, 0, len(points))
+	for priority := range d.lanes {
+		start := len(byPriority)
+		for _, p := range points {
+			if p.channel.Priority == schema.Priority(priority) {
+				byPriority = append(byPriority, p)
+			}
+		}
+		d.lanes[priority] = byPriority[start:]
+	}
+}
+
+func (d *Device) setLagLimits(limits schema.LagLimits) {
+	for _, p := range d.points {
 		p.setLagLimits(limits)
-		d.lanes[p.channel.Priority] = append(d.lanes[p.channel.Priority], p)
 	}
 	d.silentAfterMs = math.MaxInt64
 	for index := range d.schema.Channels {

@@ -294,11 +294,12 @@ func ReadEngine(reader *wire.Reader, findSchema func(device string) *schema.Sche
 		}
 		var points []*point
 		for _, m := range e.rules.listMatches(d.deviceName, d.schema) {
-			points = append(points, &point{
-				rule: m.rule, channel: &d.schema.Channels[m.channel], column: d.schema.LaneIndexes[m.channel],
-			})
+			p := new(point)
+			p.bind(d.schema, m)
+			points = append(points, p)
 		}
-		d.setPoints(points, e.lagLimits)
+		d.setPoints(points)
+		d.setLagLimits(e.lagLimits)
 		c.codeDevice(d)
 		e.devices = append(e.devices, d)
 	}

@@ -9,7 +9,8 @@ import (
 type point struct {
 	rule    *rule
 	channel *schema.Channel
-	column  int
+	// channelIndex is the index of channel in the channel list, and column that in its lane.
+	channelIndex, column int
 	// staleAfterMs is the age from which the channel's value is stale.
 	staleAfterMs int64
 
@@ -142,11 +143,11 @@ func (p *point) addLiveReading(r *recorder, next *reading, context *liveContext,
 }
 
 // isOverdue reports whether the reading at previousMs, of previousScope, stops holding before next. It holds while it
-// is fresh. Across a restart of the device, which can destroy readings, it holds only if none is missing.
+// is fresh. Across a restart of the device or a loss in its spool, it holds only if no reading is missing.
 func (p *point) isOverdue(next *reading, previousMs int64, previousScope uint32) bool {
 	distanceMs, intervalMs := next.timeMs-previousMs, p.channel.Interval.Milliseconds()
-	return distanceMs > p.staleAfterMs ||
-		next.scope != previousScope && intervalMs > 0 && distanceMs > intervalMs+intervalMs/2
+	isInterrupted := next.scope != previousScope || next.followsLoss
+	return distanceMs > p.staleAfterMs || isInterrupted && intervalMs > 0 && distanceMs > intervalMs+intervalMs/2
 }
 
 // setLagLimits derives staleAfterMs, with the margin by which ages are overestimated.

@@ -29,10 +29,11 @@ type scenario struct {
 	output  strings.Builder
 }
 
-func (s *scenario) ListDevices() []DeviceInfo                 { return s.devices }
-func (s *scenario) GetLiveValue(string, int) (Sample, int64)  { return Sample{}, 0 }
-func (s *scenario) ListManualGuards(string, string) []float64 { return nil }
-func (s *scenario) SetAlarms(string, *Device)                 {}
+func (s *scenario) ListDevices() []DeviceInfo         { return s.devices }
+func (s *scenario) GetStreams(string) Streams         { return s }
+func (s *scenario) GetLiveValue(int) (Sample, int64)  { return Sample{}, 0 }
+func (s *scenario) ListManualGuards(string) []float64 { return nil }
+func (s *scenario) SetAlarms(string, *Device)         {}
 
 // TestScenarios runs these commands, and prints the events. The Engine is restored from its state after each.
 //

@@ -1,0 +1,130 @@
+package alarm
+
+import (
+	"slices"
+	"strings"
+
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// BindDevice applies the rules to a device that is new or has a new channel list. A nil info.Schema removes
+// the device. A point keeps its state while its rule's name and its channel's meaning stay.
+func (e *Engine) BindDevice(host Host, info DeviceInfo, nowMs int64) {
+	var matches []match
+	if info.Schema != nil {
+		matches = e.rules.listMatches(info.Name, info.Schema)
+	}
+	index, found := e.findDevice(info.Name)
+	if !found && len(matches) == 0 {
+		return
+	}
+	if !found {
+		d := &Device{
+			recorder: recorder{deviceName: info.Name}, installationID: info.InstallationID,
+			silence: &point{rule: deviceRule}, heardMs: nowMs,
+		}
+		e.devices = slices.Insert(e.devices, index, d)
+	}
+	d := e.devices[index]
+	isChanged := d.schema != info.Schema || !slices.EqualFunc(d.points, matches, func(p *point, m match) bool {
+		return p.rule == m.rule && p.channelIndex == m.channel
+	})
+	if isChanged {
+		e.replacePoints(host, d, info.Schema, matches, nowMs)
+	}
+	if len(d.points) == 0 {
+		d.removePoint(d.silence, nowMs)
+		e.devices = slices.Delete(e.devices, index, index+1)
+		host.SetAlarms(info.Name, nil)
+	} else {
+		d.setLagLimits(e.lagLimits)
+		if isChanged {
+			host.SetAlarms(info.Name, d)
+		}
+	}
+	e.CollectEvents(d)
+}
+
+// replacePoints gives d the points of matches on channels, and removes its other ones.
+func (e *Engine) replacePoints(host Host, d *Device, channels *schema.Schema, matches []match, nowMs int64) {
+	points, isKept := make([]*point, len(matches)), make([]bool, len(d.points))
+	addedCount := len(matches)
+	for index, m := range matches {
+		if oldIndex, found := d.findPoint(channels, m); found {
+			points[index], isKept[oldIndex] = d.points[oldIndex], true
+			addedCount--
+		}
+	}
+	for index, p := range d.points {
+		if !isKept[index] {
+			d.removePoint(p, nowMs)
+		}
+	}
+	added := make([]point, addedCount)
+	var streams Streams
+	if addedCount > 0 {
+		streams = host.GetStreams(d.deviceName)
+	}
+	for index, m := range matches {
+		if p := points[index]; p != nil {
+			if p.rule != m.rule {
+				p.forgetDelays()
+			}
+			if p.channel.Priority != channels.Channels[m.channel].Priority {
+				p.retireSource(source{d.installationID, p.channel.Priority}, nowMs)
+			}
+			p.bind(channels, m)
+			continue
+		}
+		p := &added[0]
+		points[index], added = p, added[1:]
+		p.bind(channels, m)
+		p.setLagLimits(e.lagLimits)
+		sample, originMs := streams.GetLiveValue(m.channel)
+		p.start(&d.recorder, &sample, &liveContext{nowMs: nowMs, originMs: originMs})
+	}
+	d.schema = channels
+	d.setPoints(points)
+}
+
+// findPoint returns the index of the point that m, on channels, continues.
+func (d *Device) findPoint(channels *schema.Schema, m match) (index int, found bool) {
+	channel, oldChannelIndex := &channels.Channels[m.channel], m.channel
+	if len(d.points) == 0 {
+		return 0, false
+	}
+	if channels != d.schema {
+		oldChannelIndex, found = d.schema.FindChannel(channel.Name)
+		if !found || !d.schema.Channels[oldChannelIndex].HasSameMeaning(channel) {
+			return 0, false
+		}
+	}
+	return slices.BinarySearchFunc(d.points, m.rule.Name, func(p *point, name string) int {
+		if p.channelIndex != oldChannelIndex {
+			return p.channelIndex - oldChannelIndex
+		}
+		return strings.Compare(p.rule.Name, name)
+	})
+}
+
+func (p *point) bind(channels *schema.Schema, m match) {
+	p.rule, p.channel = m.rule, &channels.Channels[m.channel]
+	p.channelIndex, p.column = m.channel, channels.LaneIndexes[m.channel]
+}
+
+// start evaluates the stream's live value for a new point, if that value is fresh.
+func (p *point) start(r *recorder, sample *Sample, context *liveContext) {
+	p.lastMs = p.rule.createdMs
+	// The stream's first frame is not overdue until the channel's value would be stale.
+	p.staleAtMs, p.sampleCause = context.nowMs+p.staleAfterMs, CauseStale
+	if sample.Quality != schema.Absent && context.nowMs < context.originMs+p.staleAfterMs {
+		p.addLiveSample(r, sample, context)
+	}
+}
+
+func (d *Device) removePoint(p *point, nowMs int64) {
+	if p.status.GetState() != StateNormal {
+		p.status = Status{Raise: p.status.Raise}
+		d.record(p, EventRemoved, nowMs, Author{})
+	}
+}

@@ -1,0 +1,96 @@
+package alarm
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/schema/alarmrule"
+	"twinsync.example/twinsync/internal/schema/pattern"
+)
+
+type rule struct {
+	*alarmrule.Compiled
+	isPlanned bool
+	// createdMs is the cluster time at which the name got its first rule. Earlier readings raise no late alarm.
+	createdMs int64
+}
+
+func (r *rule) describe() Alarm {
+	return Alarm{Rule: r.Name, Condition: r.Condition, Message: r.Message, Severity: r.Severity}
+}
+
+// appendThresholds adds the rule's guard thresholds to dst, unless it has them.
+func (r *rule) appendThresholds(dst []float64) []float64 {
+	for _, threshold := range [...]float64{r.Set.GetThreshold(), r.Hold.GetThreshold()} {
+		if !slices.Contains(dst, threshold) {
+			dst = append(dst, threshold)
+		}
+	}
+	return dst
+}
+
+// ruleSet holds rules by name, and by the device segment of their patterns.
+type ruleSet struct {
+	byName map[string]*rule
+	// byDevice holds the rules with a literal device segment, and wildcards the others.
+	byDevice  map[pattern.Glob][]*rule
+	wildcards []*rule
+	// The last call of listMatches found lastRules for its device, and lastMatches on lastSchema.
+	lastRules   []*rule
+	lastSchema  *schema.Schema
+	lastMatches []match
+}
+
+func newRuleSet(byName map[string]*rule) ruleSet {
+	set := ruleSet{byName: byName, byDevice: map[pattern.Glob][]*rule{}}
+	for _, r := range byName {
+		if glob := r.Set.Pattern.Device; glob.IsLiteral() {
+			set.byDevice[glob] = append(set.byDevice[glob], r)
+		} else {
+			set.wildcards = append(set.wildcards, r)
+		}
+	}
+	return set
+}
+
+// match is a rule on the channel at an index of a device's channel list.
+type match struct {
+	channel int
+	rule    *rule
+}
+
+// listMatches returns the rules on each of a device's channels, ordered by channel index and rule name. The result is
+// read-only, because similar devices share it.
+func (s *ruleSet) listMatches(device string, channels *schema.Schema) []match {
+	rules := slices.DeleteFunc(slices.Concat(s.byDevice[pattern.Glob(device)], s.wildcards), func(r *rule) bool {
+		return r.Set.Pattern.Device != "*" && !r.Set.Pattern.Device.Match(device)
+	})
+	if channels != s.lastSchema || !slices.Equal(rules, s.lastRules) {
+		s.lastRules, s.lastSchema = rules, channels
+		s.lastMatches = matchChannels(rules, channels)
+	}
+	return s.lastMatches
+}
+
+func matchChannels(rules []*rule, channels *schema.Schema) (matches []match) {
+	for _, r := range rules {
+		switch selection := r.Set.Pattern; {
+		case selection.Channel.IsLiteral():
+			if index, found := channels.FindChannel(string(selection.Channel)); found {
+				matches = append(matches, match{index, r})
+			}
+		default:
+			for index := range channels.Channels {
+				if selection.Channel.Match(channels.Channels[index].Name) {
+					matches = append(matches, match{index, r})
+				}
+			}
+		}
+	}
+	slices.SortFunc(matches, func(a, b match) int {
+		return cmp.Or(cmp.Compare(a.channel, b.channel), strings.Compare(a.rule.Name, b.rule.Name))
+	})
+	return matches
+}
