@@ -154,8 +154,8 @@ func (c *alarmCheck) fail(format string, arguments ...any) {
 		append([]any{c.name, c.Rule}, arguments...)...)
 }
 
-// checkAlarms requires that the readings justify each transition, that no run of readings above the threshold
-// raises two alarms, that each excursion raises its own, and that the final state is right.
+// checkAlarms requires that the readings justify each transition, that each excursion raises
+// exactly one alarm, and that the final state is right.
 func (c *Checker) checkAlarms(
 	stream Stream, truth *Truth, history []Sample, journal *AlarmJournal,
 ) (excursionCount int64) {
@@ -202,9 +202,13 @@ func (c *alarmCheck) checkTransitions() {
 		}
 	}
 	slices.Sort(raisedMs)
+	// These excursions start as late and end as early as the site can see them.
+	narrowest := listExcursions(c.readings, c.Rule, holeRule{stopsOnDelay: true})
 	for index := 1; index < len(raisedMs); index++ {
-		if fromMs, toMs := raisedMs[index-1], raisedMs[index]; !c.isUncertain(interval{fromMs, toMs}) &&
-			holdsThroughout(c.readings, fromMs, toMs, isAbove) {
+		fromMs, toMs := raisedMs[index-1], raisedMs[index]
+		isOneExcursion := holdsThroughout(c.readings, fromMs, toMs, isAbove) ||
+			slices.ContainsFunc(narrowest, func(i interval) bool { return i.fromMs <= fromMs && toMs <= i.toMs })
+		if isOneExcursion && !c.isUncertain(interval{fromMs, toMs}) {
 			c.fail("one excursion raised it at %d and at %d", fromMs, toMs)
 		}
 	}

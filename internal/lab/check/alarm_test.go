@@ -71,3 +71,21 @@ func TestOnlyDestroyedReadingsJoinTwoExcursions(t *testing.T) {
 		}
 	}
 }
+
+func TestDipIntoTheDeadbandStartsNoSecondExcursion(t *testing.T) {
+	truth := NewTruth("a", []schema.Channel{{Name: "speed"}})
+	rows := schema.RowTable{Width: 1}
+	for index, number := range []float64{11, 9.5, 11, 0} {
+		qualities, values := rows.AppendRow(int64(index) * 100)
+		qualities[0], values[0] = schema.Good, schema.FloatValue(number)
+	}
+	truth.Record(&rows, 0)
+	checker := New([]*Truth{truth}, Options{})
+	checker.checkAlarms(Stream{}, truth, nil, &AlarmJournal{
+		Rule:        AlarmRule{Threshold: 10, ClearThreshold: 9},
+		Transitions: []AlarmTransition{{200, true, true}, {TimeMs: 300}, {0, true, false}},
+	})
+	if checker.violations.AlarmViolations != 1 {
+		t.Errorf("found %q; expected 1 violation", checker.examples)
+	}
+}
