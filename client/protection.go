@@ -37,6 +37,7 @@ const (
 	BadQuality = apiv1.Cause_CAUSE_BAD_QUALITY
 	Removed    = apiv1.Cause_CAUSE_REMOVED
 	Decimated  = apiv1.Cause_CAUSE_DECIMATED
+	OtherUnit  = apiv1.Cause_CAUSE_OTHER_UNIT
 )
 
 // ConditionResult is a condition's result for one stream, at Value.AsOf.
@@ -134,8 +135,9 @@ func (c *Client) WatchCondition(ctx context.Context, text string, handle func(*C
 		return err
 	}
 	if !parsed.Pattern.Site.IsLiteral() {
-		// Each site gets its own request, so none can tell that the pattern is misspelled.
-		if _, err := c.EvaluateCondition(ctx, text); connect.CodeOf(err) == connect.CodeNotFound {
+		// Each site gets its own request, so none can tell that the pattern is misspelled or meets several units.
+		_, err := c.EvaluateCondition(ctx, text)
+		if code := connect.CodeOf(err); code == connect.CodeNotFound || code == connect.CodeInvalidArgument {
 			return err
 		}
 	}

@@ -34,27 +34,30 @@ var (
 	operators = map[string]sides{
 		"<": below, "<=": below | equal, "==": equal, "!=": below | above, ">=": equal | above, ">": above,
 	}
-	expression = regexp.MustCompile(`^\s*(\S|\S.*\S)\s*(>=|<=|==|!=|>|<)\s*([^\s<>=]+)\s*$`)
+	expression = regexp.MustCompile(`^\s*(\S|\S.*\S)\s*(>=|<=|==|!=|>|<)\s*([^\s<>=]+)(?:\s+([^<>=]*?))?\s*$`)
+	digitGroup = regexp.MustCompile(`^\d{3}`)
 )
 
 // Condition is a comparison of every stream that matches Pattern with one threshold.
 type Condition struct {
-	Pattern   pattern.Pattern
+	Pattern pattern.Pattern
+	// Unit is that of the threshold, or empty if the condition states none.
+	Unit      string
 	accepted  sides
 	threshold float64
 	// exactThreshold keeps the digits that matter to an integer beyond 2^53.
 	exactThreshold *big.Float
 }
 
-// Parse reads "PATTERN OPERATOR NUMBER". A pattern without a slash is a channel of every device.
+// Parse reads "PATTERN OPERATOR NUMBER [UNIT]". A pattern without a slash is a channel of every device.
 func Parse(text string) (*Condition, error) {
 	if len(text) > maxLength {
 		return nil, fmt.Errorf("condition has %d bytes; the limit is %d", len(text), maxLength)
 	}
 	parts := expression.FindStringSubmatch(text)
 	if parts == nil {
-		return nil, fmt.Errorf("condition %q must be a pattern, one of > >= < <= == != and a number, "+
-			`as in "fenmark/*/rotor_speed > 13.2"`, text)
+		return nil, fmt.Errorf("condition %q must be a pattern, one of > >= < <= == !=, a number "+
+			`and optionally its unit, as in "fenmark/*/rotor_speed > 13.2 rpm"`, text)
 	}
 	if !strings.Contains(parts[1], "/") {
 		parts[1] = "*/*/" + parts[1]
@@ -62,6 +65,10 @@ func Parse(text string) (*Condition, error) {
 	streams, err := pattern.Parse(parts[1])
 	if err != nil {
 		return nil, err
+	}
+	// Digits after a space are part of the number, as in "13 200", and no unit.
+	if digitGroup.MatchString(parts[4]) {
+		parts[3] += " " + parts[4]
 	}
 	threshold, err := strconv.ParseFloat(parts[3], 64)
 	if err != nil || math.IsNaN(threshold) || math.IsInf(threshold, 0) {
@@ -72,7 +79,28 @@ func Parse(text string) (*Condition, error) {
 	if integer, isInteger := new(big.Int).SetString(parts[3], 10); isInteger {
 		exact = new(big.Float).SetInt(integer)
 	}
-	return &Condition{Pattern: streams, accepted: operators[parts[2]], threshold: threshold, exactThreshold: exact}, nil
+	return &Condition{
+		Pattern: streams, Unit: parts[4], accepted: operators[parts[2]], threshold: threshold, exactThreshold: exact,
+	}, nil
+}
+
+// AppliesTo reports whether the threshold can be compared with a stream that has unit.
+func (c *Condition) AppliesTo(unit string) bool { return c.Unit == "" || c.Unit == unit }
+
+// UnitCheck finds out whether a Condition without a Unit meets streams with different ones. The zero value has
+// met none.
+type UnitCheck struct {
+	unit string
+	// Err names the first two units.
+	Err error
+}
+
+// Add notes that c selects a stream with unit. A stream without a unit agrees with any.
+func (u *UnitCheck) Add(c *Condition, unit string) {
+	if u.unit = cmp.Or(u.unit, unit); u.Err == nil && c.Unit == "" && unit != "" && unit != u.unit {
+		u.Err = fmt.Errorf("the condition on %s meets the units %q and %q; write one of them after the threshold",
+			c.Pattern, min(unit, u.unit), max(unit, u.unit))
+	}
 }
 
 // GetThreshold returns the threshold as a guard would state it.

@@ -50,6 +50,8 @@ func TestParse(t *testing.T) {
 		"s/d/oil temp  <= -1e3":   "s/d/oil temp",
 		"s/*/a>b != 1":            "s/*/a>b",
 		"x > 13,2":                "decimal point",
+		"x > 13 200 kW":           "decimal point",
+		"x > 13.2 m/s ":           "*/*/x",
 		"x > NaN":                 "finite",
 		"x = 1":                   "one of",
 		"x >> 1":                  "*/*/x >",

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"sync"
 
 	"connectrpc.com/connect"
 
@@ -20,6 +21,17 @@ func (s *Server) parseCondition(ctx context.Context, text string) (*condition.Co
 	}
 	targets, err := s.findTargets(ctx, []string{c.Pattern.String()})
 	return c, targets, err
+}
+
+// checkUnits adds the units of results to units, and refuses a condition that meets several.
+func checkUnits(c *condition.Condition, units *condition.UnitCheck, results []*apiv1.ConditionResult) error {
+	for _, result := range results {
+		units.Add(c, result.GetValue().GetUnit())
+	}
+	if units.Err != nil {
+		return connect.NewError(connect.CodeInvalidArgument, units.Err)
+	}
+	return nil
 }
 
 // EvaluateCondition implements TwinService.
@@ -56,6 +68,9 @@ func (s *Server) EvaluateCondition(
 		return nil, err
 	}
 	results := concatenate(responses, (*apiv1.EvaluateConditionResponse).GetResults)
+	if err := checkUnits(c, new(condition.UnitCheck), results); err != nil {
+		return nil, err
+	}
 	response := &apiv1.EvaluateConditionResponse{Results: results, UnavailableSites: unavailable}
 	return response, checkMatched(len(results), targets, unavailable)
 }
@@ -69,12 +84,20 @@ func (s *Server) WatchCondition(
 	if err != nil {
 		return err
 	}
+	// Each site's feed checks only its own streams.
+	var units condition.UnitCheck
+	var unitsMutex sync.Mutex
 	r := relay[apiv1.WatchConditionRequest, apiv1.WatchConditionResponse]{
 		server: s, patterns: []string{c.Pattern.String()}, requestHash: subscription.HashRequest(request.Condition),
 		method: failover.Stub.WatchCondition, getProgress: (*apiv1.WatchConditionResponse).GetProgress,
 		snapshotBytesPerStream: bytesPerValue, stateBytesPerStream: bytesPerWatchedStream,
 		newFeed: func(local *localSite, t *selection.Target) subscription.Feed[apiv1.WatchConditionResponse] {
 			return subscription.NewConditionFeed(local.subscriptions, t, c)
+		},
+		checkMessage: func(message *apiv1.WatchConditionResponse) error {
+			unitsMutex.Lock()
+			defer unitsMutex.Unlock()
+			return checkUnits(c, &units, message.Events)
 		},
 		newRequest: func(cursors [][]byte) *apiv1.WatchConditionRequest {
 			return &apiv1.WatchConditionRequest{Condition: request.Condition, Cursors: cursors}

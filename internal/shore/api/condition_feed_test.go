@@ -102,7 +102,8 @@ func TestWatchStateEqualsASnapshotAfterEveryEntry(t *testing.T) {
 	}
 	devices := []*apitest.Device{c.AddDevice(site, "a"), c.AddDevice(site, "b")}
 	c.AddDevice(site, "unchanged")
-	_, resumed := watchCondition(t, c, 0)
+	const text = "fenmark/*/speed > 13.2 rpm"
+	_, resumed := watchConditionText(t, c, text, 0)
 	for step := range 400 {
 		c.Advance(time.Duration(1+random.IntN(700)) * time.Millisecond)
 		device := devices[random.IntN(len(devices))]
@@ -124,9 +125,9 @@ func TestWatchStateEqualsASnapshotAfterEveryEntry(t *testing.T) {
 		default:
 			c.Commit(site, twin.Input{Messages: encodeRow()})
 		}
-		_, resumed = watchCondition(t, c, step%2, resumed.Cursor)
+		_, resumed = watchConditionText(t, c, text, step%2, resumed.Cursor)
 		c.Nodes[2].RestoreSnapshot(site)
-		_, started := watchCondition(t, c, 2)
+		_, started := watchConditionText(t, c, text, 2)
 		expect.Equal(t, fmt.Sprint("snapshot flag of step ", step), resumed.Snapshot, false)
 		expect.Equal(t, fmt.Sprint("cursor of step ", step), resumed.Cursor, started.Cursor)
 	}

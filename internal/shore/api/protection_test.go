@@ -50,15 +50,19 @@ func TestConditionIsUndeterminedUnlessTheWholeIntervalAgrees(t *testing.T) {
 }
 
 // watchCondition returns the events up to the log's current end, and the cursor there.
-func watchCondition(
-	t *testing.T, c *apitest.Cluster, node int, cursors ...[]byte,
+func watchCondition(t *testing.T, c *apitest.Cluster, node int, cursors ...[]byte) ([]string, *apiv1.Progress) {
+	t.Helper()
+	return watchConditionText(t, c, "fenmark/*/speed > 13.2", node, cursors...)
+}
+
+func watchConditionText(
+	t *testing.T, c *apitest.Cluster, text string, node int, cursors ...[]byte,
 ) (events []string, last *apiv1.Progress) {
 	t.Helper()
 	ctx, stub := c.Nodes[node].NewStub(apitest.ReadToken)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream, err := stub.WatchCondition(ctx,
-		&apiv1.WatchConditionRequest{Condition: "fenmark/*/speed > 13.2", Cursors: cursors})
+	stream, err := stub.WatchCondition(ctx, &apiv1.WatchConditionRequest{Condition: text, Cursors: cursors})
 	expect.NoError(t, err)
 	replica, _ := c.Nodes[node].GetReplica(site)
 	last = receiveUntil(t, stream, func(message *apiv1.WatchConditionResponse) bool {

@@ -104,6 +104,8 @@ type relay[Request, Message any] struct {
 	// newMessage returns a message that holds only progress; getProgress is its inverse.
 	newMessage  func(*apiv1.Progress) *Message
 	getProgress func(*Message) *apiv1.Progress
+	// checkMessage, if it is set, can end the stream before a site's message is sent.
+	checkMessage func(*Message) error
 }
 
 func (r *relay[Request, Message]) serve(
@@ -142,6 +144,11 @@ func (r *relay[Request, Message]) followSite(
 	}
 	isOutageReported := false
 	sendAndTrack := func(message *Message) error {
+		if r.checkMessage != nil {
+			if err := r.checkMessage(message); err != nil {
+				return err
+			}
+		}
 		progress, byteCount := r.getProgress(message), c.measureMessage(message)
 		// A feed reuses its buffers, except a snapshot's, so the reservation stays at its largest message.
 		usage := admission.Streams

@@ -51,7 +51,7 @@ func TestRenamedChannelIsNotLeftOutSilently(t *testing.T) {
 	expect.Equal(t, "end of the watch", err, context.Canceled)
 	aggregate := expect.Must(reader.GetAggregate(t.Context(), "fenmark/*/power"))
 	expect.Equal(t, "aggregate", fmt.Sprint(aggregate.BadMembers, aggregate.Stale), "[fenmark/a/power] true")
-	all := expect.Must(reader.EvaluateCondition(t.Context(), "fenmark/a/* > 0"))
+	all := expect.Must(reader.EvaluateCondition(t.Context(), "fenmark/a/* > 0 rpm"))
 	expect.Equal(t, "results of a device that is still covered", len(all), len(apitest.ListChannels()))
 }
 

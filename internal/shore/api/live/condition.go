@@ -17,6 +17,7 @@ const (
 	verdictTrue
 	verdictFalse
 	VerdictDecimated
+	VerdictOtherUnit
 )
 
 // NewResult returns the message for the verdict v on stream. value may be nil.
@@ -31,6 +32,8 @@ func (v Verdict) NewResult(stream string, value *apiv1.Value) *apiv1.ConditionRe
 		result.Cause = apiv1.Cause_CAUSE_STRADDLE
 	case VerdictDecimated:
 		result.Cause = apiv1.Cause_CAUSE_DECIMATED
+	case VerdictOtherUnit:
+		result.Cause = apiv1.Cause_CAUSE_OTHER_UNIT
 	case verdictTrue:
 		result.Truth = apiv1.Truth_TRUTH_TRUE
 	case verdictFalse:
@@ -50,7 +53,7 @@ func NewRemovedResult(stream string) *apiv1.ConditionResult {
 // guards holds the applied guard thresholds of the stream.
 func (s *Site) EvaluateWatchedValue(c *condition.Condition, value *StreamValue, guards []float64, nowMs int64) Verdict {
 	verdict := s.EvaluateValue(c, value, nowMs)
-	if value.Decimated && verdict != VerdictStale && verdict != verdictBadQuality &&
+	if value.Decimated && verdict != VerdictStale && verdict != verdictBadQuality && verdict != VerdictOtherUnit &&
 		!value.Channel.SendsCrossings(c.GetThreshold(), guards) {
 		return VerdictDecimated
 	}
@@ -59,6 +62,9 @@ func (s *Site) EvaluateWatchedValue(c *condition.Condition, value *StreamValue, 
 
 // EvaluateValue evaluates c for value at cluster time nowMs.
 func (s *Site) EvaluateValue(c *condition.Condition, value *StreamValue, nowMs int64) Verdict {
+	if !c.AppliesTo(value.Channel.Unit) {
+		return VerdictOtherUnit
+	}
 	if s.isStale(value, nowMs) {
 		return VerdictStale
 	}

@@ -45,7 +45,7 @@ func (f *alarmFeed) addSnapshot(*live.Snapshot) error {
 	return nil
 }
 
-func (f *alarmFeed) addBatches(batches []*twin.Batch) (count int, hasChanges bool) {
+func (f *alarmFeed) addBatches(batches []*twin.Batch) (count int, hasChanges bool, err error) {
 	for ; count < len(batches) && len(f.events) < maxAlarmEventCount; count++ {
 		for index := range batches[count].AlarmEvents {
 			event := &batches[count].AlarmEvents[index]
@@ -55,7 +55,7 @@ func (f *alarmFeed) addBatches(batches []*twin.Batch) (count int, hasChanges boo
 			f.sequence = max(f.sequence, event.Sequence)
 		}
 	}
-	return count, len(f.events) > 0
+	return count, len(f.events) > 0, nil
 }
 
 func (f *alarmFeed) flush(progress *apiv1.Progress) (*apiv1.WatchAlarmsResponse, []byte) {

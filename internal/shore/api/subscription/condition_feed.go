@@ -30,6 +30,7 @@ type conditionFeed struct {
 	site      *Site
 	condition *condition.Condition
 	selector  *selection.Selector
+	units     condition.UnitCheck
 
 	// devices is indexed by device ID, with nil for a device that is replaced or not selected.
 	devices []*watchedDevice
@@ -75,6 +76,9 @@ func (f *conditionFeed) watchDevice(device *twin.Device) *watchedDevice {
 	if len(p.Channels) == 0 {
 		return nil
 	}
+	for _, channel := range p.Channels {
+		f.units.Add(f.condition, device.Schema.Channels[channel].Unit)
+	}
 	f.devices = append(f.devices, make([]*watchedDevice, max(int(device.ID)+1-len(f.devices), 0))...)
 	f.devices[device.ID] = &watchedDevice{
 		selection.Member{Device: device, Projection: p}, make([]watchedStream, len(p.Channels)),
@@ -102,7 +106,7 @@ func (f *conditionFeed) addSnapshot(state *live.Snapshot) error {
 	for _, stream := range state.FormerStreams {
 		f.events = append(f.events, conditionEvent{removedStream: stream})
 	}
-	return nil
+	return f.checkUnits()
 }
 
 // evaluateSample updates stream and reports whether its verdict changed.
@@ -114,6 +118,9 @@ func (f *conditionFeed) evaluateSample(
 		f.site.EvaluateWatchedValue(f.condition, value, guards, timeMs),
 		clock.GetDeadlineMs(value.OriginMs, staleAfter),
 	}
+	if stream.verdict == live.VerdictOtherUnit {
+		stream.deadlineMs = math.MaxInt64
+	}
 	if stream.verdict != live.VerdictStale {
 		f.earliestMs = min(f.earliestMs, stream.deadlineMs)
 	}
@@ -121,17 +128,25 @@ func (f *conditionFeed) evaluateSample(
 }
 
 func (f *conditionFeed) markStale(device *watchedDevice, position int) {
-	if stream := &device.streams[position]; stream.verdict != live.VerdictStale {
+	if stream := &device.streams[position]; stream.verdict != live.VerdictStale &&
+		stream.verdict != live.VerdictOtherUnit {
 		stream.verdict = live.VerdictStale
 		f.events = append(f.events, conditionEvent{verdict: live.VerdictStale, value: device.newEmptyValue(position)})
 	}
 }
 
-func (f *conditionFeed) addBatches(batches []*twin.Batch) (count int, hasChanges bool) {
+func (f *conditionFeed) addBatches(batches []*twin.Batch) (count int, hasChanges bool, err error) {
 	for ; count < len(batches) && len(f.events) < maxConditionStreamCount; count++ {
 		f.addBatch(batches[count])
 	}
-	return count, len(f.events) > 0
+	return count, len(f.events) > 0, f.checkUnits()
+}
+
+func (f *conditionFeed) checkUnits() error {
+	if f.units.Err != nil {
+		return connect.NewError(connect.CodeInvalidArgument, f.units.Err)
+	}
+	return nil
 }
 
 func (f *conditionFeed) addBatch(batch *twin.Batch) {
@@ -141,7 +156,7 @@ func (f *conditionFeed) addBatch(batch *twin.Batch) {
 	newDevices := batch.Devices
 	replaceThrough := func(id uint32) {
 		for ; len(newDevices) > 0 && newDevices[0].ID <= id; newDevices = newDevices[1:] {
-			f.replaceDevice(newDevices[0])
+			f.replaceDevice(newDevices[0], batch.TimeMs)
 		}
 	}
 	for update := range batch.Updates.All() {
@@ -183,7 +198,7 @@ func (f *conditionFeed) expireStreams(timeMs int64) {
 
 // replaceDevice handles a new device or a new channel list. Streams keep their state by channel
 // name, as their values do. One that is added is reported stale, and one that is gone as removed.
-func (f *conditionFeed) replaceDevice(device *twin.Device) {
+func (f *conditionFeed) replaceDevice(device *twin.Device, timeMs int64) {
 	kept := map[string]watchedStream{}
 	if id := slices.IndexFunc(f.devices, func(old *watchedDevice) bool {
 		return old != nil && old.Name == device.Name
@@ -204,11 +219,12 @@ func (f *conditionFeed) replaceDevice(device *twin.Device) {
 	watched := f.watchDevice(device)
 	for position := 0; watched != nil && position < len(watched.streams); position++ {
 		value := watched.newEmptyValue(position)
-		if stream, found := kept[value.Channel.Name]; found {
-			watched.streams[position] = stream
-		} else {
-			f.events = append(f.events, conditionEvent{verdict: live.VerdictStale, value: value})
+		stream, found := kept[value.Channel.Name]
+		if !found || f.condition.AppliesTo(value.Channel.Unit) == (stream.verdict == live.VerdictOtherUnit) {
+			f.evaluateSample(&stream, &value, nil, timeMs)
+			f.events = append(f.events, conditionEvent{verdict: stream.verdict, value: value})
 		}
+		watched.streams[position] = stream
 	}
 }
 
@@ -312,7 +328,7 @@ func (f *conditionFeed) resume(previous *cursor) bool {
 		for position := 0; watched != nil && position < len(watched.streams); position++ {
 			stream := &watched.streams[position]
 			stream.verdict = live.Verdict(
-				reader.ReadUvarintMax(uint64(live.VerdictDecimated)))
+				reader.ReadUvarintMax(uint64(live.VerdictOtherUnit)))
 			if stream.verdict != live.VerdictStale {
 				previousMs += reader.ReadVarint()
 				stream.deadlineMs = previousMs

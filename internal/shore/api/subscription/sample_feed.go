@@ -83,7 +83,7 @@ func (f *sampleFeed) addAnnouncement(announcement *twin.Announcement) {
 
 func (f *sampleFeed) hasSamples() bool { return len(f.rows) > packed.PrefixSize || len(f.values) > 0 }
 
-func (f *sampleFeed) addBatches(batches []*twin.Batch) (count int, hasChanges bool) {
+func (f *sampleFeed) addBatches(batches []*twin.Batch) (count int, hasChanges bool, err error) {
 	f.encoder.mutex.Lock()
 	defer f.encoder.mutex.Unlock()
 	for _, batch := range batches {
@@ -97,7 +97,7 @@ func (f *sampleFeed) addBatches(batches []*twin.Batch) (count int, hasChanges bo
 		f.addBatch(batch)
 		count++
 	}
-	return count, f.hasSamples() || len(f.message.Devices)+len(f.message.Announcements) > 0
+	return count, f.hasSamples() || len(f.message.Devices)+len(f.message.Announcements) > 0, nil
 }
 
 func (f *sampleFeed) addBatch(batch *twin.Batch) {

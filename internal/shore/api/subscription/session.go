@@ -22,7 +22,7 @@ type Feed[Message any] interface {
 	addSnapshot(state *live.Snapshot) error
 	// addBatches adds a prefix of batches, at least one. It returns the prefix's length, and
 	// whether the subscriber has anything to receive.
-	addBatches(batches []*twin.Batch) (count int, hasChanges bool)
+	addBatches(batches []*twin.Batch) (count int, hasChanges bool, err error)
 	// flush returns the next message, with ages as of progress, and the feed's state after it.
 	flush(progress *apiv1.Progress) (message *Message, state []byte)
 	close()
@@ -155,7 +155,11 @@ func (s *Session[Message]) sendChanges(isHeartbeatDue bool) (<-chan struct{}, er
 	hasChanges := false
 	if len(batches) > 0 {
 		var count int
-		count, hasChanges = s.Feed.addBatches(batches)
+		var err error
+		count, hasChanges, err = s.Feed.addBatches(batches)
+		if err != nil {
+			return nil, err
+		}
 		if count < len(batches) {
 			wake = nil
 		}

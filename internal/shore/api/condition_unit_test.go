@@ -1,0 +1,86 @@
+package api_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/client"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/api/apitest"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+func listPowerChannels(unit string) []schema.Channel {
+	return []schema.Channel{{Name: "power", Unit: unit, Interval: time.Hour}}
+}
+
+// watchUntilError calls afterSnapshot once, and returns the error that ends the watch.
+func watchUntilError(t *testing.T, c *apitest.Cluster, condition string, afterSnapshot func()) error {
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	return c.NewClient(apitest.ReadToken).WatchCondition(ctx, condition, func(update *client.ConditionUpdate) error {
+		if update.Snapshot && afterSnapshot != nil {
+			afterSnapshot()
+		}
+		return nil
+	})
+}
+
+func TestConditionOverSeveralUnitsNeedsItsOwn(t *testing.T) {
+	for name, otherSite := range map[string]string{"one site": site, "two sites": "holm"} {
+		t.Run(name, func(t *testing.T) {
+			c := apitest.NewFleet(t, 3, map[string][]int{site: {0, 1, 2}, "holm": {0, 1, 2}})
+			c.AddDevice(site, "a", listPowerChannels("kW")...).Write(readings{"power": 4000.0})
+			c.AddDevice(otherSite, "b", listPowerChannels("MW")...).Write(readings{"power": 4.0})
+			c.AddDevice("holm", "c", listPowerChannels("")...)
+			ctx, stub := c.Nodes[0].NewStub(apitest.ReadToken)
+			_, err := stub.EvaluateCondition(ctx, &apiv1.EvaluateConditionRequest{Condition: "power > 3000"})
+			apitest.ExpectError(t, err, connect.CodeInvalidArgument, `"MW" and "kW"`)
+			response := expect.Must(
+				stub.EvaluateCondition(ctx, &apiv1.EvaluateConditionRequest{Condition: "power > 3000 kW"}))
+			expect.Equal(t, "results", describeResults(response.Results)[:2], []string{"a TRUE", "b OTHER_UNIT"})
+			stream := expect.Must(stub.WatchCondition(ctx, &apiv1.WatchConditionRequest{Condition: "power > 3000"}))
+			for messageCount := 0; stream.Receive(); messageCount++ {
+				if messageCount == 50 {
+					t.Fatal("the watch continues, expected an error")
+				}
+			}
+			apitest.ExpectError(t, stream.Err(), connect.CodeInvalidArgument, `"MW" and "kW"`)
+			apitest.ExpectError(t, watchUntilError(t, c, "power > 3000", nil), connect.CodeInvalidArgument,
+				`"MW" and "kW"`)
+		})
+	}
+}
+
+func TestWatchWithoutAUnitEndsWhenAStreamsUnitChanges(t *testing.T) {
+	c := apitest.New(t)
+	device := c.AddDevice(site, "a", listPowerChannels("kW")...)
+	device.Write(readings{"power": 1000.0})
+	err := watchUntilError(t, c, "power > 3000", func() { device.Restart(listPowerChannels("MW")) })
+	apitest.ExpectError(t, err, connect.CodeInvalidArgument, `"MW" and "kW"`)
+}
+
+func TestWatchWithAUnitIsUndeterminedWhileAStreamHasAnother(t *testing.T) {
+	c := apitest.New(t)
+	device := c.AddDevice(site, "a", listPowerChannels("kW")...)
+	device.Write(readings{"power": 1000.0})
+	ctx, stub := c.Nodes[0].NewStub(apitest.ReadToken)
+	stream := expect.Must(stub.WatchCondition(ctx, &apiv1.WatchConditionRequest{Condition: "power > 3000 kW"}))
+	receiveEvents := func() (events []string) {
+		receiveUntil(t, stream, func(message *apiv1.WatchConditionResponse) bool {
+			events = describeResults(message.Events)
+			return len(events) > 0
+		})
+		return events
+	}
+	expect.Equal(t, "snapshot", receiveEvents(), []string{"a FALSE"})
+	device.Restart(listPowerChannels("MW"))
+	expect.Equal(t, "events of the new unit", receiveEvents(), []string{"a OTHER_UNIT"})
+	device.Write(readings{"power": 4.0})
+	device.Restart(listPowerChannels("kW"))
+	expect.Equal(t, "events of the former unit", receiveEvents(), []string{"a STALE"})
+}
