@@ -11,6 +11,7 @@ import (
 
 	"twinsync.example/twinsync/internal/lab/deterministic"
 	"twinsync.example/twinsync/internal/lab/localcluster"
+	"twinsync.example/twinsync/internal/lab/truth"
 	"twinsync.example/twinsync/internal/lab/workload"
 )
 
@@ -21,6 +22,7 @@ func newSimulateCommand() *cobra.Command {
 		changes   localcluster.Options
 		training  trainingFlags
 		isVerbose bool
+		hasAlarms bool
 	)
 	command := &cobra.Command{
 		Use:   "simulate",
@@ -41,6 +43,9 @@ func newSimulateCommand() *cobra.Command {
 			options.Scenario, options.Seed = changes.AdjustScenario(options.Workload), selection.Seed
 			if err := options.Scenario.Link.Validate(); err != nil {
 				return errors.Join(err, options.Workload.Close())
+			}
+			if hasAlarms {
+				options.Alarms = truth.RareAlarms
 			}
 			if isVerbose {
 				options.Logger = slog.Default()
@@ -69,6 +74,7 @@ func newSimulateCommand() *cobra.Command {
 	addScenarioFlags(command, &changes)
 	addTrainingFlags(command, &training, 1)
 	flags.BoolVar(&options.SkipHistory, "skip-history", false, "do not wait for backfill or compare history")
+	flags.BoolVar(&hasAlarms, "alarms", false, "put an alarm rule on every stream, and check its alarms")
 	flags.BoolVar(&isVerbose, "verbose", false, "print the nodes' logs")
 	return command
 }

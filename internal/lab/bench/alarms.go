@@ -35,12 +35,11 @@ type alarmLoad struct {
 	latency, ruleLatency *latencyRecorder
 }
 
-// newAlarmLoad puts thresholds where the readings cross them often. With a rule on every stream, about one
-// stream in 50 crosses its own.
+// newAlarmLoad puts thresholds where the readings cross them often, unless every stream has a rule.
 func newAlarmLoad(r *run) (*alarmLoad, error) {
 	level := truth.AlarmLevel{Quantile: 0.7, DeviceCount: 1}
 	if r.options.Alarms {
-		level = truth.AlarmLevel{Quantile: 1, DeviceCount: 50}
+		level = truth.RareAlarms
 	}
 	rules, err := truth.ListAlarmRules(r.cluster.Workload, r.table.site, fmt.Sprint("bench-", r.startMs, "-"), level)
 	if err != nil {

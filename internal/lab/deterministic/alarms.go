@@ -26,11 +26,10 @@ type AlarmCounts struct {
 
 // setAlarmRules returns once every replica has a rule on each stream.
 func (s *simulation) setAlarmRules(ctx context.Context) (err error) {
-	if s.AlarmQuantile == 0 {
+	if s.Alarms.DeviceCount == 0 {
 		return nil
 	}
-	s.alarmRules, err = truth.ListAlarmRules(s.Workload, siteName, "rule-",
-		truth.AlarmLevel{Quantile: s.AlarmQuantile, DeviceCount: 1})
+	s.alarmRules, err = truth.ListAlarmRules(s.Workload, siteName, "rule-", s.Alarms)
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/lab/linkemu"
+	"twinsync.example/twinsync/internal/lab/truth"
 	"twinsync.example/twinsync/internal/lab/workload"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
@@ -37,7 +38,7 @@ func TestAlarmsUnderRandomFaults(t *testing.T) {
 				return event.Action == workload.ActionGuards || event.Action == workload.ActionClockStep
 			})
 			result, err := runStressed(t.Context(), Options{
-				Seed: seed, Workload: farm, Scenario: scenario, AlarmQuantile: 0.7,
+				Seed: seed, Workload: farm, Scenario: scenario, Alarms: truth.AlarmLevel{Quantile: 0.7, DeviceCount: 1},
 			})
 			expect.NoError(t, err)
 			t.Logf("%d excursions, %+v", result.ExcursionsChecked, result.Alarms)
@@ -51,7 +52,9 @@ func TestLinkCutRaisesOneAlarmAndThenLateOnes(t *testing.T) {
 	scenario := workload.Scenario{DurationS: 60, Link: linkemu.DefaultConditions(), Events: []workload.Event{
 		{AtS: 10, Action: workload.ActionLinkDown, Direction: "both", ForS: new(workload.Seconds(30))},
 	}}
-	result, err := Run(t.Context(), Options{Workload: farm, Scenario: scenario, AlarmQuantile: 0.99})
+	result, err := Run(t.Context(), Options{
+		Workload: farm, Scenario: scenario, Alarms: truth.AlarmLevel{Quantile: 0.99, DeviceCount: 1},
+	})
 	expect.NoError(t, err, result.Err(), farm.Close())
 	// The link alarm is also raised before the workload, while the devices have no readings.
 	if counts := result.Alarms; counts.Link != 2 || counts.Device != 0 || counts.Late == 0 ||

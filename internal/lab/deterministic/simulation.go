@@ -51,8 +51,8 @@ type Options struct {
 	// devices have them. ModelChanges follow during the workload.
 	Models       map[schema.Hash][]byte
 	ModelChanges []ModelChange
-	// AlarmQuantile, unless it is 0, puts an alarm rule on every stream, at that quantile of its readings.
-	AlarmQuantile float64
+	// Alarms, unless it is zero, puts an alarm rule on every stream.
+	Alarms truth.AlarmLevel
 	// StartsLikeBench starts the workload after workload.StartDelay, as a measurement of a link rate must. Otherwise
 	// it starts at a whole second, 1 to 2 s after the registrations.
 	StartsLikeBench bool

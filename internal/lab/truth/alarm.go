@@ -30,6 +30,9 @@ type AlarmLevel struct {
 	DeviceCount int
 }
 
+// RareAlarms is the level for a rule on every stream: about one stream in 50 crosses its threshold.
+var RareAlarms = AlarmLevel{Quantile: 1, DeviceCount: 50}
+
 // findQuantiles returns a quantile of each of a device's channels, by name.
 func findQuantiles(w *workload.Workload, deviceIndex int, quantile float64) (map[string]float64, error) {
 	source, err := w.OpenSource(deviceIndex)
