@@ -59,7 +59,7 @@ type Parameters struct {
 	// ClockErrorMs bounds the age of the frame's rows: a row with time t was sampled no earlier
 	// than cluster time t-ClockErrorMs.
 	ClockErrorMs uint32
-	// IsTimeEstimated means that the device stamped the frame's rows by a cluster time that it knew to be behind.
+	// IsTimeEstimated means that the device stamped the frame's rows by a cluster time that it knew to be wrong.
 	IsTimeEstimated bool
 	// Overrides is ordered by Channel and is never modified in place.
 	Overrides []Override

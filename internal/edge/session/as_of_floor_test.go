@@ -3,6 +3,7 @@ package session
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -55,5 +56,17 @@ func TestP4RestartedDeviceSendsANewEpochNoEarlierTimestampLive(t *testing.T) {
 			}
 			h.expectComplete()
 		})
+	}
+}
+
+func TestWarningOfATimestampBelowTheFloorNamesIt(t *testing.T) {
+	h := newLiveHarness(t)
+	h.check(h.sender.spool.Close(h.now))
+	h.start(testChannels)
+	h.check(h.sender.spool.StartEpoch(2, protocol.Checkpoint{}, h.getTrueMs()))
+	err := h.sender.WriteAt(h.now, h.getWallMs(), epochMs, []schema.Quality{schema.Good, 0, 0, 0},
+		make([]schema.Value, len(testChannels)))
+	if !errors.Is(err, ErrTimestampBackward) || !strings.Contains(err.Error(), "live up to 2027-01-15T08:00:06Z") {
+		t.Errorf("error is %v, expected ErrTimestampBackward with the time of the last live row", err)
 	}
 }

@@ -6,32 +6,38 @@ import (
 	"twinsync.example/twinsync/internal/base/clock"
 )
 
-// timeDispute records that cluster time is behind, as it can be after all twins have started with wrong clocks.
-// Write follows it, so that values stay live, and its timestamps are estimates (journal/device-clock.md).
+// timeDispute records that the device's own measurements refute cluster time, as they can after all twins have
+// started with wrong clocks. Write follows it, so that values stay live, and its timestamps are estimates
+// (journal/device-clock.md).
 type timeDispute struct {
 	isActive bool
-	// earlier bounds the cluster time that an earlier era would have now. It is zero if only an earlier run knew it.
+	// earlier bounds the cluster time of the last undisputed era. It is zero if only an earlier run knew that.
 	earlier clock.Interval
 	// usesTimeline means that this run has stamped a row itself.
 	usesTimeline bool
 }
 
+// differs reports whether two clocks are certainly more than clock.MaxSkew apart at now.
+func differs(now time.Duration, a, b clock.Interval) bool {
+	a, b = a.Extrapolate(now), b.Extrapolate(now)
+	return max(a.Lower-b.Upper, b.Lower-a.Upper) > clock.MaxSkew
+}
+
 // updateDispute follows a change of the mapping from previous to the timeline's. wallMs is the wall clock.
 func (s *Sender) updateDispute(now time.Duration, wallMs int64, previous clock.Interval, change mappingChange) {
-	d := &s.dispute
-	isAhead := func(earlier clock.Interval) bool {
-		return s.timeline.isFuture(earlier.Extrapolate(now).Lower.Milliseconds(), now)
-	}
+	d, current := &s.dispute, s.timeline.cluster
+	wall := clock.NewInterval(now, min(wallMs, clock.MaxClusterTimeMs), 0)
 	switch {
 	case change.isFirst:
 		d.isActive = s.timeline.isFuture(s.spool.GetPastClusterTimeMs(), now) ||
-			s.spool.AreTimesDisputed() && s.timeline.isFuture(wallMs, now)
+			s.spool.AreTimesDisputed() && differs(now, wall, current)
 		s.reportError(s.spool.SetTimesDisputed(d.isActive && d.usesTimeline, s.firstIndex))
 		return
-	case change.isNewEra && isAhead(previous) && !isAhead(d.earlier):
-		d.isActive, d.earlier = true, previous
-	case change.stepMs > clock.MaxSkew.Milliseconds() && !isAhead(d.earlier):
-		d.isActive = false
+	case d.isActive && getMagnitude(change.stepMs) > clock.MaxSkew.Milliseconds():
+		d.isActive = d.earlier != clock.Interval{} && differs(now, d.earlier, current)
+	case !d.isActive && change.isNewEra && differs(now, previous, current):
+		// A step forward is the repair of slow clocks, unless the wall clock has confirmed the previous era.
+		d.isActive, d.earlier = change.stepMs < 0 || !differs(now, previous, wall), previous
 	}
 	s.recordDispute()
 }
@@ -43,5 +49,5 @@ func (s *Sender) recordDispute() {
 	}
 }
 
-// AreTimesDisputed reports whether the last row's timestamp is an estimate, because cluster time is behind.
+// AreTimesDisputed reports whether the last row's timestamp is an estimate, because cluster time is wrong.
 func (s *Sender) AreTimesDisputed() bool { return s.spool.AreTimesDisputed() }

@@ -11,7 +11,15 @@ import (
 )
 
 func TestWriteMarksItsTimesWhileClusterTimeIsBehind(t *testing.T) {
-	const lagMs = 24_000
+	testMarksOfDisputedTimes(t, 24_000)
+}
+
+func TestWriteMarksItsTimesWhileClusterTimeIsAhead(t *testing.T) {
+	testMarksOfDisputedTimes(t, -24_000)
+}
+
+// testMarksOfDisputedTimes starts an era whose cluster time is lagMs behind, and then one with the right time.
+func testMarksOfDisputedTimes(t *testing.T, lagMs int64) {
 	for name, duringLag := range map[string]func(h *harness){
 		"running": func(*harness) {},
 		"restarted early": func(h *harness) {
@@ -44,15 +52,17 @@ func TestWriteMarksItsTimesWhileClusterTimeIsBehind(t *testing.T) {
 			h.run(30 * time.Second)
 			expect.Equal(t, "whether the live value is fresh",
 				h.now.Seconds()-h.shore.Live["speed"].Value.Float() < 1, true)
-			h.clusterLagMs = 0
-			h.run(10 * time.Second)
+			if h.clusterLagMs = 0; lagMs < 0 {
+				h.heartbeat.Era++ // Cluster time returns only by a restore.
+			}
+			h.run(20 * time.Second)
 			var countsByMark [2]int
 			for _, frame := range h.shore.Frames {
 				for row := 0; row < len(frame.Times) && frame.Priority == schema.High; row++ {
 					errorMs := frame.Times[row] - epochMs - int64(1000*frame.FirstColumn[row].Float())
-					if isEarly := errorMs < -lagMs/2; isEarly != frame.IsTimeEstimated {
+					if isWrong := getMagnitude(errorMs) > 10_000; isWrong != frame.IsTimeEstimated {
 						t.Fatalf("a row is %d ms from true time, and its mark is %v", errorMs, frame.IsTimeEstimated)
-					} else if isEarly {
+					} else if isWrong {
 						countsByMark[1]++
 					} else {
 						countsByMark[0]++

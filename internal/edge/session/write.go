@@ -72,8 +72,10 @@ func (s *Sender) WriteAt(
 }
 
 func newRowWarning(timeMs int64, cause error) error {
-	return fmt.Errorf("%s: %w", time.UnixMilli(timeMs).UTC().Format(time.RFC3339Nano), cause)
+	return fmt.Errorf("%s: %w", formatTime(timeMs), cause)
 }
+
+func formatTime(timeMs int64) string { return time.UnixMilli(timeMs).UTC().Format(time.RFC3339Nano) }
 
 // loadRow copies the caller's samples into s.row, with NaN and infinities as sensor faults.
 func (s *Sender) loadRow(qualities []schema.Quality, values []schema.Value) error {
@@ -123,6 +125,9 @@ func (s *Sender) acceptRow(now time.Duration, isCallerTime bool) error {
 	cause := ErrTimestampBackward
 	if isFuture {
 		cause = ErrTimestampFuture
+	} else if floorMs := s.getAsOfFloorMs(); sample.timeMs <= floorMs {
+		cause = fmt.Errorf("rows were live up to %s before the site was restored, so this %w",
+			formatTime(floorMs), cause)
 	}
 	return errors.Join(err, newRowWarning(sample.timeMs, cause))
 }

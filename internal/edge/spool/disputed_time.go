@@ -8,7 +8,7 @@ import (
 // AreTimesDisputed reports whether appended rows join GetDisputedRows, also those of the next run.
 func (s *Spool) AreTimesDisputed() bool { return s.disputedRows.GetEnd() == maxRowIndex }
 
-// SetTimesDisputed states whether the rows from firstIndex on are stamped by a cluster time that is behind.
+// SetTimesDisputed states whether the rows from firstIndex on are stamped by a cluster time that is wrong.
 func (s *Spool) SetTimesDisputed(isDisputed bool, firstIndex uint64) error {
 	rows := rangeset.Range{Start: firstIndex, End: maxRowIndex}
 	switch {
@@ -24,7 +24,7 @@ func (s *Spool) SetTimesDisputed(isDisputed bool, firstIndex uint64) error {
 	return s.writeProgress()
 }
 
-// GetDisputedRows returns the rows whose timestamps are estimates because cluster time was behind.
+// GetDisputedRows returns the rows whose timestamps are estimates because cluster time was wrong.
 func (s *Spool) GetDisputedRows() rangeset.Set { return s.disputedRows }
 
 // GetPastClusterTimeMs returns a time that cluster time has reached, less one link delay, or a negative number.

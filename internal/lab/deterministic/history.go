@@ -24,7 +24,7 @@ type writtenRow struct {
 	// isSaved means that the device was told so in savedEpoch.
 	isSaved    bool
 	savedEpoch protocol.Epoch
-	// isDisputed means that the device stamped the row by a cluster time that it knew to be behind.
+	// isDisputed means that the device stamped the row by a cluster time that it knew to be wrong.
 	isDisputed bool
 }
 

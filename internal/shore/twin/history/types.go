@@ -20,7 +20,7 @@ type Sample struct {
 	// Kind interprets Value. It can change within a stream, with the device's channel list.
 	Kind schema.Kind
 	// IsTimeEstimated means that the device lost power before it had measured the clock of TimeMs, or took
-	// TimeMs from a cluster time that it knew to be behind.
+	// TimeMs from a cluster time that it knew to be wrong.
 	IsTimeEstimated bool
 	// schemaIndex selects the sample's element of Reader.definitions.
 	schemaIndex uint8
