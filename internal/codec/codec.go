@@ -185,6 +185,10 @@ func (d *Decoder) decodeBody(body []byte, out *schema.RowTable) (schema.Paramete
 	w := workspaces.Get().(*workspace)
 	defer workspaces.Put(w)
 	d.isAudited = d.isAudited || d.unauditedCount >= AuditRowCount
+	if len(attachment) > 0 {
+		// MakeSelfContained cannot add a second attachment.
+		d.reference.source, d.guardSets.known = nil, nil
+	}
 	d.coder.StartDecoding(body)
 	d.codeFrame(w, schema.Parameters{}, nil, attachment)
 	d.coder.FinishDecoding()

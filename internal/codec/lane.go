@@ -37,6 +37,7 @@ type lane struct {
 	exactModel exact.Model
 	reference  referenceModel
 	predictors predictorSet
+	guardSets  guardSetState
 }
 
 // workspace is the temporary storage of one frame.
@@ -98,7 +99,8 @@ func (l *lane) codeFrame(w *workspace, p schema.Parameters, chooser *chooser, at
 	}
 	l.hasKeyframe = true
 	l.reference.attachment = l.reference.attachment[:0]
-	l.codeParameters(p)
+	attachedGuards, attachment := splitGuardSet(attachment)
+	l.codeParameters(p, attachedGuards)
 	l.codeRingStart(chooser)
 	l.scans.Code(c, table, GetRowLimit(len(l.channels)), l.parameters.current.Decimated)
 	l.codeExactSamples(table)
@@ -112,7 +114,7 @@ func (l *lane) codeFrame(w *workspace, p schema.Parameters, chooser *chooser, at
 	if l.reference.ring != nil && c.Err() == nil {
 		l.recordReference(table)
 	}
-	l.reference.source = nil
+	l.reference.source, l.guardSets = nil, guardSetState{}
 	l.unauditedCount += int64(len(table.Times))
 	l.hashTable(table)
 }

@@ -24,6 +24,7 @@ const (
 type parameterModel struct {
 	current              schema.Parameters
 	hasNewAllocation     entropy.BitModel
+	namesGuards          entropy.BitModel
 	decision, clockError entropy.IntegerModel
 	overrides            field.OverrideModel
 	// thresholds is nil until the first override.
@@ -42,13 +43,14 @@ type thresholdModel struct {
 	numbers                    exact.NumberModel
 }
 
-func (l *lane) codeParameters(p schema.Parameters) {
+func (l *lane) codeParameters(p schema.Parameters, attachedGuards GuardSet) {
 	c, model := &l.coder, &l.parameters
+	namesGuards := l.shouldNameGuards(p.Overrides)
 	current := &model.current
 	hasNewAllocation := c.CodeFlag(&model.hasNewAllocation, p.Level != current.Level ||
 		p.Decimated != current.Decimated || p.Shed != current.Shed || p.Reason != current.Reason ||
 		p.Decision != current.Decision || p.Skip != schema.SkipNone ||
-		p.IsTimeEstimated != current.IsTimeEstimated)
+		p.IsTimeEstimated != current.IsTimeEstimated || namesGuards)
 	current.Skip = schema.SkipNone
 	if hasNewAllocation {
 		if c.CodeRawBit(p.Skip != schema.SkipNone) {
@@ -64,6 +66,9 @@ func (l *lane) codeParameters(p schema.Parameters) {
 		current.Reason = schema.Reason(codeLimited(c, "reason", int64(p.Reason), int64(schema.ReasonCount-1),
 			reasonBits))
 		current.Decision += uint16(c.CodeInteger(&model.decision, int64(int16(p.Decision-current.Decision))))
+		if c.CodeFlag(&model.namesGuards, namesGuards) {
+			current.Overrides = l.codeGuardSet(p.Overrides, attachedGuards)
+		}
 	}
 	current.ClockErrorMs = uint32(c.CodeChange(&model.clockError, int64(current.ClockErrorMs), int64(p.ClockErrorMs)))
 	l.checksum.Add(uint64(current.ClockErrorMs)<<32 | uint64(current.Decision)<<16 | uint64(current.Reason)<<8 |
@@ -128,7 +133,7 @@ func (m *thresholdModel) codeNumber(c *entropy.Coder, number float64) float64 {
 }
 
 func (m *parameterModel) visitState(v *entropy.StateVisitor, channelCount int) {
-	entropy.VisitSigned(v, &m.hasNewAllocation, &m.overrides.HasChanges, &m.overrides.HasChange)
+	entropy.VisitSigned(v, &m.hasNewAllocation, &m.namesGuards, &m.overrides.HasChanges, &m.overrides.HasChange)
 	v.VisitIntegerModels(&m.decision, &m.clockError)
 	p := &m.current
 	entropy.VisitUnsigned(v, &p.Level, schema.MaxLevel)

@@ -66,7 +66,7 @@ type referenceModel struct {
 	offsetChange, unreferencedCount     entropy.FineIntegerModel
 
 	// The rest is not shared. source is the high lane for the next frame, whose first sourceEnd scans
-	// are usable. attachment holds the levels that the last frame took from it.
+	// are usable. attachment holds the GuardSet that the last frame named, and the levels that it took from source.
 	source     *lane
 	sourceEnd  uint64
 	attachment []byte
@@ -124,7 +124,7 @@ func (d *Decoder) SetReference(high *Decoder) {
 	}
 }
 
-// MakeSelfContained returns frame, which d has just decoded, in a form that decodes without a reference.
+// MakeSelfContained returns frame, which d has just decoded, in a form that needs no reference or GuardSet.
 func (d *Decoder) MakeSelfContained(frame []byte) []byte {
 	attachment := d.reference.attachment
 	if len(attachment) == 0 {

@@ -41,6 +41,8 @@ type segment struct {
 	// unsaved holds consecutive frames that end at nextSequence.
 	unsaved      []unsavedFrame
 	unsavedBytes int
+	// namesGuards means that frames can name their guards by a hash.
+	namesGuards bool
 }
 
 func (g *segment) getSavedCount() uint64 { return g.nextSequence - uint64(len(g.unsaved)) }
@@ -65,7 +67,13 @@ func (g *segment) releaseFrames(nextSequence uint64, release func(*unsavedFrame)
 func (s *Sender) openSegment(class lan.Class, header protocol.SegmentHeader, channels []schema.Channel) *segment {
 	s.lastSegmentNumber++
 	id := protocol.SegmentID{Device: s.name, Incarnation: s.incarnation, Number: s.lastSegmentNumber}
-	return &segment{number: id.Number, class: class, header: header, encoder: codec.NewEncoder(channels, id.Hash())}
+	// Shore forgets replaced guards, so while they change quickly it could reject every keyframe that names them.
+	namesGuards := !s.wasKeyframeRejected[class]
+	s.wasKeyframeRejected[class] = false
+	return &segment{
+		number: id.Number, class: class, header: header, encoder: codec.NewEncoder(channels, id.Hash()),
+		namesGuards: namesGuards,
+	}
 }
 
 // encodeFrame returns the segment's next frame.
@@ -73,6 +81,7 @@ func (s *Sender) encodeFrame(
 	g *segment, rows *schema.RowTable, tags []protocol.RowTag, parameters schema.Parameters,
 ) unsavedFrame {
 	s.offerModel(g)
+	g.encoder.AllowGuardSet(g.namesGuards)
 	s.scratch = s.scratch[:0]
 	if g.nextSequence == 0 {
 		s.scratch = g.header.Append(s.scratch)

@@ -67,6 +67,8 @@ type Sender struct {
 	control           control
 	lanes             [schema.PriorityCount]lane
 	lastSegmentNumber uint32
+	// wasKeyframeRejected marks the classes whose next segment follows a rejected keyframe.
+	wasKeyframeRejected [lan.ClassCount]bool
 
 	connection
 	// isReady means that frames can be sent. readyUntil is the last time at which it held.
@@ -271,6 +273,9 @@ func (s *Sender) findSegment(number uint32) (*lane, *segment) {
 
 func (s *Sender) handleReject(now time.Duration, number uint32) error {
 	l, g := s.findSegment(number)
+	if g != nil && g.getSavedCount() == 0 {
+		s.wasKeyframeRejected[g.class] = true
+	}
 	switch {
 	case number == protocol.ControlSegment:
 		// An incarnation has one control segment, so only a new incarnation can go on.

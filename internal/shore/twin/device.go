@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"twinsync.example/twinsync/internal/codec"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/twin/alarm"
 	"twinsync.example/twinsync/internal/shore/twin/history"
@@ -80,6 +81,8 @@ type lane struct {
 	summaries   []history.Summary
 	definitions []history.Definition
 	backlog     history.Backlog
+	// guardSets holds the guards of the last directives that changed them, the newest last.
+	guardSets []codec.GuardSet
 	// spareDecoder is nil unless the channel list is new and has had no segment in this lane.
 	spareDecoder spareDecoder
 	// isChanged means that the View does not have the lane's present state.

@@ -147,6 +147,7 @@ func (s *Site) sendControls(device *deviceState) {
 			directive.Controls = append(directive.Controls, control)
 		}
 	}
+	device.recordGuardSets(directive.Controls)
 	s.sendDirective(device, device.owner.incarnation, directive)
 }
 

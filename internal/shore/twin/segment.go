@@ -98,8 +98,9 @@ func (w *worker) applyMessage(device *deviceState, index int) bool {
 				fmt.Errorf("rebuild the decoder of device %q, segment %d: %w", device.name, target.number, err))
 		}
 		// A second gateway can deliver a rejected live segment again, which is no new divergence.
-		// Nor is a frame that has outlasted the high segment that it refers to.
-		if (target.span.IsBackfill || device.isLive(target)) && !errors.Is(err, codec.ErrReferenceUnavailable) {
+		// Nor is a frame that has outlasted the high segment or the guards that it refers to.
+		isOutdated := errors.Is(err, codec.ErrReferenceUnavailable) || errors.Is(err, codec.ErrGuardSetUnavailable)
+		if (target.span.IsBackfill || device.isLive(target)) && !isOutdated {
 			w.counters.Divergences++
 		}
 		w.removeSegment(device, target)
@@ -234,23 +235,24 @@ func (w *worker) decodeFrame(
 		return schema.Parameters{}, errors.Join(history.ErrFrameInvalid, err)
 	}
 	high, reference := device.findReference(target)
+	next := history.FrameInputs{Reference: reference, GuardSets: device.lanes[target.span.Priority].guardSets}
 	if target.decoder != nil && target.span.IsFull() {
 		w.closeSpan(device, target)
 		w.continueSpan(target, spanID, target.decoder)
 	}
 	if target.decoder != nil {
-		if parameters, err := w.decodeAndCount(target, frame, reference); err == nil {
+		if parameters, err := w.decodeAndCount(target, frame, next); err == nil {
 			return parameters, nil
 		}
 	}
 	// This replica's copy of the reference can be what has diverged.
 	if high != nil && target.decoder != nil {
-		reference, err = w.writer.Rebuild(&high.span, nil, nil)
+		next.Reference, err = w.writer.Rebuild(&high.span, nil, history.FrameInputs{})
 		if err != nil {
 			return schema.Parameters{}, err
 		}
 	}
-	decoder, err := w.writer.Rebuild(&target.span, frame, reference)
+	decoder, err := w.writer.Rebuild(&target.span, frame, next)
 	if err != nil {
 		return schema.Parameters{}, err
 	}
@@ -260,12 +262,12 @@ func (w *worker) decodeFrame(
 		w.localRepairs++
 	}
 	target.decoder = decoder
-	return w.decodeAndCount(target, frame, reference)
+	return w.decodeAndCount(target, frame, next)
 }
 
-func (w *worker) decodeAndCount(target *segment, frame []byte, reference *codec.Decoder) (schema.Parameters, error) {
+func (w *worker) decodeAndCount(target *segment, frame []byte, inputs history.FrameInputs) (schema.Parameters, error) {
 	target.finishCapture()
-	target.decoder.SetReference(reference)
+	inputs.Apply(target.decoder)
 	target.decoder.SetModelResolver(w.writer.ResolveModel)
 	correctionCount := target.decoder.CorrectionCount()
 	parameters, err := target.decoder.Decode(frame, &w.rows)

@@ -132,6 +132,7 @@ func (w *worker) decodeBody(frame *sharedFrame, reference *codec.Decoder, needsP
 		frame.rows = rowTables.Get().(*schema.RowTable)
 	}
 	decoder.SetReference(reference)
+	decoder.SetGuardSets(frame.device.lanes[frame.target.span.Priority].guardSets)
 	decoder.SetModelResolver(w.writer.ResolveModel)
 	correctionCount := decoder.CorrectionCount()
 	parameters, checksum, err := decoder.DecodeBody(frame.body, frame.rows)

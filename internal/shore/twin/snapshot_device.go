@@ -169,6 +169,9 @@ func (l *lane) appendState(dst []byte) []byte {
 		return appendFloats(wire.AppendFloat64(binary.AppendUvarint(dst, uint64(override.Channel)),
 			override.LeaseBound), override.Guards)
 	})
+	dst = appendList(dst, l.guardSets, func(dst []byte, set codec.GuardSet) []byte {
+		return wire.AppendBytes(dst, set)
+	})
 	dst = wire.AppendBool(dst, l.Decimated)
 	for _, origin := range l.causes {
 		dst = appendCause(dst, origin)
@@ -193,6 +196,9 @@ func (l *lane) readState(reader *wire.Reader, version uint8) {
 	})
 	causes := l.causes[:aspectDecimation]
 	if version != versionWithoutEpoch {
+		l.guardSets = readList(reader, func(reader *wire.Reader) codec.GuardSet {
+			return bytes.Clone(reader.ReadBytes())
+		})
 		l.Decimated, causes = reader.ReadBool(), l.causes[:]
 	}
 	for aspect := range causes {

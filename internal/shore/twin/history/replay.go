@@ -108,12 +108,24 @@ func (r *replayer) decodeSpan(span *Span, decoder *codec.Decoder, visit func(dec
 	return decodeFrames(wire.NewReader(span.tail))
 }
 
+// FrameInputs holds what a frame that is not stored yet can refer to.
+type FrameInputs struct {
+	Reference *codec.Decoder
+	GuardSets []codec.GuardSet
+}
+
+// Apply gives the inputs to the next frame of decoder.
+func (i FrameInputs) Apply(decoder *codec.Decoder) {
+	decoder.SetReference(i.Reference)
+	decoder.SetGuardSets(i.GuardSets)
+}
+
 // Rebuild returns a decoder that has decoded all frames of span and accepts the frame next. It
 // steps back to earlier checkpoints while that gives a different state, and replaces the span's
-// checkpoint if it was bad. next may be nil, and may refer to reference.
+// checkpoint if it was bad. next may be nil, and may refer to inputs.
 //
 // The error is ErrFrameInvalid if only next fails. Every replica then has the same result.
-func (w *Writer) Rebuild(span *Span, next []byte, reference *codec.Decoder) (*codec.Decoder, error) {
+func (w *Writer) Rebuild(span *Span, next []byte, inputs FrameInputs) (*codec.Decoder, error) {
 	if err := w.Commit(); err != nil {
 		return nil, err
 	}
@@ -128,7 +140,7 @@ func (w *Writer) Rebuild(span *Span, next []byte, reference *codec.Decoder) (*co
 				break
 			}
 			lastStart = start
-			decoder, err = replay.verifySpan(span, decoder, next, reference)
+			decoder, err = replay.verifySpan(span, decoder, next, inputs)
 		}
 		switch {
 		case err == nil && stepCount > 0:
@@ -146,7 +158,7 @@ func (w *Writer) Rebuild(span *Span, next []byte, reference *codec.Decoder) (*co
 
 // verifySpan returns decoder at the end of span, if a copy of it decodes next.
 func (r *replayer) verifySpan(
-	span *Span, decoder *codec.Decoder, next []byte, reference *codec.Decoder,
+	span *Span, decoder *codec.Decoder, next []byte, inputs FrameInputs,
 ) (*codec.Decoder, error) {
 	if err := r.decodeSpan(span, decoder, nil); err != nil {
 		return nil, err
@@ -158,7 +170,7 @@ func (r *replayer) verifySpan(
 	if err != nil {
 		return nil, fmt.Errorf("%w: state after span %v: %w", errCorrupt, span.id, err)
 	}
-	trial.SetReference(reference)
+	inputs.Apply(trial)
 	trial.SetModelResolver(r.resolveNextModel)
 	if _, err := trial.Decode(next, &r.rows); err != nil {
 		return nil, classifyDecodeError(ErrFrameInvalid, err)

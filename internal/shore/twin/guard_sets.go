@@ -1,0 +1,31 @@
+package twin
+
+import (
+	"bytes"
+	"slices"
+
+	"twinsync.example/twinsync/internal/codec"
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// maxGuardSetCount is the number of a lane's last guard sets that frames in transit can still name.
+const maxGuardSetCount = 4
+
+// recordGuardSets lets the device's frames name the guards of controls, which a directive carries.
+func (d *deviceState) recordGuardSets(controls []protocol.ChannelControl) {
+	var overrides [schema.PriorityCount][]schema.Override
+	for _, control := range controls {
+		priority := d.info.Schema.Channels[control.Channel].Priority
+		overrides[priority] = append(overrides[priority],
+			schema.Override{Channel: d.info.Schema.LaneIndexes[control.Channel], Guards: control.Guards})
+	}
+	for priority := range d.lanes {
+		set, known := codec.NewGuardSet(overrides[priority]), d.lanes[priority].guardSets
+		if len(set) == 0 {
+			continue
+		}
+		known = slices.DeleteFunc(known, func(other codec.GuardSet) bool { return bytes.Equal(other, set) })
+		d.lanes[priority].guardSets = append(slices.Delete(known, 0, max(len(known)+1-maxGuardSetCount, 0)), set)
+	}
+}
