@@ -285,3 +285,21 @@ func TestNoSampleHoldsAcrossAnUncleanRestart(t *testing.T) {
 	_, gaps = f.readHistory("a", "slow", startMs, f.nowMs)
 	expect.Equal(t, "gaps of a channel that was not due", gaps, nil)
 }
+
+func TestAllThatAChannelSkippedIsPendingIfItResumesInALaterFrame(t *testing.T) {
+	f := newFixture(t, Options{})
+	live := f.addDevice("a", schema.Channel{Name: "speed"}, schema.Channel{Name: "slow", Interval: time.Second}).
+		startSegment(schema.High, false)
+	f.save(live.encodeTimes(startMs))
+	f.nowMs += 1300
+	live.parameters.Skip = schema.SkipInterruption
+	for column := range 2 {
+		rows := schema.RowTable{Width: 2}
+		qualities, _ := rows.AppendRow(startMs + 1200 + int64(column))
+		qualities[column] = schema.Good
+		f.save(live.encodeRows(&rows))
+	}
+	_, gaps := f.readHistory("a", "slow", startMs, startMs+1201)
+	expected := history.Gap{FromMs: startMs + 1, ToMs: startMs + 1201, Reason: history.GapPending}
+	expect.Equal(t, "gaps", gaps, []history.Gap{expected})
+}

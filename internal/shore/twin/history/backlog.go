@@ -14,6 +14,10 @@ import (
 // maxRunCount limits the runs of a Backlog, and so its size to 256 bytes per channel.
 const maxRunCount = 16
 
+// unlimitedFrameMs is the frameMs of a frame that states a skip. A lane can resume in several frames, so the advance
+// of one says nothing about the length of the skip.
+const unlimitedFrameMs = math.MaxInt32
+
 // Backlog holds the times in which one lane's live frames can have skipped samples that backfill has not
 // brought yet. Such a frame is decimated or states a skip. It relies on the device backfilling every row of that
 // frame, oldest first; see journal/pending-history.md. The zero value is empty.
@@ -27,7 +31,7 @@ type Backlog struct {
 	lost []timeRange
 }
 
-// skipRun covers consecutive frames of one segment, which are decimated unless the first one states a skip.
+// skipRun covers consecutive decimated frames of one segment, or one frame that states a skip.
 type skipRun struct {
 	schema *schema.Schema
 	// segment is the identity of the segment while its next frame can extend the run, and otherwise 0.
@@ -67,7 +71,7 @@ func (b *Backlog) AddLiveFrame(frame LiveFrame) {
 	span, parameters := frame.Span, frame.Parameters
 	index := slices.IndexFunc(b.runs, func(run skipRun) bool { return run.segment == span.identity })
 	followsSkip := parameters.Skip != schema.SkipNone
-	// A skip starts another run, so that its length is not the frameMs of the frames before it.
+	// A frame that states a skip is a run of its own, so that the frames around it keep their frameMs.
 	if index >= 0 && (followsSkip || !parameters.Decimated) {
 		b.runs[index].segment, index = 0, -1
 	}
@@ -80,8 +84,8 @@ func (b *Backlog) AddLiveFrame(frame LiveFrame) {
 			backfilledMs = b.backfilledMs
 		}
 		b.runs[index].extend(frame, backfilledMs)
-		if !parameters.Decimated {
-			b.runs[index].segment = 0
+		if followsSkip {
+			b.runs[index].segment, b.runs[index].frameMs = 0, unlimitedFrameMs
 		}
 	}
 	b.compactRuns()
