@@ -1,6 +1,8 @@
 package alarm
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
 	"twinsync.example/twinsync/internal/schema"
@@ -13,6 +15,9 @@ const maxFormerSourceCount = 4
 type source struct {
 	installationID uint64
 	priority       schema.Priority
+	// isAhead selects the samples that the device has accepted, but that are ahead of cluster time, as after a
+	// restore with slow clocks. They must not move the live detector past the samples that are still to come.
+	isAhead bool
 }
 
 // formerSource is a source that a stream had until cluster time endMs, when its device was replaced or its channel
@@ -30,7 +35,21 @@ func (p *point) retireSource(old source, nowMs int64) {
 	if p.replay == nil {
 		p.replay = p.newReplay()
 	}
-	p.formerSources, p.replay = append(p.formerSources, formerSource{old, nowMs, *p.replay}), nil
+	p.addFormerSource(formerSource{old, nowMs, *p.replay})
+	p.replay = nil
+}
+
+// startAheadSource gives from, which isAhead, a replay that continues the present one, unless it has one.
+func (p *point) startAheadSource(from source) {
+	if slices.ContainsFunc(p.formerSources, func(former formerSource) bool { return former.source == from }) {
+		return
+	}
+	start := cmp.Or(p.replay, p.newReplay())
+	p.addFormerSource(formerSource{from, math.MaxInt64, replay{detector: start.detector, cursorMs: start.cursorMs}})
+}
+
+func (p *point) addFormerSource(former formerSource) {
+	p.formerSources = append(p.formerSources, former)
 	p.formerSources = p.formerSources[max(len(p.formerSources)-maxFormerSourceCount, 0):]
 }
 

@@ -71,7 +71,7 @@ func (e *Engine) replacePoints(host Host, d *Device, channels *schema.Schema, ma
 				p.forgetDelays()
 			}
 			if p.channel.Priority != channels.Channels[m.channel].Priority {
-				p.retireSource(source{d.installationID, p.channel.Priority}, nowMs)
+				p.retireSource(d.getSource(p), nowMs)
 			}
 			p.bind(channels, m)
 			continue

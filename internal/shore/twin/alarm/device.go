@@ -58,9 +58,9 @@ func (d *Device) AddHistoricFrame(frame Frame) {
 	if frame.Parameters.Decimated {
 		return
 	}
-	from := source{frame.InstallationID, frame.Priority}
+	from := source{installationID: frame.InstallationID, priority: frame.Priority}
 	for _, p := range d.points {
-		isPresentSource := frame.IsBackfill && from == source{d.installationID, p.channel.Priority}
+		isPresentSource := frame.IsBackfill && from == d.getSource(p)
 		if !isPresentSource && len(p.formerSources) == 0 {
 			continue
 		}
@@ -71,17 +71,27 @@ func (d *Device) AddHistoricFrame(frame Frame) {
 		followsLoss := frame.Parameters.Skip != schema.SkipNone
 		for row := range frame.Rows.Times {
 			sample := frame.getSample(row, column)
-			if !isValid(&sample, frame.TimeMs) || frame.isRefused(row) {
+			if sample.Quality == schema.Absent || frame.isRefused(row) {
 				continue
 			}
 			next := classifySample(p.rule.Compiled, p.channel.Kind, &sample)
 			next.followsLoss, followsLoss = followsLoss, false
-			if !p.addFormerReading(&d.recorder, from, &next) && isPresentSource {
+			origin := from
+			origin.isAhead = clock.IsFuture(next.timeMs, frame.TimeMs)
+			if origin.isAhead && isPresentSource {
+				p.startAheadSource(origin)
+			}
+			if !p.addFormerReading(&d.recorder, origin, &next) && isPresentSource {
 				p.addBackfillReading(&d.recorder, &next)
 			}
 		}
 		p.raiseUniqueAlarms(&d.recorder)
 	}
+}
+
+// getSource returns the present source of p's backfill.
+func (d *Device) getSource(p *point) source {
+	return source{installationID: d.installationID, priority: p.channel.Priority}
 }
 
 // findColumn returns the index of p's channel in frame, or -1. present is the device's present channel list.
@@ -108,7 +118,7 @@ func (d *Device) SetInstallation(installationID uint64, nowMs int64) {
 		return
 	}
 	for _, p := range d.points {
-		p.retireSource(source{d.installationID, p.channel.Priority}, nowMs)
+		p.retireSource(d.getSource(p), nowMs)
 	}
 	d.installationID = installationID
 }

@@ -227,6 +227,7 @@ func (c *coder) codePoint(p *point) {
 	codeList(c, &p.formerSources, func(former *formerSource) {
 		c.codeUvarints(&former.installationID)
 		codeEnum(c, &former.priority, schema.Low)
+		c.codeBools(&former.isAhead)
 		c.codeVarints(&former.endMs)
 		c.codeReplay(&former.replay)
 	})

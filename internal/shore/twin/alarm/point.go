@@ -1,9 +1,14 @@
 package alarm
 
 import (
+	"cmp"
+
 	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/schema"
 )
+
+// defaultHoldMs is how long a reading holds across an interruption if its channel declares no interval, as in history.
+const defaultHoldMs = 250
 
 // point is one rule on one stream, or a built-in alarm, whose channel is nil.
 type point struct {
@@ -147,7 +152,7 @@ func (p *point) addLiveReading(r *recorder, next *reading, context *liveContext,
 func (p *point) isOverdue(next *reading, previousMs int64, previousScope uint32) bool {
 	distanceMs, intervalMs := next.timeMs-previousMs, p.channel.Interval.Milliseconds()
 	isInterrupted := next.scope != previousScope || next.followsLoss
-	return distanceMs > p.staleAfterMs || isInterrupted && intervalMs > 0 && distanceMs > intervalMs+intervalMs/2
+	return distanceMs > p.staleAfterMs || isInterrupted && distanceMs > cmp.Or(intervalMs+intervalMs/2, defaultHoldMs)
 }
 
 // setLagLimits derives staleAfterMs, with the margin by which ages are overestimated.

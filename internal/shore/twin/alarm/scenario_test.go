@@ -3,6 +3,7 @@ package alarm
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -41,6 +42,7 @@ func (s *scenario) SetAlarms(string, *Device)         {}
 //	rule NAME [on=S] [off=S] [deadband=N], with the condition as input
 //	live|backfill DEVICE... at=S [skip] [decimated] [installation=N] [scope=N] [refused=ROW], with temp's
 //	    readings as input; x is a fault, and - no sample
+//	intervals S, before devices
 //	replace DEVICE installation=N
 //	wait until=S
 //	acknowledge|shelve|unshelve|suppress|unsuppress PATTERN [for=S] [through=SEQUENCE]
@@ -86,6 +88,12 @@ func (s *scenario) runCommand(data *datadriven.TestData) error {
 			s.devices = append(s.devices, DeviceInfo{Name: name, Schema: s.schema})
 			s.engine.BindDevice(s, DeviceInfo{Name: name, Schema: s.schema}, s.nowMs)
 		}
+	case "intervals":
+		channels := slices.Clone(s.schema.Channels)
+		for index := range channels {
+			channels[index].Interval = expect.Must(time.ParseDuration(names[0] + "s"))
+		}
+		s.schema = expect.Must(schema.New(channels))
 	case "replace":
 		s.engine.GetDevice(names[0]).SetInstallation(uint64(numbers["installation"]), s.nowMs)
 	case "wait":
