@@ -144,6 +144,28 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The spool of {{ $labels.site }}/{{ $labels.device }} is {{ $value | humanizePercentage }} full."
+      # Overload leaves rows pending on every device, which TwinsyncBackfillNotDraining reports once.
+      - alert: TwinsyncDeviceRowsPending
+        expr: >
+          min by (site, device) (twinsync_device_pending_rows and on (instance, site) twinsync_replica_ready == 1) > 100
+          and on (site) quantile by (site) (0.5, twinsync_device_pending_rows) <= 100
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} rows of {{ $labels.site }}/{{ $labels.device }} wait for backfill, unlike the site's."
+      # TwinsyncDeviceDisconnected, TwinsyncDeviceSourceError and the site's alerts explain any other silence.
+      - alert: TwinsyncDeviceNotHeard
+        expr: >
+          min by (site, device) (twinsync_device_last_heard_age_seconds
+            and on (instance, site) twinsync_replica_ready == 1) > 15 * 60
+          and on (site, device) twinsync_device_connected == 1
+          unless on (site, device) twinsync_device_source_error == 1
+          unless on (site) twinsync_shed_lanes > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            {{ $labels.site }}/{{ $labels.device }} is connected, but has sent nothing for {{ $value | humanizeDuration }}.
       - alert: TwinsyncDeviceRowsLost
         expr: >
           max by (site, device) (twinsync_device_lost_rows)
@@ -159,6 +181,22 @@ groups:
         labels: {severity: info}
         annotations:
           summary: "The devices of {{ $labels.site }} run {{ $value }} versions."
+      - alert: TwinsyncDeviceChannelListChanged
+        expr: >
+          count by (site, device) (count by (site, device, channel_list) (
+            last_over_time(twinsync_device_info{channel_list!=""}[1h]))) > 1
+        labels: {severity: info}
+        annotations:
+          summary: "The channel list of {{ $labels.site }}/{{ $labels.device }} has changed."
+      # Within a priority the heaviest lanes are degraded first, so this device loses precision before the others.
+      - alert: TwinsyncDeviceRateHigh
+        expr: >
+          max by (site, device) (twinsync_device_payload_bytes_per_second)
+            > on (site) group_left 5 * (quantile by (site) (0.5, twinsync_device_payload_bytes_per_second) > 0)
+        for: 1h
+        labels: {severity: info}
+        annotations:
+          summary: "{{ $labels.site }}/{{ $labels.device }} sends over five times as much as the site's median device."
       - alert: TwinsyncGatewayDown
         expr: >
           max by (site, gateway) (twinsync_gateway_reporting and on (instance, site) twinsync_replica_ready == 1) == 0

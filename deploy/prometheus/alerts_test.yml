@@ -350,3 +350,53 @@ tests:
         exp_samples:
           - {labels: '{alertname="TwinsyncDeviceVersionsDiffer"}', value: 1}
           - {labels: '{alertname="TwinsyncAPICertificateExpiring"}', value: 1}
+
+  - name: one device has a backlog, one is silent, one gets other channels and one is noisy; then all have a backlog
+    interval: 1m
+    input_series:
+      - series: 'up{job="twinsync", instance="a"}'
+        values: '1x200'
+      - series: 'twinsync_replica_ready{site="s", instance="a"}'
+        values: '1x200'
+      - series: 'twinsync_replica_ready{site="s", instance="b"}'
+        values: '1x200'
+      - series: 'twinsync_replica_ready{site="s", instance="c"}'
+        values: '1x200'
+      - series: 'twinsync_device_pending_rows{site="s", instance="a", device="d1"}'
+        values: '500x200'
+      - series: 'twinsync_device_pending_rows{site="s", instance="a", device="d2"}'
+        values: '0x99 500x100'
+      - series: 'twinsync_device_pending_rows{site="s", instance="a", device="d3"}'
+        values: '0x99 500x100'
+      - series: 'twinsync_device_connected{site="s", instance="a", device="d1"}'
+        values: '1x200'
+      - series: 'twinsync_device_connected{site="s", instance="a", device="d2"}'
+        values: '1x200'
+      - series: 'twinsync_device_last_heard_age_seconds{site="s", instance="a", device="d1"}'
+        values: '1x200'
+      - series: 'twinsync_device_last_heard_age_seconds{site="s", instance="a", device="d2"}'
+        values: '0+60x99 1x100'
+      - series: 'twinsync_device_info{site="s", instance="a", device="d3", channel_list="old"}'
+        values: '1x40 stale'
+      - series: 'twinsync_device_info{site="s", instance="a", device="d3", channel_list="new"}'
+        values: '_x41 1x160'
+      - series: 'twinsync_device_payload_bytes_per_second{site="s", instance="a", device="d1"}'
+        values: '100x200'
+      - series: 'twinsync_device_payload_bytes_per_second{site="s", instance="a", device="d2"}'
+        values: '100x200'
+      - series: 'twinsync_device_payload_bytes_per_second{site="s", instance="a", device="d4"}'
+        values: '600x99 400x100'
+    promql_expr_test:
+      - expr: count by (alertname, device) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: []
+      - expr: count by (alertname, device) (ALERTS{alertstate="firing"})
+        eval_time: 70m
+        exp_samples:
+          - {labels: '{alertname="TwinsyncDeviceRowsPending", device="d1"}', value: 1}
+          - {labels: '{alertname="TwinsyncDeviceNotHeard", device="d2"}', value: 1}
+          - {labels: '{alertname="TwinsyncDeviceChannelListChanged", device="d3"}', value: 1}
+          - {labels: '{alertname="TwinsyncDeviceRateHigh", device="d4"}', value: 1}
+      - expr: count by (alertname, device) (ALERTS{alertstate="firing"})
+        eval_time: 180m
+        exp_samples: []
