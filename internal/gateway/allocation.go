@@ -26,6 +26,10 @@ func (c *Core) requestFrames(now time.Duration) {
 	// High gets one more packet, because the others' repairs go first unless it still has one after each packet.
 	packetSize := float64(c.sender.GetPacketSize())
 	room := r.requestFrames(now, schedules, c.getQueueLimit()+packetSize-queued[schema.High], schema.High) - packetSize
+	if c.sender.IsHolding() {
+		// Rows that wait at the devices can still be widened.
+		return
+	}
 	r.requestFrames(now, schedules, room-queued[schema.Normal]-queued[schema.Low], schema.Normal, schema.Low)
 }
 
@@ -68,7 +72,7 @@ func (c *Core) reallocate(now time.Duration) {
 	}
 	c.sender.SetPolicy(send.Policy{
 		CopyCount: c.allocation.CopyCount, BatchDelay: c.allocation.BatchDelay,
-		FrameInterval: c.allocation.Schedules[schema.High].Interval,
+		FrameInterval: c.allocation.Schedules[schema.High].Interval, HighWait: input.Waits[schema.High],
 	})
 	if c.status.LeasesAllowed && !c.allocation.AllowsLeases {
 		// Shore revokes the leases on this report, which therefore must precede any widened frame.

@@ -69,7 +69,7 @@ func TestP5LanesShedInASurgeAreNotShedTwiceAndReturnSoon(t *testing.T) {
 	t.Parallel()
 	s := newTestSite(t, makeConditions(650), 1, 600)
 	// Even decimated, Low and a third of Normal do not fit. They are shed before their lag limit has passed.
-	s.sampleBits = 26
+	s.sampleBits = 29
 	s.run(10 * time.Second)
 	for range 200 {
 		_, before := s.countDegraded()
@@ -111,8 +111,8 @@ func TestFullPacketsDoNotShortenTheHighInterval(t *testing.T) {
 		for range 45 {
 			s.run(time.Second)
 			interval := s.cores[0].allocation.Schedules[schema.High].Interval
-			if interval.Truncate(testRowPeriod) != 8*testRowPeriod {
-				t.Fatalf("%v%% loss: at %v the interval is %v, expected 8 rows", lossPercent, s.now, interval)
+			if interval < 8*testRowPeriod {
+				t.Fatalf("%v%% loss: at %v the interval is %v, expected at least 8 rows", lossPercent, s.now, interval)
 			}
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"twinsync.example/twinsync/internal/base/clock"
@@ -34,6 +35,8 @@ type Gateway struct {
 	workers    sync.WaitGroup
 	// flushQueue holds each outbox with unsent messages once.
 	flushQueue chan *outbox
+	// handshakeBytes counts what handshakes have sent since the last tick.
+	handshakeBytes atomic.Int64
 
 	mutex       sync.Mutex
 	core        *Core
@@ -122,6 +125,7 @@ func (g *Gateway) runTimer() {
 			return
 		case <-ticker.C:
 			g.mutex.Lock()
+			g.core.sender.ChargeHandshakes(int(g.handshakeBytes.Swap(0)))
 			g.core.Tick(clock.Now())
 			g.mutex.Unlock()
 		}

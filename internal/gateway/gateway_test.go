@@ -221,7 +221,7 @@ func TestDialChecksTheReplicaName(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), socketTimeout)
 	defer cancel()
 	_, err := dtls.Dial(ctx, config.Endpoint{Name: "twin-2", Address: f.listener.GetAddress()},
-		f.issuer.Issue(pki.RoleGateway, "fenmark", "gateway-2"))
+		f.issuer.Issue(pki.RoleGateway, "fenmark", "gateway-2"), dtls.DialOptions{})
 	if err == nil || !strings.Contains(err.Error(), "twin-2") {
 		t.Errorf("Dial() = %v, expected an error that names twin-2", err)
 	}

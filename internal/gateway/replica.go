@@ -102,6 +102,12 @@ func (s *replicaSession) needsDial() bool {
 	return !s.gateway.isIsolated && (s.connection == nil || s.gateway.core.IsReplicaSilent(clock.Now(), s.index))
 }
 
+func (g *Gateway) isLinkUp() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.core.isLinkUp
+}
+
 func (s *replicaSession) maintain(ctx context.Context) {
 	ticker := time.NewTicker(redialCheckInterval)
 	defer ticker.Stop()
@@ -118,23 +124,25 @@ func (s *replicaSession) maintain(ctx context.Context) {
 	}
 }
 
-// dial runs one handshake, and gives it up at the first tick at which the old session works again.
+// dial runs one handshake, and gives it up at the first tick at which the old session works again, or at which
+// it becomes urgent because the link is down.
 func (s *replicaSession) dial(ctx context.Context, ticks <-chan time.Time) {
 	g := s.gateway
 	dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
+	options := dtls.DialOptions{IsBackground: g.isLinkUp(), SentBytes: &g.handshakeBytes}
 	g.workers.Go(func() {
 		for dialContext.Err() == nil {
 			select {
 			case <-dialContext.Done():
 			case <-ticks:
-				if !s.needsDial() {
+				if !s.needsDial() || options.IsBackground && !g.isLinkUp() {
 					cancel()
 				}
 			}
 		}
 	})
-	connection, err := dtls.Dial(dialContext, s.endpoint, g.credential)
+	connection, err := dtls.Dial(dialContext, s.endpoint, g.credential, options)
 	if err != nil {
 		if ctx.Err() == nil && s.needsDial() {
 			g.logger.Warn("cannot connect to a replica", "replica", s.endpoint.Name, "error", err)

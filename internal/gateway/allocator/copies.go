@@ -1,7 +1,6 @@
 package allocator
 
 import (
-	"twinsync.example/twinsync/internal/protocol/lan"
 	"twinsync.example/twinsync/internal/schema"
 )
 
@@ -12,7 +11,7 @@ const maxMissProbability = 0.001
 // stale. High's freshness outranks the others' bounds, so it may take all that they leave at max_bound.
 func (p *plan) reserveCopies() float64 {
 	missProbability := p.input.LossRate
-	if limit := p.limits[schema.High]; limit-p.input.RepairTime >= limit/intervalRange {
+	if p.repairSlacks[schema.High] >= min(p.limits[schema.High].Seconds()/intervalRange, p.maxIntervals[schema.High]) {
 		missProbability *= p.input.LossRate // The repair is in time unless it is lost too.
 	}
 	if missProbability > maxMissProbability {
@@ -21,16 +20,7 @@ func (p *plan) reserveCopies() float64 {
 	if p.now >= p.copyEndTime {
 		return 0
 	}
-	spareRate := p.input.Rate * (1 - margin)
-	for priority := range schema.Priority(schema.PriorityCount) {
-		for _, lane := range p.input.Lanes[priority] {
-			step := lan.Step{Level: lane.Report.TopLevel}
-			if priority == schema.High {
-				step.Level = 0
-			}
-			spareRate -= p.getRate(priority, lane, step)
-		}
-	}
+	spareRate := p.input.Rate*(1-margin) - p.getLeastRate(false)
 	return max(min(spareRate, p.demands[schema.High].rate), 0)
 }
 

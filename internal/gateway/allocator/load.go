@@ -15,6 +15,10 @@ const reportTimeout = 2 * lan.IdleReportInterval
 // link has room, and each loss would delay many blocks.
 const MinSharingInterval = 250 * time.Millisecond
 
+// shortIntervalRange replaces intervalRange for High where a repair needs it. The default limit then leaves three rows
+// at 10 Hz, and stays above MinSharingInterval.
+const shortIntervalRange = 6
+
 // typicalLossRate is assumed on a link that has shown less, because its next loss may still come.
 const typicalLossRate = 0.01
 
@@ -50,6 +54,8 @@ type plan struct {
 	// maxIntervals holds the longest interval that leaves time for a repair, and deadlines the age at which a
 	// lane becomes stale even without a loss.
 	maxIntervals, deadlines [schema.PriorityCount]float64
+	// repairSlacks holds what a repair leaves of the lag limit, which can be negative.
+	repairSlacks [schema.PriorityCount]float64
 	// demands holds the sum over each priority's lanes at their present steps.
 	demands [schema.PriorityCount]demand
 	// rate is what the link carries of new frames, and copyRate of High's copies, in bytes per second.
@@ -67,8 +73,10 @@ func newPlan(now time.Duration, allocator *Allocator, input *Input) *plan {
 		}
 		remaining := limit - totalDelay/time.Duration(max(len(lanes), 1))
 		p.maxIntervals[priority] = input.getMaxInterval(limit, remaining)
+		p.repairSlacks[priority] = (remaining - input.RepairTime).Seconds()
 		p.deadlines[priority] = max((remaining - input.TransitTime).Seconds(), p.maxIntervals[priority])
 	}
+	p.shortenHighInterval()
 	for priority, lanes := range input.Lanes {
 		for _, lane := range lanes {
 			current := p.getDemand(schema.Priority(priority), lane, lane.Step)
@@ -94,6 +102,34 @@ func (i *Input) getMaxInterval(limit, remaining time.Duration) float64 {
 	// cheapest.
 	longest := max((remaining-i.TransitTime).Seconds()-shortest/2, shortest)
 	return longest + (shortest-longest)*max(repairable, 0)/shortest
+}
+
+// shortenHighInterval goes below the shortest interval of getMaxInterval if that lets a repair be in time, and the link
+// carries it with High complete and the other lanes at their cheapest live step.
+func (p *plan) shortenHighInterval() {
+	slack, longer := p.repairSlacks[schema.High], p.maxIntervals[schema.High]
+	limit := p.limits[schema.High].Seconds()
+	if slack <= 0 || slack >= limit/intervalRange {
+		return
+	}
+	p.maxIntervals[schema.High] = max(slack, limit/shortIntervalRange)
+	if p.getLeastRate(true) > p.input.Rate*(1-margin) {
+		p.maxIntervals[schema.High] = longer
+	}
+}
+
+// getLeastRate returns the bytes per second of High at its nominal bounds and of the other lanes at max_bound.
+func (p *plan) getLeastRate(decimates bool) (rate float64) {
+	for priority := range schema.Priority(schema.PriorityCount) {
+		for _, lane := range p.input.Lanes[priority] {
+			var step lan.Step
+			if priority != schema.High {
+				step = lan.Step{Level: lane.Report.TopLevel, Decimated: decimates && lane.AllowsDecimation}
+			}
+			rate += p.getRate(priority, lane, step)
+		}
+	}
+	return rate
 }
 
 // getLevelCost returns the lane's report for level, with the rows that it has written since.

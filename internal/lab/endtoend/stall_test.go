@@ -26,7 +26,8 @@ func TestStalledLinkFailsReadinessAndShowsInStatus(t *testing.T) {
 	s.stopNode(gatewayNode, syscall.SIGTERM)
 	var settings config.Gateway
 	expect.NoError(t, config.Load(s.getPath(gatewayNode, "config.yaml"), &settings))
-	connection := expect.Must(dtls.Dial(t.Context(), settings.Replicas[0], expect.Must(pki.Load(settings.Credential))))
+	connection := expect.Must(dtls.Dial(t.Context(), settings.Replicas[0], expect.Must(pki.Load(settings.Credential)),
+		dtls.DialOptions{}))
 	defer connection.Close()
 	readinessURL := s.plan.Twins[0].GetNode().GetAPIURL() + "/readyz"
 	header := link.PacketHeader{IsLong: true}

@@ -54,7 +54,9 @@ func (e *Estimator) refineRate() {
 	total := measureSpan(points, e.loss)
 	noise := math.Sqrt2*e.history.noise + timeResolution
 	if total.arrivalTime > 3*noise {
-		lowest := total.crossedBytes / (total.arrivalTime + noise) / e.share
+		// crossedBytes also counts packets whose loss their path has yet to report.
+		provenBytes := min(total.crossedBytes, float64(total.counts.receivedBytes)/(1-min(e.loss.rate, maxRandomLoss)))
+		lowest := provenBytes / (total.arrivalTime + noise) / e.share
 		highest := total.sentBytes / (total.arrivalTime - noise) / e.share
 		e.rate = max(min(max(e.rate, lowest), highest, e.previousRate), minRate)
 	}

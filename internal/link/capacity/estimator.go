@@ -76,6 +76,8 @@ type Estimator struct {
 	state State
 	// Nothing is sent before resumeTime. Packets sent before validTime are ignored, except by Draining.
 	resumeTime, validTime time.Duration
+	// holdEnd is the end of IsHolding outside Draining.
+	holdEnd time.Duration
 	// finding started Verifying or Draining at stateTime. previousRate is the rate before that.
 	finding      finding
 	stateTime    time.Duration
@@ -103,8 +105,16 @@ func NewEstimator(ceiling float64) *Estimator {
 // GetState returns the state.
 func (e *Estimator) GetState() State { return e.state }
 
-// GetLoss returns the random loss.
-func (e *Estimator) GetLoss() Loss { return e.loss }
+// GetLossRate returns the share of packets that the link loses at random.
+func (e *Estimator) GetLossRate() float64 { return e.loss.rate }
+
+// GetBurstTime returns the mean time from the first to the last loss of a run. A burst may last for a time, or for
+// a number of packets, which take longer after a fade.
+func (e *Estimator) GetBurstTime() time.Duration {
+	// The extra term is one loss in the average, which keeps a link without loss from dividing by 0.
+	furtherCount := e.loss.rate/(e.loss.runRate+1.0/maxLossMemory) - 1
+	return max(e.loss.burstTime, e.GetSendingTime(int(furtherCount*float64(e.packetSize))))
+}
 
 // GetJitter returns the standard deviation of the one-way delay.
 func (e *Estimator) GetJitter() time.Duration { return convertSeconds(e.history.noise) }
@@ -179,7 +189,7 @@ func (e *Estimator) Suspend(now time.Duration) {
 
 // Poll starts a probe if one is due.
 func (e *Estimator) Poll(now time.Duration) {
-	if e.state == Steady && e.IsFaded() && now >= e.probe.start {
+	if e.state == Steady && e.IsFaded() && now >= max(e.probe.start, e.resumeTime, e.holdEnd) {
 		e.becomeProbing(now)
 	}
 }
@@ -219,6 +229,7 @@ func (e *Estimator) AddSample(now time.Duration, sample Sample, sentTotal int64)
 		e.state == Probing && sample.SendTime < e.probe.start) {
 		e.history.updateNoise()
 	}
+	e.updateHold(now)
 	hasLossRisen := !e.isProbePacket(sample.SendTime) && e.lossWatch.addPoint(e.history.getLast())
 	found := findSaturation(&e.history, e.minDelay.GetValue().Seconds())
 	// A probe saturates the link on purpose.

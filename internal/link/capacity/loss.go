@@ -35,16 +35,16 @@ const (
 
 // Loss describes the random loss of the link: what it drops while it is not saturated.
 type Loss struct {
-	// Rate is the share of packets that are lost.
-	Rate float64
-	// BurstTime is the mean time from the first to the last loss of a run.
-	BurstTime time.Duration
+	// rate is the share of packets that are lost.
+	rate float64
+	// burstTime is the mean time from the first to the last loss of a run.
+	burstTime time.Duration
 	// runRate is the number of runs per packet, and weight the number of packets that both rates average.
 	runRate, weight float64
 }
 
 // newLoss assumes the 1% of the link's specification, with the weight of one loss.
-func newLoss() Loss { return Loss{Rate: 0.01, runRate: 0.01, weight: 100} }
+func newLoss() Loss { return Loss{rate: 0.01, runRate: 0.01, weight: 100} }
 
 func (l *Loss) addPacket(packet Packet) {
 	var lostCount, runCount float64
@@ -52,25 +52,25 @@ func (l *Loss) addPacket(packet Packet) {
 		lostCount = 1
 		if packet.RunTime == 0 {
 			runCount = 1
-			l.BurstTime -= l.BurstTime / lossMemoryRuns
+			l.burstTime -= l.burstTime / lossMemoryRuns
 		}
-		l.BurstTime += packet.RunTime / lossMemoryRuns
+		l.burstTime += packet.RunTime / lossMemoryRuns
 	}
 	l.weight = min(l.weight+1, lossMemoryRuns/l.runRate, maxLossMemory)
-	l.Rate += (lostCount - l.Rate) / l.weight
+	l.rate += (lostCount - l.rate) / l.weight
 	l.runRate += (runCount - l.runRate) / l.weight
 }
 
 // replace forgets the past after a step of the random loss, which counts shows.
 func (l *Loss) replace(counts packetCounts) {
 	l.weight = float64(counts.packetCount)
-	l.Rate, l.runRate = float64(counts.lostCount)/l.weight, float64(counts.runCount)/l.weight
+	l.rate, l.runRate = float64(counts.lostCount)/l.weight, float64(counts.runCount)/l.weight
 }
 
 // getCrossedShare returns the share of counts that passed the bottleneck, if its queue dropped all that
 // the random loss does not explain.
 func (l *Loss) getCrossedShare(counts packetCounts) float64 {
-	return min(counts.getReceivedShare()/(1-min(l.Rate, maxRandomLoss)), 1)
+	return min(counts.getReceivedShare()/(1-min(l.rate, maxRandomLoss)), 1)
 }
 
 // isExceeded reports whether counts has minRuns more runs than three times those that l predicts.

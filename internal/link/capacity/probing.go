@@ -108,6 +108,7 @@ func (e *Estimator) finishProbe(now time.Duration) {
 	excessShare := max(1-e.getLinkCapacity()/finished.rate, 1-1/minProbeGain)
 	result, isValid := evaluateProbe(points, e.history.noise, excessShare)
 	if !isValid {
+		e.drainStandingQueue(now)
 		e.probe = probe{start: now, gain: finished.gain}
 		return
 	}
@@ -118,12 +119,13 @@ func (e *Estimator) finishProbe(now time.Duration) {
 		e.probe = probe{start: now, gain: finished.gain, isRepetition: true}
 	case !hasCarried:
 		e.mergeRate(result.rate, result.rateError)
+		e.drainStandingQueue(now)
 		// The probe's own pause has drained the queue of the least gain.
 		duration := (finished.end - finished.start).Seconds()
 		excess := duration*(finished.rate/e.rate-1) - (e.resumeTime - finished.end).Seconds()
 		if excess > minQueueDelay {
 			queueDelay := points[len(points)-1].delay - e.minDelay.GetValue().Seconds()
-			e.resumeTime = now + convertSeconds(min(excess, queueDelay))
+			e.resumeTime = max(e.resumeTime, now+convertSeconds(min(excess, queueDelay)))
 		}
 	case finished.rate == e.ceiling:
 		e.rate = math.Inf(1)
@@ -131,6 +133,18 @@ func (e *Estimator) finishProbe(now time.Duration) {
 		e.rate, e.rateError = max(e.rate, min(result.rate, finished.rate)), max(result.rateError, minMargin)
 		// The excess over the capacity triples with each success.
 		e.probe = probe{start: now, gain: min(3*finished.gain-2, maxProbeGain)}
+	}
+}
+
+// drainStandingQueue pauses for the queue that preceded the probe, which an estimate just above the link's rate
+// leaves. A longer route looks the same until minDelay has followed it, so the pause is limited.
+func (e *Estimator) drainStandingQueue(now time.Duration) {
+	delay := math.Inf(1)
+	for _, item := range e.history.points[max(len(e.history.points)-3*partCount, 0):] {
+		delay = min(delay, item.delay)
+	}
+	if delay -= e.minDelay.GetValue().Seconds() + 2*e.history.noise; delay > minQueueDelay/2 {
+		e.resumeTime = now + min(convertSeconds(delay), link.AckInterval)
 	}
 }
 

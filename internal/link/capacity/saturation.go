@@ -212,7 +212,7 @@ func newFinding(verdict verdict, w window) finding {
 		f.rate = measured.crossedBytes / measured.arrivalTime
 		// The count of received packets is off by about one, and by the random losses.
 		receivedCount := float64(max(measured.counts.packetCount-measured.counts.lostCount, 1))
-		f.rateError = math.Hypot(f.rateError, math.Sqrt(0.25+w.first.loss.Rate*receivedCount)/receivedCount)
+		f.rateError = math.Hypot(f.rateError, math.Sqrt(0.25+w.first.loss.rate*receivedCount)/receivedCount)
 	}
 	return f
 }

@@ -113,7 +113,7 @@ func (s *scenario) run(duration time.Duration) string {
 		}
 	}
 	fmt.Fprintf(&output, "end: %.0f kbps, %.0f%% loss\n", s.estimator.GetCapacity()/bytesPerKilobit,
-		100*s.estimator.GetLoss().Rate)
+		100*s.estimator.GetLossRate())
 	return output.String()
 }
 

@@ -6,7 +6,7 @@ import (
 	"twinsync.example/twinsync/internal/link"
 )
 
-// maxVerifyTime ends a test that has too few packets, since there are no probes meanwhile.
+// maxVerifyTime ends a test with the packets that it has, since there are no probes meanwhile.
 const maxVerifyTime = 10 * time.Second
 
 func (e *Estimator) becomeVerifying(now time.Duration) {
@@ -40,14 +40,21 @@ func (e *Estimator) updateVerifying(now, sendTime time.Duration) {
 	before, after := e.finding.window.total.counts, e.verifiedCounts
 	// The test takes twice the packets that showed the rise, because they were picked for their losses.
 	randomRuns := e.finding.window.first.loss.runRate * float64(before.packetCount)
+	allowedRuns := 2 * (randomRuns + (float64(before.runCount)-randomRuns)/4)
+	isComplete := after.packetCount >= 2*before.packetCount
+	if !isComplete && now-e.stateTime >= maxVerifyTime {
+		// Without a verdict the overflow would resume, and be learned as random loss.
+		allowedRuns *= float64(after.packetCount) / float64(2*before.packetCount)
+		isComplete = true
+	}
 	switch {
-	case float64(after.runCount) > 2*(randomRuns+(float64(before.runCount)-randomRuns)/4):
+	case float64(after.runCount) > allowedRuns:
 		before.add(after)
 		e.loss.replace(before)
-	case after.packetCount >= 2*before.packetCount:
+	case isComplete:
 		e.rate, e.rateError = max(min(e.finding.rate/e.share, e.rate), minRate), e.finding.rateError
 		e.loss = e.finding.window.first.loss
-	case now-e.stateTime < maxVerifyTime:
+	default:
 		return
 	}
 	e.lossWatch = lossWatch{}

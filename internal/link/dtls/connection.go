@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pion/dtls/v4"
@@ -24,6 +25,9 @@ import (
 const (
 	// flightInterval retransmits a handshake flight after more than the link's round trip.
 	flightInterval = 800 * time.Millisecond
+	// backgroundFlightInterval replaces it in a DialOptions.IsBackground handshake. At flightInterval, two gateways
+	// that dial a dead replica take 6 kbps.
+	backgroundFlightInterval = 3 * flightInterval
 	// ipUDPHeaderSize is that of IPv4. An IPv6 path carries 1,280 bytes, far above link.BaseMTU.
 	ipUDPHeaderSize = 28
 	// replayWindow, in records, exceeds any reordering at the link's packet rate.
@@ -69,9 +73,32 @@ type Connection struct {
 	recordCount uint64
 }
 
+// DialOptions fit a handshake into a link that carries other traffic.
+type DialOptions struct {
+	// IsBackground repeats an unanswered flight less often.
+	IsBackground bool
+	// SentBytes, unless it is nil, counts the handshake's datagrams, from the IP header inward.
+	SentBytes *atomic.Int64
+}
+
+// countingSocket adds what it writes to sentBytes, until that is set to nil.
+type countingSocket struct {
+	net.PacketConn
+	sentBytes atomic.Pointer[atomic.Int64]
+}
+
+func (s *countingSocket) WriteTo(datagram []byte, address net.Addr) (int, error) {
+	if sentBytes := s.sentBytes.Load(); sentBytes != nil {
+		sentBytes.Add(int64(len(datagram) + ipUDPHeaderSize))
+	}
+	return s.PacketConn.WriteTo(datagram, address)
+}
+
 // Dial completes a handshake with a replica. Each call uses a new source port, because a listener
 // routes by address and may still hold an earlier session.
-func Dial(ctx context.Context, replica config.Endpoint, credential *pki.Credential) (*Connection, error) {
+func Dial(
+	ctx context.Context, replica config.Endpoint, credential *pki.Credential, dialOptions DialOptions,
+) (*Connection, error) {
 	address, err := net.ResolveUDPAddr("udp", replica.Address)
 	if err != nil {
 		return nil, fmt.Errorf("resolve replica %q: %w", replica.Name, err)
@@ -81,11 +108,17 @@ func Dial(ctx context.Context, replica config.Endpoint, credential *pki.Credenti
 	for _, option := range listOptions(credential, pki.Name{Role: pki.RoleTwin, Node: replica.Name}) {
 		options = append(options, option)
 	}
+	if dialOptions.IsBackground {
+		options = append(options, dtls.WithFlightInterval(backgroundFlightInterval))
+	}
 	socket, err := (&net.ListenConfig{Control: forbidFragmentation}).ListenPacket(ctx, "udp", ":0")
 	if err != nil {
 		return nil, fmt.Errorf("dial replica %q: %w", replica.Name, err)
 	}
-	session, err := dtls.Client(socket, address, options...)
+	counting := &countingSocket{PacketConn: socket}
+	counting.sentBytes.Store(dialOptions.SentBytes)
+	defer counting.sentBytes.Store(nil)
+	session, err := dtls.Client(counting, address, options...)
 	if err != nil {
 		_ = socket.Close()
 		return nil, fmt.Errorf("dial replica %q: %w", replica.Name, err)

@@ -68,8 +68,13 @@ func TestSessionWorksAtTheBaseMTUAndSurvivesANATRebinding(t *testing.T) {
 	endpoint, proposals := startListener(t, issuer.Issue(pki.RoleTwin, "", "twin-1"))
 	relay := startNAT(t, endpoint.Address)
 	endpoint.Address = relay.front.LocalAddr().String()
-	connection := expect.Must(Dial(t.Context(), endpoint, issuer.Issue(pki.RoleGateway, "fenmark", "gateway-1")))
+	var sentBytes atomic.Int64
+	connection := expect.Must(Dial(t.Context(), endpoint, issuer.Issue(pki.RoleGateway, "fenmark", "gateway-1"),
+		DialOptions{SentBytes: &sentBytes}))
 	defer connection.Close()
+	if size := sentBytes.Load(); size < link.BaseMTU {
+		t.Errorf("SentBytes = %d, expected more than one datagram of the handshake", size)
+	}
 	var ackCount atomic.Int64
 	go connection.Serve(slog.New(slog.DiscardHandler), func([]byte) error {
 		ackCount.Add(1)
@@ -99,7 +104,7 @@ func TestListenerNamesAStalledGateway(t *testing.T) {
 	defer func() { _ = listener.Close() }()
 	credential := issuer.Issue(pki.RoleGateway, "fenmark", "gateway-1")
 	connection := expect.Must(Dial(t.Context(), config.Endpoint{Name: "twin-1", Address: listener.GetAddress()},
-		credential))
+		credential, DialOptions{}))
 	defer connection.Close()
 	header := link.PacketHeader{IsLong: true}
 	for _, expected := range [][]pki.Name{{credential.Name}, nil} {

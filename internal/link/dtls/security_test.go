@@ -150,7 +150,8 @@ func TestReplayedAndForgedDatagramsChangeNothing(t *testing.T) {
 		}
 		return [][]byte{datagram}
 	})
-	connection, err := Dial(t.Context(), endpoint, issuer.Issue(pki.RoleGateway, "fenmark", "gateway-1"))
+	connection, err := Dial(t.Context(), endpoint, issuer.Issue(pki.RoleGateway, "fenmark", "gateway-1"),
+		DialOptions{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -173,7 +174,8 @@ func TestSendingKeyIsUpdatedWithoutLosingADatagram(t *testing.T) {
 		epochBits.Store(uint32(datagram[0] & epochMask))
 		return [][]byte{datagram}
 	})
-	connection := expect.Must(Dial(t.Context(), endpoint, issuer.Issue(pki.RoleGateway, "fenmark", "gateway-1")))
+	connection := expect.Must(Dial(t.Context(), endpoint, issuer.Issue(pki.RoleGateway, "fenmark", "gateway-1"),
+		DialOptions{}))
 	defer connection.Close()
 	connection.recordCount = recordsPerKey - 1
 	go connection.Serve(slog.New(slog.DiscardHandler), func([]byte) error { return nil })
@@ -193,13 +195,13 @@ func TestOnlyUnrevokedGatewaysWriteAndOnlyToTheirSite(t *testing.T) {
 	endpoint, proposals := startListener(t, twin)
 	for _, credential := range []*pki.Credential{revoked, foreign, issuer.Issue(pki.RoleDevice, "fenmark", "wtg1")} {
 		// In DTLS 1.3 a client can finish its handshake before the server has judged its certificate.
-		if connection, err := Dial(t.Context(), endpoint, credential); err == nil {
+		if connection, err := Dial(t.Context(), endpoint, credential, DialOptions{}); err == nil {
 			connection.Send(newPacket(t, "refused payload"))
 			connection.Serve(slog.Default(), func([]byte) error { return nil })
 		}
 	}
 	accepted := issuer.Issue(pki.RoleGateway, "other", "gateway-1")
-	connection, err := Dial(t.Context(), endpoint, accepted)
+	connection, err := Dial(t.Context(), endpoint, accepted, DialOptions{})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -29,8 +29,11 @@ func (s *Sender) GetCapacity() float64 { return s.estimator.GetCapacity() }
 // IsFaded reports whether the estimated capacity is below the configured rate.
 func (s *Sender) IsFaded() bool { return s.estimator.IsFaded() }
 
+// IsHolding reports whether only Control and High are sent at present, because the link's queue may be growing.
+func (s *Sender) IsHolding() bool { return s.isHolding }
+
 // GetLossRate returns the share of packets that the link loses when it is not saturated.
-func (s *Sender) GetLossRate() float64 { return s.estimator.GetLoss().Rate }
+func (s *Sender) GetLossRate() float64 { return s.estimator.GetLossRate() }
 
 // maxPacketTime limits a new packet on a slow link. A repair takes the time of three packets, which shortens
 // High's frame interval. Below 220 kbps the extra frames would cost more than the extra headers do.
@@ -60,26 +63,29 @@ func (s *Sender) GetTransitTime() time.Duration {
 }
 
 // getRepairRoundTime returns the time from a lost transmission to the next: the rest of the burst, the
-// way of the next packet, and the acknowledgement that shows the gap.
+// way of the next packet, and the acknowledgement that shows the gap. That is usually sent at once, so half of
+// an interval covers it and the wait for the pacer.
 func (s *Sender) getRepairRoundTime() time.Duration {
-	return s.estimator.GetLoss().BurstTime + 2*s.getOneWayTime() + link.AckInterval
+	return s.estimator.GetBurstTime() + 2*s.getOneWayTime() + link.AckInterval/2
 }
 
-// GetRepairTime returns the time from the sending of a High block that is lost until it is committed. If
-// two transmissions are too few for the measured loss, that includes the further copies of the second.
+// GetRepairTime returns the time from the sending of a High block that is lost until its repair is committed,
+// with the copies that must be timely.
 func (s *Sender) GetRepairTime() time.Duration {
 	repairTime := s.getRepairRoundTime() + s.GetTransitTime()
-	if copyCount := s.divideAttempts(1) - 1; copyCount > 1 {
-		repairTime += time.Duration(copyCount-1) * s.getCopySpacing(copyCount)
+	if copyCount := s.getTimelyCopyCount(); copyCount > 0 {
+		repairTime += time.Duration(copyCount) * s.getCopySpacing(copyCount)
 	}
 	return repairTime
 }
 
 // GetPayloadRate returns the part of GetCapacity that is left for chunks in full packets, after headers,
-// empty packets, reports and the retransmissions that the measured loss needs.
+// empty packets, reports and the repairs that the measured loss needs. A lost acknowledgement causes a repair too, so
+// every loss is charged as one of High, with the timely copies.
 func (s *Sender) GetPayloadRate() float64 {
 	const controlRate = 200
 	size := float64(s.GetPacketSize())
 	efficiency := (size - 3 - 2*blockOverhead) / (size + link.PacketOverhead)
-	return max(s.GetCapacity()*efficiency*(1-s.GetLossRate())-controlRate, 0)
+	repairShare := s.GetLossRate() * float64(1+s.getTimelyCopyCount())
+	return max(s.GetCapacity()*efficiency/(1+repairShare)-controlRate, 0)
 }

@@ -117,9 +117,17 @@ func (p *path) reportFate(now time.Duration, packet *sentPacket, fate packetFate
 		p.mtu.recordProbe(now, size, fate)
 	case fate == fateReceived:
 		p.mtu.recordArrival(packet.sendTime, size)
-	case fate == fateLost:
+	case fate == fateLost && !p.isQueued():
 		p.mtu.recordLoss(packet.sendTime, size)
 	}
+}
+
+// isQueued reports whether the last round trip met a queue. A full queue drops large packets and admits small ones,
+// as a black hole does.
+func (p *path) isQueued() bool {
+	const minQueueDelay = 60 * time.Millisecond
+	return p.roundTrip >= p.baseRoundTrip.GetValue()+p.estimator.GetSendingTime(link.MaxMTU)+
+		3*p.roundTripDeviation+minQueueDelay
 }
 
 func (p *path) getHeader(id link.Identity) link.PacketHeader {

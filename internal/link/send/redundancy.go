@@ -15,14 +15,17 @@ const (
 	// maxMissProbability is the chance that a High block may miss its deadline by random loss. It is under
 	// a third of the 0.1% of the time for which High may be stale.
 	maxMissProbability = 3e-4
+	// maxSingleRepairLoss is the loss up to which a repair's copies may be late, because a block and its repair are
+	// then both lost for under half of that 0.1%.
+	maxSingleRepairLoss = 0.022
 	// minAttemptCount covers the failure of a replica on a link that loses nothing.
 	minAttemptCount = 2
 	// maxAttemptCount limits the transmissions of a block in one round, which suffices up to 13% loss.
 	maxAttemptCount = 4
 	// minCopySpacing lets the original commit first, so that its copy is not logged.
 	minCopySpacing = 50 * time.Millisecond
-	// maxCopyPrecedence is the wait of new High messages from which they precede copies. After an overflow
-	// the copies of many repairs would otherwise starve them.
+	// maxCopyPrecedence is the wait of new High messages from which they precede copies and the repairs of other
+	// classes. After an overflow those would otherwise starve them.
 	maxCopyPrecedence = 150 * time.Millisecond
 )
 
@@ -40,6 +43,14 @@ func (s *Sender) divideAttempts(roundCount int) int {
 	return int(min(math.Ceil(attemptCount/float64(roundCount)), maxAttemptCount))
 }
 
+// getTimelyCopyCount returns the copies of a High block's repair that must arrive by the deadline too.
+func (s *Sender) getTimelyCopyCount() int {
+	if s.GetLossRate() <= maxSingleRepairLoss {
+		return 0
+	}
+	return s.divideAttempts(1) - 1
+}
+
 // planCopies sets the copies of a High block's transmission at now.
 func (s *Sender) planCopies(now time.Duration, sent *sentBlock, isRepair bool) {
 	sent.copyLimit = s.getCopyCount(sent.deadline - now)
@@ -53,13 +64,19 @@ func (s *Sender) planCopies(now time.Duration, sent *sentBlock, isRepair bool) {
 
 // getHighDeadline returns when a High message that was written at queueTime must be saved.
 func (s *Sender) getHighDeadline(queueTime time.Duration) time.Duration {
-	return queueTime + s.options.LagLimits[schema.High] - s.policy.FrameInterval
+	return queueTime + s.options.LagLimits[schema.High] - max(s.policy.FrameInterval, s.policy.HighWait)
+}
+
+// isHighLate reports whether new High data has waited for maxCopyPrecedence, here or at the caller.
+func (s *Sender) isHighLate(now time.Duration) bool {
+	return s.canSend(link.High) &&
+		max(s.GetWait(now, link.High), s.policy.HighWait-s.policy.FrameInterval) >= maxCopyPrecedence
 }
 
 // getCopySpacing returns the time between a transmission and each of its copyCount copies. It exceeds most
 // bursts of loss, as long as the last copy leaves within half a round trip.
 func (s *Sender) getCopySpacing(copyCount int) time.Duration {
-	spacing := min(3*s.estimator.GetLoss().BurstTime, s.baseRoundTrip.GetValue()/time.Duration(2*copyCount))
+	spacing := min(3*s.estimator.GetBurstTime(), s.baseRoundTrip.GetValue()/time.Duration(2*copyCount))
 	return max(spacing, minCopySpacing)
 }
 
@@ -91,7 +108,7 @@ func (s *Sender) chooseCopyPath(now time.Duration, index int) *path {
 func (s *Sender) buildCopies(now time.Duration, isLinkIdle bool) *packetBuilder {
 	blocks := s.session.queues[link.High].blocks
 	first := slices.IndexFunc(blocks, func(sent *sentBlock) bool { return s.needsCopy(now, sent, isLinkIdle) })
-	if first < 0 || s.GetWait(now, link.High) >= maxCopyPrecedence {
+	if first < 0 || s.isHolding || s.isHighLate(now) {
 		return nil
 	}
 	index := blocks[first].copyCount

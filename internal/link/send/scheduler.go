@@ -13,6 +13,8 @@ const (
 	idleProbeInterval    = time.Second
 	primaryProbeInterval = 250 * time.Millisecond
 	outageProbeInterval  = 100 * time.Millisecond
+	// maxProbeShare limits them on a slow link. They bypass the pacer, and so do their acknowledgements.
+	maxProbeShare = 0.1
 	// bulkBatchDelay is how long a message outside Control and High may wait for a packet to fill.
 	bulkBatchDelay = 50 * time.Millisecond
 )
@@ -50,6 +52,7 @@ func (s *Sender) Poll(now time.Duration, transmit Transmit) {
 	}
 	s.choosePrimary(now)
 	s.estimator.SetPacketSize(s.GetPacketSize() + link.PacketOverhead)
+	s.isHolding = s.estimator.IsHolding(now)
 	s.pacer.Refill(now, s.estimator.GetPacingRate(now))
 	s.backfill.update(now, s.GetCapacity(), s.IsUp(now) && s.session.queues[link.Backfill].canFormBlock())
 	if s.isStandby || !s.IsUp(now) {
@@ -106,13 +109,16 @@ func (s *Sender) choosePrimary(now time.Duration) {
 }
 
 func (s *Sender) getProbeInterval(now time.Duration, item *path) time.Duration {
+	seconds := float64(len(s.paths)*emptyPacketSize) / (maxProbeShare * s.GetCapacity())
+	// Two probes within outageTimeout keep the link up through the loss of one.
+	shortest := min(time.Duration(seconds*float64(time.Second)), idleProbeInterval/2)
 	switch {
 	case s.deviceCount == 0:
 		return idleProbeInterval
 	case !s.IsUp(now) || !s.primary.isHealthy(now) || now < s.silenceEnd:
-		return outageProbeInterval
+		return max(outageProbeInterval, shortest)
 	case item == s.primary:
-		return primaryProbeInterval
+		return max(primaryProbeInterval, shortest)
 	}
 	return idleProbeInterval
 }
@@ -139,8 +145,14 @@ func (s *Sender) sendPacket(now time.Duration, packet *packetBuilder, transmit T
 // the other live classes, unreserved copies, backfill, and then the padding of a capacity probe. Copies
 // precede High because on a slow link High is always due.
 func (s *Sender) buildPacket(now time.Duration) *packetBuilder {
-	packet := s.startPacket(s.primary)
-	s.addRetransmissions(now, packet)
+	if detour := s.buildDetour(now); detour != nil {
+		return detour
+	}
+	packet, lastClass := s.startPacket(s.primary), link.Backfill
+	if s.isHolding || s.isHighLate(now) {
+		lastClass = link.High
+	}
+	s.addRetransmissions(now, packet, lastClass)
 	isProbing := s.estimator.NeedsPadding(now)
 	if len(packet.blocks) == 0 {
 		if copies := s.buildCopies(now, !s.isDue(now, link.Low)); copies != nil {
@@ -165,8 +177,25 @@ func (s *Sender) buildPacket(now time.Duration) *packetBuilder {
 	return packet
 }
 
+// buildDetour returns urgent retransmissions for another replica if the primary's acknowledgement is overdue, or
+// nil. The primary may be dead, and to wait until it counts as silent would cost them a further round.
+func (s *Sender) buildDetour(now time.Duration) *packetBuilder {
+	if now-s.primary.progressTime <= urgentMargin {
+		return nil
+	}
+	packet := s.startPacket(s.chooseCopyPath(now, 0))
+	if packet.path != s.primary && packet.path.replica.Ready {
+		s.addRetransmissions(now, packet, link.High)
+	}
+	if len(packet.blocks) == 0 {
+		return nil
+	}
+	return packet
+}
+
 func (s *Sender) canSend(class link.Class) bool {
-	return s.session.queues[class].canFormBlock() && (class != link.Backfill || s.backfill.CanSend())
+	return s.session.queues[class].canFormBlock() && (class <= link.High || !s.isHolding) &&
+		(class != link.Backfill || s.backfill.CanSend())
 }
 
 // isDue reports whether the classes up to last fill a packet or have waited long enough.
@@ -217,11 +246,11 @@ func (s *Sender) addNewBlock(now time.Duration, packet *packetBuilder, class lin
 	}
 }
 
-// addRetransmissions starts a packet with lost blocks, since a block cannot be split to fit behind
+// addRetransmissions starts a packet with lost blocks up to lastClass, since a block cannot be split to fit behind
 // new data. It stops at a class that a more important one's backlog would keep waiting.
-func (s *Sender) addRetransmissions(now time.Duration, packet *packetBuilder) {
+func (s *Sender) addRetransmissions(now time.Duration, packet *packetBuilder, lastClass link.Class) {
 	backlog := 0
-	for _, queue := range s.session.queues {
+	for _, queue := range s.session.queues[:lastClass+1] {
 		// High ranks with Control, and Low with Normal.
 		if backlog >= s.GetPacketSize()-blockOverhead &&
 			(queue.class == link.Normal || queue.class == link.Backfill) {

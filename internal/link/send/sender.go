@@ -17,9 +17,10 @@ const (
 	// utilization leaves part of the configured rate to the standby gateway and to handshakes.
 	utilization     = 0.99
 	bytesPerKilobit = 1000 / 8
+	emptyPacketSize = link.PacketOverhead + 3
 	// standbyRate, in bytes per second, is what a standby sends: an empty packet to each replica, and a
 	// status. Below 180 kbps it exceeds what utilization leaves.
-	standbyRate = 4 * (link.PacketOverhead + 3)
+	standbyRate = 4 * emptyPacketSize
 	// outageTimeout is how long no ready replica may acknowledge a new packet before the link is
 	// down. It exceeds an election, and the detection of a dead replica plus a round trip.
 	outageTimeout = 1500 * time.Millisecond
@@ -49,6 +50,9 @@ type Policy struct {
 	BatchDelay time.Duration
 	// FrameInterval is the time between the High messages of a flow, which its lag limit must cover too.
 	FrameInterval time.Duration
+	// HighWait is the age of the oldest High data that the caller has not written yet. It exceeds FrameInterval
+	// while the link is behind.
+	HighWait time.Duration
 }
 
 // Sender is a gateway's end of the link.
@@ -74,6 +78,8 @@ type Sender struct {
 	deviceCount, otherDeviceCount, otherCapacityKbps uint64
 	// isStandby suspends the estimator, because this gateway sends too little to measure the link.
 	isStandby bool
+	// isHolding is the estimator's IsHolding at the last Poll.
+	isHolding bool
 
 	clusterClock clusterClock
 
@@ -121,6 +127,10 @@ func (s *Sender) SetPathConnected(index int, isConnected bool) {
 	s.paths[index].reset(isConnected)
 	s.stopDownloads(s.paths[index])
 }
+
+// ChargeHandshakes takes size bytes, which handshakes have sent, from the pacer. On a full link their queue would
+// otherwise look like a fade. The other gateway dials the same replicas, so they count twice.
+func (s *Sender) ChargeHandshakes(size int) { s.pacer.Charge(2 * size) }
 
 // SetPolicy replaces the policy.
 func (s *Sender) SetPolicy(policy Policy) { s.policy = policy }

@@ -1,9 +1,7 @@
 package send
 
 const (
-	// minShare is the part of the link that a gateway without devices may use.
-	minShare = 0.01
-	// sessionRate is the bytes per second that a gateway with devices needs however few they are, for
+	// sessionRate is the bytes per second that a gateway needs however few its devices are, for
 	// keepalives to three replicas, reports and the headers of packets that are far from full.
 	sessionRate = 1000
 	// maxStandbyShare is the share below which a gateway adopts the others' capacity estimate.
@@ -18,18 +16,22 @@ func (s *Sender) SetDeviceCount(count int) {
 		// Shore counts a device at its former gateway until its control flow is bound at this one.
 		otherCount -= min(uint64(max(count-s.session.countBoundDevices(), 0)), otherCount)
 	}
-	share := float64(count) / float64(max(s.deviceCount+otherCount, 1))
-	isMinority := share < maxStandbyShare
-	if count > 0 && otherCount > 0 {
-		// Both gateways reserve the same part, so their shares still add up to the link.
-		reserved := min(sessionRate/s.estimator.GetLinkRate(), 0.25)
-		share = reserved + (1-2*reserved)*share
-	}
-	s.estimator.SetShare(max(share, minShare))
+	deviceShare := float64(count) / float64(max(s.deviceCount+otherCount, 1))
+	s.estimator.SetShare(s.getShare(deviceShare))
 	s.isStandby = count == 0
-	if isMinority && s.otherCapacityKbps > 0 {
+	if deviceShare < maxStandbyShare && s.otherCapacityKbps > 0 {
 		// The report is rounded, which must not make the configured rate look like a fade.
-		s.estimator.AdoptCapacity(float64(s.otherCapacityKbps+1) * bytesPerKilobit / (1 - share))
+		s.estimator.AdoptCapacity(float64(s.otherCapacityKbps+1) * bytesPerKilobit / s.getShare(1-deviceShare))
 		s.isStandby = true
 	}
+}
+
+// getShare returns the part of the link for a gateway with deviceShare of the devices. The shares of two gateways
+// with devices add up to the link. One without any sends only standbyRate, for which the other leaves room.
+func (s *Sender) getShare(deviceShare float64) float64 {
+	if deviceShare == 1 {
+		return 1
+	}
+	reserved := min(sessionRate/s.estimator.GetLinkRate(), 0.25)
+	return reserved + (1-2*reserved)*deviceShare
 }
