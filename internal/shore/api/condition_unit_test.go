@@ -2,6 +2,8 @@ package api_test
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -83,4 +85,32 @@ func TestWatchWithAUnitIsUndeterminedWhileAStreamHasAnother(t *testing.T) {
 	device.Write(readings{"power": 4.0})
 	device.Restart(listPowerChannels("kW"))
 	expect.Equal(t, "events of the former unit", receiveEvents(), []string{"a STALE"})
+}
+
+func TestAlarmRuleComparesOnlyStreamsInItsUnit(t *testing.T) {
+	c := apitest.New(t)
+	a := c.AddDevice(site, "a", listPowerChannels("kW")...)
+	ctx, stub := c.Nodes[0].NewStub(apitest.ControlToken)
+	setRule := func(name, condition string) error {
+		_, err := stub.SetAlarmRules(ctx,
+			&apiv1.SetAlarmRulesRequest{Rules: []*apiv1.AlarmRule{{Name: name, Condition: condition}}})
+		return err
+	}
+	// The first rule takes the unit of the streams that it finds.
+	expect.NoError(t, setRule("first", "fenmark/*/power < 100"))
+	b := c.AddDevice(site, "b", listPowerChannels("MW")...)
+	apitest.ExpectError(t, setRule("mixed", "fenmark/*/power < 100"), connect.CodeInvalidArgument, `"MW" and "kW"`)
+	expect.NoError(t, setRule("stated", "fenmark/*/power < 5 MW"))
+	c.Nodes[0].RestoreSnapshot(site)
+	a.Write(readings{"power": 4.0})
+	b.Write(readings{"power": 4.0})
+	var actual []string
+	for _, alarm := range expect.Must(stub.ListAlarms(ctx, &apiv1.ListAlarmsRequest{})).Alarms {
+		actual = append(actual, fmt.Sprint(alarm.Rule, " ", alarm.Stream, " ", alarm.Active, " ", alarm.Cause))
+	}
+	slices.Sort(actual)
+	expect.Equal(t, "alarms", actual, []string{
+		"first fenmark/a/power true CAUSE_UNSPECIFIED", "first fenmark/b/power false CAUSE_OTHER_UNIT",
+		"stated fenmark/a/power false CAUSE_OTHER_UNIT", "stated fenmark/b/power true CAUSE_UNSPECIFIED",
+	})
 }

@@ -1,6 +1,7 @@
 package alarm
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -109,6 +110,7 @@ func (d *Device) findPoint(channels *schema.Schema, m match) (index int, found b
 
 func (p *point) bind(channels *schema.Schema, m match) {
 	p.rule, p.channel = m.rule, &channels.Channels[m.channel]
+	m.rule.firstUnit = cmp.Or(m.rule.firstUnit, p.channel.Unit)
 	p.channelIndex, p.column = m.channel, channels.LaneIndexes[m.channel]
 }
 

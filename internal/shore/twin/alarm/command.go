@@ -1,6 +1,7 @@
 package alarm
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -9,6 +10,7 @@ import (
 
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/alarmrule"
+	"twinsync.example/twinsync/internal/schema/condition"
 	"twinsync.example/twinsync/internal/schema/pattern"
 )
 
@@ -147,7 +149,7 @@ func (e *Engine) changeRules(host Host, command *Command, nowMs int64) (streamCo
 	rules, devices := newRuleSet(byName), host.ListDevices()
 	// A plan has no caller to refuse. A threshold beyond the limit of guards makes its alarm undetermined.
 	if command.Action == SetRules {
-		if err := checkLimits(host, &rules, devices); err != nil {
+		if err := cmp.Or(checkLimits(host, &rules, devices), e.checkUnits(&rules, devices)); err != nil {
 			return 0, err
 		}
 	}
@@ -199,6 +201,25 @@ func (e *Engine) buildRules(command *Command, nowMs int64) (map[string]*rule, er
 		byName[r.Name] = r
 	}
 	return byName, nil
+}
+
+// checkUnits refuses a new rule of rules that states no unit and meets several.
+func (e *Engine) checkUnits(rules *ruleSet, devices []DeviceInfo) error {
+	checks := map[*rule]condition.UnitCheck{}
+	for _, info := range devices {
+		for _, m := range rules.listMatches(info.Name, info.Schema) {
+			if e.rules.byName[m.rule.Name] == m.rule {
+				continue
+			}
+			check := checks[m.rule]
+			check.Add(m.rule.Set, info.Schema.Channels[m.channel].Unit)
+			if check.Err != nil {
+				return fmt.Errorf("alarm rule %q: %w", m.rule.Name, check.Err)
+			}
+			checks[m.rule] = check
+		}
+	}
+	return nil
 }
 
 func checkLimits(host Host, rules *ruleSet, devices []DeviceInfo) error {

@@ -74,7 +74,7 @@ func (d *Device) AddHistoricFrame(frame Frame) {
 			if sample.Quality == schema.Absent || frame.isRefused(row) {
 				continue
 			}
-			next := classifySample(p.rule.Compiled, p.channel.Kind, &sample)
+			next := p.classify(&sample)
 			next.followsLoss, followsLoss = followsLoss, false
 			origin := from
 			origin.isAhead = clock.IsFuture(next.timeMs, frame.TimeMs)

@@ -134,7 +134,7 @@ func ReadCommand(reader *wire.Reader) (command Command) {
 
 func (c *coder) codeStatus(status *Status) {
 	c.codeBools(&status.IsActive, &status.IsUnacknowledged, &status.IsSuppressed)
-	codeEnum(c, &status.Cause, CauseDecimated)
+	codeEnum(c, &status.Cause, CauseOtherUnit)
 	c.codeVarints(&status.ShelvedUntilMs)
 	c.codeUvarints(&status.Raise.Sequence)
 	if status.Raise.Sequence != 0 {
@@ -214,7 +214,7 @@ func (c *coder) codeReplay(r *replay) {
 func (c *coder) codePoint(p *point) {
 	c.codeDetector(&p.live)
 	c.codeVarints(&p.lastMs, &p.staleAtMs)
-	codeEnum(c, &p.sampleCause, CauseDecimated)
+	codeEnum(c, &p.sampleCause, CauseOtherUnit)
 	c.codeStatus(&p.status)
 	hasReplay := p.replay != nil
 	c.codeBools(&hasReplay)
@@ -260,6 +260,7 @@ func (e *Engine) AppendState(dst []byte) []byte {
 		c.codeRule(&r.Rule)
 		c.codeBools(&r.isPlanned)
 		c.codeVarints(&r.createdMs)
+		c.codeStrings(&r.firstUnit)
 	})
 	codeList(c, &e.devices, func(d **Device) {
 		c.codeStrings(&(*d).deviceName)
@@ -283,6 +284,7 @@ func ReadEngine(reader *wire.Reader, findSchema func(device string) *schema.Sche
 		}
 		byName[definition.Name] = &rule{
 			Compiled: compiled, isPlanned: reader.ReadBool(), createdMs: reader.ReadVarint(),
+			firstUnit: reader.ReadString(),
 		}
 	}
 	e.rules = newRuleSet(byName)

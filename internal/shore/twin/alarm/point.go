@@ -108,17 +108,27 @@ func (p *point) addLiveSample(r *recorder, sample *Sample, context *liveContext)
 		// The first sample counts even if it is from before the rule's creation.
 		p.lastMs = min(p.lastMs, sample.TimeMs-1)
 	}
-	next := classifySample(p.rule.Compiled, p.channel.Kind, sample)
+	next := p.classify(sample)
 	if next.timeMs > p.lastMs {
 		p.addLiveReading(r, &next, context, isStale)
 	}
 	p.sampleCause = p.live.getCause(&next)
 	if context.isUnguarded && !next.isBad {
 		p.sampleCause = CauseDecimated
+	} else if !p.rule.appliesTo(p.channel.Unit) {
+		p.sampleCause = CauseOtherUnit
 	}
 	if !isStale || p.status.Cause != CauseStale {
 		p.setCause(r, p.sampleCause, sample.TimeMs)
 	}
+}
+
+// classify takes a sample in another unit for a bad one, which neither raises nor clears the alarm.
+func (p *point) classify(sample *Sample) reading {
+	if !p.rule.appliesTo(p.channel.Unit) {
+		return reading{timeMs: sample.TimeMs, scope: sample.scope, isBad: true}
+	}
+	return classifySample(p.rule.Compiled, p.channel.Kind, sample)
 }
 
 func (p *point) addLiveReading(r *recorder, next *reading, context *liveContext, isLate bool) {

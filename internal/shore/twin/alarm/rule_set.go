@@ -15,6 +15,16 @@ type rule struct {
 	isPlanned bool
 	// createdMs is the cluster time at which the name got its first rule. Earlier readings raise no late alarm.
 	createdMs int64
+	// firstUnit is that of the first stream with a unit that the rule has met. It stands in for the condition's.
+	firstUnit string
+}
+
+// appliesTo reports whether the rule's thresholds can be compared with a stream that has unit.
+func (r *rule) appliesTo(unit string) bool {
+	if r.Set.Unit == "" {
+		return unit == "" || unit == r.firstUnit
+	}
+	return r.Set.AppliesTo(unit)
 }
 
 func (r *rule) describe() Alarm {

@@ -43,10 +43,11 @@ const (
 	CauseStale
 	CauseBadQuality
 	CauseDecimated
+	CauseOtherUnit
 )
 
 func (c Cause) String() string {
-	return [...]string{"", "straddle", "stale", "bad_quality", "decimated"}[c]
+	return [...]string{"", "straddle", "stale", "bad_quality", "decimated", "other_unit"}[c]
 }
 
 // Status is the part of an Alarm that events change.
