@@ -289,8 +289,10 @@ type ReplicaStatus struct {
 	Members      []*Member `protobuf:"bytes,9,rep,name=members,proto3" json:"members,omitempty"`
 	// The gateways that reach this node and have had nothing saved for 10 s, although replicas answer them.
 	StalledGateways []string `protobuf:"bytes,10,rep,name=stalled_gateways,json=stalledGateways,proto3" json:"stalled_gateways,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The gateways that reach this node with another version of the link protocol, and so save nothing.
+	IncompatibleGateways []string `protobuf:"bytes,11,rep,name=incompatible_gateways,json=incompatibleGateways,proto3" json:"incompatible_gateways,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -389,6 +391,13 @@ func (x *ReplicaStatus) GetMembers() []*Member {
 func (x *ReplicaStatus) GetStalledGateways() []string {
 	if x != nil {
 		return x.StalledGateways
+	}
+	return nil
+}
+
+func (x *ReplicaStatus) GetIncompatibleGateways() []string {
+	if x != nil {
+		return x.IncompatibleGateways
 	}
 	return nil
 }
@@ -1450,7 +1459,7 @@ const file_twinsync_v1_status_proto_rawDesc = "" +
 	"\x05sites\x18\x01 \x03(\v2\x11.twinsync.v1.SiteR\x05sites\"6\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
-	"\alearner\x18\x02 \x01(\bR\alearner\"\xb3\x02\n" +
+	"\alearner\x18\x02 \x01(\bR\alearner\"\xe8\x02\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
@@ -1462,7 +1471,8 @@ const file_twinsync_v1_status_proto_rawDesc = "" +
 	"\rapplied_index\x18\b \x01(\x04R\fappliedIndex\x12-\n" +
 	"\amembers\x18\t \x03(\v2\x13.twinsync.v1.MemberR\amembers\x12)\n" +
 	"\x10stalled_gateways\x18\n" +
-	" \x03(\tR\x0fstalledGateways\"\xe2\x04\n" +
+	" \x03(\tR\x0fstalledGateways\x123\n" +
+	"\x15incompatible_gateways\x18\v \x03(\tR\x14incompatibleGateways\"\xe2\x04\n" +
 	"\bCounters\x12\x1a\n" +
 	"\breadings\x18\x01 \x01(\x04R\breadings\x12 \n" +
 	"\vcorrections\x18\x02 \x01(\x04R\vcorrections\x12+\n" +
