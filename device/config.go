@@ -67,8 +67,8 @@ type Config struct {
 	// deliver old rows again. It is off because it takes up to SpoolMaxBytes/64 more of the disk, and takes
 	// equal rows on both sides of a clock step for one; see journal/repeated-timestamps.md.
 	SkipRepeats bool
-	// LookAheadPathCount, from 1 to 64, is how many sequences of corrections a widened lane compares when
-	// it uses a trained model. Fewer than the default take less CPU and more bits; see docs/models.md.
+	// LookAheadPathCount, from 1 to 64, is how many sequences of corrections a widened lane compares.
+	// Fewer than the default take less CPU and more bits; see docs/models.md.
 	LookAheadPathCount int
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger

@@ -25,7 +25,12 @@ const (
 	minComparedScanCount, minComparedIntervalMs         = 4, 450
 	comparedScanCount, comparisonPeriod, samplingWeight = 4, 48, 4
 	// expertSwitchBits is the cost of naming another expert.
-	expertSwitchBits = 8
+	expertSwitchBits = 4
+	// Look-ahead cannot make the adaptive predictor cheaper than minLookAheadRatio times its cost without.
+	minLookAheadRatio = 0.85
+	// A lane that does not use the model yet names it after namingScanCount scans, so that the hash's
+	// bits do not fall into the start of a storm. A short segment saves them.
+	namingScanCount = 128
 )
 
 // chooser selects an encoder's predictor by measured cost. Its choices never affect correctness.
@@ -51,6 +56,9 @@ type chooser struct {
 	// isPaused that it was not.
 	isSampling, isPaused bool
 	previousMs           int64
+	// isClose means that look-ahead might have made the adaptive predictor the cheaper one in the last frame.
+	// Otherwise its trial saves that time.
+	isClose bool
 	// advantage is the number of bits that the model has recently saved, or would have.
 	advantage float32
 }
@@ -70,7 +78,7 @@ func (h *chooser) continueScan(l *lane, w *workspace) {
 	f := &w.frame
 	if h.shadow != nil {
 		if !h.isPaused {
-			w.trial.countBits(func(c *entropy.Coder) { h.shadow.Code(c, &f.Samples) })
+			w.trial.countBits(func(c *entropy.Coder) { h.shadow.Code(c, &f.Samples, 1) })
 		}
 		l.predictors.state.FindJumps(f)
 	} else if h.probe != nil {
@@ -91,11 +99,8 @@ func getSwitchThreshold(l *lane) float32 {
 
 // selectPredictor returns the predictor for w.frame, and sets the frame's jumps and plan.
 func (h *chooser) selectPredictor(l *lane, w *workspace) selection {
-	var buffer [trained.MaxExpertCount]int
-	var candidates []int
-	if h.model != nil {
-		candidates = h.listExperts(buffer[:0], &l.parameters.current, len(w.frame.Reference) > 0)
-	}
+	p := &l.parameters.current
+	candidates := h.part.GetCandidates(p.Level, p.Decimated, len(w.frame.Reference) > 0)
 	if len(candidates) == 0 {
 		h.probe = nil
 		return h.selectAdaptive(l)
@@ -118,6 +123,7 @@ func (h *chooser) selectPredictor(l *lane, w *workspace) selection {
 	}
 	index, modelBits, state := h.tryExperts(l, w, start, current, candidates)
 	adaptiveBits := h.countAdaptiveBits(l, w, adaptiveLane)
+	h.isClose = modelBits > float32(adaptiveBits*minLookAheadRatio)
 	leaveBits, enterBits := h.addSaving(l, float32(adaptiveBits*(1+modelBonus))-modelBits)
 	isWarmingUp := !s.selection.isTrained && h.warmUp(l, &w.frame, adaptiveBits-modelBits)
 	switch {
@@ -129,6 +135,9 @@ func (h *chooser) selectPredictor(l *lane, w *workspace) selection {
 		}
 		h.probe.CopyFrom(state)
 		h.probeIndex = index
+		if l.scans.GetScanCount() >= namingScanCount {
+			return selection{hash: h.model.hash}
+		}
 		return selection{}
 	case !s.selection.isTrained:
 		// The plan was made for the probe's state, but the model starts from the adaptive predictor's.
@@ -192,8 +201,12 @@ func (h *chooser) warmUp(l *lane, f *trained.Frame, savedBits float32) bool {
 }
 
 func (h *chooser) countAdaptiveBits(l *lane, w *workspace, predictor *adaptive.Lane) float32 {
+	pathCount := 1
+	if h.isClose {
+		pathCount = h.pathCount
+	}
 	predictor.SetDecimated(l.parameters.current.Decimated)
-	return w.trial.countBits(func(c *entropy.Coder) { predictor.Code(c, &w.frame.Samples) })
+	return w.trial.countBits(func(c *entropy.Coder) { predictor.Code(c, &w.frame.Samples, pathCount) })
 }
 
 func (h *chooser) selectAdaptive(l *lane) selection {

@@ -67,8 +67,8 @@ func (l *lane) allocate(channels []schema.Channel) {
 		}
 	}
 	entropy.InitializeRare(&l.parameters.hasNewAllocation, &l.parameters.overrides.HasChanges, &l.reference.startsRing,
-		&l.reference.hasReference, &l.predictors.hasNewSelection[0], &l.predictors.hasNewSelection[1])
-	l.predictors.adaptive.Allocate(l.bounds.Quantizers)
+		&l.reference.hasReference)
+	l.predictors.allocate(l.bounds.Quantizers)
 }
 
 func (l *lane) startSegment(identity uint64) {

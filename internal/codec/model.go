@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"twinsync.example/twinsync/internal/codec/internal/lookahead"
 	"twinsync.example/twinsync/internal/codec/internal/trained"
 	"twinsync.example/twinsync/internal/schema"
 )
@@ -86,12 +87,11 @@ func (l *lane) GetModelHash() (ModelHash, bool) {
 // it while it needs fewer bits than the adaptive predictor. The decoder must be able to resolve it.
 func (e *Encoder) SetModel(model *Model) { e.chooser.setModel(model, model.findLane(&e.lane)) }
 
-const (
-	// DefaultPathCount is the look-ahead of a new Encoder.
-	DefaultPathCount = 32
-	maxPathCount     = 64
-)
+// DefaultPathCount is the look-ahead of a new Encoder.
+const DefaultPathCount = 32
 
-// SetPathCount sets how many sequences of corrections e compares in a widened frame that uses a
-// model, from 1 to 64. More take more time, and save bits.
-func (e *Encoder) SetPathCount(count int) { e.chooser.pathCount = min(max(count, 1), maxPathCount) }
+// SetPathCount sets how many sequences of corrections e compares in a widened frame, from 1 to 64.
+// More take more time, and save bits.
+func (e *Encoder) SetPathCount(count int) {
+	e.chooser.pathCount = min(max(count, 1), lookahead.MaxPathCount)
+}

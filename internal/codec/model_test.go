@@ -103,6 +103,17 @@ func TestModelIsReplacedAndWithdrawnWithinASegment(t *testing.T) {
 	}
 }
 
+func TestModelIsNamedBeforeItsFirstUse(t *testing.T) {
+	model := loadGoldenModel(t)
+	s := newSite(model, 12)
+	s.isForeign = true
+	s.measure(t, 4, schema.Parameters{})
+	expected := selection{hash: model.GetHash()}
+	if actual := s.lanes[schema.Normal].decoder.predictors.selection; actual != expected {
+		t.Errorf("the selection is %+v, expected %+v", actual, expected)
+	}
+}
+
 // replayStored decodes the segment's stored frames with nothing but the models.
 func (s *segment) replayStored(t failer, models ...*Model) {
 	t.Helper()

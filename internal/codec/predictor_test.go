@@ -99,6 +99,28 @@ func TestFullFilterInAWideLane(t *testing.T) {
 	}
 }
 
+func TestAdaptiveLookAheadSavesBitsInAWidenedLane(t *testing.T) {
+	measure := func(pathCount int) float64 {
+		s := newSite(nil, 5)
+		s.lanes[schema.Normal].encoder.SetPathCount(pathCount)
+		s.gain = 3
+		s.measure(t, 7, schema.Parameters{})
+		return s.measure(t, 40, schema.Parameters{Level: 4})[schema.Normal]
+	}
+	checkCost(t, "look-ahead", measure(DefaultPathCount), 0.96*measure(1))
+}
+
+// Each random walk costs 7 bits. The device chooses no input before row 48.
+func TestNewFilterFollowsItsNeighbour(t *testing.T) {
+	s, noise := newUniformSegment(2), signal.NewNoise(6)
+	var walk float64
+	checkCost(t, "two equal channels", s.sendRows(t, 50, schema.Parameters{},
+		func(_ int, _ []schema.Quality, values []schema.Value) {
+			walk += 30 * noise.GetNoise()
+			values[0], values[1] = schema.FloatValue(walk), schema.FloatValue(walk)
+		}), 15.5)
+}
+
 // getFilterField returns a field of the adaptive predictor's channel at index.
 func getFilterField(s *segment, index int, name string) reflect.Value {
 	predictor := reflect.ValueOf(s.decoder.predictors.adaptive.GetFullRate()).Elem()

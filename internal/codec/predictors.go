@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/bits"
+	"slices"
 
 	"twinsync.example/twinsync/internal/base/prefetch"
 	"twinsync.example/twinsync/internal/codec/internal/adaptive"
@@ -17,7 +19,7 @@ import (
 // selection names the predictor of the bounded channels.
 type selection struct {
 	// isTrained selects the expert at expertIndex of the model with hash. Otherwise the adaptive
-	// predictor codes, and those two fields keep their last values.
+	// predictor codes, and hash is that of the model that a later frame can use without naming it.
 	isTrained   bool
 	hash        ModelHash
 	expertIndex int
@@ -26,6 +28,9 @@ type selection struct {
 // predictorSet holds a lane's predictors. Only the selected one runs.
 type predictorSet struct {
 	selection selection
+	// rank is the position of the last expert that a frame named among its candidates, which are in the
+	// order of their regimes. It outlasts a change of the level or of the reference.
+	rank int
 	// isDecimated is the flag of the frame in which the last scan started.
 	isDecimated bool
 	// state is nil until the first trained frame.
@@ -35,10 +40,18 @@ type predictorSet struct {
 	resolve ModelResolver
 
 	isTrained, hasNewModel entropy.BitModel
-	// These two are indexed by whether the scans have no reference.
-	hasNewSelection [2]entropy.BitModel
-	expertIndex     [2][trained.MaxExpertCount]entropy.BitModel
-	adaptive        adaptive.Lane
+	// changes has one bit for each of the last selections, set if it was new. isNew is indexed by their number.
+	changes  uint8
+	isNew    [3]entropy.BitModel
+	ranks    [trained.MaxExpertCount]entropy.BitModel
+	adaptive adaptive.Lane
+}
+
+func (s *predictorSet) allocate(quantizers []residual.Quantizer) {
+	entropy.InitializeRare(&s.isNew[0])
+	s.isNew[1], s.isNew[2] = entropy.NewBitModel(0.2, 4), entropy.NewBitModel(0.4, 4)
+	s.isTrained, s.hasNewModel = entropy.NewBitModel(0.75, 2), entropy.NewBitModel(0.125, 2)
+	s.adaptive.Allocate(quantizers)
 }
 
 func (s *predictorSet) prefetchState() {
@@ -79,7 +92,7 @@ func (l *lane) codeBoundedSamples(w *workspace, chooser *chooser, attachment []b
 		if chooser != nil {
 			chooser.continueScan(l, w)
 		}
-		l.codeSamples(f)
+		l.codeSamples(f, 1)
 	}
 	if l.coder.Err() != nil {
 		return
@@ -91,19 +104,21 @@ func (l *lane) codeBoundedSamples(w *workspace, chooser *chooser, attachment []b
 			continue
 		}
 		setScans(scans[0], scans[1])
+		pathCount := 1
 		switch {
 		case chooser != nil && part == 0:
 			l.loadReference(w, nil)
 			fallthrough
 		case chooser != nil:
-			l.codeSelection(chooser.selectPredictor(l, w), chooser.model, part)
+			pathCount = chooser.pathCount
+			l.codeSelection(chooser.selectPredictor(l, w), chooser.model, part == 0)
 		default:
-			l.codeSelection(selection{}, nil, part)
+			l.codeSelection(selection{}, nil, part == 0)
 			if part == 0 && l.needsReference() {
 				l.loadReference(w, attachment)
 			}
 		}
-		l.codeSamples(f)
+		l.codeSamples(f, pathCount)
 	}
 }
 
@@ -115,10 +130,10 @@ func (l *lane) needsReference() bool {
 	return expert != nil && expert.HasReference()
 }
 
-func (l *lane) codeSamples(f *trained.Frame) {
+func (l *lane) codeSamples(f *trained.Frame, pathCount int) {
 	s := &l.predictors
 	if !s.selection.isTrained {
-		l.correctionCount += uint64(s.adaptive.Code(&l.coder, &f.Samples))
+		l.correctionCount += uint64(s.adaptive.Code(&l.coder, &f.Samples, pathCount))
 		return
 	}
 	part, expert := l.getExpert()
@@ -132,11 +147,11 @@ func (l *lane) codeSamples(f *trained.Frame) {
 	}
 }
 
-// getExpert returns the selected expert, or fails and returns nil.
-func (l *lane) getExpert() (*trained.Lane, *trained.Expert) {
+// getModelPart returns the lane's part of the selected model, or fails and returns nil.
+func (l *lane) getModelPart() *trained.Lane {
 	s, hash := &l.predictors, l.predictors.selection.hash
 	if l.coder.Err() != nil {
-		return nil, nil
+		return nil
 	}
 	if s.model == nil || s.model.hash != hash {
 		err := ErrModelUnknown
@@ -145,32 +160,64 @@ func (l *lane) getExpert() (*trained.Lane, *trained.Expert) {
 		}
 		if err != nil {
 			l.coder.Fail(fmt.Errorf("resolve model %v: %w", hash, err))
-			return nil, nil
+			return nil
 		}
 	}
 	part := s.model.findLane(l)
-	if part == nil || s.selection.expertIndex >= len(part.Experts) {
-		l.coder.Fail(fmt.Errorf("model %v has no expert %d for this lane", hash, s.selection.expertIndex))
+	if part == nil {
+		l.coder.Fail(fmt.Errorf("model %v has no expert for this lane", hash))
+	}
+	return part
+}
+
+// getExpert returns the selected expert, or fails and returns nil.
+func (l *lane) getExpert() (*trained.Lane, *trained.Expert) {
+	selected, part := &l.predictors.selection, l.getModelPart()
+	if part == nil || selected.expertIndex >= len(part.Experts) {
+		l.coder.Fail(fmt.Errorf("model %v has no expert %d for this lane", selected.hash, selected.expertIndex))
 		return nil, nil
 	}
-	return part, part.Experts[s.selection.expertIndex]
+	return part, part.Experts[selected.expertIndex]
+}
+
+// codeExpert sets the selection to next. In an encoder, model has next.hash if next is trained.
+func (l *lane) codeExpert(next selection, model *Model, hasReference bool) {
+	c, s := &l.coder, &l.predictors
+	p := &l.parameters.current
+	next.hash = cmp.Or(next.hash, s.selection.hash)
+	rank, isNew := 0, next.isTrained != s.selection.isTrained || next.hash != s.selection.hash
+	if next.isTrained {
+		candidates := model.findLane(l).GetCandidates(p.Level, p.Decimated, hasReference)
+		s.model, rank = model, slices.Index(candidates, next.expertIndex)
+		isNew = isNew || rank != min(s.rank, len(candidates)-1)
+	}
+	isNew = c.CodeFlag(&s.isNew[min(bits.OnesCount8(s.changes), len(s.isNew)-1)], isNew)
+	s.changes = (s.changes<<1 | uint8(numeric.ToInt(isNew))) & 0xf
+	if isNew {
+		if c.CodeFlag(&s.hasNewModel, next.hash != s.selection.hash) {
+			s.selection.hash = ModelHash(c.CodeRawBits(uint64(next.hash), modelHashBits))
+		}
+		s.selection.isTrained = c.CodeFlag(&s.isTrained, next.isTrained)
+	}
+	if !s.selection.isTrained {
+		return
+	}
+	candidates := l.getModelPart().GetCandidates(p.Level, p.Decimated, hasReference)
+	if len(candidates) == 0 {
+		c.Fail(fmt.Errorf("model %v has no expert for this frame", s.selection.hash))
+		return
+	}
+	if isNew && len(candidates) > 1 {
+		s.rank = c.CodeSymbol(s.ranks[:1<<bits.Len(uint(len(candidates)-1))], rank)
+	}
+	s.selection.expertIndex = candidates[min(s.rank, len(candidates)-1)]
 }
 
 // codeSelection codes the predictor of the frame's new scans, and continues it from the previous one's estimates.
-func (l *lane) codeSelection(next selection, model *Model, context int) {
-	c, s := &l.coder, &l.predictors
+func (l *lane) codeSelection(next selection, model *Model, hasReference bool) {
+	s := &l.predictors
 	previous := s.selection
-	if c.CodeFlag(&s.hasNewSelection[context],
-		next.isTrained != previous.isTrained || next.isTrained && next != previous) {
-		s.selection.isTrained = c.CodeFlag(&s.isTrained, next.isTrained)
-		if s.selection.isTrained {
-			if c.CodeFlag(&s.hasNewModel, next.hash != previous.hash) {
-				s.selection.hash = ModelHash(c.CodeRawBits(uint64(next.hash), modelHashBits))
-			}
-			s.selection.expertIndex = c.CodeSymbol(s.expertIndex[context][:], next.expertIndex)
-			s.model = cmp.Or(model, s.model)
-		}
-	}
+	l.codeExpert(next, model, hasReference)
 	isDecimated := l.parameters.current.Decimated
 	isNewRate := isDecimated != s.isDecimated
 	s.isDecimated = isDecimated
@@ -222,7 +269,10 @@ func resumeAdaptive(to *adaptive.Lane, from *trained.State, quantizers []residua
 }
 
 func (s *predictorSet) visitState(v *entropy.StateVisitor, channelCount int) {
-	entropy.VisitSigned(v, &s.hasNewSelection[0], &s.hasNewSelection[1], &s.isTrained, &s.hasNewModel)
+	entropy.VisitSigned(v, &s.isTrained, &s.hasNewModel)
+	v.VisitModels(s.isNew[:])
+	entropy.VisitUnsigned(v, &s.changes, math.MaxUint8)
+	entropy.VisitUnsigned(v, &s.selection.hash, math.MaxUint64)
 	v.VisitBool(&s.isDecimated)
 	s.adaptive.VisitState(v)
 	if channelCount == 0 || channelCount > trained.MaxChannelCount ||
@@ -230,9 +280,8 @@ func (s *predictorSet) visitState(v *entropy.StateVisitor, channelCount int) {
 		return
 	}
 	v.VisitBool(&s.selection.isTrained)
-	entropy.VisitUnsigned(v, &s.selection.hash, math.MaxUint64)
 	entropy.VisitUnsigned(v, &s.selection.expertIndex, trained.MaxExpertCount-1)
-	v.VisitModels(s.expertIndex[0][:])
-	v.VisitModels(s.expertIndex[1][:])
+	entropy.VisitUnsigned(v, &s.rank, trained.MaxExpertCount-1)
+	v.VisitModels(s.ranks[:])
 	s.state.VisitState(v)
 }

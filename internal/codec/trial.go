@@ -1,14 +1,12 @@
 package codec
 
 import (
-	"math"
 	"slices"
 
 	"twinsync.example/twinsync/internal/codec/internal/adaptive"
 	"twinsync.example/twinsync/internal/codec/internal/entropy"
 	"twinsync.example/twinsync/internal/codec/internal/numeric"
 	"twinsync.example/twinsync/internal/codec/internal/trained"
-	"twinsync.example/twinsync/internal/schema"
 )
 
 // trialSpace is the temporary storage of a chooser.
@@ -42,27 +40,6 @@ func (t *trialSpace) copyState(from *trained.State) *trained.State {
 	return state
 }
 
-// listExperts returns the indexes of the experts for the frame's rate and the nearest level.
-func (h *chooser) listExperts(dst []int, p *schema.Parameters, hasReference bool) []int {
-	bestDistance := math.MaxInt
-	for index, expert := range h.part.Experts {
-		if expert.IsDecimated != p.Decimated || expert.HasReference() && !hasReference {
-			continue
-		}
-		// An expert of a wider level is a little farther, and one that ignores the reference too.
-		difference := int(expert.Level) - int(p.Level)
-		distance := 4*max(difference, -difference) + 2*numeric.ToInt(difference > 0) +
-			numeric.ToInt(!expert.HasReference())
-		if distance < bestDistance {
-			dst, bestDistance = dst[:0], distance
-		}
-		if distance == bestDistance {
-			dst = append(dst, index)
-		}
-	}
-	return dst
-}
-
 // tryExperts returns the candidate that codes w.frame in the fewest bits, those bits, and its state
 // afterwards. It starts from start, whose expert is at current or -1, or if that is nil
 // from the adaptive predictor's estimates.
@@ -70,7 +47,7 @@ func (h *chooser) tryExperts(
 	l *lane, w *workspace, start *trained.State, current int, candidates []int,
 ) (best int, bestBits float32, state *trained.State) {
 	f, isNewRate := &w.frame, l.parameters.current.Decimated != l.predictors.isDecimated
-	hasStart := start != nil
+	hasStart, usual := start != nil, candidates[min(h.rank, len(candidates)-1)]
 	if !hasStart {
 		start = trained.NewState(h.part.ChannelCount)
 	}
@@ -86,9 +63,9 @@ func (h *chooser) tryExperts(
 		state.FindJumps(f)
 		w.trial.planner.Plan(state, h.part, expert, f, pathCount)
 		bitCount := w.trial.countBits(func(c *entropy.Coder) { state.Code(c, h.part, expert, f) })
-		return bitCount + float32(expertSwitchBits*numeric.ToInt(current >= 0 && index != current))
+		return bitCount + float32(expertSwitchBits*numeric.ToInt(current >= 0 && index != usual))
 	}
-	best, bestBits = candidates[min(h.rank, len(candidates)-1)], 0
+	best, bestBits = usual, 0
 	first, last := best, best
 	if len(candidates) > 1 {
 		bestBits = tryExpert(first, 1)

@@ -12,9 +12,10 @@ import (
 
 const (
 	// minScansPerInput is the amount of data that a regime needs.
-	minScansPerInput = 20
-	// iterationCount is the number of times that regimes are fitted, with a reassignment of the windows in between.
-	iterationCount = 4
+	minScansPerInput   = 20
+	maxHighRegimeCount = 12
+	// reassignmentCount is the number of times that regimes are fitted and then exchange windows.
+	reassignmentCount = 3
 )
 
 // regime is a kind of weather: windows that one vector autoregression describes.
@@ -48,22 +49,18 @@ func (l *laneTrainer) fitRegimes(ctx context.Context) error {
 	// High lanes are not widened, so they gain most from regimes, and a narrow one's are small.
 	maxRegimeCount := 2
 	if l.isHigh() {
-		maxRegimeCount = min(max(trained.MaxChannelCount/l.model.Width, 2), 8)
+		maxRegimeCount = min(max(2*trained.MaxChannelCount/l.model.Width, 2), maxHighRegimeCount)
 	}
 	regimeCount := len(windows) * windowScanCount / (minScansPerInput * l.model.GetInputCount())
 	l.regimes = splitByActivity(windows, min(max(regimeCount, 1), maxRegimeCount))
-	for iteration := range iterationCount {
-		if iteration > 0 && len(l.regimes) == 1 {
-			break
+	for count := 0; count < reassignmentCount && len(l.regimes) > 1; count++ {
+		if err := l.fitAllDynamics(ctx, usesLevel); err != nil {
+			return err
 		}
-		if iteration > 0 {
-			l.reassignWindows(windows)
-		}
-		for _, r := range l.regimes {
-			if err := l.fitDynamics(ctx, r, usesLevel); err != nil {
-				return err
-			}
-		}
+		l.reassignWindows(windows)
+	}
+	if err := cmp.Or(l.removeNoise(ctx), l.fitAllDynamics(ctx, usesLevel)); err != nil {
+		return err
 	}
 	slices.SortFunc(l.regimes, func(a, b *regime) int { return cmp.Compare(a.getActivity(), b.getActivity()) })
 	decimated := &regime{isDecimated: true}
@@ -74,6 +71,15 @@ func (l *laneTrainer) fitRegimes(ctx context.Context) error {
 	}
 	l.regimes = append(l.regimes, decimated)
 	return l.fitDynamics(ctx, decimated, usesLevel)
+}
+
+func (l *laneTrainer) fitAllDynamics(ctx context.Context, usesLevel []bool) error {
+	for _, r := range l.regimes {
+		if err := l.fitDynamics(ctx, r, usesLevel); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // selectWindows keeps count windows in their order: half of them the most active, and the others evenly spaced.

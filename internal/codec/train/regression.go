@@ -40,10 +40,18 @@ func newNormalEquations(columnCount int) *normalEquations {
 	return n
 }
 
-// addColumns adds the first scanCount rows of n.columns with weight.
-func (n *normalEquations) addColumns(scanCount int, weight float64) {
+// addWindow adds the scans of w with weight. setRow fills the columns after the constant.
+func (n *normalEquations) addWindow(w window, weight float64, setRow func(row []float32, scan int)) {
+	clear(n.columns)
+	n.row[0] = 1
+	for scan := w.start; scan < w.end; scan++ {
+		setRow(n.row[1:], scan)
+		for column, number := range n.row {
+			n.columns[column*windowScanCount+scan-w.start] = number
+		}
+	}
 	for column := range n.columnCount {
-		series := n.columns[column*windowScanCount:][:numeric.RoundUpToVector(scanCount)]
+		series := n.columns[column*windowScanCount:][:numeric.RoundUpToVector(w.end-w.start)]
 		if !slices.ContainsFunc(series, func(number float32) bool { return number != 0 }) {
 			continue
 		}
@@ -69,24 +77,19 @@ func (l *laneTrainer) fitDynamics(ctx context.Context, r *regime, usesLevel []bo
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		clear(n.columns)
-		for scan := w.start; scan < w.end; scan++ {
-			n.row[0] = 1
-			l.setFilter(n.row[1:], w.series, scan-1)
+		n.addWindow(w, math.Exp2(-2*w.activity), func(row []float32, scan int) {
+			l.setFilter(row, w.series, scan-1)
 			for channel, isUsed := range usesLevel {
-				n.row[1+channel] *= float32(numeric.ToInt(isUsed))
+				row[channel] *= float32(numeric.ToInt(isUsed))
 			}
+			rest := row[m.GetInputCount():]
 			if r.isDecimated {
-				clear(n.row[1+(trained.ChangeRow+decimatedLagCount)*m.Width : referenceStart])
+				clear(row[(trained.ChangeRow+decimatedLagCount)*m.Width : m.GetInputCount()])
 			} else if referenceCount > 0 {
-				m.SetReferenceInputs(n.row[referenceStart:changeStart], w.reference[scan*len(m.ReferenceCenters):])
+				m.SetReferenceInputs(rest[:referenceCount], w.reference[scan*len(m.ReferenceCenters):])
 			}
-			copy(n.row[changeStart:], m.GetRow(w.changes, scan))
-			for column, number := range n.row {
-				n.columns[column*windowScanCount+scan-w.start] = number
-			}
-		}
-		n.addColumns(w.end-w.start, math.Exp2(-2*w.activity))
+			copy(rest[referenceCount:], m.GetRow(w.changes, scan))
+		})
 		scanCount += w.end - w.start
 	}
 	factor := n.factorize(changeStart, float64(scanCount))

@@ -147,7 +147,7 @@ func (d *Decoder) decodeRow(group *adaptive.Group, out *schema.RowTable) {
 		}
 		d.checksum.Add(uint64(values[channel.index]) + uint64(qualities[channel.index]))
 	}
-	d.predictor.StartRow(c)
+	d.predictor.StartRow(c, false)
 	for index, column := range d.bounds.Columns {
 		value, bound := 0.0, d.bounds.Quantizers[index].Bound
 		if qualities[column] == schema.Good {

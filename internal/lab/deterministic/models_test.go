@@ -12,11 +12,16 @@ import (
 )
 
 // runWithModels simulates four turbines whose readings no small model has seen.
-func runWithModels(t *testing.T, linkKbps float64, durationS workload.Seconds, options Options) Result {
+func runWithModels(
+	t *testing.T, linkKbps float64, durationS workload.Seconds, options Options, frontStarts ...time.Duration,
+) Result {
 	t.Helper()
 	options.Workload = expect.Must(workload.Open(workload.Options{
 		Name: "storm", DeviceCount: 4, Seed: 1, Duration: durationS.Duration(),
 	}))
+	for _, start := range frontStarts {
+		expect.NoError(t, options.Workload.TriggerStorm(start))
+	}
 	options.Scenario.DurationS, options.Scenario.Link = durationS, linkemu.DefaultConditions()
 	options.Scenario.Link.RateKbps = linkKbps
 	result, err := Run(t.Context(), options)
@@ -73,7 +78,8 @@ func TestModelDeliveryOnASlowLinkDelaysNoReading(t *testing.T) {
 	}
 }
 
-// The backup lacks the second model, which the devices use when it is restored.
+// The backup lacks the second model, which the devices use when it is restored. A second front makes the
+// first model worth using within the run.
 func TestDevicesGiveUpAModelThatARestoreHasRemoved(t *testing.T) {
 	t.Parallel()
 	first, second := getStormModel(2), getStormModel(3)
@@ -84,7 +90,7 @@ func TestDevicesGiveUpAModelThatARestoreHasRemoved(t *testing.T) {
 			AtS: 35, Action: workload.ActionRestore, Target: workload.TargetAllReplicas, AgeS: 33,
 			ForS: new(workload.Seconds(1)),
 		}}},
-	})
+	}, 60*time.Second)
 	expectModelInUse(t, result, first)
 }
 

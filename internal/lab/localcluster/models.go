@@ -31,7 +31,7 @@ func (c *Cluster) getPathCount() int {
 
 // usesFullLookAhead reports whether a host's devices can need more than one core, as when all lanes are
 // first widened. On one thread, writes would then wait for other devices' encoders, as no real device's do.
-func (c *Cluster) usesFullLookAhead() bool { return len(c.options.Models) > 0 && c.getPathCount() == 0 }
+func (c *Cluster) usesFullLookAhead() bool { return c.getPathCount() == 0 }
 
 func (c *Cluster) getModelPath(data []byte) string {
 	return c.getPath(runDirectory, codec.HashModel(data).String()+".model")

@@ -14,6 +14,10 @@ import (
 // replay work that a frame can demand.
 const changeInterval = 8
 
+// neighbourCount is the number of preceding channels whose last two changes a new filter gets as inputs. A channel
+// list keeps related sensors together, and the device would find them only after a new regime's first seconds.
+const neighbourCount = 4
+
 var errInvalidInput = errors.New("a predictor input is not available to its channel")
 
 // predictorModel holds the contexts of predictor changes.
@@ -65,14 +69,15 @@ func (p *Predictor) allocateFilters() {
 // codeFilterStart lets the device leave the hold predictor after a correction.
 func (p *Predictor) codeFilterStart(c *entropy.Coder, channel *boundedChannel) {
 	if c.CodeFlag(&p.predictors.startsFilter, p.selector != nil && isWorthFiltering(channel)) {
-		channel.isFiltering, channel.filter.numbers[0] = true, p.initialWeight
+		channel.isFiltering, channel.needsNeighbours = true, true
+		channel.filter.numbers[0] = p.initialWeight
 		channel.filter.resetCovariance()
 		channel.filter.errorScale = channel.StepInUnits
 	}
 }
 
 // codePredictorChanges precedes a row's samples.
-func (p *Predictor) codePredictorChanges(c *entropy.Coder) {
+func (p *Predictor) codePredictorChanges(c *entropy.Coder, addsNeighbours bool) {
 	model := &p.predictors
 	model.phase = (model.phase + 1) % changeInterval
 	if model.phase != 0 {
@@ -82,17 +87,22 @@ func (p *Predictor) codePredictorChanges(c *entropy.Coder) {
 	if p.selector != nil {
 		changes = p.selector.selectPredictors(p.channels)
 	}
-	if !c.CodeFlag(&model.hasChanges, changes != nil) {
+	hasChanges := c.CodeFlag(&model.hasChanges, changes != nil)
+	if !hasChanges && (!addsNeighbours || !p.hasFilterWithoutNeighbours()) {
 		return
 	}
-	if c.IsDecoding {
+	if changes == nil {
 		changes = make([]predictorChange, len(p.channels))
 	}
 	for index := range p.channels {
 		channel, change := &p.channels[index], &changes[index]
-		if channel.isFiltering && c.CodeFlag(&model.hasChange, change.isChanged) {
+		if hasChanges && channel.isFiltering && c.CodeFlag(&model.hasChange, change.isChanged) {
 			change.isChanged = true
 			p.codePredictor(c, index, change)
+		}
+		if addsNeighbours && channel.needsNeighbours {
+			channel.needsNeighbours, change.isChanged = false, true
+			channel.filter.addNeighbours(index)
 		}
 	}
 	p.allocateFilters()
@@ -106,12 +116,35 @@ func (p *Predictor) codePredictorChanges(c *entropy.Coder) {
 	}
 }
 
+func (p *Predictor) hasFilterWithoutNeighbours() bool {
+	for index := range p.channels {
+		if p.channels[index].needsNeighbours {
+			return true
+		}
+	}
+	return false
+}
+
+// addNeighbours extends the inputs of the filter of the channel at index, and leaves only the weights in its numbers.
+func (f *filter) addNeighbours(index int) {
+	f.numbers, f.extraInputs = f.numbers[:min(len(f.numbers), f.getInputCount())], slices.Clone(f.extraInputs)
+	for neighbour := max(index-neighbourCount, 0); neighbour < index; neighbour++ {
+		for lag := range 2 {
+			extra := newInput(changeSeries, neighbour, lag)
+			if len(f.extraInputs) < maxExtraCount && !slices.Contains(f.extraInputs, extra) {
+				f.extraInputs = append(f.extraInputs, extra)
+			}
+		}
+	}
+}
+
 // codePredictor sets a filter's inputs, and leaves only the weights in its numbers.
 func (p *Predictor) codePredictor(c *entropy.Coder, index int, change *predictorChange) {
 	model, channel := &p.predictors, &p.channels[index]
 	f := &channel.filter
 	if c.CodeFlag(&model.isHold, change.isHold) {
-		channel.isFiltering, *f = false, filter{}
+		channel.isFiltering, channel.needsNeighbours = false, false
+		*f = filter{}
 		return
 	}
 	weights := slices.Clone(f.numbers[:baseInputCount])

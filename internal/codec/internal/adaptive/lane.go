@@ -3,6 +3,7 @@ package adaptive
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"twinsync.example/twinsync/internal/codec/internal/entropy"
 	"twinsync.example/twinsync/internal/codec/internal/numeric"
@@ -13,6 +14,10 @@ import (
 // is closer to its recent mean than to its value of seconds ago.
 const decimatedWeight = -0.3
 
+// minNeighbourScanCount is the frame length from which new filters get their neighbours as inputs. A lane
+// with shorter frames has spare capacity, and its decoder's time matters more.
+const minNeighbourScanCount = 4
+
 // Lane codes whole frames. It has a second Predictor for decimated frames, whose scans are seconds
 // apart, so that what it has learned at the full rate outlasts them.
 type Lane struct {
@@ -21,7 +26,8 @@ type Lane struct {
 	decimated   *Predictor
 	isDecimated bool
 	// isSkipped says for each channel whether the last scan has no number of it.
-	isSkipped []bool
+	isSkipped  []bool
+	hasOverlap entropy.BitModel
 }
 
 // Allocate prepares a zero Lane for StartSegment.
@@ -89,11 +95,24 @@ func (p *Predictor) getSpread(index int) (spread float32) {
 	return spread
 }
 
-// Code codes samples, and returns the number that needed a correction.
-func (l *Lane) Code(c *entropy.Coder, samples *residual.Samples) (correctionCount int) {
+// codeOverlap returns whether the cells of samples overlap, which pays only in long, widened frames.
+func (l *Lane) codeOverlap(c *entropy.Coder, samples *residual.Samples, pathCount int) bool {
+	isWidened := func(quantizer residual.Quantizer) bool { return quantizer.StepInUnits > 1 }
+	return samples.ScanCount >= minOverlapScanCount && len(samples.Quantizers) <= maxOverlapChannelCount &&
+		slices.ContainsFunc(samples.Quantizers, isWidened) &&
+		c.CodeFlag(&l.hasOverlap, pathCount >= minOverlapPathCount)
+}
+
+// Code codes samples, and returns the number that needed a correction. An encoder looks ahead on pathCount paths.
+func (l *Lane) Code(c *entropy.Coder, samples *residual.Samples, pathCount int) (correctionCount int) {
 	p, width := l.GetActive(), len(l.isSkipped)
 	p.SetQuantizers(samples.Quantizers)
-	var group Group
+	group := Group{hasOverlap: l.codeOverlap(c, samples, pathCount)}
+	var ahead *planner
+	if group.hasOverlap && !c.IsDecoding {
+		ahead = planners.Get().(*planner)
+		defer planners.Put(ahead)
+	}
 	for scan := 0; scan < samples.ScanCount && c.Err() == nil; scan++ {
 		if !samples.IsContinued {
 			for index, isSkipped := range l.isSkipped {
@@ -101,7 +120,13 @@ func (l *Lane) Code(c *entropy.Coder, samples *residual.Samples) (correctionCoun
 					p.removeSkippedSample(index)
 				}
 			}
-			p.StartRow(c)
+			p.StartRow(c, samples.ScanCount >= minNeighbourScanCount)
+		}
+		if ahead != nil {
+			if scan%plannedScanCount == 0 {
+				ahead.planScans(p, samples, scan, pathCount)
+			}
+			group.plan = ahead.plan[scan%plannedScanCount*width:]
 		}
 		values := samples.Values[scan*width:][:width]
 		for index, reading := range samples.Readings[scan*width:][:width] {
@@ -123,7 +148,7 @@ func (l *Lane) Code(c *entropy.Coder, samples *residual.Samples) (correctionCoun
 func (l *Lane) CopyFrom(other *Lane) {
 	l.fullRate.copyFrom(&other.fullRate)
 	l.isDecimated, l.isSkipped = other.isDecimated, append(l.isSkipped[:0], other.isSkipped...)
-	l.decimated = nil
+	l.decimated, l.hasOverlap = nil, other.hasOverlap
 	if other.decimated != nil {
 		l.decimated = new(Predictor)
 		l.decimated.copyFrom(other.decimated)
@@ -171,6 +196,7 @@ func (l *Lane) Join() {
 func (l *Lane) VisitState(v *entropy.StateVisitor) {
 	hasDecimated := l.decimated != nil
 	v.VisitBool(&hasDecimated)
+	entropy.VisitSigned(v, &l.hasOverlap)
 	l.fullRate.visitStateAndBounds(v)
 	if hasDecimated {
 		if v.Reader != nil {
@@ -197,4 +223,9 @@ func (p *Predictor) visitStateAndBounds(v *entropy.StateVisitor) {
 		}
 	}
 	p.VisitState(v, nil)
+	for index := range p.channels {
+		if channel := &p.channels[index]; channel.isFiltering {
+			v.VisitBool(&channel.needsNeighbours)
+		}
+	}
 }

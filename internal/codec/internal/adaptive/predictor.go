@@ -47,7 +47,9 @@ type boundedChannel struct {
 	wasEscape      bool
 	// isFiltering selects filter as the predictor. Otherwise the predictor holds the estimate.
 	isFiltering bool
-	filter      filter
+	// needsNeighbours marks a filter that has started, until it gets its neighbours as inputs.
+	needsNeighbours bool
+	filter          filter
 }
 
 // Allocate prepares a zero Predictor for StartSegment. It touches all of its memory and leaves no
@@ -117,10 +119,13 @@ type Group struct {
 	end int
 	// updateMask selects the samples from which their filters must learn.
 	updateMask uint16
+	// hasOverlap is the frame's flag. In an encoder, plan then holds a proposed residual for each channel.
+	hasOverlap bool
+	plan       []int32
 }
 
-// StartRow precedes a row's samples.
-func (p *Predictor) StartRow(c *entropy.Coder) {
+// StartRow precedes a row's samples. With addsNeighbours, new filters can get inputs without the device's choice.
+func (p *Predictor) StartRow(c *entropy.Coder, addsNeighbours bool) {
 	if len(p.channels) == 0 {
 		return
 	}
@@ -128,7 +133,7 @@ func (p *Predictor) StartRow(c *entropy.Coder) {
 		p.selector.startRow(p.channels)
 	}
 	p.history.advance()
-	p.codePredictorChanges(c)
+	p.codePredictorChanges(c, addsNeighbours)
 }
 
 // FinishGroup lets the filters learn from the samples since the last call.
@@ -168,7 +173,13 @@ func (p *Predictor) CodeSample(c *entropy.Coder, group *Group, index int, readin
 		prediction += float64(float64(change) * channel.Unit)
 	}
 	var actual, coded int64
-	if !c.IsDecoding {
+	var overlap residual.Overlap
+	if group.hasOverlap {
+		overlap = channel.getOverlap()
+	}
+	if !c.IsDecoding && overlap > 0 {
+		actual = overlap.Quantize(&channel.Quantizer, prediction, reading, int64(group.plan[index]))
+	} else if !c.IsDecoding {
 		actual = channel.Quantize(prediction, reading)
 	}
 	class, features := p.mixer.predictClass(&channel.scale)
@@ -184,14 +195,14 @@ func (p *Predictor) CodeSample(c *entropy.Coder, group *Group, index int, readin
 	if coded == residual.Exact {
 		value = c.CodeRawFloat(reading)
 	} else if coded != 0 {
-		value = channel.Reconstruct(prediction, coded)
+		value += float64(overlap.GetSteps(coded) * channel.Step)
 	}
 	var innovation, estimateError float32
 	if !isRegular && channel.isJump(coded) {
 		channel.estimate = value
 	} else {
 		channel.estimate, channel.wasEscape = prediction, !isRegular
-		innovation = p.learnResidual(c, group, slot, channel, class, features, coded)
+		innovation = p.learnResidual(c, group, slot, channel, class, features, coded, overlap)
 		if p.selector != nil {
 			estimateError = float32((reading - channel.estimate) / channel.Unit)
 		}
@@ -207,6 +218,7 @@ func (p *Predictor) CodeSample(c *entropy.Coder, group *Group, index int, readin
 // coded, adapts the models, and returns that move in units.
 func (p *Predictor) learnResidual(
 	c *entropy.Coder, group *Group, slot uint, channel *boundedChannel, class int, features scaleFeatures, coded int64,
+	overlap residual.Overlap,
 ) (innovation float32) {
 	if coded == 0 && class == 0 {
 		channel.scale.update(0)
@@ -217,7 +229,7 @@ func (p *Predictor) learnResidual(
 	p.mixer.update(features, residual.GetGradient(magnitude, expected))
 	channel.scale.update(min(magnitude, float32(4*expected)+3))
 	if coded != 0 {
-		steps := distribution.GetCentroid(coded)
+		steps := overlap.GetCentroid(distribution, coded)
 		innovation = float32(steps * channel.StepInUnits)
 		channel.estimate += float64(float64(steps) * channel.Step)
 	}

@@ -29,6 +29,8 @@ const (
 
 	// The bits that a change must save, and an input from the channel's own past.
 	changeCost, ownInputCost = 6, 8
+	// minRelearningRatio is the factor by which the best weights must lower the errors' energy to justify a change.
+	minRelearningRatio = 4
 	// noiseEnergy, in squared steps, stands for the quantization noise that no input removes.
 	noiseEnergy = 0.04
 	// A weight's significance is its square divided by its variance. Inputs chosen by chance
@@ -50,7 +52,9 @@ type relation struct {
 // inputSearch chooses the predictors of a lane's channels on one window.
 type inputSearch struct {
 	regression
+	// errors holds those of the filter under review, with its present weights, and filterEnergy their energy.
 	errors          []float32
+	filterEnergy    float32
 	relations       []relation
 	minSignificance float32
 	// savingShare is the part of a saving on the window that later rows are expected to repeat.
@@ -110,6 +114,10 @@ func (s *inputSearch) addInputs(extraInputs []input, channel *boundedChannel) (_
 	sampleCount := float32(float32(rowCount*s.savingShare) * min(1,
 		float32(2*channel.scale.getDistribution().Information)))
 	noise := float32(float32(rowCount*noiseEnergy) * float32(channel.StepInUnits*channel.StepInUnits))
+	// A change also makes the filter learn its weights again, which pays if others would have been far better.
+	if ratio := (s.filterEnergy + noise) / float32(minRelearningRatio*(s.unexplained+noise)); ratio > 1 {
+		saving = float32(float32(sampleCount*0.5) * numeric.GetLog2(ratio))
+	}
 	for limit := min(len(extraInputs)+maxAddedCount, maxExtraCount); len(extraInputs) < limit; {
 		slot, excess := s.findBest(sampleCount, noise)
 		if excess == 0 {
@@ -144,7 +152,8 @@ func (s *inputSearch) screenChannels(f *filter, index int) {
 		numeric.SubtractScaled(s.errors, s.getSeries(candidate), f.numbers[slot])
 	}
 	weighted := s.applyWeights(s.errors)
-	errorVariance := numeric.DotProduct(weighted, s.errors)/float32(s.rowCount) + 1e-20
+	s.filterEnergy = numeric.DotProduct(weighted, s.errors)
+	errorVariance := s.filterEnergy/float32(s.rowCount) + 1e-20
 	first := max(0, min(index-maxNeighbourCount/2, s.channelCount-maxNeighbourCount))
 	count := min(maxNeighbourCount, s.channelCount)
 	s.covariances = numeric.Resize(s.covariances, numeric.RoundUpToVector(count*screenedLagCount))

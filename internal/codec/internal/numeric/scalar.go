@@ -51,5 +51,12 @@ func FlushToZero(number float32) float32 {
 // Resize returns a slice of length elements with undefined content, in the storage of slice if that suffices.
 func Resize[T any](slice []T, length int) []T { return slices.Grow(slice[:0], length)[:length] }
 
+// ResizeAndClear is Resize with zeros.
+func ResizeAndClear[T any](slice []T, length int) []T {
+	slice = Resize(slice, length)
+	clear(slice)
+	return slice
+}
+
 // IsFinite reports whether number is neither infinite nor NaN.
 func IsFinite(number float64) bool { return math.Abs(number) <= math.MaxFloat64 }

@@ -76,6 +76,47 @@ type Lane struct {
 	ReferenceCenters []float64
 	Dynamics         []*Dynamics
 	Experts          []*Expert
+	// candidates is derived by Parse; see GetCandidates.
+	candidates [schema.MaxLevel + 1][2][2][]int
+}
+
+// GetCandidates returns the indexes of the experts that can code a frame: those for its rate and the nearest
+// level. A nil Lane has none.
+func (l *Lane) GetCandidates(level uint8, isDecimated, hasReference bool) []int {
+	if l == nil {
+		return nil
+	}
+	return l.candidates[level][numeric.ToInt(isDecimated)][numeric.ToInt(hasReference)]
+}
+
+func (l *Lane) listCandidates(level int, isDecimated, hasReference bool) (indexes []int) {
+	bestDistance := math.MaxInt
+	for index, expert := range l.Experts {
+		if expert.IsDecimated != isDecimated || expert.HasReference() && !hasReference {
+			continue
+		}
+		// An expert of a wider level is a little farther, and one that ignores the reference too.
+		difference := int(expert.Level) - level
+		distance := 4*max(difference, -difference) + 2*numeric.ToInt(difference > 0) +
+			numeric.ToInt(!expert.HasReference())
+		if distance < bestDistance {
+			indexes, bestDistance = nil, distance
+		}
+		if distance == bestDistance {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+func (l *Lane) indexCandidates() {
+	for level := range l.candidates {
+		for rate := range 2 {
+			for reference := range 2 {
+				l.candidates[level][rate][reference] = l.listCandidates(level, rate == 1, reference == 1)
+			}
+		}
+	}
 }
 
 // Dynamics is a vector autoregression that predicts a row's changes.
@@ -90,9 +131,7 @@ type Expert struct {
 	Dynamics    *Dynamics
 	Level       uint8
 	IsDecimated bool
-	// Overlap moves every value but the prediction this many steps towards it. Cells then overlap,
-	// and an encoder that looks ahead has a choice.
-	Overlap float32
+	Overlap     residual.Overlap
 	// Order holds the channels in the order in which a scan codes them.
 	Order []uint8
 	// Steps holds each channel's step at Level, in units, and Magnitudes its mean residual, in steps.
@@ -172,7 +211,7 @@ func (l *Lane) visitExpert(v *entropy.StateVisitor, e *Expert) {
 	e.Dynamics = l.Dynamics[index]
 	entropy.VisitUnsigned(v, &e.Level, schema.MaxLevel)
 	v.VisitBool(&e.IsDecimated)
-	v.VisitNumbers(&e.Overlap)
+	v.VisitNumbers((*float32)(&e.Overlap))
 	if v.Reader != nil {
 		e.Order = make([]uint8, l.ChannelCount)
 	}
@@ -264,5 +303,11 @@ func (m *Model) Parse(data []byte) error {
 	for priority := range m.Lanes {
 		m.Lanes[priority].visit(&entropy.StateVisitor{Reader: reader})
 	}
-	return reader.Finish()
+	if err := reader.Finish(); err != nil {
+		return err
+	}
+	for priority := range m.Lanes {
+		m.Lanes[priority].indexCandidates()
+	}
+	return nil
 }

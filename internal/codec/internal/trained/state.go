@@ -56,15 +56,19 @@ type State struct {
 	// scaleBiases adapts to what the network gets wrong about this device, and scales holds the
 	// current scan's direct outputs. Both are in octaves.
 	scaleBiases, scales []float32
-	hidden              []float32
-	residuals           residual.Model
-	jumps               jumpModel
+	// jumpUnits holds each channel's last jump.
+	jumpUnits, hidden []float32
+	residuals         residual.Model
+	jumps             jumpModel
 }
 
 // NewState returns the State of a lane with channelCount bounded channels. SetExpert must follow.
 func NewState(channelCount int) *State {
-	s := &State{Layout: NewLayout(channelCount), bases: make([]float64, channelCount), residuals: residual.NewModel()}
-	s.numbers = make([]float32, s.GetFilterLength()+(ActivityRowCount+3)*s.Width+MaxHiddenCount)
+	s := &State{
+		Layout: NewLayout(channelCount), bases: make([]float64, channelCount), residuals: residual.NewModel(),
+		jumps: newJumpModel(),
+	}
+	s.numbers = make([]float32, s.GetFilterLength()+(ActivityRowCount+4)*s.Width+MaxHiddenCount)
 	rest := s.numbers
 	take := func(count int) (taken []float32) {
 		taken, rest = rest[:count], rest[count:]
@@ -73,7 +77,7 @@ func NewState(channelCount int) *State {
 	s.Filter = take(s.GetFilterLength())
 	s.activities, s.steps = take(ActivityRowCount*s.Width), take(s.Width)
 	s.scaleBiases, s.scales = take(s.Width), take(s.Width)
-	s.hidden = rest
+	s.jumpUnits, s.hidden = take(s.Width), rest
 	return s
 }
 
@@ -268,32 +272,6 @@ func (s *State) Code(c *entropy.Coder, l *Lane, e *Expert, f *Frame) (correction
 	return correctionCount
 }
 
-// getSteps returns the distance from the prediction that coded decodes to.
-func (e *Expert) getSteps(coded int64) float64 {
-	if coded == 0 {
-		return 0
-	}
-	return float64(coded) - float64(float64(e.Overlap)*float64(coded>>63|1))
-}
-
-// quantize returns planned if its cell contains reading, and otherwise the smallest residual whose cell does.
-func (e *Expert) quantize(q *residual.Quantizer, prediction, reading float64, planned int64) int64 {
-	if residual.Contains(prediction+float64(e.getSteps(planned)*q.Step), q.Bound, reading) {
-		return planned
-	}
-	if residual.Contains(prediction, q.Bound, reading) {
-		return 0
-	}
-	steps := (reading - prediction) / q.Step
-	if math.Abs(steps) < residual.Exact/2 {
-		coded := int64(math.RoundToEven(steps + math.Copysign(float64(e.Overlap), steps)))
-		if residual.Contains(prediction+float64(e.getSteps(coded)*q.Step), q.Bound, reading) {
-			return coded
-		}
-	}
-	return residual.Exact
-}
-
 // codeSample codes the sample at cell of f, and reports whether it needed a correction.
 func (s *State) codeSample(c *entropy.Coder, e *Expert, f *Frame, cell, channel int) bool {
 	quantizer, hidden := &f.Quantizers[channel], s.hidden[:e.Network.HiddenCount]
@@ -304,7 +282,7 @@ func (s *State) codeSample(c *entropy.Coder, e *Expert, f *Frame, cell, channel 
 		if len(f.Plan) > 0 {
 			actual = int64(f.Plan[cell])
 		}
-		actual = e.quantize(quantizer, prediction, f.Readings[cell], actual)
+		actual = e.Overlap.Quantize(quantizer, prediction, f.Readings[cell], actual)
 	}
 	coded, isRegular := s.residuals.CodeResidual(c, class, actual)
 	if !isRegular {
@@ -314,7 +292,7 @@ func (s *State) codeSample(c *entropy.Coder, e *Expert, f *Frame, cell, channel 
 	if coded == residual.Exact {
 		value = c.CodeRawFloat(f.Readings[cell])
 	} else if coded != 0 {
-		value += float64(e.getSteps(coded) * quantizer.Step)
+		value += float64(e.Overlap.GetSteps(coded) * quantizer.Step)
 	}
 	f.Values[cell] = value
 	if numeric.GetMagnitude(coded) > maxInnovationSteps {
@@ -327,10 +305,7 @@ func (s *State) codeSample(c *entropy.Coder, e *Expert, f *Frame, cell, channel 
 	s.learnMagnitude(channel, magnitude, expected, class)
 	var steps float32
 	if coded != 0 {
-		steps = float32(e.getSteps(coded))
-		if e.Overlap == 0 {
-			steps = distribution.GetCentroid(coded)
-		}
+		steps = e.Overlap.GetCentroid(distribution, coded)
 		numeric.AddScaled(s.Filter, e.Gains[channel*len(s.Filter):], float32(steps*quantizer.StepInUnits))
 		e.Network.AddSample(hidden, channel, GetSampleInputs(steps, magnitude, e.Magnitudes[channel]))
 	}
