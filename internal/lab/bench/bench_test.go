@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"encoding/xml"
+	"fmt"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"twinsync.example/twinsync/internal/lab/localcluster"
 	"twinsync.example/twinsync/internal/lab/workload"
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
 func newRecord(action, target string, atS, forS workload.Seconds) localcluster.EventRecord {
@@ -194,5 +196,21 @@ func TestBenchWarnsWhenItsReadersFallBehind(t *testing.T) {
 		if len(result.Warnings) != expectedCount {
 			t.Errorf("busy for %d of 100 ms: warnings = %q, expected %d", int(busyMs), result.Warnings, expectedCount)
 		}
+	}
+}
+
+func TestConfirmationRisesAndBisectsItsLastStep(t *testing.T) {
+	for sufficientKbps, expected := range map[int][]int{
+		90:   {100},
+		103:  {100, 104},
+		118:  {100, 104, 113, 132, 122, 117},
+		1000: {100, 104, 113, 132, 175},
+	} {
+		var probed []int
+		expect.NoError(t, confirmRate(100, func(kbps int) (bool, error) {
+			probed = append(probed, kbps)
+			return kbps >= sufficientKbps, nil
+		}))
+		expect.Equal(t, fmt.Sprint("probes for ", sufficientKbps, " kbps"), probed, expected)
 	}
 }

@@ -27,9 +27,6 @@ const (
 	survivalShare = 0.35
 	// probeBytesPerReading estimates a simulation's memory, whose disks are in memory too.
 	probeBytesPerReading = 90
-	// After a failed confirmation the rate rises by firstConfirmStep, and then by twice the last step.
-	firstConfirmStep   = 0.04
-	maxConfirmAttempts = 5
 	// With fewer than fullLoadCoreCount cores, a confirmation runs a tenth of the default readers,
 	// because their CPU use, not the link, would decide it.
 	fullLoadCoreCount                         = 16
@@ -178,31 +175,33 @@ func (f *linkFinder) simulate(ctx context.Context, kbps int) (check.Report, erro
 	return result.Report, err
 }
 
-// confirm runs real processes at rising rates from kbps on, until one gives service. A run also
-// confirms the better services that it gives.
+// confirm finds the rate from kbps on that gives service on real processes. A run also confirms the better
+// services that it gives.
 func (f *linkFinder) confirm(ctx context.Context, service check.Service, kbps int) error {
 	options, rates := f.options, &f.rates
-	for attempt := 0; attempt < maxConfirmAttempts && *rates.getRate(service) == 0; attempt++ {
+	if *rates.getRate(service) != 0 {
+		return nil
+	}
+	return confirmRate(kbps, func(kbps int) (bool, error) {
 		options.LinkKbps = float64(kbps)
 		result, err := Run(ctx, options)
 		if err == nil {
 			err = result.Err()
 		}
 		if err != nil {
-			return fmt.Errorf("confirm %d kbps: %w", kbps, err)
+			return false, fmt.Errorf("confirm %d kbps: %w", kbps, err)
 		}
 		f.addProbe(kbps, true, &result.Report)
-		if rates.MinLinkKbps == 0 {
-			rates.Result = result
-		}
 		for _, met := range searchedServices {
-			if rate := rates.getRate(met); *rate == 0 && met <= result.GetService() {
+			if rate := rates.getRate(met); (*rate == 0 || kbps < *rate) && met <= result.GetService() {
 				*rate = kbps
 			}
 		}
-		kbps = int(math.Ceil(float64(kbps) * (1 + math.Ldexp(firstConfirmStep, attempt))))
-	}
-	return nil
+		if rates.MinLinkKbps == 0 || rates.MinLinkKbps == kbps {
+			rates.Result = result
+		}
+		return result.GetService() >= service, nil
+	})
 }
 
 func (f *linkFinder) addProbe(kbps int, isReal bool, report *check.Report) {

@@ -21,6 +21,11 @@ const (
 	// downwardStep separates probes while all pass, and upwardStep while all fail. The link's
 	// overhead can be many times a small site's payload, but the answer is never far below it.
 	downwardStep, upwardStep = 1.2, 1.5
+	// After a failed confirmation the rate rises by firstConfirmStep, and then by twice the last step.
+	firstConfirmStep   = 0.04
+	maxConfirmAttempts = 5
+	// confirmResolution is searchResolution for real processes, whose probes take minutes and vary more.
+	confirmResolution = 1.06
 )
 
 // rateSearch finds the lowest sufficient rate for several services from one set of probes.
@@ -108,4 +113,29 @@ func (s *rateSearch) probeRates(ctx context.Context, rates []int) error {
 		})
 	}
 	return group.Wait()
+}
+
+// confirmRate probes rising rates from kbps on until one is sufficient, and then bisects the last step.
+func confirmRate(kbps int, isSufficient func(kbps int) (bool, error)) error {
+	failing, passing := 0, 0
+	for attempt := 0; passing != 0 || attempt < maxConfirmAttempts; attempt++ {
+		hasPassed, err := isSufficient(kbps)
+		if err != nil {
+			return err
+		}
+		if hasPassed {
+			passing = kbps
+		} else {
+			failing = kbps
+		}
+		switch {
+		case passing == 0:
+			kbps = int(math.Ceil(float64(failing) * (1 + math.Ldexp(firstConfirmStep, attempt))))
+		case failing == 0 || passing <= int(math.Ceil(float64(failing)*confirmResolution)):
+			return nil
+		default:
+			kbps = (failing + passing) / 2
+		}
+	}
+	return nil
 }
