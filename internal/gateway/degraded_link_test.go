@@ -43,6 +43,21 @@ func TestP5CollapseOfTheRateWidensAtOnce(t *testing.T) {
 	}
 }
 
+// A full queue drops large packets and admits small ones, as a path with a smaller MTU does.
+func TestCollapseOfTheRateKeepsTheMTU(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		s := newTestSite(t, makeConditions(4000), seed, 300)
+		s.setLink(func(conditions *linkemu.Conditions) { conditions.RateKbps = 100 })
+		for range 50 {
+			s.run(testRowPeriod)
+			if mtu, _ := s.cores[0].sender.GetMTU(); mtu != link.MaxMTU {
+				t.Fatalf("seed %d: at %v the MTU is %d, expected %d", seed, s.now, mtu, link.MaxMTU)
+			}
+		}
+	}
+}
+
 func TestP5SurgeIsAnsweredOnceAndUndoneSoon(t *testing.T) {
 	t.Parallel()
 	// At 7 bits Normal and Low are decimated, and at 9 a part of High is widened too.

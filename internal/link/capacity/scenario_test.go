@@ -97,13 +97,20 @@ func (s *scenario) send() {
 	}
 }
 
-// run describes each entry into Verifying or Draining, each change of the capacity by 5%, and the end.
+// run describes the first hold, each entry into Verifying or Draining, each change of the capacity by 5%, and the end.
 func (s *scenario) run(duration time.Duration) string {
 	var output strings.Builder
 	start, printedCapacity := s.now, s.estimator.GetCapacity()
+	var holdTime time.Duration
 	for s.now < start+duration {
 		previous := s.estimator.GetState()
 		s.step()
+		if s.estimator.IsHolding(s.now) {
+			if holdTime == 0 {
+				fmt.Fprintf(&output, "%.1f s: holding\n", (s.now - start).Seconds())
+			}
+			holdTime += time.Millisecond
+		}
 		state, ratio := s.estimator.GetState(), s.estimator.GetCapacity()/printedCapacity
 		if state != previous && (state == capacity.Verifying || state == capacity.Draining) || ratio < 0.95 ||
 			ratio > 1.05 {
@@ -112,8 +119,8 @@ func (s *scenario) run(duration time.Duration) string {
 				printedCapacity/bytesPerKilobit)
 		}
 	}
-	fmt.Fprintf(&output, "end: %.0f kbps, %.0f%% loss\n", s.estimator.GetCapacity()/bytesPerKilobit,
-		100*s.estimator.GetLossRate())
+	fmt.Fprintf(&output, "end: %.0f kbps, %.0f%% loss, held for %.1f s\n", s.estimator.GetCapacity()/bytesPerKilobit,
+		100*s.estimator.GetLossRate(), holdTime.Seconds())
 	return output.String()
 }
 
