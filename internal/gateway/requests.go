@@ -66,10 +66,9 @@ func (r *requester) requestFrames(
 func (r *requester) findEarliestDeadline(now time.Duration, schedules *schedules, priorities []schema.Priority) *lane {
 	var earliest *lane
 	getDeadline := func(l *lane) time.Duration { return l.SentTime + schedules[l.priority].MaxInterval }
-	// Among equal deadlines the longer queue goes first, so that neither priority bears all of a delay.
+	// Equal deadlines go device by device, so that neither priority bears all of a delay.
 	compare := func(a, b *lane) int {
-		return cmp.Or(cmp.Compare(getDeadline(a), getDeadline(b)),
-			r.queues[b.priority].Len()-r.queues[a.priority].Len())
+		return cmp.Or(cmp.Compare(getDeadline(a), getDeadline(b)), cmp.Compare(a.serial, b.serial))
 	}
 	for _, priority := range priorities {
 		queue, interval := &r.queues[priority], schedules[priority].Interval

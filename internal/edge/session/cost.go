@@ -27,6 +27,8 @@ const (
 	// The codec is rarely worse than the cheap predictor, so cost beyond maxGain is taken for one that no bound
 	// changes, such as that of timestamps and exact channels. minGain keeps a quiet lane able to show a surge.
 	minGain, maxGain = 1.0 / 32, 2
+	// initialDecimatedGain is the mean that lanes show in their first decimated frames.
+	initialDecimatedGain = 1.5
 	// maxDeviation keeps the estimate finite after an overflow.
 	maxDeviation = 1 << 32
 )
@@ -75,9 +77,11 @@ type costEstimator struct {
 }
 
 func newCostEstimator(now time.Duration, channels []schema.Channel) costEstimator {
-	e := costEstimator{trends: make([]channelTrend, len(channels)), writtenAt: now, decimatedGain: 1}
+	e := costEstimator{trends: make([]channelTrend, len(channels)), writtenAt: now}
+	e.decimatedGain = initialDecimatedGain
+	// The codec's predictors have yet to learn, and a start that is underestimated is widened too late.
 	for level := range e.gains {
-		e.gains[level] = 1
+		e.gains[level] = maxGain
 	}
 	for index, channel := range channels {
 		e.trends[index].value = math.NaN()
@@ -155,16 +159,20 @@ func (e *costEstimator) calibrate(rows activity, span time.Duration, step lan.St
 	sampleSize := max(predicted+weight*(size/rows.sampleCount-predicted), 0)
 	if deviation > 0 {
 		gain := math.Ldexp(math.Exp2(sampleSize/levelGain)-1, int(step.Level)) / deviation
-		e.setGain(step.Level, min(max(gain, minGain), maxGain))
+		e.setGain(step.Level, min(max(gain, minGain), maxGain), sampleSize)
 	}
 	e.fixedSize = max(e.fixedSize+sampleSize-e.getSampleSize(deviation, step.Level), 0)
 }
 
-// setGain takes the gain that frames at level have shown. It holds for the wider levels too. A narrower one
-// magnifies its error, so each level of distance halves its weight.
-func (e *costEstimator) setGain(level uint8, gain float64) {
+// setGain takes the gain that frames at level have shown, at sampleSize bytes per sample. It holds for the wider
+// levels too. A narrower one magnifies its error, so each level of distance halves its weight. A frame that suppresses
+// nearly every sample says nothing about narrower bounds, so the weight also falls with sampleSize below one bit.
+func (e *costEstimator) setGain(level uint8, gain, sampleSize float64) {
 	for other, previous := range e.gains {
-		weight := math.Ldexp(1, min(other-int(level), 0))
+		weight := 1.0
+		if other < int(level) {
+			weight = math.Ldexp(min(sampleSize/levelGain, 1), other-int(level))
+		}
 		e.gains[other] = previous * math.Pow(gain/previous, weight)
 	}
 }

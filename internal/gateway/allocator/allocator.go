@@ -14,10 +14,12 @@ import (
 
 // A load is demand divided by what the link carries in the same time.
 const (
-	// margin is the hysteresis. Lanes are degraded above a load of 1 and restored below 1-margin, in both
-	// cases up to targetLoad. Half of it must exceed the noise of a site's reports.
+	// margin is the hysteresis. Lanes are degraded above a load of 1, down to targetLoad, and restored below 1-margin,
+	// never past targetLoad. Half of it must exceed the noise of a site's reports.
 	margin     = 0.1
 	targetLoad = 1 - margin/2
+	// immediateLoad fills the buffer within one lag limit, so widening does not wait for the backlog.
+	immediateLoad = 2
 	// intervalRange is the ratio of a lag limit to the shortest frame interval that a shortage may force.
 	// Shorter frames lose more to their overhead than they gain in time.
 	intervalRange = 4
@@ -88,6 +90,9 @@ type Allocator struct {
 	stageCount int
 	// tierIndex is an index into tiers, from firstTier on.
 	tierIndex, firstTier int
+	// restorableLoad is the load that restoration may add, as of allocationTime.
+	restorableLoad float64
+	allocationTime time.Duration
 	// leaseTime is when leases may be granted again, and copyEndTime when High stops needing a copy.
 	leaseTime, copyEndTime time.Duration
 	decision               uint16
@@ -112,9 +117,12 @@ func (a *Allocator) Allocate(now time.Duration, input *Input) Result {
 	p := newPlan(now, a, input)
 	p.completeStages()
 	// Short frames mean that the next deadlines are tight, whatever the load.
-	if !p.degrade() && p.chooseSpan() >= p.getLongestInterval() {
-		p.restore()
+	if p.degrade() {
+		a.restorableLoad = 0
+	} else if p.chooseSpan() >= p.getLongestInterval() {
+		p.restore((now - a.allocationTime).Seconds())
 	}
+	a.allocationTime = now
 	p.rotateShedLanes()
 	if p.hasChanged {
 		a.decision++

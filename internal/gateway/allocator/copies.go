@@ -21,6 +21,9 @@ func (p *plan) reserveCopies() float64 {
 		return 0
 	}
 	spareRate := p.input.Rate*(1-margin) - p.getLeastRate(false)
+	for priority, size := range p.input.Queued {
+		spareRate -= (size + p.demands[priority].keyframeSize) / p.getLongestInterval()
+	}
 	return max(min(spareRate, p.demands[schema.High].rate), 0)
 }
 

@@ -32,8 +32,9 @@ type demand struct {
 	rate, splittableRate float64
 	// backlog is the bytes that have accrued since the lanes' last frames, without keyframeSize.
 	backlog, keyframeSize float64
-	// dueSizes holds the lanes' shortest next frames by the bucket of their deadline. High's count only once late.
-	dueSizes [deadlineBucketCount]float64
+	// nextSizes holds the lanes' shortest next frames by the bucket of their deadline. High's count only once late.
+	// followingSizes holds the frames that follow one in the first reliefBucketCount buckets.
+	nextSizes, followingSizes [deadlineBucketCount]float64
 }
 
 func (d *demand) add(other *demand, sign float64) {
@@ -41,8 +42,9 @@ func (d *demand) add(other *demand, sign float64) {
 	d.splittableRate += sign * other.splittableRate
 	d.backlog += sign * other.backlog
 	d.keyframeSize += sign * other.keyframeSize
-	for index, size := range other.dueSizes {
-		d.dueSizes[index] += sign * size
+	for index := range deadlineBucketCount {
+		d.nextSizes[index] += sign * other.nextSizes[index]
+		d.followingSizes[index] += sign * other.followingSizes[index]
 	}
 }
 
@@ -60,7 +62,9 @@ type plan struct {
 	demands [schema.PriorityCount]demand
 	// rate is what the link carries of new frames, and copyRate of High's copies, in bytes per second.
 	rate, copyRate float64
-	hasChanged     bool
+	// leastHighRate is what High needs at its cheapest step short of shedding.
+	leastHighRate float64
+	hasChanged    bool
 }
 
 func newPlan(now time.Duration, allocator *Allocator, input *Input) *plan {
@@ -82,6 +86,11 @@ func newPlan(now time.Duration, allocator *Allocator, input *Input) *plan {
 			current := p.getDemand(schema.Priority(priority), lane, lane.Step)
 			p.demands[priority].add(&current, 1)
 		}
+	}
+	for _, lane := range input.Lanes[schema.High] {
+		widest := lan.Step{Level: lane.Report.TopLevel}
+		cheapest := p.getNextStep(stage{action: decimate, priority: schema.High}, lane, widest)
+		p.leastHighRate += p.getRate(schema.High, lane, cheapest)
 	}
 	p.copyRate = p.reserveCopies()
 	p.rate = input.Rate - p.copyRate
@@ -178,8 +187,7 @@ func (p *plan) getDemand(priority schema.Priority, lane *Lane, step lan.Step) de
 		backlog: frameRate*min(age, interval) + rows.Backlog,
 	}
 	if priority != schema.High || age > (interval+p.deadlines[priority])/2 {
-		shortestRows := rows.Backlog * min(interval/intervalRange/max(age, time.Millisecond.Seconds()), 1)
-		result.dueSizes[p.getBucket(priority, age)] = result.keyframeSize + frameRate*interval + shortestRows
+		p.addDueFrames(&result, priority, age, frameRate*interval, rows.Backlog)
 	}
 	return result
 }
@@ -233,28 +241,19 @@ func (p *plan) getLongestInterval() float64 {
 	return max(p.maxIntervals[schema.Normal], p.maxIntervals[schema.Low])
 }
 
-// getNextFrameLoad is at most 1 if every lane's next frame can be sent before the lane is stale. The other loads take
-// the deadlines for evenly spread, which they are not after a start or a stall.
-func (p *plan) getNextFrameLoad() float64 {
-	var due, rate float64
-	seconds := p.deadlines[schema.Normal] - p.maxIntervals[schema.Normal]
-	for index := range deadlineBucketCount {
-		for _, total := range &p.demands {
-			due += total.dueSizes[index]
-		}
-		seconds += p.getBucketLength()
-		rate = max(rate, due/seconds)
-	}
-	return (p.demands[schema.High].rate + rate) / p.rate
+// getFeasibleLoad is at most 1 if the present steps could last and meet every deadline.
+func (p *plan) getFeasibleLoad(stepPriority schema.Priority) float64 {
+	_, followingLoad := p.getDeadlineLoads(stepPriority)
+	return max(p.getRateLoad(), p.getHighLoad(), followingLoad)
 }
 
-// getSustainedLoad is at most 1 if the present steps could last, and free the buffer for the next peak.
+// getSustainedLoad is at most 1 if the present steps also free the buffer for the next peak.
 func (p *plan) getSustainedLoad() float64 {
 	var drainRate float64
 	for priority, total := range p.demands {
 		drainRate += p.getDrainRate(schema.Priority(priority), total) + p.input.Queued[priority]/p.getLongestInterval()
 	}
-	return max(p.getRateLoad()+drainRate/p.rate, p.getHighLoad(), p.getBacklogLoad(), p.getNextFrameLoad())
+	return max(p.getRateLoad()+drainRate/p.rate, p.getBacklogLoad(), p.getFeasibleLoad(schema.Normal))
 }
 
 // isOverdue reports whether a lane of a priority up to last has waited so long that it is about to become stale.

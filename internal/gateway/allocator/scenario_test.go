@@ -18,15 +18,15 @@ import (
 
 // TestScenarios runs the files in testdata. Rates are in bytes per second, and each level halves a lane's.
 //
-//	reset [batch-rows]
+//	reset [batch-rows] [low-limit=D]
 //	link [rate=N] [loss=N] [repair=D] [transit=D] [queued=(HIGH,NORMAL,LOW)] [faded=BOOL]
 //	add priority=P count=N rate=N [lane settings]
 //	set priority=P [index=N] [lane settings]
 //	allocate [after=D]
 //
-// The lane settings are rate, age (of the oldest lane; the others are spread evenly below it), past-rate (of the
-// unsent rows), decimated-size, keyframe-size, row-rate, source-delay, decimate=BOOL, silent=BOOL and step (L for
-// a level, with D or S appended).
+// The lane settings are rate, age (of the oldest lane; the others are spread evenly below it, unless is-spread=false),
+// past-rate (of the unsent rows), decimated-size, keyframe-size, row-rate, source-delay, decimate=BOOL, silent=BOOL
+// and step (L for a level, with D or S appended).
 func TestScenarios(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		s := newScenario(false)
@@ -34,6 +34,7 @@ func TestScenarios(t *testing.T) {
 			switch data.Cmd {
 			case "reset":
 				s = newScenario(data.HasArg("batch-rows"))
+				data.MaybeScanArgs(t, "low-limit", &s.allocator.limits[schema.Low])
 			case "link":
 				s.setLink(t, data)
 			case "add", "set":
@@ -66,8 +67,10 @@ type scenario struct {
 }
 
 func newScenario(batchRows bool) *scenario {
+	allocator := New(schema.DefaultLagLimits(), batchRows)
+	allocator.allocationTime = time.Minute
 	return &scenario{
-		now: time.Minute, allocator: New(schema.DefaultLagLimits(), batchRows),
+		now: time.Minute, allocator: allocator,
 		input: Input{
 			Rate: 10_000, ChunkOverhead: 2, TransitTime: 400 * time.Millisecond, RepairTime: 1200 * time.Millisecond,
 		},
@@ -99,7 +102,11 @@ func (s *scenario) setLanes(t *testing.T, data *datadriven.TestData) {
 	}
 	for index, lane := range selected {
 		if data.MaybeScanArgs(t, "age", &lane.age) {
-			lane.age = lane.age * time.Duration(index+1) / time.Duration(len(selected))
+			isSpread := true
+			data.MaybeScanArgs(t, "is-spread", &isSpread)
+			if isSpread {
+				lane.age = lane.age * time.Duration(index+1) / time.Duration(len(selected))
+			}
 		}
 		data.MaybeScanArgs(t, "rate", &lane.rate)
 		data.MaybeScanArgs(t, "past-rate", &lane.pastRate)

@@ -7,16 +7,6 @@ import (
 	"twinsync.example/twinsync/internal/schema"
 )
 
-// deadlineBucketCount resolves deadlines to half of the shortest frame.
-const deadlineBucketCount = 2 * intervalRange
-
-func (p *plan) getBucketLength() float64 { return p.getLongestInterval() / deadlineBucketCount }
-
-// getBucket returns the bucket of the time that is left of the longest interval for a lane of age seconds.
-func (p *plan) getBucket(priority schema.Priority, age float64) int {
-	return min(int(max(p.maxIntervals[priority]-age, 0)/p.getBucketLength()), deadlineBucketCount-1)
-}
-
 // deadlineBucket sums the next frames of the lanes with similar deadlines.
 type deadlineBucket struct {
 	// fixedSize is in bytes, and sizePerSecond in bytes per second of the span.

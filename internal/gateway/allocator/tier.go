@@ -66,6 +66,10 @@ func (p *plan) getTierLoad(item tier) float64 {
 // isBufferInUse reports whether rows have piled up, whatever the load. A gateway that is short of CPU sends less than
 // the link could carry, and fewer frames relieve it too.
 func (p *plan) isBufferInUse() bool {
+	// Bindings and registrations are queued without a request, and before any lane reports a demand.
+	if p.input.Queued[schema.Normal]+p.input.Queued[schema.Low] > p.rate*p.maxIntervals[schema.High] {
+		return true
+	}
 	for priority := schema.Normal; priority <= schema.Low; priority++ {
 		total, interval := &p.demands[priority], p.maxIntervals[priority]
 		if p.input.Waits[priority].Seconds() > interval/2 && total.backlog > total.rate*interval*usualBacklogShare {

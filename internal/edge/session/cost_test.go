@@ -1,0 +1,37 @@
+package session
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/protocol/lan"
+)
+
+// calibrateLevel gives e a minute of frames at level, whose samples have deviation and cost what gain predicts.
+func calibrateLevel(e *costEstimator, level uint8, deviation, gain float64) {
+	rows := activity{sampleCount: 1000, logSum: 1000 * math.Log2(1+deviation)}
+	size := rows.sampleCount * levelGain * math.Log2(1+math.Ldexp(gain*deviation, -int(level)))
+	for range 30 {
+		e.calibrate(rows, 2*time.Second, lan.Step{Level: level}, size)
+	}
+}
+
+func TestOnlyFramesWithCorrectionsChangeTheCostOfNarrowerLevels(t *testing.T) {
+	for _, test := range []struct {
+		name                   string
+		deviation, gain        float64
+		minNominal, maxNominal float64
+	}{
+		{"calm", 0.5, 0.05, 0.95, 1},
+		{"storm", 100, 0.25, 0.25, 0.35},
+	} {
+		e := newCostEstimator(0, nil)
+		calibrateLevel(&e, 0, 0.5, 1)
+		calibrateLevel(&e, 4, test.deviation, test.gain)
+		if math.Abs(e.gains[4]-test.gain) > 0.01 || e.gains[0] < test.minNominal || e.gains[0] > test.maxNominal {
+			t.Errorf("%s: the gains are %.2f, expected %v to %v at level 0 and %v at level 4",
+				test.name, e.gains, test.minNominal, test.maxNominal, test.gain)
+		}
+	}
+}

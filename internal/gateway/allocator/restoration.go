@@ -1,0 +1,104 @@
+package allocator
+
+import (
+	"cmp"
+	"slices"
+
+	"twinsync.example/twinsync/internal/protocol/lan"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// maxEstimateError is the factor by which a lane's cost at a step that it does not use can exceed its report; see
+// journal/overload-cost-estimate.md.
+const maxEstimateError = 2
+
+// restore goes back through the stages while the load is below 1-margin. It starts at the last stage, because a lane
+// may come from another gateway with any step.
+//
+// The cost of a step that a lane does not use is uncertain. So the free load enters restorableLoad gradually,
+// and the first lanes' frames correct the estimates before the rest is used. elapsed is the seconds since the last
+// allocation.
+func (p *plan) restore(elapsed float64) {
+	for index, item := range slices.Backward(stages) {
+		for _, next := range p.listRestorations(item) {
+			// A lane that cannot get a turn must not keep all others degraded. It keeps its cheapest step meanwhile.
+			if next.lane.Shed && (item.action != shed || !p.canTakeTurn(item.priority, next)) {
+				continue
+			}
+			load := p.getLoad(item)
+			if load > 1-margin {
+				return
+			}
+			freeLoad := targetLoad - load
+			if elapsed > 0 {
+				p.restorableLoad += freeLoad * p.getRestorableShare(elapsed)
+			}
+			p.restorableLoad, elapsed = min(p.restorableLoad, freeLoad), 0
+			addedLoad := p.getLoadAfter(item, next) - load
+			if addedLoad > p.restorableLoad {
+				return
+			}
+			p.restorableLoad -= max(addedLoad, 0)
+			p.applyChange(item.priority, next, schema.ReasonRecovery)
+		}
+		p.stageCount = min(p.stageCount, index)
+	}
+	p.restorableLoad = 0
+}
+
+// getRestorableShare returns the part of the free load that elapsed seconds release. Its time constant is the mean time
+// until a lane's next frame on a full link. A site that fits at nominal bounds despite maxEstimateError need not wait.
+func (p *plan) getRestorableShare(elapsed float64) float64 {
+	var nominalRate float64
+	for priority := range schema.Priority(schema.PriorityCount) {
+		for _, lane := range p.input.Lanes[priority] {
+			nominalRate += p.getRate(priority, lane, lan.Step{})
+		}
+	}
+	if nominalRate*maxEstimateError < p.rate {
+		return 1
+	}
+	return elapsed / (p.getLongestInterval() / 2)
+}
+
+// getLoadAfter returns what getLoad would after next.
+func (p *plan) getLoadAfter(item stage, next change) float64 {
+	before := p.demands[item.priority]
+	p.replaceDemand(item.priority, next.lane, next.lane.Step, next.step)
+	load := p.getLoad(item)
+	p.demands[item.priority] = before
+	return load
+}
+
+// listRestorations returns the steps that undo item, the lightest first.
+func (p *plan) listRestorations(item stage) []change {
+	p.changes = p.changes[:0]
+	for _, lane := range p.input.Lanes[item.priority] {
+		for step := lane.Step; ; {
+			previous := getPreviousStep(item, step)
+			if previous == step {
+				break
+			}
+			restored := p.getDemand(item.priority, lane, previous)
+			weight := restored.rate + p.getDrainRate(item.priority, restored)
+			if item.action == shed {
+				weight /= p.getTurnLength(lane)
+			}
+			p.changes, step = append(p.changes, change{lane, previous, weight}), previous
+		}
+	}
+	slices.SortStableFunc(p.changes, func(a, b change) int { return cmp.Compare(a.weight, b.weight) })
+	return p.changes
+}
+
+func getPreviousStep(item stage, step lan.Step) lan.Step {
+	switch item.action {
+	case widen:
+		step.Level = max(step.Level, 1) - 1
+	case decimate:
+		step.Decimated = false
+	case shed:
+		step.Shed = false
+	}
+	return step
+}
