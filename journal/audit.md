@@ -329,7 +329,7 @@ What remains:
 - For a channel without an interval, a hole of up to 1.25 s in the middle of a lost range is no gap. Shore cannot tell it from sampling at 1 Hz.
 - A restored site is fresh about 7 s after its start, and a cut-off gateway costs a lag of 2.6 s.
 - One fade had `high` above 2 s for 17 s after 150 devices restarted at 150 kbps. Later fades did not show it. But in the last refill run,
-  82 devices had a `high` lag of up to 11 s just before the recovery, 10 s after one twin was killed at 150 kbps. I found the cause of neither.
+  82 devices had a `high` lag of up to 11 s just before the recovery, 10 s after one twin was killed at 150 kbps. I found the cause of neither; see [the choice of gateway](gateway-choice.md#a-site-on-two-gateways).
 - The horizon moves in steps of 10 minutes, and the one retention run that crossed a step lost its emulator's machine. What had expired was a `beyond_retention` gap, and no
   younger saved sample was missing. Deletion from disk, which waits an hour, was not audited, nor were several sites.
 

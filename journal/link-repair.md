@@ -103,3 +103,33 @@ among the rounds of repair that fit the deadline. The allocator's count only say
 
 Parity was reconsidered by calculation for slow links. At 10 packets a second a group of 3 adds 300 ms and a third to `high`, and would
 save 30% of it by a longer interval: no gain.
+
+## Parity or a longer interval at the lowest rates
+
+Time for one repair limits `high`'s interval to 0.7 or 0.8 s. Parity could replace the repair, and allow about 1.15 s: the limit
+less 0.45 s of transit and 0.4 s for a group of six or seven blocks. So I measured what a longer interval saves, by forcing it in a
+trained `storm` (150 turbines, seed 301; the allocator's demand in the 12 s before 70 s, in kbps for 600 turbines):
+
+| Rows per frame | 7 | 8 | 10 | 12 |
+| --- | --- | --- | --- | --- |
+| `high` nominal | 134.2 | 132.9 | | 130.1 |
+| `high` at `max_bound`, decimated where that saves bytes | 62.3 | 54.7 | 47.9 | 44.6 |
+
+At 1% loss a group may hold at most seven blocks, or two losses in it exceed the 0.1%. Parity has the size of the largest, so it adds
+about a fifth. At the minimum rate that is 25 kbps for a gain of 3. At the survival rate it is 9 kbps for a gain of 9, because the
+residuals of a decimated frame grow with its interval. It was not built. It could pay where no repair fits and a copy does not
+either, as on `backup-link`, where each loss leaves a few percent of `high` stale for a second.
+
+A faster loss signal has little left: a gap is acknowledged at once, by the next packet. But the estimate of the repair time
+charged a whole acknowledgement interval for it, which cost the eighth row below 220 kbps. In the model site, 64 seeds, in % of the time:
+
+| Rows per frame | `high` stale on 128 kbps | On 210 kbps |
+| --- | --- | --- |
+| 7, as before | 0.003 | 0.001 |
+| **8** | 0.026 | 0.013 |
+| 8, and a repair's packet without new data (dropped) | 0.021 | 0.012 |
+| 9 | 0.125 | 0.102 |
+
+The eighth row saves 7.6 kbps at the survival rate and 1.3 at the minimum rate. Its price is that a repair is often a few tens of
+milliseconds late there, where it rarely was. Repairs without a reserved copy would save another 0.6% of the link by
+calculation; they made a lag of 2.7 s at 2% loss, and were dropped.
