@@ -79,6 +79,11 @@ func checkNode(node *yaml.Node, expected reflect.Type, path string) error {
 		if err != nil {
 			return fmt.Errorf("line %d: %s: %w", node.Line, path, err)
 		}
+		// Some databases take 0 for unlimited. Here it would select the default, and delete all that is older.
+		if parsed == 0 && strings.HasSuffix(path, "retention") {
+			return fmt.Errorf("line %d: %s is 0, which does not mean unlimited; expected a duration such as 3650d, "+
+				"or no such line for the default", node.Line, path)
+		}
 		node.SetString(parsed.String())
 		return nil
 	case node.Load(reflect.New(expected).Interface()) == nil && !hasFraction(node, expected):

@@ -12,6 +12,8 @@ func TestErrorsNameTheField(t *testing.T) {
 		text, expected string
 	}{
 		{&Twin{}, "retention: 30", `line 1: retention: "30" is not a duration`},
+		{&Twin{}, "retention: 0", "line 1: retention is 0, which does not mean unlimited"},
+		{&Device{}, "spool_retention: 0d", "line 1: spool_retention is 0, which does not mean unlimited"},
 		{&Twin{}, "retention: [30d]", "line 1: retention is a list; expected a duration"},
 		{&Twin{}, "lag_limits:\n  lo: 1m", "line 2: lag_limits.lo is not a setting; expected one of low, normal"},
 		{&Twin{}, "tokens:\n- name: a\n- sites: x", `line 3: tokens[1].sites is "x"; expected a list`},
