@@ -141,6 +141,8 @@ type rawRecord struct {
 	header  *header
 	line    int
 	arrival time.Time
+	// prefersPoint is the table.NumberFormat.PrefersPoint of the record.
+	prefersPoint bool
 	// unused holds the fields to report as ignored. markUsed removes those that are read.
 	unused []unusedField
 }
@@ -212,6 +214,7 @@ func (d *Decoder) decode(r *rawRecord) ([]Sample, error) {
 }
 
 func (d *Decoder) parseFields(r *rawRecord) ([]Sample, map[*scope]Time, error) {
+	d.numbers.PrefersPoint = r.prefersPoint
 	samples, times := make([]Sample, 0, len(r.bindings)), map[*scope]Time{}
 	var firstErr error
 	noteError := func(err error) {

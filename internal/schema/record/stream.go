@@ -24,6 +24,9 @@ const (
 // jsonStart tells JSON from a title such as "[Data]".
 var jsonStart = regexp.MustCompile(`^\s*(\{\s*($|["}])|\[\s*($|[\[{]))`)
 
+// quotedThousands finds a cell such as "1.500". Whatever quotes it can quote a decimal comma too.
+var quotedThousands = regexp.MustCompile(`"[^"\d,]*[1-9]\d{0,2}\.\d{3}([^"\d,][^",]*)?"`)
+
 var jsonComment = regexp.MustCompile("^(#|//|```)")
 
 // Stream reads one input line by line: JSON documents or a table, either of them after any title.
@@ -64,7 +67,6 @@ func NewStream(decoder *Decoder, name string, emit func(Record) error) *Stream {
 	s.splitter.IsHeader = func(cells []string, separator rune) bool {
 		return s.decoder.isHeader(cells, separator, s.header)
 	}
-	decoder.numbers.PrefersPoint = true
 	return s
 }
 
@@ -250,7 +252,10 @@ func (s *Stream) pushTableLine(line string, arrival time.Time) error {
 	if err := s.splitter.CheckWidth(&row, s.decoder.isTrace); err != nil {
 		return s.skipRecord(row.Line, err)
 	}
-	return s.pushRecord(s.decoder.bindRow(s.header, row.Cells), row.Line, arrival)
+	r := s.decoder.bindRow(s.header, row.Cells)
+	hasQuotedThousands := strings.Contains(line, `"`) && quotedThousands.MatchString(line)
+	r.prefersPoint = (s.splitter.Separator == ',' || s.splitter.Separator == ' ') && !hasQuotedThousands
+	return s.pushRecord(r, row.Line, arrival)
 }
 
 func (s *Stream) pushTitle(line string) error {
@@ -271,13 +276,13 @@ func (s *Stream) pushTitle(line string) error {
 
 func (s *Stream) startHeader() (err error) {
 	s.header, err = s.decoder.newHeader(s.splitter.Columns)
-	s.decoder.numbers.PrefersPoint = s.splitter.Separator == ',' || s.splitter.Separator == ' '
 	return err
 }
 
 // pushRecord emits r, or holds it. A held record is parsed at once too, for what it shows.
 func (s *Stream) pushRecord(r *rawRecord, line int, arrival time.Time) error {
 	r.line, r.arrival = line, arrival
+	r.prefersPoint = r.prefersPoint || r.header == nil
 	s.hasRecord = true
 	isSelected, err := s.decoder.isSelected(r)
 	if isSelected && len(r.bindings) > 0 {
