@@ -95,11 +95,3 @@ sensor_fault null null null null false
 good null -5 null 0 false
 good null null 18446744073709551615 0 false`))
 }
-
-func TestNamesNeverBecomeFormulas(t *testing.T) {
-	for text, expected := range map[string]string{
-		"m/s": "m/s", "a-b": "a-b", "-": "'-", "@x": "'@x", "a; +1": "a;' +1", "a;=1;b": "a;'=1;b",
-	} {
-		expect.Equal(t, "cell", escapeFormula(text), expected)
-	}
-}

@@ -6,9 +6,9 @@ import (
 	"encoding/json"
 	"io"
 	"strconv"
-	"strings"
 
 	"twinsync.example/twinsync/client"
+	"twinsync.example/twinsync/internal/schema/table"
 )
 
 type csvEncoder struct {
@@ -22,21 +22,6 @@ func newCSVEncoder(output io.Writer) encoder {
 	return csvEncoder{writer}
 }
 
-// escapeFormula keeps a spreadsheet from evaluating a name or a unit. Where the list separator
-// is a semicolon, the text after one starts a cell too.
-func escapeFormula(text string) string {
-	if !strings.ContainsAny(text, "=+-@") {
-		return text
-	}
-	cells := strings.Split(text, ";")
-	for index, cell := range cells {
-		if strings.IndexAny(strings.TrimLeft(cell, ` "`), "=+-@") == 0 {
-			cells[index] = "'" + cell
-		}
-	}
-	return strings.Join(cells, ";")
-}
-
 func (e csvEncoder) encode(r *record) error {
 	var value, bound, gapEnd string
 	if r.Quality == client.Good {
@@ -45,7 +30,7 @@ func (e csvEncoder) encode(r *record) error {
 		gapEnd = formatTime(r.gapEndMs)
 	}
 	return e.writer.Write([]string{
-		escapeFormula(r.stream), formatTime(r.TimeMs), value, bound, escapeFormula(r.unit), r.label, gapEnd,
+		table.EscapeFormula(r.stream), formatTime(r.TimeMs), value, bound, table.EscapeFormula(r.unit), r.label, gapEnd,
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 	"strconv"
 
 	"twinsync.example/twinsync/client"
+	"twinsync.example/twinsync/internal/schema/table"
 )
 
 const (
@@ -46,7 +47,7 @@ func (e *wideEncoder) encode(r *record) error {
 		if r.unit != "" {
 			unit = " [" + r.unit + "]"
 		}
-		e.header = append(e.header, escapeFormula(r.stream+unit), escapeFormula(r.stream+" bound"+unit))
+		e.header = append(e.header, table.EscapeFormula(r.stream+unit), table.EscapeFormula(r.stream+" bound"+unit))
 	}
 	if len(e.columns) > maxWideStreamCount || len(e.cells) == maxWideRecordCount {
 		return fmt.Errorf("wide-csv takes at most %d streams and %d samples; select less, or use csv",

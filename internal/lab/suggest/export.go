@@ -92,15 +92,12 @@ func (e *exportReader) addRow(cells []string) error {
 	return nil
 }
 
-// unescapeFormula removes the apostrophes that keep a spreadsheet from evaluating text.
-var unescapeFormula = strings.NewReplacer("'=", "=", "'+", "+", "'-", "-", "'@", "@").Replace
-
 // addSample ignores gaps and samples without a number, which have no bound.
 func (e *exportReader) addSample(stream, unit, timeText, valueText, boundText string) error {
 	if boundText == "" {
 		return nil
 	}
-	segments := strings.Split(unescapeFormula(stream), "/")
+	segments := strings.Split(table.UnescapeFormula(stream), "/")
 	if len(segments) != 3 {
 		return fmt.Errorf("the stream %q is not SITE/DEVICE/CHANNEL", stream)
 	}
@@ -108,7 +105,7 @@ func (e *exportReader) addSample(stream, unit, timeText, valueText, boundText st
 	bound, boundErr := e.numbers.Parse(strings.TrimSuffix(boundText, " time_estimated"))
 	value, valueErr := e.numbers.Parse(valueText)
 	channel, err := e.recordings.getChannel(
-		record.Tag{Address: segments[2], Name: segments[2], Unit: unescapeFormula(unit)})
+		record.Tag{Address: segments[2], Name: segments[2], Unit: table.UnescapeFormula(unit)})
 	if err = cmp.Or(timeErr, boundErr, valueErr, err); err != nil {
 		return err
 	}

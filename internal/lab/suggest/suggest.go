@@ -149,8 +149,9 @@ func (s *Suggestion) WriteCSV(output io.Writer) error {
 			address = p.Address
 		}
 		rows = append(rows, []string{
-			c.Name, c.Unit, format(c.Bound, -1), format(c.MaxBound, -1), c.Priority.String(), table.KindNames[c.Kind],
-			interval, counter, address, format(p.resolution, 3), format(p.noise, 3), format(p.valueRange, 3),
+			table.EscapeFormula(c.Name), table.EscapeFormula(c.Unit), format(c.Bound, -1), format(c.MaxBound, -1),
+			c.Priority.String(), table.KindNames[c.Kind], interval, counter, table.EscapeFormula(address),
+			format(p.resolution, 3), format(p.noise, 3), format(p.valueRange, 3),
 		})
 	}
 	return csv.NewWriter(output).WriteAll(rows)

@@ -2,11 +2,13 @@ package suggest
 
 import (
 	"bytes"
+	"encoding/csv"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -90,6 +92,23 @@ func TestListFitsLinkAndReadsItsRecording(t *testing.T) {
 	if costs[0].DoublingSaving <= 0 || costs[1].DoublingSaving <= 0 || costs[len(costs)-1].Name != "spare" {
 		t.Errorf("the costs are %+v; expected the two bounded channels first, and spare last", costs)
 	}
+}
+
+func TestListHoldsNoFormulaAndKeepsItsNames(t *testing.T) {
+	directory := writeRecording(t, strings.Replace(simulateRecording(), "wind (m/s)", "=cmd|x (@SUM)", 1))
+	s := expect.Must(suggestFor(t, directory, fastLink))
+	var list bytes.Buffer
+	expect.NoError(t, s.WriteCSV(&list))
+	for _, cell := range slices.Concat(expect.Must(csv.NewReader(bytes.NewReader(list.Bytes())).ReadAll())...) {
+		if strings.IndexAny(cell, "=+-@") == 0 {
+			t.Errorf("the cell %q is a formula", cell)
+		}
+	}
+	expect.NoError(t, os.WriteFile(filepath.Join(directory, "channels.csv"), list.Bytes(), 0o600))
+	w := expect.Must(workload.Open(workload.Options{TraceDirectory: directory}))
+	defer func() { expect.NoError(t, w.Close()) }()
+	channel := w.Devices[0].Channels[0]
+	expect.Equal(t, "name and unit", channel.Name+" "+channel.Unit, "=cmd|x @SUM")
 }
 
 func TestSpellingsGiveOneList(t *testing.T) {

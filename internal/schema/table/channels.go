@@ -35,7 +35,7 @@ func (c *ChannelRow) GetField(name string) string {
 	if index >= len(c.row.Cells) {
 		return ""
 	}
-	return c.row.Cells[index]
+	return UnescapeFormula(c.row.Cells[index])
 }
 
 // ParseNumber parses text with the decimal mark of the channel list.
