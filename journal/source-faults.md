@@ -79,7 +79,11 @@ A Modbus address that never answers ended every session at the same request, so 
 The session must still end, because the library reads a frame in two steps and a timeout can fall between them. The
 requests therefore outlive the session, and one that times out is halved as after an exception. Retries are delayed only
 while other requests succeed: otherwise a server that was down for a minute would stay unread for four timeouts more.
-Each retry of a dead address still holds the other channels for one `timeout`.
+Each retry of a dead address then held the other channels for one `timeout`, a fifth of all time. A second connection
+for retries was rejected without a trial: many PLCs take one or two, and some drop the older one. A retry instead gets
+one interval or four times the slowest response, every 10 s. An address that is only slow would never pass that, so it
+gets the whole timeout once it is isolated, and again after 1, 2, 4 minutes and so on up to an hour. Those attempts, and
+the first timeout, still hold the others.
 
 OPC UA's `Good_NoData` has a good severity and no value, and is `no_data`. These were read and left: a Good value with a
 limit bit or `Good_LocalOverride` is what the source reports, and stays good. `SemanticsChanged` is ignored, so a server

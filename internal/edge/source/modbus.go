@@ -27,6 +27,10 @@ const (
 	// A gateway answers for an unreachable device only after its own timeout. Such requests get one part
 	// in failureTimeDivisor of the time, so that the other channels keep their rate.
 	failureTimeDivisor = 5
+	// A request that has timed out is retried with responseTimeFactor times the slowest response, or one interval.
+	// It gets the whole timeout, in case it is only slow, after delays that double between these limits.
+	responseTimeFactor                   = 4
+	minFullRetryDelay, maxFullRetryDelay = time.Minute, time.Hour
 )
 
 // requestState is what the last response to a request says about its points.
@@ -48,6 +52,11 @@ type modbusRequest struct {
 	points     []modbusPoint
 	state      requestState
 	sentAt     time.Time
+	// isUnanswered means that the last attempt, or the request that this is a half of, timed out.
+	isUnanswered bool
+	// fullRetryAt is when a failed request gets the whole timeout again, and fullRetryDelay how long it has waited.
+	fullRetryAt    time.Time
+	fullRetryDelay time.Duration
 }
 
 // modbusAdapter polls every point once per interval.
@@ -75,7 +84,9 @@ func newModbusAdapter(s *Source, options Options, address *url.URL) (*modbusAdap
 			channel.Kind = schema.Float
 		}
 	}
-	a.poller = &modbusPoller{interval: a.settings.Interval, requests: planRequests(a.points, healthy)}
+	a.poller = &modbusPoller{
+		interval: a.settings.Interval, timeout: a.settings.Timeout, requests: planRequests(a.points, healthy),
+	}
 	s.canRepeat = false
 	s.setMinInterval(a.settings.Interval)
 	return a, nil
@@ -105,29 +116,70 @@ func (r *modbusRequest) canAppend(point modbusPoint) bool {
 }
 
 func (a *modbusAdapter) runSession(ctx context.Context, writer *rowWriter) error {
+	connection := &modbusConnection{adapter: a, logger: writer.logger}
+	defer connection.close()
+	if err := connection.open(a.settings.Timeout); err != nil {
+		return err
+	}
+	a.poller.writer, a.poller.read = writer, connection.read
+	return a.poller.run(ctx)
+}
+
+// modbusConnection reconnects for each change of the timeout, which the library fixes per client.
+type modbusConnection struct {
+	adapter *modbusAdapter
+	logger  *slog.Logger
+	// client is nil while the connection is closed.
+	client  *modbus.ModbusClient
+	timeout time.Duration
+}
+
+func (c *modbusConnection) open(timeout time.Duration) error {
+	c.close()
 	client, err := modbus.NewClient(&modbus.ClientConfiguration{
-		URL: "tcp://" + a.address, Timeout: a.settings.Timeout,
-		Logger: slog.NewLogLogger(writer.logger.Handler(), slog.LevelDebug),
+		URL: "tcp://" + c.adapter.address, Timeout: timeout,
+		Logger: slog.NewLogLogger(c.logger.Handler(), slog.LevelDebug),
 	})
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(client.SetUnitId(*cmp.Or(a.settings.UnitID, new(uint8(1)))), client.Open()); err != nil {
+	if err := cmp.Or(client.SetUnitId(*cmp.Or(c.adapter.settings.UnitID, new(uint8(1)))), client.Open()); err != nil {
 		return err
 	}
-	defer func() { _ = client.Close() }()
-	a.poller.writer = writer
-	a.poller.read = func(request *modbusRequest) ([]uint16, error) { return readRegisters(client, request) }
-	return a.poller.run(ctx)
+	c.client, c.timeout = client, timeout
+	return nil
+}
+
+func (c *modbusConnection) close() {
+	if c.client != nil {
+		_ = c.client.Close()
+		c.client = nil
+	}
+}
+
+func (c *modbusConnection) read(request *modbusRequest, timeout time.Duration) ([]uint16, error) {
+	if c.client == nil || c.timeout != timeout {
+		if err := c.open(timeout); err != nil {
+			return nil, err
+		}
+	}
+	registers, err := readRegisters(c.client, request)
+	if errors.Is(err, modbus.ErrRequestTimedOut) {
+		// The library may have consumed part of a response.
+		c.close()
+	}
+	return registers, err
 }
 
 // modbusPoller holds the requests for one server. It halves a request that gets an exception or times out, so that
 // one wrong address does not affect its neighbours, and merges the halves when they succeed again.
 type modbusPoller struct {
-	writer   *rowWriter
-	read     func(*modbusRequest) ([]uint16, error)
-	interval time.Duration
-	requests []modbusRequest
+	writer            *rowWriter
+	read              func(request *modbusRequest, timeout time.Duration) ([]uint16, error)
+	interval, timeout time.Duration
+	// slowestResponse is the longest time that a successful request has taken.
+	slowestResponse time.Duration
+	requests        []modbusRequest
 	// rowTime is when the first request of the writer's current row was sent.
 	rowTime time.Time
 	// mergeAt is when the healthy requests are merged next, and retryAt when others may be sent again.
@@ -166,7 +218,7 @@ func (p *modbusPoller) poll(ctx context.Context) error {
 	p.requests = nil
 	for ; len(queue) > 0; queue = queue[1:] {
 		request := queue[0]
-		if ctx.Err() != nil || request.state != healthy && p.writer.sink.Now().Before(p.retryAt) {
+		if ctx.Err() != nil || request.state != healthy && !p.isRetryDue(&request) {
 			p.requests = append(p.requests, request)
 			continue
 		}
@@ -181,6 +233,31 @@ func (p *modbusPoller) poll(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// hasHealthyRequest reports whether the server has answered a request of the present poll.
+func (p *modbusPoller) hasHealthyRequest() bool {
+	return slices.ContainsFunc(p.requests, func(request modbusRequest) bool { return request.state == healthy })
+}
+
+// isRetryDue also spaces the retries of a dead address, each of which costs the server two connections.
+func (p *modbusPoller) isRetryDue(request *modbusRequest) bool {
+	now := p.writer.sink.Now()
+	isDead := request.state == failed && request.isUnanswered && p.hasHealthyRequest()
+	return !now.Before(p.retryAt) && (!isDead || now.Sub(request.sentAt) >= mergeInterval)
+}
+
+// chooseTimeout keeps a request that may be dead from holding the healthy ones for the whole timeout.
+func (p *modbusPoller) chooseTimeout(request *modbusRequest) time.Duration {
+	if !request.isUnanswered || !p.hasHealthyRequest() {
+		return p.timeout
+	}
+	if request.state == failed && !request.sentAt.Before(request.fullRetryAt) {
+		request.fullRetryDelay = min(max(2*request.fullRetryDelay, minFullRetryDelay), maxFullRetryDelay)
+		request.fullRetryAt = request.sentAt.Add(request.fullRetryDelay)
+		return p.timeout
+	}
+	return min(p.timeout, max(p.interval, responseTimeFactor*p.slowestResponse))
 }
 
 func (p *modbusPoller) mergeHealthyRequests() {
@@ -205,8 +282,11 @@ func (p *modbusPoller) send(request *modbusRequest) ([]modbusRequest, error) {
 		}
 		p.rowTime = request.sentAt
 	}
-	registers, err := p.read(request)
+	timeout := p.chooseTimeout(request)
+	registers, err := p.read(request, timeout)
+	request.isUnanswered = errors.Is(err, modbus.ErrRequestTimedOut)
 	if err == nil {
+		p.slowestResponse = max(p.slowestResponse, p.writer.sink.Now().Sub(request.sentAt))
 		if request.state == failed {
 			p.mergeAt = time.Time{}
 		}
@@ -217,7 +297,9 @@ func (p *modbusPoller) send(request *modbusRequest) ([]modbusRequest, error) {
 		}
 		return nil, nil
 	}
-	if errors.Is(err, modbus.ErrRequestTimedOut) {
+	if request.isUnanswered && timeout < p.timeout {
+		return p.handleTimeout(request), nil
+	} else if request.isUnanswered {
 		return p.handleTimeout(request), err
 	}
 	quality, dependsOnAddress, isException := classifyException(err)
@@ -238,12 +320,10 @@ func (p *modbusPoller) send(request *modbusRequest) ([]modbusRequest, error) {
 	return nil, nil
 }
 
-// handleTimeout returns the halves that replace request, or nil. The session must end, because the
-// library may have consumed part of a response. Retries wait only after a repeated failure and while
-// other requests succeed, so that they do not prolong an outage of the whole server.
+// handleTimeout returns the halves that replace request, or nil. Retries wait only after a repeated failure and
+// while other requests succeed, so that they do not prolong an outage of the whole server.
 func (p *modbusPoller) handleTimeout(request *modbusRequest) []modbusRequest {
-	isHealthy := func(other modbusRequest) bool { return other.state == healthy }
-	if request.state != healthy && slices.ContainsFunc(p.requests, isHealthy) {
+	if request.state != healthy && p.hasHealthyRequest() {
 		p.delayRetries(request)
 	}
 	if len(request.points) > 1 {
@@ -265,7 +345,11 @@ func (p *modbusPoller) delayRetries(request *modbusRequest) {
 
 func (r *modbusRequest) split() []modbusRequest {
 	half := len(r.points) / 2
-	return slices.Concat(planRequests(r.points[:half], suspect), planRequests(r.points[half:], suspect))
+	halves := slices.Concat(planRequests(r.points[:half], suspect), planRequests(r.points[half:], suspect))
+	for index := range halves {
+		halves[index].isUnanswered = r.isUnanswered
+	}
+	return halves
 }
 
 // classifyException returns the quality that an exception response gives the requested points; see

@@ -73,14 +73,14 @@ func newModbusFixture(t *testing.T) *modbusFixture {
 	s, r := newSource(t, Options{Settings: config.Source{URL: "modbus://127.0.0.1"}}, channels)
 	f := &modbusFixture{Recorder: r}
 	f.poller = &modbusPoller{
-		writer: newRowWriter(s, r), interval: 100 * time.Millisecond,
+		writer: newRowWriter(s, r), interval: 100 * time.Millisecond, timeout: time.Second,
 		requests: planRequests(s.adapter.(*modbusAdapter).points, healthy),
-		read: func(request *modbusRequest) ([]uint16, error) {
+		read: func(request *modbusRequest, timeout time.Duration) ([]uint16, error) {
 			f.requestCount++
 			err := f.getException(request)
 			time.Sleep(10 * time.Millisecond)
 			if errors.Is(err, modbus.ErrGWTargetFailedToRespond) || errors.Is(err, modbus.ErrRequestTimedOut) {
-				time.Sleep(time.Second)
+				time.Sleep(timeout)
 			}
 			return make([]uint16, request.end-request.start), err
 		},
@@ -157,6 +157,25 @@ func TestTimeoutOfOneAddressSparesItsNeighbours(t *testing.T) {
 		}
 		expect.Equal(t, "the address's sample count", len(f.getSamples("c40")), 0)
 		expect.Equal(t, "the next address's value", f.getLatest("c41").text, "0")
+	})
+}
+
+func TestDeadAddressRarelyHoldsItsNeighboursForATimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newModbusFixture(t)
+		f.run(t, time.Minute, modbus.ErrRequestTimedOut, 40)
+		sampleCount := f.run(t, 30*time.Minute, modbus.ErrRequestTimedOut, 40)
+		samples, holeCount := f.getSamples("c0"), 0
+		for index := len(samples) - sampleCount; index < len(samples); index++ {
+			if samples[index].timeMs-samples[index-1].timeMs > 300 {
+				holeCount++
+			}
+		}
+		if holeCount > 5 || sampleCount < 17_500 {
+			t.Errorf("a neighbour has %d of 18,000 samples, and %d holes above 300 ms", sampleCount, holeCount)
+		}
+		f.run(t, 11*time.Second, nil, -1)
+		expect.Equal(t, "the value once the address answers", f.getLatest("c40").text, "0")
 	})
 }
 
