@@ -121,7 +121,7 @@ type rangeFlags struct {
 }
 
 func (f *rangeFlags) addTo(command *cobra.Command, defaultFrom string) {
-	command.Flags().StringVar(&f.from, "from", defaultFrom, "start, as an RFC 3339 time or a duration before now")
+	command.Flags().StringVar(&f.from, "from", defaultFrom, "start, as an RFC 3339 time, a UTC date or a duration ago")
 	command.Flags().StringVar(&f.to, "to", "", "end, exclusive, in the same form (default now)")
 }
 

@@ -122,7 +122,8 @@ func formatNames(names []string) string {
 	return fmt.Sprintf("%s and %d more", strings.Join(names[:shownCount], ", "), len(names)-shownCount)
 }
 
-// ParseTime reads a timestamp with a zone, "now", or a duration that counts back from now. "" is the zero time.
+// ParseTime reads a timestamp with a zone, a date, which starts at midnight UTC, "now", or a duration that counts
+// back from now. "" is the zero time.
 func ParseTime(text string, now time.Time) (time.Time, error) {
 	text = strings.TrimSpace(text)
 	if text == "" {
@@ -135,13 +136,14 @@ func ParseTime(text string, now time.Time) (time.Time, error) {
 		return now.Add(-age.Abs()), nil
 	}
 	var dates table.DateFormat
-	if timestamp, err := dates.Parse(text); err == nil && timestamp.HasDate && timestamp.Zone != "" {
-		if instants, err := timestamp.ListInstants(time.Local); err == nil {
+	timestamp, err := dates.Parse(text)
+	if err == nil && timestamp.HasDate && (timestamp.Zone != "" || !timestamp.HasClock) {
+		if instants, err := timestamp.ListInstants(time.UTC); err == nil {
 			return instants[0], nil
 		}
 	}
 	return time.Time{}, fmt.Errorf("time %q must have a date, a time of day and a zone, as in 2027-01-07T12:00:00Z, "+
-		"or be now, or a duration before now, as in 90m or 7d", text)
+		"or be a date, as in 2027-01-07, or now, or a duration before now, as in 90m or 7d", text)
 }
 
 // NewProgressBar returns a function that draws the progress of an export on a terminal.

@@ -37,7 +37,12 @@ func TestParseTime(t *testing.T) {
 		expect.Equal(t, text, parsed.UTC(), now.Add(-90*time.Minute))
 	}
 	expect.Equal(t, "now", expect.Must(ParseTime("now", now)), now)
-	for _, text := range []string{"2027-01-07 10:30", "07/01/2027"} {
+	for _, text := range []string{"2027-01-07", "7 Jan 2027"} {
+		parsed, err := ParseTime(text, now)
+		expect.NoError(t, err)
+		expect.Equal(t, text, parsed, now.Add(-12*time.Hour))
+	}
+	for _, text := range []string{"2027-01-07 10:30", "07/01/2027", "10:30"} {
 		if _, err := ParseTime(text, now); err == nil || !strings.Contains(err.Error(), "zone") {
 			t.Errorf("error for %q is %v, expected one that asks for a zone", text, err)
 		}
