@@ -39,6 +39,11 @@ groups:
           min by (site) (twinsync_gateway_report_age_seconds and on (instance, site) twinsync_replica_ready == 1) > 10
         labels: {severity: critical}
         annotations: {summary: "No gateway of {{ $labels.site }} has reported for {{ $value | humanizeDuration }}."}
+      - alert: TwinsyncGatewayIncompatible
+        expr: max by (site, gateway) (twinsync_gateway_incompatible) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Gateway {{ $labels.site }}/{{ $labels.gateway }} is refused for its version. Upgrade it."
       - alert: TwinsyncLanesShed
         expr: min by (site, priority) (twinsync_shed_lanes and on (instance, site) twinsync_replica_ready == 1) > 0
         for: 2m

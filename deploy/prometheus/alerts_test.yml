@@ -400,3 +400,19 @@ tests:
       - expr: count by (alertname, device) (ALERTS{alertstate="firing"})
         eval_time: 180m
         exp_samples: []
+
+  - name: a gateway that has never reported is refused for its version, and then upgraded
+    interval: 1m
+    input_series:
+      - series: 'up{job="twinsync", instance="a"}'
+        values: '1x20'
+      - series: 'twinsync_gateway_incompatible{site="s", instance="a", gateway="g"}'
+        values: '1x5 stale'
+    promql_expr_test:
+      - expr: count by (alertname, gateway) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="TwinsyncGatewayIncompatible", gateway="g"}', value: 1}
+      - expr: count by (alertname, gateway) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples: []

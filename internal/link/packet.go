@@ -65,10 +65,17 @@ func (h PacketHeader) Append(dst []byte) []byte {
 	return binary.LittleEndian.AppendUint16(append(dst, first), uint16(h.Number))
 }
 
+// HasOtherVersion reports whether packet is of another version of the protocol than Version.
+func HasOtherVersion(packet []byte) bool {
+	return len(packet) > 0 && getPacketVersion(packet[0]) != Version
+}
+
+func getPacketVersion(first byte) byte { return first &^ (longHeaderFlag | stalledFlag) }
+
 // ReadPacketHeader reads what PacketHeader.Append wrote.
 func ReadPacketHeader(reader *wire.Reader) PacketHeader {
 	first := reader.ReadUint8()
-	if version := first &^ (longHeaderFlag | stalledFlag); version != Version {
+	if version := getPacketVersion(first); version != Version {
 		reader.Fail(fmt.Errorf("link protocol version %d is not supported: this build reads version %d", version,
 			Version))
 	}

@@ -12,6 +12,7 @@ import (
 	"twinsync.example/twinsync/internal/link/dtls"
 	"twinsync.example/twinsync/internal/link/receive"
 	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/ops/pki"
 	"twinsync.example/twinsync/internal/shore/api"
 	"twinsync.example/twinsync/internal/shore/api/live"
 	"twinsync.example/twinsync/internal/shore/cluster"
@@ -96,15 +97,21 @@ func (r apiReplica) GetStatus() *apiv1.ReplicaStatus {
 		CommitIndex:  status.CommitIndex,
 		AppliedIndex: status.AppliedIndex,
 	}
-	for _, gateway := range r.node.link.ListStalledGateways() {
-		if gateway.Site == r.Site() {
-			result.StalledGateways = append(result.StalledGateways, gateway.Node)
-		}
-	}
+	result.StalledGateways = r.selectOwnGateways(r.node.link.ListStalledGateways())
+	result.IncompatibleGateways = r.selectOwnGateways(r.node.link.ListIncompatibleGateways())
 	for _, member := range status.Members {
 		result.Members = append(result.Members, &apiv1.Member{Node: member.Node, Learner: member.Learner})
 	}
 	return result
+}
+
+func (r apiReplica) selectOwnGateways(gateways []pki.Name) (names []string) {
+	for _, gateway := range gateways {
+		if gateway.Site == r.Site() {
+			names = append(names, gateway.Node)
+		}
+	}
+	return names
 }
 
 // linkSite adapts a group to transport.Site.

@@ -97,6 +97,9 @@ func (p *Printer) printSite(replicas map[string]*apiv1.SiteStatus) (isReady bool
 		if stalled := replica.GetStalledGateways(); len(stalled) > 0 {
 			state += "; LINK STALLED: nothing is saved from " + strings.Join(stalled, ", ")
 		}
+		if refused := replica.GetIncompatibleGateways(); len(refused) > 0 {
+			state += "; GATEWAY REFUSED: install this release on " + strings.Join(refused, ", ")
+		}
 		isReady = isReady || replica.GetReady()
 		p.printRow(replicas[node], "  replica "+node,
 			fmt.Sprintf("%s, term %d, applied %d, %s", replica.GetRole(), replica.GetTerm(), replica.GetAppliedIndex(),

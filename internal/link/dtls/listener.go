@@ -27,6 +27,8 @@ const (
 	maxSessionsPerGateway = 4
 	// socketBufferSize absorbs the datagrams of many sites while the process is not scheduled.
 	socketBufferSize = 4 << 20
+	// incompatibleTimeout is how long a packet of another version keeps its gateway listed.
+	incompatibleTimeout = 15 * time.Second
 )
 
 // Site is a replica of one site, as its gateways see it. Its methods must not block.
@@ -65,6 +67,8 @@ type shoreSession struct {
 	connection *Connection
 	mutex      sync.Mutex
 	receiver   receive.Receiver
+	// incompatibleUntil is incompatibleTimeout after the last packet of another version.
+	incompatibleUntil time.Duration
 	// hasDatagram shows that the gateway has finished its side of the handshake.
 	hasDatagram atomic.Bool
 }
@@ -109,13 +113,23 @@ func (l *Listener) HasSession(gateway pki.Name) bool {
 }
 
 // ListStalledGateways returns the gateways that reach this node and say that nothing is being saved.
-func (l *Listener) ListStalledGateways() (names []pki.Name) {
+func (l *Listener) ListStalledGateways() []pki.Name {
+	return l.listGateways(func(session *shoreSession) bool { return session.receiver.IsStalled(clock.Now()) })
+}
+
+// ListIncompatibleGateways returns the gateways that reach this node with another version of the protocol.
+func (l *Listener) ListIncompatibleGateways() []pki.Name {
+	return l.listGateways(func(session *shoreSession) bool { return clock.Now() < session.incompatibleUntil })
+}
+
+// listGateways returns the gateways that have a selected session. isSelected runs under the session's mutex.
+func (l *Listener) listGateways(isSelected func(*shoreSession) bool) (names []pki.Name) {
 	l.mutex.Lock()
 	sessions := l.sessions
 	l.mutex.Unlock()
 	for _, session := range sessions {
 		session.mutex.Lock()
-		if session.receiver.IsStalled(clock.Now()) {
+		if isSelected(session) && !slices.Contains(names, session.connection.Peer.Name) {
 			names = append(names, session.connection.Peer.Name)
 		}
 		session.mutex.Unlock()
@@ -175,6 +189,9 @@ func (l *Listener) serveGateway(connection *Connection) {
 			return fmt.Errorf("this node does not host site %q", connection.Peer.Site)
 		}
 		session.mutex.Lock()
+		if link.HasOtherVersion(packet) {
+			session.incompatibleUntil = clock.Now() + incompatibleTimeout
+		}
 		command, err := session.receiver.HandleDatagram(clock.Now(), packet, site.GetDemux())
 		session.mutex.Unlock()
 		if command != nil {

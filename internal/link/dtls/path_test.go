@@ -92,7 +92,7 @@ func TestSessionWorksAtTheBaseMTUAndSurvivesANATRebinding(t *testing.T) {
 	}
 }
 
-func TestListenerNamesAStalledGateway(t *testing.T) {
+func TestListenerNamesAStalledAndAnIncompatibleGateway(t *testing.T) {
 	issuer := pkitest.NewIssuer(t)
 	listener := expect.Must(Listen(ListenerOptions{
 		Address:     "127.0.0.1:0",
@@ -114,4 +114,9 @@ func TestListenerNamesAStalledGateway(t *testing.T) {
 			return slices.Equal(listener.ListStalledGateways(), expected)
 		}, func() string { return fmt.Sprint("the stalled gateways are not ", expected) })
 	}
+	expect.Equal(t, "incompatible gateways", listener.ListIncompatibleGateways(), nil)
+	expect.WaitUntil(t, func() bool {
+		connection.Send([]byte{link.Version - 1, 0, 0})
+		return slices.Equal(listener.ListIncompatibleGateways(), []pki.Name{credential.Name})
+	}, func() string { return "the gateway is not listed as incompatible" })
 }
