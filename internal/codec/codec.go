@@ -11,6 +11,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"unsafe"
 
 	"twinsync.example/twinsync/internal/base/prefetch"
@@ -91,7 +92,12 @@ func (e *Encoder) Encode(dst []byte, rows *schema.RowTable, p schema.Parameters)
 	if err := e.coder.Err(); err != nil {
 		panic(fmt.Sprintf("codec: encode frame: %v", err))
 	}
-	return binary.LittleEndian.AppendUint16(e.coder.FinishEncoding(), e.checksum.GetDigest())
+	if e.hasPrefixCodes() {
+		dst = e.coder.FinishPrefixEncoding()
+	} else {
+		dst = e.coder.FinishEncoding()
+	}
+	return binary.LittleEndian.AppendUint16(dst, e.checksum.GetDigest())
 }
 
 // CorrectionCount returns how many Good samples of the segment were not suppressed.
@@ -152,10 +158,10 @@ func (d *Decoder) Decode(frame []byte, out *schema.RowTable) (schema.Parameters,
 	return d.finishFrame(p, out)
 }
 
-// DecodeBody is Decode for a frame of this Version without its checksum, which it returns. The body
-// and that checksum, little-endian, are the frame. Most wrong bodies decode without an error, so the
-// caller must verify the checksum before it uses out, and discard the Decoder if that fails.
-func (d *Decoder) DecodeBody(body []byte, out *schema.RowTable) (schema.Parameters, uint16, error) {
+// DecodeBody is Decode for a frame of this Version without its checksum. It returns the whole frame, with the
+// checksum that it has computed. Most wrong bodies decode without an error, so the caller must verify that
+// checksum before it uses out, and discard the Decoder if that fails.
+func (d *Decoder) DecodeBody(body []byte, out *schema.RowTable) (schema.Parameters, []byte, error) {
 	out.Reset(len(d.channels))
 	var p schema.Parameters
 	if d.frozen != nil {
@@ -165,7 +171,7 @@ func (d *Decoder) DecodeBody(body []byte, out *schema.RowTable) (schema.Paramete
 		p, d.err = d.decodeBody(body, out)
 	}
 	p, err := d.finishFrame(p, out)
-	return p, d.checksum.GetDigest(), err
+	return p, binary.LittleEndian.AppendUint16(slices.Clip(body), d.checksum.GetDigest()), err
 }
 
 func (d *Decoder) decodeBody(body []byte, out *schema.RowTable) (schema.Parameters, error) {
@@ -184,18 +190,27 @@ func (d *Decoder) decodeBody(body []byte, out *schema.RowTable) (schema.Paramete
 	}
 	w := workspaces.Get().(*workspace)
 	defer workspaces.Put(w)
-	d.isAudited = d.isAudited || d.unauditedCount >= AuditRowCount
 	if len(attachment) > 0 {
 		// MakeSelfContained cannot add a second attachment.
 		d.reference.source, d.guardSets.known = nil, nil
 	}
-	d.coder.StartDecoding(body)
-	d.codeFrame(w, schema.Parameters{}, nil, attachment)
-	d.coder.FinishDecoding()
+	d.decodeTable(w, body, attachment)
+	if d.hasPrefixCodes() {
+		d.coder.FinishMarkedDecoding()
+	} else {
+		d.coder.FinishDecoding()
+	}
 	if err := d.coder.Err(); err != nil {
 		return schema.Parameters{}, err
 	}
 	return d.parameters.current, w.table.Expand(out, GetRowLimit(len(d.channels)))
+}
+
+// decodeTable fills w.table from the range code at the start of data.
+func (d *Decoder) decodeTable(w *workspace, data, attachment []byte) {
+	d.isAudited = d.isAudited || d.unauditedCount >= AuditRowCount
+	d.coder.StartDecoding(data)
+	d.codeFrame(w, schema.Parameters{}, nil, attachment)
 }
 
 func (d *Decoder) finishFrame(p schema.Parameters, out *schema.RowTable) (schema.Parameters, error) {

@@ -63,6 +63,8 @@ func TestSingleChannelCosts(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			p := schema.Parameters{ClockErrorMs: 350, Overrides: []schema.Override{{Guards: test.guards}}}
+			// A high lane's frames have an end mark, which the link does not carry.
+			test.channel.Priority = schema.Normal
 			// A frame's last byte depends on its checksum, so one segment's cost varies by about 0.01.
 			const segmentCount = 16
 			var bits float64

@@ -1,7 +1,7 @@
 package codec
 
 import (
-	"encoding/binary"
+	"bytes"
 	"math"
 	"slices"
 	"testing"
@@ -128,10 +128,9 @@ func TestBodyDecodesToItsChecksum(t *testing.T) {
 	s := sendMixedSegment(t, 5, 30)
 	decoder := NewDecoder(s.channels, testIdentity)
 	for index, frame := range s.frames {
-		end := len(frame) - ChecksumSize
-		_, checksum, err := decoder.DecodeBody(frame[:end], new(schema.RowTable))
-		if expected := binary.LittleEndian.Uint16(frame[end:]); err != nil || checksum != expected {
-			t.Fatalf("frame %d has the checksum %#x (%v), expected %#x", index, checksum, err, expected)
+		_, completed, err := decoder.DecodeBody(bytes.Clone(frame[:len(frame)-ChecksumSize]), new(schema.RowTable))
+		if err != nil || !bytes.Equal(completed, frame) {
+			t.Fatalf("frame %d is completed to %x (%v), expected %x", index, completed, err, frame)
 		}
 	}
 }

@@ -48,7 +48,7 @@ func (c *Core) reallocate(now time.Duration) {
 	queueTime := time.Duration(c.getQueueLimit() / c.sender.GetCapacity() * float64(time.Second))
 	input := &c.allocatorInput
 	*input = allocator.Input{
-		Rate: c.getPayloadRate(), ChunkOverhead: send.ChunkOverhead, SharedSize: send.SharedSize,
+		Rate: c.getPayloadRate(), ChunkOverhead: send.ChunkOverhead,
 		IsFaded: c.sender.IsFaded(), LossRate: c.sender.GetLossRate(),
 		TransitTime: c.sender.GetTransitTime() + queueTime, RepairTime: c.sender.GetRepairTime(),
 		Queued: c.measureQueues(now), Lanes: input.Lanes,

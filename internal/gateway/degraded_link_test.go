@@ -64,7 +64,7 @@ func TestP5SurgeIsAnsweredOnceAndUndoneSoon(t *testing.T) {
 	for _, sampleBits := range []float64{7, 9} {
 		t.Run(fmt.Sprint(sampleBits, "bits"), func(t *testing.T) {
 			t.Parallel()
-			s := newTestSite(t, makeConditions(635), 1, 600)
+			s := newTestSite(t, makeConditions(626), 1, 600)
 			s.sampleBits = sampleBits
 			s.run(3 * time.Second)
 			s.changeCount = 0

@@ -25,7 +25,7 @@ var (
 	testTopLevels = [3]uint8{2, 4, 4}
 )
 
-// testDevice sends frames of the size that a codec would, which start with their newest row's time.
+// testDevice sends frames of the size that a codec would, with their newest row's time as the checksum.
 type testDevice struct {
 	core       *Core
 	id         ConnectionID
@@ -116,8 +116,9 @@ func (d *testDevice) sendFrame(now time.Duration, priority int) {
 	} else {
 		item.carry += size * math.Pow(testLevelFactor, float64(allocation.Level))
 	}
-	payload := make([]byte, testFrameOverhead+int(item.carry))
-	binary.LittleEndian.PutUint16(payload, uint16(item.sentTime/TickInterval))
+	// The body's last byte has an end mark in its middle.
+	payload := append(make([]byte, int(item.carry), int(item.carry)+testFrameOverhead), 0x08)
+	payload = binary.LittleEndian.AppendUint16(payload, uint16(item.sentTime/TickInterval))
 	item.unsaved = append(item.unsaved, lan.Frame{
 		Class: lan.Class(priority), Segment: item.segment, Sequence: item.sequence, RowCount: uint32(rowCount),
 		Payload: payload,

@@ -75,6 +75,7 @@ func (o testOutput) SendDevice(id ConnectionID, data []byte) {
 func newTestSite(t testing.TB, conditions linkemu.Conditions, seed uint64, deviceCounts ...int) *testSite {
 	s := &testSite{t: t, conditions: conditions, sampleBits: 1, byName: map[string]*testDevice{}}
 	s.shore = linksim.NewShore(conditions, seed, s.deliver)
+	s.shore.VerifyFrames = s.completeFrames
 	for index, count := range deviceCounts {
 		options := send.SenderOptions{
 			RateKbps: int(conditions.RateKbps), LagLimits: schema.DefaultLagLimits(), Seed: [32]byte{byte(index)},
@@ -142,8 +143,24 @@ func (s *testSite) deliver(message protocol.Message) {
 		s.backfillBytes += len(message.Payload)
 	case number != protocol.ControlSegment:
 		item := &s.byName[message.Segment.Device].lanes[(number-1)%schema.PriorityCount]
-		item.shoreTime = max(item.shoreTime, time.Duration(binary.LittleEndian.Uint16(message.Payload))*TickInterval)
+		tickCount := binary.LittleEndian.Uint16(message.Payload[len(message.Payload)-2:])
+		item.shoreTime = max(item.shoreTime, time.Duration(tickCount)*TickInterval)
 	}
+}
+
+// completeFrames is the protocol.FrameVerifier of a twin that takes each frame from its device.
+func (s *testSite) completeFrames(_, frames []protocol.Message, _ []byte, _ uint16) bool {
+	for index, frame := range frames {
+		unsaved := s.byName[frame.Segment.Device].lanes[(frame.Segment.Number-1)%schema.PriorityCount].unsaved
+		position := slices.IndexFunc(unsaved, func(sent lan.Frame) bool {
+			return sent.Segment == frame.Segment.Number && sent.Sequence == frame.Sequence
+		})
+		if position < 0 {
+			return false
+		}
+		frames[index].Payload = unsaved[position].Payload
+	}
+	return true
 }
 
 func (s *testSite) setLink(change func(*linkemu.Conditions)) {

@@ -23,7 +23,7 @@ type Chunk struct {
 	Index uint64
 	// IsFragment means that the flow's next chunk continues the message.
 	IsFragment bool
-	// IsShared means that Payload is a frame without its checksum, and that Index is not sent; see Sharing.
+	// IsShared means that the chunk is a frame without its checksum, and that Index is not sent; see Sharing.
 	IsShared bool
 	Payload  []byte
 }
@@ -127,21 +127,33 @@ func (b *Block) Append(dst []byte) []byte {
 		table.writeNumber(gaps[run], gapParameter)
 		table.writeNumber(runLengths[run], runParameter)
 	}
-	code, distances := chooseLengthCode(b.Chunks)
+	b.writePayloadTable(&table)
+	dst = table.finish()
+	for _, item := range b.Chunks {
+		dst = append(dst, item.Payload...)
+	}
+	if b.Sharing != nil {
+		dst = append(dst, b.Sharing.Codes...)
+	}
+	return dst
+}
+
+// writePayloadTable writes the lengths and the indexes of the chunks that have a payload.
+func (b *Block) writePayloadTable(table *bitWriter) {
+	chunks := slices.DeleteFunc(slices.Clone(b.Chunks), func(item Chunk) bool { return !b.hasPayload(item) })
+	if len(chunks) == 0 {
+		return
+	}
+	code, distances := chooseLengthCode(chunks)
 	table.writeFlag(code.isCentered)
 	table.writeBits(uint32(code.parameter), parameterWidth)
 	table.writeNumber(code.base, baseParameter)
-	for position, item := range b.Chunks {
+	for position, item := range chunks {
 		if !item.IsShared {
 			table.writeBits(uint32(item.Index), b.IndexWidth)
 		}
 		table.writeNumber(distances[position], code.parameter)
 	}
-	dst = table.finish()
-	for _, item := range b.Chunks {
-		dst = append(dst, item.Payload...)
-	}
-	return dst
 }
 
 // readBlock reads what Block.Append wrote after its first byte. The payloads alias the reader's input.
@@ -160,23 +172,38 @@ func readBlock(first byte, reader *wire.Reader) Block {
 		}
 		b.Chunks[position].IsFragment = true
 	}
-	b.readSharing(table)
+	codesSize := b.readSharing(table)
 	readHandles(table, b.Chunks)
+	b.readPayloads(table)
+	if codesSize > 0 {
+		b.Sharing.Codes = reader.ReadRaw(codesSize)
+	}
+	return b
+}
+
+// readPayloads reads what writePayloadTable wrote, and the payloads that follow it.
+func (b *Block) readPayloads(table *bitReader) {
+	if !slices.ContainsFunc(b.Chunks, b.hasPayload) {
+		return
+	}
 	code := lengthCode{
 		isCentered: table.readBits(1) == 1, parameter: int(table.readBits(parameterWidth)),
 		base: table.readNumber(baseParameter, MaxPacketSize),
 	}
 	lengths := make([]int, len(b.Chunks))
-	for position := range b.Chunks {
-		if !b.Chunks[position].IsShared {
+	for position, item := range b.Chunks {
+		if !item.IsShared {
 			b.Chunks[position].Index = uint64(table.readBits(b.IndexWidth))
 		}
-		lengths[position] = code.readLength(table)
+		if b.hasPayload(item) {
+			lengths[position] = code.readLength(table)
+		}
 	}
-	for position, length := range lengths {
-		b.Chunks[position].Payload = reader.ReadRaw(length)
+	for position, item := range b.Chunks {
+		if b.hasPayload(item) {
+			b.Chunks[position].Payload = table.source.ReadRaw(lengths[position])
+		}
 	}
-	return b
 }
 
 // newBlock reads a block's number.

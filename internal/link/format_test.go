@@ -40,6 +40,9 @@ func TestBlockRoundTrip(t *testing.T) {
 					Checksum: rapid.Uint16().Draw(t, "checksum"),
 					IndexSum: rapid.Uint64Max(1<<width-1).Draw(t, "index sum"), IndexSumWidth: width,
 				}
+				if b.Class == High {
+					item.Payload, b.Sharing.Codes = nil, slices.Concat(item.Payload, []byte{1})
+				}
 			}
 		}
 		if parsed, err := ParseBody(b.Append(nil)); err != nil || len(parsed.Blocks) != 1 ||

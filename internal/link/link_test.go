@@ -103,8 +103,9 @@ func (f *fixture) openStream(class link.Class) *stream {
 	return s
 }
 
-func (f *fixture) write(s *stream, size int) {
-	payload := f.drawBytes(size)
+func (f *fixture) write(s *stream, size int) { f.writePayload(s, f.drawBytes(size)) }
+
+func (f *fixture) writePayload(s *stream, payload []byte) {
 	s.payloads = append(s.payloads, payload)
 	if err := s.flow.WriteShared(f.now, payload); err != nil {
 		f.t.Fatal(err)

@@ -1,9 +1,18 @@
 package link
 
-import "fmt"
+import (
+	"fmt"
+	"math/bits"
+	"slices"
+
+	"twinsync.example/twinsync/internal/codec"
+)
 
 // indexSumWidthBits is the number of bits that state Sharing.IndexSumWidth.
 const indexSumWidthBits = 5
+
+// codesSizeBits is the number of bits that state the length of Sharing.Codes, which fit a packet.
+const codesSizeBits = 11
 
 // MaxIndexSumWidth limits Sharing.IndexSumWidth.
 const MaxIndexSumWidth = 24
@@ -17,7 +26,41 @@ type Sharing struct {
 	// therefore agree only if every shared chunk is its flow's next.
 	IndexSum      uint64
 	IndexSumWidth int
+	// Codes is the codec.CodeString of the frames in a High block, whose shared chunks have no Payload.
+	Codes []byte
 }
+
+// GetSharedForm returns b in the form that is sent, given whole frames as the payloads of its shared chunks.
+// getSavedIndex returns an index that the Demux has reached in a flow.
+func (b *Block) GetSharedForm(getSavedIndex func(handle uint16) uint64) Block {
+	if !slices.ContainsFunc(b.Chunks, func(item Chunk) bool { return item.IsShared }) {
+		return *b
+	}
+	shared := Block{Class: b.Class, Number: b.Number, Chunks: slices.Clone(b.Chunks)}
+	var checksum codec.SharedChecksum
+	var codes codec.CodeString
+	var indexSum, unsavedSum uint64
+	for position, item := range b.Chunks {
+		unsavedCount := item.Index - getSavedIndex(item.Handle)
+		if !item.IsShared {
+			shared.IndexWidth = max(shared.IndexWidth, bits.Len64(unsavedCount))
+			continue
+		}
+		indexSum, unsavedSum = indexSum+item.Index, unsavedSum+unsavedCount
+		shared.Chunks[position].Payload = checksum.AddFrame(item.Payload)
+		if !b.hasPayload(item) {
+			codes.AddFrame(item.Payload)
+			shared.Chunks[position].Payload = nil
+		}
+	}
+	shared.Sharing = &Sharing{
+		Checksum: uint16(checksum), IndexSum: indexSum, IndexSumWidth: bits.Len64(unsavedSum), Codes: codes.Data,
+	}
+	return shared
+}
+
+// hasPayload reports whether a chunk of the block has a length and a payload.
+func (b *Block) hasPayload(item Chunk) bool { return !item.IsShared || b.Class != High }
 
 // MatchesIndexSum reports whether each shared chunk is next in its flow, given the sum of the flows' next indexes.
 func (s *Sharing) MatchesIndexSum(nextIndexSum uint64) bool {
@@ -51,12 +94,15 @@ func (b *Block) writeSharing(table *bitWriter) {
 	table.writeBits(uint32(b.Sharing.Checksum), 16)
 	table.writeBits(uint32(b.Sharing.IndexSumWidth), indexSumWidthBits)
 	table.writeBits(uint32(b.Sharing.IndexSum), b.Sharing.IndexSumWidth)
+	if b.Class == High {
+		table.writeBits(uint32(len(b.Sharing.Codes)), codesSizeBits)
+	}
 }
 
 // readSharing reads what writeSharing wrote, for a block with at least one chunk.
-func (b *Block) readSharing(table *bitReader) {
+func (b *Block) readSharing(table *bitReader) (codesSize int) {
 	if table.readBits(1) == 0 {
-		return
+		return 0
 	}
 	for position := range b.Chunks {
 		b.Chunks[position].IsShared = true
@@ -71,7 +117,11 @@ func (b *Block) readSharing(table *bitReader) {
 	b.Sharing = &Sharing{Checksum: uint16(table.readBits(16)), IndexSumWidth: int(table.readBits(indexSumWidthBits))}
 	if width := b.Sharing.IndexSumWidth; width > MaxIndexSumWidth {
 		table.source.Fail(fmt.Errorf("index sum width %d exceeds the limit %d", width, MaxIndexSumWidth))
-		return
+		return 0
 	}
 	b.Sharing.IndexSum = uint64(table.readBits(b.Sharing.IndexSumWidth))
+	if b.Class == High {
+		return int(table.readBits(codesSizeBits))
+	}
+	return 0
 }

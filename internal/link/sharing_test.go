@@ -2,6 +2,7 @@ package link_test
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,19 +14,24 @@ import (
 )
 
 // verifyFrames is the fixture's protocol.FrameVerifier. A frame from its stream's rejectSequence on fails.
-func (f *fixture) verifyFrames(_, frames []protocol.Message, checksum uint16) bool {
+func (f *fixture) verifyFrames(_, frames []protocol.Message, codes []byte, checksum uint16) bool {
 	var expected codec.SharedChecksum
+	var expectedCodes codec.CodeString
 	for _, frame := range frames {
 		s := f.streams[frame.Segment]
 		if s.rejectSequence > 0 && frame.Sequence >= s.rejectSequence {
 			f.refusalCount++
 			return false
 		}
-		if !bytes.Equal(frame.Payload, expected.AddFrame(s.payloads[frame.Sequence])) {
+		body := expected.AddFrame(s.payloads[frame.Sequence])
+		if s.class == link.High {
+			expectedCodes.AddFrame(s.payloads[frame.Sequence])
+		} else if !bytes.Equal(frame.Payload, body) {
 			f.t.Fatalf("%v: the body of frame %d is wrong or out of order", s.id, frame.Sequence)
 		}
 	}
 	expect.Equal(f.t, "shared checksum", checksum, uint16(expected))
+	expect.Equal(f.t, "codes", codes, expectedCodes.Data)
 	for index, frame := range frames {
 		frames[index].Payload = f.streams[frame.Segment].payloads[frame.Sequence]
 	}
@@ -48,7 +54,8 @@ func newSharingFixture(t *testing.T) *fixture {
 
 func (f *fixture) writeAll(streams []*stream, size int) {
 	for _, s := range streams {
-		f.write(s, size)
+		// The body's last byte has an end mark in its middle.
+		f.writePayload(s, slices.Concat(f.drawBytes(size-3), []byte{0x08}, f.drawBytes(codec.ChecksumSize)))
 	}
 }
 
@@ -61,14 +68,14 @@ func (f *fixture) expectDelivered(streams []*stream, duration time.Duration) {
 	}
 }
 
-func TestBlockCarriesOneChecksumAndNoIndexes(t *testing.T) {
+func TestHighBlockCarriesOneChecksumAndNoIndexesOrLengths(t *testing.T) {
 	f := newSharingFixture(t)
 	f.writeAll(f.open, 10)
 	logLength := len(f.shore.Log)
 	f.expectDelivered(f.open, 400*time.Millisecond)
 	expect.Equal(t, "shared frame count", f.sharedFrameCount, len(f.open))
-	if size := len(f.shore.Log[logLength]); size > 100*8+50 {
-		t.Errorf("the command of 100 bodies of 8 bytes has %d bytes, expected at most 850", size)
+	if size := len(f.shore.Log[logLength]); size > 100*60/8+30 {
+		t.Errorf("the command of 100 codes of 60 bits has %d bytes, expected at most 780", size)
 	}
 }
 
@@ -101,7 +108,7 @@ func TestRefusedBlockCostsTheOtherFlowsOneRepair(t *testing.T) {
 func TestSharedBlockDoesNotWaitForeverForAClosedFlow(t *testing.T) {
 	f := newSharingFixture(t)
 	f.shore.SetConditions(f.now, linkemu.Conditions{RateKbps: 1000, DelayMs: 300, LossPercent: 100})
-	f.write(f.open[0], 10)
+	f.writeAll(f.open[:1], 10)
 	f.run(250 * time.Millisecond)
 	f.shore.SetConditions(f.now, linkemu.Conditions{RateKbps: 1000, DelayMs: 300})
 	f.writeAll(f.open, 10)

@@ -29,6 +29,8 @@ const (
 // before the lane's first allocation.
 type Lane struct {
 	AllowsDecimation bool
+	// SharedSize is the bytes that the link saves of each frame, from MinSharingInterval on.
+	SharedSize float64
 	// Report arrived at ReportTime.
 	Report     lan.LaneReport
 	ReportTime time.Duration
@@ -47,10 +49,10 @@ type Lane struct {
 type Input struct {
 	// Rate is the bytes per second that frames can get.
 	Rate float64
-	// ChunkOverhead is what the link adds to each frame, and SharedSize what it saves from MinSharingInterval on.
-	ChunkOverhead, SharedSize float64
-	LossRate                  float64
-	IsFaded                   bool
+	// ChunkOverhead is what the link adds to each frame.
+	ChunkOverhead float64
+	LossRate      float64
+	IsFaded       bool
 	// TransitTime is the time from a request until its frame is saved. RepairTime includes the repair of a loss.
 	TransitTime, RepairTime time.Duration
 	// Queued holds the encoded frames that wait for the link, lost ones included.

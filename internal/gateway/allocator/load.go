@@ -155,7 +155,7 @@ func (p *plan) getLevelCost(lane *Lane, level uint8) lan.LevelCost {
 func (p *plan) getOverheadRate(lane *Lane, interval float64) float64 {
 	size := lane.Report.FrameOverhead + p.input.ChunkOverhead
 	if interval >= MinSharingInterval.Seconds() {
-		size = max(size-p.input.SharedSize, 0)
+		size = max(size-lane.SharedSize, 0)
 	}
 	return size * getFrameRate(lane, interval)
 }

@@ -48,7 +48,7 @@ type Options struct {
 type totals struct {
 	readingCounts                   [schema.PriorityCount]int64
 	violationCount, correctionCount int64
-	frameCount                      int64
+	frameByteCount                  int64
 	lastMs                          int64
 	nominal, widest                 [schema.PriorityCount]meter
 	// besideNominalHigh is widest with high at its nominal bounds. It is measured only where a model can refer to high.
@@ -71,7 +71,7 @@ func newTotals(options Options) *totals {
 func (t *totals) merge(other *totals) {
 	t.violationCount += other.violationCount
 	t.correctionCount += other.correctionCount
-	t.frameCount += other.frameCount
+	t.frameByteCount += other.frameByteCount
 	t.lastMs = max(t.lastMs, other.lastMs)
 	for priority := range t.nominal {
 		t.readingCounts[priority] += other.readingCounts[priority]
@@ -178,7 +178,7 @@ func listConsumers(deviceSchema *schema.Schema, identity uint64, options Options
 	var nominalHigh, widestHigh *laneRun
 	for priority, lane := range deviceSchema.Lanes {
 		nominal := addLane(priority, &result.nominal[priority], false, nominalHigh)
-		nominal.correctionCount, nominal.frameCount = &result.correctionCount, &result.frameCount
+		nominal.correctionCount, nominal.frameByteCount = &result.correctionCount, &result.frameByteCount
 		widest := addLane(priority, &result.widest[priority], true, widestHigh)
 		if priority == int(schema.High) {
 			nominalHigh, widestHigh = nominal, widest

@@ -51,6 +51,20 @@ func TestCodecBeatsEveryBaselineInAStorm(t *testing.T) {
 	}
 }
 
+func TestFramesInABlockPayForItsHeaderAndOneChecksum(t *testing.T) {
+	// This frame's code has 12 bits.
+	frame := []byte{0xab, 0xc8, 1, 2}
+	for interval, limits := range map[time.Duration][2]float64{time.Second: {12.1, 13}, time.Millisecond: {33, 36}} {
+		meter, byteCount := newBlockMeter(schema.High, interval), 0
+		for range 1000 {
+			byteCount += meter.addFrame(frame)
+		}
+		if bitCount := float64(8*byteCount) / 1000; bitCount < limits[0] || bitCount > limits[1] {
+			t.Errorf("a frame every %v costs %v bits, expected %v to %v", interval, bitCount, limits[0], limits[1])
+		}
+	}
+}
+
 func TestBadInputsStayWithinTheirBounds(t *testing.T) {
 	runWorkload(t, workload.Options{Name: "bad-inputs", DeviceCount: 3, Duration: 60 * time.Second})
 }
@@ -171,10 +185,10 @@ func TestModelOfOtherTurbinesLowersTheStormsPeak(t *testing.T) {
 	expect.NoError(t, err)
 	// Frames of one row are compared only now and then, which must still find the model.
 	options.FrameIntervals = FrameIntervals{time.Millisecond, time.Millisecond, time.Millisecond}
-	trainedRows := expect.Must(Run(t.Context(), w, options)).Nominal
+	trainedBits := expect.Must(Run(t.Context(), w, options)).FrameBitsPerReading
 	options.Models = nil
-	if coldRows := expect.Must(Run(t.Context(), w, options)).Nominal; trainedRows.MeanKbps > 0.95*coldRows.MeanKbps {
-		t.Errorf("frames of one row: trained %+v, cold %+v", trainedRows, coldRows)
+	if coldBits := expect.Must(Run(t.Context(), w, options)).FrameBitsPerReading; trainedBits > 0.95*coldBits {
+		t.Errorf("frames of one row: %v bits per reading trained, %v cold", trainedBits, coldBits)
 	}
 	if trained.BoundViolations > 0 || trained.HighNominal.SustainedKbps > 0.75*cold.HighNominal.SustainedKbps {
 		t.Errorf("trained: %+v with %d violations; cold: %+v", trained.HighNominal, trained.BoundViolations,

@@ -35,14 +35,19 @@ type laneRun struct {
 	// history receives the decoded rows, unless it is nil.
 	history *schema.RowTable
 	frame   []byte
+	blocks  blockMeter
 
-	payload                                     *meter
-	violationCount, correctionCount, frameCount *int64
+	payload                                         *meter
+	violationCount, correctionCount, frameByteCount *int64
 }
 
 func newLaneRun(lane schema.Lane, identity uint64, newEncoder func([]schema.Channel, uint64) *codec.Encoder,
 	interval time.Duration, payload *meter, violationCount *int64,
 ) *laneRun {
+	var priority schema.Priority
+	if len(lane.Channels) > 0 {
+		priority = lane.Channels[0].Priority
+	}
 	return &laneRun{
 		lane:            lane,
 		widenMs:         math.MaxInt64,
@@ -53,7 +58,8 @@ func newLaneRun(lane schema.Lane, identity uint64, newEncoder func([]schema.Chan
 		payload:         payload,
 		violationCount:  violationCount,
 		correctionCount: new(int64),
-		frameCount:      new(int64),
+		frameByteCount:  new(int64),
+		blocks:          newBlockMeter(priority, interval),
 	}
 }
 
@@ -134,12 +140,12 @@ func (r *laneRun) sendFrame(rowCount int) error {
 	}
 	*r.correctionCount += int64(r.decoder.CorrectionCount() - previousCorrectionCount)
 	*r.violationCount += countViolations(r.lane.Channels, level, &rows, &r.decoded)
-	r.payload.spreadBits(times[0]-epochMs, times[len(times)-1]-epochMs, 8*int64(len(r.frame)))
+	r.payload.spreadBits(times[0]-epochMs, times[len(times)-1]-epochMs, 8*int64(r.blocks.addFrame(r.frame)))
 	if h := r.history; h != nil {
 		h.Width, h.Times = r.decoded.Width, append(h.Times, r.decoded.Times...)
 		h.Qualities, h.Values = append(h.Qualities, r.decoded.Qualities...), append(h.Values, r.decoded.Values...)
 	}
-	*r.frameCount++
+	*r.frameByteCount += int64(len(r.frame))
 	r.rows.Times = slices.Delete(r.rows.Times, 0, rowCount)
 	r.rows.Qualities = slices.Delete(r.rows.Qualities, 0, sampleCount)
 	r.rows.Values = slices.Delete(r.rows.Values, 0, sampleCount)

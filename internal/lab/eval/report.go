@@ -8,7 +8,6 @@ import (
 	"slices"
 	"text/tabwriter"
 
-	"twinsync.example/twinsync/internal/codec"
 	"twinsync.example/twinsync/internal/schema"
 )
 
@@ -40,7 +39,7 @@ func (m *meter) merge(other *meter) {
 	}
 }
 
-// Rate is a payload rate, without any transport headers.
+// Rate is a payload rate, without the headers of packets.
 type Rate struct {
 	BitsPerReading float64 `json:"bits_per_reading"`
 	MeanKbps       float64 `json:"kbps_mean"`
@@ -100,9 +99,9 @@ type Report struct {
 	DurationS             int64   `json:"duration_s"`
 	PayloadBitsPerReading float64 `json:"payload_bits_per_reading"`
 	BoundViolations       int64   `json:"bound_violations"`
-	// ChecksumBitsPerReading is the part of PayloadBitsPerReading that is the frames' own checksums.
-	ChecksumBitsPerReading float64 `json:"checksum_bits_per_reading"`
-	IsTrained              bool    `json:"trained"`
+	// FrameBitsPerReading is the cost of the same frames outside the link's blocks, each with its own checksum.
+	FrameBitsPerReading float64 `json:"frame_bits_per_reading"`
+	IsTrained           bool    `json:"trained"`
 	// SuppressedShare is the share of readings that needed no correction at the nominal bounds.
 	SuppressedShare float64 `json:"suppressed_share"`
 	// LaneRates covers all lanes.
@@ -141,7 +140,7 @@ func newReport(total *totals, deviceCount int, options Options) (*Report, error)
 	}
 	report.HighNominal = getSiteRate(total.nominal[schema.High], widened[schema.Normal], widened[schema.Low])
 	report.IsTrained = len(options.Models) > 0
-	report.ChecksumBitsPerReading = float64(8*codec.ChecksumSize*total.frameCount) / float64(report.ReadingCount)
+	report.FrameBitsPerReading = float64(8*total.frameByteCount) / float64(report.ReadingCount)
 	report.PayloadBitsPerReading = report.Nominal.BitsPerReading
 	report.SuppressedShare = 1 - float64(total.correctionCount)/float64(report.ReadingCount)
 	for name, baseline := range total.baselines {

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"twinsync.example/twinsync/internal/codec"
 	"twinsync.example/twinsync/internal/lab/linkemu"
 	"twinsync.example/twinsync/internal/link"
 	"twinsync.example/twinsync/internal/link/receive"
@@ -43,7 +42,7 @@ type Shore struct {
 	Demux            *receive.Demux
 	// Deliver is the twin. It may call the Demux's Reject and Send.
 	Deliver func(message protocol.Message)
-	// VerifyFrames decides on frames with a shared checksum. By default, every frame's checksum must be 0.
+	// VerifyFrames decides on frames with a shared checksum. If it is nil, they are refused.
 	VerifyFrames protocol.FrameVerifier
 	// ByteCost is the time that the twin takes per payload byte.
 	ByteCost time.Duration
@@ -66,22 +65,11 @@ type Shore struct {
 // NewShore returns a Shore without gateways.
 func NewShore(conditions linkemu.Conditions, seed uint64, deliver func(protocol.Message)) *Shore {
 	return &Shore{
-		Uplink:       linkemu.NewBottleneck(linkemu.Uplink, conditions, seed),
-		Downlink:     linkemu.NewBottleneck(linkemu.Downlink, conditions, seed),
-		Demux:        receive.NewDemux(),
-		Deliver:      deliver,
-		VerifyFrames: verifyZeroChecksums,
+		Uplink:   linkemu.NewBottleneck(linkemu.Uplink, conditions, seed),
+		Downlink: linkemu.NewBottleneck(linkemu.Downlink, conditions, seed),
+		Demux:    receive.NewDemux(),
+		Deliver:  deliver,
 	}
-}
-
-func verifyZeroChecksums(_, frames []protocol.Message, checksum uint16) bool {
-	if checksum != 0 {
-		return false
-	}
-	for index := range frames {
-		frames[index].Payload = slices.Concat(frames[index].Payload, make([]byte, codec.ChecksumSize))
-	}
-	return true
 }
 
 // AddGateway connects gateway to every replica and returns its index for Send.

@@ -18,7 +18,7 @@ const maxDeferredBlockCount = 1024
 
 // applySharedBlock applies, defers or refuses b, which is none of the three yet. It reports whether b is applied.
 func (d *delivery) applySharedBlock(b link.EncodedBlock) bool {
-	session := d.session
+	session, verify := d.session, d.demux.verify
 	frames, isInOrder := d.listSharedFrames(&b.Block)
 	switch {
 	// Behind a refused block, deferring would add a second round trip to the one of a refusal.
@@ -26,7 +26,7 @@ func (d *delivery) applySharedBlock(b link.EncodedBlock) bool {
 		len(session.deferred[b.Class]) < maxDeferredBlockCount:
 		session.deferBlock(b.Data)
 		return false
-	case !isInOrder || d.demux.verify == nil || !d.demux.verify(d.messages, frames, b.Sharing.Checksum):
+	case !isInOrder || verify == nil || !verify(d.messages, frames, b.Sharing.Codes, b.Sharing.Checksum):
 		session.refuseBlock(b.Class, b.Number)
 		return false
 	}

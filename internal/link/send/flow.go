@@ -53,7 +53,8 @@ func (f *Flow) Write(now time.Duration, payload []byte) error { return f.write(n
 // WriteShared is Write for a codec frame whose checksum may be combined with those of its block. It can then wait
 // for the repair of another flow's previous frame.
 func (f *Flow) WriteShared(now time.Duration, frame []byte) error {
-	return f.write(now, frame, len(frame) >= codec.ChecksumSize && f.canShare())
+	isValid := len(frame) >= codec.ChecksumSize && (f.queue.class != link.High || codec.GetCodeBitCount(frame) > 0)
+	return f.write(now, frame, isValid && f.canShare())
 }
 
 func (f *Flow) write(now time.Duration, payload []byte, isShared bool) error {

@@ -17,8 +17,6 @@ const (
 	maxQueuedBytes = 64 << 20
 	// ChunkOverhead is the typical size of a chunk's entry in its block's table.
 	ChunkOverhead = 1
-	// SharedSize is what a frame saves by sharing its checksum.
-	SharedSize = codec.ChecksumSize
 	// blockOverhead is the typical size of a block's header.
 	blockOverhead = 10
 )
@@ -34,10 +32,14 @@ type queuedMessage struct {
 
 // getSize returns what the message is expected to add to a block.
 func (m *queuedMessage) getSize() int {
-	if m.isShared {
-		return len(m.payload) - SharedSize + ChunkOverhead
+	switch {
+	case !m.isShared:
+		return len(m.payload) + ChunkOverhead
+	case m.flow.queue.class == link.High:
+		// Rounding to the nearest byte leaves half a bit for the handle.
+		return max((codec.GetCodeBitCount(m.payload)+4)/8, 1)
 	}
-	return len(m.payload) + ChunkOverhead
+	return len(m.payload) - codec.ChecksumSize + ChunkOverhead
 }
 
 // classQueue holds a Sender's flows, unsent messages and uncommitted blocks of one class.
@@ -172,10 +174,15 @@ func (q *classQueue) encodeBlock(chunks []link.Chunk) *sentBlock {
 		panic(fmt.Sprintf("link: index width %d exceeds %d despite the limits of Flow.Write", b.IndexWidth,
 			link.MaxIndexWidth))
 	}
-	if shared, ok := q.shareChecksums(&b); ok {
-		return &sentBlock{number: b.Number, data: shared.Append(nil), fullForm: &b}
+	shared := b.GetSharedForm(func(handle uint16) uint64 { return q.flows[handle].savedIndex })
+	sent := &sentBlock{number: b.Number, data: shared.Append(nil)}
+	if shared.Sharing != nil {
+		for position := range b.Chunks {
+			b.Chunks[position].IsShared = false
+		}
+		sent.fullForm = &b
 	}
-	return &sentBlock{number: b.Number, data: b.Append(nil)}
+	return sent
 }
 
 func (q *classQueue) addBlock(sent *sentBlock, chunks []link.Chunk) {

@@ -2,7 +2,6 @@ package twin
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -22,9 +21,12 @@ import (
 type sharedFrame struct {
 	device *deviceState
 	target *segment
-	body   []byte
+	// body is nil in a high lane, whose frame is the next of a codec.CodeString.
+	body []byte
+	// reference is the decoder of the device's high lane, or nil.
+	reference *codec.Decoder
 
-	// decodeBody sets the rest. payload is the whole frame, or nil if body did not decode.
+	// decodeSharedFrame sets the rest. payload is the whole frame, or nil if it did not decode.
 	payload         []byte
 	rows            *schema.RowTable
 	parameters      schema.Parameters
@@ -36,21 +38,18 @@ type sharedFrame struct {
 var rowTables = sync.Pool{New: func() any { return new(schema.RowTable) }}
 
 // verifyFrames is the protocol.FrameVerifier of the present entry.
-func (s *Site) verifyFrames(delivered, messages []protocol.Message, checksum uint16) bool {
+func (s *Site) verifyFrames(delivered, messages []protocol.Message, codes []byte, checksum uint16) bool {
 	s.routeMessages(delivered)
 	frames := s.locateFrames(messages)
 	if frames == nil {
 		return false
 	}
-	s.runOnFrames(frames, false, func(w *worker, frame *sharedFrame) {
-		_, reference := frame.device.findReference(frame.target)
-		// rebuildAndDecode reports an error of the Store, if it lasts.
-		_ = w.decodeBody(frame, reference, frame.target.span.IsFull())
-	})
+	s.decodeSharedFrames(frames, codes, false)
 	if !matchesChecksum(frames, checksum) {
 		s.commitWriters()
-		s.runOnFrames(frames, true, (*worker).rebuildAndDecode)
+		s.runParallel(len(frames), len(frames), func(w *worker, index int) { w.rebuildDecoders(&frames[index]) })
 		s.commitWriters()
+		s.decodeSharedFrames(frames, codes, true)
 		if !matchesChecksum(frames, checksum) {
 			for index := range frames {
 				frames[index].target.decoder = frames[index].previous
@@ -89,21 +88,30 @@ func (s *Site) locateFrames(messages []protocol.Message) []sharedFrame {
 		}
 		target.decoder.PrefetchHeader()
 		frames[index].target = target
+		_, frames[index].reference = frames[index].device.findReference(target)
 	}
 	return frames
 }
 
-// runOnFrames calls task for each of frames, in parallel. isSlow means that each call is worth a worker.
-func (s *Site) runOnFrames(frames []sharedFrame, isSlow bool, task func(w *worker, frame *sharedFrame)) {
-	workerCount := len(frames)
-	if !isSlow {
-		workBytes := 0
+// decodeSharedFrames decodes frames: from codes in order if there are any, and otherwise from their bodies in parallel.
+func (s *Site) decodeSharedFrames(frames []sharedFrame, codes []byte, isRebuilt bool) {
+	var codeString *codec.CodeString
+	workBytes := 0
+	if len(codes) > 0 {
+		codeString = &codec.CodeString{Data: codes}
+	} else {
 		for index := range frames {
 			workBytes += frameOverheadBytes + len(frames[index].body)
 		}
-		workerCount = 1 + workBytes/s.workerBytes
 	}
-	s.runParallel(len(frames), workerCount, func(w *worker, index int) { task(w, &frames[index]) })
+	s.runParallel(len(frames), 1+workBytes/s.workerBytes, func(w *worker, index int) {
+		frame := &frames[index]
+		err := w.decodeSharedFrame(frame, codeString, isRebuilt || frame.target.span.IsFull())
+		// Before the rebuild, any error may be that of a corrupt decoder.
+		if isRebuilt && (errors.Is(err, history.ErrModelUnreadable) || errors.Is(err, errStateInvalid)) {
+			w.recordRebuildError(frame.device, frame.target, err)
+		}
+	})
 }
 
 func matchesChecksum(frames []sharedFrame, expected uint16) bool {
@@ -117,8 +125,8 @@ func matchesChecksum(frames []sharedFrame, expected uint16) bool {
 	return uint16(actual) == expected
 }
 
-// decodeBody decodes frame with its segment's decoder, which it first copies to frame.previous if needsPrevious.
-func (w *worker) decodeBody(frame *sharedFrame, reference *codec.Decoder, needsPrevious bool) (err error) {
+// decodeSharedFrame decodes frame, from codes unless that is nil. If needsPrevious, it first sets frame.previous.
+func (w *worker) decodeSharedFrame(frame *sharedFrame, codes *codec.CodeString, needsPrevious bool) (err error) {
 	frame.payload = nil
 	frame.target.finishCapture()
 	decoder := frame.target.decoder
@@ -131,43 +139,46 @@ func (w *worker) decodeBody(frame *sharedFrame, reference *codec.Decoder, needsP
 	if frame.rows == nil {
 		frame.rows = rowTables.Get().(*schema.RowTable)
 	}
-	decoder.SetReference(reference)
+	decoder.SetReference(frame.reference)
 	decoder.SetGuardSets(frame.device.lanes[frame.target.span.Priority].guardSets)
 	decoder.SetModelResolver(w.writer.ResolveModel)
 	correctionCount := decoder.CorrectionCount()
-	parameters, checksum, err := decoder.DecodeBody(frame.body, frame.rows)
+	var payload []byte
+	if codes != nil {
+		frame.parameters, payload, err = decoder.DecodeNextCode(codes, frame.rows)
+	} else {
+		frame.parameters, payload, err = decoder.DecodeBody(frame.body, frame.rows)
+	}
 	if hash, isUsed := decoder.GetModelHash(); err == nil && isUsed {
 		err = w.site.models.checkUsable(hash)
 	}
 	if err != nil {
 		return err
 	}
-	frame.parameters, frame.correctionCount = parameters, decoder.CorrectionCount()-correctionCount
-	frame.payload = binary.LittleEndian.AppendUint16(slices.Clip(frame.body), checksum)
+	frame.payload, frame.correctionCount = payload, decoder.CorrectionCount()-correctionCount
 	return nil
 }
 
 // errStateInvalid means that a decoder's state cannot be restored.
 var errStateInvalid = errors.New("the decoder's state is invalid")
 
-// rebuildAndDecode decodes frame again, with its decoder and its reference from the Store.
-func (w *worker) rebuildAndDecode(frame *sharedFrame) {
-	target := frame.target
-	frame.payload = nil
-	decoder, err := w.writer.RebuildAudited(&target.span)
-	high, reference := frame.device.findReference(target)
-	if err == nil && high != nil {
-		reference, err = w.writer.RebuildAudited(&high.span)
+// rebuildDecoders replaces the decoder and the reference of frame by those from the Store.
+func (w *worker) rebuildDecoders(frame *sharedFrame) {
+	decoder, err := w.writer.RebuildAudited(&frame.target.span)
+	if high, _ := frame.device.findReference(frame.target); err == nil && high != nil {
+		frame.reference, err = w.writer.RebuildAudited(&high.span)
 	}
-	if err == nil {
-		target.decoder = decoder
-		err = w.decodeBody(frame, reference, true)
-		if !errors.Is(err, history.ErrModelUnreadable) && !errors.Is(err, errStateInvalid) {
-			return
-		}
+	if err != nil {
+		w.recordRebuildError(frame.device, frame.target, err)
+		return
 	}
+	frame.target.decoder = decoder
+}
+
+// recordRebuildError stops the Site at the end of the entry, because it cannot know what its peers decide.
+func (w *worker) recordRebuildError(device *deviceState, target *segment, err error) {
 	w.err = cmp.Or(w.err,
-		fmt.Errorf("rebuild the decoder of device %q, segment %d: %w", frame.device.name, target.number, err))
+		fmt.Errorf("rebuild the decoder of device %q, segment %d: %w", device.name, target.number, err))
 }
 
 // takeVerifiedFrame does for target.verified what decodeFrame does for another frame.

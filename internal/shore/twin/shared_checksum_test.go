@@ -16,12 +16,18 @@ import (
 func (f *fixture) applyShared(earlier []protocol.Message, frames ...protocol.Message) (isVerified bool) {
 	f.t.Helper()
 	var checksum codec.SharedChecksum
+	var codes codec.CodeString
 	bodies := slices.Clone(frames)
 	for index := range bodies {
-		bodies[index].Payload = checksum.AddFrame(bodies[index].Payload)
+		bodies[index].Payload = checksum.AddFrame(frames[index].Payload)
+		// The tests' devices start their high segment first.
+		if frames[index].Segment.Number == 1 {
+			codes.AddFrame(frames[index].Payload)
+			bodies[index].Payload = nil
+		}
 	}
 	readLink := func(verify protocol.FrameVerifier) ([]protocol.Message, []protocol.GatewayStatus) {
-		if isVerified = verify(earlier, bodies, uint16(checksum)); isVerified {
+		if isVerified = verify(earlier, bodies, codes.Data, uint16(checksum)); isVerified {
 			expect.Equal(f.t, "completed frames", bodies, frames)
 			return slices.Concat(earlier, bodies), nil
 		}
