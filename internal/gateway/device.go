@@ -121,10 +121,11 @@ func (d *device) handleFrame(now time.Duration, frame *lan.Frame) error {
 	return nil
 }
 
-// sharesChecksum reports whether a frame of class is worth the risk of waiting for other devices.
+// sharesChecksum reports whether a frame of class is worth waiting for other devices, and shore's decoding
+// one block at a time. High's interval tells whether the link is short of capacity.
 func (d *device) sharesChecksum(now time.Duration, class lan.Class) bool {
 	return class < schema.PriorityCount && now >= d.sharingStartTime &&
-		d.core.allocation.Schedules[class].Interval >= allocator.MinSharingInterval
+		d.core.allocation.Schedules[schema.High].Interval >= allocator.MinSharingInterval
 }
 
 // openSegment binds a flow under the certificate's name, so a device cannot write as another.
