@@ -50,6 +50,8 @@ type fixture struct {
 	restartCount int
 	// These count the frames that verifyFrames has accepted, and its refusals.
 	sharedFrameCount, refusalCount int
+	// dropsPacket, unless it is nil, selects packets that the uplink loses.
+	dropsPacket func(packet []byte) bool
 }
 
 func newFixture(t *testing.T, conditions linkemu.Conditions, seed uint64) *fixture {
@@ -90,10 +92,15 @@ func (f *fixture) deliver(message protocol.Message) {
 }
 
 func (f *fixture) openStream(class link.Class) *stream {
-	s := &stream{
-		class: class,
-		id:    protocol.SegmentID{Device: fmt.Sprint("device", len(f.streams)), Incarnation: f.random.Uint64()},
+	id := protocol.SegmentID{Device: fmt.Sprint("device", len(f.streams)), Incarnation: f.random.Uint64()}
+	// A lane belongs to the device of an open control stream, if there is one.
+	for _, other := range f.open {
+		if class != link.Control && other.class == link.Control {
+			id = other.id
+			id.Number = uint32(len(f.streams))
+		}
 	}
+	s := &stream{class: class, id: id}
 	flow, err := f.sender.OpenFlow(f.now, class, s.id, 0, s)
 	if err != nil {
 		f.t.Fatal(err)
@@ -121,7 +128,9 @@ func (f *fixture) run(duration time.Duration) {
 			if len(packet) > link.MaxPacketSize {
 				f.t.Fatalf("packet has %d bytes", len(packet))
 			}
-			f.shore.Send(f.now, 0, path, packet)
+			if f.dropsPacket == nil || !f.dropsPacket(packet) {
+				f.shore.Send(f.now, 0, path, packet)
+			}
 		})
 		for _, s := range f.open {
 			if saved := s.flow.GetFirstUnsaved(); saved > s.deliveredCount {

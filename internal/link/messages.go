@@ -36,28 +36,35 @@ func ReadFlowID(reader *wire.Reader) FlowID {
 
 // Binding is the first message of a flow, so a flow needs no round trip before its payloads.
 type Binding struct {
-	Segment protocol.SegmentID
+	// If Segment has no Device, its device and incarnation are those of the Control flow with ControlHandle.
+	Segment       protocol.SegmentID
+	ControlHandle uint16
 	// Sequence belongs to the flow's next message.
 	Sequence uint64
 }
 
 // Append appends the message to dst.
 func (b Binding) Append(dst []byte) []byte {
-	dst = wire.AppendUint64(wire.AppendString(dst, b.Segment.Device), b.Segment.Incarnation)
+	dst = wire.AppendString(dst, b.Segment.Device)
+	if b.Segment.Device == "" {
+		dst = binary.AppendUvarint(dst, uint64(b.ControlHandle))
+	} else {
+		dst = wire.AppendUint64(dst, b.Segment.Incarnation)
+	}
 	return binary.AppendUvarint(binary.AppendUvarint(dst, uint64(b.Segment.Number)), b.Sequence)
 }
 
 // ReadBinding reads what Binding.Append wrote.
 func ReadBinding(reader *wire.Reader) Binding {
-	b := Binding{
-		Segment: protocol.SegmentID{
-			Device: reader.ReadString(), Incarnation: reader.ReadUint64(), Number: reader.ReadUvarint32(),
-		},
-		Sequence: reader.ReadUvarint(),
-	}
-	if err := schema.ValidateName(b.Segment.Device); err != nil {
+	b := Binding{Segment: protocol.SegmentID{Device: reader.ReadString()}}
+	if b.Segment.Device == "" {
+		b.ControlHandle = uint16(reader.ReadUvarintMax(MaxFlowCount - 1))
+	} else if err := schema.ValidateName(b.Segment.Device); err != nil {
 		reader.Fail(fmt.Errorf("device %w", err))
+	} else {
+		b.Segment.Incarnation = reader.ReadUint64()
 	}
+	b.Segment.Number, b.Sequence = reader.ReadUvarint32(), reader.ReadUvarint()
 	return b
 }
 

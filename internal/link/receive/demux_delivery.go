@@ -130,6 +130,15 @@ func (d *delivery) bindFlow(id link.FlowID, flow *demuxFlow, payload []byte) err
 	if err := reader.Finish(); err != nil {
 		return fmt.Errorf("parse binding: %w", err)
 	}
+	if parsed.Segment.Device == "" {
+		control := d.session.flows[link.FlowID{Class: link.Control, Handle: parsed.ControlHandle}]
+		if control == nil || !control.isBound {
+			return fmt.Errorf("the binding names control flow %d, which is not bound", parsed.ControlHandle)
+		}
+		number := parsed.Segment.Number
+		parsed.Segment, parsed.ControlHandle = control.binding.Segment, 0
+		parsed.Segment.Number = number
+	}
 	flow.isBound, flow.binding = true, parsed
 	if id.Class == link.Control {
 		for _, session := range d.demux.sessions {

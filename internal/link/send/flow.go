@@ -37,6 +37,12 @@ type Flow struct {
 	// openSerials holds the feeds' announced serials at the flow's start. An item up to them is for an
 	// earlier flow with this handle, since the acknowledgement that freed the handle announced it.
 	openSerials [link.FeedCount]uint64
+	// control is the flow that the binding names, until that is committed. referenceCount counts the flows whose
+	// control is this one.
+	control        *Flow
+	referenceCount int
+	// forget, unless it is nil, keeps later bindings from naming the flow.
+	forget func()
 	// isStopped is set by a rejection or by Close; the flow's queued messages are then dropped.
 	isStopped, isClosed bool
 }
@@ -114,6 +120,9 @@ func (f *Flow) Close() {
 
 func (f *Flow) stop() {
 	f.isStopped, f.queue.hasStoppedFlows = true, true
+	if f.forget != nil {
+		f.forget()
+	}
 }
 
 // advance drops the committed prefix of unsaved.
@@ -128,13 +137,15 @@ func (f *Flow) advance() {
 		}
 		f.unsaved = f.unsaved[1:]
 		f.savedIndex++
+		f.releaseControl()
 	}
 	f.releaseIfDone()
 }
 
 // releaseIfDone has the flow's close reported once no block can refer to its handle any more.
 func (f *Flow) releaseIfDone() {
-	if f.isClosed && len(f.unsaved) == 0 {
+	if f.isClosed && len(f.unsaved) == 0 && f.referenceCount == 0 {
+		f.releaseControl()
 		f.queue.closedHandles = append(f.queue.closedHandles, f.handle)
 	}
 }

@@ -153,7 +153,7 @@ func (s *Sender) OpenFlow(
 		return nil, err
 	}
 	flow.firstSequence, flow.openSerials = sequence, s.session.announcedSerials
-	flow.enqueue(now, link.Binding{Segment: segment, Sequence: sequence}.Append(nil))
+	s.session.bindFlow(now, flow, link.Binding{Segment: segment, Sequence: sequence})
 	return flow, nil
 }
 

@@ -21,6 +21,8 @@ const (
 type senderSession struct {
 	identity link.Identity
 	queues   [link.ClassCount]*classQueue
+	// controlFlows holds the running flows of control segments.
+	controlFlows map[protocol.SegmentID]*Flow
 
 	reportFlow *Flow
 	// unsavedCloses holds the closed flows of each unsaved report.
@@ -41,7 +43,10 @@ type pendingCommit struct {
 }
 
 func newSenderSession(incarnation uint64) *senderSession {
-	s := &senderSession{identity: link.Identity{Incarnation: incarnation}, reportTime: -reportInterval}
+	s := &senderSession{
+		identity: link.Identity{Incarnation: incarnation}, reportTime: -reportInterval,
+		controlFlows: map[protocol.SegmentID]*Flow{},
+	}
 	for class := range link.ClassCount {
 		s.queues[class] = &classQueue{class: class}
 	}
