@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"twinsync.example/twinsync/internal/codec"
 	"twinsync.example/twinsync/internal/protocol"
@@ -181,4 +182,22 @@ func TestSharedFrameThatRefersToHighSurvivesACorruptReference(t *testing.T) {
 	expect.Equal(t, "local repairs", f.site.GetStatus().LocalRepairs, 1)
 	samples, _ := f.readHistory("a", "temperature", fromMs, f.nowMs)
 	expect.Equal(t, "sample count", int64(len(samples)), (f.nowMs-fromMs)/tickMs)
+}
+
+// BenchmarkRefusal measures the stall of a site whose block, of the size that 200 kbps give it, fails on every replica.
+func BenchmarkRefusal(b *testing.B) {
+	for priority, laneCount := range []int{50, 25} {
+		b.Run(schema.Priority(priority).String(), func(b *testing.B) {
+			f := newFarm(b, laneCount, Options{})
+			f.run(15*time.Minute, 50)
+			var frames []protocol.Message
+			for lanes := range slices.Chunk(f.encodeFrames(8), schema.PriorityCount) {
+				frames = append(frames, lanes[priority])
+			}
+			frames[0].Payload[len(frames[0].Payload)-1]++
+			for b.Loop() {
+				expect.Equal(b, "verified", f.applyShared(nil, frames...), false)
+			}
+		})
+	}
 }
