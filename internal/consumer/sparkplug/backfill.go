@@ -17,9 +17,6 @@ const DefaultBackfillRate = 100_000
 const (
 	backfillPollInterval  = 500 * time.Millisecond
 	maxBackfillRetryDelay = 30 * time.Second
-	// noDataTimeout is how long a connected device must report no backlog before a no_data gap is final.
-	// History cannot tell a channel that was not sampled from one whose backfill has yet to arrive.
-	noDataTimeout = 10 * time.Minute
 	// pendingRowTolerance is the accuracy of DeviceHealth.RowsPending.
 	pendingRowTolerance = 1000
 	// backfillBatchSize limits the samples that are published while live data waits for the mutex.
@@ -30,9 +27,8 @@ const (
 
 // backfillState is one device's schedule.
 type backfillState struct {
-	// idleSince is when the device was first seen connected without a backlog, or zero while it is not.
-	idleSince, retryAt time.Time
-	retryDelay         time.Duration
+	retryAt    time.Time
+	retryDelay time.Duration
 }
 
 // backfiller publishes the samples that live messages left out, from history.
@@ -40,15 +36,12 @@ type backfiller struct {
 	publisher *sitePublisher
 	client    *client.Client
 	// rate limits the samples that are read, and so those that are published, per second.
-	rate          int
-	noDataTimeout time.Duration
-	states        map[string]*backfillState
+	rate   int
+	states map[string]*backfillState
 }
 
 func newBackfiller(publisher *sitePublisher, c *client.Client, rate int) *backfiller {
-	return &backfiller{
-		publisher: publisher, client: c, rate: rate, noDataTimeout: noDataTimeout, states: map[string]*backfillState{},
-	}
+	return &backfiller{publisher: publisher, client: c, rate: rate, states: map[string]*backfillState{}}
 }
 
 // run polls until ctx ends. It logs a repeated error once.
@@ -100,11 +93,10 @@ func (b *backfiller) publishRound(ctx context.Context) (hasProgress bool, firstE
 			*state = backfillState{}
 			continue
 		}
-		state.idleSince = cmp.Or(state.idleSince, time.Now())
 		if time.Now().Before(state.retryAt) || ctx.Err() != nil {
 			continue
 		}
-		isComplete, err := b.publishWindow(ctx, d, state)
+		isComplete, err := b.publishWindow(ctx, d)
 		firstErr = cmp.Or(firstErr, err)
 		if isComplete {
 			hasProgress, state.retryDelay = true, 0
@@ -117,15 +109,14 @@ func (b *backfiller) publishRound(ctx context.Context) (hasProgress bool, firstE
 }
 
 // publishWindow publishes the oldest missed samples of d, unless some of them have yet to reach shore.
-func (b *backfiller) publishWindow(ctx context.Context, d *device, state *backfillState) (isComplete bool, err error) {
+func (b *backfiller) publishWindow(ctx context.Context, d *device) (isComplete bool, err error) {
 	var w *window
 	b.publisher.updateNode(func() { w = newWindow(d) })
 	if err := b.client.ReadHistory(ctx, w.query, w.addSeries); err != nil {
 		return false, err
 	}
 	b.waitForRate(ctx, w.readCount-len(w.samples), 0)
-	isNoDataFinal := min(time.Since(state.idleSince), time.Since(w.query.To)) >= b.noDataTimeout
-	if w.hasPendingGap || w.lacksData() && !isNoDataFinal {
+	if w.hasPendingGap {
 		b.waitForRate(ctx, len(w.samples), 0)
 		return false, nil
 	}

@@ -41,59 +41,79 @@ func (h *testHost) expectHistoricalCodes(originMs, first, last int64) {
 	expect.Equal(h.t, "the historical samples", actual, expected)
 }
 
-func (f *fixture) startBackfiller(t *testing.T, timeout time.Duration) {
+func (f *fixture) startBackfiller(t *testing.T) {
 	b := newBackfiller(&f.publisher, f.cluster.NewClient(apitest.ReadToken), DefaultBackfillRate)
-	b.noDataTimeout = timeout
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	running.Go(func() { b.run(t.Context()) })
 }
 
+// backfillCodes commits the rows of commitCodes as the backfill segment with number.
+func backfillCodes(cluster *apitest.Cluster, device *apitest.Device, number uint32, originMs, first, last int64) {
+	rows := schema.RowTable{Width: 1}
+	for index := first; index <= last; index++ {
+		qualities, values := rows.AppendRow(originMs + 100*index)
+		qualities[0], values[0] = schema.Good, schema.Value(index)
+	}
+	cluster.Commit(apitest.Site,
+		twin.Input{Messages: []protocol.Message{device.EncodeBackfill(number, schema.High, &rows)}})
+}
+
+var codeChannel = schema.Channel{Name: "code", Kind: schema.Int, Interval: time.Hour, IsCounter: true}
+
 // writeAroundGap delivers the codes 0 to 9 and 800 to 809 live, and returns the time of code 0.
-func writeAroundGap(h *testHost, cluster *apitest.Cluster, device *apitest.Device) (originMs int64) {
+func writeAroundGap(h *testHost, cluster *apitest.Cluster, device *apitest.Device, skip schema.Skip) (originMs int64) {
 	originMs = cluster.NowMs()
 	cluster.Advance(time.Second)
 	commitCodes(cluster, device, originMs, 0, 0)
 	h.waitForTag("wtg1/code", "0 ±0 192")
 	commitCodes(cluster, device, originMs, 1, 9)
 	h.waitForTag("wtg1/code", "9 ±0 192")
+	if skip == schema.SkipShedding {
+		device.SetParameters(schema.High, schema.Parameters{Shed: true})
+	}
 	cluster.RunIdle(81 * time.Second)
+	device.Parameters[schema.High] = schema.Parameters{Skip: skip}
 	commitCodes(cluster, device, originMs, 800, 800)
+	device.Parameters[schema.High] = schema.Parameters{}
 	h.waitForTag("wtg1/code", "800 ±0 192")
 	commitCodes(cluster, device, originMs, 801, 809)
 	h.waitForTag("wtg1/code", "809 ±0 192")
 	return originMs
 }
 
-func TestOutageIsBackfilledOnceAndInOrder(t *testing.T) {
-	f := startFixture(t, false)
-	f.withLock(func() { f.maxPayloadSize = 1000 })
-	f.startBackfiller(t, noDataTimeout)
-	device := f.cluster.AddDevice(apitest.Site, "wtg1", listSlowChannels()...)
-	originMs := writeAroundGap(f.testHost, f.cluster, device)
+func TestSkippedSamplesAreBackfilledOnceAndInOrder(t *testing.T) {
+	for name, skip := range map[string]schema.Skip{"outage": schema.SkipInterruption, "shedding": schema.SkipShedding} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t, false)
+			f.withLock(func() { f.maxPayloadSize = 1000 })
+			f.startBackfiller(t)
+			device := f.cluster.AddDevice(apitest.Site, "wtg1", codeChannel)
+			originMs := writeAroundGap(f.testHost, f.cluster, device, skip)
 
-	// The first window ends with code 609. History shows no gap where the last three samples are missing.
-	commitCodes(f.cluster, device, originMs, 10, 796)
-	f.expectHistoricalCodes(originMs, 10, 609)
-	commitCodes(f.cluster, device, originMs, 797, 799)
-	f.expectHistoricalCodes(originMs, 610, 799)
-	f.waitForTag("wtg1/code", "809 ±0 192")
+			// The first window ends with code 609. The second waits for its last three samples.
+			backfillCodes(f.cluster, device, 10, originMs, 10, 796)
+			f.expectHistoricalCodes(originMs, 10, 609)
+			backfillCodes(f.cluster, device, 11, originMs, 797, 800)
+			f.expectHistoricalCodes(originMs, 610, 799)
+			f.waitForTag("wtg1/code", "809 ±0 192")
+		})
+	}
 }
 
-func TestRangeWithoutDataEndsAfterTimeout(t *testing.T) {
+func TestPauseOfTheSourceDelaysNoBackfill(t *testing.T) {
 	f := startFixture(t, false)
-	device := f.cluster.AddDevice(apitest.Site, "wtg1", listSlowChannels()...)
-	originMs := writeAroundGap(f.testHost, f.cluster, device)
-	commitCodes(f.cluster, device, originMs, 700, 710)
-	f.startBackfiller(t, -time.Hour) // Cluster time is ahead of this process's clock.
-	f.expectHistoricalCodes(originMs, 700, 710)
+	f.startBackfiller(t)
+	device := f.cluster.AddDevice(apitest.Site, "wtg1", codeChannel)
+	originMs := writeAroundGap(f.testHost, f.cluster, device, schema.SkipInterruption)
+	backfillCodes(f.cluster, device, 10, originMs, 790, 800)
+	f.expectHistoricalCodes(originMs, 790, 799)
 }
 
 func TestDecimatedSamplesAreBackfilled(t *testing.T) {
 	f := startFixture(t, false)
-	f.startBackfiller(t, noDataTimeout)
-	device := f.cluster.AddDevice(apitest.Site, "wtg1",
-		schema.Channel{Name: "code", Kind: schema.Int, Interval: time.Hour, IsCounter: true})
+	f.startBackfiller(t)
+	device := f.cluster.AddDevice(apitest.Site, "wtg1", codeChannel)
 	originMs := f.cluster.NowMs()
 	f.cluster.Advance(5 * time.Second)
 	commitCodes(f.cluster, device, originMs, 0, 0)
@@ -102,19 +122,13 @@ func TestDecimatedSamplesAreBackfilled(t *testing.T) {
 	commitCodes(f.cluster, device, originMs, 10, 10)
 	f.waitForTag("wtg1/code", "10 ±0 192")
 	time.Sleep(2 * backfillPollInterval) // The first query finds a pending gap.
-	rows := schema.RowTable{Width: 1}
-	for index := int64(1); index <= 10; index++ {
-		qualities, values := rows.AppendRow(originMs + 100*index)
-		qualities[0], values[0] = schema.Good, schema.Value(index)
-	}
-	f.cluster.Commit(apitest.Site,
-		twin.Input{Messages: []protocol.Message{device.EncodeBackfill(10, schema.High, &rows)}})
+	backfillCodes(f.cluster, device, 10, originMs, 1, 10)
 	f.expectHistoricalCodes(originMs, 1, 9)
 }
 
 func TestSamplesDuringDisconnectionAreBackfilled(t *testing.T) {
 	f := startFixture(t, false)
-	f.startBackfiller(t, noDataTimeout)
+	f.startBackfiller(t)
 	device := f.cluster.AddDevice(apitest.Site, "wtg1", listSlowChannels()...)
 	originMs, node := f.cluster.NowMs(), &f.publisher.node
 	f.cluster.Advance(5 * time.Second)

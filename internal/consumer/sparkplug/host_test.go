@@ -18,8 +18,8 @@ import (
 // testHost is a host application for one edge node. It fails the test on a protocol violation.
 type testHost struct {
 	t testing.TB
-	// visit, if set, receives each metric of a DDATA message.
-	visit func(*tag)
+	// visit, if set, receives each metric of a DDATA message, and visitBirth each of a DBIRTH.
+	visit, visitBirth func(*tag)
 
 	mutex         sync.Mutex
 	isOnline      bool
@@ -129,6 +129,9 @@ func (h *testHost) defineMetrics(device string, metrics []payload.Metric) {
 		born := &tag{device: device, name: m.Name, quality: qualityGood}
 		born.setValue(m)
 		h.tags[device+"/"+m.Name], h.aliases[m.Alias] = born, born
+		if h.visitBirth != nil && device != "" {
+			h.visitBirth(born)
+		}
 	}
 }
 

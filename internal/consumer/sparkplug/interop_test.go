@@ -20,6 +20,7 @@ import (
 
 	"twinsync.example/twinsync/internal/base/mqtt"
 	"twinsync.example/twinsync/internal/consumer/sparkplug/payload"
+	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/api/apitest"
 	"twinsync.example/twinsync/internal/shore/twin"
 	"twinsync.example/twinsync/internal/testutil/expect"
@@ -256,11 +257,11 @@ func TestBackfillWithMosquittoAndIndependentDecoder(t *testing.T) {
 	f := &brokerFixture{mosquitto: peertest.ConfigureMosquitto(t), cluster: apitest.New(t)}
 	settings := append(expect.Must(os.ReadFile(f.mosquitto.ConfigPath)), "max_packet_size 1000\n"...)
 	expect.NoError(t, os.WriteFile(f.mosquitto.ConfigPath, settings, 0o600))
-	device := f.cluster.AddDevice(apitest.Site, "wtg1", listSlowChannels()...)
+	device := f.cluster.AddDevice(apitest.Site, "wtg1", codeChannel)
 	f.startBroker(t)
 	stop := f.startPublisher("")
-	originMs := writeAroundGap(f.testHost, f.cluster, device)
-	commitCodes(f.cluster, device, originMs, 10, 799)
+	originMs := writeAroundGap(f.testHost, f.cluster, device, schema.SkipInterruption)
+	backfillCodes(f.cluster, device, 10, originMs, 10, 800)
 	f.expectHistoricalCodes(originMs, 10, 799)
 	f.waitForTag("wtg1/code", "809 ±0 192")
 	stop()

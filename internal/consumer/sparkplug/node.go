@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/client"
 	"twinsync.example/twinsync/internal/consumer/sparkplug/payload"
 )
@@ -89,12 +90,9 @@ func (n *edgeNode) applyUpdate(update *client.Update) {
 	if n.isNewestOnly {
 		return
 	}
-	if update.Missed != nil {
-		for _, d := range n.devices {
-			for channel := range d.metrics {
-				d.metrics[channel].isIncomplete = true
-			}
-		}
+	resumed := findResumedLanes(update.Announcements)
+	for _, d := range n.devices {
+		d.expectSkips(update.Missed != nil, resumed)
 	}
 	for index := range update.Rows {
 		row := &update.Rows[index]
@@ -103,15 +101,51 @@ func (n *edgeNode) applyUpdate(update *client.Update) {
 			continue // The row has the channel list that this update replaced.
 		}
 		for column := range row.Len() {
-			value := row.GetValue(column)
-			d.setValue(row.At(column).Channel, &value)
+			value, channel := row.GetValue(column), row.At(column).Channel
+			// An update does not say which of its rows follow the resumption.
+			if row.FollowsInterruption() || len(resumed) > 0 && resumed[d.getLane(channel)] {
+				d.metrics[channel].expectsSkip = true
+			}
+			d.setValue(channel, &value)
 		}
 		if len(d.pending.data) >= maxDataSize {
 			n.publishData(d)
 		}
 	}
 	for _, d := range n.devices {
+		// A slow channel's first sample after the resumption can come in a later update.
+		d.expectSkips(false, resumed)
 		n.publishData(d)
+	}
+}
+
+// laneKey identifies a lane of the site.
+type laneKey struct {
+	device   string
+	priority client.Priority
+}
+
+func (d *device) getLane(channel int) laneKey {
+	return laneKey{d.source.Name, d.source.Channels[channel].Priority}
+}
+
+// findResumedLanes returns the lanes whose shedding has ended.
+func findResumedLanes(announcements []*apiv1.Announcement) map[laneKey]bool {
+	resumed := map[laneKey]bool{}
+	for _, announcement := range announcements {
+		if announcement.GetKind() == apiv1.AnnouncementKind_ANNOUNCEMENT_KIND_RESUME {
+			resumed[laneKey{announcement.GetDevice(), client.Priority(announcement.GetPriority() - 1)}] = true
+		}
+	}
+	return resumed
+}
+
+// expectSkips marks the metrics of the lanes in resumed, or all of them.
+func (d *device) expectSkips(isAll bool, resumed map[laneKey]bool) {
+	for channel := 0; channel < len(d.metrics) && (isAll || len(resumed) > 0); channel++ {
+		if isAll || resumed[d.getLane(channel)] {
+			d.metrics[channel].expectsSkip = true
+		}
 	}
 }
 
@@ -146,7 +180,7 @@ func (d *device) inheritCoverage(previous *device) {
 	for index, channel := range d.source.Channels {
 		if previousIndex, found := indexByName[channel.Name]; found {
 			d.metrics[index].coverage = previous.metrics[previousIndex].coverage
-			d.metrics[index].isIncomplete = true
+			d.metrics[index].expectsSkip = true
 		}
 	}
 }
@@ -162,7 +196,7 @@ func (d *device) setValue(channel int, value *client.Value) {
 	m := &d.metrics[channel]
 	m.setValue(value)
 	if d.hasBackfill {
-		m.addSample(&m.value, &d.source.Channels[channel])
+		m.addSample(&m.value)
 	}
 	if d.state == born {
 		m.markDelivered()

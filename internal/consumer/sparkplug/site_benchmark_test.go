@@ -68,8 +68,8 @@ func (d *siteDevice) getRow(b *testing.B, timeMs int64) *schema.RowTable {
 	return d.rows[timeMs]
 }
 
-func openSiteDevices(b *testing.B) map[string]*siteDevice {
-	w, err := workload.Open(workload.Options{Name: *siteWorkload, DeviceCount: *siteDeviceCount, Endless: true})
+func openSiteDevices(b *testing.B, workloadName string) map[string]*siteDevice {
+	w, err := workload.Open(workload.Options{Name: workloadName, DeviceCount: *siteDeviceCount, Endless: true})
 	expect.NoError(b, err)
 	devices := map[string]*siteDevice{}
 	for index, description := range w.Devices {
@@ -84,41 +84,54 @@ func openSiteDevices(b *testing.B) map[string]*siteDevice {
 	return devices
 }
 
-// BenchmarkSite publishes a whole demo through Mosquitto with TLS, and checks every number that a
-// host receives against the true reading. Run it with -benchtime 1x.
-func BenchmarkSite(b *testing.B) {
-	directory := b.TempDir()
-	binary := filepath.Join(directory, "twinsync")
-	if output, err := exec.Command("go", "build", "-o", binary, "../../../cmd/twinsync").CombinedOutput(); err != nil {
+// siteDemo is a running demo.
+type siteDemo struct {
+	binary, directory string
+	start             time.Time
+}
+
+func startDemo(b *testing.B, workloadName string) *siteDemo {
+	demo := &siteDemo{binary: filepath.Join(b.TempDir(), "twinsync"), directory: filepath.Join(b.TempDir(), "demo")}
+	build := exec.Command("go", "build", "-o", demo.binary, "../../../cmd/twinsync")
+	if output, err := build.CombinedOutput(); err != nil {
 		b.Fatalf("go build: %v: %s", err, output)
 	}
-	demoDirectory := filepath.Join(directory, "demo")
-	startProgram(b, binary, "demo", "--data-dir", demoDirectory, "--workload", *siteWorkload, "--devices",
+	startProgram(b, demo.binary, "demo", "--data-dir", demo.directory, "--workload", workloadName, "--devices",
 		fmt.Sprint(*siteDeviceCount))
-	var start time.Time
 	newTestHost(b).waitUntil("the demo", func() bool {
-		run, err := runfile.Read(demoDirectory)
+		run, err := runfile.Read(demo.directory)
 		if err == nil {
-			start, err = time.Parse(runfile.TimeLayout, run.StartTime)
+			demo.start, err = time.Parse(runfile.TimeLayout, run.StartTime)
 		}
 		return err == nil
 	})
+	return demo
+}
+
+func (d *siteDemo) startPublisher(b *testing.B, m *peertest.Mosquitto, options ...string) func() *os.ProcessState {
+	return startProgram(b, d.binary, append([]string{
+		"sparkplug", "--data-dir", d.directory, "--broker", "mqtts://127.0.0.1:" + m.Port,
+		"--broker-ca", m.CertificatePath, "--broker-username", m.Username, "--broker-password-file", m.PasswordPath,
+	}, options...)...)
+}
+
+// BenchmarkSite publishes a whole demo through Mosquitto with TLS, and checks every number that a
+// host receives against the true reading. Run it with -benchtime 1x.
+func BenchmarkSite(b *testing.B) {
+	demo := startDemo(b, *siteWorkload)
 	for _, option := range []string{"--newest-only=false", "--newest-only=true"} {
 		b.Run(strings.TrimPrefix(option, "--"), func(b *testing.B) {
 			m := peertest.ConfigureMosquitto(b)
 			m.Start(b)
-			measureSite(b, m, start.UnixMilli(), func() func() *os.ProcessState {
-				return startProgram(b, binary, "sparkplug", option, "--data-dir", demoDirectory, "--broker",
-					"mqtts://127.0.0.1:"+m.Port,
-					"--broker-ca", m.CertificatePath, "--broker-username", m.Username, "--broker-password-file",
-					m.PasswordPath)
+			measureSite(b, m, demo.start.UnixMilli(), func() func() *os.ProcessState {
+				return demo.startPublisher(b, m, option)
 			})
 		})
 	}
 }
 
 func measureSite(b *testing.B, m *peertest.Mosquitto, startMs int64, startPublisher func() func() *os.ProcessState) {
-	host, devices := newTestHost(b), openSiteDevices(b)
+	host, devices := newTestHost(b), openSiteDevices(b, *siteWorkload)
 	for _, d := range devices {
 		d.getRow(b, time.Now().UnixMilli()-startMs)
 	}

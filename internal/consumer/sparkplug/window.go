@@ -20,18 +20,16 @@ type window struct {
 	// parts is keyed by channel name.
 	parts map[string]*windowPart
 	// samples holds the missed ones of the readCount samples that the query returned.
-	samples                     []missedSample
-	readCount                   int
-	hasPendingGap, hasNoDataGap bool
+	samples   []missedSample
+	readCount int
+	// hasPendingGap means that the device has yet to send some of the missed samples.
+	hasPendingGap bool
 }
 
 // windowPart holds one channel's missed ranges that start within the window.
 type windowPart struct {
-	channel   int
-	missed    []missedRange
-	maxStepMs int64
-	// lastMs holds the time of each range's newest sample, or its afterMs.
-	lastMs []int64
+	channel int
+	missed  []missedRange
 }
 
 type missedSample struct {
@@ -50,10 +48,10 @@ func newWindow(d *device) *window {
 	w := &window{source: d.source, parts: map[string]*windowPart{}}
 	for index := range d.metrics {
 		m, channel := &d.metrics[index], &d.source.Channels[index]
-		part := &windowPart{channel: index, maxStepMs: m.getMaxStepMs(channel)}
+		part := &windowPart{channel: index}
 		for _, r := range m.missed {
 			if r.afterMs+1 < fromMs+windowMs {
-				part.missed, part.lastMs = append(part.missed, r), append(part.lastMs, r.afterMs)
+				part.missed = append(part.missed, r)
 				toMs = max(toMs, min(r.beforeMs, fromMs+windowMs))
 			}
 		}
@@ -66,9 +64,9 @@ func newWindow(d *device) *window {
 	return w
 }
 
-// findRange returns the index of the first missed range that has a time from fromMs to below toMs, or -1.
-func (p *windowPart) findRange(fromMs, toMs int64) int {
-	return slices.IndexFunc(p.missed, func(r missedRange) bool { return fromMs < r.beforeMs && toMs > r.afterMs+1 })
+// overlaps reports whether a missed range has a time from fromMs to below toMs.
+func (p *windowPart) overlaps(fromMs, toMs int64) bool {
+	return slices.ContainsFunc(p.missed, func(r missedRange) bool { return fromMs < r.beforeMs && toMs > r.afterMs+1 })
 }
 
 func (w *window) addSeries(series *client.Series) error {
@@ -79,35 +77,19 @@ func (w *window) addSeries(series *client.Series) error {
 	}
 	channel := &w.source.Channels[part.channel]
 	for _, sample := range series.Samples {
-		index := part.findRange(sample.TimeMs, sample.TimeMs+1)
-		if index < 0 {
+		if !part.overlaps(sample.TimeMs, sample.TimeMs+1) {
 			continue
 		}
-		w.hasNoDataGap = w.hasNoDataGap || sample.TimeMs-part.lastMs[index] > part.maxStepMs
-		part.lastMs[index] = sample.TimeMs
 		// The metric's definition does not describe a sample with another unit or kind.
 		if series.Unit == channel.Unit && series.Kind == channel.Kind {
 			w.samples = append(w.samples, missedSample{sample, part.channel})
 		}
 	}
 	for _, gap := range series.Gaps {
-		if part.findRange(gap.GetFrom().AsTime().UnixMilli(), gap.GetTo().AsTime().UnixMilli()) >= 0 {
-			w.hasPendingGap = w.hasPendingGap || gap.GetReason() == apiv1.GapReason_GAP_REASON_PENDING
-			w.hasNoDataGap = w.hasNoDataGap || gap.GetReason() == apiv1.GapReason_GAP_REASON_NO_DATA
+		if gap.GetReason() == apiv1.GapReason_GAP_REASON_PENDING &&
+			part.overlaps(gap.GetFrom().AsTime().UnixMilli(), gap.GetTo().AsTime().UnixMilli()) {
+			w.hasPendingGap = true
 		}
 	}
 	return nil
-}
-
-// lacksData reports whether backfill can still add samples. History shows no gap of less than a few
-// seconds, so each distance within a range is also compared with the channel's sample interval.
-func (w *window) lacksData() bool {
-	for _, part := range w.parts {
-		for index, r := range part.missed {
-			if min(r.beforeMs, w.query.To.UnixMilli())-part.lastMs[index] > part.maxStepMs {
-				return true
-			}
-		}
-	}
-	return w.hasNoDataGap
 }
