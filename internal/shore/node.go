@@ -64,7 +64,10 @@ func Start(settings config.Twin, logger *slog.Logger) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{credential: credential, logger: logger, startedAt: clock.Now()}
-	twinOptions := twin.Options{Retention: settings.Retention, Limiter: history.NewLimiter(runtime.GOMAXPROCS(0) / 2)}
+	twinOptions := twin.Options{
+		Retention: settings.Retention, AlarmRetention: settings.AlarmRetention,
+		Limiter: history.NewLimiter(runtime.GOMAXPROCS(0) / 2),
+	}
 	n.Cluster, err = cluster.Open(cluster.Options{
 		DataDirectory: settings.DataDirectory, Topology: settings.Topology, Credential: credential,
 		ListenAddress: settings.Listen.Peer, Clock: &n.Clock, Logger: logger,

@@ -16,6 +16,14 @@ import (
 // DefaultRetention is how long a twin keeps history by default.
 const DefaultRetention = 30 * 24 * time.Hour
 
+// minDefaultAlarmRetention covers an annual review.
+const minDefaultAlarmRetention = 400 * 24 * time.Hour
+
+// ResolveAlarmRetention applies the default of alarm_retention, under which no alarm expires before its readings.
+func ResolveAlarmRetention(alarmRetention, retention time.Duration) time.Duration {
+	return cmp.Or(alarmRetention, max(retention, minDefaultAlarmRetention))
+}
+
 // DefaultAPIMemoryMiB keeps a node with one site of 48,000 streams below 2 GB, whatever its clients do.
 // With less than minAPIMemoryMiB, one read of all those streams would not fit.
 const (
@@ -46,6 +54,7 @@ type Twin struct {
 	// APICertificate is a PEM file with a certificate chain and key that replace Credential's on the API.
 	APICertificate string        `yaml:"api_certificate,omitempty"`
 	Retention      time.Duration `yaml:"retention,omitempty"`
+	AlarmRetention time.Duration `yaml:"alarm_retention,omitempty"`
 	LagLimits      LagLimits     `yaml:"lag_limits,omitempty"`
 	// APIMemoryMiB is the memory budget of all API requests.
 	APIMemoryMiB int64    `yaml:"api_memory_mib,omitempty"`
@@ -128,6 +137,10 @@ func (c *Twin) Complete(directory string) error {
 	c.Retention = cmp.Or(c.Retention, DefaultRetention)
 	if c.Retention < 0 {
 		problems = append(problems, fmt.Errorf("retention %v is negative", c.Retention))
+	}
+	c.AlarmRetention = ResolveAlarmRetention(c.AlarmRetention, c.Retention)
+	if c.AlarmRetention < 0 {
+		problems = append(problems, fmt.Errorf("alarm_retention %v is negative", c.AlarmRetention))
 	}
 	c.APIMemoryMiB = cmp.Or(c.APIMemoryMiB, DefaultAPIMemoryMiB)
 	if c.APIMemoryMiB < minAPIMemoryMiB || c.APIMemoryMiB > maxAPIMemoryMiB {

@@ -51,19 +51,23 @@ func (r *renderer) listSiteLosses() (effects []string) {
 
 // listRetentionLosses compares the plan with the twins' configurations of the previous run.
 // One that cannot be read counts as having the defaults.
-func (r *renderer) listRetentionLosses(directory string, plan *Plan) []string {
-	var previous time.Duration
+func (r *renderer) listRetentionLosses(directory string, plan *Plan) (effects []string) {
+	var previous, previousAlarms time.Duration
 	for _, node := range r.previous.Topology.Nodes {
 		var settings config.Twin
 		_ = config.Load(filepath.Join(directory, node.Name, configName), &settings)
 		previous = max(previous, cmp.Or(settings.Retention, config.DefaultRetention))
+		previousAlarms = max(previousAlarms, config.ResolveAlarmRetention(settings.AlarmRetention, settings.Retention))
 	}
-	next := cmp.Or(plan.Retention, config.DefaultRetention)
-	if next >= previous {
-		return nil
+	if next := cmp.Or(plan.Retention, config.DefaultRetention); next < previous {
+		effects = append(effects, fmt.Sprintf("retention falls from %s to %s, and all older history is deleted",
+			describeDuration(previous), describeDuration(next)))
 	}
-	return []string{fmt.Sprintf("retention falls from %s to %s, and all older history is deleted",
-		describeDuration(previous), describeDuration(next))}
+	if next := config.ResolveAlarmRetention(plan.AlarmRetention, plan.Retention); next < previousAlarms {
+		effects = append(effects, fmt.Sprintf("alarm_retention falls from %s to %s, and older alarm events are deleted",
+			describeDuration(previousAlarms), describeDuration(next)))
+	}
+	return effects
 }
 
 // listSpoolLosses describes the spools that shrink. It reads the previous run's files as listRetentionLosses does.

@@ -37,6 +37,7 @@ func TestPrepareListsIrreversibleEffects(t *testing.T) {
 		{[]string{"wtg2", "wtg2, wtg3"}, nil, ""},
 		{nil, []string{"read.token", "fenmark/wtg1"}, ""},
 		{[]string{"tokens:", "retention: 1m\ntokens:"}, nil, "retention falls from 30d to 1m (m is minutes"},
+		{[]string{"tokens:", "alarm_retention: 90d\ntokens:"}, nil, "alarm_retention falls from 400d to 90d"},
 		{[]string{"fenmark", "Fenmark"}, nil, "Fenmark differs in letter case, so it is a new, empty site"},
 		{[]string{"wtg2", "wgt2"}, []string{"fenmark/wtg1"}, "the secrets of fenmark/wtg2 are revoked"},
 		{[]string{"name: read", "name: reader"}, nil, "the secrets of read.token are revoked"},

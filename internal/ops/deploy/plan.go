@@ -29,12 +29,13 @@ const (
 
 // Plan is the one file of a deployment that its owner edits.
 type Plan struct {
-	Twins     []Twin           `yaml:"twins"`
-	Sites     []Site           `yaml:"sites"`
-	Tokens    []Token          `yaml:"tokens"`
-	Retention time.Duration    `yaml:"retention,omitempty"`
-	LagLimits config.LagLimits `yaml:"lag_limits,omitempty"`
-	Training  config.Training  `yaml:"training,omitempty"`
+	Twins          []Twin           `yaml:"twins"`
+	Sites          []Site           `yaml:"sites"`
+	Tokens         []Token          `yaml:"tokens"`
+	Retention      time.Duration    `yaml:"retention,omitempty"`
+	AlarmRetention time.Duration    `yaml:"alarm_retention,omitempty"`
+	LagLimits      config.LagLimits `yaml:"lag_limits,omitempty"`
+	Training       config.Training  `yaml:"training,omitempty"`
 	// Alertmanagers is config.Twin's field.
 	Alertmanagers []string `yaml:"alertmanagers,omitempty"`
 	// APIMemoryMiB applies to each twin.

@@ -74,6 +74,7 @@ func (r *renderer) render(plan *Plan) error {
 			},
 			APICertificate: twin.APICertificate,
 			Retention:      plan.Retention,
+			AlarmRetention: plan.AlarmRetention,
 			APIMemoryMiB:   plan.APIMemoryMiB,
 			LagLimits:      plan.LagLimits,
 			Training:       plan.Training,

@@ -1,6 +1,7 @@
 package twin
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"sort"
@@ -13,11 +14,11 @@ import (
 // alarmHost implements alarm.Host.
 type alarmHost struct {
 	site *Site
-	// sendsControls is false if the caller sends the device its guards anyway.
-	sendsControls bool
+	// changed collects the devices whose rules have changed.
+	changed []*deviceState
 }
 
-func (h alarmHost) ListDevices() (devices []alarm.DeviceInfo) {
+func (h *alarmHost) ListDevices() (devices []alarm.DeviceInfo) {
 	for _, device := range h.site.devices {
 		if info := device.describeForAlarms(); info.Schema != nil {
 			devices = append(devices, info)
@@ -26,7 +27,7 @@ func (h alarmHost) ListDevices() (devices []alarm.DeviceInfo) {
 	return devices
 }
 
-func (h alarmHost) GetStreams(device string) alarm.Streams {
+func (h *alarmHost) GetStreams(device string) alarm.Streams {
 	return alarmStreams{h.site.deviceByName[device]}
 }
 
@@ -43,12 +44,14 @@ func (s alarmStreams) GetLiveValue(channelIndex int) (alarm.Sample, int64) {
 
 func (s alarmStreams) ListManualGuards(channel string) []float64 { return s.device.guards[channel] }
 
-func (h alarmHost) SetAlarms(name string, alarms *alarm.Device) {
+func (h *alarmHost) SetAlarms(name string, alarms *alarm.Device) {
 	device := h.site.deviceByName[name]
 	device.alarms = alarms
-	if h.sendsControls && device.owner.incarnation != noIncarnation {
-		h.site.sendControls(device)
-	}
+	h.changed = append(h.changed, device)
+}
+
+func (h *alarmHost) RunParallel(count int, task func(index int)) {
+	h.site.runParallel(count, len(h.site.workers), func(_ *worker, index int) { task(index) })
 }
 
 // describeForAlarms has no Schema unless the device is in service.
@@ -59,9 +62,14 @@ func (d *deviceState) describeForAlarms() alarm.DeviceInfo {
 	return alarm.DeviceInfo{Name: d.name, Schema: d.info.Schema, InstallationID: d.owner.InstallationID}
 }
 
-// bindAlarms follows a change of the device's channel list, or of its place in the plan.
+// bindAlarms follows a change of the device's channel list, or its removal from the plan or return. sendsControls is
+// false if the caller sends the device its guards anyway.
 func (s *Site) bindAlarms(device *deviceState, sendsControls bool) {
-	s.alarms.BindDevice(alarmHost{s, sendsControls}, device.describeForAlarms(), s.timeMs)
+	host := alarmHost{site: s}
+	s.alarms.BindDevices(&host, []alarm.DeviceInfo{device.describeForAlarms()}, s.timeMs)
+	if sendsControls {
+		s.sendAllControls(host.changed)
+	}
 }
 
 // evaluateAlarms passes w.rows, the frame that payload has decoded to, to the device's alarms.
@@ -102,7 +110,9 @@ func (s *Site) saveAlarmEvents() []alarm.Event {
 }
 
 func (s *Site) executeAlarmCommand(command *alarm.Command) Result {
-	count, err := s.alarms.Execute(alarmHost{site: s, sendsControls: true}, command, s.timeMs)
+	host := alarmHost{site: s}
+	count, err := s.alarms.Execute(&host, command, s.timeMs)
+	s.sendAllControls(host.changed)
 	switch {
 	case errors.Is(err, alarm.ErrNotFound):
 		return newFailure(NotFound, "%v", err)
@@ -112,6 +122,17 @@ func (s *Site) executeAlarmCommand(command *alarm.Command) Result {
 		return newFailure(Invalid, "%v", err)
 	}
 	return Result{StreamCount: uint32(count)}
+}
+
+// captureAlarms returns the parts of the alarms' state.
+func (s *Site) captureAlarms() [][]byte {
+	parts := make([][]byte, 1+s.alarms.GetDeviceCount())
+	parts[0] = s.alarms.AppendSiteState(nil)
+	s.runParallel(len(parts)-1, len(s.workers), func(w *worker, index int) {
+		w.buffer = s.alarms.AppendDeviceState(w.buffer[:0], index)
+		parts[1+index] = bytes.Clone(w.buffer)
+	})
+	return parts
 }
 
 // readAlarms reads a snapshot's alarms. It follows the devices.
@@ -148,19 +169,37 @@ func (s *Site) GetAlarmProgress() (sequence, planGeneration uint64) {
 	return s.alarms.GetSequence(), s.alarms.GetPlanGeneration()
 }
 
-// ReadAlarmEvents calls visit with the events after afterSequence that were saved from cluster time fromMs on,
-// in order, until it returns false.
-func (s *Site) ReadAlarmEvents(afterSequence uint64, fromMs int64, visit func(*alarm.Event) bool) (err error) {
-	last, _ := s.GetAlarmProgress()
-	first := min(afterSequence, last) + 1
-	// Times ascend with sequences.
-	first += uint64(sort.Search(int(last+1-first), func(offset int) (isInRange bool) {
+// findAlarmEvent returns the sequence of the first stored event from first through last that was saved from cluster
+// time fromMs on, or last+1.
+func (s *Site) findAlarmEvent(first, last uint64, fromMs int64) (sequence uint64, err error) {
+	// Times ascend with sequences. The search reads the next stored event in place of an expired one.
+	offset := sort.Search(int(last+1-first), func(offset int) (isInRange bool) {
 		err = cmp.Or(err, s.archive.ReadAlarmEvents(first+uint64(offset), last, func(reader *wire.Reader) bool {
 			isInRange = alarm.ReadEvent(reader).TimeMs >= fromMs
 			return false
 		}))
 		return isInRange
-	}))
+	})
+	return first + uint64(offset), err
+}
+
+// deleteExpiredAlarmEvents deletes the journal's events before the horizon of Options.AlarmRetention.
+func (s *Site) deleteExpiredAlarmEvents() error {
+	s.stateMutex.Lock()
+	last, horizonMs := s.alarms.GetSequence(), s.alarmRetention.horizonMs
+	s.stateMutex.Unlock()
+	end, err := s.findAlarmEvent(1, last, horizonMs)
+	if err != nil {
+		return err
+	}
+	return s.archive.DeleteAlarmEvents(end)
+}
+
+// ReadAlarmEvents calls visit with the events after afterSequence that were saved from cluster time fromMs on,
+// in order, until it returns false.
+func (s *Site) ReadAlarmEvents(afterSequence uint64, fromMs int64, visit func(*alarm.Event) bool) error {
+	last, _ := s.GetAlarmProgress()
+	first, err := s.findAlarmEvent(min(afterSequence, last)+1, last, fromMs)
 	if err != nil {
 		return err
 	}

@@ -1,11 +1,9 @@
 package twin
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/alarmrule"
 	"twinsync.example/twinsync/internal/shore/twin/alarm"
 	"twinsync.example/twinsync/internal/testutil/expect"
@@ -15,13 +13,6 @@ import (
 func BenchmarkAlarmRules(b *testing.B) {
 	f := newFarm(b, 600, Options{})
 	f.run(time.Second, 5)
-	execute := func(command alarm.Command) {
-		command.LagLimits = schema.DefaultLagLimits()
-		f.applyInput(Input{Commands: [][]byte{(&Command{
-			RequestID: fmt.Sprint(f.index), IssuedMs: f.nowMs, Operation: ChangeAlarms, Alarm: command,
-		}).Append(nil)}})
-		f.log = nil
-	}
 	set, remove := alarm.Command{Action: alarm.SetRules}, alarm.Command{Action: alarm.RemoveRules}
 	for _, channel := range f.devices[0].schema.Channels {
 		set.Rules = append(set.Rules, alarmrule.Rule{
@@ -32,17 +23,17 @@ func BenchmarkAlarmRules(b *testing.B) {
 	b.Run("SetAll", func(b *testing.B) {
 		for b.Loop() {
 			b.StopTimer()
-			execute(remove)
+			f.executeAlarmCommand(remove)
 			b.StartTimer()
-			execute(set)
+			f.executeAlarmCommand(set)
 		}
 	})
-	execute(set)
+	f.executeAlarmCommand(set)
 	expect.Equal(b, "stream count of a rule", f.site.ListAlarmRules()[0].StreamCount, len(f.devices))
 	b.Run("ChangeOne", func(b *testing.B) {
 		for b.Loop() {
 			set.Rules[0].Deadband++
-			execute(alarm.Command{Action: alarm.SetRules, Rules: set.Rules[:1]})
+			f.executeAlarmCommand(alarm.Command{Action: alarm.SetRules, Rules: set.Rules[:1]})
 		}
 	})
 	b.Run("Snapshot", func(b *testing.B) {

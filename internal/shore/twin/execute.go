@@ -128,27 +128,37 @@ func (s *Site) findChannel(stream Stream) *schema.Channel {
 
 // sendControls accepts the device's owner, with all of its guards and leases.
 func (s *Site) sendControls(device *deviceState) {
-	directive := protocol.Directive{Status: protocol.Accepted}
-	leases := device.findTightestLeases()
-	// The guards of all channels share buffer, unless it is too short.
-	var buffer []float64
-	if device.alarms != nil {
-		directive.Controls = make([]protocol.ChannelControl, 0, len(device.info.Schema.Channels))
-		buffer = make([]float64, 2*len(device.info.Schema.Channels))
-	}
-	for index := range device.info.Schema.Channels {
-		channel := &device.info.Schema.Channels[index]
-		control := protocol.ChannelControl{Channel: index, Guards: device.selectSentGuards(buffer, index)}
-		buffer = buffer[min(len(control.Guards), len(buffer)):]
+	s.entry.output.Replies = append(s.entry.output.Replies, s.workers[0].encodeControls(device))
+}
+
+// sendAllControls does the same in parallel, for those of devices that have an accepted incarnation.
+func (s *Site) sendAllControls(devices []*deviceState) {
+	devices = slices.DeleteFunc(devices, func(d *deviceState) bool { return d.owner.incarnation == noIncarnation })
+	replies := make([]protocol.Reply, len(devices))
+	s.runParallel(len(devices), len(s.workers), func(w *worker, index int) {
+		replies[index] = w.encodeControls(devices[index])
+	})
+	s.entry.output.Replies = append(s.entry.output.Replies, replies...)
+}
+
+func (w *worker) encodeControls(device *deviceState) protocol.Reply {
+	channels, leases := device.info.Schema.Channels, device.findTightestLeases()
+	w.controls = w.controls[:0]
+	w.thresholds = append(w.thresholds, make([][]float64, max(len(channels)-len(w.thresholds), 0))...)
+	for index := range channels {
+		channel := &channels[index]
+		w.thresholds[index] = device.selectSentGuards(w.thresholds[index], index)
+		control := protocol.ChannelControl{Channel: index, Guards: w.thresholds[index]}
 		if lease := leases[channel.Name]; lease != nil {
 			control.LeaseBound, control.LeaseExpiryMs = lease.Bound, lease.ExpiryMs
 		}
 		if channel.NeedsGuards() && len(control.Guards) > 0 || channel.MaxBound > 0 && control.LeaseBound > 0 {
-			directive.Controls = append(directive.Controls, control)
+			w.controls = append(w.controls, control)
 		}
 	}
-	device.recordGuardSets(directive.Controls)
-	s.sendDirective(device, device.owner.incarnation, directive)
+	device.recordGuardSets(w.controls)
+	return w.encodeDirective(device, device.owner.incarnation,
+		protocol.Directive{Status: protocol.Accepted, Controls: w.controls})
 }
 
 // notifyDevices sends one Directive to each accepted device of streams.
@@ -158,9 +168,9 @@ func (s *Site) notifyDevices(streams []Stream) {
 		names[index] = stream.Device
 	}
 	slices.Sort(names)
+	var devices []*deviceState
 	for _, name := range slices.Compact(names) {
-		if device := s.deviceByName[name]; device.owner.incarnation != noIncarnation {
-			s.sendControls(device)
-		}
+		devices = append(devices, s.deviceByName[name])
 	}
+	s.sendAllControls(devices)
 }

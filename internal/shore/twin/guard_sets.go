@@ -14,14 +14,16 @@ const maxGuardSetCount = 4
 
 // recordGuardSets lets the device's frames name the guards of controls, which a directive carries.
 func (d *deviceState) recordGuardSets(controls []protocol.ChannelControl) {
-	var overrides [schema.PriorityCount][]schema.Override
-	for _, control := range controls {
-		priority := d.info.Schema.Channels[control.Channel].Priority
-		overrides[priority] = append(overrides[priority],
-			schema.Override{Channel: d.info.Schema.LaneIndexes[control.Channel], Guards: control.Guards})
-	}
 	for priority := range d.lanes {
-		set, known := codec.NewGuardSet(overrides[priority]), d.lanes[priority].guardSets
+		// This is on the stack for a typical lane.
+		overrides := make([]schema.Override, 0, 64)
+		for _, control := range controls {
+			if int(d.info.Schema.Channels[control.Channel].Priority) == priority {
+				overrides = append(overrides,
+					schema.Override{Channel: d.info.Schema.LaneIndexes[control.Channel], Guards: control.Guards})
+			}
+		}
+		set, known := codec.NewGuardSet(overrides), d.lanes[priority].guardSets
 		if len(set) == 0 {
 			continue
 		}

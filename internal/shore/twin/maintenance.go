@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/shore/twin/history"
 )
 
@@ -43,12 +44,28 @@ func (c *retentionClock) advance(uptimeMs, timeMs, retentionMs int64) {
 	}
 }
 
-// RunMaintenance deletes history beyond retention and rebuilds the rollups that backfill made
+func (c *retentionClock) appendState(dst []byte) []byte {
+	return appendList(appendTimes(dst, c.horizonMs), c.marks, func(dst []byte, mark retentionMark) []byte {
+		return appendTimes(dst, mark.uptimeMs, mark.timeMs)
+	})
+}
+
+func (c *retentionClock) readState(reader *wire.Reader) {
+	readTimes(reader, &c.horizonMs)
+	c.marks = readList(reader, func(reader *wire.Reader) retentionMark {
+		return retentionMark{reader.ReadVarint(), reader.ReadVarint()}
+	})
+}
+
+// RunMaintenance deletes history and alarm events beyond retention and rebuilds the rollups that backfill made
 // stale, until ctx ends. No answer depends on it; only disk use and the time of window reads do.
 // It must return before the Store is closed.
 func (s *Site) RunMaintenance(ctx context.Context, logger *slog.Logger) {
 	for ctx.Err() == nil {
 		clock.Sleep(ctx, maintenanceInterval)
+		if err := s.deleteExpiredAlarmEvents(); err != nil {
+			logger.Error("deleting expired alarm events failed", "site", s.name, "error", err)
+		}
 		for _, name := range s.listDeviceNames() {
 			start := time.Now()
 			if err := s.maintainDevice(ctx, name); err != nil && ctx.Err() == nil && !errors.Is(err, ErrUnknownStream) {

@@ -251,13 +251,18 @@ func (s *Site) refuseIncarnation(device *deviceState, incarnation uint64, reason
 }
 
 func (s *Site) sendDirective(device *deviceState, incarnation uint64, directive protocol.Directive) {
+	reply := s.workers[0].encodeDirective(device, incarnation, directive)
+	s.entry.output.Replies = append(s.entry.output.Replies, reply)
+}
+
+func (w *worker) encodeDirective(device *deviceState, incarnation uint64, directive protocol.Directive) protocol.Reply {
+	s := w.site
 	device.revision++
 	directive.Revision, directive.RetentionMs = device.revision, s.removal.RetentionMs
 	s.describeEpoch(device, &directive)
 	if directive.Status == protocol.Accepted {
 		directive.ModelHash = uint64(s.models.getCurrentHash(device.info.Schema.Hash))
 	}
-	s.entry.output.Replies = append(s.entry.output.Replies, protocol.Reply{
-		Device: device.name, Incarnation: incarnation, Payload: directive.Append(nil),
-	})
+	w.buffer = directive.Append(w.buffer[:0])
+	return protocol.Reply{Device: device.name, Incarnation: incarnation, Payload: slices.Clone(w.buffer)}
 }

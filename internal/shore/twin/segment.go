@@ -48,6 +48,9 @@ type worker struct {
 	rows   schema.RowTable
 	arena  arena
 	buffer []byte
+	// controls and thresholds are the storage of encodeControls.
+	controls   []protocol.ChannelControl
+	thresholds [][]float64
 	// The rest accumulates until finishEntry.
 	counters     Counters
 	localRepairs uint64

@@ -43,6 +43,8 @@ const (
 type Options struct {
 	// Retention is how long history is kept at least.
 	Retention time.Duration
+	// AlarmRetention is the same for the alarm journal. If it is 0, the journal does not expire.
+	AlarmRetention time.Duration
 	// Parallelism limits the goroutines that decode an entry. With 1, the Site starts none.
 	Parallelism int
 	// Limiter bounds history reads. Sites on one node should share one. The default lets reads
@@ -71,10 +73,11 @@ type state struct {
 	gateways     []Gateway
 	leases       []*Lease
 	results      resultLog
-	retention    retentionClock
-	removal      Removal
-	models       modelState
-	alarms       *alarm.Engine
+	// retention is that of history.
+	retention, alarmRetention retentionClock
+	removal                   Removal
+	models                    modelState
+	alarms                    *alarm.Engine
 }
 
 func newState() state {
@@ -87,10 +90,10 @@ func newState() state {
 // Site is the state of one site. Apply, Snapshot and Restore must not overlap; every other
 // method may run concurrently with them.
 type Site struct {
-	name        string
-	retentionMs int64
-	workerBytes int
-	archive     *history.Archive
+	name                          string
+	retentionMs, alarmRetentionMs int64
+	workerBytes                   int
+	archive                       *history.Archive
 
 	// stateMutex guards the fields up to viewMutex. Apply holds it throughout.
 	stateMutex sync.Mutex
@@ -143,7 +146,9 @@ func New(name string, siteStore store.Store, options Options) *Site {
 	}
 	site := &Site{
 		name: name, retentionMs: cmp.Or(max(options.Retention, 0), defaultRetention).Milliseconds(),
-		archive: history.NewArchive(siteStore, options.Limiter), workerBytes: defaultWorkerBytes, state: newState(),
+		alarmRetentionMs: options.AlarmRetention.Milliseconds(),
+		archive:          history.NewArchive(siteStore, options.Limiter), workerBytes: defaultWorkerBytes,
+		state: newState(),
 	}
 	for range parallelism {
 		writer := site.archive.NewWriter()
@@ -214,6 +219,9 @@ func (s *Site) startEntry(input Input) {
 	s.repeatSchemaRequests()
 	s.results.expire(s.timeMs)
 	s.retention.advance(s.uptimeMs, s.timeMs, s.retentionMs)
+	if s.alarmRetentionMs > 0 {
+		s.alarmRetention.advance(s.uptimeMs, s.timeMs, s.alarmRetentionMs)
+	}
 	s.expireModels()
 }
 

@@ -32,7 +32,7 @@ func (s *Site) Snapshot() (func(io.Writer) error, error) {
 		return nil, s.err
 	}
 	header := s.appendHeader(nil)
-	controls := s.alarms.AppendState(s.appendControls(nil))
+	controls := slices.Insert(s.captureAlarms(), 0, s.appendControls(nil))
 	devices := make([]deviceCapture, len(s.devices))
 	s.runParallel(len(s.devices), len(s.workers), func(w *worker, index int) {
 		devices[index] = w.captureDevice(s.devices[index])
@@ -45,7 +45,7 @@ func (s *Site) Snapshot() (func(io.Writer) error, error) {
 		if err != nil {
 			return err
 		}
-		return writeRecord(writer, controls)
+		return writeRecord(writer, controls...)
 	}, nil
 }
 
@@ -103,11 +103,9 @@ func (s *Site) Restore(source io.Reader) error {
 func (s *state) appendHeader(dst []byte) []byte {
 	dst = wire.AppendUint64(append(dst, snapshotVersion), uint64(s.epoch))
 	dst = appendTimes(binary.LittleEndian.AppendUint32(dst, uint32(s.era)), s.lastLossMs)
-	dst = binary.AppendUvarint(s.models.appendState(s.removal.Append(dst)), s.index)
-	dst = appendTimes(dst, s.timeMs, s.uptimeMs, s.trafficMs, s.lastTrafficUptimeMs, s.retention.horizonMs)
-	dst = appendList(dst, s.retention.marks, func(dst []byte, mark retentionMark) []byte {
-		return appendTimes(dst, mark.uptimeMs, mark.timeMs)
-	})
+	dst = s.alarmRetention.appendState(s.models.appendState(s.removal.Append(dst)))
+	dst = binary.AppendUvarint(dst, s.index)
+	dst = s.retention.appendState(appendTimes(dst, s.timeMs, s.uptimeMs, s.trafficMs, s.lastTrafficUptimeMs))
 	for _, counter := range s.counters.listFields() {
 		dst = binary.AppendUvarint(dst, *counter)
 	}
@@ -126,16 +124,15 @@ func (s *state) readHeader(reader *wire.Reader) (version uint8, deviceCount int)
 		readTimes(reader, &s.lastLossMs)
 		s.removal = readRemoval(reader)
 		s.models.readState(reader)
+		s.alarmRetention.readState(reader)
 	case versionWithoutEpoch:
 	default:
 		reader.Fail(fmt.Errorf("twin snapshot version %d is not supported: this build reads versions %d to %d",
 			version, versionWithoutEpoch, snapshotVersion))
 	}
 	s.index = reader.ReadUvarint()
-	readTimes(reader, &s.timeMs, &s.uptimeMs, &s.trafficMs, &s.lastTrafficUptimeMs, &s.retention.horizonMs)
-	s.retention.marks = readList(reader, func(reader *wire.Reader) retentionMark {
-		return retentionMark{reader.ReadVarint(), reader.ReadVarint()}
-	})
+	readTimes(reader, &s.timeMs, &s.uptimeMs, &s.trafficMs, &s.lastTrafficUptimeMs)
+	s.retention.readState(reader)
 	for _, counter := range s.counters.listFields() {
 		*counter = reader.ReadUvarint()
 	}

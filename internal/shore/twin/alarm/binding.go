@@ -8,42 +8,65 @@ import (
 	"twinsync.example/twinsync/internal/schema"
 )
 
-// BindDevice applies the rules to a device that is new or has a new channel list. A nil info.Schema removes
+// binding is the application of the rules to one device.
+type binding struct {
+	device    *Device
+	schema    *schema.Schema
+	matches   []match
+	isChanged bool
+}
+
+// BindDevices applies the rules to devices that are new or have a new channel list. A nil Schema removes
 // the device. A point keeps its state while its rule's name and its channel's meaning stay.
-func (e *Engine) BindDevice(host Host, info DeviceInfo, nowMs int64) {
-	var matches []match
-	if info.Schema != nil {
-		matches = e.rules.listMatches(info.Name, info.Schema)
+func (e *Engine) BindDevices(host Host, infos []DeviceInfo, nowMs int64) {
+	var bindings []binding
+	for _, info := range infos {
+		var matches []match
+		if info.Schema != nil {
+			matches = e.rules.listMatches(info.Name, info.Schema)
+		}
+		if len(matches) > 0 || e.GetDevice(info.Name) != nil {
+			d := e.addDevice(info, nowMs)
+			bindings = append(bindings, binding{device: d, schema: info.Schema, matches: matches})
+		}
 	}
+	host.RunParallel(len(bindings), func(index int) {
+		b := &bindings[index]
+		b.isChanged = b.device.schema != b.schema ||
+			!slices.EqualFunc(b.device.points, b.matches, func(p *point, m match) bool {
+				return p.rule == m.rule && p.channelIndex == m.channel
+			})
+		if b.isChanged {
+			e.replacePoints(host, b.device, b.schema, b.matches, nowMs)
+		}
+		if len(b.matches) > 0 {
+			b.device.setLagLimits(e.lagLimits)
+		}
+	})
+	for _, b := range bindings {
+		d := b.device
+		if len(d.points) == 0 {
+			d.removePoint(d.silence, nowMs)
+			index, _ := e.findDevice(d.deviceName)
+			e.devices = slices.Delete(e.devices, index, index+1)
+			host.SetAlarms(d.deviceName, nil)
+		} else if b.isChanged {
+			host.SetAlarms(d.deviceName, d)
+		}
+		e.CollectEvents(d)
+	}
+}
+
+// addDevice returns the Device of info, which it creates if there is none.
+func (e *Engine) addDevice(info DeviceInfo, nowMs int64) *Device {
 	index, found := e.findDevice(info.Name)
-	if !found && len(matches) == 0 {
-		return
-	}
 	if !found {
-		d := &Device{
+		e.devices = slices.Insert(e.devices, index, &Device{
 			recorder: recorder{deviceName: info.Name}, installationID: info.InstallationID,
 			silence: &point{rule: deviceRule}, heardMs: nowMs,
-		}
-		e.devices = slices.Insert(e.devices, index, d)
+		})
 	}
-	d := e.devices[index]
-	isChanged := d.schema != info.Schema || !slices.EqualFunc(d.points, matches, func(p *point, m match) bool {
-		return p.rule == m.rule && p.channelIndex == m.channel
-	})
-	if isChanged {
-		e.replacePoints(host, d, info.Schema, matches, nowMs)
-	}
-	if len(d.points) == 0 {
-		d.removePoint(d.silence, nowMs)
-		e.devices = slices.Delete(e.devices, index, index+1)
-		host.SetAlarms(info.Name, nil)
-	} else {
-		d.setLagLimits(e.lagLimits)
-		if isChanged {
-			host.SetAlarms(info.Name, d)
-		}
-	}
-	e.CollectEvents(d)
+	return e.devices[index]
 }
 
 // replacePoints gives d the points of matches on channels, and removes its other ones.

@@ -161,9 +161,7 @@ func (e *Engine) changeRules(host Host, command *Command, nowMs int64) (streamCo
 	if command.Action == SetPlan {
 		e.planGeneration = command.Generation
 	}
-	for _, info := range devices {
-		e.BindDevice(host, info, nowMs)
-	}
+	e.BindDevices(host, devices, nowMs)
 	streamCounts := e.countStreams()
 	for _, definition := range command.Rules {
 		streamCount += streamCounts[byName[definition.Name]]

@@ -250,8 +250,19 @@ func (c *coder) codeHeader(e *Engine) {
 	c.codeStatus(&e.link.status)
 }
 
-// AppendState appends the Engine's state between two log entries.
-func (e *Engine) AppendState(dst []byte) []byte {
+// GetDeviceCount returns the number of devices that have alarms.
+func (e *Engine) GetDeviceCount() int { return len(e.devices) }
+
+// AppendDeviceState appends the part of the state for the device at index. Calls can run concurrently.
+func (e *Engine) AppendDeviceState(dst []byte, index int) []byte {
+	c := &coder{data: dst}
+	c.codeStrings(&e.devices[index].deviceName)
+	c.codeDevice(e.devices[index])
+	return c.data
+}
+
+// AppendSiteState appends the start of the Engine's state between two log entries. The part of each device follows.
+func (e *Engine) AppendSiteState(dst []byte) []byte {
 	c := &coder{data: dst}
 	c.codeHeader(e)
 	names := slices.Sorted(maps.Keys(e.rules.byName))
@@ -262,14 +273,11 @@ func (e *Engine) AppendState(dst []byte) []byte {
 		c.codeVarints(&r.createdMs)
 		c.codeStrings(&r.firstUnit)
 	})
-	codeList(c, &e.devices, func(d **Device) {
-		c.codeStrings(&(*d).deviceName)
-		c.codeDevice(*d)
-	})
-	return c.data
+	return binary.AppendUvarint(c.data, uint64(len(e.devices)))
 }
 
-// ReadEngine reads what AppendState wrote. findSchema returns a device's channel list at that time, or nil.
+// ReadEngine reads what AppendSiteState and AppendDeviceState wrote. findSchema returns a device's
+// channel list at that time, or nil.
 func ReadEngine(reader *wire.Reader, findSchema func(device string) *schema.Schema) *Engine {
 	c, e := &coder{reader: reader}, NewEngine()
 	c.codeHeader(e)

@@ -44,6 +44,8 @@ type Host interface {
 	ListDevices() []DeviceInfo
 	// GetStreams returns the streams of a device in service.
 	GetStreams(device string) Streams
+	// RunParallel calls task with each index below count. A task can call GetStreams.
+	RunParallel(count int, task func(index int))
 	// SetAlarms tells the host that a device's rules have changed. alarms is nil if it has none.
 	SetAlarms(device string, alarms *Device)
 }

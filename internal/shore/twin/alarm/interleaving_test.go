@@ -7,7 +7,6 @@ import (
 
 	"pgregory.net/rapid"
 
-	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/alarmrule"
 	"twinsync.example/twinsync/internal/testutil/expect"
@@ -82,9 +81,7 @@ func (m *modelDevice) sendFrame(t *rapid.T, samples []modelSample, parameters sc
 	m.addFrame([]string{"a"}, frame, add)
 	m.events = append(m.events, m.engine.TakeEvents(m.nowMs)...)
 	if rapid.Bool().Draw(t, "restores") {
-		reader := wire.NewReader(m.engine.AppendState(nil))
-		m.engine = ReadEngine(reader, func(string) *schema.Schema { return m.schema })
-		if err := reader.Finish(); err != nil {
+		if err := m.restoreEngine(); err != nil {
 			t.Fatal(err)
 		}
 	}

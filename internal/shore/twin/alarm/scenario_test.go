@@ -36,6 +36,22 @@ func (s *scenario) GetLiveValue(int) (Sample, int64)  { return Sample{}, 0 }
 func (s *scenario) ListManualGuards(string) []float64 { return nil }
 func (s *scenario) SetAlarms(string, *Device)         {}
 
+func (s *scenario) RunParallel(count int, task func(int)) {
+	for index := range count {
+		task(index)
+	}
+}
+
+func (s *scenario) restoreEngine() error {
+	state := s.engine.AppendSiteState(nil)
+	for index := range s.engine.GetDeviceCount() {
+		state = s.engine.AppendDeviceState(state, index)
+	}
+	reader := wire.NewReader(state)
+	s.engine = ReadEngine(reader, func(string) *schema.Schema { return s.schema })
+	return reader.Finish()
+}
+
 // TestScenarios runs these commands, and prints the events. The Engine is restored from its state after each.
 //
 //	devices NAME...
@@ -58,9 +74,7 @@ func TestScenarios(t *testing.T) {
 				fmt.Fprintln(&s.output, "error:", err)
 			}
 			s.finishEntry()
-			reader := wire.NewReader(s.engine.AppendState(nil))
-			s.engine = ReadEngine(reader, func(string) *schema.Schema { return s.schema })
-			expect.NoError(t, reader.Finish())
+			expect.NoError(t, s.restoreEngine())
 			return s.output.String()
 		})
 	})
@@ -86,7 +100,7 @@ func (s *scenario) runCommand(data *datadriven.TestData) error {
 	case "devices":
 		for _, name := range names {
 			s.devices = append(s.devices, DeviceInfo{Name: name, Schema: s.schema})
-			s.engine.BindDevice(s, DeviceInfo{Name: name, Schema: s.schema}, s.nowMs)
+			s.engine.BindDevices(s, s.devices[len(s.devices)-1:], s.nowMs)
 		}
 	case "intervals":
 		channels := slices.Clone(s.schema.Channels)

@@ -30,3 +30,18 @@ func (a *Archive) ReadAlarmEvents(first, last uint64, visit func(*wire.Reader) b
 		return nil
 	})
 }
+
+// DeleteAlarmEvents deletes the events before sequence end. It writes nothing if there are none.
+func (a *Archive) DeleteAlarmEvents(end uint64) error {
+	hasEvent := false
+	err := a.ReadAlarmEvents(1, end-1, func(*wire.Reader) bool {
+		hasEvent = true
+		return false
+	})
+	if err != nil || !hasEvent {
+		return err
+	}
+	writer := a.NewWriter()
+	writer.err = writer.getBatch().DeleteRange(a.newAlarmKey(0), a.newAlarmKey(end), nil)
+	return writer.Commit()
+}
