@@ -19,6 +19,10 @@ const MinSharingInterval = 250 * time.Millisecond
 // at 10 Hz, and stays above MinSharingInterval.
 const shortIntervalRange = 6
 
+// fadeReserve is the share of High's lag limit that is kept for the queue of a fade's next step. Twice as much gained
+// nothing (journal/link-capacity.md).
+const fadeReserve = 0.1
+
 // typicalLossRate is assumed on a link that has shown less, because its next loss may still come.
 const typicalLossRate = 0.01
 
@@ -113,13 +117,16 @@ func (i *Input) getMaxInterval(limit, remaining time.Duration) float64 {
 	return longest + (shortest-longest)*max(repairable, 0)/shortest
 }
 
-// shortenHighInterval goes below the shortest interval of getMaxInterval if that lets a repair be in time, and the link
-// carries it with High complete and the other lanes at their cheapest live step.
+// shortenHighInterval goes below the shortest interval of getMaxInterval if that lets a repair be in time, and keeps
+// fadeReserve in a fade. The link must carry that with High complete and the other lanes at their cheapest live step.
 func (p *plan) shortenHighInterval() {
 	slack, longer := p.repairSlacks[schema.High], p.maxIntervals[schema.High]
 	limit := p.limits[schema.High].Seconds()
-	if slack <= 0 || slack >= limit/intervalRange {
+	if slack <= 0 || slack >= limit/intervalRange && !p.input.IsFaded {
 		return
+	}
+	if p.input.IsFaded {
+		slack -= fadeReserve * limit
 	}
 	p.maxIntervals[schema.High] = max(slack, limit/shortIntervalRange)
 	if p.getLeastRate(true) > p.input.Rate*(1-margin) {
