@@ -40,10 +40,10 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "No gateway of {{ $labels.site }} has reported for {{ $value | humanizeDuration }}."}
       - alert: TwinsyncGatewayIncompatible
-        expr: max by (site, gateway) (twinsync_gateway_incompatible) == 1
+        expr: max by (site) (twinsync_incompatible_gateways) > 0
         labels: {severity: critical}
         annotations:
-          summary: "Gateway {{ $labels.site }}/{{ $labels.gateway }} is refused for its version. Upgrade it."
+          summary: "A gateway of {{ $labels.site }} is refused for its version. 'twinsync status' names it."
       - alert: TwinsyncLanesShed
         expr: min by (site, priority) (twinsync_shed_lanes and on (instance, site) twinsync_replica_ready == 1) > 0
         for: 2m

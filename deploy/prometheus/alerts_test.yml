@@ -406,13 +406,13 @@ tests:
     input_series:
       - series: 'up{job="twinsync", instance="a"}'
         values: '1x20'
-      - series: 'twinsync_gateway_incompatible{site="s", instance="a", gateway="g"}'
-        values: '1x5 stale'
+      - series: 'twinsync_incompatible_gateways{site="s", instance="a"}'
+        values: '1x5 0x15'
     promql_expr_test:
-      - expr: count by (alertname, gateway) (ALERTS{alertstate="firing"})
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
         eval_time: 2m
         exp_samples:
-          - {labels: '{alertname="TwinsyncGatewayIncompatible", gateway="g"}', value: 1}
-      - expr: count by (alertname, gateway) (ALERTS{alertstate="firing"})
+          - {labels: '{alertname="TwinsyncGatewayIncompatible", site="s"}', value: 1}
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
         eval_time: 8m
         exp_samples: []

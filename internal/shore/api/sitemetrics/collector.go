@@ -87,10 +87,8 @@ func (e emitter) emitStatus(status *apiv1.SiteStatus) {
 	e.emitGauge("replica_term", "The Raft term.", float64(replica.GetTerm()))
 	e.emitGauge("replica_commit_index", "The highest committed log index.", float64(replica.GetCommitIndex()))
 	e.emitGauge("replica_applied_index", "The highest applied log index.", float64(replica.GetAppliedIndex()))
-	for _, gateway := range replica.GetIncompatibleGateways() {
-		e.withLabel("gateway", gateway).emitFlag("gateway_incompatible",
-			"Present while a gateway is refused for its protocol version.", true)
-	}
+	e.emitGauge("incompatible_gateways", "Gateways that this node refuses for their protocol version.",
+		float64(len(replica.GetIncompatibleGateways())))
 	e.emitGauge("devices", "Registered devices.", float64(status.DeviceCount))
 	counters := status.Counters.ProtoReflect()
 	for index := range counters.Descriptor().Fields().Len() {
