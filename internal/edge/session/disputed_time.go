@@ -10,34 +10,42 @@ import (
 // started with wrong clocks. Write follows it, so that values stay live, and its timestamps are estimates
 // (journal/device-clock.md).
 type timeDispute struct {
-	isActive bool
-	// earlier bounds the cluster time of the last undisputed era. It is zero if only an earlier run knew that.
-	earlier clock.Interval
+	// errorMs is the sum of the timeline's steps since the time that the device takes for right.
+	errorMs int64
+	// hasSeenNewEra means that the timeline's first era has ended.
+	hasSeenNewEra bool
 	// usesTimeline means that this run has stamped a row itself.
 	usesTimeline bool
 }
 
-// differs reports whether two clocks are certainly more than clock.MaxSkew apart at now.
-func differs(now time.Duration, a, b clock.Interval) bool {
-	a, b = a.Extrapolate(now), b.Extrapolate(now)
-	return max(a.Lower-b.Upper, b.Lower-a.Upper) > clock.MaxSkew
+func exceedsMaxSkew(differenceMs int64) bool {
+	return getMagnitude(differenceMs) > clock.MaxSkew.Milliseconds()
 }
 
-// updateDispute follows a change of the mapping from previous to the timeline's. wallMs is the wall clock.
-func (s *Sender) updateDispute(now time.Duration, wallMs int64, previous clock.Interval, change mappingChange) {
-	d, current := &s.dispute, s.timeline.cluster
-	wall := clock.NewInterval(now, min(wallMs, clock.MaxClusterTimeMs), 0)
-	switch {
-	case change.isFirst:
-		d.isActive = s.timeline.isFuture(s.spool.GetPastClusterTimeMs(), now) ||
-			s.spool.AreTimesDisputed() && differs(now, wall, current)
-		s.reportError(s.spool.SetTimesDisputed(d.isActive && d.usesTimeline, s.firstIndex))
+// marksRows reports whether the rows that are written now have estimated times.
+func (d *timeDispute) marksRows() bool { return d.usesTimeline && exceedsMaxSkew(d.errorMs) }
+
+// updateDispute follows a change of the timeline. wallMs is the wall clock.
+func (s *Sender) updateDispute(now time.Duration, wallMs int64, change mappingChange) {
+	d, wallErrorMs := &s.dispute, s.timeline.getTimeMs(now)-wallMs
+	if change.isFirst {
+		if s.spool.AreTimesDisputed() && exceedsMaxSkew(wallErrorMs) {
+			d.errorMs = wallErrorMs
+		} else if s.timeline.isFuture(s.spool.GetPastClusterTimeMs(), now) {
+			// The amount is unknown, so any step forward by more than clock.MaxSkew ends the dispute.
+			d.errorMs = -2 * clock.MaxSkew.Milliseconds()
+		}
+		s.reportError(s.spool.SetTimesDisputed(d.marksRows(), s.firstIndex))
 		return
-	case d.isActive && getMagnitude(change.stepMs) > clock.MaxSkew.Milliseconds():
-		d.isActive = d.earlier != clock.Interval{} && differs(now, d.earlier, current)
-	case !d.isActive && change.isNewEra && differs(now, previous, current):
-		// A step forward is the repair of slow clocks, unless the wall clock has confirmed the previous era.
-		d.isActive, d.earlier = change.stepMs < 0 || !differs(now, previous, wall), previous
+	}
+	d.hasSeenNewEra = d.hasSeenNewEra || change.isNewEra
+	// Cluster time never steps back within an era, so such a step only refines the first mapping.
+	if change.stepMs > 0 || d.hasSeenNewEra {
+		d.errorMs += change.stepMs
+	}
+	// A step forward is the repair of slow clocks, unless the wall clock confirms the earlier time.
+	if change.stepMs > 0 && d.errorMs > 0 && exceedsMaxSkew(d.errorMs-wallErrorMs) {
+		d.errorMs = 0
 	}
 	s.recordDispute()
 }
@@ -45,7 +53,7 @@ func (s *Sender) updateDispute(now time.Duration, wallMs int64, previous clock.I
 // recordDispute makes the spool mark the next rows as the dispute demands.
 func (s *Sender) recordDispute() {
 	if s.timeline.mapped {
-		s.reportError(s.spool.SetTimesDisputed(s.dispute.isActive && s.dispute.usesTimeline, s.spool.EndIndex()))
+		s.reportError(s.spool.SetTimesDisputed(s.dispute.marksRows(), s.spool.EndIndex()))
 	}
 }
 

@@ -87,3 +87,27 @@ func TestCallersTimestampsAreNotMarkedWhileClusterTimeIsBehind(t *testing.T) {
 		expect.Equal(t, "mark", frame.IsTimeEstimated, false)
 	}
 }
+
+func TestEveryEpisodeOfSlowClusterTimeIsMarkedWhateverItsFirstUncertainty(t *testing.T) {
+	h := newHarness(t, 1)
+	h.write = func(qualities []schema.Quality, values []schema.Value) (int64, error) {
+		timeMs, _ := h.writeOnTimeline(qualities, values)
+		errorMs, isMarked := getMagnitude(timeMs-h.getTrueMs()), h.sender.AreTimesDisputed()
+		if errorMs > 2500 && !isMarked || errorMs < 1000 && isMarked {
+			t.Fatalf("at %v a row is %d ms from true time, and its mark is %v", h.now, errorMs, isMarked)
+		}
+		return timeMs, nil
+	}
+	h.connect()
+	for range 3 {
+		h.run(10 * time.Second)
+		// A gateway's first round trips to restarted twins are long, and the twins make up the lag in two steps.
+		for _, phase := range [][2]int64{{6000, 8000}, {6000, 600}, {3300, 8000}, {3300, 600}, {0, 600}} {
+			if phase[1] == 8000 {
+				h.heartbeat.Era++
+			}
+			h.clusterLagMs, h.heartbeat.UncertaintyMs = phase[0], uint32(phase[1])
+			h.run(3 * time.Second)
+		}
+	}
+}

@@ -11,9 +11,8 @@ import (
 
 // updateMapping takes cluster time from a heartbeat, and corrects what was derived from the previous mapping.
 func (s *Sender) updateMapping(now time.Duration, wallMs int64, heartbeat *lan.Heartbeat) {
-	previous := s.timeline.cluster
 	change := s.timeline.observeHeartbeat(now, wallMs, heartbeat)
-	s.updateDispute(now, wallMs, previous, change)
+	s.updateDispute(now, wallMs, change)
 	if !change.isFirst && !change.isNewEra && change.stepMs >= 0 {
 		return
 	}
