@@ -38,7 +38,7 @@ type backfill struct {
 
 // findBackfill returns the most important lane that may send backfill now, and its next rows.
 func (s *Sender) findBackfill(now time.Duration) (*lane, rangeset.Range) {
-	if !s.isReady || s.backfillSent >= s.backfillCredit || s.control.isUploading() {
+	if !s.isReady || s.backfillSent >= s.backfillCredit || s.control.isUploading() || s.hasUnsavedRestart() {
 		return nil, rangeset.Range{}
 	}
 	for priority := range s.lanes {

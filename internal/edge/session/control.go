@@ -41,8 +41,9 @@ type control struct {
 	// checkpoint is the last one that was sent. The spool is checked again at checkpointAt.
 	checkpoint   protocol.Checkpoint
 	checkpointAt time.Duration
-	// restartMs is the last of the spool's restart times that was sent.
-	restartMs int64
+	// restartMs is the last of the spool's restart times that was sent, and restartEnd follows its sequence number.
+	restartMs  int64
+	restartEnd uint64
 	modelState
 }
 
@@ -89,6 +90,7 @@ func (s *Sender) updateControl(now time.Duration) {
 	timesMs := s.spool.ListRestartTimes()
 	for index := len(timesMs); index > 0 && timesMs[index-1] != c.restartMs; index-- {
 		s.sendControl(now, &protocol.Restart{FirstMs: timesMs[index-1]})
+		c.restartEnd = c.segment.nextSequence
 	}
 	if len(timesMs) > 0 {
 		c.restartMs = timesMs[len(timesMs)-1]
@@ -97,6 +99,12 @@ func (s *Sender) updateControl(now time.Duration) {
 		s.sendControl(now, &protocol.LostRange{FromMs: loss.FromMs, ToMs: loss.ToMs})
 		c.loss, c.lossEnd = loss, c.segment.nextSequence
 	}
+}
+
+// hasUnsavedRestart reports whether shore would take the rows around the last restart to be consecutive.
+func (s *Sender) hasUnsavedRestart() bool {
+	c, timesMs := &s.control, s.spool.ListRestartTimes()
+	return len(timesMs) > 0 && (c.restartMs != timesMs[len(timesMs)-1] || c.segment.getSavedCount() < c.restartEnd)
 }
 
 func (s *Sender) confirmControl(nextSequence uint64) {

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"twinsync.example/twinsync/internal/base/rangeset"
 	"twinsync.example/twinsync/internal/codec"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/twin/alarm"
@@ -81,6 +82,8 @@ type lane struct {
 	summaries   []history.Summary
 	definitions []history.Definition
 	backlog     history.Backlog
+	// refusedColumns holds the channels whose last sample in a live frame was late or future.
+	refusedColumns rangeset.Set
 	// guardSets holds the guards of the last directives that changed them, the newest last.
 	guardSets []codec.GuardSet
 	// spareDecoder is nil unless the channel list is new and has had no segment in this lane.
@@ -99,6 +102,7 @@ func (d *deviceState) allocateLanes() {
 	for priority := range d.lanes {
 		channels, target := d.info.Schema.Lanes[priority].Channels, &d.lanes[priority]
 		target.values, target.summaries = make([]Value, len(channels)), make([]history.Summary, len(channels))
+		target.refusedColumns = nil
 		target.definitions, target.isChanged = make([]history.Definition, len(channels)), true
 		for column := range channels {
 			target.definitions[column] = history.NewDefinition(&channels[column], schemaIndex)

@@ -2,6 +2,7 @@ package twin
 
 import (
 	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/base/rangeset"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/twin/history"
 )
@@ -27,6 +28,11 @@ func (w *worker) applyLiveRows(device *deviceState, source *segment, parameters 
 			sampleCount := markUnsummarized(&source.span, timeMs, qualities)
 			w.counters.Readings += sampleCount
 			w.counters.FutureReadings += sampleCount
+			for column, quality := range qualities {
+				if quality != schema.Absent {
+					target.refusedColumns.AddIndex(uint64(column))
+				}
+			}
 			continue
 		}
 		liveCount, lateCount := w.applyLiveRow(device, &result.update, row)
@@ -85,7 +91,15 @@ func (w *worker) applyLiveRow(device *deviceState, update *LaneUpdate, row int) 
 			values[column] = 0
 			bounds[column] = 0
 			lateCount++
+			if timeMs < current.AsOfMs {
+				target.refusedColumns.AddIndex(uint64(column))
+			}
 			continue
+		}
+		// The device cannot state this skip, because it has sent the samples.
+		if index := uint64(column); len(target.refusedColumns) > 0 && target.refusedColumns.Contains(index) {
+			target.refusedColumns.Remove(rangeset.Range{Start: index, End: index + 1})
+			update.Parameters.Skip = schema.SkipInterruption
 		}
 		liveCount++
 		current.Value = values[column]

@@ -192,3 +192,18 @@ func TestSegmentsContinueInTheEntryThatReleasesTheirDecoders(t *testing.T) {
 		f.save(frames...)
 	}
 }
+
+func TestLiveSampleAfterOneThatTheTwinRefusedFollowsAnInterruption(t *testing.T) {
+	for name, offsetMs := range map[string]int64{"late": -500, "future": 5000} {
+		f := newFixture(t, Options{})
+		live := f.addDevice("a").startSegment(schema.High, false)
+		f.runLive(live, 1000)
+		f.save(live.encodeTimes(f.nowMs + offsetMs))
+		f.restoreSnapshot(f.takeSnapshot())
+		for _, expected := range []schema.Skip{schema.SkipInterruption, schema.SkipNone} {
+			f.nowMs += tickMs
+			f.save(live.encodeTimes(f.nowMs))
+			expect.Equal(t, "skip after a "+name+" row", f.getLastBatch().Updates.Get(0).Parameters.Skip, expected)
+		}
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"twinsync.example/twinsync/internal/base/rangeset"
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/codec"
 	"twinsync.example/twinsync/internal/protocol"
@@ -172,6 +173,9 @@ func (l *lane) appendState(dst []byte) []byte {
 	dst = appendList(dst, l.guardSets, func(dst []byte, set codec.GuardSet) []byte {
 		return wire.AppendBytes(dst, set)
 	})
+	dst = appendList(dst, l.refusedColumns, func(dst []byte, columns rangeset.Range) []byte {
+		return binary.AppendUvarint(binary.AppendUvarint(dst, columns.Start), columns.End)
+	})
 	dst = wire.AppendBool(dst, l.Decimated)
 	for _, origin := range l.causes {
 		dst = appendCause(dst, origin)
@@ -198,6 +202,9 @@ func (l *lane) readState(reader *wire.Reader, version uint8) {
 	if version != versionWithoutEpoch {
 		l.guardSets = readList(reader, func(reader *wire.Reader) codec.GuardSet {
 			return bytes.Clone(reader.ReadBytes())
+		})
+		l.refusedColumns = readList(reader, func(reader *wire.Reader) rangeset.Range {
+			return rangeset.Range{Start: reader.ReadUvarint(), End: reader.ReadUvarint()}
 		})
 		l.Decimated, causes = reader.ReadBool(), l.causes[:]
 	}
