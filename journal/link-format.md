@@ -106,7 +106,7 @@ Not built:
 
 - **Fewer empty packets:** 0.9 kbps at most, and half of it would let the standby believe its link down after one loss.
 - **Bindings by reference to the control flow:** a third of a takeover's bytes, but `high` would then wait for control.
-- **One checksum per block:** 2 bytes for each of about 950 frames a second, so 15 kbps. The twin decodes a frame and applies it
+- **One checksum per block,** built later as [shared-checksums.md](shared-checksums.md) tells: 2 bytes for each of about 950 frames a second, so 15 kbps. The twin decodes a frame and applies it
   in one step, in parallel by device. A shared checksum needs all frames of a block decoded before any is applied, with several
   blocks per device in one log entry and lanes that refer to `high`. Reed-Solomon syndromes in place of a sum (8 bytes a block) would
   locate one wrong frame and fill in for two that cannot be decoded, without a round trip for the individual checksums.

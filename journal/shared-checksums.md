@@ -6,7 +6,7 @@ All figures are from simulated turbines, in virtual time, unless a recording is 
 
 At the storm's peak 600 turbines send about 1,230 frames a second, 860 of them `high`. Each carried a checksum of 16 bits, a
 length of 2.7 to 4 bits, up to one bit of index, and about 3 bits for the end of its range code. The checksums alone were
-19.7 kbps of a 220 kbps link, and 18.3 of 110. On the pump recording they were half of all bits.
+19.7 kbps of a 220 kbps link, and 18.0 of 110. On the pump recording they were half of all bits.
 
 The constraint is invariant 3: no value is visible before 16 bits have confirmed it, a fault of one replica changes no
 result, and a fault of one device restarts only its lane.
@@ -30,7 +30,7 @@ together with the probability 2^-16.
 
 **A wrong guess.** I first meant to share only frames whose predecessors are known to have arrived, so that no block would ever
 wait. But `high`'s interval is 0.7 s and an acknowledgement takes 0.66 to 0.77 s, so that would have lost much of the gain. The
-demultiplexer therefore defers a block until its frames are next. In two minutes at 2% loss, 58 repairs of `high` deferred 11
+demultiplexer therefore defers a block until its frames are next. In 150 s at 2% loss, 58 repairs of `high` deferred 11
 blocks of all classes.
 
 **Indexes.** Shared chunks send the sum of their indexes in place of one bit each. Every flow's next index is at most its chunk's,
@@ -58,7 +58,7 @@ codes need no lengths and no padding, but must be decoded in order.
 
 | Option | Verdict |
 | --- | --- |
-| All lanes | Not built. It would gain 1.9 kbps more, and put 85% of a site's samples on one core. |
+| All lanes | Not built. It would gain an estimated 1.9 kbps more, and put 85% of a site's samples on one core. |
 | `high` only | Chosen. It has 70% of the frames and 15% of the samples. |
 | The old frame, and a second form on the LAN for the gateway | Not built. Shore could not tell which device had sent a wrong second form, so no rejection would end the refusals. |
 
@@ -83,6 +83,7 @@ cell has the lowest rate that passed on both seeds, and the highest that failed 
 | One checksum and one index sum per block | 205; 202 | 98; 94 | 120, on seed 31; 112 |
 | `high` without lengths | 199; 196 | 94; 90 | 145; 135 |
 | Bindings by handle | not run | not run | 116; 110 |
+| With the other changes of the codec, the allocator and the repair up to d1a64ca | 190; 187 | 94; 88 | 108, the lowest that was run |
 
 From the third row on, the simulation starts its workload up to 1.5 s earlier, as `bench` does. That matters only cold, because a
 trained site first waits for its model.
@@ -106,15 +107,16 @@ frame from the range coder's position in the devices' encoders. The two do not a
 | Checksums | 19.7 | 0.7 | 18.0 | 0.7 |
 | Lengths | 3.7 | 1.1 | 4.1 | 0.8 |
 | Handles | 1.7 | 1.4 | 1.4 | 1.3 |
-| The ends of range codes, indexes, and the rest of the blocks' headers | 6.0 | 4.0 | 5.4 | 3.8 |
+| The ends of range codes, indexes, and the rest of the blocks' headers | 6.0 | 3.5 | 5.6 | 3.1 |
 | IP 20, UDP 8, DTLS 22, connection ID 4 and packet header 3 bytes, 19 times a second | 8.9 | 8.8 | 8.4 | 8.5 |
 | Empty packets, of both gateways | 2.0 | 1.9 | 2.5 | 2.5 |
 | Reports and health | 0.7 | 0.7 | 0.5 | 0.5 |
 | Repairs and their copies, which vary from 0 to 6 between such intervals | 6.0 | 5.3 | 0.6 | 2.6 |
 | Padding, keyframes, copies of first transmissions | 0 | 0 | 0 | 0 |
 
-Packets are filled to 94% of their limit or more. In its first 5 s the site also pays 13 kbps for control messages, and each `high`
-lane about 160 bits to learn its times and 60 for its parameters.
+The row for the rest is what the other rows leave. Packets are filled to 94% of their limit or more.
+In its first 5 s the site also pays 13 kbps for control messages, and each `high`
+lane 120 to 160 bits to learn its times and 20 to 100 for its parameters.
 
 No item that is left is above 1% of the minimum rate, except the packet headers. Their largest parts are IP, UDP and the
 authentication tag.
