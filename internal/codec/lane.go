@@ -45,11 +45,13 @@ type workspace struct {
 	table scan.Table
 	// readings and values hold the bounded channels' columns of table.
 	readings, values []float64
-	// reference holds the levels of the high lane from its scan referenceStart on.
-	reference      []int32
-	referenceStart uint64
-	frame          trained.Frame
-	trial          trialSpace
+	// The first referencedCount new scans may refer to the high lane. reference is empty, or holds its
+	// levels from its scan referenceStart on. intervalsMs is empty, or holds its intervals for those scans.
+	referencedCount        int
+	referenceStart         uint64
+	reference, intervalsMs []int32
+	frame                  trained.Frame
+	trial                  trialSpace
 }
 
 var workspaces = sync.Pool{New: func() any { return new(workspace) }}
@@ -67,7 +69,7 @@ func (l *lane) allocate(channels []schema.Channel) {
 		}
 	}
 	entropy.InitializeRare(&l.parameters.hasNewAllocation, &l.parameters.overrides.HasChanges, &l.reference.startsRing,
-		&l.reference.hasReference)
+		&l.reference.hasReference, &l.reference.sharesTimes)
 	l.predictors.allocate(l.bounds.Quantizers)
 }
 
@@ -102,7 +104,9 @@ func (l *lane) codeFrame(w *workspace, p schema.Parameters, chooser *chooser, at
 	attachedGuards, attachment := splitGuardSet(attachment)
 	l.codeParameters(p, attachedGuards)
 	l.codeRingStart(chooser)
-	l.scans.Code(c, table, GetRowLimit(len(l.channels)), l.parameters.current.Decimated)
+	l.scans.CodeCount(c, table, GetRowLimit(len(l.channels)), l.parameters.current.Decimated)
+	l.codeReference(w, chooser, attachment)
+	l.scans.CodeScans(c, table, l.parameters.current.Decimated, w.intervalsMs)
 	l.codeExactSamples(table)
 	if len(l.bounds.Columns) > 0 {
 		w.readings = numeric.Resize(w.readings, len(table.Times)*len(l.bounds.Columns))

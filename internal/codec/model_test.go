@@ -294,3 +294,25 @@ func TestLaneThatSendsEachRowAtOnceLeavesAModelThatStopsFitting(t *testing.T) {
 		}
 	}
 }
+
+func TestLaneTakesTheJitterOfItsScansFromHigh(t *testing.T) {
+	model := loadGoldenModel(t)
+	measure := func(jitterMs uint64) float64 {
+		s := newSite(model, 13)
+		normal := s.lanes[schema.Normal]
+		normal.isRestoring = true
+		bitCount := 0
+		for frame := range 30 {
+			bitCounts := s.send(t, schema.Parameters{Level: 4}, func(rows *schema.RowTable) {
+				for row, timeMs := range rows.Times {
+					rows.Times[row] += int64(signal.NewNoise(uint64(timeMs)).Uint64() % (jitterMs + 1))
+				}
+			})
+			bitCount += bitCounts[schema.Normal] * numeric.ToInt(frame >= 10)
+		}
+		normal.replayStored(t, model)
+		return float64(bitCount) / (20 * 48)
+	}
+	// The last 5 of a frame's 48 scans have no reference.
+	checkCost(t, "4 bits of jitter", measure(15), measure(0)+1)
+}

@@ -98,7 +98,7 @@ func (l *lane) codeBoundedSamples(w *workspace, chooser *chooser, attachment []b
 		return
 	}
 	// The scans that refer to the high lane and the later ones each have their own predictor.
-	referencedEnd := continuedCount + l.codeReference(w, w.table.Times[continuedCount:], chooser)
+	referencedEnd := continuedCount + w.referencedCount
 	for part, scans := range [2][2]int{{continuedCount, referencedEnd}, {referencedEnd, len(w.table.Times)}} {
 		if scans[0] == scans[1] || l.coder.Err() != nil {
 			continue
@@ -108,6 +108,7 @@ func (l *lane) codeBoundedSamples(w *workspace, chooser *chooser, attachment []b
 		switch {
 		case chooser != nil && part == 0:
 			l.loadReference(w, nil)
+			f.Reference = w.reference
 			fallthrough
 		case chooser != nil:
 			pathCount = chooser.pathCount
@@ -116,6 +117,7 @@ func (l *lane) codeBoundedSamples(w *workspace, chooser *chooser, attachment []b
 			l.codeSelection(selection{}, nil, part == 0)
 			if part == 0 && l.needsReference() {
 				l.loadReference(w, attachment)
+				f.Reference = w.reference
 			}
 		}
 		l.codeSamples(f, pathCount)

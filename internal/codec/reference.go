@@ -39,8 +39,7 @@ type referenceRing struct {
 	width  int
 	// start is the first scan that the ring has received, and end the one after the last.
 	start, end uint64
-	// times exists in an encoder only.
-	times []int64
+	times      [referenceScanCount]int64
 }
 
 func newReferenceRing(width int) *referenceRing {
@@ -49,6 +48,23 @@ func newReferenceRing(width int) *referenceRing {
 
 func (r *referenceRing) getRow(scan uint64) []int32 {
 	return r.levels[int(scan%referenceScanCount)*r.width:][:r.width]
+}
+
+// getIntervalMs returns the time from the previous scan to scan.
+func (r *referenceRing) getIntervalMs(scan uint64) int32 {
+	return int32(r.times[scan%referenceScanCount] - r.times[(scan+referenceScanCount-1)%referenceScanCount])
+}
+
+// predictsTimes reports whether the intervals from scan first on predict those of times better than these
+// predict each other. They do if the source's scans jitter as a whole.
+func (r *referenceRing) predictsTimes(times []int64, first uint64) bool {
+	advantage := 0
+	for index := 2; index < len(times); index++ {
+		intervalMs := times[index] - times[index-1]
+		advantage += numeric.ToInt(intervalMs == int64(r.getIntervalMs(first+uint64(index)))) -
+			numeric.ToInt(intervalMs == times[index-1]-times[index-2])
+	}
+	return 4*advantage > len(times)
 }
 
 func (r *referenceRing) getOldest() uint64 { return max(r.start, r.end-min(r.end, referenceScanCount)) }
@@ -62,8 +78,8 @@ type referenceModel struct {
 	tag    uint16
 	offset int64
 
-	startsRing, hasReference, hasNewTag entropy.BitModel
-	offsetChange, unreferencedCount     entropy.FineIntegerModel
+	startsRing, hasReference, hasNewTag, sharesTimes entropy.BitModel
+	offsetChange, unreferencedCount                  entropy.FineIntegerModel
 
 	// The rest is not shared. source is the high lane for the next frame, whose first sourceEnd scans
 	// are usable. attachment holds the GuardSet that the last frame named, and the levels that it took from source.
@@ -160,9 +176,6 @@ func (l *lane) codeRingStart(chooser *chooser) {
 	if l.coder.CodeFlag(&m.startsRing, chooser != nil && chooser.model.refersToHigh()) {
 		m.ring = newReferenceRing(width)
 		m.ring.start, m.ring.end = l.scans.GetScanCount(), l.scans.GetScanCount()
-		if chooser != nil {
-			m.ring.times = make([]int64, referenceScanCount)
-		}
 	}
 }
 
@@ -172,9 +185,7 @@ func (l *lane) recordReference(table *scan.Table) {
 	for index, timeMs := range table.Times {
 		if index > 0 || !table.IsContinued {
 			copy(ring.getRow(ring.end), ring.getRow(ring.end+referenceScanCount-1))
-			if ring.times != nil {
-				ring.times[ring.end%referenceScanCount] = timeMs
-			}
+			ring.times[ring.end%referenceScanCount] = timeMs
 			ring.end++
 		}
 		levels := ring.getRow(ring.end + referenceScanCount - 1)
@@ -208,12 +219,14 @@ func (m *referenceModel) findReference(times []int64, width int) (count int, fir
 	return count, oldest + uint64(start)
 }
 
-// codeReference codes how many of the frame's new scans, at times, may refer to the high lane, and
-// sets w.referenceStart.
-func (l *lane) codeReference(w *workspace, times []int64, chooser *chooser) int {
+// codeReference codes how many of the frame's new scans may refer to the high lane, and whether their times do.
+func (l *lane) codeReference(w *workspace, chooser *chooser, attachment []byte) {
 	c, m := &l.coder, &l.reference
-	if l.channels[0].Priority == schema.High || len(times) < minReferencedScanCount {
-		return 0
+	times := w.table.Times[numeric.ToInt(w.table.IsContinued):]
+	w.referencedCount = 0
+	w.reference, w.intervalsMs = w.reference[:0], w.intervalsMs[:0]
+	if len(times) < minReferencedScanCount || len(l.bounds.Columns) == 0 || l.channels[0].Priority == schema.High {
+		return
 	}
 	count := 0
 	first := uint64(0)
@@ -222,7 +235,7 @@ func (l *lane) codeReference(w *workspace, times []int64, chooser *chooser) int 
 		count, first = m.findReference(times, len(chooser.part.ReferenceCenters))
 	}
 	if !c.CodeFlag(&m.hasReference, count > 0) {
-		return 0
+		return
 	}
 	if m.source != nil {
 		tag = uint16(m.source.identity)
@@ -230,36 +243,42 @@ func (l *lane) codeReference(w *workspace, times []int64, chooser *chooser) int 
 	if c.CodeFlag(&m.hasNewTag, tag != m.tag) {
 		m.tag = uint16(c.CodeRawBits(uint64(tag), 16))
 	}
-	ownFirst := int64(l.scans.GetScanCount()) - int64(len(times))
+	ownFirst := int64(l.scans.GetScanCount())
 	m.offset += c.CodeFineInteger(&m.offsetChange, int64(first)-ownFirst-m.offset)
 	unreferencedCount := c.CodeFineInteger(&m.unreferencedCount, int64(len(times)-count))
-	count = len(times) - int(c.CheckLimit("unreferenced scan count", unreferencedCount, int64(len(times)-1)))
+	unreferencedCount = c.CheckLimit("unreferenced scan count", unreferencedCount, int64(len(times)-1))
+	w.referencedCount = len(times) - int(unreferencedCount)
 	w.referenceStart = uint64(ownFirst + m.offset - trained.ReferenceMargin)
-	return count
+	if c.CodeFlag(&m.sharesTimes, chooser != nil && m.source.reference.ring.predictsTimes(times[:count], first)) {
+		w.intervalsMs = numeric.ResizeAndClear(w.intervalsMs, w.referencedCount)
+		l.loadReference(w, attachment)
+	}
 }
 
-// loadReference sets the reference of w.frame. A decoder takes it from attachment, or else makes one.
+// loadReference fills w.reference and w.intervalsMs, once per frame. A decoder takes them from attachment, or
+// else makes one.
 func (l *lane) loadReference(w *workspace, attachment []byte) {
 	m, coder := &l.reference, &w.trial.coder
-	rowCount := w.frame.ScanCount + 2*trained.ReferenceMargin
+	rowCount := w.referencedCount + 2*trained.ReferenceMargin
 	switch {
+	case len(w.reference) > 0:
 	case len(attachment) > 0:
 		coder.StartDecoding(attachment[1:])
 		w.reference = numeric.Resize(w.reference, rowCount*int(attachment[0]))
 		codeLevels(coder, w.reference, int(attachment[0]))
+		codeLevels(coder, w.intervalsMs, 1)
 	case !m.loadLevels(w, w.referenceStart, rowCount):
 		l.coder.Fail(ErrReferenceUnavailable)
-		return
 	case l.coder.IsDecoding:
 		width := len(w.reference) / rowCount
 		coder.StartEncoding(append(m.attachment, byte(width)))
 		codeLevels(coder, w.reference, width)
+		codeLevels(coder, w.intervalsMs, 1)
 		m.attachment = coder.FinishEncoding()
 	}
-	w.frame.Reference = w.reference
 }
 
-// loadLevels copies rowCount scans of the source from start on to w.reference, if it has them.
+// loadLevels copies rowCount scans of the source from start on to w, if it has them.
 func (m *referenceModel) loadLevels(w *workspace, start uint64, rowCount int) bool {
 	if m.source == nil || m.source.reference.ring == nil || uint16(m.source.identity) != m.tag {
 		return false
@@ -268,9 +287,11 @@ func (m *referenceModel) loadLevels(w *workspace, start uint64, rowCount int) bo
 	if start < ring.getOldest() || start > m.sourceEnd || start+uint64(rowCount) > m.sourceEnd {
 		return false
 	}
-	w.reference = w.reference[:0]
 	for scan := range uint64(rowCount) {
 		w.reference = append(w.reference, ring.getRow(start+scan)...)
+	}
+	for index := range w.intervalsMs {
+		w.intervalsMs[index] = ring.getIntervalMs(start + trained.ReferenceMargin + uint64(index))
 	}
 	return true
 }
@@ -288,7 +309,7 @@ func codeLevels(c *entropy.Coder, levels []int32, width int) {
 }
 
 func (m *referenceModel) visitState(v *entropy.StateVisitor, width int) {
-	entropy.VisitSigned(v, &m.startsRing, &m.hasReference, &m.hasNewTag)
+	entropy.VisitSigned(v, &m.startsRing, &m.hasReference, &m.hasNewTag, &m.sharesTimes)
 	entropy.VisitUnsigned(v, &m.tag, math.MaxUint16)
 	entropy.VisitSigned(v, &m.offset)
 	v.VisitFineIntegerModels(&m.offsetChange, &m.unreferencedCount)
@@ -298,6 +319,15 @@ func (m *referenceModel) visitState(v *entropy.StateVisitor, width int) {
 	}
 	entropy.VisitUnsigned(v, &m.ring.start, math.MaxUint64)
 	entropy.VisitUnsigned(v, &m.ring.end, math.MaxUint64)
+	var previousMs int64
+	for index := range m.ring.times {
+		intervalMs := m.ring.times[index] - previousMs
+		entropy.VisitSigned(v, &intervalMs)
+		previousMs += intervalMs
+		if v.Reader != nil {
+			m.ring.times[index] = previousMs
+		}
+	}
 	for cell := range m.ring.levels {
 		var previous int32
 		if cell >= width {

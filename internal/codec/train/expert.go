@@ -27,7 +27,7 @@ const (
 	// by maxResidualRatio. The gains then shrink by unstableShare.
 	minHoldSteps, maxResidualRatio, unstableShare = 0.2, 2, 0.05
 	// overlap is that of a widened expert, and pathCount its look-ahead during training.
-	overlap, pathCount = 0.375, 16
+	overlap, pathCount = 0.375, 32
 )
 
 // expertTrainer trains one expert in closed loop.

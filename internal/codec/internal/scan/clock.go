@@ -43,9 +43,7 @@ func (k *clock) predictDifference() int64 {
 	return k.intervalMs
 }
 
-func (k *clock) codeDifference(c *entropy.Coder, differenceMs int64) int64 {
-	predictedMs := k.predictDifference()
-	differenceMs = predictedMs + c.CodeFineInteger(&k.deviation, differenceMs-predictedMs)
+func (k *clock) addDifference(differenceMs int64) {
 	getLength := func(errorMs int64) int64 { return int64(min(bits.Len64(numeric.GetMagnitude(errorMs)), 8)) }
 	advantage := getLength(differenceMs-k.intervalMs) - getLength(differenceMs-roundFixed(k.phase+k.period))
 	k.lineAdvantage += (advantage<<(2*fractionBits) - k.lineAdvantage) >> 5
@@ -54,7 +52,6 @@ func (k *clock) codeDifference(c *entropy.Coder, differenceMs int64) int64 {
 	}
 	k.previousDifferenceMs = differenceMs
 	k.fitLine(toFixed(differenceMs))
-	return differenceMs
 }
 
 // fitLine takes one step of a least squares fit. One outlier is a gap; two in a row are a new period.

@@ -37,6 +37,8 @@ type Model struct {
 	hasDeviations entropy.BitModel
 	// deviations is indexed by offset.getContext.
 	deviations [3]entropy.FineIntegerModel
+	// intervalDeviation codes the error of an interval that another lane predicts.
+	intervalDeviation entropy.FineIntegerModel
 }
 
 // rateModel holds what depends on the rate at which a lane sends scans.
@@ -70,8 +72,8 @@ func (m *Model) Prefetch() {
 	prefetch.LoadSlice(m.current)
 }
 
-// Code codes the times and qualities of t, which has at most scanLimit scans. Decoding leaves its values 0.
-func (m *Model) Code(c *entropy.Coder, t *Table, scanLimit int, isDecimated bool) {
+// CodeCount codes the number of scans of t, which is at most scanLimit. CodeScans must follow.
+func (m *Model) CodeCount(c *entropy.Coder, t *Table, scanLimit int, isDecimated bool) {
 	rate := &m.rates[numeric.ToInt(isDecimated)]
 	t.IsContinued = m.HasScan() && c.CodeFlag(&m.isContinued[numeric.ToInt(m.wasCut)], t.IsContinued)
 	continuedCount := numeric.ToInt(t.IsContinued)
@@ -86,6 +88,12 @@ func (m *Model) Code(c *entropy.Coder, t *Table, scanLimit int, isDecimated bool
 	if c.IsDecoding {
 		t.resize(len(m.current), int(newCount)+continuedCount)
 	}
+}
+
+// CodeScans codes the times and qualities of t. Decoding leaves its values 0. intervalsMs predicts the time
+// from the previous scan for as many of the new scans as it has elements.
+func (m *Model) CodeScans(c *entropy.Coder, t *Table, isDecimated bool, intervalsMs []int32) {
+	clock, continuedCount := &m.rates[numeric.ToInt(isDecimated)].clock, numeric.ToInt(t.IsContinued)
 	for scan := range t.Times {
 		isNew := scan >= continuedCount
 		if isNew {
@@ -98,10 +106,17 @@ func (m *Model) Code(c *entropy.Coder, t *Table, scanLimit int, isDecimated bool
 		}
 		m.codeQualities(c, qualities, cutMs, !isNew || cutMs != math.MaxInt64)
 		if isNew {
-			if !c.IsDecoding {
-				t.Times[scan] = m.selectTime(t, scan, m.scanMs+rate.clock.predictDifference())
+			predictedMs, deviation := clock.predictDifference(), &clock.deviation
+			if len(intervalsMs) > 0 {
+				predictedMs, deviation = int64(intervalsMs[0]), &m.intervalDeviation
+				intervalsMs = intervalsMs[1:]
 			}
-			m.scanMs += rate.clock.codeDifference(c, t.Times[scan]-m.scanMs)
+			if !c.IsDecoding {
+				t.Times[scan] = m.selectTime(t, scan, m.scanMs+predictedMs)
+			}
+			differenceMs := predictedMs + c.CodeFineInteger(deviation, t.Times[scan]-m.scanMs-predictedMs)
+			clock.addDifference(differenceMs)
+			m.scanMs += differenceMs
 			m.firstSampleMs, m.lastSampleMs = math.MaxInt64, math.MinInt64
 		}
 		t.Times[scan] = m.scanMs
@@ -237,5 +252,5 @@ func (m *Model) VisitState(v *entropy.StateVisitor) {
 		v.VisitModels(m.isMiss[index][:])
 	}
 	v.VisitModels(m.quality[:])
-	v.VisitFineIntegerModels(&m.cutOffset, &m.deviations[0], &m.deviations[1], &m.deviations[2])
+	v.VisitFineIntegerModels(&m.cutOffset, &m.deviations[0], &m.deviations[1], &m.deviations[2], &m.intervalDeviation)
 }
