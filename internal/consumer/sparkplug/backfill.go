@@ -17,6 +17,8 @@ const DefaultBackfillRate = 100_000
 const (
 	backfillPollInterval  = 500 * time.Millisecond
 	maxBackfillRetryDelay = 30 * time.Second
+	// maxBackfillCredit is how much of the time spent on queries and the mutex counts toward the rate.
+	maxBackfillCredit = 500 * time.Millisecond
 	// pendingRowTolerance is the accuracy of DeviceHealth.RowsPending.
 	pendingRowTolerance = 1000
 	// backfillBatchSize limits the samples that are published while live data waits for the mutex.
@@ -35,9 +37,11 @@ type backfillState struct {
 type backfiller struct {
 	publisher *sitePublisher
 	client    *client.Client
-	// rate limits the samples that are read, and so those that are published, per second.
-	rate   int
-	states map[string]*backfillState
+	// rate limits the samples that are read, and so those that are published, per second. Those so far use it up
+	// until readyAt.
+	readyAt time.Time
+	rate    int
+	states  map[string]*backfillState
 }
 
 func newBackfiller(publisher *sitePublisher, c *client.Client, rate int) *backfiller {
@@ -130,8 +134,12 @@ func (b *backfiller) publishWindow(ctx context.Context, d *device) (isComplete b
 		if count < len(samples) {
 			lastMs = samples[count-1].TimeMs
 		}
-		startedAt := time.Now()
-		b.publisher.updateNode(func() { isBorn = b.publisher.node.publishHistorical(d, w, samples[:count], lastMs) })
+		var startedAt time.Time
+		b.publisher.updateNode(func() {
+			// The wait for the mutex is the live data's time, not the batch's.
+			startedAt = time.Now()
+			isBorn = b.publisher.node.publishHistorical(d, w, samples[:count], lastMs)
+		})
 		b.waitForRate(ctx, count, backfillIdleFactor*time.Since(startedAt))
 		samples = samples[count:]
 		if len(samples) == 0 {
@@ -142,7 +150,11 @@ func (b *backfiller) publishWindow(ctx context.Context, d *device) (isComplete b
 }
 
 func (b *backfiller) waitForRate(ctx context.Context, sampleCount int, minimum time.Duration) {
-	clock.Sleep(ctx, max(time.Duration(sampleCount)*time.Second/time.Duration(b.rate), minimum))
+	if oldest := time.Now().Add(-maxBackfillCredit); b.readyAt.Before(oldest) {
+		b.readyAt = oldest
+	}
+	b.readyAt = b.readyAt.Add(time.Duration(sampleCount) * time.Second / time.Duration(b.rate))
+	clock.Sleep(ctx, max(time.Until(b.readyAt), minimum))
 }
 
 // publishHistorical sends samples, which complete w up to lastMs, and reports true, unless d is not born.
