@@ -26,6 +26,8 @@ type control struct {
 	// directive is the newest one, if hasDirective.
 	directive    protocol.Directive
 	hasDirective bool
+	// hasLease means that directive has a lease, so the overrides also depend on the time and the link.
+	hasLease bool
 	// needsRegister means that this connection has not carried a Register yet.
 	needsRegister bool
 	// registerEnd follows the sequence number of the last Register. No frame is encoded until the control segment
@@ -135,6 +137,9 @@ func (s *Sender) handleDirective(now time.Duration, payload []byte) error {
 		return err
 	}
 	c.directive, c.hasDirective = directive, true
+	c.hasLease = slices.ContainsFunc(directive.Controls, func(request protocol.ChannelControl) bool {
+		return request.LeaseBound > 0
+	})
 	c.retryAt = now + unansweredRetryDelay
 	switch directive.Status {
 	case protocol.Accepted:
@@ -194,6 +199,10 @@ func sanitizeGuards(guards []float64) []float64 {
 }
 
 func equalOverrides(a, b []schema.Override) bool {
+	// Overrides are never modified in place, so a lane and its last frame usually share them.
+	if len(a) == len(b) && len(a) > 0 && &a[0] == &b[0] {
+		return true
+	}
 	return slices.EqualFunc(a, b, func(a, b schema.Override) bool {
 		return a.Channel == b.Channel && a.LeaseBound == b.LeaseBound && slices.Equal(a.Guards, b.Guards)
 	})

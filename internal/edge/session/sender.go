@@ -253,7 +253,7 @@ func (s *Sender) handleHeartbeat(now time.Duration, wallMs int64, heartbeat *lan
 		}
 		l.requestedSpan = cmp.Or(allocation.RequestedSpan, l.requestedSpan)
 	}
-	if len(s.control.directive.Controls) > 0 {
+	if s.control.hasLease {
 		s.updateOverrides(now)
 	}
 }

@@ -36,6 +36,7 @@ func (d *deviceState) prefetchStreams(priority schema.Priority) {
 	prefetch.LoadSlice(d.lanes[priority].values)
 	prefetch.LoadSlice(d.lanes[priority].summaries)
 	prefetch.LoadSlice(d.lanes[priority].definitions)
+	d.alarms.Prefetch(priority)
 }
 
 // prefetchDistance is the number of devices by which prefetchPublished precedes the copy.

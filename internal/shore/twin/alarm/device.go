@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/base/prefetch"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 )
@@ -38,9 +39,9 @@ func (d *Device) AddLiveFrame(frame Frame) {
 		context.isUnguarded = parameters.Decimated && !p.isGuarded(parameters)
 		// Within the frame, only samples with refused timestamps can be missing, and those are not evaluated.
 		context.followsSkip = parameters.Skip != schema.SkipNone
-		for row, timeMs := range rows.Times {
+		for row := p.passClearSamples(&frame); row < len(rows.Times); row++ {
 			if sample := frame.getSample(row, p.column); isValid(&sample, frame.TimeMs) {
-				context.originMs = min(timeMs-int64(parameters.ClockErrorMs), frame.TimeMs)
+				context.originMs = frame.getOriginMs(sample.TimeMs)
 				p.addLiveSample(&d.recorder, &sample, &context)
 				context.followsSkip = false
 			}
@@ -48,6 +49,45 @@ func (d *Device) AddLiveFrame(frame Frame) {
 		p.raiseUniqueAlarms(&d.recorder)
 		if parameters.Shed {
 			p.staleAtMs = min(p.staleAtMs, frame.TimeMs)
+		}
+	}
+}
+
+// passClearSamples is the fast path for a stream in its normal state. It takes the leading rows of a live frame that
+// leave it so, and returns their number.
+func (p *point) passClearSamples(frame *Frame) (rowCount int) {
+	if p.live.isActive || p.live.isTiming || p.replay != nil || p.sampleCause != CauseNone ||
+		p.status.Cause != CauseNone || frame.Parameters.Decimated || frame.Parameters.Skip != schema.SkipNone ||
+		!p.rule.appliesTo(p.channel.Unit) {
+		return 0
+	}
+	rows := frame.Rows
+	for row, timeMs := range rows.Times {
+		cell := row*rows.Width + p.column
+		if rows.Qualities[cell] == schema.Absent {
+			continue
+		}
+		if rows.Qualities[cell] != schema.Good || timeMs <= p.lastMs || clock.IsFuture(timeMs, frame.TimeMs) {
+			return row
+		}
+		if canHold, _ := p.rule.Hold.Evaluate(p.channel.Kind, rows.Values[cell], rows.Bounds[cell]); canHold {
+			return row
+		}
+		p.lastMs, p.live.scope = timeMs, frame.TimestampScope
+		p.staleAtMs = frame.getOriginMs(timeMs) + p.staleAfterMs
+	}
+	return len(rows.Times)
+}
+
+func (f *Frame) getOriginMs(timeMs int64) int64 {
+	return min(timeMs-int64(f.Parameters.ClockErrorMs), f.TimeMs)
+}
+
+// Prefetch starts loading the points of a lane. d can be nil.
+func (d *Device) Prefetch(priority schema.Priority) {
+	if d != nil {
+		for _, p := range d.lanes[priority] {
+			prefetch.Load(p)
 		}
 	}
 }
