@@ -1,6 +1,6 @@
 # The allocator: when to widen
 
-The first part describes the present allocator. The second, from [The problem](#the-problem) on, is the history of the one that it
+The first part describes the present allocator, with the later changes in [overload-stability.md](overload-stability.md). The second, from [The problem](#the-problem) on, is the history of the one that it
 replaced, which guessed demand from old frames. All figures are from simulated turbines in virtual time, and `storm` is seed 1 with
 one kill of the leader. [overload-late-encoding.md](overload-late-encoding.md) has the roofline and the requests.
 
@@ -23,6 +23,8 @@ which sets the nominal rate, and before the first decimation, which sets the min
 | `typicalLossRate` | 1% | The link's specification |
 | A turn, and the holds of leases and copies | the longest lag limit | |
 | `reportTimeout` | two report intervals | |
+| Time until decimation saves a frame; time constant of restoration | half of the lag limit | Two shortest frames; the mean time until a lane's next frame |
+| `maxEstimateError` | 2 | Measured in overload-cost-estimate.md |
 | `tiers` | 5 rows | The old table's 9, as shares of the lag limits |
 
 ## When to widen first
@@ -76,7 +78,7 @@ none. They follow the storm, when a frame at `max_bound` has a few bytes and say
 | Restoring only after 1.25 s of room (dropped: larger steps, and `low` staler at 128) | 2,151 / 3,005 / 1,428 |
 | A calibration per level | 1,197 / 1,575 / 1,177 |
 
-That is not solved. Narrowing one level per measured frame would be the next attempt.
+[overload-stability.md](overload-stability.md) has the cause and the cure.
 
 ## Found by the text scenarios
 

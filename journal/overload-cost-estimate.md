@@ -42,8 +42,8 @@ prediction over the whole lag limit; see [overload-allocator.md](overload-alloca
 Events were missing at first. With counters not declared, decimated `low` frames cost four times the estimate, and more than
 undecimated ones. A lane is since decimated only if that saves bytes.
 
-Not built: a site-wide correction by the ratio of real to estimated frames, which the gateway sees within a tick. It would remove
-most of the lag in the table. By calculation it is worth 2 to 3% of the minimum link rate.
+I expected 2 to 3% of the minimum link rate from a site-wide correction by the ratio of real to estimated frames. Built, it
+made things worse; see [overload-stability.md](overload-stability.md), which also changed the initial gains.
 
 ## One gain per level
 
