@@ -88,4 +88,5 @@ two gateways together send 4% more than the rate.
 
 ## Mutations
 
-Of 237 single-operator mutations of the allocator, 8 survived the text scenarios, and a scenario was added for each.
+Of 237 single-operator mutations of the allocator, 8 survived the text scenarios, and a scenario was added for each. Of 259 in the final
+code one more survived, and got its scenario too.

@@ -15,17 +15,6 @@ const reportTimeout = 2 * lan.IdleReportInterval
 // link has room, and each loss would delay many blocks.
 const MinSharingInterval = 250 * time.Millisecond
 
-// shortIntervalRange replaces intervalRange for High where a repair needs it. The default limit then leaves three rows
-// at 10 Hz, and stays above MinSharingInterval.
-const shortIntervalRange = 6
-
-// fadeReserve is the share of High's lag limit that is kept for the queue of a fade's next step. Twice as much gained
-// nothing (journal/link-capacity.md).
-const fadeReserve = 0.1
-
-// typicalLossRate is assumed on a link that has shown less, because its next loss may still come.
-const typicalLossRate = 0.01
-
 // usualBacklogShare is the mean age of Normal and Low lanes, as a share of their longest interval, beyond which they
 // use their buffer. Whole frames at that interval would give a half.
 const usualBacklogShare = 1.0 / 3
@@ -102,37 +91,6 @@ func newPlan(now time.Duration, allocator *Allocator, input *Input) *plan {
 }
 
 func (p *plan) isSilent(lane *Lane) bool { return p.now-lane.ReportTime >= reportTimeout }
-
-// getMaxInterval returns the seconds between frames for a lag limit of which remaining is left when a row is written.
-func (i *Input) getMaxInterval(limit, remaining time.Duration) float64 {
-	shortest := (limit / intervalRange).Seconds()
-	// A repair may be late by as much as makes the lane stale for half of the time that High may be.
-	repairable := (remaining - i.RepairTime).Seconds() / (1 - maxMissProbability/2/max(i.LossRate, typicalLossRate))
-	if repairable >= shortest {
-		return repairable
-	}
-	// Once no interval leaves time for a repair, a loss is stale for as long with any. The longest is then the
-	// cheapest.
-	longest := max((remaining-i.TransitTime).Seconds()-shortest/2, shortest)
-	return longest + (shortest-longest)*max(repairable, 0)/shortest
-}
-
-// shortenHighInterval goes below the shortest interval of getMaxInterval if that lets a repair be in time, and keeps
-// fadeReserve in a fade. The link must carry that with High complete and the other lanes at their cheapest live step.
-func (p *plan) shortenHighInterval() {
-	slack, longer := p.repairSlacks[schema.High], p.maxIntervals[schema.High]
-	limit := p.limits[schema.High].Seconds()
-	if slack <= 0 || slack >= limit/intervalRange && !p.input.IsFaded {
-		return
-	}
-	if p.input.IsFaded {
-		slack -= fadeReserve * limit
-	}
-	p.maxIntervals[schema.High] = max(slack, limit/shortIntervalRange)
-	if p.getLeastRate(true) > p.input.Rate*(1-margin) {
-		p.maxIntervals[schema.High] = longer
-	}
-}
 
 // getLeastRate returns the bytes per second of High at its nominal bounds and of the other lanes at max_bound.
 func (p *plan) getLeastRate(decimates bool) (rate float64) {

@@ -25,8 +25,8 @@ import (
 //	allocate [after=D]
 //
 // The lane settings are rate, age (of the oldest lane; the others are spread evenly below it, unless is-spread=false),
-// past-rate (of the unsent rows), decimated-size, keyframe-size, row-rate, source-delay, decimate=BOOL, silent=BOOL
-// and step (L for a level, with D or S appended).
+// past-rate (of the unsent rows), decimated-size, keyframe-size, shared-size, row-rate, source-delay, decimate=BOOL,
+// silent=BOOL and step (L for a level, with D or S appended).
 func TestScenarios(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		s := newScenario(false)
@@ -112,6 +112,7 @@ func (s *scenario) setLanes(t *testing.T, data *datadriven.TestData) {
 		data.MaybeScanArgs(t, "past-rate", &lane.pastRate)
 		data.MaybeScanArgs(t, "decimated-size", &lane.Report.DecimatedSize)
 		data.MaybeScanArgs(t, "keyframe-size", &lane.Report.KeyframeSize)
+		data.MaybeScanArgs(t, "shared-size", &lane.SharedSize)
 		data.MaybeScanArgs(t, "row-rate", &lane.Report.RowRate)
 		data.MaybeScanArgs(t, "source-delay", &lane.Report.SourceDelay)
 		data.MaybeScanArgs(t, "decimate", &lane.AllowsDecimation)
