@@ -325,8 +325,10 @@ What remains:
 
 - With all twin clocks behind at a restore, `Write` follows cluster time: history has 21 s of rows stamped 24 s early, and they are not marked. Keeping the
   device's timeline would make them right, but no `Write` device would then be live after such a start. I left that choice as it is.
+  Such rows have since been [marked](device-clock.md#cluster-time-that-the-device-knows-to-be-wrong).
 - A device that starts with its wall clock 45 s ahead, and has right timestamps from elsewhere, is flagged stale; see [the device's clock](device-clock.md).
 - For a channel without an interval, a hole of up to 1.25 s in the middle of a lost range is no gap. Shore cannot tell it from sampling at 1 Hz.
+  Frames have since [stated their skips](pending-history.md#skips-that-are-not-decimation).
 - A restored site is fresh about 7 s after its start, and a cut-off gateway costs a lag of 2.6 s.
 - One fade had `high` above 2 s for 17 s after 150 devices restarted at 150 kbps. Later fades did not show it. But in the last refill run,
   82 devices had a `high` lag of up to 11 s just before the recovery, 10 s after one twin was killed at 150 kbps. I found the cause of neither; see [the choice of gateway](gateway-choice.md#a-site-on-two-gateways).

@@ -68,3 +68,22 @@ Any new mapping waits until a heartbeat, at least 50 ms later, no longer raises 
 
 Most other failures of the new faults were the checker's. Of several equal readings with one timestamp it took the first as the
 live one, and it marks saved rows by ranges of time, which a timeline that steps back repeats.
+
+## Cluster time that the device knows to be wrong
+
+After a restore onto slow clocks, `Write` followed cluster time, and history had 21 s of rows stamped 24 s early, unmarked.
+
+| Option | Verdict |
+| --- | --- |
+| Keep the device's timeline | History is right, but every row is future, so no `Write` device is live until the twins' clocks are repaired. That can take 5 minutes after the repair. Not built. |
+| Follow, and mark with the row tag | Live frames have no tags, and a tagged copy is another reading than the live one. Not built. |
+| Follow, and mark with a parameter of the frame (chosen) | One bit per change of allocation. The spool keeps the ranges of rows, so backfill, a refill and a restart agree. |
+
+The first version compared the two eras' intervals at the change of era. The audit found 11,300 unmarked rows in the second
+and third of three episodes. A first mapping with a round trip of seconds refutes nothing, and the step back comes later; a
+test with such a mapping failed in the same way. The device sums its timeline's steps instead, and marks rows while the sum exceeds 2 s.
+
+A step forward is ambiguous: it repairs slow clocks or follows fast ones. It counts as wrong only if the wall clock confirms
+the earlier time. Not following it was rejected, because a site whose devices have no time service would then be stale after
+the twins' first synchronization. The price is that P4 keeps such a device from being live after a restore, until the wrong
+time has passed or its spool is emptied.

@@ -72,3 +72,39 @@ ended. Moving it to the store as lost at a checkpoint was rejected: a checkpoint
 would be lost for good although its rows arrive, and so would the rows of a replaced device that returns. Instead the run
 stays in the backlog, and a read calls it lost if it is of a former incarnation and the checkpoint has passed it. Backfill
 can still clear it. A lagging lane of a restarted device can read as lost until then.
+
+## Skips that are not decimation
+
+After a second without a link, a lane leaves its rows to backfill and resumes with each channel's newest sample. Nothing in
+that frame said so. History, alarms, watched conditions and the checker each inferred the hole from timestamps, with four
+different thresholds. A hole below 2 s was complete in history, and an audit saw 5 guarded crossings hidden from a watch in
+184 rejected segments.
+
+These were compared by reasoning; only the last was built.
+
+| Option | Why not |
+| --- | --- |
+| Treat every keyframe as a skip | An outage under 10 s keeps its segment. And backfill need not repeat the keyframe's rows, so the range would never clear. |
+| One bit per channel | Exact, but up to 80 bits per resumption, which shedding in rotation repeats. |
+| The resumed samples in a frame of their own | One more frame per resumption, when the link is fullest. |
+| **A flag for the frame, whose rows backfill repeats** | One bit in each change of allocation, and a second for the cause. The twin treats the frame as an unguarded decimated one. |
+
+The flag has a cause because the checker must still find shedding that was not announced. It used to excuse any skip
+within 3 s of any keyframe or interruption at the site; it excuses only the flagged value, and a run without faults must
+have none. A wiped device cannot know of a skip, so the checker takes that from the scenario.
+
+Backfill no longer passes an unsaved live row. Without that, a backfilled sample did not prove that all earlier ones had
+arrived. It delays backfill by at most a round trip.
+
+Each of these then still left a hole without a gap, and has a test:
+
+| Hole | Found by | Fix |
+| --- | --- | --- |
+| The report of a loss precedes the frame that states the skip. | Reasoning | The backlog keeps the last four lost ranges. |
+| Backfill overtakes the report of a loss, and clears the range. | The audit: 1,485 samples | The backfill frame states the loss. Waiting for the report would starve backfill while a small spool overflows. |
+| A crash or a wipe takes rows that no record counts. | The audit, and 1 seed of 375 | The device reports the restart, and no sample holds across it. It is no `lost` range, because a kill loses nothing and must raise no alert. |
+| A lane resumes in two frames, and the second one's advance of 40 ms was taken for the length of the skip. | 2 seeds of 1,500 | A frame that states a skip limits nothing. |
+| The twin refuses the flagged frame as late, so the next value has no flag. | The audit, after steps of cluster time | The twin flags the value after any sample that it refused. |
+
+The opposite fault showed too: a lost range made the pending rows before it lost for good, although a full disk still holds
+them. That part stays in the backlog until backfill has passed it.

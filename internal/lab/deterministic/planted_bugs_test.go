@@ -40,6 +40,7 @@ var plantedBugs = map[string]plantedBug{
 		"edge/session/decimation.go", "l.Channels[column].IsEvent(previous, current, guards)",
 		"l.Channels[column].IsEvent(previous, current, guards) && false",
 	},
+	"leave a skip unstated":          {"edge/session/lane.go", "= rows.skip, rows", "= schema.SkipNone, rows"},
 	"leave decimation unannounced":   {"shore/twin/bounds.go", "announcer.changeDecimation(previousNewestMs)", ""},
 	"never clear pending rows":       {"shore/twin/history/backlog.go", "run.clearThrough(timeMs, qualities)", ""},
 	"hide pending rows":              {"shore/twin/queries.go", "stream.Pending = device.listPending(name)", ""},

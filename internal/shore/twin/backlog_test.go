@@ -303,3 +303,14 @@ func TestAllThatAChannelSkippedIsPendingIfItResumesInALaterFrame(t *testing.T) {
 	expected := history.Gap{FromMs: startMs + 1, ToMs: startMs + 1201, Reason: history.GapPending}
 	expect.Equal(t, "gaps", gaps, []history.Gap{expected})
 }
+
+func TestRestartCountsInAnEpochThatKnowsNoEarlierIncarnation(t *testing.T) {
+	f := newFixture(t, Options{})
+	channels := []schema.Channel{{Name: "speed"}}
+	device := newTestDevice(t, "a", channels).restart(t, channels)
+	f.register(device)
+	f.advance(2000)
+	f.save(device.encodeControl(&protocol.Restart{FirstMs: startMs + 500}))
+	f.save(device.startSegment(schema.High, true).encodeTimes(startMs, startMs+500))
+	expect.Equal(t, "gaps", f.measureGaps(startMs, startMs+500), map[history.GapReason]int64{history.GapNoData: 499})
+}

@@ -85,8 +85,8 @@ func (s *Site) applyControl(device *deviceState, index int) {
 	case *protocol.LostRange:
 		s.applyLostRange(device, control)
 	case *protocol.Restart:
-		// Nothing precedes a device's first incarnation.
-		if len(device.former) > 0 {
+		// Nothing precedes a device's first start, and a restart costs a rebuild of its rollups.
+		if len(device.former) > 0 || device.owner.BootCount > 1 {
 			s.workers[0].writer.WriteRestart(device.name, control.FirstMs)
 		}
 	case *protocol.Checkpoint:
