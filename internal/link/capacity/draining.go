@@ -11,6 +11,7 @@ import (
 func (e *Estimator) becomeDraining(now time.Duration, found finding) {
 	e.state, e.stateTime = Draining, now
 	e.finding, e.loss = found, found.window.first.loss
+	e.queueSize = 0
 	e.previousRate, e.lossWatch = e.rate, lossWatch{}
 	e.rate, e.rateError = max(min(found.rate/e.share, e.rate), minRate), found.rateError
 }
@@ -33,6 +34,7 @@ func (e *Estimator) updateDraining(now, sendTime time.Duration, queueDelay float
 	}
 	e.refineRate()
 	queueDelay = max(queueDelay-2*e.history.noise, 0)
+	e.queueSize = max(e.queueSize, (queueDelay-2*e.history.noise)*e.rate)
 	// An overflow shows the queue's size. Until then it holds all the bytes that followed the point.
 	if e.finding.verdict == queueOverflows || 4*last.counts.lostBytes > last.counts.receivedBytes {
 		e.resumeTime = e.stateTime + convertSeconds(queueDelay)

@@ -82,6 +82,8 @@ type Estimator struct {
 	finding      finding
 	stateTime    time.Duration
 	previousRate float64
+	// queueSize is the most bytes that the link's queue has held in the last Draining, or 0 after a Verifying.
+	queueSize float64
 	// verifiedCounts describes the packets that were sent in Verifying.
 	verifiedCounts packetCounts
 	// probe is the running one in Probing. Otherwise it has the earliest start and the gain of the next.
@@ -111,9 +113,7 @@ func (e *Estimator) GetLossRate() float64 { return e.loss.rate }
 // GetBurstTime returns the mean time from the first to the last loss of a run. A burst may last for a time, or for
 // a number of packets, which take longer after a fade.
 func (e *Estimator) GetBurstTime() time.Duration {
-	// The extra term is one loss in the average, which keeps a link without loss from dividing by 0.
-	furtherCount := e.loss.rate/(e.loss.runRate+1.0/maxLossMemory) - 1
-	return max(e.loss.burstTime, e.GetSendingTime(int(furtherCount*float64(e.packetSize))))
+	return max(e.loss.burstTime, e.GetSendingTime(int(e.loss.furtherCount*float64(e.packetSize))))
 }
 
 // GetJitter returns the standard deviation of the one-way delay.

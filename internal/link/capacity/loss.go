@@ -39,6 +39,8 @@ type Loss struct {
 	rate float64
 	// burstTime is the mean time from the first to the last loss of a run.
 	burstTime time.Duration
+	// furtherCount is the mean number of losses that follow the first of a run.
+	furtherCount float64
 	// runRate is the number of runs per packet, and weight the number of packets that both rates average.
 	runRate, weight float64
 }
@@ -53,6 +55,9 @@ func (l *Loss) addPacket(packet Packet) {
 		if packet.RunTime == 0 {
 			runCount = 1
 			l.burstTime -= l.burstTime / lossMemoryRuns
+			l.furtherCount -= l.furtherCount / lossMemoryRuns
+		} else {
+			l.furtherCount += 1.0 / lossMemoryRuns
 		}
 		l.burstTime += packet.RunTime / lossMemoryRuns
 	}

@@ -2,6 +2,7 @@ package capacity
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"twinsync.example/twinsync/internal/link"
@@ -44,8 +45,8 @@ type probeResult struct {
 }
 
 // evaluateProbe fits lines to the arrival times and the delays of points, over the bytes sent. excessShare
-// is the part of them that exceeded the capacity.
-func evaluateProbe(points []point, noise, excessShare float64) (result probeResult, isValid bool) {
+// is the part of them that exceeded the capacity. Their loss is random unless canOverflow.
+func evaluateProbe(points []point, noise, excessShare float64, canOverflow bool) (result probeResult, isValid bool) {
 	if len(points) < minProbeSamples {
 		return probeResult{}, false
 	}
@@ -68,7 +69,7 @@ func evaluateProbe(points []point, noise, excessShare float64) (result probeResu
 	// An overflow drops the excess over the capacity in many runs. Fewer than half as many are random.
 	excessRuns := float64(counts.runCount) - loss.runRate*float64(counts.packetCount)
 	crossedShare := 1.0
-	if excessRuns >= excessShare*float64(counts.packetCount)/2 {
+	if canOverflow && excessRuns >= excessShare*float64(counts.packetCount)/2 {
 		crossedShare = loss.getCrossedShare(counts)
 		result.rateError = math.Hypot(result.rateError,
 			math.Sqrt(float64(counts.lostCount))/float64(counts.packetCount))
@@ -106,7 +107,7 @@ func (e *Estimator) finishProbe(now time.Duration) {
 	points := e.history.points[e.history.findPoint(finished.start):e.history.findPoint(finished.end)]
 	e.state, e.probe = Steady, probe{start: now + probePause}
 	excessShare := max(1-e.getLinkCapacity()/finished.rate, 1-1/minProbeGain)
-	result, isValid := evaluateProbe(points, e.history.noise, excessShare)
+	result, isValid := evaluateProbe(points, e.history.noise, excessShare, e.canOverflow(points, finished.rate))
 	if !isValid {
 		e.drainStandingQueue(now)
 		e.probe = probe{start: now, gain: finished.gain}
@@ -134,6 +135,13 @@ func (e *Estimator) finishProbe(now time.Duration) {
 		// The excess over the capacity triples with each success.
 		e.probe = probe{start: now, gain: min(3*finished.gain-2, maxProbeGain)}
 	}
+}
+
+// canOverflow reports whether the queue of any of points, at rate, was near the size that the link is known to hold.
+func (e *Estimator) canOverflow(points []point, rate float64) bool {
+	return slices.ContainsFunc(points, func(item point) bool {
+		return (item.delay-e.minDelay.GetValue().Seconds())*rate+link.MaxMTU >= e.queueSize/2
+	})
 }
 
 // drainStandingQueue pauses for the queue that preceded the probe, which an estimate just above the link's rate

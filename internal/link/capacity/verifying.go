@@ -53,7 +53,7 @@ func (e *Estimator) updateVerifying(now, sendTime time.Duration) {
 		e.loss.replace(before)
 	case isComplete:
 		e.rate, e.rateError = max(min(e.finding.rate/e.share, e.rate), minRate), e.finding.rateError
-		e.loss = e.finding.window.first.loss
+		e.loss, e.queueSize = e.finding.window.first.loss, 0
 	default:
 		return
 	}
