@@ -163,9 +163,14 @@ func (c *Checker) checkAlarms(
 		Checker: c, AlarmJournal: journal, name: lazyStreamName{c, stream}, truth: truth,
 		readings: listAlarmReadings(truth, stream.Channel, journal.Rule),
 	}
-	check.checkTransitions()
-	widest := check.listWidestExcursions(history)
+	// The narrowest excursions start as late and end as early as the site can see them.
+	narrowest := intervals(listExcursions(check.readings, journal.Rule, holeRule{stopsOnDelay: true}))
+	check.checkTransitions(narrowest)
+	received := check.listReceivedReadings(history)
+	// The widest ones start as early and end as late, since the site can hold a reading across a hole or not.
+	widest := intervals(listExcursions(received, journal.Rule, holeRule{stopsOffDelay: true}))
 	isActive := len(journal.Transitions) > 0 && journal.Transitions[len(journal.Transitions)-1].IsActive
+	end := interval{math.MaxInt64, math.MaxInt64}
 	for _, excursion := range listExcursions(check.readings, journal.Rule, holeRule{true, true}) {
 		fromMs := excursion.fromMs
 		for _, wider := range widest {
@@ -179,17 +184,17 @@ func (c *Checker) checkAlarms(
 		excursionCount++
 		if !journal.hasRaise(fromMs, excursion) {
 			check.fail("the excursion from %d to %d raised none", excursion.fromMs, excursion.toMs)
-		} else if excursion.toMs == math.MaxInt64 && !isActive {
+		} else if excursion.toMs == math.MaxInt64 && narrowest.overlaps(end) && !isActive {
 			check.fail("it is not active, although the excursion from %d has not ended", excursion.fromMs)
 		}
 	}
-	if isActive && !widest.overlaps(interval{math.MaxInt64, math.MaxInt64}) {
+	if isActive && !widest.overlaps(end) && !check.mayHideExcursion(received) {
 		check.fail("it is still active after the last excursion")
 	}
 	return excursionCount
 }
 
-func (c *alarmCheck) checkTransitions() {
+func (c *alarmCheck) checkTransitions(narrowest intervals) {
 	var raisedMs []int64
 	for _, event := range c.Transitions {
 		test, fromMs := isClear, event.TimeMs-c.Rule.OffDelayMs
@@ -202,8 +207,6 @@ func (c *alarmCheck) checkTransitions() {
 		}
 	}
 	slices.Sort(raisedMs)
-	// These excursions start as late and end as early as the site can see them.
-	narrowest := listExcursions(c.readings, c.Rule, holeRule{stopsOnDelay: true})
 	for index := 1; index < len(raisedMs); index++ {
 		fromMs, toMs := raisedMs[index-1], raisedMs[index]
 		isOneExcursion := holdsThroughout(c.readings, fromMs, toMs, isAbove) ||
@@ -214,14 +217,33 @@ func (c *alarmCheck) checkTransitions() {
 	}
 }
 
-// listWidestExcursions returns the excursions that start as early and end as late as the site can see them. It lacks
-// destroyed readings, can hold a reading across a hole or not, and need not see a clear reading without its guards.
-func (c *alarmCheck) listWidestExcursions(history []Sample) intervals {
+// listReceivedReadings returns the readings as the site has them. It lacks destroyed ones, and need not see that one is
+// clear without its guards.
+func (c *alarmCheck) listReceivedReadings(history []Sample) []alarmReading {
 	received := omitDestroyedReadings(c.readings, c.truth, history)
 	for index := range received {
 		received[index].isClear = received[index].isClear && received[index].timeMs >= c.GuardedFromMs
 	}
-	return listExcursions(received, c.Rule, holeRule{stopsOffDelay: true})
+	return received
+}
+
+// mayHideExcursion reports whether destroyed readings are followed by others, among which no off delay elapses.
+// The site then cannot know that the alarm has ended.
+func (c *alarmCheck) mayHideExcursion(received []alarmReading) bool {
+	var clearUntilMs int64
+	for index, reading := range slices.Backward(received) {
+		isLast := index == len(received)-1
+		if reading.isBeforeLoss && !isLast {
+			return true
+		}
+		if isLast || !received[index+1].isClear || reading.isBeforeHole {
+			clearUntilMs = reading.timeMs
+		}
+		if reading.isClear && clearUntilMs-reading.timeMs >= c.Rule.OffDelayMs {
+			return false
+		}
+	}
+	return false
 }
 
 // hasRaise reports whether an alarm was raised from fromMs to the end of excursion, and not cleared before its start.

@@ -89,3 +89,27 @@ func TestDipIntoTheDeadbandStartsNoSecondExcursion(t *testing.T) {
 		t.Errorf("found %q; expected 1 violation", checker.examples)
 	}
 }
+
+func TestAlarmMayStayActiveOnlyUntilAnOffDelayFollowsALoss(t *testing.T) {
+	for lastMs, violationCount := range map[int64]int64{500: 0, 600: 1} {
+		truth := NewTruth("a", []schema.Channel{{Name: "speed"}})
+		rows, history := schema.RowTable{Width: 1}, []Sample(nil)
+		for timeMs := int64(0); timeMs <= lastMs; timeMs += 100 {
+			qualities, values := rows.AppendRow(timeMs)
+			qualities[0], values[0] = schema.Good, schema.FloatValue(float64(11*(1-min(timeMs, 1))))
+			if timeMs != 400 {
+				history = append(history, Sample{AsOfMs: timeMs})
+			}
+		}
+		truth.Record(&rows, 0)
+		truth.MarkOptional(400, 400)
+		checker := New([]*Truth{truth}, Options{})
+		checker.checkAlarms(Stream{}, truth, history, &AlarmJournal{
+			Rule:        AlarmRule{Threshold: 10, ClearThreshold: 9, OffDelayMs: 100},
+			Transitions: []AlarmTransition{{0, true, true}},
+		})
+		if checker.violations.AlarmViolations != violationCount {
+			t.Errorf("until %d: found %q; expected %d violations", lastMs, checker.examples, violationCount)
+		}
+	}
+}
