@@ -187,3 +187,100 @@ is found without a baseline that could learn it. Loss without a visible queue is
 With 600 ms each way no retransmission fits the 2 s limit, and copies of first transmissions get only spare capacity. On real processes,
 `backup-link` with 300 turbines kept the estimate at 123 to 126 of 128 kbps, after 2 s at 155, but `high` was fresh for only 98.1% of the run. For a
 decimated lane, sending every block twice at a longer interval would by calculation be both cheaper and fresher. The allocator would have to choose that.
+
+## The first seconds of a fade
+
+`storm-fade` had `high` stale later than 3 s after a step on 55 of 96 seeds. I traced every packet of such moments in the
+model site of `internal/gateway`, with the demand of a storm. It is harsher than the whole system, and 100 times cheaper with
+150 devices of four times the size. The drawn links have the distributions of `drawn`. Tuning used seeds from 300 on.
+
+| Cause | How it showed |
+| --- | --- |
+| The tail of the step from 700 to 400 kbps | The proof of a fade took 1.1 to 1.35 s, in which the other lanes overflowed the queue. Then every repair of `high` had two copies, which went before its backlog. |
+| A long burst, or a second one | Seven lost packets become 21 with their copies, which is 0.6 s of the link. Copies were 50 to 90 ms apart, because the burst time had been learned at a higher packet rate. |
+| An interval without time for a repair | Above a repair time of 1.5 s the allocator gave up and went to 0.7 or 0.8 s, although 0.4 s would have been in time. |
+| A standing queue | An estimate of 399 kbps on 400 kept 90 ms queued. |
+
+Copies were meant to yield to `high` once it had waited 150 ms. Since late encoding it waits at the devices, so that rule
+had never applied. Probes and the allocator's margin caused none of the moments that I traced.
+
+| Change, by itself, 48 seeds | Seeds with a late stale moment | `high` stale, % |
+| --- | --- | --- |
+| None | 46 | 0.69 |
+| Deadlines and precedence from the wait at the devices | 45 | 0.49 |
+| Hold the other classes from the first rise of the delay | 35 | 0.33 |
+| Resume `high` after only the queue that was measured (dropped) | 39 | 0.64 |
+
+| Added in order, 96 seeds | | | Others stale, % |
+| --- | --- | --- | --- |
+| Those three | 71 | 0.34 | 0.85 |
+| An interval down to a sixth of the limit | 71 | 0.33 | 0.91 |
+| Drain a standing queue after each probe | 69 | 0.34 | 0.80 |
+| Burst time also in packets | 53 | 0.34 | 0.78 |
+| Time for a repair's last copy | 42 | 0.31 | 0.69 |
+| The payload rate leaves room for those copies | 46 | 0.28 | 0.20 |
+
+The standard error of a count is 5. A hold costs nothing of the proof, which rests on packets that are in flight by then.
+With twice the threshold most of its gain was gone (0.37% against 0.26%), and lower thresholds gained nothing. The onset of 300 ms
+of jitter holds the other lanes for about a second, and widens nothing.
+
+Also without a gain, on 160 seeds: holding while acknowledgements are missing, fewer copies past the deadline, and reserved
+copies of late first transmissions. Resuming `high` early was worse behind deep queues (1.37% against 1.22% on 320 draws).
+
+What did help is time. In a fade `high`'s interval is a tenth of the limit shorter, if the link can carry that:
+
+| Reserve, 128 seeds and 240 draws | Seeds with a late stale moment | `high` stale, % | Draws that stay fresh | Others decimated in the draws, % |
+| --- | --- | --- | --- | --- |
+| None | 50 | 0.19 | 135 | 18.7 |
+| **200 ms** | 39 | 0.11 | 142 | 19.2 |
+| 400 ms | 42 | 0.12 | 138 | 19.6 |
+
+In the whole system, which meanwhile also gained a better codec and allocator:
+
+| `storm-fade`, 600 turbines | Seeds with a late stale moment | `high` stale, % | Worst lag |
+| --- | --- | --- | --- |
+| Before, seeds 301 to 332 | 19 of 32 | 0.17 | 3.4 s |
+| With the hold and the rest, the same seeds | 17 of 32 | 0.09 | not noted |
+| With the reserve too, seeds 501 to 556 | 7 of 56 | 0.03 | 2.5 s |
+
+The link gained four named constants and lost one, and the allocator gained two.
+
+### Fades that lasted
+
+The worst draws showed faults that no benchmark had. Each row is that change alone.
+
+| Fault | Fix | Gain |
+| --- | --- | --- |
+| A full queue admits small packets, so most collapses looked like a black hole. Blocks were sliced, and a few runs kept a small MTU. | A loss behind a queue is no evidence. | With the next row, `backup-link`'s worst lag fell from 5.2 to 4.2 s; that row alone gave 5.0 s. |
+| A refinement counted bytes whose loss another path had not reported: 133 kbps on 128. | It counts received bytes. | `overload` late on 1 of 32 seeds, against 10. |
+| Verifying ended after 10 s without a verdict. The overflow resumed and was learned as random loss, up to 84%. | It decides with the packets that it has. | 185 of 320 draws fresh, against 178. |
+| A burst in a probe looked like an overflow, and two in a row failed it. | Loss is random while the probe's queue is under half of what the fade showed the link to hold. | Nominal bounds return within 9 s on 16 seeds, against 14 s. Staleness is unchanged. |
+| Repairs went to a dead primary for another 120 ms, and lost a round. | They take another replica once an acknowledgement is overdue. | A twin killed at 150 kbps: 0.08% stale, against 0.14%. |
+
+Calling every persistent loss above half a collapse, whatever loss was learned, broke the detection of a real black hole, and
+was dropped. A probe can still pass by chance under 300 ms of jitter behind a shallow queue.
+
+On real processes the estimate fell by 6 to 12 kbps after a twin's death, and never in virtual time, which does not count
+handshakes. Both gateways repeated a first flight every 0.8 s, past the pacer. They are now charged, and three times rarer while
+another replica serves.
+
+### What is out of reach
+
+**One late seed in 96.** The step to 400 kbps is invisible for 0.65 s, and has then queued 0.5 s. The hold and the drain end
+1.5 s after it, and `high`, which is half of the new rate, has cleared its backlog by 2.2 s. A block that is lost until then is
+repaired 1.15 s later, so after the 3 s, and at 5% loss one of those 20 blocks often is. Away from steps, a repair and two copies
+within ten packets are all lost 3 times in 1,000, and 40 s hold 18 bursts. Only a copy of every block would remove both, and
+400 kbps cannot carry `high` twice with the others live.
+
+**A widened value 2 s after a drop from 4,000 to 260 kbps.** The drop is proved after 0.9 s. What is sent then is behind 0.6 s of
+queue and 0.3 s of delay, and arrives at 1.8 s. But the queue has dropped most of 0.9 s of `high`, whose repair takes up to 0.8 s and goes
+first, and a lane's own lost frames must precede its next. So 2 s would cost `high` its freshness. Rows are not encoded during a
+hold, which took the model from 4.2 to 3.7 s. The whole system gives 2.2 to 3.1 s (seeds 501 to 504), against 2.4 to 3.7 s (301 to 304).
+
+**`backup-link`.** The switch is invisible for 1.3 s. By calculation `high` loses 35 kB of one-row frames, which take 2.2 s at 128 kbps. It is
+fresh 5.1 to 5.5 s after the switch, against 5.5 to 6.5 s. The first widened value comes after 5 s instead of 10 to 12, and the other lanes are
+fresh for at least 99.4% of the first 70 s, against 95.2% of the first 80. Afterwards a repair takes 2.2 s, so a loss without a copy is stale.
+
+**Left alone.** With a corrupted predictor every 1.5 s among 120 turbines on 70 kbps and 3% loss, the other lanes are fresh for only 75 to 79% of
+the time; without the corruptions, for over 99%. Refused blocks are sent again, which the loss rate does not show. Subtracting the measured
+retransmissions from the payload rate gave 76 to 84% and cost `high` its precision, and was not committed.
