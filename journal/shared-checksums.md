@@ -121,6 +121,11 @@ lane 120 to 160 bits to learn its times and 20 to 100 for its parameters.
 No item that is left is above 1% of the minimum rate, except the packet headers. Their largest parts are IP, UDP and the
 authentication tag.
 
+One step was taken inside the frame. A decimated lane's rows are a varying number of scans apart, which cost their time in
+milliseconds. Counted in scans, the times of `normal` and `low` fell from 7.3 to 6.2 kbps at 88 kbps, from 55 to 65 s, and from 6.1 to
+4.2 in the next 10 s. That rate then passed on both seeds. Cold, 108 kbps passed on both, and 116 failed on one, with `high` just below
+99.9% fresh.
+
 ## Tests that depend on the loss draws
 
 Three of the gateway's tests assert a maximum over one run with random loss. Any change of packet sizes draws other losses, and each

@@ -3,6 +3,7 @@ package codec
 import (
 	"bytes"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -111,6 +112,22 @@ func TestRowsAreMergedOnlyIfNoChannelChangesItsOrder(t *testing.T) {
 		}
 		newUniformSegment(3).sendFrame(t, &rows, schema.Parameters{})
 	}
+}
+
+func TestDecimatedTimesCostOnlyTheirNumberOfScans(t *testing.T) {
+	s, random := newUniformSegment(1), rand.New(rand.NewPCG(1, 2))
+	var timeMs int64
+	send := func(scanCount int64, isDecimated bool) int {
+		rows := schema.RowTable{Width: 1}
+		for range 500 {
+			timeMs += 100 * (1 + random.Int64N(scanCount))
+			qualities, _ := rows.AppendRow(timeMs)
+			qualities[0] = schema.Good
+		}
+		return s.sendFrame(t, &rows, schema.Parameters{Decimated: isDecimated})
+	}
+	send(1, false)
+	checkCost(t, "1 to 16 scans apart", float64(send(16, true))/500, 5)
 }
 
 func TestFullRatePredictorOutlastsDecimation(t *testing.T) {

@@ -39,6 +39,7 @@ type Model struct {
 	deviations [3]entropy.FineIntegerModel
 	// intervalDeviation codes the error of an interval that another lane predicts.
 	intervalDeviation entropy.FineIntegerModel
+	isMultiple        entropy.BitModel
 }
 
 // rateModel holds what depends on the rate at which a lane sends scans.
@@ -114,7 +115,15 @@ func (m *Model) CodeScans(c *entropy.Coder, t *Table, isDecimated bool, interval
 			if !c.IsDecoding {
 				t.Times[scan] = m.selectTime(t, scan, m.scanMs+predictedMs)
 			}
-			differenceMs := predictedMs + c.CodeFineInteger(deviation, t.Times[scan]-m.scanMs-predictedMs)
+			differenceMs := t.Times[scan] - m.scanMs
+			// A decimated lane skips whole scans, so it counts in their interval where it can.
+			unitMs := m.rates[0].clock.intervalMs
+			if isDecimated && unitMs > 1 && c.CodeFlag(&m.isMultiple, differenceMs%unitMs == 0) {
+				predicted := (predictedMs + unitMs/2) / unitMs
+				differenceMs = unitMs * (predicted + c.CodeFineInteger(deviation, differenceMs/unitMs-predicted))
+			} else {
+				differenceMs = predictedMs + c.CodeFineInteger(deviation, differenceMs-predictedMs)
+			}
 			clock.addDifference(differenceMs)
 			m.scanMs += differenceMs
 			m.firstSampleMs, m.lastSampleMs = math.MaxInt64, math.MinInt64
@@ -242,7 +251,7 @@ func (m *Model) VisitState(v *entropy.StateVisitor) {
 	entropy.VisitSigned(v, &m.scanMs, &m.firstSampleMs, &m.lastSampleMs)
 	entropy.VisitUnsigned(v, &m.scanCount, math.MaxUint64)
 	v.VisitBool(&m.wasCut)
-	entropy.VisitSigned(v, &m.isCut, &m.hasDeviations)
+	entropy.VisitSigned(v, &m.isCut, &m.hasDeviations, &m.isMultiple)
 	for index := range 2 {
 		rate := &m.rates[index]
 		rate.clock.visitState(v)
