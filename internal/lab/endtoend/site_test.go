@@ -53,7 +53,8 @@ func startSite(planned *shore, group deploy.DeviceGroup) *site {
 	channelsPath := filepath.Join(t.TempDir(), group.Channels)
 	s.requireSuccess(os.WriteFile(channelsPath, []byte(channelList), 0o600))
 	s.planSite(siteName)
-	s.plan.Sites[0].Devices, s.plan.Sites[0].Gateways[0].Port = []deploy.DeviceGroup{group}, peertest.ReservePortNumber(t)
+	s.plan.Sites[0].Devices = []deploy.DeviceGroup{group}
+	s.plan.Sites[0].Gateways[0].Port = peertest.ReservePortNumber(t)
 	s.create(map[string]string{group.Channels: channelsPath})
 	s.startNode("gateway", gatewayNode, nil)
 	s.client = s.newClient(s.plan.Twins...)
