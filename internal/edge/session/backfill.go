@@ -56,18 +56,22 @@ func (s *Sender) findBackfill(now time.Duration) (*lane, rangeset.Range) {
 
 // getFirstUnsavedLiveIndex returns the spool index of the oldest row in an unsaved live frame or in the buffer.
 // Backfill does not pass it, so shore may take a backfilled sample to follow all earlier ones of its channel.
+// It is 0 until the lane's resumption is saved, from which shore learns what was skipped.
 func (l *lane) getFirstUnsavedLiveIndex() uint64 {
-	if l.live != nil {
-		for index := range l.live.unsaved {
-			if rows := l.live.unsaved[index].rows; rows.Count() > 0 {
-				return rows.Start
-			}
+	first := uint64(math.MaxUint64)
+	if l.buffer.startsWithResumedSamples() {
+		return 0
+	} else if l.buffer.spoolRows.Count() > 0 {
+		first = l.buffer.spoolRows.Start
+	}
+	for index := 0; l.live != nil && index < len(l.live.unsaved); index++ {
+		if frame := &l.live.unsaved[index]; frame.hasResumedSamples {
+			return 0
+		} else if frame.rows.Count() > 0 {
+			first = min(first, frame.rows.Start)
 		}
 	}
-	if l.buffer.spoolRows.Count() > 0 {
-		return l.buffer.spoolRows.Start
-	}
-	return math.MaxUint64
+	return first
 }
 
 // HasBackfill reports whether SendBackfill has work to do.

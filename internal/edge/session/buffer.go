@@ -72,6 +72,11 @@ func (b *rowBuffer) countRowsUntil(end time.Duration) int {
 	return count
 }
 
+// startsWithResumedSamples reports whether the first row holds samples that the lane resumes with.
+func (b *rowBuffer) startsWithResumedSamples() bool {
+	return len(b.infos) > 0 && b.infos[0].endIndex == 0
+}
+
 // limitToOneFrame returns how many of the first rowCount rows can share the parameters of a frame.
 func (b *rowBuffer) limitToOneFrame(rowCount int) int {
 	for count, info := range b.infos[:rowCount] {

@@ -213,6 +213,7 @@ func (s *Sender) sendLiveFrame(now time.Duration, l *lane, step lan.Step, rowCou
 	correctionCount := l.live.encoder.CorrectionCount()
 	frame := s.encodeFrame(l.live, &rows.RowTable, nil, parameters)
 	s.counters.CorrectionCount += l.live.encoder.CorrectionCount() - correctionCount
+	frame.hasResumedSamples = rowCount > 0 && l.buffer.startsWithResumedSamples()
 	l.buffer.removePrefix(&rows)
 
 	l.sent, l.sentAt = parameters, max(l.sentAt, rows.writtenAt)

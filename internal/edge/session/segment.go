@@ -26,6 +26,8 @@ type unsavedFrame struct {
 	rows rangeset.Range
 	// isNominal means that saving the frame saves all of rows at nominal bounds.
 	isNominal bool
+	// hasResumedSamples means that the lane resumed with this frame.
+	hasResumedSamples bool
 	// sentEnd is the lane's sentEnd after a live frame.
 	sentEnd uint64
 }

@@ -173,3 +173,13 @@ func TestRestartIsReportedUnlessTheSpoolWasClosed(t *testing.T) {
 		expect.Equal(t, "restarts", h.shore.Restarts, expected)
 	}
 }
+
+func TestBackfillWaitsForTheSamplesThatALaneResumesWith(t *testing.T) {
+	h := newLiveHarness(t)
+	h.setAllocations(lan.Allocation{WaitsForRequest: true})
+	h.cutLink(1500 * time.Millisecond)
+	first := len(h.shore.Frames)
+	h.run(3 * time.Second)
+	expect.Equal(t, "backfilled rows before the first request", h.countBackfillRows(first), 0)
+	h.expectComplete()
+}

@@ -82,9 +82,14 @@ func (d *deviceState) getOldestLaneTime() (timeMs int64) {
 }
 
 // clearValues makes the lane's values Absent, with their as-of times as lower limits, and its guards pending.
+// The numbers stay for keepTighterValues.
 func (l *lane) clearValues() {
 	for column := range l.values {
-		l.values[column] = Value{AsOfMs: l.values[column].AsOfMs}
+		held := l.values[column]
+		l.values[column] = Value{AsOfMs: held.AsOfMs}
+		if held.Quality <= schema.Good {
+			l.values[column].Value, l.values[column].Bound = held.Value, held.Bound
+		}
 	}
 	// Published views share overrides. The lease bounds stay until a frame announces their end.
 	var leased []schema.Override

@@ -85,3 +85,22 @@ func TestNarrowingWithARestatedSampleTakesEffectAfterTheWideValues(t *testing.T)
 	f.save(device.startSegment(schema.High, false).encodeTimes(lastMs))
 	expect.Equal(t, "effective time", f.getLastBatch().Announcements[0].EffectiveMs, lastMs+1)
 }
+
+func TestP5RestatedSampleKeepsTheBoundThatWasAnnouncedForItsTime(t *testing.T) {
+	f := newFixture(t, Options{})
+	device := f.addDevice("a")
+	f.runLive(device.startSegment(schema.High, false), 1000)
+	expected := f.getValue("a", "speed")
+	f.applyInput(Input{Epoch: secondEpoch, IsRollback: true})
+	f.restoreSnapshot(f.takeSnapshot())
+	device.incarnation++
+	f.register(device)
+	live := device.startSegment(schema.High, false)
+	live.parameters = schema.Parameters{Level: 2, Skip: schema.SkipInterruption}
+	f.save(live.encodeTimes(expected.AsOfMs))
+	actual := f.getValue("a", "speed")
+	expect.Equal(t, "value and bound", [2]float64{actual.Value.Float(), actual.Bound},
+		[2]float64{expected.Value.Float(), expected.Bound})
+	update := f.getLastBatch().Updates.Get(0)
+	expect.Equal(t, "bound in the update", update.GetBound(0, 0), expected.Bound)
+}

@@ -1,6 +1,9 @@
 package twin
 
 import (
+	"math"
+	"slices"
+
 	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/base/rangeset"
 	"twinsync.example/twinsync/internal/schema"
@@ -17,7 +20,8 @@ func (w *worker) applyLiveRows(device *deviceState, source *segment, parameters 
 		Rows: w.arena.allocateRows(rows.Width, len(rows.Times)),
 	}
 	live := &result.update.Rows
-	needsBounds := hasOtherBound(rows, device.info.Schema.Lanes[priority].Channels, &parameters)
+	needsBounds := parameters.Skip != schema.SkipNone && target.keepTighterValues(rows, &parameters) ||
+		hasOtherBound(rows, device.info.Schema.Lanes[priority].Channels, &parameters)
 	if needsBounds {
 		live.Bounds = takeSlice(&w.arena.rows.Bounds, len(rows.Bounds))
 	}
@@ -54,6 +58,27 @@ func (w *worker) applyLiveRows(device *deviceState, source *segment, parameters 
 	result.isRestated = target.needsRestatement(&parameters)
 	result.announcements = target.announceParameters(&result.update, previousNewestMs, w.site.timeMs)
 	target.isChanged = true
+}
+
+// keepTighterValues gives a sample that is supplied again, in a new epoch or era, its earlier value and bound if those
+// are tighter. A widening that was announced for later times does not cover it. It reports whether rows has changed.
+func (l *lane) keepTighterValues(rows *schema.RowTable, parameters *schema.Parameters) (hasChanged bool) {
+	for cell, quality := range rows.Qualities {
+		column := cell % rows.Width
+		held := &l.values[column]
+		isTighter := quality == schema.Good && rows.Times[cell/rows.Width] == held.AsOfMs &&
+			held.Quality <= schema.Good && held.Bound > 0 && held.Bound < rows.Bounds[cell]
+		isStraddled := func(guard float64) bool {
+			return held.Value.Float()-held.Bound <= guard && guard <= held.Value.Float()+held.Bound
+		}
+		// A source that starts over can give the time to another reading, which the intervals then tell apart.
+		if isTighter && math.Abs(held.Value.Float()-rows.Values[cell].Float()) <= held.Bound+rows.Bounds[cell] &&
+			!slices.ContainsFunc(findOverride(parameters.Overrides, column).Guards, isStraddled) {
+			rows.Values[cell], rows.Bounds[cell] = held.Value, held.Bound
+			hasChanged = true
+		}
+	}
+	return hasChanged
 }
 
 // hasOtherBound reports whether a sample of rows has another bound than its channel's at the frame's level.
