@@ -55,7 +55,7 @@ func Parse(text string) (*Condition, error) {
 		return nil, fmt.Errorf("condition has %d bytes; the limit is %d", len(text), maxLength)
 	}
 	parts := expression.FindStringSubmatch(text)
-	if parts == nil {
+	if parts == nil || hasUnknownOperator(text, parts[1], parts[2]) {
 		return nil, fmt.Errorf("condition %q must be a pattern, one of > >= < <= == !=, a number "+
 			`and optionally its unit, as in "fenmark/*/rotor_speed > 13.2 rpm"`, text)
 	}
@@ -82,6 +82,12 @@ func Parse(text string) (*Condition, error) {
 	return &Condition{
 		Pattern: streams, Unit: parts[4], accepted: operators[parts[2]], threshold: threshold, exactThreshold: exact,
 	}, nil
+}
+
+// hasUnknownOperator reports whether operator is only the end of one such as "=>" or "<>", whose start would be taken
+// for a part of the pattern.
+func hasUnknownOperator(text, patternText, operator string) bool {
+	return strings.ContainsAny(patternText[len(patternText)-1:], "<>=!") && strings.Contains(text, patternText+operator)
 }
 
 // AppliesTo reports whether the threshold can be compared with a stream that has unit.

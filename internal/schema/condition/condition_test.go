@@ -54,7 +54,7 @@ func TestParse(t *testing.T) {
 		"x > 13.2 m/s ":           "*/*/x",
 		"x > NaN":                 "finite",
 		"x = 1":                   "one of",
-		"x >> 1":                  "*/*/x >",
+		"x > > 1":                  "*/*/x >",
 		"> 1":                     "one of",
 		"a/b > 1":                 "three segments",
 		strings.Repeat("x", 2000): "the limit",
@@ -76,4 +76,15 @@ func FuzzParse(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestUnknownOperatorIsNoPartOfThePattern(t *testing.T) {
+	for _, text := range []string{"speed => 1", "speed=<1", "speed <> 1", "speed >> 1", "speed === 1", "speed !== 1"} {
+		if parsed, err := Parse(text); err == nil {
+			t.Errorf("%q parses with the pattern %v; expected an error", text, parsed.Pattern)
+		}
+	}
+	if _, err := Parse("speed! > 1"); err != nil {
+		t.Error(err)
+	}
 }
