@@ -1,10 +1,9 @@
 package codec
 
 import (
-	"slices"
-
 	"twinsync.example/twinsync/internal/codec/internal/adaptive"
 	"twinsync.example/twinsync/internal/codec/internal/entropy"
+	"twinsync.example/twinsync/internal/codec/internal/lookahead"
 	"twinsync.example/twinsync/internal/codec/internal/numeric"
 	"twinsync.example/twinsync/internal/codec/internal/trained"
 )
@@ -106,8 +105,9 @@ func (h *chooser) selectPredictor(l *lane, w *workspace) selection {
 		return h.selectAdaptive(l)
 	}
 	s := &l.predictors
-	if h.pause(l, w, candidates) {
-		return s.selection
+	usual := candidates[min(s.rank, len(candidates)-1)]
+	if h.pause(l, w, h.part.Experts[usual]) {
+		return selection{isTrained: s.selection.isTrained, hash: s.selection.hash, expertIndex: usual}
 	}
 	start := h.probe
 	current := h.probeIndex
@@ -164,21 +164,21 @@ func (h *chooser) addSaving(l *lane, savedBits float32) (leaveBits, enterBits fl
 	return -threshold, threshold + hashBits
 }
 
-// pause reports whether w.frame keeps the predictor in use without a comparison, and prepares it for that.
+// pause reports whether w.frame keeps the regime in use without a comparison, and prepares it for that.
 // A lane that sends each scan at once has spare capacity, and comparing all its frames would take ten
-// times as long as coding them.
-func (h *chooser) pause(l *lane, w *workspace, candidates []int) bool {
+// times as long as coding them. A device with little look-ahead is short of CPU time, and must not need
+// more of it when its frames grow because it is behind.
+func (h *chooser) pause(l *lane, w *workspace, usual *trained.Expert) bool {
 	s, f := &l.predictors, &w.frame
 	p := &l.parameters.current
 	timeMs := w.table.Times[len(w.table.Times)-1]
 	isFrequent := f.ScanCount < minComparedScanCount && uint64(timeMs-h.previousMs) < minComparedIntervalMs
-	isValid := !s.selection.isTrained ||
-		s.selection.hash == h.model.hash && slices.Contains(candidates, s.selection.expertIndex) &&
-			!s.state.ExceedsTraining(h.part.Experts[s.selection.expertIndex])
+	savesTime := isFrequent || h.pathCount < lookahead.MinPathCount
+	isValid := !s.selection.isTrained || s.selection.hash == h.model.hash && !s.state.ExceedsTraining(usual)
 	// The identity spreads the comparisons of a site's lanes.
-	isDue := (l.scans.GetScanCount()+l.identity)%comparisonPeriod < comparedScanCount
+	isDue := int((l.scans.GetScanCount()+l.identity)%comparisonPeriod) < max(comparedScanCount, f.ScanCount)
 	wasPaused := h.isPaused
-	h.previousMs, h.isSampling = timeMs, isFrequent && isValid && p.Level == 0 && !p.Decimated
+	h.previousMs, h.isSampling = timeMs, savesTime && isValid && p.Level == 0 && !p.Decimated
 	h.isPaused = h.isSampling && !isDue
 	switch {
 	case h.isPaused && s.selection.isTrained:

@@ -316,3 +316,16 @@ func TestLaneTakesTheJitterOfItsScansFromHigh(t *testing.T) {
 	// The last 5 of a frame's 48 scans have no reference.
 	checkCost(t, "4 bits of jitter", measure(15), measure(0)+1)
 }
+
+func TestDeviceWithLittleLookAheadLeavesAModelThatStopsFitting(t *testing.T) {
+	s := newSite(loadGoldenModel(t), 14)
+	normal := s.lanes[schema.Normal]
+	normal.encoder.SetPathCount(2)
+	for _, isForeign := range []bool{false, true} {
+		s.isForeign = isForeign
+		s.measure(t, 12, schema.Parameters{})
+		if _, isUsed := normal.decoder.GetModelHash(); isUsed == isForeign {
+			t.Errorf("the model is in use: %v; the signal is foreign: %v", isUsed, isForeign)
+		}
+	}
+}

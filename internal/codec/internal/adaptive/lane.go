@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"twinsync.example/twinsync/internal/codec/internal/entropy"
+	"twinsync.example/twinsync/internal/codec/internal/lookahead"
 	"twinsync.example/twinsync/internal/codec/internal/numeric"
 	"twinsync.example/twinsync/internal/codec/internal/residual"
 )
@@ -14,7 +15,7 @@ import (
 // is closer to its recent mean than to its value of seconds ago.
 const decimatedWeight = -0.3
 
-// minNeighbourScanCount is the frame length from which new filters get their neighbours as inputs. A lane
+// minNeighbourScanCount is the frame length from which new filters can get their neighbours as inputs. A lane
 // with shorter frames has spare capacity, and its decoder's time matters more.
 const minNeighbourScanCount = 4
 
@@ -26,14 +27,16 @@ type Lane struct {
 	decimated   *Predictor
 	isDecimated bool
 	// isSkipped says for each channel whether the last scan has no number of it.
-	isSkipped  []bool
-	hasOverlap entropy.BitModel
+	isSkipped []bool
+	// savesTime is the probability that a frame has neither overlap nor neighbours as inputs.
+	savesTime entropy.BitModel
 }
 
 // Allocate prepares a zero Lane for StartSegment.
 func (l *Lane) Allocate(quantizers []residual.Quantizer) {
 	l.fullRate.Allocate(quantizers)
 	l.isSkipped = make([]bool, len(quantizers))
+	entropy.InitializeRare(&l.savesTime)
 }
 
 // GetFullRate returns the predictor with which a segment starts.
@@ -95,19 +98,20 @@ func (p *Predictor) getSpread(index int) (spread float32) {
 	return spread
 }
 
-// codeOverlap returns whether the cells of samples overlap, which pays only in long, widened frames.
-func (l *Lane) codeOverlap(c *entropy.Coder, samples *residual.Samples, pathCount int) bool {
+// allowsOverlap reports whether samples are long and widened enough for overlap to pay.
+func allowsOverlap(samples *residual.Samples) bool {
 	isWidened := func(quantizer residual.Quantizer) bool { return quantizer.StepInUnits > 1 }
 	return samples.ScanCount >= minOverlapScanCount && len(samples.Quantizers) <= maxOverlapChannelCount &&
-		slices.ContainsFunc(samples.Quantizers, isWidened) &&
-		c.CodeFlag(&l.hasOverlap, pathCount >= minOverlapPathCount)
+		slices.ContainsFunc(samples.Quantizers, isWidened)
 }
 
 // Code codes samples, and returns the number that needed a correction. An encoder looks ahead on pathCount paths.
 func (l *Lane) Code(c *entropy.Coder, samples *residual.Samples, pathCount int) (correctionCount int) {
 	p, width := l.GetActive(), len(l.isSkipped)
 	p.SetQuantizers(samples.Quantizers)
-	group := Group{hasOverlap: l.codeOverlap(c, samples, pathCount)}
+	savesTime := samples.ScanCount < minNeighbourScanCount ||
+		c.CodeFlag(&l.savesTime, pathCount < lookahead.MinPathCount)
+	group := Group{hasOverlap: !savesTime && allowsOverlap(samples)}
 	var ahead *planner
 	if group.hasOverlap && !c.IsDecoding {
 		ahead = planners.Get().(*planner)
@@ -120,7 +124,7 @@ func (l *Lane) Code(c *entropy.Coder, samples *residual.Samples, pathCount int) 
 					p.removeSkippedSample(index)
 				}
 			}
-			p.StartRow(c, samples.ScanCount >= minNeighbourScanCount)
+			p.StartRow(c, !savesTime)
 		}
 		if ahead != nil {
 			if scan%plannedScanCount == 0 {
@@ -148,7 +152,7 @@ func (l *Lane) Code(c *entropy.Coder, samples *residual.Samples, pathCount int) 
 func (l *Lane) CopyFrom(other *Lane) {
 	l.fullRate.copyFrom(&other.fullRate)
 	l.isDecimated, l.isSkipped = other.isDecimated, append(l.isSkipped[:0], other.isSkipped...)
-	l.decimated, l.hasOverlap = nil, other.hasOverlap
+	l.decimated, l.savesTime = nil, other.savesTime
 	if other.decimated != nil {
 		l.decimated = new(Predictor)
 		l.decimated.copyFrom(other.decimated)
@@ -196,7 +200,7 @@ func (l *Lane) Join() {
 func (l *Lane) VisitState(v *entropy.StateVisitor) {
 	hasDecimated := l.decimated != nil
 	v.VisitBool(&hasDecimated)
-	entropy.VisitSigned(v, &l.hasOverlap)
+	entropy.VisitSigned(v, &l.savesTime)
 	l.fullRate.visitStateAndBounds(v)
 	if hasDecimated {
 		if v.Reader != nil {

@@ -18,8 +18,8 @@ const (
 	plannedScanCount, extraScanCount = 3, 2
 	// A forecast error that changes by jumpSteps in one scan is a jump, which no earlier correction can prevent.
 	jumpSteps = 4
-	// minOverlapScanCount and minOverlapPathCount are the frame length and the look-ahead from which overlap pays.
-	minOverlapScanCount, minOverlapPathCount = 12, 4
+	// minOverlapScanCount is the frame length from which overlap pays.
+	minOverlapScanCount = 12
 	// maxOverlapChannelCount limits a plan's time and memory, which grow with the square of the channels.
 	maxOverlapChannelCount = 128
 )

@@ -119,7 +119,7 @@ type Group struct {
 	end int
 	// updateMask selects the samples from which their filters must learn.
 	updateMask uint16
-	// hasOverlap is the frame's flag. In an encoder, plan then holds a proposed residual for each channel.
+	// hasOverlap holds for a whole frame. In an encoder, plan then holds a proposed residual for each channel.
 	hasOverlap bool
 	plan       []int32
 }

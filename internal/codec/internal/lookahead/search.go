@@ -10,6 +10,9 @@ import (
 )
 
 const (
+	// MinPathCount is the least look-ahead with which overlap pays. An encoder with less is short of CPU
+	// time, and omits other expensive steps too.
+	MinPathCount = 4
 	// MaxPathCount limits the paths of a Search.
 	MaxPathCount = 64
 	// maxSteps is the error from which a sample gets no plan, because no filter learns from it.
