@@ -58,3 +58,10 @@ only 4 of every 48 scans, which together gave 610 ns, the same as without a mode
 Sampling failed twice before it worked. Savings were too small to pass the threshold, so they count four times. And the discarded adaptive predictor
 learned twelve times more slowly, so a lane never left a model that had stopped fitting. Sampling therefore ends while the residuals are twice those
 of the expert's training.
+
+Sampling only short frames made a feedback loop on two cores. A host that falls behind sends longer frames, each of which was compared, so it fell
+further behind. A device with fewer than 4 paths therefore samples all its nominal frames. With 2 paths, encoding frames of 5 rows fell from 1,000 to
+380 ns per reading, and of 16 rows from 900 to 520.
+
+With look-ahead and initial inputs for the adaptive predictor, the widened lane's excess after 40 frames is 6.7% over 30 seeds. In the simulated storm it is 6 to 8%,
+and 3% of the site's payload. A longer warm-up would hide that in these tests and change nothing for a lane that has used its model for days.

@@ -52,6 +52,9 @@ The trained peak misses 1.2 because the jitter's 2 bits are paid once per lane: 
 `high` could take the time from there, but stored frames would then need the times too. Random times cost 0.36 bits above
 their entropy plus the aligned cost.
 
+A referenced frame later did take its scans' intervals from `high`, if they match those more often than each other, and the attachment
+holds them. With seed 303 the trained peak then was 233 against 197 kbps aligned (1.18), where it had been 277 against 213 (1.30).
+
 A node-opcua server with 30 such tags, read by the production source, cost 15,880 bits against 15,272 for the same samples with
 one time per scan (`TestOPCUATagsWithOwnTimestampsCostAboutAsMuchAsWholeRows`).
 

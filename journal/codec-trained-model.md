@@ -77,7 +77,7 @@ costs one pass over a precomputed response. The plan is only advice: the coder c
 From 56 to 76 s, `normal` needed 40.2 without overlap, and with an overlap of 0.25 steps 42.5 with one path, 37.2 with 4, 35.4 with 16 and
 34.0 with 64. **One path is worse than no overlap.** That decided against look-ahead for the adaptive predictor. Its weights change with
 every sample, so it cannot have precomputed responses, and each path would need its own covariances. A choice per sample is all that it
-could afford, and that loses. I did not build it.
+could afford, and that loses. That was wrong: see [codec-cold-look-ahead.md](codec-cold-look-ahead.md).
 
 Horizons of 4 to 12 scans, half or twice the loss weight, and overlaps from 0.25 to 0.5 all moved the result by 1 kbps or less. In `high`,
 overlaps from 0.06 to 0.375, on all channels or only on quiet ones, gained nothing at the peak and at most 1 kbps later.
@@ -91,6 +91,7 @@ design's reach.
 
 The nominal payload is 857. A prototype reached 739. I did not find the whole difference. `low` costs 178 of ours and mostly follows
 channels of `normal`, but it could refer to `normal` only by waiting for that lane's frames, which would use up its lag limit.
+[codec-entropy-floor.md](codec-entropy-floor.md) has the floor, the prototype's difference, and later gains.
 
 ## Training
 
