@@ -289,6 +289,11 @@ func (s *Site) runParallel(taskCount, workerCount int, task func(w *worker, inde
 		for index := int(nextIndex.Add(1)) - 1; index < taskCount; index = int(nextIndex.Add(1)) - 1 {
 			task(w, index)
 			tasks.Done()
+			// Go preempts only after 10 ms, and the sites of a node decode at the same time, on all processors.
+			// Timers, reads and Raft's messages would wait for that; see journal/fleet-stalls.md.
+			if len(s.workers) > 1 {
+				runtime.Gosched()
+			}
 		}
 	}
 	for _, w := range s.workers[1:max(min(workerCount, taskCount, len(s.workers)), 1)] {
