@@ -106,6 +106,7 @@ func (t *expertTrainer) train(ctx context.Context) error {
 	scanCount := min(sampleBudget*t.lane.effort/float64(max(m.Width, 24)), float64(available*maxPassCount))
 	roundCount := int(max(8, scanCount/8192))
 	batchScanCount := int(scanCount) / (roundCount * 4)
+	t.network.reserveRecords(4 * (batchScanCount + maxEpisodeScanCount))
 	for round := range roundCount {
 		progress := float64(round) / float64(roundCount-1)
 		for batch := range 4 {
