@@ -126,3 +126,9 @@ func (p *page) typeText(selector, text string) {
 	p.t.Helper()
 	p.runActions(chromedp.SendKeys(chromedp.CSS(selector), text))
 }
+
+// waitForElement is for a plot, which exists only once its history has arrived.
+func (p *page) waitForElement(selector string) {
+	p.t.Helper()
+	p.runActions(chromedp.WaitReady(chromedp.CSS(selector)))
+}

@@ -75,6 +75,7 @@ CanvasRenderingContext2D.prototype.fillText = function (text, x, ...rest) {
 // pointAtChart moves the mouse near the end of the value plot, where it has samples.
 func (p *page) pointAtChart() {
 	p.t.Helper()
+	p.waitForElement("#value-plot .u-over")
 	evaluate[bool](p, `((area) => {
 		const {right, top} = area.getBoundingClientRect();
 		area.dispatchEvent(new MouseEvent("mouseenter"));

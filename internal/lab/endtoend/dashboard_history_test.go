@@ -82,6 +82,7 @@ func (h *longHistory) getURL(end time.Time, length time.Duration) string {
 // sendMouseEvent sends an event to the first plot in container, offset pixels after a share of its width.
 func (p *page) sendMouseEvent(kind, container string, share float64, offset int) {
 	p.t.Helper()
+	p.waitForElement(container + " .u-over")
 	evaluate[bool](p, fmt.Sprintf(`((area) => {
 		const {left, top, width} = area.getBoundingClientRect();
 		area.dispatchEvent(new MouseEvent("mouseenter"));
@@ -100,6 +101,7 @@ func (p *page) expectReadout(share float64, pattern string) {
 // expectContinuousLine waits until every pixel column of most of the value plot has a part of the line.
 func (p *page) expectContinuousLine() {
 	p.t.Helper()
+	p.waitForElement("#value-plot canvas")
 	waitUntil(p.t, func() error {
 		if count := evaluate[int](p, `((canvas) => [...Array(Math.floor(canvas.width * 0.7)).keys()].filter((x) => {
 			const {data} = canvas.getContext("2d").getImageData(canvas.width * 0.2 + x, 0, 1, canvas.height);
