@@ -1,7 +1,7 @@
 # The runs behind the sizing tables
 
 [docs/sizing.md](../docs/sizing.md) gives the conclusions. [fleet.md](fleet.md) and [isolation.md](isolation.md) have
-the design decisions. All data is simulated, and a site is 600 turbines of 80 channels at 10 Hz unless a run says otherwise.
+the design decisions, and [fleet-stalls.md](fleet-stalls.md) the runs and the profile with the second codec. All data is simulated, and a site is 600 turbines of 80 channels at 10 Hz unless a run says otherwise.
 
 ## Measured fleets
 
@@ -87,6 +87,22 @@ They are from 56d11d0.
 | --- | --- | --- | --- | --- | --- |
 | 3,000 turbines, `storm` | 3.1 Mbps | 100% | 1,121 ms | 100% | 71%; every widening announced |
 | 6,000 turbines, `normal` | 3.0 Mbps | 100% | 1,126 ms | 100% | 100% |
+
+### The largest fleet with the second codec
+
+    twinsync simulate --workload storm --kills 1 --skip-history --devices N --seed 21 --training-seed 121
+
+| Turbines, trained, on 4 Mbps | `high` fresh and nominal | `normal` and `low` fresh | Criterion met |
+| --- | --- | --- | --- |
+| 10,000, before shared checksums | 99.99999% | 99.56%, 99.53% | Minimum |
+| 10,500 | 99.999% | 99.48%, 99.46% | Minimum |
+
+Each is one run, with no violation. A run took 55 CPU minutes and about 40 GB, of which spools are over 5, the replicas' disks in memory 7, and the
+encoders' recordings 3. On 8 threads of a busy machine that was 16 to 19 minutes. No limit of the product was in the way, but two faults of the simulation were:
+
+- Devices encode when a request arrives, and messages were read in device order on one goroutine, so a storm used 1.3 of 8 threads. A device's whole step
+  now runs in parallel, and defers what it does to other processes (15e506e). The mean is about 3 threads, since each step of 2 ms waits for its slowest frame.
+- Pebble's file in memory copies all of its data at each sync, and a snapshot file was synced after every MiB. One snapshot took over 8 s (0ea6ff2).
 
 ## Where a node's CPU goes
 

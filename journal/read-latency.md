@@ -112,3 +112,33 @@ in that time was not measured.
 
 With 8 cores per twin, queries do not raise the lag. The limit of half of the cores is per process, so three
 twins on one 8-core machine take 7 cores, also from the devices and gateways, and add 50 ms.
+
+## Point reads with the second codec
+
+Under `bench --workload storm` on 8 cores, p99 had risen from 11-13 to 12-17 ms. The cause is the decoder. In profiles of 36 million readings it
+took 228 ns for each instead of da0133f's 119, since its assembly loop is gone ([codec-cpu.md](codec-cpu.md)) and it codes scans. Frames that share a checksum
+add to the wait: they are decoded one block at a time, so the goroutine that applies entries worked 2.3 times as long as before. A read waits for every
+committed entry, and the barrier's p99 went from 3.0 to 8.6 ms. The collector, maintenance and subscriptions were not the cause.
+
+    twinsync bench --workload normal --duration 22s --subscribers 1 --point-reads-per-s 1000 --seed 21
+
+That ran on 32 cores with nothing else, three times each, alternating. The first table's host was contended, and its runs took 28 s.
+
+| Contended host | Median, ms | p99, ms |
+| --- | --- | --- |
+| da0133f | 1.0-1.2 | 5.2-7.0 |
+| With shared checksums | 0.9-1.0 | 7.5-9.2 |
+| The same with a worker per 8 frames of a block | 1.3-1.6 | 10.4-13.4 |
+
+| Quiet host | Median, ms | p99, ms |
+| --- | --- | --- |
+| 35d1448, before shared checksums | 1.1-1.2 | 4.7-6.4 |
+| With shared checksums | 1.0 | 5.7-6.5 |
+| The same, but the barrier does not wait for apply, which breaks P4 | 1.0-1.1 | 4.2-4.6 |
+| The same with the right barrier and 60 turbines | 0.9 | 2.0-2.3 |
+
+So 5 ms is met by a node with little to decode, and missed by about 1 ms with a whole site. I expected more workers to help. But a new goroutine starts after
+0.4 ms at the median and 3.8 ms at p99 although processors are idle, and the further wake-ups took a fifth more CPU.
+
+A barrier that waits only for entries with the stream's lane would gain at most the 1.5 ms of the third row. It would have to demultiplex entries before they
+are applied, which depends on verifying their blocks, so it is not built.

@@ -49,8 +49,8 @@ Sharing saves about 45% where patterns are equal, and nothing where they differ,
 
 I expected coalescing to matter most, and it is within the noise. The log already has only about 50
 entries a second, so 20 ms rarely joins two, and 38% of the cost for partial subscribers is scanning
-batches, which coalescing does not reduce. 50 ms would add lag for no measurable gain. The 20 ms stay
-as a cap on messages in case entries become more frequent. Condition events are not coalesced.
+batches, which coalescing does not reduce. 50 ms would add lag for no measurable gain. The 20 ms stayed
+as a cap on messages, until their timer proved to stall subscribers on a busy node ([fleet-stalls.md](fleet-stalls.md)).
 
 ## Ageing on the client
 
