@@ -247,7 +247,7 @@ The link gained four named constants and lost one, and the allocator gained two.
 
 ### Fades that lasted
 
-The worst draws showed faults that no benchmark had. Each row is that change alone.
+The worst draws showed faults that no benchmark had. Each row is that change alone, unless it says otherwise.
 
 | Fault | Fix | Gain |
 | --- | --- | --- |
@@ -255,6 +255,7 @@ The worst draws showed faults that no benchmark had. Each row is that change alo
 | A refinement counted bytes whose loss another path had not reported: 133 kbps on 128. | It counts received bytes. | `overload` late on 1 of 32 seeds, against 10. |
 | Verifying ended after 10 s without a verdict. The overflow resumed and was learned as random loss, up to 84%. | It decides with the packets that it has. | 185 of 320 draws fresh, against 178. |
 | A burst in a probe looked like an overflow, and two in a row failed it. | Loss is random while the probe's queue is under half of what the fade showed the link to hold. | Nominal bounds return within 9 s on 16 seeds, against 14 s. Staleness is unchanged. |
+| The estimate never fell below 32 kbps, so a small site overflowed a slower link for good. | The floor is 14 kbps. | 8 turbines, a minute on 20 kbps: `high` fresh for 100% of the run, against 88 to 95%. On 15 kbps, 95 to 98% against 44%. |
 | Repairs went to a dead primary for another 120 ms, and lost a round. | They take another replica once an acknowledgement is overdue. | A twin killed at 150 kbps: 0.08% stale, against 0.14%. |
 
 Calling every persistent loss above half a collapse, whatever loss was learned, broke the detection of a real black hole, and

@@ -147,6 +147,19 @@ func TestP2StandbyProbesLeaveNoQueueOnASlowLink(t *testing.T) {
 	s.expectLag(schema.High, 1, 2*time.Second)
 }
 
+func TestP2SmallSiteFollowsAFadeTo20Kbps(t *testing.T) {
+	t.Parallel()
+	s := newTestSite(t, makeConditions(4000), 1, 8, 0)
+	s.setLink(func(conditions *linkemu.Conditions) { conditions.RateKbps = 20 })
+	s.run(15 * time.Second)
+	s.resetMeasurements()
+	s.run(time.Minute)
+	if kbps := convertToKbps(s.cores[0].sender.GetCapacity()); kbps > 20 {
+		t.Errorf("the capacity is %d kbps, expected at most 20", kbps)
+	}
+	s.expectLag(schema.High, 0.99, 2*time.Second)
+}
+
 // A share in proportion to one device would not even carry its gateway's keepalives.
 func TestP2DeviceAloneOnAGatewayStaysFreshOnASlowLink(t *testing.T) {
 	t.Parallel()

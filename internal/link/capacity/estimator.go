@@ -56,8 +56,8 @@ const (
 	minMargin, maxMargin = 0.015, 0.1
 	// rateDrift is the assumed standard deviation of the link's rate from one probe to the next.
 	rateDrift = 0.01
-	// minRate, in bytes per second, keeps acknowledgements coming: it is seven packets of link.BaseMTU.
-	minRate = 4000
+	// minRate, in bytes per second, keeps acknowledgements coming: it is 14 kbps.
+	minRate = 3 * link.BaseMTU
 	// probePause follows a saturation, so that the backlog that it caused has a repair's time to clear.
 	probePause = 1500 * time.Millisecond
 )
