@@ -92,6 +92,10 @@ third was paused. Then one was killed and one restarted, and the paused node too
 | Any jump of a node's time begins an era | Not built. A follower that returns from a long partition would cost a keyframe on every lane. |
 | The node that steps begins an era, and a node enters an era only by a recent round trip (chosen) | It is the rule for a start, applied to steps. It also covers a node that steps, tells a gateway and dies before any peer hears of it. |
 
+An audit on separate machines then found the reverse. The permission to step, and its shorter delay, belonged to the node
+that had begun the era. After that node restarted, cluster time stayed 4 s behind three right clocks, and every source
+timestamp was refused as a future one. Both values travel with the era.
+
 ## One interval
 
 The node, the gateway and the device each bounded a remote clock in their own way, with three drift bounds. They share

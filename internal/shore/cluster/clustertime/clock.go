@@ -51,6 +51,8 @@ type Stamp struct {
 	// Time is cluster time since the Unix epoch. Era is 0 if the sender is not synchronized.
 	Time time.Duration
 	Era  clock.Era
+	// StepDelay and StepPeriodLeft are the era's conditions for a step, so that they outlive the node that began it.
+	StepDelay, StepPeriodLeft time.Duration
 }
 
 // peerClock holds a peer's latest reading.
@@ -93,8 +95,7 @@ type startState struct {
 type stepState struct {
 	leadMs   int64
 	duration time.Duration
-	// delay is the duration that a step needs. deadline ends stepPeriod; it is 0 on a node that
-	// adopted a peer's time.
+	// delay is the duration that a step needs. deadline ends stepPeriod.
 	delay, deadline time.Duration
 }
 
@@ -147,6 +148,7 @@ func (c *Clock) GetReading(now time.Duration, name string) Stamp {
 	}
 	if c.IsSynchronized() {
 		reading.Time = now + c.offset
+		reading.StepDelay, reading.StepPeriodLeft = c.step.delay, max(0, c.step.deadline-now)
 	}
 	return reading
 }
@@ -162,9 +164,13 @@ func (c *Clock) Observe(now time.Duration, name string, reading Stamp) {
 	}
 	// A node enters an era only by a recent reading: the peer may stop before a faster message corrects it.
 	isRecent := reading.Echo > 0 && now-reading.Echo <= clock.Tolerance
-	if reading.Era != 0 && (reading.Era <= c.era || isRecent) {
-		c.synchronize(now, reading.Time, reading.Era)
+	if reading.Era == 0 || reading.Era > c.era && !isRecent {
+		return
 	}
+	if reading.Era > c.era {
+		c.step = stepState{delay: reading.StepDelay, deadline: now + reading.StepPeriodLeft}
+	}
+	c.synchronize(now, reading.Time, reading.Era)
 }
 
 // RemovePeer discards the readings of a peer that has restarted.

@@ -201,3 +201,14 @@ func TestNodeThatMissesAStepStaysInTheEraBeforeIt(t *testing.T) {
 		t.Errorf("the era after a recent message is %d, expected %d", paused.GetEra(), c.clocks[1].GetEra())
 	}
 }
+
+func TestStepAfterARepairSurvivesARollingRestart(t *testing.T) {
+	c := startCluster()
+	c.cutPower(6*time.Second, [3]time.Duration{-time.Minute, -time.Minute, -time.Minute})
+	for index := range c.clocks {
+		c.restart(index)
+	}
+	c.extraErrors = [3]time.Duration{}
+	c.run(4 * time.Second)
+	c.expectError(t, "the repair", 0)
+}

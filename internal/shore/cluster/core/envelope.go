@@ -53,7 +53,8 @@ func (h header) appendTo(dst []byte) []byte {
 	dst = binary.AppendUvarint(dst, h.generation)
 	dst = binary.AppendVarint(binary.AppendVarint(dst, int64(h.reading.Monotonic)), int64(h.reading.Echo))
 	dst = binary.AppendVarint(binary.AppendVarint(dst, h.reading.WallMs), int64(h.reading.Time))
-	return binary.LittleEndian.AppendUint32(dst, uint32(h.reading.Era))
+	dst = binary.LittleEndian.AppendUint32(dst, uint32(h.reading.Era))
+	return binary.AppendVarint(binary.AppendVarint(dst, int64(h.reading.StepDelay)), int64(h.reading.StepPeriodLeft))
 }
 
 func (i item) appendTo(dst []byte) []byte {
@@ -73,6 +74,7 @@ func parseEnvelope(data []byte) (header, []item, error) {
 		reading: clustertime.Stamp{
 			Monotonic: time.Duration(reader.ReadVarint()), Echo: time.Duration(reader.ReadVarint()),
 			WallMs: reader.ReadVarint(), Time: time.Duration(reader.ReadVarint()), Era: clock.Era(reader.ReadUint32()),
+			StepDelay: time.Duration(reader.ReadVarint()), StepPeriodLeft: time.Duration(reader.ReadVarint()),
 		},
 	}
 	var items []item
