@@ -2,9 +2,9 @@ package alarm
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
+	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/schema"
 )
 
@@ -15,8 +15,8 @@ const maxFormerSourceCount = 4
 type source struct {
 	installationID uint64
 	priority       schema.Priority
-	// isAhead selects the samples that the device has accepted, but that are ahead of cluster time, as after a
-	// restore with slow clocks. They must not move the live detector past the samples that are still to come.
+	// isAhead selects a timestamp scope whose samples are ahead of the live ones, because cluster time has stepped
+	// back. They must not move the live detector past the samples that are still to come.
 	isAhead bool
 }
 
@@ -39,13 +39,44 @@ func (p *point) retireSource(old source, nowMs int64) {
 	p.replay = nil
 }
 
-// startAheadSource gives from, which isAhead, a replay that continues the present one, unless it has one.
-func (p *point) startAheadSource(from source) {
-	if slices.ContainsFunc(p.formerSources, func(former formerSource) bool { return former.source == from }) {
-		return
-	}
+// findAheadSource returns the index of the replay for the samples of scope, or -1.
+func (p *point) findAheadSource(scope uint32) int {
+	return slices.IndexFunc(p.formerSources, func(former formerSource) bool {
+		return former.isAhead && former.detector.scope == scope
+	})
+}
+
+// startAheadSource leaves the remaining samples of scope to a replay that continues the present one.
+func (p *point) startAheadSource(scope uint32) {
 	start := cmp.Or(p.replay, p.newReplay())
-	p.addFormerSource(formerSource{from, math.MaxInt64, replay{detector: start.detector, cursorMs: start.cursorMs}})
+	ahead := formerSource{source: source{isAhead: true}}
+	ahead.detector, ahead.cursorMs = start.detector, start.cursorMs
+	ahead.detector.isTiming = ahead.detector.isTiming && ahead.detector.scope == scope
+	ahead.detector.scope = scope
+	p.addFormerSource(ahead)
+}
+
+// addAheadReading reports whether next, from the present source, is ahead of the live samples, and evaluates it if so.
+func (p *point) addAheadReading(r *recorder, next *reading, nowMs int64) bool {
+	if next.scope == p.live.scope {
+		return false
+	}
+	if clock.IsFuture(next.timeMs, nowMs) && p.findAheadSource(next.scope) < 0 {
+		p.startAheadSource(next.scope)
+	}
+	index := p.findAheadSource(next.scope)
+	if index >= 0 {
+		p.formerSources[index].addBackfill(r, p, next)
+	}
+	return index >= 0
+}
+
+// rewind lets the live detector take next if backfill of another scope has moved it ahead of cluster time.
+func (p *point) rewind(next *reading, nowMs int64) {
+	if next.scope != p.live.scope && clock.IsFuture(p.lastMs, nowMs) {
+		p.startAheadSource(p.live.scope)
+		p.lastMs, p.live.isTiming = next.timeMs-1, false
+	}
 }
 
 func (p *point) addFormerSource(former formerSource) {

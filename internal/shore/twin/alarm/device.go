@@ -116,12 +116,8 @@ func (d *Device) AddHistoricFrame(frame Frame) {
 			}
 			next := p.classify(&sample)
 			next.followsLoss, followsLoss = followsLoss, false
-			origin := from
-			origin.isAhead = clock.IsFuture(next.timeMs, frame.TimeMs)
-			if origin.isAhead && isPresentSource {
-				p.startAheadSource(origin)
-			}
-			if !p.addFormerReading(&d.recorder, origin, &next) && isPresentSource {
+			if !p.addFormerReading(&d.recorder, from, &next) && isPresentSource &&
+				!p.addAheadReading(&d.recorder, &next, frame.TimeMs) {
 				p.addBackfillReading(&d.recorder, &next)
 			}
 		}

@@ -109,6 +109,7 @@ func (p *point) addLiveSample(r *recorder, sample *Sample, context *liveContext)
 		p.lastMs = min(p.lastMs, sample.TimeMs-1)
 	}
 	next := p.classify(sample)
+	p.rewind(&next, context.nowMs)
 	if next.timeMs > p.lastMs {
 		p.addLiveReading(r, &next, context, isStale)
 	}
