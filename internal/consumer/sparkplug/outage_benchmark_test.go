@@ -111,7 +111,8 @@ func BenchmarkOutage(b *testing.B) {
 	stopPublisher := demo.startPublisher(b, m)
 	for isQuiet := false; !isQuiet; time.Sleep(time.Second) {
 		if time.Since(demo.start) > backfillTimeout {
-			b.Fatalf("backfill has not ended after %v", backfillTimeout)
+			b.Errorf("backfill has not ended after %v", backfillTimeout)
+			break
 		}
 		h.withLock(func() {
 			isQuiet = time.Since(h.lastHistoricalAt) > quietDuration && time.Since(demo.start) > checkedDuration

@@ -27,6 +27,7 @@ import (
 var (
 	siteDeviceCount = flag.Int("devices", workload.DefaultDeviceCount, "devices in BenchmarkSite")
 	siteWorkload    = flag.String("workload", "normal", "built-in workload of BenchmarkSite")
+	siteBinary      = flag.String("binary", "", "twinsync for the benchmarks, on a machine that cannot build it")
 	siteDuration    = flag.Duration("duration", 30*time.Second, "length of each measurement of BenchmarkSite")
 )
 
@@ -91,10 +92,13 @@ type siteDemo struct {
 }
 
 func startDemo(b *testing.B, workloadName string) *siteDemo {
-	demo := &siteDemo{binary: filepath.Join(b.TempDir(), "twinsync"), directory: filepath.Join(b.TempDir(), "demo")}
-	build := exec.Command("go", "build", "-o", demo.binary, "../../../cmd/twinsync")
-	if output, err := build.CombinedOutput(); err != nil {
-		b.Fatalf("go build: %v: %s", err, output)
+	demo := &siteDemo{binary: *siteBinary, directory: filepath.Join(b.TempDir(), "demo")}
+	if demo.binary == "" {
+		demo.binary = filepath.Join(b.TempDir(), "twinsync")
+		build := exec.Command("go", "build", "-o", demo.binary, "../../../cmd/twinsync")
+		if output, err := build.CombinedOutput(); err != nil {
+			b.Fatalf("go build: %v: %s", err, output)
+		}
 	}
 	startProgram(b, demo.binary, "demo", "--data-dir", demo.directory, "--workload", workloadName, "--devices",
 		fmt.Sprint(*siteDeviceCount))
