@@ -61,7 +61,8 @@ of the expert's training.
 
 Sampling only short frames made a feedback loop on two cores. A host that falls behind sends longer frames, each of which was compared, so it fell
 further behind. A device with fewer than 4 paths therefore samples all its nominal frames. With 2 paths, encoding frames of 5 rows fell from 1,000 to
-380 ns per reading, and of 16 rows from 900 to 520.
+380 ns per reading, and of 16 rows from 900 to 520. In three pairs of trained storms, side by side on two slow cores each and with the
+checker, `high` was fresh for 67, 94 and 99.4% of the time instead of 10, 31 and 85%. The earlier build also lacked other changes.
 
 With look-ahead and initial inputs for the adaptive predictor, the widened lane's excess after 40 frames is 6.7% over 30 seeds. In the simulated storm it is 6 to 8%,
 and 3% of the site's payload. A longer warm-up would hide that in these tests and change nothing for a lane that has used its model for days.
