@@ -123,11 +123,17 @@ func TestFullPacketsDoNotShortenTheHighInterval(t *testing.T) {
 	for _, lossPercent := range []float64{0, 1} {
 		s := newTestSite(t, linkemu.Conditions{RateKbps: 383, DelayMs: 300, LossPercent: lossPercent}, 1, 600)
 		s.sampleBits = 6
-		for range 45 {
+		for elapsedS := range 45 {
 			s.run(time.Second)
-			interval := s.cores[0].allocation.Schedules[schema.High].Interval
-			if interval < 8*testRowPeriod {
-				t.Fatalf("%v%% loss: at %v the interval is %v, expected at least 8 rows", lossPercent, s.now, interval)
+			schedule := s.cores[0].allocation.Schedules[schema.High]
+			if schedule.Interval < 8*testRowPeriod {
+				t.Fatalf("%v%% loss: at %v the interval is %v, expected at least 8 rows", lossPercent, s.now,
+					schedule.Interval)
+			}
+			// A packet's sending time in the base round trip would lower MaxInterval to 850 ms, which is still 8 rows.
+			if elapsedS >= 5 && schedule.MaxInterval < 870*time.Millisecond {
+				t.Fatalf("%v%% loss: at %v MaxInterval is %v, expected at least 870 ms", lossPercent, s.now,
+					schedule.MaxInterval)
 			}
 		}
 	}
