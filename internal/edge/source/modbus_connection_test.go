@@ -1,0 +1,51 @@
+package source
+
+import (
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/simonvetter/modbus"
+
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+// serveRegisters answers a read of one register with its address, but sends only half a response for address 0.
+func serveRegisters(connection net.Conn) {
+	defer func() { _ = connection.Close() }()
+	for request := make([]byte, 12); ; {
+		if _, err := io.ReadFull(connection, request); err != nil {
+			return
+		}
+		response := []byte{request[0], request[1], 0, 0, 0, 5, request[6], request[7], 2, request[8], request[9]}
+		if request[9] == 0 {
+			response = response[:8]
+		}
+		_, _ = connection.Write(response) // A failure ends the next read too.
+	}
+}
+
+func TestModbusConnectionContinuesAfterATimeoutWithinAResponse(t *testing.T) {
+	listener := expect.Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer func() { _ = listener.Close() }()
+	go func() {
+		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
+			go serveRegisters(connection)
+		}
+	}()
+	connection := &modbusConnection{
+		adapter: &modbusAdapter{address: listener.Addr().String()}, logger: slog.New(slog.DiscardHandler),
+	}
+	defer connection.close()
+	for address := 1; address <= 2; address++ {
+		_, err := connection.read(&modbusRequest{table: holdingRegisters, end: 1}, 10*time.Millisecond)
+		expect.Equal(t, "whether the dead address timed out", errors.Is(err, modbus.ErrRequestTimedOut), true)
+		registers, err := connection.read(
+			&modbusRequest{table: holdingRegisters, start: address, end: address + 1}, expect.Timeout)
+		expect.NoError(t, err)
+		expect.Equal(t, "registers", registers, []uint16{uint16(address)})
+	}
+}
