@@ -77,6 +77,28 @@ other packets. The largest counts that remain come from capacity estimates that 
 Slow restoration costs about a point of nominal time. It also delayed the end of a fade by 1 to 3 s, so it is skipped where nominal bounds need under
 half of the link.
 
+## The result, with the new blocks and codec
+
+Virtual time, seed 23. Steps were 3%, and 8% below 155 kbps trained and 195 cold. None of the 44 rates failed a criterion that a lower one met.
+
+| Lowest rate that passed, kbps | Trained | Cold |
+| --- | --- | --- |
+| Survival | 89, the lowest tried | 113; 105 failed |
+| `high` nominal | 183 | 231 |
+| Minimum | 194 | 330 |
+| `long-storm` minimum, seed 21; no lower rate was run to its end | 200 | 335 |
+| Its payload with `high` nominal and the others at `max_bound`, busiest 10 s; 100 turbines times six | 210 | 366 |
+
+On the 48 draws that both builds have, the oscillations fell from 4,786 to 1,526. The first widened frame of `surge` is on the link after 200 and 220 ms
+in virtual time, and after 208 ms on real processes.
+
+Real processes failed at 198 kbps trained, on three seeds and 8 cores: `high` was fresh for 98.6 to 99.4% of the time. In the log that I read its waits
+at the gateway were normal. The devices took 3.0 to 3.3 cores on average, twice as much as before the codec's changes, so their encoders probably
+saturate the machine at the onset. That was not confirmed on a larger machine.
+
+One device in a process of its own takes 0.9% of a core cold and 1.1% trained, as the mean of a storm with its simulated turbine, on a fast link and
+on a full one (`bench --workload storm --devices 20 --devices-per-process 1`).
+
 ## Tried and dropped
 
 **A site-wide correction.** Scaling the reports by the ratio of real to estimated frames over the last second, weighted by each lane's age. Devices
