@@ -94,7 +94,8 @@ third was paused. Then one was killed and one restarted, and the paused node too
 
 An audit on separate machines then found the reverse. The permission to step, and its shorter delay, belonged to the node
 that had begun the era. After that node restarted, cluster time stayed 4 s behind three right clocks, and every source
-timestamp was refused as a future one. Both values travel with the era.
+timestamp was refused as a future one. Both values travel with the era. The shorter delay also depended on
+which node began it: after a restore only one has a stored time. It applies whenever any stored time lifts an era's.
 
 ## One interval
 

@@ -26,6 +26,9 @@ const (
 	// steps. A step cannot be undone, so a time server that briefly sets every clock ahead must not
 	// cause one.
 	stepDelay = 5 * time.Minute
+	// repairStepDelay replaces stepDelay if a stored time has overruled the wall clocks. Cluster time then lacks the
+	// downtime, so it follows their repair at once. The delay keeps faults on two nodes in turn from forming a majority.
+	repairStepDelay = 3 * readingLifetime
 	// stepPeriod is how long after a start from the wall clocks a step is allowed: their time service
 	// may not have run yet. Later, clocks that jump ahead together have a faulty time server.
 	stepPeriod = 30 * time.Minute
@@ -180,16 +183,29 @@ func (c *Clock) RemovePeer(name string) { delete(c.peers, name) }
 func (c *Clock) Advance(now time.Duration, timeMs int64) {
 	c.state.FloorMs = max(c.state.FloorMs, timeMs)
 	if c.IsSynchronized() {
-		c.offset = max(c.offset, time.Duration(timeMs)*time.Millisecond-now)
+		c.raiseOffset(time.Duration(timeMs)*time.Millisecond - now)
 	}
 }
 
 func (c *Clock) synchronize(now, clusterTime time.Duration, era clock.Era) {
+	otherOffset := clusterTime - now
 	if !c.IsSynchronized() {
 		c.offset = time.Duration(c.state.FloorMs)*time.Millisecond - now
 	}
-	c.era = max(c.era, era)
-	c.offset, c.confirmedAt = max(c.offset, clusterTime-now), now
+	if era > c.era {
+		c.era = era
+		c.offset, otherOffset = otherOffset, c.offset
+	}
+	c.raiseOffset(otherOffset)
+	c.confirmedAt = now
+}
+
+// raiseOffset moves the era's time up to one that has passed elsewhere.
+func (c *Clock) raiseOffset(offset time.Duration) {
+	if offset-c.offset > clock.MaxSkew {
+		c.step.delay = repairStepDelay
+	}
+	c.offset = max(c.offset, offset)
 }
 
 // Tick steers cluster time toward the median wall clock. Once per stepDelay it returns how far
@@ -257,11 +273,6 @@ func (c *Clock) beginEra(now time.Duration, wallTimesMs []int64) {
 	for len(candidatesMs) > 1 && isRefuted(candidatesMs[0]) && c.state.ErrorMs <= clock.MaxSkew.Milliseconds() {
 		candidatesMs = candidatesMs[1:]
 	}
-	if isRefuted(candidatesMs[0]) {
-		// Cluster time starts at the floor and lacks the downtime, so it follows the clocks' repair at
-		// once. The delay only keeps faults on two nodes in turn from forming a majority.
-		c.step.delay = 3 * readingLifetime
-	}
 	c.step.deadline = now + stepPeriod
 	c.synchronize(now, time.Duration(candidatesMs[0])*time.Millisecond, c.ownEra)
 }
@@ -302,6 +313,6 @@ func (c *Clock) trackLead(now, elapsed time.Duration, leadMs int64) (refusedStep
 	}
 	// This node may stop before its peers hear of the step, and their time would then be behind within one era.
 	c.era += 1 + c.ownEra%maxEraIncrement
-	c.Advance(now, c.GetTimeMs(now)+c.step.leadMs)
+	c.offset += time.Duration(c.step.leadMs) * time.Millisecond
 	return 0
 }

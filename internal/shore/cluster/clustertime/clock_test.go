@@ -212,3 +212,19 @@ func TestStepAfterARepairSurvivesARollingRestart(t *testing.T) {
 	c.run(4 * time.Second)
 	c.expectError(t, "the repair", 0)
 }
+
+// After a restore, only one node has a stored time that refutes the clocks. Any node can begin the highest era.
+func TestStepAfterARepairNeedsOnlyOneStoredTime(t *testing.T) {
+	for restored := range 3 {
+		c := startCluster()
+		for index := range c.clocks {
+			if index != restored {
+				c.clocks[index] = New(State{}, 0, c.now, 0)
+			}
+		}
+		c.cutPower(6*time.Second, [3]time.Duration{-time.Minute, -time.Minute, -time.Minute})
+		c.extraErrors = [3]time.Duration{}
+		c.run(4 * time.Second)
+		c.expectError(t, fmt.Sprint("the repair with a stored time on node ", restored), 0)
+	}
+}
