@@ -38,7 +38,7 @@ type activity struct {
 	sampleCount float64
 	// logSum is the sum of log2(1+deviation) at nominal bounds.
 	logSum float64
-	// eventCount counts the samples that decimation keeps, apart from guard crossings.
+	// eventCount counts the samples that decimation keeps.
 	eventCount float64
 }
 

@@ -172,7 +172,7 @@ func (s *Sender) addToLane(now time.Duration, l *lane, sample latestSample, isFu
 			continue
 		}
 		if previous := l.latest[laneIndex].getValue(); previous.Quality != schema.Absent &&
-			l.Channels[laneIndex].IsEvent(previous, sample.getValue(), nil) {
+			l.Channels[laneIndex].IsEvent(previous, sample.getValue(), l.findGuards(laneIndex)) {
 			row.eventCount++
 		}
 		l.latest[laneIndex] = sample
@@ -219,4 +219,15 @@ func (s *Sender) addToLane(now time.Duration, l *lane, sample latestSample, isFu
 		l.sourceDelay = time.Duration(min(delayMs, lan.MaxDuration.Milliseconds())) * time.Millisecond
 	}
 	return isRefused
+}
+
+// findGuards returns the guards of the channel at column. A decimated lane sends each sample that crosses one.
+func (l *lane) findGuards(column int) []float64 {
+	index, found := slices.BinarySearchFunc(l.overrides, column, func(override schema.Override, column int) int {
+		return override.Channel - column
+	})
+	if !found {
+		return nil
+	}
+	return l.overrides[index].Guards
 }
