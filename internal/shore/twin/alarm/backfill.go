@@ -30,13 +30,26 @@ type formerSource struct {
 
 func (p *point) newReplay() *replay { return &replay{detector: p.live, cursorMs: p.lastMs} }
 
-// retireSource leaves the samples that old has not delivered to a replay of their own.
+// retireSource leaves the samples that old has not delivered to a replay of their own. The present replay goes on
+// without them, since old may never return.
 func (p *point) retireSource(old source, nowMs int64) {
-	if p.replay == nil {
-		p.replay = p.newReplay()
+	former := formerSource{old, nowMs, *cmp.Or(p.replay, p.newReplay())}
+	former.ranges, former.states = slices.Clone(former.ranges), slices.Clone(former.states)
+	former.isDeferred = false
+	p.addFormerSource(former)
+}
+
+// findFormerClear returns the time at which a former source has cleared the alarm, if that is the newest state known
+// between afterMs and beforeMs.
+func (p *point) findFormerClear(afterMs, beforeMs int64) (clearedMs int64, found bool) {
+	newestMs := afterMs
+	for index := range p.formerSources {
+		if former := &p.formerSources[index]; newestMs < former.cursorMs && former.cursorMs < beforeMs {
+			newestMs = former.cursorMs
+			clearedMs, found = former.clearedMs, !former.detector.isActive && former.clearedMs > afterMs
+		}
 	}
-	p.addFormerSource(formerSource{old, nowMs, *p.replay})
-	p.replay = nil
+	return clearedMs, found
 }
 
 // findAheadSource returns the index of the replay for the samples of scope, or -1.
@@ -98,6 +111,10 @@ func (p *point) addFormerReading(r *recorder, from source, next *reading) bool {
 // addBackfillReading evaluates a reading from the stream's present source.
 func (p *point) addBackfillReading(r *recorder, next *reading) {
 	if p.replay != nil && next.timeMs <= p.lastMs {
+		p.replay.passRanges(r, p, next.timeMs-1)
+		if clearedMs, found := p.findFormerClear(p.replay.cursorMs, next.timeMs); found {
+			p.replay.advanceToClear(r, p, clearedMs)
+		}
 		p.replay.addBackfill(r, p, next)
 	}
 	if p.replay != nil && max(p.replay.cursorMs, next.timeMs) >= p.lastMs {
@@ -107,6 +124,10 @@ func (p *point) addBackfillReading(r *recorder, next *reading) {
 		return
 	}
 	// Backfill has overtaken the live samples, and omits none, so it drives the live detector.
+	if clearedMs, found := p.findFormerClear(p.lastMs, next.timeMs); found && p.live.isActive {
+		p.live = detector{}
+		p.applyTransition(r, transition{timeMs: clearedMs}, true)
+	}
 	if p.isOverdue(next, p.lastMs, p.live.scope) {
 		p.live.isTiming = false
 	}

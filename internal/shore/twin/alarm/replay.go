@@ -153,6 +153,14 @@ func (r *replay) advance(out *recorder, p *point, timeMs int64) {
 	r.cursorMs = timeMs
 }
 
+// advanceToClear skips to clearedMs, at which other samples have cleared the alarm.
+func (r *replay) advanceToClear(out *recorder, p *point, clearedMs int64) {
+	r.detector.isTiming = false
+	r.advance(out, p, clearedMs)
+	r.applyTransitions(out, p, []transition{{timeMs: clearedMs}})
+	r.detector.isActive = false
+}
+
 func (r *replay) applyTransitions(out *recorder, p *point, changes []transition) {
 	for _, change := range changes {
 		if change.isActive {
