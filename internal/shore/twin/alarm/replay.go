@@ -105,6 +105,10 @@ func (r *replay) passRanges(out *recorder, p *point, completeMs int64) {
 }
 
 func (r *replay) addRange(out *recorder, p *point, live *liveRange) {
+	if r.cursorMs < live.afterMs {
+		// Backfill has passed the samples before the range, so they are lost.
+		r.detector.isTiming = false
+	}
 	r.stopOverdueDelay(p, &live.first)
 	r.addReading(out, p, &live.first)
 	if live.firstEndMs != 0 {
