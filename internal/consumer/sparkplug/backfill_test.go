@@ -146,3 +146,17 @@ func TestSamplesDuringDisconnectionAreBackfilled(t *testing.T) {
 	f.publisher.updateNode(node.publishBirths)
 	f.expectHistoricalCodes(originMs, 1, 19)
 }
+
+func TestSampleAfterSkippedOnesIsSentEvenIfUnchanged(t *testing.T) {
+	f := startFixture(t, false)
+	device := f.cluster.AddDevice(apitest.Site, "wtg1", codeChannel)
+	originMs := f.cluster.NowMs()
+	f.cluster.Advance(5 * time.Second)
+	commitCodes(f.cluster, device, originMs, 7, 7)
+	f.waitForTag("wtg1/code", "7 ±0 192")
+	device.Parameters[schema.High].Skip = schema.SkipInterruption
+	commitCodes(f.cluster, device, originMs+1000, 7, 7)
+	f.waitUntil("the sample after the skip", func() bool {
+		return f.tags["wtg1/code"].value.TimestampMs == originMs+1700
+	})
+}

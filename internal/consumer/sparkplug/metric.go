@@ -83,11 +83,11 @@ func (m *metric) appendBirth(dst []byte, channel *client.Channel) []byte {
 	return m.appendPublished(dst, channel.Name, properties)
 }
 
-// appendChange appends the metric if its state differs from the host's. A property is omitted only
-// if it has its default now and had it before, so a host may either keep or reset a missing one.
-func (m *metric) appendChange(dst []byte) []byte {
+// appendChange appends the metric if its state differs from the host's, or if isForced. A property is omitted
+// only if it has its default now and had it before, so a host may either keep or reset a missing one.
+func (m *metric) appendChange(dst []byte, isForced bool) []byte {
 	previous, current := m.published, m.getState()
-	if current == previous {
+	if current == previous && !isForced {
 		return dst
 	}
 	m.published = current

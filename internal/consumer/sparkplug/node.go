@@ -199,8 +199,10 @@ func (d *device) setValue(channel int, value *client.Value) {
 		m.addSample(&m.value)
 	}
 	if d.state == born {
+		// A historian would hold the range's last historical sample, so the one that ends it is sent even if unchanged.
+		endsMissedRange := m.isIncomplete && m.seenMs != m.deliveredMs
 		m.markDelivered()
-		d.pending.add(getTimestampMs(m.value.AsOf), m.appendChange(d.pending.data))
+		d.pending.add(getTimestampMs(m.value.AsOf), m.appendChange(d.pending.data, endsMissedRange))
 	}
 }
 
