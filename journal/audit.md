@@ -1,7 +1,8 @@
 # Independent audit
 
-The auditor is a model that wrote none of the audited code. It listed the five guarantees and the other promises of
-`docs/`, and checked them with its own writer and readers, without `internal/lab/check`. All data is simulated.
+*Independent* means that a model which wrote none of the audited code did the work. The first audit listed the five
+guarantees and the other promises of `docs/`, and checked them with its own writer and readers, without
+`internal/lab/check`. All data is simulated.
 
 ## Method
 
@@ -33,14 +34,14 @@ in 19.9 million live values and 69 million history samples, and no divergence. `
 | --- | --- | --- |
 | P1: within the bound, stale values too; exact integers; NaN is a sensor fault | 22.5 + 30.5 million live values | Holds. |
 | P2: flagged stale at the limit | 22.5 + 14.1 million values, of which 0.9 + 1.9 million were stale | Holds. |
-| P2: `high` under 2 s while the link is up | Every 100 ms, the worst of 300 devices | At most 1.2 s through any fault of one twin or gateway, and 0.6 s through the rolling restart. Exceeded in findings 2 and 3. |
+| P2: `high` under 2 s while the link is up | Every 100 ms, the worst of 300 devices | At most 1.2 s through any fault of one twin or gateway, and 0.6 s through the rolling restart. Exceeded in a deep fade and on slow disks. |
 | Age is never underestimated | The same values | Holds. The smallest margin was 305 ms. |
-| P3: saved readings survive | 1,787,726 + 1,111,545 rows reported saved | None missing in A. In B, 347 rows, all in finding 1. |
+| P3: saved readings survive | 1,787,726 + 1,111,545 rows reported saved | None missing in A. In B, 347 rows, all with a repeated timestamp. |
 | A power loss costs a device at most a second | 4 power losses of 150 devices each | Holds. |
 | A full spool is reported and shows as a gap | 14,611 rows refused by a full disk during a cut | Each write returned the warning. Exactly those rows are `lost` gaps, also after the power loss. With the link up, none was lost. |
 | P4: as-of never moves back | 168,751 + 117,767 replies, each against the newest as-of that *any* reader held before the request; all subscriptions | Holds. |
-| P5: announced first, never past `max_bound` | 467,000 widened values; 6,028 announcements | Holds; see finding 4. |
-| History is complete at nominal bounds, and equal on all replicas | 197 + 127 million samples | Holds, also on wiped, rolled-back and replaced twins, except for finding 1. |
+| P5: announced first, never past `max_bound` | 467,000 widened values; 6,028 announcements | Holds; see the tightened bound below. |
+| History is complete at nominal bounds, and equal on all replicas | 197 + 127 million samples | Holds, also on wiped, rolled-back and replaced twins, except for repeated timestamps. |
 | Resumed subscriptions lose and repeat nothing | 1.25 million rows, compared between the two subscribers | Holds. |
 | Conditions are right, with no gap or duplicate | 151,638 events; 68,502 truths against the readings; 5,538 crossings | Holds. Both watchers got equal sequences for all 300 devices. Another 176 crossings happened while stale. |
 | A guard is never straddled | The same events, through widening and restarts | Holds. |
@@ -62,15 +63,15 @@ dashboard, outages over 30 s, and the systemd units, because the machines had no
    10 s of the fade, and 13 devices for 8 s more. Every such value was flagged. Not fixed.
 3. **With all three disks at 15 operations a second**, `high` lagged by up to 2.8 s. At 60 it was 0.8 s.
 4. **After a bound is tightened by reload**, the last value keeps its old bound until the next sample, and so can
-   exceed the new `max_bound`. The value is right; the auditor's check was wrong. Now documented.
+   exceed the new `max_bound`. The value is right; the audit's check was wrong. Now documented.
 5. **`twinsync status` showed "0 in the future"** while 75 devices had wrong clocks, because devices refuse such
    timestamps themselves. It now prints their count.
 
-One device wrote nothing for 78 s of run B: the auditor's script restarted it while the old process held the spool's lock.
+One device wrote nothing for 78 s of run B: the fault script restarted it while the old process held the spool's lock.
 
 ## The repeat after the last fixes
 
-A second model, which also wrote none of the audited code, repeated both fault schedules once, with the same machines
+A second independent audit repeated both fault schedules once, with the same machines
 and checks. Run A had no replaced twin. For run B the writer also recorded every pair of rows with one timestamp.
 0b1a8bd, which lets a gateway batch `high` rows, landed after both builds and is not audited.
 
@@ -86,25 +87,25 @@ and checks. Run A had no replaced twin. For run B the writer also recorded every
 | History samples on three replicas; disagreeing with their row | 162 million; 0 | 112 million; **369** |
 | Devices whose history differs between replicas | 0 | 0 |
 
-- **Finding 1 recurred, with the other reading kept.** The step of -6.1 s gave 530 pairs of rows one timestamp, on 38
+- **A repeated timestamp again left one reading, this time the other.** The step of -6.1 s gave 530 pairs of rows one timestamp, on 38
   devices. In every pair and lane, history now has the second row, which was live, at nominal bounds. The 530 missing
   rows are exactly the first ones, whose writes had returned `ErrTimestampFuture`. They still count as saved, which is
   the stated limit. No saved row is missing for another reason.
 - **History merges per stream, so a row can mix the two readings.** In 123 pairs only the refused row had a sample of
   the irregular channel, and history keeps it. On three replicas, that equals the 369 samples above. The 200 that
   were logged are each within the bound of the refused reading, which has that timestamp.
-- **Findings 2 and 3 remain.** In A, `high` lagged by up to 2.2 s at 150 kbps, and by at most 1.5 s through a fault of one
+- **The lag in a deep fade and on slow disks remains.** In A, `high` lagged by up to 2.2 s at 150 kbps, and by at most 1.5 s through a fault of one
   twin or gateway at the full rate, against 1.2 s before. In B, the fade with a killed gateway and a device host's power loss
   kept some of `high` stale for 16 s, until 5 s after the fade. Disks at 15 operations a second gave 2.9 s.
 - **The README and the guarantees promised more than was measured:** 2 s whenever the link is up, "full precision" for
   backfill at nominal bounds, and a minimum link rate without its 99.9% and its single seed. c7ebb71 corrects them.
   The demo on two cores was not checked.
 
-Finding 1 has since been fixed; see [repeated-timestamps.md](repeated-timestamps.md). The next section audits that fix.
+Repeated timestamps have since been fixed; see [repeated-timestamps.md](repeated-timestamps.md). The next section audits that fix.
 
 ## The repeat after the fix for repeated timestamps
 
-A third model, which also wrote none of the audited code, audited 9f17b60 on the same machines, once per run. Later commits
+A third independent audit checked 9f17b60 on the same machines, once per run. Later commits
 are not audited. It first made the checks stricter:
 
 - Each reading needs its own right sample, and a timestamp may not have more samples than readings.
@@ -112,7 +113,7 @@ are not audited. It first made the checks stricter:
 - 48 concurrent callers on three Go clients read eight streams, about 2,800 times a second. Each reply is checked against
   the newest as-of that any reader held before the call. One call in 100 names an absent stream or times out at once.
 
-Run B was whole. The machines' time allowed only 4 minutes of run A. It kept the twins' power losses, the partitions, the paused
+Run B was whole. Run A was shortened to 4 minutes. It kept the twins' power losses, the partitions, the paused
 leaders, the twin's full disk, the gateway faults, the fade and the clock steps. It gained 14 s with all twins' clocks
 ten years ahead, and 15 s of 450 concurrent large reads. The upgrade ran on loopback: from 8f2e068, under the same load,
 in the documented order, with the devices restarted during link cuts and 27,011 unsaved rows in their old spools.
@@ -135,14 +136,14 @@ in the documented order, with the devices restarted during link cuts and 27,011 
   samples, each within its bound, for all 150 devices. One replica could not read one device's 676 saved rows ("stored
   history is damaged"), also after a restart. The other two had every saved row. The likely cause is that the new
   segment header reaches the log, where an old replica rejects it and a new one accepts it.
-- **Finding 1 is fixed.**
-- **Finding 2 is smaller.** In B, the fade with a killed gateway and a device host's power loss kept some of `high` stale for
+- **Repeated timestamps are fixed.**
+- **The lag in a deep fade is smaller.** In B, the fade with a killed gateway and a device host's power loss kept some of `high` stale for
   11.3 s instead of 16, until 1 s after the fade. That host wrote nothing for 5 s of it. In A, `high` lagged by up to 2.2 s at 150 kbps
   as before, 2.4 s with a paused leader at 400 kbps, and 1.6 s through a fault of one twin or gateway at the full rate.
 - **`high` was not shed before the others, but it looked so.** One decision shed 275 `high` lanes, effective at 119.2 s, and
   all `normal` and `low` lanes of the surviving host, from 118.8 s. An announcement travels in its lane, so that of
   `high` was saved 10.7 s before theirs, and the other host's 150 devices never announced it for those lanes.
-- **Finding 3 remains:** 3.0 s with all disks at 15 operations a second.
+- **The lag on slow disks remains:** 3.0 s with all disks at 15 operations a second.
 - **Clocks and admission.** With all twins ten years ahead and one of them restarted, no stream's lag exceeded its limit. Of 1,547 large
   reads, 624 got "this node is busy" and the others a reply, whose values were whole and right. `high` lagged by at most 1.0 s meanwhile.
 - **37 devices' event sequences differed.** No event was wrong or repeated, and no checked crossing lacked one. The subscribers got
@@ -150,8 +151,8 @@ in the documented order, with the devices restarted during link cuts and 27,011 
 
 Not audited: isolation between sites, and clocks that stay wrong for the 5 minutes after which cluster time may step.
 
-bb29fdb fixes the upgrade; [repeated-timestamps.md](repeated-timestamps.md#an-upgrade-in-the-wrong-order) has the design. Its author, not the auditor, then ran the
-auditor's script with devices first, and with gateways and devices first. Neither run had a violation or a difference between replicas.
+bb29fdb fixes the upgrade; [repeated-timestamps.md](repeated-timestamps.md#an-upgrade-in-the-wrong-order) has the design. The audit's
+script then ran again, not independently, with devices first, and with gateways and devices first. Neither run had a violation or a difference between replicas.
 
 ## Why two watchers differed
 
@@ -189,7 +190,7 @@ a client's 300 ms timeout and would start over for ever.
 
 ## The audit of 56d11d0
 
-Another model, which wrote none of the audited code, wrote new tools on `device`, `client` and plain HTTP, and ran four plans once each.
+This independent audit had new tools on `device`, `client` and plain HTTP, and ran four plans once each.
 Eleven virtual machines (34 cores, MTU 1,500) held four twins and two sites: 300 devices behind two gateways, and 60 behind one.
 A device had 80 channels at 10 Hz, and each site its own emulated link. Every tenth device wrote backward, repeated and future timestamps.
 
@@ -238,7 +239,7 @@ on purpose every few seconds, and maxima of 1.1 s also occur with no other fault
 - **A paused twin lets a future timestamp through.** 0.3 s after a twin resumed from a pause of 6 s, one device accepted two rows stamped
   6 s ahead, and then refused the next 6 s of right rows as backward. Its `high` lag reached 6.5 s; history is whole. The likely cause is that the gateway
   takes the uncertainty of cluster time from the round trip of that twin's late acknowledgement. Not fixed in 56d11d0.
-- **A lease was listed as active for 0.9 s after its expiry**, with all disks at 15 operations a second. `high` then lagged by up to 3.1 s, as in finding 3.
+- **A lease was listed as active for 0.9 s after its expiry**, with all disks at 15 operations a second. `high` then lagged by up to 3.1 s, as before on such disks.
 - **A gateway killed at 150 kbps now costs a lag of 2.0 s.** A rehearsal on one machine gave 8.9 s before f69aa5f and 3.3 s after it.
   The step to that rate gave 2.6 s, and a twin's power loss in the fade 2.9 s.
 - **Gateways that restart during a cut** need a new handshake: `high` was fresh about 4 s after the link's return, against about 1 s after the plain outage.
@@ -284,8 +285,8 @@ Maximum lag after the gateway's kill at 150 kbit/s was 2.7 s, against 2.0 s. One
 
 ## The audit of epochs, clocks, directives and decimation
 
-A third model, which wrote none of the audited code, wrote a new writer on `device` and a recorder on `client` and plain HTTP.
-It then wrote the fixes below, so those had no independent review. All data is simulated.
+This independent audit had a new writer on `device` and a recorder on `client` and plain HTTP.
+The fixes below were written as part of it, so they had no independent review. All data is simulated.
 
 A site was eight virtual machines with an MTU of 1,500: three twins, two gateways, two hosts of 150 devices, and one for the readers
 and the link emulator (4 Mbps, 300 ms, 1% loss). A device had 40 channels at 10 Hz, and every tenth was 30 times noisier. A quarter used `Write`,
@@ -366,7 +367,7 @@ twelve kinds of command: package, init, copy and unpack the release, install, co
 and the publisher. The installer now starts the node too, which leaves seven: package, init, copy, install, link, curl
 and the publisher. Copy and install are repeated for each node, and the OPC UA server and the broker come on top.
 
-The guide's author then followed the shortened guide on six machines at c7ebb71, with the installer's foreground branch.
+The shortened guide was then followed, not independently, on six machines at c7ebb71, with the installer's foreground branch.
 `rotor_speed` was within its bound through `curl`, and in all 90 metrics at a Mosquitto subscriber.
 
 ## Changes to tests
@@ -375,7 +376,7 @@ The guide's author then followed the shortened guide on six machines at c7ebb71,
 | --- | --- |
 | 80c8020, independent injected divergences | Sound: equal corruption of a device and one replica is not a pair of independent faults. But the injection alters the checksum itself, so every divergence test of the codec passed with the values removed from the checksum. 890b5ba adds one that corrupts only a predictor, and fails without them. |
 | 2633b38, bounds checked against the effective time | Sound. It accepts a wide value from before a narrowing, which the old check wrongly refused. It now refuses a value from before its widening, and still requires the announcement to arrive first. |
-| Election on slow disks, limit raised from 2.5 to 3 s | Weaker, and still wrong. Of 1,500 seeds, 70% take four writes of 500 ms, 26% five and 4% six; 3 s leaves no time for detection, so six could never pass. ca86d09 allows six writes and the 100 ms of fast disks, and adds limits of 2.1 s on the median and 2.6 s on the 90th percentile. Another model, which did not write it, checked it. |
+| Election on slow disks, limit raised from 2.5 to 3 s | Weaker, and still wrong. Of 1,500 seeds, 70% take four writes of 500 ms, 26% five and 4% six; 3 s leaves no time for detection, so six could never pass. ca86d09 allows six writes and the 100 ms of fast disks, and adds limits of 2.1 s on the median and 2.6 s on the 90th percentile. That change had an independent check. |
 | 5938bcf, codec cost as the mean of 16 segments | As strict: the limits are unchanged, and the mean no longer depends on one checksum. The same commit hashes the whole predictor state, so a harmless difference between CPUs would now reject frames. With 40 seeds of extreme values, the hash was equal in encoder and decoder, and on amd64, arm64 and arm. |
 | 35b3b36, `TestConditionFollowsAChangedChannelList` | As strict. It refuses the `STALE` event and the `missed` snapshot that it used to require. Another test requires `STALE` for a removed channel. |
 | 35b3b36, `TestCursorThatNoLongerAppliesGetsSnapshotAndMissedRange` | As strict: the same 30 s and the same assertions, now with a running cluster. Downtime has its own test. |
