@@ -96,9 +96,10 @@ They are from 56d11d0.
 | --- | --- | --- | --- |
 | 10,000, before shared checksums | 99.99999% | 99.56%, 99.53% | Minimum |
 | 10,500 | 99.999% | 99.48%, 99.46% | Minimum |
+| 11,500, at d1a64ca | 99.987% | 100%, 100% | Minimum |
 
-Each is one run, with no violation. A run took 55 CPU minutes and about 40 GB, of which spools are over 5, the replicas' disks in memory 7, and the
-encoders' recordings 3. On 8 threads of a busy machine that was 16 to 19 minutes. No limit of the product was in the way, but two faults of the simulation were:
+Each is one run, with no violation. No larger fleet was tried. A run took 55 to 85 CPU minutes and about 40 GB, of which spools are over 5, the replicas' disks in memory 7, and the
+encoders' recordings 3. On 8 threads of a busy machine that was 16 to 29 minutes. No limit of the product was in the way, but two faults of the simulation were:
 
 - Devices encode when a request arrives, and messages were read in device order on one goroutine, so a storm used 1.3 of 8 threads. A device's whole step
   now runs in parallel, and defers what it does to other processes (15e506e). The mean is about 3 threads, since each step of 2 ms waits for its slowest frame.
