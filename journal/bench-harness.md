@@ -113,3 +113,17 @@ written. Real devices have a CPU and a writer each. I should have looked at the 
 
 Survival needs 11 to 23% more on real processes (cold: 158 against 128 to 135), where `normal` and `low` miss 99% by a point. I
 did not isolate the cause.
+
+## Look-ahead on a shared machine
+
+All 600 simulated devices widen within the same second, and their searches then compete for the benchmark's cores. One run
+each on 8 cores, `storm` with the leader killed, seed 5:
+
+| Paths | Trained, 198 kbps: `high` fresh; `low` complete | Devices' cores | Cold, 335 kbps: `high` fresh; worst lag |
+| --- | --- | --- | --- |
+| 4 | 99.99%; 87.1% | 1.1 | 100%; 1.96 s |
+| 16 | 99.97%; 91.8% | 1.3 | 100%; 1.97 s |
+| 32 | 99.89%; 91.9% | 2.0 | 99.90%; 2.7 s |
+
+Seed 6 met the minimum criterion with 16 paths, and not with 4 or 8. On 32 cores, seed 5 met it with 32. So 8 cores get 16
+paths, and a link rate from such a machine is a few kbps above what separate devices need.

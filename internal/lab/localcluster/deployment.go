@@ -206,7 +206,7 @@ func (d *deployment) addDeviceHosts() {
 			Devices:             deviceIndexes,
 			Gateways:            d.gatewayAddresses,
 			PathCount:           d.getPathCount(),
-			UsesAllCores:        d.usesFullLookAhead(),
+			UsesAllCores:        d.usesLookAhead(),
 			SyncInterval:        syncInterval,
 			CredentialDirectory: d.getCredentialDirectory(pki.RoleDevice),
 			DataDirectory:       d.getPath(name),

@@ -14,24 +14,28 @@ import (
 	"twinsync.example/twinsync/internal/schema"
 )
 
-// With more than maxLookAheadDevicesPerCore devices per core, the devices look ahead on reducedPathCount paths.
-// Real devices have a CPU each; here the default look-ahead would make a storm fall behind real time.
+// Real devices have a CPU each. Here the default look-ahead would make a storm fall behind real time, so above
+// these numbers of devices per core it is halved, and then cut to minPathCount. See journal/bench-harness.md.
 const (
-	maxLookAheadDevicesPerCore = 100
-	reducedPathCount           = 2
+	maxFullLookAheadDevicesPerCore = 50
+	maxLookAheadDevicesPerCore     = 100
+	minPathCount                   = 2
 )
 
 // getPathCount returns device.Config.LookAheadPathCount.
 func (c *Cluster) getPathCount() int {
-	if len(c.Workload.Devices) > maxLookAheadDevicesPerCore*runtime.NumCPU() {
-		return reducedPathCount
+	switch deviceCount := len(c.Workload.Devices); {
+	case deviceCount > maxLookAheadDevicesPerCore*runtime.NumCPU():
+		return minPathCount
+	case deviceCount > maxFullLookAheadDevicesPerCore*runtime.NumCPU():
+		return codec.DefaultPathCount / 2
 	}
-	return 0
+	return codec.DefaultPathCount
 }
 
-// usesFullLookAhead reports whether a host's devices can need more than one core, as when all lanes are
+// usesLookAhead reports whether a host's devices can need more than one core, as when all lanes are
 // first widened. On one thread, writes would then wait for other devices' encoders, as no real device's do.
-func (c *Cluster) usesFullLookAhead() bool { return c.getPathCount() == 0 }
+func (c *Cluster) usesLookAhead() bool { return c.getPathCount() > minPathCount }
 
 func (c *Cluster) getModelPath(data []byte) string {
 	return c.getPath(runDirectory, codec.HashModel(data).String()+".model")
