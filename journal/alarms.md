@@ -12,7 +12,7 @@ machine has both, so alarms are part of it: events are a function of the log, an
 applying an entry again rewrites the same values. The lag limits travel with the rules, because replicas' settings can
 differ. A device without a rule costs one nil check per frame.
 
-With a rule on all 48,000 streams, one second of readings takes 17 to 19 ms of one core (`BenchmarkSiteSecond`), spread over
+With a rule on all 48,000 streams, one second of readings took 17 to 19 ms of one core (`BenchmarkSiteSecond`), spread over
 the decoding workers.
 
 ## Late alarms, first design: remember gaps, not alarms
@@ -91,7 +91,18 @@ raised an alarm early that swallowed the true one. Restarting a delay at every g
 for 400 ms now and then would never complete a delay of a minute. A delay restarts only if the device has restarted too.
 
 The checker had accepted any excursion that met an active alarm, so an alarm that never cleared passed. Each excursion now needs its
-own raise, and the final state must be right.
+own raise and no second one, and the final state must be right. That last demand was at first too strict in 3 of about 3,000 seeds: the
+site may end an excursion by holding a clear reading across a pause, and cannot end one after destroyed readings.
+
+Real processes found two more faults. A channel without an interval held its reading across a power loss for the whole lag limit,
+which raised a false alarm; it holds for 250 ms, as in history. After a restore with slow clocks, the refill was ahead of cluster
+time and was never evaluated. It must not move the live detector past readings that are to come, so I first sent each future sample to a
+replay of its own. As cluster time caught up, one excursion then alternated between two detectors and was raised twice. The unit is the
+timestamp scope instead: it drives the live detector until a live reading of another scope is behind it, and then has its own replay for good.
+
+A sweep of 1,500 seeds with the stricter checker then failed 2, both with a replaced spool. In one, only the former spool held the end of an
+excursion, so the present replay takes over that clear. In the other, the replay held a reading across a gap whose backfill was destroyed.
+After those fixes, 2,000 new seeds passed.
 
 ## One alarm for a link failure
 
@@ -123,4 +134,52 @@ commit, to the watcher.
 The first thresholds gave about 3,000 events a second, which no control room has, so the benchmark uses the second. Transitions
 met 50 ms only in the last run, which leaves out the seconds after the rules are set. Setting 48,000 alarms at once holds the state
 machine for 50 to 200 ms. It also adds 120 to 150 kbps to the mean of a 30 to 40 s run. That matches 8 bytes per guard sent once,
-about 1 kB per device, which every keyframe then repeats. Naming a directive's guards by its revision would remove that cost.
+about 1 kB per device, which every keyframe then repeats.
+
+## What held the alarms up
+
+The same benchmark with `--duration 40s --subscribers 2`, on a quiet VM whose 8 cores run all nodes and the checker. Each row adds to the one before.
+
+| Change | Seeds | Event p99 (ms) | The entry that sets the rules (ms) | `high` p99 with rules; without (ms) |
+| --- | --- | --- | --- | --- |
+| None | 41, 42 | 193, 81 | 212, 99 | 486, 473; 453, 453 |
+| Similar devices share their matches; `ListGuards` locks per device; guards named by hash | 41-43 | 176, 44, 69 | 184, 66, 71 | 450, 453, 478; not run |
+| Binding, directives and the alarms' snapshot in parallel | 41-43 | 45, 74, 48 | 52, 80, 58 | 462, 452, 451; 442, 440, 457 |
+| A fast path for normal samples; devices keep their overrides | 51-53 | 43, 41, 46 | 84, 48, 75 | 449, 443, 445; 441, 437, 436 |
+
+By itself, the first step took setting all rules from 64 to 29 ms of one core, and changing one from 60 to 17 ms (`BenchmarkAlarmRules`).
+Snapshots had held the state machine for 28 to 78 ms, and took 10 to 43 ms after the second. The third halved `BenchmarkSiteSecond`, to 8 ms,
+and cut what rules add to the devices from 0.26 to 0.07 cores, and to the three twins from 0.38 to 0.17.
+
+I expected parallel binding to end the stall. It did not: three replicas each touch 15 MB of new memory at once, on the same cores.
+Binding each device at its next frame would spread that, but a snapshot would then need every device's own rules, and reads after the
+command would not see it. It was not built.
+
+## Guards on the link
+
+| Option | Verdict |
+| --- | --- |
+| Send a guard only once a reading comes near it | Not built. Widening brings many near at the worst moment, and shore would still need to know which are applied. |
+| Store guard sets by hash, like models | Not built. Every change of a guard would add one that history may need until retention ends. |
+| **Name the set by a 32-bit hash, and store the frame with a copy** | Built. The link carries 4 bytes per lane, and history is as large as before. |
+
+Shore keeps a lane's last four sets. A frame that names an older one is rejected, and the keyframe after a rejected keyframe spells its
+guards out, so a job that changes guards all the time cannot starve a lane. A change of fewer than three channels is always spelled out.
+
+`simulate --alarms --skip-history --seed 41`, 600 devices, one run each:
+
+| Run | Without rules | With rules |
+| --- | --- | --- |
+| `outage` at 400 kbps, guards spelled out: `high` fresh after; `low` fresh, nominal and complete | 2.5 s; 73% | 3.2 s; 63% |
+| The same, guards named | 2.2 s; 72% | 1.8 s; 72% |
+| `storm --kills 1` at 350 kbps | minimum | minimum |
+| The same at 115, 125 and 135 kbps | survival | none; at 125, `normal` and `low` are 99.3% and 98.8% fresh |
+
+The last row is no cost of keyframes. A decimated lane must send every crossing of a guard, and the device left those out of its
+estimate. With them counted, 150 devices survive 40 kbps, which they had not, but not 34, which they do without rules.
+
+## Retention
+
+The journal is an audit record and far smaller than history, so it does not share history's 30 days. It keeps 400, which covers an
+annual review, and by default never less than history. A limit on its size was rejected: a flood of alarms would delete the record of
+what came before it.

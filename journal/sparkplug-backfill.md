@@ -45,3 +45,22 @@ Two earlier runs had counted 1,644 and 368 as missing. Their comparison was by e
 that were live at a widened bound, and those are not sent again: the last run had 791 such samples, all within the
 bound that the host held. The check for short holes inside a range was added in the same step, so the two causes were
 not measured apart.
+
+## Stated skips replace the guesses
+
+The measured interval and the wait of 10 minutes both stood in for facts that the protocol did not state. A source that pauses, or
+reports by exception, opened a range at each long step and held up its device's backfill for 10 minutes. Rows now state an interruption,
+a resumption is announced, and history shows every skipped range as `pending` until backfill has reached its end. So a range opens only
+on such a statement, and is complete once it has no `pending` gap.
+
+## 600 devices
+
+`BenchmarkOutage` plays the `outage` workload, whose four link cuts leave 20 million samples to backfill, through Mosquitto. It compares
+what a historian holds of every tenth device with the true readings. The first run, on a machine with a load of 45, had not finished
+after 12 minutes, where the rate of 100,000 a second promises under 4. The pause after a batch counted the wait for the live data's mutex
+ninefold, and each query's time came on top of the rate. Neither does now.
+
+On a quiet VM of 8 cores, 19.3 million historical samples then arrived once and in order, the last 5.4 minutes after the last cut. The
+historian still lacked 286 of 5,524,800 readings. If the live sample after a short cut equalled the one before it, it was not published,
+so the last historical value held on. The sample that ends a range is therefore always sent. With 120 devices, none of 1,104,960
+readings was then missing; 600 were not run again.
