@@ -54,7 +54,7 @@ func TestParse(t *testing.T) {
 		"x > 13.2 m/s ":           "*/*/x",
 		"x > NaN":                 "finite",
 		"x = 1":                   "one of",
-		"x > > 1":                  "*/*/x >",
+		"x > > 1":                 "*/*/x >",
 		"> 1":                     "one of",
 		"a/b > 1":                 "three segments",
 		strings.Repeat("x", 2000): "the limit",

@@ -27,7 +27,8 @@ const (
 	// cause one.
 	stepDelay = 5 * time.Minute
 	// repairStepDelay replaces stepDelay if a stored time has overruled the wall clocks. Cluster time then lacks the
-	// downtime, so it follows their repair at once. The delay keeps faults on two nodes in turn from forming a majority.
+	// downtime, so it follows their repair at once. The delay keeps faults on two nodes in turn from forming a
+	// majority.
 	repairStepDelay = 3 * readingLifetime
 	// stepPeriod is how long after a start from the wall clocks a step is allowed: their time service
 	// may not have run yet. Later, clocks that jump ahead together have a faulty time server.
