@@ -108,3 +108,17 @@ Each of these then still left a hole without a gap, and has a test:
 
 The opposite fault showed too: a lost range made the pending rows before it lost for good, although a full disk still holds
 them. That part stays in the backlog until backfill has passed it.
+
+## A refused reading is not a skipped one
+
+One fade seed in 125 reported a reading with neither a sample nor a gap. The first guess was that the frame length had
+narrowed the gap wrongly: frames of 67 ms, a channel of 100 ms, and a gap over only the last 67 ms. But the device had
+skipped nothing there. Its caller's clock stepped back by 2 s, 1.5 s after both live samples were written, and the refused
+reading fell between them. No frame can state a reading that does not exist yet. Wider gaps had hidden the checker's error.
+
+| Option | Why not |
+| --- | --- |
+| Make the whole distance pending | The seed passes, but the same reading between two undecimated samples is in no gap either. |
+| Exempt devices whose timestamps have gone backward | One device in each run would go unchecked. |
+| Exempt every refused reading | A device does state the skip of a reading that it refuses as future, or as below a restore's floor. |
+| **Exempt a refused reading that was not written between the two samples** | Every accepted reading is still checked. |

@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"twinsync.example/twinsync/internal/schema"
@@ -61,9 +62,26 @@ func (c *Client) GetSkip() (afterMs int64, exists bool) {
 }
 
 // CheckSkippedHistory checks the readings of stream between the live samples at afterMs and at nextMs.
-// isReported tells whether history has a sample or a gap at a time.
+// isReported tells whether history has a sample or a gap at a time. A refused reading that was written before both
+// samples, or after both, was not skipped between them: its timestamp can lie anywhere, and no frame can state it.
 func (c *Checker) CheckSkippedHistory(stream Stream, afterMs, nextMs int64, isReported func(timeMs int64) bool) {
-	for skipped := range c.devices[stream.Device].listReadings(stream.Channel, afterMs+1, nextMs-1) {
+	device := c.devices[stream.Device]
+	firstIndex, lastIndex := uint32(0), uint32(math.MaxUint32)
+	for live := range device.listReadings(stream.Channel, afterMs, afterMs) {
+		if !live.origin.isRefused {
+			firstIndex = live.origin.index
+			break
+		}
+	}
+	for live := range device.listReadings(stream.Channel, nextMs, nextMs) {
+		if !live.origin.isRefused {
+			lastIndex = live.origin.index
+		}
+	}
+	for skipped := range device.listReadings(stream.Channel, afterMs+1, nextMs-1) {
+		if origin := skipped.origin; origin.isRefused && (origin.index < firstIndex || origin.index > lastIndex) {
+			continue
+		}
 		c.checkedSkipCount.Add(1)
 		if !isReported(skipped.timeMs) {
 			c.reportViolation(&c.violations.UnreportedSkips, "history of %s has neither a sample nor a gap at %d",

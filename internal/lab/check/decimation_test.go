@@ -1,6 +1,10 @@
 package check
 
-import "testing"
+import (
+	"testing"
+
+	"twinsync.example/twinsync/internal/schema"
+)
 
 func TestDecimationHidesNoEvent(t *testing.T) {
 	for name, test := range map[string]struct {
@@ -58,6 +62,40 @@ func TestDecimationHidesNoEvent(t *testing.T) {
 		}
 		if report := checker.Report(); report.Violations != test.expectedCounts {
 			t.Errorf("%s: %+v, expected %+v", name, report.Violations, test.expectedCounts)
+		}
+	}
+}
+
+func TestEveryReadingBetweenTwoWritesNeedsASampleOrAGap(t *testing.T) {
+	const afterMs, skippedMs, nextMs = 100, 150, 200
+	// A negative time is that of a refused write.
+	for name, test := range map[string]struct {
+		writtenTimesMs []int64
+		expectedCount  int64
+	}{
+		"skipped":                        {[]int64{afterMs, skippedMs, nextMs}, 1},
+		"refused between the samples":    {[]int64{afterMs, -skippedMs, nextMs}, 1},
+		"accepted before the samples":    {[]int64{skippedMs, afterMs, nextMs}, 1},
+		"accepted after the samples":     {[]int64{afterMs, nextMs, skippedMs}, 1},
+		"refused as future":              {[]int64{-afterMs, -skippedMs, afterMs, nextMs}, 0},
+		"refused as backward":            {[]int64{afterMs, nextMs, -skippedMs, -nextMs}, 0},
+		"skipped, and repeated backward": {[]int64{afterMs, skippedMs, nextMs, -skippedMs}, 1},
+	} {
+		written := NewTruth("a", []schema.Channel{{Name: "speed"}})
+		for _, timeMs := range test.writtenTimesMs {
+			rows := schema.RowTable{Width: 1}
+			qualities, _ := rows.AppendRow(max(timeMs, -timeMs))
+			qualities[0] = schema.Good
+			if timeMs < 0 {
+				written.RecordRefused(&rows, 0)
+			} else {
+				written.Record(&rows, 0)
+			}
+		}
+		checker := newChecker(written)
+		checker.CheckSkippedHistory(Stream{}, afterMs, nextMs, func(int64) bool { return false })
+		if count := checker.Report().UnreportedSkips; count != test.expectedCount {
+			t.Errorf("%s: %d unreported skips, expected %d", name, count, test.expectedCount)
 		}
 	}
 }

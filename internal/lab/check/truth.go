@@ -22,6 +22,15 @@ type row struct {
 	sampledAtMs int64
 	qualities   []schema.Quality
 	values      []schema.Value
+	origin      writeOrigin
+}
+
+// writeOrigin describes the write of a row.
+type writeOrigin struct {
+	// index counts the device's earlier writes.
+	index uint32
+	// isRefused means that the writer got an error for a timestamp that is backward or in the future.
+	isRefused bool
 }
 
 // reading is one written sample.
@@ -30,10 +39,11 @@ type reading struct {
 	sampledAtMs int64
 	quality     schema.Quality
 	value       schema.Value
+	origin      writeOrigin
 }
 
 func (r *row) getReading(channel int) reading {
-	return reading{r.timeMs, r.sampledAtMs, r.qualities[channel], r.values[channel]}
+	return reading{r.timeMs, r.sampledAtMs, r.qualities[channel], r.values[channel], r.origin}
 }
 
 // window is an immutable view of a device's rows, so clients read it without a lock.
@@ -91,6 +101,7 @@ type Truth struct {
 	Channels []schema.Channel
 
 	counts            readingCounts
+	writeCount        uint32
 	window            atomic.Pointer[window]
 	endMs             atomic.Int64
 	saved             [schema.PriorityCount]intervals
@@ -111,10 +122,21 @@ func NewTruth(name string, channels []schema.Channel) *Truth {
 // Record copies the rows of block, whose columns are t.Channels. clockErrorMs is the amount by
 // which their timestamps are ahead of the clients' clock; it is 0 for a device with a correct clock.
 func (t *Truth) Record(block *schema.RowTable, clockErrorMs int64) {
+	t.recordRows(block, clockErrorMs, false)
+}
+
+// RecordRefused is Record for rows whose write returned an error for a timestamp that is backward or in the future.
+func (t *Truth) RecordRefused(block *schema.RowTable, clockErrorMs int64) {
+	t.recordRows(block, clockErrorMs, true)
+}
+
+func (t *Truth) recordRows(block *schema.RowTable, clockErrorMs int64, isRefused bool) {
 	next := *t.window.Load()
 	for index, timeMs := range block.Times {
 		qualities, values := block.Row(index)
-		added := row{timeMs, timeMs - clockErrorMs, slices.Clone(qualities), slices.Clone(values)}
+		origin := writeOrigin{index: t.writeCount, isRefused: isRefused}
+		t.writeCount++
+		added := row{timeMs, timeMs - clockErrorMs, slices.Clone(qualities), slices.Clone(values), origin}
 		if count := len(next.rows); count == 0 || next.rows[count-1].timeMs <= timeMs {
 			next.rows = append(next.rows, added)
 		} else {

@@ -86,10 +86,10 @@ func (d *deviceProcess) writeRow() {
 	switch {
 	case !d.usesOwnClock && !d.mayClusterTimeLag():
 		// The row was sampled no later than its timestamp, and no later than the write.
-		d.recordRow(&d.row, d.rowAt, min(d.row.Times[0], d.getTrueTimeMs()))
+		d.recordRow(&d.row, d.rowAt, min(d.row.Times[0], d.getTrueTimeMs()), isRefused)
 	case !d.usesOwnClock || d.sender.IsMapped():
 		// Against cluster time that is behind, a late row with a right timestamp looks punctual.
-		d.recordRow(&d.row, d.rowAt, d.getTrueTimeMs())
+		d.recordRow(&d.row, d.rowAt, d.getTrueTimeMs(), isRefused)
 	default:
 		row := d.row
 		row.Times = slices.Clone(row.Times)
@@ -99,14 +99,18 @@ func (d *deviceProcess) writeRow() {
 	}
 }
 
-func (d *deviceProcess) recordRow(row *schema.RowTable, rowAt time.Duration, sampledAtMs int64) {
+func (d *deviceProcess) recordRow(row *schema.RowTable, rowAt time.Duration, sampledAtMs int64, isRefused bool) {
 	errorMs := row.Times[0] - sampledAtMs
 	isWrong, isDisputed := max(errorMs, -errorMs) > maxTimestampErrorMs, d.sender.AreTimesDisputed()
 	d.writer.hasKnownTrueTime = d.writer.hasKnownTrueTime || max(errorMs, -errorMs) < 500
 	if d.usesOwnClock && isWrong && (!d.mayClusterTimeLag() || d.writer.hasKnownTrueTime && !isDisputed) {
 		d.recordFailure(fmt.Errorf("a row's timestamp is %d ms from true time", errorMs))
 	}
-	d.truth.Record(row, errorMs)
+	if isRefused {
+		d.truth.RecordRefused(row, errorMs)
+	} else {
+		d.truth.Record(row, errorMs)
+	}
 	d.writtenRows = append(d.writtenRows, writtenRow{
 		workloadMs: rowAt.Milliseconds(), timeMs: row.Times[0], isDisputed: isDisputed,
 	})
@@ -119,7 +123,7 @@ func (d *deviceProcess) recordMappedRows() {
 	}
 	for _, provisional := range d.writer.provisionalRows {
 		provisional.row.Times[0] += d.sender.GetTimeMs(0) - d.writer.provisionalOffsetMs
-		d.recordRow(&provisional.row, provisional.rowAt, provisional.writtenAtMs)
+		d.recordRow(&provisional.row, provisional.rowAt, provisional.writtenAtMs, false)
 	}
 	d.writer.provisionalRows = nil
 }
