@@ -80,13 +80,17 @@ func (s *simulation) checkDeviceHistory(ctx context.Context, site *twin.Site, de
 				return fmt.Errorf("history of %s/%s does not mark the time %d as an estimate", device.name,
 					query.Channels[page.Channel], sample.TimeMs)
 			}
-			if sample.IsTimeEstimated && !disputedTimes[sample.TimeMs] {
+			next := check.Sample{
+				AsOfMs: sample.TimeMs, Value: sample.Value, Bound: sample.Bound, Quality: sample.Quality,
+			}
+			// The estimated time of a provisional row, which written lacks, can be that of a disputed row too.
+			stream := check.Stream{Device: deviceIndex, Channel: page.Channel}
+			if sample.IsTimeEstimated && (!disputedTimes[sample.TimeMs] || device.writer.estimatedSampleCount > 0 &&
+				s.checker.IsSurplus(stream, written, samples[page.Channel], next)) {
 				estimatedCount++
 				continue
 			}
-			samples[page.Channel] = append(samples[page.Channel], check.Sample{
-				AsOfMs: sample.TimeMs, Value: sample.Value, Bound: sample.Bound, Quality: sample.Quality,
-			})
+			samples[page.Channel] = append(samples[page.Channel], next)
 		}
 		return nil
 	})
