@@ -4,6 +4,7 @@ package sparkplug
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -17,6 +18,8 @@ import (
 const (
 	// checkedDeviceStep selects the devices whose samples the historian keeps.
 	checkedDeviceStep = 10
+	// maxLoggedReadingCount limits the missing readings that are printed per device.
+	maxLoggedReadingCount = 20
 	// The workload's last outage ends before checkedDuration. Backfill is over after quietDuration without a sample.
 	checkedDuration, quietDuration = 115 * time.Second, 45 * time.Second
 	backfillTimeout                = 15 * time.Minute
@@ -85,6 +88,10 @@ func (h *historian) countMissing(b *testing.B, name string, startMs int64) (read
 			if held, reading := samples[0], row.Values[index]; held.number != reading &&
 				(held.bound == 0 || math.Abs(held.number.Float()-reading.Float()) > held.bound) {
 				missingCount++
+				if missingCount <= maxLoggedReadingCount {
+					fmt.Printf("%s channel %d lacks %v at %d ms: holds %v ± %v from %d ms\n", name, index, reading.Float(),
+						device.generatedMs, held.number.Float(), held.bound, held.timeMs-startMs)
+				}
 			}
 		}
 	}
