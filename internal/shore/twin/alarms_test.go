@@ -3,6 +3,7 @@ package twin
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -50,4 +51,29 @@ func TestAlarmEventsExpireByUptime(t *testing.T) {
 	expectSequences()
 	addRule("c")
 	expectSequences(3)
+}
+
+// Rules, guards, frames and snapshots are processed per device in parallel. The planned rule meets several units.
+func TestAlarmsDoNotDependOnParallelism(t *testing.T) {
+	hashes := map[int][]any{}
+	for _, parallelism := range []int{1, 4} {
+		t.Run(fmt.Sprint(parallelism), func(t *testing.T) {
+			f := newFarm(t, 24, Options{Parallelism: parallelism})
+			f.run(time.Second, 5)
+			f.executeAlarmCommand(alarm.Command{
+				Action: alarm.SetPlan, Generation: 1, Rules: []alarmrule.Rule{{Name: "positive", Condition: "* > 0"}},
+			})
+			for _, condition := range []string{"wave_elevation > 0.1", "wave_elevation > 0"} {
+				f.executeAlarmCommand(alarm.Command{
+					Action: alarm.SetRules, Rules: []alarmrule.Rule{{Name: "wave", Condition: condition}},
+				})
+				f.run(time.Second, 5)
+			}
+			alarms, _ := f.site.ListAlarms(alarm.SelectAll(), false)
+			expect.Equal(t, "an alarm is active",
+				slices.ContainsFunc(alarms, func(a alarm.Alarm) bool { return a.IsActive }), true)
+			hashes[parallelism] = []any{hashValue(alarms), hashValue(f.takeSnapshot())}
+		})
+	}
+	expect.Equal(t, "alarms and snapshot", hashes[4], hashes[1])
 }

@@ -26,7 +26,7 @@ type farm struct {
 	segments [][schema.PriorityCount]*testSegment
 }
 
-func newFarm(b *testing.B, deviceCount int, options Options) *farm {
+func newFarm(b testing.TB, deviceCount int, options Options) *farm {
 	storm, err := workload.Open(workload.Options{Name: "storm", DeviceCount: deviceCount, Endless: true})
 	expect.NoError(b, err)
 	b.Cleanup(func() { expect.NoError(b, storm.Close()) })

@@ -25,6 +25,10 @@ func (e *Engine) BindDevices(host Host, infos []DeviceInfo, nowMs int64) {
 		if info.Schema != nil {
 			matches = e.rules.listMatches(info.Name, info.Schema)
 		}
+		// Devices share the rules, so the parallel tasks below only read them.
+		for _, m := range matches {
+			m.rule.firstUnit = cmp.Or(m.rule.firstUnit, info.Schema.Channels[m.channel].Unit)
+		}
 		if len(matches) > 0 || e.GetDevice(info.Name) != nil {
 			d := e.addDevice(info, nowMs)
 			bindings = append(bindings, binding{device: d, schema: info.Schema, matches: matches})
@@ -133,7 +137,6 @@ func (d *Device) findPoint(channels *schema.Schema, m match) (index int, found b
 
 func (p *point) bind(channels *schema.Schema, m match) {
 	p.rule, p.channel = m.rule, &channels.Channels[m.channel]
-	m.rule.firstUnit = cmp.Or(m.rule.firstUnit, p.channel.Unit)
 	p.channelIndex, p.column = m.channel, channels.LaneIndexes[m.channel]
 }
 
