@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -10,8 +11,10 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/client"
 	"twinsync.example/twinsync/internal/base/duration"
 	"twinsync.example/twinsync/internal/schema/alarmrule"
+	"twinsync.example/twinsync/internal/schema/condition"
 )
 
 const commentUsage = "text for the alarm journal"
@@ -59,6 +62,9 @@ func newRuleSetCommand() *cobra.Command {
 		}
 		if streamCount == 0 {
 			r.command.PrintErrln("warning: the condition selects no stream at present; check its spelling")
+		} else if unit, found := findOtherUnit(r, r.arguments[1]); found {
+			r.command.PrintErrf("warning: no selected stream has the condition's unit, so the rule raises no alarm; "+
+				"the first has %q\n", unit)
 		}
 		r.printer.PrintReply(&apiv1.SetAlarmRulesResponse{StreamCount: uint32(streamCount)},
 			fmt.Sprintf("Saved for %d stream(s), and for those that are added later.", streamCount))
@@ -72,6 +78,21 @@ func newRuleSetCommand() *cobra.Command {
 	flags.StringVar(&rule.Message, "message", "", "text for the operator")
 	flags.StringVar(&comment, "comment", "", commentUsage)
 	return command
+}
+
+// findOtherUnit returns the unit of the first stream that the condition in text selects, if it applies to none.
+func findOtherUnit(r *reader, text string) (unit string, found bool) {
+	// The rule is saved, so an error only omits the warning.
+	parsed, err := condition.Parse(text)
+	if err != nil || parsed.Unit == "" {
+		return "", false
+	}
+	results, err := r.client.EvaluateCondition(r.ctx, text)
+	isComparable := func(result client.ConditionResult) bool { return parsed.AppliesTo(result.Value.Unit) }
+	if err != nil || len(results) == 0 || slices.ContainsFunc(results, isComparable) {
+		return "", false
+	}
+	return results[0].Value.Unit, true
 }
 
 func newRuleRemoveCommand() *cobra.Command {
