@@ -6,6 +6,7 @@ package alertmanager
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -181,8 +182,8 @@ func convertAlarm(site string, source *alarm.Alarm) alert {
 			"rule": source.Rule, "severity": source.Severity.String(),
 		},
 		Annotations: map[string]string{
-			"summary": source.Message, "condition": source.Condition, "state": source.GetState().String(),
-			"cause": source.Cause.String(),
+			"summary": cmp.Or(source.Message, source.Condition), "condition": source.Condition,
+			"state": source.GetState().String(), "cause": source.Cause.String(),
 		},
 	}
 	maps.DeleteFunc(a.Labels, func(_, value string) bool { return value == "" })

@@ -87,3 +87,10 @@ func TestAlertsFollowAlarmsThroughFailoverAndErrors(t *testing.T) {
 	now = now.Add(resendInterval)
 	post(http.StatusOK, firing...)
 }
+
+func TestSummaryIsTheMessageOrElseTheCondition(t *testing.T) {
+	for message, expected := range map[string]string{"Check the pump": "Check the pump", "": "oil_temp > 90"} {
+		converted := convertAlarm("fenmark", &alarm.Alarm{Condition: "oil_temp > 90", Message: message})
+		expect.Equal(t, "summary", converted.Annotations["summary"], expected)
+	}
+}
