@@ -89,8 +89,8 @@ func (h *historian) countMissing(b *testing.B, name string, startMs int64) (read
 				(held.bound == 0 || math.Abs(held.number.Float()-reading.Float()) > held.bound) {
 				missingCount++
 				if missingCount <= maxLoggedReadingCount {
-					fmt.Printf("%s channel %d lacks %v at %d ms: holds %v ± %v from %d ms\n", name, index, reading.Float(),
-						device.generatedMs, held.number.Float(), held.bound, held.timeMs-startMs)
+					fmt.Printf("%s channel %d lacks %v at %d ms: holds %v ± %v from %d ms\n", name, index,
+						reading.Float(), device.generatedMs, held.number.Float(), held.bound, held.timeMs-startMs)
 				}
 			}
 		}
