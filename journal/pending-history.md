@@ -122,3 +122,15 @@ reading fell between them. No frame can state a reading that does not exist yet.
 | Exempt devices whose timestamps have gone backward | One device in each run would go unchecked. |
 | Exempt every refused reading | A device does state the skip of a reading that it refuses as future, or as below a restore's floor. |
 | **Exempt a refused reading that was not written between the two samples** | Every accepted reading is still checked. |
+
+## A slow tag that delivers late
+
+A slow channel is pending only for one frame before its sample. That assumes that a frame's samples lie within its advance
+of the lane. A tag with its own timestamps can deliver two samples at once, the first from 10 s earlier. Decimation skipped
+that one, and history held the previous value across it with no gap. This was found by reading; no workload has such a tag.
+
+| Option | Why not |
+| --- | --- |
+| The whole distance is pending | A 10-minute channel would have no mean during any overload. |
+| The frame states a skip | Watches on the lane become undetermined. |
+| **The device sends such a sample** | It costs bits only if a channel slower than the frame has two samples in it, and one is late. |

@@ -1,11 +1,22 @@
 package session
 
-import "twinsync.example/twinsync/internal/schema"
+import (
+	"slices"
 
-// decimate removes from the buffer every sample that is neither its channel's newest nor an event.
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// decimate removes from the buffer every sample that is neither its channel's newest nor an event. History takes a
+// channel whose interval exceeds the frame's advance to have skipped only within that advance, so its samples from
+// before sentNewestMs stay too.
 func (l *lane) decimate() {
 	buffer, overrides := &l.buffer, l.overrides
+	var advanceMs int64
+	if len(buffer.Times) > 0 {
+		advanceMs = max(slices.Max(buffer.Times)-l.sentNewestMs, 0)
+	}
 	for column := range l.Channels {
+		isSlow := l.Channels[column].Interval.Milliseconds() > advanceMs
 		var guards []float64
 		if len(overrides) > 0 && overrides[0].Channel == column {
 			guards, overrides = overrides[0].Guards, overrides[1:]
@@ -21,7 +32,8 @@ func (l *lane) decimate() {
 				buffer.Qualities[skippable], buffer.Values[skippable] = schema.Absent, 0
 			}
 			skippable = index
-			if l.Channels[column].IsEvent(previous, current, guards) {
+			isLate := buffer.Times[index/buffer.Width] < l.sentNewestMs
+			if isSlow && isLate || l.Channels[column].IsEvent(previous, current, guards) {
 				skippable = -1
 			}
 			previous = current

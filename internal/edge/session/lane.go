@@ -42,6 +42,8 @@ type lane struct {
 	// one.
 	sentAt     time.Duration
 	sentValues []schema.QualifiedValue
+	// sentNewestMs is the latest timestamp in the frames of live.
+	sentNewestMs int64
 	// sourceDelay is the age of the last row when it was written.
 	sourceDelay time.Duration
 	cost        costEstimator
@@ -204,7 +206,7 @@ func (s *Sender) sendLiveFrame(now time.Duration, l *lane, step lan.Step, rowCou
 	rows := l.buffer.getPrefix(rowCount)
 	parameters.Skip, parameters.IsTimeEstimated = rows.skip, rows.isTimeEstimated
 	if rowCount > 0 {
-		l.hasSentRow = true
+		l.hasSentRow, l.sentNewestMs = true, max(l.sentNewestMs, slices.Max(rows.Times))
 		s.reportError(s.spool.RecordLiveTime(slices.Max(rows.Times)))
 		parameters.ClockErrorMs = l.clockError.getUpperBound(now, rows.leadMs)
 	}
@@ -276,4 +278,5 @@ func (s *Sender) abandonLive(l *lane) {
 	l.suspend(schema.SkipInterruption)
 	s.closeSegment(l, &l.live)
 	l.sentEnd, l.hasSentRow = l.savedEnd, false
+	l.sentNewestMs = 0
 }

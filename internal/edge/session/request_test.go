@@ -120,6 +120,48 @@ func TestInvariant10DecimationSendsEventsAndNewestSamples(t *testing.T) {
 	}
 }
 
+// History takes a slow channel to have skipped only within the time by which a frame advances the lane.
+func TestInvariant10DecimationSkipsNoLateSampleOfASlowChannel(t *testing.T) {
+	h := newHarness(t, 1)
+	h.start([]schema.Channel{
+		{Name: "speed", Bound: 1, MaxBound: 1},
+		{Name: "fast", Bound: 1, MaxBound: 1, Interval: 100 * time.Millisecond},
+		{Name: "slow", Bound: 1, MaxBound: 1, Interval: time.Minute},
+	})
+	h.write = nil
+	h.connect()
+	write := func(channel int, timeMs int64) {
+		qualities := make([]schema.Quality, 3)
+		qualities[channel] = schema.Good
+		h.check(h.sender.WriteAt(h.now, h.getWallMs(), timeMs, qualities, make([]schema.Value, 3)))
+		h.collectOutput()
+	}
+	for channel := range 3 {
+		write(channel, h.getTrueMs())
+	}
+	h.run(20 * time.Second)
+	sentMs := h.getTrueMs()
+	write(0, sentMs)
+	h.hasCredit = false
+	h.setAllocations(lan.Allocation{WaitsForRequest: true, MaxInterval: 8 * time.Second})
+	h.run(time.Second)
+	for _, offsetMs := range []int64{-10_000, 500, 1000} {
+		write(1, sentMs+offsetMs)
+		write(2, sentMs+offsetMs)
+	}
+	h.request(schema.High, lan.Step{Decimated: true}, lan.MaxDuration)
+	h.run(time.Second)
+	for name, expected := range map[string][]int64{"fast": {1000}, "slow": {-10_000, 1000}} {
+		actual := slices.DeleteFunc([]int64{-10_000, 500, 1000}, func(offsetMs int64) bool {
+			_, isSent := h.shore.History[name][sentMs+offsetMs]
+			return !isSent
+		})
+		if !slices.Equal(actual, expected) {
+			t.Errorf("%s was sent at the offsets %v ms, expected %v", name, actual, expected)
+		}
+	}
+}
+
 func TestP3DecimatedRowsAreBackfilled(t *testing.T) {
 	h := newRequestHarness(t)
 	h.run(3 * time.Second)
