@@ -134,3 +134,14 @@ that one, and history held the previous value across it with no gap. This was fo
 | The whole distance is pending | A 10-minute channel would have no mean during any overload. |
 | The frame states a skip | Watches on the lane become undetermined. |
 | **The device sends such a sample** | It costs bits only if a channel slower than the frame has two samples in it, and one is late. |
+
+## Before a channel's first live sample
+
+The audit read history during the refill after an empty start, and found 29 rows missing with no gap. They lay between the
+newest refilled sample and the first live one. A first sample opened no range, on the ground that decimation never skips
+it. But a frame that states a skip follows any number of unsent samples, also when a new device writes before it connects.
+
+A range from time 0 would call the years before the device existed pending, and lost after a wipe. The range therefore has
+no start until backfill brings a sample; history has no sample before it until then, and reports `NO_DATA`.
+The first version left out the start of the frame's own range, which hid what that frame had decimated: 2 of 125 fade seeds
+failed. The time before the first sample is a run of its own.

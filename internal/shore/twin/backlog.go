@@ -27,6 +27,7 @@ func (w *worker) updateBacklog(device *deviceState, source *segment, payload []b
 	}
 	target.backlog.AddLiveFrame(history.LiveFrame{
 		Span: &source.span, Rows: &w.rows, Parameters: parameters, IsFuture: isFuture,
+		IsReplaced: !device.isLive(source),
 		GetAsOfMs: func(column int) int64 {
 			if !device.isLive(source) {
 				return 0

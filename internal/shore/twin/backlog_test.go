@@ -214,6 +214,40 @@ func TestRowsOfAShortInterruptionArePending(t *testing.T) {
 	f.expectCompleteHistory(startMs, f.nowMs, 0.02)
 }
 
+func TestRowsBeforeTheFirstLiveSampleArePendingOnceBackfillHasBegun(t *testing.T) {
+	for _, laterRunCount := range []int{0, 40} {
+		f := newFixture(t, Options{})
+		device := f.addDevice("a")
+		live, backfill := device.startSegment(schema.High, false), device.startSegment(schema.High, true)
+		f.runAfterSkip(live, 2000)
+		for range laterRunCount {
+			f.runLive(live, 500)
+			f.runDecimated(live, 400)
+		}
+		f.restoreSnapshot(f.takeSnapshot())
+		expect.Equal(t, "gaps before backfill", f.measureGaps(startMs-5000, startMs+2000),
+			map[history.GapReason]int64{history.GapNoData: 7000})
+		backfill.parameters.Skip = schema.SkipInterruption
+		f.save(backfill.encodeTimes(startMs))
+		backfill.parameters.Skip = schema.SkipNone
+		f.save(backfill.encodeRange(startMs+tickMs, startMs+1900)...)
+		expect.Equal(t, "gaps during backfill", f.measureGaps(startMs-5000, startMs+2001),
+			map[history.GapReason]int64{history.GapNoData: 5000, history.GapPending: 199})
+		f.save(backfill.encodeRange(startMs+1900, f.nowMs)...)
+		f.expectCompleteHistory(startMs, f.nowMs, 0.02)
+		expect.Equal(t, "empty backlog", f.site.deviceByName["a"].lanes[schema.High].backlog.IsEmpty(), true)
+	}
+}
+
+func TestRowsAfterTheFirstLiveSampleOfTheSameFrameArePendingAtOnce(t *testing.T) {
+	f := newFixture(t, Options{})
+	live := f.addDevice("a").startSegment(schema.High, false)
+	f.nowMs += 300
+	live.parameters.Skip, live.parameters.Decimated = schema.SkipInterruption, true
+	f.save(live.encodeTimes(startMs, startMs+200))
+	expect.Equal(t, "gaps", f.measureGaps(startMs, startMs+201), map[history.GapReason]int64{history.GapPending: 199})
+}
+
 func TestShortHoleInsideALostRangeIsAGapWithoutAnInterval(t *testing.T) {
 	for _, isLossReportedFirst := range []bool{false, true} {
 		f := newFixture(t, Options{})

@@ -47,16 +47,21 @@ type skipRun struct {
 }
 
 // skipRange lies between two samples of a channel, at afterMs and lastMs. It is empty once afterMs reaches
-// lastMs. lastMs is 0 until the channel has a sample.
+// lastMs. lastMs is 0 until the channel has a sample. afterMs is 0 if the channel's first live sample follows a
+// skip, until backfill brings an earlier one.
 type skipRange struct{ afterMs, lastMs int64 }
 
 func (r skipRange) isOpen() bool { return r.afterMs < r.lastMs }
+
+func (r skipRange) lacksStart() bool { return r.afterMs == 0 && r.isOpen() }
 
 // LiveFrame is a frame of a live segment.
 type LiveFrame struct {
 	Span       *Span
 	Rows       *schema.RowTable
 	Parameters *schema.Parameters
+	// IsReplaced means that the segment updates no live values.
+	IsReplaced bool
 	// GetAsOfMs returns the time of a column's newest sample before the frame, or 0 if it is unknown.
 	GetAsOfMs func(column int) int64
 	// IsFuture selects the rows that the device will not backfill in order of time.
@@ -86,6 +91,9 @@ func (b *Backlog) AddLiveFrame(frame LiveFrame) {
 		b.runs[index].extend(frame, backfilledMs)
 		if followsSkip {
 			b.runs[index].segment, b.runs[index].frameMs = 0, unlimitedFrameMs
+			if !frame.IsReplaced {
+				b.runs = slices.Insert(b.runs, index, b.runs[index].newLeadingRun(frame, backfilledMs))
+			}
 		}
 	}
 	b.compactRuns()
@@ -100,6 +108,24 @@ func newSkipRun(frame LiveFrame) skipRun {
 		run.columns[column], run.newestMs = skipRange{asOfMs, asOfMs}, max(run.newestMs, asOfMs)
 	}
 	return run
+}
+
+// newLeadingRun returns what frame, which states a skip and has made r, can have skipped before each channel's first
+// live sample. backfilledMs may be nil.
+func (r *skipRun) newLeadingRun(frame LiveFrame, backfilledMs []int64) skipRun {
+	leading := skipRun{
+		schema: r.schema, newestMs: r.newestMs, frameMs: unlimitedFrameMs, columns: make([]skipRange, len(r.columns)),
+	}
+	for column, skipped := range r.columns {
+		if frame.GetAsOfMs(column) != 0 {
+			continue
+		}
+		leading.columns[column].lastMs = skipped.afterMs
+		if backfilledMs != nil {
+			leading.columns[column].afterMs = backfilledMs[column]
+		}
+	}
+	return leading
 }
 
 // extend includes the samples of frame. backfilledMs may be nil.
@@ -117,7 +143,7 @@ func (r *skipRun) extend(frame LiveFrame, backfilledMs []int64) {
 				continue
 			}
 			if skipped.lastMs == 0 {
-				// A channel's first sample is an event, so none before it was skipped.
+				// A channel's first sample is an event, so decimation skipped none before it.
 				skipped.afterMs = timeMs
 			}
 			if !skipped.isOpen() && backfilledMs != nil {
@@ -189,6 +215,10 @@ func (b *Backlog) mergeClosestRuns() {
 		for _, skipped := range later.columns {
 			distanceMs = max(distanceMs, skipped.afterMs-earlier.newestMs)
 		}
+		if slices.ContainsFunc(earlier.columns, skipRange.lacksStart) {
+			// Joining gives up the time before the first live sample, so these runs are the last choice.
+			distanceMs = math.MaxInt64 - 1
+		}
 		if earlier.schema == later.schema && distanceMs < closestMs {
 			closest, closestMs = index, distanceMs
 		}
@@ -199,6 +229,12 @@ func (b *Backlog) mergeClosestRuns() {
 	earlier, later := &b.runs[closest-1], &b.runs[closest]
 	for column, first := range earlier.columns {
 		if second := &later.columns[column]; first.isOpen() && second.isOpen() {
+			if first.lacksStart() {
+				first.afterMs = first.lastMs
+			}
+			if second.lacksStart() {
+				second.afterMs = second.lastMs
+			}
 			*second = skipRange{min(first.afterMs, second.afterMs), max(first.lastMs, second.lastMs)}
 		} else if first.isOpen() {
 			*second = first
@@ -230,7 +266,7 @@ func (b *Backlog) AppendPending(
 	for _, run := range b.runs {
 		isLost := run.precedesLoss || run.isInherited && run.newestMs < checkpointMs
 		if column, found := findColumn(run.schema, priority, name); found {
-			if skipped := run.columns[column]; skipped.lastMs-skipped.afterMs > 1 {
+			if skipped := run.columns[column]; skipped.lastMs-skipped.afterMs > 1 && !skipped.lacksStart() {
 				dst = append(dst, PendingRange{skipped.afterMs + 1, skipped.lastMs - 1, run.frameMs, isLost})
 			}
 		}

@@ -53,6 +53,11 @@ func (w *Writer) splitRun(
 			run.precedesLoss && lost.minMs == skipped.lastMs {
 			continue
 		}
+		if skipped.lacksStart() && lost.minMs == 0 {
+			// Neither has a start, and the time before the device's first row is not lost.
+			skipped.afterMs = min(skipped.lastMs, lost.maxMs)
+			continue
+		}
 		if !isSplit {
 			isSplit = true
 			earlier = skipRun{
