@@ -121,7 +121,8 @@ reading fell between them. No frame can state a reading that does not exist yet.
 | Make the whole distance pending | The seed passes, but the same reading between two undecimated samples is in no gap either. |
 | Exempt devices whose timestamps have gone backward | One device in each run would go unchecked. |
 | Exempt every refused reading | A device does state the skip of a reading that it refuses as future, or as below a restore's floor. |
-| **Exempt a refused reading that was not written between the two samples** | Every accepted reading is still checked. |
+| Exempt a refused reading that was not written between the two live samples | Built first. In 1 of 10,020 new seeds the clock stepped back during a skip, and backfill had brought the accepted readings around the refused ones. |
+| **Exempt a refused reading that was not written between its accepted neighbours in time** | Every accepted reading is still checked. |
 
 ## A slow tag that delivers late
 

@@ -62,24 +62,17 @@ func (c *Client) GetSkip() (afterMs int64, exists bool) {
 }
 
 // CheckSkippedHistory checks the readings of stream between the live samples at afterMs and at nextMs.
-// isReported tells whether history has a sample or a gap at a time. A refused reading that was written before both
-// samples, or after both, was not skipped between them: its timestamp can lie anywhere, and no frame can state it.
+// isReported tells whether history has a sample or a gap at a time. A refused reading that was written before both of
+// its accepted neighbours in time, or after both, is out of sequence: no frame can state it before it is backfilled.
 func (c *Checker) CheckSkippedHistory(stream Stream, afterMs, nextMs int64, isReported func(timeMs int64) bool) {
-	device := c.devices[stream.Device]
-	firstIndex, lastIndex := uint32(0), uint32(math.MaxUint32)
-	for live := range device.listReadings(stream.Channel, afterMs, afterMs) {
-		if !live.origin.isRefused {
-			firstIndex = live.origin.index
-			break
+	readings := slices.Collect(c.devices[stream.Device].listReadings(stream.Channel, afterMs, nextMs))
+	var previousIndex uint32
+	for position, skipped := range readings {
+		if !skipped.origin.isRefused {
+			previousIndex = skipped.origin.index
 		}
-	}
-	for live := range device.listReadings(stream.Channel, nextMs, nextMs) {
-		if !live.origin.isRefused {
-			lastIndex = live.origin.index
-		}
-	}
-	for skipped := range device.listReadings(stream.Channel, afterMs+1, nextMs-1) {
-		if origin := skipped.origin; origin.isRefused && (origin.index < firstIndex || origin.index > lastIndex) {
+		if skipped.timeMs == afterMs || skipped.timeMs == nextMs ||
+			skipped.origin.index < previousIndex || skipped.origin.index > findAcceptedIndex(readings[position:]) {
 			continue
 		}
 		c.checkedSkipCount.Add(1)
@@ -88,6 +81,16 @@ func (c *Checker) CheckSkippedHistory(stream Stream, afterMs, nextMs int64, isRe
 				c.formatStream(stream), skipped.timeMs)
 		}
 	}
+}
+
+// findAcceptedIndex returns the write index of the first of readings that was not refused, or math.MaxUint32.
+func findAcceptedIndex(readings []reading) uint32 {
+	for _, candidate := range readings {
+		if !candidate.origin.isRefused {
+			return candidate.origin.index
+		}
+	}
+	return math.MaxUint32
 }
 
 // wasShed reports whether the lane was shed at any time from fromMs on.

@@ -79,6 +79,8 @@ func TestEveryReadingBetweenTwoWritesNeedsASampleOrAGap(t *testing.T) {
 		"accepted after the samples":     {[]int64{afterMs, nextMs, skippedMs}, 1},
 		"refused as future":              {[]int64{-afterMs, -skippedMs, afterMs, nextMs}, 0},
 		"refused as backward":            {[]int64{afterMs, nextMs, -skippedMs, -nextMs}, 0},
+		"backward during the skip":       {[]int64{afterMs, skippedMs, -(skippedMs - 1), nextMs}, 1},
+		"in sequence during the skip":    {[]int64{afterMs, -(skippedMs - 1), skippedMs, nextMs}, 2},
 		"skipped, and repeated backward": {[]int64{afterMs, skippedMs, nextMs, -skippedMs}, 1},
 	} {
 		written := NewTruth("a", []schema.Channel{{Name: "speed"}})
