@@ -104,6 +104,29 @@ A sweep of 1,500 seeds with the stricter checker then failed 2, both with a repl
 excursion, so the present replay takes over that clear. In the other, the replay held a reading across a gap whose backfill was destroyed.
 After those fixes, 2,000 new seeds passed.
 
+### Timestamps that step back
+
+A replay of its own for the scope that is ahead was wrong, because it never met the live detector again. If all twins start with slow
+clocks, a device steps back and starts a new scope. An excursion that spanned the step was then raised once by each detector. A test showed
+worse: backfill that was not yet future counted as concurrent with the new scope's live samples, and an excursion in it was missed.
+
+Cluster time was the wrong criterion. Order is the right one: the former scope precedes the live samples, whatever its timestamps. The
+present replay's detector now takes it without moving the cursor, so the existing deferral joins the two halves of an excursion.
+
+| How to tell that a scope is ahead | Result in `TestStepBackRaisesEachExcursionOnce` |
+| --- | --- |
+| Its reading is future | Fails within 4 draws |
+| It continues the replay's scope and has reached a live range of another | Passes 10,000 draws. Fails within 160 once the device also restarts, or live frames are widened, which leaves no range. |
+| An empty range marks each scope's first live sample, and the reading has reached a mark of another scope | Passes 20,000 draws with both, and 300 new seeds of the simulation. Seed 1 misses alarms: the spool had lost the marked scope, and a later one that was never live was taken for an earlier one. |
+| **The same, if the scope continues the replay's, follows one that is ahead, or is future** | Passes, without the draws of the first limit below |
+
+Scopes carry no order, which leaves two limits. A sequence number in the scope would remove both, but changes the device protocol.
+
+- If the device also restarted, cluster time resumes within that restart, and backfill gets there less than 2 s ahead of cluster time, then
+  that scope is taken for a later one. An excursion in the repeated time can be raised twice or missed.
+- By reasoning: a new scope's backfill looks like a repetition until that scope has sent a live sample. If the lane is shed at the step, its
+  readings until it resumes are evaluated only if they are later than the former scope's.
+
 ## One alarm for a link failure
 
 Recording each stream as it turns stale would write 48,000 events per cut, and as many after it. Staleness is therefore reported
@@ -150,6 +173,9 @@ The same benchmark with `--duration 40s --subscribers 2`, on a quiet VM whose 8 
 By itself, the first step took setting all rules from 64 to 29 ms of one core, and changing one from 60 to 17 ms (`BenchmarkAlarmRules`).
 Snapshots had held the state machine for 28 to 78 ms, and took 10 to 43 ms after the second. The third halved `BenchmarkSiteSecond`, to 8 ms,
 and cut what rules add to the devices from 0.26 to 0.07 cores, and to the three twins from 0.38 to 0.17.
+
+Parallel binding also set a rule's unit from whichever device came first, which the race detector found. With several units, replicas
+could have disagreed. The unit is now set before the parallel part, and `TestAlarmsDoNotDependOnParallelism` covers it.
 
 I expected parallel binding to end the stall. It did not: three replicas each touch 15 MB of new memory at once, on the same cores.
 Binding each device at its next frame would spread that, but a snapshot would then need every device's own rules, and reads after the

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/schema"
 )
 
@@ -15,8 +14,7 @@ const maxFormerSourceCount = 4
 type source struct {
 	installationID uint64
 	priority       schema.Priority
-	// isAhead selects a timestamp scope whose samples are ahead of the live ones, because cluster time has stepped
-	// back. They must not move the live detector past the samples that are still to come.
+	// isAhead selects a timestamp scope that precedes the live samples but has later timestamps; see step_back.go.
 	isAhead bool
 }
 
@@ -44,52 +42,13 @@ func (p *point) retireSource(old source, nowMs int64) {
 func (p *point) findFormerClear(afterMs, beforeMs int64) (clearedMs int64, found bool) {
 	newestMs := afterMs
 	for index := range p.formerSources {
-		if former := &p.formerSources[index]; newestMs < former.cursorMs && former.cursorMs < beforeMs {
+		former := &p.formerSources[index]
+		if !former.isAhead && newestMs < former.cursorMs && former.cursorMs < beforeMs {
 			newestMs = former.cursorMs
 			clearedMs, found = former.clearedMs, !former.detector.isActive && former.clearedMs > afterMs
 		}
 	}
 	return clearedMs, found
-}
-
-// findAheadSource returns the index of the replay for the samples of scope, or -1.
-func (p *point) findAheadSource(scope uint32) int {
-	return slices.IndexFunc(p.formerSources, func(former formerSource) bool {
-		return former.isAhead && former.detector.scope == scope
-	})
-}
-
-// startAheadSource leaves the remaining samples of scope to a replay that continues the present one.
-func (p *point) startAheadSource(scope uint32) {
-	start := cmp.Or(p.replay, p.newReplay())
-	ahead := formerSource{source: source{isAhead: true}}
-	ahead.detector, ahead.cursorMs = start.detector, start.cursorMs
-	ahead.detector.isTiming = ahead.detector.isTiming && ahead.detector.scope == scope
-	ahead.detector.scope = scope
-	p.addFormerSource(ahead)
-}
-
-// addAheadReading reports whether next, from the present source, is ahead of the live samples, and evaluates it if so.
-func (p *point) addAheadReading(r *recorder, next *reading, nowMs int64) bool {
-	if next.scope == p.live.scope {
-		return false
-	}
-	if clock.IsFuture(next.timeMs, nowMs) && p.findAheadSource(next.scope) < 0 {
-		p.startAheadSource(next.scope)
-	}
-	index := p.findAheadSource(next.scope)
-	if index >= 0 {
-		p.formerSources[index].addBackfill(r, p, next)
-	}
-	return index >= 0
-}
-
-// rewind lets the live detector take next if backfill of another scope has moved it ahead of cluster time.
-func (p *point) rewind(next *reading, nowMs int64) {
-	if next.scope != p.live.scope && clock.IsFuture(p.lastMs, nowMs) {
-		p.startAheadSource(p.live.scope)
-		p.lastMs, p.live.isTiming = next.timeMs-1, false
-	}
 }
 
 func (p *point) addFormerSource(former formerSource) {
@@ -110,6 +69,7 @@ func (p *point) addFormerReading(r *recorder, from source, next *reading) bool {
 
 // addBackfillReading evaluates a reading from the stream's present source.
 func (p *point) addBackfillReading(r *recorder, next *reading) {
+	p.leaveAheadScope(next)
 	if p.replay != nil && next.timeMs <= p.lastMs {
 		p.replay.passRanges(r, p, next.timeMs-1)
 		if clearedMs, found := p.findFormerClear(p.replay.cursorMs, next.timeMs); found {

@@ -18,6 +18,7 @@ const clearValue, deadbandValue, alarmValue, faultValue = 70, 85, 95, 0
 type modelSample struct {
 	timeMs int64
 	value  float64
+	scope  uint32
 }
 
 // modelExcursion is a time in which the alarm is active. toMs is 0 if it does not end.
@@ -74,6 +75,9 @@ func (m *modelDevice) sendFrame(t *rapid.T, samples []modelSample, parameters sc
 		rows.Bounds = append(rows.Bounds, []float64{0.1, 1, 7}[parameters.Level])
 	}
 	frame := Frame{Schema: m.schema, Rows: &rows, Parameters: &parameters, IsBackfill: isBackfill, TimeMs: m.nowMs}
+	if len(samples) > 0 {
+		frame.TimestampScope = samples[0].scope
+	}
 	add := (*Device).AddLiveFrame
 	if isBackfill {
 		add = (*Device).AddHistoricFrame
@@ -125,11 +129,11 @@ func (m *modelDevice) writeSamples(t *rapid.T) {
 	m.sendFrame(t, sent, parameters, false)
 }
 
-// sendBackfill sends the oldest pending samples.
+// sendBackfill sends the oldest pending samples of one scope.
 func (m *modelDevice) sendBackfill(t *rapid.T, maxCount int) {
 	var sent []modelSample
 	for index := 0; index < m.writtenCount && len(sent) < maxCount; index++ {
-		if m.isPending[index] {
+		if m.isPending[index] && (len(sent) == 0 || sent[0].scope == m.samples[index].scope) {
 			sent, m.isPending[index] = append(sent, m.samples[index]), false
 		}
 	}
@@ -151,7 +155,7 @@ func newModelDevice(t *rapid.T, rule alarmrule.Rule) *modelDevice {
 		value := rapid.SampledFrom([]float64{clearValue, alarmValue, deadbandValue, faultValue}).Draw(t, "value")
 		for range rapid.IntRange(1, 6).Draw(t, "run length") {
 			timeMs += rapid.SampledFrom([]int64{10, 10, 10, 10, 10, 1, 25, 40, 1000}).Draw(t, "distance")
-			m.samples = append(m.samples, modelSample{timeMs, value})
+			m.samples = append(m.samples, modelSample{timeMs: timeMs, value: value})
 		}
 	}
 	m.isPending = make([]bool, len(m.samples))
@@ -186,11 +190,16 @@ func TestEveryInterleavingRaisesEachExcursionOnce(t *testing.T) {
 		p := m.engine.GetDevice("a").points[0]
 		excursions := listModelExcursions(m.samples, rule, p.staleAfterMs)
 		checkModelEvents(t, m.events, excursions)
-		isActive := len(excursions) > 0 && excursions[len(excursions)-1].toMs == 0
-		if p.replay != nil || p.status.IsActive != isActive {
-			t.Fatalf("replay is %v and IsActive %t, expected nil and %t", p.replay, p.status.IsActive, isActive)
-		}
+		m.checkFinalState(t, excursions)
 	})
+}
+
+func (m *modelDevice) checkFinalState(t *rapid.T, excursions []modelExcursion) {
+	p := m.engine.GetDevice("a").points[0]
+	isActive := len(excursions) > 0 && excursions[len(excursions)-1].toMs == 0
+	if p.replay != nil || p.status.IsActive != isActive {
+		t.Fatalf("replay is %v and IsActive %t, expected nil and %t", p.replay, p.status.IsActive, isActive)
+	}
 }
 
 // checkModelEvents requires one raise within each excursion, and no other raise or clear within one.

@@ -24,6 +24,9 @@ func newLiveRange(afterMs int64, first *reading) liveRange {
 	return liveRange{afterMs: afterMs, lastMs: first.timeMs, first: *first, last: *first, isRepeated: true}
 }
 
+// isEmpty reports whether l only marks the first live sample of a timestamp scope, for point.isAhead.
+func (l *liveRange) isEmpty() bool { return l.lastMs == l.afterMs }
+
 // extend includes next. isOverdue means that the previous reading does not hold until next.
 func (l *liveRange) extend(rule *alarmrule.Compiled, next *reading, isOverdue bool) {
 	runEndMs := next.timeMs

@@ -109,7 +109,7 @@ func (p *point) addLiveSample(r *recorder, sample *Sample, context *liveContext)
 		p.lastMs = min(p.lastMs, sample.TimeMs-1)
 	}
 	next := p.classify(sample)
-	p.rewind(&next, context.nowMs)
+	p.rewind(&next, context)
 	if next.timeMs > p.lastMs {
 		p.addLiveReading(r, &next, context, isStale)
 	}
@@ -144,6 +144,7 @@ func (p *point) addLiveReading(r *recorder, next *reading, context *liveContext,
 	if isAfterGap || isOverdue {
 		p.live.isTiming = false
 	}
+	startsScope := next.scope != p.live.scope
 	var buffer [2]transition
 	changes := p.live.addReading(buffer[:0], p.rule.Compiled, next)
 	for _, change := range changes {
@@ -152,7 +153,7 @@ func (p *point) addLiveReading(r *recorder, next *reading, context *liveContext,
 	if p.replay != nil {
 		p.replay.recordLiveStep(p, &liveStep{
 			reading: *next, previousMs: p.lastMs, changes: changes, isAfterBreak: isAfterGap || isOverdue,
-			isRepeated: context.isRepeated, isExact: isExact,
+			startsScope: startsScope, isRepeated: context.isRepeated, isExact: isExact,
 		})
 	}
 	p.lastMs = next.timeMs

@@ -36,6 +36,8 @@ type liveStep struct {
 	changes    []transition
 	// isAfterBreak means that the reading at previousMs does not hold until this one.
 	isAfterBreak bool
+	// startsScope means that the reading at previousMs has another timestamp scope.
+	startsScope bool
 	// isRepeated means that backfill brings the sample again. isExact means that it cannot add anything to the time
 	// from previousMs through the sample.
 	isRepeated, isExact bool
@@ -68,11 +70,14 @@ func (r *replay) recordLiveStep(p *point, step *liveStep) {
 // updateRanges returns the range that has taken step, or nil if the step is left to backfill.
 func (r *replay) updateRanges(p *point, step *liveStep) *liveRange {
 	last := len(r.ranges) - 1
-	isAdjacent := last >= 0 && r.ranges[last].lastMs == step.previousMs
+	isAdjacent := last >= 0 && r.ranges[last].lastMs == step.previousMs && !r.ranges[last].isEmpty()
 	if !step.isExact {
 		// Shedding in rotation would otherwise add a range per turn, while backfill is stopped.
 		if isAdjacent && r.ranges[last].isRepeated {
 			r.ranges = r.ranges[:last]
+		}
+		if step.startsScope {
+			r.ranges = append(r.ranges, newLiveRange(step.timeMs, &step.reading))
 		}
 		return nil
 	}
@@ -105,6 +110,9 @@ func (r *replay) passRanges(out *recorder, p *point, completeMs int64) {
 }
 
 func (r *replay) addRange(out *recorder, p *point, live *liveRange) {
+	if live.isEmpty() {
+		return
+	}
 	if r.cursorMs < live.afterMs {
 		// Backfill has passed the samples before the range, so they are lost.
 		r.detector.isTiming = false
