@@ -63,4 +63,5 @@ ninefold, and each query's time came on top of the rate. Neither does now.
 On a quiet VM of 8 cores, 19.3 million historical samples then arrived once and in order, the last 5.4 minutes after the last cut. The
 historian still lacked 286 of 5,524,800 readings. If the live sample after a short cut equalled the one before it, it was not published,
 so the last historical value held on. The sample that ends a range is therefore always sent. With 120 devices, none of 1,104,960
-readings was then missing; 600 were not run again.
+readings was then missing. With 600, two runs on a shared machine lacked none. The second checked 5,524,800 readings and received 19.5 million
+historical samples once and in order. At low priority under a load of about 60, the last came 10.7 minutes after the start.
