@@ -133,3 +133,11 @@ charged a whole acknowledgement interval for it, which cost the eighth row below
 The eighth row saves 7.6 kbps at the survival rate and 1.3 at the minimum rate. Its price is that a repair is often a few tens of
 milliseconds late there, where it rarely was. Repairs without a reserved copy would save another 0.6% of the link by
 calculation; they made a lag of 2.7 s at 2% loss, and were dropped.
+
+## A repair that went to the dead leader
+
+Survival failed at scattered rates, such as 118 kbps between 115 and 122, always with one block's lanes stale from 1.1 to 1.9 s
+after the leader's kill. I first took it for a random double loss. In fact the follower that had been the primary path became the
+leader, so the third replica took over as primary. That path had been idle, its last acknowledgement was old, and the detour for an
+overdue primary sent the repair of an ordinary loss to the dead leader instead. A path is overdue only if a packet has been
+unanswered for a round trip.

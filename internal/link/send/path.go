@@ -147,11 +147,16 @@ func (p *path) recordPacket(packet sentPacket) {
 // getMaxRoundTrip returns the longest round trip that jitter explains.
 func (p *path) getMaxRoundTrip() time.Duration { return p.roundTrip + 3*p.roundTripDeviation }
 
-// isSilent reports whether an acknowledgement is overdue. A growing queue delays packets, but
+// isOverdue reports whether a packet has been unanswered for margin beyond a round trip. A path that was idle has
+// made no progress either, but owes no answer.
+func (p *path) isOverdue(now, margin time.Duration) bool {
+	return p.ackedEnd < p.nextNumber && now-p.unansweredTime > p.getMaxRoundTrip()+margin
+}
+
+// isSilent reports whether acknowledgements have stopped. A growing queue delays packets, but
 // they keep arriving, so it does not make a path silent.
 func (p *path) isSilent(now time.Duration) bool {
-	return p.ackedEnd < p.nextNumber && now-p.unansweredTime > p.getMaxRoundTrip()+silenceMargin &&
-		now-p.progressTime > silenceMargin+3*p.roundTripDeviation
+	return p.isOverdue(now, silenceMargin) && now-p.progressTime > silenceMargin+3*p.roundTripDeviation
 }
 
 func (p *path) isHealthy(now time.Duration) bool {

@@ -180,7 +180,7 @@ func (s *Sender) buildPacket(now time.Duration) *packetBuilder {
 // buildDetour returns urgent retransmissions for another replica if the primary's acknowledgement is overdue, or
 // nil. The primary may be dead, and to wait until it counts as silent would cost them a further round.
 func (s *Sender) buildDetour(now time.Duration) *packetBuilder {
-	if now-s.primary.progressTime <= urgentMargin {
+	if !s.primary.isOverdue(now, 0) || now-s.primary.progressTime <= urgentMargin {
 		return nil
 	}
 	packet := s.startPacket(s.chooseCopyPath(now, 0))

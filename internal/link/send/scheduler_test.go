@@ -27,16 +27,26 @@ func TestEmptyPacketsLeaveMostOfASlowLinkFree(t *testing.T) {
 	}
 }
 
-func TestUrgentRepairAvoidsAPrimaryWhoseAcknowledgementIsOverdue(t *testing.T) {
-	s := newConnectedSender(4000)
-	s.primary = s.paths[0]
-	for _, item := range s.paths {
-		item.replica.Ready = true
-	}
-	for elapsed, expectsPrimary := range map[time.Duration]bool{link.AckInterval: true, 2 * link.AckInterval: false} {
+func TestUrgentRepairAvoidsOnlyAPrimaryWhoseAcknowledgementIsOverdue(t *testing.T) {
+	const now = 10 * time.Second
+	for name, test := range map[string]struct {
+		progressAge, unansweredAge time.Duration
+		expectsPrimary             bool
+	}{
+		"acknowledging":         {link.AckInterval, 2 * initialRoundTrip, true},
+		"overdue":               {2 * link.AckInterval, 2 * initialRoundTrip, false},
+		"idle until a failover": {idleProbeInterval, initialRoundTrip / 2, true},
+	} {
+		s := newConnectedSender(4000)
+		s.primary = s.paths[0]
+		for _, item := range s.paths {
+			item.replica.Ready = true
+		}
+		s.primary.progressTime = now - test.progressAge
+		s.primary.recordPacket(sentPacket{sendTime: now - test.unansweredAge})
 		s.session.queues[link.High].blocks = []*sentBlock{{data: []byte{1}, flows: []*Flow{{}}}}
-		if packet := s.buildPacket(elapsed); (packet.path == s.primary) != expectsPrimary {
-			t.Errorf("%v after the primary's acknowledgement, the repair took path %d", elapsed, packet.path.index)
+		if packet := s.buildPacket(now); (packet.path == s.primary) != test.expectsPrimary {
+			t.Errorf("with a primary that is %s, the repair took path %d", name, packet.path.index)
 		}
 	}
 }
