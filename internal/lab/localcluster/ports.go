@@ -12,8 +12,8 @@ const (
 	// firstAPIPort is the API port of twin-1, if it is free.
 	firstAPIPort = 7401
 	// Other ports are drawn from below the kernel's ephemeral range, where no outgoing
-	// connection can take one while its node is down.
-	firstRandomPort, randomPortCount = 12000, 18000
+	// connection can take one while its node is down. On some machines that range starts at 16384.
+	firstRandomPort, randomPortCount = 12000, 4000
 	maxPortAttempts                  = 1000
 )
 
