@@ -127,6 +127,10 @@ Scopes carry no order, which leaves two limits. A sequence number in the scope w
 - By reasoning: a new scope's backfill looks like a repetition until that scope has sent a live sample. If the lane is shed at the step, its
   readings until it resumes are evaluated only if they are later than the former scope's.
 
+Of 1,300 seeds with this version, 971487 failed, as it did without it. The checker was wrong. A decimated lane raised an alarm, and a wiped
+disk then destroyed both the omitted readings and the excursion's end. The checker restarted its on delay at each destroyed reading, so it saw no
+excursion to join the next one with. It now also joins them if a reading is destroyed and no clear one has arrived since the raise.
+
 ## One alarm for a link failure
 
 Recording each stream as it turns stale would write 48,000 events per cut, and as many after it. Staleness is therefore reported

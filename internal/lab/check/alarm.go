@@ -182,7 +182,7 @@ func (c *Checker) checkAlarms(
 			continue
 		}
 		excursionCount++
-		if !journal.hasRaise(fromMs, excursion) {
+		if !journal.hasRaise(min(fromMs, findUnclearedStartMs(received, excursion.fromMs)), excursion) {
 			check.fail("the excursion from %d to %d raised none", excursion.fromMs, excursion.toMs)
 		} else if excursion.toMs == math.MaxInt64 && narrowest.overlaps(end) && !isActive {
 			check.fail("it is not active, although the excursion from %d has not ended", excursion.fromMs)
@@ -244,6 +244,25 @@ func (c *alarmCheck) mayHideExcursion(received []alarmReading) bool {
 		}
 	}
 	return false
+}
+
+// findUnclearedStartMs returns the time since which the site has received no clear reading before timeMs, if a
+// reading since then is destroyed, or else timeMs. The site cannot have cleared an alarm that it raised since then.
+func findUnclearedStartMs(received []alarmReading, timeMs int64) int64 {
+	startMs, hasLoss := timeMs, false
+	for _, reading := range slices.Backward(received) {
+		if reading.timeMs >= timeMs {
+			continue
+		}
+		if reading.isClear {
+			break
+		}
+		hasLoss = hasLoss || reading.isBeforeLoss
+		if hasLoss {
+			startMs = reading.timeMs
+		}
+	}
+	return startMs
 }
 
 // hasRaise reports whether an alarm was raised from fromMs to the end of excursion, and not cleared before its start.
