@@ -104,6 +104,11 @@ A sweep of 1,500 seeds with the stricter checker then failed 2, both with a repl
 excursion, so the present replay takes over that clear. In the other, the replay held a reading across a gap whose backfill was destroyed.
 After those fixes, 2,000 new seeds passed.
 
+Seed 5020434 later showed a fault of the former replays: a wipe replaced an installation, and a rollback brought it back. Its backfill went
+to the former replay before the time of the replacement and to the present one after it, so an excursion across that time was raised twice, or
+missed if its on delay spanned it. A source that returns now merges its former replay into the present one, at its first reading that is new to
+that one (`testdata/returned`). They stay apart while the former replay is past the newest live sample, because no replay can continue there.
+
 ### Timestamps that step back
 
 A replay of its own for the scope that is ahead was wrong, because it never met the live detector again. If all twins start with slow

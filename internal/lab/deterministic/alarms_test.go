@@ -18,7 +18,8 @@ func TestAlarmsUnderRandomFaults(t *testing.T) {
 	// In 950047 a disk fault destroys the end of an excursion. In 950050 and 950189 only backfill brings a
 	// stream's last readings. In 950267 an unsaved live frame precedes the rows that wait for backfill.
 	// In 971487 a disk fault destroys the end of an excursion that a decimated lane has raised.
-	seeds := []uint64{950047, 950050, 950189, 950267, 971487}
+	// In 5020434 a replaced installation returns, and an excursion spans the replacement.
+	seeds := []uint64{950047, 950050, 950189, 950267, 971487, 5020434}
 	for offset := range (*seedCount + 2) / 3 {
 		seeds = append(seeds, *firstSeed+offset)
 	}

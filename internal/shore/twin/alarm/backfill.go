@@ -56,6 +56,45 @@ func (p *point) addFormerSource(former formerSource) {
 	p.formerSources = p.formerSources[max(len(p.formerSources)-maxFormerSourceCount, 0):]
 }
 
+// resumeSource merges the former replays of from, which is the present source again, into the present replay, once
+// next is new to that one. Otherwise endMs would split an excursion between two detectors.
+func (p *point) resumeSource(r *recorder, from source, next *reading) {
+	for index := 0; index < len(p.formerSources); index++ {
+		former, cursorMs := &p.formerSources[index], p.lastMs
+		if p.replay != nil {
+			cursorMs = p.replay.cursorMs
+		}
+		// No replay can continue after lastMs.
+		if former.source != from || next.timeMs <= cursorMs || former.cursorMs > p.lastMs {
+			continue
+		}
+		if former.cursorMs > cursorMs {
+			p.replay.continueFrom(r, p, &former.replay)
+		}
+		former.raiseDeferred(r, p)
+		p.formerSources = slices.Delete(p.formerSources, index, index+1)
+		index--
+	}
+}
+
+// continueFrom skips to the cursor of former, and takes over its detector and its deferred alarm.
+func (r *replay) continueFrom(out *recorder, p *point, former *replay) {
+	r.passRanges(out, p, former.cursorMs-1)
+	if r.cursorMs > former.cursorMs {
+		return
+	}
+	if former.clearedMs > r.cursorMs {
+		r.advanceToClear(out, p, former.clearedMs)
+	}
+	r.detector.isTiming = false
+	r.advance(out, p, former.cursorMs)
+	r.detector = former.detector
+	if former.isDeferred && !r.isDeferred {
+		r.isDeferred, r.deferred = true, former.deferred
+		former.isDeferred = false
+	}
+}
+
 // addFormerReading reports whether next belongs to a former source, and evaluates it if so.
 func (p *point) addFormerReading(r *recorder, from source, next *reading) bool {
 	index := slices.IndexFunc(p.formerSources, func(former formerSource) bool {

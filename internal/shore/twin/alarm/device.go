@@ -116,6 +116,9 @@ func (d *Device) AddHistoricFrame(frame Frame) {
 			}
 			next := p.classify(&sample)
 			next.followsLoss, followsLoss = followsLoss, false
+			if isPresentSource && len(p.formerSources) > 0 {
+				p.resumeSource(&d.recorder, from, &next)
+			}
 			if !p.addFormerReading(&d.recorder, from, &next) && isPresentSource &&
 				!p.addAheadReading(&d.recorder, &next, frame.TimeMs) {
 				p.addBackfillReading(&d.recorder, &next)
