@@ -355,6 +355,128 @@ leader, and a false warning in my first version of the as-of floor. At 82b45cb, 
 
 All eight scenarios wipe or roll back a device's disk, and seven also restore or recover the site. The checker may expect readings that were destroyed, but I did not confirm that.
 
+## The audit of retention, spools, replaced twins and several sites
+
+A fourth model, which wrote none of the audited code and none of the fixes below, extended the third model's writer and recorder.
+All data is simulated. The first pass, of 44 runs, followed the code from 35d1448 while it changed. The second repeated the plans on the finished code.
+
+### Method
+
+A site was eight virtual machines of one or two cores with an MTU of 1,500, in the same roles as before, with 120 devices of 40 channels.
+Four sites ran at once, each for 3 to 5 minutes. The fades are scaled to 120 devices: 60 kbps here is 150 kbps above.
+
+| New check | How |
+| --- | --- |
+| Saved means readable | During the faults, each writer reads back its last 30 s. A row that was reported saved must be there at its nominal bound, and every hole must be a gap. |
+| Watched conditions | Two watchers on different replicas. A truth must hold for every reading up to the next event, and must end when the stream turns stale. |
+| Evaluated conditions | Six operators on float, integer, faulty and extreme channels. |
+| Aggregates | Random member sets. Each statistic must meet the range of the readings between a read before and one after. |
+| Windows | Recomputed by the definition in `docs/storage.md` from history's times and gaps and the true readings, for 7 s and for rollups of 600 s. |
+| Alarms | A rule with an on delay, an off delay and a deadband, against a reference detector. The journal must be equal on all nodes. |
+| Spools | The size of their files, the warning, `RowsLost`, and a gap for each missing row. |
+
+In two runs the harness corrupted its own inputs and the replies, and 43 of its 47 rules failed. Of the other four, one failed in a real run (below).
+Three test only for an error or a lost row, and were not seen to fail.
+
+| Plan | Faults |
+| --- | --- |
+| Restore, refill, clocks, link, fade | As in the previous audit. |
+| Power | Power loss of one twin, of all twins and of each device host, also in a fade with jitter; pauses; a two-way and a one-way partition. |
+| Spool | Limits of 30 s by size and 20 s by retention through a cut of 55 s; a full disk during a cut and under decimation; truncated, corrupted and deleted files. |
+| Replace | A dead twin returns under another host name, and its old disk starts too. A fourth twin is added, and the first is drained and removed. Cuts of 0.6 to 4 s. |
+| Sites | Three sites with equal device names on five twins and one link. One site loses its quorum, one is recovered, and all are restored. |
+| Ahead | A recovery from an isolated leader; all twins start an hour ahead; a restore with repaired clocks. |
+| Step, behind | Three starts, or three restores, with all clocks 60 s behind. In the former a twin is paused across the repair while the others restart. |
+| Empty | Five starts with empty disks. |
+| Diverge | About 180 corrupted predictors, at rates at which frames share checksums, with 3% loss, reordering and duplication. |
+| Alone, small | Three devices that know only one gateway, at 110 to 40 kbps. Eight devices at 20 kbps. |
+| Random | Eleven drawn schedules of overlapping kills, pauses, wipes, restores, recoveries, clock steps, cuts, fades, MTUs and channel lists. |
+| Retention | Eight devices for 85 minutes on one machine at 35d1448, with a retention of 15 minutes and a cut of 30. Also a build with periods of seconds, so that deletion happens under load. |
+
+### Findings
+
+| | Finding | Outcome |
+| --- | --- | --- |
+| 1 | **A watch hid a guarded crossing.** A rejected lane restarted within a second, so it never turned stale. 184 divergences hid 5 crossings. | Fixed in c9540c6. |
+| 2 | **A false alarm.** An on delay of 1.5 s elapsed after 0.2 s of readings, because the last one was held across a device's restart. | Fixed in d334468. |
+| 3 | **An excursion was raised twice**, after a recovery (2 cases) and when cluster time restarted behind (21). One alarm stayed active through 20 s of clear readings. | Fixed in 50541b4 and f36bc4d. |
+| 4 | A refill that was ahead of cluster time raised no alarms. | Fixed in d334468. |
+| 5 | **Missing rows had no gap:** those that a decimated lane skipped on a full disk, and those after a crashed device's last sync. | Fixed in c9540c6. `RowsLost` cannot count the latter. |
+| 6 | During a refill, 29 rows before the epoch's first live sample had no gap. | Fixed in 0cee3ef. |
+| 7 | `Write` marked its estimated timestamps only the first time that cluster time was behind; later, 11,300 rows were 3 to 6.5 s early. A subscriber was not told of rows that the twin had refused. | Fixed in 2e511a5 and 4cd7a56. |
+| 8 | Cluster time did not step after the clocks' repair, if the node that began the era had restarted or was empty. Correct timestamps then stayed refused until the run or its next fault began. | Fixed in 002935a and 17408a8. Three restores of three stalled before the latter, and none after. |
+| 9 | A subscription kept the nodes that hosted its site when it started. After two were replaced, one crash stopped it. | Fixed in fcb4f30. |
+| 10 | After a common start, devices stayed split over both gateways. At 45 kbps the smaller group kept nominal bounds while the larger one was stale for 55 s. | Fixed in 1681d1a. |
+| 11 | Two devices alone on a gateway stalled for 20 s at 40 kbps, so 62ae6d7 had not been enough. Eight devices at 20 kbps lagged by 5 s, because the estimate stopped at 32 kbps. | Fixed in c1ea0fb and 42850b5. The eight devices still reach 3.2 s at a step. |
+| 12 | The installer did not sync a node's files. Found by reading, after the harness lost a configuration in the same way. | Fixed in fcb4f30; the installer was not run. |
+| 13 | After all twins ran an hour ahead and were restored, devices that use `Write` have no live value for that hour. That is the price of P4. | The warning names the cause, and `docs/failures.md` the remedy (58a44be). The stall remains. |
+| 14 | With injected divergences at 70 kbps, `normal` and `low` lag by up to 49 s. | Open. |
+| 15 | A step from 360 to 45 kbps together with an MTU of 576 cut the estimate to 13 kbps, and `high` was stale for all 20 s. | Open; seen once. |
+| 16 | At 60 kbps, a restart of half of the devices costs `high` up to 11 s, and a gateway's restart costs the devices that know no other up to 14 s. | Open. |
+| 17 | Just after a restart, a spool exceeds its limit by up to 3.7 kB. | Open. Enforcing it would drop unsaved rows sooner. |
+
+Every value in 13 to 16 was flagged stale. No run of either pass had a value outside its bound, an as-of time that moved back, an unannounced widening, or a lost saved reading.
+
+The previous audit's seven fixes were read, and ran in the restore, refill, clocks, ahead and link plans. They hold, apart from 13 and the short holes of 5.
+
+### The finished code
+
+Sixteen runs used de11ebf; four of them also had fde56b2. Eight repeated, at d178d24, what the later commits could affect: empty, step, spool, diverge, clocks,
+power, fade and restore. The retention and small plans ran at d178d24 with the short periods, and are not in these counts. History is counted once per replica.
+
+| Promise | Checks at de11ebf | At d178d24 | Violations |
+| --- | --- | --- | --- |
+| P1, live values | 130.0 million | 63.9 million | None |
+| P2, the stale flag; age | 11.0 and 19.7 million | 5.0 and 9.5 million | None. For lag, see 14 to 16. |
+| P3, saved rows during faults; all readings afterwards | 20.8 and 510 million | 22.4 and 243 million | None |
+| P4, across all readers | 130.0 million | 63.9 million | None |
+| P5 | 119.4 million | 58.9 million | None |
+| Invariant 9, epoch changes with a complete refill | 21 | 11 | None |
+| Invariant 10, skipped readings; holes during faults | 477,923 and 50,301 | 110,439 and 53,889 | Finding 6, at de11ebf |
+| Invariant 11, name, unit and bound in history | 510 million | 243 million | None |
+| Guards | 71.5 million | 5.0 million | None |
+| Conditions, watched and evaluated | 228,906 and 1.5 million | 119,207 and 731,962 | None |
+| Aggregates | 23,481 | 11,911 | None |
+| Windows | 927,409 | 438,107 | None |
+| Alarms, excursions and raises | 74,831 | 26,448 | None but the first below |
+| Readings that a spool lost are gaps | 10.0 million | 5.8 million | None |
+
+The checks that still fail are expected:
+
+- Excursions among readings that were refused as future raise no alarm, as `docs/alarms.md` says. All misses lie in the periods in which cluster time was behind.
+- Fresh values are flagged stale while a clock is wrong, or while ages are unknown.
+- In the sites plan, a watcher that was 2 s behind got 5 true events whose values were already stale, and flagged so. `ConditionUpdate.Delay` does not count that delay.
+
+Retention deleted from disk what it should. After 85 minutes, no rollup before the horizon remained, the oldest span was one that backfill had closed
+within the hour, and no frame lacked its span. With the short periods, an idle site kept only its open spans and two current models of five.
+
+Some of the auditor's own checks were wrong at first:
+
+- Completeness is a share of the whole window, not of its past part, and a wildcard omits a former channel without rows.
+- History was read only up to 200 s ahead, which missed the rows that `Write` stamped an hour ahead.
+- A subscriber can be seconds behind a watcher after a burst, so a read now confirms that a stream is stale.
+- One row of `Write` seemed 68 ms too young. Its timestamp was about 0.4 s after its schedule, so the writer was probably late; its ledger was gone. The check now allows for that.
+- With the short periods, the horizon moved between the read of history and that of the windows for two devices. Their 25 windows differed by that step.
+
+Not audited: sources other than the Go API, Sparkplug, the dashboard, PromQL, notifications, alarm commands, the alarm journal's expiry, conditions with units,
+leases beyond their request, slow disks, revocation, the upgrade, and more than 120 devices. The hour's delay of deletion ran only at 35d1448.
+
+### Changes to the checkers
+
+These verdicts come from reading the code; only the stuck alarm was also tested.
+
+| Change | Verdict |
+| --- | --- |
+| b574a41, history is read from time 1 | Stricter. |
+| b574a41, a device's start excuses skips | Slightly weaker, and as coarse as before. e98b516 removed the mechanism. |
+| e98b516, a skip is excused by its frame's flag | Stricter, except that it trusted the flag in runs without faults. c9540c6 counts flagged skips, and requires none there. |
+| 8bcb4c5, excursions are joined across destroyed readings | Sound in kind, but it accepted an alarm that had been cleared. The checker also never required a clear: one stuck alarm passed for three excursions. 50541b4 closed both, and cea8c20 the second raise after a dip into the deadband. |
+| eff9df4, the final state is required only where the site can know it | Sound. |
+| a96f2ae and c3409aa, a refused reading out of sequence needs no gap | Sound: every accepted reading is still checked. Refusal is recorded per row, not per channel. |
+| b43abf3, a provisional and a disputed row with one timestamp | Sound: the number of estimated samples must still be exact. |
+| 2a6aed9, excursions are joined after a decimated raise | Sound: it needs a destroyed reading, and no clear one since the raise. |
+| fc94fe0, the alarm watcher's failover test | Its assertions are as strict. The watcher can no longer be behind when its replica stops. |
+
 ## The deployment guide
 
 Followed word for word on seven of the machines, from the example OPC UA server across the emulated link, it worked
