@@ -460,6 +460,7 @@ Some of the auditor's own checks were wrong at first:
 
 Not audited: sources other than the Go API, Sparkplug, the dashboard, PromQL, notifications, alarm commands, the alarm journal's expiry, conditions with units,
 leases beyond their request, slow disks, revocation, the upgrade, and more than 120 devices. The hour's delay of deletion ran only at 35d1448.
+No plan wipes or rolls back a device's disk, or steps a source's timestamps back. The alarm fixes for those cases were therefore not exercised, and b58643e came after the last run.
 
 ### Changes to the checkers
 
