@@ -136,6 +136,12 @@ Of 1,300 seeds with this version, 971487 failed, as it did without it. The check
 disk then destroyed both the omitted readings and the excursion's end. The checker restarted its on delay at each destroyed reading, so it saw no
 excursion to join the next one with. It now also joins them if a reading is destroyed and no clear one has arrived since the raise.
 
+### A clear that the replay forgot
+
+Seed 5020527 missed two alarms, also before the change for timestamps that step back. The replay's list of live states omits a raise that a
+range implies, so it dropped the next clear as a repetition, and a rolled-back spool never repeated that sample. The replay then stayed active
+through the next excursion, so it now keeps every live transition that no range implies (`testdata/lost_clear`).
+
 ## One alarm for a link failure
 
 Recording each stream as it turns stale would write 48,000 events per cut, and as many after it. Staleness is therefore reported

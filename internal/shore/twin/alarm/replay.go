@@ -49,10 +49,11 @@ func (r *replay) recordLiveStep(p *point, step *liveStep) {
 	addState := func(state liveState) {
 		isImplied := current != nil && !current.isRepeated && current.convergedMs != 0 &&
 			state.timeMs > current.convergedMs
-		if len(r.states) == 0 || !isImplied && (state.isActive || r.states[len(r.states)-1].isActive) {
+		if len(r.states) == 0 || !isImplied {
 			r.states = append(r.states, state)
 		}
 	}
+	// A clear is kept even after an inactive state, because a range can imply a raise between the two.
 	for _, change := range step.changes {
 		addState(liveState{change.timeMs, change.isActive})
 	}
@@ -62,7 +63,8 @@ func (r *replay) recordLiveStep(p *point, step *liveStep) {
 	case r.clearSinceMs == 0 || step.isAfterBreak:
 		r.clearSinceMs = step.timeMs
 	}
-	if r.clearSinceMs != 0 && step.timeMs-r.clearSinceMs >= getDelayMs(p.rule.Compiled, zoneClear) {
+	isProvedInactive := r.clearSinceMs != 0 && step.timeMs-r.clearSinceMs >= getDelayMs(p.rule.Compiled, zoneClear)
+	if isProvedInactive && (len(r.states) == 0 || r.states[len(r.states)-1].isActive) {
 		addState(liveState{timeMs: step.timeMs})
 	}
 }
