@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -107,6 +108,11 @@ func readPeakMemory(t *testing.T, pid int) string {
 }
 
 func TestFloodsOfOneTokenStayUnderTheMemoryCapAndStarveNoOther(t *testing.T) {
+	// A release has no cgo. With it, RLIMIT_DATA also counts 8 MB of untouched stack for each thread.
+	// The test is not parallel, so no other uses executable meanwhile.
+	defer func(shared string) { executable = shared }(executable)
+	executable = filepath.Join(t.TempDir(), "twinsync")
+	buildExecutable("CGO_ENABLED=0")
 	demo, run := startDemo(t, t.TempDir(), "--devices", "600")
 	defer func() { expect.NoError(t, demo.Process.Signal(os.Interrupt), demo.Wait()) }()
 	twin := run.Processes[slices.IndexFunc(run.Processes, func(p runfile.Process) bool { return p.Name == "twin-1" })]

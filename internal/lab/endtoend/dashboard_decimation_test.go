@@ -5,7 +5,8 @@ package endtoend_test
 import "testing"
 
 func TestDashboardShowsDecimation(t *testing.T) {
-	run := startDemoUntilCleanup(t, "--trace", writeTrace(t, deepFadeScenario), "--devices", deepFadeDeviceCount)
+	// Without guards, widening alone carries deepFadeDeviceCount devices through some runs of the fade.
+	run := startDemoUntilCleanup(t, "--trace", writeTrace(t, deepFadeScenario), "--devices", "300")
 	p := openPage(startBrowser(t), t, getDashboardURL(run, 0)+"&device=a&channel=speed")
 	p.waitForText("#announcements .badge", `.*Decimated high channels.*`)
 	p.waitForText("#channels .badge", `.*[dD]ecimated.*`)

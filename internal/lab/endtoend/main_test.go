@@ -17,6 +17,15 @@ import (
 // executable is the binary that TestMain builds.
 var executable string
 
+// buildExecutable writes executable, with further environment variables for the compiler.
+func buildExecutable(environment ...string) {
+	build := exec.Command("go", "build", "-o", executable, "twinsync.example/twinsync/cmd/twinsync")
+	build.Env = append(os.Environ(), environment...)
+	if output, err := build.CombinedOutput(); err != nil {
+		panic(fmt.Sprintf("build twinsync: %v\n%s", err, output))
+	}
+}
+
 func TestMain(m *testing.M) {
 	directory, err := os.MkdirTemp("", "twinsync-test-")
 	if err != nil {
@@ -24,10 +33,7 @@ func TestMain(m *testing.M) {
 	}
 	defer func() { _ = os.RemoveAll(directory) }()
 	executable = filepath.Join(directory, "twinsync")
-	if output, err := exec.Command("go", "build", "-o", executable,
-		"twinsync.example/twinsync/cmd/twinsync").CombinedOutput(); err != nil {
-		panic(fmt.Sprintf("build twinsync: %v\n%s", err, output))
-	}
+	buildExecutable()
 	m.Run()
 }
 
