@@ -109,7 +109,7 @@ encoders' recordings 3. On 8 threads of a busy machine that was 16 to 29 minutes
 
 A node with ten replicas takes 4.8 million readings a second, so one core is 540 cycles per reading. The
 profiles are from `/debug/pprof/profile` in the 30-site runs. The floors are estimates. Decoding has become cheaper since: the
-[present profile](../docs/performance.md), at a tenth of this load, projects to about 3.0 cores.
+[first release's profile](first-release-figures.md), at a tenth of this load, projects to about 3.0 cores.
 
 | Term | Cores | Cycles per reading | Floor in cores, and its basis |
 | --- | --- | --- | --- |
