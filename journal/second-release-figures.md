@@ -16,7 +16,7 @@ The first release's draws ran in a build of it with this release's workloads.
 
 ## The search, from end to end
 
-`bench --find-min-link` took 35 to 48 minutes on 8 cores at de11ebf. It reported, as survival, minimum and nominal:
+`bench --find-min-link` took 35 to 45 minutes on 8 cores at de11ebf. It reported, as survival, minimum and nominal:
 
 | Seed | Trained | Cold | da0133f |
 | --- | --- | --- | --- |
@@ -48,7 +48,7 @@ from 115 to 233 were run again with the fix, and none did. One exception is undi
 | --- | --- |
 | 10,020 seeds at de11ebf | 4 failed, all by the checker's errors about refused and provisional rows. |
 | 10,020 others at d178d24 | 3 failed. Two were faults of late alarms after a wipe and a rollback ([alarms.md](alarms.md)), and pass since 0e6164b. |
-| The third, `TestRandomFaultsUnderDecimation/5020761` | Open. While backfill fills a skip, its gap starts 100 ms after the last sample, and a reading came after 99. I did not find why that gap does not start at the sample, as pending ones otherwise do. |
+| The third, `TestRandomFaultsUnderDecimation/5020761` | Open. In a new epoch, a restarted device's first live frame follows samples that only a replaced segment brought, so its pending run has no start. Until backfill begins, the hole is a `no_data` gap, which starts 100 ms after the last sample, and a reading came after 99. |
 | 2 hours and 143 faults at 35d1448 | No violation in 6.8 billion live and 3.5 billion stored values. The twins' memory did not grow. |
 | Four times 30 minutes at de11ebf | No violation. |
 
