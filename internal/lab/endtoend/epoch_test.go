@@ -156,12 +156,12 @@ func TestRowsThatTheSpoolCannotRefillAreALostGap(t *testing.T) {
 			p.writeRow(s.start.Add(time.Duration(len(p.readings))*100*time.Millisecond), float64(len(p.readings)%97))
 		}
 		waitUntil(t, func() error { return s.compareSampleCount(len(p.readings)) })
+		time.Sleep(time.Second) // The acknowledgements reach the device.
 	}
 	writeBatch()
 	restore := s.takeBackup()
 	for range 6 {
 		writeBatch()
-		time.Sleep(time.Second) // The acknowledgements reach the device.
 	}
 	s.waitForStatus(" 0 rows lost")
 	restore()
