@@ -67,3 +67,5 @@ The tests had passed many times when one hung in CI. Running every package about
 
 Under load a browser test also read a plot before it existed. The memory cap of the flood test counted 400 to 500 MB of threads'
 untouched stacks in a build with cgo, which a release does not have.
+The test of rows that a spool cannot refill wrote its second batch before the first was acknowledged, and failed 8 of 24 runs under
+load. With that wait it passed 24 of 24.
