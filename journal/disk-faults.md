@@ -17,6 +17,23 @@ Three nodes that all set their databases aside look like a new cluster, and woul
 a damaged one therefore counts as discarded, which blocks the bootstrap. The shutdown also has a limit of 8 s of its own, because
 any other disk that never answers would hang it in the same way.
 
+## Damage that Pebble does not call corruption
+
+A truncated or missing table failed `Open` with a plain error, so the node exited at every start. A damaged MANIFEST was worse:
+Pebble takes an invalid record for the end of the file, and opened without the tables of the later flushes, whose logs it had deleted.
+
+| Option | Verdict |
+| --- | --- |
+| Match Pebble's messages for each kind of damage | Not built. The list would be as long as the kinds that someone has tried. |
+| Every failure of `Open` that is not a refusal by the operating system is damage (chosen) | The lock and the format version are checked first, so a second process or a later release's files are never set aside. |
+| Any invalid MANIFEST record is damage | Not built. A power loss can cut off the last record on all three nodes at once, and the site would need a restore. |
+| An invalid record is damage if a valid one follows | Not built. It misses damage to the last record, and a truncation. |
+| A marker states the synced length (chosen) | It costs one more directory sync per flush or compaction. |
+
+A test deletes, truncates and inverts every file of a database with 1,200 keys, the MANIFEST at 100 offsets. Each result must be
+all keys or a report of damage. Damage to the end of the newest write-ahead log is still not detected: it equals an old copy of the
+disk, which [recovery](replica-recovery.md) handles.
+
 ## A slow disk
 
 A leader handed over only while one write had taken over a second. At 10 IOPS a write takes 0.8 to 1 s, so it rarely did. Commits

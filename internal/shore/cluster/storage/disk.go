@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/shore/cluster/clustertime"
@@ -64,6 +65,8 @@ type Disk struct {
 	snapshotDirectory string
 	db                *pebble.DB
 	pebbleOptions     *pebble.Options
+	lock              *pebble.Lock
+	manifestMarker    *atomicfs.Marker
 	logs              []*Log
 	batch             *pebble.Batch
 	// replacesQuarantine holds until the first write to a database that replaces a damaged one.
@@ -112,21 +115,21 @@ func open(options Options) (*Disk, error) {
 	// The default of a shard per core would leave each shard one or two tables on a large machine.
 	d.pebbleOptions.Experimental.FileCacheShards = 2
 	d.pebbleOptions.EnsureDefaults()
-	if err := d.createDirectories(); err != nil {
+	databasePath := d.fs.PathJoin(options.Directory, databaseName)
+	if err := errors.Join(d.fs.MkdirAll(databasePath, 0o700), d.createDirectories()); err != nil {
 		return nil, err
 	}
 	isQuarantined, err := hasQuarantine(d.fs, options.Directory)
 	if err != nil {
 		return nil, err
 	}
-	d.db, err = pebble.Open(d.fs.PathJoin(options.Directory, databaseName), d.pebbleOptions)
-	if err != nil {
-		return nil, fmt.Errorf("open the database in %s (no other process may be using it): %w", options.Directory, err)
+	if err = d.openDatabase(databasePath); err == nil {
+		d.batch = d.db.NewBatch()
+		err = d.load()
 	}
-	d.batch = d.db.NewBatch()
-	if err := d.load(); err != nil {
-		_ = d.db.Close() // err is the cause
-		return nil, fmt.Errorf("read %s: %w", options.Directory, err)
+	if err != nil {
+		_ = d.closeDatabase() // err is the cause
+		return nil, fmt.Errorf("open the database in %s: %w", options.Directory, err)
 	}
 	d.replacesQuarantine = isQuarantined && d.Topology == nil
 	return d, nil
@@ -304,7 +307,7 @@ func (d *Disk) Close() error {
 	for resource := range d.resources.Range {
 		err = errors.Join(err, resource.(io.Closer).Close())
 	}
-	return errors.Join(err, d.batch.Close(), d.db.Close())
+	return errors.Join(err, d.batch.Close(), d.closeDatabase())
 }
 
 type pebbleLogger struct{ options Options }
