@@ -62,7 +62,7 @@ func (c *Checker) requireAnnouncement(stream Stream, sample *Sample) {
 	for channel.BoundAt(level) < sample.Bound {
 		level++
 	}
-	use := levelUse{getLaneID(stream.Device, channel.Priority), sample.AsOfMs}
+	use := levelUse{c.findLane(stream, sample), sample.AsOfMs}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.log.uses[use] = max(c.log.uses[use], level)

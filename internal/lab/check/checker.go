@@ -133,6 +133,11 @@ func (c *Checker) getChannel(stream Stream) *schema.Channel {
 	return &c.devices[stream.Device].Channels[stream.Channel]
 }
 
+// findLane returns the lane that carried sample.
+func (c *Checker) findLane(stream Stream, sample *Sample) laneID {
+	return getLaneID(stream.Device, c.devices[stream.Device].findPriority(stream.Channel, sample))
+}
+
 func (c *Checker) formatStream(stream Stream) string {
 	return c.devices[stream.Device].Name + "/" + c.getChannel(stream).Name
 }

@@ -150,7 +150,7 @@ func (c *Client) ObserveUpdate(stream Stream, sample Sample) {
 
 func (c *Client) checkAnnounced(stream Stream, sample Sample) {
 	channel := c.checker.getChannel(stream)
-	announced := channel.BoundAt(c.levels[getLaneID(stream.Device, channel.Priority)].getValueAt(sample.AsOfMs))
+	announced := channel.BoundAt(c.levels[c.checker.findLane(stream, &sample)].getValueAt(sample.AsOfMs))
 	if c.leaseCounts[stream.Device] > 0 {
 		announced = min(announced, cmp.Or(c.leases[stream].getValueAt(sample.AsOfMs), announced))
 	}
@@ -278,7 +278,8 @@ func (c *Client) CheckAge(stream Stream, ageMs int64, isStale bool, askedAtMs in
 			"P1: %s received %s as of %d with age %d ms, but it was at least %d ms old",
 			c.name, checker.formatStream(stream), held.asOfMs, ageMs, trueAgeMs)
 	}
-	if limit := channel.StaleAfter(checker.options.LagLimits); !isStale && trueAgeMs > limit.Milliseconds() {
+	limit := checker.devices[stream.Device].getStaleAfter(stream.Channel, held.asOfMs, checker.options.LagLimits)
+	if !isStale && trueAgeMs > limit.Milliseconds() {
 		checker.reportViolation(&checker.violations.UnflaggedStale,
 			"P2: %s received %s as of %d without the stale flag, but it was at least %d ms old (limit %v)",
 			c.name, checker.formatStream(stream), held.asOfMs, trueAgeMs, limit)

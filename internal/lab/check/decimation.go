@@ -27,7 +27,7 @@ func (c *Client) ObserveDecimation(announcement Announcement, isDecimated bool) 
 // the readings after c.beforeSkip.
 func (c *Client) checkDecimation(stream Stream, sample *Sample) {
 	checker, previous := c.checker, &c.beforeSkip
-	modes := c.modes[getLaneID(stream.Device, checker.getChannel(stream).Priority)]
+	modes := c.modes[checker.findLane(stream, sample)]
 	if sample.IsDecimated && !modes.isDecimated.getValueAt(sample.AsOfMs) {
 		checker.reportViolation(&checker.violations.UnannouncedDecimations,
 			"%s received %s as of %d as decimated, which was not announced",

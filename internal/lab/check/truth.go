@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 	"sync/atomic"
+	"time"
 
 	"twinsync.example/twinsync/internal/schema"
 )
@@ -31,6 +32,8 @@ type writeOrigin struct {
 	index uint32
 	// isRefused means that the writer got an error for a timestamp that is backward or in the future.
 	isRefused bool
+	// listIndex selects the element of window.lists that the row was written under.
+	listIndex uint8
 }
 
 // reading is one written sample.
@@ -56,6 +59,8 @@ type window struct {
 	firstSampledAtMs []int64
 	// isUnordered means that a timestamp has gone backward, so rows was not written in its order.
 	isUnordered bool
+	// lists holds Truth.Channels and then each argument of Truth.ChangeChannels.
+	lists [][]schema.Channel
 }
 
 // findRows returns the rows whose time is timeMs.
@@ -112,6 +117,7 @@ type Truth struct {
 func NewTruth(name string, channels []schema.Channel) *Truth {
 	t := &Truth{Name: name, Channels: channels, counts: readingCounts{}}
 	t.window.Store(&window{
+		lists:            [][]schema.Channel{channels},
 		released:         make([]reading, len(channels)),
 		firstSampledAtMs: slices.Repeat([]int64{never}, len(channels)),
 	})
@@ -134,7 +140,7 @@ func (t *Truth) recordRows(block *schema.RowTable, clockErrorMs int64, isRefused
 	next := *t.window.Load()
 	for index, timeMs := range block.Times {
 		qualities, values := block.Row(index)
-		origin := writeOrigin{index: t.writeCount, isRefused: isRefused}
+		origin := writeOrigin{index: t.writeCount, isRefused: isRefused, listIndex: uint8(len(next.lists) - 1)}
 		t.writeCount++
 		added := row{timeMs, timeMs - clockErrorMs, slices.Clone(qualities), slices.Clone(values), origin}
 		if count := len(next.rows); count == 0 || next.rows[count-1].timeMs <= timeMs {
@@ -160,6 +166,42 @@ func (w *window) recordFirstSamples(added *row) {
 		}
 		w.firstSampledAtMs[channel] = added.sampledAtMs
 	}
+}
+
+// ChangeChannels states that later rows are written under channels, which differs from t.Channels only in priorities.
+func (t *Truth) ChangeChannels(channels []schema.Channel) {
+	next := *t.window.Load()
+	next.lists = append(slices.Clip(next.lists), channels)
+	t.window.Store(&next)
+}
+
+// findPriority returns the lane in which the device wrote the reading that sample describes.
+func (t *Truth) findPriority(channel int, sample *Sample) schema.Priority {
+	if window := t.window.Load(); len(window.lists) > 1 {
+		for _, candidate := range window.findRows(sample.AsOfMs) {
+			if !candidate.origin.isRefused &&
+				sample.describes(t.Channels[channel].Kind, candidate.qualities[channel], candidate.values[channel]) {
+				return window.lists[candidate.origin.listIndex][channel].Priority
+			}
+		}
+	}
+	return t.Channels[channel].Priority
+}
+
+// getStaleAfter returns the longest lag limit that a site can apply to the channel's reading at timeMs: that of its
+// own channel list or of a later one.
+func (t *Truth) getStaleAfter(channel int, timeMs int64, limits schema.LagLimits) (longest time.Duration) {
+	window := t.window.Load()
+	lists := window.lists
+	if len(lists) > 1 {
+		if rows := window.findRows(timeMs); len(rows) > 0 {
+			lists = lists[rows[0].origin.listIndex:]
+		}
+	}
+	for _, channels := range lists {
+		longest = max(longest, channels[channel].StaleAfter(limits))
+	}
+	return longest
 }
 
 // MarkEnd states that the device's workload ends at endMs, so its lag is not sampled afterwards.

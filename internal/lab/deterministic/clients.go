@@ -109,9 +109,9 @@ func (u *subscriber) readSnapshot(view *twin.View) {
 			u.client.ObserveShedding(announcement, lane.Shed)
 			u.client.ObserveDecimation(announcement, lane.Decimated)
 		}
-		for channel := range device.Schema.Channels {
-			u.client.ObserveValue(check.Stream{Device: deviceIndex, Channel: channel},
-				getSample(view.GetValue(device, channel)))
+		for index := range device.Schema.Channels {
+			stream := check.Stream{Device: deviceIndex, Channel: u.devices[deviceIndex].findChannel(device.Schema, index)}
+			u.client.ObserveValue(stream, getSample(view.GetValue(device, index)))
 		}
 	}
 }
@@ -138,7 +138,7 @@ func (u *subscriber) readBatch(site *twin.Site, batch *twin.Batch) {
 						Quality: rows.Qualities[cell], IsDecimated: update.Parameters.Decimated,
 						FollowsInterruption: update.Parameters.Skip == schema.SkipInterruption,
 					}
-					stream := check.Stream{Device: deviceIndex, Channel: channel}
+					stream := check.Stream{Device: deviceIndex, Channel: u.devices[deviceIndex].findChannel(update.Device.Schema, channel)}
 					u.client.ObserveUpdate(stream, sample)
 					// While cluster time is behind, Write gives rows timestamps between those of earlier rows.
 					if sample.IsDecimated || update.Parameters.Skip != schema.SkipNone && !u.mayClusterTimeLag() {
@@ -195,12 +195,17 @@ func (r *reader) readDevice(replica *replicaProcess, deviceIndex int, askedAtMs 
 	}
 	replica.getMachine().Twin.View(func(view *twin.View) {
 		device, isKnown := view.FindDevice(r.devices[deviceIndex].name)
-		for index, channel := range r.devices[deviceIndex].schema.Channels {
+		listed := r.devices[deviceIndex].schema
+		if isKnown {
+			listed = device.Schema
+		}
+		for index, channel := range listed.Channels {
 			var value twin.Value
 			if isKnown {
 				value = view.GetValue(device, index)
 			}
-			stream, age := check.Stream{Device: deviceIndex, Channel: index}, clock.GetAge(nowMs, value.OriginMs)
+			stream := check.Stream{Device: deviceIndex, Channel: r.devices[deviceIndex].findChannel(listed, index)}
+			age := clock.GetAge(nowMs, value.OriginMs)
 			r.client.ObserveValue(stream, getSample(value))
 			isStale := value.GetFreshDuration(channel.StaleAfter(schema.DefaultLagLimits()), nowMs) == 0
 			r.client.CheckAge(stream, age.Milliseconds(), isStale, askedAtMs)

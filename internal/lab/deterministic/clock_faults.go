@@ -17,7 +17,7 @@ func stepsAllReplicaClocks(event workload.Event) bool {
 // mayClusterTimeLag reports whether the scenario can start all replicas with most clocks behind.
 // Right timestamps can then be future ones.
 func (s *simulation) mayClusterTimeLag() bool {
-	return slices.ContainsFunc(s.Scenario.Events, stepsAllReplicaClocks)
+	return s.InitialReplicaClockOffset < 0 || slices.ContainsFunc(s.Scenario.Events, stepsAllReplicaClocks)
 }
 
 // newShoreClockEvents cuts the power of all replicas while two or three of their clocks are behind:

@@ -22,9 +22,13 @@ const spoolSyncInterval = time.Second
 // deviceProcess is a device and the program that writes to it. Killing it keeps unsynced writes.
 type deviceProcess struct {
 	process
-	index  int
-	schema *schema.Schema
-	truth  *check.Truth
+	index int
+	// schema is the workload's channel list, whose indexes the truth uses. listedSchema is that of the next start.
+	schema, listedSchema *schema.Schema
+	truth                *check.Truth
+	actions              deviceActionState
+	// damagedRows holds the workload times of the rows that damage_spool has destroyed on the device's disk.
+	damagedRows map[int64]bool
 	// usesOwnClock selects Write instead of WriteAt.
 	usesOwnClock bool
 	// repeatsTimestamps makes the caller of WriteAt give some rows the timestamps of others.
@@ -61,7 +65,7 @@ func (s *simulation) createDevices() {
 	for index, device := range s.Workload.Devices {
 		d := &deviceProcess{
 			process: process{simulation: s, name: device.Name}, index: index,
-			truth: check.NewTruth(device.Name, device.Channels),
+			truth: check.NewTruth(device.Name, device.Channels), damagedRows: map[int64]bool{},
 		}
 		d.usesOwnClock = s.Stress && s.random.IntN(2) == 0
 		d.repeatsTimestamps = s.Stress && index == 0 && !slices.ContainsFunc(s.Scenario.Events, destroysDeviceDisk)
@@ -72,6 +76,7 @@ func (s *simulation) createDevices() {
 		if s.err != nil {
 			return
 		}
+		d.listedSchema = d.schema
 		d.readRow()
 		d.disk, d.models = newSpoolDirectory(), d.newModelCache()
 		d.boot()
@@ -109,7 +114,7 @@ func (d *deviceProcess) boot() {
 		options.SavedMaxBytes = 0
 	}
 	var err error
-	d.spool, err = spool.Open(d.disk, d.schema, options, 0)
+	d.spool, err = spool.Open(d.disk, d.listedSchema, options, 0)
 	if err != nil {
 		d.require(err)
 		return
@@ -141,7 +146,10 @@ func (d *deviceProcess) kill() {
 func (d *deviceProcess) markSaved() {
 	for index := range d.sender.GetStatus(d.getNow()).RowsSaved {
 		row := &d.writtenRows[d.firstRowIndex+int(index)]
-		row.isSaved, row.savedEpoch = true, d.spool.GetEpoch()
+		// RowsSaved includes the rows that the spool has lost.
+		if !d.damagedRows[row.workloadMs] {
+			row.isSaved, row.savedEpoch = true, d.spool.GetEpoch()
+		}
 	}
 }
 
@@ -164,6 +172,11 @@ func (d *deviceProcess) replaceDisk(disk *spoolDirectory) {
 	d.diskReplacedMs = append(d.diskReplacedMs, d.getTrueTimeMs())
 	d.disk, d.models = disk, d.newPrivateModelCache()
 	d.truth.MarkOptional(0, d.getTrueTimeMs()+(time.Second+max(d.Scenario.SourceSkewS.Duration(), 0)).Milliseconds())
+	for _, row := range d.writtenRows {
+		if row.timeMs > d.getTrueTimeMs() && d.hasAction(ActionStepSourceClock) {
+			d.truth.MarkOptional(row.timeMs, row.timeMs)
+		}
+	}
 }
 
 func (d *deviceProcess) InjectDivergence() {
@@ -178,7 +191,11 @@ func (d *deviceProcess) hasUnsavedRows() bool {
 			!d.isInSiteEpoch())
 }
 
-func (d *deviceProcess) recordFailure(err error) { d.failure = cmp.Or(d.failure, err) }
+func (d *deviceProcess) recordFailure(err error) {
+	if !errors.Is(err, spool.ErrDamaged) || !d.hasAction(ActionDamageSpool) {
+		d.failure = cmp.Or(d.failure, err)
+	}
+}
 
 // stepDevices runs the devices that have input or a deadline. What touches a gateway runs in
 // device order, and the rest in parallel.
@@ -234,6 +251,9 @@ func (d *deviceProcess) runDeferred() {
 func (d *deviceProcess) writeAndPoll() {
 	for d.start+d.rowAt <= d.now {
 		d.writeRow()
+		if d.hasAction(ActionDamageSpool) {
+			d.disk.rows = append(d.disk.rows, spooledRow{d.rowAt.Milliseconds(), d.disk.lastWrite})
+		}
 		d.readRow()
 	}
 	d.sender.Poll(d.getNow())

@@ -43,7 +43,7 @@ type provisionalRow struct {
 // getTimestampError returns the error of the caller's clock. With repeatsTimestamps, that clock also
 // steps back, steps forward and stops, once in every 8 seconds.
 func (d *deviceProcess) getTimestampError() time.Duration {
-	skew := d.Scenario.SourceSkewS.Duration()
+	skew := d.Scenario.SourceSkewS.Duration() + d.actions.sourceClockOffset
 	if !d.repeatsTimestamps {
 		return skew
 	}
@@ -61,7 +61,7 @@ func (d *deviceProcess) getTimestampError() time.Duration {
 
 // writeRow writes d.row.
 func (d *deviceProcess) writeRow() {
-	qualities, values := d.row.Row(0)
+	qualities, values := d.selectListedSamples()
 	var err error
 	if d.usesOwnClock {
 		d.row.Times[0], err = d.sender.Write(d.getNow(), qualities, values)
@@ -73,7 +73,8 @@ func (d *deviceProcess) writeRow() {
 	// After a crash, a new epoch gets no live sample within a margin of the last one from before.
 	isBelowFloor := errors.Is(err, session.ErrTimestampBackward) && d.hasRollback() && d.firstRowIndex > 0 &&
 		d.getNow() < maxFloorWait
-	if !isRefused || !d.repeatsTimestamps && !d.mayClusterTimeLag() && !isBelowFloor {
+	if !isRefused || !d.repeatsTimestamps && !d.mayClusterTimeLag() && !isBelowFloor &&
+		!d.hasAction(ActionStepSourceClock) {
 		d.recordFailure(err)
 	}
 	if d.Stress && strings.HasSuffix(d.sender.GetStatus(d.getNow()).Refusal, send.ErrSessionDropped.Error()) {
@@ -93,7 +94,7 @@ func (d *deviceProcess) writeRow() {
 	default:
 		row := d.row
 		row.Times = slices.Clone(row.Times)
-		row.Qualities, row.Values = slices.Clone(qualities), slices.Clone(values)
+		row.Qualities, row.Values = slices.Clone(row.Qualities), slices.Clone(row.Values)
 		d.writer.provisionalRows = append(d.writer.provisionalRows, provisionalRow{row, d.rowAt, d.getTrueTimeMs()})
 		d.writer.provisionalOffsetMs = d.sender.GetTimeMs(0)
 	}
@@ -149,7 +150,7 @@ func (d *deviceProcess) isLastRowLive() (isLive bool) {
 	}
 	site.View(func(view *twin.View) {
 		device, isKnown := view.FindDevice(d.name)
-		for channel := 0; isKnown && channel < len(d.schema.Channels); channel++ {
+		for channel := 0; isKnown && channel < len(device.Schema.Channels); channel++ {
 			isLive = isLive || view.GetValue(device, channel).AsOfMs >= d.writer.lastAcceptedMs
 		}
 	})

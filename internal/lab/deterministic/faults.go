@@ -16,6 +16,10 @@ type lifecycle interface {
 
 func (s *simulation) scheduleEvents() {
 	for _, event := range s.Scenario.Events {
+		if isDeviceAction(event) {
+			s.scheduleDeviceAction(event)
+			continue
+		}
 		for _, step := range faults.ListSteps(faultSite{s}, event) {
 			s.timers.add(s.start+step.At, func() { s.recordError(step.Run()) })
 		}

@@ -48,14 +48,20 @@ func (s *simulation) checkDeviceHistory(ctx context.Context, site *twin.Site, de
 		device.markSaved()
 	}
 	device.requireSavedRows(site.GetEpoch())
+	newestMs := s.getTrueTimeMs()
+	for _, row := range device.writtenRows {
+		newestMs = max(newestMs, row.timeMs)
+		if device.damagedRows[row.workloadMs] {
+			device.truth.MarkOptional(row.timeMs, row.timeMs)
+		}
+	}
 	written, err := s.rebuildTruth(deviceIndex)
 	if err != nil {
 		return err
 	}
 	// A clock that was behind, and an estimate, can place a row years before the run.
 	query := history.Query{
-		Device: device.name, FromMs: 1,
-		ToMs: s.getTrueTimeMs() + time.Minute.Milliseconds(),
+		Device: device.name, FromMs: 1, ToMs: newestMs + time.Minute.Milliseconds(),
 	}
 	var samples [][]check.Sample
 	for _, channel := range device.schema.Channels {
@@ -97,9 +103,9 @@ func (s *simulation) checkDeviceHistory(ctx context.Context, site *twin.Site, de
 	if err != nil {
 		return err
 	}
-	// A lost disk can take such rows, or the measurement of other rows' clock.
+	// A lost or damaged disk can take such rows, or the measurement of other rows' clock.
 	expectedCount := device.writer.estimatedSampleCount
-	if estimatedCount != expectedCount && !hasLostDisk {
+	if estimatedCount != expectedCount && !hasLostDisk && !s.hasAction(ActionDamageSpool) {
 		return fmt.Errorf("history holds %d samples of %s with estimated times, expected %d",
 			estimatedCount, device.name, expectedCount)
 	}
@@ -166,6 +172,9 @@ func (u *subscriber) checkSkip(site *twin.Site, stream check.Stream, timeMs int6
 // rebuildTruth returns all that a device wrote. Its live truth keeps only what clients can still receive.
 func (s *simulation) rebuildTruth(deviceIndex int) (*check.Truth, error) {
 	device := s.devices[deviceIndex]
+	if s.keepsTruth() {
+		return device.truth, nil
+	}
 	var runs []truth.Run
 	for _, written := range device.writtenRows {
 		runs = append(runs, truth.Run{

@@ -59,7 +59,7 @@ func (s *simulation) createReplicas() {
 		if s.Stress && s.random.IntN(2) == 0 {
 			r.maxDiskLatency += s.drawDuration(100 * time.Millisecond)
 		}
-		r.disk = vfs.NewCrashableMem()
+		r.disk, r.faults.ClockOffset = vfs.NewCrashableMem(), s.InitialReplicaClockOffset
 		r.boot()
 		s.replicas = append(s.replicas, r)
 	}

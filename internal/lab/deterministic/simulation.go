@@ -53,6 +53,9 @@ type Options struct {
 	ModelChanges []ModelChange
 	// Alarms, unless it is zero, puts an alarm rule on every stream.
 	Alarms truth.AlarmLevel
+	// InitialReplicaClockOffset is the error of every replica's wall clock from its first start. A clock_step of
+	// replica:all repairs it.
+	InitialReplicaClockOffset time.Duration
 	// StartsLikeBench starts the workload after workload.StartDelay, as a measurement of a link rate must. Otherwise
 	// it starts at a whole second, 1 to 2 s after the registrations.
 	StartsLikeBench bool
@@ -269,8 +272,7 @@ func (s *simulation) step() {
 		s.subscriber.step()
 		s.reader.step()
 		s.stepGuards()
-		// The release assumes that a later timestamp supersedes a reading, which Stress breaks.
-		if !s.Stress && s.now%releaseInterval == 0 {
+		if s.now%releaseInterval == 0 && !s.keepsTruth() {
 			truth.Release(s.checker, &s.Scenario, getTimeMs(s.start), s.now-s.start)
 		}
 		if s.now%time.Second == 0 {
@@ -282,6 +284,12 @@ func (s *simulation) step() {
 			}
 		}
 	}
+}
+
+// keepsTruth reports whether the live truth keeps every row. Its release assumes that a later timestamp supersedes a
+// reading, and that the workload can regenerate the rows.
+func (s *simulation) keepsTruth() bool {
+	return s.Stress || slices.ContainsFunc(s.Scenario.Events, isDeviceAction)
 }
 
 // runParallel calls run with each index below count, on up to Parallelism goroutines.

@@ -14,9 +14,21 @@ import (
 type spoolDirectory struct {
 	// syncedFiles holds the directory's entries as of its last Sync.
 	files, syncedFiles map[string]*spoolFile
+	// lastWrite is the range that the last append to any file wrote.
+	lastWrite fileRange
+	// rows locates the rows in the files, if the scenario damages a spool.
+	rows []spooledRow
+}
+
+// fileRange holds the bytes of a file from start, inclusive, to end, exclusive.
+type fileRange struct {
+	name       string
+	start, end int
 }
 
 type spoolFile struct {
+	directory  *spoolDirectory
+	name       string
 	data       []byte
 	syncedSize int
 }
@@ -27,10 +39,27 @@ func newSpoolDirectory() *spoolDirectory { return &spoolDirectory{files: map[str
 func (d *spoolDirectory) copySynced() *spoolDirectory {
 	clone := newSpoolDirectory()
 	for name, file := range d.syncedFiles {
-		clone.files[name] = &spoolFile{data: slices.Clip(file.data[:file.syncedSize]), syncedSize: file.syncedSize}
+		clone.files[name] = &spoolFile{
+			directory: clone, name: name, data: slices.Clip(file.data[:file.syncedSize]), syncedSize: file.syncedSize,
+		}
 	}
+	clone.rows = slices.DeleteFunc(slices.Clone(d.rows), func(row spooledRow) bool {
+		return clone.files[row.name] == nil || row.end > clone.files[row.name].syncedSize
+	})
 	clone.syncedFiles = maps.Clone(clone.files)
 	return clone
+}
+
+// listRows returns the rows in the file called name.
+func (d *spoolDirectory) listRows(name string) []spooledRow {
+	return slices.DeleteFunc(slices.Clone(d.rows), func(row spooledRow) bool { return row.name != name })
+}
+
+// invertByte copies the file, because the copy of an earlier disk state can share its bytes.
+func (d *spoolDirectory) invertByte(name string, offset int) {
+	file := d.files[name]
+	file.data = bytes.Clone(file.data)
+	file.data[offset] ^= 0xff
 }
 
 func (d *spoolDirectory) List() (map[string]int64, error) {
@@ -42,7 +71,7 @@ func (d *spoolDirectory) List() (map[string]int64, error) {
 }
 
 func (d *spoolDirectory) Create(name string) (spool.File, error) {
-	d.files[name] = &spoolFile{}
+	d.files[name] = &spoolFile{directory: d, name: name}
 	return d.files[name], nil
 }
 
@@ -81,6 +110,7 @@ func (d *spoolDirectory) Sync() error {
 }
 
 func (f *spoolFile) Write(data []byte) (int, error) {
+	f.directory.lastWrite = fileRange{f.name, len(f.data), len(f.data) + len(data)}
 	f.data = append(f.data, data...)
 	return len(data), nil
 }

@@ -1,0 +1,154 @@
+package deterministic
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"twinsync.example/twinsync/internal/lab/faults"
+	"twinsync.example/twinsync/internal/lab/workload"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// Actions of a workload.Event that only the simulation plays. Their target is a device or a share of the devices.
+const (
+	// ActionDamageSpool inverts one byte of the spool, at most AgeS before its end, or anywhere if AgeS is 0.
+	ActionDamageSpool = "damage_spool"
+	// ActionChangePriorities restarts the device with every third channel in the next lane, and ActionRemoveChannels
+	// without every seventh channel. After ForS the device restarts with its former channel list.
+	ActionChangePriorities = "change_priorities"
+	ActionRemoveChannels   = "remove_channels"
+	// ActionStepSourceClock adds OffsetS to the timestamps that the caller of WriteAt gives, for ForS.
+	ActionStepSourceClock = "step_source_clock"
+)
+
+// deviceActionState is the sum of the device actions in force.
+type deviceActionState struct {
+	priorityChangeCount, removalCount int
+	sourceClockOffset                 time.Duration
+}
+
+// spooledRow locates the bytes of a row in the spool.
+type spooledRow struct {
+	workloadMs int64
+	fileRange
+}
+
+func isDeviceAction(event workload.Event) bool {
+	return slices.Contains([]string{
+		ActionDamageSpool, ActionChangePriorities, ActionRemoveChannels, ActionStepSourceClock,
+	}, event.Action)
+}
+
+func (s *simulation) hasAction(action string) bool {
+	return slices.ContainsFunc(s.Scenario.Events, func(event workload.Event) bool { return event.Action == action })
+}
+
+func (s *simulation) scheduleDeviceAction(event workload.Event) {
+	for _, index := range event.SelectDevices(s.Workload.Devices) {
+		d := s.devices[index]
+		s.timers.add(s.start+event.AtS.Duration(), func() {
+			faultSite{s}.RecordEvent(&event, []faults.Node{d})
+			d.applyAction(&event, 1)
+		})
+		if end, hasEnd := event.GetEnd(); hasEnd && event.Action != ActionDamageSpool {
+			s.timers.add(s.start+end, func() { d.applyAction(&event, -1) })
+		}
+	}
+}
+
+// applyAction starts event if sign is 1, and ends it if sign is -1.
+func (d *deviceProcess) applyAction(event *workload.Event, sign int) {
+	switch event.Action {
+	case ActionDamageSpool:
+		d.damageSpool(event.AgeS.Duration())
+	case ActionStepSourceClock:
+		d.actions.sourceClockOffset += time.Duration(sign) * event.OffsetS.Duration()
+	case ActionChangePriorities:
+		d.actions.priorityChangeCount += sign
+		d.changeChannelList()
+	case ActionRemoveChannels:
+		d.actions.removalCount += sign
+		d.changeChannelList()
+	}
+}
+
+// changeChannelList restarts the device, if it runs, with the list that d.actions gives.
+func (d *deviceProcess) changeChannelList() {
+	channels := slices.Clone(d.schema.Channels)
+	var listed []schema.Channel
+	for index := range channels {
+		if channel := &channels[index]; index%3 == 1 {
+			channel.Priority = schema.Priority((int(channel.Priority) + d.actions.priorityChangeCount) % schema.PriorityCount)
+		}
+		if d.actions.removalCount == 0 || index%7 != 2 {
+			listed = append(listed, channels[index])
+		}
+	}
+	listedSchema, err := schema.New(listed)
+	d.require(err)
+	d.kill()
+	d.listedSchema = listedSchema
+	d.truth.ChangeChannels(channels)
+	d.require(d.ChangeFaults(func(*faults.State) {}))
+}
+
+// selectListedSamples returns the samples of d.row in the order of d.listedSchema, and removes the others from d.row.
+func (d *deviceProcess) selectListedSamples() (listedQualities []schema.Quality, listedValues []schema.Value) {
+	qualities, values := d.row.Row(0)
+	if len(d.listedSchema.Channels) == len(qualities) {
+		return qualities, values
+	}
+	for index, channel := range d.schema.Channels {
+		if _, isListed := d.listedSchema.FindChannel(channel.Name); isListed {
+			listedQualities, listedValues = append(listedQualities, qualities[index]), append(listedValues, values[index])
+		} else {
+			qualities[index] = schema.Absent
+		}
+	}
+	return listedQualities, listedValues
+}
+
+// findChannel returns the index in d.schema of the channel at index in listed, which is one of the device's lists.
+func (d *deviceProcess) findChannel(listed *schema.Schema, index int) int {
+	if len(listed.Channels) != len(d.schema.Channels) {
+		index, _ = d.schema.FindChannel(listed.Channels[index].Name)
+	}
+	return index
+}
+
+// damageSpool inverts one byte. It destroys the row that holds it, or all rows of a file if it lies before the first.
+func (d *deviceProcess) damageSpool(maxAge time.Duration) {
+	if d.isRunning {
+		d.markSaved()
+	}
+	var candidates []fileRange
+	totalSize := 0
+	for _, name := range slices.Sorted(maps.Keys(d.disk.files)) {
+		candidate := fileRange{name, 0, len(d.disk.files[name].data)}
+		for _, row := range d.disk.listRows(name) {
+			if maxAge > 0 && row.workloadMs < (d.now-d.start-maxAge).Milliseconds() {
+				candidate.start = row.end
+			}
+		}
+		if strings.HasSuffix(name, ".spool") {
+			candidates, totalSize = append(candidates, candidate), totalSize+candidate.end-candidate.start
+		}
+	}
+	if totalSize == 0 {
+		return
+	}
+	offset := d.random.IntN(totalSize)
+	for offset >= candidates[0].end-candidates[0].start {
+		offset, candidates = offset-(candidates[0].end-candidates[0].start), candidates[1:]
+	}
+	name, offset := candidates[0].name, candidates[0].start+offset
+	d.disk.invertByte(name, offset)
+	rows := d.disk.listRows(name)
+	for _, row := range rows {
+		if offset < rows[0].start || row.start <= offset && offset < row.end {
+			d.damagedRows[row.workloadMs] = true
+		}
+	}
+}
