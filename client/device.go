@@ -159,19 +159,20 @@ func (d *Device) getValue(index int, now time.Duration) Value {
 func (d *Device) newValue(index int, sample heldSample, now time.Duration) Value {
 	channel := &d.Channels[index]
 	value := Value{
-		Stream:       pattern.JoinStream(d.Site, d.Name, channel.Name),
-		Unit:         channel.Unit,
-		Number:       sample.number,
-		Bound:        sample.bound,
-		NominalBound: channel.Bound,
-		Kind:         channel.Kind,
-		Quality:      sample.quality,
-		Priority:     channel.Priority,
-		Shed:         d.lanes[channel.Priority].isShed,
-		Decimated:    d.lanes[channel.Priority].isDecimated,
-		age:          clock.GetAge(d.site.clusterMs, sample.originMs),
-		measuredAt:   d.site.createdAt,
-		staleAfter:   d.layout.staleAfter[index],
+		Stream:         pattern.JoinStream(d.Site, d.Name, channel.Name),
+		Unit:           channel.Unit,
+		Number:         sample.number,
+		Bound:          sample.bound,
+		NominalBound:   channel.Bound,
+		TimeResolution: channel.TimeResolution,
+		Kind:           channel.Kind,
+		Quality:        sample.quality,
+		Priority:       channel.Priority,
+		Shed:           d.lanes[channel.Priority].isShed,
+		Decimated:      d.lanes[channel.Priority].isDecimated,
+		age:            clock.GetAge(d.site.clusterMs, sample.originMs),
+		measuredAt:     d.site.createdAt,
+		staleAfter:     d.layout.staleAfter[index],
 	}
 	value.isStale = value.Shed || now-d.site.createdAt >= outageTimeout
 	if sample.quality == Absent {

@@ -38,8 +38,10 @@ type HistorySample struct {
 type Series struct {
 	Site, Device, Channel, Unit string
 	Kind                        Kind
-	Samples                     []HistorySample
-	Gaps                        []*apiv1.Gap
+	// TimeResolution is the most by which a sample's time differs from its reading's own timestamp.
+	TimeResolution time.Duration
+	Samples        []HistorySample
+	Gaps           []*apiv1.Gap
 	// Progress is the estimated share of the query that is complete, from 0 to 1.
 	Progress float64
 }
@@ -158,6 +160,7 @@ func (r *historyReader) decodeChunk(chunk *apiv1.Chunk) error {
 	series.Channel = chunk.GetChannel()
 	series.Unit = chunk.GetUnit()
 	series.Kind = Kind(chunk.GetKind() - 1)
+	series.TimeResolution = chunk.GetTimeResolution().AsDuration()
 	series.Samples, series.Gaps = series.Samples[:0], nil
 	end, found := r.delivered[series.Channel]
 	if !found {

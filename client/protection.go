@@ -52,17 +52,18 @@ type ConditionResult struct {
 // convertValue converts a message whose age was computed no earlier than measuredAt.
 func convertValue(message *apiv1.Value, measuredAt time.Duration) Value {
 	value := Value{
-		Stream:       message.GetStream(),
-		Unit:         message.GetUnit(),
-		Bound:        message.GetBound(),
-		NominalBound: message.GetNominalBound(),
-		Priority:     Priority(message.GetPriority() - 1),
-		Shed:         message.GetShed(),
-		Decimated:    message.GetDecimated(),
-		isStale:      message.GetStale(),
-		age:          message.GetAge().AsDuration(),
-		measuredAt:   measuredAt,
-		staleAfter:   message.GetStaleAfter().AsDuration(),
+		Stream:         message.GetStream(),
+		Unit:           message.GetUnit(),
+		Bound:          message.GetBound(),
+		NominalBound:   message.GetNominalBound(),
+		TimeResolution: message.GetTimeResolution().AsDuration(),
+		Priority:       Priority(message.GetPriority() - 1),
+		Shed:           message.GetShed(),
+		Decimated:      message.GetDecimated(),
+		isStale:        message.GetStale(),
+		age:            message.GetAge().AsDuration(),
+		measuredAt:     measuredAt,
+		staleAfter:     message.GetStaleAfter().AsDuration(),
 	}
 	if message.GetAsOf() != nil {
 		value.AsOf, value.Quality = message.GetAsOf().AsTime(), Quality(message.GetQuality())

@@ -120,13 +120,14 @@ func parseLayout(description *apiv1.Layout) (*layout, error) {
 	var channels []Channel
 	for _, channel := range description.GetChannels() {
 		channels = append(channels, Channel{
-			Name:     channel.GetName(),
-			Unit:     channel.GetUnit(),
-			Bound:    channel.GetNominalBound(),
-			MaxBound: channel.GetMaxBound(),
-			Priority: Priority(channel.GetPriority() - 1),
-			Kind:     Kind(channel.GetKind() - 1),
-			Interval: channel.GetInterval().AsDuration(),
+			Name:           channel.GetName(),
+			Unit:           channel.GetUnit(),
+			Bound:          channel.GetNominalBound(),
+			MaxBound:       channel.GetMaxBound(),
+			Priority:       Priority(channel.GetPriority() - 1),
+			Kind:           Kind(channel.GetKind() - 1),
+			Interval:       channel.GetInterval().AsDuration(),
+			TimeResolution: channel.GetTimeResolution().AsDuration(),
 		})
 		parsed.staleAfter = append(parsed.staleAfter, channel.GetStaleAfter().AsDuration())
 	}

@@ -51,10 +51,12 @@ type Value struct {
 	Number              Number
 	Bound, NominalBound float64
 	// AsOf is the reading's timestamp; it is zero if Quality is Absent.
-	AsOf     time.Time
-	Kind     Kind
-	Quality  Quality
-	Priority Priority
+	AsOf time.Time
+	// TimeResolution is the most by which AsOf differs from the reading's own timestamp. GetAge includes it.
+	TimeResolution time.Duration
+	Kind           Kind
+	Quality        Quality
+	Priority       Priority
 	// Shed means that the stream's lane sends no live readings, because the link is overloaded.
 	Shed bool
 	// Decimated means that the stream's lane leaves readings to backfill, because the link is overloaded.
@@ -113,6 +115,9 @@ func (v *Value) GetProto() *apiv1.Value {
 		StaleAfter:   durationpb.New(v.staleAfter),
 		Shed:         v.Shed,
 		Decimated:    v.Decimated,
+	}
+	if v.TimeResolution != 0 {
+		message.TimeResolution = durationpb.New(v.TimeResolution)
 	}
 	if v.Quality != Absent {
 		message.AsOf = timestamppb.New(v.AsOf)

@@ -14,7 +14,8 @@ import (
 // Channel describes one sensor channel: Name, Unit, Bound, MaxBound, Priority, Kind, and for a
 // channel that is sampled less often than once a second, Interval. A MaxBound of 0 means Bound.
 // Period makes means circular; it defaults to 360 for a unit of degrees. IsCounter and
-// ForbidsDecimation say what may be skipped under overload; see docs/overload.md.
+// ForbidsDecimation say what may be skipped under overload; see docs/overload.md. A caller that moves
+// timestamps, so that a scan's readings share a row, states the largest shift in TimeResolution.
 type Channel = schema.Channel
 
 // NotPeriodic is the Period of a channel in degrees whose means must not be circular.

@@ -64,6 +64,8 @@ const (
 const (
 	MaxChannelCount = 4096
 	MaxNameLength   = 128
+	// MaxTimeResolution limits Channel.TimeResolution.
+	MaxTimeResolution = time.Minute
 )
 
 // Channel describes one sensor channel of a device.
@@ -78,6 +80,9 @@ type Channel struct {
 	Kind     Kind
 	// Interval is the expected time between samples. 0 means well below the lag limit.
 	Interval time.Duration
+	// TimeResolution is the most by which a sample's time differs from the timestamp of its reading, in whole
+	// milliseconds. 0 means exact. It counts toward the sample's age.
+	TimeResolution time.Duration
 	// Period is the distance at which a circular quantity repeats, such as 360 for a direction.
 	// 0 selects the default of Unit, and NotPeriodic turns that default off. See GetPeriod.
 	Period float64
@@ -110,6 +115,11 @@ func (c *Channel) HasSameMeaning(other *Channel) bool {
 	return c.Name == other.Name && c.Unit == other.Unit && c.Kind == other.Kind
 }
 
+// SharesSeries reports whether the samples of c and other can be in one series of history or of windows.
+func (c *Channel) SharesSeries(other *Channel) bool {
+	return c.HasSameMeaning(other) && c.TimeResolution == other.TimeResolution
+}
+
 // MaxLevel is the bound level at which every channel is at its MaxBound.
 const MaxLevel = 7
 
@@ -122,9 +132,9 @@ func (c *Channel) BoundAt(level uint8) float64 {
 }
 
 // StaleAfter returns the age from which the channel's value is stale. A slow channel gets its
-// own sample interval plus half of the lag limit for delivery.
+// own sample interval and time resolution, plus half of the lag limit for delivery.
 func (c *Channel) StaleAfter(limits LagLimits) time.Duration {
-	return max(limits[c.Priority], c.Interval+limits[c.Priority]/2)
+	return max(limits[c.Priority], c.Interval+c.TimeResolution+limits[c.Priority]/2)
 }
 
 // Validate reports the first field that a twin would refuse.
@@ -148,6 +158,9 @@ func (c *Channel) Validate() error {
 		problem = "an integer channel is exact, so bound and max_bound must be 0"
 	case c.Interval < 0:
 		problem = fmt.Sprintf("interval %v is negative", c.Interval)
+	case c.TimeResolution < 0 || c.TimeResolution > MaxTimeResolution || c.TimeResolution%time.Millisecond != 0:
+		problem = fmt.Sprintf("time resolution %v must be whole milliseconds from 0 to %v", c.TimeResolution,
+			MaxTimeResolution)
 	case c.Period != NotPeriodic && (!(c.Period >= 0) || math.IsInf(c.Period, 0)):
 		problem = fmt.Sprintf("period %v must be a finite number above 0, 0 for the default, or NotPeriodic", c.Period)
 	default:

@@ -57,7 +57,7 @@ type Parameters struct {
 	Reason   Reason
 	Decision uint16
 	// ClockErrorMs bounds the age of the frame's rows: a row with time t was sampled no earlier
-	// than cluster time t-ClockErrorMs.
+	// than cluster time t-ClockErrorMs. It includes the lane's TimeResolution.
 	ClockErrorMs uint32
 	// IsTimeEstimated means that the device stamped the frame's rows by a cluster time that it knew to be wrong.
 	IsTimeEstimated bool

@@ -16,10 +16,18 @@ const (
 	basicVersion = 1
 	// extendedVersion adds Channel.Period, IsCounter and ForbidsDecimation.
 	extendedVersion = 2
+	// resolutionVersion adds Channel.TimeResolution.
+	resolutionVersion = 3
 )
 
-func (c *Channel) needsExtendedVersion() bool {
-	return c.Period != 0 || c.IsCounter || c.ForbidsDecimation
+func (c *Channel) getLowestVersion() byte {
+	switch {
+	case c.TimeResolution != 0:
+		return resolutionVersion
+	case c.Period != 0 || c.IsCounter || c.ForbidsDecimation:
+		return extendedVersion
+	}
+	return basicVersion
 }
 
 // Hash identifies a schema by content. It is long enough that no device can construct a
@@ -31,6 +39,8 @@ type Lane struct {
 	Channels []Channel
 	// Indexes maps a lane channel index to its index in Schema.Channels.
 	Indexes []int
+	// TimeResolution is the coarsest of the channels'.
+	TimeResolution time.Duration
 }
 
 // Schema is a validated channel list. It is immutable, so devices with equal lists share one.
@@ -61,6 +71,7 @@ func New(channels []Channel) (*Schema, error) {
 		s.LaneIndexes = append(s.LaneIndexes, len(lane.Channels))
 		lane.Channels = append(lane.Channels, channel)
 		lane.Indexes = append(lane.Indexes, index)
+		lane.TimeResolution = max(lane.TimeResolution, channel.TimeResolution)
 	}
 	digest := sha256.Sum256(s.Append(nil))
 	s.Hash = Hash(digest[:len(s.Hash)])
@@ -76,17 +87,20 @@ func (s *Schema) FindChannel(name string) (int, bool) {
 // Append appends the schema's canonical encoding to dst.
 func (s *Schema) Append(dst []byte) []byte {
 	version := byte(basicVersion)
-	if slices.ContainsFunc(s.Channels, func(channel Channel) bool { return channel.needsExtendedVersion() }) {
-		version = extendedVersion
+	for index := range s.Channels {
+		version = max(version, s.Channels[index].getLowestVersion())
 	}
 	dst = binary.AppendUvarint(append(dst, version), uint64(len(s.Channels)))
 	for _, channel := range s.Channels {
 		dst = wire.AppendString(wire.AppendString(dst, channel.Name), channel.Unit)
 		dst = wire.AppendFloat64(wire.AppendFloat64(dst, channel.Bound), channel.MaxBound)
 		dst = binary.AppendVarint(append(dst, byte(channel.Priority), byte(channel.Kind)), int64(channel.Interval))
-		if version == extendedVersion {
+		if version >= extendedVersion {
 			dst = wire.AppendFloat64(dst, channel.Period)
 			dst = wire.AppendBool(wire.AppendBool(dst, channel.IsCounter), channel.ForbidsDecimation)
+		}
+		if version >= resolutionVersion {
+			dst = binary.AppendVarint(dst, int64(channel.TimeResolution))
 		}
 	}
 	return dst
@@ -96,9 +110,9 @@ func (s *Schema) Append(dst []byte) []byte {
 func Parse(data []byte) (*Schema, error) {
 	reader := wire.NewReader(data)
 	version := reader.ReadUint8()
-	if reader.Err() == nil && version != basicVersion && version != extendedVersion {
-		return nil, fmt.Errorf("parse schema: format version %d is not %d or %d", version, basicVersion,
-			extendedVersion)
+	if reader.Err() == nil && (version < basicVersion || version > resolutionVersion) {
+		return nil, fmt.Errorf("parse schema: format version %d is not %d to %d", version, basicVersion,
+			resolutionVersion)
 	}
 	channels := make([]Channel, reader.ReadUvarintMax(MaxChannelCount))
 	for index := range channels {
@@ -111,9 +125,12 @@ func Parse(data []byte) (*Schema, error) {
 			Kind:     Kind(reader.ReadUint8()),
 			Interval: time.Duration(reader.ReadVarint()),
 		}
-		if version == extendedVersion {
+		if version >= extendedVersion {
 			channels[index].Period = reader.ReadFloat64()
 			channels[index].IsCounter, channels[index].ForbidsDecimation = reader.ReadBool(), reader.ReadBool()
+		}
+		if version >= resolutionVersion {
+			channels[index].TimeResolution = time.Duration(reader.ReadVarint())
 		}
 	}
 	if err := reader.Finish(); err != nil {

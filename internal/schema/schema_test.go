@@ -40,6 +40,22 @@ func TestPeriodSurvivesEncodingAndLeavesOtherHashesUnchanged(t *testing.T) {
 	}
 }
 
+func TestTimeResolutionSurvivesEncodingAndLeavesOtherHashesUnchanged(t *testing.T) {
+	extended, _ := New([]Channel{{Name: "energy", IsCounter: true}})
+	if version := extended.Append(nil)[0]; version != 2 {
+		t.Errorf("a schema without a resolution has version %d, so stored frames no longer find it", version)
+	}
+	coarse, _ := New([]Channel{{Name: "energy", IsCounter: true, TimeResolution: 50 * time.Millisecond}})
+	if parsed, err := Parse(coarse.Append(nil)); err != nil || !reflect.DeepEqual(parsed, coarse) {
+		t.Errorf("parsed = %+v, err = %v", parsed, err)
+	}
+	for _, resolution := range []time.Duration{-time.Millisecond, time.Microsecond, 2 * MaxTimeResolution} {
+		if _, err := New([]Channel{{Name: "energy", TimeResolution: resolution}}); err == nil {
+			t.Errorf("the time resolution %v was accepted", resolution)
+		}
+	}
+}
+
 func TestPeriodDefaultsTo360ForDegrees(t *testing.T) {
 	for channel, expected := range map[Channel]float64{
 		{Unit: "deg"}:                      360,

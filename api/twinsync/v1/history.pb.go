@@ -322,15 +322,17 @@ func (x *Gap) GetReason() GapReason {
 
 // Series is a part of one stream's history. Samples and gaps each ascend in time. Samples have
 // equal times if the device's caller gave several readings one timestamp. A new Series starts
-// where the stream's unit or kind changes.
+// where the stream's unit, kind or time resolution changes.
 type Series struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stream        string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
-	Unit          string                 `protobuf:"bytes,2,opt,name=unit,proto3" json:"unit,omitempty"`
-	Samples       []*Sample              `protobuf:"bytes,3,rep,name=samples,proto3" json:"samples,omitempty"`
-	Gaps          []*Gap                 `protobuf:"bytes,4,rep,name=gaps,proto3" json:"gaps,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Stream  string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	Unit    string                 `protobuf:"bytes,2,opt,name=unit,proto3" json:"unit,omitempty"`
+	Samples []*Sample              `protobuf:"bytes,3,rep,name=samples,proto3" json:"samples,omitempty"`
+	Gaps    []*Gap                 `protobuf:"bytes,4,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	// The most by which a sample's time differs from its reading's own timestamp. Absent if the times are exact.
+	TimeResolution *durationpb.Duration `protobuf:"bytes,5,opt,name=time_resolution,json=timeResolution,proto3" json:"time_resolution,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Series) Reset() {
@@ -387,6 +389,13 @@ func (x *Series) GetSamples() []*Sample {
 func (x *Series) GetGaps() []*Gap {
 	if x != nil {
 		return x.Gaps
+	}
+	return nil
+}
+
+func (x *Series) GetTimeResolution() *durationpb.Duration {
+	if x != nil {
+		return x.TimeResolution
 	}
 	return nil
 }
@@ -610,6 +619,8 @@ type Chunk struct {
 	Gaps   []*Gap    `protobuf:"bytes,8,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	// Sample.time_estimated of each sample. It is empty if no sample has an estimated time.
 	TimesEstimated []bool `protobuf:"varint,9,rep,packed,name=times_estimated,json=timesEstimated,proto3" json:"times_estimated,omitempty"`
+	// As in Series.
+	TimeResolution *durationpb.Duration `protobuf:"bytes,10,opt,name=time_resolution,json=timeResolution,proto3" json:"time_resolution,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -703,6 +714,13 @@ func (x *Chunk) GetGaps() []*Gap {
 func (x *Chunk) GetTimesEstimated() []bool {
 	if x != nil {
 		return x.TimesEstimated
+	}
+	return nil
+}
+
+func (x *Chunk) GetTimeResolution() *durationpb.Duration {
+	if x != nil {
+		return x.TimeResolution
 	}
 	return nil
 }
@@ -892,8 +910,8 @@ func (x *Window) GetTimeEstimated() bool {
 	return false
 }
 
-// WindowSeries holds the windows of one stream. A stream whose unit, kind or period changed in the
-// range has a series for each, the oldest first, which covers only the samples written under it.
+// WindowSeries holds the windows of one stream. A stream whose unit, kind, period or time resolution
+// changed in the range has a series for each, the oldest first, which covers only the samples written under it.
 type WindowSeries struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Stream  string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
@@ -901,9 +919,11 @@ type WindowSeries struct {
 	Windows []*Window              `protobuf:"bytes,3,rep,name=windows,proto3" json:"windows,omitempty"`
 	Kind    Kind                   `protobuf:"varint,4,opt,name=kind,proto3,enum=twinsync.v1.Kind" json:"kind,omitempty"`
 	// 0 if the stream is not circular.
-	Period        float64 `protobuf:"fixed64,5,opt,name=period,proto3" json:"period,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Period float64 `protobuf:"fixed64,5,opt,name=period,proto3" json:"period,omitempty"`
+	// As in Series. A sample counts at its own time, so a reading this close to an edge can be in the next window.
+	TimeResolution *durationpb.Duration `protobuf:"bytes,6,opt,name=time_resolution,json=timeResolution,proto3" json:"time_resolution,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WindowSeries) Reset() {
@@ -969,6 +989,13 @@ func (x *WindowSeries) GetPeriod() float64 {
 		return x.Period
 	}
 	return 0
+}
+
+func (x *WindowSeries) GetTimeResolution() *durationpb.Duration {
+	if x != nil {
+		return x.TimeResolution
+	}
+	return nil
 }
 
 type GetWindowsRequest struct {
@@ -1109,12 +1136,13 @@ const file_twinsync_v1_history_proto_rawDesc = "" +
 	"\x03Gap\x12.\n" +
 	"\x04from\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12*\n" +
 	"\x02to\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\x12.\n" +
-	"\x06reason\x18\x03 \x01(\x0e2\x16.twinsync.v1.GapReasonR\x06reason\"\x89\x01\n" +
+	"\x06reason\x18\x03 \x01(\x0e2\x16.twinsync.v1.GapReasonR\x06reason\"\xcd\x01\n" +
 	"\x06Series\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x12\n" +
 	"\x04unit\x18\x02 \x01(\tR\x04unit\x12-\n" +
 	"\asamples\x18\x03 \x03(\v2\x13.twinsync.v1.SampleR\asamples\x12$\n" +
-	"\x04gaps\x18\x04 \x03(\v2\x10.twinsync.v1.GapR\x04gaps\"\xc5\x01\n" +
+	"\x04gaps\x18\x04 \x03(\v2\x10.twinsync.v1.GapR\x04gaps\x12B\n" +
+	"\x0ftime_resolution\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x0etimeResolution\"\xc5\x01\n" +
 	"\x11GetHistoryRequest\x12\x18\n" +
 	"\astreams\x18\x01 \x03(\tR\astreams\x12.\n" +
 	"\x04from\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12*\n" +
@@ -1129,7 +1157,7 @@ const file_twinsync_v1_history_proto_rawDesc = "" +
 	"\astreams\x18\x01 \x03(\tR\astreams\x12.\n" +
 	"\x04from\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12*\n" +
 	"\x02to\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\x12!\n" +
-	"\ffirst_device\x18\x04 \x01(\tR\vfirstDevice\"\x9a\x02\n" +
+	"\ffirst_device\x18\x04 \x01(\tR\vfirstDevice\"\xde\x02\n" +
 	"\x05Chunk\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x12\n" +
 	"\x04unit\x18\x02 \x01(\tR\x04unit\x12%\n" +
@@ -1140,7 +1168,9 @@ const file_twinsync_v1_history_proto_rawDesc = "" +
 	"\x06values\x18\x06 \x03(\x06R\x06values\x12\x16\n" +
 	"\x06bounds\x18\a \x03(\x01R\x06bounds\x12$\n" +
 	"\x04gaps\x18\b \x03(\v2\x10.twinsync.v1.GapR\x04gaps\x12'\n" +
-	"\x0ftimes_estimated\x18\t \x03(\bR\x0etimesEstimated\"w\n" +
+	"\x0ftimes_estimated\x18\t \x03(\bR\x0etimesEstimated\x12B\n" +
+	"\x0ftime_resolution\x18\n" +
+	" \x01(\v2\x19.google.protobuf.DurationR\x0etimeResolution\"w\n" +
 	"\x15StreamHistoryResponse\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\tR\x06device\x12*\n" +
 	"\x06chunks\x18\x02 \x03(\v2\x12.twinsync.v1.ChunkR\x06chunks\x12\x1a\n" +
@@ -1159,13 +1189,14 @@ const file_twinsync_v1_history_proto_rawDesc = "" +
 	"meanStatus\x12*\n" +
 	"\x0etime_estimated\x18\n" +
 	" \x01(\bH\x00R\rtimeEstimated\x88\x01\x01B\x11\n" +
-	"\x0f_time_estimated\"\xa8\x01\n" +
+	"\x0f_time_estimated\"\xec\x01\n" +
 	"\fWindowSeries\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x12\n" +
 	"\x04unit\x18\x02 \x01(\tR\x04unit\x12-\n" +
 	"\awindows\x18\x03 \x03(\v2\x13.twinsync.v1.WindowR\awindows\x12%\n" +
 	"\x04kind\x18\x04 \x01(\x0e2\x11.twinsync.v1.KindR\x04kind\x12\x16\n" +
-	"\x06period\x18\x05 \x01(\x01R\x06period\"\xbc\x01\n" +
+	"\x06period\x18\x05 \x01(\x01R\x06period\x12B\n" +
+	"\x0ftime_resolution\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x0etimeResolution\"\xbc\x01\n" +
 	"\x11GetWindowsRequest\x12\x18\n" +
 	"\astreams\x18\x01 \x03(\tR\astreams\x12.\n" +
 	"\x04from\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12*\n" +
@@ -1219,9 +1250,9 @@ var file_twinsync_v1_history_proto_goTypes = []any{
 	(*GetWindowsResponse)(nil),    // 13: twinsync.v1.GetWindowsResponse
 	(*timestamppb.Timestamp)(nil), // 14: google.protobuf.Timestamp
 	(Quality)(0),                  // 15: twinsync.v1.Quality
-	(Kind)(0),                     // 16: twinsync.v1.Kind
-	(*Estimate)(nil),              // 17: twinsync.v1.Estimate
-	(*durationpb.Duration)(nil),   // 18: google.protobuf.Duration
+	(*durationpb.Duration)(nil),   // 16: google.protobuf.Duration
+	(Kind)(0),                     // 17: twinsync.v1.Kind
+	(*Estimate)(nil),              // 18: twinsync.v1.Estimate
 	(*SiteError)(nil),             // 19: twinsync.v1.SiteError
 }
 var file_twinsync_v1_history_proto_depIdxs = []int32{
@@ -1232,32 +1263,35 @@ var file_twinsync_v1_history_proto_depIdxs = []int32{
 	0,  // 4: twinsync.v1.Gap.reason:type_name -> twinsync.v1.GapReason
 	2,  // 5: twinsync.v1.Series.samples:type_name -> twinsync.v1.Sample
 	3,  // 6: twinsync.v1.Series.gaps:type_name -> twinsync.v1.Gap
-	14, // 7: twinsync.v1.GetHistoryRequest.from:type_name -> google.protobuf.Timestamp
-	14, // 8: twinsync.v1.GetHistoryRequest.to:type_name -> google.protobuf.Timestamp
-	4,  // 9: twinsync.v1.GetHistoryResponse.series:type_name -> twinsync.v1.Series
-	14, // 10: twinsync.v1.StreamHistoryRequest.from:type_name -> google.protobuf.Timestamp
-	14, // 11: twinsync.v1.StreamHistoryRequest.to:type_name -> google.protobuf.Timestamp
-	16, // 12: twinsync.v1.Chunk.kind:type_name -> twinsync.v1.Kind
-	3,  // 13: twinsync.v1.Chunk.gaps:type_name -> twinsync.v1.Gap
-	8,  // 14: twinsync.v1.StreamHistoryResponse.chunks:type_name -> twinsync.v1.Chunk
-	14, // 15: twinsync.v1.Window.from:type_name -> google.protobuf.Timestamp
-	14, // 16: twinsync.v1.Window.to:type_name -> google.protobuf.Timestamp
-	17, // 17: twinsync.v1.Window.mean:type_name -> twinsync.v1.Estimate
-	17, // 18: twinsync.v1.Window.minimum:type_name -> twinsync.v1.Estimate
-	17, // 19: twinsync.v1.Window.maximum:type_name -> twinsync.v1.Estimate
-	1,  // 20: twinsync.v1.Window.mean_status:type_name -> twinsync.v1.MeanStatus
-	10, // 21: twinsync.v1.WindowSeries.windows:type_name -> twinsync.v1.Window
-	16, // 22: twinsync.v1.WindowSeries.kind:type_name -> twinsync.v1.Kind
-	14, // 23: twinsync.v1.GetWindowsRequest.from:type_name -> google.protobuf.Timestamp
-	14, // 24: twinsync.v1.GetWindowsRequest.to:type_name -> google.protobuf.Timestamp
-	18, // 25: twinsync.v1.GetWindowsRequest.length:type_name -> google.protobuf.Duration
-	11, // 26: twinsync.v1.GetWindowsResponse.series:type_name -> twinsync.v1.WindowSeries
-	19, // 27: twinsync.v1.GetWindowsResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	16, // 7: twinsync.v1.Series.time_resolution:type_name -> google.protobuf.Duration
+	14, // 8: twinsync.v1.GetHistoryRequest.from:type_name -> google.protobuf.Timestamp
+	14, // 9: twinsync.v1.GetHistoryRequest.to:type_name -> google.protobuf.Timestamp
+	4,  // 10: twinsync.v1.GetHistoryResponse.series:type_name -> twinsync.v1.Series
+	14, // 11: twinsync.v1.StreamHistoryRequest.from:type_name -> google.protobuf.Timestamp
+	14, // 12: twinsync.v1.StreamHistoryRequest.to:type_name -> google.protobuf.Timestamp
+	17, // 13: twinsync.v1.Chunk.kind:type_name -> twinsync.v1.Kind
+	3,  // 14: twinsync.v1.Chunk.gaps:type_name -> twinsync.v1.Gap
+	16, // 15: twinsync.v1.Chunk.time_resolution:type_name -> google.protobuf.Duration
+	8,  // 16: twinsync.v1.StreamHistoryResponse.chunks:type_name -> twinsync.v1.Chunk
+	14, // 17: twinsync.v1.Window.from:type_name -> google.protobuf.Timestamp
+	14, // 18: twinsync.v1.Window.to:type_name -> google.protobuf.Timestamp
+	18, // 19: twinsync.v1.Window.mean:type_name -> twinsync.v1.Estimate
+	18, // 20: twinsync.v1.Window.minimum:type_name -> twinsync.v1.Estimate
+	18, // 21: twinsync.v1.Window.maximum:type_name -> twinsync.v1.Estimate
+	1,  // 22: twinsync.v1.Window.mean_status:type_name -> twinsync.v1.MeanStatus
+	10, // 23: twinsync.v1.WindowSeries.windows:type_name -> twinsync.v1.Window
+	17, // 24: twinsync.v1.WindowSeries.kind:type_name -> twinsync.v1.Kind
+	16, // 25: twinsync.v1.WindowSeries.time_resolution:type_name -> google.protobuf.Duration
+	14, // 26: twinsync.v1.GetWindowsRequest.from:type_name -> google.protobuf.Timestamp
+	14, // 27: twinsync.v1.GetWindowsRequest.to:type_name -> google.protobuf.Timestamp
+	16, // 28: twinsync.v1.GetWindowsRequest.length:type_name -> google.protobuf.Duration
+	11, // 29: twinsync.v1.GetWindowsResponse.series:type_name -> twinsync.v1.WindowSeries
+	19, // 30: twinsync.v1.GetWindowsResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_twinsync_v1_history_proto_init() }

@@ -236,17 +236,19 @@ func (x *Missed) GetTo() *timestamppb.Timestamp {
 
 // Channel describes one stream of a device.
 type Channel struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Unit          string                 `protobuf:"bytes,2,opt,name=unit,proto3" json:"unit,omitempty"`
-	NominalBound  float64                `protobuf:"fixed64,3,opt,name=nominal_bound,json=nominalBound,proto3" json:"nominal_bound,omitempty"`
-	MaxBound      float64                `protobuf:"fixed64,4,opt,name=max_bound,json=maxBound,proto3" json:"max_bound,omitempty"`
-	Priority      Priority               `protobuf:"varint,5,opt,name=priority,proto3,enum=twinsync.v1.Priority" json:"priority,omitempty"`
-	Kind          Kind                   `protobuf:"varint,6,opt,name=kind,proto3,enum=twinsync.v1.Kind" json:"kind,omitempty"`
-	Interval      *durationpb.Duration   `protobuf:"bytes,7,opt,name=interval,proto3" json:"interval,omitempty"`
-	StaleAfter    *durationpb.Duration   `protobuf:"bytes,8,opt,name=stale_after,json=staleAfter,proto3" json:"stale_after,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Name         string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Unit         string                 `protobuf:"bytes,2,opt,name=unit,proto3" json:"unit,omitempty"`
+	NominalBound float64                `protobuf:"fixed64,3,opt,name=nominal_bound,json=nominalBound,proto3" json:"nominal_bound,omitempty"`
+	MaxBound     float64                `protobuf:"fixed64,4,opt,name=max_bound,json=maxBound,proto3" json:"max_bound,omitempty"`
+	Priority     Priority               `protobuf:"varint,5,opt,name=priority,proto3,enum=twinsync.v1.Priority" json:"priority,omitempty"`
+	Kind         Kind                   `protobuf:"varint,6,opt,name=kind,proto3,enum=twinsync.v1.Kind" json:"kind,omitempty"`
+	Interval     *durationpb.Duration   `protobuf:"bytes,7,opt,name=interval,proto3" json:"interval,omitempty"`
+	StaleAfter   *durationpb.Duration   `protobuf:"bytes,8,opt,name=stale_after,json=staleAfter,proto3" json:"stale_after,omitempty"`
+	// As in Value.
+	TimeResolution *durationpb.Duration `protobuf:"bytes,9,opt,name=time_resolution,json=timeResolution,proto3" json:"time_resolution,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Channel) Reset() {
@@ -331,6 +333,13 @@ func (x *Channel) GetInterval() *durationpb.Duration {
 func (x *Channel) GetStaleAfter() *durationpb.Duration {
 	if x != nil {
 		return x.StaleAfter
+	}
+	return nil
+}
+
+func (x *Channel) GetTimeResolution() *durationpb.Duration {
+	if x != nil {
+		return x.TimeResolution
 	}
 	return nil
 }
@@ -675,7 +684,7 @@ const file_twinsync_v1_subscription_proto_rawDesc = "" +
 	"afterIndex\x12#\n" +
 	"\rthrough_index\x18\x02 \x01(\x04R\fthroughIndex\x12.\n" +
 	"\x04from\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12*\n" +
-	"\x02to\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\"\xc0\x02\n" +
+	"\x02to\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\"\x84\x03\n" +
 	"\aChannel\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04unit\x18\x02 \x01(\tR\x04unit\x12#\n" +
@@ -685,7 +694,8 @@ const file_twinsync_v1_subscription_proto_rawDesc = "" +
 	"\x04kind\x18\x06 \x01(\x0e2\x11.twinsync.v1.KindR\x04kind\x125\n" +
 	"\binterval\x18\a \x01(\v2\x19.google.protobuf.DurationR\binterval\x12:\n" +
 	"\vstale_after\x18\b \x01(\v2\x19.google.protobuf.DurationR\n" +
-	"staleAfter\"J\n" +
+	"staleAfter\x12B\n" +
+	"\x0ftime_resolution\x18\t \x01(\v2\x19.google.protobuf.DurationR\x0etimeResolution\"J\n" +
 	"\x06Layout\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x120\n" +
 	"\bchannels\x18\x02 \x03(\v2\x14.twinsync.v1.ChannelR\bchannels\"I\n" +
@@ -746,19 +756,20 @@ var file_twinsync_v1_subscription_proto_depIdxs = []int32{
 	10, // 4: twinsync.v1.Channel.kind:type_name -> twinsync.v1.Kind
 	11, // 5: twinsync.v1.Channel.interval:type_name -> google.protobuf.Duration
 	11, // 6: twinsync.v1.Channel.stale_after:type_name -> google.protobuf.Duration
-	2,  // 7: twinsync.v1.Layout.channels:type_name -> twinsync.v1.Channel
-	0,  // 8: twinsync.v1.SubscribeResponse.progress:type_name -> twinsync.v1.Progress
-	3,  // 9: twinsync.v1.SubscribeResponse.layouts:type_name -> twinsync.v1.Layout
-	4,  // 10: twinsync.v1.SubscribeResponse.devices:type_name -> twinsync.v1.Device
-	12, // 11: twinsync.v1.SubscribeResponse.announcements:type_name -> twinsync.v1.Announcement
-	13, // 12: twinsync.v1.SubscribeResponse.values:type_name -> twinsync.v1.Value
-	6,  // 13: twinsync.v1.GetSnapshotResponse.sites:type_name -> twinsync.v1.SubscribeResponse
-	14, // 14: twinsync.v1.GetSnapshotResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	11, // 7: twinsync.v1.Channel.time_resolution:type_name -> google.protobuf.Duration
+	2,  // 8: twinsync.v1.Layout.channels:type_name -> twinsync.v1.Channel
+	0,  // 9: twinsync.v1.SubscribeResponse.progress:type_name -> twinsync.v1.Progress
+	3,  // 10: twinsync.v1.SubscribeResponse.layouts:type_name -> twinsync.v1.Layout
+	4,  // 11: twinsync.v1.SubscribeResponse.devices:type_name -> twinsync.v1.Device
+	12, // 12: twinsync.v1.SubscribeResponse.announcements:type_name -> twinsync.v1.Announcement
+	13, // 13: twinsync.v1.SubscribeResponse.values:type_name -> twinsync.v1.Value
+	6,  // 14: twinsync.v1.GetSnapshotResponse.sites:type_name -> twinsync.v1.SubscribeResponse
+	14, // 15: twinsync.v1.GetSnapshotResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_twinsync_v1_subscription_proto_init() }

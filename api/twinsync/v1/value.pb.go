@@ -185,7 +185,8 @@ func (Kind) EnumDescriptor() ([]byte, []int) {
 	return file_twinsync_v1_value_proto_rawDescGZIP(), []int{2}
 }
 
-// Value is a stream's sample: abs(value - reading) <= bound for the reading at as_of.
+// Value is a stream's sample: abs(value - reading) <= bound for the reading at as_of, or, with a
+// time_resolution, for a reading at most that far from as_of.
 type Value struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Stream string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
@@ -210,9 +211,11 @@ type Value struct {
 	Shed bool `protobuf:"varint,13,opt,name=shed,proto3" json:"shed,omitempty"`
 	// The stream's lane leaves readings to backfill, because the link is overloaded. It still sends the newest
 	// one, and each that changes the quality, crosses a guard or changes an exact channel that is no counter.
-	Decimated     bool `protobuf:"varint,14,opt,name=decimated,proto3" json:"decimated,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Decimated bool `protobuf:"varint,14,opt,name=decimated,proto3" json:"decimated,omitempty"`
+	// The most by which as_of differs from the reading's own timestamp. Absent if as_of is exact. age includes it.
+	TimeResolution *durationpb.Duration `protobuf:"bytes,15,opt,name=time_resolution,json=timeResolution,proto3" json:"time_resolution,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Value) Reset() {
@@ -352,6 +355,13 @@ func (x *Value) GetDecimated() bool {
 		return x.Decimated
 	}
 	return false
+}
+
+func (x *Value) GetTimeResolution() *durationpb.Duration {
+	if x != nil {
+		return x.TimeResolution
+	}
+	return nil
 }
 
 type isValue_Number interface {
@@ -578,7 +588,7 @@ var File_twinsync_v1_value_proto protoreflect.FileDescriptor
 
 const file_twinsync_v1_value_proto_rawDesc = "" +
 	"\n" +
-	"\x17twinsync/v1/value.proto\x12\vtwinsync.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xf4\x03\n" +
+	"\x17twinsync/v1/value.proto\x12\vtwinsync.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb8\x04\n" +
 	"\x05Value\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x05value\x18\x02 \x01(\x01H\x00R\x05value\x12\x1d\n" +
@@ -595,7 +605,8 @@ const file_twinsync_v1_value_proto_rawDesc = "" +
 	"\vstale_after\x18\f \x01(\v2\x19.google.protobuf.DurationR\n" +
 	"staleAfter\x12\x12\n" +
 	"\x04shed\x18\r \x01(\bR\x04shed\x12\x1c\n" +
-	"\tdecimated\x18\x0e \x01(\bR\tdecimatedB\b\n" +
+	"\tdecimated\x18\x0e \x01(\bR\tdecimated\x12B\n" +
+	"\x0ftime_resolution\x18\x0f \x01(\v2\x19.google.protobuf.DurationR\x0etimeResolutionB\b\n" +
 	"\x06number\"6\n" +
 	"\bEstimate\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\x01R\x05value\x12\x14\n" +
@@ -657,13 +668,14 @@ var file_twinsync_v1_value_proto_depIdxs = []int32{
 	0, // 2: twinsync.v1.Value.quality:type_name -> twinsync.v1.Quality
 	1, // 3: twinsync.v1.Value.priority:type_name -> twinsync.v1.Priority
 	9, // 4: twinsync.v1.Value.stale_after:type_name -> google.protobuf.Duration
-	3, // 5: twinsync.v1.GetValuesResponse.values:type_name -> twinsync.v1.Value
-	5, // 6: twinsync.v1.GetValuesResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	9, // 5: twinsync.v1.Value.time_resolution:type_name -> google.protobuf.Duration
+	3, // 6: twinsync.v1.GetValuesResponse.values:type_name -> twinsync.v1.Value
+	5, // 7: twinsync.v1.GetValuesResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_twinsync_v1_value_proto_init() }

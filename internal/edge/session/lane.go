@@ -208,7 +208,7 @@ func (s *Sender) sendLiveFrame(now time.Duration, l *lane, step lan.Step, rowCou
 	if rowCount > 0 {
 		l.hasSentRow, l.sentNewestMs = true, max(l.sentNewestMs, slices.Max(rows.Times))
 		s.reportError(s.spool.RecordLiveTime(slices.Max(rows.Times)))
-		parameters.ClockErrorMs = l.clockError.getUpperBound(now, rows.leadMs)
+		parameters.ClockErrorMs = l.clockError.getUpperBound(now, rows.leadMs+l.TimeResolution.Milliseconds())
 	}
 	l.recordSentValues(&rows.RowTable)
 	l.live.encoder.SetReference(s.getReference(l))

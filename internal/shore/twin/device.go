@@ -3,6 +3,7 @@ package twin
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"twinsync.example/twinsync/internal/base/rangeset"
 	"twinsync.example/twinsync/internal/codec"
@@ -126,7 +127,9 @@ func (d *deviceState) copyLaneValues(priority schema.Priority) LaneValues {
 
 // replaceSchema switches to the channel list of info. Streams keep their state by name.
 func (d *deviceState) replaceSchema(info *Device) {
+	var previous *schema.Schema
 	if d.info != nil {
+		previous = d.info.Schema
 		for index, channel := range d.info.Schema.Channels {
 			source, column := d.locateStream(index)
 			d.retired[channel.Name] = streamState{
@@ -142,7 +145,8 @@ func (d *deviceState) replaceSchema(info *Device) {
 	for index, channel := range info.Schema.Channels {
 		stream := d.retired[channel.Name]
 		delete(d.retired, channel.Name)
-		if stream.value.Quality != schema.Absent && (stream.kind != channel.Kind || stream.unit != channel.Unit) {
+		if stream.value.Quality != schema.Absent && (stream.kind != channel.Kind || stream.unit != channel.Unit ||
+			d.getHeldResolution(previous, channel.Name) > channel.TimeResolution) {
 			// The old number would be wrong under the new definition. The origin makes it stale.
 			stream.value = Value{AsOfMs: stream.value.AsOfMs, Quality: schema.NoData}
 		}
@@ -150,6 +154,22 @@ func (d *deviceState) replaceSchema(info *Device) {
 		target.values[column], target.summaries[column] = stream.value, stream.summary
 	}
 	info.FormerChannels = slices.Sorted(maps.Keys(d.retired))
+}
+
+// getHeldResolution returns an upper bound of the time resolution of the value that a stream has held
+// under the channel list previous, or since an earlier list if previous lacks the stream.
+func (d *deviceState) getHeldResolution(previous *schema.Schema, name string) (resolution time.Duration) {
+	for _, channels := range d.schemas {
+		index, found := channels.FindChannel(name)
+		if !found {
+			continue
+		}
+		if channels.Hash == previous.Hash {
+			return channels.Channels[index].TimeResolution
+		}
+		resolution = max(resolution, channels.Channels[index].TimeResolution)
+	}
+	return resolution
 }
 
 // findSchema returns the device's schema with hash, or nil.

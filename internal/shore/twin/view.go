@@ -59,7 +59,7 @@ func (v *View) FindDevice(name string) (*Device, bool) {
 }
 
 // GetValue returns the value of the channel at channelIndex in device.Schema. If device was
-// replaced, the value is Absent unless the channel still exists with the same kind and unit.
+// replaced, the value is Absent unless the channel still exists with the same kind, unit and time resolution.
 func (v *View) GetValue(device *Device, channelIndex int) Value {
 	published := v.byName[device.Name]
 	if published == nil {
@@ -69,7 +69,7 @@ func (v *View) GetValue(device *Device, channelIndex int) Value {
 	if published.info.ID != device.ID {
 		old := &device.Schema.Channels[channelIndex]
 		index, found := channels.FindChannel(old.Name)
-		if !found || channels.Channels[index].Kind != old.Kind || channels.Channels[index].Unit != old.Unit {
+		if !found || !channels.Channels[index].SharesSeries(old) {
 			return Value{}
 		}
 		channelIndex = index

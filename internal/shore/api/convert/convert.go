@@ -68,6 +68,14 @@ func Priority(priority schema.Priority) apiv1.Priority { return apiv1.Priority(p
 // Kind converts a channel's type.
 func Kind(kind schema.Kind) apiv1.Kind { return apiv1.Kind(kind) + 1 }
 
+// TimeResolution returns nil for a channel with exact times.
+func TimeResolution(channel *schema.Channel) *durationpb.Duration {
+	if channel.TimeResolution == 0 {
+		return nil
+	}
+	return durationpb.New(channel.TimeResolution)
+}
+
 // Time converts Unix milliseconds.
 func Time(timeMs int64) *timestamppb.Timestamp { return timestamppb.New(time.UnixMilli(timeMs)) }
 

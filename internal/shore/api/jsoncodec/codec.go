@@ -70,7 +70,15 @@ func appendSeries(dst []byte, series *apiv1.Series) []byte {
 		series.Stream)
 	dst = appendString(append(dst, `,"unit":`...), series.Unit)
 	dst = appendList(append(dst, `,"samples":`...), series.Samples, appendSample)
-	return append(appendList(append(dst, `,"gaps":`...), series.Gaps, appendGap), '}')
+	dst = appendList(append(dst, `,"gaps":`...), series.Gaps, appendGap)
+	return append(appendTimeResolution(dst, series.TimeResolution), '}')
+}
+
+func appendTimeResolution(dst []byte, resolution *durationpb.Duration) []byte {
+	if resolution == nil {
+		return dst
+	}
+	return appendDuration(append(dst, `,"timeResolution":`...), resolution)
 }
 
 func appendSample(dst []byte, sample *apiv1.Sample) []byte {
@@ -114,7 +122,8 @@ func appendValue(dst []byte, value *apiv1.Value) []byte {
 	dst = append(append(append(dst, `,"priority":"`...), apiv1.Priority_name[int32(value.Priority)]...), '"')
 	dst = appendDuration(append(dst, `,"staleAfter":`...), value.StaleAfter)
 	dst = strconv.AppendBool(append(dst, `,"shed":`...), value.Shed)
-	return append(strconv.AppendBool(append(dst, `,"decimated":`...), value.Decimated), '}')
+	dst = strconv.AppendBool(append(dst, `,"decimated":`...), value.Decimated)
+	return append(appendTimeResolution(dst, value.TimeResolution), '}')
 }
 
 // appendFloat appends the shortest text that parses to the same finite number.

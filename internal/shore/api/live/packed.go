@@ -49,14 +49,15 @@ func (s *Site) DescribeDevice(message *apiv1.SubscribeResponse, isLayoutSent map
 		for _, index := range m.Channels {
 			channel := &m.Schema.Channels[index]
 			layout.Channels = append(layout.Channels, &apiv1.Channel{
-				Name:         channel.Name,
-				Unit:         channel.Unit,
-				NominalBound: channel.Bound,
-				MaxBound:     channel.MaxBound,
-				Priority:     convert.Priority(channel.Priority),
-				Kind:         convert.Kind(channel.Kind),
-				Interval:     durationpb.New(channel.Interval),
-				StaleAfter:   durationpb.New(channel.StaleAfter(s.LagLimits)),
+				Name:           channel.Name,
+				Unit:           channel.Unit,
+				NominalBound:   channel.Bound,
+				MaxBound:       channel.MaxBound,
+				Priority:       convert.Priority(channel.Priority),
+				Kind:           convert.Kind(channel.Kind),
+				Interval:       durationpb.New(channel.Interval),
+				StaleAfter:     durationpb.New(channel.StaleAfter(s.LagLimits)),
+				TimeResolution: convert.TimeResolution(channel),
 			})
 		}
 		message.Layouts = append(message.Layouts, layout)

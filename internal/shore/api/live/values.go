@@ -148,6 +148,7 @@ type ValueBuilder struct {
 		asOfMs, originMs int64
 		asOf             *timestamppb.Timestamp
 		age, staleAfter  *durationpb.Duration
+		timeResolution   *durationpb.Duration
 	}
 }
 
@@ -157,21 +158,25 @@ func (b *ValueBuilder) Build(value *StreamValue) *apiv1.Value {
 	if staleAfter := channel.StaleAfter(b.Site.LagLimits); lane.staleAfter.AsDuration() != staleAfter {
 		lane.staleAfter = durationpb.New(staleAfter)
 	}
+	if lane.timeResolution.AsDuration() != channel.TimeResolution {
+		lane.timeResolution = convert.TimeResolution(channel)
+	}
 	// One allocation holds the message and its number.
 	cell := &struct {
 		message apiv1.Value
 		number  apiv1.Value_Value
 	}{message: apiv1.Value{
-		Stream:       b.Site.GetStreamName(value),
-		Bound:        channel.Bound,
-		NominalBound: channel.Bound,
-		Stale:        b.Site.isStale(value, b.NowMs),
-		Quality:      apiv1.Quality_QUALITY_NO_DATA,
-		Unit:         channel.Unit,
-		Priority:     convert.Priority(channel.Priority),
-		StaleAfter:   lane.staleAfter,
-		Shed:         value.Shed,
-		Decimated:    value.Decimated,
+		Stream:         b.Site.GetStreamName(value),
+		Bound:          channel.Bound,
+		NominalBound:   channel.Bound,
+		Stale:          b.Site.isStale(value, b.NowMs),
+		Quality:        apiv1.Quality_QUALITY_NO_DATA,
+		Unit:           channel.Unit,
+		Priority:       convert.Priority(channel.Priority),
+		StaleAfter:     lane.staleAfter,
+		Shed:           value.Shed,
+		Decimated:      value.Decimated,
+		TimeResolution: lane.timeResolution,
 	}}
 	message := &cell.message
 	if value.Quality == schema.Absent {

@@ -128,10 +128,10 @@ func (p *historyPager) addStreams(
 	return count, err
 }
 
-// appendPage copies part to the end of one stream's pages. A new one starts where the unit or the kind changes.
+// appendPage copies part to the end of one stream's pages. A new one starts with each new series.
 func appendPage(pages []history.Page, part history.Page) []history.Page {
 	if len(pages) == 0 || len(part.Samples) > 0 && len(pages[len(pages)-1].Samples) > 0 &&
-		!pages[len(pages)-1].Definition.HasSameMeaning(part.Definition) {
+		!pages[len(pages)-1].Definition.SharesSeries(part.Definition) {
 		pages = append(pages, history.Page{Channel: part.Channel})
 	}
 	page := &pages[len(pages)-1]
@@ -144,7 +144,10 @@ func appendPage(pages []history.Page, part history.Page) []history.Page {
 
 // addSeries adds page's samples and gaps in time order. The first that does not fit starts the next page.
 func (p *historyPager) addSeries(device *historyDevice, page *history.Page, reached *samplePosition) {
-	series := &apiv1.Series{Stream: p.site.getStreamName(device, page.Channel), Unit: page.Definition.Unit}
+	series := &apiv1.Series{
+		Stream: p.site.getStreamName(device, page.Channel), Unit: page.Definition.Unit,
+		TimeResolution: convert.TimeResolution(page.Definition),
+	}
 	for samples, gaps := page.Samples, page.Gaps; len(samples)+len(gaps) > 0; p.remainingCount-- {
 		isGap := len(samples) == 0 || (len(gaps) > 0 && gaps[0].FromMs < samples[0].TimeMs)
 		if p.remainingCount == 0 {

@@ -112,6 +112,7 @@ type chunkWriter struct {
 func (w *chunkWriter) addPage(page history.Page) {
 	chunk := &apiv1.Chunk{
 		Channel: w.device.channels[page.Channel], Unit: page.Definition.Unit, Kind: convert.Kind(page.Definition.Kind),
+		TimeResolution: convert.TimeResolution(page.Definition),
 	}
 	if count := len(page.Samples); count > 0 {
 		fillChunk(chunk, page.Samples)

@@ -64,11 +64,12 @@ func (s *Site) ReadWindows(
 			})
 			for _, series := range allSeries {
 				seriesByDevice[index] = append(seriesByDevice[index], &apiv1.WindowSeries{
-					Stream:  s.getStreamName(&device, series.Channel),
-					Windows: convertWindows(series.Windows),
-					Unit:    series.Definition.Unit,
-					Kind:    convert.Kind(series.Definition.Kind),
-					Period:  series.Definition.GetPeriod(),
+					Stream:         s.getStreamName(&device, series.Channel),
+					Windows:        convertWindows(series.Windows),
+					Unit:           series.Definition.Unit,
+					Kind:           convert.Kind(series.Definition.Kind),
+					Period:         series.Definition.GetPeriod(),
+					TimeResolution: convert.TimeResolution(series.Definition),
 				})
 			}
 			return err

@@ -61,8 +61,8 @@ type definedChannel struct {
 	channel *schema.Channel
 }
 
-// listDefinitions returns the channel called name in each of schemas. Lists that agree on its unit
-// and Definition share the first one's element, so equal schemaIndex values mean equal definitions.
+// listDefinitions returns the channel called name in each of schemas. Lists that agree on its unit, time
+// resolution and Definition share the first one's element, so equal schemaIndex values mean equal definitions.
 func listDefinitions(schemas []*schema.Schema, name string) []definedChannel {
 	definitions := make([]definedChannel, len(schemas))
 	for schemaIndex, channels := range schemas {
@@ -73,7 +73,7 @@ func listDefinitions(schemas []*schema.Schema, name string) []definedChannel {
 		channel := &channels.Channels[index]
 		definitions[schemaIndex] = definedChannel{NewDefinition(channel, schemaIndex), channel}
 		first := slices.IndexFunc(definitions, func(other definedChannel) bool {
-			return other.channel != nil && other.channel.Unit == channel.Unit &&
+			return other.channel != nil && other.channel.SharesSeries(channel) &&
 				other.Definition == NewDefinition(channel, int(other.schemaIndex))
 		})
 		definitions[schemaIndex] = definitions[first]

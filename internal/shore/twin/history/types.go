@@ -72,7 +72,7 @@ type Gap struct {
 type Page struct {
 	// Channel is an index into Query.Channels.
 	Channel int
-	// Definition has the unit and the kind that Samples were written with.
+	// Definition has the unit, the kind and the time resolution that Samples were written with.
 	Definition *schema.Channel
 	Samples    []Sample
 	Gaps       []Gap
@@ -114,7 +114,7 @@ type Window struct {
 	IsTimeEstimated bool
 }
 
-// WindowSeries holds the windows of those samples of a channel that have one unit, kind and period.
+// WindowSeries holds the windows of those samples of a channel that have one unit, kind, period and resolution.
 type WindowSeries struct {
 	// Channel is an index into Query.Channels.
 	Channel    int

@@ -147,7 +147,7 @@ func (t *windowTotals) getWindow(fromMs, lengthMs int64, period float64) Window 
 	return window
 }
 
-// seriesTotals holds the windows of the samples that agree with definition in unit, kind and period.
+// seriesTotals holds the windows of the samples that agree with definition in unit, kind, period and resolution.
 type seriesTotals struct {
 	definition *definedChannel
 	windows    []windowTotals
@@ -165,7 +165,7 @@ type windowBuilder struct {
 // getWindows returns the windows for samples with definition, or nil if there are too many.
 func (b *windowBuilder) getWindows(definition *definedChannel) []windowTotals {
 	index := slices.IndexFunc(b.series, func(series seriesTotals) bool {
-		return series.definition.channel.HasSameMeaning(definition.channel) &&
+		return series.definition.channel.SharesSeries(definition.channel) &&
 			series.definition.period == definition.period
 	})
 	if index >= 0 {
