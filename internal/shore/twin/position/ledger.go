@@ -1,0 +1,157 @@
+package position
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"twinsync.example/twinsync/internal/base/wire"
+)
+
+// maxLostRangeCount limits the lost ranges that a Ledger remembers before its first pending row.
+const maxLostRangeCount = 64
+
+// last follows every row.
+var last = Position{math.MaxUint32, math.MaxUint64, math.MaxUint64}
+
+// Frame describes the rows that a frame covers. They are of one start. Rows without a sample in the lane count too.
+type Frame struct {
+	Range
+	// IsComplete means that the frame has every sample of Range, at any bound. Otherwise its samples lie anywhere
+	// before End, Range can be empty, and the row before End has a sample in the lane.
+	IsComplete bool
+	// IsNominal means that the frame is complete at nominal bounds. Backfill repeats the rows of any other.
+	IsNominal bool
+	// IsBackfill means that the device has no pending row of the lane before Start.
+	IsBackfill bool
+	// FollowsLoss means that rows before a backfill frame are lost, and that their report can arrive later.
+	FollowsLoss bool
+	// IsInferred means that the frame is of an earlier release, so Range is derived from its timestamps.
+	IsInferred bool
+}
+
+// ClosesEarlierRows reports whether the device has nothing left to send before the frame.
+func (f *Frame) ClosesEarlierRows() bool { return f.IsBackfill || f.Start.Index == 0 && !f.IsEmpty() }
+
+// Ledger holds the state of each row of one lane. A position before GetEnd that is neither pending nor lost is saved
+// at nominal bounds, or has no sample in the lane. The zero value knows no row.
+type Ledger struct {
+	end Position
+	// pending and lost are disjoint. Only lost can extend past end.
+	pending, lost Set
+	// bootEnds holds, ascending, the value that end had when a later start replaced it, if the row before it was
+	// pending. That row exists, unlike the positions that follow it in its start.
+	bootEnds []Position
+}
+
+// GetEnd returns the position after the newest row that a frame has covered.
+func (l *Ledger) GetEnd() Position { return l.end }
+
+// GetPending returns the rows that the device has yet to send at nominal bounds. It is valid until the next change.
+func (l *Ledger) GetPending() Set { return l.pending }
+
+// GetLost returns the rows that no spool is known to have. It is valid until the next change.
+func (l *Ledger) GetLost() Set { return l.lost }
+
+// GetFirstPending returns the first pending position, or GetEnd if there is none.
+func (l *Ledger) GetFirstPending() Position {
+	if len(l.pending) == 0 {
+		return l.end
+	}
+	return l.pending[0].Start
+}
+
+// HasPending reports whether a row of rows is pending.
+func (l *Ledger) HasPending(rows Range) bool { return l.pending.Overlaps(rows) }
+
+// HasLost reports whether a row of rows is lost.
+func (l *Ledger) HasLost(rows Range) bool { return l.lost.Overlaps(rows) }
+
+// IsSaved reports whether every row of rows is saved at nominal bounds.
+func (l *Ledger) IsSaved(rows Range) bool {
+	return !l.end.IsBefore(rows.End) && !l.HasPending(rows) && !l.HasLost(rows)
+}
+
+// AddFrame accounts for a saved frame.
+func (l *Ledger) AddFrame(frame *Frame) {
+	if frame.IsNominal && frame.Start == l.end && len(l.pending) == 0 && len(l.lost) == 0 {
+		l.end = frame.End
+		return
+	}
+	if l.end.IsBefore(frame.End) {
+		l.advanceEnd(frame.End)
+	}
+	if frame.IsNominal {
+		l.pending.Remove(frame.Range)
+		l.lost.Remove(frame.Range)
+	}
+	if frame.ClosesEarlierRows() {
+		l.closeRowsBefore(frame.Start, frame.FollowsLoss)
+	}
+}
+
+// advanceEnd makes the rows up to end pending, unless they are lost.
+func (l *Ledger) advanceEnd(end Position) {
+	if count := len(l.pending); !l.end.SharesBoot(end) && count > 0 && l.pending[count-1].End == l.end {
+		l.bootEnds = append(l.bootEnds, l.end)
+	}
+	added := Range{l.end, end}
+	l.pending.Add(added)
+	for _, lost := range l.lost.Intersect(added) {
+		l.pending.Remove(lost)
+	}
+	l.end = end
+}
+
+// closeRowsBefore decides the pending positions before end, for which the device has nothing to send. Most hold no
+// sample of the lane. Lost are those of a replaced spool, and the rows that a power loss took after a frame had
+// covered them.
+func (l *Ledger) closeRowsBefore(end Position, followsLoss bool) {
+	for len(l.bootEnds) > 0 && !end.IsBefore(l.bootEnds[0]) {
+		bootEnd := l.bootEnds[0]
+		l.bootEnds = slices.Delete(l.bootEnds, 0, 1)
+		known := l.pending.Intersect(Range{bootEnd.WithIndex(0), bootEnd})
+		// An upgraded device sends the rows of lineage 0 under their positions.
+		if count := len(known); count > 0 && known[count-1].End == bootEnd && bootEnd.Lineage > 0 {
+			l.AddLoss(known[count-1])
+		}
+	}
+	for _, passed := range l.pending.Intersect(Range{End: end}) {
+		if followsLoss {
+			l.AddLoss(passed)
+		} else if passed.Start.Lineage > 0 {
+			l.AddLoss(passed.Intersect(Range{End: Position{Lineage: end.Lineage}}))
+		}
+	}
+	l.pending.Remove(Range{End: end})
+}
+
+// AddLoss records that the device's spool lacks rows. Those that are saved stay so.
+func (l *Ledger) AddLoss(rows Range) {
+	for _, lost := range l.pending.Intersect(rows) {
+		l.lost.Add(lost)
+	}
+	l.lost.Add(rows.Intersect(Range{l.end, last}))
+	l.pending.Remove(rows)
+	for len(l.lost) > maxLostRangeCount && l.lost[0].End.IsBefore(l.GetFirstPending()) {
+		l.lost = slices.Delete(l.lost, 0, 1)
+	}
+}
+
+// Append appends the encoding that ReadLedger reads.
+func (l *Ledger) Append(dst []byte) []byte {
+	dst = binary.AppendUvarint(l.lost.Append(l.pending.Append(l.end.Append(dst))), uint64(len(l.bootEnds)))
+	for _, bootEnd := range l.bootEnds {
+		dst = bootEnd.Append(dst)
+	}
+	return dst
+}
+
+// ReadLedger reads what Ledger.Append wrote.
+func ReadLedger(reader *wire.Reader) Ledger {
+	l := Ledger{end: Read(reader), pending: ReadSet(reader), lost: ReadSet(reader)}
+	for count := reader.ReadCount(); count > 0 && reader.Err() == nil; count-- {
+		l.bootEnds = append(l.bootEnds, Read(reader))
+	}
+	return l
+}

@@ -1,0 +1,115 @@
+package position
+
+import (
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+func newRange(bootCount, start, end uint64) Range {
+	return Range{Position{1, bootCount, start}, Position{1, bootCount, end}}
+}
+
+func newNominalFrame(rows Range) *Frame {
+	return &Frame{Range: rows, IsComplete: true, IsNominal: true}
+}
+
+func newBackfillFrame(rows Range) *Frame {
+	return &Frame{Range: rows, IsComplete: true, IsNominal: true, IsBackfill: true}
+}
+
+func TestSetMatchesAListOfPositions(t *testing.T) {
+	const count = 24
+	getPosition := func(rank int) Position { return Position{uint32(rank / 12), uint64(rank / 4 % 3), uint64(rank % 4)} }
+	rapid.Check(t, func(t *rapid.T) {
+		var set Set
+		var isMember [count]bool
+		for range 20 {
+			start, end := rapid.IntRange(0, count).Draw(t, "start"), rapid.IntRange(0, count).Draw(t, "end")
+			window, isAdded, expected := Range{getPosition(start), getPosition(end)}, rapid.Bool().Draw(t, "add"), false
+			for rank := start; rank < end; rank++ {
+				expected, isMember[rank] = expected || isMember[rank], isAdded
+			}
+			if set.Overlaps(window) != expected || (len(set.Intersect(window)) > 0) != expected {
+				t.Fatalf("overlap of %v and %v is not %v", set, window, expected)
+			}
+			if isAdded {
+				set.Add(window)
+			} else {
+				set.Remove(window)
+			}
+		}
+		for index := 1; index < len(set); index++ {
+			if !set[index-1].End.IsBefore(set[index].Start) {
+				t.Fatalf("ranges of %v touch", set)
+			}
+		}
+	})
+}
+
+func TestSavedRowIsNeverLostAndLostRowCanBeSaved(t *testing.T) {
+	var ledger Ledger
+	ledger.AddFrame(newNominalFrame(newRange(1, 0, 10)))
+	ledger.AddFrame(&Frame{Range: newRange(1, 10, 20)})
+	ledger.AddFrame(newNominalFrame(newRange(1, 20, 30)))
+	ledger.AddLoss(newRange(1, 15, 35))
+	ledger.AddFrame(&Frame{Range: newRange(1, 40, 40)})
+	ledger = ReadLedger(wire.NewReader(ledger.Append(nil)))
+	expect.Equal(t, "pending", ledger.GetPending(), Set{newRange(1, 10, 15), newRange(1, 35, 40)})
+	expect.Equal(t, "lost", ledger.GetLost(), Set{newRange(1, 15, 20), newRange(1, 30, 35)})
+	ledger.AddFrame(newBackfillFrame(newRange(1, 10, 40)))
+	expect.Equal(t, "saved", ledger.IsSaved(newRange(1, 0, 40)), true)
+}
+
+func TestBackfillClosesThePositionsBetweenTwoStarts(t *testing.T) {
+	for _, spoolEnd := range []uint64{15, 20} {
+		var ledger Ledger
+		ledger.AddFrame(newNominalFrame(newRange(1, 0, 10)))
+		ledger.AddFrame(&Frame{Range: newRange(1, 10, 20)})
+		ledger.AddFrame(&Frame{Range: newRange(2, 30, 30)})
+		ledger.AddFrame(newBackfillFrame(newRange(1, 10, spoolEnd)))
+		ledger = ReadLedger(wire.NewReader(ledger.Append(nil)))
+		ledger.AddFrame(newBackfillFrame(newRange(2, spoolEnd, 30)))
+		var expected Set
+		expected.Add(newRange(1, spoolEnd, 20))
+		expect.Equal(t, "rows that the power loss took", ledger.GetLost(), expected)
+		expect.Equal(t, "first pending", ledger.GetFirstPending(), ledger.GetEnd())
+	}
+}
+
+func TestUnsentRowsOfAReplacedSpoolAreLost(t *testing.T) {
+	var ledger Ledger
+	ledger.AddFrame(newNominalFrame(newRange(1, 0, 10)))
+	ledger.AddFrame(newNominalFrame(Range{Position{2, 1, 0}, Position{2, 1, 5}}))
+	expect.Equal(t, "lost", ledger.GetLost(), Set{{Position{1, 1, 10}, Position{Lineage: 2}}})
+	expect.Equal(t, "pending count", len(ledger.GetPending()), 0)
+}
+
+func TestBackfillThatOvertakesTheReportOfALossStatesIt(t *testing.T) {
+	var ledger Ledger
+	ledger.AddFrame(newNominalFrame(newRange(1, 0, 10)))
+	frame := newBackfillFrame(newRange(1, 12, 20))
+	frame.FollowsLoss = true
+	ledger.AddFrame(frame)
+	expect.Equal(t, "lost", ledger.GetLost(), Set{newRange(1, 10, 12)})
+}
+
+func TestRollbackAndReplacementStartALineage(t *testing.T) {
+	var lineages Lineages
+	for _, step := range []struct {
+		boot     Boot
+		expected uint32
+	}{
+		{Boot{7, 2, 1}, 1}, {Boot{7, 2, 1}, 1}, {Boot{7, 5, 2}, 1}, {Boot{7, 5, 3}, 2}, {Boot{8, 1, 4}, 3},
+		{Boot{7, 6, 5}, 4},
+	} {
+		expect.Equal(t, "lineage", lineages.AddBoot(step.boot), step.expected)
+	}
+	lineages = ReadLineages(wire.NewReader(lineages.Append(nil)))
+	for bootCount, expected := range map[uint64]uint32{1: 1, 4: 1, 5: 2, 6: 4} {
+		expect.Equal(t, "lineage of a row", lineages.Locate(4, bootCount, 0).Lineage, expected)
+	}
+}
