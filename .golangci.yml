@@ -87,6 +87,7 @@ linters:
             - "**/internal/link/*.go"
             - "**/internal/link/{send,receive,capacity}/**"
             - "**/internal/edge/session/*.go"
+            - "**/internal/edge/assembler/**"
             - "**/internal/gateway/allocator/**"
             - "**/internal/shore/twin/**"
             - "**/internal/shore/cluster/{core,clustertime}/**"

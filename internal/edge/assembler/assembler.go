@@ -1,0 +1,164 @@
+// Package assembler turns the changes that a source delivers tag by tag into scans, which the codec encodes
+// cheaply and the device flushes once. A held value becomes a sample only on the source's evidence that it held.
+//
+// An Assembler starts no goroutine, reads no clock and uses no socket. nowMs is any monotonic time, and every
+// other time is on the clock of the timestamps. journal/scan-assembler.md explains the rules.
+package assembler
+
+import (
+	"math"
+	"time"
+
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// Never is the deadline of an Assembler without pending changes. As NextScan's nowMs, it ends every wait.
+const Never = math.MaxInt64
+
+// Options configures an Assembler.
+type Options struct {
+	// Channels supplies each channel's Interval and TimeResolution.
+	Channels []schema.Channel
+	// Interval is the source's scan period until the timestamps have shown it.
+	Interval time.Duration
+	// ConfirmInterval is the longest expected time between two calls of Confirm, or 0 if there are none.
+	ConfirmInterval time.Duration
+}
+
+// Change is one notification of a source. Its value may equal the previous one.
+type Change struct {
+	Channel int
+	TimeMs  int64
+	Quality schema.Quality
+	Value   schema.Value
+	// FollowsGap means that the source may have dropped changes since the channel's previous one.
+	FollowsGap bool
+}
+
+func (c *Change) getValue() schema.QualifiedValue {
+	return schema.QualifiedValue{Quality: c.Quality, Value: c.Value}
+}
+
+// Scan holds the rows that a device writes with one flush, in ascending order of time.
+type Scan struct {
+	schema.RowTable
+	// IsCorrection means that each sample replaces a held one with its timestamp, which a late change contradicted.
+	IsCorrection bool
+}
+
+type sample struct {
+	timeMs  int64
+	channel int
+	schema.QualifiedValue
+}
+
+// Assembler serves one session of one device's source. It is not safe for concurrent use.
+type Assembler struct {
+	tags         []tag
+	resolutionMs int64
+	evidence     evidence
+	// pendingCount is the number of changes in the queues of tags.
+	pendingCount int
+	// hasContradiction means that a pending change may precede a held sample.
+	hasContradiction bool
+
+	// intervalMs is Options.Interval, and periodMs the estimated scan period.
+	intervalMs, periodMs int64
+	scanCount            int
+	// scanMs is the time of the latest scan, and scanEndMs its latest timestamp. Both are 0 before the first.
+	scanMs, scanEndMs int64
+	// spreadMs is the largest recent difference between the timestamps of one scan.
+	spreadMs   int64
+	deadlineMs int64
+
+	// The other fields are reused for each scan.
+	scan     Scan
+	samples  []sample
+	advances []int64
+}
+
+// GetPublishingInterval returns the publishing interval to request from a server that scans at interval.
+func GetPublishingInterval(interval time.Duration) time.Duration {
+	return max(interval/5, min(interval, 10*time.Millisecond))
+}
+
+// New returns an Assembler that knows no value.
+func New(options Options) *Assembler {
+	intervalMs := max(options.Interval.Milliseconds(), 1)
+	a := &Assembler{
+		tags: make([]tag, len(options.Channels)), intervalMs: intervalMs, periodMs: intervalMs, deadlineMs: Never,
+		resolutionMs: schema.MaxTimeResolution.Milliseconds(),
+		evidence:     evidence{intervalMs: options.ConfirmInterval.Milliseconds()},
+	}
+	for index := range options.Channels {
+		a.resolutionMs = min(a.resolutionMs, options.Channels[index].TimeResolution.Milliseconds())
+		a.SetInterval(index, options.Channels[index].Interval)
+	}
+	return a
+}
+
+// SetInterval changes a channel's Interval, which is also the time between its held samples.
+func (a *Assembler) SetInterval(channel int, interval time.Duration) {
+	a.tags[channel].intervalMs = interval.Milliseconds()
+}
+
+// SetSamplingInterval states that the source only samples a channel, and can miss a shorter change.
+// The default, 0, means that it reports every change.
+func (a *Assembler) SetSamplingInterval(channel int, interval time.Duration) {
+	a.tags[channel].samplingMs = interval.Milliseconds()
+}
+
+// Forget stops holding a channel's value until its next change.
+func (a *Assembler) Forget(channel int) { a.tags[channel].held = schema.QualifiedValue{} }
+
+// Add takes a change that arrived at nowMs. The changes of one channel keep their order, whatever their timestamps.
+func (a *Assembler) Add(nowMs int64, change Change) {
+	t := &a.tags[change.Channel]
+	if t.cadence.lastMs != 0 {
+		a.evidence.observeChange(change.TimeMs, t.samplingMs)
+	}
+	isRepeat := t.cadence.observe(change.TimeMs, change.getValue())
+	// A sampled tag that has a new timestamp and its old value may have had another value in between.
+	change.FollowsGap = change.FollowsGap || isRepeat && t.samplingMs > 0
+	a.hasContradiction = a.hasContradiction || t.isContradictedAt(change.TimeMs)
+	t.queue = append(t.queue, pendingChange{change, nowMs})
+	a.pendingCount++
+}
+
+// NextScan returns the next scan that is complete, or nil. The scan is valid until the next call.
+func (a *Assembler) NextScan(nowMs int64) *Scan {
+	a.deadlineMs, a.samples = Never, a.samples[:0]
+	if a.hasContradiction {
+		a.hasContradiction = false
+		if a.correctHeldSamples(); len(a.samples) > 0 {
+			return a.buildScan(true)
+		}
+	}
+	for a.pendingCount == 0 && len(a.samples) == 0 {
+		if !a.assembleIdleScan() {
+			return nil
+		}
+	}
+	if a.pendingCount > 0 && !a.assembleChanges(nowMs) {
+		return nil
+	}
+	return a.buildScan(false)
+}
+
+// GetDeadlineMs returns when NextScan has a scan without further input. It is valid after NextScan has returned nil.
+func (a *Assembler) GetDeadlineMs() int64 { return a.deadlineMs }
+
+func (a *Assembler) buildScan(isCorrection bool) *Scan {
+	sortSamples(a.samples)
+	a.scan.Reset(len(a.tags))
+	a.scan.IsCorrection = isCorrection
+	var qualities []schema.Quality
+	var values []schema.Value
+	for index, s := range a.samples {
+		if index == 0 || s.timeMs != a.samples[index-1].timeMs {
+			qualities, values = a.scan.AppendRow(s.timeMs)
+		}
+		qualities[s.channel], values[s.channel] = s.Quality, s.Value
+	}
+	return &a.scan
+}

@@ -1,0 +1,339 @@
+package assembler
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/codec"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+const (
+	startMs     = 1_799_323_200_000
+	tagCount    = 24
+	publishMs   = 20
+	scanDelayMs = 45
+)
+
+// server is a simulated source that scans tagCount tags every 100 ms.
+type server struct {
+	restamps, hasNoEvidence, hasOwnTimestamps bool
+	resolutionMs, samplingMs                  int64
+	// getDelayMs, if set, returns how late an update reaches the server.
+	getDelayMs func(scanIndex, channel int) int64
+}
+
+type update struct {
+	Change
+	arrivalMs int64
+}
+
+// result holds what the source had and what the assembler made of it.
+type result struct {
+	channels []schema.Channel
+	// rows holds the readings with one timestamp per scan.
+	rows    schema.RowTable
+	updates [tagCount][]Change
+	// history holds each channel's samples by time, with corrections applied.
+	history                    [tagCount]map[int64]schema.Value
+	scans                      []schema.RowTable
+	correctionCount, heldCount int
+	agesMs                     []int64
+}
+
+// listUpdates returns the notifications of scanCount scans. Tags with a higher index change less often.
+func (s server) listUpdates(r *result, scanCount int) (updates []update) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var arrivalsMs [tagCount]int64
+	for scanIndex := range scanCount {
+		scanMs := startMs + 100*int64(scanIndex)
+		qualities, values := r.rows.AppendRow(scanMs)
+		for channel := range tagCount {
+			gain := 40 * math.Pow(0.7, float64(channel))
+			number := math.Round(gain * (math.Sin(float64(scanIndex)/30+float64(channel)) + random.NormFloat64()/8))
+			change := Change{Channel: channel, TimeMs: scanMs, Quality: schema.Good, Value: schema.FloatValue(number)}
+			qualities[channel], values[channel] = change.Quality, change.Value
+			if s.hasOwnTimestamps {
+				change.TimeMs += int64(channel*17%35) + random.Int64N(5)
+			}
+			previous := r.updates[channel]
+			if !s.restamps && len(previous) > 0 && previous[len(previous)-1].Value == change.Value {
+				continue
+			}
+			arrivalMs := scanMs + scanDelayMs
+			if s.getDelayMs != nil {
+				arrivalMs += s.getDelayMs(scanIndex, channel)
+			}
+			arrivalsMs[channel] = max(arrivalsMs[channel], arrivalMs)
+			r.updates[channel], updates = append(previous, change), append(updates, update{change, arrivalsMs[channel]})
+		}
+	}
+	slices.SortStableFunc(updates, func(a, b update) int { return int(a.arrivalMs - b.arrivalMs) })
+	return updates
+}
+
+func (s server) run(t testing.TB, scanCount int) *result {
+	r := &result{rows: schema.RowTable{Width: tagCount}}
+	for channel := range tagCount {
+		r.history[channel] = map[int64]schema.Value{}
+		r.channels = append(r.channels, schema.Channel{
+			Kind: schema.Float, Bound: 1, MaxBound: 8, TimeResolution: time.Duration(s.resolutionMs) * time.Millisecond,
+		})
+	}
+	options := Options{Channels: r.channels, Interval: 100 * time.Millisecond}
+	if !s.hasNoEvidence {
+		options.ConfirmInterval = publishMs * time.Millisecond
+	}
+	a := New(options)
+	for channel := range tagCount {
+		a.SetSamplingInterval(channel, time.Duration(s.samplingMs)*time.Millisecond)
+	}
+	updates := s.listUpdates(r, scanCount)
+	for nowMs := int64(startMs + 7); len(updates) > 0; nowMs += publishMs {
+		for ; len(updates) > 0 && updates[0].arrivalMs <= nowMs; updates = updates[1:] {
+			a.Add(nowMs, updates[0].Change)
+		}
+		if !s.hasNoEvidence {
+			a.Confirm(nowMs)
+		}
+		r.takeScans(t, a, nowMs)
+	}
+	r.takeScans(t, a, Never)
+	return r
+}
+
+func (r *result) takeScans(t testing.TB, a *Assembler, nowMs int64) {
+	for scan := a.NextScan(nowMs); scan != nil; scan = a.NextScan(nowMs) {
+		for index, timeMs := range scan.Times {
+			qualities, values := scan.Row(index)
+			for channel, quality := range qualities {
+				if quality == schema.Absent {
+					continue
+				}
+				if _, isRepeated := r.history[channel][timeMs]; isRepeated && !scan.IsCorrection {
+					t.Fatalf("channel %d has two samples at %d", channel, timeMs)
+				}
+				r.history[channel][timeMs] = values[channel]
+			}
+		}
+		if scan.IsCorrection {
+			r.correctionCount++
+			continue
+		}
+		r.agesMs = append(r.agesMs, nowMs-scan.Times[0])
+		r.scans = append(r.scans, schema.RowTable{
+			Width: tagCount, Times: slices.Clone(scan.Times), Qualities: slices.Clone(scan.Qualities),
+			Values: slices.Clone(scan.Values),
+		})
+	}
+}
+
+// checkHistory expects a sample for each update, and for each sample a time within resolutionMs at which its value held.
+func (r *result) checkHistory(t *testing.T, resolutionMs int64) {
+	t.Helper()
+	for channel, updates := range r.updates {
+		isCovered := make([]bool, len(updates))
+		for timeMs, value := range r.history[channel] {
+			index, _ := slices.BinarySearchFunc(updates, timeMs+resolutionMs+1,
+				func(c Change, timeMs int64) int { return int(c.TimeMs - timeMs) })
+			isRight := false
+			for index--; index >= 0; index-- {
+				isInRange := updates[index].TimeMs >= timeMs-resolutionMs
+				if updates[index].Value == value {
+					isRight, isCovered[index] = true, isCovered[index] || isInRange
+				}
+				if !isInRange || updates[index].TimeMs == timeMs-resolutionMs {
+					break
+				}
+			}
+			if !isRight {
+				t.Fatalf("channel %d has %v at %d, which the source did not hold", channel, value.Float(), timeMs)
+			}
+		}
+		if index := slices.Index(isCovered, false); index >= 0 {
+			t.Fatalf("%+v has no sample", updates[index])
+		}
+		r.heldCount += len(r.history[channel]) - len(updates)
+	}
+}
+
+// countBits encodes scans in frames of 40 at the given level.
+func countBits(channels []schema.Channel, scans []schema.RowTable, level uint8) (bitCount float64) {
+	encoder := codec.NewEncoder(channels, 1)
+	for frame := range slices.Chunk(scans, 40) {
+		rows := schema.RowTable{Width: tagCount}
+		for _, scan := range frame {
+			rows.Times, rows.Values = append(rows.Times, scan.Times...), append(rows.Values, scan.Values...)
+			rows.Qualities = append(rows.Qualities, scan.Qualities...)
+		}
+		bitCount += 8 * float64(len(encoder.Encode(nil, &rows, schema.Parameters{Level: level})))
+	}
+	return bitCount
+}
+
+func TestScansAreRightAndCostAsMuchAsRows(t *testing.T) {
+	const scanCount = 1000
+	for name, s := range map[string]server{
+		"restamped":                           {restamps: true},
+		"restamped without evidence":          {restamps: true, hasNoEvidence: true},
+		"changes only":                        {},
+		"changes only, sampled":               {samplingMs: 50},
+		"restamped with a resolution":         {restamps: true, hasOwnTimestamps: true, resolutionMs: 50},
+		"changes only with a resolution":      {hasOwnTimestamps: true, resolutionMs: 50},
+		"changes only with a tight tolerance": {hasOwnTimestamps: true, resolutionMs: 25},
+		"resolution above the period":         {hasOwnTimestamps: true, resolutionMs: 1000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := s.run(t, scanCount)
+			r.checkHistory(t, s.resolutionMs)
+			expect.Equal(t, "the number of corrections", r.correctionCount, 0)
+			var rows []schema.RowTable
+			for index, timeMs := range r.rows.Times {
+				qualities, values := r.rows.Row(index)
+				rows = append(rows, schema.RowTable{Times: []int64{timeMs}, Qualities: qualities, Values: values})
+			}
+			for _, level := range []uint8{0, schema.MaxLevel} {
+				ratio := countBits(r.channels, r.scans, level) / countBits(r.channels, rows, level)
+				t.Logf("level %d: %.3f times the bits of rows in %d scans", level, ratio, len(r.scans))
+				if ratio > 1.1 {
+					t.Errorf("level %d costs %.2f times as much as rows, expected at most 1.1", level, ratio)
+				}
+			}
+			slices.Sort(r.agesMs)
+			if ageMs := r.agesMs[len(r.agesMs)/2]; s.restamps && ageMs > scanDelayMs+publishMs {
+				t.Errorf("the median age is %d ms, expected no wait after the publish", ageMs)
+			}
+		})
+	}
+}
+
+func TestExactTimestampsAreKeptAndFlushedOncePerScan(t *testing.T) {
+	for _, s := range []server{{hasOwnTimestamps: true}, {hasOwnTimestamps: true, restamps: true, hasNoEvidence: true}} {
+		r := s.run(t, 500)
+		r.checkHistory(t, 0)
+		expect.Equal(t, "the number of scans", len(r.scans), 500)
+	}
+}
+
+func TestScanThatExceedsTheResolutionHasSeveralRows(t *testing.T) {
+	server{hasOwnTimestamps: true, resolutionMs: 5}.run(t, 500).checkHistory(t, 5)
+}
+
+func TestRestampedTagIsNeverHeld(t *testing.T) {
+	r := server{restamps: true, getDelayMs: func(scanIndex, channel int) int64 {
+		if scanIndex%200 == 100 && channel%2 == 1 {
+			return 2000
+		}
+		return 0
+	}}.run(t, 1000)
+	r.checkHistory(t, 0)
+	expect.Equal(t, "the numbers of corrections and held samples", [2]int{r.correctionCount, r.heldCount}, [2]int{})
+}
+
+func TestOnlyTheFirstVeryLateScanNeedsACorrection(t *testing.T) {
+	for delayMs, expected := range map[int64]int{350: 0, 550: 1} {
+		r := server{getDelayMs: func(scanIndex, _ int) int64 {
+			if scanIndex%200 == 100 {
+				return delayMs
+			}
+			return 0
+		}}.run(t, 1000)
+		r.checkHistory(t, 0)
+		expect.Equal(t, "the number of corrections for five late scans", r.correctionCount, expected)
+	}
+}
+
+func TestLateChangesCorrectTheSamplesThatTheyContradict(t *testing.T) {
+	for _, s := range []server{{}, {hasOwnTimestamps: true}, {hasOwnTimestamps: true, resolutionMs: 50}} {
+		random := rand.New(rand.NewPCG(3, 4))
+		s.getDelayMs = func(scanIndex, _ int) int64 {
+			if scanIndex > 0 && random.IntN(300) == 0 {
+				return random.Int64N(4000)
+			}
+			return 0
+		}
+		r := s.run(t, 2000)
+		r.checkHistory(t, s.resolutionMs)
+		if r.correctionCount == 0 {
+			t.Errorf("%+v had no correction", s)
+		}
+	}
+}
+
+// listSampleTimes confirms every 20 ms from fromMs to toMs, and returns the times of channel 0's samples.
+func listSampleTimes(a *Assembler, fromMs, toMs int64) (timesMs []int64) {
+	for nowMs := startMs + fromMs; nowMs <= startMs+toMs; nowMs += publishMs {
+		a.Confirm(nowMs)
+		for scan := a.NextScan(nowMs); scan != nil; scan = a.NextScan(nowMs) {
+			for index, timeMs := range scan.Times {
+				if qualities, _ := scan.Row(index); qualities[0] != schema.Absent {
+					timesMs = append(timesMs, timeMs-startMs)
+				}
+			}
+		}
+	}
+	return timesMs
+}
+
+func newSingleTagAssembler(interval time.Duration) *Assembler {
+	a := New(Options{
+		Channels: []schema.Channel{{Interval: interval}}, Interval: 100 * time.Millisecond,
+		ConfirmInterval: publishMs * time.Millisecond,
+	})
+	a.Add(startMs, Change{TimeMs: startMs, Quality: schema.Good})
+	return a
+}
+
+func TestConstantIsHeldAtItsInterval(t *testing.T) {
+	expect.Equal(t, "the times", listSampleTimes(newSingleTagAssembler(0), 0, 800), []int64{0, 100, 200, 300})
+	expect.Equal(t, "the times", listSampleTimes(newSingleTagAssembler(2*time.Second), 0, 5000), []int64{0, 2000, 4000})
+}
+
+func TestNothingIsHeldAcrossAStall(t *testing.T) {
+	a := newSingleTagAssembler(0)
+	listSampleTimes(a, 0, 800)
+	expect.Equal(t, "the times", listSampleTimes(a, 60_000, 60_700), []int64{60_100, 60_200})
+}
+
+func TestBackwardAndFutureTimestampsKeepTheirOrder(t *testing.T) {
+	a := New(Options{Channels: make([]schema.Channel, 2), Interval: 100 * time.Millisecond})
+	expected := []int64{500, 500, 100, 9e9, 600}
+	for _, timeMs := range expected {
+		a.Add(0, Change{TimeMs: timeMs, Quality: schema.Good})
+	}
+	var timesMs []int64
+	for nowMs := int64(0); nowMs != Never; nowMs = a.GetDeadlineMs() {
+		for scan := a.NextScan(nowMs); scan != nil; scan = a.NextScan(nowMs) {
+			timesMs = append(timesMs, scan.Times...)
+		}
+	}
+	expect.Equal(t, "the times", timesMs, expected)
+}
+
+func BenchmarkScanOfChanges(b *testing.B) {
+	channels := make([]schema.Channel, 80)
+	for index := range channels {
+		channels[index].TimeResolution = 50 * time.Millisecond
+	}
+	a := New(Options{Channels: channels, Interval: 100 * time.Millisecond, ConfirmInterval: 20 * time.Millisecond})
+	random := rand.New(rand.NewPCG(1, 2))
+	b.ReportAllocs()
+	for scanMs := int64(startMs); b.Loop(); scanMs += 100 {
+		for channel := range channels {
+			if random.IntN(80) >= channel {
+				a.Add(scanMs, Change{
+					Channel: channel, TimeMs: scanMs + random.Int64N(40), Quality: schema.Good, Value: schema.Value(scanMs),
+				})
+			}
+		}
+		for nowMs := scanMs + 40; nowMs < scanMs+140; nowMs += 20 {
+			for a.Confirm(nowMs); a.NextScan(nowMs) != nil; {
+				continue
+			}
+		}
+	}
+}

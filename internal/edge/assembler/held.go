@@ -1,0 +1,177 @@
+package assembler
+
+import (
+	"slices"
+	"time"
+
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// MaxLateness is how long after its timestamp a change can still correct held samples.
+const MaxLateness = 5 * time.Second
+
+const (
+	// The margin is the time that a change may take from its timestamp to the server. No protocol bounds it.
+	minMarginMs, maxMarginMs = 200, 700
+	// latenessDecayMs is the time in which the remembered lateness falls by 1 ms.
+	latenessDecayMs = 2000
+	// silenceMarginMs is added to the margin while no tag changes, which is also what a stalled source looks like.
+	silenceMarginMs = 300
+	// steadyMarginMs is added to the margin for the first period without a change, of a tag that has had one in each.
+	steadyMarginMs = 200
+	// maxEvidenceWaitMs is the longest wait of a change for the held samples of its scan.
+	maxEvidenceWaitMs = maxMarginMs + steadyMarginMs + maxScanDelayMs
+	// maxScanDelayMs is the longest delay of a tag's evidence, beyond the margin, for which a scan waits.
+	maxScanDelayMs = 300
+	// maxStallMs is the longest delay of a Confirm across which a source that reports every change is believed.
+	maxStallMs = 500
+	// maxIdleStepMs is the longest time between two scans without a change.
+	maxIdleStepMs = 1000
+)
+
+// evidence is what the source has stated about the absence of changes.
+type evidence struct {
+	// intervalMs is Options.ConfirmInterval.
+	intervalMs int64
+	// publishMs is the argument of the last Confirm, or 0.
+	publishMs int64
+	// latenessMs is the largest recent time by which a change preceded a Confirm that did not include it.
+	latenessMs float64
+}
+
+func (e *evidence) observeChange(timeMs, samplingMs int64) {
+	e.latenessMs = min(max(e.latenessMs, float64(e.publishMs-timeMs-samplingMs)), maxMarginMs)
+}
+
+// getWatermarkMs returns the time up to which every change of a tag that is not sampled counts as reported.
+func (e *evidence) getWatermarkMs() int64 {
+	return e.publishMs - min(max(int64(1.5*e.latenessMs), minMarginMs), maxMarginMs)
+}
+
+// Confirm states that every change that the server had at publishMs has been added.
+func (a *Assembler) Confirm(publishMs int64) {
+	e := &a.evidence
+	if publishMs <= e.publishMs {
+		return
+	}
+	// A server that did not publish in time did not sample in time either.
+	if delayMs := publishMs - e.publishMs - e.intervalMs; e.publishMs != 0 && delayMs > a.periodMs/2 {
+		for index := range a.tags {
+			if t := &a.tags[index]; delayMs > maxStallMs || t.samplingMs > 0 && delayMs > t.samplingMs/2 {
+				t.unobservedMs = publishMs + t.samplingMs
+			}
+		}
+	}
+	e.latenessMs = max(e.latenessMs-float64(publishMs-e.publishMs)/latenessDecayMs, 0)
+	e.publishMs = publishMs
+}
+
+// heldState says whether a tag without a change has a sample in a scan.
+type heldState uint8
+
+const (
+	notHeld heldState = iota
+	// unconfirmed is a sample that is due, and whose evidence is yet to come.
+	unconfirmed
+	confirmed
+)
+
+// findHeldTime returns the time of t's held sample in g.
+func (a *Assembler) findHeldTime(t *tag, g *group) (timeMs int64, state heldState) {
+	if a.evidence.intervalMs == 0 || t.held.Quality == schema.Absent || t.cadence.isRestamped() {
+		return 0, notHeld
+	}
+	timeMs = g.timeMs
+	if a.resolutionMs == 0 {
+		timeMs = a.getPhaseMs(t, g)
+	}
+	watermarkMs, dueMs := a.evidence.getWatermarkMs()-t.samplingMs, t.writtenMs+a.periodMs/2
+	delayMs := t.samplingMs + a.evidence.intervalMs
+	isSlow := delayMs > maxScanDelayMs
+	switch {
+	case isSlow:
+		// Waiting would delay the other tags. The channel's interval includes the delay.
+		timeMs = min(timeMs, watermarkMs)
+		dueMs = t.writtenMs + max(t.intervalMs-delayMs-a.evidence.intervalMs-a.periodMs, maxScanDelayMs)
+	case t.intervalMs > a.intervalMs:
+		dueMs = max(dueMs, t.writtenMs+t.intervalMs-a.periodMs/2)
+	}
+	if timeMs < dueMs || timeMs <= t.unobservedMs {
+		return 0, notHeld
+	}
+	if len(t.queue) > 0 {
+		// The server's previous sample showed the old value. The half allows for its timer's jitter.
+		if next := &t.queue[0]; next.FollowsGap || timeMs >= next.TimeMs-t.samplingMs*3/2 {
+			return 0, notHeld
+		}
+		return timeMs, confirmed
+	}
+	if expectedMs := t.changedMs + int64(t.cadence.runPeriodMs); t.cadence.isSteady() && !isSlow &&
+		timeMs > expectedMs-a.periodMs/2 && watermarkMs < expectedMs+steadyMarginMs || timeMs > watermarkMs {
+		return timeMs, unconfirmed
+	}
+	return timeMs, confirmed
+}
+
+func (a *Assembler) addHeldSample(channel int, g *group) {
+	t := &a.tags[channel]
+	timeMs, state := a.findHeldTime(t, g)
+	if state != confirmed {
+		return
+	}
+	a.samples = append(a.samples, sample{timeMs, channel, t.held})
+	if len(t.heldTimesMs) == cap(t.heldTimesMs) {
+		t.heldTimesMs = removeThrough(t.heldTimesMs, timeMs-MaxLateness.Milliseconds())
+	}
+	t.writtenMs, t.heldTimesMs = max(t.writtenMs, timeMs), append(t.heldTimesMs, timeMs)
+}
+
+// assembleIdleScan continues the scans of a source that has no changes, and reports whether one was due.
+func (a *Assembler) assembleIdleScan() bool {
+	stepMs := min(a.periodMs, maxIdleStepMs)
+	watermarkMs := a.evidence.getWatermarkMs() - silenceMarginMs
+	if a.scanMs == 0 || a.scanEndMs+stepMs > watermarkMs {
+		return false
+	}
+	// No sample is held across a long stall.
+	stepMs *= max((watermarkMs-a.scanEndMs-a.evidence.intervalMs-MaxLateness.Milliseconds())/stepMs, 1)
+	a.finishScan(&group{
+		firstMs: a.scanMs + stepMs, lastMs: a.scanEndMs + stepMs, timeMs: a.scanMs + stepMs, advanceMs: stepMs,
+	})
+	return true
+}
+
+func (t *tag) isContradictedAt(timeMs int64) bool {
+	return len(t.heldTimesMs) > 0 && timeMs <= t.heldTimesMs[len(t.heldTimesMs)-1]
+}
+
+// correctHeldSamples puts in a.samples the value that the pending changes give to each held sample that they contradict.
+func (a *Assembler) correctHeldSamples() {
+	for channel := range a.tags {
+		t := &a.tags[channel]
+		for _, timeMs := range t.heldTimesMs {
+			value := t.held
+			for index := 0; index < len(t.queue) && t.queue[index].TimeMs <= timeMs; index++ {
+				value = t.queue[index].getValue()
+			}
+			if value != t.held {
+				a.samples = append(a.samples, sample{timeMs, channel, value})
+			}
+		}
+		// A late change needs no sample of its own if a held one has its timestamp.
+		for len(t.queue) > 0 && t.isContradictedAt(t.queue[0].TimeMs) {
+			late := t.queue[0]
+			if _, isHeld := slices.BinarySearch(t.heldTimesMs, late.TimeMs); !isHeld {
+				a.samples = append(a.samples, sample{late.TimeMs, channel, late.getValue()})
+			}
+			t.held, t.changedMs, t.queue = late.getValue(), late.TimeMs, slices.Delete(t.queue, 0, 1)
+			a.pendingCount--
+		}
+	}
+}
+
+// removeThrough removes the times up to limitMs from the ascending timesMs.
+func removeThrough(timesMs []int64, limitMs int64) []int64 {
+	count, _ := slices.BinarySearch(timesMs, limitMs+1)
+	return slices.Delete(timesMs, 0, count)
+}

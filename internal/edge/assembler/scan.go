@@ -1,0 +1,177 @@
+package assembler
+
+import (
+	"cmp"
+	"slices"
+)
+
+const (
+	// maxAssemblyMs is the longest wait for the rest of a scan.
+	maxAssemblyMs = 250
+	// activeScanCount is the number of scans after its last change in which a scan still waits for a tag.
+	activeScanCount = 20
+)
+
+func sortSamples(samples []sample) {
+	slices.SortFunc(samples, func(a, b sample) int { return cmp.Compare(a.timeMs, b.timeMs) })
+}
+
+// group describes the scan that is being assembled.
+type group struct {
+	// firstMs and lastMs are the earliest and the latest timestamp of its changes.
+	firstMs, lastMs int64
+	// timeMs is the time of its only row if there is a time resolution, and otherwise firstMs.
+	timeMs int64
+	// advanceMs is the time since the previous scan.
+	advanceMs int64
+	// arrivalMs is the earliest arrival of any pending change.
+	arrivalMs int64
+	// isFollowed means that one of its tags has a further change, so the source has finished the scan.
+	isFollowed bool
+}
+
+// assembleChanges fills a.samples with the earliest scan, unless that has to wait.
+func (a *Assembler) assembleChanges(nowMs int64) bool {
+	g := a.selectChanges()
+	assemblyDeadlineMs := g.arrivalMs + min(a.periodMs*3/4, maxAssemblyMs) + min(a.evidence.intervalMs, maxAssemblyMs)
+	evidenceDeadlineMs := g.arrivalMs + maxEvidenceWaitMs
+	for index := range a.tags {
+		t := &a.tags[index]
+		if t.isMember {
+			continue
+		}
+		switch _, state := a.findHeldTime(t, &g); {
+		case state == unconfirmed && nowMs < evidenceDeadlineMs:
+			a.deadlineMs = evidenceDeadlineMs
+			return false
+		case state == notHeld && !g.isFollowed && nowMs < assemblyDeadlineMs && a.isExpected(t, &g):
+			a.deadlineMs = assemblyDeadlineMs
+			return false
+		}
+	}
+	for index := range a.samples {
+		s := &a.samples[index]
+		t := &a.tags[s.channel]
+		t.queue = slices.Delete(t.queue, 0, 1)
+		t.held, t.changedMs, t.phaseMs = s.QualifiedValue, s.timeMs, s.timeMs
+		// A late or backward change keeps its timestamp, and a channel's other samples stay in order.
+		if a.resolutionMs > 0 && min(s.timeMs, g.timeMs) > t.writtenMs {
+			s.timeMs = g.timeMs
+		}
+		t.writtenMs, t.heldTimesMs = s.timeMs, removeThrough(t.heldTimesMs, t.changedMs)
+	}
+	a.pendingCount -= len(a.samples)
+	a.spreadMs = max(g.lastMs-g.firstMs, a.spreadMs-int64(a.scanCount&1))
+	a.finishScan(&g)
+	return true
+}
+
+// finishScan adds the held samples of g.
+func (a *Assembler) finishScan(g *group) {
+	for index := range a.tags {
+		if t := &a.tags[index]; t.isMember {
+			t.isMember = false
+		} else {
+			a.addHeldSample(index, g)
+			t.phaseMs = a.getPhaseMs(t, g)
+		}
+	}
+	if g.lastMs > a.scanEndMs || a.evidence.intervalMs == 0 {
+		a.scanMs, a.scanEndMs = g.timeMs, g.lastMs
+	}
+	if a.scanCount++; a.scanCount%8 == 0 {
+		a.estimatePeriod()
+	}
+}
+
+// isExpected reports whether a change of t may still arrive for g.
+func (a *Assembler) isExpected(t *tag, g *group) bool {
+	c := &t.cadence
+	if c.isSteady() || c.isRestamped() {
+		periodMs := int64(c.runPeriodMs)
+		return len(t.queue) == 0 && c.lastMs+periodMs < g.firstMs+a.periodMs*3/4 &&
+			g.firstMs-c.lastMs < 2*periodMs+a.periodMs
+	}
+	if c.lastMs == 0 {
+		return a.scanCount == 0
+	}
+	return len(t.queue) == 0 && g.firstMs-c.lastMs < activeScanCount*a.periodMs
+}
+
+// selectChanges puts the changes of the earliest scan in a.samples, in order of time, and marks their tags.
+func (a *Assembler) selectChanges() group {
+	g, endMs := group{firstMs: Never, arrivalMs: Never}, int64(Never)
+	for index := range a.tags {
+		t := &a.tags[index]
+		if t.isMember = false; len(t.queue) > 0 {
+			g.firstMs, g.arrivalMs = min(g.firstMs, t.queue[0].TimeMs), min(g.arrivalMs, t.queue[0].arrivalMs)
+		}
+		// A scan ends before a tag repeats.
+		if len(t.queue) > 1 && t.queue[1].TimeMs > t.queue[0].TimeMs {
+			endMs = min(endMs, t.queue[1].TimeMs)
+		}
+	}
+	endMs = min(endMs, g.firstMs+a.periodMs)
+	for index := range a.tags {
+		if queue := a.tags[index].queue; len(queue) > 0 && queue[0].TimeMs < endMs {
+			a.samples = append(a.samples, sample{queue[0].TimeMs, index, queue[0].getValue()})
+		}
+	}
+	sortSamples(a.samples)
+	a.cutAtPause()
+	g.timeMs = g.firstMs
+	if a.resolutionMs > 0 {
+		g.timeMs = a.chooseRowTime()
+	}
+	g.lastMs, a.advances = a.samples[len(a.samples)-1].timeMs, a.advances[:0]
+	for _, s := range a.samples {
+		t := &a.tags[s.channel]
+		t.isMember, g.isFollowed = true, g.isFollowed || len(t.queue) > 1
+		// A few tags are enough for a median.
+		if len(a.advances) < 9 {
+			a.advances = append(a.advances, s.timeMs-t.phaseMs)
+		}
+	}
+	slices.Sort(a.advances)
+	g.advanceMs = a.advances[len(a.advances)/2]
+	return g
+}
+
+// cutAtPause ends a scan that has a pause well before the next period, so that a wrong phase does not last.
+func (a *Assembler) cutAtPause() {
+	hasPause := false
+	for index := 1; index < len(a.samples); index++ {
+		timeMs := a.samples[index].timeMs
+		hasPause = hasPause || timeMs-a.samples[index-1].timeMs > a.periodMs/4
+		if hasPause && timeMs-a.samples[0].timeMs > a.periodMs*3/4 {
+			a.samples = a.samples[:index]
+			return
+		}
+	}
+}
+
+// chooseRowTime returns one time for a.samples, and removes those that are further from it than the resolution.
+// It continues the period of the earlier rows for as long as it can, since a regular time costs almost no bits.
+func (a *Assembler) chooseRowTime() int64 {
+	firstMs, lastMs := a.samples[0].timeMs, a.samples[len(a.samples)-1].timeMs
+	toleranceMs, previousMs := min(a.resolutionMs, a.periodMs), a.scanMs
+	lowestMs, highestMs := lastMs-toleranceMs, firstMs+toleranceMs
+	if lowestMs > highestMs { // The scan needs several rows, each with a phase of its own.
+		lowestMs, previousMs = firstMs, a.tags[a.samples[0].channel].writtenMs
+	}
+	periodCount := max(((lowestMs+highestMs)/2-previousMs+a.periodMs/2)/a.periodMs, 1)
+	timeMs := previousMs + periodCount*a.periodMs
+	if timeMs < lowestMs || timeMs > highestMs {
+		// The slack absorbs jitter. An early time keeps the row out of the future.
+		slackMs := min((highestMs-lowestMs)/2, toleranceMs/2)
+		timeMs = max(lowestMs+slackMs, firstMs-toleranceMs/4)
+	}
+	a.samples = slices.DeleteFunc(a.samples, func(s sample) bool { return s.timeMs > timeMs+toleranceMs })
+	return timeMs
+}
+
+// getPhaseMs returns the timestamp that t would have in g. The codec predicts a channel's offset within its scan.
+func (a *Assembler) getPhaseMs(t *tag, g *group) int64 {
+	spreadMs := max(a.spreadMs, g.lastMs-g.firstMs)
+	return min(max(t.phaseMs+g.advanceMs, g.lastMs-spreadMs), g.firstMs+spreadMs)
+}
