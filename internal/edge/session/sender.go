@@ -81,6 +81,7 @@ type Sender struct {
 	row          spool.Row
 	lastWriteMs  int64
 	writeTimesMs []int64
+	isInScan     bool
 	// unreportedFutureCount counts the rows from before the first mapping that the writer has yet to hear of.
 	unreportedFutureCount uint64
 	// discardedLiveMs is an upper bound of the timestamps that were sent live, and that can be later than their

@@ -116,8 +116,9 @@ func (s *Sender) acceptRow(now time.Duration, isCallerTime bool) error {
 	for priority := range s.lanes {
 		isRefused = s.addToLane(now, &s.lanes[priority], sample, isFuture) || isRefused
 	}
-	s.updateLanes(now)
-	s.reportCosts(now, reportInterval)
+	if !s.isInScan {
+		s.EndScan(now)
+	}
 	if !isRefused {
 		return err
 	}
