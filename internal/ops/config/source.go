@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/table"
 )
 
@@ -46,8 +47,12 @@ var defaultPorts = map[string]string{
 type Source struct {
 	// URL selects the protocol by its scheme. Empty means CSV or JSON Lines on standard input.
 	URL string `yaml:"url,omitempty"`
-	// Interval is the sampling interval of OPC UA and the polling interval of Modbus.
+	// Interval is the scan period of OPC UA and MQTT, and the polling interval of Modbus.
 	Interval time.Duration `yaml:"interval,omitempty"`
+	// TimeResolution is how far OPC UA and MQTT may move a timestamp to give a scan one time. It saves most of the
+	// payload of a source that stamps each tag separately, and is 0 by default because it changes timestamps. Set it
+	// when `twinsync probe` reports a saving (journal/scan-assembler.md).
+	TimeResolution time.Duration `yaml:"time_resolution,omitempty"`
 	// Timeout limits a connection attempt and a request.
 	Timeout      time.Duration `yaml:"timeout,omitempty"`
 	Username     string        `yaml:"username,omitempty"`
@@ -97,6 +102,14 @@ func (s *Source) ParseURL() (*url.URL, error) {
 	return parsed, nil
 }
 
+// getURLTopic returns all of URL after the host. In a topic filter, # and ? do not end the path.
+func (s *Source) getURLTopic() string {
+	_, rest, _ := strings.Cut(s.URL, "://")
+	_, path, _ := strings.Cut(rest, "/")
+	topic, _ := url.PathUnescape(path) // An invalid escape gives no topic, which is an error.
+	return topic
+}
+
 // Complete implements File.
 func (s *Source) Complete(directory string) error {
 	parsed, err := s.ParseURL()
@@ -116,14 +129,20 @@ func (s *Source) Complete(directory string) error {
 			return fmt.Errorf("source.security is %q; expected sign-and-encrypt, sign or none", s.Security)
 		}
 	case SchemeMQTT, SchemeMQTTTLS:
-		s.Topic = cmp.Or(s.Topic, strings.TrimPrefix(parsed.Path, "/"))
-		if s.Topic == "" {
+		if s.Topic = cmp.Or(s.Topic, s.getURLTopic()); s.Topic == "" {
 			return errors.New("source.topic, or a topic as the path of source.url, is required for MQTT")
+		}
+	default:
+		if s.TimeResolution != 0 {
+			return errors.New("source.time_resolution applies only to OPC UA and MQTT")
 		}
 	}
 	switch {
 	case s.Interval < time.Millisecond || s.Interval > time.Hour:
 		return fmt.Errorf("source.interval is %v; expected 1ms to 1h", s.Interval)
+	case s.TimeResolution < 0 || s.TimeResolution > schema.MaxTimeResolution || s.TimeResolution%time.Millisecond != 0:
+		return fmt.Errorf("source.time_resolution is %v; expected whole milliseconds from 0 to %v", s.TimeResolution,
+			schema.MaxTimeResolution)
 	case s.Timeout < time.Millisecond || s.Timeout > time.Hour:
 		return fmt.Errorf("source.timeout is %v; expected 1ms to 1h", s.Timeout)
 	case s.PasswordFile != "" && s.Username == "":
