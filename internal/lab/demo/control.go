@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"twinsync.example/twinsync/internal/lab/linkemu"
 	"twinsync.example/twinsync/internal/lab/localcluster"
 	"twinsync.example/twinsync/internal/lab/workload"
 )
@@ -22,14 +23,29 @@ const (
 	stormLength = 50 * time.Second
 )
 
-// faultActions are the dashboard's buttons, other than stormAction.
-var faultActions = map[string]workload.Event{
-	"rain_fade": {
-		Action: workload.ActionSetLink, ForS: new(workload.Seconds(30)),
-		Link: json.RawMessage(`{"rate_kbps": 400, "loss_percent": 5, "loss_burst": 4}`),
-	},
-	"link_cut":    {Action: workload.ActionLinkDown, ForS: new(workload.Seconds(15))},
-	"leader_kill": {Action: workload.ActionKill, Target: workload.TargetActiveReplica, ForS: new(workload.Seconds(10))},
+// A rain fade leaves half of the link's rate, and at most maxFadeRateKbps.
+const (
+	maxFadeRateKbps    = 400
+	minFadeLossPercent = 5
+)
+
+// createFaultEvent returns the event of a dashboard button other than stormAction, for a link with conditions.
+func createFaultEvent(name string, conditions linkemu.Conditions) (event workload.Event, found bool) {
+	switch name {
+	case "rain_fade":
+		return workload.Event{
+			Action: workload.ActionSetLink, ForS: new(workload.Seconds(30)),
+			Link: fmt.Appendf(nil, `{"rate_kbps": %v, "loss_percent": %v, "loss_burst": 4}`,
+				min(conditions.RateKbps/2, maxFadeRateKbps), max(conditions.LossPercent, minFadeLossPercent)),
+		}, true
+	case "link_cut":
+		return workload.Event{Action: workload.ActionLinkDown, ForS: new(workload.Seconds(15))}, true
+	case "leader_kill":
+		return workload.Event{
+			Action: workload.ActionKill, Target: workload.TargetActiveReplica, ForS: new(workload.Seconds(10)),
+		}, true
+	}
+	return workload.Event{}, false
 }
 
 // control serves the endpoint through which the dashboard injects faults and reads the truth.
@@ -104,7 +120,7 @@ type actionReply struct {
 func (c *control) startAction(ctx context.Context, name string) (actionReply, int, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	event, isFault := faultActions[name]
+	event, isFault := createFaultEvent(name, c.cluster.GetLinkConditions())
 	duration := stormLength
 	switch {
 	case !isFault && name != stormAction:

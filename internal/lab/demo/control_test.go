@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"twinsync.example/twinsync/internal/lab/linkemu"
 	"twinsync.example/twinsync/internal/lab/workload"
 )
 
@@ -51,6 +52,18 @@ func TestReadingsContinueAndEndAtPresent(t *testing.T) {
 	} {
 		if _, err := source.read(query, time.UnixMilli(startMs)); err == nil {
 			t.Errorf("query %v was accepted", query)
+		}
+	}
+}
+
+func TestRainFadeWorsensEveryLink(t *testing.T) {
+	for _, before := range []linkemu.Conditions{
+		{RateKbps: 4000, LossPercent: 1}, {RateKbps: 400}, {RateKbps: 100, LossPercent: 1}, {RateKbps: 9, LossPercent: 20},
+	} {
+		event, _ := createFaultEvent("rain_fade", before)
+		after, err := before.Merge(event.Link)
+		if err != nil || after.RateKbps > before.RateKbps/2 || after.LossPercent < before.LossPercent {
+			t.Errorf("a fade turns %+v into %+v, error %v; expected half the rate and no less loss", before, after, err)
 		}
 	}
 }

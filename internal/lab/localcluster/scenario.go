@@ -61,6 +61,13 @@ func (c *Cluster) Inject(ctx context.Context, event workload.Event) error {
 	return c.playEvent(ctx, event)
 }
 
+// GetLinkConditions returns what the scenario and the injected events make of the link at present.
+func (c *Cluster) GetLinkConditions() linkemu.Conditions {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.scenario.GetLinkAt(time.Since(c.StartTime))
+}
+
 // SleepUntil waits for the workload's time at, and reports false if ctx ends first.
 func (c *Cluster) SleepUntil(ctx context.Context, at time.Duration) bool {
 	return clock.Sleep(ctx, time.Until(c.StartTime.Add(at)))
