@@ -26,8 +26,8 @@ type GetChannelCostsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The patterns must select one site. Up to 16 of their devices are measured, evenly spaced by name.
 	Streams []string `protobuf:"bytes,1,rep,name=streams,proto3" json:"streams,omitempty"`
-	// from is inclusive and required; to is exclusive and defaults to the present. Each device contributes the
-	// start of the range, up to 250,000 samples.
+	// from is inclusive and required; to is exclusive and defaults to the present. The measured span is in the
+	// start of the range that has up to 250,000 samples of a device.
 	From          *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
 	To            *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -178,10 +178,16 @@ type GetChannelCostsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The most expensive channel is first.
 	Channels []*ChannelCost `protobuf:"bytes,1,rep,name=channels,proto3" json:"channels,omitempty"`
-	// The number of measured devices that have samples at their nominal bounds in the range.
-	DeviceCount   uint32 `protobuf:"varint,2,opt,name=device_count,json=deviceCount,proto3" json:"device_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The number of measured devices. Each has all of its lanes complete and at nominal bounds from from to to.
+	DeviceCount uint32 `protobuf:"varint,2,opt,name=device_count,json=deviceCount,proto3" json:"device_count,omitempty"`
+	// The one span over which every channel was measured: the part of the range with the most such device time.
+	// Absent if device_count is 0.
+	From *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
+	To   *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=to,proto3" json:"to,omitempty"`
+	// The selected channels that are not ranked, because no measured device has two samples of them in the span.
+	UnmeasuredChannels []string `protobuf:"bytes,5,rep,name=unmeasured_channels,json=unmeasuredChannels,proto3" json:"unmeasured_channels,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GetChannelCostsResponse) Reset() {
@@ -228,6 +234,27 @@ func (x *GetChannelCostsResponse) GetDeviceCount() uint32 {
 	return 0
 }
 
+func (x *GetChannelCostsResponse) GetFrom() *timestamppb.Timestamp {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *GetChannelCostsResponse) GetTo() *timestamppb.Timestamp {
+	if x != nil {
+		return x.To
+	}
+	return nil
+}
+
+func (x *GetChannelCostsResponse) GetUnmeasuredChannels() []string {
+	if x != nil {
+		return x.UnmeasuredChannels
+	}
+	return nil
+}
+
 var File_twinsync_v1_cost_proto protoreflect.FileDescriptor
 
 const file_twinsync_v1_cost_proto_rawDesc = "" +
@@ -243,10 +270,13 @@ const file_twinsync_v1_cost_proto_rawDesc = "" +
 	"\x05bound\x18\x03 \x01(\x01R\x05bound\x12&\n" +
 	"\x0fbits_per_second\x18\x04 \x01(\x01R\rbitsPerSecond\x12\x14\n" +
 	"\x05share\x18\x05 \x01(\x01R\x05share\x12'\n" +
-	"\x0fdoubling_saving\x18\x06 \x01(\x01R\x0edoublingSaving\"r\n" +
+	"\x0fdoubling_saving\x18\x06 \x01(\x01R\x0edoublingSaving\"\xff\x01\n" +
 	"\x17GetChannelCostsResponse\x124\n" +
 	"\bchannels\x18\x01 \x03(\v2\x18.twinsync.v1.ChannelCostR\bchannels\x12!\n" +
-	"\fdevice_count\x18\x02 \x01(\rR\vdeviceCountB6Z4twinsync.example/twinsync/api/twinsync/v1;twinsyncv1b\x06proto3"
+	"\fdevice_count\x18\x02 \x01(\rR\vdeviceCount\x12.\n" +
+	"\x04from\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12*\n" +
+	"\x02to\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\x12/\n" +
+	"\x13unmeasured_channels\x18\x05 \x03(\tR\x12unmeasuredChannelsB6Z4twinsync.example/twinsync/api/twinsync/v1;twinsyncv1b\x06proto3"
 
 var (
 	file_twinsync_v1_cost_proto_rawDescOnce sync.Once
@@ -271,11 +301,13 @@ var file_twinsync_v1_cost_proto_depIdxs = []int32{
 	3, // 0: twinsync.v1.GetChannelCostsRequest.from:type_name -> google.protobuf.Timestamp
 	3, // 1: twinsync.v1.GetChannelCostsRequest.to:type_name -> google.protobuf.Timestamp
 	1, // 2: twinsync.v1.GetChannelCostsResponse.channels:type_name -> twinsync.v1.ChannelCost
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	3, // 3: twinsync.v1.GetChannelCostsResponse.from:type_name -> google.protobuf.Timestamp
+	3, // 4: twinsync.v1.GetChannelCostsResponse.to:type_name -> google.protobuf.Timestamp
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_twinsync_v1_cost_proto_init() }

@@ -1,14 +1,23 @@
 package api_test
 
 import (
+	"bytes"
+	"fmt"
+	"math"
 	"math/rand/v2"
+	"runtime"
+	"sync"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/api/apitest"
+	"twinsync.example/twinsync/internal/shore/api/query"
+	"twinsync.example/twinsync/internal/shore/twin"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
@@ -31,5 +40,116 @@ func TestChannelCostsRankNoiseFirst(t *testing.T) {
 	if speed.Channel != "speed" || speed.BitsPerSecond < 65 || speed.BitsPerSecond > 80 || savedBits < 8 ||
 		savedBits > 12 || code.DoublingSaving != 0 || response.DeviceCount != 1 {
 		t.Errorf("the costs are %v; expected speed at about 70 bit/s, of which doubling saves 10", response)
+	}
+}
+
+func getCosts(c *apitest.Cluster, fromMs int64) (*apiv1.GetChannelCostsResponse, error) {
+	ctx, stub := c.Nodes[0].NewStub(apitest.ReadToken)
+	return stub.GetChannelCosts(ctx, &apiv1.GetChannelCostsRequest{
+		Streams: []string{"fenmark/*/*"}, From: timestamppb.New(time.UnixMilli(fromMs)),
+	})
+}
+
+// In calm weather temperature costs more than speed. In the storm only speed keeps its bound, and costs far more.
+func TestChannelCostsShareOneSpan(t *testing.T) {
+	t.Parallel()
+	for name, storm := range map[string]schema.Parameters{"widened": {Level: 1}, "shed": {Shed: true}} {
+		t.Run(name, func(t *testing.T) {
+			c := apitest.NewFleet(t, 1, map[string][]int{site: {0}})
+			devices := []*apitest.Device{c.AddDevice(site, "a"), c.AddDevice(site, "b")}
+			random := rand.New(rand.NewPCG(1, 1))
+			startMs := c.NowMs()
+			const calmRowCount, rowCount = 300, 900
+			getTimeMs := func(row int) int64 { return startMs + int64(row)*apitest.Interval.Milliseconds() }
+			c.Advance(rowCount * apitest.Interval)
+			for row := range rowCount {
+				var messages []protocol.Message
+				for _, device := range devices {
+					values := readings{"speed": 0.05 * random.NormFloat64(), "temperature": random.NormFloat64()}
+					if row == calmRowCount {
+						device.SetParameters(schema.Low, storm)
+					}
+					if row >= calmRowCount {
+						values["speed"] = 1000 * random.NormFloat64()
+					}
+					if row >= calmRowCount && storm.Shed {
+						delete(values, "temperature")
+					}
+					messages = append(messages, device.EncodeRow(getTimeMs(row), values)...)
+				}
+				c.Commit(site, twin.Input{Messages: messages})
+			}
+
+			response := expect.Must(getCosts(c, startMs))
+			expect.Equal(t, "ranking", fmt.Sprint(response.Channels[0].Channel, " ", response.Channels[1].Channel, " ",
+				response.DeviceCount, response.UnmeasuredChannels), "temperature speed 2 [code counter exact power]")
+			expect.Equal(t, "start of the span", response.From.AsTime().UnixMilli(), startMs)
+			if endMs := response.To.AsTime().UnixMilli(); endMs < getTimeMs(calmRowCount-1) ||
+				endMs > getTimeMs(calmRowCount+1) {
+				t.Errorf("the span ends at %d, expected the start of the storm at %d", endMs, getTimeMs(calmRowCount))
+			}
+			response = expect.Must(getCosts(c, getTimeMs(calmRowCount+100)))
+			expect.Equal(t, "channels ranked within the storm", len(response.Channels), 0)
+		})
+	}
+}
+
+// writeNoise writes rowCount rows of two channels, a millisecond apart, and returns the time of the first.
+func writeNoise(c *apitest.Cluster, rowCount int) (startMs int64) {
+	channel := schema.Channel{Name: "a", Bound: 0.1, MaxBound: 0.1, Priority: schema.High}
+	other := channel
+	other.Name = "b"
+	device, random := c.AddDevice(site, "noisy", channel, other), rand.New(rand.NewPCG(1, 1))
+	startMs = c.NowMs()
+	c.Advance(time.Duration(rowCount) * time.Millisecond)
+	for row := 0; row < rowCount; {
+		rows := schema.RowTable{Width: 2}
+		for ; len(rows.Times) < 200; row++ {
+			qualities, values := rows.AppendRow(startMs + int64(row))
+			for column := range values {
+				qualities[column], values[column] = schema.Good, schema.Value(math.Float64bits(random.NormFloat64()))
+			}
+		}
+		c.Commit(site, twin.Input{Messages: []protocol.Message{device.EncodeFrame(schema.High, &rows)}})
+	}
+	return startMs
+}
+
+func TestChannelCostsStateTheSpanThatTheSampleLimitLeaves(t *testing.T) {
+	t.Parallel()
+	c := apitest.NewFleet(t, 1, map[string][]int{site: {0}})
+	response := expect.Must(getCosts(c, writeNoise(c, query.MaxCostSampleCount*3/5)))
+	sampleCount := 2 * response.To.AsTime().Sub(response.From.AsTime()).Milliseconds()
+	if len(response.Channels) != 2 || sampleCount > query.MaxCostSampleCount || sampleCount < query.MaxCostSampleCount/2 {
+		t.Errorf("the costs are %v; expected two channels over at most %d samples", response, query.MaxCostSampleCount)
+	}
+}
+
+// It is not parallel, because it changes GOMAXPROCS and inspects every goroutine.
+func TestChannelCostsEncodeOnlyOnAdmittedCores(t *testing.T) {
+	// A server gives large requests half of the cores.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	c := apitest.NewFleet(t, 1, map[string][]int{site: {0}})
+	startMs := writeNoise(c, 40_000)
+	var requests sync.WaitGroup
+	for range 4 {
+		requests.Go(func() {
+			if _, err := getCosts(c, startMs); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	done := make(chan struct{})
+	go func() { requests.Wait(); close(done) }()
+	for stacks, maxCount := make([]byte, 1<<20), 0; ; {
+		maxCount = max(maxCount, bytes.Count(stacks[:runtime.Stack(stacks, true)], []byte("cost.(*Table).AddDevice(")))
+		select {
+		case <-time.After(time.Millisecond):
+		case <-done:
+			if maxCount > 1 {
+				t.Errorf("%d requests encoded at once, expected 1", maxCount)
+			}
+			return
+		}
 	}
 }
