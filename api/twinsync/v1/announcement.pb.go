@@ -499,7 +499,9 @@ type Decision struct {
 	Devices     []string               `protobuf:"bytes,3,rep,name=devices,proto3" json:"devices,omitempty"`
 	ChangeCount uint32                 `protobuf:"varint,4,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"`
 	// The sequence of the group's newest announcement.
-	LastSequence  uint64 `protobuf:"varint,5,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
+	LastSequence uint64 `protobuf:"varint,5,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
+	// The announcement of each of devices, in their order.
+	Members       []*DecisionMember `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -569,6 +571,66 @@ func (x *Decision) GetLastSequence() uint64 {
 	return 0
 }
 
+func (x *Decision) GetMembers() []*DecisionMember {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+// DecisionMember holds what differs between the announcements of a Decision.
+type DecisionMember struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	EffectiveTime *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=effective_time,json=effectiveTime,proto3" json:"effective_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DecisionMember) Reset() {
+	*x = DecisionMember{}
+	mi := &file_twinsync_v1_announcement_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DecisionMember) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DecisionMember) ProtoMessage() {}
+
+func (x *DecisionMember) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsync_v1_announcement_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DecisionMember.ProtoReflect.Descriptor instead.
+func (*DecisionMember) Descriptor() ([]byte, []int) {
+	return file_twinsync_v1_announcement_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *DecisionMember) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *DecisionMember) GetEffectiveTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.EffectiveTime
+	}
+	return nil
+}
+
 type ListDecisionsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A site name, which may contain *. Empty selects every site.
@@ -576,14 +638,18 @@ type ListDecisionsRequest struct {
 	From *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
 	To   *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
 	// The most decisions per site. 0 selects 100; at most 1,000.
-	Limit         uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Returns all that is in force instead of the log, and excludes from, to and limit. As in a subscription's
+	// snapshot, a lane has up to one WIDEN from level 0, LEASE_START, DECIMATION_START and SHED, each with the
+	// sequence, times and reason of the last announcement that changed it.
+	InForce       bool `protobuf:"varint,5,opt,name=in_force,json=inForce,proto3" json:"in_force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListDecisionsRequest) Reset() {
 	*x = ListDecisionsRequest{}
-	mi := &file_twinsync_v1_announcement_proto_msgTypes[5]
+	mi := &file_twinsync_v1_announcement_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +661,7 @@ func (x *ListDecisionsRequest) String() string {
 func (*ListDecisionsRequest) ProtoMessage() {}
 
 func (x *ListDecisionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_announcement_proto_msgTypes[5]
+	mi := &file_twinsync_v1_announcement_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +674,7 @@ func (x *ListDecisionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDecisionsRequest.ProtoReflect.Descriptor instead.
 func (*ListDecisionsRequest) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_announcement_proto_rawDescGZIP(), []int{5}
+	return file_twinsync_v1_announcement_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListDecisionsRequest) GetSite() string {
@@ -639,6 +705,13 @@ func (x *ListDecisionsRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *ListDecisionsRequest) GetInForce() bool {
+	if x != nil {
+		return x.InForce
+	}
+	return false
+}
+
 type ListDecisionsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Newest first. The first that names a device and a priority has that lane's newest announcement.
@@ -650,7 +723,7 @@ type ListDecisionsResponse struct {
 
 func (x *ListDecisionsResponse) Reset() {
 	*x = ListDecisionsResponse{}
-	mi := &file_twinsync_v1_announcement_proto_msgTypes[6]
+	mi := &file_twinsync_v1_announcement_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +735,7 @@ func (x *ListDecisionsResponse) String() string {
 func (*ListDecisionsResponse) ProtoMessage() {}
 
 func (x *ListDecisionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_announcement_proto_msgTypes[6]
+	mi := &file_twinsync_v1_announcement_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +748,7 @@ func (x *ListDecisionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDecisionsResponse.ProtoReflect.Descriptor instead.
 func (*ListDecisionsResponse) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_announcement_proto_rawDescGZIP(), []int{6}
+	return file_twinsync_v1_announcement_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListDecisionsResponse) GetDecisions() []*Decision {
@@ -725,18 +798,23 @@ const file_twinsync_v1_announcement_proto_rawDesc = "" +
 	"page_token\x18\x06 \x01(\tR\tpageToken\"\x84\x01\n" +
 	"\x19ListAnnouncementsResponse\x12?\n" +
 	"\rannouncements\x18\x01 \x03(\v2\x19.twinsync.v1.AnnouncementR\rannouncements\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xd6\x01\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x8d\x02\n" +
 	"\bDecision\x12/\n" +
 	"\x05first\x18\x01 \x01(\v2\x19.twinsync.v1.AnnouncementR\x05first\x127\n" +
 	"\tlast_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\blastTime\x12\x18\n" +
 	"\adevices\x18\x03 \x03(\tR\adevices\x12!\n" +
 	"\fchange_count\x18\x04 \x01(\rR\vchangeCount\x12#\n" +
-	"\rlast_sequence\x18\x05 \x01(\x04R\flastSequence\"\x9c\x01\n" +
+	"\rlast_sequence\x18\x05 \x01(\x04R\flastSequence\x125\n" +
+	"\amembers\x18\x06 \x03(\v2\x1b.twinsync.v1.DecisionMemberR\amembers\"o\n" +
+	"\x0eDecisionMember\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12A\n" +
+	"\x0eeffective_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\reffectiveTime\"\xb7\x01\n" +
 	"\x14ListDecisionsRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12.\n" +
 	"\x04from\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12*\n" +
 	"\x02to\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limit\"\x91\x01\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x19\n" +
+	"\bin_force\x18\x05 \x01(\bR\ainForce\"\x91\x01\n" +
 	"\x15ListDecisionsResponse\x123\n" +
 	"\tdecisions\x18\x01 \x03(\v2\x15.twinsync.v1.DecisionR\tdecisions\x12C\n" +
 	"\x11unavailable_sites\x18\x02 \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSites*\xdf\x02\n" +
@@ -770,7 +848,7 @@ func file_twinsync_v1_announcement_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsync_v1_announcement_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_twinsync_v1_announcement_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_twinsync_v1_announcement_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_twinsync_v1_announcement_proto_goTypes = []any{
 	(AnnouncementKind)(0),             // 0: twinsync.v1.AnnouncementKind
 	(Reason)(0),                       // 1: twinsync.v1.Reason
@@ -779,33 +857,36 @@ var file_twinsync_v1_announcement_proto_goTypes = []any{
 	(*ListAnnouncementsRequest)(nil),  // 4: twinsync.v1.ListAnnouncementsRequest
 	(*ListAnnouncementsResponse)(nil), // 5: twinsync.v1.ListAnnouncementsResponse
 	(*Decision)(nil),                  // 6: twinsync.v1.Decision
-	(*ListDecisionsRequest)(nil),      // 7: twinsync.v1.ListDecisionsRequest
-	(*ListDecisionsResponse)(nil),     // 8: twinsync.v1.ListDecisionsResponse
-	(*timestamppb.Timestamp)(nil),     // 9: google.protobuf.Timestamp
-	(Priority)(0),                     // 10: twinsync.v1.Priority
-	(*SiteError)(nil),                 // 11: twinsync.v1.SiteError
+	(*DecisionMember)(nil),            // 7: twinsync.v1.DecisionMember
+	(*ListDecisionsRequest)(nil),      // 8: twinsync.v1.ListDecisionsRequest
+	(*ListDecisionsResponse)(nil),     // 9: twinsync.v1.ListDecisionsResponse
+	(*timestamppb.Timestamp)(nil),     // 10: google.protobuf.Timestamp
+	(Priority)(0),                     // 11: twinsync.v1.Priority
+	(*SiteError)(nil),                 // 12: twinsync.v1.SiteError
 }
 var file_twinsync_v1_announcement_proto_depIdxs = []int32{
-	9,  // 0: twinsync.v1.Announcement.time:type_name -> google.protobuf.Timestamp
-	9,  // 1: twinsync.v1.Announcement.effective_time:type_name -> google.protobuf.Timestamp
+	10, // 0: twinsync.v1.Announcement.time:type_name -> google.protobuf.Timestamp
+	10, // 1: twinsync.v1.Announcement.effective_time:type_name -> google.protobuf.Timestamp
 	0,  // 2: twinsync.v1.Announcement.kind:type_name -> twinsync.v1.AnnouncementKind
-	10, // 3: twinsync.v1.Announcement.priority:type_name -> twinsync.v1.Priority
+	11, // 3: twinsync.v1.Announcement.priority:type_name -> twinsync.v1.Priority
 	1,  // 4: twinsync.v1.Announcement.reason:type_name -> twinsync.v1.Reason
 	2,  // 5: twinsync.v1.Announcement.changes:type_name -> twinsync.v1.BoundChange
-	9,  // 6: twinsync.v1.ListAnnouncementsRequest.from:type_name -> google.protobuf.Timestamp
-	9,  // 7: twinsync.v1.ListAnnouncementsRequest.to:type_name -> google.protobuf.Timestamp
+	10, // 6: twinsync.v1.ListAnnouncementsRequest.from:type_name -> google.protobuf.Timestamp
+	10, // 7: twinsync.v1.ListAnnouncementsRequest.to:type_name -> google.protobuf.Timestamp
 	3,  // 8: twinsync.v1.ListAnnouncementsResponse.announcements:type_name -> twinsync.v1.Announcement
 	3,  // 9: twinsync.v1.Decision.first:type_name -> twinsync.v1.Announcement
-	9,  // 10: twinsync.v1.Decision.last_time:type_name -> google.protobuf.Timestamp
-	9,  // 11: twinsync.v1.ListDecisionsRequest.from:type_name -> google.protobuf.Timestamp
-	9,  // 12: twinsync.v1.ListDecisionsRequest.to:type_name -> google.protobuf.Timestamp
-	6,  // 13: twinsync.v1.ListDecisionsResponse.decisions:type_name -> twinsync.v1.Decision
-	11, // 14: twinsync.v1.ListDecisionsResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	10, // 10: twinsync.v1.Decision.last_time:type_name -> google.protobuf.Timestamp
+	7,  // 11: twinsync.v1.Decision.members:type_name -> twinsync.v1.DecisionMember
+	10, // 12: twinsync.v1.DecisionMember.effective_time:type_name -> google.protobuf.Timestamp
+	10, // 13: twinsync.v1.ListDecisionsRequest.from:type_name -> google.protobuf.Timestamp
+	10, // 14: twinsync.v1.ListDecisionsRequest.to:type_name -> google.protobuf.Timestamp
+	6,  // 15: twinsync.v1.ListDecisionsResponse.decisions:type_name -> twinsync.v1.Decision
+	12, // 16: twinsync.v1.ListDecisionsResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_twinsync_v1_announcement_proto_init() }
@@ -820,7 +901,7 @@ func file_twinsync_v1_announcement_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsync_v1_announcement_proto_rawDesc), len(file_twinsync_v1_announcement_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -5,8 +5,11 @@ import (
 	"context"
 	"slices"
 
+	"connectrpc.com/connect"
+
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/internal/protocol/failover"
+	"twinsync.example/twinsync/internal/shore/api/apierror"
 	"twinsync.example/twinsync/internal/shore/api/query"
 	"twinsync.example/twinsync/internal/shore/api/selection"
 	"twinsync.example/twinsync/internal/shore/twin"
@@ -53,10 +56,16 @@ func (s *Server) ListDecisions(
 	if err = cmp.Or(err, limitErr, spanErr); err != nil {
 		return nil, err
 	}
+	if request.InForce && (request.From != nil || request.To != nil || request.Limit != 0) {
+		return nil, apierror.New(connect.CodeInvalidArgument, "in_force is set; expected no from, to or limit")
+	}
 	responses, unavailable, err := siteCall[apiv1.ListDecisionsRequest, apiv1.ListDecisionsResponse]{
 		request: request, method: failover.Stub.ListDecisions, kind: logCall,
 		getMemory: chargeFixed(limit * bytesPerAnnouncement),
 		answer: func(_ context.Context, local *localSite, t *selection.Target) (*apiv1.ListDecisionsResponse, error) {
+			if request.InForce {
+				return local.queries.ListStandingDecisions(t), nil
+			}
 			return local.queries.ListDecisions(t, span, limit)
 		},
 	}.gather(ctx, s, targets)

@@ -90,7 +90,7 @@ func TestAnnouncementsAreGroupedPerDecision(t *testing.T) {
 		expect.NoError(t, err)
 		expect.Equal(t, "decision count", len(decisions), expectedCount)
 		for index, decision := range decisions {
-			expect.Equal(t, "devices", decision.Devices, []string{"a", "b"})
+			expect.Equal(t, "devices", listMemberNames(decision), []string{"a", "b"})
 			expect.Equal(t, "level", decision.First.NewLevel, uint8(3-index))
 			expect.Equal(t, "duration", decision.LastTimeMs-decision.First.TimeMs, 1000)
 			expect.Equal(t, "change count", decision.ChangeCount, 2)
@@ -111,7 +111,7 @@ func TestFirstDecisionThatNamesALaneIsItsNewest(t *testing.T) {
 	}
 	var rows []string
 	for _, decision := range expect.Must(f.site.ListDecisions(0, math.MaxInt64, 10)) {
-		rows = append(rows, fmt.Sprint(decision.First.NewLevel, decision.Devices))
+		rows = append(rows, fmt.Sprint(decision.First.NewLevel, listMemberNames(decision)))
 	}
 	expect.Equal(t, "decisions", rows, []string{"1 [b]", "4 [a]", "1 [a]"})
 }
@@ -137,4 +137,11 @@ func TestAnnouncementsCoverARowThatIsOlderThanTheirFrame(t *testing.T) {
 		f.save(live.encodeTimes(startMs - 400))
 		expect.Equal(t, "later announcements", len(f.getLastBatch().Announcements), 0)
 	}
+}
+
+func listMemberNames(decision Decision) (names []string) {
+	for _, member := range decision.Members {
+		names = append(names, member.Device)
+	}
+	return names
 }

@@ -1,6 +1,7 @@
 package twin
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -26,10 +27,17 @@ type Decision struct {
 	// LastTimeMs and LastSequence are those of its newest announcement, and firstTimeMs that of its oldest.
 	LastTimeMs, firstTimeMs int64
 	LastSequence            uint64
-	// Devices holds the names of the affected devices, in ascending order.
-	Devices []string
+	// Members is in ascending order of Device.
+	Members []DecisionMember
 	// ChangeCount is the total number of BoundChanges.
 	ChangeCount int
+}
+
+// DecisionMember holds what differs between the announcements of a Decision.
+type DecisionMember struct {
+	Device      string
+	Sequence    uint64
+	EffectiveMs int64
 }
 
 // ListAnnouncements calls visit for each selected announcement until it returns false.
@@ -57,12 +65,26 @@ func (s *Site) ListAnnouncements(query AnnouncementQuery, visit func(Announcemen
 // ListDecisions returns the newest limit decisions of a time range, newest first. Each lane's
 // announcements keep their order: the first Decision that names a lane has its newest.
 func (s *Site) ListDecisions(fromMs, toMs int64, limit int) ([]Decision, error) {
-	grouper := decisionGrouper{limit: limit, indexByKey: map[decisionKey]int{}, minIndexes: map[laneKey]int{}}
+	grouper := newDecisionGrouper(limit)
 	err := s.ListAnnouncements(AnnouncementQuery{FromMs: fromMs, ToMs: toMs, NewestFirst: true}, grouper.addOlder)
-	for index := range grouper.decisions {
-		slices.Sort(grouper.decisions[index].Devices)
+	return grouper.finish(), err
+}
+
+// ListStandingDecisions groups the View.ListStandingAnnouncements of all devices, newest first. It reads one
+// device per view, so that it does not delay Apply.
+func (s *Site) ListStandingDecisions() []Decision {
+	var devices []*Device
+	var announcements []Announcement
+	s.View(func(view *View) { devices = view.Devices() })
+	for _, device := range devices {
+		s.View(func(view *View) { announcements = append(announcements, view.ListStandingAnnouncements(device)...) })
 	}
-	return grouper.decisions, err
+	slices.SortFunc(announcements, func(a, b Announcement) int { return cmp.Compare(b.Sequence, a.Sequence) })
+	grouper := newDecisionGrouper(len(announcements))
+	for _, announcement := range announcements {
+		grouper.addOlder(announcement)
+	}
+	return grouper.finish()
 }
 
 type decisionKey struct {
@@ -90,6 +112,17 @@ type decisionGrouper struct {
 	oldestMs int64
 }
 
+func newDecisionGrouper(limit int) *decisionGrouper {
+	return &decisionGrouper{limit: limit, indexByKey: map[decisionKey]int{}, minIndexes: map[laneKey]int{}}
+}
+
+func (g *decisionGrouper) finish() []Decision {
+	for _, decision := range g.decisions {
+		slices.SortFunc(decision.Members, func(a, b DecisionMember) int { return cmp.Compare(a.Device, b.Device) })
+	}
+	return g.decisions
+}
+
 // addOlder adds the next older announcement, and reports whether a still older one can be added.
 func (g *decisionGrouper) addOlder(a Announcement) bool {
 	key, lane := decisionKey{a.Kind, a.Priority, a.Reason, a.Decision, a.NewLevel}, laneKey{a.Device.Name, a.Priority}
@@ -107,7 +140,7 @@ func (g *decisionGrouper) addOlder(a Announcement) bool {
 	if a.EffectiveMs <= group.First.EffectiveMs {
 		group.First = a
 	}
-	group.Devices = append(group.Devices, a.Device.Name)
+	group.Members = append(group.Members, DecisionMember{a.Device.Name, a.Sequence, a.EffectiveMs})
 	group.ChangeCount += len(a.Changes)
 	group.firstTimeMs, g.oldestMs = a.TimeMs, a.TimeMs
 	g.minIndexes[lane] = index + 1

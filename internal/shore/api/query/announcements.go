@@ -58,16 +58,30 @@ func (s *Site) ListAnnouncements(
 // ListDecisions returns the newest decisions within span, at most limit.
 func (s *Site) ListDecisions(t *selection.Target, span TimeRange, limit int) (*apiv1.ListDecisionsResponse, error) {
 	decisions, err := s.Twin.ListDecisions(span.FromMs, span.ToMs, limit)
+	return s.convertDecisions(t, decisions), ConvertError(err)
+}
+
+// ListStandingDecisions returns the decisions that are in force.
+func (s *Site) ListStandingDecisions(t *selection.Target) *apiv1.ListDecisionsResponse {
+	return s.convertDecisions(t, s.Twin.ListStandingDecisions())
+}
+
+func (s *Site) convertDecisions(t *selection.Target, decisions []twin.Decision) *apiv1.ListDecisionsResponse {
 	response, selector := &apiv1.ListDecisionsResponse{}, selection.NewSelector(t.Patterns)
 	for _, decision := range decisions {
-		response.Decisions = append(response.Decisions, &apiv1.Decision{
+		message := &apiv1.Decision{
 			First: convert.Announcement(s.Name, &decision.First,
 				selector.Project(decision.First.Device).Channels),
 			LastTime:     convert.Time(decision.LastTimeMs),
 			LastSequence: decision.LastSequence,
-			Devices:      decision.Devices,
 			ChangeCount:  uint32(decision.ChangeCount),
-		})
+		}
+		for _, member := range decision.Members {
+			message.Devices = append(message.Devices, member.Device)
+			message.Members = append(message.Members,
+				&apiv1.DecisionMember{Sequence: member.Sequence, EffectiveTime: convert.Time(member.EffectiveMs)})
+		}
+		response.Decisions = append(response.Decisions, message)
 	}
-	return response, ConvertError(err)
+	return response
 }
