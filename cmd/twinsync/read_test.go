@@ -93,6 +93,7 @@ func TestReadCommands(t *testing.T) {
 		{
 			"status",
 			`(?s)1 devices, 6 streams.*twin-1 .*ready.*twin-2 .*NOT READY: no quorum` +
+				`.*link +7 of 9 kbps, 0 rows to backfill on 1 of 1 devices` +
 				`.*gw1 .*7 of 9 kbps.*3 timestamps refused.*low lanes +1 widened.*# http`,
 		},
 		{"announcements", `fenmark +widen +low +level 0 -> 1 +overload +wtg1 +temperature 0.1 -> 0.2\n$`},

@@ -247,7 +247,6 @@ func (c *Core) measureStatus(now time.Duration) protocol.GatewayStatus {
 	c.statusCounters = counters
 	status := protocol.GatewayStatus{
 		Name:          c.options.Name,
-		DeviceCount:   uint64(len(c.devices)),
 		CapacityKbps:  convertToKbps(c.sender.GetCapacity()),
 		SendKbps:      convertToKbps(total / seconds),
 		LiveKbps:      convertToKbps((total - optional) / seconds),
@@ -259,6 +258,11 @@ func (c *Core) measureStatus(now time.Duration) protocol.GatewayStatus {
 		status.BacklogBytes += uint64(c.sender.GetBacklog(now, class))
 	}
 	for _, d := range c.devices {
+		// A silent device may have moved to the other gateway, whose report then counts it.
+		if d.isSilent(now) {
+			continue
+		}
+		status.DeviceCount++
 		status.BackfillPending += d.status.BackfillPending
 		status.SpoolLost += d.status.SpoolLost
 		status.TimestampsRefused += d.status.TimestampsRefused

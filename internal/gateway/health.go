@@ -161,13 +161,15 @@ func differsByStep[T int64 | uint64](current, reported, step T) bool {
 	return max(current, reported)-min(current, reported) >= step || current == 0 && reported != 0
 }
 
+func (d *device) isSilent(now time.Duration) bool { return now-d.heardTime >= deviceSilenceTimeout }
+
 // takeHealthChanges returns the changes for the status at time now.
 func (c *Core) takeHealthChanges(now time.Duration) []protocol.HealthChange {
 	if !c.isLinkUp {
 		return nil
 	}
 	for _, d := range c.devices {
-		if now-d.heardTime < deviceSilenceTimeout && d.status.Health.Version != "" {
+		if !d.isSilent(now) && d.status.Health.Version != "" {
 			c.health.observe(now, d.name, d.id, &d.status.Health)
 		}
 	}

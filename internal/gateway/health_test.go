@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/protocol/lan"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
@@ -87,4 +88,14 @@ func TestHealthIsSentAgainAfterAReconnection(t *testing.T) {
 	f.connection++
 	f.run(1, true, nil)
 	expect.Equal(t, "shore's state", f.shore, f.devices)
+}
+
+func TestStatusLeavesOutASilentDevice(t *testing.T) {
+	s := newTestSite(t, makeConditions(4000), 1, 2)
+	s.startBackfill()
+	core := s.devices[0].core
+	s.now += deviceSilenceTimeout
+	core.HandleMessage(s.now, s.devices[0].id, &lan.Status{BackfillPending: 7})
+	status := core.measureStatus(s.now)
+	expect.Equal(t, "devices and pending rows", [2]uint64{status.DeviceCount, status.BackfillPending}, [2]uint64{1, 7})
 }

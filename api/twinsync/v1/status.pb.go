@@ -590,8 +590,10 @@ type Gateway struct {
 	TimestampsRefused uint64 `protobuf:"varint,10,opt,name=timestamps_refused,json=timestampsRefused,proto3" json:"timestamps_refused,omitempty"`
 	ClaimantsRefused  uint64 `protobuf:"varint,11,opt,name=claimants_refused,json=claimantsRefused,proto3" json:"claimants_refused,omitempty"`
 	LeasesAllowed     bool   `protobuf:"varint,12,opt,name=leases_allowed,json=leasesAllowed,proto3" json:"leases_allowed,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Its devices are also in another gateway's report, so GatewayTotals leaves this one out.
+	Superseded    bool `protobuf:"varint,13,opt,name=superseded,proto3" json:"superseded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Gateway) Reset() {
@@ -708,6 +710,110 @@ func (x *Gateway) GetLeasesAllowed() bool {
 	return false
 }
 
+func (x *Gateway) GetSuperseded() bool {
+	if x != nil {
+		return x.Superseded
+	}
+	return false
+}
+
+// GatewayTotals sums the gateways' reports so that each device counts at most once. A sum of Gateway messages
+// counts it twice after a takeover.
+type GatewayTotals struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The age of the oldest report in the totals.
+	Age *durationpb.Duration `protobuf:"bytes,1,opt,name=age,proto3" json:"age,omitempty"`
+	// The devices in the totals. The rows of the site's other devices are unknown.
+	DeviceCount     uint64 `protobuf:"varint,2,opt,name=device_count,json=deviceCount,proto3" json:"device_count,omitempty"`
+	BackfillPending uint64 `protobuf:"varint,3,opt,name=backfill_pending,json=backfillPending,proto3" json:"backfill_pending,omitempty"`
+	SpoolLost       uint64 `protobuf:"varint,4,opt,name=spool_lost,json=spoolLost,proto3" json:"spool_lost,omitempty"`
+	// These leave out a gateway that has been silent for long enough to lose its share of the link to another.
+	CapacityKbps  uint64 `protobuf:"varint,5,opt,name=capacity_kbps,json=capacityKbps,proto3" json:"capacity_kbps,omitempty"`
+	SendKbps      uint64 `protobuf:"varint,6,opt,name=send_kbps,json=sendKbps,proto3" json:"send_kbps,omitempty"`
+	LiveKbps      uint64 `protobuf:"varint,7,opt,name=live_kbps,json=liveKbps,proto3" json:"live_kbps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GatewayTotals) Reset() {
+	*x = GatewayTotals{}
+	mi := &file_twinsync_v1_status_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GatewayTotals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GatewayTotals) ProtoMessage() {}
+
+func (x *GatewayTotals) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsync_v1_status_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GatewayTotals.ProtoReflect.Descriptor instead.
+func (*GatewayTotals) Descriptor() ([]byte, []int) {
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *GatewayTotals) GetAge() *durationpb.Duration {
+	if x != nil {
+		return x.Age
+	}
+	return nil
+}
+
+func (x *GatewayTotals) GetDeviceCount() uint64 {
+	if x != nil {
+		return x.DeviceCount
+	}
+	return 0
+}
+
+func (x *GatewayTotals) GetBackfillPending() uint64 {
+	if x != nil {
+		return x.BackfillPending
+	}
+	return 0
+}
+
+func (x *GatewayTotals) GetSpoolLost() uint64 {
+	if x != nil {
+		return x.SpoolLost
+	}
+	return 0
+}
+
+func (x *GatewayTotals) GetCapacityKbps() uint64 {
+	if x != nil {
+		return x.CapacityKbps
+	}
+	return 0
+}
+
+func (x *GatewayTotals) GetSendKbps() uint64 {
+	if x != nil {
+		return x.SendKbps
+	}
+	return 0
+}
+
+func (x *GatewayTotals) GetLiveKbps() uint64 {
+	if x != nil {
+		return x.LiveKbps
+	}
+	return 0
+}
+
 // Refusal reports a device registration that the twin refused.
 type Refusal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -720,7 +826,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[7]
+	mi := &file_twinsync_v1_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +838,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[7]
+	mi := &file_twinsync_v1_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +851,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{7}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Refusal) GetDevice() string {
@@ -782,7 +888,7 @@ type LaneCounts struct {
 
 func (x *LaneCounts) Reset() {
 	*x = LaneCounts{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[8]
+	mi := &file_twinsync_v1_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -794,7 +900,7 @@ func (x *LaneCounts) String() string {
 func (*LaneCounts) ProtoMessage() {}
 
 func (x *LaneCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[8]
+	mi := &file_twinsync_v1_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -807,7 +913,7 @@ func (x *LaneCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneCounts.ProtoReflect.Descriptor instead.
 func (*LaneCounts) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{8}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LaneCounts) GetPriority() Priority {
@@ -866,7 +972,7 @@ type ModelStatus struct {
 
 func (x *ModelStatus) Reset() {
 	*x = ModelStatus{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[9]
+	mi := &file_twinsync_v1_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +984,7 @@ func (x *ModelStatus) String() string {
 func (*ModelStatus) ProtoMessage() {}
 
 func (x *ModelStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[9]
+	mi := &file_twinsync_v1_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +997,7 @@ func (x *ModelStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModelStatus.ProtoReflect.Descriptor instead.
 func (*ModelStatus) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{9}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ModelStatus) GetChannelList() string {
@@ -1001,15 +1107,17 @@ type SiteStatus struct {
 	// History before this time is beyond retention. Absent if none is.
 	HistoryHorizon *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=history_horizon,json=historyHorizon,proto3" json:"history_horizon,omitempty"`
 	// A random ID that a restore or a forced recovery changes. Later commands are lost with the old one.
-	Epoch         string         `protobuf:"bytes,11,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Models        []*ModelStatus `protobuf:"bytes,12,rep,name=models,proto3" json:"models,omitempty"`
+	Epoch  string         `protobuf:"bytes,11,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Models []*ModelStatus `protobuf:"bytes,12,rep,name=models,proto3" json:"models,omitempty"`
+	// Absent unless a gateway's newest report has devices.
+	GatewayTotals *GatewayTotals `protobuf:"bytes,13,opt,name=gateway_totals,json=gatewayTotals,proto3" json:"gateway_totals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SiteStatus) Reset() {
 	*x = SiteStatus{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[10]
+	mi := &file_twinsync_v1_status_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1021,7 +1129,7 @@ func (x *SiteStatus) String() string {
 func (*SiteStatus) ProtoMessage() {}
 
 func (x *SiteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[10]
+	mi := &file_twinsync_v1_status_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1034,7 +1142,7 @@ func (x *SiteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteStatus.ProtoReflect.Descriptor instead.
 func (*SiteStatus) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{10}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SiteStatus) GetSite() string {
@@ -1121,6 +1229,13 @@ func (x *SiteStatus) GetModels() []*ModelStatus {
 	return nil
 }
 
+func (x *SiteStatus) GetGatewayTotals() *GatewayTotals {
+	if x != nil {
+		return x.GatewayTotals
+	}
+	return nil
+}
+
 type GetStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A site name, which may contain *. Empty selects every site.
@@ -1131,7 +1246,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[11]
+	mi := &file_twinsync_v1_status_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1143,7 +1258,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[11]
+	mi := &file_twinsync_v1_status_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1156,7 +1271,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{11}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetStatusRequest) GetSite() string {
@@ -1176,7 +1291,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[12]
+	mi := &file_twinsync_v1_status_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1188,7 +1303,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[12]
+	mi := &file_twinsync_v1_status_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1201,7 +1316,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{12}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetStatusResponse) GetSites() []*SiteStatus {
@@ -1244,7 +1359,7 @@ type DeviceOverview struct {
 
 func (x *DeviceOverview) Reset() {
 	*x = DeviceOverview{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[13]
+	mi := &file_twinsync_v1_status_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1371,7 @@ func (x *DeviceOverview) String() string {
 func (*DeviceOverview) ProtoMessage() {}
 
 func (x *DeviceOverview) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[13]
+	mi := &file_twinsync_v1_status_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1384,7 @@ func (x *DeviceOverview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceOverview.ProtoReflect.Descriptor instead.
 func (*DeviceOverview) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{13}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DeviceOverview) GetSite() string {
@@ -1359,7 +1474,7 @@ type GetOverviewRequest struct {
 
 func (x *GetOverviewRequest) Reset() {
 	*x = GetOverviewRequest{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[14]
+	mi := &file_twinsync_v1_status_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1371,7 +1486,7 @@ func (x *GetOverviewRequest) String() string {
 func (*GetOverviewRequest) ProtoMessage() {}
 
 func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[14]
+	mi := &file_twinsync_v1_status_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +1499,7 @@ func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOverviewRequest.ProtoReflect.Descriptor instead.
 func (*GetOverviewRequest) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{14}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetOverviewRequest) GetSite() string {
@@ -1404,7 +1519,7 @@ type GetOverviewResponse struct {
 
 func (x *GetOverviewResponse) Reset() {
 	*x = GetOverviewResponse{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[15]
+	mi := &file_twinsync_v1_status_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1416,7 +1531,7 @@ func (x *GetOverviewResponse) String() string {
 func (*GetOverviewResponse) ProtoMessage() {}
 
 func (x *GetOverviewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[15]
+	mi := &file_twinsync_v1_status_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1429,7 +1544,7 @@ func (x *GetOverviewResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOverviewResponse.ProtoReflect.Descriptor instead.
 func (*GetOverviewResponse) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{15}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetOverviewResponse) GetDevices() []*DeviceOverview {
@@ -1491,7 +1606,7 @@ const file_twinsync_v1_status_proto_rawDesc = "" +
 	"\x11refused_claimants\x18\r \x01(\x04R\x10refusedClaimants\x12-\n" +
 	"\x12malformed_messages\x18\x0e \x01(\x04R\x11malformedMessages\x12$\n" +
 	"\rannouncements\x18\x0f \x01(\x04R\rannouncements\x12)\n" +
-	"\x10expired_readings\x18\x10 \x01(\x04R\x0fexpiredReadings\"\xbe\x03\n" +
+	"\x10expired_readings\x18\x10 \x01(\x04R\x0fexpiredReadings\"\xde\x03\n" +
 	"\aGateway\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\x03age\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x03age\x12!\n" +
@@ -1506,7 +1621,19 @@ const file_twinsync_v1_status_proto_rawDesc = "" +
 	"\x12timestamps_refused\x18\n" +
 	" \x01(\x04R\x11timestampsRefused\x12+\n" +
 	"\x11claimants_refused\x18\v \x01(\x04R\x10claimantsRefused\x12%\n" +
-	"\x0eleases_allowed\x18\f \x01(\bR\rleasesAllowed\"i\n" +
+	"\x0eleases_allowed\x18\f \x01(\bR\rleasesAllowed\x12\x1e\n" +
+	"\n" +
+	"superseded\x18\r \x01(\bR\n" +
+	"superseded\"\x88\x02\n" +
+	"\rGatewayTotals\x12+\n" +
+	"\x03age\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x03age\x12!\n" +
+	"\fdevice_count\x18\x02 \x01(\x04R\vdeviceCount\x12)\n" +
+	"\x10backfill_pending\x18\x03 \x01(\x04R\x0fbackfillPending\x12\x1d\n" +
+	"\n" +
+	"spool_lost\x18\x04 \x01(\x04R\tspoolLost\x12#\n" +
+	"\rcapacity_kbps\x18\x05 \x01(\x04R\fcapacityKbps\x12\x1b\n" +
+	"\tsend_kbps\x18\x06 \x01(\x04R\bsendKbps\x12\x1b\n" +
+	"\tlive_kbps\x18\a \x01(\x04R\bliveKbps\"i\n" +
 	"\aRefusal\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\tR\x06device\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12.\n" +
@@ -1533,7 +1660,7 @@ const file_twinsync_v1_status_proto_rawDesc = "" +
 	" \x01(\rR\x0emodelLaneCount\x12A\n" +
 	"\x0etraining_state\x18\v \x01(\x0e2\x1a.twinsync.v1.TrainingStateR\rtrainingState\x12#\n" +
 	"\rtraining_node\x18\f \x01(\tR\ftrainingNode\x12'\n" +
-	"\x0ftraining_reason\x18\r \x01(\tR\x0etrainingReason\"\x9f\x04\n" +
+	"\x0ftraining_reason\x18\r \x01(\tR\x0etrainingReason\"\xe2\x04\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x124\n" +
@@ -1548,7 +1675,8 @@ const file_twinsync_v1_status_proto_rawDesc = "" +
 	"\x0fhistory_horizon\x18\n" +
 	" \x01(\v2\x1a.google.protobuf.TimestampR\x0ehistoryHorizon\x12\x14\n" +
 	"\x05epoch\x18\v \x01(\tR\x05epoch\x120\n" +
-	"\x06models\x18\f \x03(\v2\x18.twinsync.v1.ModelStatusR\x06models\"&\n" +
+	"\x06models\x18\f \x03(\v2\x18.twinsync.v1.ModelStatusR\x06models\x12A\n" +
+	"\x0egateway_totals\x18\r \x01(\v2\x1a.twinsync.v1.GatewayTotalsR\rgatewayTotals\"&\n" +
 	"\x10GetStatusRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\"\x87\x01\n" +
 	"\x11GetStatusResponse\x12-\n" +
@@ -1595,7 +1723,7 @@ func file_twinsync_v1_status_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsync_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinsync_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_twinsync_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_twinsync_v1_status_proto_goTypes = []any{
 	(TrainingState)(0),            // 0: twinsync.v1.TrainingState
 	(*Site)(nil),                  // 1: twinsync.v1.Site
@@ -1605,49 +1733,52 @@ var file_twinsync_v1_status_proto_goTypes = []any{
 	(*ReplicaStatus)(nil),         // 5: twinsync.v1.ReplicaStatus
 	(*Counters)(nil),              // 6: twinsync.v1.Counters
 	(*Gateway)(nil),               // 7: twinsync.v1.Gateway
-	(*Refusal)(nil),               // 8: twinsync.v1.Refusal
-	(*LaneCounts)(nil),            // 9: twinsync.v1.LaneCounts
-	(*ModelStatus)(nil),           // 10: twinsync.v1.ModelStatus
-	(*SiteStatus)(nil),            // 11: twinsync.v1.SiteStatus
-	(*GetStatusRequest)(nil),      // 12: twinsync.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),     // 13: twinsync.v1.GetStatusResponse
-	(*DeviceOverview)(nil),        // 14: twinsync.v1.DeviceOverview
-	(*GetOverviewRequest)(nil),    // 15: twinsync.v1.GetOverviewRequest
-	(*GetOverviewResponse)(nil),   // 16: twinsync.v1.GetOverviewResponse
-	(*durationpb.Duration)(nil),   // 17: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 18: google.protobuf.Timestamp
-	(Priority)(0),                 // 19: twinsync.v1.Priority
-	(*SiteError)(nil),             // 20: twinsync.v1.SiteError
+	(*GatewayTotals)(nil),         // 8: twinsync.v1.GatewayTotals
+	(*Refusal)(nil),               // 9: twinsync.v1.Refusal
+	(*LaneCounts)(nil),            // 10: twinsync.v1.LaneCounts
+	(*ModelStatus)(nil),           // 11: twinsync.v1.ModelStatus
+	(*SiteStatus)(nil),            // 12: twinsync.v1.SiteStatus
+	(*GetStatusRequest)(nil),      // 13: twinsync.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),     // 14: twinsync.v1.GetStatusResponse
+	(*DeviceOverview)(nil),        // 15: twinsync.v1.DeviceOverview
+	(*GetOverviewRequest)(nil),    // 16: twinsync.v1.GetOverviewRequest
+	(*GetOverviewResponse)(nil),   // 17: twinsync.v1.GetOverviewResponse
+	(*durationpb.Duration)(nil),   // 18: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 19: google.protobuf.Timestamp
+	(Priority)(0),                 // 20: twinsync.v1.Priority
+	(*SiteError)(nil),             // 21: twinsync.v1.SiteError
 }
 var file_twinsync_v1_status_proto_depIdxs = []int32{
 	1,  // 0: twinsync.v1.ListSitesResponse.sites:type_name -> twinsync.v1.Site
 	4,  // 1: twinsync.v1.ReplicaStatus.members:type_name -> twinsync.v1.Member
-	17, // 2: twinsync.v1.Gateway.age:type_name -> google.protobuf.Duration
-	18, // 3: twinsync.v1.Refusal.time:type_name -> google.protobuf.Timestamp
-	19, // 4: twinsync.v1.LaneCounts.priority:type_name -> twinsync.v1.Priority
-	17, // 5: twinsync.v1.ModelStatus.age:type_name -> google.protobuf.Duration
-	0,  // 6: twinsync.v1.ModelStatus.training_state:type_name -> twinsync.v1.TrainingState
-	5,  // 7: twinsync.v1.SiteStatus.replica:type_name -> twinsync.v1.ReplicaStatus
-	18, // 8: twinsync.v1.SiteStatus.time:type_name -> google.protobuf.Timestamp
-	6,  // 9: twinsync.v1.SiteStatus.counters:type_name -> twinsync.v1.Counters
-	9,  // 10: twinsync.v1.SiteStatus.lanes:type_name -> twinsync.v1.LaneCounts
-	7,  // 11: twinsync.v1.SiteStatus.gateways:type_name -> twinsync.v1.Gateway
-	8,  // 12: twinsync.v1.SiteStatus.refusals:type_name -> twinsync.v1.Refusal
-	18, // 13: twinsync.v1.SiteStatus.history_horizon:type_name -> google.protobuf.Timestamp
-	10, // 14: twinsync.v1.SiteStatus.models:type_name -> twinsync.v1.ModelStatus
-	11, // 15: twinsync.v1.GetStatusResponse.sites:type_name -> twinsync.v1.SiteStatus
-	20, // 16: twinsync.v1.GetStatusResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	17, // 17: twinsync.v1.DeviceOverview.high_lag:type_name -> google.protobuf.Duration
-	17, // 18: twinsync.v1.DeviceOverview.fresh_for:type_name -> google.protobuf.Duration
-	17, // 19: twinsync.v1.DeviceOverview.high_fresh_for:type_name -> google.protobuf.Duration
-	17, // 20: twinsync.v1.DeviceOverview.max_age:type_name -> google.protobuf.Duration
-	14, // 21: twinsync.v1.GetOverviewResponse.devices:type_name -> twinsync.v1.DeviceOverview
-	20, // 22: twinsync.v1.GetOverviewResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	18, // 2: twinsync.v1.Gateway.age:type_name -> google.protobuf.Duration
+	18, // 3: twinsync.v1.GatewayTotals.age:type_name -> google.protobuf.Duration
+	19, // 4: twinsync.v1.Refusal.time:type_name -> google.protobuf.Timestamp
+	20, // 5: twinsync.v1.LaneCounts.priority:type_name -> twinsync.v1.Priority
+	18, // 6: twinsync.v1.ModelStatus.age:type_name -> google.protobuf.Duration
+	0,  // 7: twinsync.v1.ModelStatus.training_state:type_name -> twinsync.v1.TrainingState
+	5,  // 8: twinsync.v1.SiteStatus.replica:type_name -> twinsync.v1.ReplicaStatus
+	19, // 9: twinsync.v1.SiteStatus.time:type_name -> google.protobuf.Timestamp
+	6,  // 10: twinsync.v1.SiteStatus.counters:type_name -> twinsync.v1.Counters
+	10, // 11: twinsync.v1.SiteStatus.lanes:type_name -> twinsync.v1.LaneCounts
+	7,  // 12: twinsync.v1.SiteStatus.gateways:type_name -> twinsync.v1.Gateway
+	9,  // 13: twinsync.v1.SiteStatus.refusals:type_name -> twinsync.v1.Refusal
+	19, // 14: twinsync.v1.SiteStatus.history_horizon:type_name -> google.protobuf.Timestamp
+	11, // 15: twinsync.v1.SiteStatus.models:type_name -> twinsync.v1.ModelStatus
+	8,  // 16: twinsync.v1.SiteStatus.gateway_totals:type_name -> twinsync.v1.GatewayTotals
+	12, // 17: twinsync.v1.GetStatusResponse.sites:type_name -> twinsync.v1.SiteStatus
+	21, // 18: twinsync.v1.GetStatusResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	18, // 19: twinsync.v1.DeviceOverview.high_lag:type_name -> google.protobuf.Duration
+	18, // 20: twinsync.v1.DeviceOverview.fresh_for:type_name -> google.protobuf.Duration
+	18, // 21: twinsync.v1.DeviceOverview.high_fresh_for:type_name -> google.protobuf.Duration
+	18, // 22: twinsync.v1.DeviceOverview.max_age:type_name -> google.protobuf.Duration
+	15, // 23: twinsync.v1.GetOverviewResponse.devices:type_name -> twinsync.v1.DeviceOverview
+	21, // 24: twinsync.v1.GetOverviewResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_twinsync_v1_status_proto_init() }
@@ -1662,7 +1793,7 @@ func file_twinsync_v1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsync_v1_status_proto_rawDesc), len(file_twinsync_v1_status_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

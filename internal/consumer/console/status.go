@@ -105,7 +105,17 @@ func (p *Printer) printSite(replicas map[string]*apiv1.SiteStatus) (isReady bool
 			fmt.Sprintf("%s, term %d, applied %d, %s", replica.GetRole(), replica.GetTerm(), replica.GetAppliedIndex(),
 				state))
 	}
+	if totals := newest.GatewayTotals; totals != nil {
+		p.printText("  link", fmt.Sprintf("%d of %d kbps, %d rows to backfill on %d of %d devices, reported %s ago",
+			totals.SendKbps, totals.CapacityKbps, totals.BackfillPending, totals.DeviceCount, newest.DeviceCount,
+			formatDuration(totals.Age)))
+	}
 	for _, gateway := range newest.Gateways {
+		if gateway.Superseded {
+			p.printText("  gateway "+gateway.Name,
+				fmt.Sprintf("another gateway reports its devices, reported %s ago", formatDuration(gateway.Age)))
+			continue
+		}
 		p.printText("  gateway "+gateway.Name,
 			fmt.Sprintf(
 				"%d devices, %d of %d kbps, %d rows to backfill, %d rows lost, %d timestamps refused, reported %s ago",

@@ -146,11 +146,7 @@ func (s *statusLine) listFigures(
 	figures = append(figures,
 		fmt.Sprintf("widened %d  stale %d  replicas %d/%d", widenedCount, staleCount, readyCount,
 			len(s.cluster.Replicas)))
-	var pendingCount uint64
-	for _, gateway := range status.GetGateways() {
-		pendingCount += gateway.GetBackfillPending()
-	}
-	if pendingCount > 0 {
+	if pendingCount := status.GetGatewayTotals().GetBackfillPending(); pendingCount > 0 {
 		figures = append(figures, fmt.Sprintf("backfill %d rows", pendingCount))
 	}
 	return figures

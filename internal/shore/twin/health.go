@@ -124,3 +124,16 @@ func (s *Site) ListDeviceHealth(nowMs int64) []DeviceHealth {
 	}
 	return list
 }
+
+// CountDevicesConnectedSince counts the devices, removed and refused ones too, that a gateway last reported as
+// connected or that sent a message after cluster time timeMs.
+func (s *Site) CountDevicesConnectedSince(timeMs int64) (count uint64) {
+	s.stateMutex.Lock()
+	defer s.stateMutex.Unlock()
+	for _, device := range s.devices {
+		if device.health.gateway != "" || device.health.heardMs > timeMs {
+			count++
+		}
+	}
+	return count
+}

@@ -34,6 +34,9 @@ func (c Collector) Collect(output chan<- prometheus.Metric) {
 		for _, gateway := range status.Gateways {
 			e.withLabel("gateway", gateway.Name).emitGateway(gateway)
 		}
+		if status.GatewayTotals != nil {
+			e.emitGatewayTotals(status.GatewayTotals)
+		}
 		for _, model := range status.Models {
 			e.withLabel("channel_list", model.ChannelList).emitModel(model)
 		}
@@ -113,8 +116,21 @@ func (e emitter) emitLossAge(status twin.Status) {
 	e.emitGauge("last_loss_age_seconds", "Time since a device last reported readings as lost.", seconds)
 }
 
+const bytesPerKilobit = 125
+
+func (e emitter) emitGatewayTotals(totals *apiv1.GatewayTotals) {
+	e.emitGauge("site_report_age_seconds", "Age of the oldest gateway report in the site's totals.",
+		totals.Age.AsDuration().Seconds())
+	e.emitGauge("site_reported_devices", "Devices in the site's totals.", float64(totals.DeviceCount))
+	e.emitGauge("site_backfill_pending_rows", "Their spooled rows that wait for backfill.",
+		float64(totals.BackfillPending))
+	e.emitGauge("site_capacity_bytes_per_second", "The link's estimated capacity.",
+		float64(totals.CapacityKbps)*bytesPerKilobit)
+	e.emitGauge("site_send_bytes_per_second", "All that the gateways with devices send.",
+		float64(totals.SendKbps)*bytesPerKilobit)
+}
+
 func (e emitter) emitGateway(gateway *apiv1.Gateway) {
-	const bytesPerKilobit = 125
 	e.emitGauge("gateway_report_age_seconds", "Time since the gateway's newest report.",
 		gateway.Age.AsDuration().Seconds())
 	e.emitGauge("gateway_devices", "Connected devices.", float64(gateway.DeviceCount))
