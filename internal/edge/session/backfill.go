@@ -126,6 +126,8 @@ func (s *Sender) sendBackfillFrame(now time.Duration, l *lane, requested rangese
 			Priority: l.priority, Backfill: true, SchemaHash: b.schema.Hash, TimestampScope: b.scope,
 		}
 		b.segment, b.lastTimeMs = s.openSegment(lan.ClassBackfill, header, channels), 0
+		// Shore knows only the guard sets that it has derived from a registered channel list.
+		b.segment.namesGuards = b.segment.namesGuards && b.schema.Hash == s.spool.Schema().Hash
 	}
 	// The frame can overtake the report of the loss, and shore would take the rows before it to be complete.
 	if s.spool.HasUnreportedLoss(b.lastTimeMs, b.block.Times[0]) {
@@ -142,18 +144,6 @@ func (s *Sender) sendBackfillFrame(now time.Duration, l *lane, requested rangese
 		b.rowLimit = max(1, min(fittingRowCount, 2*b.rowLimit, maxRowLimit))
 	}
 	return nil
-}
-
-// getBackfillParameters keeps the lane's guards, so that a late alarm is as certain as a live one. Their channel
-// indexes have no meaning in an earlier channel list.
-func (s *Sender) getBackfillParameters(l *lane) (parameters schema.Parameters) {
-	for _, override := range l.overrides {
-		if len(override.Guards) > 0 && l.backfill.schema.Hash == s.spool.Schema().Hash {
-			override.LeaseBound = 0
-			parameters.Overrides = append(parameters.Overrides, override)
-		}
-	}
-	return parameters
 }
 
 // expireBackfill closes a backfill segment that is stuck or idle.
