@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/alarmrule"
 	"twinsync.example/twinsync/internal/shore/twin/alarm"
@@ -76,4 +77,39 @@ func TestAlarmsDoNotDependOnParallelism(t *testing.T) {
 		})
 	}
 	expect.Equal(t, "alarms and snapshot", hashes[4], hashes[1])
+}
+
+// encodeNumber returns a frame of a lane with one channel, which has number at timeMs.
+func (s *testSegment) encodeNumber(timeMs int64, number float64) protocol.Message {
+	rows := schema.RowTable{Width: 1}
+	qualities, values := rows.AppendRow(timeMs)
+	qualities[0], values[0] = schema.Good, schema.FloatValue(number)
+	return s.encodeRows(&rows)
+}
+
+func TestEditedRuleKeepsItsUnit(t *testing.T) {
+	newChannel := func(unit string) schema.Channel {
+		return schema.Channel{Name: "oil", Unit: unit, Bound: 0.1, MaxBound: 0.1}
+	}
+	for _, edited := range []alarmrule.Rule{
+		{Name: "hot", Condition: "oil > 90", Message: "Call the crew"}, {Name: "hot", Condition: "oil > 95"},
+	} {
+		f := newFixture(t, Options{})
+		first, second := f.addDevice("a", newChannel("degC")), f.addDevice("b", newChannel("degC"))
+		f.executeAlarmCommand(alarm.Command{
+			Action: alarm.SetPlan, Generation: 1, Rules: []alarmrule.Rule{{Name: "hot", Condition: "oil > 90"}},
+		})
+		first = first.restart(t, []schema.Channel{newChannel("degF")})
+		f.register(first)
+		f.executeAlarmCommand(alarm.Command{Action: alarm.SetPlan, Generation: 2, Rules: []alarmrule.Rule{edited}})
+		f.nowMs += tickMs
+		f.save(first.startSegment(schema.High, false).encodeNumber(f.nowMs, 120),
+			second.startSegment(schema.High, false).encodeNumber(f.nowMs, 97))
+		alarms, _ := f.site.ListAlarms(alarm.SelectAll(), false)
+		var states []string
+		for _, a := range alarms {
+			states = append(states, fmt.Sprintf("%s %t %v", a.Device, a.IsActive, a.Cause))
+		}
+		expect.Equal(t, "alarms", states, []string{"a false other_unit", "b true "})
+	}
 }

@@ -194,7 +194,7 @@ func (e *Engine) buildRules(command *Command, nowMs int64) (map[string]*rule, er
 		if old := e.rules.byName[r.Name]; old != nil && old.Rule == r.Rule && old.isPlanned == isPlan {
 			r = old
 		} else if old != nil {
-			r.createdMs = old.createdMs
+			r.inherit(old)
 		}
 		byName[r.Name] = r
 	}

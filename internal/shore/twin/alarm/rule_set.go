@@ -27,6 +27,14 @@ func (r *rule) appliesTo(unit string) bool {
 	return r.Set.AppliesTo(unit)
 }
 
+// inherit continues old, which has the same name. The unit stays unless the condition selects other streams.
+func (r *rule) inherit(old *rule) {
+	r.createdMs = old.createdMs
+	if r.Set.Pattern == old.Set.Pattern {
+		r.firstUnit = cmp.Or(old.Set.Unit, old.firstUnit)
+	}
+}
+
 func (r *rule) describe() Alarm {
 	return Alarm{Rule: r.Name, Condition: r.Condition, Message: r.Message, Severity: r.Severity}
 }
