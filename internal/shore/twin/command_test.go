@@ -97,6 +97,28 @@ func TestCommandOfVersion1IsRead(t *testing.T) {
 	expect.Equal(t, "command", expect.Must(parseCommand([]byte(data))), expected)
 }
 
+func TestRequestIDWithoutIssuerHasNoEffectAgain(t *testing.T) {
+	f := newFixture(t, Options{})
+	f.addDevice("a")
+	set := Command{Operation: SetGuard, Streams: []Stream{speedStream}, Threshold: 1}
+	f.execute(&set)
+	f.execute(&Command{Operation: RemoveGuard, Streams: set.Streams, Threshold: 1})
+	set.Issuer, set.RequestHash = "x", 7
+	result, _ := f.execute(&set)
+	expect.Equal(t, "result", result, Result{RequestHash: 7})
+	expect.Equal(t, "guards", f.site.ListGuards(), nil)
+}
+
+func TestChannelThatBecameExactKeepsGuardsForBackfill(t *testing.T) {
+	f := newFixture(t, Options{})
+	device := f.addDevice("a")
+	f.execute(&Command{Operation: SetGuard, Streams: []Stream{speedStream}, Threshold: 1})
+	channels := newTestChannels()
+	channels[0].Bound, channels[0].MaxBound = 0, 0
+	expect.Equal(t, "controls", f.register(device.restart(t, channels)).Controls,
+		[]protocol.ChannelControl{{Channel: 0, Guards: []float64{1}}})
+}
+
 func TestFailedCommandChangesNothing(t *testing.T) {
 	f := newFixture(t, Options{})
 	f.addDevice("a")

@@ -31,6 +31,20 @@ type resultKey struct {
 
 func (c *Command) getResultKey() resultKey { return resultKey{c.Issuer, c.RequestID} }
 
+// find returns the result of an earlier command with the same Issuer and RequestID. A command of versionWithoutIssuer
+// recorded neither its issuer nor its arguments, so any command with its RequestID repeats it.
+func (l *resultLog) find(command *Command) (Result, bool) {
+	if result, found := l.byKey[command.getResultKey()]; found {
+		return result, true
+	}
+	result, found := l.byKey[resultKey{requestID: command.RequestID}]
+	if !found || result.RequestHash != 0 {
+		return Result{}, false
+	}
+	result.RequestHash, result.StreamCount = command.RequestHash, uint32(len(command.Streams))
+	return result, true
+}
+
 type resultRecord struct {
 	key    resultKey
 	timeMs int64
@@ -58,7 +72,7 @@ func (s *Site) WaitForResult(ctx context.Context, command *Command) (Result, err
 	for {
 		_, wake, _ := s.ReadBatches(math.MaxUint64)
 		s.stateMutex.Lock()
-		result, found := s.results.byKey[command.getResultKey()]
+		result, found := s.results.find(command)
 		s.stateMutex.Unlock()
 		if found {
 			return result, nil
@@ -77,7 +91,7 @@ func (s *Site) applyCommand(data []byte) {
 		s.counters.MalformedMessages++
 		return
 	}
-	_, isDuplicate := s.results.byKey[command.getResultKey()]
+	_, isDuplicate := s.results.find(&command)
 	isTimely := command.IssuedMs >= s.timeMs-commandWindowMs && command.IssuedMs <= s.timeMs+commandWindowMs
 	if !isDuplicate && isTimely && len(s.results.records) < maxResultCount {
 		result := s.executeCommand(&command)
@@ -152,7 +166,7 @@ func (w *worker) encodeControls(device *deviceState) protocol.Reply {
 		if lease := leases[channel.Name]; lease != nil {
 			control.LeaseBound, control.LeaseExpiryMs = lease.Bound, lease.ExpiryMs
 		}
-		if channel.NeedsGuards() && len(control.Guards) > 0 || channel.MaxBound > 0 && control.LeaseBound > 0 {
+		if len(control.Guards) > 0 && device.needsGuards(channel) || channel.MaxBound > 0 && control.LeaseBound > 0 {
 			w.controls = append(w.controls, control)
 		}
 	}

@@ -122,6 +122,14 @@ func (d *deviceState) selectSentGuards(thresholds []float64, channelIndex int) [
 	return thresholds
 }
 
+// needsGuards reports whether channel needs guards in any of the device's channel lists, which backfill can still use.
+func (d *deviceState) needsGuards(channel *schema.Channel) bool {
+	return channel.NeedsGuards() || slices.ContainsFunc(d.schemas, func(other *schema.Schema) bool {
+		index, found := other.FindChannel(channel.Name)
+		return found && other.Channels[index].NeedsGuards() && other.Channels[index].HasSameMeaning(channel)
+	})
+}
+
 func (d *deviceState) listGuardRules(channel string, threshold float64) []string {
 	return d.alarms.ListGuardRules(d.findChannelIndex(channel), threshold)
 }
