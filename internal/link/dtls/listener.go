@@ -88,7 +88,11 @@ func Listen(options ListenerOptions) (*Listener, error) {
 	for _, option := range listOptions(options.Credential, pki.Name{Role: pki.RoleGateway}) {
 		serverOptions = append(serverOptions, option)
 	}
-	listener, err := dtls.Listen(socket, serverOptions...)
+	var listener net.Listener
+	replier, err := newReplySocket(socket.(*net.UDPConn))
+	if err == nil {
+		listener, err = dtls.Listen(replier, serverOptions...)
+	}
 	if err != nil {
 		_ = socket.Close()
 		return nil, fmt.Errorf("listen for gateways: %w", err)
