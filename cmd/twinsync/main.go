@@ -11,6 +11,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"twinsync.example/twinsync/internal/base/hangup"
 )
 
 func main() {
@@ -35,6 +37,8 @@ func newRootCommand() *cobra.Command {
 		Short:         "Live twins of sensor streams, within a stated error bound, over a slow and lossy link",
 		SilenceErrors: true,
 		SilenceUsage:  true,
+		// A command that reloads nothing ends with its terminal.
+		PersistentPreRun: func(*cobra.Command, []string) { hangup.Release() },
 	}
 	root.AddCommand(
 		// One line per command, in alphabetical order.

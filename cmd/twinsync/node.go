@@ -4,20 +4,17 @@ import (
 	"context"
 	"log/slog"
 	"os"
-	"os/signal"
 	"runtime"
-	"syscall"
 
 	"github.com/spf13/cobra"
-)
 
-// hangups receives the process's SIGHUP.
-var hangups = make(chan os.Signal, 1)
+	"twinsync.example/twinsync/internal/base/hangup"
+)
 
 // addConfigFlag adds the flag that names a node's configuration file.
 func addConfigFlag(command *cobra.Command, path *string) {
-	// Without a handler, a SIGHUP that arrives while the node starts would end it.
-	command.PreRun = func(*cobra.Command, []string) { signal.Notify(hangups, syscall.SIGHUP) }
+	// This replaces the root command's hook, which releases SIGHUP.
+	command.PersistentPreRun = func(*cobra.Command, []string) {}
 	command.Flags().StringVar(path, "config", "config.yaml", "the node's configuration file; SIGHUP reloads it")
 }
 
@@ -36,7 +33,7 @@ func reloadUntilDone(ctx context.Context, reload func() error) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-hangups:
+		case <-hangup.Signals:
 			if err := reload(); err != nil {
 				slog.Error("configuration was not reloaded", "error", err)
 			} else {

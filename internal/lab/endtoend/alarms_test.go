@@ -6,7 +6,6 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"os"
 	"strings"
 	"sync"
 	"syscall"
@@ -34,13 +33,6 @@ func TestPlannedRuleReportsAnExcursionDuringAnOutageOnce(t *testing.T) {
 	waitForOutput := func(expected string, arguments ...string) {
 		t.Helper()
 		waitUntil(t, func() error { return findText(s.runCommand(arguments...), expected) })
-	}
-	// SIGHUP ends a process that has not yet installed its handler.
-	for _, twin := range s.plan.Twins {
-		waitUntil(t, func() error {
-			log, _ := os.ReadFile(s.getPath(twin.Name, "log"))
-			return findText(string(log), "leader changed")
-		})
 	}
 	s.plan.Sites[0].Alarms = []alarmrule.Rule{
 		{Name: "overspeed", Condition: "speed > 900", Severity: alarmrule.High, OffDelay: 100 * time.Millisecond},
@@ -81,13 +73,6 @@ func TestPlannedRuleReportsAnExcursionDuringAnOutageOnce(t *testing.T) {
 		strings.Count(journal, `"kind":"ALARM_EVENT_KIND_RAISED","alarm":{"rule":"overspeed"`), 1)
 	waitForOutput("overspeed  speed > 900  high", "alarm", "rule", "list")
 
-	// SIGHUP ends a process that has not yet installed its handler.
-	for _, twin := range s.plan.Twins {
-		waitUntil(t, func() error {
-			log, _ := os.ReadFile(s.getPath(twin.Name, "log"))
-			return findText(string(log), "leader changed")
-		})
-	}
 	s.plan.Sites[0].Alarms = nil
 	s.applyPlan()
 	waitForOutput("rule_removed", "alarm", "journal")

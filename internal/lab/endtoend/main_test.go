@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"os/signal"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"twinsync.example/twinsync/internal/lab/bench"
@@ -34,6 +36,7 @@ func TestMain(m *testing.M) {
 	defer func() { _ = os.RemoveAll(directory) }()
 	executable = filepath.Join(directory, "twinsync")
 	buildExecutable()
+	signal.Ignore(syscall.SIGHUP) // The nodes inherit this, as they do from the systemd units.
 	m.Run()
 }
 
