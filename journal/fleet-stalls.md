@@ -66,7 +66,8 @@ The machines' figures include about 1.2 cores for their network's tunnel. The re
   batches are not built.
 - **A larger heap is worse.** A page that the guest has never used costs about 20 µs, so with `GOGC=400` the growing heap took another core for 25 s.
 - **Overload can sustain itself.** In that run reads exceeded `bench`'s timeout of 500 ms, which closes an HTTP/1.1 connection. One twin then accepted 1,300
-  connections a second, and admission does not cover handshakes. A limit on accepting would fill the backlog with connections whose clients have left.
+  connections a second. A limit on accepting would fill the backlog with connections whose clients have left, so a handshake now takes
+  a slot after its hello, and is refused before its signature if it waits for 1 s. That overload was not run again.
 
 ## Where the CPU goes
 

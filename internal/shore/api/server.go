@@ -195,7 +195,7 @@ func (s *Server) Serve(listener net.Listener, tlsConfig *tls.Config) error {
 	if tlsConfig != nil {
 		tlsConfig = tlsConfig.Clone()
 		tlsConfig.NextProtos = []string{"h2", "http/1.1"}
-		listener = tls.NewListener(listener, tlsConfig)
+		listener = admitHandshakes(listener, tlsConfig, max(runtime.GOMAXPROCS(0)/4, 1))
 	} else if address, isTCP := listener.Addr().(*net.TCPAddr); !isTCP || !address.IP.IsLoopback() {
 		return errors.Join(fmt.Errorf("the API address %v is not on loopback, so it requires TLS", listener.Addr()),
 			listener.Close())
