@@ -131,3 +131,20 @@ would discard entries whose history is in the store, because that index is writt
 divergence and no as-of regression. The worst `high` lag was 10.5 s, of which 3 s is the scenario's downtime.
 I did not break the rest down; it includes the DTLS handshake and two reconnections of the devices, each after a
 second's delay. That run had the 30 s checkpoints.
+
+## Rejected keyframes and the registration
+
+`high` precedes control messages on the link, and a new epoch rejects every frame until it has the device's `Register`. The first
+remedy was at the device, which encoded nothing from a rejection until its last `Register` was saved. On separate machines, a site
+still had no value for 43 s after a fade, a power loss and a restore. Sixteen simulated variants of that sequence did not reproduce it.
+One way past the device's rule is visible in the code: with 16 unsaved control messages, it has not sent the `Register` that it should await.
+
+The starvation is the link's, so the link now ends it, whatever the devices do: from a rejection until its queue is empty, control goes first.
+One seed, 100 simulated turbines, a `recover` on 40 kbps:
+
+| Rule | Rejected frames | `high` fresh |
+| --- | --- | --- |
+| None | 1,520 | 18% |
+| At the device (removed) | 281 | 52% |
+| At the link (chosen) | 270 | 52% |
+| Both | 262 | 56% |

@@ -30,9 +30,6 @@ type control struct {
 	hasLease bool
 	// needsRegister means that this connection has not carried a Register yet.
 	needsRegister bool
-	// registerEnd follows the sequence number of the last Register. No frame is encoded until the control segment
-	// is saved up to awaitedEnd.
-	registerEnd, awaitedEnd uint64
 	// retryAt is when an incarnation that is not accepted registers again.
 	retryAt time.Duration
 	// uploadEnd and lossEnd follow the sequence numbers of the last SchemaUpload and LostRange.
@@ -57,12 +54,6 @@ func (c *control) isAccepted() bool {
 	return c.hasDirective && c.directive.Status == protocol.Accepted
 }
 
-// awaitRegistration follows a rejection. A new epoch rejects every frame until the device has registered, and on a
-// slow link new keyframes of the high lane would keep the Register waiting.
-func (c *control) awaitRegistration() { c.awaitedEnd = c.registerEnd }
-
-func (c *control) isAwaitingRegistration() bool { return c.segment.getSavedCount() < c.awaitedEnd }
-
 func (c *control) isUploading() bool { return c.segment.getSavedCount() < c.uploadEnd }
 
 func (s *Sender) sendControl(now time.Duration, message protocol.Control) {
@@ -82,7 +73,6 @@ func (s *Sender) updateControl(now time.Duration) {
 			SchemaHash: s.spool.Schema().Hash, Epoch: s.spool.GetEpoch(),
 		})
 		c.needsRegister, c.retryAt = false, now+unansweredRetryDelay
-		c.registerEnd = c.segment.nextSequence
 	}
 	if !c.isAccepted() {
 		return

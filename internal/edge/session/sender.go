@@ -290,7 +290,6 @@ func (s *Sender) handleReject(now time.Duration, number uint32) error {
 	default:
 		s.rejectBackfill(now, l)
 	}
-	s.control.awaitRegistration()
 	s.dropReplacedModel()
 	s.counters.RejectionCount++
 	return nil
@@ -308,8 +307,7 @@ func (s *Sender) updateReadiness(now time.Duration) {
 	if s.isReady {
 		s.readyUntil = min(now, s.heartbeatAt+silenceLimit)
 	}
-	s.isReady = s.isLinkUp && now-s.heartbeatAt < silenceLimit && s.timeline.mapped && s.control.isAccepted() &&
-		!s.control.isAwaitingRegistration()
+	s.isReady = s.isLinkUp && now-s.heartbeatAt < silenceLimit && s.timeline.mapped && s.control.isAccepted()
 }
 
 func (s *Sender) updateLanes(now time.Duration) {

@@ -46,6 +46,9 @@ func (s *Sender) Poll(now time.Duration, transmit Transmit) {
 	for _, queue := range s.session.queues {
 		queue.dropStoppedMessages()
 	}
+	if len(s.session.queues[link.Control].messages) == 0 {
+		s.session.isControlFirst = false
+	}
 	s.session.queueReport(now)
 	if s.primary != nil && s.primary.isSilent(now) {
 		s.silenceEnd = now + s.primary.roundTrip
@@ -219,13 +222,17 @@ func (s *Sender) isDue(now time.Duration, last link.Class) bool {
 
 // orderClasses serves Normal and Low by earliest deadline, so that both can use their whole lag
 // limit as a buffer, and the frame that announces a shedding does not starve. High precedes Control
-// because after a takeover every device registers again, which its frames need not wait for.
+// because after a takeover every device registers again, which its frames need not wait for, unless shore rejects them.
 func (s *Sender) orderClasses(now time.Duration) [link.ClassCount]link.Class {
 	limits, queues := s.options.LagLimits, s.session.queues
-	if limits[schema.Low]-queues[link.Low].getWait(now) < limits[schema.Normal]-queues[link.Normal].getWait(now) {
-		return [...]link.Class{link.High, link.Control, link.Low, link.Normal, link.Backfill}
+	order := [...]link.Class{link.High, link.Control, link.Normal, link.Low, link.Backfill}
+	if s.session.isControlFirst {
+		order[0], order[1] = order[1], order[0]
 	}
-	return [...]link.Class{link.High, link.Control, link.Normal, link.Low, link.Backfill}
+	if limits[schema.Low]-queues[link.Low].getWait(now) < limits[schema.Normal]-queues[link.Normal].getWait(now) {
+		order[2], order[3] = order[3], order[2]
+	}
+	return order
 }
 
 func (s *Sender) addNewBlock(now time.Duration, packet *packetBuilder, class link.Class) {

@@ -23,6 +23,9 @@ type senderSession struct {
 	queues   [link.ClassCount]*classQueue
 	// controlFlows holds the running flows of control segments.
 	controlFlows map[protocol.SegmentID]*Flow
+	// isControlFirst holds from a rejection until Control is empty. Shore may lack what Control carries, as a new epoch
+	// lacks every registration, and then rejects each new keyframe, which on a slow link would never let Control pass.
+	isControlFirst bool
 
 	reportFlow *Flow
 	// unsavedCloses holds the closed flows of each unsaved report.
@@ -149,6 +152,7 @@ func (s *senderSession) applyBatch(kind link.DownloadKind, record []byte) error 
 			flow.handler.HandleDirective(item.Payload)
 		default:
 			flow.stop()
+			s.isControlFirst = true
 			flow.handler.HandleRejection(flow)
 		}
 	}
