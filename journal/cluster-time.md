@@ -97,6 +97,20 @@ that had begun the era. After that node restarted, cluster time stayed 4 s behin
 timestamp was refused as a future one. Both values travel with the era. The shorter delay also depended on
 which node began it: after a restore only one has a stored time. It applies whenever any stored time lifts an era's.
 
+## A witness for a repair
+
+All twins started 5 s behind and were repaired 10 s later. Every source timestamp was a future one for 301 s, because shore alone
+cannot tell that repair from a time server's brief fault.
+
+| Option | Verdict |
+| --- | --- |
+| A delay in proportion to the lead | Not built. A fault of 5 s that lasts 5 s would leave cluster time ahead for 3.5 hours of slewing. |
+| Step at once if devices' clocks agree with the wall clocks | Not built. A site that shares shore's time server agrees with its faults too. |
+| Step after 3 s if a device reported that same lead within a minute of the start (chosen) | Devices already report their skew as health, so no format changes. A shared fault passes only in that minute, where a fault at the start itself was already accepted. |
+
+One device suffices: its lead must match shore's within 2 s, which independent faults do not. A site whose link is down for the
+first minute still waits 5 minutes. A lead that is not followed now logs its warning after 3 s instead of 5 minutes.
+
 ## One interval
 
 The node, the gateway and the device each bounded a remote clock in their own way, with three drift bounds. They share

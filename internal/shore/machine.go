@@ -13,6 +13,7 @@ import (
 	"twinsync.example/twinsync/internal/link/receive"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/shore/cluster"
+	"twinsync.example/twinsync/internal/shore/cluster/core"
 	"twinsync.example/twinsync/internal/shore/store"
 	"twinsync.example/twinsync/internal/shore/twin"
 )
@@ -48,7 +49,11 @@ type Machine struct {
 	Twin     *twin.Site
 	logger   *slog.Logger
 	messages []protocol.Message
+	// statuses holds the gateways' reports in the last entry.
+	statuses []protocol.GatewayStatus
 }
+
+var _ core.ClockWitness = (*Machine)(nil)
 
 // NewMachine returns the state machine of a site without data.
 func NewMachine(site string, storage store.Store, options twin.Options, logger *slog.Logger) *Machine {
@@ -99,7 +104,8 @@ func (m *Machine) Apply(entry cluster.Entry) error {
 				m.logger.Warn("skipped malformed link data", "index", entry.Index, "error", err)
 			}
 		}
-		return m.messages, m.Demux.TakeStatuses()
+		m.statuses = m.Demux.TakeStatuses()
+		return m.messages, m.statuses
 	}
 	output, err := m.Twin.Apply(input)
 	if err != nil {
@@ -114,6 +120,18 @@ func (m *Machine) Apply(entry cluster.Entry) error {
 	// Publishing last means that no acknowledgement precedes the twin's verdict on its frames.
 	m.Demux.Publish(entry.TimeMs)
 	return nil
+}
+
+// ListClockLeadsMs implements core.ClockWitness with the devices' health.
+func (m *Machine) ListClockLeadsMs() (leadsMs []int64) {
+	for _, status := range m.statuses {
+		for _, change := range status.HealthChanges {
+			if change.Fields&protocol.FieldClockSkew != 0 {
+				leadsMs = append(leadsMs, change.ClockSkewS*1000)
+			}
+		}
+	}
+	return leadsMs
 }
 
 // Snapshot implements cluster.StateMachine. The layout is a version byte, the length of the

@@ -33,6 +33,8 @@ const (
 	// stepPeriod is how long after a start from the wall clocks a step is allowed: their time service
 	// may not have run yet. Later, clocks that jump ahead together have a faulty time server.
 	stepPeriod = 30 * time.Minute
+	// witnessPeriod is how long after that start a device's clock counts as a witness; see ObserveWitnesses.
+	witnessPeriod = time.Minute
 	// A start draws an era below firstEraLimit. A step adds up to maxEraIncrement, so that nodes that step
 	// without hearing each other begin different eras.
 	firstEraLimit, maxEraIncrement = 1 << 31, 1 << 16
@@ -101,6 +103,8 @@ type stepState struct {
 	duration time.Duration
 	// delay is the duration that a step needs. deadline ends stepPeriod.
 	delay, deadline time.Duration
+	// witnessLeadsMs holds the leads that devices have reported within witnessPeriod, each once.
+	witnessLeadsMs []int64
 }
 
 // New returns a clock that is not synchronized yet. random must differ for each start of each node.
@@ -209,9 +213,15 @@ func (c *Clock) raiseOffset(offset time.Duration) {
 	c.offset = max(c.offset, offset)
 }
 
-// Tick steers cluster time toward the median wall clock. Once per stepDelay it returns how far
-// ahead the wall clocks are, if it does not follow them, and otherwise 0.
-func (c *Clock) Tick(now time.Duration, wallMs int64) (refusedStepMs int64) {
+// Lead says how far the wall clocks are ahead of cluster time, or were if cluster time has stepped to follow them.
+type Lead struct {
+	Ms         int64
+	IsFollowed bool
+}
+
+// Tick steers cluster time toward the median wall clock. It returns a Lead at a step, after repairStepDelay without
+// one, and then once per stepDelay. Otherwise it returns the zero value.
+func (c *Clock) Tick(now time.Duration, wallMs int64) Lead {
 	elapsed := now - c.lastTick
 	c.lastTick, c.wallOffsetMs = now, wallMs-now.Milliseconds()
 	if c.IsSynchronized() {
@@ -220,7 +230,7 @@ func (c *Clock) Tick(now time.Duration, wallMs int64) (refusedStepMs int64) {
 	if wallTimesMs := c.findStableWallTimes(now, elapsed); wallTimesMs != nil {
 		c.beginEra(now, wallTimesMs)
 	}
-	return 0
+	return Lead{}
 }
 
 // listWallTimes returns, in ascending order, the time at now of this node's wall clock and of those
@@ -279,10 +289,10 @@ func (c *Clock) beginEra(now time.Duration, wallTimesMs []int64) {
 }
 
 // correctOffset corrects only an error that both middle clocks agree on: with two nodes up, one is correct.
-func (c *Clock) correctOffset(now, elapsed time.Duration) (refusedStepMs int64) {
+func (c *Clock) correctOffset(now, elapsed time.Duration) Lead {
 	wallTimesMs, timeMs := c.listWallTimes(now, 0), c.GetTimeMs(now)
 	if len(wallTimesMs) < 2 || elapsed > readingLifetime {
-		return 0
+		return Lead{}
 	}
 	c.state.ErrorMs = getDistance(timeMs, wallTimesMs[0])
 	for _, wallMs := range wallTimesMs[1:] {
@@ -296,24 +306,47 @@ func (c *Clock) correctOffset(now, elapsed time.Duration) (refusedStepMs int64) 
 	}
 	c.offset += time.Duration(cmp.Compare(medianMs, timeMs)) * clock.GetMaxSlew(elapsed)
 	c.step.duration = 0
-	return 0
+	return Lead{}
 }
 
-// trackLead records that the median is leadMs ahead, and steps by the least lead during step.delay.
-func (c *Clock) trackLead(now, elapsed time.Duration, leadMs int64) (refusedStepMs int64) {
-	if c.step.duration == 0 || leadMs < c.step.leadMs {
-		c.step.leadMs = leadMs
+// ObserveWitnesses takes how far devices' wall clocks are ahead of the cluster time of era. If shore's clocks move to
+// where a device's has been since the start, they were behind and have been repaired, so the step need not wait for
+// stepDelay. A later report proves nothing, because the site can share a faulty time server with shore.
+func (c *Clock) ObserveWitnesses(now time.Duration, era clock.Era, leadsMs []int64) {
+	if era != c.era || now >= c.step.deadline-stepPeriod+witnessPeriod {
+		return
 	}
-	c.step.duration += elapsed
-	if c.step.duration < c.step.delay {
-		return 0
+	for _, leadMs := range leadsMs {
+		if clock.IsFuture(leadMs, 0) && !slices.Contains(c.step.witnessLeadsMs, leadMs) {
+			c.step.witnessLeadsMs = append(c.step.witnessLeadsMs, leadMs)
+		}
 	}
-	c.step.duration, c.step.delay = 0, stepDelay
-	if now >= c.step.deadline {
-		return c.step.leadMs
+}
+
+// trackLead records that the median is leadMs ahead, and steps by the least lead once it has lasted for step.delay, or
+// for repairStepDelay with a witness.
+func (c *Clock) trackLead(now, elapsed time.Duration, leadMs int64) Lead {
+	step := &c.step
+	if step.duration == 0 || leadMs < step.leadMs {
+		step.leadMs = leadMs
+	}
+	isFirstWarning := step.duration < repairStepDelay && step.duration+elapsed >= repairStepDelay
+	step.duration += elapsed
+	hasWitness := slices.ContainsFunc(step.witnessLeadsMs, func(witnessMs int64) bool {
+		return getDistance(witnessMs, step.leadMs) <= clock.MaxSkew.Milliseconds()
+	})
+	if step.duration < step.delay && (!hasWitness || step.duration < repairStepDelay) {
+		if isFirstWarning {
+			return Lead{Ms: step.leadMs}
+		}
+		return Lead{}
+	}
+	step.duration, step.delay, step.witnessLeadsMs = 0, stepDelay, nil
+	if now >= step.deadline {
+		return Lead{}
 	}
 	// This node may stop before its peers hear of the step, and their time would then be behind within one era.
 	c.era += 1 + c.ownEra%maxEraIncrement
-	c.offset += time.Duration(c.step.leadMs) * time.Millisecond
-	return 0
+	c.offset += time.Duration(step.leadMs) * time.Millisecond
+	return Lead{Ms: step.leadMs, IsFollowed: true}
 }

@@ -56,8 +56,8 @@ func (c *cluster) run(duration time.Duration) {
 	for end := c.now + duration; c.now < end; {
 		c.now += tickInterval
 		for index, clock := range c.clocks {
-			if stepMs := clock.Tick(c.now, c.getWallMs(index)); stepMs != 0 {
-				c.refusedStepMs = stepMs
+			if lead := clock.Tick(c.now, c.getWallMs(index)); lead.Ms != 0 && !lead.IsFollowed {
+				c.refusedStepMs = lead.Ms
 			}
 			for peerIndex, peer := range c.clocks {
 				if peer != clock {
@@ -119,6 +119,34 @@ func TestClusterThatStartsWithSlowClocksCatchesUp(t *testing.T) {
 	late.expectError(t, "a late correction", -time.Hour)
 	late.restart(0, 1, 2)
 	late.expectError(t, "a restart of all nodes", 0)
+}
+
+func TestDeviceThatWasAheadSinceTheStartConfirmsARepair(t *testing.T) {
+	for _, test := range []struct {
+		name          string
+		reportDelay   time.Duration
+		leadMs        int64
+		expectedError time.Duration
+	}{
+		{"the repair's lead", 2 * time.Second, 5000, 0},
+		{"another lead", 2 * time.Second, 60_000, -5 * time.Second},
+		{"a report long after the start", witnessPeriod, 5000, -5 * time.Second},
+	} {
+		c := cluster{wallError: -5 * time.Second}
+		c.restart(0, 1, 2)
+		c.run(test.reportDelay)
+		for _, clock := range c.clocks {
+			clock.ObserveWitnesses(c.now, clock.GetEra(), []int64{0, test.leadMs})
+		}
+		c.run(2 * witnessPeriod)
+		c.expectError(t, test.name+" alone", -5*time.Second)
+		c.wallError = 0
+		c.run(repairStepDelay + time.Second)
+		c.expectError(t, "a repair and "+test.name, test.expectedError)
+		if isWarned := c.refusedStepMs != 0; isWarned != (test.expectedError != 0) {
+			t.Errorf("with %s, the refused step is %d ms", test.name, c.refusedStepMs)
+		}
+	}
 }
 
 func startCluster() *cluster {

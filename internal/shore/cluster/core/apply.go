@@ -47,9 +47,14 @@ func (a *applier) dispatchEntries(m *raftpb.Message) {
 		a.dispatched.Position = storage.Position{Term: entry.GetTerm(), Index: entry.GetIndex()}
 	}
 	respond, log := r.raft.newResponder(m), r.log
-	a.submitUpdate(a.dispatched, func() error { return a.applyEntries(log, entries) }, func() {
+	var leadsMs []int64
+	a.submitUpdate(a.dispatched, func() (err error) {
+		leadsMs, err = a.applyEntries(log, entries)
+		return err
+	}, func() {
 		if len(entries) > 0 {
 			a.era = entries[len(entries)-1].Era
+			r.node.clock.ObserveWitnesses(r.node.now, a.era, leadsMs)
 		}
 		respond()
 	})
@@ -68,17 +73,20 @@ func (a *applier) appendEntry(entries []Entry, entry *raftpb.Entry) ([]Entry, er
 	}), nil
 }
 
-// applyEntries runs in a job.
-func (a *applier) applyEntries(log *storage.Log, entries []Entry) error {
+// applyEntries runs in a job. It returns the clock leads that the entries of the last one's era report.
+func (a *applier) applyEntries(log *storage.Log, entries []Entry) (leadsMs []int64, err error) {
 	for _, entry := range entries {
 		if err := log.MarkApplied(entry.Index); err != nil {
-			return err
+			return nil, err
 		}
 		if err := a.machine.Apply(entry); err != nil {
-			return fmt.Errorf("entry %d: %w", entry.Index, err)
+			return nil, fmt.Errorf("entry %d: %w", entry.Index, err)
+		}
+		if witness, isWitness := a.machine.(ClockWitness); isWitness && entry.Era == entries[len(entries)-1].Era {
+			leadsMs = append(leadsMs, witness.ListClockLeadsMs()...)
 		}
 	}
-	return nil
+	return leadsMs, nil
 }
 
 func (a *applier) applyMembershipChange(entry *raftpb.Entry) error {

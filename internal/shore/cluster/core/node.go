@@ -91,10 +91,13 @@ func (n *Node) Tick(now time.Duration, wallMs int64) {
 	}
 	n.uptime += min(now-n.lastTick, 2*TickInterval)
 	n.now, n.lastTick = now, now
-	if leadMs := n.clock.Tick(now, wallMs); leadMs > 0 {
+	if lead := n.clock.Tick(now, wallMs); lead.IsFollowed {
+		n.options.Logger.Warn("cluster time was behind the wall clocks and has stepped forward; "+
+			"the sources' timestamps were refused as future ones until now", "step_ms", lead.Ms)
+	} else if lead.Ms > 0 {
 		n.options.Logger.Warn("most wall clocks are ahead of cluster time, which does not follow them: "+
 			"repair the time service, or, only if the clocks are right, stop all shore nodes and then start them",
-			"lead_ms", leadMs)
+			"lead_ms", lead.Ms)
 	}
 	for n.nextRaftTick <= n.uptime+TickInterval/2 {
 		n.nextRaftTick += TickInterval

@@ -59,6 +59,12 @@ type StateMachine interface {
 	Restore(io.Reader) error
 }
 
+// ClockWitness is a StateMachine that knows wall clocks outside shore.
+type ClockWitness interface {
+	// ListClockLeadsMs returns how far those that the last entry has reported are ahead of its cluster time.
+	ListClockLeadsMs() []int64
+}
+
 // Options configure a node.
 type Options struct {
 	Name     string
