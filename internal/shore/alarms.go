@@ -50,7 +50,8 @@ func (n *Node) startAlarms(ctx context.Context, group *cluster.Group) {
 func (n *Node) proposeAlarmPlan(group *cluster.Group) {
 	plan := n.alarmPlan.Load()
 	nowMs, isTimeValid := group.NowMs()
-	if _, generation := getMachine(group).Twin.GetAlarmProgress(); generation >= plan.generation ||
+	// After an upgrade, the same plan is proposed again, because any command starts the limiting of chatter.
+	if view := getMachine(group).Twin.GetAlarms(); view.PlanGeneration >= plan.generation && view.LimitsChatter ||
 		!isTimeValid || !group.Status().Ready {
 		return
 	}
@@ -74,12 +75,11 @@ func (s alarmSource) IsLeader() bool {
 	return status.IsLeader && status.Ready
 }
 
-func (s alarmSource) GetSequence() uint64 {
-	sequence, _ := getMachine(s.group).Twin.GetAlarmProgress()
-	return sequence
-}
+func (s alarmSource) GetSequence() uint64 { return getMachine(s.group).Twin.GetAlarms().Sequence }
 
-func (s alarmSource) ListAlarms() []alarm.Alarm {
-	alarms, _ := getMachine(s.group).Twin.ListAlarms(alarm.SelectAll(), false)
+func (s alarmSource) ListAlarms() (alarms []alarm.Alarm) {
+	for a := range getMachine(s.group).Twin.GetAlarms().IterateAlarms(alarm.SelectAll(), false) {
+		alarms = append(alarms, *a)
+	}
 	return alarms
 }

@@ -163,6 +163,14 @@ const (
 	// In these two, the alarm has only the rule's fields, and its stream is SITE/*/*.
 	AlarmEventKind_ALARM_EVENT_KIND_RULE_SET     AlarmEventKind = 11
 	AlarmEventKind_ALARM_EVENT_KIND_RULE_REMOVED AlarmEventKind = 12
+	// An action changed no alarm, as a second acknowledgement does. The event keeps its comment.
+	AlarmEventKind_ALARM_EVENT_KIND_COMMENTED AlarmEventKind = 13
+	// The site was restored or recovered, and later events than the previous one are lost. The stream is SITE/*/*.
+	AlarmEventKind_ALARM_EVENT_KIND_RESTORED AlarmEventKind = 14
+	// The alarm starts to chatter, or has done so for another minute.
+	AlarmEventKind_ALARM_EVENT_KIND_CHATTERED AlarmEventKind = 15
+	// The alarm is no longer held active, or no longer held undetermined.
+	AlarmEventKind_ALARM_EVENT_KIND_SETTLED AlarmEventKind = 16
 )
 
 // Enum value maps for AlarmEventKind.
@@ -181,6 +189,10 @@ var (
 		10: "ALARM_EVENT_KIND_REMOVED",
 		11: "ALARM_EVENT_KIND_RULE_SET",
 		12: "ALARM_EVENT_KIND_RULE_REMOVED",
+		13: "ALARM_EVENT_KIND_COMMENTED",
+		14: "ALARM_EVENT_KIND_RESTORED",
+		15: "ALARM_EVENT_KIND_CHATTERED",
+		16: "ALARM_EVENT_KIND_SETTLED",
 	}
 	AlarmEventKind_value = map[string]int32{
 		"ALARM_EVENT_KIND_UNSPECIFIED":  0,
@@ -196,6 +208,10 @@ var (
 		"ALARM_EVENT_KIND_REMOVED":      10,
 		"ALARM_EVENT_KIND_RULE_SET":     11,
 		"ALARM_EVENT_KIND_RULE_REMOVED": 12,
+		"ALARM_EVENT_KIND_COMMENTED":    13,
+		"ALARM_EVENT_KIND_RESTORED":     14,
+		"ALARM_EVENT_KIND_CHATTERED":    15,
+		"ALARM_EVENT_KIND_SETTLED":      16,
 	}
 )
 
@@ -744,9 +760,12 @@ type Alarm struct {
 	// The readings arrived by backfill, or were stale on arrival.
 	Late bool `protobuf:"varint,13,opt,name=late,proto3" json:"late,omitempty"`
 	// The newest reading that met the condition at that time. It is absent for a built-in alarm.
-	Value         *float64 `protobuf:"fixed64,14,opt,name=value,proto3,oneof" json:"value,omitempty"`
-	Bound         float64  `protobuf:"fixed64,15,opt,name=bound,proto3" json:"bound,omitempty"`
-	Unit          string   `protobuf:"bytes,16,opt,name=unit,proto3" json:"unit,omitempty"`
+	Value *float64 `protobuf:"fixed64,14,opt,name=value,proto3,oneof" json:"value,omitempty"`
+	Bound float64  `protobuf:"fixed64,15,opt,name=bound,proto3" json:"bound,omitempty"`
+	Unit  string   `protobuf:"bytes,16,opt,name=unit,proto3" json:"unit,omitempty"`
+	// The alarm keeps being raised, or turning undetermined, more than 3 times a minute. It is held active, or
+	// undetermined, until it settles, and the journal summarizes those transitions.
+	Chattering    bool `protobuf:"varint,17,opt,name=chattering,proto3" json:"chattering,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -893,10 +912,88 @@ func (x *Alarm) GetUnit() string {
 	return ""
 }
 
+func (x *Alarm) GetChattering() bool {
+	if x != nil {
+		return x.Chattering
+	}
+	return false
+}
+
+// AlarmTransition is an event that the journal has summarized.
+type AlarmTransition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// RAISED, CLEARED, UNDETERMINED or DETERMINED.
+	Kind          AlarmEventKind         `protobuf:"varint,1,opt,name=kind,proto3,enum=twinsync.v1.AlarmEventKind" json:"kind,omitempty"`
+	EffectiveTime *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=effective_time,json=effectiveTime,proto3" json:"effective_time,omitempty"`
+	// Whether the readings leave the alarm active. A late raise can leave it inactive.
+	Active        bool `protobuf:"varint,3,opt,name=active,proto3" json:"active,omitempty"`
+	Late          bool `protobuf:"varint,4,opt,name=late,proto3" json:"late,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AlarmTransition) Reset() {
+	*x = AlarmTransition{}
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AlarmTransition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AlarmTransition) ProtoMessage() {}
+
+func (x *AlarmTransition) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AlarmTransition.ProtoReflect.Descriptor instead.
+func (*AlarmTransition) Descriptor() ([]byte, []int) {
+	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *AlarmTransition) GetKind() AlarmEventKind {
+	if x != nil {
+		return x.Kind
+	}
+	return AlarmEventKind_ALARM_EVENT_KIND_UNSPECIFIED
+}
+
+func (x *AlarmTransition) GetEffectiveTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.EffectiveTime
+	}
+	return nil
+}
+
+func (x *AlarmTransition) GetActive() bool {
+	if x != nil {
+		return x.Active
+	}
+	return false
+}
+
+func (x *AlarmTransition) GetLate() bool {
+	if x != nil {
+		return x.Late
+	}
+	return false
+}
+
 // AlarmEvent is one entry of a site's alarm journal.
 type AlarmEvent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Counts the site's events from 1, without gaps.
+	// Counts the site's events from 1. It skips ahead only at a RESTORED event, so that no number is used twice.
 	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The cluster time at which the event was saved.
 	Time *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
@@ -906,15 +1003,20 @@ type AlarmEvent struct {
 	// The alarm after the event.
 	Alarm *Alarm `protobuf:"bytes,5,opt,name=alarm,proto3" json:"alarm,omitempty"`
 	// The name of the token that caused the event, if any.
-	Token         string `protobuf:"bytes,6,opt,name=token,proto3" json:"token,omitempty"`
-	Comment       string `protobuf:"bytes,7,opt,name=comment,proto3" json:"comment,omitempty"`
+	Token   string `protobuf:"bytes,6,opt,name=token,proto3" json:"token,omitempty"`
+	Comment string `protobuf:"bytes,7,opt,name=comment,proto3" json:"comment,omitempty"`
+	// The remaining fields are set in a CHATTERED or SETTLED event, and cover the time since the previous one.
+	RaiseCount        uint32 `protobuf:"varint,8,opt,name=raise_count,json=raiseCount,proto3" json:"raise_count,omitempty"`
+	UndeterminedCount uint32 `protobuf:"varint,9,opt,name=undetermined_count,json=undeterminedCount,proto3" json:"undetermined_count,omitempty"`
+	// Only with ListAlarmEventsRequest.transitions.
+	Transitions   []*AlarmTransition `protobuf:"bytes,10,rep,name=transitions,proto3" json:"transitions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AlarmEvent) Reset() {
 	*x = AlarmEvent{}
-	mi := &file_twinsync_v1_alarm_proto_msgTypes[8]
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +1028,7 @@ func (x *AlarmEvent) String() string {
 func (*AlarmEvent) ProtoMessage() {}
 
 func (x *AlarmEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_alarm_proto_msgTypes[8]
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +1041,7 @@ func (x *AlarmEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AlarmEvent.ProtoReflect.Descriptor instead.
 func (*AlarmEvent) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{8}
+	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AlarmEvent) GetSequence() uint64 {
@@ -991,6 +1093,27 @@ func (x *AlarmEvent) GetComment() string {
 	return ""
 }
 
+func (x *AlarmEvent) GetRaiseCount() uint32 {
+	if x != nil {
+		return x.RaiseCount
+	}
+	return 0
+}
+
+func (x *AlarmEvent) GetUndeterminedCount() uint32 {
+	if x != nil {
+		return x.UndeterminedCount
+	}
+	return 0
+}
+
+func (x *AlarmEvent) GetTransitions() []*AlarmTransition {
+	if x != nil {
+		return x.Transitions
+	}
+	return nil
+}
+
 type ListAlarmsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty selects every stream.
@@ -998,14 +1121,22 @@ type ListAlarmsRequest struct {
 	// Also returns the alarms that are normal, or undetermined without a journal entry of their own.
 	All bool `protobuf:"varint,2,opt,name=all,proto3" json:"all,omitempty"`
 	// The most alarms per site: 1,000 by default, and at most 100,000.
-	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// The remaining fields are filters, which apply before the limit. An alarm must pass each one that is set.
+	States         []AlarmState `protobuf:"varint,4,rep,packed,name=states,proto3,enum=twinsync.v1.AlarmState" json:"states,omitempty"`
+	Severities     []Severity   `protobuf:"varint,5,rep,packed,name=severities,proto3,enum=twinsync.v1.Severity" json:"severities,omitempty"`
+	Active         *bool        `protobuf:"varint,6,opt,name=active,proto3,oneof" json:"active,omitempty"`
+	Unacknowledged *bool        `protobuf:"varint,7,opt,name=unacknowledged,proto3,oneof" json:"unacknowledged,omitempty"`
+	Chattering     *bool        `protobuf:"varint,8,opt,name=chattering,proto3,oneof" json:"chattering,omitempty"`
+	// Each word must be part of the stream, the rule, the message or the condition, in any letter case. At most 16.
+	Words         []string `protobuf:"bytes,9,rep,name=words,proto3" json:"words,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListAlarmsRequest) Reset() {
 	*x = ListAlarmsRequest{}
-	mi := &file_twinsync_v1_alarm_proto_msgTypes[9]
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1148,7 @@ func (x *ListAlarmsRequest) String() string {
 func (*ListAlarmsRequest) ProtoMessage() {}
 
 func (x *ListAlarmsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_alarm_proto_msgTypes[9]
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1161,7 @@ func (x *ListAlarmsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAlarmsRequest.ProtoReflect.Descriptor instead.
 func (*ListAlarmsRequest) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{9}
+	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListAlarmsRequest) GetStreams() []string {
@@ -1054,20 +1185,65 @@ func (x *ListAlarmsRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *ListAlarmsRequest) GetStates() []AlarmState {
+	if x != nil {
+		return x.States
+	}
+	return nil
+}
+
+func (x *ListAlarmsRequest) GetSeverities() []Severity {
+	if x != nil {
+		return x.Severities
+	}
+	return nil
+}
+
+func (x *ListAlarmsRequest) GetActive() bool {
+	if x != nil && x.Active != nil {
+		return *x.Active
+	}
+	return false
+}
+
+func (x *ListAlarmsRequest) GetUnacknowledged() bool {
+	if x != nil && x.Unacknowledged != nil {
+		return *x.Unacknowledged
+	}
+	return false
+}
+
+func (x *ListAlarmsRequest) GetChattering() bool {
+	if x != nil && x.Chattering != nil {
+		return *x.Chattering
+	}
+	return false
+}
+
+func (x *ListAlarmsRequest) GetWords() []string {
+	if x != nil {
+		return x.Words
+	}
+	return nil
+}
+
 type ListAlarmsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Within a site: unacknowledged first, then active, then by severity, then the newest first.
 	Alarms []*Alarm `protobuf:"bytes,1,rep,name=alarms,proto3" json:"alarms,omitempty"`
-	// The number of alarms without the limit.
+	// The number of alarms that pass the filters, without the limit.
 	TotalCount       uint32       `protobuf:"varint,2,opt,name=total_count,json=totalCount,proto3" json:"total_count,omitempty"`
 	UnavailableSites []*SiteError `protobuf:"bytes,3,rep,name=unavailable_sites,json=unavailableSites,proto3" json:"unavailable_sites,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// These two ignore the filters too.
+	UnfilteredCount     uint32 `protobuf:"varint,4,opt,name=unfiltered_count,json=unfilteredCount,proto3" json:"unfiltered_count,omitempty"`
+	UnacknowledgedCount uint32 `protobuf:"varint,5,opt,name=unacknowledged_count,json=unacknowledgedCount,proto3" json:"unacknowledged_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ListAlarmsResponse) Reset() {
 	*x = ListAlarmsResponse{}
-	mi := &file_twinsync_v1_alarm_proto_msgTypes[10]
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1079,7 +1255,7 @@ func (x *ListAlarmsResponse) String() string {
 func (*ListAlarmsResponse) ProtoMessage() {}
 
 func (x *ListAlarmsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_alarm_proto_msgTypes[10]
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1092,7 +1268,7 @@ func (x *ListAlarmsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAlarmsResponse.ProtoReflect.Descriptor instead.
 func (*ListAlarmsResponse) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{10}
+	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListAlarmsResponse) GetAlarms() []*Alarm {
@@ -1116,6 +1292,20 @@ func (x *ListAlarmsResponse) GetUnavailableSites() []*SiteError {
 	return nil
 }
 
+func (x *ListAlarmsResponse) GetUnfilteredCount() uint32 {
+	if x != nil {
+		return x.UnfilteredCount
+	}
+	return 0
+}
+
+func (x *ListAlarmsResponse) GetUnacknowledgedCount() uint32 {
+	if x != nil {
+		return x.UnacknowledgedCount
+	}
+	return 0
+}
+
 type WatchAlarmsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty selects every stream.
@@ -1128,7 +1318,7 @@ type WatchAlarmsRequest struct {
 
 func (x *WatchAlarmsRequest) Reset() {
 	*x = WatchAlarmsRequest{}
-	mi := &file_twinsync_v1_alarm_proto_msgTypes[11]
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1330,7 @@ func (x *WatchAlarmsRequest) String() string {
 func (*WatchAlarmsRequest) ProtoMessage() {}
 
 func (x *WatchAlarmsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_alarm_proto_msgTypes[11]
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1343,7 @@ func (x *WatchAlarmsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchAlarmsRequest.ProtoReflect.Descriptor instead.
 func (*WatchAlarmsRequest) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{11}
+	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WatchAlarmsRequest) GetStreams() []string {
@@ -1184,7 +1374,7 @@ type WatchAlarmsResponse struct {
 
 func (x *WatchAlarmsResponse) Reset() {
 	*x = WatchAlarmsResponse{}
-	mi := &file_twinsync_v1_alarm_proto_msgTypes[12]
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1196,7 +1386,7 @@ func (x *WatchAlarmsResponse) String() string {
 func (*WatchAlarmsResponse) ProtoMessage() {}
 
 func (x *WatchAlarmsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_alarm_proto_msgTypes[12]
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1209,7 +1399,7 @@ func (x *WatchAlarmsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchAlarmsResponse.ProtoReflect.Descriptor instead.
 func (*WatchAlarmsResponse) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{12}
+	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WatchAlarmsResponse) GetProgress() *Progress {
@@ -1245,7 +1435,7 @@ type UpdateAlarmsRequest struct {
 	Action AlarmAction            `protobuf:"varint,1,opt,name=action,proto3,enum=twinsync.v1.AlarmAction" json:"action,omitempty"`
 	// The patterns must select one site.
 	Streams []string `protobuf:"bytes,2,rep,name=streams,proto3" json:"streams,omitempty"`
-	// Empty selects every rule. A built-in alarm is shelved or suppressed only if it is named here.
+	// Empty selects every rule. That includes a built-in alarm if a pattern covers its whole device or site.
 	Rule string `protobuf:"bytes,3,opt,name=rule,proto3" json:"rule,omitempty"`
 	// For ALARM_ACTION_SHELVE: from 1 s to 30 days.
 	Duration *durationpb.Duration `protobuf:"bytes,4,opt,name=duration,proto3" json:"duration,omitempty"`
@@ -1260,7 +1450,7 @@ type UpdateAlarmsRequest struct {
 
 func (x *UpdateAlarmsRequest) Reset() {
 	*x = UpdateAlarmsRequest{}
-	mi := &file_twinsync_v1_alarm_proto_msgTypes[13]
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1462,7 @@ func (x *UpdateAlarmsRequest) String() string {
 func (*UpdateAlarmsRequest) ProtoMessage() {}
 
 func (x *UpdateAlarmsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_alarm_proto_msgTypes[13]
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1475,7 @@ func (x *UpdateAlarmsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateAlarmsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateAlarmsRequest) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{13}
+	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *UpdateAlarmsRequest) GetAction() AlarmAction {
@@ -1340,14 +1530,18 @@ func (x *UpdateAlarmsRequest) GetRequestId() string {
 type UpdateAlarmsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The number of alarms that changed.
-	AlarmCount    uint32 `protobuf:"varint,1,opt,name=alarm_count,json=alarmCount,proto3" json:"alarm_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// If it is 0, a comment is saved in a COMMENTED event.
+	AlarmCount uint32 `protobuf:"varint,1,opt,name=alarm_count,json=alarmCount,proto3" json:"alarm_count,omitempty"`
+	// The number of selected alarms that are unacknowledged afterwards. After ALARM_ACTION_ACKNOWLEDGE, those were
+	// raised later than through_sequence or the request.
+	UnacknowledgedCount uint32 `protobuf:"varint,2,opt,name=unacknowledged_count,json=unacknowledgedCount,proto3" json:"unacknowledged_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *UpdateAlarmsResponse) Reset() {
 	*x = UpdateAlarmsResponse{}
-	mi := &file_twinsync_v1_alarm_proto_msgTypes[14]
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +1553,7 @@ func (x *UpdateAlarmsResponse) String() string {
 func (*UpdateAlarmsResponse) ProtoMessage() {}
 
 func (x *UpdateAlarmsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_alarm_proto_msgTypes[14]
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1372,12 +1566,19 @@ func (x *UpdateAlarmsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateAlarmsResponse.ProtoReflect.Descriptor instead.
 func (*UpdateAlarmsResponse) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{14}
+	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *UpdateAlarmsResponse) GetAlarmCount() uint32 {
 	if x != nil {
 		return x.AlarmCount
+	}
+	return 0
+}
+
+func (x *UpdateAlarmsResponse) GetUnacknowledgedCount() uint32 {
+	if x != nil {
+		return x.UnacknowledgedCount
 	}
 	return 0
 }
@@ -1391,14 +1592,16 @@ type ListAlarmEventsRequest struct {
 	To            *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
 	AfterSequence uint64                 `protobuf:"varint,4,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
 	// 1,000 by default, and at most 10,000.
-	PageSize      uint32 `protobuf:"varint,5,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageSize uint32 `protobuf:"varint,5,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	// Sets AlarmEvent.transitions. A page is then shorter if they are many.
+	Transitions   bool `protobuf:"varint,6,opt,name=transitions,proto3" json:"transitions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListAlarmEventsRequest) Reset() {
 	*x = ListAlarmEventsRequest{}
-	mi := &file_twinsync_v1_alarm_proto_msgTypes[15]
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1613,7 @@ func (x *ListAlarmEventsRequest) String() string {
 func (*ListAlarmEventsRequest) ProtoMessage() {}
 
 func (x *ListAlarmEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_alarm_proto_msgTypes[15]
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1626,7 @@ func (x *ListAlarmEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAlarmEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListAlarmEventsRequest) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{15}
+	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListAlarmEventsRequest) GetStreams() []string {
@@ -1461,6 +1664,13 @@ func (x *ListAlarmEventsRequest) GetPageSize() uint32 {
 	return 0
 }
 
+func (x *ListAlarmEventsRequest) GetTransitions() bool {
+	if x != nil {
+		return x.Transitions
+	}
+	return false
+}
+
 type ListAlarmEventsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Oldest first. A page can be empty although more follow.
@@ -1473,7 +1683,7 @@ type ListAlarmEventsResponse struct {
 
 func (x *ListAlarmEventsResponse) Reset() {
 	*x = ListAlarmEventsResponse{}
-	mi := &file_twinsync_v1_alarm_proto_msgTypes[16]
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1485,7 +1695,7 @@ func (x *ListAlarmEventsResponse) String() string {
 func (*ListAlarmEventsResponse) ProtoMessage() {}
 
 func (x *ListAlarmEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_alarm_proto_msgTypes[16]
+	mi := &file_twinsync_v1_alarm_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1498,7 +1708,7 @@ func (x *ListAlarmEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAlarmEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListAlarmEventsResponse) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{16}
+	return file_twinsync_v1_alarm_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListAlarmEventsResponse) GetEvents() []*AlarmEvent {
@@ -1550,7 +1760,7 @@ const file_twinsync_v1_alarm_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\tR\x04site\"\x8b\x01\n" +
 	"\x16ListAlarmRulesResponse\x12,\n" +
 	"\x05rules\x18\x01 \x03(\v2\x16.twinsync.v1.AlarmRuleR\x05rules\x12C\n" +
-	"\x11unavailable_sites\x18\x02 \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSites\"\xbd\x04\n" +
+	"\x11unavailable_sites\x18\x02 \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSites\"\xdd\x04\n" +
 	"\x05Alarm\x12\x12\n" +
 	"\x04rule\x18\x01 \x01(\tR\x04rule\x12\x16\n" +
 	"\x06stream\x18\x02 \x01(\tR\x06stream\x121\n" +
@@ -1569,8 +1779,16 @@ const file_twinsync_v1_alarm_proto_rawDesc = "" +
 	"\x04late\x18\r \x01(\bR\x04late\x12\x19\n" +
 	"\x05value\x18\x0e \x01(\x01H\x00R\x05value\x88\x01\x01\x12\x14\n" +
 	"\x05bound\x18\x0f \x01(\x01R\x05bound\x12\x12\n" +
-	"\x04unit\x18\x10 \x01(\tR\x04unitB\b\n" +
-	"\x06_value\"\xa6\x02\n" +
+	"\x04unit\x18\x10 \x01(\tR\x04unit\x12\x1e\n" +
+	"\n" +
+	"chattering\x18\x11 \x01(\bR\n" +
+	"chatteringB\b\n" +
+	"\x06_value\"\xb1\x01\n" +
+	"\x0fAlarmTransition\x12/\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x1b.twinsync.v1.AlarmEventKindR\x04kind\x12A\n" +
+	"\x0eeffective_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\reffectiveTime\x12\x16\n" +
+	"\x06active\x18\x03 \x01(\bR\x06active\x12\x12\n" +
+	"\x04late\x18\x04 \x01(\bR\x04late\"\xb6\x03\n" +
 	"\n" +
 	"AlarmEvent\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12.\n" +
@@ -1579,16 +1797,36 @@ const file_twinsync_v1_alarm_proto_rawDesc = "" +
 	"\x04kind\x18\x04 \x01(\x0e2\x1b.twinsync.v1.AlarmEventKindR\x04kind\x12(\n" +
 	"\x05alarm\x18\x05 \x01(\v2\x12.twinsync.v1.AlarmR\x05alarm\x12\x14\n" +
 	"\x05token\x18\x06 \x01(\tR\x05token\x12\x18\n" +
-	"\acomment\x18\a \x01(\tR\acomment\"U\n" +
+	"\acomment\x18\a \x01(\tR\acomment\x12\x1f\n" +
+	"\vraise_count\x18\b \x01(\rR\n" +
+	"raiseCount\x12-\n" +
+	"\x12undetermined_count\x18\t \x01(\rR\x11undeterminedCount\x12>\n" +
+	"\vtransitions\x18\n" +
+	" \x03(\v2\x1c.twinsync.v1.AlarmTransitionR\vtransitions\"\xef\x02\n" +
 	"\x11ListAlarmsRequest\x12\x18\n" +
 	"\astreams\x18\x01 \x03(\tR\astreams\x12\x10\n" +
 	"\x03all\x18\x02 \x01(\bR\x03all\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"\xa6\x01\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12/\n" +
+	"\x06states\x18\x04 \x03(\x0e2\x17.twinsync.v1.AlarmStateR\x06states\x125\n" +
+	"\n" +
+	"severities\x18\x05 \x03(\x0e2\x15.twinsync.v1.SeverityR\n" +
+	"severities\x12\x1b\n" +
+	"\x06active\x18\x06 \x01(\bH\x00R\x06active\x88\x01\x01\x12+\n" +
+	"\x0eunacknowledged\x18\a \x01(\bH\x01R\x0eunacknowledged\x88\x01\x01\x12#\n" +
+	"\n" +
+	"chattering\x18\b \x01(\bH\x02R\n" +
+	"chattering\x88\x01\x01\x12\x14\n" +
+	"\x05words\x18\t \x03(\tR\x05wordsB\t\n" +
+	"\a_activeB\x11\n" +
+	"\x0f_unacknowledgedB\r\n" +
+	"\v_chattering\"\x84\x02\n" +
 	"\x12ListAlarmsResponse\x12*\n" +
 	"\x06alarms\x18\x01 \x03(\v2\x12.twinsync.v1.AlarmR\x06alarms\x12\x1f\n" +
 	"\vtotal_count\x18\x02 \x01(\rR\n" +
 	"totalCount\x12C\n" +
-	"\x11unavailable_sites\x18\x03 \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSites\"H\n" +
+	"\x11unavailable_sites\x18\x03 \x03(\v2\x16.twinsync.v1.SiteErrorR\x10unavailableSites\x12)\n" +
+	"\x10unfiltered_count\x18\x04 \x01(\rR\x0funfilteredCount\x121\n" +
+	"\x14unacknowledged_count\x18\x05 \x01(\rR\x13unacknowledgedCount\"H\n" +
 	"\x12WatchAlarmsRequest\x12\x18\n" +
 	"\astreams\x18\x01 \x03(\tR\astreams\x12\x18\n" +
 	"\acursors\x18\x02 \x03(\fR\acursors\"\xc1\x01\n" +
@@ -1605,16 +1843,18 @@ const file_twinsync_v1_alarm_proto_rawDesc = "" +
 	"\x10through_sequence\x18\x05 \x01(\x04R\x0fthroughSequence\x12\x18\n" +
 	"\acomment\x18\x06 \x01(\tR\acomment\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\a \x01(\tR\trequestId\"7\n" +
+	"request_id\x18\a \x01(\tR\trequestId\"j\n" +
 	"\x14UpdateAlarmsResponse\x12\x1f\n" +
 	"\valarm_count\x18\x01 \x01(\rR\n" +
-	"alarmCount\"\xd2\x01\n" +
+	"alarmCount\x121\n" +
+	"\x14unacknowledged_count\x18\x02 \x01(\rR\x13unacknowledgedCount\"\xf4\x01\n" +
 	"\x16ListAlarmEventsRequest\x12\x18\n" +
 	"\astreams\x18\x01 \x03(\tR\astreams\x12.\n" +
 	"\x04from\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12*\n" +
 	"\x02to\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\x12%\n" +
 	"\x0eafter_sequence\x18\x04 \x01(\x04R\rafterSequence\x12\x1b\n" +
-	"\tpage_size\x18\x05 \x01(\rR\bpageSize\"z\n" +
+	"\tpage_size\x18\x05 \x01(\rR\bpageSize\x12 \n" +
+	"\vtransitions\x18\x06 \x01(\bR\vtransitions\"z\n" +
 	"\x17ListAlarmEventsResponse\x12/\n" +
 	"\x06events\x18\x01 \x03(\v2\x17.twinsync.v1.AlarmEventR\x06events\x12.\n" +
 	"\x13next_after_sequence\x18\x02 \x01(\x04R\x11nextAfterSequence*u\n" +
@@ -1633,7 +1873,7 @@ const file_twinsync_v1_alarm_proto_rawDesc = "" +
 	"\x1aALARM_STATE_UNACKNOWLEDGED\x10\x04\x12\x1c\n" +
 	"\x18ALARM_STATE_UNDETERMINED\x10\x05\x12\x17\n" +
 	"\x13ALARM_STATE_SHELVED\x10\x06\x12\x1a\n" +
-	"\x16ALARM_STATE_SUPPRESSED\x10\a*\xb6\x03\n" +
+	"\x16ALARM_STATE_SUPPRESSED\x10\a*\xb3\x04\n" +
 	"\x0eAlarmEventKind\x12 \n" +
 	"\x1cALARM_EVENT_KIND_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17ALARM_EVENT_KIND_RAISED\x10\x01\x12\x1c\n" +
@@ -1648,7 +1888,11 @@ const file_twinsync_v1_alarm_proto_rawDesc = "" +
 	"\x18ALARM_EVENT_KIND_REMOVED\x10\n" +
 	"\x12\x1d\n" +
 	"\x19ALARM_EVENT_KIND_RULE_SET\x10\v\x12!\n" +
-	"\x1dALARM_EVENT_KIND_RULE_REMOVED\x10\f*\xb5\x01\n" +
+	"\x1dALARM_EVENT_KIND_RULE_REMOVED\x10\f\x12\x1e\n" +
+	"\x1aALARM_EVENT_KIND_COMMENTED\x10\r\x12\x1d\n" +
+	"\x19ALARM_EVENT_KIND_RESTORED\x10\x0e\x12\x1e\n" +
+	"\x1aALARM_EVENT_KIND_CHATTERED\x10\x0f\x12\x1c\n" +
+	"\x18ALARM_EVENT_KIND_SETTLED\x10\x10*\xb5\x01\n" +
 	"\vAlarmAction\x12\x1c\n" +
 	"\x18ALARM_ACTION_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18ALARM_ACTION_ACKNOWLEDGE\x10\x01\x12\x17\n" +
@@ -1670,7 +1914,7 @@ func file_twinsync_v1_alarm_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsync_v1_alarm_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_twinsync_v1_alarm_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_twinsync_v1_alarm_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_twinsync_v1_alarm_proto_goTypes = []any{
 	(Severity)(0),                    // 0: twinsync.v1.Severity
 	(AlarmState)(0),                  // 1: twinsync.v1.AlarmState
@@ -1684,52 +1928,58 @@ var file_twinsync_v1_alarm_proto_goTypes = []any{
 	(*ListAlarmRulesRequest)(nil),    // 9: twinsync.v1.ListAlarmRulesRequest
 	(*ListAlarmRulesResponse)(nil),   // 10: twinsync.v1.ListAlarmRulesResponse
 	(*Alarm)(nil),                    // 11: twinsync.v1.Alarm
-	(*AlarmEvent)(nil),               // 12: twinsync.v1.AlarmEvent
-	(*ListAlarmsRequest)(nil),        // 13: twinsync.v1.ListAlarmsRequest
-	(*ListAlarmsResponse)(nil),       // 14: twinsync.v1.ListAlarmsResponse
-	(*WatchAlarmsRequest)(nil),       // 15: twinsync.v1.WatchAlarmsRequest
-	(*WatchAlarmsResponse)(nil),      // 16: twinsync.v1.WatchAlarmsResponse
-	(*UpdateAlarmsRequest)(nil),      // 17: twinsync.v1.UpdateAlarmsRequest
-	(*UpdateAlarmsResponse)(nil),     // 18: twinsync.v1.UpdateAlarmsResponse
-	(*ListAlarmEventsRequest)(nil),   // 19: twinsync.v1.ListAlarmEventsRequest
-	(*ListAlarmEventsResponse)(nil),  // 20: twinsync.v1.ListAlarmEventsResponse
-	(*durationpb.Duration)(nil),      // 21: google.protobuf.Duration
-	(*SiteError)(nil),                // 22: twinsync.v1.SiteError
-	(Cause)(0),                       // 23: twinsync.v1.Cause
-	(*timestamppb.Timestamp)(nil),    // 24: google.protobuf.Timestamp
-	(*Progress)(nil),                 // 25: twinsync.v1.Progress
+	(*AlarmTransition)(nil),          // 12: twinsync.v1.AlarmTransition
+	(*AlarmEvent)(nil),               // 13: twinsync.v1.AlarmEvent
+	(*ListAlarmsRequest)(nil),        // 14: twinsync.v1.ListAlarmsRequest
+	(*ListAlarmsResponse)(nil),       // 15: twinsync.v1.ListAlarmsResponse
+	(*WatchAlarmsRequest)(nil),       // 16: twinsync.v1.WatchAlarmsRequest
+	(*WatchAlarmsResponse)(nil),      // 17: twinsync.v1.WatchAlarmsResponse
+	(*UpdateAlarmsRequest)(nil),      // 18: twinsync.v1.UpdateAlarmsRequest
+	(*UpdateAlarmsResponse)(nil),     // 19: twinsync.v1.UpdateAlarmsResponse
+	(*ListAlarmEventsRequest)(nil),   // 20: twinsync.v1.ListAlarmEventsRequest
+	(*ListAlarmEventsResponse)(nil),  // 21: twinsync.v1.ListAlarmEventsResponse
+	(*durationpb.Duration)(nil),      // 22: google.protobuf.Duration
+	(*SiteError)(nil),                // 23: twinsync.v1.SiteError
+	(Cause)(0),                       // 24: twinsync.v1.Cause
+	(*timestamppb.Timestamp)(nil),    // 25: google.protobuf.Timestamp
+	(*Progress)(nil),                 // 26: twinsync.v1.Progress
 }
 var file_twinsync_v1_alarm_proto_depIdxs = []int32{
 	0,  // 0: twinsync.v1.AlarmRule.severity:type_name -> twinsync.v1.Severity
-	21, // 1: twinsync.v1.AlarmRule.on_delay:type_name -> google.protobuf.Duration
-	21, // 2: twinsync.v1.AlarmRule.off_delay:type_name -> google.protobuf.Duration
+	22, // 1: twinsync.v1.AlarmRule.on_delay:type_name -> google.protobuf.Duration
+	22, // 2: twinsync.v1.AlarmRule.off_delay:type_name -> google.protobuf.Duration
 	4,  // 3: twinsync.v1.SetAlarmRulesRequest.rules:type_name -> twinsync.v1.AlarmRule
 	4,  // 4: twinsync.v1.ListAlarmRulesResponse.rules:type_name -> twinsync.v1.AlarmRule
-	22, // 5: twinsync.v1.ListAlarmRulesResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	23, // 5: twinsync.v1.ListAlarmRulesResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
 	0,  // 6: twinsync.v1.Alarm.severity:type_name -> twinsync.v1.Severity
 	1,  // 7: twinsync.v1.Alarm.state:type_name -> twinsync.v1.AlarmState
-	23, // 8: twinsync.v1.Alarm.cause:type_name -> twinsync.v1.Cause
-	24, // 9: twinsync.v1.Alarm.shelved_until:type_name -> google.protobuf.Timestamp
-	24, // 10: twinsync.v1.Alarm.raise_time:type_name -> google.protobuf.Timestamp
-	24, // 11: twinsync.v1.AlarmEvent.time:type_name -> google.protobuf.Timestamp
-	24, // 12: twinsync.v1.AlarmEvent.effective_time:type_name -> google.protobuf.Timestamp
-	2,  // 13: twinsync.v1.AlarmEvent.kind:type_name -> twinsync.v1.AlarmEventKind
-	11, // 14: twinsync.v1.AlarmEvent.alarm:type_name -> twinsync.v1.Alarm
-	11, // 15: twinsync.v1.ListAlarmsResponse.alarms:type_name -> twinsync.v1.Alarm
-	22, // 16: twinsync.v1.ListAlarmsResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	25, // 17: twinsync.v1.WatchAlarmsResponse.progress:type_name -> twinsync.v1.Progress
-	11, // 18: twinsync.v1.WatchAlarmsResponse.alarms:type_name -> twinsync.v1.Alarm
-	12, // 19: twinsync.v1.WatchAlarmsResponse.events:type_name -> twinsync.v1.AlarmEvent
-	3,  // 20: twinsync.v1.UpdateAlarmsRequest.action:type_name -> twinsync.v1.AlarmAction
-	21, // 21: twinsync.v1.UpdateAlarmsRequest.duration:type_name -> google.protobuf.Duration
-	24, // 22: twinsync.v1.ListAlarmEventsRequest.from:type_name -> google.protobuf.Timestamp
-	24, // 23: twinsync.v1.ListAlarmEventsRequest.to:type_name -> google.protobuf.Timestamp
-	12, // 24: twinsync.v1.ListAlarmEventsResponse.events:type_name -> twinsync.v1.AlarmEvent
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	24, // 8: twinsync.v1.Alarm.cause:type_name -> twinsync.v1.Cause
+	25, // 9: twinsync.v1.Alarm.shelved_until:type_name -> google.protobuf.Timestamp
+	25, // 10: twinsync.v1.Alarm.raise_time:type_name -> google.protobuf.Timestamp
+	2,  // 11: twinsync.v1.AlarmTransition.kind:type_name -> twinsync.v1.AlarmEventKind
+	25, // 12: twinsync.v1.AlarmTransition.effective_time:type_name -> google.protobuf.Timestamp
+	25, // 13: twinsync.v1.AlarmEvent.time:type_name -> google.protobuf.Timestamp
+	25, // 14: twinsync.v1.AlarmEvent.effective_time:type_name -> google.protobuf.Timestamp
+	2,  // 15: twinsync.v1.AlarmEvent.kind:type_name -> twinsync.v1.AlarmEventKind
+	11, // 16: twinsync.v1.AlarmEvent.alarm:type_name -> twinsync.v1.Alarm
+	12, // 17: twinsync.v1.AlarmEvent.transitions:type_name -> twinsync.v1.AlarmTransition
+	1,  // 18: twinsync.v1.ListAlarmsRequest.states:type_name -> twinsync.v1.AlarmState
+	0,  // 19: twinsync.v1.ListAlarmsRequest.severities:type_name -> twinsync.v1.Severity
+	11, // 20: twinsync.v1.ListAlarmsResponse.alarms:type_name -> twinsync.v1.Alarm
+	23, // 21: twinsync.v1.ListAlarmsResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	26, // 22: twinsync.v1.WatchAlarmsResponse.progress:type_name -> twinsync.v1.Progress
+	11, // 23: twinsync.v1.WatchAlarmsResponse.alarms:type_name -> twinsync.v1.Alarm
+	13, // 24: twinsync.v1.WatchAlarmsResponse.events:type_name -> twinsync.v1.AlarmEvent
+	3,  // 25: twinsync.v1.UpdateAlarmsRequest.action:type_name -> twinsync.v1.AlarmAction
+	22, // 26: twinsync.v1.UpdateAlarmsRequest.duration:type_name -> google.protobuf.Duration
+	25, // 27: twinsync.v1.ListAlarmEventsRequest.from:type_name -> google.protobuf.Timestamp
+	25, // 28: twinsync.v1.ListAlarmEventsRequest.to:type_name -> google.protobuf.Timestamp
+	13, // 29: twinsync.v1.ListAlarmEventsResponse.events:type_name -> twinsync.v1.AlarmEvent
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_twinsync_v1_alarm_proto_init() }
@@ -1741,13 +1991,14 @@ func file_twinsync_v1_alarm_proto_init() {
 	file_twinsync_v1_subscription_proto_init()
 	file_twinsync_v1_value_proto_init()
 	file_twinsync_v1_alarm_proto_msgTypes[7].OneofWrappers = []any{}
+	file_twinsync_v1_alarm_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsync_v1_alarm_proto_rawDesc), len(file_twinsync_v1_alarm_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -99,6 +100,9 @@ func (a *alarmLoad) watchEvents(ctx context.Context) error {
 			}
 			recorder.record(savedAt, nil)
 			sequence++
+			if event.Kind == apiv1.AlarmEventKind_ALARM_EVENT_KIND_RESTORED {
+				sequence = max(sequence, event.GetSequence())
+			}
 			if event.GetSequence() != sequence {
 				return fmt.Errorf("received event %d; expected %d", event.GetSequence(), sequence)
 			}
@@ -112,15 +116,21 @@ func (a *alarmLoad) watchEvents(ctx context.Context) error {
 	return fmt.Errorf("watch alarms: %w", err)
 }
 
-// verify gives the run's journal to the checker, and removes the rules.
+// verify removes the rules, and gives the run's journal to the checker.
 func (a *alarmLoad) verify(ctx context.Context) error {
 	defer a.client.Close()
 	// A restore can undo the rules and the journal, so only the simulation checks alarms across one.
 	if slices.ContainsFunc(a.cluster.Workload.Scenario.Events, func(e workload.Event) bool { return e.StartsEpoch() }) {
 		return nil
 	}
+	// Removing the rules also saves the summaries of the alarms that chatter.
+	if err := a.removeRules(ctx); err != nil {
+		return err
+	}
 	var journal []*apiv1.AlarmEvent
-	request := &apiv1.ListAlarmEventsRequest{Streams: []string{a.table.formatStream("*", "*")}, PageSize: 10_000}
+	request := &apiv1.ListAlarmEventsRequest{
+		Streams: []string{a.table.formatStream("*", "*")}, PageSize: 10_000, Transitions: true,
+	}
 	err := localcluster.WaitUntil(ctx, retryTimeout, func() error {
 		journal = nil
 		return a.client.ReadAlarmEvents(ctx, request, func(events []*apiv1.AlarmEvent) error {
@@ -131,31 +141,46 @@ func (a *alarmLoad) verify(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("read the alarm journal: %w", err)
 	}
+	a.logTransitions(journal)
+	for _, event := range journal {
+		event.Transitions = nil
+	}
 	for _, event := range a.watched {
 		if index := int(event.GetSequence()) - 1; index >= len(journal) || !proto.Equal(event, journal[index]) {
 			return fmt.Errorf("the alarm journal lacks the watched event %v", event)
 		}
 	}
-	a.logTransitions(journal)
-	if a.guardedFromMs == math.MaxInt64 {
-		return nil
-	}
+	return nil
+}
+
+func (a *alarmLoad) removeRules(ctx context.Context) error {
 	var names []string
 	for _, rule := range a.rules {
 		names = append(names, rule.Name)
 	}
-	return a.client.RemoveAlarmRules(ctx, a.table.site, "", names...)
+	return localcluster.WaitUntil(ctx, retryTimeout, func() error {
+		// The run can have ended before the rules were set.
+		if err := a.client.RemoveAlarmRules(ctx, a.table.site, "", names...); connect.CodeOf(err) != connect.CodeNotFound {
+			return err
+		}
+		return nil
+	})
 }
 
 func (a *alarmLoad) logTransitions(journal []*apiv1.AlarmEvent) {
 	type pointKey struct{ rule, stream string }
 	transitions := map[pointKey][]check.AlarmTransition{}
 	for _, event := range journal {
-		key, timeMs := pointKey{event.Alarm.Rule, event.Alarm.Stream}, event.GetEffectiveTime().AsTime().UnixMilli()
-		isRaised := event.Kind == apiv1.AlarmEventKind_ALARM_EVENT_KIND_RAISED
-		if isRaised || event.Kind == apiv1.AlarmEventKind_ALARM_EVENT_KIND_CLEARED {
-			transitions[key] = append(transitions[key],
-				check.AlarmTransition{TimeMs: timeMs, IsRaised: isRaised, IsActive: event.Alarm.Active})
+		key := pointKey{event.Alarm.Rule, event.Alarm.Stream}
+		own := &apiv1.AlarmTransition{Kind: event.Kind, EffectiveTime: event.EffectiveTime, Active: event.Alarm.Active}
+		for _, transition := range append(event.Transitions, own) {
+			isRaised := transition.Kind == apiv1.AlarmEventKind_ALARM_EVENT_KIND_RAISED
+			if isRaised || transition.Kind == apiv1.AlarmEventKind_ALARM_EVENT_KIND_CLEARED {
+				transitions[key] = append(transitions[key], check.AlarmTransition{
+					TimeMs: transition.EffectiveTime.AsTime().UnixMilli(), IsRaised: isRaised,
+					IsActive: transition.Active,
+				})
+			}
 		}
 	}
 	for _, device := range a.table.devices {

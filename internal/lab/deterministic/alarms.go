@@ -43,7 +43,7 @@ func (s *simulation) setAlarmRules(ctx context.Context) (err error) {
 	var readyAt int64
 	return s.runUntil(ctx, "set the alarm rules", startupTimeout, func() bool {
 		index := slices.IndexFunc(s.replicas, func(r *replicaProcess) bool {
-			return len(r.getMachine().Twin.ListAlarmRules()) == 0
+			return len(r.getMachine().Twin.GetAlarms().ListRules()) == 0
 		})
 		if index < 0 {
 			return s.getTrueTimeMs() >= readyAt
@@ -70,6 +70,7 @@ func (s *simulation) logAlarms(site *twin.Site) (counts AlarmCounts, err error) 
 			return counts, fmt.Errorf("the alarm journal of %s differs or is unreadable: %w", replica.name, err)
 		}
 	}
+	events = expandSummaries(append(events, site.ListOpenAlarmSummaries()...))
 	type pointKey struct{ rule, device string }
 	transitions := map[pointKey][]check.AlarmTransition{}
 	for index := range events {
@@ -111,14 +112,32 @@ func (c *AlarmCounts) add(event *alarm.Event) {
 	}
 }
 
+// readAlarmJournal requires consecutive sequences up to the site's newest. Only a rollback skips some.
 func readAlarmJournal(site *twin.Site) (events []alarm.Event, err error) {
-	expectedCount, _ := site.GetAlarmProgress()
+	var last uint64
 	err = site.ReadAlarmEvents(0, math.MinInt64, func(event *alarm.Event) bool {
-		events = append(events, *event)
+		isSkip := event.Kind == alarm.EventRestored && event.Comment == alarm.DescribeRollback(last)
+		if event.Sequence != last+1 && !isSkip {
+			return false
+		}
+		events, last = append(events, *event), event.Sequence
 		return true
 	})
-	if err == nil && uint64(len(events)) != expectedCount {
-		err = fmt.Errorf("the alarm journal has %d events, expected %d", len(events), expectedCount)
+	if expected := site.GetAlarms().Sequence; err == nil && last != expected {
+		err = fmt.Errorf("the alarm journal is complete up to event %d, expected %d", last, expected)
 	}
 	return events, err
+}
+
+// expandSummaries puts an event for each summarized transition before the summary's own.
+func expandSummaries(events []alarm.Event) (expanded []alarm.Event) {
+	for _, event := range events {
+		for transition := range event.Summary.IterateTransitions() {
+			single := alarm.Event{Kind: transition.Kind, EffectiveMs: transition.TimeMs, Alarm: event.Alarm}
+			single.Alarm.IsActive, single.Alarm.Raise.IsLate = transition.IsActive, transition.IsLate
+			expanded = append(expanded, single)
+		}
+		expanded = append(expanded, event)
+	}
+	return expanded
 }

@@ -93,8 +93,9 @@ func (s *Server) UpdateAlarms(
 	return commandCall[apiv1.UpdateAlarmsRequest, apiv1.UpdateAlarmsResponse]{
 		request: request, method: failover.Stub.UpdateAlarms, requestID: &request.RequestId, patterns: request.Streams,
 		command: newAlarmCommand(ctx, command, request.Comment),
-		newResponse: func(_ *localSite, result twin.Result) (*apiv1.UpdateAlarmsResponse, error) {
-			return &apiv1.UpdateAlarmsResponse{AlarmCount: result.StreamCount}, nil
+		newResponse: func(local *localSite, result twin.Result) (*apiv1.UpdateAlarmsResponse, error) {
+			count, err := local.Twin.GetAlarms().CountUnacknowledged(&command)
+			return &apiv1.UpdateAlarmsResponse{AlarmCount: result.StreamCount, UnacknowledgedCount: uint32(count)}, err
 		},
 	}.run(ctx, s)
 }

@@ -13,14 +13,17 @@ import (
 	"twinsync.example/twinsync/internal/shore/api/query"
 	"twinsync.example/twinsync/internal/shore/api/selection"
 	"twinsync.example/twinsync/internal/shore/api/subscription"
+	"twinsync.example/twinsync/internal/shore/twin"
 	"twinsync.example/twinsync/internal/shore/twin/alarm"
 )
 
 const (
 	defaultAlarmCount, maxAlarmCount           = 1000, 100_000
 	defaultAlarmEventCount, maxAlarmEventCount = 1000, 10_000
-	// maxAlarmScanCount ends a page early if the patterns select little of a long journal.
-	maxAlarmScanCount = 200_000
+	// transitionsPerAlarmEvent transitions take the memory of one event. The last event of a page can exceed
+	// its size by as many as maxAlarmEventWeight.
+	transitionsPerAlarmEvent = 8
+	maxAlarmEventWeight      = 512
 )
 
 // ListAlarmRules implements TwinService.
@@ -35,7 +38,7 @@ func (s *Server) ListAlarmRules(
 		request: request, method: failover.Stub.ListAlarmRules,
 		answer: func(_ context.Context, local *localSite, _ *selection.Target) (*apiv1.ListAlarmRulesResponse, error) {
 			response := &apiv1.ListAlarmRulesResponse{}
-			for _, rule := range local.Twin.ListAlarmRules() {
+			for _, rule := range local.Twin.GetAlarms().ListRules() {
 				response.Rules = append(response.Rules, convert.AlarmRule(local.Name, &rule))
 			}
 			return response, nil
@@ -50,7 +53,8 @@ func (s *Server) ListAlarmRules(
 func (s *Server) ListAlarms(ctx context.Context, request *apiv1.ListAlarmsRequest) (*apiv1.ListAlarmsResponse, error) {
 	targets, err := s.findOptionalTargets(ctx, request.Streams)
 	limit, limitErr := query.ResolveLimit("limit", request.Limit, defaultAlarmCount, maxAlarmCount)
-	if err = cmp.Or(err, limitErr); err != nil {
+	filter, filterErr := newAlarmFilter(request)
+	if err = cmp.Or(err, limitErr, filterErr); err != nil {
 		return nil, err
 	}
 	responses, unavailable, err := siteCall[apiv1.ListAlarmsRequest, apiv1.ListAlarmsResponse]{
@@ -62,11 +66,21 @@ func (s *Server) ListAlarms(ctx context.Context, request *apiv1.ListAlarmsReques
 					return nil, err
 				}
 			}
-			alarms, _ := local.Twin.ListAlarms(t.Patterns, request.All)
-			slices.SortStableFunc(alarms, alarm.CompareUrgency)
-			return &apiv1.ListAlarmsResponse{
-				Alarms: convert.Alarms(local.Name, alarms[:min(limit, len(alarms))]), TotalCount: uint32(len(alarms)),
-			}, nil
+			response, matcher := &apiv1.ListAlarmsResponse{}, filter.newMatcher(local.Name)
+			var alarms []*alarm.Alarm
+			for a := range local.Twin.GetAlarms().IterateAlarms(t.Patterns, request.All) {
+				response.UnfilteredCount++
+				if a.IsUnacknowledged {
+					response.UnacknowledgedCount++
+				}
+				if matcher.matches(a) {
+					alarms = append(alarms, a)
+				}
+			}
+			slices.SortFunc(alarms, alarm.CompareUrgency)
+			response.Alarms = convert.Alarms(local.Name, alarms[:min(limit, len(alarms))])
+			response.TotalCount = uint32(len(alarms))
+			return response, nil
 		},
 	}.gather(ctx, s, targets)
 	response := &apiv1.ListAlarmsResponse{
@@ -74,6 +88,8 @@ func (s *Server) ListAlarms(ctx context.Context, request *apiv1.ListAlarmsReques
 	}
 	for _, part := range responses {
 		response.TotalCount += part.TotalCount
+		response.UnfilteredCount += part.UnfilteredCount
+		response.UnacknowledgedCount += part.UnacknowledgedCount
 	}
 	return response, err
 }
@@ -124,21 +140,22 @@ func (s *Server) ListAlarmEvents(
 	}
 	return siteCall[apiv1.ListAlarmEventsRequest, apiv1.ListAlarmEventsResponse]{
 		request: request, method: failover.Stub.ListAlarmEvents, kind: logCall,
-		getMemory: chargeFixed(size * bytesPerAnnouncement),
+		getMemory: chargeFixed((size + maxAlarmEventWeight) * bytesPerAnnouncement),
 		answer: func(_ context.Context, local *localSite, t *selection.Target) (*apiv1.ListAlarmEventsResponse, error) {
-			response, scanCount := &apiv1.ListAlarmEventsResponse{}, 0
-			err := local.Twin.ReadAlarmEvents(request.AfterSequence, span.FromMs, func(event *alarm.Event) bool {
-				if event.TimeMs >= span.ToMs {
+			response, weight := &apiv1.ListAlarmEventsResponse{}, 0
+			var err error
+			response.NextAfterSequence, err = local.Twin.SearchAlarmEvents(twin.AlarmQuery{
+				Selection: t.Patterns, AfterSequence: request.AfterSequence, FromMs: span.FromMs, ToMs: span.ToMs,
+			}, func(event *alarm.Event) bool {
+				if weight >= size {
 					return false
 				}
-				scanCount++
-				if len(response.Events) == size || scanCount > maxAlarmScanCount {
-					response.NextAfterSequence = event.Sequence - 1
-					return false
+				message := convert.AlarmEvent(local.Name, event)
+				if request.Transitions {
+					message.Transitions = convert.AlarmTransitions(event.Summary)
 				}
-				if alarm.Selection(t.Patterns).Includes(&event.Alarm) {
-					response.Events = append(response.Events, convert.AlarmEvent(local.Name, event))
-				}
+				response.Events = append(response.Events, message)
+				weight += 1 + len(message.Transitions)/transitionsPerAlarmEvent
 				return true
 			})
 			return response, err

@@ -2,9 +2,7 @@ package twin
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
-	"sort"
 
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/schema"
@@ -99,16 +97,6 @@ func (s *Site) advanceAlarms() {
 	s.alarms.Advance(s.timeMs)
 }
 
-// saveAlarmEvents writes the entry's events to the journal.
-func (s *Site) saveAlarmEvents() []alarm.Event {
-	events, w := s.alarms.TakeEvents(s.timeMs), s.workers[0]
-	for index := range events {
-		w.buffer = events[index].Append(w.buffer[:0])
-		w.writer.WriteAlarmEvent(events[index].Sequence, w.buffer)
-	}
-	return events
-}
-
 func (s *Site) executeAlarmCommand(command *alarm.Command) Result {
 	host := alarmHost{site: s}
 	count, err := s.alarms.Execute(&host, command, s.timeMs)
@@ -148,63 +136,14 @@ func (s *state) readAlarms(reader *wire.Reader) {
 	}
 }
 
-// ListAlarms returns what alarm.Engine.ListAlarms does, and the sequence of the journal's newest event.
-func (s *Site) ListAlarms(selection alarm.Selection, includesAll bool) (alarms []alarm.Alarm, sequence uint64) {
+func (s *Site) publishAlarms() { s.alarmView.Store(s.alarms.Publish(s.timeMs)) }
+
+// GetAlarms returns the rules and alarms as of the last applied entry. It takes no lock.
+func (s *Site) GetAlarms() *alarm.View { return s.alarmView.Load() }
+
+// ListOpenAlarmSummaries returns what alarm.Engine.ListOpenSummaries does. It delays Apply, and is for checkers.
+func (s *Site) ListOpenAlarmSummaries() []alarm.Event {
 	s.stateMutex.Lock()
 	defer s.stateMutex.Unlock()
-	return s.alarms.ListAlarms(selection, includesAll, s.timeMs), s.alarms.GetSequence()
-}
-
-// ListAlarmRules returns the rules, ordered by name.
-func (s *Site) ListAlarmRules() []alarm.RuleStatus {
-	s.stateMutex.Lock()
-	defer s.stateMutex.Unlock()
-	return s.alarms.ListRules()
-}
-
-// GetAlarmProgress returns the sequence of the journal's newest event, and the generation of the planned rules.
-func (s *Site) GetAlarmProgress() (sequence, planGeneration uint64) {
-	s.stateMutex.Lock()
-	defer s.stateMutex.Unlock()
-	return s.alarms.GetSequence(), s.alarms.GetPlanGeneration()
-}
-
-// findAlarmEvent returns the sequence of the first stored event from first through last that was saved from cluster
-// time fromMs on, or last+1.
-func (s *Site) findAlarmEvent(first, last uint64, fromMs int64) (sequence uint64, err error) {
-	// Times ascend with sequences. The search reads the next stored event in place of an expired one.
-	offset := sort.Search(int(last+1-first), func(offset int) (isInRange bool) {
-		err = cmp.Or(err, s.archive.ReadAlarmEvents(first+uint64(offset), last, func(reader *wire.Reader) bool {
-			isInRange = alarm.ReadEvent(reader).TimeMs >= fromMs
-			return false
-		}))
-		return isInRange
-	})
-	return first + uint64(offset), err
-}
-
-// deleteExpiredAlarmEvents deletes the journal's events before the horizon of Options.AlarmRetention.
-func (s *Site) deleteExpiredAlarmEvents() error {
-	s.stateMutex.Lock()
-	last, horizonMs := s.alarms.GetSequence(), s.alarmRetention.horizonMs
-	s.stateMutex.Unlock()
-	end, err := s.findAlarmEvent(1, last, horizonMs)
-	if err != nil {
-		return err
-	}
-	return s.archive.DeleteAlarmEvents(end)
-}
-
-// ReadAlarmEvents calls visit with the events after afterSequence that were saved from cluster time fromMs on,
-// in order, until it returns false.
-func (s *Site) ReadAlarmEvents(afterSequence uint64, fromMs int64, visit func(*alarm.Event) bool) error {
-	last, _ := s.GetAlarmProgress()
-	first, err := s.findAlarmEvent(min(afterSequence, last)+1, last, fromMs)
-	if err != nil {
-		return err
-	}
-	return s.archive.ReadAlarmEvents(first, last, func(reader *wire.Reader) bool {
-		event := alarm.ReadEvent(reader)
-		return reader.Err() == nil && visit(&event)
-	})
+	return s.alarms.ListOpenSummaries()
 }

@@ -29,7 +29,7 @@ func BenchmarkAlarmRules(b *testing.B) {
 		}
 	})
 	f.executeAlarmCommand(set)
-	expect.Equal(b, "stream count of a rule", f.site.ListAlarmRules()[0].StreamCount, len(f.devices))
+	expect.Equal(b, "stream count of a rule", f.site.GetAlarms().ListRules()[0].StreamCount, len(f.devices))
 	b.Run("ChangeOne", func(b *testing.B) {
 		for b.Loop() {
 			set.Rules[0].Deadband++

@@ -70,7 +70,10 @@ func TestAlarmsDoNotDependOnParallelism(t *testing.T) {
 				})
 				f.run(time.Second, 5)
 			}
-			alarms, _ := f.site.ListAlarms(alarm.SelectAll(), false)
+			var alarms []alarm.Alarm
+			for a := range f.site.GetAlarms().IterateAlarms(alarm.SelectAll(), false) {
+				alarms = append(alarms, *a)
+			}
 			expect.Equal(t, "an alarm is active",
 				slices.ContainsFunc(alarms, func(a alarm.Alarm) bool { return a.IsActive }), true)
 			hashes[parallelism] = []any{hashValue(alarms), hashValue(f.takeSnapshot())}
@@ -105,9 +108,8 @@ func TestEditedRuleKeepsItsUnit(t *testing.T) {
 		f.nowMs += tickMs
 		f.save(first.startSegment(schema.High, false).encodeNumber(f.nowMs, 120),
 			second.startSegment(schema.High, false).encodeNumber(f.nowMs, 97))
-		alarms, _ := f.site.ListAlarms(alarm.SelectAll(), false)
 		var states []string
-		for _, a := range alarms {
+		for a := range f.site.GetAlarms().IterateAlarms(alarm.SelectAll(), false) {
 			states = append(states, fmt.Sprintf("%s %t %v", a.Device, a.IsActive, a.Cause))
 		}
 		expect.Equal(t, "alarms", states, []string{"a false other_unit", "b true "})

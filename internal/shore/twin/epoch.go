@@ -35,8 +35,7 @@ func (s *Site) startEpoch(input *Input) {
 		return
 	}
 	s.gateways, s.removal.Generation = nil, 0
-	s.alarms.ResetPlanGeneration()
-	s.alarms.InvalidateValues(s.timeMs)
+	s.rollBackAlarms()
 	for _, device := range s.devices {
 		s.workers[0].resetDevice(device)
 		s.markTouched(device)

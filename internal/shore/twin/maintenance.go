@@ -66,6 +66,9 @@ func (s *Site) RunMaintenance(ctx context.Context, logger *slog.Logger) {
 		if err := s.deleteExpiredAlarmEvents(); err != nil {
 			logger.Error("deleting expired alarm events failed", "site", s.name, "error", err)
 		}
+		if err := s.indexAlarmEvents(ctx); err != nil {
+			logger.Error("indexing alarm events failed", "site", s.name, "error", err)
+		}
 		for _, name := range s.listDeviceNames() {
 			start := time.Now()
 			if err := s.maintainDevice(ctx, name); err != nil && ctx.Err() == nil && !errors.Is(err, ErrUnknownStream) {

@@ -110,6 +110,8 @@ type Site struct {
 	viewMutex sync.RWMutex
 	view      View
 	ring      ring
+	// alarmView needs no lock. It is at least as new as view.
+	alarmView atomic.Pointer[alarm.View]
 }
 
 // entry holds the progress of one Apply.

@@ -150,6 +150,7 @@ func (s *Site) publishBatch(batch *Batch) {
 		s.resetView()
 		return
 	}
+	s.publishAlarms()
 	s.viewMutex.Lock()
 	defer s.viewMutex.Unlock()
 	s.view.update(&s.state, s.entry.touched)
@@ -163,6 +164,7 @@ func (s *Site) publishBatch(batch *Batch) {
 
 // resetView publishes the whole state, and ends every subscriber's position in the ring.
 func (s *Site) resetView() {
+	s.publishAlarms()
 	s.viewMutex.Lock()
 	defer s.viewMutex.Unlock()
 	s.view = View{byName: map[string]*deviceView{}}

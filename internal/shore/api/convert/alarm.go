@@ -22,7 +22,7 @@ func Alarm(site string, a *alarm.Alarm) *apiv1.Alarm {
 		Rule: a.Rule, Stream: pattern.JoinStream(site, cmp.Or(a.Device, "*"), cmp.Or(a.Channel, "*")),
 		Severity: apiv1.Severity(a.Severity), Condition: a.Condition, Message: a.Message, Unit: a.Unit,
 		State: apiv1.AlarmState(a.GetState()) + 1, Active: a.IsActive, Unacknowledged: a.IsUnacknowledged,
-		Cause: alarmCauses[a.Cause],
+		Cause: alarmCauses[a.Cause], Chattering: a.IsChattering,
 	}
 	if a.ShelvedUntilMs != 0 {
 		message.ShelvedUntil = Time(a.ShelvedUntilMs)
@@ -38,21 +38,40 @@ func Alarm(site string, a *alarm.Alarm) *apiv1.Alarm {
 }
 
 // Alarms converts alarms of site.
-func Alarms(site string, alarms []alarm.Alarm) []*apiv1.Alarm {
+func Alarms(site string, alarms []*alarm.Alarm) []*apiv1.Alarm {
 	messages := make([]*apiv1.Alarm, len(alarms))
 	for index := range alarms {
-		messages[index] = Alarm(site, &alarms[index])
+		messages[index] = Alarm(site, alarms[index])
 	}
 	return messages
 }
 
-// AlarmEvent converts an event of site.
+// AlarmEvent converts an event of site, without its transitions.
 func AlarmEvent(site string, event *alarm.Event) *apiv1.AlarmEvent {
-	return &apiv1.AlarmEvent{
+	message := &apiv1.AlarmEvent{
 		Sequence: event.Sequence, Time: Time(event.TimeMs), EffectiveTime: Time(event.EffectiveMs),
 		Kind: apiv1.AlarmEventKind(event.Kind) + 1, Alarm: Alarm(site, &event.Alarm), Token: event.Token,
 		Comment: event.Comment,
 	}
+	for transition := range event.Summary.IterateTransitions() {
+		if transition.Kind == alarm.EventRaised {
+			message.RaiseCount++
+		} else if transition.Kind == alarm.EventUndetermined {
+			message.UndeterminedCount++
+		}
+	}
+	return message
+}
+
+// AlarmTransitions converts the transitions of summary.
+func AlarmTransitions(summary alarm.Summary) (messages []*apiv1.AlarmTransition) {
+	for transition := range summary.IterateTransitions() {
+		messages = append(messages, &apiv1.AlarmTransition{
+			Kind: apiv1.AlarmEventKind(transition.Kind) + 1, EffectiveTime: Time(transition.TimeMs),
+			Active: transition.IsActive, Late: transition.IsLate,
+		})
+	}
+	return messages
 }
 
 // AlarmRule converts a rule of site.

@@ -2,6 +2,7 @@ package subscription
 
 import (
 	"encoding/binary"
+	"slices"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/internal/base/wire"
@@ -40,8 +41,9 @@ func (f *alarmFeed) resume(previous *cursor) bool {
 }
 
 func (f *alarmFeed) addSnapshot(*live.Snapshot) error {
-	alarms, sequence := f.site.Twin.ListAlarms(f.selection, false)
-	f.alarms, f.sequence = convert.Alarms(f.site.Name, alarms), sequence
+	view := f.site.Twin.GetAlarms()
+	f.alarms = convert.Alarms(f.site.Name, slices.Collect(view.IterateAlarms(f.selection, false)))
+	f.sequence = view.Sequence
 	return nil
 }
 
@@ -49,7 +51,7 @@ func (f *alarmFeed) addBatches(batches []*twin.Batch) (count int, hasChanges boo
 	for ; count < len(batches) && len(f.events) < maxAlarmEventCount; count++ {
 		for index := range batches[count].AlarmEvents {
 			event := &batches[count].AlarmEvents[index]
-			if event.Sequence > f.sequence && f.selection.Includes(&event.Alarm) {
+			if event.Sequence > f.sequence && f.selection.Includes(event.Alarm.Device, event.Alarm.Channel) {
 				f.events = append(f.events, convert.AlarmEvent(f.site.Name, event))
 			}
 			f.sequence = max(f.sequence, event.Sequence)

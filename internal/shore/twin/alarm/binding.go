@@ -66,7 +66,7 @@ func (e *Engine) addDevice(info DeviceInfo, nowMs int64) *Device {
 	index, found := e.findDevice(info.Name)
 	if !found {
 		e.devices = slices.Insert(e.devices, index, &Device{
-			recorder: recorder{deviceName: info.Name}, installationID: info.InstallationID,
+			recorder: recorder{deviceName: info.Name, engine: e}, installationID: info.InstallationID,
 			silence: &point{rule: deviceRule}, heardMs: nowMs,
 		})
 	}
@@ -147,12 +147,5 @@ func (p *point) start(r *recorder, sample *Sample, context *liveContext) {
 	p.staleAtMs, p.sampleCause = context.nowMs+p.staleAfterMs, CauseStale
 	if sample.Quality != schema.Absent && context.nowMs < context.originMs+p.staleAfterMs {
 		p.addLiveSample(r, sample, context)
-	}
-}
-
-func (d *Device) removePoint(p *point, nowMs int64) {
-	if p.status.GetState() != StateNormal {
-		p.status = Status{Raise: p.status.Raise}
-		d.record(p, EventRemoved, nowMs, Author{})
 	}
 }

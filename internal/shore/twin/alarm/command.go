@@ -11,7 +11,6 @@ import (
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/alarmrule"
 	"twinsync.example/twinsync/internal/schema/condition"
-	"twinsync.example/twinsync/internal/schema/pattern"
 )
 
 // Limits on a site's rules. Each rule with a wildcard in its device segment is compared with every device.
@@ -61,11 +60,14 @@ type Command struct {
 	// LagLimits accompanies Rules, and then applies to all rules.
 	LagLimits  schema.LagLimits
 	Generation uint64
+	// isVersion1 selects the behaviour of that version; see Engine.limitsChatter.
+	isVersion1 bool
 }
 
 // Execute applies all of command or, with an error, nothing. It returns the number of alarms that an action
 // has changed, or the number of streams of the rules that it has set.
 func (e *Engine) Execute(host Host, command *Command, nowMs int64) (count int, err error) {
+	e.limitsChatter = e.limitsChatter || !command.isVersion1
 	if err := alarmrule.ValidateText("comment", command.Comment); err != nil {
 		return 0, err
 	}
@@ -82,63 +84,6 @@ func (e *Engine) Execute(host Host, command *Command, nowMs int64) (count int, e
 		return 0, nil
 	}
 	return e.changeRules(host, command, nowMs)
-}
-
-func (e *Engine) updateAlarms(command *Command, nowMs int64) (changedCount int, err error) {
-	patterns, err := pattern.ParseList(command.Streams)
-	if err != nil {
-		return 0, err
-	}
-	if command.Action == Shelve && (command.Duration < time.Second || command.Duration > maxShelvingDuration) {
-		return 0, fmt.Errorf("shelving duration %v must be from 1s to %v", command.Duration, maxShelvingDuration)
-	}
-	selection, selectedCount := Selection(patterns), 0
-	isSilencing := command.Action == Shelve || command.Action == Suppress
-	for r, p := range e.iteratePoints(selection) {
-		isNamed := slices.Contains(command.RuleNames, p.rule.Name)
-		if !isNamed && len(command.RuleNames) > 0 ||
-			p.channel == nil && (!selection.coversAll(r.deviceName) || isSilencing && !isNamed) {
-			continue
-		}
-		selectedCount++
-		if p.applyAction(r, command, nowMs) {
-			changedCount++
-		}
-	}
-	if selectedCount == 0 {
-		return 0, fmt.Errorf("an alarm on the streams %.300q: %w", command.Streams, ErrNotFound)
-	}
-	for _, d := range e.devices {
-		e.CollectEvents(d)
-	}
-	return changedCount, nil
-}
-
-// applyAction reports whether command has changed the alarm.
-func (p *point) applyAction(r *recorder, command *Command, nowMs int64) bool {
-	status := p.status
-	switch command.Action {
-	case Acknowledge:
-		// A raise of this log entry has no sequence yet, and nobody has seen it.
-		isSeen := status.Raise.Sequence != 0 &&
-			(command.ThroughSequence == 0 || status.Raise.Sequence <= command.ThroughSequence)
-		status.IsUnacknowledged = status.IsUnacknowledged && !isSeen
-	case Shelve:
-		status.ShelvedUntilMs = nowMs + command.Duration.Milliseconds()
-	case Unshelve:
-		status.ShelvedUntilMs = 0
-	default:
-		status.IsSuppressed = command.Action == Suppress
-	}
-	if status == p.status {
-		return false
-	}
-	if command.Action != Acknowledge {
-		status.IsUnacknowledged = status.IsActive && !status.IsSilenced()
-	}
-	p.status = status
-	r.record(p, EventAcknowledged+EventKind(command.Action), nowMs, command.Author)
-	return true
 }
 
 func (e *Engine) changeRules(host Host, command *Command, nowMs int64) (streamCount int, err error) {
@@ -266,8 +211,12 @@ func (e *Engine) recordRuleChanges(byName map[string]*rule, author Author, nowMs
 	recordDifference(EventRuleSet, byName, func(r *rule) bool { return e.rules.byName[r.Name] != r })
 }
 
-// GetPlanGeneration returns the Generation of the plan that is in force.
-func (e *Engine) GetPlanGeneration() uint64 { return e.planGeneration }
-
-// ResetPlanGeneration lets any plan replace the present one. It is for a rollback.
-func (e *Engine) ResetPlanGeneration() { e.planGeneration = 0 }
+func (e *Engine) countStreams() map[*rule]int {
+	counts := map[*rule]int{}
+	for _, d := range e.devices {
+		for _, p := range d.points {
+			counts[p.rule]++
+		}
+	}
+	return counts
+}

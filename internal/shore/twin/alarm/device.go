@@ -217,7 +217,7 @@ func (d *Device) ListGuardRules(channelIndex int, threshold float64) (names []st
 
 // setPoints adopts points, which belong to d.schema.
 func (d *Device) setPoints(points []*point) {
-	d.points = points
+	d.points, d.isChanged = points, true
 	byPriority := make([]*point, 0, len(points))
 	for priority := range d.lanes {
 		start := len(byPriority)

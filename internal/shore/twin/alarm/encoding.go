@@ -13,21 +13,24 @@ import (
 )
 
 // formatVersion starts a Command, an Event and an Engine's state; see docs/format/alarms.md.
-const formatVersion = 1
+const formatVersion = 2
 
 // coder writes fields to data, or reads them from reader if that is set, so each layout is stated once.
 type coder struct {
 	data   []byte
 	reader *wire.Reader
+	// version is that of the fields.
+	version uint8
 }
 
 func (c *coder) hasFailed() bool { return c.reader != nil && c.reader.Err() != nil }
 
 func (c *coder) codeVersion(format string) {
-	if c.reader != nil {
-		c.reader.ExpectVersion(format, formatVersion)
-	} else {
-		c.data = append(c.data, formatVersion)
+	if c.reader == nil {
+		c.data, c.version = append(c.data, formatVersion), formatVersion
+	} else if c.version = c.reader.ReadUint8(); c.version < 1 || c.version > formatVersion {
+		c.reader.Fail(fmt.Errorf("%s version %d is not supported: this build reads versions 1 to %d", format,
+			c.version, formatVersion))
 	}
 }
 
@@ -107,68 +110,6 @@ func (c *coder) codeLagLimits(limits *schema.LagLimits) {
 	}
 }
 
-func (c *coder) codeCommand(command *Command) {
-	c.codeVersion("alarm command")
-	codeEnum(c, &command.Action, SetPlan)
-	c.codeStrings(&command.Token, &command.Comment)
-	codeList(c, &command.Streams, func(text *string) { c.codeStrings(text) })
-	codeList(c, &command.RuleNames, func(name *string) { c.codeStrings(name) })
-	c.codeDurations(&command.Duration)
-	c.codeUvarints(&command.ThroughSequence, &command.Generation)
-	codeList(c, &command.Rules, c.codeRule)
-	c.codeLagLimits(&command.LagLimits)
-}
-
-// Append appends the encoding that ReadCommand reads.
-func (command *Command) Append(dst []byte) []byte {
-	c := coder{data: dst}
-	c.codeCommand(command)
-	return c.data
-}
-
-// ReadCommand reads a Command.
-func ReadCommand(reader *wire.Reader) (command Command) {
-	(&coder{reader: reader}).codeCommand(&command)
-	return command
-}
-
-func (c *coder) codeStatus(status *Status) {
-	c.codeBools(&status.IsActive, &status.IsUnacknowledged, &status.IsSuppressed)
-	codeEnum(c, &status.Cause, CauseOtherUnit)
-	c.codeVarints(&status.ShelvedUntilMs)
-	c.codeUvarints(&status.Raise.Sequence)
-	if status.Raise.Sequence != 0 {
-		c.codeVarints(&status.Raise.TimeMs)
-		c.codeBools(&status.Raise.IsLate)
-		c.codeFloats(&status.Raise.Value, &status.Raise.Bound)
-	}
-}
-
-func (c *coder) codeEvent(event *Event) {
-	c.codeVersion("alarm event")
-	c.codeUvarints(&event.Sequence)
-	c.codeVarints(&event.TimeMs, &event.EffectiveMs)
-	codeEnum(c, &event.Kind, EventRuleRemoved)
-	alarm := &event.Alarm
-	c.codeStrings(&event.Token, &event.Comment, &alarm.Rule, &alarm.Device, &alarm.Channel, &alarm.Condition,
-		&alarm.Message, &alarm.Unit)
-	codeEnum(c, &alarm.Severity, alarmrule.Critical)
-	c.codeStatus(&alarm.Status)
-}
-
-// Append appends the encoding that ReadEvent reads.
-func (event *Event) Append(dst []byte) []byte {
-	c := coder{data: dst}
-	c.codeEvent(event)
-	return c.data
-}
-
-// ReadEvent reads an Event.
-func ReadEvent(reader *wire.Reader) (event Event) {
-	(&coder{reader: reader}).codeEvent(&event)
-	return event
-}
-
 func (c *coder) codeDetector(d *detector) {
 	c.codeScope(&d.scope)
 	c.codeBools(&d.isActive, &d.isTiming)
@@ -215,7 +156,7 @@ func (c *coder) codePoint(p *point) {
 	c.codeDetector(&p.live)
 	c.codeVarints(&p.lastMs, &p.staleAtMs)
 	codeEnum(c, &p.sampleCause, CauseOtherUnit)
-	c.codeStatus(&p.status)
+	c.codeOperatorState(p)
 	hasReplay := p.replay != nil
 	c.codeBools(&hasReplay)
 	if hasReplay {
@@ -236,7 +177,7 @@ func (c *coder) codePoint(p *point) {
 func (c *coder) codeDevice(d *Device) {
 	c.codeUvarints(&d.installationID)
 	c.codeVarints(&d.heardMs, &d.lastSilentMs)
-	c.codeStatus(&d.silence.status)
+	c.codeOperatorState(d.silence)
 	for _, p := range d.points {
 		c.codePoint(p)
 	}
@@ -247,7 +188,10 @@ func (c *coder) codeHeader(e *Engine) {
 	c.codeUvarints(&e.sequence, &e.planGeneration)
 	c.codeVarints(&e.lastLinkDownMs, &e.nextCheckMs)
 	c.codeLagLimits(&e.lagLimits)
-	c.codeStatus(&e.link.status)
+	c.codeOperatorState(e.link)
+	if c.version >= 2 {
+		c.codeBools(&e.limitsChatter)
+	}
 }
 
 // GetDeviceCount returns the number of devices that have alarms.
@@ -255,7 +199,7 @@ func (e *Engine) GetDeviceCount() int { return len(e.devices) }
 
 // AppendDeviceState appends the part of the state for the device at index. Calls can run concurrently.
 func (e *Engine) AppendDeviceState(dst []byte, index int) []byte {
-	c := &coder{data: dst}
+	c := &coder{data: dst, version: formatVersion}
 	c.codeStrings(&e.devices[index].deviceName)
 	c.codeDevice(e.devices[index])
 	return c.data
@@ -297,7 +241,7 @@ func ReadEngine(reader *wire.Reader, findSchema func(device string) *schema.Sche
 	}
 	e.rules = newRuleSet(byName)
 	for count := reader.ReadCount(); count > 0 && !c.hasFailed(); count-- {
-		d := &Device{recorder: recorder{deviceName: reader.ReadString()}, silence: &point{rule: deviceRule}}
+		d := &Device{recorder: recorder{deviceName: reader.ReadString(), engine: e}, silence: &point{rule: deviceRule}}
 		d.schema = findSchema(d.deviceName)
 		if d.schema == nil {
 			reader.Fail(fmt.Errorf("alarms name the unknown device %q", d.deviceName))

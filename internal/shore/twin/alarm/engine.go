@@ -1,13 +1,10 @@
 package alarm
 
 import (
-	"cmp"
-	"maps"
 	"slices"
 	"strings"
 
 	"twinsync.example/twinsync/internal/schema"
-	"twinsync.example/twinsync/internal/schema/alarmrule"
 )
 
 // Engine holds a site's rules and alarms. Only the methods of different Devices can run concurrently.
@@ -24,18 +21,25 @@ type Engine struct {
 	lastLinkDownMs, nextCheckMs int64
 	// sequence is that of the last event that TakeEvents returned.
 	sequence uint64
+	// limitsChatter is false until the log has a Command of version 2. Replicas restart from different snapshots, so
+	// they must apply the entries of version 1 as that version did.
+	limitsChatter bool
+	// view is the last one that Publish returned.
+	view *View
 }
 
 // NewEngine returns an Engine without rules.
 func NewEngine() *Engine {
-	return &Engine{
+	e := &Engine{
 		rules: newRuleSet(map[string]*rule{}), lagLimits: schema.DefaultLagLimits(), link: &point{rule: linkRule},
 	}
+	e.engine = e
+	return e
 }
 
 // IsIdle reports whether frames and time can cause no event.
 func (e *Engine) IsIdle() bool {
-	return len(e.devices) == 0 && !e.link.status.IsActive && e.link.status.ShelvedUntilMs == 0
+	return len(e.devices) == 0 && !e.link.status.IsActive && e.link.status.ShelvedUntilMs == 0 && e.link.chatter == nil
 }
 
 // Host is the site whose devices the rules select.
@@ -77,78 +81,4 @@ func (e *Engine) GetDevice(name string) *Device {
 		return e.devices[index]
 	}
 	return nil
-}
-
-// CollectEvents takes the events of d's frames. Call it for devices in an order that all replicas share.
-func (e *Engine) CollectEvents(d *Device) {
-	if d != nil && len(d.pending) > 0 {
-		e.pending, d.pending = append(e.pending, d.pending...), nil
-	}
-}
-
-// TakeEvents numbers and returns the collected events of the log entry with cluster time nowMs.
-func (e *Engine) TakeEvents(nowMs int64) []Event {
-	if len(e.pending) == 0 {
-		return nil
-	}
-	events := make([]Event, len(e.pending))
-	// raiseSequences holds the points that these events have raised so far.
-	raiseSequences := map[*point]uint64{}
-	for index, event := range e.pending {
-		e.sequence++
-		event.Sequence, event.TimeMs = e.sequence, nowMs
-		if event.Kind == EventRaised {
-			raiseSequences[event.source], event.source.status.Raise.Sequence = e.sequence, e.sequence
-		}
-		event.Alarm.Raise.Sequence = cmp.Or(raiseSequences[event.source], event.Alarm.Raise.Sequence)
-		events[index] = event.Event
-	}
-	e.pending = nil
-	return events
-}
-
-// GetSequence returns the sequence of the newest event.
-func (e *Engine) GetSequence() uint64 { return e.sequence }
-
-// ListAlarms returns the alarms that the journal shows as not normal. With includesAll it returns every alarm,
-// and each stream that is stale at cluster time nowMs is undetermined.
-func (e *Engine) ListAlarms(selection Selection, includesAll bool, nowMs int64) (alarms []Alarm) {
-	for r, p := range e.iteratePoints(selection) {
-		if !includesAll && p.status.GetState() == StateNormal {
-			continue
-		}
-		alarm := r.describePoint(p)
-		if p.channel != nil && (nowMs >= p.staleAtMs || p.sampleCause == CauseStale) {
-			alarm.Cause = CauseStale
-		}
-		alarms = append(alarms, alarm)
-	}
-	return alarms
-}
-
-// RuleStatus is a rule in force.
-type RuleStatus struct {
-	alarmrule.Rule
-	IsPlanned   bool
-	StreamCount int
-}
-
-// ListRules returns the rules, ordered by name.
-func (e *Engine) ListRules() (rules []RuleStatus) {
-	streamCounts := e.countStreams()
-	for _, name := range slices.Sorted(maps.Keys(e.rules.byName)) {
-		r := e.rules.byName[name]
-		rules = append(rules, RuleStatus{r.Rule, r.isPlanned, streamCounts[r]})
-	}
-	return rules
-}
-
-func (e *Engine) countStreams() map[*rule]int {
-	counts := map[*rule]int{}
-	for _, d := range e.devices {
-		for _, p := range d.points {
-			counts[p.rule]++
-		}
-	}
-	return counts
 }

@@ -29,64 +29,11 @@ type point struct {
 
 	// status is what the journal says. Its Cause can lack CauseStale; see Device.checkPoints.
 	status Status
+	// chatter is nil unless the alarm has recently been raised or turned undetermined.
+	chatter *chatter
 	// replay is nil unless backfill has yet to bring a sample that live has missed.
 	replay        *replay
 	formerSources []formerSource
-}
-
-// recorder collects the events of one device, or of the site. They get their sequences in Engine.TakeEvents.
-type recorder struct {
-	deviceName string
-	pending    []pendingEvent
-}
-
-type pendingEvent struct {
-	Event
-	source *point
-}
-
-func (r *recorder) describePoint(p *point) Alarm {
-	alarm := p.rule.describe()
-	alarm.Device, alarm.Status = r.deviceName, p.status
-	if p.channel != nil {
-		alarm.Channel, alarm.Unit = p.channel.Name, p.channel.Unit
-	}
-	return alarm
-}
-
-// record adds an event with p's present status.
-func (r *recorder) record(p *point, kind EventKind, effectiveMs int64, author Author) {
-	r.pending = append(r.pending, pendingEvent{
-		Event{EffectiveMs: effectiveMs, Kind: kind, Alarm: r.describePoint(p), Author: author}, p,
-	})
-}
-
-// raise makes the alarm unacknowledged. It leaves status.IsActive to the caller.
-func (p *point) raise(r *recorder, change transition, isLate bool) {
-	p.status.IsUnacknowledged = !p.status.IsSilenced()
-	p.status.Raise = Raise{TimeMs: change.timeMs, IsLate: isLate, Value: change.value, Bound: change.bound}
-	r.record(p, EventRaised, change.timeMs, Author{})
-}
-
-func (p *point) applyTransition(r *recorder, change transition, isLate bool) {
-	p.status.IsActive = change.isActive
-	if change.isActive {
-		p.raise(r, change, isLate)
-	} else {
-		r.record(p, EventCleared, change.timeMs, Author{})
-	}
-}
-
-func (p *point) setCause(r *recorder, cause Cause, effectiveMs int64) {
-	if cause == p.status.Cause {
-		return
-	}
-	p.status.Cause = cause
-	if cause == CauseNone {
-		r.record(p, EventDetermined, effectiveMs, Author{})
-	} else {
-		r.record(p, EventUndetermined, effectiveMs, Author{})
-	}
 }
 
 // liveContext describes the frame of a live sample.

@@ -13,19 +13,39 @@ type Selection []pattern.Pattern
 // SelectAll returns the Selection of every stream.
 func SelectAll() Selection { return Selection{{Site: "*", Device: "*", Channel: "*"}} }
 
-// Includes reports whether s selects alarm.
-func (s Selection) Includes(alarm *Alarm) bool {
+// Includes reports whether s selects the alarms of a channel. channel is empty for those of the device, and device too
+// for those of the site.
+func (s Selection) Includes(device, channel string) bool {
 	return slices.ContainsFunc(s, func(p pattern.Pattern) bool {
-		return (alarm.Device == "" || p.Device.Match(alarm.Device)) &&
-			(alarm.Channel == "" || p.Channel.Match(alarm.Channel))
+		return (device == "" || p.Device.Match(device)) && (channel == "" || p.Channel.Match(channel))
 	})
 }
 
-// coversAll reports whether s selects every stream of device, or of the site if device is empty.
-func (s Selection) coversAll(device string) bool {
+// CoversAll reports whether s selects every stream of device, or of the site if device is empty. Only then does an
+// action apply to the built-in alarm.
+func (s Selection) CoversAll(device string) bool {
 	return slices.ContainsFunc(s, func(p pattern.Pattern) bool {
 		return p.Channel == "*" && (p.Device == "*" || device != "" && p.Device.Match(device))
 	})
+}
+
+// channelFilter is the part of a Selection for one device.
+type channelFilter []pattern.Glob
+
+// selectDevice sets f to the part of selection for device, and reports whether there is any.
+func (f *channelFilter) selectDevice(selection Selection, device string) bool {
+	*f = (*f)[:0]
+	for _, p := range selection {
+		if device == "" || p.Device.Match(device) {
+			*f = append(*f, p.Channel)
+		}
+	}
+	return len(*f) > 0
+}
+
+func (f *channelFilter) includes(channel string) bool {
+	return channel == "" ||
+		slices.ContainsFunc(*f, func(glob pattern.Glob) bool { return glob == "*" || glob.Match(channel) })
 }
 
 // iteratePoints yields each selected point with its recorder, ordered by device, channel index and rule.
@@ -34,32 +54,19 @@ func (e *Engine) iteratePoints(selection Selection) iter.Seq2[*recorder, *point]
 		if !yield(&e.recorder, e.link) {
 			return
 		}
-		var globs []pattern.Glob
+		var channels channelFilter
 		for _, d := range e.devices {
-			globs = globs[:0]
-			for _, p := range selection {
-				if p.Device.Match(d.deviceName) {
-					globs = append(globs, p.Channel)
-				}
+			if !channels.selectDevice(selection, d.deviceName) {
+				continue
 			}
-			if len(globs) > 0 && !d.yieldPoints(globs, yield) {
+			if !yield(&d.recorder, d.silence) {
 				return
 			}
+			for _, p := range d.points {
+				if channels.includes(p.channel.Name) && !yield(&d.recorder, p) {
+					return
+				}
+			}
 		}
 	}
-}
-
-func (d *Device) yieldPoints(channels []pattern.Glob, yield func(*recorder, *point) bool) bool {
-	if !yield(&d.recorder, d.silence) {
-		return false
-	}
-	isEveryChannel := slices.Contains(channels, "*")
-	for _, p := range d.points {
-		isSelected := isEveryChannel ||
-			slices.ContainsFunc(channels, func(glob pattern.Glob) bool { return glob.Match(p.channel.Name) })
-		if isSelected && !yield(&d.recorder, p) {
-			return false
-		}
-	}
-	return true
 }

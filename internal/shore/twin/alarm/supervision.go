@@ -21,6 +21,9 @@ var (
 		Name: alarmrule.DeviceName, Severity: alarmrule.High,
 		Message: "The device sends no readings, so its alarms are undetermined",
 	}}}
+	restoreRule = &rule{Compiled: &alarmrule.Compiled{Rule: alarmrule.Rule{
+		Severity: alarmrule.High, Message: "The site has returned to an earlier state of its rules and alarms",
+	}}}
 )
 
 // Advance applies what cluster time nowMs makes due: staleness, silence and the end of shelving.
@@ -41,7 +44,7 @@ func (e *Engine) Advance(nowMs int64) {
 	// The link alarm clears only once most devices are heard again.
 	isLinkDown := 2*overdueCount > len(e.devices) || e.link.status.IsActive && 2*silentCount > len(e.devices)
 	e.link.setActive(&e.recorder, isLinkDown, nowMs)
-	e.link.expireShelving(&e.recorder, nowMs)
+	e.link.checkTimers(&e.recorder, nowMs)
 	if isLinkDown {
 		e.lastLinkDownMs = nowMs
 	}
@@ -64,19 +67,20 @@ func (d *Device) checkSilence(nowMs int64, isLinkStable bool) {
 	}
 	isSilent := silenceMs >= narrowDelayMs && isLinkStable || silenceMs >= 0 && d.silence.status.IsActive
 	d.silence.setActive(&d.recorder, isSilent, nowMs)
-	d.silence.expireShelving(&d.recorder, nowMs)
+	d.silence.checkTimers(&d.recorder, nowMs)
 }
 
 // checkPoints records that a stream is stale: at once if its alarm is shown to operators, and otherwise only
 // if that lasts and no wider alarm explains it.
 func (d *Device) checkPoints(nowMs int64, isLinkStable bool) {
 	isUnexplained := isLinkStable && nowMs-d.lastSilentMs >= recoveryMs && d.getSilenceMs(nowMs) < 0
-	for _, p := range d.points {
-		p.expireShelving(&d.recorder, nowMs)
+	for index, p := range d.points {
+		p.checkTimers(&d.recorder, nowMs)
+		d.checkPublishedStaleness(index, nowMs)
 		if nowMs < p.staleAtMs {
 			continue
 		}
-		isShown := p.status.IsActive || p.status.IsUnacknowledged
+		isShown := p.status.IsActive || p.status.IsUnacknowledged || p.isChattering()
 		if isShown || isUnexplained && nowMs-p.staleAtMs >= narrowDelayMs {
 			p.setCause(&d.recorder, CauseStale, nowMs)
 		}
@@ -90,7 +94,11 @@ func (p *point) setActive(r *recorder, isActive bool, nowMs int64) {
 	}
 }
 
-func (p *point) expireShelving(r *recorder, nowMs int64) {
+// checkTimers ends shelving, and a period of chatter.
+func (p *point) checkTimers(r *recorder, nowMs int64) {
+	if p.chatter != nil {
+		p.checkChatter(r, nowMs)
+	}
 	if p.status.ShelvedUntilMs != 0 && nowMs >= p.status.ShelvedUntilMs {
 		p.applyAction(r, &Command{Action: Unshelve}, nowMs)
 	}
@@ -100,6 +108,7 @@ func (p *point) expireShelving(r *recorder, nowMs int64) {
 func (e *Engine) InvalidateValues(nowMs int64) {
 	e.nextCheckMs = 0
 	for _, d := range e.devices {
+		d.isChanged = true
 		for _, p := range d.points {
 			p.staleAtMs = min(p.staleAtMs, nowMs)
 		}

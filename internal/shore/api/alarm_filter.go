@@ -1,0 +1,81 @@
+package api
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/internal/schema/pattern"
+	"twinsync.example/twinsync/internal/shore/api/apierror"
+	"twinsync.example/twinsync/internal/shore/twin/alarm"
+)
+
+const maxAlarmWordCount = 16
+
+// alarmFilter holds the filters of a ListAlarms request.
+type alarmFilter struct {
+	request *apiv1.ListAlarmsRequest
+	// states and severities have a bit for each accepted value of the API's enum, or none to accept all.
+	states, severities uint32
+	// words are in lower case.
+	words []string
+}
+
+func newAlarmFilter(request *apiv1.ListAlarmsRequest) (*alarmFilter, error) {
+	if len(request.Words) > maxAlarmWordCount {
+		return nil, apierror.New(connect.CodeInvalidArgument, "words has %d elements; the limit is %d",
+			len(request.Words), maxAlarmWordCount)
+	}
+	states, stateErr := buildEnumSet("states", request.States, apiv1.AlarmState_name)
+	severities, severityErr := buildEnumSet("severities", request.Severities, apiv1.Severity_name)
+	filter := &alarmFilter{request: request, states: states, severities: severities}
+	for _, word := range request.Words {
+		filter.words = append(filter.words, strings.ToLower(word))
+	}
+	return filter, cmp.Or(stateErr, severityErr)
+}
+
+func buildEnumSet[Enum ~int32](field string, values []Enum, names map[int32]string) (set uint32, err error) {
+	for _, value := range values {
+		if value == 0 || names[int32(value)] == "" {
+			return 0, apierror.New(connect.CodeInvalidArgument, "%s has the value %v; expected one such as %s", field,
+				value, names[3])
+		}
+		set |= 1 << value
+	}
+	return set, nil
+}
+
+// alarmMatcher applies an alarmFilter to the alarms of one site.
+type alarmMatcher struct {
+	*alarmFilter
+	site string
+	// wordsByRule holds the words that a rule's own text lacks, so that the stream must have them.
+	wordsByRule map[string][]string
+}
+
+func (f *alarmFilter) newMatcher(site string) *alarmMatcher {
+	return &alarmMatcher{alarmFilter: f, site: site, wordsByRule: map[string][]string{}}
+}
+
+func (m *alarmMatcher) matches(a *alarm.Alarm) bool {
+	accepts := func(expected *bool, actual bool) bool { return expected == nil || *expected == actual }
+	return (m.states == 0 || m.states&(1<<(a.GetState()+1)) != 0) &&
+		(m.severities == 0 || m.severities&(1<<a.Severity) != 0) &&
+		accepts(m.request.Active, a.IsActive) && accepts(m.request.Unacknowledged, a.IsUnacknowledged) &&
+		accepts(m.request.Chattering, a.IsChattering) && (len(m.words) == 0 || m.hasWords(a))
+}
+
+func (m *alarmMatcher) hasWords(a *alarm.Alarm) bool {
+	words, isKnown := m.wordsByRule[a.Rule]
+	if !isKnown {
+		text := strings.ToLower(a.Rule + "\n" + a.Message + "\n" + a.Condition)
+		words = slices.DeleteFunc(slices.Clone(m.words), func(word string) bool { return strings.Contains(text, word) })
+		m.wordsByRule[a.Rule] = words
+	}
+	stream := strings.ToLower(pattern.JoinStream(m.site, cmp.Or(a.Device, "*"), cmp.Or(a.Channel, "*")))
+	return !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(stream, word) })
+}

@@ -1,0 +1,147 @@
+package alarm
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"twinsync.example/twinsync/internal/schema/alarmrule"
+	"twinsync.example/twinsync/internal/schema/pattern"
+)
+
+const (
+	// restoreToken is the author of the events of a rollback.
+	restoreToken = "(restore)"
+	// sequencesPerMs exceeds any site's rate of events, and keeps sequences below 2^53.
+	sequencesPerMs = 1000
+)
+
+// recordedPoint is a point with the recorder of its events.
+type recordedPoint struct {
+	*point
+	recorder *recorder
+}
+
+// updateAlarms applies an operator's action.
+func (e *Engine) updateAlarms(command *Command, nowMs int64) (changedCount int, err error) {
+	patterns, err := pattern.ParseList(command.Streams)
+	if err != nil {
+		return 0, err
+	}
+	if command.Action == Shelve && (command.Duration < time.Second || command.Duration > maxShelvingDuration) {
+		return 0, fmt.Errorf("shelving duration %v must be from 1s to %v", command.Duration, maxShelvingDuration)
+	}
+	var selected []recordedPoint
+	skipsBuiltIn := command.isVersion1 && len(command.RuleNames) == 0 &&
+		(command.Action == Shelve || command.Action == Suppress)
+	for r, p := range e.iteratePoints(patterns) {
+		if !command.appliesTo(patterns, r.deviceName, p.rule.Name) || skipsBuiltIn && p.channel == nil {
+			continue
+		}
+		selected = append(selected, recordedPoint{p, r})
+		if p.applyAction(r, command, nowMs) {
+			changedCount++
+		}
+	}
+	if len(selected) == 0 {
+		return 0, fmt.Errorf("an alarm on the streams %.300q: %w", command.Streams, ErrNotFound)
+	}
+	if changedCount == 0 && command.Comment != "" && !command.isVersion1 {
+		recordComment(selected, command.Author, nowMs)
+	}
+	for _, d := range e.devices {
+		e.CollectEvents(d)
+	}
+	return changedCount, nil
+}
+
+// appliesTo reports whether the action concerns an alarm that selection, the parsed Streams, includes.
+func (command *Command) appliesTo(selection Selection, device, rule string) bool {
+	isBuiltIn := rule == alarmrule.LinkName || rule == alarmrule.DeviceName
+	return (len(command.RuleNames) == 0 || slices.Contains(command.RuleNames, rule)) &&
+		(!isBuiltIn || selection.CoversAll(device))
+}
+
+// CountUnacknowledged returns the number of unacknowledged alarms that the action of command concerns.
+func (v *View) CountUnacknowledged(command *Command) (count int, err error) {
+	patterns, err := pattern.ParseList(command.Streams)
+	for alarm := range v.IterateAlarms(patterns, false) {
+		if alarm.IsUnacknowledged && command.appliesTo(patterns, alarm.Device, alarm.Rule) {
+			count++
+		}
+	}
+	return count, err
+}
+
+// recordComment keeps the comment of an action that has changed nothing, such as a second acknowledgement. It goes to
+// each of selected that is not normal, or else to the one that was raised last.
+func recordComment(selected []recordedPoint, author Author, nowMs int64) {
+	newest, isRecorded := selected[0], false
+	for _, p := range selected {
+		if status := p.getShownStatus(); status.GetState() != StateNormal {
+			p.recorder.record(p.point, EventCommented, nowMs, author)
+			isRecorded = true
+		} else if status.Raise.Sequence > newest.status.Raise.Sequence {
+			newest = p
+		}
+	}
+	if !isRecorded {
+		newest.recorder.record(newest.point, EventCommented, nowMs, author)
+	}
+}
+
+// applyAction reports whether command has changed the alarm.
+func (p *point) applyAction(r *recorder, command *Command, nowMs int64) bool {
+	status := p.status
+	switch command.Action {
+	case Acknowledge:
+		// A raise of this log entry has no sequence yet, and nobody has seen it.
+		isSeen := status.Raise.Sequence != 0 && !status.IsSilenced() &&
+			(command.ThroughSequence == 0 || status.Raise.Sequence <= command.ThroughSequence)
+		status.IsUnacknowledged = status.IsUnacknowledged && !isSeen
+	case Shelve:
+		status.ShelvedUntilMs = nowMs + command.Duration.Milliseconds()
+	case Unshelve:
+		status.ShelvedUntilMs = 0
+	default:
+		status.IsSuppressed = command.Action == Suppress
+	}
+	if status == p.status {
+		return false
+	}
+	// Silencing is no acknowledgement: status.IsUnacknowledged outlasts it.
+	if command.isVersion1 && status.IsSilenced() {
+		status.IsUnacknowledged = false
+	}
+	wasSilenced, kind := p.status.IsSilenced(), EventAcknowledged+EventKind(command.Action)
+	p.status = status
+	if wasSilenced && !status.IsSilenced() && (status.IsUnacknowledged || p.getShownStatus().IsActive) {
+		r.recordNotice(p, kind, nowMs, command.Author)
+	} else {
+		r.record(p, kind, nowMs, command.Author)
+	}
+	return true
+}
+
+// RecordRollback follows a restore or a forced recovery, at the start of the new epoch's first log entry. It lifts all
+// silencing, which operators can have ended since, and lets any plan replace the present one.
+//
+// The lost part of the journal has an unknown length, so the sequence continues from cluster time.
+func (e *Engine) RecordRollback(nowMs int64) {
+	author := Author{Token: restoreToken}
+	e.record(&point{rule: restoreRule}, EventRestored, nowMs, Author{restoreToken, DescribeRollback(e.sequence)})
+	e.sequence, e.planGeneration = max(e.sequence, uint64(max(nowMs, 0))*sequencesPerMs), 0
+	for r, p := range e.iteratePoints(SelectAll()) {
+		p.applyAction(r, &Command{Action: Unshelve, Author: author}, nowMs)
+		p.applyAction(r, &Command{Action: Unsuppress, Author: author}, nowMs)
+	}
+	for _, d := range e.devices {
+		e.CollectEvents(d)
+	}
+	e.InvalidateValues(nowMs)
+}
+
+// DescribeRollback returns the comment of an EventRestored that follows the event with lastSequence.
+func DescribeRollback(lastSequence uint64) string {
+	return fmt.Sprintf("any earlier events after %d are lost", lastSequence)
+}

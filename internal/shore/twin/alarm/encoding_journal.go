@@ -1,0 +1,109 @@
+package alarm
+
+import (
+	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/schema/alarmrule"
+)
+
+func (c *coder) codeCommand(command *Command) {
+	c.codeVersion("alarm command")
+	if c.reader != nil {
+		command.isVersion1 = c.version == 1
+	}
+	codeEnum(c, &command.Action, SetPlan)
+	c.codeStrings(&command.Token, &command.Comment)
+	codeList(c, &command.Streams, func(text *string) { c.codeStrings(text) })
+	codeList(c, &command.RuleNames, func(name *string) { c.codeStrings(name) })
+	c.codeDurations(&command.Duration)
+	c.codeUvarints(&command.ThroughSequence, &command.Generation)
+	codeList(c, &command.Rules, c.codeRule)
+	c.codeLagLimits(&command.LagLimits)
+}
+
+// Append appends the encoding that ReadCommand reads.
+func (command *Command) Append(dst []byte) []byte {
+	c := coder{data: dst}
+	c.codeCommand(command)
+	return c.data
+}
+
+// ReadCommand reads a Command.
+func ReadCommand(reader *wire.Reader) (command Command) {
+	(&coder{reader: reader}).codeCommand(&command)
+	return command
+}
+
+func (c *coder) codeStatus(status *Status) {
+	c.codeBools(&status.IsActive, &status.IsUnacknowledged, &status.IsSuppressed)
+	codeEnum(c, &status.Cause, CauseOtherUnit)
+	c.codeVarints(&status.ShelvedUntilMs)
+	c.codeUvarints(&status.Raise.Sequence)
+	if status.Raise.Sequence != 0 {
+		c.codeVarints(&status.Raise.TimeMs)
+		c.codeBools(&status.Raise.IsLate)
+		c.codeFloats(&status.Raise.Value, &status.Raise.Bound)
+	}
+	if c.version < 2 {
+		status.NoticeSequence = status.Raise.Sequence
+		return
+	}
+	c.codeBools(&status.IsChattering)
+	c.codeUvarints(&status.NoticeSequence)
+}
+
+func (c *coder) codeEvent(event *Event) {
+	c.codeVersion("alarm event")
+	c.codeUvarints(&event.Sequence)
+	c.codeVarints(&event.TimeMs, &event.EffectiveMs)
+	codeEnum(c, &event.Kind, EventSettled)
+	alarm := &event.Alarm
+	c.codeStrings(&event.Token, &event.Comment, &alarm.Rule, &alarm.Device, &alarm.Channel, &alarm.Condition,
+		&alarm.Message, &alarm.Unit)
+	codeEnum(c, &alarm.Severity, alarmrule.Critical)
+	c.codeStatus(&alarm.Status)
+	if event.Kind >= EventChattered {
+		c.codeStrings((*string)(&event.Summary))
+	}
+}
+
+// Append appends the encoding that ReadEvent reads.
+func (event *Event) Append(dst []byte) []byte {
+	c := coder{data: dst}
+	c.codeEvent(event)
+	return c.data
+}
+
+// ReadEvent reads an Event.
+func ReadEvent(reader *wire.Reader) (event Event) {
+	(&coder{reader: reader}).codeEvent(&event)
+	return event
+}
+
+// codeOperatorState codes what operators see of p.
+func (c *coder) codeOperatorState(p *point) {
+	c.codeStatus(&p.status)
+	if c.version < 2 {
+		return
+	}
+	hasChatter := p.chatter != nil
+	c.codeBools(&hasChatter)
+	if !hasChatter {
+		return
+	}
+	if c.reader != nil {
+		p.chatter = new(chatter)
+	}
+	for index := range p.chatter.limiters {
+		l := &p.chatter.limiters[index]
+		c.codeVarints(&l.levelMs, &l.liveMs, &l.lateMs)
+		c.codeUvarints(&l.count)
+		c.codeBools(&l.isExceeded)
+	}
+	codeEnum(c, &p.chatter.cause, CauseOtherUnit)
+	c.codeVarints(&p.chatter.dueMs, &p.chatter.lastMs)
+	summary := string(p.chatter.summary)
+	c.codeStrings(&summary)
+	if c.reader != nil {
+		p.chatter.summary = []byte(summary)
+	}
+}

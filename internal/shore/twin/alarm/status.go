@@ -1,0 +1,120 @@
+package alarm
+
+import (
+	"cmp"
+
+	"twinsync.example/twinsync/internal/schema/alarmrule"
+)
+
+// State is what an operator sees of an Alarm. Where several apply, the highest does.
+type State uint8
+
+// The states of ISA-18.2, and StateUndetermined.
+const (
+	StateNormal State = iota
+	StateReturned
+	StateAcknowledged
+	StateUnacknowledged
+	StateUndetermined
+	StateShelved
+	StateSuppressed
+)
+
+func (s State) String() string {
+	return [...]string{
+		"normal", "returned", "acknowledged", "unacknowledged", "undetermined", "shelved", "suppressed",
+	}[s]
+}
+
+// Cause states why a condition is undetermined.
+type Cause uint8
+
+// The causes, which are those of a watched condition.
+const (
+	CauseNone Cause = iota
+	CauseStraddle
+	CauseStale
+	CauseBadQuality
+	CauseDecimated
+	CauseOtherUnit
+)
+
+func (c Cause) String() string {
+	return [...]string{"", "straddle", "stale", "bad_quality", "decimated", "other_unit"}[c]
+}
+
+// Status is the part of an Alarm that events change.
+type Status struct {
+	IsActive, IsUnacknowledged, IsSuppressed bool
+	// IsChattering means that the journal summarizes the alarm's transitions. Only an Alarm has it set.
+	IsChattering bool
+	Cause        Cause
+	// ShelvedUntilMs is a cluster time, or 0 if the alarm is not shelved.
+	ShelvedUntilMs int64
+	// Raise is zero until the alarm is first raised.
+	Raise Raise
+	// NoticeSequence is that of the last event that demanded an acknowledgement: a raise, or the end of silencing or
+	// of chatter.
+	NoticeSequence uint64
+}
+
+// Raise describes an EventRaised.
+type Raise struct {
+	Sequence uint64
+	// TimeMs is the readings' time at which the on delay ended.
+	TimeMs int64
+	IsLate bool
+	// Value and Bound are those of the newest sample that met the condition.
+	Value, Bound float64
+}
+
+// GetState returns the highest State that applies.
+func (s *Status) GetState() State {
+	switch {
+	case s.IsSuppressed:
+		return StateSuppressed
+	case s.ShelvedUntilMs != 0:
+		return StateShelved
+	case s.Cause != CauseNone:
+		return StateUndetermined
+	case s.IsActive && s.IsUnacknowledged:
+		return StateUnacknowledged
+	case s.IsActive:
+		return StateAcknowledged
+	case s.IsUnacknowledged:
+		return StateReturned
+	}
+	return StateNormal
+}
+
+// IsSilenced reports whether the alarm is shelved or suppressed. It needs no acknowledgement meanwhile.
+func (s *Status) IsSilenced() bool { return s.IsSuppressed || s.ShelvedUntilMs != 0 }
+
+// Alarm is one rule's status for one stream. Channel is empty in a built-in alarm, and Device too in that
+// of the link.
+type Alarm struct {
+	Rule, Device, Channel    string
+	Condition, Message, Unit string
+	Severity                 alarmrule.Severity
+	Status
+}
+
+// CompareUrgency orders alarms as an operator's list does.
+func CompareUrgency(a, b *Alarm) int {
+	getRank := func(status *Status) int {
+		switch {
+		case status.IsUnacknowledged:
+			return 0
+		case status.IsSilenced():
+			return 3
+		case status.IsActive:
+			return 1
+		}
+		return 2
+	}
+	if order := cmp.Or(cmp.Compare(getRank(&a.Status), getRank(&b.Status)), cmp.Compare(b.Severity, a.Severity),
+		cmp.Compare(b.Raise.Sequence, a.Raise.Sequence)); order != 0 {
+		return order
+	}
+	return cmp.Or(cmp.Compare(a.Device, b.Device), cmp.Compare(a.Channel, b.Channel), cmp.Compare(a.Rule, b.Rule))
+}

@@ -1,0 +1,186 @@
+package alarm
+
+import (
+	"iter"
+	"maps"
+	"slices"
+
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/schema/alarmrule"
+)
+
+// View holds a site's rules and alarms as of one log entry. It is immutable, so no reader delays the state machine.
+// Consecutive views share each DeviceView and each Alarm that has not changed.
+type View struct {
+	// Sequence is that of the journal's newest event.
+	Sequence uint64
+	// PlanGeneration is the Generation of the plan that is in force.
+	PlanGeneration uint64
+	// LimitsChatter is false after an upgrade, until the Engine has executed a Command.
+	LimitsChatter bool
+	// Devices is ordered by name. The first has no name, and holds the link alarm.
+	Devices []*DeviceView
+	rules   map[string]*rule
+}
+
+// DeviceView is the part of a View for one device.
+type DeviceView struct {
+	Name string
+	// Alarms holds those that the journal shows as not normal.
+	Alarms []*Alarm
+	// points starts with the built-in alarm.
+	points     []pointView
+	staleCount int
+}
+
+type pointView struct {
+	rule    *rule
+	channel *schema.Channel
+	// alarm is nil if the point has had no event.
+	alarm   *Alarm
+	isStale bool
+}
+
+func describeAlarm(device string, r *rule, channel *schema.Channel, status Status) Alarm {
+	alarm := r.describe()
+	alarm.Device, alarm.Status = device, status
+	if channel != nil {
+		alarm.Channel, alarm.Unit = channel.Name, channel.Unit
+	}
+	return alarm
+}
+
+// Publish returns the View at the end of the log entry with cluster time nowMs, after TakeEvents. It returns the
+// previous one if nothing has changed.
+func (e *Engine) Publish(nowMs int64) *View {
+	isChanged := e.publish(e.link, nil, nowMs) || len(e.view.Devices) != 1+len(e.devices) ||
+		e.view.PlanGeneration != e.planGeneration || e.view.LimitsChatter != e.limitsChatter
+	for _, d := range e.devices {
+		// A stream turns fresh with its frame. Advance finds those that turn stale.
+		if !d.isChanged && d.heardMs == nowMs && d.view.staleCount > 0 {
+			for index := range d.points {
+				d.checkPublishedStaleness(index, nowMs)
+			}
+		}
+		isChanged = d.publish(d.silence, d.points, nowMs) || isChanged
+	}
+	if !isChanged && e.view.Sequence == e.sequence {
+		return e.view
+	}
+	devices := append(make([]*DeviceView, 0, 1+len(e.devices)), e.recorder.view)
+	for _, d := range e.devices {
+		devices = append(devices, d.view)
+	}
+	e.view = &View{
+		Sequence: e.sequence, PlanGeneration: e.planGeneration, LimitsChatter: e.limitsChatter, Devices: devices,
+		rules: e.rules.byName,
+	}
+	return e.view
+}
+
+func (p *point) isStale(nowMs int64) bool {
+	return p.channel != nil && (nowMs >= p.staleAtMs || p.sampleCause == CauseStale)
+}
+
+// checkPublishedStaleness compares the point at index with the device's view.
+func (d *Device) checkPublishedStaleness(index int, nowMs int64) {
+	d.isChanged = d.isChanged || d.points[index].isStale(nowMs) != d.view.points[1+index].isStale
+}
+
+// publish reports whether it has replaced r.view.
+func (r *recorder) publish(builtIn *point, points []*point, nowMs int64) bool {
+	if r.view != nil && !r.isChanged {
+		return false
+	}
+	var previous []pointView
+	if r.view != nil {
+		previous = r.view.points
+	}
+	view := &DeviceView{Name: r.deviceName, points: make([]pointView, 1+len(points))}
+	for index := range view.points {
+		p, published := builtIn, &view.points[index]
+		if index > 0 {
+			p = points[index-1]
+		}
+		*published = pointView{rule: p.rule, channel: p.channel, isStale: p.isStale(nowMs)}
+		status := p.getShownStatus()
+		isShown := status.GetState() != StateNormal
+		if published.isStale {
+			view.staleCount++
+		}
+		if status == (Status{}) {
+			continue
+		}
+		if published.isStale {
+			status.Cause = CauseStale
+		}
+		if index < len(previous) && previous[index].rule == p.rule && previous[index].channel == p.channel &&
+			previous[index].alarm != nil && previous[index].alarm.Status == status {
+			published.alarm = previous[index].alarm
+		} else {
+			published.alarm = new(describeAlarm(r.deviceName, p.rule, p.channel, status))
+		}
+		if isShown {
+			view.Alarms = append(view.Alarms, published.alarm)
+		}
+	}
+	r.view, r.isChanged = view, false
+	return true
+}
+
+// IterateAlarms yields the selected alarms that the journal shows as not normal, or with includesAll every one. They
+// are ordered by device, channel index and rule. The alarm of a stale stream is undetermined.
+func (v *View) IterateAlarms(selection Selection, includesAll bool) iter.Seq[*Alarm] {
+	return func(yield func(*Alarm) bool) {
+		var channels channelFilter
+		for _, d := range v.Devices {
+			if !includesAll && len(d.Alarms) == 0 || !channels.selectDevice(selection, d.Name) {
+				continue
+			}
+			alarms := d.Alarms
+			if includesAll {
+				alarms = d.listAllAlarms()
+			}
+			for _, alarm := range alarms {
+				if channels.includes(alarm.Channel) && !yield(alarm) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (d *DeviceView) listAllAlarms() []*Alarm {
+	alarms := make([]*Alarm, len(d.points))
+	for index, p := range d.points {
+		if alarms[index] = p.alarm; p.alarm == nil {
+			alarms[index] = new(describeAlarm(d.Name, p.rule, p.channel, Status{}))
+			if p.isStale {
+				alarms[index].Cause = CauseStale
+			}
+		}
+	}
+	return alarms
+}
+
+// RuleStatus is a rule in force.
+type RuleStatus struct {
+	alarmrule.Rule
+	IsPlanned   bool
+	StreamCount int
+}
+
+// ListRules returns the rules, ordered by name.
+func (v *View) ListRules() (rules []RuleStatus) {
+	streamCounts := map[*rule]int{}
+	for _, d := range v.Devices {
+		for _, p := range d.points {
+			streamCounts[p.rule]++
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(v.rules)) {
+		r := v.rules[name]
+		rules = append(rules, RuleStatus{r.Rule, r.isPlanned, streamCounts[r]})
+	}
+	return rules
+}

@@ -1,0 +1,216 @@
+package twin
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/shore/twin/alarm"
+	"twinsync.example/twinsync/internal/shore/twin/history"
+)
+
+const (
+	// maxAlarmScanCount limits the events and index rows that one page reads.
+	maxAlarmScanCount = 200_000
+	// alarmSeekCost is the cost of one seek in the Store, in scanned events.
+	alarmSeekCost = 8
+)
+
+// saveAlarmEvents writes the entry's events to the journal.
+func (s *Site) saveAlarmEvents() []alarm.Event {
+	events, w := s.alarms.TakeEvents(s.timeMs), s.workers[0]
+	for index := range events {
+		w.buffer = events[index].Append(w.buffer[:0])
+		w.writer.WriteAlarmEvent(events[index].Sequence, w.buffer)
+	}
+	return events
+}
+
+// rollBackAlarms starts the journal of a new epoch. The Store can hold events that the state does not include, and
+// the new sequences will not overwrite them.
+func (s *Site) rollBackAlarms() {
+	s.workers[0].writer.DiscardAlarmEvents(s.GetAlarms().Sequence)
+	s.alarms.RecordRollback(s.timeMs)
+}
+
+// scanAlarmEvents calls visit with the stored events from first through last, until it returns false.
+func (s *Site) scanAlarmEvents(first, last uint64, visit func(*alarm.Event) bool) error {
+	var event alarm.Event
+	return s.archive.ReadAlarmEvents(first, last, func(reader *wire.Reader) bool {
+		event = alarm.ReadEvent(reader)
+		return reader.Err() == nil && visit(&event)
+	})
+}
+
+// findAlarmEvent returns a sequence from first through last+1, before which the stored events in that range were saved
+// before cluster time fromMs, and from which on they were not.
+func (s *Site) findAlarmEvent(first, last uint64, fromMs int64) (sequence uint64, err error) {
+	// Times ascend with sequences. The search reads the next stored event in place of a missing one.
+	for end := last + 1; first < end && err == nil; {
+		middle, isBefore := first+(end-first)/2, false
+		err = s.scanAlarmEvents(middle, end-1, func(event *alarm.Event) bool {
+			if isBefore = event.TimeMs < fromMs; isBefore {
+				first = event.Sequence + 1
+			}
+			return false
+		})
+		if !isBefore {
+			end = middle
+		}
+	}
+	return first, err
+}
+
+// deleteExpiredAlarmEvents deletes the journal's events before the horizon of Options.AlarmRetention.
+func (s *Site) deleteExpiredAlarmEvents() error {
+	s.stateMutex.Lock()
+	last, horizonMs := s.GetAlarms().Sequence, s.alarmRetention.horizonMs
+	s.stateMutex.Unlock()
+	end, err := s.findAlarmEvent(1, last, horizonMs)
+	if err != nil {
+		return err
+	}
+	return s.archive.DeleteAlarmEvents(end)
+}
+
+// indexAlarmEvents indexes the journal's complete blocks by stream, until ctx ends or a round's time is used. A read
+// scans the blocks that lack an index, so no answer depends on it.
+func (s *Site) indexAlarmEvents(ctx context.Context) error {
+	last, deadline := s.GetAlarms().Sequence, time.Now().Add(maintenanceInterval)
+	for first := uint64(1); ctx.Err() == nil && time.Now().Before(deadline); first = history.GetAlarmBlockEnd(first) + 1 {
+		var err error
+		if first, err = s.archive.FindAlarmEvent(first, last); err != nil || history.GetAlarmBlockEnd(first) >= last {
+			return err
+		}
+		isIndexed, err := s.archive.IsAlarmBlockIndexed(first)
+		if err == nil && !isIndexed {
+			start := time.Now()
+			err = s.indexAlarmBlock(first, last)
+			clock.Sleep(ctx, time.Since(start)*maintenancePauseFactor)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// indexAlarmBlock indexes the block of first. last is the journal's newest sequence.
+func (s *Site) indexAlarmBlock(first, last uint64) error {
+	sequences, isComplete := map[history.AlarmStream][]uint64{}, false
+	err := s.scanAlarmEvents(first-first%history.AlarmBlockSize, last, func(event *alarm.Event) bool {
+		// A snapshot can replace the Store meanwhile, so only a later event shows that the block is complete.
+		if isComplete = event.Sequence > history.GetAlarmBlockEnd(first); !isComplete {
+			stream := history.AlarmStream{Device: event.Alarm.Device, Channel: event.Alarm.Channel}
+			sequences[stream] = append(sequences[stream], event.Sequence)
+		}
+		return !isComplete
+	})
+	if err != nil || !isComplete {
+		return err
+	}
+	return s.archive.WriteAlarmIndex(first, sequences)
+}
+
+// AlarmQuery selects events of the journal.
+type AlarmQuery struct {
+	Selection     alarm.Selection
+	AfterSequence uint64
+	// FromMs, inclusive, and ToMs, exclusive, limit the cluster time at which an event was saved.
+	FromMs, ToMs int64
+}
+
+// alarmSearch is the progress of one SearchAlarmEvents.
+type alarmSearch struct {
+	site      *Site
+	selection alarm.Selection
+	// devices holds the selection's devices and the site, or is nil if one has a wildcard.
+	devices []string
+	visit   func(*alarm.Event) bool
+	cost    int
+	// refusedSequence is that of the event for which visit returned false, or 0.
+	refusedSequence uint64
+}
+
+// SearchAlarmEvents calls visit with the events of query, in order, until it returns false or the page's work is done.
+// The event is valid only during the call. nextAfterSequence is the AfterSequence of the next page, which starts
+// with the event that visit has refused, or 0 if there is none.
+func (s *Site) SearchAlarmEvents(query AlarmQuery, visit func(*alarm.Event) bool) (nextAfterSequence uint64, err error) {
+	last := s.GetAlarms().Sequence
+	first, err := s.findAlarmEvent(min(query.AfterSequence, last)+1, last, query.FromMs)
+	if err != nil {
+		return 0, err
+	}
+	end, err := s.findAlarmEvent(first, last, query.ToMs)
+	search := alarmSearch{site: s, selection: query.Selection, devices: listAlarmDevices(query.Selection), visit: visit}
+	for last = end - 1; err == nil; first = history.GetAlarmBlockEnd(first) + 1 {
+		if first, err = s.archive.FindAlarmEvent(first, last); err != nil || first > last {
+			break
+		}
+		if search.cost > maxAlarmScanCount {
+			return first - 1, nil
+		}
+		err = search.readBlock(first, min(last, history.GetAlarmBlockEnd(first)))
+		if search.refusedSequence != 0 {
+			return search.refusedSequence - 1, err
+		}
+	}
+	return 0, err
+}
+
+func listAlarmDevices(selection alarm.Selection) []string {
+	devices := []string{""}
+	for _, p := range selection {
+		if !p.Device.IsLiteral() {
+			return nil
+		}
+		devices = append(devices, string(p.Device))
+	}
+	slices.Sort(devices)
+	return slices.Compact(devices)
+}
+
+// readBlock visits the selected events from first through last, which are in one block.
+func (a *alarmSearch) readBlock(first, last uint64) error {
+	archive := a.site.archive
+	isIndexed, err := archive.IsAlarmBlockIndexed(first)
+	if err != nil {
+		return err
+	}
+	if !isIndexed || a.selection.CoversAll("") {
+		return a.site.scanAlarmEvents(first, last, a.addEvent)
+	}
+	sequences, rowCount, err := archive.ReadAlarmIndex(first, a.devices, a.selection.Includes)
+	a.cost += rowCount + alarmSeekCost*(2+len(a.devices))
+	if err == nil && len(sequences)*alarmSeekCost > history.AlarmBlockSize {
+		return a.site.scanAlarmEvents(first, last, a.addEvent)
+	}
+	for _, sequence := range sequences {
+		if err == nil && a.refusedSequence == 0 && first <= sequence && sequence <= last {
+			a.cost += alarmSeekCost
+			err = a.site.scanAlarmEvents(sequence, sequence, a.addEvent)
+		}
+	}
+	return err
+}
+
+func (a *alarmSearch) addEvent(event *alarm.Event) bool {
+	a.cost++
+	if a.selection.Includes(event.Alarm.Device, event.Alarm.Channel) && !a.visit(event) {
+		a.refusedSequence = event.Sequence
+	}
+	return a.refusedSequence == 0
+}
+
+// ReadAlarmEvents calls visit with the events after afterSequence that were saved from cluster time fromMs on,
+// in order, until it returns false. The event is valid only during the call.
+func (s *Site) ReadAlarmEvents(afterSequence uint64, fromMs int64, visit func(*alarm.Event) bool) error {
+	last := s.GetAlarms().Sequence
+	first, err := s.findAlarmEvent(min(afterSequence, last)+1, last, fromMs)
+	if err != nil {
+		return err
+	}
+	return s.scanAlarmEvents(first, last, visit)
+}
