@@ -11,3 +11,15 @@ func (d *Device) SetSourceError(err error) {
 	}
 	d.update(func(time.Duration) { d.sender.SetSourceError(text) })
 }
+
+// AddCorrectedSamples tells operators on shore of count more samples that repeated a held value, which the source
+// has contradicted afterwards.
+func (d *Device) AddCorrectedSamples(count uint64) {
+	d.update(func(time.Duration) { d.sender.AddCorrectedSamples(count) })
+}
+
+// SetResolutionAdvice tells operators on shore that timestamps take most of the device's bits, and that resolution
+// would save savingPercent of them. A call with zeros clears it.
+func (d *Device) SetResolutionAdvice(resolution time.Duration, savingPercent uint64) {
+	d.update(func(time.Duration) { d.sender.SetResolutionAdvice(resolution, savingPercent) })
+}

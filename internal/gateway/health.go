@@ -21,6 +21,9 @@ const (
 	minSpoolFillStep   = 10
 	minRowsPendingStep = 100
 	minClockSkewStepS  = 2
+	minSavingStep      = 10
+	// CorrectedSampleCount is sent again once it has changed by a tenth.
+	correctionStepDivisor = 10
 	// lossSettleTime is how long RowsLost must be constant before its exact value is sent.
 	lossSettleTime = 10 * time.Second
 
@@ -152,6 +155,12 @@ func (e *healthEntry) findChangedFields(now time.Duration) (fields protocol.Heal
 		if isChanged {
 			fields |= 1 << index
 		}
+	}
+	if differsByStep(current.CorrectedSampleCount, reported.CorrectedSampleCount,
+		max(reported.CorrectedSampleCount/correctionStepDivisor, 1)) ||
+		current.AdvisedResolutionMs != reported.AdvisedResolutionMs ||
+		differsByStep(current.ResolutionSavingPercent, reported.ResolutionSavingPercent, minSavingStep) {
+		fields |= protocol.FieldSampling
 	}
 	return fields
 }

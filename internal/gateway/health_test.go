@@ -99,3 +99,15 @@ func TestStatusLeavesOutASilentDevice(t *testing.T) {
 	status := core.measureStatus(s.now)
 	expect.Equal(t, "devices and pending rows", [2]uint64{status.DeviceCount, status.BackfillPending}, [2]uint64{1, 7})
 }
+
+func TestEachSamplingValueReachesShore(t *testing.T) {
+	f := newHealthFixture(1)
+	health := f.devices["wtg0000"]
+	for _, value := range []*uint64{
+		&health.CorrectedSampleCount, &health.AdvisedResolutionMs, &health.ResolutionSavingPercent,
+	} {
+		*value = 50
+		f.run(2, true, nil)
+		expect.Equal(t, "shore's state", f.shore, f.devices)
+	}
+}

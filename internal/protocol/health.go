@@ -17,6 +17,11 @@ type Health struct {
 	// ClockSkewS is the wall clock minus cluster time, or 0 if that is within the latter's uncertainty.
 	ClockSkewS                              int64
 	SpoolFillPercent, RowsPending, RowsLost uint64
+	// CorrectedSampleCount counts the samples of a held value that the source has contradicted afterwards.
+	CorrectedSampleCount uint64
+	// A time resolution of AdvisedResolutionMs would save ResolutionSavingPercent of the device's payload. Both
+	// are 0 unless that is most of it.
+	AdvisedResolutionMs, ResolutionSavingPercent uint64
 }
 
 // HealthFields is a set of the fields of a Health.
@@ -32,9 +37,11 @@ const (
 	FieldRowsLost
 	// FieldConnection has no value. It resets the fields that the change does not have.
 	FieldConnection
+	// FieldSampling holds CorrectedSampleCount, AdvisedResolutionMs and ResolutionSavingPercent.
+	FieldSampling
 
 	// AllHealthFields holds the fields that have a value.
-	AllHealthFields = FieldConnection - 1
+	AllHealthFields = ^FieldConnection
 )
 
 // HealthChange is a gateway's news of one device. Without Fields, it says that the device has disconnected,
@@ -59,6 +66,10 @@ func (h *Health) listCounters() [3]*uint64 {
 	return [...]*uint64{&h.SpoolFillPercent, &h.RowsPending, &h.RowsLost}
 }
 
+func (h *Health) listSamplingValues() [3]*uint64 {
+	return [...]*uint64{&h.CorrectedSampleCount, &h.AdvisedResolutionMs, &h.ResolutionSavingPercent}
+}
+
 // AppendFields appends the values of fields. The enclosing format supplies the version.
 func (h *Health) AppendFields(dst []byte, fields HealthFields) []byte {
 	for index, text := range [...]string{h.Version, h.SourceError} {
@@ -72,6 +83,11 @@ func (h *Health) AppendFields(dst []byte, fields HealthFields) []byte {
 	for index, counter := range h.listCounters() {
 		if fields&(FieldSpoolFill<<index) != 0 {
 			dst = binary.AppendUvarint(dst, *counter)
+		}
+	}
+	if fields&FieldSampling != 0 {
+		for _, value := range h.listSamplingValues() {
+			dst = binary.AppendUvarint(dst, *value)
 		}
 	}
 	return dst
@@ -90,6 +106,11 @@ func (h *Health) ReadFields(reader *wire.Reader, fields HealthFields) {
 	for index, counter := range h.listCounters() {
 		if fields&(FieldSpoolFill<<index) != 0 {
 			*counter = reader.ReadUvarint()
+		}
+	}
+	if fields&FieldSampling != 0 {
+		for _, value := range h.listSamplingValues() {
+			*value = reader.ReadUvarint()
 		}
 	}
 }

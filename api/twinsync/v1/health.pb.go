@@ -108,9 +108,16 @@ type DeviceHealth struct {
 	// Rows that wait for backfill, to within a factor of 2 or 100 rows.
 	RowsPending uint64 `protobuf:"varint,15,opt,name=rows_pending,json=rowsPending,proto3" json:"rows_pending,omitempty"`
 	// Unsaved rows that the spool has lost since it was created, to within a factor of 2 while it loses more.
-	RowsLost      uint64 `protobuf:"varint,16,opt,name=rows_lost,json=rowsLost,proto3" json:"rows_lost,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RowsLost uint64 `protobuf:"varint,16,opt,name=rows_lost,json=rowsLost,proto3" json:"rows_lost,omitempty"`
+	// Samples since the device's start that repeated a held value, which the source contradicted afterwards, to
+	// within a tenth. History has their corrections.
+	CorrectedSamples uint64 `protobuf:"varint,17,opt,name=corrected_samples,json=correctedSamples,proto3" json:"corrected_samples,omitempty"`
+	// Present if timestamps take most of the device's bits: a source.time_resolution, and the share of the
+	// device's payload at nominal bounds that it would save, to within 10 points.
+	AdvisedTimeResolution   *durationpb.Duration `protobuf:"bytes,18,opt,name=advised_time_resolution,json=advisedTimeResolution,proto3" json:"advised_time_resolution,omitempty"`
+	ResolutionSavingPercent uint32               `protobuf:"varint,19,opt,name=resolution_saving_percent,json=resolutionSavingPercent,proto3" json:"resolution_saving_percent,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *DeviceHealth) Reset() {
@@ -251,6 +258,27 @@ func (x *DeviceHealth) GetRowsPending() uint64 {
 func (x *DeviceHealth) GetRowsLost() uint64 {
 	if x != nil {
 		return x.RowsLost
+	}
+	return 0
+}
+
+func (x *DeviceHealth) GetCorrectedSamples() uint64 {
+	if x != nil {
+		return x.CorrectedSamples
+	}
+	return 0
+}
+
+func (x *DeviceHealth) GetAdvisedTimeResolution() *durationpb.Duration {
+	if x != nil {
+		return x.AdvisedTimeResolution
+	}
+	return nil
+}
+
+func (x *DeviceHealth) GetResolutionSavingPercent() uint32 {
+	if x != nil {
+		return x.ResolutionSavingPercent
 	}
 	return 0
 }
@@ -427,7 +455,7 @@ var File_twinsync_v1_health_proto protoreflect.FileDescriptor
 
 const file_twinsync_v1_health_proto_rawDesc = "" +
 	"\n" +
-	"\x18twinsync/v1/health.proto\x12\vtwinsync.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17twinsync/v1/value.proto\"\x8c\x05\n" +
+	"\x18twinsync/v1/health.proto\x12\vtwinsync.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17twinsync/v1/value.proto\"\xc8\x06\n" +
 	"\fDeviceHealth\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x16\n" +
 	"\x06device\x18\x02 \x01(\tR\x06device\x122\n" +
@@ -447,7 +475,10 @@ const file_twinsync_v1_health_proto_rawDesc = "" +
 	"clock_skew\x18\r \x01(\v2\x19.google.protobuf.DurationR\tclockSkew\x12,\n" +
 	"\x12spool_fill_percent\x18\x0e \x01(\rR\x10spoolFillPercent\x12!\n" +
 	"\frows_pending\x18\x0f \x01(\x04R\vrowsPending\x12\x1b\n" +
-	"\trows_lost\x18\x10 \x01(\x04R\browsLost\"[\n" +
+	"\trows_lost\x18\x10 \x01(\x04R\browsLost\x12+\n" +
+	"\x11corrected_samples\x18\x11 \x01(\x04R\x10correctedSamples\x12Q\n" +
+	"\x17advised_time_resolution\x18\x12 \x01(\v2\x19.google.protobuf.DurationR\x15advisedTimeResolution\x12:\n" +
+	"\x19resolution_saving_percent\x18\x13 \x01(\rR\x17resolutionSavingPercent\"[\n" +
 	"\rGatewayHealth\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x18\n" +
 	"\agateway\x18\x02 \x01(\tR\agateway\x12\x1c\n" +
@@ -491,14 +522,15 @@ var file_twinsync_v1_health_proto_depIdxs = []int32{
 	0, // 0: twinsync.v1.DeviceHealth.state:type_name -> twinsync.v1.ConnectionState
 	5, // 1: twinsync.v1.DeviceHealth.last_heard:type_name -> google.protobuf.Duration
 	5, // 2: twinsync.v1.DeviceHealth.clock_skew:type_name -> google.protobuf.Duration
-	1, // 3: twinsync.v1.GetFleetHealthResponse.devices:type_name -> twinsync.v1.DeviceHealth
-	2, // 4: twinsync.v1.GetFleetHealthResponse.gateways:type_name -> twinsync.v1.GatewayHealth
-	6, // 5: twinsync.v1.GetFleetHealthResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	5, // 3: twinsync.v1.DeviceHealth.advised_time_resolution:type_name -> google.protobuf.Duration
+	1, // 4: twinsync.v1.GetFleetHealthResponse.devices:type_name -> twinsync.v1.DeviceHealth
+	2, // 5: twinsync.v1.GetFleetHealthResponse.gateways:type_name -> twinsync.v1.GatewayHealth
+	6, // 6: twinsync.v1.GetFleetHealthResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_twinsync_v1_health_proto_init() }

@@ -31,6 +31,14 @@ func newHealthState(now time.Duration) healthState {
 // SetSourceError sets the text that tells shore why the device has no readings. Empty clears it.
 func (s *Sender) SetSourceError(text string) { s.health.SourceError = protocol.LimitHealthText(text) }
 
+// AddCorrectedSamples counts samples of a held value that the source has contradicted afterwards.
+func (s *Sender) AddCorrectedSamples(count uint64) { s.health.CorrectedSampleCount += count }
+
+// SetResolutionAdvice tells shore that a time resolution would save savingPercent of the payload. Zeros clear it.
+func (s *Sender) SetResolutionAdvice(resolution time.Duration, savingPercent uint64) {
+	s.health.AdvisedResolutionMs, s.health.ResolutionSavingPercent = uint64(resolution.Milliseconds()), savingPercent
+}
+
 // measureHealth updates s.health once per statusInterval. wallMs is the wall clock.
 func (s *Sender) measureHealth(now time.Duration, wallMs int64) {
 	h := &s.health

@@ -40,11 +40,15 @@ func TestFleetHealthJoinsThePlanTheFramesAndTheGatewayReports(t *testing.T) {
 	c.AddDevice(site, "a", healthChannel).Write(readings{"speed": 1.0})
 	expectHealth("frames alone", "a[] b[never connected] g1=false g2=false")
 
-	const faults = "source error: refused no data on speed clock skew of -30s spool 60% full"
+	const faults = "source error: refused no data on speed clock skew of -30s spool 60% full " +
+		"timestamps take most of its bits: a time_resolution of 50ms would save 58%"
 	c.Advance(20 * time.Second)
 	report("g1", protocol.HealthChange{
 		Device: "a", Fields: protocol.AllHealthFields | protocol.FieldConnection,
-		Health: protocol.Health{Version: "v1", SourceError: "refused", ClockSkewS: -30, SpoolFillPercent: 60},
+		Health: protocol.Health{
+			Version: "v1", SourceError: "refused", ClockSkewS: -30, SpoolFillPercent: 60,
+			AdvisedResolutionMs: 50, ResolutionSavingPercent: 58,
+		},
 	})
 	c.Nodes[0].RestoreSnapshot(site)
 	expectHealth("faults after a snapshot", "a["+faults+"] b[never connected] g1=true g2=false")

@@ -96,8 +96,12 @@ func (h *deviceHealth) appendState(dst []byte) []byte {
 	return appendTimes(wire.AppendString(h.AppendFields(dst, protocol.AllHealthFields), h.gateway), h.heardMs)
 }
 
-func (h *deviceHealth) readState(reader *wire.Reader) {
-	h.ReadFields(reader, protocol.AllHealthFields)
+func (h *deviceHealth) readState(reader *wire.Reader, version uint8) {
+	fields := protocol.AllHealthFields
+	if version <= secondReleaseVersion {
+		fields &^= protocol.FieldSampling
+	}
+	h.ReadFields(reader, fields)
 	h.gateway, h.heardMs = reader.ReadString(), reader.ReadVarint()
 }
 

@@ -116,7 +116,7 @@ func (s *state) readDeviceState(reader *wire.Reader, version uint8) {
 	d.isSchemaRequested = reader.ReadBool()
 	if version != versionWithoutEpoch {
 		d.refill = readRefillState(reader)
-		d.health.readState(reader)
+		d.health.readState(reader, version)
 	}
 	if reader.ReadBool() {
 		d.waiting = new(readRegistration(reader))

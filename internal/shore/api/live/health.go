@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -86,6 +87,11 @@ func convertHealth(
 		SpoolFillPercent: uint32(min(health.SpoolFillPercent, 100)),
 		RowsPending:      health.RowsPending,
 		RowsLost:         health.RowsLost,
+		CorrectedSamples: health.CorrectedSampleCount,
+	}
+	if resolutionMs := min(health.AdvisedResolutionMs, math.MaxInt32); resolutionMs > 0 {
+		message.AdvisedTimeResolution = durationpb.New(time.Duration(resolutionMs) * time.Millisecond)
+		message.ResolutionSavingPercent = uint32(min(health.ResolutionSavingPercent, 100))
 	}
 	if health.HeardMs != 0 {
 		message.LastHeard = convert.Age(max(nowMs, health.HeardMs), health.HeardMs)
@@ -126,6 +132,10 @@ func listProblems(health *apiv1.DeviceHealth, refusal string) (problems []string
 	}
 	if health.SpoolFillPercent >= problemSpoolFillPercent {
 		problems = append(problems, fmt.Sprintf("spool %d%% full", health.SpoolFillPercent))
+	}
+	if health.AdvisedTimeResolution != nil {
+		problems = append(problems, fmt.Sprintf("timestamps take most of its bits: a time_resolution of %v would save %d%%",
+			health.AdvisedTimeResolution.AsDuration(), health.ResolutionSavingPercent))
 	}
 	return problems
 }

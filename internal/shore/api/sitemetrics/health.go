@@ -35,5 +35,10 @@ func (e emitter) emitDevice(device *apiv1.DeviceHealth) {
 		float64(device.SpoolFillPercent)/100)
 	e.emitGauge("device_pending_rows", "Rows that wait for backfill.", float64(device.RowsPending))
 	e.emitGauge("device_lost_rows", "Unsaved rows that the spool has lost.", float64(device.RowsLost))
+	e.emitGauge("device_corrected_samples", "Samples of a held value that the source contradicted afterwards.",
+		float64(device.CorrectedSamples))
+	e.emitGauge("device_resolution_saving_ratio",
+		"The share of the device's payload that a time resolution would save, or 0 unless that is most of it.",
+		float64(device.ResolutionSavingPercent)/100)
 	e.emitGauge("device_payload_bytes_per_second", "The device's saved payload.", float64(device.BitsPerSecond)/8)
 }
