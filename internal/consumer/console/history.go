@@ -101,7 +101,7 @@ func (p *Printer) PrintWindows(allSeries []*apiv1.WindowSeries) {
 			continue
 		}
 		for _, window := range series.Windows {
-			from := formatTime(window.From)
+			from := formatTime(window.From) + formatTimeResolution(series.TimeResolution)
 			if window.GetTimeEstimated() {
 				from += " (estimated times)"
 			}

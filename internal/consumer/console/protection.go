@@ -20,7 +20,7 @@ func (p *Printer) PrintConditionResults(results []client.ConditionResult) {
 			truth += " (" + formatEnum(result.Cause, "CAUSE_") + ")"
 		}
 		p.printRow(message, result.Stream, truth, formatValue(message.Value), result.Value.Unit,
-			formatTime(message.Value.GetAsOf()))
+			formatTime(message.Value.GetAsOf())+formatTimeResolution(message.Value.GetTimeResolution()))
 	}
 }
 

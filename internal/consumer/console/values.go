@@ -6,6 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/client"
 	"twinsync.example/twinsync/internal/protocol/failover"
@@ -42,10 +44,19 @@ func formatState(value *apiv1.Value) string {
 	return strings.Join(states, ", ")
 }
 
+// formatTimeResolution returns the suffix of a time that has a resolution.
+func formatTimeResolution(resolution *durationpb.Duration) string {
+	if resolution == nil {
+		return ""
+	}
+	return " ± " + resolution.AsDuration().String()
+}
+
 func (p *Printer) printValue(value *client.Value) {
 	message := value.GetProto()
-	p.printRow(message, message.Stream, formatValue(message), message.Unit, formatTime(message.AsOf),
-		formatDuration(message.Age), formatState(message))
+	p.printRow(message, message.Stream, formatValue(message), message.Unit,
+		formatTime(message.AsOf)+formatTimeResolution(message.TimeResolution), formatDuration(message.Age),
+		formatState(message))
 }
 
 // PrintValues prints a table of values.

@@ -21,6 +21,8 @@ const TimeLayout = "2006-01-02T15:04:05.000Z07:00"
 type record struct {
 	stream, unit string
 	kind         client.Kind
+	// timeResolutionMs is that of a sample, and 0 for a gap.
+	timeResolutionMs int64
 	client.HistorySample
 	// label is the sample's quality, followed by "_time_estimated" if that applies, or "gap_" and
 	// the gap's reason.
@@ -73,11 +75,11 @@ func encodeSeries(target encoder, series *client.Series) error {
 	for samples, gaps := series.Samples, series.Gaps; len(samples)+len(gaps) > 0; {
 		if len(gaps) > 0 && (len(samples) == 0 || gaps[0].GetFrom().AsTime().UnixMilli() < samples[0].TimeMs) {
 			r.HistorySample = client.HistorySample{TimeMs: gaps[0].GetFrom().AsTime().UnixMilli()}
-			r.gapEndMs = gaps[0].GetTo().AsTime().UnixMilli()
+			r.gapEndMs, r.timeResolutionMs = gaps[0].GetTo().AsTime().UnixMilli(), 0
 			r.label, gaps = strings.ToLower(strings.Replace(gaps[0].GetReason().String(), "_REASON", "", 1)), gaps[1:]
 		} else {
 			r.HistorySample, samples = samples[0], samples[1:]
-			r.label = r.Quality.String()
+			r.label, r.timeResolutionMs = r.Quality.String(), series.TimeResolution.Milliseconds()
 			if r.IsTimeEstimated {
 				r.label += "_time_estimated"
 			}

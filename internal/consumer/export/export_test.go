@@ -22,7 +22,7 @@ import (
 func exportExample(t *testing.T, format string) *bytes.Buffer {
 	c := apitest.New(t)
 	device := c.AddDevice(apitest.Site, "wtg1", schema.Channel{Name: "a,\"b\"", Unit: "=1+1", Interval: time.Second},
-		schema.Channel{Name: "i", Kind: schema.Int, Interval: time.Hour},
+		schema.Channel{Name: "i", Kind: schema.Int, Interval: time.Hour, TimeResolution: 50 * time.Millisecond},
 		schema.Channel{Name: "u", Kind: schema.Uint, Interval: time.Hour})
 	from := time.UnixMilli(device.Write(apitest.Readings{`a,"b"`: 0.0, "i": int64(-5), "u": uint64(math.MaxUint64)}))
 	c.Advance(time.Minute)
@@ -45,19 +45,19 @@ func listLines(text string) []string {
 
 func TestCSV(t *testing.T) {
 	expect.Equal(t, "lines", listLines(exportExample(t, "CSV").String()), listLines(`
-stream,time,value,bound,unit,quality,gap_end
-"fenmark/wtg1/a,""b""",T,0,0,'=1+1,good,
-"fenmark/wtg1/a,""b""",T,,,'=1+1,gap_no_data,T
-"fenmark/wtg1/a,""b""",T,,,'=1+1,sensor_fault,
-fenmark/wtg1/i,T,-5,0,,good,
-fenmark/wtg1/u,T,18446744073709551615,0,,good,`))
+stream,time,value,bound,unit,quality,gap_end,time_resolution_ms
+"fenmark/wtg1/a,""b""",T,0,0,'=1+1,good,,0
+"fenmark/wtg1/a,""b""",T,,,'=1+1,gap_no_data,T,0
+"fenmark/wtg1/a,""b""",T,,,'=1+1,sensor_fault,,0
+fenmark/wtg1/i,T,-5,0,,good,,50
+fenmark/wtg1/u,T,18446744073709551615,0,,good,,0`))
 }
 
 func TestWideCSV(t *testing.T) {
 	expect.Equal(t, "lines", listLines(exportExample(t, "wide-csv").String()), listLines(`
 time,"fenmark/wtg1/a,""b"" [=1+1]","fenmark/wtg1/a,""b"" bound [=1+1]",`+
 		`fenmark/wtg1/i,fenmark/wtg1/i bound,fenmark/wtg1/u,fenmark/wtg1/u bound
-T,0,0,-5,0,18446744073709551615,0
+T,0,0,-5,0 time_resolution_ms=50,18446744073709551615,0
 T,gap_no_data,,,,,
 T,sensor_fault,,,,,`))
 }
@@ -67,7 +67,7 @@ func TestJSONLines(t *testing.T) {
 {"stream":"fenmark/wtg1/a,\"b\"","time":"T","value":0,"bound":0,"unit":"=1+1","quality":"good"}
 {"stream":"fenmark/wtg1/a,\"b\"","time":"T","unit":"=1+1","quality":"gap_no_data","gap_end":"T"}
 {"stream":"fenmark/wtg1/a,\"b\"","time":"T","unit":"=1+1","quality":"sensor_fault"}
-{"stream":"fenmark/wtg1/i","time":"T","int_value":"-5","bound":0,"unit":"","quality":"good"}
+{"stream":"fenmark/wtg1/i","time":"T","int_value":"-5","bound":0,"unit":"","quality":"good","time_resolution_ms":50}
 {"stream":"fenmark/wtg1/u","time":"T","int_value":"18446744073709551615","bound":0,"unit":"","quality":"good"}`))
 }
 
@@ -86,12 +86,12 @@ func TestParquet(t *testing.T) {
 	for _, row := range rows {
 		fmt.Fprintln(&text,
 			row.Quality+formatOptional(row.Value)+formatOptional(row.IntValue)+formatOptional(row.UintValue)+
-				formatOptional(row.Bound), row.GapEnd != nil)
+				formatOptional(row.Bound), row.GapEnd != nil, row.TimeResolutionMs)
 	}
 	expect.Equal(t, "rows", listLines(text.String()), listLines(`
-good 0 null null 0 false
-gap_no_data null null null null true
-sensor_fault null null null null false
-good null -5 null 0 false
-good null null 18446744073709551615 0 false`))
+good 0 null null 0 false 0
+gap_no_data null null null null true 0
+sensor_fault null null null null false 0
+good null -5 null 0 false 50
+good null null 18446744073709551615 0 false 0`))
 }

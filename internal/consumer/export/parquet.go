@@ -16,15 +16,16 @@ const (
 
 // parquetRow uses pointers for its optional columns, so that 0 is not written as null.
 type parquetRow struct {
-	Stream    string   `parquet:"stream,dict"`
-	Time      int64    `parquet:"time,delta,timestamp(millisecond)"`
-	Value     *float64 `parquet:"value"`
-	IntValue  *int64   `parquet:"int_value"`
-	UintValue *uint64  `parquet:"uint_value"`
-	Bound     *float64 `parquet:"bound"`
-	Unit      string   `parquet:"unit,dict"`
-	Quality   string   `parquet:"quality,dict"`
-	GapEnd    *int64   `parquet:"gap_end,timestamp(millisecond)"`
+	Stream           string   `parquet:"stream,dict"`
+	Time             int64    `parquet:"time,delta,timestamp(millisecond)"`
+	Value            *float64 `parquet:"value"`
+	IntValue         *int64   `parquet:"int_value"`
+	UintValue        *uint64  `parquet:"uint_value"`
+	Bound            *float64 `parquet:"bound"`
+	Unit             string   `parquet:"unit,dict"`
+	Quality          string   `parquet:"quality,dict"`
+	GapEnd           *int64   `parquet:"gap_end,timestamp(millisecond)"`
+	TimeResolutionMs int64    `parquet:"time_resolution_ms,dict"`
 }
 
 type parquetEncoder struct {
@@ -40,7 +41,9 @@ func newParquetEncoder(output io.Writer) encoder {
 }
 
 func (e *parquetEncoder) encode(r *record) error {
-	row := parquetRow{Stream: r.stream, Time: r.TimeMs, Unit: r.unit, Quality: r.label}
+	row := parquetRow{
+		Stream: r.stream, Time: r.TimeMs, Unit: r.unit, Quality: r.label, TimeResolutionMs: r.timeResolutionMs,
+	}
 	switch {
 	case r.isGap():
 		row.GapEnd = new(r.gapEndMs)

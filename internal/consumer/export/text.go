@@ -18,7 +18,7 @@ type csvEncoder struct {
 func newCSVEncoder(output io.Writer) encoder {
 	writer := csv.NewWriter(output)
 	// The header stays in the buffer, so it cannot fail, and an error is sticky anyway.
-	_ = writer.Write([]string{"stream", "time", "value", "bound", "unit", "quality", "gap_end"})
+	_ = writer.Write([]string{"stream", "time", "value", "bound", "unit", "quality", "gap_end", "time_resolution_ms"})
 	return csvEncoder{writer}
 }
 
@@ -31,6 +31,7 @@ func (e csvEncoder) encode(r *record) error {
 	}
 	return e.writer.Write([]string{
 		table.EscapeFormula(r.stream), formatTime(r.TimeMs), value, bound, table.EscapeFormula(r.unit), r.label, gapEnd,
+		strconv.FormatInt(r.timeResolutionMs, 10),
 	})
 }
 
@@ -51,15 +52,19 @@ func newJSONEncoder(output io.Writer) encoder {
 
 func (e jsonEncoder) encode(r *record) error {
 	line := struct {
-		Stream   string      `json:"stream"`
-		Time     string      `json:"time"`
-		Value    json.Number `json:"value,omitempty"`
-		IntValue string      `json:"int_value,omitempty"`
-		Bound    *float64    `json:"bound,omitempty"`
-		Unit     string      `json:"unit"`
-		Quality  string      `json:"quality"`
-		GapEnd   string      `json:"gap_end,omitempty"`
-	}{Stream: r.stream, Time: formatTime(r.TimeMs), Unit: r.unit, Quality: r.label}
+		Stream           string      `json:"stream"`
+		Time             string      `json:"time"`
+		Value            json.Number `json:"value,omitempty"`
+		IntValue         string      `json:"int_value,omitempty"`
+		Bound            *float64    `json:"bound,omitempty"`
+		Unit             string      `json:"unit"`
+		Quality          string      `json:"quality"`
+		GapEnd           string      `json:"gap_end,omitempty"`
+		TimeResolutionMs int64       `json:"time_resolution_ms,omitempty"`
+	}{
+		Stream: r.stream, Time: formatTime(r.TimeMs), Unit: r.unit, Quality: r.label,
+		TimeResolutionMs: r.timeResolutionMs,
+	}
 	switch {
 	case r.isGap():
 		line.GapEnd = formatTime(r.gapEndMs)

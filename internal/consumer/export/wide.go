@@ -60,6 +60,9 @@ func (e *wideEncoder) encode(r *record) error {
 	if r.Quality == client.Good && r.IsTimeEstimated {
 		cell.bound += " time_estimated"
 	}
+	if r.Quality == client.Good && r.timeResolutionMs > 0 {
+		cell.bound += fmt.Sprintf(" time_resolution_ms=%d", r.timeResolutionMs)
+	}
 	e.cells = append(e.cells, cell)
 	return nil
 }

@@ -176,6 +176,9 @@ func (n *edgeNode) publishHistorical(d *device, w *window, samples []missedSampl
 			encoded.IsNull = true
 		}
 		encoded.Properties = []payload.Property{newQualityProperty(quality), newBoundProperty("Bound", bound)}
+		if sample.timeResolution != channel.TimeResolution {
+			encoded.Properties = append(encoded.Properties, newTimeResolutionProperty(sample.timeResolution))
+		}
 		list.add(sample.TimeMs, encoded.Append(list.data))
 	}
 	n.sendMetrics(&list, d.dataTopic)

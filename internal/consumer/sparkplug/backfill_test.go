@@ -160,3 +160,19 @@ func TestSampleAfterSkippedOnesIsSentEvenIfUnchanged(t *testing.T) {
 		return f.tags["wtg1/code"].value.TimestampMs == originMs+1700
 	})
 }
+
+func TestBirthAndHistoricalSamplesStateTheirTimeResolution(t *testing.T) {
+	f := startFixture(t, false)
+	channel := codeChannel
+	channel.TimeResolution = 50 * time.Millisecond
+	device := f.cluster.AddDevice(apitest.Site, "wtg1", channel)
+	originMs := writeAroundGap(f.testHost, f.cluster, device, schema.SkipInterruption)
+	expect.Equal(t, "resolution of the birth", f.waitForTag("wtg1/code", "809 ±0 192").timeResolutionMs, uint64(50))
+	backfillCodes(f.cluster, device, 10, originMs, 10, 800)
+	device.Restart([]schema.Channel{codeChannel})
+	commitCodes(f.cluster, device, originMs, 810, 810)
+	f.waitForTag("wtg1/code", "810 ±0 192")
+	f.startBackfiller(t)
+	f.waitUntil("a historical sample", func() bool { return len(f.historical) > 0 })
+	f.withLock(func() { expect.Equal(t, "resolution of a sample", f.historical[0].timeResolutionMs, uint64(50)) })
+}

@@ -43,6 +43,7 @@ type tag struct {
 	quality             uint64
 	bound, nominalBound float64
 	isDecimated         bool
+	timeResolutionMs    uint64
 }
 
 func newTestHost(t testing.TB) *testHost {
@@ -174,6 +175,8 @@ func (g *tag) setValue(m payload.Metric) {
 			g.nominalBound = math.Float64frombits(property.Bits)
 		case "Decimated":
 			g.isDecimated = property.Bits == 1
+		case "TimeResolutionMs":
+			g.timeResolutionMs = property.Bits
 		case "engUnit":
 			g.unit = property.Text
 		}

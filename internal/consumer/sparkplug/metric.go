@@ -75,6 +75,9 @@ func (m *metric) appendBirth(dst []byte, channel *client.Channel) []byte {
 		newQualityProperty(m.published.quality), newBoundProperty("Bound", m.published.bound),
 		newBoundProperty("NominalBound", channel.Bound), newDecimatedProperty(m.published.isDecimated),
 	}
+	if channel.TimeResolution != 0 {
+		properties = append(properties, newTimeResolutionProperty(channel.TimeResolution))
+	}
 	if channel.Unit != "" {
 		properties = append(properties, payload.Property{
 			Key: "engUnit", Value: payload.Value{Type: payload.String, Text: channel.Unit},
@@ -130,6 +133,12 @@ func newDecimatedProperty(isDecimated bool) payload.Property {
 		property.Bits = 1
 	}
 	return property
+}
+
+func newTimeResolutionProperty(resolution time.Duration) payload.Property {
+	return payload.Property{
+		Key: "TimeResolutionMs", Value: payload.Value{Type: payload.Int32, Bits: uint64(resolution.Milliseconds())},
+	}
 }
 
 func newBoundProperty(key string, bound float64) payload.Property {

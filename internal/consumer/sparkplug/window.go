@@ -34,7 +34,8 @@ type windowPart struct {
 
 type missedSample struct {
 	client.HistorySample
-	channel int
+	channel        int
+	timeResolution time.Duration
 }
 
 // newWindow copies the oldest missed ranges of d, which must have one.
@@ -82,7 +83,7 @@ func (w *window) addSeries(series *client.Series) error {
 		}
 		// The metric's definition does not describe a sample with another unit or kind.
 		if series.Unit == channel.Unit && series.Kind == channel.Kind {
-			w.samples = append(w.samples, missedSample{sample, part.channel})
+			w.samples = append(w.samples, missedSample{sample, part.channel, series.TimeResolution})
 		}
 	}
 	for _, gap := range series.Gaps {
