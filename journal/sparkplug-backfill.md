@@ -65,3 +65,18 @@ historian still lacked 286 of 5,524,800 readings. If the live sample after a sho
 so the last historical value held on. The sample that ends a range is therefore always sent. With 120 devices, none of 1,104,960
 readings was then missing. With 600, two runs on a shared machine lacked none. The second checked 5,524,800 readings and received 19.5 million
 historical samples once and in order. At low priority under a load of about 60, the last came 10.7 minutes after the start.
+
+## A publish is no delivery
+
+A sample counted as delivered once it was written to the broker at QoS 0. A host that froze with a keep-alive of 10 s therefore had a hole
+of 14 s that was never filled: the broker published its will only then.
+
+| Option | Verdict |
+| --- | --- |
+| QoS 1 | The specification requires QoS 0 for data, and an acknowledgement is the broker's, not the host's. |
+| Take the start of the outage from the will | Its timestamp is that of the host's connection. The keep-alive is known only to the broker. |
+| Move each metric's last delivered time back | Not built. Historical samples that were published in that time would stay lost. |
+| Keep checkpoints of each metric's coverage, and return to one older than the detection time (chosen) | It covers live and historical messages, a lost broker and a gap in `seq` alike, for 160 bytes per metric. |
+
+The price is repetition: 100 to 125 s of samples after each such event at the default keep-alive, which is about 10 minutes of backfill for a
+full site at the default rate (computed, not measured).

@@ -42,6 +42,8 @@ func newSparkplugCommand() *cobra.Command {
 		"publish only the newest sample of each frame, for a host that cannot take every sample")
 	flags.IntVar(&options.BackfillRate, "backfill-rate", sparkplug.DefaultBackfillRate,
 		"historical samples per second and site that fill the gaps of live data; 0 sends none")
+	flags.DurationVar(&options.HostKeepAlive, "host-keep-alive", sparkplug.DefaultHostKeepAlive,
+		"the host's MQTT keep-alive, which says how far before its outage backfill starts")
 	cobra.CheckErr(flags.MarkHidden("json"))
 	cobra.CheckErr(command.MarkFlagRequired("broker"))
 	return command

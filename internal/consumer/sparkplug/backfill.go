@@ -115,7 +115,13 @@ func (b *backfiller) publishRound(ctx context.Context) (hasProgress bool, firstE
 // publishWindow publishes the oldest missed samples of d, unless some of them have yet to reach shore.
 func (b *backfiller) publishWindow(ctx context.Context, d *device) (isComplete bool, err error) {
 	var w *window
-	b.publisher.updateNode(func() { w = newWindow(d) })
+	b.publisher.updateNode(func() {
+		w = newWindow(d)
+		w.rewindCount = b.publisher.node.rewindCount
+	})
+	if len(w.parts) == 0 {
+		return false, nil
+	}
 	if err := b.client.ReadHistory(ctx, w.query, w.addSeries); err != nil {
 		return false, err
 	}
@@ -157,9 +163,10 @@ func (b *backfiller) waitForRate(ctx context.Context, sampleCount int, minimum t
 	clock.Sleep(ctx, max(time.Until(b.readyAt), minimum))
 }
 
-// publishHistorical sends samples, which complete w up to lastMs, and reports true, unless d is not born.
+// publishHistorical sends samples, which complete w up to lastMs, and reports true, unless d is not born or w
+// precedes a rewind.
 func (n *edgeNode) publishHistorical(d *device, w *window, samples []missedSample, lastMs int64) bool {
-	if d.state != born {
+	if d.state != born || w.rewindCount != n.rewindCount {
 		return false
 	}
 	var list metricList

@@ -176,3 +176,37 @@ func TestBirthAndHistoricalSamplesStateTheirTimeResolution(t *testing.T) {
 	f.waitUntil("a historical sample", func() bool { return len(f.historical) > 0 })
 	f.withLock(func() { expect.Equal(t, "resolution of a sample", f.historical[0].timeResolutionMs, uint64(50)) })
 }
+
+func TestMessagesWithinTheDetectionTimeAreRepeatedAfterAnOutage(t *testing.T) {
+	f := startFixture(t, false)
+	node := &f.publisher.node
+	now := time.Now().Add(time.Hour)
+	passTime := func(intervalCount int) {
+		for range intervalCount {
+			now = now.Add(node.detectionTime / (checkpointCount - 1))
+			f.publisher.updateNode(func() { node.takeCheckpoints(now) })
+		}
+	}
+	f.publisher.updateNode(func() { node.detectionTime, node.checkpointAt = time.Minute, now })
+	f.startBackfiller(t)
+	device := f.cluster.AddDevice(apitest.Site, "wtg1", codeChannel)
+	originMs := writeAroundGap(f.testHost, f.cluster, device, schema.SkipInterruption)
+	passTime(1)
+	backfillCodes(f.cluster, device, 10, originMs, 790, 800)
+	f.expectHistoricalCodes(originMs, 790, 799)
+	passTime(checkpointCount - 1)
+	f.publisher.updateNode(node.publishRebirth)
+	// The oldest checkpoint follows the live samples, and precedes the historical ones.
+	f.expectHistoricalCodes(originMs, 790, 799)
+
+	passTime(checkpointCount)
+	commitCodes(f.cluster, device, originMs, 810, 815)
+	f.waitForTag("wtg1/code", "815 ±0 192")
+	passTime(checkpointCount - 1)
+	f.publisher.updateNode(func() {
+		connection := node.broker
+		node.endSession()
+		node.startSession(node.birthSequence, connection)
+	})
+	f.expectHistoricalCodes(originMs, 810, 814)
+}

@@ -18,6 +18,8 @@ type coverage struct {
 	isIncomplete, expectsSkip bool
 	// missed ascends, and holds what has not been published as historical.
 	missed []missedRange
+	// checkpoints begins with the oldest, and none of them is ever modified.
+	checkpoints [checkpointCount]checkpoint
 }
 
 // addSample records a live sample. It ignores one that is not newer than seenMs.
@@ -36,7 +38,9 @@ func (c *coverage) markDelivered() {
 		return
 	}
 	switch {
-	case !c.isIncomplete || c.deliveredMs == 0 || c.seenMs == c.deliveredMs+1:
+	case c.deliveredMs == 0:
+		c.resetCheckpoints(checkpoint{deliveredMs: c.seenMs - 1})
+	case !c.isIncomplete || c.seenMs == c.deliveredMs+1:
 	case len(c.missed) == maxMissedRangeCount:
 		c.missed[len(c.missed)-1].beforeMs = c.seenMs
 	default:

@@ -269,3 +269,26 @@ func TestBackfillWithMosquittoAndIndependentDecoder(t *testing.T) {
 	expect.Equal(t, "the number of NBIRTH messages", f.messageCounts[NodeBirth], 1)
 	compareWithSparkplugPayload(t, f.payloads)
 }
+
+// The host's will, or its new STATE without one, follows the samples that it has lost.
+func TestSamplesBeforeTheHostsStateChangeAreBackfilled(t *testing.T) {
+	for _, hasWill := range []bool{true, false} {
+		t.Run(fmt.Sprint("will=", hasWill), func(t *testing.T) {
+			f := startBrokerFixture(t)
+			device := f.cluster.AddDevice(apitest.Site, "wtg1", codeChannel)
+			f.publishState(true, 100)
+			f.startPublisher("scada")
+			originMs := f.cluster.NowMs()
+			f.cluster.Advance(5 * time.Second)
+			commitCodes(f.cluster, device, originMs, 0, 0)
+			f.waitForTag("wtg1/code", "0 ±0 192")
+			commitCodes(f.cluster, device, originMs, 1, 20)
+			f.waitForTag("wtg1/code", "20 ±0 192")
+			if hasWill {
+				f.publishState(false, 100)
+			}
+			f.publishState(true, 200)
+			f.expectHistoricalCodes(originMs, 0, 19)
+		})
+	}
+}

@@ -41,6 +41,10 @@ type edgeNode struct {
 	// hasBackfill means that a backfiller publishes the ranges that the metrics record as missed.
 	hasBackfill bool
 	logger      *slog.Logger
+	// detectionTime is the result of getDetectionTime, and checkpointAt the time of the newest checkpoints.
+	detectionTime time.Duration
+	checkpointAt  time.Time
+	rewindCount   int
 	// devices is indexed by client.Device.Index.
 	devices []*device
 	// aliasCount counts the aliases after heartbeatAlias. None is reused, so none changes its meaning.
@@ -208,6 +212,7 @@ func (d *device) setValue(channel int, value *client.Value) {
 
 // refresh publishes what changes without a sample: staleness, and the births and deaths it causes.
 func (n *edgeNode) refresh() {
+	n.takeCheckpoints(time.Now())
 	for _, d := range n.devices {
 		switch isFresh := n.refreshDevice(d); {
 		case !isFresh:
@@ -260,10 +265,17 @@ func (n *edgeNode) startSession(birthSequence uint8, connection broker) {
 // endSession records that the host receives the node's death, which implies that of every device.
 func (n *edgeNode) endSession() {
 	n.broker = nil
+	n.rewind()
 	for _, d := range n.devices {
 		d.state = unborn
 		d.pending.reset()
 	}
+}
+
+// publishRebirth answers a host that has restarted or found a gap in seq.
+func (n *edgeNode) publishRebirth() {
+	n.rewind()
+	n.publishBirths()
 }
 
 // publishBirths publishes NBIRTH and the DBIRTHs. It includes a born device that has just become

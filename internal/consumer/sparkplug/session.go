@@ -137,12 +137,19 @@ func (p *sitePublisher) connect(ctx context.Context) (*mqtt.Client, error) {
 
 func (p *sitePublisher) handleMessage(message mqtt.Message, host *primaryHost, isBorn bool) error {
 	if message.Topic != p.getTopic(NodeCommand) {
-		return host.applyState(message.Payload)
+		previousMs := host.timestampMs
+		err := host.applyState(message.Payload)
+		// A broker need not publish the will of a host that reconnects within its keep-alive.
+		if isBorn && host.isOnline && host.timestampMs != previousMs {
+			p.node.logger.Info("the primary host has reconnected")
+			p.updateNode(p.node.publishRebirth)
+		}
+		return err
 	}
 	isRequested, err := isRebirthRequest(message.Payload)
 	if isRequested && isBorn {
 		p.node.logger.Info("a host requested a rebirth")
-		p.updateNode(p.node.publishBirths)
+		p.updateNode(p.node.publishRebirth)
 	}
 	return err
 }

@@ -14,6 +14,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"time"
 
 	"twinsync.example/twinsync/client"
 	"twinsync.example/twinsync/internal/base/mqtt"
@@ -35,7 +36,10 @@ type Options struct {
 	NewestOnly bool
 	// BackfillRate limits each site's historical samples per second. With 0 or NewestOnly there are none.
 	BackfillRate int
-	Logger       *slog.Logger
+	// HostKeepAlive is the host's MQTT keep-alive, and defaults to DefaultHostKeepAlive. With too low a value, backfill
+	// lacks the start of an outage. With too high a one, it repeats more samples.
+	HostKeepAlive time.Duration
+	Logger        *slog.Logger
 }
 
 // Run publishes until ctx ends or the API refuses the subscription. It reconnects to both sides by itself.
@@ -49,6 +53,9 @@ func Run(ctx context.Context, options Options) error {
 	if options.BackfillRate < 0 {
 		return fmt.Errorf("the backfill rate %d is negative", options.BackfillRate)
 	}
+	if options.HostKeepAlive < 0 {
+		return fmt.Errorf("the host's keep-alive %v is negative", options.HostKeepAlive)
+	}
 	var running sync.WaitGroup
 	defer running.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -58,12 +65,13 @@ func Run(ctx context.Context, options Options) error {
 		site, exists := sites[update.Site]
 		if !exists {
 			site = &sitePublisher{options: &options, node: edgeNode{
-				group:        options.Group,
-				site:         update.Site,
-				subscription: subscription,
-				isNewestOnly: options.NewestOnly,
-				logger:       options.Logger.With("site", update.Site),
-				hasBackfill:  options.BackfillRate > 0 && !options.NewestOnly,
+				group:         options.Group,
+				site:          update.Site,
+				subscription:  subscription,
+				isNewestOnly:  options.NewestOnly,
+				logger:        options.Logger.With("site", update.Site),
+				detectionTime: getDetectionTime(cmp.Or(options.HostKeepAlive, DefaultHostKeepAlive)),
+				hasBackfill:   options.BackfillRate > 0 && !options.NewestOnly,
 			}}
 			sites[update.Site] = site
 			defer running.Go(func() { site.run(ctx) })

@@ -24,6 +24,8 @@ type window struct {
 	readCount int
 	// hasPendingGap means that the device has yet to send some of the missed samples.
 	hasPendingGap bool
+	// rewindCount is the node's when parts was copied.
+	rewindCount int
 }
 
 // windowPart holds one channel's missed ranges that start within the window.
@@ -38,7 +40,7 @@ type missedSample struct {
 	timeResolution time.Duration
 }
 
-// newWindow copies the oldest missed ranges of d, which must have one.
+// newWindow copies the oldest missed ranges of d.
 func newWindow(d *device) *window {
 	fromMs, toMs := int64(math.MaxInt64), int64(0)
 	for index := range d.metrics {
