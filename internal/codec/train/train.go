@@ -59,6 +59,21 @@ type Options struct {
 // ErrTooFewRows means that no lane has enough rows for a model.
 var ErrTooFewRows = errors.New("too few rows to train a model")
 
+// ErrLaneTooWide means that a lane has more bounded channels than a model can hold.
+var ErrLaneTooWide = errors.New("a lane is too wide for a model")
+
+// CheckWidths returns an ErrLaneTooWide for the first lane of channels that no model will cover.
+func CheckWidths(channels *schema.Schema) error {
+	for priority, lane := range channels.Lanes {
+		if count := len(field.NewBounds(lane.Channels).Columns); count > trained.MaxChannelCount {
+			return fmt.Errorf("%w: %v has %d bounded channels, and the limit is %d; "+
+				"move some to another priority or device",
+				ErrLaneTooWide, schema.Priority(priority), count, trained.MaxChannelCount)
+		}
+	}
+	return nil
+}
+
 func limitEffort(effort float64) float64 { return min(max(cmp.Or(effort, 1), 0.01), MaxEffort) }
 
 // GetScanBudget returns the number of scans per lane beyond which Train uses no more data.
@@ -104,7 +119,7 @@ func Train(ctx context.Context, channels *schema.Schema, runs []Run, options Opt
 		}
 	}
 	if len(tasks) == 0 {
-		return nil, ErrTooFewRows
+		return nil, cmp.Or(CheckWidths(channels), ErrTooFewRows)
 	}
 	if err := runTasks(tasks, options.WorkerCount); err != nil {
 		return nil, err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 
 	"golang.org/x/sync/errgroup"
 
@@ -52,10 +53,13 @@ func TrainModels(ctx context.Context, w *workload.Workload, options train.Option
 		if err != nil {
 			return nil, err
 		}
+		if err := train.CheckWidths(channels); err != nil {
+			slog.Warn("a lane gets no model", "error", err)
+		}
 		data, err := train.Train(ctx, channels, runs, options)
 		if err == nil {
 			models[hash] = data
-		} else if !errors.Is(err, train.ErrTooFewRows) {
+		} else if !errors.Is(err, train.ErrTooFewRows) && !errors.Is(err, train.ErrLaneTooWide) {
 			return nil, err
 		}
 	}

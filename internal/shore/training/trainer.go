@@ -3,6 +3,7 @@
 package training
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -73,6 +74,14 @@ func (t *Trainer) Poll(ctx context.Context) {
 	}
 }
 
+// describeUncoveredLane says why a lane of channels has no part in their model, or returns "".
+func describeUncoveredLane(channels *schema.Schema) string {
+	if err := train.CheckWidths(channels); err != nil {
+		return err.Error()
+	}
+	return ""
+}
+
 // updateModel replaces model if history calls for that.
 func (t *Trainer) updateModel(ctx context.Context, model *twin.ModelStatus) error {
 	hash := model.Schema.Hash
@@ -85,6 +94,9 @@ func (t *Trainer) updateModel(ctx context.Context, model *twin.ModelStatus) erro
 		return err
 	}
 	state, reason := decide(model, history, t.options.MinHistory, t.site.GetStatus().TimeMs)
+	if state == twin.TrainingIdle {
+		reason = cmp.Or(reason, describeUncoveredLane(model.Schema))
+	}
 	t.report(ctx, hash, state, reason)
 	if state != twin.TrainingRunning {
 		return nil
@@ -102,7 +114,7 @@ func (t *Trainer) updateModel(ctx context.Context, model *twin.ModelStatus) erro
 		t.options.Logger.Info("trained a model", "model", upload.Hash.String(), "reason", reason,
 			"duration", (clock.Now() - startTime).Round(time.Second).String())
 	}
-	t.report(ctx, hash, twin.TrainingIdle, "")
+	t.report(ctx, hash, twin.TrainingIdle, describeUncoveredLane(model.Schema))
 	return nil
 }
 
