@@ -45,11 +45,14 @@ func (f *suggestFlags) run(command *cobra.Command, paths []string, selection wor
 		paths = append(paths, selection.TraceDirectory)
 	}
 	if len(paths) == 0 {
-		return errors.New("--suggest needs a CSV file or a directory with recordings")
+		return errors.New("--suggest needs a CSV or JSON file or a directory with recordings")
 	}
 	recordings, err := suggest.Read(paths)
 	if err != nil {
 		return err
+	}
+	for _, warning := range recordings.Warnings {
+		fmt.Fprintln(command.ErrOrStderr(), "warning:", warning)
 	}
 	f.options.DeviceCount = cmp.Or(selection.DeviceCount, workload.DefaultDeviceCount)
 	suggestion, err := suggest.Run(command.Context(), recordings, f.options)

@@ -3,6 +3,7 @@ package suggest
 import (
 	"cmp"
 	"math"
+	"regexp"
 	"slices"
 	"strconv"
 	"time"
@@ -14,6 +15,8 @@ const (
 	// An integer channel is a status code if it changes in at most this share of its samples, or has few values.
 	maxCodeChangeShare = 0.05
 	maxCodeValueCount  = 8
+	// A counter has at most this many resets and dropouts per increase.
+	maxRestartShare = 0.1
 	// maxNoiseShare limits the noise to a share of the range. More is a signal that is sampled too slowly.
 	maxNoiseShare = 0.02
 	// maxWidenedShare limits max_bound to a share of the range.
@@ -21,6 +24,15 @@ const (
 	// outlierShare of the values at each end do not count towards the range.
 	outlierShare = 0.001
 )
+
+var (
+	codeName = regexp.MustCompile(`(?i)stat(e|us)|code|alarm|error|fault|mode|flag|word|mask`)
+	// angleUnit marks a channel that rises and wraps without being a counter.
+	angleUnit = regexp.MustCompile(`(?i)^(°|deg(rees?)?|rad)$`)
+)
+
+// hasCodeName reports whether the channel's integers would be states or bits, however often they change.
+func (c *recordedChannel) hasCodeName() bool { return c.Unit == "" && codeName.MatchString(c.Name) }
 
 // widening is max_bound divided by bound, by priority.
 var widening = [schema.PriorityCount]float64{4, 16, 16}
@@ -37,9 +49,12 @@ type profile struct {
 
 // statistics holds the good values of all devices, and their differences within each device.
 type statistics struct {
-	values, curvatures                     []float64
-	stepsMs                                []int64
-	changeCount, decreaseCount             int
+	values, curvatures []float64
+	stepsMs            []int64
+	// A restart is a decrease that a counter can have: a reset, a wrap, a dropout, or the end of a spike.
+	increaseCount, restartCount, decreaseCount int
+	// hourlyIncrease is the largest typical increase of one device, per hour if its recording is longer.
+	hourlyIncrease                         float64
 	hasFraction, hasNegative, hasLargeUint bool
 }
 
@@ -57,17 +72,25 @@ func (s *statistics) addDevice(samples []sample) {
 		}
 	}
 	values := s.values[start:]
+	var increases []float64
 	for index := 1; index < len(values); index++ {
-		if values[index] != values[index-1] {
-			s.changeCount++
-		}
-		if values[index] < values[index-1] {
+		switch value, previous := values[index], values[index-1]; {
+		case value > previous:
+			increases = append(increases, value-previous)
+		case value == previous:
+		case value >= 0 && value <= previous/2 || index > 1 && value > values[index-2]:
+			s.restartCount++
+		default:
 			s.decreaseCount++
 		}
 		if index > 1 {
 			s.curvatures = append(s.curvatures, math.Abs(values[index]-2*values[index-1]+values[index-2]))
 		}
 	}
+	s.increaseCount += len(increases)
+	hourCount := float64(samples[len(samples)-1].timeMs-samples[0].timeMs) / float64(time.Hour.Milliseconds())
+	// The median leaves out the returns from dropouts.
+	s.hourlyIncrease = max(s.hourlyIncrease, getQuantile(increases, 0.5)*float64(len(increases))/max(hourCount, 1))
 }
 
 // getQuantile sorts values, and returns 0 if there are none.
@@ -102,8 +125,17 @@ func newProfile(channel *recordedChannel, priority schema.Priority) *profile {
 		}
 	}
 	hasManyValues := len(distinct) > maxCodeValueCount
-	isCounter := !s.hasFraction && hasManyValues && s.decreaseCount == 0
-	isCode := !s.hasFraction && (!hasManyValues || float64(s.changeCount) <= maxCodeChangeShare*float64(sampleCount))
+	isRising := hasManyValues && s.increaseCount > 0 && s.decreaseCount == 0 && !angleUnit.MatchString(channel.Unit) &&
+		float64(s.restartCount) <= maxRestartShare*float64(s.increaseCount)
+	if isRising {
+		// The range of a counter grows with the recording, and with the differences between the devices' ages.
+		p.valueRange = min(p.valueRange, s.hourlyIncrease)
+	}
+	changeShare := float64(s.increaseCount+s.restartCount+s.decreaseCount) / float64(sampleCount)
+	// Decimation skips a counter's changes, and must not skip a code's.
+	isCounter := !s.hasFraction && isRising && !channel.hasCodeName()
+	isCode := !s.hasFraction &&
+		(!hasManyValues || channel.hasCodeName() || channel.Unit == "" && changeShare <= maxCodeChangeShare)
 	p.isExact = len(distinct) == 1 || isCounter || isCode
 	if channel.isExported {
 		p.isExact = channel.exportBound == 0

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -22,6 +21,12 @@ import (
 // maxSampleCount limits the memory of the recordings to about 2 GB.
 const maxSampleCount = 50_000_000
 
+var (
+	recordingExtensions = []string{".csv", ".tsv", ".json", ".jsonl", ".ndjson"}
+	// traceFileNames holds the files of a trace that are no recordings.
+	traceFileNames = []string{"channels.csv", "format.yaml", "scenario.json"}
+)
+
 type sample struct {
 	timeMs int64
 	number table.Number
@@ -35,20 +40,28 @@ type recordedChannel struct {
 	// exportBound is the tightest bound that an export states, if isExported.
 	exportBound float64
 	isExported  bool
+	// problemCount counts the samples that could not be parsed.
+	problemCount int
+	firstProblem error
+	// faultValues holds the codes with which the source marks a fault.
+	faultValues []string
 }
 
 // Recordings holds the samples of some devices.
 type Recordings struct {
+	// Warnings names everything that was left out.
+	Warnings []string
+
 	channels      []*recordedChannel
 	channelByName map[string]*recordedChannel
 	sampleCount   int
 }
 
-// Read reads CSV files, and those in directories or in their subdirectory devices.
+// Read reads CSV and JSON files, and those in directories or in their subdirectory devices.
 func Read(paths []string) (*Recordings, error) {
 	r := &Recordings{channelByName: map[string]*recordedChannel{}}
 	for _, path := range paths {
-		files, directory, err := listFiles(path)
+		files, directory, err := r.listFiles(path)
 		if err != nil {
 			return nil, err
 		}
@@ -63,25 +76,38 @@ func Read(paths []string) (*Recordings, error) {
 		}
 	}
 	r.channels = slices.DeleteFunc(r.channels, func(c *recordedChannel) bool {
-		hasNumber := false
+		hasNumber, repeatCount := false, 0
 		for device, samples := range c.samples {
 			slices.SortStableFunc(samples, func(a, b sample) int { return cmp.Compare(a.timeMs, b.timeMs) })
 			c.samples[device] = slices.CompactFunc(samples, func(a, b sample) bool { return a.timeMs == b.timeMs })
-			hasNumber = hasNumber || slices.ContainsFunc(samples, func(s sample) bool { return s.isGood })
+			repeatCount += len(samples) - len(c.samples[device])
+			hasNumber = hasNumber || slices.ContainsFunc(c.samples[device], func(s sample) bool { return s.isGood })
 		}
 		if !hasNumber {
-			slog.Warn("leaving out a channel without numbers", "channel", c.Address)
+			r.addWarning("leaving out the channel %q, which has no numbers", c.Address)
+			return true
 		}
-		return !hasNumber
+		if repeatCount > 0 {
+			r.addWarning("leaving out %d samples of %q that repeat a timestamp", repeatCount, c.Address)
+		}
+		if c.problemCount > 0 {
+			r.addWarning("%d samples of %q are sensor faults; the first: %v", c.problemCount, c.Address, c.firstProblem)
+		}
+		r.removeDetachedValues(c)
+		return false
 	})
 	if len(r.channels) == 0 {
-		return nil, errors.New("the recordings hold no numbers")
+		return nil, errors.New(strings.Join(append([]string{"the recordings hold no numbers"}, r.Warnings...), "\n"))
 	}
 	return r, nil
 }
 
+func (r *Recordings) addWarning(format string, arguments ...any) {
+	r.Warnings = append(r.Warnings, fmt.Sprintf(format, arguments...))
+}
+
 // listFiles returns the recordings at path, and the directory that can hold their format.yaml.
-func listFiles(path string) (files []string, directory string, err error) {
+func (r *Recordings) listFiles(path string) (files []string, directory string, err error) {
 	if info, err := os.Stat(path); err != nil || !info.IsDir() {
 		return []string{path}, filepath.Dir(path), err
 	}
@@ -89,9 +115,17 @@ func listFiles(path string) (files []string, directory string, err error) {
 	if _, err := os.Stat(parent); errors.Is(err, fs.ErrNotExist) {
 		parent = path
 	}
-	files, err = workload.ListCSVFiles(parent)
-	return slices.DeleteFunc(files, func(file string) bool { return file == filepath.Join(path, "channels.csv") }),
-		path, err
+	entries, err := os.ReadDir(parent)
+	for _, entry := range entries {
+		switch name, file := entry.Name(), filepath.Join(parent, entry.Name()); {
+		case workload.IsCompanionFile(name), parent == path && slices.Contains(traceFileNames, name):
+		case slices.Contains(recordingExtensions, strings.ToLower(filepath.Ext(name))):
+			files = append(files, file)
+		default:
+			r.addWarning("leaving out %s, whose extension is none of %v", file, recordingExtensions)
+		}
+	}
+	return files, path, err
 }
 
 // getChannel returns the channel of tag. One name must have one unit.
@@ -145,7 +179,9 @@ func (r *Recordings) readFile(path string, format table.Format) (err error) {
 
 // readTable reads one device's table.
 func (r *Recordings) readTable(input io.Reader, path string, format table.Format, tags []record.Tag) error {
-	options := record.Options{Format: format, IsTrace: true}
+	options := record.Options{Format: format, IsTrace: true, Ignore: func(description string) {
+		r.addWarning("%s: leaving out the %s", path, description)
+	}}
 	var channels []*recordedChannel
 	for _, tag := range tags {
 		channel, err := r.getChannel(tag)
@@ -158,13 +194,32 @@ func (r *Recordings) readTable(input io.Reader, path string, format table.Format
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	return record.NewStream(decoder, path, func(row record.Record) error {
+	var skippedCount, readCount int
+	var firstErr error
+	err = record.NewStream(decoder, path, func(row record.Record) error {
+		if row.Err != nil {
+			skippedCount, firstErr = skippedCount+1, cmp.Or(firstErr, row.Err)
+			return nil
+		}
+		readCount++
 		for _, s := range row.Samples {
-			err := r.addSample(channels[s.Channel], path, sample{s.Time.Ms, s.Number, s.Quality == schema.Good})
-			if err != nil {
+			channel := channels[s.Channel]
+			if s.Problem != nil {
+				channel.problemCount++
+				channel.firstProblem = cmp.Or(channel.firstProblem, s.Problem)
+			}
+			if err := r.addSample(channel, path, sample{s.Time.Ms, s.Number, s.Quality == schema.Good}); err != nil {
 				return err
 			}
 		}
-		return row.Err
+		return nil
 	}).ReadAll(input, time.Time{})
+	// A device skips a bad record too. If most are bad, the rest says little about the channels.
+	if skippedCount > readCount {
+		return cmp.Or(err, firstErr)
+	}
+	if skippedCount > 0 {
+		r.addWarning("leaving out %d of %d records; the first: %v", skippedCount, skippedCount+readCount, firstErr)
+	}
+	return err
 }

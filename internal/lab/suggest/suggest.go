@@ -133,8 +133,8 @@ func (s *Suggestion) measure(ctx context.Context, devices []*recordedDevice, dev
 
 // WriteCSV writes the channel list. The columns that start with # give the reasons, and are ignored when read.
 func (s *Suggestion) WriteCSV(output io.Writer) error {
-	rows := [][]string{strings.Split(
-		"channel,unit,bound,max_bound,priority,type,interval,counter,address,#resolution,#noise,#range", ",")}
+	rows := [][]string{strings.Split("channel,unit,bound,max_bound,priority,type,interval,counter,address,"+
+		"fault_values,#resolution,#noise,#range", ",")}
 	format := func(number float64, digitCount int) string { return strconv.FormatFloat(number, 'g', digitCount, 64) }
 	for index, c := range s.Channels {
 		p := s.profiles[index]
@@ -151,6 +151,7 @@ func (s *Suggestion) WriteCSV(output io.Writer) error {
 		rows = append(rows, []string{
 			table.EscapeFormula(c.Name), table.EscapeFormula(c.Unit), format(c.Bound, -1), format(c.MaxBound, -1),
 			c.Priority.String(), table.KindNames[c.Kind], interval, counter, table.EscapeFormula(address),
+			table.EscapeFormula(strings.Join(p.faultValues, "|")),
 			format(p.resolution, 3), format(p.noise, 3), format(p.valueRange, 3),
 		})
 	}

@@ -170,3 +170,73 @@ func TestBadInputNamesItsCause(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryInputOfADeviceGivesOneList(t *testing.T) {
+	rows := "2027-01-07 10:00:00-07:00,1.5\n2027-01-07 10:00:01-07:00,2.5\n2027-01-07 10:00:02-07:00,3.5\n"
+	document := strings.NewReplacer("TIME", "17993232").Replace
+	for name, text := range map[string]string{
+		"unnamed time": ",wind\n" + rows,
+		"unusual name": "Export,\n\nmeasured_on,wind\n" + rows,
+		"a bad record": "time,wind\n" + rows + "2027-01-07 25:61:00,9\n",
+		"JSON Lines":   document(`{"time":TIME00,"wind":1.5}` + "\n" + `{"time":TIME01,"wind":2.5,"note":"a"}`),
+		"tags in JSON": document(`{"ts":TIME00,"tag":"wind","value":1.5}` + "\n" +
+			`{"ts":TIME01,"tag":"wind","value":2.5}`),
+	} {
+		s, err := suggestFor(t, writeRecording(t, text), fastLink)
+		if err != nil || describeChannels(s) != "wind  0.5 0 false\n" {
+			t.Errorf("%s: the result is %+v, and the error %v", name, s, err)
+		}
+	}
+}
+
+func TestEverythingLeftOutIsNamed(t *testing.T) {
+	directory := writeRecording(t, "time,wind,note\n0,1.5,a\n1,2.5,b\n1,2.5,c\n2,broken,d\n3x,4,e\nTotal,6.5,\n")
+	expect.NoError(t, os.WriteFile(filepath.Join(directory, "devices", "wtg2.xlsx"), nil, 0o600))
+	warnings := strings.Join(expect.Must(Read([]string{directory})).Warnings, "\n")
+	for _, expected := range []string{
+		"wtg2.xlsx", `channel "note"`, `1 samples of "wind" that repeat`, "broken", "1 of 5 records", "Total",
+	} {
+		if !strings.Contains(warnings, expected) {
+			t.Errorf("the warnings lack %q:\n%s", expected, warnings)
+		}
+	}
+}
+
+func TestDropoutsAndFaultValuesChangeNoBound(t *testing.T) {
+	for _, test := range []struct {
+		column      string
+		getValue    func(row int) float64
+		isExact     bool
+		intruder    float64
+		faultValues string
+	}{
+		{"energy (kWh)", func(row int) float64 { return float64(2_000_000 + 100*row + row*37%41) }, true, 0, ""},
+		{"new meter (kWh)", func(row int) float64 { return float64(100 + 100*row + row*37%41) }, true, 0, ""},
+		{"daily yield (kWh)", func(row int) float64 { return float64(row % 144 * 7) }, true, 65535, "65535"},
+		{"energy (MWh)", func(row int) float64 { return 5 + float64(row)/8 }, false, 0, ""},
+		{"voltage (V)", func(row int) float64 { return 690.25 + float64(row%100)/2 }, false, 0, ""},
+		{"sun (W/m2)", func(row int) float64 { return 500.5 + 500*math.Sin(float64(row)/20) }, false, -999, "-999"},
+		{"status_word", func(row int) float64 { return float64(row * row % 251) }, true, 65535, ""},
+	} {
+		var lists [2]*Suggestion
+		for index := range lists {
+			text := "time," + test.column + "\n"
+			for row := range 2000 {
+				value := test.getValue(row)
+				if index == 1 && row%100 == 50 {
+					value = test.intruder
+				}
+				text += fmt.Sprintf("%d,%.3f\n", 600*row, value)
+			}
+			lists[index] = expect.Must(suggestFor(t, writeRecording(t, text), fastLink))
+		}
+		clean, actual := lists[0].Channels[0], lists[1].Channels[0]
+		if (actual.Bound == 0) != test.isExact || actual.IsCounter != clean.IsCounter ||
+			math.Abs(actual.Bound-clean.Bound) > clean.Bound/10 ||
+			math.Abs(actual.MaxBound-clean.MaxBound) > clean.MaxBound/10 {
+			t.Errorf("with %v, the channel is %+v; without, %+v", test.intruder, actual, clean)
+		}
+		expect.Equal(t, "fault values of "+test.column, strings.Join(lists[1].profiles[0].faultValues, "|"),
+			test.faultValues)
+	}
+}

@@ -60,7 +60,7 @@ func openTrace(options Options) (*Workload, error) {
 }
 
 func listTraceFiles(directory string) (channelsPath string, devicePaths []string, err error) {
-	devicePaths, err = ListCSVFiles(filepath.Join(directory, "devices"))
+	devicePaths, err = listCSVFiles(filepath.Join(directory, "devices"))
 	return filepath.Join(directory, "channels.csv"), devicePaths, err
 }
 

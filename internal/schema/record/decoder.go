@@ -59,6 +59,8 @@ type Decoder struct {
 	names     map[string]*nameInfo
 	ignore    func(description string)
 	isIgnored map[string]bool
+	// discoverField, if set, receives each field that no channel reads. It needs ignore.
+	discoverField func(*rawRecord, unusedField)
 	// takesBareValue means that a value without a name belongs to the only selected channel.
 	takesBareValue bool
 
@@ -148,8 +150,9 @@ type rawRecord struct {
 }
 
 type unusedField struct {
-	index       int
-	description string
+	index int
+	// kind is "column" or "field", and address is what a channel would need to read it.
+	kind, address string
 }
 
 // fieldError attributes an error to a field of the current record.
@@ -179,7 +182,10 @@ func (d *Decoder) reportIgnored(description string) {
 
 func (d *Decoder) reportUnused(r *rawRecord) {
 	for _, f := range r.unused {
-		d.reportIgnored(f.description)
+		d.reportIgnored(fmt.Sprintf("%s %.80q", f.kind, f.address))
+		if d.discoverField != nil {
+			d.discoverField(r, f)
+		}
 	}
 }
 

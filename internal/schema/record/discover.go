@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/table"
@@ -16,10 +17,10 @@ type Tag struct {
 	Address, Name, Unit string
 }
 
-// DiscoverTags lists what can be a channel in a table that has a time column, in the input's order.
-// name identifies input in errors.
+// DiscoverTags lists what can be a channel in JSON documents, or in a table that has a time column, in the input's
+// order. name identifies input in errors.
 func DiscoverTags(input io.Reader, name string, format table.Format) ([]Tag, error) {
-	decoder, err := NewDecoder(Options{Format: format, IsTrace: true})
+	decoder, err := NewDecoder(Options{Format: format, IsTrace: true, Ignore: func(string) {}})
 	if err != nil {
 		return nil, err
 	}
@@ -28,17 +29,23 @@ func DiscoverTags(input io.Reader, name string, format table.Format) ([]Tag, err
 		return nil, err
 	}
 	d := discovery{decoder: decoder, indexByAddress: map[string]int{}}
-	d.splitter.IsHeader = d.isHeader
+	d.splitter.IsHeader, decoder.discoverField = d.isHeader, d.addField
+	documents := NewStream(decoder, name, func(Record) error { return nil })
 	for lineNumber := 1; len(d.tags) <= schema.MaxChannelCount; lineNumber++ {
-		line, err := lines.ReadLine()
-		if errors.Is(err, io.EOF) && len(d.tags) > 0 {
-			return d.tags, nil
-		} else if errors.Is(err, io.EOF) {
-			return nil, fmt.Errorf("%s: found no CSV header with a time column and a channel; "+
-				"if the time has an unusual name, set time_field", name)
-		}
+		line, err := d.readLine(lines)
 		var row table.Row
-		if err == nil {
+		switch {
+		case errors.Is(err, io.EOF) && len(d.tags) > 0:
+			return d.tags, nil
+		case errors.Is(err, io.EOF):
+			return nil, fmt.Errorf("%s: found no JSON number, and no CSV header with a time column and a channel; "+
+				"if the time has an unusual name, set time_field", name)
+		case err != nil:
+		case documents.isJSON || d.splitter.Columns == nil && jsonStart.MatchString(line):
+			if err := documents.Push(line, time.Time{}); err != nil {
+				return nil, err
+			}
+		default:
 			row, err = d.splitter.Push(line, lineNumber)
 		}
 		if err != nil {
@@ -49,9 +56,15 @@ func DiscoverTags(input io.Reader, name string, format table.Format) ([]Tag, err
 	return nil, fmt.Errorf("%s has more than %d channels", name, schema.MaxChannelCount)
 }
 
+// lookAheadLineCount covers a row of units and some empty rows between a header and its first values.
+const lookAheadLineCount = 8
+
 type discovery struct {
-	decoder        *Decoder
-	splitter       table.Splitter
+	decoder  *Decoder
+	splitter table.Splitter
+	// nextLines follows the current line, and readErr follows nextLines.
+	nextLines      []string
+	readErr        error
 	tags           []Tag
 	indexByAddress map[string]int
 	// idColumn is -1 in a wide table.
@@ -60,20 +73,70 @@ type discovery struct {
 	isBelowHeader bool
 }
 
-func (d *discovery) isTime(column string, index int) bool {
-	name := cleanColumnName(column, index)
-	info := d.decoder.describeName(name)
-	return d.decoder.isExplicitTime(name) || info.calendarPart >= 0 || index == 0 && info.timeRank > notTime
+func (d *discovery) readLine(lines *table.LineReader) (line string, err error) {
+	for len(d.nextLines) <= lookAheadLineCount && d.readErr == nil {
+		if line, d.readErr = lines.ReadLine(); d.readErr == nil {
+			d.nextLines = append(d.nextLines, line)
+		}
+	}
+	if len(d.nextLines) == 0 {
+		return "", d.readErr
+	}
+	line, d.nextLines = d.nextLines[0], d.nextLines[1:]
+	return line, nil
+}
+
+// addField adds a JSON field that holds a reading.
+func (d *discovery) addField(r *rawRecord, unused unusedField) {
+	f, text := &r.fields[unused.index], r.texts[unused.index]
+	isDescription := f.info.qualityRank >= 0 && f.info.qualityRank < recordQualityCount ||
+		f.info.qualifier == machineQualifier || d.decoder.isExplicitTime(f.name) ||
+		f.info.timeRank > notTime && resemblesTime(text)
+	if !isDescription && (isNumeric(text) || text == "true" || text == "false") {
+		d.addTag(unused.address)
+	}
+}
+
+// findTimeColumns returns the columns of a header that the decoder takes as the time, by their names or by the first
+// row of values below them.
+func (d *discovery) findTimeColumns(columns []string, separator rune) (indexes []int) {
+	r := &rawRecord{header: &header{}}
+	candidates := make([]int, len(columns))
+	for index, column := range columns {
+		name := cleanColumnName(column, index)
+		info := d.decoder.describeName(name)
+		if d.decoder.isExplicitTime(name) || info.calendarPart >= 0 || index == 0 && info.timeRank > notTime {
+			indexes = append(indexes, index)
+		}
+		r.fields, candidates[index] = append(r.fields, field{name: name, info: info}), index
+	}
+	// Any sentence is a row of words.
+	if len(indexes) > 0 || len(d.tags) > 0 || separator == ' ' {
+		return indexes
+	}
+	for _, line := range d.nextLines {
+		cells, _ := d.splitter.SplitCells(line, separator)
+		if !slices.ContainsFunc(cells, isNumeric) {
+			continue
+		}
+		// A title is shorter than the rows.
+		if len(cells) <= len(columns) {
+			r.texts = append(cells, make([]string, len(columns)-len(cells))...)
+			indexes, _ = d.decoder.selectTimeFields(r, candidates) // Reading the rows reports the error.
+		}
+		break
+	}
+	return indexes
 }
 
 func (d *discovery) isHeader(cells []string, separator rune) bool {
 	if len(cells) < 2 || slices.ContainsFunc(cells, isNumeric) || slices.ContainsFunc(cells, d.decoder.isTimeValue) {
 		return false
 	}
-	for index, cell := range cells {
-		if d.isTime(cell, index) && (separator != ' ' || index == 0) {
+	for _, index := range d.findTimeColumns(cells, separator) {
+		if separator != ' ' || index == 0 {
 			// A row of units such as "s" or "min" would otherwise pass.
-			return !d.isBelowHeader || d.decoder.isExplicitTime(cell)
+			return !d.isBelowHeader || d.decoder.isExplicitTime(cells[index])
 		}
 	}
 	return false
@@ -109,6 +172,7 @@ func (d *discovery) addHeader(columns []string) {
 		d.idColumn = tag.id
 		return
 	}
+	timeColumns := d.findTimeColumns(columns, d.splitter.Separator)
 	for index, column := range columns {
 		parts := tagColumn.FindStringSubmatch(column)
 		isAttribute := parts != nil && d.decoder.describeName(parts[2]).valueRank < 0 &&
@@ -117,7 +181,7 @@ func (d *discovery) addHeader(columns []string) {
 				return other == parts[1] || other != column && otherParts != nil && otherParts[1] == parts[1]
 			})
 		switch {
-		case isAttribute, d.isTime(column, index), index == tag.quality:
+		case isAttribute, slices.Contains(timeColumns, index), index == tag.quality:
 		case fields[index].info.qualifier == machineQualifier:
 		case parts != nil && slices.Contains(valueNames, table.NormalizeName(parts[2])) && parts[2] != "value":
 			d.addTag(parts[1])
@@ -137,7 +201,8 @@ func (d *discovery) addTag(address string) {
 
 func (d *discovery) addUnits(cells []string) {
 	for column, cell := range cells[:min(len(cells), len(d.splitter.Columns))] {
-		if index, found := d.indexByAddress[d.splitter.Columns[column]]; found && d.tags[index].Unit == "" {
+		if index, found := d.indexByAddress[d.splitter.Columns[column]]; found && d.tags[index].Unit == "" &&
+			cell != "-" {
 			d.tags[index].Unit = cell
 			if _, unit := splitUnit("unit " + cell); unit != "" {
 				d.tags[index].Unit = unit

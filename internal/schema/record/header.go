@@ -142,7 +142,7 @@ func (d *Decoder) newHeader(columns []string) (*header, error) {
 			return b.field == index || b.quality == index
 		})
 		if !isTagField && !isOwnColumn && index != h.tag.quality && !d.isTimeName(f.name) && f.name != "" {
-			h.unused = append(h.unused, unusedField{index, fmt.Sprintf("column %.80q", f.name)})
+			h.unused = append(h.unused, unusedField{index, "column", f.name})
 		}
 	}
 	return h, nil

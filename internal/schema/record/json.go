@@ -310,7 +310,7 @@ func (b *jsonBinder) bindMember(index int, key string, tag tagFields, position j
 
 func (b *jsonBinder) markUnused(index int, name string) {
 	if b.ignore != nil && !b.addresses.isUnselected[name] {
-		b.record.unused = append(b.record.unused, unusedField{index, fmt.Sprintf("field %.80q", name)})
+		b.record.unused = append(b.record.unused, unusedField{index, "field", name})
 	}
 }
 

@@ -12,9 +12,8 @@ import (
 
 var (
 	// summaryLabel starts a row of statistics, or the first line of a logger's file.
-	summaryLabel = regexp.MustCompile(
-		`(?i)^(#( |$)|TOA5$|((sub|grand )?totals?|sum|summe|gesamt|average|avg|mean|min(imum)?|max(imum)?|count)\b)`)
-	statedZone = regexp.MustCompile(
+	summaryLabel = regexp.MustCompile(`(?i)^(#( |$)|TOA5$|` + table.SummaryWords + `\b)`)
+	statedZone   = regexp.MustCompile(
 		`(?i)(?:time ?zone|zeitzone|(?:UTC|GMT)[ _]offset)(\s*[:=,;\t]|\s)[\s:=,;"]*` +
 			`((?:UTC|GMT)?\s?[-+][\d:]+|\([^)]*\)|[\w/]+)`)
 )

@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"twinsync.example/twinsync/internal/schema"
@@ -38,9 +39,13 @@ var columnAliases = []struct {
 
 var (
 	channelAlias = regexp.MustCompile(`^(channel(s|name)?|name)$`)
+	summaryLabel = regexp.MustCompile(`(?i)^` + SummaryWords + `( [\pL ]+)?:?$`)
 	// numberColumns are those whose cells show the list's decimal mark.
 	numberColumns = []string{"bound", "max_bound", "scale", "offset", "interval", "period"}
 )
+
+// SummaryWords matches, in lower case, the label of a spreadsheet's row of statistics.
+const SummaryWords = `((sub|grand )?totals?|sum|summe|gesamt|average|avg|mean|min(imum)?|max(imum)?|count)`
 
 // channelList is what the rows below one header share.
 type channelList struct {
@@ -138,6 +143,31 @@ func (c *ChannelRow) checkEncoding() error {
 		"set channels_encoding to windows-1252 (for init, --channels-encoding; in a trace's format.yaml, encoding)"))
 }
 
+func (c *ChannelRow) hasPriority() bool {
+	_, err := schema.ParsePriority(c.GetField("priority"))
+	return err == nil
+}
+
+// isSummary reports whether the row holds a spreadsheet's totals. A channel can be called "total" too.
+func (c *ChannelRow) isSummary() bool {
+	return summaryLabel.MatchString(cmp.Or(c.row.Cells...)) &&
+		!strings.ContainsFunc(c.GetField("priority"), unicode.IsLetter)
+}
+
+// checkAnnotation refuses a row that describes no channel. Units are not skipped, since bounds in percent would be
+// misread.
+func (c *ChannelRow) checkAnnotation() error {
+	switch bound := c.GetField("bound"); {
+	case c.hasPriority():
+	case bound != "" && !strings.ContainsFunc(bound, unicode.IsDigit):
+		return errors.New("this looks like a row of units or comments; delete it, " +
+			"and state each bound in its channel's own unit")
+	case c.GetField("channel") == "":
+		return errors.New("this row has no channel and no priority; if it holds totals or units, delete it")
+	}
+	return nil
+}
+
 func isChannelHeader(cells []string, _ rune) bool {
 	names := make([]string, len(cells))
 	for index, cell := range cells {
@@ -169,7 +199,10 @@ func splitChannelRows(lines *LineReader, name string) ([]ChannelRow, error) {
 		case len(rows) == schema.MaxChannelCount:
 			err = fmt.Errorf("a device can have at most %d channels", schema.MaxChannelCount)
 		default:
-			rows, err = append(rows, ChannelRow{row: row, list: list}), splitter.CheckWidth(&row, true)
+			if channel := (ChannelRow{row: row, list: list}); !channel.isSummary() {
+				err = cmp.Or(splitter.CheckWidth(&channel.row, true), channel.checkAnnotation())
+				rows = append(rows, channel)
+			}
 		}
 		if err != nil {
 			return nil, &RowError{File: name, Line: row.Line, Err: err}

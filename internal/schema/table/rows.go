@@ -99,7 +99,7 @@ func (s *Splitter) Push(line string, lineNumber int) (Row, error) {
 	row := Row{Kind: TitleRow, Line: lineNumber}
 	if s.Columns != nil {
 		row.Kind = BodyRow
-		row.Cells, row.CellCount = s.splitCells(line, s.Separator)
+		row.Cells, row.CellCount = s.SplitCells(line, s.Separator)
 		// A row that fits the header is no header with another separator, unless any text would fit.
 		fitsHeader := row.CellCount >= len(s.Columns) && len(row.Cells) <= len(s.Columns)
 		if fitsHeader && row.CellCount > 1 && s.Separator != ' ' && !s.IsHeader(row.Cells, s.Separator) {
@@ -107,7 +107,7 @@ func (s *Splitter) Push(line string, lineNumber int) (Row, error) {
 		}
 	}
 	for _, separator := range separators {
-		cells, cellCount := s.splitCells(line, separator)
+		cells, cellCount := s.SplitCells(line, separator)
 		if len(cells) == 0 || cellCount == 1 && separator != noSeparator || !s.IsHeader(cells, separator) {
 			continue
 		}
@@ -153,7 +153,8 @@ func hasOpeningQuote(line string, separator rune) bool {
 	})
 }
 
-func (s *Splitter) splitCells(line string, separator rune) (cells []string, cellCount int) {
+// SplitCells returns the cells of line without the empty ones at its end, and their count with them.
+func (s *Splitter) SplitCells(line string, separator rune) (cells []string, cellCount int) {
 	switch {
 	case strings.Contains(line, `"`):
 		// csv.NewReader reuses a bufio.Reader instead of allocating one for each line.
