@@ -216,16 +216,15 @@ func (d *deviceState) announceSchema(info *Device, nowMs int64) (announcements [
 		}
 		for _, index := range info.Schema.Lanes[priority].Indexes {
 			channel := &info.Schema.Channels[index]
-			oldIndex, found := d.info.Schema.FindChannel(channel.Name)
-			if !found {
-				continue
+			// An added channel counts as nominal before. Like one without a value, it starts after the lane's rows.
+			change, asOfMs := BoundChange{index, channel.Bound, channel.BoundAt(level)}, int64(0)
+			if oldIndex, found := d.info.Schema.FindChannel(channel.Name); found {
+				oldLane, column := d.locateStream(oldIndex)
+				change.Old, asOfMs = oldLane.getBound(d.info.Schema, oldIndex), oldLane.values[column].AsOfMs
 			}
-			oldLane, column := d.locateStream(oldIndex)
-			if change := (BoundChange{
-				index, oldLane.getBound(d.info.Schema, oldIndex), channel.BoundAt(level),
-			}); change.Old != change.New {
+			if change.Old != change.New {
 				announcement.Changes = append(announcement.Changes, change)
-				newestMs = max(newestMs, oldLane.values[column].AsOfMs)
+				newestMs = max(newestMs, cmp.Or(asOfMs, d.lanes[priority].newestMs))
 			}
 		}
 		if len(announcement.Changes) > 0 {
