@@ -216,3 +216,10 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The API certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+      # Route this one to a receiver that does not depend on the Alertmanager that it names.
+      - alert: TwinsyncAlertmanagerFailing
+        expr: max by (site, alertmanager) (twinsync_alertmanager_failing) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Requests to {{ $labels.alertmanager }} for {{ $labels.site }} fail. The twins' logs give the cause."

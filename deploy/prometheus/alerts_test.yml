@@ -416,3 +416,21 @@ tests:
       - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
         eval_time: 8m
         exp_samples: []
+
+  - name: one twin cannot post to Alertmanager for five minutes
+    interval: 1m
+    input_series:
+      - series: 'up{job="twinsync", instance="a"}'
+        values: '1x20'
+      - series: 'twinsync_alertmanager_failing{site="s", alertmanager="http://m:9093", instance="a"}'
+        values: '1x5 0x15'
+      - series: 'twinsync_alertmanager_failing{site="s", alertmanager="http://m:9093", instance="b"}'
+        values: '0x20'
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="TwinsyncAlertmanagerFailing", site="s"}', value: 1}
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples: []

@@ -3,7 +3,6 @@ package shore
 import (
 	"context"
 	"crypto/rand"
-	"net/url"
 	"time"
 
 	"twinsync.example/twinsync/internal/ops/config"
@@ -39,10 +38,8 @@ func (n *Node) startAlarms(ctx context.Context, group *cluster.Group) {
 			}
 		}
 	})
-	for _, text := range n.settings.Alertmanagers {
-		// Loading the configuration has checked the URL.
-		baseURL, _ := url.Parse(text)
-		notifier := alertmanager.NewNotifier(group.Site(), alarmSource{group}, baseURL, n.logger)
+	for _, settings := range n.settings.Alertmanagers {
+		notifier := alertmanager.NewNotifier(group.Site(), alarmSource{group}, settings, n.alertMetrics, n.logger)
 		n.workers.Go(func() { notifier.Run(ctx) })
 	}
 }
@@ -67,19 +64,12 @@ func (n *Node) proposeAlarmPlan(group *cluster.Group) {
 
 // alarmSource adapts a group to alertmanager.Source.
 type alarmSource struct {
-	group *cluster.Group
+	*cluster.Group
 }
 
 func (s alarmSource) IsLeader() bool {
-	status := s.group.Status()
+	status := s.Status()
 	return status.IsLeader && status.Ready
 }
 
-func (s alarmSource) GetSequence() uint64 { return getMachine(s.group).Twin.GetAlarms().Sequence }
-
-func (s alarmSource) ListAlarms() (alarms []alarm.Alarm) {
-	for a := range getMachine(s.group).Twin.GetAlarms().IterateAlarms(alarm.SelectAll(), false) {
-		alarms = append(alarms, *a)
-	}
-	return alarms
-}
+func (s alarmSource) GetAlarms() *alarm.View { return getMachine(s.Group).Twin.GetAlarms() }

@@ -16,6 +16,7 @@ import (
 	"twinsync.example/twinsync/internal/link/dtls"
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/ops/pki"
+	"twinsync.example/twinsync/internal/shore/alertmanager"
 	"twinsync.example/twinsync/internal/shore/api"
 	"twinsync.example/twinsync/internal/shore/cluster"
 	"twinsync.example/twinsync/internal/shore/store"
@@ -50,6 +51,7 @@ type Node struct {
 	// settings are those that the node started with.
 	settings       config.Twin
 	apiCertificate atomic.Pointer[tls.Certificate]
+	alertMetrics   *alertmanager.Metrics
 }
 
 // Start opens the node's data directory and its three listeners.
@@ -86,6 +88,7 @@ func Start(settings config.Twin, logger *slog.Logger) (*Node, error) {
 	n.stop = stop
 	n.setRemovedDevices(settings)
 	n.setAlarmPlan(settings)
+	n.alertMetrics = alertmanager.NewMetrics(n.api.GetMetricsRegisterer())
 	n.workers.Go(func() { n.followGroups(ctx) })
 	n.workers.Go(func() { n.proposeRemovals(ctx) })
 	n.workers.Go(func() { n.importModels(ctx, initialModels) })

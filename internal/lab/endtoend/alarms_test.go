@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/ops/deploy"
 	"twinsync.example/twinsync/internal/schema/alarmrule"
 	"twinsync.example/twinsync/internal/testutil/expect"
@@ -28,7 +29,7 @@ func TestPlannedRuleReportsAnExcursionDuringAnOutageOnce(t *testing.T) {
 	}))
 	defer alertmanager.Close()
 	planned := planShore(t)
-	planned.plan.Alertmanagers = []string{alertmanager.URL}
+	planned.plan.Alertmanagers = []config.Alertmanager{{URL: alertmanager.URL}}
 	s := startSite(planned, deploy.DeviceGroup{})
 	waitForOutput := func(expected string, arguments ...string) {
 		t.Helper()

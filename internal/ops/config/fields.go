@@ -1,6 +1,7 @@
 package config
 
 import (
+	"encoding"
 	"errors"
 	"fmt"
 	"iter"
@@ -51,7 +52,10 @@ func describeSyntaxError(text []byte, err error) error {
 	return fmt.Errorf("%s: invalid YAML (%s); %s", position, cause.Message, advice)
 }
 
-var unmarshalerType = reflect.TypeFor[yaml.Unmarshaler]()
+var (
+	unmarshalerType     = reflect.TypeFor[yaml.Unmarshaler]()
+	textUnmarshalerType = reflect.TypeFor[encoding.TextUnmarshaler]()
+)
 
 // checkNode checks that node, the value of the field at path, fits the type expected.
 // It rewrites durations in the form that the library reads, which has no days.
@@ -85,6 +89,12 @@ func checkNode(node *yaml.Node, expected reflect.Type, path string) error {
 				"or no such line for the default", node.Line, path)
 		}
 		node.SetString(parsed.String())
+		return nil
+	case reflect.PointerTo(expected).Implements(textUnmarshalerType) && node.Kind == yaml.ScalarNode:
+		target := reflect.New(expected).Interface().(encoding.TextUnmarshaler)
+		if err := target.UnmarshalText([]byte(node.Value)); err != nil {
+			return fmt.Errorf("line %d: %s: %w", node.Line, path, err)
+		}
 		return nil
 	case node.Load(reflect.New(expected).Interface()) == nil && !hasFraction(node, expected):
 		return nil
@@ -180,6 +190,8 @@ func describeType(expected reflect.Type) string {
 	switch zero := reflect.Zero(expected); {
 	case expected == reflect.TypeFor[time.Duration]():
 		return "a duration, such as 15s or 30d"
+	case reflect.PointerTo(expected).Implements(textUnmarshalerType):
+		return "one word"
 	case zero.CanInt():
 		return "a whole number without a unit"
 	case zero.CanUint():

@@ -49,8 +49,8 @@ type Twin struct {
 	RemovedDevices map[string][]string `yaml:"removed_devices,omitempty"`
 	// AlarmRules holds each site's planned rules. A change takes effect only with a higher Topology.Generation.
 	AlarmRules map[string][]alarmrule.Rule `yaml:"alarm_rules,omitempty"`
-	// Alertmanagers holds the base URLs that each get every alarm.
-	Alertmanagers []string `yaml:"alertmanagers,omitempty"`
+	// Alertmanagers holds the servers that each get every alarm.
+	Alertmanagers []Alertmanager `yaml:"alertmanagers,omitempty"`
 	// APICertificate is a PEM file with a certificate chain and key that replace Credential's on the API.
 	APICertificate string        `yaml:"api_certificate,omitempty"`
 	Retention      time.Duration `yaml:"retention,omitempty"`
@@ -147,6 +147,7 @@ func (c *Twin) Complete(directory string) error {
 		problems = append(problems,
 			fmt.Errorf("api_memory_mib is %d; expected %d to %d", c.APIMemoryMiB, minAPIMemoryMiB, maxAPIMemoryMiB))
 	}
+	c.Alertmanagers = resolveAlertmanagers(c.Alertmanagers, directory)
 	problems = append(problems, ValidateAlertmanagers(c.Alertmanagers))
 	for site, rules := range c.AlarmRules {
 		problems = append(problems, ValidateAlarmRules(site, rules))

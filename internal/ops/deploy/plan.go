@@ -37,7 +37,7 @@ type Plan struct {
 	LagLimits      config.LagLimits `yaml:"lag_limits,omitempty"`
 	Training       config.Training  `yaml:"training,omitempty"`
 	// Alertmanagers is config.Twin's field.
-	Alertmanagers []string `yaml:"alertmanagers,omitempty"`
+	Alertmanagers []config.Alertmanager `yaml:"alertmanagers,omitempty"`
 	// APIMemoryMiB applies to each twin.
 	APIMemoryMiB int64 `yaml:"api_memory_mib,omitempty"`
 }

@@ -1,201 +1,253 @@
 // Package alertmanager posts a site's alarms to Prometheus Alertmanager.
 //
 // An alert is a function of an alarm's present status, and fires until the alarm is both clear and acknowledged.
-// So a short or late excursion is not lost while Alertmanager is down, and a new leader needs no position.
+// So a short or late excursion is not lost while Alertmanager is down, and a new leader needs no position: it posts
+// what fires, and resolves whatever else Alertmanager lists for the site.
 package alertmanager
 
 import (
-	"bytes"
-	"cmp"
 	"context"
-	"encoding/json"
-	"fmt"
-	"io"
+	"errors"
 	"log/slog"
-	"maps"
-	"net/http"
 	"net/url"
-	"slices"
-	"strconv"
+	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
+	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/shore/twin/alarm"
 )
 
 const (
-	pollInterval = 250 * time.Millisecond
-	retryDelay   = 2 * time.Second
-	// A firing alert is posted again every resendInterval, and expires after alertLifetime without that.
-	resendInterval = time.Minute
-	alertLifetime  = 4 * resendInterval
-	requestTimeout = 10 * time.Second
-	batchSize      = 1000
+	pollInterval   = 100 * time.Millisecond
+	retryDelay     = time.Second
+	barrierTimeout = time.Second
+	// refreshInterval separates the rounds that post every alert, which a restarted Alertmanager needs. It also
+	// separates the empty posts that test the connection and read Alertmanager's clock.
+	refreshInterval = time.Minute
+	// listInterval separates the listings that find an alert which a late post has revived.
+	listInterval = 10 * time.Minute
+	maxBatchSize = 1000
+	// Beside one post of a refresh, changes get maxPostCount concurrent posts. Those up to maxCriticalPostCount are
+	// only for critical raises, which therefore wait for no other alert.
+	maxPostCount         = 4
+	maxCriticalPostCount = 12
 )
 
 // Source is one replica of a site.
 type Source interface {
 	// IsLeader reports whether the replica is the one that posts.
 	IsLeader() bool
-	// GetSequence returns the sequence of the alarm journal's newest event.
-	GetSequence() uint64
-	// ListAlarms returns the alarms that are not normal.
-	ListAlarms() []alarm.Alarm
+	// Barrier returns nil once GetAlarms includes everything that was committed before the call.
+	Barrier(ctx context.Context) error
+	GetAlarms() *alarm.View
 }
 
-// alert is an element of a request to /api/v2/alerts.
-type alert struct {
-	Labels      map[string]string `json:"labels"`
-	Annotations map[string]string `json:"annotations"`
-	StartsAt    time.Time         `json:"startsAt,omitzero"`
-	EndsAt      time.Time         `json:"endsAt"`
-}
-
-// Notifier posts one site's alarms to one Alertmanager.
+// Notifier posts one site's alarms to one Alertmanager. Only the goroutine of Run uses its fields.
 type Notifier struct {
-	site   string
-	source Source
-	// endpoint can hold a user name and password.
-	endpoint *url.URL
-	logger   *slog.Logger
+	site    string
+	source  Source
+	client  *client
+	logger  *slog.Logger
+	metrics *Metrics
+	labels  prometheus.Labels
 
-	// firing holds, by their labels, the alerts that Alertmanager has. sequence is the journal's as of then.
-	firing   map[string]alert
-	sequence uint64
-	resendAt time.Time
+	requests sync.WaitGroup
+	// completions takes what remains to be done after a request.
+	completions chan func()
+	// table is nil unless the replica is the leader.
+	table *table
+	// listed holds the result of a listing until the table has a newer view.
+	listed                              []alert
+	batchSize, postCount                int
+	isRefreshing, isListing             bool
+	postErr, listErr                    error
+	retryAt, probeAt, refreshAt, listAt time.Time
 }
 
-// NewNotifier returns a Notifier for the Alertmanager at baseURL.
-func NewNotifier(site string, source Source, baseURL *url.URL, logger *slog.Logger) *Notifier {
+// NewNotifier returns a Notifier for settings, which must be valid.
+func NewNotifier(site string, source Source, settings config.Alertmanager, metrics *Metrics, logger *slog.Logger) *Notifier {
+	baseURL, _ := url.Parse(settings.URL)
+	name := (&url.URL{Scheme: baseURL.Scheme, Host: baseURL.Host, Path: baseURL.Path}).String()
 	return &Notifier{
-		site: site, source: source, endpoint: baseURL.JoinPath("api/v2/alerts"),
-		logger: logger.With("site", site, "alertmanager", baseURL.Redacted()),
+		site: site, source: source, client: &client{settings: settings, endpoint: baseURL.JoinPath(alertsPath)},
+		logger: logger.With("site", site, "alertmanager", name), metrics: metrics,
+		labels: prometheus.Labels{"site": site, "alertmanager": name}, completions: make(chan func()),
+		batchSize: maxBatchSize,
 	}
 }
 
 // Run posts until ctx ends.
 func (n *Notifier) Run(ctx context.Context) {
-	var lastErr error
-	for delay := pollInterval; ; {
+	defer n.metrics.remove(n.labels)
+	defer n.requests.Wait()
+	n.metrics.failedRequests.With(n.labels).Add(0)
+	for ticks := time.Tick(pollInterval); ctx.Err() == nil; {
+		n.startRequests(ctx)
+		n.updateGauges()
 		select {
+		case complete := <-n.completions:
+			complete()
+		case <-ticks:
 		case <-ctx.Done():
-			return
-		case <-time.After(delay):
-		}
-		err := n.postChanges(ctx, time.Now())
-		switch {
-		case ctx.Err() != nil:
-		case err != nil && lastErr == nil:
-			n.logger.Error("posting alarms failed; retrying", "error", err)
-		case err == nil && lastErr != nil:
-			n.logger.Info("posting alarms works again")
-		}
-		lastErr, delay = err, pollInterval
-		if err != nil {
-			delay = retryDelay
 		}
 	}
 }
 
-// postChanges posts the alerts that have changed or ended, or all of them if they are due.
-func (n *Notifier) postChanges(ctx context.Context, now time.Time) error {
-	sequence, isLeader := n.source.GetSequence(), n.source.IsLeader()
-	isResendDue := !now.Before(n.resendAt)
-	if sequence == n.sequence && (!isLeader || !isResendDue) {
-		return nil
+func (n *Notifier) updateGauges() {
+	failing, pendingCount := 0.0, 0
+	if n.postErr != nil || n.listErr != nil {
+		failing = 1
 	}
-	firing := map[string]alert{}
-	for _, source := range n.source.ListAlarms() {
-		if !source.IsSilenced() {
-			a := convertAlarm(n.site, &source)
-			firing[fmt.Sprintf("%q", a.Labels)] = a
-		}
+	if n.table != nil {
+		pendingCount = len(n.table.changed)
 	}
-	if !isLeader {
-		// A follower assumes that the leader has posted, so that it can resolve those alerts after a failover.
-		n.firing, n.sequence = firing, sequence
-		n.resendAt = time.Time{}
-		return nil
-	}
-	var alerts []alert
-	for key, a := range firing {
-		if isResendDue || !maps.Equal(n.firing[key].Annotations, a.Annotations) {
-			a.EndsAt = now.Add(alertLifetime)
-			alerts = append(alerts, a)
-		}
-	}
-	for key, a := range n.firing {
-		if _, isFiring := firing[key]; !isFiring {
-			a.EndsAt = now
-			alerts = append(alerts, a)
-		}
-	}
-	for batch := range slices.Chunk(alerts, batchSize) {
-		if err := n.postAlerts(ctx, batch); err != nil {
-			// An Alertmanager that has restarted needs every alert.
-			n.resendAt = time.Time{}
-			return err
-		}
-	}
-	n.firing, n.sequence = firing, sequence
-	if isResendDue {
-		n.resendAt = now.Add(resendInterval)
-	}
-	return nil
+	n.metrics.failing.With(n.labels).Set(failing)
+	n.metrics.pendingAlerts.With(n.labels).Set(float64(pendingCount))
 }
 
-func (n *Notifier) postAlerts(ctx context.Context, alerts []alert) error {
-	for index := range alerts {
-		// Alertmanager refuses an alert that ends before it starts, and a reading's time can be ahead.
-		if a := &alerts[index]; !a.StartsAt.Before(a.EndsAt) {
-			a.StartsAt = time.Time{}
+func (n *Notifier) startRequests(ctx context.Context) {
+	now := time.Now()
+	if !n.source.IsLeader() {
+		n.table, n.listed, n.listErr = nil, nil, nil
+	} else if n.table == nil {
+		n.table, n.listAt = newTable(n.site), now
+	}
+	if now.Before(n.retryAt) {
+		return
+	}
+	if n.table != nil && n.client.getClock().isKnown() && n.updateTable(ctx) {
+		n.startPosts(ctx)
+		if !n.isListing && !now.Before(n.listAt) {
+			n.startListing(ctx)
 		}
 	}
-	body, err := json.Marshal(alerts)
-	if err != nil {
-		return err
+	if n.postCount == 0 && !n.isRefreshing && !now.Before(n.probeAt) {
+		n.startPost(ctx, nil, false)
 	}
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+}
+
+// updateTable reports whether the table is current, and can have work.
+func (n *Notifier) updateTable(ctx context.Context) bool {
+	t, now := n.table, time.Now()
+	if t.view == n.source.GetAlarms() && len(t.changed)+len(t.refresh)+len(t.superseded)+len(n.listed) == 0 &&
+		now.Before(n.refreshAt) && now.Before(n.listAt) {
+		return false
+	}
+	// A leader that was paused or cut off would revive and resolve alerts from an old state.
+	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, n.endpoint.String(), bytes.NewReader(body))
-	if err != nil {
-		return err
+	if n.source.Barrier(ctx) != nil {
+		return false
 	}
-	request.Header.Set("Content-Type", "application/json")
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return err
+	t.update(n.source.GetAlarms())
+	t.reconcile(n.listed)
+	t.resolveSuperseded()
+	n.listed = nil
+	if len(t.refresh) > 0 || n.isRefreshing {
+		n.refreshAt = now.Add(refreshInterval)
+	} else if !now.Before(n.refreshAt) {
+		t.startRefresh()
+		n.refreshAt = now.Add(refreshInterval)
 	}
-	defer func() { _ = response.Body.Close() }()
-	// The body only explains a failure, so an error in reading it adds nothing.
-	text, _ := io.ReadAll(io.LimitReader(response.Body, 1024))
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("status %s: %q", response.Status, text)
-	}
-	return nil
+	return true
 }
 
-// convertAlarm returns the alert of an alarm that is neither normal nor silenced.
-func convertAlarm(site string, source *alarm.Alarm) alert {
-	a := alert{
-		Labels: map[string]string{
-			"alertname": "TwinsyncAlarm", "site": site, "device": source.Device, "channel": source.Channel,
-			"rule": source.Rule, "severity": source.Severity.String(),
-		},
-		Annotations: map[string]string{
-			"summary": cmp.Or(source.Message, source.Condition), "condition": source.Condition,
-			"state": source.GetState().String(), "cause": source.Cause.String(),
-		},
+func (n *Notifier) startPosts(ctx context.Context) {
+	if n.postCount < maxCriticalPostCount {
+		if batch := n.table.takeChanges(n.batchSize, n.postCount >= maxPostCount); len(batch) > 0 {
+			n.startPost(ctx, batch, false)
+		}
 	}
-	maps.DeleteFunc(a.Labels, func(_, value string) bool { return value == "" })
-	if !source.IsActive && !source.IsUnacknowledged {
-		a.Labels["alertname"] = "TwinsyncAlarmUndetermined"
-		return a
+	if !n.isRefreshing {
+		if batch := n.table.takeRefresh(n.batchSize); len(batch) > 0 {
+			n.startPost(ctx, batch, true)
+		}
 	}
-	a.StartsAt = time.UnixMilli(source.Raise.TimeMs).UTC()
-	a.Annotations["raised"] = a.StartsAt.Format(time.RFC3339Nano)
-	a.Annotations["late"] = strconv.FormatBool(source.Raise.IsLate)
-	if source.Channel != "" {
-		a.Annotations["value"] = fmt.Sprintf("%.12g ± %.3g %s", source.Raise.Value, source.Raise.Bound, source.Unit)
+}
+
+// startRequest calls send on a goroutine of its own, and then complete on that of Run.
+func (n *Notifier) startRequest(ctx context.Context, send func() error, complete func(error)) {
+	n.requests.Go(func() {
+		err := send()
+		if ctx.Err() != nil {
+			return
+		}
+		n.metrics.requests.With(n.labels).Inc()
+		if err != nil {
+			n.metrics.failedRequests.With(n.labels).Inc()
+		}
+		select {
+		case n.completions <- func() { complete(err) }:
+		case <-ctx.Done():
+		}
+	})
+}
+
+func (n *Notifier) startPost(ctx context.Context, batch []*entry, isRefresh bool) {
+	t, alerts := n.table, []alert{}
+	if len(batch) > 0 {
+		alerts = t.startPost(batch, n.client.getClock())
 	}
-	return a
+	if isRefresh {
+		n.isRefreshing = true
+	} else {
+		n.postCount++
+	}
+	n.startRequest(ctx, func() error { return n.client.postAlerts(ctx, alerts) }, func(err error) {
+		if isRefresh {
+			n.isRefreshing = false
+		} else {
+			n.postCount--
+		}
+		if len(batch) > 0 {
+			t.finishPost(batch, isRefresh, err == nil)
+		}
+		n.finishPost(len(batch), err)
+	})
+}
+
+func (n *Notifier) finishPost(alertCount int, err error) {
+	switch now := time.Now(); {
+	case errors.Is(err, errTooLarge) && alertCount > 1:
+		n.batchSize = min(n.batchSize, alertCount/2)
+		return
+	case err != nil:
+		n.retryAt, n.probeAt = now.Add(retryDelay), now
+	case n.postErr != nil:
+		// An Alertmanager that has restarted needs every alert.
+		if n.table != nil {
+			n.table.startRefresh()
+		}
+		n.listAt = now
+		fallthrough
+	default:
+		n.probeAt = now.Add(refreshInterval)
+	}
+	n.logTransition("posting alarms", n.postErr, err)
+	n.postErr = err
+}
+
+func (n *Notifier) startListing(ctx context.Context) {
+	var alerts []alert
+	n.isListing, n.listAt = true, time.Now().Add(listInterval)
+	n.startRequest(ctx, func() (err error) {
+		alerts, err = n.client.listAlerts(ctx, n.site)
+		return err
+	}, func(err error) {
+		n.logTransition("listing alerts", n.listErr, err)
+		n.isListing, n.listed, n.listErr = false, alerts, err
+		if err != nil {
+			n.listAt = time.Now().Add(refreshInterval)
+		}
+	})
+}
+
+func (n *Notifier) logTransition(activity string, previous, err error) {
+	if err != nil && previous == nil {
+		n.logger.Error(activity+" failed; retrying", "error", err)
+	} else if err == nil && previous != nil {
+		n.logger.Info(activity + " works again")
+	}
 }

@@ -52,6 +52,9 @@ func newMetrics(s *Server) *metrics {
 	}
 }
 
+// GetMetricsRegisterer returns where the node's other parts add their metrics.
+func (s *Server) GetMetricsRegisterer() prometheus.Registerer { return s.metrics.registry }
+
 // SetCertificateExpiry sets the time that the metrics report for the API's certificate.
 func (s *Server) SetCertificateExpiry(expiry time.Time) {
 	s.metrics.certificateExpiry.Set(float64(expiry.Unix()))

@@ -87,7 +87,10 @@ func TestAlertRulesUseExportedMetrics(t *testing.T) {
 	rules, err := os.ReadFile("../../../deploy/prometheus/alerts.yml")
 	expect.NoError(t, err)
 	for _, name := range regexp.MustCompile(`twinsync_\w+`).FindAllString(string(rules), -1) {
-		expect.Equal(t, "presence of "+name, strings.Contains(metrics, "# TYPE "+name+" "), true)
+		// Package alertmanager exports those, and has the same test.
+		if !strings.HasPrefix(name, "twinsync_alertmanager_") {
+			expect.Equal(t, "presence of "+name, strings.Contains(metrics, "# TYPE "+name+" "), true)
+		}
 	}
 }
 

@@ -1,0 +1,91 @@
+package alertmanager
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/schema/alarmrule"
+	"twinsync.example/twinsync/internal/shore/twin/alarm"
+)
+
+// testSite has characters that a filter must escape.
+const testSite = `fen "mark", {a\b}`
+
+// fakeSource has one alarm per device.
+type fakeSource struct {
+	isFollower, lacksQuorum atomic.Bool
+	view                    atomic.Pointer[alarm.View]
+}
+
+func (s *fakeSource) IsLeader() bool         { return !s.isFollower.Load() }
+func (s *fakeSource) GetAlarms() *alarm.View { return s.view.Load() }
+
+func (s *fakeSource) Barrier(context.Context) error {
+	if s.lacksQuorum.Load() {
+		return errors.New("no quorum")
+	}
+	return nil
+}
+
+func newDeviceView(index int, severity alarmrule.Severity, status alarm.Status) *alarm.DeviceView {
+	device := &alarm.DeviceView{Name: fmt.Sprint("wtg", index)}
+	if status.GetState() != alarm.StateNormal {
+		device.Alarms = []*alarm.Alarm{{
+			Rule: "hot oil", Device: device.Name, Channel: "oil_temp", Unit: "°C", Severity: severity, Status: status,
+		}}
+	}
+	return device
+}
+
+// setStatuses gives device wtgN the status at index N.
+func (s *fakeSource) setStatuses(statuses ...alarm.Status) {
+	view := new(alarm.View)
+	for index, status := range statuses {
+		view.Devices = append(view.Devices, newDeviceView(index, alarmrule.High, status))
+	}
+	s.view.Store(view)
+}
+
+// newRaise returns the status of an alarm that the event with sequence has raised at the present time plus offset.
+func newRaise(sequence uint64, offset time.Duration) alarm.Status {
+	return alarm.Status{
+		IsActive: true, IsUnacknowledged: true, NoticeSequence: sequence,
+		Raise: alarm.Raise{Sequence: sequence, TimeMs: time.Now().Add(offset).UnixMilli(), Value: 97, Bound: 0.1},
+	}
+}
+
+// runningNotifier is a Notifier with its source and metrics.
+type runningNotifier struct {
+	fakeSource
+	registry *prometheus.Registry
+	stop     func()
+}
+
+// startNotifier runs a Notifier until the test ends. transport is nil for a real one.
+func startNotifier(
+	t testing.TB, settings config.Alertmanager, transport http.RoundTripper, statuses ...alarm.Status,
+) *runningNotifier {
+	r := &runningNotifier{registry: prometheus.NewRegistry()}
+	r.setStatuses(statuses...)
+	notifier := NewNotifier(testSite, r, settings, NewMetrics(r.registry), slog.New(slog.NewTextHandler(t.Output(), nil)))
+	notifier.client.transport = transport
+	ctx, cancel := context.WithCancel(t.Context())
+	var group sync.WaitGroup
+	group.Go(func() { notifier.Run(ctx) })
+	r.stop = func() {
+		cancel()
+		group.Wait()
+	}
+	t.Cleanup(r.stop)
+	return r
+}
