@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/alarmrule"
 	"twinsync.example/twinsync/internal/shore/twin/alarm"
@@ -16,9 +15,7 @@ import (
 
 func (f *fixture) executeAlarmCommand(command alarm.Command) {
 	command.LagLimits = schema.DefaultLagLimits()
-	f.applyInput(Input{Commands: [][]byte{(&Command{
-		RequestID: fmt.Sprint(f.index), IssuedMs: f.nowMs, Operation: ChangeAlarms, Alarm: command,
-	}).Append(nil)}})
+	f.applyInput(Input{Commands: f.encodeAlarmCommand(command)})
 }
 
 func TestAlarmEventsExpireByUptime(t *testing.T) {
@@ -80,14 +77,6 @@ func TestAlarmsDoNotDependOnParallelism(t *testing.T) {
 		})
 	}
 	expect.Equal(t, "alarms and snapshot", hashes[4], hashes[1])
-}
-
-// encodeNumber returns a frame of a lane with one channel, which has number at timeMs.
-func (s *testSegment) encodeNumber(timeMs int64, number float64) protocol.Message {
-	rows := schema.RowTable{Width: 1}
-	qualities, values := rows.AppendRow(timeMs)
-	qualities[0], values[0] = schema.Good, schema.FloatValue(number)
-	return s.encodeRows(&rows)
 }
 
 func TestEditedRuleKeepsItsUnit(t *testing.T) {
