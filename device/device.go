@@ -199,6 +199,11 @@ func (d *Device) flush(now time.Duration) {
 	if err := d.sender.TakeRetentionWarning(now); err != nil {
 		d.warning = errors.Join(d.warning, err)
 	}
+	if err := d.sender.TakeFutureWarning(); err != nil {
+		// The input may have ended, and no write would return the warning.
+		d.logger.Warn("the device has taken rows with future timestamps", "error", err)
+		d.warning = errors.Join(d.warning, err)
+	}
 	d.gateways.Flush()
 	if d.sender.HasBackfill(now) {
 		d.requestBackfill()

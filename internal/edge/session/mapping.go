@@ -1,7 +1,6 @@
 package session
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
@@ -79,12 +78,12 @@ func (s *Sender) remapLatestSamples(change mappingChange) (hasFutureSample bool)
 	return hasFutureSample
 }
 
-// addUnreportedFutureRows adds to err, once, the rows that the first mapping showed to be future.
-func (s *Sender) addUnreportedFutureRows(err error) error {
+// TakeFutureWarning returns, once, an ErrTimestampFuture for the rows that the first mapping showed to be future.
+func (s *Sender) TakeFutureWarning() error {
 	if s.unreportedFutureCount == 0 {
-		return err
+		return nil
 	}
 	rowCount := s.unreportedFutureCount
 	s.unreportedFutureCount = 0
-	return errors.Join(err, fmt.Errorf("%d rows from before cluster time was known: %w", rowCount, ErrTimestampFuture))
+	return fmt.Errorf("%d rows from before cluster time was known: %w", rowCount, ErrTimestampFuture)
 }

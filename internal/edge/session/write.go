@@ -62,7 +62,7 @@ func (s *Sender) WriteAt(
 	s.health.noteCallerTime(timeMs)
 	s.row.TimeMs, s.row.Provisional = timeMs, false
 	if !s.spool.RemoveRepeats(&s.row) {
-		return s.addUnreportedFutureRows(s.acceptRow(now, true))
+		return s.acceptRow(now, true)
 	}
 	warning := newRowWarning(timeMs, ErrRepeated)
 	if slices.Max(s.row.Qualities) == schema.Absent {
