@@ -11,7 +11,7 @@ import (
 // timestamp is right even if the wall clock is wrong.
 func (d *Device) WriteRowSampled(sampled time.Time, qualities []Quality, values []Value) error {
 	return d.write(func(now time.Duration) error {
-		return d.sender.WriteSampled(now, clock.Convert(sampled), qualities, values)
+		return d.sender.WriteSampled(now, min(clock.Convert(sampled), now), qualities, values)
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/schema"
 )
 
@@ -16,6 +17,18 @@ func (d *Device) WriteRows(rows *Rows) error {
 	return d.writeScan(rows, func(now time.Duration, timeMs int64, qualities []Quality, values []Value) error {
 		return d.sender.WriteAt(now, d.wallClock(), timeMs, qualities, values)
 	})
+}
+
+// WriteRowsSampled is WriteRowSampled for the rows of one scan. Their Times are milliseconds on any clock that
+// showed originMs at origin, which comes from time.Now.
+func (d *Device) WriteRowsSampled(origin time.Time, originMs int64, rows *Rows) error {
+	return d.writeScan(rows, func(now time.Duration, timeMs int64, qualities []Quality, values []Value) error {
+		return d.sender.WriteSampled(now, convertRowTime(origin, originMs, timeMs), qualities, values)
+	})
+}
+
+func convertRowTime(origin time.Time, originMs, timeMs int64) time.Duration {
+	return clock.Convert(origin) + time.Duration(timeMs-originMs)*time.Millisecond
 }
 
 func (d *Device) writeScan(

@@ -65,6 +65,8 @@ type Assembler struct {
 	// intervalMs is Options.Interval, and periodMs the estimated scan period.
 	intervalMs, periodMs int64
 	scanCount            int
+	// restampsMostTags means that more tags are restamped than are irregular, so the steady ones are restamped too.
+	restampsMostTags bool
 	// scanMs is the time of the latest scan, and scanEndMs its latest timestamp. Both are 0 before the first.
 	scanMs, scanEndMs int64
 	// spreadMs is the largest recent difference between the timestamps of one scan.
@@ -79,7 +81,7 @@ type Assembler struct {
 
 // GetPublishingInterval returns the publishing interval to request from a server that scans at interval.
 func GetPublishingInterval(interval time.Duration) time.Duration {
-	return max(interval/5, min(interval, 10*time.Millisecond))
+	return min(max(interval/5, 10*time.Millisecond), interval, 100*time.Millisecond)
 }
 
 // New returns an Assembler that knows no value.
@@ -111,10 +113,21 @@ func (a *Assembler) SetSamplingInterval(channel int, interval time.Duration) {
 // Forget stops holding a channel's value until its next change.
 func (a *Assembler) Forget(channel int) { a.tags[channel].held = schema.QualifiedValue{} }
 
+// Hold takes a channel's first value, which the source has had since an unknown time before change.TimeMs.
+// It becomes a sample like any held value.
+func (a *Assembler) Hold(change Change) {
+	t := &a.tags[change.Channel]
+	t.held, t.changedMs, t.phaseMs, t.unobservedMs = change.getValue(), change.TimeMs, change.TimeMs, change.TimeMs-1
+	if a.scanMs == 0 {
+		a.scanMs = change.TimeMs - a.getStepMs()
+		a.scanEndMs = a.scanMs
+	}
+}
+
 // Add takes a change that arrived at nowMs. The changes of one channel keep their order, whatever their timestamps.
 func (a *Assembler) Add(nowMs int64, change Change) {
 	t := &a.tags[change.Channel]
-	if t.cadence.lastMs != 0 {
+	if t.cadence.lastMs != 0 && change.TimeMs > t.unobservedMs {
 		a.evidence.observeChange(change.TimeMs, t.samplingMs)
 	}
 	isRepeat := t.cadence.observe(change.TimeMs, change.getValue())

@@ -132,7 +132,7 @@ func (r *result) takeScans(t testing.TB, a *Assembler, nowMs int64) {
 	}
 }
 
-// checkHistory expects a sample for each update, and for each sample a time within resolutionMs at which its value held.
+// checkHistory expects a sample for each update, and each sample's value to have held within resolutionMs.
 func (r *result) checkHistory(t *testing.T, resolutionMs int64) {
 	t.Helper()
 	for channel, updates := range r.updates {
@@ -212,7 +212,9 @@ func TestScansAreRightAndCostAsMuchAsRows(t *testing.T) {
 }
 
 func TestExactTimestampsAreKeptAndFlushedOncePerScan(t *testing.T) {
-	for _, s := range []server{{hasOwnTimestamps: true}, {hasOwnTimestamps: true, restamps: true, hasNoEvidence: true}} {
+	for _, s := range []server{
+		{hasOwnTimestamps: true}, {hasOwnTimestamps: true, restamps: true, hasNoEvidence: true},
+	} {
 		r := s.run(t, 500)
 		r.checkHistory(t, 0)
 		expect.Equal(t, "the number of scans", len(r.scans), 500)
@@ -326,7 +328,8 @@ func BenchmarkScanOfChanges(b *testing.B) {
 		for channel := range channels {
 			if random.IntN(80) >= channel {
 				a.Add(scanMs, Change{
-					Channel: channel, TimeMs: scanMs + random.Int64N(40), Quality: schema.Good, Value: schema.Value(scanMs),
+					Channel: channel, TimeMs: scanMs + random.Int64N(40),
+					Quality: schema.Good, Value: schema.Value(scanMs),
 				})
 			}
 		}

@@ -7,14 +7,19 @@ import (
 	"twinsync.example/twinsync/internal/schema"
 )
 
-// MaxLateness is how long after its timestamp a change can still correct held samples.
-const MaxLateness = 5 * time.Second
+const (
+	// MaxLateness is how long after its timestamp a change can still correct held samples.
+	MaxLateness = 5 * time.Second
+	// MaxMargin is the largest lateness that the Assembler learns to wait for.
+	MaxMargin = 700 * time.Millisecond
+)
 
 const (
 	// The margin is the time that a change may take from its timestamp to the server. No protocol bounds it.
-	minMarginMs, maxMarginMs = 200, 700
+	minMarginMs = 200
+	maxMarginMs = int64(MaxMargin / time.Millisecond)
 	// latenessDecayMs is the time in which the remembered lateness falls by 1 ms.
-	latenessDecayMs = 2000
+	latenessDecayMs = 400
 	// silenceMarginMs is added to the margin while no tag changes, which is also what a stalled source looks like.
 	silenceMarginMs = 300
 	// steadyMarginMs is added to the margin for the first period without a change, of a tag that has had one in each.
@@ -25,7 +30,7 @@ const (
 	maxScanDelayMs = 300
 	// maxStallMs is the longest delay of a Confirm across which a source that reports every change is believed.
 	maxStallMs = 500
-	// maxIdleStepMs is the longest time between two scans without a change.
+	// maxIdleStepMs is the longest time between two scans without a change, unless Options.Interval is longer.
 	maxIdleStepMs = 1000
 )
 
@@ -40,7 +45,7 @@ type evidence struct {
 }
 
 func (e *evidence) observeChange(timeMs, samplingMs int64) {
-	e.latenessMs = min(max(e.latenessMs, float64(e.publishMs-timeMs-samplingMs)), maxMarginMs)
+	e.latenessMs = min(max(e.latenessMs, float64(e.publishMs-timeMs-samplingMs)), float64(maxMarginMs))
 }
 
 // getWatermarkMs returns the time up to which every change of a tag that is not sampled counts as reported.
@@ -78,14 +83,14 @@ const (
 
 // findHeldTime returns the time of t's held sample in g.
 func (a *Assembler) findHeldTime(t *tag, g *group) (timeMs int64, state heldState) {
-	if a.evidence.intervalMs == 0 || t.held.Quality == schema.Absent || t.cadence.isRestamped() {
+	if a.evidence.intervalMs == 0 || t.held.Quality == schema.Absent || a.isRestamped(t) {
 		return 0, notHeld
 	}
 	timeMs = g.timeMs
 	if a.resolutionMs == 0 {
 		timeMs = a.getPhaseMs(t, g)
 	}
-	watermarkMs, dueMs := a.evidence.getWatermarkMs()-t.samplingMs, t.writtenMs+a.periodMs/2
+	watermarkMs, dueMs := a.evidence.getWatermarkMs()-t.samplingMs, t.writtenMs+a.getStepMs()/2
 	delayMs := t.samplingMs + a.evidence.intervalMs
 	isSlow := delayMs > maxScanDelayMs
 	switch {
@@ -100,8 +105,10 @@ func (a *Assembler) findHeldTime(t *tag, g *group) (timeMs int64, state heldStat
 		return 0, notHeld
 	}
 	if len(t.queue) > 0 {
-		// The server's previous sample showed the old value. The half allows for its timer's jitter.
-		if next := &t.queue[0]; next.FollowsGap || timeMs >= next.TimeMs-t.samplingMs*3/2 {
+		// A server that samples has seen the old value only if it sampled between this scan and the next change,
+		// by their timestamps and by their arrivals: a late source delivers several scans at once.
+		if next := &t.queue[0]; next.FollowsGap || timeMs >= next.TimeMs-t.samplingMs*3/2 ||
+			t.samplingMs > 0 && next.arrivalMs-g.lastArrivalMs <= t.samplingMs*5/4 {
 			return 0, notHeld
 		}
 		return timeMs, confirmed
@@ -126,9 +133,12 @@ func (a *Assembler) addHeldSample(channel int, g *group) {
 	t.writtenMs, t.heldTimesMs = max(t.writtenMs, timeMs), append(t.heldTimesMs, timeMs)
 }
 
+// getStepMs returns the time between two scans without a change.
+func (a *Assembler) getStepMs() int64 { return min(a.periodMs, max(a.intervalMs, maxIdleStepMs)) }
+
 // assembleIdleScan continues the scans of a source that has no changes, and reports whether one was due.
 func (a *Assembler) assembleIdleScan() bool {
-	stepMs := min(a.periodMs, maxIdleStepMs)
+	stepMs := a.getStepMs()
 	watermarkMs := a.evidence.getWatermarkMs() - silenceMarginMs
 	if a.scanMs == 0 || a.scanEndMs+stepMs > watermarkMs {
 		return false
@@ -145,7 +155,7 @@ func (t *tag) isContradictedAt(timeMs int64) bool {
 	return len(t.heldTimesMs) > 0 && timeMs <= t.heldTimesMs[len(t.heldTimesMs)-1]
 }
 
-// correctHeldSamples puts in a.samples the value that the pending changes give to each held sample that they contradict.
+// correctHeldSamples puts in a.samples the right value of each held sample that a pending change contradicts.
 func (a *Assembler) correctHeldSamples() {
 	for channel := range a.tags {
 		t := &a.tags[channel]

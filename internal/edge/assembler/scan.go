@@ -24,8 +24,8 @@ type group struct {
 	timeMs int64
 	// advanceMs is the time since the previous scan.
 	advanceMs int64
-	// arrivalMs is the earliest arrival of any pending change.
-	arrivalMs int64
+	// arrivalMs is the earliest arrival of any pending change, and lastArrivalMs the latest of its own.
+	arrivalMs, lastArrivalMs int64
 	// isFollowed means that one of its tags has a further change, so the source has finished the scan.
 	isFollowed bool
 }
@@ -53,7 +53,10 @@ func (a *Assembler) assembleChanges(nowMs int64) bool {
 		s := &a.samples[index]
 		t := &a.tags[s.channel]
 		t.queue = slices.Delete(t.queue, 0, 1)
-		t.held, t.changedMs, t.phaseMs = s.QualifiedValue, s.timeMs, s.timeMs
+		t.held, t.changedMs = s.QualifiedValue, s.timeMs
+		if t.phaseMs += g.advanceMs; !a.isJitter(s.timeMs - t.phaseMs) {
+			t.phaseMs = s.timeMs
+		}
 		// A late or backward change keeps its timestamp, and a channel's other samples stay in order.
 		if a.resolutionMs > 0 && min(s.timeMs, g.timeMs) > t.writtenMs {
 			s.timeMs = g.timeMs
@@ -81,6 +84,7 @@ func (a *Assembler) finishScan(g *group) {
 	}
 	if a.scanCount++; a.scanCount%8 == 0 {
 		a.estimatePeriod()
+		a.classifySource()
 	}
 }
 
@@ -127,6 +131,7 @@ func (a *Assembler) selectChanges() group {
 	for _, s := range a.samples {
 		t := &a.tags[s.channel]
 		t.isMember, g.isFollowed = true, g.isFollowed || len(t.queue) > 1
+		g.lastArrivalMs = max(g.lastArrivalMs, t.queue[0].arrivalMs)
 		// A few tags are enough for a median.
 		if len(a.advances) < 9 {
 			a.advances = append(a.advances, s.timeMs-t.phaseMs)
@@ -134,6 +139,11 @@ func (a *Assembler) selectChanges() group {
 	}
 	slices.Sort(a.advances)
 	g.advanceMs = a.advances[len(a.advances)/2]
+	// Jitter that the tags do not share is not passed on to the held samples.
+	if regularMs := (g.advanceMs + a.periodMs/2) / a.periodMs * a.periodMs; a.isJitter(g.advanceMs-regularMs) &&
+		a.advances[len(a.advances)/4] != a.advances[len(a.advances)*3/4] {
+		g.advanceMs = regularMs
+	}
 	return g
 }
 
@@ -168,6 +178,10 @@ func (a *Assembler) chooseRowTime() int64 {
 	}
 	a.samples = slices.DeleteFunc(a.samples, func(s sample) bool { return s.timeMs > timeMs+toleranceMs })
 	return timeMs
+}
+
+func (a *Assembler) isJitter(differenceMs int64) bool {
+	return max(differenceMs, -differenceMs) <= a.periodMs/16
 }
 
 // getPhaseMs returns the timestamp that t would have in g. The codec predicts a channel's offset within its scan.

@@ -28,7 +28,7 @@ type tag struct {
 	changedMs int64
 	// writtenMs is the time of the last sample in a scan.
 	writtenMs int64
-	// phaseMs is the timestamp that the tag had, or would have had, in the latest scan.
+	// phaseMs is the timestamp that the tag had, or would have had, in the latest scan, apart from jitter.
 	phaseMs int64
 	// heldTimesMs holds the ascending times of the held samples that a late change can still contradict.
 	heldTimesMs []int64
@@ -91,14 +91,29 @@ func (c *cadence) isRestamped() bool {
 	return c.repeatCount >= minRepeatCount && c.runCount >= steadyCount/2
 }
 
-// GetPeriod returns the period of a channel's notifications, or 0 unless they are steady. isRestamped means that the
-// channel gets no held samples.
-func (a *Assembler) GetPeriod(channel int) (period time.Duration, isRestamped bool) {
-	c := &a.tags[channel].cadence
-	if isRestamped = c.isRestamped(); isRestamped || c.isSteady() && c.multipleCount >= steadyCount {
-		period = time.Duration(math.Round(c.runPeriodMs)) * time.Millisecond
+// isRestamped also covers a noisy tag, whose value never repeats.
+func (a *Assembler) isRestamped(t *tag) bool {
+	return t.cadence.isRestamped() || a.restampsMostTags && t.cadence.isSteady()
+}
+
+// GetRestampPeriod returns the period at which a channel's timestamp advances, or 0 if the channel has held samples.
+func (a *Assembler) GetRestampPeriod(channel int) time.Duration {
+	if t := &a.tags[channel]; a.isRestamped(t) {
+		return time.Duration(math.Round(t.cadence.runPeriodMs)) * time.Millisecond
 	}
-	return period, isRestamped
+	return 0
+}
+
+func (a *Assembler) classifySource() {
+	excessCount := 0
+	for index := range a.tags {
+		if c := &a.tags[index].cadence; c.isRestamped() {
+			excessCount++
+		} else if !c.isSteady() {
+			excessCount--
+		}
+	}
+	a.restampsMostTags = excessCount > 0
 }
 
 // estimatePeriod sets a.periodMs to the mean period of the fastest regular tags, if there are any.

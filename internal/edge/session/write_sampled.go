@@ -9,11 +9,11 @@ import (
 // GetTimeMs returns the timestamp that a row sampled at monotonic time at would get now.
 func (s *Sender) GetTimeMs(at time.Duration) int64 { return s.timeline.getTimeMs(at) }
 
-// WriteSampled is Write for a row that was sampled at the earlier monotonic time sampledAt.
+// WriteSampled is Write for a row that was sampled at monotonic time sampledAt.
 func (s *Sender) WriteSampled(now, sampledAt time.Duration, qualities []schema.Quality, values []schema.Value) error {
 	if err := s.loadRow(qualities, values); err != nil {
 		return err
 	}
-	s.row.TimeMs, s.row.Provisional = s.timeline.getTimeMs(min(sampledAt, now)), !s.timeline.mapped
+	s.row.TimeMs, s.row.Provisional = s.timeline.getTimeMs(sampledAt), !s.timeline.mapped
 	return s.acceptRow(now, false)
 }

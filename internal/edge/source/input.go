@@ -73,7 +73,7 @@ func (a *inputAdapter) runSession(ctx context.Context, writer *rowWriter) error 
 			input.skippedCount++
 			writer.warn(recordWarning, "skipping a line", r.Err)
 		}
-		return writer.writeRecords(r)
+		return writer.writeRecord(r)
 	}
 	if input.stream == nil {
 		input.stream, input.lines = record.NewStream(a.decoder, inputName, emit), make(chan inputLine)

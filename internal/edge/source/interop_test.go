@@ -3,7 +3,6 @@
 package source
 
 import (
-	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -89,17 +88,17 @@ func TestOPCUAWithNodeOPCUA(t *testing.T) {
 		{"BadSensorFailure", "sensor_fault"}, {"BadNoCommunication", "no_data"},
 		{"UncertainLastUsableValue", "sensor_fault"}, {"GoodClamped", "7.25"},
 	} {
+		time.Sleep(20 * time.Millisecond) // The timestamp follows the previous one.
 		sourceMs := time.Now().UnixMilli() - 20
 		fmt.Fprintf(server.Input, `{"name": "probe", "value": 7.25, "status": %q, "time": %d}`+"\n", step[0], sourceMs)
 		r.waitForValue(t, "probe", step[1])
-		// A change keeps its source timestamp, unless a stalled machine has confirmed a later time first.
 		samples := r.getSamples("probe")
 		first := len(samples) - 1
 		for samples[first-1].text == step[1] {
 			first--
 		}
-		if expected := max(sourceMs, samples[first-1].timeMs+1); samples[first].timeMs != expected {
-			t.Errorf("%s has the time %d, expected %d", step[0], samples[first].timeMs, expected)
+		if samples[first].timeMs != sourceMs {
+			t.Errorf("%s has the time %d, expected %d", step[0], samples[first].timeMs, sourceMs)
 		}
 	}
 
@@ -110,9 +109,7 @@ func TestOPCUAWithNodeOPCUA(t *testing.T) {
 	r.checkOutage(t, "gearbox_oil_temperature", server.Kill, func() {
 		server = StartOPCUAServer(t, port, pkiDirectory)
 	})
-	if !slices.IsSortedFunc(r.getSamples("gearbox_oil_temperature"), func(a, b sample) int {
-		return cmp.Compare(a.timeMs, b.timeMs)
-	}) {
+	if !slices.IsSortedFunc(r.getSamples("gearbox_oil_temperature"), compareTimes) {
 		t.Error("the times of a channel went backward")
 	}
 

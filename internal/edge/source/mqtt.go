@@ -101,11 +101,14 @@ func (a *mqttAdapter) runSession(ctx context.Context, writer *rowWriter) error {
 	}
 	defer client.Close()
 	writer.reportConnected("mqtt_version", client.Version)
+	scans := newScanWriter(writer, 0)
+	defer scans.drain()
 	for {
 		var records []record.Record
 		select {
 		case <-ctx.Done():
 			return nil
+		case <-time.After(scans.getTimeout()):
 		case message := <-client.Messages:
 			records = a.decodeMessage(message, client.Version, writer)
 		case <-client.Context.Done():
@@ -116,8 +119,8 @@ func (a *mqttAdapter) runSession(ctx context.Context, writer *rowWriter) error {
 		for range len(client.Messages) {
 			records = append(records, a.decodeMessage(<-client.Messages, client.Version, writer)...)
 		}
-		if err := writer.writeRecords(records...); err != nil {
-			return err
+		if scans.addRecords(records); scans.writeScans() != nil {
+			return writer.sinkError
 		}
 	}
 }

@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"twinsync.example/twinsync/internal/base/mqtt"
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/testutil/expect"
 	"twinsync.example/twinsync/internal/testutil/peertest"
@@ -31,7 +30,7 @@ func publishMessage(t *testing.T, port, topic, payload string, flags ...string) 
 }
 
 func startMQTTSource(t *testing.T, port string, settings config.Source, channels string) *Recorder {
-	settings.URL, settings.Topic = "mqtt://127.0.0.1:"+port, "plant/#"
+	settings.URL = "mqtt://127.0.0.1:" + port + "/plant/#"
 	r, _ := startSource(t, Options{Settings: settings}, channels)
 	r.waitForLog(t, "connected to the source", 1)
 	return r
@@ -46,11 +45,7 @@ func TestMQTTBurstIsStampedOnArrival(t *testing.T) {
 		channels += fmt.Sprintf("\nc%d,0,0,low,plant/%[1]d", index)
 	}
 	r := startMQTTSource(t, port, config.Source{}, channels)
-	publisher := expect.Must((&mqtt.Broker{Address: "127.0.0.1:" + port}).Connect(t.Context(), mqtt.Options{
-		KeepAlive: time.Minute, PingInterval: time.Second, Timeout: expect.Timeout, Filters: []string{"none"},
-		MaxMessageSize: 99,
-	}))
-	defer publisher.Close()
+	publisher := connectPublisher(t, port)
 	for round := range roundCount {
 		for index := range topicCount {
 			publisher.Publish(fmt.Sprint("plant/", index), []byte(strconv.Itoa(round)))

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"reflect"
 
 	"twinsync.example/twinsync/device"
 	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/ops/pki"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/table"
 )
@@ -61,9 +63,26 @@ func loadSource(configPath string, input *Input, logger *slog.Logger) (*Source, 
 	if err != nil {
 		return nil, err
 	}
+	if !reflect.DeepEqual(rows, ExpandDeviceName(rows, "")) { // Otherwise a probe needs no credential.
+		credential, err := pki.Load(settings.Credential)
+		if err != nil {
+			return nil, fmt.Errorf("read the name for %s in %s: %w", config.DevicePlaceholder, settings.Channels, err)
+		}
+		rows = ExpandDeviceName(rows, credential.Node)
+	}
 	return New(Options{
 		Settings: settings.Source, Channels: rows, DataDirectory: settings.DataDirectory, Input: input, Logger: logger,
 	})
+}
+
+// ExpandDeviceName returns rows with name for each config.DevicePlaceholder in the columns address and topic.
+func ExpandDeviceName(rows []table.ChannelRow, name string) []table.ChannelRow {
+	expanded := make([]table.ChannelRow, len(rows))
+	for index := range rows {
+		row := rows[index].ReplaceInField("address", config.DevicePlaceholder, name)
+		expanded[index] = row.ReplaceInField("topic", config.DevicePlaceholder, name)
+	}
+	return expanded
 }
 
 // Reload makes Run restart the source and the device with the current files, unless they are invalid.

@@ -182,6 +182,26 @@ func TestEachRunEndsWithItsRowAsTheLiveValue(t *testing.T) {
 	}
 }
 
+func TestInputThatEndsBeforeTheDeviceConnectsWarnsOfFutureRows(t *testing.T) {
+	t.Parallel()
+	site := startSite(t, "")
+	_, result := site.startNode(strings.NewReader(fmt.Sprintf("time,rotor_speed\n%d,7\n", time.Now().Unix()+1e8)))
+	expect.NoError(t, <-result)
+	if !strings.Contains(site.GetLog(), "ahead of cluster time") {
+		t.Errorf("no warning in the log:\n%s", site.GetLog())
+	}
+}
+
+func TestAddressHasTheDeviceName(t *testing.T) {
+	t.Parallel()
+	site := startSite(t, "")
+	expect.NoError(t, os.WriteFile(filepath.Join(site.deviceDirectory, "channels.csv"),
+		[]byte("channel,bound,max_bound,priority,address\nspeed,0,0,high,{device}.speed\n"), 0o600))
+	_, result := site.startNode(strings.NewReader(`{"wtg0": {"speed": 5}, "wtg1": {"speed": 7}}`))
+	expect.NoError(t, <-result)
+	site.waitForTwin("speed", func(v *client.Value) bool { return v.GetFloat() == 7 })
+}
+
 func TestExactChannelWithoutTypeBecomesAFloatAndStaysOne(t *testing.T) {
 	t.Parallel()
 	site := startSite(t, "")

@@ -16,16 +16,19 @@ import (
 	"twinsync.example/twinsync/internal/testutil/peertest"
 )
 
-// startFaultyOPCUAServer runs testdata/opcua_server.js with at most 50 monitored items in a call.
-func startFaultyOPCUAServer(t *testing.T, commands ...string) (Options, func(command string)) {
+// startOPCUACommandServer runs testdata/opcua_server.js with at most 50 monitored items in a call.
+func startOPCUACommandServer(t *testing.T) (Options, *peertest.Server) {
 	t.Parallel()
 	port := peertest.ReservePort(t)
 	server := peertest.StartServer(t, port, "node", "testdata/opcua_server.js", port, t.TempDir(), "50")
+	return Options{Settings: config.Source{URL: "opc.tcp://127.0.0.1:" + port, Security: config.SecurityNone}}, server
+}
+
+func startFaultyOPCUAServer(t *testing.T, commands ...string) (Options, func(command string)) {
+	options, server := startOPCUACommandServer(t)
 	runCommand := func(command string) { fmt.Fprintln(server.Input, command) }
 	runCommand(strings.Join(commands, "\n"))
-	return Options{
-		Settings: config.Source{URL: "opc.tcp://127.0.0.1:" + port, Security: config.SecurityNone},
-	}, runCommand
+	return options, runCommand
 }
 
 func TestOPCUAKeepsToTheItemLimitInOneSession(t *testing.T) {

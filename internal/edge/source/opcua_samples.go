@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/gopcua/opcua/ua"
@@ -24,39 +23,33 @@ const (
 	orphaned
 )
 
-// monitoredItem is the state of one channel in a subscription. Its times are on the sink's clock.
+// monitoredItem is the state of one channel in a subscription.
 type monitoredItem struct {
 	state itemState
 	// id is the server's ID of the item, unless state is unmonitored.
 	id uint32
-	// latest is Absent until the first notification.
-	latest record.Reading
-	// writtenMs is the time of the channel's last sample. Each sample must be later.
-	writtenMs int64
-	// reportedMs is the time up to which the server has reported every change.
-	reportedMs int64
-	// marginMs is the time that a change can take from its source timestamp to a publish.
-	marginMs int64
-	// sourceOffsetMs moves the timestamps of a source with a clock of its own to the sink's clock. It is the
-	// least difference that was seen between a publish and the newest timestamp in it.
-	sourceOffsetMs int64
+	// hasNoFilter means that the server has refused to report a new timestamp as a change.
+	hasNoFilter bool
+	// latest is the last notification, or nil before the first.
+	latest *ua.DataValue
+	itemClock
+	itemRate
 }
 
-type timedReading struct {
-	timeMs       int64
-	channelIndex int
-	record.Reading
-}
-
-// subscriptionState turns the responses of one subscription into rows. A server reports only
-// changes, so each response, a keep-alive too, also confirms the values that it does not mention.
+// subscriptionState turns the responses of one subscription into scans. A server reports only changes, so each
+// response, a keep-alive too, is evidence for the values that it does not mention (OPC 10000-4, section 5.13.1).
 type subscriptionState struct {
 	writer             *rowWriter
+	scans              *scanWriter
 	items              []monitoredItem
 	publishingInterval time.Duration
 	keepAliveCount     int
 	nextSequence       uint32
 	clock              serverClock
+	// publishMs is the time of the last complete response, on the sink's clock.
+	publishMs int64
+	// changes is yet to be added to scans.
+	changes []change
 	// trustsSourceTime writes changes at their source timestamps, whatever those are, and confirms nothing.
 	trustsSourceTime bool
 }
@@ -65,15 +58,19 @@ func convertMilliseconds(milliseconds float64) time.Duration {
 	return time.Duration(milliseconds * float64(time.Millisecond))
 }
 
-func newSubscriptionState(created *ua.CreateSubscriptionResponse, writer *rowWriter) *subscriptionState {
+func newSubscriptionState(
+	created *ua.CreateSubscriptionResponse, writer *rowWriter, trustsSourceTime bool,
+) *subscriptionState {
 	s := &subscriptionState{
 		writer:             writer,
 		items:              make([]monitoredItem, len(writer.channels)),
 		nextSequence:       1,
-		publishingInterval: convertMilliseconds(created.RevisedPublishingInterval),
-		keepAliveCount:     int(created.RevisedMaxKeepAliveCount),
+		publishingInterval: max(convertMilliseconds(created.RevisedPublishingInterval), time.Millisecond),
+		keepAliveCount:     max(int(created.RevisedMaxKeepAliveCount), 1),
+		trustsSourceTime:   trustsSourceTime,
 	}
-	s.clock.maxHoldMs = s.publishingInterval.Milliseconds() * int64(s.keepAliveCount)
+	holdTime := s.publishingInterval * time.Duration(s.keepAliveCount)
+	s.clock.maxHoldMs, s.scans = holdTime.Milliseconds(), newScanWriter(writer, holdTime)
 	return s
 }
 
@@ -87,25 +84,38 @@ func getConfirmationInterval(samplingInterval, publishingInterval time.Duration,
 	return interval
 }
 
-// startItem records that the server samples a channel from startMs on. The first notification can
-// carry a much older source timestamp, and is written at startMs then.
+// startItem records that the server monitors a channel from startMs on.
 func (s *subscriptionState) startItem(channelIndex int, startMs int64, result *ua.MonitoredItemCreateResult) {
-	samplingInterval, item := convertMilliseconds(result.RevisedSamplingInterval), &s.items[channelIndex]
-	*item = monitoredItem{
-		state:      monitored,
-		id:         result.MonitoredItemID,
-		writtenMs:  max(item.writtenMs, startMs-1),
-		reportedMs: startMs - 1,
-		marginMs:   (samplingInterval + s.publishingInterval).Milliseconds(),
+	item := &s.items[channelIndex]
+	item.state, item.id, item.latest, item.startMs = monitored, result.MonitoredItemID, nil, startMs
+	item.itemRate = itemRate{}
+	s.setSampling(channelIndex, result.RevisedSamplingInterval, result.RevisedQueueSize)
+}
+
+// setSampling takes the parameters that the server has granted to an item.
+func (s *subscriptionState) setSampling(channelIndex int, intervalMs float64, queueSize uint32) {
+	item := &s.items[channelIndex]
+	item.samplingInterval = convertMilliseconds(intervalMs)
+	interval := item.samplingInterval
+	if queueSize == 1 { // The server overwrites a sample that is not published yet, and sets no overflow bit.
+		interval = max(interval, s.publishingInterval)
 	}
-	if interval := getConfirmationInterval(samplingInterval, s.publishingInterval,
-		s.keepAliveCount); interval >= time.Second {
+	item.samplingMs = interval.Milliseconds()
+	s.scans.measured.SetSamplingInterval(channelIndex, interval)
+	if interval = getConfirmationInterval(interval, s.publishingInterval, s.keepAliveCount); interval >= time.Second {
 		s.writer.raiseInterval(channelIndex, interval)
 	}
 }
 
+// refuseItem makes a channel NoData until the server accepts it.
 func (s *subscriptionState) refuseItem(channelIndex int, err error) {
-	s.items[channelIndex].latest = record.Reading{Quality: schema.NoData, Problem: err}
+	if item := &s.items[channelIndex]; item.lastMs == 0 && !s.trustsSourceTime {
+		item.lastMs = s.writer.sink.Now().UnixMilli()
+		s.changes = append(s.changes, change{isInitial: true, Sample: record.Sample{
+			Channel: channelIndex, Reading: record.Reading{Quality: schema.NoData, Problem: err},
+			Time: record.Time{Ms: item.lastMs},
+		}})
+	}
 }
 
 // handlePublish takes the response to a request that was sent at sentMs and answered at arrivedMs.
@@ -122,88 +132,64 @@ func (s *subscriptionState) handlePublish(sentMs, arrivedMs int64, response *ua.
 	}
 	offsetMs := s.clock.updateOffset(sentMs, sendTime.UnixMilli(), arrivedMs)
 	publishMs := min(cmp.Or(message.PublishTime, sendTime).UnixMilli(), sendTime.UnixMilli()) + offsetMs
-	changes := make([][]*ua.DataValue, len(s.items))
+	newest := make(map[uint32]*ua.DataValue, len(notifications))
 	for _, notification := range notifications {
 		if notification == nil || notification.Value == nil || notification.ClientHandle >= uint32(len(s.items)) {
 			return errors.New("the server sent a notification for an unknown item")
 		}
-		changes[notification.ClientHandle] = append(changes[notification.ClientHandle], notification.Value)
+		newest[notification.ClientHandle] = notification.Value
 	}
-	var readings []timedReading
-	for index := range s.items {
-		item := &s.items[index]
-		for _, value := range changes[index] {
-			newest := changes[index][len(changes[index])-1]
-			timeMs := s.findChangeTime(index, value, newest, offsetMs, publishMs)
-			s.applyChange(index, value, arrivedMs)
-			readings = append(readings, timedReading{timeMs, index, item.latest})
-		}
-		if response.MoreNotifications || item.latest.Quality == schema.Absent {
-			continue
-		}
-		item.reportedMs = max(item.reportedMs, publishMs-item.marginMs)
-		if item.reportedMs > item.writtenMs && !s.trustsSourceTime {
-			item.writtenMs = item.reportedMs
-			readings = append(readings, timedReading{item.writtenMs, index, item.latest})
-		}
+	times := publishTimes{offsetMs: offsetMs, previousMs: s.publishMs, publishMs: publishMs, arrivedMs: arrivedMs}
+	for _, notification := range notifications {
+		s.addNotification(int(notification.ClientHandle), notification.Value, newest[notification.ClientHandle], times)
 	}
-	return s.writeReadings(readings)
+	s.scans.addChanges(s.changes)
+	if s.changes = s.changes[:0]; !response.MoreNotifications {
+		s.publishMs = publishMs
+		s.scans.measured.Confirm(publishMs)
+	}
+	return s.scans.writeScans()
 }
 
-func (s *subscriptionState) applyChange(channelIndex int, value *ua.DataValue, arrivedMs int64) {
+// addNotification appends value to s.changes. newest is the item's last value in the same response.
+func (s *subscriptionState) addNotification(channelIndex int, value, newest *ua.DataValue, times publishTimes) {
 	item, channel := &s.items[channelIndex], &s.writer.channels[channelIndex]
-	if value.Status&overflowBits == overflowBits {
+	previous := item.latest
+	// With the timestamp trigger, node-opcua reports every sample, also one that it has reported before.
+	if previous != nil && isSameDataValue(previous, value) {
+		return
+	}
+	c := change{Sample: record.Sample{Channel: channelIndex, Reading: convertDataValue(value, channel)}}
+	if c.followsGap = value.Status&overflowBits == overflowBits; c.followsGap {
 		s.writer.warn(recordWarning, "the server's queue overflowed and dropped samples", nil, "channel", channel.Name)
 	}
 	if hasFloatType(value) {
 		s.writer.widenKind(channelIndex, schema.Float)
 	}
-	if s.writer.probe != nil && item.latest.Quality != schema.Absent && !value.SourceTimestamp.IsZero() {
-		s.writer.probe.setSkew(channelIndex, value.SourceTimestamp.UnixMilli()-arrivedMs)
+	if s.writer.probe != nil && previous != nil && !value.SourceTimestamp.IsZero() {
+		s.writer.probe.setSkew(channelIndex, value.SourceTimestamp.UnixMilli()-times.arrivedMs)
 	}
-	item.latest = convertDataValue(value, channel)
 	code := value.Status & subCodeMask
 	if item.state == monitored && (code == ua.StatusBadNodeIDUnknown || code == ua.StatusBadNodeIDInvalid) {
 		item.state = orphaned
 	}
-}
-
-// findChangeTime returns the time of a change and advances writtenMs to it. newest is the item's last
-// change in the same response.
-//
-// A change that is published now happened after reportedMs. A timestamp outside that range comes from
-// another clock than the server's (OPC 10000-4, section 7.11.3), and would date the value to a time at
-// which the server exposed another one.
-func (s *subscriptionState) findChangeTime(
-	channelIndex int, value, newest *ua.DataValue, offsetMs, publishMs int64,
-) int64 {
-	const roundingMs = 2
-	item, timeMs := &s.items[channelIndex], publishMs
-	isPlausible := func(timeMs int64) bool { return timeMs > item.reportedMs && timeMs <= publishMs+roundingMs }
-	timestamp := cmp.Or(value.SourceTimestamp, value.ServerTimestamp)
-	sourceMs, serverMs := timestamp.UnixMilli()+offsetMs, value.ServerTimestamp.UnixMilli()+offsetMs
-	switch isFirst := item.latest.Quality == schema.Absent; {
-	case timestamp.IsZero():
+	var skewMs int64
+	switch timestamp := getTimestamp(value); {
 	case s.trustsSourceTime && timestamp.Unix() > 0:
-		return timestamp.UnixMilli()
-	case isPlausible(sourceMs), isFirst && value == newest && sourceMs <= publishMs:
-		timeMs = sourceMs
+		c.Time = record.Time{Kind: record.UnixTime, Ms: timestamp.UnixMilli()}
+	case previous == nil:
+		c.Time.Ms, c.isInitial = item.findFirstTime(timestamp, times)
+		c.isInitial = c.isInitial && !s.trustsSourceTime
 	default:
+		c.Time.Ms, skewMs = item.findChangeTime(previous, value, newest, times)
+	}
+	if skewMs != 0 {
 		s.writer.warn(clockWarning, "a source timestamp disagrees with the server's clock, which is used instead; "+
 			"if the server passes on old values, set source.timestamps to source", nil,
-			"channel", s.writer.channels[channelIndex].Name, "skew",
-			convertMilliseconds(float64(sourceMs-publishMs)).String())
-		newestMs := cmp.Or(newest.SourceTimestamp, timestamp).UnixMilli()
-		if !isPlausible(newestMs + item.sourceOffsetMs) {
-			item.sourceOffsetMs = publishMs - newestMs
-		}
-		timeMs = timestamp.UnixMilli() + item.sourceOffsetMs
-		if isPlausible(serverMs) {
-			timeMs = serverMs
-		}
+			"channel", channel.Name, "skew", (time.Duration(skewMs) * time.Millisecond).String())
 	}
-	item.writtenMs = max(item.writtenMs+1, min(timeMs, publishMs))
-	return item.writtenMs
+	item.countChange(c.Time.Ms)
+	item.latest, s.changes = value, append(s.changes, c)
 }
 
 // listNotifications fails on a gap in the sequence, after which no value could be confirmed.
@@ -233,20 +219,4 @@ func (s *subscriptionState) listNotifications(
 		}
 	}
 	return notifications, nil
-}
-
-// writeReadings writes one row per distinct time, and another where a channel repeats a time.
-func (s *subscriptionState) writeReadings(readings []timedReading) error {
-	slices.SortStableFunc(readings, func(a, b timedReading) int { return cmp.Compare(a.timeMs, b.timeMs) })
-	for position, r := range readings {
-		s.writer.readings[r.channelIndex] = r.Reading
-		if rest := readings[position+1:]; len(rest) > 0 && rest[0].timeMs == r.timeMs &&
-			rest[0].channelIndex != r.channelIndex {
-			continue
-		}
-		if err := s.writer.writeRow(r.timeMs, s.trustsSourceTime); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -11,16 +11,17 @@ import (
 	"github.com/gopcua/opcua/id"
 	"github.com/gopcua/opcua/ua"
 
+	"twinsync.example/twinsync/internal/edge/assembler"
 	"twinsync.example/twinsync/internal/ops/config"
 )
 
 const (
-	// opcuaQueueSize is the number of samples per item that the server keeps between two publishes.
-	opcuaQueueSize = 100
 	// maxItemsPerRequest applies unless the server has a lower limit.
 	maxItemsPerRequest = 100
 	// itemRetryInterval spaces the attempts to monitor the nodes that the server lacks or refuses.
 	itemRetryInterval = 3 * time.Second
+	// stateCheckInterval spaces the reads of the server's state. It is less than the age of a held sample.
+	stateCheckInterval = 80 * time.Millisecond
 )
 
 // opcuaSubscription sends the requests of one subscription.
@@ -40,17 +41,19 @@ func (a *opcuaAdapter) runSubscription(ctx context.Context, client *opcua.Client
 	if err != nil {
 		return err
 	}
+	interval := assembler.GetPublishingInterval(a.settings.Interval)
 	created, err := sendRequest[*ua.CreateSubscriptionResponse](ctx, client, &ua.CreateSubscriptionRequest{
-		RequestedPublishingInterval: float64(a.settings.Interval.Milliseconds()), PublishingEnabled: true,
-		RequestedMaxKeepAliveCount: 1, RequestedLifetimeCount: uint32(opcuaLifetime/a.settings.Interval) + 10,
+		RequestedPublishingInterval: float64(interval.Milliseconds()), PublishingEnabled: true,
+		RequestedMaxKeepAliveCount: 1, RequestedLifetimeCount: uint32(opcuaLifetime/interval) + 10,
 	})
 	if err != nil {
 		return fmt.Errorf("create a subscription: %w", err)
 	}
 	s := &opcuaSubscription{
-		opcuaAdapter: a, client: client, id: created.SubscriptionID, state: newSubscriptionState(created, writer),
-		batchSize: maxItemsPerRequest,
+		opcuaAdapter: a, client: client, id: created.SubscriptionID, batchSize: maxItemsPerRequest,
+		state: newSubscriptionState(created, writer, a.settings.Timestamps == config.TimestampsSource),
 	}
+	defer s.state.scans.drain()
 	if holdTime := time.Duration(s.state.clock.maxHoldMs) * time.Millisecond; holdTime > a.maxHoldTime {
 		a.maxHoldTime = holdTime
 		return fmt.Errorf("the server publishes only every %v, which needs a session with a longer timeout", holdTime)
@@ -58,7 +61,6 @@ func (a *opcuaAdapter) runSubscription(ctx context.Context, client *opcua.Client
 	if limit > 0 { // 0 means no limit.
 		s.batchSize = min(s.batchSize, limit)
 	}
-	s.state.trustsSourceTime = a.settings.Timestamps == config.TimestampsSource
 	if err := s.monitorItems(ctx); err != nil {
 		return err
 	}
@@ -74,6 +76,7 @@ func (a *opcuaAdapter) runSubscription(ctx context.Context, client *opcua.Client
 
 func (s *opcuaSubscription) receiveNotifications(ctx context.Context) error {
 	sink, request := s.state.writer.sink, &ua.PublishRequest{}
+	var stateCheckedAt time.Time
 	for retryAt := time.Now().Add(itemRetryInterval); ; {
 		sentMs := sink.Now().UnixMilli()
 		response, err := sendRequest[*ua.PublishResponse](ctx, s.client, request)
@@ -82,8 +85,11 @@ func (s *opcuaSubscription) receiveNotifications(ctx context.Context) error {
 		}
 		arrivedMs := sink.Now().UnixMilli()
 		// A suspended server keeps sending keep-alives, and need not report its state as a change.
-		if err := checkServerState(ctx, s.client); err != nil {
-			return err
+		if time.Since(stateCheckedAt) >= stateCheckInterval {
+			stateCheckedAt = time.Now()
+			if err := checkServerState(ctx, s.client); err != nil {
+				return err
+			}
 		}
 		if err := s.state.handlePublish(sentMs, arrivedMs, response); err != nil {
 			return err
@@ -99,7 +105,11 @@ func (s *opcuaSubscription) receiveNotifications(ctx context.Context) error {
 			if err := s.monitorItems(ctx); err != nil {
 				return err
 			}
+			s.state.scans.raiseIntervals()
 			retryAt = time.Now().Add(itemRetryInterval)
+		}
+		if err := s.adjustSampling(ctx); err != nil {
+			return fmt.Errorf("modify monitored items: %w", err)
 		}
 	}
 }
@@ -129,19 +139,18 @@ func (s *opcuaSubscription) monitorItems(ctx context.Context) error {
 			continue
 		}
 		request := opcua.NewMonitoredItemCreateRequestWithDefaults(nodeID, ua.AttributeIDValue, uint32(index))
-		request.RequestedParameters.SamplingInterval = float64(s.settings.Interval.Milliseconds())
-		request.RequestedParameters.QueueSize = opcuaQueueSize
+		request.RequestedParameters = s.getParameters(index, 0)
 		requests = append(requests, request)
 	}
 	for len(requests) > 0 {
 		count := min(s.batchSize, len(requests))
-		switch err := s.createItems(ctx, requests[:count]); {
+		switch retries, err := s.createItems(ctx, requests[:count]); {
 		case errors.Is(err, ua.StatusBadTooManyOperations) && count > 1:
 			s.batchSize = count / 2 // The server has a limit that it does not expose.
 		case err != nil:
 			return fmt.Errorf("create monitored items: %w", err)
 		default:
-			requests = requests[count:]
+			requests = append(requests[count:], retries...)
 		}
 	}
 	return nil
@@ -163,25 +172,32 @@ func (s *opcuaSubscription) deleteOrphanedItems(ctx context.Context) error {
 	return nil
 }
 
-func (s *opcuaSubscription) createItems(ctx context.Context, batch []*ua.MonitoredItemCreateRequest) error {
+// createItems returns the requests that are to be sent again without their filter.
+func (s *opcuaSubscription) createItems(
+	ctx context.Context, batch []*ua.MonitoredItemCreateRequest,
+) (retries []*ua.MonitoredItemCreateRequest, err error) {
 	startMs := s.state.writer.sink.Now().UnixMilli()
 	response, err := sendRequest[*ua.CreateMonitoredItemsResponse](ctx, s.client, &ua.CreateMonitoredItemsRequest{
 		SubscriptionID: s.id, TimestampsToReturn: ua.TimestampsToReturnBoth, ItemsToCreate: batch,
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if len(response.Results) != len(batch) || slices.Contains(response.Results, nil) {
-		return fmt.Errorf("the server returned %d results for %d items", len(response.Results), len(batch))
+		return nil, fmt.Errorf("the server returned %d results for %d items", len(response.Results), len(batch))
 	}
 	for position, result := range response.Results {
-		index := int(batch[position].RequestedParameters.ClientHandle)
-		if result.StatusCode&severityMask == ua.StatusGood {
+		request := batch[position]
+		index := int(request.RequestedParameters.ClientHandle)
+		switch item := &s.state.items[index]; {
+		case result.StatusCode&severityMask == ua.StatusGood:
 			s.state.startItem(index, startMs, result)
-		} else {
-			s.state.refuseItem(index,
-				fmt.Errorf("monitor %v: %w", batch[position].ItemToMonitor.NodeID, result.StatusCode))
+		case slices.Contains(filterCodes, result.StatusCode&subCodeMask) && !item.hasNoFilter:
+			item.hasNoFilter = true
+			request.RequestedParameters, retries = s.getParameters(index, 0), append(retries, request)
+		default:
+			s.state.refuseItem(index, fmt.Errorf("monitor %v: %w", request.ItemToMonitor.NodeID, result.StatusCode))
 		}
 	}
-	return nil
+	return retries, nil
 }

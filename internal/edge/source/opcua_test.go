@@ -1,6 +1,7 @@
 package source
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -8,10 +9,11 @@ import (
 	"github.com/gopcua/opcua/ua"
 
 	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
-// scriptedServer publishes to a subscription of channel "a", which is sampled and published every
-// 100 ms. Times are in milliseconds after noonMs, and the server's clock is wrong by clockErrorMs.
+// scriptedServer publishes to a subscription of channel "a", which reports every change and publishes
+// at least every 100 ms. Times are in milliseconds after noonMs, and the server's clock is wrong by clockErrorMs.
 type scriptedServer struct {
 	*Recorder
 	t            *testing.T
@@ -22,9 +24,9 @@ type scriptedServer struct {
 func newScriptedServer(t *testing.T, clockErrorMs int64) *scriptedServer {
 	s, r := newSource(t, Options{Settings: config.Source{URL: "opc.tcp://127.0.0.1"}}, "\na,1,1,low")
 	state := newSubscriptionState(&ua.CreateSubscriptionResponse{
-		RevisedPublishingInterval: 100, RevisedMaxKeepAliveCount: 10,
-	}, newRowWriter(s, r))
-	state.startItem(0, noonMs, &ua.MonitoredItemCreateResult{RevisedSamplingInterval: 100})
+		RevisedPublishingInterval: 50, RevisedMaxKeepAliveCount: 2,
+	}, newRowWriter(s, r), false)
+	state.startItem(0, noonMs, &ua.MonitoredItemCreateResult{RevisedQueueSize: opcuaQueueSize})
 	r.fixedNow = time.UnixMilli(noonMs)
 	return &scriptedServer{r, t, state, clockErrorMs}
 }
@@ -52,17 +54,73 @@ func (s *scriptedServer) publish(sentMs, receivedMs int64, hasMore bool, changes
 	}
 }
 
+// keepAlive publishes nothing every 100 ms from fromMs to toMs.
+func (s *scriptedServer) keepAlive(fromMs, toMs int64) {
+	s.t.Helper()
+	for timeMs := fromMs; timeMs <= toMs; timeMs += 100 {
+		s.publish(timeMs, timeMs, false)
+	}
+}
+
 func TestKeepAlivesConfirmAValueWhateverTheServerClockShows(t *testing.T) {
 	const tenYearsMs = 315_576_000_000
 	for _, clockErrorMs := range []int64{0, 30_000, -30_000, tenYearsMs, -tenYearsMs} {
 		s := newScriptedServer(t, clockErrorMs)
 		s.publish(50, 50, false)
 		s.publish(100, 100, false, [2]int64{-86_400_000, 1})
-		s.publish(500, 500, false)
-		s.publish(600, 600, false, [2]int64{420, 2}, [2]int64{530, 3})
-		s.publish(900, 900, false)
-		s.checkSamples(t, "a", sample{noonMs, "1"}, sample{noonMs + 300, "1"}, sample{noonMs + 420, "2"},
-			sample{noonMs + 530, "3"}, sample{noonMs + 700, "3"})
+		s.keepAlive(200, 700)
+		s.publish(800, 800, false, [2]int64{620, 2}, [2]int64{730, 3})
+		s.keepAlive(900, 1400)
+		s.checkSamples(t, "a", sample{noonMs + 100, "1"}, sample{noonMs + 200, "1"}, sample{noonMs + 620, "2"},
+			sample{noonMs + 730, "3"}, sample{noonMs + 830, "3"})
+	}
+}
+
+func TestTimestampsStayExactWhileTheClocksMayAgree(t *testing.T) {
+	// The response's own timestamp is ahead, as rounding or a second clock in the server makes it, or it was delayed.
+	for _, transitMs := range []int64{-18, -1, 0, 400} {
+		s := newScriptedServer(t, 0)
+		s.publish(100, 100+transitMs, false, [2]int64{10, 1})
+		s.publish(600, 600+transitMs, false, [2]int64{550, 2})
+		s.checkSamples(t, "a", sample{noonMs + 10, "1"}, sample{noonMs + 550, "2"})
+	}
+}
+
+func TestNotificationThatRepeatsItsTimestampIsNoSample(t *testing.T) {
+	s := newScriptedServer(t, 0)
+	s.publish(100, 100, false, [2]int64{10, 1}, [2]int64{10, 1})
+	s.publish(200, 200, false, [2]int64{10, 1}, [2]int64{110, 1})
+	s.checkSamples(t, "a", sample{noonMs + 10, "1"}, sample{noonMs + 110, "1"})
+}
+
+func TestLateChangeCorrectsTheValuesThatWereConfirmed(t *testing.T) {
+	s := newScriptedServer(t, 0)
+	s.publish(100, 100, false, [2]int64{10, 1})
+	s.keepAlive(200, 900)
+	s.publish(1000, 1000, false, [2]int64{150, 2})
+	s.checkSamples(t, "a", sample{noonMs + 10, "1"}, sample{noonMs + 110, "1"}, sample{noonMs + 150, "2"},
+		sample{noonMs + 210, "2"}, sample{noonMs + 310, "2"})
+}
+
+func TestSourceThatStaysLateHasAClockOfItsOwn(t *testing.T) {
+	s := newScriptedServer(t, 0)
+	for timeMs := int64(100); timeMs <= 6000; timeMs += 100 {
+		s.publish(timeMs, timeMs, false, [2]int64{timeMs - 2000, timeMs})
+	}
+	expect.Equal(t, "the latest sample", s.getLatest("a"), sample{noonMs + 6000, "6000"})
+}
+
+func TestSamplingIntervalFollowsTheGrantAndTheRate(t *testing.T) {
+	const interval = 100 * time.Millisecond
+	for _, test := range []struct{ sampling, change, expected time.Duration }{
+		{0, interval, 0}, {interval / 2, interval, 0}, {time.Millisecond, interval, interval / 4},
+		{interval, interval, interval / 4}, {0, interval / 10, interval},
+	} {
+		rate := itemRate{samplingInterval: test.sampling}
+		for index := range int64(2 * rateSampleCount) {
+			rate.countChange(index * test.change.Milliseconds())
+		}
+		expect.Equal(t, fmt.Sprintf("the interval for %+v", test), rate.chooseSamplingInterval(interval), test.expected)
 	}
 }
 
@@ -80,11 +138,9 @@ func TestDelayedResponseIsNotTakenForAClockStep(t *testing.T) {
 
 func TestSourceTimestampsAreKeptInOrderAndOutOfTheFuture(t *testing.T) {
 	s := newScriptedServer(t, 0)
-	s.publish(1000, 1002, true, [2]int64{10, 1})
-	s.publish(1000, 1003, false)
-	s.publish(1100, 1102, true, [2]int64{700, 2}, [2]int64{9000, 3})
-	s.checkSamples(t, "a", sample{noonMs + 10, "1"}, sample{noonMs + 800, "1"}, sample{noonMs + 801, "2"},
-		sample{noonMs + 1100, "3"})
+	s.publish(1000, 1002, true, [2]int64{900, 1})
+	s.publish(1100, 1102, true, [2]int64{899, 2}, [2]int64{9000, 3})
+	s.checkSamples(t, "a", sample{noonMs + 900, "1"}, sample{noonMs + 901, "2"}, sample{noonMs + 1100, "3"})
 }
 
 func TestLostNotificationEndsTheSession(t *testing.T) {

@@ -1,10 +1,12 @@
 package source
 
 import (
+	"cmp"
 	"fmt"
 	"reflect"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/gopcua/opcua/ua"
 
@@ -55,6 +57,16 @@ func convertDataValue(value *ua.DataValue, channel *record.Channel) record.Readi
 	default:
 		return record.NewFault(fmt.Errorf("the node holds a %v, not a number or a Boolean", scalar.Type()))
 	}
+}
+
+// getTimestamp returns the zero time if value has no timestamp.
+func getTimestamp(value *ua.DataValue) time.Time {
+	return cmp.Or(value.SourceTimestamp, value.ServerTimestamp)
+}
+
+// isSameDataValue ignores the server timestamp, which can be the time of the sample.
+func isSameDataValue(a, b *ua.DataValue) bool {
+	return a.SourceTimestamp.Equal(b.SourceTimestamp) && a.Status == b.Status && reflect.DeepEqual(a.Value, b.Value)
 }
 
 func hasFloatType(value *ua.DataValue) bool {

@@ -13,7 +13,9 @@ import (
 	"time"
 	"unicode"
 
+	"twinsync.example/twinsync/internal/edge/assembler"
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/schema/record"
 	"twinsync.example/twinsync/internal/schema/table"
 )
 
@@ -104,36 +106,29 @@ func (r *Report) setSkew(channelIndex int, skewMs int64) {
 	r.Channels[channelIndex].SkewS = new(float64(skewMs) / 1000)
 }
 
-// addRow takes the writer's converted row.
-func (r *Report) addRow(w *rowWriter, timeMs int64, isPeerTime bool) {
-	for index, quality := range w.qualities {
-		if quality == schema.Absent {
-			continue
-		}
-		c := &r.Channels[index]
-		reading := w.readings[index]
-		kind := w.channels[index].Kind
-		c.Quality, c.Type = quality.String(), table.KindNames[kind]
-		c.Time = time.UnixMilli(timeMs).UTC()
-		c.Raw, c.Value = "", ""
-		if reading.Quality == schema.Good {
-			c.Raw = reading.Number.String()
-		}
-		if quality == schema.Good {
-			c.Value = w.values[index].Format(kind)
-			c.GoodCount++
-		}
-		if reading.Problem != nil {
-			c.Problem = reading.Problem.Error()
-		}
-		if isPeerTime {
-			r.setSkew(index, timeMs-w.sink.Now().UnixMilli())
-		}
-		c.SampleCount++
-		c.earliestMs, c.latestMs = min(cmp.Or(c.earliestMs, timeMs), timeMs), max(c.latestMs, timeMs)
-		if c.latestMs > c.earliestMs {
-			c.RateHz = float64(c.SampleCount-1) * 1000 / float64(c.latestMs-c.earliestMs)
-		}
+// addSample takes a reading, and the quality and value that it was converted to.
+func (r *Report) addSample(w *rowWriter, sample record.Sample, quality schema.Quality, value schema.Value) {
+	c, kind, timeMs := &r.Channels[sample.Channel], w.channels[sample.Channel].Kind, sample.Time.Ms
+	c.Quality, c.Type = quality.String(), table.KindNames[kind]
+	c.Time = time.UnixMilli(timeMs).UTC()
+	c.Raw, c.Value = "", ""
+	if sample.Quality == schema.Good {
+		c.Raw = sample.Number.String()
+	}
+	if quality == schema.Good {
+		c.Value = value.Format(kind)
+		c.GoodCount++
+	}
+	if sample.Problem != nil {
+		c.Problem = sample.Problem.Error()
+	}
+	if sample.Time.Kind == record.UnixTime {
+		r.setSkew(sample.Channel, timeMs-w.sink.Now().UnixMilli())
+	}
+	c.SampleCount++
+	c.earliestMs, c.latestMs = min(cmp.Or(c.earliestMs, timeMs), timeMs), max(c.latestMs, timeMs)
+	if c.latestMs > c.earliestMs {
+		c.RateHz = float64(c.SampleCount-1) * 1000 / float64(c.latestMs-c.earliestMs)
 	}
 }
 
@@ -194,9 +189,7 @@ type discardSink struct{}
 
 func (discardSink) Now() time.Time { return time.Now() }
 
-func (discardSink) WriteMeasuredRow(int64, []schema.Quality, []schema.Value) error { return nil }
-
-func (discardSink) WriteRow(int64, []schema.Quality, []schema.Value) error { return nil }
+func (discardSink) WriteScan(*assembler.Scan, bool) error { return nil }
 
 func (discardSink) StartSession() {}
 

@@ -1,39 +1,38 @@
 package source
 
 import (
-	"math"
 	"time"
 
 	"twinsync.example/twinsync/internal/base/clock"
 )
 
-// maxTransitMs is the largest offset that is taken for transit time and not for a wrong clock.
-const maxTransitMs = 100
+const (
+	// maxTransitMs is the longest expected time between a server's timestamp and the arrival of its response.
+	maxTransitMs = 100
+	// toleranceMs is the largest difference at which two clocks agree.
+	toleranceMs = int64(clock.Tolerance / time.Millisecond)
+)
 
-// serverClock measures what to add to a server's time to get a local one. A response is stamped
-// between the sending of its request and its arrival, which limits the offset on both sides. Delay
-// only raises the upper limit, so the lowest one is kept until a lower limit contradicts it.
+// serverClock measures what to add to a server's time to get a local one. A response is stamped between the sending
+// of its request and its arrival, which limits the offset on both sides. The offset changes only when those limits
+// contradict it, so that the timestamps of a server with a right clock stay exact, and any other's stay regular.
 type serverClock struct {
 	// maxHoldMs is the longest time for which the server holds a request.
 	maxHoldMs int64
-	offsetMs  float64
-	// updatedMs is 0 before the first response.
-	updatedMs int64
+	offsetMs  int64
 }
 
-// updateOffset takes one exchange and returns the offset. It is 0 for a server whose clock is
-// right, so that its timestamps stay as they are.
+// updateOffset takes one exchange and returns the offset.
 func (c *serverClock) updateOffset(sentMs, serverMs, arrivedMs int64) int64 {
-	const roundingMs = 2
-	drift := clock.GetDriftMargin(time.Duration(arrivedMs-c.updatedMs) * time.Millisecond)
-	c.offsetMs = min(c.offsetMs+1000*drift.Seconds(), float64(arrivedMs-serverMs))
-	if c.updatedMs == 0 || c.offsetMs < float64(sentMs-serverMs-roundingMs) {
-		// The first response, or the server's clock has stepped back. This response may be delayed too.
-		c.offsetMs = float64(min(arrivedMs, sentMs+c.maxHoldMs+maxTransitMs) - serverMs)
+	isPlausible := func(offsetMs int64) bool {
+		return serverMs+offsetMs >= sentMs-toleranceMs && serverMs+offsetMs <= arrivedMs+toleranceMs
 	}
-	c.updatedMs = arrivedMs
-	if c.offsetMs >= 0 && c.offsetMs <= maxTransitMs {
-		return 0
+	switch {
+	case isPlausible(c.offsetMs):
+	case isPlausible(0):
+		c.offsetMs = 0
+	default: // The response may have been delayed, as by a pause of this process.
+		c.offsetMs = min(arrivedMs, sentMs+c.maxHoldMs+maxTransitMs) - serverMs
 	}
-	return int64(math.Floor(c.offsetMs))
+	return c.offsetMs
 }

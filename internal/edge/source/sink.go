@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/device"
+	"twinsync.example/twinsync/internal/edge/assembler"
 	"twinsync.example/twinsync/internal/schema"
 )
 
@@ -40,8 +41,11 @@ func (s *deviceSink) openDevice(channels []schema.Channel) error {
 
 func (s *deviceSink) Now() time.Time { return s.startTimestamp.Add(time.Since(s.start)) }
 
-func (s *deviceSink) WriteMeasuredRow(timeMs int64, qualities []schema.Quality, values []schema.Value) error {
-	return s.WriteRowSampled(s.start.Add(time.UnixMilli(timeMs).Sub(s.startTimestamp)), qualities, values)
+func (s *deviceSink) WriteScan(scan *assembler.Scan, isPeerTime bool) error {
+	if isPeerTime {
+		return s.WriteRows(&scan.RowTable)
+	}
+	return s.WriteRowsSampled(s.start, s.startTimestamp.UnixMilli(), &scan.RowTable)
 }
 
 // SetChannels restarts the device. The spool keeps the earlier rows with their own channel list.

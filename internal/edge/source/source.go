@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/edge/assembler"
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/record"
@@ -25,15 +26,13 @@ const (
 	minStableSession = 10 * time.Second
 )
 
-// Sink receives the rows of a source. A row has one sample per channel, and its slices are reused.
-// An error stops the source, unless device.IsWarning holds for it.
+// Sink receives the scans of a source. An error stops the source, unless device.IsWarning holds for it.
 type Sink interface {
 	// Now returns a time that never steps.
 	Now() time.Time
-	// WriteMeasuredRow takes a row whose time is derived from Now.
-	WriteMeasuredRow(timeMs int64, qualities []schema.Quality, values []schema.Value) error
-	// WriteRow takes a row whose Unix time comes from the peer.
-	WriteRow(timeMs int64, qualities []schema.Quality, values []schema.Value) error
+	// WriteScan takes a scan whose storage is reused. Its times are the peer's Unix times if isPeerTime, and are
+	// otherwise derived from Now.
+	WriteScan(scan *assembler.Scan, isPeerTime bool) error
 	// StartSession precedes each connection attempt.
 	StartSession()
 	// SetSourceError receives why a session has ended, and nil with the first row of a later one.
@@ -67,6 +66,8 @@ type Source struct {
 
 	channels []record.Channel
 	adapter  adapter
+	// scanInterval is the configured interval, and minInterval the Interval that it gives to every channel.
+	scanInterval, minInterval time.Duration
 	// reconnects is false for standard input.
 	reconnects bool
 	// canRepeat means that the peer can deliver a timestamped row again: a retained MQTT message, input
@@ -83,10 +84,13 @@ func New(options Options) (*Source, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Source{reconnects: address.Scheme != "", canRepeat: true}
+	s := &Source{reconnects: address.Scheme != "", canRepeat: true, scanInterval: options.Settings.Interval}
 	s.logger = options.Logger.With("source", cmp.Or(options.Settings.URL, inputName))
 	if s.channels, err = record.ParseChannels(options.Channels); err != nil {
 		return nil, err
+	}
+	for index := range s.channels {
+		s.channels[index].TimeResolution = options.Settings.TimeResolution
 	}
 	switch address.Scheme {
 	case config.SchemeOPCUA:
@@ -124,6 +128,7 @@ func (s *Source) ListChannels() []schema.Channel {
 
 // setMinInterval is for a source that samples every channel at interval.
 func (s *Source) setMinInterval(interval time.Duration) {
+	s.minInterval = interval
 	for index := range s.channels {
 		s.channels[index].Interval = max(s.channels[index].Interval, interval)
 	}

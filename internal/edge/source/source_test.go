@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"twinsync.example/twinsync/internal/edge/assembler"
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/record"
@@ -31,9 +33,11 @@ type Recorder struct {
 	channels []schema.Channel
 	// fixedNow replaces the clock unless it is zero.
 	fixedNow time.Time
-	mutex    sync.Mutex
-	samples  map[string][]sample
-	log      strings.Builder
+	// onScan, if set, is called with mutex held.
+	onScan  func(scan *assembler.Scan)
+	mutex   sync.Mutex
+	samples map[string][]sample
+	log     strings.Builder
 }
 
 func (r *Recorder) Now() time.Time {
@@ -60,24 +64,33 @@ func (r *Recorder) getChannel(index int) schema.Channel {
 	return r.channels[index]
 }
 
-func (r *Recorder) WriteMeasuredRow(timeMs int64, qualities []schema.Quality, values []schema.Value) error {
-	return r.WriteRow(timeMs, qualities, values)
-}
-
-func (r *Recorder) WriteRow(timeMs int64, qualities []schema.Quality, values []schema.Value) error {
+func (r *Recorder) WriteScan(scan *assembler.Scan, _ bool) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for index, channel := range r.channels {
-		text := qualities[index].String()
-		if qualities[index] == schema.Good {
-			text = table.Number{Kind: channel.Kind, Value: values[index]}.String()
+	for row, timeMs := range scan.Times {
+		qualities, values := scan.Row(row)
+		for index, channel := range r.channels {
+			text, samples := qualities[index].String(), r.samples[channel.Name]
+			if qualities[index] == schema.Good {
+				text = table.Number{Kind: channel.Kind, Value: values[index]}.String()
+			}
+			if qualities[index] == schema.Absent {
+				continue
+			}
+			if scan.IsCorrection {
+				samples = slices.DeleteFunc(samples, func(s sample) bool { return s.timeMs == timeMs })
+				defer func() { slices.SortStableFunc(r.samples[channel.Name], compareTimes) }()
+			}
+			r.samples[channel.Name] = append(samples, sample{timeMs, text})
 		}
-		if qualities[index] != schema.Absent {
-			r.samples[channel.Name] = append(r.samples[channel.Name], sample{timeMs, text})
-		}
+	}
+	if r.onScan != nil {
+		r.onScan(scan)
 	}
 	return nil
 }
+
+func compareTimes(a, b sample) int { return cmp.Compare(a.timeMs, b.timeMs) }
 
 func (r *Recorder) Write(line []byte) (int, error) {
 	r.mutex.Lock()
@@ -236,6 +249,16 @@ func TestNodeIDWithANamespaceURIMayHoldASemicolon(t *testing.T) {
 		",address\nspeed,1,1,high,nsu=urn:plc;s=Rotor;Speed")
 }
 
+func TestMQTTTopicInTheURLKeepsEveryCharacter(t *testing.T) {
+	for path, expected := range map[string]string{
+		"met/#": "met/#", "#": "#", "a/+/b?c": "a/+/b?c", "a%20b/%23": "a b/#",
+	} {
+		settings := config.Source{URL: "mqtt://127.0.0.1/" + path}
+		expect.NoError(t, settings.Complete(""))
+		expect.Equal(t, "the topic", settings.Topic, expected)
+	}
+}
+
 func TestMisspelledColumnIsLogged(t *testing.T) {
 	for text, isExpected := range map[string]bool{
 		"time,sped,count,oil.0\n1799323200,1,2,3":         true,
@@ -338,7 +361,9 @@ func TestBurstOfOneChannelKeepsEverySampleAndDoesNotFallBehind(t *testing.T) {
 			samples := []record.Sample{{Reading: record.NewReading(table.NewInt(index))}}
 			records = append(records, record.Record{Samples: samples, Arrival: start})
 		}
-		expect.NoError(t, newRowWriter(s, r).writeRecords(records...))
+		scans := newScanWriter(newRowWriter(s, r), 0)
+		scans.addRecords(records)
+		expect.NoError(t, scans.writeScans())
 		samples := r.getSamples("a")
 		expect.Equal(t, "the sample count", len(samples), 1000)
 		lastMs := start.UnixMilli() + maxArrivalLeadMs

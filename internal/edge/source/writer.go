@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"twinsync.example/twinsync/device"
+	"twinsync.example/twinsync/internal/edge/assembler"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/record"
 	"twinsync.example/twinsync/internal/schema/table"
@@ -27,6 +28,7 @@ const (
 	delayWarning
 	retainedWarning
 	clockWarning
+	correctionWarning
 )
 
 // rowWriter collects readings into rows for a Sink, and limits the rate of warnings.
@@ -34,9 +36,8 @@ type rowWriter struct {
 	*Source
 	sink Sink
 	// readings is the current row. A channel without a sample is Absent.
-	readings  []record.Reading
-	qualities []schema.Quality
-	values    []schema.Value
+	readings []record.Reading
+	row      assembler.Scan
 	// hasNewChannels means that the sink has yet to learn of a changed type or interval.
 	hasNewChannels bool
 	// isConnected is set once the current session has reached its peer.
@@ -61,8 +62,6 @@ func newRowWriter(s *Source, sink Sink) *rowWriter {
 		sink:           sink,
 		readings:       make([]record.Reading, count),
 		warnings:       map[int]warningState{},
-		qualities:      make([]schema.Quality, count),
-		values:         make([]schema.Value, count),
 		arrivalTimesMs: make([]int64, count),
 	}
 }
@@ -95,54 +94,43 @@ func (w *rowWriter) raiseInterval(channelIndex int, interval time.Duration) {
 	}
 }
 
-// convertReading scales the channel's reading. A number that does not fit the channel is a sensor fault.
-func (w *rowWriter) convertReading(index int) {
-	channel := &w.channels[index]
-	scaled, value := channel.Scale(w.readings[index]), schema.Value(0)
-	if scaled.Quality == schema.Good {
-		if scaled.Number.IsFinite() && scaled.Number.Kind != schema.Int {
-			w.widenKind(index, scaled.Number.Kind)
-		}
-		scaled.Quality, value, scaled.Problem = scaled.Number.ConvertTo(channel.Kind, channel.Bound)
-	}
-	w.qualities[index], w.values[index] = scaled.Quality, value
-	w.readings[index].Problem = scaled.Problem
-	if scaled.Problem != nil && w.probe == nil {
-		w.warn(index, "a channel has no valid value", scaled.Problem, "channel", channel.Name)
+// adaptKind widens the channel's type if reading needs that.
+func (w *rowWriter) adaptKind(channelIndex int, reading record.Reading) {
+	if scaled := w.channels[channelIndex].Scale(reading); scaled.Quality == schema.Good && scaled.Number.IsFinite() &&
+		scaled.Number.Kind != schema.Int {
+		w.widenKind(channelIndex, scaled.Number.Kind)
 	}
 }
 
-// writeMeasuredRow writes the current row at a time that is derived from the sink's clock.
-func (w *rowWriter) writeMeasuredRow(timeMs int64) error { return w.writeRow(timeMs, false) }
+// convertSample scales a reading. A number that does not fit the channel is a sensor fault.
+func (w *rowWriter) convertSample(sample record.Sample) (schema.Quality, schema.Value) {
+	channel := &w.channels[sample.Channel]
+	scaled, value := channel.Scale(sample.Reading), schema.Value(0)
+	if scaled.Quality == schema.Good {
+		scaled.Quality, value, scaled.Problem = scaled.Number.ConvertTo(channel.Kind, channel.Bound)
+	}
+	if w.probe != nil {
+		sample.Problem = scaled.Problem
+		w.probe.addSample(w, sample, scaled.Quality, value)
+	} else if scaled.Problem != nil {
+		w.warn(sample.Channel, "a channel has no valid value", scaled.Problem, "channel", channel.Name)
+	}
+	return scaled.Quality, value
+}
 
-// writeRow writes the current row unless it is empty, and starts a new one.
-func (w *rowWriter) writeRow(timeMs int64, isPeerTime bool) error {
-	defer w.discardRow()
-	for index := range w.readings {
-		if w.readings[index].Quality != schema.Absent {
-			w.convertReading(index)
-		}
+// updateChannels tells the sink of changed types and intervals.
+func (w *rowWriter) updateChannels() error {
+	if w.hasNewChannels {
+		w.hasNewChannels, w.sinkError = false, w.sink.SetChannels(w.ListChannels())
 	}
-	if slices.Max(w.qualities) == schema.Absent {
-		return nil
-	}
+	return w.sinkError
+}
+
+func (w *rowWriter) writeScan(scan *assembler.Scan, isPeerTime bool) error {
 	if w.hasSourceError {
 		w.setSourceError(nil)
 	}
-	if w.hasNewChannels {
-		w.hasNewChannels, w.sinkError = false, w.sink.SetChannels(w.ListChannels())
-		if w.sinkError != nil {
-			return w.sinkError
-		}
-	}
-	if w.probe != nil {
-		w.probe.addRow(w, timeMs, isPeerTime)
-	}
-	write := w.sink.WriteMeasuredRow
-	if isPeerTime {
-		write = w.sink.WriteRow
-	}
-	if err := write(timeMs, w.qualities, w.values); device.IsWarning(err) {
+	if err := w.sink.WriteScan(scan, isPeerTime); device.IsWarning(err) {
 		w.warn(sinkWarning, "the device took a row with a warning", err)
 	} else {
 		w.sinkError = err
@@ -150,14 +138,50 @@ func (w *rowWriter) writeRow(timeMs int64, isPeerTime bool) error {
 	return w.sinkError
 }
 
-func (w *rowWriter) discardRow() {
-	clear(w.readings)
-	clear(w.qualities)
-	clear(w.values)
+// writeMeasuredRow writes the current row at a time that is derived from the sink's clock.
+func (w *rowWriter) writeMeasuredRow(timeMs int64) error { return w.writeRow(record.Time{Ms: timeMs}) }
+
+// writeRow writes the current row unless it is empty, and starts a new one.
+func (w *rowWriter) writeRow(rowTime record.Time) error {
+	defer w.discardRow()
+	w.row.Reset(len(w.channels))
+	qualities, values := w.row.AppendRow(rowTime.Ms)
+	for index, reading := range w.readings {
+		if reading.Quality != schema.Absent {
+			w.adaptKind(index, reading)
+			sample := record.Sample{Channel: index, Reading: reading, Time: rowTime}
+			qualities[index], values[index] = w.convertSample(sample)
+		}
+	}
+	if slices.Max(qualities) == schema.Absent {
+		return nil
+	}
+	if err := w.updateChannels(); err != nil {
+		return err
+	}
+	return w.writeScan(&w.row, rowTime.Kind == record.UnixTime)
 }
 
-// writeRecords writes one row for each distinct time of each record.
-func (w *rowWriter) writeRecords(records ...record.Record) error {
+func (w *rowWriter) discardRow() { clear(w.readings) }
+
+// writeRecord writes one row for each distinct time of r.
+func (w *rowWriter) writeRecord(r record.Record) error {
+	samples := w.assignTimes(r)
+	for index, sample := range samples {
+		w.readings[sample.Channel] = sample.Reading
+		if index+1 < len(samples) && samples[index+1].Time == sample.Time {
+			continue
+		}
+		if err := w.writeRow(sample.Time); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// assignTimes returns the samples of records, each record's in order of time. Those without a time get one from the
+// sink's clock.
+func (w *rowWriter) assignTimes(records ...record.Record) (samples []record.Sample) {
 	lastRecordByChannel := map[int]int{}
 	for position := 1; position < len(records); position++ {
 		for _, sample := range records[position].Samples {
@@ -166,28 +190,22 @@ func (w *rowWriter) writeRecords(records ...record.Record) error {
 	}
 	for position, r := range records {
 		slices.SortStableFunc(r.Samples, func(a, b record.Sample) int { return cmp.Compare(a.Time.Ms, b.Time.Ms) })
-		for start, end := 0, 0; start < len(r.Samples); start = end {
-			rowTime, isSuperseded := r.Samples[start].Time, true
-			for ; end < len(r.Samples) && r.Samples[end].Time == rowTime; end++ {
-				sample := &r.Samples[end]
-				w.readings[sample.Channel] = sample.Reading
-				isSuperseded = isSuperseded && lastRecordByChannel[sample.Channel] > position
-			}
-			if rowTime.Kind == record.ArrivalTime {
-				rowTime.Ms = w.assignArrivalTime(r.Samples[start:end], r.Arrival, isSuperseded)
-			}
-			if err := w.writeRow(rowTime.Ms, rowTime.Kind == record.UnixTime); err != nil {
-				return err
-			}
+		count, isSuperseded := 0, true
+		for ; count < len(r.Samples) && r.Samples[count].Time.Kind == record.ArrivalTime; count++ {
+			isSuperseded = isSuperseded && lastRecordByChannel[r.Samples[count].Channel] > position
 		}
+		if count > 0 {
+			w.assignArrivalTime(r.Samples[:count], r.Arrival, isSuperseded)
+		}
+		samples = append(samples, r.Samples...)
 	}
-	return nil
+	return samples
 }
 
-// assignArrivalTime returns the time of samples that have none, and waits until it has come. Only one
+// assignArrivalTime gives a time to samples that have none, and waits until it has come. Only one
 // sample of a channel per millisecond can become live, so a burst is spread over the following
 // milliseconds. In a longer burst, the superseded samples share a time and reach history only.
-func (w *rowWriter) assignArrivalTime(samples []record.Sample, arrival time.Time, isSuperseded bool) int64 {
+func (w *rowWriter) assignArrivalTime(samples []record.Sample, arrival time.Time, isSuperseded bool) {
 	arrivalMs := w.sink.Now().Add(-time.Since(arrival)).UnixMilli()
 	timeMs := arrivalMs
 	for _, sample := range samples {
@@ -196,11 +214,10 @@ func (w *rowWriter) assignArrivalTime(samples []record.Sample, arrival time.Time
 	if isSuperseded && timeMs > arrivalMs+maxArrivalLeadMs {
 		timeMs--
 	}
-	for _, sample := range samples {
-		w.arrivalTimesMs[sample.Channel] = timeMs
+	for index := range samples {
+		samples[index].Time.Ms, w.arrivalTimesMs[samples[index].Channel] = timeMs, timeMs
 	}
 	time.Sleep(time.UnixMilli(timeMs).Sub(w.sink.Now()))
-	return timeMs
 }
 
 func (w *rowWriter) warn(key int, message string, err error, attributes ...any) {

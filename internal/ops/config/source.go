@@ -38,6 +38,9 @@ const (
 	TimestampsSource = "source"
 )
 
+// DevicePlaceholder stands for the name of a device.
+const DevicePlaceholder = "{device}"
+
 var defaultPorts = map[string]string{
 	SchemeOPCUA: "4840", SchemeModbus: "502", SchemeMQTT: "1883", SchemeMQTTTLS: "8883",
 }
@@ -76,12 +79,13 @@ type Source struct {
 	WordOrder string `yaml:"word_order,omitempty"`
 }
 
-// ForDevice returns s with name in place of each "{device}" in URL, Topic and the values of Filter.
+// ForDevice returns s with name in place of each DevicePlaceholder in URL, Topic and the values of Filter.
 func (s Source) ForDevice(name string) Source {
-	s.URL, s.Topic = strings.ReplaceAll(s.URL, "{device}", name), strings.ReplaceAll(s.Topic, "{device}", name)
+	s.URL = strings.ReplaceAll(s.URL, DevicePlaceholder, name)
+	s.Topic = strings.ReplaceAll(s.Topic, DevicePlaceholder, name)
 	s.Filter = maps.Clone(s.Filter)
 	for field, value := range s.Filter {
-		s.Filter[field] = strings.ReplaceAll(value, "{device}", name)
+		s.Filter[field] = strings.ReplaceAll(value, DevicePlaceholder, name)
 	}
 	return s
 }

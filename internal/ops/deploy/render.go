@@ -242,7 +242,7 @@ func (r *renderer) renderDevices(site Site) error {
 			if err := r.addConfig(node, settings); err != nil {
 				return err
 			}
-			ignored, err := source.ValidateChannels(settings.Source, rows)
+			ignored, err := source.ValidateChannels(settings.Source, source.ExpandDeviceName(rows, name))
 			if err != nil {
 				return err
 			}

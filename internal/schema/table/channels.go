@@ -38,6 +38,16 @@ func (c *ChannelRow) GetField(name string) string {
 	return UnescapeFormula(c.row.Cells[index])
 }
 
+// ReplaceInField returns a copy of the row with replacement for each placeholder in the column called name.
+func (c *ChannelRow) ReplaceInField(name, placeholder, replacement string) ChannelRow {
+	result := *c
+	if index, found := c.list.indexByName[NormalizeName(name)]; found && index < len(c.row.Cells) {
+		result.row.Cells = slices.Clone(c.row.Cells)
+		result.row.Cells[index] = strings.ReplaceAll(c.row.Cells[index], placeholder, replacement)
+	}
+	return result
+}
+
 // ParseNumber parses text with the decimal mark of the channel list.
 func (c *ChannelRow) ParseNumber(text string) (Number, error) {
 	number, err := c.list.numbers.Parse(text)

@@ -1,7 +1,7 @@
 // @ts-check
 // A node-opcua server on 127.0.0.1 that misbehaves on command, for the interoperability tests.
 // Its arguments are the port, a directory for certificates, and MaxMonitoredItemsPerCall.
-// Each line on standard input is a Command.
+// Each line on standard input is a Command, or an array of them.
 "use strict";
 
 const readline = require("node:readline");
@@ -18,7 +18,7 @@ const { OPCUACertificateManager, OPCUAServer, ServerState, StatusCodes, standard
  * @property {number} [minSamplingMs]
  * @property {boolean} [delete] Deletes the variable.
  * @property {number} [clockErrorMs] Makes the variable hold the true time, stamped by a clock with this error.
- * @property {number} [scanOffsetMs] Makes the variable a noisy wave that is stamped this late in each scan of 100 ms.
+ * @property {number} [timeMs] The source timestamp of value. The default is now.
  */
 
 /**
@@ -53,22 +53,9 @@ function runCommand(server, folder, command) {
           ...options, engineeringUnits: standardUnits[command.unit], engineeringUnitsRange: { low: 0, high: 100 },
         });
   const variable = /** @type {import("node-opcua").UAVariable} */ (namespace.findNode(nodeId) ?? createVariable());
-  const { clockErrorMs, scanOffsetMs } = command;
-  if (scanOffsetMs !== undefined) {
-    let previousScan = 0;
-    setInterval(() => {
-      const scan = Math.floor((Date.now() - scanOffsetMs - 4) / 100);
-      if (scan !== previousScan) {
-        previousScan = scan;
-        const value = 30 * Math.sin(scan / (3 + scanOffsetMs / 10)) + 2 * Math.random();
-        const jitterMs = Math.floor(Math.abs(Math.sin(scan) * 1e4)) % 4;
-        variable.setValueFromSource({ dataType, value }, StatusCodes.Good, new Date(100 * scan + scanOffsetMs + jitterMs));
-      }
-    }, 5);
-    return;
-  }
+  const { clockErrorMs, timeMs } = command;
   if (clockErrorMs === undefined) {
-    variable.setValueFromSource({ dataType, value: command.value });
+    variable.setValueFromSource({ dataType, value: command.value }, StatusCodes.Good, new Date(timeMs ?? Date.now()));
     return;
   }
   setInterval(() => {
@@ -86,12 +73,15 @@ async function main() {
     port: Number(port),
     serverCertificateManager: new OPCUACertificateManager({ rootFolder: `${directory}/server` }),
     userCertificateManager: new OPCUACertificateManager({ rootFolder: `${directory}/users` }),
-    serverCapabilities: { operationLimits: { maxMonitoredItemsPerCall: Number(itemLimit) } },
+    maxConnectionsPerEndpoint: 100,
+    serverCapabilities: { maxSessions: 100, operationLimits: { maxMonitoredItemsPerCall: Number(itemLimit) } },
   });
   await server.initialize();
   const addressSpace = /** @type {import("node-opcua").AddressSpace} */ (server.engine.addressSpace);
   const folder = addressSpace.getOwnNamespace().addFolder(addressSpace.rootFolder.objects, { browseName: "Turbine" });
-  readline.createInterface({ input: process.stdin }).on("line", (line) => runCommand(server, folder, JSON.parse(line)));
+  readline.createInterface({ input: process.stdin }).on("line", (line) => {
+    [JSON.parse(line)].flat().forEach((command) => runCommand(server, folder, command));
+  });
   await server.start();
 }
 

@@ -1,0 +1,91 @@
+package source
+
+import (
+	"time"
+
+	"github.com/gopcua/opcua/ua"
+
+	"twinsync.example/twinsync/internal/edge/assembler"
+)
+
+// maxJitterMs is how much later than its earliest a source with a clock of its own may deliver a change.
+const maxJitterMs = 150
+
+// publishTimes holds the times of one response, on the sink's clock.
+type publishTimes struct {
+	// offsetMs converts a time of the server.
+	offsetMs int64
+	// previousMs is the publishMs of the last complete response, or 0.
+	previousMs, publishMs, arrivedMs int64
+}
+
+// itemClock gives the changes of one monitored item ascending times on the sink's clock.
+type itemClock struct {
+	// startMs is when the item was created, and lastMs the time of its last change, or 0.
+	startMs, lastMs int64
+	// samplingMs is how long the server may take to notice a change.
+	samplingMs int64
+	// lateSinceMs is the first of the consecutive responses in which the item's timestamp was very late, or 0.
+	lateSinceMs int64
+	// sourceOffsetMs moves the timestamps of a source with a clock of its own to the sink's clock. It is the
+	// least difference that was seen between a publish and the newest timestamp in it.
+	sourceOffsetMs int64
+}
+
+// findFirstTime returns the time of an item's first value. isInitial means that the value is older than that.
+func (c *itemClock) findFirstTime(timestamp time.Time, times publishTimes) (timeMs int64, isInitial bool) {
+	timeMs = timestamp.UnixMilli() + times.offsetMs
+	switch {
+	case c.lastMs != 0: // The channel has been held as NoData up to now.
+		timeMs = max(times.publishMs, c.lastMs+1)
+	case timestamp.IsZero() || timeMs > times.publishMs+toleranceMs:
+		timeMs = times.publishMs
+	case timeMs < c.startMs:
+		// The next change can be stamped before startMs too.
+		c.lastMs = max(timeMs, 1)
+		return times.publishMs, true
+	}
+	c.lastMs = timeMs
+	return timeMs, false
+}
+
+// findChangeTime returns the time of value, which follows previous. newest is the item's last value in the same
+// response. skewMs is 0 unless the timestamp was replaced.
+//
+// A timestamp that lies in the future, or that stays far behind, comes from another clock than the server's
+// (OPC 10000-4, section 7.11.3), and would date the value to a time at which the server exposed another one.
+func (c *itemClock) findChangeTime(previous, value, newest *ua.DataValue, times publishTimes) (timeMs, skewMs int64) {
+	// The server had not seen the change at reportedMs.
+	reportedMs := max(times.previousMs, c.startMs) - c.samplingMs
+	timestamp := getTimestamp(value)
+	timeMs = timestamp.UnixMilli() + times.offsetMs
+	if reportedMs-timeMs <= assembler.MaxMargin.Milliseconds() {
+		c.lateSinceMs = 0
+	} else if c.lateSinceMs == 0 {
+		c.lateSinceMs = times.publishMs
+	}
+	isWrongClock := timeMs > times.publishMs+toleranceMs || c.lateSinceMs != 0 &&
+		times.publishMs-min(timeMs, c.lateSinceMs) > assembler.MaxLateness.Milliseconds()
+	switch {
+	case timestamp.IsZero(), timestamp.Equal(getTimestamp(previous)):
+		timeMs = times.publishMs
+	case isWrongClock || timeMs < c.lastMs-toleranceMs:
+		skewMs, timeMs = timeMs-times.publishMs, c.findExposureTime(value, newest, reportedMs, times)
+	}
+	c.lastMs = max(c.lastMs+1, timeMs)
+	return c.lastMs, skewMs
+}
+
+// findExposureTime returns when the server got a value whose source timestamp does not tell that.
+func (c *itemClock) findExposureTime(value, newest *ua.DataValue, reportedMs int64, times publishTimes) int64 {
+	isPlausible := func(timeMs int64) bool { return timeMs > reportedMs-maxJitterMs && timeMs <= times.publishMs }
+	if serverMs := value.ServerTimestamp.UnixMilli() + times.offsetMs; isPlausible(serverMs) &&
+		!value.ServerTimestamp.Equal(value.SourceTimestamp) {
+		return serverMs
+	}
+	// node-opcua copies the source timestamp into the server timestamp.
+	if newestMs := getTimestamp(newest).UnixMilli(); !isPlausible(newestMs + c.sourceOffsetMs) {
+		c.sourceOffsetMs = times.publishMs - newestMs
+	}
+	return min(max(getTimestamp(value).UnixMilli()+c.sourceOffsetMs, reportedMs-maxJitterMs), times.publishMs)
+}

@@ -1,0 +1,125 @@
+package source
+
+import (
+	"time"
+
+	"twinsync.example/twinsync/internal/edge/assembler"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/schema/record"
+)
+
+// change is a sample that a source has delivered by itself. Its time is on the sink's clock unless it is a UnixTime.
+type change struct {
+	record.Sample
+	// isInitial means that the value is older than its time, which is the start of the subscription.
+	isInitial bool
+	// followsGap is that of assembler.Change.
+	followsGap bool
+}
+
+// scanWriter assembles the changes of one session, and writes the scans. Errors are kept in sinkError.
+type scanWriter struct {
+	*rowWriter
+	// measured has the changes whose time is on the sink's clock, and peer those with the peer's own timestamp.
+	measured, peer *assembler.Assembler
+	// kinds holds the type of each channel's values in the assemblers.
+	kinds []schema.Kind
+}
+
+// newScanWriter takes the ConfirmInterval of measured.
+func newScanWriter(writer *rowWriter, confirmInterval time.Duration) *scanWriter {
+	options := assembler.Options{Channels: writer.ListChannels(), Interval: writer.scanInterval}
+	w := &scanWriter{rowWriter: writer, peer: assembler.New(options), kinds: make([]schema.Kind, len(writer.channels))}
+	options.ConfirmInterval = confirmInterval
+	w.measured = assembler.New(options)
+	w.applyChannels()
+	return w
+}
+
+func (w *scanWriter) applyChannels() {
+	for index, channel := range w.channels {
+		if w.kinds[index] != channel.Kind {
+			w.kinds[index] = channel.Kind
+			w.measured.Forget(index)
+		}
+		if channel.Interval <= w.minInterval { // That is an allowance for staleness, and not the channel's own rate.
+			channel.Interval = 0
+		}
+		w.measured.SetInterval(index, channel.Interval)
+	}
+}
+
+func (w *scanWriter) addRecords(records []record.Record) {
+	var changes []change
+	for _, sample := range w.assignTimes(records...) {
+		changes = append(changes, change{Sample: sample})
+	}
+	w.addChanges(changes)
+}
+
+func (w *scanWriter) addChanges(changes []change) {
+	for index := range changes {
+		w.adaptKind(changes[index].Channel, changes[index].Reading)
+	}
+	if w.hasNewChannels {
+		// The pending changes have the types that the sink has now.
+		if w.drain(); w.sinkError != nil || w.updateChannels() != nil {
+			return
+		}
+		w.applyChannels()
+	}
+	nowMs := w.sink.Now().UnixMilli()
+	for _, c := range changes {
+		converted := assembler.Change{Channel: c.Channel, TimeMs: c.Time.Ms, FollowsGap: c.followsGap}
+		converted.Quality, converted.Value = w.convertSample(c.Sample)
+		switch {
+		case c.isInitial:
+			w.measured.Hold(converted)
+		case c.Time.Kind == record.UnixTime:
+			w.peer.Add(nowMs, converted)
+		default:
+			w.measured.Add(nowMs, converted)
+		}
+	}
+}
+
+// writeScans writes the scans that are complete.
+func (w *scanWriter) writeScans() error {
+	w.writeScansAt(w.sink.Now().UnixMilli())
+	return w.sinkError
+}
+
+// drain writes every pending change.
+func (w *scanWriter) drain() { w.writeScansAt(assembler.Never) }
+
+func (w *scanWriter) writeScansAt(nowMs int64) {
+	for _, a := range [...]*assembler.Assembler{w.peer, w.measured} {
+		for w.sinkError == nil {
+			scan := a.NextScan(nowMs)
+			if scan == nil {
+				break
+			}
+			if scan.IsCorrection {
+				w.warn(correctionWarning, "a change arrived after its old value was confirmed; correcting history", nil,
+					"delay", w.sink.Now().Sub(time.UnixMilli(scan.Times[0])).Round(time.Millisecond).String())
+			}
+			_ = w.writeScan(scan, a == w.peer)
+		}
+	}
+}
+
+// getTimeout returns the time after which writeScans has a scan without further changes.
+func (w *scanWriter) getTimeout() time.Duration {
+	waitMs := min(w.measured.GetDeadlineMs(), w.peer.GetDeadlineMs()) - w.sink.Now().UnixMilli()
+	return time.Duration(min(waitMs, time.Hour.Milliseconds())) * time.Millisecond
+}
+
+// raiseIntervals gives each slow channel that has no held samples the period of its timestamps, so that it is neither
+// stale nor has gaps between them.
+func (w *scanWriter) raiseIntervals() {
+	for index := range w.channels {
+		if period := w.measured.GetRestampPeriod(index); period > w.channels[index].Interval*3/2 {
+			w.raiseInterval(index, period.Round(w.scanInterval))
+		}
+	}
+}
