@@ -63,6 +63,8 @@ type budget struct {
 	mutex     sync.Mutex
 	usedBytes int64
 	tokens    map[string]*tokenAccounts
+	// waiting counts each request's calls of ReserveReply that wait.
+	waiting map[*Request]int
 }
 
 func (b *budget) getToken(name string) *tokenAccounts {

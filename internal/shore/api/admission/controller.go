@@ -50,7 +50,9 @@ func New(coreCount int, memoryBytes int64) *Controller {
 		scans:       NewLimiter("history reads", scanCounts),
 		StreamScans: NewLimiter("history streams", scanCounts),
 		cores:       NewLimiter("large reads", SlotCounts{Token: cores, Site: cores, Node: cores}),
-		memory:      budget{totalBytes: memoryBytes, tokens: map[string]*tokenAccounts{}},
+		memory: budget{
+			totalBytes: memoryBytes, tokens: map[string]*tokenAccounts{}, waiting: map[*Request]int{},
+		},
 	}
 }
 

@@ -4,21 +4,10 @@ import (
 	"context"
 	"net/http"
 	"slices"
-	"time"
 )
 
-const (
-	// largeReplySize is the memory above which a reply is large.
-	largeReplySize = 2 << 20
-	// A reply waits for memory for at most memoryTimeout, which exceeds stallTimeout, so that it outlasts
-	// the stalled clients before it. It is refused at once if the queue, with it, would wait for more than
-	// maxQueueFactor times the account's largest limit.
-	memoryTimeout  = 3 * time.Second
-	maxQueueFactor = 4
-	// memoryPollInterval is how often the first request in a queue tries again. The limit of its account
-	// changes with every reservation on the node, so a notification would wake it far more often.
-	memoryPollInterval = 2 * time.Millisecond
-)
+// largeReplySize is the memory above which a reply is large.
+const largeReplySize = 2 << 20
 
 // Request holds the memory and the core of one API call, from its authentication until Finish.
 type Request struct {
@@ -144,51 +133,6 @@ func GetReplyUsage(byteCount int64) Usage {
 		return LargeReplies
 	}
 	return SmallReplies
-}
-
-// ReserveReply reserves byteCount bytes for site's part of a reply that is not built yet.
-// It waits behind the token's earlier replies of the same usage and site.
-func (r *Request) ReserveReply(ctx context.Context, site string, byteCount int64) error {
-	key, memory := accountKey{GetReplyUsage(byteCount), site}, &r.controller.memory
-	memory.mutex.Lock()
-	account := r.token.getAccount(key)
-	if account.queuedBytes == 0 && r.tryReserve(key, byteCount) {
-		memory.mutex.Unlock()
-		return nil
-	}
-	if byteCount > memory.getMaxLimit() || account.queuedBytes+byteCount > maxQueueFactor*memory.getMaxLimit() {
-		memory.mutex.Unlock()
-		return r.refuse(key, byteCount)
-	}
-	account.queuedBytes += byteCount
-	memory.mutex.Unlock()
-	isReserved := r.waitInQueue(ctx, account, key, byteCount)
-	memory.mutex.Lock()
-	account.queuedBytes -= byteCount
-	memory.mutex.Unlock()
-	if !isReserved {
-		return r.refuse(key, byteCount)
-	}
-	return nil
-}
-
-func (r *Request) waitInQueue(ctx context.Context, a *account, key accountKey, byteCount int64) (isReserved bool) {
-	ctx, cancel := context.WithTimeout(ctx, memoryTimeout)
-	defer cancel()
-	select {
-	case a.queueHead <- struct{}{}:
-		defer func() { <-a.queueHead }()
-	case <-ctx.Done():
-		return false
-	}
-	for ticks := time.Tick(memoryPollInterval); !r.reserveOrEvict(key, byteCount); {
-		select {
-		case <-ticks:
-		case <-ctx.Done():
-			return false
-		}
-	}
-	return true
 }
 
 // ReleaseReply frees the memory of site's part of a reply that has been sent, for a stream that continues.

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -96,5 +97,33 @@ func TestReplyWaitsForMemoryOnlyInAShortQueue(t *testing.T) {
 			expectBusy(t, <-results, "large replies")
 		}
 		expect.Equal(t, "time until the queue's refusals", time.Since(start), memoryTimeout)
+	})
+}
+
+func TestRequestsDoNotWaitForEachOthersMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, start, results := New(1, 81*mebibyte), time.Now(), make(chan error)
+		startRequest := func(sizes ...int64) {
+			ctx, r := c.StartRequest(t.Context(), "x", nil)
+			go func() {
+				var err error
+				for _, size := range sizes {
+					err = errors.Join(err, r.ReserveReply(ctx, "a", size*mebibyte))
+					time.Sleep(time.Millisecond)
+				}
+				r.Finish()
+				results <- err
+			}()
+			synctest.Wait()
+		}
+		// The account has 36 MiB. Each of two requests needs the other's part to grow, and a third is queued before both.
+		startRequest(15, 30)
+		startRequest(15, 30)
+		startRequest(30)
+		expectBusy(t, <-results, "large replies")
+		expect.NoError(t, <-results, <-results)
+		if elapsed := time.Since(start); elapsed > memoryTimeout/10 {
+			t.Errorf("the requests took %v", elapsed)
+		}
 	})
 }
