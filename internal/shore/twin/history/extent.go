@@ -68,14 +68,20 @@ func (r *Reader) newExtent(ctx context.Context, fromMs, toMs int64, isAligned bo
 	return e, e.findNeighbours(ctx, slowStreams)
 }
 
-// findNeighbours fills before and after for streams.
-func (e *extent) findNeighbours(ctx context.Context, streams []int) error {
-	// Limiting the margins to the saved rows keeps a very long interval cheap.
+// getRowRange returns the range of the rows of all spans.
+func (e *extent) getRowRange() timeRange {
 	rows := emptyRange
 	for _, span := range e.spans {
 		rows.include(span.rows.limit().minMs)
 		rows.include(span.rows.limit().maxMs)
 	}
+	return rows
+}
+
+// findNeighbours fills before and after for streams.
+func (e *extent) findNeighbours(ctx context.Context, streams []int) error {
+	// Limiting the margins to the saved rows keeps a very long interval cheap.
+	rows := e.getRowRange()
 	fromMs := max(e.outerFromMs, GetRollupStart(rows.minMs))
 	err := e.readRollups(ctx, streams, fromMs, e.fromMs, func(stream int, summary *Summary) {
 		e.before[stream] = summary
@@ -104,8 +110,8 @@ func (e *extent) newCoverage(stream int) coverage {
 // getEndMs returns the time up to which the read knows that no further sample exists.
 func (e *extent) getEndMs() int64 { return min(e.outerToMs, e.reader.state.TimeMs) }
 
-func (e *extent) newSummarizer(stream int, lengthMs int64, emit func(*Summary)) *summarizer {
+func (e *extent) newSummarizer(stream int, getEndMs func(int64) int64, emit func(*Summary)) *summarizer {
 	return &summarizer{
-		definitions: e.reader.definitions[stream], lengthMs: lengthMs, coverage: e.newCoverage(stream), emit: emit,
+		definitions: e.reader.definitions[stream], getEndMs: getEndMs, coverage: e.newCoverage(stream), emit: emit,
 	}
 }

@@ -103,6 +103,9 @@ type Reader struct {
 	definitions [][]definedChannel
 	// maxPending limits the samples that a scan holds back.
 	maxPending int
+	// isDeferring makes a read of steps add to deferredReadingCount what it would otherwise decode.
+	isDeferring          bool
+	deferredReadingCount uint64
 }
 
 // NewReader returns a Reader of state and the Store. No entry may have been applied since state
@@ -163,9 +166,14 @@ func (r *Reader) listSpans(fromMs, toMs int64) ([]*Span, error) {
 	return spans, err
 }
 
-// FindSavedStreams reports, for each stream, whether its lane has saved rows around a range. It decodes nothing.
+// FindSavedStreams reports, for each stream, whether its lane has saved rows around a range, which includes
+// those that can still hold at its start. It decodes nothing.
 func (r *Reader) FindSavedStreams(fromMs, toMs int64) ([]bool, error) {
-	spans, err := r.listSpans(max(fromMs, r.state.HorizonMs), toMs)
+	var marginMs int64
+	for stream := range r.state.Streams {
+		marginMs = max(marginMs, r.getMarginMs(stream))
+	}
+	spans, err := r.listSpans(max(fromMs, r.state.HorizonMs+marginMs)-marginMs, toMs)
 	isSaved := make([]bool, len(r.state.Streams))
 	for index, stream := range r.state.Streams {
 		isSaved[index] = slices.ContainsFunc(spans, func(span *Span) bool {

@@ -25,6 +25,9 @@ func ceilTime(timeMs, lengthMs int64) int64 { return floorTime(timeMs+lengthMs-1
 // GetRollupStart returns the start of the rollup window that holds timeMs.
 func GetRollupStart(timeMs int64) int64 { return floorTime(timeMs, rollupMs) }
 
+// getWindowEnd returns the end of the rollup window that holds timeMs.
+func getWindowEnd(timeMs int64) int64 { return GetRollupStart(timeMs) + rollupMs }
+
 // The kinds of rollup, in key order. A live one summarizes consecutive samples that became live,
 // which cannot hold a duplicate; a window has one or more. A rebuilt one summarizes merged history,
 // from the start of a window to past its last unsummarized sample. The unweighted kinds hold version 1
@@ -280,14 +283,18 @@ func (e *extent) rebuildRun(ctx context.Context, run staleRun) error {
 		return nil
 	}
 	r, fromMs := e.reader, run.ranges[run.streams[0]].fromMs
+	startMs := fromMs + int64(run.first)*rollupMs
+	if r.isDeferring {
+		r.deferDecoding(e.spans, run.streams, startMs, run.endMs)
+		return nil
+	}
 	summarizers := make([]*summarizer, len(e.holes))
 	for _, stream := range run.streams {
-		summarizers[stream] = e.newSummarizer(stream, rollupMs, func(summary *Summary) {
+		summarizers[stream] = e.newSummarizer(stream, getWindowEnd, func(summary *Summary) {
 			window := run.ranges[stream].getRollup(summary.firstMs)
 			window.head = append(window.head, *summary)
 		})
 	}
-	startMs := fromMs + int64(run.first)*rollupMs
 	err := r.scanRange(ctx, e.spans, run.streams, startMs, run.endMs, func(stream int, samples []Sample) error {
 		target := run.ranges[stream]
 		for _, sample := range samples {

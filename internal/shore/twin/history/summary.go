@@ -23,6 +23,10 @@ type Summary struct {
 	last        weightedValues
 	schemaIndex uint8
 	flags       uint8
+	// run has the good samples, except for a first one at the very start of a rollup window. That
+	// boundary sample is kept apart, because it belongs to the range that ends there.
+	run                          run
+	boundaryValue, boundaryBound float64
 }
 
 // The bits of Summary.flags.
@@ -30,9 +34,11 @@ const (
 	// summaryIsUnweighted marks a version 1 summary, of which only the counts and the times are valid,
 	// so that the rollup must be rebuilt.
 	summaryIsUnweighted = 1 << iota
-	// The other two mean that any sample, and a sample at lastMs, has IsTimeEstimated.
+	// The next two mean that any sample, and a sample at lastMs, has IsTimeEstimated.
 	summaryHasEstimatedTime
 	summaryEndsWithEstimatedTime
+	summaryHasRun
+	summaryHasBoundary
 )
 
 func (s *Summary) isUnweighted() bool { return s.flags&summaryIsUnweighted != 0 }
@@ -48,6 +54,7 @@ func (s *Summary) CanAdd(startMs int64, definition *Definition) bool {
 func (s *Summary) Add(sample Sample, definition *Definition) {
 	if s.getCount() == 0 {
 		s.firstMs, s.schemaIndex = sample.TimeMs, definition.schemaIndex
+		s.flags = summaryHasRun
 	} else if sample.TimeMs > s.lastMs {
 		holdMs, gapMs := definition.splitDistance(sample.TimeMs - s.lastMs)
 		s.gapMs += gapMs
@@ -69,6 +76,9 @@ func (s *Summary) Add(sample Sample, definition *Definition) {
 	}
 	if bound > s.maxBound {
 		s.maxBound = bound
+	}
+	if s.hasRun() {
+		s.addToRun(Point{sample.TimeMs, number, bound})
 	}
 	s.goodCount++
 	if s.last.weight == 0 {
@@ -92,7 +102,7 @@ func (s *Summary) Append(dst []byte) []byte {
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, s.goodCount), s.badCount)
 	dst = binary.AppendVarint(binary.AppendVarint(binary.AppendVarint(dst, s.firstMs), s.lastMs), s.gapMs)
 	dst = append(wire.AppendFloat64(dst, s.maxBound), s.schemaIndex, s.flags)
-	return s.last.append(s.held.append(dst))
+	return s.appendRun(s.last.append(s.held.append(dst)))
 }
 
 // readSummaryStart reads the fields with which both versions begin.
@@ -111,6 +121,9 @@ func ReadSummary(reader *wire.Reader) Summary {
 	summary.flags = reader.ReadUint8()
 	summary.held.read(reader)
 	summary.last.read(reader)
+	if summary.hasRun() {
+		summary.readRun(reader)
+	}
 	return summary
 }
 
@@ -126,12 +139,13 @@ func ReadUnweightedSummary(reader *wire.Reader) Summary {
 	return summary
 }
 
-// summarizer divides one stream's samples into Summaries, each within one window of lengthMs.
+// summarizer divides one stream's samples into Summaries.
 type summarizer struct {
 	definitions []definedChannel
-	lengthMs    int64
-	coverage    coverage
-	current     Summary
+	// getEndMs returns the end of the window whose first sample is at firstMs.
+	getEndMs func(firstMs int64) int64
+	coverage coverage
+	current  Summary
 	// endMs is the end of the window of current.
 	endMs int64
 	emit  func(*Summary)
@@ -144,7 +158,7 @@ func (s *summarizer) addSample(sample Sample) {
 		s.flush()
 	}
 	if s.current.getCount() == 0 {
-		s.endMs = floorTime(sample.TimeMs, s.lengthMs) + s.lengthMs
+		s.endMs = s.getEndMs(sample.TimeMs)
 	}
 	s.current.Add(sample, &definition.Definition)
 	s.coverage.advance(sample.TimeMs, definition)

@@ -76,8 +76,9 @@ func (e *extent) summarizeSamples(
 	ctx context.Context, streams []int, fromMs, toMs, lengthMs int64, visit func(stream int, summary *Summary),
 ) error {
 	summarizers := make([]*summarizer, len(e.holes))
+	getEndMs := func(firstMs int64) int64 { return floorTime(firstMs, lengthMs) + lengthMs }
 	for _, stream := range streams {
-		summarizers[stream] = e.newSummarizer(stream, lengthMs, func(summary *Summary) { visit(stream, summary) })
+		summarizers[stream] = e.newSummarizer(stream, getEndMs, func(summary *Summary) { visit(stream, summary) })
 	}
 	err := e.reader.scanRange(ctx, e.spans, streams, fromMs, toMs, func(stream int, samples []Sample) error {
 		for _, sample := range samples {
