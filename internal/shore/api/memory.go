@@ -26,6 +26,7 @@ const (
 	// A reply is charged, before it is built, for its copy of the twin, its messages and its encoding.
 	bytesPerValue        = 1024
 	bytesPerPackedValue  = 128
+	bytesPerListedStream = 256
 	bytesPerSample       = 512
 	bytesPerAnnouncement = 4096
 	// bytesPerWatchedStream covers the state of a WatchCondition.

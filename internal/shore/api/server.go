@@ -76,6 +76,7 @@ type Server struct {
 	mux          *http.ServeMux
 	http         *http.Server
 	metrics      *metrics
+	prometheus   *prometheus.Handler
 	// lifetime ends at Shutdown, and with it every stream.
 	lifetime    context.Context
 	endLifetime context.CancelFunc
@@ -140,7 +141,8 @@ func (s *Server) addRoutes(fallback http.Handler) {
 			connect.UnaryInterceptorFunc(admitReplies)))
 	s.mux.Handle(path, allowAnyOrigin(s.RequireRole(config.RoleRead, acceptPlainJSON(handler))))
 
-	s.mux.Handle(prometheus.PathPrefix, s.RequireRole(config.RoleRead, prometheus.NewHandler(s)))
+	s.prometheus = prometheus.NewHandler(s, s.getClusterTime)
+	s.mux.Handle(prometheus.PathPrefix, s.RequireRole(config.RoleRead, s.prometheus))
 
 	reflector := grpcreflect.NewStaticReflector(twinsyncv1connect.TwinServiceName, grpchealth.HealthV1ServiceName)
 	s.mux.Handle(grpcreflect.NewHandlerV1(reflector, options))
@@ -217,6 +219,7 @@ func (s *Server) Shutdown(ctx context.Context) (err error) {
 	}
 	s.handlers.Lock()
 	defer s.handlers.Unlock()
+	s.prometheus.Close()
 	s.transport.Load().CloseIdleConnections()
 	return err
 }

@@ -18,7 +18,7 @@ type callKind uint8
 const (
 	// liveCall reads the twin's present state after a barrier. Its cost follows from its patterns.
 	liveCall callKind = iota
-	// logCall scans the announcement log after a barrier.
+	// logCall scans the announcement log, or the index of history, after a barrier.
 	logCall
 	// historyCall runs its own barrier, and takes slots for each of its steps.
 	historyCall

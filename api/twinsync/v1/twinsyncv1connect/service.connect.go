@@ -46,6 +46,10 @@ const (
 	TwinServiceStreamHistoryProcedure = "/twinsync.v1.TwinService/StreamHistory"
 	// TwinServiceGetWindowsProcedure is the fully-qualified name of the TwinService's GetWindows RPC.
 	TwinServiceGetWindowsProcedure = "/twinsync.v1.TwinService/GetWindows"
+	// TwinServiceListStreamsProcedure is the fully-qualified name of the TwinService's ListStreams RPC.
+	TwinServiceListStreamsProcedure = "/twinsync.v1.TwinService/ListStreams"
+	// TwinServiceGetStepsProcedure is the fully-qualified name of the TwinService's GetSteps RPC.
+	TwinServiceGetStepsProcedure = "/twinsync.v1.TwinService/GetSteps"
 	// TwinServiceGetChannelCostsProcedure is the fully-qualified name of the TwinService's
 	// GetChannelCosts RPC.
 	TwinServiceGetChannelCostsProcedure = "/twinsync.v1.TwinService/GetChannelCosts"
@@ -122,6 +126,10 @@ type TwinServiceClient interface {
 	StreamHistory(context.Context, *v1.StreamHistoryRequest) (*connect.ServerStreamForClient[v1.StreamHistoryResponse], error)
 	// GetWindows returns the bounded mean, minimum and maximum of fixed windows of history.
 	GetWindows(context.Context, *v1.GetWindowsRequest) (*v1.GetWindowsResponse, error)
+	// ListStreams returns the streams that are live or have history.
+	ListStreams(context.Context, *v1.ListStreamsRequest) (*v1.ListStreamsResponse, error)
+	// GetSteps returns a sample, or a statistic of a sliding range, at equally spaced times.
+	GetSteps(context.Context, *v1.GetStepsRequest) (*v1.GetStepsResponse, error)
 	// Measures which channels cost the most, and what doubling their bounds would save.
 	GetChannelCosts(context.Context, *v1.GetChannelCostsRequest) (*v1.GetChannelCostsResponse, error)
 	// ListAnnouncements returns one page of the log of bound changes, one entry per lane.
@@ -215,6 +223,18 @@ func NewTwinServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+TwinServiceGetWindowsProcedure,
 			connect.WithSchema(twinServiceMethods.ByName("GetWindows")),
+			connect.WithClientOptions(opts...),
+		),
+		listStreams: connect.NewClient[v1.ListStreamsRequest, v1.ListStreamsResponse](
+			httpClient,
+			baseURL+TwinServiceListStreamsProcedure,
+			connect.WithSchema(twinServiceMethods.ByName("ListStreams")),
+			connect.WithClientOptions(opts...),
+		),
+		getSteps: connect.NewClient[v1.GetStepsRequest, v1.GetStepsResponse](
+			httpClient,
+			baseURL+TwinServiceGetStepsProcedure,
+			connect.WithSchema(twinServiceMethods.ByName("GetSteps")),
 			connect.WithClientOptions(opts...),
 		),
 		getChannelCosts: connect.NewClient[v1.GetChannelCostsRequest, v1.GetChannelCostsResponse](
@@ -366,6 +386,8 @@ type twinServiceClient struct {
 	getHistory        *connect.Client[v1.GetHistoryRequest, v1.GetHistoryResponse]
 	streamHistory     *connect.Client[v1.StreamHistoryRequest, v1.StreamHistoryResponse]
 	getWindows        *connect.Client[v1.GetWindowsRequest, v1.GetWindowsResponse]
+	listStreams       *connect.Client[v1.ListStreamsRequest, v1.ListStreamsResponse]
+	getSteps          *connect.Client[v1.GetStepsRequest, v1.GetStepsResponse]
 	getChannelCosts   *connect.Client[v1.GetChannelCostsRequest, v1.GetChannelCostsResponse]
 	listAnnouncements *connect.Client[v1.ListAnnouncementsRequest, v1.ListAnnouncementsResponse]
 	listDecisions     *connect.Client[v1.ListDecisionsRequest, v1.ListDecisionsResponse]
@@ -431,6 +453,24 @@ func (c *twinServiceClient) StreamHistory(ctx context.Context, req *v1.StreamHis
 // GetWindows calls twinsync.v1.TwinService.GetWindows.
 func (c *twinServiceClient) GetWindows(ctx context.Context, req *v1.GetWindowsRequest) (*v1.GetWindowsResponse, error) {
 	response, err := c.getWindows.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListStreams calls twinsync.v1.TwinService.ListStreams.
+func (c *twinServiceClient) ListStreams(ctx context.Context, req *v1.ListStreamsRequest) (*v1.ListStreamsResponse, error) {
+	response, err := c.listStreams.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetSteps calls twinsync.v1.TwinService.GetSteps.
+func (c *twinServiceClient) GetSteps(ctx context.Context, req *v1.GetStepsRequest) (*v1.GetStepsResponse, error) {
+	response, err := c.getSteps.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -650,6 +690,10 @@ type TwinServiceHandler interface {
 	StreamHistory(context.Context, *v1.StreamHistoryRequest, *connect.ServerStream[v1.StreamHistoryResponse]) error
 	// GetWindows returns the bounded mean, minimum and maximum of fixed windows of history.
 	GetWindows(context.Context, *v1.GetWindowsRequest) (*v1.GetWindowsResponse, error)
+	// ListStreams returns the streams that are live or have history.
+	ListStreams(context.Context, *v1.ListStreamsRequest) (*v1.ListStreamsResponse, error)
+	// GetSteps returns a sample, or a statistic of a sliding range, at equally spaced times.
+	GetSteps(context.Context, *v1.GetStepsRequest) (*v1.GetStepsResponse, error)
 	// Measures which channels cost the most, and what doubling their bounds would save.
 	GetChannelCosts(context.Context, *v1.GetChannelCostsRequest) (*v1.GetChannelCostsResponse, error)
 	// ListAnnouncements returns one page of the log of bound changes, one entry per lane.
@@ -739,6 +783,18 @@ func NewTwinServiceHandler(svc TwinServiceHandler, opts ...connect.HandlerOption
 		TwinServiceGetWindowsProcedure,
 		svc.GetWindows,
 		connect.WithSchema(twinServiceMethods.ByName("GetWindows")),
+		connect.WithHandlerOptions(opts...),
+	)
+	twinServiceListStreamsHandler := connect.NewUnaryHandlerSimple(
+		TwinServiceListStreamsProcedure,
+		svc.ListStreams,
+		connect.WithSchema(twinServiceMethods.ByName("ListStreams")),
+		connect.WithHandlerOptions(opts...),
+	)
+	twinServiceGetStepsHandler := connect.NewUnaryHandlerSimple(
+		TwinServiceGetStepsProcedure,
+		svc.GetSteps,
+		connect.WithSchema(twinServiceMethods.ByName("GetSteps")),
 		connect.WithHandlerOptions(opts...),
 	)
 	twinServiceGetChannelCostsHandler := connect.NewUnaryHandlerSimple(
@@ -893,6 +949,10 @@ func NewTwinServiceHandler(svc TwinServiceHandler, opts ...connect.HandlerOption
 			twinServiceStreamHistoryHandler.ServeHTTP(w, r)
 		case TwinServiceGetWindowsProcedure:
 			twinServiceGetWindowsHandler.ServeHTTP(w, r)
+		case TwinServiceListStreamsProcedure:
+			twinServiceListStreamsHandler.ServeHTTP(w, r)
+		case TwinServiceGetStepsProcedure:
+			twinServiceGetStepsHandler.ServeHTTP(w, r)
 		case TwinServiceGetChannelCostsProcedure:
 			twinServiceGetChannelCostsHandler.ServeHTTP(w, r)
 		case TwinServiceListAnnouncementsProcedure:
@@ -970,6 +1030,14 @@ func (UnimplementedTwinServiceHandler) StreamHistory(context.Context, *v1.Stream
 
 func (UnimplementedTwinServiceHandler) GetWindows(context.Context, *v1.GetWindowsRequest) (*v1.GetWindowsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsync.v1.TwinService.GetWindows is not implemented"))
+}
+
+func (UnimplementedTwinServiceHandler) ListStreams(context.Context, *v1.ListStreamsRequest) (*v1.ListStreamsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsync.v1.TwinService.ListStreams is not implemented"))
+}
+
+func (UnimplementedTwinServiceHandler) GetSteps(context.Context, *v1.GetStepsRequest) (*v1.GetStepsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinsync.v1.TwinService.GetSteps is not implemented"))
 }
 
 func (UnimplementedTwinServiceHandler) GetChannelCosts(context.Context, *v1.GetChannelCostsRequest) (*v1.GetChannelCostsResponse, error) {

@@ -40,6 +40,8 @@ type Device struct {
 	schema     *schema.Schema
 	encoders   [schema.PriorityCount]*codec.Encoder
 	sequences  [schema.PriorityCount]uint64
+	// endedCount is the number of live segments that StartSegments has ended.
+	endedCount uint32
 }
 
 // AddDevice registers a device with channels, or with ListChannels if there are none.
@@ -69,6 +71,12 @@ func (d *Device) Restart(channels []schema.Channel, lastFrames ...protocol.Messa
 
 func (d *Device) getSegment(number uint32) protocol.SegmentID {
 	return protocol.SegmentID{Device: d.name, Incarnation: d.bootCount, Number: number}
+}
+
+// StartSegments makes each lane's next frame start a segment.
+func (d *Device) StartSegments() {
+	d.endedCount += schema.PriorityCount
+	clear(d.sequences[:])
 }
 
 // Write advances cluster time by Interval, commits one row, and returns the row's time.
@@ -117,7 +125,7 @@ func (d *Device) SetParameters(priority schema.Priority, parameters schema.Param
 
 // EncodeFrame returns the next frame of a lane.
 func (d *Device) EncodeFrame(priority schema.Priority, rows *schema.RowTable) protocol.Message {
-	message := protocol.Message{Segment: d.getSegment(uint32(priority) + 1), Sequence: d.sequences[priority]}
+	message := protocol.Message{Segment: d.getSegment(d.endedCount + uint32(priority) + 1), Sequence: d.sequences[priority]}
 	d.sequences[priority]++
 	if message.Sequence == 0 {
 		d.encoders[priority] = codec.NewEncoder(d.schema.Lanes[priority].Channels, message.Segment.Hash())

@@ -1,226 +1,139 @@
 // Package prometheus serves the Prometheus query API over live values and history, so that Grafana
-// needs no plugin. It reads only through the public API's methods, with the request's own token.
+// needs no plugin. Queries run in worker processes, which read only through the public API's methods,
+// with the request's own token.
 package prometheus
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
-	"slices"
+	"runtime"
 	"strconv"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
-	"github.com/prometheus/prometheus/promql/parser"
 
-	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
-	"twinsync.example/twinsync/internal/base/duration"
+	"twinsync.example/twinsync/internal/base/build"
 	"twinsync.example/twinsync/internal/shore/api/admission"
+	"twinsync.example/twinsync/internal/shore/api/apierror"
+	"twinsync.example/twinsync/internal/shore/api/prometheus/engine"
+	"twinsync.example/twinsync/internal/shore/api/prometheus/worker"
 )
 
 // PathPrefix is the start of every path that the handler serves.
-const PathPrefix = "/api/v1/"
+const PathPrefix = engine.PathPrefix
 
 const (
-	// maxStepCount is Prometheus's own limit on the points of a series.
-	maxStepCount = 11_000
-	// maxEngineSampleCount limits a query's memory in the engine to about 50 MB.
-	maxEngineSampleCount = 3_000_000
-	// lookbackDelta exceeds any channel's interval. It never prolongs a value, because every series
-	// has a stale marker wherever its last sample stops holding.
-	lookbackDelta = 48 * time.Hour
-	queueTimeout  = 20 * time.Second
-	// queueName is the site under which queries queue, because one can span sites.
+	// maxTimeout leaves time to write the error before the server's own timeout.
+	maxTimeout   = admission.RequestTimeout - 5*time.Second
+	queueTimeout = 20 * time.Second
+	maxFormSize  = 1 << 20
+	// queueName is the site under which queries queue and reserve memory, because one can span sites.
 	queueName = "*"
+	// prometheusVersion is the release whose engine go.mod requires. Clients choose features by it.
+	prometheusVersion = "3.16.0"
 )
 
-// Source is the part of TwinService that queries read.
-type Source interface {
-	GetValues(context.Context, *apiv1.GetValuesRequest) (*apiv1.GetValuesResponse, error)
-	GetHistory(context.Context, *apiv1.GetHistoryRequest) (*apiv1.GetHistoryResponse, error)
-	GetWindows(context.Context, *apiv1.GetWindowsRequest) (*apiv1.GetWindowsResponse, error)
+func init() {
+	worker.ServeIfWorker(func(parent http.RoundTripper) http.Handler { return engine.NewHandler(parent, worker.BaseURL) })
 }
 
-type handler struct {
-	source Source
-	parser parser.Parser
-	engine *promql.Engine
-	slots  *admission.Limiter
+// Handler is the handler of PathPrefix. Its requests must have passed authentication.
+type Handler struct {
+	http.Handler
+	getNow  func() time.Time
+	slots   *admission.Limiter
+	workers *worker.Pool
 }
 
-// endpoint returns the "data" of a reply, and its warnings.
-type endpoint func(*http.Request) (data any, warnings []string, err error)
-
-// NewHandler returns the handler of PathPrefix. Its requests must have passed authentication.
-func NewHandler(source Source) http.Handler {
-	h := &handler{
-		source: source,
-		parser: parser.NewParser(parser.Options{}),
-		slots:  admission.NewLimiter("Prometheus queries", admission.SlotCounts{Token: 2, Site: 3}),
-	}
-	h.engine = promql.NewEngine(promql.EngineOpts{
-		MaxSamples:               maxEngineSampleCount,
-		Timeout:                  admission.RequestTimeout,
-		LookbackDelta:            lookbackDelta,
-		NoStepSubqueryIntervalFn: func(int64) int64 { return time.Second.Milliseconds() },
-		EnableAtModifier:         true,
-		EnableNegativeOffset:     true,
-		Parser:                   h.parser,
-	})
+// NewHandler returns a Handler that reads from the TwinService in api. getNow gives the time of a query without one.
+func NewHandler(api http.Handler, getNow func() time.Time) *Handler {
 	mux := http.NewServeMux()
-	for path, serve := range map[string]endpoint{
-		"query":               h.serveInstantQuery,
-		"query_range":         h.serveRangeQuery,
-		"series":              h.serveSeries,
-		"labels":              serveConstant(labelNames),
-		"label/{name}/values": h.serveLabelValues,
-		"metadata":            serveConstant(metadata),
-		"query_exemplars":     serveConstant([]string{}),
+	h := &Handler{
+		Handler: mux, getNow: getNow, workers: worker.NewPool(api),
+		slots: admission.NewLimiter("Prometheus queries", admission.SlotCounts{Token: 2, Site: 3}),
+	}
+	addRoute := func(path string, serve http.HandlerFunc) {
+		mux.Handle("GET "+PathPrefix+path, serve)
+		mux.Handle("POST "+PathPrefix+path, serve)
+	}
+	for _, path := range engine.ListPaths() {
+		addRoute(path, h.serveFromWorker)
+	}
+	for path, data := range map[string]any{
+		"query_exemplars": []string{},
+		"rules":           map[string][]string{"groups": {}},
+		"alerts":          map[string][]string{"alerts": {}},
+		"status/buildinfo": map[string]string{
+			"version": prometheusVersion, "revision": build.GetVersion(), "branch": "twinsync",
+			"buildUser": "", "buildDate": "", "goVersion": runtime.Version(),
+		},
 	} {
-		mux.Handle(PathPrefix+path, h.adaptEndpoint(serve))
+		addRoute(path, func(w http.ResponseWriter, _ *http.Request) { engine.WriteData(w, data) })
 	}
-	return mux
+	return h
 }
 
-func (h *handler) adaptEndpoint(serve endpoint) http.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) {
-		release, err := h.slots.Acquire(r.Context(), queueName, 1, queueTimeout)
-		if err != nil {
-			writeError(w, err)
-			return
-		}
-		defer release()
-		if err := r.ParseForm(); err != nil {
-			writeError(w, newArgumentError(err))
-			return
-		}
-		data, warnings, err := serve(r)
-		if err != nil {
-			writeError(w, err)
-			return
-		}
-		writeReply(w, http.StatusOK, reply{Status: "success", Data: data, Warnings: warnings})
+// Close stops the worker processes.
+func (h *Handler) Close() { h.workers.Close() }
+
+// serveFromWorker holds a worker neither while the client sends nor while it receives.
+func (h *Handler) serveFromWorker(w http.ResponseWriter, r *http.Request) {
+	status, body, err := h.runQuery(w, r)
+	if exit, isExit := errors.AsType[*worker.ExitError](err); isExit && exit.IsOutOfMemory() {
+		err = fmt.Errorf("the query needs more than %d MiB of memory; select fewer streams, a shorter range or a "+
+			"longer step", worker.MemoryLimit>>20)
+	} else if err != nil && connect.CodeOf(err) == connect.CodeUnknown {
+		err = connect.NewError(connect.CodeInternal, err)
 	}
-}
-
-func newArgumentError(err error) error { return connect.NewError(connect.CodeInvalidArgument, err) }
-
-func serveConstant(data any) endpoint {
-	return func(*http.Request) (any, []string, error) { return data, nil, nil }
-}
-
-func (h *handler) serveInstantQuery(r *http.Request) (any, []string, error) {
-	at := time.Now()
-	if r.Form.Get("time") != "" {
-		var err error
-		if at, err = parseTime(r, "time"); err != nil {
-			return nil, nil, newArgumentError(err)
-		}
-	}
-	query, err := h.engine.NewInstantQuery(r.Context(), queryable{h.source}, nil, r.Form.Get("query"), at)
 	if err != nil {
-		return nil, nil, newArgumentError(err)
+		engine.WriteError(w, err)
+		return
 	}
-	return executeQuery(r.Context(), query)
+	engine.WriteBody(w, status, body)
 }
 
-func (h *handler) serveRangeQuery(r *http.Request) (any, []string, error) {
-	start, startErr := parseTime(r, "start")
-	end, endErr := parseTime(r, "end")
-	step, stepErr := parseStep(r.Form.Get("step"))
-	if err := errors.Join(startErr, endErr, stepErr); err != nil {
-		return nil, nil, newArgumentError(err)
+func (h *Handler) runQuery(w http.ResponseWriter, r *http.Request) (status int, body []byte, err error) {
+	r.Body = http.MaxBytesReader(w, r.Body, maxFormSize)
+	if err := r.ParseForm(); err != nil {
+		return 0, nil, apierror.New(connect.CodeInvalidArgument, "read the parameters: %w", err)
 	}
-	if end.Before(start) || end.Sub(start)/step > maxStepCount {
-		return nil, nil, newArgumentError(fmt.Errorf("end must be from 0 to %d steps after start", maxStepCount))
-	}
-	query, err := h.engine.NewRangeQuery(r.Context(), queryable{h.source}, nil, r.Form.Get("query"), start, end, step)
+	timeout, err := engine.ParseDuration(r.Form, "timeout", maxTimeout)
 	if err != nil {
-		return nil, nil, newArgumentError(err)
+		return 0, nil, err
 	}
-	return executeQuery(r.Context(), query)
-}
-
-func executeQuery(ctx context.Context, query promql.Query) (any, []string, error) {
-	// Close returns the result's points to a pool, so they are encoded first.
-	defer query.Close()
-	result := query.Exec(ctx)
-	if result.Err != nil {
-		return nil, nil, result.Err
-	}
-	warnings, _ := result.Warnings.AsStrings(query.String(), 0, 0)
-	data, err := encodeResult(result.Value)
-	return data, warnings, err
-}
-
-// parseTime reads Unix seconds or an RFC 3339 time.
-func parseTime(r *http.Request, name string) (time.Time, error) {
-	text := r.Form.Get(name)
-	if seconds, err := time.ParseDuration(text + "s"); err == nil {
-		return time.Unix(0, 0).Add(seconds).Round(time.Millisecond), nil
-	}
-	parsed, err := time.Parse(time.RFC3339Nano, text)
+	timeout = min(timeout, maxTimeout)
+	ctx, cancel := context.WithTimeoutCause(r.Context(), timeout,
+		promql.ErrQueryTimeout(fmt.Sprint("evaluation, after ", timeout)))
+	defer cancel()
+	release, err := h.slots.Acquire(ctx, queueName, 1, queueTimeout)
 	if err != nil {
-		return parsed, fmt.Errorf("%s is %q; expected Unix seconds or an RFC 3339 time", name, text)
+		return 0, nil, errors.Join(context.Cause(ctx), err)
 	}
-	return parsed, nil
-}
-
-func parseStep(text string) (time.Duration, error) {
-	if _, err := strconv.ParseFloat(text, 64); err == nil {
-		text += "s"
+	defer release()
+	if r.Form.Get("time") == "" {
+		r.Form.Set("time", h.getNow().UTC().Format(time.RFC3339Nano))
 	}
-	step, err := duration.Parse(text)
-	if err != nil || step < time.Millisecond {
-		return 0, fmt.Errorf("step is %q; expected seconds or a duration, of at least 1 ms", text)
-	}
-	return step, nil
-}
-
-// listSeries returns the labels of the live series that any match[] parameter selects, or of all.
-func (h *handler) listSeries(r *http.Request) (all []labels.Labels, warnings []string, err error) {
-	selectors, err := h.parser.ParseMetricSelectors(r.Form["match[]"])
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, worker.BaseURL+r.URL.EscapedPath(),
+		strings.NewReader(r.Form.Encode()))
 	if err != nil {
-		return nil, nil, newArgumentError(err)
+		return 0, nil, err
 	}
-	if len(selectors) == 0 {
-		selectors = [][]*labels.Matcher{nil}
+	request.Header = http.Header{
+		"Authorization": r.Header["Authorization"], "Content-Type": {"application/x-www-form-urlencoded"},
+		engine.CoreCountHeader: {strconv.Itoa(runtime.GOMAXPROCS(0))},
 	}
-	for _, matchers := range selectors {
-		s, err := selectStreams(r.Context(), h.source, matchers)
-		if err != nil {
-			return nil, nil, err
+	err = h.workers.Do(request, func(response *http.Response) error {
+		if err := admission.GetRequest(ctx).ReserveReply(ctx, queueName, response.ContentLength); err != nil {
+			return err
 		}
-		for _, value := range s.values {
-			for _, metric := range s.metrics {
-				if series := newLabels(metric, value.Stream, value.Unit); matchesAll(matchers, series) {
-					all = append(all, series)
-				}
-			}
-		}
-		selectionWarnings, _ := s.warnings.AsStrings("", 0, 0)
-		warnings = append(warnings, selectionWarnings...)
-	}
-	return all, warnings, nil
-}
-
-func (h *handler) serveSeries(r *http.Request) (any, []string, error) {
-	all, warnings, err := h.listSeries(r)
-	slices.SortFunc(all, labels.Compare)
-	return append([]labels.Labels{}, slices.CompactFunc(all, labels.Equal)...), warnings, err
-}
-
-func (h *handler) serveLabelValues(r *http.Request) (any, []string, error) {
-	all, warnings, err := h.listSeries(r)
-	values := []string{}
-	for _, series := range all {
-		if value := series.Get(r.PathValue("name")); value != "" {
-			values = append(values, value)
-		}
-	}
-	slices.Sort(values)
-	return slices.Compact(values), warnings, err
+		status, body = response.StatusCode, make([]byte, response.ContentLength)
+		_, err := io.ReadFull(response.Body, body)
+		return err
+	})
+	return status, body, err
 }

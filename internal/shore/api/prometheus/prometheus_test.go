@@ -1,6 +1,7 @@
 package prometheus_test
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -8,11 +9,13 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
 	"time"
 
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/api/apitest"
 	"twinsync.example/twinsync/internal/shore/twin"
@@ -26,10 +29,11 @@ type series struct {
 }
 
 type reply struct {
-	status   int
-	Error    string
-	Warnings []string
-	Data     json.RawMessage
+	status    int
+	ErrorType string
+	Error     string
+	Warnings  []string
+	Data      json.RawMessage
 }
 
 func post(t testing.TB, node *apitest.Node, token, path string, form url.Values) (result reply) {
@@ -93,23 +97,25 @@ func TestNoValueAcrossAGapAFaultOrStaleness(t *testing.T) {
 		timeMs     int64
 		expected   string
 	}{
-		"before the first sample": {exact, timesMs[0] - 1, ""},
-		"at a sample":             {exact, timesMs[0], "1"},
-		"between samples":         {exact, timesMs[1] + 50, "2"},
-		"at a sensor fault":       {exact, timesMs[2], ""},
-		"in a gap":                {exact, timesMs[3] + 1000, ""},
-		"after a gap":             {exact, timesMs[4], "5"},
-		"live":                    {exact, timesMs[5] + 5000, "6"},
-		"once it will be stale":   {exact, timesMs[5] + 11_000, ""},
-		"range without faults":    {"sum_over_time(" + exact + "[1h])", timesMs[5], "18"},
-		"rounded integer":         {`twinsync_bound{channel="counter"}`, timesMs[5], "256"},
-		"unknown device":          {`twinsync_value{device="wtg9"}`, timesMs[5], ""},
-		"unknown metric":          {`up`, timesMs[5], ""},
+		"before the first sample":    {exact, timesMs[0] - 1, ""},
+		"at a sample":                {exact, timesMs[0], "1"},
+		"between samples":            {exact, timesMs[1] + 50, "2"},
+		"at a sensor fault":          {exact, timesMs[2], ""},
+		"in a gap":                   {exact, timesMs[3] + 1000, ""},
+		"after a gap":                {exact, timesMs[4], "5"},
+		"live":                       {exact, timesMs[5] + 5000, "6"},
+		"with a clock that is ahead": {exact, timesMs[5] + 11_000, "6"},
+		"far in the future":          {exact, timesMs[5] + 600_000, ""},
+		"range without faults":       {"sum_over_time(" + exact + "[1h])", timesMs[5], "18"},
+		"rounded integer":            {`twinsync_bound{channel="counter"}`, timesMs[5], "128"},
+		"unknown device":             {`twinsync_value{device="wtg9"}`, timesMs[5], ""},
+		"unknown metric":             {`up`, timesMs[5], ""},
 	} {
 		expect.Equal(t, name, queryAt(t, c, test.expression, test.timeMs), test.expected)
 	}
 	c.RunIdle(20 * time.Second)
 	expect.Equal(t, "a stale value", queryAt(t, c, exact, c.NowMs()), "")
+	expect.Equal(t, "a stale value, with a clock that is ahead", queryAt(t, c, exact, c.NowMs()+2000), "")
 }
 
 func TestUnitsDoNotMix(t *testing.T) {
@@ -147,7 +153,7 @@ func writeDay(c *apitest.Cluster, deviceCount int) (startMs int64) {
 	for index := range deviceCount {
 		devices = append(devices, c.AddDevice(apitest.Site, fmt.Sprint("wtg", index), channel))
 	}
-	startMs = (c.NowMs()/600_000 + 1) * 600_000
+	startMs = getNextWindowStart(c)
 	for hour := range int64(24) {
 		rows := schema.RowTable{Width: 1}
 		for minute := 60 * hour; minute < 60*(hour+1); minute++ {
@@ -170,71 +176,154 @@ func writeDay(c *apitest.Cluster, deviceCount int) (startMs int64) {
 	return startMs
 }
 
-func TestLongRangesComeFromRollupsAndKeepTheirBound(t *testing.T) {
+func TestLongRangesGiveTheSamplesThemselves(t *testing.T) {
 	c := apitest.NewFleet(t, 1, map[string][]int{apitest.Site: {0}})
 	startMs := writeDay(c, 1)
-	readMinutes := func(expression string) map[int64]float64 {
+	readMinutes := func(expression string) map[int64]string {
 		result := queryRange(t, c, expression, startMs, startMs+23*3_600_000, "60")
-		expect.Equal(t, "warnings", len(result.Warnings), 1)
-		numbers := map[int64]float64{}
+		expect.Equal(t, "warnings", result.Warnings, nil)
+		numbers := map[int64]string{}
 		for _, pair := range result.listSeries(t)[0].Values {
-			number, err := strconv.ParseFloat(pair[1].(string), 64)
-			expect.NoError(t, err)
-			numbers[(int64(pair[0].(float64))*1000-startMs)/60_000] = number
+			numbers[(int64(pair[0].(float64))*1000-startMs)/60_000] = pair[1].(string)
 		}
 		return numbers
 	}
-	values, bounds := readMinutes("twinsync_value"), readMinutes("twinsync_bound")
-	expect.Equal(t, "minutes with a value", len(values), 23*60+1-10)
-	for minute, value := range values {
-		reading := 10.0
-		if minute == 305 {
-			reading = 99
-		}
-		if math.Abs(value-reading) > bounds[minute] || minute/10 == 60 || minute/10 != 30 && bounds[minute] > 1e-9 {
-			t.Errorf("minute %d has %v ± %v, but the reading is %v", minute, value, bounds[minute], reading)
-		}
+	for _, expression := range []string{"twinsync_value", "max_over_time(twinsync_value[1m])"} {
+		values := readMinutes(expression)
+		expect.Equal(t, "minutes with a value", len(values), 23*60+1-3)
+		expect.Equal(t, expression, []string{values[304], values[305], values[306], values[604], values[605]},
+			[]string{"10", "99", "10", "10", ""})
 	}
-	maxima := readMinutes("max_over_time(twinsync_value[1m])")
-	expect.Equal(t, "maxima", fmt.Sprint(maxima[290], maxima[305], maxima[320]), "10 99 10")
-	refused := queryRange(t, c, "rate(twinsync_value[1h])", startMs, startMs+23*3_600_000, "60")
-	expect.Equal(t, "a function that rollups cannot serve", refused.status, http.StatusBadRequest)
+	endMs := startMs + 24*3_600_000
+	expect.Equal(t, "peak", queryAt(t, c, "max_over_time(sum(twinsync_value)[1d:10s])", endMs), "99")
+	expect.Equal(t, "median", queryAt(t, c, "quantile_over_time(0.5, twinsync_value[1d])", endMs), "10")
 }
 
-func TestGrafanaDashboardQueriesReturnData(t *testing.T) {
+func TestCountWithAStoppedDeviceAndASlowChannel(t *testing.T) {
+	c := apitest.NewFleet(t, 1, map[string][]int{apitest.Site: {0}})
+	c.AddDevice(apitest.Site, "stopped").Write(apitest.Readings{"exact": 1.0})
+	c.RunIdle(20 * time.Second)
+	var channels []schema.Channel
+	readings := apitest.Readings{}
+	for index := range 1000 {
+		channels = append(channels, schema.Channel{Name: fmt.Sprint("c", index), Interval: time.Hour})
+		readings[channels[index].Name] = 1.0
+	}
+	device := c.AddDevice(apitest.Site, "slow", channels...)
+	device.Write(readings)
+	c.Advance(time.Minute)
+	timeMs := device.Write(readings)
+	for _, offsetMs := range []int64{-1000, 0, 2000} {
+		expect.Equal(t, fmt.Sprint("count at ", offsetMs), queryAt(t, c, "count(twinsync_value)", timeMs+offsetMs), "1000")
+		expect.Equal(t, fmt.Sprint("sum at ", offsetMs), queryAt(t, c, "sum(twinsync_value)", timeMs+offsetMs), "1000")
+	}
+	result := post(t, c.Nodes[0], apitest.ReadToken, "query", url.Values{"query": {"count(twinsync_value)"}})
+	expect.Equal(t, "count without a time", result.listSeries(t)[0].Value[1], "1000")
+}
+
+func TestBoundedCounterDoesNotFallWithoutAReset(t *testing.T) {
+	c := apitest.NewFleet(t, 1, map[string][]int{apitest.Site: {0}})
+	channel := schema.Channel{Name: "energy", Bound: 0.5, MaxBound: 8, Interval: 10 * time.Second, IsCounter: true}
+	device, startMs := c.AddDevice(apitest.Site, "wtg1", channel), getNextWindowStart(c)
+	// The counter rises by 333 in each hour, and restarts from 0 in the middle of the second.
+	var readings []float64
+	energy := 500_000.0
+	for row := range 721 {
+		if row == 540 {
+			energy = 0
+		}
+		readings = append(readings, energy)
+		if row%60 < 30 {
+			energy += 1.85
+		}
+	}
+	c.Advance(3 * time.Hour)
+	for row, reading := range readings {
+		c.Commit(apitest.Site, twin.Input{
+			Messages: device.EncodeRow(startMs+int64(row)*10_000, apitest.Readings{"energy": reading}),
+		})
+	}
+	saved := readHistory(t, c)[0].Samples
+	isAscending := slices.IsSortedFunc(saved[:540], func(a, b *apiv1.Sample) int {
+		return cmp.Compare(a.GetValue(), b.GetValue())
+	})
+	expect.Equal(t, "the saved values ascend", isAscending, false)
+
+	for expression, expected := range map[string]float64{
+		"increase(twinsync_value[1h] offset 1h)":                           333,
+		"increase(twinsync_value[2h])":                                     666,
+		"increase(twinsync_value[7195s])":                                  666,
+		"7200 * rate(sum(twinsync_value)[2h:10s])":                         666,
+		"increase(max_over_time(twinsync_value[10s])[2h:10s])":             666,
+		"100 * resets(twinsync_value[2h])":                                 100,
+		"100 * max_over_time(irate(twinsync_value[1m])[2h:10s]) < bool 40": 1,
+		"min_over_time(delta(twinsync_value[20s])[1h:10s] offset 1h)":      0,
+	} {
+		actual := expect.Must(strconv.ParseFloat(queryAt(t, c, expression, startMs+7_200_000), 64))
+		if math.Abs(actual-expected) > 0.02*expected {
+			t.Errorf("%s is %v, expected %v", expression, actual, expected)
+		}
+	}
+	readNumbers := func(metric string) (numbers []float64) {
+		for _, pair := range queryRange(t, c, metric, startMs, startMs+7_200_000, "10").listSeries(t)[0].Values {
+			numbers = append(numbers, expect.Must(strconv.ParseFloat(pair[1].(string), 64)))
+		}
+		return numbers
+	}
+	values, bounds := readNumbers("twinsync_value"), readNumbers("twinsync_bound")
+	for row, reading := range readings {
+		if math.Abs(values[row]-reading) > bounds[row] || row%540 > 0 && values[row] < values[row-1] {
+			t.Errorf("row %d has %v ± %v after %v, and the reading %v", row, values[row], bounds[row], values[row-1], reading)
+		}
+	}
+}
+
+func TestWarningNamesAStreamWithPendingReadings(t *testing.T) {
+	c := apitest.NewFleet(t, 1, map[string][]int{apitest.Site: {0}})
+	device := c.AddDevice(apitest.Site, "wtg1")
+	firstMs := device.Write(apitest.Readings{"speed": 12.0})
+	device.Parameters[schema.High] = schema.Parameters{Decimated: true, Reason: schema.ReasonCapacityDrop}
+	c.Advance(time.Second)
+	lastMs := device.Write(apitest.Readings{"speed": 12.0})
+	for _, function := range []string{"avg_over_time", "stddev_over_time"} {
+		expression := function + `(twinsync_value{channel="speed"}[1m])`
+		expect.Equal(t, expression, queryRange(t, c, expression, lastMs, lastMs, "1").Warnings,
+			[]string{"readings are pending or lost, and so left out, in fenmark/wtg1/speed"})
+		expect.Equal(t, "before the skip", queryRange(t, c, expression, firstMs, firstMs, "1").Warnings, nil)
+	}
+}
+
+func TestGrafanaDashboardDrawsEachStepAtItsTime(t *testing.T) {
 	c := apitest.NewFleet(t, 1, map[string][]int{apitest.Site: {0}})
 	startMs := writeDay(c, 3)
-	text, err := os.ReadFile("../../../../deploy/grafana/trends.json")
-	expect.NoError(t, err)
 	var dashboard struct {
-		Panels []struct{ Targets []struct{ Expr string } }
+		Panels []struct {
+			FieldConfig struct {
+				Defaults struct {
+					Custom struct{ LineInterpolation string }
+				}
+			}
+			Targets []struct{ Expr string }
+		}
 	}
-	expect.NoError(t, json.Unmarshal(text, &dashboard))
-	variables := strings.NewReplacer("$site", "fenmark", "$device", "(wtg0|wtg2)", "$channel", "power",
-		"$__interval", "1m")
+	expect.NoError(t, json.Unmarshal(expect.Must(os.ReadFile("../../../../deploy/grafana/trends.json")), &dashboard))
 	expect.Equal(t, "panels", len(dashboard.Panels), 2)
 	for _, panel := range dashboard.Panels {
 		for _, target := range panel.Targets {
-			for _, hourCount := range []int64{1, 20} {
-				result := queryRange(t, c, variables.Replace(target.Expr), startMs, startMs+hourCount*3_600_000, "1m")
+			// A range function's point describes the step that ends at its time, and a sample holds after its time.
+			expected := "stepAfter"
+			if strings.Contains(target.Expr, "[$__interval]") {
+				expected = "stepBefore"
+			}
+			expect.Equal(t, target.Expr, panel.FieldConfig.Defaults.Custom.LineInterpolation, expected)
+			for _, step := range []string{"1m", "10m"} {
+				variables := strings.NewReplacer("$site", "fenmark", "$device", "(wtg0|wtg2)", "$channel", "power",
+					"$__interval", step)
+				result := queryRange(t, c, variables.Replace(target.Expr), startMs, startMs+20*3_600_000, step)
 				expect.Equal(t, target.Expr, len(result.listSeries(t)), 2)
 			}
 		}
 	}
 }
 
-// BenchmarkDayOfOneChannel reads a day of 600 devices, from a store in memory.
-func BenchmarkDayOfOneChannel(b *testing.B) {
-	c := apitest.NewFleet(b, 1, map[string][]int{apitest.Site: {0}})
-	startMs := writeDay(c, 600)
-	for _, step := range []string{"10m", "2m"} {
-		for _, expression := range []string{"twinsync_value", "max_over_time(twinsync_value[" + step + "])"} {
-			b.Run(step+"/"+expression, func(b *testing.B) {
-				for b.Loop() {
-					expect.Equal(b, "status", queryRange(b, c, expression, startMs, startMs+86_400_000, step).status,
-						200)
-				}
-			})
-		}
-	}
-}
+func getNextWindowStart(c *apitest.Cluster) int64 { return (c.NowMs()/600_000 + 1) * 600_000 }

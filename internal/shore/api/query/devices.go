@@ -13,6 +13,7 @@ import (
 type historyDevice struct {
 	name     string
 	channels []string
+	recorded twin.RecordedDevice
 }
 
 func (d *historyDevice) newQuery(r TimeRange) history.Query {
@@ -46,7 +47,7 @@ func (s *Site) listHistoryDevices(t *selection.Target, span TimeRange) ([]histor
 		if candidate.IsRemoved {
 			current, former = nil, append(current, former...)
 		}
-		isSaved, err := s.Twin.FindSavedChannels((&historyDevice{candidate.Name, former}).newQuery(span))
+		isSaved, err := s.Twin.FindSavedChannels((&historyDevice{name: candidate.Name, channels: former}).newQuery(span))
 		if err != nil {
 			return nil, err
 		}
@@ -56,7 +57,7 @@ func (s *Site) listHistoryDevices(t *selection.Target, span TimeRange) ([]histor
 			}
 		}
 		if len(current) > 0 {
-			devices = append(devices, historyDevice{candidate.Name, current})
+			devices = append(devices, historyDevice{candidate.Name, current, candidate})
 		}
 	}
 	return devices, selection.CheckRequired(required, known)
