@@ -3,11 +3,15 @@
 package endtoend_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"testing"
+	"time"
 
 	"twinsync.example/twinsync/internal/lab/bench"
 	"twinsync.example/twinsync/internal/lab/workload"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
 // TestBuiltInWorkloads plays every built-in scenario, compressed in time, on a small farm.
@@ -24,7 +28,7 @@ func TestBuiltInWorkloads(t *testing.T) {
 	for _, name := range workload.ListNames() {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			// The guards of link-faults leave a stream no room for those of the protection job and its alarm rule.
+			// TestLinkFaultsUnderProtection covers the rest.
 			protection := fmt.Sprint("--protection=", name != "link-faults")
 			result := runBench(t, "--workload", name, "--devices", "20", "--duration", "24s", protection,
 				"--point-reads-per-s", "100", "--subscribers", "3")
@@ -32,6 +36,22 @@ func TestBuiltInWorkloads(t *testing.T) {
 				t.Errorf("the scenario's faults had no effect: %+v", result)
 			}
 		})
+	}
+}
+
+// TestLinkFaultsUnderProtection plays link-faults with fewer guards, because its own leave a stream no room for the
+// protection job's guard and the two of its alarm rule.
+func TestLinkFaultsUnderProtection(t *testing.T) {
+	t.Parallel()
+	farm := expect.Must(workload.Open(workload.Options{Name: "link-faults", DeviceCount: 1, Duration: 24 * time.Second}))
+	for index := range farm.Scenario.Events {
+		event := &farm.Scenario.Events[index]
+		event.GuardCount = min(event.GuardCount, schema.MaxGuardCount-3)
+	}
+	result := runBench(t, "--trace", writeTrace(t, string(expect.Must(json.Marshal(farm.Scenario)))), "--devices", "100",
+		"--protection", "--point-reads-per-s", "100", "--subscribers", "3")
+	if result.Protection.GuardsApplied == 0 || result.Protection.ConditionEvents == 0 || result.ExcursionsChecked == 0 {
+		t.Errorf("the protection job had nothing to check: %+v, %d excursions", result.Protection, result.ExcursionsChecked)
 	}
 }
 
