@@ -17,13 +17,20 @@ import (
 // SetAlarmRules adds or replaces rules of one site, and returns the sum of their present stream counts.
 // comment goes to the journal.
 func (c *Client) SetAlarmRules(ctx context.Context, comment string, rules ...*apiv1.AlarmRule) (int, error) {
+	response, err := c.SendAlarmRules(ctx, comment, rules...)
+	return int(response.GetStreamCount()), err
+}
+
+// SendAlarmRules is SetAlarmRules with the whole response, which warns of rules that cannot fire at present.
+func (c *Client) SendAlarmRules(
+	ctx context.Context, comment string, rules ...*apiv1.AlarmRule,
+) (*apiv1.SetAlarmRulesResponse, error) {
 	var selections []string
 	for _, rule := range rules {
 		selections = append(selections, strings.TrimSpace(rule.GetCondition()))
 	}
-	response, err := call(ctx, c, failover.Stub.SetAlarmRules,
+	return call(ctx, c, failover.Stub.SetAlarmRules,
 		&apiv1.SetAlarmRulesRequest{Rules: rules, Comment: comment, RequestId: rand.Text()}, selections...)
-	return int(response.GetStreamCount()), err
 }
 
 // RemoveAlarmRules removes rules with their alarms and guards. site can be empty if there is only one.
@@ -47,12 +54,19 @@ func (c *Client) ListAlarms(ctx context.Context, request *apiv1.ListAlarmsReques
 
 // UpdateAlarms acknowledges, shelves or suppresses alarms, and returns the number that changed.
 func (c *Client) UpdateAlarms(ctx context.Context, request *apiv1.UpdateAlarmsRequest) (int, error) {
+	response, err := c.SendAlarmAction(ctx, request)
+	return int(response.GetAlarmCount()), err
+}
+
+// SendAlarmAction is UpdateAlarms with the whole response, which also counts the alarms that remain unacknowledged.
+func (c *Client) SendAlarmAction(
+	ctx context.Context, request *apiv1.UpdateAlarmsRequest,
+) (*apiv1.UpdateAlarmsResponse, error) {
 	if request.GetRequestId() == "" {
 		request = proto.CloneOf(request)
 		request.RequestId = rand.Text()
 	}
-	response, err := call(ctx, c, failover.Stub.UpdateAlarms, request, request.GetStreams()...)
-	return int(response.GetAlarmCount()), err
+	return call(ctx, c, failover.Stub.UpdateAlarms, request, request.GetStreams()...)
 }
 
 // ReadAlarmEvents calls handle with each page of one site's journal, oldest first.

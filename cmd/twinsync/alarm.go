@@ -1,20 +1,20 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
-	"twinsync.example/twinsync/client"
 	"twinsync.example/twinsync/internal/base/duration"
 	"twinsync.example/twinsync/internal/schema/alarmrule"
-	"twinsync.example/twinsync/internal/schema/condition"
 )
 
 const commentUsage = "text for the alarm journal"
@@ -52,7 +52,7 @@ func newRuleSetCommand() *cobra.Command {
 		Use: "set NAME CONDITION", Short: "Add a rule, or replace the one with that name", Args: cobra.ExactArgs(2),
 		Example: "  twinsync alarm rule set overspeed 'fenmark/*/rotor_speed > 13.2' --severity high --deadband 0.5",
 	}, func(r *reader) error {
-		streamCount, err := r.client.SetAlarmRules(r.ctx, comment, &apiv1.AlarmRule{
+		response, err := r.client.SendAlarmRules(r.ctx, comment, &apiv1.AlarmRule{
 			Name: r.arguments[0], Condition: r.arguments[1], Severity: apiv1.Severity(rule.Severity),
 			OnDelay: durationpb.New(rule.OnDelay), OffDelay: durationpb.New(rule.OffDelay), Deadband: rule.Deadband,
 			Message: rule.Message,
@@ -60,14 +60,11 @@ func newRuleSetCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if streamCount == 0 {
-			r.command.PrintErrln("warning: the condition selects no stream at present; check its spelling")
-		} else if unit, found := findOtherUnit(r, r.arguments[1]); found {
-			r.command.PrintErrf("warning: no selected stream has the condition's unit, so the rule raises no alarm; "+
-				"the first has %q\n", unit)
+		for _, warning := range response.Warnings {
+			r.command.PrintErrf("warning: %s, so it raises no alarm at present\n", warning)
 		}
-		r.printer.PrintReply(&apiv1.SetAlarmRulesResponse{StreamCount: uint32(streamCount)},
-			fmt.Sprintf("Saved for %d stream(s), and for those that are added later.", streamCount))
+		r.printer.PrintReply(response,
+			fmt.Sprintf("Saved for %d stream(s), and for those that are added later.", response.StreamCount))
 		return nil
 	})
 	flags := command.Flags()
@@ -78,21 +75,6 @@ func newRuleSetCommand() *cobra.Command {
 	flags.StringVar(&rule.Message, "message", "", "text for the operator")
 	flags.StringVar(&comment, "comment", "", commentUsage)
 	return command
-}
-
-// findOtherUnit returns the unit of the first stream that the condition in text selects, if it applies to none.
-func findOtherUnit(r *reader, text string) (unit string, found bool) {
-	// The rule is saved, so an error only omits the warning.
-	parsed, err := condition.Parse(text)
-	if err != nil || parsed.Unit == "" {
-		return "", false
-	}
-	results, err := r.client.EvaluateCondition(r.ctx, text)
-	isComparable := func(result client.ConditionResult) bool { return parsed.AppliesTo(result.Value.Unit) }
-	if err != nil || len(results) == 0 || slices.ContainsFunc(results, isComparable) {
-		return "", false
-	}
-	return results[0].Value.Unit, true
 }
 
 func newRuleRemoveCommand() *cobra.Command {
@@ -107,17 +89,49 @@ func newRuleRemoveCommand() *cobra.Command {
 
 func newAlarmListCommand() *cobra.Command {
 	request := &apiv1.ListAlarmsRequest{}
+	var states, severities []string
 	command := attachReader(&cobra.Command{
 		Use: "list [PATTERN...]", Short: "Print the alarms that are not normal, the most urgent first",
 	}, func(r *reader) error {
+		var stateErr, severityErr error
 		request.Streams = r.arguments
+		request.States, stateErr = parseEnums[apiv1.AlarmState]("--state", states, "ALARM_STATE_")
+		request.Severities, severityErr = parseEnums[apiv1.Severity]("--severity", severities, "SEVERITY_")
+		if err := cmp.Or(stateErr, severityErr); err != nil {
+			return err
+		}
+		request.All = request.All || slices.Contains(request.States, apiv1.AlarmState_ALARM_STATE_NORMAL)
 		response, err := r.client.ListAlarms(r.ctx, request)
 		r.printer.PrintAlarms(response.GetAlarms(), int(response.GetTotalCount()))
 		return err
 	})
 	command.Flags().BoolVar(&request.All, "all", false, "also print normal alarms, and every stale one")
 	command.Flags().Uint32Var(&request.Limit, "limit", 0, "the most alarms per site (default 1000)")
+	command.Flags().StringSliceVar(&states, "state", nil, "only these states, such as unacknowledged,returned")
+	command.Flags().StringSliceVar(&severities, "severity", nil, "only these severities, such as high,critical")
+	command.Flags().StringArrayVar(&request.Words, "search", nil,
+		"only alarms with this text in their stream, rule, message or condition")
 	return command
+}
+
+// parseEnums returns the values whose names are prefix and one of words, in any letter case.
+func parseEnums[Enum interface {
+	~int32
+	protoreflect.Enum
+}](flag string, words []string, prefix string) (values []Enum, err error) {
+	var names []string
+	// Number 0 is unspecified, and the others are consecutive.
+	for number := range Enum(0).Descriptor().Values().Len() - 1 {
+		names = append(names, strings.ToLower(strings.TrimPrefix(fmt.Sprint(Enum(number+1)), prefix)))
+	}
+	for _, word := range words {
+		index := slices.Index(names, strings.ToLower(strings.TrimSpace(word)))
+		if index < 0 {
+			return nil, fmt.Errorf("%s is %q; expected one of %s", flag, word, strings.Join(names, ", "))
+		}
+		values = append(values, Enum(index+1))
+	}
+	return values, nil
 }
 
 func newAlarmJournalCommand() *cobra.Command {
@@ -134,7 +148,19 @@ func newAlarmJournalCommand() *cobra.Command {
 	})
 	command.Flags().Var(duration.NewFlag(&period, 24*time.Hour), "since", "how far back to start")
 	command.Flags().Uint64Var(&request.AfterSequence, "after", 0, "start after the event with this sequence instead")
+	command.Flags().BoolVar(&request.Transitions, "transitions", false, "also print each transition of a summary")
 	return command
+}
+
+func describeAlarmAction(request *apiv1.UpdateAlarmsRequest, response *apiv1.UpdateAlarmsResponse) string {
+	text := fmt.Sprintf("Changed %d alarm(s).", response.AlarmCount)
+	if response.AlarmCount == 0 && request.Comment != "" {
+		text += " The comment is in the journal."
+	}
+	if response.UnacknowledgedCount > 0 && request.Action == apiv1.AlarmAction_ALARM_ACTION_ACKNOWLEDGE {
+		text += fmt.Sprintf(" %d were raised later, and remain unacknowledged.", response.UnacknowledgedCount)
+	}
+	return text
 }
 
 func newAlarmActionCommand(name, summary string, action apiv1.AlarmAction) *cobra.Command {
@@ -144,10 +170,9 @@ func newAlarmActionCommand(name, summary string, action apiv1.AlarmAction) *cobr
 		Use: name + " PATTERN...", Short: summary, Args: cobra.MinimumNArgs(1),
 	}, func(r *reader) error {
 		request.Streams, request.Duration = r.arguments, durationpb.New(shelvingDuration)
-		alarmCount, err := r.client.UpdateAlarms(r.ctx, request)
+		response, err := r.client.SendAlarmAction(r.ctx, request)
 		if err == nil {
-			r.printer.PrintReply(&apiv1.UpdateAlarmsResponse{AlarmCount: uint32(alarmCount)},
-				fmt.Sprintf("Changed %d alarm(s).", alarmCount))
+			r.printer.PrintReply(response, describeAlarmAction(request, response))
 		}
 		return err
 	})
@@ -157,7 +182,7 @@ func newAlarmActionCommand(name, summary string, action apiv1.AlarmAction) *cobr
 	switch action {
 	case apiv1.AlarmAction_ALARM_ACTION_ACKNOWLEDGE:
 		command.Aliases = []string{"ack"}
-		flags.Uint64Var(&request.ThroughSequence, "through", 0, "only alarms raised up to the event with this sequence")
+		flags.Uint64Var(&request.ThroughSequence, "through", 0, "only alarms whose RAISE in 'alarm list' is at most this")
 	case apiv1.AlarmAction_ALARM_ACTION_SHELVE:
 		flags.Var(duration.NewFlag(&shelvingDuration, time.Hour), "duration", "how long the alarms stay shelved")
 	}

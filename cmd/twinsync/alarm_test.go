@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/api/apitest"
 	"twinsync.example/twinsync/internal/testutil/expect"
@@ -25,4 +26,13 @@ func TestRuleSetWarnsIfNoStreamHasItsUnit(t *testing.T) {
 		expect.NoError(t, root.ExecuteContext(t.Context()))
 		expect.Equal(t, "warning for "+text, strings.Contains(warnings.String(), `the first has "kW"`), expectsWarning)
 	}
+}
+
+func TestListFlagsNameTheirValues(t *testing.T) {
+	states, err := parseEnums[apiv1.AlarmState]("--state", []string{"Returned", " shelved"}, "ALARM_STATE_")
+	expect.NoError(t, err)
+	expect.Equal(t, "states", states,
+		[]apiv1.AlarmState{apiv1.AlarmState_ALARM_STATE_RETURNED, apiv1.AlarmState_ALARM_STATE_SHELVED})
+	_, err = parseEnums[apiv1.Severity]("--severity", []string{"warning"}, "SEVERITY_")
+	expect.Equal(t, "error", err.Error(), `--severity is "warning"; expected one of low, medium, high, critical`)
 }

@@ -429,6 +429,7 @@ func (x *AlarmRule) GetStreamCount() uint32 {
 type SetAlarmRulesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The conditions must select one site. A rule replaces the one with its name. All apply, or none.
+	// A condition with several comparisons is refused.
 	Rules   []*AlarmRule `protobuf:"bytes,1,rep,name=rules,proto3" json:"rules,omitempty"`
 	Comment string       `protobuf:"bytes,2,opt,name=comment,proto3" json:"comment,omitempty"`
 	// As in GuardRequest.
@@ -491,7 +492,9 @@ func (x *SetAlarmRulesRequest) GetRequestId() string {
 type SetAlarmRulesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sum of the rules' present stream counts.
-	StreamCount   uint32 `protobuf:"varint,1,opt,name=stream_count,json=streamCount,proto3" json:"stream_count,omitempty"`
+	StreamCount uint32 `protobuf:"varint,1,opt,name=stream_count,json=streamCount,proto3" json:"stream_count,omitempty"`
+	// For up to 100 of the rules, why they cannot fire on the present devices.
+	Warnings      []string `protobuf:"bytes,2,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -531,6 +534,13 @@ func (x *SetAlarmRulesResponse) GetStreamCount() uint32 {
 		return x.StreamCount
 	}
 	return 0
+}
+
+func (x *SetAlarmRulesResponse) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
 }
 
 type RemoveAlarmRulesRequest struct {
@@ -1746,9 +1756,10 @@ const file_twinsync_v1_alarm_proto_rawDesc = "" +
 	"\x05rules\x18\x01 \x03(\v2\x16.twinsync.v1.AlarmRuleR\x05rules\x12\x18\n" +
 	"\acomment\x18\x02 \x01(\tR\acomment\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x03 \x01(\tR\trequestId\":\n" +
+	"request_id\x18\x03 \x01(\tR\trequestId\"V\n" +
 	"\x15SetAlarmRulesResponse\x12!\n" +
-	"\fstream_count\x18\x01 \x01(\rR\vstreamCount\"|\n" +
+	"\fstream_count\x18\x01 \x01(\rR\vstreamCount\x12\x1a\n" +
+	"\bwarnings\x18\x02 \x03(\tR\bwarnings\"|\n" +
 	"\x17RemoveAlarmRulesRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\x12\x18\n" +

@@ -23,6 +23,9 @@ func formatAlarmState(alarm *apiv1.Alarm) string {
 	if alarm.State >= apiv1.AlarmState_ALARM_STATE_UNDETERMINED && alarm.Unacknowledged {
 		details = append(details, "unacknowledged")
 	}
+	if alarm.Chattering {
+		details = append(details, "chattering")
+	}
 	if alarm.ShelvedUntil != nil {
 		details = append(details, "until "+formatTime(alarm.ShelvedUntil))
 	}
@@ -43,14 +46,22 @@ func formatAlarmValue(alarm *apiv1.Alarm) string {
 	return strings.TrimSpace(formatEstimate(*alarm.Value, alarm.Bound) + " " + alarm.Unit)
 }
 
+func formatRaiseSequence(alarm *apiv1.Alarm) string {
+	if alarm.RaiseSequence == 0 {
+		return "-"
+	}
+	return fmt.Sprint(alarm.RaiseSequence)
+}
+
 // PrintAlarms prints a table of alarms. totalCount includes those that a limit has left out.
 func (p *Printer) PrintAlarms(alarms []*apiv1.Alarm, totalCount int) {
 	if len(alarms) > 0 {
-		p.printText("SEVERITY", "STATE", "RULE", "STREAM", "RAISED", "VALUE", "MESSAGE")
+		p.printText("SEVERITY", "STATE", "RULE", "STREAM", "RAISE", "RAISED", "VALUE", "MESSAGE")
 	}
 	for _, alarm := range alarms {
 		p.printRow(alarm, formatEnum(alarm.Severity, "SEVERITY_"), formatAlarmState(alarm), alarm.Rule, alarm.Stream,
-			formatTime(alarm.RaiseTime), formatAlarmValue(alarm), cmp.Or(alarm.Message, alarm.Condition))
+			formatRaiseSequence(alarm), formatTime(alarm.RaiseTime), formatAlarmValue(alarm),
+			cmp.Or(alarm.Message, alarm.Condition))
 	}
 	if totalCount > len(alarms) {
 		p.printText(fmt.Sprintf("# %d of %d alarms; --limit shows more", len(alarms), totalCount))
@@ -67,9 +78,17 @@ func (p *Printer) PrintAlarmEvents(events []*apiv1.AlarmEvent) error {
 			detail = formatAlarmValue(alarm)
 		case apiv1.AlarmEventKind_ALARM_EVENT_KIND_RULE_SET, apiv1.AlarmEventKind_ALARM_EVENT_KIND_RULE_REMOVED:
 			state = alarm.Condition
+		case apiv1.AlarmEventKind_ALARM_EVENT_KIND_RESTORED:
+			state = alarm.Message
+		case apiv1.AlarmEventKind_ALARM_EVENT_KIND_CHATTERED, apiv1.AlarmEventKind_ALARM_EVENT_KIND_SETTLED:
+			detail = fmt.Sprintf("raised %d more time(s), undetermined %d", event.RaiseCount, event.UndeterminedCount)
 		}
 		if event.Token != "" {
 			detail = strings.TrimSuffix("by "+event.Token+": "+event.Comment, ": ")
+		}
+		for _, transition := range event.Transitions {
+			p.printText("-", formatTime(transition.EffectiveTime), formatEnum(transition.Kind, "ALARM_EVENT_KIND_"),
+				formatEnum(alarm.Severity, "SEVERITY_"), alarm.Rule, alarm.Stream, "", "")
 		}
 		p.printRow(event, fmt.Sprint(event.Sequence), formatTime(event.EffectiveTime),
 			formatEnum(event.Kind, "ALARM_EVENT_KIND_"), formatEnum(alarm.Severity, "SEVERITY_"), alarm.Rule,

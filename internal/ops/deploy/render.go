@@ -87,6 +87,9 @@ func (r *renderer) render(plan *Plan) error {
 		if err := errors.Join(r.renderGateways(plan, site), r.renderDevices(site)); err != nil {
 			return err
 		}
+		if err := checkAlarmRules(&site); err != nil {
+			return err
+		}
 	}
 	return nil
 }

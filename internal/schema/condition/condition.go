@@ -35,7 +35,10 @@ var (
 		"<": below, "<=": below | equal, "==": equal, "!=": below | above, ">=": equal | above, ">": above,
 	}
 	expression = regexp.MustCompile(`^\s*(\S|\S.*\S)\s*(>=|<=|==|!=|>|<)\s*([^\s<>=]+)(?:\s+([^<>=]*?))?\s*$`)
-	digitGroup = regexp.MustCompile(`^\d{3}`)
+	// comparison finds an operator within a pattern, and conjunction a further clause within a unit.
+	comparison  = regexp.MustCompile(`[<>]|[=!]=|\s=\s`)
+	conjunction = regexp.MustCompile(`(?i)(^|\s)(and|or|for|unless|when|if)\s|&&|\|\|`)
+	digitGroup  = regexp.MustCompile(`^\d{3}`)
 )
 
 // Condition is a comparison of every stream that matches Pattern with one threshold.
@@ -90,8 +93,36 @@ func hasUnknownOperator(text, patternText, operator string) bool {
 	return strings.ContainsAny(patternText[len(patternText)-1:], "<>=!") && strings.Contains(text, patternText+operator)
 }
 
+// CheckSingleComparison fails if the text has several clauses, which Parse takes for parts of a name or a unit.
+// Such names are valid, so a caller first looks for a stream that has one.
+func (c *Condition) CheckSingleComparison() error {
+	switch text := c.Pattern.String(); {
+	case comparison.MatchString(text):
+		return fmt.Errorf("a condition is one comparison, and no stream is called %q", text)
+	case conjunction.MatchString(c.Unit):
+		return fmt.Errorf("a condition is one comparison, and no selected stream has the unit %q", c.Unit)
+	}
+	return nil
+}
+
+// CanHold reports whether any value of kind meets the comparison.
+func (c *Condition) CanHold(kind schema.Kind) bool {
+	lowest, highest := big.NewFloat(0).SetPrec(64), new(big.Float).SetUint64(math.MaxUint64)
+	switch kind {
+	case schema.Int:
+		lowest, highest = lowest.SetInt64(math.MinInt64), highest.SetInt64(math.MaxInt64)
+	case schema.Float:
+		return true
+	}
+	low, high := lowest.Cmp(c.exactThreshold), highest.Cmp(c.exactThreshold)
+	return c.accepted&below != 0 && low < 0 || c.accepted&above != 0 && high > 0 ||
+		c.accepted&equal != 0 && low <= 0 && high >= 0 && c.exactThreshold.IsInt()
+}
+
 // AppliesTo reports whether the threshold can be compared with a stream that has unit.
-func (c *Condition) AppliesTo(unit string) bool { return c.Unit == "" || c.Unit == unit }
+func (c *Condition) AppliesTo(unit string) bool {
+	return c.Unit == "" || schema.IsSameUnit(c.Unit, unit)
+}
 
 // UnitCheck finds out whether a Condition without a Unit meets streams with different ones. The zero value has
 // met none.
@@ -103,7 +134,8 @@ type UnitCheck struct {
 
 // Add notes that c selects a stream with unit. A stream without a unit agrees with any.
 func (u *UnitCheck) Add(c *Condition, unit string) {
-	if u.unit = cmp.Or(u.unit, unit); u.Err == nil && c.Unit == "" && unit != "" && unit != u.unit {
+	if u.unit = cmp.Or(u.unit, unit); u.Err == nil && c.Unit == "" && unit != "" &&
+		!schema.IsSameUnit(unit, u.unit) {
 		u.Err = fmt.Errorf("the condition on %s meets the units %q and %q; write one of them after the threshold",
 			c.Pattern, min(unit, u.unit), max(unit, u.unit))
 	}

@@ -9,11 +9,14 @@ import (
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/internal/protocol/failover"
+	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/alarmrule"
 	"twinsync.example/twinsync/internal/shore/api/apierror"
 	"twinsync.example/twinsync/internal/shore/twin"
 	"twinsync.example/twinsync/internal/shore/twin/alarm"
 )
+
+const maxAlarmWarningCount = 100
 
 func newAlarmCommand(ctx context.Context, command alarm.Command, comment string) twin.Command {
 	command.Author = alarm.Author{Token: getCaller(ctx).token.Name, Comment: comment}
@@ -47,13 +50,41 @@ func (s *Server) SetAlarmRules(
 		sitePatterns = append(sitePatterns, string(rule.Set.Pattern.Site)+"/*/*")
 	}
 	slices.Sort(sitePatterns)
+	var warnings []string
 	return commandCall[apiv1.SetAlarmRulesRequest, apiv1.SetAlarmRulesResponse]{
 		request: request, method: failover.Stub.SetAlarmRules, requestID: &request.RequestId,
 		patterns: slices.Compact(sitePatterns), command: newAlarmCommand(ctx, command, request.Comment),
+		check: func(local *localSite) (err error) {
+			warnings, err = checkAlarmRules(local, compiled)
+			return err
+		},
 		newResponse: func(_ *localSite, result twin.Result) (*apiv1.SetAlarmRulesResponse, error) {
-			return &apiv1.SetAlarmRulesResponse{StreamCount: result.StreamCount}, nil
+			return &apiv1.SetAlarmRulesResponse{StreamCount: result.StreamCount, Warnings: warnings}, nil
 		},
 	}.run(ctx, s)
+}
+
+// checkAlarmRules refuses a rule that no device can make fire, and warns of those that no present one can.
+func checkAlarmRules(local *localSite, rules []*alarmrule.Compiled) (warnings []string, err error) {
+	var devices []*twin.Device
+	local.Twin.View(func(view *twin.View) { devices = view.Devices() })
+	for _, rule := range rules {
+		reach := rule.NewReach()
+		var added schema.Hash
+		for _, device := range devices {
+			if device.Schema.Hash != added && reach.SelectsDevice(device.Name) {
+				reach.AddChannels(device.Schema.Channels)
+				added = device.Schema.Hash
+			}
+		}
+		if err := reach.CheckForm(); err != nil {
+			return nil, connect.NewError(connect.CodeInvalidArgument, err)
+		}
+		if err := reach.Check(); err != nil && len(warnings) < maxAlarmWarningCount {
+			warnings = append(warnings, err.Error())
+		}
+	}
+	return warnings, nil
 }
 
 // RemoveAlarmRules implements TwinService.

@@ -22,7 +22,7 @@ type rule struct {
 // appliesTo reports whether the rule's thresholds can be compared with a stream that has unit.
 func (r *rule) appliesTo(unit string) bool {
 	if r.Set.Unit == "" {
-		return unit == "" || unit == r.firstUnit
+		return unit == "" || schema.IsSameUnit(unit, r.firstUnit)
 	}
 	return r.Set.AppliesTo(unit)
 }

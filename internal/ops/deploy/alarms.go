@@ -1,0 +1,40 @@
+package deploy
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"twinsync.example/twinsync/internal/schema/alarmrule"
+	"twinsync.example/twinsync/internal/schema/table"
+)
+
+// checkAlarmRules refuses each rule of site that cannot fire on its planned devices.
+func checkAlarmRules(site *Site) error {
+	rules, err := alarmrule.CompileList(site.Alarms)
+	if err != nil || len(rules) == 0 {
+		return err
+	}
+	reaches := make([]*alarmrule.Reach, len(rules))
+	for index, rule := range rules {
+		reaches[index] = rule.NewReach()
+	}
+	for _, group := range site.Devices {
+		channels, err := table.ReadChannels(group.Channels, group.ChannelsEncoding)
+		if err != nil {
+			return err
+		}
+		for _, reach := range reaches {
+			if slices.ContainsFunc(group.Names, reach.SelectsDevice) {
+				reach.AddChannels(channels)
+			}
+		}
+	}
+	var problems []error
+	for _, reach := range reaches {
+		if err := reach.Check(); err != nil {
+			problems = append(problems, fmt.Errorf("site %q: %w", site.Name, err))
+		}
+	}
+	return errors.Join(problems...)
+}

@@ -1,0 +1,58 @@
+package deploy
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+func TestApplyRefusesARuleThatCannotFire(t *testing.T) {
+	directory, err := createDeployment(t, "channel,unit,bound,max_bound,priority,type\noil,degC,0.5,2,high,float\n"+
+		"rotor_speed,rpm,0.02,0.08,high,float\ncode,,0,0,high,uint\nhours > 90,h,1,1,low,float\n")
+	expect.NoError(t, err)
+	path, previous := filepath.Join(directory, PlanName), "oil > 1"
+	editFile(t, path, "  link_kbps:", "  alarms: [{name: limit, condition: '"+previous+"'}]\n  link_kbps:")
+	for condition, expected := range map[string]string{
+		"oil > 90 °C":                     "",
+		"fenmark/wtg2/code == 7":          "",
+		"code <= 0":                       "",
+		"hours > 90 > 3 h":                "",
+		"rotor_sped > 13.2 rpm":           `no channel of the selected devices matches "rotor_sped"`,
+		"fenmark/wtg3/oil > 90":           `no device matches "wtg3"`,
+		"rotor_speed > 13.2 RPM":          `has the unit "RPM"; the first has "rpm"`,
+		"*o* > 1":                         "meets the units",
+		"code == 1.5":                     "hold integers",
+		"code < 0":                        "hold integers",
+		"oil < 100 degC and code > 5":     "one comparison",
+		"10 < oil < 20":                   "one comparison",
+		"rotor_speed > 13.2 rpm for 10 s": "one comparison",
+	} {
+		editFile(t, path, "'"+previous+"'", "'"+condition+"'")
+		previous = condition
+		_, err := Prepare(directory, nil)
+		isExplained := strings.Contains(fmt.Sprint(err), `rule "limit"`) && strings.Contains(fmt.Sprint(err), expected)
+		if (err != nil) != (expected != "") || err != nil && !isExplained {
+			t.Errorf("%q gives the error %v; expected %q", condition, err, expected)
+		}
+	}
+}
+
+func TestAlertmanagerIsAURLOrAMapping(t *testing.T) {
+	directory, err := createDeployment(t, channelList)
+	expect.NoError(t, err)
+	path := filepath.Join(directory, PlanName)
+	editFile(t, path, "twins:", "alertmanagers: [http://a:9093, {url: 'https://b', token_file: am.token}]\ntwins:")
+	expect.Must(Apply(directory, nil))
+	var twin config.Twin
+	expect.NoError(t, config.Load(filepath.Join(directory, "twin-2/config.yaml"), &twin))
+	expect.Equal(t, "alertmanagers", twin.Alertmanagers, []config.Alertmanager{
+		{URL: "http://a:9093"}, {URL: "https://b", TokenFile: filepath.Join(directory, "twin-2/am.token")},
+	})
+	editFile(t, path, "'https://b', token_file", "'http://b', server_certificate")
+	_, err = Apply(directory, nil)
+	expect.Equal(t, fmt.Sprint(err), strings.Contains(fmt.Sprint(err), "entry 2 has a certificate"), true)
+}

@@ -1,0 +1,75 @@
+package alarmrule
+
+import (
+	"cmp"
+	"fmt"
+
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/schema/condition"
+)
+
+// Reach finds out whether a rule can fire on any of a site's devices, and otherwise why not.
+type Reach struct {
+	rule *Compiled
+	// Each of these holds for at least one device or stream, and implies those before it.
+	hasDevice, hasChannel, hasUnit, canFire bool
+	// otherUnit is that of the first selected stream without the condition's.
+	otherUnit string
+	units     condition.UnitCheck
+}
+
+// NewReach returns the Reach of c on no devices.
+func (c *Compiled) NewReach() *Reach { return &Reach{rule: c} }
+
+// SelectsDevice reports whether the rule concerns the device called name.
+func (r *Reach) SelectsDevice(name string) bool { return r.rule.Set.Pattern.Device.Match(name) }
+
+// AddChannels adds the channel list of a device that the rule selects.
+func (r *Reach) AddChannels(channels []schema.Channel) {
+	set := r.rule.Set
+	r.hasDevice = true
+	for index := range channels {
+		channel := &channels[index]
+		if !set.Pattern.Channel.Match(channel.Name) {
+			continue
+		}
+		r.hasChannel = true
+		r.units.Add(set, channel.Unit)
+		if set.AppliesTo(channel.Unit) {
+			r.hasUnit, r.canFire = true, r.canFire || set.CanHold(channel.Kind)
+		} else {
+			r.otherUnit = cmp.Or(r.otherUnit, channel.Unit)
+		}
+	}
+}
+
+// CheckForm fails if the condition has several clauses. No later device would make such a rule fire.
+func (r *Reach) CheckForm() error {
+	if r.hasUnit {
+		return nil
+	}
+	return r.describeProblem(r.rule.Set.CheckSingleComparison())
+}
+
+// Check fails unless the rule can fire on the devices so far, and means the same on all of them.
+func (r *Reach) Check() error {
+	set, problem := r.rule.Set, r.units.Err
+	switch {
+	case !r.hasDevice:
+		problem = fmt.Errorf("no device matches %q", set.Pattern.Device)
+	case !r.hasChannel:
+		problem = fmt.Errorf("no channel of the selected devices matches %q", set.Pattern.Channel)
+	case !r.hasUnit:
+		problem = fmt.Errorf("no selected stream has the unit %q; the first has %q", set.Unit, r.otherUnit)
+	case !r.canFire:
+		problem = fmt.Errorf("the selected streams hold integers, and none meets %q", r.rule.Condition)
+	}
+	return cmp.Or(r.CheckForm(), r.describeProblem(problem))
+}
+
+func (r *Reach) describeProblem(problem error) error {
+	if problem == nil {
+		return nil
+	}
+	return fmt.Errorf("alarm rule %q: %w", r.rule.Name, problem)
+}
