@@ -263,7 +263,8 @@ func (c *Core) measureStatus(now time.Duration) protocol.GatewayStatus {
 			continue
 		}
 		status.DeviceCount++
-		status.BackfillPending += d.status.BackfillPending
+		// The first leaves out the rows of unsaved backfill frames, and the second can be a second old.
+		status.BackfillPending += max(d.status.BackfillPending, d.status.Health.RowsPending)
 		status.SpoolLost += d.status.SpoolLost
 		status.TimestampsRefused += d.status.TimestampsRefused
 	}

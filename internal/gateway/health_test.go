@@ -90,12 +90,12 @@ func TestHealthIsSentAgainAfterAReconnection(t *testing.T) {
 	expect.Equal(t, "shore's state", f.shore, f.devices)
 }
 
-func TestStatusLeavesOutASilentDevice(t *testing.T) {
+func TestStatusCountsUnsavedRowsAndNoSilentDevice(t *testing.T) {
 	s := newTestSite(t, makeConditions(4000), 1, 2)
 	s.startBackfill()
 	core := s.devices[0].core
 	s.now += deviceSilenceTimeout
-	core.HandleMessage(s.now, s.devices[0].id, &lan.Status{BackfillPending: 7})
+	core.HandleMessage(s.now, s.devices[0].id, &lan.Status{BackfillPending: 2, Health: protocol.Health{RowsPending: 7}})
 	status := core.measureStatus(s.now)
 	expect.Equal(t, "devices and pending rows", [2]uint64{status.DeviceCount, status.BackfillPending}, [2]uint64{1, 7})
 }
