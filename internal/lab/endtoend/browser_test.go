@@ -5,6 +5,8 @@ package endtoend_test
 import (
 	"context"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"regexp"
 	"strings"
@@ -14,6 +16,8 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"twinsync.example/twinsync/internal/ops/runfile"
+	"twinsync.example/twinsync/internal/shore/api/apitest"
+	"twinsync.example/twinsync/internal/shore/api/dashboard"
 )
 
 // startBrowser starts the Chromium on PATH. Each openPage call on its context opens a window.
@@ -41,6 +45,20 @@ func startDemoUntilCleanup(t testing.TB, arguments ...string) *runfile.Run {
 		waitForExit(t, run.Processes...)
 	})
 	return run
+}
+
+// serveDashboard returns the URL of a page for a cluster whose log the test writes.
+func serveDashboard(t testing.TB, c *apitest.Cluster) string {
+	routes := http.NewServeMux()
+	routes.Handle("/", dashboard.NewHandler(""))
+	routes.Handle("/twinsync.v1.TwinService/", c.Nodes[0].Server)
+	server := httptest.NewServer(routes)
+	t.Cleanup(server.Close)
+	return server.URL + "/#token=" + apitest.ScopedToken
+}
+
+func newSingleNodeCluster(t testing.TB) *apitest.Cluster {
+	return apitest.NewFleet(t, 1, map[string][]int{apitest.Site: {0}})
 }
 
 // page is one browser window. An uncaught exception or a policy violation in it fails the test.
@@ -125,6 +143,13 @@ func (p *page) click(selector string) {
 func (p *page) typeText(selector, text string) {
 	p.t.Helper()
 	p.runActions(chromedp.SendKeys(chromedp.CSS(selector), text))
+}
+
+// replaceText sets an input in one step, so that the page sees no partial text.
+func (p *page) replaceText(selector, text string) {
+	p.t.Helper()
+	evaluate[bool](p, fmt.Sprintf(`((input) => (input.value = %q, input.dispatchEvent(new Event("input"))))(
+		document.querySelector(%q))`, text, selector))
 }
 
 // waitForElement is for a plot, which exists only once its history has arrived.

@@ -12,7 +12,7 @@ func TestDashboardRanksChannelsByCost(t *testing.T) {
 	p.waitForText("#channels tr", `.*energy_total 1,?234,?567,?[3-9].*`)
 	time.Sleep(time.Second) // The second device can be a frame behind.
 	p.click(`#views button[value="costs"]`)
-	p.waitForText("#cost-status", `2 turbines in the 5 minutes before .*`)
+	p.waitForText("#cost-status", `2 turbines at nominal bounds from .* to .*`)
 	p.waitForText("#cost-rows tr", `.*tower_moment ± 400 kNm [\d.]+ [\d.]+% [\d.]+%.*`)
 	p.waitForText("#cost-rows tr", `.*alarm exact [\d.]+ [\d.]+% —.*`)
 }

@@ -152,3 +152,27 @@ func TestDashboardDrawsIntegersAsSteps(t *testing.T) {
 			counts[1])
 	}
 }
+
+// countStepPixels draws an integer that is 0 and 520 in turn, with a gap at each change. It counts the line's pixels
+// in the middle row of the plot.
+const countStepPixels = `(async () => {
+	const [{Plots}, {convertSamples}] = await Promise.all([import("./static/plot.js"), import("./static/series.js")]);
+	document.getElementById("dashboard").hidden = false;
+	const toTime = (ms) => new Date(ms).toISOString(), starts = [...Array(30).keys()].map((index) => index * 3301);
+	const samples = starts.flatMap((ms, index) => [ms, ms + 1000].map((timeMs) => (
+		{time: toTime(timeMs), intValue: String((index % 2) * 520), bound: 0, quality: "QUALITY_GOOD"})));
+	const gaps = starts.map((ms) => ({from: toTime(ms + 1100), to: toTime(ms + 3301), reason: "GAP_REASON_LOST"}));
+	const series = {...convertSamples(samples, gaps), truth: [], toMs: 100000, windowMs: 0, isInteger: true};
+	new Plots(() => {}).draw(series, 0, 100000, []);
+	await new Promise((resolve) => requestAnimationFrame(() => requestAnimationFrame(resolve)));
+	const canvas = document.querySelector("#value-plot canvas");
+	const {data} = canvas.getContext("2d").getImageData(0, canvas.height / 2, canvas.width, 1);
+	return data.filter((red, index) => index % 4 === 0 && data[index + 2] - red > 60).length;
+})()`
+
+func TestDashboardDrawsNoStepAtTheEndOfAGap(t *testing.T) {
+	server := httptest.NewServer(dashboard.NewHandler(""))
+	defer server.Close()
+	p := openPage(startBrowser(t), t, server.URL)
+	expect.Equal(t, "pixels between the states", evaluate[int](p, countStepPixels), 0)
+}

@@ -4,8 +4,6 @@ package endtoend_test
 
 import (
 	"fmt"
-	"net/http"
-	"net/http/httptest"
 	"regexp"
 	"strings"
 	"testing"
@@ -17,7 +15,6 @@ import (
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/api/apitest"
-	"twinsync.example/twinsync/internal/shore/api/dashboard"
 	"twinsync.example/twinsync/internal/shore/twin"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
@@ -37,7 +34,7 @@ type longHistory struct {
 // writeLongHistory writes a row every 30 s for the first two days and the last eight. The flow of device a
 // alternates between 10 and 20, and that of b between 110 and 120.
 func writeLongHistory(t *testing.T) longHistory {
-	c := apitest.NewFleet(t, 1, map[string][]int{apitest.Site: {0}})
+	c := newSingleNodeCluster(t)
 	channels := []schema.Channel{
 		{Name: "coolant_flow", Unit: "l/min", Priority: schema.High, Interval: historyInterval},
 		{Name: "current", Unit: "A", Priority: schema.Low, Interval: historyInterval},
@@ -66,12 +63,7 @@ func writeLongHistory(t *testing.T) longHistory {
 		Segment:  protocol.SegmentID{Device: "a", Incarnation: 1, Number: protocol.ControlSegment},
 		Sequence: 2, Payload: lost.Append(nil),
 	}}})
-	routes := http.NewServeMux()
-	routes.Handle("/", dashboard.NewHandler(""))
-	routes.Handle("/twinsync.v1.TwinService/", c.Nodes[0].Server)
-	server := httptest.NewServer(routes)
-	t.Cleanup(server.Close)
-	h.url = server.URL + "/#token=" + apitest.ScopedToken
+	h.url = serveDashboard(t, c)
 	return h
 }
 
@@ -113,9 +105,16 @@ func (p *page) expectContinuousLine() {
 	})
 }
 
-// captureExport makes the export's text the promise window.exported, without a download.
-const captureExport = `URL.createObjectURL = (blob) => ((window.exported = blob.text()), "");
-HTMLAnchorElement.prototype.click = () => {}, true`
+// exportTrend returns the lines of the trend's export, without a download.
+func (p *page) exportTrend() []string {
+	p.t.Helper()
+	evaluate[bool](p, `window.exported = new Promise((resolve) => {
+		URL.createObjectURL = (blob) => (resolve(blob.text()), "");
+	});
+	HTMLAnchorElement.prototype.click = () => {}, true`)
+	p.click("#trend-export")
+	return strings.Split(strings.TrimSpace(evaluate[string](p, "exported")), "\r\n")
+}
 
 func TestDashboardShowsLongHistory(t *testing.T) {
 	t.Parallel()
@@ -177,9 +176,7 @@ func TestDashboardShowsLongHistory(t *testing.T) {
 		p.waitForText("#trend-export, #trend-plots .legend", `Export CSV\|l/min\|A`)
 		p.sendMouseEvent("mousemove", "#trend-plots", 0.1, 0)
 		p.waitForText("#trend-legend output", `.* 10 exact l/min\|.* 5 exact A\|.* 110 exact l/min\|.* 5 exact A`)
-		evaluate[bool](p, captureExport)
-		p.click("#trend-export")
-		lines := strings.Fields(evaluate[string](p, "exported"))
+		lines := p.exportTrend()
 		expect.Equal(t, "line count", len(lines), 1+4*4)
 		firstTime := h.end.Add(-2 * time.Minute).Format("2006-01-02T15:04:05.000Z")
 		expect.Equal(t, "first lines", lines[:2], []string{"stream,unit,time,end,value,bound,quality,gap",

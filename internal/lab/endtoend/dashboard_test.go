@@ -229,12 +229,12 @@ func TestDashboardFollowsTheDemoActions(t *testing.T) {
 	p.waitForText("#power-bound", `± [\d.]+ MW`)
 
 	p.click("[name=storm]")
-	p.waitForText("#announcements summary", `.*Widened \w+ bounds to .* decisions? \d+ turbines.*`)
+	p.waitForText("#announcements summary", `.*Widened \w+ bounds to .* \d+ turbines .*`)
 	p.click("#announcements details:last-child summary")
 	p.waitForText("#announcements details[open] div", `wtg00.* On wtg00\d\d: \w+ ± .*`)
 	device := evaluate[string](p, `document.querySelector("#announcements details[open] button").innerText`)
 	p.click("#announcements details[open] button")
-	p.waitForText("#log-state, #announcements details:first-child summary", device+`: by the time .* in force`)
+	p.waitForText("#log-state, #announcements summary", device+`: .*\|.*bounds to .* in force.*`)
 
 	p.click("[name=link_cut]")
 	p.waitForText("#connection, #states li:last-child, #link-state", `Link down for .*\|12 Stale\|Stale.*`)
@@ -243,7 +243,7 @@ func TestDashboardFollowsTheDemoActions(t *testing.T) {
 	other := openPage(browser, t, getDashboardURL(run, 1))
 	other.click("[name=storm]")
 	other.waitForText("#demo-error, [name=storm]", `(\|)?Storm \d+ s`)
-	p.waitForText("#backfill-state", `\d+% of peak sent`)
+	p.waitForText("#backfill-state", `Waiting to be sent|Down \d+% since .*`)
 
 	p.click("[name=leader_kill]")
 	p.waitForText("#replicas", `.*(no reply.*leader|leader.*no reply).*`)

@@ -1,12 +1,16 @@
+import { AlarmCommands } from "./alarm_commands.js";
 import { describeError } from "./api.js";
-import { KeyedChildren, createElement, filterItems, getElement, getTypedElement, setBadge, setText } from "./dom.js";
+import { createElement, getElement, setBadge, setText } from "./dom.js";
 import { formatAge, formatMatchCount, formatReading, formatSampleTime, formatTime } from "./format.js";
+import { HeldRows } from "./held_rows.js";
 import { describeEnum } from "./messages.js";
 import { Poller } from "./poller.js";
 import { getParameter, selectDevice, setParameter } from "./route.js";
+import { parseSearch } from "./search.js";
 
 /** @import {NodePool} from "./api.js" */
 /** @import {State} from "./dom.js" */
+/** @import {Replies} from "./messages.js" */
 /**
  * @typedef {object} Alarm
  * @property {string} rule
@@ -17,6 +21,7 @@ import { getParameter, selectDevice, setParameter } from "./route.js";
  * @property {string} state
  * @property {boolean} active
  * @property {boolean} unacknowledged
+ * @property {boolean} chattering
  * @property {string} cause
  * @property {string} [shelvedUntil]
  * @property {string} raiseSequence
@@ -29,7 +34,10 @@ import { getParameter, selectDevice, setParameter } from "./route.js";
 
 const ALARM_INTERVAL_MS = 500;
 const MAX_ROW_COUNT = 500;
-const SHELVING_DURATION = "3600s";
+/** The search words that the twin matches exactly. A flag holds in every state, also in "undetermined". */
+const FLAG_TAGS = ["active", "unacknowledged", "chattering"];
+const STATE_TAGS = ["acknowledged", "returned", "undetermined", "shelved", "suppressed"];
+const SEVERITY_TAGS = ["low", "medium", "high", "critical"];
 /** @type {Record<string, State>} */
 const BADGE_STATES = {
   unacknowledged: "stale",
@@ -44,7 +52,7 @@ const BADGE_STATES = {
  * @param {Alarm} alarm
  * @returns {string} The state, and what it alone does not say.
  */
-function describeState({ state, active, unacknowledged, cause, shelvedUntil, late }) {
+function describeState({ state, active, unacknowledged, cause, shelvedUntil, late, chattering }) {
   const name = describeEnum(state);
   const hidesFlags = ["undetermined", "shelved", "suppressed"].includes(name);
   const parts = [
@@ -53,6 +61,7 @@ function describeState({ state, active, unacknowledged, cause, shelvedUntil, lat
     hidesFlags && active && "active",
     hidesFlags && unacknowledged && "unacknowledged",
     late && (active || unacknowledged) && "late",
+    chattering && "chattering",
   ];
   return parts.filter(Boolean).join(" · ");
 }
@@ -76,15 +85,36 @@ function createRow() {
     createElement("td", "", createElement("span", "badge")),
     createElement("td", "", createElement("button", "link")),
     ...["", "", "", "number", "problems"].map((className) => createElement("td", className)),
-    createElement("td", "", createElement("button", "acknowledge", "Acknowledge"), " ", createElement("button")),
+    createElement("td", "actions", createElement("button", "acknowledge", "Acknowledge"), " ", createElement("button")),
   );
 }
 
-/** Shows the alarms that are not normal, the most urgent first, and sends the operator's commands. */
+/**
+ * @param {string} text
+ * @returns {object} The filters of ListAlarms. The twin applies them, because the page has only some alarms.
+ */
+function createFilters(text) {
+  const { tags, words } = parseSearch(text, [...FLAG_TAGS, ...STATE_TAGS, ...SEVERITY_TAGS]);
+  /** @type {(known: string[], prefix: string) => string[]} */
+  const listEnums = (known, prefix) =>
+    tags.filter((tag) => known.includes(tag)).map((tag) => prefix + tag.toUpperCase());
+  return {
+    ...Object.fromEntries(tags.filter((tag) => FLAG_TAGS.includes(tag)).map((tag) => [tag, true])),
+    states: listEnums(STATE_TAGS, "ALARM_STATE_"),
+    severities: listEnums(SEVERITY_TAGS, "SEVERITY_"),
+    words,
+  };
+}
+
+/** Shows the alarms that are not normal, the most urgent first. */
 export class AlarmList {
-  #rows = new KeyedChildren(getElement("alarm-rows"), createRow);
-  #commandProblem = "";
+  #rows = new HeldRows(getElement("alarm-rows"), createRow);
+  /** @type {{search: string, alarms: Poller<Replies["ListAlarms"]>} | undefined} */
+  #list;
   #pool;
+  #streams;
+  #counts;
+  #commands;
 
   /**
    * @param {NodePool} pool
@@ -92,32 +122,23 @@ export class AlarmList {
    */
   constructor(pool, site) {
     this.#pool = pool;
-    const request = { streams: [`${site}/*/*`], limit: MAX_ROW_COUNT };
-    this.alarms = new Poller(() => pool.call("ListAlarms", request), ALARM_INTERVAL_MS);
+    this.#streams = [`${site}/*/*`];
+    this.#counts = this.#startPoller({ limit: 1 });
+    this.#commands = new AlarmCommands(pool);
+  }
+
+  /** @returns {void} */
+  stop() {
+    this.#counts.stop();
+    this.#list?.alarms.stop();
   }
 
   /**
-   * @param {string} action
-   * @param {Alarm} alarm As the operator sees it, so that a later raise is not acknowledged.
-   * @returns {Promise<void>}
+   * @param {object} request
+   * @returns {Poller<Replies["ListAlarms"]>}
    */
-  async #sendCommand(action, { stream, rule, raiseSequence }) {
-    const comment = getTypedElement("alarm-comment", HTMLInputElement);
-    try {
-      await this.#pool.call("UpdateAlarms", {
-        action: `ALARM_ACTION_${action}`,
-        streams: [stream],
-        rule,
-        duration: SHELVING_DURATION,
-        throughSequence: raiseSequence,
-        comment: comment.value,
-        // The pool can send the request to several nodes.
-        requestId: crypto.randomUUID(),
-      });
-      this.#commandProblem = comment.value = "";
-    } catch (error) {
-      this.#commandProblem = describeError(error);
-    }
+  #startPoller(request) {
+    return new Poller(() => this.#pool.call("ListAlarms", { streams: this.#streams, ...request }), ALARM_INTERVAL_MS);
   }
 
   /**
@@ -125,30 +146,50 @@ export class AlarmList {
    * @returns {void}
    */
   render(isVisible) {
-    const { reply: { alarms = [], totalCount = 0 } = {}, error, isExpired, elapsedMs } = this.alarms;
-    const count = alarms.filter(({ unacknowledged }) => unacknowledged).length;
-    const countText = count === MAX_ROW_COUNT && totalCount > count ? `${count}+` : String(count || "");
-    setText(getElement("unacknowledged-count"), isExpired ? "?" : countText);
-    if (!isVisible) {
-      return;
+    const { reply, error, isExpired } = this.#counts;
+    setText(getElement("unacknowledged-count"), isExpired ? "?" : String(reply?.unacknowledgedCount || ""));
+    this.#commands.render(!error && !isExpired);
+    const search = isVisible ? (getParameter("alarms") ?? "") : undefined;
+    if (search !== this.#list?.search) {
+      this.#list?.alarms.stop();
+      this.#rows.clear();
+      const follow = () => this.#startPoller({ ...createFilters(search ?? ""), limit: MAX_ROW_COUNT });
+      this.#list = search === undefined ? undefined : { search, alarms: follow() };
     }
-    const matches = filterItems(alarms, getParameter("alarms") ?? "", (alarm) => ({
-      text: [alarm.stream, alarm.rule, alarm.message, describeState(alarm)].join(" "),
-      tags: [describeEnum(alarm.state), describeEnum(alarm.severity)],
-    }));
-    setText(getElement("alarm-count"), formatMatchCount(matches.length, totalCount, "alarm"));
-    const readProblem = isExpired ? `${formatAge(elapsedMs)} old: ${describeError(error)}` : "";
-    setText(getElement("alarm-problem"), readProblem || this.#commandProblem);
-    const rows = this.#rows.update(matches.map(({ rule, stream }) => `${rule}/${stream}`));
-    rows.forEach((row, index) => this.#renderRow(row, matches[index]));
+    if (this.#list) {
+      this.#renderList(this.#list.alarms);
+    }
+  }
+
+  /**
+   * @param {Poller<Replies["ListAlarms"]>} list
+   * @returns {void}
+   */
+  #renderList({ reply, error, isExpired, elapsedMs }) {
+    const alarmByKey = new Map(reply?.alarms.map((alarm) => [`${alarm.rule}/${alarm.stream}`, alarm]));
+    const isHeld = this.#rows.update([...alarmByKey.keys()], (row, key) => this.#renderRow(row, alarmByKey.get(key)));
+    const notes = [
+      reply && formatMatchCount(reply.totalCount, reply.unfilteredCount, "alarm"),
+      reply && reply.totalCount > alarmByKey.size && `the ${alarmByKey.size} most urgent are shown`,
+      isHeld && "the order is held under the pointer, with new alarms at the end",
+    ];
+    setText(getElement("alarm-count"), notes.filter(Boolean).join("; "));
+    const age = reply ? `${formatAge(elapsedMs)} old: ` : "";
+    setText(getElement("alarm-problem"), isExpired || (error && !reply) ? age + describeError(error) : "");
   }
 
   /**
    * @param {HTMLTableRowElement} row
-   * @param {Alarm} alarm
+   * @param {Alarm | undefined} alarm Undefined if it has left the list, and the row stays only under the pointer.
    * @returns {void}
    */
   #renderRow(row, alarm) {
+    const [link, acknowledge, silence] = row.querySelectorAll("button");
+    acknowledge.disabled = !alarm?.unacknowledged;
+    silence.disabled = !alarm;
+    if (!alarm) {
+      return setBadge(row.cells[0].children[0], "fresh", "no longer listed");
+    }
     const [, device, channel] = alarm.stream.split("/");
     const { value, bound } = formatReading({ value: alarm.value, bound: alarm.bound, quality: "QUALITY_GOOD" });
     const cells = [
@@ -161,7 +202,6 @@ export class AlarmList {
     setBadge(row.cells[0].children[0], BADGE_STATES[describeEnum(alarm.state)], describeState(alarm));
     cells.forEach((text, column) => setText(row.cells[column + 2], text));
 
-    const [link, acknowledge, silence] = row.querySelectorAll("button");
     setText(link, alarm.stream.replaceAll("/*", ""));
     link.onclick = () => {
       if (device !== "*") {
@@ -171,9 +211,11 @@ export class AlarmList {
       setParameter("view", "");
     };
     const [label, action] = getSilencingCommand(alarm);
-    acknowledge.disabled = !alarm.unacknowledged;
-    acknowledge.onclick = () => this.#sendCommand("ACKNOWLEDGE", alarm);
+    /** @type {(action: string) => (click: MouseEvent) => void} */
+    const createHandler = (action) => (click) =>
+      this.#rows.isIntended(row, click) ? this.#commands.send(action, alarm) : this.#commands.refuseClick(alarm);
+    acknowledge.onclick = createHandler("ACKNOWLEDGE");
     setText(silence, label);
-    silence.onclick = () => this.#sendCommand(action, alarm);
+    silence.onclick = createHandler(action);
   }
 }

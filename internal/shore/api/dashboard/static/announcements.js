@@ -1,101 +1,69 @@
+import { createRows, isDeviation, listChanges } from "./announcement_rows.js";
 import { KeyedChildren, createElement, getElement, setBadge, setText } from "./dom.js";
 import { formatCount, formatTime } from "./format.js";
 import { describeEnum } from "./messages.js";
 import { Poller } from "./poller.js";
 import { getParameter, selectDevice, setParameter } from "./route.js";
 
+/** @import {Change, Row} from "./announcement_rows.js" */
 /** @import {NodePool} from "./api.js" */
 /** @import {State} from "./dom.js" */
-/** @import {Announcement, Decision} from "./messages.js" */
 /**
- * @typedef {object} Entry One row of the log.
- * @property {string} id
- * @property {string} change Equal for the decisions that can share the row.
- * @property {Announcement} first
- * @property {Set<number>} decisions
- * @property {Set<string>} devices
- *
- * @typedef {object} Log
- * @property {Entry[]} entries Newest first. The first that names a turbine and a priority has that lane's state.
- * @property {Decision} [newest] The decision with the newest announcement.
+ * @typedef {object} Log The newest part of a log, without holes.
+ * @property {Change[]} changes Newest first.
+ * @property {boolean} isTruncated
+ * @property {string} [nextFrom] The time from which it is read next.
  */
 
 const LOG_INTERVAL_MS = 1000;
+/** The log has every change since, so what is in force need not be read as often. */
+const STANDING_INTERVAL_MS = 5000;
 const MAX_DECISION_COUNT = 300;
-const MAX_ENTRY_COUNT = 200;
 const DEVICE_PAGE_SIZE = 50;
-/** In a storm a gateway decides several times a second, so equal decisions within this time share a row. */
-const ENTRY_SPAN_MS = 10_000;
+const MAX_CHANGE_COUNT = 10_000;
+const MAX_ENDED_ROW_COUNT = 200;
 const MAX_LEVEL = 7;
+/** @type {Log} */
+const EMPTY_LOG = { changes: [], isTruncated: false };
 
 /**
- * @param {{first: Announcement}} row
- * @returns {number}
- */
-function getEffectiveMs({ first }) {
-  return Date.parse(first.effectiveTime);
-}
-
-/**
- * Adds a decision to a recent row with the same change, unless a newer row has one of its lanes.
- * A new row goes below those that took effect later, but above all that share a lane with it.
- * @param {Entry[]} entries
- * @param {Decision} decision
- * @returns {void}
- */
-function insertDecision(entries, decision) {
-  const { first, lastTime, lastSequence, devices } = decision;
-  const change = `${first.kind} ${first.priority} ${first.newLevel} ${first.reason}`;
-  const sharedIndex = entries.findIndex(
-    (entry) => entry.first.priority === first.priority && devices.some((device) => entry.devices.has(device)),
-  );
-  const maxIndex = sharedIndex < 0 ? entries.length : sharedIndex;
-  const index = entries.slice(0, maxIndex).findIndex((entry) => {
-    const delayMs = getEffectiveMs(decision) - getEffectiveMs(entry);
-    return entry.change === change && Math.abs(delayMs) <= ENTRY_SPAN_MS;
-  });
-  if (index >= 0) {
-    const entry = entries[index];
-    const decisions = new Set([...entry.decisions, first.decision]);
-    const oldest = getEffectiveMs(decision) < getEffectiveMs(entry) ? first : entry.first;
-    entries[index] = { ...entry, first: oldest, decisions, devices: new Set([...entry.devices, ...devices]) };
-    return;
-  }
-  const olderIndex = entries.slice(0, maxIndex).findIndex((entry) => getEffectiveMs(entry) <= getEffectiveMs(decision));
-  const id = `${lastTime} ${lastSequence}`;
-  const entry = { id, change, first, decisions: new Set([first.decision]), devices: new Set(devices) };
-  entries.splice(olderIndex < 0 ? maxIndex : olderIndex, 0, entry);
-}
-
-/**
- * Adds the decisions from the time of log.newest on. Those that the log has already change nothing.
  * @param {Log} log
- * @param {Decision[]} decisions Newest first.
- * @returns {Log}
+ * @param {Log} added The changes from log.nextFrom on. If it is truncated, it may not reach back to log.
+ * @returns {Log} It keeps log.changes if nothing is new.
  */
-export function mergeDecisions({ entries, newest }, decisions) {
-  const merged = [...entries];
-  for (const decision of decisions.toReversed()) {
-    // A restore moves sequences back, but not times.
-    const isLater = !newest || Date.parse(decision.lastTime) > Date.parse(newest.lastTime);
-    if (isLater || BigInt(decision.lastSequence) > BigInt(newest.lastSequence)) {
-      insertDecision(merged, decision);
-    }
-  }
-  return { entries: merged.slice(0, MAX_ENTRY_COUNT), newest: decisions[0] ?? newest };
+export function extendLog(log, added) {
+  const kept = added.isTruncated ? [] : log.changes;
+  const newChanges = added.changes.filter(({ sequence }) => sequence > (kept[0]?.sequence ?? 0));
+  const changes = newChanges.length > 0 ? [...newChanges.sort((a, b) => b.sequence - a.sequence), ...kept] : kept;
+  const isTooLong = changes.length > MAX_CHANGE_COUNT;
+  return {
+    changes: isTooLong ? changes.slice(0, MAX_CHANGE_COUNT) : changes,
+    isTruncated: log.isTruncated || added.isTruncated || isTooLong,
+    nextFrom: added.nextFrom ?? log.nextFrom,
+  };
 }
 
 /**
- * @param {Announcement} announcement
+ * @param {(from: string | undefined) => Promise<Log>} loadFrom
+ * @returns {Poller<Log>}
+ */
+function followLog(loadFrom) {
+  let log = EMPTY_LOG;
+  return new Poller(async () => (log = extendLog(log, await loadFrom(log.nextFrom))), LOG_INTERVAL_MS);
+}
+
+/**
+ * @param {Change} change
  * @returns {[State, string]}
  */
-function describeChange({ kind, priority, newLevel }) {
+function describeChange({ first: { kind, priority, newLevel }, isState }) {
   const lane = describeEnum(priority);
   const bounds = newLevel === 0 ? "nominal" : newLevel >= MAX_LEVEL ? "maximum" : `×${2 ** newLevel}`;
   const levelState = newLevel === 0 ? "fresh" : "widened";
   /** @type {Record<string, [State, string]>} */
   const descriptions = {
-    widen: ["widened", `Widened ${lane} bounds to ${bounds}`],
+    // A state does not say whether its last step widened or narrowed.
+    widen: ["widened", `${isState ? "Set" : "Widened"} ${lane} bounds to ${bounds}`],
     narrow: [levelState, `Narrowed ${lane} bounds to ${bounds}`],
     "decimation start": ["decimated", `Decimated ${lane} channels`],
     "decimation end": [levelState, `Ended decimation of ${lane} channels`],
@@ -108,87 +76,40 @@ function describeChange({ kind, priority, newLevel }) {
 }
 
 /**
- * @param {Entry} entry
+ * @param {Row} row
  * @returns {HTMLElement[]}
  */
-function createDetails({ first, devices }) {
-  const changes = first.changes.map(({ channel, oldBound, newBound }) => `${channel} ± ${oldBound} → ± ${newBound}`);
-  const buttons = [...devices].sort().map((device) => {
+function createDetails({ changes }) {
+  const devices = changes.map(({ device }) => device).sort();
+  const buttons = devices.map((device) => {
     const button = createElement("button", "link", device);
     button.onclick = () => selectDevice(device);
     return button;
   });
+  // A decision has the bounds of one turbine only, which the filter can exclude.
+  const example = changes.find(({ device, first }) => device === first.device)?.first;
+  const bounds = example?.changes.map((item) => `${item.channel} ± ${item.oldBound} → ± ${item.newBound}`);
   return [
     createElement("p", "devices", ...buttons),
-    createElement("p", "muted", changes.length > 0 ? `On ${first.device}: ${changes.join(" · ")}` : ""),
+    createElement("p", "muted", bounds?.length ? `On ${example?.device}: ${bounds.join(" · ")}` : ""),
   ];
 }
 
-/**
- * @param {Entry[]} entries
- * @param {string[]} names
- * @returns {Entry[]} The part of entries that concerns the named turbines.
- */
-function restrictEntries(entries, names) {
-  return entries
-    .map((entry) => ({ ...entry, devices: new Set(names.filter((name) => entry.devices.has(name))) }))
-    .filter(({ devices }) => devices.size > 0);
-}
-
-/**
- * @param {Announcement} announcement
- * @returns {string} What it sets. A later announcement with the same subject ends it.
- */
-function getSubject({ kind, priority }) {
-  return `${priority} ${/DECIMATION|LEASE/.exec(kind)?.[0] ?? "LEVEL"}`;
-}
-
-/**
- * Follows one turbine's own announcements, newest first. They are read only from the site's last known
- * one on, because the twin scans the whole site's log for them.
- * @param {NodePool} pool
- * @param {string} pattern
- * @param {() => Decision | undefined} getNewest
- * @returns {Poller<Entry[]>}
- */
-function followDevice(pool, pattern, getNewest) {
-  /** @type {Log} */
-  let log = { entries: [] };
-  return new Poller(async () => {
-    const newest = getNewest();
-    const request = { streams: [pattern], from: log.newest?.lastTime, newestFirst: true, pageSize: DEVICE_PAGE_SIZE };
-    const { announcements, nextPageToken } = await pool.call("ListAnnouncements", request);
-    const added = announcements.map((first) => ({
-      id: `${first.effectiveTime} ${first.sequence}`,
-      change: "",
-      first,
-      decisions: new Set([first.decision]),
-      devices: new Set([first.device]),
-    }));
-    const kept = nextPageToken ? [] : log.entries.filter(({ id }) => !added.some((entry) => entry.id === id));
-    log = { entries: [...added, ...kept].slice(0, MAX_ENTRY_COUNT), newest };
-    return log.entries;
-  }, LOG_INTERVAL_MS);
-}
-
-/** Shows the selected turbine's announcements, or the site's by gateway decision. */
+/** Shows the selected turbine's announcements, or those of the turbines that the farm's filter selects. */
 export class AnnouncementLog {
-  #rows = new KeyedChildren(getElement("announcements"), () => {
-    const summary = createElement(
-      "summary",
-      "",
-      ...["muted", "badge", "muted", "muted number", "number"].map((className) => createElement("span", className)),
-    );
-    return createElement("details", "", summary, createElement("div"));
+  #elements = new KeyedChildren(getElement("announcements"), () => {
+    const spans = ["muted", "badge", "muted", "number", "number"].map((className) => createElement("span", className));
+    return createElement("details", "", createElement("summary", "", ...spans), createElement("div"));
   });
 
-  /** @type {Log} */
-  #log = { entries: [] };
-  /** @type {{device: string, entries: Poller<Entry[]>} | undefined} */
+  /** @type {{device: string, log: Poller<Log>} | undefined} */
   #selected;
+  /** @type {{inputs: unknown[], rows: Row[]}} The rows, and what they were made of. */
+  #cache = { inputs: [], rows: [] };
   #pool;
   #site;
-  #entries;
+  #log;
+  #standing;
 
   /**
    * @param {NodePool} pool
@@ -197,62 +118,105 @@ export class AnnouncementLog {
   constructor(pool, site) {
     this.#pool = pool;
     this.#site = site;
-    this.#entries = new Poller(async () => {
-      const request = { site, from: this.#log.newest?.lastTime, limit: MAX_DECISION_COUNT };
-      const { decisions } = await pool.call("ListDecisions", request);
-      // A full reply may not reach back to the entries, and the log must have no unmarked hole.
-      this.#log = mergeDecisions(decisions.length < MAX_DECISION_COUNT ? this.#log : { entries: [] }, decisions);
-      return this.#log.entries;
-    }, LOG_INTERVAL_MS);
+    this.#log = followLog(async (from) => {
+      const { decisions } = await pool.call("ListDecisions", { site, from, limit: MAX_DECISION_COUNT });
+      const isTruncated = decisions.length >= MAX_DECISION_COUNT;
+      return { changes: listChanges(decisions), isTruncated, nextFrom: decisions[0]?.lastTime };
+    });
+    this.#standing = new Poller(
+      async () => listChanges((await pool.call("ListDecisions", { site, inForce: true })).decisions),
+      STANDING_INTERVAL_MS,
+    );
     getElement("log-scope").onclick = () => setParameter("log", getParameter("log") ? "" : "all");
   }
 
   /** @returns {void} */
   stop() {
-    this.#entries.stop();
-    this.#selected?.entries.stop();
+    [this.#log, this.#standing, this.#selected?.log].forEach((poller) => poller?.stop());
   }
 
   /**
+   * The twin scans the whole site's log for a turbine's announcements, so each read starts at the site's last one.
+   * @param {string} device
+   * @returns {Poller<Log>}
+   */
+  #followDevice(device) {
+    return followLog(async (from) => {
+      const nextFrom = this.#log.reply?.nextFrom;
+      const request = { streams: [`${this.#site}/${device}/*`], from, newestFirst: true, pageSize: DEVICE_PAGE_SIZE };
+      const { announcements, nextPageToken } = await this.#pool.call("ListAnnouncements", request);
+      const decisions = announcements.map((first) => ({ first, lastTime: "", devices: [device], members: [first] }));
+      return { changes: listChanges(decisions), isTruncated: nextPageToken !== "", nextFrom };
+    });
+  }
+
+  /**
+   * @param {Change[]} logged
+   * @param {string[]} siteDevices
+   * @param {string[] | undefined} devices Undefined selects all, also those that were removed.
+   * @returns {Row[]}
+   */
+  #getRows(logged, siteDevices, devices) {
+    const inputs = [logged, this.#standing.reply, siteDevices.join("/"), devices?.join("/")];
+    if (inputs.some((input, index) => input !== this.#cache.inputs[index])) {
+      const names = new Set(devices);
+      /** @type {(changes?: Change[]) => Change[]} */
+      const select = (changes = []) => changes.filter(({ device }) => !devices || names.has(device));
+      this.#cache = { inputs, rows: createRows(select(logged), select(this.#standing.reply), new Set(siteDevices)) };
+    }
+    return this.#cache.rows;
+  }
+
+  /**
+   * @param {string[]} siteDevices
    * @param {string[] | undefined} filteredDevices The turbines that the farm's filter selects, unless it selects all.
    * @returns {void}
    */
-  render(filteredDevices) {
+  render(siteDevices, filteredDevices) {
     const device = getParameter("log") ? undefined : getParameter("device");
     if (device !== this.#selected?.device) {
-      this.#selected?.entries.stop();
-      const follow = () => followDevice(this.#pool, `${this.#site}/${device}/*`, () => this.#log.newest);
-      this.#selected = device === undefined ? undefined : { device, entries: follow() };
+      this.#selected?.log.stop();
+      this.#selected = device === undefined ? undefined : { device, log: this.#followDevice(device) };
     }
-    const { reply = [], isExpired } = this.#selected?.entries ?? this.#entries;
-    const entries = device || !filteredDevices ? reply : restrictEntries(reply, filteredDevices);
+    const { reply: log, isExpired } = this.#selected?.log ?? this.#log;
+    const { changes, isTruncated } = log ?? EMPTY_LOG;
+    const allRows = this.#getRows(changes, siteDevices, device ? [device] : filteredDevices);
+    const rows = allRows.filter(({ inForceCount }, index) => inForceCount > 0 || index < MAX_ENDED_ROW_COUNT);
     const scope = device ?? (filteredDevices ? formatCount(filteredDevices.length, "turbine") : "All turbines");
-    const state = isExpired ? "not up to date" : entries.length === 0 ? "none" : "by the time they took effect";
+    let state = rows.length === 0 ? "none" : "by the time they took effect";
+    if (isExpired || this.#standing.error) {
+      state = "not up to date";
+    } else if (!log || !this.#standing.reply) {
+      state = "loading";
+    } else if (isTruncated || rows.length < allRows.length) {
+      state = "the newest, and all that are in force";
+    }
     setText(getElement("log-state"), `${scope}: ${state}`);
     getElement("log-scope").hidden = !getParameter("device");
     setText(getElement("log-scope"), device ? "Show all" : "Show selected");
-    this.#renderRows(entries);
+    const keys = rows.map(({ changes: [{ sequence, isState }] }) => `${sequence} ${isState}`);
+    this.#elements.update(keys).forEach((element, index) => this.#renderRow(element, rows[index]));
   }
 
   /**
-   * @param {Entry[]} entries
+   * @param {HTMLDetailsElement} element
+   * @param {Row} row
    * @returns {void}
    */
-  #renderRows(entries) {
-    const subjects = entries.map(({ first }) => getSubject(first));
-    this.#rows.update(entries.map(({ id }) => id)).forEach((row, index) => {
-      const { first, decisions, devices } = entries[index];
-      const [summary, details] = row.children;
-      const [time, change, reason, decisionCount, extent] = summary.children;
-      setText(time, formatTime(getEffectiveMs({ first })).slice("2027-".length));
-      setBadge(change, ...describeChange(first));
-      setText(reason, describeEnum(first.reason).replace("unspecified", ""));
-      setText(decisionCount, this.#selected ? "" : formatCount(decisions.size, "decision"));
-      const status = subjects.indexOf(subjects[index]) === index ? "in force" : "ended";
-      setText(extent, this.#selected ? status : formatCount(devices.size, "turbine"));
-      if (row.open && details.querySelectorAll("button").length !== devices.size) {
-        details.replaceChildren(...createDetails(entries[index]));
-      }
-    });
+  #renderRow(element, row) {
+    const { changes, inForceCount } = row;
+    const [summary, details] = element.querySelectorAll("summary, div");
+    const [time, change, reason, extent, status] = summary.children;
+    setText(time, formatTime(changes[0].effectiveMs).slice("2027-".length));
+    setBadge(change, ...describeChange(changes[0]));
+    setText(reason, describeEnum(changes[0].first.reason).replace("unspecified", ""));
+    setText(extent, this.#selected ? "" : formatCount(changes.length, "turbine"));
+    const inForce = `${inForceCount < changes.length ? `${inForceCount} ` : ""}in force`;
+    setText(status, inForceCount > 0 ? inForce : isDeviation(changes[0]) ? "ended" : "");
+    const detailsKey = element.open ? changes.map(({ sequence }) => sequence).join(" ") : "";
+    if (details.getAttribute("data-key") !== detailsKey) {
+      details.setAttribute("data-key", detailsKey);
+      details.replaceChildren(...(element.open ? createDetails(row) : []));
+    }
   }
 }

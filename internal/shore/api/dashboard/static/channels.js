@@ -1,10 +1,11 @@
 import { describeError } from "./api.js";
 import { getElapsedMs, getNowMs } from "./clock.js";
-import { KeyedChildren, createElement, filterItems, getElement, setAttribute, setBadge, setText } from "./dom.js";
-import { formatAge, formatMatchCount, formatReading } from "./format.js";
+import { KeyedChildren, createElement, getElement, setAttribute, setBadge, setText } from "./dom.js";
+import { formatAge, formatMatchCount, formatReading, formatTimeBound } from "./format.js";
 import { describeEnum, parseDuration } from "./messages.js";
 import { Poller } from "./poller.js";
 import { getParameter, setParameter } from "./route.js";
+import { filterItems, parseSearch } from "./search.js";
 
 /** @import {NodePool} from "./api.js" */
 /** @import {State} from "./dom.js" */
@@ -12,6 +13,7 @@ import { getParameter, setParameter } from "./route.js";
 /** @typedef {{value: Value, sentMs: number}} HeldValue A value with the send time of its request. */
 
 const VALUES_INTERVAL_MS = 250;
+const PRIORITIES = ["high", "normal", "low"];
 
 /**
  * Keeps a held value that is newer than the reply's, which only a restored backup can cause.
@@ -103,8 +105,9 @@ export class ChannelTable {
         ...getValueState(value, ageMs, isExpired),
       };
     });
-    const matches = filterItems(entries, getParameter("search") ?? "", ({ channel, value, priority, label }) => ({
-      text: `${channel} ${value.unit} ${priority} ${label}`,
+    const search = parseSearch(getParameter("search"), [...PRIORITIES, ...entries.map(({ value }) => value.unit)]);
+    const matches = filterItems(entries, search, ({ channel, value, priority, label }) => ({
+      text: `${channel} ${value.unit} ${label}`,
       tags: [value.unit, priority],
     }));
     setText(getElement("device-name"), this.device);
@@ -115,13 +118,14 @@ export class ChannelTable {
     this.#rows.update(matches.map(({ channel }) => channel)).forEach((row, index) => {
       const { channel, value, ageMs, priority, state, label } = matches[index];
       const reading = formatReading(value);
-      [reading.value, reading.bound, value.unit, value.age ? formatAge(ageMs) : "—", priority].forEach((text, column) =>
+      const bounds = reading.bound + (value.timeResolution ? `,${formatTimeBound(value)}` : "");
+      [reading.value, bounds, value.unit, value.age ? formatAge(ageMs) : "—", priority].forEach((text, column) =>
         setText(row.cells[column + 1], text),
       );
       setBadge(row.cells[6].children[0], state, label);
       setAttribute(row, "data-state", state);
       setAttribute(row, "aria-current", String(channel === selectedChannel));
-      setAttribute(row.cells[4], "title", value.asOf ? `As of ${value.asOf}` : "No sample yet");
+      setAttribute(row.cells[4], "title", value.asOf ? `As of ${value.asOf}${formatTimeBound(value)}` : "No sample yet");
     });
   }
 }

@@ -1,7 +1,7 @@
 import { describeError } from "./api.js";
 import { getValueState } from "./channels.js";
 import { getElement, setText } from "./dom.js";
-import { formatReading } from "./format.js";
+import { formatReading, formatTimeBound } from "./format.js";
 import { parseDuration } from "./messages.js";
 import { Poller } from "./poller.js";
 
@@ -20,7 +20,7 @@ const getNumber = ({ value, intValue }) => Number(value ?? intValue);
  */
 function describeValue(value) {
   const reading = formatReading(value);
-  return `${reading.value} ${reading.bound} ${value.unit}`.trim();
+  return `${reading.value} ${reading.bound} ${value.unit}`.trim() + formatTimeBound(value);
 }
 
 /**

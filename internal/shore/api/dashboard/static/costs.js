@@ -1,6 +1,7 @@
 import { describeError } from "./api.js";
 import { createElement, getElement, setText } from "./dom.js";
 import { formatCount, formatTime } from "./format.js";
+import { toTimestamp } from "./messages.js";
 
 /** @import {NodePool} from "./api.js" */
 /** @import {ChannelCost} from "./messages.js" */
@@ -70,13 +71,17 @@ export class CostTable {
     this.#show([], "Measuring…", "");
     this.#button.toggleAttribute("disabled", true);
     try {
-      const { channels, deviceCount } = await this.#pool.call("GetChannelCosts", {
+      const { channels, deviceCount, from, to, unmeasuredChannels } = await this.#pool.call("GetChannelCosts", {
         streams: [`${this.#site}/*/*`],
-        from: new Date(clusterTimeMs - MEASURED_RANGE_MS).toISOString(),
+        from: toTimestamp(clusterTimeMs - MEASURED_RANGE_MS),
       });
-      const range = `the 5 minutes before ${formatTime(clusterTimeMs)}`;
-      const source = deviceCount > 0 ? formatCount(deviceCount, "turbine") : "No samples at nominal bounds";
-      this.#show(channels, `${source} in ${range}`, "");
+      if (!from || !to) {
+        const range = `the 5 minutes before ${formatTime(clusterTimeMs)}`;
+        return this.#show([], "", `No measured turbine had all of its lanes at nominal bounds in ${range}.`);
+      }
+      const span = `from ${formatTime(Date.parse(from))} to ${formatTime(Date.parse(to))}`;
+      const problem = unmeasuredChannels.length > 0 ? `Too few samples to rank: ${unmeasuredChannels.join(", ")}` : "";
+      this.#show(channels, `${formatCount(deviceCount, "turbine")} at nominal bounds ${span}`, problem);
     } catch (error) {
       this.#show([], "", `Cannot measure: ${describeError(error)}.`);
     }

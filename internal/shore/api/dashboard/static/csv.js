@@ -1,11 +1,17 @@
 // The trend's export.
 
-import { describeEnum, toTimestamp } from "./messages.js";
+import { describeEnum, parseDuration, toTimestamp } from "./messages.js";
 
-/** @import {Trace} from "./series.js" */
+/** @import {HistoryWindow, Reading} from "./messages.js" */
+/** @import {Series, Span, Trace} from "./series.js" */
 
 const SAMPLE_COLUMNS = ["value", "bound", "quality"];
 const WINDOW_COLUMNS = ["mean", "mean_bound", "minimum", "minimum_bound", "maximum", "maximum_bound", "completeness"];
+/** @type {[string, (data: Reading | HistoryWindow) => unknown][]} Each is in the file only if a row has it. */
+const TIME_COLUMNS = [
+  ["time_resolution_ms", ({ timeResolution }) => timeResolution && parseDuration(timeResolution)],
+  ["time_estimated", ({ timeEstimated }) => timeEstimated],
+];
 /** Without it, Excel does not read the file as UTF-8. */
 const BYTE_ORDER_MARK = "\ufeff";
 
@@ -18,37 +24,54 @@ function quoteText(text) {
 }
 
 /**
- * @param {Trace[]} traces All hold samples, or all hold windows.
- * @param {number} fromMs
- * @param {number} toMs
- * @returns {string} One row for each sample or window in the range, with every digit, and one for each gap.
+ * History has no gap until a sample is overdue, but an export must account for all of its range.
+ * @param {Series} series
+ * @returns {Span[]} Its gaps, and the end of its range if the twin has nothing on it yet.
  */
-export function formatCsv(traces, fromMs, toMs) {
+function listGaps({ points, gaps, fromMs, toMs }) {
+  const last = points.findLast(({ reading, window }) => reading ?? window);
+  const pointEndMs = last?.window ? Date.parse(last.window.to) : (last?.timeMs ?? -Infinity) + 1;
+  const knownMs = gaps.reduce((endMs, gap) => Math.max(endMs, gap.toMs), Math.max(pointEndMs, fromMs));
+  return knownMs < toMs ? [...gaps, { fromMs: knownMs, toMs, label: "not received yet" }] : gaps;
+}
+
+/**
+ * @param {Omit<Trace, "color">[]} traces All hold samples, or all hold windows.
+ * @returns {string} One row for each sample or window in their range, with every digit, and one for each gap.
+ */
+export function formatCsv(traces) {
   const columns = traces[0]?.series.windowMs ? WINDOW_COLUMNS : SAMPLE_COLUMNS;
-  const rows = traces.flatMap(({ name, unit, series: { points, gaps } }) => {
-    /** @type {{timeMs: number, endMs?: number, fields: unknown[]}[]} */
-    const entries = gaps.map((gap) => ({
+  const allPoints = traces.flatMap(({ series }) => series.points);
+  const allData = allPoints.flatMap(({ reading, window }) => reading ?? window ?? []);
+  const timeColumns = TIME_COLUMNS.filter(([, getField]) => allData.some(getField));
+  const rows = traces.flatMap(({ name, unit, series }) => {
+    /** @type {{timeMs: number, endMs?: number, fields: unknown[], data?: Reading | HistoryWindow}[]} */
+    const entries = listGaps(series).map((gap) => ({
       timeMs: gap.fromMs,
       endMs: gap.toMs,
       fields: [...columns.map(() => ""), gap.label],
     }));
-    for (const { timeMs, reading, window } of points) {
+    for (const { timeMs, reading, window } of series.points) {
       if (reading) {
-        const quality = describeEnum(reading.quality);
-        entries.push({ timeMs, fields: [reading.value ?? reading.intValue, reading.bound, quality, ""] });
+        const fields = [reading.value ?? reading.intValue, reading.bound, describeEnum(reading.quality), ""];
+        entries.push({ timeMs, fields, data: reading });
       } else if (window && timeMs === Date.parse(window.from)) {
-        const estimates = [window.mean, window.minimum, window.maximum].flatMap((item) => [item?.value, item?.bound]);
-        entries.push({ timeMs, endMs: Date.parse(window.to), fields: [...estimates, window.completeness, ""] });
+        // A code has no mean.
+        const mean = series.isInteger ? undefined : window.mean;
+        const estimates = [mean, window.minimum, window.maximum].flatMap((item) => [item?.value, item?.bound]);
+        const fields = [...estimates, window.completeness, ""];
+        entries.push({ timeMs, endMs: Date.parse(window.to), fields, data: window });
       }
     }
     return entries
-      .filter(({ timeMs, endMs = timeMs + 1 }) => endMs > fromMs && timeMs < toMs)
+      .filter(({ timeMs, endMs = timeMs + 1 }) => endMs > series.fromMs && timeMs < series.toMs)
       .sort((a, b) => a.timeMs - b.timeMs)
-      .map(({ timeMs, endMs, fields }) => {
+      .map(({ timeMs, endMs, fields, data }) => {
         const times = [toTimestamp(timeMs), endMs && toTimestamp(endMs)];
-        return [quoteText(name), quoteText(unit), ...times, ...fields];
+        const timeFields = timeColumns.map(([, getField]) => data && getField(data));
+        return [quoteText(name), quoteText(unit), ...times, ...fields, ...timeFields];
       });
   });
-  const header = ["stream", "unit", "time", "end", ...columns, "gap"];
+  const header = ["stream", "unit", "time", "end", ...columns, "gap", ...timeColumns.map(([name]) => name)];
   return BYTE_ORDER_MARK + [header, ...rows].map((row) => `${row.join(",")}\r\n`).join("");
 }

@@ -116,27 +116,6 @@ export class KeyedChildren {
   }
 }
 
-/**
- * Returns the items that match every word of search, in any letter case. A word that equals a tag of some item
- * selects by that tag alone, so "A" finds a unit and not every name with that letter.
- * @template Item
- * @param {Item[]} items
- * @param {string} search
- * @param {(item: Item) => {text: string, tags?: string[]}} describe
- * @returns {Item[]}
- */
-export function filterItems(items, search, describe) {
-  let matches = items;
-  for (const word of search.toLowerCase().split(" ").filter(Boolean)) {
-    /** @type {(item: Item) => boolean} */
-    const hasTag = (item) => describe(item).tags?.some((tag) => tag.toLowerCase() === word) ?? false;
-    /** @type {(item: Item) => boolean} */
-    const hasText = (item) => describe(item).text.toLowerCase().includes(word);
-    matches = matches.filter(items.some(hasTag) ? hasTag : hasText);
-  }
-  return matches;
-}
-
 /** The options of a select element or a datalist. */
 export class OptionList {
   #element;

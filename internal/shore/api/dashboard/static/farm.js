@@ -1,16 +1,8 @@
-import {
-  KeyedChildren,
-  createElement,
-  filterItems,
-  getElement,
-  getTypedElement,
-  setAttribute,
-  setBadge,
-  setText,
-} from "./dom.js";
+import { KeyedChildren, createElement, getElement, getTypedElement, setAttribute, setBadge, setText } from "./dom.js";
 import { formatAge, formatMatchCount, formatShortAge } from "./format.js";
 import { parseDuration } from "./messages.js";
 import { selectDevice } from "./route.js";
+import { filterItems, parseSearch } from "./search.js";
 
 /** @import {TileColour} from "./colouring.js" */
 /** @import {State} from "./dom.js" */
@@ -95,8 +87,10 @@ export class FarmView {
 
   /** @returns {Turbine[]} */
   #listMatches() {
-    return filterItems(this.#turbines, this.#search.value, ({ device, state }) => ({
-      text: `${device.device} ${STATE_NAMES[state]}`,
+    const search = parseSearch(this.#search.value, Object.values(STATE_NAMES));
+    return filterItems(this.#turbines, search, ({ device, state }) => ({
+      text: device.device,
+      tags: [STATE_NAMES[state]],
     }));
   }
 
@@ -177,6 +171,12 @@ export class FarmView {
       .flatMap(({ highLag }) => (highLag ? [parseDuration(highLag) + elapsedMs] : []))
       .sort((a, b) => a - b);
     setText(getElement("lag"), lagsMs.length > 0 ? formatAge(lagsMs[lagsMs.length - 1]) : "—");
-    setText(getElement("lag-detail"), lagsMs.length > 0 ? `median ${formatAge(lagsMs[lagsMs.length >> 1])}` : "");
+    // A turbine with high channels but no sample has a lag that nobody can state.
+    const unknownCount = devices.filter(({ highLag, highFreshFor }) => highFreshFor && !highLag).length;
+    const details = [
+      lagsMs.length > 0 && `median ${formatAge(lagsMs[lagsMs.length >> 1])}`,
+      unknownCount > 0 && `${unknownCount} without a sample`,
+    ];
+    setText(getElement("lag-detail"), details.filter(Boolean).join(" · "));
   }
 }

@@ -1,5 +1,7 @@
 // Every number that is shown is rounded in the safe direction: an interval outward, an age upward.
 
+import { parseDuration } from "./messages.js";
+
 /** @import {Reading} from "./messages.js" */
 
 const BOUND_DIGIT_COUNT = 2;
@@ -77,6 +79,14 @@ export function formatReading({ value, intValue, bound }) {
   }
   const interval = formatInterval(value, bound);
   return { value: interval.value, bound: `± ${interval.bound}` };
+}
+
+/**
+ * @param {{timeResolution?: string, timeEstimated?: boolean}} data
+ * @returns {string} The bound of its time, as in " ± 50 ms", or empty if the time is exact.
+ */
+export function formatTimeBound({ timeResolution, timeEstimated }) {
+  return timeEstimated ? " (estimated)" : timeResolution ? ` ± ${parseDuration(timeResolution)} ms` : "";
 }
 
 /**

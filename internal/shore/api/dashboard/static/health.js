@@ -1,16 +1,18 @@
 import { describeError } from "./api.js";
-import { KeyedChildren, createElement, filterItems, getElement, setBadge, setText } from "./dom.js";
+import { KeyedChildren, createElement, getElement, setBadge, setText } from "./dom.js";
 import { formatAge, formatMatchCount } from "./format.js";
 import { describeEnum, parseDuration } from "./messages.js";
 import { Poller } from "./poller.js";
 import { getParameter, selectDevice, setParameter } from "./route.js";
+import { filterItems, parseSearch } from "./search.js";
 
 /** @import {NodePool} from "./api.js" */
 /** @import {State} from "./dom.js" */
 /** @import {DeviceHealth} from "./messages.js" */
 
 const HEALTH_INTERVAL_MS = 3000;
-const CELL_CLASSES = ["problems", "number", "muted", "muted", "number", "number", "number", "number", "number"];
+const CONNECTION_STATES = ["planned", "connected", "disconnected"];
+const CELL_CLASSES = ["problems", "number", "muted", "muted", ...Array(6).fill("number")];
 
 /**
  * @param {string} device
@@ -42,9 +44,11 @@ function listCells(health, elapsedMs) {
   const reported = [
     health.version,
     `${parseDuration(health.clockSkew ?? "0s") / 1000} s`,
-    `${health.spoolFillPercent}%`,
-    formatNumber(health.rowsPending),
+    // A gateway reports these only when they change by a large step.
+    `≈ ${health.spoolFillPercent}%`,
+    `≈ ${formatNumber(health.rowsPending)}`,
     formatNumber(health.rowsLost),
+    formatNumber(health.correctedSamples),
   ];
   return [
     health.problems.join("; "),
@@ -77,7 +81,7 @@ export class HealthTable {
     const { reply: { devices = [], gateways = [] } = {}, error, elapsedMs } = this.health;
     const unhealthy = devices.filter(({ problems }) => problems.length > 0);
     const problemCount = unhealthy.length + gateways.filter(({ reporting }) => !reporting).length;
-    setText(getElement("problem-count"), problemCount > 0 ? String(problemCount) : "");
+    setText(getElement("problem-count"), error ? "?" : String(problemCount || ""));
     if (!isVisible) {
       return;
     }
@@ -85,7 +89,8 @@ export class HealthTable {
       const { gateway, reporting } = gateways[index];
       setBadge(badge, reporting ? "fresh" : "stale", reporting ? gateway : `${gateway} is not reporting`);
     });
-    const matches = filterItems([...new Set([...unhealthy, ...devices])], getParameter("health") ?? "", (health) => ({
+    const search = parseSearch(getParameter("health"), CONNECTION_STATES);
+    const matches = filterItems([...new Set([...unhealthy, ...devices])], search, (health) => ({
       text: [health.device, health.version, health.channelList, ...health.problems].join(" "),
       tags: [describeEnum(health.state)],
     }));

@@ -6,6 +6,8 @@
  * @property {number} [value]
  * @property {string} [intValue]
  * @property {number} bound
+ * @property {string} [timeResolution] How far the reading's own time can be from the stated one.
+ * @property {boolean} [timeEstimated] The device had not measured its clock.
  * @property {"QUALITY_GOOD" | "QUALITY_SENSOR_FAULT" | "QUALITY_NO_DATA"} quality
  *
  * @typedef {Reading & {time: string}} Sample
@@ -18,20 +20,23 @@
  *   highLag?: string, maxAge?: string, freshFor: string, highFreshFor?: string}} DeviceOverview
  * @typedef {{device: string, state: string, problems: string[], lastHeard?: string, channelList: string,
  *   channelCount: number, bitsPerSecond: string, version: string, clockSkew?: string, spoolFillPercent: number,
- *   rowsPending: string, rowsLost: string}} DeviceHealth
- * @typedef {{name: string, age: string, deviceCount: string, capacityKbps: string, sendKbps: string,
- *   liveKbps: string, backfillPending: string, spoolLost: string}} Gateway
- * @typedef {{replica: {node: string, role: string, ready: boolean, reason: string}, time?: string,
- *   lanes: {priority: string, decimated: number, shed: number}[], gateways: Gateway[]}} SiteStatus
+ *   rowsPending: string, rowsLost: string, correctedSamples: string}} DeviceHealth
+ * @typedef {{age: string, deviceCount: string, capacityKbps: string, sendKbps: string, liveKbps: string,
+ *   backfillPending: string, spoolLost: string}} GatewayTotals
+ * @typedef {{replica: {node: string, role: string, ready: boolean, reason: string}, time?: string, epoch: string,
+ *   deviceCount: number, lanes: {priority: string, decimated: number, shed: number}[], gateways: {age: string}[],
+ *   gatewayTotals?: GatewayTotals}} SiteStatus
  * @typedef {{from: string, to: string, reason: string}} Gap
- * @typedef {{unit: string, samples: Sample[], gaps: Gap[]}} SampleSeries
+ * @typedef {{unit: string, timeResolution?: string, samples: Sample[], gaps: Gap[]}} SampleSeries
  * @typedef {{from: string, to: string, mean?: Estimate, minimum?: Estimate, maximum?: Estimate,
- *   meanStatus: string, badCount: string, completeness: number}} HistoryWindow
- * @typedef {{unit: string, kind: string, windows: HistoryWindow[]}} WindowSeries
+ *   meanStatus: string, badCount: string, completeness: number, timeResolution?: string,
+ *   timeEstimated?: boolean}} HistoryWindow
+ * @typedef {{unit: string, kind: string, timeResolution?: string, windows: HistoryWindow[]}} WindowSeries
  * @typedef {{sequence: string, effectiveTime: string, kind: string, device: string, priority: string, newLevel: number,
  *   reason: string, decision: number,
  *   changes: {channel: string, oldBound: number, newBound: number}[]}} Announcement
- * @typedef {{first: Announcement, lastTime: string, lastSequence: string, devices: string[]}} Decision
+ * @typedef {{first: Announcement, lastTime: string, devices: string[],
+ *   members: {sequence: string, effectiveTime: string}[]}} Decision
  * @typedef {{name: string, urls: string[]}} Placement
  *
  * @typedef {{channel: string, unit: string, bound: number, bitsPerSecond: number, share: number,
@@ -41,15 +46,17 @@
  * @property {{sites: SiteStatus[]}} GetStatus
  * @property {{devices: DeviceOverview[]}} GetOverview
  * @property {{values: Value[]}} GetValues
- * @property {{channels: ChannelCost[], deviceCount: number}} GetChannelCosts
+ * @property {{channels: ChannelCost[], deviceCount: number, from?: string, to?: string,
+ *   unmeasuredChannels: string[]}} GetChannelCosts
  * @property {Aggregate} GetAggregate
  * @property {{series: SampleSeries[], nextPageToken: string}} GetHistory
  * @property {{series: WindowSeries[]}} GetWindows
  * @property {{devices: DeviceHealth[], gateways: {gateway: string, reporting: boolean}[]}} GetFleetHealth
  * @property {{announcements: Announcement[], nextPageToken: string}} ListAnnouncements
  * @property {{decisions: Decision[]}} ListDecisions
- * @property {{alarms: import("./alarms.js").Alarm[], totalCount: number}} ListAlarms
- * @property {{alarmCount: number}} UpdateAlarms
+ * @property {{alarms: import("./alarms.js").Alarm[], totalCount: number, unfilteredCount: number,
+ *   unacknowledgedCount: number}} ListAlarms
+ * @property {{alarmCount: number, unacknowledgedCount: number}} UpdateAlarms
  */
 
 /**

@@ -8,6 +8,7 @@ import {
   createMarkers,
   createPaths,
   createPlot,
+  createValueSeries,
   findCursorMs,
   joinTables,
   measureAxis,
@@ -43,7 +44,7 @@ export class Plots {
    * @returns {uPlot}
    */
   #createPlot(container, isValuePlot, selectRange) {
-    const paths = createPaths(() => this.#series?.isInteger);
+    const isInteger = () => this.#series?.isInteger;
     /** @type {(plot: uPlot, labels: string[] | null) => number} */
     const getAxisWidth = (plot, labels) => {
       const previous = Math.max(...this.#axisWidths);
@@ -54,12 +55,11 @@ export class Plots {
       }
       return width;
     };
-    const markers = createMarkers(COLORS.line);
-    const edge = { stroke: COLORS.line, width: isValuePlot ? 0 : 1, points: isValuePlot ? { show: false } : markers };
-    const line = { stroke: COLORS.line, width: 1.5, points: markers };
+    const boundEdge = { stroke: COLORS.line, width: 1, points: createMarkers(COLORS.line) };
     const truth = { stroke: COLORS.truth, width: 1, dash: isValuePlot ? [2, 3] : [], points: { show: false } };
+    const styles = isValuePlot ? createValueSeries(COLORS.line, isInteger) : [boundEdge, boundEdge, {}];
     return createPlot(container, {
-      series: [edge, edge, line, truth].map((style) => ({ ...style, paths })),
+      series: [...styles, truth].map((style) => ({ ...style, paths: createPaths(isInteger) })),
       bands: [{ series: [1, 2], fill: COLORS.band }],
       hasTimeAxis: !isValuePlot,
       hasGapLabels: isValuePlot,
@@ -75,13 +75,13 @@ export class Plots {
    * @returns {void}
    */
   #setSeries(series) {
-    const { points = [], truth = [], windowMs = 0 } = series ?? {};
+    const { points = [], truth = [], windowMs = 0, isInteger } = series ?? {};
     this.#series = series;
     const timesMs = points.map(({ timeMs }) => timeMs);
     const truthByTime = new Map(truth.map(({ timeMs, value }) => [timeMs, value]));
-    const bounds = points.map(({ value, reading, window }) => {
-      const bound = (reading ?? window?.mean)?.bound;
-      return value === null || bound === undefined ? null : Number(bound);
+    const bounds = points.map(({ low, reading, window }) => {
+      const bound = (reading ?? (isInteger ? window?.maximum : window?.mean))?.bound;
+      return low === null || bound === undefined ? null : Number(bound);
     });
     const errors = points.map(({ timeMs, value }) => {
       const trueValue = truthByTime.get(timeMs);

@@ -88,14 +88,6 @@ function formatTicks(_plot, timesMs) {
 }
 
 /**
- * @param {number} tick
- * @returns {string} The tick without the error of its binary fraction.
- */
-function formatValueTick(tick) {
-  return String(Number(tick.toPrecision(15)));
-}
-
-/**
  * @param {uPlot} plot
  * @param {string[] | null} labels
  * @returns {number} The width in CSS pixels of an axis that shows every digit of labels.
@@ -110,6 +102,7 @@ export function measureAxis({ ctx: context }, labels) {
 
 /**
  * The series hold only what the range needs, but that includes a point on each side, which uPlot would ignore.
+ * A plot without values gets a range too: uPlot would hide its axis, which shifts its times against the others'.
  * @param {uPlot} plot
  * @returns {uPlot.Range.MinMax}
  */
@@ -121,7 +114,17 @@ function getValueRange({ data }) {
       max = Math.max(max, value ?? max);
     }
   }
-  return min <= max ? uPlot.rangeNum(min, max, 0.1, true) : [null, null];
+  return min <= max ? uPlot.rangeNum(min, max, 0.1, true) : [0, 1];
+}
+
+/**
+ * @param {uPlot} plot
+ * @param {number[]} ticks
+ * @returns {string[]} Each tick without the error of its binary fraction, or no label for a plot without values.
+ */
+function formatValueTicks({ data }, ticks) {
+  const hasValues = data.slice(1).some((column) => Array.from(column).some((value) => typeof value === "number"));
+  return ticks.map((tick) => (hasValues ? String(Number(tick.toPrecision(15))) : ""));
 }
 
 /**
@@ -133,12 +136,50 @@ export function createMarkers(color) {
 }
 
 /**
+ * uPlot's own steps continue through a gap and are clipped there, which leaves a sliver of the step at its end.
+ * @param {uPlot} plot
+ * @param {number} seriesIndex
+ * @returns {Path2D} Steps that end at each null.
+ */
+function traceSteps(plot, seriesIndex) {
+  const path = new Path2D();
+  /** @type {number | undefined} */
+  let previousY;
+  Array.from(plot.data[seriesIndex]).forEach((value, index) => {
+    if (value === null) {
+      previousY = undefined;
+    } else if (value !== undefined) {
+      const [x, y] = [plot.valToPos(plot.data[0][index], "x", true), plot.valToPos(value, "y", true)].map(Math.round);
+      path[previousY === undefined ? "moveTo" : "lineTo"](x, previousY ?? y);
+      path.lineTo(x, y);
+      previousY = y;
+    }
+  });
+  return path;
+}
+
+/**
  * @param {() => boolean | undefined} isInteger
  * @returns {uPlot.Series.PathBuilder} Steps for integers, and otherwise straight lines.
  */
 export function createPaths(isInteger) {
   const [linear, stepped] = [uPlot.paths.linear?.(), uPlot.paths.stepped?.({ align: 1 })];
-  return (...parameters) => (isInteger() ? stepped : linear)?.(...parameters) ?? null;
+  return (plot, seriesIndex, ...range) => {
+    const paths = (isInteger() ? stepped : linear)?.(plot, seriesIndex, ...range) ?? null;
+    return paths && isInteger() ? { ...paths, stroke: traceSteps(plot, seriesIndex) } : paths;
+  };
+}
+
+/**
+ * A window of integers has no mean, so its extremes are its lines. Those of a counter coincide in one that rises.
+ * @param {string} color
+ * @param {() => boolean | undefined} isInteger
+ * @returns {uPlot.Series[]} The styles of a band's upper edge, its lower edge and the line inside it.
+ */
+export function createValueSeries(color, isInteger) {
+  const line = { stroke: color, width: 1.5, points: createMarkers(color), paths: createPaths(isInteger) };
+  const edge = { ...line, stroke: () => (isInteger() ? color : "transparent"), points: { show: false } };
+  return [edge, edge, line];
 }
 
 /**
@@ -203,7 +244,7 @@ export function createPlot(container, options) {
     scales: { x: { auto: false }, y: { range: getValueRange } },
     axes: [
       { ...AXIS, size: hasTimeAxis ? 26 : 0, space: 90, values: hasTimeAxis ? formatTicks : () => [] },
-      { ...AXIS, size: getAxisWidth, space: 22, values: (_, ticks) => ticks.map(formatValueTick) },
+      { ...AXIS, size: getAxisWidth, space: 22, values: formatValueTicks },
     ],
     series: [{}, ...series],
     bands,

@@ -1,6 +1,6 @@
 // The texts beside the chart: the value under the cursor, and the comparison with the true readings.
 
-import { formatCount, formatReading, formatSampleTime, formatTime } from "./format.js";
+import { formatCount, formatReading, formatSampleTime, formatTime, formatTimeBound } from "./format.js";
 import { describeEnum } from "./messages.js";
 
 /** @import {Estimate, HistoryWindow, Reading} from "./messages.js" */
@@ -79,7 +79,7 @@ function describeSample(point, unit) {
   const reading = /** @type {Reading} */ (point.reading);
   const { value, bound } = formatReading(reading);
   const text = point.value === null ? describeEnum(reading.quality) : `${value} ${bound} ${unit}`;
-  return `${formatSampleTime(point.timeMs)}  ${text}`;
+  return `${formatSampleTime(point.timeMs)}${formatTimeBound(reading)}  ${text}`;
 }
 
 /**
@@ -93,7 +93,8 @@ export function describePoint({ points, gaps, isInteger }, timeMs, unit) {
   const point = points.findLast((point) => point.timeMs <= timeMs);
   if (point?.window) {
     const text = describeWindow(point.window, isInteger, unit).trim();
-    return `${formatTime(Date.parse(point.window.from))}  ${text}${gap ? `, ${gap.label}` : ""}`;
+    const time = formatTime(Date.parse(point.window.from)) + formatTimeBound(point.window);
+    return `${time}  ${text}${gap ? `, ${gap.label}` : ""}`;
   }
   // Pending gaps leave each sample of a decimated lane a single millisecond, which no pointer can hit.
   const before = gap?.label === "pending" && points.find(({ timeMs, reading }) => reading && timeMs === gap.fromMs - 1);

@@ -22,18 +22,22 @@ import { describeEnum, parseDuration, toTimestamp } from "./messages.js";
  * @property {Point[]} points
  * @property {Span[]} gaps
  * @property {{timeMs: number, value: number | null}[]} truth The true readings, in the demo.
- * @property {number} toMs The end of the range that was requested.
- * @property {number} windowMs 0 if the points are samples.
+ * @property {number} fromMs The start of the range that was loaded.
+ * @property {number} toMs Its end.
+ * @property {number} windowMs 0 if the points are samples. The windows at the ends of the range can be shorter.
  * @property {boolean} isInteger Integers are states or counts, so no value between two of them is shown.
  *
  * @typedef {{name: string, unit: string, color: string, series: Series}} Trace One stream of the trend.
  */
 
-const MINUTE_MS = 60_000;
+const SECOND_MS = 1000;
+const MINUTE_MS = 60 * SECOND_MS;
 const MAX_SAMPLE_RANGE_MS = 10 * MINUTE_MS;
 const WINDOW_COUNT = 360;
 /** The twin stores statistics of this length. Other lengths make it decode the whole range. */
 const ROLLUP_MS = 10 * MINUTE_MS;
+/** The lengths of the windows that fill the ends of a range, where a whole one would reach beyond it. */
+const EDGE_WINDOW_LENGTHS_MS = [ROLLUP_MS, 20 * SECOND_MS, SECOND_MS];
 const MAX_DECODED_RANGE_MS = 120 * MINUTE_MS;
 /** Backfill fills gaps and narrows bounds, so the whole range is read again this often. */
 const SAMPLE_RELOAD_MS = 5000;
@@ -119,7 +123,9 @@ export function convertSampleSeries(parts, unit) {
     return [...outside, { from: first.time, to, reason: OTHER_UNIT_LABEL }];
   });
   return convertSamples(
-    parts.flatMap((part) => (part.unit === unit ? part.samples : [])),
+    parts
+      .filter((part) => part.unit === unit)
+      .flatMap(({ samples, timeResolution }) => samples.map((sample) => ({ ...sample, timeResolution }))),
     gaps,
   );
 }
@@ -147,7 +153,9 @@ export function convertWindows(allSeries, unit) {
   const result = { points: [], gaps: [], isInteger: matching.some(({ kind }) => kind !== "KIND_FLOAT") };
   allSeries[0]?.windows.forEach(({ from, to }, index) => {
     const [fromMs, toMs] = [Date.parse(from), Date.parse(to)];
-    const window = matching.map(({ windows }) => windows[index]).findLast(getBand);
+    const window = matching
+      .map(({ windows, timeResolution }) => ({ ...windows[index], timeResolution }))
+      .findLast(getBand);
     const band = window && getBand(window);
     if (!window || !band) {
       const hasOtherUnit = allSeries.some(({ windows }) => getBand(windows[index]));
@@ -156,7 +164,7 @@ export function convertWindows(allSeries, unit) {
       return;
     }
     const mean = window.mean ? Number(window.mean.value) : null;
-    const step = { ...band, value: !result.isInteger ? mean : band.low === band.high ? band.low : null, window };
+    const step = { ...band, value: result.isInteger ? null : mean, window };
     result.points.push({ timeMs: fromMs, ...step }, { timeMs: toMs - 0.5, ...step });
     if (window.completeness < 1 || window.badCount !== "0") {
       result.gaps.push({ fromMs, toMs, label: "incomplete" });
@@ -175,6 +183,25 @@ export function trimPoints(points, fromMs, toMs) {
   const start = points.findLastIndex(({ timeMs }) => timeMs <= fromMs);
   const end = points.findIndex(({ timeMs }) => timeMs >= toMs);
   return points.slice(Math.max(start, 0), end < 0 ? undefined : end + 1);
+}
+
+/**
+ * Windows start at multiples of their length, so a range of long ones needs shorter ones at its ends.
+ * @param {number} fromMs
+ * @param {number} toMs
+ * @param {number[]} lengthsMs In descending order. The last divides fromMs and toMs.
+ * @returns {{fromMs: number, toMs: number, lengthMs: number}[]} Consecutive parts of whole windows.
+ */
+export function splitRange(fromMs, toMs, [lengthMs, ...shorterMs]) {
+  if (fromMs >= toMs) {
+    return [];
+  }
+  const [startMs, endMs] = [Math.ceil(fromMs / lengthMs) * lengthMs, Math.floor(toMs / lengthMs) * lengthMs];
+  if (startMs >= endMs) {
+    return splitRange(fromMs, toMs, shorterMs);
+  }
+  const middle = { fromMs: startMs, toMs: endMs, lengthMs };
+  return [...splitRange(fromMs, startMs, shorterMs), middle, ...splitRange(endMs, toMs, shorterMs)];
 }
 
 /** Follows one stream over a range of one length, whose end only advances. */
@@ -246,28 +273,38 @@ export class SeriesLoader {
       isInteger: allPoints.some(({ reading }) => reading?.intValue !== undefined),
       gaps: [...gaps.filter((gap) => gap.toMs > fromMs && gap.fromMs < tailMs && gap.toMs <= tailMs), ...tail.gaps],
       truth: [...truth.filter(({ timeMs }) => timeMs >= fromMs), ...(newTruth ?? [])],
+      fromMs,
       toMs,
       windowMs: 0,
     };
   }
 
   /**
-   * @param {number} fromMs
-   * @param {number} toMs
-   * @returns {Promise<Series>}
+   * @param {number} startMs
+   * @param {number} endMs
+   * @returns {Promise<Series>} The windows of the range's whole seconds, and of no other time.
    */
-  async #loadWindows(fromMs, toMs) {
-    const stepMs = this.lengthMs > MAX_DECODED_RANGE_MS ? ROLLUP_MS : 1000;
+  async #loadWindows(startMs, endMs) {
+    const [fromMs, toMs] = [Math.ceil(startMs / SECOND_MS) * SECOND_MS, Math.floor(endMs / SECOND_MS) * SECOND_MS];
+    const stepMs = this.lengthMs > MAX_DECODED_RANGE_MS ? ROLLUP_MS : SECOND_MS;
     const windowMs = Math.ceil(this.lengthMs / WINDOW_COUNT / stepMs) * stepMs;
-    const request = {
-      streams: [this.stream],
-      from: toTimestamp(fromMs - (fromMs % windowMs)),
-      to: toTimestamp(toMs),
-      length: `${windowMs / 1000}s`,
+    const lengthsMs = [windowMs, ...EDGE_WINDOW_LENGTHS_MS.filter((lengthMs) => lengthMs < windowMs)];
+    const parts = await Promise.all(
+      splitRange(fromMs, toMs, lengthsMs).map(async (part) => {
+        const range = { from: toTimestamp(part.fromMs), to: toTimestamp(part.toMs) };
+        const request = { streams: [this.stream], ...range, length: `${part.lengthMs / SECOND_MS}s` };
+        return convertWindows((await this.pool.call("GetWindows", request)).series, this.unit);
+      }),
+    );
+    return {
+      points: parts.flatMap(({ points }) => points),
+      gaps: await this.#explainGaps(parts.flatMap(({ gaps }) => gaps)),
+      isInteger: parts.some(({ isInteger }) => isInteger),
+      truth: [],
+      fromMs,
+      toMs,
+      windowMs,
     };
-    const { series } = await this.pool.call("GetWindows", request);
-    const converted = convertWindows(series, this.unit);
-    return { ...converted, gaps: await this.#explainGaps(converted.gaps), truth: [], toMs, windowMs };
   }
 
   /**

@@ -40,6 +40,8 @@ export class SiteView {
   #power;
   /** @type {string | undefined} The first power channel that a selected turbine had. */
   #defaultPowerChannel;
+  /** @type {string | undefined} */
+  #epoch;
   #pool;
   #overview;
   #health;
@@ -72,7 +74,7 @@ export class SiteView {
     this.replicas.setUrls([]);
     this.#costs.stop();
     const pollers = [this.#power?.sum, this.#colouring?.values, this.#channels?.values, this.#health.health];
-    [this.#overview, this.#log, this.#alarms.alarms, ...pollers].forEach((poller) => poller?.stop());
+    [this.#overview, this.#log, this.#alarms, ...pollers].forEach((poller) => poller?.stop());
   }
 
   /**
@@ -85,6 +87,20 @@ export class SiteView {
     setText(getElement("device-name"), "Turbine");
     setText(getElement("channel-count"), "");
     this.#channels = device === undefined ? undefined : new ChannelTable(this.#pool, this.site, device);
+  }
+
+  /**
+   * @param {string | undefined} epoch
+   * @returns {void}
+   */
+  #followEpoch(epoch) {
+    this.#epoch ??= epoch;
+    if (epoch !== undefined && epoch !== this.#epoch) {
+      // A restore rolls the log back, which then uses the same sequences again.
+      this.#epoch = epoch;
+      this.#log.stop();
+      this.#log = new AnnouncementLog(this.#pool, this.site);
+    }
   }
 
   /**
@@ -105,7 +121,9 @@ export class SiteView {
     this.#renderConnection(getLinkSilenceMs(newest));
     setText(getElement("clock"), newest ? `${formatTime(newest.clusterTimeMs)} UTC` : "");
     this.replicas.render();
-    this.#log.render(this.#farm.render(this.#overview, device, this.#renderColouring(values, view)));
+    this.#followEpoch(newest?.status.epoch);
+    const filteredNames = this.#farm.render(this.#overview, device, this.#renderColouring(values, view));
+    this.#log.render(deviceNames, filteredNames);
     this.#renderPower(values);
     this.#link.render(newest);
     this.#channels?.render(channel);

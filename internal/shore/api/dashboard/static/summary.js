@@ -2,10 +2,10 @@
 
 import { describeError, hasCode } from "./api.js";
 import { getElement, getTypedElement, setAttribute, setBadge, setText } from "./dom.js";
-import { formatAge, formatCount, formatInterval } from "./format.js";
+import { formatAge, formatCount, formatInterval, formatTime } from "./format.js";
 import { describeEnum, parseDuration } from "./messages.js";
 
-/** @import {Aggregate, Gateway, Value} from "./messages.js" */
+/** @import {Aggregate, GatewayTotals, SiteStatus, Value} from "./messages.js" */
 /** @import {Poller} from "./poller.js" */
 /** @import {ReplicaMonitor} from "./replicas.js" */
 
@@ -66,53 +66,36 @@ export function getLinkSilenceMs(newest) {
   return agesMs.length > 0 && !newest?.isExpired && silenceMs > GATEWAY_REPORT_LIFETIME_MS ? silenceMs : undefined;
 }
 
-/** Shows the gateways' reports. */
+/** Shows the totals of the gateways' reports. */
 export class LinkView {
-  /** The largest backlog since it was last empty, against which progress is measured. */
-  #peakPendingCount = 0;
+  /** The largest backlog since it was last empty or covered other turbines, against which progress is measured. */
+  #peak = { pendingCount: 0, deviceCount: 0, timeMs: 0 };
 
   /**
    * @param {ReturnType<ReplicaMonitor["getNewestStatus"]>} newest
    * @returns {void}
    */
   render(newest) {
-    if (!newest || newest.status.gateways.length === 0) {
-      this.#renderUse(0, 0);
+    const totals = newest?.status.gatewayTotals;
+    const badges = [getElement("link-state"), getElement("backfill-state")];
+    this.#renderUse(Number(totals?.sendKbps ?? 0), Number(totals?.capacityKbps ?? 0));
+    if (!newest || !totals) {
       setText(getElement("backfill"), "—");
-      setBadge(getElement("link-state"), "stale", "No report");
-      setBadge(getElement("backfill-state"), "stale", "No report");
-      return;
+      getTypedElement("backfill-progress", HTMLProgressElement).value = 0;
+      return badges.forEach((badge) => setBadge(badge, "stale", "No turbine reports"));
     }
-    const { status, elapsedMs, isExpired } = newest;
-    const newestAgeMs = Math.min(...status.gateways.map(({ age }) => parseDuration(age)));
-    // A gateway that has stopped keeps its last report, and a standby gateway has no devices.
-    const reporting = status.gateways.filter(
-      ({ age }) => parseDuration(age) < newestAgeMs + GATEWAY_REPORT_LIFETIME_MS,
-    );
-    const gateways = reporting.filter(({ deviceCount }) => deviceCount !== "0");
-    /** @type {(field: "decimated" | "shed") => string[]} */
-    const listLanes = (field) =>
-      status.lanes.filter((lanes) => lanes[field] > 0).map((lanes) => `${lanes[field]} ${describeEnum(lanes.priority)}`);
-    const [shedLanes, decimatedLanes] = [listLanes("shed"), listLanes("decimated")];
-    this.#renderUse(sumField(gateways, "sendKbps"), sumField(gateways, "capacityKbps"));
-    if (shedLanes.length > 0) {
-      setBadge(getElement("link-state"), "partial", `Shed lanes: ${shedLanes.join(", ")}`);
-    } else if (decimatedLanes.length > 0) {
-      setBadge(getElement("link-state"), "decimated", `Decimated lanes: ${decimatedLanes.join(", ")}`);
-    } else {
-      setBadge(getElement("link-state"), "fresh", `${sumField(gateways, "liveKbps")} kbps live data`);
-    }
-    this.#renderBackfill(sumField(gateways, "backfillPending"), sumField(gateways, "spoolLost"));
-    if (isExpired || newestAgeMs + elapsedMs > GATEWAY_REPORT_LIFETIME_MS) {
-      for (const id of ["link-state", "backfill-state"]) {
-        setBadge(getElement(id), "stale", `Stale · ${formatAge(newestAgeMs + elapsedMs)} old`);
-      }
+    const { status, elapsedMs, isExpired, clusterTimeMs } = newest;
+    const ageMs = parseDuration(totals.age) + elapsedMs;
+    this.#renderLanes(status, totals);
+    this.#renderBackfill(totals, status.deviceCount, clusterTimeMs - ageMs);
+    if (isExpired || ageMs > GATEWAY_REPORT_LIFETIME_MS) {
+      badges.forEach((badge) => setBadge(badge, "stale", `Stale · ${formatAge(ageMs)} old`));
     }
   }
 
   /**
    * @param {number} sendKbps
-   * @param {number} capacityKbps The sum of the shares that the gateways estimate for themselves.
+   * @param {number} capacityKbps
    * @returns {void}
    */
   #renderUse(sendKbps, capacityKbps) {
@@ -122,33 +105,52 @@ export class LinkView {
   }
 
   /**
-   * @param {number} pendingCount
-   * @param {number} lostCount
+   * @param {SiteStatus} status
+   * @param {GatewayTotals} totals
    * @returns {void}
    */
-  #renderBackfill(pendingCount, lostCount) {
-    this.#peakPendingCount = pendingCount > 0 ? Math.max(this.#peakPendingCount, pendingCount) : 0;
-    const progress = pendingCount > 0 ? 1 - pendingCount / this.#peakPendingCount : 1;
+  #renderLanes({ lanes }, { liveKbps }) {
+    /** @type {(field: "decimated" | "shed") => string[]} */
+    const listLanes = (field) =>
+      lanes.filter((counts) => counts[field] > 0).map((counts) => `${counts[field]} ${describeEnum(counts.priority)}`);
+    const [shedLanes, decimatedLanes] = [listLanes("shed"), listLanes("decimated")];
+    if (shedLanes.length > 0) {
+      setBadge(getElement("link-state"), "partial", `Shed lanes: ${shedLanes.join(", ")}`);
+    } else if (decimatedLanes.length > 0) {
+      setBadge(getElement("link-state"), "decimated", `Decimated lanes: ${decimatedLanes.join(", ")}`);
+    } else {
+      setBadge(getElement("link-state"), "fresh", `${liveKbps} kbps live data`);
+    }
+  }
+
+  /**
+   * @param {GatewayTotals} totals
+   * @param {number} siteDeviceCount
+   * @param {number} timeMs The cluster time of totals.
+   * @returns {void}
+   */
+  #renderBackfill(totals, siteDeviceCount, timeMs) {
+    const [pendingCount, lostCount] = [Number(totals.backfillPending), Number(totals.spoolLost)];
+    const deviceCount = Number(totals.deviceCount);
+    if (pendingCount === 0 || pendingCount > this.#peak.pendingCount || deviceCount !== this.#peak.deviceCount) {
+      this.#peak = { pendingCount, deviceCount, timeMs };
+    }
+    const missingCount = siteDeviceCount - deviceCount;
+    const progress = pendingCount > 0 ? 1 - pendingCount / this.#peak.pendingCount : Number(missingCount <= 0);
     const badge = getElement("backfill-state");
     setText(getElement("backfill"), pendingCount.toLocaleString("en"));
     getTypedElement("backfill-progress", HTMLProgressElement).value = progress;
-    if (lostCount > 0) {
-      setBadge(badge, "fault", `${formatCount(lostCount, "row")} lost from spools`);
+    const problems = [
+      lostCount > 0 && `${formatCount(lostCount, "row")} lost from spools`,
+      missingCount > 0 && `Unknown for ${formatCount(missingCount, "turbine")}`,
+    ].filter(Boolean);
+    if (problems.length > 0) {
+      setBadge(badge, lostCount > 0 ? "fault" : "partial", problems.join(" · "));
+    } else if (pendingCount === 0) {
+      setBadge(badge, "fresh", "Complete");
     } else {
-      setBadge(
-        badge,
-        pendingCount > 0 ? "widened" : "fresh",
-        pendingCount > 0 ? `${Math.floor(progress * 100)}% of peak sent` : "Complete",
-      );
+      const change = `Down ${Math.floor(progress * 100)}% since ${formatTime(this.#peak.timeMs).slice(-8)}`;
+      setBadge(badge, "widened", progress > 0 ? change : "Waiting to be sent");
     }
   }
-}
-
-/**
- * @param {Gateway[]} gateways
- * @param {"sendKbps" | "capacityKbps" | "liveKbps" | "backfillPending" | "spoolLost"} field
- * @returns {number}
- */
-function sumField(gateways, field) {
-  return gateways.reduce((sum, gateway) => sum + Number(gateway[field]), 0);
 }

@@ -9,7 +9,7 @@ import { SeriesLoader } from "./series.js";
 import { TrendPlots } from "./trend_plots.js";
 
 /** @import {NodePool} from "./api.js" */
-/** @import {Series, Trace} from "./series.js" */
+/** @import {Series} from "./series.js" */
 /** @import {TimeRange} from "./time_range.js" */
 /** @typedef {{pool: NodePool, site: string}} Source */
 
@@ -51,14 +51,23 @@ function createLegendItem(name) {
   return createElement("li", "", createElement("span", "", name.replace("/", " / ")), button, createElement("output"));
 }
 
+/**
+ * @param {Source} source
+ * @param {string} name
+ * @param {number} lengthMs
+ * @returns {Promise<SeriesLoader>}
+ */
+async function createLoader({ pool, site }, name, lengthMs) {
+  const { values } = await pool.call("GetValues", { streams: [`${site}/${name}`] });
+  return new SeriesLoader(pool, undefined, values[0], lengthMs);
+}
+
 /** Shows the history of several streams. */
 export class Trend {
   /** @type {Source | undefined} */
   #source;
   /** @type {Map<string, Poller<{unit: string, series: Series}>>} By stream and range. */
   #pollerByKey = new Map();
-  /** @type {Trace[]} */
-  #traces = [];
   #legend = new KeyedChildren(getElement("trend-legend"), createLegendItem);
   #range;
   #plots;
@@ -67,11 +76,13 @@ export class Trend {
   constructor(range) {
     this.#range = range;
     this.#plots = new TrendPlots((fromMs, toMs) => range.select(fromMs, toMs));
-    getElement("trend-export").onclick = () => this.#exportCsv();
+    /** @type {(error: unknown) => void} */
+    const showError = (error) => setText(getElement("trend-problem"), describeError(error));
+    getElement("trend-export").onclick = () => this.#exportCsv().catch(showError);
     getElement("trend-clear").onclick = () => setParameter("trend");
     getElement("trend-form").onsubmit = (event) => {
       event.preventDefault();
-      this.#addTypedStreams().catch((error) => setText(getElement("trend-problem"), describeError(error)));
+      this.#addTypedStreams().catch(showError);
     };
   }
 
@@ -92,11 +103,20 @@ export class Trend {
     addToTrend(reply?.values.map(({ stream }) => stream.slice(stream.indexOf("/") + 1)) ?? []);
   }
 
-  /** @returns {void} */
-  #exportCsv() {
-    const { fromMs, toMs } = this.#range;
+  /**
+   * It loads the range again, because the plots' series can be 30 s old, or older after a failure.
+   * @returns {Promise<void>}
+   */
+  async #exportCsv() {
+    const { toMs, nowMs, lengthMs } = this.#range;
+    const source = /** @type {Source} */ (this.#source);
+    setText(getElement("trend-problem"), "");
+    const traces = listNames().map(async (name) => {
+      const loader = await createLoader(source, name, lengthMs);
+      return { name, unit: loader.unit, series: await loader.load({ toMs, nowMs }) };
+    });
     const link = createElement("a");
-    link.href = URL.createObjectURL(new Blob([formatCsv(this.#traces, fromMs, toMs)], { type: "text/csv" }));
+    link.href = URL.createObjectURL(new Blob([formatCsv(await Promise.all(traces))], { type: "text/csv" }));
     link.download = `trend ${formatTime(toMs).replaceAll(":", "")}.csv`;
     link.click();
     URL.revokeObjectURL(link.href);
@@ -107,15 +127,12 @@ export class Trend {
    * @param {string} name
    * @returns {Poller<{unit: string, series: Series}>}
    */
-  #startPoller({ pool, site }, name) {
+  #startPoller(source, name) {
     const { lengthMs } = this.#range;
     /** @type {SeriesLoader | undefined} */
     let loader;
     return new Poller(async () => {
-      if (!loader) {
-        const { values } = await pool.call("GetValues", { streams: [`${site}/${name}`] });
-        loader = new SeriesLoader(pool, undefined, values[0], lengthMs);
-      }
+      loader ??= await createLoader(source, name, lengthMs);
       return { unit: loader.unit, series: await loader.load(this.#range) };
     }, TREND_INTERVAL_MS);
   }
@@ -138,10 +155,10 @@ export class Trend {
     }
     previous.forEach((poller, key) => this.#pollerByKey.has(key) || poller.stop());
     const pollers = [...this.#pollerByKey.values()];
-    this.#traces = pollers.flatMap(({ reply }, index) =>
+    const traces = pollers.flatMap(({ reply }, index) =>
       reply ? [{ ...reply, name: names[index], color: TRACE_COLORS[index] }] : [],
     );
-    const cursorMs = this.#plots.draw(this.#traces, fromMs, toMs);
+    const cursorMs = this.#plots.draw(traces, fromMs, toMs);
     this.#legend.update(names).forEach((item, index) => {
       const { reply, error } = pollers[index];
       const readout = reply && cursorMs !== undefined ? describePoint(reply.series, cursorMs, reply.unit) : "";
@@ -149,8 +166,8 @@ export class Trend {
       item.children[2].classList.toggle("error", Boolean(error));
       setText(item.children[2], error ? describeError(error) : readout);
     });
-    const band = describeBand(this.#traces.find(({ series }) => !series.isInteger)?.series ?? this.#traces[0]?.series);
+    const band = describeBand(traces.find(({ series }) => !series.isInteger)?.series ?? traces[0]?.series);
     setText(getElement("trend-band"), names.length > 0 ? band : "Add streams to compare them.");
-    getElement("trend-export").hidden = names.length === 0 || this.#traces.length < names.length;
+    getElement("trend-export").hidden = names.length === 0 || traces.length < names.length;
   }
 }

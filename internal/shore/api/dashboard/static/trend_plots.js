@@ -1,7 +1,7 @@
 // Draws the trend's streams with uPlot: one plot per unit, with a common time axis and cursor.
 
 import { createElement, getElement } from "./dom.js";
-import { createMarkers, createPaths, createPlot, findCursorMs, joinTables, measureAxis } from "./plot_base.js";
+import { createPlot, createValueSeries, findCursorMs, joinTables, measureAxis } from "./plot_base.js";
 import { joinSpans } from "./series.js";
 
 /** @import {Trace} from "./series.js" */
@@ -67,11 +67,9 @@ export class TrendPlots {
     getElement("trend-plots").append(createElement("span", "legend", unit || "No unit"), container);
     const traces = this.#listTraces(unit);
     return createPlot(container, {
-      series: traces.flatMap(({ color }, index) => {
-        const paths = createPaths(() => this.#listTraces(unit)[index]?.series.isInteger);
-        const edge = { stroke: color, width: 0, points: { show: false }, paths };
-        return [edge, edge, { stroke: color, width: 1.5, points: createMarkers(color), paths }];
-      }),
+      series: traces.flatMap(({ color }, index) =>
+        createValueSeries(color, () => this.#listTraces(unit)[index]?.series.isInteger),
+      ),
       bands: traces.map(({ color }, index) => ({
         series: [SERIES_PER_TRACE * index + 1, SERIES_PER_TRACE * index + 2],
         fill: color + BAND_OPACITY,

@@ -1,6 +1,5 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { mergeDecisions } from "../static/announcements.js";
 import { mergeValues } from "../static/channels.js";
 import { getElapsedMs, getNowMs } from "../static/clock.js";
 import { getDeviceState } from "../static/farm.js";
@@ -9,8 +8,7 @@ import { Poller } from "../static/poller.js";
 import { describePoint } from "../static/readout.js";
 import { convertSampleSeries, convertWindows } from "../static/series.js";
 
-/** @import {Log} from "../static/announcements.js" */
-/** @import {Decision, HistoryWindow, SampleSeries, Value} from "../static/messages.js" */
+/** @import {HistoryWindow, SampleSeries, Value} from "../static/messages.js" */
 
 test("elapsed time ignores a wall clock that steps back, and includes a suspension", (context) => {
   let [wallMs, monotonicMs] = [Date.now(), performance.now()];
@@ -51,46 +49,6 @@ test("an older value neither replaces a newer one nor renews its age", () => {
   assert.deepEqual(mergeValues(held, createValues("2027-01-07T12:00:00Z"), 2), held);
   assert.deepEqual(mergeValues(held, createValues(), 2), held);
   assert.equal(mergeValues(held, createValues("2027-01-07T12:00:01Z"), 2).get("speed")?.sentMs, 2);
-});
-
-/**
- * @param {number} sequence Also the second at which the decision took effect. It is saved 5 s later.
- * @param {number} newLevel
- * @param {string} devices One letter each.
- * @returns {Decision}
- */
-function createDecision(sequence, newLevel, devices) {
-  const change = { kind: "widen", priority: "low", newLevel, reason: "overload", changes: [], sequence: "" };
-  return {
-    first: { ...change, effectiveTime: toTimestamp(sequence * 1000), device: devices[0], decision: sequence },
-    lastTime: toTimestamp(sequence * 1000 + 5000),
-    lastSequence: String(sequence),
-    devices: [...devices],
-  };
-}
-
-/** @type {(log: Log) => string[]} */
-const describeLog = ({ entries }) => entries.map(({ first, devices }) => `${first.newLevel} ${[...devices].join("")}`);
-
-test("equal decisions within 10 s share a row, and an overlapping reply adds none", () => {
-  const decisions = [createDecision(3, 1, "c"), createDecision(2, 2, "d"), createDecision(1, 1, "ab")];
-  const log = mergeDecisions(mergeDecisions({ entries: [] }, decisions), [createDecision(13, 1, "e"), decisions[0]]);
-  assert.deepEqual(describeLog(log), ["1 e", "2 d", "1 abc"]);
-});
-
-test("the first row that names a turbine has its present level", () => {
-  /** @type {Log} */
-  let log = { entries: [] };
-  const levels = new Map();
-  for (let sequence = 1; sequence < 150; sequence++) {
-    const level = Math.floor(Math.abs(Math.sin(sequence * 7)) * 3);
-    const devices = "abcd".slice(sequence % 3, 3 + (sequence % 2));
-    log = mergeDecisions(log, [createDecision(sequence, level, devices)]);
-    [...devices].forEach((device) => levels.set(device, level));
-    for (const [device, expected] of levels) {
-      assert.equal(log.entries.find((entry) => entry.devices.has(device))?.first.newLevel, expected);
-    }
-  }
 });
 
 /**
@@ -152,7 +110,7 @@ test("a window of integer states shows their range, and a mean has no more digit
   const readouts = ["KIND_INT", "KIND_FLOAT"].map((kind) => {
     const series = convertWindows([{ unit: "", kind, windows: [window] }], "");
     assert.equal(series.points[0].value, kind === "KIND_INT" ? null : 36.4);
-    return describePoint({ ...series, truth: [], toMs: 1000, windowMs: 1000 }, 500, "");
+    return describePoint({ ...series, truth: [], fromMs: 0, toMs: 1000, windowMs: 1000 }, 500, "");
   });
   assert.deepEqual(readouts, [
     "1970-01-01 00:00:00  0 to 520",

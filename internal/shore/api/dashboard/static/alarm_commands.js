@@ -1,0 +1,123 @@
+import { describeError, hasCode } from "./api.js";
+import { KeyedChildren, createElement, getElement, getTypedElement, setText } from "./dom.js";
+
+/** @import {Alarm} from "./alarms.js" */
+/** @import {NodePool} from "./api.js" */
+/**
+ * @typedef {object} Notice The outcome of a command that did not simply succeed. It stays until it is dismissed.
+ * @property {string} text It names the alarm.
+ * @property {string} [outage] Why no replica answered, which is shown only until one does.
+ * @property {() => void} [retry]
+ */
+
+const SHELVING_DURATION = "3600s";
+/** @type {Record<string, string>} */
+const PARTICIPLES = {
+  ACKNOWLEDGE: "acknowledged",
+  SHELVE: "shelved",
+  UNSHELVE: "unshelved",
+  UNSUPPRESS: "unsuppressed",
+};
+
+/**
+ * @param {Alarm} alarm
+ * @returns {string}
+ */
+function describeAlarm({ rule, stream }) {
+  return `Alarm "${rule}" of ${stream.replaceAll("/*", "")}`;
+}
+
+/** Sends the operator's commands, and shows what became of each. */
+export class AlarmCommands {
+  /** @type {Map<string, Notice>} By request ID. */
+  #notices = new Map();
+  #items = new KeyedChildren(getElement("alarm-notices"), (id) => {
+    const [retry, dismiss] = [createElement("button", "retry", "Try again"), createElement("button", "", "Dismiss")];
+    retry.onclick = () => this.#notices.get(id)?.retry?.();
+    dismiss.onclick = () => this.#notices.delete(id);
+    return createElement("li", "", createElement("span", "error"), retry, dismiss);
+  });
+  #pool;
+
+  /** @param {NodePool} pool */
+  constructor(pool) {
+    this.#pool = pool;
+  }
+
+  /**
+   * @param {string} action
+   * @param {Alarm} alarm As the operator sees it, so that a later raise is not acknowledged.
+   * @returns {void}
+   */
+  send(action, alarm) {
+    const input = getTypedElement("alarm-comment", HTMLInputElement);
+    // The comment belongs to this command from now on, also if it fails.
+    this.#attempt(crypto.randomUUID(), action, alarm, input.value);
+    input.value = "";
+  }
+
+  /**
+   * @param {Alarm} alarm It moved under the pointer just before a click.
+   * @returns {void}
+   */
+  refuseClick(alarm) {
+    const text = `${describeAlarm(alarm)} moved under the pointer just before the click, so nothing was sent.`;
+    this.#notices.set("moved", { text });
+  }
+
+  /**
+   * @param {string} requestId With it, a request that is repeated or sent to several nodes applies once.
+   * @param {string} action
+   * @param {Alarm} alarm
+   * @param {string} comment
+   * @returns {Promise<void>}
+   */
+  async #attempt(requestId, action, alarm, comment) {
+    const [name, participle] = [describeAlarm(alarm), PARTICIPLES[action]];
+    const retry = () => this.#attempt(requestId, action, alarm, comment);
+    this.#notices.delete("moved");
+    this.#notices.set(requestId, { text: `${name} is being ${participle}…` });
+    try {
+      const { alarmCount, unacknowledgedCount } = await this.#pool.call("UpdateAlarms", {
+        action: `ALARM_ACTION_${action}`,
+        streams: [alarm.stream],
+        rule: alarm.rule,
+        duration: SHELVING_DURATION,
+        throughSequence: alarm.raiseSequence,
+        comment,
+        requestId,
+      });
+      const saved = comment === "" ? "" : " Your comment was saved.";
+      if (action === "ACKNOWLEDGE" && unacknowledgedCount > 0) {
+        this.#notices.set(requestId, { text: `${name} was raised again, and is not acknowledged.${saved}` });
+      } else if (alarmCount === 0) {
+        this.#notices.set(requestId, { text: `${name} was already ${participle}.${saved}` });
+      } else {
+        this.#notices.delete(requestId);
+      }
+    } catch (error) {
+      const unsaved = comment === "" ? "" : ` Comment: ${comment}`;
+      // Without a reply, the command can still have been saved.
+      const notice = hasCode(error, "unavailable")
+        ? { text: `${name} was not confirmed as ${participle}.${unsaved}`, outage: describeError(error) }
+        : { text: `${name} was not ${participle}: ${describeError(error)}.${unsaved}` };
+      this.#notices.set(requestId, { ...notice, retry });
+    }
+  }
+
+  /**
+   * @param {boolean} isServed Whether a replica serves the site at present.
+   * @returns {void}
+   */
+  render(isServed) {
+    const notices = [...this.#notices.values()];
+    this.#items.update([...this.#notices.keys()]).forEach((item, index) => {
+      const notice = notices[index];
+      if (isServed) {
+        notice.outage = undefined;
+      }
+      setText(item.children[0], notice.outage ? `${notice.text} (${notice.outage})` : notice.text);
+      item.children[1].toggleAttribute("hidden", !notice.retry);
+    });
+  }
+}

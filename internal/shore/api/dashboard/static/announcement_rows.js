@@ -1,0 +1,88 @@
+// Turns announcements into the rows of the log. Every figure of a row comes from the announcements in it.
+
+import { describeEnum } from "./messages.js";
+
+/** @import {Announcement, Decision} from "./messages.js" */
+/**
+ * @typedef {object} Change One lane's announcement.
+ * @property {number} sequence
+ * @property {string} device
+ * @property {number} effectiveMs
+ * @property {Announcement} first The first announcement of its decision, which can be another turbine's.
+ * @property {boolean} [isState] It stands for the lane's present state, not for a step in the log.
+ *
+ * @typedef {object} Row Equal changes of different lanes.
+ * @property {Change[]} changes Oldest first.
+ * @property {number} inForceCount
+ */
+
+/** In a storm a gateway decides several times a second, so equal changes within this time share a row. */
+const ROW_SPAN_MS = 10_000;
+
+/**
+ * @param {Decision[]} decisions
+ * @returns {Change[]}
+ */
+export function listChanges(decisions) {
+  return decisions.flatMap(({ first, devices, members }) =>
+    members.map(({ sequence, effectiveTime }, index) => ({
+      sequence: Number(sequence),
+      device: devices[index],
+      effectiveMs: Date.parse(effectiveTime),
+      first,
+    })),
+  );
+}
+
+/**
+ * @param {Change} change
+ * @returns {string} What it sets. A later change with the same subject ends it. A new channel list ends leases.
+ */
+function getSubject({ device, first: { kind, priority } }) {
+  const aspect = /WIDEN|NARROW/.test(kind) ? "level" : /SHED|RESUME/.test(kind) ? "shed" : "lease";
+  return `${device}/${priority}/${/DECIMATION/.test(kind) ? "decimation" : aspect}`;
+}
+
+/**
+ * @param {Change} change
+ * @returns {boolean} Whether it leaves its subject other than nominal.
+ */
+export function isDeviation({ first: { kind, newLevel } }) {
+  const name = describeEnum(kind);
+  return ["widen", "narrow"].includes(name) ? newLevel > 0 : name === "shed" || name.endsWith(" start");
+}
+
+/**
+ * @param {Change[]} logged The newest changes of the log.
+ * @param {Change[]} standing What was in force at a recent time, however old.
+ * @param {Set<string>} siteDevices Nothing is in force on a turbine that was removed.
+ * @returns {Row[]} Both, by the time that they took effect, newest first.
+ */
+export function createRows(logged, standing, siteDevices) {
+  const loggedSequences = new Set(logged.filter(isDeviation).map(({ sequence }) => sequence));
+  const states = standing.filter(({ sequence }) => !loggedSequences.has(sequence));
+  const changes = [...logged, ...states.map((change) => ({ ...change, isState: true }))];
+  changes.sort((a, b) => a.sequence - b.sequence);
+  const newestBySubject = new Map(changes.map((change) => [getSubject(change), change]));
+  /** @type {Row[]} */
+  const rows = [];
+  /** @type {Map<string, number>[]} */
+  const [indexByKind, indexBySubject] = [new Map(), new Map()];
+  for (const change of changes.sort((a, b) => a.effectiveMs - b.effectiveMs)) {
+    const { first, isState, effectiveMs } = change;
+    const kind = [first.kind, first.priority, first.newLevel, first.reason, isState].join(" ");
+    const subject = getSubject(change);
+    let index = indexByKind.get(kind) ?? -1;
+    // A change must stay above the one that it ends.
+    const isBelowEnded = index <= (indexBySubject.get(subject) ?? -1);
+    if (isBelowEnded || effectiveMs - rows[index].changes[0].effectiveMs > ROW_SPAN_MS) {
+      index = rows.push({ changes: [], inForceCount: 0 }) - 1;
+    }
+    rows[index].changes.push(change);
+    const isCurrent = newestBySubject.get(subject) === change && siteDevices.has(change.device);
+    rows[index].inForceCount += Number(isCurrent && isDeviation(change));
+    indexByKind.set(kind, index);
+    indexBySubject.set(subject, index);
+  }
+  return rows.reverse();
+}
