@@ -23,8 +23,10 @@ import (
 )
 
 const (
-	// Version is the format that an Encoder writes. Every keyframe and decoder state starts with its version.
-	Version = 2
+	// Version is the newest format. Every keyframe and decoder state starts with its version.
+	Version = 3
+	// versionWithoutRows is Version without schema.FrameRows. An Encoder writes it if its keyframe states none.
+	versionWithoutRows = 2
 	// MaxRowCount limits the rows of one frame.
 	MaxRowCount = 1024
 	// MaxSampleCount limits the rows of one frame times the lane's channels.
@@ -39,7 +41,7 @@ const (
 var ErrChecksum = entropy.ErrChecksum
 
 // IsVersionSupported reports whether a Decoder reads segments of version.
-func IsVersionSupported(version int) bool { return version == Version || version == v1.Version }
+func IsVersionSupported(version int) bool { return version >= v1.Version && version <= Version }
 
 // GetRowLimit returns the most rows that one frame of a lane with channelCount channels holds.
 func GetRowLimit(channelCount int) int { return min(MaxRowCount, MaxSampleCount/max(channelCount, 1)) }
@@ -83,7 +85,8 @@ func (e *Encoder) Encode(dst []byte, rows *schema.RowTable, p schema.Parameters)
 	w := workspaces.Get().(*workspace)
 	defer workspaces.Put(w)
 	if !e.hasKeyframe {
-		dst = append(dst, Version)
+		e.statesRows = p.Rows.IsStated
+		dst = append(dst, e.getVersion())
 	}
 	e.scans.Group(&w.table, rows, e.channels)
 	e.coder.StartEncoding(dst)
@@ -158,7 +161,7 @@ func (d *Decoder) Decode(frame []byte, out *schema.RowTable) (schema.Parameters,
 	return d.finishFrame(p, out)
 }
 
-// DecodeBody is Decode for a frame of this Version without its checksum. It returns the whole frame, with the
+// DecodeBody is Decode for a frame after version 1 without its checksum. It returns the whole frame, with the
 // checksum that it has computed. Most wrong bodies decode without an error, so the caller must verify that
 // checksum before it uses out, and discard the Decoder if that fails.
 func (d *Decoder) DecodeBody(body []byte, out *schema.RowTable) (schema.Parameters, []byte, error) {
@@ -178,11 +181,11 @@ func (d *Decoder) decodeBody(body []byte, out *schema.RowTable) (schema.Paramete
 	if !d.hasKeyframe {
 		if len(body) == 0 {
 			return schema.Parameters{}, wire.ErrTruncated
-		} else if body[0] != Version {
+		} else if body[0] != Version && body[0] != versionWithoutRows {
 			return schema.Parameters{}, fmt.Errorf(
-				"codec version %d is not supported: this build reads versions %d and %d", body[0], v1.Version, Version)
+				"codec version %d is not supported: this build reads versions %d to %d", body[0], v1.Version, Version)
 		}
-		body = body[1:]
+		d.statesRows, body = body[0] == Version, body[1:]
 	}
 	body, attachment, err := splitAttachment(body)
 	if err != nil {
@@ -232,7 +235,7 @@ func (d *Decoder) CorrectionCount() uint64 {
 // IsAudited reports whether the checksum of a frame that d has decoded covered the whole state.
 func (d *Decoder) IsAudited() bool { return d.isAudited }
 
-// InjectDivergence corrupts the state of a segment of this Version, for fault tests. Real faults are
+// InjectDivergence corrupts the state of a segment after version 1, for fault tests. Real faults are
 // independent, so it differs from the Encoder's: one on each end must not cancel out.
 func (d *Decoder) InjectDivergence() { d.corrupt(0x5bd1e996) }
 

@@ -166,6 +166,12 @@ func (s *segment) sendRows(
 // sendMixedSegment sends a segment that uses every element of the format.
 func sendMixedSegment(t failer, seed uint64, frameCount int) *segment {
 	t.Helper()
+	return sendMixedFrames(t, seed, frameCount, func(int, int) schema.FrameRows { return schema.FrameRows{} })
+}
+
+// sendMixedFrames is sendMixedSegment with the rows that getRows states for each frame of rowCount rows.
+func sendMixedFrames(t failer, seed uint64, frameCount int, getRows func(frame, rowCount int) schema.FrameRows) *segment {
+	t.Helper()
 	s := newSegment(newFloatChannel(0.5), newFloatChannel(0.25), newFloatChannel(0.5), newFloatChannel(2),
 		newFloatChannel(0.01), schema.Channel{Kind: schema.Uint}, schema.Channel{})
 	noise := signal.NewNoise(seed)
@@ -194,7 +200,7 @@ func sendMixedSegment(t failer, seed uint64, frameCount int) *segment {
 		p := schema.Parameters{
 			Level: uint8(frame / 40 % 3), Decision: uint16(frame / 40), ClockErrorMs: uint32(300 + frame/25),
 		}
-		p.IsTimeEstimated = frame/60%2 == 1
+		p.IsTimeEstimated, p.Rows = frame/60%2 == 1, getRows(frame, len(rows.Times))
 		if frame%17 == 0 {
 			p.Skip = schema.Skip(frame % 3)
 		}

@@ -27,6 +27,7 @@ type lane struct {
 	checksum        entropy.Checksum
 	correctionCount uint64
 	hasKeyframe     bool
+	statesRows      bool
 	unauditedCount  int64
 	channels        []schema.Channel
 	exactChannels   []exact.Channel
@@ -34,6 +35,7 @@ type lane struct {
 
 	parameters parameterModel
 	scans      scan.Model
+	rows       rowModel
 	exactModel exact.Model
 	reference  referenceModel
 	predictors predictorSet
@@ -69,7 +71,7 @@ func (l *lane) allocate(channels []schema.Channel) {
 		}
 	}
 	entropy.InitializeRare(&l.parameters.hasNewAllocation, &l.parameters.overrides.HasChanges, &l.reference.startsRing,
-		&l.reference.hasReference, &l.reference.sharesTimes)
+		&l.reference.hasReference, &l.reference.sharesTimes, &l.rows.isIrregular)
 	l.predictors.allocate(l.bounds.Quantizers)
 }
 
@@ -107,6 +109,9 @@ func (l *lane) codeFrame(w *workspace, p schema.Parameters, chooser *chooser, at
 	l.scans.CodeCount(c, table, GetRowLimit(len(l.channels)), l.parameters.current.Decimated)
 	l.codeReference(w, chooser, attachment)
 	l.scans.CodeScans(c, table, l.parameters.current.Decimated, w.intervalsMs)
+	if l.statesRows {
+		l.codeRows(p.Rows, table)
+	}
 	l.codeExactSamples(table)
 	if len(l.bounds.Columns) > 0 {
 		w.readings = numeric.Resize(w.readings, len(table.Times)*len(l.bounds.Columns))

@@ -15,7 +15,14 @@ func (d *Decoder) AppendState(dst []byte) []byte {
 	if d.frozen != nil {
 		return d.frozen.AppendState(dst)
 	}
-	return entropy.AppendState(dst, Version, d.visitState)
+	return entropy.AppendState(dst, d.getVersion(), d.visitState)
+}
+
+func (l *lane) getVersion() byte {
+	if l.statesRows {
+		return Version
+	}
+	return versionWithoutRows
 }
 
 // RestoreDecoder returns the Decoder that wrote state. channels must be the ones it was made with.
@@ -26,7 +33,8 @@ func RestoreDecoder(channels []schema.Channel, state []byte) (*Decoder, error) {
 		decoder.frozen, err = v1.RestoreDecoder(channels, state)
 	} else {
 		decoder.allocate(channels)
-		err = entropy.RestoreState(state, Version, decoder.visitState)
+		decoder.statesRows = len(state) == 0 || state[0] != versionWithoutRows
+		err = entropy.RestoreState(state, decoder.getVersion(), decoder.visitState)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("restore decoder: %w", err)
@@ -60,6 +68,9 @@ func (l *lane) visitState(v *entropy.StateVisitor) {
 		v.VisitFloat64(&l.bounds.GuardedValues[index])
 	}
 	l.scans.VisitState(v)
+	if l.statesRows {
+		l.rows.visitState(v)
+	}
 	l.exactModel.VisitState(v, l.exactChannels)
 	l.reference.visitState(v, len(l.bounds.Columns))
 	l.predictors.visitState(v, len(l.bounds.Columns))

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 
@@ -22,6 +23,33 @@ const (
 	kindRestart
 )
 
+// MaxEarlierBootCount limits Register.EarlierBoots.
+const MaxEarlierBootCount = 8
+
+// Boot is a start of a device. Nonce is random and not 0. It tells apart two starts with one Count, which a rollback of
+// the disk produces.
+type Boot struct {
+	Count uint64
+	Nonce uint32
+}
+
+// AppendBoots appends the encoding that ReadBoots reads.
+func AppendBoots(dst []byte, boots []Boot) []byte {
+	dst = binary.AppendUvarint(dst, uint64(len(boots)))
+	for _, boot := range boots {
+		dst = binary.LittleEndian.AppendUint32(binary.AppendUvarint(dst, boot.Count), boot.Nonce)
+	}
+	return dst
+}
+
+// ReadBoots reads at most MaxEarlierBootCount starts.
+func ReadBoots(reader *wire.Reader) (boots []Boot) {
+	for range reader.ReadUvarintMax(MaxEarlierBootCount) {
+		boots = append(boots, Boot{Count: reader.ReadUvarint(), Nonce: reader.ReadUint32()})
+	}
+	return boots
+}
+
 // Register claims the device's name for an incarnation. The twin answers with a Directive.
 type Register struct {
 	CodecVersion uint8
@@ -29,7 +57,11 @@ type Register struct {
 	// starts. Together they tell a restart from a second device with the same name.
 	InstallationID uint64
 	BootCount      uint64
-	SchemaHash     schema.Hash
+	// BootNonce is the Boot.Nonce of this start. EarlierBoots holds the starts before it, from the last one that knew
+	// that it was accepted.
+	BootNonce    uint32
+	EarlierBoots []Boot
+	SchemaHash   schema.Hash
 	// Epoch is the one in which the device's rows count as saved, or 0 if it has not learned any.
 	Epoch Epoch
 }
@@ -38,7 +70,8 @@ type Register struct {
 func (m *Register) Append(dst []byte) []byte {
 	dst = wire.AppendUint64(append(dst, Version, kindRegister, m.CodecVersion), m.InstallationID)
 	dst = append(binary.AppendUvarint(dst, m.BootCount), m.SchemaHash[:]...)
-	return wire.AppendUint64(dst, uint64(m.Epoch))
+	dst = binary.LittleEndian.AppendUint32(wire.AppendUint64(dst, uint64(m.Epoch)), m.BootNonce)
+	return AppendBoots(dst, m.EarlierBoots)
 }
 
 // SchemaUpload carries a schema that the twin asked for, or that a backfill segment will name.
@@ -51,15 +84,41 @@ func (m *SchemaUpload) Append(dst []byte) []byte {
 	return m.Schema.Append(append(dst, Version, kindSchemaUpload))
 }
 
-// LostRange reports that the spool dropped readings from FromMs to ToMs, inclusive, before all
-// of them were saved at their nominal bounds.
+// RowPosition names a row of the sender's spool. The zero value precedes all rows, those of former spools too.
+type RowPosition struct {
+	// BootCount is that of the start that wrote the row.
+	BootCount, Index uint64
+}
+
+// Compare returns a negative number, 0 or a positive number if p is before, equal to or after other.
+func (p RowPosition) Compare(other RowPosition) int {
+	return cmp.Or(cmp.Compare(p.BootCount, other.BootCount), cmp.Compare(p.Index, other.Index))
+}
+
+// Append appends the encoding that ReadRowPosition reads.
+func (p RowPosition) Append(dst []byte) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(dst, p.BootCount), p.Index)
+}
+
+// ReadRowPosition reads what RowPosition.Append wrote.
+func ReadRowPosition(reader *wire.Reader) RowPosition {
+	return RowPosition{BootCount: reader.ReadUvarint(), Index: reader.ReadUvarint()}
+}
+
+// LostRange reports that the spool lacks the rows from Start up to End, some of which are not saved at their nominal
+// bounds. Their times lie from FromMs to ToMs, inclusive. A loss that an earlier release has recorded has only those.
 type LostRange struct {
 	FromMs, ToMs int64
+	Start, End   RowPosition
 }
+
+// HasPositions reports whether Start and End are set.
+func (m *LostRange) HasPositions() bool { return m.End != RowPosition{} }
 
 // Append implements Control.
 func (m *LostRange) Append(dst []byte) []byte {
-	return binary.AppendVarint(binary.AppendVarint(append(dst, Version, kindLostRange), m.FromMs), m.ToMs)
+	dst = binary.AppendVarint(binary.AppendVarint(append(dst, Version, kindLostRange), m.FromMs), m.ToMs)
+	return m.End.Append(m.Start.Append(dst))
 }
 
 // Restart reports that a run began without proof that its spool has the previous run's last rows. FirstMs is the
@@ -74,12 +133,7 @@ func (m *Restart) Append(dst []byte) []byte {
 // ParseControl decodes a payload of the control segment.
 func ParseControl(payload []byte) (Control, error) {
 	reader := wire.NewReader(payload)
-	isStored := len(payload) > 0 && payload[0] == storedVersion
-	if isStored {
-		reader.ReadUint8()
-	} else {
-		reader.ExpectVersion("device protocol", Version)
-	}
+	version := reader.ReadVersion("device protocol", versionWithoutEpoch, Version)
 	var message Control
 	switch kind := reader.ReadUint8(); kind {
 	case kindRegister:
@@ -87,8 +141,11 @@ func ParseControl(payload []byte) (Control, error) {
 			CodecVersion: reader.ReadUint8(), InstallationID: reader.ReadUint64(),
 			BootCount: reader.ReadUvarint(), SchemaHash: schema.ReadHash(reader),
 		}
-		if !isStored {
+		if version > versionWithoutEpoch {
 			register.Epoch = Epoch(reader.ReadUint64())
+		}
+		if version > versionWithoutPositions {
+			register.BootNonce, register.EarlierBoots = reader.ReadUint32(), ReadBoots(reader)
 		}
 		message = register
 	case kindSchemaUpload:
@@ -98,9 +155,17 @@ func ParseControl(payload []byte) (Control, error) {
 		}
 		message = &SchemaUpload{Schema: parsed}
 	case kindLostRange:
-		message = &LostRange{FromMs: reader.ReadVarint(), ToMs: reader.ReadVarint()}
+		lost := &LostRange{FromMs: reader.ReadVarint(), ToMs: reader.ReadVarint()}
+		if version > versionWithoutPositions {
+			lost.Start, lost.End = ReadRowPosition(reader), ReadRowPosition(reader)
+		}
+		message = lost
 	case kindCheckpoint:
-		message = new(readCheckpointPosition(reader))
+		checkpoint := readCheckpointPosition(reader)
+		if version > versionWithoutPositions {
+			checkpoint.BootCount = reader.ReadUvarint()
+		}
+		message = &checkpoint
 	case kindRestart:
 		message = &Restart{FirstMs: reader.ReadVarint()}
 	default:

@@ -35,6 +35,23 @@ type ChannelControl struct {
 	LeaseExpiryMs int64
 }
 
+// ReceivedEnd follows the newest row that the twin has received from the earlier starts of an installation.
+type ReceivedEnd struct {
+	RowPosition
+	// NewestMs is the newest timestamp of those rows.
+	NewestMs int64
+}
+
+// Append appends the encoding that ReadReceivedEnd reads.
+func (e ReceivedEnd) Append(dst []byte) []byte {
+	return binary.AppendVarint(e.RowPosition.Append(dst), e.NewestMs)
+}
+
+// ReadReceivedEnd reads what ReceivedEnd.Append wrote.
+func ReadReceivedEnd(reader *wire.Reader) ReceivedEnd {
+	return ReceivedEnd{RowPosition: ReadRowPosition(reader), NewestMs: reader.ReadVarint()}
+}
+
 // Directive is the twin's complete instruction to one incarnation, so only the newest matters.
 type Directive struct {
 	// Revision rises with each Directive to an incarnation; two gateways can reorder them.
@@ -46,6 +63,8 @@ type Directive struct {
 	// Checkpoint is what the twin holds of the device's spool. It is set with OtherEpoch, and from a
 	// rollback until the device's next Checkpoint.
 	Checkpoint Checkpoint
+	// ReceivedEnd shows an accepted device which rows a power loss took after they were sent. It can be zero.
+	ReceivedEnd ReceivedEnd
 	// ModelHash names the codec model of the registered schema that is saved in Epoch, or is 0.
 	ModelHash uint64
 	// RetentionMs is the site's retention, or 0 if the twin does not know it yet.
@@ -58,7 +77,7 @@ func (d *Directive) Append(dst []byte) []byte {
 	dst = binary.AppendUvarint(append(dst, Version), d.Revision)
 	dst = wire.AppendString(append(dst, byte(d.Status)), d.Reason)
 	dst = binary.AppendUvarint(wire.AppendUint64(dst, uint64(d.Epoch)), d.ModelHash)
-	dst = binary.AppendVarint(dst, d.RetentionMs)
+	dst = d.ReceivedEnd.Append(binary.AppendVarint(dst, d.RetentionMs))
 	hasCheckpoint := d.Checkpoint != Checkpoint{}
 	dst = wire.AppendBool(dst, hasCheckpoint)
 	if hasCheckpoint {
@@ -89,6 +108,7 @@ func ParseDirective(payload []byte) (Directive, error) {
 		Epoch:       Epoch(reader.ReadUint64()),
 		ModelHash:   reader.ReadUvarint(),
 		RetentionMs: reader.ReadVarint(),
+		ReceivedEnd: ReadReceivedEnd(reader),
 	}
 	if reader.ReadBool() {
 		directive.Checkpoint = ReadCheckpoint(reader)

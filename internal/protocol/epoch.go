@@ -33,13 +33,15 @@ type Checkpoint struct {
 	// again, if a power loss took its row.
 	TimestampScope uint32
 	EndIndex       uint64
+	// BootCount is that of the row at EndIndex, or 0 if it is unknown. Only the Control message has it.
+	BootCount uint64
 	// TimeMs is at or before the time of the row at EndIndex, or 0 if it is unknown.
 	TimeMs int64
 }
 
 // Append implements Control.
 func (c *Checkpoint) Append(dst []byte) []byte {
-	return c.appendPosition(append(dst, Version, kindCheckpoint))
+	return binary.AppendUvarint(c.appendPosition(append(dst, Version, kindCheckpoint)), c.BootCount)
 }
 
 func (c *Checkpoint) appendPosition(dst []byte) []byte {
@@ -51,7 +53,7 @@ func readCheckpointPosition(reader *wire.Reader) Checkpoint {
 	return Checkpoint{TimestampScope: reader.ReadUint32(), EndIndex: reader.ReadUvarint(), TimeMs: reader.ReadVarint()}
 }
 
-// AppendFields appends all fields. The enclosing format supplies the version.
+// AppendFields appends the fields but BootCount. The enclosing format supplies the version.
 func (c *Checkpoint) AppendFields(dst []byte) []byte {
 	return wire.AppendUint64(c.appendPosition(dst), c.InstallationID)
 }

@@ -22,7 +22,9 @@ func listTestControls(t testing.TB) []Control {
 	}
 	return []Control{
 		&Register{CodecVersion: 1, InstallationID: 1 << 63, BootCount: 200, SchemaHash: uploaded.Hash, Epoch: 5},
-		&Checkpoint{TimestampScope: 3, EndIndex: 1 << 40, TimeMs: 1 << 41},
+		&Register{BootCount: 3, BootNonce: 1 << 31, EarlierBoots: []Boot{{Count: 2, Nonce: 9}}},
+		&Checkpoint{TimestampScope: 3, EndIndex: 1 << 40, BootCount: 2, TimeMs: 1 << 41},
+		&LostRange{Start: RowPosition{1, 2}, End: RowPosition{3, 1 << 40}},
 		&SchemaUpload{Schema: uploaded}, &LostRange{FromMs: -5, ToMs: 1 << 41},
 	}
 }
@@ -40,7 +42,7 @@ func TestMessagesSurviveEncoding(t *testing.T) {
 	for _, header := range []SegmentHeader{{Priority: schema.Low},
 		{Priority: schema.Normal, Backfill: true, SchemaHash: schema.Hash{1, 2}},
 		{Priority: schema.Low, TimestampScope: 1 << 31},
-		{Backfill: true, SchemaHash: schema.Hash{3}, TimestampScope: 1}} {
+		{Backfill: true, SchemaHash: schema.Hash{3}, TimestampScope: 1, BootCount: 300}} {
 		if parsed, frame, err := ParseSegmentHeader(append(header.Append(nil), 42)); err != nil || parsed != header ||
 			!bytes.Equal(frame, []byte{42}) {
 			t.Errorf("header: parsed = %+v, frame = %v, err = %v", parsed, frame, err)
@@ -57,7 +59,7 @@ func TestMessagesSurviveEncoding(t *testing.T) {
 func TestOtherVersionIsRefused(t *testing.T) {
 	payload := listTestControls(t)[0].Append(nil)
 	payload[0]++
-	if _, err := ParseControl(payload); err == nil || !strings.Contains(err.Error(), "version 3 is not supported") {
+	if _, err := ParseControl(payload); err == nil || !strings.Contains(err.Error(), "version 4 is not supported") {
 		t.Errorf("err = %v", err)
 	}
 }

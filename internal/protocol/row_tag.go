@@ -16,10 +16,14 @@ type RowTag struct {
 	Index uint64
 	// IsTimeEstimated means that the row's run ended before it had measured its clock.
 	IsTimeEstimated bool
+	// IsCorrection means that the row replaces the samples of its scope and time that have lower positions.
+	IsCorrection bool
+	// IsRepeat means that shore had saved the row before, possibly with another time. Only a stored frame has it.
+	IsRepeat bool
 }
 
-// estimatedBit carries IsTimeEstimated in the encoded index. No spool index has it.
-const estimatedBit = 1 << 63
+// These bits of the encoded index carry a tag's flags. No spool index has them.
+const estimatedBit, correctionBit, repeatBit = 1 << 63, 1 << 62, 1 << 61
 
 // AppendRowTags appends tags, which ascend in both fields. They precede the codec's frame in each
 // payload of a segment whose header HasRowTags.
@@ -29,6 +33,12 @@ func AppendRowTags(dst []byte, tags []RowTag) []byte {
 	for _, tag := range tags {
 		if tag.IsTimeEstimated {
 			tag.Index |= estimatedBit
+		}
+		if tag.IsCorrection {
+			tag.Index |= correctionBit
+		}
+		if tag.IsRepeat {
+			tag.Index |= repeatBit
 		}
 		dst = binary.AppendUvarint(binary.AppendUvarint(dst, tag.Row-previous.Row), tag.Index-previous.Index)
 		previous = tag
@@ -43,7 +53,8 @@ func ParseRowTags(payload []byte) (tags []RowTag, frame []byte, err error) {
 	for range reader.ReadCount() {
 		tag = RowTag{Row: tag.Row + reader.ReadUvarint(), Index: tag.Index + reader.ReadUvarint()}
 		tags = append(tags, RowTag{
-			Row: tag.Row, Index: tag.Index &^ estimatedBit, IsTimeEstimated: tag.Index&estimatedBit != 0,
+			Row: tag.Row, Index: tag.Index &^ (estimatedBit | correctionBit | repeatBit), IsRepeat: tag.Index&repeatBit != 0,
+			IsTimeEstimated: tag.Index&estimatedBit != 0, IsCorrection: tag.Index&correctionBit != 0,
 		})
 	}
 	if err := reader.Err(); err != nil {

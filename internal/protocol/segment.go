@@ -13,10 +13,10 @@ import (
 )
 
 // Version is the version of the formats in this package.
-const Version = 2
+const Version = 3
 
-// storedVersion is the version of the Control messages that the log of an upgraded twin can hold.
-const storedVersion = 1
+// The log of an upgraded twin can hold Control messages of these versions.
+const versionWithoutEpoch, versionWithoutPositions = 1, 2
 
 // MaxPayloadSize limits the payload of one Message.
 const MaxPayloadSize = 1 << 20
@@ -69,6 +69,9 @@ type SegmentHeader struct {
 	TimestampScope uint32
 	// Era is that of the cluster time to which a live segment's ClockErrorMs refers.
 	Era clock.Era
+	// BootCount is that of the start that wrote a backfill segment's rows. A live segment has that of its
+	// incarnation, and states 0.
+	BootCount uint64
 }
 
 // The first byte of a header is the priority plus any of these.
@@ -76,6 +79,7 @@ const (
 	backfillOffset = schema.PriorityCount
 	scopeOffset    = 2 * schema.PriorityCount
 	eraOffset      = 4 * schema.PriorityCount
+	bootOffset     = 8 * schema.PriorityCount
 )
 
 // HasRowTags reports whether each frame of the segment follows a list of RowTag.
@@ -97,13 +101,17 @@ func (h SegmentHeader) Append(dst []byte) []byte {
 		dst[class] += eraOffset
 		dst = binary.LittleEndian.AppendUint32(dst, uint32(h.Era))
 	}
+	if h.BootCount != 0 {
+		dst[class] += bootOffset
+		dst = binary.AppendUvarint(dst, h.BootCount)
+	}
 	return dst
 }
 
 // ParseSegmentHeader splits a segment's first payload into its header and its keyframe.
 func ParseSegmentHeader(payload []byte) (SegmentHeader, []byte, error) {
 	reader := wire.NewReader(payload)
-	class := reader.ReadUvarintMax(2*eraOffset - 1)
+	class := reader.ReadUvarintMax(2*bootOffset - 1)
 	header := SegmentHeader{
 		Priority: schema.Priority(class % schema.PriorityCount), Backfill: class%scopeOffset >= backfillOffset,
 	}
@@ -113,8 +121,11 @@ func ParseSegmentHeader(payload []byte) (SegmentHeader, []byte, error) {
 	if class%eraOffset >= scopeOffset {
 		header.TimestampScope = reader.ReadUint32()
 	}
-	if class >= eraOffset {
+	if class%bootOffset >= eraOffset {
 		header.Era = clock.Era(reader.ReadUint32())
+	}
+	if class >= bootOffset {
+		header.BootCount = reader.ReadUvarint()
 	}
 	if err := reader.Err(); err != nil {
 		return SegmentHeader{}, nil, fmt.Errorf("parse segment header: %w", err)

@@ -40,6 +40,16 @@ type Override struct {
 	Guards []float64
 }
 
+// FrameRows holds the spool indexes from Start up to End that a frame covers. That includes the rows that it has
+// skipped, and those without a sample in its lane.
+type FrameRows struct {
+	Start, End uint64
+	// IsStated is the same in all frames of a segment. It is false in those of earlier releases.
+	IsStated bool
+	// LacksSamples means that the frame omits a sample whose timestamp the device has refused.
+	LacksSamples bool
+}
+
 // Parameters travel inside the frame that they govern, so they cannot be lost apart from its values.
 type Parameters struct {
 	// Level selects every channel's bound; see Channel.BoundAt.
@@ -53,6 +63,7 @@ type Parameters struct {
 	// channel's previous live one are left to backfill, events included, and backfill repeats the frame's rows. In a
 	// backfill frame it means that rows before the frame are lost, and that their report can arrive later.
 	Skip Skip
+	Rows FrameRows
 	// Reason and Decision identify the gateway decision that set Level, Decimated and Shed.
 	Reason   Reason
 	Decision uint16

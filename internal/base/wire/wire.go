@@ -162,6 +162,16 @@ func (r *Reader) ReadBytes() []byte { return r.ReadRaw(r.ReadCount()) }
 // ReadString reads what AppendString wrote.
 func (r *Reader) ReadString() string { return string(r.ReadBytes()) }
 
+// ReadVersion reads a version byte and fails, naming format, unless it is from oldest to newest.
+func (r *Reader) ReadVersion(format string, oldest, newest uint8) uint8 {
+	version := r.ReadUint8()
+	if version < oldest || version > newest {
+		r.Fail(fmt.Errorf("%s version %d is not supported: this build reads versions %d to %d", format, version, oldest,
+			newest))
+	}
+	return version
+}
+
 // ExpectVersion reads a version byte and fails, naming format, if it is not version.
 func (r *Reader) ExpectVersion(format string, version uint8) {
 	if actual := r.ReadUint8(); actual != version {

@@ -32,13 +32,14 @@ type backfill struct {
 	// rowLimit adapts, so that a frame has about backfillFrameSize bytes.
 	rowLimit        int
 	usedAt, retryAt time.Duration
-	// lastTimeMs is the time of the last row of segment.
-	lastTimeMs int64
+	// endIndex follows the last row of segment.
+	endIndex uint64
 }
 
 // findBackfill returns the most important lane that may send backfill now, and its next rows.
 func (s *Sender) findBackfill(now time.Duration) (*lane, rangeset.Range) {
-	if !s.isReady || s.backfillSent >= s.backfillCredit || s.control.isUploading() || s.hasUnsavedRestart() {
+	if !s.isReady || s.backfillSent >= s.backfillCredit || s.control.isUploading() || s.hasUnsavedRestart() ||
+		s.spool.HasManyUnreportedLosses() {
 		return nil, rangeset.Range{}
 	}
 	for priority := range s.lanes {
@@ -55,7 +56,7 @@ func (s *Sender) findBackfill(now time.Duration) (*lane, rangeset.Range) {
 }
 
 // getFirstUnsavedLiveIndex returns the spool index of the oldest row in an unsaved live frame or in the buffer.
-// Backfill does not pass it, so shore may take a backfilled sample to follow all earlier ones of its channel.
+// Backfill does not pass it, so a backfill frame shows that no earlier row is pending.
 // It is 0 until the lane's resumption is saved, from which shore learns what was skipped.
 func (l *lane) getFirstUnsavedLiveIndex() uint64 {
 	first := uint64(math.MaxUint64)
@@ -124,16 +125,17 @@ func (s *Sender) sendBackfillFrame(now time.Duration, l *lane, requested rangese
 	if b.segment == nil {
 		header := protocol.SegmentHeader{
 			Priority: l.priority, Backfill: true, SchemaHash: b.schema.Hash, TimestampScope: b.scope,
+			BootCount: s.spool.GetBootCountAt(rows.Start),
 		}
-		b.segment, b.lastTimeMs = s.openSegment(lan.ClassBackfill, header, channels), 0
+		b.segment, b.endIndex = s.openSegment(lan.ClassBackfill, header, channels), 0
 		// Shore knows only the guard sets that it has derived from a registered channel list.
 		b.segment.namesGuards = b.segment.namesGuards && b.schema.Hash == s.spool.Schema().Hash
 	}
 	// The frame can overtake the report of the loss, and shore would take the rows before it to be complete.
-	if s.spool.HasUnreportedLoss(b.lastTimeMs, b.block.Times[0]) {
+	if s.spool.HasUnreportedLoss(rangeset.Range{Start: b.endIndex, End: rows.Start}) {
 		parameters.Skip = schema.SkipInterruption
 	}
-	b.lastTimeMs = b.block.Times[len(b.block.Times)-1]
+	b.endIndex, parameters.Rows = rows.End, schema.FrameRows{IsStated: true, Start: rows.Start, End: rows.End}
 	frame := s.encodeFrame(b.segment, &b.block, b.reader.GetTags(), parameters)
 	frame.rows, frame.isNominal = rows, true
 	l.inFlight.Add(rows)

@@ -32,11 +32,12 @@ type control struct {
 	needsRegister bool
 	// retryAt is when an incarnation that is not accepted registers again.
 	retryAt time.Duration
-	// uploadEnd and lossEnd follow the sequence numbers of the last SchemaUpload and LostRange.
-	// lossEnd is 0 once loss is confirmed.
-	uploadEnd, lossEnd uint64
-	uploadedHash       schema.Hash
-	loss               protocol.LostRange
+	// uploadEnd follows the sequence number of the last SchemaUpload.
+	uploadEnd    uint64
+	uploadedHash schema.Hash
+	// losses holds the reports that are not saved yet, and lostEndIndex follows the last row of the saved ones.
+	losses       []sentLoss
+	lostEndIndex uint64
 	// checkpoint is the last one that was sent. The spool is checked again at checkpointAt.
 	checkpoint   protocol.Checkpoint
 	checkpointAt time.Duration
@@ -44,6 +45,12 @@ type control struct {
 	restartMs  int64
 	restartEnd uint64
 	modelState
+}
+
+// sentLoss is a LostRange with its sequence number.
+type sentLoss struct {
+	protocol.LostRange
+	sequence uint64
 }
 
 func newControl() control {
@@ -68,9 +75,10 @@ func (s *Sender) updateControl(now time.Duration) {
 	}
 	if c.needsRegister || !c.isAccepted() && now >= c.retryAt && len(c.segment.unsaved) == 0 {
 		identity := s.spool.Identity()
+		nonce, earlierBoots := s.spool.DescribeBoots()
 		s.sendControl(now, &protocol.Register{
 			CodecVersion: codec.Version, InstallationID: identity.InstallationID, BootCount: identity.BootCount,
-			SchemaHash: s.spool.Schema().Hash, Epoch: s.spool.GetEpoch(),
+			BootNonce: nonce, EarlierBoots: earlierBoots, SchemaHash: s.spool.Schema().Hash, Epoch: s.spool.GetEpoch(),
 		})
 		c.needsRegister, c.retryAt = false, now+unansweredRetryDelay
 	}
@@ -87,9 +95,12 @@ func (s *Sender) updateControl(now time.Duration) {
 	if len(timesMs) > 0 {
 		c.restartMs = timesMs[len(timesMs)-1]
 	}
-	if loss, found := s.spool.GetUnreportedLoss(); found && c.lossEnd == 0 {
-		s.sendControl(now, &protocol.LostRange{FromMs: loss.FromMs, ToMs: loss.ToMs})
-		c.loss, c.lossEnd = loss, c.segment.nextSequence
+	for _, loss := range s.spool.ListUnreportedLosses() {
+		isSent := slices.ContainsFunc(c.losses, func(sent sentLoss) bool { return sent.LostRange == loss })
+		if !isSent && len(c.losses) < maxUnsavedControlCount/2 {
+			c.losses = append(c.losses, sentLoss{loss, c.segment.nextSequence})
+			s.sendControl(now, &loss)
+		}
 	}
 }
 
@@ -102,9 +113,9 @@ func (s *Sender) hasUnsavedRestart() bool {
 func (s *Sender) confirmControl(nextSequence uint64) {
 	c := &s.control
 	c.segment.releaseFrames(nextSequence, func(*unsavedFrame) {})
-	if c.lossEnd != 0 && c.segment.getSavedCount() >= c.lossEnd {
-		s.spool.ConfirmLoss(c.loss)
-		c.lossEnd = 0
+	for len(c.losses) > 0 && c.losses[0].sequence < c.segment.getSavedCount() {
+		s.spool.ConfirmLoss(c.losses[0].LostRange)
+		c.lostEndIndex, c.losses = max(c.lostEndIndex, c.losses[0].End.Index), c.losses[1:]
 	}
 }
 
@@ -134,6 +145,7 @@ func (s *Sender) handleDirective(now time.Duration, payload []byte) error {
 	switch directive.Status {
 	case protocol.Accepted:
 		s.refusal = ""
+		s.spool.RecordAcceptance(directive.ReceivedEnd)
 	case protocol.SendSchema:
 		s.uploadSchema(now, s.spool.Schema())
 	case protocol.Waiting, protocol.OtherEpoch:

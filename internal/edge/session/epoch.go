@@ -38,7 +38,8 @@ func (s *Sender) startIncarnation() {
 
 // sendCheckpoint tells shore how far the spool is saved: after a registration, and then once per spool
 // file, whose start is the checkpoint's time. A restored twin gets at most one file twice
-// (journal/epochs.md).
+// (journal/epochs.md). One follows a loss too, after which no backfill frame may come to show that
+// nothing else is pending.
 func (s *Sender) sendCheckpoint(now time.Duration) {
 	c := &s.control
 	if now < c.checkpointAt {
@@ -46,7 +47,9 @@ func (s *Sender) sendCheckpoint(now time.Duration) {
 	}
 	c.checkpointAt = now + minCheckpointInterval
 	checkpoint := s.spool.GetCheckpoint()
-	if checkpoint.TimestampScope != c.checkpoint.TimestampScope || checkpoint.TimeMs != c.checkpoint.TimeMs {
+	passesLoss := c.checkpoint.EndIndex < c.lostEndIndex && c.lostEndIndex <= checkpoint.EndIndex
+	if passesLoss || checkpoint.TimestampScope != c.checkpoint.TimestampScope ||
+		checkpoint.TimeMs != c.checkpoint.TimeMs || checkpoint.BootCount != c.checkpoint.BootCount {
 		c.checkpoint = checkpoint
 		s.sendControl(now, &checkpoint)
 	}

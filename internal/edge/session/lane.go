@@ -205,6 +205,7 @@ func (s *Sender) sendLiveFrame(now time.Duration, l *lane, step lan.Step, rowCou
 	}
 	rows := l.buffer.getPrefix(rowCount)
 	parameters.Skip, parameters.IsTimeEstimated = rows.skip, rows.isTimeEstimated
+	parameters.Rows = l.describeRows(&rows)
 	if rowCount > 0 {
 		l.hasSentRow, l.sentNewestMs = true, max(l.sentNewestMs, slices.Max(rows.Times))
 		s.reportError(s.spool.RecordLiveTime(slices.Max(rows.Times)))
@@ -227,6 +228,19 @@ func (s *Sender) sendLiveFrame(now time.Duration, l *lane, step lan.Step, rowCou
 	frame.isNominal = step.Level == 0 && !step.Decimated && rows.isComplete && rows.skip == schema.SkipNone
 	s.sendFrame(now, l.live, frame)
 	return len(frame.Payload)
+}
+
+// describeRows returns what the live frame with rows covers. Resumed samples precede the buffer's first spool row.
+func (l *lane) describeRows(rows *prefix) schema.FrameRows {
+	covered := rows.spoolRows
+	if len(rows.Times) == 0 {
+		covered = rangeset.Range{Start: l.sent.Rows.End, End: l.sent.Rows.End}
+	} else if l.buffer.spoolRows.Count() == 0 {
+		covered = rangeset.Range{Start: l.claimedEnd, End: l.claimedEnd}
+	}
+	return schema.FrameRows{
+		IsStated: true, Start: covered.Start, End: covered.End, LacksSamples: len(rows.Times) > 0 && !rows.isComplete,
+	}
 }
 
 // updateLane brings a lane in line with the link's state and its allocation.

@@ -145,8 +145,12 @@ func TestBackfillFrameStatesALossThatShoreHasNotSaved(t *testing.T) {
 		}
 	}
 	lostMs := h.readings[len(h.readings)-60].timeMs
+	index := uint64(lostMs-h.readings[0].timeMs) / 100
 	h.expectComplete()
-	expect.Equal(t, "lost ranges", h.shore.Lost, []protocol.LostRange{{FromMs: lostMs - 100, ToMs: lostMs + 99}})
+	expect.Equal(t, "lost ranges", h.shore.Lost, []protocol.LostRange{{
+		FromMs: lostMs - 100, ToMs: lostMs + 99,
+		Start: protocol.RowPosition{BootCount: 1, Index: index}, End: protocol.RowPosition{BootCount: 1, Index: index + 1},
+	}})
 	for _, frame := range h.shore.Frames {
 		if frame.Backfill && frame.Priority == schema.High {
 			expect.Equal(t, "whether the frame states a skip", frame.Skip != schema.SkipNone,

@@ -85,7 +85,7 @@ func readEndMark(directory Directory, size int64) (*endMark, error) {
 		return nil, err
 	}
 	reader := wire.NewReader(body)
-	reader.ExpectVersion("spool", formatVersion)
+	reader.ReadVersion("spool", versionWithoutPositions, formatVersion)
 	mark := &endMark{
 		Identity:       Identity{InstallationID: reader.ReadUint64(), BootCount: reader.ReadUvarint()},
 		epoch:          protocol.Epoch(reader.ReadUint64()),

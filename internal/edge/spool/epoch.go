@@ -34,7 +34,7 @@ func (s *Spool) GetCheckpoint() protocol.Checkpoint {
 	}
 	s.checkpoint = protocol.Checkpoint{
 		InstallationID: s.identity.InstallationID, TimestampScope: s.GetTimestampScope(), EndIndex: endIndex,
-		TimeMs: s.getStartTime(f),
+		BootCount: f.bootCount, TimeMs: s.getStartTime(f),
 	}
 	return s.checkpoint
 }
@@ -70,7 +70,10 @@ func (s *Spool) StartEpoch(epoch protocol.Epoch, held protocol.Checkpoint, nowMs
 		errNotRefilled)
 	// The rows that followed the checkpoint of another spool are gone with it.
 	if untilMs := cmp.Or(s.getStartTime(oldest), nowMs); !isOwn && held.TimeMs != 0 && held.TimeMs < untilMs {
-		s.addLostRange(held.TimeMs, untilMs)
+		s.addLostRange(protocol.LostRange{FromMs: held.TimeMs, ToMs: untilMs, End: s.locateRow(oldest.rows.Start)})
+	}
+	for _, lost := range s.sentOnly {
+		s.addLostRange(lost)
 	}
 	return s.writeProgress()
 }

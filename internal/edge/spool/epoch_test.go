@@ -78,7 +78,7 @@ func TestSavedRowsAreEvictedFirstAndAreLostOnlyToAnOlderCheckpoint(t *testing.T)
 	expect.Equal(t, "lost row count", s.GetLostRowCount(), uint64(8900-len(times)))
 	expect.Equal(t, "checkpoint before the loss is reported", s.GetCheckpoint(), protocol.Checkpoint{})
 	var lostTimes rangeset.Set
-	for lost, found := s.GetUnreportedLoss(); found; lost, found = s.GetUnreportedLoss() {
+	for lost, found := getFirstLoss(s); found; lost, found = getFirstLoss(s) {
 		lostTimes.Add(rangeset.Range{Start: uint64(lost.FromMs), End: uint64(lost.ToMs + 1)})
 		s.ConfirmLoss(lost)
 	}
@@ -107,8 +107,10 @@ func TestRowsOfAReplacedSpoolAreLost(t *testing.T) {
 	expect.NoError(t, appendRows(s, 500, 600))
 	held := protocol.Checkpoint{InstallationID: 99, EndIndex: 80, TimeMs: newRow(80).TimeMs}
 	expect.NoError(t, s.StartEpoch(secondEpoch, held, 0))
-	lost, _ := s.GetUnreportedLoss()
-	expect.Equal(t, "lost range", lost, protocol.LostRange{FromMs: held.TimeMs, ToMs: newRow(500).TimeMs})
+	lost, _ := getFirstLoss(s)
+	expect.Equal(t, "lost range", lost, protocol.LostRange{
+		FromMs: held.TimeMs, ToMs: newRow(500).TimeMs, End: protocol.RowPosition{BootCount: 1},
+	})
 	expectRefill(t, s, 500, 600)
 }
 

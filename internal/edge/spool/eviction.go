@@ -73,6 +73,16 @@ func (s *Spool) enforceSizeLimit() (result error) {
 	return errors.Join(result, s.writeProgress(), s.removeFiles(names))
 }
 
+// reserveRowSpace keeps the size limit in a file that a start or a new scope has begun, for which no space was made.
+func (s *Spool) reserveRowSpace() error {
+	// maxSampleSize holds a value, a quality and a refusal. recordSlack holds the rest, and a progress record.
+	const maxSampleSize, recordSlack = 9, 256
+	if s.sizeBytes+int64(maxSampleSize*len(s.schema.Channels)+recordSlack) <= s.options.MaxBytes {
+		return nil
+	}
+	return s.enforceSizeLimit()
+}
+
 // releaseSpace deletes the oldest saved file if err means that the disk is full, and reports whether it did.
 func (s *Spool) releaseSpace(err error) bool {
 	if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {

@@ -206,7 +206,7 @@ func expectLoss(t *testing.T, s *spool.Spool, from, to int, cause error) {
 	if err := s.TakeLossError(); !errors.Is(err, cause) || errors.Is(err, spool.ErrFull) {
 		t.Errorf("TakeLossError() = %v, expected %v", err, cause)
 	}
-	lost, _ := s.GetUnreportedLoss()
+	lost, _ := getFirstLoss(s)
 	if lost.FromMs == 0 || lost.FromMs > newRow(from).TimeMs || lost.ToMs < newRow(to-1).TimeMs {
 		t.Errorf("lost range %+v does not cover rows %d to %d", lost, from, to)
 	}

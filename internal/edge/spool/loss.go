@@ -9,9 +9,6 @@ import (
 	"twinsync.example/twinsync/internal/protocol"
 )
 
-// lostMergeDistanceMs joins lost ranges that are about a sample interval apart.
-const lostMergeDistanceMs = 1000
-
 // getStartTime returns a time at or before that of f's first row. A damaged header leaves only an
 // earlier one. That is enough for a lost range, which history shows only where it has no samples.
 func (s *Spool) getStartTime(f *file) int64 {
@@ -60,25 +57,47 @@ func (s *Spool) recordLoss(rows rangeset.Range, fromMs, toMs int64, cause error)
 	s.discardDigests(rows)
 	s.lostRowCount += count
 	s.lossCause, s.hasUntakenLoss = cause, true
-	s.addLostRange(cmp.Or(fromMs, s.checkpoint.TimeMs, s.originMs), toMs)
+	lost := protocol.LostRange{
+		FromMs: cmp.Or(fromMs, s.checkpoint.TimeMs, s.originMs), ToMs: toMs, End: s.locateRow(rows.End),
+	}
+	if len(s.files) > 0 && rows.Start >= s.files[0].rows.Start {
+		lost.Start = s.locateRow(rows.Start)
+	}
+	s.addLostRange(lost)
 }
 
-// addLostRange queues the range between two times, either of which is 0 if it is unknown, for shore.
-func (s *Spool) addLostRange(fromMs, toMs int64) {
+// locateRow returns the position of the row at index, which is at most EndIndex. A row whose file is gone gets the
+// boot count of a neighbour.
+func (s *Spool) locateRow(index uint64) protocol.RowPosition {
+	if index == s.endIndex {
+		return protocol.RowPosition{BootCount: s.identity.BootCount, Index: index}
+	}
+	return protocol.RowPosition{BootCount: s.GetBootCountAt(index), Index: index}
+}
+
+// addLostRange queues lost for shore. Either of its times is 0 if it is unknown.
+func (s *Spool) addLostRange(lost protocol.LostRange) {
 	s.progressChanged = true
-	fromMs, toMs = cmp.Or(fromMs, toMs), cmp.Or(toMs, fromMs)
-	if fromMs == 0 {
+	fromMs, toMs := cmp.Or(lost.FromMs, lost.ToMs), cmp.Or(lost.ToMs, lost.FromMs)
+	lost.FromMs, lost.ToMs = min(fromMs, toMs), max(fromMs, toMs)
+	length := len(s.lost)
+	if length == 0 {
+		s.lost = append(s.lost, lost)
 		return
 	}
-	lost := protocol.LostRange{FromMs: min(fromMs, toMs), ToMs: max(fromMs, toMs)}
-	if length := len(s.lost); length > 0 {
-		last := &s.lost[length-1]
-		if length == maxListLength || lost.FromMs-lostMergeDistanceMs <= last.ToMs && last.FromMs <= lost.ToMs {
-			*last = protocol.LostRange{FromMs: min(last.FromMs, lost.FromMs), ToMs: max(last.ToMs, lost.ToMs)}
-			return
-		}
+	last := &s.lost[length-1]
+	isAdjacent := last.HasPositions() && lost.Start.Index <= last.End.Index && last.Start.Index <= lost.End.Index
+	if !isAdjacent && length < maxListLength {
+		s.lost = append(s.lost, lost)
+		return
 	}
-	s.lost = append(s.lost, lost)
+	last.FromMs, last.ToMs = min(last.FromMs, lost.FromMs), max(last.ToMs, lost.ToMs)
+	if lost.Start.Compare(last.Start) < 0 || !last.HasPositions() {
+		last.Start = lost.Start
+	}
+	if lost.End.Compare(last.End) > 0 {
+		last.End = lost.End
+	}
 }
 
 // GetLostRowCount returns the number of unsaved rows that the spool has lost since it was created.
@@ -98,20 +117,20 @@ func (s *Spool) TakeLossError() error {
 	return fmt.Errorf("rows were lost: %w", s.lossCause)
 }
 
-// GetUnreportedLoss returns a lost range that ConfirmLoss has not been called for.
-func (s *Spool) GetUnreportedLoss() (protocol.LostRange, bool) {
-	if len(s.lost) == 0 {
-		return protocol.LostRange{}, false
-	}
-	return s.lost[0], true
-}
+// ListUnreportedLosses returns the lost ranges that ConfirmLoss has not been called for. The result is valid until the
+// next change of the spool.
+func (s *Spool) ListUnreportedLosses() []protocol.LostRange { return s.lost }
 
-// HasUnreportedLoss reports whether a lost range that ConfirmLoss has not been called for lies between two times.
-func (s *Spool) HasUnreportedLoss(afterMs, beforeMs int64) bool {
+// HasUnreportedLoss reports whether one of ListUnreportedLosses overlaps or touches rows.
+func (s *Spool) HasUnreportedLoss(rows rangeset.Range) bool {
 	return slices.ContainsFunc(s.lost, func(lost protocol.LostRange) bool {
-		return lost.ToMs > afterMs && lost.FromMs < beforeMs
+		return lost.HasPositions() && lost.End.Index >= rows.Start && lost.Start.Index <= rows.End
 	})
 }
+
+// HasManyUnreportedLosses reports whether a Reader should wait. Further losses would soon have to be joined, with the
+// intact rows between them.
+func (s *Spool) HasManyUnreportedLosses() bool { return len(s.lost) >= maxListLength/2 }
 
 // ConfirmLoss records that shore has saved lost. A range that has grown since stays unreported.
 func (s *Spool) ConfirmLoss(lost protocol.LostRange) {

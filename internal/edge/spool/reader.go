@@ -48,13 +48,16 @@ func (s *Spool) GetSchemaAt(index uint64) *schema.Schema {
 // GetTimestampScopeAt returns the scope of the rows that Read returns from index on.
 func (s *Spool) GetTimestampScopeAt(index uint64) uint32 { return s.findFile(index).scope }
 
+// GetBootCountAt returns the boot count of the rows that Read returns from index on.
+func (s *Spool) GetBootCountAt(index uint64) uint64 { return s.findFile(index).bootCount }
+
 // GetTags returns the tags of the last Read's block. They are valid until the next Read.
 func (r *Reader) GetTags() []protocol.RowTag { return r.tags }
 
-// Read resets block to the lane's samples in a prefix of requested, and returns that prefix, which is not empty.
-// It stops at the end of a file and at rowLimit rows. Rows without a sample in the lane are left out. Rows that
-// are missing or damaged are reported as lost, and lie before all rows of block. Refused samples get a row of their
-// own, with a tag, so the block can exceed rowLimit by one row.
+// Read resets block to the lane's samples in the rows that it returns. Those are the first of requested, after any
+// that are missing or damaged, which it reports as lost. It stops at the end of a file, at the next missing row and at
+// rowLimit rows. Rows without a sample in the lane are left out of block. Refused samples get a row of their own, with a
+// tag, so block can exceed rowLimit by one row.
 func (r *Reader) Read(requested rangeset.Range, rowLimit int, block *schema.RowTable) (rangeset.Range, error) {
 	f := r.spool.findFile(requested.Start)
 	r.tags = r.tags[:0]
@@ -62,7 +65,7 @@ func (r *Reader) Read(requested rangeset.Range, rowLimit int, block *schema.RowT
 	if f.rows.Start > requested.Start {
 		deleted := rangeset.Range{Start: requested.Start, End: min(requested.End, f.rows.Start)}
 		r.spool.recordMissingRows(deleted, 0, cmp.Or(f.previousTimeMs, r.spool.getEndTime(f)))
-		return deleted, nil
+		return rangeset.Range{Start: deleted.End, End: deleted.End}, nil
 	}
 	if f != r.rows.file || requested.Start < r.consumedEnd {
 		r.rows = scanner{directory: r.rows.directory, file: f, buffer: r.rows.buffer[:0]}
@@ -70,27 +73,27 @@ func (r *Reader) Read(requested rangeset.Range, rowLimit int, block *schema.RowT
 		r.consumedEnd = f.rows.Start
 		r.consumedTimeMs = r.spool.getStartTime(f)
 	}
-	index, end := requested.Start, min(requested.End, f.rows.End)
+	start, index, end := requested.Start, requested.Start, min(requested.End, f.rows.End)
 	for index < end && len(block.Times) < rowLimit {
 		found, err := r.seek(index)
 		switch {
 		case err != nil:
 			return rangeset.Range{}, fmt.Errorf("read spool file %s: %w", f.name, err)
-		case len(block.Times) > 0 && (!found || r.next.index > index):
+		case index > start && (!found || r.next.index > index):
 			end = index
 		case !found || f.schema == nil:
 			r.spool.recordMissingRows(rangeset.Range{Start: index, End: end}, r.consumedTimeMs, r.spool.getEndTime(f))
-			index = end
+			start, index = end, end
 		case r.next.index > index:
 			missing := rangeset.Range{Start: index, End: min(r.next.index, end)}
 			r.spool.recordMissingRows(missing, r.consumedTimeMs, r.spool.getRowTime(&r.next)-1)
-			index = missing.End
+			start, index = missing.End, missing.End
 		default:
 			r.appendNext(f.schema, block)
 			index++
 		}
 	}
-	return rangeset.Range{Start: requested.Start, End: index}, nil
+	return rangeset.Range{Start: start, End: index}, nil
 }
 
 // seek sets next to the file's first row at or after index, if there is one.
@@ -119,15 +122,17 @@ func (r *Reader) consumeNext() {
 func (r *Reader) appendNext(rowSchema *schema.Schema, block *schema.RowTable) {
 	r.consumeNext()
 	_, isEstimate := r.spool.resolveRowTime(&r.next)
-	addTag := func() {
+	addTag := func(isCorrection bool) {
 		row := uint64(len(block.Times) - 1)
-		r.tags = append(r.tags, protocol.RowTag{Row: row, Index: r.next.index, IsTimeEstimated: isEstimate})
+		r.tags = append(r.tags, protocol.RowTag{
+			Row: row, Index: r.next.index, IsTimeEstimated: isEstimate, IsCorrection: isCorrection,
+		})
 	}
 	if r.appendSamples(rowSchema, false, block) && isEstimate {
-		addTag()
+		addTag(false)
 	}
 	if len(r.next.refused) > 0 && r.appendSamples(rowSchema, true, block) {
-		addTag()
+		addTag(r.next.isCorrection)
 	}
 }
 

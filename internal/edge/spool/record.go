@@ -12,8 +12,9 @@ import (
 	"twinsync.example/twinsync/internal/schema"
 )
 
-// Version 2 has no end mark, and its progress records end before the epoch.
-const formatVersion, versionWithoutEpoch = 3, 2
+// Version 2 has no end mark, and its progress records end before the epoch. Those of version 3 end before the
+// start that wrote them.
+const formatVersion, versionWithoutPositions, versionWithoutEpoch = 4, 3, 2
 
 // A record is the marker, a CRC-32C of all that follows it, the body's length, and the body.
 const (
@@ -77,11 +78,7 @@ func (h *header) append(dst []byte) []byte {
 
 func parseHeader(body []byte) (header, error) {
 	reader := wire.NewReader(body)
-	if len(body) > 0 && body[0] == versionWithoutEpoch {
-		reader.ReadUint8()
-	} else {
-		reader.ExpectVersion("spool", formatVersion)
-	}
+	reader.ReadVersion("spool", versionWithoutEpoch, formatVersion)
 	parsed := header{
 		scope:          reader.ReadUint32(),
 		Identity:       Identity{InstallationID: reader.ReadUint64(), BootCount: reader.ReadUvarint()},
@@ -122,6 +119,14 @@ type progress struct {
 	disputedRows rangeset.Set
 	// restartTimesMs is the result of ListRestartTimes.
 	restartTimesMs []int64
+	// boot is the start that wrote the record, and fileScope the scope of its file. They stand in for a damaged header.
+	boot      protocol.Boot
+	fileScope uint32
+	// earlierBoots is protocol.Register.EarlierBoots.
+	earlierBoots []protocol.Boot
+	// sentOnly holds rows that a power loss or a rollback took after shore had received them. They are lost in
+	// every later epoch.
+	sentOnly []protocol.LostRange
 }
 
 func (p *progress) appendProgress(dst []byte) []byte {
@@ -150,6 +155,15 @@ func (p *progress) appendProgress(dst []byte) []byte {
 	dst = binary.AppendUvarint(appendRanges(dst, p.disputedRows), uint64(len(p.restartTimesMs)))
 	for _, timeMs := range p.restartTimesMs {
 		dst = binary.AppendVarint(dst, timeMs)
+	}
+	dst = binary.LittleEndian.AppendUint32(binary.AppendUvarint(dst, p.boot.Count), p.boot.Nonce)
+	dst = protocol.AppendBoots(binary.LittleEndian.AppendUint32(dst, p.fileScope), p.earlierBoots)
+	for _, lost := range p.lost {
+		dst = lost.End.Append(lost.Start.Append(dst))
+	}
+	dst = binary.AppendUvarint(dst, uint64(len(p.sentOnly)))
+	for _, lost := range p.sentOnly {
+		dst = lost.End.Append(lost.Start.Append(binary.AppendVarint(binary.AppendVarint(dst, lost.FromMs), lost.ToMs)))
 	}
 	return finishRecord(dst, start)
 }
@@ -198,6 +212,20 @@ func parseProgress(body []byte) (progress, error) {
 			parsed.restartTimesMs = append(parsed.restartTimesMs, reader.ReadVarint())
 		}
 	}
+	if reader.Len() > 0 {
+		parsed.boot = protocol.Boot{Count: reader.ReadUvarint(), Nonce: reader.ReadUint32()}
+		parsed.fileScope, parsed.earlierBoots = reader.ReadUint32(), protocol.ReadBoots(reader)
+		for index := range parsed.lost {
+			parsed.lost[index].Start, parsed.lost[index].End = protocol.ReadRowPosition(reader),
+				protocol.ReadRowPosition(reader)
+		}
+		for range reader.ReadUvarintMax(maxRestartCount) {
+			parsed.sentOnly = append(parsed.sentOnly, protocol.LostRange{
+				FromMs: reader.ReadVarint(), ToMs: reader.ReadVarint(),
+				Start: protocol.ReadRowPosition(reader), End: protocol.ReadRowPosition(reader),
+			})
+		}
+	}
 	return parsed, reader.Finish()
 }
 
@@ -211,6 +239,8 @@ type Row struct {
 	Values      []schema.Value
 	// Refused lists, ascending, the channels whose sample may share TimeMs with another of the scope.
 	Refused []int
+	// IsCorrection is the protocol.RowTag.IsCorrection of the refused samples.
+	IsCorrection bool
 }
 
 const qualitiesPerByte = 4
@@ -219,6 +249,7 @@ const qualitiesPerByte = 4
 const (
 	flagProvisional = 1 << iota
 	flagRefused
+	flagCorrection
 )
 
 func (r *Row) append(dst []byte, index uint64) []byte {
@@ -226,6 +257,9 @@ func (r *Row) append(dst []byte, index uint64) []byte {
 	dst = binary.AppendVarint(binary.AppendUvarint(beginRecord(dst, kindRow), index), r.TimeMs)
 	flags := len(dst)
 	dst = wire.AppendBool(dst, r.Provisional)
+	if r.IsCorrection {
+		dst[flags] |= flagCorrection
+	}
 	if len(r.Refused) > 0 {
 		mask := make([]byte, r.Refused[len(r.Refused)-1]/8+1)
 		for _, channel := range r.Refused {
@@ -247,9 +281,9 @@ func (r *Row) append(dst []byte, index uint64) []byte {
 
 // storedRow is a row record whose samples are still encoded.
 type storedRow struct {
-	index       uint64
-	timeMs      int64
-	provisional bool
+	index                     uint64
+	timeMs                    int64
+	provisional, isCorrection bool
 	// refused has one bit per channel, up to the last that is set.
 	refused, samples []byte
 }
@@ -261,8 +295,8 @@ func (r *storedRow) isRefused(channel int) bool {
 func parseRow(body []byte) (storedRow, error) {
 	reader := wire.NewReader(body)
 	parsed := storedRow{index: reader.ReadUvarintMax(maxRowIndex), timeMs: reader.ReadVarint()}
-	flags := reader.ReadUvarintMax(flagProvisional | flagRefused)
-	parsed.provisional = flags&flagProvisional != 0
+	flags := reader.ReadUvarintMax(flagProvisional | flagRefused | flagCorrection)
+	parsed.provisional, parsed.isCorrection = flags&flagProvisional != 0, flags&flagCorrection != 0
 	if flags&flagRefused != 0 {
 		parsed.refused = reader.ReadBytes()
 	}

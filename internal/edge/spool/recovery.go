@@ -32,7 +32,7 @@ func Open(directory Directory, current *schema.Schema, options Options, now time
 	if err := s.load(); err != nil {
 		return nil, fmt.Errorf("open spool: %w", err)
 	}
-	s.identity.BootCount++
+	s.startBoot()
 	s.newestLiveMs = s.liveLimitMs
 	s.uptimeOffset = s.uptime - now
 	s.run.firstIndex, s.run.startUptime = s.endIndex, s.uptime
@@ -41,6 +41,7 @@ func Open(directory Directory, current *schema.Schema, options Options, now time
 	if s.writer == nil {
 		return nil, fmt.Errorf("open spool: %w", err)
 	}
+	s.hasUntakenLoss = s.hasUntakenLoss || errors.Is(err, ErrFull)
 	return s, nil
 }
 
@@ -100,7 +101,7 @@ func (s *Spool) loadFiles(sizes map[string]int64) error {
 			name != fmt.Sprintf(fileNameFormat, f.number, f.rows.Start, hash) || f.rows.Start > maxRowIndex {
 			continue
 		}
-		// If the header is damaged, a scope of its own can repeat a reading in history, but not hide one.
+		// If no record has the scope, one of its own can repeat a reading in history, but not hide one.
 		f.scope = uint32(f.number) + 1
 		if err := s.loadHeader(f, hash, schemas); err != nil {
 			return fmt.Errorf("%s: %w", name, err)
@@ -109,6 +110,7 @@ func (s *Spool) loadFiles(sizes map[string]int64) error {
 		s.sizeBytes += f.size
 		if len(s.files) > 0 {
 			previous := s.getActiveFile()
+			f.bootCount = max(f.bootCount, previous.bootCount)
 			previous.rows.End = f.rows.Start
 			previous.sealedAt = f.createdAt
 			previous.lastTimeMs = f.previousTimeMs
@@ -124,21 +126,42 @@ func (s *Spool) loadFiles(sizes map[string]int64) error {
 // loadHeader fails on a header of another version, whose rows a newer build could still send.
 func (s *Spool) loadHeader(f *file, hash string, schemas map[string]*schema.Schema) error {
 	record, err := (&scanner{directory: s.directory, file: f}).peekRecord()
-	if record == nil || record[prefixSize] != kindHeader {
+	if err != nil {
 		return err
+	} else if record == nil || record[prefixSize] != kindHeader {
+		return s.recoverHeader(f)
 	}
 	parsed, err := parseHeader(record[prefixSize+1:])
 	if err != nil {
 		return err
 	}
 	s.identity = parsed.Identity
-	f.scope = parsed.scope
+	f.scope, f.bootCount = parsed.scope, parsed.BootCount
 	f.createdAt = parsed.createdAt
 	f.previousTimeMs = parsed.previousTimeMs
 	if schemas[hash] == nil {
 		schemas[hash], err = schema.Parse(parsed.encodedSchema)
 	}
 	return err
+}
+
+// recoverHeader takes the boot count and the scope of a file with a damaged header from any of its progress records.
+func (s *Spool) recoverHeader(f *file) error {
+	f.bootCount = 1
+	records := scanner{directory: s.directory, file: f}
+	for {
+		kind, body, err := records.readRecord()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if parsed, err := parseProgress(body); kind == kindProgress && err == nil {
+			f.bootCount, f.scope = max(parsed.boot.Count, 1), cmp.Or(parsed.fileScope, f.scope)
+			s.identity.BootCount = max(s.identity.BootCount, parsed.boot.Count)
+			return nil
+		}
+	}
 }
 
 // loadProgress restores the newest progress record and makes every later row pending.

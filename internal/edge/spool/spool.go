@@ -72,6 +72,8 @@ type file struct {
 	// schema is nil if every header that describes it is damaged.
 	schema *schema.Schema
 	scope  uint32
+	// bootCount is that of the start that created the file.
+	bootCount uint64
 	// createdAt and sealedAt are uptimes. All of the file's rows were appended between them.
 	createdAt, sealedAt time.Duration
 	// previousTimeMs and lastTimeMs are the times of rows Start-1 and End-1, or 0 if unknown.
@@ -146,7 +148,10 @@ func (s *Spool) StartTimestampScope() error {
 	seed := wire.AppendUint64(wire.AppendUint64(wire.AppendUint64(nil, s.options.InstallationID), s.identity.BootCount),
 		uint64(s.scope))
 	s.scope = max(crc32.Checksum(seed, checksumTable), 1)
-	return s.createFile()
+	if err := s.createFile(); err != nil {
+		return err
+	}
+	return s.reserveRowSpace()
 }
 
 // EndIndex returns the index that the next row gets.
@@ -181,6 +186,7 @@ func (s *Spool) Append(now time.Duration, row *Row) (uint64, error) {
 		(active.size >= s.getFileSizeLimit() || s.uptime-active.createdAt >= s.options.Retention/minFileCount) {
 		rotateErr = errors.Join(s.enforceSizeLimit(), s.createFile())
 	}
+	rotateErr = errors.Join(rotateErr, s.reserveRowSpace())
 	index, active := s.endIndex, s.getActiveFile()
 	s.endIndex++
 	active.rows.End, active.lastTimeMs = s.endIndex, row.TimeMs
@@ -246,7 +252,7 @@ func (s *Spool) writeProgress() error {
 func (s *Spool) createFile() error {
 	next := &file{
 		rows: rangeset.Range{Start: s.endIndex, End: s.endIndex}, schema: s.schema, scope: s.scope,
-		createdAt: s.uptime, previousTimeMs: s.previousTimeMs, lastTimeMs: s.previousTimeMs,
+		bootCount: s.identity.BootCount, createdAt: s.uptime, previousTimeMs: s.previousTimeMs, lastTimeMs: s.previousTimeMs,
 	}
 	if len(s.files) > 0 {
 		s.getActiveFile().sealedAt = s.uptime
@@ -265,7 +271,7 @@ func (s *Spool) createFile() error {
 		s.sealedFiles = append(s.sealedFiles, s.getOpenFile())
 	}
 	s.files, s.writer = append(s.files, next), writer
-	s.hasCreatedFile = true
+	s.hasCreatedFile, s.fileScope = true, s.scope
 	first := header{
 		Identity: s.identity, scope: s.scope, createdAt: s.uptime, previousTimeMs: next.previousTimeMs,
 		encodedSchema: s.schema.Append(nil),

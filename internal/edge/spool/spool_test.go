@@ -68,8 +68,9 @@ func drainLane(t testing.TB, s *spool.Spool, lane schema.Priority) map[int]int64
 	times, reader := map[int]int64{}, s.NewReader(lane)
 	var block schema.RowTable
 	for len(s.GetPending(lane)) > 0 {
-		rows, err := reader.Read(s.GetPending(lane)[0], 17, &block)
-		if err != nil || rows.Count() == 0 {
+		requested := s.GetPending(lane)[0]
+		rows, err := reader.Read(requested, 17, &block)
+		if err != nil || rows.End <= requested.Start {
 			t.Fatalf("Read() = %v, %v", rows, err)
 		}
 		for index, timeMs := range block.Times {
@@ -184,7 +185,7 @@ func TestDamageCostsOnlyTheRecordsThatItTouches(t *testing.T) {
 
 	s = openSpool(t, directory, smallOptions)
 	times := drainLane(t, s, schema.High)
-	lost, _ := s.GetUnreportedLoss()
+	lost, _ := getFirstLoss(s)
 	if usage := s.GetUsage(); len(times) != 399 || usage.LostRowCount != 1 || usage.DamagedBytes == 0 ||
 		lost.ToMs-lost.FromMs != 199 {
 		t.Fatalf("read %d rows, usage %+v, lost %+v; expected one lost row", len(times), usage, lost)
@@ -206,13 +207,16 @@ func TestSizeLimitDropsTheOldestRowsAndReportsThem(t *testing.T) {
 	}
 	expect.NoError(t, s.Close(0))
 	s = openSpool(t, directory, smallOptions)
-	expected := protocol.LostRange{FromMs: startMs, ToMs: startMs + int64(usage.LostRowCount-1)*100}
-	if lost, _ := s.GetUnreportedLoss(); lost != expected {
+	expected := protocol.LostRange{
+		FromMs: startMs, ToMs: startMs + int64(usage.LostRowCount-1)*100,
+		Start: protocol.RowPosition{BootCount: 1}, End: protocol.RowPosition{BootCount: 1, Index: usage.LostRowCount},
+	}
+	if lost, _ := getFirstLoss(s); lost != expected {
 		t.Errorf("lost range after a restart = %+v, expected %+v", lost, expected)
 	}
 	expectRows(t, drainLane(t, s, schema.High), int(usage.LostRowCount), 5000, 1)
 	s.ConfirmLoss(expected)
-	if lost, found := s.GetUnreportedLoss(); found {
+	if lost, found := getFirstLoss(s); found {
 		t.Errorf("%+v is unreported after ConfirmLoss", lost)
 	}
 }
@@ -271,7 +275,7 @@ func TestFullDiskLosesOnlyTheRowsThatItRefused(t *testing.T) {
 	times := drainLane(t, s, schema.High)
 	expectRows(t, times, 0, 50, 1)
 	expectRows(t, times, 300, 350, 1)
-	if lost, _ := s.GetUnreportedLoss(); s.GetLostRowCount() != 250 || lost.FromMs > startMs+5000 ||
+	if lost, _ := getFirstLoss(s); s.GetLostRowCount() != 250 || lost.FromMs > startMs+5000 ||
 		lost.ToMs < startMs+29900 {
 		t.Errorf("lost %d rows in %+v, expected rows 50 to 299", s.GetLostRowCount(), lost)
 	}
@@ -287,7 +291,7 @@ func TestOpenReadsVersion2(t *testing.T) {
 	expect.NoError(t, appendRows(s, 300, 310), s.StartEpoch(firstEpoch, protocol.Checkpoint{}, 0))
 	expectRows(t, drainLane(t, s, schema.High), 200, 310, 1)
 	expectRows(t, drainLane(t, s, schema.Low), 200, 310, 10)
-	_, hasLoss := s.GetUnreportedLoss()
+	_, hasLoss := getFirstLoss(s)
 	expect.Equal(t, "loss", hasLoss, false)
 	expect.NoError(t, s.Close(0))
 }
@@ -323,14 +327,14 @@ func TestOpenRefusesAnotherVersion(t *testing.T) {
 	directory := spooltest.NewDirectory(vfs.NewMem(), "")
 	expect.NoError(t, openSpool(t, directory, smallOptions).Close(0))
 	editFile(directory, listFiles(directory)[0], func(data []byte) []byte {
-		data[11] = 4
+		data[11] = 5
 		end := 10 + binary.LittleEndian.Uint32(data[6:])
 		binary.LittleEndian.PutUint32(data[2:], crc32.Checksum(data[6:end], crc32.MakeTable(crc32.Castagnoli)))
 		return data
 	})
 	if _, err := spool.Open(directory, testSchema, smallOptions, 0); err == nil ||
-		!strings.Contains(err.Error(), "spool version 4") {
-		t.Fatalf("Open() = %v, expected an error that names version 4", err)
+		!strings.Contains(err.Error(), "spool version 5") {
+		t.Fatalf("Open() = %v, expected an error that names version 5", err)
 	}
 }
 
@@ -352,4 +356,79 @@ func FuzzOpen(f *testing.F) {
 		expect.NoError(t, appendRows(s, 1000, 1010))
 		expectRows(t, drainLane(t, s, schema.High), 1000, 1010, 1)
 	})
+}
+
+func getFirstLoss(s *spool.Spool) (protocol.LostRange, bool) {
+	if losses := s.ListUnreportedLosses(); len(losses) > 0 {
+		return losses[0], true
+	}
+	return protocol.LostRange{}, false
+}
+
+func TestSizeLimitHoldsAcrossRestarts(t *testing.T) {
+	directory := spooltest.NewDirectory(vfs.NewMem(), "")
+	for from := 0; from < 6000; from += 60 {
+		s := openSpool(t, directory, smallOptions)
+		_ = appendRows(s, from, from+60) // It returns ErrFull once the spool is full.
+		expect.NoError(t, s.Close(0))
+		var sizeBytes int64
+		for _, name := range listFiles(directory) {
+			sizeBytes += expect.Must(directory.List())[name]
+		}
+		if sizeBytes > spool.MinMaxBytes {
+			t.Fatalf("the spool has %d bytes after row %d, expected at most %d", sizeBytes, from+60, spool.MinMaxBytes)
+		}
+	}
+}
+
+func TestDamagedHeaderKeepsTheScopeAndTheBootCount(t *testing.T) {
+	directory := spooltest.NewDirectory(vfs.NewMem(), "")
+	var scope uint32
+	for from := 0; from < 20; from += 10 {
+		s := openSpool(t, directory, smallOptions)
+		scope = s.GetTimestampScope()
+		expect.NoError(t, appendRows(s, from, from+10), s.Close(0))
+	}
+	editFile(directory, listFiles(directory)[1], func(data []byte) []byte { data[20] ^= 1; return data })
+	s := openSpool(t, directory, smallOptions)
+	expect.Equal(t, "scope", s.GetTimestampScopeAt(10), scope)
+	expect.Equal(t, "boot count", s.GetBootCountAt(10), 2)
+}
+
+func TestRowsThatOnlyShoreReceivedAreLostInALaterEpoch(t *testing.T) {
+	directory := spooltest.NewDirectory(vfs.NewMem(), "")
+	s := openSpool(t, directory, smallOptions)
+	expect.NoError(t, s.StartEpoch(firstEpoch, protocol.Checkpoint{}, 0), appendRows(s, 0, 10), s.Close(0))
+	for _, receivedIndex := range []uint64{10, 14, 14} {
+		s = openSpool(t, directory, smallOptions)
+		s.RecordAcceptance(protocol.ReceivedEnd{
+			RowPosition: protocol.RowPosition{BootCount: 1, Index: receivedIndex}, NewestMs: newRow(13).TimeMs,
+		})
+		expect.Equal(t, "losses in the same epoch", len(s.ListUnreportedLosses()), 0)
+		expect.NoError(t, s.Close(0))
+	}
+	s = openSpool(t, directory, smallOptions)
+	expect.NoError(t, s.StartEpoch(secondEpoch, protocol.Checkpoint{}, 0))
+	expect.Equal(t, "losses", s.ListUnreportedLosses(), []protocol.LostRange{{
+		FromMs: newRow(9).TimeMs + 1, ToMs: newRow(13).TimeMs,
+		Start: protocol.RowPosition{BootCount: 1, Index: 10}, End: protocol.RowPosition{BootCount: 1, Index: 14},
+	}})
+}
+
+// The second release wrote testdata/version3: rows 0 to 99 in one start and 100 to 199 in the next. Rows 0 to 49 are
+// saved, and the loss of row 60 is not reported yet.
+func TestOpenReadsVersion3(t *testing.T) {
+	path := t.TempDir()
+	expect.NoError(t, os.CopyFS(path, os.DirFS("testdata/version3")))
+	s := openSpool(t, spooltest.NewDirectory(vfs.Default, path), spool.Options{InstallationID: 8})
+	expect.Equal(t, "identity", s.Identity(), spool.Identity{InstallationID: 7, BootCount: 3})
+	expect.Equal(t, "boot counts", []uint64{s.GetBootCountAt(99), s.GetBootCountAt(100)}, []uint64{1, 2})
+	expect.Equal(t, "epoch", s.GetEpoch(), firstEpoch)
+	expect.Equal(t, "losses", s.ListUnreportedLosses(),
+		[]protocol.LostRange{{FromMs: newRow(59).TimeMs, ToMs: newRow(61).TimeMs - 1}})
+	times := drainLane(t, s, schema.High)
+	expectRows(t, times, 50, 60, 1)
+	expectRows(t, times, 61, 200, 1)
+	expect.Equal(t, "row count", len(times), 149)
+	expect.NoError(t, s.Close(0))
 }

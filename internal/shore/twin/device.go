@@ -7,9 +7,11 @@ import (
 
 	"twinsync.example/twinsync/internal/base/rangeset"
 	"twinsync.example/twinsync/internal/codec"
+	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/twin/alarm"
 	"twinsync.example/twinsync/internal/shore/twin/history"
+	"twinsync.example/twinsync/internal/shore/twin/position"
 )
 
 // deviceState is everything about one device name. During the parallel stage of Apply, one
@@ -30,6 +32,9 @@ type deviceState struct {
 	// former incarnation was last replaced or told so.
 	lastMessageMs, lastRefusalMs int64
 	refill                       refillState
+	lineages                     position.Lineages
+	// receivedEnd is what the owner is told of its earlier starts.
+	receivedEnd protocol.ReceivedEnd
 	// revision is that of the last Directive to any incarnation.
 	revision           uint64
 	refusal            Refusal
@@ -82,7 +87,9 @@ type lane struct {
 	values      []Value
 	summaries   []history.Summary
 	definitions []history.Definition
-	backlog     history.Backlog
+	// ledger holds the state of each row, and missing the times of those that history lacks.
+	ledger  position.Ledger
+	missing history.MissingRows
 	// refusedColumns holds the channels whose last sample in a live frame was late or future.
 	refusedColumns rangeset.Set
 	// guardSets holds the guards of the last directives that changed them, the newest last.

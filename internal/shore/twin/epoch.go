@@ -128,7 +128,8 @@ func (s *Site) applyCheckpoint(device *deviceState, incarnation uint64, checkpoi
 	if !device.isOwner(incarnation) {
 		return
 	}
-	checkpoint.InstallationID = device.owner.InstallationID
+	s.closeRows(device, &checkpoint)
+	checkpoint.InstallationID, checkpoint.BootCount = device.owner.InstallationID, 0
 	if checkpoint.TimeMs == 0 {
 		checkpoint.TimeMs = s.timeMs
 	}

@@ -189,6 +189,7 @@ func newTestDevice(t testing.TB, name string, channels []schema.Channel) *testDe
 func (d *testDevice) restart(t testing.TB, channels []schema.Channel) *testDevice {
 	next := newTestDevice(t, d.name, channels)
 	next.incarnation, next.register.BootCount = d.incarnation+1, d.register.BootCount+1
+	next.register.BootNonce = d.register.BootNonce
 	return next
 }
 
@@ -226,6 +227,22 @@ func (f *fixture) addDevice(name string, channels ...schema.Channel) *testDevice
 	return device
 }
 
+// addCountingDevice adds a device whose frames state their rows. It writes one row per tick from startMs on, so a row's
+// index follows from its time. The frames of other test devices are like those of earlier releases.
+func (f *fixture) addCountingDevice(name string, channels ...schema.Channel) *testDevice {
+	f.t.Helper()
+	if len(channels) == 0 {
+		channels = newTestChannels()
+	}
+	device := newTestDevice(f.t, name, channels)
+	device.register.BootNonce = 1
+	expect.Equal(f.t, "status", f.register(device).Status, protocol.Accepted)
+	return device
+}
+
+// getRowIndex returns the index of a counting device's first row from timeMs on.
+func getRowIndex(timeMs int64) uint64 { return uint64(max(timeMs-startMs+tickMs-1, 0) / tickMs) }
+
 // testSegment encodes one segment.
 type testSegment struct {
 	id         protocol.SegmentID
@@ -234,6 +251,8 @@ type testSegment struct {
 	encoder    *codec.Encoder
 	sequence   uint64
 	parameters schema.Parameters
+	// nextRows, if it IsStated, is what the next frame of a counting device covers.
+	nextRows schema.FrameRows
 }
 
 func (d *testDevice) startSegment(priority schema.Priority, isBackfill bool) *testSegment {
@@ -241,13 +260,34 @@ func (d *testDevice) startSegment(priority schema.Priority, isBackfill bool) *te
 	id := protocol.SegmentID{Device: d.name, Incarnation: d.incarnation, Number: d.segmentCount}
 	channels := d.schema.Lanes[priority].Channels
 	header := protocol.SegmentHeader{Priority: priority, Backfill: isBackfill, SchemaHash: d.schema.Hash}
-	return &testSegment{id: id, header: header, channels: channels, encoder: codec.NewEncoder(channels, id.Hash())}
+	started := &testSegment{id: id, header: header, channels: channels, encoder: codec.NewEncoder(channels, id.Hash())}
+	if started.parameters.Rows.IsStated = d.register.BootNonce != 0; started.parameters.Rows.IsStated && isBackfill {
+		started.header.BootCount = d.register.BootCount
+	}
+	return started
+}
+
+// countRows sets the rows that the next frame covers.
+func (s *testSegment) countRows(timesMs []int64) {
+	covered := &s.parameters.Rows
+	covered.Start = covered.End
+	if s.nextRows.IsStated {
+		*covered, s.nextRows = s.nextRows, schema.FrameRows{}
+	} else if len(timesMs) > 0 {
+		if s.header.Backfill || s.sequence == 0 || s.parameters.Skip != schema.SkipNone {
+			covered.Start = getRowIndex(timesMs[0])
+		}
+		covered.End = max(getRowIndex(timesMs[len(timesMs)-1])+1, covered.Start)
+	}
 }
 
 func (s *testSegment) encodeRows(rows *schema.RowTable) protocol.Message {
 	var payload []byte
 	if s.sequence == 0 {
 		payload = s.header.Append(nil)
+	}
+	if s.parameters.Rows.IsStated {
+		s.countRows(rows.Times)
 	}
 	s.sequence++
 	return protocol.Message{

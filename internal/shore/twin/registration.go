@@ -29,6 +29,8 @@ const (
 type registration struct {
 	protocol.Register
 	incarnation uint64
+	// lineage is the position.Position.Lineage of its spool once it is accepted, and 0 for an earlier release.
+	lineage uint32
 }
 
 // routeMessage handles a control message, or queues a frame for its device's worker.
@@ -83,7 +85,7 @@ func (s *Site) applyControl(device *deviceState, index int) {
 	case *protocol.SchemaUpload:
 		s.applySchemaUpload(device, control.Schema, index)
 	case *protocol.LostRange:
-		s.applyLostRange(device, control)
+		s.applyLoss(device, message.Segment.Incarnation, control)
 	case *protocol.Restart:
 		// Nothing precedes a device's first start, and a restart costs a rebuild of its rollups.
 		if len(device.former) > 0 || device.owner.BootCount > 1 {
@@ -109,7 +111,7 @@ func (s *Site) answerRegistration(device *deviceState, request registration, ind
 	switch {
 	case !codec.IsVersionSupported(int(request.CodecVersion)):
 		s.refuseIncarnation(device, request.incarnation,
-			fmt.Sprintf("codec version %d is not supported: the twin decodes version %d", request.CodecVersion,
+			fmt.Sprintf("codec version %d is not supported: the twin decodes up to version %d", request.CodecVersion,
 				codec.Version))
 	case !device.mayRegister(request, s.trafficMs):
 		if device.refusedIncarnation != request.incarnation {
@@ -159,10 +161,10 @@ func (s *Site) acceptRegistration(device *deviceState, request registration, cha
 		}
 		for priority := range device.lanes {
 			device.lanes[priority].minSegment = 0
-			device.lanes[priority].backlog.MarkInherited()
 		}
 		device.lastRefusalMs = s.trafficMs
 	}
+	device.assignLineage(&request)
 	device.owner, device.lastMessageMs = request, s.trafficMs
 	device.alarms.SetInstallation(request.InstallationID, s.timeMs)
 	device.addSchema(channels)
@@ -261,6 +263,7 @@ func (w *worker) encodeDirective(device *deviceState, incarnation uint64, direct
 	directive.Revision, directive.RetentionMs = device.revision, s.removal.RetentionMs
 	s.describeEpoch(device, &directive)
 	if directive.Status == protocol.Accepted {
+		directive.ReceivedEnd = device.receivedEnd
 		directive.ModelHash = uint64(s.models.getCurrentHash(device.info.Schema.Hash))
 	}
 	w.buffer = directive.Append(w.buffer[:0])

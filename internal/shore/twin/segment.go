@@ -10,6 +10,7 @@ import (
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/twin/history"
+	"twinsync.example/twinsync/internal/shore/twin/position"
 )
 
 // Limits on segments other than the lanes' live ones, which stay through any outage or shedding.
@@ -27,6 +28,8 @@ type segment struct {
 	incarnation  uint64
 	number       uint32
 	nextSequence uint64
+	// boot is the position of index 0 in the start that wrote its rows.
+	boot position.Position
 	// activeMs is the uptime of its last saved frame.
 	activeMs int64
 	// span holds the newest frames. If decoder is nil the segment is idle: span is closed, and
@@ -45,9 +48,11 @@ type segment struct {
 type worker struct {
 	site   *Site
 	writer *history.Writer
-	rows   schema.RowTable
-	arena  arena
-	buffer []byte
+	// rows and positions are those of the frame that is being applied.
+	rows      schema.RowTable
+	positions position.Frame
+	arena     arena
+	buffer    []byte
 	// controls and thresholds are the storage of encodeControls.
 	controls   []protocol.ChannelControl
 	thresholds [][]float64
@@ -113,9 +118,10 @@ func (w *worker) applyMessage(device *deviceState, index int) bool {
 	target.activeMs = w.site.uptimeMs
 	w.counters.Frames++
 	w.counters.FrameBytes += uint64(len(frame))
+	frame = device.markRepeatedRows(target, frame)
 	w.writer.AppendFrame(&target.span, target.decoder.MakeSelfContained(frame), w.rows.Times)
 	w.countExpiredReadings(device)
-	w.updateBacklog(device, target, frame, &parameters)
+	w.positions = w.countRows(device, target, frame, &parameters)
 	if device.isLive(target) {
 		w.applyLiveRows(device, target, parameters, &w.site.entry.outcomes[index])
 	} else {
@@ -180,7 +186,7 @@ func (w *worker) startSegment(
 		return nil, nil
 	}
 	if !header.Backfill {
-		header.SchemaHash = sender.SchemaHash
+		header.SchemaHash, header.BootCount = sender.SchemaHash, sender.BootCount
 	}
 	channels := w.site.schemas[header.SchemaHash]
 	if channels == nil || len(channels.Lanes[header.Priority].Channels) == 0 || !device.addSchema(channels) {
@@ -190,6 +196,7 @@ func (w *worker) startSegment(
 	started := &segment{
 		incarnation: sender.incarnation,
 		number:      message.Segment.Number,
+		boot:        device.locateRow(sender, protocol.RowPosition{BootCount: header.BootCount}),
 		span:        history.NewSpan(spanID, identity, channels, header.Priority),
 		decoder:     device.newDecoder(channels, header.Priority, identity),
 	}
@@ -314,10 +321,10 @@ func (w *worker) removeSegment(device *deviceState, target *segment) {
 }
 
 // expireSegments releases the decoders of the device's idle segments, and later forgets the segments. It also
-// forgets the skipped samples that are beyond retention.
+// forgets the losses that are beyond retention.
 func (w *worker) expireSegments(device *deviceState) {
 	for priority := range device.lanes {
-		device.lanes[priority].backlog.Expire(w.site.retention.horizonMs)
+		device.lanes[priority].missing.Expire(w.site.retention.horizonMs)
 	}
 	for _, target := range slices.Backward(device.segments) {
 		switch idleMs := w.site.uptimeMs - target.activeMs; {

@@ -14,6 +14,7 @@ import (
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/twin/history"
+	"twinsync.example/twinsync/internal/shore/twin/position"
 )
 
 // deviceCapture holds a device's snapshot record, except for what decoders have yet to serialize.
@@ -95,8 +96,10 @@ func (d *deviceState) appendState(dst []byte) []byte {
 	}
 	dst = appendList(appendRegistration(appendDevice(dst, d.info), d.owner), d.former, appendRegistration)
 	for priority := range d.lanes {
-		dst = d.lanes[priority].backlog.Append(d.lanes[priority].appendState(dst))
+		target := &d.lanes[priority]
+		dst = target.missing.Append(target.ledger.Append(target.appendState(dst)))
 	}
+	dst = d.receivedEnd.Append(d.lineages.Append(dst))
 	dst = appendMap(dst, d.retired, func(dst []byte, stream streamState) []byte {
 		return wire.AppendString(append(stream.summary.Append(appendValue(dst, &stream.value)), byte(stream.kind)),
 			stream.unit)
@@ -119,14 +122,14 @@ func (s *state) readDeviceState(reader *wire.Reader, version uint8) {
 		d.health.readState(reader, version)
 	}
 	if reader.ReadBool() {
-		d.waiting = new(readRegistration(reader))
+		d.waiting = new(readRegistration(reader, version))
 	}
 	if !reader.ReadBool() {
 		return
 	}
 	d.info = readDevice(reader, s.schemas)
-	d.owner = readRegistration(reader)
-	d.former = readList(reader, readRegistration)
+	d.owner = readRegistration(reader, version)
+	d.former = readList(reader, func(reader *wire.Reader) registration { return readRegistration(reader, version) })
 	if d.info.ID >= s.nextDeviceID || d.info.Name != d.name {
 		reader.Fail(fmt.Errorf("device %q has the wrong ID %d or name %q", d.name, d.info.ID, d.info.Name))
 	}
@@ -136,9 +139,11 @@ func (s *state) readDeviceState(reader *wire.Reader, version uint8) {
 	d.allocateLanes()
 	for priority := range d.lanes {
 		d.lanes[priority].readState(reader, version)
-		if version != versionWithoutEpoch {
-			d.lanes[priority].backlog = history.ReadBacklog(reader, d.schemas, schema.Priority(priority))
-		}
+		d.readRowState(history.LaneReader{Reader: reader, Schemas: d.schemas, Priority: schema.Priority(priority)},
+			version)
+	}
+	if version > secondReleaseVersion {
+		d.lineages, d.receivedEnd = position.ReadLineages(reader), protocol.ReadReceivedEnd(reader)
 	}
 	readMap(reader, d.retired, func(reader *wire.Reader) streamState {
 		return streamState{
@@ -152,16 +157,38 @@ func (s *state) readDeviceState(reader *wire.Reader, version uint8) {
 	})
 }
 
+// readRowState reads the ledger and the missing rows of a lane whose values are read.
+func (d *deviceState) readRowState(reader history.LaneReader, version uint8) {
+	target := &d.lanes[reader.Priority]
+	if version > secondReleaseVersion {
+		target.ledger, target.missing = position.ReadLedger(reader.Reader), reader.ReadMissingRows()
+		return
+	}
+	if version == secondReleaseVersion {
+		target.missing = reader.ReadBacklog(d.refill.checkpoint.TimeMs)
+	}
+	var asOfMs []int64
+	for column := range target.values {
+		asOfMs = append(asOfMs, target.values[column].AsOfMs)
+	}
+	target.ledger = target.missing.AdoptLiveValues(d.info.Schema, asOfMs)
+}
+
 // appendRegistration leaves out Epoch, which is checked before a registration is stored.
 func appendRegistration(dst []byte, c registration) []byte {
 	dst = wire.AppendUint64(append(dst, c.CodecVersion), c.InstallationID)
-	return wire.AppendUint64(append(binary.AppendUvarint(dst, c.BootCount), c.SchemaHash[:]...), c.incarnation)
+	dst = wire.AppendUint64(append(binary.AppendUvarint(dst, c.BootCount), c.SchemaHash[:]...), c.incarnation)
+	dst = protocol.AppendBoots(binary.LittleEndian.AppendUint32(dst, c.BootNonce), c.EarlierBoots)
+	return binary.AppendUvarint(dst, uint64(c.lineage))
 }
 
-func readRegistration(reader *wire.Reader) registration {
-	register := protocol.Register{CodecVersion: reader.ReadUint8(), InstallationID: reader.ReadUint64()}
-	register.BootCount, register.SchemaHash = reader.ReadUvarint(), schema.ReadHash(reader)
-	return registration{Register: register, incarnation: reader.ReadUint64()}
+func readRegistration(reader *wire.Reader, version uint8) (c registration) {
+	c.CodecVersion, c.InstallationID = reader.ReadUint8(), reader.ReadUint64()
+	c.BootCount, c.SchemaHash, c.incarnation = reader.ReadUvarint(), schema.ReadHash(reader), reader.ReadUint64()
+	if version > secondReleaseVersion {
+		c.BootNonce, c.EarlierBoots, c.lineage = reader.ReadUint32(), protocol.ReadBoots(reader), reader.ReadUvarint32()
+	}
+	return c
 }
 
 func (l *lane) appendState(dst []byte) []byte {
@@ -232,7 +259,7 @@ func readValue(reader *wire.Reader) Value {
 func (s *segment) appendState(dst []byte) []byte {
 	dst = binary.AppendUvarint(wire.AppendUint64(dst, s.incarnation), uint64(s.number))
 	dst = s.span.Append(appendTimes(binary.AppendUvarint(dst, s.nextSequence), s.activeMs))
-	return appendList(dst, s.models, appendModelHash)
+	return s.boot.Append(appendList(dst, s.models, appendModelHash))
 }
 
 func readSegment(reader *wire.Reader, schemas []*schema.Schema, version uint8) *segment {
@@ -242,6 +269,9 @@ func readSegment(reader *wire.Reader, schemas []*schema.Schema, version uint8) *
 	}
 	if version != versionWithoutEpoch {
 		s.models = readList(reader, readModelHash)
+	}
+	if version > secondReleaseVersion {
+		s.boot = position.Read(reader)
 	}
 	decoderState := reader.ReadRaw(int(min(reader.ReadUint64(), uint64(reader.Len())+1)))
 	if len(decoderState) > 0 {

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"twinsync.example/twinsync/internal/base/wire"
@@ -14,8 +15,8 @@ const maxUndeclaredIntervalMs = 1000
 type hole struct {
 	timeRange
 	reason GapReason
-	// isSkipped means that decimation left the hole, so samples can be missing between any two inside it.
-	// frameMs is then its PendingRange.FrameMs.
+	// isSkipped means that the hole is MissingTimes of the stream, so samples can be missing between any two inside
+	// it. frameMs is then its FrameMs.
 	isSkipped bool
 	frameMs   int64
 }
@@ -34,8 +35,8 @@ func (h *hole) getStartMs(lastMs, nextMs, intervalMs int64) int64 {
 }
 
 // interrupts reports whether h takes readings from between consecutive samples at lastMs and nextMs.
-// A lost range is reported for a whole device, and after a restore starts before the first missing row. It can
-// therefore hold samples, and a distance between them counts only if it is too long for the channel.
+// Earlier releases stored a lost range for a whole device, without positions. It can hold samples, so a distance
+// between them counts only if it is too long for the channel.
 func (h *hole) interrupts(lastMs, nextMs int64, definition *Definition) bool {
 	distanceMs, endsBetween := nextMs-lastMs, h.maxMs < nextMs
 	switch {
@@ -55,7 +56,7 @@ func (h *hole) interrupts(lastMs, nextMs int64, definition *Definition) bool {
 	return distanceMs > definition.intervalMs*3/2
 }
 
-// WriteLostRange records that the device's spool dropped readings from fromMs to toMs, inclusive.
+// WriteLostRange records a loss without positions, of readings from fromMs to toMs, inclusive.
 func (w *Writer) WriteLostRange(device string, fromMs, toMs int64) {
 	w.writeHole(device, timeRange{minMs: fromMs, maxMs: toMs}, nil)
 }
@@ -63,6 +64,12 @@ func (w *Writer) WriteLostRange(device string, fromMs, toMs int64) {
 // WriteRestart records that rows of unknown number can be missing before firstMs.
 func (w *Writer) WriteRestart(device string, firstMs int64) {
 	w.writeHole(device, timeRange{minMs: firstMs - 1, maxMs: firstMs - 1}, []byte{1})
+}
+
+// writeLostTimes stores lost, of the device's channel.
+func (w *Writer) writeLostTimes(device, channel string, lost MissingTimes) {
+	key := appendKeyTime(appendKeyTime(w.archive.newKey(tableLostSkips, device, channel), lost.LastMs), lost.FirstMs)
+	w.setValue(key, binary.AppendVarint(timeRange{lost.FirstMs, lost.LastMs}.append(nil), lost.FrameMs))
 }
 
 // writeHole stores rows, followed by suffix, and queues their rollups.
@@ -96,19 +103,19 @@ func (r *Reader) listHoles(fromMs, toMs int64) ([][]hole, error) {
 	return holes, err
 }
 
-// appendSkips appends the holes that decimation has left in stream and that overlap a range.
+// appendSkips appends the holes of stream alone that overlap a range.
 func (r *Reader) appendSkips(dst []hole, stream *Stream, fromMs, toMs int64) ([]hole, error) {
 	add := func(rows timeRange, reason GapReason, frameMs int64) {
 		if rows.overlaps(fromMs, toMs) {
 			dst = append(dst, hole{timeRange: rows.limit(), reason: reason, isSkipped: true, frameMs: frameMs})
 		}
 	}
-	for _, pending := range stream.Pending {
+	for _, missing := range stream.Missing {
 		reason := GapPending
-		if pending.IsLost {
+		if missing.IsLost {
 			reason = GapLost
 		}
-		add(timeRange{minMs: pending.FirstMs, maxMs: pending.LastMs}, reason, pending.FrameMs)
+		add(timeRange{minMs: missing.FirstMs, maxMs: missing.LastMs}, reason, missing.FrameMs)
 	}
 	keys := getRangeFrom(r.archive.newKey(tableLostSkips, r.state.Name, stream.Channel.Name), fromMs)
 	err := iterate(r.openIterator, keys, func(_ []byte, value *wire.Reader) error {

@@ -58,7 +58,7 @@ func (silentLogger) Infof(string, ...any) {}
 
 func (s *liveStream) addPending(firstMs, lastMs int64) {
 	stream := &s.state.Streams[0]
-	stream.Pending = append(stream.Pending, PendingRange{FirstMs: firstMs, LastMs: lastMs})
+	stream.Missing = append(stream.Missing, MissingTimes{FirstMs: firstMs, LastMs: lastMs})
 }
 
 func (s *liveStream) read(t rapid.TB, fromMs, toMs int64, length time.Duration) (gaps []Gap, windows []Window) {
@@ -82,7 +82,7 @@ func TestPendingRowLowersCompletenessHoweverShort(t *testing.T) {
 	expect.Equal(t, "completeness", windows[0].Completeness, 0.75)
 	_, windows = s.read(t, 0, 1, RollupLength)
 	expect.Equal(t, "completeness of the rollup", windows[0].Completeness, 550.0/float64(rollupMs))
-	s.state.Streams[0].Pending = nil
+	s.state.Streams[0].Missing = nil
 	_, windows = s.read(t, 0, 1, RollupLength)
 	expect.Equal(t, "completeness without the range", windows[0].Completeness, 650.0/float64(rollupMs))
 }

@@ -12,33 +12,33 @@ import (
 // scope has more than one.
 const maxUnidentifiedCount = 16
 
-// position orders the samples of a stream. The untagged samples of a time share rank 0. Each
+// sampleKey orders the samples of a stream. The untagged samples of a time share rank 0. Each
 // tagged one has its own rank, so a scan can stop among any number of readings with one time.
-type position struct {
+type sampleKey struct {
 	timeMs int64
 	rank   uint64
 }
 
-func (p position) compare(other position) int {
-	return cmp.Or(cmp.Compare(p.timeMs, other.timeMs), cmp.Compare(p.rank, other.rank))
+func (k sampleKey) compare(other sampleKey) int {
+	return cmp.Or(cmp.Compare(k.timeMs, other.timeMs), cmp.Compare(k.rank, other.rank))
 }
 
-func (p position) isBefore(other position) bool {
-	return p.timeMs < other.timeMs || p.timeMs == other.timeMs && p.rank < other.rank
+func (k sampleKey) isBefore(other sampleKey) bool {
+	return k.timeMs < other.timeMs || k.timeMs == other.timeMs && k.rank < other.rank
 }
 
-func (p position) getNext() position { return position{p.timeMs, p.rank + 1} }
+func (k sampleKey) getNext() sampleKey { return sampleKey{k.timeMs, k.rank + 1} }
 
-func (s *Sample) getPosition() position {
+func (s *Sample) getKey() sampleKey {
 	if s.isTagged() {
-		return position{s.TimeMs, 1 + uint64(s.origin)}
+		return sampleKey{s.TimeMs, 1 + uint64(s.origin)}
 	}
-	return position{timeMs: s.TimeMs}
+	return sampleKey{timeMs: s.TimeMs}
 }
 
 // compareIdentities returns 0 for the copies of one reading; see journal/repeated-timestamps.md.
 func compareIdentities(a, b Sample) int {
-	return cmp.Or(a.getPosition().compare(b.getPosition()), cmp.Compare(a.origin, b.origin))
+	return cmp.Or(a.getKey().compare(b.getKey()), cmp.Compare(a.origin, b.origin))
 }
 
 // mergeSamples adds samples, in any order, to the ascending list merged, and keeps one per reading.
@@ -108,9 +108,9 @@ func finishSamples(samples []Sample) []Sample {
 }
 
 // countBefore returns how many of the ascending samples are before end.
-func countBefore(samples []Sample, end position) int {
-	count, _ := slices.BinarySearchFunc(samples, end, func(sample Sample, end position) int {
-		return sample.getPosition().compare(end)
+func countBefore(samples []Sample, end sampleKey) int {
+	count, _ := slices.BinarySearchFunc(samples, end, func(sample Sample, end sampleKey) int {
+		return sample.getKey().compare(end)
 	})
 	return count
 }

@@ -64,7 +64,7 @@ type Stream struct {
 	AsOfMs  int64
 	// Live summarizes the live samples after the last stored rollup.
 	Live    Summary
-	Pending []PendingRange
+	Missing []MissingTimes
 }
 
 // DeviceState is the part of one device's history that is in the state machine, not in the Store.
@@ -81,11 +81,11 @@ type DeviceState struct {
 	Streams   []Stream
 }
 
-// PendingRange holds the first and the last time at which a channel can have skipped samples that it has yet
-// to backfill. No sample holds across it, however short it is.
-type PendingRange struct {
+// MissingTimes holds the first and the last time at which a channel can lack samples. No sample holds across it,
+// however short it is.
+type MissingTimes struct {
 	FirstMs, LastMs int64
-	// FrameMs is the longest time that one of its frames covers, or 0 if that is unknown.
+	// FrameMs is the longest time that one of its decimated frames covers, or 0 if it has other frames.
 	FrameMs int64
 	// IsLost means that the device has nothing left to send for the range.
 	IsLost bool

@@ -102,7 +102,7 @@ func (r *Reader) ReadSamples(ctx context.Context, fromMs, toMs int64, visit func
 			for _, sample := range samples[:count] {
 				finders[stream].addSample(sample.TimeMs, sample.schemaIndex)
 			}
-			first, end := position{timeMs: startMs}, position{timeMs: toMs}
+			first, end := sampleKey{timeMs: startMs}, sampleKey{timeMs: toMs}
 			inRange := samples[countBefore(samples[:count], first):countBefore(samples[:count], end)]
 			if len(inRange) > 0 {
 				err = visitPage(stream, inRange)

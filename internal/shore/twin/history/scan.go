@@ -15,7 +15,7 @@ const (
 	maxGroupSampleCount = 1 << 18
 	// maxPendingSampleCount limits the decoded samples that wait for an overlapping span.
 	maxPendingSampleCount = 1 << 20
-	// A Page ends at the first change of position after pageSize samples.
+	// A Page ends at the first change of key after pageSize samples.
 	pageSize = 8192
 )
 
@@ -32,10 +32,10 @@ type scan struct {
 	emit       func(stream int, samples []Sample) error
 	maxPending int
 	// The rest of the current pass covers start, inclusive, to end, exclusive.
-	start, end position
+	start, end sampleKey
 	pending    [][]Sample
-	// emittedEnds holds the position after each stream's emitted samples. A pause can leave it past start.
-	emittedEnds []position
+	// emittedEnds holds the key after each stream's emitted samples. A pause can leave it past start.
+	emittedEnds []sampleKey
 }
 
 // selection is a span with the columns that a scan reads.
@@ -58,10 +58,10 @@ func (r *Reader) scanRange(
 		emit:        emit,
 		maxPending:  r.maxPending,
 		pending:     make([][]Sample, len(streams)),
-		emittedEnds: slices.Repeat([]position{{timeMs: fromMs}}, len(streams)),
+		emittedEnds: slices.Repeat([]sampleKey{{timeMs: fromMs}}, len(streams)),
 	}
-	for state.start = (position{timeMs: fromMs}); state.start.timeMs < toMs; state.start = state.end {
-		state.end = position{timeMs: toMs}
+	for state.start = (sampleKey{timeMs: fromMs}); state.start.timeMs < toMs; state.start = state.end {
+		state.end = sampleKey{timeMs: toMs}
 		if err := state.runPass(ctx, spans); err != nil {
 			clear(state.pending)
 			if err := finishPause(err); err != nil {
@@ -87,7 +87,7 @@ func (s *scan) runPass(ctx context.Context, spans []*Span) error {
 		}
 		final := s.end
 		if len(spans) > 0 && spans[0].rows.minMs <= final.timeMs {
-			final = position{timeMs: spans[0].rows.minMs}
+			final = sampleKey{timeMs: spans[0].rows.minMs}
 		}
 		if err := s.emitBefore(final); err != nil {
 			return err
@@ -175,7 +175,7 @@ func (s *scan) decodeSelection(selected *selection) error {
 
 // collectRows adds the samples of frame from start, inclusive, to end, exclusive, and reports whether
 // later rows can be in that range.
-func (s *selection) collectRows(frame decodedFrame, start, end position) bool {
+func (s *selection) collectRows(frame decodedFrame, start, end sampleKey) bool {
 	rows, tags := frame.rows, frame.tags
 	channels := s.span.GetChannels()
 	for row, timeMs := range rows.Times {
@@ -187,12 +187,15 @@ func (s *selection) collectRows(frame decodedFrame, start, end position) bool {
 			sample.source = sourceBackfill
 		}
 		if len(tags) > 0 && tags[0].Row == uint64(row) {
+			tag := tags[0]
+			if tags = tags[1:]; tag.IsRepeat {
+				continue
+			}
 			sample.source |= sourceTagged
-			sample.origin += uint32(tags[0].Index)
-			sample.IsTimeEstimated = sample.IsTimeEstimated || tags[0].IsTimeEstimated
-			tags = tags[1:]
+			sample.origin += uint32(tag.Index)
+			sample.IsTimeEstimated = sample.IsTimeEstimated || tag.IsTimeEstimated
 		}
-		if at := sample.getPosition(); at.isBefore(start) || !at.isBefore(end) {
+		if at := sample.getKey(); at.isBefore(start) || !at.isBefore(end) {
 			continue
 		}
 		for index, column := range s.columns {
@@ -207,11 +210,11 @@ func (s *selection) collectRows(frame decodedFrame, start, end position) bool {
 	return true
 }
 
-func (s *scan) emitBefore(end position) error {
+func (s *scan) emitBefore(end sampleKey) error {
 	for index, samples := range s.pending {
 		count := countBefore(samples, end)
 		for ready := samples[countBefore(samples[:count], s.emittedEnds[index]):count]; len(ready) > 0; {
-			s.emittedEnds[index] = ready[min(len(ready), pageSize)-1].getPosition().getNext()
+			s.emittedEnds[index] = ready[min(len(ready), pageSize)-1].getKey().getNext()
 			size := countBefore(ready, s.emittedEnds[index])
 			if err := s.emit(s.streams[index], finishSamples(ready[:size])); err != nil {
 				return err
@@ -243,7 +246,7 @@ func (s *scan) limitPending() {
 		if len(samples) <= keepCount {
 			continue
 		}
-		if last := samples[keepCount-1].getPosition(); last.isBefore(s.end) {
+		if last := samples[keepCount-1].getKey(); last.isBefore(s.end) {
 			s.end = last.getNext()
 		}
 	}

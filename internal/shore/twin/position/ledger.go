@@ -30,19 +30,24 @@ type Frame struct {
 	IsInferred bool
 }
 
-// ClosesEarlierRows reports whether the device has nothing left to send before the frame.
-func (f *Frame) ClosesEarlierRows() bool { return f.IsBackfill || f.Start.Index == 0 && !f.IsEmpty() }
+// closesEarlierRows reports whether the device has nothing left to send before the frame.
+func (f *Frame) closesEarlierRows() bool { return f.IsBackfill || f.Start.Index == 0 && !f.IsEmpty() }
 
 // Ledger holds the state of each row of one lane. A position before GetEnd that is neither pending nor lost is saved
 // at nominal bounds, or has no sample in the lane. The zero value knows no row.
 type Ledger struct {
 	end Position
+	// closedEnd follows the positions for which the device has nothing left to send. It can be past end.
+	closedEnd Position
 	// pending and lost are disjoint. Only lost can extend past end.
 	pending, lost Set
 	// bootEnds holds, ascending, the value that end had when a later start replaced it, if the row before it was
 	// pending. That row exists, unlike the positions that follow it in its start.
 	bootEnds []Position
 }
+
+// NewLedger returns a Ledger whose rows before end are saved, except for pending.
+func NewLedger(end Position, pending Set) Ledger { return Ledger{end: end, pending: pending} }
 
 // GetEnd returns the position after the newest row that a frame has covered.
 func (l *Ledger) GetEnd() Position { return l.end }
@@ -85,16 +90,32 @@ func (l *Ledger) AddFrame(frame *Frame) {
 		l.pending.Remove(frame.Range)
 		l.lost.Remove(frame.Range)
 	}
-	if frame.ClosesEarlierRows() {
+	if frame.closesEarlierRows() {
 		l.closeRowsBefore(frame.Start, frame.FollowsLoss)
+	}
+	if len(l.pending) > 0 && l.pending[0].Start.IsBefore(l.closedEnd) {
+		l.closeRowsBefore(l.closedEnd, false)
+	}
+}
+
+// CloseRows records that each row before end is saved, or reported as lost, if the device's spool has had it.
+func (l *Ledger) CloseRows(end Position) {
+	l.closedEnd = Max(l.closedEnd, end)
+	l.noteBootEnd(end)
+	l.closeRowsBefore(end, false)
+}
+
+// noteBootEnd follows the news of a row at next.
+func (l *Ledger) noteBootEnd(next Position) {
+	count := len(l.pending)
+	if l.end.IsBefore(next) && !l.end.SharesBoot(next) && count > 0 && l.pending[count-1].End == l.end {
+		l.bootEnds = append(l.bootEnds, l.end)
 	}
 }
 
 // advanceEnd makes the rows up to end pending, unless they are lost.
 func (l *Ledger) advanceEnd(end Position) {
-	if count := len(l.pending); !l.end.SharesBoot(end) && count > 0 && l.pending[count-1].End == l.end {
-		l.bootEnds = append(l.bootEnds, l.end)
-	}
+	l.noteBootEnd(end)
 	added := Range{l.end, end}
 	l.pending.Add(added)
 	for _, lost := range l.lost.Intersect(added) {
@@ -140,7 +161,8 @@ func (l *Ledger) AddLoss(rows Range) {
 
 // Append appends the encoding that ReadLedger reads.
 func (l *Ledger) Append(dst []byte) []byte {
-	dst = binary.AppendUvarint(l.lost.Append(l.pending.Append(l.end.Append(dst))), uint64(len(l.bootEnds)))
+	dst = binary.AppendUvarint(l.lost.Append(l.pending.Append(l.closedEnd.Append(l.end.Append(dst)))),
+		uint64(len(l.bootEnds)))
 	for _, bootEnd := range l.bootEnds {
 		dst = bootEnd.Append(dst)
 	}
@@ -149,7 +171,7 @@ func (l *Ledger) Append(dst []byte) []byte {
 
 // ReadLedger reads what Ledger.Append wrote.
 func ReadLedger(reader *wire.Reader) Ledger {
-	l := Ledger{end: Read(reader), pending: ReadSet(reader), lost: ReadSet(reader)}
+	l := Ledger{end: Read(reader), closedEnd: Read(reader), pending: ReadSet(reader), lost: ReadSet(reader)}
 	for count := reader.ReadCount(); count > 0 && reader.Err() == nil; count-- {
 		l.bootEnds = append(l.bootEnds, Read(reader))
 	}

@@ -2,22 +2,18 @@ package position
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/protocol"
 )
 
-// Boot identifies one start of a device.
-type Boot struct {
-	InstallationID, Count uint64
-	// Nonce is random. It tells two starts with one Count apart, which a rollback of the disk produces.
-	Nonce uint32
-}
-
-// lineage is a sequence of starts of one installation with ascending counts.
+// lineage is a sequence of starts of one installation, each of which continued the spool of the one before.
 type lineage struct {
-	// firstCount is the count of its first start that registered, and newest the last one.
+	installationID uint64
+	// firstCount is the count of its first start. newest is the last one that registered.
 	firstCount uint64
-	newest     Boot
+	newest     protocol.Boot
 }
 
 // Lineages numbers the spools that have held a device name, in the order in which they registered. A replaced spool
@@ -25,24 +21,33 @@ type lineage struct {
 type Lineages []lineage
 
 // AddBoot returns the Position.Lineage of a start that has become the owner of the name.
-func (l *Lineages) AddBoot(boot Boot) uint32 {
-	if count := len(*l); count > 0 {
+func (l *Lineages) AddBoot(register *protocol.Register) uint32 {
+	boot := protocol.Boot{Count: register.BootCount, Nonce: register.BootNonce}
+	next := lineage{installationID: register.InstallationID, firstCount: boot.Count, newest: boot}
+	if count := len(*l); count > 0 && (*l)[count-1].installationID == next.installationID {
 		present := &(*l)[count-1]
-		if present.newest == boot ||
-			present.newest.InstallationID == boot.InstallationID && present.newest.Count < boot.Count {
+		isRival := func(other protocol.Boot) bool { return other.Count == present.newest.Count && other != present.newest }
+		if present.newest.Count <= boot.Count && !isRival(boot) && !slices.ContainsFunc(register.EarlierBoots, isRival) {
 			present.newest = boot
 			return uint32(count)
 		}
+		// The starts after the last accepted one can have followed the rollback.
+		if len(register.EarlierBoots) > 0 {
+			next.firstCount = register.EarlierBoots[0].Count + 1
+		}
 	}
-	*l = append(*l, lineage{firstCount: boot.Count, newest: boot})
+	*l = append(*l, next)
 	return uint32(len(*l))
 }
+
+// GetFirstBootCount returns the count of the first start that registered. l must not be empty.
+func (l Lineages) GetFirstBootCount() uint64 { return l[0].firstCount }
 
 // Locate returns the position of a row in the spool of lineage number, which is at most len(l). A start from before
 // that lineage belongs to the installation's earlier one, if there is any.
 func (l Lineages) Locate(number uint32, bootCount, index uint64) Position {
 	for earlier := int(number) - 1; earlier > 0 && bootCount < l[number-1].firstCount; earlier-- {
-		if l[earlier-1].newest.InstallationID == l[number-1].newest.InstallationID {
+		if l[earlier-1].installationID == l[number-1].installationID {
 			number = uint32(earlier)
 		}
 	}
@@ -53,7 +58,7 @@ func (l Lineages) Locate(number uint32, bootCount, index uint64) Position {
 func (l Lineages) Append(dst []byte) []byte {
 	dst = binary.AppendUvarint(dst, uint64(len(l)))
 	for _, entry := range l {
-		dst = wire.AppendUint64(binary.AppendUvarint(dst, entry.firstCount), entry.newest.InstallationID)
+		dst = wire.AppendUint64(binary.AppendUvarint(dst, entry.firstCount), entry.installationID)
 		dst = binary.LittleEndian.AppendUint32(binary.AppendUvarint(dst, entry.newest.Count), entry.newest.Nonce)
 	}
 	return dst
@@ -63,8 +68,8 @@ func (l Lineages) Append(dst []byte) []byte {
 func ReadLineages(reader *wire.Reader) (l Lineages) {
 	for count := reader.ReadCount(); count > 0 && reader.Err() == nil; count-- {
 		l = append(l, lineage{
-			firstCount: reader.ReadUvarint(),
-			newest:     Boot{InstallationID: reader.ReadUint64(), Count: reader.ReadUvarint(), Nonce: reader.ReadUint32()},
+			firstCount: reader.ReadUvarint(), installationID: reader.ReadUint64(),
+			newest: protocol.Boot{Count: reader.ReadUvarint(), Nonce: reader.ReadUint32()},
 		})
 	}
 	return l

@@ -74,6 +74,11 @@ type Range struct {
 	Start, End Position
 }
 
+// InferRange returns the positions that stand for the rows of an earlier release from firstMs to lastMs, inclusive.
+func InferRange(firstMs, lastMs int64) Range {
+	return Range{Position{Index: uint64(max(firstMs, 0))}, Position{Index: uint64(max(lastMs, 0)) + 1}}
+}
+
 // IsEmpty reports whether r holds no position.
 func (r Range) IsEmpty() bool { return !r.Start.IsBefore(r.End) }
 

@@ -6,6 +6,7 @@ import (
 	"pgregory.net/rapid"
 
 	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
@@ -100,16 +101,26 @@ func TestBackfillThatOvertakesTheReportOfALossStatesIt(t *testing.T) {
 func TestRollbackAndReplacementStartALineage(t *testing.T) {
 	var lineages Lineages
 	for _, step := range []struct {
-		boot     Boot
+		register protocol.Register
 		expected uint32
 	}{
-		{Boot{7, 2, 1}, 1}, {Boot{7, 2, 1}, 1}, {Boot{7, 5, 2}, 1}, {Boot{7, 5, 3}, 2}, {Boot{8, 1, 4}, 3},
-		{Boot{7, 6, 5}, 4},
+		{protocol.Register{InstallationID: 7, BootCount: 2, BootNonce: 1}, 1},
+		{protocol.Register{InstallationID: 7, BootCount: 2, BootNonce: 1}, 1},
+		{protocol.Register{InstallationID: 7, BootCount: 5, BootNonce: 2}, 1},
+		{protocol.Register{InstallationID: 7, BootCount: 5, BootNonce: 3}, 2},
+		{protocol.Register{InstallationID: 8, BootCount: 1, BootNonce: 4}, 3},
+		{protocol.Register{InstallationID: 7, BootCount: 6, BootNonce: 5}, 4},
+		{protocol.Register{InstallationID: 7, BootCount: 7, BootNonce: 6}, 4},
+		// The disk returns to start 6, and the device starts twice before it registers.
+		{protocol.Register{
+			InstallationID: 7, BootCount: 8, BootNonce: 8,
+			EarlierBoots: []protocol.Boot{{Count: 6, Nonce: 5}, {Count: 7, Nonce: 7}},
+		}, 5},
 	} {
-		expect.Equal(t, "lineage", lineages.AddBoot(step.boot), step.expected)
+		expect.Equal(t, "lineage", lineages.AddBoot(&step.register), step.expected)
 	}
 	lineages = ReadLineages(wire.NewReader(lineages.Append(nil)))
-	for bootCount, expected := range map[uint64]uint32{1: 1, 4: 1, 5: 2, 6: 4} {
-		expect.Equal(t, "lineage of a row", lineages.Locate(4, bootCount, 0).Lineage, expected)
+	for bootCount, expected := range map[uint64]uint32{1: 1, 4: 1, 5: 2, 6: 4, 7: 5, 8: 5} {
+		expect.Equal(t, "lineage of a row", lineages.Locate(5, bootCount, 0).Lineage, expected)
 	}
 }

@@ -10,7 +10,7 @@ import (
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
-// decimatedFrameMs is below the gap threshold of the test channels, so only the backlog reveals the skipped rows.
+// decimatedFrameMs is below the gap threshold of the test channels, so only positions reveal the skipped rows.
 const decimatedFrameMs = 2 * tickMs
 
 // runDecimated saves the last row of every decimatedFrameMs for durationMs. runLive can continue from it.
@@ -41,9 +41,25 @@ func (f *fixture) measureGaps(fromMs, toMs int64) map[history.GapReason]int64 {
 	return lengthsMs
 }
 
+func (f *fixture) expectNothingMissing() {
+	f.t.Helper()
+	target := &f.site.deviceByName["a"].lanes[schema.High]
+	expect.Equal(f.t, "whether no row is missing", target.missing.IsEmpty(), true)
+	expect.Equal(f.t, "pending range count", len(target.ledger.GetPending()), 0)
+}
+
+// encodeLoss reports the rows from firstMs to lastMs, inclusive.
+func (d *testDevice) encodeLoss(firstMs, lastMs int64) protocol.Message {
+	return d.encodeControl(&protocol.LostRange{
+		FromMs: firstMs, ToMs: lastMs,
+		Start: protocol.RowPosition{BootCount: d.register.BootCount, Index: getRowIndex(firstMs)},
+		End:   protocol.RowPosition{BootCount: d.register.BootCount, Index: getRowIndex(lastMs) + 1},
+	})
+}
+
 func TestSkippedRowsArePendingUntilBackfillBringsThem(t *testing.T) {
 	f := newFixture(t, Options{})
-	device := f.addDevice("a")
+	device := f.addCountingDevice("a")
 	live := device.startSegment(schema.High, false)
 	f.runLive(live, 1000)
 	f.runDecimated(live, 2000)
@@ -63,12 +79,12 @@ func TestSkippedRowsArePendingUntilBackfillBringsThem(t *testing.T) {
 		f.save(backfill.encodeRange(startMs+1000+backfilledMs, startMs+min(2000+backfilledMs, 3000))...)
 	}
 	f.expectCompleteHistory(startMs, f.nowMs, 0.02)
-	expect.Equal(t, "empty backlog", f.site.deviceByName["a"].lanes[schema.High].backlog.IsEmpty(), true)
+	f.expectNothingMissing()
 }
 
 func TestMeanHoldsNoSampleAcrossSkippedRows(t *testing.T) {
 	f := newFixture(t, Options{})
-	live := f.addDevice("a", schema.Channel{Name: "speed"}).startSegment(schema.High, false)
+	live := f.addCountingDevice("a", schema.Channel{Name: "speed"}).startSegment(schema.High, false)
 	saveReading := func(timeMs int64, number float64) {
 		rows := schema.RowTable{Width: 1}
 		qualities, values := rows.AppendRow(timeMs)
@@ -88,7 +104,7 @@ func TestMeanHoldsNoSampleAcrossSkippedRows(t *testing.T) {
 
 func TestSlowChannelIsPendingOnlyInTheFrameOfItsSample(t *testing.T) {
 	f := newFixture(t, Options{})
-	live := f.addDevice("a", schema.Channel{Name: "speed"}, schema.Channel{Name: "slow", Interval: time.Minute}).
+	live := f.addCountingDevice("a", schema.Channel{Name: "speed"}, schema.Channel{Name: "slow", Interval: time.Minute}).
 		startSegment(schema.High, false)
 	f.save(live.encodeTimes(startMs))
 	live.parameters.Decimated = true
@@ -105,18 +121,18 @@ func TestSlowChannelIsPendingOnlyInTheFrameOfItsSample(t *testing.T) {
 	expect.Equal(t, "gaps", gaps, []history.Gap{{FromMs: f.nowMs - 1000, ToMs: f.nowMs, Reason: history.GapPending}})
 }
 
-func TestBacklogStaysBoundedAndHidesNoSkippedRow(t *testing.T) {
+func TestMissingRowsStayBoundedAndHideNoSkippedRow(t *testing.T) {
 	f := newFixture(t, Options{})
-	device := f.addDevice("a")
+	device := f.addCountingDevice("a")
 	live := device.startSegment(schema.High, false)
-	backlog := &f.site.deviceByName["a"].lanes[schema.High].backlog
+	missing := &f.site.deviceByName["a"].lanes[schema.High].missing
 	var startsMs []int64
 	for index := range int64(200) {
 		f.runLive(live, 1000+index%7*tickMs)
 		startsMs = append(startsMs, f.nowMs)
 		f.runDecimated(live, 1000)
-		if size := len(backlog.Append(nil)); size > 1500 {
-			t.Fatalf("the backlog has %d bytes after %d runs", size, index+1)
+		if size := len(missing.Append(nil)); size > 2000 {
+			t.Fatalf("the missing rows take %d bytes after %d runs", size, index+1)
 		}
 	}
 	backfill := device.startSegment(schema.High, true)
@@ -129,7 +145,7 @@ func TestBacklogStaysBoundedAndHidesNoSkippedRow(t *testing.T) {
 
 func TestSampleThatWasBackfilledBeforeItBecameLiveIsNotPending(t *testing.T) {
 	f := newFixture(t, Options{})
-	device := f.addDevice("a")
+	device := f.addCountingDevice("a")
 	live := device.startSegment(schema.High, false)
 	f.runLive(live, 1000)
 	f.nowMs += 1000
@@ -140,57 +156,155 @@ func TestSampleThatWasBackfilledBeforeItBecameLiveIsNotPending(t *testing.T) {
 	f.expectCompleteHistory(startMs, f.nowMs, 0.02)
 }
 
-func TestRefusedTimestampClearsNothing(t *testing.T) {
+func TestRefusedTimestampIsNoNeighbourOfPendingRows(t *testing.T) {
 	f := newFixture(t, Options{})
-	device := f.addDevice("a")
+	device := f.addCountingDevice("a")
 	live := device.startSegment(schema.High, false)
 	f.runLive(live, 1000)
 	f.runDecimated(live, 2000)
 	backfill := device.startSegment(schema.High, true)
-	message := backfill.encodeTimes(startMs + 2900)
-	frame := message.Payload[len(backfill.header.Append(nil)):]
-	backfill.header.TimestampScope = 1
-	message.Payload = append(protocol.AppendRowTags(backfill.header.Append(nil), []protocol.RowTag{{}}), frame...)
-	f.save(message)
+	backfill.nextRows = schema.FrameRows{IsStated: true, Start: 10, End: 11}
+	f.save(backfill.encodeTagged(protocol.RowTag{Index: 10}, startMs+2900))
 	expect.Equal(t, "pending milliseconds", f.measureGaps(startMs, f.nowMs)[history.GapPending], int64(1990))
+}
+
+// encodeTagged returns the first frame of a backfill segment, with one row.
+func (s *testSegment) encodeTagged(tag protocol.RowTag, timeMs int64) protocol.Message {
+	message := s.encodeTimes(timeMs)
+	frame := message.Payload[len(s.header.Append(nil)):]
+	s.header.TimestampScope = 1
+	message.Payload = append(protocol.AppendRowTags(s.header.Append(nil), []protocol.RowTag{tag}), frame...)
+	return message
+}
+
+func TestSavedRowIsNotStoredAgainWithAnEstimatedTime(t *testing.T) {
+	f := newFixture(t, Options{})
+	device := f.addCountingDevice("a")
+	f.runLive(device.startSegment(schema.High, false), 1000)
+	for _, index := range []uint64{3, 10} {
+		backfill := device.startSegment(schema.High, true)
+		backfill.nextRows = schema.FrameRows{IsStated: true, Start: index, End: index + 1}
+		f.save(backfill.encodeTagged(protocol.RowTag{Index: index, IsTimeEstimated: true}, startMs+int64(index)))
+	}
+	samples, _ := f.readHistory("a", "speed", startMs+1, startMs+tickMs)
+	expect.Equal(t, "sample count", len(samples), 1)
+	expect.Equal(t, "time", samples[0].TimeMs, startMs+10)
 }
 
 func TestSkippedRowsThatTheSpoolDroppedStayMissing(t *testing.T) {
 	f := newFixture(t, Options{})
-	device := f.addDevice("a")
+	device := f.addCountingDevice("a")
 	live := device.startSegment(schema.High, false)
 	f.runLive(live, 1000)
 	f.runDecimated(live, 2000)
-	f.save(device.encodeControl(&protocol.LostRange{FromMs: startMs + 1000, ToMs: startMs + 1900}))
+	f.save(device.encodeLoss(startMs+1000, startMs+1900))
 	expect.Equal(t, "gaps before backfill", f.measureGaps(startMs, f.nowMs),
 		map[history.GapReason]int64{history.GapLost: 995, history.GapPending: 995})
 	f.save(device.startSegment(schema.High, true).encodeRange(startMs+2000, f.nowMs)...)
-	// Backfill has shown that no row precedes the first lost one.
+	// The gap extends to the first sample after the lost rows.
 	expect.Equal(t, "gaps after backfill", f.measureGaps(startMs, f.nowMs),
-		map[history.GapReason]int64{history.GapLost: 896})
+		map[history.GapReason]int64{history.GapLost: 1094})
 }
 
-func TestSkippedRowsOfAWipedSpoolAreLostUntilTheyArrive(t *testing.T) {
+func TestSkippedRowsOfAReplacedSpoolAreLostUntilTheyArrive(t *testing.T) {
 	f := newFixture(t, Options{})
-	device := f.addDevice("a")
-	live := device.startSegment(schema.High, false)
+	first := f.addCountingDevice("a")
+	live := first.startSegment(schema.High, false)
 	f.runLive(live, 1000)
 	f.runDecimated(live, 2000)
 	endMs := f.nowMs
-	expectGaps := func(checkpointMs int64, expected history.GapReason) {
+	// The name is free once its owner has been silent while others have sent.
+	replaceOwner := func(device *testDevice) {
+		for f.register(device).Status != protocol.Accepted {
+			f.nowMs += 1000
+		}
+	}
+	expectGaps := func(expected history.GapReason) {
 		t.Helper()
-		f.save(device.encodeControl(&protocol.Checkpoint{TimeMs: checkpointMs}))
 		f.restoreSnapshot(f.takeSnapshot())
 		expect.Equal(t, "gaps", f.measureGaps(startMs, endMs), map[history.GapReason]int64{expected: 1990})
 	}
-	// The timestamps of another lane can be ahead, so a checkpoint of the same incarnation proves nothing.
-	expectGaps(endMs+1, history.GapPending)
-	device = device.restart(t, newTestChannels())
-	f.register(device)
-	expectGaps(startMs, history.GapPending)
-	expectGaps(endMs+1, history.GapLost)
-	f.save(device.startSegment(schema.High, true).encodeRange(startMs+1000, endMs)...)
+	second := first.restart(t, newTestChannels())
+	second.register.InstallationID, second.register.BootCount = 8, 1
+	replaceOwner(second)
+	expectGaps(history.GapPending)
+	f.save(second.encodeControl(&protocol.Checkpoint{BootCount: 1}))
+	expectGaps(history.GapLost)
+	returned := first.restart(t, newTestChannels())
+	returned.incarnation = 3
+	replaceOwner(returned)
+	backfill := returned.startSegment(schema.High, true)
+	backfill.header.BootCount = 1
+	f.save(backfill.encodeRange(startMs+1000, endMs)...)
 	f.expectCompleteHistory(startMs, endMs, 0.02)
+}
+
+func TestSkippedRowsThatAPowerLossTookAreLost(t *testing.T) {
+	f := newFixture(t, Options{})
+	device := f.addCountingDevice("a")
+	live := device.startSegment(schema.High, false)
+	f.runLive(live, 1000)
+	f.runDecimated(live, 2000)
+	restarted := device.restart(t, newTestChannels())
+	expect.Equal(t, "received end", f.register(restarted).ReceivedEnd, protocol.ReceivedEnd{
+		RowPosition: protocol.RowPosition{BootCount: 1, Index: 30}, NewestMs: startMs + 2900,
+	})
+	backfill := restarted.startSegment(schema.High, true)
+	backfill.header.BootCount = 1
+	f.save(backfill.encodeRange(startMs+1000, startMs+2000)...)
+	f.save(restarted.encodeControl(&protocol.Checkpoint{BootCount: 2, EndIndex: 20}))
+	expect.Equal(t, "gaps", f.measureGaps(startMs, f.nowMs), map[history.GapReason]int64{history.GapLost: 995})
+}
+
+func TestOutageIsPendingAfterARestartWithASlowClock(t *testing.T) {
+	f := newFixture(t, Options{})
+	device := f.addCountingDevice("a")
+	f.runLive(device.startSegment(schema.High, false), 1000)
+	f.advance(60_000)
+	// The channel has another priority after the restart.
+	channels := newTestChannels()
+	channels[0].Priority = schema.Low
+	restarted := device.restart(t, channels)
+	f.register(restarted)
+	live := restarted.startSegment(schema.High, false)
+	live.parameters.Skip, live.nextRows = schema.SkipInterruption, schema.FrameRows{IsStated: true, Start: 601, End: 601}
+	f.save(live.encodeTimes(startMs - 100_000))
+	expect.Equal(t, "gaps", f.measureGaps(startMs, f.nowMs), map[history.GapReason]int64{history.GapPending: 60_099})
+	f.save(device.startSegment(schema.High, true).encodeRange(startMs+1000, startMs+31_000)...)
+	expect.Equal(t, "gaps", f.measureGaps(startMs, f.nowMs), map[history.GapReason]int64{history.GapPending: 30_099})
+}
+
+func TestDamagedRowsMakeNoDeliveredRowLost(t *testing.T) {
+	for _, damagedCount := range []int64{9, 100} {
+		f := newFixture(t, Options{})
+		device := f.addCountingDevice("a")
+		live := device.startSegment(schema.High, false)
+		f.runLive(live, 1000)
+		f.runAfterSkip(live, 590_000)
+		for count := range damagedCount {
+			f.save(device.encodeLoss(startMs+(count+1)*5000, startMs+(count+1)*5000))
+		}
+		backfill, fromMs := device.startSegment(schema.High, true), int64(startMs+1000)
+		for count := range damagedCount {
+			f.save(backfill.encodeRange(fromMs, startMs+(count+1)*5000)...)
+			fromMs = startMs + (count+1)*5000 + tickMs
+		}
+		f.save(backfill.encodeRange(fromMs, f.nowMs)...)
+		f.restoreSnapshot(f.takeSnapshot())
+		expect.Equal(t, "gaps", f.measureGaps(startMs, f.nowMs), map[history.GapReason]int64{history.GapLost: damagedCount * 199})
+	}
+}
+
+func TestLossIsAGapBeforeAnyLaterFrameAndBeforeTheFirstSample(t *testing.T) {
+	f := newFixture(t, Options{})
+	device := f.addCountingDevice("a")
+	f.advance(10_000)
+	f.save(device.encodeLoss(startMs, startMs+4900))
+	expect.Equal(t, "lost milliseconds", f.measureGaps(startMs-5000, f.nowMs)[history.GapLost], int64(4901))
+	f.runAfterSkip(device.startSegment(schema.High, false), 0)
+	f.save(device.startSegment(schema.High, true).encodeRange(startMs+5000, f.nowMs)...)
+	expect.Equal(t, "gaps", f.measureGaps(startMs-5000, f.nowMs),
+		map[history.GapReason]int64{history.GapNoData: 5000, history.GapLost: 5000})
 }
 
 // runAfterSkip leaves out the rows of skippedMs, and saves the next one in a frame that states the skip.
@@ -204,7 +318,7 @@ func (f *fixture) runAfterSkip(segment *testSegment, skippedMs int64) {
 
 func TestRowsOfAShortInterruptionArePending(t *testing.T) {
 	f := newFixture(t, Options{})
-	device := f.addDevice("a")
+	device := f.addCountingDevice("a")
 	live := device.startSegment(schema.High, false)
 	f.runLive(live, 1000)
 	f.runAfterSkip(live, tickMs)
@@ -217,7 +331,7 @@ func TestRowsOfAShortInterruptionArePending(t *testing.T) {
 func TestRowsBeforeTheFirstLiveSampleArePendingOnceBackfillHasBegun(t *testing.T) {
 	for _, laterRunCount := range []int{0, 40} {
 		f := newFixture(t, Options{})
-		device := f.addDevice("a")
+		device := f.addCountingDevice("a")
 		live, backfill := device.startSegment(schema.High, false), device.startSegment(schema.High, true)
 		f.runAfterSkip(live, 2000)
 		for range laterRunCount {
@@ -227,21 +341,18 @@ func TestRowsBeforeTheFirstLiveSampleArePendingOnceBackfillHasBegun(t *testing.T
 		f.restoreSnapshot(f.takeSnapshot())
 		expect.Equal(t, "gaps before backfill", f.measureGaps(startMs-5000, startMs+2000),
 			map[history.GapReason]int64{history.GapNoData: 7000})
-		backfill.parameters.Skip = schema.SkipInterruption
-		f.save(backfill.encodeTimes(startMs))
-		backfill.parameters.Skip = schema.SkipNone
-		f.save(backfill.encodeRange(startMs+tickMs, startMs+1900)...)
+		f.save(backfill.encodeRange(startMs, startMs+1900)...)
 		expect.Equal(t, "gaps during backfill", f.measureGaps(startMs-5000, startMs+2001),
 			map[history.GapReason]int64{history.GapNoData: 5000, history.GapPending: 199})
 		f.save(backfill.encodeRange(startMs+1900, f.nowMs)...)
 		f.expectCompleteHistory(startMs, f.nowMs, 0.02)
-		expect.Equal(t, "empty backlog", f.site.deviceByName["a"].lanes[schema.High].backlog.IsEmpty(), true)
+		f.expectNothingMissing()
 	}
 }
 
 func TestRowsAfterTheFirstLiveSampleOfTheSameFrameArePendingAtOnce(t *testing.T) {
 	f := newFixture(t, Options{})
-	live := f.addDevice("a").startSegment(schema.High, false)
+	live := f.addCountingDevice("a").startSegment(schema.High, false)
 	f.nowMs += 300
 	live.parameters.Skip, live.parameters.Decimated = schema.SkipInterruption, true
 	f.save(live.encodeTimes(startMs, startMs+200))
@@ -251,10 +362,10 @@ func TestRowsAfterTheFirstLiveSampleOfTheSameFrameArePendingAtOnce(t *testing.T)
 func TestShortHoleInsideALostRangeIsAGapWithoutAnInterval(t *testing.T) {
 	for _, isLossReportedFirst := range []bool{false, true} {
 		f := newFixture(t, Options{})
-		device := f.addDevice("a", schema.Channel{Name: "speed"})
+		device := f.addCountingDevice("a", schema.Channel{Name: "speed"})
 		live := device.startSegment(schema.High, false)
 		reportLoss := func() {
-			f.save(device.encodeControl(&protocol.LostRange{FromMs: startMs, ToMs: startMs + 2000}))
+			f.save(device.encodeLoss(startMs, startMs+2000))
 			f.restoreSnapshot(f.takeSnapshot())
 		}
 		f.runLive(live, 1000)
@@ -273,23 +384,24 @@ func TestShortHoleInsideALostRangeIsAGapWithoutAnInterval(t *testing.T) {
 
 func TestRowsBeforeALostRangeCountOnceTheyAreBackfilled(t *testing.T) {
 	f := newFixture(t, Options{})
-	device := f.addDevice("a")
+	device := f.addCountingDevice("a")
 	live := device.startSegment(schema.High, false)
 	f.runLive(live, 1000)
 	f.runDecimated(live, 3000)
-	f.save(device.encodeControl(&protocol.LostRange{FromMs: startMs + 3000, ToMs: startMs + 3500}))
+	f.save(device.encodeLoss(startMs+3000, startMs+3500))
 	f.restoreSnapshot(f.takeSnapshot())
 	expect.Equal(t, "completeness before backfill", f.readWindow(startMs+1000, time.Second).Completeness, 0.005)
 	backfill := device.startSegment(schema.High, true)
 	f.save(backfill.encodeRange(startMs+1000, startMs+3000)...)
 	f.save(backfill.encodeRange(startMs+3600, f.nowMs)...)
-	f.expectCompleteHistory(startMs, startMs+3000, 0.02)
-	expect.Equal(t, "empty backlog", f.site.deviceByName["a"].lanes[schema.High].backlog.IsEmpty(), true)
+	f.expectCompleteHistory(startMs, startMs+2900, 0.02)
+	f.expectCompleteHistory(startMs+3600, f.nowMs, 0.02)
+	expect.Equal(t, "gaps", f.measureGaps(startMs, f.nowMs), map[history.GapReason]int64{history.GapLost: 696})
 }
 
 func TestBackfillThatPrecedesTheReportOfALossDoesNotClearIt(t *testing.T) {
 	f := newFixture(t, Options{})
-	device := f.addDevice("a", schema.Channel{Name: "speed"})
+	device := f.addCountingDevice("a", schema.Channel{Name: "speed"})
 	live := device.startSegment(schema.High, false)
 	f.runLive(live, 1000)
 	f.runDecimated(live, 3000)
@@ -299,19 +411,20 @@ func TestBackfillThatPrecedesTheReportOfALossDoesNotClearIt(t *testing.T) {
 	f.save(backfill.encodeTimes(startMs + 3000))
 	backfill.parameters.Skip = schema.SkipNone
 	f.save(backfill.encodeRange(startMs+3100, f.nowMs)...)
-	f.save(device.encodeControl(&protocol.LostRange{FromMs: startMs + 1900, ToMs: startMs + 2999}))
+	f.save(device.encodeLoss(startMs+2000, startMs+2900))
 	expect.Equal(t, "gaps", f.measureGaps(startMs, f.nowMs), map[history.GapReason]int64{history.GapLost: 1094})
 }
 
 func TestNoSampleHoldsAcrossAnUncleanRestart(t *testing.T) {
 	f := newFixture(t, Options{})
 	channels := []schema.Channel{{Name: "speed"}, {Name: "slow", Interval: time.Minute}}
-	device := f.addDevice("a", channels...)
+	device := f.addCountingDevice("a", channels...)
 	f.runLive(device.startSegment(schema.High, false), 1000)
 	f.nowMs += 500
 	device = device.restart(t, channels)
 	f.register(device)
-	f.save(device.encodeControl(&protocol.Restart{FirstMs: f.nowMs}))
+	f.save(device.encodeControl(&protocol.Restart{FirstMs: f.nowMs}),
+		device.encodeControl(&protocol.Checkpoint{BootCount: 2, EndIndex: getRowIndex(f.nowMs)}))
 	f.runLive(device.startSegment(schema.High, false), 1000)
 	_, gaps := f.readHistory("a", "speed", startMs, f.nowMs)
 	expect.Equal(t, "gaps", gaps, []history.Gap{{FromMs: startMs + 901, ToMs: startMs + 1500}})
@@ -322,7 +435,7 @@ func TestNoSampleHoldsAcrossAnUncleanRestart(t *testing.T) {
 
 func TestAllThatAChannelSkippedIsPendingIfItResumesInALaterFrame(t *testing.T) {
 	f := newFixture(t, Options{})
-	live := f.addDevice("a", schema.Channel{Name: "speed"}, schema.Channel{Name: "slow", Interval: time.Second}).
+	live := f.addCountingDevice("a", schema.Channel{Name: "speed"}, schema.Channel{Name: "slow", Interval: time.Second}).
 		startSegment(schema.High, false)
 	f.save(live.encodeTimes(startMs))
 	f.nowMs += 1300

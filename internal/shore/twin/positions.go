@@ -1,0 +1,174 @@
+package twin
+
+import (
+	"math"
+
+	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/twin/history"
+	"twinsync.example/twinsync/internal/shore/twin/position"
+)
+
+// countRows updates the lane's ledger and missing rows with the frame in payload, which has decoded to w.rows. It
+// returns the frame's positions, which for a frame without rows are an empty range at the ledger's end.
+func (w *worker) countRows(
+	device *deviceState, source *segment, payload []byte, parameters *schema.Parameters,
+) position.Frame {
+	priority, isBackfill, followsSkip := source.span.Priority, source.span.IsBackfill, parameters.Skip != schema.SkipNone
+	target := &device.lanes[priority]
+	frame := history.Frame{
+		Span: &source.span, Rows: &w.rows, IsDecimated: parameters.Decimated && !followsSkip, SavedMs: w.site.timeMs,
+	}
+	// decodeFrame has split the same payload without an error.
+	frame.Tags, _, _ = source.span.SplitPayload(payload)
+	frame.Frame = position.Frame{
+		Range: position.Range{
+			Start: source.boot.WithIndex(parameters.Rows.Start), End: source.boot.WithIndex(parameters.Rows.End),
+		},
+		IsComplete: isBackfill || !parameters.Decimated && !followsSkip && !parameters.Rows.LacksSamples,
+		IsBackfill: isBackfill, FollowsLoss: isBackfill && followsSkip, IsInferred: !parameters.Rows.IsStated,
+	}
+	frame.IsNominal = frame.IsComplete && parameters.Level == 0
+	hasRows := len(w.rows.Times) > 0
+	if frame.IsInferred {
+		frame.Range, hasRows = inferRange(&frame, target.ledger.GetEnd())
+	}
+	if !hasRows {
+		frame.Range = position.Range{Start: target.ledger.GetEnd(), End: target.ledger.GetEnd()}
+		return frame.Frame
+	}
+	target.ledger.AddFrame(&frame.Frame)
+	target.missing.AddFrame(&frame)
+	w.updateMissingRows(device, priority)
+	return frame.Frame
+}
+
+// markRepeatedRows returns payload, the next frame of source, as history stores it. A disk that was rolled back can
+// have lost the measurement of its clock, and then sends saved rows again with estimated times.
+func (d *deviceState) markRepeatedRows(source *segment, payload []byte) []byte {
+	tags, frame, _ := source.span.SplitPayload(payload)
+	hasRepeat := false
+	for index := range tags {
+		tag := &tags[index]
+		row := position.Range{Start: source.boot.WithIndex(tag.Index), End: source.boot.WithIndex(tag.Index + 1)}
+		tag.IsRepeat = tag.IsTimeEstimated && row.Start.Lineage > 0 && d.lanes[source.span.Priority].ledger.IsSaved(row)
+		hasRepeat = hasRepeat || tag.IsRepeat
+	}
+	if !hasRepeat {
+		return payload
+	}
+	return append(protocol.AppendRowTags(nil, tags), frame...)
+}
+
+// inferRange returns the positions of a frame from the log of an earlier release, if it has a row whose timestamp is
+// in order. end is that of the lane's ledger.
+func inferRange(frame *history.Frame, end position.Position) (rows position.Range, hasRows bool) {
+	firstMs, lastMs, tags := int64(math.MaxInt64), int64(0), frame.Tags
+	for row, timeMs := range frame.Rows.Times {
+		if len(tags) > 0 && tags[0].Row == uint64(row) {
+			tags = tags[1:]
+		} else if !clock.IsFuture(timeMs, frame.SavedMs) {
+			firstMs, lastMs = min(firstMs, timeMs), max(lastMs, timeMs)
+		}
+	}
+	rows = position.InferRange(firstMs, lastMs)
+	if !frame.IsBackfill {
+		rows.Start = position.Min(end, rows.End)
+	}
+	return rows, lastMs > 0
+}
+
+func (w *worker) updateMissingRows(device *deviceState, priority schema.Priority) {
+	if target := &device.lanes[priority]; !target.missing.IsEmpty() {
+		w.writer.UpdateMissingRows(device.name, priority, &target.missing, &target.ledger)
+	}
+}
+
+// locateRow returns the position of a row in the spool of sender.
+func (d *deviceState) locateRow(sender *registration, row protocol.RowPosition) position.Position {
+	if row.BootCount == 0 {
+		return position.Position{}
+	}
+	return d.lineages.Locate(sender.lineage, row.BootCount, row.Index)
+}
+
+// assignLineage sets the lineage of request, which is about to become the owner. A new start learns how far shore has
+// the rows of earlier ones.
+func (d *deviceState) assignLineage(request *registration) {
+	// An earlier release sends no nonce, and no positions.
+	if request.BootNonce == 0 {
+		return
+	}
+	owner := &d.owner
+	if request.InstallationID != owner.InstallationID {
+		d.receivedEnd = protocol.ReceivedEnd{}
+	} else if request.BootCount != owner.BootCount || request.BootNonce != owner.BootNonce {
+		var end position.Position
+		var newestMs int64
+		for priority := range d.lanes {
+			end, newestMs = position.Max(end, d.lanes[priority].ledger.GetEnd()), max(newestMs, d.lanes[priority].newestMs)
+		}
+		if end.Lineage == owner.lineage && end.Lineage > 0 {
+			d.receivedEnd = protocol.ReceivedEnd{
+				RowPosition: protocol.RowPosition{BootCount: end.BootCount, Index: end.Index}, NewestMs: newestMs,
+			}
+		}
+	}
+	request.lineage = d.lineages.AddBoot(&request.Register)
+}
+
+// applyLoss records that the spool of an incarnation lacks rows.
+func (s *Site) applyLoss(device *deviceState, incarnation uint64, lost *protocol.LostRange) {
+	sender := device.findRegistration(incarnation)
+	loss := history.Loss{Rows: position.InferRange(lost.FromMs, lost.ToMs), FromMs: lost.FromMs, ToMs: lost.ToMs}
+	switch {
+	case lost.FromMs > lost.ToMs || lost.HasPositions() && sender == nil:
+		return
+	case lost.HasPositions():
+		loss.Rows = position.Range{Start: device.locateRow(sender, lost.Start), End: device.locateRow(sender, lost.End)}
+	default:
+		s.workers[0].writer.WriteLostRange(device.name, lost.FromMs, lost.ToMs)
+		s.lastLossMs = s.timeMs
+		// An end in the future is a wrong timestamp, and does not say which rows are left.
+		if clock.IsFuture(lost.ToMs, s.timeMs) {
+			return
+		}
+	}
+	for priority := range schema.Priority(schema.PriorityCount) {
+		target := &device.lanes[priority]
+		if target.ledger.IsSaved(loss.Rows) {
+			continue
+		}
+		// A lane without channels has saved nothing.
+		if device.info != nil && len(target.values) > 0 {
+			s.lastLossMs = s.timeMs
+		}
+		target.ledger.AddLoss(loss.Rows)
+		if lost.HasPositions() || target.ledger.GetEnd().Lineage == 0 && !target.missing.IsEmpty() {
+			target.missing.AddLoss(loss)
+		}
+		s.workers[0].updateMissingRows(device, priority)
+	}
+}
+
+// closeRows follows the owner's statement that it has nothing left to send before the row at checkpoint.
+func (s *Site) closeRows(device *deviceState, checkpoint *protocol.Checkpoint) {
+	// What an earlier release has left pending is at unknown positions among the rows from before the upgrade.
+	if device.owner.lineage == 0 || checkpoint.BootCount < device.lineages.GetFirstBootCount() {
+		return
+	}
+	end := device.locateRow(&device.owner, protocol.RowPosition{BootCount: checkpoint.BootCount, Index: checkpoint.EndIndex})
+	for priority := range schema.Priority(schema.PriorityCount) {
+		device.lanes[priority].ledger.CloseRows(end)
+		s.workers[0].updateMissingRows(device, priority)
+	}
+}
+
+// listMissingTimes returns the times in which channel can lack samples, in any of the device's lanes.
+func (d *deviceState) listMissingTimes(channel *schema.Channel) (times []history.MissingTimes) {
+	for priority := range schema.Priority(schema.PriorityCount) {
+		times = d.lanes[priority].missing.AppendTimes(times, priority, channel)
+	}
+	return times
+}
