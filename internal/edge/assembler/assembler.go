@@ -19,7 +19,8 @@ const Never = math.MaxInt64
 type Options struct {
 	// Channels supplies each channel's Interval and TimeResolution.
 	Channels []schema.Channel
-	// Interval is the source's scan period until the timestamps have shown it.
+	// Interval is the source's scan period until the timestamps have shown it, and the longest time between the
+	// held samples of a channel that has no Interval.
 	Interval time.Duration
 	// ConfirmInterval is the longest expected time between two calls of Confirm, or 0 if there are none.
 	ConfirmInterval time.Duration
@@ -31,8 +32,9 @@ type Change struct {
 	TimeMs  int64
 	Quality schema.Quality
 	Value   schema.Value
-	// FollowsGap means that the source may have dropped changes since the channel's previous one.
-	FollowsGap bool
+	// UncertaintyMs is how long before TimeMs the channel's previous value may have ended, apart from sampling.
+	// It is Never if the source may have dropped changes.
+	UncertaintyMs int64
 }
 
 func (c *Change) getValue() schema.QualifiedValue {
@@ -57,14 +59,16 @@ type Assembler struct {
 	tags         []tag
 	resolutionMs int64
 	evidence     evidence
-	// pendingCount is the number of changes in the queues of tags.
-	pendingCount int
 	// hasContradiction means that a pending change may precede a held sample.
 	hasContradiction bool
 
 	// intervalMs is Options.Interval, and periodMs the estimated scan period.
 	intervalMs, periodMs int64
 	scanCount            int
+	// busyCount is the number of consecutive scans with a change, up to the latest such scan.
+	busyCount int
+	// isIdle means that the latest scan had no change.
+	isIdle bool
 	// restampsMostTags means that more tags are restamped than are irregular, so the steady ones are restamped too.
 	restampsMostTags bool
 	// scanMs is the time of the latest scan, and scanEndMs its latest timestamp. Both are 0 before the first.
@@ -132,10 +136,11 @@ func (a *Assembler) Add(nowMs int64, change Change) {
 	}
 	isRepeat := t.cadence.observe(change.TimeMs, change.getValue())
 	// A sampled tag that has a new timestamp and its old value may have had another value in between.
-	change.FollowsGap = change.FollowsGap || isRepeat && t.samplingMs > 0
+	if isRepeat && t.samplingMs > 0 {
+		change.UncertaintyMs = Never
+	}
 	a.hasContradiction = a.hasContradiction || t.isContradictedAt(change.TimeMs)
 	t.queue = append(t.queue, pendingChange{change, nowMs})
-	a.pendingCount++
 }
 
 // NextScan returns the next scan that is complete, or nil. The scan is valid until the next call.
@@ -147,13 +152,10 @@ func (a *Assembler) NextScan(nowMs int64) *Scan {
 			return a.buildScan(true)
 		}
 	}
-	for a.pendingCount == 0 && len(a.samples) == 0 {
-		if !a.assembleIdleScan() {
+	for len(a.samples) == 0 {
+		if !a.assembleScan(nowMs) {
 			return nil
 		}
-	}
-	if a.pendingCount > 0 && !a.assembleChanges(nowMs) {
-		return nil
 	}
 	return a.buildScan(false)
 }

@@ -36,8 +36,9 @@ type update struct {
 type result struct {
 	channels []schema.Channel
 	// rows holds the readings with one timestamp per scan.
-	rows    schema.RowTable
-	updates [tagCount][]Change
+	rows     schema.RowTable
+	updates  [tagCount][]Change
+	isMissed map[Change]bool
 	// history holds each channel's samples by time, with corrections applied.
 	history                    [tagCount]map[int64]schema.Value
 	scans                      []schema.RowTable
@@ -77,7 +78,7 @@ func (s server) listUpdates(r *result, scanCount int) (updates []update) {
 }
 
 func (s server) run(t testing.TB, scanCount int) *result {
-	r := &result{rows: schema.RowTable{Width: tagCount}}
+	r := &result{rows: schema.RowTable{Width: tagCount}, isMissed: map[Change]bool{}}
 	for channel := range tagCount {
 		r.history[channel] = map[int64]schema.Value{}
 		r.channels = append(r.channels, schema.Channel{
@@ -95,7 +96,13 @@ func (s server) run(t testing.TB, scanCount int) *result {
 	updates := s.listUpdates(r, scanCount)
 	for nowMs := int64(startMs + 7); len(updates) > 0; nowMs += publishMs {
 		for ; len(updates) > 0 && updates[0].arrivalMs <= nowMs; updates = updates[1:] {
-			a.Add(nowMs, updates[0].Change)
+			// A server that samples reports only the last of a tag's updates that arrive together.
+			if u := updates[0]; s.samplingMs > 0 && slices.ContainsFunc(updates[1:min(len(updates), 10*tagCount)],
+				func(other update) bool { return other.Channel == u.Channel && other.arrivalMs == u.arrivalMs }) {
+				r.isMissed[u.Change] = true
+			} else {
+				a.Add(nowMs, u.Change)
+			}
 		}
 		if !s.hasNoEvidence {
 			a.Confirm(nowMs)
@@ -154,8 +161,10 @@ func (r *result) checkHistory(t *testing.T, resolutionMs int64) {
 				t.Fatalf("channel %d has %v at %d, which the source did not hold", channel, value.Float(), timeMs)
 			}
 		}
-		if index := slices.Index(isCovered, false); index >= 0 {
-			t.Fatalf("%+v has no sample", updates[index])
+		for index, change := range updates {
+			if !isCovered[index] && !r.isMissed[change] {
+				t.Fatalf("%+v has no sample", change)
+			}
 		}
 		r.heldCount += len(r.history[channel]) - len(updates)
 	}
@@ -293,6 +302,31 @@ func newSingleTagAssembler(interval time.Duration) *Assembler {
 func TestConstantIsHeldAtItsInterval(t *testing.T) {
 	expect.Equal(t, "the times", listSampleTimes(newSingleTagAssembler(0), 0, 800), []int64{0, 100, 200, 300})
 	expect.Equal(t, "the times", listSampleTimes(newSingleTagAssembler(2*time.Second), 0, 5000), []int64{0, 2000, 4000})
+}
+
+func TestRareChangesLeaveNoGap(t *testing.T) {
+	for _, periodMs := range []int64{400, 1000} {
+		a := newSingleTagAssembler(0)
+		a.SetSamplingInterval(0, 50*time.Millisecond)
+		timesMs := listSampleTimes(a, 0, periodMs-publishMs)
+		for timeMs := periodMs; timeMs < 30_000; timeMs += periodMs {
+			a.Add(startMs+timeMs, Change{TimeMs: startMs + timeMs, Quality: schema.Good, Value: schema.Value(timeMs)})
+			timesMs = append(timesMs, listSampleTimes(a, timeMs, timeMs+periodMs-publishMs)...)
+		}
+		for index, timeMs := range timesMs {
+			if timeMs != 100*int64(index) {
+				t.Fatalf("with a change every %d ms, the times are %v", periodMs, timesMs[:index+1])
+			}
+		}
+	}
+}
+
+func TestScansThatASamplingServerMissedAreNotFilled(t *testing.T) {
+	s := server{samplingMs: 50, getDelayMs: func(scanIndex, _ int) int64 {
+		// The scans after a late one wait for it.
+		return max(int64(scanIndex/50*10-100*(scanIndex%50)), 0)
+	}}
+	s.run(t, 2000).checkHistory(t, 0)
 }
 
 func TestNothingIsHeldAcrossAStall(t *testing.T) {

@@ -30,8 +30,6 @@ const (
 	maxScanDelayMs = 300
 	// maxStallMs is the longest delay of a Confirm across which a source that reports every change is believed.
 	maxStallMs = 500
-	// maxIdleStepMs is the longest time between two scans without a change, unless Options.Interval is longer.
-	maxIdleStepMs = 1000
 )
 
 // evidence is what the source has stated about the absence of changes.
@@ -107,9 +105,12 @@ func (a *Assembler) findHeldTime(t *tag, g *group) (timeMs int64, state heldStat
 	if len(t.queue) > 0 {
 		// A server that samples has seen the old value only if it sampled between this scan and the next change,
 		// by their timestamps and by their arrivals: a late source delivers several scans at once.
-		if next := &t.queue[0]; next.FollowsGap || timeMs >= next.TimeMs-t.samplingMs*3/2 ||
-			t.samplingMs > 0 && next.arrivalMs-g.lastArrivalMs <= t.samplingMs*5/4 {
+		if next := &t.queue[0]; next.TimeMs-t.samplingMs*3/2-timeMs <= next.UncertaintyMs ||
+			t.samplingMs > 0 && next.arrivalMs-t.samplingMs*5/4 <= g.lastArrivalMs {
 			return 0, notHeld
+		}
+		if timeMs > a.evidence.publishMs { // Only Confirm detects a stall.
+			return timeMs, unconfirmed
 		}
 		return timeMs, confirmed
 	}
@@ -134,20 +135,32 @@ func (a *Assembler) addHeldSample(channel int, g *group) {
 }
 
 // getStepMs returns the time between two scans without a change.
-func (a *Assembler) getStepMs() int64 { return min(a.periodMs, max(a.intervalMs, maxIdleStepMs)) }
+func (a *Assembler) getStepMs() int64 { return min(a.periodMs, a.intervalMs) }
 
-// assembleIdleScan continues the scans of a source that has no changes, and reports whether one was due.
-func (a *Assembler) assembleIdleScan() bool {
-	stepMs := a.getStepMs()
-	watermarkMs := a.evidence.getWatermarkMs() - silenceMarginMs
-	if a.scanMs == 0 || a.scanEndMs+stepMs > watermarkMs {
+// assembleIdleScan adds the next scan without a change, unless that has to wait. next has the earliest pending change.
+func (a *Assembler) assembleIdleScan(nowMs int64, next *group) bool {
+	stepMs, limitMs := a.getStepMs(), next.firstMs
+	if limitMs == Never {
+		limitMs = a.evidence.getWatermarkMs() - silenceMarginMs
+	}
+	if a.scanEndMs+stepMs > limitMs {
 		return false
 	}
 	// No sample is held across a long stall.
-	stepMs *= max((watermarkMs-a.scanEndMs-a.evidence.intervalMs-MaxLateness.Milliseconds())/stepMs, 1)
-	a.finishScan(&group{
+	stepMs *= max((limitMs-a.scanEndMs-a.evidence.intervalMs-MaxLateness.Milliseconds())/stepMs, 1)
+	g := group{
 		firstMs: a.scanMs + stepMs, lastMs: a.scanEndMs + stepMs, timeMs: a.scanMs + stepMs, advanceMs: stepMs,
-	})
+		arrivalMs: min(next.arrivalMs, nowMs), isFollowed: true,
+	}
+	// The silence of a source that had a change in every scan may be a delay, after which it delivers several at once.
+	if a.busyCount >= steadyCount {
+		g.lastArrivalMs = Never
+	}
+	if a.mustWait(nowMs, &g) {
+		return false
+	}
+	a.finishScan(&g)
+	a.isIdle = true
 	return true
 }
 
@@ -175,7 +188,6 @@ func (a *Assembler) correctHeldSamples() {
 				a.samples = append(a.samples, sample{late.TimeMs, channel, late.getValue()})
 			}
 			t.held, t.changedMs, t.queue = late.getValue(), late.TimeMs, slices.Delete(t.queue, 0, 1)
-			a.pendingCount--
 		}
 	}
 }

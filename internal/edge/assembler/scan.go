@@ -30,25 +30,47 @@ type group struct {
 	isFollowed bool
 }
 
-// assembleChanges fills a.samples with the earliest scan, unless that has to wait.
-func (a *Assembler) assembleChanges(nowMs int64) bool {
-	g := a.selectChanges()
-	assemblyDeadlineMs := g.arrivalMs + min(a.periodMs*3/4, maxAssemblyMs) + min(a.evidence.intervalMs, maxAssemblyMs)
-	evidenceDeadlineMs := g.arrivalMs + maxEvidenceWaitMs
+// assembleScan fills a.samples with the next scan, which can be empty, unless that has to wait.
+func (a *Assembler) assembleScan(nowMs int64) bool {
+	g, endMs := a.findEarliestChange()
+	if a.evidence.intervalMs > 0 && a.scanMs != 0 && g.firstMs > a.scanEndMs+a.getStepMs()*3/2 {
+		return a.assembleIdleScan(nowMs, &g)
+	}
+	if g.firstMs == Never {
+		return false
+	}
+	if a.selectChanges(&g, endMs); a.mustWait(nowMs, &g) {
+		return false
+	}
+	a.takeChanges(&g)
+	a.finishScan(&g)
+	return true
+}
+
+// mustWait reports whether g lacks a change or evidence that may still come, and sets a.deadlineMs if so.
+func (a *Assembler) mustWait(nowMs int64, g *group) bool {
+	assemblyMs := min(a.periodMs*3/4, maxAssemblyMs) + min(a.evidence.intervalMs, maxAssemblyMs)
+	waitedMs := nowMs - g.arrivalMs
 	for index := range a.tags {
 		t := &a.tags[index]
 		if t.isMember {
 			continue
 		}
-		switch _, state := a.findHeldTime(t, &g); {
-		case state == unconfirmed && nowMs < evidenceDeadlineMs:
-			a.deadlineMs = evidenceDeadlineMs
-			return false
-		case state == notHeld && !g.isFollowed && nowMs < assemblyDeadlineMs && a.isExpected(t, &g):
-			a.deadlineMs = assemblyDeadlineMs
-			return false
+		switch _, state := a.findHeldTime(t, g); {
+		case nowMs == Never:
+		case state == unconfirmed && waitedMs < maxEvidenceWaitMs:
+			a.deadlineMs = g.arrivalMs + maxEvidenceWaitMs
+			return true
+		case state == notHeld && !g.isFollowed && waitedMs < assemblyMs && a.isExpected(t, g):
+			a.deadlineMs = g.arrivalMs + assemblyMs
+			return true
 		}
 	}
+	return false
+}
+
+// takeChanges removes the changes in a.samples from their queues, and applies the resolution.
+func (a *Assembler) takeChanges(g *group) {
 	for index := range a.samples {
 		s := &a.samples[index]
 		t := &a.tags[s.channel]
@@ -63,10 +85,11 @@ func (a *Assembler) assembleChanges(nowMs int64) bool {
 		}
 		t.writtenMs, t.heldTimesMs = s.timeMs, removeThrough(t.heldTimesMs, t.changedMs)
 	}
-	a.pendingCount -= len(a.samples)
 	a.spreadMs = max(g.lastMs-g.firstMs, a.spreadMs-int64(a.scanCount&1))
-	a.finishScan(&g)
-	return true
+	if a.isIdle {
+		a.busyCount, a.isIdle = 0, false
+	}
+	a.busyCount++
 }
 
 // finishScan adds the held samples of g.
@@ -102,9 +125,9 @@ func (a *Assembler) isExpected(t *tag, g *group) bool {
 	return len(t.queue) == 0 && g.firstMs-c.lastMs < activeScanCount*a.periodMs
 }
 
-// selectChanges puts the changes of the earliest scan in a.samples, in order of time, and marks their tags.
-func (a *Assembler) selectChanges() group {
-	g, endMs := group{firstMs: Never, arrivalMs: Never}, int64(Never)
+// findEarliestChange returns the start of the earliest scan, or Never, and the time by which the scan has ended.
+func (a *Assembler) findEarliestChange() (g group, endMs int64) {
+	g, endMs = group{firstMs: Never, arrivalMs: Never}, Never
 	for index := range a.tags {
 		t := &a.tags[index]
 		if t.isMember = false; len(t.queue) > 0 {
@@ -115,6 +138,11 @@ func (a *Assembler) selectChanges() group {
 			endMs = min(endMs, t.queue[1].TimeMs)
 		}
 	}
+	return g, endMs
+}
+
+// selectChanges puts the changes of g in a.samples, in order of time, and marks their tags.
+func (a *Assembler) selectChanges(g *group, endMs int64) {
 	endMs = min(endMs, g.firstMs+a.periodMs)
 	for index := range a.tags {
 		if queue := a.tags[index].queue; len(queue) > 0 && queue[0].TimeMs < endMs {
@@ -144,7 +172,6 @@ func (a *Assembler) selectChanges() group {
 		a.advances[len(a.advances)/4] != a.advances[len(a.advances)*3/4] {
 		g.advanceMs = regularMs
 	}
-	return g
 }
 
 // cutAtPause ends a scan that has a pause well before the next period, so that a wrong phase does not last.

@@ -5,6 +5,7 @@ package source
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -68,6 +69,19 @@ func TestOPCUAValueIsStoredWhenTheServerExposedItWhateverTheSourceClockShows(t *
 	r.WaitUntil(t, "3 samples", func() bool { return len(r.getSamples("behind")) > 3 })
 	latest := r.getLatest("behind")
 	expect.Equal(t, "the value", latest.text, fmt.Sprint(float64(latest.timeMs+30_000)))
+}
+
+func TestOPCUATagThatIsFasterThanTheIntervalIsSampledAtIt(t *testing.T) {
+	options, runCommand := startFaultyOPCUAServer(t, `{"name": "a", "value": 0}`)
+	options.Settings.Interval = 500 * time.Millisecond
+	r, _ := startSource(t, options, "\na,0,0,low")
+	value := 0
+	r.WaitUntil(t, "3 changes in 800 ms or more", func() bool {
+		value++
+		runCommand(fmt.Sprintf(`{"name": "a", "value": %d}`, value))
+		samples := slices.CompactFunc(r.getSamples("a"), func(a, b sample) bool { return a.text == b.text })
+		return len(samples) > rateSampleCount && samples[len(samples)-1].timeMs-samples[len(samples)-3].timeMs >= 800
+	})
 }
 
 func TestOPCUASuspendedServerConfirmsNothing(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/gopcua/opcua/ua"
 
+	"twinsync.example/twinsync/internal/edge/assembler"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/record"
 )
@@ -160,9 +161,6 @@ func (s *subscriptionState) addNotification(channelIndex int, value, newest *ua.
 		return
 	}
 	c := change{Sample: record.Sample{Channel: channelIndex, Reading: convertDataValue(value, channel)}}
-	if c.followsGap = value.Status&overflowBits == overflowBits; c.followsGap {
-		s.writer.warn(recordWarning, "the server's queue overflowed and dropped samples", nil, "channel", channel.Name)
-	}
 	if hasFloatType(value) {
 		s.writer.widenKind(channelIndex, schema.Float)
 	}
@@ -181,7 +179,11 @@ func (s *subscriptionState) addNotification(channelIndex int, value, newest *ua.
 		c.Time.Ms, c.isInitial = item.findFirstTime(timestamp, times)
 		c.isInitial = c.isInitial && !s.trustsSourceTime
 	default:
-		c.Time.Ms, skewMs = item.findChangeTime(previous, value, newest, times)
+		c.Time.Ms, c.uncertaintyMs, skewMs = item.findChangeTime(previous, value, newest, times)
+	}
+	if value.Status&overflowBits == overflowBits {
+		c.uncertaintyMs = assembler.Never
+		s.writer.warn(recordWarning, "the server's queue overflowed and dropped samples", nil, "channel", channel.Name)
 	}
 	if skewMs != 0 {
 		s.writer.warn(clockWarning, "a source timestamp disagrees with the server's clock, which is used instead; "+

@@ -68,11 +68,11 @@ func TestKeepAlivesConfirmAValueWhateverTheServerClockShows(t *testing.T) {
 		s := newScriptedServer(t, clockErrorMs)
 		s.publish(50, 50, false)
 		s.publish(100, 100, false, [2]int64{-86_400_000, 1})
-		s.keepAlive(200, 700)
-		s.publish(800, 800, false, [2]int64{620, 2}, [2]int64{730, 3})
-		s.keepAlive(900, 1400)
-		s.checkSamples(t, "a", sample{noonMs + 100, "1"}, sample{noonMs + 200, "1"}, sample{noonMs + 620, "2"},
-			sample{noonMs + 730, "3"}, sample{noonMs + 830, "3"})
+		s.keepAlive(200, 400)
+		s.publish(500, 500, false, [2]int64{320, 2}, [2]int64{430, 3})
+		s.keepAlive(600, 1100)
+		s.checkSamples(t, "a", sample{noonMs + 100, "1"}, sample{noonMs + 200, "1"}, sample{noonMs + 320, "2"},
+			sample{noonMs + 430, "3"}, sample{noonMs + 530, "3"})
 	}
 }
 
@@ -81,8 +81,8 @@ func TestTimestampsStayExactWhileTheClocksMayAgree(t *testing.T) {
 	for _, transitMs := range []int64{-18, -1, 0, 400} {
 		s := newScriptedServer(t, 0)
 		s.publish(100, 100+transitMs, false, [2]int64{10, 1})
-		s.publish(600, 600+transitMs, false, [2]int64{550, 2})
-		s.checkSamples(t, "a", sample{noonMs + 10, "1"}, sample{noonMs + 550, "2"})
+		s.publish(600, 600+transitMs, false, [2]int64{150, 2})
+		s.checkSamples(t, "a", sample{noonMs + 10, "1"}, sample{noonMs + 150, "2"})
 	}
 }
 
@@ -132,6 +132,7 @@ func TestDelayedResponseIsNotTakenForAClockStep(t *testing.T) {
 	s.publish(60_100, 60_100, true, [2]int64{60_050, 3})
 	s.clockErrorMs = 60_000
 	s.publish(60_200, 60_200, true, [2]int64{60_150, 4})
+	s.publish(60_200, 60_200, false)
 	s.checkSamples(t, "a", sample{noonMs + 10, "1"}, sample{noonMs + 150, "2"}, sample{noonMs + 60_050, "3"},
 		sample{noonMs + 60_150, "4"})
 }
@@ -140,6 +141,7 @@ func TestSourceTimestampsAreKeptInOrderAndOutOfTheFuture(t *testing.T) {
 	s := newScriptedServer(t, 0)
 	s.publish(1000, 1002, true, [2]int64{900, 1})
 	s.publish(1100, 1102, true, [2]int64{899, 2}, [2]int64{9000, 3})
+	s.publish(1100, 1102, false)
 	s.checkSamples(t, "a", sample{noonMs + 900, "1"}, sample{noonMs + 901, "2"}, sample{noonMs + 1100, "3"})
 }
 

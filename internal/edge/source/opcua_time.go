@@ -50,11 +50,13 @@ func (c *itemClock) findFirstTime(timestamp time.Time, times publishTimes) (time
 }
 
 // findChangeTime returns the time of value, which follows previous. newest is the item's last value in the same
-// response. skewMs is 0 unless the timestamp was replaced.
+// response. The other results are 0 unless the timestamp was replaced.
 //
 // A timestamp that lies in the future, or that stays far behind, comes from another clock than the server's
 // (OPC 10000-4, section 7.11.3), and would date the value to a time at which the server exposed another one.
-func (c *itemClock) findChangeTime(previous, value, newest *ua.DataValue, times publishTimes) (timeMs, skewMs int64) {
+func (c *itemClock) findChangeTime(
+	previous, value, newest *ua.DataValue, times publishTimes,
+) (timeMs, uncertaintyMs, skewMs int64) {
 	// The server had not seen the change at reportedMs.
 	reportedMs := max(times.previousMs, c.startMs) - c.samplingMs
 	timestamp := getTimestamp(value)
@@ -71,9 +73,12 @@ func (c *itemClock) findChangeTime(previous, value, newest *ua.DataValue, times 
 		timeMs = times.publishMs
 	case isWrongClock || timeMs < c.lastMs-toleranceMs:
 		skewMs, timeMs = timeMs-times.publishMs, c.findExposureTime(value, newest, reportedMs, times)
+	default:
+		c.lastMs = max(c.lastMs+1, timeMs)
+		return c.lastMs, 0, 0
 	}
 	c.lastMs = max(c.lastMs+1, timeMs)
-	return c.lastMs, skewMs
+	return c.lastMs, max(c.lastMs-reportedMs, 0), skewMs
 }
 
 // findExposureTime returns when the server got a value whose source timestamp does not tell that.

@@ -8,13 +8,16 @@ import (
 	"twinsync.example/twinsync/internal/schema/record"
 )
 
+// minRaisedInterval is a period that is too short to cause a gap in history.
+const minRaisedInterval = 250 * time.Millisecond
+
 // change is a sample that a source has delivered by itself. Its time is on the sink's clock unless it is a UnixTime.
 type change struct {
 	record.Sample
 	// isInitial means that the value is older than its time, which is the start of the subscription.
 	isInitial bool
-	// followsGap is that of assembler.Change.
-	followsGap bool
+	// uncertaintyMs is that of assembler.Change.
+	uncertaintyMs int64
 }
 
 // scanWriter assembles the changes of one session, and writes the scans. Errors are kept in sinkError.
@@ -70,7 +73,7 @@ func (w *scanWriter) addChanges(changes []change) {
 	}
 	nowMs := w.sink.Now().UnixMilli()
 	for _, c := range changes {
-		converted := assembler.Change{Channel: c.Channel, TimeMs: c.Time.Ms, FollowsGap: c.followsGap}
+		converted := assembler.Change{Channel: c.Channel, TimeMs: c.Time.Ms, UncertaintyMs: c.uncertaintyMs}
 		converted.Quality, converted.Value = w.convertSample(c.Sample)
 		switch {
 		case c.isInitial:
@@ -118,7 +121,8 @@ func (w *scanWriter) getTimeout() time.Duration {
 // stale nor has gaps between them.
 func (w *scanWriter) raiseIntervals() {
 	for index := range w.channels {
-		if period := w.measured.GetRestampPeriod(index); period > w.channels[index].Interval*3/2 {
+		period := w.measured.GetRestampPeriod(index)
+		if period > max(w.channels[index].Interval*3/2, minRaisedInterval) {
 			w.raiseInterval(index, period.Round(w.scanInterval))
 		}
 	}
