@@ -57,6 +57,12 @@ func (c *retentionClock) readState(reader *wire.Reader) {
 	})
 }
 
+// getExpiredUptimeMs returns an uptime so early that the horizon has passed every row that was saved before it, unless
+// the row's timestamp was in the future.
+func (s *Site) getExpiredUptimeMs() int64 {
+	return s.uptimeMs - s.retentionMs - 2*s.retentionMs/retentionMarkCount - deletionDelayMs
+}
+
 // RunMaintenance deletes history and alarm events beyond retention and rebuilds the rollups that backfill made
 // stale, until ctx ends. No answer depends on it; only disk use and the time of window reads do.
 // It must return before the Store is closed.

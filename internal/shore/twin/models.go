@@ -205,7 +205,8 @@ func (s *Site) expireModels() {
 		case record.stage == modelReplaced && ageMs >= modelGraceMs && !s.isModelInSegment(record.hash):
 			record.stage, record.stageUptimeMs = modelRetired, s.uptimeMs
 			record.parsed = nil
-		case record.stage == modelRetired && ageMs >= deletionDelayMs && record.newestRowMs < s.retention.horizonMs:
+		case record.stage == modelRetired && ageMs >= deletionDelayMs &&
+			(record.newestRowMs < s.retention.horizonMs || record.stageUptimeMs < s.getExpiredUptimeMs()):
 			s.workers[0].writer.DeleteModel(record.hash)
 			return true
 		}

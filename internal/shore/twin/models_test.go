@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"twinsync.example/twinsync/internal/codec"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
@@ -156,4 +158,30 @@ func TestReplacedModelIsKeptWhileASegmentOrASpanNeedsIt(t *testing.T) {
 	_, err := f.site.ReadModel(first.Hash)
 	expect.Equal(t, "is deleted beyond retention", err != nil, true)
 	expect.Equal(t, "current model", expect.Must(f.site.ReadModel(second.Hash)), second.data)
+}
+
+func TestRowsInTheFarFutureExpireAndFreeTheirModel(t *testing.T) {
+	t.Parallel()
+	const futureMs = startMs + 50*365*24*hourMs
+	f := newFixture(t, Options{Retention: 3 * time.Hour})
+	first := trainTestModel(t, 1)
+	device := f.addDevice("a")
+	f.saveModel(first)
+	segment := device.startTrainedSegment(first, true)
+	f.save(segment.encodeRange(futureMs, futureMs+60_000)...)
+	expectModelInUse(t, segment, first)
+	f.saveModel(trainTestModel(t, 2))
+	for _, step := range []struct{ durationMs, sampleCount int64 }{{3 * hourMs, 600}, {3 * hourMs, 0}} {
+		f.advance(step.durationMs)
+		samples, _ := f.readHistory("a", "speed", futureMs, futureMs+60_000)
+		expect.Equal(t, "sample count", int64(len(samples)), step.sampleCount)
+		_, err := f.site.ReadModel(first.Hash)
+		expect.Equal(t, "whether the model is deleted", err != nil, step.sampleCount == 0)
+	}
+	expect.NoError(t, f.site.maintainDevice(t.Context(), "a"))
+	frames := expect.Must(f.store.DB.NewIter(&pebble.IterOptions{
+		LowerBound: f.store.NewKey('f'), UpperBound: f.store.NewKey('g'),
+	}))
+	expect.Equal(t, "whether frames are stored", frames.First(), false)
+	expect.NoError(t, frames.Close())
 }

@@ -110,7 +110,7 @@ func (s *Site) openReader(deviceName string, channels []string) (*history.Reader
 	}
 	captured := history.DeviceState{
 		Name: deviceName, Index: s.index, TimeMs: s.timeMs, HorizonMs: s.retention.horizonMs, Schemas: device.schemas,
-		Streams: make([]history.Stream, 0, len(channels)),
+		ExpiredUptimeMs: s.getExpiredUptimeMs(), Streams: make([]history.Stream, 0, len(channels)),
 	}
 	for _, name := range channels {
 		stream, found := device.findStream(name)

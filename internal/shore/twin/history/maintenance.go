@@ -109,13 +109,14 @@ func (r *Reader) findUnweightedEnd(beforeMs int64) (int64, error) {
 	return endMs, nil
 }
 
-// DeleteExpired deletes the device's history before the horizon, except for spans that were
+// DeleteExpired deletes the device's history that is beyond retention, except for spans that were
 // closed after closedBeforeMs of uptime. The Reader must select all of the device's channels.
 func (r *Reader) DeleteExpired(closedBeforeMs int64) error {
 	writer := r.archive.NewWriter()
-	spans := getRangeBefore(r.archive.newKey(tableSpans, r.state.Name), r.state.HorizonMs)
+	spans := getPrefixRange(r.archive.newKey(tableSpans, r.state.Name))
 	err := iterate(r.openIterator, spans, func(key []byte, value *wire.Reader) error {
-		if value.ReadVarint() >= closedBeforeMs {
+		closedMs, newestMs := value.ReadVarint(), readKeyTime(key[len(spans.lower):])
+		if closedMs >= closedBeforeMs || newestMs >= r.state.HorizonMs && closedMs >= r.state.ExpiredUptimeMs {
 			return nil
 		}
 		span := ReadSpan(value, r.state.Schemas)

@@ -75,6 +75,8 @@ type DeviceState struct {
 	TimeMs int64
 	// HorizonMs is the start of the oldest rollup window within retention.
 	HorizonMs int64
+	// A span that was closed before ExpiredUptimeMs is beyond retention, whatever its timestamps.
+	ExpiredUptimeMs int64
 	// Schemas holds at most 256 channel lists, and is only ever appended to.
 	Schemas   []*schema.Schema
 	OpenSpans []Span
@@ -149,7 +151,9 @@ func (r *Reader) listSpans(fromMs, toMs int64) ([]*Span, error) {
 	}
 	keys := getRangeFrom(r.archive.newKey(tableSpans, r.state.Name), fromMs)
 	err := iterate(r.openIterator, keys, func(_ []byte, value *wire.Reader) error {
-		value.ReadVarint() // The uptime at which the span was closed.
+		if value.ReadVarint() < r.state.ExpiredUptimeMs {
+			return nil
+		}
 		// While the log is applied again, the Store is ahead of the state.
 		lookahead := *value
 		id := readSpanID(&lookahead)
