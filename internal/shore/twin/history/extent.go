@@ -56,7 +56,7 @@ func (r *Reader) newExtent(ctx context.Context, fromMs, toMs int64, isAligned bo
 	e.fromMs, e.toMs = widenRange(min(marginMs, maxScanMarginMs))
 	e.outerFromMs, e.outerToMs = widenRange(marginMs)
 	var err error
-	if e.spans, err = r.listSpans(e.outerFromMs, e.outerToMs); err != nil {
+	if e.spans, err = r.listStreamSpans(e.outerFromMs, e.outerToMs); err != nil {
 		return nil, err
 	}
 	if e.holes, err = r.listHoles(e.outerFromMs, e.outerToMs); err != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
@@ -143,6 +144,24 @@ func checkRange(fromMs, toMs int64) (int64, int64, error) {
 
 // listSpans returns the spans that overlap a range, ordered by their oldest row.
 func (r *Reader) listSpans(fromMs, toMs int64) ([]*Span, error) {
+	return r.listLaneSpans(fromMs, toMs, math.MaxUint8)
+}
+
+// listStreamSpans is listSpans without the stored spans of lanes that never had one of the streams.
+func (r *Reader) listStreamSpans(fromMs, toMs int64) ([]*Span, error) {
+	var lanes uint8
+	for _, channels := range r.state.Schemas {
+		for _, stream := range r.state.Streams {
+			if index, found := channels.FindChannel(stream.Channel.Name); found {
+				lanes |= 1 << channels.Channels[index].Priority
+			}
+		}
+	}
+	return r.listLaneSpans(fromMs, toMs, lanes)
+}
+
+// listLaneSpans is listSpans without the stored spans whose priority has no bit in lanes.
+func (r *Reader) listLaneSpans(fromMs, toMs int64, lanes uint8) ([]*Span, error) {
 	var spans []*Span
 	for index := range r.state.OpenSpans {
 		if span := &r.state.OpenSpans[index]; span.rows.overlaps(fromMs, toMs) {
@@ -157,6 +176,10 @@ func (r *Reader) listSpans(fromMs, toMs int64) ([]*Span, error) {
 		// While the log is applied again, the Store is ahead of the state.
 		lookahead := *value
 		id := readSpanID(&lookahead)
+		lookahead.ReadRaw(len(schema.Hash{}))
+		if priority := lookahead.ReadUint8(); priority < schema.PriorityCount && lanes>>priority&1 == 0 {
+			return nil
+		}
 		isOpen := slices.ContainsFunc(r.state.OpenSpans, func(open Span) bool { return open.id == id })
 		if id.Index > r.state.Index || isOpen {
 			return nil
@@ -177,7 +200,7 @@ func (r *Reader) FindSavedStreams(fromMs, toMs int64) ([]bool, error) {
 	for stream := range r.state.Streams {
 		marginMs = max(marginMs, r.getMarginMs(stream))
 	}
-	spans, err := r.listSpans(max(fromMs, r.state.HorizonMs+marginMs)-marginMs, toMs)
+	spans, err := r.listStreamSpans(max(fromMs, r.state.HorizonMs+marginMs)-marginMs, toMs)
 	isSaved := make([]bool, len(r.state.Streams))
 	for index, stream := range r.state.Streams {
 		isSaved[index] = slices.ContainsFunc(spans, func(span *Span) bool {

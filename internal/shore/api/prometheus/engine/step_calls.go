@@ -15,8 +15,8 @@ import (
 	"twinsync.example/twinsync/internal/shore/api/query"
 )
 
-// maxCallDeviceCount divides a site into enough calls to use all of the query's share of cores.
-const maxCallDeviceCount = 32
+// callsPerSlot is how many calls a selector makes for each concurrent one, so that they end at about the same time.
+const callsPerSlot = 4
 
 // stepCall is one call of GetSteps.
 type stepCall struct {
@@ -25,9 +25,9 @@ type stepCall struct {
 }
 
 // takeDevices returns the leading devices that one call covers, and their channels.
-func takeDevices(remaining []*apiv1.DeviceChannels, stepCount int64) (devices, channels []string) {
+func takeDevices(remaining []*apiv1.DeviceChannels, maxCount int, stepCount int64) (devices, channels []string) {
 	count := 1
-	for count < min(len(remaining), maxCallDeviceCount) && remaining[count].Site == remaining[0].Site {
+	for count < min(len(remaining), maxCount) && remaining[count].Site == remaining[0].Site {
 		count++
 	}
 	channels = listChannelNames(remaining[:count]...)
@@ -42,12 +42,12 @@ func takeDevices(remaining []*apiv1.DeviceChannels, stepCount int64) (devices, c
 }
 
 // listRequests divides grid and the selected streams into requests within the limit of GetSteps.
-func (s *selection) listRequests(
+func (r *selectorRead) listRequests(
 	grid stepGrid, rangeMs int64, statistic apiv1.Statistic, isOfBounds bool,
 ) iter.Seq[*apiv1.GetStepsRequest] {
 	return func(yield func(*apiv1.GetStepsRequest) bool) {
-		for remaining := s.devices; len(remaining) > 0; {
-			devices, channels := takeDevices(remaining, grid.count)
+		for remaining := r.devices; len(remaining) > 0; {
+			devices, channels := takeDevices(remaining, len(r.devices)/(callsPerSlot*r.callCount)+1, grid.count)
 			stepCount := int64(max(query.MaxStepPointCount/(len(devices)*len(channels)), 1))
 			for first := int64(0); first < grid.count; first += stepCount {
 				if !yield(&apiv1.GetStepsRequest{
