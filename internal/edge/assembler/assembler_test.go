@@ -22,6 +22,7 @@ const (
 // server is a simulated source that scans tagCount tags every 100 ms.
 type server struct {
 	restamps, hasNoEvidence, hasOwnTimestamps bool
+	hasRandomTimestamps                       bool
 	resolutionMs, samplingMs                  int64
 	// getDelayMs, if set, returns how late an update reaches the server.
 	getDelayMs func(scanIndex, channel int) int64
@@ -60,6 +61,9 @@ func (s server) listUpdates(r *result, scanCount int) (updates []update) {
 			qualities[channel], values[channel] = change.Quality, change.Value
 			if s.hasOwnTimestamps {
 				change.TimeMs += int64(channel*17%35) + random.Int64N(5)
+			}
+			if s.hasRandomTimestamps {
+				change.TimeMs += random.Int64N(100) - 60
 			}
 			previous := r.updates[channel]
 			if !s.restamps && len(previous) > 0 && previous[len(previous)-1].Value == change.Value {
@@ -227,6 +231,16 @@ func TestExactTimestampsAreKeptAndFlushedOncePerScan(t *testing.T) {
 		r := s.run(t, 500)
 		r.checkHistory(t, 0)
 		expect.Equal(t, "the number of scans", len(r.scans), 500)
+	}
+}
+
+func TestRandomTimestampsGiveAboutOneSamplePerScan(t *testing.T) {
+	for _, resolutionMs := range []int64{0, 50} {
+		r := server{hasRandomTimestamps: true, resolutionMs: resolutionMs}.run(t, 2000)
+		r.checkHistory(t, resolutionMs)
+		if count := len(r.history[tagCount-1]); count < 1500 || count > 2500 {
+			t.Errorf("a constant has %d samples in 2000 scans", count)
+		}
 	}
 }
 

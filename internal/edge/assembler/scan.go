@@ -75,13 +75,14 @@ func (a *Assembler) takeChanges(g *group) {
 		s := &a.samples[index]
 		t := &a.tags[s.channel]
 		t.queue = slices.Delete(t.queue, 0, 1)
+		isBackward := s.timeMs <= t.changedMs
 		t.held, t.changedMs = s.QualifiedValue, s.timeMs
 		if t.phaseMs += g.advanceMs; !a.isJitter(s.timeMs - t.phaseMs) {
 			t.phaseMs = s.timeMs
 		}
-		// A late or backward change keeps its timestamp, and a channel's other samples stay in order.
-		if a.resolutionMs > 0 && min(s.timeMs, g.timeMs) > t.writtenMs {
-			s.timeMs = g.timeMs
+		// A backward change keeps its timestamp, and a channel's other samples stay in order.
+		if a.resolutionMs > 0 && !isBackward {
+			s.timeMs = max(g.timeMs, t.writtenMs+1)
 		}
 		t.writtenMs, t.heldTimesMs = s.timeMs, removeThrough(t.heldTimesMs, t.changedMs)
 	}

@@ -116,17 +116,24 @@ func (a *Assembler) classifySource() {
 	a.restampsMostTags = excessCount > 0
 }
 
+// showsPeriod reports whether c.periodMs is a period of the source. Irregular intervals are all multiples of a very
+// short time, so a period below the configured one counts only if the tag has a notification in each.
+func (a *Assembler) showsPeriod(c *cadence) bool {
+	return c.multipleCount >= steadyCount &&
+		(c.periodMs >= float64(a.intervalMs*3/4) || c.isSteady() && c.runPeriodMs < 1.5*c.periodMs)
+}
+
 // estimatePeriod sets a.periodMs to the mean period of the fastest regular tags, if there are any.
 func (a *Assembler) estimatePeriod() {
 	shortestMs := math.Inf(1)
 	for index := range a.tags {
-		if c := &a.tags[index].cadence; c.multipleCount >= steadyCount {
+		if c := &a.tags[index].cadence; a.showsPeriod(c) {
 			shortestMs = min(shortestMs, c.periodMs)
 		}
 	}
 	sumMs, count := 0.0, 0.0
 	for index := range a.tags {
-		if c := &a.tags[index].cadence; c.multipleCount >= steadyCount && c.periodMs <= shortestMs*9/8 {
+		if c := &a.tags[index].cadence; a.showsPeriod(c) && c.periodMs <= shortestMs*9/8 {
 			sumMs, count = sumMs+c.periodMs, count+1
 		}
 	}
