@@ -27,6 +27,14 @@ func (d *Device) WriteRowsSampled(origin time.Time, originMs int64, rows *Rows) 
 	})
 }
 
+// CorrectRowsSampled is WriteRowsSampled for samples that were written wrongly since Open. In history, each replaces
+// its channel's sample with the same timestamp, if there is one.
+func (d *Device) CorrectRowsSampled(origin time.Time, originMs int64, rows *Rows) error {
+	return d.writeScan(rows, func(now time.Duration, timeMs int64, qualities []Quality, values []Value) error {
+		return d.sender.WriteCorrection(now, convertRowTime(origin, originMs, timeMs), qualities, values)
+	})
+}
+
 func convertRowTime(origin time.Time, originMs, timeMs int64) time.Duration {
 	return clock.Convert(origin) + time.Duration(timeMs-originMs)*time.Millisecond
 }

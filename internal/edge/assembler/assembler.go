@@ -44,8 +44,10 @@ func (c *Change) getValue() schema.QualifiedValue {
 // Scan holds the rows that a device writes with one flush, in ascending order of time.
 type Scan struct {
 	schema.RowTable
-	// IsCorrection means that each sample replaces a held one with its timestamp, which a late change contradicted.
-	IsCorrection bool
+	// IsCorrection means that the rows hold late changes, and CorrectedCount samples that replace the held ones that
+	// those contradict.
+	IsCorrection   bool
+	CorrectedCount int
 }
 
 type sample struct {
@@ -148,8 +150,8 @@ func (a *Assembler) NextScan(nowMs int64) *Scan {
 	a.deadlineMs, a.samples = Never, a.samples[:0]
 	if a.hasContradiction {
 		a.hasContradiction = false
-		if a.correctHeldSamples(); len(a.samples) > 0 {
-			return a.buildScan(true)
+		if count := a.correctHeldSamples(); len(a.samples) > 0 {
+			return a.buildScan(true, count)
 		}
 	}
 	for len(a.samples) == 0 {
@@ -157,16 +159,16 @@ func (a *Assembler) NextScan(nowMs int64) *Scan {
 			return nil
 		}
 	}
-	return a.buildScan(false)
+	return a.buildScan(false, 0)
 }
 
 // GetDeadlineMs returns when NextScan has a scan without further input. It is valid after NextScan has returned nil.
 func (a *Assembler) GetDeadlineMs() int64 { return a.deadlineMs }
 
-func (a *Assembler) buildScan(isCorrection bool) *Scan {
+func (a *Assembler) buildScan(isCorrection bool, correctedCount int) *Scan {
 	sortSamples(a.samples)
 	a.scan.Reset(len(a.tags))
-	a.scan.IsCorrection = isCorrection
+	a.scan.IsCorrection, a.scan.CorrectedCount = isCorrection, correctedCount
 	var qualities []schema.Quality
 	var values []schema.Value
 	for index, s := range a.samples {

@@ -169,7 +169,7 @@ func (t *tag) isContradictedAt(timeMs int64) bool {
 }
 
 // correctHeldSamples puts in a.samples the right value of each held sample that a pending change contradicts.
-func (a *Assembler) correctHeldSamples() {
+func (a *Assembler) correctHeldSamples() (correctedCount int) {
 	for channel := range a.tags {
 		t := &a.tags[channel]
 		for _, timeMs := range t.heldTimesMs {
@@ -179,6 +179,7 @@ func (a *Assembler) correctHeldSamples() {
 			}
 			if value != t.held {
 				a.samples = append(a.samples, sample{timeMs, channel, value})
+				correctedCount++
 			}
 		}
 		// A late change needs no sample of its own if a held one has its timestamp.
@@ -190,6 +191,7 @@ func (a *Assembler) correctHeldSamples() {
 			t.held, t.changedMs, t.queue = late.getValue(), late.TimeMs, slices.Delete(t.queue, 0, 1)
 		}
 	}
+	return correctedCount
 }
 
 // removeThrough removes the times up to limitMs from the ascending timesMs.

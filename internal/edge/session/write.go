@@ -119,7 +119,7 @@ func (s *Sender) acceptRow(now time.Duration, isCallerTime bool) error {
 	if !s.isInScan {
 		s.EndScan(now)
 	}
-	if !isRefused {
+	if !isRefused || s.row.IsCorrection {
 		return err
 	}
 	s.counters.RefusedTimestampCount++
@@ -148,7 +148,8 @@ func (s *Sender) markRefused(isFuture bool) {
 		if quality == schema.Absent || latest.isSupersededAt(row.TimeMs, isFuture) {
 			continue
 		}
-		if row.TimeMs != latest.timeMs || quality != latest.quality || row.Values[channel] != latest.value {
+		if row.IsCorrection || row.TimeMs != latest.timeMs || quality != latest.quality ||
+			row.Values[channel] != latest.value {
 			row.Refused = append(row.Refused, channel)
 		}
 	}

@@ -17,3 +17,12 @@ func (s *Sender) WriteSampled(now, sampledAt time.Duration, qualities []schema.Q
 	s.row.TimeMs, s.row.Provisional = s.timeline.getTimeMs(sampledAt), !s.timeline.mapped
 	return s.acceptRow(now, false)
 }
+
+// WriteCorrection is WriteSampled for samples that replace, in history, those of this run with their timestamp.
+func (s *Sender) WriteCorrection(
+	now, sampledAt time.Duration, qualities []schema.Quality, values []schema.Value,
+) error {
+	s.row.IsCorrection = true
+	defer func() { s.row.IsCorrection = false }()
+	return s.WriteSampled(now, sampledAt, qualities, values)
+}

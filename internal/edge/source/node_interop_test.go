@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -44,6 +45,38 @@ func TestOPCUAValuesReachTheTwinWithinTheirBounds(t *testing.T) {
 	})
 	server.Kill()
 	site.waitForTwin("rotor_speed", (*client.Value).IsStale)
+}
+
+func TestLateChangeCorrectsHistoryAndIsCounted(t *testing.T) {
+	t.Parallel()
+	const stream = "plant/wtg1/gearbox_oil_temperature"
+	port := peertest.ReservePort(t)
+	server := source.StartOPCUAServer(t, port, t.TempDir())
+	site := startSite(t, "opc.tcp://127.0.0.1:"+port)
+	site.startNode(nil)
+	site.waitForTwin("gearbox_oil_temperature", func(v *client.Value) bool { return v.Quality == schema.Good })
+	changedAt := time.Now().Truncate(time.Millisecond)
+	site.waitForTwin("gearbox_oil_temperature", func(v *client.Value) bool {
+		return v.AsOf.Sub(changedAt) > 300*time.Millisecond
+	})
+	fmt.Fprintf(server.Input, `{"name": "gearbox_oil_temperature", "value": 80, "time": %d}`+"\n", changedAt.UnixMilli())
+	query := client.Query{Patterns: []string{stream}, From: changedAt}
+	site.WaitUntil(t, "a history with only the new value", func() bool {
+		var values []float64
+		expect.NoError(t, site.reader.ReadHistory(t.Context(), query, func(series *client.Series) error {
+			for _, sample := range series.Samples {
+				values = append(values, sample.Number.Float())
+			}
+			return nil
+		}))
+		return slices.Min(values) > 79
+	})
+	site.WaitUntil(t, "the count in fleet health", func() bool {
+		return expect.Must(site.reader.GetFleetHealth(t.Context(), "plant")).Devices[0].CorrectedSamples > 0
+	})
+	if strings.Contains(site.GetLog(), "history only") {
+		t.Errorf("a correction counts as a refused timestamp:\n%s", site.GetLog())
+	}
 }
 
 func TestRetainedMessageLeavesOneSample(t *testing.T) {

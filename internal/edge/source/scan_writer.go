@@ -102,7 +102,7 @@ func (w *scanWriter) writeScansAt(nowMs int64) {
 			if scan == nil {
 				break
 			}
-			if scan.IsCorrection {
+			if scan.CorrectedCount > 0 {
 				w.warn(correctionWarning, "a change arrived after its old value was confirmed; correcting history", nil,
 					"delay", w.sink.Now().Sub(time.UnixMilli(scan.Times[0])).Round(time.Millisecond).String())
 			}

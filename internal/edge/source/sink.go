@@ -42,8 +42,12 @@ func (s *deviceSink) openDevice(channels []schema.Channel) error {
 func (s *deviceSink) Now() time.Time { return s.startTimestamp.Add(time.Since(s.start)) }
 
 func (s *deviceSink) WriteScan(scan *assembler.Scan, isPeerTime bool) error {
-	if isPeerTime {
+	switch {
+	case isPeerTime:
 		return s.WriteRows(&scan.RowTable)
+	case scan.IsCorrection:
+		s.AddCorrectedSamples(uint64(scan.CorrectedCount))
+		return s.CorrectRowsSampled(s.start, s.startTimestamp.UnixMilli(), &scan.RowTable)
 	}
 	return s.WriteRowsSampled(s.start, s.startTimestamp.UnixMilli(), &scan.RowTable)
 }

@@ -62,7 +62,9 @@ func mergeSamples(merged, samples []Sample) []Sample {
 		if compareIdentities(unique[first], sample) != 0 {
 			first = len(unique)
 		}
-		if index := slices.IndexFunc(unique[first:], sample.canBeCopyOf); index >= 0 {
+		if first < len(unique) && (sample.isCorrection() || unique[first].isCorrection()) {
+			unique = append(unique[:first], chooseCorrection(unique[first], sample))
+		} else if index := slices.IndexFunc(unique[first:], sample.canBeCopyOf); index >= 0 {
 			unique[first+index] = chooseCopy(unique[first+index], sample)
 		} else if len(unique)-first < maxUnidentifiedCount {
 			unique = append(unique, sample)
@@ -89,6 +91,14 @@ func chooseCopy(first, second Sample) Sample {
 	return first
 }
 
+// chooseCorrection returns the later correction of two samples, of which at least one is a correction.
+func chooseCorrection(first, second Sample) Sample {
+	if second.isCorrection() && (!first.isCorrection() || int16(second.correctionIndex-first.correctionIndex) > 0) {
+		return second
+	}
+	return first
+}
+
 // finishSamples clears the identities of samples that no span can add to. It drops an untagged
 // sample that equals another, which loses no reading: a source that starts over repeats its rows.
 func finishSamples(samples []Sample) []Sample {
@@ -96,7 +106,7 @@ func finishSamples(samples []Sample) []Sample {
 	finished, first := samples[:0], 0
 	for _, sample := range samples {
 		isTagged := sample.isTagged()
-		sample.origin, sample.source = 0, 0
+		sample.origin, sample.source, sample.correctionIndex = 0, 0, 0
 		if len(finished) == 0 || finished[first].TimeMs != sample.TimeMs {
 			first = len(finished)
 		} else if !isTagged && slices.Contains(finished[first:], sample) {

@@ -23,6 +23,11 @@ func TestP3MergeKeepsOneSamplePerReading(t *testing.T) {
 		sample.source |= sourceTagged
 		return sample
 	}
+	correction := func(value float64, index uint16) Sample {
+		sample := backfill(value, 1, 7)
+		sample.source, sample.correctionIndex = sample.source|sourceCorrection, index
+		return sample
+	}
 	result := func(value, bound float64) Sample { return live(value, bound, 0) }
 	noData := func(bound float64) Sample { return Sample{TimeMs: 1, Quality: schema.NoData, Bound: bound} }
 	for name, test := range map[string]struct{ samples, expected []Sample }{
@@ -38,6 +43,10 @@ func TestP3MergeKeepsOneSamplePerReading(t *testing.T) {
 		"refused readings, one resent": {
 			[]Sample{live(5, 1, 7), tagged(5, 7), tagged(6, 8), tagged(6, 8)},
 			[]Sample{result(5, 1), result(5, 1), result(6, 1)},
+		},
+		"corrected twice, beside another run": {
+			[]Sample{live(5, 1, 7), correction(6, 65535), backfill(5, 1, 7), correction(4, 2), live(9, 1, 8)},
+			[]Sample{result(4, 1), result(9, 1)},
 		},
 		"disjoint without a scope": {
 			[]Sample{live(5, 4, 0), backfill(11, 1, 0)}, []Sample{result(5, 4), result(11, 1)},

@@ -191,8 +191,11 @@ func (s *selection) collectRows(frame decodedFrame, start, end sampleKey) bool {
 			if tags = tags[1:]; tag.IsRepeat {
 				continue
 			}
-			sample.source |= sourceTagged
-			sample.origin += uint32(tag.Index)
+			if tag.IsCorrection {
+				sample.source, sample.correctionIndex = sample.source|sourceCorrection, uint16(tag.Index)
+			} else {
+				sample.source, sample.origin = sample.source|sourceTagged, sample.origin+uint32(tag.Index)
+			}
 			sample.IsTimeEstimated = sample.IsTimeEstimated || tag.IsTimeEstimated
 		}
 		if at := sample.getKey(); at.isBefore(start) || !at.isBefore(end) {

@@ -27,7 +27,9 @@ type Sample struct {
 	// The rest is set only while a scan merges the sample. origin is the segment's scope, plus the
 	// spool index of a row that is tagged.
 	source sampleSource
-	origin uint32
+	// correctionIndex holds the low bits of a correction's spool index. Those of one time are seconds apart.
+	correctionIndex uint16
+	origin          uint32
 }
 
 // sampleSource holds the flags that decide how a Sample is merged.
@@ -36,11 +38,15 @@ type sampleSource uint8
 const (
 	sourceBackfill sampleSource = 1 << iota
 	sourceTagged
+	// sourceCorrection replaces the untagged samples of its scope and time. It has their identity, and no tag.
+	sourceCorrection
 )
 
 func (s *Sample) isBackfill() bool { return s.source&sourceBackfill != 0 }
 
 func (s *Sample) isTagged() bool { return s.source&sourceTagged != 0 }
+
+func (s *Sample) isCorrection() bool { return s.source&sourceCorrection != 0 }
 
 // GapReason states why a time range has no samples.
 type GapReason uint8
