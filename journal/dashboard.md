@@ -75,6 +75,8 @@ Both had passing tests when a run against a real demo (60 turbines, 80 kbps, sto
 lane's first row with its newest announcement, every second. 27 of 9,994 comparisons failed, because the API handler
 between the two sorted the groups again, by their first time. Without that, none of 9,976 failed.
 
+The page has since moved from decisions to single announcements; see [dashboard-figures.md](dashboard-figures.md).
+
 ## Numbers that do not fit
 
 The first fix for cut numbers let text wrap anywhere. A screenshot then showed 1234568127.99 on two lines, which misleads as
