@@ -62,7 +62,7 @@ takes two more requests per end for a day, and needs no merging of means.
 
 - **The hairline** was the band alone, because a window of integers has no mean. Its edges are now lines. That needs no
   knowledge of which channels are counters, and stays right across a reset.
-- **The axis** belonged to the lower plot, which had no values. uPlot hid its value axis, and its times moved 64 px.
+- **The axis** belonged to the lower plot, which had no values. uPlot hid its value axis, and its times moved by that width.
 - **The drops** did not appear in the first test, whose counter rose in every window. A screenshot of the demo showed them
   where the counter rests. Only such windows had a line, and uPlot draws a gap by clipping a continuous path, which leaves
   a sliver of the step at the gap's end. Real gaps had the same slivers, at 29 of 29 in a test. Steps now have their own path.

@@ -58,7 +58,8 @@ func TestReadingsContinueAndEndAtPresent(t *testing.T) {
 
 func TestRainFadeWorsensEveryLink(t *testing.T) {
 	for _, before := range []linkemu.Conditions{
-		{RateKbps: 4000, LossPercent: 1}, {RateKbps: 400}, {RateKbps: 100, LossPercent: 1}, {RateKbps: 9, LossPercent: 20},
+		{RateKbps: 4000, LossPercent: 1}, {RateKbps: 400}, {RateKbps: 100, LossPercent: 1},
+		{RateKbps: 9, LossPercent: 20},
 	} {
 		event, _ := createFaultEvent("rain_fade", before)
 		after, err := before.Merge(event.Link)

@@ -120,7 +120,8 @@ func TestChannelCostsStateTheSpanThatTheSampleLimitLeaves(t *testing.T) {
 	c := apitest.NewFleet(t, 1, map[string][]int{site: {0}})
 	response := expect.Must(getCosts(c, writeNoise(c, query.MaxCostSampleCount*3/5)))
 	sampleCount := 2 * response.To.AsTime().Sub(response.From.AsTime()).Milliseconds()
-	if len(response.Channels) != 2 || sampleCount > query.MaxCostSampleCount || sampleCount < query.MaxCostSampleCount/2 {
+	if len(response.Channels) != 2 || sampleCount > query.MaxCostSampleCount ||
+		sampleCount < query.MaxCostSampleCount/2 {
 		t.Errorf("the costs are %v; expected two channels over at most %d samples", response, query.MaxCostSampleCount)
 	}
 }

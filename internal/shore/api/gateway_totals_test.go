@@ -33,7 +33,7 @@ func TestGatewayTotalsCountEachDeviceOnce(t *testing.T) {
 	}{
 		{"only a standby", "g2", 0, 0, "0 devices, 0 rows, 0 kbps, superseded []", 0},
 		{"an active gateway", "g1", 0, 4, "4 devices, 400 rows, 100 kbps, superseded []", 0},
-		{"its report is late", "g2", 5 * time.Second, 0, "4 devices, 400 rows, 100 kbps, superseded []", 5 * time.Second},
+		{"a late report", "g2", 5 * time.Second, 0, "4 devices, 400 rows, 100 kbps, superseded []", 5 * time.Second},
 		{"a takeover starts", "g2", 0, 1, "4 devices, 400 rows, 100 kbps, superseded [g2]", 5 * time.Second},
 		{"it ends", "g2", 0, 4, "4 devices, 400 rows, 100 kbps, superseded [g1]", 0},
 		{"a paused gateway resumes", "g1", time.Second, 4, "4 devices, 400 rows, 100 kbps, superseded [g2]", 0},
