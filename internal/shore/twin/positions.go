@@ -168,7 +168,7 @@ func (s *Site) closeRows(device *deviceState, checkpoint *protocol.Checkpoint) {
 // listMissingTimes returns the times in which channel can lack samples, in any of the device's lanes.
 func (d *deviceState) listMissingTimes(channel *schema.Channel) (times []history.MissingTimes) {
 	for priority := range schema.Priority(schema.PriorityCount) {
-		times = d.lanes[priority].missing.AppendTimes(times, priority, channel)
+		times = d.lanes[priority].missing.AppendTimes(times, priority, channel, d.refill.checkpoint.TimeMs)
 	}
 	return times
 }

@@ -274,6 +274,31 @@ func TestOutageIsPendingAfterARestartWithASlowClock(t *testing.T) {
 	expect.Equal(t, "gaps", f.measureGaps(startMs, f.nowMs), map[history.GapReason]int64{history.GapPending: 30_099})
 }
 
+func TestLostRowsEndWhereAClockThatSteppedBackHasSamplesAgain(t *testing.T) {
+	f := newFixture(t, Options{})
+	device := f.addCountingDevice("a")
+	f.runLive(device.startSegment(schema.High, false), 1000)
+	f.nowMs += 1000
+	live := device.startSegment(schema.High, false)
+	live.parameters.Skip, live.nextRows = schema.SkipInterruption, schema.FrameRows{IsStated: true, Start: 40, End: 40}
+	f.save(live.encodeTimes(startMs-1000), device.encodeLoss(startMs+1000, startMs+1400))
+	backfill := device.startSegment(schema.High, true)
+	backfill.nextRows = schema.FrameRows{IsStated: true, Start: 15, End: 35}
+	f.save(backfill.encodeTimes(startMs - 1000))
+	backfill.nextRows = schema.FrameRows{IsStated: true, Start: 35, End: 40}
+	f.save(backfill.encodeRange(startMs+1500, f.nowMs)...)
+	expect.Equal(t, "gaps", f.measureGaps(startMs, f.nowMs), map[history.GapReason]int64{history.GapLost: 599})
+}
+
+func TestRowsBeforeTheFirstLiveSampleArePendingFromTheCheckpoint(t *testing.T) {
+	f := newFixture(t, Options{})
+	device := f.addCountingDevice("a")
+	f.save(device.encodeControl(&protocol.Checkpoint{BootCount: 1, TimeMs: startMs}))
+	f.runAfterSkip(device.startSegment(schema.High, false), 2000)
+	expect.Equal(t, "gaps", f.measureGaps(startMs-5000, startMs+2000),
+		map[history.GapReason]int64{history.GapNoData: 5000, history.GapPending: 2000})
+}
+
 func TestDamagedRowsMakeNoDeliveredRowLost(t *testing.T) {
 	for _, damagedCount := range []int64{9, 100} {
 		f := newFixture(t, Options{})

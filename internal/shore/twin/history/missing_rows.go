@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -77,11 +78,15 @@ func (f *Frame) findSampleTime(column int, isLast bool) int64 {
 		if isLast {
 			row = len(f.Rows.Times) - 1 - count
 		}
-		if f.Rows.Qualities[row*f.Rows.Width+column] != schema.Absent && !f.isRefused(row) {
+		if f.hasSampleInOrder(row, column) {
 			return f.Rows.Times[row]
 		}
 	}
 	return 0
+}
+
+func (f *Frame) hasSampleInOrder(row, column int) bool {
+	return f.Rows.Qualities[row*f.Rows.Width+column] != schema.Absent && !f.isRefused(row)
 }
 
 func (f *Frame) isRefused(row int) bool {
@@ -124,6 +129,9 @@ func (m *MissingRows) IsEmpty() bool { return len(m.ranges) == 0 && len(m.losses
 func (m *MissingRows) AddFrame(frame *Frame) {
 	if frame.IsComplete {
 		m.removeRows(frame)
+	}
+	for index := 0; frame.IsBackfill && index < len(m.ranges) && !frame.Start.IsBefore(m.ranges[index].rows.End); index++ {
+		m.ranges[index].limitTimes(frame)
 	}
 	if frame.End.IsBefore(m.end) {
 		return
@@ -258,6 +266,24 @@ func (r *missingRange) getBeforeMs(column int) int64 {
 	return r.savedMs
 }
 
+// limitTimes ends a range in which the clock has stepped back at the first sample of frame that is later than its
+// start. frame follows r, so the time from then on has samples again.
+func (r *missingRange) limitTimes(frame *Frame) {
+	for column := range r.columns {
+		times := &r.columns[column]
+		if times.beforeMs >= times.afterMs {
+			continue
+		}
+		source, found := convertColumn(column, r.schema, frame.Span.Schema, frame.Span.Priority)
+		for row, timeMs := range frame.Rows.Times {
+			if timeMs > times.afterMs && (!found || frame.hasSampleInOrder(row, source)) {
+				times.beforeMs = min(timeMs, max(r.savedMs, times.afterMs))
+				break
+			}
+		}
+	}
+}
+
 // AddLoss notes the times of lost rows. Call Writer.UpdateMissingRows next.
 func (m *MissingRows) AddLoss(loss Loss) {
 	// A device reports a loss again once it has grown.
@@ -293,7 +319,7 @@ func (w *Writer) UpdateMissingRows(
 		}
 		r := &missing.ranges[index]
 		for column, channel := range r.schema.Lanes[priority].Channels {
-			for _, lost := range missing.appendTimes(nil, r, column) {
+			for _, lost := range missing.appendTimes(nil, r, column, 0) {
 				w.writeLostTimes(device, channel.Name, lost)
 			}
 		}
@@ -345,11 +371,14 @@ func (m *MissingRows) Expire(horizonMs int64) {
 	m.losses = slices.DeleteFunc(m.losses, func(loss Loss) bool { return loss.ToMs < horizonMs })
 }
 
-// AppendTimes appends the times in which channel can lack samples. priority is that of m's lane.
-func (m *MissingRows) AppendTimes(dst []MissingTimes, priority schema.Priority, channel *schema.Channel) []MissingTimes {
+// AppendTimes appends the times in which channel can lack samples. priority is that of m's lane, and
+// checkpointMs a time at or before that of the device's first pending row, or 0.
+func (m *MissingRows) AppendTimes(
+	dst []MissingTimes, priority schema.Priority, channel *schema.Channel, checkpointMs int64,
+) []MissingTimes {
 	for index := range m.ranges {
 		if column, found := findColumn(m.ranges[index].schema, priority, channel.Name); found {
-			dst = m.appendTimes(dst, &m.ranges[index], column)
+			dst = m.appendTimes(dst, &m.ranges[index], column, checkpointMs)
 		}
 	}
 	lastMs, isInLane := int64(0), channel.Priority == priority
@@ -368,34 +397,45 @@ func (m *MissingRows) AppendTimes(dst []MissingTimes, priority schema.Priority, 
 
 // appendTimes appends the times of one column of r. Until backfill has reached a loss in a pending range, the times of
 // its report divide that range.
-func (m *MissingRows) appendTimes(dst []MissingTimes, r *missingRange, column int) []MissingTimes {
+func (m *MissingRows) appendTimes(dst []MissingTimes, r *missingRange, column int, checkpointMs int64) []MissingTimes {
 	times := r.columns[column]
-	rest := MissingTimes{times.afterMs + 1, r.getBeforeMs(column) - 1, r.frameMs, r.isLost}
-	for _, loss := range m.losses {
-		if !loss.Rows.Overlaps(r.rows) {
-			continue
-		}
-		if !times.hasPrevious && loss.FromMs > 0 {
-			// Only the report tells when the rows before the first sample were written.
-			leading := MissingTimes{FirstMs: loss.FromMs, LastMs: loss.ToMs, IsLost: true}
-			if times.afterMs != 0 {
-				leading.LastMs = min(loss.ToMs, times.afterMs-1)
-			}
-			dst = appendUnlessEmpty(dst, leading)
-		}
-		lost := MissingTimes{max(loss.FromMs, rest.FirstMs), min(loss.ToMs, rest.LastMs), r.frameMs, true}
-		if !r.rows.Start.IsBefore(loss.Rows.Start) {
-			lost.FirstMs = rest.FirstMs
-		}
-		if !r.isLost && times.afterMs != 0 && lost.FirstMs <= lost.LastMs {
-			dst = append(appendUnlessEmpty(dst, MissingTimes{rest.FirstMs, lost.FirstMs - 1, r.frameMs, false}), lost)
-			rest.FirstMs = lost.LastMs + 1
-		}
+	if !times.hasPrevious {
+		dst = m.appendLeadingTimes(dst, r, cmp.Or(times.afterMs, times.beforeMs, r.savedMs), checkpointMs)
 	}
 	if times.afterMs == 0 {
 		return dst
 	}
+	rest := MissingTimes{times.afterMs + 1, r.getBeforeMs(column) - 1, r.frameMs, r.isLost}
+	for _, loss := range m.losses {
+		lost := MissingTimes{max(loss.FromMs, rest.FirstMs), min(loss.ToMs, rest.LastMs), r.frameMs, true}
+		if !r.rows.Start.IsBefore(loss.Rows.Start) {
+			lost.FirstMs = rest.FirstMs
+		}
+		if !r.isLost && loss.Rows.Overlaps(r.rows) && lost.FirstMs <= lost.LastMs {
+			dst = append(appendUnlessEmpty(dst, MissingTimes{rest.FirstMs, lost.FirstMs - 1, r.frameMs, false}), lost)
+			rest.FirstMs = lost.LastMs + 1
+		}
+	}
 	return appendUnlessEmpty(dst, rest)
+}
+
+// appendLeadingTimes appends the times of r before a channel's first sample, at firstMs. No sample tells when they
+// start, but the device's reports do.
+func (m *MissingRows) appendLeadingTimes(dst []MissingTimes, r *missingRange, firstMs, checkpointMs int64) []MissingTimes {
+	pendingMs := checkpointMs
+	for _, loss := range m.losses {
+		if loss.Rows.Overlaps(r.rows) && loss.FromMs > 0 {
+			dst = appendUnlessEmpty(dst, MissingTimes{FirstMs: loss.FromMs, LastMs: min(loss.ToMs, firstMs-1), IsLost: true})
+			if !r.rows.Start.IsBefore(loss.Rows.Start) {
+				pendingMs = loss.ToMs + 1
+			}
+		}
+	}
+	// A channel's first sample is an event, so decimation has skipped none before it.
+	if r.isLost || pendingMs == 0 || r.frameMs > 0 {
+		return dst
+	}
+	return appendUnlessEmpty(dst, MissingTimes{FirstMs: pendingMs, LastMs: firstMs - 1})
 }
 
 func appendUnlessEmpty(dst []MissingTimes, times MissingTimes) []MissingTimes {

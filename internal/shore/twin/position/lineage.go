@@ -2,6 +2,7 @@ package position
 
 import (
 	"encoding/binary"
+	"errors"
 	"slices"
 
 	"twinsync.example/twinsync/internal/base/wire"
@@ -11,9 +12,9 @@ import (
 // lineage is a sequence of starts of one installation, each of which continued the spool of the one before.
 type lineage struct {
 	installationID uint64
-	// firstCount is the count of its first start. newest is the last one that registered.
-	firstCount uint64
-	newest     protocol.Boot
+	firstCount     uint64
+	// recent holds its last starts that registrations have named, the newest last.
+	recent []protocol.Boot
 }
 
 // Lineages numbers the spools that have held a device name, in the order in which they registered. A replaced spool
@@ -22,22 +23,33 @@ type Lineages []lineage
 
 // AddBoot returns the Position.Lineage of a start that has become the owner of the name.
 func (l *Lineages) AddBoot(register *protocol.Register) uint32 {
-	boot := protocol.Boot{Count: register.BootCount, Nonce: register.BootNonce}
-	next := lineage{installationID: register.InstallationID, firstCount: boot.Count, newest: boot}
+	boots := append(slices.Clone(register.EarlierBoots), protocol.Boot{Count: register.BootCount, Nonce: register.BootNonce})
+	next := lineage{installationID: register.InstallationID, firstCount: register.BootCount}
 	if count := len(*l); count > 0 && (*l)[count-1].installationID == next.installationID {
 		present := &(*l)[count-1]
-		isRival := func(other protocol.Boot) bool { return other.Count == present.newest.Count && other != present.newest }
-		if present.newest.Count <= boot.Count && !isRival(boot) && !slices.ContainsFunc(register.EarlierBoots, isRival) {
-			present.newest = boot
+		newest := present.recent[len(present.recent)-1]
+		isRival := func(boot protocol.Boot) bool { return boot.Count == newest.Count && boot != newest }
+		if newest.Count <= register.BootCount && !slices.ContainsFunc(boots, isRival) {
+			present.addBoots(boots)
 			return uint32(count)
 		}
-		// The starts after the last accepted one can have followed the rollback.
-		if len(register.EarlierBoots) > 0 {
-			next.firstCount = register.EarlierBoots[0].Count + 1
+		// The disk was rolled back to the first of boots, or to a later one that shore knows of.
+		for _, boot := range slices.Backward(boots[1:]) {
+			if slices.Contains(present.recent, boot) {
+				break
+			}
+			next.firstCount = boot.Count
 		}
 	}
+	next.addBoots(boots)
 	*l = append(*l, next)
 	return uint32(len(*l))
+}
+
+func (l *lineage) addBoots(boots []protocol.Boot) {
+	l.recent = slices.DeleteFunc(l.recent, func(boot protocol.Boot) bool { return boot.Count >= boots[0].Count })
+	l.recent = append(l.recent, boots...)
+	l.recent = l.recent[max(len(l.recent)-protocol.MaxEarlierBootCount, 0):]
 }
 
 // GetFirstBootCount returns the count of the first start that registered. l must not be empty.
@@ -59,7 +71,7 @@ func (l Lineages) Append(dst []byte) []byte {
 	dst = binary.AppendUvarint(dst, uint64(len(l)))
 	for _, entry := range l {
 		dst = wire.AppendUint64(binary.AppendUvarint(dst, entry.firstCount), entry.installationID)
-		dst = binary.LittleEndian.AppendUint32(binary.AppendUvarint(dst, entry.newest.Count), entry.newest.Nonce)
+		dst = protocol.AppendBoots(dst, entry.recent)
 	}
 	return dst
 }
@@ -67,10 +79,11 @@ func (l Lineages) Append(dst []byte) []byte {
 // ReadLineages reads what Lineages.Append wrote.
 func ReadLineages(reader *wire.Reader) (l Lineages) {
 	for count := reader.ReadCount(); count > 0 && reader.Err() == nil; count-- {
-		l = append(l, lineage{
-			firstCount: reader.ReadUvarint(), installationID: reader.ReadUint64(),
-			newest: protocol.Boot{Count: reader.ReadUvarint(), Nonce: reader.ReadUint32()},
-		})
+		next := lineage{firstCount: reader.ReadUvarint(), installationID: reader.ReadUint64(), recent: protocol.ReadBoots(reader)}
+		if len(next.recent) == 0 {
+			reader.Fail(errors.New("a lineage has no start"))
+		}
+		l = append(l, next)
 	}
 	return l
 }
