@@ -55,6 +55,7 @@ func newSimulateCommand() *cobra.Command {
 			result, err := deterministic.Run(command.Context(), options)
 			return errors.Join(err, result.Err(), options.Workload.Close(), printJSON(command, struct {
 				deterministic.Result
+				workload.DeliveryReport
 				UplinkKbpsMean   float64 `json:"uplink_kbps_mean"`
 				UplinkKbpsPeak   float64 `json:"uplink_kbps_peak"`
 				DownlinkKbpsMean float64 `json:"downlink_kbps_mean"`
@@ -62,7 +63,8 @@ func newSimulateCommand() *cobra.Command {
 				Announcements    uint64  `json:"announcements"`
 				DrainSeconds     float64 `json:"drain_s"`
 			}{
-				result, result.Uplink.GetPeakKbps(options.Scenario.DurationS.Duration()),
+				result, options.Workload.Delivery.GetReport(),
+				result.Uplink.GetPeakKbps(options.Scenario.DurationS.Duration()),
 				result.Uplink.GetPeakKbps(time.Second),
 				result.Downlink.GetPeakKbps(options.Scenario.DurationS.Duration()),
 				result.Status.Keyframes, result.Status.Announcements, result.DrainTime.Seconds(),

@@ -21,6 +21,10 @@ func addWorkloadFlags(command *cobra.Command, options *workload.Options) {
 	flags.Var(duration.NewFlag(&options.Duration, 0), "duration", "stop after this time, such as 15s")
 	flags.Uint64Var(&options.Seed, "seed", options.Seed, "the seed of everything that is simulated")
 	flags.Float64Var(&options.BoundScale, "bound-scale", 1, "multiply every bound and max_bound")
+	flags.StringVar(&options.Delivery.Mode, "delivery", workload.DeliveryRows,
+		"how readings reach the devices: rows, or on-change, tag by tag, as from an OPC UA server")
+	flags.Var(duration.NewFlag(&options.Delivery.TimeResolution, 0), "time-resolution",
+		"with --delivery on-change: the most by which a device may move a timestamp, such as 50ms")
 	command.MarkFlagsMutuallyExclusive("workload", "trace")
 	command.PreRunE = func(*cobra.Command, []string) error {
 		// workload.Options takes 0 for unset.

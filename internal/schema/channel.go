@@ -142,6 +142,9 @@ func (c *Channel) Validate() error {
 	if err := ValidateName(c.Name); err != nil {
 		return fmt.Errorf("channel %w", err)
 	}
+	if err := ValidateTimeResolution(c.TimeResolution); err != nil {
+		return fmt.Errorf("channel %q: %w", c.Name, err)
+	}
 	var problem string
 	switch {
 	case len(c.Unit) > MaxNameLength || !utf8.ValidString(c.Unit) || strings.ContainsFunc(c.Unit, unicode.IsControl):
@@ -158,15 +161,20 @@ func (c *Channel) Validate() error {
 		problem = "an integer channel is exact, so bound and max_bound must be 0"
 	case c.Interval < 0:
 		problem = fmt.Sprintf("interval %v is negative", c.Interval)
-	case c.TimeResolution < 0 || c.TimeResolution > MaxTimeResolution || c.TimeResolution%time.Millisecond != 0:
-		problem = fmt.Sprintf("time resolution %v must be whole milliseconds from 0 to %v", c.TimeResolution,
-			MaxTimeResolution)
 	case c.Period != NotPeriodic && (!(c.Period >= 0) || math.IsInf(c.Period, 0)):
 		problem = fmt.Sprintf("period %v must be a finite number above 0, 0 for the default, or NotPeriodic", c.Period)
 	default:
 		return nil
 	}
 	return fmt.Errorf("channel %q: %s", c.Name, problem)
+}
+
+// ValidateTimeResolution checks a Channel.TimeResolution.
+func ValidateTimeResolution(resolution time.Duration) error {
+	if resolution < 0 || resolution > MaxTimeResolution || resolution%time.Millisecond != 0 {
+		return fmt.Errorf("time resolution %v must be whole milliseconds from 0 to %v", resolution, MaxTimeResolution)
+	}
+	return nil
 }
 
 // ValidateName checks one segment of a stream name: a site, device or channel name.

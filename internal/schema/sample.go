@@ -64,6 +64,13 @@ func (t *RowTable) AppendRow(timeMs int64) ([]Quality, []Value) {
 	return t.Qualities[start:], t.Values[start:]
 }
 
+// AppendRows adds the rows of source from start to below end. It does not extend Bounds.
+func (t *RowTable) AppendRows(source *RowTable, start, end int) {
+	t.Times = append(t.Times, source.Times[start:end]...)
+	t.Qualities = append(t.Qualities, source.Qualities[start*t.Width:end*t.Width]...)
+	t.Values = append(t.Values, source.Values[start*t.Width:end*t.Width]...)
+}
+
 // Row returns the samples of the row at index.
 func (t *RowTable) Row(index int) ([]Quality, []Value) {
 	start, end := index*t.Width, (index+1)*t.Width

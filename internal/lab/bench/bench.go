@@ -279,7 +279,7 @@ func (r *run) verify(ctx context.Context) error {
 	result.Devices = len(r.table.devices)
 	result.DurationS = r.duration.Seconds()
 	result.LinkKbps = scenario.Link.RateKbps
-	result.IsTrained = r.cluster.IsTrained
+	result.IsTrained, result.DeliveryReport = r.cluster.IsTrained, r.cluster.Workload.Delivery.GetReport()
 	result.Report, result.SubscriberGaps = r.checker.Report(), r.missedCount.Load()
 	result.Readings = result.HistoryValuesChecked + result.ReadingsMissing + result.ReadingsDestroyed
 	result.addLinkUse(&link)

@@ -117,9 +117,10 @@ func (r *run) compareDevice(ctx context.Context, deviceIndex int, truth *check.T
 	return nil
 }
 
-// getHistoryRange covers the run and an hour after it, where no sample may be.
+// getHistoryRange covers the run, with its time resolution, and an hour after it, where no sample may be.
 func (r *run) getHistoryRange() (from, to *timestamppb.Timestamp) {
-	return timestamppb.New(r.cluster.StartTime), timestamppb.New(r.cluster.StartTime.Add(r.duration + time.Hour))
+	start := r.cluster.StartTime.Add(-r.cluster.Workload.Delivery.TimeResolution)
+	return timestamppb.New(start), timestamppb.New(r.cluster.StartTime.Add(r.duration + time.Hour))
 }
 
 // readHistory returns the samples of each of a device's channels.

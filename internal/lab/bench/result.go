@@ -12,6 +12,7 @@ import (
 	"twinsync.example/twinsync/internal/lab/check"
 	"twinsync.example/twinsync/internal/lab/linkemu"
 	"twinsync.example/twinsync/internal/lab/localcluster"
+	"twinsync.example/twinsync/internal/lab/workload"
 )
 
 // Result is the report of one run. docs/bench.md defines its fields.
@@ -23,6 +24,7 @@ type Result struct {
 	Readings    int64   `json:"readings"`
 	// IsTrained means that devices had a model at the start.
 	IsTrained bool `json:"trained"`
+	workload.DeliveryReport
 	check.Report
 
 	WireBitsPerReading    float64 `json:"wire_bits_per_reading"`
@@ -113,8 +115,8 @@ func (r *Result) addLinkUse(status *linkemu.Status) {
 func (r *Result) WriteText(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	printf := func(format string, arguments ...any) { fmt.Fprintf(table, format+"\n", arguments...) }
-	printf("%d devices wrote %d readings in %v s on %v kbps, %s.", r.Devices, r.Readings, r.DurationS, r.LinkKbps,
-		localcluster.DescribeStart(r.IsTrained))
+	printf("%d devices wrote %d readings %s in %v s on %v kbps, %s.", r.Devices, r.Readings, r.Describe(),
+		r.DurationS, r.LinkKbps, localcluster.DescribeStart(r.IsTrained))
 	printf("Checked %d live values and %d history values.", r.ValuesChecked, r.HistoryValuesChecked)
 	printf("Uplink %.0f kbps mean, %.0f peak; downlink %.1f kbps; %.2f wire and %.2f payload bits per reading; "+
 		"%.1f%% suppressed.",

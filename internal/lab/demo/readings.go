@@ -99,7 +99,7 @@ func (s *readingSource) appendReadings(
 	delete(s.cursors, deviceIndex)
 	if cursor == nil || cursor.consumedMs > fromMs {
 		cursor = &deviceCursor{}
-		if cursor.source, err = s.workload.OpenSource(deviceIndex); err != nil {
+		if cursor.source, err = s.workload.OpenReadings(deviceIndex); err != nil {
 			return err
 		}
 		if err := errors.Join(cursor.source.SkipTo(fromMs), cursor.source.Next(&cursor.row)); err != nil {

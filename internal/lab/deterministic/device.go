@@ -35,7 +35,7 @@ type deviceProcess struct {
 	repeatsTimestamps bool
 	// diskReplacedMs holds the true times at which a fault replaced the disk.
 	diskReplacedMs []int64
-	source         workload.Source
+	source         *workload.RowSource
 	// row is the next row to write, at rowAt after the workload's start.
 	row   schema.RowTable
 	rowAt time.Duration
@@ -98,7 +98,7 @@ func (d *deviceProcess) readRow() {
 		d.rowAt = never
 		return
 	}
-	d.rowAt = time.Duration(d.row.Times[0]) * time.Millisecond
+	d.rowAt = time.Duration(d.source.Write.DueMs) * time.Millisecond
 	if d.rowAt >= d.Scenario.DurationS.Duration() {
 		d.rowAt = never
 	}

@@ -59,14 +59,20 @@ func (d *deviceProcess) getTimestampError() time.Duration {
 	}
 }
 
-// writeRow writes d.row.
+// writeRow writes d.row. The rows of one write share a flush.
 func (d *deviceProcess) writeRow() {
+	if d.source.RowNumber == 1 {
+		d.sender.BeginScan()
+	}
+	if d.source.RowNumber == len(d.source.Write.Times) {
+		defer d.sender.EndScan(d.getNow())
+	}
 	qualities, values := d.selectListedSamples()
 	var err error
 	if d.usesOwnClock {
 		d.row.Times[0], err = d.sender.Write(d.getNow(), qualities, values)
 	} else {
-		d.row.Times[0] = getTimeMs(d.start + d.rowAt + d.getTimestampError())
+		d.row.Times[0] += getTimeMs(d.start + d.getTimestampError())
 		err = d.sender.WriteAt(d.getNow(), d.getWallMs(), d.row.Times[0], qualities, values)
 	}
 	isRefused := errors.Is(err, session.ErrTimestampBackward) || errors.Is(err, session.ErrTimestampFuture)
@@ -87,7 +93,7 @@ func (d *deviceProcess) writeRow() {
 	switch {
 	case !d.usesOwnClock && !d.mayClusterTimeLag():
 		// The row was sampled no later than its timestamp, and no later than the write.
-		d.recordRow(&d.row, d.rowAt, min(d.row.Times[0], d.getTrueTimeMs()), isRefused)
+		d.recordRow(&d.row, d.rowAt, min(d.row.Times[0]-d.source.Write.LeadMs, d.getTrueTimeMs()), isRefused)
 	case !d.usesOwnClock || d.sender.IsMapped():
 		// Against cluster time that is behind, a late row with a right timestamp looks punctual.
 		d.recordRow(&d.row, d.rowAt, d.getTrueTimeMs(), isRefused)

@@ -176,10 +176,12 @@ func (s *simulation) rebuildTruth(deviceIndex int) (*check.Truth, error) {
 		return device.truth, nil
 	}
 	var runs []truth.Run
+	offsetMs := getTimeMs(s.start + s.Scenario.SourceSkewS.Duration())
 	for _, written := range device.writtenRows {
-		runs = append(runs, truth.Run{
-			FirstMs: written.workloadMs, RowCount: 1, OffsetMs: written.timeMs - written.workloadMs,
-		})
+		if len(runs) == 0 || runs[len(runs)-1].FirstMs != written.workloadMs {
+			runs = append(runs, truth.Run{FirstMs: written.workloadMs, OffsetMs: offsetMs})
+		}
+		runs[len(runs)-1].RowCount++
 	}
 	rebuilt := device.truth.CopyMarks()
 	return rebuilt, truth.Rebuild(rebuilt, s.Workload, deviceIndex, runs)

@@ -59,16 +59,18 @@ func (c *Config) Complete(directory string) error {
 		config.ResolvePath("run_dir", &c.RunDirectory, directory))
 }
 
-// hostedDevice is a device and the row that it writes next.
+// hostedDevice is a device and its next write.
 type hostedDevice struct {
 	*device.Device
-	name    string
-	source  workload.Source
-	row     schema.RowTable
+	name string
+	feed workload.Feed
+	next workload.Write
+	// rows is next with its timestamps.
+	rows    schema.RowTable
 	session *Session
 	// hasWarned limits the log to the first of consecutive write problems.
 	hasWarned bool
-	// isRefusing means that the device did not take row.
+	// isRefusing means that the device did not take next.
 	isRefusing bool
 }
 
@@ -116,7 +118,7 @@ func (h *host) runOnDevices(action func(index int) error) error {
 
 func (h *host) openDevice(index int) (err error) {
 	hosted, deviceIndex := &h.devices[index], h.config.Devices[index]
-	if hosted.source, err = h.workload.OpenSource(deviceIndex); err != nil {
+	if hosted.feed, err = h.workload.OpenFeed(deviceIndex); err != nil {
 		return err
 	}
 	h.sessions[index] = Session{DeviceIndex: int64(deviceIndex)}
@@ -163,8 +165,8 @@ func (h *host) injectFault(fault supervise.Fault) {
 	}
 }
 
-// runLoop writes at most one row per device between two updates of the ledger, so a SIGKILL
-// leaves at most one row per device in doubt.
+// runLoop makes at most one write per device between two updates of the ledger, so a SIGKILL
+// leaves at most one write per device in doubt.
 func (h *host) runLoop(ctx context.Context) error {
 	var nextPoll time.Time
 	timer := time.NewTimer(0)
@@ -223,10 +225,10 @@ func (h *host) startSessions(now time.Time) error {
 	err := h.runOnDevices(func(index int) error {
 		hosted := &h.devices[index]
 		hosted.session.FirstMs, hosted.session.IsStarted = firstMs, true
-		if err := hosted.source.SkipTo(firstMs); err != nil && !errors.Is(err, io.EOF) {
+		if err := hosted.feed.SkipTo(firstMs); err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}
-		return hosted.readRow()
+		return hosted.readWrite()
 	})
 	return errors.Join(err, h.ledger.write(h.sessions))
 }
@@ -241,8 +243,8 @@ func (h *host) writeDueRows(now, wakeTime time.Time) (time.Time, error) {
 		}
 		if h.config.UsesAllCores {
 			// A write waits while its device encodes, and those waits must not add up over the devices.
-			group.Go(func() error { return h.writeNextRow(hosted) })
-		} else if err := h.writeNextRow(hosted); err != nil {
+			group.Go(func() error { return h.makeNextWrite(hosted) })
+		} else if err := h.makeNextWrite(hosted); err != nil {
 			return wakeTime, err
 		}
 	}
@@ -260,20 +262,25 @@ func (h *host) writeDueRows(now, wakeTime time.Time) (time.Time, error) {
 
 func (d *hostedDevice) isWriting() bool { return d.session.IsStarted && !d.session.IsFinished }
 
-func (h *host) getDueMs(hosted *hostedDevice) int64 { return h.schedule.StartMs + hosted.row.Times[0] }
+func (h *host) getDueMs(hosted *hostedDevice) int64 { return h.schedule.StartMs + hosted.next.DueMs }
 
-func (h *host) writeNextRow(hosted *hostedDevice) error {
-	hosted.isRefusing = !hosted.writeRow(h.getDueMs(hosted) + h.workload.Scenario.SourceSkewS.Duration().Milliseconds())
+func (h *host) makeNextWrite(hosted *hostedDevice) error {
+	hosted.isRefusing = !hosted.writeRows(h.schedule.StartMs + h.workload.Scenario.SourceSkewS.Duration().Milliseconds())
 	if hosted.isRefusing {
 		return nil
 	}
-	return hosted.readRow()
+	return hosted.readWrite()
 }
 
-// writeRow reports whether the device took the row. One that it refused is offered again.
-func (d *hostedDevice) writeRow(timeMs int64) bool {
-	qualities, values := d.row.Row(0)
-	err := d.WriteRow(timeMs, qualities, values)
+// writeRows adds offsetMs to the times of d.next, and reports whether the device took it.
+func (d *hostedDevice) writeRows(offsetMs int64) bool {
+	times := d.rows.Times[:0]
+	for _, timeMs := range d.next.Times {
+		times = append(times, timeMs+offsetMs)
+	}
+	d.rows = d.next.RowTable
+	d.rows.Times = times
+	err := d.WriteRows(&d.rows)
 	if err != nil && !d.hasWarned {
 		slog.Warn("a write reported a problem", "device", d.name, "error", err)
 	}
@@ -281,12 +288,12 @@ func (d *hostedDevice) writeRow(timeMs int64) bool {
 	if err != nil && !device.IsWarning(err) {
 		return false
 	}
-	d.session.WrittenCount++
+	d.session.WrittenCount += int64(len(times))
 	return true
 }
 
-func (d *hostedDevice) readRow() error {
-	err := d.source.Next(&d.row)
+func (d *hostedDevice) readWrite() error {
+	err := d.feed.NextWrite(&d.next)
 	d.session.IsFinished = errors.Is(err, io.EOF)
 	if err != nil && !d.session.IsFinished {
 		return fmt.Errorf("read the next row of %s: %w", d.name, err)

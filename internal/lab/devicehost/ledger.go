@@ -11,8 +11,8 @@ import (
 // Session is what one run of a host process did for one device.
 type Session struct {
 	DeviceIndex int64
-	// The device took the first WrittenCount rows of its source from workload time FirstMs on, and
-	// reported the first SavedCount of them saved. Unless IsFinished, it may have taken one more.
+	// The device took the first WrittenCount rows that were due from workload time FirstMs on, and
+	// reported the first SavedCount of them saved. Unless IsFinished, it may have taken one more write.
 	FirstMs, WrittenCount, SavedCount int64
 	// ModelHash names the model that the device has, or is 0.
 	ModelHash uint64

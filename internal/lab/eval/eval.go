@@ -124,7 +124,7 @@ func Run(ctx context.Context, w *workload.Workload, options Options) (*Report, e
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	return newReport(total, len(w.Devices), options)
+	return newReport(total, w, options)
 }
 
 // rowConsumer is one method of sending a device's readings.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"text/tabwriter"
 
+	"twinsync.example/twinsync/internal/lab/workload"
 	"twinsync.example/twinsync/internal/schema"
 )
 
@@ -102,6 +103,7 @@ type Report struct {
 	// FrameBitsPerReading is the cost of the same frames outside the link's blocks, each with its own checksum.
 	FrameBitsPerReading float64 `json:"frame_bits_per_reading"`
 	IsTrained           bool    `json:"trained"`
+	workload.DeliveryReport
 	// SuppressedShare is the share of readings that needed no correction at the nominal bounds.
 	SuppressedShare float64 `json:"suppressed_share"`
 	// LaneRates covers all lanes.
@@ -114,10 +116,11 @@ type Report struct {
 	BaselineRates map[string]Rate    `json:"baseline_rates"`
 }
 
-func newReport(total *totals, deviceCount int, options Options) (*Report, error) {
+func newReport(total *totals, w *workload.Workload, options Options) (*Report, error) {
 	report := &Report{
-		DeviceCount: deviceCount, DurationS: total.lastMs/1000 + 1, BoundViolations: total.violationCount,
-		Priorities: map[string]LaneRates{}, Baselines: map[string]float64{}, BaselineRates: map[string]Rate{},
+		DeviceCount: len(w.Devices), DurationS: total.lastMs/1000 + 1, BoundViolations: total.violationCount,
+		DeliveryReport: w.Delivery.GetReport(),
+		Priorities:     map[string]LaneRates{}, Baselines: map[string]float64{}, BaselineRates: map[string]Rate{},
 	}
 	run := period{report.DurationS, int64(options.WidenAt.Seconds())}
 	for priority, count := range total.readingCounts {
@@ -153,8 +156,8 @@ func newReport(total *totals, deviceCount int, options Options) (*Report, error)
 // WriteText writes the report as a table.
 func (r *Report) WriteText(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "%d devices, %d s, %d readings, %.1f%% suppressed, %d bound violations, %s\n\n",
-		r.DeviceCount, r.DurationS, r.ReadingCount, 100*r.SuppressedShare, r.BoundViolations,
+	fmt.Fprintf(table, "%d devices, %d s, %d readings %s, %.1f%% suppressed, %d bound violations, %s\n\n",
+		r.DeviceCount, r.DurationS, r.ReadingCount, r.Describe(), 100*r.SuppressedShare, r.BoundViolations,
 		map[bool]string{false: "cold", true: "trained"}[r.IsTrained])
 	fmt.Fprintln(table, "payload\tbits/reading\tmean kbps\tpeak 10 s kbps\tpeak 1 s kbps\tpeak at")
 	writeRow := func(name string, rate Rate) {

@@ -16,10 +16,12 @@ import (
 )
 
 // OpenTrainingWorkload opens the history that a site had before the run that options selects: the
-// trace in traceDirectory, or else the run's simulated workload with another seed. It returns nil
-// if neither is given.
+// trace in traceDirectory, or else the run's simulated workload with another seed. Its readings
+// arrive as those of the run do. It returns nil if neither is given.
 func OpenTrainingWorkload(options workload.Options, traceDirectory string, seed *uint64) (*workload.Workload, error) {
-	history := workload.Options{TraceDirectory: traceDirectory, BoundScale: options.BoundScale}
+	history := workload.Options{
+		TraceDirectory: traceDirectory, BoundScale: options.BoundScale, Delivery: options.Delivery,
+	}
 	switch {
 	case traceDirectory != "" && seed != nil:
 		return nil, errors.New("give a training trace or a training seed, not both")

@@ -65,7 +65,7 @@ func (w *Workload) MeasureHold(sampleCount int) (HoldFigures, error) {
 
 // countHoldBreaks adds one device to counts, which has one element per second.
 func (w *Workload) countHoldBreaks(deviceIndex int, counts []holdCount) error {
-	source, err := w.OpenSource(deviceIndex)
+	source, err := w.OpenReadings(deviceIndex)
 	if err != nil {
 		return err
 	}

@@ -38,7 +38,8 @@ type Options struct {
 	// storm and the events of a built-in workload.
 	Duration time.Duration
 	// Endless keeps sources running after Duration. The storm recurs; events do not.
-	Endless bool
+	Endless  bool
+	Delivery Delivery
 }
 
 // Device describes one device of a workload. Devices may share one Channels slice.
@@ -68,7 +69,10 @@ type Workload struct {
 	SurgeStart time.Duration
 	// TraceOffset is the value of a trace's time column at the start of the run, if that column holds seconds.
 	TraceOffset time.Duration
+	// Delivery has a Mode.
+	Delivery Delivery
 
+	seed uint64
 	// endMs is the exclusive limit of row times. Exactly one of farm and trace is set.
 	endMs int64
 	farm  *farm
@@ -81,7 +85,8 @@ func Open(options Options) (*Workload, error) {
 	err := cmp.Or(
 		checkRange("the device count", options.DeviceCount, 0, maxDeviceCount),
 		checkRange("the bound scale", options.BoundScale, 1e-6, 1e6),
-		checkRange("the duration in seconds", options.Duration.Seconds(), 0, maxSeconds))
+		checkRange("the duration in seconds", options.Duration.Seconds(), 0, maxSeconds),
+		options.Delivery.complete())
 	if err != nil {
 		return nil, err
 	}
@@ -96,6 +101,10 @@ func Open(options Options) (*Workload, error) {
 	if err != nil {
 		return nil, err
 	}
+	w.Delivery, w.seed = options.Delivery, options.Seed
+	if options.Delivery.TimeResolution != 0 {
+		setTimeResolution(w.Devices, options.Delivery.TimeResolution)
+	}
 	if options.Duration > 0 {
 		w.Scenario.DurationS = Seconds(options.Duration.Seconds())
 	}
@@ -106,8 +115,8 @@ func Open(options Options) (*Workload, error) {
 	return w, nil
 }
 
-// OpenSource returns a new source for Devices[deviceIndex], positioned at the start.
-func (w *Workload) OpenSource(deviceIndex int) (Source, error) {
+// OpenReadings returns the true readings of Devices[deviceIndex], whatever the delivery, positioned at the start.
+func (w *Workload) OpenReadings(deviceIndex int) (Source, error) {
 	if err := checkRange("the device index", deviceIndex, 0, len(w.Devices)-1); err != nil {
 		return nil, err
 	}
