@@ -9,7 +9,9 @@ import json
 import logging
 import sys
 
-from asyncua import Node, Server, ua
+from asyncua import ua
+from asyncua.common.node import Node
+from asyncua.server.server import Server
 
 LINE_LIMIT = 1 << 24
 
