@@ -35,6 +35,12 @@ type ChannelControl struct {
 	LeaseExpiryMs int64
 }
 
+// FormerGuards holds the guards of a channel that only the backfill of an earlier channel list has.
+type FormerGuards struct {
+	Channel string
+	Guards  []float64
+}
+
 // ReceivedEnd follows the newest row that the twin has received from the earlier starts of an installation.
 type ReceivedEnd struct {
 	RowPosition
@@ -68,8 +74,9 @@ type Directive struct {
 	// ModelHash names the codec model of the registered schema that is saved in Epoch, or is 0.
 	ModelHash uint64
 	// RetentionMs is the site's retention, or 0 if the twin does not know it yet.
-	RetentionMs int64
-	Controls    []ChannelControl
+	RetentionMs  int64
+	Controls     []ChannelControl
+	FormerGuards []FormerGuards
 }
 
 // Append appends the versioned encoding that ParseDirective reads.
@@ -85,16 +92,32 @@ func (d *Directive) Append(dst []byte) []byte {
 	}
 	dst = binary.AppendUvarint(dst, uint64(len(d.Controls)))
 	for _, control := range d.Controls {
-		dst = append(binary.AppendUvarint(dst, uint64(control.Channel)), byte(len(control.Guards)))
-		for _, threshold := range control.Guards {
-			dst = wire.AppendFloat64(dst, threshold)
-		}
+		dst = appendGuards(binary.AppendUvarint(dst, uint64(control.Channel)), control.Guards)
 		dst = wire.AppendBool(dst, control.LeaseBound > 0)
 		if control.LeaseBound > 0 {
 			dst = binary.AppendVarint(wire.AppendFloat64(dst, control.LeaseBound), control.LeaseExpiryMs)
 		}
 	}
+	dst = binary.AppendUvarint(dst, uint64(len(d.FormerGuards)))
+	for _, former := range d.FormerGuards {
+		dst = appendGuards(wire.AppendString(dst, former.Channel), former.Guards)
+	}
 	return dst
+}
+
+func appendGuards(dst []byte, guards []float64) []byte {
+	dst = append(dst, byte(len(guards)))
+	for _, threshold := range guards {
+		dst = wire.AppendFloat64(dst, threshold)
+	}
+	return dst
+}
+
+func readGuards(reader *wire.Reader) (guards []float64) {
+	for range reader.ReadUvarintMax(schema.MaxGuardCount) {
+		guards = append(guards, reader.ReadFloat64())
+	}
+	return guards
 }
 
 // ParseDirective decodes the payload of a Reply.
@@ -114,14 +137,14 @@ func ParseDirective(payload []byte) (Directive, error) {
 		directive.Checkpoint = ReadCheckpoint(reader)
 	}
 	for range reader.ReadCount() {
-		control := ChannelControl{Channel: int(reader.ReadUvarintMax(schema.MaxChannelCount - 1))}
-		for range reader.ReadUvarintMax(schema.MaxGuardCount) {
-			control.Guards = append(control.Guards, reader.ReadFloat64())
-		}
+		control := ChannelControl{Channel: int(reader.ReadUvarintMax(schema.MaxChannelCount - 1)), Guards: readGuards(reader)}
 		if reader.ReadBool() {
 			control.LeaseBound, control.LeaseExpiryMs = reader.ReadFloat64(), reader.ReadVarint()
 		}
 		directive.Controls = append(directive.Controls, control)
+	}
+	for range reader.ReadCount() {
+		directive.FormerGuards = append(directive.FormerGuards, FormerGuards{reader.ReadString(), readGuards(reader)})
 	}
 	if err := reader.Finish(); err != nil {
 		return Directive{}, fmt.Errorf("parse directive: %w", err)

@@ -27,8 +27,8 @@ func TestBackfillKeepsGuardsAcrossChannelListChange(t *testing.T) {
 	h.run(20 * time.Second)
 	restartMs := h.getTrueMs()
 
-	// Each channel gets another index, and one also another priority.
-	channels = slices.Clone(channels)
+	// One channel is removed. The others get another index, and one also another priority.
+	channels = slices.Clone(channels[1:])
 	slices.Reverse(channels)
 	channels[0].Priority = schema.Low
 	h.start(channels)
@@ -39,7 +39,9 @@ func TestBackfillKeepsGuardsAcrossChannelListChange(t *testing.T) {
 	for index := range channels {
 		controls = append(controls, protocol.ChannelControl{Channel: index, Guards: []float64{threshold}})
 	}
-	h.deliver(h.shore.NewDirective(protocol.Directive{Controls: controls}))
+	h.deliver(h.shore.NewDirective(protocol.Directive{
+		Controls: controls, FormerGuards: []protocol.FormerGuards{{Channel: "c0", Guards: []float64{threshold}}},
+	}))
 	h.hasCredit = true
 	h.run(20 * time.Second)
 	h.expectComplete()

@@ -183,8 +183,7 @@ func (s *Sender) updateOverrides(now time.Duration) {
 		}
 	}
 	for priority, list := range overrides {
-		slices.SortStableFunc(list, func(a, b schema.Override) int { return a.Channel - b.Channel })
-		list = slices.CompactFunc(list, func(a, b schema.Override) bool { return a.Channel == b.Channel })
+		list = sortOverrides(list)
 		if l := &s.lanes[priority]; !equalOverrides(list, l.overrides) {
 			l.overrides = list
 		}

@@ -3,10 +3,12 @@ package twin
 import (
 	"bytes"
 	"errors"
+	"slices"
 
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/twin/alarm"
+	"twinsync.example/twinsync/internal/shore/twin/position"
 )
 
 // alarmHost implements alarm.Host.
@@ -32,12 +34,19 @@ func (h *alarmHost) GetStreams(device string) alarm.Streams {
 // alarmStreams implements alarm.Streams.
 type alarmStreams struct{ device *deviceState }
 
-func (s alarmStreams) GetLiveValue(channelIndex int) (alarm.Sample, int64) {
+func (s alarmStreams) GetLiveValue(channelIndex int) alarm.LiveValue {
 	source, column := s.device.locateStream(channelIndex)
 	value := &source.values[column]
-	return alarm.Sample{
-		TimeMs: value.AsOfMs, Value: value.Value, Bound: value.Bound, Quality: value.Quality,
-	}, value.OriginMs
+	live := alarm.LiveValue{
+		Sample:   alarm.Sample{TimeMs: value.AsOfMs, Value: value.Value, Bound: value.Bound, Quality: value.Quality},
+		OriginMs: value.OriginMs, End: source.ledger.GetEnd(),
+	}
+	for _, candidate := range s.device.segments {
+		if source == &s.device.lanes[candidate.span.Priority] && s.device.isLive(candidate) {
+			live.TimestampScope = candidate.span.TimestampScope
+		}
+	}
+	return live
 }
 
 func (s alarmStreams) ListManualGuards(channel string) []float64 { return s.device.guards[channel] }
@@ -57,7 +66,10 @@ func (d *deviceState) describeForAlarms() alarm.DeviceInfo {
 	if d.info == nil || d.isRemoved {
 		return alarm.DeviceInfo{Name: d.name}
 	}
-	return alarm.DeviceInfo{Name: d.name, Schema: d.info.Schema, InstallationID: d.owner.InstallationID}
+	return alarm.DeviceInfo{
+		Name: d.name, Schema: d.info.Schema,
+		Start: position.Position{Lineage: d.owner.lineage, BootCount: d.owner.BootCount},
+	}
 }
 
 // bindAlarms follows a change of the device's channel list, or its removal from the plan or return. sendsControls is
@@ -70,19 +82,33 @@ func (s *Site) bindAlarms(device *deviceState, sendsControls bool) {
 	}
 }
 
-// evaluateAlarms passes w.rows, the frame that payload has decoded to, to the device's alarms.
-func (w *worker) evaluateAlarms(device *deviceState, source *segment, payload []byte, parameters schema.Parameters) {
+// evaluateAlarms passes w.rows, the frame that payload has decoded to, to the device's alarms. It precedes
+// applyLiveRows, which removes late samples.
+func (w *worker) evaluateAlarms(device *deviceState, source *segment, payload []byte, parameters *schema.Parameters) {
+	span := &source.span
 	frame := alarm.Frame{
-		Schema: source.span.Schema, Priority: source.span.Priority, Rows: &w.rows, Parameters: &parameters,
-		TimestampScope: source.span.TimestampScope, IsBackfill: source.span.IsBackfill, TimeMs: w.site.timeMs,
+		Schema: span.Schema, Priority: span.Priority, Rows: &w.rows, Parameters: parameters,
+		TimestampScope: span.TimestampScope, Positions: w.positions, Ledger: &device.lanes[span.Priority].ledger,
+		IsLive: device.isLive(source), TimeMs: w.site.timeMs,
 	}
-	if device.isLive(source) {
-		device.alarms.AddLiveFrame(frame)
-	} else if sender := device.findRegistration(source.incarnation); sender != nil {
-		frame.InstallationID = sender.InstallationID
+	if span.IsBackfill {
 		// decodeFrame has split the same payload without an error.
-		frame.Tags, _, _ = source.span.SplitPayload(payload)
-		device.alarms.AddHistoricFrame(frame)
+		frame.Tags, _, _ = span.SplitPayload(payload)
+	}
+	device.alarms.AddFrame(&frame)
+}
+
+// settleAlarms follows a checkpoint: the device has nothing left to send before end.
+func (s *Site) settleAlarms(device *deviceState, end position.Position) {
+	if device.alarms == nil {
+		return
+	}
+	device.alarms.AddCheckpoint(end, func(rows position.Range) bool {
+		return slices.ContainsFunc(device.lanes[:], func(l lane) bool { return l.ledger.HasLost(rows) })
+	})
+	s.alarms.CollectEvents(device.alarms)
+	if device.alarms.HasExpiredPoints() {
+		s.bindAlarms(device, true)
 	}
 }
 

@@ -171,8 +171,9 @@ func (w *worker) encodeControls(device *deviceState) protocol.Reply {
 		}
 	}
 	device.recordGuardSets(w.controls)
-	return w.encodeDirective(device, device.owner.incarnation,
-		protocol.Directive{Status: protocol.Accepted, Controls: w.controls})
+	return w.encodeDirective(device, device.owner.incarnation, protocol.Directive{
+		Status: protocol.Accepted, Controls: w.controls, FormerGuards: device.alarms.ListFormerGuards(),
+	})
 }
 
 // notifyDevices sends one Directive to each accepted device of streams.

@@ -163,6 +163,7 @@ func (s *Site) closeRows(device *deviceState, checkpoint *protocol.Checkpoint) {
 		device.lanes[priority].ledger.CloseRows(end)
 		s.workers[0].updateMissingRows(device, priority)
 	}
+	s.settleAlarms(device, end)
 }
 
 // listMissingTimes returns the times in which channel can lack samples, in any of the device's lanes.

@@ -166,7 +166,6 @@ func (s *Site) acceptRegistration(device *deviceState, request registration, cha
 	}
 	device.assignLineage(&request)
 	device.owner, device.lastMessageMs = request, s.trafficMs
-	device.alarms.SetInstallation(request.InstallationID, s.timeMs)
 	device.addSchema(channels)
 	if device.info == nil || device.info.Schema != channels {
 		info := &Device{ID: s.nextDeviceID, Name: device.name, Schema: channels}

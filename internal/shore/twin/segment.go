@@ -122,13 +122,13 @@ func (w *worker) applyMessage(device *deviceState, index int) bool {
 	w.writer.AppendFrame(&target.span, target.decoder.MakeSelfContained(frame), w.rows.Times)
 	w.countExpiredReadings(device)
 	w.positions = w.countRows(device, target, frame, &parameters)
+	if device.alarms != nil {
+		w.evaluateAlarms(device, target, frame, &parameters)
+	}
 	if device.isLive(target) {
 		w.applyLiveRows(device, target, parameters, &w.site.entry.outcomes[index])
 	} else {
 		w.applyHistoricRows(target)
-	}
-	if device.alarms != nil {
-		w.evaluateAlarms(device, target, frame, parameters)
 	}
 	return true
 }

@@ -7,6 +7,7 @@ import (
 
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/alarmrule"
+	"twinsync.example/twinsync/internal/shore/twin/position"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
@@ -32,6 +33,9 @@ func BenchmarkSiteSecond(b *testing.B) {
 			qualities[column] = schema.Good
 		}
 	}
+	frame := Frame{Schema: s.schema, Rows: &rows, Parameters: &schema.Parameters{}, IsLive: true}
+	frame.Positions = position.Frame{IsComplete: true, IsNominal: true}
+	frame.Positions.End = position.Position{Lineage: 1, BootCount: 1}
 	for b.Loop() {
 		for range 10 / rowCount {
 			for row := range rows.Times {
@@ -39,8 +43,10 @@ func BenchmarkSiteSecond(b *testing.B) {
 				rows.Times[row] = s.nowMs
 				s.engine.Advance(s.nowMs)
 			}
+			frame.TimeMs, frame.Positions.Start = s.nowMs, frame.Positions.End
+			frame.Positions.End.Index += rowCount
 			for _, d := range s.engine.devices {
-				d.AddLiveFrame(Frame{Schema: s.schema, Rows: &rows, Parameters: &schema.Parameters{}, TimeMs: s.nowMs})
+				d.AddFrame(&frame)
 			}
 		}
 	}

@@ -11,13 +11,13 @@ import (
 // binding is the application of the rules to one device.
 type binding struct {
 	device    *Device
-	schema    *schema.Schema
+	info      DeviceInfo
 	matches   []match
 	isChanged bool
 }
 
 // BindDevices applies the rules to devices that are new or have a new channel list. A nil Schema removes
-// the device. A point keeps its state while its rule's name and its channel's meaning stay.
+// the device. A point keeps its state while its rule's name stays, and the rule can compare the channel's samples.
 func (e *Engine) BindDevices(host Host, infos []DeviceInfo, nowMs int64) {
 	var bindings []binding
 	for _, info := range infos {
@@ -31,19 +31,19 @@ func (e *Engine) BindDevices(host Host, infos []DeviceInfo, nowMs int64) {
 		}
 		if len(matches) > 0 || e.GetDevice(info.Name) != nil {
 			d := e.addDevice(info, nowMs)
-			bindings = append(bindings, binding{device: d, schema: info.Schema, matches: matches})
+			bindings = append(bindings, binding{device: d, info: info, matches: matches})
 		}
 	}
 	host.RunParallel(len(bindings), func(index int) {
 		b := &bindings[index]
-		b.isChanged = b.device.schema != b.schema ||
+		b.isChanged = b.device.schema != b.info.Schema ||
 			!slices.EqualFunc(b.device.points, b.matches, func(p *point, m match) bool {
 				return p.rule == m.rule && p.channelIndex == m.channel
 			})
 		if b.isChanged {
-			e.replacePoints(host, b.device, b.schema, b.matches, nowMs)
+			e.replacePoints(host, b.device, &b.info, b.matches, nowMs)
 		}
-		if len(b.matches) > 0 {
+		if len(b.device.points) > 0 {
 			b.device.setLagLimits(e.lagLimits)
 		}
 	})
@@ -66,15 +66,16 @@ func (e *Engine) addDevice(info DeviceInfo, nowMs int64) *Device {
 	index, found := e.findDevice(info.Name)
 	if !found {
 		e.devices = slices.Insert(e.devices, index, &Device{
-			recorder: recorder{deviceName: info.Name, engine: e}, installationID: info.InstallationID,
-			silence: &point{rule: deviceRule}, heardMs: nowMs,
+			recorder: recorder{deviceName: info.Name, engine: e},
+			silence:  &point{rule: deviceRule}, heardMs: nowMs,
 		})
 	}
 	return e.devices[index]
 }
 
-// replacePoints gives d the points of matches on channels, and removes its other ones.
-func (e *Engine) replacePoints(host Host, d *Device, channels *schema.Schema, matches []match, nowMs int64) {
+// replacePoints gives d the points of matches on the channel list of info, and retires or removes its other ones.
+func (e *Engine) replacePoints(host Host, d *Device, info *DeviceInfo, matches []match, nowMs int64) {
+	channels := info.Schema
 	points, isKept := make([]*point, len(matches)), make([]bool, len(d.points))
 	addedCount := len(matches)
 	for index, m := range matches {
@@ -84,7 +85,11 @@ func (e *Engine) replacePoints(host Host, d *Device, channels *schema.Schema, ma
 		}
 	}
 	for index, p := range d.points {
-		if !isKept[index] {
+		switch {
+		case isKept[index]:
+		case d.retirePoint(p, info):
+			points = append(points, p)
+		default:
 			d.removePoint(p, nowMs)
 		}
 	}
@@ -95,12 +100,10 @@ func (e *Engine) replacePoints(host Host, d *Device, channels *schema.Schema, ma
 	}
 	for index, m := range matches {
 		if p := points[index]; p != nil {
-			if p.rule != m.rule {
-				p.forgetDelays()
+			if p.isRetired() {
+				p.staleAtMs, p.sampleCause = nowMs+p.staleAfterMs, CauseStale
 			}
-			if p.channel.Priority != channels.Channels[m.channel].Priority {
-				p.retireSource(d.getSource(p), nowMs)
-			}
+			p.setRule(m.rule)
 			p.bind(channels, m)
 			continue
 		}
@@ -108,8 +111,8 @@ func (e *Engine) replacePoints(host Host, d *Device, channels *schema.Schema, ma
 		points[index], added = p, added[1:]
 		p.bind(channels, m)
 		p.setLagLimits(e.lagLimits)
-		sample, originMs := streams.GetLiveValue(m.channel)
-		p.start(&d.recorder, &sample, &liveContext{nowMs: nowMs, originMs: originMs})
+		value := streams.GetLiveValue(m.channel)
+		d.newEvaluation(p).start(&value, nowMs)
 	}
 	d.schema = channels
 	d.setPoints(points)
@@ -123,7 +126,13 @@ func (d *Device) findPoint(channels *schema.Schema, m match) (index int, found b
 	}
 	if channels != d.schema {
 		oldChannelIndex, found = d.schema.FindChannel(channel.Name)
-		if !found || !d.schema.Channels[oldChannelIndex].HasSameMeaning(channel) {
+		if !found {
+			index = slices.IndexFunc(d.points, func(p *point) bool {
+				return p.rule.Name == m.rule.Name && m.rule.canCompare(p.channel, channel)
+			})
+			return index, index >= 0
+		}
+		if !m.rule.canCompare(&d.schema.Channels[oldChannelIndex], channel) {
 			return 0, false
 		}
 	}
@@ -138,14 +147,4 @@ func (d *Device) findPoint(channels *schema.Schema, m match) (index int, found b
 func (p *point) bind(channels *schema.Schema, m match) {
 	p.rule, p.channel = m.rule, &channels.Channels[m.channel]
 	p.channelIndex, p.column = m.channel, channels.LaneIndexes[m.channel]
-}
-
-// start evaluates the stream's live value for a new point, if that value is fresh.
-func (p *point) start(r *recorder, sample *Sample, context *liveContext) {
-	p.lastMs = p.rule.createdMs
-	// The stream's first frame is not overdue until the channel's value would be stale.
-	p.staleAtMs, p.sampleCause = context.nowMs+p.staleAfterMs, CauseStale
-	if sample.Quality != schema.Absent && context.nowMs < context.originMs+p.staleAfterMs {
-		p.addLiveSample(r, sample, context)
-	}
 }

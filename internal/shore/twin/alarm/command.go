@@ -138,6 +138,8 @@ func (e *Engine) buildRules(command *Command, nowMs int64) (map[string]*rule, er
 		r := &rule{Compiled: definition, isPlanned: isPlan, createdMs: nowMs}
 		if old := e.rules.byName[r.Name]; old != nil && old.Rule == r.Rule && old.isPlanned == isPlan {
 			r = old
+		} else if old != nil && command.isVersion1 {
+			r.createdMs = old.createdMs
 		} else if old != nil {
 			r.inherit(old)
 		}
@@ -214,7 +216,7 @@ func (e *Engine) recordRuleChanges(byName map[string]*rule, author Author, nowMs
 func (e *Engine) countStreams() map[*rule]int {
 	counts := map[*rule]int{}
 	for _, d := range e.devices {
-		for _, p := range d.points {
+		for _, p := range d.points[:len(d.points)-len(d.listRetiredPoints())] {
 			counts[p.rule]++
 		}
 	}

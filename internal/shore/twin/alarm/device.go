@@ -4,19 +4,20 @@ import (
 	"math"
 	"slices"
 
-	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/base/prefetch"
-	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/twin/position"
 )
 
 // Device holds the alarms of a device that a rule selects. Different devices can take frames concurrently.
 type Device struct {
 	recorder
 	schema *schema.Schema
-	// installationID identifies the spool of the device that owns the name.
-	installationID uint64
-	// points is ordered by channel index and rule name. lanes holds the same points by priority.
+	// settled is the last checkpoint: the spool has no pending row before it, in any lane.
+	settled position.Position
+	// retiredBefore follows the last row that can have a reading of a retired point.
+	retiredBefore position.Position
+	// points is ordered by channel index and rule name. lanes holds those that are not retired, by priority.
 	points []*point
 	lanes  [schema.PriorityCount][]*point
 	// silence is the built-in alarm. The device is silent from silentAfterMs past heardMs, the cluster time of
@@ -25,62 +26,61 @@ type Device struct {
 	silentAfterMs, heardMs, lastSilentMs int64
 }
 
-// AddLiveFrame evaluates a frame of the device's present channel list, in which late samples are Absent.
-func (d *Device) AddLiveFrame(frame Frame) {
-	rows, parameters := frame.Rows, frame.Parameters
-	if len(rows.Times) > 0 {
+// AddFrame evaluates the readings of frame that are new.
+func (d *Device) AddFrame(frame *Frame) {
+	if frame.Positions.IsInferred {
+		frame.Positions.Range = position.Range{}
+	}
+	hasRows := len(frame.Rows.Times) > 0
+	if frame.IsLive && hasRows {
 		d.heardMs = frame.TimeMs
 	}
-	context := liveContext{
-		nowMs: frame.TimeMs, isDecimated: parameters.Decimated,
-		isRepeated: parameters.Level > 0 || parameters.Decimated || parameters.Skip != schema.SkipNone,
+	points := d.lanes[frame.Priority]
+	if frame.Schema != d.schema {
+		points = d.points
 	}
-	for _, p := range d.lanes[frame.Priority] {
-		context.isUnguarded = parameters.Decimated && !p.isGuarded(parameters)
-		// Within the frame, only samples with refused timestamps can be missing, and those are not evaluated.
-		context.followsSkip = parameters.Skip != schema.SkipNone
-		for row := p.passClearSamples(&frame); row < len(rows.Times); row++ {
-			if sample := frame.getSample(row, p.column); isValid(&sample, frame.TimeMs) {
-				context.originMs = frame.getOriginMs(sample.TimeMs)
-				p.addLiveSample(&d.recorder, &sample, &context)
-				context.followsSkip = false
-			}
+	isPlain := frame.IsLive && frame.Positions.IsNominal && frame.Parameters.Skip == schema.SkipNone
+	for _, p := range points {
+		if isPlain && p.timeline == nil && p.end == frame.Positions.Start &&
+			p.passClearSamples(frame) == len(frame.Rows.Times) {
+			p.end = frame.Positions.End
+		} else if column := d.findColumn(p, frame); column >= 0 && (hasRows || !frame.Positions.IsEmpty()) {
+			d.newEvaluation(p).addFrame(frame, column)
 		}
-		p.raiseUniqueAlarms(&d.recorder)
-		if parameters.Shed {
+		if frame.IsLive && frame.Parameters.Shed {
 			p.staleAtMs = min(p.staleAtMs, frame.TimeMs)
 		}
 	}
 }
 
-// passClearSamples is the fast path for a stream in its normal state. It takes the leading rows of a live frame that
-// leave it so, and returns their number.
-func (p *point) passClearSamples(frame *Frame) (rowCount int) {
-	if p.live.isActive || p.live.isTiming || p.replay != nil || p.sampleCause != CauseNone ||
-		p.status.Cause != CauseNone || frame.Parameters.Decimated || frame.Parameters.Skip != schema.SkipNone ||
-		!p.rule.appliesTo(p.channel.Unit) {
-		return 0
-	}
-	rows := frame.Rows
-	for row, timeMs := range rows.Times {
-		cell := row*rows.Width + p.column
-		if rows.Qualities[cell] == schema.Absent {
-			continue
-		}
-		if rows.Qualities[cell] != schema.Good || timeMs <= p.lastMs || clock.IsFuture(timeMs, frame.TimeMs) {
-			return row
-		}
-		if canHold, _ := p.rule.Hold.Evaluate(p.channel.Kind, rows.Values[cell], rows.Bounds[cell]); canHold {
-			return row
-		}
-		p.lastMs, p.live.scope = timeMs, frame.TimestampScope
-		p.staleAtMs = frame.getOriginMs(timeMs) + p.staleAfterMs
-	}
-	return len(rows.Times)
+func (d *Device) newEvaluation(p *point) *evaluation {
+	return &evaluation{point: p, recorder: &d.recorder, settled: &d.settled, kind: p.channel.Kind}
 }
 
-func (f *Frame) getOriginMs(timeMs int64) int64 {
-	return min(timeMs-int64(f.Parameters.ClockErrorMs), f.TimeMs)
+// findColumn returns the index of p's channel in frame, which can have an earlier channel list, or -1.
+func (d *Device) findColumn(p *point, frame *Frame) int {
+	if frame.Schema == d.schema {
+		return p.column
+	}
+	index, found := frame.Schema.FindChannel(p.channel.Name)
+	if !found || frame.Schema.Channels[index].Priority != frame.Priority ||
+		!p.rule.canCompare(&frame.Schema.Channels[index], p.channel) {
+		return -1
+	}
+	return frame.Schema.LaneIndexes[index]
+}
+
+// AddCheckpoint records that the spool has no pending row before settled. hasLost reports whether it has lost a row.
+func (d *Device) AddCheckpoint(settled position.Position, hasLost func(position.Range) bool) {
+	d.settled = settled
+	for _, p := range d.points {
+		if p.timeline != nil {
+			e := d.newEvaluation(p)
+			e.isLate = true
+			e.closeSettledGaps(hasLost)
+			p.releaseTimeline()
+		}
+	}
 }
 
 // Prefetch starts loading the points of a lane. d can be nil.
@@ -90,96 +90,6 @@ func (d *Device) Prefetch(priority schema.Priority) {
 			prefetch.Load(p)
 		}
 	}
-}
-
-// AddHistoricFrame evaluates a frame of backfill, or of a live segment that was replaced. Backfill repeats the latter,
-// so it counts only if its source was replaced too.
-func (d *Device) AddHistoricFrame(frame Frame) {
-	if frame.Parameters.Decimated {
-		return
-	}
-	from := source{installationID: frame.InstallationID, priority: frame.Priority}
-	for _, p := range d.points {
-		isPresentSource := frame.IsBackfill && from == d.getSource(p)
-		if !isPresentSource && len(p.formerSources) == 0 {
-			continue
-		}
-		column := p.findColumn(d.schema, &frame)
-		if column < 0 {
-			continue
-		}
-		followsLoss := frame.Parameters.Skip != schema.SkipNone
-		for row := range frame.Rows.Times {
-			sample := frame.getSample(row, column)
-			if sample.Quality == schema.Absent || frame.isRefused(row) {
-				continue
-			}
-			next := p.classify(&sample)
-			next.followsLoss, followsLoss = followsLoss, false
-			if isPresentSource && len(p.formerSources) > 0 {
-				p.resumeSource(&d.recorder, from, &next)
-			}
-			if !p.addFormerReading(&d.recorder, from, &next) && isPresentSource &&
-				!p.addAheadReading(&d.recorder, &next, frame.TimeMs) {
-				p.addBackfillReading(&d.recorder, &next)
-			}
-		}
-		p.raiseUniqueAlarms(&d.recorder)
-	}
-}
-
-// getSource returns the present source of p's backfill.
-func (d *Device) getSource(p *point) source {
-	return source{installationID: d.installationID, priority: p.channel.Priority}
-}
-
-// findColumn returns the index of p's channel in frame, or -1. present is the device's present channel list.
-func (p *point) findColumn(present *schema.Schema, frame *Frame) int {
-	if frame.Schema == present && frame.Priority == p.channel.Priority {
-		return p.column
-	}
-	return slices.IndexFunc(frame.Schema.Lanes[frame.Priority].Channels, func(other schema.Channel) bool {
-		return other.HasSameMeaning(p.channel)
-	})
-}
-
-// isRefused reports whether the device has refused the timestamp of row, which is then out of order.
-func (f *Frame) isRefused(row int) bool {
-	index, found := slices.BinarySearchFunc(f.Tags, row, func(tag protocol.RowTag, row int) int {
-		return int(tag.Row) - row
-	})
-	return found && !f.Tags[index].IsTimeEstimated
-}
-
-// SetInstallation records which installation owns the device's name from cluster time nowMs on. d can be nil.
-func (d *Device) SetInstallation(installationID uint64, nowMs int64) {
-	if d == nil || d.installationID == installationID {
-		return
-	}
-	for _, p := range d.points {
-		p.retireSource(d.getSource(p), nowMs)
-	}
-	d.installationID = installationID
-}
-
-func (f *Frame) getSample(row, column int) Sample {
-	rows, cell := f.Rows, row*f.Rows.Width+column
-	return Sample{rows.Times[row], rows.Values[cell], rows.Bounds[cell], rows.Qualities[cell], f.TimestampScope}
-}
-
-func isValid(sample *Sample, nowMs int64) bool {
-	return sample.Quality != schema.Absent && !clock.IsFuture(sample.TimeMs, nowMs)
-}
-
-// isGuarded reports whether a decimated frame with parameters has every crossing of the rule's thresholds.
-func (p *point) isGuarded(parameters *schema.Parameters) bool {
-	var guards []float64
-	if index, found := slices.BinarySearchFunc(parameters.Overrides, p.column,
-		func(override schema.Override, column int) int { return override.Channel - column }); found {
-		guards = parameters.Overrides[index].Guards
-	}
-	return p.channel.SendsCrossings(p.rule.Set.GetThreshold(), guards) &&
-		p.channel.SendsCrossings(p.rule.Hold.GetThreshold(), guards)
 }
 
 // listChannelPoints returns the points of the channel at channelIndex. d can be nil.
@@ -222,7 +132,7 @@ func (d *Device) setPoints(points []*point) {
 	for priority := range d.lanes {
 		start := len(byPriority)
 		for _, p := range points {
-			if p.channel.Priority == schema.Priority(priority) {
+			if p.channel.Priority == schema.Priority(priority) && !p.isRetired() {
 				byPriority = append(byPriority, p)
 			}
 		}

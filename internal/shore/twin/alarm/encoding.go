@@ -110,76 +110,22 @@ func (c *coder) codeLagLimits(limits *schema.LagLimits) {
 	}
 }
 
-func (c *coder) codeDetector(d *detector) {
-	c.codeScope(&d.scope)
-	c.codeBools(&d.isActive, &d.isTiming)
-	if d.isTiming {
-		c.codeVarints(&d.sinceMs)
-		c.codeFloats(&d.value, &d.bound)
-	}
-}
-
-func (c *coder) codeReading(r *reading) {
-	c.codeVarints(&r.timeMs)
-	c.codeScope(&r.scope)
-	codeEnum(c, &r.zone, zoneAlarm)
-	if r.zone == zoneAlarm {
-		c.codeFloats(&r.value, &r.bound)
-	}
-}
-
-func (c *coder) codeLiveRange(l *liveRange) {
-	c.codeVarints(&l.afterMs, &l.lastMs, &l.firstEndMs, &l.convergedMs)
-	c.codeReading(&l.first)
-	c.codeReading(&l.last)
-	c.codeDetector(&l.end)
-	c.codeBools(&l.isRepeated)
-}
-
-func (c *coder) codeReplay(r *replay) {
-	c.codeDetector(&r.detector)
-	c.codeVarints(&r.cursorMs, &r.clearedMs, &r.clearSinceMs)
-	c.codeBools(&r.isDeferred)
-	if r.isDeferred {
-		r.deferred.isActive = true
-		c.codeVarints(&r.deferred.timeMs)
-		c.codeFloats(&r.deferred.value, &r.deferred.bound)
-	}
-	codeList(c, &r.ranges, c.codeLiveRange)
-	codeList(c, &r.states, func(state *liveState) {
-		c.codeVarints(&state.timeMs)
-		c.codeBools(&state.isActive)
-	})
-}
-
-func (c *coder) codePoint(p *point) {
-	c.codeDetector(&p.live)
-	c.codeVarints(&p.lastMs, &p.staleAtMs)
-	codeEnum(c, &p.sampleCause, CauseOtherUnit)
-	c.codeOperatorState(p)
-	hasReplay := p.replay != nil
-	c.codeBools(&hasReplay)
-	if hasReplay {
-		if c.reader != nil {
-			p.replay = new(replay)
-		}
-		c.codeReplay(p.replay)
-	}
-	codeList(c, &p.formerSources, func(former *formerSource) {
-		c.codeUvarints(&former.installationID)
-		codeEnum(c, &former.priority, schema.Low)
-		c.codeBools(&former.isAhead)
-		c.codeVarints(&former.endMs)
-		c.codeReplay(&former.replay)
-	})
-}
-
 func (c *coder) codeDevice(d *Device) {
-	c.codeUvarints(&d.installationID)
+	if c.version >= 2 {
+		c.codePositions(&d.settled, &d.retiredBefore)
+		c.codeRetiredPoints(d)
+	} else {
+		// Version 1 had the installation ID.
+		c.reader.ReadUvarint()
+	}
 	c.codeVarints(&d.heardMs, &d.lastSilentMs)
 	c.codeOperatorState(d.silence)
 	for _, p := range d.points {
-		c.codePoint(p)
+		if c.version >= 2 {
+			c.codePoint(p)
+		} else {
+			c.readPointV1(p)
+		}
 	}
 }
 
@@ -254,8 +200,8 @@ func ReadEngine(reader *wire.Reader, findSchema func(device string) *schema.Sche
 			points = append(points, p)
 		}
 		d.setPoints(points)
-		d.setLagLimits(e.lagLimits)
 		c.codeDevice(d)
+		d.setLagLimits(e.lagLimits)
 		e.devices = append(e.devices, d)
 	}
 	return e

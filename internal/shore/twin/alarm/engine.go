@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/twin/position"
 )
 
 // Engine holds a site's rules and alarms. Only the methods of different Devices can run concurrently.
@@ -56,17 +57,18 @@ type Host interface {
 
 // Streams holds the state of one device's streams.
 type Streams interface {
-	// GetLiveValue returns the newest sample of a channel, and the lower bound of its cluster time.
-	GetLiveValue(channelIndex int) (sample Sample, originMs int64)
+	// GetLiveValue returns the live value of a channel.
+	GetLiveValue(channelIndex int) LiveValue
 	// ListManualGuards returns the guard thresholds of a channel that belong to no rule.
 	ListManualGuards(channel string) []float64
 }
 
 // DeviceInfo is a device with its present channel list.
 type DeviceInfo struct {
-	Name           string
-	Schema         *schema.Schema
-	InstallationID uint64
+	Name   string
+	Schema *schema.Schema
+	// Start precedes the rows of the device's present start.
+	Start position.Position
 }
 
 func (e *Engine) findDevice(name string) (int, bool) {

@@ -1,14 +1,12 @@
 package alarm
 
 import (
-	"cmp"
+	"slices"
 
 	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/twin/position"
 )
-
-// defaultHoldMs is how long a reading holds across an interruption if its channel declares no interval, as in history.
-const defaultHoldMs = 250
 
 // point is one rule on one stream, or a built-in alarm, whose channel is nil.
 type point struct {
@@ -18,100 +16,185 @@ type point struct {
 	channelIndex, column int
 	// staleAfterMs is the age from which the channel's value is stale.
 	staleAfterMs int64
-
-	live detector
-	// lastMs is the time of the newest sample that live has seen, and before the first one the rule's creation.
-	lastMs int64
-	// staleAtMs is the cluster time from which the newest sample is stale.
-	staleAtMs int64
-	// sampleCause is that of the newest sample, whatever its age. It is CauseStale before the first sample.
+	// asOfMs is the timestamp of the stream's live value, which is stale from cluster time staleAtMs.
+	asOfMs, staleAtMs int64
+	// sampleCause is that of the live value, whatever its age. It is CauseStale before the first one.
 	sampleCause Cause
+
+	// timeline is nil if every reading before end is evaluated. end follows the newest row that a frame has covered.
+	timeline *timeline
+	end      position.Position
+	// last is the newest reading. tail is as much of its run as has arrived without a gap.
+	last reading
+	tail run
 
 	// status is what the journal says. Its Cause can lack CauseStale; see Device.checkPoints.
 	status Status
 	// chatter is nil unless the alarm has recently been raised or turned undetermined.
 	chatter *chatter
-	// replay is nil unless backfill has yet to bring a sample that live has missed.
-	replay        *replay
-	formerSources []formerSource
 }
 
-// liveContext describes the frame of a live sample.
-type liveContext struct {
-	// nowMs is cluster time. The sample was taken no earlier than cluster time originMs.
-	nowMs, originMs int64
-	// isUnguarded means that the lane is decimated without the rule's guards.
-	isDecimated, isUnguarded bool
-	// followsSkip means that samples before this one can have been left to backfill, and isRepeated that backfill
-	// brings this one again.
-	followsSkip, isRepeated bool
+// evaluation is the application of one frame or checkpoint to a point.
+type evaluation struct {
+	*point
+	recorder *recorder
+	// kind is that of the samples, which can be of an earlier channel list.
+	kind schema.Kind
+	// settled is that of the Device.
+	settled *position.Position
+	// isLate means that the present sample is no fresh live value, and isRepeated that backfill brings it again.
+	isLate, isRepeated bool
+	// restartsAtBadSamples applies the log of an earlier release as that release did.
+	restartsAtBadSamples bool
+	// hasInsertion means that decisions were inserted: from the index firstInsertion on, and before the last
+	// laterDecisionCount ones.
+	hasInsertion                       bool
+	firstInsertion, laterDecisionCount int
 }
 
-// addLiveSample evaluates a sample that has become the stream's live value.
-func (p *point) addLiveSample(r *recorder, sample *Sample, context *liveContext) {
-	p.staleAtMs = context.originMs + p.staleAfterMs
-	isStale := context.nowMs >= p.staleAtMs
-	if p.sampleCause == CauseStale && p.lastMs == p.rule.createdMs && p.replay == nil {
-		// The first sample counts even if it is from before the rule's creation.
-		p.lastMs = min(p.lastMs, sample.TimeMs-1)
+// passClearSamples is the fast path for a stream in its normal state. It takes the leading rows of a live frame that
+// continues the point's rows and leaves it in that state, and returns their number.
+func (p *point) passClearSamples(frame *Frame) (rowCount int) {
+	if p.tail.zone != zoneClear || !p.tail.isDecided && (p.timeline != nil || p.status.IsActive) ||
+		p.sampleCause != CauseNone || p.status.Cause != CauseNone || p.last.scope != frame.TimestampScope {
+		return 0
 	}
-	next := p.classify(sample)
-	p.rewind(&next, context)
-	if next.timeMs > p.lastMs {
-		p.addLiveReading(r, &next, context, isStale)
+	p.tail.isDecided = true
+	rows, floorMs := frame.Rows, max(p.asOfMs, p.last.acceptedMs)
+	lastMs := floorMs
+	for ; rowCount < len(rows.Times); rowCount++ {
+		cell, timeMs := rowCount*rows.Width+p.column, rows.Times[rowCount]
+		if rows.Qualities[cell] == schema.Absent {
+			continue
+		}
+		if rows.Qualities[cell] != schema.Good || timeMs <= lastMs || clock.IsFuture(timeMs, frame.TimeMs) {
+			break
+		}
+		if canHold, _ := p.rule.Hold.Evaluate(p.channel.Kind, rows.Values[cell], rows.Bounds[cell]); canHold {
+			break
+		}
+		lastMs = timeMs
 	}
-	p.sampleCause = p.live.getCause(&next)
-	if context.isUnguarded && !next.isBad {
-		p.sampleCause = CauseDecimated
-	} else if !p.rule.appliesTo(p.channel.Unit) {
-		p.sampleCause = CauseOtherUnit
+	if lastMs > floorMs {
+		p.last.end, p.last.acceptedMs, p.last.isRefused = frame.Positions.End, lastMs, false
+		p.last.timeMs, p.last.isBad = lastMs, false
+		p.asOfMs, p.staleAtMs = lastMs, frame.getOriginMs(lastMs)+p.staleAfterMs
 	}
-	if !isStale || p.status.Cause != CauseStale {
-		p.setCause(r, p.sampleCause, sample.TimeMs)
+	return rowCount
+}
+
+// addFrame evaluates the readings in column of frame.
+func (e *evaluation) addFrame(frame *Frame, column int) {
+	rows := &frame.Positions
+	e.kind = frame.Schema.Lanes[frame.Priority].Channels[column].Kind
+	// Backfill never repeats the frames of a replaced spool. The earlier release's rows can only extend the first span.
+	isSaved := rows.IsNominal && (!rows.IsInferred || rows.IsBackfill || e.timeline == nil) ||
+		rows.IsComplete && rows.End.Lineage < e.end.Lineage
+	if e.timeline == nil && (!isSaved || rows.IsBackfill || rows.Start != e.end) {
+		e.timeline = e.newTimeline()
+	}
+	e.isRepeated, e.restartsAtBadSamples = !isSaved, rows.IsInferred
+	isNewest := !rows.End.IsBefore(e.end)
+	if isNewest && (e.end.IsBefore(rows.Start) || !rows.IsBackfill && frame.Parameters.Skip != schema.SkipNone) {
+		e.tail = run{zone: zoneNeutral}
+	}
+	e.end = position.Max(e.end, rows.End)
+	if !rows.IsBackfill {
+		e.addLiveFrame(frame, column, isNewest)
+	}
+	if e.timeline == nil {
+		return
+	}
+	if isSaved {
+		e.isLate = true
+		e.finishSpan(e.addSavedFrame(frame, column))
+	}
+	e.raiseLateAlarms()
+	e.releaseTimeline()
+}
+
+// addLiveFrame updates the point's live value from a frame of a live segment. If isNewest, it also continues the
+// newest run, so that no alarm waits for backfill.
+func (e *evaluation) addLiveFrame(frame *Frame, column int, isNewest bool) {
+	parameters := frame.Parameters
+	isUnguarded := parameters.Decimated && !e.isGuarded(parameters, column)
+	// A refused sample that the frame lacks can lie between any two, and in any zone.
+	hidesCrossings := isUnguarded || parameters.Rows.LacksSamples
+	row := 0
+	if frame.IsLive && isNewest && !hidesCrossings {
+		row = e.passClearSamples(frame)
+	}
+	live := summary{last: e.last, tail: e.tail}
+	for ; row < len(frame.Rows.Times); row++ {
+		sample := frame.getSample(row, column)
+		isFuture := clock.IsFuture(sample.TimeMs, frame.TimeMs)
+		if sample.Quality == schema.Absent || isFuture && frame.Positions.IsInferred {
+			continue
+		}
+		isLiveValue := frame.IsLive && !isFuture && sample.TimeMs >= e.asOfMs
+		if isLiveValue {
+			e.asOfMs, e.staleAtMs = sample.TimeMs, frame.getOriginMs(sample.TimeMs)+e.staleAfterMs
+		}
+		e.isLate = !isLiveValue || frame.TimeMs >= e.staleAtMs
+		class := e.classify(&sample)
+		key := sortKey{end: frame.Positions.End, acceptedMs: sample.TimeMs, scope: frame.TimestampScope}
+		if isNewest && live.last.precedes(&key) {
+			if hidesCrossings {
+				live.interrupt()
+			}
+			e.addSample(&live, &key, &sample, class.zone)
+		}
+		if isLiveValue {
+			e.setSampleCause(class, isUnguarded)
+		}
+	}
+	if isNewest && parameters.Rows.LacksSamples {
+		live.interrupt()
+	}
+	e.last, e.tail = live.last, live.tail
+}
+
+// setSampleCause follows a new live value.
+func (e *evaluation) setSampleCause(class classification, isUnguarded bool) {
+	e.sampleCause = class.getCause(e.status.IsActive)
+	if isUnguarded && class.zone != zoneBad {
+		e.sampleCause = CauseDecimated
+	} else if !e.rule.appliesTo(e.channel.Unit) {
+		e.sampleCause = CauseOtherUnit
+	}
+	if !e.isLate || e.status.Cause != CauseStale {
+		e.setCause(e.recorder, e.sampleCause, e.asOfMs)
 	}
 }
 
-// classify takes a sample in another unit for a bad one, which neither raises nor clears the alarm.
-func (p *point) classify(sample *Sample) reading {
-	if !p.rule.appliesTo(p.channel.Unit) {
-		return reading{timeMs: sample.TimeMs, scope: sample.scope, isBad: true}
+// start evaluates the stream's live value for a new point, if that value is fresh at cluster time nowMs.
+func (e *evaluation) start(value *LiveValue, nowMs int64) {
+	// The stream's first frame is not overdue until the channel's value would be stale.
+	e.asOfMs, e.staleAtMs, e.sampleCause = value.TimeMs, nowMs+e.staleAfterMs, CauseStale
+	if value.End.Lineage != 0 {
+		e.end = value.End
 	}
-	return classifySample(p.rule.Compiled, p.channel.Kind, sample)
+	if value.Quality == schema.Absent || nowMs >= value.OriginMs+e.staleAfterMs {
+		return
+	}
+	e.staleAtMs = value.OriginMs + e.staleAfterMs
+	var live summary
+	class := e.classify(&value.Sample)
+	e.addSample(&live, &sortKey{end: e.end, acceptedMs: value.TimeMs, scope: value.TimestampScope}, &value.Sample,
+		class.zone)
+	e.last, e.tail = live.last, live.tail
+	e.setSampleCause(class, false)
 }
 
-func (p *point) addLiveReading(r *recorder, next *reading, context *liveContext, isLate bool) {
-	isOverdue := p.isOverdue(next, p.lastMs, p.live.scope)
-	isAfterGap := context.followsSkip || context.isUnguarded || context.isDecimated && isOverdue
-	// Backfill can decide a straddling sample, with a tighter bound or with the rule's guards.
-	isProvisional := context.isRepeated && (next.straddlesSet || next.straddlesHold)
-	isExact := !isAfterGap && !isProvisional
-	if !isExact && p.replay == nil {
-		p.replay = p.newReplay()
+// isGuarded reports whether a decimated frame with parameters has every crossing of the rule's thresholds in column.
+func (p *point) isGuarded(parameters *schema.Parameters, column int) bool {
+	var guards []float64
+	if index, found := slices.BinarySearchFunc(parameters.Overrides, column,
+		func(override schema.Override, column int) int { return override.Channel - column }); found {
+		guards = parameters.Overrides[index].Guards
 	}
-	if isAfterGap || isOverdue {
-		p.live.isTiming = false
-	}
-	startsScope := next.scope != p.live.scope
-	var buffer [2]transition
-	changes := p.live.addReading(buffer[:0], p.rule.Compiled, next)
-	for _, change := range changes {
-		p.applyTransition(r, change, isLate)
-	}
-	if p.replay != nil {
-		p.replay.recordLiveStep(p, &liveStep{
-			reading: *next, previousMs: p.lastMs, changes: changes, isAfterBreak: isAfterGap || isOverdue,
-			startsScope: startsScope, isRepeated: context.isRepeated, isExact: isExact,
-		})
-	}
-	p.lastMs = next.timeMs
-}
-
-// isOverdue reports whether the reading at previousMs, of previousScope, stops holding before next. It holds while it
-// is fresh. Across a restart of the device or a loss in its spool, it holds only if no reading is missing.
-func (p *point) isOverdue(next *reading, previousMs int64, previousScope uint32) bool {
-	distanceMs, intervalMs := next.timeMs-previousMs, p.channel.Interval.Milliseconds()
-	isInterrupted := next.scope != previousScope || next.followsLoss
-	return distanceMs > p.staleAfterMs || isInterrupted && distanceMs > cmp.Or(intervalMs+intervalMs/2, defaultHoldMs)
+	return p.channel.SendsCrossings(p.rule.Set.GetThreshold(), guards) &&
+		p.channel.SendsCrossings(p.rule.Hold.GetThreshold(), guards)
 }
 
 // setLagLimits derives staleAfterMs, with the margin by which ages are overestimated.

@@ -27,6 +27,11 @@ func (r *rule) appliesTo(unit string) bool {
 	return r.Set.AppliesTo(unit)
 }
 
+// canCompare reports whether the samples of two definitions of a channel are one sequence for the rule.
+func (r *rule) canCompare(a, b *schema.Channel) bool {
+	return a.HasSameMeaning(b) || a.Name == b.Name && r.appliesTo(a.Unit) && r.appliesTo(b.Unit)
+}
+
 // inherit continues old, which has the same name. The unit stays unless the condition selects other streams.
 func (r *rule) inherit(old *rule) {
 	r.createdMs = old.createdMs

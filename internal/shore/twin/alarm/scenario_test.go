@@ -1,6 +1,8 @@
 package alarm
 
 import (
+	"cmp"
+	"encoding/base64"
 	"fmt"
 	"math"
 	"slices"
@@ -15,6 +17,7 @@ import (
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/alarmrule"
+	"twinsync.example/twinsync/internal/shore/twin/position"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
@@ -28,11 +31,13 @@ type scenario struct {
 	devices []DeviceInfo
 	nowMs   int64
 	output  strings.Builder
+	// ledgers holds those of each device's lanes.
+	ledgers map[string]*[schema.PriorityCount]position.Ledger
 }
 
 func (s *scenario) ListDevices() []DeviceInfo         { return s.devices }
 func (s *scenario) GetStreams(string) Streams         { return s }
-func (s *scenario) GetLiveValue(int) (Sample, int64)  { return Sample{}, 0 }
+func (s *scenario) GetLiveValue(int) LiveValue        { return LiveValue{} }
 func (s *scenario) ListManualGuards(string) []float64 { return nil }
 func (s *scenario) SetAlarms(string, *Device)         {}
 
@@ -56,10 +61,12 @@ func (s *scenario) restoreEngine() error {
 //
 //	devices NAME...
 //	rule NAME [on=S] [off=S] [deadband=N], with the condition as input
-//	live|backfill DEVICE... at=S [skip] [decimated] [installation=N] [scope=N] [refused=ROW], with temp's
-//	    readings as input; x is a fault, and - no sample
+//	live|backfill DEVICE... at=S [row=S] [skip] [decimated] [lineage=N] [boot=N] [refused=ROW], with temp's
+//	    readings as input; x is a fault, and - no sample. Each boot is a timestamp scope. A row's index is row, by
+//	    default at, in milliseconds.
+//	checkpoint DEVICE row=S [lineage=N] [boot=N]
+//	load at=S, with a stored state in base64 as input
 //	intervals S, before devices
-//	replace DEVICE installation=N
 //	wait until=S
 //	acknowledge|shelve|unshelve|suppress|unsuppress PATTERN [for=S] [through=SEQUENCE]
 func TestScenarios(t *testing.T) {
@@ -108,8 +115,13 @@ func (s *scenario) runCommand(data *datadriven.TestData) error {
 			channels[index].Interval = expect.Must(time.ParseDuration(names[0] + "s"))
 		}
 		s.schema = expect.Must(schema.New(channels))
-	case "replace":
-		s.engine.GetDevice(names[0]).SetInstallation(uint64(numbers["installation"]), s.nowMs)
+	case "load":
+		reader := wire.NewReader(expect.Must(base64.StdEncoding.DecodeString(data.Input)))
+		s.engine = ReadEngine(reader, func(string) *schema.Schema { return s.schema })
+		s.nowMs = startMs + getDuration("at").Milliseconds()
+		return reader.Finish()
+	case "checkpoint":
+		s.addCheckpoint(names[0], getPosition(numbers, numbers["row"]))
 	case "wait":
 		s.waitUntil(startMs + getDuration("until").Milliseconds())
 	case "live", "backfill":
@@ -139,16 +151,24 @@ func (s *scenario) waitUntil(timeMs int64) {
 	}
 }
 
+func getPosition(numbers map[string]float64, seconds float64) position.Position {
+	return position.Position{
+		Lineage: uint32(cmp.Or(numbers["lineage"], 1)), BootCount: uint64(cmp.Or(numbers["boot"], 1)),
+		Index: uint64(max(seconds*1000, 0)),
+	}
+}
+
 // addReadings sends backfill as one frame, and each live row as a frame at its own time.
 func (s *scenario) addReadings(data *datadriven.TestData, devices []string, numbers map[string]float64) {
-	timeMs := startMs + int64(numbers["at"]*1000)
+	timeMs, firstRow := startMs+int64(numbers["at"]*1000), cmp.Or(numbers["row"], numbers["at"])
 	frame := Frame{
-		Schema: s.schema, Rows: &schema.RowTable{Width: 2}, IsBackfill: data.Cmd == "backfill",
+		Schema: s.schema, Rows: &schema.RowTable{Width: 2}, IsLive: data.Cmd == "live",
 		Parameters: &schema.Parameters{Decimated: data.HasArg("decimated")}, TimeMs: s.nowMs,
-		InstallationID: uint64(numbers["installation"]), TimestampScope: uint32(numbers["scope"]),
+		TimestampScope: uint32(numbers["lineage"]*100 + numbers["boot"]),
 	}
+	frame.Positions.Start, frame.Positions.IsBackfill = getPosition(numbers, firstRow-1), !frame.IsLive
 	if row, found := numbers["refused"]; found {
-		frame.Tags = []protocol.RowTag{{Row: uint64(row)}}
+		frame.Tags = []protocol.RowTag{{Row: uint64(row), Index: getPosition(numbers, firstRow+row).Index - 1}}
 	}
 	if data.HasArg("skip") {
 		frame.Parameters.Skip = schema.SkipInterruption
@@ -165,23 +185,53 @@ func (s *scenario) addReadings(data *datadriven.TestData, devices []string, numb
 		default:
 			values[0] = schema.FloatValue(expect.Must(strconv.ParseFloat(text, 64)))
 		}
-		if data.Cmd == "live" {
+		frame.Positions.End = getPosition(numbers, firstRow+float64(index))
+		frame.Positions.IsComplete = !frame.IsLive || !frame.Parameters.Decimated && frame.Parameters.Skip == schema.SkipNone
+		frame.Positions.IsNominal = frame.Positions.IsComplete
+		if frame.IsLive {
 			s.waitUntil(frame.Rows.Times[0])
 			frame.TimeMs = s.nowMs
-			s.addFrame(devices, frame, (*Device).AddLiveFrame)
+			for _, name := range devices {
+				// A live frame continues the previous one, unless it states a skip.
+				frame.Positions.Start = position.Max(s.getLedger(name, schema.High).GetEnd(), frame.Positions.End.WithIndex(0))
+				if frame.Parameters.Skip != schema.SkipNone {
+					frame.Positions.Start = frame.Positions.End
+				}
+				s.addFrame(name, frame)
+			}
 			frame.Rows, frame.Parameters.Skip = &schema.RowTable{Width: 2}, schema.SkipNone
 		}
 	}
-	if data.Cmd == "backfill" {
-		s.addFrame(devices, frame, (*Device).AddHistoricFrame)
+	if !frame.IsLive {
+		frame.Positions.FollowsLoss = data.HasArg("skip")
+		for _, name := range devices {
+			s.addFrame(name, frame)
+		}
 	}
 }
 
-func (s *scenario) addFrame(devices []string, frame Frame, add func(*Device, Frame)) {
-	for _, name := range devices {
-		add(s.engine.GetDevice(name), frame)
-		s.engine.CollectEvents(s.engine.GetDevice(name))
+func (s *scenario) getLedger(device string, priority schema.Priority) *position.Ledger {
+	if s.ledgers == nil {
+		s.ledgers = map[string]*[schema.PriorityCount]position.Ledger{}
 	}
+	if s.ledgers[device] == nil {
+		s.ledgers[device] = new([schema.PriorityCount]position.Ledger)
+	}
+	return &s.ledgers[device][priority]
+}
+
+func (s *scenario) addFrame(device string, frame Frame) {
+	frame.Ledger = s.getLedger(device, frame.Priority)
+	frame.Ledger.AddFrame(&frame.Positions)
+	s.engine.GetDevice(device).AddFrame(&frame)
+	s.engine.CollectEvents(s.engine.GetDevice(device))
+}
+
+func (s *scenario) addCheckpoint(device string, settled position.Position) {
+	s.engine.GetDevice(device).AddCheckpoint(settled, func(rows position.Range) bool {
+		return slices.ContainsFunc(s.ledgers[device][:], func(l position.Ledger) bool { return l.HasLost(rows) })
+	})
+	s.engine.CollectEvents(s.engine.GetDevice(device))
 }
 
 func (s *scenario) finishEntry() {

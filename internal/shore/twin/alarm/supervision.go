@@ -81,7 +81,7 @@ func (d *Device) checkPoints(nowMs int64, isLinkStable bool) {
 			continue
 		}
 		isShown := p.status.IsActive || p.status.IsUnacknowledged || p.isChattering()
-		if isShown || isUnexplained && nowMs-p.staleAtMs >= narrowDelayMs {
+		if isShown || isUnexplained && nowMs-p.staleAtMs >= narrowDelayMs && !p.isRetired() {
 			p.setCause(&d.recorder, CauseStale, nowMs)
 		}
 	}

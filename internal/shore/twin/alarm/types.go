@@ -1,27 +1,33 @@
 // Package alarm is the deterministic alarm state machine of one site. It takes frames, commands and cluster
 // time as arguments, and returns the events of the journal. docs/alarms.md describes its behaviour.
 //
-// A point is one rule on one stream. Its live samples drive a detector. While backfill has yet to bring samples
-// that this detector has missed, a replay follows it in order and raises the late alarms.
+// A point is one rule on one stream. Consecutive readings on one side of the rule's thresholds are a run, and a run
+// that lasts for its delay is a decision: the alarm is active there, or inactive. Frames can arrive in any order, so
+// a point orders its decisions by position, and raises each sequence of active ones once. See journal/alarms.md.
 package alarm
 
 import (
+	"slices"
+
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/twin/position"
 )
 
-// Frame holds decoded rows of one lane. Bounds must be set in Rows.
+// Frame holds all decoded rows of one lane, whatever their timestamps. Bounds must be set in Rows.
 type Frame struct {
 	Schema     *schema.Schema
 	Priority   schema.Priority
 	Rows       *schema.RowTable
 	Parameters *schema.Parameters
-	// TimestampScope changes with each start of the device.
+	Tags       []protocol.RowTag
+	// Within a TimestampScope, the timestamps of a channel ascend unless the device has refused them.
 	TimestampScope uint32
-	// IsBackfill, InstallationID and Tags matter only in a historic frame.
-	IsBackfill     bool
-	InstallationID uint64
-	Tags           []protocol.RowTag
+	Positions      position.Frame
+	// Ledger is that of the lane, and includes the frame.
+	Ledger *position.Ledger
+	// IsLive means that the frame updates live values, so Schema is the device's present channel list.
+	IsLive bool
 	// TimeMs is the cluster time of the log entry.
 	TimeMs int64
 }
@@ -32,6 +38,34 @@ type Sample struct {
 	Value   schema.Value
 	Bound   float64
 	Quality schema.Quality
-	// scope is the TimestampScope of the frame.
-	scope uint32
+}
+
+// LiveValue is the newest sample of a stream.
+type LiveValue struct {
+	Sample
+	// OriginMs is the lower bound of its cluster time.
+	OriginMs int64
+	// TimestampScope is that of the lane's live frames. End follows the newest row that the lane has covered.
+	TimestampScope uint32
+	End            position.Position
+}
+
+func (f *Frame) getSample(row, column int) Sample {
+	rows, cell := f.Rows, row*f.Rows.Width+column
+	return Sample{rows.Times[row], rows.Values[cell], rows.Bounds[cell], rows.Qualities[cell]}
+}
+
+func (f *Frame) getOriginMs(timeMs int64) int64 {
+	return min(timeMs-int64(f.Parameters.ClockErrorMs), f.TimeMs)
+}
+
+// findTag returns the tag of row, or nil.
+func (f *Frame) findTag(row int) *protocol.RowTag {
+	index, found := slices.BinarySearchFunc(f.Tags, row, func(tag protocol.RowTag, row int) int {
+		return int(tag.Row) - row
+	})
+	if !found {
+		return nil
+	}
+	return &f.Tags[index]
 }

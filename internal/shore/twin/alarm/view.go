@@ -37,8 +37,8 @@ type pointView struct {
 	rule    *rule
 	channel *schema.Channel
 	// alarm is nil if the point has had no event.
-	alarm   *Alarm
-	isStale bool
+	alarm              *Alarm
+	isStale, isRetired bool
 }
 
 func describeAlarm(device string, r *rule, channel *schema.Channel, status Status) Alarm {
@@ -102,7 +102,7 @@ func (r *recorder) publish(builtIn *point, points []*point, nowMs int64) bool {
 		if index > 0 {
 			p = points[index-1]
 		}
-		*published = pointView{rule: p.rule, channel: p.channel, isStale: p.isStale(nowMs)}
+		*published = pointView{rule: p.rule, channel: p.channel, isStale: p.isStale(nowMs), isRetired: p.isRetired()}
 		status := p.getShownStatus()
 		isShown := status.GetState() != StateNormal
 		if published.isStale {
@@ -175,7 +175,9 @@ func (v *View) ListRules() (rules []RuleStatus) {
 	streamCounts := map[*rule]int{}
 	for _, d := range v.Devices {
 		for _, p := range d.points {
-			streamCounts[p.rule]++
+			if !p.isRetired {
+				streamCounts[p.rule]++
+			}
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(v.rules)) {

@@ -1,0 +1,111 @@
+package alarm
+
+import (
+	"errors"
+
+	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/twin/position"
+)
+
+func (c *coder) codePositions(fields ...*position.Position) {
+	for _, field := range fields {
+		if c.reader != nil {
+			*field = position.Read(c.reader)
+		} else {
+			c.data = field.Append(c.data)
+		}
+	}
+}
+
+// codeDifference codes field as its difference from base, which is mostly small.
+func (c *coder) codeDifference(field *int64, base int64) {
+	difference := *field - base
+	c.codeVarints(&difference)
+	*field = base + difference
+}
+
+func (c *coder) codeSortKey(key *sortKey) {
+	c.codePositions(&key.end)
+	c.codeVarints(&key.acceptedMs)
+	c.codeScope(&key.scope)
+	c.codeBools(&key.isRefused)
+}
+
+func (c *coder) codeReading(r *reading) {
+	c.codeSortKey(&r.sortKey)
+	c.codeDifference(&r.timeMs, r.acceptedMs)
+	c.codeBools(&r.isBad)
+}
+
+func (c *coder) codeRun(r *run) {
+	codeEnum(c, &r.zone, zoneAlarm)
+	c.codeBools(&r.isDecided)
+	if r.zone >= zoneClear && !r.isDecided {
+		c.codeVarints(&r.heldMs, &r.startMs, &r.endMs)
+		c.codeFloats(&r.value, &r.bound)
+	}
+}
+
+func (c *coder) codeSpan(s *span) {
+	c.codePositions(&s.Start, &s.End)
+	c.codeReading(&s.first)
+	c.codeReading(&s.last)
+	c.codeRun(&s.tail)
+	if c.codeBools(&s.hasSeveralRuns); s.hasSeveralRuns {
+		c.codeRun(&s.head)
+	}
+}
+
+func (c *coder) codeDecision(d *decision) {
+	c.codeSortKey(&d.key)
+	c.codeBools(&d.isActive, &d.isRaised, &d.isRepeated, &d.followsOmissions)
+	if d.isActive {
+		c.codeDifference(&d.timeMs, d.key.acceptedMs)
+		c.codeFloats(&d.value, &d.bound)
+	}
+}
+
+// codeRetiredPoints codes what the channel list and the rules do not give: the rule and channel of each retired point.
+func (c *coder) codeRetiredPoints(d *Device) {
+	retired := d.listRetiredPoints()
+	if c.reader == nil {
+		codeList(c, &retired, func(p **point) {
+			// The channel is from a valid list.
+			channels, _ := schema.New([]schema.Channel{*(*p).channel})
+			c.data = wire.AppendBytes(wire.AppendString(c.data, (*p).rule.Name), channels.Append(nil))
+		})
+		return
+	}
+	for count := c.reader.ReadCount(); count > 0 && !c.hasFailed(); count-- {
+		r := d.engine.rules.byName[c.reader.ReadString()]
+		channels, err := schema.Parse(c.reader.ReadBytes())
+		if err != nil || r == nil {
+			c.reader.Fail(errors.Join(errors.New("a retired alarm lacks its rule or its channel"), err))
+			return
+		}
+		d.points = append(d.points, &point{rule: r, channel: &channels.Channels[0], channelIndex: retiredIndex})
+	}
+}
+
+func (c *coder) codePoint(p *point) {
+	c.codePositions(&p.end)
+	c.codeReading(&p.last)
+	c.codeRun(&p.tail)
+	c.codeDifference(&p.asOfMs, p.last.timeMs)
+	c.codeDifference(&p.staleAtMs, p.asOfMs)
+	codeEnum(c, &p.sampleCause, CauseOtherUnit)
+	c.codeOperatorState(p)
+	hasTimeline := p.timeline != nil
+	if c.codeBools(&hasTimeline); !hasTimeline {
+		return
+	}
+	if c.reader != nil {
+		p.timeline = new(timeline)
+	}
+	codeList(c, &p.timeline.spans, c.codeSpan)
+	codeList(c, &p.timeline.decisions, c.codeDecision)
+	if c.reader != nil && (len(p.timeline.spans) == 0 || p.timeline.spans[0].Start != position.Position{}) {
+		c.reader.Fail(errors.New("an alarm's timeline has no span from the zero position"))
+	}
+}

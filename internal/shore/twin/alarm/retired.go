@@ -1,0 +1,55 @@
+package alarm
+
+import (
+	"math"
+	"slices"
+
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// A point is retired when its channel leaves the channel list. It stays until backfill has brought the channel's
+// readings, and an operator has acknowledged any late alarm among them.
+
+// retiredIndex is the channelIndex of a retired point, so that it follows the others in Device.points.
+const retiredIndex = math.MaxInt32
+
+func (p *point) isRetired() bool { return p.channelIndex == retiredIndex }
+
+// listRetiredPoints returns the end of d.points. d can be nil.
+func (d *Device) listRetiredPoints() []*point { return d.listChannelPoints(retiredIndex) }
+
+// retirePoint reports whether p, which no rule matches in the channel list of info, stays as a retired point.
+func (d *Device) retirePoint(p *point, info *DeviceInfo) bool {
+	present := d.engine.rules.byName[p.rule.Name]
+	// An earlier release states no positions, and its log must remove the point as that release did.
+	if info.Schema == nil || info.Start.Lineage == 0 || present == nil || present.Set.Pattern != p.rule.Set.Pattern {
+		return false
+	}
+	if _, found := info.Schema.FindChannel(p.channel.Name); found {
+		return false
+	}
+	if !p.isRetired() {
+		p.channelIndex, d.retiredBefore = retiredIndex, info.Start
+	}
+	p.setRule(present)
+	return d.settled.IsBefore(d.retiredBefore) || p.status.IsUnacknowledged && p.status.Raise.IsLate
+}
+
+// HasExpiredPoints reports whether Engine.BindDevices can remove retired points. d can be nil.
+func (d *Device) HasExpiredPoints() bool {
+	return len(d.listRetiredPoints()) > 0 && !d.settled.IsBefore(d.retiredBefore)
+}
+
+// ListFormerGuards returns the guards that the backfill of retired points needs. d can be nil.
+func (d *Device) ListFormerGuards() (guards []protocol.FormerGuards) {
+	for _, p := range d.listRetiredPoints() {
+		index := slices.IndexFunc(guards, func(g protocol.FormerGuards) bool { return g.Channel == p.channel.Name })
+		if index < 0 {
+			index, guards = len(guards), append(guards, protocol.FormerGuards{Channel: p.channel.Name})
+		}
+		thresholds := p.rule.appendThresholds(guards[index].Guards)
+		guards[index].Guards = thresholds[:min(len(thresholds), schema.MaxGuardCount)]
+	}
+	return guards
+}

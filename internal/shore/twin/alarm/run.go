@@ -1,0 +1,138 @@
+package alarm
+
+import "cmp"
+
+// defaultHoldMs is how long a reading holds across a restart if its channel declares no interval, as in history.
+const defaultHoldMs = 250
+
+// run describes consecutive readings in one zone, with any bad ones between them. A reading holds until the next one,
+// so a run does not depend on decimation, which sends every crossing of a guard. The zero value has no good reading.
+type run struct {
+	zone zone
+	// isDecided means that the run has lasted for its delay, and that its decision is recorded.
+	isDecided bool
+	// heldMs counts the milliseconds in which a good reading held. The last consecutive ones are from startMs through
+	// endMs.
+	heldMs, startMs, endMs int64
+	// value and bound are those of the newest good reading.
+	value, bound float64
+}
+
+// summary describes consecutive readings in constant space. Only its first run can continue earlier readings, and
+// only its last one later readings.
+type summary struct {
+	first, last reading
+	// tail is the last run. head is the first one if hasSeveralRuns.
+	head, tail     run
+	hasSeveralRuns bool
+}
+
+func (s *summary) getHead() *run {
+	if s.hasSeveralRuns {
+		return &s.head
+	}
+	return &s.tail
+}
+
+// startRun ends the last run.
+func (s *summary) startRun(next run) {
+	if !s.hasSeveralRuns && s.tail.zone != zoneBad {
+		s.head, s.hasSeveralRuns = s.tail, true
+	}
+	s.tail = next
+}
+
+// interrupt makes delays restart after the summary's readings.
+func (s *summary) interrupt() { s.startRun(run{zone: zoneNeutral}) }
+
+// addSample appends a sample in zone z, whose key follows that of s.last.
+func (e *evaluation) addSample(s *summary, key *sortKey, sample *Sample, z zone) {
+	if z == zoneBad && e.restartsAtBadSamples {
+		z = zoneNeutral
+	}
+	next := reading{sortKey: *key, timeMs: sample.TimeMs, isBad: z == zoneBad}
+	e.appendRun(s, &next, &run{
+		zone: z, heldMs: 1, startMs: sample.TimeMs, endMs: sample.TimeMs,
+		value: sample.Value.ToFloat(e.kind), bound: sample.Bound,
+	})
+	s.last = next
+}
+
+// appendSummary appends next, between which and s no reading is missing.
+func (e *evaluation) appendSummary(s, next *summary) {
+	e.appendRun(s, &next.first, next.getHead())
+	if next.hasSeveralRuns {
+		s.startRun(next.tail)
+	}
+	if next.last.exists() {
+		s.last = next.last
+	}
+}
+
+// appendRun appends next, whose first reading, if it has one, is first. It leaves s.last to the caller.
+func (e *evaluation) appendRun(s *summary, first *reading, next *run) {
+	if !s.last.exists() {
+		s.first = *first
+	} else if first.exists() {
+		e.holdLastReading(s, first, next.zone)
+	}
+	switch tail := &s.tail; next.zone {
+	case zoneBad:
+		return
+	case tail.zone:
+		tail.heldMs, tail.isDecided = tail.heldMs+next.heldMs, tail.isDecided || next.isDecided
+		if tail.endMs+1 != next.startMs {
+			tail.startMs = next.startMs
+		}
+		tail.endMs, tail.value, tail.bound = next.endMs, next.value, next.bound
+	default:
+		s.startRun(*next)
+	}
+	e.checkDelay(&s.tail, &first.sortKey)
+}
+
+// holdLastReading accounts for the time between s.last and next, which starts a run in nextZone.
+func (e *evaluation) holdLastReading(s *summary, next *reading, nextZone zone) {
+	distanceMs, isHeld := e.measureDistance(&s.last, next)
+	switch {
+	case !isHeld:
+		s.interrupt()
+	case s.last.isBad:
+	case distanceMs > 0:
+		s.tail.heldMs, s.tail.endMs = s.tail.heldMs+distanceMs-1, next.timeMs-1
+		e.checkDelay(&s.tail, &s.last.sortKey)
+	case nextZone == s.tail.zone && !next.isBad:
+		// The two readings share one millisecond.
+		s.tail.heldMs--
+	}
+}
+
+// measureDistance returns the time between two consecutive readings, and whether the first holds for it. A reading
+// holds while it is fresh, and into another timestamp scope only if no reading was omitted. A step of the source's
+// clock within a scope takes no time.
+func (p *point) measureDistance(previous, next *reading) (distanceMs int64, isHeld bool) {
+	distanceMs = next.timeMs - previous.timeMs
+	if next.scope != previous.scope {
+		intervalMs := p.channel.Interval.Milliseconds()
+		return distanceMs, distanceMs > 0 && distanceMs <= cmp.Or(intervalMs+intervalMs/2, defaultHoldMs)
+	}
+	// A refused timestamp that repeats the accepted one is no step.
+	if distanceMs < 0 || next.isRefused && !previous.isRefused ||
+		!next.isRefused && previous.timeMs != previous.acceptedMs {
+		return 0, true
+	}
+	return distanceMs, distanceMs <= p.staleAfterMs
+}
+
+// checkDelay records the decision of r once it has lasted for its delay. key is that of a reading of r.
+func (e *evaluation) checkDelay(r *run, key *sortKey) {
+	if r.isDecided || r.zone < zoneClear {
+		return
+	}
+	if excessMs := r.heldMs - 1 - getDelayMs(e.rule.Compiled, r.zone); excessMs >= 0 {
+		r.isDecided = true
+		e.addDecision(key, transition{
+			isActive: r.zone == zoneAlarm, timeMs: max(r.endMs-excessMs, r.startMs), value: r.value, bound: r.bound,
+		})
+	}
+}

@@ -1,0 +1,184 @@
+package alarm
+
+import (
+	"slices"
+	"sort"
+
+	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/twin/position"
+)
+
+// maxFormerSpanCount limits the spans of replaced spools, whose gaps stay open in case such a spool returns.
+const maxFormerSpanCount = 16
+
+// timeline is what a point remembers while rows before its newest one can still arrive.
+type timeline struct {
+	// spans ascends. The first starts at the zero position, and the rows between two are a gap.
+	spans []span
+	// decisions ascends by key. The last is the alarm's state, and the first stands for all before the timeline.
+	decisions []decision
+}
+
+// span is a range of rows whose readings are all evaluated.
+type span struct {
+	position.Range
+	summary
+}
+
+func (p *point) newTimeline() *timeline {
+	return &timeline{
+		spans:     []span{{position.Range{End: p.end}, summary{last: p.last, tail: p.tail}}},
+		decisions: []decision{{transition: transition{isActive: p.status.IsActive}, isRaised: true}},
+	}
+}
+
+// addSavedFrame evaluates the readings in column that no span has. It returns the index of the span with the frame.
+func (e *evaluation) addSavedFrame(frame *Frame, column int) int {
+	t, rows := e.timeline, frame.Positions.Range
+	index := sort.Search(len(t.spans), func(index int) bool { return !t.spans[index].End.IsBefore(rows.Start) })
+	if index == len(t.spans) || rows.Start.IsBefore(t.spans[index].Start) {
+		t.spans = slices.Insert(t.spans, index, span{Range: position.Range{Start: rows.Start, End: rows.Start}})
+	}
+	for row := range frame.Rows.Times {
+		if sample := frame.getSample(row, column); sample.Quality != schema.Absent {
+			e.addSavedSample(index, frame, &sample, row)
+		}
+	}
+	t.spans[index].End = position.Max(t.spans[index].End, rows.End)
+	for index+1 < len(t.spans) && e.closeGap(index, frame, frame.Ledger.HasLost) {
+	}
+	for index > 0 && e.closeGap(index-1, frame, frame.Ledger.HasLost) {
+		index--
+	}
+	return index
+}
+
+// addSavedSample appends the sample of row to the span at index, unless it is a repetition. It first merges the spans
+// that the frame has reached.
+func (e *evaluation) addSavedSample(index int, frame *Frame, sample *Sample, row int) {
+	t, tag := e.timeline, frame.findTag(row)
+	key := sortKey{end: frame.Positions.End, acceptedMs: sample.TimeMs, scope: frame.TimestampScope}
+	if frame.Positions.IsInferred && (tag != nil && !tag.IsTimeEstimated || clock.IsFuture(sample.TimeMs, frame.TimeMs)) {
+		// Only its timestamp could order the reading.
+		return
+	}
+	hasPosition := tag != nil && !frame.Positions.IsInferred
+	if hasPosition {
+		key.end.Index = tag.Index + 1
+	}
+	for later := index + 1; later < len(t.spans) && t.spans[later].Start.IsBefore(key.end); later++ {
+		if first := &t.spans[later].first; hasPosition || first.exists() && first.compare(&key) <= 0 {
+			for ; later > index; later-- {
+				e.mergeSpans(index)
+			}
+		}
+	}
+	previous := t.findLastReading(index)
+	if hasPosition && (!tag.IsTimeEstimated || !previous.precedes(&key)) {
+		key.isRefused, key.acceptedMs = true, 0
+		if previous.scope == key.scope || previous.end.Lineage == 0 {
+			key.acceptedMs = previous.acceptedMs
+		}
+	}
+	isNew := hasPosition && t.spans[index].End.IsBefore(key.end) || !hasPosition && previous.precedes(&key)
+	// Until the stream has a reading, only the timestamp tells whether one is from before the rule.
+	if isNew && (previous.exists() || frame.IsLive || sample.TimeMs > e.rule.createdMs) {
+		e.addSample(&t.spans[index].summary, &key, sample, e.classify(sample).zone)
+	}
+}
+
+// findLastReading returns the last reading of the spans through index, which need not exist.
+func (t *timeline) findLastReading(index int) *reading {
+	for index > 0 && !t.spans[index].last.exists() {
+		index--
+	}
+	return &t.spans[index].last
+}
+
+// mergeSpans joins the span at index and the next.
+func (e *evaluation) mergeSpans(index int) {
+	spans := e.timeline.spans
+	e.appendSummary(&spans[index].summary, &spans[index+1].summary)
+	spans[index].End = position.Max(spans[index].End, spans[index+1].End)
+	e.timeline.spans = slices.Delete(spans, index+1, index+2)
+}
+
+// closeGap merges the span at index and the next if no reading between them can still arrive, and reports whether it
+// did. frame, which can be nil, has the ledger only of its own start: in another, the channel can be in another lane.
+func (e *evaluation) closeGap(index int, frame *Frame, hasLost func(position.Range) bool) bool {
+	before := &e.timeline.spans[index]
+	from, to := before.End, e.timeline.spans[index+1].Start
+	gap := position.Range{Start: from, End: to}
+	// The rows of an earlier release are in the first spool that states positions.
+	isOneSpool := max(from.Lineage, 1) == to.Lineage
+	isClosed := gap.IsEmpty() || isOneSpool && from.Index == to.Index ||
+		isOneSpool && to.Lineage == e.settled.Lineage && !e.settled.IsBefore(to)
+	if !isClosed && frame != nil && from.SharesBoot(to) && to.SharesBoot(frame.Positions.End) {
+		// The ledger gives up the pending rows of a replaced spool, which can still return.
+		isClosed = frame.Positions.IsBackfill && !frame.Positions.Start.IsBefore(to) ||
+			to.Lineage == frame.Ledger.GetEnd().Lineage && frame.Ledger.IsSaved(gap)
+	}
+	if !isClosed {
+		return false
+	}
+	// Between two starts, measureDistance tells whether a reading is missing.
+	if from.SharesBoot(to) && hasLost(gap) {
+		before.interrupt()
+	}
+	e.mergeSpans(index)
+	return true
+}
+
+// closeSettledGaps closes the gaps that the device has nothing to send for, and the oldest ones of replaced spools.
+func (e *evaluation) closeSettledGaps(hasLost func(position.Range) bool) {
+	t := e.timeline
+	for len(t.spans) > maxFormerSpanCount && t.spans[maxFormerSpanCount].End.Lineage < e.settled.Lineage {
+		t.spans[0].interrupt()
+		e.mergeSpans(0)
+	}
+	for index := 0; index < len(t.spans); index++ {
+		for index+1 < len(t.spans) && e.closeGap(index, nil, hasLost) {
+		}
+		e.finishSpan(index)
+	}
+}
+
+// finishSpan follows a change of the span at index.
+func (e *evaluation) finishSpan(index int) {
+	e.raiseLateAlarms()
+	s := &e.timeline.spans[index]
+	e.timeline.compactDecisions(&s.summary)
+	if !s.last.exists() || s.last.precedes(&e.last.sortKey) && e.last.exists() {
+		return
+	}
+	// With the same newest reading, the longer run knows more.
+	isLonger := s.tail.zone >= zoneClear && (s.tail.zone != e.tail.zone ||
+		!e.tail.isDecided && (s.tail.isDecided || s.tail.heldMs > e.tail.heldMs))
+	if isLonger || e.last.precedes(&s.last.sortKey) {
+		e.last, e.tail = s.last, s.tail
+		if s.End.IsBefore(e.end) {
+			e.tail = run{zone: zoneNeutral}
+		}
+	}
+}
+
+// releaseTimeline frees the timeline if one span has every reading.
+func (p *point) releaseTimeline() {
+	s := &p.timeline.spans[0]
+	if len(p.timeline.spans) == 1 && !s.End.IsBefore(p.end) && !(p.last.exists() && s.last.precedes(&p.last.sortKey)) {
+		p.last, p.tail, p.timeline = s.last, s.tail, nil
+	}
+}
+
+// setRule ends all runs if the rule changes, since their readings were classified under its former thresholds.
+func (p *point) setRule(r *rule) {
+	if p.rule == r {
+		return
+	}
+	p.rule, p.tail = r, run{zone: zoneNeutral}
+	for index := 0; p.timeline != nil && index < len(p.timeline.spans); index++ {
+		s := &p.timeline.spans[index]
+		s.head, s.tail, s.hasSeveralRuns = p.tail, p.tail, true
+	}
+}

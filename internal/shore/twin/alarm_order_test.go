@@ -1,0 +1,142 @@
+package twin
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/codec"
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/schema/alarmrule"
+	"twinsync.example/twinsync/internal/shore/twin/alarm"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+// orderFixture is a site with the rule "speed > 20", whose device writes one row per tick.
+type orderFixture struct {
+	*fixture
+	device *testDevice
+	live   *testSegment
+}
+
+func newOrderFixture(t *testing.T, onDelay time.Duration) *orderFixture {
+	f, _ := newAlarmFixture(t, alarmrule.Rule{Name: "overspeed", Condition: "speed > 20", OnDelay: onDelay})
+	device := newTestDevice(t, "a", newTestChannels())
+	device.register.BootNonce = 1
+	o := &orderFixture{fixture: f, device: device, live: device.startSegment(schema.High, false)}
+	o.runNumber(10, time.Second, o.live)
+	return o
+}
+
+// restart registers the device's next start, with the channel list that change makes.
+func (o *orderFixture) restart(change func([]schema.Channel) []schema.Channel) protocol.Directive {
+	o.device = o.device.restart(o.t, change(newTestChannels()))
+	o.live = o.device.startSegment(o.device.schema.Channels[0].Priority, false)
+	return o.register(o.device)
+}
+
+// backfill sends, for the ticks from fromMs up to toMs, the rows that the start writer has written.
+func (o *orderFixture) backfill(writer *testDevice, fromMs, toMs int64, number float64) {
+	segment := o.device.startSegment(writer.schema.Channels[0].Priority, true)
+	old := writer.startSegment(segment.header.Priority, true)
+	old.id, old.encoder = segment.id, codec.NewEncoder(old.channels, segment.id.Hash())
+	for ; fromMs < toMs; fromMs += tickMs {
+		o.save(old.encodeNumber(fromMs, number))
+	}
+}
+
+func (o *orderFixture) sendCheckpoint() Output {
+	return o.apply(o.device.encodeControl(&protocol.Checkpoint{
+		BootCount: o.device.register.BootCount, EndIndex: getRowIndex(o.nowMs),
+	}))
+}
+
+// expectEvents compares the raises, clears and removals of the rule. Their times are relative to startMs.
+func (o *orderFixture) expectEvents(expected ...string) {
+	o.t.Helper()
+	var actual []string
+	for _, event := range o.readAlarmJournal() {
+		if event.Alarm.Rule == "overspeed" && (event.Kind <= alarm.EventCleared || event.Kind == alarm.EventRemoved) {
+			actual = append(actual, fmt.Sprint(event.Kind, " ", event.EffectiveMs-startMs))
+		}
+	}
+	expect.Equal(o.t, "events", actual, expected)
+}
+
+func TestSamplesThatReachOnlyHistoryAreEvaluated(t *testing.T) {
+	for name, offsetMs := range map[string]int64{"late": -hourMs, "future": hourMs} {
+		t.Run(name, func(t *testing.T) {
+			o := newOrderFixture(t, 0)
+			o.restart(slices.Clone)
+			o.live.nextRows = schema.FrameRows{IsStated: true, Start: 11, End: 12}
+			o.save(o.live.encodeNumber(o.nowMs+offsetMs, 25))
+			o.expectEvents(fmt.Sprint("raised ", 1100+offsetMs))
+			expect.Equal(t, "late", o.getAlarm("a", "overspeed").Raise.IsLate, true)
+			expect.Equal(t, "as-of", o.getValue("a", "speed").AsOfMs, startMs+1000)
+		})
+	}
+}
+
+// The device restarts during an outage, and its first live sample is older than the stream's as-of time.
+func TestLateFirstSampleKeepsLateAlarm(t *testing.T) {
+	o := newOrderFixture(t, 0)
+	first := o.device
+	o.advance(2000)
+	o.restart(slices.Clone)
+	o.live.parameters.Skip, o.live.nextRows = schema.SkipInterruption, schema.FrameRows{IsStated: true, Start: 31, End: 31}
+	o.save(o.live.encodeNumber(startMs-hourMs, 10))
+	o.backfill(first, startMs+1100, startMs+2000, 10)
+	o.backfill(first, startMs+2000, startMs+3000, 25)
+	o.expectEvents("raised 2000")
+}
+
+func TestOnDelayContinuesAcrossChannelListChange(t *testing.T) {
+	for name, change := range map[string]func(*schema.Channel){
+		"priority": func(c *schema.Channel) { c.Priority = schema.Normal },
+		"no unit":  func(c *schema.Channel) { c.Unit = "" },
+	} {
+		t.Run(name, func(t *testing.T) {
+			o := newOrderFixture(t, 4*time.Second)
+			o.runNumber(25, 3*time.Second, o.live)
+			o.restart(func(channels []schema.Channel) []schema.Channel {
+				change(&channels[0])
+				return channels
+			})
+			o.live.parameters.Skip = schema.SkipInterruption
+			o.runNumber(25, tickMs*time.Millisecond, o.live)
+			o.live.parameters.Skip = schema.SkipNone
+			o.runNumber(25, 3*time.Second, o.live)
+			o.runNumber(10, time.Second, o.live)
+			o.backfill(o.device, startMs+4100, startMs+4200, 25)
+			o.expectEvents("raised 5100")
+		})
+	}
+}
+
+func TestRemovedChannelKeepsItsLateAlarmUntilAcknowledged(t *testing.T) {
+	o := newOrderFixture(t, 0)
+	first := o.device
+	o.advance(2000)
+	directive := o.restart(func(channels []schema.Channel) []schema.Channel { return channels[1:] })
+	expect.Equal(t, "guards", directive.FormerGuards, []protocol.FormerGuards{{Channel: "speed", Guards: []float64{20}}})
+	expect.Equal(t, "stream count", o.site.GetAlarms().ListRules()[0].StreamCount, 0)
+	o.backfill(first, startMs+1100, startMs+3100, 25)
+	o.sendCheckpoint()
+	o.expectEvents("raised 1100")
+	o.executeAlarmCommand(alarm.Command{Action: alarm.Acknowledge, Streams: []string{"site/a/speed"}})
+	expect.Equal(t, "guards at the end", parseDirective(t, o.sendCheckpoint().Replies[0]).FormerGuards, nil)
+	o.expectEvents("raised 1100", "removed 3100")
+}
+
+func TestChannelThatReturnsContinuesItsAlarm(t *testing.T) {
+	o := newOrderFixture(t, 0)
+	o.runNumber(25, time.Second, o.live)
+	o.restart(func(channels []schema.Channel) []schema.Channel { return channels[1:] })
+	o.restart(slices.Clone)
+	o.runNumber(25, time.Second, o.live)
+	o.runNumber(10, time.Second, o.live)
+	o.sendCheckpoint()
+	o.expectEvents("raised 1100", "cleared 3100")
+}
