@@ -182,7 +182,8 @@ func newAlarmActionCommand(name, summary string, action apiv1.AlarmAction) *cobr
 	switch action {
 	case apiv1.AlarmAction_ALARM_ACTION_ACKNOWLEDGE:
 		command.Aliases = []string{"ack"}
-		flags.Uint64Var(&request.ThroughSequence, "through", 0, "only alarms whose RAISE in 'alarm list' is at most this")
+		flags.Uint64Var(&request.ThroughSequence, "through", 0,
+			"only alarms whose RAISE in 'alarm list' is at most this")
 	case apiv1.AlarmAction_ALARM_ACTION_SHELVE:
 		flags.Var(duration.NewFlag(&shelvingDuration, time.Hour), "duration", "how long the alarms stay shelved")
 	}

@@ -80,7 +80,8 @@ func (p *Printer) PrintAlarmEvents(events []*apiv1.AlarmEvent) error {
 			state = alarm.Condition
 		case apiv1.AlarmEventKind_ALARM_EVENT_KIND_RESTORED:
 			state = alarm.Message
-		case apiv1.AlarmEventKind_ALARM_EVENT_KIND_CHATTERED, apiv1.AlarmEventKind_ALARM_EVENT_KIND_SETTLED:
+		}
+		if event.RaiseCount+event.UndeterminedCount > 0 {
 			detail = fmt.Sprintf("raised %d more time(s), undetermined %d", event.RaiseCount, event.UndeterminedCount)
 		}
 		if event.Token != "" {

@@ -160,7 +160,8 @@ func (a *alarmLoad) removeRules(ctx context.Context) error {
 	}
 	return localcluster.WaitUntil(ctx, retryTimeout, func() error {
 		// The run can have ended before the rules were set.
-		if err := a.client.RemoveAlarmRules(ctx, a.table.site, "", names...); connect.CodeOf(err) != connect.CodeNotFound {
+		err := a.client.RemoveAlarmRules(ctx, a.table.site, "", names...)
+		if connect.CodeOf(err) != connect.CodeNotFound {
 			return err
 		}
 		return nil

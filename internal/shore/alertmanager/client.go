@@ -75,7 +75,8 @@ func (c *client) getTransport() (http.RoundTripper, error) {
 		if err != nil {
 			return nil, fmt.Errorf("read server_certificate: %w", err)
 		}
-		if transport.TLSClientConfig.RootCAs = x509.NewCertPool(); !transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(text) {
+		transport.TLSClientConfig.RootCAs = x509.NewCertPool()
+		if !transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(text) {
 			return nil, fmt.Errorf("server_certificate %s has no PEM certificate", path)
 		}
 	}

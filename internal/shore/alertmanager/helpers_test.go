@@ -77,7 +77,8 @@ func startNotifier(
 ) *runningNotifier {
 	r := &runningNotifier{registry: prometheus.NewRegistry()}
 	r.setStatuses(statuses...)
-	notifier := NewNotifier(testSite, r, settings, NewMetrics(r.registry), slog.New(slog.NewTextHandler(t.Output(), nil)))
+	logger := slog.New(slog.NewTextHandler(t.Output(), nil))
+	notifier := NewNotifier(testSite, r, settings, NewMetrics(r.registry), logger)
 	notifier.client.transport = transport
 	ctx, cancel := context.WithCancel(t.Context())
 	var group sync.WaitGroup

@@ -19,7 +19,7 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 		requests: factory.NewCounterVec(
 			prometheus.CounterOpts{Name: "requests_total", Help: "Requests to Alertmanager."}, names),
 		failedRequests: factory.NewCounterVec(
-			prometheus.CounterOpts{Name: "failed_requests_total", Help: "Requests to Alertmanager that failed."}, names),
+			prometheus.CounterOpts{Name: "failed_requests_total", Help: "Requests that failed."}, names),
 		failing: factory.NewGaugeVec(
 			prometheus.GaugeOpts{Name: "failing", Help: "Whether the last post or the last listing failed."}, names),
 		pendingAlerts: factory.NewGaugeVec(

@@ -67,7 +67,9 @@ type Notifier struct {
 }
 
 // NewNotifier returns a Notifier for settings, which must be valid.
-func NewNotifier(site string, source Source, settings config.Alertmanager, metrics *Metrics, logger *slog.Logger) *Notifier {
+func NewNotifier(
+	site string, source Source, settings config.Alertmanager, metrics *Metrics, logger *slog.Logger,
+) *Notifier {
 	baseURL, _ := url.Parse(settings.URL)
 	name := (&url.URL{Scheme: baseURL.Scheme, Host: baseURL.Host, Path: baseURL.Path}).String()
 	return &Notifier{

@@ -72,11 +72,12 @@ func TestAcknowledgementNamesItsRaiseAndKeepsItsComment(t *testing.T) {
 	acknowledge(4, "first", 1, 0)
 	acknowledge(4, "second", 0, 0)
 	acknowledge(4, "", 0, 0)
-	expect.Equal(t, "journal", formatAlarmEvents(readJournal(t, twins, &apiv1.ListAlarmEventsRequest{AfterSequence: 5})),
-		[]string{
-			"6 COMMENTED fenmark/a/speed RETURNED control outdated", "7 ACKNOWLEDGED fenmark/a/speed NORMAL control first",
-			"8 COMMENTED fenmark/a/speed NORMAL control second",
-		})
+	journal := readJournal(t, twins, &apiv1.ListAlarmEventsRequest{AfterSequence: 5})
+	expect.Equal(t, "journal", formatAlarmEvents(journal), []string{
+		"6 COMMENTED fenmark/a/speed RETURNED control outdated",
+		"7 ACKNOWLEDGED fenmark/a/speed NORMAL control first",
+		"8 COMMENTED fenmark/a/speed NORMAL control second",
+	})
 }
 
 func TestSetAlarmRulesRefusesSeveralComparisonsAndWarnsOfOtherFaults(t *testing.T) {
@@ -90,7 +91,8 @@ func TestSetAlarmRulesRefusesSeveralComparisonsAndWarnsOfOtherFaults(t *testing.
 		"oil > 90": "2 ", "oil > 90 degC": "2 ", "oil > 90 °C": "2 ", "oil > 90 K": `0 alarm rule "x": no selected`,
 		"oyl > 90": `0 alarm rule "x": no channel`,
 	} {
-		response := expect.Must(twins.SendAlarmRules(t.Context(), "", &apiv1.AlarmRule{Name: "x", Condition: condition}))
+		rule := &apiv1.AlarmRule{Name: "x", Condition: condition}
+		response := expect.Must(twins.SendAlarmRules(t.Context(), "", rule))
 		active := expect.Must(twins.ListAlarms(t.Context(), &apiv1.ListAlarmsRequest{Active: new(true)}))
 		actual := fmt.Sprint(active.TotalCount, " ", strings.Join(response.Warnings, ""))
 		if !strings.HasPrefix(actual, expected) || expected == "2 " && actual != expected {

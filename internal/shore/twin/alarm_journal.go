@@ -79,9 +79,9 @@ func (s *Site) deleteExpiredAlarmEvents() error {
 // scans the blocks that lack an index, so no answer depends on it.
 func (s *Site) indexAlarmEvents(ctx context.Context) error {
 	last, deadline := s.GetAlarms().Sequence, time.Now().Add(maintenanceInterval)
-	for first := uint64(1); ctx.Err() == nil && time.Now().Before(deadline); first = history.GetAlarmBlockEnd(first) + 1 {
-		var err error
-		if first, err = s.archive.FindAlarmEvent(first, last); err != nil || history.GetAlarmBlockEnd(first) >= last {
+	for next := uint64(1); ctx.Err() == nil && time.Now().Before(deadline); {
+		first, err := s.archive.FindAlarmEvent(next, last)
+		if next = history.GetAlarmBlockEnd(first) + 1; err != nil || next > last {
 			return err
 		}
 		isIndexed, err := s.archive.IsAlarmBlockIndexed(first)
@@ -137,7 +137,9 @@ type alarmSearch struct {
 // SearchAlarmEvents calls visit with the events of query, in order, until it returns false or the page's work is done.
 // The event is valid only during the call. nextAfterSequence is the AfterSequence of the next page, which starts
 // with the event that visit has refused, or 0 if there is none.
-func (s *Site) SearchAlarmEvents(query AlarmQuery, visit func(*alarm.Event) bool) (nextAfterSequence uint64, err error) {
+func (s *Site) SearchAlarmEvents(
+	query AlarmQuery, visit func(*alarm.Event) bool,
+) (nextAfterSequence uint64, err error) {
 	last := s.GetAlarms().Sequence
 	first, err := s.findAlarmEvent(min(query.AfterSequence, last)+1, last, query.FromMs)
 	if err != nil {

@@ -73,7 +73,8 @@ func TestIndexGivesWhatAScanGives(t *testing.T) {
 		return event.Alarm.Device == "d7"
 	})].Sequence, []byte{99})
 	expect.NoError(t, writer.Commit())
-	f.searchAlarmEvents(AlarmQuery{Selection: alarm.Selection{{Device: "d1", Channel: "c7"}}, ToMs: math.MaxInt64}, 1000)
+	query := AlarmQuery{Selection: alarm.Selection{{Device: "d1", Channel: "c7"}}, ToMs: math.MaxInt64}
+	f.searchAlarmEvents(query, 1000)
 }
 
 func TestJournalOfVersion1IsReadAndIndexed(t *testing.T) {
@@ -84,7 +85,8 @@ func TestJournalOfVersion1IsReadAndIndexed(t *testing.T) {
 		"0105d0cfe285e36880c0e285e3680404616e6e61046775737403686f740161036f696c086f696c20"+
 			"3e2039300004646567430301000000000480c0e285e368000000000000405840000000000000e03f")))
 	expect.NoError(t, writer.Commit(), f.site.indexAlarmEvents(t.Context()))
-	events := f.searchAlarmEvents(AlarmQuery{Selection: alarm.Selection{{Device: "a", Channel: "*"}}, ToMs: math.MaxInt64}, 9)
+	query := AlarmQuery{Selection: alarm.Selection{{Device: "a", Channel: "*"}}, ToMs: math.MaxInt64}
+	events := f.searchAlarmEvents(query, 9)
 	expect.Equal(t, "event", events[slices.IndexFunc(events, func(e alarm.Event) bool { return e.Alarm.Device != "" })],
 		alarm.Event{
 			Sequence: 5, TimeMs: startMs + 1000, EffectiveMs: startMs, Kind: alarm.EventAcknowledged,
@@ -92,7 +94,8 @@ func TestJournalOfVersion1IsReadAndIndexed(t *testing.T) {
 			Alarm: alarm.Alarm{
 				Rule: "hot", Device: "a", Channel: "oil", Condition: "oil > 90", Unit: "degC", Severity: 3,
 				Status: alarm.Status{
-					IsActive: true, NoticeSequence: 4, Raise: alarm.Raise{Sequence: 4, TimeMs: startMs, Value: 97, Bound: 0.5},
+					IsActive: true, NoticeSequence: 4,
+					Raise: alarm.Raise{Sequence: 4, TimeMs: startMs, Value: 97, Bound: 0.5},
 				},
 			},
 		})

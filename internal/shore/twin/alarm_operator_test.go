@@ -34,7 +34,8 @@ func newChatterDevices(t testing.TB, deviceCount, channelCount int) *chatterFixt
 		channels[index] = schema.Channel{Name: fmt.Sprint("c", index), Bound: 0.1, MaxBound: 0.1, Priority: schema.High}
 	}
 	for index := range deviceCount {
-		f.segments = append(f.segments, f.addDevice(fmt.Sprint("d", index), channels...).startSegment(schema.High, false))
+		device := f.addDevice(fmt.Sprint("d", index), channels...)
+		f.segments = append(f.segments, device.startSegment(schema.High, false))
 	}
 	return f
 }
@@ -197,7 +198,9 @@ func TestAlarmReadsTakeNoLock(t *testing.T) {
 	f.write(1, hot)
 	f.site.stateMutex.Lock()
 	defer f.site.stateMutex.Unlock()
-	countAlarms := func(view *alarm.View) int { return len(slices.Collect(view.IterateAlarms(alarm.SelectAll(), false))) }
+	countAlarms := func(view *alarm.View) int {
+		return len(slices.Collect(view.IterateAlarms(alarm.SelectAll(), false)))
+	}
 	expect.Equal(t, "alarms in both views", []int{countAlarms(before), countAlarms(f.site.GetAlarms())}, []int{0, 1})
 	expect.Equal(t, "events", len(f.listAlarmEvents()), 2)
 }

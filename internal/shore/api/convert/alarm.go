@@ -54,9 +54,10 @@ func AlarmEvent(site string, event *alarm.Event) *apiv1.AlarmEvent {
 		Comment: event.Comment,
 	}
 	for transition := range event.Summary.IterateTransitions() {
-		if transition.Kind == alarm.EventRaised {
+		switch transition.Kind {
+		case alarm.EventRaised:
 			message.RaiseCount++
-		} else if transition.Kind == alarm.EventUndetermined {
+		case alarm.EventUndetermined:
 			message.UndeterminedCount++
 		}
 	}

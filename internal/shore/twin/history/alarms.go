@@ -113,7 +113,7 @@ func (a *Archive) IsAlarmBlockIndexed(sequence uint64) (isIndexed bool, err erro
 }
 
 // ReadAlarmIndex returns, in ascending order, the sequences of the streams that includes accepts, within the indexed
-// block of sequence. It reads only the rows of devices, unless that is nil. rowCount is the number of rows that it read.
+// block of sequence. It reads only the rows of devices, unless that is nil. rowCount counts the rows that it read.
 func (a *Archive) ReadAlarmIndex(
 	sequence uint64, devices []string, includes func(device, channel string) bool,
 ) (sequences []uint64, rowCount int, err error) {
