@@ -46,11 +46,21 @@ func (s *Sender) sendCheckpoint(now time.Duration) {
 		return
 	}
 	c.checkpointAt = now + minCheckpointInterval
-	checkpoint := s.spool.GetCheckpoint()
-	passesLoss := c.checkpoint.EndIndex < c.lostEndIndex && c.lostEndIndex <= checkpoint.EndIndex
-	if passesLoss || checkpoint.TimestampScope != c.checkpoint.TimestampScope ||
-		checkpoint.TimeMs != c.checkpoint.TimeMs || checkpoint.BootCount != c.checkpoint.BootCount {
+	if checkpoint := s.spool.GetCheckpoint(); c.needsCheckpoint(&checkpoint) {
 		c.checkpoint = checkpoint
 		s.sendControl(now, &checkpoint)
 	}
+}
+
+func (c *control) needsCheckpoint(next *protocol.Checkpoint) bool {
+	passesLoss := c.checkpoint.EndIndex < c.lostEndIndex && c.lostEndIndex <= next.EndIndex
+	return passesLoss || next.TimestampScope != c.checkpoint.TimestampScope || next.TimeMs != c.checkpoint.TimeMs ||
+		next.BootCount != c.checkpoint.BootCount
+}
+
+// HasUnsavedReport reports whether a loss or a checkpoint is still to be saved. Until then, shore can take rows to be
+// pending that the spool does not have.
+func (s *Sender) HasUnsavedReport() bool {
+	return len(s.control.segment.unsaved) > 0 || len(s.spool.ListUnreportedLosses()) > 0 ||
+		s.control.needsCheckpoint(new(s.spool.GetCheckpoint()))
 }

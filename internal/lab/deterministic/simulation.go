@@ -326,7 +326,9 @@ func (s *simulation) areDevicesAccepted() bool {
 // isDrained reports whether every fault has ended and the processes that still run have recovered.
 func (s *simulation) isDrained() bool {
 	return s.timers.isEmpty() &&
-		!slices.ContainsFunc(s.devices, (*deviceProcess).hasUnsavedRows) &&
+		!slices.ContainsFunc(s.devices, func(d *deviceProcess) bool {
+			return d.hasUnsavedRows() || d.isRunning && d.sender.HasUnsavedReport()
+		}) &&
 		!slices.ContainsFunc(s.replicas, func(r *replicaProcess) bool { return r.isServing() && !r.getStatus().Ready })
 }
 
