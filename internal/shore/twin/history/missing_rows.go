@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/twin/position"
@@ -258,12 +259,12 @@ func (r missingRange) cutBefore(frame *Frame) missingRange {
 }
 
 // getBeforeMs returns a time that follows the missing samples of column. If the device's clock has stepped back among
-// them, all that is known is that they were written before the next frame was saved.
+// them, all that is known is that none was in the future when the next frame was saved.
 func (r *missingRange) getBeforeMs(column int) int64 {
 	if times := r.columns[column]; times.beforeMs >= times.afterMs {
 		return times.beforeMs
 	}
-	return r.savedMs
+	return r.savedMs + clock.MaxSkew.Milliseconds()
 }
 
 // limitTimes ends a range in which the clock has stepped back at the first sample of frame that is later than its
@@ -277,7 +278,7 @@ func (r *missingRange) limitTimes(frame *Frame) {
 		source, found := convertColumn(column, r.schema, frame.Span.Schema, frame.Span.Priority)
 		for row, timeMs := range frame.Rows.Times {
 			if timeMs > times.afterMs && (!found || frame.hasSampleInOrder(row, source)) {
-				times.beforeMs = min(timeMs, max(r.savedMs, times.afterMs))
+				times.beforeMs = min(timeMs, max(r.getBeforeMs(column), times.afterMs))
 				break
 			}
 		}
