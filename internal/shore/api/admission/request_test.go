@@ -116,7 +116,7 @@ func TestRequestsDoNotWaitForEachOthersMemory(t *testing.T) {
 			}()
 			synctest.Wait()
 		}
-		// The account has 36 MiB. Each of two requests needs the other's part to grow, and a third is queued before both.
+		// The account has 36 MiB. Two requests each need the other's part, and a third is queued before both.
 		startRequest(15, 30)
 		startRequest(15, 30)
 		startRequest(30)

@@ -125,7 +125,9 @@ func (d *Device) SetParameters(priority schema.Priority, parameters schema.Param
 
 // EncodeFrame returns the next frame of a lane.
 func (d *Device) EncodeFrame(priority schema.Priority, rows *schema.RowTable) protocol.Message {
-	message := protocol.Message{Segment: d.getSegment(d.endedCount + uint32(priority) + 1), Sequence: d.sequences[priority]}
+	message := protocol.Message{
+		Segment: d.getSegment(d.endedCount + uint32(priority) + 1), Sequence: d.sequences[priority],
+	}
 	d.sequences[priority]++
 	if message.Sequence == 0 {
 		d.encoders[priority] = codec.NewEncoder(d.schema.Lanes[priority].Channels, message.Segment.Hash())

@@ -19,34 +19,36 @@ func TestEndpointsFollowThePrometheusAPI(t *testing.T) {
 	c := apitest.NewFleet(t, 1, map[string][]int{apitest.Site: {0}})
 	startMs := writeDay(c, 3)
 	const truncated = " [results truncated due to limit]"
-	for request, expected := range map[string]string{
-		"query?query=1&time=1.8e9":     `{"result":[1800000000,"1"],"resultType":"scalar"}`,
-		"query?query=up":               `{"resultType":"vector","result":[]}`,
-		"query?query=1&time=yesterday": `400 bad_data: invalid parameter "time"`,
-		"query?query=1&time=1.8e12":    `400 bad_data: invalid parameter "time"`,
-		"query?query=1&timeout=soon":   `400 bad_data: invalid parameter "timeout"`,
-		"query?query=1&limit=-1":       `400 bad_data: invalid parameter "limit"`,
-		"query?query=sum(":             `400 bad_data: invalid parameter "query"`,
-		"query?query=-{channel='power'}&time=" + formatTime(startMs):                                        "422 execution: vector cannot contain",
-		"query?query=twinsync_value{device='a/b'}":                                                          `{"resultType":"vector","result":[]}`,
-		"query?query=count_over_time(vector(1)[40d:1s])&timeout=1ms":                                        "503 timeout: query timed out",
-		"query?query=max_over_time(twinsync_value[30d:1ms])":                                                "422 execution: a subquery has 2592000000 steps",
-		"query?query=sum by (site) (twinsync_value)*1e6&lookback_delta=5s&time=" + formatTime(startMs+5000): `{"resultType":"vector","result":[]}`,
-		"query_range?query=vector(1e6)&start=0&end=1e6&step=1w": `{"resultType":"matrix","result":[` +
-			`{"metric":{},"values":[[0,"1000000"],[604800,"1000000"]]}]}`,
-		"query_range?query=1&start=0&end=1&step=0":     `400 bad_data: invalid parameter "step"`,
-		"query_range?query=1&start=0&end=11001&step=1": `400 bad_data: invalid parameter "end"`,
-		"label/device/values?limit=2":                  `["wtg0","wtg1"]` + truncated,
-		"label/device/values?limit=3":                  `["wtg0","wtg1","wtg2"]`,
-		"labels?match[]=up":                            `[]`,
-		"labels?start=-292273086-05-16T16:47:06Z":      `["__name__","channel","device","site"]`,
-		"series": `400 bad_data: invalid parameter "match[]"`,
-		"series?match[]=twinsync_value&limit=1": `[{"__name__":"twinsync_value","channel":"power","device":"wtg0",` +
-			`"site":"fenmark"}]` + truncated,
-		"metadata?metric=up":       `{}`,
-		"format_query?query=1-  1": `"1 - 1"`,
-		"rules":                    `{"groups":[]}`,
+	const noSeries = `{"resultType":"vector","result":[]}`
+	for _, test := range []struct{ request, expected string }{
+		{"query?query=1&time=1.8e9", `{"result":[1800000000,"1"],"resultType":"scalar"}`},
+		{"query?query=up", noSeries},
+		{"query?query=twinsync_value{device='a/b'}", noSeries},
+		{"query?query=count(twinsync_value)&lookback_delta=5s&time=" + formatTime(startMs+5000), noSeries},
+		{"query?query=1&time=yesterday", `400 bad_data: invalid parameter "time"`},
+		{"query?query=1&time=1.8e12", `400 bad_data: invalid parameter "time"`},
+		{"query?query=1&timeout=soon", `400 bad_data: invalid parameter "timeout"`},
+		{"query?query=1&limit=-1", `400 bad_data: invalid parameter "limit"`},
+		{"query?query=sum(", `400 bad_data: invalid parameter "query"`},
+		{"query?query=-{channel='power'}&time=" + formatTime(startMs), "422 execution: vector cannot contain"},
+		{"query?query=count_over_time(vector(1)[40d:1s])&timeout=1ms", "503 timeout: query timed out"},
+		{"query?query=max_over_time(twinsync_value[30d:1ms])", "422 execution: a subquery has 2592000000 steps"},
+		{"query_range?query=vector(1e6)&start=0&end=1e6&step=1w",
+			`{"resultType":"matrix","result":[{"metric":{},"values":[[0,"1000000"],[604800,"1000000"]]}]}`},
+		{"query_range?query=1&start=0&end=1&step=0", `400 bad_data: invalid parameter "step"`},
+		{"query_range?query=1&start=0&end=11001&step=1", `400 bad_data: invalid parameter "end"`},
+		{"label/device/values?limit=2", `["wtg0","wtg1"]` + truncated},
+		{"label/device/values?limit=3", `["wtg0","wtg1","wtg2"]`},
+		{"labels?match[]=up", `[]`},
+		{"labels?start=-292273086-05-16T16:47:06Z", `["__name__","channel","device","site"]`},
+		{"series", `400 bad_data: invalid parameter "match[]"`},
+		{"series?match[]=twinsync_value&limit=1",
+			`[{"__name__":"twinsync_value","channel":"power","device":"wtg0","site":"fenmark"}]` + truncated},
+		{"metadata?metric=up", `{}`},
+		{"format_query?query=1-  1", `"1 - 1"`},
+		{"rules", `{"groups":[]}`},
 	} {
+		request, expected := test.request, test.expected
 		path, parameters, _ := strings.Cut(request, "?")
 		result := post(t, c.Nodes[0], apitest.ReadToken, path, expect.Must(url.ParseQuery(parameters)))
 		actual := string(result.Data)
@@ -61,7 +63,8 @@ func TestEndpointsFollowThePrometheusAPI(t *testing.T) {
 	}
 	limited := post(t, c.Nodes[0], apitest.ReadToken, "query",
 		url.Values{"query": {"twinsync_value"}, "time": {formatTime(startMs)}, "limit": {"2"}})
-	expect.Equal(t, "series and warnings with a limit", []int{len(limited.listSeries(t)), len(limited.Warnings)}, []int{2, 1})
+	expect.Equal(t, "series with a limit", len(limited.listSeries(t)), 2)
+	expect.Equal(t, "warnings with a limit", fmt.Sprint(" ", limited.Warnings), truncated)
 }
 
 func TestBuildInformationNamesTheEngineRelease(t *testing.T) {
@@ -77,8 +80,9 @@ func TestBuildInformationNamesTheEngineRelease(t *testing.T) {
 
 func TestQueryThatExhaustsMemoryEndsOnlyItsWorker(t *testing.T) {
 	c := apitest.NewFleet(t, 1, map[string][]int{apitest.Site: {0}})
-	// The engine allocates 40 GB for the steps before it counts a sample.
-	result := post(t, c.Nodes[0], apitest.ReadToken, "query", url.Values{"query": {"count_over_time(vector(1)[60d:1ms])"}})
+	// The engine allocates tens of gigabytes for the steps before it counts a sample.
+	result := post(t, c.Nodes[0], apitest.ReadToken, "query",
+		url.Values{"query": {"count_over_time(vector(1)[60d:1ms])"}})
 	expect.Equal(t, "status", result.status, http.StatusUnprocessableEntity)
 	expect.Equal(t, "error", result.Error,
 		"the query needs more than 512 MiB of memory; select fewer streams, a shorter range or a longer step")

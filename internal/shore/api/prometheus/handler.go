@@ -39,7 +39,9 @@ const (
 )
 
 func init() {
-	worker.ServeIfWorker(func(parent http.RoundTripper) http.Handler { return engine.NewHandler(parent, worker.BaseURL) })
+	worker.ServeIfWorker(func(parent http.RoundTripper) http.Handler {
+		return engine.NewHandler(parent, worker.BaseURL)
+	})
 }
 
 // Handler is the handler of PathPrefix. Its requests must have passed authentication.

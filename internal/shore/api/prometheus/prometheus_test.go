@@ -214,8 +214,9 @@ func TestCountWithAStoppedDeviceAndASlowChannel(t *testing.T) {
 	c.Advance(time.Minute)
 	timeMs := device.Write(readings)
 	for _, offsetMs := range []int64{-1000, 0, 2000} {
-		expect.Equal(t, fmt.Sprint("count at ", offsetMs), queryAt(t, c, "count(twinsync_value)", timeMs+offsetMs), "1000")
-		expect.Equal(t, fmt.Sprint("sum at ", offsetMs), queryAt(t, c, "sum(twinsync_value)", timeMs+offsetMs), "1000")
+		for _, expression := range []string{"count(twinsync_value)", "sum(twinsync_value)"} {
+			expect.Equal(t, fmt.Sprint(expression, " at ", offsetMs), queryAt(t, c, expression, timeMs+offsetMs), "1000")
+		}
 	}
 	result := post(t, c.Nodes[0], apitest.ReadToken, "query", url.Values{"query": {"count(twinsync_value)"}})
 	expect.Equal(t, "count without a time", result.listSeries(t)[0].Value[1], "1000")
@@ -273,7 +274,8 @@ func TestBoundedCounterDoesNotFallWithoutAReset(t *testing.T) {
 	values, bounds := readNumbers("twinsync_value"), readNumbers("twinsync_bound")
 	for row, reading := range readings {
 		if math.Abs(values[row]-reading) > bounds[row] || row%540 > 0 && values[row] < values[row-1] {
-			t.Errorf("row %d has %v ± %v after %v, and the reading %v", row, values[row], bounds[row], values[row-1], reading)
+			t.Errorf("row %d has %v ± %v after %v, and the reading %v",
+				row, values[row], bounds[row], values[max(row-1, 0)], reading)
 		}
 	}
 }

@@ -89,7 +89,8 @@ func writeMixedSite(c *apitest.Cluster) (startMs int64) {
 			}
 		}
 		if len(late.Times) > 0 {
-			c.Commit(apitest.Site, twin.Input{Messages: []protocol.Message{device.EncodeBackfill(9, schema.High, &late)}})
+			backfill := device.EncodeBackfill(9, schema.High, &late)
+			c.Commit(apitest.Site, twin.Input{Messages: []protocol.Message{backfill}})
 		}
 	}
 	removal := twin.Removal{Generation: 1, Devices: []string{"removed"}}
@@ -126,7 +127,8 @@ func newRawStorage(history []*apiv1.Series) *rawStorage {
 			events[series.Stream] = append(events[series.Stream], event{timeMs: gap.From.AsTime().UnixMilli()})
 		}
 		for _, sample := range series.Samples {
-			events[series.Stream] = append(events[series.Stream], event{sample.Time.AsTime().UnixMilli(), sample, series.Unit})
+			events[series.Stream] = append(events[series.Stream],
+				event{sample.Time.AsTime().UnixMilli(), sample, series.Unit})
 		}
 	}
 	raw := &rawStorage{Querier: storage.NoopQuerier()}
@@ -189,8 +191,8 @@ func drawExpression(t *rapid.T, startMs int64, depth int) string {
 	draw := func(name string, options ...string) string { return rapid.SampledFrom(options).Draw(t, name) }
 	drawRange := func() string { return draw("range", "10m", "1h", "20m", "1d", "7s", "1m", "25m3s") }
 	drawModifier := func() string {
-		return draw("modifier", "", "", "", " offset 10m", " offset 77s", " @ "+formatTime(startMs+4_200_000), " @ end()",
-			" @ "+formatTime(startMs+5_012_345)+" offset -10m")
+		return draw("modifier", "", "", "", " offset 10m", " offset 77s", " @ "+formatTime(startMs+4_200_000),
+			" @ end()", " @ "+formatTime(startMs+5_012_345)+" offset -10m")
 	}
 	drawSelector := func(channels ...string) string {
 		return fmt.Sprintf(`%s{channel=~%q, %s}`, draw("metric", "twinsync_value", "twinsync_value", "twinsync_bound"),
@@ -228,7 +230,7 @@ func drawExpression(t *rapid.T, startMs int64, depth int) string {
 }
 
 func TestDrawnQueriesMatchTheEngineOnRawSamples(t *testing.T) {
-	// The node that answers has no replica, so every read is forwarded too.
+	// The second node has no replica, and forwards every read.
 	c := apitest.NewFleet(t, 2, map[string][]int{apitest.Site: {0}})
 	startMs := writeMixedSite(c)
 	raw := newRawStorage(readHistory(t, c))
@@ -248,8 +250,10 @@ func TestDrawnQueriesMatchTheEngineOnRawSamples(t *testing.T) {
 		expect.NoError(t, err)
 		defer query.Close()
 		matrix, err := query.Exec(t.Context()).Matrix()
-		result := post(t, c.Nodes[rapid.IntRange(0, 1).Draw(draws, "node")], apitest.ReadToken, "query_range", url.Values{
-			"query": {expression}, "start": {formatTime(fromMs)}, "end": {formatTime(toMs)}, "step": {formatTime(stepMs)},
+		node := c.Nodes[rapid.IntRange(0, 1).Draw(draws, "node")]
+		result := post(t, node, apitest.ReadToken, "query_range", url.Values{
+			"query": {expression}, "start": {formatTime(fromMs)}, "end": {formatTime(toMs)},
+			"step": {formatTime(stepMs)},
 		})
 		if err != nil || result.Error != "" {
 			if err == nil || result.Error == "" {
@@ -296,6 +300,6 @@ func TestStepsAtWindowEndsNeedNoDecoding(t *testing.T) {
 		expect.Equal(t, fmt.Sprint("values of ", statistic), len(response.Series[0].Values), 20)
 		request.StartMs += 90_000
 		response = expect.Must(stub.GetSteps(ctx, request))
-		expect.Equal(t, fmt.Sprint("deferred devices of ", statistic, " within a window"), len(response.DeferredDevices), 1)
+		expect.Equal(t, fmt.Sprint("deferred devices of ", statistic), len(response.DeferredDevices), 1)
 	}
 }

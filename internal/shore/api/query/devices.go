@@ -47,7 +47,8 @@ func (s *Site) listHistoryDevices(t *selection.Target, span TimeRange) ([]histor
 		if candidate.IsRemoved {
 			current, former = nil, append(current, former...)
 		}
-		isSaved, err := s.Twin.FindSavedChannels((&historyDevice{name: candidate.Name, channels: former}).newQuery(span))
+		formerStreams := historyDevice{name: candidate.Name, channels: former}
+		isSaved, err := s.Twin.FindSavedChannels(formerStreams.newQuery(span))
 		if err != nil {
 			return nil, err
 		}

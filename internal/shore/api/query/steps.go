@@ -122,7 +122,8 @@ func (r *stepReply) copyLiveValues(devices []*stepDevice) (err error) {
 	r.nowMs, err = r.site.GetNowMs()
 	for _, device := range devices {
 		for position, live := range device.lives {
-			if live.definition != nil && live.GetFreshDuration(live.definition.StaleAfter(r.site.LagLimits), r.nowMs) == 0 {
+			if live.definition != nil &&
+				live.GetFreshDuration(live.definition.StaleAfter(r.site.LagLimits), r.nowMs) == 0 {
 				device.lives[position] = liveValue{}
 			}
 		}
@@ -200,7 +201,8 @@ func (r *stepReply) addSeries(device string, definition *schema.Channel, values 
 		Values: make([]float64, len(values)), Bounds: make([]float64, len(values)),
 	}
 	for index, value := range values {
-		series.StepIndexes[index], series.Values[index], series.Bounds[index] = uint32(value.Index), value.Value, value.Bound
+		series.StepIndexes[index] = uint32(value.Index)
+		series.Values[index], series.Bounds[index] = value.Value, value.Bound
 		if r.query.Statistic == history.StatisticSample {
 			series.AgesMs = append(series.AgesMs, r.query.GetTime(value.Index)-value.TimeMs)
 		}

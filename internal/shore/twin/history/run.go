@@ -1,6 +1,10 @@
 package history
 
-import "twinsync.example/twinsync/internal/schema"
+import (
+	"slices"
+
+	"twinsync.example/twinsync/internal/schema"
+)
 
 // Point is a good sample as a float64.
 type Point struct {
@@ -126,8 +130,7 @@ func (q *runQueue) dropUntil(timeMs int64) {
 }
 
 func (q *runQueue) moveToFront() {
-	for index := len(q.back) - 1; index >= 0; index-- {
-		suffix := q.back[index]
+	for index, suffix := range slices.Backward(q.back) {
 		if len(q.front) > 0 {
 			suffix.add(&q.front[len(q.front)-1])
 		}

@@ -142,7 +142,8 @@ func (b *stepBuilder) evaluateRanges(series *stepSeriesState, end int) {
 			return
 		}
 		if value, found := b.query.evaluateRange(&total, timeMs, series.Definition.IsCounter); found {
-			series.Values = append(series.Values, StepValue{series.nextStep, Point{Value: value, Bound: total.maxBound}})
+			point := Point{Value: value, Bound: total.maxBound}
+			series.Values = append(series.Values, StepValue{series.nextStep, point})
 		}
 	}
 }

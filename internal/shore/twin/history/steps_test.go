@@ -17,6 +17,7 @@ func TestUsableSummaryGivesTheStepsOfItsSamples(t *testing.T) {
 	const minuteMs = 60_000
 	channel := &schema.Channel{Interval: 2 * time.Minute}
 	definitions := []definedChannel{{NewDefinition(channel, 0), channel}}
+	qualities := rapid.SampledFrom([]schema.Quality{schema.Good, schema.Good, schema.SensorFault})
 	rapid.Check(t, func(t *rapid.T) {
 		minutes := rapid.SliceOfN(rapid.Int64Range(0, 9), 1, 8).Draw(t, "minutes")
 		slices.Sort(minutes)
@@ -26,7 +27,7 @@ func TestUsableSummaryGivesTheStepsOfItsSamples(t *testing.T) {
 			sample := Sample{
 				TimeMs: minute * minuteMs, Value: schema.FloatValue(float64(rapid.IntRange(0, 9).Draw(t, "value"))),
 				Bound:   rapid.SampledFrom([]float64{1, 1, 1, 2}).Draw(t, "bound"),
-				Quality: rapid.SampledFrom([]schema.Quality{schema.Good, schema.Good, schema.SensorFault}).Draw(t, "quality"),
+				Quality: qualities.Draw(t, "quality"),
 			}
 			if index == 0 || minute > minutes[index-1] {
 				parts = append(parts, &Summary{})

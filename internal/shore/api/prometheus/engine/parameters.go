@@ -46,7 +46,8 @@ func parseTime(form url.Values, name string) (int64, error) {
 func parseQueryTime(form url.Values, name string) (time.Time, error) {
 	timeMs, err := parseTime(form, name)
 	if err == nil && max(timeMs, -timeMs) > math.MaxInt64/int64(time.Millisecond) {
-		err = newParameterError(name, fmt.Errorf("%.100q is not in the years 1678 to 2261; expected seconds", form.Get(name)))
+		err = newParameterError(name,
+			fmt.Errorf("%.100q is not in the years 1678 to 2261; expected seconds", form.Get(name)))
 	}
 	return time.UnixMilli(timeMs), err
 }

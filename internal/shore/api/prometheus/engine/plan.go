@@ -95,7 +95,8 @@ func planSelector(selector *parser.VectorSelector, path []parser.Node, lookback 
 	if call, isCalled := getAncestor[*parser.Call](path, 2); isCalled {
 		p.function = call.Func.Name
 		if delegated, found := delegations[p.function]; found {
-			p.statistic, call.Func, matrix.Range = delegated.statistic, parser.Functions[delegated.replacement], time.Millisecond
+			p.statistic = delegated.statistic
+			call.Func, matrix.Range = parser.Functions[delegated.replacement], time.Millisecond
 		}
 	}
 	p.hintMarginMs = matrix.Range.Milliseconds() - 1

@@ -66,7 +66,8 @@ func (q *querier) Select(
 	r.grid = r.getGrid(hints)
 	if r.grid.count > maxSampleCount {
 		// The engine would allocate a subquery's steps before it reads the selector.
-		q.fail(fmt.Errorf("a subquery has %d steps, and the limit is %d; lengthen its step", r.grid.count, maxSampleCount))
+		q.fail(fmt.Errorf("a subquery has %d steps, and the limit is %d; lengthen its step",
+			r.grid.count, maxSampleCount))
 	}
 	return &seriesSet{load: func() ([]storage.Series, error) { return r.readSeries(ctx, matchers) }}
 }
@@ -79,7 +80,9 @@ type selectorRead struct {
 	grid stepGrid
 }
 
-func (r *selectorRead) readSeries(ctx context.Context, matchers []*labels.Matcher) (series []storage.Series, err error) {
+func (r *selectorRead) readSeries(
+	ctx context.Context, matchers []*labels.Matcher,
+) (series []storage.Series, err error) {
 	if r.grid.count == 0 {
 		return nil, nil
 	}

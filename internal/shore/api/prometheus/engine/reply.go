@@ -7,6 +7,7 @@ import (
 	"errors"
 	"math"
 	"net/http"
+	"slices"
 	"strconv"
 
 	"connectrpc.com/connect"
@@ -64,8 +65,8 @@ func writeReply(w http.ResponseWriter, status int, body reply) {
 	case err != nil:
 		WriteError(w, connect.NewError(connect.CodeInternal, err))
 	case isEncoded:
-		start := append(text[:len(text)-1], `,"data":`...)
-		WriteBody(w, status, append(append([][]byte{start}, parts...), []byte("}\n"))...)
+		text = append(text[:len(text)-1], `,"data":`...)
+		WriteBody(w, status, slices.Concat(encodedData{text}, parts, encodedData{[]byte("}\n")})...)
 	default:
 		WriteBody(w, status, append(text, '\n'))
 	}

@@ -48,7 +48,8 @@ func (r *selectorRead) listSampleSeries(ctx context.Context) (all []storage.Seri
 			for _, metric := range r.metrics {
 				key := newSeriesKey(metric, device.Site, device.Device, channel)
 				newIterator := func(reused chunkenc.Iterator) chunkenc.Iterator {
-					return promql.NewStorageSeries(promql.Series{Floats: reader.getPoints(ctx, index, key)}).Iterator(reused)
+					series := promql.Series{Floats: reader.getPoints(ctx, index, key)}
+					return promql.NewStorageSeries(series).Iterator(reused)
 				}
 				all = append(all, &storage.SeriesEntry{Lset: key.buildLabels(), SampleIteratorFn: newIterator})
 			}

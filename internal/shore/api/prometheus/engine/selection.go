@@ -94,9 +94,10 @@ func buildPattern(matchers []*labels.Matcher) (string, bool) {
 	segments := []string{"*", "*", "*"}
 	for _, m := range matchers {
 		var candidates []string
-		if m.Type == labels.MatchEqual {
+		switch m.Type {
+		case labels.MatchEqual:
 			candidates = []string{m.Value}
-		} else if m.Type == labels.MatchRegexp {
+		case labels.MatchRegexp:
 			candidates = m.SetMatches()
 		}
 		if index := slices.Index([]string{"site", "device", "channel"}, m.Name); index >= 0 && len(candidates) == 1 {

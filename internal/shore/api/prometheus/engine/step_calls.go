@@ -51,8 +51,8 @@ func (r *selectorRead) listRequests(
 			stepCount := int64(max(query.MaxStepPointCount/(len(devices)*len(channels)), 1))
 			for first := int64(0); first < grid.count; first += stepCount {
 				if !yield(&apiv1.GetStepsRequest{
-					Site: remaining[0].Site, Devices: devices, Channels: channels,
-					StartMs: grid.getTime(first), StepMs: grid.stepMs, StepCount: uint32(min(stepCount, grid.count-first)),
+					Site: remaining[0].Site, Devices: devices, Channels: channels, StartMs: grid.getTime(first),
+					StepMs: grid.stepMs, StepCount: uint32(min(stepCount, grid.count-first)),
 					RangeMs: rangeMs, Statistic: statistic, OfBounds: isOfBounds && rangeMs > 0,
 				}) {
 					return
@@ -100,7 +100,8 @@ func (r *selectorRead) readSteps(ctx context.Context, metric string) ([]stepCall
 			pointCount += len(series.Values)
 		}
 		if pointCount > maxSampleCount {
-			return fmt.Errorf("a selector has more than %d points; select fewer streams or a longer step", maxSampleCount)
+			return fmt.Errorf("a selector has more than %d points; select fewer streams or a longer step",
+				maxSampleCount)
 		}
 		for _, device := range call.response.DeferredDevices {
 			request := proto.CloneOf(call.request)

@@ -57,7 +57,9 @@ func (r *selectorRead) readStepSeries(ctx context.Context, metric string) ([]sto
 	return all, nil
 }
 
-func (r *selectorRead) addSteps(series *stepSeries, request *apiv1.GetStepsRequest, part *apiv1.StepSeries, metric string) {
+func (r *selectorRead) addSteps(
+	series *stepSeries, request *apiv1.GetStepsRequest, part *apiv1.StepSeries, metric string,
+) {
 	series.points = slices.Grow(series.points, len(part.Values)+1)
 	for column, index := range part.StepIndexes {
 		stepMs := request.StartMs + int64(index)*request.StepMs

@@ -57,7 +57,8 @@ func newClient(connection net.Conn) (*http.ClientConn, error) {
 // serveConnection serves handler in the background until the peer closes connection, and then calls onClose.
 func serveConnection(connection net.Conn, handler http.Handler, onClose func()) {
 	server := &http.Server{
-		Handler: handler, Protocols: getProtocols(), ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
+		Handler: handler, Protocols: getProtocols(),
+		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
 		ConnState: func(_ net.Conn, state http.ConnState) {
 			if state == http.StateClosed {
 				onClose()

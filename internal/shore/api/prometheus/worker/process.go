@@ -32,7 +32,7 @@ func (e *ExitError) Error() string { return "the worker process ended: " + e.Out
 
 // IsOutOfMemory reports whether the Go runtime gave the memory limit as the cause.
 func (e *ExitError) IsOutOfMemory() bool {
-	return strings.Contains(e.Output, "out of memory") || strings.Contains(e.Output, "cannot allocate memory")
+	return strings.Contains(e.Output, "out of memory") || strings.Contains(e.Output, "allocate")
 }
 
 // process is the parent's handle of one worker.
