@@ -22,8 +22,8 @@ const (
 	streamsPerSlot     = 100
 	// MaxSmallStreamCount is the most streams that a small read selects.
 	MaxSmallStreamCount = 2000
-	// The scans of one kind that hold decoded samples at one time.
-	siteScanCount, nodeScanCount = 6, 8
+	// SiteScanCount and nodeScanCount limit the scans of one kind that hold decoded samples at one time.
+	SiteScanCount, nodeScanCount = 6, 8
 	// decodingQueueName, which is no site's name, takes turns with the sites for the spans of all scans.
 	decodingQueueName = "*/history"
 )
@@ -43,7 +43,7 @@ type Controller struct {
 
 // New returns a controller that gives large requests coreCount cores, and all requests memoryBytes.
 func New(coreCount int, memoryBytes int64) *Controller {
-	scanCounts := SlotCounts{Token: siteScanCount, Site: siteScanCount, Node: nodeScanCount}
+	scanCounts := SlotCounts{Token: SiteScanCount, Site: SiteScanCount, Node: nodeScanCount}
 	cores := int64(coreCount)
 	return &Controller{
 		smallReads:  NewLimiter("reads", SlotCounts{Token: SmallReadSlotCount, Site: SmallReadSlotCount}),

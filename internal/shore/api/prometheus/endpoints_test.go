@@ -83,9 +83,9 @@ func TestQueryThatExhaustsMemoryEndsOnlyItsWorker(t *testing.T) {
 	// The engine allocates tens of gigabytes for the steps before it counts a sample.
 	result := post(t, c.Nodes[0], apitest.ReadToken, "query",
 		url.Values{"query": {"count_over_time(vector(1)[60d:1ms])"}})
-	expect.Equal(t, "status", result.status, http.StatusUnprocessableEntity)
 	expect.Equal(t, "error", result.Error,
 		"the query needs more than 512 MiB of memory; select fewer streams, a shorter range or a longer step")
+	expect.Equal(t, "status", result.status, http.StatusUnprocessableEntity)
 	expect.Equal(t, "the next query", queryAt(t, c, "vector(7)", 0), "7")
 }
 

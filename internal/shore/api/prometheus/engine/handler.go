@@ -35,8 +35,8 @@ const (
 	// defaultLookback exceeds any channel's interval. It never prolongs a value, because every series
 	// has a stale marker wherever its last sample stops holding.
 	defaultLookback = 400 * 24 * time.Hour
-	// maxCallCount limits a query's concurrent calls to the history reads that a site allows.
-	maxCallCount = 6
+	// maxCallCount limits a query's concurrent calls on a large node, and thereby their memory.
+	maxCallCount = 12
 )
 
 // endpoints maps each path to the function that returns the "data" of its reply.
@@ -59,7 +59,7 @@ type request struct {
 	parser parser.Parser
 	engine *promql.Engine
 	api    twinsyncv1connect.TwinServiceClient
-	// callCount limits the concurrent calls of api.
+	// callCount limits the concurrent calls of api, to the cores that the twin gives large requests.
 	callCount int
 	// limit is the most series or strings of the reply, or 0.
 	limit       int

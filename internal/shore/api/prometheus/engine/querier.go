@@ -14,12 +14,13 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/internal/shore/api/admission"
 )
 
 const (
-	// maxReadingsPerCall, times a query's concurrent calls, limits the readings that it decodes. A core
+	// maxReadingsPerScan, times a query's concurrent scans, limits the readings that it decodes. A core
 	// takes about half of the timeout for them.
-	maxReadingsPerCall = 100_000_000
+	maxReadingsPerScan = 100_000_000
 	// maxNamedStreamCount limits the streams that a warning names.
 	maxNamedStreamCount = 5
 
@@ -103,12 +104,15 @@ func (r *selectorRead) readSeries(
 	return series, nil
 }
 
+// getScanCount returns how many devices the query decodes at one time.
+func (r *request) getScanCount() int { return min(r.callCount, admission.SiteScanCount) }
+
 // chargeDecoding adds to the readings that the query decodes, and fails once they exceed its limit.
 func (r *selectorRead) chargeDecoding(readingCount uint64) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.readingCount += readingCount
-	limit := uint64(r.callCount) * maxReadingsPerCall
+	limit := uint64(r.getScanCount()) * maxReadingsPerScan
 	if r.readingCount <= limit {
 		return nil
 	}

@@ -95,7 +95,7 @@ func (r *sampleReader) chooseRanges(ctx context.Context) error {
 // getPoints returns the samples of a series of the device at index. An error ends the query.
 func (r *sampleReader) getPoints(ctx context.Context, index int, key seriesKey) []promql.FPoint {
 	delete(r.tables, index-1)
-	for next := index; next < min(index+r.callCount, len(r.devices)); next++ {
+	for next := index; next < min(index+r.getScanCount(), len(r.devices)); next++ {
 		if r.tables[next] == nil {
 			load := sync.OnceValues(func() (sampleTable, error) { return r.readDevice(ctx, next) })
 			r.tables[next] = load

@@ -13,10 +13,15 @@ import (
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/internal/shore/api/query"
+	"twinsync.example/twinsync/internal/shore/twin/history"
 )
 
-// callsPerSlot is how many calls a selector makes for each concurrent one, so that they end at about the same time.
-const callsPerSlot = 4
+const (
+	// callsPerSlot is how many calls a selector makes for each concurrent one, so that they end at about the same time.
+	callsPerSlot = 4
+	// minCallRollupCount is the number of rollups per channel below which a further call costs more than it saves.
+	minCallRollupCount = 256
+)
 
 // stepCall is one call of GetSteps.
 type stepCall struct {
@@ -46,8 +51,10 @@ func (r *selectorRead) listRequests(
 	grid stepGrid, rangeMs int64, statistic apiv1.Statistic, isOfBounds bool,
 ) iter.Seq[*apiv1.GetStepsRequest] {
 	return func(yield func(*apiv1.GetStepsRequest) bool) {
+		windowCount := ((grid.count-1)*grid.stepMs+rangeMs)/history.RollupLength.Milliseconds() + 1
+		maxDeviceCount := max(len(r.devices)/(callsPerSlot*r.callCount)+1, int(minCallRollupCount/windowCount))
 		for remaining := r.devices; len(remaining) > 0; {
-			devices, channels := takeDevices(remaining, len(r.devices)/(callsPerSlot*r.callCount)+1, grid.count)
+			devices, channels := takeDevices(remaining, maxDeviceCount, grid.count)
 			stepCount := int64(max(query.MaxStepPointCount/(len(devices)*len(channels)), 1))
 			for first := int64(0); first < grid.count; first += stepCount {
 				if !yield(&apiv1.GetStepsRequest{

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -19,7 +20,7 @@ const (
 	markerVariable = "TWINSYNC_WORKER"
 	// A worker serves on serveDescriptor, and calls its parent on parentDescriptor.
 	serveDescriptor, parentDescriptor = 3, 4
-	maxOutputSize                     = 1024
+	maxOutputSize                     = 256
 )
 
 // ExitError reports a worker that ended during a request.
@@ -32,7 +33,9 @@ func (e *ExitError) Error() string { return "the worker process ended: " + e.Out
 
 // IsOutOfMemory reports whether the Go runtime gave the memory limit as the cause.
 func (e *ExitError) IsOutOfMemory() bool {
-	return strings.Contains(e.Output, "out of memory") || strings.Contains(e.Output, "allocate")
+	return slices.ContainsFunc([]string{"out of memory", "cannot allocate", "address space"}, func(cause string) bool {
+		return strings.Contains(e.Output, cause)
+	})
 }
 
 // process is the parent's handle of one worker.
