@@ -47,8 +47,9 @@ type lane struct {
 	// sourceDelay is the age of the last row when it was written.
 	sourceDelay time.Duration
 	cost        costEstimator
-	// claimedEnd is the index after the last row that has a sample in this lane.
-	claimedEnd uint64
+	// claimedEnd is the index after the last row that has a sample in this lane, and refusedEnd that after the last
+	// with a sample that cannot become live.
+	claimedEnd, refusedEnd uint64
 	// The latest samples with an index below sentEnd are in live frames, and those below savedEnd
 	// in saved ones. Backfill does not count, since it makes no value live.
 	sentEnd, savedEnd uint64
@@ -135,6 +136,10 @@ func (s *Sender) resume(now time.Duration, l *lane) {
 	buffer := &l.buffer
 	for _, channel := range channels {
 		sample := &l.latest[channel]
+		if sample.index+1 < l.refusedEnd {
+			// The frame states that it lacks samples, so that shore does not hold this one until the next.
+			buffer.incompleteEnd = l.claimedEnd + 1
+		}
 		if count := buffer.getRowCount(); count == 0 || buffer.Times[count-1] != sample.timeMs {
 			buffer.AppendRow(sample.timeMs)
 			buffer.describeRow(rowInfo{

@@ -202,6 +202,9 @@ func (s *Sender) addToLane(now time.Duration, l *lane, sample latestSample, isFu
 	// A buffer's rows are one range, so it also covers a refused row between two live ones.
 	claimed := rangeset.Range{Start: l.claimedEnd, End: sample.index + 1}
 	l.claimedEnd = claimed.End
+	if isRefused {
+		l.refusedEnd = claimed.End
+	}
 	if qualities != nil || l.buffer.spoolRows.Count() > 0 {
 		l.buffer.claimRows(claimed, isRefused)
 		l.inFlight.Add(claimed)
