@@ -29,6 +29,8 @@ const (
 // before the lane's first allocation.
 type Lane struct {
 	AllowsDecimation bool
+	// IsTrainingSource keeps the lane at its nominal bounds for as long as widening the others is enough.
+	IsTrainingSource bool
 	// SharedSize is the bytes that the link saves of each frame, from MinSharingInterval on.
 	SharedSize float64
 	// Report arrived at ReportTime.
@@ -53,6 +55,8 @@ type Input struct {
 	ChunkOverhead float64
 	LossRate      float64
 	IsFaded       bool
+	// HasBackfill gives the link's spare capacity to backfill instead of short frames and copies.
+	HasBackfill bool
 	// TransitTime is the time from a request until its frame is saved. RepairTime includes the repair of a loss.
 	TransitTime, RepairTime time.Duration
 	// Queued holds the encoded frames that wait for the link, lost ones included.
@@ -117,6 +121,7 @@ func (a *Allocator) GetInitialResult() Result { return a.Allocate(0, &Input{Rate
 // Allocate updates the Step of each lane in input.
 func (a *Allocator) Allocate(now time.Duration, input *Input) Result {
 	p := newPlan(now, a, input)
+	p.narrowTrainingSources()
 	p.completeStages()
 	// Short frames mean that the next deadlines are tight, whatever the load.
 	if p.degrade() {

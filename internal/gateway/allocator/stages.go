@@ -115,6 +115,9 @@ func (p *plan) listDegradations(item stage) []change {
 func (p *plan) getNextStep(item stage, lane *Lane, step lan.Step) lan.Step {
 	switch item.action {
 	case widen:
+		if p.isKeptNominal(lane) {
+			break
+		}
 		step.Level = min(step.Level+1, max(lane.Report.TopLevel, step.Level))
 	case decimate:
 		step.Decimated = step.Decimated ||
@@ -147,6 +150,20 @@ func (p *plan) getShortageReason() schema.Reason {
 		return schema.ReasonCapacityDrop
 	}
 	return schema.ReasonOverload
+}
+
+func (p *plan) isKeptNominal(lane *Lane) bool {
+	return lane.IsTrainingSource && p.getCurrentStage().action == widen && p.getCurrentStage().priority != schema.High
+}
+
+func (p *plan) narrowTrainingSources() {
+	for priority, lanes := range p.input.Lanes {
+		for _, lane := range lanes {
+			if p.isKeptNominal(lane) && lane.Step != (lan.Step{}) {
+				p.applyChange(schema.Priority(priority), change{lane: lane}, schema.ReasonRecovery)
+			}
+		}
+	}
 }
 
 // completeStages applies the stages that the site has passed to lanes that have connected since.

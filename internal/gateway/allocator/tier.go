@@ -83,7 +83,7 @@ func (p *plan) isBufferInUse() bool {
 func (p *plan) chooseTier(isDegraded bool) tier {
 	last := len(tiers) - 1
 	switch {
-	case isDegraded || p.isBufferInUse():
+	case isDegraded || p.input.HasBackfill || p.isBufferInUse():
 		p.tierIndex = last
 	case p.tierIndex > p.firstTier && p.getTierLoad(tiers[p.tierIndex-1]) < 1-2*margin:
 		p.tierIndex--
