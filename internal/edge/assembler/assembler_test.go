@@ -22,7 +22,7 @@ const (
 // server is a simulated source that scans tagCount tags every 100 ms.
 type server struct {
 	restamps, hasNoEvidence, hasOwnTimestamps bool
-	hasRandomTimestamps                       bool
+	hasRandomTimestamps, sharesJitter         bool
 	resolutionMs, samplingMs                  int64
 	// getDelayMs, if set, returns how late an update reaches the server.
 	getDelayMs func(scanIndex, channel int) int64
@@ -59,7 +59,9 @@ func (s server) listUpdates(r *result, scanCount int) (updates []update) {
 			number := math.Round(gain * (math.Sin(float64(scanIndex)/30+float64(channel)) + random.NormFloat64()/8))
 			change := Change{Channel: channel, TimeMs: scanMs, Quality: schema.Good, Value: schema.FloatValue(number)}
 			qualities[channel], values[channel] = change.Quality, change.Value
-			if s.hasOwnTimestamps {
+			if s.sharesJitter {
+				change.TimeMs += int64(channel*17%35 + scanIndex*scanIndex%7/2)
+			} else if s.hasOwnTimestamps {
 				change.TimeMs += int64(channel*17%35) + random.Int64N(5)
 			}
 			if s.hasRandomTimestamps {
@@ -231,6 +233,20 @@ func TestExactTimestampsAreKeptAndFlushedOncePerScan(t *testing.T) {
 		r := s.run(t, 500)
 		r.checkHistory(t, 0)
 		expect.Equal(t, "the number of scans", len(r.scans), 500)
+	}
+}
+
+func TestHeldSampleKeepsItsOffsetInTheScan(t *testing.T) {
+	r := server{sharesJitter: true}.run(t, 500)
+	for _, scan := range r.scans[400:490] {
+		for index, timeMs := range scan.Times {
+			qualities, _ := scan.Row(index)
+			for channel, quality := range qualities {
+				if offsetMs := timeMs - scan.Times[0]; quality != schema.Absent && offsetMs != int64(channel*17%35) {
+					t.Fatalf("channel %d has the offset %d ms at %d", channel, offsetMs, timeMs)
+				}
+			}
+		}
 	}
 }
 

@@ -28,6 +28,8 @@ type group struct {
 	arrivalMs, lastArrivalMs int64
 	// isFollowed means that one of its tags has a further change, so the source has finished the scan.
 	isFollowed bool
+	// hasTagJitter means that its timestamps have not all advanced by advanceMs, apart from a few.
+	hasTagJitter bool
 }
 
 // assembleScan fills a.samples with the next scan, which can be empty, unless that has to wait.
@@ -77,7 +79,7 @@ func (a *Assembler) takeChanges(g *group) {
 		t.queue = slices.Delete(t.queue, 0, 1)
 		isBackward := s.timeMs <= t.changedMs
 		t.held, t.changedMs = s.QualifiedValue, s.timeMs
-		if t.phaseMs += g.advanceMs; !a.isJitter(s.timeMs - t.phaseMs) {
+		if t.phaseMs += g.advanceMs; !g.hasTagJitter || !a.isJitter(s.timeMs-t.phaseMs) {
 			t.phaseMs = s.timeMs
 		}
 		// A backward change keeps its timestamp, and a channel's other samples stay in order.
@@ -161,16 +163,20 @@ func (a *Assembler) selectChanges(g *group, endMs int64) {
 		t := &a.tags[s.channel]
 		t.isMember, g.isFollowed = true, g.isFollowed || len(t.queue) > 1
 		g.lastArrivalMs = max(g.lastArrivalMs, t.queue[0].arrivalMs)
-		// A few tags are enough for a median.
-		if len(a.advances) < 9 {
-			a.advances = append(a.advances, s.timeMs-t.phaseMs)
+		// A few of the tags that changed in the previous scan too are enough for a median.
+		if len(a.advances) < 9 && t.changedMs >= a.scanMs && t.changedMs > 0 {
+			a.advances = append(a.advances, s.timeMs-t.changedMs)
 		}
+	}
+	if len(a.advances) == 0 {
+		a.advances = append(a.advances, g.firstMs-a.tags[a.samples[0].channel].phaseMs)
 	}
 	slices.Sort(a.advances)
 	g.advanceMs = a.advances[len(a.advances)/2]
 	// Jitter that the tags do not share is not passed on to the held samples.
-	if regularMs := (g.advanceMs + a.periodMs/2) / a.periodMs * a.periodMs; a.isJitter(g.advanceMs-regularMs) &&
-		a.advances[len(a.advances)/4] != a.advances[len(a.advances)*3/4] {
+	g.hasTagJitter = a.advances[len(a.advances)/4] != a.advances[len(a.advances)*3/4]
+	regularMs := (g.advanceMs + a.periodMs/2) / a.periodMs * a.periodMs
+	if g.hasTagJitter && a.isJitter(g.advanceMs-regularMs) {
 		g.advanceMs = regularMs
 	}
 }
@@ -215,5 +221,6 @@ func (a *Assembler) isJitter(differenceMs int64) bool {
 // getPhaseMs returns the timestamp that t would have in g. The codec predicts a channel's offset within its scan.
 func (a *Assembler) getPhaseMs(t *tag, g *group) int64 {
 	spreadMs := max(a.spreadMs, g.lastMs-g.firstMs)
+	spreadMs += spreadMs / 4 // The tags that rarely change can lie outside the others.
 	return min(max(t.phaseMs+g.advanceMs, g.lastMs-spreadMs), g.firstMs+spreadMs)
 }
