@@ -29,6 +29,9 @@ type Report struct {
 	Ignored []string `json:"ignored"`
 	// SkippedCount counts the invalid lines of a file.
 	SkippedCount int `json:"skipped_count"`
+	// AdvisedResolutionMs would save SavingPercent of the payload. Both are 0 unless timestamps take most of it.
+	AdvisedResolutionMs int64  `json:"advised_time_resolution_ms"`
+	SavingPercent       uint64 `json:"saving_percent"`
 
 	isIgnored map[string]bool
 }
@@ -71,6 +74,10 @@ func Probe(ctx context.Context, configPath string, input io.Reader, logger *slog
 	}
 	if in.stream != nil {
 		err = cmp.Or(err, in.stream.GetAmbiguity())
+	}
+	if meter := source.advisor.meter; meter != nil {
+		advice := meter.Advise()
+		report.AdvisedResolutionMs, report.SavingPercent = advice.Resolution.Milliseconds(), advice.SavingPercent
 	}
 	report.SkippedCount = in.GetSkippedCount()
 	return report, err
@@ -181,6 +188,10 @@ func (r *Report) Print(output io.Writer) error {
 	for _, description := range r.Ignored {
 		fmt.Fprintln(writer, "Ignored:", description)
 	}
+	if r.SavingPercent > 0 {
+		fmt.Fprintf(writer, "Timestamps take most of this device's bits: a source.time_resolution of %v would save %d%%\n",
+			time.Duration(r.AdvisedResolutionMs)*time.Millisecond, r.SavingPercent)
+	}
 	return writer.Flush()
 }
 
@@ -194,5 +205,7 @@ func (discardSink) WriteScan(*assembler.Scan, bool) error { return nil }
 func (discardSink) StartSession() {}
 
 func (discardSink) SetSourceError(error) {}
+
+func (discardSink) SetResolutionAdvice(time.Duration, uint64) {}
 
 func (discardSink) SetChannels([]schema.Channel) error { return nil }

@@ -107,6 +107,7 @@ func (w *scanWriter) writeScansAt(nowMs int64) {
 					"delay", w.sink.Now().Sub(time.UnixMilli(scan.Times[0])).Round(time.Millisecond).String())
 			}
 			_ = w.writeScan(scan, a == w.peer)
+			w.measureScan(scan)
 		}
 	}
 }

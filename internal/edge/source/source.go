@@ -37,6 +37,8 @@ type Sink interface {
 	StartSession()
 	// SetSourceError receives why a session has ended, and nil with the first row of a later one.
 	SetSourceError(err error)
+	// SetResolutionAdvice receives what a time resolution would save, or zeros unless that is most of the payload.
+	SetResolutionAdvice(resolution time.Duration, savingPercent uint64)
 	// SetChannels precedes the first row for which the peer has changed a channel's type or interval.
 	SetChannels(channels []schema.Channel) error
 }
@@ -74,6 +76,7 @@ type Source struct {
 	// that starts over, or an OPC UA value with its source timestamp.
 	canRepeat bool
 	logger    *slog.Logger
+	advisor   advisor
 	// probe, if set, sees every reading and everything that is ignored.
 	probe *Report
 }

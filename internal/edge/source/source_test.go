@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -34,10 +35,11 @@ type Recorder struct {
 	// fixedNow replaces the clock unless it is zero.
 	fixedNow time.Time
 	// onScan, if set, is called with mutex held.
-	onScan  func(scan *assembler.Scan)
-	mutex   sync.Mutex
-	samples map[string][]sample
-	log     strings.Builder
+	onScan            func(scan *assembler.Scan)
+	mutex             sync.Mutex
+	samples           map[string][]sample
+	advisedResolution time.Duration
+	log               strings.Builder
 }
 
 func (r *Recorder) Now() time.Time {
@@ -50,6 +52,10 @@ func (r *Recorder) Now() time.Time {
 func (r *Recorder) StartSession() {}
 
 func (r *Recorder) SetSourceError(error) {}
+
+func (r *Recorder) SetResolutionAdvice(resolution time.Duration, _ uint64) {
+	r.advisedResolution = resolution
+}
 
 func (r *Recorder) SetChannels(channels []schema.Channel) error {
 	r.mutex.Lock()
@@ -350,6 +356,28 @@ func TestLivePipeIsNotHeldForLong(t *testing.T) {
 		}
 		r.checkSamples(t, "a")
 	})
+}
+
+func TestSourceAdvisesAResolutionOnlyForSeparateTimestamps(t *testing.T) {
+	for _, spreadMs := range []int64{0, 40} {
+		synctest.Test(t, func(t *testing.T) {
+			s, r := newSource(t, Options{}, "\na,1,1,high\nb,1,1,low\nc,1,1,low\nd,1,1,low")
+			scans, random := newScanWriter(newRowWriter(s, r), 0), rand.New(rand.NewPCG(1, 2))
+			for range 320 {
+				var changes []change
+				for channel := range 4 {
+					changes = append(changes, change{Sample: record.Sample{
+						Channel: channel, Reading: record.NewReading(table.NewFloat(random.Float64())),
+						Time: record.Time{Ms: time.Now().UnixMilli() - random.Int64N(spreadMs+1)},
+					}})
+				}
+				scans.addChanges(changes)
+				expect.NoError(t, scans.writeScans())
+				time.Sleep(100 * time.Millisecond)
+			}
+			expect.Equal(t, "whether a resolution is advised", r.advisedResolution > 0, spreadMs > 0)
+		})
+	}
 }
 
 func TestBurstOfOneChannelKeepsEverySampleAndDoesNotFallBehind(t *testing.T) {

@@ -122,6 +122,7 @@ func (w *rowWriter) convertSample(sample record.Sample) (schema.Quality, schema.
 func (w *rowWriter) updateChannels() error {
 	if w.hasNewChannels {
 		w.hasNewChannels, w.sinkError = false, w.sink.SetChannels(w.ListChannels())
+		w.advisor = advisor{}
 	}
 	return w.sinkError
 }
