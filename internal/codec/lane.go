@@ -71,7 +71,8 @@ func (l *lane) allocate(channels []schema.Channel) {
 		}
 	}
 	entropy.InitializeRare(&l.parameters.hasNewAllocation, &l.parameters.overrides.HasChanges, &l.reference.startsRing,
-		&l.reference.hasReference, &l.reference.sharesTimes, &l.rows.isIrregular)
+		&l.reference.hasReference, &l.reference.sharesTimes, &l.rows.isIrregular, &l.rows.differsFromScans,
+		&l.rows.differsFromRate)
 	l.predictors.allocate(l.bounds.Quantizers)
 }
 

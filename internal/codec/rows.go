@@ -15,16 +15,14 @@ const maxRateTerm = 1 << 24
 // rowModel codes schema.FrameRows. A lane that has a sample in every row covers one row per scan. A slow or decimated
 // lane covers more, at a rate that follows the time. Either costs a small fraction of a bit per frame.
 type rowModel struct {
-	// end is the End of the previous frame, and lastMs the time of the segment's last scan.
+	// end is the End of the previous frame, and lastMs the time of the segment's last sample.
 	end    uint64
 	lastMs int64
 	// rowSum and durationSumMs are decaying sums over the frames that continued their predecessor.
 	rowSum, durationSumMs int64
 
-	isIrregular entropy.BitModel
-	// isScanCount is indexed by whether the frame is decimated.
-	isScanCount     [2]entropy.BitModel
-	jump, deviation entropy.IntegerModel
+	isIrregular, differsFromScans, differsFromRate entropy.BitModel
+	jump, deviation                                entropy.IntegerModel
 }
 
 // codeRows follows the scans of table.
@@ -35,19 +33,23 @@ func (l *lane) codeRows(rows schema.FrameRows, table *scan.Table) {
 		lacksSamples = c.CodeRawBit(rows.LacksSamples)
 		start += uint64(c.CodeInteger(&m.jump, int64(rows.Start-m.end)))
 	}
+	if m.lastMs == 0 && len(table.Times) > 0 {
+		m.startRate(l.channels, table.Times[0])
+	}
 	var durationMs int64
-	if len(table.Times) > 0 {
-		lastMs := table.Times[len(table.Times)-1]
-		if start == m.end && m.lastMs != 0 {
+	if len(table.Times) > 0 && l.scans.GetLastSampleMs() > 0 {
+		lastMs := l.scans.GetLastSampleMs()
+		if start == m.end {
 			durationMs = min(max(lastMs-m.lastMs, 0), maxRateTerm)
 		}
 		m.lastMs = lastMs
 	}
-	count := int64(len(table.Times) - numeric.ToInt(table.IsContinued))
-	if actual := int64(rows.End - rows.Start); !c.CodeFlag(&m.isScanCount[numeric.ToInt(current.Decimated)],
-		actual == count) {
+	count, actual := int64(len(table.Times)-numeric.ToInt(table.IsContinued)), int64(rows.End-rows.Start)
+	if current.Decimated || c.CodeFlag(&m.differsFromScans, actual != count) {
 		count = (durationMs*m.rowSum + m.durationSumMs/2) / max(m.durationSumMs, 1)
-		count = c.CheckLimit("row count", count+c.CodeInteger(&m.deviation, actual-count), math.MaxInt64)
+		if c.CodeFlag(&m.differsFromRate, actual != count) {
+			count = c.CheckLimit("row count", c.CodeChange(&m.deviation, count, actual), math.MaxInt64)
+		}
 	}
 	if durationMs > 0 {
 		m.rowSum, m.durationSumMs = m.rowSum+min(count, maxRateTerm), m.durationSumMs+durationMs
@@ -62,9 +64,21 @@ func (l *lane) codeRows(rows schema.FrameRows, table *scan.Table) {
 	l.checksum.Add(m.end)
 }
 
+// startRate expects a row at the shortest declared interval, from the segment's first scan at firstMs on.
+func (m *rowModel) startRate(channels []schema.Channel, firstMs int64) {
+	m.rowSum, m.durationSumMs = 0, 0
+	for index := range channels {
+		intervalMs := min(channels[index].Interval.Milliseconds(), maxRateTerm)
+		if intervalMs > 0 && (m.rowSum == 0 || intervalMs < m.durationSumMs) {
+			m.rowSum, m.durationSumMs = 1, intervalMs
+		}
+	}
+	m.lastMs = firstMs - m.durationSumMs
+}
+
 func (m *rowModel) visitState(v *entropy.StateVisitor) {
 	entropy.VisitUnsigned(v, &m.end, math.MaxUint64)
 	entropy.VisitSigned(v, &m.lastMs, &m.rowSum, &m.durationSumMs)
-	entropy.VisitSigned(v, &m.isIrregular, &m.isScanCount[0], &m.isScanCount[1])
+	entropy.VisitSigned(v, &m.isIrregular, &m.differsFromScans, &m.differsFromRate)
 	v.VisitIntegerModels(&m.jump, &m.deviation)
 }

@@ -66,6 +66,9 @@ func (m *Model) HasScan() bool { return m.scanCount > 0 }
 // GetScanCount returns the number of the segment's scans.
 func (m *Model) GetScanCount() uint64 { return m.scanCount }
 
+// GetLastSampleMs returns the latest time in the last scan, or math.MinInt64 if that has no sample.
+func (m *Model) GetLastSampleMs() int64 { return m.lastSampleMs }
+
 // Prefetch requests the state of the channels.
 func (m *Model) Prefetch() {
 	prefetch.LoadSlice(m.patterns)
