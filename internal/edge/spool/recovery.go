@@ -65,6 +65,7 @@ func (s *Spool) load() error {
 	if err := s.loadProgress(); err != nil {
 		return err
 	}
+	s.loadOrigin()
 	if s.options.SkipRepeats {
 		if err := s.loadDigests(sizes); err != nil {
 			return err
@@ -88,6 +89,18 @@ func (s *Spool) load() error {
 		_ = mark.store(s.directory, true) // Each sync reports a mark that cannot be written.
 	}
 	return nil
+}
+
+// loadOrigin takes originMs from the first row, if that is still there. Version 2 does not store it, and the release
+// that wrote version 3 took it from the first row after the upgrade.
+func (s *Spool) loadOrigin() {
+	if len(s.files) == 0 || s.files[0].rows.Start > 0 {
+		return
+	}
+	rows := scanner{directory: s.directory, file: s.findFile(0)}
+	if row, err := rows.readRow(); err == nil && (row.index == 0 || s.originMs == 0) {
+		s.originMs = s.getRowTime(&row)
+	}
 }
 
 // loadFiles reads the name and the header of every log file and ignores other files.

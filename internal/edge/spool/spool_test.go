@@ -432,3 +432,15 @@ func TestOpenReadsVersion3(t *testing.T) {
 	expect.Equal(t, "row count", len(times), 149)
 	expect.NoError(t, s.Close(0))
 }
+
+// A backup of the first release has only a time. The spool's rows start before it, so nothing is lost.
+func TestRefillOfAFirstReleaseBackupLosesNoKeptRow(t *testing.T) {
+	path := t.TempDir()
+	expect.NoError(t, os.CopyFS(path, os.DirFS("testdata/version2_unsent")))
+	s := openSpool(t, spooltest.NewDirectory(vfs.Default, path), spool.Options{})
+	expect.NoError(t, s.StartEpoch(firstEpoch, protocol.Checkpoint{}, 0), appendRows(s, 100, 110))
+	expect.NoError(t, s.StartEpoch(secondEpoch, protocol.Checkpoint{TimeMs: newRow(10).TimeMs}, 0))
+	expect.Equal(t, "loss count", len(s.ListUnreportedLosses()), 0)
+	expectRows(t, drainLane(t, s, schema.High), 0, 20, 1)
+	expect.NoError(t, s.Close(0))
+}
