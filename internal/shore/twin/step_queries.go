@@ -13,10 +13,51 @@ func (s *Site) ReadSteps(
 	ctx context.Context, device string, channels []string, query history.StepQuery,
 ) (steps history.Steps, err error) {
 	err = s.useReader(device, channels, func(reader *history.Reader) (err error) {
-		steps, err = reader.ReadSteps(ctx, query)
+		steps, err = reader.ReadSteps(ctx, query, func() history.RecentSamples {
+			return s.listRecentSamples(device, channels)
+		})
 		return err
 	})
 	return steps, err
+}
+
+// listRecentSamples returns the ring's samples of channels under the device's newest channel list.
+func (s *Site) listRecentSamples(deviceName string, channels []string) history.RecentSamples {
+	s.viewMutex.RLock()
+	device, _ := s.view.FindDevice(deviceName)
+	items := slices.Clone(s.ring.items)
+	s.viewMutex.RUnlock()
+	recent := history.RecentSamples{Samples: make([][]history.Sample, len(channels))}
+	for _, item := range items {
+		batch := item.batch
+		for index := range batch.Updates.Len() {
+			if source, _ := batch.Updates.GetLane(index); source == device {
+				recent.Schema = device.Schema
+				appendSamples(recent.Samples, channels, new(batch.Updates.Get(index)))
+			}
+		}
+	}
+	return recent
+}
+
+// appendSamples appends update's samples of each of channels to its element of samples.
+func appendSamples(samples [][]history.Sample, channels []string, update *LaneUpdate) {
+	list := update.Device.Schema
+	for position, name := range channels {
+		index, found := list.FindChannel(name)
+		if !found || list.Channels[index].Priority != update.Priority {
+			continue
+		}
+		column := list.LaneIndexes[index]
+		for row, timeMs := range update.Rows.Times {
+			if qualities, values := update.Rows.Row(row); qualities[column] != schema.Absent {
+				samples[position] = append(samples[position], history.Sample{
+					TimeMs: timeMs, Value: values[column], Bound: update.GetBound(row, column),
+					Quality: qualities[column],
+				})
+			}
+		}
+	}
 }
 
 // ListDefinitions returns the channel called name once for each unit and time resolution that it has

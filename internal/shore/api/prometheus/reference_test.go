@@ -45,6 +45,9 @@ func writeMixedSite(c *apitest.Cluster) (startMs int64) {
 		}
 	}
 	c.Advance(time.Duration(startMs+mixedSiteMs-c.NowMs()) * time.Millisecond)
+	// The twin still saves what a removed device sends.
+	removal := twin.Removal{Generation: 1, Devices: []string{"removed"}}
+	c.Commit(apitest.Site, twin.Input{Removals: [][]byte{removal.Append(nil)}})
 	for _, source := range []struct {
 		name                        string
 		intervalMs, jitterMs, endMs int64
@@ -93,8 +96,6 @@ func writeMixedSite(c *apitest.Cluster) (startMs int64) {
 			c.Commit(apitest.Site, twin.Input{Messages: []protocol.Message{backfill}})
 		}
 	}
-	removal := twin.Removal{Generation: 1, Devices: []string{"removed"}}
-	c.Commit(apitest.Site, twin.Input{Removals: [][]byte{removal.Append(nil)}})
 	return startMs
 }
 
@@ -187,13 +188,10 @@ func (s *rawSeriesSet) Next() bool {
 func (s *rawSeriesSet) At() storage.Series { return promql.NewStorageSeries(s.current) }
 
 // drawExpression returns an instant vector. Sums that are rounded differently feed no comparison.
-func drawExpression(t *rapid.T, startMs int64, depth int) string {
+func drawExpression(t *rapid.T, modifiers []string, depth int) string {
 	draw := func(name string, options ...string) string { return rapid.SampledFrom(options).Draw(t, name) }
 	drawRange := func() string { return draw("range", "10m", "1h", "20m", "1d", "7s", "1m", "25m3s") }
-	drawModifier := func() string {
-		return draw("modifier", "", "", "", " offset 10m", " offset 77s", " @ "+formatTime(startMs+4_200_000),
-			" @ end()", " @ "+formatTime(startMs+5_012_345)+" offset -10m")
-	}
+	drawModifier := func() string { return draw("modifier", modifiers...) }
 	drawSelector := func(channels ...string) string {
 		return fmt.Sprintf(`%s{channel=~%q, %s}`, draw("metric", "twinsync_value", "twinsync_value", "twinsync_bound"),
 			draw("channel", channels...), draw("matcher", `site="fenmark"`, `device!="aligned"`, `device="removed"`,
@@ -219,28 +217,38 @@ func drawExpression(t *rapid.T, startMs int64, depth int) string {
 			drawSelector("energy", "level"), drawRange(), drawModifier())
 	case 4:
 		return fmt.Sprintf("%s by (device) (%s)", draw("aggregation", "sum", "max", "count"),
-			drawExpression(t, startMs, depth-1))
+			drawExpression(t, modifiers, depth-1))
 	case 5:
-		return fmt.Sprintf("(%s) %s (%s)", drawExpression(t, startMs, depth-1), draw("operator", "+", "or", "unless"),
-			drawExpression(t, startMs, depth-1))
+		return fmt.Sprintf("(%s) %s (%s)", drawExpression(t, modifiers, depth-1), draw("operator", "+", "or", "unless"),
+			drawExpression(t, modifiers, depth-1))
 	default:
-		return fmt.Sprintf("%s((%s)[%s:%s]%s)", function, drawExpression(t, startMs, depth-1),
-			draw("subquery range", "10m", "1h", "25m3s"), draw("subquery step", "10m", "1m", "47s"), drawModifier())
+		modifier, hasAt := drawModifier(), func(text string) bool { return strings.Contains(text, "@") }
+		if hasAt(modifier) {
+			// The engine misplaces an inner @ if this subquery happens to start at the time of the query.
+			modifiers = slices.DeleteFunc(slices.Clone(modifiers), hasAt)
+		}
+		return fmt.Sprintf("%s((%s)[%s:%s]%s)", function, drawExpression(t, modifiers, depth-1),
+			draw("subquery range", "10m", "1h", "25m3s"), draw("subquery step", "10m", "1m", "47s"), modifier)
 	}
 }
 
 func TestDrawnQueriesMatchTheEngineOnRawSamples(t *testing.T) {
-	// The second node has no replica, and forwards every read.
-	c := apitest.NewFleet(t, 2, map[string][]int{apitest.Site: {0}})
+	// The first node has all live samples in memory, the second has to decode them, and the third forwards.
+	c := apitest.NewFleet(t, 3, map[string][]int{apitest.Site: {0, 1}})
 	startMs := writeMixedSite(c)
+	c.Nodes[1].RestoreSnapshot(apitest.Site)
 	raw := newRawStorage(readHistory(t, c))
 	queryable := storage.QueryableFunc(func(int64, int64) (storage.Querier, error) { return raw, nil })
 	engine := promql.NewEngine(promql.EngineOpts{
 		MaxSamples: math.MaxInt32, Timeout: time.Hour, LookbackDelta: 24 * time.Hour,
 		EnableAtModifier: true, EnableNegativeOffset: true, Parser: parser.NewParser(parser.Options{}),
 	})
+	modifiers := []string{
+		"", "", "", " offset 10m", " offset 77s", " @ end()", " @ " + formatTime(startMs+4_200_000),
+		" @ " + formatTime(startMs+5_012_345) + " offset -10m",
+	}
 	rapid.Check(t, func(draws *rapid.T) {
-		expression := drawExpression(draws, startMs, 2)
+		expression := drawExpression(draws, modifiers, 2)
 		unitMs := rapid.SampledFrom([]int64{600_000, 600_000, 5000, 1}).Draw(draws, "unitMs")
 		fromMs := startMs + unitMs*rapid.Int64Range(-600_000/unitMs, (mixedSiteMs-600_000)/unitMs).Draw(draws, "start")
 		stepMs := rapid.SampledFrom([]int64{600_000, 3_600_000, 60_000, 171_001}).Draw(draws, "stepMs")
@@ -250,7 +258,7 @@ func TestDrawnQueriesMatchTheEngineOnRawSamples(t *testing.T) {
 		expect.NoError(t, err)
 		defer query.Close()
 		matrix, err := query.Exec(t.Context()).Matrix()
-		node := c.Nodes[rapid.IntRange(0, 1).Draw(draws, "node")]
+		node := c.Nodes[rapid.IntRange(0, 2).Draw(draws, "node")]
 		result := post(t, node, apitest.ReadToken, "query_range", url.Values{
 			"query": {expression}, "start": {formatTime(fromMs)}, "end": {formatTime(toMs)},
 			"step": {formatTime(stepMs)},
@@ -284,22 +292,29 @@ func TestDrawnQueriesMatchTheEngineOnRawSamples(t *testing.T) {
 	})
 }
 
-func TestStepsAtWindowEndsNeedNoDecoding(t *testing.T) {
-	c := apitest.NewFleet(t, 1, map[string][]int{apitest.Site: {0}})
+func TestStepsAtWindowEndsOrInTheLastSecondsNeedNoDecoding(t *testing.T) {
+	c := apitest.New(t)
 	startMs := writeDay(c, 1)
-	ctx, stub := c.Nodes[0].NewStub(apitest.ReadToken)
+	c.Nodes[1].RestoreSnapshot(apitest.Site)
 	for statistic := apiv1.Statistic_STATISTIC_SAMPLE; statistic < apiv1.Statistic_STATISTIC_COST; statistic++ {
-		request := &apiv1.GetStepsRequest{
-			Site: apitest.Site, Devices: []string{"wtg0"}, Channels: []string{"power"},
-			StartMs: startMs + 3_600_000, StepMs: 3_600_000, StepCount: 20, Statistic: statistic,
+		countValues := func(node int, offsetMs int64) (count int) {
+			ctx, stub := c.Nodes[node].NewStub(apitest.ReadToken)
+			request := &apiv1.GetStepsRequest{
+				Site: apitest.Site, Devices: []string{"wtg0"}, Channels: []string{"power"},
+				StartMs: startMs + 20*3_600_000 + offsetMs, StepMs: 3_600_000, StepCount: 3, Statistic: statistic,
+			}
+			if statistic >= apiv1.Statistic_STATISTIC_COUNT {
+				request.RangeMs = 1_200_000
+			}
+			for _, series := range expect.Must(stub.GetSteps(ctx, request)).Series {
+				count += len(series.Values)
+			}
+			return count
 		}
-		if statistic >= apiv1.Statistic_STATISTIC_COUNT {
-			request.RangeMs = 1_200_000
-		}
-		response := expect.Must(stub.GetSteps(ctx, request))
-		expect.Equal(t, fmt.Sprint("values of ", statistic), len(response.Series[0].Values), 20)
-		request.StartMs += 90_000
-		response = expect.Must(stub.GetSteps(ctx, request))
-		expect.Equal(t, fmt.Sprint("deferred devices of ", statistic), len(response.DeferredDevices), 1)
+		expect.Equal(t, fmt.Sprint(statistic, " at the ends of windows"), countValues(1, 0), 3)
+		expect.Equal(t, fmt.Sprint(statistic, " from the last log entries"), countValues(0, 90_000), 3)
+		isDeferred := countValues(1, 90_000) == 0
+		expect.Equal(t, fmt.Sprint(statistic, " is deferred"), isDeferred,
+			statistic != apiv1.Statistic_STATISTIC_PRESENCE)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 )
 
 // maxBatchRollupCount limits the rollups that ReadSteps holds at one time, summed over its streams.
@@ -11,8 +12,8 @@ const maxBatchRollupCount = 1 << 14
 
 // ReadSteps evaluates query for all streams. It takes a window from its rollups if they give the same
 // values as its samples, which they do unless a step or the start of a range lies among those.
-// Only the other windows are decoded.
-func (r *Reader) ReadSteps(ctx context.Context, query StepQuery) (Steps, error) {
+// Only the other windows are decoded, unless listRecent has their samples.
+func (r *Reader) ReadSteps(ctx context.Context, query StepQuery, listRecent func() RecentSamples) (Steps, error) {
 	if err := query.Validate(); err != nil {
 		return Steps{}, err
 	}
@@ -27,7 +28,10 @@ func (r *Reader) ReadSteps(ctx context.Context, query StepQuery) (Steps, error) 
 		r.deferDecoding(slices.DeleteFunc(e.spans, isUnused), r.listStreams(), fromMs, toMs)
 		return Steps{DeferredReadingCount: r.deferredReadingCount}, nil
 	}
-	read := stepRead{extent: e, query: &query, builders: make([]stepBuilder, len(r.state.Streams))}
+	read := stepRead{
+		extent: e, query: &query, builders: make([]stepBuilder, len(r.state.Streams)),
+		getRecent: sync.OnceValue(listRecent),
+	}
 	for stream := range read.builders {
 		read.builders[stream] = stepBuilder{
 			query: &query, definitions: r.definitions[stream], coverage: e.newCoverage(stream),
@@ -89,7 +93,8 @@ type stepRead struct {
 	*extent
 	query *StepQuery
 	// builders has one element per stream.
-	builders []stepBuilder
+	builders  []stepBuilder
+	getRecent func() RecentSamples
 }
 
 // addNeighbours adds the samples outside the extent. No step lies among them.
@@ -104,7 +109,8 @@ type streamBatch struct {
 	// summaries are the rollups of the windows that are not decoded.
 	summaries []*Summary
 	// decoded holds the ranges to decode, in ascending order, at most one per window.
-	decoded []timeRange
+	decoded    []timeRange
+	summarizer *summarizer
 }
 
 // readBatch passes the windows from fromMs to toMs to the builders.
@@ -163,21 +169,27 @@ func (s *stepRead) addRollupsBefore(stream int, batch *streamBatch, timeMs int64
 // decodeBatch decodes the ranges of all batches in one scan, because one span can cover many of them.
 func (s *stepRead) decodeBatch(ctx context.Context, batches []streamBatch) error {
 	var streams []int
-	all, summarizers := emptyRange, make([]*summarizer, len(batches))
+	all := emptyRange
 	for stream := range batches {
 		batch := &batches[stream]
 		if len(batch.decoded) == 0 {
 			continue
 		}
-		streams = append(streams, stream)
-		all.include(batch.decoded[0].minMs)
-		all.include(batch.decoded[len(batch.decoded)-1].maxMs)
 		// A Summary stays in its window, so that the rollups between two decoded windows keep their order.
 		getEndMs := func(firstMs int64) int64 { return min(s.query.findCut(firstMs)+1, getWindowEnd(firstMs)) }
-		summarizers[stream] = s.newSummarizer(stream, getEndMs, func(summary *Summary) {
+		batch.summarizer = s.newSummarizer(stream, getEndMs, func(summary *Summary) {
 			s.addRollupsBefore(stream, batch, summary.firstMs)
 			s.builders[stream].addSummary(summary)
 		})
+		defer batch.summarizer.flush()
+		needed := timeRange{minMs: batch.decoded[0].minMs, maxMs: batch.decoded[len(batch.decoded)-1].maxMs}
+		if samples, found := s.findRecentSamples(s.getRecent(), stream, needed); found {
+			batch.addSamples(samples, s.query.IsOfBounds)
+			continue
+		}
+		streams = append(streams, stream)
+		all.include(needed.minMs)
+		all.include(needed.maxMs)
 	}
 	if len(streams) == 0 {
 		return nil
@@ -189,27 +201,27 @@ func (s *stepRead) decodeBatch(ctx context.Context, batches []streamBatch) error
 		s.reader.deferDecoding(spans, streams, all.minMs, all.maxMs+1)
 		return nil
 	}
-	err := s.reader.scanRange(ctx, spans, streams, all.minMs, all.maxMs+1, func(stream int, samples []Sample) error {
-		batch, target := &batches[stream], summarizers[stream]
-		for _, sample := range samples {
-			for len(batch.decoded) > 0 && batch.decoded[0].maxMs < sample.TimeMs {
-				batch.decoded = batch.decoded[1:]
-			}
-			if len(batch.decoded) == 0 || sample.TimeMs < batch.decoded[0].minMs {
-				continue
-			}
-			if s.query.IsOfBounds {
-				// A run has no sum of bounds, so each sample forms its own.
-				target.flush()
-			}
-			target.addSample(sample)
-		}
+	return s.reader.scanRange(ctx, spans, streams, all.minMs, all.maxMs+1, func(stream int, samples []Sample) error {
+		batches[stream].addSamples(samples, s.query.IsOfBounds)
 		return nil
 	})
-	for _, stream := range streams {
-		summarizers[stream].flush()
+}
+
+// addSamples summarizes those of the stream's next samples that lie in a range to decode.
+func (b *streamBatch) addSamples(samples []Sample, isOfBounds bool) {
+	for _, sample := range samples {
+		for len(b.decoded) > 0 && b.decoded[0].maxMs < sample.TimeMs {
+			b.decoded = b.decoded[1:]
+		}
+		if len(b.decoded) == 0 || sample.TimeMs < b.decoded[0].minMs {
+			continue
+		}
+		if isOfBounds {
+			// A run has no sum of bounds, so each sample forms its own.
+			b.summarizer.flush()
+		}
+		b.summarizer.addSample(sample)
 	}
-	return err
 }
 
 // needs reports whether rows overlaps a range to decode.
