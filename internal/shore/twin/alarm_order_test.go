@@ -130,6 +130,17 @@ func TestRemovedChannelKeepsItsLateAlarmUntilAcknowledged(t *testing.T) {
 	o.expectEvents("raised 1100", "removed 3100")
 }
 
+func TestRemovedChannelKeepsALiveRaiseUntilAcknowledged(t *testing.T) {
+	o := newOrderFixture(t, 0)
+	o.runNumber(25, time.Second, o.live)
+	o.restart(func(channels []schema.Channel) []schema.Channel { return channels[1:] })
+	o.sendCheckpoint()
+	o.expectEvents("raised 1100")
+	o.executeAlarmCommand(alarm.Command{Action: alarm.Acknowledge, Streams: []string{"site/a/speed"}})
+	o.sendCheckpoint()
+	o.expectEvents("raised 1100", "removed 2100")
+}
+
 func TestChannelThatReturnsContinuesItsAlarm(t *testing.T) {
 	o := newOrderFixture(t, 0)
 	o.runNumber(25, time.Second, o.live)

@@ -9,7 +9,7 @@ import (
 )
 
 // A point is retired when its channel leaves the channel list. It stays until backfill has brought the channel's
-// readings, and an operator has acknowledged any late alarm among them.
+// readings, and an operator has acknowledged its last raise.
 
 // retiredIndex is the channelIndex of a retired point, so that it follows the others in Device.points.
 const retiredIndex = math.MaxInt32
@@ -33,7 +33,7 @@ func (d *Device) retirePoint(p *point, info *DeviceInfo) bool {
 		p.channelIndex, d.retiredBefore = retiredIndex, info.Start
 	}
 	p.setRule(present)
-	return d.settled.IsBefore(d.retiredBefore) || p.status.IsUnacknowledged && p.status.Raise.IsLate
+	return d.settled.IsBefore(d.retiredBefore) || p.status.IsUnacknowledged
 }
 
 // HasExpiredPoints reports whether Engine.BindDevices can remove retired points. d can be nil.
