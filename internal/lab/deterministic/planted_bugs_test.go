@@ -40,12 +40,14 @@ var plantedBugs = map[string]plantedBug{
 		"edge/session/decimation.go", "l.Channels[column].IsEvent(previous, current, guards)",
 		"l.Channels[column].IsEvent(previous, current, guards) && false",
 	},
-	"leave a skip unstated":          {"edge/session/lane.go", "= rows.skip, rows", "= schema.SkipNone, rows"},
-	"leave decimation unannounced":   {"shore/twin/bounds.go", "announcer.changeDecimation(previousNewestMs)", ""},
-	"never clear pending rows":       {"shore/twin/history/missing_rows.go", "m.removeRows(frame)", ""},
-	"hide pending rows":              {"shore/twin/queries.go", "stream.Missing = device.listMissingTimes(stream.Channel)", ""},
-	"ignore backfill in alarms":      {"shore/twin/alarms.go", "device.alarms.AddHistoricFrame(frame)", ""},
-	"raise a live alarm again":       {"shore/twin/alarm/replay.go", "if state.isActive {", "if false {"},
+	"leave a skip unstated":        {"edge/session/lane.go", "= rows.skip, rows", "= schema.SkipNone, rows"},
+	"leave decimation unannounced": {"shore/twin/bounds.go", "announcer.changeDecimation(previousNewestMs)", ""},
+	"never clear pending rows":     {"shore/twin/history/missing_rows.go", "m.removeRows(frame)", ""},
+	"hide pending rows":            {"shore/twin/queries.go", "stream.Missing = device.listMissingTimes(stream.Channel)", ""},
+	"ignore backfill in alarms": {
+		"shore/twin/alarms.go", "device.alarms.AddFrame(&frame)", "if frame.IsLive { device.alarms.AddFrame(&frame) }",
+	},
+	"raise a live alarm again":       {"shore/twin/alarm/decision.go", "added.isRaised = change.isActive", ""},
 	"leave estimated times unmarked": {"edge/spool/time_shift.go", ", s.shifts[index].isEstimate", ", false"},
 }
 
