@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"math"
+	"reflect"
 	"slices"
 	"strconv"
 	"strings"
@@ -52,9 +53,9 @@ func (s *scenario) restoreEngine() error {
 	for index := range s.engine.GetDeviceCount() {
 		state = s.engine.AppendDeviceState(state, index)
 	}
-	reader := wire.NewReader(state)
+	original, reader := s.engine, wire.NewReader(state)
 	s.engine = ReadEngine(reader, func(string) *schema.Schema { return s.schema })
-	return reader.Finish()
+	return cmp.Or(reader.Finish(), compareState(reflect.ValueOf(original), reflect.ValueOf(s.engine)))
 }
 
 // TestScenarios runs these commands, and prints the events. The Engine is restored from its state after each.
