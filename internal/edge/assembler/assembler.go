@@ -69,6 +69,10 @@ type Assembler struct {
 	scanCount            int
 	// busyCount is the number of consecutive scans with a change, up to the latest such scan.
 	busyCount int
+	// suspectEndMs is the time up to which a silence counts as a stall of the source.
+	suspectEndMs int64
+	// latest is the latest change in a scan.
+	latest arrival
 	// isIdle means that the latest scan had no change.
 	isIdle bool
 	// restampsMostTags means that more tags are restamped than are irregular, so the steady ones are restamped too.
@@ -76,8 +80,9 @@ type Assembler struct {
 	// scanMs is the time of the latest scan, and scanEndMs its latest timestamp. Both are 0 before the first.
 	scanMs, scanEndMs int64
 	// spreadMs is the largest recent difference between the timestamps of one scan.
-	spreadMs   int64
-	deadlineMs int64
+	spreadMs int64
+	// nowMs is the last argument of NextScan other than Never.
+	nowMs, deadlineMs int64
 
 	// The other fields are reused for each scan.
 	scan     Scan
@@ -148,6 +153,9 @@ func (a *Assembler) Add(nowMs int64, change Change) {
 // NextScan returns the next scan that is complete, or nil. The scan is valid until the next call.
 func (a *Assembler) NextScan(nowMs int64) *Scan {
 	a.deadlineMs, a.samples = Never, a.samples[:0]
+	if nowMs != Never {
+		a.nowMs = nowMs
+	}
 	if a.hasContradiction {
 		a.hasContradiction = false
 		if count := a.correctHeldSamples(); len(a.samples) > 0 {

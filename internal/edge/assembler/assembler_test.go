@@ -1,6 +1,7 @@
 package assembler
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -21,9 +22,9 @@ const (
 
 // server is a simulated source that scans tagCount tags every 100 ms.
 type server struct {
-	restamps, hasNoEvidence, hasOwnTimestamps bool
-	hasRandomTimestamps, sharesJitter         bool
-	resolutionMs, samplingMs                  int64
+	restamps, hasNoEvidence, hasOwnTimestamps    bool
+	hasRandomTimestamps, sharesJitter, coalesces bool
+	resolutionMs, samplingMs                     int64
 	// getDelayMs, if set, returns how late an update reaches the server.
 	getDelayMs func(scanIndex, channel int) int64
 }
@@ -79,8 +80,32 @@ func (s server) listUpdates(r *result, scanCount int) (updates []update) {
 			r.updates[channel], updates = append(previous, change), append(updates, update{change, arrivalsMs[channel]})
 		}
 	}
+	if s.samplingMs > 0 {
+		updates = s.sampleUpdates(r, updates)
+	}
 	slices.SortStableFunc(updates, func(a, b update) int { return int(a.arrivalMs - b.arrivalMs) })
 	return updates
+}
+
+// sampleUpdates keeps the last of a tag's updates that arrive together. With coalesces, as in node-opcua, it keeps the
+// first too, and the last follows one sampling interval later.
+func (s server) sampleUpdates(r *result, updates []update) (kept []update) {
+	first, last := map[[2]int64]Change{}, map[[2]int64]Change{}
+	for _, u := range updates {
+		key := [2]int64{int64(u.Channel), u.arrivalMs}
+		first[key], last[key] = cmp.Or(first[key], u.Change), u.Change
+	}
+	for _, u := range updates {
+		switch key := [2]int64{int64(u.Channel), u.arrivalMs}; {
+		case s.coalesces && u.Change == first[key], !s.coalesces && u.Change == last[key]:
+			kept = append(kept, u)
+		case u.Change == last[key]:
+			kept = append(kept, update{u.Change, u.arrivalMs + s.samplingMs})
+		default:
+			r.isMissed[u.Change] = true
+		}
+	}
+	return kept
 }
 
 func (s server) run(t testing.TB, scanCount int) *result {
@@ -102,13 +127,7 @@ func (s server) run(t testing.TB, scanCount int) *result {
 	updates := s.listUpdates(r, scanCount)
 	for nowMs := int64(startMs + 7); len(updates) > 0; nowMs += publishMs {
 		for ; len(updates) > 0 && updates[0].arrivalMs <= nowMs; updates = updates[1:] {
-			// A server that samples reports only the last of a tag's updates that arrive together.
-			if u := updates[0]; s.samplingMs > 0 && slices.ContainsFunc(updates[1:min(len(updates), 10*tagCount)],
-				func(other update) bool { return other.Channel == u.Channel && other.arrivalMs == u.arrivalMs }) {
-				r.isMissed[u.Change] = true
-			} else {
-				a.Add(nowMs, u.Change)
-			}
+			a.Add(nowMs, updates[0].Change)
 		}
 		if !s.hasNoEvidence {
 			a.Confirm(nowMs)
@@ -354,9 +373,27 @@ func TestRareChangesLeaveNoGap(t *testing.T) {
 func TestScansThatASamplingServerMissedAreNotFilled(t *testing.T) {
 	s := server{samplingMs: 50, getDelayMs: func(scanIndex, _ int) int64 {
 		// The scans after a late one wait for it.
-		return max(int64(scanIndex/50*10-100*(scanIndex%50)), 0)
+		return max(int64(scanIndex/80*scanIndex/80*7/50*50-100*(scanIndex%80)), 0)
 	}}
-	s.run(t, 2000).checkHistory(t, 0)
+	for _, s.coalesces = range []bool{false, true} {
+		s.run(t, 2000).checkHistory(t, 0)
+	}
+}
+
+func TestBusySourceThatStopsIsHeldOnlyOnceNoCorrectionCouldCome(t *testing.T) {
+	a := New(Options{
+		Channels: make([]schema.Channel, minBusyTagCount), Interval: 100 * time.Millisecond,
+		ConfirmInterval: publishMs * time.Millisecond,
+	})
+	for timeMs := int64(0); timeMs <= 2000; timeMs += 100 {
+		for channel := range minBusyTagCount {
+			a.Add(startMs+timeMs, Change{
+				Channel: channel, TimeMs: startMs + timeMs, Quality: schema.Good, Value: schema.Value(timeMs),
+			})
+		}
+		listSampleTimes(a, timeMs, timeMs+80)
+	}
+	expect.Equal(t, "the times", listSampleTimes(a, 2100, 7700), []int64{7100, 7200})
 }
 
 func TestNothingIsHeldAcrossAStall(t *testing.T) {

@@ -28,6 +28,8 @@ const (
 	maxEvidenceWaitMs = maxMarginMs + steadyMarginMs + maxScanDelayMs
 	// maxScanDelayMs is the longest delay of a tag's evidence, beyond the margin, for which a scan waits.
 	maxScanDelayMs = 300
+	// minBusyTagCount tags do not stop changing in the same scan unless their source has stalled.
+	minBusyTagCount = 3
 	// maxStallMs is the longest delay of a Confirm across which a source that reports every change is believed.
 	maxStallMs = 500
 )
@@ -99,14 +101,12 @@ func (a *Assembler) findHeldTime(t *tag, g *group) (timeMs int64, state heldStat
 	case t.intervalMs > a.intervalMs:
 		dueMs = max(dueMs, t.writtenMs+t.intervalMs-a.periodMs/2)
 	}
-	if timeMs < dueMs || timeMs <= t.unobservedMs {
+	if timeMs < dueMs || timeMs <= t.unobservedMs || g.isSuspect {
 		return 0, notHeld
 	}
 	if len(t.queue) > 0 {
-		// A server that samples has seen the old value only if it sampled between this scan and the next change,
-		// by their timestamps and by their arrivals: a late source delivers several scans at once.
 		if next := &t.queue[0]; next.TimeMs-t.samplingMs*3/2-timeMs <= next.UncertaintyMs ||
-			t.samplingMs > 0 && next.arrivalMs-t.samplingMs*5/4 <= g.lastArrivalMs {
+			a.mayHaveMissedChange(t, g.latest) {
 			return 0, notHeld
 		}
 		if timeMs > a.evidence.publishMs { // Only Confirm detects a stall.
@@ -114,11 +114,30 @@ func (a *Assembler) findHeldTime(t *tag, g *group) (timeMs int64, state heldStat
 		}
 		return timeMs, confirmed
 	}
-	if expectedMs := t.changedMs + int64(t.cadence.runPeriodMs); t.cadence.isSteady() && !isSlow &&
-		timeMs > expectedMs-a.periodMs/2 && watermarkMs < expectedMs+steadyMarginMs || timeMs > watermarkMs {
+	if timeMs > watermarkMs || !isSlow && a.needsMoreEvidence(t, g, timeMs, watermarkMs) {
 		return timeMs, unconfirmed
 	}
 	return timeMs, confirmed
+}
+
+// needsMoreEvidence reports whether a change of t is still likely, although the watermark has passed timeMs.
+func (a *Assembler) needsMoreEvidence(t *tag, g *group, timeMs, watermarkMs int64) bool {
+	// A scan that arrives behind the watermark shows that the source is catching up, and the rest of it may follow.
+	if a.nowMs-g.latest.arrivalMs < t.samplingMs*5/4+min(a.periodMs/2, minMarginMs/2) {
+		return true
+	}
+	expectedMs := t.changedMs + int64(t.cadence.runPeriodMs)
+	return t.cadence.isSteady() && timeMs > expectedMs-a.periodMs/2 && watermarkMs < expectedMs+steadyMarginMs
+}
+
+// mayHaveMissedChange reports whether a server that samples t can have missed a change between previous and the head
+// of t's queue. A late source delivers several scans at once, of which the server sees only the last.
+func (a *Assembler) mayHaveMissedChange(t *tag, previous arrival) bool {
+	next := &t.queue[0]
+	arrivalGapMs, timeGapMs := next.arrivalMs-previous.arrivalMs, next.TimeMs-previous.timeMs
+	jitterMs := t.samplingMs + a.evidence.intervalMs
+	return t.samplingMs > 0 &&
+		(arrivalGapMs <= t.samplingMs*5/4 || max(arrivalGapMs-timeGapMs, timeGapMs-arrivalGapMs) > jitterMs)
 }
 
 func (a *Assembler) addHeldSample(channel int, g *group) {
@@ -150,11 +169,8 @@ func (a *Assembler) assembleIdleScan(nowMs int64, next *group) bool {
 	stepMs *= max((limitMs-a.scanEndMs-a.evidence.intervalMs-MaxLateness.Milliseconds())/stepMs, 1)
 	g := group{
 		firstMs: a.scanMs + stepMs, lastMs: a.scanEndMs + stepMs, timeMs: a.scanMs + stepMs, advanceMs: stepMs,
-		arrivalMs: min(next.arrivalMs, nowMs), isFollowed: true,
-	}
-	// The silence of a source that had a change in every scan may be a delay, after which it delivers several at once.
-	if a.busyCount >= steadyCount {
-		g.lastArrivalMs = Never
+		arrivalMs: min(next.arrivalMs, nowMs), latest: a.latest,
+		isFollowed: true, isSuspect: a.scanEndMs+stepMs <= a.suspectEndMs,
 	}
 	if a.mustWait(nowMs, &g) {
 		return false

@@ -16,6 +16,9 @@ func sortSamples(samples []sample) {
 	slices.SortFunc(samples, func(a, b sample) int { return cmp.Compare(a.timeMs, b.timeMs) })
 }
 
+// arrival is the timestamp of a change and the time at which it arrived.
+type arrival struct{ timeMs, arrivalMs int64 }
+
 // group describes the scan that is being assembled.
 type group struct {
 	// firstMs and lastMs are the earliest and the latest timestamp of its changes.
@@ -24,10 +27,14 @@ type group struct {
 	timeMs int64
 	// advanceMs is the time since the previous scan.
 	advanceMs int64
-	// arrivalMs is the earliest arrival of any pending change, and lastArrivalMs the latest of its own.
-	arrivalMs, lastArrivalMs int64
+	// arrivalMs is the earliest arrival of any pending change.
+	arrivalMs int64
+	// latest is the last of its changes to arrive, or that of an earlier scan if it has none.
+	latest arrival
 	// isFollowed means that one of its tags has a further change, so the source has finished the scan.
 	isFollowed bool
+	// isSuspect means that it has no change, and that its source has probably stalled.
+	isSuspect bool
 	// hasTagJitter means that its timestamps have not all advanced by advanceMs, apart from a few.
 	hasTagJitter bool
 }
@@ -92,7 +99,10 @@ func (a *Assembler) takeChanges(g *group) {
 	if a.isIdle {
 		a.busyCount, a.isIdle = 0, false
 	}
-	a.busyCount++
+	a.latest, a.suspectEndMs = g.latest, 0
+	if a.busyCount++; a.busyCount >= steadyCount && len(a.samples) >= minBusyTagCount {
+		a.suspectEndMs = g.lastMs + MaxLateness.Milliseconds()
+	}
 }
 
 // finishScan adds the held samples of g.
@@ -162,7 +172,7 @@ func (a *Assembler) selectChanges(g *group, endMs int64) {
 	for _, s := range a.samples {
 		t := &a.tags[s.channel]
 		t.isMember, g.isFollowed = true, g.isFollowed || len(t.queue) > 1
-		g.lastArrivalMs = max(g.lastArrivalMs, t.queue[0].arrivalMs)
+		g.latest = arrival{s.timeMs, max(g.latest.arrivalMs, t.queue[0].arrivalMs)}
 		// A few of the tags that changed in the previous scan too are enough for a median.
 		if len(a.advances) < 9 && t.changedMs >= a.scanMs && t.changedMs > 0 {
 			a.advances = append(a.advances, s.timeMs-t.changedMs)

@@ -59,7 +59,8 @@ func TestLateChangeCorrectsHistoryAndIsCounted(t *testing.T) {
 	site.waitForTwin("gearbox_oil_temperature", func(v *client.Value) bool {
 		return v.AsOf.Sub(changedAt) > 300*time.Millisecond
 	})
-	fmt.Fprintf(server.Input, `{"name": "gearbox_oil_temperature", "value": 80, "time": %d}`+"\n", changedAt.UnixMilli())
+	fmt.Fprintf(server.Input, `{"name": "gearbox_oil_temperature", "value": 80, "time": %d}`+"\n",
+		changedAt.UnixMilli())
 	query := client.Query{Patterns: []string{stream}, From: changedAt}
 	site.WaitUntil(t, "a history with only the new value", func() bool {
 		var values []float64

@@ -97,8 +97,8 @@ func (s *opcuaSubscription) adjustSampling(ctx context.Context) error {
 		}
 		for position, result := range response.Results {
 			if result.StatusCode&severityMask == ua.StatusGood {
-				s.state.setSampling(int(batch[position].RequestedParameters.ClientHandle), result.RevisedSamplingInterval,
-					result.RevisedQueueSize)
+				s.state.setSampling(int(batch[position].RequestedParameters.ClientHandle),
+					result.RevisedSamplingInterval, result.RevisedQueueSize)
 			}
 		}
 	}

@@ -189,7 +189,8 @@ func (r *Report) Print(output io.Writer) error {
 		fmt.Fprintln(writer, "Ignored:", description)
 	}
 	if r.SavingPercent > 0 {
-		fmt.Fprintf(writer, "Timestamps take most of this device's bits: a source.time_resolution of %v would save %d%%\n",
+		fmt.Fprintf(writer,
+			"Timestamps take most of this device's bits: a source.time_resolution of %v would save %d%%\n",
 			time.Duration(r.AdvisedResolutionMs)*time.Millisecond, r.SavingPercent)
 	}
 	return writer.Flush()

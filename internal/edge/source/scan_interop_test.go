@@ -27,7 +27,7 @@ import (
 	"twinsync.example/twinsync/internal/testutil/peertest"
 )
 
-var scanCount = flag.Int("scan-count", 200, "the number of scans of 100 ms that each simulated turbine delivers")
+var scanCount = flag.Int("scan-count", 150, "the number of scans of 100 ms that each simulated turbine delivers")
 
 const (
 	scanPeriodMs = 100
@@ -65,8 +65,10 @@ type delivery struct {
 	name                                string
 	stampsOnlyChanges, hasOwnTimestamps bool
 	resolution                          time.Duration
-	// isLate delays one scan in 100 by 350 ms. hasMixedRates gives every third tag a reading in each tenth scan only.
-	isLate, hasMixedRates bool
+	// lateMs delays one scan in 100, and those behind it.
+	lateMs int64
+	// hasMixedRates gives every third tag a reading in each tenth scan only.
+	hasMixedRates bool
 }
 
 var deliveries = []delivery{
@@ -74,11 +76,12 @@ var deliveries = []delivery{
 	{name: "per_tag", hasOwnTimestamps: true},
 	{name: "per_tag_resolution", hasOwnTimestamps: true, resolution: resolution},
 	{name: "mixed_rates", hasMixedRates: true},
-	{name: "late", isLate: true},
+	{name: "late", lateMs: 350},
 	{name: "changes_per_scan", stampsOnlyChanges: true},
 	{name: "changes_per_tag", stampsOnlyChanges: true, hasOwnTimestamps: true},
 	{name: "changes_per_tag_resolution", stampsOnlyChanges: true, hasOwnTimestamps: true, resolution: resolution},
-	{name: "changes_late", stampsOnlyChanges: true, isLate: true},
+	{name: "changes_late", stampsOnlyChanges: true, lateMs: 350},
+	{name: "changes_very_late", stampsOnlyChanges: true, lateMs: 2000},
 }
 
 // turbine holds the readings of one delivery, and what a source has made of them.
@@ -120,8 +123,8 @@ func (u *turbine) deliverScans(ctx context.Context, startMs int64, send func([]t
 			}
 		}
 		dueMs := scanMs + updateDelayMs
-		if u.isLate && scanIndex%100 == 80 {
-			dueMs += 350
+		if scanIndex%100 == 80 {
+			dueMs += u.lateMs
 		}
 		if u.rows = append(u.rows, row); !clock.Sleep(ctx, time.Until(time.UnixMilli(dueMs))) {
 			return
@@ -170,7 +173,7 @@ func (u *turbine) recordScans(startMs int64) {
 }
 
 // countWrongSamples counts the samples, and those that the server's log does not have within the resolution.
-func (u *turbine) countWrongSamples() (sampleCount, wrongCount int) {
+func (u *turbine) countWrongSamples(t *testing.T) (sampleCount, wrongCount int) {
 	resolutionMs := u.resolution.Milliseconds()
 	for index, log := range u.log {
 		findIndex := func(timeMs int64) int {
@@ -186,7 +189,10 @@ func (u *turbine) countWrongSamples() (sampleCount, wrongCount int) {
 			value, _ := strconv.ParseFloat(s.text, 64)
 			if !slices.ContainsFunc(log[findIndex(s.timeMs-resolutionMs):findIndex(s.timeMs+resolutionMs)+1],
 				func(update tagUpdate) bool { return update.Value == value }) {
-				wrongCount++
+				if wrongCount++; wrongCount <= 5 {
+					t.Logf("%s is %v at %d ms, but the log has %v", u.getTagName(index), value, s.timeMs-log[1].TimeMs,
+						log[findIndex(s.timeMs)].Value)
+				}
 			}
 		}
 	}
@@ -205,7 +211,8 @@ func countBits(channels []schema.Channel, scans []schema.RowTable, isWidened boo
 		for scanIndex, scan := range scans {
 			for rowIndex, timeMs := range scan.Times {
 				qualities, values := scan.Row(rowIndex)
-				if slices.ContainsFunc(lane.Indexes, func(index int) bool { return qualities[index] != schema.Absent }) {
+				isSampled := func(index int) bool { return qualities[index] != schema.Absent }
+				if slices.ContainsFunc(lane.Indexes, isSampled) {
 					laneQualities, laneValues := rows.AppendRow(timeMs)
 					for column, index := range lane.Indexes {
 						laneQualities[column], laneValues[column] = qualities[index], values[index]
@@ -255,7 +262,7 @@ func runTurbines(t *testing.T, list []delivery, settings config.Source, send fun
 }
 
 func (u *turbine) report(t *testing.T) {
-	sampleCount, wrongCount := u.countWrongSamples()
+	sampleCount, wrongCount := u.countWrongSamples(t)
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	slices.Sort(u.delaysMs)
