@@ -24,7 +24,9 @@ func addSuggestFlags(command *cobra.Command, f *suggestFlags) {
 	flags.Float64Var(&f.options.LinkKbps, "link-kbps", 4000, "with --suggest: the link's rate")
 	flags.StringSliceVar(&f.options.High, "high", nil, "with --suggest: patterns of the channels with priority high")
 	flags.StringSliceVar(&f.options.Low, "low", nil, "with --suggest: patterns of the channels with priority low")
-	for _, name := range []string{"workload", "json", "duration", "bound-scale", "training-trace", "training-seed"} {
+	for _, name := range []string{
+		"workload", "json", "duration", "bound-scale", "training-trace", "training-seed", "delivery", "time-resolution",
+	} {
 		command.MarkFlagsMutuallyExclusive("suggest", name)
 	}
 	command.Args = func(command *cobra.Command, paths []string) error {
