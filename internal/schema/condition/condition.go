@@ -167,6 +167,17 @@ func (c *Condition) ApplyDeadband(deadband float64) (*Condition, error) {
 	return &widened, nil
 }
 
+// GetFailingInterval returns an open interval in which the comparison fails. It can be empty.
+func (c *Condition) GetFailingInterval() (low, high float64) {
+	switch {
+	case c.accepted&below == 0:
+		return math.Inf(-1), c.threshold
+	case c.accepted&above == 0:
+		return c.threshold, math.Inf(1)
+	}
+	return c.threshold, c.threshold
+}
+
 // Evaluate reports whether the comparison can hold, and whether it can fail, for a reading within
 // bound of value. The codec keeps each reading, and no guard threshold, between value-bound and
 // value+bound as rounded to float64, so those are the ends that are compared.

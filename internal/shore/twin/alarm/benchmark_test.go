@@ -13,6 +13,13 @@ import (
 
 // BenchmarkSiteSecond evaluates one second of 600 devices with 80 channels at 10 Hz, and a rule on each stream.
 func BenchmarkSiteSecond(b *testing.B) {
+	b.Run("Nominal", func(b *testing.B) { runSiteSeconds(b, 0, false) })
+	b.Run("Widened", func(b *testing.B) { runSiteSeconds(b, 1, false) })
+	b.Run("AfterGap", func(b *testing.B) { runSiteSeconds(b, 0, true) })
+}
+
+// runSiteSeconds sends live frames at level. With hasGap, earlier rows wait for backfill.
+func runSiteSeconds(b *testing.B, level uint8, hasGap bool) {
 	const deviceCount, channelCount, rowCount = 600, 80, 5
 	channels := make([]schema.Channel, channelCount)
 	for index := range channels {
@@ -33,9 +40,13 @@ func BenchmarkSiteSecond(b *testing.B) {
 			qualities[column] = schema.Good
 		}
 	}
-	frame := Frame{Schema: s.schema, Rows: &rows, Parameters: &schema.Parameters{}, IsLive: true}
-	frame.Positions = position.Frame{IsComplete: true, IsNominal: true}
+	frame := Frame{Schema: s.schema, Rows: &rows, Parameters: &schema.Parameters{Level: level}, IsLive: true}
+	frame.Positions = position.Frame{IsComplete: true, IsNominal: level == 0}
 	frame.Positions.End = position.Position{Lineage: 1, BootCount: 1}
+	frame.Ledger = new(position.Ledger)
+	if hasGap {
+		frame.Positions.End.Index = 1000
+	}
 	for b.Loop() {
 		for range 10 / rowCount {
 			for row := range rows.Times {

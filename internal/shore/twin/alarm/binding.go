@@ -79,7 +79,7 @@ func (e *Engine) replacePoints(host Host, d *Device, info *DeviceInfo, matches [
 	points, isKept := make([]*point, len(matches)), make([]bool, len(d.points))
 	addedCount := len(matches)
 	for index, m := range matches {
-		if oldIndex, found := d.findPoint(channels, m); found {
+		if oldIndex, found := d.findPoint(channels, m, index); found {
 			points[index], isKept[oldIndex] = d.points[oldIndex], true
 			addedCount--
 		}
@@ -118,11 +118,15 @@ func (e *Engine) replacePoints(host Host, d *Device, info *DeviceInfo, matches [
 	d.setPoints(points)
 }
 
-// findPoint returns the index of the point that m, on channels, continues.
-func (d *Device) findPoint(channels *schema.Schema, m match) (index int, found bool) {
+// findPoint returns the index of the point that m, on channels, continues. That is mostly likelyIndex.
+func (d *Device) findPoint(channels *schema.Schema, m match, likelyIndex int) (index int, found bool) {
 	channel, oldChannelIndex := &channels.Channels[m.channel], m.channel
 	if len(d.points) == 0 {
 		return 0, false
+	}
+	if channels == d.schema && likelyIndex < len(d.points) && d.points[likelyIndex].channelIndex == m.channel &&
+		d.points[likelyIndex].rule.Name == m.rule.Name {
+		return likelyIndex, true
 	}
 	if channels != d.schema {
 		oldChannelIndex, found = d.schema.FindChannel(channel.Name)

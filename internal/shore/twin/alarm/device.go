@@ -39,12 +39,14 @@ func (d *Device) AddFrame(frame *Frame) {
 	if frame.Schema != d.schema {
 		points = d.points
 	}
-	isPlain := frame.IsLive && frame.Positions.IsNominal && frame.Parameters.Skip == schema.SkipNone
+	rows := &frame.Positions
+	isPlain := frame.IsLive && rows.IsComplete
 	for _, p := range points {
-		if isPlain && p.timeline == nil && p.end == frame.Positions.Start &&
+		// A nominal frame extends the saved rows, and a widened one a gap.
+		if isPlain && p.end == rows.Start && rows.IsNominal == (p.timeline == nil || p.extendsSpan) &&
 			p.passClearSamples(frame) == len(frame.Rows.Times) {
-			p.end = frame.Positions.End
-		} else if column := d.findColumn(p, frame); column >= 0 && (hasRows || !frame.Positions.IsEmpty()) {
+			p.end = rows.End
+		} else if column := d.findColumn(p, frame); column >= 0 && (hasRows || !rows.IsEmpty()) {
 			d.newEvaluation(p).addFrame(frame, column)
 		}
 		if frame.IsLive && frame.Parameters.Shed {
@@ -75,6 +77,7 @@ func (d *Device) AddCheckpoint(settled position.Position, hasLost func(position.
 	d.settled = settled
 	for _, p := range d.points {
 		if p.timeline != nil {
+			p.updateLastSpan()
 			e := d.newEvaluation(p)
 			e.isLate = true
 			e.closeSettledGaps(hasLost)

@@ -48,8 +48,15 @@ func (c *coder) codeStrings(fields ...*string) {
 	codeFields(c, (*wire.Reader).ReadString, wire.AppendString, fields)
 }
 
+// codeBools and codeVarints avoid the indirect calls of codeFields, since a snapshot has a million such fields.
 func (c *coder) codeBools(fields ...*bool) {
-	codeFields(c, (*wire.Reader).ReadBool, wire.AppendBool, fields)
+	for _, field := range fields {
+		if c.reader != nil {
+			*field = c.reader.ReadBool()
+		} else {
+			c.data = wire.AppendBool(c.data, *field)
+		}
+	}
 }
 
 func (c *coder) codeFloats(fields ...*float64) {
@@ -57,7 +64,13 @@ func (c *coder) codeFloats(fields ...*float64) {
 }
 
 func (c *coder) codeVarints(fields ...*int64) {
-	codeFields(c, (*wire.Reader).ReadVarint, binary.AppendVarint, fields)
+	for _, field := range fields {
+		if c.reader != nil {
+			*field = c.reader.ReadVarint()
+		} else {
+			c.data = binary.AppendVarint(c.data, *field)
+		}
+	}
 }
 
 func (c *coder) codeUvarints(fields ...*uint64) {

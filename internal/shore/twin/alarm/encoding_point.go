@@ -103,6 +103,7 @@ func (c *coder) codePoint(p *point) {
 	if c.reader != nil {
 		p.timeline = new(timeline)
 	}
+	c.codeBools(&p.extendsSpan)
 	codeList(c, &p.timeline.spans, c.codeSpan)
 	codeList(c, &p.timeline.decisions, c.codeDecision)
 	if c.reader != nil && (len(p.timeline.spans) == 0 || p.timeline.spans[0].Start != position.Position{}) {

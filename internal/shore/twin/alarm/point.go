@@ -10,28 +10,31 @@ import (
 
 // point is one rule on one stream, or a built-in alarm, whose channel is nil.
 type point struct {
-	rule    *rule
+	// The fields through the start of status share a cache line, because Engine.Advance reads them in every point.
 	channel *schema.Channel
-	// channelIndex is the index of channel in the channel list, and column that in its lane.
-	channelIndex, column int
-	// staleAfterMs is the age from which the channel's value is stale.
-	staleAfterMs int64
-	// asOfMs is the timestamp of the stream's live value, which is stale from cluster time staleAtMs.
-	asOfMs, staleAtMs int64
+	// staleAtMs is the cluster time from which the stream's live value is stale.
+	staleAtMs int64
+	// chatter is nil unless the alarm has recently been raised or turned undetermined.
+	chatter *chatter
 	// sampleCause is that of the live value, whatever its age. It is CauseStale before the first one.
 	sampleCause Cause
+	// extendsSpan means that the timeline's last span reaches end and last, whatever its own fields say. A clear
+	// frame then need not touch the timeline; see updateLastSpan.
+	extendsSpan bool
+	// status is what the journal says. Its Cause can lack CauseStale; see Device.checkPoints.
+	status Status
 
+	rule *rule
+	// channelIndex is the index of channel in the channel list, and column that in its lane.
+	channelIndex, column int
+	// asOfMs is the timestamp of the live value, and staleAfterMs the age from which it is stale.
+	asOfMs, staleAfterMs int64
 	// timeline is nil if every reading before end is evaluated. end follows the newest row that a frame has covered.
 	timeline *timeline
 	end      position.Position
 	// last is the newest reading. tail is as much of its run as has arrived without a gap.
 	last reading
 	tail run
-
-	// status is what the journal says. Its Cause can lack CauseStale; see Device.checkPoints.
-	status Status
-	// chatter is nil unless the alarm has recently been raised or turned undetermined.
-	chatter *chatter
 }
 
 // evaluation is the application of one frame or checkpoint to a point.
@@ -61,17 +64,21 @@ func (p *point) passClearSamples(frame *Frame) (rowCount int) {
 	}
 	p.tail.isDecided = true
 	rows, floorMs := frame.Rows, max(p.asOfMs, p.last.acceptedMs)
-	lastMs := floorMs
-	for ; rowCount < len(rows.Times); rowCount++ {
-		cell, timeMs := rowCount*rows.Width+p.column, rows.Times[rowCount]
-		if rows.Qualities[cell] == schema.Absent {
+	lastMs, kind := floorMs, p.channel.Kind
+	low, high := p.rule.Hold.GetFailingInterval()
+	for cell := p.column; rowCount < len(rows.Times); rowCount, cell = rowCount+1, cell+rows.Width {
+		quality, timeMs := rows.Qualities[cell], rows.Times[rowCount]
+		if quality == schema.Absent {
 			continue
 		}
-		if rows.Qualities[cell] != schema.Good || timeMs <= lastMs || clock.IsFuture(timeMs, frame.TimeMs) {
+		if quality != schema.Good || timeMs <= lastMs || clock.IsFuture(timeMs, frame.TimeMs) {
 			break
 		}
-		if canHold, _ := p.rule.Hold.Evaluate(p.channel.Kind, rows.Values[cell], rows.Bounds[cell]); canHold {
-			break
+		value, bound := rows.Values[cell], rows.Bounds[cell]
+		if kind != schema.Float || value.Float()-bound <= low || value.Float()+bound >= high {
+			if canHold, _ := p.rule.Hold.Evaluate(kind, value, bound); canHold {
+				break
+			}
 		}
 		lastMs = timeMs
 	}
@@ -85,6 +92,7 @@ func (p *point) passClearSamples(frame *Frame) (rowCount int) {
 
 // addFrame evaluates the readings in column of frame.
 func (e *evaluation) addFrame(frame *Frame, column int) {
+	e.updateLastSpan()
 	rows := &frame.Positions
 	e.kind = frame.Schema.Lanes[frame.Priority].Channels[column].Kind
 	// Backfill never repeats the frames of a replaced spool. The earlier release's rows can only extend the first span.

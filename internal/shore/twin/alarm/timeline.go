@@ -163,11 +163,24 @@ func (e *evaluation) finishSpan(index int) {
 	}
 }
 
-// releaseTimeline frees the timeline if one span has every reading.
+// releaseTimeline frees the timeline if one span has every reading. Otherwise it lets the fast path extend the last
+// span, if that has the newest reading and ends in a clear run.
 func (p *point) releaseTimeline() {
-	s := &p.timeline.spans[0]
-	if len(p.timeline.spans) == 1 && !s.End.IsBefore(p.end) && !(p.last.exists() && s.last.precedes(&p.last.sortKey)) {
+	s := &p.timeline.spans[len(p.timeline.spans)-1]
+	switch {
+	case s.End.IsBefore(p.end) || p.last.exists() && s.last.precedes(&p.last.sortKey):
+	case len(p.timeline.spans) == 1:
 		p.last, p.tail, p.timeline = s.last, s.tail, nil
+	default:
+		p.extendsSpan = s.tail.zone == zoneClear && s.tail.isDecided
+	}
+}
+
+// updateLastSpan gives the last span what the fast path has passed. It precedes any other use of the timeline.
+func (p *point) updateLastSpan() {
+	if p.extendsSpan {
+		s := &p.timeline.spans[len(p.timeline.spans)-1]
+		s.End, s.last, p.extendsSpan = p.end, p.last, false
 	}
 }
 
