@@ -265,7 +265,8 @@ func (d *hostedDevice) isWriting() bool { return d.session.IsStarted && !d.sessi
 func (h *host) getDueMs(hosted *hostedDevice) int64 { return h.schedule.StartMs + hosted.next.DueMs }
 
 func (h *host) makeNextWrite(hosted *hostedDevice) error {
-	hosted.isRefusing = !hosted.writeRows(h.schedule.StartMs + h.workload.Scenario.SourceSkewS.Duration().Milliseconds())
+	skewMs := h.workload.Scenario.SourceSkewS.Duration().Milliseconds()
+	hosted.isRefusing = !hosted.writeRows(h.schedule.StartMs + skewMs)
 	if hosted.isRefusing {
 		return nil
 	}

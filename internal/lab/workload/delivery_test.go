@@ -83,7 +83,9 @@ func TestVerifierAcceptsOnlyTrueSamples(t *testing.T) {
 		verifier := newChangeVerifier([]schema.Channel{{Name: "x", TimeResolution: 10 * time.Millisecond}})
 		verifier.knownMs = 400
 		for _, reading := range readings {
-			verifier.addReading(&assembler.Change{TimeMs: reading[0], Quality: schema.Good, Value: schema.Value(reading[1])})
+			verifier.addReading(&assembler.Change{
+				TimeMs: reading[0], Quality: schema.Good, Value: schema.Value(reading[1]),
+			})
 		}
 		scan := assembler.Scan{RowTable: schema.RowTable{Width: 1}}
 		for _, sample := range test.samples {

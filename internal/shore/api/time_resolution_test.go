@@ -72,7 +72,8 @@ func TestSampleKeepsItsTimeResolution(t *testing.T) {
 	for _, length := range windowLengths {
 		var means []string
 		for _, series := range l.readWindows(0, minuteMs, length) {
-			means = append(means, fmt.Sprint(series.Windows[0].Mean.GetValue(), " ", series.TimeResolution.AsDuration()))
+			means = append(means,
+				fmt.Sprint(series.Windows[0].Mean.GetValue(), " ", series.TimeResolution.AsDuration()))
 		}
 		expect.Equal(t, "means", means, expected)
 	}

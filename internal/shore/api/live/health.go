@@ -134,7 +134,8 @@ func listProblems(health *apiv1.DeviceHealth, refusal string) (problems []string
 		problems = append(problems, fmt.Sprintf("spool %d%% full", health.SpoolFillPercent))
 	}
 	if health.AdvisedTimeResolution != nil {
-		problems = append(problems, fmt.Sprintf("timestamps take most of its bits: a time_resolution of %v would save %d%%",
+		problems = append(problems, fmt.Sprintf(
+			"timestamps take most of its bits: a time_resolution of %v would save %d%%",
 			health.AdvisedTimeResolution.AsDuration(), health.ResolutionSavingPercent))
 	}
 	return problems
