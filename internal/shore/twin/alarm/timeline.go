@@ -112,18 +112,18 @@ func (e *evaluation) closeGap(index int, frame *Frame, hasLost func(position.Ran
 	gap := position.Range{Start: from, End: to}
 	// The rows of an earlier release are in the first spool that states positions.
 	isOneSpool := max(from.Lineage, 1) == to.Lineage
-	isClosed := gap.IsEmpty() || isOneSpool && from.Index == to.Index ||
-		isOneSpool && to.Lineage == e.settled.Lineage && !e.settled.IsBefore(to)
-	if !isClosed && frame != nil && from.SharesBoot(to) && to.SharesBoot(frame.Positions.End) {
-		// The ledger gives up the pending rows of a replaced spool, which can still return.
-		isClosed = frame.Positions.IsBackfill && !frame.Positions.Start.IsBefore(to) ||
-			to.Lineage == frame.Ledger.GetEnd().Lineage && frame.Ledger.IsSaved(gap)
-	}
-	if !isClosed {
+	isAdjacent := gap.IsEmpty() || isOneSpool && from.Index == to.Index
+	isSettled := isOneSpool && to.Lineage == e.settled.Lineage && !e.settled.IsBefore(to)
+	// The ledger gives up the pending rows of a replaced spool, which can still return.
+	isPassed := frame != nil && from.SharesBoot(to) && to.SharesBoot(frame.Positions.End) &&
+		(frame.Positions.IsBackfill && !frame.Positions.Start.IsBefore(to) ||
+			to.Lineage == frame.Ledger.GetEnd().Lineage && frame.Ledger.IsSaved(gap))
+	if !isAdjacent && !isSettled && !isPassed {
 		return false
 	}
-	// Between two starts, measureDistance tells whether a reading is missing.
-	if from.SharesBoot(to) && hasLost(gap) {
+	// A later start can be on a disk that was rolled back, and so not know that the gap had rows. Between two starts,
+	// measureDistance tells whether a reading is missing.
+	if !isAdjacent && from.SharesBoot(to) && (hasLost(gap) || !isPassed && !e.settled.SharesBoot(to)) {
 		before.interrupt()
 	}
 	e.mergeSpans(index)
