@@ -170,7 +170,9 @@ func sendMixedSegment(t failer, seed uint64, frameCount int) *segment {
 }
 
 // sendMixedFrames is sendMixedSegment with the rows that getRows states for each frame of rowCount rows.
-func sendMixedFrames(t failer, seed uint64, frameCount int, getRows func(frame, rowCount int) schema.FrameRows) *segment {
+func sendMixedFrames(
+	t failer, seed uint64, frameCount int, getRows func(frame, rowCount int) schema.FrameRows,
+) *segment {
 	t.Helper()
 	s := newSegment(newFloatChannel(0.5), newFloatChannel(0.25), newFloatChannel(0.5), newFloatChannel(2),
 		newFloatChannel(0.01), schema.Channel{Kind: schema.Uint}, schema.Channel{})

@@ -53,7 +53,8 @@ func ParseRowTags(payload []byte) (tags []RowTag, frame []byte, err error) {
 	for range reader.ReadCount() {
 		tag = RowTag{Row: tag.Row + reader.ReadUvarint(), Index: tag.Index + reader.ReadUvarint()}
 		tags = append(tags, RowTag{
-			Row: tag.Row, Index: tag.Index &^ (estimatedBit | correctionBit | repeatBit), IsRepeat: tag.Index&repeatBit != 0,
+			Row: tag.Row, Index: tag.Index &^ (estimatedBit | correctionBit | repeatBit),
+			IsRepeat:        tag.Index&repeatBit != 0,
 			IsTimeEstimated: tag.Index&estimatedBit != 0, IsCorrection: tag.Index&correctionBit != 0,
 		})
 	}

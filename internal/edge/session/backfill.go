@@ -32,7 +32,7 @@ type backfill struct {
 	// rowLimit adapts, so that a frame has about backfillFrameSize bytes.
 	rowLimit        int
 	usedAt, retryAt time.Duration
-	// endIndex follows the last row of segment.
+	// endIndex follows the last row of segment, or of the saved backfill before it.
 	endIndex uint64
 }
 
@@ -127,9 +127,12 @@ func (s *Sender) sendBackfillFrame(now time.Duration, l *lane, requested rangese
 			Priority: l.priority, Backfill: true, SchemaHash: b.schema.Hash, TimestampScope: b.scope,
 			BootCount: s.spool.GetBootCountAt(rows.Start),
 		}
-		b.segment, b.endIndex = s.openSegment(lan.ClassBackfill, header, channels), 0
+		b.segment, b.endIndex = s.openSegment(lan.ClassBackfill, header, channels), l.backfilledEnd
 		// Shore knows only the guard sets that it has derived from a registered channel list.
 		b.segment.namesGuards = b.segment.namesGuards && b.schema.Hash == s.spool.Schema().Hash
+	}
+	if rows.Start < b.endIndex {
+		b.endIndex = 0 // A refill has started over.
 	}
 	// The frame can overtake the report of the loss, and shore would take the rows before it to be complete.
 	if s.spool.HasUnreportedLoss(rangeset.Range{Start: b.endIndex, End: rows.Start}) {

@@ -63,6 +63,8 @@ type lane struct {
 	sent schema.Parameters
 
 	backfill backfill
+	// backfilledEnd follows the rows of the last saved backfill frame.
+	backfilledEnd uint64
 }
 
 // latestSample is a channel's sample with the latest time, which a lane resumes with.

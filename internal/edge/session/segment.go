@@ -124,6 +124,9 @@ func (s *Sender) confirmFrames(l *lane, g *segment, nextSequence uint64) {
 	g.releaseFrames(nextSequence, func(frame *unsavedFrame) {
 		l.inFlight.Remove(frame.rows)
 		l.savedEnd = max(l.savedEnd, frame.sentEnd)
+		if g.header.Backfill {
+			l.backfilledEnd = frame.rows.End
+		}
 		if frame.isNominal {
 			s.spool.MarkSaved(l.priority, frame.rows)
 		}

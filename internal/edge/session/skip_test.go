@@ -149,7 +149,8 @@ func TestBackfillFrameStatesALossThatShoreHasNotSaved(t *testing.T) {
 	h.expectComplete()
 	expect.Equal(t, "lost ranges", h.shore.Lost, []protocol.LostRange{{
 		FromMs: lostMs - 100, ToMs: lostMs + 99,
-		Start: protocol.RowPosition{BootCount: 1, Index: index}, End: protocol.RowPosition{BootCount: 1, Index: index + 1},
+		Start: protocol.RowPosition{BootCount: 1, Index: index},
+		End:   protocol.RowPosition{BootCount: 1, Index: index + 1},
 	}})
 	for _, frame := range h.shore.Frames {
 		if frame.Backfill && frame.Priority == schema.High {

@@ -56,8 +56,8 @@ func (r *Reader) GetTags() []protocol.RowTag { return r.tags }
 
 // Read resets block to the lane's samples in the rows that it returns. Those are the first of requested, after any
 // that are missing or damaged, which it reports as lost. It stops at the end of a file, at the next missing row and at
-// rowLimit rows. Rows without a sample in the lane are left out of block. Refused samples get a row of their own, with a
-// tag, so block can exceed rowLimit by one row.
+// rowLimit rows. Rows without a sample in the lane are left out of block. Refused samples get a row of their own,
+// with a tag, so block can exceed rowLimit by one row.
 func (r *Reader) Read(requested rangeset.Range, rowLimit int, block *schema.RowTable) (rangeset.Range, error) {
 	f := r.spool.findFile(requested.Start)
 	r.tags = r.tags[:0]

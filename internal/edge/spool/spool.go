@@ -252,7 +252,8 @@ func (s *Spool) writeProgress() error {
 func (s *Spool) createFile() error {
 	next := &file{
 		rows: rangeset.Range{Start: s.endIndex, End: s.endIndex}, schema: s.schema, scope: s.scope,
-		bootCount: s.identity.BootCount, createdAt: s.uptime, previousTimeMs: s.previousTimeMs, lastTimeMs: s.previousTimeMs,
+		bootCount: s.identity.BootCount, createdAt: s.uptime, previousTimeMs: s.previousTimeMs,
+		lastTimeMs: s.previousTimeMs,
 	}
 	if len(s.files) > 0 {
 		s.getActiveFile().sealedAt = s.uptime

@@ -15,10 +15,13 @@ import (
 func (w *worker) countRows(
 	device *deviceState, source *segment, payload []byte, parameters *schema.Parameters,
 ) position.Frame {
-	priority, isBackfill, followsSkip := source.span.Priority, source.span.IsBackfill, parameters.Skip != schema.SkipNone
-	target := &device.lanes[priority]
+	priority, isBackfill := source.span.Priority, source.span.IsBackfill
+	target, followsSkip := &device.lanes[priority], parameters.Skip != schema.SkipNone
+	// An earlier release does not say whether a frame that follows a skip has all samples of its own rows.
+	lacksSamples := parameters.Rows.LacksSamples || followsSkip && !parameters.Rows.IsStated
 	frame := history.Frame{
-		Span: &source.span, Rows: &w.rows, IsDecimated: parameters.Decimated && !followsSkip, SavedMs: w.site.timeMs,
+		Span: &source.span, Rows: &w.rows, SavedMs: w.site.timeMs, IsDecimated: parameters.Decimated,
+		FollowsSkip: followsSkip, OmitsSamples: !isBackfill && (parameters.Decimated || lacksSamples),
 	}
 	// decodeFrame has split the same payload without an error.
 	frame.Tags, _, _ = source.span.SplitPayload(payload)
@@ -26,7 +29,7 @@ func (w *worker) countRows(
 		Range: position.Range{
 			Start: source.boot.WithIndex(parameters.Rows.Start), End: source.boot.WithIndex(parameters.Rows.End),
 		},
-		IsComplete: isBackfill || !parameters.Decimated && !followsSkip && !parameters.Rows.LacksSamples,
+		IsComplete: isBackfill || !frame.OmitsSamples && !followsSkip,
 		IsBackfill: isBackfill, FollowsLoss: isBackfill && followsSkip, IsInferred: !parameters.Rows.IsStated,
 	}
 	frame.IsNominal = frame.IsComplete && parameters.Level == 0
@@ -107,7 +110,8 @@ func (d *deviceState) assignLineage(request *registration) {
 		var end position.Position
 		var newestMs int64
 		for priority := range d.lanes {
-			end, newestMs = position.Max(end, d.lanes[priority].ledger.GetEnd()), max(newestMs, d.lanes[priority].newestMs)
+			source := &d.lanes[priority]
+			end, newestMs = position.Max(end, source.ledger.GetEnd()), max(newestMs, source.newestMs)
 		}
 		if end.Lineage == owner.lineage && end.Lineage > 0 {
 			d.receivedEnd = protocol.ReceivedEnd{
@@ -158,7 +162,8 @@ func (s *Site) closeRows(device *deviceState, checkpoint *protocol.Checkpoint) {
 	if device.owner.lineage == 0 || checkpoint.BootCount < device.lineages.GetFirstBootCount() {
 		return
 	}
-	end := device.locateRow(&device.owner, protocol.RowPosition{BootCount: checkpoint.BootCount, Index: checkpoint.EndIndex})
+	end := device.locateRow(&device.owner,
+		protocol.RowPosition{BootCount: checkpoint.BootCount, Index: checkpoint.EndIndex})
 	for priority := range schema.Priority(schema.PriorityCount) {
 		device.lanes[priority].ledger.CloseRows(end)
 		s.workers[0].updateMissingRows(device, priority)

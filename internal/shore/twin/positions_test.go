@@ -1,6 +1,8 @@
 package twin
 
 import (
+	"encoding/json"
+	"os"
 	"testing"
 	"time"
 
@@ -267,7 +269,8 @@ func TestOutageIsPendingAfterARestartWithASlowClock(t *testing.T) {
 	restarted := device.restart(t, channels)
 	f.register(restarted)
 	live := restarted.startSegment(schema.High, false)
-	live.parameters.Skip, live.nextRows = schema.SkipInterruption, schema.FrameRows{IsStated: true, Start: 601, End: 601}
+	live.parameters.Skip = schema.SkipInterruption
+	live.nextRows = schema.FrameRows{IsStated: true, Start: 601, End: 601}
 	f.save(live.encodeTimes(startMs - 100_000))
 	expect.Equal(t, "gaps", f.measureGaps(startMs, f.nowMs), map[history.GapReason]int64{history.GapPending: 60_099})
 	f.save(device.startSegment(schema.High, true).encodeRange(startMs+1000, startMs+31_000)...)
@@ -288,6 +291,18 @@ func TestLostRowsEndWhereAClockThatSteppedBackHasSamplesAgain(t *testing.T) {
 	backfill.nextRows = schema.FrameRows{IsStated: true, Start: 35, End: 40}
 	f.save(backfill.encodeRange(startMs+1500, f.nowMs)...)
 	expect.Equal(t, "gaps", f.measureGaps(startMs, f.nowMs), map[history.GapReason]int64{history.GapLost: 599})
+}
+
+func TestRowsThatFollowAResumedSampleAreNotLostWithThoseBeforeIt(t *testing.T) {
+	f := newFixture(t, Options{})
+	device := f.addCountingDevice("a")
+	live := device.startSegment(schema.High, false)
+	f.runLive(live, 1000)
+	f.nowMs += 2000
+	live.parameters.Skip = schema.SkipInterruption
+	f.save(live.encodeRange(startMs+2000, f.nowMs)...)
+	f.save(device.encodeLoss(startMs+1000, f.nowMs-tickMs))
+	expect.Equal(t, "gaps", f.measureGaps(startMs, f.nowMs), map[history.GapReason]int64{history.GapLost: 1099})
 }
 
 func TestRowsBeforeTheFirstLiveSampleArePendingFromTheCheckpoint(t *testing.T) {
@@ -316,7 +331,8 @@ func TestDamagedRowsMakeNoDeliveredRowLost(t *testing.T) {
 		}
 		f.save(backfill.encodeRange(fromMs, f.nowMs)...)
 		f.restoreSnapshot(f.takeSnapshot())
-		expect.Equal(t, "gaps", f.measureGaps(startMs, f.nowMs), map[history.GapReason]int64{history.GapLost: damagedCount * 199})
+		expect.Equal(t, "gaps", f.measureGaps(startMs, f.nowMs),
+			map[history.GapReason]int64{history.GapLost: damagedCount * 199})
 	}
 }
 
@@ -485,4 +501,47 @@ func TestRestartCountsInAnEpochThatKnowsNoEarlierIncarnation(t *testing.T) {
 	f.save(device.encodeControl(&protocol.Restart{FirstMs: startMs + 500}))
 	f.save(device.startSegment(schema.High, true).encodeTimes(startMs, startMs+500))
 	expect.Equal(t, "gaps", f.measureGaps(startMs, startMs+500), map[history.GapReason]int64{history.GapNoData: 499})
+}
+
+// The second release wrote the file. Its lane was decimated from 1 to 3 s and skipped the rows from 4 to 5.9 s. The
+// rows up to 1.9 s are lost, and those from 2 to 2.3 s backfilled.
+func TestGapsOfTheSecondReleaseLastUntilAnUpgradedDeviceFillsThem(t *testing.T) {
+	var stored struct {
+		Snapshot []byte
+		Store    [][2][]byte
+		Log      []Input
+	}
+	expect.NoError(t, json.Unmarshal(expect.Must(os.ReadFile("testdata/pending_rows.json")), &stored))
+	// That release reads 896 ms as lost. From the log, the gap extends to the samples around the lost rows.
+	for usesSnapshot, lostMs := range map[bool]int64{true: 896, false: 1094} {
+		f := newFixture(t, Options{})
+		if usesSnapshot {
+			for _, pair := range stored.Store {
+				expect.NoError(t, f.store.DB.Set(pair[0], pair[1], nil))
+			}
+			f.restoreSnapshot(stored.Snapshot)
+			f.index, f.nowMs = f.site.index, f.site.timeMs
+		}
+		for index := 0; index < len(stored.Log) && !usesSnapshot; index++ {
+			f.nowMs = stored.Log[index].TimeMs
+			f.save(stored.Log[index].Messages...)
+		}
+		f.restoreSnapshot(f.takeSnapshot())
+		expected := map[history.GapReason]int64{history.GapLost: lostMs, history.GapPending: 3*199 + 1999}
+		expect.Equal(t, "gaps", f.measureGaps(startMs, f.nowMs), expected)
+
+		upgraded := newTestDevice(t, "a", newTestChannels()).restart(t, newTestChannels())
+		upgraded.register.BootNonce = 1
+		f.register(upgraded)
+		f.save(upgraded.encodeControl(&protocol.Checkpoint{BootCount: 1, EndIndex: 24}))
+		f.runAfterSkip(upgraded.startSegment(schema.High, false), 0)
+		expected[history.GapPending] += 99
+		expect.Equal(t, "gaps before backfill", f.measureGaps(startMs, f.nowMs), expected)
+		backfill := upgraded.startSegment(schema.High, true)
+		backfill.header.BootCount = 1
+		f.save(backfill.encodeRange(startMs+2400, startMs+6000)...)
+		f.save(upgraded.startSegment(schema.High, true).encodeRange(startMs+6000, f.nowMs)...)
+		expect.Equal(t, "gaps after backfill", f.measureGaps(startMs, f.nowMs),
+			map[history.GapReason]int64{history.GapLost: lostMs})
+	}
 }

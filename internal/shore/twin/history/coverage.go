@@ -19,6 +19,8 @@ type hole struct {
 	// it. frameMs is then its FrameMs.
 	isSkipped bool
 	frameMs   int64
+	// endsAtSample is MissingTimes.EndsAtSample.
+	endsAtSample bool
 }
 
 // getStartMs returns when readings can first be missing between consecutive samples at lastMs and nextMs. A frame has
@@ -69,7 +71,8 @@ func (w *Writer) WriteRestart(device string, firstMs int64) {
 // writeLostTimes stores lost, of the device's channel.
 func (w *Writer) writeLostTimes(device, channel string, lost MissingTimes) {
 	key := appendKeyTime(appendKeyTime(w.archive.newKey(tableLostSkips, device, channel), lost.LastMs), lost.FirstMs)
-	w.setValue(key, binary.AppendVarint(timeRange{lost.FirstMs, lost.LastMs}.append(nil), lost.FrameMs))
+	value := binary.AppendVarint(timeRange{lost.FirstMs, lost.LastMs}.append(nil), lost.FrameMs)
+	w.setValue(key, wire.AppendBool(value, lost.EndsAtSample))
 }
 
 // writeHole stores rows, followed by suffix, and queues their rollups.
@@ -105,21 +108,27 @@ func (r *Reader) listHoles(fromMs, toMs int64) ([][]hole, error) {
 
 // appendSkips appends the holes of stream alone that overlap a range.
 func (r *Reader) appendSkips(dst []hole, stream *Stream, fromMs, toMs int64) ([]hole, error) {
-	add := func(rows timeRange, reason GapReason, frameMs int64) {
-		if rows.overlaps(fromMs, toMs) {
-			dst = append(dst, hole{timeRange: rows.limit(), reason: reason, isSkipped: true, frameMs: frameMs})
-		}
-	}
-	for _, missing := range stream.Missing {
-		reason := GapPending
+	add := func(missing MissingTimes) {
+		rows, reason := timeRange{minMs: missing.FirstMs, maxMs: missing.LastMs}, GapPending
 		if missing.IsLost {
 			reason = GapLost
 		}
-		add(timeRange{minMs: missing.FirstMs, maxMs: missing.LastMs}, reason, missing.FrameMs)
+		if rows.overlaps(fromMs, toMs) {
+			dst = append(dst, hole{
+				timeRange: rows.limit(), reason: reason, isSkipped: true, frameMs: missing.FrameMs,
+				endsAtSample: missing.EndsAtSample,
+			})
+		}
+	}
+	for _, missing := range stream.Missing {
+		add(missing)
 	}
 	keys := getRangeFrom(r.archive.newKey(tableLostSkips, r.state.Name, stream.Channel.Name), fromMs)
 	err := iterate(r.openIterator, keys, func(_ []byte, value *wire.Reader) error {
-		add(readTimeRange(value), GapLost, value.ReadVarint())
+		add(MissingTimes{
+			FirstMs: value.ReadVarint(), LastMs: value.ReadVarint(), FrameMs: value.ReadVarint(), IsLost: true,
+			EndsAtSample: value.Len() > 0 && value.ReadBool(),
+		})
 		return nil
 	})
 	return dst, err
@@ -164,7 +173,9 @@ func (c *coverage) measure(nextMs int64) stretch {
 	if len(c.active) == 0 {
 		return result
 	}
-	c.active = slices.DeleteFunc(c.active, func(passed hole) bool { return passed.maxMs <= c.lastMs })
+	c.active = slices.DeleteFunc(c.active, func(passed hole) bool {
+		return passed.maxMs <= c.lastMs || passed.endsAtSample && c.hasSample && passed.minMs <= c.lastMs
+	})
 	for index := range c.active {
 		if missing := &c.active[index]; missing.interrupts(c.lastMs, nextMs, &c.definition.Definition) {
 			result.gapStartMs = min(result.gapStartMs, missing.getStartMs(c.lastMs, nextMs, c.definition.intervalMs))

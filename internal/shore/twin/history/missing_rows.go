@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"twinsync.example/twinsync/internal/base/clock"
-	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/twin/position"
 )
@@ -43,11 +42,13 @@ type missingRange struct {
 	frameMs int64
 	// savedMs is the cluster time of its last frame.
 	savedMs int64
-	isLost  bool
+	// hasSamples means that history can have samples between the neighbours.
+	hasSamples, isLost bool
 }
 
 // neighbours holds the times between which a channel can lack samples.
 type neighbours struct {
+	// beforeMs is below afterMs if it is unknown, or if the device's clock has stepped back.
 	afterMs, beforeMs int64
 	// hasPrevious means that afterMs is of a sample before the range. Otherwise it is of the first one in it, or 0.
 	hasPrevious bool
@@ -59,70 +60,6 @@ type Loss struct {
 	FromMs, ToMs int64
 }
 
-// Frame is a saved frame of a lane.
-type Frame struct {
-	position.Frame
-	Span *Span
-	Rows *schema.RowTable
-	Tags []protocol.RowTag
-	// IsDecimated means that the frame lacks only samples of its own interval.
-	IsDecimated bool
-	// SavedMs is cluster time.
-	SavedMs int64
-}
-
-// findSampleTime returns the time of the first or the last sample of column, or 0. A tagged row has a timestamp that
-// is out of order, unless it is only an estimate.
-func (f *Frame) findSampleTime(column int, isLast bool) int64 {
-	for count := range len(f.Rows.Times) {
-		row := count
-		if isLast {
-			row = len(f.Rows.Times) - 1 - count
-		}
-		if f.hasSampleInOrder(row, column) {
-			return f.Rows.Times[row]
-		}
-	}
-	return 0
-}
-
-func (f *Frame) hasSampleInOrder(row, column int) bool {
-	return f.Rows.Qualities[row*f.Rows.Width+column] != schema.Absent && !f.isRefused(row)
-}
-
-func (f *Frame) isRefused(row int) bool {
-	index, found := slices.BinarySearchFunc(f.Tags, row, func(tag protocol.RowTag, row int) int {
-		return int(tag.Row) - row
-	})
-	return found && !f.Tags[index].IsTimeEstimated
-}
-
-// findChannelTime is findSampleTime for the channel at column of the lane in channels.
-func (f *Frame) findChannelTime(channels *schema.Schema, column int, isLast bool) int64 {
-	if column, found := convertColumn(column, channels, f.Span.Schema, f.Span.Priority); found {
-		return f.findSampleTime(column, isLast)
-	}
-	return 0
-}
-
-// getNewestMs returns the latest time that is in order, or 0.
-func (f *Frame) getNewestMs() (newestMs int64) {
-	for row, timeMs := range f.Rows.Times {
-		if !f.isRefused(row) {
-			newestMs = max(newestMs, timeMs)
-		}
-	}
-	return newestMs
-}
-
-// convertColumn returns the index that the channel at column of a lane in source has in that lane of target.
-func convertColumn(column int, source, target *schema.Schema, priority schema.Priority) (int, bool) {
-	if source == target {
-		return column, true
-	}
-	return findColumn(target, priority, source.Lanes[priority].Channels[column].Name)
-}
-
 // IsEmpty reports whether no row is known to be missing.
 func (m *MissingRows) IsEmpty() bool { return len(m.ranges) == 0 && len(m.losses) == 0 }
 
@@ -130,9 +67,6 @@ func (m *MissingRows) IsEmpty() bool { return len(m.ranges) == 0 && len(m.losses
 func (m *MissingRows) AddFrame(frame *Frame) {
 	if frame.IsComplete {
 		m.removeRows(frame)
-	}
-	for index := 0; frame.IsBackfill && index < len(m.ranges) && !frame.Start.IsBefore(m.ranges[index].rows.End); index++ {
-		m.ranges[index].limitTimes(frame)
 	}
 	if frame.End.IsBefore(m.end) {
 		return
@@ -165,19 +99,24 @@ func (m *MissingRows) listLastTimes(channels *schema.Schema, priority schema.Pri
 
 // addRows adds the rows from end on that frame leaves missing.
 func (m *MissingRows) addRows(frame *Frame) {
-	rows, frameMs := position.Range{Start: m.end, End: frame.End}, int64(0)
-	if frame.IsComplete {
-		rows.End = frame.Start
-	} else if frame.IsDecimated && frame.Start == m.end && m.schema == frame.Span.Schema {
-		frameMs = max(frame.getNewestMs()-slices.Max(m.lastMs), 1)
+	rows, frameMs := position.Range{Start: m.end, End: frame.Start}, int64(0)
+	if frame.OmitsSamples {
+		rows.End = frame.End
+		if frame.IsDecimated && !frame.FollowsSkip && frame.Start == m.end && m.schema == frame.Span.Schema {
+			frameMs = max(frame.getNewestMs()-slices.Max(m.lastMs), 1)
+		}
 	}
-	if count := len(m.ranges); count > 0 && !frame.IsComplete && m.end.SharesBoot(frame.End) {
+	if count := len(m.ranges); count > 0 && m.end.SharesBoot(frame.End) {
 		last := &m.ranges[count-1]
-		if last.rows.End == m.end && last.schema == frame.Span.Schema && !last.isLost &&
-			(rows.IsEmpty() || (last.frameMs > 0) == (frameMs > 0)) {
+		// Decimated frames stay apart from others, so that they keep their frameMs.
+		isAlike := rows.IsEmpty() || last.hasSamples && (last.frameMs > 0) == (frameMs > 0)
+		switch canExtend := last.schema == frame.Span.Schema && m.schema == last.schema && !last.isLost; {
+		case canExtend && frame.OmitsSamples && last.rows.End == m.end && isAlike:
 			last.rows.End, last.frameMs = rows.End, max(last.frameMs, frameMs)
 			last.extend(frame, false)
 			return
+		case canExtend && rows.IsEmpty() && last.frameMs == 0:
+			last.addResumedSamples(frame, m.lastMs)
 		}
 	}
 	if rows.IsEmpty() {
@@ -200,17 +139,29 @@ func (m *MissingRows) addRows(frame *Frame) {
 // extend makes r end at frame. A live frame that is not complete has each channel's last sample of its start, so a
 // channel without one lacks nothing, unless mayLackAny.
 func (r *missingRange) extend(frame *Frame, mayLackAny bool) {
-	r.savedMs = frame.SavedMs
+	r.savedMs, r.hasSamples = frame.SavedMs, r.hasSamples || frame.OmitsSamples
 	newestMs := frame.getNewestMs()
 	for column := range r.columns {
 		times := &r.columns[column]
 		if times.afterMs == 0 {
 			times.afterMs = frame.findChannelTime(r.schema, column, false)
 		}
-		if timeMs := frame.findChannelTime(r.schema, column, !frame.IsComplete); timeMs != 0 {
+		if timeMs := frame.findChannelTime(r.schema, column, frame.OmitsSamples); timeMs != 0 {
 			times.beforeMs = timeMs
 		} else if mayLackAny {
 			times.beforeMs = newestMs
+		}
+	}
+}
+
+// addResumedSamples ends r at the samples of frame for the channels that have had none since r began. A lane can
+// resume in several frames. lastMs is MissingRows.lastMs.
+func (r *missingRange) addResumedSamples(frame *Frame, lastMs []int64) {
+	for column := range r.columns {
+		times := &r.columns[column]
+		hasNoSample := lastMs[column] <= times.afterMs && (times.hasPrevious || times.afterMs == 0)
+		if timeMs := frame.findSampleTime(column, false); timeMs != 0 && hasNoSample {
+			times.afterMs, times.beforeMs = cmp.Or(times.afterMs, timeMs), timeMs
 		}
 	}
 }
@@ -250,6 +201,8 @@ func (r missingRange) cutBefore(frame *Frame) missingRange {
 			times.beforeMs = timeMs
 		} else if newestMs > times.afterMs && times.beforeMs != times.afterMs {
 			times.beforeMs = min(r.getBeforeMs(column), newestMs)
+		} else if newestMs == 0 && times.hasPrevious && times.beforeMs != times.afterMs {
+			times.beforeMs = 0
 		}
 		if !times.hasPrevious {
 			times.afterMs = min(times.afterMs, times.beforeMs)
@@ -258,31 +211,13 @@ func (r missingRange) cutBefore(frame *Frame) missingRange {
 	return r
 }
 
-// getBeforeMs returns a time that follows the missing samples of column. If the device's clock has stepped back among
-// them, all that is known is that none was in the future when the next frame was saved.
+// getBeforeMs returns a time that follows the missing samples of column. Without a later neighbour, all that
+// is known is that none was in the future when the next frame was saved.
 func (r *missingRange) getBeforeMs(column int) int64 {
 	if times := r.columns[column]; times.beforeMs >= times.afterMs {
 		return times.beforeMs
 	}
 	return r.savedMs + clock.MaxSkew.Milliseconds()
-}
-
-// limitTimes ends a range in which the clock has stepped back at the first sample of frame that is later than its
-// start. frame follows r, so the time from then on has samples again.
-func (r *missingRange) limitTimes(frame *Frame) {
-	for column := range r.columns {
-		times := &r.columns[column]
-		if times.beforeMs >= times.afterMs {
-			continue
-		}
-		source, found := convertColumn(column, r.schema, frame.Span.Schema, frame.Span.Priority)
-		for row, timeMs := range frame.Rows.Times {
-			if timeMs > times.afterMs && (!found || frame.hasSampleInOrder(row, source)) {
-				times.beforeMs = min(timeMs, max(r.getBeforeMs(column), times.afterMs))
-				break
-			}
-		}
-	}
 }
 
 // AddLoss notes the times of lost rows. Call Writer.UpdateMissingRows next.
@@ -359,7 +294,7 @@ func (m *MissingRows) joinClosestRanges() {
 			*second = neighbours{min(first.afterMs, second.afterMs), beforeMs, first.hasPrevious}
 		}
 	}
-	later.rows.Start = position.Min(earlier.rows.Start, later.rows.Start)
+	later.rows.Start, later.hasSamples = position.Min(earlier.rows.Start, later.rows.Start), true
 	if earlier.frameMs == 0 || later.frameMs != 0 && earlier.frameMs > later.frameMs {
 		later.frameMs = earlier.frameMs
 	}
@@ -370,78 +305,4 @@ func (m *MissingRows) joinClosestRanges() {
 func (m *MissingRows) Expire(horizonMs int64) {
 	m.ranges = slices.DeleteFunc(m.ranges, func(r missingRange) bool { return r.isLost && r.savedMs < horizonMs })
 	m.losses = slices.DeleteFunc(m.losses, func(loss Loss) bool { return loss.ToMs < horizonMs })
-}
-
-// AppendTimes appends the times in which channel can lack samples. priority is that of m's lane, and
-// checkpointMs a time at or before that of the device's first pending row, or 0.
-func (m *MissingRows) AppendTimes(
-	dst []MissingTimes, priority schema.Priority, channel *schema.Channel, checkpointMs int64,
-) []MissingTimes {
-	for index := range m.ranges {
-		if column, found := findColumn(m.ranges[index].schema, priority, channel.Name); found {
-			dst = m.appendTimes(dst, &m.ranges[index], column, checkpointMs)
-		}
-	}
-	lastMs, isInLane := int64(0), channel.Priority == priority
-	if m.schema != nil {
-		if column, found := findColumn(m.schema, priority, channel.Name); found {
-			lastMs, isInLane = m.lastMs[column], true
-		}
-	}
-	for _, loss := range m.losses {
-		if isInLane && m.end.IsBefore(loss.Rows.End) {
-			dst = appendUnlessEmpty(dst, MissingTimes{FirstMs: max(loss.FromMs, lastMs+1), LastMs: loss.ToMs, IsLost: true})
-		}
-	}
-	return dst
-}
-
-// appendTimes appends the times of one column of r. Until backfill has reached a loss in a pending range, the times of
-// its report divide that range.
-func (m *MissingRows) appendTimes(dst []MissingTimes, r *missingRange, column int, checkpointMs int64) []MissingTimes {
-	times := r.columns[column]
-	if !times.hasPrevious {
-		dst = m.appendLeadingTimes(dst, r, cmp.Or(times.afterMs, times.beforeMs, r.savedMs), checkpointMs)
-	}
-	if times.afterMs == 0 {
-		return dst
-	}
-	rest := MissingTimes{times.afterMs + 1, r.getBeforeMs(column) - 1, r.frameMs, r.isLost}
-	for _, loss := range m.losses {
-		lost := MissingTimes{max(loss.FromMs, rest.FirstMs), min(loss.ToMs, rest.LastMs), r.frameMs, true}
-		if !r.rows.Start.IsBefore(loss.Rows.Start) {
-			lost.FirstMs = rest.FirstMs
-		}
-		if !r.isLost && loss.Rows.Overlaps(r.rows) && lost.FirstMs <= lost.LastMs {
-			dst = append(appendUnlessEmpty(dst, MissingTimes{rest.FirstMs, lost.FirstMs - 1, r.frameMs, false}), lost)
-			rest.FirstMs = lost.LastMs + 1
-		}
-	}
-	return appendUnlessEmpty(dst, rest)
-}
-
-// appendLeadingTimes appends the times of r before a channel's first sample, at firstMs. No sample tells when they
-// start, but the device's reports do.
-func (m *MissingRows) appendLeadingTimes(dst []MissingTimes, r *missingRange, firstMs, checkpointMs int64) []MissingTimes {
-	pendingMs := checkpointMs
-	for _, loss := range m.losses {
-		if loss.Rows.Overlaps(r.rows) && loss.FromMs > 0 {
-			dst = appendUnlessEmpty(dst, MissingTimes{FirstMs: loss.FromMs, LastMs: min(loss.ToMs, firstMs-1), IsLost: true})
-			if !r.rows.Start.IsBefore(loss.Rows.Start) {
-				pendingMs = loss.ToMs + 1
-			}
-		}
-	}
-	// A channel's first sample is an event, so decimation has skipped none before it.
-	if r.isLost || pendingMs == 0 || r.frameMs > 0 {
-		return dst
-	}
-	return appendUnlessEmpty(dst, MissingTimes{FirstMs: pendingMs, LastMs: firstMs - 1})
-}
-
-func appendUnlessEmpty(dst []MissingTimes, times MissingTimes) []MissingTimes {
-	if times.FirstMs > times.LastMs {
-		return dst
-	}
-	return append(dst, times)
 }

@@ -28,7 +28,7 @@ func (m *MissingRows) Append(dst []byte) []byte {
 	dst = binary.AppendUvarint(dst, uint64(len(m.ranges)))
 	for _, r := range m.ranges {
 		dst = binary.AppendVarint(binary.AppendVarint(r.rows.Append(dst), r.frameMs), r.savedMs)
-		dst = append(wire.AppendBool(dst, r.isLost), r.schema.Hash[:]...)
+		dst = append(wire.AppendBool(wire.AppendBool(dst, r.hasSamples), r.isLost), r.schema.Hash[:]...)
 		for _, times := range r.columns {
 			dst = binary.AppendVarint(binary.AppendVarint(dst, r.savedMs-times.afterMs), r.savedMs-times.beforeMs)
 			dst = wire.AppendBool(dst, times.hasPrevious)
@@ -77,7 +77,8 @@ func (r LaneReader) ReadMissingRows() MissingRows {
 	}
 	for count := r.ReadCount(); count > 0 && r.Err() == nil; count-- {
 		next := missingRange{
-			rows: position.ReadRange(r.Reader), frameMs: r.ReadVarint(), savedMs: r.ReadVarint(), isLost: r.ReadBool(),
+			rows: position.ReadRange(r.Reader), frameMs: r.ReadVarint(), savedMs: r.ReadVarint(),
+			hasSamples: r.ReadBool(), isLost: r.ReadBool(),
 		}
 		var width int
 		next.schema, width = r.readSchema()
@@ -101,7 +102,10 @@ func (r LaneReader) ReadBacklog(checkpointMs int64) (m MissingRows) {
 	for count := r.ReadCount(); count > 0 && r.Err() == nil; count-- {
 		channels, width := r.readSchema()
 		r.ReadUint64() // The segment that could extend the run.
-		next := missingRange{schema: channels, savedMs: r.ReadVarint(), frameMs: r.ReadVarint() % math.MaxInt32}
+		// A run that states a skip has the longest frame, math.MaxInt32.
+		next := missingRange{
+			schema: channels, savedMs: r.ReadVarint(), frameMs: r.ReadVarint() % math.MaxInt32, hasSamples: true,
+		}
 		isInherited, precedesLoss := r.ReadBool(), r.ReadBool()
 		next.isLost = precedesLoss || isInherited && next.savedMs < checkpointMs
 		firstMs := next.savedMs

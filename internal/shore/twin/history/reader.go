@@ -84,16 +84,6 @@ type DeviceState struct {
 	Streams   []Stream
 }
 
-// MissingTimes holds the first and the last time at which a channel can lack samples. No sample holds across it,
-// however short it is.
-type MissingTimes struct {
-	FirstMs, LastMs int64
-	// FrameMs is the longest time that one of its decimated frames covers, or 0 if it has other frames.
-	FrameMs int64
-	// IsLost means that the device has nothing left to send for the range.
-	IsLost bool
-}
-
 // Reader reads the selected streams of one device as of one log entry.
 type Reader struct {
 	archive *Archive

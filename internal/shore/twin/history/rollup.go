@@ -174,6 +174,9 @@ func (e *extent) markStale(target *rollupRange) {
 		for startMs := GetRollupStart(max(missing.minMs, target.fromMs)); startMs < endMs; startMs += rollupMs {
 			part := timeRange{minMs: max(missing.minMs, startMs), maxMs: min(missing.maxMs, startMs+rollupMs-1)}
 			identity := wire.AppendBool([]byte{mergeVersion, byte(missing.reason)}, missing.isSkipped)
+			if missing.endsAtSample {
+				identity = binary.AppendVarint(identity, missing.minMs)
+			}
 			// Whether a lost range interrupts two samples depends on ends outside the window too.
 			if missing.isSkipped {
 				identity = part.append(identity)

@@ -23,7 +23,8 @@ type Lineages []lineage
 
 // AddBoot returns the Position.Lineage of a start that has become the owner of the name.
 func (l *Lineages) AddBoot(register *protocol.Register) uint32 {
-	boots := append(slices.Clone(register.EarlierBoots), protocol.Boot{Count: register.BootCount, Nonce: register.BootNonce})
+	boots := append(slices.Clone(register.EarlierBoots),
+		protocol.Boot{Count: register.BootCount, Nonce: register.BootNonce})
 	next := lineage{installationID: register.InstallationID, firstCount: register.BootCount}
 	if count := len(*l); count > 0 && (*l)[count-1].installationID == next.installationID {
 		present := &(*l)[count-1]
@@ -79,7 +80,9 @@ func (l Lineages) Append(dst []byte) []byte {
 // ReadLineages reads what Lineages.Append wrote.
 func ReadLineages(reader *wire.Reader) (l Lineages) {
 	for count := reader.ReadCount(); count > 0 && reader.Err() == nil; count-- {
-		next := lineage{firstCount: reader.ReadUvarint(), installationID: reader.ReadUint64(), recent: protocol.ReadBoots(reader)}
+		next := lineage{
+			firstCount: reader.ReadUvarint(), installationID: reader.ReadUint64(), recent: protocol.ReadBoots(reader),
+		}
 		if len(next.recent) == 0 {
 			reader.Fail(errors.New("a lineage has no start"))
 		}

@@ -61,7 +61,8 @@ func Max(a, b Position) Position {
 
 // Append appends the encoding that Read reads.
 func (p Position) Append(dst []byte) []byte {
-	return binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(dst, uint64(p.Lineage)), p.BootCount), p.Index)
+	dst = binary.AppendUvarint(dst, uint64(p.Lineage))
+	return binary.AppendUvarint(binary.AppendUvarint(dst, p.BootCount), p.Index)
 }
 
 // Read reads what Position.Append wrote.

@@ -24,7 +24,9 @@ func newBackfillFrame(rows Range) *Frame {
 
 func TestSetMatchesAListOfPositions(t *testing.T) {
 	const count = 24
-	getPosition := func(rank int) Position { return Position{uint32(rank / 12), uint64(rank / 4 % 3), uint64(rank % 4)} }
+	getPosition := func(rank int) Position {
+		return Position{uint32(rank / 12), uint64(rank / 4 % 3), uint64(rank % 4)}
+	}
 	rapid.Check(t, func(t *rapid.T) {
 		var set Set
 		var isMember [count]bool

@@ -1,0 +1,30 @@
+package deterministic
+
+import (
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/lab/linkemu"
+	"twinsync.example/twinsync/internal/lab/workload"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+// A rollback by 1 s is a power loss. Its rows are in history until the site returns to a state from before them.
+func TestRowsThatOnlyShoreHadAreLostAfterARestore(t *testing.T) {
+	t.Parallel()
+	downS := workload.Seconds(0.5)
+	for _, test := range []struct {
+		action       string
+		backupAgeS   workload.Seconds
+		isLossStated bool
+	}{{workload.ActionRollback, 15, true}, {workload.ActionRollback, 3, false}, {workload.ActionKill, 15, false}} {
+		farm := expect.Must(workload.Open(workload.Options{Name: "normal", DeviceCount: 1, Duration: 30 * time.Second}))
+		scenario := workload.Scenario{DurationS: 30, Link: linkemu.DefaultConditions(), Events: []workload.Event{
+			{AtS: 10, Action: test.action, Target: "devices:100", AgeS: 1, ForS: &downS},
+			{AtS: 20, Action: workload.ActionRestore, Target: workload.TargetAllReplicas, AgeS: test.backupAgeS, ForS: &downS},
+		}}
+		result, err := Run(t.Context(), Options{Workload: farm, Scenario: scenario})
+		expect.NoError(t, err, result.Err(), farm.Close())
+		expect.Equal(t, "whether rows are lost", result.Status.LastLossMs != 0, test.isLossStated)
+	}
+}

@@ -1,0 +1,74 @@
+package history
+
+import (
+	"slices"
+
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/twin/position"
+)
+
+// Frame is a saved frame of a lane.
+type Frame struct {
+	position.Frame
+	Span *Span
+	Rows *schema.RowTable
+	Tags []protocol.RowTag
+	// IsDecimated and FollowsSkip are what a live frame states. OmitsSamples means that it lacks samples of its own
+	// rows, because it is decimated or a timestamp was refused.
+	IsDecimated, FollowsSkip, OmitsSamples bool
+	// SavedMs is cluster time.
+	SavedMs int64
+}
+
+// findSampleTime returns the time of the first or the last sample of column, or 0. A tagged row has a timestamp that
+// is out of order, unless it is only an estimate.
+func (f *Frame) findSampleTime(column int, isLast bool) int64 {
+	for count := range len(f.Rows.Times) {
+		row := count
+		if isLast {
+			row = len(f.Rows.Times) - 1 - count
+		}
+		if f.hasSampleInOrder(row, column) {
+			return f.Rows.Times[row]
+		}
+	}
+	return 0
+}
+
+func (f *Frame) hasSampleInOrder(row, column int) bool {
+	return f.Rows.Qualities[row*f.Rows.Width+column] != schema.Absent && !f.isRefused(row)
+}
+
+func (f *Frame) isRefused(row int) bool {
+	index, found := slices.BinarySearchFunc(f.Tags, row, func(tag protocol.RowTag, row int) int {
+		return int(tag.Row) - row
+	})
+	return found && !f.Tags[index].IsTimeEstimated
+}
+
+// findChannelTime is findSampleTime for the channel at column of the lane in channels.
+func (f *Frame) findChannelTime(channels *schema.Schema, column int, isLast bool) int64 {
+	if column, found := convertColumn(column, channels, f.Span.Schema, f.Span.Priority); found {
+		return f.findSampleTime(column, isLast)
+	}
+	return 0
+}
+
+// getNewestMs returns the latest time that is in order, or 0.
+func (f *Frame) getNewestMs() (newestMs int64) {
+	for row, timeMs := range f.Rows.Times {
+		if !f.isRefused(row) {
+			newestMs = max(newestMs, timeMs)
+		}
+	}
+	return newestMs
+}
+
+// convertColumn returns the index that the channel at column of a lane in source has in that lane of target.
+func convertColumn(column int, source, target *schema.Schema, priority schema.Priority) (int, bool) {
+	if source == target {
+		return column, true
+	}
+	return findColumn(target, priority, source.Lanes[priority].Channels[column].Name)
+}

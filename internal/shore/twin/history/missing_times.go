@@ -1,0 +1,103 @@
+package history
+
+import (
+	"cmp"
+
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// MissingTimes holds the first and the last time at which a channel can lack samples. No sample holds across it,
+// however short it is.
+type MissingTimes struct {
+	FirstMs, LastMs int64
+	// FrameMs is the longest time that one of its decimated frames covers, or 0 if it has other frames.
+	FrameMs int64
+	// IsLost means that the device has nothing left to send for the range.
+	IsLost bool
+	// EndsAtSample means that the missing rows are consecutive, so any sample from FirstMs on is of another row and
+	// ends the range.
+	EndsAtSample bool
+}
+
+// AppendTimes appends the times in which channel can lack samples. priority is that of m's lane, and
+// checkpointMs a time at or before that of the device's first pending row, or 0.
+func (m *MissingRows) AppendTimes(
+	dst []MissingTimes, priority schema.Priority, channel *schema.Channel, checkpointMs int64,
+) []MissingTimes {
+	for index := range m.ranges {
+		if column, found := findColumn(m.ranges[index].schema, priority, channel.Name); found {
+			dst = m.appendTimes(dst, &m.ranges[index], column, checkpointMs)
+		}
+	}
+	lastMs, isInLane := int64(0), channel.Priority == priority
+	if m.schema != nil {
+		if column, found := findColumn(m.schema, priority, channel.Name); found {
+			lastMs, isInLane = m.lastMs[column], true
+		}
+	}
+	for _, loss := range m.losses {
+		if isInLane && m.end.IsBefore(loss.Rows.End) {
+			dst = appendUnlessEmpty(dst,
+				MissingTimes{FirstMs: max(loss.FromMs, lastMs+1), LastMs: loss.ToMs, IsLost: true})
+		}
+	}
+	return dst
+}
+
+// appendTimes appends the times of one column of r. Until backfill has reached a loss in a pending range, the times of
+// its report divide that range.
+func (m *MissingRows) appendTimes(dst []MissingTimes, r *missingRange, column int, checkpointMs int64) []MissingTimes {
+	times := r.columns[column]
+	if !times.hasPrevious {
+		dst = m.appendLeadingTimes(dst, r, cmp.Or(times.afterMs, times.beforeMs, r.savedMs), checkpointMs)
+	}
+	if times.afterMs == 0 {
+		return dst
+	}
+	rest := MissingTimes{FirstMs: times.afterMs + 1, LastMs: r.getBeforeMs(column) - 1, FrameMs: r.frameMs}
+	if r.isLost {
+		rest.IsLost, rest.EndsAtSample = true, !r.hasSamples || times.beforeMs < times.afterMs
+		return appendUnlessEmpty(dst, rest)
+	}
+	for _, loss := range m.losses {
+		earlier, lost := rest, rest
+		lost.FirstMs, lost.LastMs, lost.IsLost = max(loss.FromMs, rest.FirstMs), min(loss.ToMs, rest.LastMs), true
+		if !r.rows.Start.IsBefore(loss.Rows.Start) {
+			lost.FirstMs = rest.FirstMs
+		}
+		if loss.Rows.Overlaps(r.rows) && lost.FirstMs <= lost.LastMs {
+			earlier.LastMs, rest.FirstMs = lost.FirstMs-1, lost.LastMs+1
+			dst = append(appendUnlessEmpty(dst, earlier), lost)
+		}
+	}
+	return appendUnlessEmpty(dst, rest)
+}
+
+// appendLeadingTimes appends the times of r before a channel's first sample, at firstMs. No sample tells when they
+// start, but the device's reports do.
+func (m *MissingRows) appendLeadingTimes(
+	dst []MissingTimes, r *missingRange, firstMs, checkpointMs int64,
+) []MissingTimes {
+	pendingMs := checkpointMs
+	for _, loss := range m.losses {
+		if loss.Rows.Overlaps(r.rows) && loss.FromMs > 0 {
+			dst = appendUnlessEmpty(dst,
+				MissingTimes{FirstMs: loss.FromMs, LastMs: min(loss.ToMs, firstMs-1), IsLost: true})
+			if !r.rows.Start.IsBefore(loss.Rows.Start) {
+				pendingMs = loss.ToMs + 1
+			}
+		}
+	}
+	// A channel's first sample is an event, so decimation has skipped none before it.
+	if r.isLost || pendingMs == 0 || r.frameMs > 0 {
+		return dst
+	}
+	return appendUnlessEmpty(dst, MissingTimes{FirstMs: pendingMs, LastMs: firstMs - 1})
+}
+
+func appendUnlessEmpty(dst []MissingTimes, times MissingTimes) []MissingTimes {
+	if times.FirstMs > times.LastMs {
+		return dst
+	}
+	return append(dst, times)
+}
