@@ -15,7 +15,8 @@ import (
 	"twinsync.example/twinsync/internal/shore/cluster/storage"
 )
 
-const envelopeVersion = 2
+// envelopeVersion also rises with any change to what Apply makes of an entry, since replicas must not differ.
+const envelopeVersion = 3
 
 // itemKind says what an item of an envelope holds.
 type itemKind uint8
