@@ -29,6 +29,10 @@ func (l *Lineages) AddBoot(register *protocol.Register) uint32 {
 	if count := len(*l); count > 0 && (*l)[count-1].installationID == next.installationID {
 		present := &(*l)[count-1]
 		newest := present.recent[len(present.recent)-1]
+		// A paused gateway can deliver the registration of an earlier start late.
+		if slices.Contains(present.recent, boots[len(boots)-1]) {
+			return uint32(count)
+		}
 		isRival := func(boot protocol.Boot) bool { return boot.Count == newest.Count && boot != newest }
 		if newest.Count <= register.BootCount && !slices.ContainsFunc(boots, isRival) {
 			present.addBoots(boots)

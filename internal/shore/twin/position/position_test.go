@@ -113,6 +113,8 @@ func TestRollbackAndReplacementStartALineage(t *testing.T) {
 		{protocol.Register{InstallationID: 8, BootCount: 1, BootNonce: 4}, 3},
 		{protocol.Register{InstallationID: 7, BootCount: 6, BootNonce: 5}, 4},
 		{protocol.Register{InstallationID: 7, BootCount: 7, BootNonce: 6}, 4},
+		// The registration of start 6 arrives again, late.
+		{protocol.Register{InstallationID: 7, BootCount: 6, BootNonce: 5}, 4},
 		// The disk returns to start 6, and the device starts twice before it registers.
 		{protocol.Register{
 			InstallationID: 7, BootCount: 8, BootNonce: 8,
