@@ -137,7 +137,8 @@ func ParseDirective(payload []byte) (Directive, error) {
 		directive.Checkpoint = ReadCheckpoint(reader)
 	}
 	for range reader.ReadCount() {
-		control := ChannelControl{Channel: int(reader.ReadUvarintMax(schema.MaxChannelCount - 1)), Guards: readGuards(reader)}
+		control := ChannelControl{Channel: int(reader.ReadUvarintMax(schema.MaxChannelCount - 1))}
+		control.Guards = readGuards(reader)
 		if reader.ReadBool() {
 			control.LeaseBound, control.LeaseExpiryMs = reader.ReadFloat64(), reader.ReadVarint()
 		}

@@ -85,7 +85,8 @@ func TestLateFirstSampleKeepsLateAlarm(t *testing.T) {
 	first := o.device
 	o.advance(2000)
 	o.restart(slices.Clone)
-	o.live.parameters.Skip, o.live.nextRows = schema.SkipInterruption, schema.FrameRows{IsStated: true, Start: 31, End: 31}
+	o.live.parameters.Skip = schema.SkipInterruption
+	o.live.nextRows = schema.FrameRows{IsStated: true, Start: 31, End: 31}
 	o.save(o.live.encodeNumber(startMs-hourMs, 10))
 	o.backfill(first, startMs+1100, startMs+2000, 10)
 	o.backfill(first, startMs+2000, startMs+3000, 25)
@@ -115,19 +116,30 @@ func TestOnDelayContinuesAcrossChannelListChange(t *testing.T) {
 	}
 }
 
-func TestRemovedChannelKeepsItsLateAlarmUntilAcknowledged(t *testing.T) {
-	o := newOrderFixture(t, 0)
-	first := o.device
-	o.advance(2000)
-	directive := o.restart(func(channels []schema.Channel) []schema.Channel { return channels[1:] })
-	expect.Equal(t, "guards", directive.FormerGuards, []protocol.FormerGuards{{Channel: "speed", Guards: []float64{20}}})
-	expect.Equal(t, "stream count", o.site.GetAlarms().ListRules()[0].StreamCount, 0)
-	o.backfill(first, startMs+1100, startMs+3100, 25)
-	o.sendCheckpoint()
-	o.expectEvents("raised 1100")
-	o.executeAlarmCommand(alarm.Command{Action: alarm.Acknowledge, Streams: []string{"site/a/speed"}})
-	expect.Equal(t, "guards at the end", parseDirective(t, o.sendCheckpoint().Replies[0]).FormerGuards, nil)
-	o.expectEvents("raised 1100", "removed 3100")
+func TestFormerChannelKeepsItsLateAlarmUntilAcknowledged(t *testing.T) {
+	for name, change := range map[string]func([]schema.Channel) []schema.Channel{
+		"removed": func(channels []schema.Channel) []schema.Channel { return channels[1:] },
+		"other unit": func(channels []schema.Channel) []schema.Channel {
+			channels[0].Unit = "rad/s"
+			return channels
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			o := newOrderFixture(t, 0)
+			first := o.device
+			o.advance(2000)
+			guards := []protocol.FormerGuards{{Channel: "speed", Guards: []float64{20}}}
+			expect.Equal(t, "guards", o.restart(change).FormerGuards, guards)
+			expect.Equal(t, "stream count", o.site.GetAlarms().ListRules()[0].StreamCount, 0)
+			o.backfill(first, startMs+1100, startMs+3100, 25)
+			o.sendCheckpoint()
+			o.expectEvents("raised 1100")
+			expect.Equal(t, "unit", o.getAlarm("a", "overspeed").Unit, "rpm")
+			o.executeAlarmCommand(alarm.Command{Action: alarm.Acknowledge, Streams: []string{"site/a/speed"}})
+			expect.Equal(t, "guards at the end", parseDirective(t, o.sendCheckpoint().Replies[0]).FormerGuards, nil)
+			o.expectEvents("raised 1100", "removed 3100")
+		})
+	}
 }
 
 func TestRemovedChannelKeepsALiveRaiseUntilAcknowledged(t *testing.T) {

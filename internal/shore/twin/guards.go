@@ -125,7 +125,10 @@ func (d *deviceState) selectSentGuards(thresholds []float64, channelIndex int) [
 // needsGuards reports whether channel needs guards in any of the device's channel lists, which backfill can still use.
 func (d *deviceState) needsGuards(channel *schema.Channel) bool {
 	// The frames of an earlier release, without a lineage, name the guard sets that it derived from its own list.
-	return channel.NeedsGuards() || d.owner.lineage != 0 && slices.ContainsFunc(d.schemas, func(other *schema.Schema) bool {
+	if channel.NeedsGuards() || d.owner.lineage == 0 {
+		return channel.NeedsGuards()
+	}
+	return slices.ContainsFunc(d.schemas, func(other *schema.Schema) bool {
 		index, found := other.FindChannel(channel.Name)
 		return found && other.Channels[index].NeedsGuards()
 	})

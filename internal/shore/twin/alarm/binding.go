@@ -84,11 +84,12 @@ func (e *Engine) replacePoints(host Host, d *Device, info *DeviceInfo, matches [
 			addedCount--
 		}
 	}
+	var retired []*point
 	for index, p := range d.points {
 		switch {
 		case isKept[index]:
-		case d.retirePoint(p, info):
-			points = append(points, p)
+		case d.retirePoint(p, info, nowMs):
+			retired = append(retired, p)
 		default:
 			d.removePoint(p, nowMs)
 		}
@@ -107,6 +108,9 @@ func (e *Engine) replacePoints(host Host, d *Device, info *DeviceInfo, matches [
 			p.bind(channels, m)
 			continue
 		}
+		if findRetiredPoint(retired, m.rule, channels.Channels[m.channel].Name) >= 0 {
+			continue
+		}
 		p := &added[0]
 		points[index], added = p, added[1:]
 		p.bind(channels, m)
@@ -115,7 +119,7 @@ func (e *Engine) replacePoints(host Host, d *Device, info *DeviceInfo, matches [
 		d.newEvaluation(p).start(&value, nowMs)
 	}
 	d.schema = channels
-	d.setPoints(points)
+	d.setPoints(append(slices.DeleteFunc(points, func(p *point) bool { return p == nil }), retired...))
 }
 
 // findPoint returns the index of the point that m, on channels, continues. That is mostly likelyIndex.
@@ -128,15 +132,13 @@ func (d *Device) findPoint(channels *schema.Schema, m match, likelyIndex int) (i
 		d.points[likelyIndex].rule.Name == m.rule.Name {
 		return likelyIndex, true
 	}
+	retired := d.listRetiredPoints()
+	if index := findRetiredPoint(retired, m.rule, channel.Name); index >= 0 {
+		return len(d.points) - len(retired) + index, m.rule.canCompare(retired[index].channel, channel)
+	}
 	if channels != d.schema {
 		oldChannelIndex, found = d.schema.FindChannel(channel.Name)
-		if !found {
-			index = slices.IndexFunc(d.points, func(p *point) bool {
-				return p.rule.Name == m.rule.Name && m.rule.canCompare(p.channel, channel)
-			})
-			return index, index >= 0
-		}
-		if !m.rule.canCompare(&d.schema.Channels[oldChannelIndex], channel) {
+		if !found || !m.rule.canCompare(&d.schema.Channels[oldChannelIndex], channel) {
 			return 0, false
 		}
 	}

@@ -2,6 +2,7 @@ package alarm
 
 import (
 	"errors"
+	"slices"
 
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/schema"
@@ -84,7 +85,13 @@ func (c *coder) codeRetiredPoints(d *Device) {
 			c.reader.Fail(errors.Join(errors.New("a retired alarm lacks its rule or its channel"), err))
 			return
 		}
-		d.points = append(d.points, &point{rule: r, channel: &channels.Channels[0], channelIndex: retiredIndex})
+		retired = append(retired, &point{rule: r, channel: &channels.Channels[0], channelIndex: retiredIndex})
+	}
+	if len(retired) > 0 {
+		present := slices.DeleteFunc(d.points, func(p *point) bool {
+			return findRetiredPoint(retired, p.rule, p.channel.Name) >= 0
+		})
+		d.setPoints(append(present, retired...))
 	}
 }
 

@@ -31,7 +31,8 @@ func (c *coder) readDetectorV1() (d detectorV1) {
 // getSummary returns the state of d, whose last reading was at lastMs.
 func (d *detectorV1) getSummary(lastMs int64) summary {
 	s := summary{
-		last: reading{sortKey: sortKey{acceptedMs: lastMs, scope: d.scope}, timeMs: lastMs}, tail: run{zone: zoneNeutral},
+		last: reading{sortKey: sortKey{acceptedMs: lastMs, scope: d.scope}, timeMs: lastMs},
+		tail: run{zone: zoneNeutral},
 	}
 	if d.isTiming {
 		s.tail = run{

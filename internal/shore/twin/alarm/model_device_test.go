@@ -42,7 +42,8 @@ func newModelDevice(t *rapid.T, values ...float64) *modelDevice {
 		}}))
 	}
 	m.scenario = scenario{
-		engine: NewEngine(), schema: m.schemas[0], devices: []DeviceInfo{{Name: "a", Schema: m.schemas[0]}}, nowMs: startMs,
+		engine: NewEngine(), schema: m.schemas[0], devices: []DeviceInfo{{Name: "a", Schema: m.schemas[0]}},
+		nowMs: startMs,
 	}
 	expect.Must(m.engine.Execute(m, &Command{
 		Action: SetRules, Rules: []alarmrule.Rule{m.rule}, LagLimits: schema.LagLimits{50e6, 50e6, 50e6},
@@ -223,7 +224,8 @@ func (m *modelDevice) sendBackfill(maxCount int) {
 func (m *modelDevice) reportLosses() {
 	for _, row := range m.rows[:m.writtenCount] {
 		if row.isLost {
-			m.getLedger("a", row.priority).AddLoss(position.Range{Start: row.Position, End: row.WithIndex(row.Index + 1)})
+			lost := position.Range{Start: row.Position, End: row.WithIndex(row.Index + 1)}
+			m.getLedger("a", row.priority).AddLoss(lost)
 		}
 	}
 }

@@ -8,8 +8,9 @@ import (
 	"twinsync.example/twinsync/internal/schema"
 )
 
-// A point is retired when its channel leaves the channel list. It stays until backfill has brought the channel's
-// readings, and an operator has acknowledged its last raise.
+// A point is retired when its channel leaves the channel list, or gets a unit that the rule cannot compare. It stays
+// until backfill has brought the channel's earlier readings, and an operator has acknowledged its last raise.
+// Meanwhile the rule has no other point on a channel with that name.
 
 // retiredIndex is the channelIndex of a retired point, so that it follows the others in Device.points.
 const retiredIndex = math.MaxInt32
@@ -19,21 +20,32 @@ func (p *point) isRetired() bool { return p.channelIndex == retiredIndex }
 // listRetiredPoints returns the end of d.points. d can be nil.
 func (d *Device) listRetiredPoints() []*point { return d.listChannelPoints(retiredIndex) }
 
-// retirePoint reports whether p, which no rule matches in the channel list of info, stays as a retired point.
-func (d *Device) retirePoint(p *point, info *DeviceInfo) bool {
+// retirePoint reports whether p, which no match in the channel list of info continues, stays as a retired point.
+func (d *Device) retirePoint(p *point, info *DeviceInfo, nowMs int64) bool {
 	present := d.engine.rules.byName[p.rule.Name]
 	// An earlier release states no positions, and its log must remove the point as that release did.
 	if info.Schema == nil || info.Start.Lineage == 0 || present == nil || present.Set.Pattern != p.rule.Set.Pattern {
 		return false
 	}
-	if _, found := info.Schema.FindChannel(p.channel.Name); found {
+	_, hasOtherUnit := info.Schema.FindChannel(p.channel.Name)
+	if hasOtherUnit && !present.appliesTo(p.channel.Unit) {
 		return false
 	}
 	if !p.isRetired() {
 		p.channelIndex, d.retiredBefore = retiredIndex, info.Start
 	}
 	p.setRule(present)
-	return d.settled.IsBefore(d.retiredBefore) || p.status.IsUnacknowledged
+	isKept := d.settled.IsBefore(d.retiredBefore) || p.status.IsUnacknowledged
+	if isKept && hasOtherUnit {
+		p.staleAtMs, p.sampleCause = math.MaxInt64, CauseOtherUnit
+		p.setCause(&d.recorder, CauseOtherUnit, nowMs)
+	}
+	return isKept
+}
+
+// findRetiredPoint returns the index in retired of the point of r on the channel called name, or -1.
+func findRetiredPoint(retired []*point, r *rule, name string) int {
+	return slices.IndexFunc(retired, func(p *point) bool { return p.rule.Name == r.Name && p.channel.Name == name })
 }
 
 // HasExpiredPoints reports whether Engine.BindDevices can remove retired points. d can be nil.

@@ -187,14 +187,16 @@ func (s *scenario) addReadings(data *datadriven.TestData, devices []string, numb
 			values[0] = schema.FloatValue(expect.Must(strconv.ParseFloat(text, 64)))
 		}
 		frame.Positions.End = getPosition(numbers, firstRow+float64(index))
-		frame.Positions.IsComplete = !frame.IsLive || !frame.Parameters.Decimated && frame.Parameters.Skip == schema.SkipNone
+		frame.Positions.IsComplete = !frame.IsLive ||
+			!frame.Parameters.Decimated && frame.Parameters.Skip == schema.SkipNone
 		frame.Positions.IsNominal = frame.Positions.IsComplete
 		if frame.IsLive {
 			s.waitUntil(frame.Rows.Times[0])
 			frame.TimeMs = s.nowMs
 			for _, name := range devices {
 				// A live frame continues the previous one, unless it states a skip.
-				frame.Positions.Start = position.Max(s.getLedger(name, schema.High).GetEnd(), frame.Positions.End.WithIndex(0))
+				previousEnd := s.getLedger(name, schema.High).GetEnd()
+				frame.Positions.Start = position.Max(previousEnd, frame.Positions.End.WithIndex(0))
 				if frame.Parameters.Skip != schema.SkipNone {
 					frame.Positions.Start = frame.Positions.End
 				}

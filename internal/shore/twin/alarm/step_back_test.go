@@ -35,7 +35,8 @@ func TestStepBackRaisesEachExcursionOnce(t *testing.T) {
 			if rapid.Bool().Draw(t, "backfills") {
 				m.sendBackfill(rapid.IntRange(1, 12).Draw(t, "backfill count"))
 			} else {
-				m.writeRows(1, rapid.SampledFrom([]string{"nominal", "widened", "straddling", "skipped"}).Draw(t, "mode"))
+				modes := rapid.SampledFrom([]string{"nominal", "widened", "straddling", "skipped"})
+				m.writeRows(1, modes.Draw(t, "mode"))
 			}
 		}
 		m.finishAndCheck()

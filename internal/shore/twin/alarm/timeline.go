@@ -46,8 +46,7 @@ func (e *evaluation) addSavedFrame(frame *Frame, column int) int {
 		}
 	}
 	t.spans[index].End = position.Max(t.spans[index].End, rows.End)
-	for index+1 < len(t.spans) && e.closeGap(index, frame, frame.Ledger.HasLost) {
-	}
+	e.closeGapsAfter(index, frame, frame.Ledger.HasLost)
 	for index > 0 && e.closeGap(index-1, frame, frame.Ledger.HasLost) {
 		index--
 	}
@@ -59,7 +58,8 @@ func (e *evaluation) addSavedFrame(frame *Frame, column int) int {
 func (e *evaluation) addSavedSample(index int, frame *Frame, sample *Sample, row int) {
 	t, tag := e.timeline, frame.findTag(row)
 	key := sortKey{end: frame.Positions.End, acceptedMs: sample.TimeMs, scope: frame.TimestampScope}
-	if frame.Positions.IsInferred && (tag != nil && !tag.IsTimeEstimated || clock.IsFuture(sample.TimeMs, frame.TimeMs)) {
+	isRefused := tag != nil && !tag.IsTimeEstimated
+	if frame.Positions.IsInferred && (isRefused || clock.IsFuture(sample.TimeMs, frame.TimeMs)) {
 		// Only its timestamp could order the reading.
 		return
 	}
@@ -75,7 +75,7 @@ func (e *evaluation) addSavedSample(index int, frame *Frame, sample *Sample, row
 		}
 	}
 	previous := t.findLastReading(index)
-	if hasPosition && (!tag.IsTimeEstimated || !previous.precedes(&key)) {
+	if hasPosition && (isRefused || !previous.precedes(&key)) {
 		key.isRefused, key.acceptedMs = true, 0
 		if previous.scope == key.scope || previous.end.Lineage == 0 {
 			key.acceptedMs = previous.acceptedMs
@@ -130,6 +130,13 @@ func (e *evaluation) closeGap(index int, frame *Frame, hasLost func(position.Ran
 	return true
 }
 
+// closeGapsAfter calls closeGap until the span at index is the last one, or has an open gap after it.
+func (e *evaluation) closeGapsAfter(index int, frame *Frame, hasLost func(position.Range) bool) {
+	for isClosed := true; isClosed && index+1 < len(e.timeline.spans); {
+		isClosed = e.closeGap(index, frame, hasLost)
+	}
+}
+
 // closeSettledGaps closes the gaps that the device has nothing to send for, and the oldest ones of replaced spools.
 func (e *evaluation) closeSettledGaps(hasLost func(position.Range) bool) {
 	t := e.timeline
@@ -137,9 +144,8 @@ func (e *evaluation) closeSettledGaps(hasLost func(position.Range) bool) {
 		t.spans[0].interrupt()
 		e.mergeSpans(0)
 	}
-	for index := 0; index < len(t.spans); index++ {
-		for index+1 < len(t.spans) && e.closeGap(index, nil, hasLost) {
-		}
+	for index := 0; index < len(t.spans); index++ { //nolint:intrange // The length changes.
+		e.closeGapsAfter(index, nil, hasLost)
 		e.finishSpan(index)
 	}
 }
