@@ -26,6 +26,7 @@ func addSuggestFlags(command *cobra.Command, f *suggestFlags) {
 	flags.StringSliceVar(&f.options.Low, "low", nil, "with --suggest: patterns of the channels with priority low")
 	for _, name := range []string{
 		"workload", "json", "duration", "bound-scale", "training-trace", "training-seed", "delivery", "time-resolution",
+		"training-workload",
 	} {
 		command.MarkFlagsMutuallyExclusive("suggest", name)
 	}

@@ -17,6 +17,7 @@ import (
 // trainingFlags select the history that a site had before a run.
 type trainingFlags struct {
 	traceDirectory string
+	workloadName   string
 	seed           uint64
 	effort         float64
 }
@@ -26,6 +27,8 @@ func addTrainingFlags(command *cobra.Command, training *trainingFlags, defaultEf
 	flags.StringVar(&training.traceDirectory, "training-trace", "",
 		"train the site's model on this trace directory first")
 	flags.Uint64Var(&training.seed, "training-seed", 0, "train the site's model on the workload with this seed first")
+	flags.StringVar(&training.workloadName, "training-workload", "",
+		"the workload that --training-seed generates (default: the run's); with normal, the run is a first storm")
 	flags.Float64Var(&training.effort, "training-effort", defaultEffort,
 		fmt.Sprintf("scale the training's time, up to %d", train.MaxEffort))
 }
@@ -43,7 +46,7 @@ func (t *trainingFlags) trainModels(command *cobra.Command, run workload.Options
 	if command.Flags().Changed("training-seed") {
 		seed = &t.seed
 	}
-	history, err := eval.OpenTrainingWorkload(run, t.traceDirectory, seed)
+	history, err := eval.OpenTrainingWorkload(run, t.traceDirectory, t.workloadName, seed)
 	if history == nil {
 		return nil, err
 	}

@@ -164,7 +164,7 @@ func TestOwnTimestampsCostLittle(t *testing.T) {
 
 func TestModelOfOtherTurbinesLowersTheStormsPeak(t *testing.T) {
 	run := workload.Options{Name: "storm", DeviceCount: 3, Seed: 7}
-	if _, err := OpenTrainingWorkload(run, "", &run.Seed); err == nil {
+	if _, err := OpenTrainingWorkload(run, "", "", &run.Seed); err == nil {
 		t.Error("the run's own seed was accepted for training")
 	}
 	history, err := workload.Open(workload.Options{Name: "storm", DeviceCount: 16, Seed: 8})

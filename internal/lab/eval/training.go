@@ -1,6 +1,7 @@
 package eval
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,22 +17,26 @@ import (
 )
 
 // OpenTrainingWorkload opens the history that a site had before the run that options selects: the
-// trace in traceDirectory, or else the run's simulated workload with another seed. Its readings
-// arrive as those of the run do. It returns nil if neither is given.
-func OpenTrainingWorkload(options workload.Options, traceDirectory string, seed *uint64) (*workload.Workload, error) {
+// trace in traceDirectory, or else the simulated workload called name, by default the run's, with another seed. Its
+// readings arrive as those of the run do. It returns nil if neither a trace nor a seed is given.
+func OpenTrainingWorkload(
+	options workload.Options, traceDirectory, name string, seed *uint64,
+) (*workload.Workload, error) {
 	history := workload.Options{
 		TraceDirectory: traceDirectory, BoundScale: options.BoundScale, Delivery: options.Delivery,
 	}
 	switch {
 	case traceDirectory != "" && seed != nil:
 		return nil, errors.New("give a training trace or a training seed, not both")
+	case name != "" && seed == nil:
+		return nil, fmt.Errorf("the training workload %q needs a training seed", name)
 	case seed != nil && options.TraceDirectory != "":
 		return nil, errors.New("a training seed needs a simulated workload; give a training trace for a trace")
 	case seed != nil && *seed == options.Seed:
 		return nil, fmt.Errorf("the training seed %d is the seed of the run, so the model would know its readings",
 			*seed)
 	case seed != nil:
-		history.Name, history.Seed = options.Name, *seed
+		history.Name, history.Seed = cmp.Or(name, options.Name), *seed
 	case traceDirectory == "":
 		return nil, nil
 	}

@@ -9,9 +9,7 @@ import (
 // Times of a storm, in seconds.
 const (
 	stormStart = 40.0
-	// frontCrossing is the time between the front's arrival at the first and at the last turbine.
-	frontCrossing = 6.0
-	stormDecay    = 20.0
+	stormDecay = 20.0
 	// stormResponse is the time that a turbine takes to respond to the full wind.
 	stormResponse = 3.0
 	// calmLength is the fair weather between the end of a storm at the first turbine and its next start.
@@ -20,19 +18,21 @@ const (
 
 // stormShape is the course of a storm at one turbine.
 type stormShape struct {
-	RiseS    float64 `json:"rise_s"`
-	PlateauS float64 `json:"plateau_s"`
+	// CrossingS is the time between the front's arrival at the first and at the last turbine.
+	CrossingS float64 `json:"crossing_s"`
+	RiseS     float64 `json:"rise_s"`
+	PlateauS  float64 `json:"plateau_s"`
 	// Height is the plateau's intensity.
 	Height float64 `json:"height"`
 }
 
-var defaultStormShape = stormShape{RiseS: 3, PlateauS: 21, Height: 1}
+var defaultStormShape = stormShape{CrossingS: 6, RiseS: 3, PlateauS: 21, Height: 1}
 
 func (s stormShape) getLength() float64 { return s.RiseS + s.PlateauS + stormDecay }
 
 // getPeak returns the time at which the last turbine has responded to the first storm's full wind.
 func (s stormShape) getPeak() Seconds {
-	return Seconds(stormStart + frontCrossing + s.RiseS + stormResponse)
+	return Seconds(stormStart + s.CrossingS + s.RiseS + stormResponse)
 }
 
 // getIntensity returns the intensity at elapsed seconds after the front's arrival.
@@ -71,15 +71,15 @@ func (w *weather) getTriggered() []float64 {
 // getIntensity returns 0 in fair weather and 1 in the full storm, at time seconds and at a
 // position between 0 (the farm's upwind edge) and 1.
 func (w *weather) getIntensity(seconds, position float64) float64 {
-	delay := position * frontCrossing
 	intensity := 0.0
 	if w.timeScale > 0 {
 		scaled := seconds / w.timeScale
 		period := w.shape.getLength() + calmLength
+		delay := position * w.shape.CrossingS
 		intensity = w.shape.getIntensity(scaled - period*float64(int64(scaled/period)) - stormStart - delay)
 	}
 	for _, start := range w.getTriggered() {
-		intensity = max(intensity, defaultStormShape.getIntensity(seconds-start-delay))
+		intensity = max(intensity, defaultStormShape.getIntensity(seconds-start-position*defaultStormShape.CrossingS))
 	}
 	return intensity
 }
