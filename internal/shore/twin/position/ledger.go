@@ -125,8 +125,8 @@ func (l *Ledger) advanceEnd(end Position) {
 }
 
 // closeRowsBefore decides the pending positions before end, for which the device has nothing to send. Most hold no
-// sample of the lane. Lost are those of a replaced spool, and the rows that a power loss took after a frame had
-// covered them.
+// sample of the lane. Lost are those of a replaced spool, and the rows that a power loss or a rollback took
+// after a frame had covered them.
 func (l *Ledger) closeRowsBefore(end Position, followsLoss bool) {
 	for len(l.bootEnds) > 0 && !end.IsBefore(l.bootEnds[0]) {
 		bootEnd := l.bootEnds[0]
@@ -138,7 +138,8 @@ func (l *Ledger) closeRowsBefore(end Position, followsLoss bool) {
 		}
 	}
 	for _, passed := range l.pending.Intersect(Range{End: end}) {
-		if followsLoss {
+		// A pending range that a saved row of its start has ended has a sample in its last row.
+		if followsLoss || !passed.End.SharesBoot(end) && passed.End.Lineage > 0 {
 			l.AddLoss(passed)
 		} else if passed.Start.Lineage > 0 {
 			l.AddLoss(passed.Intersect(Range{End: Position{Lineage: end.Lineage}}))

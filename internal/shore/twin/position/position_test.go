@@ -83,6 +83,15 @@ func TestBackfillClosesThePositionsBetweenTwoStarts(t *testing.T) {
 	}
 }
 
+func TestPendingRowsBetweenSavedOnesAreLostAfterARollback(t *testing.T) {
+	var ledger Ledger
+	ledger.AddFrame(newNominalFrame(newRange(1, 0, 10)))
+	ledger.AddFrame(&Frame{Range: newRange(1, 10, 20)})
+	ledger.AddFrame(newNominalFrame(newRange(1, 20, 30)))
+	ledger.CloseRows(Position{1, 2, 5})
+	expect.Equal(t, "lost", ledger.GetLost(), Set{newRange(1, 10, 20)})
+}
+
 func TestUnsentRowsOfAReplacedSpoolAreLost(t *testing.T) {
 	var ledger Ledger
 	ledger.AddFrame(newNominalFrame(newRange(1, 0, 10)))
