@@ -1,5 +1,7 @@
 # Decimation on shore: flags, watched conditions and pending history
 
+The inference from timestamps that this entry builds up was later replaced; see [row-positions.md](row-positions.md).
+
 ## The problem
 
 A decimated lane sends one sample in eight to sixty. Each is right, but three things that shore derived from a

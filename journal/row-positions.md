@@ -1,0 +1,100 @@
+# Positions: counting the rows that shore lacks
+
+All data is simulated.
+
+## The problem
+
+Shore derived pending and lost gaps from timestamps and a skip flag ([pending-history.md](pending-history.md)). Each failed
+seed had added a rule, and an audit still found wrong answers:
+
+| Case | Before | Now |
+| --- | --- | --- |
+| A device restarts in an outage with its clock an hour behind | The outage read `no_data` | `pending` |
+| Nine damaged spool bytes, so nine rows | 52.7 s lost, for good | 1.8 s |
+| A first-release backup is refilled | `lost` between all samples | No gap |
+| A power loss takes rows that shore had, and shore then loses them too | No gap | `lost` |
+| `TestRandomFaultsUnderDecimation/5020761` | `no_data` | `pending` |
+
+The device knew the answer to each by row number.
+
+## What a position is
+
+These were compared by reasoning; only the last was built.
+
+| Option | Why not |
+| --- | --- |
+| A row number per lane | A frame's count would always be free. But a damaged record does not say which lanes it had, old spools have no such number, and a channel that changes its priority has no order. |
+| One index line, with a random jump at each start | No boot count, but after a rollback the new rows can precede the old ones, and every count in the spool would have to skip the jumps. |
+| Installation, boot count, index, and the scope as a tie-breaker | It has no order between two installations, and a disk that is rolled back by two starts sorts before rows that were already evaluated. |
+| A position for every row | Frames merge and reorder rows, and a live frame has no bits to spare. |
+| **Lineage, boot count, spool index, with a range per frame** | Shore numbers the lineages, so new rows always follow all earlier ones. Within a frame, each channel's samples are in order. |
+
+A rollback shows as a boot count that shore has seen with another nonce. The first version sent only the present start's
+nonce, which misses a disk that is rolled back and starts twice before it registers. The second listed the starts since the last
+accepted one, and took all of them for new: an offline start that both disks shared was then counted twice. A lineage now remembers its last 8 starts.
+
+## Positions without a row
+
+Most positions between two starts do not exist, and a slow lane has no sample in most rows. Shore must not wait for either.
+
+| Option | Why not |
+| --- | --- |
+| The device lists its starts with their first and last rows | One message per start in every registration, and nothing for slow lanes. |
+| Losses travel in the lane's backfill | Everything is in order, but overload stops backfill, and a full spool would go unreported. |
+| **A backfill frame closes all that precedes it, and a checkpoint does so for all lanes** | Backfill was already oldest first, so this costs nothing. |
+
+Closing must not hide a real row. A pending range that a frame has ended has a sample in its last row, so if a later start
+passes that row without sending it, it is lost. I first applied that only at the end of a start, and an alarm seed found
+the same rows between saved ones, after a rollback.
+
+## Times
+
+History is read by time, so missing positions still need times. A range for the whole lane is wrong for tags with their own
+timestamps, and one that the device states is ruined by a single row dated 50 years ahead. Each range therefore keeps each
+channel's neighbouring samples *in the order of positions*. Timestamps describe a range, and never open or close one.
+
+A stricter checker, which asks for a cause for every gap, then found these:
+
+| Wrong answer | Fix |
+| --- | --- |
+| After a restore, the rows before the first live sample read `no_data`. | They are pending from the time of the device's checkpoint. |
+| The clock stepped back within a range, so its end preceded its start. | It ends 2 s after the cluster time of its last frame. Without those 2 s, a leading source had rows in no gap. |
+| That end made up to 23 s of delivered rows lost. | A wrong guess: let later backfill shorten the range. The later rows had often arrived live. A lost range without samples of its own now ends at the next sample. |
+| The rows that shared a frame with the resumed samples read as lost. | Such a frame lacks only what precedes each channel's first sample. |
+| A rolled-back disk sent saved rows again with estimated times, and history held both. | Shore marks a tagged row at a saved position as a repeat. |
+| A damaged file header gave its rows a new scope, and a refill doubled them. | Progress records repeat the scope. |
+
+The refill of a first-release backup had a cause outside the inference: a spool of version 2 took the time of its first row
+after the upgrade for that of its first row ever.
+
+## Cost
+
+Bits that the rows add to a decimated frame, with 60 turbines in `storm` on 16 kbps, seed 5:
+
+| Coding of the count | `high` | `normal` | `low` | All frames of the run |
+| --- | --- | --- | --- | --- |
+| From the time since the last frame, at the segment's own rate | 0.58 | 1.63 | 1.37 | 6,309 |
+| With priors for the flags, and no flag for "one per scan" in a decimated frame | 0.61 | 1.74 | 1.47 | 5,981 |
+| With the declared interval as the first rate | 0.01 | 0.01 | 0.01 | 89 |
+
+I had blamed the learning of the flags. Nearly all bits were in the first two frames of lanes that started decimated, and had no rate
+yet. With `storm-random-times` on 30 kbps, whose rows interleave at random, the count takes 5 to 9 bits a frame, which is 2.6% of
+that link. Its survival rate was not measured.
+
+`simulate --workload storm --kills 1 --skip-history --seed 2011`, 600 turbines, the lowest rate in kbps that met survival:
+
+| | Second release | First coding | Chosen |
+| --- | --- | --- | --- |
+| Cold | 102, not 101 | 106, not 104 | 104, not 103 |
+| Trained, `--training-seed 2111` | At most 89 | At most 89 | At most 89 |
+
+The code did not shrink as I had expected. The inference had about 490 lines. Positions, ledgers and the times of ranges have about 1,250, of
+which about 300 encode state and convert that of earlier releases.
+
+## What stays inexact
+
+- A lane keeps 32 ranges. Beyond that, delivered rows between two joined ones read as pending, and as lost if their neighbours are lost.
+- A loss is of rows, not channels. A slow channel has a gap around a damaged row even if it had no sample in it.
+- A replaced or rolled-back spool cannot say what it had, so the time from its last frame reads as lost. If a channel changed its
+  lane just before, that can be one interval in which nothing is missing.
+- If shore is restored before a device has registered after its power loss, nobody knows of the last rows, and they read `no_data`.
