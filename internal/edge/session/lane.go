@@ -50,6 +50,8 @@ type lane struct {
 	// claimedEnd is the index after the last row that has a sample in this lane, and refusedEnd that after the last
 	// with a sample that cannot become live.
 	claimedEnd, refusedEnd uint64
+	// resumedEnd follows the oldest of the samples with which the lane last resumed.
+	resumedEnd uint64
 	// The latest samples with an index below sentEnd are in live frames, and those below savedEnd
 	// in saved ones. Backfill does not count, since it makes no value live.
 	sentEnd, savedEnd uint64
@@ -136,12 +138,10 @@ func (s *Sender) resume(now time.Duration, l *lane) {
 	}
 	slices.SortStableFunc(channels, func(a, b int) int { return cmp.Compare(l.latest[a].timeMs, l.latest[b].timeMs) })
 	buffer := &l.buffer
+	l.resumedEnd = l.claimedEnd
 	for _, channel := range channels {
 		sample := &l.latest[channel]
-		if sample.index+1 < l.refusedEnd {
-			// The frame states that it lacks samples, so that shore does not hold this one until the next.
-			buffer.incompleteEnd = l.claimedEnd + 1
-		}
+		l.resumedEnd = min(l.resumedEnd, sample.index+1)
 		if count := buffer.getRowCount(); count == 0 || buffer.Times[count-1] != sample.timeMs {
 			buffer.AppendRow(sample.timeMs)
 			buffer.describeRow(rowInfo{
@@ -245,8 +245,10 @@ func (l *lane) describeRows(rows *prefix) schema.FrameRows {
 	} else if l.buffer.spoolRows.Count() == 0 {
 		covered = rangeset.Range{Start: l.claimedEnd, End: l.claimedEnd}
 	}
+	// Shore must not hold a resumed sample across the refused ones that follow it.
+	lacksSamples := !rows.isComplete || l.buffer.startsWithResumedSamples() && l.resumedEnd < l.refusedEnd
 	return schema.FrameRows{
-		IsStated: true, Start: covered.Start, End: covered.End, LacksSamples: len(rows.Times) > 0 && !rows.isComplete,
+		IsStated: true, Start: covered.Start, End: covered.End, LacksSamples: len(rows.Times) > 0 && lacksSamples,
 	}
 }
 
