@@ -30,7 +30,7 @@ func (c *coder) codeSortKey(key *sortKey) {
 	c.codePositions(&key.end)
 	c.codeVarints(&key.acceptedMs)
 	c.codeScope(&key.scope)
-	c.codeBools(&key.isRefused)
+	c.codeBools(&key.isRefused, &key.isEstimated)
 }
 
 func (c *coder) codeReading(r *reading) {

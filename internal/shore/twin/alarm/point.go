@@ -84,7 +84,7 @@ func (p *point) passClearSamples(frame *Frame) (rowCount int) {
 	}
 	if lastMs > floorMs {
 		p.last.end, p.last.acceptedMs, p.last.isRefused = frame.Positions.End, lastMs, false
-		p.last.timeMs, p.last.isBad = lastMs, false
+		p.last.timeMs, p.last.isBad, p.last.isEstimated = lastMs, false, false
 		p.asOfMs, p.staleAtMs = lastMs, frame.getOriginMs(lastMs)+p.staleAfterMs
 	}
 	return rowCount

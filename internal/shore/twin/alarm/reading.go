@@ -18,6 +18,8 @@ type sortKey struct {
 	acceptedMs int64
 	scope      uint32
 	isRefused  bool
+	// isEstimated means that the start ended before it had measured its clock. It has no effect on the order.
+	isEstimated bool
 }
 
 func (k *sortKey) compare(other *sortKey) int {

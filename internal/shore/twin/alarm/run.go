@@ -114,7 +114,8 @@ func (p *point) measureDistance(previous, next *reading) (distanceMs int64, isHe
 	distanceMs = next.timeMs - previous.timeMs
 	if next.scope != previous.scope {
 		intervalMs := p.channel.Interval.Milliseconds()
-		return distanceMs, distanceMs > 0 && distanceMs <= cmp.Or(intervalMs+intervalMs/2, defaultHoldMs)
+		isMeasured := !previous.isEstimated && !next.isEstimated
+		return distanceMs, isMeasured && distanceMs > 0 && distanceMs <= cmp.Or(intervalMs+intervalMs/2, defaultHoldMs)
 	}
 	// A refused timestamp that repeats the accepted one is no step.
 	if distanceMs < 0 || next.isRefused && !previous.isRefused ||

@@ -62,9 +62,9 @@ func (s *scenario) restoreEngine() error {
 //
 //	devices NAME...
 //	rule NAME [on=S] [off=S] [deadband=N], with the condition as input
-//	live|backfill DEVICE... at=S [row=S] [skip] [decimated] [lineage=N] [boot=N] [refused=ROW], with temp's
-//	    readings as input; x is a fault, and - no sample. Each boot is a timestamp scope. A row's index is row, by
-//	    default at, in milliseconds.
+//	live|backfill DEVICE... at=S [row=S] [skip] [decimated] [lineage=N] [boot=N] [refused|estimated=ROW],
+//	    with temp's readings as input; x is a fault, and - no sample. Each boot is a timestamp scope. A row's index
+//	    is row, by default at, in milliseconds.
 //	checkpoint DEVICE row=S [lineage=N] [boot=N]
 //	load at=S, with a stored state in base64 as input
 //	intervals S, before devices
@@ -170,6 +170,10 @@ func (s *scenario) addReadings(data *datadriven.TestData, devices []string, numb
 	frame.Positions.Start, frame.Positions.IsBackfill = getPosition(numbers, firstRow-1), !frame.IsLive
 	if row, found := numbers["refused"]; found {
 		frame.Tags = []protocol.RowTag{{Row: uint64(row), Index: getPosition(numbers, firstRow+row).Index - 1}}
+	}
+	if row, found := numbers["estimated"]; found {
+		index := getPosition(numbers, firstRow+row).Index - 1
+		frame.Tags = []protocol.RowTag{{Row: uint64(row), Index: index, IsTimeEstimated: true}}
 	}
 	if data.HasArg("skip") {
 		frame.Parameters.Skip = schema.SkipInterruption

@@ -65,7 +65,7 @@ func (e *evaluation) addSavedSample(index int, frame *Frame, sample *Sample, row
 	}
 	hasPosition := tag != nil && !frame.Positions.IsInferred
 	if hasPosition {
-		key.end.Index = tag.Index + 1
+		key.end.Index, key.isEstimated = tag.Index+1, tag.IsTimeEstimated
 	}
 	for later := index + 1; later < len(t.spans) && t.spans[later].Start.IsBefore(key.end); later++ {
 		if first := &t.spans[later].first; hasPosition || first.exists() && first.compare(&key) <= 0 {
@@ -112,7 +112,9 @@ func (e *evaluation) closeGap(index int, frame *Frame, hasLost func(position.Ran
 	gap := position.Range{Start: from, End: to}
 	// The rows of an earlier release are in the first spool that states positions.
 	isOneSpool := max(from.Lineage, 1) == to.Lineage
-	isAdjacent := gap.IsEmpty() || isOneSpool && from.Index == to.Index
+	// A start can use indexes again, so an equal one continues another start only if nothing is pending before it.
+	isAdjacent := gap.IsEmpty() || isOneSpool && from.Index == to.Index &&
+		(to.Index == 0 || frame != nil && frame.Positions.IsBackfill && frame.Positions.Start == to)
 	isSettled := isOneSpool && to.Lineage == e.settled.Lineage && !e.settled.IsBefore(to)
 	// The ledger gives up the pending rows of a replaced spool, which can still return.
 	isPassed := frame != nil && from.SharesBoot(to) && to.SharesBoot(frame.Positions.End) &&
