@@ -63,6 +63,8 @@ not known.
 
 ## Late alarms, second design: replay in order
 
+[Evaluation by position](alarm-order.md) has replaced this design, whose last version is in 00972d6.
+
 The first design had four known faults: those two seeds, a new excursion in a gap that was taken for the one before it, and the
 limit of 16 gaps. Each came from guessing what the protocol did not say: where holes are, and whether one is full. Its last
 version is in 35d1448.
