@@ -1,9 +1,11 @@
 package prometheus_test
 
 import (
+	"bytes"
 	"flag"
 	"fmt"
 	"net/http"
+	"net/url"
 	"testing"
 	"time"
 
@@ -46,7 +48,7 @@ func BenchmarkLongRange(b *testing.B) {
 		}
 		c.Commit(apitest.Site, input)
 	}
-	for _, step := range []string{"1h", "10m"} {
+	for _, step := range []string{"1d", "1h", "10m"} {
 		for _, function := range []string{"", "avg_over_time", "max_over_time", "increase"} {
 			expression := `twinsync_value{channel="power"}`
 			if function != "" {
@@ -54,8 +56,12 @@ func BenchmarkLongRange(b *testing.B) {
 			}
 			b.Run(step+"/"+function, func(b *testing.B) {
 				for b.Loop() {
-					result := queryRange(b, c, expression, startMs, endMs, step)
-					expect.Equal(b, result.Error, result.status, http.StatusOK)
+					status, body := postRaw(b, c.Nodes[0], apitest.ReadToken, "query_range", url.Values{
+						"query": {expression}, "start": {formatTime(startMs)}, "end": {formatTime(endMs)},
+						"step": {step},
+					})
+					expect.Equal(b, "status", status, http.StatusOK)
+					expect.Equal(b, "series", bytes.Count(body, []byte(`"metric"`)), *deviceCount)
 				}
 			})
 		}

@@ -29,14 +29,14 @@ type series struct {
 }
 
 type reply struct {
-	status    int
-	ErrorType string
-	Error     string
-	Warnings  []string
-	Data      json.RawMessage
+	status          int
+	ErrorType       string
+	Error           string
+	Warnings, Infos []string
+	Data            json.RawMessage
 }
 
-func post(t testing.TB, node *apitest.Node, token, path string, form url.Values) (result reply) {
+func postRaw(t testing.TB, node *apitest.Node, token, path string, form url.Values) (status int, body []byte) {
 	t.Helper()
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, node.URL+"/api/v1/"+path,
 		strings.NewReader(form.Encode()))
@@ -45,11 +45,17 @@ func post(t testing.TB, node *apitest.Node, token, path string, form url.Values)
 	request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
 	response, err := http.DefaultClient.Do(request)
 	expect.NoError(t, err)
-	body, err := io.ReadAll(response.Body)
+	body, err = io.ReadAll(response.Body)
 	expect.NoError(t, err)
 	expect.NoError(t, response.Body.Close())
+	return response.StatusCode, body
+}
+
+func post(t testing.TB, node *apitest.Node, token, path string, form url.Values) (result reply) {
+	t.Helper()
+	status, body := postRaw(t, node, token, path, form)
 	expect.NoError(t, json.Unmarshal(body, &result))
-	result.status = response.StatusCode
+	result.status = status
 	return result
 }
 
@@ -220,6 +226,10 @@ func TestCountWithAStoppedDeviceAndASlowChannel(t *testing.T) {
 	}
 	result := post(t, c.Nodes[0], apitest.ReadToken, "query", url.Values{"query": {"count(twinsync_value)"}})
 	expect.Equal(t, "count without a time", result.listSeries(t)[0].Value[1], "1000")
+	result = post(t, c.Nodes[0], apitest.ReadToken, "query",
+		url.Values{"query": {`sum(twinsync_value{channel=~"exact|c1"})`}})
+	expect.Equal(t, "infos", result.Infos,
+		[]string{"PromQL info: an aggregation leaves out the steps without a value of fenmark/stopped/exact"})
 }
 
 func TestBoundedCounterDoesNotFallWithoutAReset(t *testing.T) {

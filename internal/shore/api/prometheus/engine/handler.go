@@ -164,7 +164,7 @@ func (r *request) executeQuery(
 	}
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	q := &querier{request: r, fail: fail, warnedStreams: map[string]map[string]bool{}}
+	q := &querier{request: r, fail: fail, warnedStreams: map[error]map[string]bool{}}
 	query, err := newQuery(q, promql.NewPrometheusQueryOpts(false, lookback, nil))
 	if err != nil {
 		return nil, newParameterError("query", err)

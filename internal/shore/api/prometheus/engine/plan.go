@@ -46,6 +46,8 @@ type plan struct {
 	// isAligned means that the steps are a subquery's: multiples of the step, minus offsetMs.
 	isAligned bool
 	offsetMs  int64
+	// isAggregated means that the reply may not show which series lack a value.
+	isAggregated bool
 }
 
 // planSelectors returns the plan of each selector, by its first matcher, and replaces the delegated functions.
@@ -60,6 +62,11 @@ func planSelectors(statement *parser.EvalStmt) map[*labels.Matcher]plan {
 	return plans
 }
 
+func isNode[Node parser.Node](node parser.Node) bool {
+	_, found := node.(Node)
+	return found
+}
+
 // getAncestor returns the node at distance from the end of path, if it is a Node.
 func getAncestor[Node parser.Node](path []parser.Node, distance int) (node Node, found bool) {
 	if distance <= len(path) {
@@ -69,23 +76,19 @@ func getAncestor[Node parser.Node](path []parser.Node, distance int) (node Node,
 }
 
 func planSelector(selector *parser.VectorSelector, path []parser.Node, lookback time.Duration) plan {
-	isSubquery := func(node parser.Node) bool {
-		_, found := node.(*parser.SubqueryExpr)
-		return found
-	}
 	if selector.Timestamp != nil {
 		// The engine's timestamp function ignores the offset of such a selector, although its hints do not.
 		selector.Timestamp, selector.OriginalOffset = new(*selector.Timestamp-selector.OriginalOffset.Milliseconds()), 0
 	}
 	matrix, hasRange := getAncestor[*parser.MatrixSelector](path, 1)
 	p := plan{offsetMs: selector.OriginalOffset.Milliseconds()}
-	p.isAligned = selector.Timestamp == nil && slices.ContainsFunc(path, isSubquery)
+	p.isAligned = selector.Timestamp == nil && slices.ContainsFunc(path, isNode[*parser.SubqueryExpr])
+	p.isAggregated = slices.ContainsFunc(path, isNode[*parser.AggregateExpr])
 	if !hasRange {
 		p.statistic, p.hintMarginMs = apiv1.Statistic_STATISTIC_SAMPLE, lookback.Milliseconds()-1
-		aggregation, isAggregated := getAncestor[*parser.AggregateExpr](path, 1)
+		aggregation, found := getAncestor[*parser.AggregateExpr](path, 1)
 		// A shorter look-back needs the samples' times.
-		if isAggregated && (aggregation.Op == parser.COUNT || aggregation.Op == parser.GROUP) &&
-			lookback >= defaultLookback {
+		if found && (aggregation.Op == parser.COUNT || aggregation.Op == parser.GROUP) && lookback >= defaultLookback {
 			p.statistic = apiv1.Statistic_STATISTIC_PRESENCE
 		}
 		return p

@@ -23,9 +23,13 @@ const (
 	maxReadingsPerScan = 100_000_000
 	// maxNamedStreamCount limits the streams that a warning names.
 	maxNamedStreamCount = 5
+)
 
-	incompleteWarning = "readings are pending or lost, and so left out, in"
-	repeatedWarning   = "only the last of the readings that share a timestamp counts in"
+// The annotations that name streams.
+var (
+	errIncomplete = errors.New("readings are pending or lost, and so left out, in")
+	errRepeated   = errors.New("only the last of the readings that share a timestamp counts in")
+	errOmitted    = fmt.Errorf("%w: an aggregation leaves out the steps without a value of", annotations.PromQLInfo)
 )
 
 // querier implements storage.Queryable and storage.Querier for one query.
@@ -39,7 +43,7 @@ type querier struct {
 	mutex        sync.Mutex
 	readingCount uint64
 	// warnedStreams holds the streams of each warning.
-	warnedStreams map[string]map[string]bool
+	warnedStreams map[error]map[string]bool
 }
 
 func (q *querier) Querier(int64, int64) (storage.Querier, error) { return q, nil }
@@ -124,7 +128,7 @@ func (r *selectorRead) chargeDecoding(readingCount uint64) error {
 		limit/1_000_000, advice)
 }
 
-func (q *querier) warnOfStreams(warning string, streams ...string) {
+func (q *querier) warnOfStreams(warning error, streams ...string) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for _, stream := range streams {
@@ -144,7 +148,7 @@ func (q *querier) addWarnings() {
 		if extraCount := len(names) - maxNamedStreamCount; extraCount > 0 {
 			names = append(names[:maxNamedStreamCount], fmt.Sprintf("and %d more streams", extraCount))
 		}
-		q.annotations.Add(fmt.Errorf("%s %s", warning, strings.Join(names, ", ")))
+		q.annotations.Add(fmt.Errorf("%w %s", warning, strings.Join(names, ", ")))
 	}
 }
 

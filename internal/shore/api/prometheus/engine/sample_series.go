@@ -144,7 +144,7 @@ func (r *sampleReader) addChunk(table sampleTable, device *apiv1.DeviceChannels,
 	stream := pattern.JoinStream(device.Site, device.Device, chunk.Channel)
 	for _, gap := range chunk.Gaps {
 		if gap.Reason == apiv1.GapReason_GAP_REASON_LOST || gap.Reason == apiv1.GapReason_GAP_REASON_PENDING {
-			r.warnOfStreams(incompleteWarning, stream)
+			r.warnOfStreams(errIncomplete, stream)
 		}
 	}
 	for _, channel := range device.Channels {
@@ -160,7 +160,7 @@ func (r *sampleReader) addChunk(table sampleTable, device *apiv1.DeviceChannels,
 				table[key] = &sampleSeries{}
 			}
 			if hasRepeatedTime := table[key].addSamples(chunk, isCounter, metric == boundMetric); hasRepeatedTime {
-				r.warnOfStreams(repeatedWarning, stream)
+				r.warnOfStreams(errRepeated, stream)
 			}
 		}
 	}

@@ -102,7 +102,7 @@ func (r *selectorRead) readSteps(ctx context.Context, metric string) ([]stepCall
 	pointCount := 0
 	addCall := func(call stepCall) error {
 		calls = append(calls, call)
-		r.warnOfStreams(incompleteWarning, call.response.IncompleteStreams...)
+		r.warnOfStreams(errIncomplete, call.response.IncompleteStreams...)
 		for _, series := range call.response.Series {
 			pointCount += len(series.Values)
 		}
