@@ -221,7 +221,7 @@ func TestCountWithAStoppedDeviceAndASlowChannel(t *testing.T) {
 	timeMs := device.Write(readings)
 	for _, offsetMs := range []int64{-1000, 0, 2000} {
 		for _, expression := range []string{"count(twinsync_value)", "sum(twinsync_value)"} {
-			expect.Equal(t, fmt.Sprint(expression, " at ", offsetMs), queryAt(t, c, expression, timeMs+offsetMs), "1000")
+			expect.Equal(t, fmt.Sprint(expression, offsetMs), queryAt(t, c, expression, timeMs+offsetMs), "1000")
 		}
 	}
 	result := post(t, c.Nodes[0], apitest.ReadToken, "query", url.Values{"query": {"count(twinsync_value)"}})

@@ -199,7 +199,8 @@ func drawExpression(t *rapid.T, modifiers []string, depth int) string {
 	}
 	anyChannel := []string{"power", "energy", "level", ".+"}
 	function := draw("function", "avg_over_time", "sum_over_time", "count_over_time", "min_over_time", "max_over_time",
-		"last_over_time", "present_over_time", "absent_over_time", "delta", "stddev_over_time", "idelta")
+		"first_over_time", "last_over_time", "present_over_time", "absent_over_time", "delta", "stddev_over_time",
+		"idelta")
 	switch rapid.IntRange(0, 3+3*min(depth, 1)).Draw(t, "form") {
 	case 0:
 		wrapper := draw("wrapper", "", "timestamp", "count by (channel) ", "sum by (unit) ", "absent")
