@@ -1,13 +1,6 @@
 package check
 
-import (
-	"cmp"
-	"math"
-	"slices"
-	"sort"
-
-	"twinsync.example/twinsync/internal/schema"
-)
+import "slices"
 
 // AlarmRule is the condition "value > Threshold" with its delays. A reading of at most ClearThreshold is clear.
 type AlarmRule struct {
@@ -19,7 +12,7 @@ type AlarmRule struct {
 type AlarmTransition struct {
 	TimeMs   int64
 	IsRaised bool
-	// IsActive is the alarm's state after the event. A late alarm does not change it.
+	// IsActive is the alarm's state after the event. A late alarm need not change it.
 	IsActive bool
 }
 
@@ -28,125 +21,27 @@ type AlarmJournal struct {
 	Rule AlarmRule
 	// Every excursion that starts from GuardedFromMs on must have an alarm.
 	GuardedFromMs int64
-	// Transitions is in the journal's order.
+	// Transitions is in the journal's order. IsRemoved means that a removal of the alarm follows the last one.
 	Transitions []AlarmTransition
+	IsRemoved   bool
 }
 
-// LogAlarms makes CheckHistory compare journal with the stream's readings, whose times must ascend.
+// LogAlarms makes CheckHistory compare journal with the stream's readings, in the order of their writes.
 func (c *Checker) LogAlarms(stream Stream, journal AlarmJournal) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.alarms[stream] = append(c.alarms[stream], journal)
 }
 
-// alarmReading is a reading as a rule sees it.
-type alarmReading struct {
-	timeMs           int64
-	isAbove, isClear bool
-	// isBeforeHole means that the next reading is overdue, which can restart a delay. isBeforeLoss means that a fault
-	// has destroyed it, which must.
-	isBeforeHole, isBeforeLoss bool
-}
-
-func listAlarmReadings(truth *Truth, channel int, rule AlarmRule) (readings []alarmReading) {
-	for written := range truth.listReadings(channel, math.MinInt64, math.MaxInt64) {
-		number, isGood := written.value.Float(), written.quality == schema.Good
-		switch truth.Channels[channel].Kind {
-		case schema.Int:
-			number = float64(int64(written.value))
-		case schema.Uint:
-			number = float64(uint64(written.value))
-		}
-		if last, interval := len(readings)-1, truth.Channels[channel].Interval; last >= 0 && interval > 0 {
-			readings[last].isBeforeHole = written.timeMs-readings[last].timeMs > (interval + interval/4).Milliseconds()
-		}
-		readings = append(readings, alarmReading{
-			timeMs: written.timeMs, isAbove: isGood && number > rule.Threshold,
-			isClear: isGood && number <= rule.ClearThreshold,
-		})
-	}
-	return readings
-}
-
-// omitDestroyedReadings returns readings without the uncertain ones that history, which ascends in time, lacks.
-func omitDestroyedReadings(readings []alarmReading, truth *Truth, history []Sample) (received []alarmReading) {
-	for _, reading := range readings {
-		_, found := slices.BinarySearchFunc(history, reading.timeMs, func(sample Sample, timeMs int64) int {
-			return cmp.Compare(sample.AsOfMs, timeMs)
-		})
-		if found || !truth.optional.contains(reading.timeMs) && !truth.inDoubt.contains(reading.timeMs) {
-			received = append(received, reading)
-		} else if len(received) > 0 {
-			received[len(received)-1].isBeforeLoss = true
-		}
-	}
-	return received
-}
-
-// holdsThroughout reports whether test holds for each reading in force from fromMs through toMs.
-func holdsThroughout(readings []alarmReading, fromMs, toMs int64, test func(alarmReading) bool) bool {
-	index := sort.Search(len(readings), func(index int) bool { return readings[index].timeMs > fromMs }) - 1
-	if index < 0 {
-		return false
-	}
-	for ; index < len(readings) && readings[index].timeMs <= toMs; index++ {
-		if !test(readings[index]) {
-			return false
-		}
-	}
-	return true
-}
-
-func isAbove(reading alarmReading) bool { return reading.isAbove }
-func isClear(reading alarmReading) bool { return reading.isClear }
-
-// holeRule says which delays a hole in the readings restarts. The site may restart either one, or hold the reading.
-type holeRule struct{ stopsOnDelay, stopsOffDelay bool }
-
-// listExcursions returns each time from the start of an on delay that elapses to the end of the next off delay.
-func listExcursions(readings []alarmReading, rule AlarmRule, holes holeRule) (excursions []interval) {
-	isActive := false
-	for _, reading := range readings {
-		test, delayMs := isAbove, rule.OnDelayMs
-		if isActive {
-			test, delayMs = isClear, rule.OffDelayMs
-		}
-		stopsAtHoles := holes.stopsOnDelay && !isActive || holes.stopsOffDelay && isActive
-		endMs := reading.timeMs + delayMs
-		if !test(reading) || endMs > readings[len(readings)-1].timeMs ||
-			!holdsThroughout(readings, reading.timeMs, endMs, func(held alarmReading) bool {
-				isBroken := held.isBeforeLoss || stopsAtHoles && held.isBeforeHole
-				return test(held) && (!isBroken || held.timeMs == endMs)
-			}) {
-			continue
-		}
-		isActive = !isActive
-		if isActive {
-			excursions = append(excursions, interval{reading.timeMs, math.MaxInt64})
-		} else {
-			excursions[len(excursions)-1].toMs = endMs
-		}
-	}
-	return excursions
-}
-
-func (list intervals) overlaps(other interval) bool {
-	return slices.ContainsFunc(list, func(i interval) bool { return i.fromMs <= other.toMs && other.fromMs <= i.toMs })
-}
-
-// alarmCheck compares one journal with one stream's readings.
+// alarmCheck compares one journal with one stream's readings. The readings bound what a site does from two sides: it
+// may end a delay that the true readings allow, and must end one that the readings which it has received prove.
 type alarmCheck struct {
 	*Checker
 	*AlarmJournal
 	name     lazyStreamName
-	truth    *Truth
-	readings []alarmReading
-}
-
-// isUncertain reports whether a fault can have destroyed or interrupted a write, so that the truth differs from what
-// the site has received.
-func (c *alarmCheck) isUncertain(times interval) bool {
-	return c.truth.optional.overlaps(times) || c.truth.inDoubt.overlaps(times)
+	readings []ruleReading
+	// raises and clears hold the end of the on and the off delay for each reading.
+	raises, clears []delayEnd
 }
 
 func (c *alarmCheck) fail(format string, arguments ...any) {
@@ -159,120 +54,146 @@ func (c *alarmCheck) fail(format string, arguments ...any) {
 func (c *Checker) checkAlarms(
 	stream Stream, truth *Truth, history []Sample, journal *AlarmJournal,
 ) (excursionCount int64) {
+	readings := c.listRuleReadings(truth, stream.Channel, history, journal)
 	check := alarmCheck{
-		Checker: c, AlarmJournal: journal, name: lazyStreamName{c, stream}, truth: truth,
-		readings: listAlarmReadings(truth, stream.Channel, journal.Rule),
+		Checker: c, AlarmJournal: journal, name: lazyStreamName{c, stream}, readings: readings,
+		raises: listDelayEnds(readings, journal.Rule.OnDelayMs, func(r *ruleReading) bool { return r.isAbove }),
+		clears: listDelayEnds(readings, journal.Rule.OffDelayMs, func(r *ruleReading) bool { return r.isClear }),
 	}
-	// The narrowest excursions start as late and end as early as the site can see them.
-	narrowest := intervals(listExcursions(check.readings, journal.Rule, holeRule{stopsOnDelay: true}))
-	check.checkTransitions(narrowest)
-	received := check.listReceivedReadings(history)
-	// The widest ones start as early and end as late, since the site can hold a reading across a hole or not.
-	widest := intervals(listExcursions(received, journal.Rule, holeRule{stopsOffDelay: true}))
-	isActive := len(journal.Transitions) > 0 && journal.Transitions[len(journal.Transitions)-1].IsActive
-	end := interval{math.MaxInt64, math.MaxInt64}
-	for _, excursion := range listExcursions(check.readings, journal.Rule, holeRule{true, true}) {
-		fromMs := excursion.fromMs
-		for _, wider := range widest {
-			if wider.fromMs < excursion.fromMs && excursion.fromMs < wider.toMs {
-				fromMs = wider.fromMs
+	raises := check.locateTransitions()
+	check.checkRepeats(raises)
+	check.checkFinalState()
+	return check.checkExcursions(raises)
+}
+
+// locatedRaise is a raise of the journal, with the indexes of the readings that can have caused it. There are several
+// if timestamps repeat.
+type locatedRaise struct {
+	timeMs  int64
+	indexes []int
+}
+
+// locateTransitions returns the raises that the readings justify. A clear that only one reading can have caused
+// becomes certain.
+func (c *alarmCheck) locateTransitions() (raises []locatedRaise) {
+	for _, event := range c.Transitions {
+		ends := c.clears
+		if event.IsRaised {
+			ends = c.raises
+		}
+		var indexes []int
+		for index, end := range ends {
+			if end.possible.fromMs <= event.TimeMs && event.TimeMs <= end.possible.toMs {
+				indexes = append(indexes, index)
 			}
 		}
-		if fromMs < journal.GuardedFromMs || check.isUncertain(excursion) {
-			continue
-		}
-		excursionCount++
-		if !journal.hasRaise(min(fromMs, findUnclearedStartMs(received, excursion.fromMs)), excursion) {
-			check.fail("the excursion from %d to %d raised none", excursion.fromMs, excursion.toMs)
-		} else if excursion.toMs == math.MaxInt64 && narrowest.overlaps(end) && !isActive {
-			check.fail("it is not active, although the excursion from %d has not ended", excursion.fromMs)
-		}
-	}
-	if isActive && !widest.overlaps(end) && !check.mayHideExcursion(received) {
-		check.fail("it is still active after the last excursion")
-	}
-	return excursionCount
-}
-
-func (c *alarmCheck) checkTransitions(narrowest intervals) {
-	var raisedMs []int64
-	for _, event := range c.Transitions {
-		test, fromMs := isClear, event.TimeMs-c.Rule.OffDelayMs
-		if event.IsRaised {
-			test, fromMs = isAbove, event.TimeMs-c.Rule.OnDelayMs
-			raisedMs = append(raisedMs, event.TimeMs)
-		}
-		if !holdsThroughout(c.readings, fromMs, event.TimeMs, test) && !c.isUncertain(interval{fromMs, event.TimeMs}) {
+		switch {
+		case len(indexes) == 0:
 			c.fail("the readings do not justify %+v", event)
+		case event.IsRaised:
+			raises = append(raises, locatedRaise{event.TimeMs, indexes})
+		case len(indexes) == 1:
+			c.clears[indexes[0]].isCertain = true
 		}
 	}
-	slices.Sort(raisedMs)
-	for index := 1; index < len(raisedMs); index++ {
-		fromMs, toMs := raisedMs[index-1], raisedMs[index]
-		isOneExcursion := holdsThroughout(c.readings, fromMs, toMs, isAbove) ||
-			slices.ContainsFunc(narrowest, func(i interval) bool { return i.fromMs <= fromMs && toMs <= i.toMs })
-		if isOneExcursion && !c.isUncertain(interval{fromMs, toMs}) {
-			c.fail("one excursion raised it at %d and at %d", fromMs, toMs)
+	return raises
+}
+
+// numberPeriods returns, for each reading, the number of earlier ones for which endsPeriod holds.
+func (c *alarmCheck) numberPeriods(endsPeriod func(index int) bool) []int {
+	periods := make([]int, len(c.readings))
+	for index := 1; index < len(periods); index++ {
+		periods[index] = periods[index-1]
+		if endsPeriod(index - 1) {
+			periods[index]++
+		}
+	}
+	return periods
+}
+
+func (c *alarmCheck) mayClear(index int) bool {
+	return c.clears[index].isPossible() || c.readings[index].isBeforeRemoval
+}
+
+// checkRepeats requires a possible clear between any two raises.
+func (c *alarmCheck) checkRepeats(raises []locatedRaise) {
+	periods := c.numberPeriods(c.mayClear)
+	candidates := make([][]int, len(raises))
+	for index, raise := range raises {
+		for _, readingIndex := range raise.indexes {
+			candidates[index] = append(candidates[index], periods[readingIndex])
+		}
+	}
+	for _, index := range listUnmatched(candidates) {
+		c.fail("it was raised again at %d, within one excursion", raises[index].timeMs)
+	}
+}
+
+// checkExcursions requires a raise of its own between any two certain clears that have a certain raise between them.
+func (c *alarmCheck) checkExcursions(raises []locatedRaise) (excursionCount int64) {
+	periods := c.numberPeriods(func(index int) bool { return c.clears[index].isCertain })
+	raisesByPeriod := map[int][]int{}
+	for index, raise := range raises {
+		for _, readingIndex := range raise.indexes {
+			raisesByPeriod[periods[readingIndex]] = append(raisesByPeriod[periods[readingIndex]], index)
+		}
+	}
+	var firstIndexes []int
+	var candidates [][]int
+	for index, end := range c.raises {
+		if last := len(firstIndexes) - 1; end.isCertain && (last < 0 || periods[firstIndexes[last]] != periods[index]) {
+			firstIndexes, candidates = append(firstIndexes, index), append(candidates, raisesByPeriod[periods[index]])
+		}
+	}
+	for _, index := range listUnmatched(candidates) {
+		c.fail("the excursion at %d raised none", c.raises[firstIndexes[index]].possible.fromMs)
+	}
+	return int64(len(firstIndexes))
+}
+
+// checkFinalState compares the journal's last state with the last delay that is certain to have ended, unless a
+// later one can have reversed it.
+func (c *alarmCheck) checkFinalState() {
+	if len(c.Transitions) == 0 {
+		return
+	}
+	isActive := c.Transitions[len(c.Transitions)-1].IsActive && !c.IsRemoved
+	for index := range slices.Backward(c.readings) {
+		switch {
+		case isActive && c.raises[index].isPossible(), !isActive && c.mayClear(index):
+			return
+		case isActive && c.clears[index].isCertain:
+			c.fail("it is still active, although the excursion had ended at %d", c.readings[index].timeMs)
+			return
+		case !isActive && c.raises[index].isCertain:
+			c.fail("it is not active, although the excursion at %d has not ended", c.readings[index].timeMs)
+			return
 		}
 	}
 }
 
-// listReceivedReadings returns the readings as the site has them. It lacks destroyed ones, and need not see that one is
-// clear without its guards.
-func (c *alarmCheck) listReceivedReadings(history []Sample) []alarmReading {
-	received := omitDestroyedReadings(c.readings, c.truth, history)
-	for index := range received {
-		received[index].isClear = received[index].isClear && received[index].timeMs >= c.GuardedFromMs
+// listUnmatched gives each element of candidates a different one of its numbers, as far as possible, and returns the
+// indexes of those that get none. It finds a maximum bipartite matching by augmenting paths.
+func listUnmatched(candidates [][]int) (unmatched []int) {
+	owners, isVisited := map[int]int{}, map[int]bool{}
+	var assign func(index int) bool
+	assign = func(index int) bool {
+		for _, number := range candidates[index] {
+			if isVisited[number] {
+				continue
+			}
+			isVisited[number] = true
+			if owner, isOwned := owners[number]; !isOwned || assign(owner) {
+				owners[number] = index
+				return true
+			}
+		}
+		return false
 	}
-	return received
-}
-
-// mayHideExcursion reports whether destroyed readings are followed by others, among which no off delay elapses.
-// The site then cannot know that the alarm has ended.
-func (c *alarmCheck) mayHideExcursion(received []alarmReading) bool {
-	var clearUntilMs int64
-	for index, reading := range slices.Backward(received) {
-		isLast := index == len(received)-1
-		if reading.isBeforeLoss && !isLast {
-			return true
-		}
-		if isLast || !received[index+1].isClear || reading.isBeforeHole {
-			clearUntilMs = reading.timeMs
-		}
-		if reading.isClear && clearUntilMs-reading.timeMs >= c.Rule.OffDelayMs {
-			return false
+	for index := range candidates {
+		if clear(isVisited); !assign(index) {
+			unmatched = append(unmatched, index)
 		}
 	}
-	return false
-}
-
-// findUnclearedStartMs returns the time since which the site has received no clear reading before timeMs, if a
-// reading since then is destroyed, or else timeMs. The site cannot have cleared an alarm that it raised since then.
-func findUnclearedStartMs(received []alarmReading, timeMs int64) int64 {
-	startMs, hasLoss := timeMs, false
-	for _, reading := range slices.Backward(received) {
-		if reading.timeMs >= timeMs {
-			continue
-		}
-		if reading.isClear {
-			break
-		}
-		hasLoss = hasLoss || reading.isBeforeLoss
-		if hasLoss {
-			startMs = reading.timeMs
-		}
-	}
-	return startMs
-}
-
-// hasRaise reports whether an alarm was raised from fromMs to the end of excursion, and not cleared before its start.
-func (j *AlarmJournal) hasRaise(fromMs int64, excursion interval) bool {
-	for _, event := range j.Transitions {
-		if !event.IsRaised && event.TimeMs <= excursion.fromMs {
-			fromMs = max(fromMs, event.TimeMs)
-		}
-	}
-	return slices.ContainsFunc(j.Transitions, func(event AlarmTransition) bool {
-		return event.IsRaised && fromMs <= event.TimeMs && event.TimeMs <= excursion.toMs
-	})
+	return unmatched
 }

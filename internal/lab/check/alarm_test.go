@@ -1,115 +1,101 @@
 package check
 
 import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
 	"testing"
 
 	"twinsync.example/twinsync/internal/schema"
 )
 
-func TestCheckerFindsFalseRepeatedAndMissingAlarms(t *testing.T) {
-	truth := NewTruth("a", []schema.Channel{{Name: "speed"}})
-	rows := schema.RowTable{Width: 1}
-	for index, number := range []float64{0, 11, 0, 11, 11, 11, 9.5, 0} {
-		qualities, values := rows.AppendRow(int64(index) * 100)
+// parseReadings returns the truth of one channel and its history. Each word of text is a reading, 100 ms after the
+// previous one or at the time after "@". A fault has destroyed one that starts with "!", and NaN is a bad one.
+func parseReadings(text string) (*Truth, []Sample) {
+	truth, timeMs := NewTruth("a", []schema.Channel{{Name: "speed"}}), int64(-100)
+	var history []Sample
+	for word := range strings.FieldsSeq(text) {
+		var number float64
+		timeMs += 100
+		word, isDestroyed := strings.CutPrefix(word, "!")
+		_, _ = fmt.Sscanf(word, "%g@%d", &number, &timeMs) // The time is optional.
+		rows := schema.RowTable{Width: 1}
+		qualities, values := rows.AppendRow(timeMs)
 		qualities[0], values[0] = schema.Good, schema.FloatValue(number)
-	}
-	truth.Record(&rows, 0)
-	raised, cleared := AlarmTransition{450, true, true}, AlarmTransition{TimeMs: 700}
-	for name, test := range map[string]struct {
-		transitions    []AlarmTransition
-		violationCount int64
-	}{
-		"correct":             {[]AlarmTransition{raised, cleared}, 0},
-		"late":                {[]AlarmTransition{{450, true, false}}, 0},
-		"missing":             {nil, 1},
-		"within the on delay": {[]AlarmTransition{{100, true, false}, raised, cleared}, 1},
-		"within the deadband": {[]AlarmTransition{raised, {TimeMs: 600}}, 1},
-		"never cleared":       {[]AlarmTransition{raised}, 1},
-		"repeated":            {[]AlarmTransition{raised, cleared, {500, true, false}}, 1},
-	} {
-		checker := New([]*Truth{truth}, Options{})
-		checker.checkAlarms(Stream{}, truth, nil, &AlarmJournal{
-			Rule: AlarmRule{Threshold: 10, ClearThreshold: 9, OnDelayMs: 150}, Transitions: test.transitions,
-		})
-		if checker.violations.AlarmViolations != test.violationCount {
-			t.Errorf("%s: found %q; expected %d violations", name, checker.examples, test.violationCount)
-		}
-	}
-}
-
-func TestOnlyDestroyedReadingsJoinTwoExcursions(t *testing.T) {
-	truth := NewTruth("a", []schema.Channel{{Name: "speed"}})
-	rows := schema.RowTable{Width: 1}
-	for index, number := range []float64{11, 0, 11, 0} {
-		qualities, values := rows.AppendRow(int64(index) * 100)
-		qualities[0], values[0] = schema.Good, schema.FloatValue(number)
-	}
-	truth.Record(&rows, 0)
-	truth.MarkOptional(0, 150)
-	firstAlarm := []AlarmTransition{{IsRaised: true}}
-	for name, test := range map[string]struct {
-		history        []Sample
-		transitions    []AlarmTransition
-		violationCount int64
-	}{
-		"clear reading destroyed":  {[]Sample{{AsOfMs: 0}}, firstAlarm, 0},
-		"clear reading in history": {[]Sample{{AsOfMs: 0}, {AsOfMs: 100}}, firstAlarm, 1},
-		"first alarm cleared": {
-			[]Sample{{AsOfMs: 0}}, []AlarmTransition{{0, true, true}, {TimeMs: 100}}, 1,
-		},
-		"first alarm stays active": {
-			[]Sample{{AsOfMs: 0}, {AsOfMs: 100}}, []AlarmTransition{{0, true, true}, {TimeMs: 300}}, 1,
-		},
-		"no alarm": {[]Sample{{AsOfMs: 0}}, nil, 1},
-	} {
-		checker := New([]*Truth{truth}, Options{})
-		checker.checkAlarms(Stream{}, truth, test.history, &AlarmJournal{
-			Rule: AlarmRule{Threshold: 10, ClearThreshold: 9}, Transitions: test.transitions,
-		})
-		if checker.violations.AlarmViolations != test.violationCount {
-			t.Errorf("%s: found %q; expected %d violations", name, checker.examples, test.violationCount)
-		}
-	}
-}
-
-func TestDipIntoTheDeadbandStartsNoSecondExcursion(t *testing.T) {
-	truth := NewTruth("a", []schema.Channel{{Name: "speed"}})
-	rows := schema.RowTable{Width: 1}
-	for index, number := range []float64{11, 9.5, 11, 0} {
-		qualities, values := rows.AppendRow(int64(index) * 100)
-		qualities[0], values[0] = schema.Good, schema.FloatValue(number)
-	}
-	truth.Record(&rows, 0)
-	checker := New([]*Truth{truth}, Options{})
-	checker.checkAlarms(Stream{}, truth, nil, &AlarmJournal{
-		Rule:        AlarmRule{Threshold: 10, ClearThreshold: 9},
-		Transitions: []AlarmTransition{{200, true, true}, {TimeMs: 300}, {0, true, false}},
-	})
-	if checker.violations.AlarmViolations != 1 {
-		t.Errorf("found %q; expected 1 violation", checker.examples)
-	}
-}
-
-func TestAlarmMayStayActiveOnlyUntilAnOffDelayFollowsALoss(t *testing.T) {
-	for lastMs, violationCount := range map[int64]int64{500: 0, 600: 1} {
-		truth := NewTruth("a", []schema.Channel{{Name: "speed"}})
-		rows, history := schema.RowTable{Width: 1}, []Sample(nil)
-		for timeMs := int64(0); timeMs <= lastMs; timeMs += 100 {
-			qualities, values := rows.AppendRow(timeMs)
-			qualities[0], values[0] = schema.Good, schema.FloatValue(float64(11*(1-min(timeMs, 1))))
-			if timeMs != 400 {
-				history = append(history, Sample{AsOfMs: timeMs})
-			}
+		if math.IsNaN(number) {
+			qualities[0] = schema.SensorFault
 		}
 		truth.Record(&rows, 0)
-		truth.MarkOptional(400, 400)
+		if isDestroyed {
+			truth.MarkOptional(timeMs, timeMs)
+		} else {
+			history = append(history, Sample{AsOfMs: timeMs, Value: values[0], Quality: qualities[0]})
+		}
+	}
+	slices.SortStableFunc(history, func(a, b Sample) int { return cmp.Compare(a.AsOfMs, b.AsOfMs) })
+	return truth, history
+}
+
+// parseTransitions reads words such as "raise@100" and "clear@200". "late@100" is a raise that leaves the state.
+func parseTransitions(text string) (transitions []AlarmTransition) {
+	isActive := false
+	for word := range strings.FieldsSeq(text) {
+		kind, timeText, _ := strings.Cut(word, "@")
+		isActive = kind == "raise" || kind == "late" && isActive
+		transition := AlarmTransition{IsRaised: kind != "clear", IsActive: isActive}
+		_, _ = fmt.Sscan(timeText, &transition.TimeMs) // The tests give valid times.
+		transitions = append(transitions, transition)
+	}
+	return transitions
+}
+
+func TestCheckerFindsFalseRepeatedAndMissingAlarms(t *testing.T) {
+	const excursion = "0 11 0 11 11 11 9.5 0"
+	for name, test := range map[string]struct {
+		readings, transitions string
+		onDelayMs, offDelayMs int64
+		violationCount        int64
+	}{
+		"correct":                   {excursion, "raise@450 clear@700", 150, 0, 0},
+		"late":                      {excursion, "late@450", 150, 0, 0},
+		"missing":                   {excursion, "", 150, 0, 1},
+		"within the on delay":       {excursion, "late@100 raise@450 clear@700", 150, 0, 1},
+		"within the deadband":       {excursion, "raise@450 clear@600", 150, 0, 1},
+		"within the off delay":      {"11 0 0 0", "raise@0 clear@150", 0, 100, 1},
+		"never cleared":             {excursion, "raise@450", 150, 0, 1},
+		"repeated":                  {excursion, "raise@450 clear@700 late@500", 150, 0, 1},
+		"repeated after a dip":      {"11 9.5 11 0", "raise@200 clear@300 late@0", 0, 0, 1},
+		"not active at the end":     {"0 11", "late@100", 0, 0, 1},
+		"suspended by a bad sample": {"11 NaN 11 11 0", "raise@250 clear@400", 150, 0, 0},
+		"restarted by a bad sample": {"11 NaN 11 NaN 11 0", "", 150, 0, 1},
+		"timed over a bad sample":   {"11 NaN 11 11 0", "raise@200 clear@400", 150, 0, 2},
+		"timed over stale readings": {"11 11@60000 0", "raise@60000 clear@60100", 150, 0, 1},
+
+		"clear reading destroyed":          {"11 !0 11 0", "raise@0 clear@300", 0, 0, 0},
+		"clear reading received":           {"11 0 11 0", "raise@0 clear@300", 0, 0, 1},
+		"cleared by a destroyed reading":   {"11 !0 11 0", "raise@0 clear@100", 0, 0, 1},
+		"raised over a destroyed reading":  {"11 !0 11 0", "raise@200 clear@300", 150, 0, 1},
+		"repeated over destroyed readings": {"11 !11 11 0", "raise@0 late@200 clear@300", 0, 0, 1},
+		"excursion destroyed":              {"0 !11 0", "", 0, 0, 0},
+		"off delay destroyed":              {"11 0 !0 0", "raise@0", 0, 150, 0},
+		"off delay before a loss":          {"11 0 0 0 !0 0", "raise@0", 0, 150, 1},
+		"off delay after a loss":           {"11 !0 0 0 0", "raise@0", 0, 150, 1},
+
+		"two excursions at one time":     {"11 0 11@0 0", "raise@0 clear@100 late@0", 0, 0, 0},
+		"one alarm for both":             {"11 0 11@0 0", "raise@0 clear@100", 0, 0, 1},
+		"three alarms for both":          {"11 0 11@0 0", "raise@0 clear@100 late@0 late@0", 0, 0, 1},
+		"one excursion over a step back": {"0 11@500 11@100 0", "raise@500 late@100 clear@200", 0, 0, 1},
+	} {
+		truth, history := parseReadings(test.readings)
 		checker := New([]*Truth{truth}, Options{})
 		checker.checkAlarms(Stream{}, truth, history, &AlarmJournal{
-			Rule:        AlarmRule{Threshold: 10, ClearThreshold: 9, OffDelayMs: 100},
-			Transitions: []AlarmTransition{{0, true, true}},
+			Rule:        AlarmRule{Threshold: 10, ClearThreshold: 9, OnDelayMs: test.onDelayMs, OffDelayMs: test.offDelayMs},
+			Transitions: parseTransitions(test.transitions),
 		})
-		if checker.violations.AlarmViolations != violationCount {
-			t.Errorf("until %d: found %q; expected %d violations", lastMs, checker.examples, violationCount)
+		if checker.violations.AlarmViolations != test.violationCount {
+			t.Errorf("%s: found %q; expected %d violations", name, checker.examples, test.violationCount)
 		}
 	}
 }

@@ -142,8 +142,8 @@ func (c *Checker) formatStream(stream Stream) string {
 	return c.devices[stream.Device].Name + "/" + c.getChannel(stream).Name
 }
 
-// describes reports whether s is a correct statement about a reading, with no tolerance.
-func (s *Sample) describes(kind schema.Kind, quality schema.Quality, value schema.Value) bool {
+// Describes reports whether s is a correct statement about a reading, with no tolerance.
+func (s *Sample) Describes(kind schema.Kind, quality schema.Quality, value schema.Value) bool {
 	if quality == schema.Good && kind == schema.Float {
 		return s.Quality == quality && math.Abs(s.Value.Float()-value.Float()) <= s.Bound
 	}
@@ -176,13 +176,13 @@ func (c *Checker) matchReading(
 			continue
 		}
 		written = rows[index].getReading(stream.Channel)
-		if sample.describes(channel.Kind, written.quality, written.value) {
+		if sample.Describes(channel.Kind, written.quality, written.value) {
 			return written, true
 		}
 	}
 	if fallback.quality != schema.Absent && fallback.timeMs == sample.AsOfMs {
 		written = *fallback
-		if sample.describes(channel.Kind, written.quality, written.value) {
+		if sample.Describes(channel.Kind, written.quality, written.value) {
 			return written, true
 		}
 	}

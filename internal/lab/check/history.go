@@ -76,7 +76,7 @@ func (c *Checker) checkTimestamp(stream Stream, truth *Truth, rows []row, sample
 		}
 		readingCount++
 		if slices.ContainsFunc(samples, func(sample Sample) bool {
-			return sample.describes(channel.Kind, written.quality, written.value)
+			return sample.Describes(channel.Kind, written.quality, written.value)
 		}) {
 			continue
 		}
@@ -92,22 +92,6 @@ func (c *Checker) checkTimestamp(stream Stream, truth *Truth, rows []row, sample
 			rightCount, c.formatStream(stream), samples[0].AsOfMs, readingCount)
 	}
 	return destroyedCount
-}
-
-// IsSurplus reports whether next, which follows previous in a stream's history, describes no reading in truth, or
-// exceeds the number of readings at its time.
-func (c *Checker) IsSurplus(stream Stream, truth *Truth, previous []Sample, next Sample) bool {
-	spareCount, isDescribed := 0, false
-	for _, written := range truth.window.Load().findRows(next.AsOfMs) {
-		if r := written.getReading(stream.Channel); r.quality != schema.Absent {
-			spareCount++
-			isDescribed = isDescribed || next.describes(c.getChannel(stream).Kind, r.quality, r.value)
-		}
-	}
-	for index := len(previous) - 1; index >= 0 && previous[index].AsOfMs == next.AsOfMs; index-- {
-		spareCount--
-	}
-	return !isDescribed || spareCount <= 0
 }
 
 // checkMissing classifies a reading that history lacks, and reports whether a fault destroyed it.

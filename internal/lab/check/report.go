@@ -28,6 +28,8 @@ type Violations struct {
 	HiddenEvents           int64 `json:"hidden_events"`
 	// UnreportedSkips counts skipped readings that history had neither as a sample nor in a gap.
 	UnreportedSkips int64 `json:"unreported_skips"`
+	// GapViolations counts gaps with a wrong reason or no cause, and destroyed readings in no gap.
+	GapViolations int64 `json:"gap_violations"`
 	// ConditionViolations counts wrong verdicts and missed or repeated events, GuardViolations
 	// undetermined verdicts at a guard threshold, and AggregateViolations wrong statistics.
 	ConditionViolations int64 `json:"condition_violations"`

@@ -32,6 +32,8 @@ type writeOrigin struct {
 	index uint32
 	// isRefused means that the writer got an error for a timestamp that is backward or in the future.
 	isRefused bool
+	// estimate identifies the shift that gave the row its time, or is 0 if that time was measured.
+	estimate uint8
 	// listIndex selects the element of window.lists that the row was written under.
 	listIndex uint8
 }
@@ -91,6 +93,10 @@ func (list intervals) contains(timeMs int64) bool {
 	return slices.ContainsFunc(list, func(i interval) bool { return i.fromMs <= timeMs && timeMs <= i.toMs })
 }
 
+func (list intervals) overlaps(other interval) bool {
+	return slices.ContainsFunc(list, func(i interval) bool { return i.fromMs <= other.toMs && other.fromMs <= i.toMs })
+}
+
 // add appends an interval, or extends the last one if the two overlap.
 func (list *intervals) add(fromMs, toMs int64) {
 	if last := len(*list) - 1; last >= 0 && (*list)[last].fromMs <= fromMs && fromMs <= (*list)[last].toMs {
@@ -105,12 +111,12 @@ type Truth struct {
 	Name     string
 	Channels []schema.Channel
 
-	counts            readingCounts
-	writeCount        uint32
-	window            atomic.Pointer[window]
-	endMs             atomic.Int64
-	saved             [schema.PriorityCount]intervals
-	optional, inDoubt intervals
+	counts                     readingCounts
+	writeCount                 uint32
+	window                     atomic.Pointer[window]
+	endMs                      atomic.Int64
+	saved                      [schema.PriorityCount]intervals
+	optional, inDoubt, damaged intervals
 }
 
 // NewTruth returns the empty record of a device.
@@ -136,13 +142,45 @@ func (t *Truth) RecordRefused(block *schema.RowTable, clockErrorMs int64) {
 	t.recordRows(block, clockErrorMs, true)
 }
 
+// Write identifies a write by the number of earlier ones, and by its channel list.
+type Write struct {
+	Index     uint32
+	listIndex uint8
+}
+
+// GetNextWrite identifies the write that Record gets next.
+func (t *Truth) GetNextWrite() Write {
+	return Write{t.writeCount, uint8(len(t.window.Load().lists) - 1)}
+}
+
+// SkipWrites leaves the next count writes to RecordEstimated.
+func (t *Truth) SkipWrites(count int) { t.writeCount += uint32(count) }
+
+// RecordEstimated records the one row of block, whose time is the result of the device's estimate number
+// estimate, from 1, as that of write. The write can have a row
+// with another time already. Nothing changes if it has one with this time.
+func (t *Truth) RecordEstimated(block *schema.RowTable, write Write, estimate uint8) {
+	isRecorded := slices.ContainsFunc(t.window.Load().findRows(block.Times[0]), func(other row) bool {
+		return other.origin.index == write.Index
+	})
+	if !isRecorded {
+		t.insertRows(block, 0, writeOrigin{index: write.Index, listIndex: write.listIndex, estimate: estimate})
+	}
+}
+
 func (t *Truth) recordRows(block *schema.RowTable, clockErrorMs int64, isRefused bool) {
+	write := t.GetNextWrite()
+	t.insertRows(block, clockErrorMs, writeOrigin{index: write.Index, listIndex: write.listIndex, isRefused: isRefused})
+	t.SkipWrites(len(block.Times))
+}
+
+// insertRows adds the rows of block, the first of which has origin.
+func (t *Truth) insertRows(block *schema.RowTable, clockErrorMs int64, origin writeOrigin) {
 	next := *t.window.Load()
 	for index, timeMs := range block.Times {
 		qualities, values := block.Row(index)
-		origin := writeOrigin{index: t.writeCount, isRefused: isRefused, listIndex: uint8(len(next.lists) - 1)}
-		t.writeCount++
 		added := row{timeMs, timeMs - clockErrorMs, slices.Clone(qualities), slices.Clone(values), origin}
+		origin.index++
 		if count := len(next.rows); count == 0 || next.rows[count-1].timeMs <= timeMs {
 			next.rows = append(next.rows, added)
 		} else {
@@ -168,19 +206,20 @@ func (w *window) recordFirstSamples(added *row) {
 	}
 }
 
-// ChangeChannels states that later rows are written under channels, which differs from t.Channels only in priorities.
+// ChangeChannels states that later rows are written under channels, which differs from t.Channels only in priorities,
+// and in that a removed channel has no name.
 func (t *Truth) ChangeChannels(channels []schema.Channel) {
 	next := *t.window.Load()
 	next.lists = append(slices.Clip(next.lists), channels)
 	t.window.Store(&next)
 }
 
-// findPriority returns the lane in which the device wrote the reading that sample describes.
+// findPriority returns the lane in which the device last wrote a reading that sample describes.
 func (t *Truth) findPriority(channel int, sample *Sample) schema.Priority {
 	if window := t.window.Load(); len(window.lists) > 1 {
-		for _, candidate := range window.findRows(sample.AsOfMs) {
+		for _, candidate := range slices.Backward(window.findRows(sample.AsOfMs)) {
 			if !candidate.origin.isRefused &&
-				sample.describes(t.Channels[channel].Kind, candidate.qualities[channel], candidate.values[channel]) {
+				sample.Describes(t.Channels[channel].Kind, candidate.qualities[channel], candidate.values[channel]) {
 				return window.lists[candidate.origin.listIndex][channel].Priority
 			}
 		}
@@ -218,6 +257,12 @@ func (t *Truth) MarkSaved(priority schema.Priority, fromMs, toMs int64) {
 // A reading that is also marked saved is still required.
 func (t *Truth) MarkOptional(fromMs, toMs int64) { t.optional.add(fromMs, toMs) }
 
+// MarkDamaged states that the device's copy of the row at timeMs is destroyed, and that the device will report so.
+func (t *Truth) MarkDamaged(timeMs int64) {
+	t.optional.add(timeMs, timeMs)
+	t.damaged.add(timeMs, timeMs)
+}
+
 // MarkInDoubt states that the row at timeMs may not have been written: a kill interrupted the write.
 func (t *Truth) MarkInDoubt(timeMs int64) { t.inDoubt.add(timeMs, timeMs) }
 
@@ -227,6 +272,7 @@ func (t *Truth) CopyMarks() *Truth {
 	empty.saved = t.saved
 	empty.optional = t.optional
 	empty.inDoubt = t.inDoubt
+	empty.damaged = t.damaged
 	return empty
 }
 

@@ -49,7 +49,7 @@ func (s *simulation) setAlarmRules(ctx context.Context) (err error) {
 			return s.getTrueTimeMs() >= readyAt
 		}
 		replica := s.replicas[index]
-		command.IssuedMs, readyAt = s.getTrueTimeMs(), s.getTrueTimeMs()+guardDeliveryMs
+		command.IssuedMs, readyAt = replica.getWallMs(), s.getTrueTimeMs()+guardDeliveryMs
 		replica.driver.Propose(replica.getNow(), siteName, shore.WrapTwinCommand(command.Append(nil)))
 		return false
 	})
@@ -72,24 +72,28 @@ func (s *simulation) logAlarms(site *twin.Site) (counts AlarmCounts, err error) 
 	}
 	events = expandSummaries(append(events, site.ListOpenAlarmSummaries()...))
 	type pointKey struct{ rule, device string }
-	transitions := map[pointKey][]check.AlarmTransition{}
+	journals := map[pointKey]check.AlarmJournal{}
 	for index := range events {
 		event := &events[index]
 		counts.add(event)
-		if key := (pointKey{event.Alarm.Rule, event.Alarm.Device}); event.Kind <= alarm.EventCleared {
-			transitions[key] = append(transitions[key], check.AlarmTransition{
+		key := pointKey{event.Alarm.Rule, event.Alarm.Device}
+		journal := journals[key]
+		switch event.Kind {
+		case alarm.EventRaised, alarm.EventCleared:
+			journal.IsRemoved, journal.Transitions = false, append(journal.Transitions, check.AlarmTransition{
 				TimeMs: event.EffectiveMs, IsRaised: event.Kind == alarm.EventRaised, IsActive: event.Alarm.IsActive,
 			})
+		case alarm.EventRemoved:
+			journal.IsRemoved = true
 		}
+		journals[key] = journal
 	}
 	for deviceIndex, device := range s.devices {
 		for _, rule := range s.alarmRules {
-			// Readings whose times repeat, go backward or are estimates have no order for a delay to measure.
-			if channel, found := device.schema.FindChannel(rule.Channel); found && !device.repeatsTimestamps &&
-				device.writer.estimatedSampleCount == 0 {
-				s.checker.LogAlarms(check.Stream{Device: deviceIndex, Channel: channel}, check.AlarmJournal{
-					Rule: rule.Checked, Transitions: transitions[pointKey{rule.Name, device.name}],
-				})
+			if channel, found := device.schema.FindChannel(rule.Channel); found {
+				journal := journals[pointKey{rule.Name, device.name}]
+				journal.Rule = rule.Checked
+				s.checker.LogAlarms(check.Stream{Device: deviceIndex, Channel: channel}, journal)
 			}
 		}
 	}

@@ -1,7 +1,9 @@
 package deterministic
 
 import (
+	"encoding/json"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -10,42 +12,64 @@ import (
 	"twinsync.example/twinsync/internal/lab/linkemu"
 	"twinsync.example/twinsync/internal/lab/truth"
 	"twinsync.example/twinsync/internal/lab/workload"
+	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
-// Odd seeds have tight bounds on a slow link, so that lanes are decimated and shed.
 func TestAlarmsUnderRandomFaults(t *testing.T) {
+	for offset := range (*seedCount + 2) / 3 {
+		runAlarmSeed(t, *firstSeed+offset, addDeviceActions)
+	}
+}
+
+func TestAlarmsUnderRandomFaultsThatOnceFailed(t *testing.T) {
+	// In 100283 and 100415 a resumed sample precedes refused ones. In 100619 a rolled-back disk uses indexes again. In
+	// 100692 a delay meets an estimated time. In 100833 and 100925 an earlier start registers late.
+	for _, seed := range []uint64{100283, 100415, 100619, 100692, 100833, 100925} {
+		runAlarmSeed(t, seed, addDeviceActions)
+	}
+	// These were drawn without clock steps, guards and device actions.
 	// In 950047 a disk fault destroys the end of an excursion. In 950050 and 950189 only backfill brings a
 	// stream's last readings. In 950267 an unsaved live frame precedes the rows that wait for backfill.
 	// In 971487 a disk fault destroys the end of an excursion that a decimated lane has raised.
 	// In 5020434 a replaced installation returns, and an excursion spans the replacement.
-	seeds := []uint64{950047, 950050, 950189, 950267, 971487, 5020434}
-	for offset := range (*seedCount + 2) / 3 {
-		seeds = append(seeds, *firstSeed+offset)
-	}
-	for _, seed := range seeds {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			random := rand.New(rand.NewPCG(seed, 3))
-			farm := expect.Must(workload.Open(workload.Options{
-				Name: "storm", DeviceCount: 4, Seed: seed, BoundScale: []float64{1, 0.01}[seed%2],
-				Duration: randomDuration,
-			}))
-			scenario := newRandomScenario(random, farm.Devices)
-			if seed%2 == 1 {
-				scenario.Link.RateKbps = 60
-			}
-			// The rules take two of a stream's guards, and a wrong timestamp is not evaluated.
-			scenario.Events = slices.DeleteFunc(scenario.Events, func(event workload.Event) bool {
+	for _, seed := range []uint64{950047, 950050, 950189, 950267, 971487, 5020434} {
+		runAlarmSeed(t, seed, func(options *Options) {
+			options.Scenario.Events = slices.DeleteFunc(options.Scenario.Events, func(event workload.Event) bool {
 				return event.Action == workload.ActionGuards || event.Action == workload.ActionClockStep
 			})
-			result, err := runStressed(t.Context(), Options{
-				Seed: seed, Workload: farm, Scenario: scenario, Alarms: truth.AlarmLevel{Quantile: 0.7, DeviceCount: 1},
-			})
-			expect.NoError(t, err)
-			t.Logf("%d excursions, %+v", result.ExcursionsChecked, result.Alarms)
 		})
 	}
+}
+
+// runAlarmSeed starts a subtest, in which changeScenario follows the draw of the faults. Odd seeds have tight bounds on a
+// slow link, so that lanes are decimated and shed. With -seeds 1 it prints the faults and the nodes' logs.
+func runAlarmSeed(t *testing.T, seed uint64, changeScenario func(*Options)) {
+	t.Run(fmt.Sprint(seed), func(t *testing.T) {
+		t.Parallel()
+		options := Options{Seed: seed, Alarms: truth.AlarmLevel{Quantile: 0.7, DeviceCount: 1}}
+		options.Workload = expect.Must(workload.Open(workload.Options{
+			Name: "storm", DeviceCount: 4, Seed: seed, BoundScale: []float64{1, 0.01}[seed%2], Duration: randomDuration,
+		}))
+		options.Scenario = newRandomScenario(rand.New(rand.NewPCG(seed, 3)), options.Workload.Devices)
+		if seed%2 == 1 {
+			options.Scenario.Link.RateKbps = 60
+		}
+		changeScenario(&options)
+		for index := range options.Scenario.Events {
+			// A rule takes two of a stream's guards.
+			event := &options.Scenario.Events[index]
+			event.GuardCount = min(event.GuardCount, schema.MaxGuardCount-2)
+		}
+		if *seedCount == 1 {
+			options.Logger = slog.New(slog.NewTextHandler(t.Output(), nil))
+			t.Logf("replica clocks start at %v; scenario: %s", options.InitialReplicaClockOffset,
+				expect.Must(json.Marshal(options.Scenario)))
+		}
+		result, err := runStressed(t.Context(), options)
+		expect.NoError(t, err)
+		t.Logf("%d excursions, %+v", result.ExcursionsChecked, result.Alarms)
+	})
 }
 
 func TestLinkCutRaisesOneAlarmAndThenLateOnes(t *testing.T) {

@@ -40,9 +40,11 @@ type deviceProcess struct {
 	row   schema.RowTable
 	rowAt time.Duration
 	// writtenRows holds the rows of all starts; this start's begin at firstRowIndex.
-	writtenRows   []writtenRow
-	firstRowIndex int
-	writer        writerState
+	writtenRows     []writtenRow
+	firstRowIndex   int
+	writer          writerState
+	provisionalRuns []provisionalRun
+	interruptions   check.Interruptions
 	// failure is the device's first error. Devices run in parallel, so they cannot use require.
 	failure error
 	// deferred holds what the device's step does to other processes. It runs in device order after the step.
@@ -126,6 +128,7 @@ func (d *deviceProcess) boot() {
 	}, d.getNow(), d.getWallMs())
 	d.selector = session.NewGatewaySelector(d.sender, d.getNow())
 	d.firstRowIndex = len(d.writtenRows)
+	d.interruptions.StartIndexes = append(d.interruptions.StartIndexes, d.truth.GetNextWrite().Index)
 	for d.start+d.rowAt < d.now {
 		d.readRow()
 	}
@@ -136,7 +139,8 @@ func (d *deviceProcess) kill() {
 		return
 	}
 	d.markSaved()
-	d.writer.endStart()
+	d.endProvisionalRun()
+	d.writer = writerState{}
 	d.closeConnections()
 	d.runDeferred()
 	d.isRunning = false
@@ -170,6 +174,7 @@ func (d *deviceProcess) WipeDisk() error {
 // replaceDisk destroys the only copy of the rows that are not saved.
 func (d *deviceProcess) replaceDisk(disk *spoolDirectory) {
 	d.diskReplacedMs = append(d.diskReplacedMs, d.getTrueTimeMs())
+	d.interruptions.ReplacedIndexes = append(d.interruptions.ReplacedIndexes, d.truth.GetNextWrite().Index)
 	d.disk, d.models = disk, d.newPrivateModelCache()
 	d.truth.MarkOptional(0, d.getTrueTimeMs()+(time.Second+max(d.Scenario.SourceSkewS.Duration(), 0)).Milliseconds())
 	for _, row := range d.writtenRows {
@@ -251,9 +256,8 @@ func (d *deviceProcess) runDeferred() {
 func (d *deviceProcess) writeAndPoll() {
 	for d.start+d.rowAt <= d.now {
 		d.writeRow()
-		if d.hasAction(ActionDamageSpool) {
-			d.disk.rows = append(d.disk.rows, spooledRow{d.rowAt.Milliseconds(), d.disk.lastWrite})
-		}
+		d.logProvisionalRow()
+		d.locateLastRow()
 		d.readRow()
 	}
 	d.sender.Poll(d.getNow())

@@ -84,6 +84,8 @@ func (d *deviceProcess) changeChannelList() {
 		}
 		if d.actions.removalCount == 0 || index%7 != 2 {
 			listed = append(listed, channels[index])
+		} else {
+			channels[index].Name = ""
 		}
 	}
 	listedSchema, err := schema.New(listed)
@@ -145,10 +147,23 @@ func (d *deviceProcess) damageSpool(maxAge time.Duration) {
 	}
 	name, offset := candidates[0].name, candidates[0].start+offset
 	d.disk.invertByte(name, offset)
-	rows := d.disk.listRows(name)
+	file, rows := d.disk.files[name], d.disk.listRows(name)
+	file.isHeaderDamaged = file.isHeaderDamaged || len(rows) == 0 || offset < rows[0].start
 	for _, row := range rows {
-		if offset < rows[0].start || row.start <= offset && offset < row.end {
+		if file.isHeaderDamaged || row.start <= offset && offset < row.end {
 			d.damagedRows[row.workloadMs] = true
 		}
+	}
+}
+
+// locateLastRow records where the spool holds the row that was just written, if the scenario damages a spool.
+func (d *deviceProcess) locateLastRow() {
+	if !d.hasAction(ActionDamageSpool) {
+		return
+	}
+	row := spooledRow{d.rowAt.Milliseconds(), d.disk.lastWrite}
+	d.disk.rows = append(d.disk.rows, row)
+	if d.disk.files[row.name].isHeaderDamaged {
+		d.damagedRows[row.workloadMs] = true
 	}
 }

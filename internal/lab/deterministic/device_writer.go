@@ -26,8 +26,6 @@ type writerState struct {
 	// are not known yet. provisionalOffsetMs is their timestamp minus the monotonic time.
 	provisionalRows     []provisionalRow
 	provisionalOffsetMs int64
-	// estimatedSampleCount counts the samples of the starts that ended without a mapping.
-	estimatedSampleCount int
 	// lastAcceptedMs is the timestamp of this start's last row, if that was written without a warning.
 	lastAcceptedMs int64
 	// hasKnownTrueTime means that a row of this start had a right timestamp, so that a wrong one must be marked.
@@ -133,18 +131,6 @@ func (d *deviceProcess) recordMappedRows() {
 		d.recordRow(&provisional.row, provisional.rowAt, provisional.writtenAtMs, false)
 	}
 	d.writer.provisionalRows = nil
-}
-
-// endStart counts the provisional rows, which history must hold with estimated times.
-func (w *writerState) endStart() {
-	for _, provisional := range w.provisionalRows {
-		for _, quality := range provisional.row.Qualities {
-			if quality != schema.Absent {
-				w.estimatedSampleCount++
-			}
-		}
-	}
-	*w = writerState{estimatedSampleCount: w.estimatedSampleCount}
 }
 
 // isLastRowLive reports whether the last row is live, if it was written without a warning.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -24,7 +25,7 @@ type writtenRow struct {
 	// isSaved means that the device was told so in savedEpoch.
 	isSaved    bool
 	savedEpoch protocol.Epoch
-	// isDisputed means that the device stamped the row by a cluster time that it knew to be wrong.
+	// isDisputed means that the device stamped the row by a cluster time that it knew to be wrong, or by an estimate.
 	isDisputed bool
 }
 
@@ -42,75 +43,88 @@ func (s *simulation) checkHistory(ctx context.Context, newest *twin.Site) error 
 	return errors.Join(errs...)
 }
 
+// deviceHistory is all that history holds of one device.
+type deviceHistory struct {
+	streams   []check.StreamHistory
+	estimated estimatedSamples
+	// unmarkedTimes holds the times of the samples that are not in estimated.
+	unmarkedTimes map[int64]bool
+}
+
+func (d *deviceProcess) readHistory(ctx context.Context, site *twin.Site) (deviceHistory, error) {
+	// A wrong clock, and an estimate, can place a row years before or after the run.
+	query := history.Query{Device: d.name, FromMs: 1, ToMs: d.getTrueTimeMs()}
+	for _, row := range d.writtenRows {
+		query.ToMs = max(query.ToMs, row.timeMs)
+	}
+	query.ToMs += time.Minute.Milliseconds()
+	result := deviceHistory{estimated: estimatedSamples{}, unmarkedTimes: map[int64]bool{}}
+	for _, channel := range d.schema.Channels {
+		query.Channels = append(query.Channels, channel.Name)
+		result.streams = append(result.streams, check.StreamHistory{Samples: make([]check.Sample, 0, len(d.writtenRows))})
+	}
+	return result, site.ReadHistory(ctx, query, func(page history.Page) error {
+		stream := &result.streams[page.Channel]
+		for _, gap := range page.Gaps {
+			if gap.Reason == history.GapPending {
+				return fmt.Errorf("history of %s/%s is pending from %d to %d, although the device has sent every row",
+					d.name, query.Channels[page.Channel], gap.FromMs, gap.ToMs)
+			}
+			stream.Gaps = append(stream.Gaps, check.Gap{FromMs: gap.FromMs, ToMs: gap.ToMs, Reason: gap.Reason.String()})
+		}
+		for _, sample := range page.Samples {
+			next := check.Sample{AsOfMs: sample.TimeMs, Value: sample.Value, Bound: sample.Bound, Quality: sample.Quality}
+			stream.Samples = append(stream.Samples, next)
+			if sample.IsTimeEstimated {
+				result.estimated.add(page.Channel, next)
+			} else {
+				result.unmarkedTimes[sample.TimeMs] = true
+			}
+		}
+		return nil
+	})
+}
+
 func (s *simulation) checkDeviceHistory(ctx context.Context, site *twin.Site, deviceIndex int) error {
 	device := s.devices[deviceIndex]
 	if device.isRunning {
 		device.markSaved()
 	}
-	device.requireSavedRows(site.GetEpoch())
-	newestMs := s.getTrueTimeMs()
+	stored, err := device.readHistory(ctx, site)
+	if err != nil {
+		return err
+	}
 	for _, row := range device.writtenRows {
-		newestMs = max(newestMs, row.timeMs)
 		if device.damagedRows[row.workloadMs] {
-			device.truth.MarkOptional(row.timeMs, row.timeMs)
+			device.truth.MarkDamaged(row.timeMs)
 		}
 	}
+	device.recordEstimatedRows(maps.Clone(stored.estimated))
+	device.requireSavedRows(site.GetEpoch())
 	written, err := s.rebuildTruth(deviceIndex)
 	if err != nil {
 		return err
 	}
-	// A clock that was behind, and an estimate, can place a row years before the run.
-	query := history.Query{
-		Device: device.name, FromMs: 1, ToMs: newestMs + time.Minute.Milliseconds(),
+	for channel, stream := range stored.streams {
+		s.checker.CheckHistory(check.Stream{Device: deviceIndex, Channel: channel}, written, stream.Samples)
 	}
-	var samples [][]check.Sample
-	for _, channel := range device.schema.Channels {
-		query.Channels = append(query.Channels, channel.Name)
-		samples = append(samples, make([]check.Sample, 0, len(device.writtenRows)))
-	}
-	estimatedCount, hasLostDisk := 0, slices.ContainsFunc(s.Scenario.Events, destroysDeviceDisk)
+	return device.checkEstimateMarks(&stored)
+}
+
+// checkEstimateMarks requires that history marks the times of the disputed rows as estimates, and no others.
+func (d *deviceProcess) checkEstimateMarks(stored *deviceHistory) error {
 	disputedTimes, knownTimes := map[int64]bool{}, map[int64]bool{}
-	for _, row := range device.writtenRows {
+	for _, row := range d.writtenRows {
 		disputedTimes[row.timeMs] = disputedTimes[row.timeMs] || row.isDisputed
 		knownTimes[row.timeMs] = knownTimes[row.timeMs] || !row.isDisputed
 	}
-	err = site.ReadHistory(ctx, query, func(page history.Page) error {
-		for _, gap := range page.Gaps {
-			if gap.Reason == history.GapPending && !hasLostDisk {
-				return fmt.Errorf("history of %s/%s is pending from %d to %d, although the device has sent every row",
-					device.name, query.Channels[page.Channel], gap.FromMs, gap.ToMs)
-			}
+	for _, row := range d.writtenRows {
+		if stored.unmarkedTimes[row.timeMs] && !knownTimes[row.timeMs] {
+			return fmt.Errorf("history of %s does not mark the time %d as an estimate", d.name, row.timeMs)
 		}
-		for _, sample := range page.Samples {
-			if !sample.IsTimeEstimated && disputedTimes[sample.TimeMs] && !knownTimes[sample.TimeMs] {
-				return fmt.Errorf("history of %s/%s does not mark the time %d as an estimate", device.name,
-					query.Channels[page.Channel], sample.TimeMs)
-			}
-			next := check.Sample{
-				AsOfMs: sample.TimeMs, Value: sample.Value, Bound: sample.Bound, Quality: sample.Quality,
-			}
-			// The estimated time of a provisional row, which written lacks, can be that of a disputed row too.
-			stream := check.Stream{Device: deviceIndex, Channel: page.Channel}
-			if sample.IsTimeEstimated && (!disputedTimes[sample.TimeMs] || device.writer.estimatedSampleCount > 0 &&
-				s.checker.IsSurplus(stream, written, samples[page.Channel], next)) {
-				estimatedCount++
-				continue
-			}
-			samples[page.Channel] = append(samples[page.Channel], next)
+		if stored.estimated[row.timeMs] != nil && !disputedTimes[row.timeMs] {
+			return fmt.Errorf("history of %s marks the known time %d as an estimate", d.name, row.timeMs)
 		}
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	// A lost or damaged disk can take such rows, or the measurement of other rows' clock.
-	expectedCount := device.writer.estimatedSampleCount
-	if estimatedCount != expectedCount && !hasLostDisk && !s.hasAction(ActionDamageSpool) {
-		return fmt.Errorf("history holds %d samples of %s with estimated times, expected %d",
-			estimatedCount, device.name, expectedCount)
-	}
-	for channel := range samples {
-		s.checker.CheckHistory(check.Stream{Device: deviceIndex, Channel: channel}, written, samples[channel])
 	}
 	return nil
 }
@@ -159,7 +173,13 @@ func (u *subscriber) checkSkip(site *twin.Site, stream check.Stream, timeMs int6
 		for _, sample := range page.Samples {
 			reported = append(reported, history.Gap{FromMs: sample.TimeMs, ToMs: sample.TimeMs + 1})
 		}
-		reported = append(reported, page.Gaps...)
+		// A skipped reading is pending, unless a fault has destroyed it.
+		for _, gap := range page.Gaps {
+			if gap.Reason == history.GapPending || len(device.diskReplacedMs) > 0 ||
+				gap.Reason == history.GapLost && len(device.damagedRows) > 0 {
+				reported = append(reported, gap)
+			}
+		}
 		return nil
 	}))
 	u.checker.CheckSkippedHistory(stream, afterMs, timeMs, func(timeMs int64) bool {

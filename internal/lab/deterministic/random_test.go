@@ -44,8 +44,12 @@ func TestRandomFaultsUnderDecimation(t *testing.T) {
 			t.Error("no seed skipped a reading, expected decimation")
 		}
 	})
+	// In 5020761 a restarted device's first live frame of a new epoch follows samples of a replaced segment.
+	seeds := []uint64{5020761}
 	for offset := range fadeSeedCount {
-		seed := *firstSeed + offset
+		seeds = append(seeds, *firstSeed+offset)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			result, err := RunRandomFade(t.Context(), Options{Seed: seed})

@@ -27,10 +27,11 @@ type fileRange struct {
 }
 
 type spoolFile struct {
-	directory  *spoolDirectory
-	name       string
-	data       []byte
-	syncedSize int
+	directory       *spoolDirectory
+	name            string
+	data            []byte
+	syncedSize      int
+	isHeaderDamaged bool
 }
 
 func newSpoolDirectory() *spoolDirectory { return &spoolDirectory{files: map[string]*spoolFile{}} }
@@ -41,6 +42,7 @@ func (d *spoolDirectory) copySynced() *spoolDirectory {
 	for name, file := range d.syncedFiles {
 		clone.files[name] = &spoolFile{
 			directory: clone, name: name, data: slices.Clip(file.data[:file.syncedSize]), syncedSize: file.syncedSize,
+			isHeaderDamaged: file.isHeaderDamaged,
 		}
 	}
 	clone.rows = slices.DeleteFunc(slices.Clone(d.rows), func(row spooledRow) bool {

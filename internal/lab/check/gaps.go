@@ -1,0 +1,172 @@
+package check
+
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
+// Gap is a range of a stream's history in which no sample holds, from FromMs, inclusive, to ToMs, exclusive.
+type Gap struct {
+	FromMs, ToMs int64
+	// Reason is "no_data", "lost" or "pending".
+	Reason string
+}
+
+// StreamHistory is all that history holds of one stream. Both lists ascend in time.
+type StreamHistory struct {
+	Samples []Sample
+	Gaps    []Gap
+}
+
+// findNeighbours returns the times of the last sample before fromMs and of the first from toMs on.
+func (h *StreamHistory) findNeighbours(fromMs, toMs int64) interval {
+	neighbours := interval{math.MinInt64, math.MaxInt64}
+	if index := findSample(h.Samples, fromMs); index > 0 {
+		neighbours.fromMs = h.Samples[index-1].AsOfMs
+	}
+	if index := findSample(h.Samples, toMs); index < len(h.Samples) {
+		neighbours.toMs = h.Samples[index].AsOfMs
+	}
+	return neighbours
+}
+
+// Interruptions describes what can have interrupted a device's rows.
+type Interruptions struct {
+	// StartIndexes holds the write index of the first row of each start. ReplacedIndexes holds those that follow a
+	// replacement of the disk, after which the device cannot say what it has lost.
+	StartIndexes, ReplacedIndexes []uint32
+}
+
+// gapCheck compares the gaps of a device's streams with its rows.
+type gapCheck struct {
+	*Checker
+	device        int
+	truth         *Truth
+	interruptions Interruptions
+	// lossTimes holds the times that the device's lost rows can have had, as far as a site can know. restartTimes holds
+	// those of the rows next to a start.
+	lossTimes    intervals
+	restartTimes []int64
+}
+
+// CheckGaps compares the gaps of each channel of a device with truth. Call it after backfill has drained. No gap is
+// then pending, each destroyed reading is in a gap, and each gap has a cause that its reason names.
+func (c *Checker) CheckGaps(device int, truth *Truth, histories []StreamHistory, interruptions Interruptions) {
+	check := gapCheck{Checker: c, device: device, truth: truth, interruptions: interruptions}
+	readings, isLost := make([][]writtenReading, len(histories)), map[uint32]bool{}
+	for channel := range histories {
+		samples := histories[channel].Samples
+		readings[channel] = truth.listWrittenReadings(channel, samples)
+		for _, written := range readings[channel] {
+			if !written.isReceived || written.isDamaged || truth.optional.contains(written.timeMs) &&
+				samples[findSample(samples, written.timeMs)].Bound > truth.Channels[channel].Bound {
+				isLost[written.origin.index] = true
+			}
+		}
+	}
+	check.listCauses(isLost)
+	for channel := range histories {
+		check.checkDestroyedReadings(channel, readings[channel], &histories[channel])
+		check.checkReasons(channel, &histories[channel])
+	}
+}
+
+func (c *gapCheck) fail(channel int, format string, arguments ...any) {
+	c.reportViolation(&c.violations.GapViolations, "history of %s "+format,
+		append([]any{lazyStreamName{c.Checker, Stream{c.device, channel}}}, arguments...)...)
+}
+
+// listCauses takes the writes that a site can take for lost. Nothing states their timestamps, which can lie anywhere
+// between those of the accepted rows around them. A replaced disk can have had further rows.
+func (c *gapCheck) listCauses(isLost map[uint32]bool) {
+	rows := slices.SortedStableFunc(slices.Values(c.truth.window.Load().rows), func(a, b row) int {
+		return cmp.Compare(a.origin.index, b.origin.index)
+	})
+	previousMs, followsLoss := int64(math.MinInt64), false
+	addLoss := func(nextMs int64) {
+		c.lossTimes = append(c.lossTimes, interval{previousMs, max(previousMs, nextMs)}, interval{nextMs, nextMs})
+	}
+	for _, written := range rows {
+		index := written.origin.index
+		if slices.ContainsFunc(c.interruptions.StartIndexes, func(first uint32) bool {
+			return index == first || index+1 == first
+		}) {
+			c.restartTimes = append(c.restartTimes, written.timeMs)
+		}
+		followsLoss = followsLoss || isLost[index] || slices.Contains(c.interruptions.ReplacedIndexes, index)
+		if isLost[index] {
+			c.lossTimes = append(c.lossTimes, interval{written.timeMs, written.timeMs})
+		} else if !written.origin.isRefused {
+			if followsLoss {
+				addLoss(written.timeMs)
+			}
+			previousMs, followsLoss = written.timeMs, false
+		}
+	}
+	if followsLoss || slices.Contains(c.interruptions.ReplacedIndexes, c.truth.writeCount) {
+		addLoss(math.MaxInt64)
+	}
+}
+
+// checkDestroyedReadings requires a gap between the samples around each reading that history lacks. It must be a lost
+// one, unless the reading was on a disk that was replaced. Then none is needed if the samples show no omission.
+func (c *gapCheck) checkDestroyedReadings(channel int, readings []writtenReading, history *StreamHistory) {
+	for _, written := range readings {
+		if written.isReceived {
+			continue
+		}
+		around := history.findNeighbours(written.timeMs+1, written.timeMs)
+		mayBeUnknown := len(c.interruptions.ReplacedIndexes) > 0 && written.origin.index < slices.Max(c.interruptions.ReplacedIndexes)
+		// Nothing states the timestamp of a destroyed row, so only one between those of its neighbours can be located.
+		if around.fromMs == written.timeMs || !isInSequence(readings, written.origin.index, around) {
+			continue
+		}
+		if mayBeUnknown && around.toMs-getRegularDistanceMs(&c.truth.Channels[channel]) <= around.fromMs {
+			continue
+		}
+		if !slices.ContainsFunc(history.Gaps, func(gap Gap) bool {
+			return gap.FromMs < around.toMs && gap.ToMs > around.fromMs && (gap.Reason == "lost" || mayBeUnknown)
+		}) {
+			c.fail(channel, "has no lost gap for the destroyed reading at %d, between the samples at %d and %d",
+				written.timeMs, around.fromMs, around.toMs)
+		}
+	}
+}
+
+// isInSequence reports whether the received readings before and after the write at index have the times around.
+func isInSequence(readings []writtenReading, index uint32, around interval) bool {
+	neighbours := interval{math.MinInt64, math.MaxInt64}
+	position, _ := slices.BinarySearchFunc(readings, index, func(r writtenReading, index uint32) int {
+		return cmp.Compare(r.origin.index, index)
+	})
+	isReceived := func(r writtenReading) bool { return r.isReceived }
+	if offset := slices.IndexFunc(readings[position:], isReceived); offset >= 0 {
+		neighbours.toMs = readings[position+offset].timeMs
+	}
+	for _, earlier := range slices.Backward(readings[:position]) {
+		if earlier.isReceived {
+			neighbours.fromMs = earlier.timeMs
+			break
+		}
+	}
+	return neighbours == around
+}
+
+func (c *gapCheck) checkReasons(channel int, history *StreamHistory) {
+	definition := &c.truth.Channels[channel]
+	for _, gap := range history.Gaps {
+		around := history.findNeighbours(gap.FromMs, gap.ToMs)
+		isAround := func(timeMs int64) bool { return around.fromMs <= timeMs && timeMs <= around.toMs }
+		switch {
+		case findSample(history.Samples, gap.FromMs) != findSample(history.Samples, gap.ToMs):
+			c.fail(channel, "has a sample within %+v", gap)
+		case gap.Reason == "lost" && c.lossTimes.overlaps(around):
+		case gap.Reason == "no_data" && (around.toMs-getRegularDistanceMs(definition) > around.fromMs ||
+			slices.ContainsFunc(c.restartTimes, isAround)):
+		default:
+			c.fail(channel, "has %+v between the samples at %d and %d, which no fault explains", gap, around.fromMs,
+				around.toMs)
+		}
+	}
+}

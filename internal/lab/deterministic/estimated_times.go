@@ -1,0 +1,113 @@
+package deterministic
+
+import (
+	"maps"
+	"slices"
+
+	"twinsync.example/twinsync/internal/lab/check"
+	"twinsync.example/twinsync/internal/schema"
+)
+
+// provisionalRun holds the rows that one start wrote before its first mapping to cluster time. If the start ended
+// without a mapping, or a disk fault destroyed it, the next start shifts them all by an estimate.
+type provisionalRun struct {
+	first check.Write
+	rows  []provisionalRow
+	// isUnmapped means that the truth lacks the rows.
+	isUnmapped bool
+}
+
+// logProvisionalRow copies the last row that was written, if it is provisional.
+func (d *deviceProcess) logProvisionalRow() {
+	rows := d.writer.provisionalRows
+	if len(rows) == 0 {
+		return
+	}
+	if len(rows) == 1 {
+		d.provisionalRuns = append(d.provisionalRuns, provisionalRun{first: d.truth.GetNextWrite()})
+	}
+	run, last := &d.provisionalRuns[len(d.provisionalRuns)-1], rows[len(rows)-1]
+	last.row.Times = slices.Clone(last.row.Times)
+	run.rows = append(run.rows, last)
+}
+
+// endProvisionalRun precedes the end of a start.
+func (d *deviceProcess) endProvisionalRun() {
+	if count := len(d.writer.provisionalRows); count > 0 {
+		d.provisionalRuns[len(d.provisionalRuns)-1].isUnmapped = true
+		d.truth.SkipWrites(count)
+	}
+}
+
+// estimatedSamples holds, by time and channel, the samples that history marks as having an estimated time.
+type estimatedSamples map[int64]map[int][]check.Sample
+
+func (e estimatedSamples) add(channel int, sample check.Sample) {
+	if e[sample.AsOfMs] == nil {
+		e[sample.AsOfMs] = map[int][]check.Sample{}
+	}
+	e[sample.AsOfMs][channel] = append(e[sample.AsOfMs][channel], sample)
+}
+
+// describeRow reports whether each channel that has samples at timeMs has one that describes row.
+func (e estimatedSamples) describeRow(timeMs int64, row *schema.RowTable, channels []schema.Channel) bool {
+	for channel, samples := range e[timeMs] {
+		if !slices.ContainsFunc(samples, func(sample check.Sample) bool {
+			return sample.Describes(channels[channel].Kind, row.Qualities[channel], row.Values[channel])
+		}) {
+			return false
+		}
+	}
+	return len(e[timeMs]) > 0
+}
+
+// takeShift returns the shift that explains the most times as those of rows, and removes those times.
+func (e estimatedSamples) takeShift(rows []provisionalRow, channels []schema.Channel) (shiftMs int64, found bool) {
+	timesByShift := map[int64][]int64{}
+	for timeMs := range e {
+		for index := range rows {
+			if row := &rows[index].row; e.describeRow(timeMs, row, channels) {
+				timesByShift[timeMs-row.Times[0]] = append(timesByShift[timeMs-row.Times[0]], timeMs)
+			}
+		}
+	}
+	for _, candidate := range slices.Sorted(maps.Keys(timesByShift)) {
+		if !found || len(timesByShift[candidate]) > len(timesByShift[shiftMs]) {
+			shiftMs, found = candidate, true
+		}
+	}
+	for _, timeMs := range timesByShift[shiftMs] {
+		delete(e, timeMs)
+	}
+	return shiftMs, found
+}
+
+// recordEstimatedRows adds the provisional rows to the truth, at the times that the device has estimated for them.
+// Only history knows the estimates, so they are found by the rows' values. It modifies samples.
+func (d *deviceProcess) recordEstimatedRows(samples estimatedSamples) {
+	var estimate uint8
+	for _, run := range d.provisionalRuns {
+		isOnReplacedDisk := slices.ContainsFunc(d.interruptions.ReplacedIndexes, func(index uint32) bool {
+			return index > run.first.Index
+		})
+		// A disk that returns to an earlier state can make a second estimate.
+		for estimateCount := 0; isOnReplacedDisk || run.isUnmapped && estimateCount == 0; estimateCount++ {
+			shiftMs, found := samples.takeShift(run.rows, d.schema.Channels)
+			if !found && (estimateCount > 0 || !run.isUnmapped) {
+				break
+			}
+			estimate++
+			for index, provisional := range run.rows {
+				row, write := provisional.row, run.first
+				row.Times, write.Index = []int64{row.Times[0] + shiftMs}, write.Index+uint32(index)
+				d.truth.RecordEstimated(&row, write, estimate)
+				d.writtenRows = append(d.writtenRows, writtenRow{timeMs: row.Times[0], isDisputed: true})
+				if d.damagedRows[provisional.rowAt.Milliseconds()] {
+					d.truth.MarkDamaged(row.Times[0])
+				} else if isOnReplacedDisk {
+					d.truth.MarkOptional(row.Times[0], row.Times[0])
+				}
+			}
+		}
+	}
+}
