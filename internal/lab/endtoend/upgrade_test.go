@@ -19,20 +19,32 @@ import (
 
 	"twinsync.example/twinsync/internal/lab/localcluster"
 	"twinsync.example/twinsync/internal/ops/runfile"
+	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
-// releaseCommit wrote version 1 of the store, log, snapshots, backups and codec, and version 2 of the spool.
-const releaseCommit = "da0133f"
+// release is a commit that users run.
+type release struct {
+	commit string
+	// isFirst means that it has no alarms and no models, and that its spools keep no saved rows.
+	isFirst bool
+}
 
-func buildRelease(t *testing.T) string {
-	if exec.Command("git", "cat-file", "-e", releaseCommit+"^{commit}").Run() != nil {
-		t.Skipf("commit %s is not in this clone", releaseCommit)
+// The first release wrote version 1 of the store, log, snapshots, backups and codec, and version 2 of the spool. The
+// second wrote version 2 of the codec, the log's entries and the twin's state, 3 of the spool, and 1 of the model.
+var releases = []release{{commit: "da0133f", isFirst: true}, {commit: "00972d6"}}
+
+// rowInterval is that of writeTrace.
+const rowInterval = 100 * time.Millisecond
+
+func buildRelease(t *testing.T, commit string) string {
+	if exec.Command("git", "cat-file", "-e", commit+"^{commit}").Run() != nil {
+		t.Skipf("commit %s is not in this clone", commit)
 	}
 	directory := t.TempDir()
 	script := `git -C "$(git rev-parse --show-toplevel)" archive "$0" | tar -x -C "$1" && ` +
 		`go -C "$1" build -o twinsync ./cmd/twinsync`
-	if output, err := exec.Command("sh", "-c", script, releaseCommit, directory).CombinedOutput(); err != nil {
-		t.Fatalf("build %s: %v\n%s", releaseCommit, err, output)
+	if output, err := exec.Command("sh", "-c", script, commit, directory).CombinedOutput(); err != nil {
+		t.Fatalf("build %s: %v\n%s", commit, err, output)
 	}
 	return filepath.Join(directory, "twinsync")
 }
@@ -40,9 +52,15 @@ func buildRelease(t *testing.T) string {
 // upgradedSite is a demo's data directory, whose nodes the test starts with either executable.
 type upgradedSite struct {
 	*testing.T
+	release
+	// released is the release's executable.
+	released  string
+	demo      *exec.Cmd
 	directory string
 	run       *runfile.Run
 	startTime time.Time
+	// isRefilled means that the devices have sent their rows again after a restore.
+	isRefilled bool
 }
 
 // runCommand runs a reader's or an operator's command of program, and returns its output.
@@ -106,15 +124,19 @@ func (s *upgradedSite) signalNodes(role string, signal syscall.Signal) {
 type storedSample struct {
 	Stream, Quality, Unit string
 	Time                  time.Time
+	GapEnd                time.Time `json:"gap_end"`
 	Value, Bound          float64
 }
 
-func (s *upgradedSite) readHistory(program, pattern string, to time.Time) (samples []storedSample, err error) {
+func (s *upgradedSite) readHistory(program, pattern string, from, to time.Time) (samples []storedSample, err error) {
 	output, err := s.runCommand(program, "history", pattern, "--format", "jsonl",
-		"--from", s.run.StartTime, "--to", to.UTC().Format(time.RFC3339Nano))
+		"--from", from.UTC().Format(time.RFC3339Nano), "--to", to.UTC().Format(time.RFC3339Nano))
 	for decoder := json.NewDecoder(bytes.NewReader(output)); err == nil && decoder.More(); {
 		var sample storedSample
 		err = decoder.Decode(&sample)
+		if s.isFirst && !sample.GapEnd.IsZero() {
+			sample.Time = sample.GapEnd // The second release has redefined how long the sample before a gap holds.
+		}
 		samples = append(samples, sample)
 	}
 	return samples, err
@@ -126,107 +148,230 @@ func (s *upgradedSite) expectHistory(expected []storedSample, to time.Time, prog
 	for _, program := range programs {
 		var actual []storedSample
 		waitUntil(s, func() (err error) {
-			actual, err = s.readHistory(program, "fenmark/*/*", to)
+			actual, err = s.readHistory(program, "fenmark/*/*", s.startTime, to)
 			return err
 		})
-		if !slices.Equal(actual, expected) {
-			s.Errorf("%s reads %d samples, which differ from the %d that the release read:\n%+v\n%+v",
-				program, len(actual), len(expected), actual, expected)
+		if !slices.EqualFunc(actual, expected, s.isSameRecord) {
+			s.Errorf("%s reads %d records, and the release %d. It adds %+v\nand omits %+v", program, len(actual),
+				len(expected), subtractSamples(actual, expected), subtractSamples(expected, actual))
 		}
 	}
 }
 
-// checkSpeed returns an error unless history holds each of device a's speeds before to.
-func (s *upgradedSite) checkSpeed(to time.Time) error {
-	samples, err := s.readHistory(executable, "fenmark/a/speed", to)
-	if expectedCount := int(to.Sub(s.startTime) / (100 * time.Millisecond)); err != nil ||
-		len(samples) != expectedCount {
-		return errors.Join(err, fmt.Errorf("history has %d rows, expected %d", len(samples), expectedCount))
+// isSameRecord lets a refill replace b by another copy of its reading, with no wider bound.
+func (s *upgradedSite) isSameRecord(a, b storedSample) bool {
+	if s.isRefilled && math.Abs(a.Value-b.Value) <= a.Bound+b.Bound && a.Bound <= b.Bound {
+		a.Value, a.Bound = b.Value, b.Bound
 	}
-	for row, sample := range samples {
-		isRight := sample.Time.Equal(s.startTime.Add(time.Duration(row)*100*time.Millisecond)) &&
-			sample.Bound <= 0.02 && math.Abs(sample.Value-getSpeed(0, row)) <= sample.Bound
+	return a == b
+}
+
+func subtractSamples(samples, others []storedSample) []storedSample {
+	return slices.DeleteFunc(slices.Clone(samples), func(s storedSample) bool { return slices.Contains(others, s) })
+}
+
+// getNextSecond returns the next whole second of the trace.
+func (s *upgradedSite) getNextSecond() time.Time {
+	return s.startTime.Add(time.Since(s.startTime).Truncate(time.Second) + time.Second)
+}
+
+func (s *upgradedSite) getRow(at time.Time) int { return int(at.Sub(s.startTime) / rowInterval) }
+
+// checkSpeed returns an error unless history holds each of device a's speeds from from to to, and no gap.
+func (s *upgradedSite) checkSpeed(program string, from, to time.Time) error {
+	samples, err := s.readHistory(program, "fenmark/a/speed", from, to)
+	if expectedCount := s.getRow(to) - s.getRow(from); err != nil || len(samples) != expectedCount {
+		return errors.Join(err, fmt.Errorf("history has %d records, expected %d: %v", len(samples), expectedCount,
+			listGaps(samples)))
+	}
+	for index, sample := range samples {
+		reading := getSpeed(0, s.getRow(from)+index)
+		isRight := sample.Time.Equal(from.Add(time.Duration(index)*rowInterval)) && sample.Quality == "good" &&
+			sample.Bound <= 0.02 && math.Abs(sample.Value-reading) <= sample.Bound
 		if !isRight {
-			return fmt.Errorf("row %d is %+v, but the reading was %v", row, sample, getSpeed(0, row))
+			return fmt.Errorf("record %d is %+v, but the reading was %v", index, sample, reading)
 		}
 	}
 	return nil
 }
 
-// TestUpgradeFromRelease kills the released program while it has history, a log tail, a guard, a
-// backup and unsent spools, and continues with this one.
-func TestUpgradeFromRelease(t *testing.T) {
-	t.Parallel()
-	release := buildRelease(t)
-	s := &upgradedSite{T: t, directory: t.TempDir()}
-	demo := newCommand(t, "demo", "--data-dir", s.directory, "--trace", writeTrace(t, `{"link": {"delay_ms": 20}}`))
-	demo.Path, demo.Stderr = release, t.Output()
-	if err := demo.Start(); err != nil {
-		t.Fatal(err)
+func listGaps(samples []storedSample) []storedSample {
+	return slices.DeleteFunc(slices.Clone(samples), func(s storedSample) bool { return !strings.HasPrefix(s.Quality, "gap_") })
+}
+
+// startRelease returns once the release's demo has restarted device c, which leaves a no_data gap.
+func startRelease(t *testing.T, r release) *upgradedSite {
+	s := &upgradedSite{T: t, release: r, released: buildRelease(t, r.commit), directory: t.TempDir()}
+	trace := writeTrace(t,
+		`{"link": {"delay_ms": 20}, "events": [{"at_s": 1, "action": "kill", "target": "device:c", "for_s": 3}]}`)
+	s.demo = newCommand(t, "demo", "--data-dir", s.directory, "--trace", trace, "--devices-per-process", "1")
+	if !r.isFirst {
+		s.demo.Args = append(s.demo.Args, "--training-trace", writeTrace(t, "{}"))
 	}
+	s.demo.Path, s.demo.Stderr = s.released, t.Output()
+	expect.NoError(t, s.demo.Start())
 	waitUntil(t, func() (err error) {
 		if s.run, err = runfile.Read(s.directory); err == nil {
 			s.startTime, err = time.Parse(time.RFC3339, s.run.StartTime)
 		}
 		return err
 	})
-	s.waitForOutput(release, "guard", "add", "fenmark/b/speed", "--threshold", "3.3")
-	savedEnd := s.startTime.Add(5 * time.Second)
-	var saved []storedSample
-	waitUntil(t, func() (err error) {
-		// Each of 3 devices writes 50 rows of 2 channels, and the third channel in 3 rows of 5.
-		saved, err = s.readHistory(release, "fenmark/*/*", savedEnd)
-		isGap := func(sample storedSample) bool { return strings.HasPrefix(sample.Quality, "gap_") }
-		if err == nil && (len(saved) != 3*(100+30) || slices.ContainsFunc(saved, isGap)) {
-			err = fmt.Errorf("history has %d records, expected 390 samples and no gap", len(saved))
+	waitUntil(t, func() error {
+		samples, err := s.readHistory(s.released, "fenmark/c/speed", s.startTime.Add(4*time.Second), time.Now())
+		if err == nil && len(samples) == len(listGaps(samples)) {
+			err = errors.New("device c has not restarted")
 		}
 		return err
 	})
-	twinConfig, backup := filepath.Join(s.directory, "config", "twin-1.yaml"), filepath.Join(t.TempDir(), "backup")
-	s.waitForOutput(release, "backup", "--config", twinConfig, backup)
+	s.run = expect.Must(runfile.Read(s.directory))
+	return s
+}
 
+// loseRows damages device b's spool during an outage. It returns history up to end, once that has the lost gap.
+func (s *upgradedSite) loseRows() (saved []storedSample, end time.Time) {
+	s.signalNodes(localcluster.RoleLink, syscall.SIGSTOP)
+	start := s.getNextSecond()
+	time.Sleep(8 * time.Second) // The device has given up the frames that it holds in memory.
+	paths := expect.Must(filepath.Glob(filepath.Join(s.directory, "*", "b", "*.spool")))
+	file := expect.Must(os.OpenFile(paths[0], os.O_WRONLY, 0))
+	_, err := file.WriteAt(make([]byte, 400), expect.Must(file.Stat()).Size()-500)
+	expect.NoError(s, err, file.Close())
+	s.signalNodes(localcluster.RoleLink, syscall.SIGCONT)
+	end = s.getNextSecond().Add(2 * time.Second)
+	waitUntil(s, func() error {
+		// History is final once every stream has a later sample, and only b has a gap since the outage began.
+		later, err := s.readHistory(s.released, "fenmark/*/*", start, end.Add(time.Second))
+		gaps := listGaps(later)
+		if err != nil || len(gaps) == 0 || slices.ContainsFunc(gaps, func(gap storedSample) bool {
+			return gap.Quality != "gap_lost" || !strings.HasPrefix(gap.Stream, "fenmark/b/")
+		}) || countStreamsFrom(later, end) < 3*3 {
+			return errors.Join(err, fmt.Errorf("the gaps are %+v, expected only lost ones of device b", gaps))
+		}
+		previous := saved
+		if saved, err = s.readHistory(s.released, "fenmark/*/*", s.startTime, end); !slices.Equal(saved, previous) {
+			return errors.Join(err, errors.New("history still changes"))
+		}
+		return s.checkSpeed(s.released, s.startTime, end)
+	})
+	return saved, end
+}
+
+// countStreamsFrom returns the number of streams that have a record from start on.
+func countStreamsFrom(samples []storedSample, start time.Time) int {
+	streams := map[string]bool{}
+	for _, sample := range samples {
+		if !sample.Time.Before(start) {
+			streams[sample.Stream] = true
+		}
+	}
+	return len(streams)
+}
+
+// killRelease ends the release's nodes, once the link has been down for long enough that the spools hold unsent rows
+// up to the time that it returns.
+func (s *upgradedSite) killRelease() (unsentEnd time.Time) {
 	s.signalNodes(localcluster.RoleLink, syscall.SIGKILL)
-	unsentEnd := s.startTime.Add(time.Since(s.startTime).Truncate(time.Second) + 2*time.Second)
+	unsentEnd = s.getNextSecond().Add(4 * time.Second)
 	time.Sleep(time.Until(unsentEnd) + 3*time.Second)
 	for _, role := range []string{localcluster.RoleTwin, localcluster.RoleDevice, localcluster.RoleGateway} {
 		s.signalNodes(role, syscall.SIGKILL)
 	}
-	if err := demo.Process.Kill(); err != nil || demo.Wait() == nil {
-		t.Fatalf("kill the demo: %v", err)
+	if err := s.demo.Process.Kill(); err != nil || s.demo.Wait() == nil {
+		s.Fatalf("kill the demo: %v", err)
 	}
-	waitForExit(t, s.run.Processes...)
+	waitForExit(s, s.run.Processes...)
+	return unsentEnd
+}
 
-	killTwins := s.startNodes(executable, localcluster.RoleTwin)
-	s.expectHistory(saved, savedEnd, executable, release)
-	s.startNodes(executable, localcluster.RoleLink)
-	killOldGateways := s.startNodes(release, localcluster.RoleGateway)
-	waitUntil(t, func() error { return findText(string(s.waitForOutput(executable, "status")), "GATEWAY REFUSED") })
-	killOldGateways()
-	s.startNodes(executable, localcluster.RoleGateway)
-	killDevices := s.startNodes(executable, localcluster.RoleDevice)
-	upgradeTime := time.Now()
-	waitUntil(t, func() error { return readSpeed(t, s.run, s.run.API[0], upgradeTime) })
-	waitUntil(t, func() error { return s.checkSpeed(unsentEnd) })
-	s.expectHistory(saved, savedEnd, executable)
-	for _, program := range []string{executable, release} {
-		if guards := s.waitForOutput(program, "guard", "list"); !bytes.Contains(guards, []byte("3.3")) {
-			t.Errorf("%s lists the guards %s, expected the threshold 3.3", program, guards)
-		}
+// expectSettings requires the guard, and that the release's client still reads the site.
+func (s *upgradedSite) expectSettings() {
+	for _, program := range []string{executable, s.released} {
+		expect.NoError(s, findText(string(s.waitForOutput(program, "guard", "list")), "3.3"))
 		s.waitForOutput(program, "status")
 		s.waitForOutput(program, "get", "fenmark/*/*")
 		s.waitForOutput(program, "history", "fenmark/*/speed", "--window", "1m")
 	}
+}
 
-	killDevices()
+// TestUpgradeFromRelease kills each released program while it has history with gaps, a log tail, a guard, alarms, a
+// model, a backup and unsent spools. It continues with this program, and then restores the backup.
+func TestUpgradeFromRelease(t *testing.T) {
+	t.Parallel()
+	for _, r := range releases {
+		t.Run(r.commit, func(t *testing.T) {
+			t.Parallel()
+			runUpgrade(startRelease(t, r))
+		})
+	}
+}
+
+func runUpgrade(s *upgradedSite) {
+	s.waitForOutput(s.released, "guard", "add", "fenmark/b/speed", "--threshold", "3.3")
+	alarms := s.setAlarms()
+	saved, savedEnd := s.loseRows()
+	model := s.getModel(s.released)
+	expect.Equal(s, "a lane uses a model", model.ModelLaneCount > 0, !s.isFirst)
+	alarms.readJournal()
+	twinConfig, backup := filepath.Join(s.directory, "config", "twin-1.yaml"), filepath.Join(s.TempDir(), "backup")
+	s.waitForOutput(s.released, "backup", "--config", twinConfig, backup)
+	refillStart := s.startTime
+	if s.isFirst {
+		refillStart = s.getNextSecond().Add(time.Second)
+	}
+	unsentEnd := s.killRelease()
+
+	killTwins := s.startNodes(executable, localcluster.RoleTwin)
+	s.expectHistory(saved, savedEnd, executable, s.released)
+	killLink := s.startNodes(executable, localcluster.RoleLink)
+	killOldGateways := s.startNodes(s.released, localcluster.RoleGateway)
+	waitUntil(s, func() error { return findText(string(s.waitForOutput(executable, "status")), "GATEWAY REFUSED") })
+	killOldGateways()
+	s.startNodes(executable, localcluster.RoleGateway)
+	s.startNodes(executable, localcluster.RoleDevice)
+	expectRecovery := func(completeFrom time.Time) {
+		startTime := time.Now()
+		waitUntil(s, func() error { return readSpeed(s.T, s.run, s.run.API[0], startTime) })
+		waitUntil(s, func() error { return s.checkSpeed(executable, completeFrom, unsentEnd) })
+		s.expectHistory(saved, savedEnd, executable)
+		s.expectSettings()
+		alarms.expectContinuation(unsentEnd)
+		expect.Equal(s, "model", s.getModel(executable).Model, model.Model)
+	}
+	expectRecovery(s.startTime)
+
+	killLink()
 	killTwins()
 	for _, process := range s.run.Processes {
 		if process.Role == localcluster.RoleTwin {
-			if err := os.RemoveAll(process.DataDirectory); err != nil {
-				t.Fatal(err)
-			}
+			expect.NoError(s, os.RemoveAll(process.DataDirectory))
 		}
 	}
 	s.waitForOutput(executable, "restore", "--config", twinConfig, backup)
 	s.startNodes(executable, localcluster.RoleTwin)
 	s.expectHistory(saved, savedEnd, executable)
+	s.startNodes(executable, localcluster.RoleLink)
+	s.isRefilled = true
+	expectRecovery(refillStart)
+}
+
+// modelStatus holds the fields of a channel list's model that the upgrade test compares.
+type modelStatus struct {
+	Model          string
+	ModelLaneCount int
+}
+
+// getModel returns the status of the site's only model, which is zero in the first release.
+func (s *upgradedSite) getModel(program string) modelStatus {
+	if s.isFirst {
+		return modelStatus{}
+	}
+	output := s.waitForOutput(program, "status", "--json")
+	for line := range bytes.Lines(output) {
+		var status struct{ Models []modelStatus }
+		if json.Unmarshal(line, &status) == nil && len(status.Models) == 1 && status.Models[0].Model != "" {
+			return status.Models[0]
+		}
+	}
+	s.Fatalf("%s reports no model:\n%s", program, output)
+	return modelStatus{}
 }
