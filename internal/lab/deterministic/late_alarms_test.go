@@ -1,0 +1,36 @@
+package deterministic
+
+import (
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/lab/truth"
+	"twinsync.example/twinsync/internal/lab/workload"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+// countRaises returns the alarms of runOutage with a rule on each stream, live or late.
+func countRaises(t *testing.T, options Options, events ...workload.Event) int {
+	t.Helper()
+	options.Alarms = truth.AlarmLevel{Quantile: 0.9, DeviceCount: 1}
+	counts := runOutage(t, options, events...).Alarms
+	if counts.Late == 0 {
+		t.Errorf("alarms are %+v, expected late ones", counts)
+	}
+	return counts.Raised + counts.Late
+}
+
+// The source's clock is an hour behind from the restart on.
+func TestRestartWithSlowSourceClockRaisesEveryAlarm(t *testing.T) {
+	t.Parallel()
+	restart := workload.Event{AtS: 15, Action: workload.ActionKill, Target: "devices:100", ForS: new(workload.Seconds(0.2))}
+	step := workload.Event{AtS: 15.001, Action: ActionStepSourceClock, Target: "devices:100", OffsetS: -3600}
+	expect.Equal(t, "raise count", countRaises(t, Options{}, restart, step), countRaises(t, Options{}, restart))
+}
+
+func TestReplicasThatStartWithSlowClocksRaiseEveryAlarm(t *testing.T) {
+	t.Parallel()
+	repair := workload.Event{AtS: 3, Action: workload.ActionClockStep, Target: workload.TargetAllReplicas, OffsetS: 5}
+	expect.Equal(t, "raise count", countRaises(t, Options{InitialReplicaClockOffset: -5 * time.Second}, repair),
+		countRaises(t, Options{}))
+}
