@@ -178,17 +178,28 @@ func (m *MissingRows) removeRows(frame *Frame) {
 			remaining = append(remaining, r.cutBefore(frame))
 		}
 		if frame.End.IsBefore(r.rows.End) {
-			r.rows.Start = frame.End
-			for column := range r.columns {
-				if timeMs := frame.findChannelTime(r.schema, column, true); timeMs != 0 {
-					r.columns[column].afterMs, r.columns[column].hasPrevious = timeMs, true
-				}
-			}
+			r.startAfter(frame)
 			remaining = append(remaining, r)
 		}
 		m.ranges = slices.Replace(m.ranges, index, index+1, remaining...)
 	}
 	slices.SortStableFunc(m.ranges, func(a, b missingRange) int { return a.rows.End.Compare(b.rows.End) })
+}
+
+// startAfter removes the part of r up to the end of frame.
+func (r *missingRange) startAfter(frame *Frame) {
+	r.rows.Start = frame.End
+	for column := range r.columns {
+		times := &r.columns[column]
+		timeMs := frame.findChannelTime(r.schema, column, true)
+		// The start that wrote the frame had the channel in another lane or not at all, so it lacks nothing up to here.
+		if _, found := convertColumn(column, r.schema, frame.Span.Schema, frame.Span.Priority); !found {
+			timeMs = min(frame.getNewestMs(), times.beforeMs)
+		}
+		if timeMs != 0 {
+			times.afterMs, times.hasPrevious = timeMs, true
+		}
+	}
 }
 
 // cutBefore returns the part of r that precedes frame.
