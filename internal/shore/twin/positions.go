@@ -23,6 +23,9 @@ func (w *worker) countRows(
 		Span: &source.span, Rows: &w.rows, SavedMs: w.site.timeMs, IsDecimated: parameters.Decimated,
 		FollowsSkip: followsSkip, OmitsSamples: !isBackfill && (parameters.Decimated || lacksSamples),
 	}
+	if device.isLive(source) {
+		frame.LiveValues = target
+	}
 	// decodeFrame has split the same payload without an error.
 	frame.Tags, _, _ = source.span.SplitPayload(payload)
 	frame.Frame = position.Frame{
@@ -46,6 +49,9 @@ func (w *worker) countRows(
 	w.updateMissingRows(device, priority)
 	return frame.Frame
 }
+
+// GetAsOfMs implements history.Frame.LiveValues.
+func (l *lane) GetAsOfMs(column int) int64 { return l.values[column].AsOfMs }
 
 // markRepeatedRows returns payload, the next frame of source, as history stores it. A disk that was rolled back can
 // have lost the measurement of its clock, and then sends saved rows again with estimated times.

@@ -17,6 +17,8 @@ type Frame struct {
 	// IsDecimated and FollowsSkip are what a live frame states. OmitsSamples means that it lacks samples of its own
 	// rows, because it is decimated or a timestamp was refused.
 	IsDecimated, FollowsSkip, OmitsSamples bool
+	// LiveValues is nil unless the frame updates the live values of its lane.
+	LiveValues interface{ GetAsOfMs(column int) int64 }
 	// SavedMs is cluster time.
 	SavedMs int64
 }
@@ -53,6 +55,14 @@ func (f *Frame) findChannelTime(channels *schema.Schema, column int, isLast bool
 		return f.findSampleTime(column, isLast)
 	}
 	return 0
+}
+
+// getAsOfMs returns the time of the live value before f of the channel at column of the lane in channels, or 0.
+func (f *Frame) getAsOfMs(channels *schema.Schema, column int) int64 {
+	if f.LiveValues == nil || channels != f.Span.Schema {
+		return 0
+	}
+	return f.LiveValues.GetAsOfMs(column)
 }
 
 // getNewestMs returns the latest time that is in order, or 0.

@@ -86,6 +86,14 @@ func (m *MissingRows) AddFrame(frame *Frame) {
 	}
 }
 
+// getNewestMs returns the latest of lastMs, or 0.
+func (m *MissingRows) getNewestMs() int64 {
+	if len(m.lastMs) == 0 {
+		return 0
+	}
+	return slices.Max(m.lastMs)
+}
+
 // listLastTimes returns a copy of lastMs for the lane's channels in channels.
 func (m *MissingRows) listLastTimes(channels *schema.Schema, priority schema.Priority) []int64 {
 	timesMs := make([]int64, len(channels.Lanes[priority].Channels))
@@ -103,7 +111,7 @@ func (m *MissingRows) addRows(frame *Frame) {
 	if frame.OmitsSamples {
 		rows.End = frame.End
 		if frame.IsDecimated && !frame.FollowsSkip && frame.Start == m.end && m.schema == frame.Span.Schema {
-			frameMs = max(frame.getNewestMs()-slices.Max(m.lastMs), 1)
+			frameMs = max(frame.getNewestMs()-m.getNewestMs(), 1)
 		}
 	}
 	if count := len(m.ranges); count > 0 && m.end.SharesBoot(frame.End) {
@@ -128,7 +136,11 @@ func (m *MissingRows) addRows(frame *Frame) {
 			continue
 		}
 		added := missingRange{rows: rows, schema: channels, frameMs: frameMs}
-		for _, timeMs := range m.listLastTimes(channels, frame.Span.Priority) {
+		for column, timeMs := range m.listLastTimes(channels, frame.Span.Priority) {
+			// A channel that is new to the lane lacks nothing before its live value, or else the lane's last sample.
+			if timeMs == 0 && !m.end.SharesBoot(frame.End) {
+				timeMs = cmp.Or(frame.getAsOfMs(channels, column), m.getNewestMs())
+			}
 			added.columns = append(added.columns, neighbours{timeMs, timeMs, timeMs != 0})
 		}
 		added.extend(frame, frame.IsComplete || !m.end.SharesBoot(frame.End))
