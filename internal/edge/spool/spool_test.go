@@ -444,3 +444,20 @@ func TestRefillOfAFirstReleaseBackupLosesNoKeptRow(t *testing.T) {
 	expectRows(t, drainLane(t, s, schema.High), 0, 20, 1)
 	expect.NoError(t, s.Close(0))
 }
+
+func TestDamagedHeaderDoesNotMoveTheEstimatedTimesOfTheRunBeforeIt(t *testing.T) {
+	directory := spooltest.NewDirectory(vfs.NewMem(), "")
+	for from := 0; from < 20; from += 10 {
+		s := openSpool(t, directory, smallOptions)
+		for number := from; number < from+10; number++ {
+			row := newRow(number)
+			row.Provisional = true
+			expect.Must(s.Append(0, row))
+		}
+		expect.NoError(t, s.Close(0))
+	}
+	editFile(directory, listFiles(directory)[1], func(data []byte) []byte { data[20] ^= 1; return data })
+	s := openSpool(t, directory, smallOptions)
+	expect.NoError(t, s.ShiftProvisionalTimes(0, newRow(30).TimeMs, 0))
+	expectRows(t, drainLane(t, s, schema.High), 0, 20, 1)
+}

@@ -88,14 +88,28 @@ func (s *Spool) estimateEarlierShifts(startMs, ownShiftMs int64) (estimates []ti
 			continue
 		}
 		if f.scope != scope {
-			shiftMs := estimateShift(f.lastTimeMs, startMs, ownShiftMs)
+			endMs, found := s.readLastTime(f)
+			if !found {
+				continue
+			}
+			shiftMs := estimateShift(endMs, startMs, ownShiftMs)
 			estimates = append(estimates, newTimeShift(f.rows.End, shiftMs, true))
-			scope, startMs = f.scope, f.lastTimeMs+shiftMs
+			scope, startMs = f.scope, endMs+shiftMs
 		}
 		startMs -= max(f.sealedAt-max(f.createdAt, 0), 0).Milliseconds()
 	}
 	slices.Reverse(estimates)
 	return estimates
+}
+
+// readLastTime returns the uncorrected time of the last intact row of f. f.lastTimeMs comes from the next file's header,
+// and after damage is 0 or of another run's clock.
+func (s *Spool) readLastTime(f *file) (timeMs int64, found bool) {
+	rows := scanner{directory: s.directory, file: f}
+	for row, err := rows.readRow(); err == nil; row, err = rows.readRow() {
+		timeMs, found = row.timeMs, true
+	}
+	return timeMs, found
 }
 
 // estimateShift returns the shift of a run that ended at endMs by its own clock, and before
