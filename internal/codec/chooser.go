@@ -3,6 +3,7 @@ package codec
 import (
 	"twinsync.example/twinsync/internal/codec/internal/adaptive"
 	"twinsync.example/twinsync/internal/codec/internal/entropy"
+	"twinsync.example/twinsync/internal/codec/internal/field"
 	"twinsync.example/twinsync/internal/codec/internal/lookahead"
 	"twinsync.example/twinsync/internal/codec/internal/numeric"
 	"twinsync.example/twinsync/internal/codec/internal/trained"
@@ -37,6 +38,7 @@ const (
 // The kind of predictor that is not in use codes every frame too, with a state of its own, into a
 // buffer that is discarded.
 type chooser struct {
+	gridFinder field.GridFinder
 	// model is nil, or has the part that fits the lane.
 	model     *Model
 	part      *trained.Lane

@@ -229,7 +229,7 @@ func findDifference(a, b reflect.Value) string {
 			if slices.Contains([]string{
 				"coder", "history", "model", "resolve", "channels", "attachment", "sourceEnd",
 			}, name) &&
-				a.Type().Name()+"."+name != "Predictor.channels" {
+				!slices.Contains([]string{"Predictor.channels", "Parameters.Rows"}, a.Type().Name()+"."+name) {
 				continue
 			}
 			if path := findDifference(a.Field(index), b.Field(index)); path != "" {

@@ -11,6 +11,7 @@ import (
 	"twinsync.example/twinsync/internal/codec/internal/exact"
 	"twinsync.example/twinsync/internal/codec/internal/field"
 	"twinsync.example/twinsync/internal/codec/internal/numeric"
+	"twinsync.example/twinsync/internal/codec/internal/residual"
 	"twinsync.example/twinsync/internal/codec/internal/scan"
 	"twinsync.example/twinsync/internal/codec/internal/trained"
 	"twinsync.example/twinsync/internal/schema"
@@ -40,6 +41,7 @@ type lane struct {
 	reference  referenceModel
 	predictors predictorSet
 	guardSets  guardSetState
+	grids      field.Grids
 }
 
 // workspace is the temporary storage of one frame.
@@ -47,6 +49,8 @@ type workspace struct {
 	table scan.Table
 	// readings and values hold the bounded channels' columns of table.
 	readings, values []float64
+	// quantizers are those of the predictors, which can be in coarseQuantizers.
+	quantizers, coarseQuantizers []residual.Quantizer
 	// The first referencedCount new scans may refer to the high lane. reference is empty, or holds its
 	// levels from its scan referenceStart on. intervalsMs is empty, or holds its intervals for those scans.
 	referencedCount        int
@@ -72,7 +76,7 @@ func (l *lane) allocate(channels []schema.Channel) {
 	}
 	entropy.InitializeRare(&l.parameters.hasNewAllocation, &l.parameters.overrides.HasChanges, &l.reference.startsRing,
 		&l.reference.hasReference, &l.reference.sharesTimes, &l.rows.isIrregular, &l.rows.differsFromScans,
-		&l.rows.differsFromRate)
+		&l.rows.differsFromRate, &l.grids.HasChanges)
 	l.predictors.allocate(l.bounds.Quantizers)
 }
 
@@ -118,7 +122,9 @@ func (l *lane) codeFrame(w *workspace, p schema.Parameters, chooser *chooser, at
 		w.readings = numeric.Resize(w.readings, len(table.Times)*len(l.bounds.Columns))
 		w.values = numeric.Resize(w.values, len(w.readings))
 		l.bounds.LoadReadings(w.readings, &table.RowTable)
+		l.codeGrids(w, chooser)
 		l.codeBoundedSamples(w, chooser, attachment)
+		l.grids.Snap(l.bounds.Quantizers, w.values)
 		l.codeIntervals(w)
 	}
 	if l.reference.ring != nil && c.Err() == nil {
@@ -127,6 +133,18 @@ func (l *lane) codeFrame(w *workspace, p schema.Parameters, chooser *chooser, at
 	l.reference.source, l.guardSets = nil, guardSetState{}
 	l.unauditedCount += int64(len(table.Times))
 	l.hashTable(table)
+}
+
+// codeGrids sets w.quantizers, and moves w.readings to the grids. Version 2 has none.
+func (l *lane) codeGrids(w *workspace, chooser *chooser) {
+	if l.statesRows && len(w.readings) > 0 {
+		var finder *field.GridFinder
+		if chooser != nil {
+			finder = &chooser.gridFinder
+		}
+		l.grids.Code(&l.coder, finder, w.readings, l.bounds.Quantizers)
+	}
+	w.quantizers = l.grids.Coarsen(&w.coarseQuantizers, l.bounds.Quantizers, w.readings)
 }
 
 // prefetchState requests what the first scan needs all at once. A site's lanes take turns, so none

@@ -80,7 +80,7 @@ func (l *lane) codeBoundedSamples(w *workspace, chooser *chooser, attachment []b
 	continuedCount := numeric.ToInt(w.table.IsContinued)
 	setScans := func(start, end int) {
 		f.Samples = residual.Samples{
-			ScanCount: end - start, IsContinued: start < continuedCount, Quantizers: l.bounds.Quantizers,
+			ScanCount: end - start, IsContinued: start < continuedCount, Quantizers: w.quantizers,
 			Readings: w.readings[start*width : end*width], Values: w.values[start*width : end*width],
 		}
 		f.Jumps = f.Jumps[:0]

@@ -70,6 +70,7 @@ func (l *lane) visitState(v *entropy.StateVisitor) {
 	l.scans.VisitState(v)
 	if l.statesRows {
 		l.rows.visitState(v)
+		l.grids.VisitState(v, len(l.bounds.Columns))
 	}
 	l.exactModel.VisitState(v, l.exactChannels)
 	l.reference.visitState(v, len(l.bounds.Columns))

@@ -18,6 +18,11 @@ const confirmationDelayMs = 800
 
 // laneRun encodes one lane, decodes it, and compares the result with the readings.
 type laneRun struct {
+	// The device has written writtenCount rows, of which frames cover coveredCount. rowEnds holds writtenCount as it was
+	// after each buffered row.
+	writtenCount, coveredCount uint64
+	rowEnds                    []uint64
+
 	lane schema.Lane
 	// Frames that end at widenMs or later use max_bound.
 	widenMs       int64
@@ -78,6 +83,7 @@ func hasSample(row *schema.RowTable, indexes []int) bool {
 
 func (r *laneRun) addRow(row *schema.RowTable) error {
 	timeMs := epochMs + row.Times[0]
+	r.writtenCount++
 	for len(r.unconfirmedMs) > 0 && timeMs-r.unconfirmedMs[0] >= confirmationDelayMs {
 		r.unconfirmedMs, r.confirmedCount = r.unconfirmedMs[1:], r.confirmedCount+1
 		r.encoder.ConfirmFrames(r.confirmedCount)
@@ -94,6 +100,7 @@ func (r *laneRun) addRow(row *schema.RowTable) error {
 	} else if len(times) == 0 {
 		r.startMs = timeMs
 	}
+	r.rowEnds = append(r.rowEnds, r.writtenCount)
 	qualities, values := r.rows.AppendRow(timeMs)
 	for channel, index := range r.lane.Indexes {
 		qualities[channel], values[channel] = row.Qualities[index], row.Values[index]
@@ -130,7 +137,9 @@ func (r *laneRun) sendFrame(rowCount int) error {
 	if times[len(times)-1] >= r.widenMs {
 		level = schema.MaxLevel
 	}
-	r.frame = r.encoder.Encode(r.frame[:0], &rows, schema.Parameters{Level: level})
+	covered := schema.FrameRows{IsStated: true, Start: r.coveredCount, End: r.rowEnds[rowCount-1]}
+	r.coveredCount, r.rowEnds = covered.End, slices.Delete(r.rowEnds, 0, rowCount)
+	r.frame = r.encoder.Encode(r.frame[:0], &rows, schema.Parameters{Level: level, Rows: covered})
 	previousCorrectionCount := r.decoder.CorrectionCount()
 	if _, err := r.decoder.Decode(r.frame, &r.decoded); err != nil {
 		return err

@@ -87,7 +87,7 @@ func (l *recordedLane) addBits(channels []schema.Channel, frameMs int64, bitsByS
 		frame = encoder.Encode(frame[:0], &schema.RowTable{
 			Width: width, Times: times[start:end], Qualities: l.rows.Qualities[start*width : end*width],
 			Values: l.rows.Values[start*width : end*width],
-		}, schema.Parameters{})
+		}, schema.Parameters{Rows: schema.FrameRows{IsStated: true, Start: uint64(start), End: uint64(end)}})
 		for _, timeMs := range times[start:end] {
 			bitsBySecond[timeMs/1000] += float64(8*(len(frame)+frameHeaderSize)) / float64(end-start)
 		}
