@@ -19,7 +19,7 @@ func sendSteppedSensor(
 	for frame := range frameCount {
 		rows, first := schema.RowTable{Width: 1}, frame*frameRowCount
 		for row := first; row < first+frameRowCount; row++ {
-			qualities, values := rows.AppendRow(int64(1_800_000_000_000 + 1000*row))
+			qualities, values := rows.AppendRow(1_800_000_000_000 + 1000*int64(row))
 			reading := 0.054711 + float64(0.327927*float64(random.IntN(2)+random.IntN(2)+random.IntN(2)))
 			qualities[0], values[0] = schema.Good, schema.FloatValue(math.Round(reading*1e6)/1e6+offGrid(row))
 			if row%97 == 50 {

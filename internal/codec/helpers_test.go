@@ -227,9 +227,9 @@ func findDifference(a, b reflect.Value) string {
 		for index := range a.NumField() {
 			name := a.Type().Field(index).Name
 			if slices.Contains([]string{
-				"coder", "history", "model", "resolve", "channels", "attachment", "sourceEnd",
+				"coder", "history", "model", "resolve", "channels", "attachment", "sourceEnd", "Rows",
 			}, name) &&
-				!slices.Contains([]string{"Predictor.channels", "Parameters.Rows"}, a.Type().Name()+"."+name) {
+				a.Type().Name()+"."+name != "Predictor.channels" {
 				continue
 			}
 			if path := findDifference(a.Field(index), b.Field(index)); path != "" {
