@@ -62,10 +62,12 @@ A stricter checker, which asks for a cause for every gap, then found these:
 | That end made up to 23 s of delivered rows lost. | A wrong guess: let later backfill shorten the range. The later rows had often arrived live. A lost range without samples of its own now ends at the next sample. |
 | The rows that shared a frame with the resumed samples read as lost. | Such a frame lacks only what precedes each channel's first sample. |
 | A rolled-back disk sent saved rows again with estimated times, and history held both. | Shore marks a tagged row at a saved position as a repeat. |
+| A channel that had changed its lane got a lost gap from the other lane. | In a lane that is new to it, its range starts at its live value. Backfill of a start that had it elsewhere moves the range on. |
 | A damaged file header gave its rows a new scope, and a refill doubled them. | Progress records repeat the scope. |
 
 The refill of a first-release backup had a cause outside the inference: a spool of version 2 took the time of its first row
-after the upgrade for that of its first row ever.
+after the upgrade for that of its first row ever. Likewise, a damaged header made the run before it end at time 0, and
+its estimated times lay 57 years ahead.
 
 ## Cost
 
@@ -81,14 +83,16 @@ I had blamed the learning of the flags. Nearly all bits were in the first two fr
 yet. With `storm-random-times` on 30 kbps, whose rows interleave at random, the count takes 5 to 9 bits a frame, which is 2.6% of
 that link. Its survival rate was not measured.
 
-`simulate --workload storm --kills 1 --skip-history --seed 2011`, 600 turbines, the lowest rate in kbps that met survival:
+`simulate --workload storm --kills 1 --skip-history`, 600 turbines, the rates in kbps that met survival. Each is a cliff, and
+varies by about 2% with any change of the traffic.
 
 | | Second release | First coding | Chosen |
 | --- | --- | --- | --- |
-| Cold | 102, not 101 | 106, not 104 | 104, not 103 |
-| Trained, `--training-seed 2111` | At most 89 | At most 89 | At most 89 |
+| Cold, seed 2011 | 102 and 104, not 101 | 106, not 104 | 104, not 102 or 103 |
+| Cold, seed 2012 | 102 and 104 | | 102 and 104 |
+| Trained, seeds 2011 and 2111 | 88 to 90, not 86 | 89 and 91 | 88 and 90, not 87 or 89 |
 
-The code did not shrink as I had expected. The inference had about 490 lines. Positions, ledgers and the times of ranges have about 1,250, of
+The code did not shrink as I had expected. The inference had about 490 lines. Positions, ledgers and the times of ranges have about 1,300, of
 which about 300 encode state and convert that of earlier releases.
 
 ## What stays inexact

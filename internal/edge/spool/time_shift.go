@@ -102,8 +102,8 @@ func (s *Spool) estimateEarlierShifts(startMs, ownShiftMs int64) (estimates []ti
 	return estimates
 }
 
-// readLastTime returns the uncorrected time of the last intact row of f. f.lastTimeMs comes from the next file's header,
-// and after damage is 0 or of another run's clock.
+// readLastTime returns the uncorrected time of the last intact row of f. f.lastTimeMs comes from the next file's
+// header, and after damage is 0 or of another run's clock.
 func (s *Spool) readLastTime(f *file) (timeMs int64, found bool) {
 	rows := scanner{directory: s.directory, file: f}
 	for row, err := rows.readRow(); err == nil; row, err = rows.readRow() {

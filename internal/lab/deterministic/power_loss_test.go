@@ -21,7 +21,10 @@ func TestRowsThatOnlyShoreHadAreLostAfterARestore(t *testing.T) {
 		farm := expect.Must(workload.Open(workload.Options{Name: "normal", DeviceCount: 1, Duration: 30 * time.Second}))
 		scenario := workload.Scenario{DurationS: 30, Link: linkemu.DefaultConditions(), Events: []workload.Event{
 			{AtS: 10, Action: test.action, Target: "devices:100", AgeS: 1, ForS: &downS},
-			{AtS: 20, Action: workload.ActionRestore, Target: workload.TargetAllReplicas, AgeS: test.backupAgeS, ForS: &downS},
+			{
+				AtS: 20, Action: workload.ActionRestore, Target: workload.TargetAllReplicas, AgeS: test.backupAgeS,
+				ForS: &downS,
+			},
 		}}
 		result, err := Run(t.Context(), Options{Workload: farm, Scenario: scenario})
 		expect.NoError(t, err, result.Err(), farm.Close())

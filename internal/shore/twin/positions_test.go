@@ -106,8 +106,8 @@ func TestMeanHoldsNoSampleAcrossSkippedRows(t *testing.T) {
 
 func TestSlowChannelIsPendingOnlyInTheFrameOfItsSample(t *testing.T) {
 	f := newFixture(t, Options{})
-	live := f.addCountingDevice("a", schema.Channel{Name: "speed"}, schema.Channel{Name: "slow", Interval: time.Minute}).
-		startSegment(schema.High, false)
+	channels := []schema.Channel{{Name: "speed"}, {Name: "slow", Interval: time.Minute}}
+	live := f.addCountingDevice("a", channels...).startSegment(schema.High, false)
 	f.save(live.encodeTimes(startMs))
 	live.parameters.Decimated = true
 	for f.nowMs < startMs+59_000 {
@@ -314,6 +314,16 @@ func TestRowsBeforeTheFirstLiveSampleArePendingFromTheCheckpoint(t *testing.T) {
 		map[history.GapReason]int64{history.GapNoData: 5000, history.GapPending: 2000})
 }
 
+func TestLossOfOneDeviceLeavesAnotherComplete(t *testing.T) {
+	f := newFixture(t, Options{})
+	device, other := f.addCountingDevice("a"), f.addCountingDevice("b")
+	f.runLive(device.startSegment(schema.High, false), 1000)
+	f.save(other.encodeLoss(startMs, startMs+500))
+	f.expectCompleteHistory(startMs, f.nowMs, 0.02)
+	_, gaps := f.readHistory("b", "speed", startMs, startMs+501)
+	expect.Equal(t, "gaps", gaps, []history.Gap{{FromMs: startMs, ToMs: startMs + 501, Reason: history.GapLost}})
+}
+
 func TestDamagedRowsMakeNoDeliveredRowLost(t *testing.T) {
 	for _, damagedCount := range []int64{9, 100} {
 		f := newFixture(t, Options{})
@@ -476,8 +486,8 @@ func TestNoSampleHoldsAcrossAnUncleanRestart(t *testing.T) {
 
 func TestAllThatAChannelSkippedIsPendingIfItResumesInALaterFrame(t *testing.T) {
 	f := newFixture(t, Options{})
-	live := f.addCountingDevice("a", schema.Channel{Name: "speed"}, schema.Channel{Name: "slow", Interval: time.Second}).
-		startSegment(schema.High, false)
+	channels := []schema.Channel{{Name: "speed"}, {Name: "slow", Interval: time.Second}}
+	live := f.addCountingDevice("a", channels...).startSegment(schema.High, false)
 	f.save(live.encodeTimes(startMs))
 	f.nowMs += 1300
 	live.parameters.Skip = schema.SkipInterruption
