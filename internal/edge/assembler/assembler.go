@@ -71,8 +71,8 @@ type Assembler struct {
 	busyCount int
 	// suspectEndMs is the time up to which a silence counts as a stall of the source.
 	suspectEndMs int64
-	// latest is the latest change in a scan.
-	latest arrival
+	// latest and previous are those of the latest scan.
+	latest, previous arrival
 	// isIdle means that the latest scan had no change.
 	isIdle bool
 	// restampsMostTags means that more tags are restamped than are irregular, so the steady ones are restamped too.

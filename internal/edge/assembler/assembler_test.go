@@ -24,7 +24,7 @@ const (
 type server struct {
 	restamps, hasNoEvidence, hasOwnTimestamps    bool
 	hasRandomTimestamps, sharesJitter, coalesces bool
-	resolutionMs, samplingMs                     int64
+	resolutionMs, samplingMs, publishMs          int64
 	// getDelayMs, if set, returns how late an update reaches the server.
 	getDelayMs func(scanIndex, channel int) int64
 }
@@ -88,7 +88,7 @@ func (s server) listUpdates(r *result, scanCount int) (updates []update) {
 }
 
 // sampleUpdates keeps the last of a tag's updates that arrive together. With coalesces, as in node-opcua, it keeps the
-// first too, and the last follows one sampling interval later.
+// first too, and the last follows one sampling interval and s.publishMs later.
 func (s server) sampleUpdates(r *result, updates []update) (kept []update) {
 	first, last := map[[2]int64]Change{}, map[[2]int64]Change{}
 	for _, u := range updates {
@@ -100,10 +100,15 @@ func (s server) sampleUpdates(r *result, updates []update) (kept []update) {
 		case s.coalesces && u.Change == first[key], !s.coalesces && u.Change == last[key]:
 			kept = append(kept, u)
 		case u.Change == last[key]:
-			kept = append(kept, update{u.Change, u.arrivalMs + s.samplingMs})
+			kept = append(kept, update{u.Change, u.arrivalMs + s.samplingMs + s.publishMs})
 		default:
 			r.isMissed[u.Change] = true
 		}
+	}
+	var arrivalsMs [tagCount]int64
+	for index, u := range kept { // No update overtakes another of its tag.
+		arrivalsMs[u.Channel] = max(arrivalsMs[u.Channel], u.arrivalMs)
+		kept[index].arrivalMs = arrivalsMs[u.Channel]
 	}
 	return kept
 }
@@ -117,15 +122,16 @@ func (s server) run(t testing.TB, scanCount int) *result {
 		})
 	}
 	options := Options{Channels: r.channels, Interval: 100 * time.Millisecond}
+	intervalMs := cmp.Or(s.publishMs, publishMs)
 	if !s.hasNoEvidence {
-		options.ConfirmInterval = publishMs * time.Millisecond
+		options.ConfirmInterval = time.Duration(intervalMs+s.publishMs) * time.Millisecond
 	}
 	a := New(options)
 	for channel := range tagCount {
 		a.SetSamplingInterval(channel, time.Duration(s.samplingMs)*time.Millisecond)
 	}
 	updates := s.listUpdates(r, scanCount)
-	for nowMs := int64(startMs + 7); len(updates) > 0; nowMs += publishMs {
+	for nowMs := int64(startMs + 7); len(updates) > 0; nowMs += intervalMs {
 		for ; len(updates) > 0 && updates[0].arrivalMs <= nowMs; updates = updates[1:] {
 			a.Add(nowMs, updates[0].Change)
 		}
@@ -372,11 +378,16 @@ func TestRareChangesLeaveNoGap(t *testing.T) {
 
 func TestScansThatASamplingServerMissedAreNotFilled(t *testing.T) {
 	s := server{samplingMs: 50, getDelayMs: func(scanIndex, _ int) int64 {
+		if scanIndex < 80 {
+			return 0
+		}
 		// The scans after a late one wait for it.
-		return max(int64(scanIndex/80*scanIndex/80*7/50*50-100*(scanIndex%80)), 0)
+		return max(int64((scanIndex/80*scanIndex/80*7+300)/50*50-100*(scanIndex%80)), 0)
 	}}
 	for _, s.coalesces = range []bool{false, true} {
-		s.run(t, 2000).checkHistory(t, 0)
+		for _, s.publishMs = range []int64{0, 50} {
+			s.run(t, 2000).checkHistory(t, 0)
+		}
 	}
 }
 

@@ -106,7 +106,7 @@ func (a *Assembler) findHeldTime(t *tag, g *group) (timeMs int64, state heldStat
 	}
 	if len(t.queue) > 0 {
 		if next := &t.queue[0]; next.TimeMs-t.samplingMs*3/2-timeMs <= next.UncertaintyMs ||
-			a.mayHaveMissedChange(t, g.latest) {
+			a.mayHaveMissedChange(t, g) {
 			return 0, notHeld
 		}
 		if timeMs > a.evidence.publishMs { // Only Confirm detects a stall.
@@ -130,14 +130,17 @@ func (a *Assembler) needsMoreEvidence(t *tag, g *group, timeMs, watermarkMs int6
 	return t.cadence.isSteady() && timeMs > expectedMs-a.periodMs/2 && watermarkMs < expectedMs+steadyMarginMs
 }
 
-// mayHaveMissedChange reports whether a server that samples t can have missed a change between previous and the head
-// of t's queue. A late source delivers several scans at once, of which the server sees only the last.
-func (a *Assembler) mayHaveMissedChange(t *tag, previous arrival) bool {
-	next := &t.queue[0]
-	arrivalGapMs, timeGapMs := next.arrivalMs-previous.arrivalMs, next.TimeMs-previous.timeMs
-	jitterMs := t.samplingMs + a.evidence.intervalMs
-	return t.samplingMs > 0 &&
-		(arrivalGapMs <= t.samplingMs*5/4 || max(arrivalGapMs-timeGapMs, timeGapMs-arrivalGapMs) > jitterMs)
+// mayHaveMissedChange reports whether a server that samples t can have missed a change between g and the head of t's
+// queue. A late source delivers several scans at once, of which the server does not see all.
+func (a *Assembler) mayHaveMissedChange(t *tag, g *group) bool {
+	isBunched := func(earlier, later arrival, minGapMs int64) bool {
+		arrivalGapMs := later.arrivalMs - earlier.arrivalMs
+		errorMs := arrivalGapMs - (later.timeMs - earlier.timeMs)
+		return arrivalGapMs <= minGapMs || max(errorMs, -errorMs) > t.samplingMs+a.evidence.intervalMs
+	}
+	next := arrival{t.queue[0].TimeMs, t.queue[0].arrivalMs}
+	return t.samplingMs > 0 && (isBunched(g.latest, next, t.samplingMs*5/4) ||
+		g.previous != arrival{} && isBunched(g.previous, g.latest, t.samplingMs/2))
 }
 
 func (a *Assembler) addHeldSample(channel int, g *group) {
@@ -169,7 +172,7 @@ func (a *Assembler) assembleIdleScan(nowMs int64, next *group) bool {
 	stepMs *= max((limitMs-a.scanEndMs-a.evidence.intervalMs-MaxLateness.Milliseconds())/stepMs, 1)
 	g := group{
 		firstMs: a.scanMs + stepMs, lastMs: a.scanEndMs + stepMs, timeMs: a.scanMs + stepMs, advanceMs: stepMs,
-		arrivalMs: min(next.arrivalMs, nowMs), latest: a.latest,
+		arrivalMs: min(next.arrivalMs, nowMs), latest: a.latest, previous: a.previous,
 		isFollowed: true, isSuspect: a.scanEndMs+stepMs <= a.suspectEndMs,
 	}
 	if a.mustWait(nowMs, &g) {

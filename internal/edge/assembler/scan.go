@@ -29,8 +29,9 @@ type group struct {
 	advanceMs int64
 	// arrivalMs is the earliest arrival of any pending change.
 	arrivalMs int64
-	// latest is the last of its changes to arrive, or that of an earlier scan if it has none.
-	latest arrival
+	// latest is the last of its changes to arrive, or that of an earlier scan if it has none, and previous the same
+	// of the scan with changes before that.
+	latest, previous arrival
 	// isFollowed means that one of its tags has a further change, so the source has finished the scan.
 	isFollowed bool
 	// isSuspect means that it has no change, and that its source has probably stalled.
@@ -99,7 +100,7 @@ func (a *Assembler) takeChanges(g *group) {
 	if a.isIdle {
 		a.busyCount, a.isIdle = 0, false
 	}
-	a.latest, a.suspectEndMs = g.latest, 0
+	a.suspectEndMs = 0
 	if a.busyCount++; a.busyCount >= steadyCount && len(a.samples) >= minBusyTagCount {
 		a.suspectEndMs = g.lastMs + MaxLateness.Milliseconds()
 	}
@@ -115,6 +116,7 @@ func (a *Assembler) finishScan(g *group) {
 			t.phaseMs = a.getPhaseMs(t, g)
 		}
 	}
+	a.latest, a.previous = g.latest, g.previous
 	if g.lastMs > a.scanEndMs || a.evidence.intervalMs == 0 {
 		a.scanMs, a.scanEndMs = g.timeMs, g.lastMs
 	}
@@ -164,7 +166,7 @@ func (a *Assembler) selectChanges(g *group, endMs int64) {
 	}
 	sortSamples(a.samples)
 	a.cutAtPause()
-	g.timeMs = g.firstMs
+	g.timeMs, g.previous = g.firstMs, a.latest
 	if a.resolutionMs > 0 {
 		g.timeMs = a.chooseRowTime()
 	}

@@ -2,6 +2,7 @@ package source
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -108,6 +109,19 @@ func TestSourceThatStaysLateHasAClockOfItsOwn(t *testing.T) {
 		s.publish(timeMs, timeMs, false, [2]int64{timeMs - 2000, timeMs})
 	}
 	expect.Equal(t, "the latest sample", s.getLatest("a"), sample{noonMs + 6000, "6000"})
+}
+
+func TestRareChangesThatAreLateKeepTheirTimestamps(t *testing.T) {
+	s := newScriptedServer(t, 0)
+	s.publish(100, 100, false, [2]int64{10, 1})
+	for _, timeMs := range []int64{10_000, 20_000} {
+		s.keepAlive(timeMs-9800, timeMs)
+		s.publish(timeMs+100, timeMs+100, false, [2]int64{timeMs - 2001, timeMs})
+		expected := sample{noonMs + timeMs - 2001, fmt.Sprint(timeMs)}
+		if !slices.Contains(s.getSamples("a"), expected) {
+			t.Errorf("%v is not among the samples", expected)
+		}
+	}
 }
 
 func TestSamplingIntervalFollowsTheGrantAndTheRate(t *testing.T) {

@@ -25,8 +25,9 @@ type itemClock struct {
 	startMs, lastMs int64
 	// samplingMs is how long the server may take to notice a change.
 	samplingMs int64
-	// lateSinceMs is the first of the consecutive responses in which the item's timestamp was very late, or 0.
-	lateSinceMs int64
+	// lateSinceMs is the first of the consecutive responses in which the item's timestamp was very late, or 0. Two
+	// that are far apart show two delays and no clock. changePublishMs is the last response with a change.
+	lateSinceMs, changePublishMs int64
 	// sourceOffsetMs moves the timestamps of a source with a clock of its own to the sink's clock. It is the
 	// least difference that was seen between a publish and the newest timestamp in it.
 	sourceOffsetMs int64
@@ -63,9 +64,10 @@ func (c *itemClock) findChangeTime(
 	timeMs = timestamp.UnixMilli() + times.offsetMs
 	if reportedMs-timeMs <= assembler.MaxMargin.Milliseconds() {
 		c.lateSinceMs = 0
-	} else if c.lateSinceMs == 0 {
+	} else if c.lateSinceMs == 0 || times.publishMs-c.changePublishMs > assembler.MaxLateness.Milliseconds() {
 		c.lateSinceMs = times.publishMs
 	}
+	c.changePublishMs = times.publishMs
 	isWrongClock := timeMs > times.publishMs+toleranceMs || c.lateSinceMs != 0 &&
 		times.publishMs-min(timeMs, c.lateSinceMs) > assembler.MaxLateness.Milliseconds()
 	switch {
