@@ -153,6 +153,24 @@ func TestRemovedChannelKeepsALiveRaiseUntilAcknowledged(t *testing.T) {
 	o.expectEvents("raised 1100", "removed 2100")
 }
 
+func TestChannelThatOnlyBackfillHasRaisesLateAlarm(t *testing.T) {
+	o := newOrderFixture(t, 0)
+	o.executeAlarmCommand(alarm.Command{
+		Action: alarm.SetRules, Rules: []alarmrule.Rule{{Name: "overspeed", Condition: "speed* > 20"}},
+	})
+	channels := newTestChannels()
+	channels[0].Name = "speed_backup"
+	unregistered := o.device.restart(t, channels)
+	o.device = unregistered
+	o.advance(2000)
+	o.restart(slices.Clone)
+	o.save(o.device.encodeControl(&protocol.SchemaUpload{Schema: unregistered.schema}))
+	o.backfill(unregistered, startMs+1100, startMs+3100, 25)
+	o.sendCheckpoint()
+	o.backfill(unregistered, startMs+1100, startMs+3100, 25)
+	o.expectEvents("raised 1100")
+}
+
 func TestChannelThatReturnsContinuesItsAlarm(t *testing.T) {
 	o := newOrderFixture(t, 0)
 	o.runNumber(25, time.Second, o.live)

@@ -3,9 +3,11 @@ package alarm
 import (
 	"math"
 	"slices"
+	"strings"
 
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/twin/position"
 )
 
 // A point is retired when its channel leaves the channel list, or gets a unit that the rule cannot compare. It stays
@@ -41,6 +43,36 @@ func (d *Device) retirePoint(p *point, info *DeviceInfo, nowMs int64) bool {
 		p.setCause(&d.recorder, CauseOtherUnit, nowMs)
 	}
 	return isKept
+}
+
+// addRetiredPoints gives points to the channels of frame that were added and removed between two registrations.
+func (d *Device) addRetiredPoints(frame *Frame) {
+	end := frame.Positions.End
+	if !d.settled.IsBefore(end) {
+		return
+	}
+	var added []*point
+	channels := frame.Schema.Lanes[frame.Priority].Channels
+	for index := range channels {
+		channel := &channels[index]
+		if _, found := d.schema.FindChannel(channel.Name); found {
+			continue
+		}
+		for _, r := range d.engine.rules.listDeviceRules(d.deviceName) {
+			if r.Set.Pattern.Channel.Match(channel.Name) && r.appliesTo(channel.Unit) &&
+				findRetiredPoint(d.listRetiredPoints(), r, channel.Name) < 0 {
+				p := &point{rule: r, channel: channel, channelIndex: retiredIndex, sampleCause: CauseStale, end: d.settled}
+				p.setLagLimits(d.engine.lagLimits)
+				added = append(added, p)
+			}
+		}
+	}
+	if len(added) > 0 {
+		slices.SortStableFunc(added, func(a, b *point) int { return strings.Compare(a.rule.Name, b.rule.Name) })
+		d.setPoints(append(d.points, added...))
+		nextStart := position.Position{Lineage: end.Lineage, BootCount: end.BootCount + 1}
+		d.retiredBefore = position.Max(d.retiredBefore, nextStart)
+	}
 }
 
 // findRetiredPoint returns the index in retired of the point of r on the channel called name, or -1.

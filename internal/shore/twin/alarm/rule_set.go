@@ -87,14 +87,19 @@ type match struct {
 // listMatches returns the rules on each of a device's channels, ordered by channel index and rule name. The result is
 // read-only, because similar devices share it.
 func (s *ruleSet) listMatches(device string, channels *schema.Schema) []match {
-	rules := slices.DeleteFunc(slices.Concat(s.byDevice[pattern.Glob(device)], s.wildcards), func(r *rule) bool {
-		return r.Set.Pattern.Device != "*" && !r.Set.Pattern.Device.Match(device)
-	})
+	rules := s.listDeviceRules(device)
 	if channels != s.lastSchema || !slices.Equal(rules, s.lastRules) {
 		s.lastRules, s.lastSchema = rules, channels
 		s.lastMatches = matchChannels(rules, channels)
 	}
 	return s.lastMatches
+}
+
+// listDeviceRules returns the rules that select device, in an order that can differ between replicas.
+func (s *ruleSet) listDeviceRules(device string) []*rule {
+	return slices.DeleteFunc(slices.Concat(s.byDevice[pattern.Glob(device)], s.wildcards), func(r *rule) bool {
+		return r.Set.Pattern.Device != "*" && !r.Set.Pattern.Device.Match(device)
+	})
 }
 
 func matchChannels(rules []*rule, channels *schema.Schema) (matches []match) {
