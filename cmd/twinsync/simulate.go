@@ -39,7 +39,7 @@ func newSimulateCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			changes.Workload = selection
+			changes.Workload, options.Training = selection, deterministic.DefaultTraining()
 			options.Scenario, options.Seed = changes.AdjustScenario(options.Workload), selection.Seed
 			if err := options.Scenario.Link.Validate(); err != nil {
 				return errors.Join(err, options.Workload.Close())

@@ -62,6 +62,7 @@ type chooser struct {
 	isClose bool
 	// advantage is the number of bits that the model has recently saved, or would have.
 	advantage float32
+	saving    Saving
 }
 
 func (h *chooser) setModel(model *Model, part *trained.Lane) {
@@ -125,6 +126,7 @@ func (h *chooser) selectPredictor(l *lane, w *workspace) selection {
 	}
 	index, modelBits, state := h.tryExperts(l, w, start, current, candidates)
 	adaptiveBits := h.countAdaptiveBits(l, w, adaptiveLane)
+	h.recordSaving(l, &w.frame, adaptiveBits, modelBits)
 	h.isClose = modelBits > float32(adaptiveBits*minLookAheadRatio)
 	leaveBits, enterBits := h.addSaving(l, float32(adaptiveBits*(1+modelBonus))-modelBits)
 	isWarmingUp := !s.selection.isTrained && h.warmUp(l, &w.frame, adaptiveBits-modelBits)

@@ -254,6 +254,7 @@ func (c *Core) measureStatus(now time.Duration) protocol.GatewayStatus {
 		LeasesAllowed: c.allocation.AllowsLeases,
 		BacklogBytes:  uint64(c.allocation.Backlog),
 	}
+	status.ModelSavingPercent = c.measureModelSaving(now)
 	for _, class := range linkClasses[:schema.PriorityCount] {
 		status.BacklogBytes += uint64(c.sender.GetBacklog(now, class))
 	}

@@ -79,6 +79,9 @@ func (d *device) handleMessage(now time.Duration, message lan.Message) error {
 		d.modelRequest = *message
 	case *lan.Status:
 		d.status = *message
+		for priority := range d.lanes {
+			d.lanes[priority].IsTrainingSource = message.IsTrainingSource
+		}
 	default:
 		return fmt.Errorf("message %T is not expected from an active device", message)
 	}

@@ -90,3 +90,15 @@ func (c *Core) expireModels(now time.Duration) {
 		return true
 	})
 }
+
+// measureModelSaving returns protocol.GatewayStatus.ModelSavingPercent. Devices without a model do not count.
+func (c *Core) measureModelSaving(now time.Duration) uint8 {
+	var savedBits, adaptiveBits float64
+	for _, d := range c.devices {
+		if !d.isSilent(now) {
+			savedBits += float64(d.status.AdaptiveBits) - float64(d.status.CodedBits)
+			adaptiveBits += float64(d.status.AdaptiveBits)
+		}
+	}
+	return uint8(max(100*savedBits/max(adaptiveBits, 1), 0))
+}

@@ -73,6 +73,8 @@ type Directive struct {
 	ReceivedEnd ReceivedEnd
 	// ModelHash names the codec model of the registered schema that is saved in Epoch, or is 0.
 	ModelHash uint64
+	// IsTrainingSource means that shore is collecting the device's rows for a model, and needs them at nominal bounds.
+	IsTrainingSource bool
 	// RetentionMs is the site's retention, or 0 if the twin does not know it yet.
 	RetentionMs  int64
 	Controls     []ChannelControl
@@ -85,6 +87,7 @@ func (d *Directive) Append(dst []byte) []byte {
 	dst = wire.AppendString(append(dst, byte(d.Status)), d.Reason)
 	dst = binary.AppendUvarint(wire.AppendUint64(dst, uint64(d.Epoch)), d.ModelHash)
 	dst = d.ReceivedEnd.Append(binary.AppendVarint(dst, d.RetentionMs))
+	dst = wire.AppendBool(dst, d.IsTrainingSource)
 	hasCheckpoint := d.Checkpoint != Checkpoint{}
 	dst = wire.AppendBool(dst, hasCheckpoint)
 	if hasCheckpoint {
@@ -133,6 +136,7 @@ func ParseDirective(payload []byte) (Directive, error) {
 		RetentionMs: reader.ReadVarint(),
 		ReceivedEnd: ReadReceivedEnd(reader),
 	}
+	directive.IsTrainingSource = reader.ReadBool()
 	if reader.ReadBool() {
 		directive.Checkpoint = ReadCheckpoint(reader)
 	}

@@ -22,6 +22,8 @@ type GatewayStatus struct {
 	NameConflicts uint64
 	// LeasesAllowed means that the link has spare capacity for precision leases.
 	LeasesAllowed bool
+	// ModelSavingPercent is by how much models have recently reduced the live bits of bounded samples.
+	ModelSavingPercent uint8
 	// HealthChanges is news, not state, so Append leaves it to the enclosing report.
 	HealthChanges []HealthChange
 }
@@ -36,6 +38,7 @@ func (s *GatewayStatus) listCounters() []*uint64 {
 // Append appends the status to dst. The enclosing format supplies the version.
 func (s *GatewayStatus) Append(dst []byte) []byte {
 	dst = wire.AppendBool(wire.AppendString(dst, s.Name), s.LeasesAllowed)
+	dst[len(dst)-1] |= s.ModelSavingPercent << 1
 	for _, counter := range s.listCounters() {
 		dst = binary.AppendUvarint(dst, *counter)
 	}
@@ -44,7 +47,8 @@ func (s *GatewayStatus) Append(dst []byte) []byte {
 
 // ReadGatewayStatus reads what Append wrote.
 func ReadGatewayStatus(reader *wire.Reader) GatewayStatus {
-	status := GatewayStatus{Name: reader.ReadString(), LeasesAllowed: reader.ReadBool()}
+	name, packed := reader.ReadString(), reader.ReadUint8()
+	status := GatewayStatus{Name: name, LeasesAllowed: packed&1 != 0, ModelSavingPercent: packed >> 1}
 	for _, counter := range status.listCounters() {
 		*counter = reader.ReadUvarint()
 	}

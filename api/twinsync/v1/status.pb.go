@@ -591,9 +591,11 @@ type Gateway struct {
 	ClaimantsRefused  uint64 `protobuf:"varint,11,opt,name=claimants_refused,json=claimantsRefused,proto3" json:"claimants_refused,omitempty"`
 	LeasesAllowed     bool   `protobuf:"varint,12,opt,name=leases_allowed,json=leasesAllowed,proto3" json:"leases_allowed,omitempty"`
 	// Its devices are also in another gateway's report, so GatewayTotals leaves this one out.
-	Superseded    bool `protobuf:"varint,13,opt,name=superseded,proto3" json:"superseded,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Superseded bool `protobuf:"varint,13,opt,name=superseded,proto3" json:"superseded,omitempty"`
+	// By how much trained models have recently reduced the live bits of bounded samples, on the devices that have one.
+	ModelSavingPercent uint32 `protobuf:"varint,14,opt,name=model_saving_percent,json=modelSavingPercent,proto3" json:"model_saving_percent,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Gateway) Reset() {
@@ -715,6 +717,13 @@ func (x *Gateway) GetSuperseded() bool {
 		return x.Superseded
 	}
 	return false
+}
+
+func (x *Gateway) GetModelSavingPercent() uint32 {
+	if x != nil {
+		return x.ModelSavingPercent
+	}
+	return 0
 }
 
 // GatewayTotals sums the gateways' reports so that each device counts at most once. A sum of Gateway messages
@@ -1606,7 +1615,7 @@ const file_twinsync_v1_status_proto_rawDesc = "" +
 	"\x11refused_claimants\x18\r \x01(\x04R\x10refusedClaimants\x12-\n" +
 	"\x12malformed_messages\x18\x0e \x01(\x04R\x11malformedMessages\x12$\n" +
 	"\rannouncements\x18\x0f \x01(\x04R\rannouncements\x12)\n" +
-	"\x10expired_readings\x18\x10 \x01(\x04R\x0fexpiredReadings\"\xde\x03\n" +
+	"\x10expired_readings\x18\x10 \x01(\x04R\x0fexpiredReadings\"\x90\x04\n" +
 	"\aGateway\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\x03age\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x03age\x12!\n" +
@@ -1624,7 +1633,8 @@ const file_twinsync_v1_status_proto_rawDesc = "" +
 	"\x0eleases_allowed\x18\f \x01(\bR\rleasesAllowed\x12\x1e\n" +
 	"\n" +
 	"superseded\x18\r \x01(\bR\n" +
-	"superseded\"\x88\x02\n" +
+	"superseded\x120\n" +
+	"\x14model_saving_percent\x18\x0e \x01(\rR\x12modelSavingPercent\"\x88\x02\n" +
 	"\rGatewayTotals\x12+\n" +
 	"\x03age\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x03age\x12!\n" +
 	"\fdevice_count\x18\x02 \x01(\x04R\vdeviceCount\x12)\n" +

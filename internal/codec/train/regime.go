@@ -14,6 +14,8 @@ const (
 	// minScansPerInput is the amount of data that a regime needs.
 	minScansPerInput   = 20
 	maxHighRegimeCount = 12
+	// A regime with more than rareRegimeWindowCount windows is kept, however small its share of the rows.
+	rareRegimeWindowCount = 48
 	// reassignmentCount is the number of times that regimes are fitted and then exchange windows.
 	reassignmentCount = 3
 )
@@ -167,14 +169,22 @@ func assignWindows(windows []window, count int, getDistance func(window, int) fl
 		r := regimes[findNearest(w, count, getDistance)]
 		r.windows = append(r.windows, w)
 	}
-	return slices.DeleteFunc(regimes, func(r *regime) bool { return len(r.windows) <= len(windows)/(8*count) })
+	minWindowCount := min(len(windows)/(8*count), rareRegimeWindowCount)
+	return slices.DeleteFunc(regimes, func(r *regime) bool { return len(r.windows) <= minWindowCount })
 }
 
 // reassignWindows gives each window to the regime whose dynamics predict it best.
 func (l *laneTrainer) reassignWindows(windows []window) {
 	// Errors below minError units cost no bits.
 	const stride, minError = 3, 0.2
+	// Weather that differs only in its amplitude has the same dynamics, but needs other gains. Each bit of difference
+	// in activity beyond maxActivityDistance therefore counts as one per channel.
+	const maxActivityDistance = 2
 	previous := l.regimes
+	var activities []float64
+	for _, r := range previous {
+		activities = append(activities, r.getActivity())
+	}
 	filter, errors := make([]float32, l.model.GetFilterLength()), make([]float32, l.model.Width)
 	sums := make([]float64, l.model.ChannelCount)
 	l.regimes = assignWindows(windows, len(previous), func(w window, index int) (bitCount float64) {
@@ -188,7 +198,7 @@ func (l *laneTrainer) reassignWindows(windows []window) {
 		for _, sum := range sums {
 			bitCount += math.Log2(sum + minError*float64(w.end-w.start)/stride)
 		}
-		return bitCount
+		return bitCount + float64(len(sums))*max(math.Abs(w.activity-activities[index])-maxActivityDistance, 0)
 	})
 }
 

@@ -124,6 +124,10 @@ func Train(ctx context.Context, channels *schema.Schema, runs []Run, options Opt
 	if err := runTasks(tasks, options.WorkerCount); err != nil {
 		return nil, err
 	}
+	return encodeModel(&model)
+}
+
+func encodeModel(model *trained.Model) ([]byte, error) {
 	data := model.Append(nil)
 	if err := new(trained.Model).Parse(data); err != nil {
 		return nil, fmt.Errorf("training gave no valid model: %w", err)

@@ -121,6 +121,10 @@ func (p *Printer) printSite(replicas map[string]*apiv1.SiteStatus) (isReady bool
 				"%d devices, %d of %d kbps, %d rows to backfill, %d rows lost, %d timestamps refused, reported %s ago",
 				gateway.DeviceCount, gateway.SendKbps, gateway.CapacityKbps, gateway.BackfillPending, gateway.SpoolLost,
 				gateway.TimestampsRefused, formatDuration(gateway.Age)))
+		if slices.ContainsFunc(newest.Models, hasModel) && gateway.DeviceCount > 0 {
+			p.printText("  models at "+gateway.Name,
+				fmt.Sprintf("save about %d%% of the live bits of bounded samples", gateway.ModelSavingPercent))
+		}
 		if gateway.ClaimantsRefused > 0 {
 			p.printText("  refused at "+gateway.Name,
 				fmt.Sprintf("%d connections of a device whose name was in use; the gateway's log names it",
@@ -146,6 +150,8 @@ func (p *Printer) printSite(replicas map[string]*apiv1.SiteStatus) (isReady bool
 	}
 	return isReady
 }
+
+func hasModel(model *apiv1.ModelStatus) bool { return model.Model != "" }
 
 func describeModel(model *apiv1.ModelStatus) string {
 	text := fmt.Sprintf("%d devices with the %d channels of %s: ",

@@ -223,6 +223,7 @@ func (s *Sender) sendLiveFrame(now time.Duration, l *lane, step lan.Step, rowCou
 	correctionCount := l.live.encoder.CorrectionCount()
 	frame := s.encodeFrame(l.live, &rows.RowTable, nil, parameters)
 	s.counters.CorrectionCount += l.live.encoder.CorrectionCount() - correctionCount
+	s.control.savingMeter.add(now, l.live.encoder.TakeSaving())
 	frame.hasResumedSamples = rowCount > 0 && l.buffer.startsWithResumedSamples()
 	l.buffer.removePrefix(&rows)
 

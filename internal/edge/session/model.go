@@ -10,6 +10,9 @@ import (
 // modelRetryDelay follows a complete download, in case that the ModelCache refuses it.
 const modelRetryDelay = time.Minute
 
+// savingPeriod covers a few frames of every lane.
+const savingPeriod = 20 * time.Second
+
 // ModelCache holds codec models. It may lose any of them. Its methods must not block.
 type ModelCache interface {
 	// Find returns the model with hash, or nil. isLoading means that a later call may find it.
@@ -26,6 +29,21 @@ type modelState struct {
 	downloadHash codec.ModelHash
 	download     []byte
 	retryAt      time.Duration
+	savingMeter  savingMeter
+}
+
+// savingMeter sums the savings of live frames over consecutive periods of savingPeriod.
+type savingMeter struct {
+	endTime       time.Duration
+	current, last codec.Saving
+}
+
+func (m *savingMeter) add(now time.Duration, saving codec.Saving) {
+	if now >= m.endTime {
+		*m = savingMeter{endTime: now + savingPeriod, last: m.current}
+	}
+	m.current.CodedBits += saving.CodedBits
+	m.current.AdaptiveBits += saving.AdaptiveBits
 }
 
 // updateModel adopts the directive's model, or requests its next part.

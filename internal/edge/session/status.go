@@ -79,6 +79,9 @@ func (s *Sender) reportStatus(now time.Duration) {
 	status.Health = s.health.Health
 	if s.control.isAccepted() {
 		status.BackfillPending, _ = s.countBackfillRows()
+		status.IsTrainingSource = s.control.directive.IsTrainingSource
+		saving := s.control.savingMeter.last
+		status.CodedBits, status.AdaptiveBits = uint64(saving.CodedBits), uint64(saving.AdaptiveBits)
 	}
 	if status != s.reported &&
 		(now-s.reportedAt >= statusInterval || s.reported.BackfillPending == 0 && status.BackfillPending > 0) {

@@ -166,7 +166,7 @@ func (f *linkFinder) simulate(ctx context.Context, kbps int) (check.Report, erro
 	options.LinkKbps = float64(kbps)
 	result, err := deterministic.Run(ctx, deterministic.Options{
 		Workload: f.workload, Scenario: options.AdjustScenario(f.workload), Seed: options.Workload.Seed,
-		Models: options.Models, SkipHistory: true, StartsLikeBench: true,
+		Models: options.Models, Training: deterministic.DefaultTraining(), SkipHistory: true, StartsLikeBench: true,
 	})
 	if errors.Is(err, deterministic.ErrNoProgress) {
 		// The link cannot even carry the registrations. The zero report meets no criterion.

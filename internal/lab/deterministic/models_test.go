@@ -57,6 +57,9 @@ func TestTrainedSiteSendsFewerBytesThroughAFailover(t *testing.T) {
 		t.Errorf("frames took %d bytes with the model and %d without",
 			trained.Status.FrameBytes, cold.Status.FrameBytes)
 	}
+	if percent := trained.Status.Gateways[0].ModelSavingPercent; percent < 5 || percent > 50 {
+		t.Errorf("the gateway reports a saving of %d%%, expected 5 to 50", percent)
+	}
 }
 
 func TestModelDeliveryOnASlowLinkDelaysNoReading(t *testing.T) {

@@ -41,6 +41,7 @@ type replicaProcess struct {
 	sentBytes     int
 	trafficTicker ticker
 	modelTicker   ticker
+	trainer       termTrainer
 }
 
 func (s *simulation) createReplicas() {
@@ -100,7 +101,7 @@ func (r *replicaProcess) kill() {
 	r.isRunning = false
 	r.disk = r.driver.Crash()
 	r.inbox = queue[func()]{}
-	r.sessions = nil
+	r.sessions, r.trainer = nil, termTrainer{}
 	// A killed process closes its connections; a machine that loses power does not.
 	if r.Stress && r.random.IntN(2) == 0 {
 		return
@@ -214,6 +215,7 @@ func (r *replicaProcess) tick() {
 		return
 	}
 	r.importModels(machine)
+	r.stepTrainer(machine)
 	timeMs, isTimeValid := r.driver.NowMs(r.getNow())
 	state := shore.GetLinkState(r.getStatus(), timeMs, isTimeValid)
 	r.hasLostDisk = r.hasLostDisk && !state.Ready

@@ -51,6 +51,8 @@ type Options struct {
 	// devices have them. ModelChanges follow during the workload.
 	Models       map[schema.Hash][]byte
 	ModelChanges []ModelChange
+	// Training is nil if the site trains no model.
+	Training *Training
 	// Alarms, unless it is zero, puts an alarm rule on every stream.
 	Alarms truth.AlarmLevel
 	// InitialReplicaClockOffset is the error of every replica's wall clock from its first start. A clock_step of

@@ -188,10 +188,12 @@ func TestFrontReachesEachTurbineAtItsPositionAndStays(t *testing.T) {
 	w := openWorkload(t, Options{Name: "front"})
 	for _, position := range []float64{0, 0.5, 1} {
 		arrival := stormStart + 300*position
-		before, after := w.farm.weather.getIntensity(arrival, position), w.farm.weather.getIntensity(arrival+3, position)
+		before := w.farm.weather.getIntensity(arrival, position)
+		after := w.farm.weather.getIntensity(arrival+3, position)
 		atEnd := w.farm.weather.getIntensity(float64(w.Scenario.DurationS), position)
 		if before != 0 || after != 1 || atEnd != 1 {
-			t.Errorf("position %v has the intensities %v, %v and %v, expected 0, 1 and 1", position, before, after, atEnd)
+			t.Errorf("position %v has the intensities %v, %v and %v, expected 0, 1 and 1",
+				position, before, after, atEnd)
 		}
 	}
 }

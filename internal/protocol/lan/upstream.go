@@ -97,6 +97,10 @@ type Status struct {
 	BackfillPending   uint64
 	SpoolLost         uint64
 	TimestampsRefused uint64
+	// IsTrainingSource repeats the directive's field, so that a gateway that takes over knows it too.
+	IsTrainingSource bool
+	// CodedBits and AdaptiveBits are the codec.Saving of its recent live frames.
+	CodedBits, AdaptiveBits uint64
 	// Health has no Version until the device has measured it.
 	Health protocol.Health
 }
@@ -104,12 +108,14 @@ type Status struct {
 func (m *Status) appendBody(dst []byte) []byte {
 	dst = binary.AppendUvarint(append(dst, kindStatus), m.BackfillPending)
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, m.SpoolLost), m.TimestampsRefused)
-	return m.Health.AppendFields(dst, protocol.AllHealthFields)
+	dst = binary.AppendUvarint(binary.AppendUvarint(dst, m.CodedBits), m.AdaptiveBits)
+	return m.Health.AppendFields(wire.AppendBool(dst, m.IsTrainingSource), protocol.AllHealthFields)
 }
 
 func (m *Status) readBody(reader *wire.Reader) {
 	*m = Status{
 		BackfillPending: reader.ReadUvarint(), SpoolLost: reader.ReadUvarint(), TimestampsRefused: reader.ReadUvarint(),
 	}
+	m.CodedBits, m.AdaptiveBits, m.IsTrainingSource = reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadBool()
 	m.Health.ReadFields(reader, protocol.AllHealthFields)
 }

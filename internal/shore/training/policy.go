@@ -23,6 +23,7 @@ func decide(
 ) (twin.TrainingState, string) {
 	origin, age := history.getOrigin(), time.Duration(nowMs-model.SavedMs)*time.Millisecond
 	switch {
+	case history.duration < minHistory && model.Hash != 0:
 	case history.duration < minHistory:
 		return twin.TrainingWaiting, fmt.Sprintf("the channel list has less than %v of history", minHistory)
 	case model.Hash == 0:

@@ -1,6 +1,7 @@
 package training
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -27,8 +28,12 @@ type sample struct {
 	quality schema.Quality
 }
 
-// readRun returns a device's compacted rows from fromMs, inclusive, to toMs, exclusive. It ends before the
-// first sample that is widened, waits for backfill, or has another definition.
+// timeRange is from fromMs, inclusive, to toMs, exclusive.
+type timeRange struct{ fromMs, toMs int64 }
+
+// readRun returns a device's compacted rows of the longest part of the time from fromMs, inclusive, to toMs,
+// exclusive, in which no sample is widened, waits for backfill, or has another definition.
+// It can fail with errTooDense.
 func readRun(
 	ctx context.Context, site *twin.Site, channels *schema.Schema, device string, fromMs, toMs int64,
 ) (run train.Run, err error) {
@@ -38,9 +43,9 @@ func readRun(
 	}
 	samples := make([][]sample, len(channels.Channels))
 	sampleCount := 0
-	endMs := toMs
+	var unusable []timeRange
 	err = site.ReadHistorySerially(ctx, query, func(page history.Page) error {
-		endMs = min(endMs, findNominalEnd(&page, &channels.Channels[page.Channel], toMs))
+		unusable = appendUnusableRanges(unusable, &page, &channels.Channels[page.Channel])
 		for _, read := range page.Samples {
 			samples[page.Channel] = append(samples[page.Channel], sample{read.TimeMs, read.Value, read.Quality})
 		}
@@ -50,36 +55,64 @@ func readRun(
 		}
 		return nil
 	})
-	if errors.Is(err, errTooDense) {
-		return run, nil
+	if err != nil {
+		return run, err
 	}
+	usable := findLongestRange(timeRange{fromMs, toMs}, unusable)
 	var columns [schema.PriorityCount][][]sample
 	for index, channel := range channels.Channels {
-		nominal := slices.DeleteFunc(samples[index], func(s sample) bool { return s.timeMs >= endMs })
+		nominal := slices.DeleteFunc(samples[index], func(s sample) bool {
+			return s.timeMs < usable.fromMs || s.timeMs >= usable.toMs
+		})
 		columns[channel.Priority] = append(columns[channel.Priority], nominal)
 	}
 	for priority := range run {
 		run[priority] = buildTable(columns[priority])
 	}
 	run.Compact(channels)
-	return run, err
+	return run, nil
 }
 
-// findNominalEnd returns the time of the first sample or gap of page that does not show channel at its
-// nominal bound, or toMs.
-func findNominalEnd(page *history.Page, channel *schema.Channel, toMs int64) int64 {
+// ignoreTooDense returns nil for errTooDense, which leaves an empty run.
+func ignoreTooDense(err error) error {
+	if errors.Is(err, errTooDense) {
+		return nil
+	}
+	return err
+}
+
+// appendUnusableRanges appends the times at which page does not show channel at its nominal bound.
+func appendUnusableRanges(ranges []timeRange, page *history.Page, channel *schema.Channel) []timeRange {
 	for _, gap := range page.Gaps {
 		if gap.Reason == history.GapPending {
-			toMs = min(toMs, gap.FromMs)
+			ranges = append(ranges, timeRange{gap.FromMs, gap.ToMs})
 		}
 	}
 	isRedefined := page.Definition.Kind != channel.Kind || page.Definition.Unit != channel.Unit
+	followsUnusable := false
 	for _, read := range page.Samples {
-		if isRedefined || read.Bound > channel.Bound {
-			return min(toMs, read.TimeMs)
+		isUnusable := isRedefined || read.Bound > channel.Bound
+		if isUnusable && followsUnusable {
+			ranges[len(ranges)-1].toMs = read.TimeMs + 1
+		} else if isUnusable {
+			ranges = append(ranges, timeRange{read.TimeMs, read.TimeMs + 1})
 		}
+		followsUnusable = isUnusable
 	}
-	return toMs
+	return ranges
+}
+
+// findLongestRange returns the longest part of whole that overlaps none of excluded.
+func findLongestRange(whole timeRange, excluded []timeRange) (longest timeRange) {
+	slices.SortFunc(excluded, func(a, b timeRange) int { return cmp.Compare(a.fromMs, b.fromMs) })
+	fromMs := whole.fromMs
+	for _, next := range append(excluded, timeRange{whole.toMs, whole.toMs}) {
+		if toMs := min(next.fromMs, whole.toMs); toMs > fromMs && toMs-fromMs > longest.toMs-longest.fromMs {
+			longest = timeRange{fromMs, toMs}
+		}
+		fromMs = max(fromMs, next.toMs)
+	}
+	return longest
 }
 
 // buildTable returns one row per distinct time of columns, or no rows if that would exceed maxTableCellCount.

@@ -47,7 +47,6 @@ type selector struct {
 func selectRuns(
 	ctx context.Context, site *twin.Site, channels *schema.Schema, history *survey, scanBudget int,
 ) ([]train.Run, error) {
-	scanBudget = min(scanBudget, maxSampleCount/len(channels.Channels))
 	s := &selector{site: site, channels: channels, isRead: map[window]bool{}}
 	scanRate, err := s.measureScanRate(ctx, history.spans)
 	if err != nil || scanRate == 0 {
@@ -81,7 +80,7 @@ func (s *selector) measureScanRate(ctx context.Context, spans []span) (float64, 
 	for index := range min(len(spans), maxProbeCount) {
 		probe := spans[max(index, index*len(spans)/4/maxProbeCount)]
 		run, err := readRun(ctx, s.site, s.channels, probe.device, probe.FirstMs, probe.LastMs+1)
-		if err != nil {
+		if ignoreTooDense(err) != nil {
 			return 0, err
 		}
 		if times := run[probe.Priority].Times; len(times) > 1 {
@@ -110,7 +109,7 @@ func (s *selector) readWindows(ctx context.Context, windows []window, scanLimit 
 	for index := 0; index < len(windows) && s.scanCount < scanLimit; index++ {
 		next := windows[index]
 		run, err := readRun(ctx, s.site, s.channels, next.device, next.fromMs, next.fromMs+s.windowMs)
-		if err != nil {
+		if ignoreTooDense(err) != nil {
 			return err
 		}
 		s.isRead[next] = true

@@ -1,26 +1,32 @@
 // Package training makes a site's codec models from its own history. It runs on the site's leader,
-// outside the state machine, on one goroutine at a time. All that a successor needs is in the log.
+// outside the state machine. All that a successor needs is in the log.
+//
+// A Trainer holds the policy, and has no clock or goroutine. A Worker runs the jobs of a node's trainers.
 package training
 
 import (
-	"cmp"
-	"context"
-	"errors"
-	"fmt"
 	"log/slog"
 	"time"
 
-	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/codec/train"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/twin"
 )
 
 const (
-	// ProposalInterval is the time between the proposals of a model's parts.
+	// ProposalInterval is the time between calls to Trainer.Step, and so between the proposals of a model's parts.
 	ProposalInterval = 50 * time.Millisecond
+	// pollInterval is the time between two measurements of the devices' costs.
+	pollInterval = time.Second
 	// surveysPerMinHistory gives one survey every ten minutes by default.
 	surveysPerMinHistory = 6
+)
+
+// The reasons in the reports on new weather.
+const (
+	collectingReason = "collecting rows of weather that the model has not seen"
+	weatherReason    = "the model has not seen this weather"
+	resumedReason    = weatherReason + "; second attempt"
 )
 
 // Options configure a Trainer.
@@ -28,7 +34,7 @@ type Options struct {
 	// Node is the name in the Trainer's reports.
 	Node       string
 	IsDisabled bool
-	// MinHistory is the history that a first model needs, and the least time between two models.
+	// MinHistory is the history that a first model needs, and the least time between two models of the whole history.
 	MinHistory time.Duration
 	// Effort is that of train.Options.
 	Effort float64
@@ -40,115 +46,155 @@ type Trainer struct {
 	options Options
 	site    *twin.Site
 	propose func(command []byte)
-	// surveyTimes holds the monotonic time at which each channel list is due.
-	surveyTimes map[schema.Hash]time.Duration
+	// lists and deviceCount are those of the last poll.
+	lists       []*channelList
+	deviceCount int
+	pollTime    time.Duration
+	// commands holds what the log must get, in order. Each returns its next proposal, or false once the site has it.
+	commands []func() (command []byte, isNeeded bool)
+}
+
+// channelList is the trainer's state for one channel list.
+type channelList struct {
+	model  twin.ModelStatus
+	layout schema.Hash
+	// job is nil, waiting or running.
+	job      *Job
+	detector weatherDetector
+	// surveyTime is when the next survey is due, and collectionTime when the sources' rows may be read again.
+	surveyTime, collectionTime time.Duration
+	// isResumed means that an earlier leader's training on the present sources was interrupted.
+	isResumed bool
 }
 
 // New returns the Trainer of site. propose submits an element of twin.Input.ModelCommands, and may lose it.
 func New(site *twin.Site, propose func(command []byte), options Options) *Trainer {
 	options.Logger = options.Logger.With("site", site.Name())
-	return &Trainer{options: options, site: site, propose: propose, surveyTimes: map[schema.Hash]time.Duration{}}
+	return &Trainer{options: options, site: site, propose: propose}
 }
 
-// Poll surveys the channel lists that are due, and trains and saves the models that they need. That
-// can take minutes. The caller ends ctx when the node stops leading.
-func (t *Trainer) Poll(ctx context.Context) {
-	surveyInterval := t.options.MinHistory / surveysPerMinHistory
+// Step makes at most one proposal, and plans jobs. now is monotonic time.
+func (t *Trainer) Step(now time.Duration) {
+	for ; len(t.commands) > 0; t.commands = t.commands[1:] {
+		if command, isNeeded := t.commands[0](); isNeeded {
+			t.propose(command)
+			return
+		}
+	}
+	t.commands = nil
+	if now >= t.pollTime {
+		t.pollTime = now + pollInterval
+		t.poll(now)
+	}
+}
+
+// GetJob returns the most urgent job that has not finished, or nil. A job waits until the log says that it runs.
+func (t *Trainer) GetJob() (next *Job) {
+	for _, list := range t.lists {
+		if list.job != nil && len(t.commands) == 0 && (next == nil || compareJobs(list.job, next) < 0) {
+			next = list.job
+		}
+	}
+	return next
+}
+
+func (t *Trainer) poll(now time.Duration) {
+	known := map[schema.Hash]*channelList{}
+	for _, list := range t.lists {
+		known[list.model.Schema.Hash] = list
+	}
+	t.lists, t.deviceCount = nil, 0
 	for _, model := range t.site.ListModels() {
-		hash := model.Schema.Hash
-		if _, isKnown := t.surveyTimes[hash]; !isKnown && t.wasInterrupted(&model) {
-			// The training may be what ended the last leader, and must not end the others in quick succession.
-			t.report(ctx, hash, twin.TrainingFailed, "interrupted on "+model.Training.Node)
-			t.surveyTimes[hash] = clock.Now() + surveyInterval
+		list, isKnown := known[model.Schema.Hash]
+		if !isKnown {
+			list = &channelList{layout: train.GetLayoutHash(model.Schema)}
 		}
-		if clock.Now() < t.surveyTimes[hash] {
-			continue
+		list.model = model
+		t.lists, t.deviceCount = append(t.lists, list), t.deviceCount+len(model.Devices)
+		switch {
+		case t.options.IsDisabled:
+			t.setSources(list, nil)
+			t.report(list, twin.TrainingDisabled, "")
+		case !isKnown:
+			t.adoptList(now, list)
+		case len(model.Sources.Devices) > 0:
+			t.continueCollection(now, list)
+		case !t.startCollection(now, list) && list.job == nil && now >= list.surveyTime:
+			t.planSurvey(list)
 		}
-		interval := surveyInterval
-		if err := t.updateModel(ctx, &model); err != nil && ctx.Err() == nil {
-			t.options.Logger.Error("training failed", "channel_list", fmt.Sprintf("%x", hash), "error", err)
-			t.report(ctx, hash, twin.TrainingFailed, err.Error())
-			interval = t.options.MinHistory
+	}
+}
+
+// adoptList handles a channel list that is new, or that an earlier leader has left. An interrupted training may be what
+// ended that leader, and must not end all nodes in quick succession.
+func (t *Trainer) adoptList(now time.Duration, list *channelList) {
+	switch training := list.model.Training; {
+	case training.State == twin.TrainingRunning && training.Reason == weatherReason:
+		list.isResumed = true
+	case training.State == twin.TrainingRunning:
+		if len(list.model.Sources.Devices) > 0 {
+			t.endCollection(now, list)
 		}
-		t.surveyTimes[hash] = clock.Now() + interval
+		t.report(list, twin.TrainingFailed, "interrupted on "+training.Node)
+		list.surveyTime = now + t.getSurveyInterval()
+	case list.model.Hash == 0:
+		t.planInheritance(list)
 	}
 }
 
-// describeUncoveredLane says why a lane of channels has no part in their model, or returns "".
-func describeUncoveredLane(channels *schema.Schema) string {
-	if err := train.CheckWidths(channels); err != nil {
-		return err.Error()
-	}
-	return ""
-}
-
-// updateModel replaces model if history calls for that.
-func (t *Trainer) updateModel(ctx context.Context, model *twin.ModelStatus) error {
-	hash := model.Schema.Hash
-	if t.options.IsDisabled {
-		t.report(ctx, hash, twin.TrainingDisabled, "")
-		return nil
-	}
-	history, err := surveyHistory(ctx, t.site, model)
+// startCollection reports whether the list has new weather. It then drops the list's job, which knows nothing of that.
+func (t *Trainer) startCollection(now time.Duration, list *channelList) bool {
+	costs, err := t.site.ListDeviceCosts(list.model.Schema)
 	if err != nil {
-		return err
+		t.report(list, twin.TrainingFailed, err.Error())
 	}
-	state, reason := decide(model, history, t.options.MinHistory, t.site.GetStatus().TimeMs)
-	if state == twin.TrainingIdle {
-		reason = cmp.Or(reason, describeUncoveredLane(model.Schema))
+	// Without a regime sample, which an imported model lacks, the new model would forget the usual weather.
+	sources := list.detector.selectSources(now, costs, !t.site.HasRegimeSample(list.layout))
+	if len(sources) == 0 {
+		return false
 	}
-	t.report(ctx, hash, state, reason)
-	if state != twin.TrainingRunning {
-		return nil
-	}
-	startTime := clock.Now()
-	upload, err := t.trainModel(ctx, model.Schema, history)
-	if errors.Is(err, train.ErrTooFewRows) {
-		t.report(ctx, hash, twin.TrainingWaiting, "history has too few rows at nominal bounds")
-		return nil
-	}
-	if err != nil {
-		return err
-	}
-	if t.proposeUntilDone(ctx, func() ([]byte, bool) { return t.site.AppendNextModelPart(nil, upload) }) {
-		t.options.Logger.Info("trained a model", "model", upload.Hash.String(), "reason", reason,
-			"duration", (clock.Now() - startTime).Round(time.Second).String())
-	}
-	t.report(ctx, hash, twin.TrainingIdle, describeUncoveredLane(model.Schema))
-	return nil
+	t.options.Logger.Info("the cost of coding has risen; collecting rows for a model", "devices", sources)
+	list.job = nil
+	t.report(list, twin.TrainingWaiting, collectingReason)
+	t.setSources(list, sources)
+	return true
 }
 
-func (t *Trainer) trainModel(ctx context.Context, channels *schema.Schema, history *survey) (*twin.ModelUpload, error) {
-	runs, err := selectRuns(ctx, t.site, channels, history, train.GetScanBudget(t.options.Effort))
-	if err != nil {
-		return nil, err
+func (t *Trainer) continueCollection(now time.Duration, list *channelList) {
+	elapsed := t.site.GetCollectionTime(list.model.Sources)
+	if list.job != nil || now < list.collectionTime || elapsed < minCollectionTime {
+		return
 	}
-	data, err := train.Train(ctx, channels, runs, train.Options{Effort: t.options.Effort})
-	if err != nil {
-		return nil, err
+	t.planWeatherTraining(list)
+	if list.isResumed {
+		t.report(list, twin.TrainingRunning, resumedReason)
+	} else {
+		t.report(list, twin.TrainingRunning, weatherReason)
 	}
-	return twin.NewModelUpload(data, history.getOrigin())
 }
 
-// report returns once the site's state has the report, or ctx has ended.
-func (t *Trainer) report(ctx context.Context, hash schema.Hash, state twin.TrainingState, reason string) {
-	training := twin.Training{SchemaHash: hash, State: state, Node: t.options.Node, Reason: reason}
-	t.proposeUntilDone(ctx, func() ([]byte, bool) { return training.Append(nil), !t.site.HasTraining(training) })
+func (t *Trainer) endCollection(now time.Duration, list *channelList) {
+	t.setSources(list, nil)
+	list.detector.delayNextCollection(now)
+	list.isResumed, list.surveyTime = false, now+t.getSurveyInterval()
 }
 
-// proposeUntilDone proposes the result of getCommand until that reports false. It returns false if ctx ends first.
-func (t *Trainer) proposeUntilDone(ctx context.Context, getCommand func() (command []byte, isNeeded bool)) bool {
-	for ctx.Err() == nil {
-		command, isNeeded := getCommand()
-		if !isNeeded {
-			return true
-		}
-		t.propose(command)
-		clock.Sleep(ctx, ProposalInterval)
+func (t *Trainer) getSurveyInterval() time.Duration {
+	return t.options.MinHistory / surveysPerMinHistory
+}
+
+func (t *Trainer) setSources(list *channelList, devices []string) {
+	sources := twin.TrainingSources{SchemaHash: list.model.Schema.Hash, Devices: devices}
+	t.commands = append(t.commands, func() ([]byte, bool) { return t.site.AppendSourcesCommand(nil, sources) })
+}
+
+// report queues a report. That of an idle list names a lane that has no part in the model.
+func (t *Trainer) report(list *channelList, state twin.TrainingState, reason string) {
+	if err := train.CheckWidths(list.model.Schema); err != nil && state == twin.TrainingIdle {
+		reason = err.Error()
 	}
-	return false
-}
-
-func (t *Trainer) wasInterrupted(model *twin.ModelStatus) bool {
-	return model.Training.State == twin.TrainingRunning && !t.options.IsDisabled
+	training := twin.Training{SchemaHash: list.model.Schema.Hash, State: state, Node: t.options.Node, Reason: reason}
+	t.commands = append(t.commands, func() ([]byte, bool) {
+		return training.Append(nil), !t.site.HasTraining(training)
+	})
 }

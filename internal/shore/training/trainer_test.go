@@ -37,20 +37,28 @@ func newFixture(t *testing.T) *fixture {
 	db := expect.Must(pebble.Open("store", &pebble.Options{FS: vfs.NewMem()}))
 	t.Cleanup(func() { expect.NoError(t, db.Close()) })
 	f := &fixture{
-		t: t, site: twin.New("site", store.Store{DB: db, Prefix: []byte("site/")}, twin.Options{}), nowMs: startMs,
-		segment: protocol.SegmentID{Device: "a", Incarnation: 1},
-		channels: expect.Must(schema.New([]schema.Channel{
-			{Name: "speed", Bound: 0.01, MaxBound: 0.08}, {Name: "power", Bound: 0.01, MaxBound: 0.08},
-		})),
+		t: t, nowMs: startMs,
+		site: twin.New("site", store.Store{DB: db, Prefix: []byte("site/")}, twin.Options{Retention: 3 * time.Hour}),
 	}
-	register := protocol.Register{CodecVersion: codec.Version, InstallationID: 1, SchemaHash: f.channels.Hash}
+	f.register(0.01)
+	return f
+}
+
+// register restarts the device with a channel list that has bound.
+func (f *fixture) register(bound float64) {
+	f.channels = expect.Must(schema.New([]schema.Channel{
+		{Name: "speed", Bound: bound, MaxBound: 8 * bound}, {Name: "power", Bound: bound, MaxBound: 8 * bound},
+	}))
+	f.segment, f.sequence = protocol.SegmentID{Device: "a", Incarnation: f.segment.Incarnation + 1}, 0
+	register := protocol.Register{
+		CodecVersion: codec.Version, InstallationID: 1, BootCount: f.segment.Incarnation, SchemaHash: f.channels.Hash,
+	}
 	f.apply(twin.Input{Messages: []protocol.Message{
 		{Segment: f.segment, Payload: register.Append(nil)},
 		{Segment: f.segment, Payload: (&protocol.SchemaUpload{Schema: f.channels}).Append(nil)},
 	}})
 	f.segment.Number = 1
 	f.encoder = codec.NewEncoder(f.channels.Channels, f.segment.Hash())
-	return f
 }
 
 func (f *fixture) apply(input twin.Input) {
@@ -84,12 +92,31 @@ func (f *fixture) saveRows(duration time.Duration, amplitude float64, level uint
 	}
 }
 
-// pollNewTrainer runs the first Poll of a node that has just become the leader.
-func (f *fixture) pollNewTrainer(options Options) twin.ModelStatus {
+// newTrainer returns the trainer of a node that has just become the leader.
+func (f *fixture) newTrainer(options Options) *Trainer {
 	options.Node, options.Logger = "twin-1", slog.New(slog.DiscardHandler)
 	options.MinHistory, options.Effort = 10*time.Minute, 0.01
-	propose := func(command []byte) { f.apply(twin.Input{ModelCommands: [][]byte{command}}) }
-	New(f.site, propose, options).Poll(f.t.Context())
+	return New(f.site, func(command []byte) { f.apply(twin.Input{ModelCommands: [][]byte{command}}) }, options)
+}
+
+// stepTrainer runs the trainer and its jobs at the site's time, until they have nothing to do.
+func (f *fixture) stepTrainer(trainer *Trainer) {
+	now := time.Duration(f.nowMs-startMs) * time.Millisecond
+	for trainer.Step(now); len(trainer.commands) > 0 || trainer.GetJob() != nil; trainer.Step(now) {
+		if job := trainer.GetJob(); job != nil {
+			job.Run(f.t.Context())
+			job.Finish(now)
+		}
+	}
+}
+
+// pollNewTrainer runs the first two polls of a new trainer.
+func (f *fixture) pollNewTrainer(options Options) twin.ModelStatus {
+	trainer := f.newTrainer(options)
+	for range 2 {
+		trainer.pollTime = 0
+		f.stepTrainer(trainer)
+	}
 	return f.site.ListModels()[0]
 }
 

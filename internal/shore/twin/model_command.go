@@ -18,6 +18,8 @@ const (
 const (
 	kindModelPart = iota
 	kindTraining
+	kindSamplePart
+	kindTrainingSources
 )
 
 // ModelOrigin describes the data of a model.
@@ -29,12 +31,14 @@ type ModelOrigin struct {
 	PeakBytesPerSecond float64
 }
 
-// ModelUpload is a model on its way into the log.
+// ModelUpload is a model, or a regime sample, on its way into the log.
 type ModelUpload struct {
 	Hash       codec.ModelHash
 	SchemaHash schema.Hash
 	Origin     ModelOrigin
 	data       []byte
+	// kind is kindModelPart or kindSamplePart.
+	kind uint8
 }
 
 // NewModelUpload validates the encoding of a model, and keeps it.
@@ -47,19 +51,19 @@ func NewModelUpload(data []byte, origin ModelOrigin) (*ModelUpload, error) {
 }
 
 // AppendNextModelPart appends, as an element of Input.ModelCommands, the part of upload that the site needs
-// next. It reports false if upload is its channel list's model. The site ignores a part that it does not
+// next. It reports false if the site has saved upload. The site ignores a part that it does not
 // need, so the caller proposes the result periodically, through any loss, failover or rollback.
 func (s *Site) AppendNextModelPart(dst []byte, upload *ModelUpload) ([]byte, bool) {
 	s.stateMutex.Lock()
 	defer s.stateMutex.Unlock()
-	if s.models.isCurrent(upload.Hash) {
+	if s.models.isSaved(upload.Hash) {
 		return dst, false
 	}
 	offset := 0
 	if s.models.partialHash == upload.Hash && len(s.models.partialData) < len(upload.data) {
 		offset = len(s.models.partialData)
 	}
-	dst = wire.AppendUint64(append(dst, modelCommandVersion, kindModelPart), uint64(upload.Hash))
+	dst = wire.AppendUint64(append(dst, modelCommandVersion, upload.kind), uint64(upload.Hash))
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(len(upload.data))), uint64(offset))
 	end := min(offset+modelPartSize, len(upload.data))
 	return append(appendModelOrigin(dst, upload.Origin), upload.data[offset:end]...), true
@@ -96,7 +100,7 @@ func readModelOrigin(reader *wire.Reader) ModelOrigin {
 type TrainingState uint8
 
 const (
-	// TrainingWaiting means that the channel list has too little history.
+	// TrainingWaiting means that the channel list has too little history, or that rows are being collected.
 	TrainingWaiting TrainingState = iota
 	// TrainingRunning lasts from the choice of data until the model is saved.
 	TrainingRunning
@@ -138,13 +142,17 @@ func (s *Site) applyModelCommand(data []byte) {
 	reader := wire.NewReader(data)
 	reader.ExpectVersion("model command", modelCommandVersion)
 	switch kind := reader.ReadUint8(); kind {
-	case kindModelPart:
+	case kindModelPart, kindSamplePart:
 		if part := readModelPart(reader); reader.Finish() == nil {
-			s.applyModelPart(&part)
+			s.applyModelPart(&part, kind == kindSamplePart)
 		}
 	case kindTraining:
 		if training := readTraining(reader); reader.Finish() == nil {
 			s.models.setTraining(training)
+		}
+	case kindTrainingSources:
+		if sources := readTrainingSources(reader); reader.Finish() == nil {
+			s.setTrainingSources(sources)
 		}
 	default:
 		reader.Fail(fmt.Errorf("kind %d is unknown", kind))

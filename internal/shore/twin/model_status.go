@@ -20,6 +20,8 @@ type ModelStatus struct {
 	Origin  ModelOrigin
 	// Training has no Node until the trainer has reported.
 	Training Training
+	// Sources has no Devices unless the trainer is collecting rows.
+	Sources TrainingSources
 	// LaneCount counts the lanes with a live segment, and ModelLaneCount those whose last frame used the model.
 	LaneCount, ModelLaneCount int
 }
@@ -45,7 +47,7 @@ func (s *Site) ListModels() (models []ModelStatus) {
 }
 
 func (m *modelState) describeModel(channels *schema.Schema) ModelStatus {
-	status := ModelStatus{Schema: channels}
+	status := ModelStatus{Schema: channels, Sources: m.getSources(channels.Hash)}
 	if record := m.findCurrent(channels.Hash); record != nil {
 		status.Hash, status.Size = record.hash, record.size
 		status.SavedMs, status.Origin = record.savedMs, record.origin
@@ -69,6 +71,19 @@ func (m *ModelStatus) addDevice(device *deviceState) {
 			m.ModelLaneCount++
 		}
 	}
+}
+
+// ListFormerModels returns the models of the channel lists that devices have ever had, the newest first. Only
+// Schema, and the fields that describe the model, are set.
+func (s *Site) ListFormerModels() (models []ModelStatus) {
+	s.stateMutex.Lock()
+	defer s.stateMutex.Unlock()
+	for _, record := range slices.Backward(s.models.records) {
+		if channels := s.schemas[record.schemaHash]; channels != nil && record.stage == modelCurrent {
+			models = append(models, s.models.describeModel(channels))
+		}
+	}
+	return models
 }
 
 // NeedsImport reports whether upload, which is from a file, should become the channel list's model. It

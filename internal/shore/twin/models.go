@@ -49,11 +49,15 @@ type modelRecord struct {
 // modelState is the replicated state of a site's codec models.
 type modelState struct {
 	records []*modelRecord
-	// partialData holds the first bytes of the model with partialHash. It is only appended to or replaced.
+	// partialData holds the first bytes of the upload with partialHash. It is only appended to or replaced.
 	partialHash codec.ModelHash
 	partialData []byte
 	// trainings holds the newest report on each channel list.
 	trainings []Training
+	// sources has an element for each channel list whose rows the trainer is collecting.
+	sources []TrainingSources
+	// samples describes the regime samples in the Store.
+	samples []sampleRecord
 }
 
 // modelUse states that a closed span with rows up to newestRowMs needs the model with hash.
@@ -104,10 +108,15 @@ func (m *modelState) setTraining(training Training) {
 	}), training)
 }
 
-// applyModelPart continues the partial model, or starts another.
-func (s *Site) applyModelPart(part *modelPart) {
+// isSaved reports whether hash names a current model or regime sample.
+func (m *modelState) isSaved(hash codec.ModelHash) bool {
+	return m.isCurrent(hash) || slices.ContainsFunc(m.samples, func(r sampleRecord) bool { return r.hash == hash })
+}
+
+// applyModelPart continues the partial upload, or starts another.
+func (s *Site) applyModelPart(part *modelPart, isSample bool) {
 	m := &s.models
-	if m.isCurrent(part.hash) {
+	if m.isSaved(part.hash) {
 		return
 	}
 	if part.offset == 0 && part.hash != m.partialHash {
@@ -117,10 +126,15 @@ func (s *Site) applyModelPart(part *modelPart) {
 		return
 	}
 	m.partialData = append(m.partialData, part.data...)
-	if len(m.partialData) >= part.size {
+	switch {
+	case len(m.partialData) < part.size:
+		return
+	case isSample:
+		s.saveRegimeSample(part.hash, m.partialData)
+	default:
 		s.saveModel(part.hash, m.partialData, part.origin)
-		m.partialHash, m.partialData = 0, nil
 	}
+	m.partialHash, m.partialData = 0, nil
 }
 
 // saveModel makes data the model of its channel list, and tells the devices.
@@ -236,10 +250,11 @@ func (m *modelState) appendState(dst []byte) []byte {
 		return appendTimes(dst, r.savedMs, r.stageUptimeMs, r.newestRowMs)
 	})
 	dst = wire.AppendBytes(appendModelHash(dst, m.partialHash), m.partialData)
-	return appendList(dst, m.trainings, appendTraining)
+	dst = appendList(appendList(dst, m.trainings, appendTraining), m.sources, appendTrainingSources)
+	return appendList(dst, m.samples, appendSampleRecord)
 }
 
-func (m *modelState) readState(reader *wire.Reader) {
+func (m *modelState) readState(reader *wire.Reader, version uint8) {
 	m.records = readList(reader, func(reader *wire.Reader) *modelRecord {
 		r := &modelRecord{
 			hash: readModelHash(reader), schemaHash: schema.ReadHash(reader),
@@ -251,4 +266,7 @@ func (m *modelState) readState(reader *wire.Reader) {
 	})
 	m.partialHash, m.partialData = readModelHash(reader), slices.Clone(reader.ReadBytes())
 	m.trainings = readList(reader, readTraining)
+	if version > secondReleaseVersion {
+		m.sources, m.samples = readList(reader, readTrainingSources), readList(reader, readSampleRecord)
+	}
 }

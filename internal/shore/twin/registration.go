@@ -264,6 +264,7 @@ func (w *worker) encodeDirective(device *deviceState, incarnation uint64, direct
 	if directive.Status == protocol.Accepted {
 		directive.ReceivedEnd = device.receivedEnd
 		directive.ModelHash = uint64(s.models.getCurrentHash(device.info.Schema.Hash))
+		directive.IsTrainingSource = slices.Contains(s.models.getSources(device.info.Schema.Hash).Devices, device.name)
 	}
 	w.buffer = directive.Append(w.buffer[:0])
 	return protocol.Reply{Device: device.name, Incarnation: incarnation, Payload: slices.Clone(w.buffer)}

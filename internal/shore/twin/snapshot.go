@@ -123,7 +123,7 @@ func (s *state) readHeader(reader *wire.Reader) (version uint8, deviceCount int)
 		s.era = clock.Era(reader.ReadUint32())
 		readTimes(reader, &s.lastLossMs)
 		s.removal = readRemoval(reader)
-		s.models.readState(reader)
+		s.models.readState(reader, version)
 		s.alarmRetention.readState(reader)
 	case versionWithoutEpoch:
 	default:

@@ -9,8 +9,8 @@ import (
 const (
 	// ActivityRowCount rows hold the logarithms of the mean residuals, from the fastest to the slowest average.
 	ActivityRowCount = 3
-	// Then follow the distance from the center, the predicted change and the previous change.
-	networkRowCount = ActivityRowCount + 3
+	// NetworkRowCount also counts the distance from the center, the predicted change and the previous change.
+	NetworkRowCount = ActivityRowCount + 3
 
 	// maxInput limits a normalized input, so that unknown weather does not give absurd outputs.
 	maxInput = 6
@@ -44,9 +44,9 @@ const (
 // GetNetworkInputCount returns the number of inputs of the network of e.
 func (l *Lane) GetNetworkInputCount(e *Expert) int {
 	if e.HasReference() {
-		return networkRowCount*l.Width + numeric.RoundUpToVector(len(l.ReferenceCenters))
+		return NetworkRowCount*l.Width + numeric.RoundUpToVector(len(l.ReferenceCenters))
 	}
-	return networkRowCount * l.Width
+	return NetworkRowCount * l.Width
 }
 
 // GetChannelRow returns one of a channel's rows in parameters, which has the shape of n.Parameters.

@@ -238,9 +238,9 @@ func (s *State) startScan(w *workspace, l *Lane, e *Expert, f *Frame, scan int) 
 	for index, activity := range s.activities {
 		inputs[index] = numeric.GetLog2(activity + activityFloor)
 	}
-	copy(inputs[(ActivityRowCount+1)*s.Width:networkRowCount*s.Width], s.Filter[ChangeRow*s.Width:])
+	copy(inputs[(ActivityRowCount+1)*s.Width:NetworkRowCount*s.Width], s.Filter[ChangeRow*s.Width:])
 	if e.HasReference() {
-		l.setReferenceActivities(inputs[networkRowCount*s.Width:], w.referenceInputs)
+		l.setReferenceActivities(inputs[NetworkRowCount*s.Width:], w.referenceInputs)
 	}
 }
 

@@ -57,6 +57,8 @@ func (s *Site) GetStatus() *apiv1.SiteStatus {
 			TimestampsRefused: gateway.TimestampsRefused,
 			ClaimantsRefused:  gateway.NameConflicts,
 			LeasesAllowed:     gateway.LeasesAllowed,
+
+			ModelSavingPercent: uint32(gateway.ModelSavingPercent),
 		})
 	}
 	message.GatewayTotals = sumGateways(message.Gateways,

@@ -25,6 +25,7 @@ const (
 	tableLostRanges    = 'l'
 	tableMigration     = 'm'
 	tableModels        = 'p'
+	tableRegimeSamples = 'w'
 	tableRebuildQueue  = 'q'
 	tableRollups       = 'r'
 	tableSpans         = 's'

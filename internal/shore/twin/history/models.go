@@ -8,6 +8,7 @@ import (
 
 	"twinsync.example/twinsync/internal/base/wire"
 	"twinsync.example/twinsync/internal/codec"
+	"twinsync.example/twinsync/internal/schema"
 )
 
 // ErrModelUnreadable means that a saved model could not be loaded, which is no fault of the frame that names it.
@@ -38,11 +39,27 @@ func (a *Archive) ReadModel(hash codec.ModelHash) ([]byte, error) {
 	return a.readModel(a.store.DB.NewIter, hash)
 }
 
-func (a *Archive) readModel(source iteratorSource, hash codec.ModelHash) (data []byte, err error) {
-	err = iterate(source, getPrefixRange(a.getModelKey(hash)), func(_ []byte, value *wire.Reader) error {
+// readValue returns the value of key, which is no other key's prefix, or nil.
+func readValue(source iteratorSource, key []byte) (data []byte, err error) {
+	err = iterate(source, getPrefixRange(key), func(_ []byte, value *wire.Reader) error {
 		data = bytes.Clone(value.ReadRest())
 		return nil
 	})
+	return data, err
+}
+
+// WriteRegimeSample replaces the regime sample of the channel lists with layout. Retention does not delete it.
+func (w *Writer) WriteRegimeSample(layout schema.Hash, data []byte) {
+	w.setValue(append(w.archive.newKey(tableRegimeSamples), layout[:]...), data)
+}
+
+// ReadRegimeSample returns what WriteRegimeSample last stored for layout, or nil.
+func (a *Archive) ReadRegimeSample(layout schema.Hash) ([]byte, error) {
+	return readValue(a.store.DB.NewIter, append(a.newKey(tableRegimeSamples), layout[:]...))
+}
+
+func (a *Archive) readModel(source iteratorSource, hash codec.ModelHash) ([]byte, error) {
+	data, err := readValue(source, a.getModelKey(hash))
 	if err == nil && data == nil {
 		err = fmt.Errorf("%w: model %v is missing", errCorrupt, hash)
 	}
