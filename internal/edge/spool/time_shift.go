@@ -1,6 +1,7 @@
 package spool
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -83,33 +84,39 @@ func (s *Spool) estimateEarlierShifts(startMs, ownShiftMs int64) (estimates []ti
 		shiftedEnd = s.shifts[len(s.shifts)-1].endIndex
 	}
 	var scope uint32
+	var shiftMs int64
 	for _, f := range slices.Backward(s.files) {
 		if f.rows.Count() == 0 || f.rows.End <= shiftedEnd || f.rows.Start >= s.run.firstIndex {
 			continue
 		}
-		if f.scope != scope {
-			endMs, found := s.readLastTime(f)
-			if !found {
-				continue
+		firstMs, endMs, found := s.readTimes(f)
+		if found && f.scope != scope {
+			shiftMs = estimateShift(endMs, startMs, ownShiftMs)
+			if len(estimates) > 0 && endMs+shiftMs >= startMs {
+				// Both runs have estimated times, which keep the order of their rows.
+				shiftMs = startMs - endMs - 1
 			}
-			shiftMs := estimateShift(endMs, startMs, ownShiftMs)
 			estimates = append(estimates, newTimeShift(f.rows.End, shiftMs, true))
 			scope, startMs = f.scope, endMs+shiftMs
 		}
 		startMs -= max(f.sealedAt-max(f.createdAt, 0), 0).Milliseconds()
+		if found && !clock.IsFuture(startMs, firstMs+shiftMs) {
+			// A kill loses the uptime since the last sync. A row that is much earlier has a caller's wrong time.
+			startMs = min(startMs, firstMs+shiftMs)
+		}
 	}
 	slices.Reverse(estimates)
 	return estimates
 }
 
-// readLastTime returns the uncorrected time of the last intact row of f. f.lastTimeMs comes from the next file's
-// header, and after damage is 0 or of another run's clock.
-func (s *Spool) readLastTime(f *file) (timeMs int64, found bool) {
+// readTimes returns the uncorrected times of the first and the last intact row of f. f.lastTimeMs comes from the next
+// file's header, and after damage is 0 or of another run's clock.
+func (s *Spool) readTimes(f *file) (firstMs, lastMs int64, found bool) {
 	rows := scanner{directory: s.directory, file: f}
 	for row, err := rows.readRow(); err == nil; row, err = rows.readRow() {
-		timeMs, found = row.timeMs, true
+		firstMs, lastMs, found = cmp.Or(firstMs, row.timeMs), row.timeMs, true
 	}
-	return timeMs, found
+	return firstMs, lastMs, found
 }
 
 // estimateShift returns the shift of a run that ended at endMs by its own clock, and before
