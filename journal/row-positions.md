@@ -100,4 +100,6 @@ which about 300 encode state and convert that of earlier releases.
 - A lane keeps 32 ranges. Beyond that, delivered rows between two joined ones read as pending, and as lost if their neighbours are lost.
 - A loss is of rows, not channels. A slow channel has a gap around a damaged row even if it had no sample in it.
 - A replaced or rolled-back spool cannot say what it had, so the time from its last frame reads as lost.
+- If a clock steps back among pending rows, some of them can lie outside their neighbours' times, among samples that shore has.
+  They are in no gap until backfill brings them (`TestAlarmsUnderRandomFaults`, seeds 200148 and 200944).
 - If shore is restored before a device has registered after its power loss, nobody knows of the last rows, and they read `no_data`.
