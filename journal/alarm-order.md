@@ -85,14 +85,14 @@ them from the causes below.
 | 100692 | An estimated timestamp made a restart look short | It restarts the delay |
 | 100925 | A late registration of an earlier start began a lineage, so rows were evaluated under two positions | It begins none |
 | 200271 | A channel was added and removed within one outage, so it never had an alarm | Its backfill creates one |
+| 200331 | Refused rows after a damaged one sorted before that row's live sample | They follow the live readings whose frames end before them |
 
-A second sweep of 1,000 seeds, once the checker allowed a restart at estimated timestamps, left two that fail only their
-alarms. In 200050, three rollbacks leave the order of two starts unknown, and an excursion is raised twice. The cause of the
-repeated raise in 200331 is not known; it has spool damage and refused rows, like this one.
+The last two are from a second sweep of 1,000 seeds. It left one that fails only its alarms: in 200050, three rollbacks leave
+the order of two starts unknown, and an excursion is raised twice.
 
 In seed 100151, spool damage destroyed the row with whose sample a lane had resumed, and refused rows
-followed it. Their keys then lack the last accepted time, so they sort before that sample, and one excursion is raised
-twice. An index for each resumed sample would remove it.
+followed it before the lane resumed. Their keys then lack the last accepted time, so they sort before that sample, and one excursion is raised
+twice. An index for each resumed sample would remove that. The seed no longer fails, but the cause remains.
 
 ## Cost
 

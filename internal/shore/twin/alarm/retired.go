@@ -61,7 +61,8 @@ func (d *Device) addRetiredPoints(frame *Frame) {
 		for _, r := range d.engine.rules.listDeviceRules(d.deviceName) {
 			if r.Set.Pattern.Channel.Match(channel.Name) && r.appliesTo(channel.Unit) &&
 				findRetiredPoint(d.listRetiredPoints(), r, channel.Name) < 0 {
-				p := &point{rule: r, channel: channel, channelIndex: retiredIndex, sampleCause: CauseStale, end: d.settled}
+				p := &point{rule: r, channel: channel, channelIndex: retiredIndex, end: d.settled}
+				p.sampleCause = CauseStale
 				p.setLagLimits(d.engine.lagLimits)
 				added = append(added, p)
 			}

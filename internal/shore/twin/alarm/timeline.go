@@ -80,11 +80,28 @@ func (e *evaluation) addSavedSample(index int, frame *Frame, sample *Sample, row
 		if previous.scope == key.scope || previous.end.Lineage == 0 {
 			key.acceptedMs = previous.acceptedMs
 		}
+		if !t.spans[index].last.exists() {
+			e.followLiveReadings(&key)
+		}
 	}
 	isNew := hasPosition && t.spans[index].End.IsBefore(key.end) || !hasPosition && previous.precedes(&key)
 	// Until the stream has a reading, only the timestamp tells whether one is from before the rule.
 	if isNew && (previous.exists() || frame.IsLive || sample.TimeMs > e.rule.createdMs) {
 		e.addSample(&t.spans[index].summary, &key, sample, e.classify(sample).zone)
+	}
+}
+
+// followLiveReadings orders key, of a refused sample after a gap, after the live readings that precede its row. The
+// gap can be a loss, so that no span ever has them.
+func (e *evaluation) followLiveReadings(key *sortKey) {
+	follow := func(live *sortKey) {
+		if live.scope == key.scope && live.end.SharesBoot(key.end) && live.end.IsBefore(key.end) {
+			key.acceptedMs = max(key.acceptedMs, live.acceptedMs)
+		}
+	}
+	follow(&e.last.sortKey)
+	for index := range e.timeline.decisions {
+		follow(&e.timeline.decisions[index].key)
 	}
 }
 
