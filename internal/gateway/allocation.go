@@ -51,6 +51,7 @@ func (c *Core) reallocate(now time.Duration) {
 		Rate: c.getPayloadRate(), ChunkOverhead: send.ChunkOverhead,
 		IsFaded: c.sender.IsFaded(), LossRate: c.sender.GetLossRate(),
 		TransitTime: c.sender.GetTransitTime() + queueTime, RepairTime: c.sender.GetRepairTime(),
+		SizeError: c.requester.sizeMeter.getError(), HighSizeError: c.requester.highSizeMeter.getError(),
 		Queued: c.measureQueues(now), Lanes: input.Lanes,
 	}
 	for priority := range input.Lanes {

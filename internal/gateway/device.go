@@ -113,7 +113,7 @@ func (d *device) handleFrame(now time.Duration, frame *lan.Frame) error {
 		return fmt.Errorf("segment %d: %w", frame.Segment, err)
 	}
 	if frame.Class < schema.PriorityCount {
-		d.lanes[frame.Class].handleFrame(now)
+		d.lanes[frame.Class].handleFrame(now, len(frame.Payload))
 	} else if frame.Class == lan.ClassBackfill {
 		d.backfill.usedBytes += uint64(len(frame.Payload))
 		if item.channelCount == 0 {

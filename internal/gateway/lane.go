@@ -100,9 +100,13 @@ func (l *lane) waitsForRequest(schedule allocator.Schedule) bool {
 }
 
 // handleFrame assumes that the frame has the newest row. Otherwise a report follows it.
-func (l *lane) handleFrame(now time.Duration) {
+func (l *lane) handleFrame(now time.Duration, size int) {
 	l.setSentTime(now)
 	if l.state == laneRequested {
+		// A decimated frame is reported for the longest interval, and is smaller whenever it is requested earlier.
+		if !l.Decimated || l.Report.KeyframeSize > 0 {
+			l.requester.getSizeMeter(l.priority).recordFrame(l.requestedBytes, float64(size+send.ChunkOverhead))
+		}
 		l.setState(laneWaiting)
 	}
 }

@@ -21,6 +21,8 @@ type requester struct {
 	updateTime   time.Duration
 	// tickTime is the decaying maximum of the time between updates, which a gateway that is short of CPU lengthens.
 	tickTime time.Duration
+	// sizeMeter measures the frames of Normal and Low.
+	sizeMeter, highSizeMeter sizeMeter
 	// laneCount counts the lanes that were ever created.
 	laneCount uint64
 }
@@ -34,6 +36,13 @@ func (r *requester) update(now time.Duration, schedules *schedules, rate float64
 		r.queues[priority].addCredit(elapsed, schedules[priority].Interval)
 		r.pendingBytes[priority] = max(r.pendingBytes[priority]-rate*elapsed, 0)
 	}
+}
+
+func (r *requester) getSizeMeter(priority schema.Priority) *sizeMeter {
+	if priority == schema.High {
+		return &r.highSizeMeter
+	}
+	return &r.sizeMeter
 }
 
 // getResponseTime returns the time from a request until its frame can be in a packet: one tick to arrive, one to be

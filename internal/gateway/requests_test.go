@@ -34,6 +34,6 @@ func TestLanesWithEqualDeadlinesAlternateBetweenPriorities(t *testing.T) {
 			t.Fatalf("request %d went to lane %d, expected %d", index, next.serial, lanes[index].serial)
 		}
 		next.setState(laneRequested)
-		next.handleFrame(time.Minute)
+		next.handleFrame(time.Minute, 0)
 	}
 }

@@ -1,7 +1,7 @@
 // Package allocator divides a link among lanes. From the devices' reports, the capacity and the lag
 // limits it chooses how often frames are requested, and which lanes are widened, decimated or shed.
 // It has no I/O and no clock. docs/overload.md describes the behavior, and
-// journal/overload-allocator.md the measurements.
+// journal/overload-feasibility.md the measurements.
 package allocator
 
 import (
@@ -18,18 +18,17 @@ const (
 	// never past targetLoad. Half of it must exceed the noise of a site's reports.
 	margin     = 0.1
 	targetLoad = 1 - margin/2
-	// immediateLoad fills the buffer within one lag limit, so widening does not wait for the backlog.
-	immediateLoad = 2
 	// intervalRange is the ratio of a lag limit to the shortest frame interval that a shortage may force.
 	// Shorter frames lose more to their overhead than they gain in time.
 	intervalRange = 4
+	minSpan       = 1.0 / intervalRange
 )
 
 // Lane is one lane of one device. The caller sets the fields up to SentTime, and may set Step and Reason
 // before the lane's first allocation.
 type Lane struct {
 	AllowsDecimation bool
-	// IsTrainingSource keeps the lane at its nominal bounds for as long as widening the others is enough.
+	// IsTrainingSource keeps a lane of Normal or Low at its nominal bounds while widening the others is enough.
 	IsTrainingSource bool
 	// SharedSize is the bytes that the link saves of each frame, from MinSharingInterval on.
 	SharedSize float64
@@ -61,6 +60,9 @@ type Input struct {
 	TransitTime, RepairTime time.Duration
 	// Queued holds the encoded frames that wait for the link, lost ones included.
 	Queued [schema.PriorityCount]float64
+	// SizeError is the share by which the latest frames of Normal and Low exceeded their reports, and HighSizeError
+	// that of High. Both can be negative.
+	SizeError, HighSizeError float64
 	// Waits holds the greatest age of a lane whose frame has not been requested.
 	Waits [schema.PriorityCount]time.Duration
 	Lanes [schema.PriorityCount][]*Lane
@@ -122,11 +124,9 @@ func (a *Allocator) GetInitialResult() Result { return a.Allocate(0, &Input{Rate
 func (a *Allocator) Allocate(now time.Duration, input *Input) Result {
 	p := newPlan(now, a, input)
 	p.narrowTrainingSources()
-	p.completeStages()
-	// Short frames mean that the next deadlines are tight, whatever the load.
 	if p.degrade() {
 		a.restorableLoad = 0
-	} else if p.chooseSpan() >= p.getLongestInterval() {
+	} else if p.chooseSpan() == 1 { // Short frames mean that the next deadlines are tight, whatever the load.
 		p.restore((now - a.allocationTime).Seconds())
 	}
 	a.allocationTime = now
@@ -138,7 +138,7 @@ func (a *Allocator) Allocate(now time.Duration, input *Input) Result {
 }
 
 func (p *plan) buildResult() Result {
-	result := Result{Demand: p.getRateLoad() * p.rate}
+	result := Result{Demand: p.getTotalRate()}
 	for _, lanes := range p.input.Lanes {
 		result.IsDegraded = result.IsDegraded ||
 			slices.ContainsFunc(lanes, func(l *Lane) bool { return l.Step != lan.Step{} })
@@ -158,7 +158,7 @@ func (p *plan) buildResult() Result {
 		}
 		result.Schedules[priority] = Schedule{
 			Interval: convertSeconds(interval), MaxInterval: convertSeconds(p.maxIntervals[priority]),
-			Span: p.limitSpan(priority, span),
+			Span: p.convertSpan(priority, span),
 		}
 		for _, lane := range p.input.Lanes[priority] {
 			if cost := p.getLevelCost(lane, lane.Level); !lane.Decimated && !lane.Shed {

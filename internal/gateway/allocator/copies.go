@@ -20,11 +20,7 @@ func (p *plan) reserveCopies() float64 {
 	if p.now >= p.copyEndTime {
 		return 0
 	}
-	spareRate := p.input.Rate*(1-margin) - p.getLeastRate(false)
-	for priority, size := range p.input.Queued {
-		spareRate -= (size + p.demands[priority].keyframeSize) / p.getLongestInterval()
-	}
-	return max(min(spareRate, p.demands[schema.High].rate), 0)
+	return max(min(p.getSpareRate(false), p.demands[schema.High].rate), 0)
 }
 
 // getReservedCopyCount rounds copyRate to whole copies. The link sends further ones while it is idle.

@@ -3,6 +3,7 @@ package allocator
 import (
 	"time"
 
+	"twinsync.example/twinsync/internal/protocol/lan"
 	"twinsync.example/twinsync/internal/schema"
 )
 
@@ -10,9 +11,8 @@ import (
 // at 10 Hz, and stays above MinSharingInterval.
 const shortIntervalRange = 6
 
-// fadeReserve is the share of High's lag limit that is kept for the queue of a fade's next step. Twice as much gained
-// nothing (journal/link-capacity.md).
-const fadeReserve = 0.1
+// highMargin is the share of High's lag limit that a repair leaves free, for a queue or the next step of a fade.
+const highMargin = 0.1
 
 // typicalLossRate is assumed on a link that has shown less, because its next loss may still come.
 const typicalLossRate = 0.01
@@ -31,19 +31,34 @@ func (i *Input) getMaxInterval(limit, remaining time.Duration) float64 {
 	return longest + (shortest-longest)*max(repairable, 0)/shortest
 }
 
-// shortenHighInterval goes below the shortest interval of getMaxInterval if that lets a repair be in time, and keeps
-// fadeReserve in a fade. The link must carry that with High complete and the other lanes at their cheapest live step.
+// shortenHighInterval keeps highMargin for as long as widening the other lanes pays for it. In a fade, or if every
+// repair would be late otherwise, they are also decimated for it.
 func (p *plan) shortenHighInterval() {
 	slack, longer := p.repairSlacks[schema.High], p.maxIntervals[schema.High]
 	limit := p.limits[schema.High].Seconds()
-	if slack <= 0 || slack >= limit/intervalRange && !p.input.IsFaded {
+	isEssential := p.input.IsFaded || slack < limit/intervalRange
+	if slack <= 0 || !isEssential && p.hasReached(decimate) {
 		return
 	}
-	if p.input.IsFaded {
-		slack -= fadeReserve * limit
-	}
-	p.maxIntervals[schema.High] = max(slack, limit/shortIntervalRange)
-	if p.getLeastRate(true) > p.input.Rate*(1-margin) {
+	p.maxIntervals[schema.High] = max(slack-highMargin*limit, limit/shortIntervalRange)
+	if p.getSpareRate(isEssential) < 0 {
 		p.maxIntervals[schema.High] = longer
 	}
+}
+
+// chooseSpan returns the longest span, as a share of the longest interval, with which the next deadlines are met.
+func (p *plan) chooseSpan() float64 {
+	c := criterion{span: 1, start: 1.0 / bucketCount, end: 2 * minSpan}
+	for c.span > minSpan && p.getLoad(c) > 1 {
+		c.span -= 1.0 / bucketCount
+	}
+	return c.span
+}
+
+// convertSpan converts the result of chooseSpan for one priority.
+func (p *plan) convertSpan(priority schema.Priority, span float64) time.Duration {
+	if priority == schema.High || span >= 1 {
+		return lan.MaxDuration
+	}
+	return convertSeconds(span * p.maxIntervals[priority])
 }

@@ -25,7 +25,7 @@ func (p *plan) restore(elapsed float64) {
 			if next.lane.Shed && (item.action != shed || !p.canTakeTurn(item.priority, next)) {
 				continue
 			}
-			load := p.getLoad(item)
+			load := p.getLoad(item.goal)
 			if load > 1-margin {
 				return
 			}
@@ -61,11 +61,11 @@ func (p *plan) getRestorableShare(elapsed float64) float64 {
 	return elapsed / (p.getLongestInterval() / 2)
 }
 
-// getLoadAfter returns what getLoad would after next.
+// getLoadAfter returns the load of item's goal after next.
 func (p *plan) getLoadAfter(item stage, next change) float64 {
 	before := p.demands[item.priority]
 	p.replaceDemand(item.priority, next.lane, next.lane.Step, next.step)
-	load := p.getLoad(item)
+	load := p.getLoad(item.goal)
 	p.demands[item.priority] = before
 	return load
 }
@@ -74,13 +74,12 @@ func (p *plan) getLoadAfter(item stage, next change) float64 {
 func (p *plan) listRestorations(item stage) []change {
 	p.changes = p.changes[:0]
 	for _, lane := range p.input.Lanes[item.priority] {
-		for step := lane.Step; ; {
+		for step := lane.Step; item.includes(lane); {
 			previous := getPreviousStep(item, step)
 			if previous == step {
 				break
 			}
-			restored := p.getDemand(item.priority, lane, previous)
-			weight := restored.rate + p.getDrainRate(item.priority, restored)
+			weight := p.getRate(item.priority, lane, previous)
 			if item.action == shed {
 				weight /= p.getTurnLength(lane)
 			}
@@ -93,7 +92,7 @@ func (p *plan) listRestorations(item stage) []change {
 
 func getPreviousStep(item stage, step lan.Step) lan.Step {
 	switch item.action {
-	case widen:
+	case widen, widenSources:
 		step.Level = max(step.Level, 1) - 1
 	case decimate:
 		step.Decimated = false

@@ -32,7 +32,7 @@ func (p *plan) rotateShedLanes() {
 		return p.getTurnLength(next.lane) < period
 	})
 	for _, resumption := range p.listRestorations(item) {
-		excess := p.getRate(item.priority, resumption.lane, resumption.step) - max(1-p.getRateLoad(), 0)*p.rate
+		excess := p.getRate(item.priority, resumption.lane, resumption.step) - max(p.rate-p.getTotalRate(), 0)
 		// At least one lane is shed in exchange, or rotation would use up the margin.
 		count := 0
 		for ; count < len(live) && (count == 0 || excess > 0); count++ {

@@ -20,13 +20,14 @@ import (
 //
 //	reset [batch-rows] [low-limit=D]
 //	link [rate=N] [loss=N] [repair=D] [transit=D] [queued=(HIGH,NORMAL,LOW)] [faded=BOOL]
+//	     [size-error=N] [high-size-error=N] [backfill=BOOL]
 //	add priority=P count=N rate=N [lane settings]
 //	set priority=P [index=N] [lane settings]
 //	allocate [after=D]
 //
 // The lane settings are rate, age (of the oldest lane; the others are spread evenly below it, unless is-spread=false),
 // past-rate (of the unsent rows), decimated-size, keyframe-size, shared-size, row-rate, source-delay, decimate=BOOL,
-// silent=BOOL and step (L for a level, with D or S appended).
+// silent=BOOL, training=BOOL and step (L for a level, with D or S appended).
 func TestScenarios(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		s := newScenario(false)
@@ -82,6 +83,9 @@ func (s *scenario) setLink(t *testing.T, data *datadriven.TestData) {
 	data.MaybeScanArgs(t, "repair", &s.input.RepairTime)
 	data.MaybeScanArgs(t, "transit", &s.input.TransitTime)
 	data.MaybeScanArgs(t, "loss", &s.input.LossRate)
+	data.MaybeScanArgs(t, "size-error", &s.input.SizeError)
+	data.MaybeScanArgs(t, "high-size-error", &s.input.HighSizeError)
+	data.MaybeScanArgs(t, "backfill", &s.input.HasBackfill)
 	data.MaybeScanArgs(t, "faded", &s.input.IsFaded)
 	data.MaybeScanArgs(t, "queued", &s.input.Queued[0], &s.input.Queued[1], &s.input.Queued[2])
 }
@@ -116,6 +120,7 @@ func (s *scenario) setLanes(t *testing.T, data *datadriven.TestData) {
 		data.MaybeScanArgs(t, "row-rate", &lane.Report.RowRate)
 		data.MaybeScanArgs(t, "source-delay", &lane.Report.SourceDelay)
 		data.MaybeScanArgs(t, "decimate", &lane.AllowsDecimation)
+		data.MaybeScanArgs(t, "training", &lane.IsTrainingSource)
 		data.MaybeScanArgs(t, "silent", &lane.isSilent)
 		var step string
 		if data.MaybeScanArgs(t, "step", &step) {

@@ -47,7 +47,7 @@ func (p *plan) roundToRows(interval float64) float64 {
 	return min(interval, (rowCount+jitterShare)/rowRate)
 }
 
-// getTierLoad returns the sustained load plus that of the tier's extra frames and copies.
+// getTierLoad returns the load of drained plus that of the tier's extra frames and copies.
 func (p *plan) getTierLoad(item tier) float64 {
 	var extraRates [schema.PriorityCount]float64
 	for priority := range schema.Priority(schema.PriorityCount) {
@@ -60,14 +60,18 @@ func (p *plan) getTierLoad(item tier) float64 {
 	copyCount := float64(max(item.copyCount, p.getReservedCopyCount()))
 	copyRate := max((p.demands[schema.High].rate+extraRates[schema.High])*copyCount-p.copyRate, 0)
 	extraRate := extraRates[schema.High] + extraRates[schema.Normal] + extraRates[schema.Low] + copyRate
-	return p.getSustainedLoad() + extraRate/p.rate
+	return p.getLoad(drained) + extraRate/p.rate
 }
+
+// usualBacklogShare is the mean age of Normal and Low lanes, as a share of their longest interval, beyond which they
+// use their buffer. Whole frames at that interval would give a half.
+const usualBacklogShare = 1.0 / 3
 
 // isBufferInUse reports whether rows have piled up, whatever the load. A gateway that is short of CPU sends less than
 // the link could carry, and fewer frames relieve it too.
 func (p *plan) isBufferInUse() bool {
-	// Bindings and registrations are queued without a request, and before any lane reports a demand.
-	if p.input.Queued[schema.Normal]+p.input.Queued[schema.Low] > p.rate*p.maxIntervals[schema.High] {
+	// Bindings, registrations and keyframes come before any lane reports a demand.
+	if p.input.Queued[schema.Normal]+p.input.Queued[schema.Low]+p.keyframeSize > p.rate*p.maxIntervals[schema.High] {
 		return true
 	}
 	for priority := schema.Normal; priority <= schema.Low; priority++ {
