@@ -202,9 +202,9 @@ func (d *device) sendHeartbeat(now time.Duration) {
 	}
 	for priority := range d.lanes {
 		message.Allocations[priority] = d.lanes[priority].takeAllocation(core.allocation.Schedules[priority])
-		if message.Allocations[priority].RequestedSpan > 0 {
-			// Requests are spread out too. The extra quarter lets one that comes every interval replace the heartbeat.
-			d.heartbeatDue = now + lan.HeartbeatInterval*5/4
+		// Requests are spread out too, so the phase need not be kept.
+		if message.Allocations[priority].RequestedSpan > 0 || core.allocation.Schedules[schema.High].Interval > 0 {
+			d.heartbeatDue = now + lan.MaxHeartbeatInterval
 		}
 	}
 	for index := range d.segments {

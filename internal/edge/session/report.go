@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// reportInterval is the time after which a write reports although no frame leaves. It gives one report between
-	// two frames of High on a full link. Each costs the gateway a read.
-	reportInterval = 450 * time.Millisecond
+	// reportInterval is the time after which a write reports although no frame leaves. Each costs the gateway a
+	// read. It gives one between two frames of High at their longest interval, and none at their usual one.
+	reportInterval = 550 * time.Millisecond
 	// surgeRatio is the rise of a device's demand that is reported at once.
 	surgeRatio = 1.5
 	// A keyframe takes about segmentOverhead bytes for the segment's identity and header, and keyframeSampleSize

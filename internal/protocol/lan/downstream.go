@@ -10,9 +10,14 @@ import (
 	"twinsync.example/twinsync/internal/schema"
 )
 
-// HeartbeatInterval is the time between a gateway's heartbeats on an active connection. One that carries a
-// request postpones the next by up to a quarter more. Heartbeats are the largest part of a gateway's CPU time.
-const HeartbeatInterval = 200 * time.Millisecond
+// Heartbeats are the largest part of a gateway's CPU time.
+const (
+	// HeartbeatInterval is the time between a gateway's heartbeats on an active connection.
+	HeartbeatInterval = 200 * time.Millisecond
+	// MaxHeartbeatInterval replaces it while frames are requested. It needs one heartbeat between High's requests at
+	// their usual interval of five rows at 10 Hz, and two at eight rows.
+	MaxHeartbeatInterval = 280 * time.Millisecond
+)
 
 // MaxDuration limits the durations in messages.
 const MaxDuration = time.Hour
