@@ -80,6 +80,19 @@ func TestP5SurgeIsAnsweredOnceAndUndoneSoon(t *testing.T) {
 	}
 }
 
+func TestP5LanesThatUnderstateTheirCostStayFresh(t *testing.T) {
+	t.Parallel()
+	s := newTestSite(t, makeConditions(300), 1, 100)
+	for _, d := range s.devices {
+		d.unreportedShare = 0.75
+	}
+	// Even at max_bound the rows exceed the link, although their reports fit.
+	s.sampleBits = 12
+	s.run(40 * time.Second)
+	s.expectLag(schema.Normal, 0.999, 10*time.Second)
+	s.expectLag(schema.Low, 0.999, 10*time.Second)
+}
+
 func TestP5LanesShedInASurgeAreNotShedTwiceAndReturnSoon(t *testing.T) {
 	t.Parallel()
 	s := newTestSite(t, makeConditions(650), 1, 600)

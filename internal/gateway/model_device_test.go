@@ -35,6 +35,8 @@ type testDevice struct {
 	lanes      [schema.PriorityCount]testLane
 	refusal    string
 	hasPending bool
+	// unreportedShare is the share of the rows of Normal and Low that the reports leave out.
+	unreportedShare float64
 	// backfillSent counts bytes, and backfillSequence frames.
 	backfillSent, backfillSequence uint64
 }
@@ -139,6 +141,9 @@ func (d *testDevice) sendReport(now time.Duration) {
 			FrameOverhead: testFrameOverhead, DecimatedSize: testDecimatedFactor * item.latestSize,
 		}
 		cost := lan.LevelCost{Rate: item.latestSize * lane.RowRate, Backlog: item.unsentSize}
+		if priority != int(schema.High) {
+			cost = lan.LevelCost{Rate: cost.Rate * (1 - d.unreportedShare), Backlog: cost.Backlog * (1 - d.unreportedShare)}
+		}
 		for level := range lane.TopLevel + 1 {
 			lane.Levels[level] = cost
 			cost = lan.LevelCost{Rate: cost.Rate * testLevelFactor, Backlog: cost.Backlog * testLevelFactor}
