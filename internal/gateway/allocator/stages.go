@@ -52,8 +52,8 @@ func makeLasting(c criterion) criterion {
 var stages = []stage{
 	{widen, schema.Low, anticipated, drained},
 	{widen, schema.Normal, drained, drained},
-	{widenSources, schema.Low, anticipated, anticipated},
-	{widenSources, schema.Normal, anticipated, anticipated},
+	{widenSources, schema.Low, drained, drained},
+	{widenSources, schema.Normal, drained, drained},
 	{decimate, schema.Low, imminent, makeLasting(imminent)},
 	{decimate, schema.Normal, punctual, makeLasting(punctual)},
 	{widen, schema.High, fresh, makeLasting(fresh)},
