@@ -24,12 +24,12 @@ const (
 	// Collection lasts at least minCollectionTime. It goes on, for up to maxCollectionTime, until the sources have
 	// given minCollectedScanCount scans, which is checked every collectionRetryInterval.
 	minCollectionTime, maxCollectionTime = 60 * time.Second, 15 * time.Minute
-	minCollectedScanCount                = 4000
+	minCollectedScanCount                = 5500
 	collectionRetryInterval              = 15 * time.Second
 	// onsetTime is the history before the collection that is used too, if it is at nominal bounds.
 	onsetTime = 20 * time.Second
 	// weatherEffort limits the effort of a model for new weather, which is worth more the sooner it is there.
-	weatherEffort = 1
+	weatherEffort = 0.25
 	// The next collection waits for minWeatherInterval, which covers the model's delivery. The interval doubles, up to
 	// maxWeatherInterval, for as long as models fail to lower the cost ratio.
 	minWeatherInterval, maxWeatherInterval = 5 * time.Minute, 24 * time.Hour
