@@ -32,7 +32,6 @@ func TestRescaledModelKeepsItsSaving(t *testing.T) {
 		return s.measure(t, 20, schema.Parameters{Level: 4})[schema.Normal]
 	}
 	bits := measure(rescaled)
-	t.Log(bits, measure(nil), measure(original))
 	checkCost(t, "against no model", bits, 0.75*measure(nil))
 	checkCost(t, "against the model of the former bounds", bits, 0.75*measure(original))
 }
@@ -43,7 +42,8 @@ func TestCostRatioShowsWeatherThatTheModelHasNotSeen(t *testing.T) {
 		model := parseTestModel(t, data, err)
 		s := newSite(model, 3)
 		s.measure(t, 10, schema.Parameters{})
-		if ratio, _ := s.lanes[schema.High].decoder.MeasureCostRatio(model); ratio < c.minRatio || ratio > c.maxRatio {
+		ratio, _ := NewCostMeter(model).MeasureRatio(s.lanes[schema.High].decoder)
+		if ratio < c.minRatio || ratio > c.maxRatio {
 			t.Errorf("the ratio is %v, expected %+v", ratio, c)
 		}
 	}

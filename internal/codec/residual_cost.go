@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"twinsync.example/twinsync/internal/codec/internal/trained"
+	"twinsync.example/twinsync/internal/schema"
 )
 
 // minMeasuredScanCount is the number of scans after which a predictor's residuals no longer reflect its initial state.
@@ -44,23 +45,40 @@ func estimateScanBits(channelCount int, getMagnitude func(channel int) float32) 
 	return bitCount
 }
 
-// MeasureCostRatio returns the cost of the lane's recent residuals, divided by that of the most expensive weather
-// that model was trained on at the same level. Unlike the size of frames, it does not depend on their length. It
-// reports false if the lane is new or decimated, or model does not cover it.
-func (d *Decoder) MeasureCostRatio(model *Model) (ratio float64, isMeasured bool) {
-	part, parameters := model.findLane(&d.lane), &d.parameters.current
-	if part == nil || parameters.Decimated || d.scans.GetScanCount() < minMeasuredScanCount {
+// CostMeter compares a lane's recent residuals with those of the most expensive weather that a model was trained on.
+// Unlike the size of frames, they do not depend on the frames' length.
+type CostMeter struct {
+	// trainedBits holds the bits per scan of that weather by priority and level, or 0 for a lane without a model.
+	trainedBits [schema.PriorityCount][schema.MaxLevel + 1]float64
+}
+
+// NewCostMeter returns the CostMeter of model. It keeps no reference to model.
+func NewCostMeter(model *Model) *CostMeter {
+	meter := new(CostMeter)
+	for priority := range meter.trainedBits {
+		part := &model.parameters.Lanes[priority]
+		for level := range meter.trainedBits[priority] {
+			trainedBits := &meter.trainedBits[priority][level]
+			for _, index := range part.GetCandidates(uint8(level), false, false) {
+				getMagnitude := func(channel int) float32 { return part.Experts[index].Magnitudes[channel] }
+				// One bit keeps a lane that is almost free from having a large ratio.
+				*trainedBits = max(*trainedBits, estimateScanBits(part.ChannelCount, getMagnitude), 1)
+			}
+		}
+	}
+	return meter
+}
+
+// MeasureRatio returns the cost of the recent residuals of d, divided by that of the model's at the same level. d has a
+// lane of the model's channel list. It reports false if the lane is new or decimated, or the model does not cover it.
+func (m *CostMeter) MeasureRatio(d *Decoder) (ratio float64, isMeasured bool) {
+	parameters := &d.parameters.current
+	trainedBits := m.trainedBits[d.channels[0].Priority][parameters.Level]
+	if trainedBits == 0 || parameters.Decimated || d.scans.GetScanCount() < minMeasuredScanCount {
 		return 0, false
 	}
-	// One bit keeps a lane that is almost free from having a large ratio.
-	trainedBits := 1.0
-	for _, index := range part.GetCandidates(parameters.Level, false, false) {
-		magnitudes := part.Experts[index].Magnitudes
-		trainedBits = max(trainedBits,
-			estimateScanBits(part.ChannelCount, func(channel int) float32 { return magnitudes[channel] }))
-	}
 	if d.predictors.selection.isTrained {
-		return estimateScanBits(part.ChannelCount, d.predictors.state.GetMagnitude) / trainedBits, true
+		return estimateScanBits(len(d.bounds.Columns), d.predictors.state.GetMagnitude) / trainedBits, true
 	}
-	return estimateScanBits(part.ChannelCount, d.predictors.adaptive.GetActive().GetMagnitude) / trainedBits, true
+	return estimateScanBits(len(d.bounds.Columns), d.predictors.adaptive.GetActive().GetMagnitude) / trainedBits, true
 }

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"time"
 
+	"twinsync.example/twinsync/internal/codec"
 	"twinsync.example/twinsync/internal/codec/train"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/twin"
@@ -61,6 +62,9 @@ type channelList struct {
 	// job is nil, waiting or running.
 	job      *Job
 	detector weatherDetector
+	// meter is nil, or that of the model with meterHash.
+	meter     *codec.CostMeter
+	meterHash codec.ModelHash
 	// surveyTime is when the next survey is due, and collectionTime when the sources' rows may be read again.
 	surveyTime, collectionTime time.Duration
 	// isResumed means that an earlier leader's training on the present sources was interrupted.
@@ -144,10 +148,17 @@ func (t *Trainer) adoptList(now time.Duration, list *channelList) {
 
 // startCollection reports whether the list has new weather. It then drops the list's job, which knows nothing of that.
 func (t *Trainer) startCollection(now time.Duration, list *channelList) bool {
-	costs, err := t.site.ListDeviceCosts(list.model.Schema)
-	if err != nil {
-		t.report(list, twin.TrainingFailed, err.Error())
+	if list.meterHash != list.model.Hash {
+		var err error
+		list.meterHash = list.model.Hash
+		if list.meter, err = t.site.NewCostMeter(list.meterHash); err != nil {
+			t.report(list, twin.TrainingFailed, err.Error())
+		}
 	}
+	if list.meter == nil {
+		return false
+	}
+	costs := t.site.ListDeviceCosts(&list.model, list.meter)
 	// Without a regime sample, which an imported model lacks, the new model would forget the usual weather.
 	sources := list.detector.selectSources(now, costs, !t.site.HasRegimeSample(list.layout))
 	if len(sources) == 0 {

@@ -37,52 +37,44 @@ func (s *Site) ReadHistorySerially(ctx context.Context, query history.Query, vis
 // costTimeoutMs is the uptime without a frame after which a lane's cost is out of date.
 const costTimeoutMs = 30_000
 
-// DeviceCost is the result of codec.Decoder.MeasureCostRatio for a device's most urgent lane that has one.
+// DeviceCost is the result of codec.CostMeter.MeasureRatio for a device's most urgent lane that has one.
 type DeviceCost struct {
 	Device string
 	Ratio  float64
 }
 
-// ListDeviceCosts returns the costs of the active devices with channels, relative to their model, or none without one.
-func (s *Site) ListDeviceCosts(channels *schema.Schema) (costs []DeviceCost, err error) {
-	model, err := s.loadCurrentModel(channels.Hash)
-	if model == nil {
+// NewCostMeter returns the meter of a saved model. It never waits for Apply.
+func (s *Site) NewCostMeter(hash codec.ModelHash) (*codec.CostMeter, error) {
+	model, err := s.archive.LoadModel(hash)
+	if err != nil {
 		return nil, err
 	}
+	return codec.NewCostMeter(model), nil
+}
+
+// ListDeviceCosts returns the costs of those of model.Devices that are active. meter is that of model.Hash.
+func (s *Site) ListDeviceCosts(model *ModelStatus, meter *codec.CostMeter) (costs []DeviceCost) {
 	s.stateMutex.Lock()
 	defer s.stateMutex.Unlock()
-	for _, device := range s.devices {
-		if device.info == nil || device.isRemoved || device.info.Schema.Hash != channels.Hash {
+	for _, name := range model.Devices {
+		device := s.deviceByName[name]
+		if device == nil || device.info == nil || device.info.Schema.Hash != model.Schema.Hash {
 			continue
 		}
-		if ratio, isMeasured := device.measureCostRatio(model, s.uptimeMs-costTimeoutMs); isMeasured {
-			costs = append(costs, DeviceCost{device.name, ratio})
+		if ratio, isMeasured := device.measureCostRatio(meter, s.uptimeMs-costTimeoutMs); isMeasured {
+			costs = append(costs, DeviceCost{name, ratio})
 		}
 	}
-	return costs, nil
+	return costs
 }
 
-// loadCurrentModel returns a channel list's model, or nil. It does not delay Apply while it parses.
-func (s *Site) loadCurrentModel(schemaHash schema.Hash) (*codec.Model, error) {
-	s.stateMutex.Lock()
-	var current modelRecord
-	if record := s.models.findCurrent(schemaHash); record != nil {
-		current = *record
-	}
-	s.stateMutex.Unlock()
-	if current.hash == 0 || current.parsed != nil {
-		return current.parsed, nil
-	}
-	return s.archive.LoadModel(current.hash)
-}
-
-func (d *deviceState) measureCostRatio(model *codec.Model, minActiveMs int64) (ratio float64, isMeasured bool) {
+func (d *deviceState) measureCostRatio(meter *codec.CostMeter, minActiveMs int64) (ratio float64, isMeasured bool) {
 	for priority := range schema.Priority(schema.PriorityCount) {
 		for _, g := range d.segments {
 			if g.span.Priority != priority || g.decoder == nil || g.activeMs < minActiveMs || !d.isLive(g) {
 				continue
 			}
-			if ratio, isMeasured = g.decoder.MeasureCostRatio(model); isMeasured {
+			if ratio, isMeasured = meter.MeasureRatio(g.decoder); isMeasured {
 				return ratio, true
 			}
 		}
