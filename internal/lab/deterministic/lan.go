@@ -32,6 +32,9 @@ func (c *connection) Send(data []byte) {
 	g, data := c.gateway, slices.Clone(data)
 	handle := func() {
 		g.require(decodeMessages(&g.decoder, data, func(message lan.Message) {
+			if frame, isFrame := message.(*lan.Frame); isFrame && frame.Class == lan.ClassBackfill {
+				g.backfillByteCount += len(frame.Payload)
+			}
 			g.core.HandleMessage(g.getNow(), c.id, message)
 		}))
 	}

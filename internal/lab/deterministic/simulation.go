@@ -97,6 +97,9 @@ type Result struct {
 	Alarms    AlarmCounts   `json:"-"`
 	// Outage describes the last link outage, if the site recovered from it while the devices wrote.
 	Outage *check.Outage `json:"outage,omitempty"`
+	// BackfillEndS is the workload time of the last backfill. BackfillBytes is the payload that devices sent for it.
+	BackfillEndS  float64 `json:"backfill_end_s"`
+	BackfillBytes int     `json:"backfill_bytes"`
 	// HighLateStaleMs is the result of truth.MeasureLateStaleMs.
 	HighLateStaleMs int64 `json:"high_late_stale_ms"`
 	// SurgeResponseMs is truth.SurgeMeter.ResponseMs.
@@ -126,7 +129,8 @@ type simulation struct {
 	// dueDevices holds the devices that run in the current step.
 	dueDevices []*deviceProcess
 	// divergenceCount counts the predictors that were corrupted on devices.
-	divergenceCount uint64
+	divergenceCount   uint64
+	backfillByteCount int
 	// rollbackCount counts the restores and the forced recoveries.
 	rollbackCount int
 	// uploads holds the replicas' initial models.
@@ -231,6 +235,7 @@ func (s *simulation) runWorkload(ctx context.Context) (Result, error) {
 	result.SurgeResponseMs = s.surge.ResponseMs
 	result.HighLateStaleMs = truth.MeasureLateStaleMs(&result.Report, &s.Scenario, result.StartMs)
 	result.Outage = s.outage.Measure(&result.Report, &s.Scenario, result.StartMs)
+	result.BackfillEndS, result.BackfillBytes = s.outage.GetBackfillEnd().Seconds(), s.backfillByteCount
 	// The checksum would hide a fault in ordering or in a replica's repair behind a new keyframe.
 	if result.Status.Divergences > s.divergenceCount {
 		err = errors.Join(err,

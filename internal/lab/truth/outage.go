@@ -40,6 +40,9 @@ func (m *OutageMeter) ObserveBackfill(at time.Duration, readingCount uint64) {
 	}
 }
 
+// GetBackfillEnd returns the workload time at which the count of backfilled readings last changed.
+func (m *OutageMeter) GetBackfillEnd() time.Duration { return m.backfillEnd }
+
 // Measure returns nil if the scenario has no outage, or if the site did not recover during the run.
 func (m *OutageMeter) Measure(report *check.Report, scenario *workload.Scenario, startMs int64) *check.Outage {
 	duration := scenario.DurationS.Duration()

@@ -38,8 +38,8 @@ func (b *builtIn) draw(seed uint64, deviceCount int) {
 	b.deviceCount = cmp.Or(deviceCount, int(g.drawLogUniform(20, DefaultDeviceCount)))
 	b.Storm = true
 	b.StormShape = stormShape{
-		CrossingS: defaultStormShape.CrossingS,
-		RiseS:     g.drawLogUniform(1, 60), PlateauS: g.drawLogUniform(10, 120), Height: g.drawUniform(0.4, 1.2),
+		CrossingS: defaultStormShape.CrossingS, CalmS: defaultStormShape.CalmS,
+		RiseS: g.drawLogUniform(1, 60), PlateauS: g.drawLogUniform(10, 120), Height: g.drawUniform(0.4, 1.2),
 	}
 	b.DurationS = Seconds(math.Ceil(stormStart + b.StormShape.CrossingS + b.StormShape.getLength() + stormDecay))
 	b.priorities = g.drawPriorities()

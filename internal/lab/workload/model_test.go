@@ -116,7 +116,7 @@ func TestTurbinesStayPhysicalThroughRecurringStorms(t *testing.T) {
 					rows.Times[index/rows.Width])
 			}
 		}
-		period := int(defaultStormShape.getLength() + calmLength)
+		period := int(defaultStormShape.getLength() + defaultStormShape.CalmS)
 		_, fair := rows.Row(10 * (3*period + stormStart - 1))
 		_, peak := rows.Row(10 * (3*period + int(defaultStormShape.getPeak()) + 5))
 		if fair[stateIndex] == stateParked {

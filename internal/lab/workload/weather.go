@@ -12,8 +12,6 @@ const (
 	stormDecay = 20.0
 	// stormResponse is the time that a turbine takes to respond to the full wind.
 	stormResponse = 3.0
-	// calmLength is the fair weather between the end of a storm at the first turbine and its next start.
-	calmLength = 136.0
 )
 
 // stormShape is the course of a storm at one turbine.
@@ -24,9 +22,11 @@ type stormShape struct {
 	PlateauS  float64 `json:"plateau_s"`
 	// Height is the plateau's intensity.
 	Height float64 `json:"height"`
+	// CalmS is the fair weather between the end of a storm at the first turbine and its next start.
+	CalmS float64 `json:"calm_s"`
 }
 
-var defaultStormShape = stormShape{CrossingS: 6, RiseS: 3, PlateauS: 21, Height: 1}
+var defaultStormShape = stormShape{CrossingS: 6, RiseS: 3, PlateauS: 21, Height: 1, CalmS: 136}
 
 func (s stormShape) getLength() float64 { return s.RiseS + s.PlateauS + stormDecay }
 
@@ -74,7 +74,7 @@ func (w *weather) getIntensity(seconds, position float64) float64 {
 	intensity := 0.0
 	if w.timeScale > 0 {
 		scaled := seconds / w.timeScale
-		period := w.shape.getLength() + calmLength
+		period := w.shape.getLength() + w.shape.CalmS
 		delay := position * w.shape.CrossingS
 		intensity = w.shape.getIntensity(scaled - period*float64(int64(scaled/period)) - stormStart - delay)
 	}
