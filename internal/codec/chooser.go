@@ -52,6 +52,7 @@ type chooser struct {
 	rank, trialCount int
 	// warmUpExcess is the number of bits by which the recent warm-up has cost more than maxWarmUpBits per sample.
 	warmUpExcess float32
+	skipsWarmUp  bool
 	meanScanBits float32
 	// The last frame ended at previousMs. isSampling means that only some such frames are compared, and
 	// isPaused that it was not.
@@ -200,7 +201,7 @@ func (h *chooser) pause(l *lane, w *workspace, usual *trained.Expert) bool {
 func (h *chooser) warmUp(l *lane, f *trained.Frame, savedBits float32) bool {
 	p := &l.parameters.current
 	h.warmUpExcess = max(h.warmUpExcess+savedBits-float32(maxWarmUpBits*float32(len(f.Readings))), 0)
-	return l.scans.GetScanCount() <= warmUpScanCount && p.Level == 0 && !p.Decimated &&
+	return !h.skipsWarmUp && l.scans.GetScanCount() <= warmUpScanCount && p.Level == 0 && !p.Decimated &&
 		h.warmUpExcess < float32(maxWarmUpExcess*len(l.bounds.Columns))
 }
 

@@ -66,6 +66,14 @@ func NewEncoder(channels []schema.Channel, identity uint64) *Encoder {
 	return encoder
 }
 
+// NewBackfillEncoder is NewEncoder for a segment that never has to meet a storm in time, so it uses a model
+// without first warming up the adaptive predictor.
+func NewBackfillEncoder(channels []schema.Channel, identity uint64) *Encoder {
+	encoder := NewEncoder(channels, identity)
+	encoder.chooser.skipsWarmUp = true
+	return encoder
+}
+
 // NewHoldEncoder returns an Encoder that never leaves the hold predictor. It is the reference
 // against which prediction is measured; its frames decode like any others.
 func NewHoldEncoder(channels []schema.Channel, identity uint64) *Encoder {

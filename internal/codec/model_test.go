@@ -329,3 +329,20 @@ func TestDeviceWithLittleLookAheadLeavesAModelThatStopsFitting(t *testing.T) {
 		}
 	}
 }
+
+func TestBackfillUsesTheModelWithoutAWarmUp(t *testing.T) {
+	data, err := trainTestModel(2, siteSignal{gain: 1}, siteSignal{gain: 12})
+	model := parseTestModel(t, data, err)
+	var totals [2]float64
+	for seed := range uint64(8) {
+		for index, newEncoder := range []func([]schema.Channel, uint64) *Encoder{NewEncoder, NewBackfillEncoder} {
+			s := newSite(nil, seed)
+			lane := s.lanes[schema.Normal]
+			lane.encoder, lane.high = newEncoder(lane.encoder.channels, lane.encoder.identity), nil
+			s.gain = 1
+			s.setModels(model)
+			totals[index] += s.measure(t, 6, schema.Parameters{})[schema.Normal]
+		}
+	}
+	checkCost(t, "a backfill segment's first scans", totals[1], 0.98*totals[0])
+}

@@ -72,8 +72,12 @@ func (s *Sender) openSegment(class lan.Class, header protocol.SegmentHeader, cha
 	// Shore forgets replaced guards, so while they change quickly it could reject every keyframe that names them.
 	namesGuards := !s.wasKeyframeRejected[class]
 	s.wasKeyframeRejected[class] = false
+	newEncoder := codec.NewEncoder
+	if header.Backfill {
+		newEncoder = codec.NewBackfillEncoder
+	}
 	return &segment{
-		number: id.Number, class: class, header: header, encoder: codec.NewEncoder(channels, id.Hash()),
+		number: id.Number, class: class, header: header, encoder: newEncoder(channels, id.Hash()),
 		namesGuards: namesGuards,
 	}
 }
