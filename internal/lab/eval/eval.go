@@ -50,7 +50,7 @@ type totals struct {
 	violationCount, correctionCount int64
 	frameByteCount                  int64
 	lastMs                          int64
-	nominal, widest                 [schema.PriorityCount]meter
+	nominal, widest, backfill       [schema.PriorityCount]meter
 	// besideNominalHigh is widest with high at its nominal bounds. It is measured only where a model can refer to high.
 	besideNominalHigh [schema.PriorityCount]meter
 	baselines         map[string]*meter
@@ -77,6 +77,7 @@ func (t *totals) merge(other *totals) {
 		t.readingCounts[priority] += other.readingCounts[priority]
 		t.nominal[priority].merge(&other.nominal[priority])
 		t.besideNominalHigh[priority].merge(&other.besideNominalHigh[priority])
+		t.backfill[priority].merge(&other.backfill[priority])
 		t.widest[priority].merge(&other.widest[priority])
 	}
 	for name, baseline := range other.baselines {
@@ -185,6 +186,10 @@ func listConsumers(deviceSchema *schema.Schema, identity uint64, options Options
 		} else if len(options.Models) > 0 {
 			addLane(priority, &result.besideNominalHigh[priority], true, nominalHigh)
 		}
+		backfill := newLaneRun(lane, identity, codec.NewBackfillEncoder, backfillInterval, &result.backfill[priority],
+			&result.violationCount)
+		backfill.setModel(model, nil)
+		consumers = append(consumers, backfill)
 		if options.SkipBaselines {
 			continue
 		}

@@ -111,6 +111,10 @@ type Report struct {
 	// HighNominal has the high lanes at their nominal bounds and the others at max_bound.
 	HighNominal Rate                 `json:"high_nominal"`
 	Priorities  map[string]LaneRates `json:"priorities"`
+	// Backfill is the cost of sending every row as backfill.
+	Backfill Rate `json:"backfill"`
+	// SustainedLinkKbps estimates the lowest link rate, with packet headers, at which history keeps up with the run.
+	SustainedLinkKbps float64 `json:"sustained_link_kbps"`
 	// Baselines holds bits per reading by name, and BaselineRates the same with the rates.
 	Baselines     map[string]float64 `json:"baselines"`
 	BaselineRates map[string]Rate    `json:"baseline_rates"`
@@ -142,6 +146,9 @@ func newReport(total *totals, w *workload.Workload, options Options) (*Report, e
 		widened = total.besideNominalHigh
 	}
 	report.HighNominal = getSiteRate(total.nominal[schema.High], widened[schema.Normal], widened[schema.Low])
+	report.Backfill = getSiteRate(total.backfill[:]...)
+	widened[schema.High] = total.widest[schema.High]
+	report.SustainedLinkKbps = findSustainedLinkKbps(report.DurationS, &total.nominal, &widened, &total.backfill)
 	report.IsTrained = len(options.Models) > 0
 	report.FrameBitsPerReading = float64(8*total.frameByteCount) / float64(report.ReadingCount)
 	report.PayloadBitsPerReading = report.Nominal.BitsPerReading
@@ -173,8 +180,11 @@ func (r *Report) WriteText(output io.Writer) error {
 		writeRow("  "+priority.String(), r.Priorities[priority.String()].MaxBound)
 	}
 	writeRow("high nominal, others max_bound", r.HighNominal)
+	writeRow("as backfill", r.Backfill)
 	for _, name := range slices.Sorted(maps.Keys(r.BaselineRates)) {
 		writeRow("baseline "+name, r.BaselineRates[name])
 	}
+	fmt.Fprintf(table, "\nsustained link rate: about %.1f kbps, below which history falls behind in such weather\n",
+		r.SustainedLinkKbps)
 	return table.Flush()
 }
