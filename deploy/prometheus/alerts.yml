@@ -71,6 +71,23 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations: {summary: "Devices of {{ $labels.site }} have had unsaved readings for an hour."}
+      - alert: TwinsyncHistoryCatchingUpSlowly
+        expr: >
+          min by (site) (twinsync_site_history_complete_in_seconds and twinsync_site_report_age_seconds < 60)
+          > 3600 < Inf
+        for: 5m
+        labels: {severity: info}
+        annotations:
+          summary: "History of {{ $labels.site }} will be complete in about {{ $value | humanizeDuration }}."
+      - alert: TwinsyncReadingsWillBeLost
+        expr: >
+          min by (site) (twinsync_site_rows_lost_in_seconds and twinsync_site_report_age_seconds < 60) < 24 * 3600
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            A spool of {{ $labels.site }} will lose readings in about {{ $value | humanizeDuration }}, unless the link
+            leaves room for backfill.
       - alert: TwinsyncReadingsLost
         expr: min by (site) (twinsync_last_loss_age_seconds and twinsync_replica_ready == 1) < 15 * 60
         labels: {severity: critical}

@@ -168,6 +168,28 @@ tests:
         exp_samples:
           - {labels: '{alertname="TwinsyncBackfillNotDraining", severity="warning"}', value: 1}
 
+  - name: the link leaves no room for backfill, and then a little
+    interval: 1m
+    input_series:
+      - series: 'twinsync_site_report_age_seconds{site="s", instance="a"}'
+        values: '1x60'
+      - series: 'twinsync_site_rows_lost_in_seconds{site="s", instance="a"}'
+        values: '7200x10 1e9x50'
+      - series: 'twinsync_site_history_complete_in_seconds{site="s", instance="a"}'
+        values: 'Inf Inf Inf Inf Inf Inf Inf Inf Inf Inf Inf 5400x10 600x40'
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", site="s"})
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{alertname="TwinsyncReadingsWillBeLost"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing", site="s"})
+        eval_time: 19m
+        exp_samples:
+          - {labels: '{alertname="TwinsyncHistoryCatchingUpSlowly"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing", site="s"})
+        eval_time: 30m
+        exp_samples: []
+
   - name: a failed gateway keeps its pending rows
     interval: 1m
     input_series:

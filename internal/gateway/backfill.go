@@ -27,6 +27,7 @@ const (
 type backfillAccount struct {
 	credit, usedBytes uint64
 	grantTime         time.Duration
+	trend             spoolTrend
 }
 
 // grantBackfill fills the window with grants to the devices that have backfill, in turn.

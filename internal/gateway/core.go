@@ -78,6 +78,7 @@ type Core struct {
 	nameConflictCount                        uint64
 	backfillCursor                           int
 	backfillMeter                            backfillMeter
+	backfillProgress                         progressMeter
 	isLinkUp                                 bool
 	buffer                                   []byte
 }
@@ -253,6 +254,7 @@ func (c *Core) measureStatus(now time.Duration) protocol.GatewayStatus {
 		NameConflicts: c.nameConflictCount,
 		LeasesAllowed: c.allocation.AllowsLeases,
 		BacklogBytes:  uint64(c.allocation.Backlog),
+		Forecast:      c.forecastHistory(now),
 	}
 	status.ModelSavingPercent = c.measureModelSaving(now)
 	for _, class := range linkClasses[:schema.PriorityCount] {

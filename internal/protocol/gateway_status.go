@@ -24,8 +24,17 @@ type GatewayStatus struct {
 	LeasesAllowed bool
 	// ModelSavingPercent is by how much models have recently reduced the live bits of bounded samples.
 	ModelSavingPercent uint8
+	Forecast           HistoryForecast
 	// HealthChanges is news, not state, so Append leaves it to the enclosing report.
 	HealthChanges []HealthChange
+}
+
+// HistoryForecast extrapolates the backlog of a gateway's devices, in seconds from its report.
+type HistoryForecast struct {
+	// CompletionS is when backfill will end. It is 0 unless the backlog is shrinking.
+	CompletionS uint32
+	// LossS is when the first spool will drop pending rows. It is 0 unless that is expected.
+	LossS uint32
 }
 
 func (s *GatewayStatus) listCounters() []*uint64 {
@@ -36,7 +45,12 @@ func (s *GatewayStatus) listCounters() []*uint64 {
 }
 
 // Append appends the status to dst. The enclosing format supplies the version.
+// An empty string, which is no gateway's name, marks a forecast, so that stored reports without one stay valid.
 func (s *GatewayStatus) Append(dst []byte) []byte {
+	if s.Forecast != (HistoryForecast{}) || s.Name == "" {
+		dst = binary.AppendUvarint(wire.AppendString(dst, ""), uint64(s.Forecast.CompletionS))
+		dst = binary.AppendUvarint(dst, uint64(s.Forecast.LossS))
+	}
 	dst = wire.AppendBool(wire.AppendString(dst, s.Name), s.LeasesAllowed)
 	dst[len(dst)-1] |= s.ModelSavingPercent << 1
 	for _, counter := range s.listCounters() {
@@ -47,8 +61,13 @@ func (s *GatewayStatus) Append(dst []byte) []byte {
 
 // ReadGatewayStatus reads what Append wrote.
 func ReadGatewayStatus(reader *wire.Reader) GatewayStatus {
-	name, packed := reader.ReadString(), reader.ReadUint8()
-	status := GatewayStatus{Name: name, LeasesAllowed: packed&1 != 0, ModelSavingPercent: packed >> 1}
+	status := GatewayStatus{Name: reader.ReadString()}
+	if status.Name == "" {
+		status.Forecast = HistoryForecast{CompletionS: reader.ReadUvarint32(), LossS: reader.ReadUvarint32()}
+		status.Name = reader.ReadString()
+	}
+	packed := reader.ReadUint8()
+	status.LeasesAllowed, status.ModelSavingPercent = packed&1 != 0, packed>>1
 	for _, counter := range status.listCounters() {
 		*counter = reader.ReadUvarint()
 	}

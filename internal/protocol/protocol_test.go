@@ -49,7 +49,8 @@ func TestMessagesSurviveEncoding(t *testing.T) {
 		}
 	}
 	status := GatewayStatus{
-		Name: "gateway-1", DeviceCount: 600, CapacityKbps: 4000, NameConflicts: 2, LeasesAllowed: true,
+		Forecast: HistoryForecast{CompletionS: 300, LossS: 20},
+		Name:     "gateway-1", DeviceCount: 600, CapacityKbps: 4000, NameConflicts: 2, LeasesAllowed: true,
 		ModelSavingPercent: 100,
 	}
 	if parsed := ReadGatewayStatus(wire.NewReader(status.Append(nil))); !reflect.DeepEqual(parsed, status) {

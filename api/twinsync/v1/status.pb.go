@@ -593,7 +593,8 @@ type Gateway struct {
 	// Its devices are also in another gateway's report, so GatewayTotals leaves this one out.
 	Superseded bool `protobuf:"varint,13,opt,name=superseded,proto3" json:"superseded,omitempty"`
 	// By how much trained models have recently reduced the live bits of bounded samples, on the devices that have one.
-	ModelSavingPercent uint32 `protobuf:"varint,14,opt,name=model_saving_percent,json=modelSavingPercent,proto3" json:"model_saving_percent,omitempty"`
+	ModelSavingPercent uint32           `protobuf:"varint,14,opt,name=model_saving_percent,json=modelSavingPercent,proto3" json:"model_saving_percent,omitempty"`
+	Forecast           *HistoryForecast `protobuf:"bytes,15,opt,name=forecast,proto3" json:"forecast,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -726,6 +727,13 @@ func (x *Gateway) GetModelSavingPercent() uint32 {
 	return 0
 }
 
+func (x *Gateway) GetForecast() *HistoryForecast {
+	if x != nil {
+		return x.Forecast
+	}
+	return nil
+}
+
 // GatewayTotals sums the gateways' reports so that each device counts at most once. A sum of Gateway messages
 // counts it twice after a takeover.
 type GatewayTotals struct {
@@ -737,9 +745,10 @@ type GatewayTotals struct {
 	BackfillPending uint64 `protobuf:"varint,3,opt,name=backfill_pending,json=backfillPending,proto3" json:"backfill_pending,omitempty"`
 	SpoolLost       uint64 `protobuf:"varint,4,opt,name=spool_lost,json=spoolLost,proto3" json:"spool_lost,omitempty"`
 	// These leave out a gateway that has been silent for long enough to lose its share of the link to another.
-	CapacityKbps  uint64 `protobuf:"varint,5,opt,name=capacity_kbps,json=capacityKbps,proto3" json:"capacity_kbps,omitempty"`
-	SendKbps      uint64 `protobuf:"varint,6,opt,name=send_kbps,json=sendKbps,proto3" json:"send_kbps,omitempty"`
-	LiveKbps      uint64 `protobuf:"varint,7,opt,name=live_kbps,json=liveKbps,proto3" json:"live_kbps,omitempty"`
+	CapacityKbps  uint64           `protobuf:"varint,5,opt,name=capacity_kbps,json=capacityKbps,proto3" json:"capacity_kbps,omitempty"`
+	SendKbps      uint64           `protobuf:"varint,6,opt,name=send_kbps,json=sendKbps,proto3" json:"send_kbps,omitempty"`
+	LiveKbps      uint64           `protobuf:"varint,7,opt,name=live_kbps,json=liveKbps,proto3" json:"live_kbps,omitempty"`
+	Forecast      *HistoryForecast `protobuf:"bytes,8,opt,name=forecast,proto3" json:"forecast,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -823,6 +832,68 @@ func (x *GatewayTotals) GetLiveKbps() uint64 {
 	return 0
 }
 
+func (x *GatewayTotals) GetForecast() *HistoryForecast {
+	if x != nil {
+		return x.Forecast
+	}
+	return nil
+}
+
+// HistoryForecast extrapolates the rows that wait for backfill, from the time of the report. It is absent if none do.
+type HistoryForecast struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// When backfill will have saved them, at its rate of the last two minutes. Absent unless they are decreasing.
+	CompleteIn *durationpb.Duration `protobuf:"bytes,1,opt,name=complete_in,json=completeIn,proto3" json:"complete_in,omitempty"`
+	// When the first spool will be full and drop some of them. Absent unless that is expected.
+	LossIn        *durationpb.Duration `protobuf:"bytes,2,opt,name=loss_in,json=lossIn,proto3" json:"loss_in,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryForecast) Reset() {
+	*x = HistoryForecast{}
+	mi := &file_twinsync_v1_status_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryForecast) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryForecast) ProtoMessage() {}
+
+func (x *HistoryForecast) ProtoReflect() protoreflect.Message {
+	mi := &file_twinsync_v1_status_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryForecast.ProtoReflect.Descriptor instead.
+func (*HistoryForecast) Descriptor() ([]byte, []int) {
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *HistoryForecast) GetCompleteIn() *durationpb.Duration {
+	if x != nil {
+		return x.CompleteIn
+	}
+	return nil
+}
+
+func (x *HistoryForecast) GetLossIn() *durationpb.Duration {
+	if x != nil {
+		return x.LossIn
+	}
+	return nil
+}
+
 // Refusal reports a device registration that the twin refused.
 type Refusal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -835,7 +906,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[8]
+	mi := &file_twinsync_v1_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +918,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[8]
+	mi := &file_twinsync_v1_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +931,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{8}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Refusal) GetDevice() string {
@@ -897,7 +968,7 @@ type LaneCounts struct {
 
 func (x *LaneCounts) Reset() {
 	*x = LaneCounts{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[9]
+	mi := &file_twinsync_v1_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +980,7 @@ func (x *LaneCounts) String() string {
 func (*LaneCounts) ProtoMessage() {}
 
 func (x *LaneCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[9]
+	mi := &file_twinsync_v1_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +993,7 @@ func (x *LaneCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneCounts.ProtoReflect.Descriptor instead.
 func (*LaneCounts) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{9}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LaneCounts) GetPriority() Priority {
@@ -981,7 +1052,7 @@ type ModelStatus struct {
 
 func (x *ModelStatus) Reset() {
 	*x = ModelStatus{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[10]
+	mi := &file_twinsync_v1_status_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -993,7 +1064,7 @@ func (x *ModelStatus) String() string {
 func (*ModelStatus) ProtoMessage() {}
 
 func (x *ModelStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[10]
+	mi := &file_twinsync_v1_status_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1006,7 +1077,7 @@ func (x *ModelStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModelStatus.ProtoReflect.Descriptor instead.
 func (*ModelStatus) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{10}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ModelStatus) GetChannelList() string {
@@ -1126,7 +1197,7 @@ type SiteStatus struct {
 
 func (x *SiteStatus) Reset() {
 	*x = SiteStatus{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[11]
+	mi := &file_twinsync_v1_status_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1209,7 @@ func (x *SiteStatus) String() string {
 func (*SiteStatus) ProtoMessage() {}
 
 func (x *SiteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[11]
+	mi := &file_twinsync_v1_status_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1222,7 @@ func (x *SiteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteStatus.ProtoReflect.Descriptor instead.
 func (*SiteStatus) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{11}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SiteStatus) GetSite() string {
@@ -1255,7 +1326,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[12]
+	mi := &file_twinsync_v1_status_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1338,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[12]
+	mi := &file_twinsync_v1_status_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1351,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{12}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetStatusRequest) GetSite() string {
@@ -1300,7 +1371,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[13]
+	mi := &file_twinsync_v1_status_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1312,7 +1383,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[13]
+	mi := &file_twinsync_v1_status_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1325,7 +1396,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{13}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetStatusResponse) GetSites() []*SiteStatus {
@@ -1368,7 +1439,7 @@ type DeviceOverview struct {
 
 func (x *DeviceOverview) Reset() {
 	*x = DeviceOverview{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[14]
+	mi := &file_twinsync_v1_status_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1380,7 +1451,7 @@ func (x *DeviceOverview) String() string {
 func (*DeviceOverview) ProtoMessage() {}
 
 func (x *DeviceOverview) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[14]
+	mi := &file_twinsync_v1_status_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1393,7 +1464,7 @@ func (x *DeviceOverview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceOverview.ProtoReflect.Descriptor instead.
 func (*DeviceOverview) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{14}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DeviceOverview) GetSite() string {
@@ -1483,7 +1554,7 @@ type GetOverviewRequest struct {
 
 func (x *GetOverviewRequest) Reset() {
 	*x = GetOverviewRequest{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[15]
+	mi := &file_twinsync_v1_status_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1495,7 +1566,7 @@ func (x *GetOverviewRequest) String() string {
 func (*GetOverviewRequest) ProtoMessage() {}
 
 func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[15]
+	mi := &file_twinsync_v1_status_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1508,7 +1579,7 @@ func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOverviewRequest.ProtoReflect.Descriptor instead.
 func (*GetOverviewRequest) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{15}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetOverviewRequest) GetSite() string {
@@ -1528,7 +1599,7 @@ type GetOverviewResponse struct {
 
 func (x *GetOverviewResponse) Reset() {
 	*x = GetOverviewResponse{}
-	mi := &file_twinsync_v1_status_proto_msgTypes[16]
+	mi := &file_twinsync_v1_status_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1540,7 +1611,7 @@ func (x *GetOverviewResponse) String() string {
 func (*GetOverviewResponse) ProtoMessage() {}
 
 func (x *GetOverviewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinsync_v1_status_proto_msgTypes[16]
+	mi := &file_twinsync_v1_status_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1553,7 +1624,7 @@ func (x *GetOverviewResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOverviewResponse.ProtoReflect.Descriptor instead.
 func (*GetOverviewResponse) Descriptor() ([]byte, []int) {
-	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{16}
+	return file_twinsync_v1_status_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetOverviewResponse) GetDevices() []*DeviceOverview {
@@ -1615,7 +1686,7 @@ const file_twinsync_v1_status_proto_rawDesc = "" +
 	"\x11refused_claimants\x18\r \x01(\x04R\x10refusedClaimants\x12-\n" +
 	"\x12malformed_messages\x18\x0e \x01(\x04R\x11malformedMessages\x12$\n" +
 	"\rannouncements\x18\x0f \x01(\x04R\rannouncements\x12)\n" +
-	"\x10expired_readings\x18\x10 \x01(\x04R\x0fexpiredReadings\"\x90\x04\n" +
+	"\x10expired_readings\x18\x10 \x01(\x04R\x0fexpiredReadings\"\xca\x04\n" +
 	"\aGateway\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\x03age\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x03age\x12!\n" +
@@ -1634,7 +1705,8 @@ const file_twinsync_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"superseded\x18\r \x01(\bR\n" +
 	"superseded\x120\n" +
-	"\x14model_saving_percent\x18\x0e \x01(\rR\x12modelSavingPercent\"\x88\x02\n" +
+	"\x14model_saving_percent\x18\x0e \x01(\rR\x12modelSavingPercent\x128\n" +
+	"\bforecast\x18\x0f \x01(\v2\x1c.twinsync.v1.HistoryForecastR\bforecast\"\xc2\x02\n" +
 	"\rGatewayTotals\x12+\n" +
 	"\x03age\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x03age\x12!\n" +
 	"\fdevice_count\x18\x02 \x01(\x04R\vdeviceCount\x12)\n" +
@@ -1643,7 +1715,12 @@ const file_twinsync_v1_status_proto_rawDesc = "" +
 	"spool_lost\x18\x04 \x01(\x04R\tspoolLost\x12#\n" +
 	"\rcapacity_kbps\x18\x05 \x01(\x04R\fcapacityKbps\x12\x1b\n" +
 	"\tsend_kbps\x18\x06 \x01(\x04R\bsendKbps\x12\x1b\n" +
-	"\tlive_kbps\x18\a \x01(\x04R\bliveKbps\"i\n" +
+	"\tlive_kbps\x18\a \x01(\x04R\bliveKbps\x128\n" +
+	"\bforecast\x18\b \x01(\v2\x1c.twinsync.v1.HistoryForecastR\bforecast\"\x81\x01\n" +
+	"\x0fHistoryForecast\x12:\n" +
+	"\vcomplete_in\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\n" +
+	"completeIn\x122\n" +
+	"\aloss_in\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x06lossIn\"i\n" +
 	"\aRefusal\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\tR\x06device\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12.\n" +
@@ -1733,7 +1810,7 @@ func file_twinsync_v1_status_proto_rawDescGZIP() []byte {
 }
 
 var file_twinsync_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinsync_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_twinsync_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_twinsync_v1_status_proto_goTypes = []any{
 	(TrainingState)(0),            // 0: twinsync.v1.TrainingState
 	(*Site)(nil),                  // 1: twinsync.v1.Site
@@ -1744,51 +1821,56 @@ var file_twinsync_v1_status_proto_goTypes = []any{
 	(*Counters)(nil),              // 6: twinsync.v1.Counters
 	(*Gateway)(nil),               // 7: twinsync.v1.Gateway
 	(*GatewayTotals)(nil),         // 8: twinsync.v1.GatewayTotals
-	(*Refusal)(nil),               // 9: twinsync.v1.Refusal
-	(*LaneCounts)(nil),            // 10: twinsync.v1.LaneCounts
-	(*ModelStatus)(nil),           // 11: twinsync.v1.ModelStatus
-	(*SiteStatus)(nil),            // 12: twinsync.v1.SiteStatus
-	(*GetStatusRequest)(nil),      // 13: twinsync.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),     // 14: twinsync.v1.GetStatusResponse
-	(*DeviceOverview)(nil),        // 15: twinsync.v1.DeviceOverview
-	(*GetOverviewRequest)(nil),    // 16: twinsync.v1.GetOverviewRequest
-	(*GetOverviewResponse)(nil),   // 17: twinsync.v1.GetOverviewResponse
-	(*durationpb.Duration)(nil),   // 18: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 19: google.protobuf.Timestamp
-	(Priority)(0),                 // 20: twinsync.v1.Priority
-	(*SiteError)(nil),             // 21: twinsync.v1.SiteError
+	(*HistoryForecast)(nil),       // 9: twinsync.v1.HistoryForecast
+	(*Refusal)(nil),               // 10: twinsync.v1.Refusal
+	(*LaneCounts)(nil),            // 11: twinsync.v1.LaneCounts
+	(*ModelStatus)(nil),           // 12: twinsync.v1.ModelStatus
+	(*SiteStatus)(nil),            // 13: twinsync.v1.SiteStatus
+	(*GetStatusRequest)(nil),      // 14: twinsync.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),     // 15: twinsync.v1.GetStatusResponse
+	(*DeviceOverview)(nil),        // 16: twinsync.v1.DeviceOverview
+	(*GetOverviewRequest)(nil),    // 17: twinsync.v1.GetOverviewRequest
+	(*GetOverviewResponse)(nil),   // 18: twinsync.v1.GetOverviewResponse
+	(*durationpb.Duration)(nil),   // 19: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 20: google.protobuf.Timestamp
+	(Priority)(0),                 // 21: twinsync.v1.Priority
+	(*SiteError)(nil),             // 22: twinsync.v1.SiteError
 }
 var file_twinsync_v1_status_proto_depIdxs = []int32{
 	1,  // 0: twinsync.v1.ListSitesResponse.sites:type_name -> twinsync.v1.Site
 	4,  // 1: twinsync.v1.ReplicaStatus.members:type_name -> twinsync.v1.Member
-	18, // 2: twinsync.v1.Gateway.age:type_name -> google.protobuf.Duration
-	18, // 3: twinsync.v1.GatewayTotals.age:type_name -> google.protobuf.Duration
-	19, // 4: twinsync.v1.Refusal.time:type_name -> google.protobuf.Timestamp
-	20, // 5: twinsync.v1.LaneCounts.priority:type_name -> twinsync.v1.Priority
-	18, // 6: twinsync.v1.ModelStatus.age:type_name -> google.protobuf.Duration
-	0,  // 7: twinsync.v1.ModelStatus.training_state:type_name -> twinsync.v1.TrainingState
-	5,  // 8: twinsync.v1.SiteStatus.replica:type_name -> twinsync.v1.ReplicaStatus
-	19, // 9: twinsync.v1.SiteStatus.time:type_name -> google.protobuf.Timestamp
-	6,  // 10: twinsync.v1.SiteStatus.counters:type_name -> twinsync.v1.Counters
-	10, // 11: twinsync.v1.SiteStatus.lanes:type_name -> twinsync.v1.LaneCounts
-	7,  // 12: twinsync.v1.SiteStatus.gateways:type_name -> twinsync.v1.Gateway
-	9,  // 13: twinsync.v1.SiteStatus.refusals:type_name -> twinsync.v1.Refusal
-	19, // 14: twinsync.v1.SiteStatus.history_horizon:type_name -> google.protobuf.Timestamp
-	11, // 15: twinsync.v1.SiteStatus.models:type_name -> twinsync.v1.ModelStatus
-	8,  // 16: twinsync.v1.SiteStatus.gateway_totals:type_name -> twinsync.v1.GatewayTotals
-	12, // 17: twinsync.v1.GetStatusResponse.sites:type_name -> twinsync.v1.SiteStatus
-	21, // 18: twinsync.v1.GetStatusResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	18, // 19: twinsync.v1.DeviceOverview.high_lag:type_name -> google.protobuf.Duration
-	18, // 20: twinsync.v1.DeviceOverview.fresh_for:type_name -> google.protobuf.Duration
-	18, // 21: twinsync.v1.DeviceOverview.high_fresh_for:type_name -> google.protobuf.Duration
-	18, // 22: twinsync.v1.DeviceOverview.max_age:type_name -> google.protobuf.Duration
-	15, // 23: twinsync.v1.GetOverviewResponse.devices:type_name -> twinsync.v1.DeviceOverview
-	21, // 24: twinsync.v1.GetOverviewResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	19, // 2: twinsync.v1.Gateway.age:type_name -> google.protobuf.Duration
+	9,  // 3: twinsync.v1.Gateway.forecast:type_name -> twinsync.v1.HistoryForecast
+	19, // 4: twinsync.v1.GatewayTotals.age:type_name -> google.protobuf.Duration
+	9,  // 5: twinsync.v1.GatewayTotals.forecast:type_name -> twinsync.v1.HistoryForecast
+	19, // 6: twinsync.v1.HistoryForecast.complete_in:type_name -> google.protobuf.Duration
+	19, // 7: twinsync.v1.HistoryForecast.loss_in:type_name -> google.protobuf.Duration
+	20, // 8: twinsync.v1.Refusal.time:type_name -> google.protobuf.Timestamp
+	21, // 9: twinsync.v1.LaneCounts.priority:type_name -> twinsync.v1.Priority
+	19, // 10: twinsync.v1.ModelStatus.age:type_name -> google.protobuf.Duration
+	0,  // 11: twinsync.v1.ModelStatus.training_state:type_name -> twinsync.v1.TrainingState
+	5,  // 12: twinsync.v1.SiteStatus.replica:type_name -> twinsync.v1.ReplicaStatus
+	20, // 13: twinsync.v1.SiteStatus.time:type_name -> google.protobuf.Timestamp
+	6,  // 14: twinsync.v1.SiteStatus.counters:type_name -> twinsync.v1.Counters
+	11, // 15: twinsync.v1.SiteStatus.lanes:type_name -> twinsync.v1.LaneCounts
+	7,  // 16: twinsync.v1.SiteStatus.gateways:type_name -> twinsync.v1.Gateway
+	10, // 17: twinsync.v1.SiteStatus.refusals:type_name -> twinsync.v1.Refusal
+	20, // 18: twinsync.v1.SiteStatus.history_horizon:type_name -> google.protobuf.Timestamp
+	12, // 19: twinsync.v1.SiteStatus.models:type_name -> twinsync.v1.ModelStatus
+	8,  // 20: twinsync.v1.SiteStatus.gateway_totals:type_name -> twinsync.v1.GatewayTotals
+	13, // 21: twinsync.v1.GetStatusResponse.sites:type_name -> twinsync.v1.SiteStatus
+	22, // 22: twinsync.v1.GetStatusResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	19, // 23: twinsync.v1.DeviceOverview.high_lag:type_name -> google.protobuf.Duration
+	19, // 24: twinsync.v1.DeviceOverview.fresh_for:type_name -> google.protobuf.Duration
+	19, // 25: twinsync.v1.DeviceOverview.high_fresh_for:type_name -> google.protobuf.Duration
+	19, // 26: twinsync.v1.DeviceOverview.max_age:type_name -> google.protobuf.Duration
+	16, // 27: twinsync.v1.GetOverviewResponse.devices:type_name -> twinsync.v1.DeviceOverview
+	22, // 28: twinsync.v1.GetOverviewResponse.unavailable_sites:type_name -> twinsync.v1.SiteError
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_twinsync_v1_status_proto_init() }
@@ -1803,7 +1885,7 @@ func file_twinsync_v1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinsync_v1_status_proto_rawDesc), len(file_twinsync_v1_status_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -109,6 +109,9 @@ func (p *Printer) printSite(replicas map[string]*apiv1.SiteStatus) (isReady bool
 		p.printText("  link", fmt.Sprintf("%d of %d kbps, %d rows to backfill on %d of %d devices, reported %s ago",
 			totals.SendKbps, totals.CapacityKbps, totals.BackfillPending, totals.DeviceCount, newest.DeviceCount,
 			formatDuration(totals.Age)))
+		if totals.Forecast != nil {
+			p.printText("  history", describeForecast(totals.Forecast))
+		}
 	}
 	for _, gateway := range newest.Gateways {
 		if gateway.Superseded {
@@ -152,6 +155,17 @@ func (p *Printer) printSite(replicas map[string]*apiv1.SiteStatus) (isReady bool
 }
 
 func hasModel(model *apiv1.ModelStatus) bool { return model.Model != "" }
+
+func describeForecast(forecast *apiv1.HistoryForecast) string {
+	text := "incomplete, and backfill is not catching up"
+	if forecast.CompleteIn != nil {
+		text = "complete in about " + formatDuration(forecast.CompleteIn)
+	}
+	if forecast.LossIn != nil {
+		text += "; ROWS WILL BE LOST in about " + formatDuration(forecast.LossIn) + ", when a spool is full"
+	}
+	return text
+}
 
 func describeModel(model *apiv1.ModelStatus) string {
 	text := fmt.Sprintf("%d devices with the %d channels of %s: ",

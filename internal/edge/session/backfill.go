@@ -190,3 +190,12 @@ func (s *Sender) countBackfillRows() (waiting, unsaved uint64) {
 	}
 	return waiting, unsaved
 }
+
+// countBackfillSamples measures backfill's progress, which the rows of the fullest lane do not: lanes go in turn.
+func (s *Sender) countBackfillSamples() (count uint64) {
+	for priority := range s.lanes {
+		l := &s.lanes[priority]
+		count += s.spool.GetPending(l.priority).CountOutside(l.inFlight) * uint64(max(len(l.Channels), 1))
+	}
+	return count
+}

@@ -79,6 +79,7 @@ func (s *Sender) reportStatus(now time.Duration) {
 	status.Health = s.health.Health
 	if s.control.isAccepted() {
 		status.BackfillPending, _ = s.countBackfillRows()
+		status.PendingSampleCount = s.countBackfillSamples()
 		status.IsTrainingSource = s.control.directive.IsTrainingSource
 		saving := s.control.savingMeter.last
 		status.CodedBits, status.AdaptiveBits = uint64(saving.CodedBits), uint64(saving.AdaptiveBits)

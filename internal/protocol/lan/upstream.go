@@ -97,6 +97,8 @@ type Status struct {
 	BackfillPending   uint64
 	SpoolLost         uint64
 	TimestampsRefused uint64
+	// PendingSampleCount sums the lanes' rows that wait for backfill, each times the lane's channels.
+	PendingSampleCount uint64
 	// IsTrainingSource repeats the directive's field, so that a gateway that takes over knows it too.
 	IsTrainingSource bool
 	// CodedBits and AdaptiveBits are the codec.Saving of its recent live frames.
@@ -108,6 +110,7 @@ type Status struct {
 func (m *Status) appendBody(dst []byte) []byte {
 	dst = binary.AppendUvarint(append(dst, kindStatus), m.BackfillPending)
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, m.SpoolLost), m.TimestampsRefused)
+	dst = binary.AppendUvarint(dst, m.PendingSampleCount)
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, m.CodedBits), m.AdaptiveBits)
 	return m.Health.AppendFields(wire.AppendBool(dst, m.IsTrainingSource), protocol.AllHealthFields)
 }
@@ -115,6 +118,7 @@ func (m *Status) appendBody(dst []byte) []byte {
 func (m *Status) readBody(reader *wire.Reader) {
 	*m = Status{
 		BackfillPending: reader.ReadUvarint(), SpoolLost: reader.ReadUvarint(), TimestampsRefused: reader.ReadUvarint(),
+		PendingSampleCount: reader.ReadUvarint(),
 	}
 	m.CodedBits, m.AdaptiveBits, m.IsTrainingSource = reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadBool()
 	m.Health.ReadFields(reader, protocol.AllHealthFields)

@@ -62,3 +62,28 @@ func TestGatewayTotalsCountEachDeviceOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestGatewayTotalsForecastTheLastCompletionAndTheFirstLoss(t *testing.T) {
+	c := apitest.New(t)
+	c.AddDevice(site, "first")
+	c.AddDevice(site, "second")
+	ctx, stub := c.Nodes[0].NewStub(apitest.ReadToken)
+	type forecast = protocol.HistoryForecast
+	for _, test := range []struct {
+		secondPending           uint64
+		first, second, expected forecast
+	}{
+		{1, forecast{CompletionS: 9, LossS: 5}, forecast{CompletionS: 7, LossS: 3}, forecast{CompletionS: 9, LossS: 3}},
+		{1, forecast{CompletionS: 9}, forecast{LossS: 30}, forecast{LossS: 30}},
+		{0, forecast{CompletionS: 9}, forecast{}, forecast{CompletionS: 9}},
+	} {
+		c.Commit(site, twin.Input{Gateways: []protocol.GatewayStatus{
+			{Name: "g1", DeviceCount: 1, BackfillPending: 1, Forecast: test.first},
+			{Name: "g2", DeviceCount: 1, BackfillPending: test.secondPending, Forecast: test.second},
+		}})
+		actual := expect.Must(stub.GetStatus(ctx, &apiv1.GetStatusRequest{})).Sites[0].GatewayTotals.Forecast
+		expect.Equal(t, fmt.Sprintf("%+v", test), forecast{
+			CompletionS: uint32(actual.CompleteIn.GetSeconds()), LossS: uint32(actual.LossIn.GetSeconds()),
+		}, test.expected)
+	}
+}

@@ -81,7 +81,7 @@ func TestGRPCWithReflection(t *testing.T) {
 func TestAlertRulesUseExportedMetrics(t *testing.T) {
 	c := apitest.New(t)
 	c.AddDevice(site, "wtg1")
-	c.Commit(site, twin.Input{Gateways: []protocol.GatewayStatus{{Name: "gateway"}}})
+	c.Commit(site, twin.Input{Gateways: []protocol.GatewayStatus{{Name: "gateway", DeviceCount: 1}}})
 	_, metrics := sendRequest(t, http.MethodGet, c.Nodes[0].URL+"/metrics", "", "Authorization",
 		"Bearer "+apitest.ReadToken)
 	rules, err := os.ReadFile("../../../deploy/prometheus/alerts.yml")

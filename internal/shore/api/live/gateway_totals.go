@@ -37,6 +37,7 @@ func sumGateways(gateways []*apiv1.Gateway, deviceCount uint64) *apiv1.GatewayTo
 			totals.DeviceCount += gateway.DeviceCount
 			totals.BackfillPending += gateway.BackfillPending
 			totals.SpoolLost += gateway.SpoolLost
+			totals.Forecast = mergeForecasts(totals.Forecast, gateway.Forecast)
 		}
 	}
 	if len(counted) == 0 {

@@ -59,6 +59,7 @@ func (s *Site) GetStatus() *apiv1.SiteStatus {
 			LeasesAllowed:     gateway.LeasesAllowed,
 
 			ModelSavingPercent: uint32(gateway.ModelSavingPercent),
+			Forecast:           convertForecast(&gateway.GatewayStatus),
 		})
 	}
 	message.GatewayTotals = sumGateways(message.Gateways,

@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/internal/schema"
@@ -124,10 +125,25 @@ func (e emitter) emitGatewayTotals(totals *apiv1.GatewayTotals) {
 	e.emitGauge("site_reported_devices", "Devices in the site's totals.", float64(totals.DeviceCount))
 	e.emitGauge("site_backfill_pending_rows", "Their spooled rows that wait for backfill.",
 		float64(totals.BackfillPending))
+	completionSeconds := 0.0
+	if totals.Forecast != nil {
+		completionSeconds = getSecondsOrInfinity(totals.Forecast.CompleteIn)
+	}
+	e.emitGauge("site_history_complete_in_seconds", "Forecast time until backfill ends; +Inf while it makes no progress.",
+		completionSeconds)
+	e.emitGauge("site_rows_lost_in_seconds", "Forecast time until a full spool drops pending rows, or +Inf.",
+		getSecondsOrInfinity(totals.Forecast.GetLossIn()))
 	e.emitGauge("site_capacity_bytes_per_second", "The link's estimated capacity.",
 		float64(totals.CapacityKbps)*bytesPerKilobit)
 	e.emitGauge("site_send_bytes_per_second", "All that the gateways with devices send.",
 		float64(totals.SendKbps)*bytesPerKilobit)
+}
+
+func getSecondsOrInfinity(duration *durationpb.Duration) float64 {
+	if duration == nil {
+		return math.Inf(1)
+	}
+	return duration.AsDuration().Seconds()
 }
 
 func (e emitter) emitGateway(gateway *apiv1.Gateway) {
