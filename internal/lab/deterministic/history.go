@@ -108,6 +108,10 @@ func (s *simulation) checkDeviceHistory(ctx context.Context, site *twin.Site, de
 	for channel, stream := range stored.streams {
 		s.checker.CheckHistory(check.Stream{Device: deviceIndex, Channel: channel}, written, stream.Samples)
 	}
+	// The runs that release their truth are too large for this.
+	if s.keepsTruth() {
+		s.checker.CheckGaps(deviceIndex, written, stored.streams, device.interruptions)
+	}
 	return device.checkEstimateMarks(&stored)
 }
 
