@@ -181,3 +181,22 @@ func TestChannelThatReturnsContinuesItsAlarm(t *testing.T) {
 	o.sendCheckpoint()
 	o.expectEvents("raised 1100", "cleared 3100")
 }
+
+func TestBackfillDecidesAWidenedSampleThatStraddlesTheThreshold(t *testing.T) {
+	o := newOrderFixture(t, 0)
+	o.live.parameters.Level = 2
+	o.runNumber(20.03, time.Second, o.live)
+	o.expectEvents()
+	o.backfill(o.device, startMs+1100, startMs+2100, 20.03)
+	o.expectEvents("raised 1100")
+}
+
+func TestRemovedChannelKeepsItsAlarmPastAnEarlyCheckpoint(t *testing.T) {
+	o := newOrderFixture(t, 0)
+	first := o.device
+	o.advance(2000)
+	o.restart(func(channels []schema.Channel) []schema.Channel { return channels[1:] })
+	o.save(o.device.encodeControl(&protocol.Checkpoint{BootCount: 1, EndIndex: getRowIndex(startMs + 1100)}))
+	o.backfill(first, startMs+1100, startMs+3100, 25)
+	o.expectEvents("raised 1100")
+}
