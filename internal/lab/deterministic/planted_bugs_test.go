@@ -47,7 +47,17 @@ var plantedBugs = map[string]plantedBug{
 	"ignore backfill in alarms": {
 		"shore/twin/alarms.go", "device.alarms.AddFrame(&frame)", "if frame.IsLive { device.alarms.AddFrame(&frame) }",
 	},
-	"raise a live alarm again":       {"shore/twin/alarm/decision.go", "added.isRaised = change.isActive", ""},
+	"raise a live alarm again": {"shore/twin/alarm/decision.go", "added.isRaised = change.isActive", ""},
+	"raise no late alarm": {
+		"shore/twin/alarm/decision.go", "e.raise(e.recorder, decisions[start].transition, true)", "",
+	},
+	"time a step of the source's clock": {"shore/twin/alarm/run.go", "return 0, true", "return max(distanceMs, 0), true"},
+	"drop the alarm of a removed channel": {
+		"shore/twin/alarm/binding.go", "case d.retirePoint(p, info, nowMs):", "case false:",
+	},
+	"ignore a loss":                  {"shore/twin/positions.go", "target.ledger.AddLoss(loss.Rows)", ""},
+	"ignore a checkpoint":            {"shore/twin/positions.go", "device.lanes[priority].ledger.CloseRows(end)", ""},
+	"store a saved row again":        {"shore/twin/positions.go", "if !hasRepeat {", "if true {"},
 	"leave estimated times unmarked": {"edge/spool/time_shift.go", ", s.shifts[index].isEstimate", ", false"},
 }
 
