@@ -49,41 +49,55 @@ func (e estimatedSamples) add(channel int, sample check.Sample) {
 	e[sample.AsOfMs][channel] = append(e[sample.AsOfMs][channel], sample)
 }
 
-// describeRow reports whether each channel that has samples at timeMs has one that describes row.
-func (e estimatedSamples) describeRow(timeMs int64, row *schema.RowTable, channels []schema.Channel) bool {
-	for channel, samples := range e[timeMs] {
-		if !slices.ContainsFunc(samples, func(sample check.Sample) bool {
-			return sample.Describes(channels[channel].Kind, row.Qualities[channel], row.Values[channel])
-		}) {
-			return false
-		}
-	}
-	return len(e[timeMs]) > 0
+// findReading returns the index of the sample at timeMs that describes the reading of channel in row, or -1.
+func (e estimatedSamples) findReading(timeMs int64, row *schema.RowTable, channels []schema.Channel, channel int) int {
+	return slices.IndexFunc(e[timeMs][channel], func(sample check.Sample) bool {
+		return sample.Describes(channels[channel].Kind, row.Qualities[channel], row.Values[channel])
+	})
 }
 
-// takeShift returns the shift that explains the most times as those of rows, and removes those times.
+// describeRow reports whether row has readings of channels with samples at timeMs, and the samples describe them all.
+func (e estimatedSamples) describeRow(timeMs int64, row *schema.RowTable, channels []schema.Channel) (isDescribed bool) {
+	for channel, samples := range e[timeMs] {
+		if len(samples) == 0 || row.Qualities[channel] == schema.Absent {
+			continue
+		}
+		if isDescribed = e.findReading(timeMs, row, channels, channel) >= 0; !isDescribed {
+			break
+		}
+	}
+	return isDescribed
+}
+
+// takeShift returns the shift at which samples describe the most of rows, and removes those samples. The estimated
+// times of two runs can overlap.
 func (e estimatedSamples) takeShift(rows []provisionalRow, channels []schema.Channel) (shiftMs int64, found bool) {
-	timesByShift := map[int64][]int64{}
+	rowsByShift := map[int64][]*schema.RowTable{}
 	for timeMs := range e {
 		for index := range rows {
 			if row := &rows[index].row; e.describeRow(timeMs, row, channels) {
-				timesByShift[timeMs-row.Times[0]] = append(timesByShift[timeMs-row.Times[0]], timeMs)
+				rowsByShift[timeMs-row.Times[0]] = append(rowsByShift[timeMs-row.Times[0]], row)
 			}
 		}
 	}
-	for _, candidate := range slices.Sorted(maps.Keys(timesByShift)) {
-		if !found || len(timesByShift[candidate]) > len(timesByShift[shiftMs]) {
+	for _, candidate := range slices.Sorted(maps.Keys(rowsByShift)) {
+		if !found || len(rowsByShift[candidate]) > len(rowsByShift[shiftMs]) {
 			shiftMs, found = candidate, true
 		}
 	}
-	for _, timeMs := range timesByShift[shiftMs] {
-		delete(e, timeMs)
+	for _, row := range rowsByShift[shiftMs] {
+		timeMs := row.Times[0] + shiftMs
+		for channel, samples := range e[timeMs] {
+			if index := e.findReading(timeMs, row, channels, channel); index >= 0 {
+				e[timeMs][channel] = slices.Delete(samples, index, index+1)
+			}
+		}
 	}
 	return shiftMs, found
 }
 
 // recordEstimatedRows adds the provisional rows to the truth, at the times that the device has estimated for them.
-// Only history knows the estimates, so they are found by the rows' values. It modifies samples.
+// Only history knows the estimates, so they are found by the rows' values. It leaves the times in samples.
 func (d *deviceProcess) recordEstimatedRows(samples estimatedSamples) {
 	var estimate uint8
 	for _, run := range d.provisionalRuns {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -99,7 +98,7 @@ func (s *simulation) checkDeviceHistory(ctx context.Context, site *twin.Site, de
 			device.truth.MarkDamaged(row.timeMs)
 		}
 	}
-	device.recordEstimatedRows(maps.Clone(stored.estimated))
+	device.recordEstimatedRows(stored.estimated)
 	device.requireSavedRows(site.GetEpoch())
 	written, err := s.rebuildTruth(deviceIndex)
 	if err != nil {
