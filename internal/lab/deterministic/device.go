@@ -255,6 +255,7 @@ func (d *deviceProcess) runDeferred() {
 
 func (d *deviceProcess) writeAndPoll() {
 	for d.start+d.rowAt <= d.now {
+		d.disk.lastWrite = fileRange{}
 		d.writeRow()
 		d.logProvisionalRow()
 		d.locateLastRow()

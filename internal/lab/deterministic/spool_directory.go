@@ -14,7 +14,7 @@ import (
 type spoolDirectory struct {
 	// syncedFiles holds the directory's entries as of its last Sync.
 	files, syncedFiles map[string]*spoolFile
-	// lastWrite is the range that the last append to any file wrote.
+	// lastWrite is the range of the last consecutive appends to one file since it was reset, after any header.
 	lastWrite fileRange
 	// rows locates the rows in the files, if the scenario damages a spool.
 	rows []spooledRow
@@ -112,7 +112,11 @@ func (d *spoolDirectory) Sync() error {
 }
 
 func (f *spoolFile) Write(data []byte) (int, error) {
-	f.directory.lastWrite = fileRange{f.name, len(f.data), len(f.data) + len(data)}
+	if last := &f.directory.lastWrite; last.name == f.name && last.start > 0 {
+		last.end += len(data)
+	} else {
+		*last = fileRange{f.name, len(f.data), len(f.data) + len(data)}
+	}
 	f.data = append(f.data, data...)
 	return len(data), nil
 }
