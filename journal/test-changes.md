@@ -31,15 +31,16 @@ checker then reports.
 
 | Change of the journal | Before eff9df4 | eff9df4 | 2a6aed9 | Rewritten |
 | --- | --- | --- | --- | --- |
-| Journals that are checked | 1,526 | 1,526 | 1,526 | 1,598 |
+| Journals that are checked | 1,526 | 1,526 | 1,526 | 1,592 |
 | None | 1 | 1 | 0 | 0 |
-| The first raise is deleted | 1,142 | 1,142 | 1,141 | 1,582 |
-| The last raise is deleted | 1,308 | 1,308 | 1,308 | 1,586 |
-| The first raise is repeated | 1,211 | 1,211 | 1,210 | 1,598 |
-| The final state is inverted | 1,498 | 1,498 | 1,498 | 1,598 |
+| The first raise is deleted | 1,142 | 1,142 | 1,141 | 1,519 |
+| The last raise is deleted | 1,308 | 1,308 | 1,308 | 1,562 |
+| The first raise is repeated | 1,211 | 1,211 | 1,210 | 1,592 |
+| The final state is inverted | 1,498 | 1,498 | 1,498 | 1,592 |
 
 The two reviewed commits had lost almost nothing. The weakness was older: a disk fault exempted every earlier reading, even a saved one.
-Devices with repeated or estimated times were not checked at all. [The rewritten checker](alarm-checker.md) has neither exemption.
+Devices with repeated or estimated times were not checked at all. [The rewritten checker](alarm-checker.md) has neither exemption. Its
+column is from the evaluation by position. It still cannot demand a raise whose readings a fault has destroyed.
 
 ## Changes in the third release
 
@@ -47,7 +48,8 @@ Devices with repeated or estimated times were not checked at all. [The rewritten
 | --- | --- | --- |
 | 4995984 | The tests' nodes inherit an ignored SIGHUP, and two waits go. | The systemd units give them the same. It covers only the moment before a process's first instruction. A reload that was dropped would still fail the test, which waits for the rule. |
 | 3948cdb | Summaries of chatter are expanded before the checker gets them. The journal's sequence may jump at a restore. | Every transition is still checked. A jump must name the previous sequence, so a missing event still shows. |
-| e919db4 | The tests of pending rows state positions. Two expect a lost gap to reach the next sample, and the limit of the state's size rises from 1,500 to 2,000 bytes. | The gaps now match the documented rule, and the state holds positions. The size is still constant. |
+| e919db4 | The tests of pending rows state positions. Two expect a lost gap to reach the next sample, and the limit of the state's size rises from 1,500 to 2,000 bytes. | The gaps now match the documented rule, and the state holds 32 ranges for 16. The size is still constant. |
 | 4706611 | Replaces the model of the alarm tests, and expects refused readings to be evaluated. | It draws more faults, skips none, and compares each event with a reference that steps by milliseconds. |
 | ac25707 | The simulation's drain also waits for reports of losses and for checkpoints. | The old condition could end before a rolled-back device had said that its rows were gone. The timeout is the same, so a report that never comes fails the run. |
+| ea4d886, 93f9f3b, e0df2ee | Unit tests of sources, the Prometheus API and the dashboard follow new behaviour. | None is a fault test. They were not reviewed. |
 | 1a50ed7 | The truth follows writes of several rows. | For single rows it is the same, except that a rebuilt row's time now comes from the scenario and not from the writer. |
