@@ -28,8 +28,8 @@ type ruleReading struct {
 type writtenReading struct {
 	reading
 	isReceived bool
-	// isDamaged means that the device reports the row as lost, and mayBeLost that or that a fault has destroyed it before
-	// it was saved. The site need not know that it has all of such a row.
+	// isDamaged means that the device reports the row as lost. mayBeLost also covers a row that a fault has
+	// destroyed before it was saved. The site need not know that it has all of such a row.
 	isDamaged, mayBeLost bool
 }
 
@@ -69,7 +69,8 @@ func (t *Truth) listWrittenReadings(channel int, history []Sample) (readings []w
 		if !r.origin.isRefused {
 			accepted = r.reading
 		}
-		return r.origin.isRefused && r.timeMs == accepted.timeMs && r.quality == accepted.quality && r.value == accepted.value
+		return r.origin.isRefused && r.timeMs == accepted.timeMs && r.quality == accepted.quality &&
+			r.value == accepted.value
 	})
 }
 
@@ -133,8 +134,8 @@ func (c *Checker) listRuleReadings(truth *Truth, channel int, history []Sample, 
 // and neither has one to or from an estimate.
 func (r *ruleReading) measureStep(current, next writtenReading, regularMs, staleAfterMs int64) {
 	distanceMs := next.timeMs - current.timeMs
-	r.mayRestart = distanceMs <= 0 || distanceMs > regularMs || !next.isReceived || current.mayBeLost || next.mayBeLost ||
-		current.origin.estimate != next.origin.estimate
+	r.mayRestart = distanceMs <= 0 || distanceMs > regularMs || !next.isReceived ||
+		current.mayBeLost || next.mayBeLost || current.origin.estimate != next.origin.estimate
 	r.mustRestart = distanceMs > staleAfterMs && !current.origin.isRefused && !next.origin.isRefused
 	if distanceMs > 0 && distanceMs <= staleAfterMs {
 		r.maxHoldMs = distanceMs

@@ -91,7 +91,9 @@ func TestCheckerFindsFalseRepeatedAndMissingAlarms(t *testing.T) {
 		truth, history := parseReadings(test.readings)
 		checker := New([]*Truth{truth}, Options{})
 		checker.checkAlarms(Stream{}, truth, history, &AlarmJournal{
-			Rule:        AlarmRule{Threshold: 10, ClearThreshold: 9, OnDelayMs: test.onDelayMs, OffDelayMs: test.offDelayMs},
+			Rule: AlarmRule{
+				Threshold: 10, ClearThreshold: 9, OnDelayMs: test.onDelayMs, OffDelayMs: test.offDelayMs,
+			},
 			Transitions: parseTransitions(test.transitions),
 		})
 		if checker.violations.AlarmViolations != test.violationCount {

@@ -117,7 +117,8 @@ func (c *gapCheck) checkDestroyedReadings(channel int, readings []writtenReading
 			continue
 		}
 		around := history.findNeighbours(written.timeMs+1, written.timeMs)
-		mayBeUnknown := len(c.interruptions.ReplacedIndexes) > 0 && written.origin.index < slices.Max(c.interruptions.ReplacedIndexes)
+		mayBeUnknown := len(c.interruptions.ReplacedIndexes) > 0 &&
+			written.origin.index < slices.Max(c.interruptions.ReplacedIndexes)
 		// Nothing states the timestamp of a destroyed row, so only one between those of its neighbours can be located.
 		if around.fromMs == written.timeMs || !isInSequence(readings, written.origin.index, around) {
 			continue

@@ -46,8 +46,8 @@ func TestAlarmsUnderRandomFaultsThatOnceFailed(t *testing.T) {
 	}
 }
 
-// runAlarmSeed starts a subtest, in which changeScenario follows the draw of the faults. Odd seeds have tight bounds on a
-// slow link, so that lanes are decimated and shed. With -seeds 1 it prints the faults and the nodes' logs.
+// runAlarmSeed starts a subtest, in which changeScenario follows the draw of the faults. Odd seeds have tight bounds on
+// a slow link, so that lanes are decimated and shed. With -seeds 1 it prints the faults and the nodes' logs.
 func runAlarmSeed(t *testing.T, seed uint64, changeScenario func(*Options)) {
 	t.Run(fmt.Sprint(seed), func(t *testing.T) {
 		t.Parallel()

@@ -110,7 +110,7 @@ func (u *subscriber) readSnapshot(view *twin.View) {
 			u.client.ObserveDecimation(announcement, lane.Decimated)
 		}
 		for index := range device.Schema.Channels {
-			stream := check.Stream{Device: deviceIndex, Channel: u.devices[deviceIndex].findChannel(device.Schema, index)}
+			stream := u.devices[deviceIndex].findStream(device.Schema, index)
 			u.client.ObserveValue(stream, getSample(view.GetValue(device, index)))
 		}
 	}
@@ -138,7 +138,7 @@ func (u *subscriber) readBatch(site *twin.Site, batch *twin.Batch) {
 						Quality: rows.Qualities[cell], IsDecimated: update.Parameters.Decimated,
 						FollowsInterruption: update.Parameters.Skip == schema.SkipInterruption,
 					}
-					stream := check.Stream{Device: deviceIndex, Channel: u.devices[deviceIndex].findChannel(update.Device.Schema, channel)}
+					stream := u.devices[deviceIndex].findStream(update.Device.Schema, channel)
 					u.client.ObserveUpdate(stream, sample)
 					// While cluster time is behind, Write gives rows timestamps between those of earlier rows.
 					if sample.IsDecimated || update.Parameters.Skip != schema.SkipNone && !u.mayClusterTimeLag() {
@@ -204,7 +204,7 @@ func (r *reader) readDevice(replica *replicaProcess, deviceIndex int, askedAtMs 
 			if isKnown {
 				value = view.GetValue(device, index)
 			}
-			stream := check.Stream{Device: deviceIndex, Channel: r.devices[deviceIndex].findChannel(listed, index)}
+			stream := r.devices[deviceIndex].findStream(listed, index)
 			age := clock.GetAge(nowMs, value.OriginMs)
 			r.client.ObserveValue(stream, getSample(value))
 			isStale := value.GetFreshDuration(channel.StaleAfter(schema.DefaultLagLimits()), nowMs) == 0

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"twinsync.example/twinsync/internal/lab/check"
 	"twinsync.example/twinsync/internal/lab/faults"
 	"twinsync.example/twinsync/internal/lab/workload"
 	"twinsync.example/twinsync/internal/schema"
@@ -80,7 +81,8 @@ func (d *deviceProcess) changeChannelList() {
 	var listed []schema.Channel
 	for index := range channels {
 		if channel := &channels[index]; index%3 == 1 {
-			channel.Priority = schema.Priority((int(channel.Priority) + d.actions.priorityChangeCount) % schema.PriorityCount)
+			channel.Priority += schema.Priority(d.actions.priorityChangeCount)
+			channel.Priority %= schema.PriorityCount
 		}
 		if d.actions.removalCount == 0 || index%7 != 2 {
 			listed = append(listed, channels[index])
@@ -104,7 +106,8 @@ func (d *deviceProcess) selectListedSamples() (listedQualities []schema.Quality,
 	}
 	for index, channel := range d.schema.Channels {
 		if _, isListed := d.listedSchema.FindChannel(channel.Name); isListed {
-			listedQualities, listedValues = append(listedQualities, qualities[index]), append(listedValues, values[index])
+			listedQualities = append(listedQualities, qualities[index])
+			listedValues = append(listedValues, values[index])
 		} else {
 			qualities[index] = schema.Absent
 		}
@@ -112,12 +115,12 @@ func (d *deviceProcess) selectListedSamples() (listedQualities []schema.Quality,
 	return listedQualities, listedValues
 }
 
-// findChannel returns the index in d.schema of the channel at index in listed, which is one of the device's lists.
-func (d *deviceProcess) findChannel(listed *schema.Schema, index int) int {
+// findStream returns the stream of the channel at index in listed, which is one of the device's lists.
+func (d *deviceProcess) findStream(listed *schema.Schema, index int) check.Stream {
 	if len(listed.Channels) != len(d.schema.Channels) {
 		index, _ = d.schema.FindChannel(listed.Channels[index].Name)
 	}
-	return index
+	return check.Stream{Device: d.index, Channel: index}
 }
 
 // damageSpool inverts one byte. It destroys the row that holds it, or all rows of a file if it lies before the first.

@@ -24,7 +24,8 @@ func runOutage(t *testing.T, options Options, events ...workload.Event) Result {
 
 func TestDamagedByteDestroysOneRow(t *testing.T) {
 	t.Parallel()
-	result := runOutage(t, Options{}, workload.Event{AtS: 15, Action: ActionDamageSpool, Target: "devices:100", AgeS: 5})
+	result := runOutage(t, Options{},
+		workload.Event{AtS: 15, Action: ActionDamageSpool, Target: "devices:100", AgeS: 5})
 	if result.ReadingsDestroyed == 0 {
 		t.Error("history lacks no reading, expected those of one row of each device")
 	}
@@ -33,7 +34,9 @@ func TestDamagedByteDestroysOneRow(t *testing.T) {
 func TestChangedChannelListLosesNoReading(t *testing.T) {
 	t.Parallel()
 	control := runOutage(t, Options{})
-	event := workload.Event{AtS: 10, Action: ActionChangePriorities, Target: "devices:100", ForS: new(workload.Seconds(15))}
+	event := workload.Event{
+		AtS: 10, Action: ActionChangePriorities, Target: "devices:100", ForS: new(workload.Seconds(15)),
+	}
 	expect.Equal(t, "history values", runOutage(t, Options{}, event).HistoryValuesChecked, control.HistoryValuesChecked)
 	event.Action = ActionRemoveChannels
 	if count := runOutage(t, Options{}, event).HistoryValuesChecked; count >= control.HistoryValuesChecked {
@@ -47,7 +50,8 @@ func TestSourceClockBehindAtRestartLosesNoReading(t *testing.T) {
 	runOutage(t, Options{},
 		workload.Event{AtS: 15, Action: workload.ActionKill, Target: "devices:100", ForS: new(workload.Seconds(0.2))},
 		workload.Event{
-			AtS: 15.1, Action: ActionStepSourceClock, Target: "devices:100", OffsetS: -3600, ForS: new(workload.Seconds(8)),
+			AtS: 15.1, Action: ActionStepSourceClock, Target: "devices:100", OffsetS: -3600,
+			ForS: new(workload.Seconds(8)),
 		})
 }
 

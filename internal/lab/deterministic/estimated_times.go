@@ -57,7 +57,8 @@ func (e estimatedSamples) findReading(timeMs int64, row *schema.RowTable, channe
 }
 
 // describeRow reports whether row has readings of channels with samples at timeMs, and the samples describe them all.
-func (e estimatedSamples) describeRow(timeMs int64, row *schema.RowTable, channels []schema.Channel) (isDescribed bool) {
+func (e estimatedSamples) describeRow(timeMs int64, row *schema.RowTable, channels []schema.Channel) bool {
+	isDescribed := false
 	for channel, samples := range e[timeMs] {
 		if len(samples) == 0 || row.Qualities[channel] == schema.Absent {
 			continue

@@ -60,7 +60,8 @@ func (d *deviceProcess) readHistory(ctx context.Context, site *twin.Site) (devic
 	result := deviceHistory{estimated: estimatedSamples{}, unmarkedTimes: map[int64]bool{}}
 	for _, channel := range d.schema.Channels {
 		query.Channels = append(query.Channels, channel.Name)
-		result.streams = append(result.streams, check.StreamHistory{Samples: make([]check.Sample, 0, len(d.writtenRows))})
+		result.streams = append(result.streams,
+			check.StreamHistory{Samples: make([]check.Sample, 0, len(d.writtenRows))})
 	}
 	return result, site.ReadHistory(ctx, query, func(page history.Page) error {
 		stream := &result.streams[page.Channel]
@@ -69,10 +70,13 @@ func (d *deviceProcess) readHistory(ctx context.Context, site *twin.Site) (devic
 				return fmt.Errorf("history of %s/%s is pending from %d to %d, although the device has sent every row",
 					d.name, query.Channels[page.Channel], gap.FromMs, gap.ToMs)
 			}
-			stream.Gaps = append(stream.Gaps, check.Gap{FromMs: gap.FromMs, ToMs: gap.ToMs, Reason: gap.Reason.String()})
+			stream.Gaps = append(stream.Gaps,
+				check.Gap{FromMs: gap.FromMs, ToMs: gap.ToMs, Reason: gap.Reason.String()})
 		}
 		for _, sample := range page.Samples {
-			next := check.Sample{AsOfMs: sample.TimeMs, Value: sample.Value, Bound: sample.Bound, Quality: sample.Quality}
+			next := check.Sample{
+				AsOfMs: sample.TimeMs, Value: sample.Value, Bound: sample.Bound, Quality: sample.Quality,
+			}
 			stream.Samples = append(stream.Samples, next)
 			if sample.IsTimeEstimated {
 				result.estimated.add(page.Channel, next)

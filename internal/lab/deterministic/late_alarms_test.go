@@ -23,7 +23,9 @@ func countRaises(t *testing.T, options Options, events ...workload.Event) int {
 // The source's clock is an hour behind from the restart on.
 func TestRestartWithSlowSourceClockRaisesEveryAlarm(t *testing.T) {
 	t.Parallel()
-	restart := workload.Event{AtS: 15, Action: workload.ActionKill, Target: "devices:100", ForS: new(workload.Seconds(0.2))}
+	restart := workload.Event{
+		AtS: 15, Action: workload.ActionKill, Target: "devices:100", ForS: new(workload.Seconds(0.2)),
+	}
 	step := workload.Event{AtS: 15.001, Action: ActionStepSourceClock, Target: "devices:100", OffsetS: -3600}
 	expect.Equal(t, "raise count", countRaises(t, Options{}, restart, step), countRaises(t, Options{}, restart))
 }

@@ -43,7 +43,9 @@ var plantedBugs = map[string]plantedBug{
 	"leave a skip unstated":        {"edge/session/lane.go", "= rows.skip, rows", "= schema.SkipNone, rows"},
 	"leave decimation unannounced": {"shore/twin/bounds.go", "announcer.changeDecimation(previousNewestMs)", ""},
 	"never clear pending rows":     {"shore/twin/history/missing_rows.go", "m.removeRows(frame)", ""},
-	"hide pending rows":            {"shore/twin/queries.go", "stream.Missing = device.listMissingTimes(stream.Channel)", ""},
+	"hide pending rows": {
+		"shore/twin/queries.go", "stream.Missing = device.listMissingTimes(stream.Channel)", "",
+	},
 	"ignore backfill in alarms": {
 		"shore/twin/alarms.go", "device.alarms.AddFrame(&frame)", "if frame.IsLive { device.alarms.AddFrame(&frame) }",
 	},
@@ -51,7 +53,7 @@ var plantedBugs = map[string]plantedBug{
 	"raise no late alarm": {
 		"shore/twin/alarm/decision.go", "e.raise(e.recorder, decisions[start].transition, true)", "",
 	},
-	"time a step of the source's clock": {"shore/twin/alarm/run.go", "return 0, true", "return max(distanceMs, 0), true"},
+	"time a clock step": {"shore/twin/alarm/run.go", "return 0, true", "return max(distanceMs, 0), true"},
 	"drop the alarm of a removed channel": {
 		"shore/twin/alarm/binding.go", "case d.retirePoint(p, info, nowMs):", "case false:",
 	},

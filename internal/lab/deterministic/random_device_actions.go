@@ -55,7 +55,8 @@ func newDeviceActionEvents(random *rand.Rand, devices []workload.Device) (events
 		event.OffsetS = choose[workload.Seconds](random, -tenYearsS, -3600, -5, -0.5, 5, tenYearsS)
 		if random.IntN(2) == 0 {
 			events = append(events, workload.Event{
-				AtS: event.AtS - 0.1, Action: workload.ActionKill, Target: event.Target, ForS: new(workload.Seconds(0.2)),
+				AtS: event.AtS - 0.1, Action: workload.ActionKill, Target: event.Target,
+				ForS: new(workload.Seconds(0.2)),
 			})
 		}
 	default:

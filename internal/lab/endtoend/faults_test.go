@@ -43,15 +43,18 @@ func TestBuiltInWorkloads(t *testing.T) {
 // protection job's guard and the two of its alarm rule.
 func TestLinkFaultsUnderProtection(t *testing.T) {
 	t.Parallel()
-	farm := expect.Must(workload.Open(workload.Options{Name: "link-faults", DeviceCount: 1, Duration: 24 * time.Second}))
+	farm := expect.Must(workload.Open(workload.Options{
+		Name: "link-faults", DeviceCount: 1, Duration: 24 * time.Second,
+	}))
 	for index := range farm.Scenario.Events {
 		event := &farm.Scenario.Events[index]
 		event.GuardCount = min(event.GuardCount, schema.MaxGuardCount-3)
 	}
-	result := runBench(t, "--trace", writeTrace(t, string(expect.Must(json.Marshal(farm.Scenario)))), "--devices", "100",
-		"--protection", "--point-reads-per-s", "100", "--subscribers", "3")
+	result := runBench(t, "--trace", writeTrace(t, string(expect.Must(json.Marshal(farm.Scenario)))),
+		"--devices", "100", "--protection", "--point-reads-per-s", "100", "--subscribers", "3")
 	if result.Protection.GuardsApplied == 0 || result.Protection.ConditionEvents == 0 || result.ExcursionsChecked == 0 {
-		t.Errorf("the protection job had nothing to check: %+v, %d excursions", result.Protection, result.ExcursionsChecked)
+		t.Errorf("the protection job had nothing to check: %+v, %d excursions", result.Protection,
+			result.ExcursionsChecked)
 	}
 }
 

@@ -196,7 +196,7 @@ func (s *upgradedSite) checkSpeed(program string, from, to time.Time) error {
 }
 
 func listGaps(samples []storedSample) []storedSample {
-	return slices.DeleteFunc(slices.Clone(samples), func(s storedSample) bool { return !strings.HasPrefix(s.Quality, "gap_") })
+	return slices.DeleteFunc(slices.Clone(samples), func(s storedSample) bool { return s.GapEnd.IsZero() })
 }
 
 // startRelease returns once the release's demo has restarted device c, which leaves a no_data gap.

@@ -33,7 +33,8 @@ func newAlarmFixture(t *testing.T, rules ...alarmrule.Rule) (*fixture, *testSegm
 		}
 		expect.Equal(t, "the journal after snapshots", restored.readAlarmJournal(), f.readAlarmJournal())
 		expect.Equal(t, "the alarms after snapshots", restored.listAllAlarms(), f.listAllAlarms())
-		expect.Equal(t, "the rules after snapshots", restored.site.GetAlarms().ListRules(), f.site.GetAlarms().ListRules())
+		expect.Equal(t, "the rules after snapshots", restored.site.GetAlarms().ListRules(),
+			f.site.GetAlarms().ListRules())
 	})
 	return f, segment
 }
@@ -197,7 +198,8 @@ func TestNarrowerReportsWaitUntilAWiderAlarmHasRecovered(t *testing.T) {
 	limits := schema.DefaultLagLimits()
 	limits[schema.High] = time.Second
 	f.applyInput(Input{Commands: f.encodeAlarmCommand(alarm.Command{
-		Action: alarm.SetRules, LagLimits: limits, Rules: []alarmrule.Rule{{Name: "hot", Condition: "site/c/temperature > 90"}},
+		Action: alarm.SetRules, LagLimits: limits,
+		Rules: []alarmrule.Rule{{Name: "hot", Condition: "site/c/temperature > 90"}},
 	})})
 	expectActive := func(device, rule string, expected bool) {
 		t.Helper()

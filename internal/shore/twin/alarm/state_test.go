@@ -9,7 +9,8 @@ import (
 
 // derivedFields lists the fields that a restored Engine rebuilds, or needs no longer.
 var derivedFields = []string{
-	"Engine.view", "recorder.engine", "recorder.view", "recorder.isChanged", "Device.lanes", "Device.schema", "point.rule",
+	"Engine.view", "recorder.engine", "recorder.view", "recorder.isChanged", "Device.lanes", "Device.schema",
+	"point.rule",
 	"ruleSet.byDevice", "ruleSet.wildcards", "ruleSet.lastRules", "ruleSet.lastSchema", "ruleSet.lastMatches",
 }
 
@@ -35,7 +36,8 @@ func compareState(original, restored reflect.Value) error {
 	switch original.Kind() {
 	case reflect.Struct:
 		for field, value := range original.Fields() {
-			if slices.Contains(derivedFields, original.Type().Name()+"."+field.Name) || isFieldUnused(original, field.Name) {
+			if slices.Contains(derivedFields, original.Type().Name()+"."+field.Name) ||
+				isFieldUnused(original, field.Name) {
 				continue
 			}
 			if err := compareState(value, restored.FieldByIndex(field.Index)); err != nil {
