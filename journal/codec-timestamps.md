@@ -56,7 +56,7 @@ A referenced frame later did take its scans' intervals from `high`, if they matc
 holds them. With seed 303 the trained peak then was 233 against 197 kbps aligned (1.18), where it had been 277 against 213 (1.30).
 
 A node-opcua server with 30 such tags, read by the production source, cost 15,880 bits against 15,272 for the same samples with
-one time per scan (`TestOPCUATagsWithOwnTimestampsCostAboutAsMuchAsWholeRows`).
+one time per scan with a jitter that the tags shared. That test bypassed the device's frames; [scan-assembler.md](scan-assembler.md) has the real cost.
 
 ## Slow channels and decimation
 

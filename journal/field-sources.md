@@ -73,4 +73,4 @@ contradiction, naming both cells, instead of guessing per cell. A guess would be
 any sign of it.
 
 [input-reader.md](input-reader.md) and [source-faults.md](source-faults.md) record what replaced this reader, and the
-faults that further peers showed.
+faults that further peers showed. [scan-assembler.md](scan-assembler.md) replaced the confirmations and the clock offset.
