@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"slices"
 
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/protocol"
@@ -29,8 +30,18 @@ func (c *Core) getBackfillSampleRate() float64 {
 			liveRate += d.lanes[priority].channelCount * max(d.lanes[priority].Report.RowRate, minRowRate)
 		}
 	}
-	return cmp.Or(c.options.BackfillSpeed,
-		config.DefaultBackfillSpeed) * max(liveRate, minBackfillChannelCount*minRowRate)
+	return c.getBackfillSpeed() * max(liveRate, minBackfillChannelCount*minRowRate)
+}
+
+func (c *Core) getBackfillSpeed() float64 {
+	return cmp.Or(c.options.BackfillSpeed, config.DefaultBackfillSpeed)
+}
+
+// isBackfillLimitedByLink reports whether backfill waits for the link, and longer live frames would make room for
+// it. A link that carries backfill at its full speed keeps its low lag. See journal/record-recovery.md.
+func (c *Core) isBackfillLimitedByLink() bool {
+	return (1+c.getBackfillSpeed())*c.allocation.Demand > c.getPayloadRate() &&
+		slices.ContainsFunc(c.devices, func(d *device) bool { return d.status.BackfillPending > 0 })
 }
 
 // backfillMeter holds decaying sums over the site's backfill frames.

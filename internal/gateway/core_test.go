@@ -160,6 +160,34 @@ func TestBackfillTakesSpareCapacityOnly(t *testing.T) {
 	}
 }
 
+func TestLiveFramesAreLongWhileBackfillWaitsForTheLink(t *testing.T) {
+	t.Parallel()
+	s := newTestSite(t, makeConditions(300), 1, 100)
+	before := s.cores[0].allocation
+	s.startBackfill()
+	s.run(20 * time.Second)
+	during := s.cores[0].allocation
+	for priority, schedule := range during.Schedules {
+		if previous := before.Schedules[priority].Interval; schedule.Interval <= previous {
+			t.Errorf("priority %d has an interval of %v, expected more than %v", priority, schedule.Interval, previous)
+		}
+	}
+	if !before.AllowsLeases || !during.AllowsLeases {
+		t.Errorf("AllowsLeases went from %v to %v, expected it to stay true", before.AllowsLeases, during.AllowsLeases)
+	}
+	s.expectLag(schema.High, 0.999, 2*time.Second)
+}
+
+func TestDegradationRevokesUnusedBackfillCredit(t *testing.T) {
+	t.Parallel()
+	s := newTestSite(t, makeConditions(300), 1, 100)
+	d := s.devices[0]
+	d.core.HandleMessage(s.now, d.id, &lan.Status{BackfillPending: 1})
+	s.runUntil(time.Second, func() bool { return d.heartbeat.BackfillCredit > 0 })
+	s.sampleBits = 20
+	s.runUntil(5*time.Second, func() bool { return d.heartbeat.BackfillCredit == 0 })
+}
+
 func TestBackfillLeavesCapacityOnASlowShore(t *testing.T) {
 	t.Parallel()
 	s := newTestSite(t, makeConditions(4000), 1, 600)

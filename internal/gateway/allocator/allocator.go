@@ -54,7 +54,7 @@ type Input struct {
 	ChunkOverhead float64
 	LossRate      float64
 	IsFaded       bool
-	// HasBackfill gives the link's spare capacity to backfill instead of short frames and copies.
+	// HasBackfill gives the link's spare capacity to backfill instead of short frames and copies. Leases stay.
 	HasBackfill bool
 	// TransitTime is the time from a request until its frame is saved. RepairTime includes the repair of a loss.
 	TransitTime, RepairTime time.Duration
@@ -144,12 +144,15 @@ func (p *plan) buildResult() Result {
 			slices.ContainsFunc(lanes, func(l *Lane) bool { return l.Step != lan.Step{} })
 	}
 	chosen := p.chooseTier(result.IsDegraded)
-	result.CopyCount, result.BatchDelay = max(chosen.copyCount, p.getReservedCopyCount()), chosen.batchDelay
 	// Leases raise demand, so they must not return as soon as their own end has made room.
 	if chosen.copyCount == 0 {
 		p.leaseTime = p.now + p.getLongestLimit()
 	}
 	result.AllowsLeases = p.now >= p.leaseTime
+	if p.input.HasBackfill && !result.IsDegraded {
+		chosen = backfillTier
+	}
+	result.CopyCount, result.BatchDelay = max(chosen.copyCount, p.getReservedCopyCount()), chosen.batchDelay
 	span := p.chooseSpan()
 	for priority := range schema.Priority(schema.PriorityCount) {
 		interval := p.getInterval(chosen, priority)

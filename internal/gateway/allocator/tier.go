@@ -25,6 +25,10 @@ var tiers = []tier{
 	{1, 0.2, 0, 30 * time.Millisecond},
 }
 
+// backfillTier replaces the chosen tier while backfill waits for the link. Longer frames of Normal and Low gain almost
+// nothing, and leave less buffer for the next peak (journal/record-recovery.md).
+var backfillTier = tier{1, 0.4, 0, 30 * time.Millisecond}
+
 func (p *plan) getInterval(item tier, priority schema.Priority) float64 {
 	share := item.otherShare
 	if priority == schema.High {
@@ -87,7 +91,7 @@ func (p *plan) isBufferInUse() bool {
 func (p *plan) chooseTier(isDegraded bool) tier {
 	last := len(tiers) - 1
 	switch {
-	case isDegraded || p.input.HasBackfill || p.isBufferInUse():
+	case isDegraded || p.isBufferInUse():
 		p.tierIndex = last
 	case p.tierIndex > p.firstTier && p.getTierLoad(tiers[p.tierIndex-1]) < 1-2*margin:
 		p.tierIndex--
