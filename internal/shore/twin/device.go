@@ -24,7 +24,7 @@ type deviceState struct {
 	// former holds the incarnations that were replaced last, whose late frames enter history.
 	former []registration
 	// waiting is a registration whose schema is unknown. If isSchemaRequested, it was told to upload the
-	// schema at uptime schemaRequestMs.
+	// schema at uptime schemaRequestMs. Otherwise that is when it registered, or 0 if a request has since timed out.
 	waiting           *registration
 	isSchemaRequested bool
 	schemaRequestMs   int64

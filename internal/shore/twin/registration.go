@@ -205,7 +205,8 @@ func (d *deviceState) isWaitingFor(hash schema.Hash) bool {
 	return d.waiting != nil && d.waiting.SchemaHash == hash
 }
 
-// repeatSchemaRequests asks the longest-waiting device for each schema whose upload is overdue.
+// repeatSchemaRequests asks another device for each schema whose upload is overdue. A waiting incarnation can have
+// ended, while a running one registers again and again, so it asks the one that has registered last.
 func (s *Site) repeatSchemaRequests() {
 	var hashes []schema.Hash
 	candidates, isPending := map[schema.Hash]*deviceState{}, map[schema.Hash]bool{}
@@ -216,13 +217,13 @@ func (s *Site) repeatSchemaRequests() {
 		hash := device.waiting.SchemaHash
 		if device.isSchemaRequested && s.uptimeMs-device.schemaRequestMs >= schemaTimeoutMs &&
 			device.schemaRequestMs < s.lastTrafficUptimeMs+schemaRetryMs {
-			device.isSchemaRequested, device.schemaRequestMs = false, s.uptimeMs
+			device.isSchemaRequested, device.schemaRequestMs = false, 0
 		}
 		isPending[hash] = isPending[hash] || device.isSchemaRequested
 		if candidates[hash] == nil {
 			hashes = append(hashes, hash)
 		}
-		if candidates[hash] == nil || device.schemaRequestMs < candidates[hash].schemaRequestMs {
+		if candidates[hash] == nil || device.schemaRequestMs > candidates[hash].schemaRequestMs {
 			candidates[hash] = device
 		}
 	}

@@ -1,6 +1,7 @@
 package twin
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -43,6 +44,20 @@ func TestOneDeviceAtATimeUploadsASchema(t *testing.T) {
 		listStatuses(t, f.apply(devices[1].encodeControl(&protocol.SchemaUpload{Schema: devices[1].schema}))),
 		map[string]protocol.RegistrationStatus{"a": protocol.Accepted, "b": protocol.Accepted, "c": protocol.Accepted})
 	expect.Equal(t, "new devices", len(f.getLastBatch().Devices), 3)
+}
+
+func TestEndedIncarnationsDoNotKeepARunningOneFromUploadingASchema(t *testing.T) {
+	f := newFixture(t, Options{})
+	for index := range 20 {
+		ended := newTestDevice(t, fmt.Sprint("ended", index), newTestChannels())
+		f.apply(ended.encodeControl(&ended.register))
+	}
+	running := newTestDevice(t, "a", newTestChannels())
+	f.nowMs += 1000
+	expect.Equal(t, "status", f.register(running).Status, protocol.Waiting)
+	f.nowMs += schemaTimeoutMs
+	expect.Equal(t, "statuses after the timeout", listStatuses(t, f.apply()),
+		map[string]protocol.RegistrationStatus{"a": protocol.SendSchema})
 }
 
 func TestRestartReplacesIncarnationAtOnce(t *testing.T) {
