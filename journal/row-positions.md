@@ -95,11 +95,41 @@ varies by about 2% with any change of the traffic.
 The code did not shrink as I had expected. The inference had about 490 lines. Positions, ledgers and the times of ranges have about 1,300, of
 which about 300 encode state and convert that of earlier releases.
 
+## The cases that remained
+
+Each option that was not built was compared by reasoning.
+
+**More than 32 ranges.** Joining two ranges made the delivered rows between them read as missing. A higher limit only moves
+the error, and loading ranges back from the store would make the state machine depend on a store that is ahead of it during
+replay. A join now writes one record of the rows between the two, which stays true for ever, and a read subtracts it.
+
+**A clock that steps back among pending rows** (`TestAlarmsUnderRandomFaults`, seeds 200148 and 200944).
+
+| Option | Result |
+| --- | --- |
+| Extend every range around a restart to the time of its frame | Delivered rows would read as pending after each ordinary restart. |
+| A control message for each run of timestamps out of order | A live frame can overtake it, and a stopped clock would send one with each frame. |
+| The times of omitted rows in each frame | Exact, but the spool would have to keep those times for every pending range and lane. |
+| **The registration states the times on both sides of the restart** | It precedes every frame, and costs at most 12 bytes for present times. It fixes 200944. |
+| **A range whose neighbours descend also covers the time before the later one** | The earlier one was not in the future, which bounds how long the range took to write. It fixes 200148. |
+
+**A damaged row among refused timestamps** (200331, 200728) was in no gap, because refused rows are no neighbours. The loss
+report has the times of the rows next to it in the spool. Those can be far apart, so they count only if no sample lies between them.
+The saved readings that 200728 and 200378 seemed to lose were an error of the simulation, which took a progress record
+for the row before it.
+
+**A restore before the device has registered after a power loss.** Nobody can count those rows. Reporting a loss after every
+unclean stop would be false after a crash, which loses nothing, so the spool compares the host's boot ID.
+
+**Six minutes to register after a rollback** (200288). The guess was the 60 s that free a name, since the device's status still
+showed a refusal. A trace showed that the name was free after 5 s. The device then waited for a channel list: the twin asked the
+longest-waiting device, each retry renewed this one's time, and three ended incarnations took turns for ever. The twin now asks the
+one that registered last, and any answer replaces the refusal in the status.
+
 ## What stays inexact
 
-- A lane keeps 32 ranges. Beyond that, delivered rows between two joined ones read as pending, and as lost if their neighbours are lost.
 - A loss is of rows, not channels. A slow channel has a gap around a damaged row even if it had no sample in it.
-- A replaced or rolled-back spool cannot say what it had, so the time from its last frame reads as lost.
-- If a clock steps back among pending rows, some of them can lie outside their neighbours' times, among samples that shore has.
-  They are in no gap until backfill brings them (`TestAlarmsUnderRandomFaults`, seeds 200148 and 200944).
-- If shore is restored before a device has registered after its power loss, nobody knows of the last rows, and they read `no_data`.
+- A replaced or rolled-back spool cannot say what it had, so the time from its last frame reads as lost. So does a power loss
+  that a restore follows, even if it took no row. On systems other than Linux that one reads `no_data`.
+- Pending rows with refused timestamps are in no gap if the clock is right again by the next live sample.
+- After a step back, a pending gap is an upper bound, and can cover times at which no further sample arrives.

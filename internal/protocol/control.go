@@ -63,7 +63,26 @@ type Register struct {
 	EarlierBoots []Boot
 	SchemaHash   schema.Hash
 	// Epoch is the one in which the device's rows count as saved, or 0 if it has not learned any.
-	Epoch Epoch
+	Epoch      Epoch
+	StartTimes StartTimes
+}
+
+// StartTimes shows whether a clock has stepped back between a start and the earlier ones. Pending rows then lie among
+// samples that shore has.
+type StartTimes struct {
+	// EarlierRowsLastMs is the latest time at which a spool file of an earlier start with pending rows ends, or 0.
+	// FirstRowMs is the time of this start's first row, or 0 if that is not known yet.
+	EarlierRowsLastMs, FirstRowMs int64
+}
+
+// Append appends the encoding that ReadStartTimes reads.
+func (t StartTimes) Append(dst []byte) []byte {
+	return binary.AppendVarint(binary.AppendVarint(dst, t.EarlierRowsLastMs), t.FirstRowMs)
+}
+
+// ReadStartTimes reads what StartTimes.Append wrote.
+func ReadStartTimes(reader *wire.Reader) StartTimes {
+	return StartTimes{EarlierRowsLastMs: reader.ReadVarint(), FirstRowMs: reader.ReadVarint()}
 }
 
 // Append implements Control.
@@ -71,7 +90,7 @@ func (m *Register) Append(dst []byte) []byte {
 	dst = wire.AppendUint64(append(dst, Version, kindRegister, m.CodecVersion), m.InstallationID)
 	dst = append(binary.AppendUvarint(dst, m.BootCount), m.SchemaHash[:]...)
 	dst = binary.LittleEndian.AppendUint32(wire.AppendUint64(dst, uint64(m.Epoch)), m.BootNonce)
-	return AppendBoots(dst, m.EarlierBoots)
+	return m.StartTimes.Append(AppendBoots(dst, m.EarlierBoots))
 }
 
 // SchemaUpload carries a schema that the twin asked for, or that a backfill segment will name.
@@ -146,6 +165,7 @@ func ParseControl(payload []byte) (Control, error) {
 		}
 		if version > versionWithoutPositions {
 			register.BootNonce, register.EarlierBoots = reader.ReadUint32(), ReadBoots(reader)
+			register.StartTimes = ReadStartTimes(reader)
 		}
 		message = register
 	case kindSchemaUpload:

@@ -23,6 +23,7 @@ func listTestControls(t testing.TB) []Control {
 	return []Control{
 		&Register{CodecVersion: 1, InstallationID: 1 << 63, BootCount: 200, SchemaHash: uploaded.Hash, Epoch: 5},
 		&Register{BootCount: 3, BootNonce: 1 << 31, EarlierBoots: []Boot{{Count: 2, Nonce: 9}}},
+		&Register{StartTimes: StartTimes{EarlierRowsLastMs: 1 << 41, FirstRowMs: 7}},
 		&Checkpoint{TimestampScope: 3, EndIndex: 1 << 40, BootCount: 2, TimeMs: 1 << 41},
 		&LostRange{Start: RowPosition{1, 2}, End: RowPosition{3, 1 << 40}},
 		&SchemaUpload{Schema: uploaded}, &LostRange{FromMs: -5, ToMs: 1 << 41},

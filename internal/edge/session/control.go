@@ -79,6 +79,7 @@ func (s *Sender) updateControl(now time.Duration) {
 		s.sendControl(now, &protocol.Register{
 			CodecVersion: codec.Version, InstallationID: identity.InstallationID, BootCount: identity.BootCount,
 			BootNonce: nonce, EarlierBoots: earlierBoots, SchemaHash: s.spool.Schema().Hash, Epoch: s.spool.GetEpoch(),
+			StartTimes: s.spool.GetStartTimes(),
 		})
 		c.needsRegister, c.retryAt = false, now+unansweredRetryDelay
 	}
@@ -142,9 +143,9 @@ func (s *Sender) handleDirective(now time.Duration, payload []byte) error {
 		return request.LeaseBound > 0
 	})
 	c.retryAt = now + unansweredRetryDelay
+	s.refusal = ""
 	switch directive.Status {
 	case protocol.Accepted:
-		s.refusal = ""
 		s.spool.RecordAcceptance(directive.ReceivedEnd)
 	case protocol.SendSchema:
 		s.uploadSchema(now, s.spool.Schema())

@@ -127,6 +127,10 @@ type progress struct {
 	// sentOnly holds rows that a power loss or a rollback took after shore had received them. They are lost in
 	// every later epoch.
 	sentOnly []protocol.LostRange
+	// unsynced holds the first row that each power loss since the last accepted start can have taken.
+	unsynced []protocol.LostRange
+	// hostBootID is Options.HostBootID of the start that wrote the record.
+	hostBootID uint32
 }
 
 func (p *progress) appendProgress(dst []byte) []byte {
@@ -161,11 +165,26 @@ func (p *progress) appendProgress(dst []byte) []byte {
 	for _, lost := range p.lost {
 		dst = lost.End.Append(lost.Start.Append(dst))
 	}
-	dst = binary.AppendUvarint(dst, uint64(len(p.sentOnly)))
-	for _, lost := range p.sentOnly {
+	dst = appendLostRanges(appendLostRanges(dst, p.sentOnly), p.unsynced)
+	return finishRecord(binary.LittleEndian.AppendUint32(dst, p.hostBootID), start)
+}
+
+func appendLostRanges(dst []byte, ranges []protocol.LostRange) []byte {
+	dst = binary.AppendUvarint(dst, uint64(len(ranges)))
+	for _, lost := range ranges {
 		dst = lost.End.Append(lost.Start.Append(binary.AppendVarint(binary.AppendVarint(dst, lost.FromMs), lost.ToMs)))
 	}
-	return finishRecord(dst, start)
+	return dst
+}
+
+func readLostRanges(reader *wire.Reader) (ranges []protocol.LostRange) {
+	for range reader.ReadUvarintMax(maxRestartCount) {
+		ranges = append(ranges, protocol.LostRange{
+			FromMs: reader.ReadVarint(), ToMs: reader.ReadVarint(),
+			Start: protocol.ReadRowPosition(reader), End: protocol.ReadRowPosition(reader),
+		})
+	}
+	return ranges
 }
 
 func appendRanges(dst []byte, ranges rangeset.Set) []byte {
@@ -219,12 +238,8 @@ func parseProgress(body []byte) (progress, error) {
 			parsed.lost[index].Start, parsed.lost[index].End = protocol.ReadRowPosition(reader),
 				protocol.ReadRowPosition(reader)
 		}
-		for range reader.ReadUvarintMax(maxRestartCount) {
-			parsed.sentOnly = append(parsed.sentOnly, protocol.LostRange{
-				FromMs: reader.ReadVarint(), ToMs: reader.ReadVarint(),
-				Start: protocol.ReadRowPosition(reader), End: protocol.ReadRowPosition(reader),
-			})
-		}
+		parsed.sentOnly, parsed.unsynced = readLostRanges(reader), readLostRanges(reader)
+		parsed.hostBootID = reader.ReadUint32()
 	}
 	return parsed, reader.Finish()
 }

@@ -83,6 +83,7 @@ func (s *Spool) load() error {
 	}
 	s.backlog.unsyncedNames = s.backlog.unsyncedNames[max(len(s.backlog.unsyncedNames)-maxUnsyncedFileCount, 0):]
 	s.applyEndMark(mark)
+	s.recordPowerLoss(mark.isClosed)
 	s.run.hasUnrecordedRestart = !mark.isClosed
 	if mark.isClosed {
 		mark.isClosed = false

@@ -1,12 +1,15 @@
 package spool
 
 import (
+	"cmp"
+	"hash/crc32"
+	"os"
 	"slices"
 
 	"twinsync.example/twinsync/internal/protocol"
 )
 
-// maxRestartCount limits progress.restartTimesMs and progress.sentOnly.
+// maxRestartCount limits progress.restartTimesMs, progress.sentOnly and progress.unsynced.
 const maxRestartCount = 8
 
 // ListRestartTimes returns the times of the first rows of the last runs that found the spool new or not closed.
@@ -17,7 +20,7 @@ func (s *Spool) ListRestartTimes() []int64 { return s.restartTimesMs }
 func (s *Spool) recordRestart(firstMs int64) {
 	if s.run.hasUnrecordedRestart {
 		s.run.hasUnrecordedRestart = false
-		s.restartTimesMs = append(s.restartTimesMs[max(len(s.restartTimesMs)+1-maxRestartCount, 0):], firstMs)
+		s.restartTimesMs = appendRecent(s.restartTimesMs, firstMs)
 		s.progressChanged = true
 	}
 }
@@ -37,11 +40,45 @@ func (s *Spool) DescribeBoots() (nonce uint32, earlier []protocol.Boot) {
 	return s.boot.Nonce, s.earlierBoots
 }
 
+// GetStartTimes returns the StartTimes of a protocol.Register.
+func (s *Spool) GetStartTimes() (times protocol.StartTimes) {
+	firstPending := s.GetFirstPending()
+	for _, f := range s.files {
+		if f.bootCount < s.identity.BootCount && f.rows.End > firstPending {
+			times.EarlierRowsLastMs = max(times.EarlierRowsLastMs, f.lastTimeMs)
+		}
+	}
+	if !s.run.hasProvisionalRows {
+		times.FirstRowMs = s.run.firstTimeMs
+	}
+	return times
+}
+
+// recordPowerLoss notes that the previous run can have sent rows that did not reach the disk, if its host stopped
+// with it. Only shore knows whether it did, and says so when it accepts a later start.
+func (s *Spool) recordPowerLoss(isClosed bool) {
+	previousID := s.hostBootID
+	s.hostBootID = s.options.HostBootID
+	if isClosed || previousID == 0 || s.hostBootID == 0 || previousID == s.hostBootID || s.liveLimitMs == 0 {
+		return
+	}
+	s.unsynced = appendRecent(s.unsynced, protocol.LostRange{
+		FromMs: min(cmp.Or(s.previousTimeMs, s.liveLimitMs)+1, s.liveLimitMs), ToMs: s.liveLimitMs,
+		Start: protocol.RowPosition{BootCount: s.identity.BootCount, Index: s.endIndex},
+		End:   protocol.RowPosition{BootCount: s.identity.BootCount, Index: s.endIndex + 1},
+	})
+}
+
+// appendRecent appends element, and keeps the last maxRestartCount.
+func appendRecent[T any](list []T, element T) []T {
+	return append(list[max(len(list)+1-maxRestartCount, 0):], element)
+}
+
 // RecordAcceptance follows shore's acceptance of this start. It notes the rows of earlier starts that shore has
 // received and the spool lacks. A live frame leaves before its rows are synced, so only shore knows of them.
 func (s *Spool) RecordAcceptance(received protocol.ReceivedEnd) {
-	if len(s.earlierBoots) > 0 {
-		s.earlierBoots, s.progressChanged = nil, true
+	if len(s.earlierBoots) > 0 || len(s.unsynced) > 0 {
+		s.earlierBoots, s.unsynced, s.progressChanged = nil, nil, true
 	}
 	next := slices.IndexFunc(s.files, func(f *file) bool {
 		return f.bootCount > received.BootCount || f.bootCount == s.identity.BootCount
@@ -64,7 +101,13 @@ func (s *Spool) RecordAcceptance(received protocol.ReceivedEnd) {
 		lost.FromMs = 0
 	}
 	if !slices.ContainsFunc(s.sentOnly, func(other protocol.LostRange) bool { return other.End == lost.End }) {
-		s.sentOnly = append(s.sentOnly[max(len(s.sentOnly)+1-maxRestartCount, 0):], lost)
+		s.sentOnly = appendRecent(s.sentOnly, lost)
 		s.progressChanged = true
 	}
+}
+
+// ReadHostBootID returns the Options.HostBootID of this host, or 0 on a system other than Linux.
+func ReadHostBootID() uint32 {
+	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // The checksum of no bytes is 0.
+	return crc32.Checksum(id, checksumTable)
 }

@@ -58,6 +58,8 @@ type Options struct {
 	// InstallationID is a random number, drawn at each start. The spool adopts it if its directory is
 	// new, and derives this start's scope from it.
 	InstallationID uint64
+	// HostBootID changes whenever the operating system starts, and so tells a power loss from a crash. 0 is unknown.
+	HostBootID uint32
 	// SkipRepeats keeps the digests that RemoveRepeats needs.
 	SkipRepeats bool
 }

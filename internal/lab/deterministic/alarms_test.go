@@ -32,6 +32,11 @@ func TestAlarmsUnderRandomFaultsThatOnceFailed(t *testing.T) {
 	} {
 		runAlarmSeed(t, seed, addDeviceActions)
 	}
+	// In 200148 and 200944 a clock steps back among pending rows. In 200288 ended incarnations wait for a channel list.
+	// In 200331 and 200728 a row is damaged among refused ones.
+	for _, seed := range []uint64{200148, 200288, 200331, 200728, 200944} {
+		runAlarmSeed(t, seed, addDeviceActions)
+	}
 	// These were drawn without clock steps, guards and device actions.
 	// In 950047 a disk fault destroys the end of an excursion. In 950050 and 950189 only backfill brings a
 	// stream's last readings. In 950267 an unsaved live frame precedes the rows that wait for backfill.

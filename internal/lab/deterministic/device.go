@@ -112,6 +112,8 @@ func (d *deviceProcess) boot() {
 	}
 	// Saved rows take memory, and only a rollback needs them.
 	options := spool.Options{InstallationID: d.random.Uint64(), SavedMaxBytes: 1}
+	// A disk is rolled back or replaced only while its host is down.
+	options.HostBootID = uint32(len(d.diskReplacedMs)) + 1
 	if d.hasRollback() {
 		options.SavedMaxBytes = 0
 	}

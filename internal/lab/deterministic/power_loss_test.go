@@ -14,13 +14,18 @@ func TestRowsThatOnlyShoreHadAreLostAfterARestore(t *testing.T) {
 	t.Parallel()
 	downS := workload.Seconds(0.5)
 	for _, test := range []struct {
-		action       string
-		backupAgeS   workload.Seconds
-		isLossStated bool
-	}{{workload.ActionRollback, 15, true}, {workload.ActionRollback, 3, false}, {workload.ActionKill, 15, false}} {
+		action                  string
+		deviceDownS, backupAgeS workload.Seconds
+		isLossStated            bool
+	}{
+		{workload.ActionRollback, downS, 15, true}, {workload.ActionRollback, downS, 3, false},
+		{workload.ActionKill, downS, 15, false},
+		// The device starts after the restore, so nobody tells it which rows shore had.
+		{workload.ActionRollback, 12, 15, true}, {workload.ActionKill, 12, 15, false},
+	} {
 		farm := expect.Must(workload.Open(workload.Options{Name: "normal", DeviceCount: 1, Duration: 30 * time.Second}))
 		scenario := workload.Scenario{DurationS: 30, Link: linkemu.DefaultConditions(), Events: []workload.Event{
-			{AtS: 10, Action: test.action, Target: "devices:100", AgeS: 1, ForS: &downS},
+			{AtS: 10, Action: test.action, Target: "devices:100", AgeS: 1, ForS: &test.deviceDownS},
 			{
 				AtS: 20, Action: workload.ActionRestore, Target: workload.TargetAllReplicas, AgeS: test.backupAgeS,
 				ForS: &downS,

@@ -26,6 +26,9 @@ func (w *worker) countRows(
 	if device.isLive(source) {
 		frame.LiveValues = target
 	}
+	if owner := &device.owner; device.isOwner(source.incarnation) && source.boot.BootCount == owner.BootCount {
+		frame.StartTimes = owner.StartTimes
+	}
 	// decodeFrame has split the same payload without an error.
 	frame.Tags, _, _ = source.span.SplitPayload(payload)
 	frame.Frame = position.Frame{

@@ -179,7 +179,7 @@ func appendRegistration(dst []byte, c registration) []byte {
 	dst = wire.AppendUint64(append(dst, c.CodecVersion), c.InstallationID)
 	dst = wire.AppendUint64(append(binary.AppendUvarint(dst, c.BootCount), c.SchemaHash[:]...), c.incarnation)
 	dst = protocol.AppendBoots(binary.LittleEndian.AppendUint32(dst, c.BootNonce), c.EarlierBoots)
-	return binary.AppendUvarint(dst, uint64(c.lineage))
+	return c.StartTimes.Append(binary.AppendUvarint(dst, uint64(c.lineage)))
 }
 
 func readRegistration(reader *wire.Reader, version uint8) (c registration) {
@@ -187,6 +187,7 @@ func readRegistration(reader *wire.Reader, version uint8) (c registration) {
 	c.BootCount, c.SchemaHash, c.incarnation = reader.ReadUvarint(), schema.ReadHash(reader), reader.ReadUint64()
 	if version > secondReleaseVersion {
 		c.BootNonce, c.EarlierBoots, c.lineage = reader.ReadUint32(), protocol.ReadBoots(reader), reader.ReadUvarint32()
+		c.StartTimes = protocol.ReadStartTimes(reader)
 	}
 	return c
 }

@@ -20,6 +20,7 @@ const formatVersion = 1
 // The first byte of a key, after the Store's prefix, selects its table.
 const (
 	tableAnnouncements = 'a'
+	tableDeliveredRows = 'd'
 	tableFrames        = 'f'
 	tableLostSkips     = 'k'
 	tableLostRanges    = 'l'

@@ -3,8 +3,11 @@ package history
 import (
 	"encoding/binary"
 	"slices"
+	"sync"
 
 	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/twin/position"
 )
 
 // maxUndeclaredIntervalMs is the longest interval at which a channel need not declare one.
@@ -19,8 +22,8 @@ type hole struct {
 	// it. frameMs is then its FrameMs.
 	isSkipped bool
 	frameMs   int64
-	// endsAtSample is MissingTimes.EndsAtSample.
-	endsAtSample bool
+	// endsAtSample and isBetweenSamples are those of MissingTimes.
+	endsAtSample, isBetweenSamples bool
 }
 
 // getStartMs returns when readings can first be missing between consecutive samples at lastMs and nextMs. A frame has
@@ -72,7 +75,8 @@ func (w *Writer) WriteRestart(device string, firstMs int64) {
 func (w *Writer) writeLostTimes(device, channel string, lost MissingTimes) {
 	key := appendKeyTime(appendKeyTime(w.archive.newKey(tableLostSkips, device, channel), lost.LastMs), lost.FirstMs)
 	value := binary.AppendVarint(timeRange{lost.FirstMs, lost.LastMs}.append(nil), lost.FrameMs)
-	w.setValue(key, wire.AppendBool(value, lost.EndsAtSample))
+	value = wire.AppendBool(wire.AppendBool(value, lost.EndsAtSample), lost.IsBetweenSamples)
+	w.setValue(key, append(lost.rows.Append(value), byte(lost.priority)))
 }
 
 // writeHole stores rows, followed by suffix, and queues their rollups.
@@ -98,39 +102,52 @@ func (r *Reader) listHoles(fromMs, toMs int64) ([][]hole, error) {
 		}
 		return nil
 	})
+	listDelivered := sync.OnceValues(func() ([]deliveredRows, error) { return r.listDeliveredRows(fromMs, toMs) })
 	holes := make([][]hole, len(r.state.Streams))
 	for stream := 0; stream < len(holes) && err == nil; stream++ {
-		holes[stream], err = r.appendSkips(slices.Clip(lost), &r.state.Streams[stream], fromMs, toMs)
+		holes[stream], err = r.appendSkips(slices.Clip(lost), &r.state.Streams[stream], listDelivered, fromMs, toMs)
 		slices.SortStableFunc(holes[stream], func(a, b hole) int { return compareStarts(a.timeRange, b.timeRange) })
 	}
 	return holes, err
 }
 
 // appendSkips appends the holes of stream alone that overlap a range.
-func (r *Reader) appendSkips(dst []hole, stream *Stream, fromMs, toMs int64) ([]hole, error) {
-	add := func(missing MissingTimes) {
-		rows, reason := timeRange{minMs: missing.FirstMs, maxMs: missing.LastMs}, GapPending
-		if missing.IsLost {
-			reason = GapLost
-		}
-		if rows.overlaps(fromMs, toMs) {
-			dst = append(dst, hole{
-				timeRange: rows.limit(), reason: reason, isSkipped: true, frameMs: missing.FrameMs,
-				endsAtSample: missing.EndsAtSample,
-			})
-		}
-	}
-	for _, missing := range stream.Missing {
-		add(missing)
-	}
+func (r *Reader) appendSkips(
+	dst []hole, stream *Stream, listDelivered func() ([]deliveredRows, error), fromMs, toMs int64,
+) ([]hole, error) {
+	all := slices.Clip(stream.Missing)
 	keys := getRangeFrom(r.archive.newKey(tableLostSkips, r.state.Name, stream.Channel.Name), fromMs)
 	err := iterate(r.openIterator, keys, func(_ []byte, value *wire.Reader) error {
-		add(MissingTimes{
+		lost := MissingTimes{
 			FirstMs: value.ReadVarint(), LastMs: value.ReadVarint(), FrameMs: value.ReadVarint(), IsLost: true,
-			EndsAtSample: value.Len() > 0 && value.ReadBool(),
-		})
+		}
+		if value.Len() > 0 {
+			lost.EndsAtSample, lost.IsBetweenSamples = value.ReadBool(), value.ReadBool()
+			lost.rows, lost.priority = position.ReadRange(value), schema.Priority(value.ReadUint8())
+		}
+		if lost.FirstMs < toMs {
+			all = append(all, lost)
+		}
 		return nil
 	})
+	if err != nil || len(all) == 0 {
+		return dst, err
+	}
+	delivered, err := listDelivered()
+	for _, joined := range all {
+		for _, missing := range subtractDeliveredRows(joined, stream.Channel.Name, delivered) {
+			rows, reason := timeRange{minMs: missing.FirstMs, maxMs: missing.LastMs}, GapPending
+			if missing.IsLost {
+				reason = GapLost
+			}
+			if rows.overlaps(fromMs, toMs) {
+				dst = append(dst, hole{
+					timeRange: rows.limit(), reason: reason, isSkipped: true, frameMs: missing.FrameMs,
+					endsAtSample: missing.EndsAtSample, isBetweenSamples: missing.IsBetweenSamples,
+				})
+			}
+		}
+	}
 	return dst, err
 }
 
@@ -174,7 +191,9 @@ func (c *coverage) measure(nextMs int64) stretch {
 		return result
 	}
 	c.active = slices.DeleteFunc(c.active, func(passed hole) bool {
-		return passed.maxMs <= c.lastMs || passed.endsAtSample && c.hasSample && passed.minMs <= c.lastMs
+		followsSample := c.hasSample && passed.minMs <= c.lastMs
+		return passed.maxMs <= c.lastMs || passed.endsAtSample && followsSample ||
+			passed.isBetweenSamples && (!c.hasSample || followsSample || passed.maxMs >= nextMs)
 	})
 	for index := range c.active {
 		if missing := &c.active[index]; missing.interrupts(c.lastMs, nextMs, &c.definition.Definition) {

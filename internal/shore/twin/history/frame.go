@@ -19,6 +19,8 @@ type Frame struct {
 	IsDecimated, FollowsSkip, OmitsSamples bool
 	// LiveValues is nil unless the frame updates the live values of its lane.
 	LiveValues interface{ GetAsOfMs(column int) int64 }
+	// StartTimes is the zero value unless the start that sends the frame has also written its rows.
+	StartTimes protocol.StartTimes
 	// SavedMs is cluster time.
 	SavedMs int64
 }

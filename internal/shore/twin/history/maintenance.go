@@ -126,7 +126,10 @@ func (r *Reader) DeleteExpired(closedBeforeMs int64) error {
 		writer.deleteKey(key)
 		return nil
 	})
-	prefixes := [][]byte{r.archive.newKey(tableLostRanges, r.state.Name), r.archive.newKey(tableAnnouncements)}
+	prefixes := [][]byte{
+		r.archive.newKey(tableLostRanges, r.state.Name), r.archive.newKey(tableDeliveredRows, r.state.Name),
+		r.archive.newKey(tableAnnouncements),
+	}
 	for _, stream := range r.state.Streams {
 		prefixes = append(prefixes, r.archive.newKey(tableRollups, r.state.Name, stream.Channel.Name),
 			r.archive.newKey(tableLostSkips, r.state.Name, stream.Channel.Name))

@@ -2,10 +2,10 @@ package history
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"twinsync.example/twinsync/internal/base/clock"
+	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/twin/position"
 )
@@ -42,6 +42,8 @@ type missingRange struct {
 	frameMs int64
 	// savedMs is the cluster time of its last frame.
 	savedMs int64
+	// start describes the start of the device that lies within rows, if there is one.
+	start protocol.StartTimes
 	// hasSamples means that history can have samples between the neighbours.
 	hasSamples, isLost bool
 }
@@ -136,6 +138,9 @@ func (m *MissingRows) addRows(frame *Frame) {
 			continue
 		}
 		added := missingRange{rows: rows, schema: channels, frameMs: frameMs}
+		if !m.end.SharesBoot(frame.End) {
+			added.start = frame.StartTimes
+		}
 		for column, timeMs := range m.listLastTimes(channels, frame.Span.Priority) {
 			// A channel that is new to the lane lacks nothing before its live value, or else the lane's last sample.
 			if timeMs == 0 && !m.end.SharesBoot(frame.End) {
@@ -200,7 +205,9 @@ func (m *MissingRows) removeRows(frame *Frame) {
 
 // startAfter removes the part of r up to the end of frame.
 func (r *missingRange) startAfter(frame *Frame) {
-	r.rows.Start = frame.End
+	if r.rows.Start = frame.End; r.rows.Start.SharesBoot(r.rows.End) {
+		r.start = protocol.StartTimes{}
+	}
 	for column := range r.columns {
 		times := &r.columns[column]
 		timeMs := frame.findChannelTime(r.schema, column, true)
@@ -217,6 +224,9 @@ func (r *missingRange) startAfter(frame *Frame) {
 // cutBefore returns the part of r that precedes frame.
 func (r missingRange) cutBefore(frame *Frame) missingRange {
 	r.rows.End, r.columns = frame.Start, slices.Clone(r.columns)
+	if r.rows.Start.SharesBoot(r.rows.End) {
+		r.start = protocol.StartTimes{}
+	}
 	newestMs := frame.getNewestMs()
 	for column := range r.columns {
 		times := &r.columns[column]
@@ -273,12 +283,12 @@ func (w *Writer) UpdateMissingRows(
 	for range len(missing.ranges) - maxRangeCount {
 		index := slices.IndexFunc(missing.ranges, func(r missingRange) bool { return r.isLost })
 		if index < 0 {
-			missing.joinClosestRanges()
+			w.joinClosestRanges(device, priority, missing)
 			continue
 		}
 		r := &missing.ranges[index]
 		for column, channel := range r.schema.Lanes[priority].Channels {
-			for _, lost := range missing.appendTimes(nil, r, column, 0) {
+			for _, lost := range missing.appendTimes(nil, priority, r, column, 0) {
 				w.writeLostTimes(device, channel.Name, lost)
 			}
 		}
@@ -288,40 +298,6 @@ func (w *Writer) UpdateMissingRows(
 		return !missing.end.IsBefore(loss.Rows.End) &&
 			!slices.ContainsFunc(missing.ranges, func(r missingRange) bool { return r.rows.Overlaps(loss.Rows) })
 	})
-}
-
-// joinClosestRanges joins the two neighbouring ranges of one start that have the fewest rows between them. Those rows
-// then read as missing too, until backfill has passed them.
-func (m *MissingRows) joinClosestRanges() {
-	closest, closestCount := 0, uint64(math.MaxUint64)
-	for index := 1; index < len(m.ranges); index++ {
-		earlier, later := &m.ranges[index-1], &m.ranges[index]
-		count := later.rows.Start.Index - earlier.rows.End.Index
-		if !earlier.rows.End.SharesBoot(later.rows.Start) {
-			count = math.MaxUint64 - 1
-		}
-		if earlier.schema == later.schema && count < closestCount {
-			closest, closestCount = index, count
-		}
-	}
-	if closest == 0 {
-		return
-	}
-	earlier, later := &m.ranges[closest-1], &m.ranges[closest]
-	for column, first := range earlier.columns {
-		first.beforeMs = earlier.getBeforeMs(column)
-		if second := &later.columns[column]; second.afterMs == second.beforeMs && first.afterMs != 0 {
-			*second = first
-		} else if first.afterMs != 0 && (first.afterMs < first.beforeMs || !first.hasPrevious) {
-			beforeMs := max(first.beforeMs, later.getBeforeMs(column))
-			*second = neighbours{min(first.afterMs, second.afterMs), beforeMs, first.hasPrevious}
-		}
-	}
-	later.rows.Start, later.hasSamples = position.Min(earlier.rows.Start, later.rows.Start), true
-	if earlier.frameMs == 0 || later.frameMs != 0 && earlier.frameMs > later.frameMs {
-		later.frameMs = earlier.frameMs
-	}
-	m.ranges = slices.Delete(m.ranges, closest-1, closest)
 }
 
 // Expire forgets the losses that precede horizonMs.

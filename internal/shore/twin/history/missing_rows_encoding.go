@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/twin/position"
 )
@@ -27,7 +28,7 @@ func (m *MissingRows) Append(dst []byte) []byte {
 	}
 	dst = binary.AppendUvarint(dst, uint64(len(m.ranges)))
 	for _, r := range m.ranges {
-		dst = binary.AppendVarint(binary.AppendVarint(r.rows.Append(dst), r.frameMs), r.savedMs)
+		dst = r.start.Append(binary.AppendVarint(binary.AppendVarint(r.rows.Append(dst), r.frameMs), r.savedMs))
 		dst = append(wire.AppendBool(wire.AppendBool(dst, r.hasSamples), r.isLost), r.schema.Hash[:]...)
 		for _, times := range r.columns {
 			dst = binary.AppendVarint(binary.AppendVarint(dst, r.savedMs-times.afterMs), r.savedMs-times.beforeMs)
@@ -47,12 +48,20 @@ type LaneReader struct {
 // readSchema returns a channel list and its lane's number of channels.
 func (r LaneReader) readSchema() (channels *schema.Schema, width int) {
 	hash := schema.ReadHash(r.Reader)
-	index := slices.IndexFunc(r.Schemas, func(candidate *schema.Schema) bool { return candidate.Hash == hash })
-	if index < 0 {
+	if channels = findSchema(r.Schemas, hash); channels == nil {
 		r.Fail(fmt.Errorf("schema %x of a lane's missing rows is unknown", hash))
 		return nil, 0
 	}
-	return r.Schemas[index], len(r.Schemas[index].Lanes[r.Priority].Channels)
+	return channels, len(channels.Lanes[r.Priority].Channels)
+}
+
+// findSchema returns the one of schemas with hash, or nil.
+func findSchema(schemas []*schema.Schema, hash schema.Hash) *schema.Schema {
+	index := slices.IndexFunc(schemas, func(candidate *schema.Schema) bool { return candidate.Hash == hash })
+	if index < 0 {
+		return nil
+	}
+	return schemas[index]
 }
 
 // readLastTimes reads a channel list, if there is one, and a time for each channel.
@@ -78,7 +87,7 @@ func (r LaneReader) ReadMissingRows() MissingRows {
 	for count := r.ReadCount(); count > 0 && r.Err() == nil; count-- {
 		next := missingRange{
 			rows: position.ReadRange(r.Reader), frameMs: r.ReadVarint(), savedMs: r.ReadVarint(),
-			hasSamples: r.ReadBool(), isLost: r.ReadBool(),
+			start: protocol.ReadStartTimes(r.Reader), hasSamples: r.ReadBool(), isLost: r.ReadBool(),
 		}
 		var width int
 		next.schema, width = r.readSchema()

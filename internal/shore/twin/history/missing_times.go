@@ -3,7 +3,9 @@ package history
 import (
 	"cmp"
 
+	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/twin/position"
 )
 
 // MissingTimes holds the first and the last time at which a channel can lack samples. No sample holds across it,
@@ -17,6 +19,11 @@ type MissingTimes struct {
 	// EndsAtSample means that the missing rows are consecutive, so any sample from FirstMs on is of another row and
 	// ends the range.
 	EndsAtSample bool
+	// IsBetweenSamples means that the range is void if it holds a sample.
+	IsBetweenSamples bool
+	// rows holds the positions of the range in the lane with priority, or none.
+	rows     position.Range
+	priority schema.Priority
 }
 
 // AppendTimes appends the times in which channel can lack samples. priority is that of m's lane, and
@@ -26,7 +33,7 @@ func (m *MissingRows) AppendTimes(
 ) []MissingTimes {
 	for index := range m.ranges {
 		if column, found := findColumn(m.ranges[index].schema, priority, channel.Name); found {
-			dst = m.appendTimes(dst, &m.ranges[index], column, checkpointMs)
+			dst = m.appendTimes(dst, priority, &m.ranges[index], column, checkpointMs)
 		}
 	}
 	lastMs, isInLane := int64(0), channel.Priority == priority
@@ -46,19 +53,29 @@ func (m *MissingRows) AppendTimes(
 
 // appendTimes appends the times of one column of r. Until backfill has reached a loss in a pending range, the times of
 // its report divide that range.
-func (m *MissingRows) appendTimes(dst []MissingTimes, r *missingRange, column int, checkpointMs int64) []MissingTimes {
+func (m *MissingRows) appendTimes(
+	dst []MissingTimes, priority schema.Priority, r *missingRange, column int, checkpointMs int64,
+) []MissingTimes {
 	times := r.columns[column]
+	if r.isLost {
+		dst = m.appendReportedTimes(dst, r, times)
+	}
 	if !times.hasPrevious {
 		dst = m.appendLeadingTimes(dst, r, cmp.Or(times.afterMs, times.beforeMs, r.savedMs), checkpointMs)
 	}
 	if times.afterMs == 0 {
 		return dst
 	}
-	rest := MissingTimes{FirstMs: times.afterMs + 1, LastMs: r.getBeforeMs(column) - 1, FrameMs: r.frameMs}
+	rest := MissingTimes{
+		FirstMs: times.afterMs + 1, LastMs: r.getBeforeMs(column) - 1, FrameMs: r.frameMs,
+		rows: r.rows, priority: priority,
+	}
 	if r.isLost {
 		rest.IsLost, rest.EndsAtSample = true, !r.hasSamples || times.beforeMs < times.afterMs
 		return appendUnlessEmpty(dst, rest)
 	}
+	dst = r.appendSteppedTimes(dst, times)
+	rest.LastMs = max(rest.LastMs, min(r.start.EarlierRowsLastMs, r.savedMs+clock.MaxSkew.Milliseconds()))
 	for _, loss := range m.losses {
 		earlier, lost := rest, rest
 		lost.FirstMs, lost.LastMs, lost.IsLost = max(loss.FromMs, rest.FirstMs), min(loss.ToMs, rest.LastMs), true
@@ -71,6 +88,35 @@ func (m *MissingRows) appendTimes(dst []MissingTimes, r *missingRange, column in
 		}
 	}
 	return appendUnlessEmpty(dst, rest)
+}
+
+// appendReportedTimes appends the times that the device has reported for the lost range r. They are those of the rows
+// next to it in the spool, which differ from times if their timestamps were refused.
+func (m *MissingRows) appendReportedTimes(dst []MissingTimes, r *missingRange, times neighbours) []MissingTimes {
+	for _, loss := range m.losses {
+		if loss.Rows.Overlaps(r.rows) && loss.FromMs > 0 && loss.FromMs != times.afterMs {
+			dst = appendUnlessEmpty(dst,
+				MissingTimes{FirstMs: loss.FromMs + 1, LastMs: loss.ToMs, IsLost: true, IsBetweenSamples: true})
+		}
+	}
+	return dst
+}
+
+// appendSteppedTimes appends the times before times.afterMs that pending rows of r can have, if the clock is known to
+// have stepped back among them.
+func (r *missingRange) appendSteppedTimes(dst []MissingTimes, times neighbours) []MissingTimes {
+	if !times.hasPrevious {
+		return dst
+	}
+	// The previous sample was not in the future when it was written, so all rows of r were written within durationMs.
+	durationMs := r.savedMs - times.afterMs + clock.MaxSkew.Milliseconds()
+	if 0 < times.beforeMs && times.beforeMs < times.afterMs {
+		dst = appendUnlessEmpty(dst, MissingTimes{FirstMs: times.beforeMs - durationMs, LastMs: times.beforeMs - 1})
+	}
+	if firstMs := r.start.FirstRowMs; firstMs != 0 {
+		dst = appendUnlessEmpty(dst, MissingTimes{FirstMs: firstMs, LastMs: min(firstMs+durationMs, times.afterMs-1)})
+	}
+	return dst
 }
 
 // appendLeadingTimes appends the times of r before a channel's first sample, at firstMs. No sample tells when they

@@ -178,7 +178,7 @@ func (e *extent) markStale(target *rollupRange) {
 				identity = binary.AppendVarint(identity, missing.minMs)
 			}
 			// Whether a lost range interrupts two samples depends on ends outside the window too.
-			if missing.isSkipped {
+			if missing.isSkipped && !missing.isBetweenSamples {
 				identity = part.append(identity)
 			} else {
 				identity = missing.append(identity)

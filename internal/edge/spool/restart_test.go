@@ -1,0 +1,55 @@
+package spool_test
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinsync.example/twinsync/internal/base/rangeset"
+	"twinsync.example/twinsync/internal/edge/spool/spooltest"
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+func TestPowerLossIsALossInALaterEpochUnlessShoreHasSaidWhatItReceived(t *testing.T) {
+	for _, test := range []struct {
+		hostBootID           uint32
+		isClosed, isAccepted bool
+		expectedCount        int
+	}{{2, false, false, 1}, {1, false, false, 0}, {0, false, false, 0}, {2, true, false, 0}, {2, false, true, 0}} {
+		directory, options := spooltest.NewDirectory(vfs.NewMem(), ""), smallOptions
+		options.HostBootID = 1
+		s := openSpool(t, directory, options)
+		expect.NoError(t, s.StartEpoch(firstEpoch, protocol.Checkpoint{}, 0), appendRows(s, 0, 10),
+			s.RecordLiveTime(newRow(9).TimeMs), s.PrepareSync(0).Run())
+		if test.isClosed {
+			expect.NoError(t, s.Close(0))
+		}
+		options.HostBootID = test.hostBootID
+		s = openSpool(t, directory, options)
+		if test.isAccepted {
+			s.RecordAcceptance(protocol.ReceivedEnd{RowPosition: protocol.RowPosition{BootCount: 1, Index: 10}})
+		}
+		expect.NoError(t, s.Close(0))
+		s = openSpool(t, directory, options)
+		expect.NoError(t, s.StartEpoch(secondEpoch, protocol.Checkpoint{}, 0))
+		if losses := s.ListUnreportedLosses(); len(losses) != test.expectedCount {
+			t.Errorf("%+v: the losses are %+v", test, losses)
+		}
+	}
+}
+
+func TestStartTimesCoverOnlyPendingRowsOfEarlierStarts(t *testing.T) {
+	directory := spooltest.NewDirectory(vfs.NewMem(), "")
+	s := openSpool(t, directory, smallOptions)
+	expect.NoError(t, appendRows(s, 0, 10), s.Close(0))
+	s = openSpool(t, directory, smallOptions)
+	expect.NoError(t, appendRows(s, 5, 7))
+	expected := protocol.StartTimes{EarlierRowsLastMs: newRow(9).TimeMs, FirstRowMs: newRow(5).TimeMs}
+	expect.Equal(t, "start times", s.GetStartTimes(), expected)
+	for lane := range schema.Priority(schema.PriorityCount) {
+		s.MarkSaved(lane, rangeset.Range{End: 10})
+	}
+	expect.Equal(t, "last time of the earlier rows", s.GetStartTimes().EarlierRowsLastMs, 0)
+}

@@ -1,0 +1,117 @@
+package twin
+
+import (
+	"testing"
+
+	"twinsync.example/twinsync/internal/protocol"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/shore/twin/history"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+func TestRowsBetweenJoinedRangesAreInNoGap(t *testing.T) {
+	const rangeCount, periodMs = 100, 2000
+	for _, isLost := range []bool{false, true} {
+		f := newFixture(t, Options{})
+		device := f.addCountingDevice("a")
+		live := device.startSegment(schema.High, false)
+		for range rangeCount {
+			f.runLive(live, periodMs-2*tickMs)
+			f.runAfterSkip(live, tickMs)
+		}
+		expectGaps := func(pendingCount, lostCount int64) {
+			t.Helper()
+			f.restoreSnapshot(f.takeSnapshot())
+			lengthsMs := f.measureGaps(startMs, f.nowMs)
+			expect.Equal(t, "pending milliseconds", lengthsMs[history.GapPending], pendingCount*199)
+			expect.Equal(t, "lost milliseconds", lengthsMs[history.GapLost], lostCount*199)
+		}
+		expectGaps(rangeCount, 0)
+		if isLost {
+			f.save(device.encodeLoss(startMs, f.nowMs-tickMs))
+			expectGaps(0, rangeCount)
+			// Further ranges move the lost ones to the Store.
+			for range 40 {
+				f.runLive(live, 1000)
+				f.runAfterSkip(live, tickMs)
+			}
+			expectGaps(40, rangeCount)
+			continue
+		}
+		backfill := device.startSegment(schema.High, true)
+		for count := int64(1); count <= rangeCount; count++ {
+			f.save(backfill.encodeRange(startMs+count*periodMs-2*tickMs, startMs+count*periodMs)...)
+			expectGaps(rangeCount-count, 0)
+		}
+		f.expectNothingMissing()
+	}
+}
+
+// isPending reports whether a/speed has a pending gap at timeMs.
+func (f *fixture) isPending(timeMs int64) bool {
+	f.t.Helper()
+	return f.measureGaps(timeMs, timeMs+1)[history.GapPending] > 0
+}
+
+func TestRowsAroundARestartArePendingOnBothSidesIfTheClockSteppedBack(t *testing.T) {
+	for _, hasSteppedBack := range []bool{false, true} {
+		f := newFixture(t, Options{})
+		device := f.addCountingDevice("a")
+		f.runLive(device.startSegment(schema.High, false), 2000)
+		f.nowMs += 3000
+		restarted := device.restart(t, newTestChannels())
+		times := &restarted.register.StartTimes
+		times.EarlierRowsLastMs, times.FirstRowMs = startMs+2400, startMs+2500
+		if hasSteppedBack {
+			times.EarlierRowsLastMs, times.FirstRowMs = startMs+3550, startMs+1450
+		}
+		f.register(restarted)
+		f.restoreSnapshot(f.takeSnapshot())
+		live := restarted.startSegment(schema.High, false)
+		live.parameters.Skip = schema.SkipInterruption
+		live.nextRows = schema.FrameRows{IsStated: true, Start: 30, End: 30}
+		f.save(live.encodeTimes(startMs + 3000))
+		live.parameters.Skip = schema.SkipNone
+		f.save(live.encodeRange(startMs+3000+tickMs, f.nowMs)...)
+		f.restoreSnapshot(f.takeSnapshot())
+		for offsetMs, expected := range map[int64]bool{
+			1350: false, 1450: hasSteppedBack, 2500: true, 3550: hasSteppedBack, 3650: false,
+		} {
+			if f.isPending(startMs+offsetMs) != expected {
+				t.Errorf("hasSteppedBack = %v: whether %d ms is pending is not %v", hasSteppedBack, offsetMs, expected)
+			}
+		}
+	}
+}
+
+func TestRowsBeforeASampleThatSteppedBackArePending(t *testing.T) {
+	f := newFixture(t, Options{})
+	device := f.addCountingDevice("a")
+	f.runLive(device.startSegment(schema.High, false), 10_000)
+	live := device.startSegment(schema.High, false)
+	live.parameters.Skip = schema.SkipInterruption
+	live.nextRows = schema.FrameRows{IsStated: true, Start: 103, End: 103}
+	f.save(live.encodeTimes(startMs + 5050))
+	expect.Equal(t, "whether the rows before the sample are pending", f.isPending(startMs+4850), true)
+	expect.Equal(t, "whether much earlier rows are pending", f.isPending(startMs+1850), false)
+}
+
+func TestLostRowBetweenRefusedTimestampsIsAGap(t *testing.T) {
+	const refusedMs = startMs - 60_000
+	f := newFixture(t, Options{})
+	device := f.addCountingDevice("a")
+	live := device.startSegment(schema.High, false)
+	f.runLive(live, 1000)
+	f.runAfterSkip(live, 3*tickMs)
+	f.save(device.encodeControl(&protocol.LostRange{
+		FromMs: refusedMs, ToMs: refusedMs + 2*tickMs - 1,
+		Start: protocol.RowPosition{BootCount: 1, Index: 11}, End: protocol.RowPosition{BootCount: 1, Index: 12},
+	}))
+	for index := uint64(10); index <= 12; index += 2 {
+		backfill := device.startSegment(schema.High, true)
+		backfill.nextRows = schema.FrameRows{IsStated: true, Start: index, End: index + 1}
+		f.save(backfill.encodeTagged(protocol.RowTag{Index: index}, refusedMs+int64(index-10)*tickMs))
+	}
+	expect.Equal(t, "gaps", f.measureGaps(refusedMs, refusedMs+2*tickMs),
+		map[history.GapReason]int64{history.GapLost: 199})
+}
