@@ -18,8 +18,8 @@ const confirmationDelayMs = 800
 
 // laneRun encodes one lane, decodes it, and compares the result with the readings.
 type laneRun struct {
-	// The device has written writtenCount rows, of which frames cover coveredCount. rowEnds holds writtenCount as it was
-	// after each buffered row.
+	// The device has written writtenCount rows, of which frames cover coveredCount. rowEnds holds writtenCount as it
+	// was after each buffered row.
 	writtenCount, coveredCount uint64
 	rowEnds                    []uint64
 

@@ -121,7 +121,7 @@ func (d *discovery) findTimeColumns(columns []string, separator rune) (indexes [
 		}
 		// A title is shorter than the rows.
 		if len(cells) <= len(columns) {
-			r.texts = append(cells, make([]string, len(columns)-len(cells))...)
+			r.texts = slices.Concat(cells, make([]string, len(columns)-len(cells)))
 			indexes, _ = d.decoder.selectTimeFields(r, candidates) // Reading the rows reports the error.
 		}
 		break
