@@ -115,3 +115,36 @@ func TestLostRowBetweenRefusedTimestampsIsAGap(t *testing.T) {
 	expect.Equal(t, "gaps", f.measureGaps(refusedMs, refusedMs+2*tickMs),
 		map[history.GapReason]int64{history.GapLost: 199})
 }
+
+func TestLostRowsEndAtTheNextSampleOfAChannelThatTheFrameAfterThemLacks(t *testing.T) {
+	f := newFixture(t, Options{})
+	device := f.addCountingDevice("a", schema.Channel{Name: "speed"}, schema.Channel{Name: "other"})
+	live := device.startSegment(schema.High, false)
+	f.runLive(live, 1000)
+	live.parameters.Decimated = true
+	f.nowMs += 3000
+	f.save(live.encodeTimes(f.nowMs-tickMs), device.encodeLoss(startMs+1000, startMs+1000))
+	rows := schema.RowTable{Width: 2}
+	qualities, _ := rows.AppendRow(startMs + 900)
+	qualities[1] = schema.Good
+	backfill := device.startSegment(schema.High, true)
+	backfill.nextRows = schema.FrameRows{IsStated: true, Start: 11, End: 12}
+	f.save(backfill.encodeRows(&rows))
+	f.save(backfill.encodeRange(startMs+1200, f.nowMs)...)
+	expect.Equal(t, "gaps", f.measureGaps(startMs, f.nowMs), map[history.GapReason]int64{history.GapLost: 299})
+}
+
+func TestChannelLacksNothingInTheLostRowsOfALaneThatItJoinedLater(t *testing.T) {
+	f := newFixture(t, Options{})
+	channels := []schema.Channel{{Name: "speed", Priority: schema.Low}, {Name: "other", Priority: schema.High}}
+	device := f.addCountingDevice("a", channels...)
+	f.save(device.startSegment(schema.High, false).encodeRange(startMs, startMs+500)...)
+	f.runLive(device.startSegment(schema.Low, false), 1000)
+	channels[0].Priority = schema.High
+	restarted := device.restart(t, channels)
+	f.register(restarted)
+	f.runAfterSkip(restarted.startSegment(schema.High, false), 0)
+	f.save(device.encodeLoss(startMs+500, startMs+500))
+	f.save(device.startSegment(schema.High, true).encodeRange(startMs+600, startMs+1000)...)
+	expect.Equal(t, "lost milliseconds", f.measureGaps(startMs, f.nowMs)[history.GapLost], 0)
+}

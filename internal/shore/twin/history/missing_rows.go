@@ -214,6 +214,9 @@ func (r *missingRange) startAfter(frame *Frame) {
 		// The start that wrote the frame had the channel in another lane or not at all, so it lacks nothing up to here.
 		if _, found := convertColumn(column, r.schema, frame.Span.Schema, frame.Span.Priority); !found {
 			timeMs = min(frame.getNewestMs(), times.beforeMs)
+			if times.hasPrevious {
+				timeMs = max(timeMs, times.afterMs)
+			}
 		}
 		if timeMs != 0 {
 			times.afterMs, times.hasPrevious = timeMs, true
@@ -230,11 +233,18 @@ func (r missingRange) cutBefore(frame *Frame) missingRange {
 	newestMs := frame.getNewestMs()
 	for column := range r.columns {
 		times := &r.columns[column]
-		if timeMs := frame.findChannelTime(r.schema, column, false); timeMs != 0 {
+		_, isInLane := convertColumn(column, r.schema, frame.Span.Schema, frame.Span.Priority)
+		switch timeMs := frame.findChannelTime(r.schema, column, false); {
+		case timeMs != 0:
 			times.beforeMs = timeMs
-		} else if newestMs > times.afterMs && times.beforeMs != times.afterMs {
+		case times.beforeMs == times.afterMs:
+		case !isInLane && (r.rows.Start.SharesBoot(frame.Start) || newestMs <= times.afterMs):
+			// The rows are from before the channel came into the lane.
+			times.beforeMs = times.afterMs
+		case newestMs > times.afterMs:
 			times.beforeMs = min(r.getBeforeMs(column), newestMs)
-		} else if newestMs == 0 && times.hasPrevious && times.beforeMs != times.afterMs {
+		case times.hasPrevious:
+			// The sample that ended r follows rows that are saved now.
 			times.beforeMs = 0
 		}
 		if !times.hasPrevious {
