@@ -1,6 +1,6 @@
 # The allocator: when to widen
 
-The first part describes the present allocator, with the later changes in [overload-stability.md](overload-stability.md). The second, from [The problem](#the-problem) on, is the history of the one that it
+[overload-feasibility.md](overload-feasibility.md) has replaced the measures of load and the predicates below. The first part describes the allocator before that, with the later changes in [overload-stability.md](overload-stability.md). The second, from [The problem](#the-problem) on, is the history of the one that it
 replaced, which guessed demand from old frames. All figures are from simulated turbines in virtual time, and `storm` is seed 1 with
 one kill of the leader. [overload-late-encoding.md](overload-late-encoding.md) has the roofline and the requests.
 
