@@ -79,7 +79,7 @@ Some of these runs end at 45 to 80 s, so their shares compare only within a row.
 ## The result
 
 Both allocators ran on the codec of f692b8a, with a model from seed 3111. The new one ran in steps of 3%, and the old one on every third
-of the recorded rates and on five of `storm`'s. Five recorded runs did not end in time. Two changes followed these runs. Queued `high`
+of the recorded rates and on five of `storm`'s. Five recorded runs of the new one did not end in time, nor did the old one's on spar at 191 kbps. Two changes followed these runs. Queued `high`
 frames get a lag limit more, so that the burst of a repair widens nothing; that changed no criterion in 12 runs of storms and fades. And
 training sources are widened earlier.
 

@@ -142,7 +142,8 @@ func (d *testDevice) sendReport(now time.Duration) {
 		}
 		cost := lan.LevelCost{Rate: item.latestSize * lane.RowRate, Backlog: item.unsentSize}
 		if priority != int(schema.High) {
-			cost = lan.LevelCost{Rate: cost.Rate * (1 - d.unreportedShare), Backlog: cost.Backlog * (1 - d.unreportedShare)}
+			cost.Rate *= 1 - d.unreportedShare
+			cost.Backlog *= 1 - d.unreportedShare
 		}
 		for level := range lane.TopLevel + 1 {
 			lane.Levels[level] = cost
