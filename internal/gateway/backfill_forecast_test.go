@@ -10,12 +10,12 @@ import (
 )
 
 func TestHistoryForecastFollowsBacklogAndFill(t *testing.T) {
-	const samplesPerPercent = 1000
+	const percentSize = 1000
 	c, now := &Core{devices: []*device{{}}}, time.Duration(0)
 	setPending := func(d *device, sampleCount int) {
 		d.heardTime, d.status = now, lan.Status{
 			PendingSampleCount: uint64(sampleCount),
-			Health:             protocol.Health{Version: "v", SpoolFillPercent: uint64(sampleCount / samplesPerPercent)},
+			Health:             protocol.Health{Version: "v", SpoolFillPercent: uint64(sampleCount / percentSize)},
 		}
 	}
 	for _, step := range []struct {

@@ -8,7 +8,7 @@ import (
 )
 
 func TestSustainedRatePaysForTheBackfillOfWidenedLanes(t *testing.T) {
-	// Each case is payload in kbps. High takes 100 throughout, and low 100 except in the first stormSecondCount of 95 s.
+	// Rates are payload in kbps. High and low take 100 each, except low in the first stormSecondCount of 95 s.
 	for name, test := range map[string]struct {
 		stormSecondCount                    int64
 		nominal, widest, backfill, expected float64

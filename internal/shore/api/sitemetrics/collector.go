@@ -129,7 +129,7 @@ func (e emitter) emitGatewayTotals(totals *apiv1.GatewayTotals) {
 	if totals.Forecast != nil {
 		completionSeconds = getSecondsOrInfinity(totals.Forecast.CompleteIn)
 	}
-	e.emitGauge("site_history_complete_in_seconds", "Forecast time until backfill ends; +Inf while it makes no progress.",
+	e.emitGauge("site_history_complete_in_seconds", "Forecast time until backfill ends, or +Inf.",
 		completionSeconds)
 	e.emitGauge("site_rows_lost_in_seconds", "Forecast time until a full spool drops pending rows, or +Inf.",
 		getSecondsOrInfinity(totals.Forecast.GetLossIn()))
