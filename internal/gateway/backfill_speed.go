@@ -41,7 +41,7 @@ func (c *Core) getBackfillSpeed() float64 {
 // it. A link that carries backfill at its full speed keeps its low lag. See journal/record-recovery.md.
 func (c *Core) isBackfillLimitedByLink() bool {
 	return (1+c.getBackfillSpeed())*c.allocation.Demand > c.getPayloadRate() &&
-		slices.ContainsFunc(c.devices, func(d *device) bool { return d.status.BackfillPending > 0 })
+		slices.ContainsFunc(c.devices, func(d *device) bool { return d.status.PendingSampleCount > 0 })
 }
 
 // backfillMeter holds decaying sums over the site's backfill frames.

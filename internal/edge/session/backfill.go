@@ -174,19 +174,23 @@ func (s *Sender) rejectBackfill(now time.Duration, l *lane) {
 	b.retryAt = now + backfillRetryDelay
 }
 
-// countBackfillRows returns the rows that wait for backfill, and those plus the rows in unsaved
-// backfill frames, each for the lane that has the most.
+// countLaneBackfill returns the rows of l that wait for backfill, and those plus the rows in unsaved backfill frames.
+func (s *Sender) countLaneBackfill(l *lane) (waiting, unsaved uint64) {
+	waiting = s.spool.GetPending(l.priority).CountOutside(l.inFlight)
+	unsaved = waiting
+	if g := l.backfill.segment; g != nil {
+		for index := range g.unsaved {
+			unsaved += g.unsaved[index].rows.Count()
+		}
+	}
+	return waiting, unsaved
+}
+
+// countBackfillRows returns each result of countLaneBackfill for the lane that has the most.
 func (s *Sender) countBackfillRows() (waiting, unsaved uint64) {
 	for priority := range s.lanes {
-		l := &s.lanes[priority]
-		count := s.spool.GetPending(l.priority).CountOutside(l.inFlight)
-		waiting = max(waiting, count)
-		if g := l.backfill.segment; g != nil {
-			for index := range g.unsaved {
-				count += g.unsaved[index].rows.Count()
-			}
-		}
-		unsaved = max(unsaved, count)
+		laneWaiting, laneUnsaved := s.countLaneBackfill(&s.lanes[priority])
+		waiting, unsaved = max(waiting, laneWaiting), max(unsaved, laneUnsaved)
 	}
 	return waiting, unsaved
 }
@@ -194,8 +198,8 @@ func (s *Sender) countBackfillRows() (waiting, unsaved uint64) {
 // countBackfillSamples measures backfill's progress, which the rows of the fullest lane do not: lanes go in turn.
 func (s *Sender) countBackfillSamples() (count uint64) {
 	for priority := range s.lanes {
-		l := &s.lanes[priority]
-		count += s.spool.GetPending(l.priority).CountOutside(l.inFlight) * uint64(max(len(l.Channels), 1))
+		_, unsaved := s.countLaneBackfill(&s.lanes[priority])
+		count += unsaved * uint64(max(len(s.lanes[priority].Channels), 1))
 	}
 	return count
 }

@@ -97,7 +97,7 @@ type Status struct {
 	BackfillPending   uint64
 	SpoolLost         uint64
 	TimestampsRefused uint64
-	// PendingSampleCount sums the lanes' rows that wait for backfill, each times the lane's channels.
+	// PendingSampleCount sums the lanes' rows that backfill has yet to save, each times the lane's channels.
 	PendingSampleCount uint64
 	// IsTrainingSource repeats the directive's field, so that a gateway that takes over knows it too.
 	IsTrainingSource bool
