@@ -126,6 +126,14 @@ showed a refusal. A trace showed that the name was free after 5 s. The device th
 longest-waiting device, each retry renewed this one's time, and three ended incarnations took turns for ever. The twin now asks the
 one that registered last, and any answer replaces the refusal in the status.
 
+**Wrong neighbours** made delivered rows read as lost, in three ways that new seeds found.
+
+| Seed | Cause | Fix |
+| --- | --- | --- |
+| 115 | The frame after lost rows had no sample of a channel and no later time, so the range kept the end of the whole outage: 20 s. | It ends at the next sample. |
+| 310063 | A channel joined the lane after the lost rows. | It lacks nothing in them. |
+| `TestRandomFaults`, 310140 | Only backfill had brought a channel's last sample, and later ranges started at its last live one. | Backfill replaces that neighbour. |
+
 ## What stays inexact
 
 - A loss is of rows, not channels. A slow channel has a gap around a damaged row even if it had no sample in it.

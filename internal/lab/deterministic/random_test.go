@@ -21,8 +21,15 @@ var (
 
 // TestRandomFaults checks P1 to P5. With -seeds 1 it prints the faults and the nodes' logs.
 func TestRandomFaults(t *testing.T) {
+	// In 310140 a channel's last sample arrives by backfill, and later rows are lost.
+	seeds := []uint64{310140}
+	if *seedCount == 1 {
+		seeds = nil
+	}
 	for offset := range *seedCount {
-		seed := *firstSeed + offset
+		seeds = append(seeds, *firstSeed+offset)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			var logger *slog.Logger

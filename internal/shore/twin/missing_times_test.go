@@ -148,3 +148,34 @@ func TestChannelLacksNothingInTheLostRowsOfALaneThatItJoinedLater(t *testing.T) 
 	f.save(device.startSegment(schema.High, true).encodeRange(startMs+600, startMs+1000)...)
 	expect.Equal(t, "lost milliseconds", f.measureGaps(startMs, f.nowMs)[history.GapLost], 0)
 }
+
+func TestLostRowsFollowASampleThatOnlyBackfillHasBrought(t *testing.T) {
+	for _, isBackfilledFirst := range []bool{false, true} {
+		f := newFixture(t, Options{})
+		channels := []schema.Channel{{Name: "speed"}, {Name: "other"}}
+		device := f.addCountingDevice("a", channels...)
+		f.runLive(device.startSegment(schema.High, false), 1000)
+		f.nowMs += 2000
+		restarted := device.restart(t, channels)
+		f.register(restarted)
+		live := restarted.startSegment(schema.High, false)
+		saveOtherChannel := func(index uint64) {
+			rows := schema.RowTable{Width: 2}
+			qualities, _ := rows.AppendRow(startMs + int64(index)*tickMs)
+			qualities[1] = schema.Good
+			live.nextRows = schema.FrameRows{IsStated: true, Start: index, End: index + 1}
+			f.save(live.encodeRows(&rows))
+		}
+		backfill := device.startSegment(schema.High, true).encodeRange(startMs+1000, startMs+2000)
+		saveOtherChannel(20)
+		if isBackfilledFirst {
+			f.save(backfill...)
+		}
+		saveOtherChannel(25)
+		if !isBackfilledFirst {
+			f.save(backfill...)
+		}
+		f.save(restarted.encodeLoss(startMs+2100, startMs+2400))
+		f.expectCompleteHistory(startMs, startMs+1900, 0.02)
+	}
+}

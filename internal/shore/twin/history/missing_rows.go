@@ -190,6 +190,7 @@ func (m *MissingRows) removeRows(frame *Frame) {
 		if !r.rows.Overlaps(frame.Range) {
 			continue
 		}
+		m.replacePreviousSamples(&r, frame)
 		var remaining []missingRange
 		if r.rows.Start.IsBefore(frame.Start) {
 			remaining = append(remaining, r.cutBefore(frame))
@@ -201,6 +202,34 @@ func (m *MissingRows) removeRows(frame *Frame) {
 		m.ranges = slices.Replace(m.ranges, index, index+1, remaining...)
 	}
 	slices.SortStableFunc(m.ranges, func(a, b missingRange) int { return a.rows.End.Compare(b.rows.End) })
+}
+
+// replacePreviousSamples makes the samples of frame, which has rows of r, the previous ones of all later rows for the
+// channels that have had no sample since r began.
+func (m *MissingRows) replacePreviousSamples(r *missingRange, frame *Frame) {
+	for column, times := range r.columns {
+		timeMs := frame.findChannelTime(r.schema, column, true)
+		if !times.hasPrevious || timeMs <= times.afterMs {
+			continue
+		}
+		// The snapshot of an earlier release can have ranges without a last sample.
+		if m.schema != nil {
+			other, found := convertColumn(column, r.schema, m.schema, frame.Span.Priority)
+			if found && m.lastMs[other] == times.afterMs {
+				m.lastMs[other] = timeMs
+			}
+		}
+		for _, later := range m.ranges {
+			other, found := convertColumn(column, r.schema, later.schema, frame.Span.Priority)
+			if !found || later.rows.Start.IsBefore(r.rows.End) || later.columns[other].afterMs != times.afterMs {
+				continue
+			}
+			if later.columns[other].beforeMs == times.afterMs {
+				later.columns[other].beforeMs = timeMs
+			}
+			later.columns[other].afterMs = timeMs
+		}
+	}
 }
 
 // startAfter removes the part of r up to the end of frame.
