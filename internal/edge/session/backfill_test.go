@@ -9,12 +9,9 @@ import (
 
 func TestSamplesArePendingUntilTheirBackfillIsSaved(t *testing.T) {
 	h := newHarness(t, 1)
-	h.start(testChannels)
-	h.connect()
-	h.run(3 * time.Second)
-	h.heartbeat.LinkUp = false
 	h.run(20 * time.Second)
-	h.hasCredit, h.heartbeat.LinkUp = false, true
+	h.hasCredit = false
+	h.connect()
 	h.run(5 * time.Second)
 	pendingCount := h.connection.Status.PendingSampleCount
 	if minCount := uint64(190 * len(testChannels)); pendingCount < minCount {
