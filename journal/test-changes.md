@@ -53,4 +53,5 @@ column is from the evaluation by position. It still cannot demand a raise whose 
 | ac25707 | The simulation's drain also waits for reports of losses and for checkpoints. | The old condition could end before a rolled-back device had said that its rows were gone. The timeout is the same, so a report that never comes fails the run. |
 | ea4d886, 93f9f3b, e0df2ee | Unit tests of sources, the Prometheus API and the dashboard follow new behaviour. | None is a fault test. They were not reviewed. |
 | 2e4931f | The simulation can run the trainer. | It adds an option that is off by default, an assertion and a test. |
+| 8753322 | A simulated device learns that its host has restarted after a rollback or a wipe. More seeds and cases. | A real disk is replaced only while its host is down. No check changed. |
 | 1a50ed7 | The truth follows writes of several rows. | For single rows it is the same, except that a rebuilt row's time now comes from the scenario and not from the writer. |
