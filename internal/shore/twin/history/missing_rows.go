@@ -267,8 +267,8 @@ func (r missingRange) cutBefore(frame *Frame) missingRange {
 		case timeMs != 0:
 			times.beforeMs = timeMs
 		case times.beforeMs == times.afterMs:
-		case !isInLane && (r.rows.Start.SharesBoot(frame.Start) || newestMs <= times.afterMs):
-			// The rows are from before the channel came into the lane.
+		case !isInLane && newestMs <= times.afterMs:
+			// The channel's previous sample came through another lane, after these rows.
 			times.beforeMs = times.afterMs
 		case newestMs > times.afterMs:
 			times.beforeMs = min(r.getBeforeMs(column), newestMs)
