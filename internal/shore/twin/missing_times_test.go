@@ -139,7 +139,8 @@ func TestChannelLacksNothingInTheLostRowsOfALaneThatItJoinedLater(t *testing.T) 
 	channels := []schema.Channel{{Name: "speed", Priority: schema.Low}, {Name: "other", Priority: schema.High}}
 	device := f.addCountingDevice("a", channels...)
 	f.save(device.startSegment(schema.High, false).encodeRange(startMs, startMs+500)...)
-	f.runLive(device.startSegment(schema.Low, false), 1000)
+	f.runLive(device.startSegment(schema.Low, false), 800)
+	f.nowMs += 200
 	channels[0].Priority = schema.High
 	restarted := device.restart(t, channels)
 	f.register(restarted)

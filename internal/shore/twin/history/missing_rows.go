@@ -267,7 +267,7 @@ func (r missingRange) cutBefore(frame *Frame) missingRange {
 		case timeMs != 0:
 			times.beforeMs = timeMs
 		case times.beforeMs == times.afterMs:
-		case !isInLane && newestMs <= times.afterMs:
+		case !isInLane && len(frame.Rows.Times) > 0 && frame.Rows.Times[0] <= times.afterMs:
 			// The channel's previous sample came through another lane, after these rows.
 			times.beforeMs = times.afterMs
 		case newestMs > times.afterMs:
