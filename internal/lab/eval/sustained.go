@@ -12,6 +12,9 @@ const (
 	backfillInterval = 10 * time.Second
 	// payloadShare is the share of a link that frames get, after packet headers, reports and the repair of 1% loss.
 	payloadShare = 0.9
+	// firstLevelSaving is about the share of a lane's bits that doubling its bounds saves. The allocator doubles
+	// similar lanes in turn, so all rows of a priority are owed long before it reaches max_bound.
+	firstLevelSaving = 0.4
 )
 
 // periodCost holds the bits of each priority in one period of sustainedSecondCount seconds.
@@ -26,7 +29,7 @@ func (c *periodCost) getSurplus(capacityBits float64) (surplus float64) {
 	}
 	for priority := schema.PriorityCount - 1; priority >= 0 && excess > 0; priority-- {
 		saving := c.nominal[priority] - c.widest[priority]
-		surplus -= c.backfill[priority] * excess / max(saving, excess)
+		surplus -= c.backfill[priority] * excess / max(min(saving, firstLevelSaving*c.nominal[priority]), excess)
 		excess -= max(saving, 0)
 	}
 	return surplus

@@ -14,8 +14,10 @@ func TestSustainedRatePaysForTheBackfillOfWidenedLanes(t *testing.T) {
 		nominal, widest, backfill, expected float64
 	}{
 		"steady weather": {expected: 200},
-		// 75 (rate - 200) = 20 × 600 × (600 - rate) / 400
-		"some lanes widened": {20, 500, 100, 600, 33000.0 / 105},
+		// 75 (rate - 200) = 20 × 300 × (400 - rate) / 120
+		"some lanes widened": {20, 300, 100, 300, 35000.0 / 125},
+		// 75 (rate - 200) = 20 × 600
+		"all lanes widened a little": {20, 700, 100, 600, 360},
 		// 75 (rate - 200) = 20 × 600 + the high lanes that follow, 20 × 100
 		"widening saves nothing": {20, 500, 500, 600, 200 + 14000.0/75},
 	} {
