@@ -121,6 +121,9 @@ for the row before it.
 **A restore before the device has registered after a power loss.** Nobody can count those rows. Reporting a loss after every
 unclean stop would be false after a crash, which loses nothing, so the spool compares the host's boot ID.
 
+**A power loss with the link up** read `no_data` in the lanes that had lagged behind `high`, because the spool reported those
+rows only in a later epoch. It now reports them at once, and each lane keeps those that it has saved.
+
 **Six minutes to register after a rollback** (200288). The guess was the 60 s that free a name, since the device's status still
 showed a refusal. A trace showed that the name was free after 5 s. The device then waited for a channel list: the twin asked the
 longest-waiting device, each retry renewed this one's time, and three ended incarnations took turns for ever. The twin now asks the
@@ -137,6 +140,7 @@ one that registered last, and any answer replaces the refusal in the status.
 ## What stays inexact
 
 - A loss is of rows, not channels. A slow channel has a gap around a damaged row even if it had no sample in it.
+- A channel's gaps come from the channel lists before and after an outage. One that only a start in between had gets no gap there.
 - A replaced or rolled-back spool cannot say what it had, so the time from its last frame reads as lost. So does a power loss
   that a restore follows, even if it took no row. On systems other than Linux that one reads `no_data`.
 - Pending rows with refused timestamps are in no gap if the clock is right again by the next live sample.

@@ -124,8 +124,8 @@ type progress struct {
 	fileScope uint32
 	// earlierBoots is protocol.Register.EarlierBoots.
 	earlierBoots []protocol.Boot
-	// sentOnly holds rows that a power loss or a rollback took after shore had received them. They are lost in
-	// every later epoch.
+	// sentOnly holds rows that a power loss or a rollback took after shore had received them. They are
+	// reported as lost in each epoch.
 	sentOnly []protocol.LostRange
 	// unsynced holds the first row that each power loss since the last accepted start can have taken.
 	unsynced []protocol.LostRange

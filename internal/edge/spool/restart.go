@@ -74,7 +74,7 @@ func appendRecent[T any](list []T, element T) []T {
 	return append(list[max(len(list)+1-maxRestartCount, 0):], element)
 }
 
-// RecordAcceptance follows shore's acceptance of this start. It notes the rows of earlier starts that shore has
+// RecordAcceptance follows shore's acceptance of this start. It reports the rows of earlier starts that shore has
 // received and the spool lacks. A live frame leaves before its rows are synced, so only shore knows of them.
 func (s *Spool) RecordAcceptance(received protocol.ReceivedEnd) {
 	if len(s.earlierBoots) > 0 || len(s.unsynced) > 0 {
@@ -102,7 +102,8 @@ func (s *Spool) RecordAcceptance(received protocol.ReceivedEnd) {
 	}
 	if !slices.ContainsFunc(s.sentOnly, func(other protocol.LostRange) bool { return other.End == lost.End }) {
 		s.sentOnly = appendRecent(s.sentOnly, lost)
-		s.progressChanged = true
+		// Shore has them in one lane, and the others can have lagged.
+		s.addLostRange(lost)
 	}
 }
 

@@ -395,18 +395,23 @@ func TestDamagedHeaderKeepsTheScopeAndTheBootCount(t *testing.T) {
 	expect.Equal(t, "boot count", s.GetBootCountAt(10), 2)
 }
 
-func TestRowsThatOnlyShoreReceivedAreLostInALaterEpoch(t *testing.T) {
+func TestRowsThatOnlyShoreReceivedAreReportedOnceInEachEpoch(t *testing.T) {
 	directory := spooltest.NewDirectory(vfs.NewMem(), "")
 	s := openSpool(t, directory, smallOptions)
 	expect.NoError(t, s.StartEpoch(firstEpoch, protocol.Checkpoint{}, 0), appendRows(s, 0, 10), s.Close(0))
+	var reportedEnds []uint64
 	for _, receivedIndex := range []uint64{10, 14, 14} {
 		s = openSpool(t, directory, smallOptions)
 		s.RecordAcceptance(protocol.ReceivedEnd{
 			RowPosition: protocol.RowPosition{BootCount: 1, Index: receivedIndex}, NewestMs: newRow(13).TimeMs,
 		})
-		expect.Equal(t, "losses in the same epoch", len(s.ListUnreportedLosses()), 0)
+		for _, lost := range s.ListUnreportedLosses() {
+			reportedEnds = append(reportedEnds, lost.End.Index)
+			s.ConfirmLoss(lost)
+		}
 		expect.NoError(t, s.Close(0))
 	}
+	expect.Equal(t, "ends of the losses in the same epoch", reportedEnds, []uint64{14})
 	s = openSpool(t, directory, smallOptions)
 	expect.NoError(t, s.StartEpoch(secondEpoch, protocol.Checkpoint{}, 0))
 	expect.Equal(t, "losses", s.ListUnreportedLosses(), []protocol.LostRange{{
