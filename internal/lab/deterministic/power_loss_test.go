@@ -9,7 +9,8 @@ import (
 	"twinsync.example/twinsync/internal/testutil/expect"
 )
 
-// A rollback by 1 s is a power loss. Its rows are in history until the site returns to a state from before them.
+// A rollback by 1 s is a power loss. Its rows are in history until the site returns to a state from before them,
+// but only in the lanes that had sent them.
 func TestRowsThatOnlyShoreHadAreLostAfterARestore(t *testing.T) {
 	t.Parallel()
 	downS := workload.Seconds(0.5)
@@ -18,7 +19,7 @@ func TestRowsThatOnlyShoreHadAreLostAfterARestore(t *testing.T) {
 		deviceDownS, backupAgeS workload.Seconds
 		isLossStated            bool
 	}{
-		{workload.ActionRollback, downS, 15, true}, {workload.ActionRollback, downS, 3, false},
+		{workload.ActionRollback, downS, 15, true}, {workload.ActionRollback, downS, 3, true},
 		{workload.ActionKill, downS, 15, false},
 		// The device starts after the restore, so nobody tells it which rows shore had.
 		{workload.ActionRollback, 12, 15, true}, {workload.ActionKill, 12, 15, false},
@@ -34,5 +35,6 @@ func TestRowsThatOnlyShoreHadAreLostAfterARestore(t *testing.T) {
 		result, err := Run(t.Context(), Options{Workload: farm, Scenario: scenario})
 		expect.NoError(t, err, result.Err(), farm.Close())
 		expect.Equal(t, "whether rows are lost", result.Status.LastLossMs != 0, test.isLossStated)
+		expect.Equal(t, "whether history lacks readings", result.ReadingsDestroyed > 0, test.isLossStated)
 	}
 }
