@@ -90,15 +90,18 @@ func (t *Trainer) planSurvey(list *channelList) {
 	})
 }
 
-// planHistoryTraining plans a model of the whole history and the regime sample. The channel lists of a site share
-// Options.Effort by their devices, so that many take little longer than one.
+// shareEffort returns the part of a site's effort for a channel list, so that many lists take little longer than one.
+func shareEffort(effort float64, deviceCount, siteDeviceCount int) float64 {
+	return max(effort*float64(deviceCount)/float64(siteDeviceCount), min(effort, minSharedEffort))
+}
+
+// planHistoryTraining plans a model of the whole history and the regime sample.
 func (t *Trainer) planHistoryTraining(list *channelList, history *survey, reason string) {
 	channels, class := list.model.Schema, classBetterModel
 	if list.model.Hash == 0 {
 		class = classFirstModel
 	}
-	share := float64(len(list.model.Devices)) / float64(t.deviceCount)
-	effort := max(t.options.Effort*share, min(t.options.Effort, minSharedEffort))
+	effort := shareEffort(t.options.Effort, len(list.model.Devices), t.deviceCount)
 	var uploads []*twin.ModelUpload
 	t.planJob(list, class, func(ctx context.Context) error {
 		saved, err := readRegimeRuns(t.site, channels)

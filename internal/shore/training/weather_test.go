@@ -170,3 +170,10 @@ func TestWorkerRunsOneJobAndPrefersNewWeather(t *testing.T) {
 		[]jobClass{classBetterModel, classWeather, classBetterModel})
 	expect.Equal(t, "finished", finished, []jobClass{classWeather, classBetterModel})
 }
+
+func TestChannelListsShareTheEffort(t *testing.T) {
+	for deviceCount, expected := range map[int]float64{600: 16, 300: 8, 1: minSharedEffort} {
+		expect.Equal(t, fmt.Sprint("effort of ", deviceCount, " devices"), shareEffort(16, deviceCount, 600), expected)
+	}
+	expect.Equal(t, "effort below the minimum", shareEffort(0.01, 1, 600), 0.01)
+}
