@@ -34,8 +34,8 @@ The survey covers 64 devices, which bounds it at about 800,000 index entries.
 | History has grown fourfold | At most 5 trainings in 30 days. |
 | Under a quarter of the lanes use a model that is a day old | The machines have changed. |
 
-A weakness remains: after retention has deleted the last storm, a new model knows only fair weather. The adaptive
-predictor bounds that loss, and the next storm starts another training.
+These rules alone left two weaknesses: a site's first storm met a model of fair weather, and so did the first storm after
+retention had deleted the last. [model-weather.md](model-weather.md) removes both.
 
 ## Result
 
