@@ -39,14 +39,14 @@ Times are from the front's arrival. The site has no regime sample, so half as ma
 
 | Stormy sources, collection, effort | Trained after | At the gateway after | Model | 195 kbps |
 | --- | --- | --- | --- | --- |
-| No training | | | | Fails, also at 260 and 280 |
+| No training | | | | Not tried: 260 and 280 fail |
 | 10, 60 s, 1 | 81 s | 131 s | 0.51 MB | Met |
 | **10, 60 s, 0.25** | 74 s | 123 s | 0.51 MB | Met |
 | 10, 40 s, 1 | 60 s | 96 s | 0.35 MB | Fails: `low` is complete for 94% |
 | 20, 30 s, 1 | 65 s | 128 s | 0.64 MB | Met |
 | 20, 40 s, 0.25 | 63 s | 126 s | 0.65 MB | Met; 185 fails |
 
-A model from another storm fails 185 too, so learning on the way costs at most 5%. Time is not the limit: the earliest model
+A model from another storm fails 185 too, so learning on the way costs 10 kbps at most. Time is not the limit: the earliest model
 was the one that failed, presumably for lack of rows. More sources give a larger model, whose download takes back what the
 shorter collection has gained. Ten were kept, since they take less of a full link.
 
