@@ -152,9 +152,13 @@ func (c *alarmCheck) checkExcursions(raises []locatedRaise) (excursionCount int6
 }
 
 // checkFinalState compares the journal's last state with the last delay that is certain to have ended, unless a
-// later one can have reversed it.
+// later one can have reversed it. Only a removal of the channel justifies one of the alarm.
 func (c *alarmCheck) checkFinalState() {
 	if len(c.Transitions) == 0 {
+		return
+	}
+	if c.IsRemoved && !slices.ContainsFunc(c.readings, func(r ruleReading) bool { return r.isBeforeRemoval }) {
+		c.fail("it was removed, although its channel never left the channel list")
 		return
 	}
 	isActive := c.Transitions[len(c.Transitions)-1].IsActive && !c.IsRemoved

@@ -101,3 +101,20 @@ func TestCheckerFindsFalseRepeatedAndMissingAlarms(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyARemovedChannelJustifiesARemovedAlarm(t *testing.T) {
+	for isChannelRemoved, violationCount := range map[bool]int64{false: 1, true: 0} {
+		truth, history := parseReadings("11 0")
+		if isChannelRemoved {
+			truth.ChangeChannels([]schema.Channel{{}})
+		}
+		checker := New([]*Truth{truth}, Options{})
+		checker.checkAlarms(Stream{}, truth, history, &AlarmJournal{
+			Rule: AlarmRule{Threshold: 10, ClearThreshold: 9}, Transitions: parseTransitions("raise@0"), IsRemoved: true,
+		})
+		if checker.violations.AlarmViolations != violationCount {
+			t.Errorf("isChannelRemoved %t: found %q; expected %d violations", isChannelRemoved, checker.examples,
+				violationCount)
+		}
+	}
+}
