@@ -215,6 +215,22 @@ func countBits(channels []schema.Channel, scans []schema.RowTable, level uint8) 
 	return bitCount
 }
 
+// getCostRatio returns the bits of the scans at level, as a multiple of those of the same readings as rows.
+func (r *result) getCostRatio(level uint8) float64 {
+	var rows []schema.RowTable
+	for index, timeMs := range r.rows.Times {
+		qualities, values := r.rows.Row(index)
+		rows = append(rows, schema.RowTable{Times: []int64{timeMs}, Qualities: qualities, Values: values})
+	}
+	return countBits(r.channels, r.scans, level) / countBits(r.channels, rows, level)
+}
+
+func TestExactTimestampsThatShareAJitterCostAboutAsMuchAsRows(t *testing.T) {
+	if ratio := (server{restamps: true, sharesJitter: true}).run(t, 1000).getCostRatio(0); ratio > 1.2 {
+		t.Errorf("the nominal bounds cost %.2f times as much as rows, expected at most 1.2", ratio)
+	}
+}
+
 func TestScansAreRightAndCostAsMuchAsRows(t *testing.T) {
 	const scanCount = 1000
 	for name, s := range map[string]server{
@@ -231,13 +247,8 @@ func TestScansAreRightAndCostAsMuchAsRows(t *testing.T) {
 			r := s.run(t, scanCount)
 			r.checkHistory(t, s.resolutionMs)
 			expect.Equal(t, "the number of corrections", r.correctionCount, 0)
-			var rows []schema.RowTable
-			for index, timeMs := range r.rows.Times {
-				qualities, values := r.rows.Row(index)
-				rows = append(rows, schema.RowTable{Times: []int64{timeMs}, Qualities: qualities, Values: values})
-			}
 			for _, level := range []uint8{0, schema.MaxLevel} {
-				ratio := countBits(r.channels, r.scans, level) / countBits(r.channels, rows, level)
+				ratio := r.getCostRatio(level)
 				t.Logf("level %d: %.3f times the bits of rows in %d scans", level, ratio, len(r.scans))
 				if ratio > 1.1 {
 					t.Errorf("level %d costs %.2f times as much as rows, expected at most 1.1", level, ratio)
