@@ -17,6 +17,9 @@ const (
 	backfillFrameSize = 1000
 	// backfillIdleTime is how long a backfill segment without pending rows keeps its predictors and memory.
 	backfillIdleTime = 20 * time.Second
+	// maxBackfillIdleTime applies with pending rows too. Shore forgets a segment after twice as long, and would
+	// reject its next frames after they have crossed the link.
+	maxBackfillIdleTime = 5 * time.Minute
 	// backfillRetryDelay follows a rejection or a read error.
 	backfillRetryDelay = time.Second
 )
@@ -156,7 +159,7 @@ func (s *Sender) expireBackfill(now time.Duration, l *lane) {
 	b := &l.backfill
 	isIdle := b.reader != nil && now-b.usedAt >= backfillIdleTime &&
 		(b.segment == nil || len(b.segment.unsaved) == 0) &&
-		s.spool.GetPending(l.priority).CountOutside(l.inFlight) == 0
+		(now-b.usedAt >= maxBackfillIdleTime || s.spool.GetPending(l.priority).CountOutside(l.inFlight) == 0)
 	if isIdle || b.segment.isOverLimit(now) {
 		s.closeSegment(l, &b.segment)
 		*b = backfill{}

@@ -25,3 +25,19 @@ func TestSamplesArePendingUntilTheirBackfillIsSaved(t *testing.T) {
 	h.run(10 * time.Second)
 	expect.Equal(t, "samples at the end", h.connection.Status.PendingSampleCount, 0)
 }
+
+func TestBackfillStartsANewSegmentAfterALongWaitForCredit(t *testing.T) {
+	h := newHarness(t, 1)
+	h.run(10 * time.Minute)
+	h.hasCredit, h.write = false, nil
+	h.connect()
+	h.run(3 * time.Second)
+	segmentNumber := h.sender.lastSegmentNumber
+	for range 2 {
+		h.heartbeat.BackfillCredit = h.connection.BackfillBytes + 1
+		h.run(9 * time.Minute)
+	}
+	expect.Equal(t, "backfill segments", h.sender.lastSegmentNumber-segmentNumber, 2)
+	h.hasCredit = true
+	h.expectComplete()
+}
