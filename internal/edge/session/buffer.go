@@ -18,7 +18,9 @@ type rowInfo struct {
 	leadMs int64
 	// endIndex follows the row's index in the spool. It is 0 for the samples that a lane resumes with.
 	endIndex uint64
-	activity activity
+	// resumedEnd is 0 except for those samples. It follows their rows, and precedes the refused samples after them.
+	resumedEnd uint64
+	activity   activity
 	// skip states why samples before those of the row are in no live frame.
 	skip            schema.Skip
 	isTimeEstimated bool

@@ -1,7 +1,6 @@
 package session
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -50,8 +49,6 @@ type lane struct {
 	// claimedEnd is the index after the last row that has a sample in this lane, and refusedEnd that after the last
 	// with a sample that cannot become live.
 	claimedEnd, refusedEnd uint64
-	// resumedEnd follows the oldest of the samples with which the lane last resumed.
-	resumedEnd uint64
 	// The latest samples with an index below sentEnd are in live frames, and those below savedEnd
 	// in saved ones. Backfill does not count, since it makes no value live.
 	sentEnd, savedEnd uint64
@@ -75,6 +72,8 @@ type latestSample struct {
 	value     schema.Value
 	index     uint64
 	writtenAt time.Duration
+	// refusedIndex is that of the first later row with a refused sample of the channel, or 0.
+	refusedIndex uint64
 	// leadMs is valid once the timeline is mapped.
 	leadMs       int64
 	quality      schema.Quality
@@ -123,42 +122,6 @@ func (l *lane) markUnsentSamples() {
 	}
 }
 
-// resume buffers each channel's latest sample, unless a live frame has it, so that a slow
-// channel is fresh without waiting for its next sample. Backfill repeats these samples.
-func (s *Sender) resume(now time.Duration, l *lane) {
-	var channels []int
-	for channel, sample := range l.latest {
-		switch {
-		case sample.quality == schema.Absent || sample.index < l.sentEnd:
-		case sample.timeMs > s.getAsOfFloorMs():
-			channels = append(channels, channel)
-		default:
-			l.hasUnsentSample[channel] = true
-		}
-	}
-	slices.SortStableFunc(channels, func(a, b int) int { return cmp.Compare(l.latest[a].timeMs, l.latest[b].timeMs) })
-	buffer := &l.buffer
-	l.resumedEnd = l.claimedEnd
-	for _, channel := range channels {
-		sample := &l.latest[channel]
-		l.resumedEnd = min(l.resumedEnd, sample.index+1)
-		if count := buffer.getRowCount(); count == 0 || buffer.Times[count-1] != sample.timeMs {
-			buffer.AppendRow(sample.timeMs)
-			buffer.describeRow(rowInfo{
-				writtenAt: now, skip: l.skip, isTimeEstimated: s.spool.GetDisputedRows().Contains(sample.index),
-			})
-		}
-		last := buffer.getRowCount() - 1
-		qualities, values := buffer.Row(last)
-		qualities[channel], values[channel] = sample.quality, sample.value
-		buffer.infos[last].leadMs = max(buffer.infos[last].leadMs, sample.leadMs)
-	}
-	l.skip = schema.SkipNone
-	// The lane is due at once, but not overdue.
-	l.isLive, l.sentAt = true, now-l.allocation.MaxInterval
-	s.isReportDue = true
-}
-
 // handleFirstUnsentRow keeps the time in which a lane had nothing to send from counting as a wait.
 func (s *Sender) handleFirstUnsentRow(now time.Duration, l *lane) {
 	l.sentAt = max(l.sentAt, now-l.allocation.MaxInterval)
@@ -184,6 +147,7 @@ func (s *Sender) flush(now time.Duration, l *lane, span time.Duration) {
 	hadSentRow, size := l.hasSentRow, 0
 	for isFirst := true; isFirst || rowCount > 0; isFirst = false {
 		frameRowCount := l.buffer.limitToOneFrame(min(rowCount, codec.GetRowLimit(len(l.Channels))))
+		frameRowCount = l.limitToResumedGroup(frameRowCount)
 		size += s.sendLiveFrame(now, l, step, frameRowCount) - codec.FrameOverhead
 		rowCount -= frameRowCount
 	}
@@ -240,14 +204,17 @@ func (s *Sender) sendLiveFrame(now time.Duration, l *lane, step lan.Step, rowCou
 
 // describeRows returns what the live frame with rows covers. Resumed samples precede the buffer's first spool row.
 func (l *lane) describeRows(rows *prefix) schema.FrameRows {
-	covered := rows.spoolRows
-	if len(rows.Times) == 0 {
+	covered, lacksSamples := rows.spoolRows, !rows.isComplete
+	switch {
+	case len(rows.Times) == 0:
 		covered = rangeset.Range{Start: l.sent.Rows.End, End: l.sent.Rows.End}
-	} else if l.buffer.spoolRows.Count() == 0 {
+	case l.hasRefusalAfterResumedGroup():
+		// Shore must not hold a resumed sample across the refused ones that follow it.
+		end := l.buffer.infos[0].resumedEnd
+		covered, lacksSamples = rangeset.Range{Start: end, End: end}, true
+	case l.buffer.spoolRows.Count() == 0:
 		covered = rangeset.Range{Start: l.claimedEnd, End: l.claimedEnd}
 	}
-	// Shore must not hold a resumed sample across the refused ones that follow it.
-	lacksSamples := !rows.isComplete || l.buffer.startsWithResumedSamples() && l.resumedEnd < l.refusedEnd
 	return schema.FrameRows{
 		IsStated: true, Start: covered.Start, End: covered.End, LacksSamples: len(rows.Times) > 0 && lacksSamples,
 	}

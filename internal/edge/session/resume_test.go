@@ -40,3 +40,36 @@ func TestResumedFrameStatesRefusedSamplesAfterItsOwn(t *testing.T) {
 		expect.Equal(t, "LacksSamples with a refusal "+refusal, frames[index].Rows.LacksSamples, refusal != "never")
 	}
 }
+
+func TestResumedFramesPrecedeTheRefusedSamplesAfterThem(t *testing.T) {
+	h := newLiveHarness(t)
+	h.heartbeat.LinkUp = false
+	h.run(3 * time.Second)
+	h.write = nil
+	// writeSample returns the spool index of the row.
+	writeSample := func(channel int, timeMs int64, expected error) uint64 {
+		qualities, index := make([]schema.Quality, len(testChannels)), h.sender.spool.EndIndex()
+		qualities[channel] = schema.Good
+		err := h.sender.WriteAt(h.now, h.getWallMs(), timeMs, qualities, make([]schema.Value, len(qualities)))
+		expect.Equal(t, "expected error", errors.Is(err, expected), true)
+		return index
+	}
+	const power, alarm = 1, 2
+	powerIndex := writeSample(power, epochMs, ErrTimestampBackward)
+	writeSample(alarm, h.getWallMs()+100, nil)
+	alarmIndex := writeSample(alarm, epochMs, ErrTimestampBackward)
+	writeSample(power, epochMs+1, ErrTimestampBackward)
+	frameCount := len(h.shore.Frames)
+	h.heartbeat.LinkUp = true
+	h.run(3 * time.Second)
+	var actual []schema.FrameRows
+	for _, frame := range h.shore.Frames[frameCount:] {
+		if frame.Priority == schema.Normal && !frame.Backfill && frame.Skip != schema.SkipNone {
+			actual = append(actual, frame.Rows)
+		}
+	}
+	expect.Equal(t, "rows of the resumed frames", actual, []schema.FrameRows{
+		{IsStated: true, Start: powerIndex, End: powerIndex, LacksSamples: true},
+		{IsStated: true, Start: alarmIndex, End: alarmIndex, LacksSamples: true},
+	})
+}

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -151,6 +152,7 @@ func (s *Sender) markRefused(isFuture bool) {
 		if row.IsCorrection || row.TimeMs != latest.timeMs || quality != latest.quality ||
 			row.Values[channel] != latest.value {
 			row.Refused = append(row.Refused, channel)
+			latest.refusedIndex = cmp.Or(latest.refusedIndex, s.spool.EndIndex())
 		}
 	}
 }
