@@ -20,7 +20,7 @@ type decision struct {
 	transition
 	// isRaised means that the journal has this decision as the raise of its excursion.
 	isRaised bool
-	// isRepeated means that backfill will derive the decision again.
+	// isRepeated means that backfill will derive the decision again, so appendDecision can drop it.
 	isRepeated bool
 	// followsOmissions means that a state of version 1 has omitted the journaled decisions since the previous one.
 	followsOmissions bool
@@ -62,6 +62,17 @@ func (t *timeline) appendDecision(added *decision) {
 		}
 	}
 	t.decisions = append(t.decisions, *added)
+}
+
+// noteLiveReading keeps the newest decision from being dropped if z is the opposite zone. Backfill can find an opposite
+// decision there, and spool damage can destroy the row that separates it from an earlier one. t can be nil.
+func (t *timeline) noteLiveReading(z zone) {
+	if t == nil || z < zoneClear {
+		return
+	}
+	if last := &t.decisions[len(t.decisions)-1]; last.isActive != (z == zoneAlarm) {
+		last.isRepeated = false
+	}
 }
 
 // noteInsertion widens the part of the decisions that raiseLateAlarms visits.

@@ -150,6 +150,7 @@ func (e *evaluation) addLiveFrame(frame *Frame, column int, isNewest bool) {
 			if hidesCrossings {
 				live.interrupt()
 			}
+			e.timeline.noteLiveReading(class.zone)
 			e.addSample(&live, &key, &sample, class.zone)
 		}
 		if isLiveValue {
