@@ -36,3 +36,18 @@ func TestReplicasThatStartWithSlowClocksRaiseEveryAlarm(t *testing.T) {
 	expect.Equal(t, "raise count", countRaises(t, Options{InitialReplicaClockOffset: -5 * time.Second}, repair),
 		countRaises(t, Options{}))
 }
+
+// The checker requires one raise for each excursion, however little it exceeds the threshold, so a refill that lacked
+// the guards of the former channel list would fail.
+func TestRefillAcrossChannelListChangeRaisesEveryAlarm(t *testing.T) {
+	t.Parallel()
+	for _, action := range []string{ActionChangePriorities, ActionRemoveChannels} {
+		change := workload.Event{AtS: 22, Action: action, Target: "devices:100"}
+		restore := workload.Event{
+			AtS: 27, Action: workload.ActionRestore, Target: workload.TargetAllReplicas, AgeS: 25,
+			ForS: new(workload.Seconds(1)),
+		}
+		expect.Equal(t, "raise count after "+action, countRaises(t, Options{}, change, restore),
+			countRaises(t, Options{}, change))
+	}
+}
