@@ -90,9 +90,37 @@ them from the causes below.
 The last two are from a second sweep of 1,000 seeds. It left one that fails only its alarms: in 200050, three rollbacks leave
 the order of two starts unknown, and an excursion is raised twice.
 
-In seed 100151, spool damage destroyed the row with whose sample a lane had resumed, and refused rows
-followed it before the lane resumed. Their keys then lack the last accepted time, so they sort before that sample, and one excursion is raised
-twice. An index for each resumed sample would remove that. The seed no longer fails, but the cause remains.
+## The cases that remained
+
+The options that were not built were compared by reasoning.
+
+**A resumed sample whose row is destroyed** (100151). The refused rows after it lacked the last accepted time, so they
+sorted before it, and one excursion was raised twice.
+
+| Option | Verdict |
+| --- | --- |
+| Shore defers refused rows after a loss until backfill shows whether the sample survived | With two losses, it cannot tell which had the sample. |
+| The lane does not resume with such a sample | A slow channel would stay stale. |
+| An index for each resumed sample | A new field in the codec. |
+| **The samples get a frame of their own, with an empty range before the first refused row** | No format changes, and shore already orders refused rows after a live frame that ends before them. |
+
+An ordinary live frame has the same ambiguity within its own range. Ending a frame at each refused sample would remove it, but
+a source with coarse timestamps would then cost a frame per channel and tick, also under overload. It remains.
+
+**A channel that no registration has listed** had no guards, and no alarm unless a rule selected another channel of its
+device. Sending guards after the upload of its list would miss a list that shore knows from another device. The backfill
+keyframe now creates the alarm, and is rejected once, so that the device encodes it again with the guards a second later.
+
+**A dropped decision whose row is destroyed** (100283, after its timing changed). Of equal live decisions, the middle ones
+were dropped because backfill repeats them. One was the only clear between two excursions. Keeping all would grow the state
+of every calm stream under shedding, so a decision stays once a live reading in the opposite zone follows it.
+
+**A disk that returns to a copy newer than the one in use** (200050) is not fixed. Start 1 writes 122 rows, and start 2a
+writes 18 offline. The disk is rolled back to row 61, and start 2b registers. Shore had received 5 rows, so that is an
+ordinary restart to it, and it joins row 60 to 2b. The disk then returns to the copy with 2a, and start 3 sends rows 61 to
+121 and those of 2a. The former lie in a closed gap, so they are not evaluated. The latter sort after 2b, since the
+registrations are the same as if 2a had run after it. Only the estimated timestamps of 2a say otherwise. A fix needs
+positions between two known starts, and a summary on both sides of every restart for as long as a copy can return.
 
 ## Cost
 

@@ -37,11 +37,17 @@ func (o *orderFixture) restart(change func([]schema.Channel) []schema.Channel) p
 	return o.register(o.device)
 }
 
-// backfill sends, for the ticks from fromMs up to toMs, the rows that the start writer has written.
-func (o *orderFixture) backfill(writer *testDevice, fromMs, toMs int64, number float64) {
+// startBackfill returns a segment of the present start for the rows that the start writer has written.
+func (o *orderFixture) startBackfill(writer *testDevice) *testSegment {
 	segment := o.device.startSegment(writer.schema.Channels[0].Priority, true)
 	old := writer.startSegment(segment.header.Priority, true)
 	old.id, old.encoder = segment.id, codec.NewEncoder(old.channels, segment.id.Hash())
+	return old
+}
+
+// backfill sends, for the ticks from fromMs up to toMs, the rows that the start writer has written.
+func (o *orderFixture) backfill(writer *testDevice, fromMs, toMs int64, number float64) {
+	old := o.startBackfill(writer)
 	for ; fromMs < toMs; fromMs += tickMs {
 		o.save(old.encodeNumber(fromMs, number))
 	}
@@ -153,22 +159,34 @@ func TestRemovedChannelKeepsALiveRaiseUntilAcknowledged(t *testing.T) {
 	o.expectEvents("raised 1100", "removed 2100")
 }
 
-func TestChannelThatOnlyBackfillHasRaisesLateAlarm(t *testing.T) {
-	o := newOrderFixture(t, 0)
-	o.executeAlarmCommand(alarm.Command{
-		Action: alarm.SetRules, Rules: []alarmrule.Rule{{Name: "overspeed", Condition: "speed* > 20"}},
-	})
-	channels := newTestChannels()
-	channels[0].Name = "speed_backup"
-	unregistered := o.device.restart(t, channels)
-	o.device = unregistered
-	o.advance(2000)
-	o.restart(slices.Clone)
-	o.save(o.device.encodeControl(&protocol.SchemaUpload{Schema: unregistered.schema}))
-	o.backfill(unregistered, startMs+1100, startMs+3100, 25)
-	o.sendCheckpoint()
-	o.backfill(unregistered, startMs+1100, startMs+3100, 25)
-	o.expectEvents("raised 1100")
+func TestChannelThatOnlyBackfillHasGetsGuardsAndRaisesLateAlarm(t *testing.T) {
+	// Only the first condition also selects a channel of the registered list.
+	for _, condition := range []string{"speed* > 20", "speed_backup > 20"} {
+		o := newOrderFixture(t, 0)
+		o.executeAlarmCommand(alarm.Command{
+			Action: alarm.SetRules, Rules: []alarmrule.Rule{{Name: "overspeed", Condition: condition}},
+		})
+		channels := newTestChannels()
+		channels[0].Name = "speed_backup"
+		unregistered := o.device.restart(t, channels)
+		o.device = unregistered
+		o.advance(2000)
+		o.restart(slices.Clone)
+		o.save(o.device.encodeControl(&protocol.SchemaUpload{Schema: unregistered.schema}))
+		output := o.apply(o.startBackfill(unregistered).encodeNumber(startMs+1100, 25))
+		expect.Equal(t, "rejected message count", len(output.Rejected), 1)
+		expect.Equal(t, "guards", parseDirective(t, output.Replies[0]).FormerGuards,
+			[]protocol.FormerGuards{{Channel: "speed_backup", Guards: []float64{20}}})
+		o.restoreSnapshot(o.takeSnapshot())
+		o.backfill(unregistered, startMs+1100, startMs+3100, 25)
+		o.sendCheckpoint()
+		o.backfill(unregistered, startMs+1100, startMs+3100, 25)
+		o.expectEvents("raised 1100")
+		o.executeAlarmCommand(alarm.Command{Action: alarm.Acknowledge, Streams: []string{"site/a/speed_backup"}})
+		o.sendCheckpoint()
+		o.backfill(unregistered, startMs+1100, startMs+3100, 25)
+		o.expectEvents("raised 1100", "removed 3100")
+	}
 }
 
 func TestChannelThatReturnsContinuesItsAlarm(t *testing.T) {

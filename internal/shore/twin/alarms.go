@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/twin/alarm"
 	"twinsync.example/twinsync/internal/shore/twin/position"
@@ -80,6 +81,27 @@ func (s *Site) bindAlarms(device *deviceState, sendsControls bool) {
 	if sendsControls {
 		s.sendAllControls(host.changed)
 	}
+}
+
+// bindFormerLane gives alarms to the channels of an earlier channel list, if message is a backfill keyframe. It reports
+// whether the device has encoded that without their guards, which it then sends to the device.
+func (s *Site) bindFormerLane(device *deviceState, message *protocol.Message) (lacksGuards bool) {
+	if message.Sequence != 0 || device.findSegment(message.Segment) != nil {
+		return false
+	}
+	header, _, err := protocol.ParseSegmentHeader(message.Payload)
+	sender, channels := device.findRegistration(message.Segment.Incarnation), s.schemas[header.SchemaHash]
+	if err != nil || !header.Backfill || sender == nil || channels == nil || channels == device.info.Schema {
+		return false
+	}
+	host := alarmHost{site: s}
+	lacksGuards = s.alarms.AddRetiredPoints(&host, device.describeForAlarms(), &alarm.FormerLane{
+		Channels: channels.Lanes[header.Priority].Channels,
+		Boot:     device.locateRow(sender, protocol.RowPosition{BootCount: header.BootCount}),
+		Settled:  device.lanes[header.Priority].ledger.GetClosedEnd(),
+	}, s.timeMs)
+	s.sendAllControls(host.changed)
+	return lacksGuards
 }
 
 // evaluateAlarms passes w.rows, the frame that payload has decoded to, to the device's alarms. It precedes

@@ -63,6 +63,11 @@ func (s *Site) routeMessage(index int) {
 			Status: protocol.Refused, Reason: describeNameConflict(name),
 		})
 	}
+	if s.bindFormerLane(device, message) {
+		// The device sends the rows again, with the guards.
+		s.entry.outcomes[index].isRejected = true
+		return
+	}
 	device.queue = append(device.queue, index)
 	s.entry.workBytes += frameOverheadBytes + len(message.Payload)
 	s.markTouched(device)

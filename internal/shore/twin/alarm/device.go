@@ -37,7 +37,6 @@ func (d *Device) AddFrame(frame *Frame) {
 	}
 	points := d.lanes[frame.Priority]
 	if frame.Schema != d.schema {
-		d.addRetiredPoints(frame)
 		points = d.points
 	}
 	rows := &frame.Positions

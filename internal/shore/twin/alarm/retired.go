@@ -1,6 +1,7 @@
 package alarm
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strings"
@@ -45,35 +46,52 @@ func (d *Device) retirePoint(p *point, info *DeviceInfo, nowMs int64) bool {
 	return isKept
 }
 
-// addRetiredPoints gives points to the channels of frame that were added and removed between two registrations.
-func (d *Device) addRetiredPoints(frame *Frame) {
-	end := frame.Positions.End
-	if !d.settled.IsBefore(end) {
-		return
+// FormerLane is a lane of an earlier channel list, whose backfill is about to start.
+type FormerLane struct {
+	Channels []schema.Channel
+	// Boot is a position of the start that wrote the rows. Settled is the device's last checkpoint.
+	Boot, Settled position.Position
+}
+
+// AddRetiredPoints gives points to the channels of lane that were added and removed between two registrations of the
+// device. It reports whether it has added one with guards, which the device then lacks.
+func (e *Engine) AddRetiredPoints(host Host, info DeviceInfo, lane *FormerLane, nowMs int64) (needsGuards bool) {
+	nextStart := position.Position{Lineage: lane.Boot.Lineage, BootCount: lane.Boot.BootCount + 1}
+	// An earlier release states no positions, and its log must be applied as that release did.
+	if info.Schema == nil || lane.Boot.Lineage == 0 || !lane.Settled.IsBefore(nextStart) {
+		return false
 	}
 	var added []*point
-	channels := frame.Schema.Lanes[frame.Priority].Channels
-	for index := range channels {
-		channel := &channels[index]
-		if _, found := d.schema.FindChannel(channel.Name); found {
+	rules, retired := e.rules.listDeviceRules(info.Name), e.GetDevice(info.Name).listRetiredPoints()
+	for index := range lane.Channels {
+		channel := &lane.Channels[index]
+		if _, found := info.Schema.FindChannel(channel.Name); found {
 			continue
 		}
-		for _, r := range d.engine.rules.listDeviceRules(d.deviceName) {
-			if r.Set.Pattern.Channel.Match(channel.Name) && r.appliesTo(channel.Unit) &&
-				findRetiredPoint(d.listRetiredPoints(), r, channel.Name) < 0 {
-				p := &point{rule: r, channel: channel, channelIndex: retiredIndex, end: d.settled}
-				p.sampleCause = CauseStale
-				p.setLagLimits(d.engine.lagLimits)
-				added = append(added, p)
+		for _, r := range rules {
+			if !r.Set.Pattern.Channel.Match(channel.Name) {
+				continue
+			}
+			r.firstUnit = cmp.Or(r.firstUnit, channel.Unit)
+			if r.appliesTo(channel.Unit) && findRetiredPoint(retired, r, channel.Name) < 0 {
+				added = append(added, &point{
+					rule: r, channel: channel, channelIndex: retiredIndex, end: lane.Settled, sampleCause: CauseStale,
+				})
+				needsGuards = needsGuards || channel.NeedsGuards()
 			}
 		}
 	}
-	if len(added) > 0 {
-		slices.SortStableFunc(added, func(a, b *point) int { return strings.Compare(a.rule.Name, b.rule.Name) })
-		d.setPoints(append(d.points, added...))
-		nextStart := position.Position{Lineage: end.Lineage, BootCount: end.BootCount + 1}
-		d.retiredBefore = position.Max(d.retiredBefore, nextStart)
+	if len(added) == 0 {
+		return false
 	}
+	slices.SortStableFunc(added, func(a, b *point) int { return strings.Compare(a.rule.Name, b.rule.Name) })
+	d := e.addDevice(info, nowMs)
+	d.schema, d.settled = info.Schema, position.Max(d.settled, lane.Settled)
+	d.retiredBefore = position.Max(d.retiredBefore, nextStart)
+	d.setPoints(append(d.points, added...))
+	d.setLagLimits(e.lagLimits)
+	host.SetAlarms(info.Name, d)
+	return needsGuards
 }
 
 // findRetiredPoint returns the index in retired of the point of r on the channel called name, or -1.

@@ -98,6 +98,9 @@ func (l *Ledger) AddFrame(frame *Frame) {
 	}
 }
 
+// GetClosedEnd returns the latest end of CloseRows.
+func (l *Ledger) GetClosedEnd() Position { return l.closedEnd }
+
 // CloseRows records that each row before end is saved, or reported as lost, if the device's spool has had it.
 func (l *Ledger) CloseRows(end Position) {
 	l.closedEnd = Max(l.closedEnd, end)
