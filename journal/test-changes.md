@@ -51,7 +51,47 @@ column is from the evaluation by position. It still cannot demand a raise whose 
 | e919db4 | The tests of pending rows state positions. Two expect a lost gap to reach the next sample, and the limit of the state's size rises from 1,500 to 2,000 bytes. | The gaps now match the documented rule, and the state holds 32 ranges for 16. The size is still constant. |
 | 4706611 | Replaces the model of the alarm tests, and expects refused readings to be evaluated. | It draws more faults, skips none, and compares each event with a reference that steps by milliseconds. |
 | ac25707 | The simulation's drain also waits for reports of losses and for checkpoints. | The old condition could end before a rolled-back device had said that its rows were gone. The timeout is the same, so a report that never comes fails the run. |
-| ea4d886, 93f9f3b, e0df2ee | Unit tests of sources, the Prometheus API and the dashboard follow new behaviour. | None is a fault test. They were not reviewed. |
 | 2e4931f | The simulation can run the trainer. | It adds an option that is off by default, an assertion and a test. |
 | 8753322 | A simulated device learns that its host has restarted after a rollback or a wipe. More seeds and cases. | A real disk is replaced only while its host is down. No check changed. |
 | 1a50ed7 | The truth follows writes of several rows. | For single rows it is the same, except that a rebuilt row's time now comes from the scenario and not from the writer. |
+| db33544 | Adds spool damage, channel list changes and wrong source clocks. | Each exemption needs one of those faults in the scenario, so earlier scenarios are checked as before. |
+| 0f1b19a | Rewrites the alarm checker, and compares estimated rows one by one. The alarm seeds draw more faults. | Nearly as strict: a removal of the alarm could replace a missing clear. 7e44ac9 restores that; see [below](#the-rewritten-alarm-checker). The six earlier fixed seeds keep their scenarios. |
+| ddfceb3 | A provisional row takes only the samples that describe it. | Every sample is still compared with the truth afterwards. With estimates left unmarked, 4 of 4 seeds fail. |
+| 53e1156 | A row's range in the spool includes the progress record after it. | Damage to that record alone lets the row be lost, as it did before. Read only. |
+| a5bdf84 | Removes seed 100151 from the fixed seeds, and does not add 200050. | **Not as strict.** Both fail on 44085b9, with 4 and 41 repeated raises. A failing seed belongs in CI. |
+| 1459f1d | The upgrade test covers both releases, and ignores where a gap of da0133f starts. After a refill it accepts another copy of a value, with no wider bound. | The old test had neither gaps nor a refill. Its comparisons, including the one after the restore, are still exact. A gap that grew over a sample would remove that sample. After the refill only one stream is compared with its readings. Read only. |
+| e919db4, 5f8a4ed, 40a28b4 | Four planted bugs move to the new code, and six are added. | The four still fail seeds: 6 of 6 without backfill in alarms, 6 of 6 with repeated raises, 5 of 13 with hidden pending rows, and 1 of 7 with rows that stay missing. |
+| f621940 | The test of a first storm has 8 devices at 20 kbit/s, for 12 at 21. | Its link is easier, because the allocator now gives up its sources on the old one. It still fails if the gateway ignores the sources, and still requires a full link. No test requires a model on the old link. |
+| 4b25549 | Expects a loss after a power loss and a recent backup. | Stricter. The old expectation hid 272 missing readings. |
+| ea4d886, 9722408 | Removes the limit of 1.2 times the cost of rows for OPC UA tags with their own timestamps. Held samples follow the scan. | Its successors check every sample against the server's log, but limited that cost only with a time resolution. 090996e restores the limit, on a simulated server, where the cost is 1.10. |
+| a928c75, d165970 | The tests of scans draw longer delays. The real servers' tests run 150 scans for 200. | That still includes one of the two late scans. Any wrong sample still fails them. |
+| 93f9f3b, 25be232 | PromQL tests expect exact values for window means, and a value 11 s ahead of the clock. Two forms with `@` are not drawn. | The expectations follow the new contract. The reference engine is [said to be wrong](prometheus-api.md) for those forms, which the review did not reproduce. |
+| e0df2ee | Dashboard patterns follow the new texts. | They are looser in two places: "in force" may be on any row, and backfill may be waiting. New tests compare the figures with their data. |
+| 850ba64, 30eec81, 1f94708 | The allocator's unit scenarios are rewritten for its new rules. | They record behaviour, so they cannot show that it is as good. No limit of the simulation changed with them. |
+| ff6950e | The test of alert rules skips the notifier's metrics. A field changes its type. | The rules have one such metric, and the notifier's test checks it. |
+| 9a786c9, 04fc08d, c00c91a | Unit tests get a simpler start or more cases. | The assertions are the same. |
+| 7ca55d8, b5e4dc9, 6f15d63 | Add fixed seeds. | Stricter. |
+| 0a23722, 5311674, 7fca0fd | Wrap lines and rename. | No check changed. |
+
+### The rewritten alarm checker
+
+The review drew 40,777 sequences of 14 readings with a transition, under on and off delays of 0 to 300 ms. A third have overdue readings,
+and a third destroyed ones. A reference made each journal, and both checkers then got it with one error.
+
+| Error in the journal | Reported before 0f1b19a | Reported after | Only before |
+| --- | --- | --- | --- |
+| None | 0 | 0 | 0 |
+| An alarm is deleted | 34,219 | 40,777 | 0 |
+| A raise is repeated | 40,777 | 40,777 | 0 |
+| A raise is added at a random reading | 37,903 | 40,620 | 0 |
+| The final state is inverted | 34,950 | 39,673 | 0 |
+| An event is 100 ms early | 36,542 | 37,550 | 7 |
+| An event is 200 ms late | 10,137 | 15,945 | 0 |
+| A removal ends the journal, in place of a final clear if there is one | 12,239 | 27,001 | 12,239 |
+
+The last row was a real loss. In the two of the 7 that were read, a raise had moved to a destroyed reading above the threshold, and the old
+checker reported another excursion. Both checkers accept an event at any time at which its condition holds, so they miss most late ones.
+
+The rewrite lets a delay restart at an estimated time, and at a row that was destroyed before it was saved. Neither loses strictness: the old
+checker skipped every device with an estimated time, and every excursion that touched such a row. The same holds for its other corrections of
+[false reports](alarm-checker.md#wrong-guesses), which concern repeated times or damaged spools.
