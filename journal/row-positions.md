@@ -129,17 +129,21 @@ showed a refusal. A trace showed that the name was free after 5 s. The device th
 longest-waiting device, each retry renewed this one's time, and three ended incarnations took turns for ever. The twin now asks the
 one that registered last, and any answer replaces the refusal in the status.
 
-**Wrong neighbours** made delivered rows read as lost, in three ways that new seeds found.
+**Wrong neighbours** made delivered rows read as lost, in several ways that new seeds found.
 
 | Seed | Cause | Fix |
 | --- | --- | --- |
 | 115 | The frame after lost rows had no sample of a channel and no later time, so the range kept the end of the whole outage: 20 s. | It ends at the next sample. |
 | 310063 | A channel joined the lane after the lost rows. | It lacks nothing in them. |
+| 320008, 320207 | A channel that was new to the lane started at its live value, although backfill had passed that. | A lost gap starts at the lane's last sample if that is later. Doing so for pending gaps hid skipped rows (seeds 4 and 95). |
+| 320478 | A channel that had left the lane took the last row of the next frame as its neighbour. | It takes the first. Giving it no gap at all hid a lost row (seed 107). |
 | `TestRandomFaults`, 310140 | Only backfill had brought a channel's last sample, and later ranges started at its last live one. | Backfill replaces that neighbour. |
 
 ## What stays inexact
 
 - A loss is of rows, not channels. A slow channel has a gap around a damaged row even if it had no sample in it.
+- A read reports no gap after the present, so a lost row among those that are dated far ahead is in none (alarm seeds 320142 and 320380).
+- Damage to the last rows that a killed device had not synced looks like a cut write, and reads `no_data` (probably seed 320484).
 - A channel's gaps come from the channel lists before and after an outage. One that only a start in between had gets no gap there.
 - A replaced or rolled-back spool cannot say what it had, so the time from its last frame reads as lost. So does a power loss
   that a restore follows, even if it took no row. On systems other than Linux that one reads `no_data`.

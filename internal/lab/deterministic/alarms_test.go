@@ -33,8 +33,8 @@ func TestAlarmsUnderRandomFaultsThatOnceFailed(t *testing.T) {
 		runAlarmSeed(t, seed, addDeviceActions)
 	}
 	// In 200148 and 200944 a clock steps back among pending rows. In 200288 ended incarnations wait for a channel list.
-	// In 200331 and 200728 a row is damaged among refused ones, and in 310063 before a channel changes its lane.
-	for _, seed := range []uint64{200148, 200288, 200331, 200728, 200944, 310063} {
+	// In 200331 and 200728 a row is damaged among refused ones. In the others a loss meets a changed channel list.
+	for _, seed := range []uint64{200148, 200288, 200331, 200728, 200944, 310063, 320008, 320207, 320478} {
 		runAlarmSeed(t, seed, addDeviceActions)
 	}
 	// These were drawn without clock steps, guards and device actions.

@@ -77,6 +77,16 @@ func (f *Frame) getNewestMs() (newestMs int64) {
 	return newestMs
 }
 
+// getOldestMs returns the earliest time that is in order, or 0.
+func (f *Frame) getOldestMs() (oldestMs int64) {
+	for row, timeMs := range f.Rows.Times {
+		if !f.isRefused(row) && (oldestMs == 0 || timeMs < oldestMs) {
+			oldestMs = timeMs
+		}
+	}
+	return oldestMs
+}
+
 // convertColumn returns the index that the channel at column of a lane in source has in that lane of target.
 func convertColumn(column int, source, target *schema.Schema, priority schema.Priority) (int, bool) {
 	if source == target {

@@ -74,7 +74,7 @@ func (r *missingRange) joinEarlier(earlier *missingRange) {
 			*second = first
 		} else if first.afterMs != 0 && (first.afterMs < first.beforeMs || !first.hasPrevious) {
 			beforeMs := max(first.beforeMs, r.getBeforeMs(column))
-			*second = neighbours{min(first.afterMs, second.afterMs), beforeMs, first.hasPrevious}
+			*second = neighbours{min(first.afterMs, second.afterMs), beforeMs, first.hasPrevious, first.joinedMs}
 		}
 	}
 	r.rows.Start, r.hasSamples = position.Min(earlier.rows.Start, r.rows.Start), true

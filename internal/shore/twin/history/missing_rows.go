@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// maxRangeCount limits the ranges of MissingRows, each of which takes 24 bytes per channel.
+	// maxRangeCount limits the ranges of MissingRows, each of which takes 32 bytes per channel.
 	maxRangeCount = 32
 	// maxLossCount limits its reports of losses.
 	maxLossCount = 64
@@ -54,6 +54,9 @@ type neighbours struct {
 	afterMs, beforeMs int64
 	// hasPrevious means that afterMs is of a sample before the range. Otherwise it is of the first one in it, or 0.
 	hasPrevious bool
+	// joinedMs is the lane's last time before the range if the channel was not in the lane then, and otherwise 0.
+	// Its former lane decides whether it has lost samples up to then.
+	joinedMs int64
 }
 
 // Loss is a device's report that its spool lacks Rows, whose times lie from FromMs to ToMs, inclusive.
@@ -143,10 +146,12 @@ func (m *MissingRows) addRows(frame *Frame) {
 		}
 		for column, timeMs := range m.listLastTimes(channels, frame.Span.Priority) {
 			// A channel that is new to the lane lacks nothing before its live value, or else the lane's last sample.
+			var joinedMs int64
 			if timeMs == 0 && !m.end.SharesBoot(frame.End) {
-				timeMs = cmp.Or(frame.getAsOfMs(channels, column), m.getNewestMs())
+				joinedMs = m.getNewestMs()
+				timeMs = cmp.Or(frame.getAsOfMs(channels, column), joinedMs)
 			}
-			added.columns = append(added.columns, neighbours{timeMs, timeMs, timeMs != 0})
+			added.columns = append(added.columns, neighbours{timeMs, timeMs, timeMs != 0, joinedMs})
 		}
 		added.extend(frame, frame.IsComplete || !m.end.SharesBoot(frame.End))
 		m.ranges = append(m.ranges, added)
@@ -259,7 +264,7 @@ func (r missingRange) cutBefore(frame *Frame) missingRange {
 	if r.rows.Start.SharesBoot(r.rows.End) {
 		r.start = protocol.StartTimes{}
 	}
-	newestMs := frame.getNewestMs()
+	oldestMs, newestMs := frame.getOldestMs(), frame.getNewestMs()
 	for column := range r.columns {
 		times := &r.columns[column]
 		_, isInLane := convertColumn(column, r.schema, frame.Span.Schema, frame.Span.Priority)
@@ -267,9 +272,9 @@ func (r missingRange) cutBefore(frame *Frame) missingRange {
 		case timeMs != 0:
 			times.beforeMs = timeMs
 		case times.beforeMs == times.afterMs:
-		case !isInLane && len(frame.Rows.Times) > 0 && frame.Rows.Times[0] <= times.afterMs:
-			// The channel's previous sample came through another lane, after these rows.
-			times.beforeMs = times.afterMs
+		case !isInLane && oldestMs != 0:
+			// The channel's previous sample can have come through another lane, after these rows.
+			times.beforeMs = max(times.afterMs, oldestMs)
 		case newestMs > times.afterMs:
 			times.beforeMs = min(r.getBeforeMs(column), newestMs)
 		case times.hasPrevious:

@@ -32,7 +32,7 @@ func (m *MissingRows) Append(dst []byte) []byte {
 		dst = append(wire.AppendBool(wire.AppendBool(dst, r.hasSamples), r.isLost), r.schema.Hash[:]...)
 		for _, times := range r.columns {
 			dst = binary.AppendVarint(binary.AppendVarint(dst, r.savedMs-times.afterMs), r.savedMs-times.beforeMs)
-			dst = wire.AppendBool(dst, times.hasPrevious)
+			dst = binary.AppendVarint(wire.AppendBool(dst, times.hasPrevious), times.joinedMs)
 		}
 	}
 	return dst
@@ -93,7 +93,7 @@ func (r LaneReader) ReadMissingRows() MissingRows {
 		next.schema, width = r.readSchema()
 		for range width {
 			next.columns = append(next.columns,
-				neighbours{next.savedMs - r.ReadVarint(), next.savedMs - r.ReadVarint(), r.ReadBool()})
+				neighbours{next.savedMs - r.ReadVarint(), next.savedMs - r.ReadVarint(), r.ReadBool(), r.ReadVarint()})
 		}
 		m.ranges = append(m.ranges, next)
 	}

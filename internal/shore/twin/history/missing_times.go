@@ -71,6 +71,7 @@ func (m *MissingRows) appendTimes(
 		rows: r.rows, priority: priority,
 	}
 	if r.isLost {
+		rest.FirstMs = max(rest.FirstMs, times.joinedMs+1)
 		rest.IsLost, rest.EndsAtSample = true, !r.hasSamples || times.beforeMs < times.afterMs
 		return appendUnlessEmpty(dst, rest)
 	}
