@@ -119,7 +119,8 @@ The saved readings that 200728 and 200378 seemed to lose were an error of the si
 for the row before it.
 
 **A restore before the device has registered after a power loss.** Nobody can count those rows. Reporting a loss after every
-unclean stop would be false after a crash, which loses nothing, so the spool compares the host's boot ID.
+unclean stop would be false after a crash, which loses nothing, so the spool compares the host's boot ID. The first
+version also reported a power loss during an outage, of which shore cannot have had a row (`TestRandomFaultsUnderDecimation/23`).
 
 **A power loss with the link up** read `no_data` in the lanes that had lagged behind `high`, because the spool reported those
 rows only in a later epoch. It now reports them at once, and each lane keeps those that it has saved.

@@ -59,11 +59,15 @@ func (s *Spool) GetStartTimes() (times protocol.StartTimes) {
 func (s *Spool) recordPowerLoss(isClosed bool) {
 	previousID := s.hostBootID
 	s.hostBootID = s.options.HostBootID
-	if isClosed || previousID == 0 || s.hostBootID == 0 || previousID == s.hostBootID || s.liveLimitMs == 0 {
+	if isClosed || previousID == 0 || s.hostBootID == 0 || previousID == s.hostBootID {
+		return
+	}
+	// A run that was cut off from shore at its last row has sent no later one.
+	if s.liveLimitMs <= s.previousTimeMs {
 		return
 	}
 	s.unsynced = appendRecent(s.unsynced, protocol.LostRange{
-		FromMs: min(cmp.Or(s.previousTimeMs, s.liveLimitMs)+1, s.liveLimitMs), ToMs: s.liveLimitMs,
+		FromMs: cmp.Or(s.previousTimeMs, s.liveLimitMs-1) + 1, ToMs: s.liveLimitMs,
 		Start: protocol.RowPosition{BootCount: s.identity.BootCount, Index: s.endIndex},
 		End:   protocol.RowPosition{BootCount: s.identity.BootCount, Index: s.endIndex + 1},
 	})

@@ -16,13 +16,17 @@ func TestPowerLossIsALossInALaterEpochUnlessShoreHasSaidWhatItReceived(t *testin
 	for _, test := range []struct {
 		hostBootID           uint32
 		isClosed, isAccepted bool
+		outageMs             int64
 		expectedCount        int
-	}{{2, false, false, 1}, {1, false, false, 0}, {0, false, false, 0}, {2, true, false, 0}, {2, false, true, 0}} {
+	}{
+		{hostBootID: 2, expectedCount: 1}, {hostBootID: 1}, {hostBootID: 0}, {hostBootID: 2, isClosed: true},
+		{hostBootID: 2, isAccepted: true}, {hostBootID: 2, outageMs: 5000},
+	} {
 		directory, options := spooltest.NewDirectory(vfs.NewMem(), ""), smallOptions
 		options.HostBootID = 1
 		s := openSpool(t, directory, options)
 		expect.NoError(t, s.StartEpoch(firstEpoch, protocol.Checkpoint{}, 0), appendRows(s, 0, 10),
-			s.RecordLiveTime(newRow(9).TimeMs), s.PrepareSync(0).Run())
+			s.RecordLiveTime(newRow(9).TimeMs-test.outageMs), s.PrepareSync(0).Run())
 		if test.isClosed {
 			expect.NoError(t, s.Close(0))
 		}
