@@ -61,7 +61,7 @@ func (n *Node) GetReplica(site string) (api.Replica, bool) {
 
 func (n *Node) findLinkSite(site string) (dtls.Site, bool) {
 	group, found := n.directory.Load().groups[site]
-	return linkSite{group}, found
+	return linkSite{group, n}, found
 }
 
 // apiReplica adapts a group to server.Replica.
@@ -117,13 +117,20 @@ func (r apiReplica) selectOwnGateways(gateways []pki.Name) (names []string) {
 // linkSite adapts a group to transport.Site.
 type linkSite struct {
 	group *cluster.Group
+	node  *Node
 }
 
-func (s linkSite) Propose(command []byte) { s.group.Propose(WrapLinkCommand(command)) }
+func (s linkSite) Propose(command []byte) {
+	if !s.node.awaitsFirstAlarmPlan(s.group) {
+		s.group.Propose(WrapLinkCommand(command))
+	}
+}
 
 func (s linkSite) GetDemux() *receive.Demux { return getMachine(s.group).Demux }
 
 func (s linkSite) GetState() link.ReplicaState {
 	timeMs, isTimeValid := s.group.NowMs()
-	return GetLinkState(s.group.Status(), timeMs, isTimeValid)
+	state := GetLinkState(s.group.Status(), timeMs, isTimeValid)
+	state.Ready = state.Ready && !s.node.awaitsFirstAlarmPlan(s.group)
+	return state
 }

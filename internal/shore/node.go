@@ -81,13 +81,13 @@ func Start(settings config.Twin, logger *slog.Logger) (*Node, error) {
 		return nil, err
 	}
 	n.directory.Store(newDirectory(n.credential.Node, n.Cluster.GetTopology(), n.Cluster.Groups()))
+	n.setAlarmPlan(settings)
 	if err := n.listen(settings); err != nil {
 		return nil, errors.Join(err, n.Cluster.Close())
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	n.stop = stop
 	n.setRemovedDevices(settings)
-	n.setAlarmPlan(settings)
 	n.alertMetrics = alertmanager.NewMetrics(n.api.GetMetricsRegisterer())
 	n.workers.Go(func() { n.followGroups(ctx) })
 	n.workers.Go(func() { n.proposeRemovals(ctx) })

@@ -79,3 +79,16 @@ func TestPlannedRuleReportsAnExcursionDuringAnOutageOnce(t *testing.T) {
 	waitForOutput("rule_removed", "alarm", "journal")
 	p.finish()
 }
+
+func TestFirstPlanCoversReadingsFromBeforeTheTwinsStart(t *testing.T) {
+	t.Parallel()
+	planned := planShore(t)
+	planned.defersTwins = true
+	s := startSite(planned, deploy.DeviceGroup{})
+	p := s.startProducer(deviceNode, "speed")
+	p.writeRow(time.Now().Add(-time.Minute), 970)
+	p.startStream(0)
+	s.plan.Sites[0].Alarms = []alarmrule.Rule{{Name: "overspeed", Condition: "speed > 900"}}
+	s.applyPlan()
+	waitUntil(t, func() error { return findText(s.runCommand("alarm", "list"), "returned (late)") })
+}

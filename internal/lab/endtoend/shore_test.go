@@ -28,8 +28,10 @@ type shore struct {
 	t         *testing.T
 	directory string
 	plan      deploy.Plan
-	processes map[string]*exec.Cmd
-	logPaths  []string
+	// defersTwins leaves the first start of the twins to applyPlan.
+	defersTwins bool
+	processes   map[string]*exec.Cmd
+	logPaths    []string
 }
 
 func newShore(t *testing.T, siteNames ...string) *shore {
@@ -65,6 +67,9 @@ func (s *shore) create(channelLists map[string]string) {
 			}
 		}
 	})
+	if s.defersTwins {
+		return
+	}
 	for _, twin := range s.plan.Twins {
 		s.startTwin(twin.Name)
 	}

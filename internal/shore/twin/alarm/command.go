@@ -87,11 +87,16 @@ func (e *Engine) Execute(host Host, command *Command, nowMs int64) (count int, e
 }
 
 func (e *Engine) changeRules(host Host, command *Command, nowMs int64) (streamCount int, err error) {
-	byName, err := e.buildRules(command, nowMs)
+	devices, createdMs := host.ListDevices(), nowMs
+	// Devices can write before their site first starts.
+	if command.Action == SetPlan && e.planGeneration == 0 && len(devices) == 0 && !command.isVersion1 {
+		createdMs = 0
+	}
+	byName, err := e.buildRules(command, createdMs)
 	if err != nil {
 		return 0, err
 	}
-	rules, devices := newRuleSet(byName), host.ListDevices()
+	rules := newRuleSet(byName)
 	// A plan has no caller to refuse. A threshold beyond the limit of guards makes its alarm undetermined.
 	if command.Action == SetRules {
 		if err := cmp.Or(checkLimits(host, &rules, devices), e.checkUnits(&rules, devices)); err != nil {
@@ -115,7 +120,7 @@ func (e *Engine) changeRules(host Host, command *Command, nowMs int64) (streamCo
 }
 
 // buildRules returns the rules after command. One that does not change keeps its address.
-func (e *Engine) buildRules(command *Command, nowMs int64) (map[string]*rule, error) {
+func (e *Engine) buildRules(command *Command, createdMs int64) (map[string]*rule, error) {
 	compiled, err := alarmrule.CompileList(command.Rules)
 	if err != nil {
 		return nil, err
@@ -135,7 +140,7 @@ func (e *Engine) buildRules(command *Command, nowMs int64) (map[string]*rule, er
 		delete(byName, name)
 	}
 	for _, definition := range compiled {
-		r := &rule{Compiled: definition, isPlanned: isPlan, createdMs: nowMs}
+		r := &rule{Compiled: definition, isPlanned: isPlan, createdMs: createdMs}
 		if old := e.rules.byName[r.Name]; old != nil && old.Rule == r.Rule && old.isPlanned == isPlan {
 			r = old
 		} else if old != nil && command.isVersion1 {

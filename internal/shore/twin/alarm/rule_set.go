@@ -13,7 +13,8 @@ import (
 type rule struct {
 	*alarmrule.Compiled
 	isPlanned bool
-	// createdMs is the cluster time at which the name got its first rule. Earlier readings raise no late alarm.
+	// createdMs is the cluster time at which the name got its first rule, or 0 in a new site's first plan. Earlier
+	// readings raise no late alarm.
 	createdMs int64
 	// firstUnit is that of the first stream with a unit that the rule has met. It stands in for the condition's.
 	firstUnit string
