@@ -150,3 +150,6 @@ one that registered last, and any answer replaces the refusal in the status.
   that a restore follows, even if it took no row. On systems other than Linux that one reads `no_data`.
 - Pending rows with refused timestamps are in no gap if the clock is right again by the next live sample.
 - After a step back, a pending gap is an upper bound, and can cover times at which no further sample arrives.
+- Until a lane sends its next frame, unsent rows between its last sample and a reported loss can read as lost.
+- Until the row before a loss has arrived, the lost gap starts at that row's time, 1 ms early.
+- Alarm seeds 330192 (skipped rows in no gap) and 330290 (a destroyed row in no lost gap) fail, and are not traced.
