@@ -30,9 +30,9 @@ checks those rows like any other. It used to compare only their number, and not 
   the other lane.
 - A delay was held across rows that a rollback had destroyed, which raised a false alarm.
 
-Two seeds of `TestAlarmsUnderRandomFaults` still fail, and lie outside the 500 that CI draws. Each raises one excursion twice. In 100151 the
-excursion starts among rows with future timestamps, one of which is damaged. In 200050 a disk is rolled back three times. Seed 100151 passed
-once, without a fix, and so was in the list of fixed seeds for a short time.
+Two seeds of `TestAlarmsUnderRandomFaults` outside the 500 that CI draws raised excursions twice. Seed 100151 passed once without a
+fix, left the list of fixed seeds, and is in it again with its fix. Seed 200050, in which a disk is rolled back three times, still
+fails. [alarm-order.md](alarm-order.md#the-cases-that-remained) explains both.
 
 ## Wrong guesses
 

@@ -94,7 +94,7 @@ the order of two starts unknown, and an excursion is raised twice.
 
 The options that were not built were compared by reasoning.
 
-**A resumed sample whose row is destroyed** (100151). The refused rows after it lacked the last accepted time, so they
+**A resumed sample whose row is destroyed.** The refused rows after it lacked the last accepted time, so they
 sorted before it, and one excursion was raised twice.
 
 | Option | Verdict |
@@ -104,8 +104,10 @@ sorted before it, and one excursion was raised twice.
 | An index for each resumed sample | A new field in the codec. |
 | **The samples get a frame of their own, with an empty range before the first refused row** | No format changes, and shore already orders refused rows after a live frame that ends before them. |
 
-An ordinary live frame has the same ambiguity within its own range. Ending a frame at each refused sample would remove it, but
-a source with coarse timestamps would then cost a frame per channel and tick, also under overload. It remains.
+I had taken seed 100151 for that case, but it still failed: an ordinary live frame also covered the refused rows after its last
+sample. A frame now ends with its last live row. Refused rows between two live rows of one frame stay ambiguous. Ending a
+frame at each would remove that, but a source with coarse timestamps would then cost a frame per channel and tick, also
+under overload.
 
 **A channel that no registration has listed** had no guards, and no alarm unless a rule selected another channel of its
 device. Sending guards after the upload of its list would miss a list that shore knows from another device. The backfill

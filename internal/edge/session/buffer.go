@@ -47,10 +47,13 @@ func (b *rowBuffer) clear(width int) {
 	*b = rowBuffer{RowTable: b.RowTable, infos: b.infos[:0]}
 }
 
-// claimRows extends spoolRows. isIncomplete means that the buffer lacks a sample of the last row of claimed.
+// claimRows extends spoolRows, which is one range and so also covers any refused rows before claimed. isIncomplete
+// means that the buffer lacks a sample of the last row of claimed.
 func (b *rowBuffer) claimRows(claimed rangeset.Range, isIncomplete bool) {
 	if b.spoolRows.Count() == 0 {
 		b.spoolRows.Start = claimed.Start
+	} else if b.spoolRows.End < claimed.Start {
+		b.incompleteEnd = claimed.Start
 	}
 	b.spoolRows.End = claimed.End
 	if isIncomplete {

@@ -201,15 +201,15 @@ func (s *Sender) addToLane(now time.Duration, l *lane, sample latestSample, isFu
 	if !l.isLive {
 		l.skip = max(l.skip, skip)
 	}
-	// A buffer's rows are one range, so it also covers a refused row between two live ones.
 	claimed := rangeset.Range{Start: l.claimedEnd, End: sample.index + 1}
 	l.claimedEnd = claimed.End
 	if isRefused {
 		l.refusedEnd = claimed.End
 	}
-	if qualities != nil || l.buffer.spoolRows.Count() > 0 {
+	// The buffer ends with a live row, so that shore can order the refused rows after it without that row's backfill.
+	if qualities != nil {
 		l.buffer.claimRows(claimed, isRefused)
-		l.inFlight.Add(claimed)
+		l.inFlight.Add(l.buffer.spoolRows)
 	}
 	if qualities != nil && l.buffer.getRowCount() == 0 {
 		s.handleFirstUnsentRow(now, l)

@@ -37,6 +37,8 @@ func TestAlarmsUnderRandomFaultsThatOnceFailed(t *testing.T) {
 	for _, seed := range []uint64{200148, 200288, 200331, 200728, 200944, 310063, 320008, 320207, 320478} {
 		runAlarmSeed(t, seed, addDeviceActions)
 	}
+	// In 100151 the last row of a live frame is damaged, and refused ones follow it.
+	runAlarmSeed(t, 100151, addDeviceActions)
 	// These were drawn without clock steps, guards and device actions.
 	// In 950047 a disk fault destroys the end of an excursion. In 950050 and 950189 only backfill brings a
 	// stream's last readings. In 950267 an unsaved live frame precedes the rows that wait for backfill.
