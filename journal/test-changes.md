@@ -58,7 +58,7 @@ column is from the evaluation by position. It still cannot demand a raise whose 
 | 0f1b19a | Rewrites the alarm checker, and compares estimated rows one by one. The alarm seeds draw more faults. | Nearly as strict: a removal of the alarm could replace a missing clear. 7e44ac9 restores that; see [below](#the-rewritten-alarm-checker). The six earlier fixed seeds keep their scenarios. |
 | ddfceb3 | A provisional row takes only the samples that describe it. | Every sample is still compared with the truth afterwards. With estimates left unmarked, 4 of 4 seeds fail. |
 | 53e1156 | A row's range in the spool includes the progress record after it. | Damage to that record alone lets the row be lost, as it did before. Read only. |
-| a5bdf84 | Removes seed 100151 from the fixed seeds, and does not add 200050. | **Not as strict.** Both fail on 44085b9, with 4 and 41 repeated raises. A failing seed belongs in CI. |
+| a5bdf84 | Removes seed 100151 from the fixed seeds, and does not add 200050. | **Not as strict.** Both failed on 44085b9, with 4 and 41 repeated raises. 350c205 fixes 100151 and lists it again. Seed 200050 still fails, and CI does not run it. |
 | 1459f1d | The upgrade test covers both releases, and ignores where a gap of da0133f starts. After a refill it accepts another copy of a value, with no wider bound. | The old test had neither gaps nor a refill. Its comparisons, including the one after the restore, are still exact. A gap that grew over a sample would remove that sample. After the refill only one stream is compared with its readings. Read only. |
 | e919db4, 5f8a4ed, 40a28b4 | Four planted bugs move to the new code, and six are added. | The four still fail seeds: 6 of 6 without backfill in alarms, 6 of 6 with repeated raises, 5 of 13 with hidden pending rows, and 1 of 7 with rows that stay missing. |
 | f621940 | The test of a first storm has 8 devices at 20 kbit/s, for 12 at 21. | Its link is easier, because the allocator now gives up its sources on the old one. It still fails if the gateway ignores the sources, and still requires a full link. No test requires a model on the old link. |
@@ -70,7 +70,8 @@ column is from the evaluation by position. It still cannot demand a raise whose 
 | 850ba64, 30eec81, 1f94708 | The allocator's unit scenarios are rewritten for its new rules. | They record behaviour, so they cannot show that it is as good. No limit of the simulation changed with them. |
 | ff6950e | The test of alert rules skips the notifier's metrics. A field changes its type. | The rules have one such metric, and the notifier's test checks it. |
 | 9a786c9, 04fc08d, c00c91a | Unit tests get a simpler start or more cases. | The assertions are the same. |
-| 7ca55d8, b5e4dc9, 6f15d63 | Add fixed seeds. | Stricter. |
+| 7ca55d8, b5e4dc9, 6f15d63, 8b906ca, 350c205 | Add fixed seeds. | Stricter. |
+| fcef918, 062de08, 808d883 | Add cases, and an option that starts a test's twins later. | The earlier cases keep their assertions. |
 | 0a23722, 5311674, 7fca0fd | Wrap lines and rename. | No check changed. |
 
 ### The rewritten alarm checker
