@@ -110,7 +110,8 @@ func TestOnlyARemovedChannelJustifiesARemovedAlarm(t *testing.T) {
 		}
 		checker := New([]*Truth{truth}, Options{})
 		checker.checkAlarms(Stream{}, truth, history, &AlarmJournal{
-			Rule: AlarmRule{Threshold: 10, ClearThreshold: 9}, Transitions: parseTransitions("raise@0"), IsRemoved: true,
+			Rule: AlarmRule{Threshold: 10, ClearThreshold: 9}, Transitions: parseTransitions("raise@0"),
+			IsRemoved: true,
 		})
 		if checker.violations.AlarmViolations != violationCount {
 			t.Errorf("isChannelRemoved %t: found %q; expected %d violations", isChannelRemoved, checker.examples,

@@ -56,7 +56,7 @@ func (q *StepQuery) Validate() error {
 		problem = fmt.Sprintf("range %d ms must be 0 for a sample or its presence, and otherwise positive", q.RangeMs)
 	case q.StartMs < -MaxStepTimeMs || max(q.StartMs, q.RangeMs) > MaxStepTimeMs ||
 		q.StepMs > MaxStepTimeMs/int64(q.StepCount):
-		problem = fmt.Sprintf("start, range and step times step count must each be within %d ms", MaxStepTimeMs)
+		problem = fmt.Sprintf("start, range and step times step count must each be within %d ms", int64(MaxStepTimeMs))
 	default:
 		return nil
 	}
