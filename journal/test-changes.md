@@ -72,7 +72,8 @@ column is from the evaluation by position. It still cannot demand a raise whose 
 | 9a786c9, 04fc08d, c00c91a | Unit tests get a simpler start or more cases. | The assertions are the same. |
 | 7ca55d8, b5e4dc9, 6f15d63, 8b906ca, 350c205 | Add fixed seeds. | Stricter. |
 | fcef918, 062de08, 808d883 | Add cases, and an option that starts a test's twins later. | The earlier cases keep their assertions. |
-| 0a23722, 5311674, 7fca0fd | Wrap lines and rename. | No check changed. |
+| d5665cc | The table of devices must show 0 corrected samples. | Stricter: the other columns are matched as before. |
+| 0a23722, 5311674, 7fca0fd, 74d7c1b | Wrap lines and rename. | No check changed. |
 
 ### The rewritten alarm checker
 
