@@ -478,6 +478,60 @@ These verdicts come from reading the code; only the stuck alarm was also tested.
 | 2a6aed9, excursions are joined after a decimated raise | Sound: it needs a destroyed reading, and no clear one since the raise. |
 | fc94fe0, the alarm watcher's failover test | Its assertions are as strict. The watcher can no longer be behind when its replica stops. |
 
+## The audit of row positions, alarms and PromQL
+
+A model that wrote none of the audited code did this audit, with a new writer and checker, without `internal/lab/check`. All data is simulated.
+
+### Method
+
+A deployment from `init` and `apply` ran on five virtual machines: three twins, one device host, and one for the gateways, the link emulator,
+Mosquitto and the readers. It had 36 device processes of 31 channels at 10 Hz. Thirty used the Go package. Six were `twinsync device` on MQTT,
+of which four had a timestamp per tag and three a `time_resolution`. Every sixth device was noisier, and five channels were coarse sensors, one of them with a changing step.
+A reading is a function of device, channel and time. Six alarm rules covered excursions of one sample to 4 s, on delays and chatter.
+Readers polled values, history and PromQL on every replica, and one subscription changed its replica every 3 s. A mock recorded the posts to Alertmanager.
+Given a wrong function for the readings, the checker reported violations.
+
+Both runs had link cuts of up to 40 s and a fade, with device restarts, changed channel lists and five overwritten, truncated or deleted spool files during them.
+Both had a truncated table, a damaged MANIFEST, power loss of one twin, of all twins and twice of the device host, and 18 concurrent expensive queries.
+
+- In A the fade ended at 22 kbps. The two damaged databases coincided with the third twin's power loss, so the site refused to serve until `recover`.
+  A later restore was read back only in part, and the counts of final history are from before it.
+- In B it ended at 16 kbps. B added training, a front, three devices whose clocks step back by 20 minutes and return, and a restore at the end.
+
+| Promise | A, 8874b16 | B, 74d7c1b |
+| --- | --- | --- |
+| P1, P4, P5: live values; outside their bound, as-of moved back, or widened unannounced | 17.7 million; 0 | 12.3 million; 0 |
+| P2: polled values whose age was too low or whose stale flag was missing; smallest age margin | 0; 333 ms | 0; 308 ms |
+| P3: rows reported saved; missing | 126,618; 0 | 97,646; 0 |
+| Final history samples on three replicas; wrong or repeated; streams that differ between replicas | 14.1 million; 0; 0 | 10.9 million; 0; 0 |
+| Invariant 12: excursions; raised twice; not raised | 3,057; 0; **19** | 2,364; 0; 0 |
+| Invariant 13: PromQL answers compared with history; wrong values | 31,403; 0 | 21,923; 0 |
+| Invariant 14: twins that a query ended | 0 | 0 |
+
+Four runs on loopback, at commits from 8874b16 to 731b652, had no power loss, and three of them a restore. Their 42 million live values had no violation.
+Two runs against the example OPC UA server had held values, changes up to 600 ms late, a link cut and a paused server. No sample in history was wrong, and each excursion was raised once.
+
+### Findings
+
+1. **Rows that a power loss took from one lane showed as `no_data`**, although shore had them in `high`. In B they are `lost`.
+2. **A new site's rules missed the readings from before its first start.** These are A's 19 excursions. 808d883 addresses it. The audit did not confirm
+   that: in B the twins started first, and two further runs ended on a full disk.
+3. **A gap after a lane's newest sample can be `lost` for rows that arrive later.** Open. In B's fade, about 4 s of intact rows before a damaged spool's loss read as `lost` until
+   the lane's next frame, more than 6 s later. After the power loss, the first second of new rows did too. In a loopback run, PromQL gave no warning for a range that ended in such a gap.
+4. **While the row before a gap is pending, the gap covers it**, as `lost`, or as `no_data` for a new MQTT device's first rows. Open. It ends when the row arrives.
+5. **PromQL gave no warning for a range that began in the last 0.3 s of a slow channel's `lost` gap**, in six replies. No reading was due in that part, and the values were right.
+6. **The median lag of `high` reached 9.1 s in B's fade**, and 3.7 s in A's. Every late value was flagged.
+
+These are as documented, or were errors of the checker:
+
+- After B's restore, samples that clients had seen were gone where a power loss or spool damage had also taken them from the spool. All are in `lost` gaps.
+- After a power loss during a cut, a `high` sample holds for 250 ms, over up to two destroyed rows. A clean restart of an MQTT device leaves up to two scans in no gap.
+- Of several late raises of one alarm within a second, Alertmanager gets only the last.
+- In B the checker disputed two on delays. One excursion lasted 1,001 ms until its first clear reading, and was raised. The other was two, on both sides of lost rows, and was not.
+
+Not audited: shedding, which no fade reached; trained models beyond a few lanes, since the devices mostly preferred the adaptive predictor; OPC UA on the virtual machines and its live values;
+a real Alertmanager; acknowledgements and shelving; `rate` and `increase`; windows; and commits after 74d7c1b.
+
 ## The deployment guide
 
 Followed word for word on seven of the machines, from the example OPC UA server across the emulated link, it worked
