@@ -104,7 +104,7 @@ func TestLostRowBetweenRefusedTimestampsIsAGap(t *testing.T) {
 	f.runLive(live, 1000)
 	f.runAfterSkip(live, 3*tickMs)
 	f.save(device.encodeControl(&protocol.LostRange{
-		FromMs: refusedMs, ToMs: refusedMs + 2*tickMs - 1,
+		FromMs: refusedMs + 1, ToMs: refusedMs + 2*tickMs - 1,
 		Start: protocol.RowPosition{BootCount: 1, Index: 11}, End: protocol.RowPosition{BootCount: 1, Index: 12},
 	}))
 	for index := uint64(10); index <= 12; index += 2 {
@@ -114,6 +114,47 @@ func TestLostRowBetweenRefusedTimestampsIsAGap(t *testing.T) {
 	}
 	expect.Equal(t, "gaps", f.measureGaps(refusedMs, refusedMs+2*tickMs),
 		map[history.GapReason]int64{history.GapLost: 199})
+}
+
+func TestRowsBetweenTheLastFrameAndAReportedLossArePending(t *testing.T) {
+	for _, hasFrameAfterLoss := range []bool{false, true} {
+		f := newFixture(t, Options{})
+		device := f.addCountingDevice("a")
+		live := device.startSegment(schema.High, false)
+		f.runLive(live, 1000)
+		f.nowMs += 3000
+		f.save(device.encodeLoss(startMs+1901, f.nowMs-tickMs))
+		if hasFrameAfterLoss {
+			f.runAfterSkip(live, 0)
+		}
+		_, gaps := f.readHistory("a", "speed", startMs, startMs+3900)
+		expect.Equal(t, "gaps", gaps, []history.Gap{
+			{FromMs: startMs + 901, ToMs: startMs + 1901, Reason: history.GapPending},
+			{FromMs: startMs + 1901, ToMs: startMs + 3900, Reason: history.GapLost},
+		})
+		steps := expect.Must(f.site.ReadSteps(t.Context(), "a", []string{"speed"},
+			history.StepQuery{
+				Statistic: history.StatisticSample, StartMs: startMs + 1500, StepMs: tickMs, StepCount: 1,
+				MayDecode: true,
+			}))
+		expect.Equal(t, "incomplete channels", steps.IncompleteChannels, []int{0})
+	}
+}
+
+func TestLostFrameThatOmitsOnlyRefusedSamplesHasNoGapBetweenRegularOnes(t *testing.T) {
+	f := newFixture(t, Options{})
+	device := f.addCountingDevice("a")
+	live := device.startSegment(schema.High, false)
+	f.runLive(live, 1000)
+	f.nowMs += 600
+	live.nextRows = schema.FrameRows{IsStated: true, Start: 10, End: 16, LacksSamples: true}
+	f.save(live.encodeTimes(startMs+1000, startMs+1100, startMs+1400, startMs+1500))
+	f.save(device.encodeLoss(startMs+1000, startMs+1500))
+	f.restoreSnapshot(f.takeSnapshot())
+	_, gaps := f.readHistory("a", "speed", startMs, startMs+1500)
+	expect.Equal(t, "gaps", gaps, []history.Gap{
+		{FromMs: startMs + 1101, ToMs: startMs + 1400, Reason: history.GapLost},
+	})
 }
 
 func TestLostRowsEndAtTheNextSampleOfAChannelThatTheFrameAfterThemLacks(t *testing.T) {

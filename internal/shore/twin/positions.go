@@ -183,7 +183,9 @@ func (s *Site) closeRows(device *deviceState, checkpoint *protocol.Checkpoint) {
 // listMissingTimes returns the times in which channel can lack samples, in any of the device's lanes.
 func (d *deviceState) listMissingTimes(channel *schema.Channel) (times []history.MissingTimes) {
 	for priority := range schema.Priority(schema.PriorityCount) {
-		times = d.lanes[priority].missing.AppendTimes(times, priority, channel, d.refill.checkpoint.TimeMs)
+		source := &d.lanes[priority]
+		times = source.missing.AppendTimes(times, priority, channel, d.refill.checkpoint.TimeMs,
+			source.ledger.GetClosedEnd())
 	}
 	return times
 }

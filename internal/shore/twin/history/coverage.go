@@ -76,7 +76,7 @@ func (w *Writer) writeLostTimes(device, channel string, lost MissingTimes) {
 	key := appendKeyTime(appendKeyTime(w.archive.newKey(tableLostSkips, device, channel), lost.LastMs), lost.FirstMs)
 	value := binary.AppendVarint(timeRange{lost.FirstMs, lost.LastMs}.append(nil), lost.FrameMs)
 	value = wire.AppendBool(wire.AppendBool(value, lost.EndsAtSample), lost.IsBetweenSamples)
-	w.setValue(key, append(lost.rows.Append(value), byte(lost.priority)))
+	w.setValue(key, wire.AppendBool(append(lost.rows.Append(value), byte(lost.priority)), lost.HasAcceptedSamples))
 }
 
 // writeHole stores rows, followed by suffix, and queues their rollups.
@@ -124,6 +124,7 @@ func (r *Reader) appendSkips(
 		if value.Len() > 0 {
 			lost.EndsAtSample, lost.IsBetweenSamples = value.ReadBool(), value.ReadBool()
 			lost.rows, lost.priority = position.ReadRange(value), schema.Priority(value.ReadUint8())
+			lost.HasAcceptedSamples = value.ReadBool()
 		}
 		if lost.FirstMs < toMs {
 			all = append(all, lost)
@@ -142,8 +143,8 @@ func (r *Reader) appendSkips(
 			}
 			if rows.overlaps(fromMs, toMs) {
 				dst = append(dst, hole{
-					timeRange: rows.limit(), reason: reason, isSkipped: true, frameMs: missing.FrameMs,
-					endsAtSample: missing.EndsAtSample, isBetweenSamples: missing.IsBetweenSamples,
+					timeRange: rows.limit(), reason: reason, isSkipped: !missing.HasAcceptedSamples,
+					frameMs: missing.FrameMs, endsAtSample: missing.EndsAtSample, isBetweenSamples: missing.IsBetweenSamples,
 				})
 			}
 		}

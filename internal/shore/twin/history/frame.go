@@ -3,6 +3,7 @@ package history
 import (
 	"slices"
 
+	"twinsync.example/twinsync/internal/base/clock"
 	"twinsync.example/twinsync/internal/protocol"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/twin/position"
@@ -44,7 +45,12 @@ func (f *Frame) hasSampleInOrder(row, column int) bool {
 	return f.Rows.Qualities[row*f.Rows.Width+column] != schema.Absent && !f.isRefused(row)
 }
 
+// isRefused reports whether the timestamp of row is out of order. A device that does not know cluster time yet accepts
+// one in the future, which is no more a neighbour of later rows than one that it has refused.
 func (f *Frame) isRefused(row int) bool {
+	if clock.IsFuture(f.Rows.Times[row], f.SavedMs) {
+		return true
+	}
 	index, found := slices.BinarySearchFunc(f.Tags, row, func(tag protocol.RowTag, row int) int {
 		return int(tag.Row) - row
 	})

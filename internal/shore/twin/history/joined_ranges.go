@@ -78,6 +78,7 @@ func (r *missingRange) joinEarlier(earlier *missingRange) {
 		}
 	}
 	r.rows.Start, r.hasSamples = position.Min(earlier.rows.Start, r.rows.Start), true
+	r.hasAcceptedSamples = r.hasAcceptedSamples && earlier.hasAcceptedSamples
 	if earlier.frameMs == 0 || r.frameMs != 0 && earlier.frameMs > r.frameMs {
 		r.frameMs = earlier.frameMs
 	}

@@ -46,6 +46,8 @@ type missingRange struct {
 	start protocol.StartTimes
 	// hasSamples means that history can have samples between the neighbours.
 	hasSamples, isLost bool
+	// hasAcceptedSamples means that its frames have omitted only samples with refused timestamps.
+	hasAcceptedSamples bool
 }
 
 // neighbours holds the times between which a channel can lack samples.
@@ -113,6 +115,7 @@ func (m *MissingRows) listLastTimes(channels *schema.Schema, priority schema.Pri
 // addRows adds the rows from end on that frame leaves missing.
 func (m *MissingRows) addRows(frame *Frame) {
 	rows, frameMs := position.Range{Start: m.end, End: frame.Start}, int64(0)
+	hasAcceptedSamples := frame.OmitsSamples && !frame.IsDecimated && !frame.FollowsSkip && frame.Start == m.end
 	if frame.OmitsSamples {
 		rows.End = frame.End
 		if frame.IsDecimated && !frame.FollowsSkip && frame.Start == m.end && m.schema == frame.Span.Schema {
@@ -126,6 +129,7 @@ func (m *MissingRows) addRows(frame *Frame) {
 		switch canExtend := last.schema == frame.Span.Schema && m.schema == last.schema && !last.isLost; {
 		case canExtend && frame.OmitsSamples && last.rows.End == m.end && isAlike:
 			last.rows.End, last.frameMs = rows.End, max(last.frameMs, frameMs)
+			last.hasAcceptedSamples = last.hasAcceptedSamples && hasAcceptedSamples
 			last.extend(frame, false)
 			return
 		case canExtend && rows.IsEmpty() && last.frameMs == 0:
@@ -140,7 +144,7 @@ func (m *MissingRows) addRows(frame *Frame) {
 		if channels == nil {
 			continue
 		}
-		added := missingRange{rows: rows, schema: channels, frameMs: frameMs}
+		added := missingRange{rows: rows, schema: channels, frameMs: frameMs, hasAcceptedSamples: hasAcceptedSamples}
 		if !m.end.SharesBoot(frame.End) {
 			added.start = frame.StartTimes
 		}
@@ -190,6 +194,7 @@ func (r *missingRange) addResumedSamples(frame *Frame, lastMs []int64) {
 
 // removeRows removes the rows of a complete frame. Its samples become the neighbours of those that remain.
 func (m *MissingRows) removeRows(frame *Frame) {
+	m.addChannels(frame)
 	for index := len(m.ranges) - 1; index >= 0 && frame.Start.IsBefore(m.ranges[index].rows.End); index-- {
 		r := m.ranges[index]
 		if !r.rows.Overlaps(frame.Range) {
@@ -207,6 +212,40 @@ func (m *MissingRows) removeRows(frame *Frame) {
 		m.ranges = slices.Replace(m.ranges, index, index+1, remaining...)
 	}
 	slices.SortStableFunc(m.ranges, func(a, b missingRange) int { return a.rows.End.Compare(b.rows.End) })
+}
+
+// addChannels repeats a range for the channel list of frame, if frame has rows of it and a channel that no such range
+// has. A range starts with the lists on both sides of it, and only backfill shows that of a start in between.
+func (m *MissingRows) addChannels(frame *Frame) {
+	channels, priority, last := frame.Span.Schema, frame.Span.Priority, -1
+	for index := range m.ranges {
+		if r := &m.ranges[index]; r.rows.Overlaps(frame.Range) {
+			if last = index; r.schema == channels {
+				return
+			}
+		}
+	}
+	if last < 0 {
+		return
+	}
+	source, endMs, hasNewChannel := &m.ranges[last], int64(0), false
+	for column := range source.columns {
+		endMs = max(endMs, source.getBeforeMs(column))
+	}
+	added := *source
+	added.schema, added.columns = channels, make([]neighbours, len(channels.Lanes[priority].Channels))
+	for column, channel := range channels.Lanes[priority].Channels {
+		times, isNew := neighbours{afterMs: endMs, beforeMs: endMs}, true
+		for _, r := range m.ranges[:last+1] {
+			if other, found := findColumn(r.schema, priority, channel.Name); found && r.rows.Overlaps(frame.Range) {
+				times, isNew = r.columns[other], false
+			}
+		}
+		added.columns[column], hasNewChannel = times, hasNewChannel || isNew
+	}
+	if hasNewChannel {
+		m.ranges = slices.Insert(m.ranges, last+1, added)
+	}
 }
 
 // replacePreviousSamples makes the samples of frame, which has rows of r, the previous ones of all later rows for the

@@ -29,7 +29,8 @@ func (m *MissingRows) Append(dst []byte) []byte {
 	dst = binary.AppendUvarint(dst, uint64(len(m.ranges)))
 	for _, r := range m.ranges {
 		dst = r.start.Append(binary.AppendVarint(binary.AppendVarint(r.rows.Append(dst), r.frameMs), r.savedMs))
-		dst = append(wire.AppendBool(wire.AppendBool(dst, r.hasSamples), r.isLost), r.schema.Hash[:]...)
+		dst = wire.AppendBool(wire.AppendBool(dst, r.hasSamples), r.isLost)
+		dst = append(wire.AppendBool(dst, r.hasAcceptedSamples), r.schema.Hash[:]...)
 		for _, times := range r.columns {
 			dst = binary.AppendVarint(binary.AppendVarint(dst, r.savedMs-times.afterMs), r.savedMs-times.beforeMs)
 			dst = binary.AppendVarint(wire.AppendBool(dst, times.hasPrevious), times.joinedMs)
@@ -88,6 +89,7 @@ func (r LaneReader) ReadMissingRows() MissingRows {
 		next := missingRange{
 			rows: position.ReadRange(r.Reader), frameMs: r.ReadVarint(), savedMs: r.ReadVarint(),
 			start: protocol.ReadStartTimes(r.Reader), hasSamples: r.ReadBool(), isLost: r.ReadBool(),
+			hasAcceptedSamples: r.ReadBool(),
 		}
 		var width int
 		next.schema, width = r.readSchema()

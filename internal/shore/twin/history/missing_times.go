@@ -21,15 +21,19 @@ type MissingTimes struct {
 	EndsAtSample bool
 	// IsBetweenSamples means that the range is void if it holds a sample.
 	IsBetweenSamples bool
+	// HasAcceptedSamples means that history has every sample of the range whose timestamp was not refused, so only an
+	// unusual distance between two of them is a gap.
+	HasAcceptedSamples bool
 	// rows holds the positions of the range in the lane with priority, or none.
 	rows     position.Range
 	priority schema.Priority
 }
 
 // AppendTimes appends the times in which channel can lack samples. priority is that of m's lane, and
-// checkpointMs a time at or before that of the device's first pending row, or 0.
+// checkpointMs a time at or before that of the device's first pending row, or 0. closedEnd is from the lane's ledger.
 func (m *MissingRows) AppendTimes(
 	dst []MissingTimes, priority schema.Priority, channel *schema.Channel, checkpointMs int64,
+	closedEnd position.Position,
 ) []MissingTimes {
 	for index := range m.ranges {
 		if column, found := findColumn(m.ranges[index].schema, priority, channel.Name); found {
@@ -42,11 +46,33 @@ func (m *MissingRows) AppendTimes(
 			lastMs, isInLane = m.lastMs[column], true
 		}
 	}
+	if !isInLane {
+		return dst
+	}
+	return m.appendTrailingTimes(dst, lastMs, checkpointMs, closedEnd)
+}
+
+// appendTrailingTimes appends the times of the reported losses that no frame has passed, for a channel whose last
+// sample is at lastMs. The rows between the lane's last frame and a loss are pending until closedEnd has passed them.
+func (m *MissingRows) appendTrailingTimes(
+	dst []MissingTimes, lastMs, checkpointMs int64, closedEnd position.Position,
+) []MissingTimes {
+	next, pendingMs := position.Max(m.end, closedEnd), checkpointMs
+	if lastMs != 0 {
+		pendingMs = lastMs + 1
+	}
 	for _, loss := range m.losses {
-		if isInLane && m.end.IsBefore(loss.Rows.End) {
-			dst = appendUnlessEmpty(dst,
-				MissingTimes{FirstMs: max(loss.FromMs, lastMs+1), LastMs: loss.ToMs, IsLost: true})
+		if !m.end.IsBefore(loss.Rows.End) {
+			continue
 		}
+		// The indexes of a lineage continue from one start to the next.
+		start := loss.Rows.Start
+		if pendingMs != 0 && next.IsBefore(start) && (next.Lineage < start.Lineage || next.Index < start.Index) {
+			dst = appendUnlessEmpty(dst, MissingTimes{FirstMs: pendingMs, LastMs: loss.FromMs - 1, EndsAtSample: true})
+		}
+		dst = appendUnlessEmpty(dst,
+			MissingTimes{FirstMs: max(loss.FromMs, lastMs+1), LastMs: loss.ToMs, IsLost: true, EndsAtSample: true})
+		next, pendingMs = position.Max(next, loss.Rows.End), max(pendingMs, loss.ToMs+1)
 	}
 	return dst
 }
@@ -73,6 +99,7 @@ func (m *MissingRows) appendTimes(
 	if r.isLost {
 		rest.FirstMs = max(rest.FirstMs, times.joinedMs+1)
 		rest.IsLost, rest.EndsAtSample = true, !r.hasSamples || times.beforeMs < times.afterMs
+		rest.HasAcceptedSamples = r.hasAcceptedSamples
 		return appendUnlessEmpty(dst, rest)
 	}
 	dst = r.appendSteppedTimes(dst, times)
@@ -95,9 +122,9 @@ func (m *MissingRows) appendTimes(
 // next to it in the spool, which differ from times if their timestamps were refused.
 func (m *MissingRows) appendReportedTimes(dst []MissingTimes, r *missingRange, times neighbours) []MissingTimes {
 	for _, loss := range m.losses {
-		if loss.Rows.Overlaps(r.rows) && loss.FromMs > 0 && loss.FromMs != times.afterMs {
+		if loss.Rows.Overlaps(r.rows) && loss.FromMs > 0 && loss.FromMs != times.afterMs+1 {
 			dst = appendUnlessEmpty(dst,
-				MissingTimes{FirstMs: loss.FromMs + 1, LastMs: loss.ToMs, IsLost: true, IsBetweenSamples: true})
+				MissingTimes{FirstMs: loss.FromMs, LastMs: loss.ToMs, IsLost: true, IsBetweenSamples: true})
 		}
 	}
 	return dst

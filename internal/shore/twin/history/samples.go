@@ -26,10 +26,12 @@ func finishPause(err error) error {
 // gapFinder collects one stream's gaps between fromMs and toMs.
 type gapFinder struct {
 	fromMs, toMs int64
-	definitions  []definedChannel
-	coverage     coverage
-	gaps         []Gap
-	hasPage      bool
+	// presentMs ends all gaps, except the lost ones between two later samples.
+	presentMs   int64
+	definitions []definedChannel
+	coverage    coverage
+	gaps        []Gap
+	hasPage     bool
 }
 
 // addSample adds the gaps before the stream's next sample.
@@ -51,6 +53,9 @@ func (f *gapFinder) addStretch(measured stretch) {
 // addGap adds the part of gap that is in the range, or extends an adjacent gap with the same reason.
 func (f *gapFinder) addGap(gap Gap) {
 	gap.FromMs, gap.ToMs = max(gap.FromMs, f.fromMs), min(gap.ToMs, f.toMs)
+	if gap.Reason != GapLost || !f.coverage.hasSample || f.coverage.lastMs < f.presentMs {
+		gap.ToMs = min(gap.ToMs, f.presentMs)
+	}
 	switch last := len(f.gaps) - 1; {
 	case gap.FromMs >= gap.ToMs:
 	case last >= 0 && f.gaps[last].ToMs == gap.FromMs && f.gaps[last].Reason == gap.Reason:
@@ -62,7 +67,7 @@ func (f *gapFinder) addGap(gap Gap) {
 
 // ReadSamples calls visit with the samples and gaps of a range. It decodes each span once for
 // all streams, and gives each at least one Page. No gap extends past cluster time, or past the
-// stream's live value if that is later.
+// stream's live value if that is later, except a lost one between two samples that are dated later still.
 func (r *Reader) ReadSamples(ctx context.Context, fromMs, toMs int64, visit func(Page) error) error {
 	fromMs, toMs, err := checkRange(fromMs, toMs)
 	if err != nil {
@@ -77,7 +82,7 @@ func (r *Reader) ReadSamples(ctx context.Context, fromMs, toMs int64, visit func
 	for stream := range finders {
 		finder := &finders[stream]
 		*finder = gapFinder{
-			fromMs: startMs, toMs: min(toMs, max(r.state.TimeMs, r.state.Streams[stream].AsOfMs)),
+			fromMs: startMs, toMs: toMs, presentMs: max(r.state.TimeMs, r.state.Streams[stream].AsOfMs),
 			definitions: r.definitions[stream], coverage: e.newCoverage(stream),
 		}
 		if fromMs < startMs {
