@@ -140,16 +140,25 @@ one that registered last, and any answer replaces the refusal in the status.
 | 320478 | A channel that had left the lane took the last row of the next frame as its neighbour. | It takes the first. Giving it no gap at all hid a lost row (seed 107). |
 | `TestRandomFaults`, 310140 | Only backfill had brought a channel's last sample, and later ranges started at its last live one. | Backfill replaces that neighbour. |
 
+**An audit on real processes, and nine alarm seeds** (`TestAlarmsUnderRandomFaults`).
+
+| Case | Cause | Fix |
+| --- | --- | --- |
+| 3.7 s of pending rows read as lost, and PromQL had no warning | Rows between a lane's last frame and a reported loss were in no range, so the loss absorbed them. The warning was right about the ranges. | They are pending until a checkpoint passes them. |
+| A lost gap began at the last intact row | The spool reported that row's time, although the report's times are inclusive. | It reports the next millisecond. |
+| 330192, 410173 | A device that had just started accepted rows 5 s or 10 years ahead. As neighbours, they hid the pending rows after them. | A sample in the future is no neighbour. |
+| 320142, 320380 | A read cut every gap at the present. | A lost gap between two later samples stays. |
+| 320484, 330290 | The last rows of a killed device were damaged before the end mark had counted them. | A row record of full length with a wrong checksum is a lost row. |
+| 410067 | A power loss was reported from a time 45 s behind, so it spanned delivered rows. | A loss that no frame has passed ends at the next sample. |
+| 410145 | A frame that omitted only refused samples was treated as decimated once its rows were lost. | Only an unusual distance between its samples is a gap. |
+| 410152 | A range had only the channel lists on both sides of it, and a start in between had another. | Backfill adds its list to the range. |
+
 ## What stays inexact
 
 - A loss is of rows, not channels. A slow channel has a gap around a damaged row even if it had no sample in it.
-- A read reports no gap after the present, so a lost row among those that are dated far ahead is in none (alarm seeds 320142 and 320380).
-- Damage to the last rows that a killed device had not synced looks like a cut write, and reads `no_data` (probably seed 320484).
-- A channel's gaps come from the channel lists before and after an outage. One that only a start in between had gets no gap there.
+- Damage to the marker, length or kind of the last row that a killed device had not synced looks like a cut write, and reads `no_data`.
+- A channel that only a start within an outage had gets no gap there until backfill reaches that start.
 - A replaced or rolled-back spool cannot say what it had, so the time from its last frame reads as lost. So does a power loss
   that a restore follows, even if it took no row. On systems other than Linux that one reads `no_data`.
 - Pending rows with refused timestamps are in no gap if the clock is right again by the next live sample.
 - After a step back, a pending gap is an upper bound, and can cover times at which no further sample arrives.
-- Until a lane sends its next frame, unsent rows between its last sample and a reported loss can read as lost.
-- Until the row before a loss has arrived, the lost gap starts at that row's time, 1 ms early.
-- Alarm seeds 330192 (skipped rows in no gap) and 330290 (a destroyed row in no lost gap) fail, and are not traced.

@@ -102,7 +102,16 @@ func readEndMark(directory Directory, size int64) (*endMark, error) {
 
 // applyEndMark adds to the recovered log what only mark knows, and reports the missing tail as lost.
 func (s *Spool) applyEndMark(mark *endMark) {
-	missing := rangeset.Range{Start: s.endIndex, End: mark.endIndex}
+	missing, lastTimeMs := rangeset.Range{Start: s.endIndex, End: mark.endIndex}, mark.lastTimeMs
+	// The mark lacks the rows since the last sync. Nothing states the times of those that are damaged.
+	if s.damagedEndIndex > max(missing.Start, missing.End) {
+		if missing.Count() == 0 {
+			lastTimeMs = s.previousTimeMs
+		}
+		if missing.End = s.damagedEndIndex; lastTimeMs != 0 {
+			lastTimeMs++
+		}
+	}
 	s.identity.BootCount = max(s.identity.BootCount, mark.BootCount)
 	s.lostRowCount = max(s.lostRowCount, mark.lostRowCount)
 	if s.originMs == 0 {
@@ -125,13 +134,13 @@ func (s *Spool) applyEndMark(mark *endMark) {
 	if mark.hasFailedWrite {
 		cause = ErrWrite
 	}
-	s.endIndex, s.previousTimeMs = missing.End, mark.lastTimeMs
+	s.endIndex, s.previousTimeMs = missing.End, lastTimeMs
 	if len(s.files) > 0 {
 		newest := s.getActiveFile()
 		if newest.lastTimeMs != 0 {
-			fromMs = newest.lastTimeMs
+			fromMs = newest.lastTimeMs + 1
 		}
-		newest.rows.End, newest.lastTimeMs = missing.End, mark.lastTimeMs
+		newest.rows.End, newest.lastTimeMs = missing.End, lastTimeMs
 	}
-	s.recordLoss(missing, fromMs, mark.lastTimeMs, cause)
+	s.recordLoss(missing, fromMs, lastTimeMs, cause)
 }

@@ -13,8 +13,10 @@ import (
 // earlier one. That is enough for a lost range, which history shows only where it has no samples.
 func (s *Spool) getStartTime(f *file) int64 {
 	for _, earlier := range slices.Backward(s.files[:slices.Index(s.files, f)+1]) {
-		if timeMs := cmp.Or(earlier.firstTimeMs, earlier.previousTimeMs); timeMs != 0 {
-			return timeMs
+		if earlier.firstTimeMs != 0 {
+			return earlier.firstTimeMs
+		} else if earlier.previousTimeMs != 0 {
+			return earlier.previousTimeMs + 1
 		}
 	}
 	return s.originMs

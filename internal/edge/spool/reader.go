@@ -20,10 +20,10 @@ type Reader struct {
 	// next is a row that was scanned and not consumed. It is valid if hasNext.
 	next    storedRow
 	hasNext bool
-	// consumedEnd is the index after the last consumed row, and consumedTimeMs that row's time.
-	consumedEnd    uint64
-	consumedTimeMs int64
-	tags           []protocol.RowTag
+	// consumedEnd is the index after the last consumed row, and nextTimeMs the earliest time of a row from there on.
+	consumedEnd uint64
+	nextTimeMs  int64
+	tags        []protocol.RowTag
 }
 
 // NewReader returns a Reader of lane.
@@ -71,7 +71,7 @@ func (r *Reader) Read(requested rangeset.Range, rowLimit int, block *schema.RowT
 		r.rows = scanner{directory: r.rows.directory, file: f, buffer: r.rows.buffer[:0]}
 		r.hasNext = false
 		r.consumedEnd = f.rows.Start
-		r.consumedTimeMs = r.spool.getStartTime(f)
+		r.nextTimeMs = r.spool.getStartTime(f)
 	}
 	start, index, end := requested.Start, requested.Start, min(requested.End, f.rows.End)
 	for index < end && len(block.Times) < rowLimit {
@@ -82,11 +82,11 @@ func (r *Reader) Read(requested rangeset.Range, rowLimit int, block *schema.RowT
 		case index > start && (!found || r.next.index > index):
 			end = index
 		case !found || f.schema == nil:
-			r.spool.recordMissingRows(rangeset.Range{Start: index, End: end}, r.consumedTimeMs, r.spool.getEndTime(f))
+			r.spool.recordMissingRows(rangeset.Range{Start: index, End: end}, r.nextTimeMs, r.spool.getEndTime(f))
 			start, index = end, end
 		case r.next.index > index:
 			missing := rangeset.Range{Start: index, End: min(r.next.index, end)}
-			r.spool.recordMissingRows(missing, r.consumedTimeMs, r.spool.getRowTime(&r.next)-1)
+			r.spool.recordMissingRows(missing, r.nextTimeMs, r.spool.getRowTime(&r.next)-1)
 			start, index = missing.End, missing.End
 		default:
 			r.appendNext(f.schema, block)
@@ -115,7 +115,7 @@ func (r *Reader) consumeNext() {
 	if r.hasNext {
 		r.hasNext = false
 		r.consumedEnd = r.next.index + 1
-		r.consumedTimeMs = r.spool.getRowTime(&r.next)
+		r.nextTimeMs = r.spool.getRowTime(&r.next) + 1
 	}
 }
 
@@ -138,12 +138,11 @@ func (r *Reader) appendNext(rowSchema *schema.Schema, block *schema.RowTable) {
 
 // appendSamples adds a row with the refused samples of next or the others, and reports whether it did.
 func (r *Reader) appendSamples(rowSchema *schema.Schema, isRefused bool, block *schema.RowTable) bool {
-	rowCount := len(block.Times)
-	qualities, values := block.AppendRow(r.consumedTimeMs)
+	rowCount, timeMs := len(block.Times), r.nextTimeMs-1
+	qualities, values := block.AppendRow(timeMs)
 	sampled, err := r.next.decodeLane(rowSchema, r.lane, isRefused, qualities, values)
 	if err != nil {
-		r.spool.recordMissingRows(rangeset.Range{Start: r.next.index, End: r.consumedEnd}, r.consumedTimeMs,
-			r.consumedTimeMs)
+		r.spool.recordMissingRows(rangeset.Range{Start: r.next.index, End: r.consumedEnd}, timeMs, timeMs)
 	}
 	if err != nil || !sampled {
 		sampleCount := rowCount * block.Width

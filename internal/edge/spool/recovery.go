@@ -220,6 +220,9 @@ func (s *Spool) scanForProgress(f *file) (found bool, err error) {
 		switch {
 		case errors.Is(err, io.EOF):
 			s.damagedBytes += records.skippedBytes
+			if isNewest && records.damagedRowCount > 0 {
+				s.damagedEndIndex = f.rows.End + records.damagedRowCount
+			}
 			return found, nil
 		case err != nil:
 			return false, err
@@ -230,6 +233,7 @@ func (s *Spool) scanForProgress(f *file) (found bool, err error) {
 		case kind == kindRow && isNewest:
 			if row, err := parseRow(body); err == nil {
 				f.rows.End, f.lastTimeMs = max(f.rows.End, row.index+1), s.getRowTime(&row)
+				records.damagedRowCount = 0
 			}
 		}
 	}

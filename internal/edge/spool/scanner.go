@@ -22,6 +22,8 @@ type scanner struct {
 	position     int
 	offset       int64
 	skippedBytes int64
+	// damagedRowCount counts the row records that have their whole length and a wrong checksum.
+	damagedRowCount uint64
 }
 
 // peek returns the buffered bytes from offset on: at least size, unless the file ends first.
@@ -62,6 +64,9 @@ func (s *scanner) peekRecord() ([]byte, error) {
 		return nil, err
 	}
 	if crc32.Checksum(data[lengthOffset:size], checksumTable) != binary.LittleEndian.Uint32(data[checksumOffset:]) {
+		if data[prefixSize] == kindRow {
+			s.damagedRowCount++
+		}
 		return nil, nil
 	}
 	return data[:size], nil

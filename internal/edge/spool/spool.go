@@ -130,7 +130,9 @@ type Spool struct {
 	lossCause      error
 	hasUntakenLoss bool
 	damagedBytes   int64
-	buffer         []byte
+	// damagedEndIndex follows the damaged rows with which Open found the log to end, or is 0.
+	damagedEndIndex uint64
+	buffer          []byte
 	// repeats is nil unless Options.SkipRepeats is set.
 	repeats *repeatFilter
 }

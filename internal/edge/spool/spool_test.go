@@ -187,12 +187,47 @@ func TestDamageCostsOnlyTheRecordsThatItTouches(t *testing.T) {
 	times := drainLane(t, s, schema.High)
 	lost, _ := getFirstLoss(s)
 	if usage := s.GetUsage(); len(times) != 399 || usage.LostRowCount != 1 || usage.DamagedBytes == 0 ||
-		lost.ToMs-lost.FromMs != 199 {
+		lost.ToMs-lost.FromMs != 198 {
 		t.Fatalf("read %d rows, usage %+v, lost %+v; expected one lost row", len(times), usage, lost)
 	}
 	missing := int(lost.FromMs-startMs)/100 + 1
 	expectRows(t, times, 0, missing, 1)
 	expectRows(t, times, missing+1, 400, 1)
+}
+
+func TestLossAtTheEndOfTheLogStartsAfterTheLastIntactRow(t *testing.T) {
+	damageRow := func(data []byte) []byte { data[len(data)-1] ^= 1; return data }
+	cutRow := func(data []byte) []byte { return data[:len(data)-1] }
+	for name, test := range map[string]struct {
+		edit           func([]byte) []byte
+		isSynced       bool
+		expectedLastMs int64
+	}{
+		"truncated after a sync": {cutRow, true, startMs + 900},
+		"damaged before a sync":  {damageRow, false, startMs + 801},
+		"cut write":              {cutRow, false, 0},
+	} {
+		directory := spooltest.NewDirectory(vfs.NewMem(), "")
+		s := openSpool(t, directory, smallOptions)
+		expect.NoError(t, appendRows(s, 0, 5), s.PrepareSync(0).Run(), appendRows(s, 5, 10))
+		fileName := listFiles(directory)[0]
+		rowsSize := expect.Must(directory.List())[fileName]
+		if test.isSynced {
+			expect.NoError(t, s.PrepareSync(0).Run())
+		}
+		editFile(directory, fileName, func(data []byte) []byte { return test.edit(data[:rowsSize]) })
+		var expected protocol.LostRange
+		if test.expectedLastMs != 0 {
+			expected = protocol.LostRange{
+				FromMs: startMs + 801, ToMs: test.expectedLastMs,
+				Start: protocol.RowPosition{BootCount: 1, Index: 9}, End: protocol.RowPosition{BootCount: 1, Index: 10},
+			}
+		}
+		s = openSpool(t, directory, smallOptions)
+		expectRows(t, drainLane(t, s, schema.High), 0, 9, 1)
+		lost, _ := getFirstLoss(s)
+		expect.Equal(t, name+": loss", lost, expected)
+	}
 }
 
 func TestSizeLimitDropsTheOldestRowsAndReportsThem(t *testing.T) {

@@ -37,6 +37,12 @@ func TestAlarmsUnderRandomFaultsThatOnceFailed(t *testing.T) {
 	for _, seed := range []uint64{200148, 200288, 200331, 200728, 200944, 310063, 320008, 320207, 320478} {
 		runAlarmSeed(t, seed, addDeviceActions)
 	}
+	// In 320142, 320380, 330192 and 410173 rows are dated in the future. In 320484 and 330290 unsynced rows are
+	// damaged. In 410067 a loss spans a clock step. In 410145 a lost frame omits refused samples. In 410152 only
+	// backfill shows a channel list.
+	for _, seed := range []uint64{320142, 320380, 320484, 330192, 330290, 410067, 410145, 410152, 410173} {
+		runAlarmSeed(t, seed, addDeviceActions)
+	}
 	// In 100151 the last row of a live frame is damaged, and refused ones follow it.
 	runAlarmSeed(t, 100151, addDeviceActions)
 	// These were drawn without clock steps, guards and device actions.
