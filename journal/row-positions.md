@@ -146,12 +146,12 @@ one that registered last, and any answer replaces the refusal in the status.
 | --- | --- | --- |
 | 3.7 s of pending rows read as lost, and PromQL had no warning | Rows between a lane's last frame and a reported loss were in no range, so the loss absorbed them. The warning was right about the ranges. | They are pending until a checkpoint passes them. |
 | A lost gap began at the last intact row | The spool reported that row's time, although the report's times are inclusive. | It reports the next millisecond. |
-| 330192, 410173 | A device that had just started accepted rows 5 s or 10 years ahead. As neighbours, they hid the pending rows after them. | A sample in the future is no neighbour. |
+| 330192, 410173 | A device that had just started accepted rows 5 s or 10 years ahead. As neighbours, they hid the pending rows after them. | A pending range after such a sample also covers the time from the last one that was not in the future. Dropping it as a neighbour was a wrong guess: cluster time can lag, and lost rows then got the wrong times (510039, 510107). |
 | 320142, 320380 | A read cut every gap at the present. | A lost gap between two later samples stays. |
 | 320484, 330290 | The last rows of a killed device were damaged before the end mark had counted them. | A row record of full length with a wrong checksum is a lost row. |
 | 410067 | A power loss was reported from a time 45 s behind, so it spanned delivered rows. | A loss that no frame has passed ends at the next sample. |
 | 410145 | A frame that omitted only refused samples was treated as decimated once its rows were lost. | Only an unusual distance between its samples is a gap. |
-| 410152 | A range had only the channel lists on both sides of it, and a start in between had another. | Backfill adds its list to the range. |
+| 410152 | A range had only the channel lists on both sides of it, and a start in between had another. | Backfill adds its list to the range after it. Adding it to the rows before it too made a channel from another lane read as lost (510208). |
 
 ## What stays inexact
 

@@ -43,6 +43,10 @@ func TestAlarmsUnderRandomFaultsThatOnceFailed(t *testing.T) {
 	for _, seed := range []uint64{320142, 320380, 320484, 330192, 330290, 410067, 410145, 410152, 410173} {
 		runAlarmSeed(t, seed, addDeviceActions)
 	}
+	// In 510039 cluster time lags. In 510107 lost rows follow future ones. In 510208 a new spool has other priorities.
+	for _, seed := range []uint64{510039, 510107, 510208} {
+		runAlarmSeed(t, seed, addDeviceActions)
+	}
 	// In 100151 the last row of a live frame is damaged, and refused ones follow it.
 	runAlarmSeed(t, 100151, addDeviceActions)
 	// These were drawn without clock steps, guards and device actions.

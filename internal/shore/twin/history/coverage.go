@@ -144,7 +144,8 @@ func (r *Reader) appendSkips(
 			if rows.overlaps(fromMs, toMs) {
 				dst = append(dst, hole{
 					timeRange: rows.limit(), reason: reason, isSkipped: !missing.HasAcceptedSamples,
-					frameMs: missing.FrameMs, endsAtSample: missing.EndsAtSample, isBetweenSamples: missing.IsBetweenSamples,
+					frameMs: missing.FrameMs, endsAtSample: missing.EndsAtSample,
+					isBetweenSamples: missing.IsBetweenSamples,
 				})
 			}
 		}

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"slices"
 
 	"twinsync.example/twinsync/internal/base/clock"
@@ -45,12 +46,7 @@ func (f *Frame) hasSampleInOrder(row, column int) bool {
 	return f.Rows.Qualities[row*f.Rows.Width+column] != schema.Absent && !f.isRefused(row)
 }
 
-// isRefused reports whether the timestamp of row is out of order. A device that does not know cluster time yet accepts
-// one in the future, which is no more a neighbour of later rows than one that it has refused.
 func (f *Frame) isRefused(row int) bool {
-	if clock.IsFuture(f.Rows.Times[row], f.SavedMs) {
-		return true
-	}
 	index, found := slices.BinarySearchFunc(f.Tags, row, func(tag protocol.RowTag, row int) int {
 		return int(tag.Row) - row
 	})
@@ -81,6 +77,21 @@ func (f *Frame) getNewestMs() (newestMs int64) {
 		}
 	}
 	return newestMs
+}
+
+// findPlausibleTime returns the MissingRows.plausibleMs after f, from that before f and the last time before f.
+func (f *Frame) findPlausibleTime(plausibleMs, previousMs int64) int64 {
+	if newestMs := f.getNewestMs(); newestMs == 0 {
+		return plausibleMs
+	} else if !clock.IsFuture(newestMs, f.SavedMs) {
+		return 0
+	}
+	for row, timeMs := range slices.Backward(f.Rows.Times) {
+		if !f.isRefused(row) && !clock.IsFuture(timeMs, f.SavedMs) {
+			return timeMs
+		}
+	}
+	return cmp.Or(plausibleMs, previousMs)
 }
 
 // getOldestMs returns the earliest time that is in order, or 0.

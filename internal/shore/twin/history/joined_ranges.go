@@ -82,7 +82,7 @@ func (r *missingRange) joinEarlier(earlier *missingRange) {
 	if earlier.frameMs == 0 || r.frameMs != 0 && earlier.frameMs > r.frameMs {
 		r.frameMs = earlier.frameMs
 	}
-	r.start = cmp.Or(r.start, earlier.start)
+	r.start, r.plausibleMs = cmp.Or(r.start, earlier.start), cmp.Or(earlier.plausibleMs, r.plausibleMs)
 }
 
 func (w *Writer) writeDeliveredRows(device string, priority schema.Priority, earlier, later *missingRange) {

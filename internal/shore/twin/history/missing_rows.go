@@ -28,6 +28,9 @@ type MissingRows struct {
 	end    position.Position
 	schema *schema.Schema
 	lastMs []int64
+	// plausibleMs is the lane's last time that was not in the future when it was saved, if only such times follow it.
+	// Otherwise it is 0.
+	plausibleMs int64
 	// losses holds the reports that overlap ranges, or extend past end.
 	losses []Loss
 }
@@ -42,6 +45,8 @@ type missingRange struct {
 	frameMs int64
 	// savedMs is the cluster time of its last frame.
 	savedMs int64
+	// plausibleMs is the MissingRows.plausibleMs of the rows before it.
+	plausibleMs int64
 	// start describes the start of the device that lies within rows, if there is one.
 	start protocol.StartTimes
 	// hasSamples means that history can have samples between the neighbours.
@@ -81,7 +86,7 @@ func (m *MissingRows) AddFrame(frame *Frame) {
 	if !frame.IsComplete || m.end.IsBefore(frame.Start) {
 		m.addRows(frame)
 	}
-	m.end = frame.End
+	m.end, m.plausibleMs = frame.End, frame.findPlausibleTime(m.plausibleMs, m.getNewestMs())
 	if m.schema != frame.Span.Schema {
 		m.lastMs = m.listLastTimes(frame.Span.Schema, frame.Span.Priority)
 		m.schema = frame.Span.Schema
@@ -144,7 +149,10 @@ func (m *MissingRows) addRows(frame *Frame) {
 		if channels == nil {
 			continue
 		}
-		added := missingRange{rows: rows, schema: channels, frameMs: frameMs, hasAcceptedSamples: hasAcceptedSamples}
+		added := missingRange{
+			rows: rows, schema: channels, frameMs: frameMs, plausibleMs: m.plausibleMs,
+			hasAcceptedSamples: hasAcceptedSamples,
+		}
 		if !m.end.SharesBoot(frame.End) {
 			added.start = frame.StartTimes
 		}
@@ -194,7 +202,6 @@ func (r *missingRange) addResumedSamples(frame *Frame, lastMs []int64) {
 
 // removeRows removes the rows of a complete frame. Its samples become the neighbours of those that remain.
 func (m *MissingRows) removeRows(frame *Frame) {
-	m.addChannels(frame)
 	for index := len(m.ranges) - 1; index >= 0 && frame.Start.IsBefore(m.ranges[index].rows.End); index-- {
 		r := m.ranges[index]
 		if !r.rows.Overlaps(frame.Range) {
@@ -212,14 +219,15 @@ func (m *MissingRows) removeRows(frame *Frame) {
 		m.ranges = slices.Replace(m.ranges, index, index+1, remaining...)
 	}
 	slices.SortStableFunc(m.ranges, func(a, b missingRange) int { return a.rows.End.Compare(b.rows.End) })
+	m.addChannels(frame)
 }
 
-// addChannels repeats a range for the channel list of frame, if frame has rows of it and a channel that no such range
-// has. A range starts with the lists on both sides of it, and only backfill shows that of a start in between.
+// addChannels repeats the range that follows frame for the channel list of frame, if that has a channel which no such
+// range has. A range starts with the lists on both sides of it, and only backfill shows that of a start in between.
 func (m *MissingRows) addChannels(frame *Frame) {
 	channels, priority, last := frame.Span.Schema, frame.Span.Priority, -1
 	for index := range m.ranges {
-		if r := &m.ranges[index]; r.rows.Overlaps(frame.Range) {
+		if r := &m.ranges[index]; r.rows.Start == frame.End {
 			if last = index; r.schema == channels {
 				return
 			}
@@ -235,9 +243,10 @@ func (m *MissingRows) addChannels(frame *Frame) {
 	added := *source
 	added.schema, added.columns = channels, make([]neighbours, len(channels.Lanes[priority].Channels))
 	for column, channel := range channels.Lanes[priority].Channels {
-		times, isNew := neighbours{afterMs: endMs, beforeMs: endMs}, true
+		afterMs := cmp.Or(frame.findSampleTime(column, true), frame.getNewestMs(), endMs)
+		times, isNew := neighbours{afterMs: afterMs, beforeMs: endMs, hasPrevious: true}, true
 		for _, r := range m.ranges[:last+1] {
-			if other, found := findColumn(r.schema, priority, channel.Name); found && r.rows.Overlaps(frame.Range) {
+			if other, found := findColumn(r.schema, priority, channel.Name); found && r.rows.Start == frame.End {
 				times, isNew = r.columns[other], false
 			}
 		}
@@ -281,6 +290,13 @@ func (r *missingRange) startAfter(frame *Frame) {
 	if r.rows.Start = frame.End; r.rows.Start.SharesBoot(r.rows.End) {
 		r.start = protocol.StartTimes{}
 	}
+	var previousMs int64
+	for _, times := range r.columns {
+		if times.hasPrevious {
+			previousMs = max(previousMs, times.afterMs)
+		}
+	}
+	r.plausibleMs = frame.findPlausibleTime(r.plausibleMs, previousMs)
 	for column := range r.columns {
 		times := &r.columns[column]
 		timeMs := frame.findChannelTime(r.schema, column, true)

@@ -14,7 +14,7 @@ import (
 
 // Append appends the encoding that ReadMissingRows reads.
 func (m *MissingRows) Append(dst []byte) []byte {
-	dst = wire.AppendBool(m.end.Append(dst), m.schema != nil)
+	dst = wire.AppendBool(binary.AppendVarint(m.end.Append(dst), m.plausibleMs), m.schema != nil)
 	if m.schema != nil {
 		dst = append(dst, m.schema.Hash[:]...)
 		previousMs := int64(0)
@@ -30,7 +30,8 @@ func (m *MissingRows) Append(dst []byte) []byte {
 	for _, r := range m.ranges {
 		dst = r.start.Append(binary.AppendVarint(binary.AppendVarint(r.rows.Append(dst), r.frameMs), r.savedMs))
 		dst = wire.AppendBool(wire.AppendBool(dst, r.hasSamples), r.isLost)
-		dst = append(wire.AppendBool(dst, r.hasAcceptedSamples), r.schema.Hash[:]...)
+		dst = binary.AppendVarint(wire.AppendBool(dst, r.hasAcceptedSamples), r.plausibleMs)
+		dst = append(dst, r.schema.Hash[:]...)
 		for _, times := range r.columns {
 			dst = binary.AppendVarint(binary.AppendVarint(dst, r.savedMs-times.afterMs), r.savedMs-times.beforeMs)
 			dst = binary.AppendVarint(wire.AppendBool(dst, times.hasPrevious), times.joinedMs)
@@ -80,7 +81,7 @@ func (r LaneReader) readLastTimes() (channels *schema.Schema, timesMs []int64) {
 
 // ReadMissingRows reads what MissingRows.Append wrote.
 func (r LaneReader) ReadMissingRows() MissingRows {
-	m := MissingRows{end: position.Read(r.Reader)}
+	m := MissingRows{end: position.Read(r.Reader), plausibleMs: r.ReadVarint()}
 	m.schema, m.lastMs = r.readLastTimes()
 	for count := r.ReadCount(); count > 0 && r.Err() == nil; count-- {
 		m.losses = append(m.losses, Loss{position.ReadRange(r.Reader), r.ReadVarint(), r.ReadVarint()})
@@ -89,7 +90,7 @@ func (r LaneReader) ReadMissingRows() MissingRows {
 		next := missingRange{
 			rows: position.ReadRange(r.Reader), frameMs: r.ReadVarint(), savedMs: r.ReadVarint(),
 			start: protocol.ReadStartTimes(r.Reader), hasSamples: r.ReadBool(), isLost: r.ReadBool(),
-			hasAcceptedSamples: r.ReadBool(),
+			hasAcceptedSamples: r.ReadBool(), plausibleMs: r.ReadVarint(),
 		}
 		var width int
 		next.schema, width = r.readSchema()

@@ -103,6 +103,11 @@ func (m *MissingRows) appendTimes(
 		return appendUnlessEmpty(dst, rest)
 	}
 	dst = r.appendSteppedTimes(dst, times)
+	// A device that has just started can accept times in the future, and then return to the right ones.
+	if r.plausibleMs != 0 {
+		dst = appendUnlessEmpty(dst,
+			MissingTimes{FirstMs: r.plausibleMs + 1, LastMs: min(times.afterMs-1, rest.LastMs)})
+	}
 	rest.LastMs = max(rest.LastMs, min(r.start.EarlierRowsLastMs, r.savedMs+clock.MaxSkew.Milliseconds()))
 	for _, loss := range m.losses {
 		earlier, lost := rest, rest
