@@ -148,7 +148,7 @@ func TestBackfillFrameStatesALossThatShoreHasNotSaved(t *testing.T) {
 	index := uint64(lostMs-h.readings[0].timeMs) / 100
 	h.expectComplete()
 	expect.Equal(t, "lost ranges", h.shore.Lost, []protocol.LostRange{{
-		FromMs: lostMs - 100, ToMs: lostMs + 99,
+		FromMs: lostMs - 99, ToMs: lostMs + 99,
 		Start: protocol.RowPosition{BootCount: 1, Index: index},
 		End:   protocol.RowPosition{BootCount: 1, Index: index + 1},
 	}})
