@@ -105,9 +105,14 @@ sorted before it, and one excursion was raised twice.
 | **The samples get a frame of their own, with an empty range before the first refused row** | No format changes, and shore already orders refused rows after a live frame that ends before them. |
 
 I had taken seed 100151 for that case, but it still failed: an ordinary live frame also covered the refused rows after its last
-sample. A frame now ends with its last live row. Refused rows between two live rows of one frame stay ambiguous. Ending a
-frame at each would remove that, but a source with coarse timestamps would then cost a frame per channel and tick, also
-under overload.
+sample. A frame now ends with its last live row. For refused rows between two live rows of one frame, ending a
+frame at each would cost a source with coarse timestamps a frame per channel and tick, also under overload.
+
+Seed 330219 met that case: damage destroyed a clear row, and the eight refused readings above the threshold that followed it
+sorted before its live sample. Their backfill frame also had the next accepted sample. A backfill frame lacks no row, so every
+live reading with an earlier timestamp than that sample precedes the refused ones, and shore now orders them so. If the frame
+ends before such a sample, the order stays ambiguous. A refused timestamp is itself no bound, because a tag does not say whether it
+was backward or in the future.
 
 **A channel that no registration has listed** had no guards, and no alarm unless a rule selected another channel of its
 device. Sending guards after the upload of its list would miss a list that shore knows from another device. The backfill

@@ -45,10 +45,7 @@ func newModelDevice(t *rapid.T, values ...float64) *modelDevice {
 		engine: NewEngine(), schema: m.schemas[0], devices: []DeviceInfo{{Name: "a", Schema: m.schemas[0]}},
 		nowMs: startMs,
 	}
-	expect.Must(m.engine.Execute(m, &Command{
-		Action: SetRules, Rules: []alarmrule.Rule{m.rule}, LagLimits: schema.LagLimits{50e6, 50e6, 50e6},
-	}, m.nowMs))
-	m.engine.limitsChatter = false
+	m.setRule()
 	// A step back of the clock stays after the rule's creation.
 	timeMs := m.nowMs + 1_000_000
 	values = append(values, clearValue, alarmValue, deadbandValue, faultValue)
@@ -64,6 +61,14 @@ func newModelDevice(t *rapid.T, values ...float64) *modelDevice {
 	}
 	m.isPending = make([]bool, len(m.rows))
 	return m
+}
+
+// setRule puts m.rule in force, without a limit on chatter.
+func (m *modelDevice) setRule() {
+	expect.Must(m.engine.Execute(m, &Command{
+		Action: SetRules, Rules: []alarmrule.Rule{m.rule}, LagLimits: schema.LagLimits{50e6, 50e6, 50e6},
+	}, m.nowMs))
+	m.engine.limitsChatter = false
 }
 
 func (m *modelDevice) getPoint() *point { return m.engine.GetDevice("a").points[0] }

@@ -42,7 +42,7 @@ func (e *evaluation) addSavedFrame(frame *Frame, column int) int {
 	}
 	for row := range frame.Rows.Times {
 		if sample := frame.getSample(row, column); sample.Quality != schema.Absent {
-			e.addSavedSample(index, frame, &sample, row)
+			e.addSavedSample(index, frame, &sample, row, column)
 		}
 	}
 	t.spans[index].End = position.Max(t.spans[index].End, rows.End)
@@ -55,7 +55,7 @@ func (e *evaluation) addSavedFrame(frame *Frame, column int) int {
 
 // addSavedSample appends the sample of row to the span at index, unless it is a repetition. It first merges the spans
 // that the frame has reached.
-func (e *evaluation) addSavedSample(index int, frame *Frame, sample *Sample, row int) {
+func (e *evaluation) addSavedSample(index int, frame *Frame, sample *Sample, row, column int) {
 	t, tag := e.timeline, frame.findTag(row)
 	key := sortKey{end: frame.Positions.End, acceptedMs: sample.TimeMs, scope: frame.TimestampScope}
 	isRefused := tag != nil && !tag.IsTimeEstimated
@@ -80,22 +80,25 @@ func (e *evaluation) addSavedSample(index int, frame *Frame, sample *Sample, row
 		if previous.scope == key.scope || previous.end.Lineage == 0 {
 			key.acceptedMs = previous.acceptedMs
 		}
-		if !t.spans[index].last.exists() {
-			e.followLiveReadings(&key)
-		}
 	}
 	isNew := hasPosition && t.spans[index].End.IsBefore(key.end) || !hasPosition && previous.precedes(&key)
 	// Until the stream has a reading, only the timestamp tells whether one is from before the rule.
 	if isNew && (previous.exists() || frame.IsLive || sample.TimeMs > e.rule.createdMs) {
+		// Only the frame's first sample can follow a gap.
+		if key.isRefused && !frame.Positions.Start.IsBefore(t.spans[index].last.end) {
+			e.followLiveReadings(&key, frame.findAcceptedMs(row, column))
+		}
 		e.addSample(&t.spans[index].summary, &key, sample, e.classify(sample).zone)
 	}
 }
 
 // followLiveReadings orders key, of a refused sample after a gap, after the live readings that precede its row. The
-// gap can be a loss, so that no span ever has them.
-func (e *evaluation) followLiveReadings(key *sortKey) {
+// gap can be a loss, so that no span ever has them. nextAcceptedMs is the next accepted timestamp in the sample's
+// frame, or 0. That frame lacks no row, so each live reading with an earlier timestamp precedes the sample.
+func (e *evaluation) followLiveReadings(key *sortKey, nextAcceptedMs int64) {
 	follow := func(live *sortKey) {
-		if live.scope == key.scope && live.end.SharesBoot(key.end) && live.end.IsBefore(key.end) {
+		if live.scope == key.scope && live.end.SharesBoot(key.end) &&
+			(live.end.IsBefore(key.end) || live.acceptedMs < nextAcceptedMs) {
 			key.acceptedMs = max(key.acceptedMs, live.acceptedMs)
 		}
 	}

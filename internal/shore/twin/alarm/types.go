@@ -59,6 +59,16 @@ func (f *Frame) getOriginMs(timeMs int64) int64 {
 	return min(timeMs-int64(f.Parameters.ClockErrorMs), f.TimeMs)
 }
 
+// findAcceptedMs returns the timestamp of the first untagged sample in column from startRow on, or 0.
+func (f *Frame) findAcceptedMs(startRow, column int) int64 {
+	for row := startRow; row < len(f.Rows.Times); row++ {
+		if sample := f.getSample(row, column); sample.Quality != schema.Absent && f.findTag(row) == nil {
+			return sample.TimeMs
+		}
+	}
+	return 0
+}
+
 // findTag returns the tag of row, or nil.
 func (f *Frame) findTag(row int) *protocol.RowTag {
 	index, found := slices.BinarySearchFunc(f.Tags, row, func(tag protocol.RowTag, row int) int {
