@@ -3,10 +3,12 @@ package shore
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
 	"math"
 	"time"
 
 	"twinsync.example/twinsync/internal/ops/config"
+	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/alarmrule"
 	"twinsync.example/twinsync/internal/shore/alertmanager"
 	"twinsync.example/twinsync/internal/shore/cluster"
@@ -32,14 +34,23 @@ func (n *Node) setAlarmPlan(settings config.Twin) {
 	}
 	for site, rules := range plan.bySite {
 		// A plan that can never be applied must not stop the site's data.
-		fits := len(n.encodeAlarmPlan(plan, site, math.MaxInt64)) <= core.MaxCommandBytes
-		if !fits {
-			n.logger.Error("the planned alarm rules are too large to apply", "site", site, "rule_count", len(rules),
-				"max_bytes", core.MaxCommandBytes)
+		err := CheckAlarmPlanSize(rules, plan.generation, n.settings.LagLimits.Resolve())
+		if err != nil {
+			n.logger.Error("the planned alarm rules are too large to apply", "site", site, "error", err)
 		}
-		plan.isAwaited[site] = fits && plan.generation > 0 && len(rules) > 0
+		plan.isAwaited[site] = err == nil && plan.generation > 0 && len(rules) > 0
 	}
 	n.alarmPlan.Store(plan)
+}
+
+// CheckAlarmPlanSize refuses a site's planned rules if their log command can exceed core.MaxCommandBytes.
+func CheckAlarmPlanSize(rules []alarmrule.Rule, generation uint64, lagLimits schema.LagLimits) error {
+	if size := len(encodeAlarmPlan(rules, generation, lagLimits, math.MaxInt64)); size > core.MaxCommandBytes {
+		return fmt.Errorf("the %d planned alarm rules take %d bytes, and the limit is %d; "+
+			"combine rules with wildcards, or define some with `alarm rule set`",
+			len(rules), size, core.MaxCommandBytes)
+	}
+	return nil
 }
 
 // startAlarms proposes the planned rules of a replica's site and posts its alarms, until ctx ends.
@@ -68,16 +79,16 @@ func (n *Node) proposeAlarmPlan(group *cluster.Group) {
 		!isTimeValid || !group.Status().Ready {
 		return
 	}
-	group.Propose(n.encodeAlarmPlan(plan, group.Site(), nowMs))
+	group.Propose(encodeAlarmPlan(plan.bySite[group.Site()], plan.generation, n.settings.LagLimits.Resolve(), nowMs))
 }
 
-// encodeAlarmPlan returns the log command that sets the rules of site.
-func (n *Node) encodeAlarmPlan(plan *alarmPlan, site string, nowMs int64) []byte {
+// encodeAlarmPlan returns the log command that sets a site's planned rules.
+func encodeAlarmPlan(rules []alarmrule.Rule, generation uint64, lagLimits schema.LagLimits, nowMs int64) []byte {
 	command := twin.Command{
 		RequestID: rand.Text(), IssuedMs: nowMs, Operation: twin.ChangeAlarms,
 		Alarm: alarm.Command{
-			Action: alarm.SetPlan, Author: alarm.Author{Token: planAuthor}, Generation: plan.generation,
-			Rules: plan.bySite[site], LagLimits: n.settings.LagLimits.Resolve(),
+			Action: alarm.SetPlan, Author: alarm.Author{Token: planAuthor}, Generation: generation,
+			Rules: rules, LagLimits: lagLimits,
 		},
 	}
 	return WrapTwinCommand(command.Append(nil))

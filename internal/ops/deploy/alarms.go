@@ -3,14 +3,21 @@ package deploy
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
+	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/alarmrule"
 	"twinsync.example/twinsync/internal/schema/table"
+	"twinsync.example/twinsync/internal/shore"
 )
 
-// checkAlarmRules refuses each rule of site that cannot fire on its planned devices.
-func checkAlarmRules(site *Site) error {
+// checkAlarmRules refuses each rule of site that cannot fire on its planned devices, and rules that are too large
+// for a twin to apply in any generation.
+func checkAlarmRules(site *Site, lagLimits schema.LagLimits) error {
+	if err := shore.CheckAlarmPlanSize(site.Alarms, math.MaxUint64, lagLimits); err != nil {
+		return fmt.Errorf("site %q: %w", site.Name, err)
+	}
 	rules, err := alarmrule.CompileList(site.Alarms)
 	if err != nil || len(rules) == 0 {
 		return err

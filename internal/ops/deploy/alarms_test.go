@@ -41,6 +41,25 @@ func TestApplyRefusesARuleThatCannotFire(t *testing.T) {
 	}
 }
 
+func TestApplyRefusesRulesAboveTheSizeOfALogCommand(t *testing.T) {
+	channel := strings.Repeat("c", 100)
+	for ruleCount, expected := range map[int]string{
+		4000: "<nil>",
+		5000: `site "fenmark": the 5000 planned alarm rules take`,
+	} {
+		directory, err := createDeployment(t, "channel,unit,bound,max_bound,priority\n"+channel+",degC,0.5,2,high\n")
+		expect.NoError(t, err)
+		var rules strings.Builder
+		for index := range ruleCount {
+			fmt.Fprintf(&rules, "{name: r%0109d, condition: %s > 1}, ", index, channel)
+		}
+		editFile(t, filepath.Join(directory, PlanName), "  link_kbps:", "  alarms: ["+rules.String()+"]\n  link_kbps:")
+		if _, err := Prepare(directory, nil); !strings.Contains(fmt.Sprint(err), expected) {
+			t.Errorf("%d rules give the error %.300v; expected %q", ruleCount, err, expected)
+		}
+	}
+}
+
 func TestAlertmanagerIsAURLOrAMapping(t *testing.T) {
 	directory, err := createDeployment(t, channelList)
 	expect.NoError(t, err)

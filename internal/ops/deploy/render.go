@@ -87,7 +87,7 @@ func (r *renderer) render(plan *Plan) error {
 		if err := errors.Join(r.renderGateways(plan, site), r.renderDevices(site)); err != nil {
 			return err
 		}
-		if err := checkAlarmRules(&site); err != nil {
+		if err := checkAlarmRules(&site, plan.LagLimits.Resolve()); err != nil {
 			return err
 		}
 	}
