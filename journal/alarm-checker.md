@@ -34,6 +34,10 @@ Two seeds of `TestAlarmsUnderRandomFaults` outside the 500 that CI draws raised 
 fix, left the list of fixed seeds, and is in it again with its fix. Seed 200050, in which a disk is rolled back three times, still
 fails. [alarm-order.md](alarm-order.md#the-cases-that-remained) explains both.
 
+Seeds 320042 and 320285 are false reports of a repeated raise. A source writes ten values with one timestamp, and one equals the
+first. The checker drops it as a copy. A new timestamp scope began in between, so the device had discarded the first value and kept the
+repeat: history has all ten, and the excursion is real. Seed 340105 also passes once the checker keeps such a repeat.
+
 ## Wrong guesses
 
 The first version of the checker made these false reports, each of which took a trace to tell from a bug.
