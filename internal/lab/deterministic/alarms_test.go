@@ -49,6 +49,10 @@ func TestAlarmsUnderRandomFaultsThatOnceFailed(t *testing.T) {
 	}
 	// In 100151 the last row of a live frame is damaged, and refused ones follow it.
 	runAlarmSeed(t, 100151, addDeviceActions)
+	// In 330219 refused rows follow a lost live row. 500105 and 504057 fail if shore ignores checkpoints.
+	for _, seed := range []uint64{330219, 500105, 504057} {
+		runAlarmSeed(t, seed, addDeviceActions)
+	}
 	// These were drawn without clock steps, guards and device actions.
 	// In 950047 a disk fault destroys the end of an excursion. In 950050 and 950189 only backfill brings a
 	// stream's last readings. In 950267 an unsaved live frame precedes the rows that wait for backfill.
