@@ -53,6 +53,10 @@ func TestAlarmsUnderRandomFaultsThatOnceFailed(t *testing.T) {
 	for _, seed := range []uint64{330219, 500105, 504057} {
 		runAlarmSeed(t, seed, addDeviceActions)
 	}
+	// In these the channel list that an ended start has waited for arrives while the running one is silent.
+	for _, seed := range []uint64{502069, 512057} {
+		runAlarmSeed(t, seed, addDeviceActions)
+	}
 	// These were drawn without clock steps, guards and device actions.
 	// In 950047 a disk fault destroys the end of an excursion. In 950050 and 950189 only backfill brings a
 	// stream's last readings. In 950267 an unsaved live frame precedes the rows that wait for backfill.

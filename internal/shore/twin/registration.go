@@ -169,6 +169,10 @@ func (s *Site) acceptRegistration(device *deviceState, request registration, cha
 		}
 		device.lastRefusalMs = s.trafficMs
 	}
+	// A start that request succeeds has ended. The upload of its channel list by another device must not revive it.
+	if w := device.waiting; w != nil && w.InstallationID == request.InstallationID && w.BootCount < request.BootCount {
+		device.waiting = nil
+	}
 	device.assignLineage(&request)
 	device.owner, device.lastMessageMs = request, s.trafficMs
 	device.addSchema(channels)
