@@ -65,3 +65,20 @@ Each mutation changes one line of alarms or gaps. It is caught if a test of the 
 | And tests of a widened sample that straddles a threshold, and of an early checkpoint | 57 of 57 |
 
 The code was rewritten in between, so the lists differ. Of the second, 34 omit a field of the snapshot.
+
+## Seeds that still fail
+
+A sweep of 1,870 new seeds, 110 from each of 17 starts between 500000 and 517000, failed 16. Two of them served `high` values that were 8 to 10 s old
+without the stale flag, though with the right age. A registration that had waited for its channel list outlived its start, and was revived when another
+device uploaded that list, so the streams got its priorities. My first fix demanded a second `Register` from an earlier start; it passed one seed, and the
+trace of the other showed that no message had arrived at all. Accepting a later start now ends the wait.
+
+After that and the last fixes to gaps, these fail in `TestAlarmsUnderRandomFaults`. They are outside the seeds that CI runs.
+
+| Seeds | Symptom | Cause |
+| --- | --- | --- |
+| 200050 | An alarm is raised twice | [Starts in unknown order](alarm-order.md) |
+| 320285, 340105 | The same | Probably the checker: `listWrittenReadings` drops a reading that equals the first of its timestamp, although the device kept it in a new scope. |
+| 500091, 502094, 504027, 509063 | The same, and wrong gaps in 509063 | Not traced |
+| 502083 | A destroyed reading dated 10 years ahead is in no `lost` gap | Not traced |
+| 505008, 520313 | A false `lost` gap of 1 ms; of 99 ms | Not traced; [a reused boot count](row-positions.md#what-stays-inexact) |

@@ -97,3 +97,12 @@ checker reported another excursion. Both checkers accept an event at any time at
 The rewrite lets a delay restart at an estimated time, and at a row that was destroyed before it was saved. Neither loses strictness: the old
 checker skipped every device with an estimated time, and every excursion that touched such a row. The same holds for its other corrections of
 [false reports](alarm-checker.md#wrong-guesses), which concern repeated times or damaged spools.
+
+## The start of a reported loss
+
+A model that did not write them reviewed these by reading. None is in a fault test or the checker.
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| 76068a7, e67b84b, f442110 | A loss starts 1 ms after the last intact row, not at it. Two exact expectations and one input move by that millisecond. | As strict. The old value put an intact row in a lost range. |
+| 39b0f8d, 6584f9d | Seeds are added to the fixed list. 500105 and 504057 catch the planted bug "ignore a checkpoint", which the search's 200 seeds no longer did. | Stricter; not reviewed by another. |
