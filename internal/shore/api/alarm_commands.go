@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 
 	"connectrpc.com/connect"
 
@@ -11,6 +12,7 @@ import (
 	"twinsync.example/twinsync/internal/protocol/failover"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/schema/alarmrule"
+	"twinsync.example/twinsync/internal/schema/pattern"
 	"twinsync.example/twinsync/internal/shore/api/apierror"
 	"twinsync.example/twinsync/internal/shore/twin"
 	"twinsync.example/twinsync/internal/shore/twin/alarm"
@@ -54,8 +56,15 @@ func (s *Server) SetAlarmRules(
 	return commandCall[apiv1.SetAlarmRulesRequest, apiv1.SetAlarmRulesResponse]{
 		request: request, method: failover.Stub.SetAlarmRules, requestID: &request.RequestId,
 		patterns: slices.Compact(sitePatterns), command: newAlarmCommand(ctx, command, request.Comment),
-		check: func(local *localSite) (err error) {
-			warnings, err = checkAlarmRules(local, compiled)
+		prepare: func(local *localSite, proposed *twin.Command) (err error) {
+			var siteRules []*alarmrule.Compiled
+			proposed.Alarm.Rules = nil
+			for _, rule := range compiled {
+				if rule.Set.Pattern.Site.Match(local.Name) {
+					siteRules, proposed.Alarm.Rules = append(siteRules, rule), append(proposed.Alarm.Rules, rule.Rule)
+				}
+			}
+			warnings, err = checkAlarmRules(local, siteRules)
 			return err
 		},
 		newResponse: func(_ *localSite, result twin.Result) (*apiv1.SetAlarmRulesResponse, error) {
@@ -124,6 +133,14 @@ func (s *Server) UpdateAlarms(
 	return commandCall[apiv1.UpdateAlarmsRequest, apiv1.UpdateAlarmsResponse]{
 		request: request, method: failover.Stub.UpdateAlarms, requestID: &request.RequestId, patterns: request.Streams,
 		command: newAlarmCommand(ctx, command, request.Comment),
+		prepare: func(local *localSite, proposed *twin.Command) error {
+			command.Streams = slices.DeleteFunc(slices.Clone(request.Streams), func(text string) bool {
+				site, _, _ := strings.Cut(text, "/")
+				return !pattern.Glob(site).Match(local.Name)
+			})
+			proposed.Alarm.Streams = command.Streams
+			return nil
+		},
 		newResponse: func(local *localSite, result twin.Result) (*apiv1.UpdateAlarmsResponse, error) {
 			count, err := local.Twin.GetAlarms().CountUnacknowledged(&command)
 			return &apiv1.UpdateAlarmsResponse{AlarmCount: result.StreamCount, UnacknowledgedCount: uint32(count)}, err

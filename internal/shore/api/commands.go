@@ -38,8 +38,9 @@ type commandCall[Request, Response any] struct {
 	patterns  []string
 	// command holds the operation and its arguments other than streams.
 	command twin.Command
-	// check, if set, can refuse the command on the node that would propose it, after a barrier.
-	check func(*localSite) error
+	// prepare, if set, can refuse the command on the node that would propose it, after a barrier. It also deletes
+	// the arguments that concern other sites, which a request with a site header can have.
+	prepare func(*localSite, *twin.Command) error
 	// newResponse describes the result of a command that has succeeded.
 	newResponse func(*localSite, twin.Result) (*Response, error)
 }
@@ -65,7 +66,7 @@ func (c commandCall[Request, Response]) run(ctx context.Context, s *Server) (*Re
 	return siteCall[Request, Response]{
 		request: c.request, method: c.method, kind: controlCall,
 		answer: func(ctx context.Context, local *localSite, t *selection.Target) (*Response, error) {
-			result, err := local.execute(ctx, t, &command, c.check)
+			result, err := local.execute(ctx, t, &command, c.prepare)
 			s.logCommand(ctx, t.Site, c.patterns, &command, err)
 			if err != nil {
 				return nil, err
@@ -100,11 +101,11 @@ func (s *Server) logCommand(ctx context.Context, site string, patterns []string,
 
 // execute fills command.Streams from t, and returns once the command is applied.
 func (s *localSite) execute(
-	ctx context.Context, t *selection.Target, command *twin.Command, check func(*localSite) error,
+	ctx context.Context, t *selection.Target, command *twin.Command, prepare func(*localSite, *twin.Command) error,
 ) (twin.Result, error) {
 	err := s.WaitForQuorum(ctx)
-	if err == nil && check != nil {
-		err = check(s)
+	if err == nil && prepare != nil {
+		err = prepare(s, command)
 	}
 	switch {
 	case err != nil || command.Operation == twin.ReleaseLease:
