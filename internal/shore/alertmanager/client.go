@@ -69,7 +69,8 @@ func (c *client) getTransport() (http.RoundTripper, error) {
 		return c.transport, nil
 	}
 	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.MaxIdleConnsPerHost, transport.TLSClientConfig = maxCriticalPostCount+2, &tls.Config{}
+	// Each request gets its own connection. A kept one can die without a reset, and would delay the next raise.
+	transport.DisableKeepAlives, transport.TLSClientConfig = true, &tls.Config{}
 	if path := c.settings.ServerCertificate; path != "" {
 		text, err := os.ReadFile(path)
 		if err != nil {

@@ -95,3 +95,26 @@ func TestClientPresentsItsCertificateAndToken(t *testing.T) {
 		expect.Equal(t, text+" names "+expected, strings.Contains(text, expected), true)
 	}
 }
+
+// A connection can die without a reset while it is idle, and it keeps the certificate of its handshake.
+func TestEachRequestHasANewConnection(t *testing.T) {
+	for _, usesHTTP2 := range []bool{true, false} {
+		received := make(chan string, 1)
+		server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			received <- r.TLS.PeerCertificates[0].Subject.CommonName
+		}))
+		server.TLS, server.EnableHTTP2 = &tls.Config{ClientAuth: tls.RequireAnyClientCert}, usesHTTP2
+		server.StartTLS()
+		t.Cleanup(server.Close)
+		c := &client{endpoint: expect.Must(url.Parse(server.URL)), settings: config.Alertmanager{
+			ClientCertificate: peertest.WriteFile(t, ""),
+			ServerCertificate: peertest.WriteFile(t,
+				string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}))),
+		}}
+		for _, name := range []string{"first", "renewed"} {
+			path := pkitest.NewIssuer(t).IssueFile(pki.RoleTwin, "", name)
+			expect.NoError(t, os.Rename(path, c.settings.ClientCertificate), c.postAlerts(t.Context(), []alert{{}}))
+			expect.Equal(t, "the connection's certificate", <-received, name)
+		}
+	}
+}
