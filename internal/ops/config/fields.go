@@ -66,6 +66,10 @@ func checkNode(node *yaml.Node, expected reflect.Type, path string) error {
 	case node.Kind == yaml.AliasNode:
 		// The configuration types are not recursive, so this ends also for an anchor that contains itself.
 		return checkNode(node.Alias, expected, path)
+	case strings.HasPrefix(path, "tokens[") && strings.HasSuffix(path, "].sites") && isEmptyList(node):
+		// Decoded, it would equal an absent scope, so deleting a token's last site would grant all.
+		return fmt.Errorf("line %d: %s is empty; delete the token to end its access, or the key to grant every site",
+			node.Line, path)
 	case node.ShortTag() == "!!null" || reflect.PointerTo(expected).Implements(unmarshalerType):
 		return nil
 	case kind == reflect.Pointer:
@@ -103,6 +107,10 @@ func checkNode(node *yaml.Node, expected reflect.Type, path string) error {
 		path = "the file"
 	}
 	return fmt.Errorf("line %d: %s is %s; expected %s", node.Line, path, describeNode(node), describeType(expected))
+}
+
+func isEmptyList(node *yaml.Node) bool {
+	return node.ShortTag() == "!!null" || node.Kind == yaml.SequenceNode && len(node.Content) == 0
 }
 
 // hasFraction reports whether the library would truncate node to make it an integer.

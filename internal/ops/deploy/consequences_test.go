@@ -62,6 +62,8 @@ func TestPrepareRefusesWhatANodeWouldRefuse(t *testing.T) {
 		"both listen on a:7403":                        {"port: 7411", "port: 7403"},
 		"both gateways listen on g1:7400":              {"host: g2", "host: g1"},
 		`sites lists "Fenmark"`:                        {"role: read", "role: read\n  sites: [Fenmark]"},
+		"tokens[0].sites is empty":                     {"role: read", "role: read\n  sites: []"},
+		"tokens[1].sites is empty":                     {"role: control", "role: control\n  sites:"},
 		"api_memory_mib is 2":                          {"tokens:", "api_memory_mib: 2\ntokens:"},
 	} {
 		if _, err := prepareEdit(t, nil, pairs...); err == nil || !strings.Contains(err.Error(), expected) {
