@@ -5,8 +5,11 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -121,4 +124,89 @@ func TestRefusedAccessAndASecondProcessAreNoDamage(t *testing.T) {
 	if _, err := countKeys(fs); err == nil || !strings.Contains(err.Error(), "no other process") {
 		t.Errorf("a second Open returned %v", err)
 	}
+}
+
+func TestDamageToAnUnflushedLogIsReported(t *testing.T) {
+	for _, ending := range []string{"close", "kill"} {
+		fs := vfs.NewCrashableMem()
+		disk, err := Open(Options{FS: fs, Directory: "/a/data", MemoryBytes: 16 << 20, Logger: slog.New(slog.DiscardHandler)})
+		expect.NoError(t, err)
+		for index := range testKeyCount {
+			expect.NoError(t, disk.db.Set(fmt.Appendf(nil, "x%04d", index), make([]byte, 800), pebble.Sync))
+		}
+		stopped := vfs.NewCrashableMem()
+		_, err = vfs.Clone(fs, stopped, "/", "/", vfs.CloneSync) // a kill loses no unsynced byte
+		expect.NoError(t, err, disk.Close())
+		if ending == "close" {
+			stopped = fs
+		}
+		names, err := stopped.List(testDatabasePath)
+		expect.NoError(t, err)
+		names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".log") })
+		expect.Equal(t, "log count", len(names), 3)
+		for _, name := range names {
+			count, err := countKeys(editFile(t, stopped, name, func(data []byte) []byte { return data }))
+			expect.NoError(t, err)
+			expect.Equal(t, "key count without damage", count, testKeyCount)
+			for description, edit := range map[string]func([]byte) []byte{
+				"deleted":             func([]byte) []byte { return nil },
+				"emptied":             func(data []byte) []byte { return data[:0] },
+				"truncated":           func(data []byte) []byte { return data[:len(data)-100] },
+				"inverted at its end": func(data []byte) []byte { data[len(data)-100] ^= 0xff; return data },
+			} {
+				if count, err := countKeys(editFile(t, stopped, name, edit)); !errors.Is(err, ErrDamaged) {
+					t.Errorf("%s %s after a %s: read %d keys with error %v", name, description, ending, count, err)
+				}
+			}
+		}
+	}
+}
+
+func TestMissingFlushedLogIsNoDamage(t *testing.T) {
+	fs := writeFlushedKeys(t)
+	names, err := fs.List(testDatabasePath)
+	expect.NoError(t, err)
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".log") })
+	count, err := countKeys(editFile(t, fs, slices.Min(names), func([]byte) []byte { return nil }))
+	expect.NoError(t, err)
+	expect.Equal(t, "key count", count, testKeyCount)
+}
+
+func TestTruncationOfAnOpenTableIsReported(t *testing.T) {
+	options := Options{FS: vfs.Default, Directory: t.TempDir(), MemoryBytes: 16 << 20, Logger: slog.New(slog.DiscardHandler)}
+	disk, err := Open(options)
+	expect.NoError(t, err)
+	defer func() { expect.NoError(t, disk.Close()) }()
+	for index := range testKeyCount {
+		expect.NoError(t, disk.db.Set(fmt.Appendf(nil, "x%04d", index), make([]byte, 800), pebble.NoSync))
+	}
+	readKey := func(key string) error {
+		return scanPrefix(disk.db, []byte(key), nil, func(_, _ []byte) (bool, error) { return false, nil })
+	}
+	expect.NoError(t, disk.db.Flush(), readKey("x0000"))
+	paths, err := filepath.Glob(filepath.Join(options.Directory, databaseName, "*.sst"))
+	expect.NoError(t, err, os.Truncate(paths[0], 0))
+	if readKey("x1000") == nil || !errors.Is(checkDamageMarker(options), ErrDamaged) {
+		t.Error("a read of the truncated table did not fail and mark the database as damaged")
+	}
+}
+
+func TestFailedTableWriteIsFatal(t *testing.T) {
+	var isFatal atomic.Bool
+	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileWrite && strings.HasSuffix(operation.Path, ".sst") && !isFatal.Load() {
+			return &os.PathError{Op: "write", Path: operation.Path, Err: syscall.EIO}
+		}
+		return nil
+	}))
+	disk, err := Open(Options{
+		FS: fs, Directory: "/data", MemoryBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler),
+		OnFatal: func(error) { isFatal.Store(true) },
+	})
+	expect.NoError(t, err)
+	defer func() { isFatal.Store(true); expect.NoError(t, disk.Close()) }()
+	expect.NoError(t, disk.db.Set([]byte("x"), nil, pebble.Sync))
+	_, err = disk.db.AsyncFlush()
+	expect.NoError(t, err)
+	expect.WaitUntil(t, isFatal.Load, func() string { return "OnFatal was not called" })
 }

@@ -23,9 +23,18 @@ func (d *Disk) openDatabase(path string) (err error) {
 	if d.manifestMarker, markerValue, err = atomicfs.LocateMarker(d.fs, path, manifestLengthMarker); err != nil {
 		return err
 	}
-	err = errors.Join(d.manifestMarker.RemoveObsolete(), checkManifest(d.fs, path, description, markerValue))
+	if d.syncedLogs, err = openSyncedLogs(d.fs, path); err != nil {
+		return err
+	}
+	var firstUnflushed uint64
+	err = errors.Join(d.manifestMarker.RemoveObsolete(), checkManifest(d.fs, path, description, markerValue,
+		func(edit []byte) { firstUnflushed = max(firstUnflushed, parseFirstUnflushedLog(edit)) }))
 	if err == nil {
-		d.pebbleOptions.FS, d.pebbleOptions.Lock = manifestFS{d.fs, d.manifestMarker}, d.lock
+		err = d.syncedLogs.checkLogs(path, firstUnflushed)
+	}
+	if err == nil {
+		d.pebbleOptions.FS = &tableFS{manifestFS{d.syncedLogs, d.manifestMarker}, d.reportDamage}
+		d.pebbleOptions.Lock = d.lock
 		d.db, err = pebble.Open(path, d.pebbleOptions)
 	}
 	// Pebble marks only some damage as corruption: not a missing or truncated table, for example. What the operating
@@ -40,6 +49,9 @@ func (d *Disk) openDatabase(path string) (err error) {
 func (d *Disk) closeDatabase() (err error) {
 	if d.db != nil {
 		err = d.db.Close()
+	}
+	if d.syncedLogs != nil {
+		err = errors.Join(err, d.syncedLogs.file.Close())
 	}
 	if d.manifestMarker != nil {
 		err = errors.Join(err, d.manifestMarker.Close())

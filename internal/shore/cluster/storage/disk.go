@@ -67,8 +67,11 @@ type Disk struct {
 	pebbleOptions     *pebble.Options
 	lock              *pebble.Lock
 	manifestMarker    *atomicfs.Marker
+	syncedLogs        *syncedLogsFS
 	logs              []*Log
 	batch             *pebble.Batch
+	// reportDamage marks the database as damaged and calls Options.OnDamage, once.
+	reportDamage func(cause error)
 	// replacesQuarantine holds until the first write to a database that replaces a damaged one.
 	replacesQuarantine bool
 	lastFileID         atomic.Uint64
@@ -90,6 +93,14 @@ func Open(options Options) (*Disk, error) {
 func open(options Options) (*Disk, error) {
 	d := &Disk{fs: options.FS, snapshotDirectory: options.FS.PathJoin(options.Directory, snapshotsName)}
 	var reportOnce sync.Once
+	d.reportDamage = func(cause error) {
+		reportOnce.Do(func() {
+			err := reportDamage(options, cause)
+			if options.OnDamage != nil {
+				options.OnDamage(err)
+			}
+		})
+	}
 	d.pebbleOptions = &pebble.Options{
 		FS:                          options.FS,
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
@@ -100,14 +111,18 @@ func open(options Options) (*Disk, error) {
 		MaxOpenFiles:                maxOpenFiles,
 		// A write stall stops every site's log, which is worse than slower history reads.
 		L0StopWritesThreshold: 1000,
-		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
-			reportOnce.Do(func() {
-				err := reportDamage(options, fmt.Errorf("%s: %w", info.Path, info.Details))
-				if options.OnDamage != nil {
-					options.OnDamage(err)
+		EventListener: &pebble.EventListener{
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				d.reportDamage(fmt.Errorf("%s: %w", info.Path, info.Details))
+			},
+			// Pebble repeats a failed flush or compaction at once, and forever.
+			BackgroundError: func(err error) {
+				pebbleLogger{options}.Errorf("background error: %s", err)
+				if isWriteError(err) {
+					pebbleLogger{options}.Fatalf("%s", err)
 				}
-			})
-		}},
+			},
+		},
 	}
 	// Values take kilobytes. Both settings make compactions cheaper (journal/replica-storage.md).
 	d.pebbleOptions.Levels[0].BlockSize = 32 << 10

@@ -181,7 +181,9 @@ func (l *Log) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 			return nil, fmt.Errorf("read log entry %d of site %s: %w", next, l.Site, err)
 		}
 		if next < min(start, high) {
-			return nil, fmt.Errorf("log entry %d of site %s is missing", next, l.Site)
+			err := fmt.Errorf("log entry %d of site %s is missing", next, l.Site)
+			l.disk.reportDamage(err)
+			return nil, err
 		}
 	}
 	for next < high {

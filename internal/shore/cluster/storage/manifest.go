@@ -13,6 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
+
+	"twinsync.example/twinsync/internal/base/wire"
 )
 
 // Pebble takes an invalid record of its MANIFEST for a write that a crash has cut off, and opens without the tables
@@ -53,8 +55,10 @@ func (f *manifestFile) Sync() error {
 }
 
 // checkManifest fails unless every synced record of the database's MANIFEST is valid. A MANIFEST that markerValue
-// does not name was closed, so all of it counts as synced.
-func checkManifest(fs vfs.FS, directory string, description *pebble.DBDesc, markerValue string) error {
+// does not name was closed, so all of it counts as synced. It passes each of those records to visit.
+func checkManifest(
+	fs vfs.FS, directory string, description *pebble.DBDesc, markerValue string, visit func(edit []byte),
+) error {
 	if !description.Exists {
 		names, err := fs.List(directory)
 		if slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "OPTIONS-") }) {
@@ -80,8 +84,9 @@ func checkManifest(fs vfs.FS, directory string, description *pebble.DBDesc, mark
 	for reader := record.NewReader(file, 0); reader.Offset() < syncedLength; {
 		offset := reader.Offset()
 		edit, err := reader.Next()
+		var data []byte
 		if err == nil {
-			_, err = io.Copy(io.Discard, edit)
+			data, err = io.ReadAll(edit)
 		}
 		if errors.Is(err, io.EOF) || record.IsInvalidRecord(err) {
 			err = errors.New("the record is missing or invalid")
@@ -90,6 +95,23 @@ func checkManifest(fs vfs.FS, directory string, description *pebble.DBDesc, mark
 			return fmt.Errorf("%s at byte %d of %d synced ones: %w", description.ManifestFilename, offset,
 				syncedLength, err)
 		}
+		visit(data)
 	}
 	return nil
+}
+
+// parseFirstUnflushedLog returns the number of the oldest write-ahead log that is needed after a MANIFEST record, or 0
+// if the record does not change it. Pebble's decoder is internal. It writes LevelDB's tags, and these two first.
+func parseFirstUnflushedLog(edit []byte) uint64 {
+	const tagComparator, tagLogNumber = 1, 2
+	reader := wire.NewReader(edit)
+	tag := reader.ReadUvarint()
+	if tag == tagComparator {
+		reader.ReadBytes()
+		tag = reader.ReadUvarint()
+	}
+	if tag != tagLogNumber {
+		return 0
+	}
+	return reader.ReadUvarint()
 }
