@@ -126,7 +126,15 @@ func (s linkSite) Propose(command []byte) {
 	}
 }
 
-func (s linkSite) GetDemux() *receive.Demux { return getMachine(s.group).Demux }
+// emptyDemux is that of a replica without data. It never changes.
+var emptyDemux = receive.NewDemux()
+
+func (s linkSite) GetDemux() *receive.Demux {
+	if !s.group.Status().HasAgreedState {
+		return emptyDemux
+	}
+	return getMachine(s.group).Demux
+}
 
 func (s linkSite) GetState() link.ReplicaState {
 	timeMs, isTimeValid := s.group.NowMs()

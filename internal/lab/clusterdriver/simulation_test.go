@@ -61,6 +61,8 @@ type simulation struct {
 	receivedBytes map[string]int
 	checker       *checker
 	hasWorkload   bool
+	// editOptions, if set, changes the options of each node that starts.
+	editOptions func(*core.Options)
 }
 
 func newSimulation(test *testing.T, seed uint64, nodeCount int, sites ...config.Site) *simulation {
@@ -125,6 +127,9 @@ func (s *simulation) start(hosts ...*host) {
 			NewStateMachine: func(site string, store store.Store) core.StateMachine {
 				return s.checker.newMachine(h, site, store)
 			},
+		}
+		if s.editOptions != nil {
+			s.editOptions(&options.Options)
 		}
 		if *showLog {
 			options.Logger = slog.New(slog.NewTextHandler(s.test.Output(),

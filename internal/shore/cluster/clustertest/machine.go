@@ -29,6 +29,8 @@ type State struct {
 type Machine struct {
 	// OnApply, if set, sees each entry and the state after it.
 	OnApply func(core.Entry, State)
+	// CommandSalt changes what each command does to the checksum, as another release's logic would.
+	CommandSalt uint32
 
 	store store.Store
 	mutex sync.Mutex
@@ -85,7 +87,7 @@ func (m *Machine) Apply(entry core.Entry) error {
 	for _, command := range entry.Commands {
 		err = errors.Join(err, m.store.DB.Set(m.getKey(state.CommandCount), command, pebble.NoSync))
 		state.CommandCount++
-		state.Checksum = crc32.Update(state.Checksum, crc32.IEEETable, command)
+		state.Checksum = crc32.Update(state.Checksum, crc32.IEEETable, command) + m.CommandSalt
 	}
 	m.setState(state)
 	if m.OnApply != nil {

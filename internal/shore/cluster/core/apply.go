@@ -2,6 +2,7 @@ package core
 
 import (
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -21,6 +22,17 @@ type applier struct {
 	index  uint64
 	timeMs int64
 	era    clock.Era
+	// version is Options.ApplyVersion.
+	version uint64
+	// jobAgreement belongs to the jobs of queue, and agreement is its value after the last finished one.
+	agreement, jobAgreement storage.Agreement
+}
+
+type committedEntry struct {
+	Entry
+	entryControl
+	// isSoleVoter means that this replica is the only voter as of the entry.
+	isSoleVoter bool
 }
 
 func (a *applier) setDispatched(snapshot storage.Snapshot) {
@@ -32,7 +44,7 @@ func (a *applier) setDispatched(snapshot storage.Snapshot) {
 // with the snapshots that Raft restores; the state machine follows in a job.
 func (a *applier) dispatchEntries(m *raftpb.Message) {
 	r := a.replica
-	var entries []Entry
+	var entries []committedEntry
 	for _, entry := range m.GetEntries() {
 		var err error
 		if entry.GetType() != raftpb.EntryNormal {
@@ -61,25 +73,33 @@ func (a *applier) dispatchEntries(m *raftpb.Message) {
 }
 
 // appendEntry parses a committed entry and appends it to entries.
-func (a *applier) appendEntry(entries []Entry, entry *raftpb.Entry) ([]Entry, error) {
+func (a *applier) appendEntry(entries []committedEntry, entry *raftpb.Entry) ([]committedEntry, error) {
 	data, err := parseEntryData(entry.GetData())
 	if err != nil {
 		return nil, err
 	}
 	a.replica.proposer.releaseCommands(data.marks)
 	a.dispatched.TimeMs = max(a.dispatched.TimeMs, data.timeMs)
-	return append(entries, Entry{
-		Index: entry.GetIndex(), TimeMs: a.dispatched.TimeMs, Era: data.era, Epoch: data.epoch, Commands: data.commands,
+	return append(entries, committedEntry{
+		Entry: Entry{
+			Index: entry.GetIndex(), TimeMs: a.dispatched.TimeMs, Era: data.era, Epoch: data.epoch,
+			Commands: data.commands,
+		},
+		entryControl: data.entryControl,
+		isSoleVoter:  slices.Equal(a.dispatched.Membership.Voters, []uint64{a.replica.log.MemberID}),
 	}), nil
 }
 
 // applyEntries runs in a job. It returns the clock leads that the entries of the last one's era report.
-func (a *applier) applyEntries(log *storage.Log, entries []Entry) (leadsMs []int64, err error) {
+func (a *applier) applyEntries(log *storage.Log, entries []committedEntry) (leadsMs []int64, err error) {
 	for _, entry := range entries {
 		if err := log.MarkApplied(entry.Index); err != nil {
 			return nil, err
 		}
-		if err := a.machine.Apply(entry); err != nil {
+		if err := a.advanceAgreement(entry); err != nil {
+			return nil, fmt.Errorf("entry %d: %w", entry.Index, err)
+		}
+		if err := a.machine.Apply(entry.Entry); err != nil {
 			return nil, fmt.Errorf("entry %d: %w", entry.Index, err)
 		}
 		if witness, isWitness := a.machine.(ClockWitness); isWitness && entry.Era == entries[len(entries)-1].Era {
@@ -114,7 +134,7 @@ func (a *applier) submitUpdate(target storage.Snapshot, update func() error, com
 	n := a.replica.node
 	n.clock.Advance(n.now, target.TimeMs)
 	n.submit(&a.queue, update, func() {
-		a.index, a.timeMs = target.Index, target.TimeMs
+		a.index, a.timeMs, a.agreement = target.Index, target.TimeMs, a.jobAgreement
 		complete()
 		a.replica.reads.releaseApplied()
 	})
@@ -122,11 +142,13 @@ func (a *applier) submitUpdate(target storage.Snapshot, update func() error, com
 
 // restoreState queues prepare and then the restore of the state machine from snapshot.
 func (a *applier) restoreState(snapshot storage.Snapshot, prepare func() error, complete func()) {
-	a.submitUpdate(snapshot, func() error {
+	a.submitUpdate(snapshot, func() (err error) {
+		a.jobAgreement = storage.Agreement{ApplyVersion: a.version} // that of the initial state
 		if err := prepare(); err != nil || snapshot.FileID == 0 {
 			return err
 		}
-		return a.replica.node.disk.ReadState(snapshot.FileID, a.machine.Restore)
+		a.jobAgreement, err = a.replica.node.disk.ReadState(snapshot.FileID, a.machine.Restore)
+		return err
 	}, func() {
 		a.era = 0
 		complete()

@@ -85,7 +85,8 @@ func (b *batcher) buildEntry() (data entryData, size int) {
 	r, n := b.replica, b.replica.node
 	data = entryData{
 		timeMs: n.clock.GetTimeMs(n.now), era: n.clock.GetEra(), marks: slices.Clone(b.repeats),
-		epoch: Epoch{ID: r.log.Lineage.GetEpoch(), IsRollback: r.log.Lineage.Generation > 0},
+		epoch:        Epoch{ID: r.log.Lineage.GetEpoch(), IsRollback: r.log.Lineage.Generation > 0},
+		entryControl: entryControl{applyVersion: r.applier.version, fingerprint: r.applier.getProposedFingerprint()},
 	}
 	for _, queued := range b.queue {
 		if size >= batchBytes || !r.hasRedundancy() {

@@ -7,14 +7,25 @@ import (
 	"twinsync.example/twinsync/internal/base/wire"
 )
 
-// Entries of versionWithoutEpoch can be in a stored log.
-const entryVersion, versionWithoutEpoch = 2, 1
+// Entries of the earlier versions can be in a stored log.
+const entryVersion, versionWithoutApplyVersion, versionWithoutEpoch = 3, 2, 1
 
 // mark says that the log holds the commands of origin before nextSequence.
 type mark struct{ origin, nextSequence uint64 }
 
+// entryControl is the part of an entry that is for the applier and not for the state machine.
+type entryControl struct {
+	// applyVersion is the leader's Options.ApplyVersion, or 0 in an entry of an earlier format.
+	applyVersion uint64
+	// fingerprint is that of the leader's state while an agreement is pending, and otherwise 0.
+	fingerprint uint64
+	// isSuspended means that the site was not planned, so the state machine does not get the entry.
+	isSuspended bool
+}
+
 // entryData is the data of a normal Raft entry.
 type entryData struct {
+	entryControl
 	timeMs   int64
 	epoch    Epoch
 	era      clock.Era
@@ -23,7 +34,8 @@ type entryData struct {
 }
 
 func (e entryData) appendTo(dst []byte) []byte {
-	dst = wire.AppendBool(wire.AppendUint64(append(dst, entryVersion), e.epoch.ID), e.epoch.IsRollback)
+	dst = binary.AppendUvarint(binary.AppendUvarint(append(dst, entryVersion), e.applyVersion), e.fingerprint)
+	dst = wire.AppendBool(wire.AppendUint64(wire.AppendBool(dst, e.isSuspended), e.epoch.ID), e.epoch.IsRollback)
 	dst = binary.LittleEndian.AppendUint32(dst, uint32(e.era))
 	dst = binary.AppendUvarint(binary.AppendVarint(dst, e.timeMs), uint64(len(e.marks)))
 	for _, m := range e.marks {
@@ -35,10 +47,14 @@ func (e entryData) appendTo(dst []byte) []byte {
 func parseEntryData(data []byte) (entryData, error) {
 	reader := wire.NewReader(data)
 	var e entryData
-	if len(data) > 0 && data[0] == versionWithoutEpoch {
-		reader.ReadUint8()
+	version := uint8(entryVersion)
+	if len(data) > 0 && (data[0] == versionWithoutEpoch || data[0] == versionWithoutApplyVersion) {
+		version = reader.ReadUint8()
 	} else {
 		reader.ExpectVersion("log entry", entryVersion)
+		e.applyVersion, e.fingerprint, e.isSuspended = reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadBool()
+	}
+	if version != versionWithoutEpoch {
 		e.epoch = Epoch{ID: reader.ReadUint64(), IsRollback: reader.ReadBool()}
 		e.era = clock.Era(reader.ReadUint32())
 	}

@@ -15,8 +15,9 @@ import (
 	"twinsync.example/twinsync/internal/shore/cluster/storage"
 )
 
-// envelopeVersion also rises with any change to what Apply makes of an entry, since replicas must not differ.
-const envelopeVersion = 3
+// envelopeVersion also rises with any release that changes what Apply makes of an entry, since replicas must not
+// differ. It is the default of Options.ApplyVersion.
+const envelopeVersion = 4
 
 // itemKind says what an item of an envelope holds.
 type itemKind uint8

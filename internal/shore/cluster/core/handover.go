@@ -48,7 +48,7 @@ func (h *handover) tick() {
 
 func (h *handover) isDue() bool {
 	r, n := h.replica, h.replica.node
-	if n.stopping || r.isDiskSlow() {
+	if n.stopping || r.isDiskSlow() || r.applier.isDiverged() {
 		return true
 	}
 	// With one site there is no load to balance, and a handover pauses commits for a moment.

@@ -65,7 +65,7 @@ func (l lineageTracker) bootstrapIfNew() {
 	r.raft.start()
 }
 
-// reset starts lineage at snapshot, which has no state.
+// reset starts lineage at snapshot, which has no state. No apply job may be running.
 func (l lineageTracker) reset(lineage storage.Lineage, snapshot storage.Snapshot) {
 	r := l.replica
 	r.raft.processOutput()
@@ -73,6 +73,8 @@ func (l lineageTracker) reset(lineage storage.Lineage, snapshot storage.Snapshot
 	r.appender.resetLog(snapshot)
 	r.applier.setDispatched(snapshot)
 	r.applier.index, r.applier.timeMs = snapshot.Index, snapshot.TimeMs
+	r.applier.agreement = storage.Agreement{ApplyVersion: r.applier.version}
+	r.applier.jobAgreement = r.applier.agreement
 }
 
 // accept reports whether a message of lineage is for this replica. One without data follows

@@ -39,6 +39,7 @@ type Node struct {
 func New(options Options, disk *storage.Disk, now time.Duration, wallMs int64) (*Node, error) {
 	options.SnapshotInterval = cmp.Or(options.SnapshotInterval, defaultSnapshotInterval)
 	options.RetainedEntryCount = cmp.Or(options.RetainedEntryCount, defaultRetainedEntryCount)
+	options.ApplyVersion = cmp.Or(options.ApplyVersion, envelopeVersion)
 	n := &Node{
 		options:  options,
 		disk:     disk,

@@ -45,7 +45,8 @@ func newReplica(n *Node, log *storage.Log) *replica {
 	r.appender = logAppender{replica: r}
 	r.applier = applier{
 		replica: r, machine: n.options.NewStateMachine(log.Site, n.disk.GetStore(log.Site)), dispatched: log.Snapshot,
-		queue: jobQueue{kind: JobApply, name: "update the state of site " + log.Site},
+		queue:   jobQueue{kind: JobApply, name: "update the state of site " + log.Site},
+		version: n.options.ApplyVersion,
 	}
 	r.election = election{replica: r}
 	r.handover = handover{replica: r}
@@ -110,6 +111,7 @@ func (r *replica) maintain() {
 
 // flush sends what the calls since the last flush have queued.
 func (r *replica) flush() {
+	r.lineage.discardIfDiverged() // under load, the replica is idle only right after an apply job
 	r.raft.processOutput()
 	r.proposer.forwardCommands()
 	r.reads.requestReadIndex()

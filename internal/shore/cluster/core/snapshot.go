@@ -81,7 +81,9 @@ func (s *snapshotter) start() {
 	s.running, s.requested = s.requested, nil
 	snapshot, exports := r.applier.dispatched, make([]*storage.Export, len(s.running))
 	var writeState func(io.Writer) error
+	var agreement storage.Agreement
 	capture := func() (err error) {
+		agreement = r.applier.jobAgreement
 		writeState, err = r.applier.machine.Snapshot()
 		for index := 0; index < len(exports) && err == nil; index++ {
 			exports[index], err = n.disk.BeginExport(r.site)
@@ -89,7 +91,7 @@ func (s *snapshotter) start() {
 		return err
 	}
 	write := func() (err error) {
-		snapshot.FileID, err = n.disk.WriteState(writeState)
+		snapshot.FileID, err = n.disk.WriteState(agreement, writeState)
 		for index := 0; index < len(exports) && err == nil; index++ {
 			err = exports[index].Attach(snapshot)
 		}

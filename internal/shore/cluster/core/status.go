@@ -16,16 +16,17 @@ func (n *Node) GetStatus(now time.Duration, site string) Status {
 		return Status{Site: site, Reason: err.Error()}
 	}
 	status := Status{
-		Site:          site,
-		Role:          r.getRole(),
-		IsLeader:      r.raft.isLeader(),
-		Era:           n.clock.GetEra(),
-		Term:          r.raft.term,
-		CommitIndex:   r.log.Commit,
-		AppliedIndex:  r.applier.index,
-		SnapshotIndex: r.log.Snapshot.Index,
-		Members:       r.membership.listMembers(),
-		Counters:      r.counters,
+		Site:           site,
+		Role:           r.getRole(),
+		IsLeader:       r.raft.isLeader(),
+		Era:            n.clock.GetEra(),
+		Term:           r.raft.term,
+		CommitIndex:    r.log.Commit,
+		AppliedIndex:   r.applier.index,
+		SnapshotIndex:  r.log.Snapshot.Index,
+		Members:        r.membership.listMembers(),
+		Counters:       r.counters,
+		HasAgreedState: r.applier.hasAgreedState(),
 	}
 	if r.raft.hasLeader() {
 		status.Leader = n.getNodeName(r.raft.leader)
@@ -64,8 +65,8 @@ func (r *replica) getRole() string {
 // entered the clock's era, or its ages would be differences between two eras.
 func (r *replica) mayServe() bool {
 	clock := r.node.clock
-	return r.recovery.state == recovered && r.hasData() && clock.IsSynchronized() && r.applier.era == clock.GetEra() &&
-		r.applier.getLagMs() <= maxApplyLagMs+barrierTimeout.Milliseconds()
+	return r.recovery.state == recovered && r.applier.hasAgreedState() && clock.IsSynchronized() &&
+		r.applier.era == clock.GetEra() && r.applier.getLagMs() <= maxApplyLagMs+barrierTimeout.Milliseconds()
 }
 
 func (r *replica) isReady() bool {
@@ -112,6 +113,9 @@ func (e statusExplainer) explainUnready() string {
 		return "cluster time is unknown until a running node or three wall clocks are heard"
 	case !r.raft.hasLeader():
 		return e.explainMissingLeader()
+	case r.applier.isDiverged():
+		return "its state can differ after the upgrade, and it waits for its turn to copy a ready leader; " +
+			"if no replica is ready, see `twinsync recover --help`"
 	case r.node.getWriteLatency() > slowWriteThreshold:
 		return fmt.Sprintf("a write to the disk has taken %v", r.node.getWriteLatency().Round(TickInterval))
 	case !r.hasRedundancy():

@@ -78,6 +78,9 @@ type Options struct {
 	// RetainedEntryCount is the number of entries kept before the snapshot. A replica that lags
 	// further needs the site's whole history. The default is 20 minutes of a busy site.
 	RetainedEntryCount uint64
+	// ApplyVersion identifies the logic of StateMachine.Apply. All running nodes must have the same, which the
+	// default, the peer protocol's version, ensures.
+	ApplyVersion uint64
 }
 
 // Message is an envelope for a peer. The network may lose, repeat or reorder it.
@@ -145,6 +148,9 @@ type Status struct {
 	// Ready means that the replica is a voter, follows a leader and is up to date. Otherwise Reason says why not.
 	Ready  bool
 	Reason string
+	// HasAgreedState is false without data, and after an upgrade until the state is known to equal the leader's.
+	// Such a replica must acknowledge nothing from its state machine.
+	HasAgreedState bool
 	// Era is that of the node's cluster time.
 	Era clock.Era
 

@@ -20,6 +20,9 @@ const (
 	writebackBytes = 1 << 20
 )
 
+// A snapshot file of versionWithoutAgreement can be on a disk or in a backup.
+const snapshotFileVersion, versionWithoutAgreement = 2, 1
+
 // ErrDamaged means that the database or a snapshot file is missing or does not hold what was written.
 var ErrDamaged = errors.New("damaged")
 
@@ -87,16 +90,16 @@ func (w copyingWriter) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// WriteState stores what writeState produces in a new durable file, and returns the file's ID.
-func (d *Disk) WriteState(writeState func(io.Writer) error) (uint64, error) {
+// WriteState stores agreement and what writeState produces in a new durable file, and returns the file's ID.
+func (d *Disk) WriteState(agreement Agreement, writeState func(io.Writer) error) (uint64, error) {
 	fileID, file, err := d.createFile()
 	if err != nil {
 		return 0, err
 	}
 	buffer, checksum := copyingWriter{bufio.NewWriterSize(file, fileBufferBytes)}, crc32.New(castagnoli)
 	output := io.MultiWriter(checksum, buffer)
-	_, err = output.Write([]byte{formatVersion})
-	if err == nil {
+	_, err = output.Write([]byte{snapshotFileVersion})
+	if err = errors.Join(err, agreement.write(output)); err == nil {
 		err = writeState(output)
 	}
 	_, _ = buffer.Write(binary.LittleEndian.AppendUint32(nil, checksum.Sum32())) // Flush returns the error
@@ -104,22 +107,22 @@ func (d *Disk) WriteState(writeState func(io.Writer) error) (uint64, error) {
 }
 
 // ReadState verifies a file's checksum, and only then passes its state to readState.
-func (d *Disk) ReadState(fileID uint64, readState func(io.Reader) error) error {
+func (d *Disk) ReadState(fileID uint64, readState func(io.Reader) error) (agreement Agreement, err error) {
 	file, err := d.fs.Open(d.getPath(fileID))
 	if errors.Is(err, os.ErrNotExist) {
-		return fmt.Errorf("%w: %w", ErrDamaged, err)
+		return agreement, fmt.Errorf("%w: %w", ErrDamaged, err)
 	} else if err != nil {
-		return err
+		return agreement, err
 	}
-	state, err := verifyState(file)
+	state, err := verifyState(file, &agreement)
 	if err == nil {
 		err = readState(bufio.NewReaderSize(state, fileBufferBytes))
 	}
 	err = errors.Join(err, file.Close())
 	if err != nil {
-		return fmt.Errorf("snapshot file %s: %w", d.getPath(fileID), err)
+		return agreement, fmt.Errorf("snapshot file %s: %w", d.getPath(fileID), err)
 	}
-	return nil
+	return agreement, nil
 }
 
 // VerifyState checks a file without restoring it. A fileID of 0 names no file.
@@ -127,10 +130,11 @@ func (d *Disk) VerifyState(fileID uint64) error {
 	if fileID == 0 {
 		return nil
 	}
-	return d.ReadState(fileID, func(io.Reader) error { return nil })
+	_, err := d.ReadState(fileID, func(io.Reader) error { return nil })
+	return err
 }
 
-func verifyState(file vfs.File) (io.Reader, error) {
+func verifyState(file vfs.File, agreement *Agreement) (io.Reader, error) {
 	info, err := file.Stat()
 	if err != nil {
 		return nil, err
@@ -145,13 +149,17 @@ func verifyState(file vfs.File) (io.Reader, error) {
 	_, copyErr := io.Copy(checksum, io.NewSectionReader(file, 0, size))
 	_, versionErr := file.ReadAt(version, 0)
 	_, trailerErr := io.ReadFull(io.NewSectionReader(file, size, crc32.Size), trailer)
+	state := io.NewSectionReader(file, 1, size-1)
 	switch err := errors.Join(copyErr, versionErr, trailerErr); {
 	case err != nil:
 		return nil, err
 	case !bytes.Equal(trailer, binary.LittleEndian.AppendUint32(nil, checksum.Sum32())):
 		return nil, fmt.Errorf("%w: checksum mismatch", ErrDamaged)
-	case version[0] != formatVersion:
-		return nil, fmt.Errorf("version %d is not supported: this build reads version %d", version[0], formatVersion)
+	case version[0] == versionWithoutAgreement:
+		return state, nil
+	case version[0] != snapshotFileVersion:
+		return nil, fmt.Errorf("version %d is not supported: this build reads version %d", version[0],
+			snapshotFileVersion)
 	}
-	return io.NewSectionReader(file, 1, size-1), nil
+	return state, agreement.read(state)
 }

@@ -94,7 +94,7 @@ func TestLogMatchesModelAndSurvivesPowerLoss(t *testing.T) {
 }
 
 func writeTestState(test testing.TB, disk *Disk, state []byte) uint64 {
-	fileID, err := disk.WriteState(func(writer io.Writer) error {
+	fileID, err := disk.WriteState(Agreement{}, func(writer io.Writer) error {
 		_, err := writer.Write(state)
 		return err
 	})
@@ -110,7 +110,7 @@ func TestCorruptSnapshotFileIsNeverRestored(t *testing.T) {
 	expect.NoError(t, err)
 	_, err = file.WriteAt([]byte("S"), 1)
 	expect.NoError(t, err)
-	err = disk.ReadState(fileID, func(io.Reader) error {
+	_, err = disk.ReadState(fileID, func(io.Reader) error {
 		t.Error("the state was read")
 		return nil
 	})
@@ -207,13 +207,14 @@ func TestImportReplacesOneStoreAtomically(t *testing.T) {
 				!reflect.DeepEqual(readStore(t, after, "north2"), old) {
 				t.Error("after Install and a power loss, a store is wrong")
 			}
-			expect.NoError(t, disk.ReadState(staged.Snapshot.FileID, func(reader io.Reader) error {
+			_, err := disk.ReadState(staged.Snapshot.FileID, func(reader io.Reader) error {
 				state, err := io.ReadAll(reader)
 				if string(state) != large+large {
 					t.Errorf("the state has %d bytes", len(state))
 				}
 				return err
-			}))
+			})
+			expect.NoError(t, err)
 		})
 	}
 }

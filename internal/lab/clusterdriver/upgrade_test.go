@@ -1,0 +1,136 @@
+package clusterdriver
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"twinsync.example/twinsync/internal/shore/cluster/clustertest"
+	"twinsync.example/twinsync/internal/shore/cluster/core"
+	"twinsync.example/twinsync/internal/shore/cluster/storage"
+	"twinsync.example/twinsync/internal/shore/store"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+// upgradeNodes restarts every node with a release that makes another checksum of each command.
+func (s *simulation) upgradeNodes(version uint64) {
+	s.crash(s.hosts...)
+	s.editOptions = func(options *core.Options) {
+		options.ApplyVersion = version
+		options.NewStateMachine = func(_ string, store store.Store) core.StateMachine {
+			machine := clustertest.NewMachine(store)
+			machine.CommandSalt = uint32(version)
+			return machine
+		}
+	}
+	s.start(s.hosts...)
+}
+
+// waitForAgreement waits until the site is settled. Ready replicas must agree, and two must have a log throughout.
+func (s *simulation) waitForAgreement() (copyCount uint64) {
+	s.test.Helper()
+	states := map[uint64]clustertest.State{}
+	checkReplicas := func() {
+		logCount := 0
+		for _, h := range s.hosts {
+			status, state := s.getStatus(h, site), getMachine(h, site).GetState()
+			if status.CommitIndex > 0 {
+				logCount++
+			}
+			if !status.Ready {
+				continue
+			}
+			if expected, found := states[state.Index]; found && state != expected {
+				s.fail("%s is ready with %+v, and another replica with %+v", h.name, state, expected)
+			}
+			states[state.Index] = state
+		}
+		if logCount < 2 {
+			s.fail("%d replicas have a log", logCount)
+		}
+	}
+	s.runUntil("the site was settled", time.Minute, func() bool { checkReplicas(); return s.isSettled() })
+	for range 500 {
+		s.step()
+		checkReplicas()
+	}
+	for _, h := range s.hosts {
+		copyCount += s.getStatus(h, site).InstalledSnapshotCount
+		s.requireRecordedCommands(h)
+	}
+	return copyCount
+}
+
+func (s *simulation) requireRecordedCommands(h *host) {
+	s.test.Helper()
+	expected := s.checker.getRecord(site).commands
+	commands, err := getMachine(h, site).ReadCommands()
+	if err != nil || len(commands) < len(expected) || !slices.Equal(commands[:len(expected)], expected) {
+		s.fail("%s lacks some of the %d recorded commands: %v", h.name, len(expected), err)
+	}
+}
+
+func TestReplicasAgreeAfterEachUpgrade(t *testing.T) {
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			s, _, second, _ := startSite(t, seed)
+			s.crash(second)
+			s.run(time.Duration(seed%4*seed) * 400 * time.Millisecond)
+			for version := uint64(100); version < 102; version++ {
+				s.upgradeNodes(version)
+				s.waitForAgreement()
+			}
+		})
+	}
+}
+
+func TestReplicasAgreeAfterCrashesDuringAnUpgrade(t *testing.T) {
+	for seed := range uint64(12) {
+		s, _, _, _ := startSite(t, seed)
+		s.run(2 * time.Second)
+		s.upgradeNodes(100)
+		for range 8 {
+			s.run(time.Duration(s.random.IntN(700)) * time.Millisecond)
+			s.kill(s.hosts[s.random.IntN(3)])
+			s.start(s.hosts...)
+		}
+		s.waitForAgreement()
+	}
+}
+
+func TestUpgradeOfAnIdleSiteCopiesNothing(t *testing.T) {
+	s, _, _, _ := startSite(t, 1)
+	s.hasWorkload = false
+	s.run(5 * time.Second)
+	s.upgradeNodes(100)
+	expect.Equal(t, "copy count", s.waitForAgreement(), 0)
+}
+
+func TestForcedRecoveryReplacesALostAgreedState(t *testing.T) {
+	s, _, _, _ := startSite(t, 1)
+	s.run(2 * time.Second)
+	for _, h := range s.hosts {
+		h.jobLatencies = map[core.JobKind]time.Duration{core.JobTransfer: time.Second}
+	}
+	s.upgradeNodes(100)
+	s.run(2 * time.Second)
+	index := slices.IndexFunc(s.hosts, func(h *host) bool {
+		return strings.Contains(s.getStatus(h, site).Reason, "can differ after the upgrade")
+	})
+	if index < 0 {
+		s.fail("no replica waits for a copy")
+	}
+	leader := s.findLeader(site)
+	s.crash(s.hosts...)
+	leader.fs = vfs.NewCrashableMem()
+	expect.NoError(t, ChangeDisk(s.hosts[index].fs, func(disk *storage.Disk) error {
+		return core.ForceRecovery(disk.FindLog(site), startTimeMs, 1)
+	}))
+	s.start(s.hosts...)
+	s.waitForConvergence()
+	s.requireRecordedCommands(leader)
+}

@@ -1,0 +1,101 @@
+package core
+
+import (
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"twinsync.example/twinsync/internal/base/wire"
+	"twinsync.example/twinsync/internal/shore/cluster/storage"
+)
+
+// After an upgrade, each replica applies the earlier release's entries since its own snapshot with this release's
+// logic, so the states can differ. Each replica takes a fingerprint where the log's version changes, the first
+// fingerprint that a leader commits wins, and a replica with another one copies the site before it serves.
+
+// advanceAgreement runs in the apply job, before the state machine applies entry.
+func (a *applier) advanceAgreement(entry committedEntry) error {
+	agreement := &a.jobAgreement
+	if entry.applyVersion != agreement.ApplyVersion {
+		digest := xxhash.NewWithSeed(agreement.Own)
+		writeState, err := a.machine.Snapshot()
+		if err == nil {
+			err = writeState(digest)
+		}
+		if err != nil {
+			return err
+		}
+		*agreement = storage.Agreement{ApplyVersion: entry.applyVersion, Own: max(digest.Sum64(), 1), IsPending: true}
+	}
+	if entry.applyVersion != a.version && len(entry.Commands) > 0 {
+		// Equal states do not prove that two releases have written the same to the store for these commands.
+		agreement.Own = xxhash.Sum64(wire.AppendUint64(wire.AppendUint64(nil, agreement.Own), a.version))
+	}
+	switch {
+	case entry.isSoleVoter:
+		// After a restore or a forced recovery, every other replica copies this one.
+		agreement.Agreed, agreement.IsPending = agreement.Own, false
+	case agreement.IsPending && entry.fingerprint != 0:
+		agreement.Agreed, agreement.IsPending = entry.fingerprint, false
+	}
+	return nil
+}
+
+// getProposedFingerprint returns the fingerprint for a leader's next entry, or 0.
+func (a *applier) getProposedFingerprint() uint64 {
+	if a.agreement.ApplyVersion == a.version && a.agreement.IsPending {
+		return a.agreement.Own
+	}
+	return 0
+}
+
+func (a *applier) isAgreementDecided() bool {
+	return a.replica.hasData() && a.agreement.ApplyVersion == a.version && !a.agreement.IsPending
+}
+
+// hasAgreedState is false both before the decision and for a diverged replica.
+func (a *applier) hasAgreedState() bool {
+	return a.isAgreementDecided() && a.agreement.Own == a.agreement.Agreed
+}
+
+func (a *applier) isDiverged() bool {
+	return a.isAgreementDecided() && a.agreement.Own != a.agreement.Agreed
+}
+
+// discardIfDiverged makes a diverged replica copy a ready leader. Its log is valid, so it votes until then. The site
+// can lose one log at a time, so diverged voters go in the order of their member IDs.
+func (l lineageTracker) discardIfDiverged() {
+	r := l.replica
+	if !r.applier.isDiverged() {
+		return
+	}
+	r.raft.processOutput()
+	if !r.isIdle() || !r.hasMemberFlag(r.raft.leader, flagReady) || !r.isLogRedundant() {
+		return
+	}
+	mayGoFirst := func(voter uint64) bool { return voter < r.log.MemberID && !r.hasMemberFlag(voter, flagReady) }
+	membership := r.getMembership()
+	if membership.IsVoter(r.log.MemberID) && slices.ContainsFunc(membership.GetAllVoters(), mayGoFirst) {
+		return
+	}
+	r.logger.Warn("copying the site from the leader, because the states can differ after the upgrade")
+	l.discardLog(r.log.Lineage)
+}
+
+// isLogRedundant reports whether the site keeps a quorum without this replica's log: it is no voter, or at least
+// two other voters exist, and all of them are running in the leader's membership.
+func (r *replica) isLogRedundant() bool {
+	if !r.hasMemberFlag(r.raft.leader, flagLeader) {
+		return false
+	}
+	membership := r.node.findMemberPeer(r.raft.leader).findReport(r.site).membership
+	if !membership.IsVoter(r.log.MemberID) {
+		return true
+	}
+	isUnavailable := func(voter uint64) bool {
+		return voter != r.log.MemberID && (!r.hasMemberFlag(voter, flagRecovered) ||
+			r.node.findMemberPeer(voter).findReport(r.site).membership.Index != membership.Index)
+	}
+	return len(membership.Voters) > 2 && len(membership.Outgoing) == 0 &&
+		!slices.ContainsFunc(membership.Voters, isUnavailable)
+}
