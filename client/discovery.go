@@ -2,14 +2,13 @@ package client
 
 import (
 	"cmp"
-	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"strings"
 
+	"twinsync.example/twinsync/internal/ops/pki"
 	"twinsync.example/twinsync/internal/ops/runfile"
 )
 
@@ -20,7 +19,8 @@ type Discovery struct {
 	URLs []string
 	// TokenFile falls back to TWINSYNC_TOKEN_FILE, and then to the token itself in TWINSYNC_TOKEN.
 	TokenFile string
-	// CAFile, a PEM file, falls back to TWINSYNC_CA, and then to the system's authorities.
+	// CAFile, a PEM file, falls back to TWINSYNC_CA, and then to the system's authorities. The client refuses
+	// the twins that a deployment's ca.pem lists as revoked.
 	CAFile string
 	// DemoDirectory is a demo's data directory. It takes precedence over the environment.
 	DemoDirectory string
@@ -44,7 +44,7 @@ func (d Discovery) FindOptions() (options Options, err error) {
 		options.Token = strings.TrimSpace(string(text))
 	}
 	if path := cmp.Or(d.CAFile, getSetting("TWINSYNC_CA")); path != "" {
-		options.TLSConfig, err = loadAuthority(path)
+		options.TLSConfig, err = pki.LoadClientTLSConfig(path)
 		if err != nil {
 			return Options{}, err
 		}
@@ -53,18 +53,6 @@ func (d Discovery) FindOptions() (options Options, err error) {
 		err = d.completeFromDemo(&options)
 	}
 	return options, err
-}
-
-func loadAuthority(path string) (*tls.Config, error) {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return nil, fmt.Errorf("read the certificate authority: %w", err)
-	}
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(text) {
-		return nil, fmt.Errorf("%s holds no PEM certificate", path)
-	}
-	return &tls.Config{RootCAs: roots}, nil
 }
 
 // completeFromDemo never sends a demo's token to another URL than the demo's own.

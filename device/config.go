@@ -50,6 +50,8 @@ type Config struct {
 	// Gateways holds the gateways' host:port addresses, the preferred one first.
 	Gateways []string
 	Channels []Channel
+	// Revoked holds the serial numbers of gateway credentials to refuse. LoadConfig sets it.
+	Revoked []string
 	// SpoolRetention is how long readings are kept, counted while the device runs.
 	// The default is 72 hours.
 	SpoolRetention time.Duration
@@ -86,7 +88,7 @@ func LoadConfig(path string) (Config, error) {
 	channels, err := table.ReadChannels(file.Channels, file.ChannelsEncoding)
 	return Config{
 		CredentialFile: file.Credential, DataDirectory: file.DataDirectory, Gateways: file.Gateways, Channels: channels,
-		SpoolRetention: file.SpoolRetention, SpoolMaxBytes: file.SpoolMaxBytes,
+		SpoolRetention: file.SpoolRetention, SpoolMaxBytes: file.SpoolMaxBytes, Revoked: file.Revoked,
 	}, err
 }
 

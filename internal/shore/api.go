@@ -2,43 +2,45 @@ package shore
 
 import (
 	"crypto/tls"
-	"crypto/x509"
 	"fmt"
 	"net"
+	"slices"
+	"strings"
 
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/shore/api"
 	"twinsync.example/twinsync/internal/shore/api/dashboard"
 )
 
-// apiCredential is what the API presents to its clients, and what it trusts when it forwards a request.
-type apiCredential struct {
-	certificate tls.Certificate
-	roots       *x509.CertPool
-}
-
 // loadAPICredential reads the file at path, or returns the node's own credential if path is empty.
-func (n *Node) loadAPICredential(path string) (*apiCredential, error) {
+func (n *Node) loadAPICredential(path string) (*tls.Certificate, error) {
 	if path == "" {
-		return &apiCredential{n.credential.Certificate, n.credential.Roots}, nil
+		return &n.credential.Certificate, nil
 	}
 	certificate, err := tls.LoadX509KeyPair(path, path)
 	if err != nil {
 		return nil, fmt.Errorf("load api_certificate %s: %w", path, err)
 	}
-	// The other nodes' API certificates then come from an authority that the system trusts.
-	roots, err := x509.SystemCertPool()
-	if err != nil {
-		return nil, fmt.Errorf("load the system's certificate authorities: %w", err)
-	}
-	return &apiCredential{certificate, roots}, nil
+	return &certificate, nil
 }
 
 // setAPICredential applies to new connections. Open ones continue.
-func (n *Node) setAPICredential(credential *apiCredential) {
-	n.apiCertificate.Store(&credential.certificate)
-	n.api.SetCertificateExpiry(credential.certificate.Leaf.NotAfter)
-	n.api.SetForwardTLS(&tls.Config{RootCAs: credential.roots})
+func (n *Node) setAPICredential(certificate *tls.Certificate) {
+	n.apiCertificate.Store(certificate)
+	n.api.SetCertificateExpiry(certificate.Leaf.NotAfter)
+	n.api.SetForwardCredential(n.credential)
+}
+
+// selectValidTokens leaves out the revoked tokens, which an older configuration can list.
+func (n *Node) selectValidTokens(tokens []config.Token) (valid []config.Token) {
+	for _, token := range tokens {
+		if slices.Contains(n.credential.ListRevoked(), strings.ToLower(token.SHA256)) {
+			n.logger.Error("ignoring a revoked token; replace it with `apply --revoke`", "token", token.Name)
+		} else {
+			valid = append(valid, token)
+		}
+	}
+	return valid
 }
 
 // startAPI serves the API until n.api is shut down.
@@ -50,7 +52,10 @@ func (n *Node) startAPI(settings config.Twin) error {
 	var tlsConfig *tls.Config
 	if !config.IsLoopback(settings.Listen.API) {
 		tlsConfig = &tls.Config{
-			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+			GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+				if hello.ServerName == api.ForwardServerName {
+					return &n.credential.Certificate, nil
+				}
 				return n.apiCertificate.Load(), nil
 			},
 		}
@@ -62,7 +67,7 @@ func (n *Node) startAPI(settings config.Twin) error {
 	n.api = api.New(api.Options{
 		Backend:     n,
 		IsConnected: func() bool { return n.hasGatewaySessions() && len(n.link.ListStalledGateways()) == 0 },
-		Tokens:      settings.Tokens,
+		Tokens:      n.selectValidTokens(settings.Tokens),
 		LagLimits:   settings.LagLimits.Resolve(),
 		MemoryBytes: settings.APIMemoryMiB << 20,
 		Fallback:    dashboard.NewHandler(settings.DemoURL),

@@ -60,7 +60,7 @@ func Start(settings config.Twin, logger *slog.Logger) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	credential.SetRevoked(settings.Revoked)
+	credential.AddRevoked(settings.Revoked, logger)
 	initialModels, err := readInitialModels(settings.InitialModels)
 	if err != nil {
 		return nil, err
@@ -179,10 +179,10 @@ func (n *Node) Reload(settings config.Twin) error {
 	if err := n.Cluster.SetTopology(settings.Topology); err != nil {
 		return err
 	}
-	n.credential.SetRevoked(settings.Revoked)
+	n.credential.AddRevoked(settings.Revoked, n.logger)
 	n.setRemovedDevices(settings)
 	n.setAlarmPlan(settings)
-	n.api.SetTokens(settings.Tokens)
+	n.api.SetTokens(n.selectValidTokens(settings.Tokens))
 	n.api.SetPlannedNodes(settings.Planned)
 	n.setAPICredential(credential)
 	completeListen(&settings, n.credential.Node)

@@ -19,6 +19,8 @@ type Device struct {
 	// SpoolRetention and SpoolMaxBytes limit the spool. Zero selects the default.
 	SpoolRetention time.Duration `yaml:"spool_retention,omitempty"`
 	SpoolMaxBytes  int64         `yaml:"spool_max_bytes,omitempty"`
+	// Revoked holds the serial numbers of revoked gateway credentials.
+	Revoked []string `yaml:"revoked,omitempty"`
 }
 
 // Complete implements File.

@@ -40,7 +40,7 @@ type Twin struct {
 	Listen   Listen   `yaml:"listen,omitempty"`
 	Topology Topology `yaml:"topology"`
 	Tokens   []Token  `yaml:"tokens"`
-	// Revoked holds the serial numbers of revoked credentials.
+	// Revoked holds the serial numbers of revoked credentials, and the hashes of revoked tokens.
 	Revoked []string `yaml:"revoked,omitempty"`
 	// Planned holds each site's gateways and devices, for fleet health.
 	Planned map[string]PlannedNodes `yaml:"planned,omitempty"`
@@ -95,7 +95,7 @@ type Token struct {
 	// SHA256 is HashSecret of the secret.
 	SHA256 string `yaml:"sha256"`
 	Role   Role   `yaml:"role"`
-	// Sites limits the token to these sites; empty means all.
+	// Sites limits the token to these sites; none means all. A file cannot state an empty list.
 	Sites []string `yaml:"sites,omitempty,flow"`
 }
 

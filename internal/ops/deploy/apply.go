@@ -14,11 +14,14 @@ import (
 	"twinsync.example/twinsync/internal/ops/pki"
 )
 
-const authorityName = "authority.pem"
+const (
+	authorityName       = "authority.pem"
+	clientAuthorityName = "ca.pem"
+)
 
 // Result lists the effects of a change.
 type Result struct {
-	// Changed holds the relative paths of the node directories and tokens that differ.
+	// Changed holds the relative paths of the node directories and clients' files that differ.
 	Changed []string
 	// Revoked holds the nodes and tokens whose secrets are revoked.
 	Revoked []string
@@ -85,6 +88,7 @@ func Prepare(directory string, replaced []string) (*Change, error) {
 	if err != nil {
 		return nil, err
 	}
+	previous.mergeGeneratedFiles(directory, authority)
 	for _, name := range replaced {
 		_, isNode := previous.Credentials[name]
 		_, isToken := previous.TokenHashes[name]
@@ -114,7 +118,7 @@ func (r *renderer) prepare(directory string, plan *Plan) (*Change, error) {
 	}
 	change := &Change{directory: directory, files: map[string][]byte{}, state: r.next}
 	change.Warnings = r.warnings
-	change.Revoked, change.Irreversible = r.revoked, r.listIrreversible(directory, plan)
+	change.Revoked, change.Irreversible = r.revoked, r.listIrreversible()
 	for _, path := range slices.Sorted(maps.Keys(r.files)) {
 		existing, err := os.ReadFile(filepath.Join(directory, path))
 		if err != nil && !errors.Is(err, os.ErrNotExist) {
@@ -126,7 +130,7 @@ func (r *renderer) prepare(directory string, plan *Plan) (*Change, error) {
 		change.files[path] = r.files[path]
 		if node := filepath.Dir(path); node != "." {
 			change.Changed = append(change.Changed, node)
-		} else if filepath.Ext(path) == tokenExtension {
+		} else if filepath.Ext(path) == tokenExtension || path == clientAuthorityName && existing != nil {
 			change.Changed = append(change.Changed, path)
 		}
 	}
@@ -134,11 +138,17 @@ func (r *renderer) prepare(directory string, plan *Plan) (*Change, error) {
 	return change, nil
 }
 
-// Write writes the files, and the state last, so that the next run repeats an interrupted one.
+// Write writes the secrets, then the configurations that refer to them, and the state last, so that the next run
+// completes an interrupted one.
 func (c *Change) Write() error {
-	for path, content := range c.files {
-		if err := atomicfile.Write(filepath.Join(c.directory, path), content); err != nil {
-			return err
+	for _, isConfig := range []bool{false, true} {
+		for path, content := range c.files {
+			if (filepath.Base(path) == configName) != isConfig {
+				continue
+			}
+			if err := atomicfile.Write(filepath.Join(c.directory, path), content); err != nil {
+				return err
+			}
 		}
 	}
 	return config.Save(filepath.Join(c.directory, stateName), &c.state)

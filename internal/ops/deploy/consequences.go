@@ -1,25 +1,21 @@
 package deploy
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
-	"path"
-	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
 	"twinsync.example/twinsync/internal/base/duration"
-	"twinsync.example/twinsync/internal/edge/spool"
 	"twinsync.example/twinsync/internal/ops/config"
 )
 
 // listIrreversible describes each effect of the rendered plan that deletes data or revokes a secret,
 // other than the revocations that the caller asked for by name.
-func (r *renderer) listIrreversible(directory string, plan *Plan) []string {
-	return slices.Concat(r.listSiteLosses(), r.listRetentionLosses(directory, plan),
-		listSpoolLosses(directory, plan), r.listRevocations())
+func (r *renderer) listIrreversible() []string {
+	return slices.Concat(r.listSiteLosses(), r.listRetentionLosses(), r.listSpoolLosses(), r.listRevocations())
 }
 
 // listSiteLosses describes the sites that leave the plan, or whose quorum does.
@@ -49,40 +45,41 @@ func (r *renderer) listSiteLosses() (effects []string) {
 	return effects
 }
 
-// listRetentionLosses compares the plan with the twins' configurations of the previous run.
-// One that cannot be read counts as having the defaults.
-func (r *renderer) listRetentionLosses(directory string, plan *Plan) (effects []string) {
-	var previous, previousAlarms time.Duration
-	for _, node := range r.previous.Topology.Nodes {
-		var settings config.Twin
-		_ = config.Load(filepath.Join(directory, node.Name, configName), &settings)
-		previous = max(previous, cmp.Or(settings.Retention, config.DefaultRetention))
-		previousAlarms = max(previousAlarms, config.ResolveAlarmRetention(settings.AlarmRetention, settings.Retention))
+// listRetentionLosses describes the retentions that fall, or may.
+func (r *renderer) listRetentionLosses() (effects []string) {
+	if len(r.previous.Topology.Nodes) == 0 {
+		return nil
 	}
-	if next := cmp.Or(plan.Retention, config.DefaultRetention); next < previous {
-		effects = append(effects, fmt.Sprintf("retention falls from %s to %s, and all older history is deleted",
-			describeDuration(previous), describeDuration(next)))
+	if change := describeReduction(r.previous.Retention, r.next.Retention, describeDuration); change != "" {
+		effects = append(effects, "retention "+change+", and all older history is deleted")
 	}
-	if next := config.ResolveAlarmRetention(plan.AlarmRetention, plan.Retention); next < previousAlarms {
-		effects = append(effects, fmt.Sprintf("alarm_retention falls from %s to %s, and older alarm events are deleted",
-			describeDuration(previousAlarms), describeDuration(next)))
+	if change := describeReduction(r.previous.AlarmRetention, r.next.AlarmRetention, describeDuration); change != "" {
+		effects = append(effects, "alarm_retention "+change+", and older alarm events are deleted")
 	}
 	return effects
 }
 
-// listSpoolLosses describes the spools that shrink. It reads the previous run's files as listRetentionLosses does.
-func listSpoolLosses(directory string, plan *Plan) []string {
+// describeReduction returns "" unless a limit can fall. previous is 0 if it is unknown.
+func describeReduction[Limit ~int64](previous, next Limit, format func(Limit) string) string {
+	switch {
+	case previous == 0:
+		return "may fall from an unknown value to " + format(next)
+	case next < previous:
+		return fmt.Sprintf("falls from %s to %s", format(previous), format(next))
+	}
+	return ""
+}
+
+// listSpoolLosses describes the spools that shrink, or may.
+func (r *renderer) listSpoolLosses() []string {
 	devicesByChange := map[string][]string{}
-	for _, site := range plan.Sites {
-		for _, group := range site.Devices {
-			for _, name := range group.Names {
-				var previous config.Device
-				node := path.Join(site.Name, name)
-				_ = config.Load(filepath.Join(directory, node, configName), &previous)
-				for _, change := range listSpoolReductions(&previous, &group) {
-					devicesByChange[change] = append(devicesByChange[change], node)
-				}
-			}
+	for _, node := range slices.Sorted(maps.Keys(r.next.Spools)) {
+		previous, hasSpool := r.previous.Spools[node]
+		if _, hasCredential := r.previous.Credentials[node]; !hasSpool && !hasCredential {
+			continue
+		}
+		for _, change := range listSpoolReductions(previous, r.next.Spools[node]) {
+			devicesByChange[change] = append(devicesByChange[change], node)
 		}
 	}
 	var effects []string
@@ -93,19 +90,13 @@ func listSpoolLosses(directory string, plan *Plan) []string {
 	return effects
 }
 
-func listSpoolReductions(previous *config.Device, next *DeviceGroup) (changes []string) {
-	if previous.Credential == "" {
-		// The device is new, so it has no spool.
-		return nil
+func listSpoolReductions(previous, next spoolLimits) (changes []string) {
+	if change := describeReduction(previous.Retention, next.Retention, describeDuration); change != "" {
+		changes = append(changes, "spool_retention "+change)
 	}
-	oldRetention := cmp.Or(previous.SpoolRetention, spool.DefaultRetention)
-	if retention := cmp.Or(next.SpoolRetention, spool.DefaultRetention); retention < oldRetention {
-		changes = append(changes, fmt.Sprintf("spool_retention falls from %s to %s",
-			describeDuration(oldRetention), describeDuration(retention)))
-	}
-	oldMaxBytes := cmp.Or(previous.SpoolMaxBytes, spool.DefaultMaxBytes)
-	if maxBytes := cmp.Or(next.SpoolMaxBytes, spool.DefaultMaxBytes); maxBytes < oldMaxBytes {
-		changes = append(changes, fmt.Sprintf("spool_max_bytes falls from %d to %d", oldMaxBytes, maxBytes))
+	formatSize := func(size int64) string { return strconv.FormatInt(size, 10) }
+	if change := describeReduction(previous.MaxBytes, next.MaxBytes, formatSize); change != "" {
+		changes = append(changes, "spool_max_bytes "+change)
 	}
 	return changes
 }

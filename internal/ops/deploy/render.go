@@ -40,14 +40,11 @@ type renderer struct {
 }
 
 func newRenderer(authority *pki.Authority, previous state, replaced []string) *renderer {
+	next := newState()
+	next.Version, next.Revoked = stateVersion, slices.Clone(previous.Revoked)
+	maps.Copy(next.RevokedRoles, previous.RevokedRoles)
 	return &renderer{
-		authority: authority,
-		previous:  previous,
-		replaced:  replaced,
-		next: state{
-			Version: stateVersion, Credentials: map[string]issuedCredential{}, TokenHashes: map[string]string{},
-		},
-		files: map[string][]byte{"ca.pem": authority.EncodeCertificate()},
+		authority: authority, previous: previous, next: next, replaced: replaced, files: map[string][]byte{},
 	}
 }
 
@@ -58,6 +55,8 @@ func (r *renderer) render(plan *Plan) error {
 	}
 	r.updateTopology(plan)
 	tokens := r.issueTokens(plan)
+	r.files[clientAuthorityName] = append(pki.EncodeRevoked(r.next.listRevoked(pki.RoleTwin)),
+		r.authority.EncodeCertificate()...)
 	for _, twin := range plan.Twins {
 		err := r.addConfig(twin.Name, &config.Twin{
 			Credential:     credentialName,
@@ -111,20 +110,41 @@ func (r *renderer) issueCredentials(plan *Plan) error {
 			}
 		}
 	}
-	r.next.Revoked = r.previous.Revoked
 	for _, node := range slices.Sorted(maps.Keys(r.previous.Credentials)) {
 		if serial := r.previous.Credentials[node].Serial; serial != r.next.Credentials[node].Serial {
-			r.next.Revoked = append(r.next.Revoked, serial)
-			r.revoked = append(r.revoked, node)
+			r.revokeSecret(node, serial, r.getFormerRole(node))
 		}
 	}
 	return errors.Join(problems...)
 }
 
-// issueCredential keeps the node's credential unless it is being replaced or names another host.
+// getFormerRole returns the role of a node of the previous run. A device with an unknown spool counts as a
+// gateway, which only lengthens the devices' revocation list.
+func (r *renderer) getFormerRole(node string) pki.Role {
+	_, isDevice := r.previous.Spools[node]
+	switch {
+	case path.Dir(node) == ".":
+		return pki.RoleTwin
+	case isDevice:
+		return pki.RoleDevice
+	}
+	return pki.RoleGateway
+}
+
+// revokeSecret revokes the secret of the node or token called name. id is its serial number or hash.
+func (r *renderer) revokeSecret(name, id string, role pki.Role) {
+	r.next.addRevoked(id)
+	r.next.RevokedRoles[id], r.revoked = role, append(r.revoked, name)
+}
+
+func (r *renderer) mayKeepSecret(name, id string) bool {
+	return !slices.Contains(r.replaced, name) && !r.previous.isRevoked(id)
+}
+
+// issueCredential keeps the node's credential unless it is revoked, is being replaced or names another host.
 func (r *renderer) issueCredential(name pki.Name, host string) error {
 	node := path.Join(name.Site, name.Node)
-	if old, exists := r.previous.Credentials[node]; exists && old.Host == host && !slices.Contains(r.replaced, node) {
+	if old, exists := r.previous.Credentials[node]; exists && old.Host == host && r.mayKeepSecret(node, old.Serial) {
 		r.next.Credentials[node] = old
 		return nil
 	}
@@ -146,7 +166,7 @@ func (r *renderer) issueTokens(plan *Plan) []config.Token {
 	for _, planned := range plan.Tokens {
 		file := planned.Name + tokenExtension
 		token, secret := config.NewToken(planned.Name, planned.Role, planned.Sites)
-		if hash, exists := r.previous.TokenHashes[file]; exists && !slices.Contains(r.replaced, file) {
+		if hash, exists := r.previous.TokenHashes[file]; exists && r.mayKeepSecret(file, hash) {
 			token.SHA256 = hash
 		} else {
 			r.files[file] = []byte(secret + "\n")
@@ -155,8 +175,8 @@ func (r *renderer) issueTokens(plan *Plan) []config.Token {
 		tokens = append(tokens, token)
 	}
 	for _, file := range slices.Sorted(maps.Keys(r.previous.TokenHashes)) {
-		if r.previous.TokenHashes[file] != r.next.TokenHashes[file] {
-			r.revoked = append(r.revoked, file)
+		if hash := r.previous.TokenHashes[file]; hash != r.next.TokenHashes[file] {
+			r.revokeSecret(file, hash, roleToken)
 		}
 	}
 	return tokens
@@ -179,9 +199,10 @@ func (r *renderer) updateTopology(plan *Plan) {
 	r.next.RemovedDevices = r.listRemovedDevices(plan)
 	hasSameDevices := maps.EqualFunc(r.next.RemovedDevices, r.previous.RemovedDevices, slices.Equal)
 	hasSameRules := maps.EqualFunc(r.next.AlarmRules, r.previous.AlarmRules, slices.Equal)
-	r.next.Retention = plan.Retention
+	r.next.Retention = cmp.Or(plan.Retention, config.DefaultRetention)
+	r.next.AlarmRetention = config.ResolveAlarmRetention(plan.AlarmRetention, plan.Retention)
 	if !reflect.DeepEqual(topology, r.previous.Topology) || !hasSameDevices || !hasSameRules ||
-		plan.Retention != r.previous.Retention {
+		r.next.Retention != cmp.Or(r.previous.Retention, config.DefaultRetention) {
 		topology.Generation++
 	}
 	r.next.Topology = topology
@@ -216,6 +237,7 @@ func (r *renderer) renderGateways(plan *Plan, site Site) error {
 }
 
 func (r *renderer) renderDevices(site Site) error {
+	revoked := r.next.listRevoked(pki.RoleGateway)
 	var gateways []string
 	for _, gateway := range site.Gateways {
 		gateways = append(gateways, gateway.getAddress(0))
@@ -241,7 +263,9 @@ func (r *renderer) renderDevices(site Site) error {
 				Source:           group.Source.ForDevice(name),
 				SpoolRetention:   group.SpoolRetention,
 				SpoolMaxBytes:    group.SpoolMaxBytes,
+				Revoked:          revoked,
 			}
+			r.next.Spools[node] = resolveSpoolLimits(group.SpoolRetention, group.SpoolMaxBytes)
 			if err := r.addConfig(node, settings); err != nil {
 				return err
 			}

@@ -1,11 +1,14 @@
 package deploy
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
+	"twinsync.example/twinsync/internal/edge/spool"
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/ops/pki"
 	"twinsync.example/twinsync/internal/schema/alarmrule"
@@ -14,6 +17,8 @@ import (
 const (
 	stateName    = "state.yaml"
 	stateVersion = 1
+	// roleToken marks the hash of a token in state.RevokedRoles.
+	roleToken pki.Role = "token"
 )
 
 // state is what Apply remembers between runs.
@@ -22,13 +27,20 @@ type state struct {
 	Topology config.Topology `yaml:"topology"`
 	// Credentials maps a node's directory to its current credential.
 	Credentials map[string]issuedCredential `yaml:"credentials"`
-	Revoked     []string                    `yaml:"revoked"`
+	// Revoked is config.Twin.Revoked. It only grows.
+	Revoked []string `yaml:"revoked"`
+	// RevokedRoles holds the role of each element of Revoked for which that is known.
+	RevokedRoles map[string]pki.Role `yaml:"revoked_roles,omitempty"`
 	// RemovedDevices is config.Twin.RemovedDevices.
 	RemovedDevices map[string][]string `yaml:"removed_devices,omitempty"`
 	// AlarmRules is config.Twin.AlarmRules.
 	AlarmRules map[string][]alarmrule.Rule `yaml:"alarm_rules,omitempty"`
-	// Retention is the plan's. Devices learn of a change with the next topology generation.
-	Retention time.Duration `yaml:"retention,omitempty"`
+	// Retention and AlarmRetention are the plan's, with their defaults, or 0 if they are unknown. Devices learn of a
+	// change of Retention with the next topology generation.
+	Retention      time.Duration `yaml:"retention,omitempty"`
+	AlarmRetention time.Duration `yaml:"alarm_retention,omitempty"`
+	// Spools maps a device's directory to its limits, if they are known.
+	Spools map[string]spoolLimits `yaml:"spools,omitempty"`
 	// TokenHashes maps a token's name to the hash of its secret.
 	TokenHashes map[string]string `yaml:"token_hashes"`
 }
@@ -36,6 +48,39 @@ type state struct {
 type issuedCredential struct {
 	Serial string `yaml:"serial"`
 	Host   string `yaml:"host,omitempty"`
+}
+
+type spoolLimits struct {
+	Retention time.Duration `yaml:"retention"`
+	MaxBytes  int64         `yaml:"max_bytes"`
+}
+
+func resolveSpoolLimits(retention time.Duration, maxBytes int64) spoolLimits {
+	return spoolLimits{cmp.Or(retention, spool.DefaultRetention), cmp.Or(maxBytes, spool.DefaultMaxBytes)}
+}
+
+func newState() state {
+	return state{
+		Credentials: map[string]issuedCredential{}, RevokedRoles: map[string]pki.Role{},
+		Spools: map[string]spoolLimits{}, TokenHashes: map[string]string{},
+	}
+}
+
+func (s *state) isRevoked(secretID string) bool { return slices.Contains(s.Revoked, secretID) }
+
+func (s *state) addRevoked(secretIDs ...string) {
+	for _, id := range secretIDs {
+		if !s.isRevoked(id) {
+			s.Revoked = append(s.Revoked, id)
+		}
+	}
+}
+
+// listRevoked returns the revoked secrets that can have role.
+func (s *state) listRevoked(role pki.Role) []string {
+	return slices.DeleteFunc(slices.Clone(s.Revoked), func(id string) bool {
+		return cmp.Or(s.RevokedRoles[id], role) != role
+	})
 }
 
 // Complete implements config.File.
@@ -47,7 +92,7 @@ func (s *state) Complete(string) error {
 }
 
 func loadState(directory string) (*pki.Authority, state, error) {
-	var loaded state
+	loaded := newState()
 	if err := config.Load(filepath.Join(directory, stateName), &loaded); err != nil {
 		return nil, loaded, err
 	}

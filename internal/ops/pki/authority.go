@@ -53,6 +53,11 @@ func ParseAuthority(text []byte) (*Authority, error) {
 // EncodeCertificate returns the authority's public certificate as PEM text, for API clients.
 func (a *Authority) EncodeCertificate() []byte { return encodeCertificate(a.certificate.Raw) }
 
+// HasIssued reports whether the authority has signed credential.
+func (a *Authority) HasIssued(credential *Credential) bool {
+	return credential.Certificate.Leaf.CheckSignatureFrom(a.certificate) == nil
+}
+
 // Issue returns a credential file's PEM text: the node's certificate, its private key and the
 // authority's certificate. API clients verify the certificate against hosts.
 func (a *Authority) Issue(name Name, hosts ...string) ([]byte, error) {

@@ -63,6 +63,8 @@ type Credential struct {
 	// Roots holds the authority's certificate.
 	Roots   *x509.CertPool
 	revoked atomic.Pointer[[]string]
+	// path is empty unless the credential is from a file.
+	path string
 }
 
 // Load reads a credential file that Authority.Issue wrote.
@@ -75,6 +77,7 @@ func Load(path string) (*Credential, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	credential.path = path
 	return credential, nil
 }
 
@@ -112,8 +115,7 @@ func (c *Credential) SetRevoked(serials []string) { c.revoked.Store(&serials) }
 
 // IsRevoked reports whether peer's certificate is revoked. Servers poll it for open connections.
 func (c *Credential) IsRevoked(peer Peer) bool {
-	serials := c.revoked.Load()
-	return serials != nil && slices.Contains(*serials, peer.Serial)
+	return slices.Contains(c.ListRevoked(), peer.Serial)
 }
 
 // Verify checks a peer's DER certificates: issued by the authority, not revoked, and for the
@@ -131,7 +133,7 @@ func (c *Credential) Verify(rawCertificates [][]byte, expected Name) (Peer, erro
 		return Peer{}, fmt.Errorf("certificate of %v: %w", peer.Name, err)
 	}
 	if c.IsRevoked(peer) {
-		return Peer{}, fmt.Errorf("certificate %s of %v is revoked", peer.Serial, peer.Name)
+		return Peer{}, peer.NewRevokedError()
 	}
 	if !peer.matches(expected) {
 		return Peer{}, fmt.Errorf("peer is %v; expected %v", peer.Name, expected)

@@ -2,7 +2,7 @@ package api
 
 import (
 	"context"
-	"crypto/tls"
+	"io"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	publicapi "twinsync.example/twinsync/api"
+	"twinsync.example/twinsync/internal/ops/pki"
 	"twinsync.example/twinsync/internal/protocol/failover"
 	"twinsync.example/twinsync/internal/shore/api/apierror"
 	"twinsync.example/twinsync/internal/shore/api/selection"
@@ -24,18 +25,52 @@ func (s *Server) getSiteURLs(site string) []string {
 	return nil
 }
 
-// SetForwardTLS sets how later forwarded requests verify the other nodes' API certificates.
-func (s *Server) SetForwardTLS(tlsConfig *tls.Config) {
-	transport := failover.NewTransport(tlsConfig)
-	if previous := s.transport.Swap(&transport); previous != nil {
-		previous.CloseIdleConnections()
+// ForwardServerName is the TLS server name with which a node asks another for its credential, in place of a
+// certificate that only clients trust.
+const ForwardServerName = "twin.twinsync.invalid"
+
+// forwardTransport sends requests only to twins that credential accepts. Without one, it serves only plain HTTP.
+type forwardTransport struct {
+	failover.Transport
+	credential *pki.Credential
+}
+
+// SetForwardCredential makes later forwarded requests use new connections, whose peers credential verifies. Call it
+// again after a revocation.
+func (s *Server) SetForwardCredential(credential *pki.Credential) {
+	tlsConfig := credential.NewTLSConfig(pki.Name{Role: pki.RoleTwin})
+	tlsConfig.ServerName = ForwardServerName
+	s.transport.Swap(&forwardTransport{failover.NewTransport(tlsConfig), credential}).CloseIdleConnections()
+}
+
+// Do implements connect.HTTPClient.
+func (t *forwardTransport) Do(request *http.Request) (*http.Response, error) {
+	response, err := t.Transport.Do(request)
+	if err == nil && response.TLS != nil {
+		response.Body = revocableBody{response.Body, t.credential, pki.GetPeer(response.TLS.PeerCertificates[0])}
 	}
+	return response, err
+}
+
+// revocableBody ends an open stream once its peer is revoked.
+type revocableBody struct {
+	io.ReadCloser
+	credential *pki.Credential
+	peer       pki.Peer
+}
+
+func (b revocableBody) Read(buffer []byte) (int, error) {
+	count, err := b.ReadCloser.Read(buffer)
+	if b.credential.IsRevoked(b.peer) {
+		return 0, b.peer.NewRevokedError()
+	}
+	return count, err
 }
 
 // forwarder holds the connections to one site's nodes, and remembers which of them answers.
 type forwarder struct {
 	urls      []string
-	transport *failover.Transport
+	transport *forwardTransport
 	pool      *failover.Pool
 }
 

@@ -84,7 +84,7 @@ type Server struct {
 	handlers sync.RWMutex
 
 	// transport carries forwarded requests.
-	transport atomic.Pointer[failover.Transport]
+	transport atomic.Pointer[forwardTransport]
 	// sites maps a site's name to its *site, and forwarders to its *forwarder.
 	sites, forwarders sync.Map
 
@@ -109,7 +109,7 @@ func New(options Options) *Server {
 	s.metrics = newMetrics(s)
 	s.SetTokens(options.Tokens)
 	s.SetPlannedNodes(nil)
-	s.SetForwardTLS(nil)
+	s.transport.Store(&forwardTransport{Transport: failover.NewTransport(nil)})
 	s.addRoutes(options.Fallback)
 
 	protocols := new(http.Protocols)

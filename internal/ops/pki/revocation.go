@@ -1,0 +1,100 @@
+package pki
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"strings"
+
+	"twinsync.example/twinsync/internal/base/atomicfile"
+)
+
+const (
+	// revokedPrefix starts a line that names a revoked secret. Readers of PEM skip such a line.
+	revokedPrefix = "# revoked: "
+	// revokedExtension follows a credential's path in that of the node's record of revocations.
+	revokedExtension = ".revoked"
+)
+
+// EncodeRevoked returns one line for each of serials.
+func EncodeRevoked(serials []string) (text []byte) {
+	for _, serial := range serials {
+		text = append(text, revokedPrefix+serial+"\n"...)
+	}
+	return text
+}
+
+func parseRevoked(text []byte) (serials []string) {
+	for line := range strings.Lines(string(text)) {
+		if serial, found := strings.CutPrefix(line, revokedPrefix); found {
+			serials = append(serials, strings.TrimSpace(serial))
+		}
+	}
+	return serials
+}
+
+// ListRevoked returns what SetRevoked has set. The result is read-only.
+func (c *Credential) ListRevoked() []string {
+	if serials := c.revoked.Load(); serials != nil {
+		return *serials
+	}
+	return nil
+}
+
+// AddRevoked revokes serials in addition to all that the node has ever revoked, so that an older configuration undoes
+// nothing. It records them beside the credential's file. A node that cannot do so must still run, so that is logged.
+func (c *Credential) AddRevoked(serials []string, logger *slog.Logger) {
+	if err := c.mergeRevoked(serials); err != nil {
+		logger.Warn("after a restart, only the configuration's revocations will apply", "error", err)
+	}
+}
+
+func (c *Credential) mergeRevoked(serials []string) error {
+	addSerials := func(added []string) {
+		c.SetRevoked(slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.ListRevoked(), added)))))
+	}
+	if addSerials(serials); c.path == "" {
+		return nil
+	}
+	path := c.path + revokedExtension
+	text, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return fmt.Errorf("read earlier revocations: %w", err)
+	}
+	recorded := parseRevoked(text)
+	if addSerials(recorded); slices.Equal(recorded, c.ListRevoked()) {
+		return nil
+	}
+	if err := atomicfile.Write(path, EncodeRevoked(c.ListRevoked())); err != nil {
+		return fmt.Errorf("record revocations in %s: %w", path, err)
+	}
+	return nil
+}
+
+// LoadClientTLSConfig returns a configuration that trusts the authorities in the PEM file at path, other than for the
+// certificates that the file lists as revoked.
+func LoadClientTLSConfig(path string) (*tls.Config, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read the certificate authority: %w", err)
+	}
+	roots, revoked := x509.NewCertPool(), parseRevoked(text)
+	if !roots.AppendCertsFromPEM(text) {
+		return nil, fmt.Errorf("%s holds no PEM certificate", path)
+	}
+	return &tls.Config{RootCAs: roots, VerifyConnection: func(state tls.ConnectionState) error {
+		if peer := GetPeer(state.PeerCertificates[0]); slices.Contains(revoked, peer.Serial) {
+			return peer.NewRevokedError()
+		}
+		return nil
+	}}, nil
+}
+
+// NewRevokedError returns the error that refuses p's revoked certificate.
+func (p Peer) NewRevokedError() error {
+	return fmt.Errorf("certificate %s of %v is revoked", p.Serial, p.Name)
+}
