@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"sync"
 	"time"
 
@@ -35,6 +36,10 @@ type Options struct {
 	KeepAlive time.Duration
 	// PingInterval is below KeepAlive. It is the resolution of Message.Delay.
 	PingInterval time.Duration
+	// StallThreshold, unless 0, is the longest time without a response in which the broker counts as running.
+	StallThreshold time.Duration
+	// StalledAt, unless zero, is since when the broker has left an earlier connection without a response.
+	StalledAt time.Time
 	// Timeout limits the connection attempt with each protocol version.
 	Timeout time.Duration
 	// Will, if set, is published with QoS 1 and without the retain flag.
@@ -58,8 +63,8 @@ type Message struct {
 	// IsTruncated means that the message exceeds Options.MaxMessageSize. Payload is then incomplete.
 	IsTruncated bool
 	Arrival     time.Time
-	// Delay is the longest time, beyond the network's usual latency, that the message can have waited
-	// between the broker and Arrival. It is up to Options.PingInterval on an idle connection.
+	// Delay is the longest time that the message can have taken from the broker's socket to Arrival. It is up to
+	// Options.PingInterval plus a round trip on an idle connection.
 	Delay time.Duration
 }
 
@@ -82,17 +87,25 @@ type Client struct {
 	batch         bytes.Buffer
 	writeMutex    sync.Mutex
 
-	// pings holds the send time of the ping that has not been answered yet.
+	// pings holds the send times of the pings that have not been answered yet.
 	pings chan time.Time
 	// confirmedAt is when the request of the latest response was sent. TCP keeps the order, so the broker
-	// has sent every later packet after that time. minRoundTrip is the shortest time to a response.
-	confirmedAt  time.Time
-	minRoundTrip time.Duration
+	// has sent every later packet after that time.
+	confirmedAt time.Time
+	// Until backlogEnd, a message may have waited for the broker since stalledAt.
+	stalledAt, backlogEnd time.Time
+}
+
+// IsTimeout reports whether an error of Connect, or the cause of Client.Context, is the lack of a response.
+func IsTimeout(err error) bool {
+	var netErr net.Error
+	return errors.As(err, &netErr) && netErr.Timeout()
 }
 
 // Connect opens a clean session and subscribes. It uses MQTT 3.1.1 if the broker rejects version 5.
 func (b *Broker) Connect(ctx context.Context, options Options) (*Client, error) {
 	var problems []error
+	options.StalledAt = cmp.Or(options.StalledAt, time.Now()) // A stall can delay the TLS handshake too.
 	for _, version := range []protocol{version5{}, version311{}} {
 		dialContext, cancel := context.WithTimeout(ctx, options.Timeout)
 		socket, err := b.Dial(dialContext)
@@ -101,7 +114,7 @@ func (b *Broker) Connect(ctx context.Context, options Options) (*Client, error) 
 			return nil, err
 		}
 		c, err := startClient(ctx, socket, version, b, options)
-		if err == nil || errors.Is(err, errRefused) {
+		if err == nil || errors.Is(err, errRefused) || IsTimeout(err) {
 			return c, err
 		}
 		problems = append(problems, fmt.Errorf("connect with MQTT %s: %w", version.getVersion(), err))
@@ -117,8 +130,8 @@ func startClient(ctx context.Context, socket net.Conn, version protocol, b *Brok
 		socket:        socket,
 		input:         bufio.NewReader(socket),
 		maxPacketSize: cmp.Or(b.MaxPacketSize, maxProtocolPacketSize),
-		pings:         make(chan time.Time, 1),
-		minRoundTrip:  options.Timeout,
+		pings:         make(chan time.Time, options.KeepAlive/options.PingInterval),
+		confirmedAt:   cmp.Or(options.StalledAt, time.Now()),
 	}
 	// The connection outlives ctx until Close, so that the caller can publish a last message.
 	c.Context, c.fail = context.WithCancelCause(context.WithoutCancel(ctx))
@@ -144,7 +157,7 @@ func startClient(ctx context.Context, socket net.Conn, version protocol, b *Brok
 func (c *Client) runHandshake(b *Broker) ([]Message, error) {
 	var early []Message
 	exchange := func(encodeErr error, responseType byte) error {
-		c.confirmedAt = time.Now()
+		sentAt := time.Now()
 		c.Flush()
 		for err := encodeErr; ; {
 			packetType, received := byte(0), packet{}
@@ -156,7 +169,7 @@ func (c *Client) runHandshake(b *Broker) ([]Message, error) {
 				return err
 			case packetType == responseType:
 				c.maxPacketSize = min(c.maxPacketSize, cmp.Or(received.maxPacketSize, maxProtocolPacketSize))
-				c.minRoundTrip = min(c.minRoundTrip, time.Since(c.confirmedAt))
+				c.confirmResponse(sentAt, received.message.Arrival)
 				return nil
 			case packetType == packets.PUBLISH:
 				early = append(early, received.message)
@@ -170,6 +183,18 @@ func (c *Client) runHandshake(b *Broker) ([]Message, error) {
 		return nil, fmt.Errorf("%w: subscribe to %q: %w", errRefused, c.options.Filters, err)
 	}
 	return early, nil
+}
+
+// confirmResponse takes a response to the request of sentAt. After a stall, a broker responds before it has read
+// what its publishers sent meanwhile. That backlog is given half of the stall, and at most half of KeepAlive.
+func (c *Client) confirmResponse(sentAt, arrival time.Time) {
+	if silence := arrival.Sub(c.confirmedAt); c.options.StallThreshold > 0 && silence > c.options.StallThreshold {
+		if !arrival.Before(c.backlogEnd) {
+			c.stalledAt = c.confirmedAt
+		}
+		c.backlogEnd = arrival.Add(max(min(silence, c.options.KeepAlive)/2, c.backlogEnd.Sub(arrival)))
+	}
+	c.confirmedAt = sentAt
 }
 
 // readPacket reads one packet and acknowledges it. It keeps only the start of an oversized one.
@@ -195,7 +220,9 @@ func (c *Client) readPacket() (packetType byte, received packet, err error) {
 	received, err = c.protocol.parsePacket(data)
 	message := &received.message
 	message.Arrival, message.IsTruncated = time.Now(), keptLength < int(length)
-	message.Delay = max(message.Arrival.Sub(c.confirmedAt)-2*c.minRoundTrip, 0)
+	if message.Delay = message.Arrival.Sub(c.confirmedAt); message.Arrival.Before(c.backlogEnd) {
+		message.Delay = message.Arrival.Sub(c.stalledAt)
+	}
 	if received.packetID != 0 {
 		c.write(binary.BigEndian.AppendUint16([]byte{packets.PUBACK << 4, 2}, received.packetID))
 	}
@@ -209,8 +236,7 @@ func (c *Client) receiveMessages(messages chan<- Message) error {
 		case err != nil:
 			return err
 		case packetType == packets.PINGRESP && len(c.pings) > 0:
-			c.confirmedAt = <-c.pings
-			c.minRoundTrip = min(c.minRoundTrip, received.message.Arrival.Sub(c.confirmedAt))
+			c.confirmResponse(<-c.pings, received.message.Arrival)
 		case packetType == packets.PUBLISH:
 			select {
 			case messages <- received.message:
@@ -221,23 +247,23 @@ func (c *Client) receiveMessages(messages chan<- Message) error {
 	}
 }
 
-// sendPings keeps one ping outstanding at most. A ping queues behind the published messages, so its
+// sendPings sends one per PingInterval. A ping queues behind the published messages, so its
 // timeout also limits their backlog.
 func (c *Client) sendPings() {
 	ticker := time.NewTicker(c.options.PingInterval)
 	defer ticker.Stop()
-	for sentAt := time.Now(); ; {
+	for {
 		select {
 		case <-c.Context.Done():
 			return
 		case <-ticker.C:
 		}
-		if len(c.pings) == 0 {
-			sentAt = time.Now()
-			c.pings <- sentAt
+		select {
+		case c.pings <- time.Now():
 			c.write([]byte{packets.PINGREQ << 4, 0})
-		} else if time.Since(sentAt) >= c.options.KeepAlive {
-			c.abort(fmt.Errorf("the broker has not answered a ping for %v", c.options.KeepAlive))
+		default:
+			c.abort(fmt.Errorf("the broker has not answered a ping for %v: %w", c.options.KeepAlive,
+				os.ErrDeadlineExceeded))
 		}
 	}
 }

@@ -18,6 +18,11 @@ import (
 
 // startPipeClient returns a client, and the broker's end of its connection after the SUBACK.
 func startPipeClient(t *testing.T) (*Client, net.Conn) {
+	return startDelayedClient(t, 0, time.Time{})
+}
+
+// startDelayedClient is startPipeClient with a delay of each response in the handshake.
+func startDelayedClient(t *testing.T, delay time.Duration, stalledAt time.Time) (*Client, net.Conn) {
 	socket, broker := net.Pipe()
 	go func() {
 		for _, response := range []io.WriterTo{
@@ -25,12 +30,13 @@ func startPipeClient(t *testing.T) (*Client, net.Conn) {
 			&packets.Suback{PacketID: subscribePacketID, Reasons: []byte{0}, Properties: &packets.Properties{}},
 		} {
 			expect.Must(packets.ReadPacket(broker))
+			time.Sleep(delay)
 			expect.Must(response.WriteTo(broker))
 		}
 	}()
 	c, err := startClient(t.Context(), socket, version5{}, &Broker{}, Options{
-		KeepAlive: 5 * time.Second, PingInterval: time.Second, Timeout: time.Second, Filters: []string{"#"},
-		MaxMessageSize: 99,
+		KeepAlive: 5 * time.Second, PingInterval: time.Second, Timeout: time.Minute, Filters: []string{"#"},
+		MaxMessageSize: 99, StallThreshold: 2 * time.Second, StalledAt: stalledAt,
 	})
 	expect.NoError(t, err)
 	t.Cleanup(c.Close)
@@ -59,6 +65,7 @@ func TestDelayCountsFromTheLastAnsweredPing(t *testing.T) {
 		expect.Equal(t, "the delay after a response", (<-c.Messages).Delay, 0)
 
 		expect.Must(packets.ReadPacket(broker))
+		go func() { _, _ = io.Copy(io.Discard, broker) }()
 		time.Sleep(2 * time.Second)
 		expect.Must(message.WriteTo(broker))
 		expect.Equal(t, "the delay without a response", (<-c.Messages).Delay, 3*time.Second)
@@ -67,4 +74,40 @@ func TestDelayCountsFromTheLastAnsweredPing(t *testing.T) {
 			t.Errorf("the session ended with %v, expected a ping timeout", cause)
 		}
 	})
+}
+
+func measureDelay(c *Client, broker net.Conn) time.Duration {
+	expect.Must((&packets.Publish{Topic: "topic", Properties: &packets.Properties{}}).WriteTo(broker))
+	return (<-c.Messages).Delay
+}
+
+func TestDelayIncludesCongestionThatPrecedesTheConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const delay = 900 * time.Millisecond
+		c, broker := startDelayedClient(t, delay, time.Time{})
+		expect.Equal(t, "the delay", measureDelay(c, broker), delay)
+	})
+}
+
+func TestDelayIncludesTheBacklogOfAStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, broker := startDelayedClient(t, 0, time.Now().Add(-8*time.Second))
+		var delaysInSeconds []float64
+		for range 3 {
+			expect.Must(packets.ReadPacket(broker))
+			expect.Must(packets.NewControlPacket(packets.PINGRESP).WriteTo(broker))
+			delaysInSeconds = append(delaysInSeconds, measureDelay(c, broker).Seconds())
+		}
+		expect.Equal(t, "the delays", delaysInSeconds, []float64{9, 10, 0})
+	})
+}
+
+func TestTimeoutSelectsNoOlderVersion(t *testing.T) {
+	listener := expect.Must(net.Listen("tcp", "127.0.0.1:0")) // The kernel accepts, and nothing responds.
+	t.Cleanup(func() { _ = listener.Close() })
+	_, err := (&Broker{Address: listener.Addr().String()}).Connect(t.Context(),
+		Options{KeepAlive: time.Minute, PingInterval: time.Second, Timeout: 100 * time.Millisecond})
+	if !IsTimeout(err) || strings.Contains(err.Error(), "3.1.1") {
+		t.Errorf("Connect = %v, expected a timeout without an attempt with MQTT 3.1.1", err)
+	}
 }

@@ -37,6 +37,8 @@ type mqttAdapter struct {
 	// retained holds the last message of each topic that has had the retain flag.
 	retained map[string]retainedMessage
 	seed     maphash.Seed
+	// stalledAt is zero unless the last session has ended with a timeout.
+	stalledAt time.Time
 }
 
 type retainedMessage struct {
@@ -81,11 +83,18 @@ func newMQTTAdapter(s *Source, options Options, address *url.URL) (*mqttAdapter,
 
 // runSession starts a clean session: a message that the broker queued during an outage would get its
 // time of arrival, and look fresh.
-func (a *mqttAdapter) runSession(ctx context.Context, writer *rowWriter) error {
+func (a *mqttAdapter) runSession(ctx context.Context, writer *rowWriter) (err error) {
+	defer func() {
+		if a.stalledAt = (time.Time{}); mqtt.IsTimeout(err) {
+			a.stalledAt = time.Now().Add(-mqttKeepAlive)
+		}
+	}()
 	options := mqtt.Options{
 		ClientID:        "twinsync" + rand.Text()[:15], // A broker need not accept more than 23 characters.
 		KeepAlive:       mqttKeepAlive,
 		PingInterval:    mqttPingInterval,
+		StallThreshold:  maxMessageDelay,
+		StalledAt:       a.stalledAt,
 		Timeout:         a.settings.Timeout,
 		Filters:         []string{a.settings.Topic},
 		MaxMessageSize:  maxMessageSize,
