@@ -22,6 +22,8 @@ const (
 	// The protocol's limits on one read request.
 	maxRegistersPerRequest = 125
 	maxBitsPerRequest      = 2000
+	// maxResponseDelay, or one interval if that is longer, is how long after its time a value may have been read.
+	maxResponseDelay = time.Second
 	// mergeInterval is the time between attempts to merge the requests that exceptions have split.
 	mergeInterval = 10 * time.Second
 	// A gateway answers for an unreachable device only after its own timeout. Such requests get one part
@@ -286,11 +288,17 @@ func (p *modbusPoller) send(request *modbusRequest) ([]modbusRequest, error) {
 	registers, err := p.read(request, timeout)
 	request.isUnanswered = errors.Is(err, modbus.ErrRequestTimedOut)
 	if err == nil {
-		p.slowestResponse = max(p.slowestResponse, p.writer.sink.Now().Sub(request.sentAt))
+		responseTime := p.writer.sink.Now().Sub(request.sentAt)
+		p.slowestResponse = max(p.slowestResponse, responseTime)
 		if request.state == failed {
 			p.mergeAt = time.Time{}
 		}
 		request.state = healthy
+		if responseTime > max(maxResponseDelay, p.interval) {
+			p.writer.warn(delayWarning, "skipping a late Modbus response, whose values have no known time; "+
+				"if the server is always that slow, raise source.interval", nil, "delay", responseTime.String())
+			return nil, nil
+		}
 		for _, point := range request.points {
 			p.writer.readings[point.channelIndex] =
 				point.decode(registers[point.address-request.start:], &p.writer.channels[point.channelIndex])
@@ -302,12 +310,12 @@ func (p *modbusPoller) send(request *modbusRequest) ([]modbusRequest, error) {
 	} else if request.isUnanswered {
 		return p.handleTimeout(request), err
 	}
-	quality, dependsOnAddress, isException := classifyException(err)
+	quality, isException := classifyException(err)
 	if !isException {
 		return nil, err
 	}
 	p.delayRetries(request)
-	if dependsOnAddress && len(request.points) > 1 {
+	if len(request.points) > 1 {
 		return request.split(), nil
 	}
 	request.state = failed
@@ -354,24 +362,22 @@ func (r *modbusRequest) split() []modbusRequest {
 
 // classifyException returns the quality that an exception response gives the requested points; see
 // section 7 of the Modbus application protocol. Any other error ends the session.
-func classifyException(err error) (quality schema.Quality, dependsOnAddress, isException bool) {
+func classifyException(err error) (quality schema.Quality, isException bool) {
 	isAny := func(exceptions ...error) bool {
 		return slices.ContainsFunc(exceptions, func(exception error) bool { return errors.Is(err, exception) })
 	}
 	switch {
-	case isAny(modbus.ErrIllegalDataAddress, modbus.ErrIllegalDataValue,
+	case isAny(modbus.ErrIllegalFunction, modbus.ErrIllegalDataAddress, modbus.ErrIllegalDataValue,
 		modbus.ErrGWPathUnavailable, modbus.ErrGWTargetFailedToRespond):
-		return schema.NoData, true, true
+		return schema.NoData, true
 	// The library has no sentinel for the codes that vendors add.
 	case isAny(modbus.ErrServerDeviceFailure, modbus.ErrMemoryParityError),
 		strings.HasPrefix(err.Error(), "unknown exception code"):
-		return schema.SensorFault, true, true
-	case isAny(modbus.ErrIllegalFunction):
-		return schema.NoData, false, true
+		return schema.SensorFault, true
 	case isAny(modbus.ErrServerDeviceBusy, modbus.ErrAcknowledge):
-		return schema.Absent, false, true
+		return schema.Absent, true
 	}
-	return schema.Absent, false, false
+	return schema.Absent, false
 }
 
 func readRegisters(client *modbus.ModbusClient, request *modbusRequest) ([]uint16, error) {

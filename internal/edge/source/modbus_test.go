@@ -130,6 +130,7 @@ func TestRequestsAreMergedAgainAfterExceptions(t *testing.T) {
 func TestExceptionOfOneAddressSparesItsNeighbours(t *testing.T) {
 	for exception, expected := range map[error]string{
 		modbus.ErrGWTargetFailedToRespond: "no_data", modbus.ErrServerDeviceFailure: "sensor_fault",
+		modbus.ErrIllegalFunction: "no_data", modbus.ErrServerDeviceBusy: "", modbus.ErrAcknowledge: "",
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newModbusFixture(t)
@@ -189,5 +190,20 @@ func TestEveryChannelReturnsAtOnceAfterTheServerTimedOut(t *testing.T) {
 				t.Errorf("channel %d has no sample", index)
 			}
 		}
+	})
+}
+
+func TestLateResponseGivesNoSample(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newModbusFixture(t)
+		read := f.poller.read
+		f.poller.read = func(request *modbusRequest, timeout time.Duration) ([]uint16, error) {
+			if f.requestCount == 3 {
+				time.Sleep(2500 * time.Millisecond)
+			}
+			return read(request, timeout)
+		}
+		sampleCount := f.run(t, 5*time.Second, nil, -1)
+		expect.Equal(t, "the number of samples", sampleCount, f.requestCount-1)
 	})
 }
