@@ -28,6 +28,7 @@ func newSparkplugCommand() *cobra.Command {
 	flags.StringVar(&broker.URL, "broker", "", "mqtts://HOST[:PORT], or mqtt://HOST[:PORT] without TLS")
 	flags.StringVar(&broker.Username, "broker-username", "", "user name at the broker")
 	flags.StringVar(&broker.PasswordFile, "broker-password-file", "", "file with the password at the broker")
+	flags.BoolVar(&broker.InsecurePassword, "broker-insecure-password", false, "send the password without TLS too")
 	flags.StringVar(&broker.CAFile, "broker-ca", "",
 		"PEM file with the broker's certificate authority (default: the system's)")
 	flags.StringVar(&broker.CertificateFile, "broker-cert", "", "PEM file with a client certificate")

@@ -249,6 +249,7 @@ func TestBadSettingsAreRefused(t *testing.T) {
 	for expected, settings := range map[string]BrokerSettings{
 		"expected mqtts://":  {URL: "127.0.0.1:1883"},
 		"hold credentials":   {URL: "mqtt://user:secret@127.0.0.1"},
+		"insecure-password":  {URL: "mqtt://127.0.0.1", PasswordFile: "node_test.go"},
 		"has no TLS":         {URL: "mqtt://127.0.0.1", CAFile: "ca.pem"},
 		"no PEM certificate": {URL: "mqtts://127.0.0.1", CAFile: "node_test.go"},
 		"client certificate": {URL: "mqtts://127.0.0.1", KeyFile: "missing"},

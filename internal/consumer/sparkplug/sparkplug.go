@@ -87,6 +87,8 @@ func Run(ctx context.Context, options Options) error {
 // BrokerSettings describes a broker as a user does. Every field but URL is optional.
 type BrokerSettings struct {
 	URL, Username, PasswordFile string
+	// InsecurePassword allows sending the password without TLS.
+	InsecurePassword bool
 	// These are PEM files: the broker's authority, and a client certificate with its key.
 	CAFile, CertificateFile, KeyFile string
 	// MaxPacketSize is the limit of a broker that does not state it, or 0.
@@ -108,14 +110,18 @@ func (s *BrokerSettings) Load() (mqtt.Broker, error) {
 			s.URL)
 	}
 	broker, defaultPort := mqtt.Broker{Username: s.Username, MaxPacketSize: s.MaxPacketSize}, "1883"
-	if parsed.Scheme == "mqtts" {
+	switch {
+	case parsed.Scheme == "mqtts":
 		defaultPort = "8883"
 		if broker.TLS, err = s.loadTLSConfig(); err != nil {
 			return mqtt.Broker{}, err
 		}
-	} else if s.CAFile+s.CertificateFile+s.KeyFile != "" {
+	case s.CAFile+s.CertificateFile+s.KeyFile != "":
 		return mqtt.Broker{},
 			fmt.Errorf("the broker's URL %q has no TLS, but a certificate is configured; use mqtts://", s.URL)
+	case s.PasswordFile != "" && !s.InsecurePassword:
+		return mqtt.Broker{}, fmt.Errorf("the broker's URL %q has no TLS to protect the password; "+
+			"use mqtts://, or --broker-insecure-password", s.URL)
 	}
 	broker.Address = net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), defaultPort))
 	if s.PasswordFile != "" {

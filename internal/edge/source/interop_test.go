@@ -127,7 +127,12 @@ func TestOPCUASecurityModesAndUsers(t *testing.T) {
 		ServerCertificate: filepath.Join(pkiDirectory, "server", "own", "certs", "certificate.pem"),
 	}
 	for _, settings.Security = range []string{config.SecurityNone, config.SecuritySign, config.SecuritySignAndEncrypt} {
-		r, stop := startSource(t, Options{Settings: settings, DataDirectory: t.TempDir()}, "\nyaw_brake_state,0,0,low")
+		modeSettings := settings
+		if settings.Security == config.SecurityNone {
+			modeSettings.ServerCertificate, modeSettings.InsecurePassword = "", true
+		}
+		r, stop := startSource(t, Options{Settings: modeSettings, DataDirectory: t.TempDir()},
+			"\nyaw_brake_state,0,0,low")
 		r.waitForValue(t, "yaw_brake_state", "1")
 		stop()
 	}

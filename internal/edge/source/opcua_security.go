@@ -74,6 +74,10 @@ func (a *opcuaAdapter) listSecurityOptions(
 	}) {
 		return nil, fmt.Errorf("the server does not accept %v; check source.username", tokenType)
 	}
+	if a.protectsPassword() && mayExposePassword(endpoint) {
+		return nil, errors.New("the server asks for the password without encryption; " +
+			"set source.security to sign-and-encrypt, or set source.insecure_password")
+	}
 	options = append(options, opcua.SecurityFromEndpoint(endpoint, tokenType))
 	if a.settings.Security == config.SecurityNone {
 		return options, nil
@@ -92,6 +96,20 @@ func (a *opcuaAdapter) listSecurityOptions(
 	return append(options, opcua.CertificateFile(certificatePath), opcua.PrivateKeyFile(keyPath)), nil
 }
 
+func (a *opcuaAdapter) protectsPassword() bool {
+	return a.password != "" && !a.settings.InsecurePassword
+}
+
+// mayExposePassword reports whether neither the channel nor the user token would be encrypted. The list of endpoints
+// is not authenticated, so anybody on the path can ask for that.
+func mayExposePassword(endpoint *ua.EndpointDescription) bool {
+	return endpoint.SecurityMode != ua.MessageSecurityModeSignAndEncrypt &&
+		slices.ContainsFunc(endpoint.UserIdentityTokens, func(p *ua.UserTokenPolicy) bool {
+			return p != nil && p.TokenType == ua.UserTokenTypeUserName &&
+				p.SecurityPolicyURI == ua.SecurityPolicyURINone
+		})
+}
+
 // verifyServer compares the leaf of chain with the configured certificate, or else with the
 // first one that this device saw. The secure channel then proves that the server holds its key.
 func (a *opcuaAdapter) verifyServer(chain []byte, logger *slog.Logger) error {
@@ -103,6 +121,10 @@ func (a *opcuaAdapter) verifyServer(chain []byte, logger *slog.Logger) error {
 	fingerprint := fmt.Sprintf("%x", sha256.Sum256(offered))
 	content, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) && a.settings.ServerCertificate == "" {
+		if a.protectsPassword() {
+			return fmt.Errorf("the password is not sent to an unverified server (certificate SHA-256 %s); "+
+				"set source.server_certificate, or source.insecure_password", fingerprint)
+		}
 		logger.Warn("trusting the OPC UA server's certificate on first use", "sha256", fingerprint, "path", path)
 		return atomicfile.Write(path, offered)
 	} else if err != nil {

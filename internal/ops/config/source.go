@@ -60,6 +60,8 @@ type Source struct {
 	Timeout      time.Duration `yaml:"timeout,omitempty"`
 	Username     string        `yaml:"username,omitempty"`
 	PasswordFile string        `yaml:"password_file,omitempty"`
+	// InsecurePassword allows sending the password to an unverified server, or without encryption.
+	InsecurePassword bool `yaml:"insecure_password,omitempty"`
 	// ServerCertificate is the OPC UA server's own certificate, or the authority of an MQTT broker.
 	// Without it, OPC UA pins the first certificate that it sees and MQTT uses the system's roots.
 	ServerCertificate string `yaml:"server_certificate,omitempty"`
@@ -141,6 +143,7 @@ func (s *Source) Complete(directory string) error {
 			return errors.New("source.time_resolution applies only to OPC UA and MQTT")
 		}
 	}
+	isUnverified := parsed.Scheme == SchemeMQTT || parsed.Scheme == SchemeOPCUA && s.Security == SecurityNone
 	switch {
 	case s.Interval < time.Millisecond || s.Interval > time.Hour:
 		return fmt.Errorf("source.interval is %v; expected 1ms to 1h", s.Interval)
@@ -151,6 +154,12 @@ func (s *Source) Complete(directory string) error {
 		return fmt.Errorf("source.timeout is %v; expected 1ms to 1h", s.Timeout)
 	case s.PasswordFile != "" && s.Username == "":
 		return errors.New("source.password_file needs source.username")
+	case s.ServerCertificate != "" && isUnverified:
+		return errors.New("source.server_certificate has no effect with mqtt:// or security: none; " +
+			"use mqtts:// or another source.security, or remove it")
+	case s.PasswordFile != "" && isUnverified && !s.InsecurePassword:
+		return errors.New("with mqtt:// or security: none, source.password_file would go to an unverified server; " +
+			"use mqtts:// or another source.security, or set source.insecure_password")
 	case !slices.Contains([]string{"", RetainedChecked, RetainedLive}, s.Retained):
 		return fmt.Errorf("source.retained is %q; expected checked or live", s.Retained)
 	case !slices.Contains([]string{"", TimestampsServer, TimestampsSource}, s.Timestamps):
