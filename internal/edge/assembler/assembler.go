@@ -6,6 +6,7 @@
 package assembler
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -24,6 +25,9 @@ type Options struct {
 	Interval time.Duration
 	// ConfirmInterval is the longest expected time between two calls of Confirm, or 0 if there are none.
 	ConfirmInterval time.Duration
+	// NeedsReads holds a good value only up to its last ConfirmValue. It is for a server that may notice changes late.
+	// nowMs must then be on the clock of the timestamps.
+	NeedsReads bool
 }
 
 // Change is one notification of a source. Its value may equal the previous one.
@@ -61,6 +65,8 @@ type Assembler struct {
 	tags         []tag
 	resolutionMs int64
 	evidence     evidence
+	progress     progress
+	needsReads   bool
 	// hasContradiction means that a pending change may precede a held sample.
 	hasContradiction bool
 
@@ -75,8 +81,8 @@ type Assembler struct {
 	latest, previous arrival
 	// isIdle means that the latest scan had no change.
 	isIdle bool
-	// restampsMostTags means that more tags are restamped than are irregular, so the steady ones are restamped too.
-	restampsMostTags bool
+	// restampMs is the shortest period of a restamped tag if more tags are restamped than are irregular, and else 0.
+	restampMs int64
 	// scanMs is the time of the latest scan, and scanEndMs its latest timestamp. Both are 0 before the first.
 	scanMs, scanEndMs int64
 	// spreadMs is the largest recent difference between the timestamps of one scan.
@@ -100,8 +106,8 @@ func New(options Options) *Assembler {
 	intervalMs := max(options.Interval.Milliseconds(), 1)
 	a := &Assembler{
 		tags: make([]tag, len(options.Channels)), intervalMs: intervalMs, periodMs: intervalMs, deadlineMs: Never,
-		resolutionMs: schema.MaxTimeResolution.Milliseconds(),
-		evidence:     evidence{intervalMs: options.ConfirmInterval.Milliseconds()},
+		resolutionMs: schema.MaxTimeResolution.Milliseconds(), needsReads: options.NeedsReads,
+		evidence: evidence{intervalMs: options.ConfirmInterval.Milliseconds()},
 	}
 	for index := range options.Channels {
 		a.resolutionMs = min(a.resolutionMs, options.Channels[index].TimeResolution.Milliseconds())
@@ -138,10 +144,11 @@ func (a *Assembler) Hold(change Change) {
 // Add takes a change that arrived at nowMs. The changes of one channel keep their order, whatever their timestamps.
 func (a *Assembler) Add(nowMs int64, change Change) {
 	t := &a.tags[change.Channel]
-	if t.cadence.lastMs != 0 && change.TimeMs > t.unobservedMs {
-		a.evidence.observeChange(change.TimeMs, t.samplingMs)
-	}
+	a.observeLateness(t, change.TimeMs)
+	a.progress.observeChange(&change, a.intervalMs)
+	silenceMs := min(change.TimeMs, a.previous.timeMs) - cmp.Or(t.cadence.lastMs, t.changedMs, change.TimeMs)
 	isRepeat := t.cadence.observe(change.TimeMs, change.getValue())
+	a.classifyTag(t, silenceMs, isRepeat)
 	// A sampled tag that has a new timestamp and its old value may have had another value in between.
 	if isRepeat && t.samplingMs > 0 {
 		change.UncertaintyMs = Never

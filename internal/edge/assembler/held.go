@@ -2,26 +2,11 @@ package assembler
 
 import (
 	"slices"
-	"time"
 
 	"twinsync.example/twinsync/internal/schema"
 )
 
 const (
-	// MaxLateness is how long after its timestamp a change can still correct held samples.
-	MaxLateness = 5 * time.Second
-	// MaxMargin is the largest lateness that the Assembler learns to wait for.
-	MaxMargin = 700 * time.Millisecond
-)
-
-const (
-	// The margin is the time that a change may take from its timestamp to the server. No protocol bounds it.
-	minMarginMs = 200
-	maxMarginMs = int64(MaxMargin / time.Millisecond)
-	// latenessDecayMs is the time in which the remembered lateness falls by 1 ms.
-	latenessDecayMs = 400
-	// silenceMarginMs is added to the margin while no tag changes, which is also what a stalled source looks like.
-	silenceMarginMs = 300
 	// steadyMarginMs is added to the margin for the first period without a change, of a tag that has had one in each.
 	steadyMarginMs = 200
 	// maxEvidenceWaitMs is the longest wait of a change for the held samples of its scan.
@@ -30,46 +15,7 @@ const (
 	maxScanDelayMs = 300
 	// minBusyTagCount tags do not stop changing in the same scan unless their source has stalled.
 	minBusyTagCount = 3
-	// maxStallMs is the longest delay of a Confirm across which a source that reports every change is believed.
-	maxStallMs = 500
 )
-
-// evidence is what the source has stated about the absence of changes.
-type evidence struct {
-	// intervalMs is Options.ConfirmInterval.
-	intervalMs int64
-	// publishMs is the argument of the last Confirm, or 0.
-	publishMs int64
-	// latenessMs is the largest recent time by which a change preceded a Confirm that did not include it.
-	latenessMs float64
-}
-
-func (e *evidence) observeChange(timeMs, samplingMs int64) {
-	e.latenessMs = min(max(e.latenessMs, float64(e.publishMs-timeMs-samplingMs)), float64(maxMarginMs))
-}
-
-// getWatermarkMs returns the time up to which every change of a tag that is not sampled counts as reported.
-func (e *evidence) getWatermarkMs() int64 {
-	return e.publishMs - min(max(int64(1.5*e.latenessMs), minMarginMs), maxMarginMs)
-}
-
-// Confirm states that every change that the server had at publishMs has been added.
-func (a *Assembler) Confirm(publishMs int64) {
-	e := &a.evidence
-	if publishMs <= e.publishMs {
-		return
-	}
-	// A server that did not publish in time did not sample in time either.
-	if delayMs := publishMs - e.publishMs - e.intervalMs; e.publishMs != 0 && delayMs > a.periodMs/2 {
-		for index := range a.tags {
-			if t := &a.tags[index]; delayMs > maxStallMs || t.samplingMs > 0 && delayMs > t.samplingMs/2 {
-				t.unobservedMs = publishMs + t.samplingMs
-			}
-		}
-	}
-	e.latenessMs = max(e.latenessMs-float64(publishMs-e.publishMs)/latenessDecayMs, 0)
-	e.publishMs = publishMs
-}
 
 // heldState says whether a tag without a change has a sample in a scan.
 type heldState uint8
@@ -83,30 +29,31 @@ const (
 
 // findHeldTime returns the time of t's held sample in g.
 func (a *Assembler) findHeldTime(t *tag, g *group) (timeMs int64, state heldState) {
-	if a.evidence.intervalMs == 0 || t.held.Quality == schema.Absent || a.isRestamped(t) {
+	if a.evidence.intervalMs == 0 || t.held.Quality == schema.Absent ||
+		t.held.Quality == schema.Good && t.restampMs > 0 {
 		return 0, notHeld
 	}
 	timeMs = g.timeMs
 	if a.resolutionMs == 0 {
 		timeMs = a.getPhaseMs(t, g)
 	}
-	watermarkMs, dueMs := a.evidence.getWatermarkMs()-t.samplingMs, t.writtenMs+a.getStepMs()/2
-	delayMs := t.samplingMs + a.evidence.intervalMs
-	isSlow := delayMs > maxScanDelayMs
+	stepMs, watermarkMs := a.getStepMs(), a.getTagWatermarkMs(t)
+	dueMs, delayMs := t.writtenMs+stepMs-min(a.periodMs, stepMs)/2, t.samplingMs+a.evidence.intervalMs
+	isSlow := delayMs > maxScanDelayMs || a.evidence.getWatermarkMs(t.samplingMs)-watermarkMs > maxScanDelayMs
 	switch {
 	case isSlow:
 		// Waiting would delay the other tags. The channel's interval includes the delay.
 		timeMs = min(timeMs, watermarkMs)
-		dueMs = t.writtenMs + max(t.intervalMs-delayMs-a.evidence.intervalMs-a.periodMs, maxScanDelayMs)
+		dueMs = t.writtenMs + max(t.intervalMs-delayMs-a.evidence.intervalMs-stepMs, maxScanDelayMs)
 	case t.intervalMs > a.intervalMs:
-		dueMs = max(dueMs, t.writtenMs+t.intervalMs-a.periodMs/2)
+		dueMs = max(dueMs, t.writtenMs+t.intervalMs-stepMs/2)
 	}
 	if timeMs < dueMs || timeMs <= t.unobservedMs || g.isSuspect {
 		return 0, notHeld
 	}
 	if len(t.queue) > 0 {
 		if next := &t.queue[0]; next.TimeMs-t.samplingMs*3/2-timeMs <= next.UncertaintyMs ||
-			a.mayHaveMissedChange(t, g) {
+			a.mayHaveMissedChange(t, g) || a.evidence.hasSamplingDelay(timeMs, t.samplingMs) {
 			return 0, notHeld
 		}
 		if timeMs > a.evidence.publishMs { // Only Confirm detects a stall.
@@ -123,11 +70,15 @@ func (a *Assembler) findHeldTime(t *tag, g *group) (timeMs int64, state heldStat
 // needsMoreEvidence reports whether a change of t is still likely, although the watermark has passed timeMs.
 func (a *Assembler) needsMoreEvidence(t *tag, g *group, timeMs, watermarkMs int64) bool {
 	// A scan that arrives behind the watermark shows that the source is catching up, and the rest of it may follow.
-	if a.nowMs-g.latest.arrivalMs < t.samplingMs*5/4+min(a.periodMs/2, minMarginMs/2) {
+	if a.nowMs-g.latest.arrivalMs < t.samplingMs*5/4+min(a.getStepMs()/2, minMarginMs/2) {
+		return true
+	}
+	isLate := g.latest.arrivalMs-g.latest.timeMs > minMarginMs+a.evidence.intervalMs+a.evidence.roundTripMs
+	if isLate && a.needsRead(t) && t.readMs < g.latest.arrivalMs { // An earlier read says nothing about this scan.
 		return true
 	}
 	expectedMs := t.changedMs + int64(t.cadence.runPeriodMs)
-	return t.cadence.isSteady() && timeMs > expectedMs-a.periodMs/2 && watermarkMs < expectedMs+steadyMarginMs
+	return t.cadence.isSteady() && timeMs > expectedMs-a.getStepMs()/2 && watermarkMs < expectedMs+steadyMarginMs
 }
 
 // mayHaveMissedChange reports whether a server that samples t can have missed a change between g and the head of t's
@@ -151,25 +102,31 @@ func (a *Assembler) addHeldSample(channel int, g *group) {
 	}
 	a.samples = append(a.samples, sample{timeMs, channel, t.held})
 	if len(t.heldTimesMs) == cap(t.heldTimesMs) {
-		t.heldTimesMs = removeThrough(t.heldTimesMs, timeMs-MaxLateness.Milliseconds())
+		t.heldTimesMs = removeThrough(t.heldTimesMs, timeMs-maxLatenessMs)
 	}
 	t.writtenMs, t.heldTimesMs = max(t.writtenMs, timeMs), append(t.heldTimesMs, timeMs)
 }
 
-// getStepMs returns the time between two scans without a change.
-func (a *Assembler) getStepMs() int64 { return min(a.periodMs, a.intervalMs) }
+// getStepMs returns the time between two held samples. A tag that is much faster or slower than the configured
+// interval has no influence on it.
+func (a *Assembler) getStepMs() int64 {
+	if a.periodMs < a.intervalMs*3/4 {
+		return a.intervalMs
+	}
+	return min(a.periodMs, a.intervalMs)
+}
 
 // assembleIdleScan adds the next scan without a change, unless that has to wait. next has the earliest pending change.
 func (a *Assembler) assembleIdleScan(nowMs int64, next *group) bool {
 	stepMs, limitMs := a.getStepMs(), next.firstMs
 	if limitMs == Never {
-		limitMs = a.evidence.getWatermarkMs() - silenceMarginMs
+		limitMs = a.getSilenceWatermarkMs()
 	}
 	if a.scanEndMs+stepMs > limitMs {
 		return false
 	}
 	// No sample is held across a long stall.
-	stepMs *= max((limitMs-a.scanEndMs-a.evidence.intervalMs-MaxLateness.Milliseconds())/stepMs, 1)
+	stepMs *= max((limitMs-a.scanEndMs-a.evidence.intervalMs-maxLatenessMs)/stepMs, 1)
 	g := group{
 		firstMs: a.scanMs + stepMs, lastMs: a.scanEndMs + stepMs, timeMs: a.scanMs + stepMs, advanceMs: stepMs,
 		arrivalMs: min(next.arrivalMs, nowMs), latest: a.latest, previous: a.previous,

@@ -3,6 +3,9 @@ package assembler
 import (
 	"cmp"
 	"slices"
+	"time"
+
+	"twinsync.example/twinsync/internal/base/clock"
 )
 
 const (
@@ -10,6 +13,8 @@ const (
 	maxAssemblyMs = 250
 	// activeScanCount is the number of scans after its last change in which a scan still waits for a tag.
 	activeScanCount = 20
+	// maxLeadMs is how far a resolution may move a row forward. A row beyond clock.MaxSkew does not become live.
+	maxLeadMs = int64(clock.MaxSkew / time.Millisecond / 4)
 )
 
 func sortSamples(samples []sample) {
@@ -102,7 +107,7 @@ func (a *Assembler) takeChanges(g *group) {
 	}
 	a.suspectEndMs = 0
 	if a.busyCount++; a.busyCount >= steadyCount && len(a.samples) >= minBusyTagCount {
-		a.suspectEndMs = g.lastMs + MaxLateness.Milliseconds()
+		a.suspectEndMs = g.lastMs + maxLatenessMs
 	}
 }
 
@@ -129,8 +134,8 @@ func (a *Assembler) finishScan(g *group) {
 // isExpected reports whether a change of t may still arrive for g.
 func (a *Assembler) isExpected(t *tag, g *group) bool {
 	c := &t.cadence
-	if c.isSteady() || c.isRestamped() {
-		periodMs := int64(c.runPeriodMs)
+	if c.isSteady() || t.restampMs > 0 {
+		periodMs := cmp.Or(t.restampMs, int64(c.runPeriodMs))
 		return len(t.queue) == 0 && c.lastMs+periodMs < g.firstMs+a.periodMs*3/4 &&
 			g.firstMs-c.lastMs < 2*periodMs+a.periodMs
 	}
@@ -211,7 +216,7 @@ func (a *Assembler) cutAtPause() {
 func (a *Assembler) chooseRowTime() int64 {
 	firstMs, lastMs := a.samples[0].timeMs, a.samples[len(a.samples)-1].timeMs
 	toleranceMs, previousMs := min(a.resolutionMs, a.periodMs), a.scanMs
-	lowestMs, highestMs := lastMs-toleranceMs, firstMs+toleranceMs
+	lowestMs, highestMs := lastMs-toleranceMs, firstMs+min(toleranceMs, maxLeadMs)
 	if lowestMs > highestMs { // The scan needs several rows, each with a phase of its own.
 		lowestMs, previousMs = firstMs, a.tags[a.samples[0].channel].writtenMs
 	}

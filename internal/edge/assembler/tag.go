@@ -2,7 +2,6 @@ package assembler
 
 import (
 	"math"
-	"time"
 
 	"twinsync.example/twinsync/internal/schema"
 )
@@ -10,8 +9,6 @@ import (
 const (
 	// steadyCount is the number of regular intervals that shows a period.
 	steadyCount = 12
-	// minRepeatCount is the number of unchanged values among them that shows that the source restamps a tag.
-	minRepeatCount = 3
 	// maxPeriodMs is the longest period that is learned.
 	maxPeriodMs = 60_000
 )
@@ -34,6 +31,11 @@ type tag struct {
 	heldTimesMs []int64
 	// unobservedMs is the end of the last time in which the source may have missed a change.
 	unobservedMs int64
+	// readMs is the argument of the last ConfirmValue.
+	readMs   int64
+	lateness lateness
+	// restampMs is GetRestampPeriod's result, and restMs the longest time in which only other tags had timestamps.
+	restampMs, restMs int64
 	// isMember means that the head of queue belongs to the scan that is being assembled.
 	isMember bool
 }
@@ -85,45 +87,14 @@ func (c *cadence) observe(timeMs int64, value schema.QualifiedValue) (isRepeat b
 // isSteady reports whether the tag has had a notification in each of its recent periods.
 func (c *cadence) isSteady() bool { return c.runCount >= steadyCount }
 
-// isRestamped reports whether the tag's timestamp advances without a change of value. Its silence is then a delay
-// or a failure, and never evidence that the value holds.
-func (c *cadence) isRestamped() bool {
-	return c.repeatCount >= minRepeatCount && c.runCount >= steadyCount/2
-}
-
-// isRestamped also covers a noisy tag, whose value never repeats.
-func (a *Assembler) isRestamped(t *tag) bool {
-	return t.cadence.isRestamped() || a.restampsMostTags && t.cadence.isSteady()
-}
-
-// GetRestampPeriod returns the period at which a channel's timestamp advances, or 0 if the channel has held samples.
-func (a *Assembler) GetRestampPeriod(channel int) time.Duration {
-	if t := &a.tags[channel]; a.isRestamped(t) {
-		return time.Duration(math.Round(t.cadence.runPeriodMs)) * time.Millisecond
-	}
-	return 0
-}
-
-func (a *Assembler) classifySource() {
-	excessCount := 0
-	for index := range a.tags {
-		if c := &a.tags[index].cadence; c.isRestamped() {
-			excessCount++
-		} else if !c.isSteady() {
-			excessCount--
-		}
-	}
-	a.restampsMostTags = excessCount > 0
-}
-
 // showsPeriod reports whether c.periodMs is a period of the source. Irregular intervals are all multiples of a very
 // short time, so a period below the configured one counts only if the tag has a notification in each.
 func (a *Assembler) showsPeriod(c *cadence) bool {
-	return c.multipleCount >= steadyCount &&
+	return c.multipleCount >= steadyCount && float64(a.scanEndMs-c.lastMs) <= activeScanCount*c.periodMs &&
 		(c.periodMs >= float64(a.intervalMs*3/4) || c.isSteady() && c.runPeriodMs < 1.5*c.periodMs)
 }
 
-// estimatePeriod sets a.periodMs to the mean period of the fastest regular tags, if there are any.
+// estimatePeriod sets a.periodMs to the mean period of the fastest regular tags, or else to the configured one.
 func (a *Assembler) estimatePeriod() {
 	shortestMs := math.Inf(1)
 	for index := range a.tags {
@@ -137,7 +108,7 @@ func (a *Assembler) estimatePeriod() {
 			sumMs, count = sumMs+c.periodMs, count+1
 		}
 	}
-	if count > 0 {
+	if a.periodMs = a.intervalMs; count > 0 {
 		a.periodMs = int64(math.Round(sumMs / count))
 	}
 }

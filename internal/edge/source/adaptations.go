@@ -32,9 +32,24 @@ type adaptation struct {
 	Address    string `json:"address"`
 	Type       string `json:"type,omitempty"`
 	IntervalMs int64  `json:"interval_ms,omitempty"`
+	RestampMs  int64  `json:"restamp_ms,omitempty"`
+}
+
+// learnedPeriods is what an OPC UA source knows about its tags beyond one session.
+type learnedPeriods struct {
+	// listed holds the channels before the source has changed any.
+	listed []schema.Channel
+	// restampPeriods holds each channel's assembler.GetRestampPeriod.
+	restampPeriods []time.Duration
+	// directory holds the adaptations. It is empty for a probe.
+	directory string
+	isUnsaved bool
 }
 
 func (s *Source) loadAdaptations(directory string) error {
+	if s.learned != nil {
+		s.learned.directory = directory
+	}
 	path := filepath.Join(directory, adaptationsName)
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -56,7 +71,10 @@ func (s *Source) loadAdaptations(directory string) error {
 			channel.Kind == schema.Int {
 			channel.Kind = schema.Kind(kind)
 		}
-		channel.Interval = max(channel.Interval, time.Duration(saved.IntervalMs)*time.Millisecond)
+		if s.learned != nil { // The interval applies until a subscription derives it anew.
+			channel.Interval = max(channel.Interval, time.Duration(saved.IntervalMs)*time.Millisecond)
+			s.learned.restampPeriods[index] = time.Duration(saved.RestampMs) * time.Millisecond
+		}
 	}
 	return nil
 }
@@ -72,7 +90,10 @@ func (s *Source) saveAdaptations(directory string, listed []schema.Channel) erro
 		if channel.Interval != listed[index].Interval {
 			saved.IntervalMs = channel.Interval.Milliseconds()
 		}
-		if channel.Channel != listed[index] {
+		if s.learned != nil {
+			saved.RestampMs = s.learned.restampPeriods[index].Milliseconds()
+		}
+		if saved != (adaptation{Address: channel.Address}) {
 			file.Channels[channel.Name] = saved
 		}
 	}

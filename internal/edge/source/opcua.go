@@ -64,6 +64,7 @@ func newOPCUAAdapter(s *Source, options Options, address *url.URL) (*opcuaAdapte
 	}
 	s.canRepeat = a.settings.Timestamps == config.TimestampsSource
 	s.setMinInterval(getConfirmationInterval(a.settings.Interval, a.settings.Interval, 1))
+	s.learned = &learnedPeriods{listed: s.ListChannels(), restampPeriods: make([]time.Duration, len(s.channels))}
 	for index := range options.Channels {
 		row := &options.Channels[index]
 		node, err := parseOPCUANode(cmp.Or(row.GetField("address"), "ns=1;s="+row.Name))
@@ -157,19 +158,30 @@ func (a *opcuaAdapter) runSession(ctx context.Context, writer *rowWriter) error 
 			return err
 		}
 		writer.warn(connectWarning, "the source's streams go stale until it runs again", err)
+		writer.setSourceError(err)
 		if !clock.Sleep(ctx, stateRetryDelay) {
 			return nil
 		}
 	}
 }
 
-// checkServerState accepts a server that does not expose its state.
 func checkServerState(ctx context.Context, client *opcua.Client) error {
-	state, isKnown, err := readServerInteger(ctx, client, id.Server_ServerStatus_State)
-	if isKnown && ua.ServerState(state) != ua.ServerStateRunning {
-		return fmt.Errorf("%w: its state is %v", errNotRunning, ua.ServerState(state))
+	values, err := readAttributes(ctx, client, ua.NewNumericNodeID(0, id.Server_ServerStatus_State),
+		ua.AttributeIDValue)
+	if err != nil {
+		return fmt.Errorf("read the server's state: %w", err)
 	}
-	return err
+	return checkStateValue(values[0])
+}
+
+// checkStateValue accepts a server that does not expose its state.
+func checkStateValue(value *ua.DataValue) error {
+	reading := convertDataValue(value, &record.Channel{})
+	state := ua.ServerState(reading.Number.Float())
+	if reading.Quality == schema.Good && state != ua.ServerStateRunning {
+		return fmt.Errorf("%w: its state is %v", errNotRunning, state)
+	}
+	return nil
 }
 
 // readServerInteger reads a variable of the standard Server object.
@@ -186,18 +198,26 @@ func readServerInteger(ctx context.Context, client *opcua.Client, node uint32) (
 func readAttributes(
 	ctx context.Context, client *opcua.Client, node *ua.NodeID, attributes ...ua.AttributeID,
 ) ([]*ua.DataValue, error) {
-	request := &ua.ReadRequest{TimestampsToReturn: ua.TimestampsToReturnNeither}
+	var nodes []*ua.ReadValueID
 	for _, attribute := range attributes {
-		request.NodesToRead = append(request.NodesToRead,
-			&ua.ReadValueID{NodeID: node, AttributeID: attribute, DataEncoding: &ua.QualifiedName{}})
+		nodes = append(nodes, newReadValueID(node, attribute))
 	}
+	return readNodes(ctx, client, nodes)
+}
+
+func newReadValueID(node *ua.NodeID, attribute ua.AttributeID) *ua.ReadValueID {
+	return &ua.ReadValueID{NodeID: node, AttributeID: attribute, DataEncoding: &ua.QualifiedName{}}
+}
+
+// readNodes returns one value for each of nodes. Its MaxAge of 0 excludes the server's cache.
+func readNodes(ctx context.Context, client *opcua.Client, nodes []*ua.ReadValueID) ([]*ua.DataValue, error) {
+	request := &ua.ReadRequest{MaxAge: 0, TimestampsToReturn: ua.TimestampsToReturnNeither, NodesToRead: nodes}
 	response, err := sendRequest[*ua.ReadResponse](ctx, client, request)
 	if err != nil {
 		return nil, err
 	}
-	if len(response.Results) != len(attributes) || slices.Contains(response.Results, nil) {
-		return nil, fmt.Errorf("the server returned %d results for %d attributes", len(response.Results),
-			len(attributes))
+	if len(response.Results) != len(nodes) || slices.Contains(response.Results, nil) {
+		return nil, fmt.Errorf("the server returned %d results for %d attributes", len(response.Results), len(nodes))
 	}
 	return response.Results, nil
 }

@@ -100,6 +100,20 @@ func TestOPCUASuspendedServerConfirmsNothing(t *testing.T) {
 	}
 }
 
+func TestOPCUAValueThatAReadContradictsIsNotHeld(t *testing.T) {
+	options, runCommand := startFaultyOPCUAServer(t, `{"name": "a", "value": 1}`, `{"name": "b", "value": 1}`)
+	r, _ := startSource(t, options, "\na,0.1,1,high\nb,0.1,1,high")
+	r.WaitUntil(t, "held samples", func() bool { return len(r.getSamples("a")) > 10 && r.getLatest("a").text == "1" })
+	r.waitForValue(t, "b", "1")
+	runCommand(`[{"name": "a", "value": 2, "isUnreported": true}, {"name": "b", "value": 2}]`)
+	r.waitForValue(t, "b", "2")
+	changedMs := r.getLatest("b").timeMs
+	r.WaitUntil(t, "2 s of held samples", func() bool { return r.getLatest("b").timeMs > changedMs+2000 })
+	if latest := r.getLatest("a"); latest.timeMs > changedMs {
+		t.Errorf("the sample %v follows the change at %d", latest, changedMs)
+	}
+}
+
 func TestOPCUARevisedSamplingIntervalKeepsAConstantFresh(t *testing.T) {
 	options, _ := startFaultyOPCUAServer(t, `{"name": "a", "value": 1, "minSamplingMs": 5000}`)
 	r, _ := startSource(t, options, "\na,1,1,high")

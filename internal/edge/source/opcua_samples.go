@@ -28,7 +28,10 @@ const (
 type monitoredItem struct {
 	state itemState
 	// id is the server's ID of the item, unless state is unmonitored.
-	id uint32
+	id   uint32
+	node *ua.NodeID
+	// grantedInterval is the channel interval that the server's sampling and publishing intervals need, or 0.
+	grantedInterval time.Duration
 	// hasNoFilter means that the server has refused to report a new timestamp as a change.
 	hasNoFilter bool
 	// latest is the last notification, or nil before the first.
@@ -72,6 +75,7 @@ func newSubscriptionState(
 	}
 	holdTime := s.publishingInterval * time.Duration(s.keepAliveCount)
 	s.clock.maxHoldMs, s.scans = holdTime.Milliseconds(), newScanWriter(writer, holdTime)
+	s.scans.measured.SetRestampPeriods(writer.learned.restampPeriods)
 	return s
 }
 
@@ -103,8 +107,9 @@ func (s *subscriptionState) setSampling(channelIndex int, intervalMs float64, qu
 	}
 	item.samplingMs = interval.Milliseconds()
 	s.scans.measured.SetSamplingInterval(channelIndex, interval)
+	item.grantedInterval = 0
 	if interval = getConfirmationInterval(interval, s.publishingInterval, s.keepAliveCount); interval >= time.Second {
-		s.writer.raiseInterval(channelIndex, interval)
+		item.grantedInterval = interval
 	}
 }
 
@@ -131,8 +136,8 @@ func (s *subscriptionState) handlePublish(sentMs, arrivedMs int64, response *ua.
 	if sendTime.IsZero() {
 		return errors.New("the server sent a response without a timestamp")
 	}
-	offsetMs := s.clock.updateOffset(sentMs, sendTime.UnixMilli(), arrivedMs)
-	publishMs := min(cmp.Or(message.PublishTime, sendTime).UnixMilli(), sendTime.UnixMilli()) + offsetMs
+	sendMs := sendTime.UnixMilli() + s.clock.updateOffset(sentMs, sendTime.UnixMilli(), arrivedMs)
+	publishMs := min(s.clock.convertTime(cmp.Or(message.PublishTime, sendTime), sendMs), sendMs)
 	newest := make(map[uint32]*ua.DataValue, len(notifications))
 	for _, notification := range notifications {
 		if notification == nil || notification.Value == nil || notification.ClientHandle >= uint32(len(s.items)) {
@@ -140,7 +145,7 @@ func (s *subscriptionState) handlePublish(sentMs, arrivedMs int64, response *ua.
 		}
 		newest[notification.ClientHandle] = notification.Value
 	}
-	times := publishTimes{offsetMs: offsetMs, previousMs: s.publishMs, publishMs: publishMs, arrivedMs: arrivedMs}
+	times := publishTimes{clock: &s.clock, previousMs: s.publishMs, publishMs: publishMs, arrivedMs: arrivedMs}
 	for _, notification := range notifications {
 		s.addNotification(int(notification.ClientHandle), notification.Value, newest[notification.ClientHandle], times)
 	}

@@ -15,6 +15,8 @@ const (
 	opcuaQueueSize = 100
 	// rateSampleCount is the number of changes over which an item's rate is measured.
 	rateSampleCount = 20
+	// maxThrottledCount is the number of changes after which a throttled item's rate is measured again.
+	maxThrottledCount = 10 * rateSampleCount
 	// maxOversampling is how often per source.interval a server is asked to sample at most.
 	maxOversampling = 4
 )
@@ -44,6 +46,18 @@ func (r *itemRate) countChange(timeMs int64) {
 	r.changeCount++
 }
 
+// updateRequest reports whether requestedInterval has changed. silence is the least time since the last change.
+// Sampling once per interval hides an item's own rate, so that is measured anew after a pause, and now and then.
+func (r *itemRate) updateRequest(interval, silence time.Duration) bool {
+	previous := r.requestedInterval
+	if previous == interval && (silence > max(interval, r.samplingInterval)*3/2 || r.changeCount >= maxThrottledCount) {
+		*r = itemRate{samplingInterval: r.samplingInterval}
+	} else {
+		r.requestedInterval = r.chooseSamplingInterval(interval)
+	}
+	return r.requestedInterval != previous
+}
+
 // chooseSamplingInterval returns the interval to request. Every item starts with 0, for which a server reports each
 // change or else samples as fast as it can (OPC 10000-4, section 5.12.1.2), so that it misses no scan.
 func (r *itemRate) chooseSamplingInterval(interval time.Duration) time.Duration {
@@ -70,16 +84,15 @@ func (s *opcuaSubscription) getParameters(channelIndex int, samplingInterval tim
 	return parameters
 }
 
-// adjustSampling requests each item's chooseSamplingInterval. One that the server refuses stays as it is.
+// adjustSampling requests each item's new requestedInterval. One that the server refuses stays as it is.
 func (s *opcuaSubscription) adjustSampling(ctx context.Context) error {
 	var requests []*ua.MonitoredItemModifyRequest
 	for index := range s.state.items {
 		item := &s.state.items[index]
-		if interval := item.chooseSamplingInterval(s.settings.Interval); item.state == monitored &&
-			interval != item.requestedInterval {
-			item.requestedInterval = interval
+		silence := time.Duration(s.state.publishMs-item.changePublishMs) * time.Millisecond
+		if item.state == monitored && item.updateRequest(s.settings.Interval, silence) {
 			requests = append(requests, &ua.MonitoredItemModifyRequest{
-				MonitoredItemID: item.id, RequestedParameters: s.getParameters(index, interval),
+				MonitoredItemID: item.id, RequestedParameters: s.getParameters(index, item.requestedInterval),
 			})
 		}
 	}

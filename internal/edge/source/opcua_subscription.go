@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/gopcua/opcua"
@@ -20,8 +21,8 @@ const (
 	maxItemsPerRequest = 100
 	// itemRetryInterval spaces the attempts to monitor the nodes that the server lacks or refuses.
 	itemRetryInterval = 3 * time.Second
-	// stateCheckInterval spaces the reads of the server's state. It is less than the age of a held sample.
-	stateCheckInterval = 80 * time.Millisecond
+	// adaptationInterval spaces the updates of the channels' periods and intervals.
+	adaptationInterval = time.Second
 )
 
 // opcuaSubscription sends the requests of one subscription.
@@ -53,6 +54,7 @@ func (a *opcuaAdapter) runSubscription(ctx context.Context, client *opcua.Client
 		opcuaAdapter: a, client: client, id: created.SubscriptionID, batchSize: maxItemsPerRequest,
 		state: newSubscriptionState(created, writer, a.settings.Timestamps == config.TimestampsSource),
 	}
+	defer s.state.saveRestampPeriods()
 	defer s.state.scans.drain()
 	if holdTime := time.Duration(s.state.clock.maxHoldMs) * time.Millisecond; holdTime > a.maxHoldTime {
 		a.maxHoldTime = holdTime
@@ -76,7 +78,16 @@ func (a *opcuaAdapter) runSubscription(ctx context.Context, client *opcua.Client
 
 func (s *opcuaSubscription) receiveNotifications(ctx context.Context) error {
 	sink, request := s.state.writer.sink, &ua.PublishRequest{}
-	var stateCheckedAt time.Time
+	reader := &valueReader{client: s.client, batchSize: maxNodesPerRead, nodes: make([]*ua.NodeID, len(s.nodes))}
+	reader.takeResult(s.state)
+	readContext, stopReader := context.WithCancel(ctx)
+	var reading sync.WaitGroup
+	defer reading.Wait()
+	defer stopReader()
+	reading.Go(func() {
+		reader.run(readContext, sink.Now, min(max(s.settings.Interval/4, minReadInterval), maxReadInterval))
+	})
+	var adaptedAt time.Time
 	for retryAt := time.Now().Add(itemRetryInterval); ; {
 		sentMs := sink.Now().UnixMilli()
 		response, err := sendRequest[*ua.PublishResponse](ctx, s.client, request)
@@ -84,12 +95,12 @@ func (s *opcuaSubscription) receiveNotifications(ctx context.Context) error {
 			return fmt.Errorf("wait for a notification: %w", err)
 		}
 		arrivedMs := sink.Now().UnixMilli()
-		// A suspended server keeps sending keep-alives, and need not report its state as a change.
-		if time.Since(stateCheckedAt) >= stateCheckInterval {
-			stateCheckedAt = time.Now()
-			if err := checkServerState(ctx, s.client); err != nil {
-				return err
-			}
+		if err := s.state.handleRead(reader.takeResult(s.state)); err != nil {
+			return err
+		}
+		if time.Since(adaptedAt) >= adaptationInterval {
+			s.state.adaptChannels()
+			adaptedAt = time.Now()
 		}
 		if err := s.state.handlePublish(sentMs, arrivedMs, response); err != nil {
 			return err
@@ -105,7 +116,6 @@ func (s *opcuaSubscription) receiveNotifications(ctx context.Context) error {
 			if err := s.monitorItems(ctx); err != nil {
 				return err
 			}
-			s.state.scans.raiseIntervals()
 			retryAt = time.Now().Add(itemRetryInterval)
 		}
 		if err := s.adjustSampling(ctx); err != nil {
@@ -191,6 +201,7 @@ func (s *opcuaSubscription) createItems(
 		index := int(request.RequestedParameters.ClientHandle)
 		switch item := &s.state.items[index]; {
 		case result.StatusCode&severityMask == ua.StatusGood:
+			item.node = request.ItemToMonitor.NodeID
 			s.state.startItem(index, startMs, result)
 		case slices.Contains(filterCodes, result.StatusCode&subCodeMask) && !item.hasNoFilter:
 			item.hasNoFilter = true

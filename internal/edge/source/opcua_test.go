@@ -18,21 +18,37 @@ import (
 type scriptedServer struct {
 	*Recorder
 	t            *testing.T
+	writer       *rowWriter
 	state        *subscriptionState
 	clockErrorMs int64
 }
 
 func newScriptedServer(t *testing.T, clockErrorMs int64) *scriptedServer {
-	s, r := newSource(t, Options{Settings: config.Source{URL: "opc.tcp://127.0.0.1"}}, "\na,1,1,low")
-	state := newSubscriptionState(&ua.CreateSubscriptionResponse{
-		RevisedPublishingInterval: 50, RevisedMaxKeepAliveCount: 2,
-	}, newRowWriter(s, r), false)
-	state.startItem(0, noonMs, &ua.MonitoredItemCreateResult{RevisedQueueSize: opcuaQueueSize})
-	r.fixedNow = time.UnixMilli(noonMs)
-	return &scriptedServer{r, t, state, clockErrorMs}
+	s := startScriptedDevice(t, t.TempDir(), "low")
+	s.clockErrorMs = clockErrorMs
+	return s
 }
 
-// publish delivers a response that was sent at sentMs, with pairs of source time and value.
+// startScriptedDevice starts a run with the adaptations in directory.
+func startScriptedDevice(t *testing.T, directory, priority string) *scriptedServer {
+	source, r := newSource(t, Options{Settings: config.Source{URL: "opc.tcp://127.0.0.1"}}, "\na,1,1,"+priority)
+	expect.NoError(t, source.loadAdaptations(directory))
+	r.channels = source.ListChannels()
+	s := &scriptedServer{Recorder: r, t: t, writer: newRowWriter(source, r)}
+	s.subscribe(0)
+	return s
+}
+
+func (s *scriptedServer) subscribe(timeMs int64) {
+	s.state = newSubscriptionState(&ua.CreateSubscriptionResponse{
+		RevisedPublishingInterval: 50, RevisedMaxKeepAliveCount: 2,
+	}, s.writer, false)
+	s.state.startItem(0, noonMs+timeMs, &ua.MonitoredItemCreateResult{RevisedQueueSize: opcuaQueueSize})
+	s.fixedNow = time.UnixMilli(noonMs + timeMs)
+}
+
+// publish delivers a response that was sent at sentMs, with pairs of source time and value. Without any, a read has
+// confirmed the previous value.
 func (s *scriptedServer) publish(sentMs, receivedMs int64, hasMore bool, changes ...[2]int64) {
 	s.t.Helper()
 	requestMs := s.fixedNow.UnixMilli()
@@ -47,6 +63,11 @@ func (s *scriptedServer) publish(sentMs, receivedMs int64, hasMore bool, changes
 		notification := &ua.DataChangeNotification{MonitoredItems: []*ua.MonitoredItemNotification{{Value: value}}}
 		message.NotificationData = append(message.NotificationData, ua.NewExtensionObject(notification))
 	}
+	if latest := s.state.items[0].latest; latest != nil && len(changes) == 0 {
+		read := readResult{sentMs: noonMs + sentMs, channels: []int{0}, values: []*ua.DataValue{latest}}
+		expect.NoError(s.t, s.state.handleRead(&read))
+	}
+	s.state.adaptChannels()
 	if err := s.state.handlePublish(requestMs, noonMs+receivedMs,
 		&ua.PublishResponse{
 			ResponseHeader: &ua.ResponseHeader{}, NotificationMessage: message, MoreNotifications: hasMore,
@@ -135,6 +156,20 @@ func TestSamplingIntervalFollowsTheGrantAndTheRate(t *testing.T) {
 			rate.countChange(index * test.change.Milliseconds())
 		}
 		expect.Equal(t, fmt.Sprintf("the interval for %+v", test), rate.chooseSamplingInterval(interval), test.expected)
+	}
+}
+
+func TestThrottledSamplingReturns(t *testing.T) {
+	for _, test := range []struct {
+		silence, expected time.Duration
+		changeCount       int64
+	}{{0, time.Second, 2 * rateSampleCount}, {2 * time.Second, 0, 0}, {0, 0, maxThrottledCount}} {
+		rate := itemRate{requestedInterval: time.Second, samplingInterval: time.Second}
+		for index := range test.changeCount {
+			rate.countChange(1000 * index)
+		}
+		rate.updateRequest(time.Second, test.silence)
+		expect.Equal(t, fmt.Sprintf("the interval for %+v", test), rate.requestedInterval, test.expected)
 	}
 }
 

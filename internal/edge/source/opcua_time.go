@@ -13,10 +13,13 @@ const maxJitterMs = 150
 
 // publishTimes holds the times of one response, on the sink's clock.
 type publishTimes struct {
-	// offsetMs converts a time of the server.
-	offsetMs int64
+	clock *serverClock
 	// previousMs is the publishMs of the last complete response, or 0.
 	previousMs, publishMs, arrivedMs int64
+}
+
+func (t publishTimes) convertTime(timestamp time.Time) int64 {
+	return t.clock.convertTime(timestamp, t.publishMs)
 }
 
 // itemClock gives the changes of one monitored item ascending times on the sink's clock.
@@ -31,23 +34,25 @@ type itemClock struct {
 	// sourceOffsetMs moves the timestamps of a source with a clock of its own to the sink's clock. It is the
 	// least difference that was seen between a publish and the newest timestamp in it.
 	sourceOffsetMs int64
+	// leadMs is how far the source's clock is ahead at least, or 0.
+	leadMs int64
 }
 
 // findFirstTime returns the time of an item's first value. isInitial means that the value is older than that.
 func (c *itemClock) findFirstTime(timestamp time.Time, times publishTimes) (timeMs int64, isInitial bool) {
-	timeMs = timestamp.UnixMilli() + times.offsetMs
+	timeMs = times.convertTime(timestamp)
 	switch {
 	case c.lastMs != 0: // The channel has been held as NoData up to now.
 		timeMs = max(times.publishMs, c.lastMs+1)
-	case timestamp.IsZero() || timeMs > times.publishMs+toleranceMs:
-		timeMs = times.publishMs
+	case timestamp.IsZero() || timeMs > times.publishMs+toleranceMs: // The value's age is unknown.
+		timeMs, isInitial = times.publishMs, true
 	case timeMs < c.startMs:
 		// The next change can be stamped before startMs too.
 		c.lastMs = max(timeMs, 1)
 		return times.publishMs, true
 	}
 	c.lastMs = timeMs
-	return timeMs, false
+	return timeMs, isInitial
 }
 
 // findChangeTime returns the time of value, which follows previous. newest is the item's last value in the same
@@ -61,14 +66,21 @@ func (c *itemClock) findChangeTime(
 	// The server had not seen the change at reportedMs.
 	reportedMs := max(times.previousMs, c.startMs) - c.samplingMs
 	timestamp := getTimestamp(value)
-	timeMs = timestamp.UnixMilli() + times.offsetMs
+	timeMs = times.convertTime(timestamp)
 	if reportedMs-timeMs <= assembler.MaxMargin.Milliseconds() {
 		c.lateSinceMs = 0
 	} else if c.lateSinceMs == 0 || times.publishMs-c.changePublishMs > assembler.MaxLateness.Milliseconds() {
 		c.lateSinceMs = times.publishMs
 	}
 	c.changePublishMs = times.publishMs
-	isWrongClock := timeMs > times.publishMs+toleranceMs || c.lateSinceMs != 0 &&
+	// A change that has waited for longer than the lead is not in the future. Only one that is too early for the lead
+	// shows that the clock has been corrected.
+	if timeMs > times.publishMs+toleranceMs {
+		c.leadMs = times.convertTime(getTimestamp(newest)) - times.publishMs
+	} else if timeMs-c.leadMs < reportedMs-min(c.leadMs/4, maxJitterMs) {
+		c.leadMs = 0
+	}
+	isWrongClock := timeMs > times.publishMs+toleranceMs || c.leadMs > toleranceMs || c.lateSinceMs != 0 &&
 		times.publishMs-min(timeMs, c.lateSinceMs) > assembler.MaxLateness.Milliseconds()
 	switch {
 	case timestamp.IsZero(), timestamp.Equal(getTimestamp(previous)):
@@ -86,7 +98,7 @@ func (c *itemClock) findChangeTime(
 // findExposureTime returns when the server got a value whose source timestamp does not tell that.
 func (c *itemClock) findExposureTime(value, newest *ua.DataValue, reportedMs int64, times publishTimes) int64 {
 	isPlausible := func(timeMs int64) bool { return timeMs > reportedMs-maxJitterMs && timeMs <= times.publishMs }
-	if serverMs := value.ServerTimestamp.UnixMilli() + times.offsetMs; isPlausible(serverMs) &&
+	if serverMs := times.convertTime(value.ServerTimestamp); isPlausible(serverMs) &&
 		!value.ServerTimestamp.Equal(value.SourceTimestamp) {
 		return serverMs
 	}

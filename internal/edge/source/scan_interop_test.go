@@ -69,6 +69,8 @@ type delivery struct {
 	lateMs int64
 	// hasMixedRates gives every third tag a reading in each tenth scan only.
 	hasMixedRates bool
+	// isCalm changes only the first tag in every scan, and the others in each tenth.
+	isCalm bool
 }
 
 var deliveries = []delivery{
@@ -82,6 +84,7 @@ var deliveries = []delivery{
 	{name: "changes_per_tag_resolution", stampsOnlyChanges: true, hasOwnTimestamps: true, resolution: resolution},
 	{name: "changes_late", stampsOnlyChanges: true, lateMs: 350},
 	{name: "changes_very_late", stampsOnlyChanges: true, lateMs: 2000},
+	{name: "changes_calm_very_late", stampsOnlyChanges: true, isCalm: true, lateMs: 2000},
 }
 
 // turbine holds the readings of one delivery, and what a source has made of them.
@@ -95,6 +98,8 @@ type turbine struct {
 	scans           []schema.RowTable
 	delaysMs        []int64
 	correctionCount int
+	// live holds each tag's samples after the warm-up as clients saw them, without corrections.
+	live [][]sample
 }
 
 func (u *turbine) getTagName(index int) string { return fmt.Sprint(u.name, ".", index) }
@@ -110,7 +115,7 @@ func (u *turbine) deliverScans(ctx context.Context, startMs int64, send func([]t
 		var updates []tagUpdate
 		for index, tag := range turbineTags {
 			value := math.Round((tag.mean+tag.gain*load+tag.noise*random.NormFloat64())*tag.stepCount) / tag.stepCount
-			if u.hasMixedRates && index%3 == 2 && scanIndex%10 != 0 {
+			if (u.hasMixedRates && index%3 == 2 || u.isCalm && index > 0) && scanIndex%10 != 0 {
 				continue
 			}
 			qualities[index], values[index] = schema.Good, schema.FloatValue(value)
@@ -158,11 +163,18 @@ func startTurbine(t *testing.T, d delivery, settings config.Source, send func([]
 func (u *turbine) recordScans(startMs int64) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
+	u.live = make([][]sample, len(turbineTags))
 	u.onScan = func(scan *assembler.Scan) {
 		switch scanIndex := (scan.Times[0] - startMs + scanPeriodMs/3) / scanPeriodMs; {
 		case scan.IsCorrection:
 			u.correctionCount++
 		case scanIndex >= warmUpScanCount && scanIndex < int64(*scanCount):
+			for index, quality := range scan.Qualities {
+				if tag := index % scan.Width; quality == schema.Good {
+					u.live[tag] = append(u.live[tag],
+						sample{scan.Times[index/scan.Width], fmt.Sprint(scan.Values[index].Float())})
+				}
+			}
 			u.delaysMs = append(u.delaysMs, time.Now().UnixMilli()-(startMs+scanIndex*scanPeriodMs+updateDelayMs))
 			u.scans = append(u.scans, schema.RowTable{
 				Width: scan.Width, Times: slices.Clone(scan.Times), Qualities: slices.Clone(scan.Qualities),
@@ -173,7 +185,7 @@ func (u *turbine) recordScans(startMs int64) {
 }
 
 // countWrongSamples counts the samples, and those that the server's log does not have within the resolution.
-func (u *turbine) countWrongSamples(t *testing.T) (sampleCount, wrongCount int) {
+func (u *turbine) countWrongSamples(t *testing.T, listSamples func(index int) []sample) (sampleCount, wrongCount int) {
 	resolutionMs := u.resolution.Milliseconds()
 	for index, log := range u.log {
 		findIndex := func(timeMs int64) int {
@@ -181,7 +193,7 @@ func (u *turbine) countWrongSamples(t *testing.T) (sampleCount, wrongCount int) 
 				func(update tagUpdate, timeMs int64) int { return cmp.Compare(update.TimeMs, timeMs) })
 			return max(position-1, 0)
 		}
-		for _, s := range u.getSamples(u.getTagName(index)) {
+		for _, s := range listSamples(index) {
 			if s.timeMs < log[1].TimeMs {
 				continue // The server may not have had the tag yet.
 			}
@@ -262,9 +274,14 @@ func runTurbines(t *testing.T, list []delivery, settings config.Source, send fun
 }
 
 func (u *turbine) report(t *testing.T) {
-	sampleCount, wrongCount := u.countWrongSamples(t)
+	sampleCount, wrongCount := u.countWrongSamples(t, func(index int) []sample {
+		return u.getSamples(u.getTagName(index))
+	})
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
+	if _, count := u.countWrongSamples(t, func(index int) []sample { return u.live[index] }); count > 0 {
+		t.Errorf("%s: %d live samples differ from the server's log", u.name, count)
+	}
 	slices.Sort(u.delaysMs)
 	rows := u.rows[warmUpScanCount:]
 	idleBits, widenedBits := countBits(u.channels, rows, false), countBits(u.channels, rows, true)

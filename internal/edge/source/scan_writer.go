@@ -8,9 +8,6 @@ import (
 	"twinsync.example/twinsync/internal/schema/record"
 )
 
-// minRaisedInterval is a period that is too short to cause a gap in history.
-const minRaisedInterval = 250 * time.Millisecond
-
 // change is a sample that a source has delivered by itself. Its time is on the sink's clock unless it is a UnixTime.
 type change struct {
 	record.Sample
@@ -33,7 +30,7 @@ type scanWriter struct {
 func newScanWriter(writer *rowWriter, confirmInterval time.Duration) *scanWriter {
 	options := assembler.Options{Channels: writer.ListChannels(), Interval: writer.scanInterval}
 	w := &scanWriter{rowWriter: writer, peer: assembler.New(options), kinds: make([]schema.Kind, len(writer.channels))}
-	options.ConfirmInterval = confirmInterval
+	options.ConfirmInterval, options.NeedsReads = confirmInterval, true
 	w.measured = assembler.New(options)
 	w.applyChannels()
 	return w
@@ -116,15 +113,4 @@ func (w *scanWriter) writeScansAt(nowMs int64) {
 func (w *scanWriter) getTimeout() time.Duration {
 	waitMs := min(w.measured.GetDeadlineMs(), w.peer.GetDeadlineMs()) - w.sink.Now().UnixMilli()
 	return time.Duration(min(waitMs, time.Hour.Milliseconds())) * time.Millisecond
-}
-
-// raiseIntervals gives each slow channel that has no held samples the period of its timestamps, so that it is neither
-// stale nor has gaps between them.
-func (w *scanWriter) raiseIntervals() {
-	for index := range w.channels {
-		period := w.measured.GetRestampPeriod(index)
-		if period > max(w.channels[index].Interval*3/2, minRaisedInterval) {
-			w.raiseInterval(index, period.Round(w.scanInterval))
-		}
-	}
 }

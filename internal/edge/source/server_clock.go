@@ -20,6 +20,9 @@ type serverClock struct {
 	// maxHoldMs is the longest time for which the server holds a request.
 	maxHoldMs int64
 	offsetMs  int64
+	// previousOffsetMs applied until the last step of the clock, which precedes the local time stepEndMs, or 0.
+	previousOffsetMs, stepEndMs int64
+	isMeasured                  bool
 }
 
 // updateOffset takes one exchange and returns the offset.
@@ -27,12 +30,26 @@ func (c *serverClock) updateOffset(sentMs, serverMs, arrivedMs int64) int64 {
 	isPlausible := func(offsetMs int64) bool {
 		return serverMs+offsetMs >= sentMs-toleranceMs && serverMs+offsetMs <= arrivedMs+toleranceMs
 	}
-	switch {
-	case isPlausible(c.offsetMs):
-	case isPlausible(0):
-		c.offsetMs = 0
-	default: // The response may have been delayed, as by a pause of this process.
-		c.offsetMs = min(arrivedMs, sentMs+c.maxHoldMs+maxTransitMs) - serverMs
+	if !isPlausible(c.offsetMs) {
+		c.previousOffsetMs, c.offsetMs = c.offsetMs, 0
+		if !isPlausible(0) { // The response may have been delayed, as by a pause of this process.
+			c.offsetMs = min(arrivedMs, sentMs+c.maxHoldMs+maxTransitMs) - serverMs
+		}
+		if c.isMeasured {
+			c.stepEndMs = serverMs + c.offsetMs
+		}
 	}
+	c.isMeasured = true
 	return c.offsetMs
+}
+
+// convertTime returns the local time of a timestamp in a response of the local time publishMs. The timestamp can be
+// from before the last step. If either offset fits, the later time is used, at which the value certainly existed.
+func (c *serverClock) convertTime(timestamp time.Time, publishMs int64) int64 {
+	beforeStepMs, afterStepMs := timestamp.UnixMilli()+c.previousOffsetMs, timestamp.UnixMilli()+c.offsetMs
+	if c.stepEndMs != 0 && beforeStepMs <= c.stepEndMs+toleranceMs &&
+		(beforeStepMs > afterStepMs || afterStepMs > publishMs+toleranceMs) {
+		return beforeStepMs
+	}
+	return afterStepMs
 }

@@ -77,6 +77,8 @@ type Source struct {
 	canRepeat bool
 	logger    *slog.Logger
 	advisor   advisor
+	// learned is nil unless the peer is an OPC UA server.
+	learned *learnedPeriods
 	// probe, if set, sees every reading and everything that is ignored.
 	probe *Report
 }

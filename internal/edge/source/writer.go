@@ -29,6 +29,9 @@ const (
 	retainedWarning
 	clockWarning
 	correctionWarning
+	readWarning
+	adaptationWarning
+	slowTagWarning
 )
 
 // rowWriter collects readings into rows for a Sink, and limits the rate of warnings.
@@ -82,15 +85,6 @@ func (w *rowWriter) widenKind(channelIndex int, kind schema.Kind) {
 	if !channel.HasType && channel.Kind != schema.Float && channel.Kind != kind {
 		channel.Kind, w.hasNewChannels = kind, true
 		w.logger.Info("the source has decided a channel's type", "channel", channel.Name, "type", table.KindNames[kind])
-	}
-}
-
-// raiseInterval makes staleness allow for a peer that delivers a channel more slowly than requested.
-func (w *rowWriter) raiseInterval(channelIndex int, interval time.Duration) {
-	if channel := &w.channels[channelIndex]; interval > channel.Interval {
-		channel.Interval, w.hasNewChannels = interval, true
-		w.warn(channelIndex, "the source is slower than the channel's interval, which is raised", nil,
-			"channel", channel.Name, "interval", interval.String())
 	}
 }
 

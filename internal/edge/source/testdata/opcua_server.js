@@ -18,6 +18,7 @@ const { OPCUACertificateManager, OPCUAServer, ServerState, StatusCodes, standard
  * @property {number} [minSamplingMs]
  * @property {boolean} [delete] Deletes the variable.
  * @property {number} [clockErrorMs] Makes the variable hold the true time, stamped by a clock with this error.
+ * @property {boolean} [isUnreported] Changes the value that a Read returns, and notifies no subscription.
  * @property {number} [timeMs] The source timestamp of value. The default is now.
  */
 
@@ -54,6 +55,9 @@ function runCommand(server, folder, command) {
         });
   const variable = /** @type {import("node-opcua").UAVariable} */ (namespace.findNode(nodeId) ?? createVariable());
   const { clockErrorMs, timeMs } = command;
+  if (command.isUnreported) {
+    variable.removeAllListeners("value_changed");
+  }
   if (clockErrorMs === undefined) {
     variable.setValueFromSource({ dataType, value: command.value }, StatusCodes.Good, new Date(timeMs ?? Date.now()));
     return;

@@ -1,0 +1,175 @@
+package assembler
+
+import (
+	"slices"
+	"time"
+
+	"twinsync.example/twinsync/internal/schema"
+)
+
+const (
+	// MaxLateness is how long after its timestamp a change can still correct held samples.
+	MaxLateness = 5 * time.Second
+	// MaxMargin is the largest lateness for which a whole scan waits.
+	MaxMargin = 700 * time.Millisecond
+)
+
+const (
+	maxLatenessMs = int64(MaxLateness / time.Millisecond)
+	// The margin is the time that a change may take from its timestamp to the server. No protocol bounds it.
+	minMarginMs = 200
+	maxMarginMs = int64(MaxMargin / time.Millisecond)
+	// latenessDecayMs is the time in which a remembered lateness falls by 1 ms.
+	latenessDecayMs = 400
+	// silenceMarginMs is added to the margin while no tag changes, which is also what a stalled source looks like.
+	silenceMarginMs = 300
+	// maxActivePauseMs is the longest time between timestamps that can keep held values within the lag limit of high.
+	maxActivePauseMs = 1250
+	// maxStallMs is the longest delay of a Confirm, beyond the round trip, across which a value is held.
+	maxStallMs = 500
+)
+
+// lateness is the largest recent time by which a change preceded a Confirm that did not include it.
+type lateness struct{ peakMs, observedMs int64 }
+
+func (l *lateness) getRemainderMs(publishMs int64) int64 {
+	return max(l.peakMs-(publishMs-l.observedMs)/latenessDecayMs, 0)
+}
+
+func (l *lateness) observeDelay(publishMs, delayMs int64) {
+	if delayMs > l.getRemainderMs(publishMs) {
+		*l = lateness{delayMs, publishMs}
+	}
+}
+
+func (l *lateness) getMarginMs(publishMs int64) int64 {
+	return min(max(l.getRemainderMs(publishMs)*3/2, minMarginMs), maxLatenessMs)
+}
+
+// evidence is what the source has stated about the absence of changes.
+type evidence struct {
+	// intervalMs is Options.ConfirmInterval, and roundTripMs the argument of SetRoundTrip.
+	intervalMs, roundTripMs int64
+	// publishMs is the argument of the last Confirm, or 0.
+	publishMs int64
+	// delays holds the recent spans in which a Confirm was overdue, in ascending order.
+	delays   []span
+	lateness lateness
+}
+
+type span struct{ startMs, endMs int64 }
+
+// getWatermarkMs returns the time up to which every change counts as reported, if that takes extraMs more than the
+// margin. A server that has stalled needs the same time for its backlog, counted from the end of the stall.
+func (e *evidence) getWatermarkMs(extraMs int64) int64 {
+	watermarkMs := e.publishMs - min(e.lateness.getMarginMs(e.publishMs), maxMarginMs) - extraMs
+	for _, delay := range e.delays {
+		if watermarkMs < delay.endMs {
+			return min(watermarkMs, delay.startMs)
+		}
+	}
+	return watermarkMs
+}
+
+// hasSamplingDelay reports whether a server that samples every samplingMs may have skipped a sample since timeMs.
+func (e *evidence) hasSamplingDelay(timeMs, samplingMs int64) bool {
+	return samplingMs > 0 && slices.ContainsFunc(e.delays, func(delay span) bool {
+		return timeMs <= delay.endMs+samplingMs && delay.endMs-delay.startMs-e.roundTripMs > samplingMs/2
+	})
+}
+
+// SetRoundTrip states by how much the network lengthens the time between two calls of Confirm.
+func (a *Assembler) SetRoundTrip(roundTrip time.Duration) {
+	a.evidence.roundTripMs = roundTrip.Milliseconds()
+}
+
+// Confirm states that every change that the server had at publishMs has been added.
+func (a *Assembler) Confirm(publishMs int64) {
+	e := &a.evidence
+	if publishMs <= e.publishMs {
+		return
+	}
+	e.delays = slices.DeleteFunc(e.delays, func(delay span) bool { return delay.endMs < publishMs-maxLatenessMs })
+	if dueMs := e.publishMs + e.intervalMs; e.publishMs != 0 && publishMs > dueMs {
+		e.delays = append(e.delays, span{dueMs, publishMs})
+		// A server that did not publish in time did not sample in time either.
+		if publishMs-dueMs-e.roundTripMs > maxStallMs {
+			for index := range a.tags {
+				a.tags[index].unobservedMs = publishMs + a.tags[index].samplingMs
+			}
+		}
+	}
+	e.publishMs = publishMs
+}
+
+// ConfirmValue states that a read at or after timeMs has returned the value of the channel's last change.
+func (a *Assembler) ConfirmValue(channel int, timeMs int64) { a.tags[channel].readMs = timeMs }
+
+// observeLateness takes a change of t. One that other scans have overtaken delays t's own held samples from now on.
+func (a *Assembler) observeLateness(t *tag, timeMs int64) {
+	e := &a.evidence
+	if timeMs <= t.unobservedMs || t.changedMs == 0 {
+		return
+	}
+	delayMs := e.publishMs - timeMs - t.samplingMs
+	e.lateness.observeDelay(e.publishMs, min(delayMs, maxMarginMs))
+	switch {
+	case delayMs <= minMarginMs:
+		t.lateness.peakMs /= 2
+	case delayMs > maxMarginMs && (timeMs <= a.scanEndMs || t.lateness.getRemainderMs(e.publishMs) > 0):
+		t.lateness.observeDelay(e.publishMs, min(delayMs, maxLatenessMs))
+	}
+}
+
+// needsRead is false if a pending change is the evidence, or if there is no number to confirm.
+func (a *Assembler) needsRead(t *tag) bool {
+	return a.needsReads && len(t.queue) == 0 && t.held.Quality == schema.Good
+}
+
+// getTagWatermarkMs returns the time up to which t has no change but those that have been added.
+func (a *Assembler) getTagWatermarkMs(t *tag) int64 {
+	e := &a.evidence
+	watermarkMs := min(e.getWatermarkMs(t.samplingMs), e.publishMs-t.lateness.getMarginMs(e.publishMs)-t.samplingMs)
+	if a.needsRead(t) {
+		return min(watermarkMs, max(t.readMs, t.changedMs))
+	}
+	return watermarkMs
+}
+
+// progress is what the timestamps of all tags show about the source behind the server.
+type progress struct {
+	// latestMs is the latest timestamp, and channel the tag that has it.
+	latestMs int64
+	channel  int
+	// activeCount rises with each scan and falls with each pause above maxActivePauseMs. countedMs is its last rise.
+	activeCount int
+	countedMs   int64
+}
+
+func (p *progress) observeChange(change *Change, intervalMs int64) {
+	if change.TimeMs <= p.latestMs {
+		return
+	}
+	if change.TimeMs-p.latestMs > maxActivePauseMs {
+		// One pause of an active source is a stall, which may recur at once.
+		p.activeCount = min(p.activeCount, 2*steadyCount) / 2
+	} else if change.TimeMs-p.countedMs > intervalMs/2 {
+		p.activeCount, p.countedMs = p.activeCount+1, change.TimeMs
+	}
+	p.latestMs, p.channel = change.TimeMs, change.Channel
+}
+
+// getSilenceWatermarkMs returns the time up to which values are held although no tag has a later timestamp. The
+// server then cannot tell a constant source from one that is late or has stopped.
+func (a *Assembler) getSilenceWatermarkMs() int64 {
+	e, p := &a.evidence, &a.progress
+	watermarkMs := min(e.getWatermarkMs(silenceMarginMs),
+		e.publishMs-a.tags[p.channel].lateness.getMarginMs(e.publishMs))
+	switch {
+	case p.activeCount >= steadyCount && watermarkMs <= p.latestMs+maxLatenessMs:
+		return min(watermarkMs, p.latestMs)
+	case a.restampMs > 0:
+		return min(watermarkMs, p.latestMs+a.restampMs-a.getStepMs()/2)
+	}
+	return watermarkMs
+}

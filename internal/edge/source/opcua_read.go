@@ -1,0 +1,138 @@
+package source
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/gopcua/opcua"
+	"github.com/gopcua/opcua/id"
+	"github.com/gopcua/opcua/ua"
+)
+
+const (
+	// Reads are a quarter of source.interval apart, within these limits. The lower is the age that a held sample has
+	// in any case.
+	minReadInterval, maxReadInterval = 200 * time.Millisecond, time.Second
+	// roundTripCount is the number of recent reads of which the fastest gives the network's round trip.
+	roundTripCount = 8
+	// maxNodesPerRead applies unless the server refuses that many.
+	maxNodesPerRead = 500
+)
+
+// readResult is one read of the held values and of the server's state.
+type readResult struct {
+	// sentMs precedes the read, on the sink's clock.
+	sentMs    int64
+	roundTrip time.Duration
+	// values holds one value for each of channels.
+	channels []int
+	values   []*ua.DataValue
+	err      error
+}
+
+// valueReader reads the held values beside the Publish requests, so that a slow read delays no change. A keep-alive
+// only says that the server has noticed no change, whereas a Read with a MaxAge of 0 makes it ask its data source
+// (OPC 10000-4, section 5.10.2).
+type valueReader struct {
+	client *opcua.Client
+	// batchSize is the number of nodes in one request.
+	batchSize int
+
+	mutex sync.Mutex
+	// nodes has nil for each channel that is not to be read.
+	nodes []*ua.NodeID
+	// result is nil once it has been taken.
+	result *readResult
+}
+
+// run reads once per interval, until ctx ends or the server is not running.
+func (r *valueReader) run(ctx context.Context, getTime func() time.Time, interval time.Duration) {
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	var roundTrips []time.Duration
+	for {
+		sentAt := getTime()
+		result := &readResult{sentMs: sentAt.UnixMilli()}
+		result.channels, result.values, result.err = r.readValues(ctx)
+		roundTrips = append(roundTrips[max(len(roundTrips)+1-roundTripCount, 0):], getTime().Sub(sentAt))
+		result.roundTrip = slices.Min(roundTrips)
+		r.mutex.Lock()
+		r.result = result
+		r.mutex.Unlock()
+		if errors.Is(result.err, errNotRunning) {
+			return
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+	}
+}
+
+func (r *valueReader) readValues(ctx context.Context) (channels []int, values []*ua.DataValue, err error) {
+	var nodes []*ua.ReadValueID
+	r.mutex.Lock()
+	for channel, node := range r.nodes {
+		if node != nil {
+			channels, nodes = append(channels, channel), append(nodes, newReadValueID(node, ua.AttributeIDValue))
+		}
+	}
+	r.mutex.Unlock()
+	// A suspended server keeps sending keep-alives, and need not report its state as a change.
+	nodes = append(nodes, newReadValueID(ua.NewNumericNodeID(0, id.Server_ServerStatus_State), ua.AttributeIDValue))
+	for len(nodes) > 0 {
+		count := min(r.batchSize, len(nodes))
+		switch batch, err := readNodes(ctx, r.client, nodes[:count]); {
+		case errors.Is(err, ua.StatusBadTooManyOperations) && count > 1:
+			r.batchSize = count / 2
+		case err != nil:
+			return nil, nil, fmt.Errorf("read %d nodes: %w", count, err)
+		default:
+			nodes, values = nodes[count:], append(values, batch...)
+		}
+	}
+	return channels, values[:len(channels)], checkStateValue(values[len(channels)])
+}
+
+// takeResult returns the latest read, or nil if it has been taken, and selects the nodes of the next ones.
+func (r *valueReader) takeResult(state *subscriptionState) *readResult {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for index := range state.items {
+		r.nodes[index] = nil
+		if item := &state.items[index]; item.state == monitored && !state.trustsSourceTime &&
+			state.scans.measured.GetRestampPeriod(index) == 0 {
+			r.nodes[index] = item.node
+		}
+	}
+	result := r.result
+	r.result = nil
+	return result
+}
+
+// handleRead confirms each value that equals its channel's last notification.
+func (s *subscriptionState) handleRead(result *readResult) error {
+	switch {
+	case result == nil:
+		return nil
+	case errors.Is(result.err, errNotRunning):
+		return result.err
+	case result.err != nil:
+		s.writer.warn(readWarning, "cannot confirm unchanged values, which go stale", result.err)
+		return nil
+	}
+	s.scans.measured.SetRoundTrip(result.roundTrip)
+	for position, channel := range result.channels {
+		if latest, value := s.items[channel].latest, result.values[position]; latest != nil &&
+			latest.Status&subCodeMask == value.Status&subCodeMask && reflect.DeepEqual(latest.Value, value.Value) {
+			s.scans.measured.ConfirmValue(channel, result.sentMs)
+		}
+	}
+	return nil
+}

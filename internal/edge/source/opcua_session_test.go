@@ -1,0 +1,107 @@
+package source
+
+import (
+	"strconv"
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+// restampValue publishes every 100 ms from fromMs to toMs, with a new timestamp for the value 1 every periodMs.
+func (s *scriptedServer) restampValue(fromMs, toMs, periodMs int64) {
+	s.t.Helper()
+	for timeMs := fromMs; timeMs <= toMs; timeMs += 100 {
+		s.publish(timeMs, timeMs, false, [2]int64{timeMs / periodMs * periodMs, 1})
+	}
+}
+
+// checkTimeErrors expects each value, which is the time at which the server got it, to have its first sample within
+// 200 ms of that time.
+func (s *scriptedServer) checkTimeErrors() {
+	s.t.Helper()
+	previous := ""
+	for _, sample := range s.getSamples("a") {
+		errorMs := sample.timeMs - noonMs - expect.Must(strconv.ParseInt(sample.text, 10, 64))
+		if sample.text != previous && max(errorMs, -errorMs) > 200 {
+			s.t.Fatalf("the time of %v is wrong by %d ms", sample, errorMs)
+		}
+		previous = sample.text
+	}
+}
+
+func TestFrozenTagStaysStaleInLaterSessionsAndRuns(t *testing.T) {
+	directory := t.TempDir()
+	s := startScriptedDevice(t, directory, "high")
+	s.restampValue(100, 3000, 100)
+	s.subscribe(10_000)
+	s.publish(10_100, 10_100, false, [2]int64{3000, 1})
+	s.keepAlive(10_200, 20_000)
+	expect.Equal(t, "the latest sample after a reconnection", s.getLatest("a"), sample{noonMs + 3000, "1"})
+
+	s = startScriptedDevice(t, directory, "high")
+	s.subscribe(30_000)
+	s.publish(30_100, 30_100, false, [2]int64{3000, 1})
+	s.keepAlive(30_200, 40_000)
+	s.restampValue(40_100, 40_100, 100)
+	s.keepAlive(40_200, 50_000)
+	s.checkSamples(t, "a", sample{noonMs + 40_100, "1"})
+}
+
+func TestRaisedIntervalReturnsAndSparesTheLimitOfHigh(t *testing.T) {
+	for priority, expected := range map[string]time.Duration{"low": 5 * time.Second, "high": time.Second} {
+		for _, restarts := range []bool{false, true} {
+			directory := t.TempDir()
+			s := startScriptedDevice(t, directory, priority)
+			s.restampValue(100, 50_000, 5000)
+			channel := s.getChannel(0)
+			expect.Equal(t, "the raised interval", channel.Interval, expected)
+			if priority == "high" {
+				expect.Equal(t, "the stale limit", channel.StaleAfter(schema.DefaultLagLimits()), 2*time.Second)
+			}
+			if restarts {
+				s = startScriptedDevice(t, directory, priority)
+				s.subscribe(50_000)
+			}
+			s.restampValue(50_100, 52_000, 100)
+			expect.Equal(t, "the interval afterwards", s.getChannel(0).Interval, 100*time.Millisecond)
+		}
+	}
+}
+
+func TestChangeBeforeAClockStepKeepsItsTime(t *testing.T) {
+	for _, clockErrorMs := range []int64{-3000, -400, 3000} {
+		for _, publishMs := range []int64{5100, 5200} { // A sampled change can come one response after the step.
+			s := newScriptedServer(t, clockErrorMs)
+			s.publish(100, 100, false, [2]int64{10, 10})
+			s.keepAlive(200, 5000)
+			s.clockErrorMs = 0
+			s.keepAlive(5100, publishMs-100)
+			s.publish(publishMs, publishMs, false, [2]int64{5050 + clockErrorMs, 5050})
+			s.keepAlive(publishMs+100, 6000)
+			s.publish(6100, 6100, false, [2]int64{6050, 6050})
+			expect.Equal(t, "the latest sample", s.getLatest("a"), sample{noonMs + 6050, "6050"})
+			s.checkTimeErrors()
+		}
+	}
+}
+
+func TestSourceClockThatIsAheadIsNotBelievedAfterADelay(t *testing.T) {
+	const leadMs = 2500
+	for _, lastQueuedMs := range []int64{1100, 4400} {
+		s := newScriptedServer(t, 0)
+		for timeMs := int64(100); timeMs <= 1000; timeMs += 100 {
+			s.publish(timeMs, timeMs, false, [2]int64{timeMs + leadMs, timeMs})
+		}
+		var queued [][2]int64
+		for timeMs := int64(1100); timeMs <= lastQueuedMs; timeMs += 100 {
+			queued = append(queued, [2]int64{timeMs + leadMs, timeMs})
+		}
+		s.publish(4400, 4400, false, queued...)
+		expect.Equal(t, "the latest value", s.getLatest("a").text, strconv.FormatInt(lastQueuedMs, 10))
+		s.checkTimeErrors()
+		s.publish(4500, 4500, false, [2]int64{4470, 4470})
+		expect.Equal(t, "the sample of the corrected clock", s.getLatest("a"), sample{noonMs + 4470, "4470"})
+	}
+}
