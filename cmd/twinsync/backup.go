@@ -1,9 +1,12 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -43,10 +46,46 @@ func newBackupCommand() *cobra.Command {
 		if !found {
 			return fmt.Errorf("node %q is not in the topology", credential.Node)
 		}
-		return atomicfile.Stream(arguments[0], 0o600, func(writer io.Writer) error {
-			return cluster.FetchBackup(command.Context(), credential, node.PeerAddress, writer)
+		var sites []string
+		err := atomicfile.Stream(arguments[0], 0o600, func(writer io.Writer) (err error) {
+			if sites, err = cluster.FetchBackup(command.Context(), credential, node.PeerAddress, writer); err != nil {
+				return err
+			}
+			return checkBackupReplacement(arguments[0], sites)
 		})
+		if err != nil {
+			return err
+		}
+		for _, site := range sites {
+			command.Printf("backed up site %s\n", site)
+		}
+		for _, site := range settings.Topology.ListStoredSites() {
+			if !slices.Contains(sites, site.Name) {
+				command.Printf("not in this backup: site %s, which needs a ready replica on one of %s\n", site.Name,
+					strings.Join(site.Replicas, ", "))
+			}
+		}
+		return nil
 	})
+}
+
+// checkBackupReplacement fails if the file at path is a backup with a site that is not in sites.
+func checkBackupReplacement(path string, sites []string) error {
+	previous, err := os.Open(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer func() { _ = previous.Close() }()
+	previousSites, _ := cluster.ListBackupSites(previous) // what cannot be read cannot be restored either
+	for _, site := range previousSites {
+		if !slices.Contains(sites, site) {
+			return fmt.Errorf("%s is unchanged, because it holds site %s and this node has no ready replica of it; "+
+				"move that file away or choose another OUTPUT", path, site)
+		}
+	}
+	return nil
 }
 
 func newRestoreCommand() *cobra.Command {

@@ -24,6 +24,8 @@ type directory struct {
 	topology   config.Topology
 	placements []api.Placement
 	groups     map[string]*cluster.Group
+	// removedGroups holds the replicas of removed sites that the topology places on this node.
+	removedGroups []*cluster.Group
 }
 
 // newDirectory leaves out a replica that has moved and can no longer serve. It is deleted only
@@ -31,9 +33,12 @@ type directory struct {
 func newDirectory(nodeName string, topology config.Topology, groups []*cluster.Group) *directory {
 	result := &directory{topology: topology, groups: map[string]*cluster.Group{}}
 	for _, group := range groups {
-		if site, _ := topology.FindSite(group.Site()); slices.Contains(site.Replicas, nodeName) ||
-			group.Status().Ready {
+		site, _ := topology.FindStoredSite(group.Site())
+		isPlaced := slices.Contains(site.Replicas, nodeName)
+		if _, isPlanned := topology.FindSite(group.Site()); isPlanned && (isPlaced || group.Status().Ready) {
 			result.groups[group.Site()] = group
+		} else if isPlaced {
+			result.removedGroups = append(result.removedGroups, group)
 		}
 	}
 	for _, site := range topology.Sites {
@@ -52,6 +57,17 @@ func getMachine(group *cluster.Group) *Machine { return group.StateMachine().(*M
 
 // ListSites implements server.Backend.
 func (n *Node) ListSites() []api.Placement { return n.directory.Load().placements }
+
+// ListUnreadyRemovedSites implements server.Backend.
+func (n *Node) ListUnreadyRemovedSites() (sites []*apiv1.SiteError) {
+	for _, group := range n.directory.Load().removedGroups {
+		if status := group.Status(); !status.Ready {
+			sites = append(sites, &apiv1.SiteError{Site: group.Site(), Reason: fmt.Sprintf(
+				"the site is removed, and its copy on %s is not ready: %s", n.credential.Node, status.Reason)})
+		}
+	}
+	return sites
+}
 
 // GetReplica implements server.Backend.
 func (n *Node) GetReplica(site string) (api.Replica, bool) {

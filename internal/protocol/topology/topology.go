@@ -20,6 +20,8 @@ type Topology struct {
 	Generation uint64 `yaml:"generation"`
 	Nodes      []Node `yaml:"nodes"`
 	Sites      []Site `yaml:"sites"`
+	// RemovedSites have left the plan. Their data stays replicated, but is not served and does not expire.
+	RemovedSites []Site `yaml:"removed_sites,omitempty"`
 }
 
 // Node holds the addresses at which others reach one shore node.
@@ -68,9 +70,22 @@ func (t *Topology) FindNode(name string) (Node, bool) {
 	return Node{}, false
 }
 
-// FindSite returns the site called name.
-func (t *Topology) FindSite(name string) (Site, bool) {
-	for _, site := range t.Sites {
+// FindSite returns the planned site called name.
+func (t *Topology) FindSite(name string) (Site, bool) { return findSite(t.Sites, name) }
+
+// FindStoredSite returns the planned or removed site called name.
+func (t *Topology) FindStoredSite(name string) (Site, bool) {
+	if site, found := t.FindSite(name); found {
+		return site, true
+	}
+	return findSite(t.RemovedSites, name)
+}
+
+// ListStoredSites returns the planned sites and then the removed ones.
+func (t *Topology) ListStoredSites() []Site { return slices.Concat(t.Sites, t.RemovedSites) }
+
+func findSite(sites []Site, name string) (Site, bool) {
+	for _, site := range sites {
 		if site.Name == name {
 			return site, true
 		}
@@ -90,9 +105,10 @@ func (t *Topology) Validate() error {
 			return fmt.Errorf("topology node %q: %w", node.Name, err)
 		}
 	}
-	for index, site := range t.Sites {
+	sites := t.ListStoredSites()
+	for index, site := range sites {
 		err := t.validateSite(site)
-		if slices.ContainsFunc(t.Sites[:index], func(other Site) bool { return other.Name == site.Name }) {
+		if slices.ContainsFunc(sites[:index], func(other Site) bool { return other.Name == site.Name }) {
 			err = errors.New("is listed twice")
 		}
 		if err != nil {

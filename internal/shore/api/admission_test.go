@@ -24,6 +24,8 @@ type stubReplica struct {
 	isFrozen bool
 }
 
+func (stubBackend) ListUnreadyRemovedSites() []*apiv1.SiteError { return nil }
+
 func (stubBackend) ListSites() []Placement {
 	return []Placement{{Site: "a"}, {Site: "b"}, {Site: "frozen"}}
 }

@@ -158,7 +158,7 @@ func (s *Server) ListAlarmEvents(
 				weight += 1 + len(message.Transitions)/transitionsPerAlarmEvent
 				return true
 			})
-			return response, err
+			return response, query.ConvertError(err)
 		},
 	}.run(ctx, s, target)
 }

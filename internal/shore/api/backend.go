@@ -1,6 +1,7 @@
 package api
 
 import (
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/internal/shore/api/live"
 )
 
@@ -10,6 +11,9 @@ type Backend interface {
 	ListSites() []Placement
 	// GetReplica returns this node's replica of site, if it has one.
 	GetReplica(site string) (Replica, bool)
+	// ListUnreadyRemovedSites describes this node's replicas of removed sites that are not ready. Nobody reads them,
+	// but whoever replaces disks must wait for them.
+	ListUnreadyRemovedSites() []*apiv1.SiteError
 }
 
 // Placement names the nodes that hold one site's replicas.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 
 	"connectrpc.com/connect"
 	"connectrpc.com/grpchealth"
@@ -11,16 +12,20 @@ import (
 
 	"twinsync.example/twinsync/api/twinsync/v1/twinsyncv1connect"
 	"twinsync.example/twinsync/internal/shore/api/apierror"
+	"twinsync.example/twinsync/internal/shore/api/live"
 )
 
-// isReady reports whether every replica on this node can serve a read now, and its gateways are connected
-// and not stalled.
+// isReady reports whether every replica on this node is a ready voter that can serve a read now, so that another node
+// may be stopped or emptied, and its gateways are connected and not stalled.
 func (s *Server) isReady(ctx context.Context) bool {
 	var group errgroup.Group
-	for _, local := range s.listLocalSites() {
+	sites := s.listLocalSites()
+	for _, local := range sites {
 		group.Go(func() error { return local.WaitForQuorum(ctx) })
 	}
-	return group.Wait() == nil && (s.isConnected == nil || s.isConnected())
+	isUnready := func(local *live.Site) bool { return !local.Replica.GetStatus().GetReady() }
+	return group.Wait() == nil && !slices.ContainsFunc(sites, isUnready) &&
+		len(s.backend.ListUnreadyRemovedSites()) == 0 && (s.isConnected == nil || s.isConnected())
 }
 
 // serveReadiness needs no token, so it names no site.

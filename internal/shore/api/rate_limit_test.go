@@ -8,12 +8,15 @@ import (
 	"testing/synctest"
 	"time"
 
+	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
 	"twinsync.example/twinsync/api/twinsync/v1/twinsyncv1connect"
 	"twinsync.example/twinsync/internal/ops/config"
 	"twinsync.example/twinsync/internal/shore/api/live"
 )
 
 type emptyBackend struct{}
+
+func (emptyBackend) ListUnreadyRemovedSites() []*apiv1.SiteError { return nil }
 
 func (emptyBackend) ListSites() []Placement { return nil }
 

@@ -31,6 +31,11 @@ func (s *Server) GetStatus(ctx context.Context, request *apiv1.GetStatusRequest)
 			return &apiv1.GetStatusResponse{Sites: []*apiv1.SiteStatus{local.GetStatus()}}, nil
 		},
 	}.gather(ctx, s, targets)
+	for _, site := range s.backend.ListUnreadyRemovedSites() {
+		if c := getCaller(ctx); request.Site == "" && c.site == "" && c.mayAccess(site.GetSite()) {
+			unavailable = append(unavailable, site)
+		}
+	}
 	return &apiv1.GetStatusResponse{
 		Sites: concatenate(responses, (*apiv1.GetStatusResponse).GetSites), UnavailableSites: unavailable,
 	}, err

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"twinsync.example/twinsync/internal/ops/pki"
@@ -27,24 +28,30 @@ func writeRecord(writer io.Writer, kind byte, data []byte) error {
 	return transport.WriteFrame(writer, append([]byte{kind}, data...))
 }
 
-// serveBackup writes a backup of every site on this node.
+// serveBackup writes a backup of every site on this node. A replica that is not ready fails the backup if the plan
+// places it here, and is left out otherwise.
 func (n *Node) serveBackup(ctx context.Context, writer io.Writer) error {
 	if _, err := io.WriteString(writer, backupMagic); err != nil {
 		return err
 	}
+	topology := n.GetTopology()
 	for _, group := range n.Groups() {
-		if err := group.writeBackup(ctx, writer); err != nil {
+		err := group.Barrier(ctx)
+		if site, _ := topology.FindSite(group.site); err != nil && !slices.Contains(site.Replicas, n.options.Name) {
+			continue
+		}
+		if err == nil {
+			err = group.writeBackup(writer)
+		}
+		if err != nil {
 			return errors.Join(err, writeRecord(writer, recordError, []byte(err.Error())))
 		}
 	}
 	return writeRecord(writer, recordEnd, nil)
 }
 
-// writeBackup writes the site as of one log position, which includes everything saved before the call.
-func (g *Group) writeBackup(ctx context.Context, writer io.Writer) (err error) {
-	if err := g.Barrier(ctx); err != nil {
-		return err
-	}
+// writeBackup writes the site as of one log position, which includes everything applied before the call.
+func (g *Group) writeBackup(writer io.Writer) (err error) {
 	var export *storage.Export
 	done := make(chan struct{})
 	g.node.run(func(now time.Duration) {
@@ -91,15 +98,31 @@ func readBackup(reader io.Reader, handleChunk func([]byte) error) error {
 	}
 }
 
+// ListBackupSites reads a backup and returns the names of its sites. After an error, those are the ones read so far.
+func ListBackupSites(backup io.Reader) (sites []string, err error) {
+	err = readBackup(bufio.NewReader(backup), func(chunk []byte) error {
+		if site, isHeader := storage.ParseChunkSite(chunk); isHeader {
+			sites = append(sites, site)
+		}
+		return nil
+	})
+	return sites, err
+}
+
 // FetchBackup writes a backup of the running node that credential belongs to, which listens for
-// peers at address. The node keeps serving meanwhile.
-func FetchBackup(ctx context.Context, credential *pki.Credential, address string, writer io.Writer) error {
+// peers at address, and returns its sites: at least one. The node keeps serving meanwhile.
+func FetchBackup(ctx context.Context, credential *pki.Credential, address string, writer io.Writer) ([]string, error) {
 	connection, err := transport.OpenStream(ctx, credential, credential.Node, address)
 	if err != nil {
-		return fmt.Errorf("connect to node %s, which must be running: %w", credential.Node, err)
+		return nil, fmt.Errorf("connect to node %s, which must be running: %w", credential.Node, err)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = connection.Close() })
-	return readBackup(bufio.NewReader(io.TeeReader(connection, writer)), func([]byte) error { return nil })
+	sites, err := ListBackupSites(io.TeeReader(connection, writer))
+	if err == nil && len(sites) == 0 {
+		err = fmt.Errorf("node %s holds no site; take the backup on a twin that `twinsync status` lists for the site",
+			credential.Node)
+	}
+	return sites, err
 }

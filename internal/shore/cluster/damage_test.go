@@ -19,7 +19,7 @@ import (
 // corruptTable stops a node, overwrites 16 bytes of the table whose keys start with prefix, and returns its path.
 func (c *testCluster) corruptTable(index int, prefix []byte) string {
 	c.test.Helper()
-	db := c.nodes[index].disk.GetStore(testSite).DB
+	db := c.nodes[index].disk.GetStore(testSite).DB.(*pebble.DB)
 	expect.NoError(c.test, db.Compact(c.test.Context(), []byte{0}, []byte{0xff}, false))
 	levels, err := db.SSTables(pebble.WithKeyRangeFilter(prefix, store.GetPrefixEnd(prefix)))
 	expect.NoError(c.test, err)

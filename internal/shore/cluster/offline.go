@@ -57,7 +57,7 @@ func RestoreBackup(
 			return err
 		}
 		imports = slices.DeleteFunc(imports, func(staged *storage.Import) bool {
-			site, found := topology.FindSite(staged.Site)
+			site, found := topology.FindStoredSite(staged.Site)
 			if found && site.Replicas[0] == name {
 				restored = append(restored, staged.Site)
 				return false

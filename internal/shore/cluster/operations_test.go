@@ -31,8 +31,8 @@ func TestBackupRestoresIntoNewCluster(t *testing.T) {
 	old.start(0, 1, 2)
 	expected := old.commit(old.waitForLeader(), strings.Repeat("history", 10_000), 25)
 	var backup bytes.Buffer
-	expect.NoError(t,
-		FetchBackup(t.Context(), old.options[1].Credential, old.options[1].Topology.Nodes[1].PeerAddress, &backup))
+	_, err := FetchBackup(t.Context(), old.options[1].Credential, old.options[1].Topology.Nodes[1].PeerAddress, &backup)
+	expect.NoError(t, err)
 
 	c := newTestCluster(t, 3)
 	restore := func(index int, data []byte) error {

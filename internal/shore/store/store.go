@@ -2,15 +2,28 @@
 package store
 
 import (
+	"context"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 )
 
+// Database is the part of *pebble.DB that a state machine and its tests use. NewIter fails once the site's
+// keys are deleted.
+type Database interface {
+	pebble.Reader
+	pebble.Writer
+	NewBatch(...pebble.BatchOption) *pebble.Batch
+	Flush() error
+	Compact(ctx context.Context, start, end []byte, parallelize bool) error
+	Excise(ctx context.Context, span pebble.KeyRange) error
+	EstimateDiskUsage(start, end []byte) (uint64, error)
+}
+
 // Store is the range of keys in DB that start with Prefix. No site's Prefix is a prefix of
 // another's, and each has a byte below 0xff.
 type Store struct {
-	DB     *pebble.DB
+	DB     Database
 	Prefix []byte
 }
 

@@ -22,6 +22,8 @@ type applier struct {
 	index  uint64
 	timeMs int64
 	era    clock.Era
+	// isSuspended means that the state machine did not get the last entry.
+	isSuspended bool
 	// version is Options.ApplyVersion.
 	version uint64
 	// jobAgreement belongs to the jobs of queue, and agreement is its value after the last finished one.
@@ -65,7 +67,7 @@ func (a *applier) dispatchEntries(m *raftpb.Message) {
 		return err
 	}, func() {
 		if len(entries) > 0 {
-			a.era = entries[len(entries)-1].Era
+			a.era, a.isSuspended = entries[len(entries)-1].Era, entries[len(entries)-1].isSuspended
 			r.node.clock.ObserveWitnesses(r.node.now, a.era, leadsMs)
 		}
 		respond()
@@ -98,6 +100,9 @@ func (a *applier) applyEntries(log *storage.Log, entries []committedEntry) (lead
 		}
 		if err := a.advanceAgreement(entry); err != nil {
 			return nil, fmt.Errorf("entry %d: %w", entry.Index, err)
+		}
+		if entry.isSuspended {
+			continue
 		}
 		if err := a.machine.Apply(entry.Entry); err != nil {
 			return nil, fmt.Errorf("entry %d: %w", entry.Index, err)

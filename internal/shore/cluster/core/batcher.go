@@ -66,10 +66,14 @@ func setMark(marks []mark, m mark) []mark {
 	return append(marks, m)
 }
 
+func (b *batcher) mayProposeCommands() bool {
+	return b.replica.hasRedundancy() && b.replica.isPlanned()
+}
+
 // proposeEntries proposes the queued commands, or an empty entry if one is due.
 func (b *batcher) proposeEntries() {
 	r := b.replica
-	for r.hasRedundancy() && len(b.queue) > 0 || r.node.uptime >= b.nextEntryAt {
+	for b.mayProposeCommands() && len(b.queue) > 0 || r.node.uptime >= b.nextEntryAt {
 		data, size := b.buildEntry()
 		if r.raft.getForInput().Propose(data.appendTo(make([]byte, 0, size+128))) != nil {
 			return // a handover is in progress, or too much is uncommitted
@@ -85,11 +89,14 @@ func (b *batcher) buildEntry() (data entryData, size int) {
 	r, n := b.replica, b.replica.node
 	data = entryData{
 		timeMs: n.clock.GetTimeMs(n.now), era: n.clock.GetEra(), marks: slices.Clone(b.repeats),
-		epoch:        Epoch{ID: r.log.Lineage.GetEpoch(), IsRollback: r.log.Lineage.Generation > 0},
-		entryControl: entryControl{applyVersion: r.applier.version, fingerprint: r.applier.getProposedFingerprint()},
+		epoch: Epoch{ID: r.log.Lineage.GetEpoch(), IsRollback: r.log.Lineage.Generation > 0},
+		entryControl: entryControl{
+			applyVersion: r.applier.version, fingerprint: r.applier.getProposedFingerprint(),
+			isSuspended: !r.isPlanned(),
+		},
 	}
 	for _, queued := range b.queue {
-		if size >= batchBytes || !r.hasRedundancy() {
+		if size >= batchBytes || !b.mayProposeCommands() {
 			break
 		}
 		data.marks, data.commands = setMark(data.marks, queued.mark), append(data.commands, queued.data)

@@ -11,7 +11,8 @@ import (
 	"twinsync.example/twinsync/internal/protocol/topology"
 )
 
-const topologyVersion = 1
+// A stored topology can have versionWithoutRemovedSites.
+const topologyVersion, versionWithoutRemovedSites = 2, 1
 
 // A member ID is 31 bits that identify the node, then 32 random bits. A Raft configuration is
 // thereby enough to route messages, and a node that lost its promises never reuses an ID.
@@ -69,7 +70,7 @@ func (n *Node) adoptTopology(next topology.Topology) {
 	for _, r := range n.replicas {
 		r.membership.resetCache()
 	}
-	for _, site := range next.Sites {
+	for _, site := range next.ListStoredSites() {
 		if slices.Contains(site.Replicas, n.options.Name) && n.findReplica(site.Name) == nil {
 			n.addReplica(n.disk.CreateLog(site.Name))
 		}
@@ -108,8 +109,12 @@ func appendTopology(dst []byte, value topology.Topology) []byte {
 			dst = wire.AppendString(dst, text)
 		}
 	}
-	dst = binary.AppendUvarint(dst, uint64(len(value.Sites)))
-	for _, site := range value.Sites {
+	return appendSites(appendSites(dst, value.Sites), value.RemovedSites)
+}
+
+func appendSites(dst []byte, sites []topology.Site) []byte {
+	dst = binary.AppendUvarint(dst, uint64(len(sites)))
+	for _, site := range sites {
 		dst = binary.AppendUvarint(wire.AppendString(dst, site.Name), uint64(len(site.Replicas)))
 		for _, name := range site.Replicas {
 			dst = wire.AppendString(dst, name)
@@ -120,7 +125,12 @@ func appendTopology(dst []byte, value topology.Topology) []byte {
 
 func parseTopology(data []byte) (topology.Topology, error) {
 	reader := wire.NewReader(data)
-	reader.ExpectVersion("topology", topologyVersion)
+	hasRemovedSites := !bytes.HasPrefix(data, []byte{versionWithoutRemovedSites})
+	if hasRemovedSites {
+		reader.ExpectVersion("topology", topologyVersion)
+	} else {
+		reader.ReadUint8()
+	}
 	value := topology.Topology{Generation: reader.ReadUvarint()}
 	for range reader.ReadCount() {
 		value.Nodes = append(value.Nodes, topology.Node{
@@ -128,15 +138,23 @@ func parseTopology(data []byte) (topology.Topology, error) {
 			LinkAddress: reader.ReadString(), APIAddress: reader.ReadString(),
 		})
 	}
-	for range reader.ReadCount() {
-		site := topology.Site{Name: reader.ReadString()}
-		for range reader.ReadCount() {
-			site.Replicas = append(site.Replicas, reader.ReadString())
-		}
-		value.Sites = append(value.Sites, site)
+	value.Sites = readSites(reader)
+	if hasRemovedSites {
+		value.RemovedSites = readSites(reader)
 	}
 	if err := reader.Finish(); err != nil {
 		return value, fmt.Errorf("topology: %w", err)
 	}
 	return value, validateTopology(value)
+}
+
+func readSites(reader *wire.Reader) (sites []topology.Site) {
+	for range reader.ReadCount() {
+		site := topology.Site{Name: reader.ReadString()}
+		for range reader.ReadCount() {
+			site.Replicas = append(site.Replicas, reader.ReadString())
+		}
+		sites = append(sites, site)
+	}
+	return sites
 }

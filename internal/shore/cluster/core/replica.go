@@ -44,7 +44,7 @@ func newReplica(n *Node, log *storage.Log) *replica {
 	r.raft = raftInstance{replica: r}
 	r.appender = logAppender{replica: r}
 	r.applier = applier{
-		replica: r, machine: n.options.NewStateMachine(log.Site, n.disk.GetStore(log.Site)), dispatched: log.Snapshot,
+		replica: r, machine: n.options.NewStateMachine(log.Site, log.GetStore()), dispatched: log.Snapshot,
 		queue:   jobQueue{kind: JobApply, name: "update the state of site " + log.Site},
 		version: n.options.ApplyVersion,
 	}
@@ -128,10 +128,15 @@ func (r *replica) cancelRequests(err error) {
 	r.snapshots.cancelExports(err)
 }
 
-// getReplicaNames returns the nodes on which the topology places the site, if it lists the site.
+// getReplicaNames returns the nodes on which the topology places the site, planned or removed.
 func (r *replica) getReplicaNames() []string {
-	site, _ := r.node.topology.FindSite(r.site)
+	site, _ := r.node.topology.FindStoredSite(r.site)
 	return site.Replicas
+}
+
+func (r *replica) isPlanned() bool {
+	_, found := r.node.topology.FindSite(r.site)
+	return found
 }
 
 // getMembership returns the Raft configuration in force.

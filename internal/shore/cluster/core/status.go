@@ -64,6 +64,9 @@ func (r *replica) getRole() string {
 // mayServe reports whether a barrier has a chance to pass soon. The state machine must have
 // entered the clock's era, or its ages would be differences between two eras.
 func (r *replica) mayServe() bool {
+	if r.applier.isSuspended && r.isPlanned() {
+		return false
+	}
 	clock := r.node.clock
 	return r.recovery.state == recovered && r.applier.hasAgreedState() && clock.IsSynchronized() &&
 		r.applier.era == clock.GetEra() && r.applier.getLagMs() <= maxApplyLagMs+barrierTimeout.Milliseconds()

@@ -129,7 +129,9 @@ func TestRefusedAccessAndASecondProcessAreNoDamage(t *testing.T) {
 func TestDamageToAnUnflushedLogIsReported(t *testing.T) {
 	for _, ending := range []string{"close", "kill"} {
 		fs := vfs.NewCrashableMem()
-		disk, err := Open(Options{FS: fs, Directory: "/a/data", MemoryBytes: 16 << 20, Logger: slog.New(slog.DiscardHandler)})
+		disk, err := Open(Options{
+			FS: fs, Directory: "/a/data", MemoryBytes: 16 << 20, Logger: slog.New(slog.DiscardHandler),
+		})
 		expect.NoError(t, err)
 		for index := range testKeyCount {
 			expect.NoError(t, disk.db.Set(fmt.Appendf(nil, "x%04d", index), make([]byte, 800), pebble.Sync))
@@ -173,7 +175,9 @@ func TestMissingFlushedLogIsNoDamage(t *testing.T) {
 }
 
 func TestTruncationOfAnOpenTableIsReported(t *testing.T) {
-	options := Options{FS: vfs.Default, Directory: t.TempDir(), MemoryBytes: 16 << 20, Logger: slog.New(slog.DiscardHandler)}
+	options := Options{
+		FS: vfs.Default, Directory: t.TempDir(), MemoryBytes: 16 << 20, Logger: slog.New(slog.DiscardHandler),
+	}
 	disk, err := Open(options)
 	expect.NoError(t, err)
 	defer func() { expect.NoError(t, disk.Close()) }()

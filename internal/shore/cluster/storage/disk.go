@@ -250,6 +250,7 @@ func (d *Disk) CreateLog(site string) *Log {
 
 // DeleteLog removes log and its site's store with the next write.
 func (d *Disk) DeleteLog(log *Log) {
+	log.DisableStore()
 	d.logs = slices.DeleteFunc(d.logs, func(other *Log) bool { return other == log })
 	d.deletePrefix(getSitePrefix(keyLog, log.Site))
 	d.deletePrefix(getSitePrefix(keyStore, log.Site))

@@ -82,6 +82,15 @@ func (e *Export) ReadChunk() (chunk []byte, last bool, err error) {
 	return binary.LittleEndian.AppendUint32(chunk, crc32.Checksum(chunk, castagnoli)), last, err
 }
 
+// ParseChunkSite returns the site whose export starts with chunk, if one does.
+func ParseChunkSite(chunk []byte) (site string, isHeader bool) {
+	reader := wire.NewReader(chunk)
+	if reader.ReadUint8() != formatVersion || reader.ReadUint8() != chunkHeader || reader.ReadUvarint() != 0 {
+		return "", false
+	}
+	return reader.ReadString(), reader.Err() == nil
+}
+
 // appendPairs fills chunk with the next pairs, whose keys omit the store's prefix.
 func (e *Export) appendPairs(chunk []byte) ([]byte, error) {
 	prefixLength := len(getSitePrefix(keyStore, e.site))

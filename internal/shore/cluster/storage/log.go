@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -34,7 +35,8 @@ type Log struct {
 	durableIndex, sealedIndex uint64
 	changed                   bool
 	// markedIndex is that of the highest MarkApplied so far, which can exceed the stored commit index.
-	markedIndex uint64
+	markedIndex     uint64
+	isStoreDisabled atomic.Bool
 }
 
 // MarkChanged includes Metadata in the disk's next write.
