@@ -21,8 +21,9 @@ func (r *renderer) listIrreversible() []string {
 // listSiteLosses describes the sites that leave the plan, or whose quorum does.
 func (r *renderer) listSiteLosses() (effects []string) {
 	next := r.next.Topology
-	for _, site := range r.previous.Topology.Sites {
-		if _, isKept := next.FindSite(site.Name); !isKept {
+	for _, site := range r.previous.Topology.ListStoredSites() {
+		_, wasPlanned := r.previous.Topology.FindSite(site.Name)
+		if _, isKept := next.FindSite(site.Name); wasPlanned && !isKept {
 			effect := fmt.Sprintf("site %s is removed, and its history becomes unreadable", site.Name)
 			index := slices.IndexFunc(next.Sites, func(other config.Site) bool {
 				return strings.EqualFold(other.Name, site.Name)
@@ -31,7 +32,6 @@ func (r *renderer) listSiteLosses() (effects []string) {
 				effect += fmt.Sprintf("; %s differs in letter case, so it is a new, empty site", next.Sites[index].Name)
 			}
 			effects = append(effects, effect)
-			continue
 		}
 		removed := slices.DeleteFunc(slices.Clone(site.Replicas), func(node string) bool {
 			_, isKept := next.FindNode(node)

@@ -78,3 +78,15 @@ func balanceLeaders(sites []config.Site) {
 		}
 	}
 }
+
+// placeSites places the planned sites, and the other sites of previous, whose data is kept.
+func placeSites(plannedNames, nodes []string, previous *config.Topology) (planned, removed []config.Site) {
+	names, stored := slices.Clone(plannedNames), previous.ListStoredSites()
+	for _, site := range stored {
+		if !slices.Contains(names, site.Name) {
+			names = append(names, site.Name)
+		}
+	}
+	sites := PlaceReplicas(names, nodes, stored)
+	return slices.Clip(sites[:len(plannedNames)]), append(removed, sites[len(plannedNames):]...)
+}

@@ -195,7 +195,7 @@ func (r *renderer) updateTopology(plan *Plan) {
 			r.next.AlarmRules[site.Name] = site.Alarms
 		}
 	}
-	topology.Sites = PlaceReplicas(siteNames, plan.listActiveTwins(), r.previous.Topology.Sites)
+	topology.Sites, topology.RemovedSites = placeSites(siteNames, plan.listActiveTwins(), &r.previous.Topology)
 	r.next.RemovedDevices = r.listRemovedDevices(plan)
 	hasSameDevices := maps.EqualFunc(r.next.RemovedDevices, r.previous.RemovedDevices, slices.Equal)
 	hasSameRules := maps.EqualFunc(r.next.AlarmRules, r.previous.AlarmRules, slices.Equal)
