@@ -35,7 +35,7 @@ type writtenReading struct {
 
 // listWrittenReadings returns a channel's readings in the order of their writes. Only one that a fault can have
 // destroyed counts as not received. Of the copies of a write, it takes the first that history holds. An exact repeat
-// of the last accepted reading is that reading.
+// of the last accepted reading is that reading, unless another lies between the two.
 func (t *Truth) listWrittenReadings(channel int, history []Sample) (readings []writtenReading) {
 	for _, written := range t.window.Load().rows {
 		next := writtenReading{reading: written.getReading(channel), isReceived: true}
@@ -66,11 +66,14 @@ func (t *Truth) listWrittenReadings(channel int, history []Sample) (readings []w
 	readings = slices.CompactFunc(readings, func(a, b writtenReading) bool { return a.origin.index == b.origin.index })
 	var accepted reading
 	return slices.DeleteFunc(readings, func(r writtenReading) bool {
+		isCopy := r.origin.isRefused && r.timeMs == accepted.timeMs && r.quality == accepted.quality &&
+			r.value == accepted.value
 		if !r.origin.isRefused {
 			accepted = r.reading
+		} else if !isCopy {
+			accepted = reading{}
 		}
-		return r.origin.isRefused && r.timeMs == accepted.timeMs && r.quality == accepted.quality &&
-			r.value == accepted.value
+		return isCopy
 	})
 }
 
