@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"encoding/binary"
 	"math"
 	"slices"
 
@@ -91,9 +92,13 @@ func chooseCopy(first, second Sample) Sample {
 	return first
 }
 
+// packIndex returns the Sample.correctionIndex of a spool index.
+func packIndex(index uint64) [6]byte { return [6]byte(binary.BigEndian.AppendUint64(nil, index)[2:]) }
+
 // chooseCorrection returns the later correction of two samples, of which at least one is a correction.
 func chooseCorrection(first, second Sample) Sample {
-	if second.isCorrection() && (!first.isCorrection() || int16(second.correctionIndex-first.correctionIndex) > 0) {
+	if second.isCorrection() && (!first.isCorrection() ||
+		slices.Compare(second.correctionIndex[:], first.correctionIndex[:]) > 0) {
 		return second
 	}
 	return first
@@ -106,7 +111,7 @@ func finishSamples(samples []Sample) []Sample {
 	finished, first := samples[:0], 0
 	for _, sample := range samples {
 		isTagged := sample.isTagged()
-		sample.origin, sample.source, sample.correctionIndex = 0, 0, 0
+		sample.origin, sample.source, sample.correctionIndex = 0, 0, [6]byte{}
 		if len(finished) == 0 || finished[first].TimeMs != sample.TimeMs {
 			first = len(finished)
 		} else if !isTagged && slices.Contains(finished[first:], sample) {

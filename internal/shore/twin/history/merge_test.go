@@ -23,9 +23,9 @@ func TestP3MergeKeepsOneSamplePerReading(t *testing.T) {
 		sample.source |= sourceTagged
 		return sample
 	}
-	correction := func(value float64, index uint16) Sample {
+	correction := func(value float64, index uint64) Sample {
 		sample := backfill(value, 1, 7)
-		sample.source, sample.correctionIndex = sample.source|sourceCorrection, index
+		sample.source, sample.correctionIndex = sample.source|sourceCorrection, packIndex(index)
 		return sample
 	}
 	result := func(value, bound float64) Sample { return live(value, bound, 0) }
@@ -45,9 +45,11 @@ func TestP3MergeKeepsOneSamplePerReading(t *testing.T) {
 			[]Sample{result(5, 1), result(5, 1), result(6, 1)},
 		},
 		"corrected twice, beside another run": {
-			[]Sample{live(5, 1, 7), correction(6, 65535), backfill(5, 1, 7), correction(4, 2), live(9, 1, 8)},
+			[]Sample{live(5, 1, 7), correction(6, 65535), backfill(5, 1, 7), correction(4, 65538), live(9, 1, 8)},
 			[]Sample{result(4, 1), result(9, 1)},
 		},
+		"corrections 33,000 rows apart": {[]Sample{correction(6, 1), correction(4, 33_001)}, []Sample{result(4, 1)}},
+		"corrections 2^32 rows apart":   {[]Sample{correction(6, 2), correction(4, 1<<32+1)}, []Sample{result(4, 1)}},
 		"disjoint without a scope": {
 			[]Sample{live(5, 4, 0), backfill(11, 1, 0)}, []Sample{result(5, 4), result(11, 1)},
 		},

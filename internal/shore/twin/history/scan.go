@@ -192,7 +192,7 @@ func (s *selection) collectRows(frame decodedFrame, start, end sampleKey) bool {
 				continue
 			}
 			if tag.IsCorrection {
-				sample.source, sample.correctionIndex = sample.source|sourceCorrection, uint16(tag.Index)
+				sample.source, sample.correctionIndex = sample.source|sourceCorrection, packIndex(tag.Index)
 			} else {
 				sample.source, sample.origin = sample.source|sourceTagged, sample.origin+uint32(tag.Index)
 			}

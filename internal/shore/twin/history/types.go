@@ -27,8 +27,8 @@ type Sample struct {
 	// The rest is set only while a scan merges the sample. origin is the segment's scope, plus the
 	// spool index of a row that is tagged.
 	source sampleSource
-	// correctionIndex holds the low bits of a correction's spool index. Those of one time are seconds apart.
-	correctionIndex uint16
+	// correctionIndex is a correction's spool index, big-endian. 48 bits last 89 years at 100,000 rows a second.
+	correctionIndex [6]byte
 	origin          uint32
 }
 
