@@ -24,9 +24,11 @@ import (
 
 const (
 	// Version is the newest format. Every keyframe and decoder state starts with its version.
-	Version = 3
-	// versionWithoutRows is Version without schema.FrameRows. An Encoder writes it if its keyframe states none.
-	versionWithoutRows = 2
+	Version = 4
+	// versionWithoutOmissions lacks schema.Omissions, and versionWithoutRows also schema.FrameRows. An Encoder writes
+	// the lowest version that holds what its keyframe states.
+	versionWithoutOmissions = 3
+	versionWithoutRows      = 2
 	// MaxRowCount limits the rows of one frame.
 	MaxRowCount = 1024
 	// MaxSampleCount limits the rows of one frame times the lane's channels.
@@ -93,7 +95,7 @@ func (e *Encoder) Encode(dst []byte, rows *schema.RowTable, p schema.Parameters)
 	w := workspaces.Get().(*workspace)
 	defer workspaces.Put(w)
 	if !e.hasKeyframe {
-		e.statesRows = p.Rows.IsStated
+		e.statesRows, e.statesOmissions = p.Rows.IsStated, p.Rows.IsStated && p.Omissions.IsStated
 		dst = append(dst, e.getVersion())
 	}
 	e.scans.Group(&w.table, rows, e.channels)
@@ -189,11 +191,12 @@ func (d *Decoder) decodeBody(body []byte, out *schema.RowTable) (schema.Paramete
 	if !d.hasKeyframe {
 		if len(body) == 0 {
 			return schema.Parameters{}, wire.ErrTruncated
-		} else if body[0] != Version && body[0] != versionWithoutRows {
+		} else if body[0] < versionWithoutRows || body[0] > Version {
 			return schema.Parameters{}, fmt.Errorf(
 				"codec version %d is not supported: this build reads versions %d to %d", body[0], v1.Version, Version)
 		}
-		d.statesRows, body = body[0] == Version, body[1:]
+		d.setVersion(body[0])
+		body = body[1:]
 	}
 	body, attachment, err := splitAttachment(body)
 	if err != nil {

@@ -29,6 +29,7 @@ type lane struct {
 	correctionCount uint64
 	hasKeyframe     bool
 	statesRows      bool
+	statesOmissions bool
 	unauditedCount  int64
 	channels        []schema.Channel
 	exactChannels   []exact.Channel
@@ -115,7 +116,7 @@ func (l *lane) codeFrame(w *workspace, p schema.Parameters, chooser *chooser, at
 	l.codeReference(w, chooser, attachment)
 	l.scans.CodeScans(c, table, l.parameters.current.Decimated, w.intervalsMs)
 	if l.statesRows {
-		l.codeRows(p.Rows, table)
+		l.codeRows(p.Rows, p.Omissions.Channels, table)
 	}
 	l.codeExactSamples(table)
 	if len(l.bounds.Columns) > 0 {

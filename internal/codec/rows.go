@@ -2,7 +2,9 @@ package codec
 
 import (
 	"math"
+	"math/bits"
 
+	"twinsync.example/twinsync/internal/base/rangeset"
 	"twinsync.example/twinsync/internal/codec/internal/entropy"
 	"twinsync.example/twinsync/internal/codec/internal/numeric"
 	"twinsync.example/twinsync/internal/codec/internal/scan"
@@ -26,12 +28,16 @@ type rowModel struct {
 }
 
 // codeRows follows the scans of table.
-func (l *lane) codeRows(rows schema.FrameRows, table *scan.Table) {
+func (l *lane) codeRows(rows schema.FrameRows, omitted rangeset.Set, table *scan.Table) {
 	c, m, current := &l.coder, &l.rows, &l.parameters.current
 	start, lacksSamples := m.end, false
-	if c.CodeFlag(&m.isIrregular, rows.Start != m.end || rows.LacksSamples) {
+	current.Omissions = schema.Omissions{IsStated: l.statesOmissions}
+	if c.CodeFlag(&m.isIrregular, rows.Start != m.end || rows.LacksSamples || len(omitted) > 0) {
 		lacksSamples = c.CodeRawBit(rows.LacksSamples)
 		start += uint64(c.CodeInteger(&m.jump, int64(rows.Start-m.end)))
+		if l.statesOmissions {
+			current.Omissions.Channels = l.codeChannelSet(omitted)
+		}
 	}
 	if m.lastMs == 0 && len(table.Times) > 0 {
 		m.startRate(l.channels, table.Times[0])
@@ -62,6 +68,31 @@ func (l *lane) codeRows(rows schema.FrameRows, table *scan.Table) {
 	current.Rows = schema.FrameRows{IsStated: true, Start: start, End: m.end, LacksSamples: lacksSamples}
 	l.checksum.Add(start<<1 | uint64(numeric.ToInt(lacksSamples)))
 	l.checksum.Add(m.end)
+}
+
+// codeChannelSet codes ranges of channel indexes, each as its distance from the previous one and its length.
+func (l *lane) codeChannelSet(channels rangeset.Set) (coded rangeset.Set) {
+	c, width := &l.coder, uint64(len(l.channels))
+	codeOffset := func(offset, limit uint64) uint64 {
+		if limit == 0 {
+			return 0
+		} else if c.IsDecoding {
+			offset = 0
+		}
+		return uint64(codeLimited(c, "omitted channel", int64(offset), int64(limit), bits.Len64(limit)))
+	}
+	for first := uint64(0); first < width && c.CodeRawBit(len(coded) < len(channels)); {
+		var next rangeset.Range
+		if !c.IsDecoding {
+			next = channels[len(coded)]
+		}
+		start := first + codeOffset(next.Start-first, width-1-first)
+		end := start + 1 + codeOffset(next.End-1-start, width-1-start)
+		l.checksum.Add(start<<32 | end)
+		// The ranges of a set are never adjacent.
+		coded, first = append(coded, rangeset.Range{Start: start, End: end}), end+1
+	}
+	return coded
 }
 
 // startRate expects a row at the shortest declared interval, from the segment's first scan at firstMs on.

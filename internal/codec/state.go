@@ -19,10 +19,19 @@ func (d *Decoder) AppendState(dst []byte) []byte {
 }
 
 func (l *lane) getVersion() byte {
-	if l.statesRows {
+	switch {
+	case l.statesOmissions:
 		return Version
+	case l.statesRows:
+		return versionWithoutOmissions
 	}
 	return versionWithoutRows
+}
+
+// setVersion treats an unknown version as the newest.
+func (l *lane) setVersion(version byte) {
+	l.statesRows = version != versionWithoutRows
+	l.statesOmissions = l.statesRows && version != versionWithoutOmissions
 }
 
 // RestoreDecoder returns the Decoder that wrote state. channels must be the ones it was made with.
@@ -33,7 +42,9 @@ func RestoreDecoder(channels []schema.Channel, state []byte) (*Decoder, error) {
 		decoder.frozen, err = v1.RestoreDecoder(channels, state)
 	} else {
 		decoder.allocate(channels)
-		decoder.statesRows = len(state) == 0 || state[0] != versionWithoutRows
+		if len(state) > 0 {
+			decoder.setVersion(state[0])
+		}
 		err = entropy.RestoreState(state, decoder.getVersion(), decoder.visitState)
 	}
 	if err != nil {

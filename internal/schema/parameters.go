@@ -1,5 +1,7 @@
 package schema
 
+import "twinsync.example/twinsync/internal/base/rangeset"
+
 // Reason states why a lane's bound level, decimation or shedding state changed.
 type Reason uint8
 
@@ -23,7 +25,8 @@ const (
 	SkipNone Skip = iota
 	// SkipShedding means that the lane was shed, which an earlier frame has stated.
 	SkipShedding
-	// SkipInterruption means that the device started, did not reach shore, gave up a segment or refused a timestamp.
+	// SkipInterruption means that the device started, did not reach shore, gave up a segment or refused a timestamp
+	// as future.
 	SkipInterruption
 )
 
@@ -50,6 +53,23 @@ type FrameRows struct {
 	LacksSamples bool
 }
 
+// Omissions names the channels that lack samples although their lane is live, because the device has refused their
+// timestamps or could not resume with them.
+type Omissions struct {
+	// IsStated is the same in all frames of a segment, and needs FrameRows.IsStated. It is false in backfill frames and
+	// in those of earlier releases.
+	IsStated bool
+	// Channels holds indexes into the lane's channels, and is never modified in place. It has each channel with an
+	// omitted sample between the previous frame's rows and the end of this frame's, or between its previous live sample
+	// and one of this frame. If it is not empty, the gap before the frame has no sample of another channel.
+	Channels rangeset.Set
+}
+
+// MayInclude reports whether the channel at column can have omitted samples.
+func (o *Omissions) MayInclude(column int) bool {
+	return !o.IsStated || o.Channels.Contains(uint64(column))
+}
+
 // Parameters travel inside the frame that they govern, so they cannot be lost apart from its values.
 type Parameters struct {
 	// Level selects every channel's bound; see Channel.BoundAt.
@@ -62,8 +82,9 @@ type Parameters struct {
 	// Skip holds for this frame alone. Unless it is SkipNone, any samples between a sample of the frame and its
 	// channel's previous live one are left to backfill, events included, and backfill repeats the frame's rows. In a
 	// backfill frame it means that rows before the frame are lost, and that their report can arrive later.
-	Skip Skip
-	Rows FrameRows
+	Skip      Skip
+	Rows      FrameRows
+	Omissions Omissions
 	// Reason and Decision identify the gateway decision that set Level, Decimated and Shed.
 	Reason   Reason
 	Decision uint16

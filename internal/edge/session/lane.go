@@ -35,6 +35,11 @@ type lane struct {
 	skip schema.Skip
 	// hasUnsentSample marks the channels whose next live sample follows one that the lane cannot resume with.
 	hasUnsentSample []bool
+	// omissionEnds holds, for each channel with a sample that no live frame will have, the spool index after its next
+	// accepted one. It is 0 once a frame has covered that.
+	omissionEnds []uint64
+	// wasSuspended means that no frame has had a row since suspend.
+	wasSuspended bool
 	// requestedSpan is that of the gateway's unanswered request, or 0.
 	requestedSpan time.Duration
 	// sentAt is when the newest row in a live frame was written, and sentValues holds each channel's last sample in
@@ -90,6 +95,7 @@ func newLane(now time.Duration, priority schema.Priority, channels schema.Lane, 
 		Lane: channels, priority: priority, claimedEnd: endIndex, cost: newCostEstimator(now, channels.Channels),
 		latest: make([]latestSample, width), sentValues: make([]schema.QualifiedValue, width),
 		skip: schema.SkipInterruption, hasUnsentSample: make([]bool, width),
+		omissionEnds: make([]uint64, width),
 	}
 	for index := range l.Channels {
 		for channel := &l.Channels[index]; channel.BoundAt(l.topLevel) < channel.MaxBound; {
@@ -112,7 +118,7 @@ func (l *lane) suspend(cause schema.Skip) {
 	l.skip = max(l.skip, cause, l.buffer.getPrefix(l.buffer.getRowCount()).skip)
 	l.inFlight.Remove(l.buffer.spoolRows)
 	l.buffer.clear(len(l.Channels))
-	l.isLive = false
+	l.isLive, l.wasSuspended = false, true
 }
 
 // markUnsentSamples makes each channel's next live sample state a skip.
@@ -176,8 +182,9 @@ func (s *Sender) sendLiveFrame(now time.Duration, l *lane, step lan.Step, rowCou
 	}
 	rows := l.buffer.getPrefix(rowCount)
 	parameters.Skip, parameters.IsTimeEstimated = rows.skip, rows.isTimeEstimated
-	parameters.Rows = l.describeRows(&rows)
+	parameters.Rows, parameters.Omissions.IsStated = l.describeRows(&rows), true
 	if rowCount > 0 {
+		parameters.Omissions.Channels = l.takeOmittedChannels(&rows.RowTable, parameters.Rows)
 		l.hasSentRow, l.sentNewestMs = true, max(l.sentNewestMs, slices.Max(rows.Times))
 		s.reportError(s.spool.RecordLiveTime(slices.Max(rows.Times)))
 		parameters.ClockErrorMs = l.clockError.getUpperBound(now, rows.leadMs+l.TimeResolution.Milliseconds())

@@ -140,7 +140,7 @@ func (l *latestSample) isSupersededAt(timeMs int64, isFuture bool) bool {
 }
 
 // markRefused lists the samples of s.row that history must tell from others with their timestamp.
-// An exact repeat of a channel's latest sample is the same reading.
+// An exact repeat of a channel's latest sample is the same reading, unless a refused one lies between the two.
 func (s *Sender) markRefused(isFuture bool) {
 	row, current := &s.row, s.spool.Schema()
 	row.Refused = row.Refused[:0]
@@ -149,7 +149,7 @@ func (s *Sender) markRefused(isFuture bool) {
 		if quality == schema.Absent || latest.isSupersededAt(row.TimeMs, isFuture) {
 			continue
 		}
-		if row.IsCorrection || row.TimeMs != latest.timeMs || quality != latest.quality ||
+		if row.IsCorrection || latest.refusedIndex != 0 || row.TimeMs != latest.timeMs || quality != latest.quality ||
 			row.Values[channel] != latest.value {
 			row.Refused = append(row.Refused, channel)
 			latest.refusedIndex = cmp.Or(latest.refusedIndex, s.spool.EndIndex())
@@ -173,6 +173,9 @@ func (s *Sender) addToLane(now time.Duration, l *lane, sample latestSample, isFu
 		if !l.latest[laneIndex].isSupersededAt(sample.timeMs, isFuture) {
 			isRefused = true
 			l.hasUnsentSample[laneIndex] = l.hasUnsentSample[laneIndex] || isFuture
+			if _, isNewReading := slices.BinarySearch(s.row.Refused, channel); isNewReading {
+				l.omissionEnds[laneIndex] = openOmissionEnd
+			}
 			continue
 		}
 		if previous := l.latest[laneIndex].getValue(); previous.Quality != schema.Absent &&
@@ -183,6 +186,9 @@ func (s *Sender) addToLane(now time.Duration, l *lane, sample latestSample, isFu
 		if !s.row.Provisional && sample.timeMs <= s.getAsOfFloorMs() {
 			isRefused, l.hasUnsentSample[laneIndex] = true, true
 			continue
+		}
+		if l.hasUnsentSample[laneIndex] || l.omissionEnds[laneIndex] == openOmissionEnd {
+			l.omissionEnds[laneIndex] = sample.index + 1
 		}
 		if l.hasUnsentSample[laneIndex] {
 			l.hasUnsentSample[laneIndex], skip = false, schema.SkipInterruption

@@ -136,7 +136,7 @@ func (u *subscriber) readBatch(site *twin.Site, batch *twin.Batch) {
 					sample := check.Sample{
 						AsOfMs: timeMs, Value: rows.Values[cell], Bound: update.GetBound(row, column),
 						Quality: rows.Qualities[cell], IsDecimated: update.Parameters.Decimated,
-						FollowsInterruption: update.Parameters.Skip == schema.SkipInterruption,
+						FollowsInterruption: update.FollowsInterruption(),
 					}
 					stream := u.devices[deviceIndex].findStream(update.Device.Schema, channel)
 					u.client.ObserveUpdate(stream, sample)

@@ -35,7 +35,7 @@ type Header struct {
 	Level uint8
 	// Shed and Decimated are the lane's state after the row.
 	Shed, Decimated bool
-	// FollowsInterruption means that the row's frame states schema.SkipInterruption.
+	// FollowsInterruption means that the row's frame states schema.SkipInterruption, or follows refused samples.
 	FollowsInterruption bool
 	AsOfMs              int64
 	// OriginMs is a lower bound of the cluster time at which the row was sampled.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	apiv1 "twinsync.example/twinsync/api/twinsync/v1"
+	"twinsync.example/twinsync/internal/base/rangeset"
 	"twinsync.example/twinsync/internal/schema"
 	"twinsync.example/twinsync/internal/shore/api/apitest"
 	"twinsync.example/twinsync/internal/testutil/expect"
@@ -88,6 +89,22 @@ func TestWatchIsUndeterminedAcrossAnInterruptionHoweverShort(t *testing.T) {
 	_, progress := watchCondition(t, c, 0)
 	device.Parameters[schema.High].Skip = schema.SkipInterruption
 	device.Write(readings{"speed": 12.0})
+	events, _ := watchCondition(t, c, 1, progress.Cursor)
+	expect.Equal(t, "events", events, []string{"a STALE", "a FALSE"})
+}
+
+func TestWatchIsUndeterminedAcrossRefusedSamplesOfItsOwnChannel(t *testing.T) {
+	c := apitest.New(t)
+	device := c.AddDevice(site, "a", schema.Channel{Name: "speed", Bound: 0.1, MaxBound: 0.1, Interval: time.Hour},
+		schema.Channel{Name: "wind", Bound: 0.1, MaxBound: 0.1, Interval: time.Hour})
+	parameters := &device.Parameters[schema.High]
+	parameters.Rows.IsStated, parameters.Omissions.IsStated = true, true
+	device.Write(readings{"speed": 12.0})
+	_, progress := watchCondition(t, c, 0)
+	for column := range uint64(2) {
+		parameters.Omissions.Channels = rangeset.Set{{Start: column, End: column + 1}}
+		device.Write(readings{"speed": 12.0, "wind": 9.0})
+	}
 	events, _ := watchCondition(t, c, 1, progress.Cursor)
 	expect.Equal(t, "events", events, []string{"a STALE", "a FALSE"})
 }

@@ -254,10 +254,14 @@ func (f *conditionFeed) addUpdate(device *watchedDevice, batch *twin.Batch, upda
 			isResumed[position] = true
 			f.markStale(device, position)
 		}
+		column := device.Schema.LaneIndexes[device.Channels[position]]
+		// A reading that is in history only can precede any of the channel's samples in the frame.
+		if update.Parameters.Omissions.Channels.Contains(uint64(column)) {
+			f.markStale(device, position)
+		}
 		// The last samples before shedding still count, so that no excursion is missed.
 		value.Shed = false
-		guards := update.GetGuards(device.Schema.LaneIndexes[device.Channels[position]])
-		f.addSample(&device.streams[position], &value, guards, batch.TimeMs)
+		f.addSample(&device.streams[position], &value, update.GetGuards(column), batch.TimeMs)
 	}
 	if update.Parameters.Shed {
 		for _, position := range device.Positions[update.Priority] {

@@ -94,7 +94,7 @@ func (e *rowEncoder) appendUpdate(dst []byte, batch *twin.Batch, update *twin.La
 	if len(block.Times) == 0 {
 		return packed.AppendSparse(dst, &header, nil)
 	}
-	header.FollowsInterruption = update.Parameters.Skip == schema.SkipInterruption
+	header.FollowsInterruption = update.FollowsInterruption()
 	for row, asOfMs := range block.Times {
 		header.AsOfMs, header.OriginMs = asOfMs, update.GetOriginMs(asOfMs, batch.TimeMs)
 		qualities, values := block.Row(row)

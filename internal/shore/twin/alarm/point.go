@@ -103,7 +103,7 @@ func (e *evaluation) addFrame(frame *Frame, column int) {
 	}
 	e.isRepeated, e.restartsAtBadSamples = !isSaved, rows.IsInferred
 	isNewest := !rows.End.IsBefore(e.end)
-	if isNewest && (e.end.IsBefore(rows.Start) || !rows.IsBackfill && frame.Parameters.Skip != schema.SkipNone) {
+	if isNewest && e.canLackReadingsBefore(frame, column) {
 		e.tail = run{zone: zoneNeutral}
 	}
 	e.end = position.Max(e.end, rows.End)
@@ -121,13 +121,25 @@ func (e *evaluation) addFrame(frame *Frame, column int) {
 	e.releaseTimeline()
 }
 
+// canLackReadingsBefore reports whether the channel at column can have readings between p.end and frame.
+func (p *point) canLackReadingsBefore(frame *Frame, column int) bool {
+	rows, omissions := &frame.Positions, &frame.Parameters.Omissions
+	followsGap, followsSkip := p.end.IsBefore(rows.Start), !rows.IsBackfill && frame.Parameters.Skip != schema.SkipNone
+	if !omissions.IsStated || !p.end.SharesBoot(rows.Start) {
+		return followsGap || followsSkip
+	}
+	// A gap alone has only omitted samples, and a skip alone is from before p.end.
+	return followsGap && (followsSkip && len(omissions.Channels) == 0 || omissions.MayInclude(column))
+}
+
 // addLiveFrame updates the point's live value from a frame of a live segment. If isNewest, it also continues the
 // newest run, so that no alarm waits for backfill.
 func (e *evaluation) addLiveFrame(frame *Frame, column int, isNewest bool) {
 	parameters := frame.Parameters
 	isUnguarded := parameters.Decimated && !e.isGuarded(parameters, column)
 	// A refused sample that the frame lacks can lie between any two, and in any zone.
-	hidesCrossings := isUnguarded || parameters.Rows.LacksSamples
+	lacksSamples := parameters.Rows.LacksSamples && parameters.Omissions.MayInclude(column)
+	hidesCrossings := isUnguarded || lacksSamples
 	row := 0
 	if frame.IsLive && isNewest && !hidesCrossings {
 		row = e.passClearSamples(frame)
@@ -157,7 +169,7 @@ func (e *evaluation) addLiveFrame(frame *Frame, column int, isNewest bool) {
 			e.setSampleCause(class, isUnguarded)
 		}
 	}
-	if isNewest && parameters.Rows.LacksSamples {
+	if isNewest && lacksSamples {
 		live.interrupt()
 	}
 	e.last, e.tail = live.last, live.tail

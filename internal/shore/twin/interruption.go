@@ -1,0 +1,17 @@
+package twin
+
+import "twinsync.example/twinsync/internal/schema"
+
+// FollowsInterruption reports whether a sample of the update can follow readings of its channel that never became
+// live, for another cause than overload.
+func (u *LaneUpdate) FollowsInterruption() bool {
+	for _, omitted := range u.Parameters.Omissions.Channels {
+		for row := range u.Rows.Times {
+			qualities, _ := u.Rows.Row(row)
+			if countSamples(qualities[omitted.Start:omitted.End]) > 0 {
+				return true
+			}
+		}
+	}
+	return u.Parameters.Skip == schema.SkipInterruption
+}

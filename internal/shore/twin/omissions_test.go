@@ -1,0 +1,34 @@
+package twin
+
+import (
+	"testing"
+	"time"
+
+	"twinsync.example/twinsync/internal/base/rangeset"
+	"twinsync.example/twinsync/internal/schema"
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+func TestOmittedSamplesRestartOnlyTheDelaysOfTheirChannel(t *testing.T) {
+	for _, lacksSamples := range []bool{false, true} {
+		for column := range uint64(3) {
+			o := newOrderFixture(t, 2*time.Second)
+			index := o.live.parameters.Rows.End
+			o.live = o.device.startSegment(schema.High, false)
+			o.live.parameters.Omissions = schema.Omissions{
+				IsStated: true, Channels: rangeset.Set{{Start: column, End: column + 1}},
+			}
+			for range 30 {
+				o.nowMs, index = o.nowMs+tickMs, index+2
+				o.live.nextRows = schema.FrameRows{IsStated: true, Start: index - 1, End: index}
+				if lacksSamples {
+					o.live.nextRows.Start, o.live.nextRows.LacksSamples = index-2, true
+				}
+				o.save(o.live.encodeNumber(o.nowMs, 25))
+				o.restoreSnapshot(o.takeSnapshot())
+			}
+			expect.Equal(t, "whether the alarm on column 0 is active", o.getAlarm("a", "overspeed").IsActive,
+				column != 0)
+		}
+	}
+}
