@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
@@ -14,8 +15,9 @@ import (
 var ErrContradiction = errors.New("the input contradicts itself")
 
 var (
-	// groupedNumber captures the thousands separator and the decimal mark, if there is one.
-	groupedNumber      = regexp.MustCompile(`^[-+]?[1-9]\d{0,2}(?:([.,'’ \x{a0}\x{202f}])\d{3})+(?:([.,])\d+)?$`)
+	// groupedNumber captures the thousands separator in one of its groups. The decimal mark is another character.
+	groupedNumber = regexp.MustCompile(`^[-+]?[1-9]\d{0,2}(?:` +
+		`(?:(\.)\d{3})+(?:,\d+)?|(?:(,)\d{3})+(?:\.\d+)?|(?:(['’ \x{a0}\x{202f}])\d{3})+(?:[.,]\d+)?)$`)
 	accountingNegative = regexp.MustCompile(`^\((\d[\d.,]*)\)$|^(\d[\d.,]*)-$`)
 	typography         = strings.NewReplacer("−", "-", "∞", "Inf")
 )
@@ -85,10 +87,10 @@ func (f *NumberFormat) removeGrouping(text string) (string, byte, error) {
 		return text, mark, nil
 	}
 	match := groupedNumber.FindStringSubmatch(text)
-	if match == nil || match[1] == match[2] {
+	if match == nil {
 		return text, mark, nil
 	}
-	separator := match[1]
+	separator := cmp.Or(match[1:]...)
 	if separator != "." && separator != "," {
 		return strings.ReplaceAll(text, separator, ""), mark, nil
 	}
