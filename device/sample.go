@@ -75,7 +75,7 @@ func fillRow(s *schema.Schema, samples []Sample, qualities []Quality, values []V
 		}
 		var err error
 		channel := &s.Channels[index]
-		qualities[index], values[index], err = sample.number.ConvertTo(channel.Kind, channel.Bound)
+		qualities[index], values[index], err = sample.number.ConvertTo(channel.Kind)
 		if err != nil {
 			return fmt.Errorf("%w: channel %q: %w", ErrInvalidRow, sample.channel, err)
 		}

@@ -101,7 +101,7 @@ func (w *rowWriter) convertSample(sample record.Sample) (schema.Quality, schema.
 	channel := &w.channels[sample.Channel]
 	scaled, value := channel.Scale(sample.Reading), schema.Value(0)
 	if scaled.Quality == schema.Good {
-		scaled.Quality, value, scaled.Problem = scaled.Number.ConvertTo(channel.Kind, channel.Bound)
+		scaled.Quality, value, scaled.Problem = scaled.Number.ConvertTo(channel.Kind)
 	}
 	if w.probe != nil {
 		sample.Problem = scaled.Problem

@@ -64,7 +64,7 @@ func (l *recordedLane) fillRows(profiles []*profile, device string) {
 			l.rows.Qualities[cell] = schema.SensorFault
 			if s.isGood {
 				// A number that does not fit the kind is a sensor fault on a device too.
-				l.rows.Qualities[cell], l.rows.Values[cell], _ = s.number.ConvertTo(profiles[index].definition.Kind, 1)
+				l.rows.Qualities[cell], l.rows.Values[cell], _ = s.number.ConvertTo(profiles[index].definition.Kind)
 			}
 		}
 	}

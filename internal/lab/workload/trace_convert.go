@@ -165,7 +165,7 @@ func (c *traceConverter) convertSample(sample record.Sample, path string, line i
 		if misfits[kind] != nil {
 			continue
 		}
-		if _, _, err := reading.Number.ConvertTo(schema.Kind(kind), 0); err != nil {
+		if _, _, err := reading.Number.ConvertTo(schema.Kind(kind)); err != nil {
 			misfits[kind] = &table.RowError{File: path, Line: line, Field: channel.Name, Err: err}
 		}
 	}

@@ -73,7 +73,7 @@ func (s *traceSource) Next(row *schema.RowTable) error {
 		if channel.Bound > 0 {
 			number = table.Number{Kind: schema.Float, Value: schema.FloatValue(number.Float() * s.gain)}
 		}
-		if qualities[index], values[index], err = number.ConvertTo(channel.Kind, channel.Bound); err != nil {
+		if qualities[index], values[index], err = number.ConvertTo(channel.Kind); err != nil {
 			return err
 		}
 	}

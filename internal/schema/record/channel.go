@@ -7,7 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/big"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"twinsync.example/twinsync/internal/schema"
@@ -28,6 +31,13 @@ var commonWords = func() map[string]Reading {
 	}
 	return readings
 }()
+
+// integerList matches the fault_values that can be one number or several. shortFraction matches those among them that
+// are taken as one number in a channel list with decimal commas, such as -999,9.
+var (
+	integerList   = regexp.MustCompile(`^[-+]?\d+(,\d+)+$`)
+	shortFraction = regexp.MustCompile(`^[-+]?\d+,\d\d?$`)
+)
 
 // Reading is a source's value before scaling and before its conversion to the channel's type.
 type Reading struct {
@@ -51,7 +61,7 @@ type Channel struct {
 	HasType bool
 	// Address is where the source holds the channel: its address column, or else its name.
 	Address       string
-	scale, offset float64
+	scale, offset table.Number
 	faultValues   []table.Number
 	// states is keyed by lower-case text.
 	states map[string]table.Number
@@ -64,15 +74,16 @@ func ParseChannels(rows []table.ChannelRow) ([]Channel, error) {
 		row, c := &rows[index], &channels[index]
 		*c = Channel{Channel: row.Channel, HasType: row.HasType, Address: cmp.Or(row.GetField("address"), row.Name)}
 		var scaleErr, offsetErr error
-		c.scale, scaleErr = row.ParseField("scale", 1)
-		c.offset, offsetErr = row.ParseField("offset", 0)
+		c.scale, scaleErr = row.ParseExactField("scale", 1)
+		c.offset, offsetErr = row.ParseExactField("offset", 0)
 		if err := cmp.Or(scaleErr, offsetErr, c.parseFaultValues(row), c.parseStates(row)); err != nil {
 			return nil, err
 		}
-		if c.scale == 0 {
+		scale, offset := c.scale.Float(), c.offset.Float()
+		if scale == 0 {
 			return nil, row.NewError("scale", errors.New("0 would make every reading equal; an empty cell means 1"))
 		}
-		if c.scale == math.Trunc(c.scale) && c.offset == math.Trunc(c.offset) || c.Kind == schema.Float {
+		if scale == math.Trunc(scale) && offset == math.Trunc(offset) || c.Kind == schema.Float {
 			continue
 		}
 		if c.HasType {
@@ -86,11 +97,18 @@ func ParseChannels(rows []table.ChannelRow) ([]Channel, error) {
 func (c *Channel) parseFaultValues(row *table.ChannelRow) error {
 	text := strings.NewReplacer("|", " ", ";", " ", ", ", " ", ",0x", " 0x").Replace(row.GetField("fault_values"))
 	for field := range strings.FieldsSeq(text) {
+		if integerList.MatchString(field) && (!shortFraction.MatchString(field) || !row.MayHaveDecimalComma()) {
+			return row.NewError("fault_values", fmt.Errorf("%q is one number or several; separate numbers with |, "+
+				"omit thousands separators, or append e0 to a number with a decimal comma", field))
+		}
 		number, err := row.ParseNumber(field)
 		if err != nil {
 			return row.NewError("fault_values", fmt.Errorf("%w; expected numbers such as 0x8000|-9999", err))
 		}
-		c.faultValues = append(c.faultValues, number)
+		// A source that holds -999.9 in 32 bits reports -999.9000244140625, or the shortest text of that float32.
+		rounded := float64(float32(number.Float()))
+		printed, _ := strconv.ParseFloat(strconv.FormatFloat(rounded, 'g', -1, 32), 64)
+		c.faultValues = append(c.faultValues, number, table.NewFloat(rounded), table.NewFloat(printed))
 	}
 	return nil
 }
@@ -111,10 +129,7 @@ func (c *Channel) parseStates(row *table.ChannelRow) error {
 
 // IsFaultValue reports whether the fault_values column lists the raw number.
 func (c *Channel) IsFaultValue(number table.Number) bool {
-	return slices.ContainsFunc(c.faultValues, func(fault table.Number) bool {
-		// A source that holds -999.9 in 32 bits reports -999.9000244140625.
-		return fault == number || fault.Kind == schema.Float && float64(float32(fault.Float())) == number.Float()
-	})
+	return slices.Contains(c.faultValues, number)
 }
 
 // ParseText reads a number, a number with the channel's unit, or a state. Any other text is a sensor
@@ -146,14 +161,38 @@ func (c *Channel) Scale(raw Reading) Reading {
 		return raw
 	case c.IsFaultValue(raw.Number):
 		return Reading{Quality: schema.SensorFault}
-	case c.scale == 1 && c.offset == 0:
-		return raw // A 64-bit integer stays exact.
+	case !c.isScaled():
+		return raw
 	}
-	scaled := float64(raw.Number.Float() * c.scale)
-	if divisor := math.Round(1 / c.scale); 1/divisor == c.scale {
-		scaled = raw.Number.Float() / divisor // 253 / 10 is 25.3, and 253 * 0.1 is 25.300000000000004.
+	number, scale, offset := raw.Number.Float(), c.scale.Float(), c.offset.Float()
+	scaled := float64(number * scale)
+	if divisor := math.Round(1 / scale); 1/divisor == scale {
+		scaled = number / divisor // 253 / 10 is 25.3, and 253 * 0.1 is 25.300000000000004.
 	}
-	return NewReading(table.NewFloat(scaled + c.offset))
+	if raw.Number.Kind != schema.Float && max(math.Abs(number), math.Abs(scaled)+math.Abs(offset)) >= 1<<53 {
+		return NewReading(c.scaleExactly(raw.Number))
+	}
+	return NewReading(table.NewFloat(scaled + offset))
+}
+
+func (c *Channel) isScaled() bool { return c.scale != table.NewInt(1) || c.offset != table.NewInt(0) }
+
+// scaleExactly returns raw * scale + offset for a finite raw. It rounds only a result that is no 64-bit integer.
+func (c *Channel) scaleExactly(raw table.Number) table.Number {
+	newRational := func(number table.Number) *big.Rat {
+		rational, _ := new(big.Rat).SetString(number.String())
+		return rational
+	}
+	result := newRational(raw)
+	result.Mul(result, newRational(c.scale)).Add(result, newRational(c.offset))
+	switch {
+	case result.IsInt() && result.Num().IsInt64():
+		return table.NewInt(result.Num().Int64())
+	case result.IsInt() && result.Num().IsUint64():
+		return table.NewUint(result.Num().Uint64())
+	}
+	nearest, _ := result.Float64()
+	return table.NewFloat(nearest)
 }
 
 func isAmbiguous(err error) bool {

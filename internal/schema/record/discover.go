@@ -213,5 +213,8 @@ func (d *discovery) addUnits(cells []string) {
 
 // NewTagChannel returns a channel that reads tag without scaling.
 func NewTagChannel(tag Tag) Channel {
-	return Channel{Channel: schema.Channel{Name: tag.Name, Unit: tag.Unit}, Address: tag.Address, scale: 1}
+	return Channel{
+		Channel: schema.Channel{Name: tag.Name, Unit: tag.Unit}, Address: tag.Address,
+		scale: table.NewInt(1), offset: table.NewInt(0),
+	}
 }

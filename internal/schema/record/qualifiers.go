@@ -127,7 +127,7 @@ func (r *rawRecord) markUsed(indexes ...int) {
 // converts it. An unknown unit may be another spelling of the same one.
 func (c *Channel) checkUnit(unit string) error {
 	unit = strings.Trim(unit, "[]()")
-	if c.scale != 1 || c.offset != 0 || isSameUnit(c.Unit, unit) {
+	if c.isScaled() || isSameUnit(c.Unit, unit) {
 		return nil
 	}
 	for _, family := range unitFamilies {

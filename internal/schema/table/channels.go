@@ -57,17 +57,29 @@ func (c *ChannelRow) ParseNumber(text string) (Number, error) {
 	return number, err
 }
 
-// ParseField returns the finite number in the column called name, or fallback for an empty cell.
+// MayHaveDecimalComma reports whether the channel list's numbers and separator allow a decimal comma.
+func (c *ChannelRow) MayHaveDecimalComma() bool {
+	numbers := c.list.numbers
+	return numbers.decimalMark == ',' || !numbers.IsDecided() && !numbers.PrefersPoint
+}
+
+// ParseField is ParseExactField, rounded to a float64.
 func (c *ChannelRow) ParseField(name string, fallback float64) (float64, error) {
+	number, err := c.ParseExactField(name, fallback)
+	return number.Float(), err
+}
+
+// ParseExactField returns the finite number in the column called name, or fallback for an empty cell.
+func (c *ChannelRow) ParseExactField(name string, fallback float64) (Number, error) {
 	text := c.GetField(name)
 	if text == "" {
-		return fallback, nil
+		return NewFloat(fallback), nil
 	}
 	number, err := c.ParseNumber(text)
 	if err == nil && !number.IsFinite() {
 		err = fmt.Errorf("%q is not a finite number", text)
 	}
-	return number.Float(), c.NewError(name, err)
+	return number, c.NewError(name, err)
 }
 
 // NewError attributes err to the row and to the column called name. It returns nil if err is nil.

@@ -60,19 +60,25 @@ func (n Number) String() string {
 // IsFinite reports whether n is neither NaN nor infinite.
 func (n Number) IsFinite() bool { return math.Abs(n.Float()) <= math.MaxFloat64 }
 
-// ConvertTo returns n as a sample of a channel with the given kind and bound. NaN and infinities
-// are sensor faults. A number that an exact channel would round is a sensor fault and an error.
-func (n Number) ConvertTo(kind schema.Kind, bound float64) (schema.Quality, schema.Value, error) {
+// fitsFloat reports whether Float returns n without rounding.
+func (n Number) fitsFloat() bool {
+	return n.Kind == schema.Float || math.Abs(n.Float()) < 1<<53 ||
+		strconv.FormatFloat(n.Float(), 'f', 0, 64) == n.String()
+}
+
+// ConvertTo returns n as a sample of a channel with the given kind. NaN and infinities are sensor faults. A number
+// that kind would round is a sensor fault and an error at any bound, because the codec uses the whole bound.
+func (n Number) ConvertTo(kind schema.Kind) (schema.Quality, schema.Value, error) {
 	switch {
 	case !n.IsFinite():
 		return schema.SensorFault, 0, nil
-	case kind == schema.Float && (bound > 0 || n.Kind == schema.Float || math.Abs(n.Float()) < 1<<53):
+	case kind == schema.Float && n.fitsFloat():
 		return schema.Good, schema.FloatValue(n.Float()), nil
 	case kind == n.Kind || kind == schema.Uint && n.Kind == schema.Int && int64(n.Value) >= 0:
 		return schema.Good, n.Value, nil
 	}
-	return schema.SensorFault, 0, fmt.Errorf(
-		"%v does not fit the channel's type %s; set its type column to one that holds it", n, KindNames[kind])
+	return schema.SensorFault, 0, fmt.Errorf("%v does not fit the channel's type %s; "+
+		"set its type column to one that holds it (int and uint need the bound 0)", n, KindNames[kind])
 }
 
 // ParsePlainNumber parses a number with a decimal point and no digit grouping, a hexadecimal

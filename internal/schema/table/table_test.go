@@ -96,6 +96,9 @@ func TestNumbersAreReadOrRefusedAsAmbiguous(t *testing.T) {
 		{',', "0,5|1,234", "0.5|1.234"},
 		{',', "1,234", "is 1234 or 1.234; set decimal_mark"},
 		{';', "1 234,5|12,081|1.234,5|1.234", "1234.5|12.081|1234.5|1234"},
+		{';', "1.250,375|950,125|1 250,375|1.000.250,375", "1250.375|950.125|1250.375|1.000250375e+06"},
+		{';', "0.5|1,250.375|1'250.375", "0.5|1250.375|1250.375"},
+		{';', "1.250,375.125", "is not a number"},
 		{';', "0.5|12.081|1,250", "0.5|12.081|1250"},
 		{';', "1.250", "is 1250 or 1.25; set decimal_mark"},
 		{';', "0,5|1.5", "different decimal marks"},
@@ -129,7 +132,7 @@ func TestExactChannelsRefuseRounding(t *testing.T) {
 		{NewInt(-1), schema.Uint, false}, {NewUint(1 << 63), schema.Int, false}, {NewUint(1 << 63), schema.Uint, true},
 		{NewInt(1<<53 + 1), schema.Float, false}, {NewInt(7), schema.Float, true},
 	} {
-		if quality, _, err := test.number.ConvertTo(test.kind, 0); (err == nil) != test.fits ||
+		if quality, _, err := test.number.ConvertTo(test.kind); (err == nil) != test.fits ||
 			(quality == schema.Good) != test.fits {
 			t.Errorf("%v as %s = %v, %v", test.number, KindNames[test.kind], quality, err)
 		}
