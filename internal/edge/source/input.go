@@ -83,7 +83,7 @@ func (a *inputAdapter) runSession(ctx context.Context, writer *rowWriter) error 
 	}
 	for idleTime := time.Duration(0); ; {
 		var timeout <-chan time.Time
-		if input.stream.GetAmbiguity() == nil {
+		if input.stream.GetAmbiguity() == nil && !input.stream.HasOpenRow() {
 			idleTime = 0
 		} else {
 			timeout = time.After(ambiguityTimeout - idleTime)
@@ -93,7 +93,13 @@ func (a *inputAdapter) runSession(ctx context.Context, writer *rowWriter) error 
 		case <-ctx.Done():
 			return nil
 		case <-timeout:
-			return input.stream.GetAmbiguity()
+			if !input.stream.HasOpenRow() {
+				return input.stream.GetAmbiguity()
+			}
+			if err := input.stream.SkipOpenRow(); err != nil {
+				return err
+			}
+			idleTime = 0
 		case line, isOpen := <-input.lines:
 			idleTime += time.Since(waitStart)
 			if !isOpen || line.err != nil {

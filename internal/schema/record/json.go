@@ -21,18 +21,17 @@ const (
 // jsonToken matches a string, a bracket, or the NaN and infinities that Python and printf write unquoted.
 var jsonToken = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|[\[\]{}]|-?\b(?i:nan|inf|infinity)\b`)
 
-// countOpenBrackets returns how many more brackets line opens than it closes.
-func countOpenBrackets(line string) int {
-	count := 0
+// updateBracketStack pushes the brackets that line opens, and pops those that it closes.
+func updateBracketStack(stack []byte, line string) []byte {
 	for _, token := range jsonToken.FindAllString(line, -1) {
 		switch token {
 		case "{", "[":
-			count++
+			stack = append(stack, token[0])
 		case "}", "]":
-			count--
+			stack = stack[:max(len(stack)-1, 0)]
 		}
 	}
-	return count
+	return stack
 }
 
 func parseJSON(document string) (any, error) {

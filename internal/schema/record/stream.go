@@ -27,8 +27,6 @@ var jsonStart = regexp.MustCompile(`^\s*(\{\s*($|["}])|\[\s*($|[\[{]))`)
 // quotedThousands finds a cell such as "1.500". Whatever quotes it can quote a decimal comma too.
 var quotedThousands = regexp.MustCompile(`"[^"\d,]*[1-9]\d{0,2}\.\d{3}([^"\d,][^",]*)?"`)
 
-var jsonComment = regexp.MustCompile("^(#|//|```)")
-
 // Stream reads one input line by line: JSON documents or a table, either of them after any title.
 //
 // A record with two readings is held, with all that follow it, until another record decides the reading.
@@ -41,9 +39,11 @@ type Stream struct {
 	lineNumber int
 	// isJSON means that a JSON document has come before any header.
 	isJSON bool
-	// document holds the lines from documentLine on, while a JSON document has openBracketCount > 0.
-	document                       strings.Builder
-	documentLine, openBracketCount int
+	// openLines holds the lines of a row or JSON document that has not ended.
+	openLines []inputLine
+	// openBrackets is the stack of the open JSON document's brackets, and documentSize the length of its lines.
+	openBrackets []byte
+	documentSize int
 
 	splitter table.Splitter
 	// header is nil before the first header row.
@@ -113,7 +113,7 @@ func (s *Stream) pushMessage(payload []byte, arrival time.Time) error {
 	text := strings.Trim(string(payload), "\ufeff\x00 \t\r\n")
 	isJSON, hasLines := strings.HasPrefix(text, "{") || strings.HasPrefix(text, "["), strings.ContainsAny(text, "\r\n")
 	if hasLines || isJSON && s.decoder.format.Encoding != "" {
-		if !isJSON || countOpenBrackets(text[:strings.IndexAny(text+"\n", "\r\n")]) == 0 {
+		if !isJSON || len(updateBracketStack(nil, text[:strings.IndexAny(text+"\n", "\r\n")])) == 0 {
 			return s.ReadAll(bytes.NewReader(payload), arrival)
 		}
 	}
@@ -142,9 +142,9 @@ func (s *Stream) Push(line string, arrival time.Time) error {
 	case s.heldSize > maxHeldSize:
 		return s.heldErr
 	case s.isJSON:
-		return s.pushJSONLine(strings.TrimSpace(line), arrival)
+		return s.pushJSONLine(inputLine{line, s.lineNumber, arrival})
 	}
-	return s.pushTableLine(line, arrival)
+	return s.pushTableLine(inputLine{line, s.lineNumber, arrival})
 }
 
 // GetAmbiguity returns why records are held, or nil.
@@ -152,13 +152,11 @@ func (s *Stream) GetAmbiguity() error { return s.heldErr }
 
 // Finish reports what the end of the input leaves unread.
 func (s *Stream) Finish() error {
-	switch line, err := s.splitter.Finish(); {
-	case s.heldErr != nil:
-		return s.heldErr
-	case err != nil:
-		return s.newError(line, err)
-	case s.openBracketCount > 0:
-		return s.newError(s.documentLine, errors.New("a bracket is not closed"))
+	switch err := s.SkipOpenRow(); {
+	case err != nil || s.heldErr != nil:
+		return cmp.Or(err, s.heldErr)
+	case len(s.openBrackets) > 0:
+		return s.newError(s.openLines[0].number, errors.New("a bracket is not closed"))
 	case s.titleCount > 0 && !s.isJSON && s.header == nil, s.hasRecord && !s.hasMatch:
 		return s.newNoChannelError()
 	}
@@ -197,39 +195,9 @@ func (s *Stream) skipRecord(line int, err error) error {
 	return s.emit(Record{Line: line, Err: s.newError(line, err)})
 }
 
-// pushJSONLine joins the lines of an indented document. A line that is cut off elsewhere is skipped alone.
-func (s *Stream) pushJSONLine(line string, arrival time.Time) error {
-	if line == "" || jsonComment.MatchString(line) {
-		return nil
-	}
-	if s.openBracketCount == 0 {
-		s.documentLine = s.lineNumber
-	}
-	continues := strings.ContainsAny(line[len(line)-1:], "{[") || line[0] == '[' && strings.HasSuffix(line, ",")
-	if s.openBracketCount > 0 || continues {
-		s.document.WriteString(line)
-		s.openBracketCount = max(s.openBracketCount+countOpenBrackets(line), 0)
-		if s.document.Len() > table.MaxRowSize {
-			return s.newError(s.documentLine, table.ErrRowTooLong)
-		}
-		if s.openBracketCount > 0 {
-			return nil
-		}
-		line = s.document.String()
-		s.document.Reset()
-	}
-	r, err := s.decoder.bindJSON(strings.TrimSuffix(line, ","))
-	if err != nil {
-		return s.skipRecord(s.documentLine, err)
-	}
-	return s.pushRecord(r, s.documentLine, arrival)
-}
-
-func (s *Stream) pushTableLine(line string, arrival time.Time) error {
-	row, err := s.splitter.Push(line, s.lineNumber)
+// pushRow takes a result of the Splitter. line is the row's last line.
+func (s *Stream) pushRow(row table.Row, line string, arrival time.Time) error {
 	switch {
-	case err != nil:
-		return s.newError(row.Line, err)
 	case row.Kind == table.TitleRow:
 		return s.pushTitle(line)
 	case row.Kind == table.HeaderRow:

@@ -121,6 +121,10 @@ type SettingError struct{ message string }
 
 func (e *SettingError) Error() string { return e.message }
 
+// placeholderTimeMs is the start of the year 9999, whose dates stand for a missing time. A device accepts every earlier
+// time, also after a time resolution has moved it.
+const placeholderTimeMs = 253_370_764_800_000
+
 // parseTimeFields converts the result of selectTimeFields. It is the time of the values in s.
 func (d *Decoder) parseTimeFields(r *rawRecord, indexes []int, s *scope) (Time, error) {
 	if r.header != nil {
@@ -164,6 +168,9 @@ func (d *Decoder) parseTimeFields(r *rawRecord, indexes []int, s *scope) (Time, 
 	}
 	if result.Kind == UnixTime && result.Ms <= 0 && err == nil {
 		err = fmt.Errorf("%q is not after 1970", text)
+	}
+	if result.Kind == UnixTime && result.Ms >= placeholderTimeMs && err == nil {
+		err = fmt.Errorf("%q is not before the year 9999", text)
 	}
 	if result.Ms%1000 == 0 {
 		result.Ms += extraMs

@@ -17,6 +17,9 @@ const (
 	maxColumnCount = 16_384
 )
 
+// ErrOpenQuote means that a quoted cell has no end.
+var ErrOpenQuote = errors.New("a quotation mark is not closed")
+
 // RowError reports a problem with one row.
 type RowError struct {
 	File string
@@ -70,9 +73,10 @@ type Splitter struct {
 	Separator rune
 
 	// openRow holds the lines from openLine on, while a quoted cell continues in the next line.
-	openRow  strings.Builder
-	openLine int
-	buffer   *bufio.Reader
+	openRow       strings.Builder
+	openLine      int
+	openSeparator rune
+	buffer        *bufio.Reader
 }
 
 // Push takes the line with the given number. An error other than ErrRowTooLong concerns Row.Line only.
@@ -91,7 +95,7 @@ func (s *Splitter) Push(line string, lineNumber int) (Row, error) {
 		s.openRow.Reset()
 		hasOddQuoteCount = false
 	} else if s.Columns != nil && opensCell(s.Separator) {
-		return s.startOpenRow(line, lineNumber), nil
+		return s.startOpenRow(line, lineNumber, s.Separator), nil
 	}
 	if strings.Trim(line, separators+`"`) == "" {
 		return Row{}, nil
@@ -112,7 +116,7 @@ func (s *Splitter) Push(line string, lineNumber int) (Row, error) {
 			continue
 		}
 		if opensCell(separator) {
-			return s.startOpenRow(line, lineNumber), nil
+			return s.startOpenRow(line, lineNumber, separator), nil
 		}
 		if len(cells) > maxColumnCount {
 			return row, fmt.Errorf("the header has more than %d columns", maxColumnCount)
@@ -123,19 +127,33 @@ func (s *Splitter) Push(line string, lineNumber int) (Row, error) {
 	return row, nil
 }
 
-func (s *Splitter) startOpenRow(line string, lineNumber int) Row {
+func (s *Splitter) startOpenRow(line string, lineNumber int, separator rune) Row {
 	s.openRow.WriteString(line)
-	s.openLine = lineNumber
+	s.openLine, s.openSeparator = lineNumber, separator
 	return Row{Kind: NoRow}
 }
 
 // Finish reports a quoted cell that the input has left open.
 func (s *Splitter) Finish() (line int, err error) {
 	if s.openRow.Len() > 0 {
-		return s.openLine, errors.New("a quotation mark is not closed")
+		return s.openLine, ErrOpenQuote
 	}
 	return 0, nil
 }
+
+// HasOpenRow reports whether the last line ended inside a quoted cell.
+func (s *Splitter) HasOpenRow() bool { return s.openRow.Len() > 0 }
+
+// CanContinueOpenRow reports whether line can follow the open row's lines in a well-formed table: the row stays within
+// MaxRowSize, and a quotation mark that closes the cell precedes a separator or the line's end.
+func (s *Splitter) CanContinueOpenRow(line string) bool {
+	_, rest, _ := strings.Cut(strings.ReplaceAll(line, `""`, ""), `"`)
+	rest, _, _ = strings.Cut(rest, string(s.openSeparator))
+	return strings.TrimSpace(rest) == "" && s.openRow.Len()+len(line) < MaxRowSize
+}
+
+// DiscardOpenRow makes the next line start a row.
+func (s *Splitter) DiscardOpenRow() { s.openRow.Reset() }
 
 // CheckWidth reports a row that has lost its alignment with the header, or has been cut off.
 func (s *Splitter) CheckWidth(row *Row, allowsShortRow bool) error {

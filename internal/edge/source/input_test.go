@@ -1,0 +1,42 @@
+package source
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"twinsync.example/twinsync/internal/testutil/expect"
+)
+
+func TestTruncatedLineDoesNotBlockAnOpenPipe(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reader, writer := io.Pipe()
+		t.Cleanup(func() { _ = writer.Close() })
+		r, _ := startSource(t, Options{Input: NewInput(reader)}, "\nspeed,1,1,low")
+		startMs := time.Now().UnixMilli()
+		fmt.Fprint(writer, "note,speed\n\"gust, \n")
+		var expected []sample
+		for index := range int64(8) {
+			time.Sleep(time.Second)
+			fmt.Fprintf(writer, "calm,%d\n", index)
+			expected = append(expected, sample{startMs + 1000*(index+1), fmt.Sprint(index)})
+		}
+		synctest.Wait()
+		r.checkSamples(t, "speed", expected...)
+	})
+}
+
+func TestPlaceholderTimeIsSkipped(t *testing.T) {
+	for _, text := range []string{"9999-12-31T23:59:59.9999999-05:00", "9999-12-31T23:59:59.9999999Z"} {
+		r, input, err := readInput(t, "time,speed\n"+text+",5\n2027-01-07T12:00:00Z,1")
+		r.checkSamples(t, "speed", sample{noonMs, "1"})
+		expect.Equal(t, "the skipped line count", input.GetSkippedCount(), 1)
+		if !errors.Is(err, io.EOF) || !strings.Contains(r.GetLog(), "is not before the year 9999") {
+			t.Errorf("%s: Run = %v; log:\n%s", text, err, r.GetLog())
+		}
+	}
+}
