@@ -28,6 +28,8 @@ type Device struct {
 	site      *siteState
 	layout    *layout
 	lanes     [schema.PriorityCount]laneState
+	// predecessor is the replaced device, while the current message can still have rows of it.
+	predecessor *Device
 }
 
 // Row holds samples of one lane that share an as-of time.
@@ -112,28 +114,36 @@ func newDevice(site *siteState, name string, layout *layout, previous *Device) *
 	for priority := range device.lanes {
 		device.lanes[priority] = laneState{channels: layout.Lanes[priority].Channels, newestMs: math.MinInt64}
 	}
+	if previous != nil {
+		device.Index, device.predecessor = previous.Index, previous
+	}
+	return device
+}
+
+// inheritSamples takes the held samples of the predecessor, whose rows have all been applied.
+func (d *Device) inheritSamples() {
+	previous := d.predecessor
 	if previous == nil {
-		return device
+		return
 	}
-	device.Index = previous.Index
-	for priority := range device.lanes {
-		device.lanes[priority].isShed = previous.lanes[priority].isShed
-		device.lanes[priority].isDecimated = previous.lanes[priority].isDecimated
+	d.predecessor = nil
+	previous.inheritSamples()
+	for priority := range d.lanes {
+		d.lanes[priority].isShed = previous.lanes[priority].isShed
+		d.lanes[priority].isDecimated = previous.lanes[priority].isDecimated
 	}
-	for index, channel := range device.Channels {
+	for index, channel := range d.Channels {
 		old, found := previous.layout.FindChannel(channel.Name)
 		if !found {
 			continue
 		}
 		sample := previous.getSample(old)
-		if sample.quality != Absent &&
-			(previous.Channels[old].Kind != channel.Kind || previous.Channels[old].Unit != channel.Unit) {
+		if sample.quality != Absent && !channel.CanHoldValueOf(&previous.Channels[old]) {
 			// As in the twin, the number no longer applies, but the as-of time must not move backward.
 			sample = heldSample{asOfMs: sample.asOfMs, quality: NoData}
 		}
-		device.lanes[channel.Priority].holdSample(layout.LaneIndexes[index], sample)
+		d.lanes[channel.Priority].holdSample(d.layout.LaneIndexes[index], sample)
 	}
-	return device
 }
 
 // discardOrigins makes the held values stale. They stay, so that no as-of time moves backward, but

@@ -73,6 +73,9 @@ func (s *siteState) applyMessage(message *apiv1.SubscribeResponse, createdAt tim
 		update.Removed = s.removeOtherDevices(update.Devices)
 	}
 	err := s.applyRows(message.GetRows())
+	for _, device := range update.Devices {
+		device.inheritSamples()
+	}
 	update.Rows = s.rows
 	return update, err
 }
@@ -102,6 +105,7 @@ func (s *siteState) applyRows(data []byte) error {
 		if device == nil {
 			return fmt.Errorf("a row names the unknown device %d", row.DeviceID)
 		}
+		device.inheritSamples() // Rows are in log order.
 		if err := device.lanes[row.Priority].applyRow(row); err != nil {
 			return fmt.Errorf("device %q: %w", device.Name, err)
 		}

@@ -120,6 +120,11 @@ func (c *Channel) SharesSeries(other *Channel) bool {
 	return c.HasSameMeaning(other) && c.TimeResolution == other.TimeResolution
 }
 
+// CanHoldValueOf reports whether a live value of previous stays right when c replaces that definition.
+func (c *Channel) CanHoldValueOf(previous *Channel) bool {
+	return c.Kind == previous.Kind && c.Unit == previous.Unit && c.TimeResolution >= previous.TimeResolution
+}
+
 // MaxLevel is the bound level at which every channel is at its MaxBound.
 const MaxLevel = 7
 

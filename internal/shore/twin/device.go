@@ -152,8 +152,9 @@ func (d *deviceState) replaceSchema(info *Device) {
 	for index, channel := range info.Schema.Channels {
 		stream := d.retired[channel.Name]
 		delete(d.retired, channel.Name)
-		if stream.value.Quality != schema.Absent && (stream.kind != channel.Kind || stream.unit != channel.Unit ||
-			d.getHeldResolution(previous, channel.Name) > channel.TimeResolution) {
+		if stream.value.Quality != schema.Absent && !channel.CanHoldValueOf(&schema.Channel{
+			Kind: stream.kind, Unit: stream.unit, TimeResolution: d.getHeldResolution(previous, channel.Name),
+		}) {
 			// The old number would be wrong under the new definition. The origin makes it stale.
 			stream.value = Value{AsOfMs: stream.value.AsOfMs, Quality: schema.NoData}
 		}
