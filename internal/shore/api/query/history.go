@@ -66,8 +66,14 @@ func (p *historyPager) fill(ctx context.Context, t *selection.Target) error {
 		first, start := 0, samplePosition{timeMs: p.span.FromMs}
 		if device.name < p.start.device {
 			continue
-		} else if index := slices.Index(device.channels, p.start.channel); device.name == p.start.device && index >= 0 {
-			first, start = index, samplePosition{p.start.timeMs, p.start.sequence}
+		}
+		// Unlike the order of a channel list, that of names is the same for every page.
+		slices.Sort(device.channels)
+		if device.name == p.start.device {
+			var isFound bool
+			if first, isFound = slices.BinarySearch(device.channels, p.start.channel); isFound {
+				start = samplePosition{p.start.timeMs, p.start.sequence}
+			}
 		}
 		for first < len(device.channels) {
 			count, err := p.addStreams(ctx, device, first, start)
