@@ -61,6 +61,9 @@ func (s *Server) EvaluateCondition(
 			for _, stream := range state.FormerStreams {
 				response.Results = append(response.Results, live.NewRemovedResult(stream))
 			}
+			for _, stream := range state.UnregisteredStreams {
+				response.Results = append(response.Results, live.VerdictStale.NewResult(stream, nil))
+			}
 			return response, nil
 		},
 	}.gather(ctx, s, targets)

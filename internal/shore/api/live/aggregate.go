@@ -2,6 +2,7 @@ package live
 
 import (
 	"math"
+	"slices"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -92,7 +93,7 @@ func GetAggregate(s *Site, t *selection.Target) (*apiv1.GetAggregateResponse, er
 		return nil, err
 	}
 	a := newAggregator()
-	a.response.BadMembers = state.FormerStreams
+	a.response.BadMembers = slices.Concat(state.FormerStreams, state.UnregisteredStreams)
 	asOfMs := int64(math.MaxInt64)
 	originMs := int64(math.MaxInt64)
 	freshFor := maxDuration

@@ -45,6 +45,8 @@ type selected struct {
 	streamCount int
 	// former holds the matching former channels of the devices that are no members.
 	former []twin.Stream
+	// unregistered holds the result of Selector.ListUnregisteredStreams.
+	unregistered []twin.Stream
 }
 
 // viewMembers resolves t's patterns, and calls read with the result in a view in which it is
@@ -62,7 +64,10 @@ func (s *Site) viewMembers(
 		if err := selection.CheckRequired(t.Required, devices); err != nil {
 			return err
 		}
-		found := selected{former: selector.ListFormerStreams(devices)}
+		found := selected{
+			former:       selector.ListFormerStreams(devices),
+			unregistered: selector.ListUnregisteredStreams(s.ListPlannedDevices(), devices),
+		}
 		found.members, found.streamCount = selector.ListMembers(devices)
 		s.Twin.View(func(view *twin.View) {
 			current := selector.ListCandidates(view)

@@ -41,11 +41,16 @@ type Site struct {
 	Replica   Replica
 	Twin      *twin.Site
 	LagLimits schema.LagLimits
+	// ListPlannedDevices returns the names of the devices in the node's present plan.
+	ListPlannedDevices func() []string
 }
 
 // NewSite returns the site that reads the present twin of replica.
-func NewSite(name string, replica Replica, lagLimits schema.LagLimits) *Site {
-	return &Site{Name: name, Replica: replica, Twin: replica.GetTwin(), LagLimits: lagLimits}
+func NewSite(name string, replica Replica, lagLimits schema.LagLimits, listPlannedDevices func() []string) *Site {
+	return &Site{
+		Name: name, Replica: replica, Twin: replica.GetTwin(), LagLimits: lagLimits,
+		ListPlannedDevices: listPlannedDevices,
+	}
 }
 
 // WaitForQuorum returns once the twin holds everything that was saved before the call.

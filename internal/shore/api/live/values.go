@@ -36,6 +36,8 @@ type Snapshot struct {
 	Values []twin.Value
 	// FormerStreams holds the names of the result of Selector.ListFormerStreams.
 	FormerStreams []string
+	// UnregisteredStreams holds the names of the result of Selector.ListUnregisteredStreams.
+	UnregisteredStreams []string
 	// Announcements holds those in force for the members. Only a subscription reads them.
 	Announcements []twin.Announcement
 	// Guards holds, for a subscription, the applied guard thresholds of the decimated values that have any.
@@ -67,6 +69,10 @@ func (s *Site) CopySnapshot(t *selection.Target, isForSubscription bool) (*Snaps
 		result.Position, result.Members = GetPosition(view), found.members
 		for _, stream := range found.former {
 			result.FormerStreams = append(result.FormerStreams,
+				pattern.JoinStream(s.Name, stream.Device, stream.Channel))
+		}
+		for _, stream := range found.unregistered {
+			result.UnregisteredStreams = append(result.UnregisteredStreams,
 				pattern.JoinStream(s.Name, stream.Device, stream.Channel))
 		}
 		result.Values = make([]twin.Value, 0, found.streamCount)

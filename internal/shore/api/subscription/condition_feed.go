@@ -57,8 +57,8 @@ type watchedStream struct {
 }
 
 type conditionEvent struct {
-	// removedStream, if not empty, names a stream that has left its channel list, and is the only field.
-	removedStream string
+	// missingResult, if not nil, is the result for a stream that no channel list has, and is the only field.
+	missingResult *apiv1.ConditionResult
 	verdict       live.Verdict
 	// value has the Quality Absent if no sample caused the event.
 	value live.StreamValue
@@ -104,7 +104,10 @@ func (f *conditionFeed) addSnapshot(state *live.Snapshot) error {
 		}
 	}
 	for _, stream := range state.FormerStreams {
-		f.events = append(f.events, conditionEvent{removedStream: stream})
+		f.events = append(f.events, conditionEvent{missingResult: live.NewRemovedResult(stream)})
+	}
+	for _, stream := range state.UnregisteredStreams {
+		f.events = append(f.events, conditionEvent{missingResult: live.VerdictStale.NewResult(stream, nil)})
 	}
 	return f.checkUnits()
 }
@@ -210,7 +213,7 @@ func (f *conditionFeed) replaceDevice(device *twin.Device, timeMs int64) {
 				kept[name] = old.streams[position]
 			} else {
 				f.events = append(f.events, conditionEvent{
-					removedStream: pattern.JoinStream(f.site.Name, old.Name, name),
+					missingResult: live.NewRemovedResult(pattern.JoinStream(f.site.Name, old.Name, name)),
 				})
 			}
 		}
@@ -274,8 +277,8 @@ func (f *conditionFeed) flush(progress *apiv1.Progress) (*apiv1.WatchConditionRe
 	message := &apiv1.WatchConditionResponse{Progress: progress}
 	builder := live.ValueBuilder{Site: f.site.Site, NowMs: progress.ClusterTimeMs}
 	for _, event := range f.events {
-		if event.removedStream != "" {
-			message.Events = append(message.Events, live.NewRemovedResult(event.removedStream))
+		if event.missingResult != nil {
+			message.Events = append(message.Events, event.missingResult)
 			continue
 		}
 		var value *apiv1.Value
