@@ -131,7 +131,7 @@ func TestDashboardAcknowledgesTheAlarmThatWasAimedAt(t *testing.T) {
 	s.raiseAlarms("c0")
 	p := openPage(browser, t, s.url)
 	p.waitForText(listed, `unacknowledged\|fenmark/a/c0`)
-	evaluate[bool](p, freezeClocks)
+	freezeSettledPage(p)
 	click := p.pointAt("#alarm-rows .acknowledge")
 	s.raiseAlarms("trip")
 	p.waitForText("#alarm-count", "2 alarms.*")
@@ -142,7 +142,7 @@ func TestDashboardAcknowledgesTheAlarmThatWasAimedAt(t *testing.T) {
 	p.pointAt("#alarm-search")
 	p.waitForText(listed, `unacknowledged\|fenmark/a/trip\|acknowledged\|fenmark/a/c0`)
 	p.runActions(click)
-	p.waitForText("#alarm-notices span", `Alarm "stop" of fenmark/a/trip moved under the pointer .* nothing was sent\.`)
+	p.waitForText("#alarm-notices span", `Alarm "stop" of fenmark/a/trip moved or changed under the pointer .* nothing was sent\.`)
 	p.waitForText("#unacknowledged-count", "1")
 }
 

@@ -1,4 +1,5 @@
 import { describeError, hasCode } from "./api.js";
+import { getElapsedMs, getNowMs } from "./clock.js";
 import { KeyedChildren, createElement, getElement, getTypedElement, setText } from "./dom.js";
 
 /** @import {Alarm} from "./alarms.js" */
@@ -10,6 +11,8 @@ import { KeyedChildren, createElement, getElement, getTypedElement, setText } fr
  * @property {() => void} [retry]
  */
 
+/** The twins recognize a repeated request ID for 10 minutes. The margin covers the request's transit. */
+const RETRY_LIMIT_MS = 9 * 60_000;
 const SHELVING_DURATION = "3600s";
 /** @type {Record<string, string>} */
 const PARTICIPLES = {
@@ -52,16 +55,16 @@ export class AlarmCommands {
   send(action, alarm) {
     const input = getTypedElement("alarm-comment", HTMLInputElement);
     // The comment belongs to this command from now on, also if it fails.
-    this.#attempt(crypto.randomUUID(), action, alarm, input.value);
+    this.#attempt(crypto.randomUUID(), action, alarm, input.value, getNowMs());
     input.value = "";
   }
 
   /**
-   * @param {Alarm} alarm It moved under the pointer just before a click.
+   * @param {Alarm} alarm Its button moved or changed under the pointer just before a click.
    * @returns {void}
    */
   refuseClick(alarm) {
-    const text = `${describeAlarm(alarm)} moved under the pointer just before the click, so nothing was sent.`;
+    const text = `${describeAlarm(alarm)} moved or changed under the pointer before the click, so nothing was sent.`;
     this.#notices.set("moved", { text });
   }
 
@@ -70,11 +73,18 @@ export class AlarmCommands {
    * @param {string} action
    * @param {Alarm} alarm
    * @param {string} comment
+   * @param {number} firstAttemptMs
    * @returns {Promise<void>}
    */
-  async #attempt(requestId, action, alarm, comment) {
+  async #attempt(requestId, action, alarm, comment, firstAttemptMs) {
     const [name, participle] = [describeAlarm(alarm), PARTICIPLES[action]];
-    const retry = () => this.#attempt(requestId, action, alarm, comment);
+    const retry = () => this.#attempt(requestId, action, alarm, comment, firstAttemptMs);
+    const unsaved = comment === "" ? "" : ` Comment: ${comment}`;
+    if (getElapsedMs(firstAttemptMs) > RETRY_LIMIT_MS) {
+      const text = `${name}: the command is too old to be repeated safely. Check the alarm's state.${unsaved}`;
+      this.#notices.set(requestId, { text });
+      return;
+    }
     this.#notices.delete("moved");
     this.#notices.set(requestId, { text: `${name} is being ${participle}…` });
     try {
@@ -96,7 +106,6 @@ export class AlarmCommands {
         this.#notices.delete(requestId);
       }
     } catch (error) {
-      const unsaved = comment === "" ? "" : ` Comment: ${comment}`;
       // Without a reply, the command can still have been saved.
       const notice = hasCode(error, "unavailable")
         ? { text: `${name} was not confirmed as ${participle}.${unsaved}`, outage: describeError(error) }

@@ -1,5 +1,6 @@
 import { AlarmCommands } from "./alarm_commands.js";
 import { describeError } from "./api.js";
+import { ClickGuard } from "./click_guard.js";
 import { createElement, getElement, setBadge, setText } from "./dom.js";
 import { formatAge, formatMatchCount, formatReading, formatSampleTime, formatTime } from "./format.js";
 import { HeldRows } from "./held_rows.js";
@@ -109,6 +110,7 @@ function createFilters(text) {
 /** Shows the alarms that are not normal, the most urgent first. */
 export class AlarmList {
   #rows = new HeldRows(getElement("alarm-rows"), createRow);
+  #clickGuard = new ClickGuard();
   /** @type {{search: string, alarms: Poller<Replies["ListAlarms"]>} | undefined} */
   #list;
   #pool;
@@ -159,6 +161,7 @@ export class AlarmList {
     if (this.#list) {
       this.#renderList(this.#list.alarms);
     }
+    this.#clickGuard.update([...getElement("alarm-rows").querySelectorAll("button")].filter((button) => button.value));
   }
 
   /**
@@ -211,11 +214,15 @@ export class AlarmList {
       setParameter("view", "");
     };
     const [label, action] = getSilencingCommand(alarm);
-    /** @type {(action: string) => (click: MouseEvent) => void} */
-    const createHandler = (action) => (click) =>
-      this.#rows.isIntended(row, click) ? this.#commands.send(action, alarm) : this.#commands.refuseClick(alarm);
-    acknowledge.onclick = createHandler("ACKNOWLEDGE");
+    /** @type {(button: HTMLButtonElement, action: string) => (click: MouseEvent) => void} */
+    const createHandler = (button, action) => (click) =>
+      this.#clickGuard.isIntended(button, click)
+        ? this.#commands.send(action, alarm)
+        : this.#commands.refuseClick(alarm);
+    acknowledge.value = `ACKNOWLEDGE ${alarm.raiseSequence}`;
+    acknowledge.onclick = createHandler(acknowledge, "ACKNOWLEDGE");
     setText(silence, label);
-    silence.onclick = createHandler(action);
+    silence.value = action;
+    silence.onclick = createHandler(silence, action);
   }
 }

@@ -3,16 +3,12 @@ import { KeyedChildren } from "./dom.js";
 
 /** A pointer that has rested for this long aims at nothing, and must not keep an urgent row out of sight. */
 const POINTER_IDLE_TIMEOUT_MS = 10_000;
-/** A click this soon after a row moved was aimed at the row that was there before. */
-const REACTION_TIME_MS = 700;
 
 /** The rows of a table with buttons. They keep their order under the pointer, so that a click hits its target. */
 export class HeldRows {
   /** @type {string[]} */
   #keys = [];
   #pointerMovedMs = -Infinity;
-  /** @type {Map<HTMLElement, {top: number, movedMs: number}>} */
-  #positions = new Map();
   #body;
   #rows;
 
@@ -30,7 +26,6 @@ export class HeldRows {
   /** @returns {void} */
   clear() {
     this.#keys = [];
-    this.#positions.clear();
     this.#rows.update([]);
   }
 
@@ -45,26 +40,6 @@ export class HeldRows {
     this.#keys = isHeld ? [...new Set([...this.#keys, ...keys])] : keys;
     const rows = this.#rows.update(this.#keys);
     rows.forEach((row, index) => renderRow(row, this.#keys[index]));
-    const previous = this.#positions;
-    // The table's offset follows a banner above it, but not scrolling.
-    const tableTop = this.#body.closest("table")?.offsetTop ?? 0;
-    this.#positions = new Map(
-      rows.map((row, index) => {
-        const top = tableTop + row.offsetTop;
-        const position = previous.get(row);
-        const replacesRow = position !== undefined || index < previous.size;
-        return [row, position?.top === top ? position : { top, movedMs: replacesRow ? getNowMs() : -Infinity }];
-      }),
-    );
     return this.#keys.some((key, index) => key !== keys[index]);
-  }
-
-  /**
-   * @param {HTMLElement} row
-   * @param {MouseEvent} click
-   * @returns {boolean} Whether the user can have meant row. The keyboard's focus moves with it.
-   */
-  isIntended(row, click) {
-    return click.detail === 0 || getElapsedMs(this.#positions.get(row)?.movedMs ?? -Infinity) > REACTION_TIME_MS;
   }
 }
