@@ -71,25 +71,31 @@ func TestAlarmsUnderRandomFaultsThatOnceFailed(t *testing.T) {
 	}
 }
 
-// runAlarmSeed starts a subtest, in which changeScenario follows the draw of the faults. Odd seeds have tight bounds on
-// a slow link, so that lanes are decimated and shed. With -seeds 1 it prints the faults and the nodes' logs.
+// newAlarmOptions returns a run in which changeScenario follows the draw of the faults. Odd seeds have tight bounds on
+// a slow link, so that lanes are decimated and shed.
+func newAlarmOptions(seed uint64, changeScenario func(*Options)) Options {
+	options := Options{Seed: seed, Alarms: truth.AlarmLevel{Quantile: 0.7, DeviceCount: 1}}
+	options.Workload = expect.Must(workload.Open(workload.Options{
+		Name: "storm", DeviceCount: 4, Seed: seed, BoundScale: []float64{1, 0.01}[seed%2], Duration: randomDuration,
+	}))
+	options.Scenario = newRandomScenario(rand.New(rand.NewPCG(seed, 3)), options.Workload.Devices)
+	if seed%2 == 1 {
+		options.Scenario.Link.RateKbps = 60
+	}
+	changeScenario(&options)
+	for index := range options.Scenario.Events {
+		// A rule takes two of a stream's guards.
+		event := &options.Scenario.Events[index]
+		event.GuardCount = min(event.GuardCount, schema.MaxGuardCount-2)
+	}
+	return options
+}
+
+// runAlarmSeed starts a subtest. With -seeds 1 it prints the faults and the nodes' logs.
 func runAlarmSeed(t *testing.T, seed uint64, changeScenario func(*Options)) {
 	t.Run(fmt.Sprint(seed), func(t *testing.T) {
 		t.Parallel()
-		options := Options{Seed: seed, Alarms: truth.AlarmLevel{Quantile: 0.7, DeviceCount: 1}}
-		options.Workload = expect.Must(workload.Open(workload.Options{
-			Name: "storm", DeviceCount: 4, Seed: seed, BoundScale: []float64{1, 0.01}[seed%2], Duration: randomDuration,
-		}))
-		options.Scenario = newRandomScenario(rand.New(rand.NewPCG(seed, 3)), options.Workload.Devices)
-		if seed%2 == 1 {
-			options.Scenario.Link.RateKbps = 60
-		}
-		changeScenario(&options)
-		for index := range options.Scenario.Events {
-			// A rule takes two of a stream's guards.
-			event := &options.Scenario.Events[index]
-			event.GuardCount = min(event.GuardCount, schema.MaxGuardCount-2)
-		}
+		options := newAlarmOptions(seed, changeScenario)
 		if *seedCount == 1 {
 			options.Logger = slog.New(slog.NewTextHandler(t.Output(), nil))
 			t.Logf("replica clocks start at %v; scenario: %s", options.InitialReplicaClockOffset,
