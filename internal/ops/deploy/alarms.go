@@ -10,6 +10,7 @@ import (
 	"twinsync.example/twinsync/internal/schema/alarmrule"
 	"twinsync.example/twinsync/internal/schema/table"
 	"twinsync.example/twinsync/internal/shore"
+	"twinsync.example/twinsync/internal/shore/twin/alarm"
 )
 
 // checkAlarmRules refuses each rule of site that cannot fire on its planned devices, and rules that are too large
@@ -26,10 +27,18 @@ func checkAlarmRules(site *Site, lagLimits schema.LagLimits) error {
 	for index, rule := range rules {
 		reaches[index] = rule.NewReach()
 	}
+	var devices []alarm.DeviceInfo
 	for _, group := range site.Devices {
 		channels, err := table.ReadChannels(group.Channels, group.ChannelsEncoding)
 		if err != nil {
 			return err
+		}
+		list, err := schema.New(channels)
+		if err != nil {
+			return err
+		}
+		for _, name := range group.Names {
+			devices = append(devices, alarm.DeviceInfo{Name: name, Schema: list})
 		}
 		for _, reach := range reaches {
 			if slices.ContainsFunc(group.Names, reach.SelectsDevice) {
@@ -38,6 +47,9 @@ func checkAlarmRules(site *Site, lagLimits schema.LagLimits) error {
 		}
 	}
 	var problems []error
+	if err := alarm.CheckGuards(rules, devices); err != nil {
+		problems = append(problems, fmt.Errorf("site %q: %w", site.Name, err))
+	}
 	for _, reach := range reaches {
 		if err := reach.Check(); err != nil {
 			problems = append(problems, fmt.Errorf("site %q: %w", site.Name, err))

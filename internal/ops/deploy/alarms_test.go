@@ -75,3 +75,14 @@ func TestAlertmanagerIsAURLOrAMapping(t *testing.T) {
 	_, err = Apply(directory, nil)
 	expect.Equal(t, fmt.Sprint(err), strings.Contains(fmt.Sprint(err), "entry 2 has a certificate"), true)
 }
+
+func TestApplyRefusesRulesBeyondTheLimitOfGuards(t *testing.T) {
+	for ruleCount, expected := range map[int]string{4: "<nil>", 5: "more than 8 guard thresholds"} {
+		var rules strings.Builder
+		for index := range ruleCount {
+			fmt.Fprintf(&rules, "{name: r%d, condition: rotor_speed > %[1]d, deadband: 0.5}, ", index)
+		}
+		_, err := prepareEdit(t, nil, "  link_kbps:", "  alarms: ["+rules.String()+"]\n  link_kbps:")
+		expect.Equal(t, fmt.Sprint(err, " has ", expected), strings.Contains(fmt.Sprint(err), expected), true)
+	}
+}

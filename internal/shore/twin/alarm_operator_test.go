@@ -111,7 +111,8 @@ func TestChatterIsHeldAndSummarizedUntilItSettles(t *testing.T) {
 		f.expectEvents("acknowledged hot acknowledged")
 		f.write(10, cold, hot)
 		f.expectEvents("chattered hot acknowledged 60")
-		f.write(59, final)
+		// The third last raise was 4 s ago.
+		f.write(55, final)
 		f.expectEvents()
 		f.write(1, final)
 		f.expectEvents(strings.Replace("settled hot "+expected, "normal", "normal 1", 1))

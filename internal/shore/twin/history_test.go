@@ -259,10 +259,12 @@ func TestReadingsBeyondRetentionAreReported(t *testing.T) {
 
 func TestRemovalSurvivesASnapshotAndHistoryStillExpires(t *testing.T) {
 	f := newFixture(t, Options{})
-	f.addDevice("a")
-	f.applyInput(Input{Removals: [][]byte{(&Removal{Generation: 5, Devices: []string{"b", "a"}}).Append(nil)}})
+	f.addDevice("b")
+	registered := f.addDevice("a")
+	f.applyInput(Input{Removals: [][]byte{(&Removal{Generation: 5, Devices: []string{"b", "a", "c"}}).Append(nil)}})
 	f.restoreSnapshot(f.takeSnapshot())
-	f.runLive(f.addDevice("b").startSegment(schema.High, false), 1000)
+	expect.Equal(t, "status", f.register(newTestDevice(t, "c", newTestChannels())).Status, protocol.Refused)
+	f.runLive(registered.startSegment(schema.High, false), 1000)
 	f.site.View(func(view *View) { expect.Equal(t, "live devices", len(view.Devices()), 0) })
 	expect.Equal(t, "updates", f.getLastBatch().Updates.Len(), 0)
 	expect.Equal(t, "maintained devices", f.site.listDeviceNames(), []string{"a", "b"})

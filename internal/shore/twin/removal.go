@@ -10,7 +10,8 @@ import (
 const removalVersion = 1
 
 // Removal lists all devices that have left a site's plan. They leave the View, the Batches and the
-// Status. The state machine still saves what they send, and keeps their history and their guards.
+// Status. The state machine keeps their history and their guards. It still saves what a registered
+// incarnation sends, but refuses every registration.
 type Removal struct {
 	// Generation orders Removals, because the nodes' configurations change at different times.
 	Generation uint64

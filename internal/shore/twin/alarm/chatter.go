@@ -3,6 +3,7 @@ package alarm
 import (
 	"encoding/binary"
 	"iter"
+	"slices"
 
 	"twinsync.example/twinsync/internal/base/wire"
 )
@@ -18,34 +19,41 @@ const (
 	maxSummarySize = 4096
 )
 
-// The aspects of an alarm chatter independently, so a faulty sensor's flapping quality does not absorb a raise.
+// The aspects of an alarm chatter independently, so neither a faulty sensor's flapping quality nor backfill absorbs a
+// live raise.
 const (
 	aspectActivity = iota
 	aspectCause
+	aspectLateActivity
 	aspectCount
 )
 
 // limiter is a leaky bucket of one aspect's onsets: EventRaised or EventUndetermined. It drains in the readings' time.
+// An episode lasts from its overflow until the last chatterPeriodMs have fewer than chatterRate onsets.
 type limiter struct {
 	levelMs int64
-	// liveMs and lateMs are the times of the last such onsets. Backfill has a timeline of its own.
-	liveMs, lateMs int64
-	// count is the number of onsets in the present period.
-	count uint64
-	// isExceeded means that the aspect's transitions are summarized.
+	// onsetsMs holds the times of the last onsets, in the order of their arrival.
+	onsetsMs [chatterRate]int64
+	// startMs is the readings' time at which the episode began.
+	startMs int64
+	// settleAtMs is the cluster time at which it ends without another onset, or 0 until the next check sets that.
+	settleAtMs int64
+	// isExceeded means that there is an episode, whose transitions are summarized.
 	isExceeded bool
 }
 
 // addOnset reports whether the onset overflows the bucket.
-func (l *limiter) addOnset(timeMs int64, isLate bool) bool {
-	lastMs := &l.liveMs
-	if isLate {
-		lastMs = &l.lateMs
-	}
-	levelMs := max(l.levelMs-max(timeMs-*lastMs, *lastMs-timeMs), 0) + chatterCostMs
-	*lastMs, l.levelMs = timeMs, min(levelMs, chatterBurst*chatterCostMs)
-	l.count++
+func (l *limiter) addOnset(timeMs int64) bool {
+	lastMs := l.onsetsMs[chatterRate-1]
+	levelMs := max(l.levelMs-max(timeMs-lastMs, lastMs-timeMs), 0) + chatterCostMs
+	copy(l.onsetsMs[:], l.onsetsMs[1:])
+	l.onsetsMs[chatterRate-1], l.levelMs, l.settleAtMs = timeMs, min(levelMs, chatterBurst*chatterCostMs), 0
 	return levelMs > chatterBurst*chatterCostMs
+}
+
+// coversOnset reports whether an onset at timeMs belongs to the episode.
+func (l *limiter) coversOnset(timeMs int64) bool {
+	return l.isExceeded && l.startMs <= timeMs && timeMs <= l.onsetsMs[0]+chatterPeriodMs
 }
 
 // chatter limits the events of one point. While an aspect is exceeded, operators see it held: the alarm stays active
@@ -54,20 +62,48 @@ type chatter struct {
 	limiters [aspectCount]limiter
 	// cause is the held one, while aspectCause is exceeded.
 	cause Cause
-	// dueMs is the cluster time at which the present period ends, or 0 until the next check starts one.
+	// raise is that of the newest excursion if it was summarized, and otherwise zero. It has no Sequence.
+	raise Raise
+	// dueMs is the cluster time at which the summary is due, or 0 until the next check sets that.
 	dueMs int64
 	// summary holds the transitions that the journal lacks, and lastMs the time of the last, or 0.
 	summary []byte
 	lastMs  int64
 }
 
-func (p *point) isChattering() bool {
+func (p *point) isHeldActive() bool {
 	return p.chatter != nil &&
-		(p.chatter.limiters[aspectActivity].isExceeded || p.chatter.limiters[aspectCause].isExceeded)
+		(p.chatter.limiters[aspectActivity].isExceeded || p.chatter.limiters[aspectLateActivity].isExceeded)
 }
 
-// countOnset follows an onset that has an event of its own, and starts chatter if it is one too many.
-func (p *point) countOnset(r *recorder, aspect int, timeMs int64, isLate bool) {
+func (p *point) isHeldUndetermined() bool {
+	return p.chatter != nil && p.chatter.limiters[aspectCause].isExceeded
+}
+
+func (p *point) isChattering() bool { return p.isHeldActive() || p.isHeldUndetermined() }
+
+// continueEpisode precedes an onset's change of p.status, and reports whether the onset is to be summarized. Otherwise
+// it ends any episode of aspect, since backfill brings an hour of readings in seconds.
+func (p *point) continueEpisode(r *recorder, aspect int, timeMs int64) bool {
+	c := p.chatter
+	switch {
+	case c == nil:
+	case c.limiters[aspect].coversOnset(timeMs):
+		c.limiters[aspect].addOnset(timeMs)
+		return true
+	case aspect == aspectLateActivity && c.limiters[aspectActivity].coversOnset(timeMs):
+		return true
+	case c.limiters[aspect].isExceeded:
+		p.settleEpisode(r, aspect, min(timeMs, c.limiters[aspect].onsetsMs[0]+chatterPeriodMs))
+	case aspect != aspectCause && p.isHeldActive():
+		// The journal keeps the order of an alarm's raises and clears.
+		p.recordSummary(r, timeMs)
+	}
+	return false
+}
+
+// countOnset follows an onset that has an event of its own, and starts an episode if it is one too many.
+func (p *point) countOnset(r *recorder, aspect int, timeMs int64) {
 	if !r.engine.limitsChatter {
 		return
 	}
@@ -75,32 +111,22 @@ func (p *point) countOnset(r *recorder, aspect int, timeMs int64, isLate bool) {
 		p.chatter = new(chatter)
 	}
 	c, l := p.chatter, &p.chatter.limiters[aspect]
-	if !l.addOnset(timeMs, isLate) {
+	if !l.addOnset(timeMs) {
 		return
 	}
 	if !p.isChattering() {
 		c.dueMs = 0
 	}
-	// The aspect does not settle at the end of this period, which can be short.
-	l.isExceeded, l.count = true, chatterRate
+	l.isExceeded, l.startMs = true, slices.Min(l.onsetsMs[:])
 	if aspect == aspectCause {
 		c.cause = p.status.Cause
 	}
 	r.record(p, EventChattered, timeMs, Author{}).Summary = c.takeSummary()
 }
 
-// summarizeTransition reports whether it has taken a transition, which p.status already has, in place of an event.
-func (p *point) summarizeTransition(r *recorder, kind EventKind, timeMs int64, isLate bool) bool {
-	c, aspect := p.chatter, aspectActivity
-	if kind >= EventUndetermined {
-		aspect = aspectCause
-	}
-	if c == nil || !c.limiters[aspect].isExceeded {
-		return false
-	}
-	if kind == EventRaised || kind == EventUndetermined {
-		c.limiters[aspect].addOnset(timeMs, isLate)
-	}
+// summarizeTransition takes a transition, which p.status already has, in place of an event.
+func (p *point) summarizeTransition(r *recorder, kind EventKind, timeMs int64, isLate bool) {
+	c := p.chatter
 	if kind == EventUndetermined && c.cause != p.status.Cause {
 		c.cause, r.isChanged = p.status.Cause, true
 	}
@@ -108,39 +134,59 @@ func (p *point) summarizeTransition(r *recorder, kind EventKind, timeMs int64, i
 	if len(c.summary) >= maxSummarySize {
 		p.recordSummary(r, timeMs)
 	}
-	return true
 }
 
-// checkChatter ends a period at cluster time nowMs, if that is due. An aspect settles after a period below chatterRate.
+// checkChatter ends the episodes and records the summary that are due at cluster time nowMs.
 func (p *point) checkChatter(r *recorder, nowMs int64) {
-	c := p.chatter
-	if c.dueMs == 0 {
-		c.dueMs = nowMs + chatterPeriodMs
-	}
-	if nowMs < c.dueMs {
-		return
-	}
-	c.dueMs = nowMs + chatterPeriodMs
-	var hasSettled [aspectCount]bool
-	hasOnsets := false
+	c, hasRecentOnset := p.chatter, false
 	for aspect := range c.limiters {
 		l := &c.limiters[aspect]
-		hasOnsets, hasSettled[aspect] = hasOnsets || l.count > 0, l.isExceeded && l.count < chatterRate
-		l.isExceeded, l.count = l.isExceeded && !hasSettled[aspect], 0
-	}
-	if hasSettled[aspectCause] {
-		c.cause = CauseNone
+		if l.levelMs == 0 {
+			continue
+		}
+		if l.settleAtMs == 0 {
+			l.settleAtMs = nowMs + chatterPeriodMs
+			// Live readings keep pace with cluster time, and backfill need not.
+			if l.isExceeded && aspect != aspectLateActivity {
+				l.settleAtMs -= max(l.onsetsMs[chatterRate-1]-l.onsetsMs[0], 0)
+			}
+		}
+		if nowMs < l.settleAtMs {
+			hasRecentOnset = true
+		} else if l.isExceeded {
+			p.settleEpisode(r, aspect, nowMs)
+		}
 	}
 	switch {
-	case hasSettled[aspectActivity] && p.status.IsActive && !p.status.IsSilenced():
-		// The operator may have acknowledged a nuisance. What remains is a standing alarm.
-		r.recordNotice(p, EventSettled, nowMs, Author{}).Summary = c.takeSummary()
-	case hasSettled[aspectActivity] || hasSettled[aspectCause]:
-		r.record(p, EventSettled, nowMs, Author{}).Summary = c.takeSummary()
-	case p.isChattering():
-		p.recordSummary(r, nowMs)
-	case !hasOnsets:
+	case !hasRecentOnset:
 		p.chatter = nil
+	case c.dueMs == 0:
+		c.dueMs = nowMs + chatterPeriodMs
+	case nowMs >= c.dueMs:
+		c.dueMs = nowMs + chatterPeriodMs
+		p.recordSummary(r, nowMs)
+	}
+}
+
+// settleEpisode ends the episode of aspect. Its next onsets are a new burst.
+func (p *point) settleEpisode(r *recorder, aspect int, effectiveMs int64) {
+	c := p.chatter
+	c.limiters[aspect] = limiter{}
+	// The operator may have acknowledged a nuisance. What remains is a standing alarm.
+	needsNotice := aspect == aspectActivity
+	if aspect == aspectCause {
+		c.cause = CauseNone
+	} else if c.raise != (Raise{}) && !c.limiters[aspectActivity].isExceeded {
+		if p.status.IsActive {
+			c.raise.Sequence = p.status.Raise.Sequence
+			p.status.Raise = c.raise
+		}
+		c.raise, needsNotice = Raise{}, true
+	}
+	if needsNotice && p.status.IsActive && !p.status.IsSilenced() {
+		r.recordNotice(p, EventSettled, effectiveMs, Author{}).Summary = c.takeSummary()
+	} else {
+		r.record(p, EventSettled, effectiveMs, Author{}).Summary = c.takeSummary()
 	}
 }
 

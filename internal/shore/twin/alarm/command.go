@@ -97,9 +97,10 @@ func (e *Engine) changeRules(host Host, command *Command, nowMs int64) (streamCo
 		return 0, err
 	}
 	rules := newRuleSet(byName)
-	// A plan has no caller to refuse. A threshold beyond the limit of guards makes its alarm undetermined.
-	if command.Action == SetRules {
-		if err := cmp.Or(checkLimits(host, &rules, devices), e.checkUnits(&rules, devices)); err != nil {
+	// CheckGuards has passed a plan before it was written. A threshold that jobs' guards displace makes its alarm
+	// undetermined whenever a reading straddles it.
+	if command.Action == SetRules && len(command.Rules) > 0 {
+		if err := cmp.Or(e.checkLimits(host, &rules, devices), e.checkUnits(&rules, devices)); err != nil {
 			return 0, err
 		}
 	}
@@ -172,30 +173,60 @@ func (e *Engine) checkUnits(rules *ruleSet, devices []DeviceInfo) error {
 	return nil
 }
 
-func checkLimits(host Host, rules *ruleSet, devices []DeviceInfo) error {
+func (e *Engine) checkLimits(host Host, rules *ruleSet, devices []DeviceInfo) error {
 	if len(rules.byName) > maxRuleCount || len(rules.wildcards) > maxWildcardRuleCount {
 		return fmt.Errorf("%w: a site has at most %d alarm rules, %d of them with a device wildcard", ErrLimit,
 			maxRuleCount, maxWildcardRuleCount)
 	}
 	pointCount := 0
-	var thresholds []float64
+	isChanged := func(r *rule) bool { return e.rules.byName[r.Name] != r }
 	for _, info := range devices {
 		matches := rules.listMatches(info.Name, info.Schema)
 		pointCount += len(matches)
 		if pointCount > maxPointCount {
 			return fmt.Errorf("%w: a site's rules define at most %d alarms", ErrLimit, maxPointCount)
 		}
-		streams := host.GetStreams(info.Name)
-		for index, m := range matches {
-			channel := &info.Schema.Channels[m.channel]
-			if index == 0 || matches[index-1].channel != m.channel {
-				thresholds = append(thresholds[:0], streams.ListManualGuards(channel.Name)...)
-			}
-			thresholds = m.rule.appendThresholds(thresholds[:min(len(thresholds), schema.MaxGuardCount+1)])
-			if len(thresholds) > schema.MaxGuardCount && channel.NeedsGuards() {
-				return fmt.Errorf("%w: channel %q of device %q would have more than %d guard thresholds", ErrLimit,
-					channel.Name, info.Name, schema.MaxGuardCount)
-			}
+		err := checkDeviceGuards(&info, matches, isChanged, host.GetStreams(info.Name).ListManualGuards)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckGuards refuses planned rules that need more guards than a stream of devices can have.
+func CheckGuards(definitions []*alarmrule.Compiled, devices []DeviceInfo) error {
+	byName := map[string]*rule{}
+	for _, definition := range definitions {
+		byName[definition.Name] = &rule{Compiled: definition}
+	}
+	rules := newRuleSet(byName)
+	for _, info := range devices {
+		err := checkDeviceGuards(&info, rules.listMatches(info.Name, info.Schema), func(*rule) bool { return true },
+			func(string) []float64 { return nil })
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkDeviceGuards counts the guards of those streams of a device that have a changed rule.
+func checkDeviceGuards(
+	info *DeviceInfo, matches []match, isChanged func(*rule) bool, listManualGuards func(channel string) []float64,
+) error {
+	var thresholds []float64
+	hasChangedRule := false
+	for index, m := range matches {
+		channel := &info.Schema.Channels[m.channel]
+		if index == 0 || matches[index-1].channel != m.channel {
+			thresholds, hasChangedRule = append(thresholds[:0], listManualGuards(channel.Name)...), false
+		}
+		hasChangedRule = hasChangedRule || isChanged(m.rule)
+		thresholds = m.rule.appendThresholds(thresholds[:min(len(thresholds), schema.MaxGuardCount+1)])
+		if hasChangedRule && len(thresholds) > schema.MaxGuardCount && channel.NeedsGuards() {
+			return fmt.Errorf("%w: channel %q of device %q would have more than %d guard thresholds", ErrLimit,
+				channel.Name, info.Name, schema.MaxGuardCount)
 		}
 	}
 	return nil

@@ -13,7 +13,7 @@ import (
 )
 
 // formatVersion starts a Command, an Event and an Engine's state; see docs/format/alarms.md.
-const formatVersion = 2
+const formatVersion = 3
 
 // coder writes fields to data, or reads them from reader if that is set, so each layout is stated once.
 type coder struct {

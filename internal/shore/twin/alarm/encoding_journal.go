@@ -93,11 +93,10 @@ func (c *coder) codeOperatorState(p *point) {
 	if c.reader != nil {
 		p.chatter = new(chatter)
 	}
-	for index := range p.chatter.limiters {
-		l := &p.chatter.limiters[index]
-		c.codeVarints(&l.levelMs, &l.liveMs, &l.lateMs)
-		c.codeUvarints(&l.count)
-		c.codeBools(&l.isExceeded)
+	if c.version < 3 {
+		c.readLimitersV2(p.chatter)
+	} else {
+		c.codeLimiters(p.chatter)
 	}
 	codeEnum(c, &p.chatter.cause, CauseOtherUnit)
 	c.codeVarints(&p.chatter.dueMs, &p.chatter.lastMs)
@@ -105,5 +104,30 @@ func (c *coder) codeOperatorState(p *point) {
 	c.codeStrings(&summary)
 	if c.reader != nil {
 		p.chatter.summary = []byte(summary)
+	}
+}
+
+func (c *coder) codeLimiters(state *chatter) {
+	for aspect := range state.limiters {
+		l := &state.limiters[aspect]
+		c.codeVarints(&l.levelMs, &l.onsetsMs[0], &l.onsetsMs[1], &l.onsetsMs[2], &l.startMs, &l.settleAtMs)
+		c.codeBools(&l.isExceeded)
+	}
+	if c.codeVarints(&state.raise.TimeMs); state.raise.TimeMs != 0 {
+		c.codeBools(&state.raise.IsLate)
+		c.codeFloats(&state.raise.Value, &state.raise.Bound)
+	}
+}
+
+// readLimitersV2 reads the two limiters that live and late onsets shared. An episode continues from its last onset.
+func (c *coder) readLimitersV2(state *chatter) {
+	for _, aspect := range []int{aspectActivity, aspectCause} {
+		l := &state.limiters[aspect]
+		var liveMs, lateMs int64
+		c.codeVarints(&l.levelMs, &liveMs, &lateMs)
+		c.reader.ReadUvarint() // The number of onsets in a fixed period.
+		c.codeBools(&l.isExceeded)
+		l.startMs = max(liveMs, lateMs)
+		l.onsetsMs = [...]int64{l.startMs, l.startMs, l.startMs}
 	}
 }

@@ -15,7 +15,7 @@ type recorder struct {
 type pendingEvent struct {
 	Event
 	source *point
-	// isNotice means that the event's sequence becomes Status.NoticeSequence.
+	// isNotice means that the event's sequence becomes Status.NoticeSequence and Raise.Sequence.
 	isNotice bool
 }
 
@@ -25,7 +25,7 @@ func (p *point) getShownStatus() Status {
 	status.IsUnacknowledged = status.IsUnacknowledged && !status.IsSilenced()
 	if p.isChattering() {
 		status.IsChattering = true
-		status.IsActive = status.IsActive || p.chatter.limiters[aspectActivity].isExceeded
+		status.IsActive = status.IsActive || p.isHeldActive()
 		status.Cause = cmp.Or(status.Cause, p.chatter.cause)
 	}
 	return status
@@ -52,25 +52,63 @@ func (r *recorder) recordNotice(p *point, kind EventKind, effectiveMs int64, aut
 	return event
 }
 
-// raise makes the alarm unacknowledged, unless it is silenced or chatters. It leaves status.IsActive to the caller.
+// raise reports an excursion that does not change status.IsActive. An active alarm keeps the time and value of a
+// later one.
 func (p *point) raise(r *recorder, change transition, isLate bool) {
-	if p.summarizeTransition(r, EventRaised, change.timeMs, isLate) {
+	isSummarized := p.continueEpisode(r, getRaiseAspect(isLate), change.timeMs)
+	p.reportRaise(r, change, isLate, isSummarized, p.status.IsActive && change.timeMs < p.getNewestRaise().TimeMs)
+}
+
+func getRaiseAspect(isLate bool) int {
+	if isLate {
+		return aspectLateActivity
+	}
+	return aspectActivity
+}
+
+// getNewestRaise returns the raise of the newest excursion, whether it was summarized or not.
+func (p *point) getNewestRaise() Raise {
+	if p.chatter != nil {
+		return cmp.Or(p.chatter.raise, p.status.Raise)
+	}
+	return p.status.Raise
+}
+
+// reportRaise makes the alarm unacknowledged, unless it is silenced or the raise is summarized.
+func (p *point) reportRaise(r *recorder, change transition, isLate, isSummarized, isSuperseded bool) {
+	raise := Raise{TimeMs: change.timeMs, IsLate: isLate, Value: change.value, Bound: change.bound}
+	if isSummarized {
+		if !isSuperseded {
+			p.chatter.raise = raise
+		}
+		p.summarizeTransition(r, EventRaised, change.timeMs, isLate)
 		return
 	}
-	p.status.Raise = Raise{TimeMs: change.timeMs, IsLate: isLate, Value: change.value, Bound: change.bound}
+	shown := p.status.Raise
+	p.status.Raise = raise
 	if p.status.IsSilenced() {
 		r.record(p, EventRaised, change.timeMs, Author{})
 	} else {
 		r.recordNotice(p, EventRaised, change.timeMs, Author{})
 	}
-	p.countOnset(r, aspectActivity, change.timeMs, isLate)
+	if isSuperseded {
+		// The raise has no sequence until the end of the log entry.
+		p.status.Raise = shown
+		p.status.Raise.Sequence = 0
+	} else if p.chatter != nil {
+		p.chatter.raise = Raise{}
+	}
+	p.countOnset(r, getRaiseAspect(isLate), change.timeMs)
 }
 
 func (p *point) applyTransition(r *recorder, change transition, isLate bool) {
-	p.status.IsActive = change.isActive
-	if change.isActive {
-		p.raise(r, change, isLate)
-	} else if !p.summarizeTransition(r, EventCleared, change.timeMs, isLate) {
+	isSummarized := change.isActive && p.continueEpisode(r, getRaiseAspect(isLate), change.timeMs)
+	switch p.status.IsActive = change.isActive; {
+	case change.isActive:
+		p.reportRaise(r, change, isLate, isSummarized, false)
+	case p.isHeldActive():
+		p.summarizeTransition(r, EventCleared, change.timeMs, isLate)
+	default:
 		r.record(p, EventCleared, change.timeMs, Author{})
 	}
 }
@@ -79,17 +117,17 @@ func (p *point) setCause(r *recorder, cause Cause, effectiveMs int64) {
 	if cause == p.status.Cause {
 		return
 	}
-	p.status.Cause = cause
-	kind := EventUndetermined
-	if cause == CauseNone {
-		kind = EventDetermined
+	kind, isSummarized := EventDetermined, p.isHeldUndetermined()
+	if cause != CauseNone {
+		kind, isSummarized = EventUndetermined, p.continueEpisode(r, aspectCause, effectiveMs)
 	}
-	if p.summarizeTransition(r, kind, effectiveMs, false) {
+	if p.status.Cause = cause; isSummarized {
+		p.summarizeTransition(r, kind, effectiveMs, false)
 		return
 	}
 	r.record(p, kind, effectiveMs, Author{})
 	if kind == EventUndetermined {
-		p.countOnset(r, aspectCause, effectiveMs, false)
+		p.countOnset(r, aspectCause, effectiveMs)
 	}
 }
 
@@ -122,7 +160,7 @@ func (e *Engine) TakeEvents(nowMs int64) []Event {
 		e.sequence++
 		event.Sequence, event.TimeMs = e.sequence, nowMs
 		status := &event.source.status
-		if event.Kind == EventRaised {
+		if event.Kind == EventRaised || event.isNotice {
 			raiseSequences[event.source], status.Raise.Sequence = e.sequence, e.sequence
 		}
 		if event.isNotice {

@@ -60,6 +60,7 @@ type Status struct {
 
 // Raise describes an EventRaised.
 type Raise struct {
+	// Sequence is that of the last EventRaised, or of a later event that demanded an acknowledgement.
 	Sequence uint64
 	// TimeMs is the readings' time at which the on delay ended.
 	TimeMs int64
