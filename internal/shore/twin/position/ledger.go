@@ -8,7 +8,8 @@ import (
 	"twinsync.example/twinsync/internal/base/wire"
 )
 
-// maxLostRangeCount limits the lost ranges that a Ledger remembers before its first pending row.
+// maxLostRangeCount limits the lost ranges of a Ledger before its first pending row. Beyond it the oldest are joined,
+// so a saved row can count as lost, but never a lost row as saved.
 const maxLostRangeCount = 64
 
 // last follows every row.
@@ -158,8 +159,8 @@ func (l *Ledger) AddLoss(rows Range) {
 	}
 	l.lost.Add(rows.Intersect(Range{l.end, last}))
 	l.pending.Remove(rows)
-	for len(l.lost) > maxLostRangeCount && l.lost[0].End.IsBefore(l.GetFirstPending()) {
-		l.lost = slices.Delete(l.lost, 0, 1)
+	for len(l.lost) > maxLostRangeCount && l.lost[1].End.IsBefore(l.GetFirstPending()) {
+		l.lost.Add(Range{l.lost[0].End, l.lost[1].Start})
 	}
 }
 
