@@ -28,7 +28,11 @@ func (s *Spool) recordRestart(firstMs int64) {
 // startBoot counts this start.
 func (s *Spool) startBoot() {
 	if s.boot.Count != 0 {
-		s.earlierBoots = append(s.earlierBoots[max(len(s.earlierBoots)+1-protocol.MaxEarlierBootCount, 0):], s.boot)
+		s.earlierBoots = append(s.earlierBoots, s.boot)
+	}
+	// The first is the last accepted start, by which shore detects a rollback.
+	if len(s.earlierBoots) > protocol.MaxEarlierBootCount {
+		s.earlierBoots = slices.Delete(s.earlierBoots, 1, 2)
 	}
 	s.identity.BootCount++
 	random := s.options.InstallationID

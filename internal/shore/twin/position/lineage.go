@@ -33,17 +33,16 @@ func (l *Lineages) AddBoot(register *protocol.Register) uint32 {
 		if slices.Contains(present.recent, boots[len(boots)-1]) {
 			return uint32(count)
 		}
-		isRival := func(boot protocol.Boot) bool { return boot.Count == newest.Count && boot != newest }
-		if newest.Count <= register.BootCount && !slices.ContainsFunc(boots, isRival) {
+		// boots can omit starts after its first, so only a listed start shows that the spool continues newest.
+		if newest.Count < boots[0].Count || slices.Contains(boots, newest) {
 			present.addBoots(boots)
 			return uint32(count)
 		}
 		// The disk was rolled back to the first of boots, or to a later one that shore knows of.
-		for _, boot := range slices.Backward(boots[1:]) {
-			if slices.Contains(present.recent, boot) {
-				break
+		for index, boot := range register.EarlierBoots {
+			if index == 0 || slices.Contains(present.recent, boot) {
+				next.firstCount = boot.Count + 1
 			}
-			next.firstCount = boot.Count
 		}
 	}
 	next.addBoots(boots)

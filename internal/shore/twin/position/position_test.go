@@ -137,3 +137,33 @@ func TestRollbackAndReplacementStartALineage(t *testing.T) {
 		expect.Equal(t, "lineage of a row", lineages.Locate(5, bootCount, 0).Lineage, expected)
 	}
 }
+
+func TestLostRowNeverBecomesSavedByOverflow(t *testing.T) {
+	const rangeCount = 3 * maxLostRangeCount
+	var ledger Ledger
+	ledger.CloseRows(Position{1, 1, 0})
+	for index := range uint64(rangeCount) {
+		ledger.AddFrame(newNominalFrame(newRange(1, 2*index+1, 2*index+2)))
+		ledger.AddLoss(newRange(1, 2*index, 2*index+1))
+	}
+	for index := range uint64(rangeCount) {
+		expect.Equal(t, "saved", ledger.IsSaved(newRange(1, 2*index, 2*index+1)), false)
+	}
+	expect.Equal(t, "range count", len(ledger.GetLost()), maxLostRangeCount)
+}
+
+func TestOmittedStartsDoNotHideARollback(t *testing.T) {
+	var lineages Lineages
+	var earlier []protocol.Boot
+	for count := uint64(1); count <= 3; count++ {
+		lineages.AddBoot(&protocol.Register{BootCount: count, BootNonce: 1, EarlierBoots: earlier})
+		earlier = []protocol.Boot{{Count: count, Nonce: 1}}
+	}
+	// The disk returns to start 1. The registration omits the new starts 2 to 12.
+	number := lineages.AddBoot(&protocol.Register{
+		BootCount: 14, BootNonce: 2, EarlierBoots: []protocol.Boot{{Count: 1, Nonce: 1}, {Count: 13, Nonce: 2}},
+	})
+	for bootCount, expected := range map[uint64]uint32{1: 1, 2: 2, 3: 2, 14: 2} {
+		expect.Equal(t, "lineage of a row", lineages.Locate(number, bootCount, 0).Lineage, expected)
+	}
+}
